@@ -1,0 +1,116 @@
+/* Kedge: checkpoints for large simulations. See docs/integrate.md.
+ *
+ * A handle belongs to one rank, and is used by one thread at a time. No call
+ * aborts the program. After any result but KEDGE_OK, kedge_error says why and
+ * what to do next. */
+#ifndef KEDGE_H
+#define KEDGE_H
+
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+enum {
+  KEDGE_OK = 0,
+  KEDGE_NONE = 1,    /* no checkpoint yet */
+  KEDGE_SKIPPED = 2, /* this checkpoint will not be saved; the job can go on */
+  KEDGE_EINVAL = -1,
+  KEDGE_ENOAGENT = -2,
+  KEDGE_EMISMATCH = -3, /* job, rank count or regions differ from the saved ones */
+  KEDGE_EREPLACED = -4, /* a newer run has taken over the job */
+  KEDGE_ETIMEOUT = -5,
+  KEDGE_ELOST = -6,        /* no copy verifies; probe again */
+  KEDGE_EUNREACHABLE = -7, /* no allowed checkpoint can be read now */
+  KEDGE_ENOROOM = -8,      /* a cap can never hold the checkpoint */
+  KEDGE_EDENIED = -9,
+  KEDGE_EUNSAFE = -10, /* the request would break a promise */
+  KEDGE_ESYSTEM = -11
+};
+
+/* Flags of kedge_checkpoint. */
+enum {
+  KEDGE_DEFERRED = 1, /* the caller will call kedge_before_write before it changes a region */
+  KEDGE_PIN = 2,      /* keep this checkpoint until it is unpinned */
+  KEDGE_REQUIRED = 4  /* wait for room instead of skipping */
+};
+
+/* Levels of kedge_wait. */
+enum { KEDGE_SAVED = 1, KEDGE_DURABLE = 2 };
+
+/* Bits from kedge_advise. KEDGE_STOP_NOW always comes with KEDGE_CHECKPOINT_NOW. */
+enum { KEDGE_CHECKPOINT_NOW = 1, KEDGE_STOP_NOW = 2 };
+
+typedef struct kedge kedge_t;
+
+/* A zero field takes its value from the environment, or its default. */
+typedef struct {
+  const char *job;    /* KEDGE_JOB, or "job" */
+  const char *run;    /* the same on every rank, and new at each launch */
+  int rank, size;     /* both from the launcher if size is 0 */
+  const char *socket; /* KEDGE_SOCKET, or the agent's default */
+  const char *snapshot;      /* KEDGE_SNAPSHOT: "auto", "cow" or "copy" */
+  double max_stall_s;        /* KEDGE_MAX_STALL, or 0.5 */
+  double required_timeout_s; /* KEDGE_REQUIRED_TIMEOUT, or 600 */
+} kedge_options_t;
+
+typedef struct {
+  int64_t id, step;
+} kedge_info_t;
+
+typedef struct {
+  kedge_info_t saved, durable; /* this run's newest; id 0 if none */
+  int64_t skips;               /* this run's, whichever node caused them */
+  double pause_s, stall_s;     /* this rank's latest snapshot: in the call, and waiting after it */
+  char mode[16];               /* "cow", "deferred" or "copy" */
+  char mode_reason[240];
+  char skip_reason[512]; /* the latest */
+} kedge_status_t;
+
+/* Connects to this node's agent. Unless memory ran out, *k is set even on
+ * failure, for kedge_error and kedge_close. */
+int kedge_open(kedge_t **k, const kedge_options_t *options);
+/* Finishes the rank's copies and frees the handle. NULL is allowed. */
+int kedge_close(kedge_t *k);
+const char *kedge_error(const kedge_t *k);
+
+/* Adds any memory to later checkpoints. The same name again replaces it. */
+int kedge_protect(kedge_t *k, const char *name, void *ptr, size_t bytes);
+int kedge_unprotect(kedge_t *k, const char *name);
+
+/* Snapshots every region, and the files written since the last call. Every rank
+ * makes the same calls with the same steps. */
+int kedge_checkpoint(kedge_t *k, int64_t step, unsigned flags);
+/* After KEDGE_DEFERRED, makes a region safe to change. NULL: every region. */
+int kedge_before_write(kedge_t *k, const char *name);
+/* Waits for this rank's latest checkpoint call. A negative timeout never ends.
+ * info may be NULL, here and below. */
+int kedge_wait(kedge_t *k, int level, double timeout_s, kedge_info_t *info);
+/* Never blocks. */
+int kedge_status(kedge_t *k, kedge_status_t *status);
+/* This rank's view, without blocking. Ranks must act on one answer: broadcast
+ * rank 0's, as kedge_advise_mpi does. */
+int kedge_advise(kedge_t *k, unsigned *advice);
+
+/* Picks the checkpoint that the whole run will restore. */
+int kedge_probe(kedge_t *k, kedge_info_t *info);
+int kedge_saved_size(kedge_t *k, const char *name, size_t *bytes);
+/* The index-th region or file of this rank in that checkpoint, or KEDGE_NONE
+ * past the last. *name lasts until the next probe or restore. */
+int kedge_saved_entry(kedge_t *k, size_t index, const char **name, size_t *bytes, int *is_file);
+/* Fills every protected region, by name, and brings back the saved files. It
+ * probes first if needed, and succeeds only once every rank has its bytes. */
+int kedge_restore(kedge_t *k, kedge_info_t *info);
+
+/* Where to write the file `name` (relative, may have directories) for the next
+ * kedge_checkpoint, which takes it away. Close it before that call. */
+int kedge_write_path(kedge_t *k, const char *name, char *path, size_t capacity);
+/* Where the restored file `name` can be read, until the next checkpoint or restore. */
+int kedge_read_path(kedge_t *k, const char *name, char *path, size_t capacity);
+
+#ifdef __cplusplus
+}
+#endif
+#endif

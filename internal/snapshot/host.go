@@ -1,0 +1,126 @@
+// Package snapshot serves a node's ranks: it speaks the client protocol, copies
+// their regions into buffers, and serves their write faults. Every decision is
+// left to a Host.
+package snapshot
+
+import (
+	"context"
+	"time"
+)
+
+// ChunkBytes is the size of every chunk of a shard but its last.
+const ChunkBytes = 2 << 20
+
+// Region is a named part of a shard. Regions lie in the shard's buffer in
+// order, each at a multiple of 64 bytes, with zeros between them.
+type Region struct {
+	Name   string
+	File   bool // the contents of a file that the application wrote
+	Offset int64
+	Bytes  int64
+}
+
+// Buffer is a memfd whose pages are already allocated, mapped into the agent.
+type Buffer interface {
+	// ID is never shared with another memfd, so a rank can keep its mapping.
+	ID() uint64
+	Fd() int
+	// Bytes may be longer than the shard in it.
+	Bytes() []byte
+}
+
+// Hello is what a rank says of itself. Its user has been checked.
+type Hello struct {
+	Job, Run   string
+	Rank, Size uint32
+	PID        int
+	// A rank that reconnects after its agent was restarted has made Calls
+	// checkpoint calls, and was last told Status.RunNumber.
+	Calls, RunNumber uint64
+}
+
+// Host is the agent, as its ranks see it. Errors carry a fault.Code.
+type Host interface {
+	// Open admits a rank. The host calls publish, which never blocks, whenever
+	// the rank's Status changes.
+	Open(hello Hello, publish func(Status)) (Rank, error)
+}
+
+// Status is what a rank can read without asking.
+type Status struct {
+	RunNumber      uint64
+	Saved, Durable Info      // the run's newest
+	Skips          uint64    // of the run's attempts, whichever node caused them
+	SkipReason     string    // the latest
+	Due            time.Time // advice: checkpoint from then on
+	Stop           bool      // advice: take a last checkpoint and exit
+}
+
+// Info names a checkpoint. ID 0 is none.
+type Info struct {
+	ID   uint64
+	Step int64
+	Note string // from a probe: what was passed over
+}
+
+// Request is one checkpoint call.
+type Request struct {
+	Seq           uint64 // counts every call of the rank, skipped or not, from 1
+	Step          int64
+	Pin, Required bool
+	Regions       []Region
+	Bytes         int64
+	Mode, Why     string // cow, deferred or copy, and the reason
+}
+
+// Skipped is the error for a checkpoint that was not taken or not saved. The
+// application sees KEDGE_SKIPPED.
+type Skipped struct {
+	Cause  string // as in pb.Skip
+	Detail string
+}
+
+func (s *Skipped) Error() string { return s.Detail }
+
+// Rank is one connected rank. Its methods are called one at a time. A context
+// ends when the rank stops waiting or disconnects.
+type Rank interface {
+	// Prepare says that the next snapshot is likely to take bytes. It may take a
+	// while, and may overlap the other calls. It returns the buffers that the
+	// rank will probably be given, held until release, so that the rank can map
+	// them ahead of its pause.
+	Prepare(ctx context.Context, bytes int64) (buffers []Buffer, release func())
+	// Begin reserves the snapshot's whole buffer, or fails with *Skipped. It
+	// waits for room only if the request is Required. The host takes a Seq that
+	// never reaches Begin as skipped, once it sees a higher one.
+	Begin(ctx context.Context, r Request) (Capture, error)
+	// Skip reports a call that the rank gave up before Begin.
+	Skip(seq uint64, step int64, why *Skipped)
+	// Wait blocks until attempt seq is saved, or durable, or fails with *Skipped.
+	Wait(ctx context.Context, seq uint64, durable bool) (Info, error)
+	// Probe returns the run's checkpoint and this rank's regions in it.
+	Probe(ctx context.Context) (Info, []Region, error)
+	// Stage returns the probed shard, every chunk verified. The buffer does not
+	// change until release.
+	Stage(ctx context.Context) (buffer Buffer, release func(), err error)
+	// Restored ends the restore of the probed checkpoint, with the rank's own
+	// failure if it had one, and blocks until every rank of the run has its bytes
+	// or one cannot. It is not called after Probe or Stage has failed.
+	Restored(ctx context.Context, failure error) error
+	// Close comes last. Captures that are complete on the rank's side outlive it.
+	Close(clean bool)
+}
+
+// Capture is an admitted snapshot. Seal or Void is called exactly once, and
+// then Release. Ready may be called from several goroutines.
+type Capture interface {
+	Buffer() Buffer
+	// Ready says, once for each chunk and in any order, that the chunk is in the
+	// buffer and will not be written again. It is right only if Seal follows.
+	Ready(chunk int)
+	// Seal says that every chunk is ready and holds the bytes of the call.
+	Seal(pause, stall time.Duration)
+	Void(why *Skipped)
+	// Release says that no writer, in the rank or here, can touch the buffer again.
+	Release()
+}
