@@ -1,0 +1,300 @@
+// Package client checkpoints a Go program with Kedge. It is thin over the C
+// client core, whose header, c/kedge.h, describes each call.
+package client
+
+/*
+#cgo CFLAGS: -O2 -Wall -Wextra -Wno-unused-parameter -pthread
+#cgo LDFLAGS: -pthread
+#include <stdlib.h>
+#include "c/kedge.h"
+*/
+import "C"
+
+import (
+	"embed"
+	"runtime"
+	"strings"
+	"time"
+	"unsafe"
+)
+
+// Go's build cache tracks only the C files in this directory. Embedding the
+// core makes it track those too; the linker drops the unused copy.
+//
+//go:embed c
+var _ embed.FS
+
+// Options identify a rank. A zero field takes its value from the environment,
+// or its default.
+type Options struct {
+	Job, Run                  string
+	Rank, Size                int // both from the launcher if Size is 0
+	Socket                    string
+	Snapshot                  string // "auto", "cow" or "copy"
+	MaxStall, RequiredTimeout time.Duration
+}
+
+// Flags change a call of Checkpoint.
+type Flags uint
+
+const (
+	Deferred Flags = C.KEDGE_DEFERRED // the caller will call BeforeWrite before it changes a region
+	Pin      Flags = C.KEDGE_PIN      // keep the checkpoint until it is unpinned
+	Required Flags = C.KEDGE_REQUIRED // wait for room instead of skipping
+)
+
+// Level is how far Wait follows a checkpoint.
+type Level int
+
+const (
+	Saved   Level = C.KEDGE_SAVED
+	Durable Level = C.KEDGE_DURABLE
+)
+
+// Forever is a timeout that never ends.
+const Forever time.Duration = -1
+
+// Info names a checkpoint. ID 0 is none.
+type Info struct {
+	ID   uint64
+	Step int64
+}
+
+// Status is what a rank knows without asking its agent.
+type Status struct {
+	Saved, Durable   Info          // the run's newest
+	Skips            int64         // the run's, whichever node caused them
+	Pause, Stall     time.Duration // the rank's latest snapshot: in the call, and waiting after it
+	Mode, ModeReason string
+	SkipReason       string
+}
+
+// Advice is one rank's view. All ranks must act on the same answer.
+type Advice struct{ Checkpoint, Stop bool }
+
+// Entry is a region or a file of the probed checkpoint.
+type Entry struct {
+	Name  string
+	Bytes int64
+	File  bool
+}
+
+// Client is one rank's handle, for one goroutine at a time.
+type Client struct {
+	k *C.kedge_t
+	// The core keeps each region's address between calls, so Go memory is pinned.
+	pins map[string]*runtime.Pinner
+}
+
+// Open connects to this node's agent.
+func Open(o Options) (*Client, error) {
+	var s cStrings
+	defer s.free()
+	options := C.kedge_options_t{
+		job: s.add(o.Job), run: s.add(o.Run), socket: s.add(o.Socket), snapshot: s.add(o.Snapshot),
+		rank: C.int(o.Rank), size: C.int(o.Size),
+		max_stall_s: C.double(o.MaxStall.Seconds()), required_timeout_s: C.double(o.RequiredTimeout.Seconds()),
+	}
+	var k *C.kedge_t
+	code := C.kedge_open(&k, &options)
+	c := &Client{k: k, pins: map[string]*runtime.Pinner{}}
+	if err := c.result(code); err != nil {
+		C.kedge_close(k)
+		return nil, err
+	}
+	return c, nil
+}
+
+// Close finishes the rank's copies and lets go of its regions.
+func (c *Client) Close() error {
+	code := C.kedge_close(c.k)
+	c.k = nil
+	for name := range c.pins {
+		c.unpin(name)
+	}
+	if code != C.KEDGE_OK {
+		return &Error{Code(code), "the last checkpoint did not reach the agent; call Wait before Close to learn why"}
+	}
+	return nil
+}
+
+// Number is a type that holds no pointers, so that its bytes can be restored.
+type Number interface {
+	~int | ~int8 | ~int16 | ~int32 | ~int64 | ~uint | ~uint8 | ~uint16 | ~uint32 | ~uint64 |
+		~float32 | ~float64 | ~complex64 | ~complex128
+}
+
+// Bytes returns the memory of s, for Protect.
+func Bytes[T Number](s []T) []byte {
+	var element T
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(s))), len(s)*int(unsafe.Sizeof(element)))
+}
+
+// Value returns the memory of *p, for Protect.
+func Value[T Number](p *T) []byte { return Bytes(unsafe.Slice(p, 1)) }
+
+// Protect adds data to later checkpoints. The same name again replaces it.
+func (c *Client) Protect(name string, data []byte) error {
+	var s cStrings
+	defer s.free()
+	pin, start := new(runtime.Pinner), unsafe.Pointer(nil)
+	if len(data) > 0 {
+		start = unsafe.Pointer(&data[0])
+		pin.Pin(start)
+	}
+	if err := c.result(C.kedge_protect(c.k, s.add(name), start, C.size_t(len(data)))); err != nil {
+		pin.Unpin()
+		return err
+	}
+	c.unpin(name)
+	c.pins[name] = pin
+	return nil
+}
+
+// Unprotect leaves a region out of later checkpoints.
+func (c *Client) Unprotect(name string) error {
+	var s cStrings
+	defer s.free()
+	if err := c.result(C.kedge_unprotect(c.k, s.add(name))); err != nil {
+		return err
+	}
+	c.unpin(name)
+	return nil
+}
+
+func (c *Client) unpin(name string) {
+	if pin := c.pins[name]; pin != nil {
+		pin.Unpin()
+		delete(c.pins, name)
+	}
+}
+
+// Checkpoint snapshots every region, and the files written since the last call.
+// After ErrSkipped the job can go on.
+func (c *Client) Checkpoint(step int64, flags Flags) error {
+	return c.result(C.kedge_checkpoint(c.k, C.int64_t(step), C.uint(flags)))
+}
+
+// BeforeWrite makes a region safe to change after a Deferred checkpoint. The
+// empty name means every region.
+func (c *Client) BeforeWrite(name string) error {
+	var s cStrings
+	defer s.free()
+	return c.result(C.kedge_before_write(c.k, s.add(name)))
+}
+
+// Wait blocks until the rank's latest checkpoint reaches level, or is skipped.
+func (c *Client) Wait(level Level, timeout time.Duration) (Info, error) {
+	var info C.kedge_info_t
+	err := c.result(C.kedge_wait(c.k, C.int(level), C.double(timeout.Seconds()), &info))
+	return goInfo(info), err
+}
+
+// Status never blocks.
+func (c *Client) Status() Status {
+	var s C.kedge_status_t
+	C.kedge_status(c.k, &s)
+	return Status{
+		Saved: goInfo(s.saved), Durable: goInfo(s.durable), Skips: int64(s.skips),
+		Pause: time.Duration(s.pause_s * 1e9), Stall: time.Duration(s.stall_s * 1e9),
+		Mode: C.GoString(&s.mode[0]), ModeReason: C.GoString(&s.mode_reason[0]), SkipReason: C.GoString(&s.skip_reason[0]),
+	}
+}
+
+// Advise never blocks.
+func (c *Client) Advise() Advice {
+	var bits C.uint
+	C.kedge_advise(c.k, &bits)
+	return Advice{Checkpoint: bits&C.KEDGE_CHECKPOINT_NOW != 0, Stop: bits&C.KEDGE_STOP_NOW != 0}
+}
+
+// Probe picks the checkpoint that the whole run will restore, or returns ErrNone.
+func (c *Client) Probe() (Info, error) {
+	var info C.kedge_info_t
+	err := c.result(C.kedge_probe(c.k, &info))
+	return goInfo(info), err
+}
+
+// SavedSize returns the size of a region or file in the probed checkpoint.
+func (c *Client) SavedSize(name string) (int64, error) {
+	var s cStrings
+	defer s.free()
+	var size C.size_t
+	err := c.result(C.kedge_saved_size(c.k, s.add(name), &size))
+	return int64(size), err
+}
+
+// SavedEntries lists this rank's regions and files in the probed checkpoint.
+func (c *Client) SavedEntries() ([]Entry, error) {
+	var entries []Entry
+	for {
+		var name *C.char
+		var size C.size_t
+		var file C.int
+		code := C.kedge_saved_entry(c.k, C.size_t(len(entries)), &name, &size, &file)
+		if code == C.KEDGE_NONE {
+			return entries, nil
+		}
+		if err := c.result(code); err != nil {
+			return nil, err
+		}
+		entries = append(entries, Entry{C.GoString(name), int64(size), file != 0})
+	}
+}
+
+// Restore fills every protected region and brings back the saved files, or
+// returns ErrNone. It succeeds only once every rank has its bytes.
+func (c *Client) Restore() (Info, error) {
+	var info C.kedge_info_t
+	err := c.result(C.kedge_restore(c.k, &info))
+	return goInfo(info), err
+}
+
+const maxPath = 4096
+
+// WritePath returns where to write a file for the next checkpoint.
+func (c *Client) WritePath(name string) (string, error) {
+	var s cStrings
+	defer s.free()
+	var path [maxPath]C.char
+	err := c.result(C.kedge_write_path(c.k, s.add(name), &path[0], maxPath))
+	return C.GoString(&path[0]), err
+}
+
+// ReadPath returns where a restored file can be read.
+func (c *Client) ReadPath(name string) (string, error) {
+	var s cStrings
+	defer s.free()
+	var path [maxPath]C.char
+	err := c.result(C.kedge_read_path(c.k, s.add(name), &path[0], maxPath))
+	return C.GoString(&path[0]), err
+}
+
+func goInfo(i C.kedge_info_t) Info { return Info{uint64(i.id), int64(i.step)} }
+
+func (c *Client) result(code C.int) error {
+	if code == C.KEDGE_OK {
+		return nil
+	}
+	return &Error{Code(code), C.GoString(C.kedge_error(c.k))}
+}
+
+// cStrings are the C strings of one call.
+type cStrings []*C.char
+
+// add returns NULL for the empty string. A NUL would silently cut the string
+// short, so it becomes another control character, which the core refuses.
+func (s *cStrings) add(text string) *C.char {
+	if text == "" {
+		return nil
+	}
+	p := C.CString(strings.ReplaceAll(text, "\x00", "\x01"))
+	*s = append(*s, p)
+	return p
+}
+
+func (s *cStrings) free() {
+	for _, p := range *s {
+		C.free(unsafe.Pointer(p))
+	}
+}
