@@ -1,0 +1,74 @@
+# `make` builds, `make demo` runs the main job, and `make install PREFIX=P` installs.
+#
+# $(BUILD)/{lib,include,share} is laid out as it will be installed. Each build.mk
+# adds its files there to PARTS, and its own checks to LINTS.
+
+VERSION := 0.1.0
+ABI     := 0
+
+PREFIX ?= /usr/local
+BUILD  ?= build
+KEDGE  ?= bin/kedge
+
+GO      ?= go
+MPICC   ?= mpicc
+MPIFC   ?= mpifort
+OBJCOPY ?= objcopy
+PYTHON  ?= /usr/bin/python3
+
+CFLAGS ?= -O2 -g
+FFLAGS ?= -O2 -g
+# `make WERROR=` builds with a compiler that warns about more than ours do.
+WERROR ?= -Werror
+WARN   := -Wall -Wextra $(WERROR)
+RACE   ?=
+
+HAVE_MPICC := $(shell $(MPICC) --version >/dev/null 2>&1 && echo yes)
+HAVE_MPIFC := $(shell $(MPIFC) --version >/dev/null 2>&1 && echo $(HAVE_MPICC))
+
+.DEFAULT_GOAL := all
+.DELETE_ON_ERROR:
+.PHONY: all demo install test lint lint-go needs clean FORCE
+
+PARTS :=
+LINTS := lint-go
+include $(sort $(wildcard client/*/build.mk packaging/build.mk))
+
+all: $(KEDGE) $(PARTS)
+
+# Go knows best whether the binary is stale, and leaves it alone if not.
+$(KEDGE): FORCE
+	$(GO) build -o $@ ./cmd/kedge
+
+demo: $(KEDGE)
+	$(KEDGE) demo
+
+# $(call stage,DIR) copies every part into DIR. It does not touch a file that is
+# unchanged, so installing again never disturbs a running job.
+define stage
+	install -C -D -m 755 $(KEDGE) "$(1)/bin/kedge"
+	@set -e; for part in $(PARTS:$(BUILD)/%=%); do \
+	  from="$(BUILD)/$$part" to="$(1)/$$part"; \
+	  if [ -L "$$from" ]; then \
+	    mkdir -p "$${to%/*}"; \
+	    [ "$$(readlink "$$to")" = "$$(readlink "$$from")" ] || ln -sf "$$(readlink "$$from")" "$$to"; \
+	  else install -C -D -m 644 "$$from" "$$to"; fi; \
+	done
+endef
+
+install: all
+	$(call stage,$(DESTDIR)$(PREFIX))
+
+needs:
+	@.ci/missing | sed 's/^/Some tests will be skipped without the Debian package /'
+
+test: needs all
+	$(GO) test $(RACE) -count=1 -timeout 14m ./...
+
+lint: $(LINTS)
+
+lint-go:
+	golangci-lint run --allow-parallel-runners ./...
+
+clean:
+	rm -rf bin $(BUILD) dist

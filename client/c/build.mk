@@ -1,0 +1,32 @@
+# libkedge: the client core.
+
+CORE_SOURCES := $(wildcard client/c/*.c)
+CORE_OBJECTS := $(CORE_SOURCES:%.c=$(BUILD)/obj/%.o)
+CORE_HEADERS := $(patsubst client/c/%,$(BUILD)/include/%,$(wildcard client/c/kedge.h client/c/kedge_mpi.h))
+LIBKEDGE     := $(BUILD)/lib/libkedge.so
+
+PARTS += $(CORE_HEADERS) $(if $(CORE_SOURCES),$(BUILD)/lib/libkedge.a $(LIBKEDGE).$(ABI) $(LIBKEDGE))
+
+$(CORE_HEADERS): $(BUILD)/include/%: client/c/%
+	install -D -m 644 $< $@
+
+$(CORE_OBJECTS): $(BUILD)/obj/%.o: %.c $(wildcard client/c/*.h)
+	@mkdir -p $(@D)
+	$(CC) -std=gnu11 -fPIC -pthread $(WARN) $(CPPFLAGS) $(CFLAGS) -c -o $@ $<
+
+# One object whose only global names are the API, so that not even the static
+# library can clash with a name in the application.
+$(BUILD)/obj/kedge.o: $(CORE_OBJECTS)
+	$(CC) -r -nostdlib -o $@ $^
+	$(OBJCOPY) --wildcard --keep-global-symbol='kedge_*' $@
+
+$(BUILD)/lib/libkedge.a: $(BUILD)/obj/kedge.o
+	@mkdir -p $(@D)
+	$(AR) rcs $@ $<
+
+$(LIBKEDGE).$(ABI): $(BUILD)/obj/kedge.o
+	@mkdir -p $(@D)
+	$(CC) -shared -pthread -Wl,-soname,$(@F) -Wl,--no-undefined $(LDFLAGS) -o $@ $<
+
+$(LIBKEDGE): $(LIBKEDGE).$(ABI)
+	ln -sf $(<F) $@
