@@ -1,0 +1,181 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"halyard.example/kedge/internal/fault"
+	"halyard.example/kedge/internal/mtls"
+)
+
+// client is the store of one Server.
+type client struct {
+	address   string
+	transport *http.Transport
+}
+
+func newClient(address string, config *tls.Config) *client {
+	return &client{address, &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: 30 * time.Second}).DialContext,
+		TLSClientConfig:     config,
+		TLSHandshakeTimeout: time.Minute,
+		DisableCompression:  true,
+		MaxIdleConnsPerHost: 4,
+		IdleConnTimeout:     time.Minute,
+	}}
+}
+
+// serverError is an error's text from the server, and the fs error that it wrapped there.
+type serverError struct {
+	text string
+	kind error
+}
+
+func (e serverError) Error() string { return e.text }
+func (e serverError) Unwrap() error { return e.kind }
+
+// call returns the body of a successful answer.
+func (c *client) call(ctx context.Context, method, verb string, query url.Values, body io.Reader) (io.ReadCloser, error) {
+	target := url.URL{Scheme: "https", Host: c.address, Path: "/v1/" + verb, RawQuery: query.Encode()}
+	request, err := http.NewRequestWithContext(ctx, method, target.String(), body)
+	if err != nil {
+		return nil, fault.New(fault.Invalid, "store %s%s: %w", scheme, c.address, err)
+	}
+	response, err := c.transport.RoundTrip(request)
+	switch {
+	case errors.Is(err, mtls.ErrStranger):
+		return nil, fault.New(fault.Denied, "store %s%s has another secret: set %s to the server's --secret-file", scheme, c.address, SecretFileEnv)
+	case err != nil:
+		return nil, c.unreachable(ctx, err)
+	case response.StatusCode == http.StatusOK:
+		return response.Body, nil
+	}
+	defer response.Body.Close()
+	code, err := strconv.Atoi(response.Header.Get(codeHeader))
+	if err != nil {
+		return nil, fmt.Errorf("store %s%s answered %s: run the same version of kedge on both sides", scheme, c.address, response.Status)
+	}
+	text, _ := io.ReadAll(response.Body)
+	kind := map[int]error{http.StatusNotFound: fs.ErrNotExist, http.StatusConflict: fs.ErrExist}[response.StatusCode]
+	return nil, fault.New(fault.Code(code), "%w", serverError{string(text), kind})
+}
+
+func (c *client) unreachable(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return fmt.Errorf("store %s%s: %w", scheme, c.address, ctx.Err())
+	}
+	// The cause is not wrapped: a connection's io.EOF is not the end of a file.
+	return fault.New(fault.Unreachable, "store %s%s does not answer (%s): check that `kedge store serve` runs there", scheme, c.address, err.Error())
+}
+
+// fetch returns the whole answer to a call on key.
+func (c *client) fetch(ctx context.Context, method, verb, key string, body io.Reader) ([]byte, error) {
+	answer, err := c.call(ctx, method, verb, url.Values{"key": {key}}, body)
+	if err != nil {
+		return nil, err
+	}
+	defer answer.Close()
+	return io.ReadAll(stream{ctx, c, answer})
+}
+
+func (c *client) fetchJSON(ctx context.Context, verb, key string, into any) error {
+	data, err := c.fetch(ctx, http.MethodGet, verb, key, nil)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(data, into)
+}
+
+// stream keeps a broken connection from passing for a short file.
+type stream struct {
+	ctx    context.Context
+	client *client
+	io.ReadCloser
+}
+
+func (s stream) Read(p []byte) (int, error) {
+	n, err := s.ReadCloser.Read(p)
+	if err != nil && err != io.EOF {
+		err = s.client.unreachable(s.ctx, err)
+	}
+	return n, err
+}
+
+func (c *client) Location(ctx context.Context) (location string, err error) {
+	err = c.fetchJSON(ctx, "location", "", &location)
+	return location, err
+}
+
+// Put reads body through a pipe, because net/http may read its own after it returns.
+func (c *client) Put(ctx context.Context, key string, body io.Reader) error {
+	out, in := io.Pipe()
+	sent := make(chan error, 1)
+	go func() {
+		_, err := c.fetch(ctx, http.MethodPut, "put", key, out)
+		out.Close()
+		sent <- err
+	}()
+	source := &watchedReader{from: body}
+	_, err := io.Copy(in, source)
+	in.CloseWithError(err)
+	return cmp.Or(source.err, <-sent)
+}
+
+// watchedReader remembers its own failure, to tell it from the writer's.
+type watchedReader struct {
+	from io.Reader
+	err  error
+}
+
+func (r *watchedReader) Read(p []byte) (int, error) {
+	n, err := r.from.Read(p)
+	if err != io.EOF {
+		r.err = err
+	}
+	return n, err
+}
+
+func (c *client) Create(ctx context.Context, key string, data []byte) error {
+	_, err := c.fetch(ctx, http.MethodPost, "create", key, bytes.NewReader(bytes.Clone(data)))
+	return err
+}
+
+func (c *client) Get(ctx context.Context, key string) ([]byte, error) {
+	return c.fetch(ctx, http.MethodGet, "get", key, nil)
+}
+
+func (c *client) Read(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
+	query := url.Values{"key": {key}, "offset": {fmt.Sprint(offset)}, "length": {fmt.Sprint(length)}}
+	answer, err := c.call(ctx, http.MethodGet, "read", query, nil)
+	if err != nil {
+		return nil, err
+	}
+	return stream{ctx, c, answer}, nil
+}
+
+func (c *client) List(ctx context.Context, dir string) (names []string, err error) {
+	err = c.fetchJSON(ctx, "list", dir, &names)
+	return names, err
+}
+
+func (c *client) Delete(ctx context.Context, key string) error {
+	_, err := c.fetch(ctx, http.MethodDelete, "delete", key, nil)
+	return err
+}
+
+func (c *client) Close() error {
+	c.transport.CloseIdleConnections()
+	return nil
+}

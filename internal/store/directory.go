@@ -1,0 +1,253 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+
+	"halyard.example/kedge/internal/fault"
+)
+
+// maxCalls bounds the threads that a hung file system can hold.
+const maxCalls = 512
+
+// directory is a store in a file system.
+type directory struct {
+	root  string
+	calls chan struct{}
+	// Once the root has been seen, its absence is an outage. Treating it as an
+	// empty store would hide checkpoints and reuse the numbers of log entries.
+	seen atomic.Bool
+}
+
+func newDirectory(root string) *directory {
+	return &directory{root: root, calls: make(chan struct{}, maxCalls)}
+}
+
+// start runs call in the background, unless ctx has ended.
+func (d *directory) start(ctx context.Context, call func() error) <-chan error {
+	done := make(chan error, 1)
+	select {
+	case d.calls <- struct{}{}:
+		go func() {
+			defer func() { <-d.calls }()
+			if err := ctx.Err(); err != nil {
+				done <- err
+				return
+			}
+			done <- d.explain(call())
+		}()
+	case <-ctx.Done():
+		done <- ctx.Err()
+	}
+	return done
+}
+
+func (d *directory) wait(ctx context.Context, done <-chan error) error {
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return fmt.Errorf("store %s: %w", d.root, ctx.Err())
+	}
+}
+
+// do runs call, and abandons it if ctx ends first. After an error the caller
+// must leave alone whatever call writes to.
+func (d *directory) do(ctx context.Context, call func() error) error {
+	return d.wait(ctx, d.start(ctx, call))
+}
+
+// open is do for a call that opens a file. If the call is abandoned, undo gets the file.
+func (d *directory) open(ctx context.Context, call func() (*os.File, error), undo func(*os.File)) (*os.File, error) {
+	var file *os.File
+	done := d.start(ctx, func() (err error) {
+		file, err = call()
+		return err
+	})
+	select {
+	case err := <-done:
+		return file, err
+	case <-ctx.Done():
+		go func() {
+			if <-done == nil {
+				undo(file)
+			}
+		}()
+		return nil, fmt.Errorf("store %s: %w", d.root, ctx.Err())
+	}
+}
+
+// release runs undo even if ctx has ended, but waits for it only until then.
+func (d *directory) release(ctx context.Context, file *os.File, undo func(*os.File)) {
+	done := make(chan error)
+	go func() {
+		undo(file)
+		close(done)
+	}()
+	_ = d.wait(ctx, done)
+}
+
+// explain adds the next step to an error from the file system.
+func (d *directory) explain(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
+		return fault.New(fault.NoRoom, "the store is full (%w): free space or raise the quota, unpin checkpoints, or lower --keep-durable", err)
+	case errors.Is(err, fs.ErrPermission), errors.Is(err, syscall.EROFS):
+		return fault.New(fault.Denied, "no access to the store (%w): run as its owner, or give --store a directory that you can write", err)
+	case errors.Is(err, syscall.ENOTDIR):
+		return fault.New(fault.Invalid, "%w: check that --store names a directory", err)
+	}
+	return err
+}
+
+// checkRoot fails if the root has vanished.
+func (d *directory) checkRoot() error {
+	_, err := os.Stat(d.root)
+	switch {
+	case err == nil:
+		d.seen.Store(true)
+	case !errors.Is(err, fs.ErrNotExist):
+		return err
+	case d.seen.Load():
+		return fault.New(fault.Unreachable, "store %s has vanished: check that its file system is mounted", d.root)
+	}
+	return nil
+}
+
+// found passes on the result of a lookup, unless it failed because the whole store is gone.
+func (d *directory) found(err error) error {
+	if err == nil {
+		d.seen.Store(true)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		if gone := d.checkRoot(); gone != nil {
+			return gone
+		}
+	}
+	return err
+}
+
+func (d *directory) path(key string) string { return filepath.Join(d.root, key) }
+
+func (d *directory) Location(ctx context.Context) (string, error) {
+	var location string
+	if err := d.do(ctx, func() (err error) {
+		location, err = resolve(d.root)
+		return err
+	}); err != nil {
+		return "", err
+	}
+	return location, nil
+}
+
+// resolve follows the links in as much of path as exists.
+func resolve(path string) (string, error) {
+	resolved, err := filepath.EvalSymlinks(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		resolved, err = resolve(filepath.Dir(path))
+		resolved = filepath.Join(resolved, filepath.Base(path))
+	}
+	return resolved, err
+}
+
+func (d *directory) Put(ctx context.Context, key string, body io.Reader) error {
+	return d.write(ctx, key, body, os.Rename)
+}
+
+func (d *directory) Create(ctx context.Context, key string, data []byte) error {
+	return d.write(ctx, key, bytes.NewReader(data), link)
+}
+
+func (d *directory) Get(ctx context.Context, key string) ([]byte, error) {
+	if err := checkKey(key); err != nil {
+		return nil, err
+	}
+	var data []byte
+	if err := d.do(ctx, func() (err error) {
+		data, err = os.ReadFile(d.path(key))
+		return d.found(err)
+	}); err != nil {
+		return nil, err
+	}
+	return data, nil
+}
+
+func (d *directory) List(ctx context.Context, dir string) ([]string, error) {
+	if err := checkDir(dir); err != nil {
+		return nil, err
+	}
+	var entries []fs.DirEntry
+	if err := d.do(ctx, func() (err error) {
+		entries, err = os.ReadDir(d.path(dir))
+		return ignoreMissing(d.found(err))
+	}); err != nil {
+		return nil, err
+	}
+	var names []string
+	for _, entry := range entries {
+		if entry.IsDir() {
+			names = append(names, entry.Name()+"/")
+		} else if !isUnfinished(entry.Name()) {
+			names = append(names, entry.Name())
+		}
+	}
+	slices.Sort(names)
+	return names, nil
+}
+
+func (d *directory) Delete(ctx context.Context, key string) error {
+	name, isDir := strings.CutSuffix(key, "/")
+	if err := checkKey(name); err != nil {
+		return err
+	}
+	remove := syscall.Unlink
+	if isDir {
+		remove = removeDir
+	}
+	return d.do(ctx, func() error {
+		path := d.path(name)
+		if err := remove(path); err != nil {
+			return ignoreMissing(d.found(&fs.PathError{Op: "delete", Path: path, Err: err}))
+		}
+		return ignoreMissing(syncDir(filepath.Dir(path)))
+	})
+}
+
+func removeDir(path string) error {
+	entries, err := os.ReadDir(path)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if isUnfinished(entry.Name()) {
+			if err := ignoreMissing(os.Remove(filepath.Join(path, entry.Name()))); err != nil {
+				return err
+			}
+		}
+	}
+	// ErrExist matches both codes that POSIX allows for a directory that is not empty.
+	if err := syscall.Rmdir(path); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
+}
+
+func ignoreMissing(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+func (d *directory) Close() error { return nil }

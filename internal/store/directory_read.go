@@ -1,0 +1,97 @@
+package store
+
+import (
+	"context"
+	"io"
+	"io/fs"
+	"os"
+
+	"halyard.example/kedge/internal/fault"
+)
+
+func (d *directory) Read(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
+	if err := checkKey(key); err != nil {
+		return nil, err
+	}
+	if length < 0 {
+		return nil, fault.New(fault.Invalid, "read %s: the length is negative", key)
+	}
+	var size int64
+	file, err := d.open(ctx, func() (*os.File, error) {
+		file, err := os.Open(d.path(key))
+		if err := d.found(err); err != nil {
+			return nil, err
+		}
+		if size, err = file.Seek(0, io.SeekEnd); err != nil {
+			file.Close()
+			return nil, err
+		}
+		return file, nil
+	}, closeFile)
+	if err != nil {
+		return nil, err
+	}
+	if offset < 0 {
+		offset = max(0, size+offset)
+	}
+	return &fileReader{ctx: ctx, dir: d, file: file, offset: offset, left: min(length, size-offset)}, nil
+}
+
+func closeFile(file *os.File) { file.Close() }
+
+// fileReader reads through a block of its own, so that a read abandoned in a
+// hung file system cannot write to the caller's memory later.
+type fileReader struct {
+	ctx          context.Context
+	dir          *directory
+	file         *os.File
+	offset, left int64
+	buf          *block
+	unread       []byte
+	err          error
+}
+
+func (r *fileReader) Read(p []byte) (int, error) {
+	if len(r.unread) == 0 && r.err == nil {
+		r.err = r.next()
+	}
+	if r.err != nil {
+		return 0, r.err
+	}
+	n := copy(p, r.unread)
+	r.unread = r.unread[n:]
+	return n, nil
+}
+
+func (r *fileReader) next() error {
+	if r.left <= 0 {
+		return io.EOF
+	}
+	if r.buf == nil {
+		r.buf = blocks.Get().(*block)
+	}
+	part := r.buf[:min(r.left, blockBytes)]
+	if err := r.dir.do(r.ctx, func() error {
+		_, err := r.file.ReadAt(part, r.offset)
+		if err == io.EOF {
+			return io.ErrUnexpectedEOF
+		}
+		return err
+	}); err != nil {
+		r.buf = nil
+		return err
+	}
+	r.unread = part
+	r.offset += int64(len(part))
+	r.left -= int64(len(part))
+	return nil
+}
+
+func (r *fileReader) Close() error {
+	if r.buf != nil {
+		blocks.Put(r.buf)
+	}
+	r.buf, r.unread, r.err = nil, nil, fs.ErrClosed
+	r.dir.release(r.ctx, r.file, closeFile)
+	return nil
+}

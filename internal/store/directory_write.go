@@ -1,0 +1,192 @@
+package store
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	blockBytes = 2 << 20
+	alignBytes = 64 << 10 // O_DIRECT needs at most a page, and the largest pages are this size.
+)
+
+type block [blockBytes]byte
+
+var blocks = sync.Pool{New: func() any {
+	b := make([]byte, blockBytes+alignBytes)
+	return (*block)(b[-uintptr(unsafe.Pointer(&b[0]))%alignBytes:])
+}}
+
+// write copies body to a temporary file, syncs it, and has publish give it its
+// name. Only the caller's goroutine reads body, so it is free once write returns.
+func (d *directory) write(ctx context.Context, key string, body io.Reader, publish func(from, to string) error) error {
+	if err := checkKey(key); err != nil {
+		return err
+	}
+	path := d.path(key)
+	temp := filepath.Join(filepath.Dir(path), unfinishedPrefix+rand.Text())
+	file, err := d.open(ctx, func() (*os.File, error) { return d.createFile(temp) }, discard)
+	if err != nil {
+		return err
+	}
+	defer d.release(ctx, file, discard)
+	if err := d.copy(ctx, file, body); err != nil {
+		return err
+	}
+	return d.do(ctx, func() error {
+		if err := errors.Join(file.Sync(), file.Close()); err != nil {
+			return err
+		}
+		// After a long sync, the caller may have given up and written something newer.
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		err := publish(temp, path)
+		// The loser of a Create acts on the winner's file, so that must be durable too.
+		if err == nil || errors.Is(err, fs.ErrExist) {
+			if err := d.syncParents(path); err != nil {
+				return err
+			}
+		}
+		return err
+	})
+}
+
+func discard(temp *os.File) {
+	temp.Close()
+	os.Remove(temp.Name())
+}
+
+func (d *directory) createFile(path string) (file *os.File, err error) {
+	if err := d.checkRoot(); err != nil {
+		return nil, err
+	}
+	if !d.seen.Load() {
+		if err := createRoot(d.root); err != nil {
+			return nil, err
+		}
+		d.seen.Store(true)
+	}
+	// A Delete may remove the empty directory between the two steps.
+	for range 10 {
+		if err = os.MkdirAll(filepath.Dir(path), 0o700); err == nil {
+			file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+		}
+		if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrExist) {
+			break
+		}
+	}
+	return file, err
+}
+
+// createRoot makes path and its missing parents, and syncs the entry of each.
+func createRoot(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := createRoot(filepath.Dir(path)); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return syncDir(filepath.Dir(path))
+}
+
+// copy reads one block while it writes the last.
+func (d *directory) copy(ctx context.Context, file *os.File, body io.Reader) error {
+	var writing <-chan error
+	for first, last := true, false; !last; first = false {
+		buf := blocks.Get().(*block)
+		n, err := fill(buf[:], body)
+		if err != nil {
+			return err
+		}
+		if !first {
+			if err := d.wait(ctx, writing); err != nil {
+				return err
+			}
+		}
+		last = n < blockBytes
+		// Whole blocks bypass the page cache, which a bundle would only flood.
+		direct, changed := !last, first != last
+		writing = d.start(ctx, func() error {
+			defer blocks.Put(buf)
+			if changed {
+				setDirect(file, direct)
+			}
+			_, err := file.Write(buf[:n])
+			return err
+		})
+	}
+	return d.wait(ctx, writing)
+}
+
+// fill differs from io.ReadFull in that it tells the end of r from an
+// io.ErrUnexpectedEOF of r's own, which marks a truncated body.
+func fill(buf []byte, r io.Reader) (n int, err error) {
+	for n < len(buf) && err == nil {
+		var more int
+		more, err = r.Read(buf[n:])
+		n += more
+	}
+	if err == io.EOF {
+		err = nil
+	}
+	return n, err
+}
+
+// setDirect switches O_DIRECT. A file system that refuses goes on using its cache.
+func setDirect(file *os.File, on bool) {
+	flags := 0
+	if on {
+		flags = unix.O_DIRECT
+	}
+	if conn, err := file.SyscallConn(); err == nil {
+		_ = conn.Control(func(fd uintptr) { _, _ = unix.FcntlInt(fd, unix.F_SETFL, flags) })
+	}
+}
+
+// link is an exclusive rename that works on every shared file system.
+func link(from, to string) error {
+	err := os.Link(from, to)
+	if errors.Is(err, fs.ErrExist) {
+		// NFS reports this of our own link if it had to send the request twice.
+		a, errA := os.Stat(from)
+		b, errB := os.Stat(to)
+		if errA != nil || errB != nil || !os.SameFile(a, b) {
+			return &fs.PathError{Op: "create", Path: to, Err: fs.ErrExist}
+		}
+		return nil
+	}
+	return err
+}
+
+// syncParents syncs every directory up to the root, since another writer may
+// have made one and not yet synced it.
+func (d *directory) syncParents(path string) error {
+	for path != d.root {
+		path = filepath.Dir(path)
+		if err := syncDir(path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}

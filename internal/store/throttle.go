@@ -1,0 +1,147 @@
+package store
+
+import (
+	"context"
+	"io"
+	"math"
+	"sync"
+	"time"
+)
+
+const (
+	// turnBytes is what a transfer moves before it queues again. Its first turn
+	// skips the queue, so a lease or a log entry never waits behind bundles.
+	turnBytes = 64 << 10
+	// catchUp is how much unused time running transfers may make up for. Without
+	// it every late timer would be lost bandwidth. An idle store saves up nothing.
+	catchUp = 50 * time.Millisecond
+)
+
+// Counters tell what a server has done since it started. Bundle bytes are those
+// of Put and Read below a directory; leases and log entries use other calls or the top level.
+type Counters struct {
+	BytesRead    int64         `json:"bytes_read"`
+	BytesWritten int64         `json:"bytes_written"`
+	Operations   int64         `json:"operations"`
+	Busy         time.Duration `json:"busy_ns"`      // with a transfer past its first turn
+	PeakClients  int           `json:"peak_clients"` // such transfers at once
+}
+
+// throttle shares one budget of bytes, and one of operations, among all clients.
+// Each budget is the time until which it is booked.
+type throttle struct {
+	rate   int64
+	opCost time.Duration
+	knee   int
+
+	mu                    sync.Mutex
+	bulk, first, metadata time.Time
+	clients               int
+	busySince             time.Time
+	counters              Counters
+}
+
+// operate waits for one file operation. They are served one at a time.
+func (t *throttle) operate(ctx context.Context) error {
+	t.mu.Lock()
+	t.counters.Operations++
+	t.metadata = later(t.metadata, time.Now()).Add(t.opCost)
+	until := t.metadata
+	t.mu.Unlock()
+	return sleepUntil(ctx, until)
+}
+
+// book returns the time at which n more bytes have passed. The caller holds mu.
+func (t *throttle) book(n int, first bool) time.Time {
+	now := time.Now()
+	if t.rate == 0 {
+		return now
+	}
+	seconds := float64(n) / float64(t.rate)
+	if t.knee > 0 && t.clients > t.knee {
+		seconds *= math.Sqrt(float64(t.clients) / float64(t.knee))
+	}
+	cost := time.Duration(seconds * float64(time.Second))
+	t.bulk = later(t.bulk, now.Add(-catchUp)).Add(cost)
+	if first {
+		t.first = later(t.first, now).Add(cost)
+		return t.first
+	}
+	return t.bulk
+}
+
+func (t *throttle) snapshot() Counters {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	counters := t.counters
+	if t.clients > 0 {
+		counters.Busy += time.Since(t.busySince)
+	}
+	return counters
+}
+
+// transfer is a reader that spends the budget.
+type transfer struct {
+	ctx      context.Context
+	throttle *throttle
+	from     io.Reader
+	count    *int64 // in throttle.counters, or nil
+	moved    int64
+	bulk     bool
+}
+
+func (r *transfer) Read(p []byte) (int, error) {
+	n, err := r.from.Read(p[:min(len(p), turnBytes)])
+	if n == 0 {
+		return 0, err
+	}
+	r.moved += int64(n)
+	t := r.throttle
+	t.mu.Lock()
+	if !r.bulk && r.moved > turnBytes {
+		r.bulk = true
+		if t.clients++; t.clients == 1 {
+			t.busySince = time.Now()
+			t.bulk = later(t.bulk, t.busySince)
+		}
+		t.counters.PeakClients = max(t.counters.PeakClients, t.clients)
+	}
+	if r.count != nil {
+		*r.count += int64(n)
+	}
+	until := t.book(n, !r.bulk)
+	t.mu.Unlock()
+	if err := sleepUntil(r.ctx, until); err != nil {
+		return 0, err
+	}
+	return n, err
+}
+
+func (r *transfer) end() {
+	if !r.bulk {
+		return
+	}
+	t := r.throttle
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.clients--; t.clients == 0 {
+		t.counters.Busy += time.Since(t.busySince)
+	}
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+func sleepUntil(ctx context.Context, until time.Time) error {
+	if wait := time.Until(until); wait > 0 {
+		select {
+		case <-time.After(wait):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
