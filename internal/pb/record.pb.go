@@ -390,6 +390,7 @@ type DurableEntry struct {
 	Dir           string                 `protobuf:"bytes,2,opt,name=dir,proto3" json:"dir,omitempty"` // holds the manifest and the bundles
 	Lost          bool                   `protobuf:"varint,3,opt,name=lost,proto3" json:"lost,omitempty"`
 	PassedOver    bool                   `protobuf:"varint,4,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
+	StoredBytes   int64                  `protobuf:"varint,5,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -452,16 +453,23 @@ func (x *DurableEntry) GetPassedOver() bool {
 	return false
 }
 
+func (x *DurableEntry) GetStoredBytes() int64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
 // Ledger is one entry of the store log. Each entry holds the whole state, so
 // the highest-numbered one is all that a reader needs.
 type Ledger struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Number           uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	Epoch            uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Claim            bool                   `protobuf:"varint,3,opt,name=claim,proto3" json:"claim,omitempty"`      // this entry started the epoch
-	Claimant         string                 `protobuf:"bytes,4,opt,name=claimant,proto3" json:"claimant,omitempty"` // control address of the agent that started the epoch
-	Nonce            uint64                 `protobuf:"fixed64,5,opt,name=nonce,proto3" json:"nonce,omitempty"`     // tells rival claims apart
-	Location         string                 `protobuf:"bytes,6,opt,name=location,proto3" json:"location,omitempty"` // of the store, when the epoch started
+	Claims           []uint64               `protobuf:"varint,3,rep,packed,name=claims,proto3" json:"claims,omitempty"` // the entries that started an epoch; they are never deleted
+	Claimant         string                 `protobuf:"bytes,4,opt,name=claimant,proto3" json:"claimant,omitempty"`     // control address of the agent that started the epoch
+	Nonce            uint64                 `protobuf:"fixed64,5,opt,name=nonce,proto3" json:"nonce,omitempty"`         // tells rival claims apart
+	Location         string                 `protobuf:"bytes,6,opt,name=location,proto3" json:"location,omitempty"`     // of the store, when the epoch started
 	Allocation       string                 `protobuf:"bytes,7,opt,name=allocation,proto3" json:"allocation,omitempty"`
 	Roster           []*Member              `protobuf:"bytes,8,rep,name=roster,proto3" json:"roster,omitempty"`
 	RosterAllocation string                 `protobuf:"bytes,9,opt,name=roster_allocation,json=rosterAllocation,proto3" json:"roster_allocation,omitempty"`
@@ -474,6 +482,7 @@ type Ledger struct {
 	Pins             []uint64               `protobuf:"varint,16,rep,packed,name=pins,proto3" json:"pins,omitempty"`
 	Unpinned         []uint64               `protobuf:"varint,17,rep,packed,name=unpinned,proto3" json:"unpinned,omitempty"` // taken with KEDGE_PIN and unpinned since
 	Gaps             []*Gap                 `protobuf:"bytes,18,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	Cluster          uint64                 `protobuf:"fixed64,19,opt,name=cluster,proto3" json:"cluster,omitempty"` // random; a copy of the store gets a new one
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -522,11 +531,11 @@ func (x *Ledger) GetEpoch() uint64 {
 	return 0
 }
 
-func (x *Ledger) GetClaim() bool {
+func (x *Ledger) GetClaims() []uint64 {
 	if x != nil {
-		return x.Claim
+		return x.Claims
 	}
-	return false
+	return nil
 }
 
 func (x *Ledger) GetClaimant() string {
@@ -634,6 +643,13 @@ func (x *Ledger) GetGaps() []*Gap {
 	return nil
 }
 
+func (x *Ledger) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
+}
+
 // Lease is rewritten by the leader of an epoch for as long as it leads.
 type Lease struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -727,17 +743,18 @@ const file_record_proto_rawDesc = "" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\"3\n" +
 	"\x03Gap\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
-	"\x06before\x18\x02 \x01(\x04R\x06before\"e\n" +
+	"\x06before\x18\x02 \x01(\x04R\x06before\"\x88\x01\n" +
 	"\fDurableEntry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\tR\x03dir\x12\x12\n" +
 	"\x04lost\x18\x03 \x01(\bR\x04lost\x12\x1f\n" +
 	"\vpassed_over\x18\x04 \x01(\bR\n" +
-	"passedOver\"\xf6\x03\n" +
+	"passedOver\x12!\n" +
+	"\fstored_bytes\x18\x05 \x01(\x03R\vstoredBytes\"\x92\x04\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05claim\x18\x03 \x01(\bR\x05claim\x12\x1a\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06claims\x18\x03 \x03(\x04R\x06claims\x12\x1a\n" +
 	"\bclaimant\x18\x04 \x01(\tR\bclaimant\x12\x14\n" +
 	"\x05nonce\x18\x05 \x01(\x06R\x05nonce\x12\x1a\n" +
 	"\blocation\x18\x06 \x01(\tR\blocation\x12\x1e\n" +
@@ -756,7 +773,8 @@ const file_record_proto_rawDesc = "" +
 	"\x04pins\x18\x10 \x03(\x04R\x04pins\x12\x1a\n" +
 	"\bunpinned\x18\x11 \x03(\x04R\bunpinned\x12\x1e\n" +
 	"\x04gaps\x18\x12 \x03(\v2\n" +
-	".kedge.GapR\x04gaps\"M\n" +
+	".kedge.GapR\x04gaps\x12\x18\n" +
+	"\acluster\x18\x13 \x01(\x06R\acluster\"M\n" +
 	"\x05Lease\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04beat\x18\x02 \x01(\x04R\x04beat\x12\x1c\n" +

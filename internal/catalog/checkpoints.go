@@ -1,0 +1,88 @@
+package catalog
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"halyard.example/kedge/internal/ledger"
+	"halyard.example/kedge/internal/pb"
+)
+
+// commit gives a record the next ID. Nobody is told until it is saved.
+func (c Catalog) commit(op *pb.Entry_Commit) {
+	c.LastId++
+	k := &pb.Checkpoint{Record: proto.CloneOf(op.Record), Version: c.Version, Branches: op.Branches}
+	k.Record.Id = c.LastId
+	if source := c.Find(op.CopyOf); source == nil {
+		c.Run.SettledSeq, c.Run.Branches = k.Record.Seq, false
+	} else if source.Manifest {
+		k.Dir, k.InStore, k.StoredBytes = source.Dir, slices.Clone(source.InStore), source.StoredBytes
+	}
+	c.Checkpoints = append(c.Checkpoints, k)
+}
+
+func (c Catalog) save(k *pb.Checkpoint) {
+	k.Saved = true
+	record := k.Record
+	c.nameJob(record)
+	if record.Pin {
+		c.pin(record.Id)
+	}
+	if k.Branches {
+		c.Next.Gaps, c.NextChanged = append(c.Next.Gaps, &pb.Gap{After: record.Parent, Before: record.Id}), true
+		for _, other := range c.Checkpoints {
+			other.PassedOver = other.PassedOver || c.inGap(other.Record.Id)
+		}
+	}
+	if c.Run != nil && c.Run.Number == record.Run {
+		c.Run.Chosen = 0
+		c.setOutcome(&pb.Outcome{Seq: record.Seq, Step: record.Step, Id: record.Id})
+	}
+}
+
+func (c Catalog) nameJob(record *pb.Record) {
+	if c.Next.Job == "" {
+		c.Next.Job, c.Next.Size, c.NextChanged = record.Job, record.Size, true
+	}
+}
+
+func (c Catalog) inGap(id uint64) bool {
+	return slices.ContainsFunc(c.Next.Gaps, func(g *pb.Gap) bool { return g.After < id && id < g.Before })
+}
+
+// Adoptable reports whether a record from a node's disk is news to this epoch.
+func (c Catalog) Adoptable(record *pb.Record) bool {
+	id, next := record.Id, c.Next
+	fits := next.Job == "" || next.Job == record.Job && next.Size == record.Size
+	return fits && EpochOf(id) < c.Epoch() && id > next.ResetAt && c.Find(id) == nil && !slices.Contains(c.Collected, id)
+}
+
+// adopt takes in a record of an earlier epoch. It may never have been reported
+// saved, so its own parent passes nothing over: only the store log's gaps do.
+func (c Catalog) adopt(record *pb.Record) {
+	i, _ := c.position(record.Id)
+	c.Checkpoints = slices.Insert(c.Checkpoints, i, &pb.Checkpoint{Record: record, Saved: true, PassedOver: c.inGap(record.Id)})
+	c.nameJob(record)
+	if record.Pin && !slices.Contains(c.Next.Unpinned, record.Id) {
+		c.pin(record.Id)
+	}
+}
+
+func (c Catalog) startDrain(drain *pb.Drain) {
+	c.Drain = drain
+	if k := c.Find(drain.Id); k != nil && k.Dir == "" {
+		c.Serial++
+		k.Dir, k.InStore = ledger.Dir(drain.Id, c.Serial), make([]bool, len(k.Record.Bundles))
+	}
+}
+
+// collect forgets a checkpoint. If it was durable, the next store log entry is its tombstone.
+func (c Catalog) collect(id uint64) {
+	i, _ := c.position(id)
+	c.NextChanged = c.NextChanged || c.Checkpoints[i].Manifest
+	c.Checkpoints = slices.Delete(c.Checkpoints, i, i+1)
+	if EpochOf(id) < c.Epoch() {
+		c.Collected = append(c.Collected, id)
+	}
+}

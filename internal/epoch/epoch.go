@@ -1,0 +1,176 @@
+// Package epoch decides when an agent that has no leader starts a cluster of
+// its own, and starts it. A claim is always safe, because the new epoch serves
+// nothing until the old one cannot; the lease only keeps claims rare.
+package epoch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"halyard.example/kedge/internal/catalog"
+	"halyard.example/kedge/internal/fault"
+	"halyard.example/kedge/internal/ledger"
+	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/store"
+)
+
+// Watcher follows the store log and the lease for one agent. It compares no
+// clocks: a lease has lapsed when this agent has seen it stand still for long enough.
+type Watcher struct {
+	Store store.Store
+	Hello *pb.Hello
+	Rand  *rand.Rand
+
+	location string
+	entry    *pb.Ledger
+	lease    *pb.Lease
+	lapsesAt time.Time // zero unless every look since the lease last moved has succeeded
+}
+
+// View is the result of one look at the store.
+type View struct {
+	Entry     *pb.Ledger      // of the epoch to join; nil if there is none for this agent yet
+	Addresses []string        // where its leader may be
+	Claimed   catalog.Catalog // set if this agent has just started that epoch
+}
+
+// leaseTime is how long a lease lasts. Large clusters get longer, as their
+// leader can be busy for seconds while everyone connects.
+func leaseTime(nodes int) time.Duration {
+	return 3*time.Second + time.Duration(min(nodes, 4000))*5*time.Millisecond
+}
+
+// Forget restarts the wait for the lease, after a time of not looking.
+func (w *Watcher) Forget() { w.lapsesAt = time.Time{} }
+
+// Look reads the store, and claims an epoch if the last one's lease has lapsed.
+// An error with the code fault.Denied is final.
+func (w *Watcher) Look(ctx context.Context, now time.Time) (View, error) {
+	before := w.lease
+	moved, err := w.read(ctx)
+	if err != nil {
+		w.Forget()
+		return View{}, err
+	}
+	ours := w.entry.Allocation == w.Hello.Allocation
+	if moved || w.lapsesAt.IsZero() {
+		nodes := max(len(w.entry.Roster), int(w.Hello.Settings.GetNodes()))
+		// The jitter lets one claim become visible before the others are tried.
+		w.lapsesAt = now.Add(leaseTime(nodes) + time.Duration(w.Rand.Int64N(int64(leaseTime(nodes)/8))))
+	}
+	switch {
+	case w.entry.Location != w.location, now.After(w.lapsesAt):
+		return w.claim(ctx)
+	case ours:
+		return View{Entry: w.entry, Addresses: w.lease.Addresses}, nil
+	case before != nil && before.Beat != w.lease.Beat:
+		return View{}, fault.New(fault.Denied, "the store is in use by allocation %q, and this agent belongs to %q: stop that one first, or use another store",
+			w.entry.Allocation, w.Hello.Allocation)
+	}
+	return View{}, nil
+}
+
+// read refreshes the entry and the lease, and reports whether either has changed.
+func (w *Watcher) read(ctx context.Context) (moved bool, err error) {
+	if w.location == "" {
+		if w.location, err = w.Store.Location(ctx); err != nil {
+			return false, err
+		}
+	}
+	top, err := ledger.Top(ctx, w.Store)
+	if err != nil {
+		return false, err
+	}
+	if top < w.entry.GetNumber() {
+		return false, fmt.Errorf("the store log went back from entry %d to %d: if the store was replaced, restart the agents", w.entry.Number, top)
+	}
+	if moved = w.entry == nil || top != w.entry.Number; moved {
+		entry, err := ledger.ReadEntry(ctx, w.Store, top)
+		if errors.Is(err, ledger.ErrDamaged) {
+			return false, fmt.Errorf("%w: run `kedge recover` to go on from the entry before", err)
+		} else if err != nil {
+			return false, err
+		}
+		w.entry = entry
+	}
+	lease, err := ledger.ReadLease(ctx, w.Store, w.entry)
+	if err != nil {
+		return false, err
+	}
+	moved = moved || !proto.Equal(lease, w.lease)
+	w.lease = lease
+	return moved, nil
+}
+
+func (w *Watcher) claim(ctx context.Context) (View, error) {
+	claim := successor(w.entry, w.entry.Number+1, w.Rand)
+	claim.Claimant, claim.Allocation = w.Hello.ControlAddress, w.Hello.Allocation
+	if claim.Location != w.location {
+		claim.Location, claim.Cluster, claim.Roster = w.location, w.Rand.Uint64(), nil
+	}
+	manifests := map[uint64]*pb.Record{}
+	for _, d := range claim.Durable {
+		record, err := ledger.ReadManifest(ctx, w.Store, d)
+		if err == nil {
+			manifests[d.Id] = record
+		} else if !errors.Is(err, ledger.ErrDamaged) && !errors.Is(err, fs.ErrNotExist) {
+			return View{}, err
+		}
+	}
+	if err := appendClaim(ctx, w.Store, claim); errors.Is(err, ledger.ErrFenced) {
+		return View{}, nil
+	} else if err != nil {
+		return View{}, err
+	}
+	return View{Entry: claim, Addresses: []string{claim.Claimant}, Claimed: catalog.New(claim, manifests)}, nil
+}
+
+// successor returns a claim that follows entry. Any entry between the two may
+// have been a claim as well.
+func successor(entry *pb.Ledger, number uint64, random *rand.Rand) *pb.Ledger {
+	claim := proto.CloneOf(entry)
+	for n := entry.Number + 1; n <= number; n++ {
+		claim.Claims = append(claim.Claims, n)
+		claim.Epoch++
+	}
+	claim.Number, claim.Nonce = number, random.Uint64()
+	return claim
+}
+
+func appendClaim(ctx context.Context, st store.Store, claim *pb.Ledger) error {
+	if err := ledger.Append(ctx, st, claim); err != nil {
+		return err
+	}
+	// A claimant that slept can find its number free only because the log was compacted.
+	top, err := ledger.Top(ctx, st)
+	if err == nil && top != claim.Number {
+		return ledger.ErrFenced
+	}
+	return err
+}
+
+// Salvage gets a store going whose newest log entry and its copy are both
+// damaged, by repeating the newest good one. It reports whether it had to.
+func Salvage(ctx context.Context, st store.Store, random *rand.Rand) (bool, error) {
+	top, err := ledger.Top(ctx, st)
+	if err != nil {
+		return false, err
+	}
+	for n := top; ; n-- {
+		entry, err := ledger.ReadEntry(ctx, st, n)
+		switch {
+		case err == nil && n == top:
+			return false, nil
+		case err == nil:
+			return true, appendClaim(ctx, st, successor(entry, top+1, random))
+		case !errors.Is(err, ledger.ErrDamaged):
+			return false, fmt.Errorf("no good entry is left in the store log: %w", err)
+		}
+	}
+}

@@ -1,0 +1,75 @@
+// Package ledger reads and writes what must outlive a cluster: the store log,
+// manifests and leases. docs/format.md gives the layout.
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"google.golang.org/protobuf/proto"
+
+	"halyard.example/kedge/internal/store"
+)
+
+// A sealed file is magic, a little-endian uint32 version, one protobuf message,
+// and the SHA-256 of all that.
+const (
+	magic      = "KEDGEMSG"
+	version    = 1
+	headerSize = len(magic) + 4
+	twinSuffix = ".copy"
+)
+
+// ErrDamaged marks a file that is present but does not verify.
+var ErrDamaged = errors.New("damaged")
+
+// Seal returns m as a sealed file.
+func Seal(m proto.Message) []byte {
+	data, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(binary.LittleEndian.AppendUint32([]byte(magic), version), m)
+	if err != nil {
+		panic(err) // only invalid UTF-8, which could not have reached us over gRPC
+	}
+	sum := sha256.Sum256(data)
+	return append(data, sum[:]...)
+}
+
+// Unseal verifies a sealed file and decodes it into m.
+func Unseal(data []byte, m proto.Message) error {
+	end := len(data) - sha256.Size
+	if end < headerSize || !bytes.HasPrefix(data, []byte(magic)) || sha256.Sum256(data[:end]) != [sha256.Size]byte(data[end:]) {
+		return ErrDamaged
+	}
+	if v := binary.LittleEndian.Uint32(data[len(magic):]); v != version {
+		return fmt.Errorf("format version %d is not %d: use the release of Kedge that wrote it, or a later one", v, version)
+	}
+	if err := proto.Unmarshal(data[headerSize:end], m); err != nil {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return nil
+}
+
+// readTwins decodes key into m, or its twin if key is missing, damaged or not
+// what belongs there. Both are small next to the data that depends on them.
+func readTwins(ctx context.Context, st store.Store, key string, m proto.Message, belongs func() bool) error {
+	result := fs.ErrNotExist
+	for _, k := range []string{key, key + twinSuffix} {
+		data, err := st.Get(ctx, k)
+		if err == nil {
+			err = Unseal(data, m)
+		}
+		switch {
+		case err == nil && belongs():
+			return nil
+		case err == nil, errors.Is(err, ErrDamaged):
+			result = ErrDamaged
+		case !errors.Is(err, fs.ErrNotExist):
+			return fmt.Errorf("read %s: %w", k, err)
+		}
+	}
+	return fmt.Errorf("read %s: %w", key, result)
+}
