@@ -47,11 +47,11 @@ func EnsureSecret(ctx context.Context, file string) (string, error) {
 	return readSecret(file)
 }
 
-func secretFromEnv() (string, error) {
-	if secret := os.Getenv(SecretEnv); secret != "" {
+func findSecret(file string) (string, error) {
+	if secret := os.Getenv(SecretEnv); file == "" && secret != "" {
 		return secret, nil
 	}
-	if file := os.Getenv(SecretFileEnv); file != "" {
+	if file = cmp.Or(file, os.Getenv(SecretFileEnv)); file != "" {
 		return readSecret(file)
 	}
 	return "", fault.New(fault.Invalid, "a kedge:// store needs its secret: set %s to the server's --secret-file, or %s to the text in it", SecretFileEnv, SecretEnv)

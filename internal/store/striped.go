@@ -19,9 +19,10 @@ import (
 const scheme = "kedge://"
 
 // Dial is Open for kedge://host:port[,host:port...]. An empty secret is taken
-// from the environment.
+// from the file that a final ?secret-file=PATH names, or else from the environment.
 func Dial(url, secret string) (Store, error) {
 	list, ok := strings.CutPrefix(url, scheme)
+	list, secretFile, _ := strings.Cut(list, "?secret-file=")
 	var addresses []string
 	for address := range strings.SplitSeq(strings.TrimSuffix(list, "/"), ",") {
 		address = strings.TrimPrefix(strings.TrimSpace(address), scheme)
@@ -33,7 +34,7 @@ func Dial(url, secret string) (Store, error) {
 	}
 	if secret == "" {
 		var err error
-		if secret, err = secretFromEnv(); err != nil {
+		if secret, err = findSecret(secretFile); err != nil {
 			return nil, err
 		}
 	}

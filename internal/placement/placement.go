@@ -1,0 +1,111 @@
+// Package placement chooses nodes: holders of copies, voters and spares. Its
+// functions are pure, and their results do not depend on the order of the nodes.
+package placement
+
+import (
+	"cmp"
+	"container/heap"
+	"slices"
+)
+
+// Node is a live node. Names are unique.
+type Node struct {
+	Name     string
+	Domain   string
+	Bytes    int64 // its own state; 0 for a spare
+	Diskless bool
+}
+
+// Spread returns n names, or all if there are fewer, as evenly spread over
+// domains as can be. Within that it keeps as many of current as it can, earlier
+// ones first, and then prefers nodes with a disk.
+func Spread(nodes []Node, current []string, n int) []string {
+	seniority := make(map[string]int, len(current))
+	for i, name := range slices.Backward(current) {
+		seniority[name] = len(current) - i
+	}
+	nodes = slices.Clone(nodes)
+	slices.SortFunc(nodes, func(a, b Node) int {
+		return cmp.Or(seniority[b.Name]-seniority[a.Name], falseFirst(a.Diskless, b.Diskless), cmp.Compare(a.Name, b.Name))
+	})
+	// Round r holds each domain's r-th choice.
+	var rounds [][]string
+	taken := map[string]int{}
+	for _, node := range nodes {
+		r := taken[node.Domain]
+		taken[node.Domain]++
+		if r == len(rounds) {
+			rounds = append(rounds, nil)
+		}
+		rounds[r] = append(rounds[r], node.Name)
+	}
+	return slices.Concat(rounds...)[:max(0, min(n, len(nodes)))]
+}
+
+// Spare picks the spare to take over from dead; all holds the live nodes. It
+// prefers one with a disk, then dead's domain, which keeps racks paired, then
+// the domain with the fewest working nodes.
+func Spare(spares, all []Node, dead Node) (Node, bool) {
+	spares = slices.DeleteFunc(slices.Clone(spares), func(n Node) bool { return n.Name == dead.Name })
+	if len(spares) == 0 {
+		return Node{}, false
+	}
+	idle := map[string]bool{dead.Name: true}
+	for _, spare := range spares {
+		idle[spare.Name] = true
+	}
+	working := map[string]int{}
+	for _, node := range all {
+		if !idle[node.Name] {
+			working[node.Domain]++
+		}
+	}
+	return slices.MinFunc(spares, func(a, b Node) int {
+		return cmp.Or(
+			falseFirst(a.Diskless, b.Diskless),
+			falseFirst(a.Domain != dead.Domain, b.Domain != dead.Domain),
+			working[a.Domain]-working[b.Domain],
+			cmp.Compare(a.Name, b.Name))
+	}), true
+}
+
+func falseFirst(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case b:
+		return -1
+	}
+	return 1
+}
+
+// queue is a priority queue whose least item is items[0].
+type queue[T any] struct {
+	items []T
+	less  func(a, b T) bool
+	moved func(item T, index int) // optional
+}
+
+func (q *queue[T]) Len() int           { return len(q.items) }
+func (q *queue[T]) Less(i, j int) bool { return q.less(q.items[i], q.items[j]) }
+
+func (q *queue[T]) Swap(i, j int) {
+	q.items[i], q.items[j] = q.items[j], q.items[i]
+	if q.moved != nil {
+		q.moved(q.items[i], i)
+		q.moved(q.items[j], j)
+	}
+}
+
+func (q *queue[T]) Push(item any) {
+	q.items = append(q.items, item.(T))
+	q.Swap(len(q.items)-1, len(q.items)-1)
+}
+
+func (q *queue[T]) Pop() any {
+	last := q.items[len(q.items)-1]
+	q.items = q.items[:len(q.items)-1]
+	return last
+}
+
+func (q *queue[T]) pop() T { return heap.Pop(q).(T) }
