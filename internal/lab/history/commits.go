@@ -1,0 +1,160 @@
+package history
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
+// checkBytes holds each restored shard against the digests taken at the calls (promise 3).
+// A digest covers the run's name, so it tells which call a shard is from.
+func (c *checker) checkBytes() {
+	type shard struct {
+		rank   int
+		step   int64
+		digest string
+	}
+	taken := map[shard]*attempt{}
+	for _, e := range c.events[Checkpoint] {
+		taken[shard{e.Rank, e.Step, e.Digest}] = c.runs[e.Run].attempts[e.Step]
+	}
+	for _, e := range c.events[Restore] {
+		if !e.succeeded() {
+			continue
+		}
+		c.Restores++
+		if a := taken[shard{e.Rank, e.Step, e.Digest}]; a != nil {
+			c.bind(c.commits[e.ID], a, e)
+		} else {
+			c.fail(3, e.Return, "rank %d of run %s restored %d and got bytes that it never held at a call for step %d", e.Rank, e.Run, e.ID, e.Step)
+		}
+	}
+	for _, k := range c.byID {
+		if k.rollback == nil {
+			continue
+		}
+		if old := c.commits[k.rollback.From]; old != nil {
+			if k.step != old.step || k.attempt != nil && old.attempt != nil && k.attempt != old.attempt {
+				c.fail(3, k.saved, "%d was to be a rollback to %d, but holds other data", k.id, old.id)
+			}
+			k.attempt, k.born = cmp.Or(k.attempt, old.attempt), old.born
+		}
+	}
+
+	type result struct {
+		rank int
+		step int64
+	}
+	want := map[result]string{}
+	for _, e := range c.events[Reference] {
+		want[result{e.Rank, e.Step}] = e.Digest
+	}
+	for _, e := range c.events[Final] {
+		if digest, ok := want[result{e.Rank, e.Step}]; ok {
+			c.Finals++
+			if digest != e.Digest {
+				c.fail(3, e.Call, "rank %d ended step %d with digest %s, and an uninterrupted run with %s", e.Rank, e.Step, e.Digest, digest)
+			}
+		}
+	}
+}
+
+// own returns the attempt that k was the first to commit, if that is known.
+func (c *checker) own(k *commit) *attempt {
+	if k.rollback != nil {
+		return nil
+	}
+	// A rollback whose answer was lost may have made k.
+	for _, e := range c.events[Rollback] {
+		if old := c.commits[e.From]; !e.succeeded() && old != nil && old.step == k.step && old.id < k.id {
+			return nil
+		}
+	}
+	return k.attempt
+}
+
+// checkCommits judges what had to be true before each commit (promises 1 and 9).
+func (c *checker) checkCommits() {
+	if domains := slices.Compact(slices.Sorted(maps.Values(c.domains))); len(domains) == 1 && len(c.byID) > 0 {
+		c.fail(1, c.byID[0].saved, "%d was called saved with %s as the only domain", c.byID[0].id, domains[0])
+	}
+	for _, k := range c.byID {
+		a := c.own(k)
+		if a == nil {
+			continue
+		}
+		if len(a.calls) < a.run.size || c.before(k.saved, a.last) {
+			c.fail(1, k.saved, "%d was saved before all %d ranks of run %s had called for step %d", k.id, a.run.size, a.run.name, a.step)
+		}
+		if a.refusal != nil {
+			c.fail(7, k.saved, "%d was saved, but rank %d of run %s was told that step %d was skipped: %s",
+				k.id, a.refusal.Rank, a.run.name, a.step, a.refusal.Error)
+		}
+		for _, later := range c.runs {
+			if c.replaces(later, a.run) && c.before(later.fenced, a.last) {
+				c.fail(9, k.saved, "run %s committed %d, which it took after run %s had replaced it", a.run.name, k.id, later.name)
+				break
+			}
+		}
+	}
+}
+
+// replaces reports whether later certainly began after earlier was under way.
+func (c *checker) replaces(later, earlier *run) bool {
+	return later.fenced != forever && c.before(earlier.fenced, later.began)
+}
+
+// checkOrder checks that IDs only increase (promise 5).
+func (c *checker) checkOrder() {
+	var first *commit // of those with a higher ID, the first to be reported
+	next := map[*run]*commit{}
+	for _, k := range slices.Backward(c.byID) {
+		if k.id <= 0 || k.id >= 1<<53 {
+			c.fail(5, k.saved, "ID %d is not between 0 and 2^53", k.id)
+		}
+		var asked Time
+		if k.rollback != nil {
+			asked = k.rollback.Call
+		} else if a := c.own(k); a != nil {
+			asked = a.last
+			if n := next[a.run]; n != nil && n.step <= k.step {
+				c.fail(5, k.saved, "run %s has ID %d at step %d and ID %d at step %d", a.run.name, k.id, k.step, n.id, n.step)
+			}
+			next[a.run] = k
+		}
+		if first != nil && c.before(first.saved, asked) {
+			c.fail(5, k.saved, "ID %d was given out after the higher ID %d", k.id, first.id)
+		}
+		if first == nil || k.saved < first.saved {
+			first = k
+		}
+	}
+}
+
+// checkRounds checks that a run's ranks restore together (promise 3). A recording
+// rank restores successfully once at most, before its first checkpoint.
+func (c *checker) checkRounds() {
+	called := map[string]map[int]Time{}
+	for _, e := range c.events[Restore] {
+		if called[e.Run] == nil {
+			called[e.Run] = map[int]Time{}
+		}
+		called[e.Run][e.Rank] = cmp.Or(called[e.Run][e.Rank], e.Call)
+	}
+	started := map[string]*Event{}
+	for _, e := range slices.Concat(c.events[Restore], c.events[Probe]) {
+		restored := e.Op == Restore && e.succeeded()
+		if !restored && e.Code != None {
+			continue
+		}
+		other := started[e.Run]
+		if other == nil {
+			started[e.Run] = e
+			if calls := called[e.Run]; restored && (len(calls) < c.runs[e.Run].size || c.before(e.Return, slices.Max(slices.Collect(maps.Values(calls))))) {
+				c.fail(3, e.Return, "rank %d of run %s finished its restore before every rank had begun", e.Rank, e.Run)
+			}
+		} else if other.ID != e.ID {
+			c.fail(3, e.Return, "in run %s, rank %d started from %d and rank %d from %d", e.Run, other.Rank, other.ID, e.Rank, e.ID)
+		}
+	}
+}

@@ -1,0 +1,230 @@
+package history
+
+import (
+	"slices"
+)
+
+// harm sums up the faults that may have touched a checkpoint's copies.
+type harm struct {
+	gone      map[string]bool // domains that may have no usable copy
+	shaken    map[string]bool // those, and domains that may have lost what was not synced
+	store     bool            // the store's copy may be bad
+	storeAway bool
+}
+
+// tooMuch reports whether the harm is more than a saved checkpoint is promised to
+// survive. It has copies in two domains, one of them synced, so it takes the
+// loss of that domain and at least the memory of another.
+func (h harm) tooMuch() bool { return len(h.gone) > 0 && len(h.shaken) > 1 }
+
+// harmTo finds the faults that could keep k from someone who looked for it during e.
+func (c *checker) harmTo(k *commit, e *Event) harm {
+	// Repair makes up for lost copies. Only a verify is sure to find changed ones.
+	lostSince, changedSince := k.born, k.born
+	for _, r := range c.events[Repaired] {
+		if c.before(r.Return, e.Call) && slices.ContainsFunc(r.Entries, func(x Entry) bool { return x.ID == k.id && x.State != "lost" }) {
+			lostSince = r.Call
+			for _, v := range c.events[Verify] {
+				if v.succeeded() && v.Return < r.Call {
+					changedSince = max(changedSince, v.Call)
+				}
+			}
+		}
+	}
+	h := harm{gone: map[string]bool{}, shaken: map[string]bool{}}
+	for _, f := range c.events[Fault] {
+		if c.before(e.end(), f.Call) {
+			break
+		}
+		since := func(t Time) bool { return !c.before(f.end(), t) }
+		lost := f.Harm == Wipe || f.Harm == Kill && c.diskless[f.Node]
+		bad := lost && !c.before(f.Call, lostSince) || f.Harm == Corrupt && since(changedSince)
+		away := since(e.Call) && slices.Contains([]Harm{Kill, Wipe, Freeze, Cut}, f.Harm)
+		if f.Node == "" {
+			h.store, h.storeAway = h.store || bad, h.storeAway || away
+			continue
+		}
+		domain := c.domains[f.Node]
+		if bad || away {
+			h.gone[domain], h.shaken[domain] = true, true
+		} else if f.Harm == Kill && !c.before(f.Call, lostSince) {
+			h.shaken[domain] = true
+		}
+	}
+	return h
+}
+
+// mayMiss reports whether the promises allow k to be out of reach during e.
+func (c *checker) mayMiss(k *commit, e *Event) bool {
+	for _, w := range c.events[Whole] {
+		if w.ID == k.id && !c.before(e.Call, w.Call) && !c.before(w.end(), e.end()) {
+			return false
+		}
+	}
+	h := c.harmTo(k, e)
+	if c.before(k.durable, e.Call) {
+		// Once it is durable the local copies of all but the newest may have been freed.
+		return (h.store || h.storeAway) && (h.tooMuch() || k != c.newest(e, saved) || c.everPinned(k))
+	}
+	return h.tooMuch() || h.store && c.everPinned(k)
+}
+
+func saved(k *commit) Time   { return k.saved }
+func durable(k *commit) Time { return k.durable }
+
+// newest returns the highest ID that had reached a level before e, and that no reset may have forgotten.
+func (c *checker) newest(e *Event, level func(*commit) Time) *commit {
+	for _, k := range slices.Backward(c.byID) {
+		if c.before(level(k), e.Call) && !c.mayBeReset(k, e) {
+			return k
+		}
+	}
+	return nil
+}
+
+func (c *checker) mayBeReset(k *commit, e *Event) bool {
+	return slices.ContainsFunc(c.events[Reset], func(r *Event) bool {
+		return !c.before(e.end(), r.Call) && (!r.succeeded() || !c.before(r.Return, k.born))
+	})
+}
+
+// checkChoices judges the answer to each probe and restore (promises 1, 2, 4 and 9).
+func (c *checker) checkChoices() {
+	type answer struct {
+		run  string
+		id   int64
+		code int
+	}
+	judged := map[answer]bool{}
+	for _, e := range slices.Concat(c.events[Probe], c.events[Restore]) {
+		key := answer{e.Run, e.ID, e.Code}
+		if e.Return == 0 || judged[key] {
+			continue
+		}
+		judged[key] = true
+		// The choice is made once for the run, at any time since its first rank asked.
+		round := *e
+		round.Call = c.runs[e.Run].began
+		switch e.Code {
+		case OK:
+			c.judgeChoice(&round)
+		case None:
+			if k := c.newest(&round, saved); k != nil {
+				c.fail(4, e.Return, "run %s was told that there is no checkpoint yet, after %d was saved", e.Run, k.id)
+			}
+		case Lost, Unreachable:
+			c.judgeFailure(&round)
+		}
+	}
+}
+
+func (c *checker) judgeChoice(e *Event) {
+	chosen := c.commits[e.ID]
+	if chosen == nil {
+		return
+	}
+	if floor := c.newest(e, durable); floor != nil && floor.id > e.ID {
+		c.fail(4, e.Return, "run %s was given %d, after %d was reported durable", e.Run, e.ID, floor.id)
+	}
+	for _, r := range c.events[Reset] {
+		if r.succeeded() && c.before(chosen.saved, r.Call) && c.before(r.Return, e.Call) {
+			c.fail(4, e.Return, "run %s was given %d, which a reset had forgotten", e.Run, e.ID)
+		}
+	}
+	if by := c.passedOver(chosen, func(by *commit) bool { return c.before(by.saved, e.Call) && !c.mayHaveForgotten(by, e) }); by != nil {
+		c.fail(4, e.Return, "run %s was given %d, which run %s had passed over before it committed %d", e.Run, e.ID, by.attempt.run.name, by.id)
+	}
+	for _, w := range c.events[Whole] {
+		if k := c.commits[w.ID]; k != nil && k.id > e.ID && !c.mayMiss(k, e) && !c.before(e.Call, w.Call) && !c.before(w.end(), e.Return) {
+			c.fail(4, e.Return, "run %s was given %d, though %d was whole and within reach", e.Run, e.ID, k.id)
+			return
+		}
+	}
+	// Whatever an earlier run ever saves, it saved before this one fenced it.
+	for _, k := range slices.Backward(c.byID) {
+		if k.id <= e.ID {
+			return
+		}
+		a := c.own(k)
+		known := c.before(k.saved, e.Call)
+		if earlier := a != nil && c.replaces(c.runs[e.Run], a.run); !known && !earlier || c.mayBeReset(k, e) {
+			continue
+		}
+		switch {
+		case c.mayMiss(k, e):
+			c.Excused++
+		case known:
+			c.fail(c.survivalPromise(k, e), e.Return, "run %s was given %d, though %d was saved and no fault since explains its loss", e.Run, e.ID, k.id)
+		default:
+			c.fail(9, k.saved, "run %s saved %d, though run %s had replaced it and was given %d", a.run.name, k.id, e.Run, e.ID)
+		}
+		return
+	}
+}
+
+// mayHaveForgotten reports whether every node that knew of k may be gone. Only
+// the store log outlives that, and it hears of k no later than its drain.
+func (c *checker) mayHaveForgotten(k *commit, e *Event) bool {
+	return !c.before(k.durable, e.Call) && c.harmTo(k, e).tooMuch()
+}
+
+func (c *checker) judgeFailure(e *Event) {
+	k := c.newest(e, saved)
+	if k == nil {
+		return
+	}
+	// A newer checkpoint, of which nobody heard, may be the one that failed.
+	h := c.harmTo(k, e)
+	if e.Code == Lost && h.tooMuch() || c.mayMiss(k, e) && (e.Code == Lost || c.mayMissFloor(e)) {
+		return
+	}
+	// A fault in mid-restore may fail the round; the next probe is judged in its turn.
+	if e.Code == Unreachable && slices.ContainsFunc(c.events[Fault], func(f *Event) bool {
+		return !c.before(e.Return, f.Call) && !c.before(f.Call, e.Call)
+	}) {
+		return
+	}
+	c.fail(c.survivalPromise(k, e), e.Return, "run %s could not restore, though %d was saved and no fault since explains it: %s", e.Run, k.id, e.Error)
+}
+
+// mayMissFloor reports whether even the newest durable checkpoint may be out of reach.
+func (c *checker) mayMissFloor(e *Event) bool {
+	floor := c.newest(e, durable)
+	if floor == nil {
+		return true
+	}
+	h := c.harmTo(floor, e)
+	return h.store || h.storeAway
+}
+
+func (c *checker) survivalPromise(k *commit, e *Event) int {
+	if c.before(k.durable, e.Call) {
+		return 2
+	}
+	return 1
+}
+
+// passedOver returns a commit that counts, by a run that started from something older than k.
+func (c *checker) passedOver(k *commit, counts func(by *commit) bool) *commit {
+	for _, e := range c.events[Restore] {
+		if !e.succeeded() || e.ID >= k.id {
+			continue
+		}
+		if by := c.firstCommit(c.runs[e.Run]); by != nil && by.id > k.id && counts(by) {
+			return by
+		}
+	}
+	return nil
+}
+
+func (c *checker) firstCommit(r *run) *commit {
+	if r.first == nil {
+		for _, k := range c.byID {
+			if a := c.own(k); a != nil && a.run == r {
+				r.first = k
+				break
+			}
+		}
+	}
+	return r.first
+}
