@@ -1,0 +1,68 @@
+package local
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"halyard.example/kedge/internal/store"
+)
+
+// planStore gives each stripe a directory and an address, which it keeps for the cluster's life.
+func (c *Cluster) planStore() error {
+	cfg := &c.layout.Config
+	if cfg.PlainStore {
+		return nil
+	}
+	for stripe := range max(1, cfg.Stripes) {
+		// The ports stay taken until all are chosen, so that they differ.
+		listener, err := net.Listen("tcp", net.JoinHostPort(cmp.Or(cfg.StoreHost, c.layout.Host), "0"))
+		if err != nil {
+			return fmt.Errorf("find a port for the store: %w", err)
+		}
+		defer listener.Close()
+		s := server{Name: "store", Dir: c.StoreDir(), Address: listener.Addr().String()}
+		if cfg.Stripes > 1 {
+			s.Name, s.Dir = fmt.Sprint("store", stripe), filepath.Join(s.Dir, strconv.Itoa(stripe))
+		}
+		c.layout.Servers = append(c.layout.Servers, s)
+	}
+	return nil
+}
+
+func (c *Cluster) serverCommand(s server) *exec.Cmd {
+	cfg := &c.layout.Config
+	args := []string{"store", "serve", "--dir", s.Dir, "--listen", s.Address, "--secret-file", c.runPath("secret")}
+	if cfg.StoreRate != "" {
+		args = append(args, "--rate", cfg.StoreRate)
+	}
+	return exec.Command(cfg.Binary, slices.Concat(args, cfg.StoreArgs)...)
+}
+
+// Store returns the store's location, which is all that store.Open needs.
+func (c *Cluster) Store() string {
+	if c.layout.Config.PlainStore {
+		return c.StoreDir()
+	}
+	var addresses []string
+	for _, s := range c.layout.Servers {
+		addresses = append(addresses, s.Address)
+	}
+	return "kedge://" + strings.Join(addresses, ",") + "?secret-file=" + c.runPath("secret")
+}
+
+// StoreCounters returns what the store's servers have done since they last started.
+func (c *Cluster) StoreCounters(ctx context.Context) (store.Counters, error) {
+	shared, err := store.Open(c.Store())
+	if err != nil {
+		return store.Counters{}, err
+	}
+	defer shared.Close()
+	return store.ReadCounters(ctx, shared)
+}
