@@ -150,7 +150,7 @@ func (s *Server) create(_ http.ResponseWriter, r *http.Request, key string) erro
 }
 
 func bundleCounter(key string, counter *int64) *int64 {
-	if strings.Contains(key, "/") {
+	if strings.HasSuffix(key, ".bundle") {
 		return counter
 	}
 	return nil

@@ -17,8 +17,8 @@ const (
 	catchUp = 50 * time.Millisecond
 )
 
-// Counters tell what a server has done since it started. Bundle bytes are those
-// of Put and Read below a directory; leases and log entries use other calls or the top level.
+// Counters tell what a server has done since it started. The bytes are those
+// of Put and Read on *.bundle files, without leases, log entries and manifests.
 type Counters struct {
 	BytesRead    int64         `json:"bytes_read"`
 	BytesWritten int64         `json:"bytes_written"`
