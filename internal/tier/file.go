@@ -1,0 +1,224 @@
+package tier
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"halyard.example/kedge/internal/bundle"
+)
+
+// openDirect bypasses the page cache, which would take the ranks' memory and
+// cores, on the file systems that can.
+func openDirect(path string, flags int) (*os.File, error) {
+	f, err := os.OpenFile(path, flags|unix.O_DIRECT, 0o600)
+	if errors.Is(err, unix.EINVAL) {
+		return os.OpenFile(path, flags, 0o600)
+	}
+	return f, err
+}
+
+// File is a bundle on its way to the disk. Each shard has one extent in it.
+// Commit or Abort comes last, when no Write is running.
+type File struct {
+	disk *Disk
+	id   uint64
+
+	mu       sync.Mutex
+	extents  map[uint32]int64 // by rank
+	end      int64            // of the last extent
+	reserved int64
+
+	growing   sync.Mutex // never taken by Reserve, which must not wait for the disk
+	file      *os.File
+	stem      string
+	allocated int64
+}
+
+// Create starts a file, and does no I/O. The disk must be mounted before the first Write.
+func (d *Disk) Create(id uint64) *File {
+	return &File{disk: d, id: id, extents: map[uint32]int64{}, end: Block}
+}
+
+// Footprint is the room that a shard takes in a file, with its share of the header and tail.
+func Footprint(shardBytes int64) int64 {
+	return Round(shardBytes) + Round(int64(bundle.Chunks(shardBytes))*32) + 2*Block
+}
+
+// Reserve makes room for a shard, or fails with ErrFull. It does no I/O.
+func (f *File) Reserve(rank uint32, shardBytes int64) error {
+	if err := f.disk.reserve(Footprint(shardBytes)); err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.extents[rank] = f.end
+	f.end += Round(shardBytes)
+	f.reserved += Footprint(shardBytes)
+	return nil
+}
+
+// allocate extends the file over every extent. Writes inside a file run in
+// parallel, and writes past its end do not.
+func (f *File) allocate() (*os.File, error) {
+	f.growing.Lock()
+	defer f.growing.Unlock()
+	if f.file == nil {
+		f.stem = filepath.Join(f.disk.dir, fmt.Sprintf("%016x-%08x", f.id, rand.Uint32()))
+		file, err := openDirect(f.stem+".part", os.O_CREATE|os.O_WRONLY)
+		if err != nil {
+			return nil, err
+		}
+		f.file = file
+	}
+	f.mu.Lock()
+	end := f.end
+	f.mu.Unlock()
+	if end > f.allocated {
+		err := unix.Fallocate(int(f.file.Fd()), 0, f.allocated, end-f.allocated)
+		if err != nil && !errors.Is(err, unix.EOPNOTSUPP) {
+			return nil, &os.PathError{Op: "allocate", Path: f.file.Name(), Err: err}
+		}
+		f.allocated = end
+	}
+	return f.file, nil
+}
+
+func (f *File) offset(ref bundle.Ref) int64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.extents[ref.Rank] + int64(ref.Chunk)*bundle.ChunkBytes
+}
+
+// Write stores a chunk of a reserved shard. The data starts on a Block, and
+// has capacity to the end of its last.
+func (f *File) Write(ref bundle.Ref, data []byte) error {
+	file, err := f.allocate()
+	if err == nil {
+		_, err = file.WriteAt(data[:Round(int64(len(data)))], f.offset(ref))
+	}
+	return err
+}
+
+// Commit ends a file whose every chunk was written, and syncs it and its name.
+// After a failure, call Abort.
+func (f *File) Commit(index *bundle.Index) (*Stored, error) {
+	layout := &bundle.Layout{Index: index, Places: map[bundle.Ref]bundle.Place{}}
+	for _, ref := range index.Refs() {
+		layout.Places[ref] = bundle.Place{Offset: f.offset(ref), Length: uint32(index.Len(ref))}
+	}
+	tail, err := layout.Tail()
+	if err != nil {
+		return nil, err
+	}
+	blocks, free, err := Scratch(Block + len(tail))
+	if err != nil {
+		return nil, err
+	}
+	defer free()
+	copy(blocks, bundle.Header(f.id))
+	copy(blocks[len(blocks)-len(tail):], tail)
+	size := f.end + int64(len(blocks)) - Block
+	if size > f.reserved {
+		if err := f.disk.reserve(size - f.reserved); err != nil {
+			return nil, err
+		}
+		f.reserved = size
+	}
+	file, err := f.allocate()
+	if err != nil {
+		return nil, err
+	}
+	if _, err := file.WriteAt(blocks[:Block], 0); err != nil {
+		return nil, err
+	}
+	if _, err := file.WriteAt(blocks[Block:], f.end); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(file.Sync(), file.Close()); err != nil {
+		return nil, err
+	}
+	if err := os.Rename(f.stem+".part", f.stem+".bundle"); err != nil {
+		return nil, err
+	}
+	if err := syncPath(f.disk.dir); err != nil {
+		return nil, err
+	}
+	return &Stored{Layout: layout, disk: f.disk, path: f.stem + ".bundle", bytes: f.reserved}, nil
+}
+
+// Abort removes the file and frees its room.
+func (f *File) Abort() {
+	if f.file != nil {
+		f.file.Close()
+		_ = os.Remove(f.stem + ".part")
+		_ = os.Remove(f.stem + ".bundle")
+	}
+	f.disk.free(f.reserved)
+}
+
+// Stored is a whole, synced bundle file. It is opened by name for each read,
+// so a file that was removed or replaced is seen as such.
+type Stored struct {
+	*bundle.Layout
+	disk  *Disk
+	path  string
+	bytes int64
+}
+
+func readLayout(path string) (*bundle.Layout, int64, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil {
+		return nil, 0, err
+	}
+	layout, err := bundle.Open(bundle.At(f, info.Size()))
+	return layout, info.Size(), err
+}
+
+// CheckIndex reads the file's index again.
+func (s *Stored) CheckIndex() error {
+	layout, _, err := readLayout(s.path)
+	if err == nil && !bytes.Equal(layout.Index.Root(), s.Index.Root()) {
+		err = fmt.Errorf("%w: %s holds another bundle", bundle.ErrCorrupt, s.path)
+	}
+	return err
+}
+
+// Read reads a chunk, unverified. The alignment of dst is as for Write.
+func (s *Stored) Read(ref bundle.Ref, dst []byte) error {
+	place := s.Places[ref]
+	f, err := openDirect(s.path, os.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	_, err = f.ReadAt(dst[:Round(int64(len(dst)))], place.Offset)
+	// A direct read that starts off a block fails with EINVAL: the file ended
+	// within one, or it was not laid out by Commit.
+	if errors.Is(err, io.EOF) || errors.Is(err, unix.EINVAL) {
+		return fmt.Errorf("%w: %s is too short", bundle.ErrCorrupt, s.path)
+	}
+	return err
+}
+
+// Remove deletes the file and frees its room.
+func (s *Stored) Remove() error {
+	err := os.Remove(s.path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	s.disk.free(s.bytes)
+	return nil
+}
