@@ -1,0 +1,5 @@
+package main
+
+import "halyard.example/kedge/internal/config"
+
+func init() { config.Attach(root) }
