@@ -1,0 +1,43 @@
+"""Checkpoints for NumPy arrays and other buffers. See docs/integrate.md."""
+
+from ._client import Advice, Client, Communicator, Entry, Info, Level, Status
+from ._errors import (
+    DeniedError,
+    Error,
+    InvalidError,
+    LostError,
+    MismatchError,
+    NoAgentError,
+    NoCheckpointError,
+    NoRoomError,
+    ReplacedError,
+    ResourceError,
+    SkippedError,
+    TimedOutError,
+    UnreachableError,
+    UnsafeError,
+)
+
+__all__ = [
+    "Advice",
+    "Client",
+    "Communicator",
+    "DeniedError",
+    "Entry",
+    "Error",
+    "Info",
+    "InvalidError",
+    "Level",
+    "LostError",
+    "MismatchError",
+    "NoAgentError",
+    "NoCheckpointError",
+    "NoRoomError",
+    "ReplacedError",
+    "ResourceError",
+    "SkippedError",
+    "Status",
+    "TimedOutError",
+    "UnreachableError",
+    "UnsafeError",
+]

@@ -1,0 +1,254 @@
+"""One rank's handle."""
+
+from __future__ import annotations
+
+import ctypes
+import enum
+import itertools
+import os
+import weakref
+from pathlib import Path
+from typing import Any, Literal, NamedTuple, Protocol
+
+from . import _core
+from ._errors import BY_CODE, InvalidError, NoCheckpointError, SkippedError
+from ._region import Region
+
+
+class Communicator(Protocol):
+    """What Kedge uses of an mpi4py communicator."""
+
+    @property
+    def rank(self) -> int: ...
+    @property
+    def size(self) -> int: ...
+    def bcast(self, obj: Any, root: int = 0) -> Any: ...
+    def allreduce(self, sendobj: Any) -> Any: ...
+
+
+class Level(enum.IntEnum):
+    """How far Client.wait follows a checkpoint."""
+
+    SAVED = 1
+    DURABLE = 2
+
+
+class Info(NamedTuple):
+    """Names a checkpoint."""
+
+    id: int
+    step: int
+
+
+class Status(NamedTuple):
+    """The run's newest checkpoints and its skips, and this rank's latest snapshot."""
+
+    saved: Info | None
+    durable: Info | None
+    skips: int
+    pause_s: float
+    stall_s: float
+    mode: str
+    mode_reason: str
+    skip_reason: str
+
+
+class Advice(NamedTuple):
+    """Whether to checkpoint now, and whether to stop after that."""
+
+    checkpoint: bool
+    stop: bool
+
+
+class Entry(NamedTuple):
+    """A region or a file of the probed checkpoint."""
+
+    name: str
+    size: int
+    is_file: bool
+
+
+class Client:
+    """One rank's connection to its node's agent, for one thread at a time.
+
+    With comm, every rank of it must make this call, and if it fails on one it fails on all.
+    An argument that is left out comes from the environment, as in kedge_options_t.
+    """
+
+    def __init__(
+        self,
+        job: str = "",
+        comm: Communicator | None = None,
+        *,
+        run: str = "",
+        rank: int = 0,
+        size: int = 0,
+        socket: str | os.PathLike[str] = "",
+        snapshot: Literal["", "auto", "cow", "copy"] = "",
+        max_stall_s: float = 0,
+        required_timeout_s: float = 0,
+    ) -> None:
+        self._lib = _core.library()
+        self._comm = comm
+        self._regions: dict[str, Region] = {}
+        self._handle = ctypes.c_void_p()
+        # The finalizer holds the regions, so their memory outlives the core's last copy.
+        self._close = weakref.finalize(self, _close, self._lib, self._handle, self._regions)
+        if comm is not None:
+            new_run = ctypes.create_string_buffer(_core.RUN_BYTES)
+            self._lib.kedge_new_run(new_run)
+            run, rank, size = comm.bcast(run or os.fsdecode(new_run.value)), comm.rank, comm.size
+        options = _core.Options(
+            _text(job), _text(run), rank, size, _text(socket), _text(snapshot), max_stall_s, required_timeout_s
+        )
+        code = self._lib.kedge_open(self._handle, options)
+        failures = [(code, self._message())] if code else []
+        if comm is not None:
+            failures = comm.allreduce([(code, f"rank {rank}: {message}") for code, message in failures])
+        if failures:
+            self._close()
+            code, message = failures[0]
+            raise BY_CODE[code](message)
+
+    def __enter__(self) -> Client:
+        return self
+
+    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        if kind is None:
+            self.close()
+        else:
+            self._close()
+
+    def close(self) -> None:
+        """Finishes this rank's copies, and lets go of its buffers."""
+        if code := self._close():
+            raise BY_CODE[code]("the last checkpoint did not reach the agent; call wait before close to learn why")
+
+    def protect(self, name: str, data: object) -> None:
+        """Adds a contiguous, writable buffer to later checkpoints. The same name again replaces it."""
+        region = Region(name, data)
+        self._check(self._lib.kedge_protect(self._handle, _text(name), region.address, region.size))
+        self._regions[name] = region
+
+    def unprotect(self, name: str) -> None:
+        """Leaves a region out of later checkpoints."""
+        self._check(self._lib.kedge_unprotect(self._handle, _text(name)))
+        del self._regions[name]
+
+    def checkpoint(self, step: int, *, deferred: bool = False, pin: bool = False, required: bool = False) -> bool:
+        """Snapshots every region, and the files written since the last call.
+
+        Returns False if it was skipped for lack of room. A required one waits for room, and raises instead.
+        """
+        if not -(2**63) <= step < 2**63:
+            raise InvalidError(f"step {step} does not fit in 64 bits")
+        self._refuse_abandoned()
+        flags = deferred * _core.DEFERRED | pin * _core.PIN | required * _core.REQUIRED
+        code = self._lib.kedge_checkpoint(self._handle, step, flags)
+        if code == SkippedError.code and not required:
+            return False
+        self._check(code)
+        return True
+
+    def before_write(self, name: str | None = None) -> None:
+        """After a deferred checkpoint, makes a region, or every region, safe to change."""
+        self._check(self._lib.kedge_before_write(self._handle, None if name is None else _text(name)))
+
+    def wait(self, level: Level = Level.SAVED, timeout_s: float | None = None) -> Info:
+        """Blocks until this rank's latest checkpoint reaches level."""
+        info = _core.Info()
+        self._check(self._lib.kedge_wait(self._handle, level, -1 if timeout_s is None else max(timeout_s, 0), info))
+        return Info(info.id, info.step)
+
+    def status(self) -> Status:
+        """Never blocks."""
+        s = _core.Status()
+        self._check(self._lib.kedge_status(self._handle, s))
+        saved, durable = (Info(info.id, info.step) if info.id else None for info in (s.saved, s.durable))
+        texts = (text.decode(errors="replace") for text in (s.mode, s.mode_reason, s.skip_reason))
+        return Status(saved, durable, s.skips, s.pause_s, s.stall_s, *texts)
+
+    def advise(self) -> Advice:
+        """With a communicator, every rank must call this, and gets rank 0's answer."""
+        own = ctypes.c_uint()
+        code = self._lib.kedge_advise(self._handle, own)
+        bits = own.value if self._comm is None else self._comm.bcast(own.value)
+        self._check(code)
+        return Advice(bool(bits & _core.CHECKPOINT_NOW), bool(bits & _core.STOP_NOW))
+
+    def probe(self) -> Info | None:
+        """Picks the checkpoint that the whole run will restore, or None if the job has none yet."""
+        info = _core.Info()
+        return Info(info.id, info.step) if self._found(self._lib.kedge_probe(self._handle, info)) else None
+
+    def saved_size(self, name: str) -> int:
+        """The bytes of a region or file in the probed checkpoint."""
+        size = ctypes.c_size_t()
+        self._check(self._lib.kedge_saved_size(self._handle, _text(name), size))
+        return size.value
+
+    def saved_entries(self) -> list[Entry]:
+        """This rank's regions and files in the probed checkpoint."""
+        entries = []
+        name, size, is_file = ctypes.c_char_p(), ctypes.c_size_t(), ctypes.c_int()
+        for index in itertools.count():
+            if not self._found(self._lib.kedge_saved_entry(self._handle, index, name, size, is_file)):
+                break
+            entries.append(Entry(os.fsdecode(name.value or b""), size.value, bool(is_file.value)))
+        return entries
+
+    def restore(self) -> Info | None:
+        """Fills every region in place and brings back the files, or returns None if the job has no checkpoint yet."""
+        self._refuse_abandoned()
+        info = _core.Info()
+        return Info(info.id, info.step) if self._found(self._lib.kedge_restore(self._handle, info)) else None
+
+    def write_path(self, name: str) -> Path:
+        """Where to write a file for the next checkpoint. Close it before that call."""
+        path = ctypes.create_string_buffer(_core.PATH_BYTES)
+        self._check(self._lib.kedge_write_path(self._handle, _text(name), path, len(path)))
+        return Path(os.fsdecode(path.value))
+
+    def read_path(self, name: str) -> Path:
+        """Where a restored file can be read, until the next checkpoint or restore."""
+        path = ctypes.create_string_buffer(_core.PATH_BYTES)
+        self._check(self._lib.kedge_read_path(self._handle, _text(name), path, len(path)))
+        return Path(os.fsdecode(path.value))
+
+    def _refuse_abandoned(self) -> None:
+        for name, region in self._regions.items():
+            if region.abandoned():
+                raise InvalidError(
+                    f'the program no longer holds the array of region "{name}": '
+                    "update it in place (a[...] = new), or protect the new array under the same name"
+                )
+
+    def _found(self, code: int) -> bool:
+        if code == NoCheckpointError.code:
+            return False
+        self._check(code)
+        return True
+
+    def _check(self, code: int) -> None:
+        if code:
+            raise BY_CODE[code](self._message())
+
+    def _message(self) -> str:
+        if not self._close.alive:
+            return "the client is closed; open a new one"
+        message: bytes = self._lib.kedge_error(self._handle)
+        return message.decode(errors="replace")
+
+
+def _close(lib: ctypes.CDLL, handle: ctypes.c_void_p, regions: dict[str, Region]) -> int:
+    code: int = lib.kedge_close(handle)
+    handle.value = None
+    regions.clear()
+    return code
+
+
+def _text(text: str | os.PathLike[str]) -> bytes:
+    encoded = os.fsencode(text)
+    if b"\0" in encoded:
+        raise InvalidError(f"{text!r} holds a NUL character; leave it out")
+    return encoded

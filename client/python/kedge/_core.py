@@ -1,0 +1,75 @@
+"""kedge.h, declared for ctypes."""
+
+import ctypes
+import functools
+import os
+from ctypes import POINTER, c_char, c_char_p, c_double, c_int, c_int64, c_size_t, c_uint, c_void_p
+
+from ._errors import ResourceError
+
+DEFERRED, PIN, REQUIRED = 1, 2, 4
+CHECKPOINT_NOW, STOP_NOW = 1, 2
+RUN_BYTES = 256
+PATH_BYTES = 4096
+
+
+class Options(ctypes.Structure):
+    _fields_ = (
+        ("job", c_char_p),
+        ("run", c_char_p),
+        ("rank", c_int),
+        ("size", c_int),
+        ("socket", c_char_p),
+        ("snapshot", c_char_p),
+        ("max_stall_s", c_double),
+        ("required_timeout_s", c_double),
+    )
+
+
+class Info(ctypes.Structure):
+    _fields_ = (("id", c_int64), ("step", c_int64))
+
+
+class Status(ctypes.Structure):
+    _fields_ = (
+        ("saved", Info),
+        ("durable", Info),
+        ("skips", c_int64),
+        ("pause_s", c_double),
+        ("stall_s", c_double),
+        ("mode", c_char * 16),
+        ("mode_reason", c_char * 240),
+        ("skip_reason", c_char * 512),
+    )
+
+
+@functools.cache
+def library() -> ctypes.CDLL:
+    """Loads libkedge at first use, so that importing the package needs nothing."""
+    try:
+        lib = ctypes.CDLL(os.environ.get("KEDGE_LIBRARY") or "libkedge.so.0")
+    except OSError as error:
+        raise ResourceError(
+            f"{error}; add Kedge's lib directory to LD_LIBRARY_PATH, or set KEDGE_LIBRARY to the path of libkedge.so"
+        ) from None
+    handle = c_void_p
+    lib.kedge_open.argtypes = (POINTER(handle), POINTER(Options))
+    lib.kedge_close.argtypes = (handle,)
+    lib.kedge_error.argtypes = (handle,)
+    lib.kedge_error.restype = c_char_p
+    lib.kedge_protect.argtypes = (handle, c_char_p, c_void_p, c_size_t)
+    lib.kedge_unprotect.argtypes = (handle, c_char_p)
+    lib.kedge_checkpoint.argtypes = (handle, c_int64, c_uint)
+    lib.kedge_before_write.argtypes = (handle, c_char_p)
+    lib.kedge_wait.argtypes = (handle, c_int, c_double, POINTER(Info))
+    lib.kedge_status.argtypes = (handle, POINTER(Status))
+    lib.kedge_advise.argtypes = (handle, POINTER(c_uint))
+    lib.kedge_probe.argtypes = (handle, POINTER(Info))
+    lib.kedge_saved_size.argtypes = (handle, c_char_p, POINTER(c_size_t))
+    lib.kedge_saved_entry.argtypes = (handle, c_size_t, POINTER(c_char_p), POINTER(c_size_t), POINTER(c_int))
+    lib.kedge_restore.argtypes = (handle, POINTER(Info))
+    lib.kedge_write_path.argtypes = (handle, c_char_p, c_char_p, c_size_t)
+    lib.kedge_read_path.argtypes = (handle, c_char_p, c_char_p, c_size_t)
+    lib.kedge_new_run.argtypes = (c_char_p,)
+    lib.kedge_new_run.restype = None
+    return lib
