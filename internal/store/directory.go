@@ -44,7 +44,7 @@ func (d *directory) start(ctx context.Context, call func() error) <-chan error {
 				done <- err
 				return
 			}
-			done <- d.explain(call())
+			done <- explain(call())
 		}()
 	case <-ctx.Done():
 		done <- ctx.Err()
@@ -98,7 +98,7 @@ func (d *directory) release(ctx context.Context, file *os.File, undo func(*os.Fi
 }
 
 // explain adds the next step to an error from the file system.
-func (d *directory) explain(err error) error {
+func explain(err error) error {
 	switch {
 	case err == nil:
 		return nil

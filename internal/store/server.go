@@ -76,7 +76,7 @@ func NewServer(config ServerConfig) (*Server, error) {
 		err = s.capacity.measure(root)
 	}
 	if err != nil {
-		return nil, s.dir.explain(err)
+		return nil, explain(err)
 	}
 	s.dir.seen.Store(true)
 	return s, nil

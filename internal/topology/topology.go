@@ -108,8 +108,9 @@ func parseLine(line string) (hosts []string, domain string, err error) {
 	last := fields[len(fields)-1]
 	list := strings.TrimRight(line[:last[0]], ",; \t")
 	domain = line[last[0]:last[1]]
-	// In `n1 rack 1` or `n1 rack1 row2`, the last word would be the wrong domain.
-	if list == "" || strings.Contains(domain, "[") || !commaSeparated(list) {
+	// In `n1 rack 1` or `n1,rack1,row2`, the last word would be the wrong domain.
+	threeColumns := len(fields) > 2 && !strings.ContainsAny(line[len(list):last[0]], " \t")
+	if list == "" || strings.Contains(domain, "[") || threeColumns || !commaSeparated(list) {
 		return nil, "", fmt.Errorf("%q is not a host list and a domain, such as `n[001-032],n040 rack1`", line)
 	}
 	hosts, err = Expand(list)

@@ -1,0 +1,132 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/internal/fault"
+)
+
+// Opening a FIFO blocks in the kernel, as a call to a hung file server does.
+func TestCallsReturnFromAHungFileSystem(t *testing.T) {
+	root := t.TempDir()
+	require.NoError(t, syscall.Mkfifo(root+"/hung", 0o600))
+	for _, s := range []Store{newDirectory(root), served(t, root)} {
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		_, err := s.Read(ctx, "hung", 0, 1)
+		cancel()
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+	}
+	writer, err := os.OpenFile(root+"/hung", os.O_RDWR, 0)
+	require.NoError(t, err)
+	require.NoError(t, writer.Close())
+}
+
+func TestLocationFollowsLinksBeforeTheStoreExists(t *testing.T) {
+	root, err := filepath.EvalSymlinks(t.TempDir())
+	require.NoError(t, err)
+	require.NoError(t, os.Symlink(root, root+"/link"))
+	location, err := newDirectory(root + "/link/a/b").Location(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, root+"/a/b", location)
+	require.NoDirExists(t, root+"/a")
+}
+
+func TestFileSystemErrorsNameTheNextStep(t *testing.T) {
+	for errno, code := range map[syscall.Errno]fault.Code{syscall.ENOSPC: fault.NoRoom, syscall.EDQUOT: fault.NoRoom, syscall.EROFS: fault.Denied, syscall.EACCES: fault.Denied} {
+		require.Equal(t, code, fault.CodeOf(explain(&fs.PathError{Err: errno})))
+	}
+	file := t.TempDir() + "/file"
+	require.NoError(t, os.WriteFile(file, nil, 0o600))
+	require.ErrorContains(t, newDirectory(file).Create(t.Context(), "x", nil), "names a directory")
+}
+
+func TestFullStoreRefusesBundlesUntilOneIsDeleted(t *testing.T) {
+	dir := t.TempDir()
+	require.NoError(t, os.WriteFile(dir+"/old.bundle", noise(2<<20), 0o600))
+	address, _ := serve(t, ServerConfig{Dir: dir, Capacity: 3 << 20})
+	s := dial(t, address)
+	put := func(size int) error { return s.Put(t.Context(), "new.bundle", bytes.NewReader(noise(size))) }
+	for _, size := range []int{2 << 20, 40 << 20} {
+		err := put(size)
+		require.Equal(t, fault.NoRoom, fault.CodeOf(err), err)
+		require.ErrorContains(t, err, "--capacity")
+	}
+	require.NoError(t, s.Create(t.Context(), "tombstone", []byte("old")))
+	require.NoError(t, s.Delete(t.Context(), "old.bundle"))
+	for range 4 {
+		require.NoError(t, put(1<<20))
+	}
+}
+
+func TestSecrets(t *testing.T) {
+	address, _ := serve(t, ServerConfig{Dir: t.TempDir()})
+	t.Setenv(SecretEnv, "")
+	t.Setenv(SecretFileEnv, "")
+	_, err := Open(scheme + address)
+	require.ErrorContains(t, err, SecretFileEnv)
+
+	file := t.TempDir() + "/secret"
+	secret, err := EnsureSecret(t.Context(), file)
+	require.NoError(t, err)
+	again, err := EnsureSecret(t.Context(), file)
+	require.NoError(t, err)
+	require.Equal(t, secret, again)
+	t.Setenv(SecretFileEnv, file)
+	s, err := Open(scheme + address)
+	require.NoError(t, err)
+	require.Equal(t, fault.Denied, fault.CodeOf(s.Put(t.Context(), "x", bytes.NewReader(noise(1<<20)))))
+
+	require.NoError(t, os.WriteFile(file+"2", []byte(testSecret+"\r\n"), 0o600))
+	s, err = Open(scheme + address + "?secret-file=" + file + "2")
+	require.NoError(t, err)
+	requireList(t, s, "")
+	require.NoError(t, s.Close())
+}
+
+func TestBadLocationsAreRefused(t *testing.T) {
+	t.Setenv(SecretEnv, testSecret)
+	for _, location := range []string{"", "s3://bucket", "kedge://", "kedge://host", "kedge://a:1,", "kedge://a:1,a:1", "kedge://a:1/path"} {
+		_, err := Open(location)
+		require.Equal(t, fault.Invalid, fault.CodeOf(err), location)
+	}
+}
+
+func TestServerDeathIsNotTheEndOfAFile(t *testing.T) {
+	dir := t.TempDir()
+	require.NoError(t, os.WriteFile(dir+"/f", noise(8<<20), 0o600))
+	address, stop := serve(t, ServerConfig{Dir: dir, Rate: 100_000})
+	s := dial(t, address)
+	r, err := s.Read(t.Context(), "f", 0, 8<<20)
+	require.NoError(t, err)
+	defer r.Close()
+	stop()
+	_, err = io.ReadAll(r)
+	require.Equal(t, fault.Unreachable, fault.CodeOf(err))
+	require.Equal(t, fault.Unreachable, fault.CodeOf(s.Put(t.Context(), "g", bytes.NewReader(noise(1<<20)))))
+}
+
+func TestCountersLeaveOutSmallFiles(t *testing.T) {
+	s := served(t, t.TempDir(), t.TempDir())
+	for _, key := range []string{"d/1.bundle", "d/manifest"} {
+		require.NoError(t, s.Put(t.Context(), key, bytes.NewReader(noise(1<<20))))
+		r, err := s.Read(t.Context(), key, 0, 1000)
+		require.NoError(t, err)
+		_, err = io.Copy(io.Discard, r)
+		require.NoError(t, err)
+		require.NoError(t, r.Close())
+	}
+	counters, err := ReadCounters(t.Context(), s)
+	require.NoError(t, err)
+	require.Equal(t, []int64{1 << 20, 1000, 4}, []int64{counters.BytesWritten, counters.BytesRead, counters.Operations})
+	require.Positive(t, counters.Busy)
+}
