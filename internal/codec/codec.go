@@ -1,8 +1,9 @@
 // Package codec compresses chunks without loss. Its functions are safe for
-// concurrent use.
+// concurrent use, and keep no memory while idle. docs/codec-format.md gives the bytes.
 package codec
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 
@@ -14,54 +15,106 @@ type ID uint8
 
 // The formats.
 const (
-	Raw  ID = 0
-	Zstd ID = 1
+	Raw   ID = 0
+	Zstd  ID = 1
+	Field ID = 2 // arrays of floating-point numbers
 )
 
-// The options are constant and valid, so the constructors cannot fail.
-var (
-	encoders = sync.Pool{New: func() any {
-		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false))
-		return e
-	}}
-	decoders = sync.Pool{New: func() any {
-		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true))
-		return d
-	}}
-)
+var errDamaged = errors.New("damaged chunk")
+
+// workspace is the memory of one call.
+type workspace struct {
+	encoder *zstd.Encoder
+	decoder *zstd.Decoder
+
+	words                     []uint64
+	plan, symbols, bits, temp []byte
+}
+
+var workspaces = sync.Pool{New: func() any {
+	// The options are constant and valid, so the constructors cannot fail.
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+		zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true))
+	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true))
+	return &workspace{encoder: encoder, decoder: decoder}
+}}
 
 // Encode appends the encoding of src to dst, and names its format. The encoding
 // is never longer than src. The two slices must not overlap.
 func Encode(dst, src []byte) ([]byte, ID) {
-	e := encoders.Get().(*zstd.Encoder)
-	defer encoders.Put(e)
-	out := e.EncodeAll(src, dst)
-	if len(out)-len(dst) >= len(src) {
-		return append(out[:len(dst)], src...), Raw
+	w := workspaces.Get().(*workspace)
+	defer workspaces.Put(w)
+	start, id, size := len(dst), Raw, len(src)
+	if layout, ok := detectLayout(src); ok {
+		if dst = w.encodeField(dst, src, layout); len(dst)-start < size {
+			id, size = Field, len(dst)-start
+		}
 	}
-	return out, Zstd
+	if w.zstdMayBeat(src, size) {
+		if w.temp = w.encoder.EncodeAll(src, w.temp[:0]); len(w.temp) < size {
+			return append(dst[:start], w.temp...), Zstd
+		}
+	}
+	if id == Raw {
+		return append(dst[:start], src...), Raw
+	}
+	return dst, id
+}
+
+// zstdMayBeat compresses a sample of src, to judge whether all of it could come to less than size.
+func (w *workspace) zstdMayBeat(src []byte, size int) bool {
+	const pieces, pieceBytes = 32, 4 << 10
+	if len(src) <= 2*pieces*pieceBytes {
+		return true
+	}
+	sample := w.bits[:0]
+	for i := range pieces {
+		sample = append(sample, src[i*(len(src)-pieceBytes)/(pieces-1):][:pieceBytes]...)
+	}
+	w.bits, w.temp = sample, w.encoder.EncodeAll(sample, w.temp[:0])
+	estimate := float64(len(w.temp)) / float64(len(sample)) * float64(len(src))
+	return estimate < min(1.05*float64(size), 0.99*float64(len(src)))
 }
 
 // Decode fills dst, which has the size of the original, from its encoding src.
+// Damage may also yield wrong bytes and no error: the chunk's hash decides.
 func Decode(dst, src []byte, id ID) error {
-	n := len(src)
-	switch id {
-	case Raw:
-		copy(dst, src)
-	case Zstd:
-		d := decoders.Get().(*zstd.Decoder)
-		defer decoders.Put(d)
-		out, err := d.DecodeAll(src, dst[:0:len(dst)])
-		if err != nil {
-			return fmt.Errorf("damaged chunk: %w", err)
+	if id == Raw {
+		if len(src) != len(dst) {
+			return errDamaged
 		}
-		n = len(out)
+		copy(dst, src)
+		return nil
+	}
+	w := workspaces.Get().(*workspace)
+	defer workspaces.Put(w)
+	switch id {
+	case Zstd:
+		out, err := w.unzstd(dst, src)
+		if err == nil && len(out) != len(dst) {
+			return errDamaged
+		}
 		copy(dst, out)
-	default:
-		return fmt.Errorf("unknown codec %d: the chunk is damaged, or needs a newer kedge", id)
+		return err
+	case Field:
+		return w.decodeField(dst, src)
 	}
-	if n != len(dst) {
-		return fmt.Errorf("damaged chunk: %d bytes, not %d", n, len(dst))
+	return fmt.Errorf("unknown codec %d: the chunk is damaged, or needs a newer kedge", id)
+}
+
+// unzstd yields at most len(room) bytes.
+func (w *workspace) unzstd(room, src []byte) ([]byte, error) {
+	out, err := w.decoder.DecodeAll(src, room[:0:len(room)])
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errDamaged, err)
 	}
-	return nil
+	return out, nil
+}
+
+// resize returns a slice of n elements with any content, in s if that has room.
+func resize[T any](s []T, n int) []T {
+	if cap(s) < n {
+		return make([]T, n)
+	}
+	return s[:n]
 }
