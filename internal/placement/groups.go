@@ -26,8 +26,8 @@ func (g *group) absorb(other group) {
 }
 
 // groups splits domains, which are in hash order, into groups that can each keep
-// their own copies in `others` other domains. It merges upwards through the trie
-// of hashes, so one domain more or less changes only the groups on its path.
+// their own copies in `others` other domains. A match that is too unequal or too
+// heavy for that takes in the next.
 func groups(domains []*domain, others int) []group {
 	var nodes, size float64
 	for _, d := range domains {
@@ -38,24 +38,12 @@ func groups(domains []*domain, others int) []group {
 		return len(g.domains) > others && g.nodes >= g.needs && g.size/float64(g.nodes) <= heavySlack*size/nodes
 	}
 	var closed []group
-	var merge func(part []*domain, bit int) group
-	merge = func(part []*domain, bit int) (open group) {
-		if len(part) <= 1 || bit < 0 {
-			for _, d := range part {
-				open.absorb(group{[]*domain{d}, len(d.members), d.size, len(d.members) + others*d.workers})
-			}
-			return open
+	var rest group
+	for _, g := range match(domains, others+1) {
+		if rest.absorb(g); balanced(rest) {
+			closed, rest = append(closed, rest), group{}
 		}
-		split := sort.Search(len(part), func(i int) bool { return part[i].hash>>bit&1 == 1 })
-		open = merge(part[:split], bit-1)
-		open.absorb(merge(part[split:], bit-1))
-		if balanced(open) {
-			closed = append(closed, open)
-			return group{}
-		}
-		return open
 	}
-	rest := merge(domains, 63)
 	if rest.nodes == 0 {
 		return closed
 	}
@@ -64,6 +52,30 @@ func groups(domains []*domain, others int) []group {
 		closed = closed[:len(closed)-1]
 	}
 	return append(closed, rest)
+}
+
+// match forms groups of at least n domains, and one of those left over. It works
+// upwards through the trie of hashes, so one domain more or less changes only
+// the groups on its path.
+func match(domains []*domain, n int) (matches []group) {
+	var climb func(part []*domain, bit int) group
+	climb = func(part []*domain, bit int) (open group) {
+		if len(part) <= 1 || bit < 0 {
+			for _, d := range part {
+				open.absorb(group{[]*domain{d}, len(d.members), d.size, len(d.members) + (n-1)*d.workers})
+			}
+			return open
+		}
+		split := sort.Search(len(part), func(i int) bool { return part[i].hash>>bit&1 == 1 })
+		open = climb(part[:split], bit-1)
+		if open.absorb(climb(part[split:], bit-1)); len(open.domains) < n {
+			return open
+		}
+		matches = append(matches, open)
+		return group{}
+	}
+	left := climb(domains, 63)
+	return append(matches, left)
 }
 
 func byBytes(m *member) float64 { return m.size }
@@ -78,16 +90,16 @@ func (g group) assign(others int) {
 		owners = append(owners, d.members...)
 	}
 	slices.SortFunc(owners, func(a, b *member) int { return cmp.Or(cmp.Compare(b.size, a.size), a.position()-b.position()) })
-	peak := g.plan(owners, others, byCount)
+	peak := g.plan(owners, others, byCount, moreUrgent)
 	forced, equal := len(g.domains) == others+1, owners[0].size == owners[len(owners)-1].size
-	if !forced && !equal && g.plan(owners, others, byBytes) >= peak {
-		g.plan(owners, others, byCount)
+	if !forced && !equal && g.plan(owners, others, byBytes, roomier) >= peak {
+		g.plan(owners, others, byCount, moreUrgent)
 	}
 }
 
 // plan picks domains for each owner, largest first, then nodes within each
 // domain. It returns the highest load.
-func (g group) plan(owners []*member, others int, weight func(*member) float64) (peak float64) {
+func (g group) plan(owners []*member, others int, weight func(*member) float64, before func(a, b *domain) bool) (peak float64) {
 	for _, d := range g.domains {
 		d.unsent, d.incoming = 0, d.incoming[:0]
 	}
@@ -96,7 +108,7 @@ func (g group) plan(owners []*member, others int, weight func(*member) float64) 
 		m.domain.unsent += weight(m)
 	}
 	g.setQuotas(others)
-	targets := &queue[*domain]{less: moreUrgent, moved: func(d *domain, i int) { d.queued = i }}
+	targets := &queue[*domain]{less: before, moved: func(d *domain, i int) { d.queued = i }}
 	for _, d := range g.domains {
 		heap.Push(targets, d)
 	}
@@ -131,8 +143,13 @@ func moreUrgent(a, b *domain) bool {
 	case roomA != roomB:
 		return roomA
 	case !roomA:
-		x, y = a.quota/float64(len(a.members)), b.quota/float64(len(b.members))
+		return roomier(a, b)
 	}
+	return x > y || x == y && a.start < b.start
+}
+
+func roomier(a, b *domain) bool {
+	x, y := a.quota/float64(len(a.members)), b.quota/float64(len(b.members))
 	return x > y || x == y && a.start < b.start
 }
 
