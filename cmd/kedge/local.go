@@ -43,12 +43,7 @@ func localUpCommand(dir *string) *cobra.Command {
 		Long:  "Start a cluster as a new allocation. Disks and a store that are already in the directory are kept.",
 		Example: `  kedge local up --dir /var/tmp/k --nodes 8 --racks 4 --store-rate 100MB/s --memory 1GiB
   kedge local up --dir /var/tmp/k --rack-sizes 4,2,1 --spares 2 -- --interval 10s`,
-		Args: func(cmd *cobra.Command, args []string) error {
-			if dash := cmd.ArgsLenAtDash(); dash >= 0 {
-				args = args[:dash]
-			}
-			return cobra.NoArgs(cmd, args)
-		},
+		Args: onlyAfterDash,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			cfg.Dir, cfg.AgentArgs = *dir, args
 			cluster, err := local.Up(cmd.Context(), cfg)
@@ -138,4 +133,12 @@ func localFaultCommands(dir *string) []*cobra.Command {
 		command("thaw", "Let frozen nodes or the store go on",
 			func(_ context.Context, c *local.Cluster, targets []string) error { return c.Thaw(targets...) }),
 	}
+}
+
+// onlyAfterDash allows arguments after "--", and no others.
+func onlyAfterDash(cmd *cobra.Command, args []string) error {
+	if dash := cmd.ArgsLenAtDash(); dash >= 0 {
+		args = args[:dash]
+	}
+	return cobra.NoArgs(cmd, args)
 }

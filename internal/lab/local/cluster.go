@@ -3,7 +3,7 @@
 // Everything about a cluster is in its directory, so any process can Open it:
 //
 //	node0/ node1/ ...  the nodes' disks
-//	store/             the shared store; store/0/ store/1/ ... if it is striped
+//	store/             the shared store; store/stripe0/ ... if it is striped
 //	logs/              one file for each agent and store server
 //	run/               the layout, the store's secret, the sockets and the recorded processes
 //
@@ -22,6 +22,7 @@ import (
 	"sync"
 
 	"halyard.example/kedge/internal/fault"
+	"halyard.example/kedge/internal/operator"
 )
 
 const layoutVersion = 1
@@ -47,6 +48,8 @@ type Cluster struct {
 
 	mu sync.Mutex // guards layout.Nodes
 
+	operatorMu sync.Mutex
+	operator   *operator.Client
 }
 
 var errNoCluster = errors.New("no local cluster is up")

@@ -48,6 +48,9 @@ func (c *Cluster) Env(node int) []string {
 	return []string{"KEDGE_STORE=" + c.Store(), "KEDGE_SOCKET=" + c.Socket(node), "KEDGE_LOCAL_DIR=" + c.Dir()}
 }
 
+// RankThreads is for the environment of a rank in Go: one thread computes, and one serves its sockets.
+const RankThreads = "GOMAXPROCS=2"
+
 // RankEnv returns the variables that make a process one rank of a run.
 func RankEnv(run string, rank, size int) []string {
 	return []string{"KEDGE_RUN=" + run, fmt.Sprint("KEDGE_RANK=", rank), fmt.Sprint("KEDGE_SIZE=", size)}

@@ -4,19 +4,25 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io/fs"
 	"net"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 
+	"halyard.example/kedge/internal/fault"
 	"halyard.example/kedge/internal/store"
 )
 
 // planStore gives each stripe a directory and an address, which it keeps for the cluster's life.
 func (c *Cluster) planStore() error {
 	cfg := &c.layout.Config
+	// With another number of stripes, the files that are there would not be found.
+	if old := c.stripesOnDisk(); old != 0 && old != max(1, cfg.Stripes) {
+		return fault.New(fault.Invalid, "the store in %s has another layout; give --stripes %d, or choose another --dir", c.StoreDir(), old)
+	}
 	if cfg.PlainStore {
 		return nil
 	}
@@ -29,11 +35,22 @@ func (c *Cluster) planStore() error {
 		defer listener.Close()
 		s := server{Name: "store", Dir: c.StoreDir(), Address: listener.Addr().String()}
 		if cfg.Stripes > 1 {
-			s.Name, s.Dir = fmt.Sprint("store", stripe), filepath.Join(s.Dir, strconv.Itoa(stripe))
+			s.Name, s.Dir = fmt.Sprint("store", stripe), c.stripeDir(stripe)
 		}
 		c.layout.Servers = append(c.layout.Servers, s)
 	}
 	return nil
+}
+
+func (c *Cluster) stripeDir(stripe int) string {
+	return filepath.Join(c.StoreDir(), fmt.Sprint("stripe", stripe))
+}
+
+// stripesOnDisk returns 0 for an empty store.
+func (c *Cluster) stripesOnDisk() int {
+	entries, _ := os.ReadDir(c.StoreDir())
+	stripes, _ := fs.Glob(os.DirFS(c.StoreDir()), "stripe*")
+	return max(len(stripes), min(1, len(entries)))
 }
 
 func (c *Cluster) serverCommand(s server) *exec.Cmd {

@@ -87,16 +87,6 @@ func inMemory(dir string) bool {
 	return unix.Statfs(dir, &fs) == nil && (fs.Type == unix.TMPFS_MAGIC || fs.Type == unix.RAMFS_MAGIC)
 }
 
-// TempDir makes a new directory for a cluster. Many systems keep /tmp in memory,
-// where no node's disk can be; /var/tmp is used there.
-func TempDir() (string, error) {
-	parent := os.TempDir()
-	if inMemory(parent) {
-		parent = "/var/tmp"
-	}
-	return os.MkdirTemp(parent, "kedge-cluster-")
-}
-
 // lockDir keeps two Ups out of one directory.
 func lockDir(dir string) (unlock func(), err error) {
 	file, err := os.Open(dir)
@@ -151,7 +141,7 @@ func (c *Cluster) boot(ctx context.Context) error {
 	if err := c.save(); err != nil {
 		return err
 	}
-	return c.start(ctx, selection{c.Nodes(), c.layout.Servers}, nil)
+	return c.start(ctx, selection{c.Nodes(), c.layout.Servers}, c.WaitReady)
 }
 
 // Add starts count fresh nodes in a rack, old or new, and returns their indexes
@@ -173,6 +163,7 @@ func (c *Cluster) Add(ctx context.Context, count int, rack string) ([]int, error
 
 // Down stops every process of the cluster. The disks, the store and the logs stay.
 func (c *Cluster) Down() error {
+	c.closeOperator()
 	nodes, servers := selection{nodes: c.Nodes()}, selection{servers: c.layout.Servers}
 	// Agents go before the store, so that the leader can give up its lease.
 	for _, group := range []selection{nodes, servers} {

@@ -50,7 +50,7 @@ func Up(t testing.TB, cfg local.Config) *local.Cluster {
 // Dir returns a directory on a disk, which is removed when the test ends.
 func Dir(t testing.TB) string {
 	t.Helper()
-	dir, err := local.TempDir()
+	dir, err := local.TempDir("")
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, os.RemoveAll(dir)) })
 	return dir
