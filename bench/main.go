@@ -1,0 +1,164 @@
+// Bench runs one MPI job on Kedge, on plain files and on other checkpoint
+// libraries, in turns, and prints what each costs. See docs/comparison.md.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+)
+
+// options is one experiment. It is recorded in the JSON beside the figures.
+type options struct {
+	Task        string
+	Systems     []string
+	Ranks       int
+	Nodes       int
+	Bytes       uint64 // of a rank, on average
+	Uneven      bool
+	Interval    time.Duration
+	Repeats     int
+	Checkpoints int
+	Intervals   int
+	Failures    int
+	Seed        uint64
+
+	prefixes        map[string]*string
+	disk, memory    string
+	size, json      string
+	intervalSteps   int
+	programs, nonce string
+}
+
+// storeShare is how many checkpoints pass while the store takes one.
+const storeShare = 7
+
+func (o *options) storeRate() float64 {
+	return float64(o.Bytes) * float64(o.Ranks) / (storeShare * o.Interval.Seconds())
+}
+
+func main() {
+	o := &options{prefixes: map[string]*string{}, nonce: fmt.Sprint("bench", os.Getpid())}
+	cmd := &cobra.Command{
+		Use:   "bench costs|job",
+		Short: "Compare Kedge with plain files and other checkpoint libraries",
+		Long: "costs measures the pause, the slowdown, the time to saved, and restores.\n" +
+			"job measures the runtime that a job loses to checkpoints and node failures.\n" +
+			"Everything shares the cores that bench may use, so choose them with taskset.",
+		Example:      "  taskset -c 0-15 go run ./bench costs --kedge /opt/kedge --veloc /opt/veloc",
+		ValidArgs:    []string{"costs", "job"},
+		Args:         cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
+		SilenceUsage: true,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			o.Task = args[0]
+			return run(cmd.Context(), o)
+		},
+	}
+	flags := cmd.Flags()
+	for _, name := range []string{"kedge", "veloc", "scr", "fti"} {
+		o.prefixes[name] = flags.String(name, "", "the prefix where "+name+" is installed")
+	}
+	flags.StringSliceVar(&o.Systems, "systems", nil, "any of "+strings.Join(systemNames(), ", ")+" (default: the main ones that are installed)")
+	flags.IntVar(&o.Ranks, "ranks", 8, "ranks")
+	flags.IntVar(&o.Nodes, "nodes", 8, "simulated nodes, each a failure domain")
+	flags.StringVar(&o.size, "size", "256MiB", "state of each rank")
+	flags.BoolVar(&o.Uneven, "uneven", false, "vary the ranks' state from 0.25 to 1.75 times --size")
+	flags.DurationVar(&o.Interval, "interval", 2*time.Second, "computing time between checkpoints")
+	flags.IntVar(&o.Repeats, "repeats", 3, "runs of each system")
+	flags.IntVar(&o.Checkpoints, "checkpoints", 2, "costs: intervals measured in each run")
+	flags.IntVar(&o.Intervals, "intervals", 15, "job: its length")
+	flags.IntVar(&o.Failures, "failures", 1, "job: nodes lost")
+	flags.Uint64Var(&o.Seed, "seed", 1, "job: seed of the failure schedule")
+	flags.StringVar(&o.disk, "disk", "/var/tmp", "a directory on a disk, for the store and Kedge's nodes")
+	flags.StringVar(&o.memory, "memory", "/dev/shm", "a tmpfs directory, for the other libraries' nodes")
+	flags.StringVar(&o.json, "json", "", "also write every figure to this file")
+
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := cmd.ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		os.Exit(1)
+	}
+}
+
+func (o *options) check() (err error) {
+	if o.Bytes, err = humanize.ParseBytes(o.size); err != nil || o.Bytes < 1024 {
+		return fmt.Errorf("--size %q is not a size of 1KiB or more, such as 256MiB", o.size)
+	}
+	if o.Nodes < 2 || o.Ranks < o.Nodes || o.Ranks%o.Nodes != 0 {
+		return errors.New("--nodes must be 2 or more, and --ranks a multiple of it")
+	}
+	if o.Repeats < 1 || o.Checkpoints < 1 || o.Interval <= 0 {
+		return errors.New("--repeats, --checkpoints and --interval must be positive")
+	}
+	if o.Failures < 0 || o.Failures > o.Intervals-2 {
+		return errors.New("--failures must be from 0 to --intervals minus 2")
+	}
+	for _, path := range []*string{&o.disk, &o.memory, o.prefixes["kedge"], o.prefixes["veloc"], o.prefixes["scr"], o.prefixes["fti"]} {
+		if *path == "" {
+			continue
+		}
+		// The slow store knows its files by the names that the kernel gives them.
+		if *path, err = filepath.Abs(*path); err == nil {
+			*path, err = filepath.EvalSymlinks(*path)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func run(ctx context.Context, o *options) error {
+	if err := o.check(); err != nil {
+		return err
+	}
+	chosen, err := chooseSystems(o)
+	if err != nil {
+		return err
+	}
+	if o.programs, err = os.MkdirTemp(o.disk, "kedge-bench-"); err != nil {
+		return err
+	}
+	defer os.RemoveAll(o.programs)
+	if err := compile(ctx, o, append([]system{noCheckpoints}, chosen...)); err != nil {
+		return err
+	}
+	pace, err := trial(ctx, o, noCheckpoints, measurePace)
+	if err != nil {
+		return err
+	}
+	o.intervalSteps = int(math.Ceil(o.Interval.Seconds() / pace["step_time"]))
+
+	measure := measureCosts
+	if o.Task == "job" {
+		measure, chosen = measureJob, append([]system{noCheckpoints}, chosen...)
+	}
+	report := newReport(o, chosen)
+	var failed error
+	for repeat := range o.Repeats {
+		for _, s := range chosen {
+			start := time.Now()
+			result, err := trial(ctx, o, s, measure)
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			if err != nil {
+				failed = errors.Join(failed, fmt.Errorf("%s, run %d: %w", s.name, repeat+1, err))
+			}
+			fmt.Fprintf(os.Stderr, "run %d of %d: %s took %.1f s\n", repeat+1, o.Repeats, s.name, time.Since(start).Seconds())
+			report.add(s.name, result, err)
+		}
+	}
+	return errors.Join(failed, report.write(os.Stdout))
+}

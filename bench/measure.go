@@ -1,0 +1,123 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+type samples map[string][]float64
+
+func (t *site) collect(ctx context.Context, task string, intervalSteps int) (samples, error) {
+	seen := samples{}
+	return seen, t.launch(ctx, task, intervalSteps, func(name string, value float64) bool {
+		seen[name] = append(seen[name], value)
+		return true
+	})
+}
+
+func measurePace(ctx context.Context, t *site, result figures) error {
+	seen, err := t.collect(ctx, "pace", 3)
+	if err == nil {
+		result["step_time"] = seen["step_time"][0]
+	}
+	return err
+}
+
+func measureCosts(ctx context.Context, t *site, result figures) error {
+	seen, err := t.collect(ctx, "costs", t.intervalSteps)
+	if err != nil {
+		return err
+	}
+	for _, name := range []string{"first_pause", "pause", "cost", "saved"} {
+		result[name] = median(seen[name])
+	}
+	result["max_pause"] = slices.Max(slices.Concat(seen["first_pause"], seen["warm_up_pause"], seen["pause"]))
+	if t.system.floor {
+		return nil
+	}
+	restore := func(name string) error {
+		restored, err := t.collect(ctx, "restore", 0)
+		if err != nil {
+			return err
+		}
+		if got, want := restored["last_step"][0], seen["last_step"][0]; got != want {
+			return fmt.Errorf("%s gave step %v, not %v", name, got, want)
+		}
+		result[name] = restored["restore"][0]
+		return nil
+	}
+	if err := restore("restore_local"); err != nil {
+		return err
+	}
+	if err := t.replace(ctx, t.Nodes-1); err != nil {
+		return err
+	}
+	return restore("restore_lost")
+}
+
+// failure strikes when the job first finishes a step, so every system meets it at the same point of its work.
+type failure struct{ step, node int }
+
+// schedule draws one failure in each equal part of the job after its second checkpoint.
+func (o *options) schedule() []failure {
+	random := rand.New(rand.NewPCG(o.Seed, 0))
+	first, span := 2*o.intervalSteps, float64((o.Intervals-2)*o.intervalSteps)
+	failures := make([]failure, o.Failures)
+	for i := range failures {
+		failures[i] = failure{first + int(span*(float64(i)+random.Float64())/float64(o.Failures)), random.IntN(o.Nodes)}
+	}
+	return failures
+}
+
+func measureJob(ctx context.Context, t *site, result figures) error {
+	failures := t.schedule()
+	if t.system == noCheckpoints {
+		failures = nil
+	}
+	start := time.Now()
+	var struck time.Time
+	var resumes []float64
+	for finished := false; !finished; {
+		var replaced chan error
+		err := t.launch(ctx, "job", t.intervalSteps, func(name string, step float64) bool {
+			if name == "checked" {
+				finished = true
+				return true
+			}
+			if !struck.IsZero() {
+				resumes, struck = append(resumes, time.Since(struck).Seconds()), time.Time{}
+			}
+			result["runtime"] = time.Since(start).Seconds()
+			result["steps"]++
+			if len(failures) == 0 || int(step) < failures[0].step {
+				return true
+			}
+			node := failures[0].node
+			struck, failures, replaced = time.Now(), failures[1:], make(chan error, 1)
+			t.killRanks()
+			go func() { replaced <- t.replace(ctx, node) }()
+			return false
+		})
+		if replaced != nil {
+			err = errors.Join(err, <-replaced)
+		}
+		if err != nil {
+			clear(result)
+			return err
+		}
+	}
+	result["recomputed"] = (result["steps"]/float64(t.intervalSteps) - float64(t.Intervals)) * t.Interval.Seconds()
+	if len(resumes) > 0 {
+		result["resume"] = median(resumes)
+	}
+	return nil
+}
+
+func median(values []float64) float64 {
+	sorted := slices.Sorted(slices.Values(values))
+	return (sorted[len(sorted)/2] + sorted[(len(sorted)-1)/2]) / 2
+}
