@@ -1,0 +1,124 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/kballard/go-shellquote"
+	"github.com/spf13/cobra"
+
+	"halyard.example/kedge/internal/fault"
+	"halyard.example/kedge/internal/launch"
+)
+
+func init() { root.AddCommand(runCommand()) }
+
+type runOptions struct {
+	launch.Config
+	hosts, hostfile, shell, agentLog, deadline string
+	agentFlags                                 []string
+}
+
+func runCommand() *cobra.Command {
+	var o runOptions
+	cmd := &cobra.Command{
+		Use:   "run [flags] -- COMMAND...",
+		Short: "Run a job, relaunch it after faults, and drain its last checkpoint",
+		Long: `Run a job, relaunch it after faults, and drain its last checkpoint.
+
+COMMAND is mpirun, mpiexec or srun with its arguments, or a program to start once
+for each rank. In a Slurm job, or with --hosts, it also starts the agents.
+
+On "kedge halt", SIGTERM, SIGINT or SIGUSR1, or as the deadline nears, the job is
+advised to take a last checkpoint and exit. A second signal ends the job at once,
+and a third gives up the drain.
+
+Exit status: 0 if the job finished, 75 if it stopped and the same command will
+resume it, 70 if it kept failing. Any other is an error of Kedge's own.`,
+		Example: `  kedge run --spares 2 --agent "--dir /local/kedge" -- srun ./model
+  kedge run --spares 1 --hostfile hosts --shell ssh --agent "--dir /local/kedge --topology racks.txt" -- mpirun -n 64 ./model
+  kedge run --dir /tmp/cluster --spares 1 -- kedge ocean --steps 2000`,
+		RunE: func(cmd *cobra.Command, args []string) error { return o.run(cmd.Context(), args) },
+	}
+	f := cmd.Flags()
+	f.SetInterspersed(false)
+	f.StringVar(&o.Store, "store", "", "the job's shared store")
+	f.StringVar(&o.LocalDir, "dir", "", "run on the local cluster in this directory")
+	f.IntVar(&o.Spares, "spares", 0, "nodes to keep free, to replace dead ones")
+	f.IntVar(&o.Ranks, "ranks", 0, "number of ranks (default: from the launcher's -n, Slurm or the checkpoints, or one a node)")
+	f.BoolVar(&o.Launcher, "launcher", false, "COMMAND starts the ranks itself, as a script around mpirun does")
+	f.StringVar(&o.hosts, "hosts", "", "start agents on these hosts, separated by commas")
+	f.StringVar(&o.hostfile, "hostfile", "", "start agents on the hosts in this file, one a line")
+	f.StringVar(&o.shell, "shell", "", "the command that reaches a host, such as ssh")
+	f.StringArrayVar(&o.agentFlags, "agent", nil, "flags for the agents that it starts, quoted as one word")
+	f.StringVar(&o.agentLog, "agent-log", "", "append those agents' logs to this file")
+	f.StringVar(&o.deadline, "deadline", "", "have the last checkpoint durable by then: 11h30m, or 2030-01-31T18:00 (default: the end of the Slurm job)")
+	f.BoolVar(&o.Requeue, "requeue", false, "requeue the Slurm job when it runs out of time or nodes")
+	f.IntVar(&o.MaxFailures, "max-failures", launch.DefaultMaxFailures, "give up after this many crashes in a row with no new checkpoint")
+	f.DurationVar(&o.NodeWait, "node-wait", launch.DefaultNodeWait, "how long to wait for a node when no spare is left")
+	f.DurationVar(&o.HangAfter, "hang-after", 0, "relaunch when no rank calls Kedge for this long (default: 4 times the longest silence so far, and 10m at least)")
+	f.DurationVar(&o.StopWait, "stop-wait", launch.DefaultStopWait, "how long the job may take to follow the advice to stop")
+	return cmd
+}
+
+func (o *runOptions) run(ctx context.Context, command []string) error {
+	if err := o.parse(); err != nil {
+		return err
+	}
+	if o.agentLog != "" {
+		log, err := os.OpenFile(o.agentLog, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+		if err != nil {
+			return fault.New(fault.Invalid, "--agent-log: %w", err)
+		}
+		defer log.Close()
+		o.AgentLog = log
+	}
+	signals := make(chan os.Signal, 3)
+	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM, syscall.SIGUSR1)
+	say := func(at time.Time, text string) {
+		fmt.Fprintln(os.Stderr, "kedge run:", at.Format("15:04:05.000"), text)
+	}
+	o.Command, o.Signals, o.Stdin, o.Stdout, o.Stderr = command, signals, os.Stdin, os.Stdout, os.Stderr
+	o.OnEvent = func(e launch.Event) { say(e.Time, e.Text) }
+
+	// A signal starts an orderly stop, so it must not cancel the work.
+	result, err := launch.Run(context.WithoutCancel(ctx), o.Config)
+	if result.Reason != "" {
+		say(time.Now(), result.String())
+	}
+	if err == nil && result.Outcome != launch.Finished {
+		os.Exit(int(result.Outcome))
+	}
+	return err
+}
+
+func (o *runOptions) parse() (err error) {
+	if o.hostfile != "" {
+		text, err := os.ReadFile(o.hostfile)
+		if err != nil {
+			return fault.New(fault.Invalid, "--hostfile: %w", err)
+		}
+		o.hosts = string(text) + "\n" + o.hosts
+	}
+	if o.hosts == "" {
+		o.LocalDir = cmp.Or(o.LocalDir, os.Getenv("KEDGE_LOCAL_DIR"))
+	} else if o.Hosts, err = launch.ParseHosts(o.hosts); err != nil {
+		return err
+	}
+	if o.Shell, err = shellquote.Split(o.shell); err != nil {
+		return fault.New(fault.Invalid, "--shell: %w", err)
+	}
+	if o.AgentFlags, err = shellquote.Split(strings.Join(o.agentFlags, " ")); err != nil {
+		return fault.New(fault.Invalid, "--agent: %w", err)
+	}
+	if o.deadline != "" {
+		o.Deadline, err = launch.ParseDeadline(o.deadline, time.Now())
+	}
+	return err
+}

@@ -1,0 +1,209 @@
+package launch
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/kballard/go-shellquote"
+
+	"halyard.example/kedge/internal/fault"
+	"halyard.example/kedge/internal/pb"
+)
+
+const (
+	firstRevival = 2 * time.Second
+	lastRevival  = time.Minute
+	agentGrace   = 3 * time.Second
+)
+
+// tether is a shell script that runs its arguments, and sends them a signal when
+// its standard input ends. Neither ssh nor srun passes on a signal as it is,
+// but both pass on the end of input, also when this process is killed.
+func tether(signal string) string {
+	return `exec 3<&0; "$@" </dev/null 3<&- & p=$!; { read _ <&3; kill -` + signal + ` $p; } >/dev/null 2>&1 & t=$!; wait $p; s=$?; kill $t 2>/dev/null; exit $s`
+}
+
+// tethered is a command that ends when rope is closed.
+type tethered struct {
+	*exec.Cmd
+	rope  io.Closer
+	hosts []string
+}
+
+// remote returns a command that runs argv on host, in this working directory.
+func (c *Config) remote(host, signal string, argv []string) (*exec.Cmd, io.Closer, error) {
+	dir, err := os.Getwd()
+	if err != nil {
+		return nil, nil, err
+	}
+	// As with ssh, the command is one word, which the host's shell reads.
+	line := shellquote.Join(slices.Concat([]string{"sh", "-c", `cd "$0" || exit; ` + tether(signal), dir}, argv)...)
+	cmd := exec.Command(c.Shell[0], slices.Concat(c.Shell[1:], []string{host, line})...)
+	rope, err := cmd.StdinPipe()
+	return cmd, rope, err
+}
+
+// agentStarter prepares the commands that run argv as the agent of each host.
+type agentStarter func(hosts, argv []string) ([]tethered, error)
+
+func (c *Config) shellAgents(hosts, argv []string) ([]tethered, error) {
+	var commands []tethered
+	for _, host := range hosts {
+		cmd, rope, err := c.remote(host, "TERM", slices.Concat(argv, []string{"--name", host, "--host", host}))
+		if err != nil {
+			return nil, err
+		}
+		commands = append(commands, tethered{cmd, rope, []string{host}})
+	}
+	return commands, nil
+}
+
+// agents are the agents that the supervisor started. It starts them again on a
+// node that is down, since nobody else would when the node returns.
+type agents struct {
+	config  *Config
+	argv    []string
+	prepare agentStarter
+	ended   sync.WaitGroup
+
+	mu       sync.Mutex
+	running  map[*exec.Cmd]tethered
+	revivals map[string]revival
+}
+
+type revival struct {
+	at   time.Time
+	wait time.Duration
+}
+
+func startAgents(c *Config, hosts, argv []string, prepare agentStarter) (*agents, error) {
+	a := &agents{config: c, argv: argv, prepare: prepare, running: map[*exec.Cmd]tethered{}, revivals: map[string]revival{}}
+	for _, host := range hosts {
+		a.revivals[host] = revival{time.Now().Add(joinWait), firstRevival}
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a, a.start(hosts)
+}
+
+// start needs a.mu.
+func (a *agents) start(hosts []string) error {
+	commands, err := a.prepare(hosts, a.argv)
+	if err != nil {
+		return err
+	}
+	for _, t := range commands {
+		log, logged := io.Pipe()
+		t.Stdout, t.Stderr, t.WaitDelay = logged, logged, time.Second
+		t.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+		if err := t.Start(); err != nil {
+			return fault.New(fault.Invalid, "start the agents: %w", err)
+		}
+		a.running[t.Cmd] = t
+		a.ended.Go(func() { a.relay(log) })
+		a.ended.Go(func() {
+			_ = t.Wait() // the agent has said why, and the leader sees it go
+			logged.Close()
+			a.mu.Lock()
+			defer a.mu.Unlock()
+			delete(a.running, t.Cmd)
+		})
+	}
+	return nil
+}
+
+// relay shows the agents' errors, and whatever is not a line of their log.
+func (a *agents) relay(log io.Reader) {
+	lines := bufio.NewReader(log)
+	for {
+		line, err := lines.ReadBytes('\n')
+		if err != nil {
+			return
+		}
+		// A full disk under the log is no reason to end the job.
+		_, _ = a.config.AgentLog.Write(line)
+		var entry struct{ Level string }
+		if json.Unmarshal(line, &entry) != nil || entry.Level == "ERROR" {
+			fmt.Fprintf(a.config.Stderr, "agents: %s", line)
+		}
+	}
+}
+
+// revive starts an agent on each host that has been down for a while, at growing intervals.
+func (a *agents) revive(status *pb.Status, now time.Time) {
+	if a == nil {
+		return
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	// With no leader to say who is down, only a host with no command at all is known to be.
+	busy := map[string]bool{}
+	for _, t := range a.running {
+		// A command for many hosts lives on when the agent of one has died.
+		if len(t.hosts) == 1 || status == nil {
+			for _, host := range t.hosts {
+				busy[host] = true
+			}
+		}
+	}
+	nodes := byName(status)
+	for host, r := range a.revivals {
+		switch {
+		case nodes[host].GetUp():
+			a.revivals[host] = revival{now.Add(firstRevival), firstRevival}
+		case now.After(r.at) && !busy[host]:
+			a.revivals[host] = revival{now.Add(r.wait), min(2*r.wait, lastRevival)}
+			if err := a.start([]string{host}); err != nil {
+				fmt.Fprintln(a.config.Stderr, "agents:", err)
+			}
+		}
+	}
+}
+
+// starting reports whether the agents may yet form a cluster.
+func (a *agents) starting() bool {
+	if a == nil {
+		return false
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return len(a.running) > 0
+}
+
+// gone reports whether agents were started, and all have exited.
+func (a *agents) gone() bool { return a != nil && !a.starting() }
+
+// explain gives the next step after err, the failure to find a cluster.
+func (a *agents) explain(err error) error {
+	if a != nil {
+		return fault.New(fault.NoAgent, "every agent has exited; their messages are above, and --agent passes them flags")
+	}
+	return fmt.Errorf("%w; to have kedge run start agents, run it in a Slurm job or give --hosts", err)
+}
+
+func (a *agents) stop() {
+	if a == nil {
+		return
+	}
+	each := func(do func(tethered)) {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		for _, t := range a.running {
+			do(t)
+		}
+	}
+	each(func(t tethered) { t.rope.Close() })
+	term := time.AfterFunc(agentGrace, func() { each(func(t tethered) { _ = t.Process.Signal(syscall.SIGTERM) }) })
+	defer term.Stop()
+	kill := time.AfterFunc(agentGrace+termGrace, func() { each(func(t tethered) { _ = t.Process.Kill() }) })
+	defer kill.Stop()
+	a.ended.Wait()
+}

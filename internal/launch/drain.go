@@ -1,0 +1,75 @@
+package launch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"halyard.example/kedge/internal/pb"
+)
+
+const progressEvery = 30 * time.Second
+
+// drain makes the newest checkpoint durable, and returns it. It takes as long as
+// the store needs, but gives up once no byte has moved for NodeWait.
+func (r *runner) drain(ctx context.Context) (*pb.CheckpointInfo, error) {
+	status, err := r.status(ctx)
+	if err == nil && status.Waiting == "" && status.Job == "" {
+		return nil, nil
+	}
+	if last := newest(status); last != nil && last.State != "durable" {
+		r.emit(Event{Kind: "drain", Text: fmt.Sprintf("draining checkpoint %d (step %d, %s)", last.Id, last.Step, humanize.IBytes(uint64(last.Bytes)))})
+	}
+	ctx, stalled := context.WithCancelCause(ctx)
+	watched := make(chan struct{})
+	go func() {
+		defer close(watched)
+		stalled(r.watchDrain(ctx))
+	}()
+	answer, err := r.leader.Do(ctx, &pb.Command{Verb: pb.Command_DRAIN, Wait: true})
+	if ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	stalled(nil)
+	<-watched
+	if err != nil {
+		return nil, fmt.Errorf("the newest checkpoint is not durable, so other nodes would resume from an older one: %w", err)
+	}
+	return newest(&pb.Status{Checkpoints: answer.Checkpoints}), nil
+}
+
+// watchDrain reports progress until ctx ends or the drain stalls.
+func (r *runner) watchDrain(ctx context.Context) error {
+	var done int64
+	moved, reported := time.Now(), time.Now()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(time.Second):
+		}
+		if len(r.signalsSoFar()) > 0 && r.site.gone() {
+			return errAgentsEnded
+		}
+		status, err := r.status(ctx)
+		r.site.revive(status, time.Now())
+		d := status.GetDrain()
+		if d.GetBytesDone() > 0 && d.BytesDone != done {
+			done, moved = d.BytesDone, time.Now()
+		}
+		if time.Since(moved) > r.NodeWait {
+			if problem := status.GetStoreError() + status.GetWaiting(); problem != "" {
+				err = errors.New(problem)
+			}
+			return errors.Join(fmt.Errorf("its drain made no progress for %v", r.NodeWait), err)
+		}
+		if d.GetId() != 0 && time.Since(reported) > progressEvery {
+			reported = time.Now()
+			r.emit(Event{Kind: "drain", Text: fmt.Sprintf("drained %s of %s, at %s/s",
+				humanize.IBytes(uint64(d.BytesDone)), humanize.IBytes(uint64(d.Bytes)), humanize.IBytes(uint64(d.BytesPerS)))})
+		}
+	}
+}

@@ -1,0 +1,43 @@
+package launch
+
+import (
+	"regexp"
+	"strings"
+
+	"halyard.example/kedge/internal/fault"
+	"halyard.example/kedge/internal/topology"
+)
+
+// A name that starts with a dash would be an option to the remote shell.
+var hostName = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.:-]*$`)
+
+var slots = regexp.MustCompile(`\S+=\S*`)
+
+// ParseHosts reads a list of hosts, or of ranges such as n[01-32]. It ignores
+// comments and numbers of slots, so an MPI host file will do.
+func ParseHosts(text string) ([]string, error) {
+	var hosts []string
+	seen := map[string]bool{}
+	for line := range strings.Lines(strings.TrimPrefix(text, "\uFEFF")) {
+		line, _, _ = strings.Cut(line, "#")
+		names, err := topology.Expand(slots.ReplaceAllString(line, ""))
+		if err != nil {
+			return nil, err
+		}
+		for _, host := range names {
+			if strings.Count(host, ":") == 1 { // MPICH's host:slots
+				host, _, _ = strings.Cut(host, ":")
+			}
+			if !hostName.MatchString(host) {
+				return nil, fault.New(fault.Invalid, "%q is not a host's name; list hosts or ranges such as n[01-32], separated by commas or lines", host)
+			}
+			if !seen[host] {
+				seen[host], hosts = true, append(hosts, host)
+			}
+		}
+	}
+	if len(hosts) == 0 {
+		return nil, fault.New(fault.Invalid, "the list of hosts is empty; separate them by commas or lines")
+	}
+	return hosts, nil
+}

@@ -1,0 +1,226 @@
+package launch
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"halyard.example/kedge/internal/fault"
+	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/placement"
+	"halyard.example/kedge/internal/ranks"
+)
+
+const (
+	// downGrace lets an agent dial again before its node counts as dead.
+	downGrace = 300 * time.Millisecond
+	// regroupWait lets the agents find a new leader, which at first has met none.
+	regroupWait = 3 * time.Second
+	// joinWait is how long after the last agent joined the job starts without the rest.
+	joinWait = 30 * time.Second
+	// lateLimit is how many checkpoints in a row a node may hold up.
+	lateLimit = 3
+)
+
+// shape is what a site knows about the job before any node has answered.
+type shape struct {
+	names   []string // the nodes in rank order; nil: all that the leader lists
+	joining bool     // their agents have only just been started
+	ranks   int      // 0: as many as the checkpoints have, or one a node
+	perNode int      // 0: the ranks are spread over every node but the spares
+}
+
+// layout assigns nodes to slots. A slot's ranks never change.
+type layout struct {
+	shape
+	spares int
+
+	slots        []string
+	incarnations map[string]uint64 // of the slots' agents, at the last launch
+	shunned      map[string]bool   // replaced for being late; used again only as a last resort
+
+	leader, formerLeader string
+	elected              time.Time // when leader was first seen
+
+	mostUp int
+	joined time.Time // when mostUp last rose
+}
+
+// move is a spare taking a slot.
+type move struct {
+	from, to string
+	ranks    []*pb.Span
+}
+
+func byName(status *pb.Status) map[string]*pb.NodeStatus {
+	nodes := make(map[string]*pb.NodeStatus, len(status.GetNodes()))
+	for _, n := range status.GetNodes() {
+		nodes[n.Hello.GetName()] = n
+	}
+	return nodes
+}
+
+func dead(n *pb.NodeStatus) bool {
+	return n == nil || !n.Up && n.DownForMs >= downGrace.Milliseconds()
+}
+
+// pool returns every node that may hold ranks.
+func (l *layout) pool(nodes map[string]*pb.NodeStatus) []string {
+	if l.names != nil {
+		return l.names
+	}
+	// By length first, so that node2 comes before node10.
+	return slices.SortedFunc(maps.Keys(nodes), func(a, b string) int {
+		return cmp.Or(cmp.Compare(len(a), len(b)), strings.Compare(a, b))
+	})
+}
+
+// complete reports whether the first launch need not wait for more agents.
+func (l *layout) complete(now time.Time, status *pb.Status) bool {
+	nodes, up := byName(status), 0
+	for _, name := range l.names {
+		if nodes[name].GetUp() {
+			up++
+		}
+	}
+	if up > l.mostUp {
+		l.mostUp, l.joined = up, now
+	}
+	return !l.joining || up == len(l.names) || now.Sub(l.joined) > joinWait
+}
+
+// choose gives the first nodes of the pool a slot each, dead or alive, so that
+// one command places the ranks alike every time.
+func (l *layout) choose(status *pb.Status) error {
+	pool := l.pool(byName(status))
+	working := len(pool) - l.spares
+	if working < 1 {
+		return fault.New(fault.Invalid, "%d spares leave none of the %d nodes for the job; lower --spares or add nodes", l.spares, len(pool))
+	}
+	l.ranks = cmp.Or(l.ranks, int(newest(status).GetSize()), working)
+	perNode := max(l.perNode, 1)
+	l.slots = slices.Clone(pool[:min(working, (l.ranks+perNode-1)/perNode)])
+	return nil
+}
+
+// lost returns the slots' nodes that have died or restarted since the launch.
+func (l *layout) lost(status *pb.Status) []string {
+	nodes := byName(status)
+	return l.filter(func(name string) bool {
+		n := nodes[name]
+		// A new leader lists a node only once it has heard of it.
+		return n != nil && (dead(n) || n.Up && n.Hello.Incarnation != l.incarnations[name])
+	})
+}
+
+// surelyLost is lost for a job that still runs, and so may be healthy.
+func (l *layout) surelyLost(now time.Time, status *pb.Status) []string {
+	return slices.DeleteFunc(l.lost(status), func(name string) bool {
+		return name != l.formerLeader && now.Sub(l.elected) < regroupWait
+	})
+}
+
+func (l *layout) observe(now time.Time, status *pb.Status) {
+	if status == nil || status.Leader == l.leader {
+		return
+	}
+	if l.leader != "" {
+		l.formerLeader, l.elected = l.leader, now
+	}
+	l.leader = status.Leader
+}
+
+// down returns the slots' nodes that are not up, whether or not they count as dead yet.
+func (l *layout) down(status *pb.Status) []string {
+	nodes := byName(status)
+	return l.filter(func(name string) bool { return !nodes[name].GetUp() })
+}
+
+func (l *layout) filter(keep func(string) bool) []string {
+	return slices.DeleteFunc(slices.Clone(l.slots), func(name string) bool { return !keep(name) })
+}
+
+// idle returns the live nodes with no slot that are shunned, or that are not.
+func (l *layout) idle(nodes map[string]*pb.NodeStatus, shunned bool) []string {
+	taken := make(map[string]bool, len(l.slots))
+	for _, name := range l.slots {
+		taken[name] = true
+	}
+	return slices.DeleteFunc(slices.Clone(l.pool(nodes)), func(name string) bool {
+		return taken[name] || !nodes[name].GetUp() || l.shunned[name] != shunned
+	})
+}
+
+// shunLate picks a node that keeps holding up the run, if a spare can replace it.
+func (l *layout) shunLate(status *pb.Status, run *pb.RunStatus) *pb.NodeStatus {
+	nodes := byName(status)
+	late := l.filter(func(name string) bool { return nodes[name].GetLate() >= lateLimit && !l.shunned[name] })
+	if run == nil || len(late) == 0 || len(late) > len(l.idle(nodes, false)) {
+		return nil
+	}
+	l.shunned[late[0]] = true
+	return nodes[late[0]]
+}
+
+// replace gives the slots of dead and shunned nodes to spares, as far as they last.
+func (l *layout) replace(status *pb.Status) []move {
+	nodes := byName(status)
+	var moves []move
+	for slot, name := range l.slots {
+		gone := dead(nodes[name])
+		if !gone && !l.shunned[name] {
+			continue
+		}
+		spares := l.idle(nodes, false)
+		if len(spares) == 0 && gone {
+			spares = l.idle(nodes, true)
+		}
+		if len(spares) > 0 {
+			l.slots[slot] = pickSpare(nodes, name, spares)
+			moves = append(moves, move{name, l.slots[slot], l.ranksOf(slot)})
+		}
+	}
+	return moves
+}
+
+func (l *layout) ranksOf(slot int) []*pb.Span {
+	var held []uint32
+	for r := slot * l.ranks / len(l.slots); r < l.ranks && r*len(l.slots)/l.ranks <= slot; r++ {
+		if r*len(l.slots)/l.ranks == slot {
+			held = append(held, uint32(r))
+		}
+	}
+	return ranks.Spans(held)
+}
+
+// occupy returns the slots' nodes for a launch. All are up.
+func (l *layout) occupy(status *pb.Status) []*pb.Hello {
+	nodes := byName(status)
+	hellos := make([]*pb.Hello, len(l.slots))
+	l.incarnations = make(map[string]uint64, len(l.slots))
+	for slot, name := range l.slots {
+		hellos[slot] = nodes[name].Hello
+		l.incarnations[name] = hellos[slot].Incarnation
+	}
+	return hellos
+}
+
+func pickSpare(nodes map[string]*pb.NodeStatus, gone string, spares []string) string {
+	describe := func(name string) placement.Node {
+		hello := nodes[name].GetHello()
+		return placement.Node{Name: name, Domain: hello.GetDomain(), Diskless: hello.GetDiskless()}
+	}
+	var live, idle []placement.Node
+	for name, n := range nodes {
+		if n.Up {
+			live = append(live, describe(name))
+		}
+	}
+	for _, name := range spares {
+		idle = append(idle, describe(name))
+	}
+	spare, _ := placement.Spare(idle, live, describe(gone))
+	return spare.Name
+}

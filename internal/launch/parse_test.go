@@ -1,0 +1,49 @@
+package launch
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRankOption(t *testing.T) {
+	for args, want := range map[string]int{
+		"-n 8 true": 8, "-np 8 true": 8, "-n8 true": 8, "--ntasks=8 true": 8, "-l --ntasks 8 true -n 5": 8,
+		"true -n 5": 0, "-l true -n 5": 0, "--job-name test -n 3 true": 3, "--ntasks-per-node=4 true": 0,
+		"-n 2 true -n 9 : -n 4 false": 6,
+	} {
+		require.Equal(t, want, rankOption(strings.Fields(args)), args)
+	}
+}
+
+func TestALauncherMayNotChooseHosts(t *testing.T) {
+	for args, want := range map[string]bool{"-n 2 --hostfile h true": true, "--nodelist=a true": true, "-n 2 true --host x": false} {
+		_, got := placesItself(strings.Fields(args))
+		require.Equal(t, want, got, args)
+	}
+}
+
+func TestParseHosts(t *testing.T) {
+	hosts, err := ParseHosts("\uFEFF# rack 1\r\n a slots=4\r\n\r\nb:8\nc.example, d[1-2],a, # spare\n")
+	require.NoError(t, err)
+	require.Equal(t, []string{"a", "b", "c.example", "d1", "d2"}, hosts)
+	for _, bad := range []string{"", "# none\n", "-v", "a$b"} {
+		_, err := ParseHosts(bad)
+		require.Error(t, err, bad)
+	}
+}
+
+func TestParseDeadline(t *testing.T) {
+	now := time.Date(2030, 1, 31, 12, 0, 0, 0, time.UTC)
+	for _, text := range []string{"6h", " 5H 60m ", "2030-01-31T18:00", "2030-01-31 18:00:00", "2030-01-31T19:00:00+01:00"} {
+		at, err := ParseDeadline(text, now)
+		require.NoError(t, err, text)
+		require.Equal(t, 6*time.Hour, at.Sub(now), text)
+	}
+	for text, want := range map[string]string{"11:30": "neither", "-1h": "passed", "2029-01-01T00:00": "passed"} {
+		_, err := ParseDeadline(text, now)
+		require.ErrorContains(t, err, want)
+	}
+}

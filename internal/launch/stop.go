@@ -1,0 +1,115 @@
+package launch
+
+import (
+	"fmt"
+	"syscall"
+	"time"
+
+	"halyard.example/kedge/internal/pb"
+)
+
+const (
+	// A job that saves this many checkpoints after the advice to stop, for this
+	// long, does not read the advice. One may have been under way, and one be its last.
+	ignoredSaves = 3
+	ignoredFor   = 5 * time.Second
+	// maxMargin covers the last save, and a scheduler whose clock runs ahead.
+	maxMargin = 2 * time.Minute
+)
+
+// stopper decides when a job is advised to stop, and when it is made to.
+type stopper struct {
+	started, deadline time.Time
+	wait              time.Duration
+
+	drainTakes time.Duration // 0 until one has been measured
+
+	reason  string // empty until a stop is due
+	requeue bool
+	advised bool // the job may have seen the advice
+	since   time.Time
+	runID   string // at that time
+	lastID  uint64
+	saves   int  // since then
+	script  bool // one of them was by a later run, as from `kedge files save`, which advice does not reach
+}
+
+// update returns the reason for a stop at the moment that one falls due. step is
+// the longest that the job has gone without calling the library.
+func (s *stopper) update(o observation, run *pb.RunStatus, step time.Duration) string {
+	s.measure(o.status.GetDrain())
+	s.advised = s.advised || run.GetStop()
+	if s.reason != "" {
+		if run.GetLastId() > s.lastID {
+			s.lastID, s.saves, s.script = run.LastId, s.saves+1, s.runID != "" && run.Id != s.runID
+		}
+		return ""
+	}
+	switch lead := s.drainLead() + min(step, s.wait) + s.margin(); {
+	case len(o.signals) > 0:
+		// Schedulers warn of a time limit with SIGUSR1.
+		s.reason, s.requeue = fmt.Sprintf("got a signal (%v)", o.signals[0]), o.signals[0] == syscall.SIGUSR1
+	case run.GetStop():
+		s.reason = "asked by `kedge halt`"
+	case !s.deadline.IsZero() && !o.now.Before(s.deadline.Add(-lead)):
+		s.reason = fmt.Sprintf("the deadline is in %v", s.deadline.Sub(o.now).Round(time.Second))
+		if s.drainTakes > 0 {
+			s.reason += fmt.Sprintf(", and a drain takes %v", s.drainTakes.Round(time.Second/10))
+		}
+		s.requeue = true
+	default:
+		return ""
+	}
+	s.since, s.runID, s.lastID = o.now, run.GetId(), run.GetLastId()
+	return s.reason
+}
+
+// measure takes the longer of the last whole drain and the one under way. A new
+// leader knows of neither, so the figure is kept here.
+func (s *stopper) measure(d *pb.DrainStatus) {
+	takes := time.Duration(d.GetLastTookMs()) * time.Millisecond
+	// The rate of a drain's first moments says little.
+	if d.GetBytesPerS() > 0 && d.BytesDone >= d.Bytes/10 {
+		takes = max(takes, time.Duration(float64(d.Bytes)/float64(d.BytesPerS)*float64(time.Second)))
+	}
+	if takes > 0 {
+		s.drainTakes = takes
+	}
+}
+
+func (s *stopper) margin() time.Duration { return min(maxMargin, s.deadline.Sub(s.started)/10) }
+
+// drainLead is how long before the deadline the last drain has to start. Other
+// jobs share the store, so it allows half as much again as was measured.
+func (s *stopper) drainLead() time.Duration {
+	if s.drainTakes == 0 {
+		return s.deadline.Sub(s.started) / 10
+	}
+	return s.drainTakes*3/2 + s.margin()/2
+}
+
+// late reports whether any more waiting would put the last drain at risk.
+func (s *stopper) late(o observation) bool {
+	return len(o.signals) > 1 || !s.deadline.IsZero() && !o.now.Before(s.deadline.Add(-s.drainLead())) && o.now.Sub(s.since) >= s.margin()/2
+}
+
+// overdue says why a job that was advised to stop cannot be waited for, if so.
+func (s *stopper) overdue(o observation) string {
+	switch waited := o.now.Sub(s.since); {
+	case len(o.signals) > 1:
+		return "got a second signal"
+	case s.late(o):
+		return "the last drain has to start now"
+	case s.script:
+		return "it has saved its last checkpoint"
+	case s.saves >= ignoredSaves && waited >= ignoredFor:
+		return "it goes on saving checkpoints; to stop cleanly, have it call kedge_advise"
+	case waited >= s.wait:
+		return fmt.Sprintf("it is still running %v after the advice to stop (--stop-wait)", s.wait)
+	}
+	return ""
+}
+
+func (s *stopper) result() Result {
+	return Result{Outcome: Stopped, Reason: s.reason, requeue: s.requeue}
+}

@@ -1,0 +1,339 @@
+package launch
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"halyard.example/kedge/internal/pb"
+)
+
+const (
+	// runPrefix starts the ID of every run that a supervisor launches.
+	runPrefix = "run-"
+	// blameWait is how long a failed job waits for the leader to name a dead node,
+	// before the failure counts as the program's own.
+	blameWait = 500 * time.Millisecond
+	// settleWait bounds the wait for the leader to hear that the ranks have gone.
+	settleWait = 5 * time.Second
+	// Lost nodes are rarely the job's fault, so they get this many times MaxFailures.
+	nodeFailureFactor = 10
+)
+
+// observation is all that the supervisor learns at one moment.
+type observation struct {
+	now     time.Time
+	status  *pb.Status  // nil if no leader answered
+	exit    *exit       // set once, when the job has ended by itself
+	signals []os.Signal // all so far
+}
+
+// exit is how a job's processes ended. failure is empty if all succeeded.
+type exit struct{ failure string }
+
+// decision is carried out in the order of its fields.
+type decision struct {
+	events   []Event
+	commands []*pb.Command
+	kill     bool
+	err      error
+	result   *Result
+	launch   *plan
+}
+
+// plan is one launch. Rank r runs on nodes[r*len(nodes)/ranks].
+type plan struct {
+	run   string
+	ranks int
+	nodes []*pb.Hello
+}
+
+type phase int
+
+const (
+	placing  phase = iota // no job; looking for its nodes
+	running               // the job's processes exist
+	blaming               // it failed by itself; looking for the cause
+	settling              // it is over; waiting for its last checkpoint to be saved
+)
+
+// supervisor decides what happens to a job. It reads no clock and does no I/O.
+type supervisor struct {
+	Config
+	name     string // starts the IDs of its runs
+	phase    phase
+	since    time.Time // of the phase
+	layout   layout
+	watch    watch
+	stop     stopper
+	launches int
+	firstID  uint64 // the newest checkpoint at the first launch
+
+	before            *pb.Status // at the last launch
+	failure           string     // while blaming
+	crashes, failures int        // since the last progress; failures includes lost nodes
+	result            Result     // while settling
+	clean             bool       // the job exited by itself, with success
+	starved           bool       // it ran out of nodes
+	waitingFor        string     // as last reported
+
+	observation
+	out decision
+}
+
+func newSupervisor(c Config, shape shape, name string, now time.Time) *supervisor {
+	return &supervisor{
+		Config: c, name: name, since: now,
+		layout: layout{shape: shape, spares: c.Spares, joined: now, shunned: map[string]bool{}},
+		watch:  watch{hangAfter: c.HangAfter},
+		stop:   stopper{started: now, deadline: c.Deadline, wait: c.StopWait},
+	}
+}
+
+func (s *supervisor) decide(o observation) decision {
+	s.observation, s.out = o, decision{}
+	s.layout.observe(o.now, o.status)
+	if reason := s.stop.update(o, s.run(), s.watch.longest); reason != "" {
+		s.say("halt", "stopping: %s", reason)
+	}
+	// One observation can take the job from a failure to its relaunch.
+	if s.phase == running {
+		s.supervise()
+	}
+	if s.phase == blaming {
+		s.blame()
+	}
+	if s.phase == placing {
+		s.place()
+	}
+	if s.phase == settling {
+		s.settle()
+	}
+	return s.out
+}
+
+// run returns the leader's run if it began after the last launch. Its ID need
+// not be the one given, as a program may name its own runs.
+func (s *supervisor) run() *pb.RunStatus {
+	run := s.status.GetRun()
+	if s.launches == 0 || run == nil || run.Id == s.before.GetRun().GetId() || s.rival(run) {
+		return nil
+	}
+	return run
+}
+
+func (s *supervisor) rival(run *pb.RunStatus) bool {
+	return strings.HasPrefix(run.GetId(), runPrefix) && !strings.HasPrefix(run.Id, s.name) && run.Id != s.before.GetRun().GetId()
+}
+
+func (s *supervisor) supervise() {
+	run := s.run()
+	s.watch.update(s.now, s.status, run)
+	s.clean = s.exit != nil && s.exit.failure == ""
+	switch {
+	case s.clean && s.stop.advised:
+		s.end(s.stop.result())
+	case s.clean:
+		s.end(Result{Outcome: Finished, Reason: "the job finished"})
+	case s.exit != nil:
+		s.failure = s.exit.failure
+		s.enter(blaming)
+	case s.stop.reason != "":
+		s.halt(run)
+	case s.status != nil:
+		s.check(run)
+	}
+}
+
+// halt advises the job to stop, and ends it if it cannot or will not.
+func (s *supervisor) halt(run *pb.RunStatus) {
+	why := s.stop.overdue(s.observation)
+	if !s.watch.seen && s.status != nil {
+		why = "it has not called Kedge yet"
+	}
+	if lost := s.layout.surelyLost(s.now, s.status); len(lost) > 0 {
+		why = describeLoss(lost)
+	}
+	if why != "" {
+		s.say("halt", "ending the job: %s", why)
+		s.out.kill = true
+		s.end(s.stop.result())
+	} else if run.GetConnected() > 0 && !run.Stop {
+		s.out.commands = append(s.out.commands, &pb.Command{Verb: pb.Command_HALT})
+		s.stop.advised = true
+	}
+}
+
+// check looks for a reason to relaunch a job that has not exited.
+func (s *supervisor) check(run *pb.RunStatus) {
+	if lost := s.layout.surelyLost(s.now, s.status); len(lost) > 0 {
+		s.out.kill = true
+		s.fail(describeLoss(lost), false)
+	} else if hang := s.watch.hang(s.now, run); hang != "" {
+		s.out.kill = true
+		s.fail(hang, true)
+	} else if late := s.layout.shunLate(s.status, run); late != nil {
+		s.out.kill = true
+		s.fail(fmt.Sprintf("%s held up %d checkpoints in a row", late.Hello.Name, late.Late), false)
+	}
+}
+
+func (s *supervisor) blame() {
+	lost := s.layout.lost(s.status)
+	switch {
+	case len(lost) > 0:
+		s.fail(describeLoss(lost), false)
+	case s.status == nil:
+		s.fail(s.failure+", and the cluster does not answer", false)
+	case s.rival(s.status.Run):
+		s.say("failure", "%s", s.failure)
+		s.out.result = &Result{Outcome: GaveUp, Launches: s.launches,
+			Reason: fmt.Sprintf("another `kedge run` has taken over this store as %s; give each job a store of its own", s.status.Run.Id)}
+	case s.now.Sub(s.since) >= blameWait && len(s.layout.down(s.status)) == 0:
+		s.fail(s.failure, true)
+	}
+}
+
+// fail counts a failure, and either relaunches or gives up.
+func (s *supervisor) fail(cause string, crash bool) {
+	s.say("failure", "%s", cause)
+	if progressed(s.before, s.status) {
+		s.crashes, s.failures = 0, 0
+	} else {
+		s.failures++
+		if crash {
+			s.crashes++
+		}
+	}
+	if s.stop.reason == "" && (s.crashes >= s.MaxFailures || s.failures >= nodeFailureFactor*s.MaxFailures) {
+		since := "and never saved a checkpoint"
+		if c := newest(s.status); c != nil {
+			since = fmt.Sprintf("without getting past step %d (checkpoint %d)", c.Step, c.Id)
+		}
+		s.end(Result{Outcome: GaveUp, Reason: fmt.Sprintf(
+			"the job failed %d times in a row %s; the last time, %s. Look at its output, or go back with `kedge rollback`", s.failures, since, cause)})
+		return
+	}
+	s.enter(placing)
+}
+
+// progressed reports whether a job got further. One that saves the step it has
+// just restored, and then crashes, did not.
+func progressed(before, after *pb.Status) bool {
+	old, fresh := newest(before), 0
+	for _, c := range after.GetCheckpoints() {
+		if c.Id > old.GetId() && c.State != "lost" {
+			fresh++
+		}
+	}
+	return fresh > 1 || fresh == 1 && (old == nil || newest(after).GetStep() != old.Step)
+}
+
+func newest(status *pb.Status) *pb.CheckpointInfo {
+	for _, c := range slices.Backward(status.GetCheckpoints()) {
+		if c.State != "lost" && !c.PassedOver {
+			return c
+		}
+	}
+	return nil
+}
+
+func (s *supervisor) place() {
+	if s.stop.reason != "" {
+		s.end(s.stop.result())
+		return
+	}
+	missing := "the cluster to answer"
+	if s.status != nil {
+		missing = s.fill()
+	}
+	switch {
+	case s.out.err != nil:
+	case missing == "":
+		s.launch()
+	case s.now.Sub(s.since) > s.NodeWait:
+		s.starved = true
+		s.end(Result{Outcome: Stopped, requeue: s.launches > 0, Reason: fmt.Sprintf("waited %v for %s", s.NodeWait, missing)})
+	case missing != s.waitingFor && s.now.Sub(s.since) > time.Second:
+		s.waitingFor = missing
+		s.say("wait", "waiting for %s", missing)
+	}
+}
+
+// fill puts spares in dead nodes' places, and returns what is still missing.
+func (s *supervisor) fill() string {
+	if s.status.Waiting != "" {
+		return "the cluster: " + s.status.Waiting
+	}
+	if s.layout.slots == nil {
+		if !s.layout.complete(s.now, s.status) {
+			return "every agent to join"
+		}
+		if s.out.err = s.layout.choose(s.status); s.out.err != nil {
+			return ""
+		}
+	}
+	for _, m := range s.layout.replace(s.status) {
+		s.say("spare", "%s takes the place of %s", m.to, m.from)
+		if newest(s.status) != nil {
+			s.out.commands = append(s.out.commands, &pb.Command{Verb: pb.Command_STAGE, Node: m.to, Ranks: m.ranks})
+		}
+	}
+	if down := s.layout.down(s.status); len(down) > 0 {
+		return list(down) + " to return, as no spare is left"
+	}
+	return ""
+}
+
+func (s *supervisor) launch() {
+	if s.launches++; s.launches == 1 {
+		s.firstID = newest(s.status).GetId()
+	}
+	p := &plan{run: fmt.Sprint(s.name, "-", s.launches), ranks: s.layout.ranks, nodes: s.layout.occupy(s.status)}
+	s.out.launch, s.before, s.waitingFor = p, s.status, ""
+	s.watch.start(s.now)
+	s.enter(running)
+	s.out.events = append(s.out.events, Event{Kind: "launch", Run: p.run, Nodes: slices.Clone(s.layout.slots),
+		Text: fmt.Sprintf("launch %d: %d ranks on %s", s.launches, p.ranks, list(s.layout.slots))})
+}
+
+func (s *supervisor) end(r Result) {
+	s.result, s.result.Launches = r, s.launches
+	s.enter(settling)
+}
+
+// settle lets a checkpoint that the job took as it left be saved, so that the
+// drain takes that one.
+func (s *supervisor) settle() {
+	run, waited := s.run(), s.now.Sub(s.since)
+	unsure := s.launches > 0 && (s.status == nil || run.GetConnected() > 0)
+	// An attempt that a rank left before its call stays open for a long time.
+	saving := run.GetOpenAttempts() > 0 && s.clean && !s.stop.late(s.observation)
+	if len(s.layout.lost(s.status)) == 0 && (saving && waited < s.NodeWait || unsure && waited < settleWait) {
+		return
+	}
+	// An allocation too short to get anywhere would be requeued for ever.
+	if s.result.requeue && !s.starved && s.status != nil && (s.launches == 0 || newest(s.status).GetId() <= s.firstID) {
+		s.result.requeue = false
+		s.result.Reason += "; it saved no checkpoint, so it needs a longer allocation"
+	}
+	s.out.result = &s.result
+}
+
+func (s *supervisor) enter(p phase) { s.phase, s.since = p, s.now }
+
+func (s *supervisor) say(kind, format string, args ...any) {
+	s.out.events = append(s.out.events, Event{Kind: kind, Text: fmt.Sprintf(format, args...)})
+}
+
+func describeLoss(nodes []string) string { return "lost " + list(nodes) }
+
+func list(names []string) string {
+	const most = 8
+	if len(names) > most {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
+	}
+	return strings.Join(names, ", ")
+}

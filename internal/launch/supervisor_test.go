@@ -1,0 +1,420 @@
+package launch
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+	"pgregory.net/rapid"
+
+	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/ranks"
+)
+
+// world plays the cluster and the job for a supervisor, on a clock of its own.
+type world struct {
+	*supervisor
+	t       require.TestingT
+	clock   time.Time
+	state   *pb.Status
+	silent  bool // the leader does not answer
+	sent    []os.Signal
+	plan    *plan // of the job that runs
+	outcome *Result
+	kills   int
+	halts   int
+	staged  []string
+	log     []string
+}
+
+var start = time.Unix(1e9, 0)
+
+// newWorld has racks of two nodes, and has launched the job.
+func newWorld(t require.TestingT, nodes int, c Config) *world {
+	c.Command, c.Store, c.Kedge = []string{"true"}, "store", "kedge"
+	require.NoError(t, c.complete())
+	w := &world{supervisor: newSupervisor(c, shape{ranks: c.Ranks}, "run-a", start), t: t, clock: start, state: &pb.Status{Leader: "n3"}}
+	for i := range nodes {
+		hello := &pb.Hello{Name: fmt.Sprint("n", i), Domain: fmt.Sprint("r", i/2), Incarnation: 1}
+		w.state.Nodes = append(w.state.Nodes, &pb.NodeStatus{Hello: hello, Up: true})
+	}
+	w.step(nil)
+	return w
+}
+
+func (w *world) step(e *exit) {
+	if w.outcome != nil {
+		return
+	}
+	if e != nil {
+		w.leave()
+	}
+	o := observation{now: w.clock, exit: e, signals: w.sent}
+	if !w.silent {
+		o.status = proto.CloneOf(w.state)
+	}
+	d := w.decide(o)
+	require.NoError(w.t, d.err)
+	for _, e := range d.events {
+		w.log = append(w.log, e.Text)
+	}
+	for _, c := range d.commands {
+		if c.Verb == pb.Command_HALT {
+			w.halts++
+			w.state.Run.Stop = true
+		} else {
+			w.staged = append(w.staged, c.Node+":"+ranks.String(c.Ranks))
+		}
+	}
+	if d.kill {
+		w.kills++
+		w.leave()
+	}
+	if w.outcome = d.result; d.launch != nil {
+		require.Nil(w.t, w.plan, "launched over a running job")
+		w.plan, w.state.Run = d.launch, &pb.RunStatus{Id: d.launch.run, Connected: 1}
+		for _, hello := range d.launch.nodes {
+			n := byName(w.state)[hello.Name]
+			require.True(w.t, n.Up, "launched on a node that is down")
+			n.Connected, n.IdleMs = 1, 0
+		}
+	}
+}
+
+func (w *world) leave() {
+	w.plan, w.state.Run.Connected = nil, 0
+	for _, n := range w.state.Nodes {
+		n.Connected, n.Died, n.Late = 0, 0, 0
+	}
+}
+
+// pass lets time go by with no call from the job.
+func (w *world) pass(d time.Duration) {
+	tick := max(d/100, 50*time.Millisecond)
+	for range d / tick {
+		w.clock = w.clock.Add(tick)
+		for _, n := range w.state.Nodes {
+			n.IdleMs += tick.Milliseconds()
+			if !n.Up {
+				n.DownForMs += tick.Milliseconds()
+			}
+		}
+		w.step(nil)
+	}
+}
+
+func (w *world) save(step int64) {
+	id := newest(w.state).GetId() + 1
+	w.state.Checkpoints = append(w.state.Checkpoints, &pb.CheckpointInfo{Id: id, Step: step, State: "saved"})
+	w.state.Run.LastId = id
+	for _, n := range w.state.Nodes {
+		n.IdleMs = 0
+	}
+	w.step(nil)
+}
+
+func (w *world) down(node int) { w.state.Nodes[node].Up = false }
+
+func (w *world) restart(node int) {
+	n := w.state.Nodes[node]
+	n.Up, n.DownForMs = true, 0
+	n.Hello.Incarnation++
+}
+
+func (w *world) crash() {
+	w.step(&exit{"model ended with exit status 1"})
+	w.pass(time.Second)
+}
+
+func (w *world) wantOn(nodes string) {
+	require.NotNil(w.t, w.plan, "no job runs: %q", w.log)
+	require.Equal(w.t, nodes, strings.Join(w.layout.slots, " "), w.log)
+}
+
+func (w *world) wantEnd(outcome Outcome, reason string) {
+	require.NotNil(w.t, w.outcome, "not over: %q", w.log)
+	require.Equal(w.t, outcome, w.outcome.Outcome, w.log)
+	require.Contains(w.t, w.outcome.Reason, reason)
+}
+
+func TestASpareTakesOnlyTheDeadNodesRanks(t *testing.T) {
+	w := newWorld(t, 6, Config{Spares: 3, Ranks: 7})
+	w.wantOn("n0 n1 n2")
+	first := w.plan.run
+	w.save(1)
+	w.down(2)
+	w.pass(time.Second)
+	w.wantOn("n0 n1 n3") // the spare in its rack
+	require.Equal(t, []string{"n3:5-6"}, w.staged)
+	require.NotEqual(t, first, w.plan.run)
+}
+
+func TestAFailureThatComesBeforeItsNodeIsDownIsNoCrash(t *testing.T) {
+	w := newWorld(t, 4, Config{Spares: 2, MaxFailures: 1})
+	w.step(&exit{"killed"})
+	w.pass(200 * time.Millisecond)
+	w.down(0)
+	w.pass(time.Second)
+	w.wantOn("n2 n1")
+}
+
+func TestANewLeaderDoesNotCostAHealthyJob(t *testing.T) {
+	w := newWorld(t, 4, Config{Spares: 1})
+	w.silent = true
+	w.pass(time.Hour)
+	w.silent, w.state.Leader = false, "n0"
+	w.down(1)
+	w.down(3)
+	w.pass(regroupWait / 2)
+	w.state.Nodes[1].Up = true
+	w.pass(time.Minute)
+	require.Zero(t, w.kills, w.log)
+}
+
+func TestWithNoSpareItWaitsForTheNode(t *testing.T) {
+	w := newWorld(t, 2, Config{})
+	w.down(1)
+	w.pass(time.Minute)
+	require.Nil(t, w.plan)
+	require.Contains(t, w.log, "waiting for n1 to return, as no spare is left")
+	w.restart(1)
+	w.pass(time.Second)
+	w.wantOn("n0 n1")
+
+	w.down(0)
+	w.pass(DefaultNodeWait + time.Minute)
+	w.wantEnd(Stopped, "n0 to return")
+	require.True(t, w.outcome.requeue)
+}
+
+func TestARestartBetweenTwoLooksIsALoss(t *testing.T) {
+	w := newWorld(t, 3, Config{Spares: 1})
+	w.restart(0)
+	w.step(nil)
+	require.Equal(t, 1, w.kills)
+	w.wantOn("n0 n1")
+}
+
+func TestALateNodeIsReplacedAndKeptAsALastResort(t *testing.T) {
+	w := newWorld(t, 3, Config{Spares: 1})
+	w.state.Nodes[0].Late = lateLimit - 1
+	w.pass(time.Second)
+	w.wantOn("n0 n1")
+	w.state.Nodes[0].Late++
+	w.pass(time.Second)
+	w.wantOn("n2 n1")
+
+	w.state.Nodes[1].Late = lateLimit
+	w.pass(time.Second)
+	require.Equal(t, 1, w.kills, "the only spare is no better")
+	w.down(1)
+	w.pass(time.Second)
+	w.wantOn("n2 n0")
+}
+
+func TestACrashLoopEnds(t *testing.T) {
+	w := newWorld(t, 2, Config{})
+	for step := range int64(10) { // each gets further
+		w.save(step)
+		w.crash()
+	}
+	for range DefaultMaxFailures { // each saves only what it restored
+		require.Nil(t, w.outcome)
+		w.save(9)
+		w.crash()
+	}
+	w.wantEnd(GaveUp, "failed 3 times in a row without getting past step 9")
+	require.Contains(t, w.outcome.Reason, "exit status 1")
+}
+
+func TestAJobThatKeepsKillingItsNodeEndsToo(t *testing.T) {
+	w := newWorld(t, 2, Config{})
+	for range nodeFailureFactor * DefaultMaxFailures {
+		require.Nil(t, w.outcome)
+		w.restart(0)
+		w.pass(time.Second)
+	}
+	w.pass(time.Second)
+	w.wantEnd(GaveUp, "lost n0")
+}
+
+func TestTwoSupervisorsDoNotFight(t *testing.T) {
+	w := newWorld(t, 2, Config{})
+	w.state.Run = &pb.RunStatus{Id: "run-b-1"}
+	w.crash()
+	w.wantEnd(GaveUp, "taken over")
+}
+
+func TestSilence(t *testing.T) {
+	rhythm := func(c Config, step time.Duration) *world {
+		w := newWorld(t, 2, c)
+		for i := range int64(3) {
+			w.pass(step)
+			w.save(i)
+		}
+		require.Zero(t, w.kills, w.log)
+		return w
+	}
+	t.Run("steps of a day are learned", func(t *testing.T) {
+		w := rhythm(Config{}, 24*time.Hour)
+		w.pass(72 * time.Hour)
+		require.Zero(t, w.kills)
+		w.pass(48 * time.Hour)
+		require.Equal(t, 1, w.kills)
+	})
+	t.Run("a step that was taken for a hang passes the next time", func(t *testing.T) {
+		w := rhythm(Config{}, time.Second)
+		w.pass(minSilence + time.Minute)
+		w.pass(3 * minSilence)
+		require.Equal(t, 1, w.kills)
+	})
+	t.Run("a given limit holds, but not in a drain or a cold restore", func(t *testing.T) {
+		w := rhythm(Config{HangAfter: 3 * time.Second}, 2*time.Second)
+		for i := range int64(10) {
+			w.state.Nodes[0].Usage = &pb.Usage{StoreRead: i + 1}
+			w.pass(time.Second)
+		}
+		w.state.Drain = &pb.DrainStatus{Id: 3}
+		w.pass(time.Minute)
+		w.state.Drain = nil
+		w.pass(time.Second)
+		require.Zero(t, w.kills)
+		w.pass(3 * time.Second)
+		require.Equal(t, 1, w.kills)
+	})
+	t.Run("after the death of a rank it takes seconds", func(t *testing.T) {
+		w := rhythm(Config{}, time.Second)
+		w.state.Nodes[0].Died, w.state.Nodes[0].Connected = 1, 0
+		w.pass(minOrphaned + time.Second)
+		require.Equal(t, 1, w.kills)
+	})
+	t.Run("a script may go on after its ranks", func(t *testing.T) {
+		w := rhythm(Config{HangAfter: time.Minute}, time.Second)
+		for _, n := range w.state.Nodes {
+			n.Died, n.Connected = 1, 0
+		}
+		w.pass(time.Hour)
+		require.Zero(t, w.kills)
+	})
+}
+
+func TestTheEndWaitsForTheLastSave(t *testing.T) {
+	w := newWorld(t, 2, Config{})
+	w.state.Run.OpenAttempts = 1
+	w.step(&exit{})
+	w.pass(time.Minute)
+	require.Nil(t, w.outcome)
+	w.state.Run.OpenAttempts = 0
+	w.save(1)
+	w.wantEnd(Finished, "finished")
+}
+
+func TestStops(t *testing.T) {
+	signalled := func(s os.Signal) *world {
+		w := newWorld(t, 3, Config{Spares: 1})
+		w.save(1)
+		w.sent = []os.Signal{s}
+		w.pass(time.Second)
+		require.Equal(t, 1, w.halts)
+		return w
+	}
+	for s, requeue := range map[os.Signal]bool{syscall.SIGTERM: false, syscall.SIGUSR1: true} {
+		w := signalled(s)
+		w.save(2)
+		w.step(&exit{})
+		w.wantEnd(Stopped, "signal")
+		require.Equal(t, requeue, w.outcome.requeue)
+		require.Zero(t, w.kills)
+	}
+	for name, then := range map[string]func(*world){
+		"a second signal":      func(w *world) { w.sent = append(w.sent, syscall.SIGINT) },
+		"a lost node":          func(w *world) { w.down(0) },
+		"a script's next save": func(w *world) { w.state.Run.Id = "command-2"; w.save(2) },
+		"a crash":              (*world).crash,
+		"no answer":            func(w *world) { w.pass(DefaultStopWait) },
+		"advice never read":    func(w *world) { w.save(2); w.save(3); w.save(4); w.pass(ignoredFor) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := signalled(syscall.SIGINT)
+			w.t = t
+			then(w)
+			w.pass(time.Second)
+			w.wantEnd(Stopped, "signal")
+			require.Equal(t, 1, w.launches)
+		})
+	}
+	t.Run("kedge halt, first seen after the exit", func(t *testing.T) {
+		w := newWorld(t, 2, Config{})
+		w.state.Run.Stop = true
+		w.step(&exit{})
+		w.wantEnd(Stopped, "kedge halt")
+	})
+}
+
+func TestTheDeadlineLeavesTimeForTheMeasuredDrain(t *testing.T) {
+	const drain = 2000 * time.Second
+	end := start.Add(12 * time.Hour)
+	w := newWorld(t, 2, Config{Deadline: end})
+	w.state.Drain = &pb.DrainStatus{LastTookMs: drain.Milliseconds()}
+	for step := int64(0); w.halts == 0; step++ {
+		w.pass(5 * time.Minute)
+		w.save(step)
+		w.state.Drain = nil // a new leader has measured nothing
+	}
+	require.Zero(t, w.kills)
+	for w.kills == 0 { // the job takes no notice
+		w.pass(time.Second)
+	}
+	require.InDelta(t, 1.5*drain.Seconds(), end.Sub(w.clock).Seconds(), maxMargin.Seconds())
+	w.pass(time.Second)
+	w.wantEnd(Stopped, "deadline")
+	require.True(t, w.outcome.requeue)
+}
+
+func TestAnAllocationThatSavesNothingIsNotRequeued(t *testing.T) {
+	w := newWorld(t, 2, Config{Deadline: start.Add(time.Hour)})
+	w.pass(time.Hour)
+	w.wantEnd(Stopped, "longer allocation")
+	require.False(t, w.outcome.requeue)
+}
+
+// Whatever fails and returns, no node has two slots, a live node's ranks stay
+// put, and the job runs once enough nodes are up.
+func TestLayoutUnderRandomFaults(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		nodes := rapid.IntRange(2, 12).Draw(t, "nodes")
+		w := newWorld(t, nodes, Config{Spares: rapid.IntRange(0, nodes-1).Draw(t, "spares"), Ranks: rapid.IntRange(1, 40).Draw(t, "ranks"), MaxFailures: 100})
+		for _, node := range rapid.SliceOfN(rapid.IntRange(0, nodes-1), 1, 30).Draw(t, "faults") {
+			before := slices.Clone(w.layout.slots)
+			if w.state.Nodes[node].Up {
+				w.down(node)
+			} else {
+				w.restart(node)
+			}
+			w.pass(time.Second)
+			all, up := byName(w.state), 0
+			for _, n := range all {
+				if n.Up {
+					up++
+				}
+			}
+			require.Equal(t, up >= len(before), w.plan != nil)
+			require.Len(t, slices.Compact(slices.Sorted(slices.Values(w.layout.slots))), len(before))
+			held := 0
+			for slot, name := range before {
+				require.True(t, !all[name].Up || w.layout.slots[slot] == name)
+				for rank := range ranks.All(w.layout.ranksOf(slot)) {
+					held++
+					require.True(t, w.plan == nil || w.plan.node(int(rank)).Name == w.layout.slots[slot])
+				}
+			}
+			require.Equal(t, w.Ranks, held)
+		}
+	})
+}

@@ -1,0 +1,96 @@
+package launch
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"halyard.example/kedge/internal/pb"
+)
+
+const (
+	// With no --hang-after, a job that has shown its rhythm by saving twice is hung
+	// after silenceFactor times its longest silence, and minSilence at least.
+	rhythmSaves   = 2
+	silenceFactor = 4
+	minSilence    = 10 * time.Minute
+	// minOrphaned is the least silence allowed to ranks that have outlived a dead one.
+	minOrphaned = 5 * time.Second
+)
+
+// watch tells a hung job from one in a long step. From outside, a deadlock in
+// MPI looks like work: both spin. So silence alone is given a long time, and
+// silence after the death of a rank a short one.
+type watch struct {
+	hangAfter time.Duration
+
+	longest time.Duration // silence that the job ended by itself, or was killed for
+	saves   int
+	lastID  uint64
+
+	seen    bool      // the leader has shown a run of this launch
+	heard   time.Time // the last sign of life
+	died    time.Time // when a dead rank was first seen
+	fetched int64
+	excused time.Time // the last time that the store was in use
+}
+
+func (w *watch) start(now time.Time) { w.seen, w.heard, w.died = false, now, time.Time{} }
+
+func (w *watch) update(now time.Time, status *pb.Status, run *pb.RunStatus) {
+	if status == nil || status.Waiting != "" {
+		w.heard = now // ranks may be waiting for the cluster
+		return
+	}
+	idleMs, fetched, died := int64(math.MaxInt64), int64(0), false
+	for _, n := range status.Nodes {
+		fetched += n.Usage.GetStoreRead()
+		died = died || n.Died > 0
+		if n.Up && n.Connected > 0 {
+			idleMs = min(idleMs, n.IdleMs)
+		}
+	}
+	// Ranks may be inside a call, waiting for the store.
+	if fetched != w.fetched || status.Drain.GetId() != 0 {
+		w.fetched, w.excused = fetched, now
+	}
+	if run == nil {
+		return
+	}
+	if run.LastId > w.lastID {
+		w.lastID, w.saves = run.LastId, w.saves+1
+	}
+	if !died {
+		w.died = time.Time{}
+	} else if w.died.IsZero() {
+		w.died = now
+	}
+	// Once every rank has left, what still runs is a script's own business.
+	if idleMs == math.MaxInt64 {
+		w.heard = now
+	} else if called := now.Add(-time.Duration(idleMs) * time.Millisecond); called.After(w.heard) {
+		if w.seen {
+			w.longest = max(w.longest, called.Sub(w.heard))
+		}
+		w.heard = called
+	}
+	w.seen = true
+}
+
+// hang describes the hang, if there is one.
+func (w *watch) hang(now time.Time, run *pb.RunStatus) string {
+	silence := now.Sub(w.heard)
+	if !w.died.IsZero() && min(silence, now.Sub(w.died)) > max(minOrphaned, 2*w.longest) {
+		return fmt.Sprintf("a rank left without kedge_close, and the other %d have been silent for %v", run.GetConnected(), silence.Round(time.Second))
+	}
+	limit := w.hangAfter
+	if limit == 0 && w.saves >= rhythmSaves {
+		limit = max(minSilence, silenceFactor*w.longest)
+	}
+	if limit == 0 || min(silence, now.Sub(w.excused)) <= limit {
+		return ""
+	}
+	// If this was only a long step, the next launch gets through it.
+	w.longest = max(w.longest, silence)
+	return fmt.Sprintf("no rank has called Kedge for %v (if a step can take that long, set --hang-after)", silence.Round(time.Second))
+}
