@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"sync"
 	"time"
 
 	"halyard.example/kedge/internal/fault"
@@ -31,6 +32,7 @@ func newClient(address string, config *tls.Config) *client {
 		DialContext:         (&net.Dialer{Timeout: 30 * time.Second}).DialContext,
 		TLSClientConfig:     config,
 		TLSHandshakeTimeout: time.Minute,
+		WriteBufferSize:     64 << 10, // keeps a chunk's framing and its data in one write
 		DisableCompression:  true,
 		MaxIdleConnsPerHost: 4,
 		IdleConnTimeout:     time.Minute,
@@ -118,33 +120,38 @@ func (c *client) Location(ctx context.Context) (location string, err error) {
 	return location, err
 }
 
-// Put reads body through a pipe, because net/http may read its own after it returns.
 func (c *client) Put(ctx context.Context, key string, body io.Reader) error {
-	out, in := io.Pipe()
-	sent := make(chan error, 1)
-	go func() {
-		_, err := c.fetch(ctx, http.MethodPut, "put", key, out)
-		out.Close()
-		sent <- err
-	}()
-	source := &watchedReader{from: body}
-	_, err := io.Copy(in, source)
-	in.CloseWithError(err)
-	return cmp.Or(source.err, <-sent)
+	lent := &loan{from: body}
+	_, err := c.fetch(ctx, http.MethodPut, "put", key, lent)
+	return cmp.Or(lent.recall(), err)
 }
 
-// watchedReader remembers its own failure, to tell it from the writer's.
-type watchedReader struct {
+// loan is a reader that can be taken back: net/http may read a body after its call returns.
+type loan struct {
+	mu   sync.Mutex
 	from io.Reader
 	err  error
 }
 
-func (r *watchedReader) Read(p []byte) (int, error) {
+func (r *loan) Read(p []byte) (int, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.from == nil {
+		return 0, fs.ErrClosed
+	}
 	n, err := r.from.Read(p)
 	if err != io.EOF {
 		r.err = err
 	}
 	return n, err
+}
+
+// recall ends the loan, and returns the reader's own failure, if any.
+func (r *loan) recall() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.from = nil
+	return r.err
 }
 
 func (c *client) Create(ctx context.Context, key string, data []byte) error {

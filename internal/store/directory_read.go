@@ -9,6 +9,10 @@ import (
 	"halyard.example/kedge/internal/fault"
 )
 
+// directBytes is the shortest read that bypasses the page cache. That is faster
+// from cold, and it checks the store's copy rather than this node's.
+const directBytes = 256 << 10
+
 func (d *directory) Read(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
 	if err := checkKey(key); err != nil {
 		return nil, err
@@ -25,6 +29,9 @@ func (d *directory) Read(ctx context.Context, key string, offset, length int64) 
 		if size, err = file.Seek(0, io.SeekEnd); err != nil {
 			file.Close()
 			return nil, err
+		}
+		if min(length, size) >= directBytes {
+			setDirect(file, true)
 		}
 		return file, nil
 	}, closeFile)
@@ -70,10 +77,16 @@ func (r *fileReader) next() error {
 	if r.buf == nil {
 		r.buf = blocks.Get().(*block)
 	}
-	part := r.buf[:min(r.left, blockBytes)]
+	// O_DIRECT needs both ends aligned, so this reads a little more than it needs.
+	from := r.offset % alignBytes
+	to := from + min(r.left, blockBytes-from)
+	aligned, part := r.buf[:(to+alignBytes-1)/alignBytes*alignBytes], r.buf[from:to]
 	if err := r.dir.do(r.ctx, func() error {
-		_, err := r.file.ReadAt(part, r.offset)
-		if err == io.EOF {
+		n, err := r.file.ReadAt(aligned, r.offset-from)
+		switch {
+		case int64(n) >= to:
+			return nil
+		case err == io.EOF:
 			return io.ErrUnexpectedEOF
 		}
 		return err

@@ -197,7 +197,8 @@ func (s *Server) read(w http.ResponseWriter, r *http.Request, key string) error 
 func (s *Server) send(w http.ResponseWriter, r *http.Request, from io.Reader, count *int64) {
 	body := &transfer{ctx: r.Context(), throttle: &s.throttle, from: from, count: count}
 	defer body.end()
-	if _, err := io.Copy(w, body); err != nil {
+	// Hiding w's ReadFrom makes the copy use whole turns.
+	if _, err := io.CopyBuffer(struct{ io.Writer }{w}, body, make([]byte, turnBytes)); err != nil {
 		// Only a broken connection tells the client that this is not the whole file.
 		panic(http.ErrAbortHandler)
 	}

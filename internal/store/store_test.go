@@ -120,7 +120,7 @@ func TestReadRanges(t *testing.T) {
 	eachBackend(t, func(t *testing.T, s Store, _ string) {
 		require.NoError(t, s.Put(t.Context(), "f", bytes.NewReader(data)))
 		for _, c := range []struct{ offset, length, from, to int64 }{
-			{0, math.MaxInt64, 0, size}, {7, 9, 7, 16}, {7, 0, 7, 7}, {-10, 4, size - 10, size - 6},
+			{0, math.MaxInt64, 0, size}, {7, 9, 7, 16}, {4099, size, 4099, size}, {70001, 300001, 70001, 370002}, {7, 0, 7, 7}, {-10, 4, size - 10, size - 6},
 			{-10, 99, size - 10, size}, {-2 * size, 5, 0, 5}, {size + 1, 5, 0, 0},
 		} {
 			r, err := s.Read(t.Context(), "f", c.offset, c.length)
