@@ -33,13 +33,15 @@ type Catalog struct{ *pb.Catalog }
 // of claim's durable checkpoints; one that is absent is lost.
 func New(claim *pb.Ledger, manifests map[uint64]*pb.Record) Catalog {
 	c := Catalog{&pb.Catalog{
-		LastId:  claim.Epoch * epochSpan,
-		Serial:  claim.Epoch * epochSpan,
-		Members: slices.Clone(claim.Roster),
-		Stored:  claim,
-		Next:    proto.CloneOf(claim),
-		Drain:   &pb.Drain{},
-		Totals:  &pb.Totals{},
+		LastId:        claim.Epoch * epochSpan,
+		Serial:        claim.Epoch * epochSpan,
+		Members:       slices.Clone(claim.Roster),
+		Stored:        claim,
+		Electorate:    claim.Roster,
+		NewAllocation: claim.Allocation != claim.RosterAllocation,
+		Next:          proto.CloneOf(claim),
+		Drain:         &pb.Drain{},
+		Totals:        &pb.Totals{},
 	}}
 	c.Next.Roster, c.Next.Durable = nil, nil
 	for _, d := range claim.Durable {

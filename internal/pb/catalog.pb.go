@@ -39,14 +39,16 @@ type Catalog struct {
 	Drain       *Drain                 `protobuf:"bytes,11,opt,name=drain,proto3" json:"drain,omitempty"`
 	// What the store log should say. Its roster and durable list are filled in
 	// from members and checkpoints when an entry is made.
-	Next           *Ledger  `protobuf:"bytes,12,opt,name=next,proto3" json:"next,omitempty"`
-	NextChanged    bool     `protobuf:"varint,13,opt,name=next_changed,json=nextChanged,proto3" json:"next_changed,omitempty"`
-	Pending        *Ledger  `protobuf:"bytes,14,opt,name=pending,proto3" json:"pending,omitempty"` // numbered, and perhaps already in the store
-	PendingVersion uint64   `protobuf:"varint,15,opt,name=pending_version,json=pendingVersion,proto3" json:"pending_version,omitempty"`
-	Stored         *Ledger  `protobuf:"bytes,16,opt,name=stored,proto3" json:"stored,omitempty"`
-	StoredVersion  uint64   `protobuf:"varint,17,opt,name=stored_version,json=storedVersion,proto3" json:"stored_version,omitempty"`
-	Totals         *Totals  `protobuf:"bytes,18,opt,name=totals,proto3" json:"totals,omitempty"`
-	Events         []*Event `protobuf:"bytes,19,rep,name=events,proto3" json:"events,omitempty"`
+	Next           *Ledger   `protobuf:"bytes,12,opt,name=next,proto3" json:"next,omitempty"`
+	NextChanged    bool      `protobuf:"varint,13,opt,name=next_changed,json=nextChanged,proto3" json:"next_changed,omitempty"`
+	Pending        *Ledger   `protobuf:"bytes,14,opt,name=pending,proto3" json:"pending,omitempty"` // numbered, and perhaps already in the store
+	PendingVersion uint64    `protobuf:"varint,15,opt,name=pending_version,json=pendingVersion,proto3" json:"pending_version,omitempty"`
+	Stored         *Ledger   `protobuf:"bytes,16,opt,name=stored,proto3" json:"stored,omitempty"`
+	StoredVersion  uint64    `protobuf:"varint,17,opt,name=stored_version,json=storedVersion,proto3" json:"stored_version,omitempty"`
+	Totals         *Totals   `protobuf:"bytes,18,opt,name=totals,proto3" json:"totals,omitempty"`
+	Events         []*Event  `protobuf:"bytes,19,rep,name=events,proto3" json:"events,omitempty"`
+	Electorate     []*Member `protobuf:"bytes,20,rep,name=electorate,proto3" json:"electorate,omitempty"`                             // the roster at the claim
+	NewAllocation  bool      `protobuf:"varint,21,opt,name=new_allocation,json=newAllocation,proto3" json:"new_allocation,omitempty"` // that roster was another allocation's
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -212,6 +214,20 @@ func (x *Catalog) GetEvents() []*Event {
 		return x.Events
 	}
 	return nil
+}
+
+func (x *Catalog) GetElectorate() []*Member {
+	if x != nil {
+		return x.Electorate
+	}
+	return nil
+}
+
+func (x *Catalog) GetNewAllocation() bool {
+	if x != nil {
+		return x.NewAllocation
+	}
+	return false
 }
 
 type Checkpoint struct {
@@ -1297,7 +1313,7 @@ var File_catalog_proto protoreflect.FileDescriptor
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\rcatalog.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\x0eoperator.proto\"\x98\x05\n" +
+	"node.proto\x1a\x0eoperator.proto\"\xee\x05\n" +
 	"\aCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12\x16\n" +
@@ -1320,7 +1336,11 @@ const file_catalog_proto_rawDesc = "" +
 	"\x06stored\x18\x10 \x01(\v2\r.kedge.LedgerR\x06stored\x12%\n" +
 	"\x0estored_version\x18\x11 \x01(\x04R\rstoredVersion\x12%\n" +
 	"\x06totals\x18\x12 \x01(\v2\r.kedge.TotalsR\x06totals\x12$\n" +
-	"\x06events\x18\x13 \x03(\v2\f.kedge.EventR\x06events\"\xba\x02\n" +
+	"\x06events\x18\x13 \x03(\v2\f.kedge.EventR\x06events\x12-\n" +
+	"\n" +
+	"electorate\x18\x14 \x03(\v2\r.kedge.MemberR\n" +
+	"electorate\x12%\n" +
+	"\x0enew_allocation\x18\x15 \x01(\bR\rnewAllocation\"\xba\x02\n" +
 	"\n" +
 	"Checkpoint\x12%\n" +
 	"\x06record\x18\x01 \x01(\v2\r.kedge.RecordR\x06record\x12\x18\n" +
@@ -1448,28 +1468,29 @@ var file_catalog_proto_depIdxs = []int32{
 	12, // 6: kedge.Catalog.stored:type_name -> kedge.Ledger
 	13, // 7: kedge.Catalog.totals:type_name -> kedge.Totals
 	14, // 8: kedge.Catalog.events:type_name -> kedge.Event
-	15, // 9: kedge.Checkpoint.record:type_name -> kedge.Record
-	16, // 10: kedge.Run.outcomes:type_name -> kedge.Outcome
-	3,  // 11: kedge.Run.rounds:type_name -> kedge.Round
-	17, // 12: kedge.Round.choice:type_name -> kedge.Choice
-	6,  // 13: kedge.Batch.entries:type_name -> kedge.Entry
-	7,  // 14: kedge.Entry.members:type_name -> kedge.Entry.Members
-	15, // 15: kedge.Entry.adopt:type_name -> kedge.Record
-	8,  // 16: kedge.Entry.begin:type_name -> kedge.Entry.Begin
-	16, // 17: kedge.Entry.skip:type_name -> kedge.Outcome
-	9,  // 18: kedge.Entry.commit:type_name -> kedge.Entry.Commit
-	17, // 19: kedge.Entry.choose:type_name -> kedge.Choice
-	4,  // 20: kedge.Entry.drain:type_name -> kedge.Drain
-	10, // 21: kedge.Entry.drained:type_name -> kedge.Entry.Drained
-	14, // 22: kedge.Entry.event:type_name -> kedge.Event
-	11, // 23: kedge.Entry.Members.join:type_name -> kedge.Member
-	2,  // 24: kedge.Entry.Begin.run:type_name -> kedge.Run
-	15, // 25: kedge.Entry.Commit.record:type_name -> kedge.Record
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	11, // 9: kedge.Catalog.electorate:type_name -> kedge.Member
+	15, // 10: kedge.Checkpoint.record:type_name -> kedge.Record
+	16, // 11: kedge.Run.outcomes:type_name -> kedge.Outcome
+	3,  // 12: kedge.Run.rounds:type_name -> kedge.Round
+	17, // 13: kedge.Round.choice:type_name -> kedge.Choice
+	6,  // 14: kedge.Batch.entries:type_name -> kedge.Entry
+	7,  // 15: kedge.Entry.members:type_name -> kedge.Entry.Members
+	15, // 16: kedge.Entry.adopt:type_name -> kedge.Record
+	8,  // 17: kedge.Entry.begin:type_name -> kedge.Entry.Begin
+	16, // 18: kedge.Entry.skip:type_name -> kedge.Outcome
+	9,  // 19: kedge.Entry.commit:type_name -> kedge.Entry.Commit
+	17, // 20: kedge.Entry.choose:type_name -> kedge.Choice
+	4,  // 21: kedge.Entry.drain:type_name -> kedge.Drain
+	10, // 22: kedge.Entry.drained:type_name -> kedge.Entry.Drained
+	14, // 23: kedge.Entry.event:type_name -> kedge.Event
+	11, // 24: kedge.Entry.Members.join:type_name -> kedge.Member
+	2,  // 25: kedge.Entry.Begin.run:type_name -> kedge.Run
+	15, // 26: kedge.Entry.Commit.record:type_name -> kedge.Record
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }

@@ -1,0 +1,165 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"halyard.example/kedge/internal/pb"
+)
+
+// electionWait is how long a voter holds a caller while it knows no better leader.
+const electionWait = time.Second
+
+var errNotLeader = status.Error(codes.Unavailable, "this agent is not the leader")
+
+// service answers on the control port.
+type service struct {
+	pb.UnimplementedClusterServer
+	pb.UnimplementedOperatorServer
+	member *member
+}
+
+func (s *service) Raft(_ context.Context, packet *pb.RaftPacket) (*pb.RaftReply, error) {
+	if e, _, _ := s.member.state(); e != nil && e.number == packet.Epoch {
+		if group := e.seatFor(packet.To); group != nil {
+			for _, message := range packet.Messages {
+				group.Receive(packet.From, message)
+			}
+		}
+	}
+	return &pb.RaftReply{}, nil
+}
+
+// Do answers an empty command at once: clients find and watch the leader with it.
+func (s *service) Do(ctx context.Context, command *pb.Command) (*pb.Answer, error) {
+	e, _, _ := s.member.state()
+	if e == nil {
+		return nil, errNotLeader
+	}
+	if _, l := e.roles(); l != nil && command.Verb == pb.Command_VERB_UNSPECIFIED {
+		return &pb.Answer{}, nil
+	} else if l != nil {
+		if answer := l.do(ctx, command); answer != nil {
+			return answer, nil
+		}
+	}
+	return nil, errNotLeader
+}
+
+func (s *service) Session(stream pb.Cluster_SessionServer) error {
+	first, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	if first.Hello.GetName() == "" || first.Hello.Domain == "" {
+		return status.Error(codes.InvalidArgument, "a session starts with the node's name and domain")
+	}
+	e, _, _ := s.member.state()
+	if e == nil || e.number != first.Epoch {
+		return errNotLeader
+	}
+	// Waiting out an election here spares thousands of nodes a handshake for each try.
+	for deadline := time.Now().Add(electionWait); ; {
+		group, l := e.roles()
+		if l != nil {
+			return l.serve(stream, first)
+		} else if group == nil {
+			return errNotLeader
+		}
+		address, changed := group.Leader()
+		if address == s.member.Hello.ControlAddress {
+			address = "" // elected, and about to lead
+		}
+		wait := time.Until(deadline)
+		if address != "" && address != first.Failed || wait <= 0 {
+			return stream.Send(&pb.Down{Redirect: address})
+		}
+		select {
+		case <-changed:
+		case <-time.After(min(wait, electionWait/10)):
+		}
+	}
+}
+
+// mailbox holds the latest orders for one session.
+type mailbox struct {
+	incarnation uint64
+	stop        context.CancelCauseFunc
+	down        atomic.Pointer[pb.Down]
+	full        chan struct{}
+}
+
+// serve is the leader's end of a session.
+func (l *leader) serve(stream pb.Cluster_SessionServer, first *pb.Up) error {
+	ctx, stop := context.WithCancelCause(l.ctx)
+	defer stop(nil)
+	id, box := l.serial.Add(1), &mailbox{incarnation: first.Hello.Incarnation, stop: stop, full: make(chan struct{}, 1)}
+	if !l.admit(id, box, first) {
+		return stream.Send(&pb.Down{Refused: fmt.Sprintf("another running agent is called %q; give each its own --name", first.Hello.Name)})
+	}
+	defer l.dismiss(id, box, first.Hello.Name)
+
+	// Returning ends the stream, which frees both of these even if the node is frozen.
+	pulse := startPulse(ctx, stop, l.heartbeat)
+	go func() {
+		for {
+			up, err := stream.Recv()
+			if err != nil {
+				stop(err)
+				return
+			}
+			pulse.heard()
+			if up.Report != nil {
+				l.post(func(now time.Time) { l.coordinator.Report(id, up, now) })
+			}
+		}
+	}()
+	go func() {
+		for {
+			down := box.down.Swap(nil)
+			if down == nil {
+				down = &pb.Down{Term: l.term.Number, HeartbeatMs: l.heartbeat().Milliseconds()}
+			}
+			if err := stream.Send(down); err != nil {
+				stop(err)
+			}
+			select {
+			case <-ctx.Done():
+				return
+			case <-box.full:
+			case <-pulse.beats:
+			}
+		}
+	}()
+	<-ctx.Done()
+	return status.Error(codes.Unavailable, context.Cause(ctx).Error())
+}
+
+// admit refuses a name while another process that has it is still heard from.
+func (l *leader) admit(id uint64, box *mailbox, first *pb.Up) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if old := l.names[first.Hello.Name]; old != nil && old.incarnation != box.incarnation {
+		return false
+	} else if old != nil {
+		old.stop(nil)
+	}
+	l.sessions[id], l.names[first.Hello.Name] = box, box
+	l.postLocked(func(now time.Time) { l.coordinator.Connect(id, first, now) })
+	return true
+}
+
+func (l *leader) dismiss(id uint64, box *mailbox, name string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.sessions, id)
+	if l.names[name] == box {
+		delete(l.names, name)
+	}
+	l.postLocked(func(now time.Time) { l.coordinator.Disconnect(id, now) })
+}

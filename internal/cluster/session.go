@@ -1,0 +1,128 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/rpc"
+)
+
+// turnedAway is the answer of an agent that is not the leader, or that refuses this one.
+type turnedAway struct{ redirect, refused string }
+
+func (t *turnedAway) Error() string { return "turned away" }
+
+// session is the node's end of its connection to a leader.
+type session struct {
+	*member
+	era     *era
+	stream  pb.Cluster_SessionClient
+	pulse   *pulse
+	confirm atomic.Uint64
+	fence   atomic.Uint64
+	news    chan struct{}
+}
+
+// session follows the leader at address until it is lost, and reports whether it ever served.
+// Nothing of the session outlives the call, so no old order follows a report to the next leader.
+func (m *member) session(e *era, address, failed string) (served bool, err error) {
+	conn, err := rpc.Dial(address, m.TLS)
+	if err != nil {
+		return false, err
+	}
+	defer conn.Close()
+	ctx, stop := context.WithCancelCause(e.ctx)
+	s := &session{member: m, era: e, news: make(chan struct{}, 1)}
+	s.fence.Store(m.fence)
+	s.pulse = startPulse(ctx, stop, func() time.Duration { _, _, pace := m.state(); return pace })
+	var sending sync.WaitGroup
+	if s.stream, err = pb.NewClusterClient(conn).Session(ctx); err == nil {
+		sending.Go(func() { s.send(ctx, failed) })
+		served, err = s.receive()
+	}
+	stop(err)
+	sending.Wait()
+	m.fence = s.fence.Load()
+	m.setConnected(false, 0)
+	return served, context.Cause(ctx)
+}
+
+func (m *member) setConnected(connected bool, pace time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.connected && !connected {
+		signal(m.lonely)
+	}
+	if m.connected = connected; pace > 0 {
+		m.pace = pace
+	}
+}
+
+func (s *session) report() *pb.Up {
+	return &pb.Up{Report: s.node.Report(), Records: s.records.ids(), Fence: s.fence.Load(), Confirm: s.confirm.Load()}
+}
+
+// send ends when the stream does, and leaves the reason to receive.
+func (s *session) send(ctx context.Context, failed string) {
+	offered := s.records.before(s.era.number)
+	up := s.report()
+	up.Hello, up.Epoch, up.Offered, up.Failed = s.Hello, s.era.number, offered, failed
+	last, sent := up.Report, time.Now()
+	for s.stream.Send(up) == nil {
+		news := true
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.node.Changed():
+		case <-s.records.changed:
+		case <-s.news:
+		case <-s.pulse.beats:
+			// Progress and idle times are not news, but the leader wants them now and then.
+			_, _, pace := s.state()
+			news = len(last.Tasks) > 0 || last.WantsStore || len(last.Runs) > 0 && time.Since(sent) > 8*pace
+		}
+		if up = (&pb.Up{}); news {
+			up = s.report()
+			last, sent = up.Report, time.Now()
+		}
+	}
+}
+
+func (s *session) receive() (served bool, err error) {
+	for {
+		down, err := s.stream.Recv()
+		switch {
+		case err != nil:
+			return served, err
+		case down.Term == 0:
+			return served, &turnedAway{down.Redirect, down.Refused}
+		case down.Term < s.era.term:
+			return served, errors.New("its term is over")
+		}
+		s.era.term, served = down.Term, true
+		s.pulse.heard()
+		s.setConnected(true, time.Duration(down.HeartbeatMs)*time.Millisecond)
+		if down.Orders != nil {
+			s.obey(down)
+		}
+	}
+}
+
+func (s *session) obey(down *pb.Down) {
+	s.mu.Lock()
+	if s.member.era == s.era && len(down.Voters) > 0 {
+		// The leader goes last: these are for when it is gone.
+		s.addresses = merge(down.Voters[1:], down.Voters[:1])
+	}
+	s.mu.Unlock()
+	s.records.want(down.Keep, down.Forget)
+	s.node.Obey(down.Orders)
+	s.fence.Store(max(s.fence.Load(), down.Fence))
+	if s.confirm.Swap(down.Confirm) != down.Confirm {
+		signal(s.news)
+	}
+}

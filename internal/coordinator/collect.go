@@ -1,0 +1,67 @@
+package coordinator
+
+import (
+	"maps"
+	"time"
+
+	"halyard.example/kedge/internal/pb"
+)
+
+// strayGrace is how long copies from an unknown run are left alone. Their
+// owner's report of the run may still be on its way.
+const strayGrace = 5 * time.Second
+
+// collect applies retention, and works out which bundles stay on the nodes.
+func (c *Coordinator) collect() {
+	if !c.cat.Recalled {
+		return
+	}
+	c.survey()
+	retention := c.cat.Retain(c.keep, c.keepDur, c.whole)
+	for _, id := range retention.Collect {
+		c.sweepDue = c.sweepDue || c.cat.Find(id).Dir != ""
+		c.log(&pb.Entry{Op: &pb.Entry_Collect{Collect: id}})
+	}
+	if c.local == nil || !maps.Equal(c.local, retention.Local) {
+		c.local, c.needed, c.tellAll = retention.Local, map[uint64]bool{}, true
+		for _, k := range c.cat.Checkpoints {
+			for _, b := range k.Record.Bundles {
+				if c.local[k.Record.Id] {
+					c.needed[b.Id] = true
+				}
+			}
+		}
+		maps.DeleteFunc(c.rotten, func(bundle uint64, _ bool) bool { return !c.referenced(bundle) })
+	}
+	if !c.strayAt.IsZero() && c.now.After(c.strayAt) {
+		c.strayAt, c.tellAll = time.Time{}, true
+	}
+}
+
+// garbage reports whether a copy is of no checkpoint that stays on the nodes,
+// and of no attempt that could still commit.
+func (c *Coordinator) garbage(h *pb.Holding) bool {
+	if c.needed == nil || c.needed[h.Bundle] {
+		return false
+	}
+	if run := c.cat.Running(); run.GetId() == h.Run {
+		return h.Seq <= run.SettledSeq || c.cat.Outcome(h.Seq) != nil
+	}
+	if c.cat.Ended(h.Run) {
+		return true
+	}
+	// Until a run has begun, a late node may yet bring a record that names the copy.
+	if c.cat.Run == nil || c.reported[h.Run] {
+		return false
+	}
+	due, seen := c.strays[h.Run]
+	if !seen {
+		due = c.now.Add(strayGrace)
+		c.strays[h.Run] = due
+	}
+	if c.now.After(due) {
+		return true
+	}
+	c.strayAt = earliest(c.strayAt, due)
+	return false
+}

@@ -1,0 +1,119 @@
+package coordinator
+
+import (
+	"slices"
+
+	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/placement"
+)
+
+// maxKeepers nodes keep each commit record. A record grows with the cluster, so
+// sending it to every holder would cost the square of the node count.
+const maxKeepers = 16
+
+// place gives out partners and keepers again after the fleet has changed.
+func (c *Coordinator) place() {
+	if !c.moved && (!c.resized || c.since(c.placed) < Heartbeat(c.Size())) {
+		return
+	}
+	c.moved, c.resized, c.placed, c.tellAll = false, false, c.now, true
+	partners := placement.Partners(c.describe(c.live), int(c.settings().Copies))
+	for _, n := range c.live {
+		n.partners = c.lookup(partners[n.name()])
+	}
+
+	pool := slices.DeleteFunc(slices.Clone(c.live), func(n *node) bool { return n.hello.Diskless })
+	var current []string
+	if countDomains(pool) < 2 {
+		if len(pool) > 0 {
+			current = append(current, pool[0].name())
+		}
+		pool = c.live
+	}
+	for _, n := range c.all {
+		if n.keeper && n.live() && !slices.Contains(current, n.name()) {
+			current = append(current, n.name())
+		}
+		n.keeper = false
+	}
+	for _, n := range c.lookup(placement.Spread(c.describe(pool), current, min(len(pool), maxKeepers))) {
+		n.keeper = true
+	}
+	c.wantedVoters = nil
+}
+
+// SetVoters tells the coordinator who votes, the leader first.
+func (c *Coordinator) SetVoters(voters []*pb.Voter) {
+	if !slices.Equal(c.voters, voters) {
+		c.voters, c.wantedVoters, c.tellAll, c.renewed = voters, nil, true, c.started.Add(-leaseRenewal)
+	}
+}
+
+// WantedVoters returns who should vote, or nil while that is not yet clear.
+// Five voters in three or more domains, or three, outlive any one domain.
+func (c *Coordinator) WantedVoters() []*pb.Voter {
+	self := c.nodes[c.config.Hello.Name]
+	returning := slices.ContainsFunc(c.voters, func(v *pb.Voter) bool { return !c.seated(v) })
+	if c.wantedVoters != nil || self == nil || !self.live() || returning && !c.gathered() {
+		return c.wantedVoters
+	}
+	count := 1
+	switch {
+	case len(c.live) >= 5 && c.domains >= 3:
+		count = 5
+	case len(c.live) >= 3:
+		count = 3
+	}
+	var current []string
+	for _, v := range c.voters {
+		if c.seated(v) {
+			current = append(current, v.Name)
+		}
+	}
+	chosen := c.lookup(placement.Spread(c.describe(c.live), current, count))
+	if !slices.Contains(chosen, self) {
+		chosen[max(0, slices.IndexFunc(chosen, func(n *node) bool { return n.domain() == self.domain() }))] = self
+	}
+	for _, n := range chosen {
+		c.wantedVoters = append(c.wantedVoters, &pb.Voter{Name: n.name(), Incarnation: n.hello.Incarnation, Address: n.hello.ControlAddress})
+	}
+	return c.wantedVoters
+}
+
+// seated reports whether a voter's process is connected.
+func (c *Coordinator) seated(v *pb.Voter) bool {
+	n := c.nodes[v.Name]
+	return n != nil && n.live() && n.hello.Incarnation == v.Incarnation
+}
+
+func (c *Coordinator) voterAddresses() []string {
+	var addresses []string
+	for _, v := range c.voters {
+		addresses = append(addresses, v.Address)
+	}
+	return addresses
+}
+
+func (c *Coordinator) stateBytes(n *node) int64 {
+	var bytes int64
+	for _, r := range n.up.GetReport().GetRuns() {
+		bytes = max(bytes, r.StateBytes)
+	}
+	return bytes
+}
+
+func (c *Coordinator) describe(nodes []*node) []placement.Node {
+	described := make([]placement.Node, len(nodes))
+	for i, n := range nodes {
+		described[i] = placement.Node{Name: n.name(), Domain: n.domain(), Bytes: c.stateBytes(n), Diskless: n.hello.Diskless}
+	}
+	return described
+}
+
+func (c *Coordinator) lookup(names []string) []*node {
+	nodes := make([]*node, len(names))
+	for i, name := range names {
+		nodes[i] = c.nodes[name]
+	}
+	return nodes
+}

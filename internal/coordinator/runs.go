@@ -1,0 +1,207 @@
+package coordinator
+
+import (
+	"fmt"
+	"time"
+
+	"halyard.example/kedge/internal/catalog"
+	"halyard.example/kedge/internal/fault"
+	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/ranks"
+)
+
+// handoverWait bounds how long a new run waits for the old one's last
+// checkpoint, when all of it is captured and only the copies are unfinished.
+const handoverWait = 10 * time.Second
+
+// part is one node's share of a run.
+type part struct {
+	node *node
+	*pb.RunReport
+}
+
+// sighting is a run as the live nodes report it.
+type sighting struct {
+	id, job string
+	size    uint32
+	number  uint64    // the highest that a node remembers
+	active  time.Time // its first probe or checkpoint
+}
+
+// runState is what the leader knows of the current run beyond the catalog.
+type runState struct {
+	parts    []part // on live nodes
+	absent   []part // as last reported by nodes that are down
+	active   time.Time
+	failed   bool // a rank or a node of it died
+	attempts []*attempt
+	timings  map[uint64]*timing // by seq
+	rounds   map[uint64]*round
+
+	reported map[string]bool // every run that a live node lists
+	waiting  map[string]time.Time
+}
+
+func (c *Coordinator) resetRun() {
+	c.runState = runState{timings: map[uint64]*timing{}, rounds: map[uint64]*round{}, waiting: map[string]time.Time{}, reported: c.reported}
+}
+
+func (c *Coordinator) stepRuns() {
+	newcomers := c.sightRuns()
+	c.stepAttempts()
+	var newest *sighting
+	for _, s := range newcomers {
+		if c.judge(s) && (newest == nil || s.active.After(newest.active)) {
+			newest = s
+		}
+	}
+	if newest != nil && !c.finishing(newest.active, c.waiting[newest.id]) {
+		c.begin(newest)
+		c.sightRuns()
+		c.stepAttempts()
+	}
+}
+
+// sightRuns finds the parts of the current run, and returns the other active runs.
+func (c *Coordinator) sightRuns() []*sighting {
+	current := c.cat.Running().GetId()
+	c.parts, c.absent, c.reported = c.parts[:0], c.absent[:0], map[string]bool{}
+	var others []*sighting
+	byID := map[string]*sighting{}
+	for _, n := range c.all {
+		for _, r := range n.up.GetReport().GetRuns() {
+			if r.Id == current && !n.live() {
+				c.absent, c.failed = append(c.absent, part{n, r}), c.failed || r.Connected > 0
+			}
+			if !n.live() {
+				continue
+			}
+			c.reported[r.Id] = true
+			active := n.reported.Add(-time.Duration(r.ActiveForMs) * time.Millisecond)
+			if r.Id == current {
+				c.parts, c.failed = append(c.parts, part{n, r}), c.failed || r.Died > 0
+				if r.Active {
+					c.active = earliest(c.active, active)
+				}
+			} else if r.Active {
+				s := byID[r.Id]
+				if s == nil {
+					s = &sighting{id: r.Id, job: r.Job, size: r.Size}
+					byID[r.Id], others = s, append(others, s)
+				}
+				s.number, s.active = max(s.number, r.Number), earliest(s.active, active)
+			}
+		}
+	}
+	return others
+}
+
+// refusal returns why a run that is not the current one never will be, if that is known.
+func (c *Coordinator) refusal(id, job string, size uint32) error {
+	saved := c.cat.Next
+	switch {
+	case c.cat.Ended(id):
+		return fault.New(fault.Replaced, "run %q was replaced by a newer run, or ended by a command or a restart of the cluster; exit, and launch the job with a new run ID", id)
+	case size == 0 || size > ranks.Max:
+		return fault.New(fault.Invalid, "a job has 1 to %d ranks, not %d", ranks.Max, size)
+	case saved.Job != "" && saved.Job != job:
+		return fault.New(fault.Mismatch, "the store holds job %q, not %q; use that name or another store, or discard its checkpoints with `kedge reset`", saved.Job, job)
+	case saved.Job != "" && saved.Size != size:
+		return fault.New(fault.Mismatch, "job %q was saved with %d ranks, not %d; launch %d, or read its shards with `kedge export`", job, saved.Size, size, saved.Size)
+	}
+	return nil
+}
+
+// judge reports whether a run may begin now, and ends one that never may.
+func (c *Coordinator) judge(s *sighting) bool {
+	if c.refusal(s.id, s.job, s.size) != nil || !c.cat.Recalled {
+		return false
+	}
+	if _, known := c.waiting[s.id]; !known {
+		c.waiting[s.id] = c.now
+	}
+	if s.number == 0 {
+		// Which of two runs is older shows only once the current one's nodes have reported.
+		if c.cat.Running() != nil && c.active.IsZero() && !c.gathered() {
+			return false
+		}
+		if !s.active.Before(c.active) {
+			return true
+		}
+	} else if catalog.EpochOf(s.number) < c.cat.Epoch() && c.cat.Run == nil && c.cat.Next.Run <= s.number && !c.fencedAbove(s.number) {
+		// The run outlived its epoch. Any run that replaced it there is known to the
+		// store or to most nodes, so it goes on once half of them vouch for it.
+		if 2*c.countOf(c.cat.Electorate, func(n *node) bool { return n.live() && n.up.Fence == s.number }) >= len(c.cat.Electorate) {
+			return true
+		}
+		if c.since(c.waiting[s.id]) < c.restoreWait() && c.anyAbsent() {
+			return false
+		}
+	}
+	c.endRun(s.id)
+	return false
+}
+
+func (c *Coordinator) fencedAbove(number uint64) bool {
+	for _, n := range c.live {
+		if n.up.Fence > number && catalog.EpochOf(n.up.Fence) < c.cat.Epoch() {
+			return true
+		}
+	}
+	return false
+}
+
+// finishing reports whether the current run is about to save a checkpoint that
+// it took before the given time, and whether that is still worth the wait.
+func (c *Coordinator) finishing(before, waitingSince time.Time) bool {
+	c.survey()
+	if c.cat.Running() == nil || c.since(waitingSince) > handoverWait {
+		return false
+	}
+	for _, k := range c.cat.Checkpoints {
+		if !k.Saved && c.whole(k) && c.domains >= 2 && !c.timings[k.Record.Seq].after(before) {
+			return true
+		}
+	}
+	for _, a := range c.attempts {
+		if a.skip == nil && a.captured == int(c.cat.Run.Size) && c.domains >= 2 && !c.timings[a.seq].after(before) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Coordinator) begin(s *sighting) {
+	event := &pb.Event{Kind: "run", Detail: fmt.Sprintf("run %s began with %d ranks", s.id, s.size)}
+	if c.failed {
+		event.Cause = "failure"
+	}
+	run := &pb.Run{Id: s.id, Job: s.job, Size: s.size, StartedUnixMs: c.now.UnixMilli()}
+	c.log(&pb.Entry{Op: &pb.Entry_Begin_{Begin: &pb.Entry_Begin{Run: run, Resumes: s.number}}})
+	c.needConfirmation()
+	c.event(event)
+	c.resetRun()
+	c.active, c.tellAll = s.active, true
+	for _, n := range c.all {
+		n.late = 0
+	}
+}
+
+func (c *Coordinator) endRun(id string) {
+	if c.cat.Running().GetId() == id {
+		active := c.active
+		c.resetRun()
+		c.active = active
+	}
+	c.log(&pb.Entry{Op: &pb.Entry_EndRun{EndRun: id}})
+	c.tellAll = true
+}
+
+// connectedRanks counts the current run's ranks on live nodes.
+func (c *Coordinator) connectedRanks() uint32 {
+	var count uint32
+	for _, p := range c.parts {
+		count += p.Connected
+	}
+	return count
+}
