@@ -175,6 +175,14 @@ func (c *Client) Checkpoint(step int64, flags Flags) error {
 	return c.result(C.kedge_checkpoint(c.k, C.int64_t(step), C.uint(flags)))
 }
 
+// Skip stands in for Checkpoint on a rank that has nothing fit to save. It
+// returns ErrSkipped.
+func (c *Client) Skip(why string) error {
+	var s cStrings
+	defer s.free()
+	return c.result(C.kedge_skip(c.k, s.add(why)))
+}
+
 // BeforeWrite makes a region safe to change after a Deferred checkpoint. The
 // empty name means every region.
 func (c *Client) BeforeWrite(name string) error {

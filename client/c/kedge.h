@@ -76,13 +76,18 @@ int kedge_open(kedge_t **k, const kedge_options_t *options);
 int kedge_close(kedge_t *k);
 const char *kedge_error(const kedge_t *k);
 
-/* Adds any memory to later checkpoints. The same name again replaces it. */
+/* Adds any memory to later checkpoints. The same name again replaces it. A name
+ * is 1 to 255 bytes of UTF-8. Unprotect a region before freeing it. */
 int kedge_protect(kedge_t *k, const char *name, void *ptr, size_t bytes);
 int kedge_unprotect(kedge_t *k, const char *name);
 
 /* Snapshots every region, and the files written since the last call. Every rank
  * makes the same calls with the same steps. */
 int kedge_checkpoint(kedge_t *k, int64_t step, unsigned flags);
+/* Stands in for kedge_checkpoint on a rank that has nothing fit to save, so that
+ * no rank's part is committed. It deletes the files written since the last call,
+ * and returns KEDGE_SKIPPED. */
+int kedge_skip(kedge_t *k, const char *why);
 /* After KEDGE_DEFERRED, makes a region safe to change. NULL: every region. */
 int kedge_before_write(kedge_t *k, const char *name);
 /* Waits for this rank's latest checkpoint call. A negative timeout never ends.

@@ -70,6 +70,10 @@ func listen(path string) (listener *net.UnixListener, err error) {
 		return nil, fmt.Errorf("listen on %s: %w", path, err)
 	}
 	listener.SetUnlinkOnClose(false) // the short name has gone with its descriptor
+	if err := os.Chmod(path, 0o600); err != nil {
+		listener.Close()
+		return nil, err
+	}
 	return listener, nil
 }
 

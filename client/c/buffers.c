@@ -1,0 +1,55 @@
+/* Mappings of the agent's buffers. They are kept, because to fill the page table
+ * of a buffer on small pages costs as much as to copy into it. */
+#include "internal.h"
+
+static void unmap(struct mapping *m) {
+  if (m->base) munmap(kdg_pointer(m->reserved.start), m->reserved.end - m->reserved.start);
+  *m = (struct mapping){0};
+}
+
+void kdg_unmap_all(kedge_t *k) {
+  for (int i = 0; i < MAPPINGS; i++) unmap(&k->mappings[i]);
+}
+
+/* The buffer starts on a block, so that its huge pages are mapped whole. The
+ * notes come first, in shared memory, which is never write-protected. */
+static bool map(struct mapping *m, uint64_t id, uint64_t bytes, int fd) {
+  uint64_t notes = kdg_up(bytes / CHUNK + 1, kdg_page()), total = notes + BLOCK + kdg_up(bytes, kdg_page());
+  char *start = mmap(NULL, total, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (start == MAP_FAILED) return false;
+  char *base = kdg_pointer(kdg_up((uintptr_t)start + notes, BLOCK));
+  *m = (struct mapping){.id = id, .bytes = bytes, .base = base, .populated = (unsigned char *)start};
+  m->reserved = (struct range){(uintptr_t)start, (uintptr_t)start + total};
+  if (mmap(start, notes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS | MAP_FIXED, -1, 0) == MAP_FAILED ||
+      (bytes && mmap(base, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, fd, 0) == MAP_FAILED))
+    return unmap(m), false;
+  madvise(start, total, MADV_DONTFORK);
+  madvise(start, total, MADV_DONTDUMP);
+  return true;
+}
+
+/* Returns the buffer that the message names, or NULL with errno. */
+struct mapping *kdg_map(kedge_t *k, const struct message *message, int fd) {
+  uint64_t id = message->arg[0], bytes = message->arg[1];
+  struct mapping *found = NULL, *oldest = NULL;
+  for (struct mapping *m = k->mappings; m < k->mappings + MAPPINGS; m++) {
+    if (m->base && m->id == id && m->bytes == bytes) found = m;
+    if (m != k->snapshot.buffer && (!oldest || m->used_at < oldest->used_at)) oldest = m;
+  }
+  if (!found) {
+    unmap(oldest);
+    if (!map(oldest, id, bytes, fd)) return NULL;
+    found = oldest;
+  }
+  found->used_at = kdg_now();
+  return found;
+}
+
+/* A read maps shared memory writable too, and many pages to a fault. */
+void kdg_populate(struct mapping *m, uint64_t offset, uint64_t bytes) {
+  for (uint64_t at = kdg_down(offset, CHUNK); at < offset + bytes; at += CHUNK) {
+    if (m->populated[at / CHUNK]) continue;
+    madvise(m->base + at, kdg_min(CHUNK, m->bytes - at), MADV_POPULATE_READ);
+    m->populated[at / CHUNK] = 1;
+  }
+}

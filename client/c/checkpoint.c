@@ -1,0 +1,186 @@
+/* The checkpoint call, and the wait for its outcome. */
+#include "internal.h"
+
+/* All that one call owns until the agent admits its snapshot. */
+struct attempt {
+  int64_t step, started, deadline;
+  unsigned flags;
+  struct items files;
+  struct snapshot snapshot;
+  int table_fd, buffer_fd;
+  bool announced; /* the agent has the table, and learns the outcome from it */
+};
+
+static uint64_t place(struct items *items, uint64_t offset) {
+  for (struct item *item = items->at; item < items->at + items->count; item++) {
+    item->offset = offset, item->placed = true;
+    offset = kdg_up(offset + item->bytes, ALIGN);
+  }
+  return offset;
+}
+
+static int describe(kedge_t *k, struct attempt *a) {
+  for (const struct item *r = k->regions.at; r < k->regions.at + k->regions.count; r++)
+    if (!kdg_is_mapped(r->address, r->bytes))
+      return kdg_fail(k, KEDGE_EINVAL, "region \"%s\" has been freed or moved; protect it again, or unprotect it", r->name);
+  int code = kdg_list_files(k, &a->files);
+  if (code) return code;
+  k->file_bytes = place(&a->files, place(&k->regions, 0)) - k->region_bytes;
+  struct span *spans = NULL;
+  size_t count = 0;
+  code = kdg_plan(k, a->flags, &spans, &count);
+  if (!code) code = kdg_new_table(k, &a->snapshot, &a->files, spans, count, &a->table_fd);
+  free(spans);
+  return code;
+}
+
+/* Copies all memory that no span covers. */
+static void copy_the_rest(kedge_t *k) {
+  const struct view *v = &k->snapshot.view;
+  const struct span *span = v->spans;
+  for (const struct item *r = k->regions.at; r < k->regions.at + k->regions.count; r++) {
+    struct range parts[2] = {{0, r->bytes}, {0, 0}};
+    if (r->bytes && span < v->spans + v->table->spans && span->offset < r->offset + r->bytes) {
+      parts[0].end = span->offset - r->offset;
+      parts[1] = (struct range){parts[0].end + span->bytes, r->bytes};
+      span++;
+    }
+    for (int i = 0; i < 2; i++) {
+      uint64_t offset = r->offset + parts[i].start, bytes = parts[i].end - parts[i].start;
+      if (bytes >= CHUNK / 8) kdg_populate(k->snapshot.buffer, offset, bytes);
+      if (bytes) kdg_stream(k->snapshot.buffer->base + offset, kdg_pointer(r->address + parts[i].start), bytes);
+    }
+  }
+}
+
+/* Takes the admitted snapshot. Needs the lock. */
+static int take(kedge_t *k, struct attempt *a, const struct message *reply) {
+  struct snapshot *s = &k->snapshot;
+  if (k->side < 0) return kdg_fail(k, KEDGE_ENOAGENT, "the agent at %s has stopped; read its log, and restart it", k->socket);
+  if (!(a->snapshot.buffer = kdg_map(k, reply, a->buffer_fd))) return kdg_fail_errno(k, "map the snapshot's buffer");
+  *s = a->snapshot;
+  s->seq = k->calls, s->mode = k->mode;
+  a->snapshot.view.table = NULL;
+  copy_the_rest(k);
+  if (s->mode == COW && !kdg_guard(k)) {
+    s->mode = k->mode = COPY;
+    strcpy(k->mode_reason, k->no_cow);
+  }
+  if (s->view.table) s->view.table->phase = ARMED;
+  if (s->view.table && s->mode == COPY) kdg_secure(k, 0, s->view.table->bytes, (struct range){0, UINT64_MAX});
+  if (s->view.table) s->view.table->pause_ns = kdg_now() - a->started;
+  if (s->view.table && (s->mode == COPY || !s->view.table->spans)) kdg_finish(k);
+  const char *why = atomic_exchange(&k->voided, NULL);
+  return why ? kdg_fail(k, KEDGE_SKIPPED, "%s", why) : KEDGE_OK;
+}
+
+static int begin(kedge_t *k, struct attempt *a) {
+  int code = describe(k, a);
+  if (!code) code = kdg_take_files(k);
+  if (code) return code;
+  struct message m = {.kind = BEGIN, .arg = {k->calls, (uint64_t)a->step, a->flags}};
+  kdg_pair(m.text, sizeof m.text, kdg_mode_name(k->mode), k->mode_reason);
+  code = kdg_tell(k, &m, (int[]){a->table_fd, k->writing.fd}, k->writing.fd < 0 ? 1 : 2);
+  kdg_close(&a->table_fd);
+  a->announced = !code;
+  if (!code) code = kdg_await(k, &m, &a->buffer_fd, a->deadline);
+  if (code == KEDGE_ETIMEOUT && a->announced && a->flags & KEDGE_REQUIRED)
+    return kdg_fail(k, code, "the agent found no room within KEDGE_REQUIRED_TIMEOUT; see `kedge status`");
+  if (code) return code;
+  /* The agent deletes both once their locks are free, which spares the pause. */
+  kdg_close(&k->writing.fd);
+  kdg_close(&k->reading.fd);
+  kdg_lock(k);
+  code = take(k, a, &m);
+  kdg_unlock(k);
+  return code;
+}
+
+/* Tells the agent, if it listens, that this call gave up for the reason in k->error. */
+static void give_up(kedge_t *k, struct attempt *a, const char *cause) {
+  struct table *table = a->snapshot.view.table;
+  struct message m = {.kind = a->announced ? CANCEL : SKIP, .arg = {k->calls, (uint64_t)a->step}};
+  kdg_pair(m.text, sizeof m.text, cause, k->error);
+  if (table) {
+    kdg_pair(table->why, sizeof table->why, cause, k->error);
+    table->phase = VOID;
+  }
+  kdg_send(k->link, &m, NULL, 0);
+  kdg_note_skip(k, k->error);
+}
+
+/* Ends the previous snapshot and counts this call, whatever becomes of it, so
+ * that all ranks' nth calls stay one attempt. */
+static int start_call(kedge_t *k, struct attempt *a) {
+  kdg_lock(k);
+  kdg_finish(k);
+  kdg_unlock(k);
+  kdg_note_void(k);
+  bool required = a->flags & KEDGE_REQUIRED;
+  a->deadline = kdg_after(required ? k->required_timeout : k->max_stall);
+  int code = kdg_connect(k, required ? (int64_t)kdg_min((uint64_t)k->required_timeout, 5 * SECOND) : 0, a->deadline);
+  k->calls++;
+  k->skipped = k->probed = false;
+  k->stall = 0;
+  return code;
+}
+
+int kedge_checkpoint(kedge_t *k, int64_t step, unsigned flags) {
+  int code = kdg_usable(k);
+  if (code) return code;
+  struct attempt a = {.step = step, .flags = flags, .started = kdg_now(), .table_fd = -1, .buffer_fd = -1};
+  code = start_call(k, &a);
+  if (flags & ~(unsigned)(KEDGE_DEFERRED | KEDGE_PIN | KEDGE_REQUIRED))
+    code = kdg_fail(k, KEDGE_EINVAL, "flags %#x are unknown; use KEDGE_DEFERRED, KEDGE_PIN and KEDGE_REQUIRED", flags);
+  if (!code) code = begin(k, &a);
+  bool stalled = code == KEDGE_ETIMEOUT || code == KEDGE_ENOAGENT;
+  if (code) give_up(k, &a, stalled ? "stalled" : "rank");
+  if (stalled && !(flags & KEDGE_REQUIRED)) code = KEDGE_SKIPPED;
+  /* A fault that the caller can mend leaves its files in place for the next call. */
+  if (a.announced || code == KEDGE_SKIPPED) {
+    kdg_remove_folder(&k->writing);
+    kdg_remove_folder(&k->reading);
+  }
+  kdg_close(&a.table_fd);
+  kdg_close(&a.buffer_fd);
+  kdg_free_table(&a.snapshot.view);
+  kdg_free_items(&a.files);
+  k->pause = kdg_now() - a.started;
+  return code;
+}
+
+int kedge_skip(kedge_t *k, const char *why) {
+  int code = kdg_usable(k);
+  if (code) return code;
+  struct attempt a = {0};
+  char reason[512];
+  snprintf(reason, sizeof reason, "%s", why && *why ? why : "the application gave up the checkpoint");
+  start_call(k, &a);
+  kdg_fail(k, KEDGE_SKIPPED, "%s", reason);
+  give_up(k, &a, "rank");
+  kdg_remove_folder(&k->writing);
+  return KEDGE_SKIPPED;
+}
+
+int kedge_wait(kedge_t *k, int level, double timeout_s, kedge_info_t *info) {
+  if (info) *info = (kedge_info_t){0};
+  int code = kdg_usable(k);
+  if (code) return code;
+  if (level != KEDGE_SAVED && level != KEDGE_DURABLE) return kdg_fail(k, KEDGE_EINVAL, "level %d is unknown; use KEDGE_SAVED or KEDGE_DURABLE", level);
+  if (!k->calls) return kdg_fail(k, KEDGE_NONE, "this rank has not called kedge_checkpoint yet");
+  int64_t timeout = kdg_nanoseconds(timeout_s);
+  if (timeout >= SECOND) { /* not a poll, so the rank has nothing better to do */
+    kdg_lock(k);
+    kdg_finish(k);
+    kdg_unlock(k);
+  }
+  int64_t deadline = timeout == NEVER ? NEVER : kdg_after(timeout + k->max_stall);
+  kdg_note_void(k);
+  if (!k->skipped) code = kdg_connect(k, (int64_t)kdg_min((uint64_t)timeout, 5 * SECOND), deadline);
+  kdg_note_void(k);
+  if (k->skipped) return kdg_fail(k, KEDGE_SKIPPED, "%s", k->skip_reason);
+  struct message m = {.kind = WAIT, .arg = {k->calls, level == KEDGE_DURABLE, timeout == NEVER ? UINT64_MAX : (uint64_t)timeout}};
+  if (!code) code = kdg_ask(k, &m, NULL, deadline);
+  if (!code && info) *info = (kedge_info_t){(int64_t)m.arg[0], (int64_t)m.arg[1]};
+  return code;
+}

@@ -1,0 +1,176 @@
+/* The files API. Files live in private directories on tmpfs. Each directory is
+ * flocked while it is wanted, and agents delete those that are not, so that
+ * nothing outlives a rank that dies. See internal/snapshot/files.go. */
+#include "internal.h"
+
+#include <dirent.h>
+#include <ftw.h>
+#include <inttypes.h>
+#include <sys/file.h>
+
+static int file_error(kedge_t *k, const char *action, const char *name) {
+  return kdg_fail(k, KEDGE_ESYSTEM, "cannot %s \"%s\": %s; check the name, and that /dev/shm has room", action, name, strerror(errno));
+}
+
+static int new_folder(kedge_t *k, struct folder *folder) {
+  char home[32];
+  struct stat info;
+  snprintf(home, sizeof home, "/dev/shm/kedge-%u", (unsigned)geteuid());
+  if ((mkdir(home, 0700) && errno != EEXIST) || lstat(home, &info)) return file_error(k, "create", home);
+  if (!S_ISDIR(info.st_mode) || info.st_uid != geteuid() || info.st_mode & 077)
+    return kdg_fail(k, KEDGE_EDENIED, "%s is not this user's directory with mode 0700; have it removed", home);
+  /* An agent may delete the new directory before it is locked. */
+  for (int tries = 0; tries < 16; tries++) {
+    snprintf(folder->path, sizeof folder->path, "%s/files-%016" PRIx64, home, kdg_random());
+    if (mkdir(folder->path, 0700)) break;
+    folder->fd = open(folder->path, O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+    if (folder->fd >= 0 && !flock(folder->fd, LOCK_EX | LOCK_NB) && !access(folder->path, F_OK)) return KEDGE_OK;
+    kdg_close(&folder->fd);
+  }
+  return file_error(k, "create", folder->path);
+}
+
+static int remove_entry(const char *path, const struct stat *info, int type, struct FTW *position) {
+  (void)info, (void)type, (void)position;
+  remove(path);
+  return 0;
+}
+
+void kdg_remove_folder(struct folder *folder) {
+  if (folder->fd >= 0) nftw(folder->path, remove_entry, 8, FTW_DEPTH | FTW_PHYS | FTW_MOUNT);
+  kdg_close(&folder->fd);
+}
+
+/* Drops empty and "." parts, so "." itself becomes the empty name. */
+static int clean_name(kedge_t *k, const char *name, char clean[MAX_FILE_NAME + 1]) {
+  if (!kdg_is_name(name, MAX_FILE_NAME))
+    return kdg_fail(k, KEDGE_EINVAL, "a file's name must be 1 to %d bytes of UTF-8, without control characters", MAX_FILE_NAME);
+  char *end = clean;
+  for (const char *part = name; *part; part += strspn(part, "/")) {
+    size_t bytes = strcspn(part, "/");
+    if (*name == '/' || (bytes == 2 && !strncmp(part, "..", 2)) || bytes > NAME_MAX)
+      return kdg_fail(k, KEDGE_EINVAL, "the file name \"%s\" must be a relative path, with no \"..\" and no part over %d bytes", name, NAME_MAX);
+    if (bytes > 1 || *part != '.') {
+      if (end > clean) *end++ = '/';
+      end = mempcpy(end, part, bytes);
+    }
+    part += bytes;
+  }
+  *end = 0;
+  return KEDGE_OK;
+}
+
+static int make_parents(kedge_t *k, const struct folder *folder, char *name) {
+  for (char *slash = name; (slash = strchr(slash, '/')); *slash++ = '/') {
+    *slash = 0;
+    if (mkdirat(folder->fd, name, 0700) && errno != EEXIST) return file_error(k, "create the directory", name);
+  }
+  return KEDGE_OK;
+}
+
+static int give_path(kedge_t *k, const struct folder *folder, const char *name, char *path, size_t capacity) {
+  size_t needed = strlen(folder->path) + 1 + strlen(name) + 1;
+  if (!path || capacity < needed) return kdg_fail(k, KEDGE_EINVAL, "the path of \"%s\" takes %zu bytes; pass a longer buffer", name, needed);
+  snprintf(path, capacity, "%s%s%s", folder->path, *name ? "/" : "", name);
+  return KEDGE_OK;
+}
+
+static int name_clash(kedge_t *k, const char *name) {
+  return kdg_fail(k, KEDGE_EINVAL, "\"%s\" names both a region and a file; rename one", name);
+}
+
+int kedge_write_path(kedge_t *k, const char *name, char *path, size_t capacity) {
+  char clean[MAX_FILE_NAME + 1];
+  if (path && capacity && path != name) *path = 0;
+  int code = kdg_usable(k);
+  if (!code) code = clean_name(k, name, clean);
+  if (!code && kdg_find(&k->regions, clean)) code = name_clash(k, clean);
+  if (!code && k->writing.fd < 0) code = new_folder(k, &k->writing);
+  if (!code) code = make_parents(k, &k->writing, clean);
+  return code ? code : give_path(k, &k->writing, clean, path, capacity);
+}
+
+int kedge_read_path(kedge_t *k, const char *name, char *path, size_t capacity) {
+  char clean[MAX_FILE_NAME + 1];
+  if (path && capacity && path != name) *path = 0;
+  int code = kdg_usable(k);
+  if (!code) code = clean_name(k, name, clean);
+  if (code) return code;
+  if (k->reading.fd < 0 || faccessat(k->reading.fd, *clean ? clean : ".", F_OK, 0))
+    return kdg_fail(k, KEDGE_EMISMATCH, "no file \"%s\" has been restored to rank %d; call kedge_restore first, and see kedge_saved_entry", name, k->rank);
+  return give_path(k, &k->reading, clean, path, capacity);
+}
+
+static int list_directory(kedge_t *k, const char *directory, struct items *files);
+
+static int list_entry(kedge_t *k, const char *name, struct items *files) {
+  struct stat info;
+  if (!kdg_is_name(name, MAX_FILE_NAME))
+    return kdg_fail(k, KEDGE_EINVAL, "a file's name in %s is over %d bytes or is not plain UTF-8; rename it", k->writing.path, MAX_FILE_NAME);
+  if (fstatat(k->writing.fd, name, &info, AT_SYMLINK_NOFOLLOW)) return file_error(k, "examine", name);
+  if (S_ISDIR(info.st_mode)) return list_directory(k, name, files);
+  if (!S_ISREG(info.st_mode)) return kdg_fail(k, KEDGE_EINVAL, "\"%s\" is a link or a special file; only regular files can be saved", name);
+  if (kdg_find(&k->regions, name)) return name_clash(k, name);
+  if (k->regions.count + files->count >= MAX_ENTRIES)
+    return kdg_fail(k, KEDGE_EINVAL, "a rank can save %d regions and files at most; merge some", MAX_ENTRIES);
+  struct item *file = kdg_append(files, name);
+  if (!file) return kdg_fail_errno(k, "list the files");
+  file->bytes = (uint64_t)info.st_size;
+  file->mtime_ns = info.st_mtim.tv_sec * SECOND + info.st_mtim.tv_nsec;
+  return KEDGE_OK;
+}
+
+static int is_child(const struct dirent *e) { return strcmp(e->d_name, ".") && strcmp(e->d_name, ".."); }
+static int by_name(const struct dirent **a, const struct dirent **b) { return strcmp((*a)->d_name, (*b)->d_name); }
+
+static int list_directory(kedge_t *k, const char *directory, struct items *files) {
+  struct dirent **children;
+  int code = KEDGE_OK, count = scandirat(k->writing.fd, *directory ? directory : ".", &children, is_child, by_name);
+  if (count < 0) return file_error(k, "list", directory);
+  for (int i = 0; i < count; free(children[i++])) {
+    char *name;
+    if (code) continue;
+    if (asprintf(&name, "%s%s%s", directory, *directory ? "/" : "", children[i]->d_name) < 0) code = kdg_fail_errno(k, "list the files");
+    else code = list_entry(k, name, files), free(name);
+  }
+  free(children);
+  return code;
+}
+
+/* Lists every file, not only those whose paths were asked for: a library may
+ * write others beside them. */
+int kdg_list_files(kedge_t *k, struct items *files) { return k->writing.fd < 0 ? KEDGE_OK : list_directory(k, "", files); }
+
+/* After the rename, a stale path cannot change what the agent is reading. */
+int kdg_take_files(kedge_t *k) {
+  if (k->writing.fd < 0) return KEDGE_OK;
+  struct folder taken = k->writing;
+  sprintf(strrchr(taken.path, '-'), "-%016" PRIx64, kdg_random());
+  if (rename(k->writing.path, taken.path)) return file_error(k, "rename", k->writing.path);
+  k->writing = taken;
+  return KEDGE_OK;
+}
+
+static int restore_file(kedge_t *k, const char *name, const char *data, uint64_t bytes) {
+  char clean[MAX_FILE_NAME + 1];
+  int code = clean_name(k, name, clean);
+  if (!code && k->reading.fd < 0) code = new_folder(k, &k->reading);
+  if (!code) code = make_parents(k, &k->reading, clean);
+  if (code) return code;
+  int fd = openat(k->reading.fd, clean, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
+  ssize_t wrote = 0;
+  while (fd >= 0 && bytes && (wrote = write(fd, data, bytes)) > 0) data += wrote, bytes -= (uint64_t)wrote;
+  if (fd < 0 || bytes) code = file_error(k, "restore", name);
+  kdg_close(&fd);
+  return code;
+}
+
+int kdg_restore_files(kedge_t *k, struct mapping *buffer) {
+  int code = KEDGE_OK;
+  for (const struct entry *e = k->saved.entries; !code && e < k->saved.entries + k->saved.table->entries; e++) {
+    if (!e->is_file) continue;
+    kdg_populate(buffer, e->offset, e->bytes);
+    code = restore_file(k, k->saved.names + e->name_at, buffer->base + e->offset, e->bytes);
+  }
+  return code;
+}

@@ -1,0 +1,166 @@
+/* Copy-on-write: protects the spans with a userfaultfd, and serves its faults.
+ * The descriptor never leaves the rank, so no state of the agent can hang it. */
+#include "internal.h"
+
+#include <linux/userfaultfd.h>
+#include <sys/ioctl.h>
+#include <sys/syscall.h>
+
+#ifndef USERFAULTFD_IOC_NEW
+#define USERFAULTFD_IOC_NEW _IO(0xAA, 0x00)
+#endif
+#ifndef UFFD_FEATURE_WP_UNPOPULATED
+#define UFFD_FEATURE_WP_UNPOPULATED (1 << 13)
+#endif
+
+static const char remapped[] = "a region was freed, moved or discarded before its copy had finished; call kedge_unprotect first";
+
+void kdg_drop_guard(kedge_t *k, const char *why) {
+  kdg_close(&(int){atomic_exchange(&k->uffd, -1)});
+  snprintf(k->no_cow, sizeof k->no_cow, "%s", why);
+  kdg_wake(k); /* the helper's poll keeps the descriptor alive */
+}
+
+/* Never the user-mode-only kind, with which read(2) into a region would fail. */
+void kdg_open_guard(kedge_t *k) {
+  int device = open("/dev/userfaultfd", O_RDWR | O_CLOEXEC), flags = O_CLOEXEC | O_NONBLOCK;
+  k->uffd = device >= 0 ? ioctl(device, USERFAULTFD_IOC_NEW, flags) : (int)syscall(SYS_userfaultfd, flags);
+  kdg_close(&device);
+  struct uffdio_api api = {.api = UFFD_API};
+  api.features = UFFD_FEATURE_PAGEFAULT_FLAG_WP | UFFD_FEATURE_WP_UNPOPULATED | UFFD_FEATURE_EVENT_UNMAP | UFFD_FEATURE_EVENT_REMAP |
+                 UFFD_FEATURE_EVENT_REMOVE;
+  if (k->uffd < 0) kdg_drop_guard(k, "this user may not open /dev/userfaultfd (ask the site to grant it, or use KEDGE_DEFERRED)");
+  else if (ioctl(k->uffd, UFFDIO_API, &api)) kdg_drop_guard(k, "this kernel cannot write-protect untouched pages (Linux 6.4 can)");
+}
+
+static bool is_guarded(const kedge_t *k) { return k->snapshot.view.table && k->snapshot.mode == COW; }
+
+/* The part of a span that lies in the block with this number. */
+static struct range block_range(const struct span *span, uint64_t block) {
+  return (struct range){kdg_max(span->address, block * BLOCK), kdg_min(span->address + span->bytes, (block + 1) * BLOCK)};
+}
+
+static unsigned char *lifted(const struct snapshot *s, const struct span *span, uint64_t block) {
+  return &s->lifted[s->first_block[span - s->view.spans] + (block - span->address / BLOCK)];
+}
+
+/* What anyone has read from memory that changed under its guard is in doubt. */
+static void on_change(kedge_t *k, const struct uffd_msg *m) {
+  struct snapshot *s = &k->snapshot;
+  struct range changed = {m->arg.remove.start, m->arg.remove.end};
+  if (m->event == UFFD_EVENT_REMAP) changed = (struct range){m->arg.remap.from, m->arg.remap.from + m->arg.remap.len};
+  for (uint32_t i = 0; is_guarded(k) && i < s->view.table->spans; i++) {
+    const struct span *span = &s->view.spans[i];
+    uint64_t start = kdg_max(span->address, changed.start), end = kdg_min(span->address + span->bytes, changed.end);
+    for (uint64_t block = start / BLOCK; start < end && block * BLOCK < end; block++) {
+      if (*lifted(s, span, block)) continue;
+      kdg_void(k, remapped);
+      return;
+    }
+  }
+}
+
+static void wake_page(kedge_t *k, uint64_t address) { ioctl(k->uffd, UFFDIO_WAKE, &(struct uffdio_range){address, kdg_page()}); }
+
+/* The kernel refuses with EAGAIN while any change of mappings is unread. So
+ * success also proves that all earlier reads of the range saw the right pages. */
+static bool set_protection(kedge_t *k, struct range r, bool on) {
+  struct uffdio_writeprotect request = {{r.start, r.end - r.start}, on ? UFFDIO_WRITEPROTECT_MODE_WP : 0};
+  while (ioctl(k->uffd, UFFDIO_WRITEPROTECT, &request)) {
+    struct uffd_msg m;
+    if (errno != EAGAIN) return false;
+    if (read(k->uffd, &m, sizeof m) != sizeof m) usleep(20);
+    else if (m.event == UFFD_EVENT_PAGEFAULT) wake_page(k, m.arg.pagefault.address); /* it will fault again */
+    else on_change(k, &m);
+  }
+  return true;
+}
+
+/* Takes in the page on each side, which holds the region's unaligned end. A
+ * mapping registered only in part is split, and mremap then refuses to move it. */
+static struct uffdio_range whole_mapping(const struct snapshot *s, const struct span *span) {
+  const struct entry *e = s->view.entries;
+  while (e->offset + e->bytes <= span->offset) e++;
+  uint64_t before = span->offset - e->offset, after = e->bytes - before - span->bytes, page = kdg_page();
+  before = before && before < page ? page : 0;
+  after = after && after < page ? page : 0;
+  return (struct uffdio_range){span->address - before, before + span->bytes + after};
+}
+
+static bool enrol(kedge_t *k, struct uffdio_range range) {
+  return !ioctl(k->uffd, UFFDIO_REGISTER, &(struct uffdio_register){.range = range, .mode = UFFDIO_REGISTER_MODE_WP});
+}
+
+/* Protects every span. On failure none is protected, and no_cow says why. */
+bool kdg_guard(kedge_t *k) {
+  struct snapshot *s = &k->snapshot;
+  for (uint32_t i = 0; is_guarded(k) && i < s->view.table->spans; i++) {
+    struct span span = s->view.spans[i];
+    bool enrolled = enrol(k, whole_mapping(s, &span)) || enrol(k, (struct uffdio_range){span.address, span.bytes});
+    if (enrolled && set_protection(k, (struct range){span.address, span.address + span.bytes}, true)) continue;
+    if (k->uffd >= 0) kdg_drop_guard(k, errno == EBUSY ? "another userfaultfd, such as libfabric's, watches a region" : "the kernel refused to write-protect a region");
+    return false;
+  }
+  return is_guarded(k);
+}
+
+static bool can_lift(const struct snapshot *s, const struct span *span, uint64_t block) {
+  struct range r = block_range(span, block);
+  return r.start < r.end && !*lifted(s, span, block) && kdg_is_secure(s, span->offset + (r.start - span->address), r.end - r.start);
+}
+
+/* Lifts a block and its neighbours, as far as they have been copied. */
+static void lift_around(kedge_t *k, const struct span *span, uint64_t block) {
+  struct snapshot *s = &k->snapshot;
+  if (!can_lift(s, span, block)) return;
+  uint64_t first = block, last = block;
+  while (first && can_lift(s, span, first - 1)) first--;
+  while (can_lift(s, span, last + 1)) last++;
+  if (!set_protection(k, (struct range){block_range(span, first).start, block_range(span, last).end}, false)) kdg_void(k, remapped);
+  else memset(lifted(s, span, first), 1, last - first + 1);
+}
+
+/* Lifts the spans that start in these bytes of the shard. They must be secure. */
+void kdg_lift(kedge_t *k, uint64_t offset, uint64_t bytes) {
+  const struct view *v = &k->snapshot.view;
+  for (uint32_t i = 0; is_guarded(k) && i < v->table->spans; i++) {
+    const struct span *span = &v->spans[i];
+    if (span->offset < offset || span->offset >= offset + bytes) continue;
+    for (uint64_t block = span->address / BLOCK; is_guarded(k) && block * BLOCK < span->address + span->bytes; block++) lift_around(k, span, block);
+  }
+}
+
+/* Between snapshots nothing is registered, so others can use a userfaultfd. */
+void kdg_unguard(kedge_t *k) {
+  const struct snapshot *s = &k->snapshot;
+  kdg_lift(k, 0, s->view.table->bytes);
+  for (uint32_t i = 0; is_guarded(k) && i < s->view.table->spans; i++) {
+    const struct span *span = &s->view.spans[i];
+    struct uffdio_range range = whole_mapping(s, span);
+    if (ioctl(k->uffd, UFFDIO_UNREGISTER, &range)) ioctl(k->uffd, UFFDIO_UNREGISTER, &(struct uffdio_range){span->address, span->bytes});
+  }
+}
+
+static void on_fault(kedge_t *k, uint64_t address) {
+  struct snapshot *s = &k->snapshot;
+  int64_t start = kdg_now();
+  for (uint32_t i = 0; is_guarded(k) && i < s->view.table->spans; i++) {
+    const struct span *span = &s->view.spans[i];
+    if (address - span->address >= span->bytes) continue;
+    struct range r = block_range(span, address / BLOCK);
+    /* A thread is blocked in a write to this region, so none is freeing it. */
+    kdg_secure(k, span->offset + (r.start - span->address), r.end - r.start, (struct range){span->address, span->address + span->bytes});
+    if (is_guarded(k)) lift_around(k, span, address / BLOCK);
+    k->stall += kdg_now() - start;
+    break;
+  }
+  wake_page(k, address);
+}
+
+void kdg_serve_faults(kedge_t *k) {
+  struct uffd_msg m;
+  while (k->uffd >= 0 && read(k->uffd, &m, sizeof m) == sizeof m) {
+    if (m.event == UFFD_EVENT_PAGEFAULT) on_fault(k, m.arg.pagefault.address);
+    else on_change(k, &m);
+  }
+}

@@ -1,0 +1,128 @@
+/* The one thread that Kedge adds to a rank. It serves write faults and seals
+ * snapshots. Between them it maps buffers and moves regions to huge pages, so
+ * that the next pause need not. Otherwise it sleeps. */
+#include "internal.h"
+
+#include <poll.h>
+#include <sys/eventfd.h>
+
+/* Regions come in bursts, and only the total matters. */
+#define PREPARE_DELAY (5 * MILLISECOND)
+
+enum { MAX_COLLAPSES = 3 };
+
+struct chores {
+  enum { IDLE, ASKED, OFFERED } preparation;
+  uint64_t asked_bytes;
+  struct range collapsing;
+};
+
+void kdg_wake(kedge_t *k) { eventfd_write(k->wake, 1); }
+
+/* Has the buffers of the next snapshot made ready. */
+void kdg_expect(kedge_t *k) {
+  if (atomic_exchange(&k->prepare_at, kdg_after(PREPARE_DELAY)) == NEVER) kdg_wake(k);
+}
+
+void kdg_want_huge_pages(kedge_t *k, struct item *region) {
+  struct range blocks = {kdg_up(region->address, BLOCK), kdg_down(region->address + region->bytes, BLOCK)};
+  if (!k->huge_pages || blocks.start >= blocks.end || region->collapses == MAX_COLLAPSES) return;
+  /* Pages that are first touched from now on cost nothing to make huge. The
+   * advice takes in the ends, so as not to split the mapping. */
+  uint64_t start = kdg_down(region->address, kdg_page());
+  if (!region->collapses) madvise(kdg_pointer(start), region->address + region->bytes - start, MADV_HUGEPAGE);
+  /* Moving the others is dear, and a plain copy gains little from it. */
+  if (k->mode == COPY && k->uffd < 0) return;
+  if (write(k->collapse[1], &blocks, sizeof blocks) == sizeof blocks) region->collapses++;
+}
+
+static void hear_agent(kedge_t *k, struct chores *c) {
+  struct message m;
+  int fd, got = 0;
+  while (k->side >= 0 && (got = kdg_receive(k->side, &m, &fd)) > 0) {
+    struct mapping *buffer = m.kind == BUFFER ? kdg_map(k, &m, fd) : NULL;
+    if (buffer) buffer->wanted = (struct range){0, kdg_min(buffer->bytes, c->asked_bytes)};
+    if (m.kind == PREPARED) c->preparation = OFFERED;
+    if (m.kind == COPIED && k->snapshot.view.table && m.arg[0] == k->snapshot.seq) k->snapshot.draining = true;
+    kdg_close(&fd);
+  }
+  if (got < 0) {
+    kdg_close(&k->side);
+    kdg_orphan(k);
+  }
+}
+
+/* Returns whether there may be more to do. */
+static bool prepare_step(kedge_t *k, struct chores *c) {
+  for (struct mapping *m = k->mappings; m < k->mappings + MAPPINGS; m++) {
+    while (m->wanted.start < m->wanted.end && m->populated[m->wanted.start / CHUNK]) m->wanted.start += CHUNK;
+    if (m->wanted.start < m->wanted.end) return kdg_populate(m, m->wanted.start, 1), true;
+  }
+  if (c->preparation == OFFERED) {
+    kdg_send(k->side, &(struct message){.kind = MAPPED}, NULL, 0);
+    c->preparation = IDLE;
+  }
+  if (c->preparation == IDLE && k->prepare_at <= kdg_now()) {
+    k->prepare_at = NEVER;
+    c->asked_bytes = k->region_bytes + k->file_bytes;
+    if (c->asked_bytes && kdg_send(k->side, &(struct message){.kind = PREPARE, .arg = {c->asked_bytes}}, NULL, 0)) c->preparation = ASKED;
+  }
+  return false;
+}
+
+/* A block at a time, since the next snapshot's faults wait for it. */
+static bool collapse_step(kedge_t *k, struct range *r) {
+  if (r->start >= r->end && read(k->collapse[0], r, sizeof *r) != sizeof *r) return false;
+  madvise(kdg_pointer(r->start), BLOCK, MADV_COLLAPSE);
+  r->start += BLOCK;
+  return true;
+}
+
+static int milliseconds_until(int64_t time) {
+  int64_t left = time - kdg_now();
+  return time == NEVER ? -1 : left > 0 ? (int)(left / MILLISECOND) + 1 : 0;
+}
+
+static void *help(void *handle) {
+  kedge_t *k = handle;
+  struct chores chores = {0};
+  for (uint64_t connection = 0; !k->quit;) {
+    pthread_mutex_lock(&k->lock);
+    if (connection != k->connections) connection = k->connections, chores.preparation = IDLE;
+    kdg_serve_faults(k);
+    hear_agent(k, &chores);
+    bool resting = !k->snapshot.view.table, busy = k->snapshot.draining;
+    if (busy) kdg_drain_step(k);
+    if (resting) busy = prepare_step(k, &chores);
+    struct pollfd fds[] = {{k->wake, POLLIN, 0}, {k->uffd, POLLIN, 0}, {k->side, POLLIN, 0}, {resting ? k->collapse[0] : -1, POLLIN, 0}};
+    pthread_mutex_unlock(&k->lock);
+
+    if (resting && !busy) busy = collapse_step(k, &chores.collapsing);
+    int timeout = resting && chores.preparation == IDLE ? milliseconds_until(k->prepare_at) : -1;
+    /* Mutexes are unfair: without a nap the caller could wait for all the chores. */
+    if (busy) timeout = k->contended;
+    eventfd_t count;
+    if (poll(fds, busy ? 3 : 4, timeout) > 0 && fds[0].revents) eventfd_read(k->wake, &count);
+  }
+  return NULL;
+}
+
+int kdg_start_helper(kedge_t *k) {
+  k->wake = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
+  if (k->wake < 0 || pipe2(k->collapse, O_CLOEXEC | O_NONBLOCK)) return kdg_fail_errno(k, "make a pipe");
+  kdg_lock(k); /* the thread inherits the blocked signals */
+  int failure = pthread_create(&k->helper, NULL, help, k);
+  k->helper_started = !failure;
+  kdg_unlock(k);
+  if (failure) return errno = failure, kdg_fail_errno(k, "start a thread");
+  pthread_setname_np(k->helper, "kedge");
+  return KEDGE_OK;
+}
+
+void kdg_stop_helper(kedge_t *k) {
+  if (!k->helper_started) return;
+  k->quit = true;
+  kdg_wake(k);
+  pthread_join(k->helper, NULL);
+  k->helper_started = false;
+}

@@ -1,0 +1,253 @@
+/* The client core's shared state. Include this first: it sets _GNU_SOURCE. */
+#ifndef KEDGE_INTERNAL_H
+#define KEDGE_INTERNAL_H
+
+#ifndef _GNU_SOURCE
+#define _GNU_SOURCE
+#endif
+#include <errno.h>
+#include <fcntl.h>
+#include <limits.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdbool.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "kedge.h"
+#include "protocol.h"
+
+/* Older than the kernels that we run on, C libraries often lack these. */
+#ifndef MADV_POPULATE_READ
+#define MADV_POPULATE_READ 22
+#endif
+#ifndef MADV_COLLAPSE
+#define MADV_COLLAPSE 25
+#endif
+
+#define SECOND INT64_C(1000000000)
+#define MILLISECOND INT64_C(1000000)
+#define NEVER INT64_MAX
+/* A block is the memory under one huge page. Protection is lifted by whole
+ * blocks, since anything smaller would split the page. */
+#define BLOCK ((uint64_t)2 << 20)
+
+enum mode { AUTO, COPY, DEFERRED, COW };
+enum { MAPPINGS = 8, REASON_BYTES = 240 };
+
+struct range {
+  uint64_t start, end;
+};
+
+/* A protected region, or a file that the application wrote. */
+struct item {
+  char *name;
+  uint64_t hash; /* of the name */
+  uint64_t address, bytes;
+  int64_t mtime_ns;
+  uint64_t offset; /* in the latest snapshot */
+  bool placed;     /* offset is set */
+  int collapses;   /* times that it was queued for huge pages */
+};
+
+struct items {
+  struct item *at;
+  size_t count, capacity;
+};
+
+/* A mapped table. */
+struct view {
+  struct table *table;
+  size_t bytes;
+  struct entry *entries;
+  struct span *spans;
+  _Atomic uint32_t *states;
+  char *names;
+};
+
+/* One of the agent's buffers. */
+struct mapping {
+  uint64_t id, bytes;
+  char *base;               /* NULL if the slot is free */
+  unsigned char *populated; /* for each chunk: its page table is filled */
+  struct range reserved;    /* all that is to be unmapped */
+  struct range wanted;      /* offsets that the helper has yet to populate */
+  int64_t used_at;
+};
+
+struct snapshot {
+  struct view view; /* table is NULL unless a snapshot is open */
+  uint64_t seq;
+  enum mode mode;
+  struct mapping *buffer;
+  uint32_t *first_block; /* for each span, an index into lifted */
+  unsigned char *lifted; /* for each block of each span: no longer write-protected */
+  uint32_t next;         /* every earlier chunk is claimed */
+  bool draining;         /* the agent has left the rest to the helper */
+};
+
+/* A directory of the files API, alive while someone holds fd's flock. */
+struct folder {
+  int fd;
+  char path[96];
+};
+
+struct kedge {
+  struct kedge *next; /* among the process's handles */
+  int broken;         /* the result of every call, once opening has failed */
+  bool forked;        /* this is a child's copy */
+  char error[KEDGE_ERROR_BYTES];
+
+  char job[MAX_NAME + 1], run[KEDGE_RUN_BYTES], socket[PATH_MAX];
+  int rank, size;
+  enum mode wanted;
+  bool huge_pages;
+  int64_t max_stall, required_timeout;
+
+  int link;
+  uint64_t last_id, hello_id; /* hello_id is 0 once it is answered */
+  const struct status_page *status_page;
+  struct published published; /* the last that was read whole */
+
+  struct items regions;
+  _Atomic uint64_t region_bytes, file_bytes;
+  struct folder writing, reading;
+  struct view saved; /* the probed checkpoint's entries */
+  kedge_info_t saved_info;
+  bool probed; /* saved is what a restore would use */
+
+  uint64_t calls;
+  enum mode mode;
+  char mode_reason[REASON_BYTES];
+  int64_t pause;
+  bool skipped; /* the latest call was */
+  int64_t own_skips, skips_at_own;
+  char skip_reason[512];
+  _Atomic int64_t stall;
+  _Atomic(const char *) voided; /* why the latest snapshot was, after its call */
+
+  pthread_t helper;
+  bool helper_started;
+  int wake, collapse[2];
+  atomic_bool quit, contended;
+  _Atomic int64_t prepare_at;
+
+  /* lock guards the rest. Its holder is the only one who can serve a write
+   * fault, so it must never cause one: it calls no malloc and runs no signal
+   * handler while pages are protected. */
+  pthread_mutex_t lock;
+  sigset_t signals; /* the caller's, while it holds lock */
+  int side;
+  atomic_int uffd;           /* may be compared with -1 without the lock */
+  uint64_t connections;      /* counts the side sockets */
+  char no_cow[REASON_BYTES]; /* why uffd is -1 */
+  struct snapshot snapshot;
+  struct mapping mappings[MAPPINGS];
+};
+
+static inline uint64_t kdg_min(uint64_t a, uint64_t b) { return a < b ? a : b; }
+static inline uint64_t kdg_max(uint64_t a, uint64_t b) { return a > b ? a : b; }
+static inline uint64_t kdg_down(uint64_t n, uint64_t unit) { return n / unit * unit; }
+static inline uint64_t kdg_up(uint64_t n, uint64_t unit) { return kdg_down(n + unit - 1, unit); }
+static inline uint64_t kdg_page(void) { return (uint64_t)getpagesize(); }
+static inline char *kdg_pointer(uint64_t address) { return (char *)(uintptr_t)address; }
+
+#pragma GCC visibility push(hidden)
+
+/* util.c */
+int64_t kdg_now(void);
+int64_t kdg_nanoseconds(double seconds); /* NEVER if negative or huge */
+int64_t kdg_after(int64_t duration);
+uint64_t kdg_random(void);
+uint64_t kdg_hash(uint64_t seed, const char *text);
+const char *kdg_env(const char *name); /* NULL if unset or empty */
+bool kdg_is_name(const char *name, size_t max_bytes);
+bool kdg_is_mapped(uint64_t address, uint64_t bytes);
+void kdg_pair(char *to, size_t capacity, const char *first, const char *second);
+void kdg_close(int *fd);
+void kdg_stream(char *to, const char *from, size_t bytes);
+__attribute__((format(printf, 3, 4))) int kdg_fail(kedge_t *k, int code, const char *format, ...);
+int kdg_fail_errno(kedge_t *k, const char *action);
+
+/* handle.c */
+int kdg_usable(kedge_t *k);
+void kdg_lock(kedge_t *k);
+void kdg_unlock(kedge_t *k);
+
+/* settings.c */
+int kdg_configure(kedge_t *k, const kedge_options_t *options);
+
+/* link.c. A deadline of NEVER still ends if the agent falls silent. */
+bool kdg_send(int socket, struct message *m, const int *fds, int count);
+int kdg_receive(int socket, struct message *m, int *fd); /* 1, 0 for none yet, or -1 at the end */
+int kdg_connect(kedge_t *k, int64_t patience, int64_t deadline);
+int kdg_tell(kedge_t *k, struct message *m, const int *fds, int count);
+int kdg_await(kedge_t *k, struct message *m, int *fd, int64_t deadline);
+int kdg_ask(kedge_t *k, struct message *m, int *fd, int64_t deadline);
+void kdg_disconnect(kedge_t *k);
+
+/* status.c */
+void kdg_read_status(kedge_t *k);
+void kdg_note_skip(kedge_t *k, const char *why);
+void kdg_note_void(kedge_t *k);
+const char *kdg_mode_name(enum mode mode);
+
+/* regions.c */
+struct item *kdg_find(const struct items *items, const char *name);
+struct item *kdg_append(struct items *items, const char *name);
+void kdg_free_items(struct items *items);
+
+/* table.c */
+int kdg_new_table(kedge_t *k, struct snapshot *s, const struct items *files, const struct span *spans, size_t count, int *fd);
+int kdg_read_table(kedge_t *k, struct view *view, int fd);
+void kdg_free_table(struct view *view);
+
+/* plan.c */
+int kdg_plan(kedge_t *k, unsigned flags, struct span **spans, size_t *count);
+
+/* safety.c */
+bool kdg_cow_is_safe(struct range **private_memory, size_t *count, char why[REASON_BYTES]);
+
+/* The functions from here to helper.c need the lock. */
+
+/* buffers.c */
+struct mapping *kdg_map(kedge_t *k, const struct message *m, int fd);
+void kdg_populate(struct mapping *m, uint64_t offset, uint64_t bytes);
+void kdg_unmap_all(kedge_t *k);
+
+/* chunks.c. `trusted` is memory that no other thread can be unmapping. */
+void kdg_secure(kedge_t *k, uint64_t offset, uint64_t bytes, struct range trusted);
+bool kdg_is_secure(const struct snapshot *s, uint64_t offset, uint64_t bytes);
+void kdg_drain_step(kedge_t *k);
+void kdg_release(kedge_t *k, const struct item *region);
+void kdg_finish(kedge_t *k);
+void kdg_void(kedge_t *k, const char *why);
+void kdg_orphan(kedge_t *k);
+
+/* guard.c */
+void kdg_open_guard(kedge_t *k);
+void kdg_drop_guard(kedge_t *k, const char *why);
+bool kdg_guard(kedge_t *k);
+void kdg_lift(kedge_t *k, uint64_t offset, uint64_t bytes);
+void kdg_unguard(kedge_t *k);
+void kdg_serve_faults(kedge_t *k);
+
+/* helper.c */
+int kdg_start_helper(kedge_t *k);
+void kdg_stop_helper(kedge_t *k);
+void kdg_wake(kedge_t *k);
+void kdg_expect(kedge_t *k);
+void kdg_want_huge_pages(kedge_t *k, struct item *region);
+
+/* files.c */
+int kdg_list_files(kedge_t *k, struct items *files);
+int kdg_take_files(kedge_t *k);
+int kdg_restore_files(kedge_t *k, struct mapping *buffer);
+void kdg_remove_folder(struct folder *folder);
+
+#pragma GCC visibility pop
+#endif

@@ -1,0 +1,172 @@
+/* The connection to the agent. No send blocks, and every wait has an end. */
+#include "internal.h"
+
+#include <poll.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+/* A working agent speaks every second. */
+enum { SILENT_SECONDS = 30 };
+
+union rights {
+  struct cmsghdr header;
+  char space[CMSG_SPACE(2 * sizeof(int))];
+};
+
+bool kdg_send(int socket, struct message *m, const int *fds, int count) {
+  union rights control;
+  struct iovec data = {m, sizeof *m};
+  struct msghdr header = {.msg_iov = &data, .msg_iovlen = 1};
+  m->protocol = PROTOCOL;
+  if (count) {
+    size_t bytes = (size_t)count * sizeof *fds;
+    memset(&control, 0, sizeof control);
+    control.header = (struct cmsghdr){.cmsg_len = CMSG_LEN(bytes), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
+    memcpy(CMSG_DATA(&control.header), fds, bytes);
+    header.msg_control = &control, header.msg_controllen = CMSG_SPACE(bytes);
+  }
+  return sendmsg(socket, &header, MSG_DONTWAIT | MSG_NOSIGNAL) == sizeof *m;
+}
+
+int kdg_receive(int socket, struct message *m, int *fd) {
+  union rights control;
+  struct iovec data = {m, sizeof *m};
+  struct msghdr header = {.msg_iov = &data, .msg_iovlen = 1, .msg_control = &control, .msg_controllen = CMSG_LEN(sizeof *fd)};
+  *fd = -1;
+  ssize_t got = recvmsg(socket, &header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
+  if (got < 0) return errno == EAGAIN ? 0 : -1;
+  if (CMSG_FIRSTHDR(&header) && control.header.cmsg_len == CMSG_LEN(sizeof *fd)) memcpy(fd, CMSG_DATA(&control.header), sizeof *fd);
+  if (got != sizeof *m) return kdg_close(fd), -1;
+  m->text[sizeof m->text - 1] = 0;
+  return 1;
+}
+
+void kdg_disconnect(kedge_t *k) {
+  kdg_lock(k);
+  kdg_orphan(k);
+  kdg_close(&k->side);
+  kdg_unmap_all(k); /* the next agent's buffer IDs mean other buffers */
+  kdg_unlock(k);
+  kdg_wake(k);
+  kdg_close(&k->link);
+  kdg_read_status(k);
+  if (k->status_page) munmap((void *)k->status_page, sizeof *k->status_page);
+  k->status_page = NULL;
+  k->probed = false;
+}
+
+static int lost(kedge_t *k) {
+  kdg_disconnect(k);
+  return kdg_fail(k, KEDGE_ENOAGENT, "the agent at %s has stopped; read its log, and restart it", k->socket);
+}
+
+int kdg_tell(kedge_t *k, struct message *m, const int *fds, int count) {
+  m->id = ++k->last_id;
+  if (kdg_send(k->link, m, fds, count)) return KEDGE_OK;
+  if (errno == EPIPE || errno == ECONNRESET || errno == EBADF) return lost(k);
+  return kdg_fail(k, KEDGE_ETIMEOUT, "the agent at %s takes no messages (%s); check that it is not frozen", k->socket, strerror(errno));
+}
+
+/* Replaces the request in m with its reply, and returns the reply's code. */
+int kdg_await(kedge_t *k, struct message *m, int *fd, int64_t deadline) {
+  uint64_t id = m->id;
+  int64_t silence = 0;
+  for (;;) {
+    int passed, got = kdg_receive(k->link, m, &passed);
+    if (got < 0) return lost(k);
+    if (got && m->kind == REPLY && m->id == id) {
+      if (fd && !m->code) *fd = passed;
+      else kdg_close(&passed);
+      return m->code ? kdg_fail(k, (int)m->code, "%s", m->text) : KEDGE_OK;
+    }
+    kdg_close(&passed);
+    if (got) {
+      silence = 0;
+      continue;
+    }
+    int64_t start = kdg_now();
+    if (start >= deadline) return kdg_fail(k, KEDGE_ETIMEOUT, "the agent at %s did not answer in time; check that it is not frozen or overloaded", k->socket);
+    if (deadline == NEVER && silence > SILENT_SECONDS * SECOND)
+      return kdg_fail(k, KEDGE_ENOAGENT, "the agent at %s has been silent for %d s; check that it is not frozen", k->socket, SILENT_SECONDS);
+    struct timespec nap = {0, (long)kdg_min((uint64_t)(deadline - start), SECOND / 2)};
+    ppoll(&(struct pollfd){k->link, POLLIN, 0}, 1, &nap, NULL);
+    /* Time for which this process was stopped too is not the agent's fault. */
+    silence += (int64_t)kdg_min((uint64_t)(kdg_now() - start), SECOND);
+  }
+}
+
+int kdg_ask(kedge_t *k, struct message *m, int *fd, int64_t deadline) {
+  int code = kdg_tell(k, m, NULL, 0);
+  return code ? code : kdg_await(k, m, fd, deadline);
+}
+
+/* Goes through /proc, since the path may not fit in a sockaddr_un. */
+static int dial(const char *path) {
+  int node = open(path, O_PATH | O_CLOEXEC);
+  if (node < 0) return -1;
+  struct sockaddr_un address = {.sun_family = AF_UNIX};
+  snprintf(address.sun_path, sizeof address.sun_path, "/proc/self/fd/%d", node);
+  int fd = socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0);
+  bool connected = fd >= 0 && !connect(fd, (struct sockaddr *)&address, sizeof address);
+  int cause = errno;
+  if (!connected) kdg_close(&fd);
+  close(node);
+  errno = cause;
+  return fd;
+}
+
+static int reach(kedge_t *k, int64_t patience) {
+  int64_t deadline = kdg_after(patience);
+  while ((k->link = dial(k->socket)) < 0) {
+    if (errno == EACCES)
+      return kdg_fail(k, KEDGE_EDENIED, "this user may not use the agent at %s; run the job and its agents as one user", k->socket);
+    if ((errno != ENOENT && errno != ECONNREFUSED && errno != EAGAIN) || kdg_now() >= deadline)
+      return kdg_fail(k, KEDGE_ENOAGENT, "no agent listens at %s (%s); start `kedge agent` on this node, or set KEDGE_SOCKET", k->socket, strerror(errno));
+    usleep(10000);
+  }
+  struct ucred peer = {.uid = (uid_t)-1};
+  getsockopt(k->link, SOL_SOCKET, SO_PEERCRED, &peer, &(socklen_t){sizeof peer});
+  if (peer.uid == geteuid()) return KEDGE_OK;
+  kdg_close(&k->link);
+  return kdg_fail(k, KEDGE_EDENIED, "the agent at %s belongs to user %u; run the job and its agents as one user", k->socket, (unsigned)peer.uid);
+}
+
+static int greet(kedge_t *k) {
+  int pair[2];
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, pair)) return kdg_fail_errno(k, "make a socket");
+  struct message m = {.kind = HELLO, .arg = {(uint64_t)k->rank, (uint64_t)k->size, k->calls, k->published.run_number}};
+  kdg_pair(m.text, sizeof m.text, k->job, k->run);
+  int code = kdg_tell(k, &m, &pair[1], 1);
+  close(pair[1]);
+  k->hello_id = m.id;
+  kdg_lock(k);
+  k->side = pair[0], k->connections++;
+  kdg_unlock(k);
+  return code;
+}
+
+static int await_welcome(kedge_t *k, int64_t deadline) {
+  int fd = -1, code = kdg_await(k, &(struct message){.id = k->hello_id}, &fd, deadline);
+  if (code) return code;
+  void *page = mmap(NULL, sizeof *k->status_page, PROT_READ, MAP_SHARED, fd, 0);
+  if (page == MAP_FAILED) code = kdg_fail_errno(k, "map the agent's status");
+  else k->status_page = page, k->hello_id = 0;
+  kdg_close(&fd);
+  kdg_expect(k);
+  return code;
+}
+
+/* Makes sure of a connection. It waits for an agent to appear for `patience`,
+ * and for its answer until `deadline`. */
+int kdg_connect(kedge_t *k, int64_t patience, int64_t deadline) {
+  if (k->link >= 0 && poll(&(struct pollfd){k->link, POLLRDHUP, 0}, 1, 0) > 0) kdg_disconnect(k);
+  int code = KEDGE_OK;
+  if (k->link < 0 && !(code = reach(k, patience))) code = greet(k);
+  if (!code && k->hello_id) {
+    code = await_welcome(k, deadline);
+    /* To hang up on a slow agent would look to it like this rank's death. */
+    if (code == KEDGE_ETIMEOUT && kdg_now() >= deadline) return code;
+  }
+  if (code) kdg_disconnect(k);
+  return code;
+}

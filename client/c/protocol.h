@@ -1,0 +1,99 @@
+/* What a rank and its agent exchange. internal/snapshot mirrors it in
+ * message.go and table.go. Both ends are on one machine, so integers are native. */
+#ifndef KEDGE_PROTOCOL_H
+#define KEDGE_PROTOCOL_H
+
+#include <stdatomic.h>
+#include <stdint.h>
+
+enum {
+  PROTOCOL = 0x4b440001, /* "KD" and the version */
+  CHUNK = 2 << 20,
+  ALIGN = 64,
+  WORKERS = 4, /* of the agent, on one snapshot */
+  MAX_ENTRIES = 65536,
+  MAX_NAME = 255,
+  MAX_FILE_NAME = 1023
+};
+
+/* Each kind lists its arguments, then {descriptors}, then -> its reply's. */
+enum kind {
+  /* Requests. A newer one cancels an older one. */
+  HELLO = 1, /* rank, size, calls, run number; text is job NUL run; {side socket} -> {status page} */
+  BEGIN,     /* seq, step, flags; text is mode NUL reason; {table, files} -> buffer ID, bytes, {buffer} */
+  SKIP,      /* seq, step; text is cause NUL detail; no reply */
+  WAIT,      /* seq, durable, timeout in ns or -1 -> ID, step */
+  PROBE,     /* -> ID, step; text is a note; {table} */
+  STAGE,     /* -> buffer ID, bytes, {buffer} */
+  RESTORED,  /* code and text are the rank's failure -> nothing */
+  CANCEL,    /* no reply */
+  BYE,       /* the agent hangs up */
+  /* From the agent, with the request's ID. */
+  REPLY,
+  BUSY, /* every second until the reply */
+  /* On the side socket, which the helper thread reads. */
+  PREPARE,  /* rank: bytes of the next snapshot */
+  BUFFER,   /* agent: buffer ID, bytes, {buffer} */
+  PREPARED, /* agent: no more buffers */
+  MAPPED,   /* rank: done with those buffers */
+  COPIED,   /* agent: seq; its workers have done all that they can */
+  ENDED     /* rank: the table's phase is final */
+};
+
+/* Every message has this size, in every version, and is sent in one piece. */
+struct message {
+  uint32_t protocol, kind;
+  uint64_t id;
+  int64_t code; /* a KEDGE_* result */
+  uint64_t arg[4];
+  char text[1024];
+};
+
+/* Written by the agent. sequence is odd during a write. */
+struct status_page {
+  _Atomic uint64_t sequence;
+  struct published {
+    uint64_t run_number;
+    int64_t saved_id, saved_step, durable_id, durable_step, skips;
+    int64_t due_ns; /* CLOCK_REALTIME; 0 is never */
+    uint64_t stop;
+    char skip_reason[512];
+  } now;
+};
+
+/* Only the rank changes the phase, and it never writes to the buffer once the
+ * phase is SEALED or VOID. It holds a flock on the table until it unmaps it, by
+ * which the agent knows that a rank that has gone can write no more. */
+enum phase { PENDING, ARMED, SEALED, VOID };
+
+/* A chunk goes from FREE to DONE through RANK or AGENT + worker. A rank that
+ * cannot wait for a worker copies the chunk to that worker's spare, and sets
+ * STOLEN + worker; the worker then takes the spare's bytes, not its own. */
+enum { FREE, DONE, RANK, AGENT = 0x10, STOLEN = 0x20 };
+
+/* A table is a sealed memfd made for one snapshot: this header, its entries, its
+ * spans, a 32-bit state for each chunk, and the names. Its last WORKERS chunks
+ * are the spares. A probe's table ends after its names, and has no states. */
+struct table {
+  _Atomic uint32_t phase;
+  _Atomic uint32_t hint; /* 1 + the chunk that the rank will want next, or 0 */
+  int64_t pause_ns, stall_ns;
+  uint64_t bytes;
+  uint32_t entries, spans, chunks, name_bytes;
+  char why[464]; /* with VOID: cause NUL detail */
+};
+
+struct entry {
+  uint64_t offset, bytes;
+  int64_t mtime_ns; /* of a file */
+  uint32_t name_at;
+  uint16_t name_bytes, is_file; /* a NUL follows the name */
+};
+
+/* Memory that is copied chunk by chunk, in order of offset. The rank has copied
+ * all its other memory by the time the phase is ARMED. */
+struct span {
+  uint64_t address, offset, bytes;
+};
+
+#endif

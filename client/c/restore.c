@@ -1,0 +1,117 @@
+/* Probing for a checkpoint, and restoring from it. */
+#include "internal.h"
+
+static const struct entry *find_saved(const kedge_t *k, const char *name, size_t guess) {
+  const struct view *v = &k->saved;
+  for (size_t i = 0; i < v->table->entries; i++) {
+    const struct entry *e = &v->entries[(guess + i) % v->table->entries];
+    if (!strcmp(v->names + e->name_at, name)) return e;
+  }
+  return NULL;
+}
+
+int kedge_probe(kedge_t *k, kedge_info_t *info) {
+  if (info) *info = (kedge_info_t){0};
+  int fd = -1, code = kdg_usable(k);
+  if (code) return code;
+  kdg_lock(k);
+  kdg_finish(k);
+  kdg_unlock(k);
+  kdg_free_table(&k->saved);
+  k->probed = false;
+  struct message m = {.kind = PROBE};
+  code = kdg_connect(k, 5 * SECOND, NEVER);
+  if (!code) code = kdg_ask(k, &m, &fd, NEVER);
+  if (!code) code = kdg_read_table(k, &k->saved, fd);
+  kdg_close(&fd);
+  if (code) return code;
+  k->probed = true;
+  k->saved_info = (kedge_info_t){(int64_t)m.arg[0], (int64_t)m.arg[1]};
+  if (info) *info = k->saved_info;
+  return kdg_fail(k, KEDGE_OK, "%s", m.text); /* what was passed over, if anything */
+}
+
+static int have_entries(kedge_t *k) {
+  int code = kdg_usable(k);
+  return code || k->saved.table ? code : kedge_probe(k, NULL);
+}
+
+int kedge_saved_size(kedge_t *k, const char *name, size_t *bytes) {
+  int code = have_entries(k);
+  if (code) return code;
+  if (!name || !bytes) return kdg_fail(k, KEDGE_EINVAL, "kedge_saved_size needs a name, and somewhere to put the size");
+  const struct entry *e = find_saved(k, name, 0);
+  if (!e) return kdg_fail(k, KEDGE_EMISMATCH, "the checkpoint holds nothing named \"%s\" for rank %d; kedge_saved_entry lists what it has", name, k->rank);
+  *bytes = e->bytes;
+  return KEDGE_OK;
+}
+
+int kedge_saved_entry(kedge_t *k, size_t index, const char **name, size_t *bytes, int *is_file) {
+  int code = have_entries(k);
+  if (code) return code;
+  if (index >= k->saved.table->entries) return kdg_fail(k, KEDGE_NONE, "the checkpoint holds %u regions and files for this rank", k->saved.table->entries);
+  const struct entry *e = &k->saved.entries[index];
+  if (name) *name = k->saved.names + e->name_at;
+  if (bytes) *bytes = e->bytes;
+  if (is_file) *is_file = e->is_file;
+  return KEDGE_OK;
+}
+
+static int check_regions(kedge_t *k) {
+  for (size_t i = 0; i < k->regions.count; i++) {
+    const struct item *r = &k->regions.at[i];
+    const struct entry *e = find_saved(k, r->name, i);
+    if (!e || e->is_file)
+      return kdg_fail(k, KEDGE_EMISMATCH, "the checkpoint has no region \"%s\" for rank %d; protect it after the restore instead", r->name, k->rank);
+    if (e->bytes != r->bytes)
+      return kdg_fail(k, KEDGE_EMISMATCH, "region \"%s\" of rank %d has %zu bytes, but %zu were saved; size it with kedge_saved_size", r->name,
+                      k->rank, (size_t)r->bytes, (size_t)e->bytes);
+    if (!kdg_is_mapped(r->address, r->bytes))
+      return kdg_fail(k, KEDGE_EINVAL, "region \"%s\" has been freed or moved; protect it again, or unprotect it", r->name);
+  }
+  return KEDGE_OK;
+}
+
+/* Needs the lock. The files come first, since only they can fail. */
+static int unpack(kedge_t *k, const struct message *staged, int fd) {
+  struct mapping *buffer = kdg_map(k, staged, fd);
+  if (!buffer) return kdg_fail_errno(k, "map the restored shard");
+  if (buffer->bytes < k->saved.table->bytes) return kdg_fail(k, KEDGE_ESYSTEM, "the agent staged too few bytes; use one version of Kedge for both");
+  int code = kdg_restore_files(k, buffer);
+  for (size_t i = 0; !code && i < k->regions.count; i++) {
+    const struct item *r = &k->regions.at[i];
+    uint64_t offset = find_saved(k, r->name, i)->offset;
+    kdg_populate(buffer, offset, r->bytes);
+    if (r->bytes) kdg_stream(kdg_pointer(r->address), buffer->base + offset, r->bytes);
+  }
+  return code;
+}
+
+int kedge_restore(kedge_t *k, kedge_info_t *info) {
+  if (info) *info = (kedge_info_t){0};
+  int code = kdg_usable(k);
+  if (!code) code = kdg_connect(k, 5 * SECOND, NEVER);
+  if (!code && !k->probed) code = kedge_probe(k, NULL);
+  if (code) return code;
+  k->probed = false;
+  kdg_remove_folder(&k->reading);
+  int failure = check_regions(k);
+  if (!failure) {
+    struct message staged = {.kind = STAGE};
+    int fd = -1;
+    if ((code = kdg_ask(k, &staged, &fd, NEVER))) return code;
+    kdg_lock(k);
+    failure = unpack(k, &staged, fd);
+    kdg_unlock(k);
+    kdg_close(&fd);
+  }
+  struct message done = {.kind = RESTORED, .code = failure};
+  char own_error[sizeof k->error];
+  strcpy(own_error, k->error);
+  if (failure) strcpy(done.text, own_error);
+  code = kdg_ask(k, &done, NULL, NEVER);
+  if (failure) code = kdg_fail(k, failure, "%s", own_error);
+  if (code) kdg_remove_folder(&k->reading);
+  else if (info) *info = k->saved_info;
+  return code;
+}

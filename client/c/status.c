@@ -1,0 +1,66 @@
+/* What a rank can learn without waiting. */
+#include "internal.h"
+
+#include <time.h>
+
+const char *kdg_mode_name(enum mode mode) { return mode == COW ? "cow" : mode == DEFERRED ? "deferred" : "copy"; }
+
+/* An agent that froze in the middle of a write leaves the previous answer. */
+void kdg_read_status(kedge_t *k) {
+  for (int tries = 0; k->status_page && tries < 1000; tries++) {
+    uint64_t sequence = k->status_page->sequence;
+    struct published now = k->status_page->now;
+    atomic_thread_fence(memory_order_acquire);
+    if (sequence % 2 || sequence != k->status_page->sequence) continue;
+    if (!now.run_number) now.run_number = k->published.run_number;
+    k->published = now;
+    return;
+  }
+}
+
+/* A rank keeps its own count, since the agent may never hear of the skip. */
+void kdg_note_skip(kedge_t *k, const char *why) {
+  kdg_read_status(k);
+  k->skipped = true;
+  k->own_skips++;
+  k->skips_at_own = k->published.skips;
+  snprintf(k->skip_reason, sizeof k->skip_reason, "%.*s", (int)sizeof k->skip_reason - 1, why);
+}
+
+void kdg_note_void(kedge_t *k) {
+  const char *why = atomic_exchange(&k->voided, NULL);
+  if (why) kdg_note_skip(k, why);
+}
+
+int kedge_status(kedge_t *k, kedge_status_t *status) {
+  if (status) memset(status, 0, sizeof *status);
+  int code = kdg_usable(k);
+  if (code) return code;
+  if (!status) return kdg_fail(k, KEDGE_EINVAL, "kedge_status needs somewhere to put the status");
+  kdg_note_void(k);
+  kdg_read_status(k);
+  const struct published *p = &k->published;
+  status->saved = (kedge_info_t){p->saved_id, p->saved_step};
+  status->durable = (kedge_info_t){p->durable_id, p->durable_step};
+  status->skips = p->skips > k->own_skips ? p->skips : k->own_skips;
+  status->pause_s = (double)k->pause / SECOND;
+  status->stall_s = (double)k->stall / SECOND;
+  strcpy(status->mode, kdg_mode_name(k->mode));
+  strcpy(status->mode_reason, k->mode_reason);
+  bool own_is_latest = k->own_skips && p->skips <= k->skips_at_own;
+  memcpy(status->skip_reason, own_is_latest ? k->skip_reason : p->skip_reason, sizeof status->skip_reason - 1);
+  return KEDGE_OK;
+}
+
+int kedge_advise(kedge_t *k, unsigned *advice) {
+  if (advice) *advice = 0;
+  int code = kdg_usable(k);
+  if (code) return code;
+  if (!advice) return kdg_fail(k, KEDGE_EINVAL, "kedge_advise needs somewhere to put the advice");
+  struct timespec now;
+  clock_gettime(CLOCK_REALTIME, &now);
+  kdg_read_status(k);
+  if (k->published.stop) *advice = KEDGE_CHECKPOINT_NOW | KEDGE_STOP_NOW;
+  else if (k->published.due_ns && k->published.due_ns <= now.tv_sec * SECOND + now.tv_nsec) *advice = KEDGE_CHECKPOINT_NOW;
+  return KEDGE_OK;
+}

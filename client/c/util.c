@@ -1,0 +1,108 @@
+/* Small helpers that know nothing of checkpoints. */
+#include "internal.h"
+
+#include <stdarg.h>
+#include <sys/random.h>
+#include <time.h>
+#ifdef __SSE2__
+#include <emmintrin.h>
+#endif
+
+int64_t kdg_now(void) {
+  struct timespec t;
+  clock_gettime(CLOCK_MONOTONIC, &t);
+  return t.tv_sec * SECOND + t.tv_nsec;
+}
+
+int64_t kdg_nanoseconds(double seconds) { return seconds >= 0 && seconds < 1e9 ? (int64_t)(seconds * 1e9) : NEVER; }
+
+int64_t kdg_after(int64_t duration) { return duration == NEVER ? NEVER : kdg_now() + duration; }
+
+uint64_t kdg_random(void) {
+  uint64_t n = 0;
+  while (getrandom(&n, sizeof n, 0) < 0 && errno == EINTR) continue;
+  return n ^ (uint64_t)kdg_now();
+}
+
+/* FNV-1a. */
+uint64_t kdg_hash(uint64_t seed, const char *text) {
+  uint64_t h = seed ^ UINT64_C(0xcbf29ce484222325);
+  for (; text && *text; text++) h = (h ^ (unsigned char)*text) * UINT64_C(0x100000001b3);
+  return h;
+}
+
+const char *kdg_env(const char *name) {
+  const char *value = getenv(name);
+  return value && *value ? value : NULL;
+}
+
+/* A name is UTF-8 without control characters. */
+bool kdg_is_name(const char *name, size_t max_bytes) {
+  static const uint32_t least[] = {0x20, 0x80, 0x800, 0x10000};
+  if (!name || !*name || strnlen(name, max_bytes + 1) > max_bytes) return false;
+  for (const unsigned char *p = (const unsigned char *)name; *p;) {
+    uint32_t rune = *p++;
+    if ((rune >= 0x7f && rune < 0xc0) || rune > 0xf4) return false;
+    int more = (rune >= 0xc0) + (rune >= 0xe0) + (rune >= 0xf0);
+    if (more) rune &= 0x3fu >> more;
+    for (int i = 0; i < more; i++, p++) {
+      if ((*p & 0xc0) != 0x80) return false;
+      rune = rune << 6 | (*p & 0x3fu);
+    }
+    if (rune < least[more] || rune > 0x10ffff || (rune >= 0xd800 && rune < 0xe000)) return false;
+  }
+  return true;
+}
+
+/* MS_ASYNC does nothing but look for holes. */
+bool kdg_is_mapped(uint64_t address, uint64_t bytes) {
+  uint64_t start = kdg_down(address, kdg_page());
+  return !bytes || !msync(kdg_pointer(start), address + bytes - start, MS_ASYNC) || errno != ENOMEM;
+}
+
+/* Writes first, a NUL, and as much of second as fits. */
+void kdg_pair(char *to, size_t capacity, const char *first, const char *second) {
+  char *rest = stpcpy(to, first) + 1;
+  size_t bytes = strnlen(second, capacity - (size_t)(rest - to) - 1);
+  *(char *)mempcpy(rest, second, bytes) = 0;
+}
+
+void kdg_close(int *fd) {
+  int old = *fd;
+  *fd = -1; /* first, so that a fork in another thread never closes a reused number */
+  if (old >= 0) close(old);
+}
+
+/* Copies past the cache. memcpy does so only for sizes far above a chunk. */
+void kdg_stream(char *to, const char *from, size_t bytes) {
+#ifdef __SSE2__
+  if (bytes >= 64 << 10) {
+    size_t head = -(uintptr_t)to % 64;
+    memcpy(to, from, head);
+    to += head, from += head, bytes -= head;
+    for (; bytes >= 64; to += 64, from += 64, bytes -= 64) {
+      const __m128i *in = (const __m128i *)from;
+      __m128i a = _mm_loadu_si128(in), b = _mm_loadu_si128(in + 1), c = _mm_loadu_si128(in + 2), d = _mm_loadu_si128(in + 3);
+      __m128i *out = (__m128i *)to;
+      _mm_stream_si128(out, a), _mm_stream_si128(out + 1, b), _mm_stream_si128(out + 2, c), _mm_stream_si128(out + 3, d);
+    }
+    _mm_sfence();
+  }
+#endif
+  memcpy(to, from, bytes);
+}
+
+/* The arguments may include the previous error. */
+int kdg_fail(kedge_t *k, int code, const char *format, ...) {
+  char text[sizeof k->error];
+  va_list arguments;
+  va_start(arguments, format);
+  vsnprintf(text, sizeof text, format, arguments);
+  va_end(arguments);
+  strcpy(k->error, text);
+  return code;
+}
+
+int kdg_fail_errno(kedge_t *k, const char *action) {
+  return kdg_fail(k, KEDGE_ESYSTEM, "cannot %s: %s; check this process's limits on memory and open files", action, strerror(errno));
+}

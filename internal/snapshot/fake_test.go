@@ -1,0 +1,308 @@
+package snapshot
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+	"unsafe"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+const patience = time.Minute
+
+// fakeHost keeps each rank's latest sealed shard, and checks that the server
+// keeps the contract. It reuses buffers, and fills them with junk first.
+type fakeHost struct {
+	t      testing.TB
+	socket string
+	stop   func()
+	// quick leaves out the junk, and keeps shards in their buffers.
+	quick bool
+
+	mu       sync.Mutex
+	onBegin  func(ctx context.Context, r Request) error
+	onProbe  func(ctx context.Context)
+	hellos   []Hello
+	publish  func(Status)
+	free     []*fakeBuffer
+	attempts map[[2]uint64]*fakeCapture // by rank and seq
+	saved    map[uint32]*fakeCapture
+	failures []error // of Restored
+	closes   []bool
+	prepared []int64
+}
+
+type fakeBuffer struct {
+	id           uint64
+	file         *os.File
+	bytes, space []byte
+}
+
+func (b *fakeBuffer) ID() uint64    { return b.id }
+func (b *fakeBuffer) Fd() int       { return int(b.file.Fd()) }
+func (b *fakeBuffer) Bytes() []byte { return b.bytes }
+
+var bufferIDs atomic.Uint64
+
+func newHost(t testing.TB) *fakeHost {
+	h := &fakeHost{t: t, attempts: map[[2]uint64]*fakeCapture{}, saved: map[uint32]*fakeCapture{}}
+	h.socket = filepath.Join(t.TempDir(), strings.Repeat("deep/", 30), "agent.sock")
+	t.Cleanup(func() {
+		h.stop()
+		for _, c := range h.attempts {
+			assert.True(t, isClosed(c.released), "attempt %d was never released", c.Seq)
+		}
+		assert.Len(t, h.closes, len(h.hellos))
+		for _, b := range h.free {
+			assert.NoError(t, unix.Munmap(b.space))
+			b.file.Close()
+		}
+	})
+	h.start()
+	return h
+}
+
+func (h *fakeHost) start() {
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan error, 1)
+	go func() { done <- Serve(ctx, Config{Socket: h.socket, Log: slog.New(slog.DiscardHandler)}, h) }()
+	h.stop = sync.OnceFunc(func() {
+		cancel()
+		assert.NoError(h.t, <-done)
+	})
+	require.Eventually(h.t, func() bool {
+		conn, err := Dial(h.socket)
+		return err == nil && conn.Close() == nil
+	}, patience, time.Millisecond)
+}
+
+func (h *fakeHost) locked(do func()) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	do()
+}
+
+func (h *fakeHost) take(bytes int64) (b *fakeBuffer) {
+	h.locked(func() {
+		if i := slices.IndexFunc(h.free, func(b *fakeBuffer) bool { return int64(len(b.bytes)) >= bytes }); i >= 0 {
+			b = h.free[i]
+			h.free = slices.Delete(h.free, i, i+1)
+		}
+	})
+	if b == nil {
+		b = newFakeBuffer(h.t, max(1, chunksOf(bytes))*ChunkBytes)
+	}
+	for junk := b.bytes[:copy(b.bytes, "junk")]; !h.quick && len(junk) < len(b.bytes); {
+		junk = b.bytes[:len(junk)+copy(b.bytes[len(junk):], junk)]
+	}
+	return b
+}
+
+func (h *fakeHost) put(b *fakeBuffer) { h.locked(func() { h.free = append(h.free, b) }) }
+
+// newFakeBuffer is on huge pages where it can be, as the agent's are.
+func newFakeBuffer(t testing.TB, size int) *fakeBuffer {
+	f, err := newMemfd("test-buffer")
+	require.NoError(t, err)
+	require.NoError(t, f.Truncate(int64(size)))
+	space, err := unix.Mmap(-1, 0, size+ChunkBytes, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	require.NoError(t, err)
+	bytes := space[-uintptr(unsafe.Pointer(&space[0]))%ChunkBytes:][:size]
+	_, err = unix.MmapPtr(int(f.Fd()), 0, unsafe.Pointer(&bytes[0]), uintptr(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_FIXED)
+	require.NoError(t, err)
+	for i := 0; i < size; i += ChunkBytes {
+		bytes[i] = 0
+	}
+	_ = unix.Madvise(bytes, unix.MADV_COLLAPSE) // only for speed
+	return &fakeBuffer{bufferIDs.Add(1), f, bytes, space}
+}
+
+// outcome waits for an attempt to be released, or skipped.
+func (h *fakeHost) outcome(rank uint32, seq uint64) *fakeCapture {
+	h.t.Helper()
+	c := h.admitted(rank, seq)
+	select {
+	case <-c.released:
+	case <-time.After(patience):
+		require.FailNow(h.t, "the attempt never ended")
+	}
+	return c
+}
+
+func (h *fakeHost) admitted(rank uint32, seq uint64) (c *fakeCapture) {
+	h.t.Helper()
+	require.Eventually(h.t, func() bool {
+		h.locked(func() { c = h.attempts[[2]uint64{uint64(rank), seq}] })
+		return c != nil
+	}, patience, time.Millisecond)
+	return c
+}
+
+func (h *fakeHost) Open(hello Hello, publish func(Status)) (Rank, error) {
+	h.locked(func() { h.hellos, h.publish = append(h.hellos, hello), publish })
+	publish(Status{RunNumber: 7})
+	return &fakeRank{h, hello.Rank}, nil
+}
+
+type fakeRank struct {
+	*fakeHost
+	rank uint32
+}
+
+func (r *fakeRank) Prepare(_ context.Context, bytes int64) ([]Buffer, func()) {
+	r.locked(func() { r.prepared = append(r.prepared, bytes) })
+	if !r.quick {
+		return nil, func() {}
+	}
+	b := r.take(bytes)
+	r.put(b)
+	return []Buffer{b}, func() {}
+}
+
+func (r *fakeRank) newAttempt(request Request) *fakeCapture {
+	c := &fakeCapture{rank: r, Request: request, decided: make(chan struct{}), released: make(chan struct{})}
+	r.locked(func() { r.attempts[[2]uint64{uint64(r.rank), request.Seq}] = c })
+	return c
+}
+
+func (r *fakeRank) Begin(ctx context.Context, request Request) (Capture, error) {
+	var hook func(context.Context, Request) error
+	r.locked(func() { hook = r.onBegin })
+	if hook != nil {
+		if err := hook(ctx, request); err != nil {
+			return nil, err
+		}
+	}
+	buffer := r.take(request.Bytes)
+	c := r.newAttempt(request)
+	c.buffer, c.ready = buffer, make([]atomic.Bool, chunksOf(request.Bytes))
+	if !r.quick {
+		c.shard = make([]byte, request.Bytes)
+	}
+	return c, nil
+}
+
+func (r *fakeRank) Skip(seq uint64, step int64, why *Skipped) {
+	c := r.newAttempt(Request{Seq: seq, Step: step})
+	c.Void(why)
+	close(c.released)
+}
+
+func (r *fakeRank) Wait(ctx context.Context, seq uint64, durable bool) (Info, error) {
+	if durable {
+		<-ctx.Done()
+		return Info{}, ctx.Err()
+	}
+	c := r.admitted(r.rank, seq)
+	select {
+	case <-c.released:
+	case <-ctx.Done():
+		return Info{}, ctx.Err()
+	}
+	if c.void != nil {
+		return Info{}, c.void
+	}
+	return Info{ID: 100 + seq, Step: c.Step}, nil
+}
+
+func (r *fakeRank) latest() (c *fakeCapture) {
+	r.locked(func() { c = r.saved[r.rank] })
+	return c
+}
+
+func (r *fakeRank) Probe(ctx context.Context) (Info, []Region, error) {
+	var hook func(context.Context)
+	if r.locked(func() { hook = r.onProbe }); hook != nil {
+		hook(ctx)
+	}
+	if c := r.latest(); c != nil {
+		return Info{ID: 100 + c.Seq, Step: c.Step}, c.Regions, nil
+	}
+	return Info{}, nil, nil
+}
+
+func (r *fakeRank) Stage(context.Context) (Buffer, func(), error) {
+	c := r.latest()
+	if r.quick {
+		return c.buffer, func() {}, nil
+	}
+	b := r.take(c.Bytes)
+	copy(b.bytes, c.shard)
+	return b, func() { r.put(b) }, nil
+}
+
+func (r *fakeRank) Restored(_ context.Context, failure error) error {
+	r.locked(func() { r.failures = append(r.failures, failure) })
+	return failure
+}
+
+func (r *fakeRank) Close(clean bool) { r.locked(func() { r.closes = append(r.closes, clean) }) }
+
+type fakeCapture struct {
+	Request
+	rank              *fakeRank
+	buffer            *fakeBuffer
+	ready             []atomic.Bool
+	shard             []byte // each chunk as it was when it was ready
+	void              *Skipped
+	pause, stall      time.Duration
+	decided, released chan struct{}
+}
+
+func (c *fakeCapture) Buffer() Buffer { return c.buffer }
+
+func (c *fakeCapture) Ready(chunk int) {
+	assert.False(c.rank.t, c.ready[chunk].Swap(true), "chunk %d was ready twice", chunk)
+	assert.False(c.rank.t, isClosed(c.decided))
+	if at := chunk * ChunkBytes; c.shard != nil {
+		copy(c.shard[at:], c.buffer.bytes[at:at+ChunkBytes])
+	}
+}
+
+func (c *fakeCapture) Seal(pause, stall time.Duration) {
+	for i := range c.ready {
+		assert.True(c.rank.t, c.ready[i].Load(), "sealed without chunk %d", i)
+	}
+	if c.rank.quick {
+		c.shard = c.buffer.bytes[:c.Bytes]
+	}
+	assert.True(c.rank.t, slices.Equal(c.shard, c.buffer.bytes[:c.Bytes]), "a chunk changed after it was ready")
+	var end int64
+	for _, r := range c.Regions {
+		assert.Equal(c.rank.t, make([]byte, r.Offset-end), c.shard[end:r.Offset], "the gap before %s", r.Name)
+		end = r.Offset + r.Bytes
+	}
+	c.pause, c.stall = pause, stall
+	c.rank.locked(func() { c.rank.saved[c.rank.rank] = c })
+	close(c.decided)
+}
+
+func (c *fakeCapture) Void(why *Skipped) {
+	c.void = why
+	close(c.decided)
+}
+
+func (c *fakeCapture) Release() {
+	assert.True(c.rank.t, isClosed(c.decided))
+	c.rank.put(c.buffer)
+	close(c.released)
+}
+
+// region returns a sealed region's bytes.
+func (c *fakeCapture) region(name string) []byte {
+	c.rank.t.Helper()
+	require.Nil(c.rank.t, c.void)
+	i := slices.IndexFunc(c.Regions, func(r Region) bool { return r.Name == name })
+	require.GreaterOrEqual(c.rank.t, i, 0, "no region %s", name)
+	return c.shard[c.Regions[i].Offset:][:c.Regions[i].Bytes]
+}

@@ -1,0 +1,81 @@
+package snapshot
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Config says where and how to serve.
+type Config struct {
+	Socket string       // DefaultSocket if empty
+	Log    *slog.Logger // slog.Default if nil
+}
+
+type server struct {
+	host    Host
+	log     *slog.Logger
+	tasks   sync.WaitGroup
+	ranks   atomic.Int64
+	copiers chan struct{} // a token for each chunk that is being copied
+	sweeps  chan struct{}
+}
+
+// Serve answers this node's ranks until ctx ends, and then returns nil. By then
+// every Capture has been released and every Rank closed.
+func Serve(ctx context.Context, config Config, host Host) error {
+	path := cmp.Or(config.Socket, DefaultSocket())
+	listener, err := listen(path)
+	if err != nil {
+		return err
+	}
+	s := &server{
+		host: host,
+		log:  cmp.Or(config.Log, slog.Default()),
+		// Half of the processors stay free for admissions, hashing and sending.
+		copiers: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+		sweeps:  make(chan struct{}, 1),
+	}
+	s.tasks.Go(func() { s.sweepUntil(ctx) })
+	s.tasks.Go(func() {
+		<-ctx.Done()
+		os.Remove(path) // while it is still ours
+		listener.Close()
+	})
+	for {
+		conn, err := listener.AcceptUnix()
+		if errors.Is(err, net.ErrClosed) {
+			break
+		}
+		if err != nil {
+			s.log.Warn("cannot accept a rank", "error", err)
+			time.Sleep(100 * time.Millisecond) // for descriptors to come free
+			continue
+		}
+		s.tasks.Go(func() { s.serve(ctx, conn) })
+	}
+	s.tasks.Wait()
+	sweep()
+	return nil
+}
+
+// hasSpareCores says that the node has more cores than ranks.
+func (s *server) hasSpareCores() bool { return int64(runtime.NumCPU()) > s.ranks.Load() }
+
+func peerOf(conn *net.UnixConn) (peer *unix.Ucred, err error) {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	controlErr := raw.Control(func(fd uintptr) { peer, err = unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED) })
+	return peer, cmp.Or(controlErr, err)
+}
