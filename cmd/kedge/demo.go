@@ -1,0 +1,23 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"halyard.example/kedge/internal/lab/demo"
+)
+
+func init() {
+	var cfg demo.Config
+	cmd := &cobra.Command{
+		Use:   "demo",
+		Short: "Watch an ocean model survive a lost rack and a new allocation",
+		Long: `Start 16 nodes on this machine and run an ocean model on them. Kill a rack and
+resume; then stop, drain, wipe every node and resume from the store. The result
+must match an uninterrupted run. It takes under a minute and needs no privilege.`,
+		Example: "  kedge demo\n  kedge demo --dir /scratch",
+		Args:    cobra.NoArgs,
+		RunE:    func(cmd *cobra.Command, _ []string) error { return demo.Run(cmd.Context(), cfg, cmd.OutOrStdout()) },
+	}
+	cmd.Flags().StringVar(&cfg.Dir, "dir", "", "work in a new directory under this one, on a disk (default: the temporary directory)")
+	root.AddCommand(cmd)
+}
