@@ -1,0 +1,173 @@
+! kedge.h, declared for Fortran. Applications use the module kedge instead.
+module kedge_c
+  use, intrinsic :: iso_c_binding
+  implicit none
+
+  type, bind(c) :: kedge_info_t
+    integer(c_int64_t) :: id = 0, step = 0
+  end type
+
+  type, bind(c) :: c_options_t
+    type(c_ptr) :: job = c_null_ptr, run = c_null_ptr
+    integer(c_int) :: rank = 0, size = 0
+    type(c_ptr) :: socket = c_null_ptr, snapshot = c_null_ptr
+    real(c_double) :: max_stall_s = 0, required_timeout_s = 0
+  end type
+
+  type, bind(c) :: c_status_t
+    type(kedge_info_t) :: saved, durable
+    integer(c_int64_t) :: skips = 0
+    real(c_double) :: pause_s = 0, stall_s = 0
+    character(kind=c_char) :: mode(16) = c_null_char, mode_reason(240) = c_null_char, skip_reason(512) = c_null_char
+  end type
+
+  interface
+    integer(c_int) function c_open(k, options) bind(c, name='kedge_open')
+      import
+      type(c_ptr), intent(out) :: k
+      type(c_options_t), intent(in) :: options
+    end function
+
+    integer(c_int) function c_open_mpi(k, job, comm) bind(c, name='kedge_fortran_open_mpi')
+      import
+      type(c_ptr), intent(out) :: k
+      character(kind=c_char), intent(in) :: job(*)
+      integer(c_int), value :: comm
+    end function
+
+    integer(c_int) function c_close(k) bind(c, name='kedge_close')
+      import
+      type(c_ptr), value :: k
+    end function
+
+    type(c_ptr) function c_error(k) bind(c, name='kedge_error')
+      import
+      type(c_ptr), value :: k
+    end function
+
+    integer(c_int) function c_unprotect(k, name) bind(c, name='kedge_unprotect')
+      import
+      type(c_ptr), value :: k
+      character(kind=c_char), intent(in) :: name(*)
+    end function
+
+    integer(c_int) function c_checkpoint(k, step, flags) bind(c, name='kedge_checkpoint')
+      import
+      type(c_ptr), value :: k
+      integer(c_int64_t), value :: step
+      integer(c_int), value :: flags
+    end function
+
+    integer(c_int) function c_skip(k, why) bind(c, name='kedge_skip')
+      import
+      type(c_ptr), value :: k
+      character(kind=c_char), intent(in) :: why(*)
+    end function
+
+    integer(c_int) function c_before_write(k, name) bind(c, name='kedge_before_write')
+      import
+      type(c_ptr), value :: k
+      character(kind=c_char), intent(in), optional :: name(*)
+    end function
+
+    integer(c_int) function c_wait(k, level, timeout_s, info) bind(c, name='kedge_wait')
+      import
+      type(c_ptr), value :: k
+      integer(c_int), value :: level
+      real(c_double), value :: timeout_s
+      type(kedge_info_t), intent(inout), optional :: info
+    end function
+
+    integer(c_int) function c_status(k, status) bind(c, name='kedge_status')
+      import
+      type(c_ptr), value :: k
+      type(c_status_t), intent(inout) :: status
+    end function
+
+    integer(c_int) function c_advise(k, advice) bind(c, name='kedge_advise')
+      import
+      type(c_ptr), value :: k
+      integer(c_int), intent(inout) :: advice
+    end function
+
+    integer(c_int) function c_advise_mpi(k, advice, comm) bind(c, name='kedge_fortran_advise_mpi')
+      import
+      type(c_ptr), value :: k
+      integer(c_int), value :: comm
+      integer(c_int), intent(inout) :: advice
+    end function
+
+    integer(c_int) function c_probe(k, info) bind(c, name='kedge_probe')
+      import
+      type(c_ptr), value :: k
+      type(kedge_info_t), intent(inout), optional :: info
+    end function
+
+    integer(c_int) function c_saved_size(k, name, bytes) bind(c, name='kedge_saved_size')
+      import
+      type(c_ptr), value :: k
+      character(kind=c_char), intent(in) :: name(*)
+      integer(c_size_t), intent(inout) :: bytes
+    end function
+
+    integer(c_int) function c_saved_entry(k, index, name, bytes, is_file) bind(c, name='kedge_saved_entry')
+      import
+      type(c_ptr), value :: k
+      integer(c_size_t), value :: index
+      type(c_ptr), intent(inout) :: name
+      integer(c_size_t), intent(inout) :: bytes
+      integer(c_int), intent(inout) :: is_file
+    end function
+
+    integer(c_int) function c_restore(k, info) bind(c, name='kedge_restore')
+      import
+      type(c_ptr), value :: k
+      type(kedge_info_t), intent(inout), optional :: info
+    end function
+
+    integer(c_int) function c_write_path(k, name, path, capacity) bind(c, name='kedge_write_path')
+      import
+      type(c_ptr), value :: k
+      character(kind=c_char), intent(in) :: name(*)
+      character(kind=c_char), intent(inout) :: path(*)
+      integer(c_size_t), value :: capacity
+    end function
+
+    integer(c_int) function c_read_path(k, name, path, capacity) bind(c, name='kedge_read_path')
+      import
+      type(c_ptr), value :: k
+      character(kind=c_char), intent(in) :: name(*)
+      character(kind=c_char), intent(inout) :: path(*)
+      integer(c_size_t), value :: capacity
+    end function
+
+    integer(c_size_t) function c_strlen(text) bind(c, name='strlen')
+      import
+      type(c_ptr), value :: text
+    end function
+  end interface
+
+contains
+
+  pure function to_c(text)
+    character(*), intent(in) :: text
+    character(len_trim(text) + 1, c_char) :: to_c
+    to_c = trim(text)//c_null_char
+  end function
+
+  pure function from_c(chars) result(text)
+    character(kind=c_char), intent(in) :: chars(:)
+    character(:), allocatable :: text
+    integer :: length
+    length = findloc(chars, c_null_char, dim=1) - 1
+    text = transfer(chars(:length), repeat(' ', length))
+  end function
+
+  function from_c_pointer(address) result(text)
+    type(c_ptr), intent(in) :: address
+    character(:), allocatable :: text
+    character(kind=c_char), pointer :: chars(:)
+    call c_f_pointer(address, chars, [c_strlen(address) + 1])
+    text = from_c(chars)
+  end function
+end module
