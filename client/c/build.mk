@@ -2,10 +2,10 @@
 
 CORE_SOURCES := $(wildcard client/c/*.c)
 CORE_OBJECTS := $(CORE_SOURCES:%.c=$(BUILD)/obj/%.o)
-CORE_HEADERS := $(patsubst client/c/%,$(BUILD)/include/%,$(wildcard client/c/kedge.h client/c/kedge_mpi.h))
+CORE_HEADERS := $(patsubst client/c/%,$(BUILD)/include/%,client/c/kedge.h client/c/kedge_mpi.h)
 LIBKEDGE     := $(BUILD)/lib/libkedge.so
 
-PARTS += $(CORE_HEADERS) $(if $(CORE_SOURCES),$(BUILD)/lib/libkedge.a $(LIBKEDGE).$(ABI) $(LIBKEDGE))
+PARTS += $(CORE_HEADERS) $(BUILD)/lib/libkedge.a $(LIBKEDGE).$(ABI) $(LIBKEDGE)
 
 $(CORE_HEADERS): $(BUILD)/include/%: client/c/%
 	install -D -m 644 $< $@

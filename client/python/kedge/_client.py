@@ -138,17 +138,24 @@ class Client:
     def checkpoint(self, step: int, *, deferred: bool = False, pin: bool = False, required: bool = False) -> bool:
         """Snapshots every region, and the files written since the last call.
 
-        Returns False if it was skipped for lack of room. A required one waits for room, and raises instead.
+        Returns False if it was skipped, and status() says why. A required one waits for room, and raises instead.
         """
-        if not -(2**63) <= step < 2**63:
-            raise InvalidError(f"step {step} does not fit in 64 bits")
-        self._refuse_abandoned()
+        problem = self._abandoned() if -(2**63) <= step < 2**63 else f"step {step} does not fit in 64 bits"
+        if problem:
+            self.skip(problem)  # the call still counts, so this rank stays in step with the others
+            raise InvalidError(problem)
         flags = deferred * _core.DEFERRED | pin * _core.PIN | required * _core.REQUIRED
         code = self._lib.kedge_checkpoint(self._handle, step, flags)
         if code == SkippedError.code and not required:
             return False
         self._check(code)
         return True
+
+    def skip(self, why: str) -> None:
+        """Takes the place of a checkpoint call on a rank that cannot make it. No rank's is saved."""
+        code = self._lib.kedge_skip(self._handle, _text(why))
+        if code != SkippedError.code:
+            self._check(code)
 
     def before_write(self, name: str | None = None) -> None:
         """After a deferred checkpoint, makes a region, or every region, safe to change."""
@@ -199,7 +206,8 @@ class Client:
 
     def restore(self) -> Info | None:
         """Fills every region in place and brings back the files, or returns None if the job has no checkpoint yet."""
-        self._refuse_abandoned()
+        if problem := self._abandoned():
+            raise InvalidError(problem)
         info = _core.Info()
         return Info(info.id, info.step) if self._found(self._lib.kedge_restore(self._handle, info)) else None
 
@@ -215,13 +223,14 @@ class Client:
         self._check(self._lib.kedge_read_path(self._handle, _text(name), path, len(path)))
         return Path(os.fsdecode(path.value))
 
-    def _refuse_abandoned(self) -> None:
+    def _abandoned(self) -> str:
         for name, region in self._regions.items():
             if region.abandoned():
-                raise InvalidError(
+                return (
                     f'the program no longer holds the array of region "{name}": '
                     "update it in place (a[...] = new), or protect the new array under the same name"
                 )
+        return ""
 
     def _found(self, code: int) -> bool:
         if code == NoCheckpointError.code:
