@@ -140,3 +140,22 @@ func Output(t testing.TB, cmd *exec.Cmd) string {
 	require.NoError(t, err, "%s\n%s", cmd, out)
 	return string(out)
 }
+
+// BuildGo builds the Go program in a directory of the repository, and returns its path.
+func BuildGo(t testing.TB, dir string) string {
+	t.Helper()
+	program := filepath.Join(t.TempDir(), "program")
+	Output(t, Command(t, "go", "build", "-C", Path(dir), "-buildvcs=false", "-o", program))
+	return program
+}
+
+// Python returns a command line for an interpreter that finds the installed package.
+func Python(t testing.TB) []string {
+	t.Helper()
+	return []string{
+		"env", "PYTHONDONTWRITEBYTECODE=1", "OMP_NUM_THREADS=1",
+		"PYTHONPATH=" + filepath.Join(Prefix(t), "share", "kedge", "python"),
+		"LD_LIBRARY_PATH=" + filepath.Join(Prefix(t), "lib"),
+		"/usr/bin/python3",
+	}
+}
