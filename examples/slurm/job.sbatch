@@ -1,0 +1,23 @@
+#!/bin/bash
+# One script for the first run, every restart and every requeue:
+#
+#   sbatch job.sbatch ./model ARGS...
+#
+# The job runs on 4 nodes, and the fifth is a spare.
+#SBATCH --nodes=5
+#SBATCH --ntasks-per-node=2
+#SBATCH --time=12:00:00
+# Keep the allocation when a node dies, and the log when the job is requeued.
+#SBATCH --no-kill
+#SBATCH --requeue
+#SBATCH --open-mode=append
+
+# On the shared file system. A store holds one job.
+export KEDGE_STORE=${KEDGE_STORE:-$PWD/checkpoints}
+# On each node's own disk.
+export KEDGE_AGENT_DIR=${KEDGE_AGENT_DIR:-/var/tmp/kedge-$USER}
+# Racks come from Slurm's topology. Without one, list them as in racks.txt:
+#   export KEDGE_AGENT_TOPOLOGY=$PWD/racks.txt
+
+# With exec, `scancel --batch --signal=USR1` reaches kedge, which stops and requeues.
+exec kedge run --spares 1 --requeue --node-wait 1m -- srun "$@"

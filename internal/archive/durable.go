@@ -1,0 +1,84 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/fault"
+	"halyard.example/kedge/internal/operator"
+	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/reader"
+)
+
+const (
+	// glanceWait is how long an export looks for a cluster, which it can do without.
+	glanceWait  = time.Second
+	clusterWait = 15 * time.Second
+)
+
+// OpenDurable opens a checkpoint, 0 for the newest. If a cluster is running and
+// that checkpoint is only saved, it is drained first.
+func OpenDurable(ctx context.Context, store string, id uint64, say func(string)) (*reader.Checkpoint, error) {
+	c, unread := reader.Open(ctx, store, id)
+	if unread == nil && id != 0 || unread != nil && !errors.Is(unread, reader.ErrNotFound) {
+		return c, unread
+	}
+	leader, status, err := findCluster(ctx, store, glanceWait)
+	if err != nil {
+		return c, unread
+	}
+	defer leader.Close()
+	whole := slices.DeleteFunc(status.Checkpoints, func(k *pb.CheckpointInfo) bool {
+		return k.State == "lost" || k.PassedOver || id != 0 && k.Id != id
+	})
+	if len(whole) == 0 || unread == nil && whole[len(whole)-1].Id <= c.ID {
+		return c, unread
+	} else if unread == nil {
+		c.Close()
+	}
+	leader.Patience = clusterWait
+	if id == 0 {
+		say("the newest checkpoint is not in the store yet; draining it")
+		_, err = leader.Do(ctx, &pb.Command{Verb: pb.Command_DRAIN, Wait: true})
+	} else {
+		// The pin stays: removing it could remove one that somebody has set meanwhile.
+		say(fmt.Sprintf("checkpoint %d is not in the store yet; pinning it, which drains it (undo that with `kedge unpin %[1]d`)", id))
+		err = pinUntilDurable(ctx, leader, id)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return reader.Open(ctx, store, id)
+}
+
+func pinUntilDurable(ctx context.Context, leader *operator.Client, id uint64) error {
+	answer, err := leader.Do(ctx, &pb.Command{Verb: pb.Command_PIN, Id: id})
+	for err == nil {
+		i := slices.IndexFunc(answer.Checkpoints, func(k *pb.CheckpointInfo) bool { return k.Id == id && k.State != "lost" })
+		if i < 0 {
+			return fault.New(fault.Lost, "checkpoint %d was lost or unpinned before it was durable; `kedge list` shows the others", id)
+		} else if answer.Checkpoints[i].State == "durable" {
+			return nil
+		}
+		time.Sleep(200 * time.Millisecond)
+		answer, err = leader.Do(ctx, &pb.Command{Verb: pb.Command_LIST})
+	}
+	return err
+}
+
+func findCluster(ctx context.Context, store string, wait time.Duration) (*operator.Client, *pb.Status, error) {
+	leader, err := operator.Dial(ctx, store)
+	if err != nil {
+		return nil, nil, err
+	}
+	leader.Patience = wait
+	answer, err := leader.Do(ctx, &pb.Command{Verb: pb.Command_STATUS, Brief: true})
+	if err != nil {
+		leader.Close()
+		return nil, nil, err
+	}
+	return leader, answer.Status, nil
+}

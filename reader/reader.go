@@ -1,0 +1,169 @@
+// Package reader reads durable checkpoints from a store, with no cluster. Any
+// process can read any part of any rank, for analysis or to restart on another
+// number of ranks. Every byte is verified against the commit record.
+//
+// A running job deletes its older checkpoints, so pin one that takes long to read.
+package reader
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+	"time"
+
+	"halyard.example/kedge/internal/bundle"
+	"halyard.example/kedge/internal/fault"
+	"halyard.example/kedge/internal/ledger"
+	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/ranks"
+	"halyard.example/kedge/internal/store"
+)
+
+var (
+	// ErrNotFound marks a checkpoint, rank or region that the store does not have.
+	ErrNotFound = errors.New("not found")
+	// ErrCorrupt marks stored bytes that failed to verify.
+	ErrCorrupt = bundle.ErrCorrupt
+)
+
+// Checkpoint is one durable checkpoint. Its methods may be called concurrently.
+type Checkpoint struct {
+	ID    uint64
+	Step  int64
+	Job   string
+	Ranks int
+	Taken time.Time
+
+	store   store.Store
+	owners  []int32 // for each rank, its place in bundles
+	bundles []part
+}
+
+// part is a bundle, whose index is read at its first use.
+type part struct {
+	key    string
+	root   []byte
+	mu     sync.Mutex
+	layout *bundle.Layout
+}
+
+// Region is a memory region or a file of one rank.
+type Region struct {
+	Name  string
+	Bytes int64
+	File  bool
+}
+
+// Open returns a durable checkpoint of the store at location, a path or a URL.
+// ID 0 is the newest.
+func Open(ctx context.Context, location string, id uint64) (*Checkpoint, error) {
+	st, err := store.Open(location)
+	if err != nil {
+		return nil, err
+	}
+	c, err := open(ctx, st, id)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("store %s: %w", location, err), st.Close())
+	}
+	return c, nil
+}
+
+func open(ctx context.Context, st store.Store, id uint64) (*Checkpoint, error) {
+	log, err := ledger.Read(ctx, st)
+	if err != nil {
+		return nil, err
+	}
+	entry, err := choose(log.Durable, id)
+	if err != nil {
+		return nil, err
+	}
+	record, err := ledger.ReadManifest(ctx, st, entry)
+	if err != nil {
+		return nil, err
+	}
+	c := &Checkpoint{ID: record.Id, Step: record.Step, Job: record.Job, Ranks: int(record.Size),
+		Taken: time.UnixMilli(record.TakenUnixMs), store: st, bundles: make([]part, len(record.Bundles))}
+	for i, b := range record.Bundles {
+		c.bundles[i].key, c.bundles[i].root = ledger.BundleKey(entry.Dir, b.Id), b.Root
+	}
+	c.owners, err = ranks.Owners(record.Bundles, record.Size)
+	return c, err
+}
+
+// choose allows a lost checkpoint by its ID, since its other ranks may be whole.
+func choose(durable []*pb.DurableEntry, id uint64) (*pb.DurableEntry, error) {
+	var ids []uint64
+	for _, d := range slices.Backward(durable) {
+		if d.Id == id || id == 0 && !d.Lost && !d.PassedOver {
+			return d, nil
+		}
+		ids = append(ids, d.Id)
+	}
+	if id == 0 {
+		return nil, fault.New(fault.Invalid, "durable checkpoint %w; check the store's path, or run `kedge drain --wait` while the cluster is up", ErrNotFound)
+	}
+	return nil, fault.New(fault.Invalid, "checkpoint %d %w among the durable ones, %v; `kedge list` shows them all", id, ErrNotFound, ids)
+}
+
+// Close ends the use of the store.
+func (c *Checkpoint) Close() error { return c.store.Close() }
+
+// Regions lists a rank's regions and files.
+func (c *Checkpoint) Regions(ctx context.Context, rank int) ([]Region, error) {
+	s, err := c.shard(ctx, rank)
+	if err != nil {
+		return nil, err
+	}
+	regions := make([]Region, len(s.Regions))
+	for i, r := range s.Regions {
+		regions[i] = Region{r.Name, r.Bytes, r.File}
+	}
+	return regions, nil
+}
+
+// shard is one rank's part of a bundle.
+type shard struct {
+	*bundle.Shard
+	layout *bundle.Layout
+	source bundle.Source
+	key    string
+}
+
+func (c *Checkpoint) shard(ctx context.Context, rank int) (*shard, error) {
+	if rank < 0 || rank >= c.Ranks {
+		return nil, fault.New(fault.Invalid, "rank %d %w: checkpoint %d has ranks 0 to %d", rank, ErrNotFound, c.ID, c.Ranks-1)
+	}
+	p := &c.bundles[c.owners[rank]]
+	source := bundle.InStore(ctx, c.store, p.key)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.layout == nil {
+		layout, err := bundle.Open(source)
+		if err == nil && !bytes.Equal(layout.Index.Root(), p.root) {
+			err = fmt.Errorf("%w: it is not the bundle that the commit record names", ErrCorrupt)
+		}
+		if err != nil {
+			return nil, explain(p.key, err)
+		}
+		p.layout = layout
+	}
+	s := p.layout.Index.Shard(uint32(rank))
+	if s == nil {
+		return nil, explain(p.key, fmt.Errorf("%w: it lacks rank %d", ErrCorrupt, rank))
+	}
+	return &shard{s, p.layout, source, p.key}, nil
+}
+
+func explain(key string, err error) error {
+	switch {
+	case errors.Is(err, ErrCorrupt):
+		return fault.New(fault.Lost, "%s is %w; `kedge verify` mends it if a node has a copy", key, err)
+	case errors.Is(err, fs.ErrNotExist):
+		return fault.New(fault.Lost, "%s is gone; if the job is running, pin a checkpoint before reading it: %w", key, err)
+	}
+	return fmt.Errorf("read %s: %w", key, err)
+}
