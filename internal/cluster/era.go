@@ -69,6 +69,12 @@ func (e *era) seatFor(to *pb.Voter) *quorum.Group {
 	return e.group
 }
 
+func (e *era) lastSeat() uint64 {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.seat
+}
+
 // roles returns the member's seat and its leadership, each nil if it has none.
 func (e *era) roles() (*quorum.Group, *leader) {
 	e.mu.Lock()

@@ -137,7 +137,12 @@ func (m *member) join(ctx context.Context, view epoch.View) {
 		m.Log.Info("joining epoch", "epoch", view.Entry.Epoch, "claimed", view.Claimed.Catalog != nil)
 		m.era, m.addresses = newEra(ctx, m, view), nil
 	}
-	if view.Entry.Epoch == m.era.number {
+	if old := m.era; view.Entry.Epoch == old.number {
+		if old.ctx.Err() != nil {
+			// It left on seeing a claim that came to nothing. Its seat stays given up.
+			m.era = newEra(ctx, m, view)
+			m.era.seat = old.lastSeat()
+		}
 		m.addresses = merge(m.addresses, view.Addresses)
 		signal(m.wake)
 	}

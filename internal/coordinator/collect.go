@@ -17,7 +17,9 @@ func (c *Coordinator) collect() {
 		return
 	}
 	c.survey()
-	retention := c.cat.Retain(c.keep, c.keepDur, c.whole)
+	retention := c.cat.Retain(c.keep, c.keepDur, func(k *pb.Checkpoint) bool {
+		return c.whole(k) && (k.Durable || c.recorded(k.Record.Id))
+	})
 	for _, id := range retention.Collect {
 		c.sweepDue = c.sweepDue || c.cat.Find(id).Dir != ""
 		c.log(&pb.Entry{Op: &pb.Entry_Collect{Collect: id}})

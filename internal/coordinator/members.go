@@ -268,25 +268,10 @@ func (c *Coordinator) recall() {
 	if c.cat.NewAllocation && expected > 0 && ownAllocation >= expected {
 		c.forget(func(n *node) bool { return n.hello.Incarnation == 0 })
 	}
-	if c.cat.Next.Job == "" || !c.anyAbsent() || c.oneDomainAbsent() || c.recover || c.since(c.started) > c.restoreWait() {
+	if c.cat.Next.Job == "" || !c.anyAbsent() || c.recover || c.since(c.started) > c.restoreWait() {
 		c.log(&pb.Entry{Op: &pb.Entry_Recalled{Recalled: true}})
 		c.tellAll = true
 	}
-}
-
-// oneDomainAbsent reports whether every record must be here: a saved one is kept
-// in two domains, only one domain has nodes missing, and no other came back empty.
-func (c *Coordinator) oneDomainAbsent() bool {
-	var absent, remembering []*node
-	for _, n := range c.all {
-		if !n.live() {
-			absent = append(absent, n)
-		}
-		if !n.live() || len(n.up.Records) > 0 {
-			remembering = append(remembering, n)
-		}
-	}
-	return countDomains(absent) == 1 && countDomains(remembering) >= min(countDomains(c.all), maxKeepers)
 }
 
 func countDomains(nodes []*node) int {

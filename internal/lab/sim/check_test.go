@@ -1,0 +1,288 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"halyard.example/kedge/internal/ledger"
+	"halyard.example/kedge/internal/pb"
+)
+
+// fact is what the world knows of one committed checkpoint.
+type fact struct {
+	id       uint64
+	call     *call
+	saved    time.Time // when a client first heard so
+	durable  time.Time
+	logged   bool // a leader marked it saved
+	pinned   bool // as acknowledged, and no unpin was asked since
+	excused  bool // faults took all copies of one of its bundles, or of its record
+	passed   bool // a run went on from an older one, or an operator asked to drop it
+	lastAway time.Time
+}
+
+// truth is the record that the promises are checked against.
+type truth struct {
+	facts    []*fact
+	made     map[uint64]bundleCopy
+	callOf   map[uint64]*call
+	domains  map[uint64]map[string]bool // that have held a bundle
+	synced   map[uint64]bool
+	drained  map[string]bool
+	resetAt  time.Time // when a reset was last in doubt
+	restores int
+}
+
+func (w *world) violate(format string, args ...any) {
+	if w.violation == "" {
+		w.violation = fmt.Sprintf("at %v: ", w.now.Sub(epochStart)) + fmt.Sprintf(format, args...)
+		w.logf("VIOLATION %s", w.violation)
+	}
+}
+
+func (w *world) fact(id uint64) *fact {
+	for _, f := range slices.Backward(w.facts) {
+		if f.id == id {
+			return f
+		}
+	}
+	return nil
+}
+
+func (w *world) keep(n *node, c bundleCopy) {
+	id := c.bundle.Id
+	n.copies[id] = c
+	if w.domains[id] == nil {
+		w.domains[id] = map[string]bool{}
+	}
+	w.domains[id][n.domain], w.synced[id] = true, w.synced[id] || c.synced
+}
+
+func (w *world) goodInStore(key string) bool { return string(w.files[key]) == "good" }
+
+func (w *world) checkClaim(g *group) {
+	for _, other := range w.groups {
+		if other.cat.Epoch() == g.cat.Epoch() {
+			w.violate("epoch %d was claimed twice", g.cat.Epoch())
+		}
+	}
+}
+
+func (w *world) checkEntry(g *group, entry *pb.Entry) {
+	if e := entry.GetEvent(); e != nil {
+		w.logf("epoch %d: %s %d %s %s", g.cat.Epoch(), e.Kind, e.Id, e.Node, e.Detail)
+	}
+	if record := entry.GetAdopt(); record != nil {
+		w.fact(record.Id).logged = true
+	}
+	if id := entry.GetSave(); id != 0 {
+		w.fact(id).logged = true
+		if k := g.cat.Find(id); k.Branches {
+			for _, f := range w.facts {
+				f.passed = f.passed || k.Record.Parent < f.id && f.id < id
+			}
+		}
+	}
+	record := entry.GetCommit().GetRecord()
+	if record == nil {
+		return
+	}
+	f := &fact{id: g.cat.LastId, call: w.callOf[record.Bundles[0].Id]}
+	if w.fact(f.id) != nil {
+		w.violate("ID %d was used twice", f.id)
+	}
+	w.facts = append(w.facts, f)
+	for _, b := range record.Bundles {
+		if w.callOf[b.Id] != f.call || len(record.Bundles) != w.size {
+			w.violate("checkpoint %d is not one whole call", f.id)
+		}
+		if len(w.domains[b.Id]) < 2 || !w.synced[b.Id] {
+			w.violate("checkpoint %d was committed without two domains and a synced copy", f.id)
+		}
+	}
+}
+
+func (w *world) checkSaved(c *call, o *pb.Outcome) {
+	f := w.fact(o.Id)
+	if f.call != c {
+		w.violate("call %d of %s was given checkpoint %d, which is another call's", c.seq, c.run.id, o.Id)
+	}
+	if f.saved.IsZero() {
+		f.saved, f.pinned = w.now, c.pin && !w.unpinned[f.id]
+		w.checkNotReplaced(f)
+		for _, other := range w.facts {
+			if !other.saved.IsZero() && other.saved.Before(c.at) && other.id > f.id {
+				w.violate("checkpoint %d was taken after %d was saved", f.id, other.id)
+			}
+		}
+	}
+	if o.Durable && f.durable.IsZero() {
+		f.durable = w.now
+		if !slices.ContainsFunc(c.bundles, func(b uint64) bool { return w.everDrained(b) }) || w.ledger().Floor < f.id && w.resetAt.Before(c.at) {
+			w.violate("checkpoint %d was called durable, but the store does not have it", f.id)
+		}
+	}
+}
+
+func (w *world) everDrained(bundle uint64) bool {
+	for key := range w.drained {
+		if strings.Contains(key, fmt.Sprintf("%016x", bundle)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (w *world) checkNotReplaced(f *fact) {
+	if r := f.call.run; !r.fenced.IsZero() && f.call.at.After(r.fenced) {
+		w.violate("checkpoint %d was taken by %s after it was replaced", f.id, r.id)
+	}
+}
+
+func (w *world) checkResumed(p *part, choice *pb.Choice) {
+	r := p.run
+	w.logf("%s rank %d resumes from %d", r.id, p.rank, choice.Id)
+	for _, other := range w.runs {
+		// A run is surely earlier if it had its own answer before this one was launched.
+		if answered, ok := w.answeredAt[other]; ok && answered.Before(r.launched) && other.fenced.IsZero() {
+			other.fenced = w.now
+		}
+	}
+	if _, ok := w.answeredAt[r]; !ok {
+		w.answeredAt[r] = w.now
+	}
+	if before, ok := r.restored[choice.Round]; ok && before != choice.Id && r.fenced.IsZero() && w.resetAt.Before(r.launched) {
+		w.violate("ranks of %s resumed from both %d and %d", r.id, before, choice.Id)
+	}
+	r.restored[choice.Round] = choice.Id
+	if f := w.fact(choice.Id); f != nil {
+		w.restores++
+		w.checkNotReplaced(f)
+		if f.call.bundles[p.rank] != p.got {
+			w.violate("rank %d of %s got bytes that are not of checkpoint %d", p.rank, r.id, f.id)
+		}
+	}
+	for _, f := range w.facts {
+		switch {
+		case f.id <= choice.Id, f.saved.IsZero(), !f.saved.Before(r.launched), !f.call.at.After(w.resetAt):
+		case choice.Id == 0:
+			w.violate("%s found no checkpoint, though %d was saved", r.id, f.id)
+		case !f.durable.IsZero() && f.durable.Before(r.launched):
+			w.violate("%s resumed from %d, behind durable %d", r.id, choice.Id, f.id)
+		case !f.excused && !f.passed && !w.waitedFor(f, r):
+			w.violate("%s resumed from %d, though %d was whole and within reach in time", r.id, choice.Id, f.id)
+		}
+	}
+}
+
+// waitedFor reports whether f was out of reach for about as long as a restore must wait.
+func (w *world) waitedFor(f *fact, r *run) bool {
+	const reconnect = 3 * time.Second
+	wait := time.Duration(w.settings.RestoreWaitMs) * time.Millisecond
+	return f.lastAway.Add(reconnect).After(r.launched) && (w.now.Sub(r.launched) >= wait || w.now.Sub(w.lastCalm) >= wait)
+}
+
+// survey notes which checkpoints the faults have destroyed, or put out of reach.
+func (w *world) survey() {
+	calm := !slices.ContainsFunc(w.nodes, func(n *node) bool { return !n.up || n.frozen || n.side != 0 || n.cutFromStore })
+	if calm {
+		w.lastCalm = w.now
+	}
+	for _, f := range w.facts[max(0, len(w.facts)-12):] {
+		if !calm {
+			f.lastAway = w.now
+		}
+	}
+}
+
+// excuse is called after a fault has destroyed data.
+func (w *world) excuse() {
+	stored := w.ledger()
+	for _, f := range w.facts {
+		entry := slices.IndexFunc(stored.Durable, func(d *pb.DurableEntry) bool { return d.Id == f.id })
+		recorded := entry >= 0 || slices.ContainsFunc(w.nodes, func(n *node) bool { return n.records[f.id] != nil })
+		f.excused = f.excused || !recorded && f.logged
+		for _, b := range f.call.bundles {
+			held := slices.ContainsFunc(w.nodes, func(n *node) bool { c, has := n.copies[b]; return has && !c.corrupt && c.synced })
+			f.excused = f.excused || !held && (entry < 0 || !w.goodInStore(ledger.BundleKey(stored.Durable[entry].Dir, b)))
+		}
+	}
+}
+
+func (w *world) ledger() *pb.Ledger {
+	entry, err := ledger.Read(context.Background(), &storeClient{w: w})
+	if err != nil {
+		w.violate("the store log cannot be read: %v", err)
+		return &pb.Ledger{}
+	}
+	return entry
+}
+
+// newer counts the checkpoints after f that a leader has marked saved.
+func (w *world) newer(f *fact) int {
+	count := 0
+	for _, other := range w.facts {
+		if other.id > f.id && other.logged {
+			count++
+		}
+	}
+	return count
+}
+
+func (w *world) checkDrop(n *node, bundle uint64) {
+	if _, has := n.copies[bundle]; !has {
+		return
+	}
+	for _, f := range w.facts {
+		if f.call != w.callOf[bundle] || f.saved.IsZero() || f.excused || !f.call.at.After(w.resetAt) {
+			continue
+		}
+		if slices.ContainsFunc(w.ledger().Durable, func(d *pb.DurableEntry) bool { return d.Id == f.id }) {
+			continue
+		}
+		if f.pinned || !f.passed && w.newer(f) < int(w.settings.Keep) {
+			w.violate("%s was told to drop a bundle of checkpoint %d (pinned: %v), which must be kept", n.name, f.id, f.pinned)
+		}
+	}
+}
+
+func (w *world) checkDelete(key string) {
+	if !strings.HasPrefix(key, "checkpoints/") && !strings.HasPrefix(key, "log/") && !strings.HasPrefix(key, "lease/") || strings.HasSuffix(key, "theirs") {
+		w.violate("%s was deleted, which Kedge did not write", key)
+	}
+	for _, d := range w.ledger().Durable {
+		if strings.HasPrefix(key, d.Dir+"/") {
+			w.violate("%s was deleted before the tombstone of checkpoint %d", key, d.Id)
+		}
+	}
+}
+
+// checkStore holds the store log to the durable checkpoints that must survive.
+func (w *world) checkStore() {
+	stored := w.ledger()
+	for _, d := range stored.Durable {
+		record, err := ledger.ReadManifest(context.Background(), &storeClient{w: w}, d)
+		if err != nil {
+			w.violate("the store log lists %d without its manifest: %v", d.Id, err)
+			continue
+		}
+		for _, b := range record.Bundles {
+			if w.files[ledger.BundleKey(d.Dir, b.Id)] == nil {
+				w.violate("the store log lists %d without all its bundles", d.Id)
+			}
+		}
+	}
+	for _, f := range w.facts {
+		listed := slices.ContainsFunc(stored.Durable, func(d *pb.DurableEntry) bool { return d.Id == f.id })
+		if listed || f.durable.IsZero() || f.excused || !f.call.at.After(w.resetAt) {
+			continue
+		}
+		later := slices.DeleteFunc(slices.Clone(stored.Durable), func(d *pb.DurableEntry) bool { return d.Id < f.id })
+		if f.pinned || len(later) < int(w.settings.KeepDurable) {
+			w.violate("durable checkpoint %d (pinned: %v) was collected", f.id, f.pinned)
+		}
+	}
+}

@@ -1,0 +1,211 @@
+package sim
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"halyard.example/kedge/internal/catalog"
+	"halyard.example/kedge/internal/coordinator"
+	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/store"
+)
+
+// group models one epoch's Raft group: an entry commits if its leader has the
+// latest term and reaches most voters.
+type group struct {
+	cat      catalog.Catalog
+	voters   []*pb.Voter
+	term     uint64
+	leader   *leader
+	orphaned time.Time
+}
+
+type leader struct {
+	node     *node
+	group    *group
+	term     uint64
+	c        *coordinator.Coordinator
+	voters   []*pb.Voter
+	held     *coordinator.Output // waiting for its commit
+	sessions []*session
+	jobs     []*routine
+	inbox    []func()
+	lonely   int // its own ticks without a quorum
+}
+
+// session is a connection. What was sent can still be read after the other end has gone.
+type session struct {
+	id                     uint64
+	node                   *node
+	leader                 *leader
+	ups                    []*pb.Up
+	downs                  []*pb.Down
+	nodeGone, leaderGone   bool
+	nodeWaits, leaderWaits int
+}
+
+const patience = 30 // ticks of silence
+
+func (w *world) voter(g *group, v *pb.Voter) *node {
+	for _, n := range w.nodes {
+		if n.up && n.hello.Incarnation == v.Incarnation && n.epoch == g.cat.Epoch() {
+			return n
+		}
+	}
+	return nil
+}
+
+func (w *world) hasQuorum(g *group, n *node) bool {
+	count := 0
+	for _, v := range g.voters {
+		if other := w.voter(g, v); other != nil && w.linked(n, other) {
+			count++
+		}
+	}
+	return 2*count > len(g.voters)
+}
+
+func (w *world) lead(g *group, n *node) {
+	w.resign(n)
+	g.term++
+	config := coordinator.Config{Hello: n.hello, Term: g.term, Nonce: w.rand.Uint64()>>1 + 1}
+	g.leader = &leader{node: n, group: g, term: g.term, c: coordinator.New(config, catalog.Catalog{Catalog: proto.CloneOf(g.cat.Catalog)}, w.now)}
+	n.leader = g.leader
+	g.leader.seat(g.voters)
+	w.logf("%s leads epoch %d, term %d", n.name, g.cat.Epoch(), g.term)
+}
+
+func (l *leader) seat(voters []*pb.Voter) {
+	l.voters = slices.Clone(voters)
+	i := slices.IndexFunc(l.voters, func(v *pb.Voter) bool { return v.Incarnation == l.node.hello.Incarnation })
+	l.voters[0], l.voters[i] = l.voters[i], l.voters[0]
+	l.group.voters = l.voters
+}
+
+func (w *world) resign(n *node) {
+	l := n.leader
+	if l == nil {
+		return
+	}
+	n.leader = nil
+	for _, s := range l.sessions {
+		s.leaderGone = true
+	}
+	for _, job := range l.jobs {
+		job.stop()
+	}
+	// An entry in flight may have reached enough voters.
+	if l.held != nil && l.term == l.group.term && w.rand.IntN(2) == 0 {
+		w.commit(l.group, l.held.Entries)
+	}
+}
+
+func (w *world) commit(g *group, entries []*pb.Entry) {
+	for _, entry := range entries {
+		g.cat.Apply(entry)
+		w.checkEntry(g, entry)
+	}
+}
+
+func (w *world) stepGroup(g *group) {
+	if l := g.leader; l.node.leader == l && w.hasQuorum(g, l.node) {
+		g.orphaned = w.now
+	}
+	if w.now.Sub(g.orphaned) > time.Second {
+		if n := w.voter(g, g.voters[w.rand.IntN(len(g.voters))]); n != nil && w.hasQuorum(g, n) {
+			w.lead(g, n)
+		}
+	}
+}
+
+func (w *world) stepLeader(l *leader) {
+	current := l.term == l.group.term && w.hasQuorum(l.group, l.node)
+	if l.lonely++; current {
+		l.lonely = 0
+	} else if l.lonely > patience {
+		w.resign(l.node)
+		return
+	}
+	l.jobs = slices.DeleteFunc(l.jobs, w.advance)
+	l.sessions = slices.DeleteFunc(l.sessions, func(s *session) bool { return !w.hear(l, s) })
+	for range 1 + w.rand.IntN(3) {
+		if l.held == nil {
+			for _, event := range l.inbox {
+				event()
+			}
+			l.inbox = nil
+			l.c.SetVoters(l.voters)
+			l.held = new(l.c.Step(w.now))
+		}
+		out := l.held
+		if out.Fenced {
+			w.logf("%s is fenced", l.node.name)
+			l.held = nil
+			w.resign(l.node)
+			l.node.left = true
+			return
+		}
+		if len(out.Entries) > 0 && (!current || w.rand.IntN(4) == 0) {
+			return
+		}
+		l.held = nil
+		w.commit(l.group, out.Entries)
+		w.release(l, out)
+		if wanted := l.c.WantedVoters(); current && wanted != nil && w.rand.IntN(8) == 0 && !sameVoters(wanted, l.voters) &&
+			!slices.ContainsFunc(wanted, func(v *pb.Voter) bool { return w.voter(l.group, v) == nil }) {
+			l.seat(wanted)
+		}
+	}
+}
+
+func sameVoters(a, b []*pb.Voter) bool {
+	return len(a) == len(b) && !slices.ContainsFunc(a, func(v *pb.Voter) bool {
+		return !slices.ContainsFunc(b, func(other *pb.Voter) bool { return other.Incarnation == v.Incarnation })
+	})
+}
+
+// hear takes in what a session has sent, and reports whether it stays open.
+func (w *world) hear(l *leader, s *session) bool {
+	linked := w.linked(l.node, s.node)
+	if s.leaderWaits++; linked || s.node.frozen {
+		for _, up := range s.ups {
+			now := w.now
+			if up.Hello != nil {
+				l.inbox = append(l.inbox, func() { l.c.Connect(s.id, up, now) })
+			} else {
+				l.inbox = append(l.inbox, func() { l.c.Report(s.id, up, now) })
+			}
+		}
+		s.ups = nil
+	}
+	if linked && !s.nodeGone {
+		s.leaderWaits = 0
+	}
+	if s.leaderGone = s.nodeGone && linked || s.leaderWaits > patience; s.leaderGone {
+		now := w.now
+		l.inbox = append(l.inbox, func() { l.c.Disconnect(s.id, now) })
+	}
+	return !s.leaderGone
+}
+
+func (w *world) release(l *leader, out *coordinator.Output) {
+	for _, down := range out.Downs {
+		for _, s := range l.sessions {
+			if s.id == down.Session {
+				s.downs = append(s.downs, down.Message)
+			}
+		}
+	}
+	for _, job := range out.Jobs {
+		l.jobs = append(l.jobs, w.spawn(l.node, func(st store.Store) {
+			err := job.Run(context.Background(), st)
+			l.inbox = append(l.inbox, func() { l.c.Finish(job, err, w.now) })
+		}))
+	}
+	if answer := out.Answers[w.request.id]; answer != nil {
+		w.answered(answer)
+	}
+}

@@ -1,0 +1,291 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"halyard.example/kedge/internal/catalog"
+	"halyard.example/kedge/internal/epoch"
+	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/store"
+)
+
+type bundleCopy struct {
+	bundle  *pb.Bundle
+	run     string
+	seq     uint64
+	synced  bool
+	corrupt bool
+}
+
+type disk struct {
+	copies  map[uint64]bundleCopy
+	records map[uint64]*pb.Record
+}
+
+func newDisk() disk { return disk{map[uint64]bundleCopy{}, map[uint64]*pb.Record{}} }
+
+// afterPowerCut returns what a process would find on the disk.
+func (d disk) afterPowerCut() disk {
+	d = disk{maps.Clone(d.copies), maps.Clone(d.records)}
+	maps.DeleteFunc(d.copies, func(_ uint64, c bundleCopy) bool { return !c.synced })
+	return d
+}
+
+// node is a model of an agent.
+type node struct {
+	name, domain string
+	disk
+	backup       *disk
+	up, frozen   bool
+	side         int
+	cutFromStore bool
+	process
+}
+
+// process is what a kill loses.
+type process struct {
+	hello          *pb.Hello
+	watcher        *epoch.Watcher
+	look           *routine
+	epoch, term    uint64
+	left           bool // it saw that its epoch is fenced
+	leader         *leader
+	session        *session
+	sent           *pb.Up
+	down           *pb.Down
+	fence, confirm uint64
+	parts          []*part
+	tasks          map[uint64]*pb.TaskReport
+	damage         []*pb.Damage
+}
+
+func (w *world) start(n *node) {
+	if n.up {
+		return
+	}
+	w.logf("start %s", n.name)
+	hello := &pb.Hello{Name: n.name, Domain: n.domain, Incarnation: w.rand.Uint64() | 1, ControlAddress: n.name, Allocation: w.allocation, Settings: w.settings}
+	n.up = true
+	n.process = process{hello: hello, watcher: &epoch.Watcher{Hello: hello, Rand: w.rand}, down: &pb.Down{}, tasks: map[uint64]*pb.TaskReport{}}
+}
+
+func (w *world) kill(n *node) {
+	if !n.up {
+		return
+	}
+	w.logf("kill %s", n.name)
+	w.hangUp(n)
+	w.resign(n)
+	if n.look != nil {
+		n.look.stop()
+	}
+	for _, p := range n.parts {
+		p.run.broken = true
+	}
+	n.up, n.frozen, n.disk, n.parts = false, false, n.afterPowerCut(), nil
+}
+
+func (w *world) hangUp(n *node) {
+	if n.session != nil {
+		n.session.nodeGone, n.session = true, nil
+		n.watcher.Forget()
+	}
+}
+
+func (w *world) stepNode(n *node) {
+	if n.leader != nil {
+		w.stepLeader(n.leader)
+	}
+	if n.look != nil && w.advance(n.look) {
+		n.look = nil
+	}
+	if n.session == nil {
+		w.seekLeader(n)
+	} else {
+		w.listen(n)
+	}
+	w.work(n)
+	if s := n.session; s != nil {
+		if up := w.report(n); !proto.Equal(up, n.sent) {
+			n.sent = up
+			s.ups = append(s.ups, w.withAges(n, up))
+		}
+	}
+}
+
+func (w *world) seekLeader(n *node) {
+	if n.look == nil && w.rand.IntN(4) == 0 {
+		n.look = w.spawn(n, func(st store.Store) {
+			n.watcher.Store = st
+			view, _ := n.watcher.Look(context.Background(), w.now)
+			if view.Entry == nil || view.Entry.Epoch <= n.epoch {
+				return
+			}
+			w.hangUp(n)
+			w.resign(n)
+			n.epoch, n.term, n.left = view.Entry.Epoch, 0, false
+			if view.Claimed.Catalog != nil {
+				g := &group{cat: view.Claimed, voters: []*pb.Voter{{Name: n.name, Incarnation: n.hello.Incarnation, Address: n.name}}, orphaned: w.now}
+				w.checkClaim(g)
+				w.groups = append(w.groups, g)
+				w.lead(g, n)
+			}
+		})
+	}
+	// Any agent that believes it leads will do, a deposed one too.
+	l := w.nodes[w.rand.IntN(len(w.nodes))].leader
+	if l == nil || n.left || l.group.cat.Epoch() != n.epoch || l.term < n.term || !w.linked(n, l.node) ||
+		slices.ContainsFunc(l.sessions, func(s *session) bool { return s.node == n }) {
+		return
+	}
+	w.serial++
+	n.session, n.term, n.confirm = &session{id: w.serial, node: n, leader: l}, l.term, 0
+	l.sessions = append(l.sessions, n.session)
+	n.sent = w.report(n)
+	first := w.withAges(n, n.sent)
+	first.Hello, first.Epoch = n.hello, n.epoch
+	for _, id := range first.Records {
+		if catalog.EpochOf(id) < n.epoch {
+			first.Offered = append(first.Offered, n.records[id])
+		}
+	}
+	n.session.ups = []*pb.Up{first}
+}
+
+func (w *world) listen(n *node) {
+	s := n.session
+	linked := w.linked(n, s.leader.node)
+	if s.nodeWaits++; len(s.downs) > 0 && (linked || s.leader.node.frozen) {
+		// Later orders may overtake earlier ones, and some may still be on their way.
+		i := w.rand.IntN(len(s.downs))
+		w.obey(n, s.downs[i])
+		s.downs = s.downs[i+1:]
+	}
+	if linked && !s.leaderGone {
+		s.nodeWaits = 0
+	}
+	if s.leaderGone && len(s.downs) == 0 && n.side == s.leader.node.side || s.nodeWaits > patience {
+		w.hangUp(n)
+	}
+}
+
+func (w *world) obey(n *node, down *pb.Down) {
+	n.down, n.fence, n.confirm = down, max(n.fence, down.Fence), down.Confirm
+	for _, id := range down.Forget {
+		delete(n.records, id)
+	}
+	for _, id := range down.Orders.Drop {
+		w.checkDrop(n, id)
+		delete(n.copies, id)
+	}
+	n.damage = slices.DeleteFunc(n.damage, func(d *pb.Damage) bool { return d.Serial <= down.Orders.DamageSeen })
+	maps.DeleteFunc(n.tasks, func(id uint64, _ *pb.TaskReport) bool {
+		return !slices.ContainsFunc(down.Orders.Tasks, func(t *pb.Task) bool { return t.Id == id })
+	})
+	for _, p := range n.parts {
+		for _, o := range down.Orders.Runs {
+			if o.Id == p.run.id {
+				w.obeyRun(p, o)
+			}
+		}
+	}
+}
+
+func (w *world) report(n *node) *pb.Up {
+	report := &pb.Report{Damage: slices.Clone(n.damage)}
+	for _, id := range slices.Sorted(maps.Keys(n.copies)) {
+		c := n.copies[id]
+		report.Holdings = append(report.Holdings, &pb.Holding{Bundle: id, Root: c.bundle.Root, Run: c.run, Seq: c.seq, Synced: c.synced})
+	}
+	for _, id := range slices.Sorted(maps.Keys(n.tasks)) {
+		report.Tasks = append(report.Tasks, n.tasks[id])
+	}
+	for _, p := range n.parts {
+		report.Runs = append(report.Runs, p.report())
+	}
+	return &pb.Up{Report: report, Records: slices.Sorted(maps.Keys(n.records)), Fence: n.fence, Confirm: n.confirm}
+}
+
+// work does a little of everything that the node has been told to, one disk operation at a time.
+func (w *world) work(n *node) {
+	for _, record := range n.down.Keep {
+		if w.rand.IntN(2) == 0 {
+			n.records[record.Id] = record
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(n.copies)) {
+		if c := n.copies[id]; !c.synced && w.rand.IntN(3) == 0 {
+			c.synced = true
+			w.keep(n, c)
+		}
+	}
+	for _, t := range n.down.Orders.GetTasks() {
+		if n.tasks[t.Id] == nil && w.rand.IntN(w.taskTicks) == 0 {
+			n.tasks[t.Id] = w.runTask(n, t)
+		}
+	}
+	n.parts = slices.DeleteFunc(n.parts, func(p *part) bool { return !w.stepPart(n, p) })
+}
+
+// read finds a good copy of a bundle, and reports whether every source answered.
+func (w *world) read(n *node, source *pb.Source) (found *bundleCopy, answered bool) {
+	answered = true
+	bad := func(where string) {
+		w.serial++
+		if !slices.ContainsFunc(n.damage, func(d *pb.Damage) bool { return d.Bundle == source.Bundle.Id && d.Node == where }) {
+			n.damage = append(n.damage, &pb.Damage{Serial: w.serial, Bundle: source.Bundle.Id, Node: where})
+		}
+	}
+	for _, h := range source.Holders {
+		holder := w.node(h.Name)
+		if c, has := holder.copies[source.Bundle.Id]; !w.linked(n, holder) || !has {
+			answered = false
+		} else if c.corrupt {
+			bad(h.Name)
+		} else {
+			return &c, true
+		}
+	}
+	if source.StoreKey == "" {
+		return nil, answered && len(source.Holders) > 0
+	} else if !w.reachesStore(n) {
+		return nil, false
+	} else if w.goodInStore(source.StoreKey) {
+		return new(w.made[source.Bundle.Id]), true
+	}
+	bad("")
+	return nil, answered
+}
+
+func (w *world) runTask(n *node, t *pb.Task) *pb.TaskReport {
+	report := &pb.TaskReport{Id: t.Id, Done: true}
+	switch t.Kind {
+	case pb.Task_CHECK:
+		report.Corrupt = n.copies[t.Source.Bundle.Id].corrupt
+	case pb.Task_CHECK_STORE:
+		report.Corrupt = !w.goodInStore(t.StoreKey)
+	default:
+		c, answered := w.read(n, t.Source)
+		switch {
+		case c == nil:
+			report.Error, report.Corrupt = "no good copy", answered
+		case t.Kind == pb.Task_FETCH:
+			c.synced = true
+			w.keep(n, *c)
+		case !w.reachesStore(n) || w.flaky():
+			report.Error = errStore.Error()
+		case t.Kind == pb.Task_DRAIN:
+			w.files[t.StoreKey] = fmt.Append(nil, "good")
+			w.drained[t.StoreKey] = true
+		}
+	}
+	if report.Corrupt {
+		report.Error = "damaged"
+	}
+	return report
+}

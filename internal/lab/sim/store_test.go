@@ -1,0 +1,115 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"iter"
+	"slices"
+	"strings"
+
+	"halyard.example/kedge/internal/store"
+)
+
+var errStore = errors.New("the store does not answer")
+
+// routine is store work in progress. It stops before and after every operation,
+// where its process may be frozen or killed.
+type routine struct {
+	next func() (struct{}, bool)
+	stop func()
+}
+
+func (w *world) spawn(n *node, work func(store.Store)) *routine {
+	next, stop := iter.Pull(func(yield func(struct{}) bool) {
+		work(&storeClient{w: w, node: n, yield: yield})
+	})
+	return &routine{next, stop}
+}
+
+// advance runs a few operations, and reports whether the work is over.
+func (w *world) advance(r *routine) bool {
+	for range w.rand.IntN(w.storeSpeed) {
+		if _, more := r.next(); !more {
+			return true
+		}
+	}
+	return false
+}
+
+type storeClient struct {
+	store.Store // the methods that the control plane never calls
+	w           *world
+	node        *node // nil: an observer that nothing stops
+	yield       func(struct{}) bool
+}
+
+// do runs one operation, which may fail before or after it takes effect.
+func (s *storeClient) do(op func() error) error {
+	if s.node == nil {
+		return op()
+	}
+	if !s.yield(struct{}{}) || !s.w.reachesStore(s.node) || s.w.flaky() {
+		return errStore
+	}
+	err := op()
+	if !s.yield(struct{}{}) || s.w.flaky() {
+		return errStore
+	}
+	return err
+}
+
+func (s *storeClient) Location(context.Context) (string, error) { return "sim", nil }
+
+func (s *storeClient) Put(_ context.Context, key string, body io.Reader) error {
+	data, _ := io.ReadAll(body)
+	return s.do(func() error { s.w.files[key] = data; return nil })
+}
+
+func (s *storeClient) Create(_ context.Context, key string, data []byte) error {
+	return s.do(func() error {
+		if _, exists := s.w.files[key]; exists {
+			return fs.ErrExist
+		}
+		s.w.files[key] = data
+		return nil
+	})
+}
+
+func (s *storeClient) Get(_ context.Context, key string) (data []byte, err error) {
+	err = s.do(func() error {
+		var exists bool
+		if data, exists = s.w.files[key]; !exists {
+			return fs.ErrNotExist
+		}
+		return nil
+	})
+	return data, err
+}
+
+func (s *storeClient) List(_ context.Context, dir string) (names []string, err error) {
+	err = s.do(func() error {
+		for key := range s.w.files {
+			if rest, inside := strings.CutPrefix(key, dir+"/"); inside {
+				if i := strings.Index(rest, "/"); i >= 0 {
+					rest = rest[:i+1]
+				}
+				names = append(names, rest)
+			}
+		}
+		return nil
+	})
+	slices.Sort(names)
+	return slices.Compact(names), err
+}
+
+func (s *storeClient) Delete(_ context.Context, key string) error {
+	return s.do(func() error {
+		if _, exists := s.w.files[key]; exists {
+			s.w.checkDelete(key)
+			delete(s.w.files, key)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,312 @@
+package sim
+
+import (
+	"fmt"
+	"hash/fnv"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"halyard.example/kedge/internal/pb"
+)
+
+const (
+	tick      = 50 * time.Millisecond
+	faultTime = 60 * time.Second
+	// healTime is how long the job has, once the faults stop, to save and drain again.
+	healTime = 60 * time.Second
+)
+
+var epochStart = time.Unix(1_800_000_000, 0)
+
+type world struct {
+	rand *rand.Rand
+	now  time.Time
+	log  func(string)
+	hash uint64 // of the log
+
+	settings              *pb.Settings
+	size                  int
+	storeSpeed, taskTicks int
+	allocation            string
+
+	nodes      []*node
+	groups     []*group
+	runs       []*run
+	files      map[string][]byte
+	storeDown  bool
+	flakiness  int // percent
+	request    request
+	serial     uint64
+	undo       []timed
+	lastCalm   time.Time
+	answeredAt map[*run]time.Time
+	unpinned   map[uint64]bool
+
+	truth
+	violation string
+}
+
+type timed struct {
+	at time.Time
+	do func()
+}
+
+type request struct {
+	id      uint64
+	command *pb.Command
+	leader  *leader
+	sent    time.Time
+}
+
+func newWorld(seed uint64, log func(string)) *world {
+	random := rand.New(rand.NewPCG(seed, 0))
+	w := &world{
+		rand: random, now: epochStart, log: log, files: map[string][]byte{"checkpoints/1-1/theirs": {1}, "log/theirs": {1}},
+		storeSpeed: 3 + random.IntN(30), taskTicks: 2 + random.IntN(30), allocation: "first",
+		answeredAt: map[*run]time.Time{}, unpinned: map[uint64]bool{},
+		truth: truth{
+			made: map[uint64]bundleCopy{}, callOf: map[uint64]*call{}, domains: map[uint64]map[string]bool{},
+			synced: map[uint64]bool{}, drained: map[string]bool{},
+		},
+	}
+	domains := 2 + random.IntN(3)
+	for i := range domains + random.IntN(5) {
+		domain := i
+		if i >= domains {
+			domain = random.IntN(domains)
+		}
+		w.nodes = append(w.nodes, &node{name: fmt.Sprint("node", i), domain: fmt.Sprint("rack", domain), disk: newDisk()})
+	}
+	w.size = 1 + random.IntN(len(w.nodes))
+	w.settings = &pb.Settings{
+		Keep: 1 + random.Uint32N(3), KeepDurable: 1 + random.Uint32N(2), Copies: 2, RestoreWaitMs: 8000, AttemptDeadlineMs: 5000,
+		IntervalMs: 1000, Nodes: uint32(len(w.nodes) * random.IntN(2)),
+	}
+	for _, n := range w.nodes {
+		w.start(n)
+	}
+	return w
+}
+
+func (w *world) logf(format string, args ...any) {
+	line := fmt.Sprintf("%7.2f ", w.now.Sub(epochStart).Seconds()) + fmt.Sprintf(format, args...)
+	h := fnv.New64a()
+	fmt.Fprint(h, w.hash, line)
+	if w.hash = h.Sum64(); w.log != nil {
+		w.log(line)
+	}
+}
+
+func (w *world) node(name string) *node {
+	return w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.name == name })]
+}
+
+func (w *world) linked(a, b *node) bool {
+	return a.up && b.up && !a.frozen && !b.frozen && a.side == b.side
+}
+func (w *world) reachesStore(n *node) bool { return !w.storeDown && !n.cutFromStore }
+func (w *world) flaky() bool               { return w.rand.IntN(100) < w.flakiness }
+
+// play runs the faults, heals everything, and waits for the job to be safe again.
+func (w *world) play() {
+	defer func() {
+		for _, n := range w.nodes {
+			w.kill(n)
+		}
+	}()
+	gap := 20 + w.rand.IntN(150)
+	for w.now.Sub(epochStart) < faultTime && w.violation == "" {
+		if w.rand.IntN(gap) == 0 {
+			w.fault()
+		}
+		if w.rand.IntN(60) == 0 {
+			w.operate()
+		}
+		w.step()
+	}
+	for _, u := range w.undo {
+		u.do()
+	}
+	w.undo = nil
+	healed := w.now
+	w.logf("healed")
+	for w.violation == "" && !slices.ContainsFunc(w.facts, func(f *fact) bool { return !f.durable.IsZero() && f.call.at.After(healed) }) {
+		if w.step(); w.now.Sub(healed) > healTime {
+			w.violate("nothing has been saved and drained since the faults stopped")
+		}
+	}
+}
+
+func (w *world) step() {
+	w.now = w.now.Add(tick)
+	w.undo = slices.DeleteFunc(w.undo, func(u timed) bool {
+		if w.now.After(u.at) {
+			u.do()
+		}
+		return w.now.After(u.at)
+	})
+	for _, g := range w.groups {
+		w.stepGroup(g)
+	}
+	for _, i := range w.rand.Perm(len(w.nodes)) {
+		if n := w.nodes[i]; n.up && !n.frozen {
+			w.stepNode(n)
+		}
+	}
+	if len(w.runs) == 0 || w.runs[len(w.runs)-1].broken && w.rand.IntN(10) == 0 {
+		// Only the loss of every allowed checkpoint needs a person.
+		if len(w.runs) > 0 && w.runs[len(w.runs)-1].stuck && w.request.command.GetVerb() != pb.Command_RESET {
+			w.checkStuck()
+			w.command(&pb.Command{Verb: pb.Command_RESET})
+		}
+		w.launch()
+	}
+	if r := w.request; r.command != nil && (r.leader.node.leader != r.leader || w.now.Sub(r.sent) > 10*time.Second) {
+		r.leader.inbox = append(r.leader.inbox, func() { r.leader.c.Cancel(r.id) })
+		w.request = request{}
+	}
+	if w.request.command.GetVerb() == pb.Command_RESET {
+		w.resetAt = w.now.Add(3 * time.Second)
+	}
+	if w.survey(); w.rand.IntN(10) == 0 {
+		w.checkStore()
+	}
+}
+
+func (w *world) checkStuck() {
+	r := w.runs[len(w.runs)-1]
+	floor := w.ledger().Floor
+	for _, f := range w.facts {
+		if f.id >= floor && !f.saved.IsZero() && f.saved.Before(r.launched) && !f.excused && !f.passed && f.call.at.After(w.resetAt) &&
+			w.newer(f) < int(w.settings.Keep) && !w.waitedFor(f, r) {
+			w.violate("%s was told that everything is lost, though %d is whole", r.id, f.id)
+		}
+	}
+}
+
+func (w *world) later(do func()) {
+	w.undo = append(w.undo, timed{w.now.Add(time.Duration(w.rand.ExpFloat64() * float64(4*time.Second))), do})
+}
+
+// victims picks a node, a leader, some voters, a rack, two racks or everything.
+func (w *world) victims() []*node {
+	a, b := w.nodes[w.rand.IntN(len(w.nodes))], w.nodes[w.rand.IntN(len(w.nodes))]
+	kind := w.rand.IntN(8)
+	return slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool {
+		return ![]bool{n == a, n.leader != nil, n.leader != nil, w.rand.IntN(2) == 0, n.domain == a.domain, n.domain == a.domain,
+			n.domain == a.domain || n.domain == b.domain, true}[kind]
+	})
+}
+
+func (w *world) fault() {
+	victims := w.victims()
+	switch kind := w.rand.IntN(12); kind {
+	case 0, 1, 2, 3:
+		for _, n := range victims {
+			w.kill(n)
+			if kind == 2 {
+				w.logf("wipe %s", n.name)
+				n.disk = newDisk()
+			} else if kind == 3 && n.backup != nil {
+				w.logf("old disk on %s", n.name)
+				n.disk = n.backup.afterPowerCut()
+			} else {
+				n.backup = new(n.afterPowerCut())
+			}
+			w.later(func() { w.start(n) })
+		}
+		if len(victims) == len(w.nodes) && w.rand.IntN(2) == 0 {
+			w.allocation += "'"
+		}
+	case 4, 5:
+		for _, n := range victims {
+			w.logf("freeze %s", n.name)
+			n.frozen = n.up
+			w.later(func() { w.logf("thaw %s", n.name); n.frozen = false })
+		}
+	case 6, 7:
+		cut := w.rand.IntN(3)
+		for _, n := range w.nodes {
+			if n.side = 0; slices.Contains(victims, n) {
+				n.side = 1
+				w.logf("cut off %s; side %d loses the store", n.name, cut)
+			}
+			n.cutFromStore = n.side == cut
+		}
+		w.undo = append(w.undo, timed{w.now.Add(time.Duration(w.rand.IntN(20)) * time.Second), func() {
+			w.logf("partition ends")
+			for _, n := range w.nodes {
+				n.side, n.cutFromStore = 0, false
+			}
+		}})
+	case 8:
+		w.storeDown, w.flakiness = w.rand.IntN(2) == 0, 20
+		w.logf("store trouble, down: %v", w.storeDown)
+		w.later(func() { w.logf("store is well"); w.storeDown, w.flakiness = false, 0 })
+	case 9:
+		w.corrupt(victims)
+	default:
+		w.launch()
+	}
+	w.excuse()
+}
+
+func (w *world) corrupt(victims []*node) {
+	for _, n := range victims {
+		if ids := slices.Sorted(maps.Keys(n.copies)); len(ids) > 0 {
+			c := n.copies[ids[w.rand.IntN(len(ids))]]
+			c.corrupt = true
+			n.copies[c.bundle.Id] = c
+			w.logf("corrupt a bundle of call %d of %s on %s", c.seq, c.run, n.name)
+		}
+	}
+	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(w.files)), func(key string) bool {
+		return !strings.HasSuffix(key, ".bundle") && w.files[key+".copy"] == nil
+	})
+	if len(keys) > 0 {
+		key := keys[w.rand.IntN(len(keys))]
+		w.files[key] = []byte("bad")
+		w.logf("corrupt %s", key)
+	}
+}
+
+func (w *world) operate() {
+	if len(w.facts) == 0 || w.request.command != nil {
+		return
+	}
+	verbs := []pb.Command_Verb{pb.Command_PIN, pb.Command_PIN, pb.Command_UNPIN, pb.Command_DRAIN, pb.Command_VERIFY, pb.Command_LIST, pb.Command_STATUS, pb.Command_ROLLBACK}
+	f := w.facts[max(0, len(w.facts)-1-w.rand.IntN(4))]
+	command := &pb.Command{Verb: verbs[w.rand.IntN(len(verbs))], Id: f.id, Wait: true}
+	if command.Verb == pb.Command_UNPIN {
+		f.pinned, w.unpinned[f.id] = false, true
+	}
+	w.command(command)
+}
+
+func (w *world) command(command *pb.Command) {
+	for _, i := range w.rand.Perm(len(w.nodes)) {
+		if l := w.nodes[i].leader; l != nil {
+			w.serial++
+			id := w.serial
+			w.request = request{id, command, l, w.now}
+			l.inbox = append(l.inbox, func() { l.c.Command(id, command) })
+			w.logf("command %v %d to %s", command.Verb, command.Id, l.node.name)
+			return
+		}
+	}
+}
+
+func (w *world) answered(answer *pb.Answer) {
+	command := w.request.command
+	w.request = request{}
+	w.logf("answer to %v: %s", command.Verb, answer.Error)
+	if command.Verb == pb.Command_PIN && answer.Error == "" && !w.unpinned[command.Id] {
+		f := w.fact(command.Id)
+		if f.pinned = true; f.saved.IsZero() {
+			f.saved = w.now
+		}
+	}
+}
