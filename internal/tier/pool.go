@@ -106,6 +106,13 @@ func (b *Buffer) Label(key Key, whole bool) {
 	b.slab.label(key, whole)
 }
 
+// Complete says that a buffer labelled with some of a shard now holds all of it.
+func (b *Buffer) Complete() {
+	b.pool.mu.Lock()
+	defer b.pool.mu.Unlock()
+	b.slab.label(b.slab.key, b.slab.key != Key{})
+}
+
 func (p *Pool) unlabel(s *slab) {
 	delete(p.byKey, s.key)
 	s.label(Key{}, false)

@@ -1,0 +1,75 @@
+package main
+
+import (
+	"errors"
+	"log/slog"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"halyard.example/kedge/internal/agent"
+	"halyard.example/kedge/internal/units"
+)
+
+// intervalFlag is a duration, or auto for 0.
+type intervalFlag time.Duration
+
+func (f *intervalFlag) Type() string   { return "duration" }
+func (f *intervalFlag) String() string { return time.Duration(*f).String() }
+
+func (f *intervalFlag) Set(text string) error {
+	text = strings.ToLower(strings.TrimSpace(text))
+	d, err := time.ParseDuration(text)
+	if text != "auto" && (err != nil || d < time.Millisecond) {
+		return errors.New("give a time such as 5m or 30s, or auto")
+	}
+	*f = intervalFlag(d)
+	return nil
+}
+
+func init() {
+	c := agent.Defaults()
+	cmd := &cobra.Command{
+		Use:   "agent --store PATH_OR_URL",
+		Short: "Run this node's agent",
+		Long: `Run this node's agent, until it is interrupted. It logs JSON lines to stderr.
+
+Every node of the job runs one, as the job's user. Agents find each other through
+the store. Each must know its failure domain, usually its rack: from --domain,
+from --topology, or from Slurm's topology.`,
+		Example: `  kedge agent --store /lustre/me/run42 --dir /local/kedge --domain rack7
+  srun --ntasks-per-node=1 kedge agent --store /lustre/me/run42 --dir /local/kedge --memory 64GiB
+  kedge agent --store /lustre/me/run42 --topology racks.txt --diskless`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			c.Log = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), nil))
+			return agent.Run(cmd.Context(), c)
+		},
+	}
+	f := cmd.Flags()
+	f.SortFlags = false
+	f.StringVar(&c.Store, "store", c.Store, "the job's shared store: a directory or a kedge:// URL ($KEDGE_STORE)")
+	f.StringVar(&c.Dir, "dir", "", "a directory on this node's own disk (default /var/tmp/kedge-UID)")
+	f.BoolVar(&c.Diskless, "diskless", false, "keep copies in memory only; a power cut to all nodes then goes back to the store")
+	f.StringVar(&c.Domain, "domain", "", "this node's failure domain")
+	f.StringVar(&c.Topology, "topology", "", "a file that gives each node's domain")
+	f.Var((*units.Size)(&c.Memory), "memory", "cap on memory for snapshots, such as 64GiB (default half of the node's)")
+	f.Var((*units.Size)(&c.Disk), "disk", "cap on --dir (default nine tenths of its free space)")
+	f.IntVar(&c.Keep, "keep", c.Keep, "saved checkpoints to keep")
+	f.IntVar(&c.KeepDurable, "keep-durable", c.KeepDurable, "durable checkpoints to keep in the store")
+	f.IntVar(&c.Copies, "copies", c.Copies, "domains that hold each shard: 2 or 3")
+	f.Var((*intervalFlag)(&c.Interval), "interval", "how often to advise a checkpoint, or auto to follow the measured cost and failure rate")
+	f.DurationVar(&c.RestoreWait, "restore-wait", c.RestoreWait, "how long a restore waits for an unreachable copy before it takes an older checkpoint")
+	f.DurationVar(&c.AttemptDeadline, "attempt-deadline", c.AttemptDeadline, "how long a checkpoint may take to be saved before it is skipped")
+	f.Var((*units.Rate)(&c.DrainRate), "drain-rate", "cap on the whole job's writes to the store, such as 20GB/s (default none)")
+	f.IntVar(&c.StoreSlots, "store-slots", 0, "nodes that use the store at once (default found by measuring)")
+	f.StringVar(&c.Name, "name", "", "this node's name in the cluster (default the host name)")
+	f.StringVar(&c.Host, "host", "", "the name that the launcher knows this machine by (default the host name)")
+	f.StringVar(&c.Socket, "socket", c.Socket, "where ranks connect (default $KEDGE_SOCKET, or the library's own default)")
+	f.StringVar(&c.Listen, "listen", c.Listen, "HOST:PORT for control, with data on PORT+1; port 0 picks both")
+	f.StringVar(&c.Advertise, "advertise", "", "the host name or IP address at which other nodes reach this one (default that of --listen, or --host)")
+	f.StringVar(&c.Allocation, "allocation", c.Allocation, "an ID that changes when the job gets new nodes (default from Slurm)")
+	f.IntVar(&c.Nodes, "nodes", 0, "how many nodes the allocation has, if known")
+	root.AddCommand(cmd)
+}

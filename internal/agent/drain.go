@@ -1,0 +1,97 @@
+package agent
+
+import (
+	"context"
+	"io"
+	"slices"
+	"sync"
+
+	"halyard.example/kedge/internal/bundle"
+	"halyard.example/kedge/internal/codec"
+)
+
+// rateBurst is the step in which a drain is paced and counted.
+const rateBurst = 256 << 10
+
+// drain writes the bundle to the store. It copies each chunk out of memory
+// before it compresses it, so no rank ever waits for a buffer that a drain reads.
+func (t *task) drain(ctx context.Context, key string) error {
+	r := t.reader
+	r.workers = codecWorkers
+	if err := r.readIndex(ctx); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	body, pipe := io.Pipe()
+	failure := make(chan error, 1)
+	go func() {
+		err := t.encode(ctx, &pacedWriter{ctx, t, pipe})
+		failure <- err
+		pipe.CloseWithError(err)
+	}()
+	err := t.a.store.Put(ctx, key, body)
+	select {
+	case cause := <-failure:
+		// The store may not keep the meaning of an error in the body.
+		if cause != nil {
+			return cause
+		}
+	default:
+		cancel()
+		body.Close()
+		<-failure
+	}
+	return err
+}
+
+func (t *task) encode(ctx context.Context, w io.Writer) error {
+	x := t.reader.index
+	out, err := bundle.NewWriter(w, x.ID)
+	if err != nil {
+		return err
+	}
+	spare := make(chan []byte, codecWorkers)
+	for range cap(spare) {
+		spare <- nil
+	}
+	var writing sync.Mutex
+	err = t.reader.read(ctx, &order{refs: x.Refs(), deliver: func(ref bundle.Ref, data []byte) error {
+		stored, id := codec.Encode((<-spare)[:0], data)
+		defer func() { spare <- stored }()
+		writing.Lock()
+		defer writing.Unlock()
+		if err := out.Add(ref, stored, id); err != nil {
+			return err
+		}
+		return t.count(ref, data)
+	}})
+	if err != nil {
+		return err
+	}
+	size, err := out.Finish(x)
+	t.stored.Store(size)
+	return err
+}
+
+// pacedWriter counts a drain's bytes, and holds them to the task's rate.
+type pacedWriter struct {
+	ctx  context.Context
+	task *task
+	w    io.Writer
+}
+
+func (p *pacedWriter) Write(b []byte) (written int, err error) {
+	for piece := range slices.Chunk(b, rateBurst) {
+		if err := p.task.limiter.WaitN(p.ctx, len(piece)); err != nil {
+			return written, err
+		}
+		n, err := p.w.Write(piece)
+		written += n
+		p.task.a.storeWritten.Add(int64(n))
+		if err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}

@@ -1,0 +1,321 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/tier"
+	"halyard.example/kedge/internal/transfer"
+)
+
+const (
+	steerInterval = 20 * time.Millisecond
+	// retryDelay is the rest that a partner gets after a failure.
+	retryDelay = 200 * time.Millisecond
+	// fullPatience is how long partners may all be full, as they are until they hear of a drop.
+	fullPatience = time.Second
+	// hedgeGrace is the least that a push may take before it is called slow.
+	hedgeGrace = 100 * time.Millisecond
+	// diskStall is how long this node's disk may write nothing before another must sync the bundle.
+	diskStall = time.Second
+	// maxHedges bounds the pushes beyond those needed.
+	maxHedges = 2
+	// assumedPace stands in for the usual seconds a byte until one is measured.
+	assumedPace = 1 / 250e6
+)
+
+// replication sends a draft to enough partners, and to others when one fails or is slow.
+type replication struct {
+	a      *Agent
+	draft  *draft
+	pushes []*push
+	group  sync.WaitGroup
+
+	failures  map[string]failure // by partner
+	fullSince time.Time
+
+	steered     time.Time
+	written     int64         // by the disk here, as of steered
+	diskBusy    time.Duration // with chunks to write
+	diskWaiting time.Duration // since it last wrote one
+}
+
+type failure struct {
+	count int
+	at    time.Time
+	err   error
+}
+
+// push is the draft on its way to one partner.
+type push struct {
+	peer   *pb.Peer
+	cancel context.CancelFunc
+	sent   atomic.Int64
+	busy   time.Duration // with something to send
+
+	slow, whole, neverSyncs bool
+	err                     error
+}
+
+func (rp *replication) run() {
+	a := rp.a
+	rp.failures, rp.steered = map[string]failure{}, time.Now()
+	a.mu.Lock()
+	for a.ctx.Err() == nil {
+		changed := a.wake.wait()
+		if !rp.steer() {
+			break
+		}
+		interval := steerInterval
+		if time.Since(rp.draft.attempt.started) > 100*steerInterval {
+			interval = retryDelay
+		}
+		a.mu.Unlock()
+		select {
+		case <-changed:
+		case <-time.After(interval):
+		}
+		a.mu.Lock()
+	}
+	for _, p := range rp.pushes {
+		p.cancel()
+	}
+	a.mu.Unlock()
+	rp.group.Wait()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, c := range rp.draft.captures {
+		c.sending.Release()
+	}
+}
+
+// ownCopy returns whether this node's disk has synced the bundle, and whether it never will.
+func (rp *replication) ownCopy() (synced, never bool) {
+	in := rp.draft.intake
+	select {
+	case <-in.settled:
+		return in.syncErr == nil, in.syncErr != nil
+	default:
+		return false, in.file == nil || in.noteDisk(nil) != nil
+	}
+}
+
+// steer starts the pushes that are needed now. It returns false when none ever will be.
+func (rp *replication) steer() bool {
+	a, at, id := rp.a, rp.draft.attempt, rp.draft.intake.id
+	synced, never := rp.ownCopy()
+	broken := never && a.disk != nil
+	saved := at.outcome != nil
+	if at.skip != nil || saved && (synced || a.disk == nil || a.holdings[id] == nil) {
+		return false
+	}
+	rp.measure(synced || never)
+	if saved && !broken {
+		// The disk may yet fail, and then the copies that are whole count.
+		for _, p := range rp.pushes {
+			if !p.whole {
+				p.cancel()
+			}
+		}
+		return true
+	}
+
+	want := int(a.copies()) - 1
+	if broken {
+		want++
+	}
+	good, whole := map[string]bool{}, map[string]bool{} // domains
+	willSync := synced || !never && rp.diskWaiting < diskStall
+	for _, p := range rp.pushes {
+		// A partner that the leader no longer names may not be heard by it.
+		named := slices.ContainsFunc(a.orders.Partners, func(q *pb.Peer) bool { return q.Name == p.peer.Name })
+		if named && (p.whole || !p.slow) {
+			good[p.peer.Domain] = true
+			willSync = willSync || !p.neverSyncs
+			if p.whole {
+				whole[p.peer.Domain] = true
+			}
+		}
+	}
+	if saved && len(whole) >= want {
+		// This copy would fill the memory for as long as the checkpoint is kept.
+		a.drop(id)
+		return false
+	}
+	for len(rp.pushes) < want+maxHedges {
+		var peer *pb.Peer
+		if len(good) < want {
+			peer = rp.pick(func(p *pb.Peer) bool { return !good[p.Domain] })
+		}
+		if peer == nil && !willSync && len(whole) > 0 {
+			peer = rp.pick(func(p *pb.Peer) bool { return !p.Diskless })
+		}
+		if peer == nil {
+			break
+		}
+		rp.start(peer)
+		good[peer.Domain], willSync = true, willSync || !peer.Diskless
+	}
+	rp.checkFull()
+	return true
+}
+
+// measure removes the pushes that failed, and marks those that are slow.
+func (rp *replication) measure(diskDone bool) {
+	d := rp.draft
+	now := time.Now()
+	// A longer gap means that this process was frozen, which is no partner's fault.
+	elapsed := min(now.Sub(rp.steered), 2*retryDelay)
+	rp.steered = now
+	ready, written := d.bytes.Load(), d.intake.written.Load()
+	if written > rp.written {
+		rp.written, rp.diskWaiting = written, 0
+	}
+	if !diskDone && (written < ready || d.bundle != nil) {
+		rp.diskBusy += elapsed
+		rp.diskWaiting += elapsed
+	}
+	rp.pushes = slices.DeleteFunc(rp.pushes, func(p *push) bool {
+		if p.err != nil && !errors.Is(p.err, context.Canceled) {
+			f := failure{rp.failures[p.peer.Name].count + 1, now, p.err}
+			if rp.failures[p.peer.Name] = f; f.count == 1 {
+				rp.a.log.Warn("a partner failed", "partner", p.peer.Name, "bundle", bundleName(d.intake.id), "error", p.err)
+			}
+		}
+		return p.err != nil
+	})
+
+	var total float64
+	for _, c := range d.captures {
+		total += float64(c.shard.Bytes)
+	}
+	// Another partner would take the usual time, and being faster than the disk here gains nothing.
+	pace := rp.a.pushPace
+	if written > 0 {
+		pace = max(pace, rp.diskBusy.Seconds()/float64(written))
+	}
+	afresh := total * cmp.Or(pace, assumedPace)
+	for _, p := range rp.pushes {
+		sent := p.sent.Load()
+		if p.whole || sent == ready && d.bundle == nil {
+			continue
+		}
+		p.busy += elapsed
+		busy := p.busy.Seconds()
+		remaining := busy * (total - float64(sent)) / float64(max(sent, 1))
+		late := busy > 4*afresh+5*hedgeGrace.Seconds()
+		behind := p.busy > hedgeGrace && busy > afresh/4 && remaining > 3*afresh && (sent > 0 || busy > afresh)
+		if !p.slow && (late || behind) {
+			p.slow = true
+			rp.a.log.Info("a partner is slow", "partner", p.peer.Name, "sent", sent, "of", int64(total), "after", p.busy.String())
+		}
+	}
+}
+
+// pick returns the best partner that suits, and is neither in use nor resting.
+func (rp *replication) pick(suits func(*pb.Peer) bool) (best *pb.Peer) {
+	for _, peer := range rp.a.orders.Partners {
+		f := rp.failures[peer.Name]
+		inUse := slices.ContainsFunc(rp.pushes, func(p *push) bool { return p.peer.Name == peer.Name })
+		if !inUse && suits(peer) && time.Since(f.at) > retryDelay && (best == nil || f.count < rp.failures[best.Name].count) {
+			best = peer
+		}
+	}
+	return best
+}
+
+// checkFull skips the attempt if no partner has had room for a while.
+func (rp *replication) checkFull() {
+	a, at := rp.a, rp.draft.attempt
+	partners := a.orders.Partners
+	if at.required || len(partners) == 0 ||
+		slices.ContainsFunc(partners, func(p *pb.Peer) bool { return !errors.Is(rp.failures[p.Name].err, tier.ErrFull) }) {
+		rp.fullSince = time.Time{}
+		return
+	}
+	if rp.fullSince.IsZero() {
+		rp.fullSince = time.Now()
+	}
+	if time.Since(rp.fullSince) > fullPatience && len(rp.pushes) == 0 {
+		at.giveUp("partner", fmt.Sprintf("no partner of node %s can take its copy: node %s has %v; raise that cap, or unpin checkpoints",
+			a.config.Name, partners[0].Name, rp.failures[partners[0].Name].err))
+	}
+}
+
+func (rp *replication) start(peer *pb.Peer) {
+	ctx, cancel := context.WithCancel(rp.a.ctx)
+	p := &push{peer: peer, cancel: cancel, neverSyncs: peer.Diskless}
+	rp.pushes = append(rp.pushes, p)
+	rp.group.Go(func() {
+		defer cancel()
+		err := rp.send(ctx, p)
+		rp.update(func() { p.err = cmp.Or(err, errGivenUp) })
+	})
+}
+
+func (rp *replication) update(change func()) {
+	rp.a.mu.Lock()
+	defer rp.a.mu.Unlock()
+	change()
+	rp.a.wake.fire()
+}
+
+// send returns when the push fails, or the partner goes away after it.
+func (rp *replication) send(ctx context.Context, p *push) error {
+	a, d := rp.a, rp.draft
+	out, err := a.peers.Offer(ctx, p.peer.DataAddress, d.intake.id)
+	if err != nil {
+		return err
+	}
+	defer out.Close()
+	streams, streaming := errgroup.WithContext(ctx)
+	next := 0 // in d.ready, under d.mu
+	for range transfer.Streams {
+		streams.Go(func() error {
+			for {
+				d.mu.Lock()
+				err := d.grown.await(streaming, &d.mu, func() bool { return next < len(d.ready) || d.index != nil })
+				if err != nil || next == len(d.ready) {
+					d.mu.Unlock()
+					return err
+				}
+				c := d.ready[next]
+				next++
+				d.mu.Unlock()
+				if err := out.Send(streaming, c.Chunk, c.data); err != nil {
+					return err
+				}
+				p.sent.Add(int64(len(c.data)))
+			}
+		})
+	}
+	if err := streams.Wait(); err != nil {
+		return err
+	}
+	rp.update(func() { rp.notePace(p) })
+	if err := out.Seal(ctx, d.index); err != nil {
+		return err
+	}
+	rp.update(func() { p.whole = true })
+	synced, err := out.Synced(ctx)
+	if err != nil {
+		return err
+	}
+	rp.update(func() { p.neverSyncs = !synced })
+	return out.Watch(ctx)
+}
+
+// notePace folds a push that has sent everything into the usual pace.
+func (rp *replication) notePace(p *push) {
+	pace := (p.busy + time.Since(rp.steered)).Seconds() / float64(max(1, p.sent.Load()))
+	rp.a.pushPace = (2*cmp.Or(rp.a.pushPace, pace) + pace) / 3
+}

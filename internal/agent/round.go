@@ -1,0 +1,261 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"halyard.example/kedge/internal/bundle"
+	"halyard.example/kedge/internal/fault"
+	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/ranks"
+	"halyard.example/kedge/internal/snapshot"
+	"halyard.example/kedge/internal/tier"
+)
+
+// roundShift is where a round's number has the rank's checkpoint calls.
+const roundShift = 20
+
+// round is one choice of checkpoint, for the ranks here.
+type round struct {
+	run      *run
+	id       uint64
+	members  int
+	choice   *pb.Choice
+	restored uint32
+	err      error // the first failure here
+	tiers    tally
+	known    map[uint64]*knownBundle
+}
+
+// restore is one rank's part in a round. Its shard is staged in the background from the probe on.
+type restore struct {
+	round  *round
+	cancel context.CancelFunc // nil until staging starts
+	shard  *bundle.Shard      // once the index is read
+	buffer *tier.Buffer       // once staged, until the rank takes it
+	err    error
+}
+
+func (k *rank) joinRound() *restore {
+	r := k.run
+	r.called(true)
+	if k.restore == nil {
+		id := k.calls<<roundShift + k.restores
+		rd := r.rounds[id]
+		if rd == nil {
+			rd = &round{run: r, id: id, known: map[uint64]*knownBundle{}}
+			r.rounds[id] = rd
+		}
+		rd.members++
+		rd.obey()
+		k.restore = &restore{round: rd}
+		k.a.notify()
+	}
+	return k.restore
+}
+
+func (k *rank) leaveRound() {
+	rs := k.restore
+	if rs == nil {
+		return
+	}
+	k.restore = nil
+	if rs.cancel != nil {
+		rs.cancel()
+	}
+	if rs.buffer != nil {
+		rs.buffer.Release()
+	}
+	rs.round.members--
+	rs.round.obey()
+	k.a.notify()
+}
+
+// obey takes the round's choice from the last orders, and forgets a round that nobody needs.
+func (rd *round) obey() {
+	r := rd.run
+	for _, c := range r.orders.Choices {
+		if c.Round == rd.id && !rd.decided() {
+			rd.choice = c
+		}
+	}
+	if rd.members == 0 && (rd.err == nil || rd.decided()) {
+		delete(r.rounds, rd.id)
+		r.a.notify()
+	}
+}
+
+// verdict returns the error with which the leader ended the round.
+func (rd *round) verdict() error {
+	switch {
+	case rd.choice.GetRestored():
+		return nil
+	case rd.run.refused != nil:
+		return rd.run.refused
+	case rd.choice.GetError() != "":
+		return fault.New(codeOr(rd.choice.ErrorCode, fault.System), "%s", rd.choice.Error)
+	}
+	return nil
+}
+
+func (rd *round) decided() bool { return rd.choice.GetRestored() || rd.verdict() != nil }
+
+func (rd *round) fail(err error) {
+	if rd.err == nil && !rd.decided() {
+		rd.err = err
+		rd.run.a.log.Warn("a restore failed", "run", rd.run.id, "checkpoint", rd.choice.GetId(), "error", err)
+		rd.run.a.notify()
+	}
+}
+
+func (rd *round) source(rank uint32) *pb.Source {
+	for _, s := range rd.choice.GetSources() {
+		if ranks.Contains(s.Bundle.GetRanks(), rank) {
+			return s
+		}
+	}
+	return nil
+}
+
+func (rd *round) report() *pb.RoundReport {
+	report := &pb.RoundReport{Round: rd.id, Restored: rd.restored, Tiers: rd.tiers.report()}
+	if rd.err != nil {
+		report.Error, report.ErrorCode = rd.err.Error(), int32(fault.CodeOf(rd.err))
+		if lost, ok := errors.AsType[*lostError](rd.err); ok {
+			report.CorruptBundle = lost.bundle
+		}
+	}
+	return report
+}
+
+// Probe implements snapshot.Rank.
+func (k *rank) Probe(ctx context.Context) (snapshot.Info, []snapshot.Region, error) {
+	k.a.mu.Lock()
+	defer k.a.mu.Unlock()
+	rs := k.joinRound()
+	rd := rs.round
+	// A probe that times out leaves the rank in the round, where the others still are.
+	err := k.a.await(ctx, func() bool {
+		if source := rd.source(k.id); source != nil && rs.cancel == nil && rd.verdict() == nil {
+			k.startStaging(source)
+		}
+		return rd.verdict() != nil || rd.choice != nil && rd.choice.Id == 0 || rs.shard != nil || rs.err != nil
+	})
+	switch {
+	case err != nil:
+		return snapshot.Info{}, nil, err
+	case rd.verdict() == nil && rd.choice.Id == 0:
+		return snapshot.Info{Note: rd.choice.Note}, nil, nil
+	case rd.verdict() != nil || rs.shard == nil:
+		return snapshot.Info{}, nil, k.endRestore(ctx, rs.err)
+	}
+	return snapshot.Info{ID: rd.choice.Id, Step: rd.choice.Step, Note: rd.choice.Note}, slices.Clone(rs.shard.Regions), nil
+}
+
+func (k *rank) startStaging(source *pb.Source) {
+	a, rs := k.a, k.restore
+	rd := rs.round
+	id := source.Bundle.Id
+	if rd.known[id] == nil {
+		rd.known[id] = &knownBundle{}
+		a.newest = nil
+		for _, s := range rd.choice.Sources {
+			a.newest = append(a.newest, s.Bundle.GetId())
+		}
+		a.favour()
+	}
+	reader := a.newReader(rd.known[id], &rd.tiers, func() *pb.Source {
+		if newer := rd.source(k.id); newer.GetBundle().GetId() == id {
+			source = newer
+		}
+		return source
+	})
+	reader.workers = min(max(2, 2*stagingShards/len(k.run.ranks)), stagingShards)
+	var ctx context.Context
+	ctx, rs.cancel = context.WithCancel(a.ctx)
+	go func() {
+		defer reader.close()
+		var buffer *tier.Buffer
+		shard, err := reader.shard(ctx, k.id)
+		if err == nil {
+			a.mu.Lock()
+			rs.shard = shard
+			a.mu.Unlock()
+			a.wake.fire()
+			buffer, err = reader.stage(ctx, shard)
+		}
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		switch {
+		case k.restore != rs && err == nil:
+			buffer.Release()
+		case k.restore == rs && err != nil:
+			rs.err = err
+			rd.fail(err)
+		default:
+			rs.buffer = buffer
+		}
+		a.wake.fire()
+	}()
+}
+
+var errNoProbe = fault.New(fault.Invalid, "there is no checkpoint to restore: call kedge_probe first")
+
+// Stage implements snapshot.Rank.
+func (k *rank) Stage(ctx context.Context) (snapshot.Buffer, func(), error) {
+	k.a.mu.Lock()
+	defer k.a.mu.Unlock()
+	k.run.called(false)
+	rs := k.restore
+	if rs == nil || rs.shard == nil {
+		return nil, nil, errNoProbe
+	}
+	err := k.a.await(ctx, func() bool { return rs.round.verdict() != nil || rs.buffer != nil || rs.err != nil })
+	if err != nil {
+		rs.round.fail(fault.New(fault.Timeout, "rank %d stopped waiting for its shard", k.id))
+		_ = k.endRestore(ctx, nil)
+		return nil, nil, err
+	}
+	if rs.round.verdict() != nil || rs.err != nil {
+		return nil, nil, k.endRestore(ctx, rs.err)
+	}
+	buffer := rs.buffer
+	rs.buffer = nil
+	return buffer, sync.OnceFunc(buffer.Release), nil
+}
+
+// Restored implements snapshot.Rank.
+func (k *rank) Restored(ctx context.Context, failure error) error {
+	k.a.mu.Lock()
+	defer k.a.mu.Unlock()
+	k.run.called(false)
+	if k.restore == nil {
+		return errNoProbe
+	}
+	if rd := k.restore.round; failure == nil {
+		rd.restored++
+		k.a.notify()
+	} else {
+		rd.fail(fault.New(fault.CodeOf(failure), "rank %d: %w", k.id, failure))
+	}
+	return k.endRestore(ctx, failure)
+}
+
+// endRestore waits for the leader's verdict, so that it knows of a failure
+// before the rank probes again, and moves the rank to its next round.
+func (k *rank) endRestore(ctx context.Context, failure error) error {
+	rd := k.restore.round
+	err := k.a.await(ctx, rd.decided)
+	k.run.called(false)
+	k.leaveRound()
+	k.restores++
+	switch {
+	case failure != nil:
+		return failure
+	case err != nil:
+		return err
+	}
+	return rd.verdict()
+}

@@ -1,0 +1,117 @@
+package agent
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"halyard.example/kedge/internal/bundle"
+)
+
+// signal wakes every goroutine that waits for a change. A waiter takes the
+// channel first, and then looks at the state.
+type signal struct {
+	mu   sync.Mutex
+	next chan struct{}
+}
+
+func (s *signal) wait() <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.next == nil {
+		s.next = make(chan struct{})
+	}
+	return s.next
+}
+
+func (s *signal) fire() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.next != nil {
+		close(s.next)
+		s.next = nil
+	}
+}
+
+// await returns once done is true. The caller holds mu, which is let go meanwhile.
+func (s *signal) await(ctx context.Context, mu *sync.Mutex, done func() bool) error {
+	for {
+		changed := s.wait()
+		if done() {
+			return nil
+		}
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		mu.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+		mu.Lock()
+	}
+}
+
+// lane starts jobs in order, on up to limit goroutines, and never blocks the caller.
+type lane struct {
+	limit int
+
+	mu      sync.Mutex
+	queue   []func()
+	running int
+}
+
+func (l *lane) add(job func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.queue = append(l.queue, job)
+	if l.running < l.limit {
+		l.running++
+		go func() {
+			for job := l.next(); job != nil; job = l.next() {
+				job()
+			}
+		}()
+	}
+}
+
+func (l *lane) next() func() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.queue) == 0 {
+		l.running--
+		l.queue = nil
+		return nil
+	}
+	job := l.queue[0]
+	l.queue = l.queue[1:]
+	return job
+}
+
+// reserve is a few chunk-sized buffers outside the pool. It hands out the last
+// one returned, so that the others cost no memory until they are needed.
+type reserve struct {
+	mu       sync.Mutex
+	free     [][]byte
+	returned signal
+}
+
+func newReserve(memory []byte) *reserve {
+	return &reserve{free: slices.Collect(slices.Chunk(memory, bundle.ChunkBytes))}
+}
+
+func (r *reserve) take(ctx context.Context, length int) (b []byte, release func(), err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err := r.returned.await(ctx, &r.mu, func() bool { return len(r.free) > 0 }); err != nil {
+		return nil, nil, err
+	}
+	whole := r.free[len(r.free)-1]
+	r.free = r.free[:len(r.free)-1]
+	return whole[:length], func() {
+		r.mu.Lock()
+		r.free = append(r.free, whole)
+		r.mu.Unlock()
+		r.returned.fire()
+	}, nil
+}
