@@ -17,6 +17,9 @@ import (
 	"halyard.example/kedge/internal/transfer"
 )
 
+// returnGrace is how long an attempt waits for a rank that lost its connection.
+const returnGrace = 2 * time.Second
+
 // attempt is this node's part of the nth checkpoint call of a run.
 type attempt struct {
 	run           *run
@@ -201,9 +204,12 @@ func (at *attempt) review() {
 			return
 		}
 	}
+	var absent *rank
 	for _, k := range at.run.ranks {
 		switch {
-		case !k.connected || slices.ContainsFunc(at.drafts, func(d *draft) bool { return d.captures[k.id] != nil }):
+		case slices.ContainsFunc(at.drafts, func(d *draft) bool { return d.captures[k.id] != nil }):
+		case !k.connected:
+			absent = k
 		case k.calls < at.seq || k.waiting == at.seq:
 			return
 		default:
@@ -212,6 +218,18 @@ func (at *attempt) review() {
 		}
 	}
 	d.seal()
+	if absent != nil {
+		time.AfterFunc(returnGrace, func() { at.miss(absent) })
+	}
+}
+
+// miss skips the attempt if a rank that had left is not back.
+func (at *attempt) miss(k *rank) {
+	k.a.mu.Lock()
+	defer k.a.mu.Unlock()
+	if at.run.ranks[k.id] == k {
+		at.giveUp("rank", fmt.Sprintf("rank %d on node %s ended before checkpoint call %d: every rank must make the same calls", k.id, k.a.config.Name, at.seq))
+	}
 }
 
 func (d *draft) seal() {

@@ -35,8 +35,7 @@ type Config struct {
 // Defaults returns the settings of an agent that is given no flags.
 func Defaults() Config {
 	c := Config{
-		Store: os.Getenv("KEDGE_STORE"), Socket: os.Getenv("KEDGE_SOCKET"), Listen: ":0",
-		Keep: 2, KeepDurable: 2, Copies: 2,
+		Listen: ":0", Keep: 2, KeepDurable: 2, Copies: 2,
 		RestoreWait: 30 * time.Second, AttemptDeadline: 2 * time.Minute, Interval: 5 * time.Minute,
 	}
 	if job := os.Getenv("SLURM_JOB_ID"); job != "" {

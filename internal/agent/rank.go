@@ -233,6 +233,12 @@ func (k *rank) Wait(ctx context.Context, seq uint64, durable bool) (snapshot.Inf
 		k.leaveRound()
 		k.advance(seq + 1)
 	}
+	if seq > 0 && r.attempts[seq] == nil {
+		// The call was made to an earlier agent. Unless it was saved, it never will be.
+		if at := r.attempt(seq); at != nil {
+			at.giveUp("stalled", fmt.Sprintf("the agent on node %s was restarted before the checkpoint was saved", a.config.Name))
+		}
+	}
 	if durable {
 		// It stays set if the wait times out, since the rank may poll.
 		k.durableSeq = seq

@@ -42,37 +42,41 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	if a.disk != nil {
-		defer a.disk.Close()
+	defer a.close()
+	group.Go(func() error { return snapshot.Serve(life, snapshot.Config{Socket: config.Socket, Log: config.Log}, a) })
+	group.Go(func() error { return a.serve(cluster.Run) })
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
 	}
-	control, data, err := listen(config.Listen)
+	return nil
+}
+
+// serve answers peers, and has join keep the agent in its cluster.
+func (a *Agent) serve(join func(context.Context, cluster.Config, cluster.Node) error) error {
+	c := &a.config
+	control, data, err := listen(c.Listen)
 	if err != nil {
-		return fault.New(fault.Invalid, "cannot use --listen %s: %w; give HOST:PORT with PORT and PORT+1 free, or port 0", config.Listen, err)
+		return fault.New(fault.Invalid, "cannot use --listen %s: %w; give HOST:PORT with PORT and PORT+1 free, or port 0", c.Listen, err)
 	}
 	defer control.Close()
 	defer data.Close()
-
-	group.Go(func() error { return snapshot.Serve(life, snapshot.Config{Socket: config.Socket, Log: config.Log}, a) })
-	group.Go(func() error {
-		credentials, records, err := a.connect(life)
-		if err != nil {
-			return err
-		}
-		defer a.peers.Close()
-		group.Go(func() error {
-			transfer.Serve(life, data, credentials, a, config.AttemptDeadline)
-			return nil
-		})
-		hello := config.hello(config.advertised(control), config.advertised(data))
-		a.log.Info("agent started", "domain", config.Domain, "socket", config.Socket, "address", hello.ControlAddress, "dir", config.Dir, "memory", config.Memory)
-		return cluster.Run(life, cluster.Config{Hello: hello, Listener: control, Store: shared, TLS: credentials, Dir: records, Log: config.Log}, a)
-	})
-	err = group.Wait()
-	a.background.Wait()
-	if ctx.Err() != nil {
-		return nil //nolint:nilerr // it was asked to stop
+	credentials, records, err := a.connect(a.ctx)
+	if err != nil {
+		return err
 	}
-	return err
+	defer a.peers.Close()
+	a.background.Go(func() { transfer.Serve(a.ctx, data, credentials, a, c.AttemptDeadline) })
+	hello := c.hello(c.advertised(control), c.advertised(data))
+	a.log.Info("agent started", "domain", c.Domain, "socket", c.Socket, "address", hello.ControlAddress, "dir", c.Dir, "memory", c.Memory)
+	return join(a.ctx, cluster.Config{Hello: hello, Listener: control, Store: a.store, TLS: credentials, Dir: records, Log: a.log}, a)
+}
+
+// close is called once the agent's context has ended.
+func (a *Agent) close() {
+	a.background.Wait()
+	if a.disk != nil {
+		a.disk.Close()
+	}
 }
 
 // listen opens the control port, and the data port after it.
