@@ -26,14 +26,15 @@ type fact struct {
 
 // truth is the record that the promises are checked against.
 type truth struct {
-	facts    []*fact
-	made     map[uint64]bundleCopy
-	callOf   map[uint64]*call
-	domains  map[uint64]map[string]bool // that have held a bundle
-	synced   map[uint64]bool
-	drained  map[string]bool
-	resetAt  time.Time // when a reset was last in doubt
-	restores int
+	facts     []*fact
+	made      map[uint64]bundleCopy
+	callOf    map[uint64]*call
+	domains   map[uint64]map[string]bool // that have held a bundle
+	synced    map[uint64]bool
+	corrupted map[uint64]bool
+	drained   map[string]bool
+	resetAt   time.Time // when a reset was last in doubt
+	restores  int
 }
 
 func (w *world) violate(format string, args ...any) {
@@ -99,6 +100,8 @@ func (w *world) checkEntry(g *group, entry *pb.Entry) {
 		if w.callOf[b.Id] != f.call || len(record.Bundles) != w.size {
 			w.violate("checkpoint %d is not one whole call", f.id)
 		}
+		// Every copy can rot between its verification and the commit.
+		f.excused = f.excused || w.corrupted[b.Id] && !w.heldGood(b.Id)
 		if len(w.domains[b.Id]) < 2 || !w.synced[b.Id] {
 			w.violate("checkpoint %d was committed without two domains and a synced copy", f.id)
 		}
@@ -198,6 +201,10 @@ func (w *world) survey() {
 	}
 }
 
+func (w *world) heldGood(bundle uint64) bool {
+	return slices.ContainsFunc(w.nodes, func(n *node) bool { c, has := n.copies[bundle]; return has && !c.corrupt && c.synced })
+}
+
 // excuse is called after a fault has destroyed data.
 func (w *world) excuse() {
 	stored := w.ledger()
@@ -206,8 +213,7 @@ func (w *world) excuse() {
 		recorded := entry >= 0 || slices.ContainsFunc(w.nodes, func(n *node) bool { return n.records[f.id] != nil })
 		f.excused = f.excused || !recorded && f.logged
 		for _, b := range f.call.bundles {
-			held := slices.ContainsFunc(w.nodes, func(n *node) bool { c, has := n.copies[b]; return has && !c.corrupt && c.synced })
-			f.excused = f.excused || !held && (entry < 0 || !w.goodInStore(ledger.BundleKey(stored.Durable[entry].Dir, b)))
+			f.excused = f.excused || !w.heldGood(b) && (entry < 0 || !w.goodInStore(ledger.BundleKey(stored.Durable[entry].Dir, b)))
 		}
 	}
 }

@@ -69,7 +69,7 @@ func newWorld(seed uint64, log func(string)) *world {
 		answeredAt: map[*run]time.Time{}, unpinned: map[uint64]bool{},
 		truth: truth{
 			made: map[uint64]bundleCopy{}, callOf: map[uint64]*call{}, domains: map[uint64]map[string]bool{},
-			synced: map[uint64]bool{}, drained: map[string]bool{},
+			synced: map[uint64]bool{}, drained: map[string]bool{}, corrupted: map[uint64]bool{},
 		},
 	}
 	domains := 2 + random.IntN(3)
@@ -258,7 +258,7 @@ func (w *world) corrupt(victims []*node) {
 	for _, n := range victims {
 		if ids := slices.Sorted(maps.Keys(n.copies)); len(ids) > 0 {
 			c := n.copies[ids[w.rand.IntN(len(ids))]]
-			c.corrupt = true
+			c.corrupt, w.corrupted[c.bundle.Id] = true, true
 			n.copies[c.bundle.Id] = c
 			w.logf("corrupt a bundle of call %d of %s on %s", c.seq, c.run, n.name)
 		}
