@@ -1,0 +1,82 @@
+package epoch
+
+import (
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/internal/fault"
+	"halyard.example/kedge/internal/ledger"
+	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/store"
+)
+
+var start = time.Unix(0, 0)
+
+func watcher(t *testing.T, dir, allocation string) *Watcher {
+	st, err := store.Open(dir)
+	require.NoError(t, err)
+	t.Cleanup(func() { st.Close() })
+	return &Watcher{Store: st, Hello: &pb.Hello{ControlAddress: allocation + ":1", Allocation: allocation}, Rand: rand.New(rand.NewPCG(rand.Uint64(), 0))}
+}
+
+func look(t *testing.T, w *Watcher, after time.Duration) View {
+	view, err := w.Look(t.Context(), start.Add(after))
+	require.NoError(t, err)
+	return view
+}
+
+func TestALeaseLapsesOnlyWhileItStandsStill(t *testing.T) {
+	dir := t.TempDir()
+	leader, other := watcher(t, dir, "a"), watcher(t, dir, "a")
+	first := look(t, leader, 0)
+	require.NotNil(t, first.Claimed.Catalog)
+	for beat := range uint64(5) {
+		require.NoError(t, ledger.Renew(t.Context(), leader.Store, first.Entry, &pb.Lease{Beat: beat + 1}))
+		require.Nil(t, look(t, other, time.Duration(beat)*time.Hour).Claimed.Catalog)
+	}
+	require.EqualValues(t, 2, look(t, other, 5*time.Hour).Claimed.Epoch())
+	require.ErrorIs(t, ledger.Check(t.Context(), leader.Store, first.Entry), ledger.ErrFenced)
+}
+
+func TestASecondAllocationIsRefusedButACopiedStoreIsFree(t *testing.T) {
+	dir, copied := t.TempDir(), t.TempDir()
+	leader, second := watcher(t, dir, "a"), watcher(t, dir, "b")
+	first := look(t, leader, 0)
+	require.Nil(t, look(t, second, 0).Entry)
+	require.NoError(t, ledger.Renew(t.Context(), leader.Store, first.Entry, &pb.Lease{Beat: 1}))
+	_, err := second.Look(t.Context(), start)
+	require.Equal(t, fault.Denied, fault.CodeOf(err))
+
+	require.NoError(t, os.CopyFS(copied, os.DirFS(dir)))
+	require.EqualValues(t, 2, look(t, watcher(t, copied, "b"), 0).Claimed.Epoch())
+	require.NoError(t, ledger.Check(t.Context(), leader.Store, first.Entry))
+}
+
+func TestSalvageGoesOnPastADestroyedEntryUnderAHigherEpoch(t *testing.T) {
+	dir := t.TempDir()
+	w := watcher(t, dir, "a")
+	look(t, w, 0)
+	look(t, w, 0)
+	require.EqualValues(t, 2, look(t, w, time.Hour).Entry.Epoch)
+	salvaged, err := Salvage(t.Context(), w.Store, w.Rand)
+	require.NoError(t, err)
+	require.False(t, salvaged)
+
+	files, _ := filepath.Glob(filepath.Join(dir, "log", "*02*"))
+	require.Len(t, files, 2)
+	for _, file := range files {
+		require.NoError(t, os.Truncate(file, 0))
+	}
+	w = watcher(t, dir, "a")
+	_, err = w.Look(t.Context(), start)
+	require.ErrorContains(t, err, "kedge recover")
+	salvaged, err = Salvage(t.Context(), w.Store, w.Rand)
+	require.NoError(t, err)
+	require.True(t, salvaged)
+	require.EqualValues(t, 3, look(t, w, 0).Entry.Epoch)
+}
