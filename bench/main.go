@@ -73,7 +73,7 @@ func main() {
 	flags.IntVar(&o.Nodes, "nodes", 8, "simulated nodes, each a failure domain")
 	flags.StringVar(&o.size, "size", "256MiB", "state of each rank")
 	flags.BoolVar(&o.Uneven, "uneven", false, "vary the ranks' state from 0.25 to 1.75 times --size")
-	flags.DurationVar(&o.Interval, "interval", 2*time.Second, "computing time between checkpoints")
+	flags.DurationVar(&o.Interval, "interval", 1500*time.Millisecond, "computing time between checkpoints")
 	flags.IntVar(&o.Repeats, "repeats", 3, "runs of each system")
 	flags.IntVar(&o.Checkpoints, "checkpoints", 2, "costs: intervals measured in each run")
 	flags.IntVar(&o.Intervals, "intervals", 15, "job: its length")

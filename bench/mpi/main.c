@@ -9,7 +9,7 @@
 
 /* A step applies a linear congruential generator this often to each word. The
  * words look random, and their value at any step has a closed form. */
-enum { ROUNDS = 8 };
+enum { ROUNDS = 2 };
 static const uint64_t MULTIPLIER = 6364136223846793005u, INCREMENT = 1442695040888963407u;
 
 /* Libraries allocate their buffers during the first few checkpoints. */
@@ -89,22 +89,28 @@ static void check_every_word(void) {
   require(slowest(step) == step, "the ranks are at different steps");
 }
 
+/* The processor has to finish each word before it starts the next. Steps then take the same time
+ * whatever runs on the core's other thread, which is what lets a slowdown of 1% be seen. */
+static void rewrite(uint64_t *words, size_t count) {
+  uint64_t x = 0, zero = 0;
+  __asm__("" : "+r"(zero));
+  for (size_t i = 0; i < count; i++) {
+    x = words[i] + (x & zero);
+    for (int round = 0; round < ROUNDS; round++) {
+      x = x * MULTIPLIER + INCREMENT;
+      __asm__("" : "+r"(x)); /* or the compiler folds the rounds into one */
+    }
+    words[i] = x;
+  }
+}
+
 /* Returns the time per step. */
 static double advance(int steps) {
   double start = MPI_Wtime();
   for (int n = 0; n < steps; n++) {
     for (int field = 0; field < FIELDS; field++) {
       backend_before_write(field);
-      uint64_t *words = regions[field].ptr;
-      for (size_t i = 0, count = regions[field].bytes / 8; i < count; i++) {
-        uint64_t x = words[i];
-#pragma GCC unroll 8
-        for (int round = 0; round < ROUNDS; round++) {
-          x = x * MULTIPLIER + INCREMENT;
-          __asm__("" : "+r"(x)); /* or the compiler folds the rounds into one */
-        }
-        words[i] = x;
-      }
+      rewrite(regions[field].ptr, regions[field].bytes / 8);
     }
     backend_before_write(FIELDS);
     step++;
