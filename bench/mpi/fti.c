@@ -39,7 +39,8 @@ MPI_Comm backend_open(void) {
 }
 
 void backend_protect(void) {
-  for (int i = 0; i < REGIONS; i++) require(FTI_Protect(i, regions[i].ptr, regions[i].bytes, FTI_CHAR) == FTI_SCES, "FTI_Protect");
+  for (int i = 0; i < REGIONS; i++)
+    require(FTI_Protect(i, regions[i].ptr, regions[i].bytes, FTI_CHAR) == FTI_SCES, "FTI_Protect");
 }
 
 bool backend_restore(void) { return FTI_Status() != 0 && FTI_Recover() == FTI_SCES; }

@@ -82,8 +82,7 @@ static void check_every_word(void) {
   }
   for (int field = 0; field < FIELDS; field++) {
     const uint64_t *words = regions[field].ptr;
-    for (size_t i = 0; i < regions[field].bytes / 8; i++)
-      wrong += words[i] != initial_word(field, i) * multiplier + increment;
+    for (size_t i = 0; i < regions[field].bytes / 8; i++) wrong += words[i] != initial_word(field, i) * multiplier + increment;
   }
   require(wrong == 0, "the state has wrong words");
   require(slowest(step) == step, "the ranks are at different steps");

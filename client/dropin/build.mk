@@ -1,0 +1,11 @@
+# What the drop-in libraries share. Each links its own copy, with the names hidden.
+
+DROPIN_OBJECTS := $(patsubst %.c,$(BUILD)/obj/%.o,$(wildcard client/dropin/*.c))
+
+$(patsubst %.c,$(BUILD)/obj/%.o,$(wildcard client/dropin/*.c client/veloc/*.c client/scr/*.c)): $(BUILD)/obj/%.o: %.c \
+    $(wildcard client/c/kedge*.h client/dropin/*.h client/veloc/*.h client/scr/*.h)
+	@mkdir -p $(@D)
+	$(MPICC) -std=gnu11 -fPIC -Iclient/c -Iclient/dropin $(WARN) $(CPPFLAGS) $(CFLAGS) -c -o $@ $<
+
+LINK_DROPIN = $(MPICC) -shared -Wl,-soname,$(@F) -Wl,--no-undefined -Wl,-rpath,'$$ORIGIN' $(LDFLAGS) -o $@ \
+    $(filter %.o,$^) -L$(BUILD)/lib -lkedge

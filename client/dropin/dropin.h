@@ -1,0 +1,83 @@
+/* What the drop-in libraries for veloc.h and scr.h share. Those interfaces have no
+ * handle and no error text, so the state is global and causes go to stderr. */
+#ifndef DROPIN_H
+#define DROPIN_H
+
+#include <mpi.h>
+#include <stdbool.h>
+
+#include "kedge.h"
+
+#pragma GCC visibility push(hidden)
+
+/* session.c */
+
+extern struct dropin {
+  kedge_t *kedge; /* NULL unless open */
+  MPI_Comm comm;  /* the library's own, or MPI_COMM_NULL for a lone process */
+  int rank;
+  /* The program failed to restart from the job's checkpoint, and cannot be told that from
+   * there being none. If it starts afresh, its checkpoints must not push the real ones out. */
+  bool restart_failed;
+} dropin;
+
+/* Both print a line and return false: the first on this rank, the second on rank 0 only. */
+bool dropin_fail(const char *format, ...) __attribute__((format(printf, 1, 2)));
+bool dropin_tell(const char *format, ...) __attribute__((format(printf, 1, 2)));
+/* Whether code is KEDGE_OK. If not, prints why. */
+bool dropin_ok(int code);
+/* Collective: whether ok holds on every rank. */
+bool dropin_everywhere(bool ok);
+
+bool dropin_open(MPI_Comm comm);
+bool dropin_is_open(void);
+/* Waits until the latest checkpoint has reached level, and closes. */
+bool dropin_close(int level);
+
+/* kedge_probe, passing over checkpoints that turn out to be lost. */
+int dropin_probe(kedge_info_t *info);
+enum capture {
+  COPY_NOW,
+  COPY_LATER, /* the memory is the library's, which calls kedge_before_write */
+  BY_MODE     /* as KEDGE_SNAPSHOT says */
+};
+/* Takes a checkpoint of what is protected. It waits for room, and for the one before. With wait,
+ * or if the one before was not saved, success means saved: two are never lost unnoticed. */
+bool dropin_checkpoint(int64_t step, enum capture capture, bool wait);
+/* Gives up the checkpoint that this rank would have taken, for all ranks. Returns false. */
+bool dropin_skip(const char *why);
+/* Whether the latest checkpoint, if there is one, reaches level. */
+bool dropin_wait(int level);
+
+/* files.c */
+
+/* Creates the directories above path. */
+bool dropin_make_parents(const char *path);
+void dropin_empty_dir(const char *dir);
+bool dropin_copy(const char *from, const char *to);
+/* Syncs a file, or a directory. */
+bool dropin_sync(const char *path);
+/* Syncs the directories above an absolute path. */
+bool dropin_sync_parents(const char *path);
+
+/* settings.c: a key is the name of its environment variable, which overrides the other sources. */
+
+enum source { FROM_CALL, FROM_FILE }; /* the later wins */
+
+/* Collective. Rank 0 reads the file; prefix goes before each of its keys. */
+bool settings_load(const char *path, const char *prefix, bool must_exist);
+/* Applies one line. If it ends in a key with no '=', that key is left in query. */
+enum { SETTING_BYTES = 1024 };
+bool settings_parse(const char *line, const char *prefix, enum source source, char query[SETTING_BYTES]);
+/* NULL if it is not set. */
+const char *settings_peek(const char *key);
+/* The same, and the setting counts as having a meaning here. */
+const char *settings_get(const char *key);
+/* Leave *value alone if the key is not set, and fail if it is malformed. */
+bool settings_number(const char *key, double *value);
+bool settings_flag(const char *key, int *value);
+/* Names, on rank 0, every setting that was never asked for. */
+void settings_report_unused(const char *prefix);
+
+#pragma GCC visibility pop
+#endif

@@ -1,0 +1,52 @@
+#include <limits.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+#include "dataset.h"
+
+static char prefix_dir[SCR_MAX_FILENAME]; /* empty for the root */
+
+static bool too_long(const char *name) {
+  return dropin_fail("the full path of %.200s is over %d bytes; shorten it", name, SCR_MAX_FILENAME - 1);
+}
+
+/* Makes name absolute, without ".", ".." or a last slash. It need not exist. */
+static bool absolute(const char *name, char path[SCR_MAX_FILENAME]) {
+  char result[2 * PATH_MAX] = "", real[PATH_MAX];
+  if (strlen(name) >= SCR_MAX_FILENAME) return too_long(name);
+  if (*name != '/' && !getcwd(result, PATH_MAX)) return dropin_fail("find the working directory: %m");
+  for (const char *part = name; *(part += strspn(part, "/")); part += strcspn(part, "/")) {
+    size_t length = strcspn(part, "/");
+    if (!strcmp(result, "/")) *result = 0;
+    if (length == 2 && !strncmp(part, "..", 2)) {
+      /* After a symbolic link, ".." is the parent of its target. */
+      if (realpath(result, real)) strcpy(result, real);
+      if (strrchr(result, '/')) *strrchr(result, '/') = 0;
+    } else if (length != 1 || *part != '.') {
+      strncat(strcat(result, "/"), part, length);
+    }
+  }
+  if (strlen(result) >= SCR_MAX_FILENAME) return too_long(name);
+  strcpy(path, strcmp(result, "/") ? result : "");
+  return true;
+}
+
+bool set_prefix(const char *dir) { return absolute(dir, prefix_dir); }
+
+const char *prefix(void) { return prefix_dir; }
+
+bool key_of(const char *name, char key[KEY_BYTES]) {
+  char path[SCR_MAX_FILENAME];
+  if (!absolute(name, path)) return false;
+  size_t length = strlen(prefix_dir);
+  bool below = !strncmp(path, prefix_dir, length) && path[length] == '/';
+  snprintf(key, KEY_BYTES, "%s%s", below ? "prefix" : "root", path + (below ? length : 0));
+  return true;
+}
+
+bool own_path(const char *key, char path[SCR_MAX_FILENAME]) {
+  const char *rest = key + strcspn(key, "/");
+  return snprintf(path, SCR_MAX_FILENAME, "%s%s", *key == 'p' ? prefix_dir : "", rest) < SCR_MAX_FILENAME || too_long(rest);
+}

@@ -1,0 +1,6 @@
+! The constants of scr.h, for fixed-form and free-form Fortran.
+      INTEGER, PARAMETER :: SCR_SUCCESS = 0
+      INTEGER, PARAMETER :: SCR_MAX_FILENAME = 1024
+      INTEGER, PARAMETER :: SCR_FLAG_NONE = 0
+      INTEGER, PARAMETER :: SCR_FLAG_CHECKPOINT = 1
+      INTEGER, PARAMETER :: SCR_FLAG_OUTPUT = 2

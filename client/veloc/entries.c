@@ -1,0 +1,114 @@
+#include "entries.h"
+
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+
+static struct entries protected;
+
+bool entries_add(struct entries *list, struct entry entry) {
+  /* The capacity is the power of two at or above count. */
+  if ((list->count & (list->count - 1)) == 0) {
+    struct entry *grown = reallocarray(list->at, list->count ? 2 * list->count : 1, sizeof entry);
+    if (!grown) return dropin_fail("out of memory");
+    list->at = grown;
+  }
+  list->at[list->count++] = entry;
+  return true;
+}
+
+void entries_clear(struct entries *list) {
+  free(list->at);
+  *list = (struct entries){0};
+}
+
+struct entry region_entry(const char *name, int id, void *ptr, size_t bytes) {
+  struct entry entry = {.ptr = ptr, .bytes = bytes, .id = id};
+  snprintf(entry.name, sizeof entry.name, "%s:%d", name, id);
+  return entry;
+}
+
+struct entry file_entry(const char *name) {
+  struct entry entry = {0};
+  snprintf(entry.name, sizeof entry.name, "%s:file", name);
+  return entry;
+}
+
+/* Lists seldom change between checkpoints, so the search starts where the name was last time. */
+static const struct entry *find(const struct entries *list, const char *name, size_t hint) {
+  for (size_t i = 0; i < list->count; i++) {
+    const struct entry *entry = &list->at[(hint + i) % list->count];
+    if (!strcmp(entry->name, name)) return entry;
+  }
+  return NULL;
+}
+
+static bool contains(const struct entries *list, const struct entry *entry, size_t hint) {
+  const struct entry *found = find(list, entry->name, hint);
+  return found && found->ptr == entry->ptr && found->bytes == entry->bytes;
+}
+
+int entries_protect(const struct entries *list) {
+  /* Regions that swap places would overlap if they moved one at a time. */
+  for (size_t i = 0; i < protected.count; i++)
+    if (!contains(list, &protected.at[i], i)) kedge_unprotect(dropin.kedge, protected.at[i].name);
+  struct entries now = {0};
+  int code = KEDGE_OK;
+  for (size_t i = 0; i < list->count; i++) {
+    const struct entry *entry = &list->at[i];
+    bool kept = contains(&protected, entry, i);
+    if (!kept && (code || (code = kedge_protect(dropin.kedge, entry->name, entry->ptr, entry->bytes)))) continue;
+    if (entries_add(&now, *entry)) continue;
+    kedge_unprotect(dropin.kedge, entry->name);
+    code = KEDGE_ESYSTEM;
+  }
+  entries_clear(&protected);
+  protected = now;
+  return code;
+}
+
+static int by_address(const void *a, const void *b) {
+  uintptr_t x = (uintptr_t)((const struct entry *)a)->ptr, y = (uintptr_t)((const struct entry *)b)->ptr;
+  return (x > y) - (x < y);
+}
+
+bool entries_overlap(struct entries *list) {
+  if (list->count > 1) qsort(list->at, list->count, sizeof *list->at, by_address);
+  uintptr_t end = 0;
+  for (const struct entry *e = list->at; e < list->at + list->count; e++) {
+    if (e->bytes == 0) continue;
+    if ((uintptr_t)e->ptr < end) return true;
+    end = (uintptr_t)e->ptr + e->bytes;
+  }
+  return false;
+}
+
+void copies_free(struct entries *list) {
+  if (list->count > 0) entries_protect(&(struct entries){0});
+  for (size_t i = 0; i < list->count; i++) munmap(list->at[i].ptr, list->at[i].bytes + 1);
+  entries_clear(list);
+}
+
+bool copies_reserve(struct entries *list, const struct entries *model) {
+  bool fits = list->count == model->count;
+  for (size_t i = 0; fits && i < list->count; i++) fits = list->at[i].bytes == model->at[i].bytes;
+  if (fits)
+    kedge_before_write(dropin.kedge, NULL);
+  else
+    copies_free(list);
+  for (size_t i = 0; i < model->count; i++) {
+    struct entry copy = model->at[i];
+    if (fits) {
+      copy.ptr = list->at[i].ptr;
+      list->at[i] = copy;
+      continue;
+    }
+    /* One byte more, since a region may be empty and a mapping may not. */
+    copy.ptr = mmap(NULL, copy.bytes + 1, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (copy.ptr == MAP_FAILED) return dropin_fail("no memory for a copy of the %zu bytes of %s", copy.bytes, copy.name);
+    madvise(copy.ptr, copy.bytes, MADV_HUGEPAGE);
+    if (!entries_add(list, copy)) return false;
+  }
+  return true;
+}

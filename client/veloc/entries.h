@@ -1,0 +1,53 @@
+/* How VeloC's names, versions and regions lie in a Kedge checkpoint. A rank's entries are
+ *
+ *   NAME:ID                   a region
+ *   NAME:file                 the routed file
+ *   NAME:veloc1@VERSION/RANK  one byte, so that a probe finds the version without a restore
+ *
+ * Kedge restores only the newest checkpoint, so each one also carries the latest version of every other name. */
+#ifndef VELOC_ENTRIES_H
+#define VELOC_ENTRIES_H
+
+#include "dropin.h"
+
+#pragma GCC visibility push(hidden)
+
+enum { NAME_BYTES = 128, ENTRY_BYTES = NAME_BYTES + 32 };
+
+struct entry {
+  char name[ENTRY_BYTES];
+  void *ptr;
+  size_t bytes;
+  int id; /* of a region */
+};
+
+struct entries {
+  struct entry *at;
+  size_t count;
+};
+
+bool entries_add(struct entries *list, struct entry entry);
+void entries_clear(struct entries *list);
+struct entry region_entry(const char *name, int id, void *ptr, size_t bytes);
+struct entry file_entry(const char *name);
+
+/* Sets list to entries like those of model, in memory that the library owns and does not clear. */
+bool copies_reserve(struct entries *list, const struct entries *model);
+void copies_free(struct entries *list);
+
+/* Makes list, and nothing else, the regions that Kedge protects. Returns a KEDGE_ code. */
+int entries_protect(const struct entries *list);
+/* VeloC allows regions to overlap, and Kedge does not. This sorts the list by address. */
+bool entries_overlap(struct entries *list);
+
+/* Finds out what the job has saved, and fails if a process with this id cannot use it. */
+bool saved_open(unsigned id);
+void saved_close(void);
+/* Probes. Returns KEDGE_OK with the version of name and, unless it is NULL, its regions; KEDGE_NONE; or an error. */
+int saved_find(const char *name, int *version, struct entries *regions);
+/* Comes before each checkpoint, on every rank: fetches the other names, if it does not hold them already. */
+bool saved_carry_others(const char *name);
+bool saved_commit(const char *name, int version, const struct entries *regions, enum capture capture, bool wait);
+
+#pragma GCC visibility pop
+#endif

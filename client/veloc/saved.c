@@ -1,0 +1,129 @@
+#define _GNU_SOURCE
+#include <limits.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include "entries.h"
+
+static unsigned own_id;
+
+/* Every name but carried_for is in carried (a file's id is a memfd), as the newest checkpoint has it. */
+static struct entries carried, carried_files;
+static char carried_for[NAME_BYTES];
+static bool job_is_empty;
+
+/* Returns what follows "NAME:" in entry, or NULL. */
+static const char *after_name(const char *entry, const char *name) {
+  size_t length = strlen(name);
+  return !strncmp(entry, name, length) && entry[length] == ':' ? entry + length + 1 : NULL;
+}
+
+static bool saved_entry(size_t index, struct entry *entry, int *is_file) {
+  const char *name;
+  *entry = (struct entry){0};
+  if (kedge_saved_entry(dropin.kedge, index, &name, &entry->bytes, is_file) != KEDGE_OK) return false;
+  snprintf(entry->name, sizeof entry->name, "%s", name);
+  return true;
+}
+
+bool saved_open(unsigned id) {
+  own_id = id;
+  int code = dropin_probe(NULL), is_file, names = 0;
+  job_is_empty = code == KEDGE_NONE;
+  if (code != KEDGE_OK) return job_is_empty;
+  struct entry entry;
+  for (size_t i = 0; saved_entry(i, &entry, &is_file); i++) {
+    char name[NAME_BYTES];
+    unsigned saved_id;
+    if (sscanf(entry.name, "%127[^:]:veloc1@%*d/%u", name, &saved_id) != 2) continue;
+    if (saved_id != id)
+      return dropin_fail("this rank saved its checkpoint with the id %u, and now has %u; give each rank the id that it had",
+                         saved_id, id);
+    strcpy(carried_for, names++ ? "" : name);
+  }
+  return names > 0 ||
+         dropin_tell(
+             "the job's checkpoint was not written through veloc.h; use another store, or clear this one with `kedge reset`");
+}
+
+void saved_close(void) {
+  entries_protect(&(struct entries){0});
+  copies_free(&carried);
+  for (size_t i = 0; i < carried_files.count; i++) close(carried_files.at[i].id);
+  entries_clear(&carried_files);
+  *carried_for = 0;
+}
+
+int saved_find(const char *name, int *version, struct entries *regions) {
+  /* A probe must not overtake this run's own checkpoint. */
+  dropin_wait(KEDGE_SAVED);
+  int code = dropin_probe(NULL), is_file;
+  if (code != KEDGE_OK) return code;
+  code = KEDGE_NONE;
+  struct entry entry;
+  for (size_t i = 0; saved_entry(i, &entry, &is_file); i++) {
+    const char *rest = after_name(entry.name, name);
+    if (rest && sscanf(rest, "veloc1@%d", version) == 1) code = KEDGE_OK;
+    if (rest && regions && sscanf(rest, "%d", &entry.id) == 1 && !entries_add(regions, entry)) return KEDGE_ESYSTEM;
+  }
+  return code;
+}
+
+static bool copy_carried_file(const struct entry *file, bool into_checkpoint) {
+  char held[32], path[PATH_MAX];
+  snprintf(held, sizeof held, "/proc/self/fd/%d", file->id);
+  if (into_checkpoint) return dropin_ok(kedge_write_path(dropin.kedge, file->name, path, sizeof path)) && dropin_copy(held, path);
+  return dropin_ok(kedge_read_path(dropin.kedge, file->name, path, sizeof path)) && dropin_copy(path, held);
+}
+
+/* The program's memory has moved on, and its last vote may have failed on another rank, so only
+ * the saved checkpoint knows what the other names hold. */
+static int fetch_others(const char *name) {
+  saved_close();
+  int code = dropin_probe(NULL), is_file;
+  if (code != KEDGE_OK) return code;
+  struct entries others = {0};
+  struct entry entry;
+  bool ok = true;
+  for (size_t i = 0; ok && saved_entry(i, &entry, &is_file); i++) {
+    if (after_name(entry.name, name)) continue;
+    if (is_file) ok = (entry.id = memfd_create(entry.name, MFD_CLOEXEC)) >= 0 || dropin_fail("hold %s in memory: %m", entry.name);
+    ok = ok && entries_add(is_file ? &carried_files : &others, entry);
+  }
+  ok = ok && copies_reserve(&carried, &others) && dropin_ok(entries_protect(&carried));
+  entries_clear(&others);
+  /* Even after a failure here, since the other ranks wait for this one. */
+  if (!dropin_ok(code = kedge_restore(dropin.kedge, NULL))) return code;
+  for (size_t i = 0; ok && i < carried_files.count; i++) ok = copy_carried_file(&carried_files.at[i], false);
+  return ok ? KEDGE_OK : KEDGE_ESYSTEM;
+}
+
+bool saved_carry_others(const char *name) {
+  if (!job_is_empty && strcmp(carried_for, name)) {
+    dropin_wait(KEDGE_SAVED);
+    int code;
+    while ((code = fetch_others(name)) == KEDGE_ELOST) continue;
+    if (!dropin_everywhere(code >= 0)) return false;
+  }
+  job_is_empty = false;
+  strcpy(carried_for, name);
+  return true;
+}
+
+bool saved_commit(const char *name, int version, const struct entries *regions, enum capture capture, bool wait) {
+  static char byte;
+  struct entry marker = {.ptr = &byte, .bytes = 1};
+  snprintf(marker.name, sizeof marker.name, "%s:veloc1@%d/%u", name, version, own_id);
+
+  struct entries all = {0};
+  bool ok = true;
+  for (size_t i = 0; ok && i < regions->count; i++) ok = entries_add(&all, regions->at[i]);
+  for (size_t i = 0; ok && i < carried.count; i++) ok = entries_add(&all, carried.at[i]);
+  for (size_t i = 0; ok && i < carried_files.count; i++) ok = copy_carried_file(&carried_files.at[i], true);
+  ok = ok && entries_add(&all, marker) && dropin_ok(entries_protect(&all));
+  entries_clear(&all);
+  return ok ? dropin_checkpoint(version, capture, wait)
+            : dropin_skip("a rank could not gather its regions; see the job's output");
+}

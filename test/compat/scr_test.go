@@ -1,0 +1,54 @@
+package compat_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/internal/pb"
+)
+
+func TestSCR(t *testing.T) {
+	t.Parallel()
+	program := compile(t, "test/compat/testdata/scr.c", "scr")
+
+	t.Run("votes, output and restarts", func(t *testing.T) {
+		t.Parallel()
+		j := newJob(t, program)
+		j.run("save_then_vote_against")
+		j.loseNode()
+		j.run("restart_from_day_three")
+		require.Contains(t, j.run("start_afresh_after_a_bad_restart"), "kedge rollback")
+		require.Contains(t, j.run("ask_for_an_older_one"), "first was asked for")
+		require.Contains(t, j.run("read_a_neighbours_file"), "SCR_GLOBAL_RESTART=1")
+	})
+
+	for name, env := range map[string][]string{"by default": nil, "though cached": {"SCR_CACHE_BYPASS=0"}} {
+		t.Run("a shared file "+name, func(t *testing.T) {
+			t.Parallel()
+			j := newJob(t, program, env...)
+			j.run("share_a_file")
+			j.run("restart_from_a_shared_file")
+		})
+	}
+
+	t.Run("config and halt", func(t *testing.T) {
+		t.Parallel()
+		j := newJob(t, program, "JOB=42")
+		j.write(".scrconf", "# site\r\n scr_checkpoint_interval = 3 # calls\r\n\r\nSCR_CACHE_BASE=/ssd/$JOB/${JOB}\r\nSTORE=/ssd  GROUP = NODE\tCOUNT=3\r\n")
+		output := j.run("configure")
+		require.Equal(t, 1, strings.Count(output, "no effect"))
+		require.Contains(t, output, "checkpoints: CKPT SCR_JOB_NAME SCR_CACHE_BASE STORE\n")
+
+		j.write(".scrconf", "SCR_CHECKPOINT_SECONDS=5 minutes\n")
+		require.Contains(t, j.run("init_fails"), "with no unit")
+
+		j.write(".scrconf", "")
+		exit := j.startUntil(1, "run_until_halted")
+		_, err := j.Do(t.Context(), &pb.Command{Verb: pb.Command_HALT})
+		require.NoError(t, err)
+		require.NoError(t, <-exit)
+		require.EqualValues(t, 2, j.newestStep())
+	})
+}

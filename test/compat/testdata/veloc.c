@@ -1,0 +1,191 @@
+#include <veloc.h>
+
+#include "scenario.h"
+
+#define OK(call) EXPECT((call) == VELOC_SUCCESS)
+#define FAILS(call) EXPECT((call) == VELOC_FAILURE)
+
+enum { WORDS = 3 << 20 };
+static int small, *large;
+
+static void fill(int value) {
+  small = value + rank;
+  for (int i = 0; i < WORDS; i++) large[i] = small ^ i;
+}
+
+static bool large_holds(int value) {
+  for (int i = 0; i < WORDS; i++)
+    if (large[i] != ((value + rank) ^ i)) return false;
+  return true;
+}
+
+static void init(void) {
+  OK(VELOC_Init(MPI_COMM_WORLD, argument));
+  large = calloc(WORDS, sizeof *large);
+  OK(VELOC_Mem_protect(0, &small, 1, sizeof small));
+  OK(VELOC_Mem_protect(-7, large, WORDS, sizeof *large));
+}
+
+static void save_five_and_free(void) {
+  init();
+  FAILS(VELOC_Restart_test("ocean", 0));
+  fill(5);
+  OK(VELOC_Checkpoint("ocean", 5));
+  free(large);
+  OK(VELOC_Finalize(1));
+}
+
+static void expect_five(void) {
+  init();
+  EXPECT(VELOC_Restart_test("ocean", 0) == 5 && VELOC_Restart_test("ocean", 9) == 5);
+  OK(VELOC_Restart("ocean", 5));
+  EXPECT(small == 5 + rank && large_holds(5));
+  OK(VELOC_Finalize(0));
+}
+
+static void vote_against_six(void) {
+  init();
+  fill(6);
+  OK(VELOC_Checkpoint_begin("ocean", 6));
+  OK(VELOC_Checkpoint_mem());
+  VELOC_Checkpoint_end(rank != size - 1);
+  FAILS(VELOC_Checkpoint_wait());
+  FAILS(VELOC_Finalize(1));
+}
+
+static void start_afresh_after_asking_for_four(void) {
+  init();
+  FAILS(VELOC_Restart_test("ocean", 4));
+  FAILS(VELOC_Checkpoint("ocean", 1));
+  FAILS(VELOC_Finalize(0));
+}
+
+static void start_afresh_after_one_rank_has_no_room(void) {
+  init();
+  if (rank == 1) OK(VELOC_Mem_protect(-7, large, 1, 1));
+  FAILS(VELOC_Restart("ocean", 5));
+  FAILS(VELOC_Checkpoint("ocean", 1));
+  FAILS(VELOC_Finalize(0));
+}
+
+static void misuse(void) {
+  char path[VELOC_MAX_NAME], too_long[200];
+  FAILS(VELOC_Checkpoint("ocean", 1));
+  FAILS(VELOC_Finalize(0));
+  init();
+  FAILS(VELOC_Init(MPI_COMM_WORLD, ""));
+  snprintf(too_long, sizeof too_long, "%0199d", 1);
+  FAILS(VELOC_Checkpoint(too_long, 1));
+  FAILS(VELOC_Checkpoint("a/b", 1));
+  FAILS(VELOC_Checkpoint(NULL, 1));
+  FAILS(VELOC_Checkpoint("ocean", -1));
+  FAILS(VELOC_Checkpoint_mem());
+  FAILS(VELOC_Checkpoint_end(1));
+  FAILS(VELOC_Route_file("x", path));
+  FAILS(VELOC_Restart("nothing", 1));
+  FAILS(VELOC_Mem_protect(1, &small, (size_t)-1, 8));
+  FAILS(VELOC_Mem_unprotect(99));
+  OK(VELOC_Finalize(1));
+}
+
+static void save_three_names(void) {
+  static int ice;
+  char path[VELOC_MAX_NAME];
+  init();
+  OK(VELOC_Region_protect(0, &ice, 1, sizeof ice, "ice"));
+  for (int version = 1; version <= 2; version++) {
+    OK(VELOC_Checkpoint_begin("log", 30 + version));
+    OK(VELOC_Route_file("written.dat", path));
+    write_number(path, 30 + version + rank);
+    OK(VELOC_Checkpoint_end(1));
+
+    fill(10 + version);
+    OK(VELOC_Checkpoint_begin("ocean", 10 + version));
+    OK(VELOC_Checkpoint_selective(VELOC_CKPT_REST, (int[]){0}, 1));
+    fill(0); /* the regions were taken by the call above */
+    OK(VELOC_Checkpoint_end(1));
+
+    ice = 20 + version + rank;
+    OK(VELOC_Checkpoint("ice", 20 + version));
+  }
+  OK(VELOC_Finalize(1));
+}
+
+/* A run that knows nothing of the other names must keep them too. */
+static void save_ice_alone(void) {
+  init();
+  fill(23);
+  OK(VELOC_Mem_unprotect(-7));
+  OK(VELOC_Checkpoint("ice", 23));
+  OK(VELOC_Checkpoint_wait());
+  OK(VELOC_Checkpoint_finished());
+  OK(VELOC_Finalize(0));
+}
+
+static void expect_three_names(void) {
+  char path[VELOC_MAX_NAME];
+  init();
+  EXPECT(VELOC_Restart_test("ocean", 0) == 12 && VELOC_Restart_test("ice", 0) == 23 && VELOC_Restart_test("log", 0) == 32);
+  OK(VELOC_Restart("ice", 23));
+  EXPECT(small == 23 + rank);
+
+  OK(VELOC_Restart_begin("ocean", 12));
+  EXPECT(VELOC_Recover_size(-7) == WORDS * sizeof *large && VELOC_Recover_size(0) == 0);
+  OK(VELOC_Recover_selective(VELOC_RECOVER_SOME, (int[]){0}, 1));
+  EXPECT(!large_holds(12));
+  if (rank > 0) OK(VELOC_Recover_mem()); /* not collective */
+  EXPECT(large_holds(12) == (rank > 0) && small == 23 + rank);
+  OK(VELOC_Restart_end(1));
+
+  OK(VELOC_Restart_begin("log", 32));
+  OK(VELOC_Route_file("another-name.dat", path));
+  EXPECT(read_number(path) == 32 + rank);
+  OK(VELOC_Restart_end(1));
+  OK(VELOC_Finalize(0));
+}
+
+static void alone(void) {
+  OK(VELOC_Init_single(100 + rank, ""));
+  OK(VELOC_Mem_protect(0, &small, 1, sizeof small));
+  int version = VELOC_Restart_test("alone", 0);
+  if (version > 0) OK(VELOC_Restart("alone", version));
+  EXPECT(small == atoi(argument));
+  small++;
+  OK(VELOC_Checkpoint("alone", small));
+  OK(VELOC_Finalize(0));
+}
+
+static void swap_and_overlap(void) {
+  int pair[2] = {1, 2};
+  OK(VELOC_Init(MPI_COMM_WORLD, ""));
+  for (int first = 0; first < 2; first++) {
+    OK(VELOC_Mem_protect(0, &pair[first], 1, sizeof *pair));
+    OK(VELOC_Mem_protect(1, &pair[!first], 1, sizeof *pair));
+    OK(VELOC_Checkpoint("pair", first));
+  }
+  OK(VELOC_Mem_protect(2, pair, 2, sizeof *pair));
+  OK(VELOC_Checkpoint("pair", 2));
+  pair[0] = pair[1] = 0;
+  OK(VELOC_Restart("pair", 2));
+  EXPECT(pair[0] == 1 && pair[1] == 2);
+  OK(VELOC_Finalize(1));
+}
+
+static void init_fails(void) { FAILS(VELOC_Init(MPI_COMM_WORLD, argument)); }
+
+int main(int argc, char **argv) {
+  static const struct scenario all[] = {SCENARIO(save_five_and_free),
+                                        SCENARIO(expect_five),
+                                        SCENARIO(vote_against_six),
+                                        SCENARIO(start_afresh_after_asking_for_four),
+                                        SCENARIO(start_afresh_after_one_rank_has_no_room),
+                                        SCENARIO(misuse),
+                                        SCENARIO(save_three_names),
+                                        SCENARIO(save_ice_alone),
+                                        SCENARIO(expect_three_names),
+                                        SCENARIO(alone),
+                                        SCENARIO(swap_and_overlap),
+                                        SCENARIO(init_fails),
+                                        {0}};
+  return play(all, argc, argv);
+}
