@@ -6,10 +6,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"os"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -104,7 +106,7 @@ func (o *options) check() (err error) {
 	if o.Failures < 0 || o.Failures > o.Intervals-2 {
 		return errors.New("--failures must be from 0 to --intervals minus 2")
 	}
-	for _, path := range []*string{&o.disk, &o.memory, o.prefixes["kedge"], o.prefixes["veloc"], o.prefixes["scr"], o.prefixes["fti"]} {
+	for _, path := range append(slices.Collect(maps.Values(o.prefixes)), &o.disk, &o.memory) {
 		if *path == "" {
 			continue
 		}
