@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"slices"
@@ -24,25 +25,24 @@ func (t *task) drain(ctx context.Context, key string) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	body, pipe := io.Pipe()
-	failure := make(chan error, 1)
+	var cause error
+	encoded := make(chan struct{})
 	go func() {
-		err := t.encode(ctx, &pacedWriter{ctx, t, pipe})
-		failure <- err
-		pipe.CloseWithError(err)
+		cause = t.encode(ctx, &pacedWriter{ctx, t, pipe})
+		close(encoded)
+		pipe.CloseWithError(cause)
 	}()
 	err := t.a.store.Put(ctx, key, body)
 	select {
-	case cause := <-failure:
+	case <-encoded:
 		// The store may not keep the meaning of an error in the body.
-		if cause != nil {
-			return cause
-		}
+		return cmp.Or(cause, err)
 	default:
 		cancel()
 		body.Close()
-		<-failure
+		<-encoded
+		return err
 	}
-	return err
 }
 
 func (t *task) encode(ctx context.Context, w io.Writer) error {

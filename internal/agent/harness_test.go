@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/internal/bundle"
@@ -71,7 +72,9 @@ func (s *site) start(name string, changes ...func(*Config)) *node {
 	}()
 	n := &node{Agent: a, stop: sync.OnceFunc(func() {
 		cancel()
-		<-ended
+		if err := <-ended; err != nil {
+			assert.ErrorIs(s.t, err, context.Canceled)
+		}
 		a.close()
 	})}
 	select {

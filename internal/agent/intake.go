@@ -160,7 +160,7 @@ func (in *intake) accept(c transfer.Chunk, data []byte, done func()) {
 		defer in.busy.Done()
 		defer done()
 		if in.writable() == nil {
-			in.noteDisk(in.file.Write(c.Ref, data))
+			_ = in.noteDisk(in.file.Write(c.Ref, data))
 			in.written.Add(int64(len(data)))
 		}
 	})

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,8 +18,8 @@ const Block = 4096
 func Round(bytes int64) int64 { return max(Block, (bytes+Block-1)/Block*Block) }
 
 const (
-	touchBytes   = 8 << 20
-	touchWorkers = 8
+	hugePage     = 2 << 20
+	touchWorkers = 4
 )
 
 // slab is one memfd. The pool's lock guards all fields.
@@ -28,6 +29,7 @@ type slab struct {
 	// data or key.
 	moving  sync.RWMutex
 	data    []byte
+	unmap   func()
 	id      uint64 // changes with the size, so that a rank maps it afresh
 	touched *touching
 
@@ -42,27 +44,23 @@ type slab struct {
 type touching struct {
 	done chan struct{}
 	err  error
-	from int64 // pages below this were allocated before
 }
 
-func (t *touching) ended() bool {
+func (t *touching) failed() bool {
 	select {
 	case <-t.done:
-		return true
+		return t.err != nil
 	default:
 		return false
 	}
 }
-
-func (t *touching) succeeded() bool { return t.ended() && t.err == nil }
-func (t *touching) failed() bool    { return t.ended() && t.err != nil }
 
 func newSlab() (*slab, error) {
 	fd, err := unix.MemfdCreate("kedge", unix.MFD_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("create a buffer: %w", err)
 	}
-	return &slab{fd: fd}, nil
+	return &slab{fd: fd, unmap: func() {}}, nil
 }
 
 func (s *slab) size() int64 { return int64(len(s.data)) }
@@ -71,44 +69,48 @@ func (s *slab) size() int64 { return int64(len(s.data)) }
 func (s *slab) resize(size int64, id uint64) error {
 	s.moving.Lock()
 	defer s.moving.Unlock()
-	var data []byte
-	err := unix.Ftruncate(s.fd, size)
-	switch {
-	case err != nil:
-	case s.data == nil:
-		data, err = unix.Mmap(s.fd, 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-	default:
-		data, err = unix.Mremap(s.data, int(size), unix.MREMAP_MAYMOVE)
-	}
+	data, unmap, err := mapAligned(s.fd, size)
 	if err != nil {
-		return fmt.Errorf("map a buffer of %d bytes: %w", size, err)
+		return err
 	}
-	t := &touching{done: make(chan struct{})}
-	if s.touched != nil {
-		t.from = s.touched.from
-		if s.touched.succeeded() {
-			t.from = s.size()
-		}
+	if err := unix.Ftruncate(s.fd, size); err != nil {
+		unmap()
+		return fmt.Errorf("size a buffer of %d bytes: %w", size, err)
 	}
-	t.from = min(t.from, size)
-	s.data, s.id, s.touched = data, id, t
-	go s.touch(t, size)
+	s.unmap()
+	s.data, s.unmap, s.id, s.touched = data, unmap, id, &touching{done: make(chan struct{})}
+	go s.touch(s.touched, size)
 	return nil
+}
+
+// mapAligned maps a memfd at an address where huge pages can back it.
+func mapAligned(fd int, size int64) (data []byte, unmap func(), err error) {
+	span, err := unix.Mmap(-1, 0, int(size+hugePage), unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
+	if err != nil {
+		return nil, nil, fmt.Errorf("map a buffer of %d bytes: %w", size, err)
+	}
+	unmap = func() { _ = unix.Munmap(span) }
+	data = span[-uintptr(unsafe.Pointer(&span[0]))%hugePage:][:size:size]
+	_, err = unix.MmapPtr(fd, 0, unsafe.Pointer(&data[0]), uintptr(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_FIXED)
+	if err != nil {
+		unmap()
+		return nil, nil, fmt.Errorf("map a buffer of %d bytes: %w", size, err)
+	}
+	return data, unmap, nil
 }
 
 func (s *slab) touch(t *touching, size int64) {
 	var next atomic.Int64
-	next.Store(t.from)
 	var group sync.WaitGroup
-	errs := make([]error, min(touchWorkers, runtime.GOMAXPROCS(0), int((size-t.from)/touchBytes)+1))
+	errs := make([]error, min(touchWorkers, runtime.GOMAXPROCS(0), int(size/hugePage)+1))
 	for i := range errs {
 		group.Go(func() {
 			for errs[i] == nil {
-				offset := next.Add(touchBytes) - touchBytes
+				offset := next.Add(hugePage) - hugePage
 				if offset >= size {
 					return
 				}
-				errs[i] = s.touchPiece(t, offset, min(size, offset+touchBytes))
+				errs[i] = s.touchPiece(t, offset, min(size, offset+hugePage))
 			}
 		})
 	}
@@ -124,6 +126,12 @@ func (s *slab) touchPiece(t *touching, from, to int64) error {
 	defer s.moving.RUnlock()
 	if s.touched != t {
 		return errMoved
+	}
+	// A collapse needs one page to start from, and works even where shared memory
+	// gets no huge pages by itself. If it fails, small pages do.
+	if to-from == hugePage {
+		_ = unix.Madvise(s.data[from:from+Block], unix.MADV_POPULATE_WRITE)
+		_ = unix.Madvise(s.data[from:to], unix.MADV_COLLAPSE)
 	}
 	err := unix.Madvise(s.data[from:to], unix.MADV_POPULATE_WRITE)
 	if errors.Is(err, unix.EINVAL) { // before Linux 5.14
@@ -148,7 +156,7 @@ func (s *slab) label(key Key, whole bool) {
 func (s *slab) close() {
 	s.moving.Lock()
 	defer s.moving.Unlock()
-	_ = unix.Munmap(s.data)
+	s.unmap()
 	_ = unix.Ftruncate(s.fd, 0)
 	_ = unix.Close(s.fd)
 	s.data, s.touched, s.key = nil, nil, Key{}
