@@ -1,0 +1,231 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"halyard.example/kedge/client"
+	"halyard.example/kedge/internal/fault"
+	"halyard.example/kedge/internal/lab/history"
+)
+
+// Rank is a recording rank: a small simulation that writes every call and answer
+// to a history. It needs nothing from other ranks but the same Run, Size, Bytes and Pace.
+type Rank struct {
+	History      string // the file to append to
+	Run          string
+	Rank, Size   int
+	Node, Domain string
+	Socket       string
+	Mode         string        // cow, deferred, copy or auto; mixed takes the last three by turns
+	Bytes        int64         // the mean size of a shard
+	Even         bool          // every shard has that size
+	Steps        int64         // to take in this run; negative for no end
+	Pace         time.Duration // between checkpoints; with 0, each waits for the last one's outcome
+	PinEvery     int64         // steps; 0 for never
+	WrongStep    bool          // every third checkpoint names a step that the other ranks do not
+	Patience     time.Duration // for the agent to appear, and for a checkpoint that is waited for
+}
+
+// What a rank prints besides history.Op names. Each line is a word, an ID, a step and perhaps a remark.
+const calling = "calling"
+
+type recordingRank struct {
+	Rank
+	out      io.Writer
+	record   *history.Recorder
+	kedge    *client.Client
+	model    *model
+	reported map[history.Op]uint64
+}
+
+// Main restores the newest checkpoint, if any, and steps on from it until Steps
+// are done, ctx ends or a newer run takes over.
+func (cfg Rank) Main(ctx context.Context, out io.Writer) (err error) {
+	if cfg.Run == "" || cfg.Rank < 0 || cfg.Rank >= cfg.Size {
+		return fault.New(fault.Invalid, "a rank needs --run, and a --rank from 0 to below --size")
+	}
+	r := &recordingRank{Rank: cfg, out: out, reported: map[history.Op]uint64{}}
+	if r.record, err = history.Append(cfg.History); err != nil {
+		return err
+	}
+	done := make(chan error, 1)
+	go func() { done <- r.live() }()
+	select {
+	case err = <-done:
+	case <-ctx.Done(): // a call may hang, and the record must show for how long
+	}
+	r.record.Note(r.result(r.event(history.Exit), err))
+	return errors.Join(err, r.record.Close())
+}
+
+func (r *recordingRank) live() (err error) {
+	bytes := r.Bytes
+	if !r.Even {
+		bytes = shardBytes(bytes, r.Rank.Rank)
+	}
+	if r.model, err = newModel(r.Rank.Rank, bytes); err != nil {
+		return err
+	}
+	if r.Mode == "mixed" {
+		r.Mode = [...]string{"auto", "deferred", "copy"}[r.Rank.Rank%3]
+	}
+	if err := r.open(); err != nil {
+		return fmt.Errorf("open: %w", err)
+	}
+	err = errors.Join(r.kedge.Protect("field", r.model.field), r.kedge.Protect("halo", r.model.halo), r.kedge.Protect("stamp", r.model.stamp))
+	if err != nil {
+		return err
+	}
+	from, err := r.restore()
+	if err != nil {
+		return fmt.Errorf("restore: %w", err)
+	}
+	r.model.sign(r.Run)
+	r.model.advance(from.Step + 1)
+
+	// Ranks keep together by the clock, from a moment that they share: the end of
+	// the restore, or else the outcome of the first checkpoint.
+	due := time.Now()
+	step := from.Step + 1
+	for ; r.Steps < 0 || step <= from.Step+r.Steps; step++ {
+		waits := r.Pace == 0 || step == 1 || step == from.Step+r.Steps
+		if due = due.Add(r.Pace); waits {
+			due = time.Now().Add(r.Patience)
+		}
+		if err := r.checkpoint(step, due); err != nil {
+			return err
+		}
+		if waits {
+			due = time.Now()
+		}
+		time.Sleep(time.Until(due))
+	}
+	final := r.event(history.Final)
+	final.Step, final.Digest = step, r.model.state()
+	r.record.Note(final)
+	r.say(history.Final, client.Info{Step: step}, final.Digest)
+	return r.kedge.Close()
+}
+
+func (r *recordingRank) open() (err error) {
+	options := client.Options{Run: r.Run, Rank: r.Rank.Rank, Size: r.Size, Socket: r.Socket, Snapshot: r.Mode}
+	if r.Mode == "deferred" {
+		options.Snapshot = "copy"
+	}
+	e := r.event(history.Open)
+	e.Call, e.Size, e.Node, e.Domain = r.record.Now(), r.Size, r.Node, r.Domain
+	for limit := time.Now().Add(r.Patience); ; time.Sleep(100 * time.Millisecond) {
+		if r.kedge, err = client.Open(options); !errors.Is(err, client.ErrNoAgent) || time.Now().After(limit) {
+			r.record.End(r.result(e, err))
+			return err
+		}
+	}
+}
+
+// restore probes again for as long as checkpoints turn out to be lost.
+func (r *recordingRank) restore() (client.Info, error) {
+	for {
+		info, err := r.ask(history.Probe, r.kedge.Probe)
+		if errors.Is(err, client.ErrNone) {
+			return client.Info{}, nil
+		} else if err != nil {
+			return info, err
+		}
+		if info, err = r.ask(history.Restore, r.kedge.Restore); !errors.Is(err, client.ErrLost) {
+			return info, err
+		}
+	}
+}
+
+func (r *recordingRank) ask(op history.Op, call func() (client.Info, error)) (client.Info, error) {
+	e := r.record.Begin(r.event(op))
+	info, err := call()
+	e.Return, e.ID, e.Step = r.record.Now(), int64(info.ID), info.Step
+	if op == history.Restore && err == nil {
+		e.Digest = r.model.shard()
+	}
+	r.record.Write(r.result(e, err))
+	if err == nil || errors.Is(err, client.ErrNone) {
+		r.say(op, info, "")
+	}
+	return info, err
+}
+
+// checkpoint snapshots step, at once overwrites it with the next, and then
+// listens for the outcome until due.
+func (r *recordingRank) checkpoint(step int64, due time.Time) error {
+	e := r.event(history.Checkpoint)
+	e.Step, e.Digest, e.Pinned = step, r.model.shard(), r.PinEvery > 0 && step%r.PinEvery == 0
+	if r.WrongStep && step%3 == 0 {
+		e.Step += 1e9
+	}
+	var flags client.Flags
+	if e.Pinned {
+		flags |= client.Pin
+	}
+	if r.Mode == "deferred" {
+		flags |= client.Deferred
+	}
+	r.say(calling, client.Info{Step: step}, "")
+	e = r.record.Begin(e)
+	err := r.kedge.Checkpoint(e.Step, flags)
+	if err == nil && r.Mode == "deferred" {
+		err = r.kedge.BeforeWrite("")
+	}
+	r.model.advance(step + 1)
+	r.record.End(r.result(e, err))
+
+	if err == nil {
+		var info client.Info
+		if info, err = r.kedge.Wait(client.Saved, max(0, time.Until(due))); err == nil {
+			r.report(history.Saved, info)
+		} else if errors.Is(err, client.ErrSkipped) {
+			skip := r.result(r.event(history.Skip), err)
+			skip.Step = e.Step
+			r.record.Note(skip)
+		}
+	}
+	if errors.Is(err, client.ErrSkipped) {
+		r.say(history.Skip, client.Info{Step: step}, err.Error())
+	}
+	status := r.kedge.Status()
+	r.report(history.Saved, status.Saved)
+	r.report(history.Durable, status.Durable)
+	// An application goes on through these, as the agent may come back.
+	if errors.Is(err, client.ErrSkipped) || errors.Is(err, client.ErrTimeout) || errors.Is(err, client.ErrNoAgent) {
+		return nil
+	}
+	return err
+}
+
+func (r *recordingRank) report(level history.Op, info client.Info) {
+	if info.ID == 0 || info.ID == r.reported[level] {
+		return
+	}
+	r.reported[level] = info.ID
+	e := r.event(level)
+	e.ID, e.Step = int64(info.ID), info.Step
+	r.record.Note(e)
+	r.say(level, info, r.kedge.Status().Mode)
+}
+
+func (r *recordingRank) say(what history.Op, info client.Info, remark string) {
+	fmt.Fprintln(r.out, what, info.ID, info.Step, remark)
+}
+
+func (r *recordingRank) event(op history.Op) history.Event {
+	return history.Event{Op: op, Run: r.Run, Rank: r.Rank.Rank}
+}
+
+func (r *recordingRank) result(e history.Event, err error) history.Event {
+	if err != nil {
+		code := client.ErrSystem
+		errors.As(err, &code)
+		e.Code, e.Error = int(code), err.Error()
+	}
+	return e
+}

@@ -1,0 +1,143 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"halyard.example/kedge/internal/lab/local"
+)
+
+// A scenario runs in network, mount and process namespaces of its own, so nothing
+// that it breaks or leaves behind reaches the machine. Its own network namespace
+// is the router between the nodes', and holds the store and the operator.
+const (
+	gatewayIP   = "10.99.0.252"
+	operatorIP  = "10.99.0.253"
+	storeIP     = "10.99.0.254"
+	controlPort = 7000
+	dataPort    = controlPort + 1
+	scratch     = "/run" // a tmpfs of the sandbox's own
+	imageBytes  = 256 << 20
+)
+
+func nodeIP(node int) string { return fmt.Sprint("10.99.0.", node+1) }
+
+func netnsPath(node int) string { return filepath.Join(scratch, "netns", local.NodeName(node)) }
+
+// privileged reports whether this is the machine's root, who can mount disk
+// images and act as another user, and not only the root of a user namespace.
+func privileged() bool {
+	ids, _ := os.ReadFile("/proc/self/uid_map")
+	return os.Geteuid() == 0 && strings.Contains(string(ids), "4294967295")
+}
+
+// sandboxed returns a command that runs this program in a new sandbox.
+func sandboxed(ctx context.Context, args ...string) (*exec.Cmd, error) {
+	self, err := os.Executable()
+	cmd := exec.CommandContext(ctx, self, args...)
+	cmd.Env = append(os.Environ(), "PATH="+os.Getenv("PATH")+":/usr/sbin:/sbin")
+	cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWNET | unix.CLONE_NEWNS | unix.CLONE_NEWPID}
+	if !privileged() {
+		cmd.SysProcAttr.Cloneflags |= unix.CLONE_NEWUSER
+		cmd.SysProcAttr.UidMappings = []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}}
+		cmd.SysProcAttr.GidMappings = []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: 1}}
+	}
+	return cmd, err
+}
+
+// furnish makes a new sandbox's mounts and network.
+func furnish(nodes int) error {
+	if os.Getpid() != 1 {
+		return errors.New("this is not a sandbox; use kedge chaos run")
+	}
+	// This comes first, or the other mounts would show outside.
+	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
+		return fmt.Errorf("make the sandbox's mounts private: %w", err)
+	}
+	err := errors.Join(
+		unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0),
+		unix.Mount("proc", "/proc", "proc", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, ""),
+		unix.Mount("tmpfs", scratch, "tmpfs", 0, "mode=755"))
+	for setting, value := range map[string]string{"ip_forward": "1", "conf/all/rp_filter": "0", "conf/default/rp_filter": "0"} {
+		err = errors.Join(err, os.WriteFile("/proc/sys/net/ipv4/"+setting, []byte(value), 0))
+	}
+	if err != nil {
+		return fmt.Errorf("set up the sandbox: %w", err)
+	}
+	// The rule for local addresses moves down, so that a cut can come before it.
+	router := []string{"link set lo up", "rule add pref 32000 lookup local", "rule del pref 0"}
+	for _, address := range []string{gatewayIP, operatorIP, storeIP} {
+		router = append(router, "address add "+address+" dev lo")
+	}
+	for node := range nodes {
+		name := local.NodeName(node)
+		router = append(router, "netns add "+name,
+			fmt.Sprintf("link add name %s mtu 60000 type veth peer name eth0 mtu 60000 netns %[1]s", name),
+			"link set "+name+" up",
+			fmt.Sprintf("route add %s dev %s src %s", nodeIP(node), name, operatorIP))
+	}
+	err = ip(nil, router...)
+	for node := 0; node < nodes && err == nil; node++ {
+		err = ip(inNode(node), "link set lo up", "link set eth0 up", "address add "+nodeIP(node)+" dev eth0",
+			"route add default via "+gatewayIP+" dev eth0 onlink")
+	}
+	return err
+}
+
+// inNode goes before a command that is to run in a node's network.
+func inNode(node int) []string { return []string{"nsenter", "--net=" + netnsPath(node)} }
+
+func ip(prefix []string, commands ...string) error {
+	return tool(strings.Join(commands, "\n")+"\n", append(prefix, "ip", "-batch", "-")...)
+}
+
+func tool(input string, argv ...string) error {
+	cmd := exec.Command(argv[0], argv[1:]...)
+	cmd.Stdin = strings.NewReader(input)
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w: %s", cmd, err, out)
+	}
+	return nil
+}
+
+func imagePath(dir string) string { return filepath.Join(scratch, filepath.Base(dir)+".img") }
+
+// makeDisk gives dir an ext4 file system of its own, which can fill up and lose power.
+func makeDisk(dir string) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	if err := tool("", "mkfs.ext4", "-q", "-m0", "-b4096", imagePath(dir), fmt.Sprint(imageBytes>>10, "k")); err != nil {
+		return err
+	}
+	return errors.Join(mountDisk(dir), os.Chmod(dir, 0o700), os.Remove(filepath.Join(dir, "lost+found")))
+}
+
+// mountDisk turns off what would save a file that was never synced.
+func mountDisk(dir string) error {
+	return tool("", "mount", "-o", "loop,noauto_da_alloc,commit=600", imagePath(dir), dir)
+}
+
+// cutPower drops every write to dir's file system that was not synced.
+func cutPower(dir string) error {
+	const shutdown, noLogFlush = 0x8004587d, 2 // EXT4_IOC_SHUTDOWN, EXT4_GOING_FLAGS_NOLOGFLUSH
+	file, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(unix.IoctlSetPointerInt(int(file.Fd()), shutdown, noLogFlush), file.Close()); err != nil {
+		return fmt.Errorf("shut down %s: %w", dir, err)
+	}
+	if err := unix.Unmount(dir, 0); err != nil {
+		return fmt.Errorf("unmount %s: %w", dir, err)
+	}
+	return mountDisk(dir)
+}

@@ -1,0 +1,397 @@
+package chaos
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"halyard.example/kedge/internal/lab/history"
+	"halyard.example/kedge/internal/pb"
+)
+
+// scenario is a script and the cluster that it needs. A zero field takes the value in withDefaults.
+type scenario struct {
+	name   string
+	script func(*runner)
+	root   bool // needs disk images, or another user
+	long   bool // runs only when it is named
+
+	layout          []int // nodes in each rack
+	diskless        bool
+	plainStore      bool
+	memory, diskCap int64
+	flags           []string // for each agent
+	ranks           int
+	bytes           int64 // the mean size of a shard
+	pace            time.Duration
+	longOutage      time.Duration
+}
+
+func (s scenario) withDefaults() scenario {
+	if s.layout == nil {
+		s.layout = []int{2, 2, 2}
+	}
+	s.memory, s.diskCap = cmp.Or(s.memory, 64<<20), cmp.Or(s.diskCap, 160<<20)
+	s.ranks, s.bytes = cmp.Or(s.ranks, 8), cmp.Or(s.bytes, 1<<20)
+	s.pace, s.longOutage = cmp.Or(s.pace, 200*time.Millisecond), cmp.Or(s.longOutage, 15*time.Second)
+	return s
+}
+
+// noDrains leaves the nodes' copies as the only ones.
+var noDrains = []string{"--drain-rate", "10kB/s"}
+
+func scenarios() []scenario {
+	var all []scenario
+	for _, k := range kinds {
+		all = append(all, scenario{name: k.name, root: k.root, script: func(r *runner) {
+			r.warmUp()
+			for _, p := range phases {
+				r.episode(k, p)
+			}
+			r.conclude()
+		}})
+	}
+	few := tour("kill-leader", "wipe-rack", "power-cut", "cut-rack", "kill-agent", "wipe-node")
+	return append(all,
+		scenario{name: "tour", script: tour("kill-leader", "wipe-rack", "cut-rack", "power-cut"), longOutage: time.Second, bytes: 800 << 10, ranks: 6},
+		scenario{name: "two-racks", script: few, layout: []int{2, 2}},
+		scenario{name: "two-nodes", script: few, layout: []int{1, 1}, ranks: 3},
+		scenario{name: "three-nodes", script: few, layout: []int{1, 1, 1}, ranks: 4},
+		scenario{name: "unequal-racks", script: few, layout: []int{4, 1, 2}},
+		scenario{name: "five-racks", script: few, layout: []int{1, 2, 1, 2, 1}},
+		scenario{name: "three-copies", script: few, flags: []string{"--copies", "3"}, memory: 96 << 20, diskCap: 200 << 20},
+		scenario{name: "diskless", script: few, diskless: true, memory: 192 << 20},
+		scenario{name: "plain-store", script: tour("kill-leader", "wipe-rack", "wipe-all", "freeze-leader"), plainStore: true},
+		scenario{name: "one-rack", script: (*runner).oneRack, layout: []int{3}},
+		scenario{name: "each-rack", script: (*runner).eachRack, flags: noDrains},
+		scenario{name: "unsent", script: (*runner).unsent, flags: noDrains},
+		scenario{name: "unsynced", script: (*runner).unsynced, flags: noDrains, root: true},
+		scenario{name: "repair", script: (*runner).repair, flags: noDrains, layout: []int{1, 2, 1, 2}},
+		scenario{name: "five-restores", script: (*runner).fiveRestores},
+		scenario{name: "rival-runs", script: (*runner).rivalRuns},
+		scenario{name: "wrong-step", script: (*runner).wrongStep},
+		scenario{name: "full-memory", script: (*runner).fullMemory, memory: 16 << 20},
+		scenario{name: "damage", script: (*runner).damageTiers},
+		scenario{name: "damage-all", script: (*runner).damageAll},
+		scenario{name: "missing-copies", script: (*runner).missingCopies, layout: []int{1, 1}, ranks: 2, bytes: 64 << 10},
+		scenario{name: "operator", script: (*runner).operate},
+		scenario{name: "recover", script: (*runner).recoverMinority, layout: []int{1, 1, 2, 2}},
+		scenario{name: "allocations", script: (*runner).allocations},
+		scenario{name: "strangers", script: (*runner).strangers, layout: []int{1, 1, 1}, ranks: 3},
+		scenario{name: "soak", script: (*runner).soak, layout: []int{3, 3, 3, 3}, ranks: 12, bytes: 800 << 10, longOutage: 10 * time.Second, long: true},
+		scenario{name: "steady", script: (*runner).steady, layout: []int{1, 1, 1}, ranks: 3, bytes: 16 << 10, long: true},
+	)
+}
+
+// tour is one episode of each of some kinds.
+func tour(kinds ...string) func(*runner) {
+	return func(r *runner) {
+		r.warmUp()
+		for _, name := range kinds {
+			r.episode(kindNamed(name), pick(r, phases))
+		}
+		r.conclude()
+	}
+}
+
+func (r *runner) oneRack() {
+	r.relaunch()
+	h := r.until("a refusal", 0, func(_ *job, h heard) bool { return h.skip != "" && h.called > 5 || h.failure != "" })
+	r.expect(strings.Contains(h.skip+h.failure, "domain"), "a word about domains", h)
+}
+
+// loseRack wipes a rack, which returns empty, and goes on from what is left.
+func (r *runner) loseRack(rack []int) {
+	r.wipe(rack...)
+	r.stop()
+	r.heal()
+	r.restored()
+	r.saving()
+}
+
+// eachRack loses every rack in turn, the moment that a checkpoint is called saved.
+func (r *runner) eachRack() {
+	r.relaunch()
+	for _, rack := range r.racks {
+		r.saving()
+		r.loseRack(rack)
+		r.settle()
+	}
+	r.conclude()
+}
+
+// unsent loses a rack whose latest chunks have not reached any partner.
+func (r *runner) unsent() {
+	r.relaunch()
+	for _, rack := range r.racks[:2] {
+		r.saving()
+		r.cutData(rack...)
+		r.sleep(4 * r.pace)
+		r.loseRack(rack)
+		r.settle()
+	}
+	r.conclude()
+}
+
+// unsynced cuts all power the moment that a checkpoint is called saved.
+func (r *runner) unsynced() {
+	r.relaunch()
+	for range 3 {
+		r.saving()
+		r.kill(r.nodes...)
+		r.heal()
+		r.restored()
+	}
+	r.conclude()
+}
+
+// repair loses every rack in turn with no checkpoint between, so that only repair can keep the last one.
+func (r *runner) repair() {
+	r.steps(3)
+	for _, rack := range r.racks {
+		r.wipe(rack...)
+		r.heal()
+		r.settle()
+	}
+	// Repaired copies must be synced too. This failure also lands in the repair of the one before.
+	r.wipe(r.aNode()...)
+	r.heal()
+	r.settle()
+	r.kill(r.nodes...)
+	r.heal()
+	r.wipe(r.aRack()...)
+	r.heal()
+	r.conclude()
+}
+
+func (r *runner) fiveRestores() {
+	want := r.steps(3).saved
+	for _, name := range []string{"kill-node", "wipe-rack", "kill-leader", "power-cut", "wipe-node"} {
+		kindNamed(name).aim(r)()
+		r.heal()
+		got := r.restored("--steps", "0").from
+		r.expect(got == want, fmt.Sprint("checkpoint ", want, " again"), got)
+		r.ended("the end of a run", r.job)
+		r.settle()
+	}
+	r.conclude()
+}
+
+// rivalRuns starts each run while the last one is still saving.
+func (r *runner) rivalRuns() {
+	r.warmUp()
+	for _, p := range phases[:4] {
+		p.reach(r)
+		r.launch(nil)
+		r.recovered()
+	}
+	r.conclude()
+}
+
+func (r *runner) wrongStep() {
+	// One rank shares its node, and one is alone on it.
+	for _, wrong := range []int{0, 2, 3} {
+		r.stop()
+		r.launch(func(rank int) []string { return []string{fmt.Sprint("--wrong-step=", rank == wrong)} })
+		h := r.until("a skip for the step", 0, func(_ *job, h heard) bool { return strings.Contains(h.skip, "1000000") })
+		r.expect(strings.Contains(h.skip, "rank"), "the ranks to be named", h.skip)
+		r.saving()
+	}
+	r.conclude()
+}
+
+// fullMemory holds up attempts until they fill every pool.
+func (r *runner) fullMemory() {
+	r.warmUp()
+	r.cutData(r.nodes...)
+	r.until("a skip for want of memory", 0, func(_ *job, h heard) bool { return strings.Contains(h.skip, "memory") })
+	r.awaitStatus("the operator to be told of the skip", func(s *pb.Status) string {
+		if s.GetTotals().GetSkips()["memory"] == 0 {
+			return fmt.Sprint(s.Totals)
+		}
+		return ""
+	})
+	r.heal()
+	r.recovered()
+	r.conclude()
+}
+
+// whole records that the checkpoint has a good copy of each shard, for as long as restore takes.
+func (r *runner) whole(id uint64, restore func()) {
+	e := r.record.Begin(history.Event{Op: history.Whole, ID: int64(id)})
+	restore()
+	r.record.End(e)
+}
+
+// damageTiers spoils all copies but those of one tier, in each way.
+func (r *runner) damageTiers() {
+	forget := func() { r.kill(r.nodes...) }
+	for _, d := range damages {
+		for _, spoil := range []func(){
+			func() { r.spoilMemory(r.nodes...); r.spoil(d, theStore) },
+			func() { r.spoilMemory(r.nodes...); r.spoil(d, r.nodes...) },
+			func() { r.spoil(d, r.nodes...); forget() },
+			func() { r.spoil(d, append(slices.Clone(r.aRack()), theStore)...); forget() },
+			func() { r.spoilRecords(d, r.aRack()...); forget() },
+		} {
+			r.steps(2)
+			id := r.drain()
+			r.awaitSynced(id)
+			spoil()
+			r.heal()
+			r.whole(id, func() {
+				r.restored("--steps", "0")
+				r.ended("the end of a run", r.job)
+				r.command(history.Verify, pb.Command_VERIFY, id)
+			})
+		}
+	}
+	r.conclude()
+}
+
+// awaitSynced waits until each bundle of a durable checkpoint is on two disks as well.
+func (r *runner) awaitSynced(id uint64) (copies [][]string) {
+	r.owed("both holders to flush", 0, func(ctx context.Context) error {
+		for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+			if copies = r.copiesOf(id); !slices.ContainsFunc(copies, func(paths []string) bool { return len(paths) < 3 }) {
+				return nil
+			}
+		}
+		return fmt.Errorf("the copies are %v", copies)
+	})
+	return copies
+}
+
+// refused checks that, with the newest durable checkpoint beyond saving, a run gets an error and nothing else.
+func (r *runner) refused() {
+	h := r.ended("an error for every rank", r.relaunch())
+	r.expect(h.started == 0 && h.failure != "", "an error for every rank", fmt.Sprintf("%+v", h))
+	r.command(history.Reset, pb.Command_RESET, 0)
+}
+
+// damageAll spoils every copy.
+func (r *runner) damageAll() {
+	for _, d := range []damage{damages[1], damages[2]} {
+		r.steps(3)
+		r.awaitSynced(r.drain())
+		r.spoilMemory(r.nodes...)
+		r.spoil(d, append(slices.Clone(r.nodes), theStore)...)
+		r.heal()
+		r.refused()
+	}
+	r.conclude()
+}
+
+// missingCopies removes each subset of the six copies of two bundles.
+func (r *runner) missingCopies() {
+	for missing := range 1 << 6 {
+		r.steps(1)
+		id := r.drain()
+		copies := r.awaitSynced(id)
+		r.expect(len(copies) == 2 && len(slices.Concat(copies...)) == 6, "three copies of two bundles", copies)
+		r.reallocate(func() {
+			r.note(history.Corrupt, fmt.Sprintf("missing copies %06b", missing), 0, 1, theStore)
+			for i, path := range slices.Concat(copies...) {
+				if missing>>i&1 == 1 {
+					r.must(os.Remove(path))
+				}
+			}
+		})
+		if missing&7 == 7 || missing>>3 == 7 {
+			r.refused()
+		} else {
+			r.whole(id, func() { r.steps(0) })
+		}
+	}
+	r.conclude()
+}
+
+// operate pins, rolls back and resets, with failures between.
+func (r *runner) operate() {
+	first := r.steps(2).saved
+	r.command(history.Pin, pb.Command_PIN, first.ID)
+	r.relaunch("--pin-every", "5")
+	r.until("pins from the job", 0, func(_ *job, h heard) bool { return h.saved.Step > 11 })
+	r.loseRack(r.leadersRack())
+	r.settle()
+	r.kill(r.nodes...)
+	r.heal()
+	r.steps(4)
+	r.drain()
+
+	r.command(history.Rollback, pb.Command_ROLLBACK, first.ID)
+	r.kill(r.leader()...)
+	r.heal()
+	got := r.restored().from
+	r.expect(got.Step == first.Step, fmt.Sprint("step ", first.Step, " after a rollback"), got)
+	r.saving()
+	r.command(history.Unpin, pb.Command_UNPIN, first.ID)
+	r.awaitStatus("an unpinned checkpoint to be collected", func(s *pb.Status) string {
+		if slices.ContainsFunc(s.Checkpoints, func(k *pb.CheckpointInfo) bool { return k.Id == first.ID }) {
+			return fmt.Sprint(s.Checkpoints)
+		}
+		return ""
+	})
+
+	r.steps(1)
+	bringBack := r.keepDisks(r.nodes...)
+	r.settle()
+	r.command(history.Reset, pb.Command_RESET, 0)
+	bringBack()
+	r.heal()
+	got = r.restored().from
+	r.expect(got.ID == 0, "no checkpoint after a reset", got)
+	r.saving()
+	r.conclude()
+}
+
+// recoverMinority goes on with a third of the nodes, which takes the operator's word.
+func (r *runner) recoverMinority() {
+	r.warmUp()
+	r.wipe(slices.Concat(r.racks[2:]...)...)
+	r.kill(r.nodes...)
+	r.revive(slices.Concat(r.racks[:2]...))
+	r.owed("recover", 0, func(ctx context.Context) error {
+		e := r.record.Begin(history.Event{Op: history.Recover})
+		defer r.record.End(e)
+		out, err := r.cluster.Command(ctx, 0, r.cluster.Binary(), "recover", "--yes").CombinedOutput()
+		if err != nil {
+			return fmt.Errorf("%w: %s", err, out)
+		}
+		return nil
+	})
+	r.relaunch()
+	r.saving()
+	r.heal()
+	r.recovered()
+	r.conclude()
+}
+
+// allocations moves the job from one allocation to the next, on the same disks and on new ones.
+func (r *runner) allocations() {
+	for _, between := range []func(){r.emptyDisks, func() {}, r.emptyDisks} {
+		r.steps(3)
+		r.drain()
+		r.steps(1)
+		r.reallocate(func() {
+			between()
+			r.losePower(r.storeDir())
+		})
+	}
+	r.conclude()
+}
+
+// steady takes Checkpoints small checkpoints, as fast as they are saved.
+func (r *runner) steady() {
+	e := r.record.Begin(history.Event{Op: history.Steady})
+	r.relaunch("--pace", "0")
+	for step := int64(0); step < r.Checkpoints; {
+		step = r.until("the next checkpoint", 0, func(_ *job, h heard) bool { return h.saved.Step >= min(step+100, r.Checkpoints) }).saved.Step
+	}
+	r.record.End(e)
+	r.conclude()
+}

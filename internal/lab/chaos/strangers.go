@@ -1,0 +1,141 @@
+package chaos
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"halyard.example/kedge/internal/creds"
+	"halyard.example/kedge/internal/lab/history"
+	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/store"
+)
+
+// strangers tries each door of the sandbox's own agents and store, under a running job.
+func (r *runner) strangers() {
+	r.warmUp()
+	own := r.credentials(r.storeDir())
+	// These trust any server, so that it is the agent that has to refuse.
+	others := map[string]*tls.Config{
+		"no certificate":            {InsecureSkipVerify: true},
+		"another job's certificate": {InsecureSkipVerify: true, Certificates: r.credentials(filepath.Join(scratch, "other")).Certificates},
+	}
+	leader := fmt.Sprint(nodeIP(r.leader()[0]), ":", controlPort)
+	r.must(r.askStatus(leader, credentials.NewTLS(own))) // or the refusals below would prove nothing
+	for _, node := range r.nodes {
+		control, data := fmt.Sprint(nodeIP(node), ":", controlPort), fmt.Sprint(nodeIP(node), ":", dataPort)
+		r.intrusion("status without TLS at "+control, r.askStatus(control, insecure.NewCredentials()) == nil)
+		for who, config := range others {
+			r.intrusion("status with "+who+" at "+control, r.askStatus(control, credentials.NewTLS(config)) == nil)
+			r.intrusion("a chunk stream with "+who+" at "+data, admitted(data, config))
+		}
+		for range 20 {
+			for _, address := range []string{control, data} {
+				r.babble(net.Dial("tcp", address))
+				r.babble(tls.Dial("tcp", address, own))
+			}
+			r.babble(net.Dial("unix", r.cluster.Socket(node)))
+		}
+		if privileged() {
+			r.otherUser(node)
+		}
+	}
+	for range 20 {
+		r.babble(net.Dial("tcp", strings.TrimPrefix(r.cluster.Store(), "kedge://")))
+	}
+	st, err := store.Dial(r.cluster.Store(), "not the secret of this store")
+	r.must(err)
+	defer st.Close()
+	ctx, cancel := context.WithTimeout(r.ctx, 2*time.Second)
+	defer cancel()
+	_, err = st.Get(ctx, creds.Key)
+	r.intrusion("the store with a wrong secret", err == nil)
+	for _, dir := range r.disks() {
+		for path, info := range files(dir) {
+			r.intrusion("the mode of "+path, info.Mode().Perm()&0o077 != 0)
+		}
+	}
+	r.expect(r.job.now().exited == 0, "the job to be undisturbed", r.job.now())
+	r.recovered()
+	r.conclude()
+}
+
+func (r *runner) intrusion(what string, worked bool) {
+	e := history.Event{Op: history.Intrusion, Note: what}
+	if worked {
+		e.Error = "it let a stranger in"
+	}
+	r.record.Note(e)
+}
+
+func (r *runner) credentials(dir string) *tls.Config {
+	st, err := store.Open(dir)
+	r.must(err)
+	defer st.Close()
+	config, err := creds.Ensure(r.ctx, st)
+	r.must(err)
+	return config
+}
+
+func (r *runner) askStatus(address string, as credentials.TransportCredentials) error {
+	conn, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(as), grpc.WithNoProxy())
+	r.must(err)
+	defer conn.Close()
+	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	defer cancel()
+	_, err = pb.NewOperatorClient(conn).Do(ctx, &pb.Command{Verb: pb.Command_STATUS})
+	return err
+}
+
+// admitted reports whether the server waits for a request. In TLS 1.3 a client learns of a refusal only when it reads.
+func admitted(address string, config *tls.Config) bool {
+	conn, err := tls.Dial("tcp", address, config)
+	if err != nil {
+		return false
+	}
+	defer conn.Close()
+	_ = conn.SetDeadline(time.Now().Add(5 * time.Second))
+	_, err = conn.Read(make([]byte, 1))
+	return err == nil || errors.Is(err, os.ErrDeadlineExceeded)
+}
+
+// babble sends noise, often with small numbers in it, which pass for types and lengths.
+func (r *runner) babble(conn net.Conn, err error) {
+	r.must(err)
+	defer conn.Close()
+	var noise []byte
+	for range r.rand.IntN(1 << r.rand.IntN(12)) {
+		word := r.rand.Uint32() >> (8 * r.rand.IntN(5))
+		noise = pick(r, []binary.AppendByteOrder{binary.LittleEndian, binary.BigEndian}).AppendUint32(noise, word)
+	}
+	_ = conn.SetDeadline(time.Now().Add(10 * time.Millisecond))
+	if _, err := conn.Write(noise); err == nil {
+		_, _ = io.Copy(io.Discard, conn)
+	}
+}
+
+// otherUser opens the job as nobody, through a socket whose modes have been left wide open.
+func (r *runner) otherUser(node int) {
+	const nobody = 65534
+	socket := r.cluster.Socket(node)
+	r.must(errors.Join(os.Chmod(filepath.Dir(socket), 0o755), os.Chmod(socket, 0o777)))
+	cmd := r.cluster.Command(r.ctx, node, "/proc/self/exe", "chaos", "rank", "--run", "stranger", "--size", "1",
+		"--history", os.DevNull, "--steps", "0", "--patience", "0")
+	cmd.Path, cmd.Args, cmd.Dir = "/proc/self/exe", cmd.Args[len(inNode(node)):], "/"
+	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobody, Gid: nobody}}
+	out, _ := cmd.CombinedOutput()
+	r.intrusion(fmt.Sprintf("kedge_open as another user, which gave %q", out), !strings.Contains(string(out), "open: "))
+}
