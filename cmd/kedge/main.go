@@ -6,25 +6,98 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime/debug"
+	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"halyard.example/kedge/internal/console"
+	"halyard.example/kedge/internal/fault"
 )
+
+// release is the Makefile's VERSION.
+const release = "0.1.0"
 
 // Each command's file adds its command to root.
 var root = &cobra.Command{
-	Use:           "kedge",
-	Short:         "Checkpoints for large simulations",
+	Use:   "kedge",
+	Short: "Checkpoints for large simulations",
+	Example: `  kedge demo
+  export KEDGE_STORE=/scratch/job1
+  kedge run --spares 2 --agent "--dir /local/kedge" -- srun ./model
+  kedge status`,
+	Version:       version(),
 	SilenceUsage:  true,
 	SilenceErrors: true,
 }
 
+var groups = []struct {
+	title    string
+	commands []string
+}{
+	{"Run a job:", []string{"run", "agent", "halt", "doctor", "plan"}},
+	{"Watch it:", []string{"status", "restore-plan", "events", "dashboard"}},
+	{"Manage its checkpoints:", []string{"list", "pin", "unpin", "verify", "drain", "rollback", "import", "export", "recover", "reset"}},
+	{"Try and measure:", []string{"demo", "local", "ocean", "bench", "chaos", "store"}},
+}
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := root.ExecuteContext(ctx)
+	err := execute(ctx)
+	interrupted := ctx.Err() != nil
 	stop()
-	if err != nil {
-		fmt.Fprintln(os.Stderr, "kedge:", err)
-		os.Exit(1)
+	if err == nil {
+		return
 	}
+	for text := range strings.SplitSeq("kedge: "+err.Error(), "\n") {
+		fmt.Fprintln(os.Stderr, console.Printable(strings.ReplaceAll(text, "\t", "    ")))
+	}
+	os.Exit(exitStatus(err, interrupted))
+}
+
+// execute runs the command line. An error from before a command starts is the user's to correct.
+func execute(ctx context.Context) error {
+	for _, g := range groups {
+		root.AddGroup(&cobra.Group{ID: g.title, Title: g.title})
+		for _, cmd := range root.Commands() {
+			if slices.Contains(g.commands, cmd.Name()) {
+				cmd.GroupID = g.title
+			}
+		}
+	}
+	started := false
+	walk(root, func(cmd *cobra.Command) {
+		if run := cmd.RunE; run != nil {
+			cmd.RunE = func(cmd *cobra.Command, args []string) error { started = true; return run(cmd, args) }
+		} else if !cmd.Runnable() && cmd.HasParent() && cmd.HasSubCommands() {
+			// Otherwise a mistyped subcommand prints the help and succeeds.
+			cmd.Args, cmd.RunE = cobra.NoArgs, func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
+		}
+	})
+	cmd, err := root.ExecuteContextC(ctx)
+	if err != nil && !started && fault.CodeOf(err) == fault.System {
+		return fault.New(fault.Invalid, "%s\nSee `%s --help`.", strings.TrimSpace(err.Error()), cmd.CommandPath())
+	}
+	return err
+}
+
+// walk visits the commands under cmd, and cmd itself.
+func walk(cmd *cobra.Command, visit func(*cobra.Command)) {
+	visit(cmd)
+	for _, child := range cmd.Commands() {
+		walk(child, visit)
+	}
+}
+
+func version() string {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, s := range info.Settings {
+			if s.Key == "vcs.revision" {
+				return fmt.Sprintf("%s (%.12s)", release, s.Value)
+			}
+		}
+	}
+	return release
 }

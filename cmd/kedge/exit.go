@@ -1,0 +1,64 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"halyard.example/kedge/internal/fault"
+	"halyard.example/kedge/internal/launch"
+)
+
+const (
+	exitOther       = 1
+	exitInterrupted = 130
+)
+
+// exits are the exit statuses. Scripts depend on them: add, never renumber.
+var exits = []struct {
+	status  int
+	code    fault.Code // 0 if no fault.Code leads to it
+	meaning string
+}{
+	{0, 0, "success"},
+	{exitOther, fault.System, "any other error"},
+	{2, fault.Invalid, "a bad argument, setting or request"},
+	{3, fault.NoAgent, "no agent or leader answers"},
+	{4, fault.Mismatch, "the job, its rank count or its regions differ from the saved ones"},
+	{5, fault.Replaced, "a newer run has replaced this one"},
+	{6, fault.Timeout, "the time ran out; the command may still take effect"},
+	{7, fault.Lost, "a checkpoint is lost, or damage was not mended"},
+	{8, fault.Unreachable, "a copy may exist, but none can be read now"},
+	{9, fault.NoRoom, "a cap can never hold the checkpoint"},
+	{10, fault.Denied, "the job or the store is someone else's"},
+	{11, fault.Unsafe, "going on would put checkpoints at risk"},
+	{int(launch.GaveUp), 0, "`kedge run`: the job kept failing"},
+	{int(launch.Stopped), 0, "`kedge run`: the job stopped, and the same command resumes it"},
+	{exitInterrupted, 0, "interrupted by SIGINT or SIGTERM"},
+}
+
+// exitStatus maps an error to its status. An interrupt makes a wait fail as if
+// nobody had answered in time, which a script must not take for the truth.
+func exitStatus(err error, interrupted bool) int {
+	code := fault.CodeOf(err)
+	if interrupted && (errors.Is(err, context.Canceled) || code == fault.Timeout || code == fault.NoAgent) {
+		return exitInterrupted
+	}
+	for _, e := range exits {
+		if e.code != 0 && e.code == code {
+			return e.status
+		}
+	}
+	return exitOther
+}
+
+func init() {
+	var text strings.Builder
+	for _, e := range exits {
+		fmt.Fprintf(&text, "%4d  %s\n", e.status, e.meaning)
+	}
+	root.AddCommand(&cobra.Command{Use: "exit-status", Short: "What each exit status means", Long: "Exit statuses:\n\n" + text.String()})
+}

@@ -1,0 +1,19 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"halyard.example/kedge/internal/console"
+)
+
+func init() {
+	addConsoleCommand(&cobra.Command{
+		Use:     "pin ID",
+		Short:   "Keep a checkpoint until it is unpinned",
+		Long:    "Keep a checkpoint until it is unpinned. If it is not durable yet, it gets a turn to be drained.",
+		Example: "  kedge pin --store /scratch/job1 1000000042",
+		Args:    cobra.ExactArgs(1),
+	}, usualTimeout, func(ctx context.Context, c *console.Console, id uint64) error { return c.Pin(ctx, id) })
+}

@@ -1,0 +1,26 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"halyard.example/kedge/internal/console"
+)
+
+func init() {
+	var storeOnly bool
+	addConsoleCommand(&cobra.Command{
+		Use:   "verify [ID]",
+		Short: "Read every copy of the checkpoints, and mend damaged ones",
+		Long: `Read every copy of one checkpoint or of all, and mend damaged ones from good ones.
+
+If no cluster runs, the store's copies are read from here and nothing is mended.
+The exit status is 7 if damage is left or a checkpoint is lost.`,
+		Example: `  kedge verify --store /scratch/job1
+  kedge verify --store /archive/job1-copy --store-only 1000000042`,
+		Args: cobra.MaximumNArgs(1),
+	}, 0, func(ctx context.Context, c *console.Console, id uint64) error {
+		return c.Verify(ctx, id, storeOnly)
+	}).Flags().BoolVar(&storeOnly, "store-only", false, "read the store's copies from here, and do not look for a cluster")
+}
