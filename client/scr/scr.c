@@ -259,7 +259,7 @@ static bool forget(const char *name, bool unlink) {
     return dropin_tell("%s is the newest checkpoint, which a program cannot remove; use `kedge rollback ID` or `kedge reset`",
                        name);
   /* The checkpoint that replaces it may still be on its way. */
-  bool ok = dropin_everywhere(dropin_wait(KEDGE_SAVED));
+  bool ok = state.wait || dropin_everywhere(dropin_wait(KEDGE_SAVED));
   for (struct written **link = &state.written, *w; ok && (w = *link);) {
     if (strcmp(w->dataset.name, name)) {
       link = &w->next;

@@ -1,10 +1,15 @@
 ! Heat on a ring, with a restart file every 10 steps through SCR's interface.
 !
 !   mpifort ring.f90 -lscrf -o ring && kedge run -- mpirun ./ring 1000
-program ring
-  use mpi_f08
+module scr_constants
   implicit none
   include 'scrf.h'
+end module
+
+program ring
+  use mpi_f08
+  use scr_constants
+  implicit none
   integer, parameter :: cells = 65536
   real(8) :: heat(cells), upwind
   character(SCR_MAX_FILENAME) :: name, path
