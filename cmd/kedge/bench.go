@@ -21,6 +21,7 @@ blocking file-per-rank writes in the same run. Flags after -- go to the agents.`
   kedge bench restore --nodes 2 --ranks-per-node 64 --size 8MiB --json`,
 	}
 	cmd.AddCommand(
+		benchControlCommand(),
 		benchCommand("save", "Pause, slowdown and time to saved", 8, 5, bench.Save),
 		benchCommand("restore", "Restore from own memory, after a lost node, from own disk and from the store", 8, 3, bench.Restore),
 		benchCommand("drain", "The share of the store's rate that a drain and a cold restore use", 8, 3, bench.Drain),

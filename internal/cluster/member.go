@@ -63,10 +63,10 @@ func Run(ctx context.Context, config Config, node Node) error {
 	<-running.Done()
 	server.Stop()
 	parts.Wait()
-	if ctx.Err() != nil {
-		return nil
+	if cause := context.Cause(running); !errors.Is(cause, context.Cause(ctx)) {
+		return cause
 	}
-	return context.Cause(running)
+	return nil
 }
 
 func signal(c chan struct{}) {

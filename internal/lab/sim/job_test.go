@@ -33,7 +33,6 @@ type call struct {
 	at      time.Time
 	pin     bool
 	bundles []uint64
-	id      uint64
 }
 
 // part is one rank.

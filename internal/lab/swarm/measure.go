@@ -1,0 +1,160 @@
+package swarm
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
+
+	"halyard.example/kedge/internal/fault"
+	"halyard.example/kedge/internal/lab/local"
+	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/ranks"
+)
+
+const voterCount = 5
+
+// Config describes one measurement.
+type Config struct {
+	Dir          string
+	Binary       string
+	Nodes        int
+	RanksPerNode int
+	Repeats      int
+	Pause        time.Duration // between a checkpoint's reports
+}
+
+// Result holds the figures, in seconds unless named otherwise.
+type Result struct {
+	Nodes        int       `json:"nodes"`
+	Shards       int       `json:"shards"`
+	Connect      float64   `json:"connect_s"`
+	Saved        []float64 `json:"last_report_to_saved_s"`
+	Plan         []float64 `json:"restore_plan_s"`
+	Failover     float64   `json:"leader_death_to_saved_s"`
+	LeaderCPU    float64   `json:"leader_cpu_s_per_checkpoint"`
+	LeaderPeakMB float64   `json:"leader_peak_mb"`
+	FalseDeaths  int       `json:"false_deaths"`
+}
+
+// WriteText prints the result for people.
+func (r *Result) WriteText(w io.Writer) error {
+	spread := func(s []float64) string { return fmt.Sprintf("%.2f-%.2f s", slices.Min(s), slices.Max(s)) }
+	_, err := fmt.Fprintf(w, `%d emulated agents, %d shards
+all connected            %.2f s
+last report to saved     %s
+restore plan             %s
+leader's death to saved  %.2f s
+leader                   %.0f MB at its peak, %.2f CPU seconds a checkpoint
+false deaths             %d
+`, r.Nodes, r.Shards, r.Connect, spread(r.Saved), spread(r.Plan), r.Failover, r.LeaderPeakMB, r.LeaderCPU, r.FalseDeaths)
+	return err
+}
+
+// Measure starts a swarm, has it save and restore, and kills its leader.
+func Measure(ctx context.Context, config Config) (*Result, error) {
+	if config.Nodes < 2*rackSize || config.RanksPerNode < 1 || config.Repeats < 1 || config.Nodes > ranks.Max/config.RanksPerNode {
+		return nil, fault.New(fault.Invalid, "a swarm needs at least %d nodes, one repeat, and 1 to %d ranks in all", 2*rackSize, ranks.Max)
+	}
+	result := &Result{Nodes: config.Nodes, Shards: config.Nodes * config.RanksPerNode}
+	return result, local.InTempDir(ctx, config.Dir, func(dir string) error {
+		voters, err := local.Up(ctx, local.Config{
+			Dir: dir, Binary: config.Binary, Nodes: voterCount, Racks: voterCount, PlainStore: true, Attached: true,
+			AgentArgs: []string{"--nodes", fmt.Sprint(config.Nodes + voterCount)},
+		})
+		if err != nil {
+			return err
+		}
+		ctx, stop := context.WithCancel(ctx)
+		members, ctx := errgroup.WithContext(ctx)
+		s := &swarm{config: config, byName: map[string]*node{}, arrived: make(chan struct{}, config.Nodes)}
+		start := time.Now()
+		if err = s.join(ctx, members, voters); err == nil {
+			_, err = s.timed(ctx, func(*node) {}, func(_ *node, orders *pb.Orders) bool { return len(orders.Partners) > 0 })
+		}
+		if result.Connect = time.Since(start).Seconds(); err == nil {
+			err = s.exercise(ctx, voters, result)
+		}
+		stop()
+		return errors.Join(err, members.Wait())
+	})
+}
+
+func (s *swarm) exercise(ctx context.Context, voters *local.Cluster, result *Result) error {
+	if _, err := s.restore(ctx); err != nil {
+		return err
+	}
+	before, err := leaderStat(ctx, voters, result)
+	if err != nil {
+		return err
+	}
+	for range s.config.Repeats {
+		saved, err := s.save(ctx, s.config.Pause)
+		if err != nil {
+			return err
+		}
+		result.Saved = append(result.Saved, saved.Seconds())
+		time.Sleep(s.config.Pause)
+	}
+	after, err := leaderStat(ctx, voters, result)
+	if err != nil {
+		return err
+	}
+	result.LeaderCPU = (after.cpu - before.cpu) / float64(s.config.Repeats)
+	for range s.config.Repeats {
+		plan, err := s.restore(ctx)
+		if err != nil {
+			return err
+		}
+		result.Plan = append(result.Plan, plan.Seconds())
+		time.Sleep(s.config.Pause)
+	}
+	if after, err = leaderStat(ctx, voters, result); err != nil {
+		return err
+	}
+	start := time.Now()
+	if err := voters.Kill(after.name); err != nil {
+		return err
+	}
+	if _, err := s.save(ctx, 0); err != nil {
+		return err
+	}
+	result.Failover = time.Since(start).Seconds()
+	_, err = leaderStat(ctx, voters, result)
+	return err
+}
+
+type leader struct {
+	name string
+	cpu  float64
+}
+
+// leaderStat finds the leader's process, and adds its memory and false deaths to result.
+func leaderStat(ctx context.Context, voters *local.Cluster, result *Result) (leader, error) {
+	status, err := voters.Status(ctx)
+	if err != nil {
+		return leader{}, err
+	}
+	// A leader's death is not an event, since its successor never had its session.
+	result.FalseDeaths = len(slices.DeleteFunc(status.Events, func(e *pb.Event) bool { return e.Kind != "node-down" }))
+	index := slices.IndexFunc(voters.Nodes(), func(n local.Node) bool { return n.Name == status.Leader })
+	if index < 0 {
+		return leader{}, fmt.Errorf("emulated agent %s became the leader, and cannot be measured by itself; run the benchmark again", status.Leader)
+	}
+	process, err := procfs.NewProc(voters.Pid(index))
+	if err != nil {
+		return leader{}, err
+	}
+	memory, err := process.NewStatus()
+	if err != nil {
+		return leader{}, err
+	}
+	result.LeaderPeakMB = max(result.LeaderPeakMB, float64(memory.VmHWM)/1e6)
+	stat, err := process.Stat()
+	return leader{status.Leader, stat.CPUTime()}, err
+}
