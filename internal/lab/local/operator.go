@@ -65,8 +65,16 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 	}
 }
 
-// fewestVoters is the smallest Raft group that outlives one of its members.
-const fewestVoters = 3
+// wantVoters is the size of the Raft group that a leader forms.
+func wantVoters(nodes, racks int) int {
+	switch {
+	case nodes >= 5 && racks >= 3:
+		return 5
+	case nodes >= 3:
+		return 3
+	}
+	return 1
+}
 
 // obstacle says why the cluster is not ready, or returns "".
 func (c *Cluster) obstacle(status *pb.Status) string {
@@ -80,7 +88,7 @@ func (c *Cluster) obstacle(status *pb.Status) string {
 			voters++
 		}
 	}
-	running := 0
+	running, racks := 0, map[string]bool{}
 	for _, node := range c.Nodes() {
 		if c.Pid(node.Index) == 0 {
 			continue
@@ -89,8 +97,9 @@ func (c *Cluster) obstacle(status *pb.Status) string {
 			return node.Name + " has not joined"
 		}
 		running++
+		racks[node.Rack] = true
 	}
-	if want := min(running, fewestVoters); voters < want {
+	if want := wantVoters(running, len(racks)); voters < want {
 		return fmt.Sprintf("%d of %d voters are in place", voters, want)
 	}
 	return ""

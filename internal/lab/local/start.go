@@ -90,8 +90,13 @@ func (c *Cluster) agentCommand(node Node) *exec.Cmd {
 	if cfg.Nodes > crowdedNodes {
 		cmd.Env = []string{"GOMAXPROCS=2"}
 	}
-	cmd.Env = slices.Concat(cmd.Env, os.Environ(), node.Env)
+	cmd.Env = slices.Concat(cmd.Env, serverEnv(), node.Env)
 	return cmd
+}
+
+// serverEnv leaves out the user's KEDGE_ settings, which are meant for a real cluster.
+func serverEnv() []string {
+	return slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "KEDGE_") })
 }
 
 // launch starts an agent or a store server, unless it runs already. It gets its
@@ -112,10 +117,19 @@ func (c *Cluster) launch(name string, cmd *exec.Cmd, exited func(error)) error {
 	}
 	go func() {
 		_ = cmd.Wait()
-		exited(fmt.Errorf("%s stopped (%v): %s (its log is %s)", name, cmd.ProcessState,
-			strings.TrimPrefix(c.LogTail(name, 1), "kedge: "), c.LogPath(name)))
+		exited(fmt.Errorf("%s stopped (%v): %s (its log is %s)", name, cmd.ProcessState, c.lastWords(name), c.LogPath(name)))
 	}()
 	return nil
+}
+
+// lastWords returns the error with which a process ended, or else its last line.
+func (c *Cluster) lastWords(name string) string {
+	for _, line := range slices.Backward(strings.Split(c.LogTail(name, 3), "\n")) {
+		if message, ok := strings.CutPrefix(line, "kedge: "); ok {
+			return message
+		}
+	}
+	return c.LogTail(name, 1)
 }
 
 // LogTail returns the last lines that a node or a store server logged.

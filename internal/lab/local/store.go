@@ -59,7 +59,9 @@ func (c *Cluster) serverCommand(s server) *exec.Cmd {
 	if cfg.StoreRate != "" {
 		args = append(args, "--rate", cfg.StoreRate)
 	}
-	return exec.Command(cfg.Binary, slices.Concat(args, cfg.StoreArgs)...)
+	cmd := exec.Command(cfg.Binary, slices.Concat(args, cfg.StoreArgs)...)
+	cmd.Env = serverEnv()
+	return cmd
 }
 
 // Store returns the store's location, which is all that store.Open needs.
