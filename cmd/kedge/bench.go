@@ -26,6 +26,7 @@ blocking file-per-rank writes in the same run. Flags after -- go to the agents.`
 		benchCommand("restore", "Restore from own memory, after a lost node, from own disk and from the store", 8, 3, bench.Restore),
 		benchCommand("drain", "The share of the store's rate that a drain and a cold restore use", 8, 3, bench.Drain),
 		benchCommand("stragglers", "Time to saved and durable with one partner, drainer or disk at a tenth of its speed", 4, 3, bench.Stragglers),
+		benchJobCommand(),
 		&cobra.Command{
 			Use:    "rank",
 			Short:  "One rank of a benchmark, which starts it",
@@ -35,6 +36,19 @@ blocking file-per-rank writes in the same run. Flags after -- go to the agents.`
 			},
 		})
 	root.AddCommand(cmd)
+}
+
+func benchJobCommand() *cobra.Command {
+	var schedule bench.Schedule
+	cmd := benchCommand("job", "Runtime lost by the ocean model while nodes die", 8, 1,
+		func(ctx context.Context, cfg bench.Config) (*bench.Report, error) {
+			cfg.Schedule = schedule
+			return bench.Job(ctx, cfg)
+		})
+	cmd.Flags().IntVar(&schedule.Intervals, "intervals", 20, "the job's length, in checkpoint intervals")
+	cmd.Flags().IntVar(&schedule.Failures, "failures", 2, "nodes to kill and wipe; each has a spare")
+	cmd.Flags().BoolVar(&schedule.Baseline, "baseline", true, "also run the job with blocking file-per-rank writes")
+	return cmd
 }
 
 func benchCommand(name, short string, nodes, repeats int, measure func(context.Context, bench.Config) (*bench.Report, error)) *cobra.Command {

@@ -44,6 +44,7 @@ type Config struct {
 	Repeats      int           `json:"repeats"`
 	Seed         uint64        `json:"seed"`
 	AgentArgs    []string      `json:"agent_args,omitempty"`
+	Schedule     Schedule      `json:"schedule,omitzero"` // for Job only
 }
 
 func (cfg *Config) ranks() int        { return cfg.Nodes * cfg.RanksPerNode }

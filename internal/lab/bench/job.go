@@ -1,0 +1,264 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"halyard.example/kedge/internal/fault"
+	"halyard.example/kedge/internal/lab/figures"
+	"halyard.example/kedge/internal/lab/local"
+	"halyard.example/kedge/internal/lab/ocean"
+	"halyard.example/kedge/internal/launch"
+)
+
+// Schedule is the length of a job, and its failures.
+type Schedule struct {
+	Intervals int  `json:"intervals"`
+	Failures  int  `json:"failures"`
+	Baseline  bool `json:"baseline"` // also run with blocking file-per-rank writes
+}
+
+// failure kills the node of a rank, some time after a launch's first step.
+type failure struct {
+	after time.Duration
+	rank  int
+}
+
+// wholeJob is the Job benchmark at work.
+type wholeJob struct {
+	*bench
+	model    ocean.Config
+	random   *rand.Rand
+	failures []failure
+	ideal    float64 // seconds for the same steps alone
+	digest   string
+}
+
+// Job measures runtime lost: the ocean model runs under the launcher while nodes
+// die on a seeded schedule, and one drain takes 6.7 intervals. The same schedule
+// then meets blocking file-per-rank writes, at their own best interval.
+func Job(ctx context.Context, cfg Config) (*Report, error) {
+	if s := cfg.Schedule; s.Intervals < 1 || s.Failures < 0 {
+		return nil, fault.New(fault.Invalid, "--intervals must be positive, and --failures cannot be negative")
+	}
+	// The rate is set by the state's size in memory, as it is for a library that does not compress.
+	if err := cfg.complete(time.Duration(ocean.DrainIntervals * float64(cfg.Step))); err != nil {
+		return nil, err
+	}
+	shape := func(setup *local.Config) { setup.Spares = cfg.Schedule.Failures }
+	return run(ctx, "job", cfg, shape, func(b *bench, ctx context.Context) error {
+		j := &wholeJob{bench: b, model: ocean.Defaults(), random: rand.New(rand.NewPCG(cfg.Seed, 0))}
+		if err := b.withTeam(ctx, func(t *team) error { return t.floors(floorMemcpy, floorSocket, floorDiskWrite, floorStoreWrite) }); err != nil {
+			return err
+		}
+		if err := j.calibrate(ctx); err != nil {
+			return err
+		}
+		for range b.Repeats {
+			if err := j.repeat(ctx); err != nil {
+				return err
+			}
+		}
+		b.report.compare("runtime lost", "baseline: runtime lost")
+		return nil
+	})
+}
+
+// calibrate finds how many steps make an interval.
+func (j *wholeJob) calibrate(ctx context.Context) error {
+	j.model.Grid, j.model.Mode = ocean.GridOfBytes(j.stateBytes(), j.Seed), ocean.None
+	for j.model.Steps = 4; ; j.model.Steps *= 2 {
+		log, err := ocean.RunOn(ctx, j.cluster, j.place, j.model)
+		if err != nil {
+			return err
+		}
+		if took := log.Last(ocean.Finished).Time.Sub(log.Last(ocean.Stepped).Time); took > j.Step/2 {
+			j.model.Every = max(1, (j.model.Steps-1)*int64(j.Step)/int64(took))
+			j.model.Steps = j.model.Every * int64(j.Schedule.Intervals)
+			return nil
+		}
+	}
+}
+
+func (j *wholeJob) repeat(ctx context.Context) error {
+	plain, began := j.model, time.Now()
+	plain.Mode = ocean.None
+	log, err := ocean.RunOn(ctx, j.cluster, j.place, plain)
+	if err != nil {
+		return err
+	}
+	end := log.Last(ocean.Finished)
+	j.ideal, j.digest, j.failures = end.Time.Sub(began).Seconds(), end.Digest, nil
+	j.report.add("the same steps alone", Seconds, j.ideal)
+	for range j.Schedule.Failures {
+		j.failures = append(j.failures, failure{time.Duration((0.5 + j.random.Float64()) * float64(j.meanGap())), j.random.IntN(j.ranks())})
+	}
+	if err := j.withKedge(ctx); err != nil {
+		return err
+	}
+	j.noteMemory()
+	if err := errors.Join(j.cluster.Down(), j.cluster.Wipe("all", "store")); err != nil {
+		return err
+	}
+	if j.cluster, err = local.Up(ctx, j.setup); err != nil || !j.Schedule.Baseline {
+		return err
+	}
+	return j.withFiles(ctx)
+}
+
+func (j *wholeJob) meanGap() time.Duration {
+	return time.Duration(j.ideal / float64(j.Schedule.Failures+1) * float64(time.Second))
+}
+
+// finish checks a run's answer, and reports its runtime lost.
+func (j *wholeJob) finish(prefix string, began time.Time, log *ocean.Log) error {
+	end := log.Last(ocean.Finished)
+	if end.Digest != j.digest {
+		return fmt.Errorf("%sthe job ended with digest %q, and the same steps alone with %q", prefix, end.Digest, j.digest)
+	}
+	j.report.add(prefix+"runtime lost", Percent, 100*(1-j.ideal/end.Time.Sub(began).Seconds()))
+	j.report.add(prefix+"failures", Count, float64(len(log.Events(ocean.Stepped))-1))
+	for _, call := range log.Events(ocean.Checkpoint) {
+		j.report.add(prefix+"pause", Seconds, call.Seconds)
+	}
+	return nil
+}
+
+// saboteur kills nodes on schedule while the launcher runs the job.
+type saboteur struct {
+	*wholeJob
+	mu      sync.Mutex // also guards the report
+	pending []failure
+	nodes   []string // of the newest launch
+	timer   *time.Timer
+	struck  time.Time
+	err     error
+}
+
+func (s *saboteur) onLaunch(event launch.Event) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if event.Kind == "launch" {
+		s.nodes = event.Nodes
+		if !s.struck.IsZero() {
+			s.report.add("fault to relaunch", Seconds, event.Time.Sub(s.struck).Seconds())
+		}
+	}
+}
+
+func (s *saboteur) onModel(event ocean.Event) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch event.Kind {
+	case ocean.Started:
+		if event.ID != 0 {
+			s.report.add("restore", Seconds, event.Seconds)
+		}
+	case ocean.Stepped:
+		if !s.struck.IsZero() {
+			s.report.add("fault to first new step", Seconds, event.Time.Sub(s.struck).Seconds())
+		}
+		if len(s.pending) > 0 && s.timer == nil {
+			s.timer = time.AfterFunc(s.pending[0].after, s.strike)
+		}
+	case ocean.Finished:
+		s.pending = nil
+	}
+}
+
+func (s *saboteur) strike() {
+	s.mu.Lock()
+	if len(s.pending) == 0 {
+		s.mu.Unlock()
+		return
+	}
+	victim := s.nodes[s.pending[0].rank*len(s.nodes)/s.ranks()]
+	s.pending, s.timer, s.struck = s.pending[1:], nil, time.Now()
+	s.mu.Unlock()
+	err := s.cluster.Wipe(victim)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.err = errors.Join(s.err, err)
+}
+
+func (j *wholeJob) withKedge(ctx context.Context) error {
+	s, model := &saboteur{wholeJob: j, pending: j.failures}, j.model
+	model.Mode = j.Mode
+	log, began := &ocean.Log{OnEvent: s.onModel}, time.Now()
+	var stderr bytes.Buffer
+	result, err := launch.Run(ctx, launch.Config{
+		Command: append([]string{j.cluster.Binary()}, model.Args()...), Ranks: j.ranks(), Spares: j.Schedule.Failures,
+		LocalDir: j.cluster.Dir(), Kedge: j.cluster.Binary(), MaxFailures: j.Schedule.Failures + 1,
+		Env: []string{local.RankThreads}, Stdout: log, Stderr: &stderr, OnEvent: s.onLaunch,
+	})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pending = nil
+	if err == nil && result.Outcome != launch.Finished {
+		err = fmt.Errorf("the job %v\n%s", result, &stderr)
+	}
+	if err := errors.Join(err, s.err); err != nil {
+		return err
+	}
+	status, err := j.cluster.Status(ctx)
+	if err != nil {
+		return err
+	}
+	for _, event := range status.GetEvents() {
+		switch event.GetKind() {
+		case "saved":
+			j.report.add("time to saved", Seconds, figures.Took(event))
+		case "durable":
+			j.report.add("one drain", Seconds, figures.Took(event))
+		}
+	}
+	for _, event := range log.Events(ocean.Skipped) {
+		j.report.note("skipped: %s", event.Detail)
+	}
+	j.report.add("skips", Count, float64(len(log.Events(ocean.Skipped))))
+	return j.finish("", began, log)
+}
+
+// withFiles gives the baseline every advantage: Young's interval, and a
+// relaunch at the very moment of each failure.
+func (j *wholeJob) withFiles(ctx context.Context) error {
+	model := j.model
+	model.Mode = ocean.Files
+	best := math.Sqrt(2 * j.report.Figure(floorStoreWrite).Median * j.meanGap().Seconds())
+	model.Every = max(1, int64(best/j.ideal*float64(model.Steps)))
+	stepped := make(chan struct{}, 1+len(j.failures))
+	log, began := &ocean.Log{OnEvent: func(event ocean.Event) {
+		if event.Kind == ocean.Stepped {
+			stepped <- struct{}{}
+		}
+	}}, time.Now()
+	for launched := 0; log.Last(ocean.Finished).Kind == ""; launched++ {
+		ranks, err := ocean.Start(ctx, j.cluster, j.place, model, log)
+		if err != nil {
+			return err
+		}
+		var strike <-chan time.Time
+		select {
+		case <-ranks.Done():
+		case <-stepped:
+			if launched < len(j.failures) {
+				strike = time.After(j.failures[launched].after)
+			}
+		}
+		select {
+		case <-strike:
+			ranks.Kill()
+		case <-ranks.Done():
+			if err := ranks.Wait(); err != nil {
+				return err
+			}
+		}
+	}
+	return j.finish("baseline: ", began, log)
+}
