@@ -1,0 +1,72 @@
+package bindings_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/client"
+	"halyard.example/kedge/internal/lab/local"
+	"halyard.example/kedge/internal/lab/local/localtest"
+	"halyard.example/kedge/test/testenv"
+)
+
+// misuse runs testdata/misuse.c, and checks that no rank was aborted.
+func misuse(t *testing.T, cluster *local.Cluster, ranks int, argv ...string) string {
+	t.Helper()
+	out := testenv.Output(t, testenv.MPIRun(t, cluster.Dir(), ranks, argv...))
+	require.Equal(t, ranks, strings.Count(out, "survived"), out)
+	return out
+}
+
+// refused checks that every rank got the code, with a message that matches the cause and then the next step.
+func refused(t *testing.T, out string, code client.Code, cause, next string) {
+	t.Helper()
+	line := regexp.MustCompile(fmt.Sprintf(`(?m)^\w+ %d: .*(%s).*(%s)`, int(code), cause, next))
+	require.Len(t, line.FindAllString(out, -1), strings.Count(out, "survived"), "want %s in\n%s", line, out)
+}
+
+func TestBadInputIsExplainedAndLosesNothing(t *testing.T) {
+	testenv.Need(t, "libopenmpi-dev")
+	program := testenv.Compile(t, "mpicc", testdata("misuse.c"))
+	cluster := localtest.Up(t, local.Config{Nodes: 3})
+	require.Contains(t, misuse(t, cluster, 2, program, "4096"), "state 0")
+
+	refused(t, misuse(t, cluster, 3, program, "4096"), client.ErrMismatch, `2 ranks`, `launch 2`)
+	refused(t, misuse(t, cluster, 2, program, "4096", "overlap"), client.ErrInvalid, `"heat".*overlaps.*"salt"`, `protect`)
+	refused(t, misuse(t, cluster, 2, program, "4097"), client.ErrMismatch, `"salt".*409[67].*409[67]`, `kedge_saved_size`)
+	refused(t, misuse(t, cluster, 2, "env", "KEDGE_SOCKET=/nonexistent/agent", program, "4096"),
+		client.ErrNoAgent, `/nonexistent/agent`, `kedge (agent|run)`)
+
+	require.Equal(t, 2, strings.Count(misuse(t, cluster, 2, program, "4096"), "state 1"))
+}
+
+func TestOneDomainSavesNothing(t *testing.T) {
+	testenv.Need(t, "libopenmpi-dev")
+	program := testenv.Compile(t, "mpicc", testdata("misuse.c"))
+	cluster := localtest.Up(t, local.Config{Nodes: 3, Racks: 1})
+	refused(t, misuse(t, cluster, 2, program, "4096"), client.ErrUnsafe, `domain`, `agent`)
+}
+
+func TestAnAgentRefusesAnUnwritableStore(t *testing.T) {
+	// Permissions do not bind root, so root runs a copy of kedge as another user.
+	dir := localtest.Dir(t)
+	kedge, store := filepath.Join(dir, "kedge"), filepath.Join(dir, "store")
+	require.NoError(t, os.Chmod(dir, 0o777))
+	require.NoError(t, os.Mkdir(store, 0o555))
+	testenv.Output(t, testenv.Command(t, "install", testenv.Kedge(t), kedge))
+	agent := testenv.Command(t, kedge, "agent", "--store", store, "--dir", filepath.Join(dir, "disk"),
+		"--domain", "rack0", "--socket", filepath.Join(dir, "agent.sock"), "--listen", "127.0.0.1:0")
+	if os.Getuid() == 0 {
+		agent.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 65534, Gid: 65534}}
+	}
+	out, err := agent.CombinedOutput()
+	require.Error(t, err)
+	require.Regexp(t, regexp.QuoteMeta(store)+`.*permission denied.*(writ|--store)`, string(out))
+}

@@ -1,0 +1,48 @@
+! cost.c, in Fortran.
+program cost
+  use, intrinsic :: iso_fortran_env, only: int64, real64
+  use kedge
+  implicit none
+  type(kedge_t) :: k
+  type(kedge_info_t) :: info
+  real(real64), allocatable, target :: state(:)
+  integer(int64) :: start, called, saved, cleared, restored, rate
+  integer :: round, i, ierr
+
+  allocate (state(argument(1)/8))
+  call kedge_open(k, ierr); call must()
+  call kedge_protect(k, 'state', state, ierr); call must()
+  do round = 1, argument(2)
+    do i = 1, size(state)
+      state(i) = i + round
+    end do
+    call system_clock(start, rate)
+    call kedge_checkpoint(k, round, ierr, KEDGE_REQUIRED); call must()
+    call system_clock(called)
+    call kedge_wait(k, KEDGE_SAVED, ierr); call must()
+    call system_clock(saved)
+    call kedge_wait(k, KEDGE_DURABLE, ierr); call must()
+
+    state = 0
+    call system_clock(cleared)
+    call kedge_probe(k, info, ierr); call must()
+    call kedge_restore(k, info, ierr); call must()
+    call system_clock(restored)
+    print '(3f16.9)', real([called - start, saved - start, restored - cleared], real64)/real(rate, real64)
+    do i = 1, size(state)
+      if (nint(state(i)) /= i + round) error stop 'a restored value is wrong'
+    end do
+  end do
+  call kedge_close(k, ierr)
+contains
+  integer function argument(position)
+    integer, intent(in) :: position
+    character(20) :: text
+    call get_command_argument(position, text)
+    read (text, *) argument
+  end function
+
+  subroutine must()
+    if (ierr /= KEDGE_OK) error stop kedge_error(k)
+  end subroutine
+end program

@@ -1,0 +1,28 @@
+"""cost.c, in Python."""
+
+import sys
+from time import perf_counter
+
+import kedge
+import numpy as np
+
+ramp = np.arange(int(sys.argv[1]) // 8, dtype=float)
+state = np.empty_like(ramp)
+with kedge.Client() as k:
+    k.protect("state", state)
+    for step in range(1, int(sys.argv[2]) + 1):
+        np.add(ramp, step, out=state)
+        start = perf_counter()
+        k.checkpoint(step, required=True)
+        called = perf_counter()
+        k.wait(kedge.Level.SAVED)
+        saved = perf_counter()
+        k.wait(kedge.Level.DURABLE)
+
+        state[:] = 0
+        cleared = perf_counter()
+        k.probe()
+        k.restore()
+        print(called - start, saved - start, perf_counter() - cleared)
+        state -= step
+        assert np.array_equal(state, ramp)

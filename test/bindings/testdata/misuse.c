@@ -1,0 +1,31 @@
+/* Protects a region of BYTES, restores it and saves it, and prints the first result
+ * that is not a success. It must always reach its last line. Usage: misuse BYTES [overlap] */
+#include <kedge_mpi.h>
+#include <stdlib.h>
+
+static kedge_t *k;
+
+static int report(const char *call, int result) {
+  if (result != KEDGE_OK) printf("%s %d: %s\n", call, result, kedge_error(k));
+  return result != KEDGE_OK;
+}
+
+int main(int argc, char **argv) {
+  static char state[8192];
+  kedge_info_t from = {0, 0};
+  int result;
+  MPI_Init(&argc, &argv);
+
+  if (report("open", kedge_open_mpi(&k, "misuse", MPI_COMM_WORLD))) goto done;
+  if (report("protect", kedge_protect(k, "salt", state, atol(argv[1])))) goto done;
+  if (argc > 2 && report("protect", kedge_protect(k, "heat", state + 1, 8))) goto done;
+  if ((result = kedge_restore(k, &from)) != KEDGE_NONE && report("restore", result)) goto done;
+  printf("state %d\n", state[0]++);
+  if (report("checkpoint", kedge_checkpoint(k, from.step + 1, KEDGE_REQUIRED))) goto done;
+  report("wait", kedge_wait(k, KEDGE_SAVED, 120, NULL));
+done:
+  MPI_Barrier(MPI_COMM_WORLD);
+  kedge_close(k);
+  puts("survived");
+  MPI_Finalize();
+}
