@@ -184,6 +184,9 @@ func (c Catalog) reset() {
 func (c Catalog) note(event *pb.Event) {
 	event = proto.CloneOf(event)
 	event.Serial = c.Version
+	if len(c.Events) == keptEvents {
+		c.EventsAfter = c.Events[0].Serial
+	}
 	c.Events = last(append(c.Events, event), keptEvents)
 	totals := c.Totals
 	switch event.Kind {

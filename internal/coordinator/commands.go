@@ -15,11 +15,12 @@ import (
 type poll func() *pb.Answer
 
 type request struct {
-	id       uint64
-	command  *pb.Command
-	poll     poll
-	version  uint64 // must be confirmed before the answer goes out
-	draining uint64
+	id           uint64
+	command      *pb.Command
+	poll         poll
+	version      uint64 // must be confirmed before the answer goes out
+	draining     uint64
+	verification *verification
 }
 
 // Command starts an operator's request. Its answer comes in an Output.
@@ -96,7 +97,7 @@ func (c *Coordinator) start(r *request) (poll, error) {
 	case pb.Command_DRAIN:
 		return c.drainNewest(r)
 	case pb.Command_VERIFY:
-		return c.verify(command.Id)
+		return c.verify(r)
 	case pb.Command_HALT:
 		return c.halt()
 	case pb.Command_ROLLBACK:
@@ -205,7 +206,8 @@ func (c *Coordinator) drainNewest(r *request) (poll, error) {
 
 func (c *Coordinator) newestDurable() uint64 { return c.cat.Stored.Floor }
 
-func (c *Coordinator) verify(id uint64) (poll, error) {
+func (c *Coordinator) verify(r *request) (poll, error) {
+	id := r.command.Id
 	checkpoints := slices.DeleteFunc(slices.Clone(c.cat.Checkpoints), func(k *pb.Checkpoint) bool { return !c.visible(k) || k.Lost })
 	if id != 0 {
 		k, err := c.find(id)
@@ -217,6 +219,7 @@ func (c *Coordinator) verify(id uint64) (poll, error) {
 		checkpoints = []*pb.Checkpoint{k}
 	}
 	v := c.newVerification(checkpoints)
+	r.verification = v
 	return func() *pb.Answer {
 		if !c.stepVerification(v) {
 			return nil

@@ -226,8 +226,9 @@ func (c *Coordinator) oneDomain() bool {
 }
 
 // forgetAbsent drops members that stay away once nothing waits for their copies.
+// Until this epoch has saved, they may hold a newer checkpoint than it knows of.
 func (c *Coordinator) forgetAbsent() {
-	if !c.cat.Recalled || !c.anyAbsent() || c.unreachable > 0 || c.health == nil {
+	if c.cat.Totals.Saved == 0 || !c.anyAbsent() || c.unreachable > 0 || c.health == nil {
 		return
 	}
 	c.forget(func(n *node) bool { return c.since(n.changed) > 2*c.restoreWait() })

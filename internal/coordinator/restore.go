@@ -20,7 +20,7 @@ type round struct {
 	asked   time.Time
 	chosen  time.Time
 	broken  time.Time // since when the chosen checkpoint has not been whole
-	waiting time.Time // since when a restored rank has waited for ranks that never opened
+	waiting time.Time // since when a restored rank has waited for ranks that have not joined
 	owners  []int32   // rank to bundle, in the chosen checkpoint
 }
 
@@ -30,6 +30,7 @@ type tally struct {
 	tiers    *pb.TierBytes
 	failure  *pb.RoundReport
 	failedOn *node
+	entered  int  // ranks on the nodes that are in it
 	stale    bool // a node entered it under an earlier epoch's choice
 }
 
@@ -71,6 +72,7 @@ func (c *Coordinator) tallyRounds(run *pb.Run) map[uint64]*tally {
 				tallies[r.Round] = t
 			}
 			t.restored += r.Restored
+			t.entered += ranks.Count(p.Ranks)
 			t.stale = t.stale || p.Number != 0 && p.Number != run.Number
 			t.tiers.Memory += r.Tiers.GetMemory()
 			t.tiers.Disk += r.Tiers.GetDisk()
@@ -165,22 +167,20 @@ func (c *Coordinator) watchRestore(run *pb.Run, choice *pb.Choice, r *round, t *
 		return
 	}
 	if t.restored > 0 {
-		if err := c.missingRanks(run, r); err != nil {
+		if err := c.missingRanks(run, r, t); err != nil {
 			c.fail(choice, err)
 		}
 	}
 }
 
 // missingRanks returns an error if the ranks that have their bytes wait in vain.
-func (c *Coordinator) missingRanks(run *pb.Run, r *round) error {
-	opened := 0
+func (c *Coordinator) missingRanks(run *pb.Run, r *round, t *tally) error {
 	for _, p := range c.parts {
-		count := ranks.Count(p.Ranks)
-		if opened += count; int(p.Connected) < count {
+		if int(p.Connected) < ranks.Count(p.Ranks) {
 			return fault.New(fault.Unreachable, "a rank on %s left before the restore was complete; launch the job again", p.node.name())
 		}
 	}
-	if opened >= int(run.Size) {
+	if t.entered >= int(run.Size) {
 		r.waiting = time.Time{}
 		return nil
 	}
@@ -189,7 +189,7 @@ func (c *Coordinator) missingRanks(run *pb.Run, r *round) error {
 		limit = c.restoreWait()
 	}
 	if r.waiting = earliest(r.waiting, c.now); c.since(r.waiting) > limit {
-		return fault.New(fault.Timeout, "only %d of %d ranks have been in reach for %v; check that all of them started, with the same run ID", opened, run.Size, limit)
+		return fault.New(fault.Timeout, "only %d of %d ranks have joined this restore in %v; check that all of them started with the same run ID, and make the same calls", t.entered, run.Size, limit)
 	}
 	return nil
 }

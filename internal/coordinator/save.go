@@ -52,8 +52,13 @@ func (c *Coordinator) recorded(id uint64) bool {
 
 // firstUnsavedSeq returns the current run's oldest commit that its ranks may not yet hear of.
 func (c *Coordinator) firstUnsavedSeq() uint64 {
+	for _, o := range c.cat.Run.Outcomes {
+		if o.Id != 0 && !c.cat.JobStored() {
+			return o.Seq
+		}
+	}
 	for _, k := range c.cat.Checkpoints {
-		if k.Record.Run == c.cat.Run.GetNumber() && !c.visible(k) {
+		if k.Record.Run == c.cat.Run.Number && !k.Saved {
 			return k.Record.Seq
 		}
 	}

@@ -51,6 +51,12 @@ func (c *Coordinator) status(brief bool) *pb.Status {
 	if s.Waiting == "" && !c.cat.Recalled {
 		s.Waiting = "giving " + names(slices.DeleteFunc(slices.Clone(c.all), (*node).live)) + " time to return with their checkpoints"
 	}
+	s.Floor, s.EventsAfter = c.cat.Next.Floor, c.cat.EventsAfter
+	for _, r := range c.requests {
+		if v := r.verification; v != nil {
+			s.VerifyBytes, s.VerifyBytesDone = s.VerifyBytes+v.bytes, s.VerifyBytesDone+v.bytesDone
+		}
+	}
 	if !brief {
 		s.Events = slices.Clone(c.cat.Events)
 	}

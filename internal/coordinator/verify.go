@@ -16,11 +16,12 @@ type check struct {
 
 // verification reads every copy of some checkpoints, then waits for the damage to be mended.
 type verification struct {
-	queue    []check
-	running  int
-	findings []*pb.Finding
-	damaged  map[*pb.Finding]bool // as opposed to unread
-	quiet    time.Time            // since when nothing has been checked or mended
+	queue            []check
+	running          int
+	bytes, bytesDone int64
+	findings         []*pb.Finding
+	damaged          map[*pb.Finding]bool // as opposed to unread
+	quiet            time.Time            // since when nothing has been checked or mended
 }
 
 func (c *Coordinator) newVerification(checkpoints []*pb.Checkpoint) *verification {
@@ -37,6 +38,9 @@ func (c *Coordinator) newVerification(checkpoints []*pb.Checkpoint) *verificatio
 				v.findings = append(v.findings, &pb.Finding{Id: k.Record.Id, Bundle: b.Id, Node: b.Holders[0], Detail: "no copy is in reach"})
 			}
 		}
+	}
+	for _, k := range v.queue {
+		v.bytes += k.checkpoint.Record.Bundles[k.position].Bytes
 	}
 	return v
 }
@@ -77,7 +81,7 @@ func (c *Coordinator) startCheck(v *verification, k check) bool {
 	}
 	v.running++
 	t.finish = func(report *pb.TaskReport) {
-		v.running--
+		v.running, v.bytesDone = v.running-1, v.bytesDone+b.Bytes
 		collected := c.cat.Find(finding.Id) == nil || k.node != nil && !c.needed[b.Id]
 		switch {
 		case collected, k.checkpoint.Lost, report != nil && report.Error == "":

@@ -47,6 +47,7 @@ type Catalog struct {
 	StoredVersion  uint64    `protobuf:"varint,17,opt,name=stored_version,json=storedVersion,proto3" json:"stored_version,omitempty"`
 	Totals         *Totals   `protobuf:"bytes,18,opt,name=totals,proto3" json:"totals,omitempty"`
 	Events         []*Event  `protobuf:"bytes,19,rep,name=events,proto3" json:"events,omitempty"`
+	EventsAfter    uint64    `protobuf:"varint,22,opt,name=events_after,json=eventsAfter,proto3" json:"events_after,omitempty"`
 	Electorate     []*Member `protobuf:"bytes,20,rep,name=electorate,proto3" json:"electorate,omitempty"`                             // the roster at the claim
 	NewAllocation  bool      `protobuf:"varint,21,opt,name=new_allocation,json=newAllocation,proto3" json:"new_allocation,omitempty"` // that roster was another allocation's
 	unknownFields  protoimpl.UnknownFields
@@ -214,6 +215,13 @@ func (x *Catalog) GetEvents() []*Event {
 		return x.Events
 	}
 	return nil
+}
+
+func (x *Catalog) GetEventsAfter() uint64 {
+	if x != nil {
+		return x.EventsAfter
+	}
+	return 0
 }
 
 func (x *Catalog) GetElectorate() []*Member {
@@ -1313,7 +1321,7 @@ var File_catalog_proto protoreflect.FileDescriptor
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\rcatalog.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\x0eoperator.proto\"\xee\x05\n" +
+	"node.proto\x1a\x0eoperator.proto\"\x91\x06\n" +
 	"\aCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12\x16\n" +
@@ -1336,7 +1344,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\x06stored\x18\x10 \x01(\v2\r.kedge.LedgerR\x06stored\x12%\n" +
 	"\x0estored_version\x18\x11 \x01(\x04R\rstoredVersion\x12%\n" +
 	"\x06totals\x18\x12 \x01(\v2\r.kedge.TotalsR\x06totals\x12$\n" +
-	"\x06events\x18\x13 \x03(\v2\f.kedge.EventR\x06events\x12-\n" +
+	"\x06events\x18\x13 \x03(\v2\f.kedge.EventR\x06events\x12!\n" +
+	"\fevents_after\x18\x16 \x01(\x04R\veventsAfter\x12-\n" +
 	"\n" +
 	"electorate\x18\x14 \x03(\v2\r.kedge.MemberR\n" +
 	"electorate\x12%\n" +

@@ -587,23 +587,27 @@ func (x *RestorePlan) GetError() bool {
 }
 
 type Status struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Leader        string                 `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
-	NowUnixMs     int64                  `protobuf:"varint,3,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
-	Waiting       string                 `protobuf:"bytes,4,opt,name=waiting,proto3" json:"waiting,omitempty"` // why the cluster cannot serve yet; empty when it can
-	StoreError    string                 `protobuf:"bytes,5,opt,name=store_error,json=storeError,proto3" json:"store_error,omitempty"`
-	Job           string                 `protobuf:"bytes,6,opt,name=job,proto3" json:"job,omitempty"`
-	Nodes         []*NodeStatus          `protobuf:"bytes,7,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Checkpoints   []*CheckpointInfo      `protobuf:"bytes,8,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
-	Run           *RunStatus             `protobuf:"bytes,9,opt,name=run,proto3" json:"run,omitempty"`
-	Drain         *DrainStatus           `protobuf:"bytes,10,opt,name=drain,proto3" json:"drain,omitempty"`
-	Totals        *Totals                `protobuf:"bytes,11,opt,name=totals,proto3" json:"totals,omitempty"`
-	Events        []*Event               `protobuf:"bytes,12,rep,name=events,proto3" json:"events,omitempty"` // the most recent of this epoch, oldest first
-	Settings      *Settings              `protobuf:"bytes,13,opt,name=settings,proto3" json:"settings,omitempty"`
-	IntervalMs    int64                  `protobuf:"varint,14,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"` // as advised
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Epoch           uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Leader          string                 `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
+	NowUnixMs       int64                  `protobuf:"varint,3,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
+	Waiting         string                 `protobuf:"bytes,4,opt,name=waiting,proto3" json:"waiting,omitempty"` // why the cluster cannot serve yet; empty when it can
+	StoreError      string                 `protobuf:"bytes,5,opt,name=store_error,json=storeError,proto3" json:"store_error,omitempty"`
+	Job             string                 `protobuf:"bytes,6,opt,name=job,proto3" json:"job,omitempty"`
+	Nodes           []*NodeStatus          `protobuf:"bytes,7,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Checkpoints     []*CheckpointInfo      `protobuf:"bytes,8,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	Run             *RunStatus             `protobuf:"bytes,9,opt,name=run,proto3" json:"run,omitempty"`
+	Drain           *DrainStatus           `protobuf:"bytes,10,opt,name=drain,proto3" json:"drain,omitempty"`
+	Totals          *Totals                `protobuf:"bytes,11,opt,name=totals,proto3" json:"totals,omitempty"`
+	Events          []*Event               `protobuf:"bytes,12,rep,name=events,proto3" json:"events,omitempty"` // the most recent of this epoch, oldest first
+	Settings        *Settings              `protobuf:"bytes,13,opt,name=settings,proto3" json:"settings,omitempty"`
+	IntervalMs      int64                  `protobuf:"varint,14,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`                  // as advised
+	Floor           uint64                 `protobuf:"varint,15,opt,name=floor,proto3" json:"floor,omitempty"`                                              // no restore takes an older checkpoint
+	EventsAfter     uint64                 `protobuf:"varint,16,opt,name=events_after,json=eventsAfter,proto3" json:"events_after,omitempty"`               // the serial of the newest event that is no longer kept
+	VerifyBytesDone int64                  `protobuf:"varint,17,opt,name=verify_bytes_done,json=verifyBytesDone,proto3" json:"verify_bytes_done,omitempty"` // over all copies that open VERIFY commands read
+	VerifyBytes     int64                  `protobuf:"varint,18,opt,name=verify_bytes,json=verifyBytes,proto3" json:"verify_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -730,6 +734,34 @@ func (x *Status) GetSettings() *Settings {
 func (x *Status) GetIntervalMs() int64 {
 	if x != nil {
 		return x.IntervalMs
+	}
+	return 0
+}
+
+func (x *Status) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *Status) GetEventsAfter() uint64 {
+	if x != nil {
+		return x.EventsAfter
+	}
+	return 0
+}
+
+func (x *Status) GetVerifyBytesDone() int64 {
+	if x != nil {
+		return x.VerifyBytesDone
+	}
+	return 0
+}
+
+func (x *Status) GetVerifyBytes() int64 {
+	if x != nil {
+		return x.VerifyBytes
 	}
 	return 0
 }
@@ -1394,7 +1426,7 @@ const file_operator_proto_rawDesc = "" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x16\n" +
 	"\x06passed\x18\x04 \x03(\tR\x06passed\x12&\n" +
 	"\x05tiers\x18\x05 \x01(\v2\x10.kedge.TierBytesR\x05tiers\x12\x14\n" +
-	"\x05error\x18\x06 \x01(\bR\x05error\"\xee\x03\n" +
+	"\x05error\x18\x06 \x01(\bR\x05error\"\xf6\x04\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1e\n" +
@@ -1412,7 +1444,11 @@ const file_operator_proto_rawDesc = "" +
 	"\x06events\x18\f \x03(\v2\f.kedge.EventR\x06events\x12+\n" +
 	"\bsettings\x18\r \x01(\v2\x0f.kedge.SettingsR\bsettings\x12\x1f\n" +
 	"\vinterval_ms\x18\x0e \x01(\x03R\n" +
-	"intervalMs\"\x81\x03\n" +
+	"intervalMs\x12\x14\n" +
+	"\x05floor\x18\x0f \x01(\x04R\x05floor\x12!\n" +
+	"\fevents_after\x18\x10 \x01(\x04R\veventsAfter\x12*\n" +
+	"\x11verify_bytes_done\x18\x11 \x01(\x03R\x0fverifyBytesDone\x12!\n" +
+	"\fverify_bytes\x18\x12 \x01(\x03R\vverifyBytes\"\x81\x03\n" +
 	"\n" +
 	"NodeStatus\x12\"\n" +
 	"\x05hello\x18\x01 \x01(\v2\f.kedge.HelloR\x05hello\x12\x0e\n" +

@@ -20,6 +20,7 @@ type fact struct {
 	logged   bool // a leader marked it saved
 	pinned   bool // as acknowledged, and no unpin was asked since
 	excused  bool // faults took all copies of one of its bundles, or of its record
+	expired  bool // it was collected, as retention allows
 	passed   bool // a run went on from an older one, or an operator asked to drop it
 	lastAway time.Time
 }
@@ -78,6 +79,9 @@ func (w *world) checkEntry(g *group, entry *pb.Entry) {
 	}
 	if record := entry.GetAdopt(); record != nil {
 		w.fact(record.Id).logged = true
+	}
+	if f := w.fact(entry.GetCollect()); f != nil && w.newer(f) >= int(w.settings.Keep) && !f.pinned {
+		f.expired = true
 	}
 	if id := entry.GetSave(); id != 0 {
 		w.fact(id).logged = true
@@ -175,7 +179,7 @@ func (w *world) checkResumed(p *part, choice *pb.Choice) {
 			w.violate("%s found no checkpoint, though %d was saved", r.id, f.id)
 		case !f.durable.IsZero() && f.durable.Before(r.launched):
 			w.violate("%s resumed from %d, behind durable %d", r.id, choice.Id, f.id)
-		case !f.excused && !f.passed && !w.waitedFor(f, r):
+		case !f.excused && !f.passed && !f.expired && !w.waitedFor(f, r):
 			w.violate("%s resumed from %d, though %d was whole and within reach in time", r.id, choice.Id, f.id)
 		}
 	}

@@ -85,6 +85,7 @@ func newWorld(seed uint64, log func(string)) *world {
 		Keep: 1 + random.Uint32N(3), KeepDurable: 1 + random.Uint32N(2), Copies: 2, RestoreWaitMs: 8000, AttemptDeadlineMs: 5000,
 		IntervalMs: 1000, Nodes: uint32(len(w.nodes) * random.IntN(2)),
 	}
+	w.logf("%d nodes in %d domains, %d ranks, keep %d and %d", len(w.nodes), domains, w.size, w.settings.Keep, w.settings.KeepDurable)
 	for _, n := range w.nodes {
 		w.start(n)
 	}
