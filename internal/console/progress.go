@@ -35,7 +35,7 @@ func (p progress) String() string {
 	}
 	text := fmt.Sprintf("%s: %d%% of %v", Printable(p.what), 100*p.done/p.total, units.Size(p.total))
 	if p.perSecond > 0 {
-		text += fmt.Sprintf(" at %v, %s left", units.Rate(p.perSecond), health.Span(1000*(p.total-p.done)/p.perSecond))
+		text += fmt.Sprintf(" at %v, %s left", units.Rate(p.perSecond), health.Span(health.LeftMs(p.total-p.done, p.perSecond)))
 	}
 	return text
 }

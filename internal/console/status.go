@@ -3,19 +3,104 @@ package console
 import (
 	"context"
 	"fmt"
+	"strings"
+	"time"
 
+	"halyard.example/kedge/internal/fault"
+	"halyard.example/kedge/internal/health"
+	"halyard.example/kedge/internal/pb"
 	"halyard.example/kedge/internal/plainjson"
+	"halyard.example/kedge/internal/ranks"
+	"halyard.example/kedge/internal/rpc"
+	"halyard.example/kedge/internal/units"
 )
 
-// Status prints the state of the job.
-func (c *Console) Status(ctx context.Context) error {
+const (
+	clearScreen = "\x1b[H\x1b[2J"
+	watchEvery  = 2 * time.Second
+	// watchLogEvery spares a batch log.
+	watchLogEvery = time.Minute
+)
+
+// Status prints the state of the job on one screen, or with nodes a line for each node.
+func (c *Console) Status(ctx context.Context, nodes bool) error {
 	s, err := c.Look(ctx, true)
 	if err != nil {
 		return err
 	}
-	rows := [][]string{{"NODE", "DOMAIN", "UP", "RANKS"}}
-	for _, n := range s.Nodes {
-		rows = append(rows, []string{n.Hello.GetName(), n.Hello.GetDomain(), fmt.Sprint(n.Up), fmt.Sprint(n.Connected)})
-	}
-	return c.print(plainjson.Object(s), line("job %q, epoch %d, leader %s %s%s", s.Job, s.Epoch, s.Leader, s.Waiting, s.StoreError)+table(rows))
+	return c.printStatus(s, nodes, "")
 }
+
+// Watch repeats Status until ctx ends, and outlasts any outage. An interval of 0
+// is chosen to suit a terminal or a log.
+func (c *Console) Watch(ctx context.Context, nodes bool, every time.Duration) error {
+	if every < 0 {
+		return fault.New(fault.Invalid, "--every %v is negative: give a time such as 5s", every)
+	}
+	before, usual := "\n", watchLogEvery
+	if isTerminal(c.Out) {
+		before, usual = clearScreen, watchEvery
+	}
+	if every == 0 {
+		every = usual
+	}
+	for {
+		s, err := c.Look(ctx, true)
+		switch {
+		case ctx.Err() != nil:
+			return nil //nolint:nilerr // an interrupt is how a watch ends
+		case err != nil:
+			now := time.Now()
+			err = c.print(map[string]any{"now_unix_ms": now.UnixMilli(), "error": err.Error()},
+				before+line("UNKNOWN   %s  %v", now.Format(time.TimeOnly), err))
+		default:
+			err = c.printStatus(s, nodes, before)
+		}
+		if err != nil || !rpc.Sleep(ctx, every) {
+			return err
+		}
+	}
+}
+
+func (c *Console) printStatus(s *pb.Status, nodes bool, before string) error {
+	summary := health.Summarize(s)
+	if c.JSON {
+		object := plainjson.Object(s)
+		delete(object, "events")
+		object["summary"] = summary
+		return c.print(object, "")
+	}
+	if nodes {
+		return c.print(nil, before+nodeTable(s))
+	}
+	return c.print(nil, before+screen(s, summary))
+}
+
+func nodeTable(s *pb.Status) string {
+	rows := [][]string{{"NODE", "DOMAIN", "STATE", "RANKS", "PARTNERS", "MEMORY", "DISK", "LATE", "MODES"}}
+	for _, nodes := range health.ByDomain(s.Nodes) {
+		for _, n := range nodes {
+			state := "up"
+			switch {
+			case !n.Up:
+				state = "down " + health.Span(n.DownForMs)
+			case n.Hello.GetName() == s.Leader:
+				state = "leader"
+			case n.Voter:
+				state = "voter"
+			}
+			var modes []string
+			for _, m := range n.Modes {
+				modes = append(modes, describeMode(health.Mode{Mode: m.Mode, Reason: m.Reason, Ranks: m.Ranks}))
+			}
+			rows = append(rows, []string{
+				n.Hello.GetName(), n.Hello.GetDomain(), state, ranks.String(n.Ranks), strings.Join(n.Partners, ","),
+				usedOf(n.Usage.GetMemoryUsed(), n.Usage.GetMemoryCap()), usedOf(n.Usage.GetDiskUsed(), n.Usage.GetDiskCap()),
+				fmt.Sprint(n.Late), strings.Join(modes, "; "),
+			})
+		}
+	}
+	return table(rows)
+}
+
+func usedOf(used, limit int64) string { return fmt.Sprintf("%v of %v", units.Size(used), units.Size(limit)) }

@@ -30,3 +30,11 @@ func Count[N int | uint32 | uint64](n N, noun string) string {
 	}
 	return fmt.Sprintf("%d %ss", n, noun)
 }
+
+// LeftMs returns how long bytes take at a rate, or 0 if the rate is unknown.
+func LeftMs(bytes, perSecond int64) int64 {
+	if perSecond <= 0 {
+		return 0
+	}
+	return int64(1000 * float64(bytes) / float64(perSecond))
+}
