@@ -103,4 +103,6 @@ func nodeTable(s *pb.Status) string {
 	return table(rows)
 }
 
-func usedOf(used, limit int64) string { return fmt.Sprintf("%v of %v", units.Size(used), units.Size(limit)) }
+func usedOf(used, limit int64) string {
+	return fmt.Sprintf("%v of %v", units.Size(used), units.Size(limit))
+}
