@@ -217,8 +217,8 @@ func (r *runner) until(what string, since history.Time, done func(*job, heard) b
 }
 
 // restored relaunches, and waits until every rank has its state.
-func (r *runner) restored(flags ...string) heard {
-	r.relaunch(flags...)
+func (r *runner) restored() heard {
+	r.relaunch()
 	return r.until("a restore", 0, func(_ *job, h heard) bool { return h.started == r.ranks })
 }
 

@@ -173,9 +173,8 @@ func (r *runner) fiveRestores() {
 	for _, name := range []string{"kill-node", "wipe-rack", "kill-leader", "power-cut", "wipe-node"} {
 		kindNamed(name).aim(r)()
 		r.heal()
-		got := r.restored("--steps", "0").from
+		got := r.steps(0).from
 		r.expect(got == want, fmt.Sprint("checkpoint ", want, " again"), got)
-		r.ended("the end of a run", r.job)
 		r.settle()
 	}
 	r.conclude()
@@ -244,8 +243,7 @@ func (r *runner) damageTiers() {
 			spoil()
 			r.heal()
 			r.whole(id, func() {
-				r.restored("--steps", "0")
-				r.ended("the end of a run", r.job)
+				r.steps(0)
 				r.command(history.Verify, pb.Command_VERIFY, id)
 			})
 		}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -53,10 +54,12 @@ func (r *runner) strangers() {
 			r.otherUser(node)
 		}
 	}
+	server, err := url.Parse(r.cluster.Store())
+	r.must(err)
 	for range 20 {
-		r.babble(net.Dial("tcp", strings.TrimPrefix(r.cluster.Store(), "kedge://")))
+		r.babble(net.Dial("tcp", server.Host))
 	}
-	st, err := store.Dial(r.cluster.Store(), "not the secret of this store")
+	st, err := store.Dial("kedge://"+server.Host, "not the secret of this store")
 	r.must(err)
 	defer st.Close()
 	ctx, cancel := context.WithTimeout(r.ctx, 2*time.Second)

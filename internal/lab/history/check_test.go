@@ -161,7 +161,7 @@ func TestBadHistoriesBreakTheirPromise(t *testing.T) {
 		{"gone for faults before its time", 1, three().harm(Wipe, "a", "b").save(4).resume("s", "r", 3)},
 		{"an error with no cause", 1, three().launch("s").both(Event{Op: Restore, Code: Lost})},
 		{"listed as lost with no cause", 1, three().list(one, two, entry(3, "lost"))},
-		{"durable but not in the store", 2, three().drain(3).harm(Wipe, "a", "b", "c").launch("s").both(Event{Op: Probe, Code: Unreachable})},
+		{"durable but not in the store", 2, three().drain(3).harm(Wipe, "a", "b", "c").wait(6 * time.Second).launch("s").both(Event{Op: Probe, Code: Unreachable})},
 		{"a wrong byte", 3, three().resume("s", "r", 3).edit(func(e *Event) { e.Digest = "other" })},
 		{"shards of two runs", 3, three().call(4).resume("s", "r", 3).save(4).resume("t", "s", 4).edit(func(e *Event) { e.Digest = digest("r", 4) })},
 		{"ranks on two checkpoints", 3, three().harm(Wipe, "a", "b").resume("s", "r", 3).edit(func(e *Event) { e.ID, e.Step, e.Digest = 2, 2, digest("r", 2) })},

@@ -2,7 +2,11 @@ package history
 
 import (
 	"slices"
+	"time"
 )
+
+// aftershock is the time in which saving must resume after the loss of a leader.
+const aftershock = 5 * time.Second
 
 // harm sums up the faults that may have touched a checkpoint's copies.
 type harm struct {
@@ -178,9 +182,11 @@ func (c *checker) judgeFailure(e *Event) {
 	if e.Code == Lost && h.tooMuch() || c.mayMiss(k, e) && (e.Code == Lost || c.mayMissFloor(e)) {
 		return
 	}
-	// A fault in mid-restore may fail the round; the next probe is judged in its turn.
+	// The change of leader or epoch after a fault begins or ends may fail a round.
+	// Nothing is lost by that, and the next probe is judged in its turn.
+	upset := func(t Time) bool { return !c.before(e.Return, t) && !c.before(t.Add(aftershock), e.Call) }
 	if e.Code == Unreachable && slices.ContainsFunc(c.events[Fault], func(f *Event) bool {
-		return !c.before(e.Return, f.Call) && !c.before(f.Call, e.Call)
+		return upset(f.Call) || upset(f.end())
 	}) {
 		return
 	}

@@ -1,0 +1,36 @@
+package chaos
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/test/testenv"
+)
+
+// The quick share of the scenarios, with the race detector in every agent and rank.
+func TestQuickScenarios(t *testing.T) {
+	testenv.Need(t, "iproute2")
+	kedge := filepath.Join(t.TempDir(), "kedge")
+	testenv.Output(t, testenv.Command(t, "go", "build", "-race", "-o", kedge, testenv.Path("cmd", "kedge")))
+	t.Log(testenv.Output(t, testenv.Command(t, kedge, "chaos", "run", "--seed", "1", "tour", "unsent", "strangers")))
+}
+
+// A wrong byte in a restore must show in the final digest, however many steps later.
+func TestModelCarriesAnErrorToTheEnd(t *testing.T) {
+	after := func(spoil func(*model)) string {
+		m, err := newModel(3, 5000)
+		require.NoError(t, err)
+		defer m.close()
+		spoil(m)
+		for step := range int64(1000) {
+			m.advance(step)
+		}
+		return m.state()
+	}
+	want := after(func(*model) {})
+	require.Equal(t, want, after(func(m *model) { m.sign("another run") }))
+	require.NotEqual(t, want, after(func(m *model) { m.field[len(m.field)-1] ^= 0x80 }))
+	require.NotEqual(t, want, after(func(m *model) { m.halo[0] ^= 1 }))
+}
