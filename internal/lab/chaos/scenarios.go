@@ -356,7 +356,7 @@ func (r *runner) recoverMinority() {
 	r.owed("recover", 0, func(ctx context.Context) error {
 		e := r.record.Begin(history.Event{Op: history.Recover})
 		defer r.record.End(e)
-		out, err := r.cluster.Command(ctx, 0, r.cluster.Binary(), "recover", "--yes").CombinedOutput()
+		out, err := r.cluster.Command(ctx, 0, r.cluster.Binary(), "recover").CombinedOutput()
 		if err != nil {
 			return fmt.Errorf("%w: %s", err, out)
 		}
