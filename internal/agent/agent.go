@@ -47,6 +47,7 @@ type Agent struct {
 	peers  *transfer.Client
 
 	receiving, serving                    *reserve
+	urgent                                priority // of writes to the disk
 	hashing                               lane
 	staging, streaming, draining, working *semaphore.Weighted
 	storeRead, storeWritten               atomic.Int64

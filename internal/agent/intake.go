@@ -149,21 +149,36 @@ func (p *part) release() {
 // The caller has entered.
 func (in *intake) accept(c transfer.Chunk, data []byte, done func()) {
 	in.mu.Lock()
-	in.parts[c.Ref.Rank].hashes[c.Ref.Chunk] = c.Hash
+	p := in.parts[c.Ref.Rank]
+	p.hashes[c.Ref.Chunk] = c.Hash
 	in.mu.Unlock()
 	if in.file == nil {
 		done()
 		return
 	}
 	in.busy.Add(1)
+	ended := in.urge()
 	in.writes.add(func() {
 		defer in.busy.Done()
+		defer ended()
 		defer done()
+		if in.purpose == guest && p.buffer != nil {
+			in.a.urgent.yield(in.ctx)
+		}
 		if in.writable() == nil {
 			_ = in.noteDisk(in.file.Write(c.Ref, data))
 			in.written.Add(int64(len(data)))
 		}
 	})
+}
+
+// urge puts a write of this node's own bundle before those of copies that are
+// whole in memory. One synced copy saves a checkpoint, so this halves the time to saved.
+func (in *intake) urge() (ended func()) {
+	if in.purpose != own {
+		return func() {}
+	}
+	return in.a.urgent.begin()
 }
 
 // writable waits for the disk to be mounted, and fails if there is no use in writing.
@@ -347,8 +362,10 @@ func (in *intake) run() {
 	in.mu.Lock()
 	in.closed = true
 	in.mu.Unlock()
+	ended := in.urge()
 	in.busy.Wait()
 	in.syncErr = in.commit()
+	ended()
 	close(in.settled)
 	in.a.wake.fire()
 	if h := in.a.held(in.id); h != nil && h.intake == in {

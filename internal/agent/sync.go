@@ -88,6 +88,32 @@ func (l *lane) next() func() {
 	return job
 }
 
+// priority lets work that can wait give way to work that cannot.
+type priority struct {
+	mu      sync.Mutex
+	pending int
+	idle    signal
+}
+
+func (p *priority) begin() (ended func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.pending++
+	return func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if p.pending--; p.pending == 0 {
+			p.idle.fire()
+		}
+	}
+}
+
+func (p *priority) yield(ctx context.Context) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	_ = p.idle.await(ctx, &p.mu, func() bool { return p.pending == 0 })
+}
+
 // reserve is a few chunk-sized buffers outside the pool. It hands out the last
 // one returned, so that the others cost no memory until they are needed.
 type reserve struct {
