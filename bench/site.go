@@ -47,8 +47,8 @@ func trial(ctx context.Context, o *options, s system, measure func(context.Conte
 		return nil, err
 	}
 	if s.prefix == "kedge" {
-		// Room for the two kept checkpoints, a draining one and a new one, each with a partner's.
-		memory := 8*o.Bytes*uint64(o.Ranks/o.Nodes) + 8<<20*uint64(o.Ranks)
+		// Room for the two kept checkpoints, a draining one, a new one and one being dropped, each with a partner's.
+		memory := 10*o.Bytes*uint64(o.Ranks/o.Nodes) + 8<<20*uint64(o.Ranks)
 		if o.Uneven {
 			memory += memory * 3 / 4
 		}
