@@ -14,8 +14,8 @@
 
 # On the shared file system. A store holds one job.
 export KEDGE_STORE=${KEDGE_STORE:-$PWD/checkpoints}
-# On each node's own disk.
-export KEDGE_AGENT_DIR=${KEDGE_AGENT_DIR:-/var/tmp/kedge-$USER}
+# Each node's own disk, if that is not /var/tmp:
+#   export KEDGE_AGENT_DIR=/local/$USER/kedge
 # Racks come from Slurm's topology. Without one, list them as in racks.txt:
 #   export KEDGE_AGENT_TOPOLOGY=$PWD/racks.txt
 

@@ -4,30 +4,38 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"halyard.example/kedge/internal/fault"
+	"halyard.example/kedge/internal/ledger"
 	"halyard.example/kedge/internal/operator"
 	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/store"
 	"halyard.example/kedge/reader"
 )
 
 const (
-	// glanceWait is how long an export looks for a cluster, which it can do without.
-	glanceWait  = time.Second
+	knockWait   = time.Second
 	clusterWait = 15 * time.Second
 )
 
 // OpenDurable opens a checkpoint, 0 for the newest. If a cluster is running and
 // that checkpoint is only saved, it is drained first.
-func OpenDurable(ctx context.Context, store string, id uint64, say func(string)) (*reader.Checkpoint, error) {
-	c, unread := reader.Open(ctx, store, id)
+func OpenDurable(ctx context.Context, location string, id uint64, say func(string)) (*reader.Checkpoint, error) {
+	c, unread := reader.Open(ctx, location, id)
 	if unread == nil && id != 0 || unread != nil && !errors.Is(unread, reader.ErrNotFound) {
 		return c, unread
 	}
-	leader, status, err := findCluster(ctx, store, glanceWait)
+	if !anyVoterListens(ctx, location) {
+		return c, unread
+	}
+	leader, status, err := findCluster(ctx, location)
 	if err != nil {
+		say(fmt.Sprintf("a newer checkpoint may be saved on the nodes, but %v", err))
 		return c, unread
 	}
 	defer leader.Close()
@@ -39,7 +47,6 @@ func OpenDurable(ctx context.Context, store string, id uint64, say func(string))
 	} else if unread == nil {
 		c.Close()
 	}
-	leader.Patience = clusterWait
 	if id == 0 {
 		say("the newest checkpoint is not in the store yet; draining it")
 		_, err = leader.Do(ctx, &pb.Command{Verb: pb.Command_DRAIN, Wait: true})
@@ -51,7 +58,7 @@ func OpenDurable(ctx context.Context, store string, id uint64, say func(string))
 	if err != nil {
 		return nil, err
 	}
-	return reader.Open(ctx, store, id)
+	return reader.Open(ctx, location, id)
 }
 
 func pinUntilDurable(ctx context.Context, leader *operator.Client, id uint64) error {
@@ -69,12 +76,42 @@ func pinUntilDurable(ctx context.Context, leader *operator.Client, id uint64) er
 	return err
 }
 
-func findCluster(ctx context.Context, store string, wait time.Duration) (*operator.Client, *pb.Status, error) {
-	leader, err := operator.Dial(ctx, store)
+// anyVoterListens tells a cluster that is between leaders, and worth a wait, from none.
+func anyVoterListens(ctx context.Context, location string) bool {
+	st, err := store.Open(location)
+	if err != nil {
+		return false
+	}
+	defer st.Close()
+	entry, err := ledger.Read(ctx, st)
+	if err != nil {
+		return false
+	}
+	// A copy's lease names the original's cluster.
+	if here, err := st.Location(ctx); err != nil || here != entry.Location {
+		return false
+	}
+	lease, _ := ledger.ReadLease(ctx, st, entry) // with none, nobody is known to ask
+	var knocks sync.WaitGroup
+	var answered atomic.Bool
+	for _, address := range lease.GetAddresses() {
+		knocks.Go(func() {
+			if conn, err := net.DialTimeout("tcp", address, knockWait); err == nil {
+				answered.Store(true)
+				conn.Close()
+			}
+		})
+	}
+	knocks.Wait()
+	return answered.Load()
+}
+
+func findCluster(ctx context.Context, location string) (*operator.Client, *pb.Status, error) {
+	leader, err := operator.Dial(ctx, location)
 	if err != nil {
 		return nil, nil, err
 	}
-	leader.Patience = wait
+	leader.Patience = clusterWait
 	answer, err := leader.Do(ctx, &pb.Command{Verb: pb.Command_STATUS, Brief: true})
 	if err != nil {
 		leader.Close()

@@ -62,7 +62,7 @@ func Import(ctx context.Context, p Process, o ImportOptions) (Summary, error) {
 	if len(shards) == 0 {
 		return in.Summary, nil
 	}
-	leader, status, err := findCluster(ctx, o.Store, clusterWait)
+	leader, status, err := findCluster(ctx, o.Store)
 	if err != nil {
 		return Summary{}, fmt.Errorf("an import needs running agents, as under `kedge run`: %w", err)
 	}

@@ -51,11 +51,11 @@ func (r *runner) watchDrain(ctx context.Context) error {
 			return nil
 		case <-time.After(time.Second):
 		}
-		if len(r.signalsSoFar()) > 0 && r.site.gone() {
+		if len(r.signalsSoFar()) > 0 && r.site.agents.gone() {
 			return errAgentsEnded
 		}
 		status, err := r.status(ctx)
-		r.site.revive(status, time.Now())
+		r.site.agents.revive(status, time.Now())
 		d := status.GetDrain()
 		if d.GetBytesDone() > 0 && d.BytesDone != done {
 			done, moved = d.BytesDone, time.Now()

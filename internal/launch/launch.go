@@ -196,23 +196,23 @@ func (r *runner) supervise(ctx context.Context) (Result, error) {
 	s := newSupervisor(r.Config, r.site.shape, runPrefix+strings.ToLower(rand.Text()[:10]), time.Now())
 	var job *job
 	defer func() { job.end() }()
-	var commands sync.WaitGroup
-	defer commands.Wait()
+	var background sync.WaitGroup
+	defer background.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	for answered := false; ; {
 		// The exit is read first, so that the status is newer than its cause.
 		o := observation{exit: job.exit()}
 		var err error
-		if o.status, err = r.status(ctx); err != nil && !answered && !r.site.starting() {
-			return Result{}, r.site.explain(err)
+		if o.status, err = r.status(ctx); err != nil && !answered && !r.site.agents.starting() {
+			return Result{}, r.site.agents.explain(err)
 		}
 		answered = answered || err == nil
 		o.now, o.signals = time.Now(), r.signalsSoFar()
-		if len(o.signals) > 0 && r.site.gone() {
+		if len(o.signals) > 0 && r.site.agents.gone() {
 			return Result{}, errAgentsEnded
 		}
-		r.site.revive(o.status, o.now)
+		r.site.agents.revive(o.status, o.now)
 
 		d := s.decide(o)
 		for _, e := range d.events {
@@ -220,10 +220,10 @@ func (r *runner) supervise(ctx context.Context) (Result, error) {
 		}
 		for _, c := range d.commands {
 			// HALT is repeated until the status shows it, and STAGE only saves time.
-			commands.Go(func() { _, _ = r.ask(ctx, c) })
+			background.Go(func() { _, _ = r.ask(ctx, c) })
 		}
 		if d.kill || o.exit != nil {
-			job.end()
+			r.end(ctx, job, o.status, &background)
 			job = nil
 		}
 		if d.err != nil || d.result != nil {
@@ -243,6 +243,27 @@ func (r *runner) supervise(ctx context.Context) (Result, error) {
 		case <-time.After(pause):
 		}
 	}
+}
+
+// end ends a job. A launcher that has lost a node lingers long after its other
+// ranks have gone, and the relaunch need not wait for that.
+func (r *runner) end(ctx context.Context, job *job, status *pb.Status, background *sync.WaitGroup) {
+	ended := make(chan struct{})
+	background.Go(func() {
+		defer close(ended)
+		job.end()
+	})
+	for watching := r.site.launcher > script && status.GetRun().GetConnected() > 0; watching; {
+		select {
+		case <-ended:
+			return
+		case <-time.After(pollEvery):
+			if status, err := r.status(ctx); err == nil && status.Run.GetConnected() == 0 {
+				return
+			}
+		}
+	}
+	<-ended
 }
 
 func (r *runner) status(ctx context.Context) (*pb.Status, error) {

@@ -26,7 +26,7 @@ type site struct {
 	shape    shape
 	launcher launcher
 	local    *local.Cluster // nil on real machines
-	*agents                 // nil if others started them
+	agents   *agents        // nil if others started them
 	scratch  string         // holds what a launcher reads at its start
 }
 
@@ -130,7 +130,11 @@ func shortHost(host string) string {
 }
 
 func (s *site) launch(p plan) (*job, error) {
-	env := slices.Concat([]string{"KEDGE_STORE=" + s.Store, "KEDGE_RUN=" + p.run}, s.Env)
+	env := slices.Concat([]string{"KEDGE_STORE=" + s.Store}, s.Env)
+	// A script may have many steps, and each must be a run of its own, as it is by Slurm's IDs.
+	if s.launcher != script || !s.inSlurm() {
+		env = append(env, "KEDGE_RUN="+p.run)
+	}
 	j := newJob(s.launcher != none)
 	start := s.startLauncher
 	if s.launcher == none {

@@ -12,7 +12,7 @@ import (
 
 const (
 	// runPrefix starts the ID of every run that a supervisor launches.
-	runPrefix = "run-"
+	runPrefix = "launch-"
 	// blameWait is how long a failed job waits for the leader to name a dead node,
 	// before the failure counts as the program's own.
 	blameWait = 500 * time.Millisecond

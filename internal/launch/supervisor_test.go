@@ -39,7 +39,7 @@ var start = time.Unix(1e9, 0)
 func newWorld(t require.TestingT, nodes int, c Config) *world {
 	c.Command, c.Store, c.Kedge = []string{"true"}, "store", "kedge"
 	require.NoError(t, c.complete())
-	w := &world{supervisor: newSupervisor(c, shape{ranks: c.Ranks}, "run-a", start), t: t, clock: start, state: &pb.Status{Leader: "n3"}}
+	w := &world{supervisor: newSupervisor(c, shape{ranks: c.Ranks}, runPrefix+"a", start), t: t, clock: start, state: &pb.Status{Leader: "n3"}}
 	for i := range nodes {
 		hello := &pb.Hello{Name: fmt.Sprint("n", i), Domain: fmt.Sprint("r", i/2), Incarnation: 1}
 		w.state.Nodes = append(w.state.Nodes, &pb.NodeStatus{Hello: hello, Up: true})
@@ -246,7 +246,7 @@ func TestAJobThatKeepsKillingItsNodeEndsToo(t *testing.T) {
 
 func TestTwoSupervisorsDoNotFight(t *testing.T) {
 	w := newWorld(t, 2, Config{})
-	w.state.Run = &pb.RunStatus{Id: "run-b-1"}
+	w.state.Run = &pb.RunStatus{Id: runPrefix + "b-1"}
 	w.crash()
 	w.wantEnd(GaveUp, "taken over")
 }

@@ -1,0 +1,117 @@
+package slurm_test
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/test/testenv"
+)
+
+const ranks = 8
+
+// The example script, unchanged, takes an MPI job through a node's silent death
+// and a requeue onto empty disks, to the result of a run with no faults.
+func TestNodeLossAndRequeue(t *testing.T) {
+	if !inNamespaces(t) {
+		return
+	}
+	s := startSlurm(t)
+	s.run("scontrol", "update", "NodeName=n5", "State=DRAIN", "Reason=later")
+	job := s.run("sbatch", "--parsable", "--output=job.out", testenv.Path("examples/slurm/job.sbatch"), os.Getenv("RING"))
+
+	first := s.awaitLaunch("the first launch")
+	require.Equal(t, launch{hosts: [ranks]string{"n0", "n0", "n1", "n1", "n2", "n2", "n3", "n3"}}, first)
+	require.Contains(t, s.read("agents.log"), `"domain":"r2"`, "racks come from Slurm's topology")
+
+	saved := s.number(`saved step (\d+)`)
+	s.powerOff("n2")
+	second := s.awaitLaunch("a save on the spare")
+	require.Equal(t, [ranks]string{"n0", "n0", "n1", "n1", "n4", "n4", "n3", "n3"}, second.hosts)
+	require.GreaterOrEqual(t, second.from, saved)
+
+	// Slurm would notice only after SlurmdTimeout, five minutes. The job has to outlive that too.
+	s.run("scontrol", "update", "NodeName=n2", "State=DOWN", "Reason=off")
+	saved = s.number(`saved step (\d+)`)
+	s.await("saves after Slurm gave the node up", func() bool { return s.number(`saved step (\d+)`) > saved+50 })
+	require.NotContains(t, s.read("job.out"), "launch 3")
+
+	s.run("scontrol", "update", "NodeName=n5", "State=RESUME")
+	s.run("scancel", "--batch", "--signal=USR1", job)
+	third := s.awaitLaunch("a save in the next allocation")
+	require.Equal(t, launch{[ranks]string{"n0", "n0", "n1", "n1", "n3", "n3", "n4", "n4"}, s.number(`stopped at step (\d+)`)}, third)
+	require.Equal(t, 4, strings.Count(s.read("wiped"), "\n"))
+
+	s.write("finish", "")
+	s.await("the end", func() bool { return s.state(job) == "COMPLETED" })
+	last := s.number(`finished at step (\d+)`)
+	require.Contains(t, s.read("job.out"), fmt.Sprintf("finished at step %d with %d\n", last, ring(last)))
+}
+
+// launch is where each rank ran, and the step that all resumed from.
+type launch struct {
+	hosts [ranks]string
+	from  int
+}
+
+var started = regexp.MustCompile(`rank (\d+) on (\S+) from step (\d+)`)
+
+// awaitLaunch waits until one more launch has saved a checkpoint.
+func (s *slurm) awaitLaunch(what string) (l launch) {
+	s.Helper()
+	var lines [][]string
+	s.await(what, func() bool {
+		out := s.read("job.out")
+		lines = started.FindAllStringSubmatch(out, -1)[s.launches*ranks:]
+		return len(lines) >= ranks && strings.Contains(out[strings.LastIndex(out, "from step"):], "saved step")
+	})
+	s.launches++
+	require.Len(s, lines, ranks)
+	for _, line := range lines {
+		l.hosts[s.atoi(line[1])], l.from = line[2], s.atoi(line[3])
+		require.Equal(s, lines[0][3], line[3])
+	}
+	return l
+}
+
+// number returns what the last match of pattern in the job's output captured.
+func (s *slurm) number(pattern string) int {
+	matches := regexp.MustCompile(pattern).FindAllStringSubmatch(s.read("job.out"), -1)
+	require.NotEmpty(s, matches, pattern)
+	return s.atoi(matches[len(matches)-1][1])
+}
+
+func (s *slurm) atoi(text string) int {
+	n, err := strconv.Atoi(text)
+	require.NoError(s, err)
+	return n
+}
+
+func (s *slurm) state(job string) string {
+	return s.run("squeue", "--noheader", "--states=all", "--format=%T", "--jobs="+job)
+}
+
+// ring computes what testdata/ring.c prints after some steps.
+func ring(steps int) (sum uint64) {
+	state := make([]uint64, ranks<<16)
+	for i := range state {
+		state[i] = uint64(i)
+	}
+	for step := 0; ; step++ {
+		sum = 0
+		for _, x := range state {
+			sum += x ^ x>>29
+		}
+		if step == steps {
+			return sum
+		}
+		for i, x := range state {
+			state[i] = x*6364136223846793005 + sum
+		}
+	}
+}
