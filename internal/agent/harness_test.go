@@ -213,13 +213,13 @@ func (n *node) restore(t testing.TB, source *pb.Source) (data []byte, report *pb
 	k := n.open(t, run, 0, 1)
 	defer k.Close(true)
 	obey := func(c *pb.Choice) {
-		n.Obey(&pb.Orders{StoreGranted: true, Runs: []*pb.RunOrders{{Id: run, Number: 2, Choices: []*pb.Choice{c}}}})
+		n.Obey(&pb.Orders{StoreGranted: n.Report().WantsStore, Runs: []*pb.RunOrders{{Id: run, Number: 2, Choices: []*pb.Choice{c}}}})
 	}
-	obey(&pb.Choice{Id: 7, Step: 10, Sources: []*pb.Source{source}})
 	var rank sync.WaitGroup
 	ctx := timeout(t)
 	rank.Go(func() { _, data, err = restoreShard(ctx, k) })
 	n.until(t, "the end of a restore", func(r *pb.Report) bool {
+		obey(&pb.Choice{Id: 7, Step: 10, Sources: []*pb.Source{source}})
 		for _, run := range r.Runs {
 			if len(run.Rounds) > 0 {
 				report = run.Rounds[0]

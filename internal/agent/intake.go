@@ -391,7 +391,7 @@ func (in *intake) commit() error {
 			a.log.Error("cannot write a bundle to the disk", "bundle", bundleName(in.id), "error", err)
 		}
 		in.file.Abort()
-		return err
+		return in.noteDisk(err)
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -110,8 +110,9 @@ func (t *try) summary() (final bool, text string) {
 // nothing has moved for the restore wait.
 func (r *reader) persist(ctx context.Context, look func(*try) (done bool, err error)) error {
 	a := r.a
-	lastMove, wasFinal := time.Now(), false
-	for {
+	var stuck time.Duration // not counting the waits for a turn at the store
+	for finals := 0; ; {
+		began := time.Now()
 		a.mu.Lock()
 		t := &try{source: r.latest(), answers: map[string]error{}}
 		a.mu.Unlock()
@@ -121,21 +122,22 @@ func (r *reader) persist(ctx context.Context, look func(*try) (done bool, err er
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		queued := errors.Is(t.answers[theStore], errNotGranted)
-		if r.moved.Swap(false) || queued {
-			lastMove = time.Now()
+		if r.moved.Swap(false) {
+			stuck, began = 0, time.Now()
 		}
-		final, text := t.summary()
-		switch {
-		case final && wasFinal:
-			return &lostError{r.bundle.Id, fault.New(fault.Lost, "no copy of bundle %s verifies (%s)", bundleName(r.bundle.Id), text)}
-		case !final && time.Since(lastMove) > a.config.RestoreWait:
+		queued := errors.Is(t.answers[theStore], errNotGranted)
+		switch final, text := t.summary(); {
+		case queued:
+		case final:
+			// The second look is for holders and files that were changing during the first.
+			if finals++; finals == 2 {
+				return &lostError{r.bundle.Id, fault.New(fault.Lost, "no copy of bundle %s verifies (%s)", bundleName(r.bundle.Id), text)}
+			}
+		case stuck+time.Since(began) > a.config.RestoreWait:
 			return fault.New(fault.Unreachable, "node %s has not been able to read bundle %s for %v (%s): bring those back, and try again",
 				a.config.Name, bundleName(r.bundle.Id), a.config.RestoreWait, text)
-		}
-		// The second look is for holders and files that were changing during the first.
-		wasFinal = final
-		if !queued {
+		default:
+			finals, stuck = 0, stuck+time.Since(began)+retryDelay
 			r.wantStore(false)
 		}
 		a.mu.Lock()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,7 +22,7 @@ const (
 	steerInterval = 20 * time.Millisecond
 	// retryDelay is the rest that a partner gets after a failure.
 	retryDelay = 200 * time.Millisecond
-	// fullPatience is how long partners may all be full, as they are until they hear of a drop.
+	// fullPatience is how long an attempt may look hopeless. Partners are full until they hear of a drop.
 	fullPatience = time.Second
 	// hedgeGrace is the least that a push may take before it is called slow.
 	hedgeGrace = 100 * time.Millisecond
@@ -40,8 +41,8 @@ type replication struct {
 	pushes []*push
 	group  sync.WaitGroup
 
-	failures  map[string]failure // by partner
-	fullSince time.Time
+	failures map[string]failure // by partner
+	hopeful  time.Time          // when the attempt last looked as if it could be saved
 
 	steered     time.Time
 	written     int64         // by the disk here, as of steered
@@ -57,18 +58,20 @@ type failure struct {
 
 // push is the draft on its way to one partner.
 type push struct {
-	peer   *pb.Peer
-	cancel context.CancelFunc
-	sent   atomic.Int64
-	busy   time.Duration // with something to send
+	peer    *pb.Peer
+	cancel  context.CancelFunc
+	sent    atomic.Int64
+	busy    time.Duration // with something to send
+	started time.Time
 
-	slow, whole, neverSyncs bool
-	err                     error
+	slow, whole bool
+	syncErr     error // why the partner's copy will stay in memory
+	err         error
 }
 
 func (rp *replication) run() {
 	a := rp.a
-	rp.failures, rp.steered = map[string]failure{}, time.Now()
+	rp.failures, rp.steered, rp.hopeful = map[string]failure{}, time.Now(), time.Now()
 	a.mu.Lock()
 	for a.ctx.Err() == nil {
 		changed := a.wake.wait()
@@ -140,7 +143,7 @@ func (rp *replication) steer() bool {
 		named := slices.ContainsFunc(a.orders.Partners, func(q *pb.Peer) bool { return q.Name == p.peer.Name })
 		if named && (p.whole || !p.slow) {
 			good[p.peer.Domain] = true
-			willSync = willSync || !p.neverSyncs
+			willSync = willSync || !p.peer.Diskless && p.syncErr == nil
 			if p.whole {
 				whole[p.peer.Domain] = true
 			}
@@ -165,7 +168,12 @@ func (rp *replication) steer() bool {
 		rp.start(peer)
 		good[peer.Domain], willSync = true, willSync || !peer.Diskless
 	}
-	rp.checkFull()
+	cause, detail := rp.hopeless(never && !willSync)
+	if cause == "" {
+		rp.hopeful = time.Now()
+	} else if time.Since(rp.hopeful) > fullPatience {
+		at.giveUp(cause, detail)
+	}
 	return true
 }
 
@@ -233,27 +241,37 @@ func (rp *replication) pick(suits func(*pb.Peer) bool) (best *pb.Peer) {
 	return best
 }
 
-// checkFull skips the attempt if no partner has had room for a while.
-func (rp *replication) checkFull() {
-	a, at := rp.a, rp.draft.attempt
-	partners := a.orders.Partners
-	if at.required || len(partners) == 0 ||
-		slices.ContainsFunc(partners, func(p *pb.Peer) bool { return !errors.Is(rp.failures[p.Name].err, tier.ErrFull) }) {
-		rp.fullSince = time.Time{}
-		return
+// hopeless says why the attempt cannot be saved as things stand, if it cannot.
+func (rp *replication) hopeless(nobodySyncs bool) (cause, detail string) {
+	a, partners := rp.a, rp.a.orders.Partners
+	if nobodySyncs && len(rp.pushes) > 0 {
+		var failed []string
+		if a.disk != nil {
+			failed = append(failed, fmt.Sprintf("%s: %v", a.config.Name, rp.draft.intake.noteDisk(nil)))
+		}
+		for _, p := range rp.pushes {
+			if p.syncErr != nil && !p.peer.Diskless {
+				failed = append(failed, fmt.Sprintf("%s: %v", p.peer.Name, p.syncErr))
+			}
+		}
+		if len(failed) > 0 {
+			return "disk", fmt.Sprintf("no disk can take the copy of node %s (%s); free or mend those disks", a.config.Name, strings.Join(failed, "; "))
+		}
 	}
-	if rp.fullSince.IsZero() {
-		rp.fullSince = time.Now()
+	allFull := len(partners) > 0 &&
+		!slices.ContainsFunc(partners, func(p *pb.Peer) bool { return !errors.Is(rp.failures[p.Name].err, tier.ErrFull) })
+	// A partner that is full says so at once, so a retry that lasts has found room.
+	accepted := slices.ContainsFunc(rp.pushes, func(p *push) bool { return p.whole || time.Since(p.started) > fullPatience/2 })
+	if !allFull || accepted || rp.draft.attempt.required {
+		return "", ""
 	}
-	if time.Since(rp.fullSince) > fullPatience && len(rp.pushes) == 0 {
-		at.giveUp("partner", fmt.Sprintf("no partner of node %s can take its copy: node %s has %v; raise that cap, or unpin checkpoints",
-			a.config.Name, partners[0].Name, rp.failures[partners[0].Name].err))
-	}
+	return "partner", fmt.Sprintf("no partner of node %s can take its copy: node %s has %v; raise that cap, or unpin checkpoints",
+		a.config.Name, partners[0].Name, rp.failures[partners[0].Name].err)
 }
 
 func (rp *replication) start(peer *pb.Peer) {
 	ctx, cancel := context.WithCancel(rp.a.ctx)
-	p := &push{peer: peer, cancel: cancel, neverSyncs: peer.Diskless}
+	p := &push{peer: peer, cancel: cancel, started: time.Now()}
 	rp.pushes = append(rp.pushes, p)
 	rp.group.Go(func() {
 		defer cancel()
@@ -306,11 +324,11 @@ func (rp *replication) send(ctx context.Context, p *push) error {
 		return err
 	}
 	rp.update(func() { p.whole = true })
-	synced, err := out.Synced(ctx)
-	if err != nil {
+	if err = out.Synced(ctx); transfer.Answered(err) {
+		rp.update(func() { p.syncErr = err })
+	} else if err != nil {
 		return err
 	}
-	rp.update(func() { p.neverSyncs = !synced })
 	return out.Watch(ctx)
 }
 

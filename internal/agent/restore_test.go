@@ -132,6 +132,15 @@ func TestAnUnreachableCopyIsNotCalledCorrupt(t *testing.T) {
 	assert.Zero(t, report.CorruptBundle)
 }
 
+func TestAStoreThatCannotBeReadEndsTheRestore(t *testing.T) {
+	s := newSaved(t)
+	s.source.Holders = nil
+	c := s.start("c", func(c *Config) { c.RestoreWait = 500 * time.Millisecond })
+	require.NoError(t, os.Rename(c.config.Store, c.config.Store+"-unmounted"))
+	_, _, err := c.restore(t, s.source)
+	assert.Equal(t, fault.Unreachable, fault.CodeOf(err))
+}
+
 func TestAFrozenHolderIsGoneAround(t *testing.T) {
 	s := newSaved(t)
 	s.source.Holders = []*pb.Peer{frozen(t), s.b.peer}

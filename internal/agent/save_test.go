@@ -25,6 +25,11 @@ func frozen(t *testing.T) *pb.Peer {
 	return &pb.Peer{Name: "frozen", Domain: "rack-frozen", DataAddress: l.Addr().String()}
 }
 
+func (n *node) breakDisk(t *testing.T) {
+	dirs, _ := filepath.Glob(filepath.Join(n.config.Dir, "*", "bundles"))
+	require.NoError(t, os.Remove(dirs[0]))
+}
+
 func (n *node) skip(t *testing.T) *pb.Skip {
 	t.Helper()
 	return n.until(t, "a skip", func(r *pb.Report) bool {
@@ -86,8 +91,7 @@ func TestFullPartnersSkipTheAttempt(t *testing.T) {
 func TestABrokenDiskIsMadeUpForByASecondPartner(t *testing.T) {
 	s := newSite(t)
 	a, b, c := s.start("a"), s.start("b"), s.start("c")
-	dirs, _ := filepath.Glob(filepath.Join(a.config.Dir, "*", "bundles"))
-	require.NoError(t, os.Remove(dirs[0]))
+	a.breakDisk(t)
 	a.Obey(&pb.Orders{Partners: peers(b)})
 	checkpoint(t, a.open(t, "run", 0, 1), 1, state(1, shardBytes))
 	id := a.sealed(t, 1).Id
@@ -100,6 +104,16 @@ func TestABrokenDiskIsMadeUpForByASecondPartner(t *testing.T) {
 	a.Obey(&pb.Orders{Partners: peers(b, c), Runs: saved})
 	a.until(t, "the withdrawal", func(r *pb.Report) bool { return len(r.Holdings) == 0 })
 	assert.True(t, holds(id, false)(c.Report()))
+}
+
+func TestAnAttemptThatNoDiskCanTakeIsSkipped(t *testing.T) {
+	s := newSite(t)
+	a, b := s.start("a"), s.start("b")
+	a.breakDisk(t)
+	b.breakDisk(t)
+	a.Obey(&pb.Orders{Partners: peers(b)})
+	checkpoint(t, a.open(t, "run", 0, 1), 1, state(1, shardBytes))
+	assert.Regexp(t, "no disk can take.*a: open .*b: open ", a.skip(t).Detail)
 }
 
 func TestOneRankSpoilsTheAttempt(t *testing.T) {

@@ -89,13 +89,14 @@ func (c *conn) call(ctx context.Context, r request) error {
 	if !stop() {
 		return context.Cause(ctx)
 	}
-	if err != nil && !answered(err) {
+	if err != nil && !Answered(err) {
 		c.close()
 	}
 	return err
 }
 
-func answered(err error) bool {
+// Answered reports whether err is the peer's own word, and not a failure to reach it.
+func Answered(err error) bool {
 	_, ok := errors.AsType[*remoteError](err)
 	return ok
 }
@@ -136,7 +137,7 @@ func (c *Client) start(ctx context.Context, address string, r request) (*conn, e
 		switch err := conn.call(ctx, r); {
 		case err == nil:
 			return conn, nil
-		case answered(err):
+		case Answered(err):
 			c.keep(address, conn)
 			return nil, err
 		case fresh || ctx.Err() != nil || errors.Is(err, os.ErrDeadlineExceeded):
@@ -215,13 +216,10 @@ func (p *Push) Seal(ctx context.Context, index *bundle.Index) error {
 	return p.conn.call(ctx, request{frame: frame{Kind: opSeal}, body: index.Encode()})
 }
 
-// Synced returns true once the peer's copy is on its disk, and false if it will stay in memory.
-func (p *Push) Synced(ctx context.Context) (bool, error) {
-	err := p.conn.call(ctx, request{frame: frame{Kind: opSync}})
-	if answered(err) {
-		return false, nil
-	}
-	return err == nil, err
+// Synced returns once the peer's copy is on its disk. After an error that is
+// Answered, the copy stays in the peer's memory.
+func (p *Push) Synced(ctx context.Context) error {
+	return p.conn.call(ctx, request{frame: frame{Kind: opSync}})
 }
 
 // Watch returns when the peer dies or freezes, or ctx ends.
