@@ -70,7 +70,7 @@ static void shut_down(kedge_t *k) {
   kdg_remove_folder(&k->writing);
   kdg_remove_folder(&k->reading);
   /* Waiting for the agent to hang up lets the same rank open again at once. */
-  if (k->link >= 0) kdg_ask(k, &(struct message){.kind = BYE}, NULL, kdg_after(k->max_stall));
+  if (k->link >= 0) kdg_ask(k, &(struct message){.kind = BYE}, NULL, kdg_after((int64_t)kdg_min((uint64_t)k->max_stall, SECOND)));
   kdg_disconnect(k);
   kdg_free_table(&k->saved);
   close_descriptors(k);

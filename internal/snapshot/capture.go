@@ -239,7 +239,7 @@ func (c *capture) claim(worker uint32, cursor *atomic.Int64) (int, bool) {
 
 func (c *capture) copyChunk(chunk int, worker uint32) bool {
 	err := pieces(c.spans, span.extent, chunk, func(s span, from, to int64) error {
-		return readProcess(c.session.pid, c.buffer[from:to], uintptr(s.address)+uintptr(from-int64(s.offset)))
+		return c.session.readRank(c.session.pid, c.buffer[from:to], uintptr(s.address)+uintptr(from-int64(s.offset)))
 	})
 	next := uint32(chunkDone)
 	if err != nil {
@@ -258,8 +258,7 @@ func (c *capture) copyChunk(chunk int, worker uint32) bool {
 	return err == nil
 }
 
-// readProcess is a variable so that tests can hold a worker in mid-chunk.
-var readProcess = func(pid int, to []byte, from uintptr) error {
+func readProcess(pid int, to []byte, from uintptr) error {
 	local := []unix.Iovec{{Base: &to[0]}}
 	local[0].SetLen(len(to))
 	n, err := unix.ProcessVMReadv(pid, local, []unix.RemoteIovec{{Base: from, Len: len(to)}}, 0)

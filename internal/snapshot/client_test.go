@@ -2,14 +2,17 @@ package snapshot
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/client"
+	"halyard.example/kedge/internal/fault"
 )
 
 func open(t testing.TB, h *fakeHost, o client.Options) *client.Client {
@@ -96,4 +99,195 @@ func TestSnapshotsHoldTheBytesOfTheCall(t *testing.T) {
 			}
 		}
 	})
+}
+
+func requireError(t *testing.T, err error, code client.Code, text string) {
+	t.Helper()
+	require.ErrorIs(t, err, code)
+	require.ErrorContains(t, err, text)
+}
+
+func save(t *testing.T, c *client.Client, step int64) {
+	t.Helper()
+	require.NoError(t, c.Checkpoint(step, 0))
+	_, err := c.Wait(client.Saved, client.Forever)
+	require.NoError(t, err)
+}
+
+func TestBadRegions(t *testing.T) {
+	t.Parallel()
+	c, data := open(t, newHost(t), client.Options{}), make([]byte, 100)
+	require.NoError(t, c.Protect("a", data[:50]))
+	require.NoError(t, c.Protect("empty", data[10:10]))
+	require.NoError(t, c.Protect("next", data[50:]))
+	requireError(t, c.Protect("b", data[49:50]), client.ErrInvalid, `"b" overlaps region "a"`)
+	requireError(t, c.Protect("a", data[:51]), client.ErrInvalid, `"a" overlaps region "next"`)
+	for _, name := range []string{"", "a\nb", "a\x00b", "\xff", "\xc0\xaf", "\xed\xa0\x80", "\xe2\x82", string(bytes.Repeat([]byte("n"), 256))} {
+		requireError(t, c.Protect(name, nil), client.ErrInvalid, "name must be")
+	}
+	require.NoError(t, c.Protect("海/🌊:@", nil))
+	requireError(t, c.Unprotect("b"), client.ErrInvalid, `no region is named "b"`)
+	requireError(t, c.BeforeWrite("b"), client.ErrInvalid, `no region is named "b"`)
+	requireError(t, c.Checkpoint(1, 64), client.ErrInvalid, "flags")
+	save(t, c, 2)
+}
+
+func TestRestoreMatchesByName(t *testing.T) {
+	t.Parallel()
+	h := newHost(t)
+	c, a, b := open(t, h, client.Options{}), random(1000), random(70)
+	_, err := c.Restore()
+	require.ErrorIs(t, err, client.ErrNone)
+	require.NoError(t, c.Protect("a", a))
+	require.NoError(t, c.Protect("b", b))
+	save(t, c, -5)
+	require.NoError(t, c.Close())
+
+	c = open(t, h, client.Options{})
+	entries, err := c.SavedEntries()
+	require.NoError(t, err)
+	require.Equal(t, []client.Entry{{Name: "a", Bytes: 1000}, {Name: "b", Bytes: 70}}, entries)
+	_, err = c.SavedSize("c")
+	requireError(t, err, client.ErrMismatch, `"c"`)
+
+	into := make([]byte, 70)
+	require.NoError(t, c.Protect("b", into))
+	for name, want := range map[string]string{"a": `"a" of rank 0 has 8 bytes, but 1000 were saved`, "c": `no region "c"`} {
+		require.NoError(t, c.Protect(name, make([]byte, 8)))
+		_, err = c.Restore()
+		requireError(t, err, client.ErrMismatch, want)
+		h.locked(func() {
+			reported := h.failures[len(h.failures)-1]
+			require.ErrorContains(t, reported, want)
+			require.Equal(t, fault.Mismatch, fault.CodeOf(reported))
+		})
+		require.Equal(t, make([]byte, 70), into)
+		require.NoError(t, c.Unprotect(name))
+	}
+	info, err := c.Restore()
+	require.NoError(t, err)
+	require.Equal(t, client.Info{ID: 101, Step: -5}, info)
+	require.Equal(t, b, into)
+}
+
+func TestSkipsAndRefusals(t *testing.T) {
+	t.Parallel()
+	h := newHost(t)
+	c := open(t, h, client.Options{RequiredTimeout: 50 * time.Millisecond})
+	_, err := c.Wait(client.Saved, 0)
+	require.ErrorIs(t, err, client.ErrNone)
+	h.locked(func() {
+		h.onBegin = func(ctx context.Context, r Request) error {
+			switch {
+			case r.Required:
+				<-ctx.Done()
+			case r.Pin:
+				return fault.New(fault.Replaced, "a newer run")
+			}
+			return &Skipped{Cause: "memory", Detail: "no room"}
+		}
+	})
+	requireError(t, c.Checkpoint(1, 0), client.ErrSkipped, "no room")
+	_, err = c.Wait(client.Saved, client.Forever)
+	requireError(t, err, client.ErrSkipped, "no room")
+	require.Equal(t, "no room", c.Status().SkipReason)
+	requireError(t, c.Checkpoint(2, client.Pin), client.ErrReplaced, "a newer run")
+	requireError(t, c.Checkpoint(3, client.Required), client.ErrTimeout, "KEDGE_REQUIRED_TIMEOUT")
+	requireError(t, c.Skip("a write failed"), client.ErrSkipped, "a write failed")
+	requireVoid(h, 4, "rank", "a write failed")
+
+	h.locked(func() { h.onBegin = nil })
+	save(t, c, 5) // of no regions at all
+	require.EqualValues(t, 5, h.outcome(0, 5).Step)
+	_, err = c.Wait(client.Durable, 0)
+	require.ErrorIs(t, err, client.ErrTimeout)
+}
+
+// The agent freezes for so many calls that the socket fills. Each is skipped,
+// and the agent, when it wakes, commits none of them.
+func TestFrozenAgentSkips(t *testing.T) {
+	t.Parallel()
+	h, frozen := newHost(t), make(chan struct{})
+	c, data := open(t, h, client.Options{MaxStall: time.Millisecond}), random(100)
+	require.NoError(t, c.Protect("a", data))
+	h.locked(func() {
+		h.onBegin = func(context.Context, Request) error {
+			<-frozen
+			return nil
+		}
+	})
+	step := int64(1)
+	for ; step < 300; step++ {
+		requireError(t, c.Checkpoint(step, 0), client.ErrSkipped, "frozen")
+	}
+	close(frozen)
+	require.NotNil(t, h.outcome(0, 1).void)
+	for ; c.Checkpoint(step, client.Required) != nil; step++ { // until the socket has room
+		time.Sleep(10 * time.Millisecond)
+	}
+	requireSaved(h, uint64(step), "a", data)
+	h.stop()
+	for _, attempt := range h.attempts {
+		require.Equal(t, attempt.Step == step, attempt.void == nil, "step %d", attempt.Step)
+	}
+}
+
+func TestProbeEndsWithTheAgent(t *testing.T) {
+	t.Parallel()
+	h := newHost(t)
+	c := open(t, h, client.Options{})
+	h.locked(func() {
+		h.onProbe = func(ctx context.Context) {
+			go h.stop()
+			<-ctx.Done()
+		}
+	})
+	_, err := c.Probe()
+	requireError(t, err, client.ErrNoAgent, "has stopped")
+}
+
+func TestStatusAndAdvice(t *testing.T) {
+	t.Parallel()
+	h := newHost(t)
+	c := open(t, h, client.Options{})
+	publish := func(s Status) { h.locked(func() { h.publish(s) }) }
+	require.Zero(t, c.Advise())
+	publish(Status{Saved: Info{ID: 1 << 40, Step: 9}, Durable: Info{ID: 3, Step: -1}, Skips: 2, SkipReason: "disk", Due: time.Now().Add(time.Hour)})
+	status := c.Status()
+	status.Mode, status.ModeReason = "", ""
+	require.Equal(t, client.Status{Saved: client.Info{ID: 1 << 40, Step: 9}, Durable: client.Info{ID: 3, Step: -1}, Skips: 2, SkipReason: "disk"}, status)
+	require.Zero(t, c.Advise())
+	publish(Status{Due: time.Now()})
+	require.Equal(t, client.Advice{Checkpoint: true}, c.Advise())
+	publish(Status{Stop: true})
+	require.Equal(t, client.Advice{Checkpoint: true, Stop: true}, c.Advise())
+}
+
+func TestBuffersArePreparedAfterProtect(t *testing.T) {
+	t.Parallel()
+	h := newHost(t)
+	h.quick = true
+	c := open(t, h, client.Options{})
+	require.NoError(t, c.Protect("a", make([]byte, 100)))
+	require.NoError(t, c.Protect("b", make([]byte, 4*mib)))
+	waitUntil(t, func() (asked bool) {
+		h.locked(func() { asked = len(h.prepared) > 0 && h.prepared[len(h.prepared)-1] == 128+4*mib })
+		return asked
+	})
+}
+
+func TestManyRanks(t *testing.T) {
+	t.Parallel()
+	const size, regions, bytes = 128, 500, 200
+	h := newHost(t)
+	ranks := manyRanks(h, size, regions, bytes)
+	together(ranks, "checkpoint")
+	together(ranks, "close")
+	for rank := range uint32(size) {
+		saved := h.outcome(rank, 1)
+		require.Len(t, saved.Regions, regions)
+		for i, r := range saved.Regions {
+			same(t, generation(uint64(int(rank)*regions+i), bytes), saved.shard[r.Offset:][:r.Bytes], r.Name)
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
 	"os"
@@ -31,6 +32,7 @@ type fakeHost struct {
 
 	mu       sync.Mutex
 	onBegin  func(ctx context.Context, r Request) error
+	onRead   func() error // before a worker's read
 	onProbe  func(ctx context.Context)
 	hellos   []Hello
 	publish  func(Status)
@@ -75,7 +77,7 @@ func newHost(t testing.TB) *fakeHost {
 func (h *fakeHost) start() {
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error, 1)
-	go func() { done <- Serve(ctx, Config{Socket: h.socket, Log: slog.New(slog.DiscardHandler)}, h) }()
+	go func() { done <- serve(ctx, Config{Socket: h.socket, Log: slog.New(slog.DiscardHandler)}, h, h.read) }()
 	h.stop = sync.OnceFunc(func() {
 		cancel()
 		assert.NoError(h.t, <-done)
@@ -84,6 +86,32 @@ func (h *fakeHost) start() {
 		conn, err := Dial(h.socket)
 		return err == nil && conn.Close() == nil
 	}, patience, time.Millisecond)
+}
+
+func (h *fakeHost) read(pid int, to []byte, from uintptr) error {
+	var hook func() error
+	if h.locked(func() { hook = h.onRead }); hook != nil {
+		if err := hook(); err != nil {
+			return err
+		}
+	}
+	return readProcess(pid, to, from)
+}
+
+// holdWorkers freezes each worker between its claim of a chunk and its read,
+// until thaw. held returns once one is frozen.
+func (h *fakeHost) holdWorkers() (held, thaw func()) {
+	arrived, gate := make(chan struct{}, 1), make(chan struct{})
+	h.locked(func() {
+		h.onRead = func() error {
+			offer(arrived, struct{}{})
+			<-gate
+			return nil
+		}
+	})
+	thaw = sync.OnceFunc(func() { close(gate) })
+	h.t.Cleanup(thaw)
+	return func() { <-arrived }, thaw
 }
 
 func (h *fakeHost) locked(do func()) {
@@ -276,7 +304,7 @@ func (c *fakeCapture) Seal(pause, stall time.Duration) {
 	if c.rank.quick {
 		c.shard = c.buffer.bytes[:c.Bytes]
 	}
-	assert.True(c.rank.t, slices.Equal(c.shard, c.buffer.bytes[:c.Bytes]), "a chunk changed after it was ready")
+	assert.True(c.rank.t, c.rank.quick || bytes.Equal(c.shard, c.buffer.bytes[:c.Bytes]), "a chunk changed after it was ready")
 	var end int64
 	for _, r := range c.Regions {
 		assert.Equal(c.rank.t, make([]byte, r.Offset-end), c.shard[end:r.Offset], "the gap before %s", r.Name)

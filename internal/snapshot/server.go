@@ -22,25 +22,32 @@ type Config struct {
 }
 
 type server struct {
-	host    Host
-	log     *slog.Logger
-	tasks   sync.WaitGroup
-	ranks   atomic.Int64
-	copiers chan struct{} // a token for each chunk that is being copied
-	sweeps  chan struct{}
+	host     Host
+	readRank func(pid int, to []byte, from uintptr) error
+	log      *slog.Logger
+	tasks    sync.WaitGroup
+	ranks    atomic.Int64
+	copiers  chan struct{} // a token for each chunk that is being copied
+	sweeps   chan struct{}
 }
 
 // Serve answers this node's ranks until ctx ends, and then returns nil. By then
 // every Capture has been released and every Rank closed.
 func Serve(ctx context.Context, config Config, host Host) error {
+	return serve(ctx, config, host, readProcess)
+}
+
+// serve lets a test hold up the workers' reads.
+func serve(ctx context.Context, config Config, host Host, readRank func(int, []byte, uintptr) error) error {
 	path := cmp.Or(config.Socket, DefaultSocket())
 	listener, err := listen(path)
 	if err != nil {
 		return err
 	}
 	s := &server{
-		host: host,
-		log:  cmp.Or(config.Log, slog.Default()),
+		host:     host,
+		readRank: readRank,
+		log:      cmp.Or(config.Log, slog.Default()),
 		// Half of the processors stay free for admissions, hashing and sending.
 		copiers: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 		sweeps:  make(chan struct{}, 1),
@@ -61,7 +68,7 @@ func Serve(ctx context.Context, config Config, host Host) error {
 			time.Sleep(100 * time.Millisecond) // for descriptors to come free
 			continue
 		}
-		s.tasks.Go(func() { s.serve(ctx, conn) })
+		s.tasks.Go(func() { s.converse(ctx, conn) })
 	}
 	s.tasks.Wait()
 	sweep()

@@ -38,7 +38,7 @@ type request struct {
 	ctx context.Context
 }
 
-func (s *server) serve(ctx context.Context, conn *net.UnixConn) {
+func (s *server) converse(ctx context.Context, conn *net.UnixConn) {
 	defer conn.Close()
 	ss := &session{server: s, alive: ctx, conn: conn, ended: make(chan struct{}, 1), unstage: func() {}}
 	// Reads end at once, and writes to a frozen rank too. The rank itself sees
