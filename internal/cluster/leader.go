@@ -90,6 +90,10 @@ func (l *leader) run() {
 			case <-l.wake:
 			case <-time.After(max(idleStep, 10*busy)):
 			}
+			// A step reads every node, so letting reports gather halves its share of a core.
+			if busy > time.Millisecond {
+				time.Sleep(time.Until(start.Add(2 * busy)))
+			}
 		}
 	}
 }

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"halyard.example/kedge/internal/coordinator"
@@ -88,7 +90,7 @@ func (m *member) state() (e *era, connected bool, pace time.Duration) {
 
 // watchStore looks for an epoch to join or claim, for as long as there is no leader.
 func (m *member) watchStore(ctx context.Context) error {
-	watcher := &epoch.Watcher{Store: m.Store, Hello: m.Hello, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
+	watcher := &epoch.Watcher{Store: m.Store, Hello: m.Hello, Dead: allRefuse, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
 	complaint := ""
 	for {
 		_, connected, pace := m.state()
@@ -124,6 +126,18 @@ func (m *member) watchStore(ctx context.Context) error {
 			return nil
 		}
 	}
+}
+
+// allRefuse reports whether nothing listens at any of the addresses.
+func allRefuse(ctx context.Context, addresses []string) bool {
+	dialer := net.Dialer{Timeout: 200 * time.Millisecond}
+	return !slices.ContainsFunc(addresses, func(address string) bool {
+		conn, err := dialer.DialContext(ctx, "tcp", address)
+		if err == nil {
+			conn.Close()
+		}
+		return !errors.Is(err, syscall.ECONNREFUSED)
+	})
 }
 
 // join enters the view's epoch, unless the member has been in a later one.

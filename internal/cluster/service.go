@@ -56,6 +56,7 @@ func (s *service) Session(stream pb.Cluster_SessionServer) error {
 	if err != nil {
 		return err
 	}
+	received := time.Now() // the ages in its report are as of now
 	if first.Hello.GetName() == "" || first.Hello.Domain == "" {
 		return status.Error(codes.InvalidArgument, "a session starts with the node's name and domain")
 	}
@@ -67,7 +68,7 @@ func (s *service) Session(stream pb.Cluster_SessionServer) error {
 	for deadline := time.Now().Add(electionWait); ; {
 		group, l := e.roles()
 		if l != nil {
-			return l.serve(stream, first)
+			return l.serve(stream, first, received)
 		} else if group == nil {
 			return errNotLeader
 		}
@@ -95,11 +96,11 @@ type mailbox struct {
 }
 
 // serve is the leader's end of a session.
-func (l *leader) serve(stream pb.Cluster_SessionServer, first *pb.Up) error {
+func (l *leader) serve(stream pb.Cluster_SessionServer, first *pb.Up, received time.Time) error {
 	ctx, stop := context.WithCancelCause(l.ctx)
 	defer stop(nil)
 	id, box := l.serial.Add(1), &mailbox{incarnation: first.Hello.Incarnation, stop: stop, full: make(chan struct{}, 1)}
-	if !l.admit(id, box, first) {
+	if !l.admit(id, box, first, received) {
 		return stream.Send(&pb.Down{Refused: fmt.Sprintf("another running agent is called %q; give each its own --name", first.Hello.Name)})
 	}
 	defer l.dismiss(id, box, first.Hello.Name)
@@ -141,7 +142,7 @@ func (l *leader) serve(stream pb.Cluster_SessionServer, first *pb.Up) error {
 }
 
 // admit refuses a name while another process that has it is still heard from.
-func (l *leader) admit(id uint64, box *mailbox, first *pb.Up) bool {
+func (l *leader) admit(id uint64, box *mailbox, first *pb.Up, received time.Time) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if old := l.names[first.Hello.Name]; old != nil && old.incarnation != box.incarnation {
@@ -150,7 +151,7 @@ func (l *leader) admit(id uint64, box *mailbox, first *pb.Up) bool {
 		old.stop(nil)
 	}
 	l.sessions[id], l.names[first.Hello.Name] = box, box
-	l.postLocked(func(now time.Time) { l.coordinator.Connect(id, first, now) })
+	l.postLocked(func(time.Time) { l.coordinator.Connect(id, first, received) })
 	return true
 }
 

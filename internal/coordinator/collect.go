@@ -24,6 +24,7 @@ func (c *Coordinator) collect() {
 		c.sweepDue = c.sweepDue || c.cat.Find(id).Dir != ""
 		c.log(&pb.Entry{Op: &pb.Entry_Collect{Collect: id}})
 	}
+	c.survey()
 	if c.local == nil || !maps.Equal(c.local, retention.Local) {
 		c.local, c.needed, c.tellAll = retention.Local, map[uint64]bool{}, true
 		for _, k := range c.cat.Checkpoints {
@@ -33,7 +34,7 @@ func (c *Coordinator) collect() {
 				}
 			}
 		}
-		maps.DeleteFunc(c.rotten, func(bundle uint64, _ bool) bool { return !c.referenced(bundle) })
+		maps.DeleteFunc(c.rotten, func(bundle uint64, _ bool) bool { return !c.committed[bundle] })
 	}
 	if !c.strayAt.IsZero() && c.now.After(c.strayAt) {
 		c.strayAt, c.tellAll = time.Time{}, true

@@ -59,7 +59,7 @@ func (c *Coordinator) stepRequest(r *request) *pb.Answer {
 		return nil
 	case !c.cat.Active && c.since(c.started) > c.restoreWait():
 		return failure(fault.New(fault.Unreachable, "the cluster cannot serve yet: %s", c.blocker()))
-	case !c.cat.Recalled || !c.gathered():
+	case !c.cat.Recalled, !c.gathered() && verb != pb.Command_STAGE && verb != pb.Command_HALT:
 		return nil
 	}
 	if r.poll == nil {

@@ -103,6 +103,12 @@ func (c *Coordinator) Step(now time.Time) Output {
 func (c *Coordinator) log(entry *pb.Entry) {
 	c.cat.Apply(entry)
 	c.out.Entries = append(c.out.Entries, entry)
+	switch entry.Op.(type) {
+	case *pb.Entry_Commit_, *pb.Entry_Adopt, *pb.Entry_Collect, *pb.Entry_ResetJob, *pb.Entry_Begin_, *pb.Entry_EndRun:
+		c.committed = nil
+	case *pb.Entry_Lose, *pb.Entry_Save, *pb.Entry_Drained_:
+		c.stale = c.stale || c.unreachable > 0 || entry.GetDrained() == nil
+	}
 }
 
 func (c *Coordinator) event(e *pb.Event) {

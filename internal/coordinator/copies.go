@@ -38,9 +38,9 @@ type holdings struct {
 
 	health      map[uint64]*health // by checkpoint
 	unreachable int                // saved checkpoints that are neither whole nor lost
-	surveyed    uint64             // the catalog version that health is of, unless stale
-	stale       bool
-	copiesMoved bool // since orders were last sent
+	stale       bool               // health is out of date
+	committed   map[uint64]bool    // the bundles of all checkpoints; nil if they have changed
+	copiesMoved bool               // since orders were last sent
 
 	local   map[uint64]bool // checkpoints whose copies stay on the nodes
 	needed  map[uint64]bool // their bundles
@@ -55,14 +55,19 @@ func (c *Coordinator) addCopies(n *node, holdings []*pb.Holding) {
 		if !found {
 			c.copies[h.Bundle] = slices.Insert(list, i, held{n, h})
 			delete(c.rotten, h.Bundle)
-			c.copiesMoved = true
-		} else if list[i].Synced != h.Synced || !bytes.Equal(list[i].Root, h.Root) {
-			list[i].Holding = h
-		} else {
-			list[i].Holding = h
-			continue
 		}
-		c.stale = true
+		if !found || list[i].Synced != h.Synced || !bytes.Equal(list[i].Root, h.Root) {
+			c.noteMoved(h.Bundle)
+		}
+		if found {
+			list[i].Holding = h
+		}
+	}
+}
+
+func (c *Coordinator) noteMoved(bundle uint64) {
+	if c.committed == nil || c.committed[bundle] {
+		c.stale, c.copiesMoved = true, true
 	}
 }
 
@@ -74,7 +79,7 @@ func (c *Coordinator) removeCopies(n *node, holdings []*pb.Holding) {
 			delete(c.copies, h.Bundle)
 		}
 		delete(c.damaged, place{h.Bundle, n.name()})
-		c.stale, c.copiesMoved = true, true
+		c.noteMoved(h.Bundle)
 	}
 }
 
@@ -125,10 +130,18 @@ func inStore(k *pb.Checkpoint, position int) bool { return k.Dir != "" && k.InSt
 
 // survey brings health up to date.
 func (c *Coordinator) survey() {
-	if !c.stale && c.surveyed == c.cat.Version && c.health != nil {
+	if c.committed == nil {
+		c.committed, c.stale = make(map[uint64]bool, len(c.copies)), true
+		for _, k := range c.cat.Checkpoints {
+			for _, b := range k.Record.Bundles {
+				c.committed[b.Id] = true
+			}
+		}
+	}
+	if !c.stale {
 		return
 	}
-	c.stale, c.surveyed = false, c.cat.Version
+	c.stale = false
 	c.health, c.unreachable = map[uint64]*health{}, 0
 	for _, k := range c.cat.Checkpoints {
 		h := &health{}
@@ -179,16 +192,13 @@ func peer(n *node) *pb.Peer {
 
 // noteDamage marks a copy for mending.
 func (c *Coordinator) noteDamage(at place, detail string) {
-	if _, known := c.damaged[at]; known || !c.referenced(at.bundle) {
+	if _, known := c.damaged[at]; known {
+		return
+	} else if k, _ := c.findBundle(at.bundle); k == nil {
 		return
 	}
 	c.damaged[at], c.stale = detail, true
 	c.event(&pb.Event{Kind: "damage", Node: at.node, Detail: fmt.Sprintf("bundle %016x: %s", at.bundle, detail)})
-}
-
-func (c *Coordinator) referenced(bundle uint64) bool {
-	k, _ := c.findBundle(bundle)
-	return k != nil
 }
 
 // findBundle returns the newest checkpoint that has the bundle and is not lost.

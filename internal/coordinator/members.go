@@ -55,7 +55,7 @@ type fleet struct {
 	live          []*node // by name
 	domains       int     // with a live node
 	moved         bool    // a node came or went
-	resized       bool    // a node's state changed in size
+	misplaced     bool    // that, or a change in a node's size, since the last placement
 	lastLoss      time.Time
 	wantedVoters  []*pb.Voter
 	placed        time.Time
@@ -105,7 +105,7 @@ func (c *Coordinator) takeReport(n *node, up *pb.Up, now time.Time) {
 	before := c.stateBytes(n)
 	n.up, n.reported, n.dirty = &pb.Up{Report: up.Report, Records: up.Records, Fence: up.Fence, Confirm: up.Confirm}, now, true
 	if after := c.stateBytes(n); after > 2*before || before > 2*after {
-		c.resized = true
+		c.misplaced = true
 	}
 }
 
@@ -181,7 +181,7 @@ func (c *Coordinator) countLive() {
 		}
 		c.keep, c.keepDur = max(c.keep, int(n.hello.Settings.GetKeep())), max(c.keepDur, int(n.hello.Settings.GetKeepDurable()))
 	}
-	c.domains = countDomains(c.live)
+	c.domains, c.moved, c.misplaced, c.stale, c.wantedVoters = countDomains(c.live), false, true, true, nil
 }
 
 // blocker says why the epoch cannot serve yet. An earlier epoch that has lost

@@ -15,10 +15,9 @@ import (
 func (c *Coordinator) sendOrders() {
 	var shared *sharedOrders
 	// Sources follow the copies, which any node's report can change.
-	sourcesMoved := c.copiesMoved
-	restoring := sourcesMoved && c.restoring()
+	restoring := c.copiesMoved && c.restoring()
 	for _, n := range c.live {
-		if !n.dirty && !c.tellAll && !restoring && (!sourcesMoved || len(n.tasks) == 0) {
+		if !n.dirty && !c.tellAll && !restoring && (!c.copiesMoved || len(n.tasks) == 0) {
 			continue
 		}
 		if shared == nil {
@@ -67,7 +66,9 @@ func (c *Coordinator) down(n *node, shared *sharedOrders) *pb.Down {
 	orders := &pb.Orders{Copies: uint32(c.copiesWanted()), IntervalMs: shared.interval.Milliseconds(), Keep: uint32(c.keep), DamageSeen: n.damageSeen}
 	down := &pb.Down{Term: c.config.Term, Voters: shared.voters, Orders: orders}
 	for _, p := range n.partners {
-		orders.Partners = append(orders.Partners, peer(p))
+		if p.live() {
+			orders.Partners = append(orders.Partners, peer(p))
+		}
 	}
 	if !c.cat.Active {
 		return down

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"slices"
+	"time"
 
 	"halyard.example/kedge/internal/pb"
 	"halyard.example/kedge/internal/placement"
@@ -13,10 +14,11 @@ const maxKeepers = 16
 
 // place gives out partners and keepers again after the fleet has changed.
 func (c *Coordinator) place() {
-	if !c.moved && (!c.resized || c.since(c.placed) < Heartbeat(c.Size())) {
+	// It reaches every node, so while thousands are joining it is done only now and then.
+	if !c.misplaced || c.since(c.placed) < time.Duration(c.Size())*100*time.Microsecond {
 		return
 	}
-	c.moved, c.resized, c.placed, c.tellAll = false, false, c.now, true
+	c.misplaced, c.placed, c.tellAll = false, c.now, true
 	partners := placement.Partners(c.describe(c.live), int(c.settings().Copies))
 	for _, n := range c.live {
 		n.partners = c.lookup(partners[n.name()])
@@ -39,7 +41,6 @@ func (c *Coordinator) place() {
 	for _, n := range c.lookup(placement.Spread(c.describe(pool), current, min(len(pool), maxKeepers))) {
 		n.keeper = true
 	}
-	c.wantedVoters = nil
 }
 
 // SetVoters tells the coordinator who votes, the leader first.
@@ -49,20 +50,23 @@ func (c *Coordinator) SetVoters(voters []*pb.Voter) {
 	}
 }
 
+// VoterCount is the size of the Raft group. With three domains or more, it outlives any one.
+func VoterCount(nodes, domains int) int {
+	switch {
+	case nodes >= 5 && domains >= 3:
+		return 5
+	case nodes >= 3:
+		return 3
+	}
+	return 1
+}
+
 // WantedVoters returns who should vote, or nil while that is not yet clear.
-// Five voters in three or more domains, or three, outlive any one domain.
 func (c *Coordinator) WantedVoters() []*pb.Voter {
 	self := c.nodes[c.config.Hello.Name]
 	returning := slices.ContainsFunc(c.voters, func(v *pb.Voter) bool { return !c.seated(v) })
 	if c.wantedVoters != nil || self == nil || !self.live() || returning && !c.gathered() {
 		return c.wantedVoters
-	}
-	count := 1
-	switch {
-	case len(c.live) >= 5 && c.domains >= 3:
-		count = 5
-	case len(c.live) >= 3:
-		count = 3
 	}
 	var current []string
 	for _, v := range c.voters {
@@ -70,7 +74,7 @@ func (c *Coordinator) WantedVoters() []*pb.Voter {
 			current = append(current, v.Name)
 		}
 	}
-	chosen := c.lookup(placement.Spread(c.describe(c.live), current, count))
+	chosen := c.lookup(placement.Spread(c.describe(c.live), current, VoterCount(len(c.live), c.domains)))
 	if !slices.Contains(chosen, self) {
 		chosen[max(0, slices.IndexFunc(chosen, func(n *node) bool { return n.domain() == self.domain() }))] = self
 	}

@@ -26,6 +26,16 @@ type sighting struct {
 	size    uint32
 	number  uint64    // the highest that a node remembers
 	active  time.Time // its first probe or checkpoint
+	alive   bool      // it has a connected rank
+}
+
+// after guesses whether s was launched after other. Ages are only as good as the
+// reports were prompt, so that a run has living ranks counts for more.
+func (s *sighting) after(other *sighting) bool {
+	if s.alive != other.alive {
+		return s.alive
+	}
+	return s.active.After(other.active)
 }
 
 // runState is what the leader knows of the current run beyond the catalog.
@@ -51,7 +61,7 @@ func (c *Coordinator) stepRuns() {
 	c.stepAttempts()
 	var newest *sighting
 	for _, s := range newcomers {
-		if c.judge(s) && (newest == nil || s.active.After(newest.active)) {
+		if c.judge(s) && (newest == nil || s.after(newest)) {
 			newest = s
 		}
 	}
@@ -89,7 +99,7 @@ func (c *Coordinator) sightRuns() []*sighting {
 					s = &sighting{id: r.Id, job: r.Job, size: r.Size}
 					byID[r.Id], others = s, append(others, s)
 				}
-				s.number, s.active = max(s.number, r.Number), earliest(s.active, active)
+				s.number, s.active, s.alive = max(s.number, r.Number), earliest(s.active, active), s.alive || r.Connected > 0
 			}
 		}
 	}
@@ -121,11 +131,8 @@ func (c *Coordinator) judge(s *sighting) bool {
 		c.waiting[s.id] = c.now
 	}
 	if s.number == 0 {
-		// Which of two runs is older shows only once the current one's nodes have reported.
-		if c.cat.Running() != nil && c.active.IsZero() && !c.gathered() {
-			return false
-		}
-		if !s.active.Before(c.active) {
+		// A run that was cut off before its first answer must not fence the one that took its place.
+		if s.alive && (c.failed || c.connectedRanks() == 0) || !s.active.Before(c.active) {
 			return true
 		}
 	} else if catalog.EpochOf(s.number) < c.cat.Epoch() && c.cat.Run == nil && c.cat.Next.Run <= s.number && !c.fencedAbove(s.number) {

@@ -26,11 +26,13 @@ type Watcher struct {
 	Store store.Store
 	Hello *pb.Hello
 	Rand  *rand.Rand
+	// Dead, if set, reports that the processes at the addresses have surely all ended.
+	Dead func(ctx context.Context, addresses []string) bool
 
-	location string
-	entry    *pb.Ledger
-	lease    *pb.Lease
-	lapsesAt time.Time // zero unless every look since the lease last moved has succeeded
+	location   string
+	entry      *pb.Ledger
+	lease      *pb.Lease
+	stillSince time.Time // zero unless every look since the lease last moved has succeeded
 }
 
 // View is the result of one look at the store.
@@ -47,7 +49,7 @@ func leaseTime(nodes int) time.Duration {
 }
 
 // Forget restarts the wait for the lease, after a time of not looking.
-func (w *Watcher) Forget() { w.lapsesAt = time.Time{} }
+func (w *Watcher) Forget() { w.stillSince = time.Time{} }
 
 // Look reads the store, and claims an epoch if the last one's lease has lapsed.
 // An error with the code fault.Denied is final.
@@ -59,13 +61,13 @@ func (w *Watcher) Look(ctx context.Context, now time.Time) (View, error) {
 		return View{}, err
 	}
 	ours := w.entry.Allocation == w.Hello.Allocation
-	if moved || w.lapsesAt.IsZero() {
-		nodes := max(len(w.entry.Roster), int(w.Hello.Settings.GetNodes()))
+	lasts := leaseTime(max(len(w.entry.Roster), int(w.Hello.Settings.GetNodes())))
+	if moved || w.stillSince.IsZero() {
 		// The jitter lets one claim become visible before the others are tried.
-		w.lapsesAt = now.Add(leaseTime(nodes) + time.Duration(w.Rand.Int64N(int64(leaseTime(nodes)/8))))
+		w.stillSince = now.Add(time.Duration(w.Rand.Int64N(int64(lasts / 16))))
 	}
-	switch {
-	case w.entry.Location != w.location, now.After(w.lapsesAt):
+	switch still := now.Sub(w.stillSince); {
+	case w.entry.Location != w.location, still > lasts, still > 0 && w.Dead != nil && w.Dead(ctx, w.lease.Addresses):
 		return w.claim(ctx)
 	case ours:
 		return View{Entry: w.entry, Addresses: w.lease.Addresses}, nil
