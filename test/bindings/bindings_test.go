@@ -63,15 +63,15 @@ func TestPython(t *testing.T) {
 	testenv.Need(t, "python3-numpy", "python3-pytest", "python3-mpi4py")
 	cluster := localtest.Up(t, local.Config{Nodes: 3})
 	python := testenv.Python(t)
-	const oneRankHasNoAgent = `
+	const oneRankFails = `
 import kedge
 from mpi4py import MPI
 try:
-    kedge.Client("pytest", MPI.COMM_WORLD, socket="/nonexistent/agent" if MPI.COMM_WORLD.rank == 1 else "")
-except kedge.NoAgentError as error:
+    kedge.Client("pytest", MPI.COMM_WORLD, snapshot="sideways" if MPI.COMM_WORLD.rank == 1 else "")
+except kedge.InvalidError as error:
     print(error)
 `
-	out := testenv.Output(t, testenv.MPIRun(t, cluster.Dir(), 3, append(python, "-c", oneRankHasNoAgent)...))
+	out := testenv.Output(t, testenv.MPIRun(t, cluster.Dir(), 3, append(python, "-c", oneRankFails)...))
 	require.Equal(t, 3, strings.Count(out, "rank 1: "), out)
 
 	pytest := testenv.Command(t, python[0], append(python[1:], "-m", "pytest", "-q", "-p", "no:cacheprovider", testenv.Path("client/python/tests"))...)

@@ -11,10 +11,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"halyard.example/kedge/client"
 	"halyard.example/kedge/internal/lab/local"
 	"halyard.example/kedge/internal/lab/local/localtest"
 	"halyard.example/kedge/test/testenv"
+)
+
+// Results of kedge.h.
+const (
+	skipped  = "2"
+	invalid  = "-1"
+	noAgent  = "-2"
+	mismatch = "-3"
+	unsafe   = "-10"
 )
 
 // misuse runs testdata/misuse.c, and checks that no rank was aborted.
@@ -26,9 +34,9 @@ func misuse(t *testing.T, cluster *local.Cluster, ranks int, argv ...string) str
 }
 
 // refused checks that every rank got the code, with a message that matches the cause and then the next step.
-func refused(t *testing.T, out string, code client.Code, cause, next string) {
+func refused(t *testing.T, out, code, cause, next string) {
 	t.Helper()
-	line := regexp.MustCompile(fmt.Sprintf(`(?m)^\w+ %d: .*(%s).*(%s)`, int(code), cause, next))
+	line := regexp.MustCompile(fmt.Sprintf(`(?m)^\w+ (%s): .*(%s).*(%s)`, code, cause, next))
 	require.Len(t, line.FindAllString(out, -1), strings.Count(out, "survived"), "want %s in\n%s", line, out)
 }
 
@@ -38,11 +46,11 @@ func TestBadInputIsExplainedAndLosesNothing(t *testing.T) {
 	cluster := localtest.Up(t, local.Config{Nodes: 3})
 	require.Contains(t, misuse(t, cluster, 2, program, "4096"), "state 0")
 
-	refused(t, misuse(t, cluster, 3, program, "4096"), client.ErrMismatch, `2 ranks`, `launch 2`)
-	refused(t, misuse(t, cluster, 2, program, "4096", "overlap"), client.ErrInvalid, `"heat".*overlaps.*"salt"`, `protect`)
-	refused(t, misuse(t, cluster, 2, program, "4097"), client.ErrMismatch, `"salt".*409[67].*409[67]`, `kedge_saved_size`)
+	refused(t, misuse(t, cluster, 3, program, "4096"), mismatch, `2 ranks`, `launch 2`)
+	refused(t, misuse(t, cluster, 2, program, "4096", "overlap"), invalid, `"heat".*overlaps.*"salt"`, `protect`)
+	refused(t, misuse(t, cluster, 2, program, "4097"), mismatch, `"salt".*409[67].*409[67]`, `kedge_saved_size`)
 	refused(t, misuse(t, cluster, 2, "env", "KEDGE_SOCKET=/nonexistent/agent", program, "4096"),
-		client.ErrNoAgent, `/nonexistent/agent`, `kedge (agent|run)`)
+		noAgent, `/nonexistent/agent`, `kedge (agent|run)`)
 
 	require.Equal(t, 2, strings.Count(misuse(t, cluster, 2, program, "4096"), "state 1"))
 }
@@ -51,7 +59,8 @@ func TestOneDomainSavesNothing(t *testing.T) {
 	testenv.Need(t, "libopenmpi-dev")
 	program := testenv.Compile(t, "mpicc", testdata("misuse.c"))
 	cluster := localtest.Up(t, local.Config{Nodes: 3, Racks: 1})
-	refused(t, misuse(t, cluster, 2, program, "4096"), client.ErrUnsafe, `domain`, `agent`)
+	// A rank that calls after the checkpoint was refused elsewhere finds it skipped, for the same reason.
+	refused(t, misuse(t, cluster, 2, program, "4096"), unsafe+"|"+skipped, `domain`, `agent`)
 }
 
 func TestAnAgentRefusesAnUnwritableStore(t *testing.T) {

@@ -78,7 +78,7 @@ func resumesExactly(t *testing.T, program []string) {
 
 func uninterrupted(t *testing.T, program []string, steps int) []string {
 	cluster := localtest.Up(t, local.Config{Nodes: 3})
-	out := testenv.Output(t, launch(t, cluster, ranks, program, strconv.Itoa(steps)))
+	out := testenv.Output(t, launch(t, cluster, program, strconv.Itoa(steps)))
 	require.Equal(t, 0, startedAt(t, out))
 	return digestsIn(t, out)
 }
@@ -88,7 +88,7 @@ func uninterrupted(t *testing.T, program []string, steps int) []string {
 func loseANode(t *testing.T, program []string) (steps int, digests []string) {
 	cluster := localtest.Up(t, local.Config{Nodes: 4})
 	var log bytes.Buffer
-	job := launch(t, cluster, ranks, program, forever)
+	job := launch(t, cluster, program, forever)
 	job.Stdout, job.Stderr = &log, &log
 	require.NoError(t, job.Start())
 	ended := make(chan error, 1)
@@ -108,15 +108,15 @@ func loseANode(t *testing.T, program []string) (steps int, digests []string) {
 
 	// A job with no steps to take says where it resumes, so that the next can go further.
 	rotated := append([]string{"--rotate", "1", "--"}, program...)
-	resumed := startedAt(t, testenv.Output(t, launch(t, cluster, ranks, rotated, "0")))
+	resumed := startedAt(t, testenv.Output(t, launch(t, cluster, rotated, "0")))
 	require.GreaterOrEqual(t, resumed, saved)
 	steps = resumed + 250
-	out := testenv.Output(t, launch(t, cluster, ranks, rotated, strconv.Itoa(steps)))
+	out := testenv.Output(t, launch(t, cluster, rotated, strconv.Itoa(steps)))
 	require.Equal(t, resumed, startedAt(t, out))
 	return steps, digestsIn(t, out)
 }
 
-func launch(t *testing.T, cluster *local.Cluster, ranks int, program []string, args ...string) *exec.Cmd {
+func launch(t *testing.T, cluster *local.Cluster, program []string, args ...string) *exec.Cmd {
 	return testenv.MPIRun(t, cluster.Dir(), ranks, slices.Concat(program, args)...)
 }
 

@@ -48,8 +48,8 @@ func TestFromTheArchive(t *testing.T) {
 			export PYTHONPATH=site LD_LIBRARY_PATH=$P/lib
 			test "$(/usr/bin/python3 -c 'from importlib.metadata import version; print(version("kedge"))')" = \
 				"$(sed -n 's/^Version: //p' "$P/lib/pkgconfig/kedge.pc")"
-			! /usr/bin/python3 -c 'import kedge; kedge.Client(run="r", size=1, socket="/nonexistent/agent")'`)
-		require.Contains(t, out, "NoAgentError")
+			! /usr/bin/python3 -c 'import kedge; kedge.Client(snapshot="sideways")'`)
+		require.Contains(t, out, `InvalidError: KEDGE_SNAPSHOT is "sideways"`)
 	})
 	t.Run("completion", func(t *testing.T) {
 		require.Contains(t, shell(t, prefix, prefix, ". share/bash-completion/completions/kedge; complete -p kedge"), "__start_kedge")
@@ -77,11 +77,11 @@ func use(t *testing.T, prefix string) {
 		require.Contains(t, shell(t, localtest.Dir(t), prefix, `"$P/bin/kedge" demo`), "digest")
 	})
 
-	// An example that has started, found its libraries and looked for an agent was built right.
+	// An example that has started, found its libraries and heard from libkedge was built right.
 	const start = `
 		for program in heat drifters coupled; do
-			! KEDGE_SOCKET=/nonexistent/agent mpirun -n 2 ./$program 1 >log 2>&1
-			grep -m1 /nonexistent/agent log
+			! KEDGE_SNAPSHOT=sideways mpirun -n 2 ./$program 1 >log 2>&1
+			grep -m1 'is "sideways"' log || { cat log; false; }
 		done`
 	t.Run("pkg-config", func(t *testing.T) {
 		testenv.Need(t, "pkg-config", "libopenmpi-dev", "openmpi-bin", "gfortran")

@@ -29,8 +29,11 @@ program api
   call get_command_argument(1, mode)
   allocate (field(-1:130, 0:99, 40), empty(3, 0), source=0d0)
 
-  call kedge_open(k, ierr, job='api', run='r', rank=0, size=1, socket='/nonexistent/agent', max_stall_s=1d0)
-  call expect(KEDGE_ENOAGENT, '/nonexistent/agent')
+  call kedge_open(k, ierr, job='api', run='r', rank=0, size=1, snapshot='sideways')
+  call expect(KEDGE_EINVAL, '"sideways"')
+  call kedge_close(k, ierr)
+  call kedge_open(k, ierr, socket=repeat('/x', 3000), max_stall_s=1d0, required_timeout_s=1d0)
+  call expect(KEDGE_EINVAL, "socket's path")
   call kedge_close(k, ierr)
   call kedge_checkpoint(k, 1, ierr); call expect(KEDGE_EINVAL)
 
