@@ -8,6 +8,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"halyard.example/kedge/internal/operator"
 	"halyard.example/kedge/internal/pb"
 )
 
@@ -23,13 +24,19 @@ func (r *runner) drain(ctx context.Context) (*pb.CheckpointInfo, error) {
 	if last := newest(status); last != nil && last.State != "durable" {
 		r.emit(Event{Kind: "drain", Text: fmt.Sprintf("draining checkpoint %d (step %d, %s)", last.Id, last.Step, humanize.IBytes(uint64(last.Bytes)))})
 	}
+	// The poller may close its client at any time.
+	leader, err := operator.Dial(ctx, r.Store)
+	if err != nil {
+		return nil, err
+	}
+	defer leader.Close()
 	ctx, stalled := context.WithCancelCause(ctx)
 	watched := make(chan struct{})
 	go func() {
 		defer close(watched)
 		stalled(r.watchDrain(ctx))
 	}()
-	answer, err := r.leader.Do(ctx, &pb.Command{Verb: pb.Command_DRAIN, Wait: true})
+	answer, err := leader.Do(ctx, &pb.Command{Verb: pb.Command_DRAIN, Wait: true})
 	if ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}

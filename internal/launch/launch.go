@@ -157,7 +157,6 @@ func (c *Config) complete() (err error) {
 const (
 	pollEvery   = 50 * time.Millisecond
 	pollPerNode = 100 * time.Microsecond // a large cluster's status costs its leader more
-	askTimeout  = 3 * time.Second
 )
 
 // Slurm signals every step at once when it cancels, preempts or requeues a job.
@@ -166,9 +165,9 @@ var errAgentsEnded = fault.New(fault.NoAgent, "the agents were ended together wi
 // runner is the impure half of Run.
 type runner struct {
 	Config
-	site   *site
-	leader *operator.Client
-	wake   chan struct{} // a signal came
+	site *site
+	poller
+	wake chan struct{} // a signal came
 
 	mu      sync.Mutex
 	signals []os.Signal
@@ -180,10 +179,11 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 	defer r.site.close()
-	if r.leader, err = operator.Dial(ctx, r.Store); err != nil {
+	r.store = r.Store
+	if r.client, err = operator.Dial(ctx, r.Store); err != nil {
 		return Result{}, err
 	}
-	defer r.leader.Close()
+	defer func() { r.client.Close() }()
 	result, err := r.supervise(ctx)
 	if err != nil || result.Launches == 0 {
 		return result, err
@@ -220,7 +220,12 @@ func (r *runner) supervise(ctx context.Context) (Result, error) {
 		}
 		for _, c := range d.commands {
 			// HALT is repeated until the status shows it, and STAGE only saves time.
-			background.Go(func() { _, _ = r.ask(ctx, c) })
+			client := r.client
+			background.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, askTimeout)
+				defer cancel()
+				_, _ = client.Do(ctx, c)
+			})
 		}
 		if d.kill || o.exit != nil {
 			r.end(ctx, job, o.status, &background)
@@ -264,17 +269,6 @@ func (r *runner) end(ctx context.Context, job *job, status *pb.Status, backgroun
 		}
 	}
 	<-ended
-}
-
-func (r *runner) status(ctx context.Context) (*pb.Status, error) {
-	answer, err := r.ask(ctx, &pb.Command{Verb: pb.Command_STATUS, Brief: true})
-	return answer.GetStatus(), err
-}
-
-func (r *runner) ask(ctx context.Context, c *pb.Command) (*pb.Answer, error) {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
-	return r.leader.Do(ctx, c)
 }
 
 func (r *runner) emit(e Event) {

@@ -17,7 +17,9 @@ const (
 	// downGrace lets an agent dial again before its node counts as dead.
 	downGrace = 300 * time.Millisecond
 	// regroupWait lets the agents find a new leader, which at first has met none.
-	regroupWait = 3 * time.Second
+	// Once most have, the rest get stragglerWait.
+	regroupWait   = 3 * time.Second
+	stragglerWait = 750 * time.Millisecond
 	// joinWait is how long after the last agent joined the job starts without the rest.
 	joinWait = 30 * time.Second
 	// lateLimit is how many checkpoints in a row a node may hold up.
@@ -42,7 +44,8 @@ type layout struct {
 	shunned      map[string]bool   // replaced for being late; used again only as a last resort
 
 	leader, formerLeader string
-	elected              time.Time // when leader was first seen
+	regroupedBy          time.Time
+	regrouping           bool
 
 	mostUp int
 	joined time.Time // when mostUp last rose
@@ -62,8 +65,8 @@ func byName(status *pb.Status) map[string]*pb.NodeStatus {
 	return nodes
 }
 
-func dead(n *pb.NodeStatus) bool {
-	return n == nil || !n.Up && n.DownForMs >= downGrace.Milliseconds()
+func (l *layout) dead(n *pb.NodeStatus) bool {
+	return n == nil || !n.Up && n.DownForMs >= downGrace.Milliseconds() && (!l.regrouping || n.Hello.GetName() == l.formerLeader)
 }
 
 // pool returns every node that may hold ranks.
@@ -111,25 +114,28 @@ func (l *layout) lost(status *pb.Status) []string {
 	return l.filter(func(name string) bool {
 		n := nodes[name]
 		// A new leader lists a node only once it has heard of it.
-		return n != nil && (dead(n) || n.Up && n.Hello.Incarnation != l.incarnations[name])
+		return n != nil && (l.dead(n) || n.Up && n.Hello.Incarnation != l.incarnations[name])
 	})
 }
 
-// surelyLost is lost for a job that still runs, and so may be healthy.
-func (l *layout) surelyLost(now time.Time, status *pb.Status) []string {
-	return slices.DeleteFunc(l.lost(status), func(name string) bool {
-		return name != l.formerLeader && now.Sub(l.elected) < regroupWait
-	})
-}
-
+// observe follows the agents as they gather round a new leader.
 func (l *layout) observe(now time.Time, status *pb.Status) {
-	if status == nil || status.Leader == l.leader {
+	if status == nil {
 		return
 	}
-	if l.leader != "" {
-		l.formerLeader, l.elected = l.leader, now
+	if l.leader != "" && l.leader != status.Leader {
+		l.formerLeader, l.regroupedBy = l.leader, now.Add(regroupWait)
 	}
-	l.leader = status.Leader
+	up := 0
+	for _, n := range status.Nodes {
+		if n.Up {
+			up++
+		}
+	}
+	if soon := now.Add(stragglerWait); 2*up > len(status.Nodes) && soon.Before(l.regroupedBy) {
+		l.regroupedBy = soon
+	}
+	l.leader, l.regrouping = status.Leader, now.Before(l.regroupedBy)
 }
 
 // down returns the slots' nodes that are not up, whether or not they count as dead yet.
@@ -169,7 +175,7 @@ func (l *layout) replace(status *pb.Status) []move {
 	nodes := byName(status)
 	var moves []move
 	for slot, name := range l.slots {
-		gone := dead(nodes[name])
+		gone := l.dead(nodes[name])
 		if !gone && !l.shunned[name] {
 			continue
 		}

@@ -153,7 +153,7 @@ func (s *supervisor) halt(run *pb.RunStatus) {
 	if !s.watch.seen && s.status != nil {
 		why = "it has not called Kedge yet"
 	}
-	if lost := s.layout.surelyLost(s.now, s.status); len(lost) > 0 {
+	if lost := s.layout.lost(s.status); len(lost) > 0 {
 		why = describeLoss(lost)
 	}
 	if why != "" {
@@ -168,7 +168,7 @@ func (s *supervisor) halt(run *pb.RunStatus) {
 
 // check looks for a reason to relaunch a job that has not exited.
 func (s *supervisor) check(run *pb.RunStatus) {
-	if lost := s.layout.surelyLost(s.now, s.status); len(lost) > 0 {
+	if lost := s.layout.lost(s.status); len(lost) > 0 {
 		s.out.kill = true
 		s.fail(describeLoss(lost), false)
 	} else if hang := s.watch.hang(s.now, run); hang != "" {

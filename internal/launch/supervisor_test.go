@@ -177,6 +177,20 @@ func TestANewLeaderDoesNotCostAHealthyJob(t *testing.T) {
 	require.Zero(t, w.kills, w.log)
 }
 
+func TestAfterTheLeadersDeathOnlyItsRanksMove(t *testing.T) {
+	w := newWorld(t, 7, Config{Spares: 3})
+	w.state.Leader = "n4"
+	for node := range 4 {
+		w.down(node)
+	}
+	w.pass(time.Second)
+	for node := range 3 {
+		w.state.Nodes[node].Up = true
+	}
+	w.step(nil)
+	w.wantOn("n0 n1 n2 n4")
+}
+
 func TestWithNoSpareItWaitsForTheNode(t *testing.T) {
 	w := newWorld(t, 2, Config{})
 	w.down(1)

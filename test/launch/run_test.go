@@ -51,6 +51,22 @@ func TestSparesReplaceAKilledAndAFrozenNode(t *testing.T) {
 	require.GreaterOrEqual(t, durableStep(t, c.Store()), j.events.Last(ocean.Saved).Step)
 }
 
+func TestAFrozenLeaderIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, local.Config{})
+	status, err := c.Status(t.Context())
+	require.NoError(t, err)
+	_, err = c.Add(t.Context(), 1, "rack4")
+	require.NoError(t, err)
+	j := start(t, run(c, "--spares 1"), model(t))
+	j.awaitSave(1)
+	require.NoError(t, c.Freeze(status.Leader))
+	j.awaitSave(2)
+	require.Contains(t, j.said(), "node4 takes the place of "+status.Leader)
+	require.NoError(t, j.cmd.Process.Signal(syscall.SIGTERM))
+	j.wantStopped(c.Store())
+}
+
 func TestWithNoSpareItWaitsForTheNode(t *testing.T) {
 	t.Parallel()
 	c := localtest.Up(t, local.Config{})

@@ -1,0 +1,69 @@
+package launch
+
+import (
+	"context"
+	"time"
+
+	"halyard.example/kedge/internal/operator"
+	"halyard.example/kedge/internal/pb"
+)
+
+const (
+	askTimeout = 3 * time.Second
+	hedgeEvery = 400 * time.Millisecond
+)
+
+// poller asks for the status. A client takes seconds to give up a frozen leader,
+// so while an answer is late, new clients look for a successor.
+type poller struct {
+	store  string
+	client *operator.Client // the last to get an answer
+}
+
+func (p *poller) status(ctx context.Context) (*pb.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	type reply struct {
+		client *operator.Client
+		answer *pb.Answer
+		err    error
+	}
+	replies, open := make(chan reply), 0
+	ask := func(client *operator.Client) {
+		open++
+		go func() {
+			answer, err := client.Do(ctx, &pb.Command{Verb: pb.Command_STATUS, Brief: true})
+			replies <- reply{client, answer, err}
+		}()
+	}
+	hedge := time.NewTicker(hedgeEvery)
+	defer hedge.Stop()
+	// The old client is kept if none answers: it alone can find a leader while the store is out.
+	best, others := reply{client: p.client}, []*operator.Client{p.client}
+	for ask(p.client); open > 0; {
+		select {
+		case <-hedge.C:
+			if ctx.Err() != nil {
+				continue
+			}
+			if client, err := operator.Dial(ctx, p.store); err == nil {
+				others = append(others, client)
+				ask(client)
+			}
+		case r := <-replies:
+			if open--; best.answer == nil && (r.err == nil || r.client == p.client) {
+				best = r
+			}
+			if r.err == nil {
+				cancel()
+			}
+		}
+	}
+	for _, client := range others {
+		if client != best.client {
+			client.Close()
+		}
+	}
+	p.client = best.client
+	return best.answer.GetStatus(), best.err
+}
