@@ -14,6 +14,7 @@ import (
 	"embed"
 	"runtime"
 	"strings"
+	"sync"
 	"time"
 	"unsafe"
 )
@@ -86,6 +87,10 @@ type Client struct {
 	pins map[string]*runtime.Pinner
 }
 
+// clients keeps open clients from the collector, which aborts the program if it
+// finds a Pinner that was dropped while in use.
+var clients sync.Map
+
 // Open connects to this node's agent.
 func Open(o Options) (*Client, error) {
 	var s cStrings
@@ -102,6 +107,7 @@ func Open(o Options) (*Client, error) {
 		C.kedge_close(k)
 		return nil, err
 	}
+	clients.Store(c, nil)
 	return c, nil
 }
 
@@ -109,6 +115,7 @@ func Open(o Options) (*Client, error) {
 func (c *Client) Close() error {
 	code := C.kedge_close(c.k)
 	c.k = nil
+	defer clients.Delete(c)
 	for name := range c.pins {
 		c.unpin(name)
 	}

@@ -20,10 +20,9 @@ static uint64_t place(struct items *items, uint64_t offset) {
 }
 
 static int describe(kedge_t *k, struct attempt *a) {
-  for (const struct item *r = k->regions.at; r < k->regions.at + k->regions.count; r++)
-    if (!kdg_is_mapped(r->address, r->bytes))
-      return kdg_fail(k, KEDGE_EINVAL, "region \"%s\" has been freed or moved; protect it again, or unprotect it", r->name);
-  int code = kdg_list_files(k, &a->files);
+  int code = KEDGE_OK;
+  for (size_t i = 0; !code && i < k->regions.count; i++) code = kdg_check_access(k, &k->regions.at[i], false);
+  if (!code) code = kdg_list_files(k, &a->files);
   if (code) return code;
   k->file_bytes = place(&a->files, place(&k->regions, 0)) - k->region_bytes;
   struct span *spans = NULL;

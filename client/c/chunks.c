@@ -18,7 +18,8 @@ static void end_snapshot(kedge_t *k, enum phase phase) {
   kdg_free_table(&s->view);
   *s = (struct snapshot){0};
   kdg_send(k->side, &(struct message){.kind = ENDED}, NULL, 0);
-  kdg_expect(k);
+  k->prepare_at = kdg_now();
+  kdg_wake(k);
 }
 
 void kdg_void(kedge_t *k, const char *why) {

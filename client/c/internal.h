@@ -200,6 +200,7 @@ const char *kdg_mode_name(enum mode mode);
 struct item *kdg_find(const struct items *items, const char *name);
 struct item *kdg_append(struct items *items, const char *name);
 void kdg_free_items(struct items *items);
+int kdg_check_access(kedge_t *k, const struct item *region, bool writing);
 
 /* table.c */
 int kdg_new_table(kedge_t *k, struct snapshot *s, const struct items *files, const struct span *spans, size_t count, int *fd);

@@ -90,8 +90,8 @@ int kedge_checkpoint(kedge_t *k, int64_t step, unsigned flags);
 int kedge_skip(kedge_t *k, const char *why);
 /* After KEDGE_DEFERRED, makes a region safe to change. NULL: every region. */
 int kedge_before_write(kedge_t *k, const char *name);
-/* Waits for this rank's latest checkpoint call. A negative timeout never ends.
- * info may be NULL, here and below. */
+/* Waits for this rank's latest checkpoint call. A negative timeout ends only if
+ * the agent dies or falls silent. info may be NULL, here and below. */
 int kedge_wait(kedge_t *k, int level, double timeout_s, kedge_info_t *info);
 /* Never blocks. */
 int kedge_status(kedge_t *k, kedge_status_t *status);

@@ -1,6 +1,8 @@
 /* The list of protected regions. */
 #include "internal.h"
 
+#include <sys/uio.h>
+
 struct item *kdg_find(const struct items *items, const char *name) {
   uint64_t hash = kdg_hash(0, name);
   for (size_t i = 0; name && i < items->count; i++)
@@ -50,6 +52,18 @@ static int check_memory(kedge_t *k, const char *name, const struct item *replace
                       other->name, other->name);
   }
   return KEDGE_OK;
+}
+
+/* Turns what would be a crash in the copy into an error. */
+int kdg_check_access(kedge_t *k, const struct item *region, bool writing) {
+  if (!kdg_is_mapped(region->address, region->bytes))
+    return kdg_fail(k, KEDGE_EINVAL, "region \"%s\" has been freed or moved; protect it again, or unprotect it", region->name);
+  if (!region->bytes || (region->placed && !writing)) return KEDGE_OK;
+  char byte;
+  struct iovec own = {&byte, 1}, first = {kdg_pointer(region->address), 1};
+  bool allowed = process_vm_readv(getpid(), &own, 1, &first, 1, 0) == 1 && (!writing || process_vm_writev(getpid(), &own, 1, &first, 1, 0) == 1);
+  if (allowed || errno != EFAULT) return KEDGE_OK;
+  return kdg_fail(k, KEDGE_EINVAL, "region \"%s\" cannot be %s; protect ordinary host memory", region->name, writing ? "written" : "read");
 }
 
 int kedge_protect(kedge_t *k, const char *name, void *ptr, size_t bytes) {

@@ -66,8 +66,8 @@ static int check_regions(kedge_t *k) {
     if (e->bytes != r->bytes)
       return kdg_fail(k, KEDGE_EMISMATCH, "region \"%s\" of rank %d has %zu bytes, but %zu were saved; size it with kedge_saved_size", r->name,
                       k->rank, (size_t)r->bytes, (size_t)e->bytes);
-    if (!kdg_is_mapped(r->address, r->bytes))
-      return kdg_fail(k, KEDGE_EINVAL, "region \"%s\" has been freed or moved; protect it again, or unprotect it", r->name);
+    int code = kdg_check_access(k, r, true);
+    if (code) return code;
   }
   return KEDGE_OK;
 }

@@ -63,8 +63,7 @@ func BenchmarkCheckpoint(b *testing.B) {
 }
 
 func benchCheckpoint(b *testing.B, pages string, work int, mode string) {
-	h := newHost(b)
-	h.quick = true
+	h := newQuickHost(b)
 	setting, flags := mode, client.Flags(0)
 	if mode == "deferred" {
 		setting, flags = "auto", client.Deferred
@@ -88,8 +87,7 @@ func timed(do func()) time.Duration {
 }
 
 func BenchmarkRestore(b *testing.B) {
-	h := newHost(b)
-	h.quick = true
+	h := newQuickHost(b)
 	p := benchRank(h, 4)
 	p.do("checkpoint")
 	p.do("wait - 60")
@@ -105,8 +103,7 @@ func BenchmarkRestore(b *testing.B) {
 func BenchmarkFiles(b *testing.B) {
 	for _, shape := range [][2]int{{1, benchBytes}, {64, mib}, {1, mib}} {
 		b.Run(fmt.Sprintf("%dx%dMiB", shape[0], shape[1]/mib), func(b *testing.B) {
-			h := newHost(b)
-			h.quick = true
+			h := newQuickHost(b)
 			c, data, times := open(b, h, client.Options{}), random(shape[1]), timings{}
 			for b.Loop() {
 				times.add("write", timed(func() {
@@ -127,8 +124,7 @@ func BenchmarkFiles(b *testing.B) {
 
 // BenchmarkManyRanks has 128 ranks, each of 500 regions of 16 KiB, call at once.
 func BenchmarkManyRanks(b *testing.B) {
-	h := newHost(b)
-	h.quick = true
+	h := newQuickHost(b)
 	ranks, times := manyRanks(h, 128, 500, 16<<10), timings{}
 	for b.Loop() {
 		times.add("all", timed(func() { together(ranks, "checkpoint") }))

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // The agent polls an open snapshot's table. A message for each chunk would cost
@@ -19,13 +17,17 @@ const (
 	longestPoll  = 50 * time.Millisecond
 )
 
+// A worker copies half as fast as the rank. So if they share a core, the workers
+// start only once the rank has copied nothing for this long.
+const headStart = 10 * time.Millisecond
+
 // capture follows one admitted snapshot to its end.
 type capture struct {
 	Capture
 	*table
 	session *session
 	seq     uint64
-	mode    string
+	lazy    bool     // the call has returned before the copy
 	folder  *os.File // holds the rank's files, and their flock; may be nil
 	decided chan struct{}
 
@@ -46,16 +48,13 @@ func (c *capture) run(connected context.Context) {
 		c.Seal(time.Duration(c.pause.Load()), time.Duration(c.stall.Load()))
 	}
 	// A rank that stalled in its copy may yet wake and go on with it.
-	if !c.rankLetGo() {
-		close(c.decided)
-		for !c.rankLetGo() && c.session.alive.Err() == nil {
-			time.Sleep(longestPoll)
-		}
-		c.Release()
-		return
+	decide := sync.OnceFunc(func() { close(c.decided) })
+	for !c.rankLetGo() && c.session.alive.Err() == nil {
+		decide()
+		time.Sleep(longestPoll)
 	}
 	c.Release()
-	close(c.decided)
+	decide()
 }
 
 func (c *capture) close() {
@@ -66,64 +65,77 @@ func (c *capture) close() {
 
 // fill returns nil once the buffer holds the snapshot. No worker outlives it.
 func (c *capture) fill(connected context.Context) *Skipped {
-	c.layOut()
-	ctx, stop := context.WithCancelCause(c.session.alive)
+	pending := c.layOut()
+	ctx, fail := context.WithCancelCause(c.session.alive)
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	defer stop(nil)
+	defer fail(nil)
+	startFiles := sync.OnceFunc(func() {
+		for range c.workersFor(len(c.states) - c.firstFileChunk()) {
+			workers.Go(func() {
+				if err := c.readFiles(ctx); err != nil {
+					fail(err)
+				}
+			})
+		}
+	})
+	startMemory := sync.OnceFunc(func() { workers.Go(func() { c.copyMemory(ctx) }) })
 
-	pending := make([]int, len(c.states))
-	for i := range pending {
-		pending[i] = i
-	}
-	gone, started := connected.Done(), false
-	poll := shortestPoll
+	spare := c.session.cores.observe(c.session.pid, c.bytes)
+	gone, poll, advanced := connected.Done(), shortestPoll, time.Now()
 	for {
-		// Read in this order, the phase is the last that a departed rank set.
-		departed := connected.Err() != nil
-		phase := c.phase.Load()
-		switch {
-		case phase >= phaseVoid:
-			return c.voided()
-		case c.session.alive.Err() != nil:
-			return &Skipped{Cause: "stalled", Detail: "the agent stopped during the snapshot"}
-		case ctx.Err() != nil:
-			return &Skipped{Cause: "void", Detail: context.Cause(ctx).Error()}
-		case departed && phase != phaseSealed:
-			return &Skipped{Cause: "rank", Detail: fmt.Sprintf("process %d ended during its snapshot; call kedge_close before exiting", c.session.pid)}
-		case departed:
-			gone = nil
-		}
-		before := len(pending)
-		if phase != phasePending {
-			if !started {
-				started = true
-				c.startWorkers(ctx, stop, &workers)
-			}
-			pending = slices.DeleteFunc(pending, c.collect)
-		}
-		if phase == phaseSealed && c.unready.Load() == 0 {
-			return nil
-		}
-		if phase == phaseSealed && slices.ContainsFunc(pending, c.isForsaken) {
-			return &Skipped{Cause: "rank", Detail: errMalformed.Error()}
-		}
-		if len(pending) < before {
-			poll = shortestPoll
-		}
 		select {
 		case <-time.After(poll):
 			poll = min(poll+poll/4, longestPoll)
 		case <-c.progress:
 		case <-c.session.ended:
 		case <-gone:
+			gone = nil
 		case <-ctx.Done():
+		}
+		// Read after gone, the phase is the last that a departed rank set.
+		phase := c.phase.Load()
+		if why := c.failure(ctx, phase, gone == nil); why != nil {
+			return why
+		}
+		// Without a spare core, all that the agent does now would lengthen the pause.
+		if phase == phasePending || phase == phaseArmed && !c.lazy && !spare {
+			continue
+		}
+		startFiles()
+		before := len(pending)
+		if pending = slices.DeleteFunc(pending, c.collect); len(pending) < before {
+			poll, advanced = shortestPoll, time.Now()
+		}
+		switch {
+		case phase == phaseArmed && (spare || len(pending) == 0 || time.Since(advanced) > headStart):
+			startMemory()
+		case phase == phaseSealed && c.unready.Load() == 0:
+			return nil
+		case phase == phaseSealed && slices.ContainsFunc(pending, c.isForsaken):
+			return &Skipped{Cause: "rank", Detail: errMalformed.Error()}
 		}
 	}
 }
 
-// layOut zeroes the gaps between regions, and counts what each chunk waits for.
-func (c *capture) layOut() {
+// failure says why the snapshot can no longer be completed, if it cannot.
+func (c *capture) failure(ctx context.Context, phase uint32, departed bool) *Skipped {
+	switch {
+	case phase >= phaseVoid:
+		return c.voided()
+	case c.session.alive.Err() != nil:
+		return &Skipped{Cause: "stalled", Detail: "the agent stopped during the snapshot"}
+	case ctx.Err() != nil:
+		return &Skipped{Cause: "void", Detail: context.Cause(ctx).Error()}
+	case departed && phase != phaseSealed:
+		return &Skipped{Cause: "rank", Detail: fmt.Sprintf("process %d ended during its snapshot; call kedge_close before exiting", c.session.pid)}
+	}
+	return nil
+}
+
+// layOut zeroes the gaps between regions, and counts what each chunk waits
+// for. It returns all the chunks.
+func (c *capture) layOut() (chunks []int) {
 	c.missing, c.counted = make([]atomic.Int32, len(c.states)), make([]atomic.Bool, len(c.states))
 	c.unready.Store(int64(len(c.states)))
 	c.nextFile.Store(int64(c.firstFileChunk()))
@@ -137,7 +149,9 @@ func (c *capture) layOut() {
 		if chunk >= c.firstFileChunk() {
 			c.missing[chunk].Add(1)
 		}
+		chunks = append(chunks, chunk)
 	}
+	return chunks
 }
 
 func (c *capture) firstFileChunk() int {
@@ -172,98 +186,4 @@ func (c *capture) arrived(chunk int) {
 	if c.unready.Add(-1) == 0 {
 		offer(c.progress, struct{}{})
 	}
-}
-
-func (c *capture) startWorkers(ctx context.Context, fail context.CancelCauseFunc, workers *sync.WaitGroup) {
-	count := min(maxWorkers, cap(c.session.copiers))
-	for range min(count, len(c.states)-c.firstFileChunk()) {
-		workers.Go(func() {
-			if err := c.readFiles(ctx); err != nil {
-				fail(err)
-			}
-		})
-	}
-	// In copy mode the rank is copying, twice as fast as a worker on its core could.
-	if c.phase.Load() != phaseArmed || c.mode == "copy" && !c.session.hasSpareCores() {
-		return
-	}
-	workers.Go(func() {
-		var copiers sync.WaitGroup
-		var cursor atomic.Int64
-		for worker := range min(count, len(c.states)) {
-			copiers.Go(func() { c.copyAhead(ctx, uint32(worker), &cursor) })
-		}
-		copiers.Wait()
-		if c.mode != "copy" && c.phase.Load() == phaseArmed {
-			send(c.session.side, message{kind: kindCopied, arg: [4]uint64{c.seq}})
-		}
-	})
-}
-
-// withToken does one chunk's work within the node's limit, unless ctx ends first.
-func (c *capture) withToken(ctx context.Context, work func() bool) bool {
-	select {
-	case c.session.copiers <- struct{}{}:
-		defer func() { <-c.session.copiers }()
-		return ctx.Err() == nil && work()
-	case <-ctx.Done():
-		return false
-	}
-}
-
-// copyAhead claims and copies chunks until none is free, or the rank's memory
-// cannot be read. Whatever it leaves, the rank copies.
-func (c *capture) copyAhead(ctx context.Context, worker uint32, cursor *atomic.Int64) {
-	for c.withToken(ctx, func() bool {
-		chunk, ok := c.claim(worker, cursor)
-		return ok && c.copyChunk(chunk, worker)
-	}) {
-	}
-}
-
-// claim takes the first free chunk from where the rank last had to copy.
-func (c *capture) claim(worker uint32, cursor *atomic.Int64) (int, bool) {
-	if hint := c.hint.Swap(0); hint != 0 {
-		cursor.Store(int64(hint - 1))
-	}
-	start := int(cursor.Load())
-	for i := 0; i < len(c.states) && c.phase.Load() == phaseArmed; i++ {
-		chunk := (start + i) % len(c.states)
-		if c.states[chunk].Load() == chunkFree && c.states[chunk].CompareAndSwap(chunkFree, chunkAgent+worker) {
-			cursor.Store(int64(chunk + 1))
-			return chunk, true
-		}
-	}
-	return 0, false
-}
-
-func (c *capture) copyChunk(chunk int, worker uint32) bool {
-	err := pieces(c.spans, span.extent, chunk, func(s span, from, to int64) error {
-		return c.session.readRank(c.session.pid, c.buffer[from:to], uintptr(s.address)+uintptr(from-int64(s.offset)))
-	})
-	next := uint32(chunkDone)
-	if err != nil {
-		next = chunkFree
-	}
-	if !c.states[chunk].CompareAndSwap(chunkAgent+worker, next) {
-		// The rank did not wait, so what was just read may be newer than the call.
-		spare := c.spares[worker*ChunkBytes:]
-		_ = pieces(c.spans, span.extent, chunk, func(_ span, from, to int64) error { // never fails
-			copy(c.buffer[from:to], spare[from%ChunkBytes:])
-			return nil
-		})
-		c.states[chunk].Store(chunkDone)
-	}
-	c.collect(chunk)
-	return err == nil
-}
-
-func readProcess(pid int, to []byte, from uintptr) error {
-	local := []unix.Iovec{{Base: &to[0]}}
-	local[0].SetLen(len(to))
-	n, err := unix.ProcessVMReadv(pid, local, []unix.RemoteIovec{{Base: from, Len: len(to)}}, 0)
-	if err == nil && n < len(to) {
-		return unix.EFAULT
-	}
-	return err
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/client"
 	"halyard.example/kedge/internal/fault"
@@ -130,6 +131,19 @@ func TestBadRegions(t *testing.T) {
 	requireError(t, c.BeforeWrite("b"), client.ErrInvalid, `no region is named "b"`)
 	requireError(t, c.Checkpoint(1, 64), client.ErrInvalid, "flags")
 	save(t, c, 2)
+}
+
+func TestInaccessibleRegionsAreErrors(t *testing.T) {
+	t.Parallel()
+	c := open(t, newHost(t), client.Options{})
+	memory, err := unix.Mmap(-1, 0, 4096, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	require.NoError(t, err)
+	require.NoError(t, c.Protect("a", memory))
+	requireError(t, c.Checkpoint(1, 0), client.ErrInvalid, `"a" cannot be read`)
+	require.NoError(t, unix.Mprotect(memory, unix.PROT_READ))
+	save(t, c, 2)
+	_, err = c.Restore()
+	requireError(t, err, client.ErrInvalid, `"a" cannot be written`)
 }
 
 func TestRestoreMatchesByName(t *testing.T) {
@@ -265,8 +279,7 @@ func TestStatusAndAdvice(t *testing.T) {
 
 func TestBuffersArePreparedAfterProtect(t *testing.T) {
 	t.Parallel()
-	h := newHost(t)
-	h.quick = true
+	h := newQuickHost(t)
 	c := open(t, h, client.Options{})
 	require.NoError(t, c.Protect("a", make([]byte, 100)))
 	require.NoError(t, c.Protect("b", make([]byte, 4*mib)))

@@ -56,8 +56,11 @@ func (b *fakeBuffer) Bytes() []byte { return b.bytes }
 
 var bufferIDs atomic.Uint64
 
-func newHost(t testing.TB) *fakeHost {
-	h := &fakeHost{t: t, attempts: map[[2]uint64]*fakeCapture{}, saved: map[uint32]*fakeCapture{}}
+func newHost(t testing.TB) *fakeHost      { return startHost(t, false) }
+func newQuickHost(t testing.TB) *fakeHost { return startHost(t, true) }
+
+func startHost(t testing.TB, quick bool) *fakeHost {
+	h := &fakeHost{t: t, quick: quick, attempts: map[[2]uint64]*fakeCapture{}, saved: map[uint32]*fakeCapture{}}
 	h.socket = filepath.Join(t.TempDir(), strings.Repeat("deep/", 30), "agent.sock")
 	t.Cleanup(func() {
 		h.stop()

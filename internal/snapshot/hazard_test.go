@@ -102,8 +102,7 @@ func TestEveryKindOfMemory(t *testing.T) {
 
 func TestRegionOver4GiB(t *testing.T) {
 	t.Parallel()
-	h := newHost(t)
-	h.quick = true
+	h := newQuickHost(t)
 	p := startRank(h)
 	const size = 4<<30 + 3*mib
 	marks := []int{0, 1<<31 + 1, 1<<32 - 1, 1 << 32, size - 1}

@@ -9,7 +9,6 @@ import (
 	"os"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -26,7 +25,6 @@ type server struct {
 	readRank func(pid int, to []byte, from uintptr) error
 	log      *slog.Logger
 	tasks    sync.WaitGroup
-	ranks    atomic.Int64
 	copiers  chan struct{} // a token for each chunk that is being copied
 	sweeps   chan struct{}
 }
@@ -74,9 +72,6 @@ func serve(ctx context.Context, config Config, host Host, readRank func(int, []b
 	sweep()
 	return nil
 }
-
-// hasSpareCores says that the node has more cores than ranks.
-func (s *server) hasSpareCores() bool { return int64(runtime.NumCPU()) > s.ranks.Load() }
 
 func peerOf(conn *net.UnixConn) (peer *unix.Ucred, err error) {
 	raw, err := conn.SyscallConn()

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -27,6 +28,7 @@ type session struct {
 	pid        int
 	rank       Rank
 	ended      chan struct{} // the rank has ended a snapshot
+	cores      cores
 
 	captures []*capture // that may still be undecided
 	unstage  func()
@@ -62,8 +64,6 @@ func (s *server) converse(ctx context.Context, conn *net.UnixConn) {
 	}
 	defer page.close()
 	send(conn, message{kind: kindReply, id: hello.id}, int(page.file.Fd()))
-	s.ranks.Add(1)
-	defer s.ranks.Add(-1)
 	ss.run()
 }
 
@@ -210,7 +210,7 @@ func (s *session) begin(connected context.Context, r request) error {
 		s.rank.Skip(seq, step, &Skipped{Cause: "rank", Detail: err.Error()})
 		return err
 	}
-	c := &capture{session: s, table: t, seq: seq, mode: r.text[0], folder: r.take(), decided: make(chan struct{})}
+	c := &capture{session: s, table: t, seq: seq, lazy: r.text[0] != "copy", folder: r.take(), decided: make(chan struct{})}
 	s.awaitCaptures()
 	switch {
 	case t.phase.Load() == phaseVoid:
@@ -283,7 +283,8 @@ func infoReply(id uint64, info Info) message {
 
 func (s *session) probe(r request) error {
 	info, regions, err := s.rank.Probe(r.ctx)
-	if err != nil {
+	// A probe that was cut short must never pass for "no checkpoint yet".
+	if err := cmp.Or(err, r.ctx.Err()); err != nil {
 		return err
 	}
 	if info.ID == 0 {
