@@ -16,6 +16,7 @@ import (
 // The whole path under the real leader: save, drain, lose a node with its
 // disk, restore on its replacement, then restore from the store alone.
 func TestUnderTheRealLeader(t *testing.T) {
+	t.Parallel()
 	s := newSite(t)
 	s.join = cluster.Run
 	names := []string{"a", "b", "c"}

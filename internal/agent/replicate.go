@@ -244,7 +244,7 @@ func (rp *replication) pick(suits func(*pb.Peer) bool) (best *pb.Peer) {
 // hopeless says why the attempt cannot be saved as things stand, if it cannot.
 func (rp *replication) hopeless(nobodySyncs bool) (cause, detail string) {
 	a, partners := rp.a, rp.a.orders.Partners
-	if nobodySyncs && len(rp.pushes) > 0 {
+	if nobodySyncs && len(rp.pushes) > 0 && !slices.ContainsFunc(rp.pushes, func(p *push) bool { return !p.whole }) {
 		var failed []string
 		if a.disk != nil {
 			failed = append(failed, fmt.Sprintf("%s: %v", a.config.Name, rp.draft.intake.noteDisk(nil)))

@@ -80,6 +80,7 @@ func blamed(nodes ...*node) (names []string) {
 // Every combination of bad copies of one chunk: it comes from the first good
 // tier, the rest from memory, and exactly the bad copies that were read are reported.
 func TestEachChunkComesFromTheFastestGoodTier(t *testing.T) {
+	t.Parallel()
 	for bad := range 16 {
 		t.Run(fmt.Sprintf("%04b", bad), func(t *testing.T) {
 			t.Parallel()
@@ -114,6 +115,7 @@ func TestEachChunkComesFromTheFastestGoodTier(t *testing.T) {
 }
 
 func TestGoodChunksOfBadCopiesAddUp(t *testing.T) {
+	t.Parallel()
 	s := newSaved(t)
 	s.a.evict(s.id())
 	s.source.StoreKey = ""
@@ -123,6 +125,7 @@ func TestGoodChunksOfBadCopiesAddUp(t *testing.T) {
 }
 
 func TestAnUnreachableCopyIsNotCalledCorrupt(t *testing.T) {
+	t.Parallel()
 	s := newSaved(t)
 	s.source.StoreKey = ""
 	s.a.stop()
@@ -133,6 +136,7 @@ func TestAnUnreachableCopyIsNotCalledCorrupt(t *testing.T) {
 }
 
 func TestAStoreThatCannotBeReadEndsTheRestore(t *testing.T) {
+	t.Parallel()
 	s := newSaved(t)
 	s.source.Holders = nil
 	c := s.start("c", func(c *Config) { c.RestoreWait = 500 * time.Millisecond })
@@ -142,6 +146,7 @@ func TestAStoreThatCannotBeReadEndsTheRestore(t *testing.T) {
 }
 
 func TestAFrozenHolderIsGoneAround(t *testing.T) {
+	t.Parallel()
 	s := newSaved(t)
 	s.source.Holders = []*pb.Peer{frozen(t), s.b.peer}
 	c := s.start("c")
@@ -150,6 +155,7 @@ func TestAFrozenHolderIsGoneAround(t *testing.T) {
 }
 
 func TestTheStoreIsReadOnceAndOnlyWhenGranted(t *testing.T) {
+	t.Parallel()
 	s := newSaved(t)
 	s.source.Holders = nil
 	c := s.start("c")
@@ -161,6 +167,7 @@ func TestTheStoreIsReadOnceAndOnlyWhenGranted(t *testing.T) {
 }
 
 func TestAnotherBundleInTheStoreIsRefused(t *testing.T) {
+	t.Parallel()
 	s := newSaved(t)
 	s.source.Holders = nil
 	require.NoError(t, os.Rename(newSaved(t).stored, s.stored))
@@ -169,6 +176,7 @@ func TestAnotherBundleInTheStoreIsRefused(t *testing.T) {
 }
 
 func TestAStagedShardIsRestoredFromMemory(t *testing.T) {
+	t.Parallel()
 	s := newSaved(t)
 	c := s.start("c", func(c *Config) { c.Memory = tier.Round(shardBytes) })
 	require.Empty(t, c.do(t, &pb.Task{Kind: pb.Task_STAGE, Source: s.source, Ranks: s.source.Bundle.Ranks}).Error)
@@ -177,6 +185,7 @@ func TestAStagedShardIsRestoredFromMemory(t *testing.T) {
 }
 
 func TestCheckFindsDamageAndFetchMendsIt(t *testing.T) {
+	t.Parallel()
 	for name, spoil := range map[string]func(s *saved, path string) error{
 		"memory":    func(s *saved, _ string) error { s.flipMemory(2); return nil },
 		"a chunk":   func(s *saved, path string) error { s.a.evict(s.id()); flip(s.t, path, 0); return nil },
@@ -188,6 +197,7 @@ func TestCheckFindsDamageAndFetchMendsIt(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			s := newSaved(t)
 			do := func(kind pb.Task_Kind) *pb.TaskReport { return s.a.do(t, &pb.Task{Kind: kind, Source: s.source}) }
 			require.Empty(t, do(pb.Task_CHECK).Error)
@@ -202,6 +212,7 @@ func TestCheckFindsDamageAndFetchMendsIt(t *testing.T) {
 }
 
 func TestADrainMendsTheStoreFromGoodChunks(t *testing.T) {
+	t.Parallel()
 	s := newSaved(t)
 	do := func(kind pb.Task_Kind) *pb.TaskReport {
 		return s.b.do(t, &pb.Task{Kind: kind, Source: s.source, StoreKey: s.source.StoreKey})
@@ -214,6 +225,7 @@ func TestADrainMendsTheStoreFromGoodChunks(t *testing.T) {
 }
 
 func TestADrainWithNoGoodChunkWritesNothing(t *testing.T) {
+	t.Parallel()
 	s := newSaved(t)
 	flip(t, s.b.file(t, s.id()), 1)
 	report := s.b.do(t, &pb.Task{Kind: pb.Task_DRAIN, Source: &pb.Source{Bundle: s.source.Bundle}, StoreKey: "c/second"})
@@ -222,6 +234,7 @@ func TestADrainWithNoGoodChunkWritesNothing(t *testing.T) {
 }
 
 func TestFetchMakesANewCopy(t *testing.T) {
+	t.Parallel()
 	s := newSaved(t)
 	for i, change := range []func(*Config){diskless, func(*Config) {}, func(c *Config) { c.Memory = 1 }} {
 		n := s.start(fmt.Sprint("new", i), change)

@@ -77,7 +77,11 @@ func (k *rank) leaveRound() {
 func (rd *round) obey() {
 	r := rd.run
 	for _, c := range r.orders.Choices {
-		if c.Round == rd.id && !rd.decided() {
+		switch {
+		case c.Round != rd.id || rd.decided():
+		case rd.choice != nil && c.Error == "" && c.Id != rd.choice.Id:
+			rd.fail(fault.New(fault.Unreachable, "the choice of checkpoint changed during the restore; probe again"))
+		default:
 			rd.choice = c
 		}
 	}
@@ -138,6 +142,13 @@ func (k *rank) Probe(ctx context.Context) (snapshot.Info, []snapshot.Region, err
 	rd := rs.round
 	// A probe that times out leaves the rank in the round, where the others still are.
 	err := k.a.await(ctx, func() bool {
+		// The rank was restored in this round over an earlier connection.
+		for rd.choice.GetRestored() {
+			k.leaveRound()
+			k.restores++
+			rs = k.joinRound()
+			rd = rs.round
+		}
 		if source := rd.source(k.id); source != nil && rs.cancel == nil && rd.verdict() == nil {
 			k.startStaging(source)
 		}

@@ -38,6 +38,7 @@ func (n *node) skip(t *testing.T) *pb.Skip {
 }
 
 func TestAnAttemptWaitsForItsFirstPartner(t *testing.T) {
+	t.Parallel()
 	s := newSite(t)
 	a, b := s.start("a"), s.start("b")
 	checkpoint(t, a.open(t, "run", 0, 1), 1, state(1, shardBytes))
@@ -47,6 +48,7 @@ func TestAnAttemptWaitsForItsFirstPartner(t *testing.T) {
 }
 
 func TestABadPartnerIsPassedOver(t *testing.T) {
+	t.Parallel()
 	for name, bad := range map[string]func(*site) *pb.Peer{
 		"frozen": func(*site) *pb.Peer { return frozen(t) },
 		"dead": func(s *site) *pb.Peer {
@@ -58,6 +60,7 @@ func TestABadPartnerIsPassedOver(t *testing.T) {
 		"of another store": func(s *site) *pb.Peer { return newSite(s.t).start("stranger").peer },
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			s := newSite(t)
 			a, good := s.start("a"), s.start("good")
 			a.Obey(&pb.Orders{Partners: []*pb.Peer{bad(s), good.peer}})
@@ -68,6 +71,7 @@ func TestABadPartnerIsPassedOver(t *testing.T) {
 }
 
 func TestACopyIsSentAgainIfItsHolderDiesBeforeTheOutcome(t *testing.T) {
+	t.Parallel()
 	s := newSite(t)
 	a, b, c := s.start("a"), s.start("b"), s.start("c")
 	a.Obey(&pb.Orders{Partners: peers(b, c)})
@@ -79,6 +83,7 @@ func TestACopyIsSentAgainIfItsHolderDiesBeforeTheOutcome(t *testing.T) {
 }
 
 func TestFullPartnersSkipTheAttempt(t *testing.T) {
+	t.Parallel()
 	s := newSite(t)
 	a, b := s.start("a"), s.start("b", func(c *Config) { c.Disk = 1 << 20 })
 	a.Obey(&pb.Orders{Partners: peers(b)})
@@ -89,6 +94,7 @@ func TestFullPartnersSkipTheAttempt(t *testing.T) {
 // An owner that cannot sync keeps its copy in memory until two others hold the
 // bundle, and then gives the memory back.
 func TestABrokenDiskIsMadeUpForByASecondPartner(t *testing.T) {
+	t.Parallel()
 	s := newSite(t)
 	a, b, c := s.start("a"), s.start("b"), s.start("c")
 	a.breakDisk(t)
@@ -107,6 +113,7 @@ func TestABrokenDiskIsMadeUpForByASecondPartner(t *testing.T) {
 }
 
 func TestAnAttemptThatNoDiskCanTakeIsSkipped(t *testing.T) {
+	t.Parallel()
 	s := newSite(t)
 	a, b := s.start("a"), s.start("b")
 	a.breakDisk(t)
@@ -117,6 +124,7 @@ func TestAnAttemptThatNoDiskCanTakeIsSkipped(t *testing.T) {
 }
 
 func TestOneRankSpoilsTheAttempt(t *testing.T) {
+	t.Parallel()
 	why := &snapshot.Skipped{Cause: "void", Detail: "a region was unmapped"}
 	for _, c := range []struct {
 		cause string
@@ -135,6 +143,7 @@ func TestOneRankSpoilsTheAttempt(t *testing.T) {
 		}},
 	} {
 		t.Run(c.cause, func(t *testing.T) {
+			t.Parallel()
 			a := newSite(t).start("a")
 			good, bad := a.open(t, "run", 0, 2), a.open(t, "run", 1, 2)
 			checkpoint(t, good, 1, state(1, shardBytes))
@@ -150,6 +159,7 @@ func TestOneRankSpoilsTheAttempt(t *testing.T) {
 }
 
 func TestALateRankMakesASecondBundle(t *testing.T) {
+	t.Parallel()
 	a := newSite(t).start("a")
 	checkpoint(t, a.open(t, "run", 0, 2), 1, state(1, 100))
 	a.sealed(t, 1)
@@ -163,6 +173,7 @@ func TestALateRankMakesASecondBundle(t *testing.T) {
 // With a cap of 1.25 times the state, the one buffer is reused, but never
 // while an attempt is open or a writer may still touch it.
 func TestATightCapReusesOneBuffer(t *testing.T) {
+	t.Parallel()
 	s := newSite(t)
 	tight := func(c *Config) { c.Memory = shardBytes * 5 / 4 }
 	a, b := s.start("a", tight), s.start("b", tight)
@@ -196,6 +207,7 @@ func TestATightCapReusesOneBuffer(t *testing.T) {
 }
 
 func TestADisklessCopyStaysUntilItIsDropped(t *testing.T) {
+	t.Parallel()
 	a := newSite(t).start("a", diskless, func(c *Config) { c.Memory = 6 << 20 })
 	k := a.open(t, "run", 0, 1)
 	for seq := range uint64(6) {
@@ -217,6 +229,7 @@ func TestADisklessCopyStaysUntilItIsDropped(t *testing.T) {
 }
 
 func TestACapThatCanNeverHoldTheState(t *testing.T) {
+	t.Parallel()
 	for want, change := range map[string]func(*Config){
 		"--memory.*one snapshot.*5MiB":   func(c *Config) { c.Memory = 4 << 20 },
 		"--disk.*4 checkpoints.*33MiB":   func(c *Config) { c.Disk = 32 << 20 },
@@ -230,6 +243,7 @@ func TestACapThatCanNeverHoldTheState(t *testing.T) {
 }
 
 func TestOpenRefuses(t *testing.T) {
+	t.Parallel()
 	a := newSite(t).start("a")
 	a.Obey(&pb.Orders{Job: "job", Size: 2})
 	a.open(t, "run", 0, 2)
@@ -248,6 +262,7 @@ func TestOpenRefuses(t *testing.T) {
 }
 
 func TestWaitTellsTheLeadersWord(t *testing.T) {
+	t.Parallel()
 	for want, orders := range map[fault.Code][]*pb.RunOrders{
 		fault.Unsafe:   outcome("run", &pb.Outcome{Seq: 1, Skip: &pb.Skip{Cause: "domains"}}),
 		fault.Lost:     outcome("run", &pb.Outcome{Seq: 1, Step: 10, Id: 7, Gone: true}),
@@ -264,6 +279,7 @@ func TestWaitTellsTheLeadersWord(t *testing.T) {
 }
 
 func TestADiskRemembersOnlyItsOwnStoresBundles(t *testing.T) {
+	t.Parallel()
 	s := newSite(t)
 	a := s.start("a")
 	b := save(t, state(1, shardBytes), a, s.start("b"))

@@ -154,8 +154,8 @@ func (a *Agent) goOnline(credentials *tls.Config, identity string) (records stri
 			return "", fault.New(fault.Invalid, "cannot use --dir: %w", err)
 		}
 		records = found.Records
-		for _, dir := range found.Others {
-			a.log.Warn("--dir also has copies that belong to another store; delete them if that job is over", "dir", dir)
+		for dir, bytes := range found.Others {
+			a.log.Warn("--dir also has copies that belong to another store; delete them if that job is over", "dir", dir, "bytes", bytes)
 		}
 		for id, cause := range found.Damaged {
 			a.reportDamage(id, a.config.Name, cause)

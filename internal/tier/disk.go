@@ -110,7 +110,7 @@ type Contents struct {
 	Records string // an existing directory for this store's commit records
 	Files   []*Stored
 	Damaged map[uint64]error // by the bundle that a file was named for
-	Others  []string         // directories of other stores, which are left alone
+	Others  map[string]int64 // the bytes in each directory of another store, which is left alone
 }
 
 // Mount opens the directory for the store with the given identity. It removes
@@ -118,7 +118,7 @@ type Contents struct {
 func (d *Disk) Mount(identity string) (*Contents, error) {
 	home := filepath.Join(d.root, "store-"+identity)
 	d.dir = filepath.Join(home, "bundles")
-	c := &Contents{Records: filepath.Join(home, "records"), Damaged: map[uint64]error{}}
+	c := &Contents{Records: filepath.Join(home, "records"), Damaged: map[uint64]error{}, Others: map[string]int64{}}
 	// The last process may have died between a rename and its sync.
 	if err := errors.Join(makeDir(d.dir), makeDir(c.Records), syncPath(d.dir)); err != nil {
 		return nil, err
@@ -129,7 +129,8 @@ func (d *Disk) Mount(identity string) (*Contents, error) {
 	}
 	for _, e := range homes {
 		if ok, _ := filepath.Match("store-*", e.Name()); ok && e.Name() != filepath.Base(home) {
-			c.Others = append(c.Others, filepath.Join(d.root, e.Name()))
+			other := filepath.Join(d.root, e.Name())
+			c.Others[other] = dirBytes(filepath.Join(other, "bundles"))
 		}
 	}
 	entries, err := os.ReadDir(d.dir)
@@ -159,6 +160,16 @@ func (d *Disk) Mount(identity string) (*Contents, error) {
 		d.adopt(size)
 	}
 	return c, nil
+}
+
+func dirBytes(dir string) (n int64) {
+	entries, _ := os.ReadDir(dir)
+	for _, e := range entries {
+		if info, err := e.Info(); err == nil {
+			n += info.Size()
+		}
+	}
+	return n
 }
 
 func (d *Disk) adopt(bytes int64) {

@@ -21,8 +21,9 @@ type Key struct {
 // Pool is a cache of shards in buffers that are allocated once and reused. A
 // buffer that nobody pins may be taken for something else at any time.
 type Pool struct {
-	limit int64
-	freed func()
+	limit    int64
+	freed    func()
+	headroom func() int64
 
 	mu       sync.Mutex
 	slabs    []*slab
@@ -34,7 +35,7 @@ type Pool struct {
 
 // NewPool returns an empty pool. It calls freed, with no lock held, when there may be new room.
 func NewPool(limit int64, freed func()) *Pool {
-	return &Pool{limit: limit, freed: freed, byKey: map[Key]*slab{}}
+	return &Pool{limit: limit, freed: freed, headroom: func() int64 { return headroom("/") }, byKey: map[Key]*slab{}}
 }
 
 // Buffer is one pin on a slab.
@@ -205,6 +206,13 @@ func (p *Pool) claimed() (n int64) {
 	return n
 }
 
+// comfort is the cap for buffers that the pool could do without. It is lower
+// than the limit when they would take memory that the application may need.
+func (p *Pool) comfort() int64 {
+	allocated := p.total(func(s *slab) bool { return s.touched.ended() })
+	return min(p.limit, max(p.used(), allocated+p.headroom()))
+}
+
 func (p *Pool) isClaimed(s *slab) bool {
 	_, ok := p.claims[s.rank]
 	return ok
@@ -248,7 +256,7 @@ func (p *Pool) cost(s *slab, rank uint32) cost {
 func (p *Pool) Take(rank uint32, bytes int64) (*Buffer, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.take(rank, Round(bytes), othersFavoured)
+	return p.take(rank, Round(bytes), othersFavoured, p.limit)
 }
 
 // TakeSpare is Take for a shard that can do without memory. It leaves this
@@ -259,13 +267,14 @@ func (p *Pool) TakeSpare(rank uint32, bytes int64) (*Buffer, error) {
 	size := Round(bytes)
 	guests := size + p.total(func(s *slab) bool { return s.pins > 0 && !p.isClaimed(s) })
 	// Ranks that have yet to say their size are taken to be as large as the guests.
-	if guests+2*max(p.claimed(), guests) > p.limit {
+	limit := p.comfort()
+	if guests+2*max(p.claimed(), guests) > limit {
 		return nil, ErrFull
 	}
-	return p.take(rank, size, strayStale)
+	return p.take(rank, size, strayStale, limit)
 }
 
-func (p *Pool) take(rank uint32, size int64, dearest cost) (*Buffer, error) {
+func (p *Pool) take(rank uint32, size int64, dearest cost, limit int64) (*Buffer, error) {
 	var idle []*slab
 	for _, s := range p.slabs {
 		if s.pins == 0 && p.cost(s, rank) <= dearest {
@@ -276,12 +285,12 @@ func (p *Pool) take(rank uint32, size int64, dearest cost) (*Buffer, error) {
 	slices.SortFunc(idle, func(a, b *slab) int {
 		return cmp.Or(cmp.Compare(p.cost(a, rank), p.cost(b, rank)), cmp.Compare(misfit(a), misfit(b)))
 	})
-	room := p.limit - p.used()
+	room := limit - p.used()
 	var chosen *slab
 	if len(idle) > 0 {
 		// Keeping a favoured shard is worth a new buffer only if every rank can have one.
 		c := p.cost(idle[0], rank)
-		if c < grow || room < size || c == ownFavoured && 2*p.claimed() > p.limit {
+		if c < grow || room < size || c == ownFavoured && 2*p.claimed() > p.comfort() {
 			chosen, idle = idle[0], idle[1:]
 			room += chosen.size()
 		}
@@ -353,7 +362,7 @@ func (p *Pool) Prepare(rank uint32, bytes int64, count int) (buffers []*Buffer, 
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	size := Round(bytes)
-	count = min(count, max(1, int(p.limit/max(size, p.claimed()))))
+	count = min(count, max(1, int(p.comfort()/max(size, p.claimed()))))
 	var own, surplus []*slab
 	seen := map[uint32]int{}
 	for _, s := range p.slabs {

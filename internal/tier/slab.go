@@ -46,14 +46,16 @@ type touching struct {
 	err  error
 }
 
-func (t *touching) failed() bool {
+func (t *touching) ended() bool {
 	select {
 	case <-t.done:
-		return t.err != nil
+		return true
 	default:
 		return false
 	}
 }
+
+func (t *touching) failed() bool { return t.ended() && t.err != nil }
 
 func newSlab() (*slab, error) {
 	fd, err := unix.MemfdCreate("kedge", unix.MFD_CLOEXEC)
