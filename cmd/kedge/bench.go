@@ -2,9 +2,11 @@ package main
 
 import (
 	"context"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 
 	"halyard.example/kedge/internal/lab/bench"
 	"halyard.example/kedge/internal/units"
@@ -53,14 +55,16 @@ func benchJobCommand() *cobra.Command {
 
 func benchCommand(name, short string, nodes, repeats int, measure func(context.Context, bench.Config) (*bench.Report, error)) *cobra.Command {
 	cfg := bench.Config{ShardBytes: 64 << 20}
-	var asJSON bool
+	var asJSON, progress bool
 	cmd := &cobra.Command{
 		Use:     name + " [flags] [-- AGENT_FLAGS]",
 		Short:   short,
 		Example: "  kedge bench " + name + " --size 256MiB --mode copy --json",
 		Args:    onlyAfterDash,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			cfg.AgentArgs = args
+			if cfg.AgentArgs = args; progress {
+				cfg.Progress = cmd.ErrOrStderr()
+			}
 			report, err := measure(cmd.Context(), cfg)
 			if err != nil {
 				return err
@@ -82,6 +86,7 @@ func benchCommand(name, short string, nodes, repeats int, measure func(context.C
 	flags.DurationVar(&cfg.Step, "step", time.Second, "compute time between checkpoints")
 	flags.IntVar(&cfg.Repeats, "repeats", repeats, "measurements of each figure")
 	flags.Uint64Var(&cfg.Seed, "seed", 1, "decides the data, the shards' sizes and the failures")
+	flags.BoolVar(&progress, "progress", term.IsTerminal(int(os.Stderr.Fd())), "print each measurement to standard error as it is made")
 	flags.BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
 }

@@ -5,6 +5,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"io"
 	"runtime"
 	"slices"
 	"strings"
@@ -30,6 +31,8 @@ const (
 type Config struct {
 	Dir    string `json:"-"` // the cluster goes in a new directory under it
 	Binary string `json:"-"`
+	// Progress, if it is not nil, gets a line for each measurement as it is made.
+	Progress io.Writer `json:"-"`
 
 	Nodes        int           `json:"nodes"`
 	Racks        int           `json:"racks"`

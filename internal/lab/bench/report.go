@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/prometheus/procfs"
 
@@ -43,6 +44,7 @@ type Figure struct {
 type Report struct {
 	Version   int       `json:"version"`
 	Benchmark string    `json:"benchmark"`
+	Began     time.Time `json:"began"`
 	Config    Config    `json:"config"`
 	Cores     int       `json:"cores"`
 	Load      string    `json:"load_average"` // at the start
@@ -54,7 +56,7 @@ type Report struct {
 func newReport(name string, cfg Config) *Report {
 	loads, _ := os.ReadFile("/proc/loadavg")
 	load, _, _ := strings.Cut(string(loads), " ")
-	return &Report{Version: 1, Benchmark: name, Config: cfg, Cores: runtime.NumCPU(), Load: load, Root: os.Geteuid() == 0, Notes: []string{}}
+	return &Report{Version: 1, Benchmark: name, Began: time.Now(), Config: cfg, Cores: runtime.NumCPU(), Load: load, Root: os.Geteuid() == 0, Notes: []string{}}
 }
 
 // Figure returns the figure with a name, or an empty one if nothing was measured.
@@ -66,6 +68,9 @@ func (r *Report) Figure(name string) *Figure {
 }
 
 func (r *Report) add(name string, unit Unit, sample float64) {
+	if r.Config.Progress != nil {
+		fmt.Fprintf(r.Config.Progress, "%6.1fs  %s: %s\n", time.Since(r.Began).Seconds(), name, unit.format(sample))
+	}
 	f := r.Figure(name)
 	if f.Samples == nil {
 		r.Figures = append(r.Figures, f)
