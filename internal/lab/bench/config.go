@@ -97,6 +97,7 @@ type bench struct {
 	place      []int  // each rank's node
 	generation uint64 // of the newest data; no two checkpoints hold the same
 	passes     int    // over each block, for a step that lasts Step
+	peakMemory uint64 // the most that any agent has had resident
 }
 
 // run gives measure a running cluster, and reports what it measured.
@@ -122,6 +123,7 @@ func run(ctx context.Context, name string, cfg Config, shape func(*local.Config)
 			return err
 		}
 		b.noteMemory()
+		b.report.add("agent peak memory", Bytes, float64(b.peakMemory))
 		return nil
 	})
 }

@@ -133,16 +133,12 @@ func (r *Report) Write(out io.Writer, asJSON bool) error {
 	return table.Flush()
 }
 
-// noteMemory adds the most that any running agent has had resident.
+// noteMemory must be called before agents are stopped, and their peaks with them.
 func (b *bench) noteMemory() {
-	var peak uint64
 	for _, node := range b.cluster.Nodes() {
 		if agent, err := procfs.NewProc(b.cluster.Pid(node.Index)); err == nil {
 			status, _ := agent.NewStatus()
-			peak = max(peak, status.VmHWM)
+			b.peakMemory = max(b.peakMemory, status.VmHWM)
 		}
-	}
-	if peak > 0 {
-		b.report.add("agent peak memory", Bytes, float64(peak))
 	}
 }

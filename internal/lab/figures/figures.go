@@ -22,8 +22,14 @@ func Quantile(samples []float64, share float64) float64 {
 	return sorted[max(0, int(math.Ceil(share*float64(len(sorted))))-1)]
 }
 
-// Median is the lower of the two middle samples, if their number is even.
-func Median(samples []float64) float64 { return Quantile(samples, 0.5) }
+// Median returns 0 if there are no samples.
+func Median(samples []float64) float64 {
+	if len(samples) == 0 {
+		return 0
+	}
+	sorted := slices.Sorted(slices.Values(samples))
+	return (sorted[(len(sorted)-1)/2] + sorted[len(sorted)/2]) / 2
+}
 
 // Seconds prints a time to about three digits.
 func Seconds(s float64) string {
