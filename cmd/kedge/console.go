@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,12 +16,18 @@ const usualTimeout = 5 * time.Minute
 // action is an operator's command. id is its argument, or 0 if it has none.
 type action func(ctx context.Context, c *console.Console, id uint64) error
 
-// addConsoleCommand gives cmd the flags that the operator's commands share, and adds it to root.
-func addConsoleCommand(cmd *cobra.Command, timeout time.Duration, act action) *cobra.Command {
-	var o console.Options
+// consoleFlags gives cmd the flags that the operator's commands share.
+func consoleFlags(cmd *cobra.Command, timeout time.Duration) *console.Options {
+	o := &console.Options{In: os.Stdin, Out: os.Stdout, Err: os.Stderr}
 	cmd.Flags().StringVar(&o.Store, "store", "", "the job's shared store (default $KEDGE_STORE)")
 	cmd.Flags().BoolVar(&o.JSON, "json", false, "print JSON")
 	cmd.Flags().DurationVar(&o.Timeout, "timeout", timeout, "how long to wait for an answer; 0 for no limit")
+	return o
+}
+
+// addConsoleCommand adds to root a command that acts on a job.
+func addConsoleCommand(cmd *cobra.Command, timeout time.Duration, act action) *cobra.Command {
+	o := consoleFlags(cmd, timeout)
 	if cmd.Args == nil {
 		cmd.Args = cobra.NoArgs
 	}
@@ -31,8 +38,7 @@ func addConsoleCommand(cmd *cobra.Command, timeout time.Duration, act action) *c
 				return err
 			}
 		}
-		o.In, o.Out, o.Err = cmd.InOrStdin(), cmd.OutOrStdout(), cmd.ErrOrStderr()
-		c, err := console.Open(cmd.Context(), o)
+		c, err := console.Open(cmd.Context(), *o)
 		if err != nil {
 			return err
 		}

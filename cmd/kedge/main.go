@@ -37,7 +37,7 @@ var groups = []struct {
 	title    string
 	commands []string
 }{
-	{"Run a job:", []string{"run", "agent", "halt", "doctor", "plan"}},
+	{"Run a job:", []string{"run", "agent", "files", "halt", "doctor", "plan"}},
 	{"Watch it:", []string{"status", "restore-plan", "events", "dashboard"}},
 	{"Manage its checkpoints:", []string{"list", "pin", "unpin", "verify", "drain", "rollback", "import", "export", "recover", "reset"}},
 	{"Try and measure:", []string{"demo", "local", "ocean", "bench", "chaos", "store"}},

@@ -55,7 +55,7 @@ func (c *Console) resolve(ctx context.Context, lists []string) ([]string, error)
 }
 
 func planText(plan *pb.RestorePlan) string {
-	w := &sheet{}
+	w := &sheet{indent: labelWidth}
 	if plan.Id == 0 {
 		w.section("Restores").add(6, "nothing: %s", plan.Reason)
 		return w.String()

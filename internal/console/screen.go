@@ -21,55 +21,8 @@ const (
 
 var levelWords = map[string]string{health.OK: "OK", health.Warning: "WARNING", health.Critical: "CRITICAL"}
 
-// sheet is text beside a column of labels.
-type sheet struct {
-	strings.Builder
-	label string // for the next line
-}
-
-func (w *sheet) section(label string) *sheet {
-	w.label = label
-	return w
-}
-
-// add writes a sentence on at most lines lines.
-func (w *sheet) add(lines int, format string, args ...any) {
-	const room = screenWidth - labelWidth
-	rest := []rune(Printable(fmt.Sprintf(format, args...)))
-	for ; len(rest) > 0 && lines > 0; lines-- {
-		text, cut := string(rest), len(rest)
-		if cut > room {
-			cut = room - 3
-			for at := cut; at > room/2; at-- {
-				if rest[at] == ' ' {
-					cut = at
-					break
-				}
-			}
-			if text = string(rest[:cut]); lines == 1 {
-				text += "..."
-			}
-		}
-		fmt.Fprintf(w, "%-*s%s\n", labelWidth, w.label, strings.TrimSpace(text))
-		w.label, rest = "", rest[cut:]
-	}
-}
-
-// addSome writes the first most of count items, and says where the rest are.
-func (w *sheet) addSome(count, most int, command string, item func(i int)) {
-	if count > most {
-		most--
-	}
-	for i := range min(count, most) {
-		item(i)
-	}
-	if count > most {
-		w.add(1, "and %d more: see `%s`", count-most, command)
-	}
-}
-
 func screen(s *pb.Status, m *health.Summary) string {
-	w := &sheet{}
+	w := &sheet{indent: labelWidth}
 	w.section(levelWords[m.Level]).add(1, "%s  job %s, epoch %d, leader %s",
 		time.UnixMilli(s.NowUnixMs).Format(time.TimeOnly), cmp.Or(s.Job, "(not saved yet)"), s.Epoch, s.Leader)
 	w.addSome(len(m.Problems), mostProblems, "kedge status --json", func(i int) { w.add(max(1, 2-i), "%s", m.Problems[i]) })
