@@ -71,7 +71,7 @@ func (c *Console) doWithProgress(ctx context.Context, command *pb.Command) (*pb.
 			case s.StoreError != "":
 				return progress{what: "the store fails: " + s.StoreError}
 			case command.Verb == pb.Command_VERIFY:
-				return progress{what: "the agents are reading every copy"}
+				return progress{what: "verifying", done: s.VerifyBytesDone, total: s.VerifyBytes}
 			case d.GetId() == 0:
 				return progress{what: "waiting for the newest checkpoint"}
 			default:

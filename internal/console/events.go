@@ -40,14 +40,14 @@ func (c *cursor) advance(s *pb.Status) []*pb.Event {
 		return nil
 	}
 	var fresh []*pb.Event
-	gap := &pb.Event{Kind: "gap", Serial: s.Events[0].Serial - 1, UnixMs: s.Events[0].UnixMs}
+	gap := &pb.Event{Kind: "gap", Serial: s.EventsAfter, UnixMs: s.Events[0].UnixMs}
 	if s.Epoch > c.epoch {
 		if c.epoch != 0 {
 			gap.Detail = fmt.Sprintf("epoch %d has ended, and any events after its serial %d went with it", c.epoch, c.serial)
 			fresh = append(fresh, gap)
 		}
 		*c = cursor{epoch: s.Epoch}
-	} else if c.serial != 0 && c.serial < gap.Serial {
+	} else if c.serial < s.EventsAfter {
 		gap.Detail = fmt.Sprintf("the leader no longer keeps the events just after serial %d", c.serial)
 		fresh = append(fresh, gap)
 	}

@@ -34,7 +34,9 @@ func (p progress) String() string {
 		return Printable(p.what)
 	}
 	text := fmt.Sprintf("%s: %d%% of %v", Printable(p.what), 100*p.done/p.total, units.Size(p.total))
-	if p.perSecond > 0 {
+	if p.done >= p.total {
+		return text + ", finishing"
+	} else if p.perSecond > 0 {
 		text += fmt.Sprintf(" at %v, %s left", units.Rate(p.perSecond), health.Span(health.LeftMs(p.total-p.done, p.perSecond)))
 	}
 	return text

@@ -29,7 +29,7 @@ func screen(s *pb.Status, m *health.Summary) string {
 
 	w.section("At risk").add(1, "if a rack dies now:  %s", m.Domain.Text)
 	w.add(1, "if every node does:  %s", m.All.Text)
-	w.section("Saved").add(1, "%s", describePoint(m.Saved)+suffix(m.BundlesShort > 0, "; %s short of copies", health.Count(m.BundlesShort, "bundle")))
+	w.section("Saved").add(1, "%s", describePoint(m.Saved)+suffix(m.BundlesShort > 0, "; in all, %s short of copies", health.Count(m.BundlesShort, "bundle")))
 	w.section("Durable").add(1, "%s", describePoint(m.Durable)+suffix(m.Lost > 0, "; %s lost", health.Count(m.Lost, "checkpoint")))
 	w.section("Drain").add(1, "%s", describeDrain(s.Drain))
 	w.section("Run").add(1, "%s", describeRun(s, m))

@@ -80,10 +80,10 @@ func nodeTable(s *pb.Status) string {
 	rows := [][]string{{"NODE", "DOMAIN", "STATE", "RANKS", "PARTNERS", "MEMORY", "DISK", "LATE", "MODES"}}
 	for _, nodes := range health.ByDomain(s.Nodes) {
 		for _, n := range nodes {
-			state := "up"
+			state, memory, disk := "up", usedOf(n.Usage.GetMemoryUsed(), n.Usage.GetMemoryCap()), usedOf(n.Usage.GetDiskUsed(), n.Usage.GetDiskCap())
 			switch {
 			case !n.Up:
-				state = "down " + health.Span(n.DownForMs)
+				state, memory, disk = "down "+health.Span(n.DownForMs), "-", "-"
 			case n.Hello.GetName() == s.Leader:
 				state = "leader"
 			case n.Voter:
@@ -95,8 +95,7 @@ func nodeTable(s *pb.Status) string {
 			}
 			rows = append(rows, []string{
 				n.Hello.GetName(), n.Hello.GetDomain(), state, ranks.String(n.Ranks), strings.Join(n.Partners, ","),
-				usedOf(n.Usage.GetMemoryUsed(), n.Usage.GetMemoryCap()), usedOf(n.Usage.GetDiskUsed(), n.Usage.GetDiskCap()),
-				fmt.Sprint(n.Late), strings.Join(modes, "; "),
+				memory, disk, fmt.Sprint(n.Late), strings.Join(modes, "; "),
 			})
 		}
 	}

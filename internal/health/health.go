@@ -93,11 +93,8 @@ func Summarize(s *pb.Status) *Summary {
 func candidates(s *pb.Status) []*pb.CheckpointInfo {
 	var found []*pb.CheckpointInfo
 	for _, k := range slices.Backward(s.Checkpoints) {
-		if k.State != "lost" && !k.PassedOver && k.BundlesUnreachable == 0 {
+		if k.State != "lost" && !k.PassedOver && k.BundlesUnreachable == 0 && k.Id >= s.Floor {
 			found = append(found, k)
-		}
-		if k.State == "durable" {
-			break // nothing older is ever taken unasked
 		}
 	}
 	return found

@@ -42,7 +42,7 @@ export function timeline(into, rows, view) {
   const pitch = Math.min(16, (bottom - top) / rows.length), thick = Math.max(1.5, pitch - 1.5);
   const marks = timeAxis(from, to, x, top, bottom, width / 110);
   const bar = (start, end, y, height, tone, text) =>
-    svg("rect", { x: x(start), y, width: Math.max(3, x(end) - x(start)), height, rx: 1.5, class: tone }, tip(text));
+    svg("rect", { x: x(start), y, width: Math.max(tone === "saved" || tone === "skipped" ? thick : 3, x(end) - x(start)), height, rx: 1.5, class: tone }, tip(text));
 
   let labelled = -Infinity;
   for (const e of view.events.filter((e) => e.unix_ms >= from)) {

@@ -1,7 +1,7 @@
 import { attempts, bars, timeline } from "./charts.js";
 import { byId, clock, html, size, span } from "./dom.js";
 
-const REFRESH_MS = 2000, MOST_SUSPECTS = 6, MOST_EVENTS = 8, LARGE_MAP = 128;
+const REFRESH_MS = 2000, MOST_SUSPECTS = 6, MOST_EVENTS = 8, SMALL_MAP = 24, LARGE_MAP = 256;
 const TONES = {
   "node-down": "fault", lost: "fault", damage: "fault", "restore-failed": "fault", skipped: "skipped",
   restore: "restore", rollback: "restore", reset: "restore", halt: "restore", "node-up": "saved", run: "durable", epoch: "durable",
@@ -21,7 +21,7 @@ function showCards({ summary: s, drain, totals }) {
   const risk = (r) => (r.back_to ? [`${span(r.work_ms)} lost`, `back to step ${r.back_to.step}`] : r.text.split(": "));
   const point = (p) => (p ? [`step ${p.step}`, `taken ${span(p.age_ms)} ago`] : ["none", ""]);
   const draining = drain?.id
-    ? [`${Math.floor((100 * drain.bytes_done) / (drain.bytes || 1))}%`, `of ${size(drain.bytes)}` + (s.drain_left_ms ? `, ${span(s.drain_left_ms)} left` : "")]
+    ? [`${Math.floor((100 * drain.bytes_done) / (drain.bytes || 1))}%`, `of ${size(drain.bytes)}` + (s.drain_left_ms ? `, ${span(s.drain_left_ms)} left` : drain.bytes_done ? ", finishing" : "")]
     : ["idle", ""];
   const skips = s.skips.reduce((sum, skip) => sum + skip.count, 0);
   byId("cards").replaceChildren(...[
@@ -42,7 +42,8 @@ function showMap({ domains, leader, summary: { suspects } }) {
     const notes = [n.name, n.up ? "up" : "down", n.name === leader && "leader", n.ranks && `ranks ${n.ranks}`, why.get(n.name)];
     return html("div", { class: `node ${state}${n.voter && n.up ? " voter" : ""}`, title: notes.filter(Boolean).join(", ") });
   };
-  byId("map").classList.toggle("large", domains.reduce((sum, d) => sum + d.nodes.length, 0) > LARGE_MAP);
+  const count = domains.reduce((sum, d) => sum + d.nodes.length, 0);
+  byId("map").className = count > LARGE_MAP ? "large" : count > SMALL_MAP ? "medium" : "";
   byId("map").replaceChildren(...domains.map((d) => html("div", { class: "rack" }, d.name, html("div", { class: "nodes" }, ...d.nodes.map(cell)))));
   const listed = suspects.slice(0, MOST_SUSPECTS);
   if (suspects.length > listed.length) listed.push({ name: "and", why: `${suspects.length - listed.length} more, marked above` });
@@ -65,7 +66,7 @@ function showCharts() {
   const rows = attempts(view.events).slice(-Number(byId("window").value));
   const saved = rows.map((r) => r.event).filter((e) => e.kind === "saved");
   timeline(byId("timeline"), rows, view);
-  bars(byId("pauses"), saved, (e) => e.pause_us / 1000, "restore");
+  bars(byId("pauses"), saved, (e) => e.pause_us / 1000, "pause");
   bars(byId("saves"), saved, (e) => e.took_ms, "saved");
   bars(byId("drains"), view.events.filter((e) => e.kind === "durable" && e.unix_ms >= (rows[0]?.called ?? 0)), (e) => e.took_ms, "durable");
 }
