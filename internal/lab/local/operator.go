@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"halyard.example/kedge/internal/coordinator"
 	"halyard.example/kedge/internal/operator"
 	"halyard.example/kedge/internal/pb"
 )
@@ -65,17 +66,6 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 	}
 }
 
-// wantVoters is the size of the Raft group that a leader forms.
-func wantVoters(nodes, racks int) int {
-	switch {
-	case nodes >= 5 && racks >= 3:
-		return 5
-	case nodes >= 3:
-		return 3
-	}
-	return 1
-}
-
 // obstacle says why the cluster is not ready, or returns "".
 func (c *Cluster) obstacle(status *pb.Status) string {
 	if status.GetWaiting() != "" {
@@ -99,7 +89,7 @@ func (c *Cluster) obstacle(status *pb.Status) string {
 		running++
 		racks[node.Rack] = true
 	}
-	if want := wantVoters(running, len(racks)); voters < want {
+	if want := coordinator.VoterCount(running, len(racks)); voters < want {
 		return fmt.Sprintf("%d of %d voters are in place", voters, want)
 	}
 	return ""
