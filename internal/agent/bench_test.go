@@ -94,3 +94,33 @@ func saveOnce(b *testing.B, owner, partner *node, k snapshot.Rank, seq uint64, d
 	owner.until(b, "a sync", func(r *pb.Report) bool { return holds(id, owner.disk != nil)(r) || holds(id, true)(partner.Report()) })
 	return id
 }
+
+// BenchmarkRestore times the staging of one shard from each tier but the store.
+// A reader of the disk or a peer is a new process, with no buffers.
+func BenchmarkRestore(b *testing.B) {
+	s, data := newSite(b), state(1, *benchMiB<<20)
+	roomy := func(c *Config) { c.Memory = 4 * int64(len(data)) }
+	owner, partner := s.start("owner", roomy), s.start("partner", roomy)
+	source := &pb.Source{Bundle: save(b, data, owner, partner), Holders: peers(partner)}
+	for _, tier := range []string{"memory", "disk", "peer"} {
+		b.Run(tier, func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				if tier != "memory" {
+					owner.stop()
+					owner = s.start(map[string]string{"disk": "owner", "peer": "spare"}[tier], roomy)
+				}
+				owner.mu.Lock()
+				r := owner.newReader(&knownBundle{}, &tally{}, func() *pb.Source { return source })
+				owner.mu.Unlock()
+				r.workers = stagingShards
+				b.StartTimer()
+				shard, err := r.shard(b.Context(), 0)
+				require.NoError(b, err)
+				buffer, err := r.stage(b.Context(), shard)
+				require.NoError(b, err)
+				buffer.Release()
+			}
+		})
+	}
+}

@@ -49,7 +49,10 @@ func (s *site) start(name string, changes ...func(*Config)) *node {
 	c := Defaults()
 	c.Store, c.Dir, c.Listen = filepath.Join(s.dir, "store"), filepath.Join(s.dir, name), "127.0.0.1:0"
 	c.Name, c.Domain, c.Memory, c.Allocation = name, "rack-"+name, 256<<20, "one"
-	c.Log = slog.New(slog.NewTextHandler(s.t.Output(), nil)).With("node", name)
+	c.Log = slog.New(slog.DiscardHandler)
+	if t, ok := s.t.(*testing.T); ok {
+		c.Log = slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name)
+	}
 	for _, change := range changes {
 		change(&c)
 	}

@@ -223,7 +223,7 @@ func (in *intake) Put(ctx context.Context, c transfer.Chunk, read func([]byte) e
 	var data []byte
 	done := func() {}
 	if p.buffer != nil {
-		data = bundle.Slice(p.buffer.Bytes()[:p.bytes], c.Ref.Chunk)
+		data = p.buffer.Chunk(p.bytes, c.Ref.Chunk)
 	} else {
 		_, length := bundle.Extent(p.bytes, c.Ref.Chunk)
 		if data, done, err = in.a.receiving.take(ctx, length); err != nil {

@@ -276,9 +276,7 @@ func (r *reader) stage(ctx context.Context, s *bundle.Shard) (*tier.Buffer, erro
 		return nil, err
 	}
 	if err = a.staging.Acquire(ctx, 1); err == nil {
-		err = r.read(ctx, &order{refs: s.Refs(), place: func(ref bundle.Ref) []byte {
-			return bundle.Slice(buffer.Bytes()[:s.Bytes], ref.Chunk)
-		}})
+		err = r.read(ctx, &order{refs: s.Refs(), place: func(ref bundle.Ref) []byte { return buffer.Chunk(s.Bytes, ref.Chunk) }})
 		a.staging.Release(1)
 	}
 	if err != nil {

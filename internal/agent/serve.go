@@ -74,6 +74,7 @@ func (a *Agent) serve(join func(context.Context, cluster.Config, cluster.Node) e
 // close is called once the agent's context has ended.
 func (a *Agent) close() {
 	a.background.Wait()
+	a.pool.Close()
 	if a.disk != nil {
 		a.disk.Close()
 	}

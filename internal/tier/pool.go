@@ -7,6 +7,8 @@ import (
 	"errors"
 	"slices"
 	"sync"
+
+	"halyard.example/kedge/internal/bundle"
 )
 
 // ErrFull means that a cap leaves no room now.
@@ -55,6 +57,16 @@ func (b *Buffer) Fd() int { return b.slab.fd }
 
 // Bytes returns the whole buffer, a multiple of Block.
 func (b *Buffer) Bytes() []byte { return b.data }
+
+// Chunk returns the place of one chunk of a shard, with its pages allocated.
+// Writing there any earlier would leave the buffer on small pages.
+func (b *Buffer) Chunk(shardBytes int64, chunk uint32) []byte {
+	offset, length := bundle.Extent(shardBytes, chunk)
+	for i := offset / hugePage; i*hugePage < offset+int64(length); i++ {
+		b.slab.touchPiece(b.touched, i)
+	}
+	return b.data[offset:][:length]
+}
 
 // Allocated waits until the buffer's pages exist, or ctx ends. It fails only
 // if the system has no memory for them.
@@ -179,6 +191,17 @@ func (p *Pool) Claim(sizes map[uint32]int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.claims = sizes
+}
+
+// Close frees every buffer that is not in use.
+func (p *Pool) Close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, s := range slices.Clone(p.slabs) {
+		if s.pins == 0 && s.holds == 0 {
+			p.remove(s)
+		}
+	}
 }
 
 // Usage returns the bytes allocated, and the cap.

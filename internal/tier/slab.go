@@ -42,8 +42,10 @@ type slab struct {
 
 // touching is the allocation of a slab's pages, which goes on in the background.
 type touching struct {
-	done chan struct{}
-	err  error
+	done    chan struct{}
+	err     error
+	pieces  []sync.Once // one for each huge page
+	failure sync.Once
 }
 
 func (t *touching) ended() bool {
@@ -80,8 +82,8 @@ func (s *slab) resize(size int64, id uint64) error {
 		return fmt.Errorf("size a buffer of %d bytes: %w", size, err)
 	}
 	s.unmap()
-	s.data, s.unmap, s.id, s.touched = data, unmap, id, &touching{done: make(chan struct{})}
-	go s.touch(s.touched, size)
+	s.data, s.unmap, s.id, s.touched = data, unmap, id, &touching{done: make(chan struct{}), pieces: make([]sync.Once, (size+hugePage-1)/hugePage)}
+	go s.touch(s.touched)
 	return nil
 }
 
@@ -101,34 +103,34 @@ func mapAligned(fd int, size int64) (data []byte, unmap func(), err error) {
 	return data, unmap, nil
 }
 
-func (s *slab) touch(t *touching, size int64) {
+func (s *slab) touch(t *touching) {
 	var next atomic.Int64
 	var group sync.WaitGroup
-	errs := make([]error, min(touchWorkers, runtime.GOMAXPROCS(0), int(size/hugePage)+1))
-	for i := range errs {
+	for range min(touchWorkers, runtime.GOMAXPROCS(0), len(t.pieces)) {
 		group.Go(func() {
-			for errs[i] == nil {
-				offset := next.Add(hugePage) - hugePage
-				if offset >= size {
-					return
-				}
-				errs[i] = s.touchPiece(t, offset, min(size, offset+hugePage))
+			for i := next.Add(1) - 1; i < int64(len(t.pieces)); i = next.Add(1) - 1 {
+				s.touchPiece(t, i)
 			}
 		})
 	}
 	group.Wait()
-	t.err = errors.Join(errs...)
 	close(t.done)
 }
 
-var errMoved = errors.New("the buffer was resized")
+func (s *slab) touchPiece(t *touching, i int64) {
+	t.pieces[i].Do(func() {
+		s.moving.RLock()
+		defer s.moving.RUnlock()
+		if s.touched != t {
+			return
+		}
+		if err := s.allocate(i*hugePage, min(s.size(), (i+1)*hugePage)); err != nil {
+			t.failure.Do(func() { t.err = err })
+		}
+	})
+}
 
-func (s *slab) touchPiece(t *touching, from, to int64) error {
-	s.moving.RLock()
-	defer s.moving.RUnlock()
-	if s.touched != t {
-		return errMoved
-	}
+func (s *slab) allocate(from, to int64) error {
 	// A collapse needs one page to start from, and works even where shared memory
 	// gets no huge pages by itself. If it fails, small pages do.
 	if to-from == hugePage {

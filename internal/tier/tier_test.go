@@ -25,11 +25,7 @@ func TestPoolInvariants(t *testing.T) {
 	const limit = 64 * Block
 	rapid.Check(t, func(t *rapid.T) {
 		p := NewPool(limit, noop)
-		defer func() {
-			for _, s := range p.slabs {
-				s.close()
-			}
-		}()
+		defer p.Close()
 		type pin struct {
 			*Buffer
 			mark byte
