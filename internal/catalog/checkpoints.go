@@ -3,8 +3,6 @@ package catalog
 import (
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"halyard.example/kedge/internal/ledger"
 	"halyard.example/kedge/internal/pb"
 )
@@ -12,7 +10,7 @@ import (
 // commit gives a record the next ID. Nobody is told until it is saved.
 func (c Catalog) commit(op *pb.Entry_Commit) {
 	c.LastId++
-	k := &pb.Checkpoint{Record: proto.CloneOf(op.Record), Version: c.Version, Branches: op.Branches}
+	k := &pb.Checkpoint{Record: op.Record, Version: c.Version, Branches: op.Branches}
 	k.Record.Id = c.LastId
 	if source := c.Find(op.CopyOf); source == nil {
 		c.Run.SettledSeq, c.Run.Branches = k.Record.Seq, false

@@ -102,7 +102,7 @@ func (m *member) watchStore(ctx context.Context) error {
 			}
 			watcher.Forget()
 			// The voters usually name the next leader before the store is needed.
-			if !rpc.Sleep(ctx, pace) {
+			if !rpc.Sleep(ctx, pace+4*stagger(pace)) {
 				return nil
 			}
 			continue
@@ -186,6 +186,13 @@ func (m *member) nextAddress() (address string, known int) {
 	return address, len(m.addresses)
 }
 
+// stagger is how long a node of a large cluster holds back after losing its
+// leader. Thousands of handshakes at once would delay the very election they wait for.
+func stagger(pace time.Duration) time.Duration {
+	spread := pace - coordinator.QuickestHeartbeat
+	return 3*spread/4 + rand.N(spread+1)
+}
+
 // followLeader holds a session with the leader, and finds the next when it ends.
 func (m *member) followLeader(ctx context.Context) error {
 	var failed, redirect string
@@ -199,11 +206,13 @@ func (m *member) followLeader(ctx context.Context) error {
 		redirected := redirect != ""
 		if redirect = ""; e != nil && address != "" {
 			served, err := m.session(e, address, failed)
+			_, _, pace = m.state()
 			var turned *turnedAway
 			switch {
 			case served:
 				m.Log.Info("lost the leader", "address", address, "error", err)
 				failed, refusedSince, tries = address, time.Time{}, 0
+				rpc.Sleep(ctx, stagger(pace))
 				continue
 			case !errors.As(err, &turned):
 			case turned.refused == "" && !redirected:

@@ -9,9 +9,6 @@ import (
 	"halyard.example/kedge/internal/store"
 )
 
-// storeHeadStart is how long the store has to confirm before every node is asked.
-const storeHeadStart = 50 * time.Millisecond
-
 // confirmation shows that no later epoch was serving when an entry was committed.
 // Raft cannot: an old epoch keeps its own quorum. Either the store log has no
 // later claim, or more than half of the roster still follows this leader, and
@@ -48,7 +45,8 @@ func (c *Coordinator) stepConfirm() {
 			}
 		})
 	}
-	if c.polled <= c.confirmed && (c.storeError != "" || c.since(c.asked) >= storeHeadStart) {
+	// Asking every node costs more the more there are, so the store gets a head start to match.
+	if c.polled <= c.confirmed && (c.storeError != "" || c.since(c.asked) >= Heartbeat(c.Size())/5) {
 		c.polled, c.tellAll = c.wanted, true
 	}
 }

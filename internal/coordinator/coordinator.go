@@ -128,10 +128,13 @@ func (c *Coordinator) attemptDeadline() time.Duration {
 
 func (c *Coordinator) since(t time.Time) time.Duration { return c.now.Sub(t) }
 
+// QuickestHeartbeat is that of clusters of up to 500 nodes.
+const QuickestHeartbeat = 250 * time.Millisecond
+
 // Heartbeat is how often a leader and each of its nodes speak when they have
 // nothing to say. It grows with the cluster, to bound the leader's idle load.
 func Heartbeat(nodes int) time.Duration {
-	return min(max(250*time.Millisecond, time.Duration(nodes)*500*time.Microsecond), 2*time.Second)
+	return min(max(QuickestHeartbeat, time.Duration(nodes)*500*time.Microsecond), 2*time.Second)
 }
 
 // Size returns the number of nodes that the cluster has or expects.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -36,7 +37,8 @@ type Client struct {
 	// Patience is how long Do looks for a leader. Zero means until its context ends.
 	Patience time.Duration
 
-	store store.Store
+	store   store.Store
+	doubted atomic.Bool // a call to leader has timed out
 
 	mu     sync.Mutex
 	tls    *tls.Config
@@ -82,6 +84,7 @@ func (c *Client) Do(ctx context.Context, command *pb.Command) (*pb.Answer, error
 		case err == nil:
 			return answer, nil
 		case ctx.Err() != nil, status.Code(err) == codes.DeadlineExceeded:
+			c.doubted.Store(true)
 			return nil, fault.New(fault.Timeout, "the leader did not finish in time, and may yet do so; `kedge status` shows what it waits for: %w", err)
 		}
 		c.mu.Lock()
@@ -139,7 +142,11 @@ func (c *Client) find(ctx context.Context) (*grpc.ClientConn, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.leader != nil {
-		return c.leader, nil
+		if !c.doubted.Swap(false) || ping(ctx, c.leader) == nil {
+			return c.leader, nil
+		}
+		c.leader.Close()
+		c.leader = nil
 	}
 	if err := c.look(ctx); len(c.known) == 0 {
 		return nil, err

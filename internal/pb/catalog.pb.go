@@ -1198,7 +1198,7 @@ func (x *Entry_Begin) GetResumes() uint64 {
 
 type Entry_Commit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Record        *Record                `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`                // without id
+	Record        *Record                `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`                // its id is set when the entry is applied
 	CopyOf        uint64                 `protobuf:"varint,2,opt,name=copy_of,json=copyOf,proto3" json:"copy_of,omitempty"` // a rollback
 	Branches      bool                   `protobuf:"varint,3,opt,name=branches,proto3" json:"branches,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -29,7 +29,7 @@ type client struct {
 
 func newClient(address string, config *tls.Config) *client {
 	return &client{address, &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: 30 * time.Second}).DialContext,
+		DialContext:         dial,
 		TLSClientConfig:     config,
 		TLSHandshakeTimeout: time.Minute,
 		WriteBufferSize:     64 << 10, // keeps a chunk's framing and its data in one write
@@ -185,4 +185,14 @@ func (c *client) Delete(ctx context.Context, key string) error {
 func (c *client) Close() error {
 	c.transport.CloseIdleConnections()
 	return nil
+}
+
+// dial makes connections that discard unsent data when they are closed, so that
+// a cancelled write stops taking the store's bandwidth.
+func dial(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := (&net.Dialer{Timeout: 30 * time.Second}).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return conn, conn.(*net.TCPConn).SetLinger(0)
 }

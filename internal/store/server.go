@@ -102,6 +102,13 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	})
 	// A client that fails its handshake is told so itself.
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: time.Minute, ErrorLog: log.New(io.Discard, "", 0)}
+	// What a socket has buffered is charged to the budget even if its writer has given up.
+	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		if tcp, ok := conn.(*tls.Conn).NetConn().(*net.TCPConn); ok {
+			_ = tcp.SetReadBuffer(128 << 10) // a closed connection fails by itself
+		}
+		return ctx
+	}
 	defer server.Close()
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if err := server.Serve(tls.NewListener(listener, s.tls)); !errors.Is(err, http.ErrServerClosed) {
