@@ -29,7 +29,7 @@ type client struct {
 
 func newClient(address string, config *tls.Config) *client {
 	return &client{address, &http.Transport{
-		DialContext:         dial,
+		DialContext:         dialAbortable,
 		TLSClientConfig:     config,
 		TLSHandshakeTimeout: time.Minute,
 		WriteBufferSize:     64 << 10, // keeps a chunk's framing and its data in one write
@@ -187,9 +187,9 @@ func (c *client) Close() error {
 	return nil
 }
 
-// dial makes connections that discard unsent data when they are closed, so that
+// dialAbortable makes connections that discard unsent data when they are closed, so that
 // a cancelled write stops taking the store's bandwidth.
-func dial(ctx context.Context, network, address string) (net.Conn, error) {
+func dialAbortable(ctx context.Context, network, address string) (net.Conn, error) {
 	conn, err := (&net.Dialer{Timeout: 30 * time.Second}).DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err

@@ -11,7 +11,8 @@ import (
 )
 
 var (
-	seeds = flag.Uint64("seeds", 40, "how many seeds to run, from 1")
+	seeds = flag.Uint64("seeds", 40, "how many seeds to run")
+	from  = flag.Uint64("from", 1, "the first of them")
 	seed  = flag.Uint64("seed", 0, "replay one seed and print its story")
 )
 
@@ -25,7 +26,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	var epochs, commits, restores atomic.Int64
 	var all errgroup.Group
 	all.SetLimit(runtime.GOMAXPROCS(0))
-	for s := uint64(1); s <= *seeds; s++ {
+	for s := *from; s < *from+*seeds; s++ {
 		all.Go(func() error {
 			w := newWorld(s, nil)
 			if w.play(); w.violation != "" {
