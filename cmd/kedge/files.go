@@ -17,9 +17,9 @@ func init() {
 
 Run these from the job script: alone, or under the launcher once for each node or rank,
 with the same number of processes every time. In DIR, %d or %04d stands for the rank.`,
-		Example: `  srun --ntasks-per-node=1 kedge files restore /local/restart
+		Example: `  srun kedge files restore --delete /local/restart/%d
   srun ./model --days 30
-  srun --ntasks-per-node=1 kedge files save /local/restart`,
+  srun kedge files save /local/restart/%d`,
 	}
 	cmd.AddCommand(filesSaveCommand(), filesRestoreCommand())
 	root.AddCommand(cmd)

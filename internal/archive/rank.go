@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -47,20 +46,19 @@ func ThisProcess() (Process, error) {
 		return Process{}, fault.New(fault.Invalid, "this launcher gives its ranks no common name; set KEDGE_RUN to one that is new at each launch")
 	}
 	name := fmt.Sprintf("command-%.12x", sha256.Sum256([]byte(launch)))
-	socket := cmp.Or(os.Getenv("KEDGE_SOCKET"), snapshot.DefaultSocket())
-	tally, err := os.OpenFile(filepath.Join(filepath.Dir(socket), fmt.Sprint(name, ".", index)), os.O_WRONLY|os.O_APPEND|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
+	tally := fmt.Sprint(cmp.Or(os.Getenv("KEDGE_SOCKET"), snapshot.DefaultSocket()), ".commands-", index)
+	commands := 0
+	if last, err := os.ReadFile(tally); err == nil {
+		// The count of another launch does not match, which leaves 0.
+		_, _ = fmt.Sscanf(string(last), name+"-%d", &commands)
+	}
+	run := fmt.Sprint(name, "-", commands+1)
+	f, err := os.OpenFile(tally, os.O_WRONLY|os.O_TRUNC|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
 	if err != nil {
 		return Process{}, fault.New(fault.NoAgent, "%w; start this node's agent, or set KEDGE_SOCKET to its socket", err)
 	}
-	defer tally.Close()
-	if _, err := tally.WriteString("."); err != nil {
-		return Process{}, err
-	}
-	info, err := tally.Stat()
-	if err != nil {
-		return Process{}, err
-	}
-	return Process{index, count, fmt.Sprint(name, "-", info.Size())}, nil
+	_, err = f.WriteString(run)
+	return Process{index, count, run}, errors.Join(err, f.Close())
 }
 
 // open connects as a rank that has no computation to get back to.

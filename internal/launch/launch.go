@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"strings"
 	"sync"
 	"time"
@@ -194,6 +195,9 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 
 func (r *runner) supervise(ctx context.Context) (Result, error) {
 	s := newSupervisor(r.Config, r.site.shape, runPrefix+strings.ToLower(rand.Text()[:10]), time.Now())
+	// A child gets its parent-death signal when the thread that started it ends.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	var job *job
 	defer func() { job.end() }()
 	var background sync.WaitGroup
@@ -202,7 +206,7 @@ func (r *runner) supervise(ctx context.Context) (Result, error) {
 	defer cancel()
 	for answered := false; ; {
 		// The exit is read first, so that the status is newer than its cause.
-		o := observation{exit: job.exit()}
+		o := observation{exit: job.exit(), suspended: job.suspended()}
 		var err error
 		if o.status, err = r.status(ctx); err != nil && !answered && !r.site.agents.starting() {
 			return Result{}, r.site.agents.explain(err)

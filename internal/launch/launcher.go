@@ -54,17 +54,18 @@ func option(args []string, names ...string) int {
 			own = true
 		case own && err == nil && slices.Contains(names, name):
 			sum += n
-		case own && !strings.HasPrefix(arg, "-") && (i == 0 || !takesWord(args[i-1])) && findProgram(arg) == nil:
+		case own && isProgram(args, i):
 			own = false
 		}
 	}
 	return sum
 }
 
-// takesWord reports whether a launcher's option has a value that may also be a
-// program's name, as in --map-by node.
-func takesWord(option string) bool {
-	return slices.Contains([]string{"map-by", "rank-by", "bind-to", "J", "job-name", "mca"}, strings.TrimLeft(option, "-"))
+// isProgram reports whether args[i] is a program, and not the value of an option
+// that only looks like one, as in --map-by node.
+func isProgram(args []string, i int) bool {
+	wordy := []string{"map-by", "rank-by", "bind-to", "J", "job-name", "mca"}
+	return (i == 0 || !slices.Contains(wordy, strings.TrimLeft(args[i-1], "-"))) && findProgram(args[i]) == nil
 }
 
 func rankOption(args []string) int { return option(args, "-n", "--n", "-np", "--np", "--ntasks") }
@@ -72,13 +73,17 @@ func rankOption(args []string) int { return option(args, "-n", "--n", "-np", "--
 // placesItself reports whether a launcher's arguments already name hosts, which
 // would keep a spare from taking a dead one's place.
 func placesItself(args []string) (string, bool) {
-	for _, arg := range args {
+	return findOption(args, "hostfile", "machinefile", "host", "hosts", "H", "nodelist", "w")
+}
+
+// findOption returns the first of a launcher's own options that has one of names.
+func findOption(args []string, names ...string) (string, bool) {
+	for i, arg := range args {
 		name, _, _ := strings.Cut(strings.TrimLeft(arg, "-"), "=")
-		if strings.HasPrefix(arg, "-") && slices.Contains([]string{"hostfile", "machinefile", "host", "hosts", "H", "nodelist", "w"}, name) {
-			return arg, true
-		}
-		if !strings.HasPrefix(arg, "-") && findProgram(arg) == nil {
+		if isProgram(args, i) {
 			break
+		} else if strings.HasPrefix(arg, "-") && slices.Contains(names, name) {
+			return arg, true
 		}
 	}
 	return "", false

@@ -1,15 +1,19 @@
 package launch
 
 import (
+	"bytes"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/fault"
 )
@@ -27,8 +31,11 @@ type job struct {
 	once   sync.Once
 	result exit
 
+	scanned time.Time // for a stopped process
+	stopped int
+
 	mu     sync.Mutex
-	groups map[int]bool // process groups whose leader has not been reaped
+	groups map[int]bool // process groups that may have members
 }
 
 func newJob(gentle bool) *job {
@@ -42,7 +49,7 @@ func (j *job) add(name string, cmd *exec.Cmd, start func() error) error {
 	if j.gentle {
 		cmd.SysProcAttr.Pdeathsig = syscall.SIGTERM
 	}
-	cmd.WaitDelay = termGrace // a frozen rank may hold its launcher's pipes open
+	cmd.WaitDelay = termGrace // a frozen child may hold its pipes open
 	if err := start(); err != nil {
 		return fmt.Errorf("start %s: %w", name, err)
 	}
@@ -51,18 +58,27 @@ func (j *job) add(name string, cmd *exec.Cmd, start func() error) error {
 	j.groups[pid] = true
 	j.mu.Unlock()
 	j.alive.Go(func() {
-		// Until it is reaped the leader keeps its number, so the group is still ours.
-		for unix.Waitid(unix.P_PID, pid, new(unix.Siginfo), unix.WEXITED|unix.WNOWAIT, nil) == unix.EINTR {
-		}
-		j.mu.Lock()
-		_ = syscall.Kill(-pid, syscall.SIGKILL)
-		delete(j.groups, pid)
-		j.mu.Unlock()
 		if err := cmd.Wait(); !cmd.ProcessState.Success() {
 			j.finish(exit{fmt.Sprintf("%s ended with %v", name, err)})
 		}
+		j.clear(pid)
 	})
 	return nil
+}
+
+// clear ends what is left of a group whose leader has exited. A launcher inside a
+// script needs a moment to end its ranks. No other group can get the number
+// while this one has members.
+func (j *job) clear(group int) {
+	if j.gentle && syscall.Kill(-group, syscall.SIGTERM) == nil {
+		for began := time.Now(); time.Since(began) < termGrace && syscall.Kill(-group, 0) == nil; {
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	_ = syscall.Kill(-group, syscall.SIGKILL) // it is usually empty
+	delete(j.groups, group)
 }
 
 // started is called after the last add.
@@ -117,6 +133,40 @@ func (j *job) signal(s syscall.Signal) {
 	for pid := range j.groups {
 		_ = syscall.Kill(-pid, s) // it may have just exited
 	}
+}
+
+// suspended returns a process of the job, or a descendant, that a signal has
+// stopped, or 0. One that a debugger holds does not count.
+func (j *job) suspended() int {
+	if j == nil {
+		return 0
+	}
+	if time.Since(j.scanned) > time.Second {
+		j.mu.Lock()
+		roots := slices.Sorted(maps.Keys(j.groups))
+		j.mu.Unlock()
+		j.scanned, j.stopped = time.Now(), firstStopped(roots)
+	}
+	return j.stopped
+}
+
+// firstStopped skips what it cannot read: that process has just exited.
+func firstStopped(pids []int) int {
+	for i := 0; i < len(pids); i++ {
+		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pids[i]))
+		if bytes.Contains(status, []byte("\nState:\tT")) {
+			return pids[i]
+		}
+		lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pids[i]))
+		for _, list := range lists {
+			children, _ := os.ReadFile(list)
+			for child := range strings.FieldsSeq(string(children)) {
+				pid, _ := strconv.Atoi(child)
+				pids = append(pids, pid)
+			}
+		}
+	}
+	return 0
 }
 
 func findProgram(name string) error {

@@ -239,6 +239,10 @@ func (s *site) placeOnHosts(p plan, env []string) (options, _ []string, err erro
 	}
 	if s.launcher == openMPI {
 		options = append(options, exportOptions(env)...)
+		// Otherwise it sorts the hosts, and a spare would move every rank after its own.
+		if _, mapped := findOption(s.Command[1:], "map-by", "N", "npernode", "npersocket", "pernode", "bynode", "rankfile"); !mapped {
+			options = append(options, "--map-by", "seq")
+		}
 	}
 	env = append(env, "KEDGE_HOSTFILE="+hostfile)
 	if s.inSlurm() {

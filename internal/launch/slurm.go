@@ -56,10 +56,14 @@ func (s *site) openSlurm(ctx context.Context, emit func(Event)) error {
 func slurmAgents(hosts, argv []string) ([]tethered, error) {
 	n := strconv.Itoa(len(hosts))
 	named := `set -- "$@" --name "$SLURMD_NODENAME" --host "$SLURMD_NODENAME"; `
-	cmd := exec.Command("srun", slices.Concat([]string{"--job-name=kedge-agent", "--overlap", "--whole", "--no-kill",
+	options := []string{"--job-name=kedge-agent", "--overlap", "--whole", "--no-kill",
 		"--kill-on-bad-exit=0", "--wait=0", "--mpi=none", "--cpu-bind=none", "--export=ALL", "--input=all", "--quiet",
-		"--nodes=" + n, "--ntasks=" + n, "--ntasks-per-node=1", "--nodelist=" + strings.Join(hosts, ","),
-		"sh", "-c", named + tether("TERM"), "sh"}, argv)...)
+		"--nodes=" + n, "--ntasks=" + n, "--ntasks-per-node=1"}
+	// More than one is all, and a list of thousands would not fit in an argument.
+	if len(hosts) == 1 {
+		options = append(options, "--nodelist="+hosts[0])
+	}
+	cmd := exec.Command("srun", slices.Concat(options, []string{"sh", "-c", named + tether("TERM"), "sh"}, argv)...)
 	rope, err := cmd.StdinPipe()
 	return []tethered{{cmd, rope, hosts}}, err
 }

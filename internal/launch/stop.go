@@ -54,7 +54,7 @@ func (s *stopper) update(o observation, run *pb.RunStatus, step time.Duration) s
 	case !s.deadline.IsZero() && !o.now.Before(s.deadline.Add(-lead)):
 		s.reason = fmt.Sprintf("the deadline is in %v", s.deadline.Sub(o.now).Round(time.Second))
 		if s.drainTakes > 0 {
-			s.reason += fmt.Sprintf(", and a drain takes %v", s.drainTakes.Round(time.Second/10))
+			s.reason += fmt.Sprintf(", and a drain takes %v", s.drainTakes.Round(time.Millisecond))
 		}
 		s.requeue = true
 	default:

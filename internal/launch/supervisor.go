@@ -28,6 +28,8 @@ type observation struct {
 	status  *pb.Status  // nil if no leader answered
 	exit    *exit       // set once, when the job has ended by itself
 	signals []os.Signal // all so far
+	// suspended is a process of the job on this machine that a signal has stopped, or 0.
+	suspended int
 }
 
 // exit is how a job's processes ended. failure is empty if all succeeded.
@@ -130,7 +132,7 @@ func (s *supervisor) rival(run *pb.RunStatus) bool {
 
 func (s *supervisor) supervise() {
 	run := s.run()
-	s.watch.update(s.now, s.status, run)
+	s.watch.update(s.observation, run)
 	s.clean = s.exit != nil && s.exit.failure == ""
 	switch {
 	case s.clean && s.stop.advised:

@@ -16,17 +16,22 @@ const (
 	minSilence    = 10 * time.Minute
 	// minOrphaned is the least silence allowed to ranks that have outlived a dead one.
 	minOrphaned = 5 * time.Second
+	// maxSuspended is longer than the leader takes to see that a whole node is frozen.
+	maxSuspended = 4 * time.Second
 )
 
 // watch tells a hung job from one in a long step. From outside, a deadlock in
 // MPI looks like work: both spin. So silence alone is given a long time, and
-// silence after the death of a rank a short one.
+// silence after a rank has died or been suspended a short one.
 type watch struct {
 	hangAfter time.Duration
 
 	longest time.Duration // silence that the job ended by itself, or was killed for
 	saves   int
 	lastID  uint64
+
+	suspended   int
+	suspendedAt time.Time
 
 	seen    bool      // the leader has shown a run of this launch
 	heard   time.Time // the last sign of life
@@ -37,7 +42,11 @@ type watch struct {
 
 func (w *watch) start(now time.Time) { w.seen, w.heard, w.died = false, now, time.Time{} }
 
-func (w *watch) update(now time.Time, status *pb.Status, run *pb.RunStatus) {
+func (w *watch) update(o observation, run *pb.RunStatus) {
+	now, status := o.now, o.status
+	if o.suspended != w.suspended {
+		w.suspended, w.suspendedAt = o.suspended, now
+	}
 	if status == nil || status.Waiting != "" {
 		w.heard = now // ranks may be waiting for the cluster
 		return
@@ -80,6 +89,9 @@ func (w *watch) update(now time.Time, status *pb.Status, run *pb.RunStatus) {
 // hang describes the hang, if there is one.
 func (w *watch) hang(now time.Time, run *pb.RunStatus) string {
 	silence := now.Sub(w.heard)
+	if w.suspended != 0 && min(silence, now.Sub(w.suspendedAt)) > maxSuspended {
+		return fmt.Sprintf("process %d of the job has been stopped by a signal, and the ranks are silent", w.suspended)
+	}
 	if !w.died.IsZero() && min(silence, now.Sub(w.died)) > max(minOrphaned, 2*w.longest) {
 		return fmt.Sprintf("a rank left without kedge_close, and the other %d have been silent for %v", run.GetConnected(), silence.Round(time.Second))
 	}

@@ -27,7 +27,7 @@ func benchmarkRecovery(b *testing.B, how, who string, launcher []string) {
 	var took []float64
 	for b.Loop() {
 		c := localtest.Up(b, local.Config{Nodes: 8, Racks: 4, Spares: 2, Memory: "256MiB"})
-		j := start(b, run(c, ""), launcher, model(b, "--width=2048", "--height=4096", "--every=100", "--pace=0"))
+		j := start(b, run(c, ""), launcher, model(b, "--width=2048", "--height=4096", "--every=20", "--pace=0"))
 		j.awaitSave(1)
 		status, err := c.Status(b.Context())
 		require.NoError(b, err)

@@ -1,16 +1,20 @@
 package launch_test
 
 import (
+	"errors"
 	"fmt"
+	"log"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"halyard.example/kedge/client"
 	"halyard.example/kedge/internal/lab/local"
 	"halyard.example/kedge/internal/lab/local/localtest"
 	"halyard.example/kedge/internal/lab/ocean"
@@ -103,15 +107,55 @@ func TestMPIRunUnderLocalExec(t *testing.T) {
 
 func TestAHungRunIsRelaunched(t *testing.T) {
 	t.Parallel()
-	c := localtest.Up(t, local.Config{})
-	pids := t.TempDir()
-	j := start(t, run(c, "--hang-after 3s"), []string{"sh", "-c", `echo $$ >"$0/$KEDGE_RANK"; exec "$@"`, pids}, model(t))
-	j.awaitSave(1)
-	require.NoError(t, syscall.Kill(readPid(t, filepath.Join(pids, "2")), syscall.SIGSTOP))
-	j.awaitSave(2)
-	require.Contains(t, j.said(), "no rank has called Kedge")
-	halt(t, c)
-	j.wantStopped(c.Store())
+	for flags, want := range map[string]string{"": "stopped by a signal", "--hang-after 3s": "no rank has called Kedge"} {
+		t.Run(want, func(t *testing.T) {
+			t.Parallel()
+			c := localtest.Up(t, local.Config{})
+			pids := t.TempDir()
+			j := start(t, run(c, flags), []string{"sh", "-c", `"$@" & echo $! >"$0/$KEDGE_RANK"; wait $!`, pids}, model(t))
+			j.awaitSave(1)
+			require.NoError(t, syscall.Kill(readPid(t, filepath.Join(pids, "2")), syscall.SIGSTOP))
+			j.awaitSave(2)
+			require.Contains(t, j.said(), want)
+			halt(t, c)
+			j.wantStopped(c.Store())
+		})
+	}
+}
+
+func TestANodeThatHoldsUpCommitsIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, local.Config{Nodes: 4, Spares: 1, AgentArgs: []string{"--attempt-deadline", "2s"}})
+	j := start(t, run(c, ""), []string{"env", "SLOW_SOCKET=" + c.Socket(1), os.Args[0]})
+	j.wantExit(0)
+	require.Contains(t, j.said(), "node1 held up 3 checkpoints in a row")
+	require.Contains(t, j.said(), "node4 takes the place of node1")
+}
+
+// With SLOW_SOCKET set, the test program is a rank that ends at its first saved
+// checkpoint, and that is far too slow on that socket's node.
+func TestMain(m *testing.M) {
+	slow := os.Getenv("SLOW_SOCKET")
+	if slow == "" {
+		m.Run()
+		return
+	}
+	k, err := client.Open(client.Options{})
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer k.Close()
+	for step := int64(1); k.Status().Saved.ID == 0; step++ {
+		if slow == os.Getenv("KEDGE_SOCKET") {
+			time.Sleep(5 * time.Second)
+		}
+		if err = errors.Join(k.Protect("step", client.Value(&step)), k.Checkpoint(step, 0)); err == nil {
+			_, err = k.Wait(client.Saved, client.Forever)
+		}
+		if err != nil && !errors.Is(err, client.ErrSkipped) {
+			log.Panic(err)
+		}
+	}
 }
 
 func TestACrashLoopEndsWithItsCheckpointDurable(t *testing.T) {

@@ -29,7 +29,8 @@ func inNamespaces(t *testing.T) bool {
 	if os.Getpid() == 1 {
 		return true
 	}
-	testenv.Need(t, "slurm-wlm", "munge", "iproute2", "libopenmpi-dev")
+	t.Parallel()
+	testenv.Need(t, "slurm-wlm", "munge", "iproute2", "openmpi-bin", "libopenmpi-dev")
 	unshare := []string{"--net", "--uts", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"}
 	if os.Geteuid() != 0 {
 		unshare = append(unshare, "--map-current-user", "--keep-caps")

@@ -53,6 +53,28 @@ func TestNodeLossAndRequeue(t *testing.T) {
 	require.Contains(t, s.read("job.out"), fmt.Sprintf("finished at step %d with %d\n", last, ring(last)))
 }
 
+// Open MPI's own launcher, in the same allocation, keeps the other ranks in place too.
+func TestMPIRun(t *testing.T) {
+	if !inNamespaces(t) {
+		return
+	}
+	s := startSlurm(t)
+	job := s.run("sbatch", "--parsable", "--output=job.out", "--nodes=5", "--ntasks-per-node=2", "--no-kill",
+		"--wrap", `kedge run --store checkpoints --spares 1 -- mpirun --allow-run-as-root --bind-to none "$RING"; echo "exit status $?"`)
+	want := s.awaitLaunch("the first launch").hosts
+	s.powerOff(want[2])
+	got := s.awaitLaunch("a save on the spare").hosts
+	require.NotContains(t, want, got[2])
+	want[2], want[3] = got[2], got[2]
+	require.Equal(t, want, got)
+
+	s.run("kedge", "halt", "--store", "checkpoints")
+	s.await("the end", func() bool { return s.state(job) != "RUNNING" })
+	last := s.number(`stopped at step (\d+)`)
+	require.Contains(t, s.read("job.out"), fmt.Sprintf("stopped at step %d with %d\n", last, ring(last)))
+	require.Contains(t, s.read("job.out"), fmt.Sprintf("(step %d) is durable\nexit status 75\n", last))
+}
+
 // launch is where each rank ran, and the step that all resumed from.
 type launch struct {
 	hosts [ranks]string
