@@ -18,7 +18,7 @@ func tinyRun(t *testing.T, task string, systems ...string) map[string][]systemRu
 	prefix := testenv.Prefix(t)
 	o := &options{
 		Task: task, Systems: systems, Ranks: 3, Nodes: 3, Uneven: true, Interval: 50 * time.Millisecond,
-		Repeats: 1, Checkpoints: 1, Intervals: 6, Failures: 1, size: "4MiB", nonce: task,
+		Repeats: 1, Checkpoints: 1, Keep: 2, Intervals: 6, Failures: 1, size: "4MiB", nonce: task,
 		prefixes: map[string]*string{"kedge": &prefix}, disk: localtest.Dir(t), memory: t.TempDir(),
 		json: filepath.Join(t.TempDir(), "figures.json"),
 	}
@@ -33,7 +33,7 @@ func tinyRun(t *testing.T, task string, systems ...string) map[string][]systemRu
 // The program itself checks every restored word, so a run that ends has restored correctly.
 func TestCostsGiveEveryFigure(t *testing.T) {
 	t.Parallel()
-	systems := []string{"kedge-deferred", "kedge-veloc", "kedge-scr-diskless", "write+fsync"}
+	systems := []string{"kedge-deferred", "kedge-veloc-phases", "kedge-scr-nowait-diskless", "write+fsync"}
 	runs := tinyRun(t, "costs", systems...)
 	for _, name := range systems {
 		for _, c := range columns["costs"] {

@@ -31,6 +31,7 @@ type options struct {
 	Interval    time.Duration
 	Repeats     int
 	Checkpoints int
+	Keep        int
 	Intervals   int
 	Failures    int
 	Seed        uint64
@@ -77,7 +78,8 @@ func main() {
 	flags.BoolVar(&o.Uneven, "uneven", false, "vary the ranks' state from 0.25 to 1.75 times --size")
 	flags.DurationVar(&o.Interval, "interval", 1500*time.Millisecond, "computing time between checkpoints")
 	flags.IntVar(&o.Repeats, "repeats", 3, "runs of each system")
-	flags.IntVar(&o.Checkpoints, "checkpoints", 2, "costs: intervals measured in each run")
+	flags.IntVar(&o.Checkpoints, "checkpoints", 1, "costs: intervals measured in each run")
+	flags.IntVar(&o.Keep, "keep", 2, "finished checkpoints that Kedge's and VeloC's nodes keep")
 	flags.IntVar(&o.Intervals, "intervals", 15, "job: its length")
 	flags.IntVar(&o.Failures, "failures", 1, "job: nodes lost")
 	flags.Uint64Var(&o.Seed, "seed", 1, "job: seed of the failure schedule")
@@ -100,8 +102,8 @@ func (o *options) check() (err error) {
 	if o.Nodes < 2 || o.Ranks < o.Nodes || o.Ranks%o.Nodes != 0 {
 		return errors.New("--nodes must be 2 or more, and --ranks a multiple of it")
 	}
-	if o.Repeats < 1 || o.Checkpoints < 1 || o.Interval <= 0 {
-		return errors.New("--repeats, --checkpoints and --interval must be positive")
+	if o.Repeats < 1 || o.Checkpoints < 1 || o.Keep < 1 || o.Interval <= 0 {
+		return errors.New("--repeats, --checkpoints, --keep and --interval must be positive")
 	}
 	if o.Failures < 0 || o.Failures > o.Intervals-2 {
 		return errors.New("--failures must be from 0 to --intervals minus 2")

@@ -47,14 +47,14 @@ func trial(ctx context.Context, o *options, s system, measure func(context.Conte
 		return nil, err
 	}
 	if s.prefix == "kedge" {
-		// Room for the two kept checkpoints, a draining one, a new one and one being dropped, each with a partner's.
-		memory := 10*o.Bytes*uint64(o.Ranks/o.Nodes) + 8<<20*uint64(o.Ranks)
+		// Room for the kept checkpoints, a draining one, a new one and one being dropped, each with a partner's.
+		memory := 2*uint64(o.Keep+3)*o.Bytes*uint64(o.Ranks/o.Nodes) + 8<<20*uint64(o.Ranks)
 		if o.Uneven {
 			memory += memory * 3 / 4
 		}
 		t.cluster, err = local.Up(ctx, local.Config{
 			Dir: clusterDir, Binary: filepath.Join(*o.prefixes["kedge"], "bin", "kedge"), Attached: true,
-			Nodes: o.Nodes, Racks: o.Nodes, Diskless: s.diskless,
+			Nodes: o.Nodes, Racks: o.Nodes, Diskless: s.diskless, Keep: o.Keep,
 			Memory: fmt.Sprint(memory, "B"), StoreRate: fmt.Sprintf("%.0fB/s", o.storeRate()),
 		})
 		if err != nil {
@@ -97,7 +97,7 @@ func (t *site) command(ctx context.Context, task string, intervalSteps int) *exe
 		"TASK": task, "MODE": t.system.mode, "NAME": t.nonce, "NODES": t.Nodes, "BYTES": t.Bytes, "UNEVEN": uneven,
 		"LOCAL": t.local, "STORE": t.store, "STORE_RATE": storeRate,
 		"FLUSH_EVERY": storeShare, "FLUSH_SECONDS": max(1, int(storeShare*t.Interval.Seconds())),
-		"INTERVAL_STEPS": intervalSteps, "STEPS": intervalSteps * t.Intervals, "CHECKPOINTS": t.Checkpoints,
+		"INTERVAL_STEPS": intervalSteps, "STEPS": intervalSteps * t.Intervals, "CHECKPOINTS": t.Checkpoints, "KEEP": t.Keep,
 	} {
 		cmd.Env = append(cmd.Env, fmt.Sprint("BENCH_", name, "=", value))
 	}

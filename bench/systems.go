@@ -51,8 +51,10 @@ func kedgeSystems(suffix string, diskless bool) []system {
 		{name: "deferred", snapshot: "copy", mode: "deferred"},
 		{name: "copy", snapshot: "copy", main: diskless},
 		{name: "files", snapshot: "auto", mode: "files"},
-		{name: "veloc", snapshot: "auto", backend: "veloc", library: "veloc-client"},
-		{name: "scr", snapshot: "auto", backend: "scr", library: "scr", mode: "XOR"},
+		{name: "veloc", backend: "veloc", library: "veloc-client"},
+		{name: "veloc-phases", backend: "veloc", library: "veloc-client", mode: "phases"},
+		{name: "scr", backend: "scr", library: "scr", mode: "XOR"},
+		{name: "scr-nowait", backend: "scr", library: "scr", mode: "nowait"},
 	}
 	for i := range all {
 		s := &all[i]

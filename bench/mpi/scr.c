@@ -2,11 +2,15 @@
 #include <scr.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <unistd.h>
 
 #include "bench.h"
 
 static int rank;
+
+/* Only Kedge's libscr has this mode. */
+static bool no_wait(void) { return !strcmp(setting("MODE"), "nowait"); }
 
 MPI_Comm backend_open(void) {
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
@@ -24,6 +28,7 @@ MPI_Comm backend_open(void) {
   setenv("SCR_FLUSH", "0", 1);
   setenv("SCR_FLUSH_ASYNC", "1", 1);
   setenv("SCR_FLUSH_TYPE", "PTHREAD", 1);
+  if (no_wait()) setenv("SCR_KEDGE_WAIT", "0", 1);
   require(SCR_Init() == SCR_SUCCESS, "SCR_Init");
   return MPI_COMM_WORLD;
 }
@@ -56,4 +61,6 @@ void backend_checkpoint(int step, bool flush) {
 }
 
 void backend_before_write(int region) { (void)region; }
-bool backend_wait(void) { return true; }
+
+/* SCR has no wait, but nothing can be dropped until the latest checkpoint is saved. */
+bool backend_wait(void) { return !no_wait() || SCR_Drop("nothing") == SCR_SUCCESS; }

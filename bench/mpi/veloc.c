@@ -9,7 +9,7 @@ MPI_Comm backend_open(void) {
   setenv("VELOC_MODE", "async", 1);
   setenv("VELOC_THREADED", "true", 1);
   setenv("VELOC_SCRATCH", site_local_dir(), 1);
-  setenv("VELOC_SCRATCH_VERSIONS", "2", 1);
+  setenv("VELOC_SCRATCH_VERSIONS", setting("KEEP"), 1);
   setenv("VELOC_LOG_PREFIX", setting("LOCAL"), 1);
   /* The backend must be able to hold a request from every rank of its node. */
   setenv("VELOC_MAX_PARALLELISM", "1024", 1);
@@ -35,7 +35,7 @@ bool backend_restore(void) {
 /* VELOC_Checkpoint would first wait for a flush in progress, so with a store the calls are made one by one. */
 void backend_checkpoint(int step, bool flush) {
   (void)flush;
-  if (number("STORE_RATE") == 0)
+  if (number("STORE_RATE") == 0 && strcmp(setting("MODE"), "phases"))
     require(VELOC_Checkpoint("bench", step) == VELOC_SUCCESS, "VELOC_Checkpoint");
   else
     require(!VELOC_Checkpoint_begin("bench", step) && !VELOC_Checkpoint_mem() && !VELOC_Checkpoint_end(1), "VELOC_Checkpoint_*");
