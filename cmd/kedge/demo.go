@@ -1,6 +1,8 @@
 package main
 
 import (
+	"time"
+
 	"github.com/spf13/cobra"
 
 	"halyard.example/kedge/internal/lab/demo"
@@ -19,5 +21,6 @@ must match an uninterrupted run. It takes under a minute and needs no privilege.
 		RunE:    func(cmd *cobra.Command, _ []string) error { return demo.Run(cmd.Context(), cfg, cmd.OutOrStdout()) },
 	}
 	cmd.Flags().StringVar(&cfg.Dir, "dir", "", "work in a new directory under this one, on a disk (default: the temporary directory)")
+	cmd.Flags().DurationVar(&cfg.Interval, "interval", 750*time.Millisecond, "time between checkpoints; the demo lasts about 50 of them")
 	root.AddCommand(cmd)
 }

@@ -11,8 +11,6 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"halyard.example/kedge/internal/lab/figures"
 	"halyard.example/kedge/internal/units"
 )
@@ -131,14 +129,4 @@ func (r *Report) Write(out io.Writer, asJSON bool) error {
 		fmt.Fprintf(table, "\n%s\n", strings.Join(r.Notes, "\n"))
 	}
 	return table.Flush()
-}
-
-// noteMemory must be called before agents are stopped, and their peaks with them.
-func (b *bench) noteMemory() {
-	for _, node := range b.cluster.Nodes() {
-		if agent, err := procfs.NewProc(b.cluster.Pid(node.Index)); err == nil {
-			status, _ := agent.NewStatus()
-			b.peakMemory = max(b.peakMemory, status.VmHWM)
-		}
-	}
 }

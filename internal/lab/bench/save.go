@@ -48,6 +48,7 @@ func (t *team) measureSaves() (newest saved, err error) {
 		if err != nil {
 			return saved{}, err
 		}
+		agentSeconds := t.agentSeconds()
 		replies, err := t.step(opCheckpoint, false)
 		if err != nil {
 			return saved{}, err
@@ -66,9 +67,10 @@ func (t *team) measureSaves() (newest saved, err error) {
 		t.report.add("pause + stalls"+suffix, Seconds, replies.slowest(func(r reply) time.Duration { return r.Pause + r.Stall }))
 		t.report.add("pause + slowdown"+suffix, Seconds, replies.took()-plain.took())
 		t.report.add("time to saved"+suffix, Seconds, replies.toSaved())
+		t.report.add("an agent's processor time"+suffix, Seconds, t.agentSeconds()-agentSeconds)
 		plainSteps, allSteps = append(plainSteps, plain.took()), append(allSteps, replies.took())
 		for _, rep := range replies {
-			t.report.note("snapshots by %s: %s", rep.Mode, rep.Reason)
+			t.report.note("snapshots%s: %s (%s)", suffix, rep.Mode, rep.Reason)
 		}
 	}
 	for _, took := range plainSteps {

@@ -21,31 +21,34 @@ import (
 )
 
 const (
-	nodes      = 16
-	racks      = 4
-	lostRack   = "rack1"
-	stateBytes = 32 << 20
-	// Checkpoints follow the service's advice, which goes by the clock, so the
-	// demo takes about as long on any machine.
-	interval  = 750 * time.Millisecond
-	hangLimit = 5 * time.Minute
-	endless   = 1 << 60
+	nodes       = 16
+	racks       = 4
+	lostRack    = "rack1"
+	stateBytes  = 32 << 20
+	minInterval = 100 * time.Millisecond
+	maxInterval = 3 * time.Second
+	hangLimit   = 5 * time.Minute
+	endless     = 1 << 60
 )
 
 // Config says where the demo runs.
 type Config struct {
 	Dir    string // the cluster goes in a new directory under it; by default a temporary one
 	Binary string // the kedge program; by default the running one
+	// Interval is the time between checkpoints. They follow the service's advice,
+	// which goes by the clock, so the demo takes about as long on any machine.
+	Interval time.Duration
 }
 
 type demo struct {
-	out     io.Writer
-	outMu   sync.Mutex
-	began   time.Time
-	setup   local.Config
-	cluster *local.Cluster
-	model   ocean.Config
-	place   []int // each rank's node
+	out      io.Writer
+	interval time.Duration
+	outMu    sync.Mutex
+	began    time.Time
+	setup    local.Config
+	cluster  *local.Cluster
+	model    ocean.Config
+	place    []int // each rank's node
 
 	// The job's three runs: until the rack dies, until the allocation ends, and to the end.
 	first, second, third *run
@@ -57,12 +60,15 @@ type demo struct {
 
 // Run tells the story on out. It fails if Kedge breaks a promise.
 func Run(ctx context.Context, cfg Config, out io.Writer) error {
+	if cfg.Interval < minInterval || cfg.Interval > maxInterval {
+		return fault.New(fault.Invalid, "--interval must be from %v to %v", minInterval, maxInterval)
+	}
 	return local.InTempDir(ctx, cfg.Dir, func(dir string) error {
 		ctx, cancel := context.WithTimeoutCause(ctx, hangLimit, fault.New(fault.Timeout, "the demo is stuck after %v", hangLimit))
 		defer cancel()
-		d := &demo{out: out, began: time.Now(), model: ocean.Defaults(), toSaved: map[uint64]float64{}, drains: map[uint64]float64{}}
+		d := &demo{out: out, interval: cfg.Interval, began: time.Now(), model: ocean.Defaults(), toSaved: map[uint64]float64{}, drains: map[uint64]float64{}}
 		d.setup = local.Config{Dir: dir, Binary: cfg.Binary, Nodes: nodes, Racks: racks, Memory: "256MiB", Attached: true,
-			AgentArgs: []string{"--interval", interval.String()}}
+			AgentArgs: []string{"--interval", d.interval.String()}}
 		for _, step := range []func(context.Context) error{d.startCluster, d.runModel, d.loseRack, d.changeAllocation, d.compare} {
 			if err := step(ctx); err != nil {
 				return err
@@ -87,7 +93,7 @@ func (d *demo) startCluster(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	rate := int64(float64(stored) / (ocean.DrainIntervals * interval.Seconds()))
+	rate := int64(float64(stored) / (ocean.DrainIntervals * d.interval.Seconds()))
 	d.setup.StoreRate = fmt.Sprint(rate)
 	if d.cluster, err = local.Up(ctx, d.setup); err != nil {
 		return err
@@ -99,7 +105,7 @@ func (d *demo) startCluster(ctx context.Context) (err error) {
 
 func (d *demo) runModel(ctx context.Context) (err error) {
 	d.heading("2. Run the ocean model: %d ranks, %d x %d cells, %v of state, a checkpoint every %v",
-		nodes, d.model.Width, d.model.Height, units.Size(d.model.Bytes()), interval)
+		nodes, d.model.Width, d.model.Height, units.Size(d.model.Bytes()), d.interval)
 	if d.first, err = d.launch(ctx); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,7 +15,7 @@ import (
 func TestDemoTellsTheWholeStoryAndLeavesNothing(t *testing.T) {
 	dir := localtest.Dir(t)
 	var out strings.Builder
-	err := demo.Run(t.Context(), demo.Config{Dir: dir, Binary: localtest.Binary(t)}, &out)
+	err := demo.Run(t.Context(), demo.Config{Dir: dir, Binary: localtest.Binary(t), Interval: 400 * time.Millisecond}, &out)
 	require.NoError(t, err, out.String())
 	require.Regexp(t, `(?s)is saved.*is durable.*from partners.*0 bytes read.*from the store.*digests match.*Runtime lost`, out.String())
 	left, err := os.ReadDir(dir)
