@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"log/slog"
+	"runtime/debug"
 	"strings"
 	"time"
 
@@ -43,6 +44,8 @@ from --topology, or from Slurm's topology.`,
   kedge agent --store /lustre/me/run42 --topology racks.txt --diskless`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			// The heap is mostly buffers, so collecting it often costs little, and its slack is the ranks' memory.
+			debug.SetGCPercent(25)
 			c.Log = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), nil))
 			return agent.Run(cmd.Context(), c)
 		},

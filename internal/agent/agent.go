@@ -7,6 +7,7 @@ import (
 	"context"
 	"log/slog"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,7 +26,7 @@ const (
 	receiveChunks = 8 // on their way from a peer to the disk
 	serveChunks   = 8 // on their way to a peer
 	hashWorkers   = 4
-	codecWorkers  = 3 // for one stream to or from the store
+	codecWorkers  = 3
 	stagingShards = 8
 	storeStreams  = 2
 	runningDrains = 2
@@ -50,6 +51,7 @@ type Agent struct {
 	urgent                                priority // of writes to the disk
 	hashing                               lane
 	staging, streaming, draining, working *semaphore.Weighted
+	coding                                chan struct{} // a token for each call to a codec, which needs some megabytes
 	storeRead, storeWritten               atomic.Int64
 	background                            sync.WaitGroup // goroutines that touch the disk
 
@@ -80,6 +82,7 @@ func newAgent(ctx context.Context, config Config, shared store.Store) (*Agent, e
 		streaming: semaphore.NewWeighted(storeStreams),
 		draining:  semaphore.NewWeighted(runningDrains),
 		working:   semaphore.NewWeighted(runningTasks),
+		coding:    make(chan struct{}, codecWorkers),
 		changed:   make(chan struct{}, 1),
 		orders:    &pb.Orders{},
 		runs:      map[string]*run{},
@@ -131,6 +134,9 @@ func (a *Agent) copies() int64 {
 	}
 	return int64(a.config.Copies)
 }
+
+// text makes an error fit for a report, which holds only valid UTF-8.
+func text(err error) string { return strings.ToValidUTF8(err.Error(), "?") }
 
 // Changed implements cluster.Node.
 func (a *Agent) Changed() <-chan struct{} { return a.changed }

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"golang.org/x/sys/unix"
 
@@ -58,6 +59,8 @@ func (c *Config) complete() error {
 		{c.Copies < 2 || c.Copies > 3, "--copies must be 2 or 3"},
 		{c.Nodes < 0 || c.StoreSlots < 0, "--nodes and --store-slots cannot be negative"},
 		{c.RestoreWait < time.Millisecond || c.AttemptDeadline < time.Millisecond, "--restore-wait and --attempt-deadline must be 1ms or more"},
+		{!utf8.ValidString(c.Name + c.Host + c.Socket + c.Allocation + c.Advertise), "--name, --host, --socket, --allocation and --advertise must be valid UTF-8"},
+		{strings.Count(c.Advertise, ":") == 1, "--advertise takes a host with no port: the ports are those of --listen"},
 		{c.Diskless && c.Disk != 0, "--disk has no meaning with --diskless: leave one out"},
 	} {
 		if rule.broken {

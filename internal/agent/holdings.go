@@ -100,7 +100,7 @@ func (a *Agent) reportDamage(id uint64, node string, cause error) {
 		return
 	}
 	a.damageCount++
-	a.damage = append(a.damage, &pb.Damage{Serial: a.damageCount, Bundle: id, Node: node, Detail: cause.Error()})
+	a.damage = append(a.damage, &pb.Damage{Serial: a.damageCount, Bundle: id, Node: node, Detail: text(cause)})
 	a.log.Warn("found a damaged copy", "bundle", bundleName(id), "holder", node, "error", cause)
 	a.notify()
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -92,7 +93,7 @@ func (t *try) note(source string, err error) {
 }
 
 // summary reports whether some source answered and every source did.
-func (t *try) summary() (final bool, text string) {
+func (t *try) summary() (final bool, why string) {
 	final = len(t.answers) > 0
 	var parts []string
 	for source, err := range t.answers {
@@ -102,6 +103,7 @@ func (t *try) summary() (final bool, text string) {
 	if len(parts) == 0 {
 		return false, "no node that holds it is up, and it is not in the store"
 	}
+	slices.Sort(parts)
 	return final, strings.Join(parts, "; ")
 }
 
@@ -126,16 +128,16 @@ func (r *reader) persist(ctx context.Context, look func(*try) (done bool, err er
 			stuck, began = 0, time.Now()
 		}
 		queued := errors.Is(t.answers[theStore], errNotGranted)
-		switch final, text := t.summary(); {
+		switch final, why := t.summary(); {
 		case queued:
 		case final:
 			// The second look is for holders and files that were changing during the first.
 			if finals++; finals == 2 {
-				return &lostError{r.bundle.Id, fault.New(fault.Lost, "no copy of bundle %s verifies (%s)", bundleName(r.bundle.Id), text)}
+				return &lostError{r.bundle.Id, fault.New(fault.Lost, "no copy of bundle %s verifies (%s)", bundleName(r.bundle.Id), why)}
 			}
 		case stuck+time.Since(began) > a.config.RestoreWait:
 			return fault.New(fault.Unreachable, "node %s has not been able to read bundle %s for %v (%s): bring those back, and try again",
-				a.config.Name, bundleName(r.bundle.Id), a.config.RestoreWait, text)
+				a.config.Name, bundleName(r.bundle.Id), a.config.RestoreWait, why)
 		default:
 			finals, stuck = 0, stuck+time.Since(began)+retryDelay
 			r.wantStore(false)

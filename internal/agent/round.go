@@ -126,7 +126,7 @@ func (rd *round) source(rank uint32) *pb.Source {
 func (rd *round) report() *pb.RoundReport {
 	report := &pb.RoundReport{Round: rd.id, Restored: rd.restored, Tiers: rd.tiers.report()}
 	if rd.err != nil {
-		report.Error, report.ErrorCode = rd.err.Error(), int32(fault.CodeOf(rd.err))
+		report.Error, report.ErrorCode = text(rd.err), int32(fault.CodeOf(rd.err))
 		if lost, ok := errors.AsType[*lostError](rd.err); ok {
 			report.CorruptBundle = lost.bundle
 		}

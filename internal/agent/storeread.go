@@ -152,7 +152,10 @@ func (r *reader) storePass(ctx context.Context, t *try, o *order) error {
 		}
 		defer release()
 		dst := r.destination(o, ref, spare)
-		if err := unpack(dst); err != nil {
+		r.a.coding <- struct{}{}
+		err = unpack(dst)
+		<-r.a.coding
+		if err != nil {
 			r.noteStore(t, err)
 			// The file may have been written anew, with its chunks in other places.
 			k.mu.Lock()

@@ -108,7 +108,7 @@ func (t *task) report() *pb.TaskReport {
 	report := &pb.TaskReport{Id: t.order.Id, BytesDone: t.moved.Load(), Done: t.done, StoredBytes: t.stored.Load()}
 	if t.err != nil {
 		_, lost := errors.AsType[*lostError](t.err)
-		report.Error, report.Corrupt = t.err.Error(), lost || errors.Is(t.err, bundle.ErrCorrupt)
+		report.Error, report.Corrupt = text(t.err), lost || errors.Is(t.err, bundle.ErrCorrupt)
 	} else if t.done {
 		report.BytesDone = t.reader.bundle.Bytes
 	}
