@@ -270,14 +270,18 @@ func (r *runner) pileUp(possible []kind) {
 	r.recovered()
 }
 
-// movePin pins the newest checkpoint in place of any other.
-func (r *runner) movePin() {
+func (r *runner) unpinAll() {
 	status := r.awaitStatus("a list", func(s *pb.Status) string { return s.Waiting })
 	for _, k := range status.Checkpoints {
 		if k.Pinned {
 			r.command(history.Unpin, pb.Command_UNPIN, k.Id)
 		}
 	}
+}
+
+// movePin pins the newest checkpoint in place of any other.
+func (r *runner) movePin() {
+	r.unpinAll()
 	ctx, cancel := context.WithTimeout(r.ctx, patience)
 	defer cancel()
 	// It may be collected first, and then the pin is refused.

@@ -91,7 +91,19 @@ func (r *runner) losePower(dir string) {
 	if privileged() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.must(cutPower(dir))
+		r.must(cutPower(append([]string{dir}, r.inner[dir]...)...))
+	}
+}
+
+// splitDisks moves each node's commit records, of which there are none yet, to a file
+// system of their own. On one ext4, syncing a record also saves a bundle that nobody synced.
+func (r *runner) splitDisks() {
+	r.inner = map[string][]string{}
+	for _, node := range r.nodes {
+		dirs, err := filepath.Glob(filepath.Join(r.disk(node), "*", "records"))
+		r.expect(len(dirs) == 1, "a directory of records", fmt.Sprint(dirs, err))
+		r.must(makeDisk(dirs[0]))
+		r.inner[r.disk(node)] = dirs
 	}
 }
 

@@ -43,6 +43,7 @@ type runner struct {
 	unusable map[int]bool // nodes on which a launcher would put no rank
 	cuts     int
 	planted  map[string]bool
+	inner    map[string][]string // file systems within a disk's
 	failures int
 
 	mu      sync.RWMutex // the script holds it to change these, and to take a disk away

@@ -7,9 +7,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/lab/local"
@@ -108,7 +110,9 @@ func tool(input string, argv ...string) error {
 	return nil
 }
 
-func imagePath(dir string) string { return filepath.Join(scratch, filepath.Base(dir)+".img") }
+func imagePath(dir string) string {
+	return filepath.Join(scratch, fmt.Sprintf("%x.img", xxh3.HashString(dir)))
+}
 
 // makeDisk gives dir an ext4 file system of its own, which can fill up and lose power.
 func makeDisk(dir string) error {
@@ -126,18 +130,20 @@ func mountDisk(dir string) error {
 	return tool("", "mount", "-o", "loop,noauto_da_alloc,commit=600", imagePath(dir), dir)
 }
 
-// cutPower drops every write to dir's file system that was not synced.
-func cutPower(dir string) error {
+// cutPower drops every write that was not synced to the file systems of dirs, the outermost first.
+func cutPower(dirs ...string) (err error) {
 	const shutdown, noLogFlush = 0x8004587d, 2 // EXT4_IOC_SHUTDOWN, EXT4_GOING_FLAGS_NOLOGFLUSH
-	file, err := os.Open(dir)
-	if err != nil {
-		return err
+	for _, dir := range slices.Backward(dirs) {
+		file, err := os.Open(dir)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(unix.IoctlSetPointerInt(int(file.Fd()), shutdown, noLogFlush), file.Close(), unix.Unmount(dir, 0)); err != nil {
+			return fmt.Errorf("shut down %s: %w", dir, err)
+		}
 	}
-	if err := errors.Join(unix.IoctlSetPointerInt(int(file.Fd()), shutdown, noLogFlush), file.Close()); err != nil {
-		return fmt.Errorf("shut down %s: %w", dir, err)
+	for _, dir := range dirs {
+		err = errors.Join(err, mountDisk(dir))
 	}
-	if err := unix.Unmount(dir, 0); err != nil {
-		return fmt.Errorf("unmount %s: %w", dir, err)
-	}
-	return mountDisk(dir)
+	return err
 }

@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
+	"halyard.example/kedge/internal/creds"
 	"halyard.example/kedge/internal/lab/history"
 	"halyard.example/kedge/internal/pb"
 )
@@ -75,6 +78,9 @@ func scenarios() []scenario {
 		scenario{name: "rival-runs", script: (*runner).rivalRuns},
 		scenario{name: "wrong-step", script: (*runner).wrongStep},
 		scenario{name: "full-memory", script: (*runner).fullMemory, memory: 16 << 20},
+		scenario{name: "full-cap", script: (*runner).fullCap, flags: noDrains, diskCap: 48 << 20},
+		scenario{name: "tight-memory", script: few, layout: []int{1, 1, 1, 1}, ranks: 8, bytes: 1 << 20, memory: 10 << 20},
+		scenario{name: "damage-log", script: (*runner).damageLog},
 		scenario{name: "damage", script: (*runner).damageTiers},
 		scenario{name: "damage-all", script: (*runner).damageAll},
 		scenario{name: "missing-copies", script: (*runner).missingCopies, layout: []int{1, 1}, ranks: 2, bytes: 64 << 10},
@@ -139,6 +145,7 @@ func (r *runner) unsent() {
 
 // unsynced cuts all power the moment that a checkpoint is called saved.
 func (r *runner) unsynced() {
+	r.splitDisks()
 	r.relaunch()
 	for range 3 {
 		r.saving()
@@ -219,6 +226,20 @@ func (r *runner) fullMemory() {
 	r.conclude()
 }
 
+// fullCap pins checkpoints that cannot be drained, until the disks are at their caps.
+func (r *runner) fullCap() {
+	r.relaunch("--pin-every", "1")
+	r.until("a skip for want of disk", 0, func(_ *job, h heard) bool { return strings.Contains(h.skip, "disk") && h.called > h.saved.Step+5 })
+	r.stop()
+	r.kill(r.aNode()...)
+	r.heal()
+	r.steps(0)
+	r.unpinAll()
+	r.relaunch()
+	r.recovered()
+	r.conclude()
+}
+
 // whole records that the checkpoint has a good copy of each shard, for as long as restore takes.
 func (r *runner) whole(id uint64, restore func()) {
 	e := r.record.Begin(history.Event{Op: history.Whole, ID: int64(id)})
@@ -246,6 +267,27 @@ func (r *runner) damageTiers() {
 				r.steps(0)
 				r.command(history.Verify, pb.Command_VERIFY, id)
 			})
+		}
+	}
+	r.conclude()
+}
+
+// damageLog spoils the small files in the store: log entries, manifests and leases. Each
+// time the next allocation, on other nodes, has only the store to go by.
+func (r *runner) damageLog() {
+	for _, d := range damages {
+		for _, twins := range []bool{false, true} {
+			r.steps(2)
+			id := r.drain()
+			r.reallocate(func() {
+				r.emptyDisks()
+				r.note(history.Corrupt, d.name+" small files", theStore)
+				r.must(d.spoil(r, slices.DeleteFunc(slices.Sorted(maps.Keys(files(r.storeDir()))), func(path string) bool {
+					return isBundle(path) || filepath.Base(path) == creds.Key || strings.HasSuffix(path, ".copy") != twins
+				})))
+			})
+			r.whole(id, func() { r.steps(0) })
+			r.command(history.Verify, pb.Command_VERIFY, 0)
 		}
 	}
 	r.conclude()

@@ -1,0 +1,44 @@
+#!/bin/bash
+# Shows that the checker can fail. Each bug is planted in a scratch copy of the
+# committed tree, and a scenario must then end in a violation. Needs root.
+#
+#   internal/lab/chaos/plant.sh [BUG...]
+set -euo pipefail
+cd "$(dirname "$0")/../../.."
+scratch=$(mktemp -d /var/tmp/kedge-planted-XXXXXX)
+trap 'rm -rf "$scratch"' EXIT
+wanted=" $* " missed=0
+
+# plant BUG SCENARIO FILE SED-SCRIPT
+plant() {
+  [[ $wanted == "  " || $wanted == *" $1 "* ]] || return 0
+  rm -rf "$scratch/tree" && mkdir "$scratch/tree"
+  git archive HEAD | tar -xC "$scratch/tree"
+  sed -i "$4" "$scratch/tree/$3"
+  if git show "HEAD:$3" | cmp -s - "$scratch/tree/$3"; then
+    echo "$1 no longer applies to $3; update its line in $0" >&2
+    exit 2
+  fi
+  go -C "$scratch/tree" build -trimpath -o ../kedge ./cmd/kedge
+  "$scratch/kedge" chaos run --dir "$scratch/runs" "$2" >"$scratch/out" 2>&1 || true
+  if found=$(grep -m1 -oE 'promise [0-9]+: .{,150}' "$scratch/out"); then
+    echo "caught $1 in $2: $found"
+  else
+    echo "MISSED $1 in $2:" && cat "$scratch/out"
+    missed=1
+  fi
+}
+
+plant early-commit unsent internal/coordinator/copies.go 's/len(domains) >= c.copiesWanted()/len(domains) >= 1/'
+plant same-rack-partner each-rack internal/coordinator/members.go 's/return n.hello.Domain/return n.hello.Name/'
+plant unsynced-bundle unsynced internal/tier/file.go 's/file.Sync(), //; s/err := syncPath(f.disk.dir)/err := error(nil)/'
+plant unsynced-record unsynced internal/store/directory_write.go 's/file.Sync(), //'
+plant collected-pin operator internal/catalog/policy.go 's/case c.Pinned(id), /case /'
+plant reused-id unsynced internal/catalog/checkpoints.go 's/k.Record.Id = c.LastId/k.Record.Id = epochSpan + c.LastId%epochSpan/'
+plant unguarded-chunk rival-runs client/c/guard.c 's/{span.address, span.address + span.bytes}, true/{span.address, span.address + span.bytes \/ 8192 * 4096}, true/'
+plant unverified-read damage internal/bundle/index.go 's/if Sum(data) != x.Hash(ref)/if false/'
+plant no-floor damage-all internal/catalog/policy.go 's/ && k.Record.Id >= c.Next.Floor//'
+plant unbounded-stall freeze-agent client/c/settings.c 's/"KEDGE_MAX_STALL", 0.5/"KEDGE_MAX_STALL", 60/'
+plant foreign-file-swept tour internal/ledger/checkpoints.go 's/\^\[0-9a-f\]{16}\\.bundle/\\.bundle/'
+plant no-client-check strangers internal/mtls/mtls.go 's/ || !public.Equal(\(.*\)) {/ || !public.Equal(public) {/'
+exit $missed
