@@ -1,0 +1,61 @@
+package main
+
+import (
+	"encoding/json"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"halyard.example/kedge/internal/plan"
+	"halyard.example/kedge/internal/units"
+)
+
+func init() {
+	c := plan.Config{State: 40e9, MemoryRate: 40e9, NetworkRate: 5e9, DiskRate: 5e9, StoreRate: 40e9}
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "plan",
+		Short: "Simulate a whole run: runtime lost, the best interval, and what it needs",
+		Long: `Simulate a whole run with Kedge's own placement, drain and retention code. The
+defaults describe 2,048 nodes with 40 GB each for 76 days. Take your own costs from
+kedge bench save and kedge doctor. No cluster is needed.`,
+		Example: `  kedge plan
+  kedge plan --nodes 512 --state 96GB --store-rate 20GB/s --allocation-time 12h --compression 2 --json`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			report, err := plan.Make(c)
+			if err != nil {
+				return err
+			} else if asJSON {
+				return json.NewEncoder(cmd.OutOrStdout()).Encode(report)
+			}
+			return report.WriteText(cmd.OutOrStdout())
+		},
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.IntVar(&c.Nodes, "nodes", 2048, "nodes with ranks")
+	flags.IntVar(&c.RackSize, "rack-size", 32, "nodes in a failure domain")
+	flags.Var((*units.Size)(&c.State), "state", "one node's state")
+	flags.DurationVar(&c.Work, "work", 76*24*time.Hour, "the run's length with no checkpoints and no failures")
+	flags.DurationVar(&c.Interval, "interval", 5*time.Minute, "work between checkpoints")
+	flags.DurationVar(&c.Allocation, "allocation-time", 0, "the length of an allocation (default: the run fits in one)")
+	flags.DurationVar(&c.Pause, "pause", 10*time.Millisecond, "the slowest rank's pause")
+	flags.DurationVar(&c.Slowdown, "slowdown", 500*time.Millisecond, "what a checkpoint adds to the steps after it")
+	flags.DurationVar(&c.Relaunch, "relaunch", 15*time.Second, "from a fault until the new ranks call kedge_restore")
+	flags.Var((*units.Rate)(&c.MemoryRate), "memory-rate", "how fast a node's ranks copy their state together")
+	flags.Var((*units.Rate)(&c.NetworkRate), "network-rate", "from one agent to another, with TLS")
+	flags.Var((*units.Rate)(&c.DiskRate), "disk-rate", "one node's disk")
+	flags.Var((*units.Rate)(&c.StoreRate), "store-rate", "the store, for the whole job")
+	flags.Float64Var(&c.Compression, "compression", 1, "how many times smaller the state is in the store")
+	flags.BoolVar(&c.Diskless, "diskless", false, "nodes keep their copies in memory")
+	flags.DurationVar(&c.NodeFailure, "node-failure", 3*time.Hour, "mean time between node failures in the whole machine; 0 for never")
+	flags.DurationVar(&c.RackFailure, "rack-failure", 30*24*time.Hour, "mean time between losses of a whole rack; 0 for never")
+	flags.IntVar(&c.Keep, "keep", 2, "saved checkpoints to keep")
+	flags.IntVar(&c.KeepDurable, "keep-durable", 2, "durable checkpoints to keep")
+	flags.IntVar(&c.Copies, "copies", 2, "domains that hold each shard")
+	flags.IntVar(&c.Runs, "runs", 8, "runs to average, each with its own failures")
+	flags.Uint64Var(&c.Seed, "seed", 1, "decides the failures")
+	flags.BoolVar(&asJSON, "json", false, "print JSON")
+	root.AddCommand(cmd)
+}
