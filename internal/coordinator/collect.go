@@ -21,7 +21,10 @@ func (c *Coordinator) collect() {
 		return c.whole(k) && (k.Durable || c.recorded(k.Record.Id))
 	})
 	for _, id := range retention.Collect {
-		c.sweepDue = c.sweepDue || c.cat.Find(id).Dir != ""
+		if c.cat.Find(id).Dir != "" {
+			c.sweepDue = true
+			c.unswept++
+		}
 		c.log(&pb.Entry{Op: &pb.Entry_Collect{Collect: id}})
 	}
 	c.survey()

@@ -44,7 +44,8 @@ func (c *Coordinator) stepDrain() {
 		if k = urgent; k == nil {
 			k = c.cat.NextDrain(c.whole)
 		}
-		if k == nil {
+		// Small checkpoints drain faster than they are deleted, and would fill the store.
+		if k == nil || c.unswept > 1 {
 			return
 		}
 		c.setDrain(k, k == urgent)

@@ -32,6 +32,7 @@ type storeState struct {
 	appending, renewing, sweeping bool
 	renewed, swept                time.Time
 	beat                          uint64
+	unswept                       int // collected checkpoints whose files may still be in the store
 	sweepDue                      bool
 }
 
@@ -81,10 +82,15 @@ func (c *Coordinator) stepStore() {
 	if c.cat.Active && !c.sweeping && (c.sweepDue || c.since(c.swept) > sweepEvery) {
 		lastDrain, inUse := c.cat.Serial, c.cat.DirsInUse()
 		c.sweeping, c.sweepDue, c.swept = true, false, c.now
+		tombstoned := 0
+		if c.cat.Flushed(c.cat.Version) {
+			tombstoned = c.unswept
+		}
 		c.startJob(func(ctx context.Context, st store.Store) error {
 			return ledger.Sweep(ctx, st, stored, lastDrain, inUse)
 		}, func(err error) {
-			c.sweeping, c.sweepDue = false, c.sweepDue || err != nil
+			// A sweep that fails is tried again, but holds up no drain.
+			c.sweeping, c.sweepDue, c.unswept = false, c.sweepDue || err != nil, c.unswept-tombstoned
 		}).Timeout = sweepEvery
 	}
 }

@@ -1,10 +1,13 @@
 package coordinator
 
 import (
+	"context"
 	"slices"
 	"time"
 
+	"halyard.example/kedge/internal/ledger"
 	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/store"
 )
 
 // check is one copy that `kedge verify` has yet to read.
@@ -26,7 +29,14 @@ type verification struct {
 
 func (c *Coordinator) newVerification(checkpoints []*pb.Checkpoint) *verification {
 	v := &verification{damaged: map[*pb.Finding]bool{}}
+	stored := c.cat.Stored
+	c.mendFiles(v, 0, func(ctx context.Context, st store.Store) ([]string, error) { return ledger.MendEntry(ctx, st, stored) })
 	for _, k := range checkpoints {
+		if dir, record := k.Dir, k.Record; k.Manifest {
+			c.mendFiles(v, record.Id, func(ctx context.Context, st store.Store) ([]string, error) {
+				return ledger.MendManifest(ctx, st, dir, record)
+			})
+		}
 		for position, b := range k.Record.Bundles {
 			for _, h := range c.holders(b) {
 				v.queue = append(v.queue, check{k, position, h.node})
@@ -43,6 +53,26 @@ func (c *Coordinator) newVerification(checkpoints []*pb.Checkpoint) *verificatio
 		v.bytes += k.checkpoint.Record.Bundles[k.position].Bytes
 	}
 	return v
+}
+
+// mendFiles checks files that the leader can write again from its catalog.
+func (c *Coordinator) mendFiles(v *verification, id uint64, mend func(context.Context, store.Store) ([]string, error)) {
+	var mended []string
+	v.running++
+	c.startJob(func(ctx context.Context, st store.Store) (err error) {
+		mended, err = mend(ctx, st)
+		return err
+	}, func(err error) {
+		v.running--
+		for _, key := range mended {
+			if id == 0 || c.cat.Find(id) != nil {
+				v.findings = append(v.findings, &pb.Finding{Id: id, Detail: key + " was missing or damaged", Mended: true})
+			}
+		}
+		if err != nil {
+			v.findings = append(v.findings, &pb.Finding{Id: id, Detail: "it could not be read: " + err.Error()})
+		}
+	})
 }
 
 // stepVerification reports whether v is over.

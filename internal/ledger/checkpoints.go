@@ -42,6 +42,11 @@ func WriteManifest(ctx context.Context, st store.Store, dir string, record *pb.R
 	return st.Put(ctx, key+twinSuffix, bytes.NewReader(data))
 }
 
+// MendManifest rewrites the copies of a manifest that are missing or damaged, and returns their keys.
+func MendManifest(ctx context.Context, st store.Store, dir string, record *pb.Record) ([]string, error) {
+	return mendTwins(ctx, st, manifestKey(dir, record.Id), record)
+}
+
 // ReadManifest returns the record of a durable checkpoint.
 func ReadManifest(ctx context.Context, st store.Store, entry *pb.DurableEntry) (*pb.Record, error) {
 	record := &pb.Record{}
@@ -54,6 +59,9 @@ func ReadManifest(ctx context.Context, st store.Store, entry *pb.DurableEntry) (
 // Sweep deletes old log entries, and the directories of drains up to number
 // lastDrain that are not in use. Later drains are not the caller's to judge.
 func Sweep(ctx context.Context, st store.Store, stored *pb.Ledger, lastDrain uint64, inUse map[string]bool) error {
+	if err := compact(ctx, st, stored); err != nil {
+		return err
+	}
 	names, err := st.List(ctx, checkpointsDir)
 	if err != nil {
 		return err
@@ -71,7 +79,7 @@ func Sweep(ctx context.Context, st store.Store, stored *pb.Ledger, lastDrain uin
 			return err
 		}
 	}
-	return compact(ctx, st, stored)
+	return nil
 }
 
 // remove deletes the files of dir that match, then its bundles, then dir.

@@ -84,6 +84,11 @@ func Append(ctx context.Context, st store.Store, entry *pb.Ledger) error {
 	return st.Put(ctx, key+twinSuffix, bytes.NewReader(data))
 }
 
+// MendEntry is MendManifest for an entry of the log that has been appended.
+func MendEntry(ctx context.Context, st store.Store, entry *pb.Ledger) ([]string, error) {
+	return mendTwins(ctx, st, logKey(entry.Number), entry)
+}
+
 // holds reports whether entry number exists, and fails if it is not of own's epoch.
 func holds(ctx context.Context, st store.Store, number uint64, own *pb.Ledger) (bool, error) {
 	entry, err := ReadEntry(ctx, st, number)

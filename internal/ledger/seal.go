@@ -73,3 +73,20 @@ func readTwins(ctx context.Context, st store.Store, key string, m proto.Message,
 	}
 	return fmt.Errorf("read %s: %w", key, result)
 }
+
+func mendTwins(ctx context.Context, st store.Store, key string, m proto.Message) (mended []string, err error) {
+	for _, k := range []string{key, key + twinSuffix} {
+		data, err := st.Get(ctx, k)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return mended, err
+		}
+		if found := m.ProtoReflect().New().Interface(); Unseal(data, found) == nil && proto.Equal(found, m) {
+			continue
+		}
+		if err := st.Put(ctx, k, bytes.NewReader(Seal(m))); err != nil {
+			return mended, err
+		}
+		mended = append(mended, k)
+	}
+	return mended, nil
+}
