@@ -20,7 +20,7 @@ It listens on loopback and needs a token, because other users share login nodes.
 The address that it prints includes the token. It follows the leader, and outlasts
 the job's allocations.`,
 		Example: `  kedge dashboard --store /scratch/job1
-  ssh -L 7410:127.0.0.1:7410 login1 kedge dashboard --store /scratch/job1 --listen 127.0.0.1:7410
+  ssh -t -L 7410:127.0.0.1:7410 login1 kedge dashboard --store /scratch/job1 --listen 127.0.0.1:7410
   kedge dashboard --listen 127.0.0.1:7410 --token-file ~/.kedge-token`,
 	}, dashboard.LookTimeout, func(ctx context.Context, c *console.Console, _ uint64) error {
 		return c.Dashboard(ctx, listen, tokenFile)

@@ -16,8 +16,8 @@ func init() {
 		Short: "Print the job's events, as JSON lines",
 		Long: `Print the job's recent events as JSON lines, or as text on a terminal.
 
-An event's epoch and serial name it for good, so --follow repeats and misses none
-when the leader changes. Where events may be missing there is one of kind "gap".`,
+An event's epoch and serial name it for good, so --follow neither repeats nor misses
+one when the leader changes. Where events may be missing there is one of kind "gap".`,
 		Example: `  kedge events --store /scratch/job1 | jq 'select(.kind == "skipped")'
   kedge events --follow >> events.jsonl
   kedge events --follow --after 3:1207 >> events.jsonl`,

@@ -59,6 +59,25 @@ func main() {
 
 // execute runs the command line. An error from before a command starts is the user's to correct.
 func execute(ctx context.Context) error {
+	group()
+	started := false
+	walk(root, func(cmd *cobra.Command) {
+		if run := cmd.RunE; run != nil {
+			cmd.RunE = func(cmd *cobra.Command, args []string) error { started = true; return run(cmd, args) }
+		} else if !cmd.Runnable() && cmd.HasParent() && cmd.HasSubCommands() {
+			// Otherwise a mistyped subcommand prints the help and succeeds.
+			cmd.Args, cmd.RunE = cobra.NoArgs, func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
+			cmd.Example = examples(cmd)
+		}
+	})
+	cmd, err := root.ExecuteContextC(ctx)
+	if err != nil && !started && fault.CodeOf(err) == fault.System {
+		return fault.New(fault.Invalid, "%s\nSee `%s --help`.", strings.TrimSpace(err.Error()), cmd.CommandPath())
+	}
+	return err
+}
+
+func group() {
 	for _, g := range groups {
 		root.AddGroup(&cobra.Group{ID: g.title, Title: g.title})
 		for _, cmd := range root.Commands() {
@@ -67,20 +86,18 @@ func execute(ctx context.Context) error {
 			}
 		}
 	}
-	started := false
-	walk(root, func(cmd *cobra.Command) {
-		if run := cmd.RunE; run != nil {
-			cmd.RunE = func(cmd *cobra.Command, args []string) error { started = true; return run(cmd, args) }
-		} else if !cmd.Runnable() && cmd.HasParent() && cmd.HasSubCommands() {
-			// Otherwise a mistyped subcommand prints the help and succeeds.
-			cmd.Args, cmd.RunE = cobra.NoArgs, func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
-		}
-	})
-	cmd, err := root.ExecuteContextC(ctx)
-	if err != nil && !started && fault.CodeOf(err) == fault.System {
-		return fault.New(fault.Invalid, "%s\nSee `%s --help`.", strings.TrimSpace(err.Error()), cmd.CommandPath())
+}
+
+// examples returns a command's examples, or else those of the commands under it.
+func examples(cmd *cobra.Command) string {
+	if cmd.Example != "" {
+		return cmd.Example
 	}
-	return err
+	var all []string
+	for _, child := range cmd.Commands() {
+		all = append(all, examples(child))
+	}
+	return strings.Join(all, "\n")
 }
 
 // walk visits the commands under cmd, and cmd itself.

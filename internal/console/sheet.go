@@ -17,23 +17,26 @@ func (w *sheet) section(label string) *sheet {
 	return w
 }
 
-// add writes a sentence on at most lines lines.
+// add writes a sentence on at most lines lines. What does not fit is cut from the
+// middle of the last, because a message ends with its cause or its fix.
 func (w *sheet) add(lines int, format string, args ...any) {
 	room := screenWidth - w.indent
 	rest := []rune(Printable(fmt.Sprintf(format, args...)))
-	for ; len(rest) > 0 && lines > 0; lines-- {
+	for ; len(rest) > 0; lines-- {
 		text, cut := string(rest), len(rest)
-		if cut > room {
-			cut = room - 3
-			for at := cut; at > room/2; at-- {
+		switch {
+		case cut <= room:
+		case lines == 1:
+			text = string(rest[:room/2]) + " ... " + string(rest[cut-room/2+len(" ... "):])
+		default:
+			cut = room
+			for at := room; at > 0; at-- {
 				if rest[at] == ' ' {
 					cut = at
 					break
 				}
 			}
-			if text = string(rest[:cut]); lines == 1 {
-				text += "..."
-			}
+			text = string(rest[:cut])
 		}
 		fmt.Fprintf(w, "%-*s%s\n", w.indent, w.label, strings.TrimSpace(text))
 		w.label, rest = "", rest[cut:]

@@ -71,13 +71,17 @@ func (c *Console) printStatus(s *pb.Status, nodes bool, before string) error {
 		return c.print(object, "")
 	}
 	if nodes {
-		return c.print(nil, before+nodeTable(s))
+		return c.print(nil, before+nodeTable(s, summary))
 	}
 	return c.print(nil, before+screen(s, summary))
 }
 
-func nodeTable(s *pb.Status) string {
-	rows := [][]string{{"NODE", "DOMAIN", "STATE", "RANKS", "PARTNERS", "MEMORY", "DISK", "LATE", "MODES"}}
+func nodeTable(s *pb.Status, summary *health.Summary) string {
+	blame := map[string]string{}
+	for _, suspect := range summary.Suspects {
+		blame[suspect.Name] = suspect.Why
+	}
+	rows := [][]string{{"NODE", "DOMAIN", "STATE", "RANKS", "PARTNERS", "MEMORY", "DISK", "BLAME", "MODES"}}
 	for _, nodes := range health.ByDomain(s.Nodes) {
 		for _, n := range nodes {
 			state, memory, disk := "up", usedOf(n.Usage.GetMemoryUsed(), n.Usage.GetMemoryCap()), usedOf(n.Usage.GetDiskUsed(), n.Usage.GetDiskCap())
@@ -95,7 +99,7 @@ func nodeTable(s *pb.Status) string {
 			}
 			rows = append(rows, []string{
 				n.Hello.GetName(), n.Hello.GetDomain(), state, ranks.String(n.Ranks), strings.Join(n.Partners, ","),
-				memory, disk, fmt.Sprint(n.Late), strings.Join(modes, "; "),
+				memory, disk, blame[n.Hello.GetName()], strings.Join(modes, "; "),
 			})
 		}
 	}

@@ -30,7 +30,7 @@ type Checkpoint struct {
 
 	dir     string
 	bundles []*pb.Bundle
-	flaw    error // why its manifest cannot be used
+	flaw    string // why its manifest cannot be used, if it cannot
 }
 
 // List returns the durable checkpoints, oldest first.
@@ -50,13 +50,16 @@ func List(ctx context.Context, st store.Store) ([]*Checkpoint, error) {
 		if err != nil && !isDamage(err) {
 			return nil, err
 		}
-		k := &Checkpoint{dir: d.Dir, bundles: r.GetBundles(), flaw: err, Info: &pb.CheckpointInfo{
+		k := &Checkpoint{dir: d.Dir, bundles: r.GetBundles(), Info: &pb.CheckpointInfo{
 			Id: d.Id, Step: r.GetStep(), State: "durable", Pinned: slices.Contains(entry.Pins, d.Id), PassedOver: d.PassedOver,
 			Parent: r.GetParent(), Job: r.GetJob(), Size: r.GetSize(), StoredBytes: d.StoredBytes,
 			TakenUnixMs: r.GetTakenUnixMs(), Bundles: uint32(len(r.GetBundles())),
 		}}
 		for _, b := range k.bundles {
 			k.Info.Bytes += b.Bytes
+		}
+		if err != nil {
+			k.flaw = err.Error()
 		}
 		if d.Lost || err != nil {
 			k.Info.State = "lost"
@@ -73,8 +76,8 @@ func isDamage(err error) bool {
 // Verify reads every chunk of k, and returns a finding for each damaged file. It
 // calls read, from several goroutines, with the size of each good chunk.
 func (k *Checkpoint) Verify(ctx context.Context, st store.Store, read func(bytes int64)) ([]*pb.Finding, error) {
-	if k.flaw != nil {
-		return []*pb.Finding{{Id: k.Info.Id, Detail: k.flaw.Error()}}, nil
+	if k.flaw != "" {
+		return []*pb.Finding{{Id: k.Info.Id, Detail: k.flaw}}, nil
 	}
 	findings := make([]*pb.Finding, len(k.bundles))
 	group, ctx := errgroup.WithContext(ctx)

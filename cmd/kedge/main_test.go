@@ -1,0 +1,51 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/spf13/cobra"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/internal/fault"
+)
+
+func read(t *testing.T, path string) string {
+	text, err := os.ReadFile("../../" + path)
+	require.NoError(t, err)
+	return string(text)
+}
+
+func TestEveryCommandHasAnExample(t *testing.T) {
+	walk(root, func(cmd *cobra.Command) {
+		if cmd.Hidden || cmd.IsAdditionalHelpTopicCommand() {
+			return
+		}
+		assert.NotEmpty(t, cmd.Short, cmd.CommandPath())
+		assert.Contains(t, examples(cmd), cmd.CommandPath(), "give %s an Example", cmd.CommandPath())
+	})
+}
+
+func TestExitStatusesAreDistinctAndDocumented(t *testing.T) {
+	manual, seen := read(t, "docs/operate.md"), map[int]bool{}
+	for _, e := range exits {
+		require.False(t, seen[e.status])
+		seen[e.status] = true
+		require.Contains(t, strings.ToLower(manual), strings.ToLower(fmt.Sprintf("| %d | %s |", e.status, e.meaning)))
+	}
+	for code := fault.Invalid; code > fault.System; code-- {
+		require.Equal(t, int(1-code), exitStatus(fmt.Errorf("wrapped: %w", fault.New(code, "x")), false))
+	}
+	require.Equal(t, 1, exitStatus(errors.New("x"), false))
+	require.Equal(t, 130, exitStatus(context.Canceled, true))
+	require.Equal(t, 7, exitStatus(fault.New(fault.Lost, "x"), true))
+}
+
+func TestTheReleaseIsTheMakefiles(t *testing.T) {
+	require.Contains(t, read(t, "Makefile"), "VERSION := "+release+"\n")
+}

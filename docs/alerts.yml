@@ -1,0 +1,53 @@
+# Example Prometheus alerts for the metrics of `kedge dashboard`. docs/operate.md says what to do about each.
+groups:
+  - name: kedge
+    rules:
+      - alert: KedgeNoLeader
+        # Between allocations there is none either, so this fires only after a run was seen.
+        expr: kedge_up == 0 and last_over_time(kedge_running[1h]) == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "No leader answers, so nothing is being saved."}
+      - alert: KedgeCritical
+        expr: kedge_health{level="critical"} == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Nothing can be saved, or nothing restored. Run `kedge status`."}
+      - alert: KedgeWorkAtRisk
+        expr: kedge_work_at_risk_seconds{loss="domain"} > ignoring(loss) (3 * kedge_interval_seconds)
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "One dead rack would cost {{ $value | humanizeDuration }} of work."}
+      - alert: KedgeSkipping
+        expr: kedge_skips_in_a_row >= 2
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} checkpoints in a row were skipped. `kedge status` says why."}
+      - alert: KedgeStoreDown
+        expr: kedge_store_up == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The store fails, so nothing becomes durable."}
+      - alert: KedgeDurableIsOld
+        # Set this to about three drains.
+        expr: kedge_work_at_risk_seconds{loss="all"} > 7200
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The store is {{ $value | humanizeDuration }} of work behind."}
+      - alert: KedgeCheckpointLost
+        expr: kedge_lost_checkpoints > 0
+        labels: {severity: warning}
+        annotations: {summary: "A checkpoint is lost. Run `kedge verify`."}
+      - alert: KedgeStraggler
+        expr: kedge_node_late >= 3
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} held up {{ $value }} checkpoints in a row."}
+      - alert: KedgeDiskFull
+        expr: kedge_tier_fullest_ratio{tier="disk"} > 0.95
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "A node's disk is near its cap. `kedge status` names it."}
+      - alert: KedgePausesCostTooMuch
+        expr: rate(kedge_pause_seconds_total[1h]) > 0.02
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "Pauses take {{ $value | humanizePercentage }} of the runtime."}
