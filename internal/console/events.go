@@ -14,7 +14,8 @@ import (
 	"halyard.example/kedge/internal/rpc"
 )
 
-const followEvery = time.Second
+// Each look costs the leader a status of every node, so a large cluster is asked less often.
+const followEvery, followPerNode = time.Second, time.Millisecond
 
 // cursor is the last event printed. Events are in the commit log, so every
 // leader of an epoch gives an event the same serial.
@@ -85,7 +86,7 @@ func (c *Console) Events(ctx context.Context, after string, follow bool) error {
 		if told = err != nil; !follow {
 			return err
 		}
-		if !rpc.Sleep(ctx, followEvery) {
+		if !rpc.Sleep(ctx, followEvery+time.Duration(len(s.GetNodes()))*followPerNode) {
 			return nil
 		}
 	}

@@ -71,8 +71,8 @@ func yama(scope string) Finding {
 	if scope == "" || scope == "0" {
 		return ok(check, "the agent may read its user's ranks")
 	}
-	return warn(check, fmt.Sprintf("ptrace_scope is %s: the agent cannot help to copy, so snapshots take the ranks' own cores", scope),
-		"as root: sysctl kernel.yama.ptrace_scope=0 (from 3, that needs a reboot)")
+	return warn(check, fmt.Sprintf("ptrace_scope is %s: unless the MPI library lets the agent in, each rank copies in a thread of its own; pauses are the same, but the next steps may be slower", scope),
+		"leave each rank a spare hardware thread, or as root: sysctl kernel.yama.ptrace_scope=0 (from 3, that needs a reboot)")
 }
 
 func (c Config) memory() Finding {

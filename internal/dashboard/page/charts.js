@@ -77,8 +77,9 @@ export function timeline(into, rows, view) {
 // bars plots a time in milliseconds for each event.
 export function bars(into, events, value, tone) {
   if (!events.length) return nothing(into);
-  const width = into.clientWidth, left = 52, top = 8, bottom = 104;
-  const highest = Math.max(...events.map(value), 0.001), unit = 10 ** Math.floor(Math.log10(highest));
+  const width = into.clientWidth, left = 58, top = 8, bottom = 104;
+  const highest = Math.max(...events.map(value), 0.001), base = highest < 1e5 ? 1 : 6e4;
+  const unit = base * 10 ** Math.floor(Math.log10(highest / base));
   const limit = unit * [1, 2, 3, 4, 6, 8, 10, 20].find((m) => m * unit >= highest);
   const y = (v) => bottom - (v / limit) * (bottom - top), pitch = (width - left) / events.length, thick = Math.min(28, pitch * 0.72);
   const grid = [0, limit / 2, limit].flatMap((v) => [svg("line", { x1: left, x2: width, y1: y(v), y2: y(v) }), label(left - 6, y(v) + 4, "end", v ? span(v) : "0")]);

@@ -1,7 +1,7 @@
 import { attempts, bars, timeline } from "./charts.js";
 import { byId, clock, html, size, span } from "./dom.js";
 
-const REFRESH_MS = 2000, MOST_SUSPECTS = 6, MOST_EVENTS = 8, SMALL_MAP = 24, LARGE_MAP = 256;
+const REFRESH_MS = 2000, MOST_SUSPECTS = 5, MOST_EVENTS = 8, SMALL_MAP = 24, LARGE_MAP = 256;
 const TONES = {
   "node-down": "fault", lost: "fault", damage: "fault", "restore-failed": "fault", skipped: "skipped",
   restore: "restore", rollback: "restore", reset: "restore", halt: "restore", "node-up": "saved", run: "durable", epoch: "durable",
