@@ -48,11 +48,11 @@ type Agent struct {
 	peers  *transfer.Client
 
 	receiving, serving                    *reserve
-	urgent                                priority // of writes to the disk
+	diskTurns                             turns
 	hashing                               lane
 	staging, streaming, draining, working *semaphore.Weighted
 	coding                                chan struct{} // a token for each call to a codec, which needs some megabytes
-	storeRead, storeWritten               atomic.Int64
+	storeRead, storeWritten, diskWritten  atomic.Int64
 	background                            sync.WaitGroup // goroutines that touch the disk
 
 	changed chan struct{} // for the cluster

@@ -21,6 +21,7 @@ type purpose int
 const (
 	own     purpose = iota // this node's ranks fill the buffers
 	guest                  // another node's bundle, in memory too if there is room
+	repair                 // the same, for a checkpoint that is saved
 	mending                // a new file for a bundle that is held already
 )
 
@@ -126,7 +127,7 @@ func (in *intake) admit(rank uint32, bytes int64) (*part, error) {
 		if p.buffer, err = pool.Take(rank, bytes); err != nil {
 			return nil, explainFull(err, "memory", bytes, pool.Usage)
 		}
-	case in.purpose == guest:
+	case in.purpose != mending:
 		p.buffer, _ = pool.TakeSpare(rank, bytes)
 	}
 	if in.file != nil {
@@ -157,28 +158,32 @@ func (in *intake) accept(c transfer.Chunk, data []byte, done func()) {
 		return
 	}
 	in.busy.Add(1)
-	ended := in.urge()
+	u := in.urgency(p.buffer != nil)
+	end := in.a.diskTurns.begin(u)
 	in.writes.add(func() {
 		defer in.busy.Done()
-		defer ended()
+		defer end()
 		defer done()
-		if in.purpose == guest && p.buffer != nil {
-			in.a.urgent.yield(in.ctx)
-		}
+		in.a.diskTurns.wait(in.ctx, u)
 		if in.writable() == nil {
 			_ = in.noteDisk(in.file.Write(c.Ref, data))
+			in.a.diskWritten.Add(int64(len(data)))
 			in.written.Add(int64(len(data)))
 		}
 	})
 }
 
-// urge puts a write of this node's own bundle before those of copies that are
-// whole in memory. One synced copy saves a checkpoint, so this halves the time to saved.
-func (in *intake) urge() (ended func()) {
-	if in.purpose != own {
-		return func() {}
+func (in *intake) urgency(inMemory bool) urgency {
+	switch {
+	case in.purpose == own:
+		return ownCopy
+	case inMemory:
+		return spareCopy
+	case in.purpose == guest:
+		return streamed
 	}
-	return in.a.urgent.begin()
+	// A repair holds chunks of the reserve, which a streamed replica needs too.
+	return unranked
 }
 
 // writable waits for the disk to be mounted, and fails if there is no use in writing.
@@ -362,10 +367,10 @@ func (in *intake) run() {
 	in.mu.Lock()
 	in.closed = true
 	in.mu.Unlock()
-	ended := in.urge()
+	end := in.a.diskTurns.begin(in.urgency(true))
 	in.busy.Wait()
 	in.syncErr = in.commit()
-	ended()
+	end()
 	close(in.settled)
 	in.a.wake.fire()
 	if h := in.a.held(in.id); h != nil && h.intake == in {

@@ -44,10 +44,10 @@ type replication struct {
 	failures map[string]failure // by partner
 	hopeful  time.Time          // when the attempt last looked as if it could be saved
 
-	steered     time.Time
-	written     int64         // by the disk here, as of steered
-	diskBusy    time.Duration // with chunks to write
-	diskWaiting time.Duration // since it last wrote one
+	steered            time.Time
+	diskStart, diskNow int64         // the node's count of bytes written, at the start and as of steered
+	diskBusy           time.Duration // with chunks to write
+	diskWaiting        time.Duration // since it last wrote one
 }
 
 type failure struct {
@@ -72,6 +72,7 @@ type push struct {
 func (rp *replication) run() {
 	a := rp.a
 	rp.failures, rp.steered, rp.hopeful = map[string]failure{}, time.Now(), time.Now()
+	rp.diskStart = a.diskWritten.Load()
 	a.mu.Lock()
 	for a.ctx.Err() == nil {
 		changed := a.wake.wait()
@@ -101,8 +102,8 @@ func (rp *replication) run() {
 	}
 }
 
-// ownCopy returns whether this node's disk has synced the bundle, and whether it never will.
-func (rp *replication) ownCopy() (synced, never bool) {
+// ownDisk returns whether this node's disk has synced the bundle, and whether it never will.
+func (rp *replication) ownDisk() (synced, never bool) {
 	in := rp.draft.intake
 	select {
 	case <-in.settled:
@@ -115,7 +116,7 @@ func (rp *replication) ownCopy() (synced, never bool) {
 // steer starts the pushes that are needed now. It returns false when none ever will be.
 func (rp *replication) steer() bool {
 	a, at, id := rp.a, rp.draft.attempt, rp.draft.intake.id
-	synced, never := rp.ownCopy()
+	synced, never := rp.ownDisk()
 	broken := never && a.disk != nil
 	saved := at.outcome != nil
 	if at.skip != nil || saved && (synced || a.disk == nil || a.holdings[id] == nil) {
@@ -184,11 +185,11 @@ func (rp *replication) measure(diskDone bool) {
 	// A longer gap means that this process was frozen, which is no partner's fault.
 	elapsed := min(now.Sub(rp.steered), 2*retryDelay)
 	rp.steered = now
-	ready, written := d.bytes.Load(), d.intake.written.Load()
-	if written > rp.written {
-		rp.written, rp.diskWaiting = written, 0
-	}
-	if !diskDone && (written < ready || d.bundle != nil) {
+	ready := d.bytes.Load()
+	if !diskDone && (d.intake.written.Load() < ready || d.bundle != nil) {
+		if written := rp.a.diskWritten.Load(); written > rp.diskNow {
+			rp.diskNow, rp.diskWaiting = written, 0
+		}
 		rp.diskBusy += elapsed
 		rp.diskWaiting += elapsed
 	}
@@ -208,7 +209,7 @@ func (rp *replication) measure(diskDone bool) {
 	}
 	// Another partner would take the usual time, and being faster than the disk here gains nothing.
 	pace := rp.a.pushPace
-	if written > 0 {
+	if written := rp.diskNow - rp.diskStart; written > 0 {
 		pace = max(pace, rp.diskBusy.Seconds()/float64(written))
 	}
 	afresh := total * cmp.Or(pace, assumedPace)

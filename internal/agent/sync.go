@@ -88,30 +88,44 @@ func (l *lane) next() func() {
 	return job
 }
 
-// priority lets work that can wait give way to work that cannot.
-type priority struct {
+// urgency orders the writes to a disk. One synced copy saves a checkpoint, so
+// half of the writes can wait until it is saved.
+type urgency int
+
+const (
+	// streamed chunks are not a copy at all until they are synced, and then the owner's need not be.
+	streamed urgency = iota
+	ownCopy
+	spareCopy // a replica that is whole in memory
+	unranked  // neither waits nor is waited for
+)
+
+// turns lets work give way to more urgent work.
+type turns struct {
 	mu      sync.Mutex
-	pending int
-	idle    signal
+	pending [unranked + 1]int
+	ended   signal
 }
 
-func (p *priority) begin() (ended func()) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.pending++
+func (t *turns) begin(u urgency) (end func()) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.pending[u]++
 	return func() {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		if p.pending--; p.pending == 0 {
-			p.idle.fire()
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if t.pending[u]--; t.pending[u] == 0 {
+			t.ended.fire()
 		}
 	}
 }
 
-func (p *priority) yield(ctx context.Context) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	_ = p.idle.await(ctx, &p.mu, func() bool { return p.pending == 0 })
+func (t *turns) wait(ctx context.Context, u urgency) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	_ = t.ended.await(ctx, &t.mu, func() bool {
+		return u == unranked || !slices.ContainsFunc(t.pending[:u], func(n int) bool { return n > 0 })
+	})
 }
 
 // reserve is a few chunk-sized buffers outside the pool. It hands out the last

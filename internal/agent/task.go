@@ -151,7 +151,7 @@ func (t *task) fetch(ctx context.Context) error {
 	if err := r.readIndex(ctx); err != nil {
 		return err
 	}
-	x, why := r.index, guest
+	x, why := r.index, repair
 	if h := a.held(x.ID); h != nil {
 		if good, err := t.mend(ctx, h); good || err != nil {
 			return err
