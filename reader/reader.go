@@ -88,7 +88,7 @@ func open(ctx context.Context, st store.Store, id uint64) (*Checkpoint, error) {
 	c := &Checkpoint{ID: record.Id, Step: record.Step, Job: record.Job, Ranks: int(record.Size),
 		Taken: time.UnixMilli(record.TakenUnixMs), store: st, bundles: make([]part, len(record.Bundles))}
 	for i, b := range record.Bundles {
-		c.bundles[i].key, c.bundles[i].root = ledger.BundleKey(entry.Dir, b.Id), b.Root
+		c.bundles[i].key, c.bundles[i].root = ledger.BundleKey(entry.Dir, i, b.Id), b.Root
 	}
 	c.owners, err = ranks.Owners(record.Bundles, record.Size)
 	return c, err

@@ -181,7 +181,7 @@ func (c *Coordinator) source(k *pb.Checkpoint, position int) *pb.Source {
 		source.Holders = append(source.Holders, p)
 	}
 	if inStore(k, position) {
-		source.StoreKey = ledger.BundleKey(k.Dir, b.Id)
+		source.StoreKey = ledger.BundleKey(k.Dir, position, b.Id)
 	}
 	return source
 }

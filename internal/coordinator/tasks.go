@@ -164,7 +164,7 @@ func (c *Coordinator) rested(n *node, kind pb.Task_Kind, most int) bool {
 func (c *Coordinator) taskOrder(t *task) *pb.Task {
 	order := &pb.Task{Id: t.id, Kind: t.kind, Source: c.source(t.checkpoint, t.position), Ranks: t.ranks}
 	if t.usesSlot() {
-		order.StoreKey = ledger.BundleKey(t.checkpoint.Dir, t.bundle().Id)
+		order.StoreKey = ledger.BundleKey(t.checkpoint.Dir, t.position, t.bundle().Id)
 	}
 	if t.kind == pb.Task_DRAIN {
 		order.BytesPerS = c.rateCap

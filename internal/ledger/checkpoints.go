@@ -26,9 +26,9 @@ var (
 // a directory that has fallen out of use stays out of use.
 func Dir(id, drain uint64) string { return fmt.Sprintf("%s/%d-%d", checkpointsDir, id, drain) }
 
-// BundleKey names a bundle's file. Bundles are spread over 64 directories.
-func BundleKey(dir string, bundle uint64) string {
-	return fmt.Sprintf("%s/%02x/%016x.bundle", dir, bundle%64, bundle)
+// BundleKey names the file of the bundle at a position in its record. Bundles go round 64 directories.
+func BundleKey(dir string, position int, bundle uint64) string {
+	return fmt.Sprintf("%s/%02x/%016x.bundle", dir, position%64, bundle)
 }
 
 func manifestKey(dir string, id uint64) string { return fmt.Sprintf("%s/manifest-%d", dir, id) }

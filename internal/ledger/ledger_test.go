@@ -61,8 +61,8 @@ func TestOneDamagedFileIsSurvivedAndTwoAreNotHidden(t *testing.T) {
 func TestSweepLeavesLaterDrainsAndOthersFiles(t *testing.T) {
 	st, dir := openStore(t)
 	used, dead, later := Dir(1, 1), Dir(2, 2), Dir(3, 9)
-	stay := []string{BundleKey(used, 7), BundleKey(later, 7), dead + "/notes.txt", dead + "/07/mine.bundle", checkpointsDir + "/results/07/0000000000000007.bundle"}
-	for _, key := range append(stay, BundleKey(dead, 7), BundleKey(dead, 8)) {
+	stay := []string{BundleKey(used, 7, 7), BundleKey(later, 7, 7), dead + "/notes.txt", dead + "/07/mine.bundle", checkpointsDir + "/results/07/0000000000000007.bundle"}
+	for _, key := range append(stay, BundleKey(dead, 7, 7), BundleKey(dead, 8, 8)) {
 		require.NoError(t, st.Put(t.Context(), key, strings.NewReader("x")))
 	}
 	require.NoError(t, WriteManifest(t.Context(), st, dead, &pb.Record{Id: 2}))

@@ -205,6 +205,16 @@ func (w *world) survey() {
 	}
 }
 
+// keyOf finds a bundle's file without its manifest, which may be the damaged thing.
+func (w *world) keyOf(dir string, bundle uint64) string {
+	for position := range w.size {
+		if key := ledger.BundleKey(dir, position, bundle); w.files[key] != nil {
+			return key
+		}
+	}
+	return ""
+}
+
 func (w *world) heldGood(bundle uint64) bool {
 	return slices.ContainsFunc(w.nodes, func(n *node) bool { c, has := n.copies[bundle]; return has && !c.corrupt && c.synced })
 }
@@ -217,7 +227,7 @@ func (w *world) excuse() {
 		recorded := entry >= 0 || slices.ContainsFunc(w.nodes, func(n *node) bool { return n.records[f.id] != nil })
 		f.excused = f.excused || !recorded && f.logged
 		for _, b := range f.call.bundles {
-			f.excused = f.excused || !w.heldGood(b) && (entry < 0 || !w.goodInStore(ledger.BundleKey(stored.Durable[entry].Dir, b)))
+			f.excused = f.excused || !w.heldGood(b) && (entry < 0 || !w.goodInStore(w.keyOf(stored.Durable[entry].Dir, b)))
 		}
 	}
 }
@@ -279,8 +289,8 @@ func (w *world) checkStore() {
 			w.violate("the store log lists %d without its manifest: %v", d.Id, err)
 			continue
 		}
-		for _, b := range record.Bundles {
-			if w.files[ledger.BundleKey(d.Dir, b.Id)] == nil {
+		for position, b := range record.Bundles {
+			if w.files[ledger.BundleKey(d.Dir, position, b.Id)] == nil {
 				w.violate("the store log lists %d without all its bundles", d.Id)
 			}
 		}
