@@ -114,11 +114,9 @@ func (t *team) step(op string, required bool) (round, error) {
 	return t.ask(request{Op: op, Generation: t.generation, Passes: t.passes, Required: required})
 }
 
-// open connects the ranks, and finds the work that makes a step last Step.
+// open finds the work that makes a step last Step, and then connects the ranks:
+// from then on the agents are busy with their buffers.
 func (t *team) open() error {
-	if _, err := t.ask(request{Op: opOpen}); err != nil {
-		return err
-	}
 	for range 2 {
 		step, err := t.step(opStep, false)
 		if err != nil {
@@ -126,7 +124,8 @@ func (t *team) open() error {
 		}
 		t.passes = max(1, int(math.Round(float64(t.passes)*t.Step.Seconds()/step.took())))
 	}
-	return nil
+	_, err := t.ask(request{Op: opOpen})
+	return err
 }
 
 // saved names a checkpoint, and the generation of data in it.
