@@ -3,6 +3,7 @@ package chaos
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -239,14 +240,12 @@ func (r *runner) soak() {
 		possible = append(possible, slices.Repeat([]kind{kindNamed(name)}, 6)...)
 	}
 	r.warmUp()
-	for episodes := 1; r.failures < r.Failures; episodes++ {
+	r.watch(time.Second, r.meddler)
+	for r.failures < r.Failures {
 		if r.rand.IntN(3) > 0 {
 			r.episode(pick(r, possible), pick(r, phases))
 		} else {
 			r.pileUp(possible)
-		}
-		if episodes%4 == 0 {
-			r.movePin()
 		}
 	}
 	r.conclude()
@@ -279,13 +278,30 @@ func (r *runner) unpinAll() {
 	}
 }
 
-// movePin pins the newest checkpoint in place of any other.
-func (r *runner) movePin() {
-	r.unpinAll()
-	ctx, cancel := context.WithTimeout(r.ctx, patience)
-	defer cancel()
-	// It may be collected first, and then the pin is refused.
-	_ = r.do(ctx, history.Pin, &pb.Command{Verb: pb.Command_PIN, Id: r.saving().saved.ID})
+// meddler returns an operator who pins, unpins, drains and verifies, whatever state the cluster is in.
+func (r *runner) meddler(ctx context.Context) func() {
+	choose := rand.New(rand.NewPCG(r.Seed, 0))
+	return func() {
+		ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+		defer cancel()
+		answer, _ := r.cluster.Do(ctx, &pb.Command{Verb: pb.Command_LIST})
+		list := answer.GetCheckpoints()
+		if len(list) == 0 {
+			return
+		}
+		// Any of these may fail, and the record says which did.
+		pinned := slices.IndexFunc(list, func(k *pb.CheckpointInfo) bool { return k.Pinned })
+		switch id, turn := list[choose.IntN(len(list))].Id, choose.IntN(8); {
+		case pinned < 0:
+			_ = r.do(ctx, history.Pin, &pb.Command{Verb: pb.Command_PIN, Id: id})
+		case turn == 0:
+			_ = r.do(ctx, history.Unpin, &pb.Command{Verb: pb.Command_UNPIN, Id: list[pinned].Id})
+		case turn == 1:
+			_, _ = r.cluster.Do(ctx, &pb.Command{Verb: pb.Command_VERIFY, Id: id})
+		case turn == 2:
+			_, _ = r.cluster.Do(ctx, &pb.Command{Verb: pb.Command_DRAIN})
+		}
+	}
 }
 
 // warmUp starts the job and lets it make a checkpoint durable, so that there is always one to fall back on.

@@ -46,6 +46,9 @@ type runner struct {
 	inner    map[string][]string // file systems within a disk's
 	failures int
 
+	watching context.Context // ends with the script
+	watchers sync.WaitGroup
+
 	mu      sync.RWMutex // the script holds it to change these, and to take a disk away
 	cluster *local.Cluster
 	dead    map[int]bool // agents that the script has killed
@@ -77,7 +80,7 @@ func (r *runner) play(ctx context.Context) (err error) {
 		return err
 	}
 	watching, stopWatching := context.WithCancel(ctx)
-	var watchers sync.WaitGroup
+	r.watching = watching
 	defer func() {
 		stopped := recover()
 		if stop, ok := stopped.(stopScript); ok {
@@ -86,7 +89,7 @@ func (r *runner) play(ctx context.Context) (err error) {
 			panic(stopped)
 		}
 		stopWatching()
-		watchers.Wait()
+		r.watchers.Wait()
 		err = errors.Join(err, r.finish(err != nil), r.record.Close())
 	}()
 
@@ -102,8 +105,8 @@ func (r *runner) play(ctx context.Context) (err error) {
 	}
 	r.up()
 	r.plant()
-	watchers.Go(func() { every(watching, 500*time.Millisecond, r.sample) })
-	watchers.Go(func() { every(watching, 150*time.Millisecond, r.lister(watching)) })
+	r.watch(500*time.Millisecond, func(context.Context) func() { return r.sample })
+	r.watch(150*time.Millisecond, r.lister)
 	r.script(r)
 	r.findPlanted("")
 	return nil
@@ -292,8 +295,12 @@ func (r *runner) except(nodes []int) []int {
 	return slices.DeleteFunc(slices.Clone(r.nodes), func(node int) bool { return slices.Contains(nodes, node) })
 }
 
-func every(ctx context.Context, period time.Duration, work func()) {
-	for tick := time.Tick(period); ctx.Err() == nil; <-tick {
-		work()
-	}
+// watch repeats some work beside the script, until that ends.
+func (r *runner) watch(period time.Duration, newWork func(context.Context) func()) {
+	work := newWork(r.watching)
+	r.watchers.Go(func() {
+		for tick := time.Tick(period); r.watching.Err() == nil; <-tick {
+			work()
+		}
+	})
 }

@@ -287,6 +287,9 @@ func (r *runner) damageLog() {
 				})))
 			})
 			r.whole(id, func() { r.steps(0) })
+			// Verify mended the other twins last time, so the older checkpoint is whole too.
+			list := r.awaitStatus("a list", func(s *pb.Status) string { return s.Waiting }).Checkpoints
+			r.expect(!slices.ContainsFunc(list, func(k *pb.CheckpointInfo) bool { return k.State == "lost" }), "nothing lost", list)
 			r.command(history.Verify, pb.Command_VERIFY, 0)
 		}
 	}

@@ -199,6 +199,9 @@ func (c *checker) gatherCommits() {
 	}
 	for _, e := range c.events[List] {
 		for _, entry := range e.Entries {
+			if k := c.commits[entry.ID]; k != nil && entry.State == "lost" && entry.Step == 0 {
+				entry.Step = k.step // the step was lost with the manifest
+			}
 			c.mention(entry.ID, entry.Step, e.Return, entry.State == "durable")
 		}
 	}
