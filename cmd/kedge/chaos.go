@@ -25,7 +25,7 @@ func chaosRun() []*cobra.Command {
 		Use:   "run [SCENARIO...]",
 		Short: "Play fault scenarios on local clusters",
 		Long: `Play fault scenarios, each on a local cluster in namespaces of its own, and check
-their histories. With no name, play all but soak and steady.
+their histories. With no name, play all but the soaks and steady.
 
 Scenarios: ` + strings.Join(chaos.Names(), ", ") + ".",
 		Example: `  kedge chaos run tour

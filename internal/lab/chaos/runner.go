@@ -73,7 +73,7 @@ func (r *runner) play(ctx context.Context) (err error) {
 		r.racks = append(r.racks, slices.Clone(r.nodes[first:]))
 	}
 	r.ctx, r.unusable, r.dead, r.planted = ctx, map[int]bool{}, map[int]bool{}, map[string]bool{}
-	if err := furnish(len(r.nodes)); err != nil {
+	if err := furnish(len(r.nodes), r.linkRate); err != nil {
 		return err
 	}
 	if r.record, err = history.Append(historyPath(r.Dir)); err != nil {

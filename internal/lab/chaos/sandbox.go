@@ -56,7 +56,7 @@ func sandboxed(ctx context.Context, args ...string) (*exec.Cmd, error) {
 }
 
 // furnish makes a new sandbox's mounts and network.
-func furnish(nodes int) error {
+func furnish(nodes int, linkRate string) error {
 	if os.Getpid() != 1 {
 		return errors.New("this is not a sandbox; use kedge chaos run")
 	}
@@ -90,6 +90,9 @@ func furnish(nodes int) error {
 	for node := 0; node < nodes && err == nil; node++ {
 		err = ip(inNode(node), "link set lo up", "link set eth0 up", "address add "+nodeIP(node)+" dev eth0",
 			"route add default via "+gatewayIP+" dev eth0 onlink")
+		if linkRate != "" && err == nil {
+			err = tool("", "tc", "qdisc", "add", "dev", local.NodeName(node), "root", "tbf", "rate", linkRate, "burst", "256k", "latency", "100ms")
+		}
 	}
 	return err
 }

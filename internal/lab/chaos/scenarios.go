@@ -32,6 +32,7 @@ type scenario struct {
 	bytes           int64 // the mean size of a shard
 	pace            time.Duration
 	longOutage      time.Duration
+	linkRate        string // into each node, as tc spells it; by default no limit
 }
 
 func (s scenario) withDefaults() scenario {
@@ -89,6 +90,8 @@ func scenarios() []scenario {
 		scenario{name: "allocations", script: (*runner).allocations},
 		scenario{name: "strangers", script: (*runner).strangers, layout: []int{1, 1, 1}, ranks: 3},
 		scenario{name: "soak", script: (*runner).soak, layout: []int{3, 3, 3, 3}, ranks: 12, bytes: 800 << 10, longOutage: 10 * time.Second, long: true},
+		// Copies, commits and restores take most of the time here, so that is where the blows land.
+		scenario{name: "slow-soak", script: (*runner).soak, linkRate: "100mbit", bytes: 2 << 20, pace: 600 * time.Millisecond, longOutage: 6 * time.Second, long: true},
 		scenario{name: "steady", script: (*runner).steady, layout: []int{1, 1, 1}, ranks: 3, bytes: 16 << 10, long: true},
 	)
 }
