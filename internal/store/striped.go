@@ -8,7 +8,6 @@ import (
 	"path"
 	"slices"
 	"strconv"
-	"strconv"
 	"strings"
 	"sync/atomic"
 

@@ -55,7 +55,7 @@ func List(ctx context.Context, st store.Store) ([]*Checkpoint, error) {
 			Parent: r.GetParent(), Job: r.GetJob(), Size: r.GetSize(), StoredBytes: d.StoredBytes,
 			TakenUnixMs: r.GetTakenUnixMs(), Bundles: uint32(len(r.GetBundles())),
 		}}
-		for position, b := range k.bundles {
+		for _, b := range k.bundles {
 			k.Info.Bytes += b.Bytes
 		}
 		if err != nil {
@@ -84,7 +84,7 @@ func (k *Checkpoint) Verify(ctx context.Context, st store.Store, read func(bytes
 	group.SetLimit(bundlesAtOnce)
 	for i, b := range k.bundles {
 		group.Go(func() error {
-			key := ledger.BundleKey(k.dir, position, b.Id)
+			key := ledger.BundleKey(k.dir, i, b.Id)
 			err := verifyBundle(bundle.InStore(ctx, st, key), b, read)
 			if isDamage(err) {
 				findings[i] = &pb.Finding{Id: k.Info.Id, Bundle: b.Id, Detail: err.Error()}
