@@ -127,12 +127,12 @@ func (s *striped) holder(ctx context.Context, key string) (*client, error) {
 	return stripes[spread(key)%uint64(len(stripes))].client, nil
 }
 
-// spread hashes a key, except that numbered sibling directories go round the
+// spread hashes a key, except that directories named by two hex digits go round the
 // stripes in turn, as a parallel file system deals out new files. By hash alone,
 // the fullest of 32 stripes would get 1.4 times its share of 1,000 bundles.
 func spread(key string) uint64 {
 	parent, dir := path.Split(path.Dir(key))
-	if turn, err := strconv.ParseUint(dir, 16, 8); err == nil {
+	if turn, err := strconv.ParseUint(dir, 16, 8); err == nil && len(dir) == 2 {
 		return xxh3.HashString(parent)>>1 + turn
 	}
 	return xxh3.HashString(key)

@@ -1,0 +1,34 @@
+# Whole state in every message, and a leader that does no I/O
+
+## Problem
+A leader can die between any two steps of a save, a drain or a restore, and 10,000 nodes must then carry on with
+the next one. Each kind of message that can be lost needs its own retry, and each retry its own test.
+
+## Options
+1. **Calls for each step** (begin, sealed, replicated, commit, drain this). The obvious design. A new leader has to ask
+   every node what was in flight, which is a second protocol that runs only after a failure. Not built.
+2. **Whole state both ways.** A node sends one `Report` with all it holds and does; the leader sends one `Orders` with
+   all it wants. Either side may drop any message in favour of a later one. Taking over is the same code as running.
+   The cost is size: a report is about 700 bytes, not 50. Chosen.
+
+## What followed from it
+- **Copies are counted from the holders' own reports**, never from the owner's word. We first meant to let the owner
+  say "my partner has it". On paper that commits with one copy: a deposed leader tells the partner to drop an attempt
+  that it gave up, while the new leader believes the owner. A node talks to one leader at a time, so its own word is safe.
+- **A node gets no orders until an entry logged after it connected has committed.** Without that, a restarted node,
+  which has forgotten the term, could obey a deposed leader and drop a committed bundle as unknown.
+- **Repair needs no log entry.** Who holds what is rebuilt from reports.
+- **Bundles are not tied to nodes.** An attempt commits when its bundles cover every rank exactly once, so a rank that
+  opens late makes a second bundle and the agent never has to know how many ranks it will get.
+
+## Deciding before committing
+The coordinator applies each entry to its own copy of the catalog at once, and its driver holds back that step's orders,
+answers and store writes until Raft has committed the step's entries. The alternative, propose and wait to see it
+applied, puts a "proposed" state into every attempt, drain and command. As it is, the coordinator is straight-line code
+with no clock, socket or goroutine, and the simulation runs it unchanged.
+
+## Which run is newer: a wrong guess
+A run that was cut off before its first answer must not fence its replacement when it returns. We ordered runs by the age
+that agents report. That refused about one relaunch in eight after the leader's own node died: the dead run's report waited
+out the election, so it looked 0.9 s younger than it was, and younger than its replacement. Any delay errs in that
+direction. Ages now decide only between two runs that are both alive and well; a living run always beats a broken one.

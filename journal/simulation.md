@@ -1,0 +1,27 @@
+# A seeded simulation of the control plane
+
+## Problem
+The fault runner on real processes reaches a few hundred interleavings an hour. Bugs that need three faults within the
+same second would wait for a user.
+
+## What is real and what is a model
+The catalog, coordinator, store log and epoch watcher are the service's own code. Store work runs as coroutines
+(`iter.Pull`) that stop before and after each operation, so a process can be frozen or killed between any two, and an
+operation can fail before or after it takes effect. Nodes and Raft are models. The Raft library draws its timeouts from a
+source that cannot be seeded, so with it a seed would not replay; `internal/quorum` has its own tests under `synctest`.
+The model keeps what matters above it: deposed leaders that go on stepping, and entries in doubt.
+
+## What it found
+The first 200 seeds ran before any real agent existed.
+
+| Seeds run | Fault | Fix |
+|---|---|---|
+| 200 | A new epoch stopped waiting when only one domain was absent, since a record is kept in two. With old disks in the others it restored an older checkpoint. | The shortcut is gone. It saved `restore_wait` in a rare case, and broke a promise in a rarer one. |
+| 200 | A record that was never reported saved was adopted, and counted toward `keep` while only one domain had it. | Retention counts a checkpoint once its record is in two domains. |
+| 1,500 | Ranks that had their bytes waited for ever on a rank that was connected but had left the restore. | The wait is for ranks in this round, and has a deadline. |
+| 2,300 | An idle epoch forgot an absent node that held the only record of a newer checkpoint, so the next epoch did not wait for it. | Nobody is forgotten until the epoch has saved. |
+| 3,800 | With `keep` 1 and the store down, the first save was reported once retention had collected it, though the store did not yet know that the job had saved. A later restore said "no checkpoint yet". | The gate is on outcomes, not on retained checkpoints. |
+
+## Where the oracle was wrong
+Three times it expected too much: it did not count adopted records as saved, it missed a checkpoint whose copies all rotted
+before its commit, and it expected a restore of one that retention had rightly collected while stray copies remained.
