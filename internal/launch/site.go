@@ -27,12 +27,13 @@ type site struct {
 	launcher launcher
 	local    *local.Cluster // nil on real machines
 	agents   *agents        // nil if others started them
-	scratch  string         // holds what a launcher reads at its start
+	unguard  func()
+	scratch  string // holds what a launcher reads at its start
 }
 
 // openSite fills in what c leaves to the site: the store, spares and deadline.
 func openSite(ctx context.Context, c *Config, emit func(Event)) (s *site, err error) {
-	s = &site{Config: c, launcher: launcherOf(c), shape: shape{ranks: c.Ranks}}
+	s = &site{Config: c, launcher: launcherOf(c), shape: shape{ranks: c.Ranks}, unguard: func() {}}
 	if s.launcher > script {
 		if n := rankOption(c.Command[1:]); n != 0 && c.Ranks != 0 && n != c.Ranks {
 			return nil, fault.New(fault.Invalid, "--ranks is %d, but %s is told to start %d; give only one of them", c.Ranks, c.Command[0], n)
@@ -62,6 +63,7 @@ func openSite(ctx context.Context, c *Config, emit func(Event)) (s *site, err er
 }
 
 func (s *site) close() {
+	s.unguard()
 	s.agents.stop()
 	os.RemoveAll(s.scratch)
 }

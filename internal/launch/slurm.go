@@ -47,25 +47,32 @@ func (s *site) openSlurm(ctx context.Context, emit func(Event)) error {
 	s.shape.perNode = cmp.Or(s.shape.perNode, envInt("SLURM_NTASKS_PER_NODE"))
 	// The spares' share of the job's tasks is not run.
 	s.shape.ranks = cmp.Or(s.shape.ranks, s.shape.perNode*working, envInt("SLURM_NTASKS")*working/max(len(hosts), 1), working)
+	if s.Requeue {
+		if s.unguard, err = s.guard(hosts); err != nil {
+			return err
+		}
+	}
 	allocation := fmt.Sprintf("slurm-%s.%d", os.Getenv("SLURM_JOB_ID"), envInt("SLURM_RESTART_COUNT"))
 	return s.openHosts(ctx, hosts, allocation, slurmAgents, emit)
 }
 
-// slurmAgents runs the agents as a step of their own, which shares its resources
-// with the job's steps, and outlives them and any node.
 func slurmAgents(hosts, argv []string) ([]tethered, error) {
-	n := strconv.Itoa(len(hosts))
 	named := `set -- "$@" --name "$SLURMD_NODENAME" --host "$SLURMD_NODENAME"; `
-	options := []string{"--job-name=kedge-agent", "--overlap", "--whole", "--no-kill",
-		"--kill-on-bad-exit=0", "--wait=0", "--mpi=none", "--cpu-bind=none", "--export=ALL", "--input=all", "--quiet",
-		"--nodes=" + n, "--ntasks=" + n, "--ntasks-per-node=1"}
-	// More than one is all, and a list of thousands would not fit in an argument.
+	cmd := exec.Command("srun", slices.Concat(stepOptions("kedge-agent", hosts), []string{"sh", "-c", named + tether("TERM"), "sh"}, argv)...)
+	rope, err := cmd.StdinPipe()
+	return []tethered{{cmd, rope, hosts}}, err
+}
+
+// stepOptions describe a step with a task on one host, or on all. It shares its
+// resources with the job's steps, and outlives them and any node.
+func stepOptions(name string, hosts []string) []string {
+	n := strconv.Itoa(len(hosts))
+	options := []string{"--job-name=" + name, "--overlap", "--whole", "--no-kill", "--kill-on-bad-exit=0", "--wait=0", "--mpi=none",
+		"--cpu-bind=none", "--export=ALL", "--input=all", "--quiet", "--nodes=" + n, "--ntasks=" + n, "--ntasks-per-node=1"}
 	if len(hosts) == 1 {
 		options = append(options, "--nodelist="+hosts[0])
 	}
-	cmd := exec.Command("srun", slices.Concat(options, []string{"sh", "-c", named + tether("TERM"), "sh"}, argv)...)
-	rope, err := cmd.StdinPipe()
-	return []tethered{{cmd, rope, hosts}}, err
+	return options
 }
 
 // stepEnv sets the defaults of the job's steps.

@@ -26,7 +26,7 @@ const (
 // inNamespaces reports whether the test runs in namespaces of its own. If not, it
 // runs it there, so that no port is seen from outside and no daemon outlives it.
 func inNamespaces(t *testing.T) bool {
-	if os.Getpid() == 1 {
+	if os.Getpid() == 1 && os.Getenv("RING") != "" {
 		return true
 	}
 	t.Parallel()

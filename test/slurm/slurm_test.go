@@ -47,10 +47,27 @@ func TestNodeLossAndRequeue(t *testing.T) {
 	require.Equal(t, launch{[ranks]string{"n0", "n0", "n1", "n1", "n3", "n3", "n4", "n4"}, s.number(`stopped at step (\d+)`)}, third)
 	require.Equal(t, 4, strings.Count(s.read("wiped"), "\n"))
 
-	s.write("finish", "")
-	s.await("the end", func() bool { return s.state(job) == "COMPLETED" })
-	last := s.number(`finished at step (\d+)`)
-	require.Contains(t, s.read("job.out"), fmt.Sprintf("finished at step %d with %d\n", last, ring(last)))
+	s.finish(job)
+}
+
+// The first node takes kedge run with it. The job is requeued, and resumes from the store.
+func TestLossOfTheFirstNode(t *testing.T) {
+	if !inNamespaces(t) {
+		return
+	}
+	s := startSlurm(t)
+	job := s.run("sbatch", "--parsable", "--output=job.out", "--open-mode=append", "--nodes=4", "--ntasks-per-node=2", "--no-kill",
+		"--wrap", `kedge run --store checkpoints --requeue --node-wait 10s -- srun "$RING"`)
+	first := s.awaitLaunch("the first launch").hosts[0]
+	// A step takes 20 ms or more, so this outlasts --node-wait.
+	s.await("a healthy spell", func() bool { return s.number(`saved step (\d+)`) > 600 })
+	require.Equal(t, 1, strings.Count(s.read("job.out"), "starting agents"), "a healthy job was requeued")
+	saved := s.number(`saved step (\d+)`)
+	s.run("kedge", "drain", "--wait", "--store", "checkpoints")
+	s.powerOff(first)
+	s.run("scontrol", "update", "NodeName="+first, "State=DOWN", "Reason=off")
+	require.GreaterOrEqual(t, s.awaitLaunch("a save in the next allocation").from, saved)
+	s.finish(job)
 }
 
 // Open MPI's own launcher, in the same allocation, keeps the other ranks in place too.
@@ -73,6 +90,14 @@ func TestMPIRun(t *testing.T) {
 	last := s.number(`stopped at step (\d+)`)
 	require.Contains(t, s.read("job.out"), fmt.Sprintf("stopped at step %d with %d\n", last, ring(last)))
 	require.Contains(t, s.read("job.out"), fmt.Sprintf("(step %d) is durable\nexit status 75\n", last))
+}
+
+// finish lets the job end, and checks its result.
+func (s *slurm) finish(job string) {
+	s.write("finish", "")
+	s.await("the end", func() bool { return s.state(job) == "COMPLETED" })
+	last := s.number(`finished at step (\d+)`)
+	require.Contains(s, s.read("job.out"), fmt.Sprintf("finished at step %d with %d\n", last, ring(last)))
 }
 
 // launch is where each rank ran, and the step that all resumed from.
