@@ -1,0 +1,33 @@
+# Import, export and the files commands
+
+The figures are in docs/data.md.
+
+## Each command is a run, and its ranks must agree on a name
+
+A script may call `kedge files save` many times in one launch, with one `KEDGE_RUN`. Used as it is, every
+call would be checkpoint 1 of the same run.
+
+- Adding the newest checkpoint's ID needs no state. But a rank that fails before its call, in a script
+  that carries on, would complete the others' waiting attempt with its *next* directory: a mixed checkpoint.
+- Adding the step is safe, but makes `--step` compulsory, and a restore has none.
+- Chosen: each rank counts its commands in a file beside the socket, before anything that can fail. Ranks
+  that fall out of step are in different runs, and commit nothing.
+
+100 rounds of restore and save by 8 ranks took 10 s, and no command was fenced by its successor.
+
+## What a restore replaces
+
+Files that Kedge did not write are never deleted, and after a crash the directory may hold restart files
+that are newer than the checkpoint. So the old directory is kept beside the new one unless `--delete` is
+given. Modification times and links are saved too, since programs pick their restart file by them.
+
+## Export and a running cluster
+
+The first version looked for a leader for 1 s. A test that wiped the leader's node just before the export
+failed with "no durable checkpoint"; with an older durable one, it would have quietly exported that. Waiting
+longer would slow every export from a store with no cluster. Now it opens a plain connection to each voter
+in the lease: if all refuse there is no cluster, and otherwise it waits out the election.
+
+Pinning the checkpoint for the length of an export would protect it from collection. It was dropped: pins are
+not counted, so the export's unpin could remove one that an operator had set meanwhile. An export that loses
+its checkpoint fails and says to pin it. Where a pin is the only way to drain an older one, it is left in place.

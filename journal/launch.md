@@ -1,0 +1,63 @@
+# Relaunching a job
+
+After a fault, every second until the first new step is lost on every node. The target was 3 s on a
+local cluster, detection included. The opposite risk is as real: ending a healthy job loses all its
+work since the last checkpoint. The figures are in docs/run.md.
+
+## One pure supervisor, fed by polling
+
+The supervisor takes the leader's whole status, the job's exit and the signals, and returns what to
+do. It has no clock, so a test of a 12-hour allocation or of day-long steps runs in milliseconds. It
+polls every 50 ms (plus 0.1 ms a node) in place of following events: a new leader has no events, but
+it does have a status. The exit is read before the status, so the status is never older than its cause.
+
+## A frozen leader: the job was never relaunched
+
+Killed and frozen followers and a killed leader all recovered at the first try. The benchmark then hung
+on a frozen leader. Each status call had 3 s; the operator client gives a leader up after 1 s + 2 s of
+failed pings, and started that count anew with each call. A longer timeout would have worked, at 3 s or
+more before the relaunch. Now a call that is 400 ms late is hedged with new clients, and the first to
+answer is kept. The old one stays if none answers, since only it knows the voters while the store is out.
+A frozen leader now costs 1.8-2.0 s.
+
+The logs of that run showed a second fault in waiting. The new leader was elected after 0.75 s, but the
+other agents left the frozen one only after 1.55 s. In between, every node looks down, and spares would
+have taken healthy nodes' places. So after an election only the former leader can be dead at once. The
+others get 3 s, or 0.75 s once most have arrived.
+
+## Hangs
+
+A deadlock in MPI spins just as a long step does, so no measure of CPU time tells them apart, and a
+limit of seconds on silence would end any job that writes its yearly output. Seconds are possible only with
+other evidence: a node that is down, a rank that has died, a process in state T. Plain silence gets 4
+times the longest seen, and 10 minutes at least. A wrong guess raises the limit, so it costs one
+relaunch and cannot become a crash loop. `--hang-after` is for those who know their job.
+
+"A new checkpoint" was the first test of progress. A program that saves at the top of its loop and then
+crashes passes it for ever, so the step has to change too.
+
+## Slurm
+
+Tried on Slurm 22.05.8, each node with its own network, mount and process namespaces. A node dies by
+losing its link first, so no connection is closed.
+
+- `SLURM_HOSTFILE` with `SLURM_DISTRIBUTION=arbitrary` placed the ranks exactly, whichever of `-n`, `-N`
+  and `--ntasks-per-node` srun also had. So its arguments need no rewriting.
+- Open MPI's `-machinefile` alone did not: with n4 in n2's place it sorted the hosts, and n3's ranks moved.
+  `--map-by seq` keeps the order.
+- `SLURM_JOB_END_TIME` is not set in this version. `squeue` with `SLURM_TIME_FORMAT=%s` gives the time.
+- With a dead node, srun says that it will wait up to 32 s after SIGTERM. Killing it after 1 s made a
+  power cut cost 3.6 s to the next saved checkpoint. Relaunching as soon as the leader sees the old ranks
+  gone made that 2.5-3.0 s. The old step is never complete, so steps run with `SLURM_OVERLAP`.
+- When the launcher is inside a script, SIGTERM ends the shell first. Killing the rest of its group right
+  then cut srun off before it had reported the step cancelled. The group now gets its second too.
+- srun turns SIGTERM into SIGKILL for its tasks, and ssh passes on no signal. Both pass on the end of input,
+  so a small shell script around each agent turns that into SIGTERM.
+- **A wrong assumption.** The docs first said that Slurm requeues a job whose first node dies. With
+  `--no-kill` it does not: 25 s after the node was set DOWN the job was still RUNNING on the other nodes, with
+  no script. That would idle the allocation until its limit. Dropping `--no-kill` would give up spares,
+  and a supervisor that moves between nodes would need an election and the job's output. Two guard steps on
+  other nodes read a heartbeat on their input, and run `scontrol requeue` when it stops. This fault therefore
+  costs a requeue and the work since the last durable checkpoint.
+
+Not tried: Slurm with cgroups, other versions, real ssh, MPICH, and more than six nodes.
