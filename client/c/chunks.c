@@ -7,6 +7,8 @@
 /* About two copies of a chunk. A worker that takes longer has lost its core. */
 #define WORKER_PATIENCE MILLISECOND
 
+enum { READ_AHEAD = 3 }; /* chunks */
+
 static const struct range everything = {0, UINT64_MAX}, nothing = {0, 0};
 
 static bool is_open(const kedge_t *k) { return k->snapshot.view.table; }
@@ -97,6 +99,14 @@ void kdg_secure(kedge_t *k, uint64_t offset, uint64_t bytes, struct range truste
     else if (state == FREE) copy_if_free(k, c, trusted);
     else if (kdg_now() >= deadline) steal(k, c, state, trusted);
   }
+}
+
+/* Copies the free chunks that follow a fault, to spare their faults. It stops at
+ * a claimed one, since workers that are near will do the rest for nothing. */
+void kdg_read_ahead(kedge_t *k, uint64_t offset, uint64_t end, struct range trusted) {
+  uint32_t first = (uint32_t)(kdg_up(offset, CHUNK) / CHUNK);
+  for (uint32_t c = first; is_open(k) && c < first + READ_AHEAD && (uint64_t)c * CHUNK < end; c++)
+    if (!copy_if_free(k, c, trusted)) return;
 }
 
 bool kdg_is_secure(const struct snapshot *s, uint64_t offset, uint64_t bytes) {

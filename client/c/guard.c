@@ -149,7 +149,11 @@ static void on_fault(kedge_t *k, uint64_t address) {
     if (address - span->address >= span->bytes) continue;
     struct range r = block_range(span, address / BLOCK);
     /* A thread is blocked in a write to this region, so none is freeing it. */
-    kdg_secure(k, span->offset + (r.start - span->address), r.end - r.start, (struct range){span->address, span->address + span->bytes});
+    struct range trusted = {span->address, span->address + span->bytes};
+    uint64_t offset = span->offset + (r.start - span->address), bytes = r.end - r.start, end = span->offset + span->bytes;
+    bool overtaken = !kdg_is_secure(s, offset, bytes);
+    kdg_secure(k, offset, bytes, trusted);
+    if (overtaken) kdg_read_ahead(k, offset + bytes, end, trusted);
     if (is_guarded(k)) lift_around(k, span, address / BLOCK);
     k->stall += kdg_now() - start;
     break;

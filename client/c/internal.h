@@ -222,6 +222,7 @@ void kdg_unmap_all(kedge_t *k);
 
 /* chunks.c. `trusted` is memory that no other thread can be unmapping. */
 void kdg_secure(kedge_t *k, uint64_t offset, uint64_t bytes, struct range trusted);
+void kdg_read_ahead(kedge_t *k, uint64_t offset, uint64_t end, struct range trusted);
 bool kdg_is_secure(const struct snapshot *s, uint64_t offset, uint64_t bytes);
 void kdg_drain_step(kedge_t *k);
 void kdg_release(kedge_t *k, const struct item *region);

@@ -71,6 +71,7 @@ func benchCheckpoint(b *testing.B, pages string, work int, mode string) {
 	p := benchRank(h, 4, "KEDGE_SNAPSHOT="+setting, "KEDGE_HUGE_PAGES="+map[string]string{"huge": "1", "small": "0"}[pages])
 	times := timings{}
 	p.do("memcpy -", benchBytes)
+	h.put(h.take(benchBytes)) // allocating is the host's cost, not the snapshot's
 	times.addMicroseconds(b, p.do("cycle -", work, flags), "first-pause", "first-cost")
 	for b.Loop() {
 		p.do("wait - 60")

@@ -3,31 +3,56 @@ package snapshot
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 )
 
+// After a crowded snapshot, this many must be calm before the workers help
+// again. Their own absence may be what made it calm.
+const calmSnapshots = 8
+
 // cores learns whether the agent's work comes out of a rank's time. Counting
 // cores cannot tell: that depends on bindings, threads and other jobs. So it
 // measures how long the rank waits for a core while a checkpoint is saved.
-type cores struct{ spare atomic.Bool }
+type cores struct {
+	calm atomic.Int64 // positive if a core is spare
+}
 
-// observe returns what the previous snapshot showed, or false at first, and
+// observe returns what earlier snapshots showed, or false at first, and
 // measures this one.
 func (c *cores) observe(pid int, bytes int64) (spare bool) {
-	spare = c.spare.Load()
-	// About five copies of the shard, which is less than it takes to save.
-	window := max(time.Duration(bytes/2), 20*time.Millisecond)
-	start, before := time.Now(), timeRunnable(pid)
-	time.AfterFunc(window, func() { c.spare.Store(timeRunnable(pid)-before < time.Since(start)/5) })
+	spare = c.calm.Load() > 0
+	if bytes < ChunkBytes {
+		return spare // too little work to show
+	}
+	go func() {
+		time.Sleep(shortestPoll) // the rank's call is about to return
+		start, before := time.Now(), timeRunnable(pid)
+		// About five copies of the shard, which is less than it takes to save.
+		time.Sleep(max(time.Duration(bytes/2), 20*time.Millisecond))
+		for thread, waited := range timeRunnable(pid) {
+			if waited-before[thread] > time.Since(start)/10 {
+				c.calm.Store(1 - calmSnapshots)
+				return
+			}
+		}
+		c.calm.Add(1)
+	}()
 	return spare
 }
 
-// timeRunnable returns how long a process's first thread has waited for a core
-// in all, or 0 if the kernel does not say.
-func timeRunnable(pid int) (waited time.Duration) {
-	var ran time.Duration
-	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/schedstat", pid))
-	_, _ = fmt.Sscan(string(text), &ran, &waited)
-	return waited
+// timeRunnable returns how long each of a process's threads has waited for a
+// core in all, if the kernel says.
+func timeRunnable(pid int) map[string]time.Duration {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", pid))
+	waits := make(map[string]time.Duration, len(threads))
+	for _, thread := range threads {
+		var ran, waited time.Duration
+		text, _ := os.ReadFile(thread)
+		if _, err := fmt.Sscan(string(text), &ran, &waited); err == nil {
+			waits[thread] = waited
+		}
+	}
+	return waits
 }

@@ -37,8 +37,8 @@ func mustOpen(t *testing.T, path string) *os.File {
 	return f
 }
 
+// Not parallel: until its exec, another test's child would hold the directories' locks.
 func TestFilesMixWithRegions(t *testing.T) {
-	t.Parallel()
 	eachMode(t, func(t *testing.T, _, setting string, flags client.Flags) {
 		h := newHost(t)
 		c, region := open(t, h, client.Options{Snapshot: setting}), random(3*mib+1)

@@ -85,8 +85,8 @@ func TestOpenWaitsForAStartingAgent(t *testing.T) {
 	require.Zero(t, code, text)
 }
 
+// Not parallel: until its exec, another test's child would hold the dead socket open.
 func TestSocketIsTakenOnlyFromTheDead(t *testing.T) {
-	t.Parallel()
 	h := newHost(t)
 	require.ErrorContains(t, Serve(context.Background(), Config{Socket: h.socket}, h), "another agent listens")
 	h.stop()

@@ -125,9 +125,10 @@ static int write_file(void) {
   return code ? code : write(fd, regions[0].at, (size_t)a) != a || close(fd);
 }
 
-/* A timestep: a multiply-adds on every value, one region after another. */
+/* A timestep: a multiply-adds on every value, one region after another, and
+ * not in the order in which they were protected. */
 static void step(int deferred) {
-  for (r = regions; r < regions + count; r++) {
+  for (r = regions + count - 1; r >= regions; r--) {
     if (deferred) kedge_before_write(k, r->name);
     for (double *p = (double *)r->at; p + 512 <= (double *)(r->at + r->bytes); p += 512)
       for (long w = 0; w < a; w++) {
