@@ -48,7 +48,7 @@ losing its link first, so no connection is closed.
 - `SLURM_JOB_END_TIME` is not set in this version. `squeue` with `SLURM_TIME_FORMAT=%s` gives the time.
 - With a dead node, srun says that it will wait up to 32 s after SIGTERM. Killing it after 1 s made a
   power cut cost 3.6 s to the next saved checkpoint. Relaunching as soon as the leader sees the old ranks
-  gone made that 2.5-3.0 s. The old step is never complete, so steps run with `SLURM_OVERLAP`.
+  gone made that 2.5-3.0 s (one run before, two after). The old step is never complete, so steps run with `SLURM_OVERLAP`.
 - When the launcher is inside a script, SIGTERM ends the shell first. Killing the rest of its group right
   then cut srun off before it had reported the step cancelled. The group now gets its second too.
 - srun turns SIGTERM into SIGKILL for its tasks, and ssh passes on no signal. Both pass on the end of input,
