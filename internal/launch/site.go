@@ -52,7 +52,7 @@ func openSite(ctx context.Context, c *Config, emit func(Event)) (s *site, err er
 	case c.inSlurm():
 		err = s.openSlurm(ctx, emit)
 	}
-	if err == nil {
+	if err == nil && s.launcher != none {
 		s.scratch, err = os.MkdirTemp("", "kedge-run-")
 	}
 	if err != nil {
