@@ -26,6 +26,18 @@ static void disown_handles(void) {
 
 static void watch_forks(void) { pthread_atfork(lock_handles, unlock_handles, disown_handles); }
 
+/* A copy would have survived an exit without kedge_close, so a cow does too. A
+ * deferred snapshot is left to be voided: its regions may be gone by now. */
+__attribute__((destructor)) static void finish_at_exit(void) {
+  lock_handles();
+  for (kedge_t *k = handles; k; k = k->next) {
+    kdg_lock(k);
+    if (k->snapshot.mode == COW) kdg_finish(k);
+    kdg_unlock(k);
+  }
+  unlock_handles();
+}
+
 static kedge_t *new_handle(void) {
   static pthread_once_t once = PTHREAD_ONCE_INIT;
   kedge_t *k = calloc(1, sizeof *k);

@@ -88,7 +88,7 @@ int kedge_checkpoint(kedge_t *k, int64_t step, unsigned flags);
  * no rank's part is committed. It deletes the files written since the last call,
  * and returns KEDGE_SKIPPED. */
 int kedge_skip(kedge_t *k, const char *why);
-/* After KEDGE_DEFERRED, makes a region safe to change. NULL: every region. */
+/* After KEDGE_DEFERRED, makes a region safe to change or free. NULL: every region. */
 int kedge_before_write(kedge_t *k, const char *name);
 /* Waits for this rank's latest checkpoint call. A negative timeout ends only if
  * the agent dies or falls silent. info may be NULL, here and below. */

@@ -86,6 +86,10 @@ int kdg_plan(kedge_t *k, unsigned flags, struct span **spans, size_t *count) {
   if (flags & KEDGE_DEFERRED && k->wanted == AUTO) {
     k->mode = DEFERRED;
     strcpy(k->mode_reason, "the call passed KEDGE_DEFERRED");
+  } else if (flags & KEDGE_REQUIRED && k->wanted == AUTO) {
+    /* Programs free their arrays after their last checkpoint, which would void a cow. */
+    k->mode = COPY;
+    strcpy(k->mode_reason, "the call passed KEDGE_REQUIRED, so it must hold whatever the program does next");
   } else {
     bool safe = plan_cow(k, *spans, count);
     k->mode = *count ? COW : COPY;

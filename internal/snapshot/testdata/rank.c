@@ -201,6 +201,7 @@ static int obey(const char *verb) {
   ON("mremap", move());
   ON("discard", madvise(r->at, r->bytes, MADV_DONTNEED));
   ON("fork", spawn());
+  ON("exit", (dprintf(1, "0\n"), exit(0), 0));
   ON("exec", execlp("sh", "sh", "-c", "echo 0; exec cat", NULL));
   ON("alarms", start_alarms());
   ON("cycle", cycle());
