@@ -63,9 +63,10 @@ static void on_change(kedge_t *k, const struct uffd_msg *m) {
 static void wake_page(kedge_t *k, uint64_t address) { ioctl(k->uffd, UFFDIO_WAKE, &(struct uffdio_range){address, kdg_page()}); }
 
 /* The kernel refuses with EAGAIN while any change of mappings is unread. So
- * success also proves that all earlier reads of the range saw the right pages. */
+ * success also proves that all earlier reads of the range saw the right pages.
+ * It wakes nobody: a woken thread would take the core before the work is done. */
 static bool set_protection(kedge_t *k, struct range r, bool on) {
-  struct uffdio_writeprotect request = {{r.start, r.end - r.start}, on ? UFFDIO_WRITEPROTECT_MODE_WP : 0};
+  struct uffdio_writeprotect request = {{r.start, r.end - r.start}, on ? UFFDIO_WRITEPROTECT_MODE_WP : UFFDIO_WRITEPROTECT_MODE_DONTWAKE};
   while (ioctl(k->uffd, UFFDIO_WRITEPROTECT, &request)) {
     struct uffd_msg m;
     if (errno != EAGAIN) return false;
@@ -126,7 +127,9 @@ void kdg_lift(kedge_t *k, uint64_t offset, uint64_t bytes) {
   for (uint32_t i = 0; is_guarded(k) && i < v->table->spans; i++) {
     const struct span *span = &v->spans[i];
     if (span->offset < offset || span->offset >= offset + bytes) continue;
-    for (uint64_t block = span->address / BLOCK; is_guarded(k) && block * BLOCK < span->address + span->bytes; block++) lift_around(k, span, block);
+    struct uffdio_range range = {span->address, span->bytes};
+    for (uint64_t block = range.start / BLOCK; is_guarded(k) && block * BLOCK < range.start + range.len; block++) lift_around(k, span, block);
+    ioctl(k->uffd, UFFDIO_WAKE, &range);
   }
 }
 

@@ -115,7 +115,7 @@ int kdg_start_helper(kedge_t *k) {
   k->helper_started = !failure;
   kdg_unlock(k);
   if (failure) return errno = failure, kdg_fail_errno(k, "start a thread");
-  pthread_setname_np(k->helper, "kedge");
+  pthread_setname_np(k->helper, "kedge-helper");
   return KEDGE_OK;
 }
 

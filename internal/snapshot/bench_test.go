@@ -38,7 +38,9 @@ func (t timings) report(b *testing.B) {
 }
 
 func benchRank(h *fakeHost, regions int, env ...string) *puppet {
-	p := startRank(h, env...)
+	p := newPuppet(h, env...).start()
+	p.do("bind")
+	p.do("open")
 	for i := range regions {
 		p.do("malloc", i, benchBytes/regions)
 		p.do("fill", i, 0x3ff0) // doubles near 1
@@ -47,7 +49,7 @@ func benchRank(h *fakeHost, regions int, env ...string) *puppet {
 }
 
 // BenchmarkCheckpoint times the pause, and the pause plus the slowdown of the
-// next step ("cost"), for one rank of 256 MiB in four fields. A step does `work`
+// next step ("cost"), for one bound rank of 256 MiB in four fields. A step does `work`
 // multiply-adds on each value. Use taskset to choose how many cores are spare.
 func BenchmarkCheckpoint(b *testing.B) {
 	for _, pages := range []string{"huge", "small"} {

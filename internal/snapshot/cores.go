@@ -12,6 +12,9 @@ import (
 // again. Their own absence may be what made it calm.
 const calmSnapshots = 8
 
+// The client's helper thread waits for its own rank, which shows nothing.
+const helperName = "kedge-helper\n"
+
 // cores learns whether the agent's work comes out of a rank's time. Counting
 // cores cannot tell: that depends on bindings, threads and other jobs. So it
 // measures how long the rank waits for a core while a checkpoint is saved.
@@ -45,12 +48,13 @@ func (c *cores) observe(pid int, bytes int64) (spare bool) {
 // timeRunnable returns how long each of a process's threads has waited for a
 // core in all, if the kernel says.
 func timeRunnable(pid int) map[string]time.Duration {
-	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", pid))
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*", pid))
 	waits := make(map[string]time.Duration, len(threads))
 	for _, thread := range threads {
 		var ran, waited time.Duration
-		text, _ := os.ReadFile(thread)
-		if _, err := fmt.Sscan(string(text), &ran, &waited); err == nil {
+		name, _ := os.ReadFile(thread + "/comm")
+		text, _ := os.ReadFile(thread + "/schedstat")
+		if _, err := fmt.Sscan(string(text), &ran, &waited); err == nil && string(name) != helperName {
 			waits[thread] = waited
 		}
 	}

@@ -140,7 +140,7 @@ func TestCowSurvivesExitWithoutClose(t *testing.T) {
 	withCow(t, func() {
 		h, p, thaw := frozenSnapshot(t, "cow", 0)
 		p.do("exit")
-		waitUntil(t, func() bool { return !hasThread(p.Process.Pid, "kedge") })
+		waitUntil(t, func() bool { return !hasHelper(p.Process.Pid) })
 		thaw()
 		requireSaved(h, 1, "a", generation(1, fieldBytes))
 	})
@@ -281,7 +281,7 @@ func TestRankThatEndsInMidCopy(t *testing.T) {
 		} {
 			h, p, thaw := frozenSnapshot(t, setting, flags)
 			end(p)
-			waitUntil(t, func() bool { return !hasThread(p.Process.Pid, "kedge") })
+			waitUntil(t, func() bool { return !hasHelper(p.Process.Pid) })
 			thaw()
 			requireVoid(h, 1, "rank", "ended during its snapshot")
 			h.stop()
@@ -295,10 +295,10 @@ func waitUntil(t *testing.T, condition func() bool) {
 	require.Eventually(t, condition, patience, time.Millisecond)
 }
 
-func hasThread(pid int, name string) bool {
+func hasHelper(pid int) bool {
 	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/comm", pid))
 	for _, thread := range threads {
-		if comm, _ := os.ReadFile(thread); string(comm) == name+"\n" {
+		if comm, _ := os.ReadFile(thread); string(comm) == helperName {
 			return true
 		}
 	}

@@ -159,6 +159,16 @@ static int time_memcpy(void) {
   return sprintf(text, "%ld", now_us() - start) < 0;
 }
 
+/* As a launcher binds a rank: to the first of its cores. */
+static int bind_to_core(void) {
+  cpu_set_t allowed, one;
+  CPU_ZERO(&one);
+  sched_getaffinity(0, sizeof allowed, &allowed);
+  for (int core = 0; !CPU_COUNT(&one); core++)
+    if (CPU_ISSET(core, &allowed)) CPU_SET(core, &one);
+  return sched_setaffinity(0, sizeof one, &one);
+}
+
 static int describe(void) {
   kedge_status_t s;
   int code = kedge_status(k, &s);
@@ -204,6 +214,7 @@ static int obey(const char *verb) {
   ON("exit", (dprintf(1, "0\n"), exit(0), 0));
   ON("exec", execlp("sh", "sh", "-c", "echo 0; exec cat", NULL));
   ON("alarms", start_alarms());
+  ON("bind", bind_to_core());
   ON("cycle", cycle());
   ON("memcpy", time_memcpy());
   abort();
