@@ -24,6 +24,7 @@ blocking file-per-rank writes in the same run. Flags after -- go to the agents.`
 	}
 	cmd.AddCommand(
 		benchControlCommand(),
+		benchScaleCommand(),
 		benchCommand("save", "Pause, slowdown and time to saved", 8, 5, bench.Save),
 		benchCommand("restore", "Restore from own memory, after a lost node, from own disk and from the store", 8, 3, bench.Restore),
 		benchCommand("drain", "The share of the store's rate that a drain and a cold restore use", 8, 3, bench.Drain),

@@ -120,11 +120,14 @@ func (c *Coordinator) drainBundles(k *pb.Checkpoint) {
 		}
 	}
 	for position, stored := range k.InStore {
-		if !c.slotFree() {
-			break
+		if !stored && len(running[position]) == 0 && c.slotFree() {
+			c.drainBundle(k, position, nil)
 		}
-		if tasks := running[position]; !stored && (len(tasks) == 0 || len(tasks) == 1 && c.lagging(tasks[0])) {
-			c.drainBundle(k, position, tasks)
+	}
+	// A hedge spends the store's bandwidth twice, so it gets only slots that nothing else can use.
+	for _, t := range slices.Clone(c.tasks) {
+		if rivals := running[t.position]; len(rivals) == 1 && rivals[0] == t && c.slotFree() && c.lagging(t) {
+			c.drainBundle(k, t.position, rivals)
 		}
 	}
 	c.shareRateCap()

@@ -11,6 +11,8 @@ const (
 	fewestSlots = 4
 	// A change in throughput smaller than this share is taken for noise.
 	slotGain = 0.05
+	// A new stream seems fast while it fills its buffers, so each must move this much before it is judged.
+	slotSample = 8 << 20
 )
 
 // slots finds how many streams the store likes, by climbing: it goes on in the
@@ -20,9 +22,12 @@ type slots struct {
 	fixed bool
 
 	growing bool
-	bytes   int64     // moved in this window
-	since   time.Time // zero unless the slots have been full since then
-	rate    float64   // in the last window
+	rate    float64 // at the last limit
+	fresh   int64   // bytes reported since the last step
+	stepped time.Time
+	// Of the time in which about limit streams have run:
+	bytes   int64
+	elapsed time.Duration
 }
 
 func newSlots(fixed int) *slots {
@@ -33,19 +38,19 @@ func newSlots(fixed int) *slots {
 }
 
 func (s *slots) count(before, after *pb.Usage) {
-	s.bytes += max(0, after.GetStoreRead()-before.GetStoreRead()) + max(0, after.GetStoreWritten()-before.GetStoreWritten())
+	s.fresh += max(0, after.GetStoreRead()-before.GetStoreRead()) + max(0, after.GetStoreWritten()-before.GetStoreWritten())
 }
 
+// step takes in how many streams have run since the last step.
 func (s *slots) step(now time.Time, busy int, window time.Duration) {
-	if s.fixed || busy < s.limit/2 || s.since.IsZero() {
-		s.since, s.bytes = now, 0
+	if 4*busy >= 3*s.limit && busy <= s.limit && !s.stepped.IsZero() {
+		s.bytes, s.elapsed = s.bytes+s.fresh, s.elapsed+now.Sub(s.stepped)
+	}
+	s.fresh, s.stepped = 0, now
+	if s.fixed || s.elapsed < window || s.bytes < int64(s.limit)*slotSample {
 		return
 	}
-	elapsed := now.Sub(s.since)
-	if elapsed < window {
-		return
-	}
-	rate := float64(s.bytes) / elapsed.Seconds()
+	rate := float64(s.bytes) / s.elapsed.Seconds()
 	if rate <= s.rate*(1+slotGain) || s.rate == 0 {
 		s.growing = !s.growing
 	}
@@ -54,5 +59,5 @@ func (s *slots) step(now time.Time, busy int, window time.Duration) {
 	} else {
 		s.limit = max(fewestSlots, (2*s.limit+2)/3)
 	}
-	s.rate, s.since, s.bytes = rate, now, 0
+	s.rate, s.bytes, s.elapsed = rate, 0, 0
 }

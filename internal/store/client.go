@@ -187,6 +187,9 @@ func (c *client) Close() error {
 	return nil
 }
 
+// socketBuffer is small, so that bytes that a writer has sent are nearly bytes that the store has taken.
+const socketBuffer = 128 << 10
+
 // dialAbortable makes connections that discard unsent data when they are closed, so that
 // a cancelled write stops taking the store's bandwidth.
 func dialAbortable(ctx context.Context, network, address string) (net.Conn, error) {
@@ -194,5 +197,6 @@ func dialAbortable(ctx context.Context, network, address string) (net.Conn, erro
 	if err != nil {
 		return nil, err
 	}
-	return conn, conn.(*net.TCPConn).SetLinger(0)
+	tcp := conn.(*net.TCPConn)
+	return conn, errors.Join(tcp.SetLinger(0), tcp.SetWriteBuffer(socketBuffer))
 }

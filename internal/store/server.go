@@ -105,7 +105,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	// What a socket has buffered is charged to the budget even if its writer has given up.
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		if tcp, ok := conn.(*tls.Conn).NetConn().(*net.TCPConn); ok {
-			_ = tcp.SetReadBuffer(128 << 10) // a closed connection fails by itself
+			_ = tcp.SetReadBuffer(socketBuffer) // a closed connection fails by itself
 		}
 		return ctx
 	}

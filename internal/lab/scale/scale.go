@@ -1,0 +1,105 @@
+// Package scale takes a large local cluster through the failures that bite only
+// at scale: a drain that falls behind, whole racks dying, a slow node, and every
+// node reading the store at once. Recording ranks run throughout, and the history
+// checker judges what they saw.
+package scale
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"time"
+
+	"halyard.example/kedge/internal/fault"
+	"halyard.example/kedge/internal/lab/chaos"
+	"halyard.example/kedge/internal/lab/history"
+	"halyard.example/kedge/internal/lab/local"
+	"halyard.example/kedge/internal/lab/ocean"
+	"halyard.example/kedge/internal/units"
+)
+
+// Config describes one run.
+type Config struct {
+	Dir      string
+	Nodes    int
+	RackSize int
+	Bytes    int64 // of each node's one rank
+	Interval time.Duration
+	Drains   int // to watch before any fault; 0 stops after the idle figures
+	Knee     int // transfers at once above which the store slows down
+}
+
+type bench struct {
+	Config
+	ctx      context.Context
+	out      io.Writer
+	setup    local.Config
+	cluster  *local.Cluster
+	record   *history.Recorder
+	ranks    *local.Ranks
+	launches int
+}
+
+// Run prints each figure as it is measured.
+func Run(ctx context.Context, cfg Config, out io.Writer) error {
+	if cfg.RackSize < 1 || cfg.Nodes < 4*cfg.RackSize || cfg.Bytes < 1 || cfg.Interval <= 0 {
+		return fault.New(fault.Invalid, "--nodes must fill four racks of --rack-size, and --size and --interval must be positive")
+	}
+	return local.InTempDir(ctx, cfg.Dir, func(dir string) (err error) {
+		b := &bench{Config: cfg, ctx: ctx, out: out}
+		b.setup = local.Config{
+			Dir: dir, Attached: true, Memory: fmt.Sprint(max(cfg.Bytes*5/4, 8<<20)),
+			StoreRate: fmt.Sprint(int64(b.storeRate()), "B/s"), StoreArgs: []string{"--knee", fmt.Sprint(cfg.Knee)},
+		}
+		for left := cfg.Nodes; left > 0; left -= cfg.RackSize {
+			b.setup.RackSizes = append(b.setup.RackSizes, min(left, cfg.RackSize))
+		}
+		if b.record, err = history.Append(b.historyPath()); err != nil {
+			return err
+		}
+		stages := []func() error{b.startUp, b.idle, b.steady, b.slowNode, b.loseRack, b.losePair, b.coldRestores}
+		if cfg.Drains == 0 {
+			stages = stages[:2]
+		}
+		for _, stage := range stages {
+			if err == nil {
+				err = stage()
+			}
+		}
+		b.stopRanks()
+		if err = errors.Join(err, b.record.Close()); err != nil || cfg.Drains == 0 {
+			return err
+		}
+		options := history.Defaults
+		options.Progress += 4 * b.drainTime()
+		return chaos.Check([]string{b.historyPath()}, options, out)
+	})
+}
+
+func (b *bench) historyPath() string { return filepath.Join(b.setup.Dir, "history.jsonl") }
+
+func (b *bench) drainTime() time.Duration {
+	return time.Duration(ocean.DrainIntervals * float64(b.Interval))
+}
+
+func (b *bench) storeRate() float64 {
+	return float64(b.Bytes) * float64(b.Nodes) / b.drainTime().Seconds()
+}
+
+func (b *bench) say(name, format string, args ...any) {
+	fmt.Fprintf(b.out, "%-22s %s\n", name, fmt.Sprintf(format, args...))
+}
+
+func (b *bench) startUp() (err error) {
+	began := time.Now()
+	if b.cluster, err = local.Up(b.ctx, b.setup); err != nil {
+		return err
+	}
+	b.say("start-up", "%.1f s for %d agents; each will hold %v, every %v", time.Since(began).Seconds(), b.Nodes, units.Size(b.Bytes), b.Interval)
+	for _, n := range b.cluster.Nodes() {
+		b.record.Note(history.Event{Op: history.Node, Node: n.Name, Domain: n.Rack})
+	}
+	return nil
+}
