@@ -23,7 +23,7 @@ type costProgram struct {
 	baseline      int // index of the program that it is compared with
 }
 
-var measures = [...]string{"call", "to saved", "restore"}
+var measures = [...]string{"call", "to saved", "restore", "outside the core"}
 
 // seconds holds the samples of each measure.
 type seconds [len(measures)][]float64
@@ -71,7 +71,7 @@ func TestCostProgramsRestoreWhatTheySave(t *testing.T) {
 // median of each one's runs, their range, and the ratio to its baseline.
 func BenchmarkCost(b *testing.B) {
 	programs := costPrograms(b)
-	for _, size := range []struct{ bytes, rounds int }{{64 << 10, 15}, {1 << 20, 15}, {256 << 20, 3}} {
+	for _, size := range []struct{ bytes, rounds int }{{64 << 10, 15}, {256 << 20, 3}} {
 		b.Run(strings.ReplaceAll(humanize.IBytes(uint64(size.bytes)), " ", ""), func(b *testing.B) {
 			cluster := localtest.Up(b, local.Config{Nodes: 3, Memory: "2GiB", PlainStore: true})
 			runs := make([]seconds, len(programs))

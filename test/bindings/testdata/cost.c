@@ -1,5 +1,6 @@
 /* Prints, for each round, the seconds of a checkpoint call, of the wait until it is
- * saved, and of a restore. Usage: cost BYTES ROUNDS [files|tmpfs]
+ * saved, of a restore, and of the call outside the core.
+ * Usage: cost BYTES ROUNDS [files|tmpfs]
  * With files, the state goes through a file. With tmpfs, it is only written to one there. */
 #include <kedge.h>
 #include <limits.h>
@@ -45,6 +46,8 @@ int main(int argc, char **argv) {
     if (tmpfs) MUST(!kedge_checkpoint(k, round, KEDGE_REQUIRED));
     MUST(!kedge_wait(k, KEDGE_SAVED, -1, NULL));
     double saved = now();
+    kedge_status_t status;
+    MUST(!kedge_status(k, &status));
     MUST(!kedge_wait(k, KEDGE_DURABLE, -1, NULL));
 
     memset(state, 0, n * 8);
@@ -52,7 +55,7 @@ int main(int argc, char **argv) {
     if (!tmpfs) MUST(!kedge_probe(k, NULL) && !kedge_restore(k, NULL));
     if (files && !tmpfs) MUST(!kedge_read_path(k, "state", path, sizeof path));
     if (files) move(path, "r", state, n);
-    printf("%.9f %.9f %.9f\n", called - start, saved - start, now() - cleared);
+    printf("%.9f %.9f %.9f %.9f\n", called - start, saved - start, now() - cleared, called - start - (tmpfs ? 0 : status.pause_s));
     for (size_t i = 0; i < n; i++) MUST(state[i] == (double)i + round);
     if (tmpfs) unlink(path);
   }

@@ -5,6 +5,8 @@ program cost
   implicit none
   type(kedge_t) :: k
   type(kedge_info_t) :: info
+  type(kedge_status_t) :: status
+  real(real64) :: seconds(3)
   real(real64), allocatable, target :: state(:)
   integer(int64) :: start, called, saved, cleared, restored, rate
   integer :: round, i, ierr
@@ -21,6 +23,7 @@ program cost
     call system_clock(called)
     call kedge_wait(k, KEDGE_SAVED, ierr); call must()
     call system_clock(saved)
+    call kedge_status(k, status, ierr); call must()
     call kedge_wait(k, KEDGE_DURABLE, ierr); call must()
 
     state = 0
@@ -28,7 +31,8 @@ program cost
     call kedge_probe(k, info, ierr); call must()
     call kedge_restore(k, info, ierr); call must()
     call system_clock(restored)
-    print '(3f16.9)', real([called - start, saved - start, restored - cleared], real64)/real(rate, real64)
+    seconds = real([called - start, saved - start, restored - cleared], real64)/real(rate, real64)
+    print '(4f16.9)', seconds, seconds(1) - status%pause_s
     do i = 1, size(state)
       if (nint(state(i)) /= i + round) error stop 'a restored value is wrong'
     end do

@@ -17,12 +17,13 @@ with kedge.Client() as k:
         called = perf_counter()
         k.wait(kedge.Level.SAVED)
         saved = perf_counter()
+        pause = k.status().pause_s
         k.wait(kedge.Level.DURABLE)
 
         state[:] = 0
         cleared = perf_counter()
         k.probe()
         k.restore()
-        print(called - start, saved - start, perf_counter() - cleared)
+        print(called - start, saved - start, perf_counter() - cleared, called - start - pause)
         state -= step
         assert np.array_equal(state, ramp)

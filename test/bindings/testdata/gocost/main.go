@@ -35,13 +35,14 @@ func main() {
 		called := time.Since(start)
 		must(k.Wait(client.Saved, client.Forever))
 		saved := time.Since(start)
+		pause := k.Status().Pause
 		must(k.Wait(client.Durable, client.Forever))
 
 		clear(state)
 		start = time.Now()
 		must(k.Probe())
 		must(k.Restore())
-		fmt.Println(called.Seconds(), saved.Seconds(), time.Since(start).Seconds())
+		fmt.Println(called.Seconds(), saved.Seconds(), time.Since(start).Seconds(), (called - pause).Seconds())
 		for i, value := range state {
 			if value != float64(i+round) {
 				log.Fatal("a restored value is wrong")
