@@ -45,3 +45,19 @@ NumPy owns the memory, because f2py and `as_array` make throwaway wrappers round
 swap of two live arrays, or an old array that something else still holds.
 
 A masked array exports only its data, and would come back with the wrong mask. It is refused.
+
+## Cost
+
+The target was 10% over C, and for files 10% over a write to tmpfs. docs/integrate.md has the current figures.
+
+The first benchmark compared whole calls. On a busy machine, C against itself came out at 0.84, 0.98 and 1.09 on 256 MiB,
+so it could not show 10%. The benchmark now also subtracts the core's own pause from each call, which pairs the two
+readings. On large state every binding adds 1% or less.
+
+Small state misses the target, at 64 KiB, where the call is 0.57 ms and nearly all of that is fixed cost:
+
+- Python was 1.13 and 1.12 times C in two sets of runs. The check for a rebound array is a third of what it adds: 60-70 µs
+  with it and 34-40 µs without, alternately. It stays, since it prevents a wrong answer.
+- Go was also 1.13 and 1.12, though the binding adds only 7 µs. The rest is inside the core's call, and is not explained.
+- Files take ten times a bare write, because the write is 0.07 ms and the call is not free. On 256 MiB they were 0.78,
+  1.02 and 1.12 times the write in three sets of runs, of which the checkpoint call was under 1 ms.

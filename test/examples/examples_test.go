@@ -77,7 +77,7 @@ func resumesExactly(t *testing.T, program []string) {
 }
 
 func uninterrupted(t *testing.T, program []string, steps int) []string {
-	cluster := localtest.Up(t, local.Config{Nodes: 3})
+	cluster := localtest.Up(t, local.Config{Nodes: 3, Binary: testenv.Kedge(t)})
 	out := testenv.Output(t, launch(t, cluster, program, strconv.Itoa(steps)))
 	require.Equal(t, 0, startedAt(t, out))
 	return digestsIn(t, out)
@@ -86,7 +86,7 @@ func uninterrupted(t *testing.T, program []string, steps int) []string {
 // loseANode kills a node with its disk under the running program, then runs the
 // program to an end with every rank on another node.
 func loseANode(t *testing.T, program []string) (steps int, digests []string) {
-	cluster := localtest.Up(t, local.Config{Nodes: 4})
+	cluster := localtest.Up(t, local.Config{Nodes: 4, Binary: testenv.Kedge(t)})
 	var log bytes.Buffer
 	job := launch(t, cluster, program, forever)
 	job.Stdout, job.Stderr = &log, &log
