@@ -25,3 +25,8 @@ The first 200 seeds ran before any real agent existed.
 ## Where the oracle was wrong
 Three times it expected too much: it did not count adopted records as saved, it missed a checkpoint whose copies all rotted
 before its commit, and it expected a restore of one that retention had rightly collected while stray copies remained.
+
+## What it did not find
+A cluster on a copied store starts with an empty roster. The coordinator worked out `keep` only when the fleet changed, so
+its first step ran with `keep` 0 and collected every unpinned checkpoint of the copy. The simulation never copies a store.
+The stored-format test, which does, failed on its first run. `keep` is now set from the start, and retention never goes below 1.

@@ -21,6 +21,7 @@ type Retention struct {
 func (c Catalog) Retain(keep, keepDurable int, whole Whole) Retention {
 	r := Retention{Local: map[uint64]bool{}}
 	saved, durable := 0, 0
+	keep, keepDurable = max(1, keep), max(1, keepDurable)
 	for _, k := range slices.Backward(c.Checkpoints) {
 		id := k.Record.Id
 		recent := saved < keep || id == c.Drain.Id || id == c.Run.GetChosen()

@@ -66,6 +66,7 @@ func New(config Config, cat catalog.Catalog, now time.Time) *Coordinator {
 	c.resetRun()
 	c.wanted, c.slots = cat.Version, newSlots(int(config.Hello.Settings.StoreSlots))
 	c.sweepDue = true
+	c.countLive() // sets what to keep, even if the roster is empty
 	for _, m := range cat.Members {
 		c.node(m.Name).hello.Domain = m.Domain
 	}

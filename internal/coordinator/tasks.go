@@ -99,7 +99,7 @@ func (c *Coordinator) watchTask(t *task) {
 		if r.Id != t.id {
 			continue
 		}
-		if r.BytesDone > t.done {
+		if r.BytesDone != t.done { // mending counts twice: as it checks, and as it rewrites
 			t.done, t.moved = r.BytesDone, c.now
 		}
 		if r.Done {
@@ -109,8 +109,9 @@ func (c *Coordinator) watchTask(t *task) {
 	if t.node.up.Report.GetWantsStore() && !t.node.granted {
 		t.moved = c.now
 	}
-	// The last bytes include a sync, which can take as long as the rest did.
-	if c.since(t.moved) > taskStall+t.moved.Sub(t.started) {
+	// The last bytes include a sync, which can take as long as the rest did. Staging
+	// shows progress only by whole shards, and nothing waits for it.
+	if t.kind != pb.Task_STAGE && c.since(t.moved) > taskStall+t.moved.Sub(t.started) {
 		c.endTask(t, &pb.TaskReport{Done: true, Error: "it made no progress"})
 	}
 }
