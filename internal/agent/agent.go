@@ -23,10 +23,11 @@ import (
 
 // Limits on work in progress. With the chunk size they bound the memory used outside the pool.
 const (
-	receiveChunks = 8 // on their way from a peer to the disk
-	serveChunks   = 8 // on their way to a peer
+	receiveChunks = 10 // on their way from a peer to the disk
+	serveChunks   = 8  // on their way to a peer
 	hashWorkers   = 4
 	codecWorkers  = 3
+	taskWorkers   = 4
 	stagingShards = 8
 	storeStreams  = 2
 	runningDrains = 2

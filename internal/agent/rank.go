@@ -18,6 +18,8 @@ const (
 	roomGrace = 50 * time.Millisecond
 	// allocationGrace is how long it waits for a new buffer's pages. The rest are allocated during the copy.
 	allocationGrace = 50 * time.Millisecond
+	// probeGrace is how long after a rank has protected its regions it is expected to probe.
+	probeGrace = 100 * time.Millisecond
 	// maxOpenAttempts keeps a job that checkpoints faster than it can be saved from queueing without end.
 	maxOpenAttempts = 8
 )
@@ -48,12 +50,23 @@ func (k *rank) Prepare(ctx context.Context, bytes int64) ([]snapshot.Buffer, fun
 	a := k.a
 	a.mu.Lock()
 	k.resize(bytes)
-	count := 2 // the newest saved checkpoint, and the next
+	first := k.calls == 0
+	if first && k.restores == 0 && a.orders.Job != "" {
+		// A restore is likely, and allocating pages would slow it down.
+		_ = a.awaitFor(ctx, probeGrace, func() bool { return k.restore != nil || k.calls > 0 })
+		_ = a.await(ctx, func() bool { return !k.restore.isStaging() })
+	}
+	count, replicas := 2, 1 // the newest saved checkpoint and the next, and the partner's newest
 	if a.disk == nil {
 		count = int(a.keep()) + 1
+		replicas = count
 	}
+	replicas *= int(a.copies()) - 1
 	a.mu.Unlock()
 	prepared, release := a.pool.Prepare(k.id, bytes, count)
+	if first {
+		a.pool.Stock(bytes, count, replicas)
+	}
 	var buffers []snapshot.Buffer
 	for _, b := range prepared {
 		if b.Allocated(ctx) == nil {

@@ -53,7 +53,7 @@ type reader struct {
 
 // newReader is called with a.mu held.
 func (a *Agent) newReader(known *knownBundle, tiers *tally, latest func() *pb.Source) *reader {
-	return &reader{a: a, bundle: latest().Bundle, latest: latest, known: known, tiers: tiers, workers: transfer.Streams}
+	return &reader{a: a, bundle: latest().Bundle, latest: latest, known: known, tiers: tiers, workers: taskWorkers}
 }
 
 func (r *reader) close() { r.wantStore(false) }

@@ -298,7 +298,7 @@ func (rp *replication) send(ctx context.Context, p *push) error {
 	defer out.Close()
 	streams, streaming := errgroup.WithContext(ctx)
 	next := 0 // in d.ready, under d.mu
-	for range transfer.Streams {
+	for range transfer.Streams() {
 		streams.Go(func() error {
 			for {
 				d.mu.Lock()

@@ -36,6 +36,12 @@ type restore struct {
 	shard  *bundle.Shard      // once the index is read
 	buffer *tier.Buffer       // once staged, until the rank takes it
 	err    error
+	ended  bool
+}
+
+// isStaging reports whether the shard is on its way, or may be about to be.
+func (rs *restore) isStaging() bool {
+	return rs != nil && !rs.ended && (rs.cancel != nil || rs.round.choice == nil)
 }
 
 func (k *rank) joinRound() *restore {
@@ -199,6 +205,7 @@ func (k *rank) startStaging(source *pb.Source) {
 		}
 		a.mu.Lock()
 		defer a.mu.Unlock()
+		rs.ended = true
 		switch {
 		case k.restore != rs && err == nil:
 			buffer.Release()

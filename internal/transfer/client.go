@@ -8,17 +8,19 @@ import (
 	"io"
 	"net"
 	"os"
+	"runtime"
 	"sync"
 	"time"
 
 	"halyard.example/kedge/internal/bundle"
 )
 
-// Streams is the number of requests to keep in flight to one peer.
-const Streams = 4
+// Streams returns the number of requests to keep in flight to one peer. Each
+// keeps one core busy, and two hide the round trip.
+func Streams() int { return min(max(2, runtime.GOMAXPROCS(0)), 8) }
 
 // maxIdle bounds the connections kept for reuse, over all peers.
-const maxIdle = 8 * Streams
+const maxIdle = 32
 
 // Client calls other agents.
 type Client struct {
