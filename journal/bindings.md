@@ -54,10 +54,11 @@ The first benchmark compared whole calls. On a busy machine, C against itself ca
 so it could not show 10%. The benchmark now also subtracts the core's own pause from each call, which pairs the two
 readings. On large state every binding adds 1% or less.
 
-Small state misses the target, at 64 KiB, where the call is 0.57 ms and nearly all of that is fixed cost:
+At 64 KiB the call takes about 0.6 ms, nearly all of it fixed cost, and the target is not firmly met:
 
-- Python was 1.13 and 1.12 times C in two sets of runs. The check for a rebound array is a third of what it adds: 60-70 µs
-  with it and 34-40 µs without, alternately. It stays, since it prevents a wrong answer.
-- Go was also 1.13 and 1.12, though the binding adds only 7 µs. The rest is inside the core's call, and is not explained.
-- Files take ten times a bare write, because the write is 0.07 ms and the call is not free. On 256 MiB they were 0.78,
-  1.02 and 1.12 times the write in three sets of runs, of which the checkpoint call was under 1 ms.
+- Python was 1.13 and 1.12 times C on the busy machine, and 1.00 to 1.22 on an idle one. The check for a rebound array
+  is a third of what it adds: 60-70 µs with it and 34-40 µs without, alternately. It stays, since it prevents a wrong answer.
+- Go was also 1.13 and 1.12, then 1.03 to 1.16, though the binding adds only 7-14 µs. The rest is inside the core's
+  call, and is not explained.
+- Files take over ten times a bare write, because the write is 0.07 ms and the call is not free. On 256 MiB they were
+  0.78, 1.02 and 1.12 times the write on the busy machine, and 0.93 to 1.02 on the idle one.
