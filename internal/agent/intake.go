@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"halyard.example/kedge/internal/bundle"
 	"halyard.example/kedge/internal/tier"
@@ -13,8 +14,12 @@ import (
 	"halyard.example/kedge/internal/units"
 )
 
-// diskWrites is the number of chunks of one file that are written at once.
-const diskWrites = 4
+const (
+	// diskWrites is the number of chunks of one file that are written at once.
+	diskWrites = 4
+	// recordShare divides the time that a bundle took, to give how long the disk rests after it.
+	recordShare = 3
+)
 
 type purpose int
 
@@ -360,6 +365,7 @@ func (in *intake) Close() {
 // run owns the file and the pins from start to end.
 func (in *intake) run() {
 	defer in.abort()
+	began := time.Now()
 	select {
 	case <-in.sealed:
 	case <-in.ctx.Done():
@@ -370,7 +376,12 @@ func (in *intake) run() {
 	end := in.a.diskTurns.begin(in.urgency(true))
 	in.busy.Wait()
 	in.syncErr = in.commit()
-	end()
+	if in.purpose == own && in.syncErr == nil {
+		// The commit record has to be synced too, and spare copies would be in its way.
+		time.AfterFunc(time.Since(began)/recordShare, end)
+	} else {
+		end()
+	}
 	close(in.settled)
 	in.a.wake.fire()
 	if h := in.a.held(in.id); h != nil && h.intake == in {

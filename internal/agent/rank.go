@@ -59,6 +59,10 @@ func (k *rank) Prepare(ctx context.Context, bytes int64) ([]snapshot.Buffer, fun
 	count, replicas := 2, 1 // the newest saved checkpoint and the next, and the partner's newest
 	if a.disk == nil {
 		count = int(a.keep()) + 1
+		// A drain usually keeps one more.
+		if int64(count+1)*a.copies()*k.run.stateBytes() <= a.config.Memory {
+			count++
+		}
 		replicas = count
 	}
 	replicas *= int(a.copies()) - 1
