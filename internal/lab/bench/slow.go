@@ -1,39 +1,14 @@
 package bench
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
-
-// rationPeriod is short enough that a rationed agent misses no heartbeat.
-const rationPeriod = 50 * time.Millisecond
-
-// ration lets a node's agent run for a tenth of the time, until end is called.
-func (b *bench) ration(node int) (end func() error) {
-	ctx, cancel := context.WithCancel(context.Background())
-	result := make(chan error)
-	go func() {
-		var err error
-		for ctx.Err() == nil && err == nil {
-			err = b.cluster.SignalAgent(node, unix.SIGSTOP)
-			time.Sleep(rationPeriod - rationPeriod/slowdown)
-			err = errors.Join(err, b.cluster.SignalAgent(node, unix.SIGCONT))
-			time.Sleep(rationPeriod / slowdown)
-		}
-		result <- err
-	}()
-	return func() error {
-		cancel()
-		return <-result
-	}
-}
 
 // diskThrottle is a blkio control group of the benchmark's own, below the one that it runs in.
 type diskThrottle struct {

@@ -115,7 +115,8 @@ func (b *bench) slowPartner(ctx context.Context) (func() error, error) {
 		return nil, errors.New("every node's first partner is the leader")
 	}
 	name := status.GetNodes()[owner].GetPartners()[0]
-	return b.ration(slices.IndexFunc(b.cluster.Nodes(), func(n local.Node) bool { return n.Name == name })), nil
+	node := slices.IndexFunc(b.cluster.Nodes(), func(n local.Node) bool { return n.Name == name })
+	return b.cluster.Ration(node, slowdown), nil
 }
 
 func (b *bench) slowDrainer(ctx context.Context) (func() error, error) {
@@ -123,7 +124,7 @@ func (b *bench) slowDrainer(ctx context.Context) (func() error, error) {
 	if err != nil {
 		return nil, err
 	}
-	return b.ration(node), nil
+	return b.cluster.Ration(node, slowdown), nil
 }
 
 // slowDisk lets one owner write a tenth as fast as it did in the disk's floor.

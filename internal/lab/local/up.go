@@ -97,7 +97,11 @@ func lockDir(dir string) (unlock func(), err error) {
 		file.Close()
 		return nil, fault.New(fault.Invalid, "another kedge local up is at work in %s (%w); wait for it, or choose another --dir", dir, err)
 	}
-	return func() { file.Close() }, nil
+	return func() {
+		// A child that another goroutine has just forked shares the lock until it execs.
+		_ = unix.Flock(int(file.Fd()), unix.LOCK_UN)
+		file.Close()
+	}, nil
 }
 
 // clearOld ends what is left of an earlier cluster whose agents are all dead.
