@@ -6,10 +6,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"halyard.example/kedge/internal/lab/demo"
+	"halyard.example/kedge/internal/units"
 )
 
 func init() {
-	var cfg demo.Config
+	cfg := demo.Config{Bytes: 32 << 20}
 	cmd := &cobra.Command{
 		Use:   "demo",
 		Short: "Watch an ocean model survive a lost rack and a new allocation",
@@ -22,5 +23,6 @@ must match an uninterrupted run. It takes under a minute and needs no privilege.
 	}
 	cmd.Flags().StringVar(&cfg.Dir, "dir", "", "work in a new directory under this one, on a disk (default: the temporary directory)")
 	cmd.Flags().DurationVar(&cfg.Interval, "interval", 750*time.Millisecond, "time between checkpoints; the demo lasts about 50 of them")
+	cmd.Flags().Var((*units.Size)(&cfg.Bytes), "size", "the model's state, on all ranks together")
 	root.AddCommand(cmd)
 }

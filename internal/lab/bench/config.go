@@ -103,6 +103,9 @@ type bench struct {
 // run gives measure a running cluster, and reports what it measured.
 func run(ctx context.Context, name string, cfg Config, shape func(*local.Config), measure func(*bench, context.Context) error) (*Report, error) {
 	b := &bench{Config: cfg, report: newReport(name, cfg), passes: 1}
+	if wanted := cfg.ranks() + cfg.Nodes*max(0, cfg.SpareCores); wanted > runtime.NumCPU() {
+		b.report.note("this wants %d cores and has %d, so the times include waits for a core", wanted, runtime.NumCPU())
+	}
 	pin, err := cfg.pinning()
 	if err != nil {
 		return nil, err

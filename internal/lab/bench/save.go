@@ -2,6 +2,8 @@ package bench
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"halyard.example/kedge/internal/lab/figures"
@@ -42,7 +44,8 @@ func (t *team) measureSaves() (newest saved, err error) {
 		return saved{}, err
 	}
 	var plainSteps, allSteps []float64
-	skips := 0
+	var firstTwo float64
+	skips, reasons := 0, map[string]string{}
 	for repeat := range t.Repeats + 1 {
 		plain, err := t.step(opStep, false)
 		if err != nil {
@@ -65,21 +68,34 @@ func (t *team) measureSaves() (newest saved, err error) {
 		}
 		t.report.add("pause"+suffix, Seconds, replies.slowest(func(r reply) time.Duration { return r.Pause }))
 		t.report.add("pause + stalls"+suffix, Seconds, replies.slowest(func(r reply) time.Duration { return r.Pause + r.Stall }))
-		t.report.add("pause + slowdown"+suffix, Seconds, replies.took()-plain.took())
+		if repeat > 0 {
+			t.report.add("pause + slowdown", Seconds, replies.took()-plain.took())
+			plainSteps, allSteps = append(plainSteps, plain.took()), append(allSteps, replies.took())
+		} else {
+			// The agents prepare for the first checkpoint during the step before it, so that is no yardstick.
+			firstTwo = plain.took() + replies.took()
+		}
 		t.report.add("time to saved"+suffix, Seconds, replies.toSaved())
 		t.report.add("an agent's processor time"+suffix, Seconds, t.agentSeconds()-agentSeconds)
-		plainSteps, allSteps = append(plainSteps, plain.took()), append(allSteps, replies.took())
 		for _, rep := range replies {
-			t.report.note("snapshots%s: %s (%s)", suffix, rep.Mode, rep.Reason)
+			reasons[rep.Mode+suffix] = rep.Reason
 		}
 	}
 	for _, took := range plainSteps {
 		t.report.add("step with no checkpoint", Seconds, took)
 	}
 	t.report.add("skips", Count, float64(skips))
+	for _, mode := range slices.Sorted(maps.Keys(reasons)) {
+		t.report.note("snapshots by %s: %s", mode, reasons[mode])
+	}
+	if plainSteps != nil {
+		t.report.add("runtime lost, a checkpoint each step", Percent, 100*(1-figures.Median(plainSteps)/figures.Median(allSteps)))
+		if firstTwo > 0 {
+			t.report.add("pause + slowdown, first checkpoint", Seconds, firstTwo-2*figures.Median(plainSteps))
+		}
+	}
 	if newest.id == 0 {
 		return t.save()
 	}
-	t.report.add("runtime lost, a checkpoint each step", Percent, 100*(1-figures.Median(plainSteps)/figures.Median(allSteps)))
 	return newest, nil
 }

@@ -24,7 +24,8 @@ const (
 	nodes       = 16
 	racks       = 4
 	lostRack    = "rack1"
-	stateBytes  = 32 << 20
+	minBytes    = 1 << 20
+	maxBytes    = 512 << 20
 	minInterval = 100 * time.Millisecond
 	maxInterval = 3 * time.Second
 	hangLimit   = 5 * time.Minute
@@ -38,17 +39,18 @@ type Config struct {
 	// Interval is the time between checkpoints. They follow the service's advice,
 	// which goes by the clock, so the demo takes about as long on any machine.
 	Interval time.Duration
+	Bytes    int64 // of state, on all ranks together
 }
 
 type demo struct {
-	out      io.Writer
-	interval time.Duration
-	outMu    sync.Mutex
-	began    time.Time
-	setup    local.Config
-	cluster  *local.Cluster
-	model    ocean.Config
-	place    []int // each rank's node
+	Config
+	out     io.Writer
+	outMu   sync.Mutex
+	began   time.Time
+	setup   local.Config
+	cluster *local.Cluster
+	model   ocean.Config
+	place   []int // each rank's node
 
 	// The job's three runs: until the rack dies, until the allocation ends, and to the end.
 	first, second, third *run
@@ -63,12 +65,15 @@ func Run(ctx context.Context, cfg Config, out io.Writer) error {
 	if cfg.Interval < minInterval || cfg.Interval > maxInterval {
 		return fault.New(fault.Invalid, "--interval must be from %v to %v", minInterval, maxInterval)
 	}
+	if cfg.Bytes < minBytes || cfg.Bytes > maxBytes {
+		return fault.New(fault.Invalid, "--size must be from %v to %v; kedge bench takes larger states", units.Size(minBytes), units.Size(maxBytes))
+	}
 	return local.InTempDir(ctx, cfg.Dir, func(dir string) error {
 		ctx, cancel := context.WithTimeoutCause(ctx, hangLimit, fault.New(fault.Timeout, "the demo is stuck after %v", hangLimit))
 		defer cancel()
-		d := &demo{out: out, interval: cfg.Interval, began: time.Now(), model: ocean.Defaults(), toSaved: map[uint64]float64{}, drains: map[uint64]float64{}}
+		d := &demo{out: out, Config: cfg, began: time.Now(), model: ocean.Defaults(), toSaved: map[uint64]float64{}, drains: map[uint64]float64{}}
 		d.setup = local.Config{Dir: dir, Binary: cfg.Binary, Nodes: nodes, Racks: racks, Memory: "256MiB", Attached: true,
-			AgentArgs: []string{"--interval", d.interval.String()}}
+			AgentArgs: []string{"--interval", d.Interval.String()}}
 		for _, step := range []func(context.Context) error{d.startCluster, d.runModel, d.loseRack, d.changeAllocation, d.compare} {
 			if err := step(ctx); err != nil {
 				return err
@@ -88,12 +93,12 @@ func (d *demo) say(format string, args ...any) {
 
 func (d *demo) startCluster(ctx context.Context) (err error) {
 	fmt.Fprintf(d.out, "1. Start %d nodes in %d racks\n", nodes, racks)
-	d.model.Grid, d.model.Steps = ocean.GridOfBytes(stateBytes, d.model.Seed), endless
+	d.model.Grid, d.model.Steps = ocean.GridOfBytes(d.Bytes, d.model.Seed), endless
 	stored, err := d.model.StoredBytes()
 	if err != nil {
 		return err
 	}
-	rate := int64(float64(stored) / (ocean.DrainIntervals * d.interval.Seconds()))
+	rate := int64(float64(stored) / (ocean.DrainIntervals * d.Interval.Seconds()))
 	d.setup.StoreRate = fmt.Sprint(rate)
 	if d.cluster, err = local.Up(ctx, d.setup); err != nil {
 		return err
@@ -105,7 +110,7 @@ func (d *demo) startCluster(ctx context.Context) (err error) {
 
 func (d *demo) runModel(ctx context.Context) (err error) {
 	d.heading("2. Run the ocean model: %d ranks, %d x %d cells, %v of state, a checkpoint every %v",
-		nodes, d.model.Width, d.model.Height, units.Size(d.model.Bytes()), d.interval)
+		nodes, d.model.Width, d.model.Height, units.Size(d.model.Bytes()), d.Interval)
 	if d.first, err = d.launch(ctx); err != nil {
 		return err
 	}

@@ -62,7 +62,7 @@ func (d *demo) summarise(plain *ocean.Log, ideal time.Duration) error {
 	row("Pause of the slowest rank", "%s (%d checkpoints by %s, %d skipped)",
 		spread(pauses), len(pauses), strings.Join(slices.Sorted(maps.Keys(modes)), " and "), skips)
 	row("Time to saved", "%s", spread(slices.Collect(maps.Values(d.toSaved))))
-	row("One drain", "%s, or %.1f intervals", figures.Seconds(drain), drain/d.interval.Seconds())
+	row("One drain", "%s, or %.1f intervals", figures.Seconds(drain), drain/d.Interval.Seconds())
 	row("Restore after the lost rack", "%s: %s", figures.Seconds(d.second.log.Last(ocean.Started).Seconds), figures.Tiers(d.fromPartners.GetTiers()))
 	row("Restore on empty nodes", "%s: %s", figures.Seconds(d.third.log.Last(ocean.Started).Seconds), figures.Tiers(d.fromStore.GetTiers()))
 	row("Lost rack to first new step", "%s", figures.Duration(resumed.Time.Sub(d.rackDied)))
