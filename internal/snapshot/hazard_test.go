@@ -140,7 +140,7 @@ func TestCowSurvivesExitWithoutClose(t *testing.T) {
 	withCow(t, func() {
 		h, p, thaw := frozenSnapshot(t, "cow", 0)
 		p.do("exit")
-		waitUntil(t, func() bool { return !hasHelper(p.Process.Pid) })
+		waitUntil(t, func() bool { return helperOf(p.Process.Pid) == "" })
 		thaw()
 		requireSaved(h, 1, "a", generation(1, fieldBytes))
 	})
@@ -281,7 +281,7 @@ func TestRankThatEndsInMidCopy(t *testing.T) {
 		} {
 			h, p, thaw := frozenSnapshot(t, setting, flags)
 			end(p)
-			waitUntil(t, func() bool { return !hasHelper(p.Process.Pid) })
+			waitUntil(t, func() bool { return helperOf(p.Process.Pid) == "" })
 			thaw()
 			requireVoid(h, 1, "rank", "ended during its snapshot")
 			h.stop()
@@ -295,14 +295,15 @@ func waitUntil(t *testing.T, condition func() bool) {
 	require.Eventually(t, condition, patience, time.Millisecond)
 }
 
-func hasHelper(pid int) bool {
-	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/comm", pid))
+// helperOf returns the /proc directory of a rank's helper thread, if it has one.
+func helperOf(pid int) string {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*", pid))
 	for _, thread := range threads {
-		if comm, _ := os.ReadFile(thread); string(comm) == helperName {
-			return true
+		if name, _ := os.ReadFile(thread + "/comm"); string(name) == helperName {
+			return thread
 		}
 	}
-	return false
+	return ""
 }
 
 // A rank that is stopped between its request and its copy still has the buffer.
@@ -369,5 +370,19 @@ func TestAgentThatStopsInMidCopy(t *testing.T) {
 			require.EqualValues(t, 7, h.hellos[1].RunNumber)
 			require.Equal(t, h.hellos[0].Run, h.hellos[1].Run)
 		})
+	})
+}
+
+func TestHelperSleepsBetweenSnapshots(t *testing.T) {
+	t.Parallel()
+	p := startRank(newQuickHost(t))
+	p.do("private a", fieldBytes)
+	p.do("checkpoint - 1", client.Deferred)
+	p.do("wait - 60")
+	waitUntil(t, func() bool {
+		before, _ := os.ReadFile(helperOf(p.Process.Pid) + "/schedstat")
+		time.Sleep(300 * time.Millisecond)
+		after, err := os.ReadFile(helperOf(p.Process.Pid) + "/schedstat")
+		return err == nil && string(before) == string(after)
 	})
 }
