@@ -3,10 +3,12 @@ package cluster
 import (
 	"context"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"halyard.example/kedge/internal/catalog"
+	"halyard.example/kedge/internal/coordinator"
 	"halyard.example/kedge/internal/epoch"
 	"halyard.example/kedge/internal/pb"
 	"halyard.example/kedge/internal/quorum"
@@ -52,7 +54,13 @@ func (e *era) sit(id uint64, state *replica, start func(context.Context, quorum.
 		go l.run()
 	}
 	e.seat, e.vacate = id, vacate
-	e.group = start(ctx, quorum.Config{Self: self, Machine: state, Send: post.send, Lead: lead})
+	e.group = start(ctx, quorum.Config{Self: self, Machine: state, Tick: e.tick, Send: post.send, Lead: lead})
+}
+
+// tick is 100 ms in a small cluster. A large one is slower to depose a silent
+// leader: reconnecting everyone is itself a load that can silence the next.
+func (e *era) tick() time.Duration {
+	return min(time.Duration(e.member.pace.Load())-coordinator.QuickestHeartbeat+100*time.Millisecond, 400*time.Millisecond)
 }
 
 // seatFor returns the seat that a Raft message is meant for, and takes it if it

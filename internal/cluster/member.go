@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"halyard.example/kedge/internal/epoch"
 	"halyard.example/kedge/internal/fault"
 	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/quorum"
 	"halyard.example/kedge/internal/rpc"
 )
 
@@ -29,13 +31,13 @@ type member struct {
 	Config
 	node    Node
 	records *records
-	fence   uint64 // used by the session alone
+	pace    atomic.Int64 // the heartbeat
+	fence   uint64       // used by the session alone
 
 	mu        sync.Mutex
 	era       *era
 	addresses []string // where the leader may be, likeliest first
 	connected bool
-	pace      time.Duration // the heartbeat
 	wake      chan struct{} // the session has something new to try
 	lonely    chan struct{} // the session has ended
 }
@@ -49,9 +51,10 @@ func Run(ctx context.Context, config Config, node Node) error {
 		return err
 	}
 	m := &member{
-		Config: config, node: node, records: records, pace: coordinator.Heartbeat(int(config.Hello.Settings.GetNodes())),
+		Config: config, node: node, records: records,
 		wake: make(chan struct{}, 1), lonely: make(chan struct{}, 1),
 	}
+	m.pace.Store(int64(coordinator.Heartbeat(int(config.Hello.Settings.GetNodes()))))
 	server := rpc.NewServer(config.TLS)
 	pb.RegisterClusterServer(server, &service{member: m})
 	pb.RegisterOperatorServer(server, &service{member: m})
@@ -85,7 +88,7 @@ func (m *member) state() (e *era, connected bool, pace time.Duration) {
 	if m.era != nil && m.era.ctx.Err() == nil {
 		e = m.era
 	}
-	return e, m.connected, m.pace
+	return e, m.connected, time.Duration(m.pace.Load())
 }
 
 // watchStore looks for an epoch to join or claim, for as long as there is no leader.
@@ -138,6 +141,17 @@ func allRefuse(ctx context.Context, addresses []string) bool {
 		}
 		return !errors.Is(err, syscall.ECONNREFUSED)
 	})
+}
+
+// mourn tells a seat if the leader at address is dead. A dying process closes its
+// sockets one by one, so its port gets a moment to follow its sessions.
+func mourn(ctx context.Context, group *quorum.Group, address string) {
+	for wait := 5 * time.Millisecond; wait < time.Second && rpc.Sleep(ctx, wait); wait *= 3 {
+		if allRefuse(ctx, []string{address}) {
+			group.Died(address)
+			return
+		}
+	}
 }
 
 // join enters the view's epoch, unless the member has been in a later one.
@@ -212,6 +226,9 @@ func (m *member) followLeader(ctx context.Context) error {
 			case served:
 				m.Log.Info("lost the leader", "address", address, "error", err)
 				failed, refusedSince, tries = address, time.Time{}, 0
+				if group, _ := e.roles(); group != nil {
+					go mourn(ctx, group, address)
+				}
 				rpc.Sleep(ctx, stagger(pace))
 				continue
 			case !errors.As(err, &turned):

@@ -58,7 +58,7 @@ func (m *member) setConnected(connected bool, pace time.Duration) {
 		signal(m.lonely)
 	}
 	if m.connected = connected; pace > 0 {
-		m.pace = pace
+		m.pace.Store(int64(pace))
 	}
 }
 

@@ -19,7 +19,6 @@ import (
 )
 
 const (
-	tick = 100 * time.Millisecond
 	// A follower stands for election after one to two times this many silent ticks.
 	electionTicks = 8
 	// keptEntries of the applied log let a slow follower catch up without a snapshot.
@@ -41,6 +40,8 @@ type Machine interface {
 type Config struct {
 	Self    *pb.Voter
 	Machine Machine
+	// Tick returns the time between the leader's heartbeats.
+	Tick func() time.Duration
 	// Send delivers a message or loses it, without blocking.
 	Send func(to *pb.Voter, message []byte)
 	// Lead is called when this seat wins a term and has applied every earlier
@@ -113,13 +114,42 @@ func (g *Group) Receive(from *pb.Voter, message []byte) {
 	if proto.Unmarshal(message, m) != nil || m.GetFrom() != from.GetId() || m.GetTo() != g.config.Self.Id {
 		return
 	}
-	select {
-	case g.inbox <- func() {
+	g.offer(func() {
 		g.senders[from.Id] = from
 		_ = g.node.Step(m) // refuses only strays, such as a reply from a removed seat
-	}:
+	})
+}
+
+func (g *Group) offer(work func()) {
+	select {
+	case g.inbox <- work:
 	default:
 	}
+}
+
+// Died says that the process at address has ended. If it led, the election need
+// not wait for a timeout. Seats stand in turn, so as not to split the vote.
+func (g *Group) Died(address string) {
+	g.offer(func() {
+		dead := g.node.BasicStatus().Lead
+		if dead == raft.None || g.address(dead).GetAddress() != address {
+			return
+		}
+		must(g.node.ForgetLeader())
+		turn := 1
+		for _, id := range g.storage.conf.GetVoters() {
+			if id != dead && id < g.config.Self.Id {
+				turn++
+			}
+		}
+		time.AfterFunc(time.Duration(turn)*g.config.Tick()/2, func() {
+			g.offer(func() {
+				if status := g.node.BasicStatus(); status.Lead == raft.None && status.RaftState == raft.StateFollower {
+					must(g.node.Campaign())
+				}
+			})
+		})
+	})
 }
 
 // Leader returns the address of the leader that this seat follows, if any, and
@@ -131,7 +161,7 @@ func (g *Group) Leader() (string, <-chan struct{}) {
 }
 
 func (g *Group) run(ctx context.Context) {
-	ticker := time.NewTicker(tick)
+	ticker := time.NewTimer(g.config.Tick())
 	defer ticker.Stop()
 	for {
 		g.reseat()
@@ -144,6 +174,7 @@ func (g *Group) run(ctx context.Context) {
 			return
 		case <-ticker.C:
 			g.node.Tick()
+			ticker.Reset(g.config.Tick())
 		case f := <-g.inbox:
 			f()
 		}

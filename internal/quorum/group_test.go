@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -41,17 +42,17 @@ func (p *process) Restore(s []byte) { p.net.Lock(); defer p.net.Unlock(); p.log 
 func (n *network) add() *process {
 	n.Lock()
 	defer n.Unlock()
-	p := &process{net: n, self: &pb.Voter{Incarnation: uint64(len(n.processes) + 1)}}
+	p := &process{net: n, self: &pb.Voter{Incarnation: uint64(len(n.processes) + 1), Address: fmt.Sprint(len(n.processes))}}
 	n.processes = append(n.processes, p)
 	return p
 }
 
 func (p *process) sit(id uint64, start func(context.Context, Config) *Group) {
-	n, self := p.net, &pb.Voter{Id: id, Incarnation: p.self.Incarnation}
+	n, self := p.net, &pb.Voter{Id: id, Incarnation: p.self.Incarnation, Address: p.self.Address}
 	var ctx context.Context
 	ctx, p.stop = context.WithCancel(n.ctx)
 	p.group = start(ctx, Config{
-		Self: self, Machine: p,
+		Self: self, Machine: p, Tick: func() time.Duration { return 100 * time.Millisecond },
 		Lead: func(_ context.Context, term *Term) { n.Lock(); defer n.Unlock(); p.term = term },
 		Send: func(to *pb.Voter, message []byte) {
 			n.Lock()
@@ -127,5 +128,30 @@ func TestALearnerThatNeverCatchesUpDoesNotVote(t *testing.T) {
 		want(n.leader(t), founder, absent)
 		require.Len(t, n.leader(t).term.Voters(), 1)
 		require.NoError(t, founder.term.Commit([]byte{1}))
+	})
+}
+
+func TestNewsOfTheLeadersDeathSparesTheTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &network{ctx: t.Context()}
+		a, b, c := n.add(), n.add(), n.add()
+		n.Lock()
+		a.sit(1, Found)
+		n.Unlock()
+		want(n.leader(t), a, b, c)
+		require.Same(t, a, n.leader(t))
+		n.Lock()
+		followers := []*Group{b.group, c.group}
+		n.Unlock()
+		followers[0].Died(c.self.Address)
+		require.Same(t, a, n.leader(t), "another's death changes nothing")
+
+		a.isolate()
+		for _, g := range followers {
+			g.Died(a.self.Address)
+		}
+		time.Sleep(200 * time.Millisecond)
+		next, _ := followers[1].Leader()
+		require.Contains(t, []string{b.self.Address, c.self.Address}, next)
 	})
 }

@@ -51,6 +51,8 @@ func Run(ctx context.Context, cfg Config, out io.Writer) error {
 		b := &bench{Config: cfg, ctx: ctx, out: out}
 		b.setup = local.Config{
 			Dir: dir, Attached: true, Memory: fmt.Sprint(max(cfg.Bytes*5/4, 8<<20)),
+			// Each agent would otherwise keep a thread spinning on every core of the shared machine.
+			Customize: func(n *local.Node) { n.Env = []string{"GOMAXPROCS=4"} },
 			StoreRate: fmt.Sprint(int64(b.storeRate()), "B/s"), StoreArgs: []string{"--knee", fmt.Sprint(cfg.Knee)},
 		}
 		for left := cfg.Nodes; left > 0; left -= cfg.RackSize {
