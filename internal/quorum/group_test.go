@@ -155,3 +155,21 @@ func TestNewsOfTheLeadersDeathSparesTheTimeout(t *testing.T) {
 		require.Contains(t, []string{b.self.Address, c.self.Address}, next)
 	})
 }
+
+func TestAShrinkingGroupDropsItsDeadVoterFirst(t *testing.T) {
+	for dead := 1; dead < 3; dead++ {
+		synctest.Test(t, func(t *testing.T) {
+			n := &network{ctx: t.Context()}
+			voters := []*process{n.add(), n.add(), n.add()}
+			n.Lock()
+			voters[0].sit(1, Found)
+			n.Unlock()
+			want(n.leader(t), voters...)
+			leader := n.leader(t)
+			voters[dead].isolate()
+			require.NoError(t, leader.term.Commit([]byte("node-down")))
+			want(leader, leader)
+			require.Len(t, n.leader(t).term.Voters(), 1)
+		})
+	}
+}

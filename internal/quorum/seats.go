@@ -44,14 +44,20 @@ func (g *Group) reseat() {
 }
 
 // nextChange adds a wanted process as a learner, promotes it once it has caught
-// up, and removes an unwanted voter only when that leaves enough.
+// up, and removes an unwanted voter only when that leaves enough. The one that
+// is furthest behind goes first: without a live one, the dead could be half of the rest.
 func (g *Group) nextChange(wanted []*pb.Voter) (raftpb.ConfChangeType, *pb.Voter) {
 	voting := g.storage.conf.Voters
-	for _, v := range g.seats.voters {
-		spare := !slices.Contains(voting, v.Id) || len(voting) > len(wanted)
-		if spare && !hasProcess(wanted, v) && v.Id != g.config.Self.Id {
-			return raftpb.ConfChangeRemoveNode, v
+	var leaving *pb.Voter
+	var least uint64
+	g.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		v, spare := g.seats.find(id), !slices.Contains(voting, id) || len(voting) > len(wanted)
+		if spare && !hasProcess(wanted, v) && id != g.config.Self.Id && (leaving == nil || p.Match < least) {
+			leaving, least = v, p.Match
 		}
+	})
+	if leaving != nil {
+		return raftpb.ConfChangeRemoveNode, leaving
 	}
 	for _, v := range wanted {
 		if !hasProcess(g.seats.voters, v) {
