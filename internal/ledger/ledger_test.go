@@ -42,6 +42,19 @@ func TestAClaimFencesTheOldEpochEvenAfterCompaction(t *testing.T) {
 	require.ErrorIs(t, Append(t.Context(), st, &pb.Ledger{Number: 2, Epoch: 1}), ErrFenced)
 }
 
+func TestAnAppendInDoubtDoesNotHideTheClaimAfterIt(t *testing.T) {
+	st, _ := openStore(t)
+	known := &pb.Ledger{Number: 1, Epoch: 1}
+	require.NoError(t, Append(t.Context(), st, known))
+	require.NoError(t, Append(t.Context(), st, &pb.Ledger{Number: 2, Epoch: 1}))
+	entry := &pb.Ledger{Epoch: 2, Claims: []uint64{1, 3}}
+	for entry.Number = 3; entry.Number < 2*logTail; entry.Number++ {
+		require.NoError(t, Append(t.Context(), st, entry))
+	}
+	require.NoError(t, Sweep(t.Context(), st, entry, 0, nil))
+	require.ErrorIs(t, Check(t.Context(), st, known), ErrFenced)
+}
+
 func TestOneDamagedFileIsSurvivedAndTwoAreNotHidden(t *testing.T) {
 	st, dir := openStore(t)
 	for n := range uint64(2) {

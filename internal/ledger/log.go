@@ -111,11 +111,12 @@ func Check(ctx context.Context, st store.Store, entry *pb.Ledger) error {
 	}
 }
 
-// compact deletes the entries well before stored, other than claims.
+// compact deletes the entries well before stored, other than claims and the entry
+// before each. A leader may not know that its last append took effect, and reads on from there.
 func compact(ctx context.Context, st store.Store, stored *pb.Ledger) error {
 	all, err := numbers(ctx, st)
 	for _, n := range all {
-		if err == nil && n+logTail < stored.Number && !slices.Contains(stored.Claims, n) {
+		if err == nil && n+logTail < stored.Number && !slices.Contains(stored.Claims, n) && !slices.Contains(stored.Claims, n+1) {
 			err = errors.Join(st.Delete(ctx, logKey(n)+twinSuffix), st.Delete(ctx, logKey(n)))
 		}
 	}
