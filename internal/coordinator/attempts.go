@@ -40,7 +40,8 @@ type timing struct {
 	ready   map[*node]time.Duration
 }
 
-func (t *timing) after(when time.Time) bool { return t == nil || t.called.After(when) }
+// after is false for an earlier leader's commit, which has no timing.
+func (t *timing) after(when time.Time) bool { return t != nil && t.called.After(when) }
 
 // stepAttempts skips the attempts that cannot commit and commits, in order, those that can.
 func (c *Coordinator) stepAttempts() {

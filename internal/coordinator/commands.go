@@ -176,7 +176,7 @@ func (c *Coordinator) endCurrentRun() {
 func (c *Coordinator) drainNewest(r *request) (poll, error) {
 	asked := c.now
 	return func() *pb.Answer {
-		if r.draining == 0 && c.finishing(asked, asked) {
+		if r.draining == 0 && c.since(asked) < c.attemptDeadline() && c.finishing(asked) {
 			return nil
 		}
 		k, passed := c.cat.Choose(c.whole)

@@ -156,14 +156,8 @@ func (c *Coordinator) interval() time.Duration {
 		// A copy made on other cores still takes memory bandwidth from the ranks.
 		copyBytesPerS = 20e9
 	)
-	var saved *pb.Event
-	for _, e := range slices.Backward(c.cat.Events) {
-		if saved = e; e.Kind == "saved" {
-			break
-		}
-	}
-	totals := c.cat.Totals
-	if saved.GetKind() != "saved" {
+	saved, totals := c.lastSave(), c.cat.Totals
+	if saved == nil {
 		return first
 	}
 	cost := max(float64(totals.PauseUs)/float64(totals.Saved)/1e6, float64(saved.Bytes)/float64(max(1, len(c.parts)))/copyBytesPerS)

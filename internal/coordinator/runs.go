@@ -10,8 +10,8 @@ import (
 	"halyard.example/kedge/internal/ranks"
 )
 
-// handoverWait bounds how long a new run waits for the old one's last
-// checkpoint, when all of it is captured and only the copies are unfinished.
+// A new run waits for the old one's last checkpoint for handoverWait, and twice
+// as long as the one before took to save.
 const handoverWait = 10 * time.Second
 
 // part is one node's share of a run.
@@ -65,7 +65,7 @@ func (c *Coordinator) stepRuns() {
 			newest = s
 		}
 	}
-	if newest != nil && !c.finishing(newest.active, c.waiting[newest.id]) {
+	if newest != nil && (c.since(c.waiting[newest.id]) > c.handover() || !c.finishing(newest.active)) {
 		c.begin(newest)
 		c.sightRuns()
 		c.stepAttempts()
@@ -158,11 +158,15 @@ func (c *Coordinator) fencedAbove(number uint64) bool {
 	return false
 }
 
+func (c *Coordinator) handover() time.Duration {
+	return handoverWait + 2*time.Duration(c.lastSave().GetTookMs())*time.Millisecond
+}
+
 // finishing reports whether the current run is about to save a checkpoint that
-// it took before the given time, and whether that is still worth the wait.
-func (c *Coordinator) finishing(before, waitingSince time.Time) bool {
+// it took before the given time.
+func (c *Coordinator) finishing(before time.Time) bool {
 	c.survey()
-	if c.cat.Running() == nil || c.since(waitingSince) > handoverWait {
+	if c.cat.Running() == nil {
 		return false
 	}
 	for _, k := range c.cat.Checkpoints {
@@ -170,8 +174,15 @@ func (c *Coordinator) finishing(before, waitingSince time.Time) bool {
 			return true
 		}
 	}
+	// Ranks that have closed leave their agents to hash what is left.
+	closed := 0
+	for _, p := range c.parts {
+		if p.Connected == 0 && p.Died == 0 {
+			closed += ranks.Count(p.Ranks)
+		}
+	}
 	for _, a := range c.attempts {
-		if a.skip == nil && a.captured == int(c.cat.Run.Size) && c.domains >= 2 && !c.timings[a.seq].after(before) {
+		if a.skip == nil && max(a.captured, closed) == int(c.cat.Run.Size) && c.domains >= 2 && !c.timings[a.seq].after(before) {
 			return true
 		}
 	}

@@ -67,3 +67,13 @@ func (c *Coordinator) firstUnsavedSeq() uint64 {
 
 // visible reports whether k may be called saved.
 func (c *Coordinator) visible(k *pb.Checkpoint) bool { return k.Saved && c.cat.JobStored() }
+
+// lastSave returns the newest "saved" event, or nil.
+func (c *Coordinator) lastSave() *pb.Event {
+	for _, e := range slices.Backward(c.cat.Events) {
+		if e.Kind == "saved" {
+			return e
+		}
+	}
+	return nil
+}

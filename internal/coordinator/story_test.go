@@ -1,0 +1,172 @@
+package coordinator
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"halyard.example/kedge/internal/catalog"
+	"halyard.example/kedge/internal/epoch"
+	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/store"
+)
+
+// story plays scripted nodes, each in a domain of its own, against a leader with
+// the default settings. Nodes keep records and echo by themselves.
+type story struct {
+	*testing.T
+	c         *Coordinator
+	store     store.Store
+	storeDown bool
+	now       time.Time
+	hello     *pb.Hello
+	ups       []*pb.Up // by session, from 1
+	answers   map[uint64]*pb.Answer
+}
+
+func newStory(t *testing.T) *story {
+	st, err := store.Open(t.TempDir())
+	require.NoError(t, err)
+	t.Cleanup(func() { st.Close() })
+	return &story{T: t, store: st, now: time.Unix(1_800_000_000, 0), answers: map[uint64]*pb.Answer{}}
+}
+
+// claim starts an epoch, whose only nodes are the named ones.
+func (s *story) claim(allocation string, names ...string) {
+	s.hello = &pb.Hello{Allocation: allocation, Settings: &pb.Settings{Keep: 2, KeepDurable: 2, Copies: 2, RestoreWaitMs: 30_000, AttemptDeadlineMs: 120_000}}
+	watcher := &epoch.Watcher{Store: s.store, Hello: s.hello, Rand: rand.New(rand.NewPCG(1, 0))}
+	var view epoch.View
+	for ; view.Claimed.Catalog == nil; s.now = s.now.Add(time.Minute) {
+		var err error
+		view, err = watcher.Look(s.Context(), s.now)
+		require.NoError(s, err)
+	}
+	s.ups = nil
+	for _, name := range names {
+		hello := proto.CloneOf(s.hello)
+		hello.Name, hello.Domain, hello.Incarnation = name, name, 1
+		s.ups = append(s.ups, &pb.Up{Hello: hello, Report: &pb.Report{}})
+	}
+	s.lead(view.Claimed)
+}
+
+func (s *story) lead(cat catalog.Catalog) {
+	s.c = New(Config{Hello: s.hello, Term: 1, Nonce: 1}, cat, s.now)
+	for i, up := range s.ups {
+		s.c.Connect(uint64(i+1), proto.CloneOf(up), s.now)
+	}
+}
+
+// pass steps the leader once a second.
+func (s *story) pass(d time.Duration) {
+	for end := s.now.Add(d); s.now.Before(end); s.now = s.now.Add(time.Second) {
+		for i, up := range s.ups {
+			s.c.Report(uint64(i+1), proto.CloneOf(up), s.now)
+		}
+		out := s.c.Step(s.now)
+		for _, job := range out.Jobs {
+			if !s.storeDown {
+				s.c.Finish(job, job.Run(s.Context(), s.store), s.now)
+			}
+		}
+		for _, down := range out.Downs {
+			up := s.ups[down.Session-1]
+			up.Confirm = down.Message.Confirm
+			for _, record := range down.Message.Keep {
+				if !slices.Contains(up.Records, record.Id) {
+					up.Records = append(up.Records, record.Id)
+				}
+			}
+		}
+		for id, answer := range out.Answers {
+			s.answers[id] = answer
+		}
+	}
+}
+
+// launch starts a run of one rank on the first node.
+func (s *story) launch(id string) *pb.RunReport {
+	run := &pb.RunReport{Id: id, Job: "job", Size: 1, Ranks: []*pb.Span{{Count: 1, Stride: 1}}, Connected: 1, Active: true}
+	s.ups[0].Report.Runs = append(s.ups[0].Report.Runs, run)
+	return run
+}
+
+// capture seals a run's next checkpoint, and returns what makes its copies.
+func (s *story) capture(run *pb.RunReport) (replicate func()) {
+	seq := uint64(len(run.Attempts) + 1)
+	attempt := &pb.AttemptReport{Seq: seq, Step: int64(seq), Bundle: &pb.Bundle{Id: rand.Uint64(), Ranks: run.Ranks}}
+	run.Attempts = append(run.Attempts, attempt)
+	s.pass(time.Second)
+	return func() {
+		for _, up := range s.ups[:2] {
+			up.Report.Holdings = append(up.Report.Holdings, &pb.Holding{Bundle: attempt.Bundle.Id, Run: run.Id, Seq: seq, Synced: true})
+		}
+	}
+}
+
+// slowSaves leaves a run that has exited with one checkpoint saved, which took
+// 40 s, and a second captured.
+func slowSaves(t *testing.T) (s *story, replicate func()) {
+	s = newStory(t)
+	s.claim("first", "a", "b")
+	run := s.launch("run1")
+	replicate = s.capture(run)
+	s.pass(40 * time.Second)
+	replicate()
+	s.pass(5 * time.Second)
+	require.Len(t, s.c.list(), 1)
+	replicate = s.capture(run)
+	run.Connected = 0
+	return s, replicate
+}
+
+func (s *story) requireDrainAnswers(step int64) {
+	s.pass(10 * time.Second)
+	require.NotNil(s, s.answers[1])
+	require.Equal(s, step, s.answers[1].Checkpoints[0].Step)
+}
+
+func TestDrainWaitsForALastCheckpointThatIsSlowToSync(t *testing.T) {
+	s, replicate := slowSaves(t)
+	s.c.Command(1, &pb.Command{Verb: pb.Command_DRAIN})
+	s.pass(100 * time.Second)
+	replicate()
+	s.requireDrainAnswers(2)
+}
+
+func TestDrainWaitsForALastCheckpointThatIsSlowToHash(t *testing.T) {
+	s, replicate := slowSaves(t)
+	attempt := s.ups[0].Report.Runs[0].Attempts[1]
+	bundle := attempt.Bundle
+	attempt.Bundle = nil
+	s.c.Command(1, &pb.Command{Verb: pb.Command_DRAIN})
+	s.pass(5 * time.Second)
+	attempt.Bundle = bundle
+	replicate()
+	s.requireDrainAnswers(2)
+}
+
+func TestDrainWaitsForTheLastLeadersCommit(t *testing.T) {
+	s, replicate := slowSaves(t)
+	replicate()
+	s.pass(time.Second)
+	s.lead(s.c.cat)
+	s.c.Command(1, &pb.Command{Verb: pb.Command_DRAIN})
+	s.requireDrainAnswers(2)
+}
+
+func TestANewRunWaitsAboutAsLongAsASaveTakes(t *testing.T) {
+	for wait, saved := range map[time.Duration]int{40 * time.Second: 2, 110 * time.Second: 1} {
+		s, replicate := slowSaves(t)
+		s.launch("run2")
+		s.pass(wait)
+		replicate()
+		s.pass(5 * time.Second)
+		require.Equal(t, "run2", s.c.cat.Run.Id)
+		require.Len(t, s.c.list(), saved)
+	}
+}
