@@ -27,7 +27,9 @@ func (c *Coordinator) needConfirmation() { c.wanted = c.cat.Version }
 func (c *Coordinator) token(version uint64) uint64 { return c.config.Nonce + version }
 
 func (c *Coordinator) stepConfirm() {
-	if c.polled > c.confirmed && c.echoedBy(c.cat.Stored.Roster) && (c.cat.Pending == nil || c.echoedBy(c.cat.Pending.Roster)) {
+	// A later epoch does not wait for another allocation's roster, so its echoes prove nothing.
+	ownRoster := c.cat.Stored.RosterAllocation == c.cat.Stored.Allocation
+	if c.polled > c.confirmed && ownRoster && c.echoedBy(c.cat.Stored.Roster) && (c.cat.Pending == nil || c.echoedBy(c.cat.Pending.Roster)) {
 		c.confirm(c.polled)
 	}
 	if c.wanted <= c.confirmed || !c.cat.Active {

@@ -170,3 +170,13 @@ func TestANewRunWaitsAboutAsLongAsASaveTakes(t *testing.T) {
 		require.Len(t, s.c.list(), saved)
 	}
 }
+
+// Until the store has a new allocation's roster, a rival epoch would wait for nobody.
+func TestEchoesConfirmNothingUntilTheStoreKnowsTheAllocation(t *testing.T) {
+	s, _ := slowSaves(t)
+	s.claim("second", "a", "b")
+	s.storeDown = true
+	s.capture(s.launch("run2"))()
+	s.pass(time.Minute)
+	require.Empty(t, s.c.list())
+}
