@@ -37,13 +37,16 @@ func New(claim *pb.Ledger, manifests map[uint64]*pb.Record) Catalog {
 		Serial:        claim.Epoch * epochSpan,
 		Members:       slices.Clone(claim.Roster),
 		Stored:        claim,
-		Electorate:    claim.Roster,
+		Electorate:    Present(claim.Roster),
 		NewAllocation: claim.Allocation != claim.RosterAllocation,
 		Next:          proto.CloneOf(claim),
 		Drain:         &pb.Drain{},
 		Totals:        &pb.Totals{},
 	}}
 	c.Next.Roster, c.Next.Durable = nil, nil
+	for i, m := range c.Members {
+		c.Members[i] = &pb.Member{Name: m.Name, Domain: m.Domain, Earlier: m.Earlier || c.NewAllocation}
+	}
 	for _, d := range claim.Durable {
 		record, found := manifests[d.Id]
 		if !found {
@@ -133,10 +136,15 @@ func (c Catalog) Apply(entry *pb.Entry) {
 	c.numberNextLedger()
 }
 
-// HasMember reports whether m is listed, under the same domain.
+// Present returns the members that have been in the roster's own allocation.
+func Present(roster []*pb.Member) []*pb.Member {
+	return slices.DeleteFunc(slices.Clone(roster), (*pb.Member).GetEarlier)
+}
+
+// HasMember reports whether m is listed, under the same domain and allocation.
 func (c Catalog) HasMember(m *pb.Member) bool {
 	i, found := slices.BinarySearchFunc(c.Members, m, byName)
-	return found && c.Members[i].Domain == m.Domain
+	return found && proto.Equal(c.Members[i], m)
 }
 
 func byName(a, b *pb.Member) int { return strings.Compare(a.Name, b.Name) }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"halyard.example/kedge/internal/catalog"
 	"halyard.example/kedge/internal/ledger"
 	"halyard.example/kedge/internal/pb"
 	"halyard.example/kedge/internal/store"
@@ -54,7 +55,7 @@ func (c *Coordinator) stepConfirm() {
 }
 
 func (c *Coordinator) echoedBy(roster []*pb.Member) bool {
-	token := c.token(c.polled)
+	token, roster := c.token(c.polled), catalog.Present(roster)
 	return 2*c.countOf(roster, func(n *node) bool { return n.up.GetConfirm() == token }) > len(roster)
 }
 

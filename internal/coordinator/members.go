@@ -188,13 +188,13 @@ func (c *Coordinator) countLive() {
 // the store goes on saving while it hears more than half of its roster, so this
 // one waits for the other half.
 func (c *Coordinator) blocker() string {
-	claim := c.cat.Stored
-	have, need := c.countOf(claim.Roster, (*node).live), (len(claim.Roster)+1)/2
+	roster := c.cat.Electorate
+	have, need := c.countOf(roster, (*node).live), (len(roster)+1)/2
 	if c.cat.Active || c.recover || have >= need || c.cat.NewAllocation {
 		return ""
 	}
 	return fmt.Sprintf("%d of the %d nodes last listed in the store have joined, and %d must; if the others are gone for good, run `kedge recover`",
-		have, len(claim.Roster), need)
+		have, len(roster), need)
 }
 
 func (c *Coordinator) countOf(roster []*pb.Member, test func(*node) bool) int {

@@ -180,3 +180,24 @@ func TestEchoesConfirmNothingUntilTheStoreKnowsTheAllocation(t *testing.T) {
 	s.pass(time.Minute)
 	require.Empty(t, s.c.list())
 }
+
+func TestTheLastAllocationsNodesAreNotNeededToRestart(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b", "c", "d")
+	s.pass(5 * time.Second)
+	s.claim("second", "e", "f")
+	s.pass(5 * time.Second)
+	s.claim("second", "e", "f")
+	s.pass(5 * time.Second)
+	require.Empty(t, s.c.blocker())
+}
+
+func TestTheLastAllocationsNodesAreNotNeededToSaveWithoutTheStore(t *testing.T) {
+	s, _ := slowSaves(t)
+	s.claim("second", "c", "d")
+	s.pass(time.Minute)
+	s.storeDown = true
+	s.capture(s.launch("run2"))()
+	s.pass(time.Minute)
+	require.Len(t, s.c.list(), 1)
+}

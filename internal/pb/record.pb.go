@@ -283,6 +283,7 @@ type Member struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Domain        string                 `protobuf:"bytes,2,opt,name=domain,proto3" json:"domain,omitempty"`
+	Earlier       bool                   `protobuf:"varint,3,opt,name=earlier,proto3" json:"earlier,omitempty"` // of an earlier allocation: it may bring copies, but no majority counts it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,6 +330,13 @@ func (x *Member) GetDomain() string {
 		return x.Domain
 	}
 	return ""
+}
+
+func (x *Member) GetEarlier() bool {
+	if x != nil {
+		return x.Earlier
+	}
+	return false
 }
 
 // Gap is the IDs strictly between after and before.
@@ -737,10 +745,11 @@ const file_record_proto_rawDesc = "" +
 	"\x03pin\x18\b \x01(\bR\x03pin\x12\"\n" +
 	"\rtaken_unix_ms\x18\t \x01(\x03R\vtakenUnixMs\x12'\n" +
 	"\abundles\x18\n" +
-	" \x03(\v2\r.kedge.BundleR\abundles\"4\n" +
+	" \x03(\v2\r.kedge.BundleR\abundles\"N\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06domain\x18\x02 \x01(\tR\x06domain\"3\n" +
+	"\x06domain\x18\x02 \x01(\tR\x06domain\x12\x18\n" +
+	"\aearlier\x18\x03 \x01(\bR\aearlier\"3\n" +
 	"\x03Gap\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x04R\x06before\"\x88\x01\n" +
