@@ -14,3 +14,4 @@ mind. Each fault below has a test that failed before its fix.
 | `kedge drain` waited 10 s for a run's last checkpoint, then spent 2,000 s on the one before and reported success. It did not wait at all during hashing, or after a change of leader. A new run threw that checkpoint away after the same 10 s. | A drain waits up to the attempt deadline. A new run waits 10 s and twice the last save's time. |
 | A new allocation on the same nodes that lost the store just after its claim saved on echoes, while a rival epoch would have waited for nobody. | Echoes count once the store has that allocation's roster. |
 | The last allocation's nodes stay in the roster until after the first save, unless `--nodes` is reached. Through a cold restore, a lost quorum then needed `kedge recover`, and a store outage stopped saves. | They are marked, and no majority counts them. |
+| An allocation that overlapped the last one repaired the fragments of checkpoints that could never be whole. | Lost ones are not repaired. |

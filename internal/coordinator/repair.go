@@ -25,7 +25,7 @@ func (c *Coordinator) stepRepair() {
 	}
 	c.survey()
 	for _, k := range slices.Backward(c.cat.Checkpoints) {
-		if !k.Saved || !c.local[k.Record.Id] {
+		if !k.Saved || !c.local[k.Record.Id] || c.lost(k) {
 			continue
 		}
 		for _, position := range c.health[k.Record.Id].short {
