@@ -15,3 +15,4 @@ mind. Each fault below has a test that failed before its fix.
 | A new allocation on the same nodes that lost the store just after its claim saved on echoes, while a rival epoch would have waited for nobody. | Echoes count once the store has that allocation's roster. |
 | The last allocation's nodes stay in the roster until after the first save, unless `--nodes` is reached. Through a cold restore, a lost quorum then needed `kedge recover`, and a store outage stopped saves. | They are marked, and no majority counts them. |
 | An allocation that overlapped the last one repaired the fragments of checkpoints that could never be whole. | Lost ones are not repaired. |
+| Every claimant read every manifest before it claimed, within 10 s in all. For 2,048 nodes and 500 pins that is up to 80 GB from the store, again after each timeout. | Only the winner reads, with a limit for each file, and it renews the lease meanwhile. |

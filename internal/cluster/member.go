@@ -19,12 +19,9 @@ import (
 	"halyard.example/kedge/internal/rpc"
 )
 
-const (
-	lookTimeout = 10 * time.Second
-	// nameWait is how long a name may be refused before it counts as taken. A
-	// leader needs less to notice that the name's last process is dead.
-	nameWait = 30 * time.Second
-)
+// nameWait is how long a name may be refused before it counts as taken. A
+// leader needs less to notice that the name's last process is dead.
+const nameWait = 30 * time.Second
 
 // member is one agent's part in the cluster.
 type member struct {
@@ -110,9 +107,7 @@ func (m *member) watchStore(ctx context.Context) error {
 			}
 			continue
 		}
-		look, cancel := context.WithTimeout(ctx, lookTimeout)
-		view, err := watcher.Look(look, time.Now())
-		cancel()
+		view, err := watcher.Look(ctx, time.Now())
 		if fault.CodeOf(err) == fault.Denied {
 			return err
 		}

@@ -20,6 +20,11 @@ import (
 	"halyard.example/kedge/internal/store"
 )
 
+const (
+	storeTimeout     = 10 * time.Second
+	manifestsPerBeat = 8
+)
+
 // Watcher follows the store log and the lease for one agent. It compares no
 // clocks: a lease has lapsed when this agent has seen it stand still for long enough.
 type Watcher struct {
@@ -80,6 +85,8 @@ func (w *Watcher) Look(ctx context.Context, now time.Time) (View, error) {
 
 // read refreshes the entry and the lease, and reports whether either has changed.
 func (w *Watcher) read(ctx context.Context) (moved bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
 	if w.location == "" {
 		if w.location, err = w.Store.Location(ctx); err != nil {
 			return false, err
@@ -117,20 +124,38 @@ func (w *Watcher) claim(ctx context.Context) (View, error) {
 		claim.Location, claim.Cluster, claim.Roster = w.location, w.Rand.Uint64(), nil
 	}
 	manifests := map[uint64]*pb.Record{}
-	for _, d := range claim.Durable {
-		record, err := ledger.ReadManifest(ctx, w.Store, d)
-		if err == nil {
-			manifests[d.Id] = record
-		} else if !errors.Is(err, ledger.ErrDamaged) && !errors.Is(err, fs.ErrNotExist) {
-			return View{}, err
-		}
+	err := briefly(ctx, func(ctx context.Context) error { return appendClaim(ctx, w.Store, claim) })
+	// Hundreds of pins take long to read, so only the winner reads them, and it keeps the lease meanwhile.
+	for i := 0; i < len(claim.Durable) && err == nil; i++ {
+		err = briefly(ctx, func(ctx context.Context) error { return w.load(ctx, claim, i, manifests) })
 	}
-	if err := appendClaim(ctx, w.Store, claim); errors.Is(err, ledger.ErrFenced) {
+	if errors.Is(err, ledger.ErrFenced) {
 		return View{}, nil
 	} else if err != nil {
 		return View{}, err
 	}
 	return View{Entry: claim, Addresses: []string{claim.Claimant}, Claimed: catalog.New(claim, manifests)}, nil
+}
+
+// load adds the manifest of claim's durable checkpoint i, unless it is lost.
+func (w *Watcher) load(ctx context.Context, claim *pb.Ledger, i int, manifests map[uint64]*pb.Record) error {
+	record, err := ledger.ReadManifest(ctx, w.Store, claim.Durable[i])
+	if err == nil {
+		manifests[record.Id] = record
+	} else if !errors.Is(err, ledger.ErrDamaged) && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if (i+1)%manifestsPerBeat != 0 {
+		return nil
+	}
+	return ledger.Renew(ctx, w.Store, claim, &pb.Lease{Beat: uint64(i), Addresses: []string{claim.Claimant}})
+}
+
+// briefly bounds a few store operations.
+func briefly(ctx context.Context, work func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	return work(ctx)
 }
 
 // successor returns a claim that follows entry. Any entry between the two may

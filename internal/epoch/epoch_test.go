@@ -1,9 +1,11 @@
 package epoch
 
 import (
+	"context"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -79,4 +81,39 @@ func TestSalvageGoesOnPastADestroyedEntryUnderAHigherEpoch(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, salvaged)
 	require.EqualValues(t, 3, look(t, w, 0).Entry.Epoch)
+}
+
+// spy calls read before each manifest is read.
+type spy struct {
+	store.Store
+	read func()
+}
+
+func (s spy) Get(ctx context.Context, key string) ([]byte, error) {
+	if strings.Contains(key, "manifest") {
+		s.read()
+	}
+	return s.Store.Get(ctx, key)
+}
+
+func TestOnlyTheWinnerReadsManyPinsAndKeepsItsLeaseMeanwhile(t *testing.T) {
+	dir := t.TempDir()
+	winner, rival := watcher(t, dir, "a"), watcher(t, dir, "a")
+	entry := look(t, winner, 0).Entry
+	const pins = 50
+	for id := range uint64(pins) {
+		entry.Durable = append(entry.Durable, &pb.DurableEntry{Id: id, Dir: ledger.Dir(id, id)})
+		require.NoError(t, ledger.WriteManifest(t.Context(), winner.Store, ledger.Dir(id, id), &pb.Record{Id: id}))
+	}
+	entry.Number++
+	require.NoError(t, ledger.Append(t.Context(), winner.Store, entry))
+	look(t, winner, 0)
+	look(t, rival, 0)
+
+	now := time.Hour
+	winner.Store = spy{winner.Store, func() {
+		now += 200 * time.Millisecond
+		require.Nil(t, look(t, rival, now).Claimed.Catalog)
+	}}
+	require.Len(t, look(t, winner, now).Claimed.Checkpoints, pins)
 }
