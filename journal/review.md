@@ -16,3 +16,4 @@ mind. Each fault below has a test that failed before its fix.
 | The last allocation's nodes stay in the roster until after the first save, unless `--nodes` is reached. Through a cold restore, a lost quorum then needed `kedge recover`, and a store outage stopped saves. | They are marked, and no majority counts them. |
 | An allocation that overlapped the last one repaired the fragments of checkpoints that could never be whole. | Lost ones are not repaired. |
 | Every claimant read every manifest before it claimed, within 10 s in all. For 2,048 nodes and 500 pins that is up to 80 GB from the store, again after each timeout. | Only the winner reads, with a limit for each file, and it renews the lease meanwhile. |
+| Agents that saw one store under two paths each took it for a copy, and claimed it from the others for ever. | A copy waits for its lease to lapse. If the lease moves, the agent is refused. |

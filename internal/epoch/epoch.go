@@ -65,18 +65,21 @@ func (w *Watcher) Look(ctx context.Context, now time.Time) (View, error) {
 		w.Forget()
 		return View{}, err
 	}
-	ours := w.entry.Allocation == w.Hello.Allocation
+	// Only its lease tells a copy of a store from the store itself at another mount point.
+	here, beating := w.entry.Location == w.location, before != nil && before.Beat != w.lease.Beat
 	lasts := leaseTime(max(len(w.entry.Roster), int(w.Hello.Settings.GetNodes())))
 	if moved || w.stillSince.IsZero() {
 		// The jitter lets one claim become visible before the others are tried.
 		w.stillSince = now.Add(time.Duration(w.Rand.Int64N(int64(lasts / 16))))
 	}
 	switch still := now.Sub(w.stillSince); {
-	case w.entry.Location != w.location, still > lasts, still > 0 && w.Dead != nil && w.Dead(ctx, w.lease.Addresses):
+	case w.entry.Number == 0, still > lasts, still > 0 && w.Dead != nil && w.Dead(ctx, w.lease.Addresses):
 		return w.claim(ctx)
-	case ours:
+	case here && w.entry.Allocation == w.Hello.Allocation:
 		return View{Entry: w.entry, Addresses: w.lease.Addresses}, nil
-	case before != nil && before.Beat != w.lease.Beat:
+	case beating && !here:
+		return View{}, fault.New(fault.Denied, "the store is in use as %s, and this agent sees it as %s: mount it at the same path on every node", w.entry.Location, w.location)
+	case beating:
 		return View{}, fault.New(fault.Denied, "the store is in use by allocation %q, and this agent belongs to %q: stop that one first, or use another store",
 			w.entry.Allocation, w.Hello.Allocation)
 	}

@@ -55,8 +55,23 @@ func TestASecondAllocationIsRefusedButACopiedStoreIsFree(t *testing.T) {
 	require.Equal(t, fault.Denied, fault.CodeOf(err))
 
 	require.NoError(t, os.CopyFS(copied, os.DirFS(dir)))
-	require.EqualValues(t, 2, look(t, watcher(t, copied, "b"), 0).Claimed.Epoch())
+	third := watcher(t, copied, "b")
+	look(t, third, 0)
+	require.NoError(t, ledger.Renew(t.Context(), leader.Store, first.Entry, &pb.Lease{Beat: 2}))
+	require.EqualValues(t, 2, look(t, third, time.Minute).Claimed.Epoch())
 	require.NoError(t, ledger.Check(t.Context(), leader.Store, first.Entry))
+}
+
+func TestAStoreInUseIsNotTakenForACopyAtAnotherMountPoint(t *testing.T) {
+	dir := t.TempDir()
+	leader, other := watcher(t, dir, "a"), watcher(t, dir, "a")
+	other.location = "/mnt/elsewhere"
+	first := look(t, leader, 0)
+	require.Nil(t, look(t, other, 0).Entry)
+	require.NoError(t, ledger.Renew(t.Context(), leader.Store, first.Entry, &pb.Lease{Beat: 1}))
+	_, err := other.Look(t.Context(), start)
+	require.Equal(t, fault.Denied, fault.CodeOf(err))
+	require.ErrorContains(t, err, "same path")
 }
 
 func TestSalvageGoesOnPastADestroyedEntryUnderAHigherEpoch(t *testing.T) {
