@@ -124,7 +124,7 @@ func (w *Watcher) claim(ctx context.Context) (View, error) {
 	claim := successor(w.entry, w.entry.Number+1, w.Rand)
 	claim.Claimant, claim.Allocation = w.Hello.ControlAddress, w.Hello.Allocation
 	if claim.Location != w.location {
-		claim.Location, claim.Cluster, claim.Roster = w.location, w.Rand.Uint64(), nil
+		claim.Location, claim.Roster = w.location, nil
 	}
 	manifests := map[uint64]*pb.Record{}
 	err := briefly(ctx, func(ctx context.Context) error { return appendClaim(ctx, w.Store, claim) })

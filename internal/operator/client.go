@@ -198,7 +198,8 @@ func (c *Client) look(ctx context.Context) error {
 		return err
 	}
 	if entry.Location != location {
-		return errUnused // a copy: its lease names the original's cluster
+		// It may be a copy, whose lease names the original's cluster.
+		return fmt.Errorf("%w as %s, only as %q", errUnused, location, entry.Location)
 	}
 	lease, err := ledger.ReadLease(ctx, c.store, entry)
 	if err == nil {

@@ -490,7 +490,6 @@ type Ledger struct {
 	Pins             []uint64               `protobuf:"varint,16,rep,packed,name=pins,proto3" json:"pins,omitempty"`
 	Unpinned         []uint64               `protobuf:"varint,17,rep,packed,name=unpinned,proto3" json:"unpinned,omitempty"` // taken with KEDGE_PIN and unpinned since
 	Gaps             []*Gap                 `protobuf:"bytes,18,rep,name=gaps,proto3" json:"gaps,omitempty"`
-	Cluster          uint64                 `protobuf:"fixed64,19,opt,name=cluster,proto3" json:"cluster,omitempty"` // random; a copy of the store gets a new one
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -651,13 +650,6 @@ func (x *Ledger) GetGaps() []*Gap {
 	return nil
 }
 
-func (x *Ledger) GetCluster() uint64 {
-	if x != nil {
-		return x.Cluster
-	}
-	return 0
-}
-
 // Lease is rewritten by the leader of an epoch for as long as it leads.
 type Lease struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -759,7 +751,7 @@ const file_record_proto_rawDesc = "" +
 	"\x04lost\x18\x03 \x01(\bR\x04lost\x12\x1f\n" +
 	"\vpassed_over\x18\x04 \x01(\bR\n" +
 	"passedOver\x12!\n" +
-	"\fstored_bytes\x18\x05 \x01(\x03R\vstoredBytes\"\x92\x04\n" +
+	"\fstored_bytes\x18\x05 \x01(\x03R\vstoredBytes\"\xfe\x03\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -782,8 +774,7 @@ const file_record_proto_rawDesc = "" +
 	"\x04pins\x18\x10 \x03(\x04R\x04pins\x12\x1a\n" +
 	"\bunpinned\x18\x11 \x03(\x04R\bunpinned\x12\x1e\n" +
 	"\x04gaps\x18\x12 \x03(\v2\n" +
-	".kedge.GapR\x04gaps\x12\x18\n" +
-	"\acluster\x18\x13 \x01(\x06R\acluster\"M\n" +
+	".kedge.GapR\x04gapsJ\x04\b\x13\x10\x14\"M\n" +
 	"\x05Lease\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04beat\x18\x02 \x01(\x04R\x04beat\x12\x1c\n" +
