@@ -21,6 +21,10 @@ func (c *Coordinator) collect() {
 		return c.whole(k) && (k.Durable || c.recorded(k.Record.Id))
 	})
 	for _, id := range retention.Collect {
+		if !c.gathered() {
+			retention.Local[id] = true // a node that has yet to connect may ask to keep more
+			continue
+		}
 		if c.cat.Find(id).Dir != "" {
 			c.sweepDue = true
 			c.unswept++

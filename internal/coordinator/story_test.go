@@ -214,3 +214,20 @@ func TestWhatIsLeftOfALostCheckpointIsNotRepaired(t *testing.T) {
 	require.Equal(t, "lost", s.c.list()[0].State)
 	require.Empty(t, s.c.tasks)
 }
+
+func TestANewLeaderHearsWhatOthersKeepBeforeItCollects(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	s.ups[1].Hello.Settings.KeepDurable = 3
+	s.lead(s.c.cat)
+	run := s.launch("run1")
+	for range 3 {
+		s.capture(run)()
+		s.pass(4 * time.Second)
+		s.ups[0].Report.Tasks = []*pb.TaskReport{{Id: s.c.tasks[0].id, Done: true}}
+		s.pass(4 * time.Second)
+	}
+	s.c = New(s.c.config, s.c.cat, s.now)
+	s.c.Step(s.now)
+	require.Len(t, s.c.list(), 3)
+}
