@@ -60,6 +60,20 @@ func New(claim *pb.Ledger, manifests map[uint64]*pb.Record) Catalog {
 	return c
 }
 
+// Clone returns a copy that shares the records, which with hundreds of pins
+// would take seconds to copy. Nothing else may use c during the call.
+func (c Catalog) Clone() Catalog {
+	records := make([]*pb.Record, len(c.Checkpoints))
+	for i, k := range c.Checkpoints {
+		records[i], k.Record = k.Record, nil
+	}
+	clone := proto.CloneOf(c.Catalog)
+	for i, record := range records {
+		c.Checkpoints[i].Record, clone.Checkpoints[i].Record = record, record
+	}
+	return Catalog{clone}
+}
+
 // Epoch returns the epoch that the catalog belongs to.
 func (c Catalog) Epoch() uint64 { return c.Stored.Epoch }
 

@@ -47,7 +47,7 @@ func (e *era) sit(id uint64, state *replica, start func(context.Context, quorum.
 	self := &pb.Voter{Id: id, Name: hello.Name, Incarnation: hello.Incarnation, Address: hello.ControlAddress}
 	post := &post{ctx: ctx, tls: e.member.TLS, epoch: e.number, from: self, queues: map[uint64]chan []byte{}}
 	lead := func(ctx context.Context, term *quorum.Term) {
-		l := newLeader(ctx, e, term, catalog.Catalog{Catalog: proto.CloneOf(state.Catalog.Catalog)})
+		l := newLeader(ctx, e, term, state.Clone())
 		e.mu.Lock()
 		e.leader = l
 		e.mu.Unlock()
