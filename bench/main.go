@@ -155,7 +155,7 @@ func run(ctx context.Context, o *options) error {
 			start := time.Now()
 			result, err := trial(ctx, o, s, measure)
 			if ctx.Err() != nil {
-				return ctx.Err()
+				return errors.Join(ctx.Err(), failed, report.write(os.Stdout))
 			}
 			if err != nil {
 				failed = errors.Join(failed, fmt.Errorf("%s, run %d: %w", s.name, repeat+1, err))

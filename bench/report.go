@@ -78,7 +78,7 @@ func (r *report) add(name string, result figures, err error) {
 // write prints a Markdown table, and saves the JSON if it was asked for.
 func (r *report) write(w io.Writer) error {
 	o := r.Options
-	fmt.Fprintf(w, "%d ranks x %s on %d nodes, %d cores, user %d. Median (lowest-highest) of %d runs.\n\n",
+	fmt.Fprintf(w, "%d ranks x %s on %d nodes, %d cores, user %d. Median (lowest-highest) of up to %d runs.\n\n",
 		o.Ranks, humanize.IBytes(o.Bytes), o.Nodes, r.Cores, r.User, o.Repeats)
 	table := tabwriter.NewWriter(w, 0, 0, 1, ' ', 0)
 	row := func(first string, cell func(column) string) {
