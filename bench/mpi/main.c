@@ -4,6 +4,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 
 #include "bench.h"
 
@@ -66,9 +67,11 @@ static void allocate(void) {
   double share = number("UNEVEN") ? 0.25 + 1.5 * (rank * 7 % 16) / 15 : 1;
   size_t bytes = (size_t)(number("BYTES") * share / FIELDS) & ~(size_t)7;
   for (int field = 0; field < FIELDS; field++) {
-    regions[field] = (struct region){malloc(bytes), bytes};
-    uint64_t *words = regions[field].ptr;
-    require(words, "out of memory");
+    uint64_t *words = mmap(NULL, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    require(words != MAP_FAILED, "out of memory");
+    /* For every library alike, as on a node whose transparent huge pages are set to "always". */
+    madvise(words, bytes, MADV_HUGEPAGE);
+    regions[field] = (struct region){words, bytes};
     for (size_t i = 0; i < bytes / 8; i++) words[i] = initial_word(field, i);
   }
   regions[FIELDS] = (struct region){&step, sizeof step};
@@ -132,8 +135,8 @@ static void time_save(const char *pause_name, const char *saved_name) {
 }
 
 static void measure_costs(int interval) {
-  /* A library can slow the steps before its first checkpoint (by preparing buffers) or speed them up
-   * (by moving the state to huge pages). Neither may hide its cost, so the faster steps are the base. */
+  /* A library can slow the steps before its first checkpoint, by preparing buffers. That must not
+   * hide its cost, so the faster steps are the base. */
   MPI_Barrier(comm);
   double unprotected = advance(interval / 3 + 1);
   backend_protect();
