@@ -82,6 +82,9 @@ func Run(ctx context.Context, cfg Config, names []string, out io.Writer) (err er
 	group.SetLimit(max(1, cfg.Parallel))
 	for _, s := range chosen {
 		group.Go(func() error {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
 			report, err := cfg.runOne(ctx, s)
 			mu.Lock()
 			defer mu.Unlock()
@@ -112,7 +115,11 @@ func (cfg Config) runOne(ctx context.Context, s scenario) (report string, err er
 	}
 	took := time.Since(start).Round(time.Second)
 	if err != nil {
-		return fmt.Sprintf("FAIL %s (%v): %s%v\nits history and logs are in %s\n", s.name, took, &out, err, dir), err
+		word := "FAIL"
+		if ctx.Err() != nil {
+			word, err = "STOP", context.Cause(ctx)
+		}
+		return fmt.Sprintf("%s %s (%v): %s%v\nits history and logs are in %s\n", word, s.name, took, &out, err, dir), err
 	}
 	if !cfg.Keep {
 		err = os.RemoveAll(dir)

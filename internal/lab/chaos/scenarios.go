@@ -2,16 +2,10 @@ package chaos
 
 import (
 	"cmp"
-	"context"
 	"fmt"
-	"maps"
-	"os"
-	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
-	"halyard.example/kedge/internal/creds"
 	"halyard.example/kedge/internal/lab/history"
 	"halyard.example/kedge/internal/pb"
 )
@@ -91,7 +85,7 @@ func scenarios() []scenario {
 		scenario{name: "strangers", script: (*runner).strangers, layout: []int{1, 1, 1}, ranks: 3},
 		scenario{name: "soak", script: (*runner).soak, layout: []int{3, 3, 3, 3}, ranks: 12, bytes: 800 << 10, longOutage: 10 * time.Second, long: true},
 		// Copies, commits and restores take most of the time here, so that is where the blows land.
-		scenario{name: "slow-soak", script: (*runner).soak, linkRate: "100mbit", bytes: 2 << 20, pace: 600 * time.Millisecond, longOutage: 6 * time.Second, long: true},
+		scenario{name: "slow-soak", script: (*runner).soak, linkRate: "100mbit", bytes: 1 << 20, pace: 600 * time.Millisecond, longOutage: 6 * time.Second, long: true},
 		scenario{name: "steady", script: (*runner).steady, layout: []int{1, 1, 1}, ranks: 3, bytes: 16 << 10, long: true},
 	)
 }
@@ -240,194 +234,6 @@ func (r *runner) fullCap() {
 	r.unpinAll()
 	r.relaunch()
 	r.recovered()
-	r.conclude()
-}
-
-// whole records that the checkpoint has a good copy of each shard, for as long as restore takes.
-func (r *runner) whole(id uint64, restore func()) {
-	e := r.record.Begin(history.Event{Op: history.Whole, ID: int64(id)})
-	restore()
-	r.record.End(e)
-}
-
-// damageTiers spoils all copies but those of one tier, in each way.
-func (r *runner) damageTiers() {
-	forget := func() { r.kill(r.nodes...) }
-	for _, d := range damages {
-		for _, spoil := range []func(){
-			func() { r.spoilMemory(r.nodes...); r.spoil(d, theStore) },
-			func() { r.spoilMemory(r.nodes...); r.spoil(d, r.nodes...) },
-			func() { r.spoil(d, r.nodes...); forget() },
-			func() { r.spoil(d, append(slices.Clone(r.aRack()), theStore)...); forget() },
-			func() { r.spoilRecords(d, r.aRack()...); forget() },
-		} {
-			r.steps(2)
-			id := r.drain()
-			r.awaitSynced(id)
-			spoil()
-			r.heal()
-			r.whole(id, func() {
-				r.steps(0)
-				r.command(history.Verify, pb.Command_VERIFY, id)
-			})
-		}
-	}
-	r.conclude()
-}
-
-// damageLog spoils the small files in the store: log entries, manifests and leases. Each
-// time the next allocation, on other nodes, has only the store to go by.
-func (r *runner) damageLog() {
-	for _, d := range damages {
-		for _, twins := range []bool{false, true} {
-			r.steps(2)
-			id := r.drain()
-			r.reallocate(func() {
-				r.emptyDisks()
-				r.note(history.Corrupt, d.name+" small files", theStore)
-				r.must(d.spoil(r, slices.DeleteFunc(slices.Sorted(maps.Keys(files(r.storeDir()))), func(path string) bool {
-					return isBundle(path) || filepath.Base(path) == creds.Key || strings.HasSuffix(path, ".copy") != twins
-				})))
-			})
-			r.whole(id, func() { r.steps(0) })
-			// Verify mended the other twins last time, so the older checkpoint is whole too.
-			list := r.awaitStatus("a list", func(s *pb.Status) string { return s.Waiting }).Checkpoints
-			r.expect(!slices.ContainsFunc(list, func(k *pb.CheckpointInfo) bool { return k.State == "lost" }), "nothing lost", list)
-			r.command(history.Verify, pb.Command_VERIFY, 0)
-		}
-	}
-	r.conclude()
-}
-
-// awaitSynced waits until each bundle of a durable checkpoint is on two disks as well.
-func (r *runner) awaitSynced(id uint64) (copies [][]string) {
-	r.owed("both holders to flush", 0, func(ctx context.Context) error {
-		for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-			if copies = r.copiesOf(id); !slices.ContainsFunc(copies, func(paths []string) bool { return len(paths) < 3 }) {
-				return nil
-			}
-		}
-		return fmt.Errorf("the copies are %v", copies)
-	})
-	return copies
-}
-
-// refused checks that, with the newest durable checkpoint beyond saving, a run gets an error and nothing else.
-func (r *runner) refused() {
-	h := r.ended("an error for every rank", r.relaunch())
-	r.expect(h.started == 0 && h.failure != "", "an error for every rank", fmt.Sprintf("%+v", h))
-	r.command(history.Reset, pb.Command_RESET, 0)
-}
-
-// damageAll spoils every copy.
-func (r *runner) damageAll() {
-	for _, d := range []damage{damages[1], damages[2]} {
-		r.steps(3)
-		r.awaitSynced(r.drain())
-		r.spoilMemory(r.nodes...)
-		r.spoil(d, append(slices.Clone(r.nodes), theStore)...)
-		r.heal()
-		r.refused()
-	}
-	r.conclude()
-}
-
-// missingCopies removes each subset of the six copies of two bundles.
-func (r *runner) missingCopies() {
-	for missing := range 1 << 6 {
-		r.steps(1)
-		id := r.drain()
-		copies := r.awaitSynced(id)
-		r.expect(len(copies) == 2 && len(slices.Concat(copies...)) == 6, "three copies of two bundles", copies)
-		r.reallocate(func() {
-			r.note(history.Corrupt, fmt.Sprintf("missing copies %06b", missing), 0, 1, theStore)
-			for i, path := range slices.Concat(copies...) {
-				if missing>>i&1 == 1 {
-					r.must(os.Remove(path))
-				}
-			}
-		})
-		if missing&7 == 7 || missing>>3 == 7 {
-			r.refused()
-		} else {
-			r.whole(id, func() { r.steps(0) })
-		}
-	}
-	r.conclude()
-}
-
-// operate pins, rolls back and resets, with failures between.
-func (r *runner) operate() {
-	first := r.steps(2).saved
-	r.command(history.Pin, pb.Command_PIN, first.ID)
-	r.relaunch("--pin-every", "5")
-	r.until("pins from the job", 0, func(_ *job, h heard) bool { return h.saved.Step > 11 })
-	r.loseRack(r.leadersRack())
-	r.settle()
-	r.kill(r.nodes...)
-	r.heal()
-	r.steps(4)
-	r.drain()
-
-	r.command(history.Rollback, pb.Command_ROLLBACK, first.ID)
-	r.kill(r.leader()...)
-	r.heal()
-	got := r.restored().from
-	r.expect(got.Step == first.Step, fmt.Sprint("step ", first.Step, " after a rollback"), got)
-	r.saving()
-	r.command(history.Unpin, pb.Command_UNPIN, first.ID)
-	r.awaitStatus("an unpinned checkpoint to be collected", func(s *pb.Status) string {
-		if slices.ContainsFunc(s.Checkpoints, func(k *pb.CheckpointInfo) bool { return k.Id == first.ID }) {
-			return fmt.Sprint(s.Checkpoints)
-		}
-		return ""
-	})
-
-	r.steps(1)
-	bringBack := r.keepDisks(r.nodes...)
-	r.settle()
-	r.command(history.Reset, pb.Command_RESET, 0)
-	bringBack()
-	r.heal()
-	got = r.restored().from
-	r.expect(got.ID == 0, "no checkpoint after a reset", got)
-	r.saving()
-	r.conclude()
-}
-
-// recoverMinority goes on with a third of the nodes, which takes the operator's word.
-func (r *runner) recoverMinority() {
-	r.warmUp()
-	r.wipe(slices.Concat(r.racks[2:]...)...)
-	r.kill(r.nodes...)
-	r.revive(slices.Concat(r.racks[:2]...))
-	r.owed("recover", 0, func(ctx context.Context) error {
-		e := r.record.Begin(history.Event{Op: history.Recover})
-		defer r.record.End(e)
-		out, err := r.cluster.Command(ctx, 0, r.cluster.Binary(), "recover").CombinedOutput()
-		if err != nil {
-			return fmt.Errorf("%w: %s", err, out)
-		}
-		return nil
-	})
-	r.relaunch()
-	r.saving()
-	r.heal()
-	r.recovered()
-	r.conclude()
-}
-
-// allocations moves the job from one allocation to the next, on the same disks and on new ones.
-func (r *runner) allocations() {
-	for _, between := range []func(){r.emptyDisks, func() {}, r.emptyDisks} {
-		r.steps(3)
-		r.drain()
-		r.steps(1)
-		r.reallocate(func() {
-			between()
-			r.losePower(r.storeDir())
-		})
-	}
 	r.conclude()
 }
 

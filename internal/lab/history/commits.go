@@ -134,12 +134,20 @@ func (c *checker) checkOrder() {
 // checkRounds checks that a run's ranks restore together (promise 3). A recording
 // rank restores successfully once at most, before its first checkpoint.
 func (c *checker) checkRounds() {
-	called := map[string]map[int]Time{}
+	type begun struct {
+		ranks map[int]bool
+		last  Time
+	}
+	runs := map[string]begun{}
 	for _, e := range c.events[Restore] {
-		if called[e.Run] == nil {
-			called[e.Run] = map[int]Time{}
+		b := runs[e.Run]
+		if b.ranks == nil {
+			b.ranks = map[int]bool{}
 		}
-		called[e.Run][e.Rank] = cmp.Or(called[e.Run][e.Rank], e.Call)
+		if !b.ranks[e.Rank] {
+			b.ranks[e.Rank], b.last = true, e.Call
+		}
+		runs[e.Run] = b
 	}
 	started := map[string]*Event{}
 	for _, e := range slices.Concat(c.events[Restore], c.events[Probe]) {
@@ -147,12 +155,11 @@ func (c *checker) checkRounds() {
 		if !restored && e.Code != None {
 			continue
 		}
-		other := started[e.Run]
-		if other == nil {
+		if b := runs[e.Run]; restored && (len(b.ranks) < c.runs[e.Run].size || c.before(e.Return, b.last)) {
+			c.fail(3, e.Return, "rank %d of run %s finished its restore before every rank had begun", e.Rank, e.Run)
+		}
+		if other := started[e.Run]; other == nil {
 			started[e.Run] = e
-			if calls := called[e.Run]; restored && (len(calls) < c.runs[e.Run].size || c.before(e.Return, slices.Max(slices.Collect(maps.Values(calls))))) {
-				c.fail(3, e.Return, "rank %d of run %s finished its restore before every rank had begun", e.Rank, e.Run)
-			}
 		} else if other.ID != e.ID {
 			c.fail(3, e.Return, "in run %s, rank %d started from %d and rank %d from %d", e.Run, other.Rank, other.ID, e.Rank, e.ID)
 		}
