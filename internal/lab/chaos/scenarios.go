@@ -55,7 +55,7 @@ func scenarios() []scenario {
 	}
 	few := tour("kill-leader", "wipe-rack", "power-cut", "cut-rack", "kill-agent", "wipe-node")
 	return append(all,
-		scenario{name: "tour", script: tour("kill-leader", "wipe-rack", "cut-rack", "power-cut"), longOutage: time.Second, bytes: 800 << 10, ranks: 6},
+		scenario{name: "tour", script: tour("kill-leader", "wipe-rack", "cut-rack", "power-cut"), layout: []int{2, 1, 1}, ranks: 4, bytes: 800 << 10, pace: 400 * time.Millisecond, longOutage: time.Second},
 		scenario{name: "two-racks", script: few, layout: []int{2, 2}},
 		scenario{name: "two-nodes", script: few, layout: []int{1, 1}, ranks: 3},
 		scenario{name: "three-nodes", script: few, layout: []int{1, 1, 1}, ranks: 4},
@@ -66,7 +66,7 @@ func scenarios() []scenario {
 		scenario{name: "plain-store", script: tour("kill-leader", "wipe-rack", "wipe-all", "freeze-leader"), plainStore: true},
 		scenario{name: "one-rack", script: (*runner).oneRack, layout: []int{3}},
 		scenario{name: "each-rack", script: (*runner).eachRack, flags: noDrains},
-		scenario{name: "unsent", script: (*runner).unsent, flags: noDrains},
+		scenario{name: "unsent", script: (*runner).unsent, layout: []int{1, 1, 1}, ranks: 3, bytes: 64 << 10},
 		scenario{name: "unsynced", script: (*runner).unsynced, flags: noDrains, root: true},
 		scenario{name: "repair", script: (*runner).repair, flags: noDrains, layout: []int{1, 2, 1, 2}},
 		scenario{name: "five-restores", script: (*runner).fiveRestores},
@@ -82,7 +82,7 @@ func scenarios() []scenario {
 		scenario{name: "operator", script: (*runner).operate},
 		scenario{name: "recover", script: (*runner).recoverMinority, layout: []int{1, 1, 2, 2}},
 		scenario{name: "allocations", script: (*runner).allocations},
-		scenario{name: "strangers", script: (*runner).strangers, layout: []int{1, 1, 1}, ranks: 3},
+		scenario{name: "strangers", script: (*runner).strangers, layout: []int{1, 1}, ranks: 2, bytes: 64 << 10},
 		scenario{name: "soak", script: (*runner).soak, layout: []int{3, 3, 3, 3}, ranks: 12, bytes: 800 << 10, longOutage: 10 * time.Second, long: true},
 		// Copies, commits and restores take most of the time here, so that is where the blows land.
 		scenario{name: "slow-soak", script: (*runner).soak, linkRate: "100mbit", bytes: 1 << 20, pace: 600 * time.Millisecond, longOutage: 6 * time.Second, long: true},
@@ -127,12 +127,13 @@ func (r *runner) eachRack() {
 	r.conclude()
 }
 
-// unsent loses a rack whose latest chunks have not reached any partner.
+// unsent loses a rack whose latest chunks have reached neither a partner nor the store.
 func (r *runner) unsent() {
 	r.relaunch()
 	for _, rack := range r.racks[:2] {
 		r.saving()
 		r.cutData(rack...)
+		r.cutFromStore(rack...)
 		r.sleep(4 * r.pace)
 		r.loseRack(rack)
 		r.settle()
