@@ -223,11 +223,11 @@ func (r *runner) restored() heard {
 }
 
 // saving waits until a checkpoint that is not yet taken has been saved.
-func (r *runner) saving() heard { return r.savingSince("a save", 0) }
+func (r *runner) saving() { r.savingSince("a save", 0) }
 
-func (r *runner) savingSince(what string, since history.Time) heard {
+func (r *runner) savingSince(what string, since history.Time) {
 	old, called := r.job, r.job.now().called
-	return r.until(what, since, func(j *job, h heard) bool { return h.saved.ID != 0 && (j != old || h.saved.Step > called) })
+	r.until(what, since, func(j *job, h heard) bool { return h.saved.ID != 0 && (j != old || h.saved.Step > called) })
 }
 
 // ended waits for every rank of a run to exit.
