@@ -78,14 +78,16 @@ func measureJob(ctx context.Context, t *site, result figures) error {
 	if t.system == noCheckpoints {
 		failures = nil
 	}
-	start := time.Now()
-	var struck time.Time
+	var start, struck time.Time
 	var resumes []float64
 	for finished := false; !finished; {
 		var replaced chan error
 		err := t.launch(ctx, "job", t.intervalSteps, func(name string, step float64) bool {
-			if name == "checked" {
-				finished = true
+			if name == "start" && start.IsZero() {
+				start = time.Now()
+			}
+			if name != "step" {
+				finished = name == "checked"
 				return true
 			}
 			if !struck.IsZero() {

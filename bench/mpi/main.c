@@ -13,9 +13,6 @@
 enum { ROUNDS = 2 };
 static const uint64_t MULTIPLIER = 6364136223846793005u, INCREMENT = 1442695040888963407u;
 
-/* Libraries allocate their buffers during the first few checkpoints. */
-enum { WARM_UP_CHECKPOINTS = 3 };
-
 struct region regions[REGIONS];
 static MPI_Comm comm;
 static int rank, step;
@@ -134,6 +131,15 @@ static void time_save(const char *pause_name, const char *saved_name) {
   report(saved_name, seconds);
 }
 
+/* Libraries allocate their buffers during the first few checkpoints, which a real job has thousands
+ * of. Returns how many it takes, one a step. */
+static int warm_up_checkpoints(void) { return (int)number("KEEP") + 3; }
+
+static void warm_up(void) {
+  time_save("first_pause", "first_saved");
+  for (int i = 1; i < warm_up_checkpoints(); i++) time_save("warm_up_pause", "warm_up_saved");
+}
+
 static void measure_costs(int interval) {
   /* A library can slow the steps before its first checkpoint, by preparing buffers. That must not
    * hide its cost, so the faster steps are the base. */
@@ -144,8 +150,7 @@ static void measure_costs(int interval) {
   double protected = advance(interval / 3 + 1);
   double base = protected < unprotected ? protected : unprotected;
 
-  time_save("first_pause", "first_saved");
-  for (int i = 1; i < WARM_UP_CHECKPOINTS; i++) time_save("warm_up_pause", "warm_up_saved");
+  warm_up();
   for (int i = 0; i < number("CHECKPOINTS"); i++) {
     advance(1);
     double start = start_together();
@@ -172,11 +177,12 @@ static void measure_restore(double open_seconds) {
 static void run_job(int interval) {
   int steps = (int)number("STEPS"), flush_every = (int)number("FLUSH_EVERY");
   backend_protect();
-  backend_restore();
-  while (step < steps) {
+  if (!backend_restore()) warm_up();
+  report("start", 1);
+  for (int done = step - warm_up_checkpoints(); done < steps;) {
     advance(1);
-    report("step", step);
-    if (step % interval == 0 && step < steps) backend_checkpoint(step, (step / interval - 1) % flush_every == 0);
+    report("step", ++done);
+    if (done % interval == 0 && done < steps) backend_checkpoint(step, (done / interval - 1) % flush_every == 0);
   }
   /* Each step is a bijection, so a wrong word from any restore is still wrong here. */
   check_every_word();
