@@ -94,6 +94,20 @@ fast one; real steps are slow. Workers are capped at half the agent's cores, and
 workers take over after 10 ms without progress. Waiting longer would delay the save instead. `auto` takes cow even then,
 for a pause 20 times shorter.
 
+## With a real agent on the rank's core
+
+`kedge bench save --nodes 4 --racks 2 --size 256MiB --mode copy --spare-cores 0 --diskless`, on an otherwise idle machine
+of the same kind, paused the slowest rank for 51-114 ms against a `memcpy` floor of 38-43. The target is 1.2 times.
+
+Timers inside the call showed admission at 0-3 ms, and the copy at 17-53 ms of processor time but 26-103 ms by the clock.
+So the copy is at the floor, and the rest is the core being shared. A node holds back its own chunks during a copy, but
+still receives its partner's and drains the previous checkpoint. Never counting a core as spare gave 62-66 against 51-77.
+The whole agent at nice 19 gave 78-99 against 83-114, and a cost of 573-722 against 795-859. Neither closes the gap.
+Pausing receives and drains while a local rank is in its copy has not been tried.
+
+First checkpoints took 54-223 ms, and 1.7-2.5 s as the first run on a new VM. In the one such run that was timed inside,
+the rank spent 0.7-0.9 s of processor time in the copy, presumably on page faults in a buffer not yet allocated.
+
 ## Last checkpoints
 
 A program often frees its arrays, or exits, right after its last checkpoint. A copy survives that. A cow would be void,
