@@ -241,7 +241,7 @@ func (r *runner) ended(what string, j *job) (h heard) {
 
 // steps runs the job for n steps to its end, and waits for each checkpoint.
 func (r *runner) steps(n int) heard {
-	h := r.ended("the end of a run", r.relaunch("--steps", fmt.Sprint(n), "--pace", "0"))
+	h := r.ended("the end of a run", r.relaunch("--steps", fmt.Sprint(n), "--pace", "0", "--lockstep"))
 	r.expect(h.finished == r.ranks, "a run with no fault to finish", fmt.Sprintf("%+v", h))
 	return h
 }

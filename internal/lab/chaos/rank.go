@@ -24,7 +24,8 @@ type Rank struct {
 	Bytes        int64         // the mean size of a shard
 	Even         bool          // every shard has that size
 	Steps        int64         // to take in this run; negative for no end
-	Pace         time.Duration // between checkpoints; with 0, each waits for the last one's outcome
+	Pace         time.Duration // between checkpoints
+	Lockstep     bool          // each checkpoint also waits for the last one's outcome
 	PinEvery     int64         // steps; 0 for never
 	WrongStep    bool          // every third checkpoint names a step that the other ranks do not
 	Patience     time.Duration // for the agent to appear, and for a checkpoint that is waited for
@@ -92,15 +93,17 @@ func (r *recordingRank) live() (err error) {
 	due := time.Now()
 	step := from.Step + 1
 	for ; r.Steps < 0 || step <= from.Step+r.Steps; step++ {
-		waits := r.Pace == 0 || step == 1 || step == from.Step+r.Steps
-		if due = due.Add(r.Pace); waits {
-			due = time.Now().Add(r.Patience)
+		due = due.Add(r.Pace)
+		listen := due
+		waits := r.Lockstep || step == 1 || step == from.Step+r.Steps
+		if waits {
+			listen = time.Now().Add(r.Patience)
 		}
-		if err := r.checkpoint(step, due); err != nil {
+		if err := r.checkpoint(step, listen); err != nil {
 			return err
 		}
-		if waits {
-			due = time.Now()
+		if now := time.Now(); waits && now.After(due) {
+			due = now
 		}
 		time.Sleep(time.Until(due))
 	}

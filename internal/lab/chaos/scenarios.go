@@ -86,7 +86,7 @@ func scenarios() []scenario {
 		scenario{name: "soak", script: (*runner).soak, layout: []int{3, 3, 3, 3}, ranks: 12, bytes: 800 << 10, longOutage: 10 * time.Second, long: true},
 		// Copies, commits and restores take most of the time here, so that is where the blows land.
 		scenario{name: "slow-soak", script: (*runner).soak, linkRate: "100mbit", bytes: 1 << 20, pace: 600 * time.Millisecond, longOutage: 6 * time.Second, long: true},
-		scenario{name: "steady", script: (*runner).steady, layout: []int{1, 1, 1}, ranks: 3, bytes: 16 << 10, long: true},
+		scenario{name: "steady", script: (*runner).steady, layout: []int{1, 1, 1}, ranks: 3, bytes: 16 << 10, pace: 25 * time.Millisecond, long: true},
 	)
 }
 
@@ -238,10 +238,11 @@ func (r *runner) fullCap() {
 	r.conclude()
 }
 
-// steady takes Checkpoints small checkpoints, as fast as they are saved.
+// steady takes Checkpoints small checkpoints. Their rate is capped, because what an agent
+// holds at one time rises with the rate, which would otherwise follow the machine's other work.
 func (r *runner) steady() {
 	e := r.record.Begin(history.Event{Op: history.Steady})
-	r.relaunch("--pace", "0")
+	r.relaunch("--lockstep")
 	for step := int64(0); step < r.Checkpoints; {
 		step = r.until("the next checkpoint", 0, func(_ *job, h heard) bool { return h.saved.Step >= min(step+100, r.Checkpoints) }).saved.Step
 	}
