@@ -57,16 +57,14 @@ func (t *task) encode(ctx context.Context, w io.Writer) error {
 	}
 	var writing sync.Mutex
 	err = t.reader.read(ctx, &order{refs: x.Refs(), deliver: func(ref bundle.Ref, data []byte) error {
+		t.a.pauses.wait()
 		t.a.coding <- struct{}{}
 		stored, id := codec.Encode((<-spare)[:0], data)
 		<-t.a.coding
 		defer func() { spare <- stored }()
 		writing.Lock()
 		defer writing.Unlock()
-		if err := out.Add(ref, stored, id); err != nil {
-			return err
-		}
-		return t.count(ref, data)
+		return out.Add(ref, stored, id)
 	}})
 	if err != nil {
 		return err

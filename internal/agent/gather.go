@@ -23,7 +23,7 @@ const stragglerGrace = 50 * time.Millisecond
 type order struct {
 	refs []bundle.Ref
 	// Either place gives each chunk's destination, or deliver is lent each
-	// chunk. Both are called from several goroutines.
+	// chunk; with neither, chunks are only verified. Both are called from several goroutines.
 	place   func(bundle.Ref) []byte
 	deliver func(bundle.Ref, []byte) error
 }

@@ -23,7 +23,7 @@ type task struct {
 	cancel  context.CancelFunc
 	reader  *reader
 	limiter *rate.Limiter
-	moved   atomic.Int64
+	read    tally
 	stored  atomic.Int64
 	done    bool
 	err     error
@@ -65,7 +65,7 @@ func (t *task) start() {
 		a.notify()
 		return
 	}
-	t.reader = a.newReader(&knownBundle{}, &tally{}, func() *pb.Source { return t.order.Source })
+	t.reader = a.newReader(&knownBundle{}, &t.read, func() *pb.Source { return t.order.Source })
 	go func() {
 		err := t.perform(ctx, order)
 		t.reader.close()
@@ -105,19 +105,16 @@ func (t *task) perform(ctx context.Context, order *pb.Task) error {
 }
 
 func (t *task) report() *pb.TaskReport {
-	report := &pb.TaskReport{Id: t.order.Id, BytesDone: t.moved.Load(), Done: t.done, StoredBytes: t.stored.Load()}
+	report := &pb.TaskReport{Id: t.order.Id, Done: t.done, StoredBytes: t.stored.Load()}
+	// A task that verifies two tiers counts both, so that the leader sees it move throughout.
+	for _, tier := range []*atomic.Int64{&t.read.memory, &t.read.disk, &t.read.peer, &t.read.store} {
+		report.BytesDone += tier.Load()
+	}
 	if t.err != nil {
 		_, lost := errors.AsType[*lostError](t.err)
 		report.Error, report.Corrupt = text(t.err), lost || errors.Is(t.err, bundle.ErrCorrupt)
-	} else if t.done {
-		report.BytesDone = t.reader.bundle.Bytes
 	}
 	return report
-}
-
-func (t *task) count(_ bundle.Ref, data []byte) error {
-	t.moved.Add(int64(len(data)))
-	return nil
 }
 
 func (t *task) stage(ctx context.Context, wanted []*pb.Span) error {
@@ -139,7 +136,6 @@ func (t *task) stage(ctx context.Context, wanted []*pb.Span) error {
 				return err
 			}
 			buffer.Release()
-			t.moved.Add(s.Bytes)
 		}
 	}
 	return nil
@@ -157,13 +153,11 @@ func (t *task) fetch(ctx context.Context) error {
 			return err
 		}
 		why = mending
-		t.moved.Store(0)
 	}
 	in := a.newIntake(x.ID, why)
 	defer in.Close()
 	err := r.read(ctx, &order{refs: x.Refs(), deliver: func(ref bundle.Ref, data []byte) error {
 		c := transfer.Chunk{Ref: ref, ShardBytes: x.Shard(ref.Rank).Bytes, Hash: x.Hash(ref)}
-		t.moved.Add(int64(len(data)))
 		return in.Put(ctx, c, func(dst []byte) error {
 			copy(dst, data)
 			return nil
@@ -204,14 +198,14 @@ func (t *task) checkFile(ctx context.Context, h *holding) error {
 	if err := errors.Join(t.reader.checkRoot(h.index), diskError(h.file.CheckIndex())); err != nil {
 		return err
 	}
-	return t.checkTier(ctx, t.reader.disk(), t.count)
+	return t.checkTier(ctx, t.reader.disk())
 }
 
 // checkTier verifies the chunks that one tier here has.
-func (t *task) checkTier(ctx context.Context, from *origin, deliver func(bundle.Ref, []byte) error) error {
+func (t *task) checkTier(ctx context.Context, from *origin) error {
 	r := t.reader
 	look := &try{answers: map[string]error{}}
-	if err := r.pass(ctx, look, &order{refs: r.index.Refs(), deliver: deliver}, []*origin{from}); err != nil {
+	if err := r.pass(ctx, look, &order{refs: r.index.Refs()}, []*origin{from}); err != nil {
 		return err
 	}
 	return look.answers["node "+from.node]
@@ -225,7 +219,7 @@ func (t *task) check(ctx context.Context) error {
 	}
 	r.index = h.index
 	var checks errgroup.Group
-	checks.Go(func() error { return t.checkTier(ctx, r.memory(), nil) })
+	checks.Go(func() error { return t.checkTier(ctx, r.memory()) })
 	if h.file != nil {
 		checks.Go(func() error { return t.checkFile(ctx, h) })
 	}
@@ -255,7 +249,7 @@ func (t *task) checkStore(ctx context.Context, key string) error {
 			if layout == nil {
 				return false, nil
 			}
-			r.index, o = layout.Index, &order{refs: layout.Index.Refs(), deliver: t.count}
+			r.index, o = layout.Index, &order{refs: layout.Index.Refs()}
 		}
 		err := r.storePass(ctx, look, o)
 		return len(o.refs) == 0, err
