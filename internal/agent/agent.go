@@ -49,7 +49,6 @@ type Agent struct {
 	peers  *transfer.Client
 
 	receiving, serving                    *reserve
-	pauses                                pauses
 	diskTurns                             turns
 	hashing                               lane
 	staging, streaming, draining, working *semaphore.Weighted

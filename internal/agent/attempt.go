@@ -63,7 +63,6 @@ type capture struct {
 	sending  *tier.Buffer // the pushes' pin
 	unhashed atomic.Int64
 	sealed   bool
-	resumed  func() // ends the wait for a rank that is paused in its copy
 }
 
 // attempt returns the open attempt with seq, starting it if need be, or nil if it is settled.
@@ -165,10 +164,6 @@ func (at *attempt) admit(rank uint32, request snapshot.Request) (*capture, error
 	c := &capture{
 		draft: d, buffer: p.buffer.Pin(), sending: p.buffer.Pin(),
 		shard: bundle.Shard{Rank: rank, Bytes: request.Bytes, Regions: request.Regions, Hashes: make([]bundle.Hash, chunks)},
-	}
-	c.resumed = func() {}
-	if request.Mode == "copy" {
-		c.resumed = at.run.a.pauses.begin()
 	}
 	c.unhashed.Store(int64(chunks))
 	d.captures[rank] = c
@@ -278,7 +273,6 @@ func (c *capture) Buffer() snapshot.Buffer { return c.buffer }
 // Ready implements snapshot.Capture.
 func (c *capture) Ready(chunk int) {
 	if in := c.draft.intake; in.enter() {
-		in.a.pauses.progress()
 		in.a.hashing.add(func() { c.hash(uint32(chunk)) })
 	}
 }
@@ -286,7 +280,6 @@ func (c *capture) Ready(chunk int) {
 func (c *capture) hash(chunk uint32) {
 	d, in := c.draft, c.draft.intake
 	defer in.busy.Done()
-	in.a.pauses.wait()
 	if in.ctx.Err() != nil {
 		return
 	}
@@ -308,7 +301,6 @@ func (c *capture) hash(chunk uint32) {
 
 // Seal implements snapshot.Capture.
 func (c *capture) Seal(pause, stall time.Duration) {
-	c.resumed()
 	d := c.draft
 	d.intake.a.mu.Lock()
 	defer d.intake.a.mu.Unlock()
@@ -319,7 +311,6 @@ func (c *capture) Seal(pause, stall time.Duration) {
 
 // Void implements snapshot.Capture.
 func (c *capture) Void(why *snapshot.Skipped) {
-	c.resumed()
 	a := c.draft.intake.a
 	a.mu.Lock()
 	defer a.mu.Unlock()

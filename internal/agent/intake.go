@@ -215,7 +215,6 @@ func (in *intake) noteDisk(err error) error {
 
 // Put implements transfer.Receiver.
 func (in *intake) Put(ctx context.Context, c transfer.Chunk, read func([]byte) error) (err error) {
-	in.a.pauses.wait()
 	if !in.enter() {
 		return errGivenUp
 	}

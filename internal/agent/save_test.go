@@ -158,17 +158,6 @@ func TestOneRankSpoilsTheAttempt(t *testing.T) {
 	}
 }
 
-func TestARankFrozenInItsCopyHoldsUpNoReplica(t *testing.T) {
-	t.Parallel()
-	s := newSite(t)
-	a, b := s.start("a"), s.start("b")
-	r := request(1, shardBytes)
-	r.Mode = "copy"
-	_, err := b.open(t, "other", 0, 1).Begin(t.Context(), r)
-	require.NoError(t, err)
-	assert.True(t, holds(save(t, state(1, shardBytes), a, b).Id, true)(b.Report()))
-}
-
 func TestALateRankMakesASecondBundle(t *testing.T) {
 	t.Parallel()
 	a := newSite(t).start("a")

@@ -4,8 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"halyard.example/kedge/internal/bundle"
 )
@@ -128,43 +126,6 @@ func (t *turns) wait(ctx context.Context, u urgency) {
 	_ = t.ended.await(ctx, &t.mu, func() bool {
 		return u == unranked || !slices.ContainsFunc(t.pending[:u], func(n int) bool { return n > 0 })
 	})
-}
-
-// pauses keeps the agent's bulk work off the cores and the memory bus while a
-// rank is paused in its own copy. A longer pause is paid at every checkpoint,
-// and a later save only at a failure.
-type pauses struct {
-	count atomic.Int64
-	moved atomic.Pointer[time.Time]
-	ended signal
-}
-
-// pauseStall is how long a paused rank may copy nothing and still be waited for.
-const pauseStall = 50 * time.Millisecond
-
-func (p *pauses) begin() (end func()) {
-	p.progress()
-	p.count.Add(1)
-	return sync.OnceFunc(func() {
-		p.count.Add(-1)
-		p.ended.fire()
-	})
-}
-
-func (p *pauses) progress() { p.moved.Store(new(time.Now())) }
-
-func (p *pauses) wait() {
-	for p.count.Load() > 0 {
-		ended := p.ended.wait()
-		left := pauseStall - time.Since(*p.moved.Load())
-		if left <= 0 || p.count.Load() == 0 {
-			return
-		}
-		select {
-		case <-ended:
-		case <-time.After(left):
-		}
-	}
 }
 
 // reserve is a few chunk-sized buffers outside the pool. It hands out the last
