@@ -71,7 +71,7 @@ type Agent struct {
 	storeWants  int
 	newest      []uint64          // the bundles that this node's ranks last saved or restored
 	filling     map[tier.Key]bool // shards that are being brought into memory
-	pushPace    float64           // the usual seconds a byte to a partner; 0 until one is measured
+	habits      habits
 }
 
 func newAgent(ctx context.Context, config Config, shared store.Store) (*Agent, error) {
@@ -85,6 +85,7 @@ func newAgent(ctx context.Context, config Config, shared store.Store) (*Agent, e
 		working:   semaphore.NewWeighted(runningTasks),
 		coding:    make(chan struct{}, codecWorkers),
 		changed:   make(chan struct{}, 1),
+		habits:    newHabits(),
 		orders:    &pb.Orders{},
 		runs:      map[string]*run{},
 		holdings:  map[uint64]*holding{},

@@ -24,26 +24,24 @@ const (
 	retryDelay = 200 * time.Millisecond
 	// fullPatience is how long an attempt may look hopeless. Partners are full until they hear of a drop.
 	fullPatience = time.Second
-	// hedgeGrace is the least that a push may take before it is called slow.
-	hedgeGrace = 100 * time.Millisecond
 	// diskStall is how long this node's disk may write nothing before another must sync the bundle.
 	diskStall = time.Second
 	// maxHedges bounds the pushes beyond those needed.
 	maxHedges = 2
-	// assumedPace stands in for the usual seconds a byte until one is measured.
-	assumedPace = 1 / 250e6
 )
 
 // replication sends a draft to enough partners, and to others when one fails or is slow.
 type replication struct {
-	a      *Agent
-	draft  *draft
-	pushes []*push
-	group  sync.WaitGroup
+	a       *Agent
+	draft   *draft
+	pushes  []*push
+	history []*push // the first push to each partner
+	group   sync.WaitGroup
 
 	failures map[string]failure // by partner
 	hopeful  time.Time          // when the attempt last looked as if it could be saved
 
+	interval           time.Duration // until the next look
 	steered            time.Time
 	diskStart, diskNow int64         // the node's count of bytes written, at the start and as of steered
 	diskBusy           time.Duration // with chunks to write
@@ -79,20 +77,17 @@ func (rp *replication) run() {
 		if !rp.steer() {
 			break
 		}
-		interval := steerInterval
-		if time.Since(rp.draft.attempt.started) > 100*steerInterval {
-			interval = retryDelay
-		}
 		a.mu.Unlock()
 		select {
 		case <-changed:
-		case <-time.After(interval):
+		case <-time.After(rp.interval):
 		}
 		a.mu.Lock()
 	}
 	for _, p := range rp.pushes {
 		p.cancel()
 	}
+	a.habits.noteAttempt(rp.history)
 	a.mu.Unlock()
 	rp.group.Wait()
 	a.mu.Lock()
@@ -122,7 +117,12 @@ func (rp *replication) steer() bool {
 	if at.skip != nil || saved && (synced || a.disk == nil || a.holdings[id] == nil) {
 		return false
 	}
-	rp.measure(synced || never)
+	rp.removeFailed()
+	if sending := rp.measure(synced || never); sending {
+		rp.interval = steerInterval
+	} else {
+		rp.interval = retryDelay
+	}
 	if saved && !broken {
 		// The disk may yet fail, and then the copies that are whole count.
 		for _, p := range rp.pushes {
@@ -178,56 +178,16 @@ func (rp *replication) steer() bool {
 	return true
 }
 
-// measure removes the pushes that failed, and marks those that are slow.
-func (rp *replication) measure(diskDone bool) {
-	d := rp.draft
-	now := time.Now()
-	// A longer gap means that this process was frozen, which is no partner's fault.
-	elapsed := min(now.Sub(rp.steered), 2*retryDelay)
-	rp.steered = now
-	ready := d.bytes.Load()
-	if !diskDone && (d.intake.written.Load() < ready || d.bundle != nil) {
-		if written := rp.a.diskWritten.Load(); written > rp.diskNow {
-			rp.diskNow, rp.diskWaiting = written, 0
-		}
-		rp.diskBusy += elapsed
-		rp.diskWaiting += elapsed
-	}
+func (rp *replication) removeFailed() {
 	rp.pushes = slices.DeleteFunc(rp.pushes, func(p *push) bool {
 		if p.err != nil && !errors.Is(p.err, context.Canceled) {
-			f := failure{rp.failures[p.peer.Name].count + 1, now, p.err}
+			f := failure{rp.failures[p.peer.Name].count + 1, time.Now(), p.err}
 			if rp.failures[p.peer.Name] = f; f.count == 1 {
-				rp.a.log.Warn("a partner failed", "partner", p.peer.Name, "bundle", bundleName(d.intake.id), "error", p.err)
+				rp.a.log.Warn("a partner failed", "partner", p.peer.Name, "bundle", bundleName(rp.draft.intake.id), "error", p.err)
 			}
 		}
 		return p.err != nil
 	})
-
-	var total float64
-	for _, c := range d.captures {
-		total += float64(c.shard.Bytes)
-	}
-	// Another partner would take the usual time, and being faster than the disk here gains nothing.
-	pace := rp.a.pushPace
-	if written := rp.diskNow - rp.diskStart; written > 0 {
-		pace = max(pace, rp.diskBusy.Seconds()/float64(written))
-	}
-	afresh := total * cmp.Or(pace, assumedPace)
-	for _, p := range rp.pushes {
-		sent := p.sent.Load()
-		if p.whole || sent == ready && d.bundle == nil {
-			continue
-		}
-		p.busy += elapsed
-		busy := p.busy.Seconds()
-		remaining := busy * (total - float64(sent)) / float64(max(sent, 1))
-		late := busy > 4*afresh+5*hedgeGrace.Seconds()
-		behind := p.busy > hedgeGrace && busy > afresh/4 && remaining > 3*afresh && (sent > 0 || busy > afresh)
-		if !p.slow && (late || behind) {
-			p.slow = true
-			rp.a.log.Info("a partner is slow", "partner", p.peer.Name, "sent", sent, "of", int64(total), "after", p.busy.String())
-		}
-	}
 }
 
 // pick returns the best partner that suits, and is neither in use nor resting.
@@ -273,7 +233,10 @@ func (rp *replication) hopeless(nobodySyncs bool) (cause, detail string) {
 func (rp *replication) start(peer *pb.Peer) {
 	ctx, cancel := context.WithCancel(rp.a.ctx)
 	p := &push{peer: peer, cancel: cancel, started: time.Now()}
-	rp.pushes = append(rp.pushes, p)
+	rp.pushes, rp.interval = append(rp.pushes, p), steerInterval
+	if rp.failures[peer.Name].count == 0 {
+		rp.history = append(rp.history, p)
+	}
 	rp.group.Go(func() {
 		defer cancel()
 		err := rp.send(ctx, p)
@@ -320,7 +283,7 @@ func (rp *replication) send(ctx context.Context, p *push) error {
 	if err := streams.Wait(); err != nil {
 		return err
 	}
-	rp.update(func() { rp.notePace(p) })
+	rp.update(func() { a.habits.notePace(p.busy+time.Since(rp.steered), p.sent.Load()) })
 	if err := out.Seal(ctx, d.index); err != nil {
 		return err
 	}
@@ -331,10 +294,4 @@ func (rp *replication) send(ctx context.Context, p *push) error {
 		return err
 	}
 	return out.Watch(ctx)
-}
-
-// notePace folds a push that has sent everything into the usual pace.
-func (rp *replication) notePace(p *push) {
-	pace := (p.busy + time.Since(rp.steered)).Seconds() / float64(max(1, p.sent.Load()))
-	rp.a.pushPace = (2*cmp.Or(rp.a.pushPace, pace) + pace) / 3
 }
