@@ -30,8 +30,6 @@ type truth struct {
 	facts     []*fact
 	made      map[uint64]bundleCopy
 	callOf    map[uint64]*call
-	domains   map[uint64]map[string]bool // that have held a bundle
-	synced    map[uint64]bool
 	corrupted map[uint64]bool
 	drained   map[string]bool
 	resetAt   time.Time // when a reset was last in doubt
@@ -54,15 +52,6 @@ func (w *world) fact(id uint64) *fact {
 	return nil
 }
 
-func (w *world) keep(n *node, c bundleCopy) {
-	id := c.bundle.Id
-	n.copies[id] = c
-	if w.domains[id] == nil {
-		w.domains[id] = map[string]bool{}
-	}
-	w.domains[id][n.domain], w.synced[id] = true, w.synced[id] || c.synced
-}
-
 func (w *world) goodInStore(key string) bool { return string(w.files[key]) == "good" }
 
 func (w *world) checkClaim(g *group) {
@@ -79,9 +68,6 @@ func (w *world) checkEntry(g *group, entry *pb.Entry) {
 	}
 	if record := entry.GetAdopt(); record != nil {
 		w.fact(record.Id).logged = true
-	}
-	if f := w.fact(entry.GetCollect()); f != nil && w.newer(f) >= int(w.settings.Keep) && !f.pinned {
-		f.expired = true
 	}
 	if id := entry.GetSave(); id != 0 {
 		w.fact(id).logged = true
@@ -106,9 +92,6 @@ func (w *world) checkEntry(g *group, entry *pb.Entry) {
 		}
 		// Every copy can rot between its verification and the commit.
 		f.excused = f.excused || w.corrupted[b.Id] && !w.heldGood(b.Id)
-		if len(w.domains[b.Id]) < 2 || !w.synced[b.Id] {
-			w.violate("checkpoint %d was committed without two domains and a synced copy", f.id)
-		}
 	}
 }
 
@@ -179,7 +162,7 @@ func (w *world) checkResumed(p *part, choice *pb.Choice) {
 			w.violate("%s found no checkpoint, though %d was saved", r.id, f.id)
 		case !f.durable.IsZero() && f.durable.Before(r.launched):
 			w.violate("%s resumed from %d, behind durable %d", r.id, choice.Id, f.id)
-		case !f.excused && !f.passed && !f.expired && !w.waitedFor(f, r):
+		case !f.excused && !f.passed && (!f.expired || f.pinned) && !w.waitedFor(f, r):
 			w.violate("%s resumed from %d, though %d was whole and within reach in time", r.id, choice.Id, f.id)
 		}
 	}
@@ -216,7 +199,7 @@ func (w *world) keyOf(dir string, bundle uint64) string {
 }
 
 func (w *world) heldGood(bundle uint64) bool {
-	return slices.ContainsFunc(w.nodes, func(n *node) bool { c, has := n.copies[bundle]; return has && !c.corrupt && c.synced })
+	return slices.ContainsFunc(w.nodes, func(n *node) bool { c, has := n.copies[bundle]; return has && !c.corrupt })
 }
 
 // excuse is called after a fault has destroyed data.

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -133,22 +134,23 @@ func (w *world) snapshot(n *node, p *part, c *call) {
 		a.Bundle = &pb.Bundle{Id: w.rand.Uint64(), Root: fmt.Append(nil, p.run.id, p.seq, p.rank), Ranks: p.spans(), Bytes: 1 << 20}
 		c.bundles[p.rank] = a.Bundle.Id
 		w.made[a.Bundle.Id], w.callOf[a.Bundle.Id] = bundleCopy{bundle: a.Bundle, run: p.run.id, seq: p.seq}, c
-		w.keep(n, w.made[a.Bundle.Id])
+		n.copies[a.Bundle.Id] = w.made[a.Bundle.Id]
 	}
 	p.attempts = append(p.attempts, a)
 }
 
-// replicate sends a bundle to the first partner in reach, unless that one has it.
+// replicate sends a bundle to the first partners in reach that make enough domains.
 func (w *world) replicate(n *node, b *pb.Bundle) {
 	if _, has := n.copies[b.GetId()]; !has || w.rand.IntN(2) == 0 {
 		return
 	}
+	domains := map[string]bool{n.domain: true}
 	for _, p := range n.down.Orders.GetPartners() {
-		if partner := w.node(p.Name); w.linked(n, partner) {
+		if partner := w.node(p.Name); w.linked(n, partner) && !domains[p.Domain] && len(domains) < int(n.down.Orders.Copies) {
+			domains[p.Domain] = true
 			if _, has := partner.copies[b.Id]; !has {
-				w.keep(partner, w.made[b.Id])
+				partner.copies[b.Id] = w.made[b.Id]
 			}
-			return
 		}
 	}
 }
@@ -174,7 +176,8 @@ func (w *world) obeyRun(p *part, o *pb.RunOrders) {
 		switch p.choice = choice; {
 		case choice.Error != "":
 			w.logf("%s rank %d: %s", p.run.id, p.rank, choice.Error)
-			p.run.stuck = p.run.stuck || choice.Id == 0 && fault.Code(choice.ErrorCode) == fault.Lost
+			p.run.stuck = p.run.stuck || choice.Id == 0 && fault.Code(choice.ErrorCode) == fault.Lost ||
+				w.swapped && w.lastCalm.Equal(w.now.Add(-tick)) && strings.Contains(choice.Error, "has saved, but")
 			p.run.broken = p.run.broken || p.round.Round > 2
 			p.round, p.choice, p.probed = &pb.RoundReport{Round: p.round.Round + 1}, nil, w.now
 		case choice.Id == 0 || choice.Restored:

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"halyard.example/kedge/internal/catalog"
 	"halyard.example/kedge/internal/coordinator"
 	"halyard.example/kedge/internal/pb"
@@ -34,6 +32,8 @@ type leader struct {
 	jobs     []*routine
 	inbox    []func()
 	lonely   int // its own ticks without a quorum
+	commits  int
+	heard    map[*node]*pb.Up // what its coordinator has been told by the nodes that it thinks are up
 }
 
 // session is a connection. What was sent can still be read after the other end has gone.
@@ -45,6 +45,7 @@ type session struct {
 	downs                  []*pb.Down
 	nodeGone, leaderGone   bool
 	nodeWaits, leaderWaits int
+	joinedAt               int // the leader's commits by then
 }
 
 const patience = 30 // ticks of silence
@@ -72,7 +73,7 @@ func (w *world) lead(g *group, n *node) {
 	w.resign(n)
 	g.term++
 	config := coordinator.Config{Hello: n.hello, Term: g.term, Nonce: w.rand.Uint64()>>1 + 1}
-	g.leader = &leader{node: n, group: g, term: g.term, c: coordinator.New(config, catalog.Catalog{Catalog: proto.CloneOf(g.cat.Catalog)}, w.now)}
+	g.leader = &leader{node: n, group: g, term: g.term, c: coordinator.New(config, g.cat.Clone(), w.now), heard: map[*node]*pb.Up{}}
 	n.leader = g.leader
 	g.leader.seat(g.voters)
 	w.logf("%s leads epoch %d, term %d", n.name, g.cat.Epoch(), g.term)
@@ -99,14 +100,16 @@ func (w *world) resign(n *node) {
 	}
 	// An entry in flight may have reached enough voters.
 	if l.held != nil && l.term == l.group.term && w.rand.IntN(2) == 0 {
-		w.commit(l.group, l.held.Entries)
+		w.commit(l, l.held.Entries)
 	}
 }
 
-func (w *world) commit(g *group, entries []*pb.Entry) {
+func (w *world) commit(l *leader, entries []*pb.Entry) {
 	for _, entry := range entries {
-		g.cat.Apply(entry)
-		w.checkEntry(g, entry)
+		w.checkDecision(l, entry)
+		l.commits++
+		l.group.cat.Apply(entry)
+		w.checkEntry(l.group, entry)
 	}
 }
 
@@ -152,7 +155,7 @@ func (w *world) stepLeader(l *leader) {
 			return
 		}
 		l.held = nil
-		w.commit(l.group, out.Entries)
+		w.commit(l, out.Entries)
 		w.release(l, out)
 		if wanted := l.c.WantedVoters(); current && wanted != nil && w.rand.IntN(8) == 0 && !sameVoters(wanted, l.voters) &&
 			!slices.ContainsFunc(wanted, func(v *pb.Voter) bool { return w.voter(l.group, v) == nil }) {
@@ -174,9 +177,9 @@ func (w *world) hear(l *leader, s *session) bool {
 		for _, up := range s.ups {
 			now := w.now
 			if up.Hello != nil {
-				l.inbox = append(l.inbox, func() { l.c.Connect(s.id, up, now) })
+				l.inbox = append(l.inbox, func() { l.c.Connect(s.id, up, now); l.heard[s.node], s.joinedAt = up, l.commits })
 			} else {
-				l.inbox = append(l.inbox, func() { l.c.Report(s.id, up, now) })
+				l.inbox = append(l.inbox, func() { l.c.Report(s.id, up, now); l.heard[s.node] = up })
 			}
 		}
 		s.ups = nil
@@ -186,7 +189,7 @@ func (w *world) hear(l *leader, s *session) bool {
 	}
 	if s.leaderGone = s.nodeGone && linked || s.leaderWaits > patience; s.leaderGone {
 		now := w.now
-		l.inbox = append(l.inbox, func() { l.c.Disconnect(s.id, now) })
+		l.inbox = append(l.inbox, func() { l.c.Disconnect(s.id, now); delete(l.heard, s.node) })
 	}
 	return !s.leaderGone
 }
@@ -195,6 +198,9 @@ func (w *world) release(l *leader, out *coordinator.Output) {
 	for _, down := range out.Downs {
 		for _, s := range l.sessions {
 			if s.id == down.Session {
+				if s.joinedAt == l.commits {
+					w.violate("%s gave orders to %s without showing that it still leads", l.node.name, s.node.name)
+				}
 				s.downs = append(s.downs, down.Message)
 			}
 		}

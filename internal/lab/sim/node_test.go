@@ -41,6 +41,7 @@ type node struct {
 	name, domain string
 	disk
 	backup       *disk
+	diskless     bool
 	up, frozen   bool
 	side         int
 	cutFromStore bool
@@ -69,7 +70,7 @@ func (w *world) start(n *node) {
 		return
 	}
 	w.logf("start %s", n.name)
-	hello := &pb.Hello{Name: n.name, Domain: n.domain, Incarnation: w.rand.Uint64() | 1, ControlAddress: n.name, Allocation: w.allocation, Settings: w.settings}
+	hello := &pb.Hello{Name: n.name, Domain: n.domain, Incarnation: w.rand.Uint64() | 1, ControlAddress: n.name, Allocation: w.allocation, Diskless: n.diskless, Settings: w.settings}
 	n.up = true
 	n.process = process{hello: hello, watcher: &epoch.Watcher{Hello: hello, Rand: w.rand}, down: &pb.Down{}, tasks: map[uint64]*pb.TaskReport{}}
 }
@@ -88,6 +89,9 @@ func (w *world) kill(n *node) {
 		p.run.broken = true
 	}
 	n.up, n.frozen, n.disk, n.parts = false, false, n.afterPowerCut(), nil
+	if n.diskless {
+		n.disk = newDisk()
+	}
 }
 
 func (w *world) hangUp(n *node) {
@@ -219,9 +223,9 @@ func (w *world) work(n *node) {
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(n.copies)) {
-		if c := n.copies[id]; !c.synced && w.rand.IntN(3) == 0 {
+		if c := n.copies[id]; !c.synced && !n.diskless && w.rand.IntN(3) == 0 {
 			c.synced = true
-			w.keep(n, c)
+			n.copies[id] = c
 		}
 	}
 	for _, t := range n.down.Orders.GetTasks() {
@@ -275,8 +279,8 @@ func (w *world) runTask(n *node, t *pb.Task) *pb.TaskReport {
 		case c == nil:
 			report.Error, report.Corrupt = "no good copy", answered
 		case t.Kind == pb.Task_FETCH:
-			c.synced = true
-			w.keep(n, *c)
+			c.synced = !n.diskless
+			n.copies[c.bundle.Id] = *c
 		case !w.reachesStore(n) || w.flaky():
 			report.Error = errStore.Error()
 		case t.Kind == pb.Task_DRAIN:

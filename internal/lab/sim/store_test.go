@@ -60,7 +60,7 @@ func (s *storeClient) do(op func() error) error {
 	return err
 }
 
-func (s *storeClient) Location(context.Context) (string, error) { return "sim", nil }
+func (s *storeClient) Location(context.Context) (string, error) { return s.w.location, nil }
 
 func (s *storeClient) Put(_ context.Context, key string, body io.Reader) error {
 	data, _ := io.ReadAll(body)

@@ -30,7 +30,8 @@ type world struct {
 	settings              *pb.Settings
 	size                  int
 	storeSpeed, taskTicks int
-	allocation            string
+	allocation, location  string
+	swapped               bool // an allocation has left nodes behind
 
 	nodes      []*node
 	groups     []*group
@@ -65,24 +66,23 @@ func newWorld(seed uint64, log func(string)) *world {
 	random := rand.New(rand.NewPCG(seed, 0))
 	w := &world{
 		rand: random, now: epochStart, log: log, files: map[string][]byte{"checkpoints/1-1/theirs": {1}, "log/theirs": {1}},
-		storeSpeed: 3 + random.IntN(30), taskTicks: 2 + random.IntN(30), allocation: "first",
+		storeSpeed: 3 + random.IntN(30), taskTicks: 2 + random.IntN(30), allocation: "first", location: "store",
 		answeredAt: map[*run]time.Time{}, unpinned: map[uint64]bool{},
 		truth: truth{
-			made: map[uint64]bundleCopy{}, callOf: map[uint64]*call{}, domains: map[uint64]map[string]bool{},
-			synced: map[uint64]bool{}, drained: map[string]bool{}, corrupted: map[uint64]bool{},
+			made: map[uint64]bundleCopy{}, callOf: map[uint64]*call{}, drained: map[string]bool{}, corrupted: map[uint64]bool{},
 		},
 	}
-	domains := 2 + random.IntN(3)
+	domains, diskless := 2+random.IntN(3), []int{0, 0, 0, 0, 0, 0, 30, 100}[random.IntN(8)]
 	for i := range domains + random.IntN(5) {
 		domain := i
 		if i >= domains {
 			domain = random.IntN(domains)
 		}
-		w.nodes = append(w.nodes, &node{name: fmt.Sprint("node", i), domain: fmt.Sprint("rack", domain), disk: newDisk()})
+		w.nodes = append(w.nodes, &node{name: fmt.Sprint("node", i), domain: fmt.Sprint("rack", domain), disk: newDisk(), diskless: random.IntN(100) < diskless})
 	}
 	w.size = 1 + random.IntN(len(w.nodes))
 	w.settings = &pb.Settings{
-		Keep: 1 + random.Uint32N(3), KeepDurable: 1 + random.Uint32N(2), Copies: 2, RestoreWaitMs: 8000, AttemptDeadlineMs: 5000,
+		Keep: 1 + random.Uint32N(3), KeepDurable: 1 + random.Uint32N(2), Copies: 2 + random.Uint32N(4)/3, RestoreWaitMs: 8000, AttemptDeadlineMs: 5000,
 		IntervalMs: 1000, Nodes: uint32(len(w.nodes) * random.IntN(2)),
 	}
 	w.logf("%d nodes in %d domains, %d ranks, keep %d and %d", len(w.nodes), domains, w.size, w.settings.Keep, w.settings.KeepDurable)
@@ -220,7 +220,7 @@ func (w *world) fault() {
 			w.later(func() { w.start(n) })
 		}
 		if len(victims) == len(w.nodes) && w.rand.IntN(2) == 0 {
-			w.allocation += "'"
+			w.reallocate()
 		}
 	case 4, 5:
 		for _, n := range victims {
@@ -253,6 +253,23 @@ func (w *world) fault() {
 		w.launch()
 	}
 	w.excuse()
+}
+
+// reallocate starts a new allocation, with all, some or none of the old nodes,
+// or on a copy of the store, which hides what their disks hold.
+func (w *world) reallocate() {
+	w.allocation += "'"
+	share := w.rand.IntN(4)
+	if share == 3 {
+		w.location += "'"
+		w.logf("the store is copied")
+	}
+	for _, n := range w.nodes {
+		if w.rand.IntN(2) < share {
+			w.logf("%s is left behind", n.name)
+			n.name, n.disk, n.backup, w.swapped = n.name+"'", newDisk(), nil, true
+		}
+	}
 }
 
 func (w *world) corrupt(victims []*node) {

@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"slices"
+
+	"halyard.example/kedge/internal/ledger"
+	"halyard.example/kedge/internal/pb"
+)
+
+// checkDecision holds an entry to what its leader knew. Faults excuse a loss, so
+// a check of outcomes alone would forgive a leader that had taken a risk.
+func (w *world) checkDecision(l *leader, entry *pb.Entry) {
+	cat := l.group.cat
+	if op := entry.GetCommit(); op != nil && op.CopyOf == 0 {
+		for _, b := range op.Record.Bundles {
+			synced := l.domains(holds(b, true)) > 0 || w.node(b.Holders[0]).diskless
+			if l.domains(holds(b, false)) < 2 || !synced {
+				w.violate("call %d was committed without two domains and a synced copy", op.Record.Seq)
+			}
+		}
+	}
+	if id := entry.GetSave(); id != 0 && l.domains(keeps(id)) < 2 {
+		w.violate("checkpoint %d was saved without its record in two domains", id)
+	}
+	if k := cat.Find(entry.GetLose()); k != nil && !k.PassedOver && !w.fact(k.Record.Id).excused && w.intactInStore(k) {
+		w.violate("checkpoint %d was given up, though the store has all of it", k.Record.Id)
+	}
+	if id := entry.GetCollect(); id != 0 {
+		newer, durable := 0, 0
+		for _, k := range cat.Checkpoints {
+			if k.Record.Id > id && w.counts(l, k) {
+				if newer++; k.Durable {
+					durable++
+				}
+			}
+		}
+		if newer < int(w.settings.Keep) || cat.Find(id).Durable && durable < int(w.settings.KeepDurable) || cat.Pinned(id) || id == cat.Drain.Id || id == cat.Run.GetChosen() {
+			w.violate("checkpoint %d was collected, with %d good ones after it, %d of them durable (pinned: %v)", id, newer, durable, cat.Pinned(id))
+		}
+		w.fact(id).expired = true
+	}
+}
+
+// counts reports whether a leader may rely on k in place of an older checkpoint.
+func (w *world) counts(l *leader, k *pb.Checkpoint) bool {
+	for position, b := range k.Record.Bundles {
+		if l.domains(holds(b, false)) == 0 && !w.drained[ledger.BundleKey(k.Dir, position, b.Id)] {
+			return false
+		}
+	}
+	return k.Saved && !k.Lost && !k.PassedOver && (k.Durable || l.domains(keeps(k.Record.Id)) >= 2)
+}
+
+func (w *world) intactInStore(k *pb.Checkpoint) bool {
+	for position, b := range k.Record.Bundles {
+		if !w.goodInStore(ledger.BundleKey(k.Dir, position, b.Id)) {
+			return false
+		}
+	}
+	return k.Durable
+}
+
+func holds(b *pb.Bundle, synced bool) func(*pb.Up) bool {
+	return func(up *pb.Up) bool {
+		return slices.ContainsFunc(up.Report.Holdings, func(h *pb.Holding) bool { return h.Bundle == b.Id && (h.Synced || !synced) })
+	}
+}
+
+func keeps(id uint64) func(*pb.Up) bool {
+	return func(up *pb.Up) bool { return slices.Contains(up.Records, id) }
+}
+
+// domains counts those with a node whose last report to l passes the test.
+func (l *leader) domains(test func(*pb.Up) bool) int {
+	found := map[string]bool{}
+	for n, up := range l.heard {
+		if test(up) {
+			found[n.domain] = true
+		}
+	}
+	return len(found)
+}

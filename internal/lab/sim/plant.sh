@@ -1,0 +1,47 @@
+#!/bin/bash
+# Shows that the simulation can fail. Each bug is planted in a scratch copy of one
+# file, and one of the first 300 seeds must then end in a violation.
+#
+#   internal/lab/sim/plant.sh [BUG...]
+set -euo pipefail
+cd "$(dirname "$0")/../../.."
+scratch=$(mktemp -d)
+trap 'rm -rf "$scratch"' EXIT
+wanted=" $* " missed=0
+
+# plant BUG FILE SED-SCRIPT
+plant() {
+  [[ $wanted == "  " || $wanted == *" $1 "* ]] || return 0
+  sed "$3" "internal/$2" >"$scratch/planted.go"
+  if cmp -s "internal/$2" "$scratch/planted.go"; then
+    echo "$1 no longer applies to $2; update its line in $0" >&2
+    exit 2
+  fi
+  echo "{\"Replace\": {\"internal/$2\": \"$scratch/planted.go\"}}" >"$scratch/overlay.json"
+  go test -c -vet=off -overlay "$scratch/overlay.json" -o "$scratch/sim" ./internal/lab/sim
+  for from in $(seq 1 20 300); do
+    "$scratch/sim" -test.run Promises -from "$from" -seeds 20 >"$scratch/out" 2>&1 || true
+    if found=$(grep -m1 -oE 'seed [0-9]+ at .*' "$scratch/out"); then
+      echo "caught $1: $found"
+      return
+    fi
+  done
+  echo "MISSED $1"
+  missed=1
+}
+
+plant no-confirmation coordinator/confirm.go 's/{ c.wanted = c.cat.Version }/{ c.confirm(c.cat.Version) }/'
+plant no-wait-for-half coordinator/members.go 's/have >= need/have >= 0/'
+plant no-barrier coordinator/members.go 's/} else if joining {/} else if false {/'
+plant no-recall coordinator/members.go 's/c.cat.Next.Job == "" || !c.anyAbsent()/true || !c.anyAbsent()/'
+plant no-restore-wait coordinator/restore.go 's/if len(passed) > 0 && /if false \&\& /'
+plant sweep-before-tombstone catalog/ledger.go 's/dirs\[d.Dir\] = true/_ = d/'
+plant pins-ignored catalog/policy.go 's/case c.Pinned(id), /case /'
+plant floor-ignored catalog/policy.go 's/ && k.Record.Id >= c.Next.Floor//'
+plant gaps-ignored catalog/policy.go 's/k.Saved && !k.Lost && !k.PassedOver && k.Record.Id/k.Saved \&\& !k.Lost \&\& k.Record.Id/'
+plant unreachable-counted catalog/policy.go 's/ && !k.PassedOver && whole(k)/ \&\& !k.PassedOver/'
+plant record-in-one-domain coordinator/save.go 's/countDomains(keepers) >= 2/countDomains(keepers) >= 1/'
+plant unsynced-commit coordinator/copies.go 's/(synced || !disk)/(synced || !disk || true)/'
+plant first-save-unstored catalog/ledger.go 's/return c.Stored.Job == c.Next.Job && /return /'
+plant replaced-run-resumes coordinator/runs.go 's/case c.cat.Ended(id):/case false:/; s/if s.number == 0 {/if s.number == 0 || s.alive {/'
+exit $missed
