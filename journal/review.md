@@ -18,3 +18,4 @@ mind. Each fault below has a test that failed before its fix.
 | Every claimant read every manifest before it claimed, within 10 s in all. For 2,048 nodes and 500 pins that is up to 80 GB from the store, again after each timeout. | Only the winner reads, with a limit for each file, and it renews the lease meanwhile. |
 | Agents that saw one store under two paths each took it for a copy, and claimed it from the others for ever. | A copy waits for its lease to lapse. If the lease moves, the agent is refused. |
 | Retention is the highest that any node asks for, but a new leader applied its own at once, and deleted durable checkpoints. | It collects once the nodes have had time to connect. |
+| A rollback and its source can each be drained to a directory of their own. Damage to one logged both as lost, and the good one was then deleted. The simulation showed it at 1,223 seeds. | Only checkpoints with no other file in the store are lost. |

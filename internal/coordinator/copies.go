@@ -201,20 +201,24 @@ func (c *Coordinator) noteDamage(at place, detail string) {
 	c.event(&pb.Event{Kind: "damage", Node: at.node, Detail: fmt.Sprintf("bundle %016x: %s", at.bundle, detail)})
 }
 
+func positionOf(k *pb.Checkpoint, bundle uint64) int {
+	return slices.IndexFunc(k.Record.Bundles, func(b *pb.Bundle) bool { return b.Id == bundle })
+}
+
 // findBundle returns the newest checkpoint that has the bundle and is not lost.
 func (c *Coordinator) findBundle(bundle uint64) (*pb.Checkpoint, int) {
 	for _, k := range slices.Backward(c.cat.Checkpoints) {
-		if i := slices.IndexFunc(k.Record.Bundles, func(b *pb.Bundle) bool { return b.Id == bundle }); i >= 0 && !k.Lost {
+		if i := positionOf(k, bundle); i >= 0 && !k.Lost {
 			return k, i
 		}
 	}
 	return nil, 0
 }
 
-// noteRotten takes in that a reader, which started at began, found no good copy
-// of a chunk. It is believed only if the reader knew of every holder. While a node
+// noteRotten takes in that a reader of a checkpoint, which started at began, found no
+// good copy of a chunk. It is believed only if the reader knew of every holder. While a node
 // is away the bundle is merely unreachable, for that node may have a good copy.
-func (c *Coordinator) noteRotten(bundle uint64, began time.Time) {
+func (c *Coordinator) noteRotten(read *pb.Checkpoint, bundle uint64, began time.Time) {
 	for _, h := range c.copies[bundle] {
 		if h.node.changed.After(began) && !c.isDamaged(bundle, h.node.name()) {
 			return
@@ -224,8 +228,11 @@ func (c *Coordinator) noteRotten(bundle uint64, began time.Time) {
 		c.rotten[bundle], c.stale = true, true
 		return
 	}
-	for k, _ := c.findBundle(bundle); k != nil; k, _ = c.findBundle(bundle) {
-		c.lose(k, fmt.Sprintf("no copy of bundle %016x verifies", bundle))
+	// A rollback shares its source's bundles, but each may have files of its own in the store.
+	for _, k := range c.cat.Checkpoints {
+		if i := positionOf(k, bundle); i >= 0 && !k.Lost && (k.Dir == read.GetDir() || !inStore(k, i)) {
+			c.lose(k, fmt.Sprintf("no copy of bundle %016x verifies", bundle))
+		}
 	}
 }
 

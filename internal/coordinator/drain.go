@@ -156,7 +156,7 @@ func (c *Coordinator) drainBundle(k *pb.Checkpoint, position int, rivals []*task
 		switch {
 		case report == nil || k.InStore[position]:
 		case report.Corrupt:
-			c.noteRotten(t.bundle().Id, t.started)
+			c.noteRotten(k, t.bundle().Id, t.started)
 		case report.Error != "":
 			c.drainError = fmt.Sprintf("%s could not write a bundle: %s", n.name(), report.Error)
 		default:

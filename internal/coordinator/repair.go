@@ -75,7 +75,7 @@ func (c *Coordinator) startMending(t *task, where string) {
 		case report == nil:
 		case report.Corrupt:
 			t.node.failed = c.now
-			c.noteRotten(t.bundle().Id, t.started)
+			c.noteRotten(t.checkpoint, t.bundle().Id, t.started)
 		case report.Error == "":
 			delete(c.damaged, place{t.bundle().Id, where})
 			c.stale = true

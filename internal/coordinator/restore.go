@@ -144,7 +144,7 @@ func (c *Coordinator) watchRestore(run *pb.Run, choice *pb.Choice, r *round, t *
 	case t.failure != nil:
 		code := fault.Code(t.failure.ErrorCode)
 		if t.failure.CorruptBundle != 0 {
-			c.noteRotten(t.failure.CorruptBundle, r.chosen)
+			c.noteRotten(k, t.failure.CorruptBundle, r.chosen)
 			code = fault.Lost
 		}
 		c.fail(choice, fault.New(cmp.Or(code, fault.System), "%s (on %s)", t.failure.Error, t.failedOn.name()))

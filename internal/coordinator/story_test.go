@@ -231,3 +231,35 @@ func TestANewLeaderHearsWhatOthersKeepBeforeItCollects(t *testing.T) {
 	s.c.Step(s.now)
 	require.Len(t, s.c.list(), 3)
 }
+
+// finishTasks has every task end with the report that result makes.
+func (s *story) finishTasks(result func(*task) *pb.TaskReport) {
+	for range 10 {
+		s.pass(time.Second)
+		for _, t := range s.c.tasks {
+			report := result(t)
+			report.Id, report.Done = t.id, true
+			up := s.ups[t.node.session-1]
+			up.Report.Tasks = append(up.Report.Tasks, report)
+		}
+	}
+}
+
+func TestARottenRollbackLeavesItsSourcesOwnFiles(t *testing.T) {
+	s, _ := slowSaves(t)
+	source := s.c.list()[0].Id
+	s.c.Command(1, &pb.Command{Verb: pb.Command_ROLLBACK, Id: source})
+	s.finishTasks(func(*task) *pb.TaskReport { return &pb.TaskReport{} })
+	for _, up := range s.ups {
+		up.Report.Holdings = nil
+	}
+	s.c.Command(2, &pb.Command{Verb: pb.Command_VERIFY})
+	s.finishTasks(func(t *task) *pb.TaskReport {
+		if t.checkpoint.Record.Id == source {
+			return &pb.TaskReport{}
+		}
+		return &pb.TaskReport{Error: "damaged", Corrupt: true}
+	})
+	require.Equal(t, "durable", s.c.list()[0].State)
+	require.Equal(t, "lost", s.c.list()[1].State)
+}

@@ -122,7 +122,7 @@ func (c *Coordinator) startCheck(v *verification, k check) bool {
 			finding.Detail, v.damaged[finding] = report.Error, true
 			c.noteDamage(place{b.Id, finding.Node}, report.Error)
 			if k.node == nil && len(c.holders(b)) == 0 {
-				c.noteRotten(b.Id, t.started)
+				c.noteRotten(k.checkpoint, b.Id, t.started)
 			}
 		default:
 			finding.Detail = "it could not be read: " + report.Error
