@@ -231,6 +231,12 @@ func (c *Coordinator) forgetAbsent() {
 	if c.cat.Totals.Saved == 0 || !c.anyAbsent() || c.unreachable > 0 || c.health == nil {
 		return
 	}
+	// Once they are forgotten, damage to a copy that has no twin yet would count as a loss.
+	for id, h := range c.health {
+		if c.local[id] && len(h.short) > 0 {
+			return
+		}
+	}
 	c.forget(func(n *node) bool { return c.since(n.changed) > 2*c.restoreWait() })
 }
 

@@ -263,3 +263,10 @@ func TestARottenRollbackLeavesItsSourcesOwnFiles(t *testing.T) {
 	require.Equal(t, "durable", s.c.list()[0].State)
 	require.Equal(t, "lost", s.c.list()[1].State)
 }
+
+func TestANodeIsRememberedUntilItsCopiesAreReplaced(t *testing.T) {
+	s, _ := slowSaves(t)
+	s.c.Disconnect(2, s.now)
+	s.pass(70 * time.Second)
+	require.True(t, s.c.anyAbsent())
+}
