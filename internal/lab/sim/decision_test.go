@@ -25,6 +25,17 @@ func (w *world) checkDecision(l *leader, entry *pb.Entry) {
 	if k := cat.Find(entry.GetLose()); k != nil && !k.PassedOver && !w.fact(k.Record.Id).excused && w.intactInStore(k) {
 		w.violate("checkpoint %d was given up, though the store has all of it", k.Record.Id)
 	}
+	for _, g := range w.groups {
+		if entry.GetActivate() && g.cat.Epoch() < cat.Epoch() && g.superseded.IsZero() {
+			g.superseded, g.lastVersion = w.now, g.cat.Version
+		}
+	}
+	if k := cat.Find(entry.GetSave()); k != nil && !l.group.superseded.IsZero() && k.Version > l.group.lastVersion {
+		w.violate("checkpoint %d was committed and saved while a later epoch served", k.Record.Id)
+	}
+	if choice := entry.GetChoose(); choice.GetId() != 0 && cat.Round(choice.Round) == nil && cat.Find(choice.Id).PassedOver {
+		w.violate("checkpoint %d was chosen after the job had gone on without it", choice.Id)
+	}
 	if id := entry.GetCollect(); id != 0 {
 		newer, durable := 0, 0
 		for _, k := range cat.Checkpoints {

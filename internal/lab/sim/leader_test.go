@@ -19,6 +19,9 @@ type group struct {
 	term     uint64
 	leader   *leader
 	orphaned time.Time
+	// Once a later epoch serves, nobody may hear of anything that this one logs.
+	superseded  time.Time
+	lastVersion uint64
 }
 
 type leader struct {
@@ -212,6 +215,9 @@ func (w *world) release(l *leader, out *coordinator.Output) {
 		}))
 	}
 	if answer := out.Answers[w.request.id]; answer != nil {
+		if since := l.group.superseded; !since.IsZero() && w.request.sent.After(since) && answer.Status == nil && l.group.cat.Active {
+			w.violate("epoch %d answered a command while a later one served", l.group.cat.Epoch())
+		}
 		w.answered(answer)
 	}
 }

@@ -202,9 +202,20 @@ func (w *world) victims() []*node {
 	})
 }
 
+// leastQuorum is just enough of the newest epoch's voters, the leader among them, to go on committing.
+func (w *world) leastQuorum() (nodes []*node) {
+	if len(w.groups) > 0 {
+		g := w.groups[len(w.groups)-1]
+		for _, v := range g.voters[:len(g.voters)/2+1] {
+			nodes = append(nodes, w.voter(g, v))
+		}
+	}
+	return nodes
+}
+
 func (w *world) fault() {
 	victims := w.victims()
-	switch kind := w.rand.IntN(12); kind {
+	switch kind := w.rand.IntN(13); kind {
 	case 0, 1, 2, 3:
 		for _, n := range victims {
 			w.kill(n)
@@ -228,8 +239,11 @@ func (w *world) fault() {
 			n.frozen = n.up
 			w.later(func() { w.logf("thaw %s", n.name); n.frozen = false })
 		}
-	case 6, 7:
+	case 6, 7, 12:
 		cut := w.rand.IntN(3)
+		if kind == 12 {
+			victims, cut = w.leastQuorum(), 1
+		}
 		for _, n := range w.nodes {
 			if n.side = 0; slices.Contains(victims, n) {
 				n.side = 1
@@ -291,6 +305,25 @@ func (w *world) corrupt(victims []*node) {
 	}
 }
 
+// destroy rots every copy of one of f's bundles, so that restores must look past it.
+func (w *world) destroy(f *fact) {
+	bundle := f.call.bundles[0]
+	w.corrupted[bundle] = true
+	for _, n := range w.nodes {
+		if c, has := n.copies[bundle]; has {
+			c.corrupt = true
+			n.copies[bundle] = c
+		}
+	}
+	for key := range w.files {
+		if strings.Contains(key, fmt.Sprintf("%016x", bundle)) {
+			w.files[key] = []byte("bad")
+		}
+	}
+	w.logf("corrupt every copy of a bundle of %d", f.id)
+	w.excuse()
+}
+
 func (w *world) operate() {
 	if len(w.facts) == 0 || w.request.command != nil {
 		return
@@ -321,6 +354,9 @@ func (w *world) answered(answer *pb.Answer) {
 	command := w.request.command
 	w.request = request{}
 	w.logf("answer to %v: %s", command.Verb, answer.Error)
+	if command.Verb == pb.Command_ROLLBACK && answer.Error == "" && w.now.Sub(epochStart) < faultTime && w.rand.IntN(2) == 0 {
+		w.destroy(w.fact(command.Id))
+	}
 	if command.Verb == pb.Command_PIN && answer.Error == "" && !w.unpinned[command.Id] {
 		f := w.fact(command.Id)
 		if f.pinned = true; f.saved.IsZero() {
