@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"halyard.example/kedge/internal/catalog"
 	"halyard.example/kedge/internal/fault"
 	"halyard.example/kedge/internal/pb"
 	"halyard.example/kedge/internal/ranks"
@@ -101,6 +102,11 @@ func (c *Coordinator) choose(run *pb.Run, number uint64, r *round) {
 	}
 	chosen, passed := c.cat.Choose(c.whole)
 	if len(passed) > 0 && (c.anyAbsent() || !c.gathered()) && c.since(r.asked) < c.restoreWait() {
+		return
+	}
+	// Absent nodes may keep the only records of an earlier epoch's last checkpoints.
+	inherited := c.cat.Next.Job != "" && catalog.EpochOf(chosen.GetRecord().GetId()) < c.cat.Epoch()
+	if inherited && c.anyAbsent() && !c.recover && c.since(c.active) < c.restoreWait() {
 		return
 	}
 	if chosen == nil && c.cat.Next.Job != "" {

@@ -270,3 +270,15 @@ func TestANodeIsRememberedUntilItsCopiesAreReplaced(t *testing.T) {
 	s.pass(70 * time.Second)
 	require.True(t, s.c.anyAbsent())
 }
+
+func TestARestoreWaitsForNodesThatMayKnowOfANewerCheckpoint(t *testing.T) {
+	s, _ := slowSaves(t)
+	s.finishTasks(func(*task) *pb.TaskReport { return &pb.TaskReport{} })
+	s.claim("first", "a")
+	s.pass(time.Minute)
+	s.launch("run2").Rounds = []*pb.RoundReport{{}}
+	s.pass(20 * time.Second)
+	require.Nil(t, s.c.cat.Round(0))
+	s.pass(12 * time.Second)
+	require.EqualValues(t, 1, s.c.cat.Round(0).GetChoice().GetStep())
+}
