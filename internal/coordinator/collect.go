@@ -43,15 +43,26 @@ func (c *Coordinator) collect() {
 		}
 		maps.DeleteFunc(c.rotten, func(bundle uint64, _ bool) bool { return !c.committed[bundle] })
 	}
+	if doubt := c.recordsMayBeAway(); doubt != c.inDoubt {
+		c.inDoubt, c.tellAll = doubt, true
+	}
 	if !c.strayAt.IsZero() && c.now.After(c.strayAt) {
 		c.strayAt, c.tellAll = time.Time{}, true
 	}
 }
 
+// recordsMayBeAway reports whether absent nodes may keep the only records of copies
+// here. The copies then stay until this epoch saves, or a whole run cannot for want of room.
+func (c *Coordinator) recordsMayBeAway() bool {
+	totals := c.cat.Totals
+	noRoom := totals.Skips["disk"]+totals.Skips["memory"]+totals.Skips["partner"] > 0 && c.connectedRanks() == c.cat.Run.GetSize()
+	return c.cat.Next.Job != "" && totals.Saved == 0 && c.anyAbsent() && !noRoom
+}
+
 // garbage reports whether a copy is of no checkpoint that stays on the nodes,
 // and of no attempt that could still commit.
 func (c *Coordinator) garbage(h *pb.Holding) bool {
-	if c.needed == nil || c.needed[h.Bundle] {
+	if c.needed == nil || c.needed[h.Bundle] || c.inDoubt {
 		return false
 	}
 	if run := c.cat.Running(); run.GetId() == h.Run {

@@ -44,6 +44,7 @@ type holdings struct {
 
 	local   map[uint64]bool // checkpoints whose copies stay on the nodes
 	needed  map[uint64]bool // their bundles
+	inDoubt bool            // no copy is dropped
 	strays  map[string]time.Time
 	strayAt time.Time // when the next stray run's copies can go
 }

@@ -282,3 +282,15 @@ func TestARestoreWaitsForNodesThatMayKnowOfANewerCheckpoint(t *testing.T) {
 	s.pass(12 * time.Second)
 	require.EqualValues(t, 1, s.c.cat.Round(0).GetChoice().GetStep())
 }
+
+func TestCopiesThatAnAbsentNodeMayVouchForStayUntilTheirRoomIsNeeded(t *testing.T) {
+	s, _ := slowSaves(t)
+	s.claim("first", "a")
+	s.ups[0].Report.Holdings = []*pb.Holding{{Bundle: 7, Run: "run1", Seq: 1, Synced: true}}
+	run := s.launch("run2")
+	s.pass(time.Minute)
+	require.Empty(t, s.c.nodes["a"].sent.Orders.Drop)
+	run.Attempts = []*pb.AttemptReport{{Seq: 1, Skip: &pb.Skip{Cause: "disk"}}}
+	s.pass(10 * time.Second)
+	require.Equal(t, []uint64{7}, s.c.nodes["a"].sent.Orders.Drop)
+}
