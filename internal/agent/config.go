@@ -29,6 +29,7 @@ type Config struct {
 	Keep, KeepDurable, Copies    int
 	Nodes, StoreSlots            int
 	RestoreWait, AttemptDeadline time.Duration
+	Heartbeat                    time.Duration // 0: by the size of the cluster
 	Interval                     time.Duration // 0: from the measured cost and failure rate
 	Log                          *slog.Logger
 }
@@ -58,6 +59,7 @@ func (c *Config) complete() error {
 		{c.KeepDurable < 1 || c.KeepDurable > maxKeep, fmt.Sprintf("--keep-durable must be from 1 to %d", maxKeep)},
 		{c.Copies < 2 || c.Copies > 3, "--copies must be 2 or 3"},
 		{c.Nodes < 0 || c.StoreSlots < 0, "--nodes and --store-slots cannot be negative"},
+		{c.Heartbeat < 0 || c.Heartbeat > 4*time.Second, "--heartbeat must be 4s at most"},
 		{c.RestoreWait < time.Millisecond || c.AttemptDeadline < time.Millisecond, "--restore-wait and --attempt-deadline must be 1ms or more"},
 		{!utf8.ValidString(c.Name + c.Host + c.Socket + c.Allocation + c.Advertise), "--name, --host, --socket, --allocation and --advertise must be valid UTF-8"},
 		{strings.Count(c.Advertise, ":") == 1, "--advertise takes a host with no port: the ports are those of --listen"},
@@ -113,6 +115,7 @@ func (c *Config) hello(control, data string) *pb.Hello {
 		ControlAddress: control, DataAddress: data,
 		Settings: &pb.Settings{
 			Keep: uint32(c.Keep), KeepDurable: uint32(c.KeepDurable), Copies: uint32(c.Copies),
+			HeartbeatMs:   c.Heartbeat.Milliseconds(),
 			RestoreWaitMs: c.RestoreWait.Milliseconds(), AttemptDeadlineMs: c.AttemptDeadline.Milliseconds(),
 			IntervalMs: c.Interval.Milliseconds(), DrainBytesPerS: c.DrainRate,
 			StoreSlots: uint32(c.StoreSlots), Nodes: uint32(c.Nodes),

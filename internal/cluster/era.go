@@ -60,7 +60,8 @@ func (e *era) sit(id uint64, state *replica, start func(context.Context, quorum.
 // tick is 100 ms in a small cluster. A large one is slower to depose a silent
 // leader: reconnecting everyone is itself a load that can silence the next.
 func (e *era) tick() time.Duration {
-	return min(time.Duration(e.member.pace.Load())-coordinator.QuickestHeartbeat+100*time.Millisecond, 400*time.Millisecond)
+	bySize := min(time.Duration(e.member.pace.Load())-coordinator.QuickestHeartbeat+100*time.Millisecond, 400*time.Millisecond)
+	return max(bySize, time.Duration(e.member.Hello.Settings.GetHeartbeatMs())*time.Millisecond*2/5)
 }
 
 // seatFor returns the seat that a Raft message is meant for, and takes it if it

@@ -40,7 +40,7 @@ func newLeader(ctx context.Context, e *era, term *quorum.Term, cat catalog.Catal
 		coordinator: coordinator.New(coordinator.Config{Hello: e.member.Hello, Term: term.Number, Nonce: rand.Uint64()>>1 + 1}, cat, time.Now()),
 		sessions:    map[uint64]*mailbox{}, names: map[string]*mailbox{}, requests: map[uint64]chan *pb.Answer{},
 	}
-	l.pace.Store(int64(coordinator.Heartbeat(l.coordinator.Size())))
+	l.pace.Store(int64(l.coordinator.Heartbeat()))
 	return l
 }
 
@@ -101,7 +101,7 @@ func (l *leader) run() {
 func (l *leader) release(out coordinator.Output) {
 	m := l.era.member
 	l.term.Want(l.coordinator.WantedVoters())
-	l.pace.Store(int64(coordinator.Heartbeat(l.coordinator.Size())))
+	l.pace.Store(int64(l.coordinator.Heartbeat()))
 	for _, job := range out.Jobs {
 		go func() {
 			ctx, cancel := context.WithTimeout(l.ctx, job.Timeout)

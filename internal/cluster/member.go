@@ -51,7 +51,7 @@ func Run(ctx context.Context, config Config, node Node) error {
 		Config: config, node: node, records: records,
 		wake: make(chan struct{}, 1), lonely: make(chan struct{}, 1),
 	}
-	m.pace.Store(int64(coordinator.Heartbeat(int(config.Hello.Settings.GetNodes()))))
+	m.pace.Store(int64(coordinator.Heartbeat(int(config.Hello.Settings.GetNodes()), config.Hello.Settings)))
 	server := rpc.NewServer(config.TLS)
 	pb.RegisterClusterServer(server, &service{member: m})
 	pb.RegisterOperatorServer(server, &service{member: m})

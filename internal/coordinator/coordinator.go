@@ -134,15 +134,19 @@ const QuickestHeartbeat = 250 * time.Millisecond
 
 // Heartbeat is how often a leader and each of its nodes speak when they have
 // nothing to say. It grows with the cluster, to bound the leader's idle load.
-func Heartbeat(nodes int) time.Duration {
-	return min(max(QuickestHeartbeat, time.Duration(nodes)*500*time.Microsecond), 2*time.Second)
+func Heartbeat(nodes int, settings *pb.Settings) time.Duration {
+	bySize := min(time.Duration(nodes)*500*time.Microsecond, 2*time.Second)
+	return max(QuickestHeartbeat, bySize, time.Duration(settings.GetHeartbeatMs())*time.Millisecond)
 }
+
+// Heartbeat returns that of this cluster.
+func (c *Coordinator) Heartbeat() time.Duration { return Heartbeat(c.Size(), c.settings()) }
 
 // Size returns the number of nodes that the cluster has or expects.
 func (c *Coordinator) Size() int { return max(len(c.all), int(c.settings().Nodes)) }
 
 // reconnectTime is how long living nodes need to find a new leader.
-func (c *Coordinator) reconnectTime() time.Duration { return 8 * Heartbeat(c.Size()) }
+func (c *Coordinator) reconnectTime() time.Duration { return 8 * c.Heartbeat() }
 
 func earliest(a, b time.Time) time.Time {
 	if a.IsZero() || !b.IsZero() && b.Before(a) {

@@ -136,7 +136,7 @@ func (c *Coordinator) drainBundles(k *pb.Checkpoint) {
 // lagging reports whether a fresh start elsewhere would clearly beat t.
 func (c *Coordinator) lagging(t *task) bool {
 	age := c.since(t.started)
-	if len(c.streamRates) == 0 || age < 2*Heartbeat(c.Size()) {
+	if len(c.streamRates) == 0 || age < 2*c.Heartbeat() {
 		return false
 	}
 	usual := slices.Sorted(slices.Values(c.streamRates))[len(c.streamRates)/2]

@@ -146,7 +146,7 @@ func (c *Coordinator) grantStore() {
 			}
 		}
 	}
-	c.slots.step(c.now, granted+c.busy, 4*Heartbeat(c.Size()))
+	c.slots.step(c.now, granted+c.busy, 4*c.Heartbeat())
 }
 
 func (c *Coordinator) slotFree() bool { return c.readers == 0 && c.busy < c.slots.limit }

@@ -67,7 +67,8 @@ func (w *Watcher) Look(ctx context.Context, now time.Time) (View, error) {
 	}
 	// Only its lease tells a copy of a store from the store itself at another mount point.
 	here, beating := w.entry.Location == w.location, before != nil && before.Beat != w.lease.Beat
-	lasts := leaseTime(max(len(w.entry.Roster), int(w.Hello.Settings.GetNodes())))
+	settings := w.Hello.Settings
+	lasts := max(leaseTime(max(len(w.entry.Roster), int(settings.GetNodes()))), 12*time.Duration(settings.GetHeartbeatMs())*time.Millisecond)
 	if moved || w.stillSince.IsZero() {
 		// The jitter lets one claim become visible before the others are tried.
 		w.stillSince = now.Add(time.Duration(w.Rand.Int64N(int64(lasts / 16))))

@@ -218,6 +218,7 @@ type Settings struct {
 	DrainBytesPerS    int64                  `protobuf:"varint,7,opt,name=drain_bytes_per_s,json=drainBytesPerS,proto3" json:"drain_bytes_per_s,omitempty"` // 0: no cap
 	StoreSlots        uint32                 `protobuf:"varint,8,opt,name=store_slots,json=storeSlots,proto3" json:"store_slots,omitempty"`                 // 0: found by measuring
 	Nodes             uint32                 `protobuf:"varint,9,opt,name=nodes,proto3" json:"nodes,omitempty"`                                             // in the allocation; 0: unknown
+	HeartbeatMs       int64                  `protobuf:"varint,10,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`             // the shortest; 0: by the size of the cluster alone
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -311,6 +312,13 @@ func (x *Settings) GetStoreSlots() uint32 {
 func (x *Settings) GetNodes() uint32 {
 	if x != nil {
 		return x.Nodes
+	}
+	return 0
+}
+
+func (x *Settings) GetHeartbeatMs() int64 {
+	if x != nil {
+		return x.HeartbeatMs
 	}
 	return 0
 }
@@ -1932,7 +1940,7 @@ const file_node_proto_rawDesc = "" +
 	"allocation\x18\t \x01(\tR\n" +
 	"allocation\x12+\n" +
 	"\bsettings\x18\n" +
-	" \x01(\v2\x0f.kedge.SettingsR\bsettings\"\xb4\x02\n" +
+	" \x01(\v2\x0f.kedge.SettingsR\bsettings\"\xd7\x02\n" +
 	"\bSettings\x12\x12\n" +
 	"\x04keep\x18\x01 \x01(\rR\x04keep\x12!\n" +
 	"\fkeep_durable\x18\x02 \x01(\rR\vkeepDurable\x12\x16\n" +
@@ -1944,7 +1952,9 @@ const file_node_proto_rawDesc = "" +
 	"\x11drain_bytes_per_s\x18\a \x01(\x03R\x0edrainBytesPerS\x12\x1f\n" +
 	"\vstore_slots\x18\b \x01(\rR\n" +
 	"storeSlots\x12\x14\n" +
-	"\x05nodes\x18\t \x01(\rR\x05nodes\"\xef\x01\n" +
+	"\x05nodes\x18\t \x01(\rR\x05nodes\x12!\n" +
+	"\fheartbeat_ms\x18\n" +
+	" \x01(\x03R\vheartbeatMs\"\xef\x01\n" +
 	"\x06Report\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunReportR\x04runs\x12*\n" +
 	"\bholdings\x18\x02 \x03(\v2\x0e.kedge.HoldingR\bholdings\x12'\n" +
