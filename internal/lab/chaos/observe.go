@@ -19,7 +19,7 @@ import (
 )
 
 // sample records what the kernel says of each agent, and of the store.
-func (r *runner) sample() {
+func (r *runner) sample(crashed map[int]bool) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	for _, node := range r.nodes {
@@ -28,7 +28,10 @@ func (r *runner) sample() {
 		}
 		name, pid := local.NodeName(node), r.cluster.Pid(node)
 		if pid == 0 {
-			r.record.Note(history.Event{Op: history.Crash, Node: name, Error: "the agent ended: " + r.cluster.LogTail(name, 1)})
+			if !crashed[node] {
+				r.record.Note(history.Event{Op: history.Crash, Node: name, Error: "the agent ended; see " + r.cluster.LogPath(name)})
+			}
+			crashed[node] = true
 			continue
 		}
 		usage := diskUsage(r.disk(node))

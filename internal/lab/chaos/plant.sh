@@ -34,7 +34,7 @@ plant same-rack-partner each-rack internal/coordinator/members.go 's/return n.he
 plant unsynced-bundle unsynced internal/tier/file.go 's/file.Sync(), //; s/err := syncPath(f.disk.dir)/err := error(nil)/'
 plant unsynced-record unsynced internal/store/directory_write.go 's/file.Sync(), //'
 plant collected-pin operator internal/catalog/policy.go 's/case c.Pinned(id), /case /'
-plant reused-id unsynced internal/catalog/checkpoints.go 's/k.Record.Id = c.LastId/k.Record.Id = epochSpan + c.LastId%epochSpan/'
+plant reused-id damage-all internal/catalog/catalog.go 's/c.LastId++ .. so that every reset.*/c.LastId -= c.LastId % epochSpan/'
 plant unguarded-chunk rival-runs client/c/guard.c 's/{span.address, span.address + span.bytes}, true/{span.address, span.address + span.bytes \/ 8192 * 4096}, true/'
 plant unverified-read damage internal/bundle/index.go 's/if Sum(data) != x.Hash(ref)/if false/'
 plant no-floor damage-all internal/catalog/policy.go 's/ && k.Record.Id >= c.Next.Floor//'

@@ -105,7 +105,8 @@ func (r *runner) play(ctx context.Context) (err error) {
 	}
 	r.up()
 	r.plant()
-	r.watch(500*time.Millisecond, func(context.Context) func() { return r.sample })
+	crashed := map[int]bool{}
+	r.watch(500*time.Millisecond, func(context.Context) func() { return func() { r.sample(crashed) } })
 	r.watch(150*time.Millisecond, r.lister)
 	r.script(r)
 	r.findPlanted("")
