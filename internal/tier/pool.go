@@ -14,6 +14,9 @@ import (
 // ErrFull means that a cap leaves no room now.
 var ErrFull = errors.New("no room")
 
+// scratchBytes is about what an agent has in Scratch when it is busy.
+const scratchBytes = 32 << 20
+
 // Key names a shard of a bundle.
 type Key struct {
 	Bundle uint64
@@ -229,11 +232,11 @@ func (p *Pool) claimed() (n int64) {
 	return n
 }
 
-// comfort is the cap for buffers that the pool could do without. It is lower
-// than the limit when they would take memory that the application may need.
+// comfort is the cap for buffers that the pool could do without. It leaves some
+// of the limit for scratch, and is lower still if the application may need the memory.
 func (p *Pool) comfort() int64 {
 	allocated := p.total(func(s *slab) bool { return s.touched.ended() })
-	return min(p.limit, max(p.used(), allocated+p.headroom()))
+	return min(p.limit-min(scratchBytes, p.limit/8), max(p.used(), allocated+p.headroom()))
 }
 
 func (p *Pool) isClaimed(s *slab) bool {
