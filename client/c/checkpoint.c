@@ -83,6 +83,7 @@ static int begin(kedge_t *k, struct attempt *a) {
   kdg_close(&a->table_fd);
   a->announced = !code;
   if (!code) code = kdg_await(k, &m, &a->buffer_fd, a->deadline);
+  k->one_domain = code == KEDGE_SKIPPED && m.arg[0];
   if (code == KEDGE_ETIMEOUT && a->announced && a->flags & KEDGE_REQUIRED)
     return kdg_fail(k, code, "the agent found no room within KEDGE_REQUIRED_TIMEOUT; see `kedge status`");
   if (code) return code;
@@ -119,7 +120,7 @@ static int start_call(kedge_t *k, struct attempt *a) {
   a->deadline = kdg_after(required ? k->required_timeout : k->max_stall);
   int code = kdg_connect(k, required ? (int64_t)kdg_min((uint64_t)k->required_timeout, 5 * SECOND) : 0, a->deadline);
   k->calls++;
-  k->skipped = k->probed = false;
+  k->skipped = k->one_domain = k->probed = false;
   k->stall = 0;
   return code;
 }
@@ -177,7 +178,7 @@ int kedge_wait(kedge_t *k, int level, double timeout_s, kedge_info_t *info) {
   kdg_note_void(k);
   if (!k->skipped) code = kdg_connect(k, (int64_t)kdg_min((uint64_t)timeout, 5 * SECOND), deadline);
   kdg_note_void(k);
-  if (k->skipped) return kdg_fail(k, KEDGE_SKIPPED, "%s", k->skip_reason);
+  if (k->skipped) return kdg_fail(k, k->one_domain ? KEDGE_EUNSAFE : KEDGE_SKIPPED, "%s", k->skip_reason);
   struct message m = {.kind = WAIT, .arg = {k->calls, level == KEDGE_DURABLE, timeout == NEVER ? UINT64_MAX : (uint64_t)timeout}};
   if (!code) code = kdg_ask(k, &m, NULL, deadline);
   if (!code && info) *info = (kedge_info_t){(int64_t)m.arg[0], (int64_t)m.arg[1]};

@@ -125,6 +125,7 @@ struct kedge {
   char mode_reason[REASON_BYTES];
   int64_t pause;
   bool skipped; /* the latest call was */
+  bool one_domain; /* and that was why */
   int64_t own_skips, skips_at_own;
   char skip_reason[512];
   _Atomic int64_t stall;

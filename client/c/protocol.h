@@ -21,6 +21,7 @@ enum kind {
   /* Requests. A newer one cancels an older one. */
   HELLO = 1, /* rank, size, calls, run number; text is job NUL run; {side socket} -> {status page} */
   BEGIN,     /* seq, step, flags; text is mode NUL reason; {table, files} -> buffer ID, bytes, {buffer} */
+             /* or, if skipped, -> whether for want of a second domain */
   SKIP,      /* seq, step; text is cause NUL detail; no reply */
   WAIT,      /* seq, durable, timeout in ns or -1 -> ID, step */
   PROBE,     /* -> ID, step; text is a note; {table} */

@@ -217,6 +217,23 @@ func TestSkipsAndRefusals(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrTimeout)
 }
 
+// A rank that calls after its attempt was refused learns from its wait what the others do.
+func TestWaitFailsWhenOneDomainCausedTheSkip(t *testing.T) {
+	t.Parallel()
+	h := newHost(t)
+	c := open(t, h, client.Options{})
+	h.locked(func() {
+		h.onBegin = func(context.Context, Request) error { return &Skipped{Cause: "domains", Detail: "one rack"} }
+	})
+	requireError(t, c.Checkpoint(1, client.Required), client.ErrSkipped, "one rack")
+	_, err := c.Wait(client.Saved, client.Forever)
+	requireError(t, err, client.ErrUnsafe, "one rack")
+
+	require.ErrorIs(t, c.Skip("a write failed"), client.ErrSkipped)
+	_, err = c.Wait(client.Saved, client.Forever)
+	requireError(t, err, client.ErrSkipped, "a write failed")
+}
+
 // The agent freezes for so many calls that the socket fills. Each is skipped,
 // and the agent, when it wakes, commits none of them.
 func TestFrozenAgentSkips(t *testing.T) {

@@ -164,8 +164,12 @@ func sendBuffer(conn *net.UnixConn, kind kind, id uint64, b Buffer) {
 // failure is the reply that carries err.
 func failure(id uint64, err error) message {
 	m := message{kind: kindReply, id: id, code: int64(fault.CodeOf(err)), text: [2]string{err.Error()}}
-	if _, ok := errors.AsType[*Skipped](err); ok {
+	if skipped, ok := errors.AsType[*Skipped](err); ok {
 		m.code = codeSkipped
+		// No later call can do better, so kedge_wait is an error, as it is for the ranks that called in time.
+		if skipped.Cause == "domains" {
+			m.arg[0] = 1
+		}
 	}
 	return m
 }

@@ -18,7 +18,6 @@ import (
 
 // Results of kedge.h.
 const (
-	skipped  = "2"
 	invalid  = "-1"
 	noAgent  = "-2"
 	mismatch = "-3"
@@ -59,8 +58,7 @@ func TestOneDomainSavesNothing(t *testing.T) {
 	testenv.Need(t, "libopenmpi-dev")
 	program := testenv.Compile(t, "mpicc", testdata("misuse.c"))
 	cluster := localtest.Up(t, local.Config{Nodes: 3, Racks: 1})
-	// A rank that calls after the checkpoint was refused elsewhere finds it skipped, for the same reason.
-	refused(t, misuse(t, cluster, 2, program, "4096"), unsafe+"|"+skipped, `domain`, `agent`)
+	refused(t, misuse(t, cluster, 2, program, "4096"), unsafe, `domain`, `agent`)
 }
 
 func TestAnAgentRefusesAnUnwritableStore(t *testing.T) {

@@ -21,7 +21,8 @@ int main(int argc, char **argv) {
   if (argc > 2 && report("protect", kedge_protect(k, "heat", state + 1, 8))) goto done;
   if ((result = kedge_restore(k, &from)) != KEDGE_NONE && report("restore", result)) goto done;
   printf("state %d\n", state[0]++);
-  if (report("checkpoint", kedge_checkpoint(k, from.step + 1, KEDGE_REQUIRED))) goto done;
+  result = kedge_checkpoint(k, from.step + 1, KEDGE_REQUIRED);
+  if (result != KEDGE_SKIPPED && report("checkpoint", result)) goto done;
   report("wait", kedge_wait(k, KEDGE_SAVED, 120, NULL));
 done:
   MPI_Barrier(MPI_COMM_WORLD);
