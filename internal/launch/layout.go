@@ -113,8 +113,9 @@ func (l *layout) lost(status *pb.Status) []string {
 	nodes := byName(status)
 	return l.filter(func(name string) bool {
 		n := nodes[name]
+		incarnation, launched := l.incarnations[name]
 		// A new leader lists a node only once it has heard of it.
-		return n != nil && (l.dead(n) || n.Up && n.Hello.Incarnation != l.incarnations[name])
+		return n != nil && (l.dead(n) || n.Up && launched && n.Hello.Incarnation != incarnation)
 	})
 }
 

@@ -75,6 +75,7 @@ type supervisor struct {
 
 	before            *pb.Status // at the last launch
 	failure           string     // while blaming
+	mourned           []string   // nodes reported lost since the last launch
 	crashes, failures int        // since the last progress; failures includes lost nodes
 	result            Result     // while settling
 	clean             bool       // the job exited by itself, with success
@@ -201,6 +202,7 @@ func (s *supervisor) blame() {
 // fail counts a failure, and either relaunches or gives up.
 func (s *supervisor) fail(cause string, crash bool) {
 	s.say("failure", "%s", cause)
+	s.mourned = s.layout.lost(s.status)
 	if progressed(s.before, s.status) {
 		s.crashes, s.failures = 0, 0
 	} else {
@@ -277,6 +279,7 @@ func (s *supervisor) fill() string {
 			return ""
 		}
 	}
+	s.mourn()
 	for _, m := range s.layout.replace(s.status) {
 		s.say("spare", "%s takes the place of %s", m.to, m.from)
 		if newest(s.status) != nil {
@@ -287,6 +290,15 @@ func (s *supervisor) fill() string {
 		return list(down) + " to return, as no spare is left"
 	}
 	return ""
+}
+
+// mourn reports the nodes that were lost after the job had failed.
+func (s *supervisor) mourn() {
+	lost := slices.DeleteFunc(s.layout.lost(s.status), func(name string) bool { return slices.Contains(s.mourned, name) })
+	if s.launches > 0 && len(lost) > 0 {
+		s.mourned = append(s.mourned, lost...)
+		s.say("wait", "%s", describeLoss(lost))
+	}
 }
 
 func (s *supervisor) launch() {

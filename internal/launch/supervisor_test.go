@@ -155,6 +155,20 @@ func TestASpareTakesOnlyTheDeadNodesRanks(t *testing.T) {
 	require.NotEqual(t, first, w.plan.run)
 }
 
+func TestANodeLostBetweenLaunchesIsNamedOnce(t *testing.T) {
+	w := newWorld(t, 4, Config{Spares: 1})
+	w.down(0)
+	w.down(1)
+	w.pass(time.Second)
+	w.restart(2)
+	w.pass(time.Second)
+	w.restart(1)
+	w.pass(time.Second)
+	require.NotNil(t, w.plan)
+	losses := slices.DeleteFunc(w.log, func(line string) bool { return !strings.HasPrefix(line, "lost") })
+	require.Equal(t, []string{"lost n0, n1", "lost n2"}, losses)
+}
+
 func TestAFailureThatComesBeforeItsNodeIsDownIsNoCrash(t *testing.T) {
 	w := newWorld(t, 4, Config{Spares: 2, MaxFailures: 1})
 	w.step(&exit{"killed"})
