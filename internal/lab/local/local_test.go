@@ -17,13 +17,19 @@ import (
 	"halyard.example/kedge/internal/pb"
 )
 
-// state returns a process's state letter, or "" once it has exited.
-func state(pid int) string {
-	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
-	if _, rest, _ := strings.Cut(string(stat), ") "); err == nil && rest[0] != 'Z' && rest[0] != 'X' {
-		return rest[:1]
+// follow returns a function that gives a process's state letter, or "" once it has
+// exited. It holds the directory open, as a busy machine soon gives the pid to another.
+func follow(t *testing.T, pid int) func() string {
+	dir, err := os.OpenRoot(fmt.Sprint("/proc/", pid))
+	require.NoError(t, err)
+	t.Cleanup(func() { dir.Close() })
+	return func() string {
+		stat, err := dir.ReadFile("stat")
+		if _, rest, _ := strings.Cut(string(stat), ") "); err == nil && rest[0] != 'Z' && rest[0] != 'X' {
+			return rest[:1]
+		}
+		return ""
 	}
-	return ""
 }
 
 func eventually(t *testing.T, condition func() bool) {
@@ -66,14 +72,15 @@ func TestCommands(t *testing.T) {
 	stdout, err := rank.StdoutPipe()
 	require.NoError(t, err)
 	require.NoError(t, rank.Start())
-	var child int
-	_, err = fmt.Fscan(bufio.NewReader(stdout), &child)
+	var pid int
+	_, err = fmt.Fscan(bufio.NewReader(stdout), &pid)
 	require.NoError(t, err)
+	child, agent := follow(t, pid), follow(t, cluster.Pid(3))
 
 	kedge("freeze", "node3")
-	eventually(t, func() bool { return state(child) == "T" && state(cluster.Pid(3)) == "T" })
+	eventually(t, func() bool { return child() == "T" && agent() == "T" })
 	kedge("thaw", "Rack1")
-	eventually(t, func() bool { return state(child) == "S" })
+	eventually(t, func() bool { return child() == "S" })
 
 	marker := func(node int) string { return filepath.Join(cluster.Disk(node), "marker") }
 	for node := range 6 {
@@ -84,7 +91,7 @@ func TestCommands(t *testing.T) {
 	kedge("kill", "--wipe", "rack1")
 	kedge("kill", "store")
 	require.ErrorContains(t, rank.Wait(), "killed")
-	require.Empty(t, state(child))
+	require.Empty(t, child())
 	for node, alive := range []bool{false, true, false, false, true, true} {
 		require.Equal(t, alive, cluster.Pid(node) != 0, node)
 	}
@@ -95,10 +102,11 @@ func TestCommands(t *testing.T) {
 	require.Equal(t, survivor, cluster.Pid(4))
 	require.NoError(t, cluster.WaitReady(t.Context()))
 
+	frozen := follow(t, survivor)
 	kedge("freeze", "node4")
 	kedge("down")
 	kedge("down")
-	require.Empty(t, state(survivor))
+	require.Empty(t, frozen())
 	require.FileExists(t, marker(0))
 }
 
