@@ -28,10 +28,10 @@ HAVE_MPIFC := $(shell $(MPIFC) --version >/dev/null 2>&1 && echo $(HAVE_MPICC))
 
 .DEFAULT_GOAL := all
 .DELETE_ON_ERROR:
-.PHONY: all demo install test lint lint-go needs clean FORCE
+.PHONY: all demo install test lint lint-go lint-shell needs clean FORCE
 
 PARTS :=
-LINTS := lint-go
+LINTS := lint-go lint-shell
 include $(sort $(wildcard client/*/build.mk packaging/build.mk))
 
 all: $(KEDGE) $(PARTS)
@@ -62,13 +62,17 @@ install: all
 needs:
 	@.ci/missing | sed 's/^/Some tests will be skipped without the Debian package /'
 
+# A program with the race detector sleeps for a second as it exits, and the tests start hundreds.
 test: needs all
-	$(GO) test $(RACE) -count=1 -timeout 14m ./...
+	GORACE="atexit_sleep_ms=0 $$GORACE" $(GO) test $(RACE) -count=1 -timeout 14m ./...
 
 lint: $(LINTS)
 
 lint-go:
 	golangci-lint run --allow-parallel-runners ./...
+
+lint-shell:
+	shellcheck .ci/run .ci/missing $$(git ls-files '*.sh' '*.sbatch')
 
 clean:
 	rm -rf bin $(BUILD) dist

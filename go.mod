@@ -2,6 +2,9 @@ module halyard.example/kedge
 
 go 1.26.0
 
+// It holds a copy of the examples.
+ignore ./build
+
 require (
 	github.com/dustin/go-humanize v1.1.0
 	github.com/klauspost/compress v1.21.0
