@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"halyard.example/kedge/internal/fault"
@@ -112,6 +113,12 @@ func (k *rank) call(seq uint64, step int64) *attempt {
 	return k.last
 }
 
+// impostor reports whether the run has saved a call that this rank has yet to make,
+// which means that an earlier launch had its ID. Orders always list the newest save.
+func (k *rank) impostor() bool {
+	return slices.ContainsFunc(k.run.orders.Outcomes, func(o *pb.Outcome) bool { return o.Id != 0 && o.Seq > k.calls })
+}
+
 // Skip implements snapshot.Rank.
 func (k *rank) Skip(seq uint64, step int64, why *snapshot.Skipped) {
 	k.a.mu.Lock()
@@ -146,7 +153,7 @@ func (k *rank) begin(ctx context.Context, request snapshot.Request) (*capture, e
 	k.resize(request.Bytes)
 	at := k.call(request.Seq, request.Step)
 	if at == nil {
-		if o := r.outcome(request.Seq); r.refused == nil && o.Id != 0 {
+		if r.refused == nil && (r.outcome(request.Seq).Id != 0 || k.impostor()) {
 			r.refused = reusedRun(r.id)
 		}
 		return nil, k.skipped(request.Seq)

@@ -148,6 +148,9 @@ func (k *rank) Probe(ctx context.Context) (snapshot.Info, []snapshot.Region, err
 	rd := rs.round
 	// A probe that times out leaves the rank in the round, where the others still are.
 	err := k.a.await(ctx, func() bool {
+		if k.impostor() {
+			return true
+		}
 		// The rank was restored in this round over an earlier connection.
 		for rd.choice.GetRestored() {
 			k.leaveRound()
@@ -163,6 +166,10 @@ func (k *rank) Probe(ctx context.Context) (snapshot.Info, []snapshot.Region, err
 	switch {
 	case err != nil:
 		return snapshot.Info{}, nil, err
+	case k.impostor():
+		// The round's choice was made for the earlier launch, before what that saved.
+		k.leaveRound()
+		return snapshot.Info{}, nil, reusedRun(k.run.id)
 	case rd.verdict() == nil && rd.choice.Id == 0:
 		return snapshot.Info{Note: rd.choice.Note}, nil, nil
 	case rd.verdict() != nil || rs.shard == nil:

@@ -61,6 +61,21 @@ func TestOneDomainSavesNothing(t *testing.T) {
 	refused(t, misuse(t, cluster, 2, program, "4096"), unsafe, `domain`, `agent`)
 }
 
+// The leader remembers what it told the first launch, which is that there is no checkpoint yet.
+func TestASecondLaunchWithTheSameRunIDIsRefused(t *testing.T) {
+	testenv.Need(t, "libopenmpi-dev")
+	program := testenv.Compile(t, "mpicc", testdata("misuse.c"))
+	cluster := localtest.Up(t, local.Config{Nodes: 4})
+	again := []string{"env", "KEDGE_RUN=twice", program, "4096"}
+	require.Contains(t, misuse(t, cluster, 2, again...), "state 0")
+	for _, rotate := range []string{"0", "1"} { // on the same nodes, and on the other two
+		out := misuse(t, cluster, 2, append([]string{"--rotate", rotate, "--"}, again...)...)
+		require.NotContains(t, out, "state")
+		refused(t, out, invalid, `"twice".*earlier launch`, `KEDGE_RUN`)
+	}
+	require.Equal(t, 2, strings.Count(misuse(t, cluster, 2, program, "4096"), "state 1"))
+}
+
 func TestAnAgentRefusesAnUnwritableStore(t *testing.T) {
 	// Permissions do not bind root, so root runs a copy of kedge as another user.
 	dir := localtest.Dir(t)
