@@ -96,11 +96,23 @@ func (c *Coordinator) mend(busy map[uint64]bool) {
 		case at.node == "":
 			if n := c.drainer(k.Record.Bundles[position], nil); n != nil && c.slotFree() {
 				busy[at.bundle] = true
-				c.startMending(&task{kind: pb.Task_DRAIN, node: n, checkpoint: k, position: position}, "")
+				c.rewrite(n, at.bundle)
 			}
 		case c.rested(n, pb.Task_FETCH, 1):
 			busy[at.bundle] = true
 			c.fetch(n, k, position)
+		}
+	}
+}
+
+// rewrite replaces each of a bundle's files in the store. A rollback and its
+// source may have one each, and a report of damage does not say which.
+func (c *Coordinator) rewrite(n *node, bundle uint64) {
+	started := map[string]bool{}
+	for _, k := range c.cat.Checkpoints {
+		if i := positionOf(k, bundle); i >= 0 && !k.Lost && inStore(k, i) && !started[k.Dir] {
+			started[k.Dir] = true
+			c.startMending(&task{kind: pb.Task_DRAIN, node: n, checkpoint: k, position: i}, "")
 		}
 	}
 }

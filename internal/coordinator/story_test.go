@@ -245,11 +245,32 @@ func (s *story) finishTasks(result func(*task) *pb.TaskReport) {
 	}
 }
 
-func TestARottenRollbackLeavesItsSourcesOwnFiles(t *testing.T) {
-	s, _ := slowSaves(t)
-	source := s.c.list()[0].Id
+// drainedTwice leaves a checkpoint and its rollback durable, each in its own directory.
+func drainedTwice(t *testing.T) (s *story, source uint64) {
+	s, _ = slowSaves(t)
+	source = s.c.list()[0].Id
 	s.c.Command(1, &pb.Command{Verb: pb.Command_ROLLBACK, Id: source})
 	s.finishTasks(func(*task) *pb.TaskReport { return &pb.TaskReport{} })
+	return s, source
+}
+
+func TestVerifyMendsTheFilesOfARollbacksSource(t *testing.T) {
+	s, source := drainedTwice(t)
+	s.c.Command(2, &pb.Command{Verb: pb.Command_VERIFY, Id: source})
+	rewritten := false
+	s.finishTasks(func(t *task) *pb.TaskReport {
+		if t.kind == pb.Task_CHECK_STORE {
+			return &pb.TaskReport{Error: "damaged", Corrupt: true}
+		}
+		rewritten = rewritten || t.kind == pb.Task_DRAIN && t.checkpoint.Record.Id == source
+		return &pb.TaskReport{}
+	})
+	require.True(t, s.answers[2].Findings[0].Mended)
+	require.True(t, rewritten)
+}
+
+func TestARottenRollbackLeavesItsSourcesOwnFiles(t *testing.T) {
+	s, source := drainedTwice(t)
 	for _, up := range s.ups {
 		up.Report.Holdings = nil
 	}
