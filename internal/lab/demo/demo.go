@@ -83,16 +83,21 @@ func Run(ctx context.Context, cfg Config, out io.Writer) error {
 	})
 }
 
-func (d *demo) heading(format string, args ...any) { fmt.Fprintf(d.out, "\n"+format+"\n", args...) }
-
-func (d *demo) say(format string, args ...any) {
+// print takes a lock, as a running model's events are told from another goroutine.
+func (d *demo) print(format string, args ...any) {
 	d.outMu.Lock()
 	defer d.outMu.Unlock()
-	fmt.Fprintf(d.out, "%6.1fs  %s\n", time.Since(d.began).Seconds(), fmt.Sprintf(format, args...))
+	fmt.Fprintf(d.out, format+"\n", args...)
+}
+
+func (d *demo) heading(format string, args ...any) { d.print("\n"+format, args...) }
+
+func (d *demo) say(format string, args ...any) {
+	d.print("%6.1fs  %s", time.Since(d.began).Seconds(), fmt.Sprintf(format, args...))
 }
 
 func (d *demo) startCluster(ctx context.Context) (err error) {
-	fmt.Fprintf(d.out, "1. Start %d nodes in %d racks\n", nodes, racks)
+	d.print("1. Start %d nodes in %d racks", nodes, racks)
 	d.model.Grid, d.model.Steps = ocean.GridOfBytes(d.Bytes, d.model.Seed), endless
 	stored, err := d.model.StoredBytes()
 	if err != nil {
