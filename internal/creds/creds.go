@@ -52,7 +52,7 @@ func Load(ctx context.Context, s store.Store) (*tls.Config, error) {
 		err = errors.New("not an Ed25519 key")
 	}
 	if err != nil {
-		return nil, fault.New(fault.Invalid, "%s in the store is damaged (%w): stop the agents, delete the file and start them again; checkpoints do not depend on it", Key, err)
+		return nil, fault.New(fault.Invalid, "%s in the store is damaged (%w): stop the agents, delete the file and start them again; durable checkpoints do not depend on it, but ones that are only saved are left behind", Key, err)
 	}
 	return mtls.Config(cert), nil
 }
