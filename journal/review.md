@@ -23,3 +23,4 @@ mind. Each fault below has a test that failed before its fix.
 | A new epoch waited for absent nodes once, at its start. A run launched later took an older checkpoint at once, with no note, though the nodes with the newer records were seconds away. The simulation showed it at 479 seeds. | Until the epoch has saved, each run waits `restore_wait` from its first probe while a node is absent. |
 | In a partition, a new epoch with no record of the last saved checkpoint took its copies for those of a failed attempt, and deleted them. The simulation showed it three times in 4,000 seeds. | While a node is absent, nothing is dropped until the epoch has saved, or a run with all its ranks has skipped for want of room. |
 | For damage in the source's directory, `kedge verify` rewrote the rollback's file and reported it mended. | Both files are rewritten. |
+| `kedge recover` failed if a waiting agent claimed the number after its entry, though it had worked. | It looks again. |

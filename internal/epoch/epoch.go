@@ -199,7 +199,10 @@ func Salvage(ctx context.Context, st store.Store, random *rand.Rand) (bool, erro
 		case err == nil && n == top:
 			return false, nil
 		case err == nil:
-			return true, appendClaim(ctx, st, successor(entry, top+1, random))
+			if err = appendClaim(ctx, st, successor(entry, top+1, random)); errors.Is(err, ledger.ErrFenced) {
+				_, err = Salvage(ctx, st, random) // another writer came next, and its entry will do if it is good
+			}
+			return true, err
 		case !errors.Is(err, ledger.ErrDamaged):
 			return false, fmt.Errorf("no good entry is left in the store log: %w", err)
 		}

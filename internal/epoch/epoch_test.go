@@ -132,3 +132,27 @@ func TestOnlyTheWinnerReadsManyPinsAndKeepsItsLeaseMeanwhile(t *testing.T) {
 	}}
 	require.Len(t, look(t, winner, now).Claimed.Checkpoints, pins)
 }
+
+// overtaken calls rival after each entry that is created.
+type overtaken struct {
+	store.Store
+	rival func()
+}
+
+func (s overtaken) Create(ctx context.Context, key string, data []byte) error {
+	defer s.rival()
+	return s.Store.Create(ctx, key, data)
+}
+
+func TestSalvageSucceedsIfAnAgentClaimsRightAfterIt(t *testing.T) {
+	dir := t.TempDir()
+	w := watcher(t, dir, "a")
+	look(t, w, 0)
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "log", "000000000002"), nil, 0o600))
+	salvaged, err := Salvage(t.Context(), overtaken{w.Store, func() {
+		look(t, w, 0)
+		require.NotNil(t, look(t, w, time.Hour).Claimed.Catalog)
+	}}, w.Rand)
+	require.NoError(t, err)
+	require.True(t, salvaged)
+}
