@@ -72,9 +72,11 @@ func (c *Client) Close() error {
 // answer is returned as an error with its fault.Code. If no leader is found the
 // code is fault.NoAgent; after fault.Timeout the command may still take effect.
 func (c *Client) Do(ctx context.Context, command *pb.Command) (*pb.Answer, error) {
-	for {
+	for sent := false; ; sent = true {
 		conn, err := c.connect(ctx)
-		if err != nil {
+		if err != nil && sent && ctx.Err() != nil {
+			return nil, unfinished(ctx.Err())
+		} else if err != nil {
 			return nil, err
 		}
 		answer, err := call(ctx, conn, command)
@@ -85,7 +87,7 @@ func (c *Client) Do(ctx context.Context, command *pb.Command) (*pb.Answer, error
 			return answer, nil
 		case ctx.Err() != nil, status.Code(err) == codes.DeadlineExceeded:
 			c.doubted.Store(true)
-			return nil, fault.New(fault.Timeout, "the leader did not finish in time, and may yet do so; `kedge status` shows what it waits for: %w", err)
+			return nil, unfinished(err)
 		}
 		c.mu.Lock()
 		if c.leader == conn {
@@ -94,6 +96,10 @@ func (c *Client) Do(ctx context.Context, command *pb.Command) (*pb.Answer, error
 		c.mu.Unlock()
 		conn.Close()
 	}
+}
+
+func unfinished(cause error) error {
+	return fault.New(fault.Timeout, "the leader did not finish in time, and may yet do so; `kedge status` shows what it waits for: %w", cause)
 }
 
 // call gives up once the leader stops answering pings.
