@@ -19,6 +19,7 @@ type group struct {
 	term     uint64
 	leader   *leader
 	orphaned time.Time
+	founded  time.Time
 	// Once a later epoch serves, nobody may hear of anything that this one logs.
 	superseded  time.Time
 	lastVersion uint64
