@@ -42,6 +42,8 @@ type request struct {
 
 func (s *server) converse(ctx context.Context, conn *net.UnixConn) {
 	defer conn.Close()
+	// A close alone is not seen while a child that is being started holds a copy of the socket.
+	defer conn.CloseWrite() //nolint:errcheck // the rank may have gone
 	ss := &session{server: s, alive: ctx, conn: conn, ended: make(chan struct{}, 1), unstage: func() {}}
 	// Reads end at once, and writes to a frozen rank too. The rank itself sees
 	// the end only after its captures are decided.
