@@ -58,6 +58,7 @@ func filesSaveCommand() *cobra.Command {
 }
 
 func filesRestoreCommand() *cobra.Command {
+	var store string
 	var discard, asJSON bool
 	cmd := &cobra.Command{
 		Use:   "restore [flags] DIR",
@@ -73,7 +74,7 @@ is no error.`,
 			if err != nil {
 				return err
 			}
-			r, err := archive.RestoreDir(cmd.Context(), p, args[0], discard)
+			r, err := archive.RestoreDir(cmd.Context(), p, store, args[0], discard)
 			if r.Old != "" {
 				fmt.Fprintln(os.Stderr, "kedge: what the directory held is now in", r.Old)
 			}
@@ -85,6 +86,7 @@ is no error.`,
 			return printMoved(asJSON, r, fmt.Sprint("restored ", r.Summary))
 		},
 	}
+	cmd.Flags().StringVar(&store, "store", "", "the job's shared store, by which a late rank learns that there is no checkpoint (default $KEDGE_STORE)")
 	cmd.Flags().BoolVar(&discard, "delete", false, "delete what the directory held")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the result as JSON")
 	return cmd

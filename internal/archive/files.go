@@ -73,7 +73,7 @@ type Restored struct {
 
 // RestoreDir makes dir hold exactly the files of the newest checkpoint, or leaves
 // it as it is. What it held is moved aside, and deleted only if discard is set.
-func RestoreDir(ctx context.Context, p Process, dir string, discard bool) (Restored, error) {
+func RestoreDir(ctx context.Context, p Process, store, dir string, discard bool) (Restored, error) {
 	return interruptible(ctx, func() (Restored, error) {
 		r := Restored{Summary: Summary{Version: formatVersion, Ranks: p.Count}}
 		dir, err := replaceable(expand(dir, p.Index))
@@ -89,7 +89,7 @@ func RestoreDir(ctx context.Context, p Process, dir string, discard bool) (Resto
 		for errors.Is(err, client.ErrLost) { // each time, one more checkpoint is ruled out
 			info, entries, described, err = restore(k)
 		}
-		if errors.Is(err, client.ErrNone) {
+		if errors.Is(err, client.ErrNone) || errors.Is(err, client.ErrReplaced) && p.overtaken(ctx, store) {
 			return r, nil
 		} else if err != nil {
 			return r, err

@@ -23,7 +23,7 @@ import (
 // Process is this command's place among those that a launcher started. Alone, it is 0 of 1.
 type Process struct {
 	Index, Count int
-	run          string
+	launch, run  string // run is this command's, and starts with launch
 }
 
 // launchVariables together tell one launch from another.
@@ -36,7 +36,7 @@ var launchVariables = []string{"KEDGE_RUN", "PMIX_NAMESPACE", "OMPI_MCA_orte_pre
 func ThisProcess() (Process, error) {
 	index, count, err := rankenv.Get()
 	if err != nil || count <= 1 {
-		return Process{0, 1, "command-" + rand.Text()}, err
+		return Process{Count: 1, run: "command-" + rand.Text()}, err
 	}
 	var launch string
 	for _, name := range launchVariables {
@@ -58,7 +58,21 @@ func ThisProcess() (Process, error) {
 		return Process{}, fault.New(fault.NoAgent, "%w; start this node's agent, or set KEDGE_SOCKET to its socket", err)
 	}
 	_, err = f.WriteString(run)
-	return Process{index, count, run}, errors.Join(err, f.Close())
+	return Process{index, count, name, run}, errors.Join(err, f.Close())
+}
+
+// overtaken reports whether the other ranks have found no checkpoint, and have begun
+// their next command. Nothing made them wait for this one, and its run is fenced.
+func (p Process) overtaken(ctx context.Context, store string) bool {
+	if p.Count == 1 || store == "" {
+		return false
+	}
+	leader, status, err := findCluster(ctx, store)
+	if err != nil {
+		return false
+	}
+	leader.Close()
+	return status.Job == "" && strings.HasPrefix(status.Run.GetId(), p.launch+"-")
 }
 
 // open connects as a rank that has no computation to get back to.

@@ -181,6 +181,17 @@ func TestFilesAlone(t *testing.T) {
 	require.Equal(t, "kept\nrestart\n", u.run("ls -A"))
 }
 
+// With no checkpoint, a restore waits for no other rank, and the save after it starts a new run.
+func TestFilesRestoreOnALateRankFindsNoCheckpoint(t *testing.T) {
+	t.Parallel()
+	u := newUser(t, local.Config{})
+	u.run(`export KEDGE_RUN=late KEDGE_SIZE=2
+rank() { mkdir d$1; echo $1 >d$1/f; for verb in restore save; do KEDGE_RANK=$1 kedge files $verb d$1; done; }
+rank 0 &
+until kedge events | grep -q -e '-2 began'; do sleep 0.1; done
+rank 1; wait $!`)
+}
+
 // Each rank's script is the loop of a program that only knows its own directory.
 func TestFilesInAScriptThroughANodeLoss(t *testing.T) {
 	t.Parallel()
