@@ -49,6 +49,7 @@ type Agent struct {
 	peers  *transfer.Client
 
 	receiving, serving                    *reserve
+	pauses                                pauses
 	diskTurns                             turns
 	hashing                               lane
 	staging, streaming, draining, working *semaphore.Weighted

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -63,6 +64,7 @@ type capture struct {
 	sending  *tier.Buffer // the pushes' pin
 	unhashed atomic.Int64
 	sealed   bool
+	resumed  func() // ends the wait for a rank that is paused in its copy
 }
 
 // attempt returns the open attempt with seq, starting it if need be, or nil if it is settled.
@@ -164,6 +166,11 @@ func (at *attempt) admit(rank uint32, request snapshot.Request) (*capture, error
 	c := &capture{
 		draft: d, buffer: p.buffer.Pin(), sending: p.buffer.Pin(),
 		shard: bundle.Shard{Rank: rank, Bytes: request.Bytes, Regions: request.Regions, Hashes: make([]bundle.Hash, chunks)},
+	}
+	c.resumed = func() {}
+	// With a spare core, the agent's work does not lengthen the pause.
+	if request.Mode == "copy" && len(at.run.ranks) >= runtime.GOMAXPROCS(0)-1 {
+		c.resumed = at.run.a.pauses.begin(request.Bytes)
 	}
 	c.unhashed.Store(int64(chunks))
 	d.captures[rank] = c
@@ -301,6 +308,7 @@ func (c *capture) hash(chunk uint32) {
 
 // Seal implements snapshot.Capture.
 func (c *capture) Seal(pause, stall time.Duration) {
+	c.resumed()
 	d := c.draft
 	d.intake.a.mu.Lock()
 	defer d.intake.a.mu.Unlock()
@@ -311,6 +319,7 @@ func (c *capture) Seal(pause, stall time.Duration) {
 
 // Void implements snapshot.Capture.
 func (c *capture) Void(why *snapshot.Skipped) {
+	c.resumed()
 	a := c.draft.intake.a
 	a.mu.Lock()
 	defer a.mu.Unlock()

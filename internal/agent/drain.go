@@ -57,6 +57,7 @@ func (t *task) encode(ctx context.Context, w io.Writer) error {
 	}
 	var writing sync.Mutex
 	err = t.reader.read(ctx, &order{refs: x.Refs(), deliver: func(ref bundle.Ref, data []byte) error {
+		t.a.pauses.wait(ctx)
 		t.a.coding <- struct{}{}
 		stored, id := codec.Encode((<-spare)[:0], data)
 		<-t.a.coding

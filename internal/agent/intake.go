@@ -215,6 +215,7 @@ func (in *intake) noteDisk(err error) error {
 
 // Put implements transfer.Receiver.
 func (in *intake) Put(ctx context.Context, c transfer.Chunk, read func([]byte) error) (err error) {
+	in.a.pauses.wait(ctx)
 	if !in.enter() {
 		return errGivenUp
 	}

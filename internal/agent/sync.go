@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"halyard.example/kedge/internal/bundle"
 )
@@ -126,6 +127,39 @@ func (t *turns) wait(ctx context.Context, u urgency) {
 	_ = t.ended.await(ctx, &t.mu, func() bool {
 		return u == unranked || !slices.ContainsFunc(t.pending[:u], func(n int) bool { return n > 0 })
 	})
+}
+
+// pauses keeps replicas and drains off the cores while a rank is paused in its own copy.
+type pauses struct {
+	mu    sync.Mutex
+	count int
+	ended signal
+}
+
+// slowestCopy is the bytes a second below which a paused rank is no longer waited for.
+const slowestCopy = 1e9
+
+func (p *pauses) begin(bytes int64) (end func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.count++
+	leave := sync.OnceFunc(func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.count--
+		p.ended.fire()
+	})
+	limit := time.AfterFunc(time.Duration(float64(bytes)/slowestCopy*float64(time.Second)), leave)
+	return func() {
+		limit.Stop()
+		leave()
+	}
+}
+
+func (p *pauses) wait(ctx context.Context) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	_ = p.ended.await(ctx, &p.mu, func() bool { return p.count == 0 })
 }
 
 // reserve is a few chunk-sized buffers outside the pool. It hands out the last

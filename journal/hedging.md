@@ -1,0 +1,34 @@
+# When to give up on a partner
+
+**Problem.** A checkpoint is saved when its slowest bundle is. A timeout finds a frozen partner, but not one at a tenth of
+its speed, and a second copy of everything would double the cost that matters most.
+
+**Choice.** The owner compares the time that a push still needs with the time that a new one would take: its usual pace, or
+its own disk's if that is slower. If the first is three times the second, it also sends to the next partner. Whichever copy
+is whole first commits, and the other is cancelled. A partner that is slow but nearly done is left alone.
+
+`kedge bench stragglers --nodes 2 --size 256MiB --repeats 3 --mode copy --store-rate 400MB/s`, on a shared 32-core AMD EPYC
+VM at load 24, before the back-off below:
+
+| At a tenth of its speed | To saved, ms | Against normal | To durable, against normal |
+|---|---|---|---|
+| Nothing | 330-453 | | |
+| A partner | 457-515 | 1.32 | 1.07 |
+| An owner's disk | 265-385 | 0.78 | 1.19 |
+
+A slow disk needs no hedge: the owner's copy counts from memory, and the partner syncs. It even beat the normal case, probably
+because all nodes shared one disk. [tiers.md](tiers.md) has the case where the partner is busy too.
+
+**What went wrong.** The first version called any push slow after 100 ms with nothing sent, and hedged twice. With 1,000
+agents on one machine it made 6,701 hedges, each with new handshakes, and fed the overload that had caused them. A starved
+owner sees every partner as slow. Now time in which the owner's own timer ran late is not counted, a second hedge needs four
+times the evidence, and the grace triples, up to 10 s, whenever a hedge does not win.
+
+**Hopeless attempts.** When every disk was full for 0.4 s, the attempts begun meanwhile had whole copies that would never be
+synced. They stayed open until their deadline and blocked newer ones. An attempt that no disk can take, or that no partner has
+room for, is now skipped after a second.
+
+**Reads.** All holders take chunks from one queue, so each serves in proportion to its speed. Once one runs out of work, the
+others have 50 ms, and their chunks are then asked of the fastest. A reader calls a bundle corrupt only after every source has
+answered twice. It first gave its turn at the store back between the two looks, and so waited for ever; the tests had granted
+the store once and for all, and now grant it only on request.
