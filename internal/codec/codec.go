@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"weak"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -31,19 +32,40 @@ type workspace struct {
 	plan, symbols, bits, temp []byte
 }
 
-var workspaces = sync.Pool{New: func() any {
+// idle holds the workspaces that are not in use, until a collection frees them.
+// A sync.Pool would keep one for each core that a caller has ever run on.
+var idle struct {
+	sync.Mutex
+	list []weak.Pointer[workspace]
+}
+
+func (w *workspace) release() {
+	idle.Lock()
+	defer idle.Unlock()
+	idle.list = append(idle.list, weak.Make(w))
+}
+
+func takeWorkspace() *workspace {
+	idle.Lock()
+	defer idle.Unlock()
+	for len(idle.list) > 0 {
+		w := idle.list[len(idle.list)-1].Value()
+		if idle.list = idle.list[:len(idle.list)-1]; w != nil {
+			return w
+		}
+	}
 	// The options are constant and valid, so the constructors cannot fail.
 	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
 		zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true))
 	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true))
 	return &workspace{encoder: encoder, decoder: decoder}
-}}
+}
 
 // Encode appends the encoding of src to dst, and names its format. The encoding
 // is never longer than src. The two slices must not overlap.
 func Encode(dst, src []byte) ([]byte, ID) {
-	w := workspaces.Get().(*workspace)
-	defer workspaces.Put(w)
+	w := takeWorkspace()
+	defer w.release()
 	start, id, size := len(dst), Raw, len(src)
 	if layout, ok := detectLayout(src); ok {
 		if dst = w.encodeField(dst, src, layout); len(dst)-start < size {
@@ -86,8 +108,8 @@ func Decode(dst, src []byte, id ID) error {
 		copy(dst, src)
 		return nil
 	}
-	w := workspaces.Get().(*workspace)
-	defer workspaces.Put(w)
+	w := takeWorkspace()
+	defer w.release()
 	switch id {
 	case Zstd:
 		out, err := w.unzstd(dst, src)

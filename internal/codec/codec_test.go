@@ -95,8 +95,8 @@ func TestFieldKeepsSpecialValues(t *testing.T) {
 		data = data[:len(data)-rapid.IntRange(0, 7).Draw(t, "cut")]
 		roundTrip(t, data)
 		l := layout{rapid.SampledFrom([]int{4, 8}).Draw(t, "width"), rapid.Bool().Draw(t, "big"), rapid.IntRange(0, 3).Draw(t, "skip")}
-		w := workspaces.Get().(*workspace)
-		defer workspaces.Put(w)
+		w := takeWorkspace()
+		defer w.release()
 		decoded := make([]byte, len(data))
 		require.NoError(t, Decode(decoded, w.encodeField(nil, data, l), Field))
 		require.Equal(t, data, decoded)
@@ -141,7 +141,7 @@ func BenchmarkCodec(b *testing.B) {
 		}
 		all = append(all, sample{name: filepath.Base(file), data: big}, sample{name: filepath.Base(file) + "-little", data: little})
 	}
-	w := workspaces.Get().(*workspace)
+	w := takeWorkspace()
 	for _, s := range all {
 		chunks := slices.Collect(slices.Chunk(s.data, chunkBytes))
 		encoded, ids, out := make([][]byte, len(chunks)), make([]ID, len(chunks)), make([]byte, chunkBytes)

@@ -33,7 +33,12 @@ func (c *Coordinator) collect() {
 	}
 	c.survey()
 	if c.local == nil || !maps.Equal(c.local, retention.Local) {
-		c.local, c.needed, c.tellAll = retention.Local, map[uint64]bool{}, true
+		// A new commit frees nothing, and at scale a round of orders would delay its save.
+		c.tellAll = c.tellAll || c.local == nil
+		for id, local := range c.local {
+			c.tellAll = c.tellAll || local != retention.Local[id]
+		}
+		c.local, c.needed = retention.Local, map[uint64]bool{}
 		for _, k := range c.cat.Checkpoints {
 			for _, b := range k.Record.Bundles {
 				if c.local[k.Record.Id] {

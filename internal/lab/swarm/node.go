@@ -35,6 +35,7 @@ type node struct {
 	seq      uint64
 	attempt  *pb.AttemptReport
 	round    *pb.RoundReport
+	received bool                  // a copy, since the last report
 	awaited  func(*pb.Orders) bool // the swarm waits until this is true
 }
 
@@ -54,6 +55,10 @@ func (n *node) change(edit func()) {
 func (n *node) Report() *pb.Report {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if n.received {
+		n.received = false
+		n.swarm.lastReport.Store(new(time.Now()))
+	}
 	report := &pb.Report{
 		Holdings: slices.Collect(maps.Values(n.holdings)), Tasks: slices.Collect(maps.Values(n.tasks)),
 		Usage: &pb.Usage{MemoryUsed: bundleBytes, MemoryCap: 2 * bundleBytes},
@@ -160,5 +165,5 @@ func (n *node) send() {
 	if len(partners) > 0 && n.swarm.byName[partners[0].Name] != nil {
 		partner = n.swarm.byName[partners[0].Name]
 	}
-	partner.change(func() { partner.holdings[holding.Bundle] = holding })
+	partner.change(func() { partner.holdings[holding.Bundle], partner.received = holding, true })
 }

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -33,6 +34,8 @@ type swarm struct {
 	byName  map[string]*node
 	arrived chan struct{}
 	runs    int
+	// lastReport is when a node last began to report a partner's copy.
+	lastReport atomic.Pointer[time.Time]
 }
 
 func (s *swarm) size() uint32 { return uint32(s.config.Nodes * s.config.RanksPerNode) }
@@ -126,7 +129,7 @@ func (s *swarm) restore(ctx context.Context) (time.Duration, error) {
 }
 
 // save takes a checkpoint, whose three reports from each node come pause apart.
-// It returns the time from the first of the last reports until every node has heard "saved".
+// It returns the time from the last report until every node has heard "saved".
 func (s *swarm) save(ctx context.Context, pause time.Duration) (time.Duration, error) {
 	for _, stage := range []func(*node){(*node).call, (*node).seal} {
 		for _, n := range s.nodes {
@@ -134,5 +137,9 @@ func (s *swarm) save(ctx context.Context, pause time.Duration) (time.Duration, e
 		}
 		time.Sleep(pause)
 	}
-	return s.timed(ctx, (*node).send, func(n *node, orders *pb.Orders) bool { return outcome(n.runOrders(orders), n.seq).GetId() != 0 })
+	_, err := s.timed(ctx, (*node).send, func(n *node, orders *pb.Orders) bool { return outcome(n.runOrders(orders), n.seq).GetId() != 0 })
+	if err != nil {
+		return 0, err
+	}
+	return time.Since(*s.lastReport.Load()), nil
 }
