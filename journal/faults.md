@@ -1,0 +1,82 @@
+# The fault runner and the checker
+
+**Problem.** The simulation checks the control plane, but not sockets, fsync, userfaultfd or the data path. Those
+need real processes, and a judge that cannot share their mistakes. The checker was written from the ten promises
+before the service ran, and imports none of it.
+
+## Decisions
+
+**Rules over a record, not a linearizability search.** Whether a checkpoint may be lost depends on which faults hit
+which domains, which a register model does not express. The rule that took most thought: "saved" has two copies, one
+synced, so a loss is excused only if one domain was wiped, corrupted or out of reach *and* another lost at least its
+memory, since the checkpoint was taken or last seen repaired. Excusing any two faults would have hidden a missing
+fsync, because a power cut is a fault in every domain.
+
+**A shard carries its run's name.** The model is deterministic, so two runs hold the same bytes at one step, and a
+restore that mixed them would pass. A stamp region makes each digest name one call; the final digest leaves it out.
+
+**Ranks keep step by the clock.** Waiting for each outcome allows no overlapping attempts. Waiting with a timeout lets
+ranks on a dead agent, whose calls return at once, run ever further ahead. A common tick needs no MPI and no shared files.
+
+**Namespaces and `ip rule ... blackhole`, not proxies or nftables.** A proxy acknowledges TCP, so it cannot be silent,
+and cannot tell who is calling. Routing rules need only iproute2, work in a user namespace, and can match a port, which
+gives "chunks blocked, leader heard".
+
+**A pause includes the next rewrite.** Under cow the stalls come after the call. Timing both from outside overstates
+the pause by one step's work, and needs no trust in the library's own figure.
+
+## Bugs found
+
+| Scenario | Symptom | Cause |
+|---|---|---|
+| `full-disks` | 0.4 s of ENOSPC on all disks, then 297 skips and no save for a minute | Attempts that could never sync were not skipped, and eight of them blocked all later ones. |
+| `damage-all` | `kedge_restore` never returned | A reader gave up its store slot between its two last looks, so "all copies are bad" and "waiting for a slot" alternated for ever. |
+| `steady` | 35,000 files in the store after 12,968 drains, and the store full | Deletion was serial, drains were parallel and did not wait for it, and the log was compacted only after a whole sweep. Now deletion holds drains back. |
+| `damage-log` | A durable checkpoint lost, though `kedge verify` ran between the damage to its two manifests | Verify read bundles only. |
+
+None gave a wrong byte. The first 58 scenarios found two of them; the other two needed a long run and a second look at what verify claims.
+
+## Bugs planted
+
+`internal/lab/chaos/plant.sh` makes each edit in a scratch copy.
+
+| Bug | Scenario | Caught by promise |
+|---|---|---|
+| Commit with one copy | `unsent` | 1: listed as lost with no cause |
+| Each node taken for a domain, so partners share a rack | `each-rack` | 1: no restore after one rack |
+| No fsync of bundles | `unsynced` | 1: no restore after a power cut |
+| No fsync of commit records and store files | `unsynced` | 1 |
+| Pins collected | `operator` | 8 |
+| IDs start again after a reset | `damage-all` | 5: one ID, two runs |
+| The second half of a region not write-protected | `rival-runs` | 3: bytes never held at a call |
+| Chunks not verified on reading | `damage` | 3 |
+| Fall back past the newest durable checkpoint | `damage-all` | 4 |
+| `max_stall` of a minute | `freeze-agent` | 6: a pause of 9.3 s |
+| The sweep deletes any `*.bundle` | `tour` | 8: a planted file gone |
+| Any client certificate accepted | `strangers` | 10 |
+
+**The missing fsync of bundles was missed at first.** Bundles are written with `O_DIRECT`, and ext4 has one journal, so
+the fsync of the commit record on the same disk saved their metadata too. A file system that logs by inode would lose
+them. `unsynced` now puts the records on a second file system, and catches it. Any power-cut test on one ext4 has this blind spot.
+
+The reused ID was first planted as IDs that start again in each epoch. One run showed one ID for two steps; in the
+next, agents crashed before any ID was reported, which fails the run but proves nothing about promise 5.
+
+## Where the checker was wrong
+
+- With two racks, a healed partition was followed 0.4 s later by a new epoch, which failed one restore with "probe
+  again". The checker allowed that only for a fault that began during the restore. It now allows `KEDGE_EUNREACHABLE`
+  within 5 s of a fault's start or end. An older checkpoint or `KEDGE_ELOST` is still a violation there.
+- A checkpoint whose manifests are both gone is listed as lost at step 0. The checker took that for a reused ID.
+- `steady` first saved as fast as it could, and failed on the agents: from 84 to 119 descriptors and from 24 to 33 MB.
+  Its rate had risen from 4 to 70 checkpoints a second as other work on the machine ended, and both figures follow the
+  rate. At a fixed 40 a second, with the same limits, both stay flat over all 22,000.
+
+## Open
+
+With a rack's chunk port blocked, saving resumed in 0.5 s at the median but once took 10.6 s. The cause was not traced.
+
+## Not covered
+
+Clock jumps, since Go reads the clock through the vDSO and time namespaces do not move the wall clock. Torn or
+reordered writes within a power cut. A slow disk. Corruption of a snapshot between its copy and its hash, which nothing can detect.
