@@ -15,7 +15,7 @@ mind. Each fault below has a test that failed before its fix.
 | A new allocation on the same nodes that lost the store just after its claim saved on echoes, while a rival epoch would have waited for nobody. | Echoes count once the store has that allocation's roster. |
 | The last allocation's nodes stay in the roster until after the first save, unless `--nodes` is reached. Through a cold restore, a lost quorum then needed `kedge recover`, and a store outage stopped saves. | They are marked, and no majority counts them. |
 | An allocation that overlapped the last one repaired the fragments of checkpoints that could never be whole. | Lost ones are not repaired. |
-| Every claimant read every manifest before it claimed, within 10 s in all. For 2,048 nodes and 500 pins that is up to 80 GB from the store, again after each timeout. | Only the winner reads, with a limit for each file, and it renews the lease meanwhile. |
+| Every claimant read every manifest before it claimed, within 10 s in all. For 2,048 nodes and 500 pins that works out at up to 160 GB from the store, again after each timeout. | Only the winner reads, with a limit for each file, and it renews the lease meanwhile. |
 | Agents that saw one store under two paths each took it for a copy, and claimed it from the others for ever. | A copy waits for its lease to lapse. If the lease moves, the agent is refused. |
 | Retention is the highest that any node asks for, but a new leader applied its own at once, and deleted durable checkpoints. | It collects once the nodes have had time to connect. |
 | A rollback and its source can each be drained to a directory of their own. Damage to one logged both as lost, and the good one was then deleted. The simulation showed it at 1,223 seeds. | Only checkpoints with no other file in the store are lost. |
@@ -24,3 +24,15 @@ mind. Each fault below has a test that failed before its fix.
 | In a partition, a new epoch with no record of the last saved checkpoint took its copies for those of a failed attempt, and deleted them. The simulation showed it three times in 4,000 seeds. | While a node is absent, nothing is dropped until the epoch has saved, or a run with all its ranks has skipped for want of room. |
 | For damage in the source's directory, `kedge verify` rewrote the rollback's file and reported it mended. | Both files are rewritten. |
 | `kedge recover` failed if a waiting agent claimed the number after its entry, though it had worked. | It looks again. |
+
+## Hundreds of pins
+A new leader copied the catalog between two Raft heartbeats. With 500 pins of 2,048 bundles that took 0.69 s, near the
+shortest election timeout. Sharing the records takes 1 ms (`go test ./internal/catalog -bench .`, one run on 4 cores of an
+overloaded 32-core VM). A snapshot for a new voter still takes 0.53 s there. Keeping only the names of durable pins in the
+catalog would remove that too, but rollback and verify would then have to wait for the store.
+
+## Left as it is
+- A run that outlives two epochs during one drain never hears that its checkpoint is durable, though the drain finishes.
+  Records name a run by its number, which changes with each epoch.
+- If an epoch ends before the store log has a gap, the next can choose a passed-over checkpoint when all newer ones are out of reach.
+- A pinned checkpoint that is out of reach keeps absent nodes in the roster until it is unpinned.

@@ -30,3 +30,17 @@ before its commit, and it expected a restore of one that retention had rightly c
 A cluster on a copied store starts with an empty roster. The coordinator worked out `keep` only when the fleet changed, so
 its first step ran with `keep` 0 and collected every unpinned checkpoint of the copy. The simulation never copies a store.
 The stored-format test, which does, failed on its first run. `keep` is now set from the start, and retention never goes below 1.
+
+A second reading found each change right in kind, and two of them too generous. Any newer record counted toward `keep`, even
+one that was lost or passed over. A checkpoint was excused once its synced copies were gone, even if a good one was still in
+memory. Both are tightened: commits, saves and collections are now held to the reports that their leader had received.
+
+## Can it fail?
+`internal/lab/sim/plant.sh` plants 14 bugs, and gives each 300 seeds. At first it missed six: no wait for half the roster,
+no barrier, ignored gaps, unreachable checkpoints counted toward `keep`, a record in one domain, and a first save that the
+store did not know of. Checks of outcomes see such a bug only when further faults turn it into a loss, so the decisions are
+now checked too. New faults cut a bare quorum off from the store, rot a rollback, swap an allocation's nodes and copy the
+store. Some clusters are diskless, mixed, or keep three copies. All 14 are now caught, and the stronger simulation found four
+more real faults, which are in [the review](review.md).
+
+`go test ./internal/lab/sim -seeds 10000 -v` then passed, with 33,602 epochs, 372,164 commits and 97,092 shards restored.
