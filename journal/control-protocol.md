@@ -32,3 +32,9 @@ A run that was cut off before its first answer must not fence its replacement wh
 that agents report. That refused about one relaunch in eight after the leader's own node died: the dead run's report waited
 out the election, so it looked 0.9 s younger than it was, and younger than its replacement. Any delay errs in that
 direction. Ages now decide only between two runs that are both alive and well; a living run always beats a broken one.
+
+## Hedged copies must go
+We first left a hedge's extra copy until its checkpoint was collected, since dropping copies is where data gets lost. On 16
+overloaded machines nearly every save was hedged. One node held eight bundles of the first checkpoint, so the second did not
+fit on its disk, so nothing was ever collected: the job never saved again. Surplus copies are now dropped. Choosing afresh which
+to keep is unsafe, because two choices can cross in flight and drop both. The record fixes the ones that stay.

@@ -196,13 +196,8 @@ func (c *Coordinator) commit(run *pb.Run, a *attempt, t *timing) bool {
 		if p.Bundle == nil || !c.redundant(p.Bundle) {
 			return false
 		}
-		b := &pb.Bundle{Id: p.Bundle.Id, Root: p.Bundle.Root, Ranks: p.Bundle.Ranks, Bytes: p.Bundle.Bytes, Holders: []string{p.node.name()}}
-		for _, h := range c.holders(b) {
-			if h.node != p.node {
-				b.Holders = append(b.Holders, h.node.name())
-			}
-		}
-		record.Bundles = append(record.Bundles, b)
+		b := p.Bundle
+		record.Bundles = append(record.Bundles, &pb.Bundle{Id: b.Id, Root: b.Root, Ranks: b.Ranks, Bytes: b.Bytes, Holders: c.rankHolders(p.node, b)})
 	}
 	if _, err := ranks.Owners(record.Bundles, run.Size); err != nil {
 		a.skip = &pb.Skip{Cause: "rank", Detail: fmt.Sprintf("%v; give each process its own rank, and each launch its own run ID", err)}

@@ -46,7 +46,7 @@ func (c *Coordinator) collect() {
 				}
 			}
 		}
-		maps.DeleteFunc(c.rotten, func(bundle uint64, _ bool) bool { return !c.committed[bundle] })
+		maps.DeleteFunc(c.rotten, func(bundle uint64, _ bool) bool { return c.committed[bundle] == nil })
 	}
 	if doubt := c.recordsMayBeAway(); doubt != c.inDoubt {
 		c.inDoubt, c.tellAll = doubt, true

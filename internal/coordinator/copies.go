@@ -36,11 +36,11 @@ type holdings struct {
 	damaged map[place]string
 	rotten  map[uint64]bool // no live source has a good copy of one of the bundle's chunks
 
-	health      map[uint64]*health // by checkpoint
-	unreachable int                // saved checkpoints that are neither whole nor lost
-	stale       bool               // health is out of date
-	committed   map[uint64]bool    // the bundles of all checkpoints; nil if they have changed
-	copiesMoved bool               // since orders were last sent
+	health      map[uint64]*health    // by checkpoint
+	unreachable int                   // saved checkpoints that are neither whole nor lost
+	stale       bool                  // health is out of date
+	committed   map[uint64]*pb.Bundle // the bundles of all checkpoints; nil if they have changed
+	copiesMoved bool                  // since orders were last sent
 
 	local   map[uint64]bool // checkpoints whose copies stay on the nodes
 	needed  map[uint64]bool // their bundles
@@ -67,7 +67,7 @@ func (c *Coordinator) addCopies(n *node, holdings []*pb.Holding) {
 }
 
 func (c *Coordinator) noteMoved(bundle uint64) {
-	if c.committed == nil || c.committed[bundle] {
+	if c.committed == nil || c.committed[bundle] != nil {
 		c.stale, c.copiesMoved = true, true
 	}
 }
@@ -132,10 +132,10 @@ func inStore(k *pb.Checkpoint, position int) bool { return k.Dir != "" && k.InSt
 // survey brings health up to date.
 func (c *Coordinator) survey() {
 	if c.committed == nil {
-		c.committed, c.stale = make(map[uint64]bool, len(c.copies)), true
+		c.committed, c.stale = make(map[uint64]*pb.Bundle, len(c.copies)), true
 		for _, k := range c.cat.Checkpoints {
 			for _, b := range k.Record.Bundles {
-				c.committed[b.Id] = true
+				c.committed[b.Id] = b
 			}
 		}
 	}
@@ -148,6 +148,9 @@ func (c *Coordinator) survey() {
 		h := &health{}
 		for i, b := range k.Record.Bundles {
 			h.bytes += b.Bytes
+			for _, copy := range c.copies[b.Id] {
+				copy.node.dirty = copy.node.dirty || c.surplus(copy.node, b)
+			}
 			live := len(c.holders(b)) > 0
 			if !live && !inStore(k, i) || c.rotten[b.Id] {
 				h.unreachable++

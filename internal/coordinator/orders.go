@@ -89,7 +89,7 @@ func (c *Coordinator) down(n *node, shared *sharedOrders) *pb.Down {
 		}
 	}
 	for _, h := range n.up.Report.GetHoldings() {
-		if c.garbage(h) {
+		if c.garbage(h) || c.surplus(n, c.committed[h.Bundle]) {
 			orders.Drop = append(orders.Drop, h.Bundle)
 		}
 	}

@@ -14,6 +14,7 @@ import (
 // fact is what the world knows of one committed checkpoint.
 type fact struct {
 	id       uint64
+	record   *pb.Record
 	call     *call
 	saved    time.Time // when a client first heard so
 	durable  time.Time
@@ -31,6 +32,7 @@ type truth struct {
 	made      map[uint64]bundleCopy
 	callOf    map[uint64]*call
 	corrupted map[uint64]bool
+	settled   map[copyOn]bool // it has been synced, or held by a diskless node
 	drained   map[string]bool
 	resetAt   time.Time // when a reset was last in doubt
 	restores  int
@@ -81,7 +83,7 @@ func (w *world) checkEntry(g *group, entry *pb.Entry) {
 	if record == nil {
 		return
 	}
-	f := &fact{id: g.cat.LastId, call: w.callOf[record.Bundles[0].Id]}
+	f := &fact{id: g.cat.LastId, record: record, call: w.callOf[record.Bundles[0].Id]}
 	if w.fact(f.id) != nil {
 		w.violate("ID %d was used twice", f.id)
 	}
@@ -235,6 +237,24 @@ func (w *world) newer(f *fact) int {
 	return count
 }
 
+// spare reports whether n's copy is beyond those that the record says must stay,
+// each of which has been safe in a domain of its own.
+func (w *world) spare(n *node, f *fact, bundle uint64) bool {
+	holders := f.record.Bundles[slices.IndexFunc(f.record.Bundles, func(b *pb.Bundle) bool { return b.Id == bundle })].Holders
+	domains := map[string]bool{}
+	for _, name := range holders[:min(len(holders), int(w.settings.Copies))] {
+		if name != n.name && w.settled[copyOn{name, bundle}] {
+			domains[w.node(name).domain] = true
+		}
+	}
+	return len(domains) == int(w.settings.Copies)
+}
+
+type copyOn struct {
+	node   string
+	bundle uint64
+}
+
 func (w *world) checkDrop(n *node, bundle uint64) {
 	if _, has := n.copies[bundle]; !has {
 		return
@@ -244,6 +264,9 @@ func (w *world) checkDrop(n *node, bundle uint64) {
 			continue
 		}
 		if slices.ContainsFunc(w.ledger().Durable, func(d *pb.DurableEntry) bool { return d.Id == f.id }) {
+			continue
+		}
+		if w.spare(n, f, bundle) {
 			continue
 		}
 		if f.pinned || !f.passed && w.newer(f) < int(w.settings.Keep) {

@@ -185,7 +185,10 @@ func (w *world) obey(n *node, down *pb.Down) {
 	}
 	for _, id := range down.Orders.Drop {
 		w.checkDrop(n, id)
-		delete(n.copies, id)
+		spare := slices.ContainsFunc(w.facts, func(f *fact) bool { return f.call == w.callOf[id] && w.spare(n, f, id) })
+		if delete(n.copies, id); spare {
+			w.excuse() // faults may have taken the copies that stay, since the order was sent
+		}
 	}
 	n.damage = slices.DeleteFunc(n.damage, func(d *pb.Damage) bool { return d.Serial <= down.Orders.DamageSeen })
 	maps.DeleteFunc(n.tasks, func(id uint64, _ *pb.TaskReport) bool {
@@ -204,6 +207,9 @@ func (w *world) report(n *node) *pb.Up {
 	report := &pb.Report{Damage: slices.Clone(n.damage)}
 	for _, id := range slices.Sorted(maps.Keys(n.copies)) {
 		c := n.copies[id]
+		if c.synced || n.diskless {
+			w.settled[copyOn{n.name, id}] = true
+		}
 		report.Holdings = append(report.Holdings, &pb.Holding{Bundle: id, Root: c.bundle.Root, Run: c.run, Seq: c.seq, Synced: c.synced})
 	}
 	for _, id := range slices.Sorted(maps.Keys(n.tasks)) {
