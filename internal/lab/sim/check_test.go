@@ -32,7 +32,7 @@ type truth struct {
 	made      map[uint64]bundleCopy
 	callOf    map[uint64]*call
 	corrupted map[uint64]bool
-	settled   map[copyOn]bool // it has been synced, or held by a diskless node
+	settled   map[copyOn]string // the domain, once it has been synced, or held by a diskless node
 	drained   map[string]bool
 	resetAt   time.Time // when a reset was last in doubt
 	restores  int
@@ -243,8 +243,8 @@ func (w *world) spare(n *node, f *fact, bundle uint64) bool {
 	holders := f.record.Bundles[slices.IndexFunc(f.record.Bundles, func(b *pb.Bundle) bool { return b.Id == bundle })].Holders
 	domains := map[string]bool{}
 	for _, name := range holders[:min(len(holders), int(w.settings.Copies))] {
-		if name != n.name && w.settled[copyOn{name, bundle}] {
-			domains[w.node(name).domain] = true
+		if domain := w.settled[copyOn{name, bundle}]; name != n.name && domain != "" {
+			domains[domain] = true
 		}
 	}
 	return len(domains) == int(w.settings.Copies)

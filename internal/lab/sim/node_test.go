@@ -208,7 +208,7 @@ func (w *world) report(n *node) *pb.Up {
 	for _, id := range slices.Sorted(maps.Keys(n.copies)) {
 		c := n.copies[id]
 		if c.synced || n.diskless {
-			w.settled[copyOn{n.name, id}] = true
+			w.settled[copyOn{n.name, id}] = n.domain
 		}
 		report.Holdings = append(report.Holdings, &pb.Holding{Bundle: id, Root: c.bundle.Root, Run: c.run, Seq: c.seq, Synced: c.synced})
 	}

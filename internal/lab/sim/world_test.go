@@ -70,7 +70,7 @@ func newWorld(seed uint64, log func(string)) *world {
 		answeredAt: map[*run]time.Time{}, unpinned: map[uint64]bool{},
 		truth: truth{
 			made: map[uint64]bundleCopy{}, callOf: map[uint64]*call{}, drained: map[string]bool{}, corrupted: map[uint64]bool{},
-			settled: map[copyOn]bool{},
+			settled: map[copyOn]string{},
 		},
 	}
 	domains, diskless := 2+random.IntN(3), []int{0, 0, 0, 0, 0, 0, 30, 100}[random.IntN(8)]
