@@ -44,3 +44,5 @@ store. Some clusters are diskless, mixed, or keep three copies. All 14 are now c
 more real faults, which are in [the review](review.md).
 
 `go test ./internal/lab/sim -seeds 10000 -v` then passed, with 33,602 epochs, 372,164 commits and 97,092 shards restored.
+After a later change to the coordinator, one seed of 10,000 failed, and the oracle was wrong a fourth time: both holders of a
+bundle, diskless and in two domains, died between their reports and the commit. That is now excused as rot is.

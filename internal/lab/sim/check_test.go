@@ -28,14 +28,14 @@ type fact struct {
 
 // truth is the record that the promises are checked against.
 type truth struct {
-	facts     []*fact
-	made      map[uint64]bundleCopy
-	callOf    map[uint64]*call
-	corrupted map[uint64]bool
-	settled   map[copyOn]string // the domain, once it has been synced, or held by a diskless node
-	drained   map[string]bool
-	resetAt   time.Time // when a reset was last in doubt
-	restores  int
+	facts    []*fact
+	made     map[uint64]bundleCopy
+	callOf   map[uint64]*call
+	harmed   map[uint64]bool
+	settled  map[copyOn]string // the domain, once it has been synced, or held by a diskless node
+	drained  map[string]bool
+	resetAt  time.Time // when a reset was last in doubt
+	restores int
 }
 
 func (w *world) violate(format string, args ...any) {
@@ -92,8 +92,8 @@ func (w *world) checkEntry(g *group, entry *pb.Entry) {
 		if w.callOf[b.Id] != f.call || len(record.Bundles) != w.size {
 			w.violate("checkpoint %d is not one whole call", f.id)
 		}
-		// Every copy can rot between its verification and the commit.
-		f.excused = f.excused || w.corrupted[b.Id] && !w.heldGood(b.Id)
+		// Every copy can rot, or die with its node, between its verification and the commit.
+		f.excused = f.excused || w.harmed[b.Id] && !w.heldGood(b.Id)
 	}
 }
 

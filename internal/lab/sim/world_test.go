@@ -69,7 +69,7 @@ func newWorld(seed uint64, log func(string)) *world {
 		storeSpeed: 3 + random.IntN(30), taskTicks: 2 + random.IntN(30), allocation: "first", location: "store",
 		answeredAt: map[*run]time.Time{}, unpinned: map[uint64]bool{},
 		truth: truth{
-			made: map[uint64]bundleCopy{}, callOf: map[uint64]*call{}, drained: map[string]bool{}, corrupted: map[uint64]bool{},
+			made: map[uint64]bundleCopy{}, callOf: map[uint64]*call{}, drained: map[string]bool{}, harmed: map[uint64]bool{},
 			settled: map[copyOn]string{},
 		},
 	}
@@ -88,6 +88,7 @@ func newWorld(seed uint64, log func(string)) *world {
 	}
 	w.logf("%d nodes in %d domains, %d ranks, keep %d and %d", len(w.nodes), domains, w.size, w.settings.Keep, w.settings.KeepDurable)
 	for _, n := range w.nodes {
+		w.logf("%s is in %s, diskless: %v", n.name, n.domain, n.diskless)
 		w.start(n)
 	}
 	return w
@@ -219,6 +220,7 @@ func (w *world) fault() {
 	switch kind := w.rand.IntN(13); kind {
 	case 0, 1, 2, 3:
 		for _, n := range victims {
+			held := n.copies
 			w.kill(n)
 			if kind == 2 {
 				w.logf("wipe %s", n.name)
@@ -228,6 +230,10 @@ func (w *world) fault() {
 				n.disk = n.backup.afterPowerCut()
 			} else {
 				n.backup = new(n.afterPowerCut())
+			}
+			for id := range held {
+				_, still := n.copies[id]
+				w.harmed[id] = w.harmed[id] || !still
 			}
 			w.later(func() { w.start(n) })
 		}
@@ -291,7 +297,7 @@ func (w *world) corrupt(victims []*node) {
 	for _, n := range victims {
 		if ids := slices.Sorted(maps.Keys(n.copies)); len(ids) > 0 {
 			c := n.copies[ids[w.rand.IntN(len(ids))]]
-			c.corrupt, w.corrupted[c.bundle.Id] = true, true
+			c.corrupt, w.harmed[c.bundle.Id] = true, true
 			n.copies[c.bundle.Id] = c
 			w.logf("corrupt a bundle of call %d of %s on %s", c.seq, c.run, n.name)
 		}
@@ -309,7 +315,7 @@ func (w *world) corrupt(victims []*node) {
 // destroy rots every copy of one of f's bundles, so that restores must look past it.
 func (w *world) destroy(f *fact) {
 	bundle := f.call.bundles[0]
-	w.corrupted[bundle] = true
+	w.harmed[bundle] = true
 	for _, n := range w.nodes {
 		if c, has := n.copies[bundle]; has {
 			c.corrupt = true
