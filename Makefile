@@ -22,6 +22,8 @@ FFLAGS ?= -O2 -g
 WERROR ?= -Werror
 WARN   := -Wall -Wextra $(WERROR)
 RACE   ?=
+# Packages tested at once. Most start several clusters, which all share one disk.
+TEST_JOBS ?= $(shell n=$$(nproc); echo $$((n < 4 ? n : 4)))
 
 HAVE_MPICC := $(shell $(MPICC) --version >/dev/null 2>&1 && echo yes)
 HAVE_MPIFC := $(shell $(MPIFC) --version >/dev/null 2>&1 && echo $(HAVE_MPICC))
@@ -64,7 +66,7 @@ needs:
 
 # A program with the race detector sleeps for a second as it exits, and the tests start hundreds.
 test: needs all
-	GORACE="atexit_sleep_ms=0 $$GORACE" $(GO) test $(RACE) -count=1 -timeout 14m ./...
+	GORACE="atexit_sleep_ms=0 $$GORACE" $(GO) test $(RACE) -p $(TEST_JOBS) -count=1 -timeout 14m ./...
 
 lint: $(LINTS)
 
