@@ -1,12 +1,10 @@
 package launch_test
 
 import (
-	"bytes"
 	"fmt"
 	"os/exec"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -24,12 +22,10 @@ const hangLimit = 2 * time.Minute
 // job is one `kedge` command that runs the ocean model.
 type job struct {
 	testing.TB
-	cmd    *exec.Cmd
-	events ocean.Log
-	done   chan struct{}
-
-	mu       sync.Mutex
-	messages bytes.Buffer
+	cmd      *exec.Cmd
+	events   ocean.Log
+	done     chan struct{}
+	messages testenv.Buffer
 }
 
 // model is the command of a small ocean that runs until it is stopped.
@@ -39,7 +35,7 @@ func model(t testing.TB, flags ...string) []string {
 
 func start(t testing.TB, args ...[]string) *job {
 	j := &job{TB: t, cmd: testenv.Command(t, localtest.Binary(t), slices.Concat(args...)...), done: make(chan struct{})}
-	j.cmd.Stdout, j.cmd.Stderr = &j.events, j
+	j.cmd.Stdout, j.cmd.Stderr = &j.events, &j.messages
 	require.NoError(t, j.cmd.Start())
 	go func() {
 		defer close(j.done)
@@ -57,17 +53,7 @@ func start(t testing.TB, args ...[]string) *job {
 
 func words(text string, more ...string) []string { return append(strings.Fields(text), more...) }
 
-func (j *job) Write(p []byte) (int, error) {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	return j.messages.Write(p)
-}
-
-func (j *job) said() string {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	return j.messages.String()
-}
+func (j *job) said() string { return j.messages.String() }
 
 func (j *job) await(what string, done func() bool) {
 	j.Helper()

@@ -2,7 +2,6 @@
 package operate_test
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -11,7 +10,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -22,33 +20,16 @@ import (
 	"halyard.example/kedge/internal/lab/local"
 	"halyard.example/kedge/internal/lab/local/localtest"
 	"halyard.example/kedge/internal/lab/ocean"
+	"halyard.example/kedge/test/testenv"
 )
 
 const patience, tick = time.Minute, 50 * time.Millisecond
-
-// output can be read while a command writes it.
-type output struct {
-	mu   sync.Mutex
-	text bytes.Buffer
-}
-
-func (o *output) Write(p []byte) (int, error) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.text.Write(p)
-}
-
-func (o *output) String() string {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.text.String()
-}
 
 // process is one kedge command.
 type process struct {
 	t        *testing.T
 	cmd      *exec.Cmd
-	out, err output
+	out, err testenv.Buffer
 }
 
 func command(t *testing.T, args ...string) *process {
@@ -80,7 +61,7 @@ func (p *process) interrupt() *process {
 	return p
 }
 
-func (p *process) await(o *output, text string) *process {
+func (p *process) await(o *testenv.Buffer, text string) *process {
 	p.t.Helper()
 	require.Eventually(p.t, func() bool { return strings.Contains(o.String(), text) }, patience, tick, "%q is not in:\n%s%s", text, &p.out, &p.err)
 	return p

@@ -31,13 +31,7 @@ func inNamespaces(t *testing.T) bool {
 	}
 	t.Parallel()
 	testenv.Need(t, "slurm-wlm", "munge", "iproute2", "openmpi-bin", "libopenmpi-dev")
-	unshare := []string{"--net", "--uts", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"}
-	if os.Geteuid() != 0 {
-		unshare = append(unshare, "--map-current-user", "--keep-caps")
-	}
-	if out, err := exec.Command("unshare", append(unshare, "true")...).CombinedOutput(); err != nil && os.Getenv("CI") != "true" {
-		t.Skipf("needs root or user namespaces: %s", out)
-	}
+	unshare := testenv.Unshare(t)
 	cmd := testenv.Command(t, "unshare", append(unshare, os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")...)
 	cmd.Cancel = func() error { return cmd.Process.Kill() }
 	// The ranks are on different hosts here, so MPIEnv's loopback will not do.

@@ -41,6 +41,21 @@ func Need(t testing.TB, packages ...string) {
 	t.Skipf("needs these Debian packages:\n%s", missing)
 }
 
+// Unshare returns the options with which unshare(1) gives a command its own network,
+// mounts and processes. Outside CI, it skips the test where this user may not have them.
+func Unshare(t testing.TB) []string {
+	t.Helper()
+	Need(t, "util-linux")
+	options := []string{"--net", "--uts", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"}
+	if os.Geteuid() != 0 {
+		options = append(options, "--map-current-user", "--keep-caps")
+	}
+	if out, err := exec.Command("unshare", append(options, "true")...).CombinedOutput(); err != nil && os.Getenv("CI") != "true" {
+		t.Skipf("needs root or user namespaces: %s", out)
+	}
+	return options
+}
+
 // Prefix returns a directory where the working tree is installed. All tests share it.
 func Prefix(t testing.TB) string {
 	t.Helper()
