@@ -16,7 +16,7 @@ import (
 
 	"halyard.example/kedge/client"
 	"halyard.example/kedge/internal/fault"
-	"halyard.example/kedge/internal/lab/rankenv"
+	"halyard.example/kedge/internal/rankenv"
 	"halyard.example/kedge/internal/snapshot"
 )
 
@@ -25,9 +25,6 @@ type Process struct {
 	Index, Count int
 	launch, run  string // run is this command's, and starts with launch
 }
-
-// launchVariables together tell one launch from another.
-var launchVariables = []string{"KEDGE_RUN", "PMIX_NAMESPACE", "OMPI_MCA_orte_precondition_transports", "SLURM_JOB_ID", "SLURM_RESTART_COUNT", "SLURM_STEP_ID"}
 
 // ThisProcess must be called once, before anything that can fail on one rank alone.
 //
@@ -38,11 +35,8 @@ func ThisProcess() (Process, error) {
 	if err != nil || count <= 1 {
 		return Process{Count: 1, run: "command-" + rand.Text()}, err
 	}
-	var launch string
-	for _, name := range launchVariables {
-		launch += os.Getenv(name) + "\n"
-	}
-	if strings.TrimSpace(launch) == "" {
+	launch := rankenv.Launch()
+	if launch == "" {
 		return Process{}, fault.New(fault.Invalid, "this launcher gives its ranks no common name; set KEDGE_RUN to one that is new at each launch")
 	}
 	name := fmt.Sprintf("command-%.12x", sha256.Sum256([]byte(launch)))

@@ -10,7 +10,7 @@ import (
 
 	"halyard.example/kedge/client"
 	"halyard.example/kedge/internal/lab/ocean"
-	"halyard.example/kedge/internal/lab/rankenv"
+	"halyard.example/kedge/internal/rankenv"
 )
 
 // The things that a rank can be asked to do.

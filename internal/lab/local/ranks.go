@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/fault"
-	"halyard.example/kedge/internal/lab/rankenv"
+	"halyard.example/kedge/internal/rankenv"
 )
 
 // NodeOf returns the node on which a rank runs: ranks fill the working nodes in

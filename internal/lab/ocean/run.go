@@ -1,6 +1,7 @@
 package ocean
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -12,7 +13,7 @@ import (
 
 	"halyard.example/kedge/client"
 	"halyard.example/kedge/internal/fault"
-	"halyard.example/kedge/internal/lab/rankenv"
+	"halyard.example/kedge/internal/rankenv"
 )
 
 // The kinds of Event.
@@ -89,7 +90,7 @@ func Run(ctx context.Context, cfg Config, out io.Writer) error {
 }
 
 func (r *runner) run(ctx context.Context, abort func(error)) (err error) {
-	book := newAddressBook(os.Getenv("KEDGE_STORE")+rankenv.Run(), r.size, r.cfg.Hosts, r.cfg.Port)
+	book := newAddressBook(os.Getenv("KEDGE_STORE")+cmp.Or(os.Getenv("KEDGE_RUN"), rankenv.Launch()), r.size, r.cfg.Hosts, r.cfg.Port)
 	if r.peers, err = meet(ctx, book, r.rank, abort); err != nil {
 		return err
 	}

@@ -2,9 +2,9 @@
 package rankenv
 
 import (
-	"cmp"
 	"os"
 	"strconv"
+	"strings"
 
 	"halyard.example/kedge/internal/fault"
 )
@@ -36,8 +36,17 @@ func Get() (rank, size int, err error) {
 	return 0, 0, nil
 }
 
-// Run returns text that is the same on every rank of one launch, and differs between launches.
-func Run() string {
-	return cmp.Or(os.Getenv("KEDGE_RUN"), os.Getenv("PMIX_NAMESPACE"),
-		os.Getenv("OMPI_MCA_ess_base_jobid")+os.Getenv("SLURM_JOB_ID")+"."+os.Getenv("SLURM_STEP_ID"))
+// Launch returns text that is the same on every rank of one launch, and differs
+// between launches. It is empty if the launcher gives none.
+func Launch() string {
+	names := []string{"KEDGE_RUN", "PMIX_NAMESPACE", "OMPI_MCA_orte_precondition_transports", "PMI_JOBID", "SLURM_JOB_ID", "SLURM_RESTART_COUNT"}
+	// Open MPI starts the ranks on its own node outside the step that has the others.
+	if os.Getenv("OMPI_COMM_WORLD_SIZE") == "" {
+		names = append(names, "SLURM_STEP_ID")
+	}
+	var text string
+	for _, name := range names {
+		text += os.Getenv(name) + "\n"
+	}
+	return strings.TrimRight(text, "\n")
 }
