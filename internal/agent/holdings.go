@@ -187,6 +187,3 @@ func (a *Agent) Read(ctx context.Context, id uint64, ref bundle.Ref) ([]byte, fu
 	release()
 	return nil, nil, failure
 }
-
-// Receive implements transfer.Holder.
-func (a *Agent) Receive(id uint64) transfer.Receiver { return a.newIntake(id, guest) }
