@@ -22,7 +22,8 @@ because all nodes shared one disk. [tiers.md](tiers.md) has the case where the p
 **What went wrong.** The first version called any push slow after 100 ms with nothing sent, and hedged twice. With 1,000
 agents on one machine it made 6,701 hedges, each with new handshakes, and fed the overload that had caused them. A starved
 owner sees every partner as slow. Now time in which the owner's own timer ran late is not counted, a second hedge needs four
-times the evidence, and the grace triples, up to 10 s, whenever a hedge does not win.
+times the evidence, and the grace triples, up to 10 s, whenever a hedge does not win. With that, at load 108, the same command
+gave 1.45 for a slow partner and 1.04 for a slow disk.
 
 **Hopeless attempts.** When every disk was full for 0.4 s, the attempts begun meanwhile had whole copies that would never be
 synced. They stayed open until their deadline and blocked newer ones. An attempt that no disk can take, or that no partner has

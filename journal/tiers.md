@@ -31,6 +31,11 @@ The commit record needs a sync too, and replicas' writes start just then. Restin
 own bundle took moved time to saved from 1.09-1.14 times the floor to 0.89-1.13 (three pairs of
 `kedge bench save --nodes 4 --size 256MiB --mode cow`, load 40).
 
+The same rest after a streamed replica took a tight cap from 454-600 ms to 368-462 (three pairs of
+`kedge bench save --nodes 2 --size 256MiB --memory 380MiB`, load 22 to 44). That is still 1.9 to 2.6 times the floor, and
+the cause was not found. One guess, that own writes slip into gaps in the stream, was wrong: keeping the disk free for
+30 ms after each chunk gave 530-561 ms against 508-580.
+
 **The price.** If an owner's disk is slow and its partner has ranks too, the partner writes its own bundle, rests, and then
 writes the replica. By arithmetic that is 2.3 times the normal time, against a target of 1.5. Without the ordering the ratio
 would be near 1, because every save would take two writes. `kedge bench stragglers` does not show this: its partners have no ranks.

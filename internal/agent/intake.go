@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -280,12 +282,13 @@ func (in *intake) run() {
 	}
 	in.mu.Lock()
 	in.closed = true
+	u := in.urgency(!slices.ContainsFunc(slices.Collect(maps.Values(in.parts)), func(p *part) bool { return p.buffer == nil }))
 	in.mu.Unlock()
-	end := in.a.diskTurns.begin(in.urgency(true))
+	end := in.a.diskTurns.begin(u)
 	in.busy.Wait()
 	in.syncErr = in.commit()
-	if in.purpose == own && in.syncErr == nil {
-		// The commit record has to be synced too, and spare copies would be in its way.
+	if u < spareCopy && in.syncErr == nil {
+		// The commit record has to be synced too, and the writes that waited would be in its way.
 		time.AfterFunc(time.Since(began)/recordShare, end)
 	} else {
 		end()
