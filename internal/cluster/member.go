@@ -108,7 +108,7 @@ func (m *member) watchStore(ctx context.Context) error {
 			continue
 		}
 		view, err := watcher.Look(ctx, time.Now())
-		if fault.CodeOf(err) == fault.Denied {
+		if code := fault.CodeOf(err); code == fault.Denied || code == fault.Unsafe {
 			return err
 		}
 		if err != nil && ctx.Err() == nil && err.Error() != complaint {

@@ -57,7 +57,7 @@ func leaseTime(nodes int) time.Duration {
 func (w *Watcher) Forget() { w.stillSince = time.Time{} }
 
 // Look reads the store, and claims an epoch if the last one's lease has lapsed.
-// An error with the code fault.Denied is final.
+// An error with the code fault.Denied or fault.Unsafe is final.
 func (w *Watcher) Look(ctx context.Context, now time.Time) (View, error) {
 	before := w.lease
 	moved, err := w.read(ctx)

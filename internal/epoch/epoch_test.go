@@ -45,6 +45,14 @@ func TestALeaseLapsesOnlyWhileItStandsStill(t *testing.T) {
 	require.ErrorIs(t, ledger.Check(t.Context(), leader.Store, first.Entry), ledger.ErrFenced)
 }
 
+func TestAStoreThatHasLostItsLogIsNotTakenForNew(t *testing.T) {
+	w := watcher(t, t.TempDir(), "a")
+	require.NoError(t, w.Store.Put(t.Context(), ledger.BundleKey(ledger.Dir(7, 8), 0, 9), strings.NewReader("data")))
+	_, err := w.Look(t.Context(), start)
+	require.Equal(t, fault.Unsafe, fault.CodeOf(err))
+	require.ErrorContains(t, err, "log/")
+}
+
 func TestASecondAllocationIsRefusedButACopiedStoreIsFree(t *testing.T) {
 	dir, copied := t.TempDir(), t.TempDir()
 	leader, second := watcher(t, dir, "a"), watcher(t, dir, "b")

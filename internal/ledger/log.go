@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 
+	"halyard.example/kedge/internal/fault"
 	"halyard.example/kedge/internal/pb"
 	"halyard.example/kedge/internal/store"
 )
@@ -42,10 +43,29 @@ func numbers(ctx context.Context, st store.Store) ([]uint64, error) {
 // Top returns the number of the newest entry, or 0 for a new store.
 func Top(ctx context.Context, st store.Store) (uint64, error) {
 	all, err := numbers(ctx, st)
+	if err == nil && len(all) == 0 {
+		all, err = numbersIfDrained(ctx, st)
+	}
 	if err != nil || len(all) == 0 {
 		return 0, err
 	}
 	return all[len(all)-1], nil
+}
+
+// numbersIfDrained tells a new store from one that has lost its log. Taken for
+// new, that one would start the job over, and its checkpoints would be swept.
+func numbersIfDrained(ctx context.Context, st store.Store) ([]uint64, error) {
+	names, err := st.List(ctx, checkpointsDir)
+	if err != nil || !slices.ContainsFunc(names, drainName.MatchString) {
+		return nil, err
+	}
+	// The log is written first, so a store that was new a moment ago has one by now.
+	all, err := numbers(ctx, st)
+	if err == nil && len(all) == 0 {
+		err = fault.New(fault.Unsafe, "the store has checkpoints, but its log/ directory, which lists them, is missing or empty: "+
+			"put that back or finish copying the store; to start over, use a new store")
+	}
+	return all, err
 }
 
 // ReadEntry returns entry number. Entry 0 is empty.
