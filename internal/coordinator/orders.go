@@ -102,13 +102,16 @@ func (c *Coordinator) down(n *node, shared *sharedOrders) *pb.Down {
 
 func (c *Coordinator) runOrders(r *pb.RunReport, shared *sharedOrders) *pb.RunOrders {
 	run := c.cat.Running()
+	var refusal error
 	if run.GetId() != r.Id {
-		if err := c.refusal(r.Id, r.Job, r.Size); err != nil {
-			return &pb.RunOrders{Id: r.Id, Refused: err.Error(), RefusedCode: int32(fault.CodeOf(err))}
-		}
-		return nil
+		refusal = c.refusal(r.Id, r.Job, r.Size)
+	} else if c.reusesID(r) {
+		refusal = fault.New(fault.Invalid, "run ID %q has saved in an earlier launch: give each launch its own", r.Id)
 	}
-	if run.Version > c.confirmed {
+	if refusal != nil {
+		return &pb.RunOrders{Id: r.Id, Refused: refusal.Error(), RefusedCode: int32(fault.CodeOf(refusal))}
+	}
+	if run.GetId() != r.Id || run.Version > c.confirmed {
 		return nil
 	}
 	o := &pb.RunOrders{Id: r.Id, Number: run.Number, Outcomes: shared.outcomes, SettledSeq: shared.settled, Stop: run.Stop}

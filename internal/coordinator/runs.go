@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"halyard.example/kedge/internal/catalog"
@@ -120,6 +121,14 @@ func (c *Coordinator) refusal(id, job string, size uint32) error {
 		return fault.New(fault.Mismatch, "job %q was saved with %d ranks, not %d; launch %d, or read its shards with `kedge export`", job, saved.Size, size, saved.Size)
 	}
 	return nil
+}
+
+// reusesID reports whether a node that is new to the current run has sealed a
+// call that was saved without it. It must not hear that this call is saved.
+func (c *Coordinator) reusesID(r *pb.RunReport) bool {
+	return r.Number == 0 && slices.ContainsFunc(r.Attempts, func(a *pb.AttemptReport) bool {
+		return a.Bundle != nil && c.cat.Outcome(a.Seq).GetId() != 0 && c.committed[a.Bundle.Id] == nil
+	})
 }
 
 // judge reports whether a run may begin now, and ends one that never may.
