@@ -4,13 +4,18 @@
 Too few streams leave a 40 GB/s store idle, since one node gives perhaps 0.4 GB/s. Too many slow it down. The right
 number differs between sites by a factor of a hundred, and users do not know it.
 
-## Climbing
-The leader starts with 8 slots and changes that by half: it goes on in the same direction while throughput rises by
-more than 5%, and turns round otherwise. On a plateau it therefore swings between two values. Drifting down on a plateau
-was considered, but then it keeps falling off the edge.
+## Climbing by the last two samples
+The first tuner changed the slots by half, went on while throughput rose by 5%, and turned round otherwise. On 31 machines,
+where saves took the network for 17 s of every 30, each comparison mostly measured whether a save was running. It wandered
+near 9 slots, and the store ran at 162 of 248 MB/s.
+
+## A running mean for each rung
+Slots are now tried on a ladder, each rung half as high again, and each rung keeps a running mean. The leader stays on the best
+and looks at a neighbour every third sample. In `slots_test.go`'s model of a 40 GB/s store with that kind of noise, this gives
+97% of the possible bytes, and the first tuner 94%.
 
 ## A wrong measurement
-The first version judged every second in which half of the slots were busy. With 32 nodes of 1 MiB and a store whose knee
+The first tuner also judged every second in which half of the slots were busy. With 32 nodes of 1 MiB and a store whose knee
 was at 8 streams, the store ran at **52%** of its rate, and another run had a limit of 40 with only 15 streams.
 A new stream's first megabytes go into socket buffers at once, so every increase looked like a gain.
 

@@ -1,29 +1,38 @@
 package coordinator
 
 import (
+	"cmp"
+	"math"
 	"time"
 
 	"halyard.example/kedge/internal/pb"
 )
 
 const (
-	firstSlots  = 8
+	// Slots are tried on a ladder that starts at fewestSlots and rises by half each rung.
 	fewestSlots = 4
-	// A change in throughput smaller than this share is taken for noise.
-	slotGain = 0.05
+	firstRung   = 2
+	// A higher rung must be this much better to be preferred.
+	slotGain = 1.02
 	// A new stream seems fast while it fills its buffers, so each must move this much before it is judged.
 	slotSample = 8 << 20
+	// probeEvery samples, one is taken on a neighbouring rung.
+	probeEvery = 3
 )
 
-// slots finds how many streams the store likes, by climbing: it goes on in the
-// same direction while throughput rises, and turns round when it does not.
+// slots finds how many streams the store likes. It keeps a running mean of the
+// throughput on each rung, since one sample says little while saves come and go
+// on the same network, and stays on the best rung between looks at its neighbours.
 type slots struct {
 	limit int
 	fixed bool
 
-	growing bool
-	rate    float64 // at the last limit
-	fresh   int64   // bytes reported since the last step
+	rates   []float64 // by rung; 0 until it is tried
+	rung    int
+	best    int
+	samples int
+
+	fresh   int64 // bytes reported since the last step
 	stepped time.Time
 	// Of the time in which about limit streams have run:
 	bytes   int64
@@ -31,10 +40,18 @@ type slots struct {
 }
 
 func newSlots(fixed int) *slots {
-	if fixed > 0 {
-		return &slots{limit: fixed, fixed: true}
+	s := &slots{limit: fixed, fixed: fixed > 0, best: firstRung}
+	if !s.fixed {
+		s.climb(firstRung)
 	}
-	return &slots{limit: firstSlots}
+	return s
+}
+
+func (s *slots) climb(rung int) {
+	s.rung, s.limit = rung, int(fewestSlots*math.Pow(1.5, float64(rung)))
+	for len(s.rates) < rung+2 {
+		s.rates = append(s.rates, 0)
+	}
 }
 
 func (s *slots) count(before, after *pb.Usage) {
@@ -51,13 +68,20 @@ func (s *slots) step(now time.Time, busy int, window time.Duration) {
 		return
 	}
 	rate := float64(s.bytes) / s.elapsed.Seconds()
-	if rate <= s.rate*(1+slotGain) || s.rate == 0 {
-		s.growing = !s.growing
+	s.rates[s.rung] = cmp.Or(s.rates[s.rung], rate)*0.7 + rate*0.3
+	s.bytes, s.elapsed = 0, 0
+	s.samples++
+	if above := s.best + 1; s.rates[above] > s.rates[s.best]*slotGain {
+		s.best = above
+	} else if below := max(0, s.best-1); s.rates[below] > s.rates[s.best] {
+		s.best = below
 	}
-	if s.growing {
-		s.limit += s.limit / 2
-	} else {
-		s.limit = max(fewestSlots, (2*s.limit+2)/3)
+	switch probe := s.samples%probeEvery == 0; {
+	case s.rates[s.best+1] == 0, probe && s.samples/probeEvery%3 != 0:
+		s.climb(s.best + 1) // more often than down: too few streams cost more than a few too many
+	case probe:
+		s.climb(max(0, s.best-1))
+	default:
+		s.climb(s.best)
 	}
-	s.rate, s.bytes, s.elapsed = rate, 0, 0
 }
