@@ -132,6 +132,10 @@ int kedge_checkpoint(kedge_t *k, int64_t step, unsigned flags) {
   code = start_call(k, &a);
   if (flags & ~(unsigned)(KEDGE_DEFERRED | KEDGE_PIN | KEDGE_REQUIRED))
     code = kdg_fail(k, KEDGE_EINVAL, "flags %#x are unknown; use KEDGE_DEFERRED, KEDGE_PIN and KEDGE_REQUIRED", flags);
+  if (k->unrestored)
+    code = kdg_fail(k, KEDGE_EUNSAFE, "rank %d could not restore, and a checkpoint of its fresh state would push out the saved ones; "
+                    "restore again, or start over with `kedge reset`", k->rank);
+  k->started = !k->unrestored;
   if (!code) code = begin(k, &a);
   bool stalled = code == KEDGE_ETIMEOUT || code == KEDGE_ENOAGENT;
   if (code) give_up(k, &a, stalled ? "stalled" : "rank");

@@ -119,6 +119,8 @@ struct kedge {
   struct view saved; /* the probed checkpoint's entries */
   kedge_info_t saved_info;
   bool probed; /* saved is what a restore would use */
+  bool started;    /* it has restored, learnt that there is nothing to restore, or checkpointed */
+  bool unrestored; /* before that, a probe or restore failed */
 
   uint64_t calls;
   enum mode mode;

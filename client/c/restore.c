@@ -10,17 +10,15 @@ static const struct entry *find_saved(const kedge_t *k, const char *name, size_t
   return NULL;
 }
 
-int kedge_probe(kedge_t *k, kedge_info_t *info) {
-  if (info) *info = (kedge_info_t){0};
-  int fd = -1, code = kdg_usable(k);
-  if (code) return code;
+static int probe(kedge_t *k, kedge_info_t *info) {
+  int fd = -1;
   kdg_lock(k);
   kdg_finish(k);
   kdg_unlock(k);
   kdg_free_table(&k->saved);
   k->probed = false;
   struct message m = {.kind = PROBE};
-  code = kdg_connect(k, 5 * SECOND, NEVER);
+  int code = kdg_connect(k, 5 * SECOND, NEVER);
   if (!code) code = kdg_ask(k, &m, &fd, NEVER);
   if (!code) code = kdg_read_table(k, &k->saved, fd);
   kdg_close(&fd);
@@ -29,6 +27,22 @@ int kedge_probe(kedge_t *k, kedge_info_t *info) {
   k->saved_info = (kedge_info_t){(int64_t)m.arg[0], (int64_t)m.arg[1]};
   if (info) *info = k->saved_info;
   return kdg_fail(k, KEDGE_OK, "%s", m.text); /* what was passed over, if anything */
+}
+
+/* A program that overlooks a failed restore begins again at its first step, and
+ * its checkpoints would push the real ones out. kedge_checkpoint refuses them. */
+static int note_start(kedge_t *k, int code, bool has_state) {
+  if (has_state) k->started = true, k->unrestored = false;
+  else if (code < 0) k->unrestored = !k->started;
+  return code;
+}
+
+int kedge_probe(kedge_t *k, kedge_info_t *info) {
+  if (info) *info = (kedge_info_t){0};
+  int code = kdg_usable(k);
+  if (code) return code;
+  code = probe(k, info);
+  return note_start(k, code, code == KEDGE_NONE);
 }
 
 static int have_entries(kedge_t *k) {
@@ -87,11 +101,9 @@ static int unpack(kedge_t *k, const struct message *staged, int fd) {
   return code;
 }
 
-int kedge_restore(kedge_t *k, kedge_info_t *info) {
-  if (info) *info = (kedge_info_t){0};
-  int code = kdg_usable(k);
-  if (!code) code = kdg_connect(k, 5 * SECOND, NEVER);
-  if (!code && !k->probed) code = kedge_probe(k, NULL);
+static int restore(kedge_t *k, kedge_info_t *info) {
+  int code = kdg_connect(k, 5 * SECOND, NEVER);
+  if (!code && !k->probed) code = probe(k, NULL);
   if (code) return code;
   k->probed = false;
   kdg_remove_folder(&k->reading);
@@ -114,4 +126,12 @@ int kedge_restore(kedge_t *k, kedge_info_t *info) {
   if (code) kdg_remove_folder(&k->reading);
   else if (info) *info = k->saved_info;
   return code;
+}
+
+int kedge_restore(kedge_t *k, kedge_info_t *info) {
+  if (info) *info = (kedge_info_t){0};
+  int code = kdg_usable(k);
+  if (code) return code;
+  code = restore(k, info);
+  return note_start(k, code, code >= 0);
 }

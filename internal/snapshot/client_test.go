@@ -184,6 +184,27 @@ func TestRestoreMatchesByName(t *testing.T) {
 	require.Equal(t, b, into)
 }
 
+func TestAFailedRestoreStopsCheckpointsUntilOneSucceeds(t *testing.T) {
+	t.Parallel()
+	h := newHost(t)
+	c := open(t, h, client.Options{})
+	require.NoError(t, c.Protect("a", random(1000)))
+	save(t, c, 900)
+	require.NoError(t, c.Close())
+
+	c = open(t, h, client.Options{})
+	restoreInto := func(bytes int) error {
+		require.NoError(t, c.Protect("a", make([]byte, bytes)))
+		_, err := c.Restore()
+		return err
+	}
+	require.ErrorIs(t, restoreInto(8), client.ErrMismatch)
+	requireError(t, c.Checkpoint(1, 0), client.ErrUnsafe, "could not restore")
+	require.NoError(t, restoreInto(1000))
+	require.ErrorIs(t, restoreInto(8), client.ErrMismatch)
+	save(t, c, 901) // a run that has its state loses nothing by a later failure
+}
+
 func TestSkipsAndRefusals(t *testing.T) {
 	t.Parallel()
 	h := newHost(t)
