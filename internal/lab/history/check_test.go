@@ -121,6 +121,7 @@ func entry(id int64, state string) Entry { return Entry{ID: id, Step: id, State:
 var (
 	one, two, last = entry(1, "durable"), entry(2, "saved"), entry(3, "saved")
 	repaired       = Event{Op: Repaired, Entries: []Entry{last}}
+	probeAgain     = Event{Op: Probe, Code: Unreachable, Error: "the cluster restarted; probe again"}
 )
 
 func TestGoodHistoriesPass(t *testing.T) {
@@ -132,6 +133,9 @@ func TestGoodHistoriesPass(t *testing.T) {
 		"two domains out of reach":          three().harm(Cut, "a").lasting().harm(Freeze, "c").lasting().resume("s", "r", 2),
 		"bad copies that no verify found":   three().harm(Corrupt, "a").add(repaired).harm(Wipe, "b").resume("s", "r", 1),
 		"a loss that is owned up to":        three().harm(Corrupt, "a", "b").launch("s").both(Event{Op: Restore, Code: Lost}).list(one, two, entry(3, "lost")),
+		"a round that a new epoch voids":    three().harm(Cut, "c").launch("s").both(probeAgain),
+		"a rank cut off from the copies":    three().harm(Cut, "a").lasting().launch("s").both(Event{Op: Probe, Code: Unreachable}),
+		"a step lost with its manifest":     three().harm(Corrupt, "a", "b").list(one, two, Entry{ID: 3, State: "lost"}),
 		"a reset":                           three().add(Event{Op: Reset}).list().fresh("s"),
 		"a rollback":                        three().add(Event{Op: Rollback, From: 1, ID: 9, Step: 1}).launch("s").both(Event{Op: Restore, ID: 9, Step: 1, Digest: digest("r", 1)}),
 		"an unpin that may have worked":     three().add(Event{Op: Pin, ID: 2}).add(Event{Op: Unpin, ID: 2, Error: "timeout"}).list(one, two, last),
@@ -161,7 +165,11 @@ func TestBadHistoriesBreakTheirPromise(t *testing.T) {
 		{"gone for faults before its time", 1, three().harm(Wipe, "a", "b").save(4).resume("s", "r", 3)},
 		{"an error with no cause", 1, three().launch("s").both(Event{Op: Restore, Code: Lost})},
 		{"listed as lost with no cause", 1, three().list(one, two, entry(3, "lost"))},
-		{"durable but not in the store", 2, three().drain(3).harm(Wipe, "a", "b", "c").wait(6 * time.Second).launch("s").both(Event{Op: Probe, Code: Unreachable})},
+		{"durable but not in the store", 2, three().drain(3).harm(Wipe, "a", "b", "c").launch("s").both(Event{Op: Probe, Code: Unreachable})},
+		{"given up on for one absent domain", 1, three().harm(Kill, "c").lasting().launch("s").both(Event{Op: Probe, Code: Unreachable})},
+		{"a round voided long after a fault", 1, three().harm(Cut, "c").wait(6 * time.Second).launch("s").both(probeAgain)},
+		{"a round voided by a full disk", 1, three().harm(Full, "a").launch("s").both(probeAgain)},
+		{"lost at step 0 with no cause", 1, three().list(one, two, Entry{ID: 3, State: "lost"})},
 		{"a wrong byte", 3, three().resume("s", "r", 3).edit(func(e *Event) { e.Digest = "other" })},
 		{"shards of two runs", 3, three().call(4).resume("s", "r", 3).save(4).resume("t", "s", 4).edit(func(e *Event) { e.Digest = digest("r", 4) })},
 		{"ranks on two checkpoints", 3, three().harm(Wipe, "a", "b").resume("s", "r", 3).edit(func(e *Event) { e.ID, e.Step, e.Digest = 2, 2, digest("r", 2) })},
@@ -172,6 +180,8 @@ func TestBadHistoriesBreakTheirPromise(t *testing.T) {
 		{"not the newest whole one", 4, three().harm(Wipe, "a", "b").add(Event{Op: Whole, ID: 2}).lasting().resume("s", "r", 1)},
 		{"back after a reset", 4, three().add(Event{Op: Reset}).resume("s", "r", 3)},
 		{"an ID for two steps", 5, three().call(4).both(Event{Op: Saved, ID: 3, Step: 4})},
+		{"a kept ID at step 0", 5, three().list(one, two, Entry{ID: 3, State: "saved"})},
+		{"a lost ID at another step", 5, three().harm(Corrupt, "a", "b").list(one, two, Entry{ID: 3, Step: 4, State: "lost"})},
 		{"an ID for two runs", 5, three().harm(Wipe, "a", "b").resume("s", "r", 2).save(3)},
 		{"a falling ID", 5, three().call(4).both(Event{Op: Saved, ID: 9, Step: 4}).add(Event{Op: Reset}).fresh("s").save(5)},
 		{"an ID too large for JSON", 5, three().call(4).both(Event{Op: Saved, ID: 1 << 53, Step: 4})},

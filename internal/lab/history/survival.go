@@ -1,12 +1,17 @@
 package history
 
 import (
+	"maps"
+	"regexp"
 	"slices"
 	"time"
 )
 
 // aftershock is the time in which saving must resume after the loss of a leader.
 const aftershock = 5 * time.Second
+
+// voided matches the errors that end a round without saying that the job cannot be restored.
+var voided = regexp.MustCompile(`(probe|launch the job) again`)
 
 // harm sums up the faults that may have touched a checkpoint's copies.
 type harm struct {
@@ -43,7 +48,7 @@ func (c *checker) harmTo(k *commit, e *Event) harm {
 		since := func(t Time) bool { return !c.before(f.end(), t) }
 		lost := f.Harm == Wipe || f.Harm == Kill && c.diskless[f.Node]
 		bad := lost && !c.before(f.Call, lostSince) || f.Harm == Corrupt && since(changedSince)
-		away := since(e.Call) && slices.Contains([]Harm{Kill, Wipe, Freeze, Cut}, f.Harm)
+		away := since(e.Call) && f.silences()
 		if f.Node == "" {
 			h.store, h.storeAway = h.store || bad, h.storeAway || away
 			continue
@@ -182,16 +187,30 @@ func (c *checker) judgeFailure(e *Event) {
 	if e.Code == Lost && h.tooMuch() || c.mayMiss(k, e) && (e.Code == Lost || c.mayMissFloor(e)) {
 		return
 	}
-	// The change of leader or epoch after a fault begins or ends may fail a round.
-	// Nothing is lost by that, and the next probe is judged in its turn.
-	upset := func(t Time) bool { return !c.before(e.Return, t) && !c.before(t.Add(aftershock), e.Call) }
-	if e.Code == Unreachable && slices.ContainsFunc(c.events[Fault], func(f *Event) bool {
-		return upset(f.Call) || upset(f.end())
-	}) {
+	if e.Code == Unreachable && c.interrupted(e) {
 		return
 	}
 	c.fail(c.survivalPromise(k, e), e.Return, "run %s could not restore, though %d was saved and no fault since explains it: %s", e.Run, k.id, e.Error)
 }
+
+// interrupted reports whether a fault explains why the round e broke off, though
+// its checkpoint was within reach. Nothing is lost by that.
+func (c *checker) interrupted(e *Event) bool {
+	hosts := slices.Collect(maps.Values(c.runs[e.Run].nodes))
+	during := func(from, to Time) bool { return !c.before(e.Return, from) && !c.before(to, e.Call) }
+	return slices.ContainsFunc(c.events[Fault], func(f *Event) bool {
+		// The run's own ranks were killed, or cut off from the copies.
+		if (f.Harm == StopRank || f.silences()) && slices.Contains(hosts, f.Node) && during(f.Call, f.end()) {
+			return true
+		}
+		// The leader or the epoch changed. That may void a round, but is no ground for a verdict on the checkpoint.
+		return f.silences() && voided.MatchString(e.Error) &&
+			(during(f.Call, f.Call.Add(aftershock)) || during(f.end(), f.end().Add(aftershock)))
+	})
+}
+
+// silences reports whether the fault keeps its node, or the store, from answering.
+func (e *Event) silences() bool { return slices.Contains([]Harm{Kill, Wipe, Freeze, Cut}, e.Harm) }
 
 // mayMissFloor reports whether even the newest durable checkpoint may be out of reach.
 func (c *checker) mayMissFloor(e *Event) bool {
