@@ -255,10 +255,8 @@ type copyOn struct {
 	bundle uint64
 }
 
-func (w *world) checkDrop(n *node, bundle uint64) {
-	if _, has := n.copies[bundle]; !has {
-		return
-	}
+// needing returns the checkpoints that must be kept, and that have the bundle on the nodes alone.
+func (w *world) needing(bundle uint64) (facts []*fact) {
 	for _, f := range w.facts {
 		if f.call != w.callOf[bundle] || f.saved.IsZero() || f.excused || !f.call.at.After(w.resetAt) {
 			continue
@@ -266,10 +264,19 @@ func (w *world) checkDrop(n *node, bundle uint64) {
 		if slices.ContainsFunc(w.ledger().Durable, func(d *pb.DurableEntry) bool { return d.Id == f.id }) {
 			continue
 		}
-		if w.spare(n, f, bundle) {
-			continue
-		}
 		if f.pinned || !f.passed && w.newer(f) < int(w.settings.Keep) {
+			facts = append(facts, f)
+		}
+	}
+	return facts
+}
+
+func (w *world) checkDrop(n *node, bundle uint64) {
+	if _, has := n.copies[bundle]; !has {
+		return
+	}
+	for _, f := range w.needing(bundle) {
+		if !w.spare(n, f, bundle) {
 			w.violate("%s was told to drop a bundle of checkpoint %d (pinned: %v), which must be kept", n.name, f.id, f.pinned)
 		}
 	}

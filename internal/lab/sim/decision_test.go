@@ -55,6 +55,21 @@ func (w *world) checkDecision(l *leader, entry *pb.Entry) {
 	}
 }
 
+// checkSurplus holds an order to drop a spare copy to what its leader knew of the other copies.
+func (w *world) checkSurplus(l *leader, n *node, bundle uint64) {
+	elsewhere := func(synced bool) int {
+		return l.domains(func(up *pb.Up) bool { return up != l.heard[n] && holds(&pb.Bundle{Id: bundle}, synced)(up) })
+	}
+	if elsewhere(false) >= int(w.settings.Copies) && (elsewhere(true) > 0 || n.diskless) {
+		return
+	}
+	for _, f := range w.needing(bundle) {
+		if w.spare(n, f, bundle) {
+			w.violate("%s was told to drop a bundle of checkpoint %d, though its leader knew of too few other copies", n.name, f.id)
+		}
+	}
+}
+
 // counts reports whether a leader may rely on k in place of an older checkpoint.
 func (w *world) counts(l *leader, k *pb.Checkpoint) bool {
 	for position, b := range k.Record.Bundles {

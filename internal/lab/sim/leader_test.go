@@ -205,6 +205,9 @@ func (w *world) release(l *leader, out *coordinator.Output) {
 				if s.joinedAt == l.commits {
 					w.violate("%s gave orders to %s without showing that it still leads", l.node.name, s.node.name)
 				}
+				for _, bundle := range down.Message.Orders.Drop {
+					w.checkSurplus(l, s.node, bundle)
+				}
 				s.downs = append(s.downs, down.Message)
 			}
 		}

@@ -42,6 +42,7 @@ plant gaps-ignored catalog/policy.go 's/k.Saved && !k.Lost && !k.PassedOver && k
 plant unreachable-counted catalog/policy.go 's/ && !k.PassedOver && whole(k)/ \&\& !k.PassedOver/'
 plant record-in-one-domain coordinator/save.go 's/countDomains(keepers) >= 2/countDomains(keepers) >= 1/'
 plant unsynced-commit coordinator/copies.go 's/(synced || !disk)/(synced || !disk || true)/'
+plant surplus-dropped-blindly coordinator/surplus.go 's/len(c.copies\[b.GetId()\]) <= copies/b == nil/; s/return countDomains(staying) == copies/return true || countDomains(staying) == copies/'
 plant first-save-unstored catalog/ledger.go 's/return c.Stored.Job == c.Next.Job && /return /'
 plant replaced-run-resumes coordinator/runs.go 's/case c.cat.Ended(id):/case false:/; s/if s.number == 0 {/if s.number == 0 || s.alive {/'
 exit $missed
