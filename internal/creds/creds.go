@@ -20,13 +20,20 @@ import (
 // Key is the file's name in the store.
 const Key = "credentials.pem"
 
-// Ensure is Load, after creating the credentials if there are none. Racing
-// callers all get the same ones.
+// Ensure is Load for an agent. It creates the credentials if there are none, and
+// refuses ones that another user may have. Racing callers all get the same ones.
 func Ensure(ctx context.Context, s store.Store) (*tls.Config, error) {
 	config, err := Load(ctx, s)
-	if !errors.Is(err, fs.ErrNotExist) {
-		return config, err
+	if errors.Is(err, fs.ErrNotExist) {
+		config, err = create(ctx, s)
 	}
+	if err != nil {
+		return nil, err
+	}
+	return config, store.CheckPrivate(ctx, s, Key)
+}
+
+func create(ctx context.Context, s store.Store) (*tls.Config, error) {
 	file, err := generate()
 	if err == nil {
 		err = s.Create(ctx, Key, file)

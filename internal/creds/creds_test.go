@@ -6,6 +6,8 @@ import (
 	"errors"
 	"io/fs"
 	"net"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -39,6 +41,26 @@ func handshake(client, server *tls.Config) error {
 	_, _ = conn.Read(make([]byte, 1)) // takes the server's alert, if any
 	a.Close()
 	return errors.Join(err, <-done)
+}
+
+func TestAnAgentRefusesCredentialsThatOthersCanRead(t *testing.T) {
+	dir, err := os.MkdirTemp("/tmp", "kedge-test") // t.TempDir is out of their reach
+	require.NoError(t, err)
+	defer os.RemoveAll(dir)
+	s, err := store.Open(dir)
+	require.NoError(t, err)
+	ensureWith := func(dirMode, fileMode os.FileMode) error {
+		require.NoError(t, errors.Join(os.Chmod(dir, dirMode), os.Chmod(filepath.Join(dir, Key), fileMode)))
+		_, err := Ensure(t.Context(), s)
+		return err
+	}
+	_, err = Ensure(t.Context(), s)
+	require.NoError(t, err)
+	require.NoError(t, ensureWith(0o755, 0o600))
+	require.NoError(t, ensureWith(0o700, 0o644))
+	require.ErrorContains(t, ensureWith(0o750, 0o640), "chmod 600")
+	_, err = Load(t.Context(), s)
+	require.NoError(t, err, "a store that is shared on purpose can still be exported")
 }
 
 func TestRacingAgentsShareCredentials(t *testing.T) {
