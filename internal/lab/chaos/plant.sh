@@ -20,7 +20,7 @@ plant() {
     exit 2
   fi
   go -C "$scratch/tree" build -trimpath -o ../kedge ./cmd/kedge
-  "$scratch/kedge" chaos run --dir "$scratch/runs" "$2" >"$scratch/out" 2>&1 || true
+  "$scratch/kedge" chaos run --dir "$scratch/runs" --checkpoints 2000 "$2" >"$scratch/out" 2>&1 || true
   if found=$(grep -m1 -oE 'promise [0-9]+: .{,150}' "$scratch/out"); then
     echo "caught $1 in $2: $found"
   else
@@ -40,5 +40,7 @@ plant unverified-read damage internal/bundle/index.go 's/if Sum(data) != x.Hash(
 plant no-floor damage-all internal/catalog/policy.go 's/ && k.Record.Id >= c.Next.Floor//'
 plant unbounded-stall freeze-agent client/c/settings.c 's/"KEDGE_MAX_STALL", 0.5/"KEDGE_MAX_STALL", 60/'
 plant foreign-file-swept tour internal/ledger/checkpoints.go 's/\^\[0-9a-f\]{16}\\.bundle/\\.bundle/'
+plant drains-outrun-deletion steady internal/coordinator/drain.go 's/ || c.unswept > 1//'
+plant hasty-refusal kill-rack internal/coordinator/restore.go 's/chosen, passed := c.cat.Choose(c.whole)/&; if c.anyAbsent() \&\& len(c.rounds) > 0 \&\& c.cat.Run.Number%2 == 0 { c.fail(choice, c.nothingToRestore(passed)); return }/'
 plant no-client-check strangers internal/mtls/mtls.go 's/ || !public.Equal(\(.*\)) {/ || !public.Equal(public) {/'
 exit $missed
