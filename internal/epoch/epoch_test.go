@@ -47,7 +47,7 @@ func TestALeaseLapsesOnlyWhileItStandsStill(t *testing.T) {
 
 func TestAStoreThatHasLostItsLogIsNotTakenForNew(t *testing.T) {
 	w := watcher(t, t.TempDir(), "a")
-	require.NoError(t, w.Store.Put(t.Context(), ledger.BundleKey(ledger.Dir(7, 8), 0, 9), strings.NewReader("data")))
+	require.NoError(t, w.Store.Put(t.Context(), ledger.Dir(7, 8)+"/manifest-7", strings.NewReader("data")))
 	_, err := w.Look(t.Context(), start)
 	require.Equal(t, fault.Unsafe, fault.CodeOf(err))
 	require.ErrorContains(t, err, "log/")

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -54,6 +55,24 @@ func ReadManifest(ctx context.Context, st store.Store, entry *pb.DurableEntry) (
 		return nil, err
 	}
 	return record, nil
+}
+
+// hasManifest reports whether any drain's directory holds a manifest.
+func hasManifest(ctx context.Context, st store.Store) (bool, error) {
+	dirs, err := st.List(ctx, checkpointsDir)
+	if err != nil {
+		return false, err
+	}
+	for _, dir := range dirs {
+		if !drainName.MatchString(dir) {
+			continue
+		}
+		names, err := st.List(ctx, checkpointsDir+"/"+strings.TrimSuffix(dir, "/"))
+		if found := slices.ContainsFunc(names, manifestName.MatchString); found || err != nil {
+			return found, err
+		}
+	}
+	return false, nil
 }
 
 // Sweep deletes old log entries, and the directories of drains up to number

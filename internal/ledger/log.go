@@ -55,8 +55,7 @@ func Top(ctx context.Context, st store.Store) (uint64, error) {
 // numbersIfDrained tells a new store from one that has lost its log. Taken for
 // new, that one would start the job over, and its checkpoints would be swept.
 func numbersIfDrained(ctx context.Context, st store.Store) ([]uint64, error) {
-	names, err := st.List(ctx, checkpointsDir)
-	if err != nil || !slices.ContainsFunc(names, drainName.MatchString) {
+	if drained, err := hasManifest(ctx, st); err != nil || !drained {
 		return nil, err
 	}
 	// The log is written first, so a store that was new a moment ago has one by now.
