@@ -6,10 +6,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/dustin/go-humanize"
-
 	"halyard.example/kedge/internal/operator"
 	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/units"
 )
 
 const progressEvery = 30 * time.Second
@@ -22,7 +21,7 @@ func (r *runner) drain(ctx context.Context) (*pb.CheckpointInfo, error) {
 		return nil, nil
 	}
 	if last := newest(status); last != nil && last.State != "durable" {
-		r.emit(Event{Kind: "drain", Text: fmt.Sprintf("draining checkpoint %d (step %d, %s)", last.Id, last.Step, humanize.IBytes(uint64(last.Bytes)))})
+		r.emit(Event{Kind: "drain", Text: fmt.Sprintf("draining checkpoint %d (step %d, %s)", last.Id, last.Step, units.Size(last.Bytes))})
 	}
 	// The poller may close its client at any time.
 	leader, err := operator.Dial(ctx, r.Store)
@@ -75,8 +74,7 @@ func (r *runner) watchDrain(ctx context.Context) error {
 		}
 		if d.GetId() != 0 && time.Since(reported) > progressEvery {
 			reported = time.Now()
-			r.emit(Event{Kind: "drain", Text: fmt.Sprintf("drained %s of %s, at %s/s",
-				humanize.IBytes(uint64(d.BytesDone)), humanize.IBytes(uint64(d.Bytes)), humanize.IBytes(uint64(d.BytesPerS)))})
+			r.emit(Event{Kind: "drain", Text: fmt.Sprintf("drained %s of %s, at %s", units.Size(d.BytesDone), units.Size(d.Bytes), units.Rate(d.BytesPerS))})
 		}
 	}
 }
