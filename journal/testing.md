@@ -1,0 +1,35 @@
+# What the tests found on an overloaded machine
+
+`.ci/run` was run with a load average several times the number of cores, and each failure was traced before anything
+was changed. Most of those that looked like timing were faults in Kedge.
+
+| Failure | Cause | Change |
+|---|---|---|
+| `kedge drain --timeout` said "no leader answers" | The call broke, and the time ran out while the client looked for the leader again | A command that was sent ends with a timeout, since it may still take effect |
+| `kedge recover` said that a newer epoch had the store | A waiting agent claimed the next entry as soon as the log was readable | That counts as success |
+| A script's ranks ended up a step apart | With no checkpoint, `kedge files restore` waits for nobody. The first ranks began their save, whose run fenced the last rank's restore; the job was relaunched over half-written directories | A fenced restore asks the leader whether its own launch fenced it, and whether the job has never saved |
+| `kedge run` never named a killed node | The node died while the job was down for another reason | Losses between launches are reported |
+| A rank missed that its agent had stopped | Probably a child between fork and exec, holding a copy of the socket | The agent calls `shutdown` before `close` |
+| With one domain, `kedge_wait` gave a skip or an error | A rank that called late was answered by the checkpoint call, and the wait repeated that | The answer says when one domain was the cause |
+| The demo had a data race | Headings were printed outside the lock | They take it |
+| A killed process was still asleep | Probably a reused pid: there were 32,768, and many short processes | The test holds the process's `/proc` directory open |
+
+For the late restore, keeping the run's ID for the next command was considered first. It fails with several ranks
+on a node: one that is between two commands looks like a rank that has left, and the attempt is skipped.
+
+## One run ID, two programs
+
+The leader repeats a run's choice of checkpoint, so that a slow rank gets the same answer as the others. A second
+program under the same `KEDGE_RUN` therefore heard "no checkpoint yet" after the first had saved, and was refused only
+at its first checkpoint. A true rank can never see a saved call that it has not made, as a commit needs every rank, so
+the agent now refuses the probe on that evidence.
+
+Adding a random suffix in `kedge_open_mpi` would let such a script work. It was left out: the script of a launch that
+has been replaced could then fence its successor.
+
+## Cost
+
+On two cores with an empty build cache, `.ci/run` took 12 min 40 s, of which 77 s was the build, 45 s the linters and
+about 70 s the build with the race detector. It used 20.5 minutes of processor time, so testing more packages at once
+could gain little. Every program with the race detector slept for a second at its exit, and `go test` repeated the
+linter's vet; both are now off.
