@@ -76,6 +76,12 @@ func TestMPIRun(t *testing.T) {
 		return
 	}
 	s := startSlurm(t)
+	// The ranks on its own node have no step, and must be in one run with the others all the same.
+	files := s.run("sbatch", "--parsable", "--output=files.log", "--nodes=3", "--wrap",
+		`mkdir d; date >d/f; kedge run --store files -- mpirun --allow-run-as-root --bind-to none kedge files save d`)
+	s.await("kedge files", func() bool { return s.state(files) == "COMPLETED" })
+	require.Contains(t, s.read("files.log"), "(step 1) is durable")
+
 	job := s.run("sbatch", "--parsable", "--output=job.out", "--nodes=5", "--ntasks-per-node=2", "--no-kill",
 		"--wrap", `kedge run --store checkpoints --spares 1 -- mpirun --allow-run-as-root --bind-to none "$RING"; echo "exit status $?"`)
 	want := s.awaitLaunch("the first launch").hosts
