@@ -48,7 +48,7 @@ func kedgeSystems(suffix string, diskless bool) []system {
 	all := []system{
 		{name: "auto", snapshot: "auto", main: !diskless},
 		{name: "cow", snapshot: "cow"},
-		{name: "deferred", snapshot: "copy", mode: "deferred"},
+		{name: "deferred", snapshot: "auto", mode: "deferred"},
 		{name: "copy", snapshot: "copy", main: diskless},
 		{name: "files", snapshot: "auto", mode: "files"},
 		{name: "veloc", backend: "veloc", library: "veloc-client"},
