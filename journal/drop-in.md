@@ -7,7 +7,7 @@ do. Each choice below came from reading one of those libraries' example programs
 VeloC's own `heatdis_mem` checkpoints at its last step, frees its arrays, and then finalizes. That is legal, since VeloC has
 copied them. Under copy-on-write the `munmap` voids the snapshot, and the kernel reports it only after the pages are gone.
 The job would lose its last interval on every clean exit. Wrapping `free` and `munmap` was the alternative; it misses
-Fortran's `deallocate` through other allocators, and static links. So the call copies, unless `KEDGE_SNAPSHOT` is set.
+Fortran's `deallocate` through other allocators, and static links. So the call copies, unless `KEDGE_SNAPSHOT=cow`.
 
 ## A vote comes after the snapshot
 `VELOC_Checkpoint_mem` fixes the bytes, and `VELOC_Checkpoint_end(success)` decides later whether they count. Kedge commits
