@@ -12,6 +12,7 @@ was changed. Most of those that looked like timing were faults in Kedge.
 | A rank missed that its agent had stopped | Probably a child between fork and exec, holding a copy of the socket | The agent calls `shutdown` before `close` |
 | With one domain, `kedge_wait` gave a skip or an error | A rank that called late was answered by the checkpoint call, and the wait repeated that | The answer says when one domain was the cause |
 | The demo had a data race | Headings were printed outside the lock | They take it |
+| The baseline lost -33% of its runtime | The test asserted the sign of a difference between two timings | It checks the figure against the two times |
 | A killed process was still asleep | Probably a reused pid: there were 32,768, and many short processes | The test holds the process's `/proc` directory open |
 
 For the late restore, keeping the run's ID for the next command was considered first. It fails with several ranks

@@ -27,7 +27,7 @@ func TestEachBenchmarkReportsItsFigures(t *testing.T) {
 		"save":       {bench.Save, []string{"floor: memcpy", "floor: socket", "floor: disk write", "baseline: file per rank, store", "restore, same nodes"}},
 		"restore":    {bench.Restore, []string{"restore, own memory", "restore, node lost", "restore, own disk", "restore, cold"}},
 		"drain":      {bench.Drain, []string{"saved to durable", "restore, bytes read / state"}},
-		"job":        {bench.Job, []string{"the same steps alone", "baseline: runtime lost"}},
+		"job":        {bench.Job, []string{"the same steps alone", "real time", "baseline: real time"}},
 		"stragglers": {bench.Stragglers, []string{"to saved, slow partner", "to durable, slow drainer"}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -45,6 +45,12 @@ func TestEachBenchmarkReportsItsFigures(t *testing.T) {
 			for _, figure := range c.figures {
 				require.Positive(t, decoded.Figure(figure).Median, figure)
 				require.Contains(t, text.String(), figure)
+				// It is negative if the machine was busier during the steps alone, so only the arithmetic can be checked.
+				if prefix, ok := strings.CutSuffix(figure, "real time"); ok {
+					want := 100 * (1 - decoded.Figure("the same steps alone").Median/decoded.Figure(figure).Median)
+					require.InDelta(t, want, decoded.Figure(prefix+"runtime lost").Median, 1e-6)
+					require.Contains(t, text.String(), prefix+"runtime lost")
+				}
 			}
 		})
 	}

@@ -122,7 +122,9 @@ func (j *wholeJob) finish(prefix string, began time.Time, log *ocean.Log) error 
 	if end.Digest != j.digest {
 		return fmt.Errorf("%sthe job ended with digest %q, and the same steps alone with %q", prefix, end.Digest, j.digest)
 	}
-	j.report.add(prefix+"runtime lost", Percent, 100*(1-j.ideal/end.Time.Sub(began).Seconds()))
+	took := end.Time.Sub(began).Seconds()
+	j.report.add(prefix+"real time", Seconds, took)
+	j.report.add(prefix+"runtime lost", Percent, 100*(1-j.ideal/took))
 	j.report.add(prefix+"failures", Count, float64(len(log.Events(ocean.Stepped))-1))
 	for _, call := range log.Events(ocean.Checkpoint) {
 		j.report.add(prefix+"pause", Seconds, call.Seconds)
