@@ -35,7 +35,7 @@ frozen node that thaws looks the same and would slow the next detection.
 At 64 nodes, hedged copies filled a disk for good ([control-protocol.md](control-protocol.md)). At 248, the slot tuner was misled by
 the saves ([drain-slots.md](drain-slots.md)). The new one got a whole drain to 71% of the store's rate, from 66%, and overshot to 68
 slots on stripes that slow down past 32. Streams there last a minute, so a wrong rung is slow to leave.
-A restore of all 50 GB read 95% of it in about 270 s, and took 100 s over the rest, at less than one stripe's rate. Our guess is that streams
+A restore of all 50 GB read 94% of it in about 260 s, and took 115 s over the rest, at less than one stripe's rate. Our guess is that streams
 pile up on a stripe once it passes its knee. Counting slots for each stripe is the next thing to try.
 
 The history checker failed the 248-node run on pauses (p99 4.2 s, which includes rewriting 200 MB with 16 processes on two cores). With one
