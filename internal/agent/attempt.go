@@ -198,13 +198,14 @@ func (at *attempt) openDraft() (*draft, error) {
 	return d, nil
 }
 
-// review seals the open draft once it has every rank that can still come.
+// review seals the open draft once it has every rank that can still come. It skips the
+// attempt for a rank that has gone past it, which a restarted agent may meet only after the seal.
 func (at *attempt) review() {
 	if at.skip != nil || at.outcome != nil || len(at.drafts) == 0 {
 		return
 	}
 	d := at.drafts[len(at.drafts)-1]
-	if d.bundle != nil || len(d.captures) == 0 {
+	if len(d.captures) == 0 {
 		return
 	}
 	for _, c := range d.captures {
@@ -224,6 +225,9 @@ func (at *attempt) review() {
 			at.fail("stalled", "rank %d made this call while it was cut off from the agent on node %s", k.id, at.run.a.config.Name)
 			return
 		}
+	}
+	if d.bundle != nil {
+		return
 	}
 	d.seal()
 	if absent != nil {

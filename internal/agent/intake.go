@@ -43,6 +43,9 @@ type intake struct {
 	file    *tier.File // nil on a diskless node
 	writes  lane
 	written atomic.Int64
+	// Once a shard is streamed, no write of this file gives way: it would be waiting for itself.
+	yielding context.Context
+	hurry    context.CancelFunc
 
 	sealed  chan struct{} // closed when index and root are set
 	index   *bundle.Index
@@ -76,6 +79,7 @@ func (a *Agent) newIntake(id uint64, p purpose) *intake {
 		sealed: make(chan struct{}), settled: make(chan struct{}),
 	}
 	in.ctx, in.abort = context.WithCancel(a.ctx)
+	in.yielding, in.hurry = context.WithCancel(in.ctx)
 	if a.disk != nil {
 		in.file = a.disk.Create(id)
 	}
@@ -143,6 +147,9 @@ func (in *intake) admit(rank uint32, bytes int64) (*part, error) {
 			return nil, explainFull(err, "disk", bytes, in.a.disk.Usage)
 		}
 	}
+	if p.buffer == nil {
+		in.hurry()
+	}
 	in.parts[rank] = p
 	return p, nil
 }
@@ -171,7 +178,7 @@ func (in *intake) accept(c transfer.Chunk, data []byte, done func()) {
 		defer in.busy.Done()
 		defer end()
 		defer done()
-		in.a.diskTurns.wait(in.ctx, u)
+		in.a.diskTurns.wait(in.yielding, u)
 		if in.writable() == nil {
 			_ = in.noteDisk(in.file.Write(c.Ref, data))
 			in.a.diskWritten.Add(int64(len(data)))

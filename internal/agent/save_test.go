@@ -170,6 +170,31 @@ func TestALateRankMakesASecondBundle(t *testing.T) {
 	assert.Equal(t, "1", ranks.String(attempts[1].Bundle.Ranks))
 }
 
+// An agent that restarts between two ranks' calls knows of the first only when it connects again.
+func TestARankThatTurnsUpPastASealedAttemptSkipsIt(t *testing.T) {
+	t.Parallel()
+	a := newSite(t).start("a")
+	checkpoint(t, a.open(t, "run", 0, 2), 1, state(1, 100))
+	a.sealed(t, 1)
+	_, err := a.Open(snapshot.Hello{Job: "job", Run: "run", Rank: 1, Size: 2, Calls: 1}, func(snapshot.Status) {})
+	require.NoError(t, err)
+	assert.Equal(t, "stalled", a.skip(t).Cause)
+}
+
+func TestAReplicaThatIsPartlyInMemoryIsSynced(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	a, b := s.start("a"), s.start("b", func(c *Config) { c.Memory = 2 * shardBytes })
+	a.Obey(&pb.Orders{Partners: peers(b)})
+	small, large := a.open(t, "run", 0, 2), a.open(t, "run", 1, 2)
+	end := b.diskTurns.begin(ownCopy) // the small shard's write is still waiting when the replica is sealed
+	checkpoint(t, small, 1, state(1, 100))
+	checkpoint(t, large, 1, state(2, shardBytes))
+	id := a.sealed(t, 1).Id
+	time.AfterFunc(300*time.Millisecond, end)
+	b.until(t, "a synced copy", holds(id, true))
+}
+
 // With a cap of 1.25 times the state, the one buffer is reused, but never
 // while an attempt is open or a writer may still touch it.
 func TestATightCapReusesOneBuffer(t *testing.T) {
