@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os/exec"
 	"slices"
+	"strings"
 	"time"
 
 	"halyard.example/kedge/internal/lab/history"
@@ -36,7 +37,7 @@ func (b *bench) stopRanks() {
 }
 
 // await returns the events of a kind that have come since a time, once there are count of them.
-// It calls each, if set, with every status that it sees.
+// "a|b" is either kind. It calls each, if set, with every status that it sees.
 func (b *bench) await(kind string, count int, since time.Time, each func(*pb.Status)) ([]*pb.Event, error) {
 	ctx, cancel := context.WithTimeout(b.ctx, time.Duration(count+2)*3*b.drainTime())
 	defer cancel()
@@ -56,7 +57,9 @@ func (b *bench) await(kind string, count int, since time.Time, each func(*pb.Sta
 }
 
 func eventsSince(status *pb.Status, kind string, since time.Time) []*pb.Event {
-	return slices.DeleteFunc(slices.Clone(status.Events), func(e *pb.Event) bool { return e.Kind != kind || e.UnixMs < since.UnixMilli() })
+	return slices.DeleteFunc(slices.Clone(status.Events), func(e *pb.Event) bool {
+		return !slices.Contains(strings.Split(kind, "|"), e.Kind) || e.UnixMs < since.UnixMilli()
+	})
 }
 
 // harm records a fault on some nodes for as long as work lasts.

@@ -84,13 +84,14 @@ func (b *bench) coldRestores() error {
 	if _, err := b.cluster.Do(b.ctx, &pb.Command{Verb: pb.Command_DRAIN, Wait: true}); err != nil {
 		return err
 	}
-	if err := b.coldRestore("cold restore"); err != nil {
+	if err := b.coldRestore("cold restore", "restore"); err != nil {
 		return err
 	}
-	return b.coldRestore("  with no admission", "--store-slots", fmt.Sprint(b.Nodes))
+	// Without slots the store can be too congested to serve a restore at all, which is a result.
+	return b.coldRestore("  with no admission", "restore|restore-failed", "--store-slots", fmt.Sprint(b.Nodes))
 }
 
-func (b *bench) coldRestore(name string, agentArgs ...string) error {
+func (b *bench) coldRestore(name, outcomes string, agentArgs ...string) error {
 	b.stopRanks()
 	b.setup.AgentArgs = agentArgs
 	err := b.harm(history.Wipe, b.nodesOf(), func() (err error) {
@@ -103,9 +104,13 @@ func (b *bench) coldRestore(name string, agentArgs ...string) error {
 	if err = errors.Join(err, b.launch("--steps", "0")); err != nil {
 		return err
 	}
-	restores, err := b.await("restore", 1, began, nil)
+	restores, err := b.await(outcomes, 1, began, nil)
 	if err != nil {
 		return err
+	}
+	if first := restores[0]; first.Kind == "restore-failed" {
+		b.say(name, "failed after %.1f s: %s", time.UnixMilli(first.UnixMs).Sub(began).Seconds(), first.Detail)
+		return nil
 	}
 	counters, err := b.cluster.StoreCounters(b.ctx)
 	if err != nil {
