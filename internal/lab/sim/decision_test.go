@@ -25,6 +25,9 @@ func (w *world) checkDecision(l *leader, entry *pb.Entry) {
 	if k := cat.Find(entry.GetLose()); k != nil && !k.PassedOver && !w.fact(k.Record.Id).excused && w.intactInStore(k) {
 		w.violate("checkpoint %d was given up, though the store has all of it", k.Record.Id)
 	}
+	if k := cat.Find(entry.GetLose()); k != nil && slices.ContainsFunc(k.Record.Bundles, func(b *pb.Bundle) bool { return w.rottedOn(cat.Members, b.Id) }) {
+		w.fact(k.Record.Id).excused = true
+	}
 	for _, g := range w.groups {
 		if entry.GetActivate() && g.cat.Epoch() < cat.Epoch() && g.superseded.IsZero() {
 			g.superseded, g.lastVersion = w.now, g.cat.Version
@@ -68,6 +71,21 @@ func (w *world) checkSurplus(l *leader, n *node, bundle uint64) {
 			w.violate("%s was told to drop a bundle of checkpoint %d, though its leader knew of too few other copies", n.name, f.id)
 		}
 	}
+}
+
+// rottedOn reports whether the members have the bundle in two domains, and only rotten.
+// A node that was forgotten after its repair may still have it whole, but is owed no wait.
+func (w *world) rottedOn(members []*pb.Member, bundle uint64) bool {
+	domains := map[string]bool{}
+	for _, n := range w.nodes {
+		if c, has := n.copies[bundle]; has && slices.ContainsFunc(members, func(m *pb.Member) bool { return m.Name == n.name }) {
+			if !c.corrupt {
+				return false
+			}
+			domains[n.domain] = true
+		}
+	}
+	return len(domains) >= 2
 }
 
 // counts reports whether a leader may rely on k in place of an older checkpoint.
