@@ -72,6 +72,28 @@ next, agents crashed before any ID was reported, which fails the run but proves 
   Its rate had risen from 4 to 70 checkpoints a second as other work on the machine ended, and both figures follow the
   rate. At a fixed 40 a second, with the same limits, both stay flat over all 22,000.
 
+## A second look
+
+**The allowance for `KEDGE_EUNREACHABLE` was too wide.** Nearly every restore in a scenario is within 5 s of some fault, so
+the code was never a violation, and a unit test had been given a 6 s wait to keep passing. Now the fault must be on the run's
+own nodes, or the error must ask for a new probe or launch. A planted restore that gives up while one rack is away is caught.
+
+The other changes held. The shrunken `tour`, `unsent` and `strangers` still catch their planted bugs, and `unsent-racks` has the
+old size. At its capped rate, `steady` catches drains that outrun deletion. Uncapped, 12,002 checkpoints passed too, though
+an agent's highest count of descriptors by quarter was 113, 133, 175 and 166, on a machine whose load varied.
+
+Seed 9013 then stopped three of 65 scenarios from saving, and two more faults were found by hand:
+
+| Where | What was seen | Cause |
+|---|---|---|
+| `full-disks`, `tight-memory` | No save for a minute | A replica that was partly in memory and partly streamed made its own writes wait for its own turn at the disk. |
+| `diskless` | The same, after an agent's restart | The agent came back between two ranks' calls and sealed the attempt with one. It never looked at a sealed attempt again. |
+| The README's loop, with an array of another size | Two checkpoints later the job's real ones were gone | A run whose restore had failed could checkpoint. |
+| A store without its `log/` | "No checkpoint yet", and the old checkpoints were swept | An empty log was taken for a new store. |
+
+`damage-log` was wrong once: the allocation ended between a log entry and its twin, so it damaged the only copy. Agents
+rightly asked for `kedge recover`. It now leaves such an entry alone.
+
 ## Open
 
 With a rack's chunk port blocked, saving resumed in 0.5 s at the median but once took 10.6 s. The cause was not traced.

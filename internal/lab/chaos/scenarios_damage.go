@@ -57,8 +57,11 @@ func (r *runner) damageLog() {
 			r.reallocate(func() {
 				r.emptyDisks()
 				r.note(history.Corrupt, d.name+" small files", theStore)
-				r.must(d.spoil(r, slices.DeleteFunc(slices.Sorted(maps.Keys(files(r.storeDir()))), func(path string) bool {
-					return isBundle(path) || filepath.Base(path) == creds.Key || strings.HasSuffix(path, ".copy") != twins
+				all := files(r.storeDir())
+				r.must(d.spoil(r, slices.DeleteFunc(slices.Sorted(maps.Keys(all)), func(path string) bool {
+					// The end of the allocation can come between a log entry and its twin.
+					alone := filepath.Base(filepath.Dir(path)) == "log" && all[strings.TrimSuffix(path, ".copy")+".copy"] == nil
+					return alone || isBundle(path) || filepath.Base(path) == creds.Key || strings.HasSuffix(path, ".copy") != twins
 				})))
 			})
 			r.whole(id, func() { r.steps(0) })
