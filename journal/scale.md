@@ -15,7 +15,7 @@ The rest was gRPC, TLS and waking goroutines.
 The second row's failover is no better, and perhaps worse. By our reading, each agent dialled the voters at once, so the election's own
 connections queued behind 10,000 handshakes, and two seconds later each read a 300 kB roster from the store.
 These rows time a save from the first of the last reports. The benchmark now times it from the last, as its name says, and
-the leader no longer sends a round of orders between a commit and its save.
+the leader no longer sends a round of orders between a commit and its save. With both, it is 0.79-1.11 s.
 
 Relays for each rack were not built. They would cut the leader's messages 32-fold, but add a second kind of failure to every path,
 and one leader is inside or close to each target.
