@@ -20,16 +20,21 @@ var (
 	drainName    = regexp.MustCompile(`^\d+-(\d+)/$`)
 	manifestName = regexp.MustCompile(`^manifest-\d+(\.copy)?$`)
 	fanName      = regexp.MustCompile(`^[0-9a-f]{2}/$`)
-	bundleName   = regexp.MustCompile(`^[0-9a-f]{16}\.bundle$`)
+	bundleName   = regexp.MustCompile(`^[0-9a-f]{16}(-\d+)?\.bundle$`)
 )
 
 // Dir names the directory of one drain. A drain number is never used again, so
 // a directory that has fallen out of use stays out of use.
 func Dir(id, drain uint64) string { return fmt.Sprintf("%s/%d-%d", checkpointsDir, id, drain) }
 
-// BundleKey names the file of the bundle at a position in its record. Bundles go round 64 directories.
+// BundleKey names the file of the bundle at a position in its record. Bundles go round 64
+// directories. After the first round the name has the position too, by which a striped store deals them out.
 func BundleKey(dir string, position int, bundle uint64) string {
-	return fmt.Sprintf("%s/%02x/%016x.bundle", dir, position%64, bundle)
+	name := fmt.Sprintf("%016x", bundle)
+	if position >= 64 {
+		name += fmt.Sprint("-", position)
+	}
+	return fmt.Sprintf("%s/%02x/%s.bundle", dir, position%64, name)
 }
 
 func manifestKey(dir string, id uint64) string { return fmt.Sprintf("%s/manifest-%d", dir, id) }
