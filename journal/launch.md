@@ -57,7 +57,32 @@ losing its link first, so no connection is closed.
   `--no-kill` it does not: 25 s after the node was set DOWN the job was still RUNNING on the other nodes, with
   no script. That would idle the allocation until its limit. Dropping `--no-kill` would give up spares,
   and a supervisor that moves between nodes would need an election and the job's output. Two guard steps on
-  other nodes read a heartbeat on their input, and run `scontrol requeue` when it stops. This fault therefore
-  costs a requeue and the work since the last durable checkpoint.
+  other nodes watch the first, and run `scontrol requeue`. This fault therefore costs a requeue and the work
+  since the last durable checkpoint.
+
+### The guards requeued a healthy job
+
+The first guard was a bash loop: `read -t 1` on a beat sent each second through srun's input, and a requeue after
+`--node-wait` timeouts in a row. It passed many times, and then requeued a healthy job 10 s after its start.
+
+The first guess was that srun never passed on its input. Slurm's source (`step_io.c`) loses none, and the fault needs no
+Slurm. Bash 5.2 checks its timer again after it has read a line, so a line that arrives just past the deadline, before
+the kernel wakes `select`, is consumed and reported as a timeout. A beat 1 s after the last lands right there, and
+each read starts at the last beat, so the two stay in step. With 100 such loops on plain pipes, for 30 beats each:
+
+| Beat | Beats seen, of 3,000 | Loops with 10 timeouts in a row |
+|---|---|---|
+| 1 s | 1,271 | 8 |
+| 0.7 s | 3,000 | 0 |
+
+Another period would have hidden this fault and left the design's: silence has many causes. A stalled srun is one. So is a
+guard whose own node is cut off and replaced by a spare: if it can reach Slurm, it requeues a job that has recovered.
+A TCP probe of `kedge run` shares the second cause. Kedge's leader cannot tell a dead node from one whose agent is down.
+So the guard, now in Go, takes silence only as a reason to ask the controller. It requeues if the job has lost the first
+node, still has the guard's, and has not restarted since. Unlike a node's state, that answer outlasts a reboot. The price is
+waiting for `SlurmdTimeout`, by default half of the default `--node-wait`. The test now stops both beats during its healthy spell.
+
+The agents' tether is a `read` with no timeout, which only the end of input ends. `slurmstepd` does not make one up
+when its connection to srun breaks, and an agent that does end is started again.
 
 Not tried: Slurm with cgroups, other versions, real ssh, MPICH, and more than six nodes.

@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"bufio"
 	"context"
 	"fmt"
 	"io"
@@ -8,23 +9,30 @@ import (
 	"os/exec"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
+
+	"halyard.example/kedge/internal/topology"
 )
 
-// guardScript requeues job $2 once its input has had no line for $1 seconds. It
-// counts seconds in which it ran, so a job that was suspended is not requeued.
-const guardScript = `for ((quiet = 0; quiet < $1; quiet++)); do
-  if read -r -t 1 line; then [ "$line" = end ] && exit; quiet=-1; elif (($? < 128)); then sleep 1; fi
-done
-exec scontrol requeue "$2"`
+const (
+	beatEvery = time.Second
+	// guardSilence is how long a guard hears no beat before it asks Slurm, and then between questions.
+	guardSilence = 10 * time.Second
+	lastBeat     = "end"
+)
 
 // guard has two other nodes requeue the job if this one dies. With --no-kill,
 // Slurm 22.05 keeps a job whose script has gone with its node, idle, in its allocation.
 // Each is a step of its own, so that a dead one cannot hold up the other's input.
 func (s *site) guard(hosts []string) (release func(), err error) {
-	others := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return host == os.Getenv("SLURMD_NODENAME") })
+	first := os.Getenv("SLURMD_NODENAME")
+	if !slices.Contains(hosts, first) {
+		return func() {}, nil // not a batch job, so Slurm could not start it again
+	}
+	others := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return host == first })
 	if len(others) > 2 {
 		others = []string{others[len(others)/2-1], others[len(others)-1]}
 	}
@@ -35,14 +43,13 @@ func (s *site) guard(hosts []string) (release func(), err error) {
 		guards.Wait()
 	}
 	for _, host := range others {
-		cmd := exec.CommandContext(ctx, "srun", slices.Concat(stepOptions("kedge-guard", []string{host}),
-			[]string{"bash", "-c", guardScript, "bash", strconv.Itoa(max(minGuardSeconds, int(s.NodeWait.Seconds()))), slurmJob()})...)
+		cmd := exec.CommandContext(ctx, "srun", append(stepOptions("kedge-guard", []string{host}), s.Kedge, "guard", first)...)
 		beats, err := cmd.StdinPipe()
 		if err != nil {
 			return release, err
 		}
 		cmd.Cancel = func() error {
-			_, err := io.WriteString(beats, "end\n")
+			_, err := io.WriteString(beats, lastBeat+"\n")
 			return err
 		}
 		cmd.WaitDelay, cmd.SysProcAttr = termGrace, &syscall.SysProcAttr{Setpgid: true}
@@ -55,17 +62,66 @@ func (s *site) guard(hosts []string) (release func(), err error) {
 	return release, nil
 }
 
-const minGuardSeconds = 10
-
 func beat(ctx context.Context, w io.Writer) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(time.Second):
+		case <-time.After(beatEvery):
 			if _, err := io.WriteString(w, "\n"); err != nil {
 				return
 			}
 		}
 	}
+}
+
+// Guard requeues this Slurm job once the node first has gone. That takes two
+// witnesses: its beats have stopped, and Slurm has taken it out of the job.
+// Silence alone may be a stalled srun, or the guard's own node cut off.
+func Guard(ctx context.Context, first string, beats io.Reader) error {
+	return guardFor(ctx, first, beats, guardSilence)
+}
+
+func guardFor(ctx context.Context, first string, beats io.Reader, silence time.Duration) error {
+	ctx, released := context.WithCancel(ctx)
+	defer released()
+	heard := make(chan struct{}, 1)
+	go func() {
+		for lines := bufio.NewScanner(beats); lines.Scan(); {
+			if lines.Text() == lastBeat {
+				released()
+			}
+			select {
+			case heard <- struct{}{}:
+			default:
+			}
+		}
+	}()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-heard:
+		case <-time.After(silence):
+			// A controller that does not answer, or refuses, is asked again.
+			hosts, err := slurmHosts(ctx)
+			switch {
+			case err != nil:
+			case !slices.Contains(hosts, os.Getenv("SLURMD_NODENAME")):
+				return nil // Slurm gave this node up, and the job may be healthy without it
+			case !slices.Contains(hosts, first) && requeue(ctx) == nil:
+				return nil
+			}
+		}
+	}
+}
+
+// slurmHosts returns the nodes that this allocation still has: none once the job has been requeued.
+func slurmHosts(ctx context.Context) ([]string, error) {
+	out, err := slurmCommand(ctx, "squeue", "--noheader", "--Format=RestartCnt: ,NodeList:", "--jobs="+slurmJob())
+	restarts, hosts, _ := strings.Cut(strings.TrimSpace(out), " ")
+	if err != nil || restarts != strconv.Itoa(envInt("SLURM_RESTART_COUNT")) {
+		return nil, err
+	}
+	return topology.Expand(hosts)
 }

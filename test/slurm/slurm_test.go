@@ -3,9 +3,11 @@ package slurm_test
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -59,8 +61,10 @@ func TestLossOfTheFirstNode(t *testing.T) {
 	job := s.run("sbatch", "--parsable", "--output=job.out", "--open-mode=append", "--nodes=4", "--ntasks-per-node=2", "--no-kill",
 		"--wrap", `kedge run --store checkpoints --requeue --node-wait 10s -- srun "$RING"`)
 	first := s.awaitLaunch("the first launch").hosts[0]
-	// A step takes 20 ms or more, so this outlasts --node-wait.
-	s.await("a healthy spell", func() bool { return s.number(`saved step (\d+)`) > 600 })
+	// The guards hear nothing from here on. A step takes 20 ms or more, so the spell outlasts their patience.
+	s.stallGuards()
+	spell := s.number(`saved step (\d+)`) + 600
+	s.await("a healthy spell", func() bool { return s.number(`saved step (\d+)`) > spell })
 	require.Equal(t, 1, strings.Count(s.read("job.out"), "starting agents"), "a healthy job was requeued")
 	saved := s.number(`saved step (\d+)`)
 	s.run("kedge", "drain", "--wait", "--store", "checkpoints")
@@ -96,6 +100,28 @@ func TestMPIRun(t *testing.T) {
 	last := s.number(`stopped at step (\d+)`)
 	require.Contains(t, s.read("job.out"), fmt.Sprintf("stopped at step %d with %d\n", last, ring(last)))
 	require.Contains(t, s.read("job.out"), fmt.Sprintf("(step %d) is durable\nexit status 75\n", last))
+}
+
+// stallGuards stops the sruns that carry the guards' beats.
+func (s *slurm) stallGuards() {
+	s.await("the guards", func() bool { return len(s.processes(`^[^\x00]*kedge\x00guard\x00`)) == 2 })
+	sruns := s.processes(`^srun\x00--job-name=kedge-guard\x00`)
+	require.NotEmpty(s, sruns)
+	for _, pid := range sruns {
+		require.NoError(s, syscall.Kill(pid, syscall.SIGSTOP))
+	}
+}
+
+// processes returns those whose command line matches. Only this test's are in its /proc.
+func (s *slurm) processes(pattern string) (pids []int) {
+	commands, _ := filepath.Glob("/proc/[0-9]*/cmdline")
+	matcher := regexp.MustCompile(pattern)
+	for _, path := range commands {
+		if argv, _ := os.ReadFile(path); matcher.Match(argv) {
+			pids = append(pids, s.atoi(filepath.Base(filepath.Dir(path))))
+		}
+	}
+	return pids
 }
 
 // finish lets the job end, and checks its result.
