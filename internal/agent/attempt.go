@@ -87,6 +87,18 @@ func (r *run) attempt(seq uint64) *attempt {
 	return at
 }
 
+// saving reports whether any attempt here may yet be saved.
+func (a *Agent) saving() bool {
+	for _, r := range a.runs {
+		for _, at := range r.attempts {
+			if at.skip == nil {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // join checks a rank's step against the others'.
 func (at *attempt) join(rank uint32, step int64) {
 	if at.stepFrom == nil {

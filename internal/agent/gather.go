@@ -64,7 +64,15 @@ func (r *reader) read(ctx context.Context, o *order) error {
 }
 
 func (r *reader) memory() *origin { return r.local(&r.tiers.memory, r.a.readMemory) }
-func (r *reader) disk() *origin   { return r.local(&r.tiers.disk, r.a.readDisk) }
+
+func (r *reader) disk() *origin {
+	return r.local(&r.tiers.disk, func(x *bundle.Index, ref bundle.Ref, dst []byte) error {
+		if !r.background {
+			defer r.a.diskTurns.begin(restoring)()
+		}
+		return r.a.readDisk(x, ref, dst)
+	})
+}
 
 func (r *reader) local(tier *atomic.Int64, read func(*bundle.Index, bundle.Ref, []byte) error) *origin {
 	return &origin{node: r.a.config.Name, tier: tier, read: func(_ context.Context, ref bundle.Ref, dst []byte) error {
@@ -173,6 +181,9 @@ func (r *reader) work(ctx context.Context, t *try, o *order, q *queue, from *ori
 		ref, ok := q.next()
 		if !ok {
 			break
+		}
+		if r.background {
+			r.a.diskTurns.giveWay(ctx)
 		}
 		dst := r.destination(o, ref, scratch)
 		err := from.read(ctx, ref, dst)

@@ -33,13 +33,31 @@ func (a *Agent) inMemory(x *bundle.Index) bool {
 	})
 }
 
+// flushing reports whether a whole copy is in memory only until the disk has it.
+func (a *Agent) flushing() bool {
+	for _, h := range a.holdings {
+		if h.intake != nil && h.intake.file != nil && h.intake.noteDisk(nil) == nil {
+			return true
+		}
+	}
+	return false
+}
+
 // holdFile lists a synced copy in place of any other of that bundle.
 func (a *Agent) holdFile(file *tier.Stored, root []byte) {
 	if old := a.holdings[file.Index.ID]; old != nil {
+		old.distrust()
 		a.discard(old)
 	}
 	a.holdings[file.Index.ID] = &holding{index: file.Index, root: root, file: file}
 	a.notify()
+}
+
+// distrust has the file deleted when it is dropped, not written over.
+func (h *holding) distrust() {
+	if h != nil && h.file != nil {
+		h.file.Damaged.Store(true)
+	}
 }
 
 func (a *Agent) drop(id uint64) {
@@ -96,6 +114,9 @@ func (a *Agent) favour() {
 func (a *Agent) reportDamage(id uint64, node string, cause error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if node == a.config.Name {
+		a.holdings[id].distrust()
+	}
 	if slices.ContainsFunc(a.damage, func(d *pb.Damage) bool { return d.Bundle == id && d.Node == node }) {
 		return
 	}

@@ -19,7 +19,7 @@ import (
 const (
 	// diskWrites is the number of chunks of one file that are written at once.
 	diskWrites = 4
-	// recordShare divides the time that a bundle took, to give how long the disk rests after it.
+	// recordShare divides the time that a bundle took, to give the longest that the disk rests after it.
 	recordShare = 3
 )
 
@@ -127,11 +127,9 @@ func (in *intake) admit(rank uint32, bytes int64) (*part, error) {
 	p := &part{bytes: bytes, begun: map[uint32]bool{}, hashes: map[uint32]bundle.Hash{}}
 	pool := in.a.pool
 	var err error
-	if in.file != nil {
-		// A look ahead, so that no shard is evicted from memory in vain.
-		if used, limit := in.a.disk.Usage(); tier.Footprint(bytes) > limit-used {
-			return nil, &noRoom{"disk", bytes, used, limit}
-		}
+	// A look ahead, so that no shard is evicted from memory in vain.
+	if in.file != nil && !in.file.Fits(bytes) {
+		return nil, explainFull(tier.ErrFull, "disk", bytes, in.a.disk.Usage)
 	}
 	switch {
 	case in.purpose == own || in.file == nil:
@@ -295,8 +293,7 @@ func (in *intake) run() {
 	in.busy.Wait()
 	in.syncErr = in.commit()
 	if u < spareCopy && in.syncErr == nil {
-		// The commit record has to be synced too, and the writes that waited would be in its way.
-		time.AfterFunc(time.Since(began)/recordShare, end)
+		go in.a.rest(time.Since(began)/recordShare, end)
 	} else {
 		end()
 	}
@@ -308,6 +305,15 @@ func (in *intake) run() {
 	for _, p := range in.parts {
 		p.release()
 	}
+}
+
+// rest calls end when no attempt here is open, or after limit. The commit record has to be
+// synced too, and the writes that waited would be in its way. But the attempt may need one of them.
+func (a *Agent) rest(limit time.Duration, end func()) {
+	defer end()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	_ = a.awaitFor(a.ctx, limit, func() bool { return !a.saving() })
 }
 
 func (in *intake) commit() error {

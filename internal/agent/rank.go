@@ -183,7 +183,9 @@ func (k *rank) begin(ctx context.Context, request snapshot.Request) (*capture, e
 	if c != nil {
 		return c, nil
 	}
-	if room, ok := errors.AsType[*noRoom](full); ok {
+	if room, ok := errors.AsType[*noRoom](full); ok && room.tier == "memory" && a.flushing() {
+		at.fail("memory", "node %s has %v while its disk is still writing the last checkpoint; checkpoint less often, or raise the agent's --memory", a.config.Name, room)
+	} else if ok {
 		at.fail(room.tier, "node %s has %v while earlier checkpoints are still being saved or kept; checkpoint less often, or raise the agent's --%s", a.config.Name, room, room.tier)
 	} else if errors.Is(full, errBacklog) {
 		at.fail("stalled", "node %s has %d checkpoints that are not saved yet; checkpoint less often, or see what `kedge status` is waiting for", a.config.Name, maxOpenAttempts)

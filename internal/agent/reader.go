@@ -43,8 +43,10 @@ type reader struct {
 	known   *knownBundle
 	index   *bundle.Index
 	tiers   *tally
-	workers int  // for each tier and holder
-	mending bool // the leader knows that the copy here is damaged
+	workers int // for each tier and holder
+	// background is set if no rank waits for the chunks.
+	background bool
+	mending    bool // the leader knows that the copy here is damaged
 
 	moved      atomic.Bool // since the last try began
 	wantsStore bool

@@ -97,7 +97,7 @@ func reusedRun(id string) error {
 	return fault.New(fault.Invalid, "run ID %q was used by an earlier launch: give each launch its own, or leave KEDGE_RUN unset", id)
 }
 
-// claim tells the pool the sizes of the connected ranks.
+// claim tells the tiers the sizes of the connected ranks.
 func (a *Agent) claim() {
 	sizes := map[uint32]int64{}
 	for _, r := range a.runs {
@@ -108,6 +108,9 @@ func (a *Agent) claim() {
 		}
 	}
 	a.pool.Claim(sizes)
+	if a.disk != nil {
+		a.disk.Expect(len(sizes) > 0)
+	}
 }
 
 // called notes a call from a rank. A probe or a checkpoint makes the run active.

@@ -89,13 +89,14 @@ func (l *lane) next() func() {
 	return job
 }
 
-// urgency orders the writes to a disk. One synced copy saves a checkpoint, so
+// urgency orders the work of a disk. One synced copy saves a checkpoint, so
 // half of the writes can wait until it is saved.
 type urgency int
 
 const (
+	restoring urgency = iota // a read that ranks are waiting for
 	// streamed chunks are not a copy at all until they are synced, and then the owner's need not be.
-	streamed urgency = iota
+	streamed
 	ownCopy
 	spareCopy // a replica that is whole in memory
 	unranked  // neither waits nor is waited for
@@ -105,8 +106,16 @@ const (
 type turns struct {
 	mu      sync.Mutex
 	pending [unranked + 1]int
+	credit  int // urgent jobs that have ended since background work last went ahead
 	ended   signal
 }
+
+const (
+	// backgroundShare is the number of urgent jobs for each chunk of background work.
+	backgroundShare = 8
+	// backgroundPatience keeps a slow disk from stalling a drain.
+	backgroundPatience = 100 * time.Millisecond
+)
 
 func (t *turns) begin(u urgency) (end func()) {
 	t.mu.Lock()
@@ -115,7 +124,10 @@ func (t *turns) begin(u urgency) (end func()) {
 	return func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		if t.pending[u]--; t.pending[u] == 0 {
+		if u < spareCopy {
+			t.credit++
+		}
+		if t.pending[u]--; t.pending[u] == 0 || t.credit == backgroundShare {
 			t.ended.fire()
 		}
 	}
@@ -124,9 +136,22 @@ func (t *turns) begin(u urgency) (end func()) {
 func (t *turns) wait(ctx context.Context, u urgency) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	_ = t.ended.await(ctx, &t.mu, func() bool {
-		return u == unranked || !slices.ContainsFunc(t.pending[:u], func(n int) bool { return n > 0 })
-	})
+	_ = t.ended.await(ctx, &t.mu, func() bool { return u == unranked || t.clear(u) })
+}
+
+func (t *turns) clear(u urgency) bool {
+	return !slices.ContainsFunc(t.pending[:u], func(n int) bool { return n > 0 })
+}
+
+// giveWay comes before each chunk of a drain or a check. It slows those while a save
+// or a restore needs the disk. To stop them would leave the store idle on all nodes at once.
+func (t *turns) giveWay(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, backgroundPatience)
+	defer cancel()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	_ = t.ended.await(ctx, &t.mu, func() bool { return t.clear(spareCopy) || t.credit >= backgroundShare })
+	t.credit = 0
 }
 
 // pauses keeps replicas and drains off the cores while a rank is paused in its own copy.

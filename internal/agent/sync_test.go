@@ -36,3 +36,22 @@ func TestAWriteWaitsOnlyForMoreUrgentOnes(t *testing.T) {
 		assert.False(t, waits(spareCopy))
 	})
 }
+
+func TestBackgroundWorkGetsAShareOfABusyDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var disk turns
+		delay := func() time.Duration {
+			start := time.Now()
+			disk.giveWay(t.Context())
+			return time.Since(start)
+		}
+		defer disk.begin(spareCopy)()
+		assert.Zero(t, delay())
+		defer disk.begin(ownCopy)()
+		assert.Equal(t, backgroundPatience, delay())
+		for i := range backgroundShare {
+			time.AfterFunc(time.Duration(i+1)*time.Millisecond, disk.begin(ownCopy))
+		}
+		assert.Equal(t, backgroundShare*time.Millisecond, delay())
+	})
+}

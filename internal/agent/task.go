@@ -66,6 +66,7 @@ func (t *task) start() {
 		return
 	}
 	t.reader = a.newReader(&knownBundle{}, &t.read, func() *pb.Source { return t.order.Source })
+	t.reader.background = order.Kind != pb.Task_STAGE
 	go func() {
 		err := t.perform(ctx, order)
 		t.reader.close()

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"strconv"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -45,9 +46,13 @@ type Disk struct {
 	freed func()
 	dir   string // of the bundles; set by Mount
 
+	trimming    sync.Mutex
 	mu          sync.Mutex
-	used, limit int64
-	automatic   bool // the cap follows the free space
+	used, limit int64 // spares are not in used: they are deleted when their room is needed
+	automatic   bool  // the cap follows the free space
+	spares      []spare
+	expecting   bool
+	expiry      *time.Timer // of the spares
 }
 
 // OpenDisk checks and locks dir. A limit of 0 is nine tenths of the free space.
@@ -113,8 +118,8 @@ type Contents struct {
 	Others  map[string]int64 // the bytes in each directory of another store, which is left alone
 }
 
-// Mount opens the directory for the store with the given identity. It removes
-// the unfinished files there, and those whose index is corrupt.
+// Mount opens the directory for the store with the given identity. It makes
+// spares of the unfinished files there, and removes those whose index is corrupt.
 func (d *Disk) Mount(identity string) (*Contents, error) {
 	home := filepath.Join(d.root, "store-"+identity)
 	d.dir = filepath.Join(home, "bundles")
@@ -144,7 +149,11 @@ func (d *Disk) Mount(identity string) (*Contents, error) {
 		}
 		path := filepath.Join(d.dir, e.Name())
 		if name[2] == "part" {
-			_ = os.Remove(path)
+			if info, err := e.Info(); err == nil {
+				d.adopt(info.Size())
+				d.keep(path, nil)
+				d.free(info.Size())
+			}
 			continue
 		}
 		layout, size, err := readLayout(path)
@@ -159,6 +168,7 @@ func (d *Disk) Mount(identity string) (*Contents, error) {
 		c.Files = append(c.Files, &Stored{Layout: layout, disk: d, path: path, bytes: size})
 		d.adopt(size)
 	}
+	d.trim(false)
 	return c, nil
 }
 
@@ -205,5 +215,8 @@ func (d *Disk) free(bytes int64) {
 	d.freed()
 }
 
-// Close unlocks the directory.
-func (d *Disk) Close() error { return d.lock.Close() }
+// Close deletes the spares, and unlocks the directory.
+func (d *Disk) Close() error {
+	d.trim(true)
+	return d.lock.Close()
+}

@@ -8,7 +8,9 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -34,12 +36,15 @@ type File struct {
 	mu       sync.Mutex
 	extents  map[uint32]int64 // by rank
 	end      int64            // of the last extent
-	reserved int64
+	first    uint32           // the rank of the first extent
+	needed   int64            // by the extents
+	reserved int64            // more than needed if the file was a larger spare
 
 	growing   sync.Mutex // never taken by Reserve, which must not wait for the disk
 	file      *os.File
 	stem      string
 	allocated int64
+	failed    atomic.Bool // the file is not fit to be a spare
 }
 
 // Create starts a file, and does no I/O. The disk must be mounted before the first Write.
@@ -52,17 +57,50 @@ func Footprint(shardBytes int64) int64 {
 	return Round(shardBytes) + Round(int64(bundle.Chunks(shardBytes))*32) + 2*Block
 }
 
-// Reserve makes room for a shard, or fails with ErrFull. It does no I/O.
-func (f *File) Reserve(rank uint32, shardBytes int64) error {
-	if err := f.disk.reserve(Footprint(shardBytes)); err != nil {
-		return err
-	}
+// Fits reports whether Reserve would succeed now.
+func (f *File) Fits(shardBytes int64) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	used, limit := f.disk.Usage()
+	return f.needed+Footprint(shardBytes)-f.reserved <= max(0, limit-used)
+}
+
+// Reserve makes room for a shard, or fails with ErrFull. It does no I/O.
+func (f *File) Reserve(rank uint32, shardBytes int64) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if err := f.need(f.needed + Footprint(shardBytes)); err != nil {
+		return err
+	}
+	if len(f.extents) == 0 {
+		f.first = rank
+	}
 	f.extents[rank] = f.end
 	f.end += Round(shardBytes)
-	f.reserved += Footprint(shardBytes)
 	return nil
+}
+
+func (f *File) need(bytes int64) error {
+	if bytes > f.reserved {
+		if err := f.disk.reserve(bytes - f.reserved); err != nil {
+			return err
+		}
+		f.reserved = bytes
+	}
+	f.needed = max(f.needed, bytes)
+	return nil
+}
+
+func (f *File) open() (err error) {
+	f.stem = filepath.Join(f.disk.dir, fmt.Sprintf("%016x-%08x", f.id, rand.Uint32()))
+	f.mu.Lock()
+	s, ok := f.disk.reuse(f.first, &f.reserved)
+	f.mu.Unlock()
+	if ok && os.Rename(s.path, f.stem+".part") == nil {
+		f.allocated = s.bytes
+	}
+	f.file, err = openDirect(f.stem+".part", os.O_CREATE|os.O_WRONLY)
+	return err
 }
 
 // allocate extends the file over every extent. Writes inside a file run in
@@ -71,17 +109,15 @@ func (f *File) allocate() (*os.File, error) {
 	f.growing.Lock()
 	defer f.growing.Unlock()
 	if f.file == nil {
-		f.stem = filepath.Join(f.disk.dir, fmt.Sprintf("%016x-%08x", f.id, rand.Uint32()))
-		file, err := openDirect(f.stem+".part", os.O_CREATE|os.O_WRONLY)
-		if err != nil {
+		if err := f.open(); err != nil {
 			return nil, err
 		}
-		f.file = file
 	}
 	f.mu.Lock()
 	end := f.end
 	f.mu.Unlock()
 	if end > f.allocated {
+		f.disk.trim(false)
 		err := unix.Fallocate(int(f.file.Fd()), 0, f.allocated, end-f.allocated)
 		if err != nil && !errors.Is(err, unix.EOPNOTSUPP) {
 			return nil, &os.PathError{Op: "allocate", Path: f.file.Name(), Err: err}
@@ -104,12 +140,16 @@ func (f *File) Write(ref bundle.Ref, data []byte) error {
 	if err == nil {
 		_, err = file.WriteAt(data[:Round(int64(len(data)))], f.offset(ref))
 	}
+	if err != nil {
+		f.failed.Store(true)
+	}
 	return err
 }
 
 // Commit ends a file whose every chunk was written, and syncs it and its name.
 // After a failure, call Abort.
 func (f *File) Commit(index *bundle.Index) (*Stored, error) {
+	f.failed.Store(true) // if Abort follows
 	layout := &bundle.Layout{Index: index, Places: map[bundle.Ref]bundle.Place{}}
 	for _, ref := range index.Refs() {
 		layout.Places[ref] = bundle.Place{Offset: f.offset(ref), Length: uint32(index.Len(ref))}
@@ -126,15 +166,18 @@ func (f *File) Commit(index *bundle.Index) (*Stored, error) {
 	copy(blocks, bundle.Header(f.id))
 	copy(blocks[len(blocks)-len(tail):], tail)
 	size := f.end + int64(len(blocks)) - Block
-	if size > f.reserved {
-		if err := f.disk.reserve(size - f.reserved); err != nil {
-			return nil, err
-		}
-		f.reserved = size
+	if err := f.need(size); err != nil {
+		return nil, err
 	}
 	file, err := f.allocate()
 	if err != nil {
 		return nil, err
+	}
+	f.disk.trim(false)
+	if f.allocated > size {
+		if err := file.Truncate(size); err != nil {
+			return nil, err
+		}
 	}
 	if _, err := file.WriteAt(blocks[:Block], 0); err != nil {
 		return nil, err
@@ -151,15 +194,20 @@ func (f *File) Commit(index *bundle.Index) (*Stored, error) {
 	if err := syncPath(f.disk.dir); err != nil {
 		return nil, err
 	}
-	return &Stored{Layout: layout, disk: f.disk, path: f.stem + ".bundle", bytes: f.reserved}, nil
+	f.disk.free(f.reserved - f.needed)
+	return &Stored{Layout: layout, disk: f.disk, path: f.stem + ".bundle", bytes: f.needed}, nil
 }
 
-// Abort removes the file and frees its room.
+// Abort gives the file up, and frees its room.
 func (f *File) Abort() {
 	if f.file != nil {
 		f.file.Close()
+	}
+	if f.failed.Load() && f.stem != "" {
 		_ = os.Remove(f.stem + ".part")
 		_ = os.Remove(f.stem + ".bundle")
+	} else if f.file != nil {
+		f.disk.keep(f.stem+".part", []uint32{f.first})
 	}
 	f.disk.free(f.reserved)
 }
@@ -171,6 +219,8 @@ type Stored struct {
 	disk  *Disk
 	path  string
 	bytes int64
+	// Damaged keeps the file's blocks from being used for another bundle.
+	Damaged atomic.Bool
 }
 
 func readLayout(path string) (*bundle.Layout, int64, error) {
@@ -213,11 +263,16 @@ func (s *Stored) Read(ref bundle.Ref, dst []byte) error {
 	return err
 }
 
-// Remove deletes the file and frees its room.
+// Remove makes a spare of the file, or deletes it, and frees its room.
 func (s *Stored) Remove() error {
-	err := os.Remove(s.path)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return err
+	part := strings.TrimSuffix(s.path, ".bundle") + ".part"
+	if !s.Damaged.Load() && os.Rename(s.path, part) == nil && syncPath(s.disk.dir) == nil {
+		s.disk.keep(part, s.Index.Ranks())
+	} else {
+		_ = os.Remove(part)
+		if err := os.Remove(s.path); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
 	}
 	s.disk.free(s.bytes)
 	return nil

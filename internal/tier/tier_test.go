@@ -172,7 +172,6 @@ func TestMountAfterACrash(t *testing.T) {
 	d, found := mount(t, dir)
 	require.Len(t, found.Files, 2)
 	assert.ErrorIs(t, found.Damaged[3], bundle.ErrCorrupt)
-	assert.NoFileExists(t, unfinished.stem+".part")
 	assert.FileExists(t, foreign)
 	memory, free, err := Scratch(5000)
 	require.NoError(t, err)
@@ -184,6 +183,10 @@ func TestMountAfterACrash(t *testing.T) {
 	}
 	used, _ := d.Usage()
 	assert.Zero(t, used)
+	require.NoError(t, d.Close())
+	assert.NoFileExists(t, unfinished.stem+".part")
+	assert.Zero(t, dirBytes(d.dir))
+	assert.FileExists(t, foreign)
 }
 
 func TestTheDiskKeepsToItsCap(t *testing.T) {

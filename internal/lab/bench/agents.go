@@ -17,6 +17,8 @@ func (b *bench) noteMemory() {
 	for _, agent := range b.agents() {
 		status, _ := agent.NewStatus()
 		b.peakMemory = max(b.peakMemory, status.VmHWM)
+		// The buffers are the only shared memory. If they have shrunk since the peak, this is too high.
+		b.peakOverhead = max(b.peakOverhead, status.VmHWM-status.RssShmem+status.VmPTE)
 	}
 }
 

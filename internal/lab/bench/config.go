@@ -98,6 +98,8 @@ type bench struct {
 	generation uint64 // of the newest data; no two checkpoints hold the same
 	passes     int    // over each block, for a step that lasts Step
 	peakMemory uint64 // the most that any agent has had resident
+	// peakOverhead is the most that any agent has had besides the buffers that its cap bounds.
+	peakOverhead uint64
 }
 
 // run gives measure a running cluster, and reports what it measured.
@@ -127,6 +129,7 @@ func run(ctx context.Context, name string, cfg Config, shape func(*local.Config)
 		}
 		b.noteMemory()
 		b.report.add("agent peak memory", Bytes, float64(b.peakMemory))
+		b.report.add("agent peak memory besides its buffers", Bytes, float64(b.peakOverhead))
 		return nil
 	})
 }

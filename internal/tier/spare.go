@@ -1,0 +1,99 @@
+package tier
+
+import (
+	"os"
+	"slices"
+	"syscall"
+	"time"
+)
+
+const (
+	// maxSpares is two checkpoints of three copies: the end of a drain frees two at once.
+	maxSpares = 6
+	// spareLife is how long spares are kept on a node with no ranks. It outlasts a relaunch.
+	spareLife = time.Minute
+)
+
+// spare is a file whose contents nobody needs. Overwriting it takes the disk about
+// half as long as deleting it and writing a new one. Its name ends in .part, and
+// that name is synced, so no power cut can bring it back as a bundle.
+type spare struct {
+	path  string
+	bytes int64
+	ranks []uint32 // that it held; their next bundle is likely to be as large
+}
+
+// keep makes a spare of a .part file, or deletes it. Its room must still be reserved.
+func (d *Disk) keep(path string, ranks []uint32) {
+	info, err := os.Lstat(path)
+	// Another name for the file is somebody's copy of the bundle.
+	usable := err == nil && info.Mode().IsRegular() && info.Sys().(*syscall.Stat_t).Nlink == 1
+	d.mu.Lock()
+	if usable = usable && len(d.spares) < maxSpares; usable {
+		d.spares = append(d.spares, spare{path, info.Size(), ranks})
+		d.watchSpares()
+	}
+	d.mu.Unlock()
+	if !usable {
+		_ = os.Remove(path)
+	}
+}
+
+// reuse takes the best spare for a file that has reserved bytes for rank, if
+// there is one, and raises the reservation to the spare's size.
+func (d *Disk) reuse(rank uint32, reserved *int64) (s spare, ok bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if len(d.spares) == 0 {
+		return s, false
+	}
+	i := max(0, slices.IndexFunc(d.spares, func(s spare) bool { return slices.Contains(s.ranks, rank) }))
+	s = d.spares[i]
+	more := max(0, s.bytes-*reserved)
+	if more > d.limit-d.used {
+		return s, false
+	}
+	d.spares = slices.Delete(d.spares, i, i+1)
+	d.used += more
+	*reserved += more
+	return s, true
+}
+
+// trim deletes spares until they fit in what the cap has left, or all of them.
+func (d *Disk) trim(all bool) {
+	// Held throughout, so that nobody grows a file into room that is not free yet.
+	d.trimming.Lock()
+	defer d.trimming.Unlock()
+	d.mu.Lock()
+	var doomed []string
+	room := d.limit - d.used
+	d.spares = slices.DeleteFunc(d.spares, func(s spare) bool {
+		if all || s.bytes > room {
+			doomed = append(doomed, s.path)
+			return true
+		}
+		room -= s.bytes
+		return false
+	})
+	d.mu.Unlock()
+	for _, path := range doomed {
+		_ = os.Remove(path)
+	}
+}
+
+// Expect says whether the node has ranks, and so will write more bundles.
+func (d *Disk) Expect(ranks bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.expecting = ranks
+	d.watchSpares()
+}
+
+func (d *Disk) watchSpares() {
+	if d.expiry != nil {
+		d.expiry.Stop()
+	}
+	if !d.expecting && len(d.spares) > 0 {
+		d.expiry = time.AfterFunc(spareLife, func() { d.trim(true) })
+	}
+}
