@@ -28,27 +28,36 @@ static bool map(struct mapping *m, uint64_t id, uint64_t bytes, int fd) {
   return true;
 }
 
+struct mapping *kdg_mapped(kedge_t *k, uint64_t id) {
+  for (struct mapping *m = k->mappings; m < k->mappings + MAPPINGS; m++)
+    if (m->base && m->id == id) return m->used_at = kdg_now(), m;
+  return NULL;
+}
+
 /* Returns the buffer that the message names, or NULL with errno. */
 struct mapping *kdg_map(kedge_t *k, const struct message *message, int fd) {
   uint64_t id = message->arg[0], bytes = message->arg[1];
-  struct mapping *found = NULL, *oldest = NULL;
-  for (struct mapping *m = k->mappings; m < k->mappings + MAPPINGS; m++) {
-    if (m->base && m->id == id && m->bytes == bytes) found = m;
+  struct mapping *found = kdg_mapped(k, id), *oldest = NULL;
+  if (found) return found;
+  for (struct mapping *m = k->mappings; m < k->mappings + MAPPINGS; m++)
     if (m != k->snapshot.buffer && (!oldest || m->used_at < oldest->used_at)) oldest = m;
-  }
-  if (!found) {
-    unmap(oldest);
-    if (!map(oldest, id, bytes, fd)) return NULL;
-    found = oldest;
-  }
-  found->used_at = kdg_now();
-  return found;
+  unmap(oldest);
+  return map(oldest, id, bytes, fd) ? kdg_mapped(k, id) : NULL;
+}
+
+/* Does for one block what the agent has yet to: left to page faults, it would stay on small pages. */
+static void allocate_huge(char *block) {
+  unsigned char exists;
+  if (mincore(block + BLOCK - kdg_page(), 1, &exists) || exists & 1) return;
+  madvise(block, 1, MADV_POPULATE_READ);
+  madvise(block, BLOCK, MADV_COLLAPSE);
 }
 
 /* A read maps shared memory writable too, and many pages to a fault. */
 void kdg_populate(struct mapping *m, uint64_t offset, uint64_t bytes) {
   for (uint64_t at = kdg_down(offset, CHUNK); at < offset + bytes; at += CHUNK) {
     if (m->populated[at / CHUNK]) continue;
+    if (!m->allocated && at + BLOCK <= m->bytes) allocate_huge(m->base + at);
     madvise(m->base + at, kdg_min(CHUNK, m->bytes - at), MADV_POPULATE_READ);
     m->populated[at / CHUNK] = 1;
   }

@@ -52,11 +52,9 @@ static void copy_the_rest(kedge_t *k) {
   }
 }
 
-/* Takes the admitted snapshot. Needs the lock. */
-static int take(kedge_t *k, struct attempt *a, const struct message *reply) {
+/* Takes the snapshot into its buffer. Needs the lock. */
+static int take(kedge_t *k, struct attempt *a) {
   struct snapshot *s = &k->snapshot;
-  if (k->side < 0) return kdg_fail(k, KEDGE_ENOAGENT, "the agent at %s has stopped; read its log, and restart it", k->socket);
-  if (!(a->snapshot.buffer = kdg_map(k, reply, a->buffer_fd))) return kdg_fail_errno(k, "map the snapshot's buffer");
   *s = a->snapshot;
   s->seq = k->calls, s->mode = k->mode;
   a->snapshot.view.table = NULL;
@@ -73,25 +71,54 @@ static int take(kedge_t *k, struct attempt *a, const struct message *reply) {
   return why ? kdg_fail(k, KEDGE_SKIPPED, "%s", why) : KEDGE_OK;
 }
 
+/* Returns 0 or an errno. It takes no lock. */
+static int announce(kedge_t *k, struct attempt *a, struct message *m) {
+  *m = (struct message){.kind = BEGIN, .id = ++k->last_id, .arg = {k->calls, (uint64_t)a->step, a->flags, a->snapshot.buffer != NULL}};
+  kdg_pair(m->text, sizeof m->text, kdg_mode_name(k->mode), k->mode_reason);
+  a->announced = kdg_send(k->link, m, (int[]){a->table_fd, k->writing.fd}, k->writing.fd < 0 ? 1 : 2);
+  return a->announced ? 0 : errno;
+}
+
+/* Takes the buffer that the agent has offered, if it will do. Needs the lock. */
+static bool use_ticket(kedge_t *k, struct attempt *a) {
+  uint64_t id = k->status_page->ticket;
+  struct mapping *buffer = k->side < 0 ? NULL : kdg_mapped(k, id);
+  if (!buffer || buffer->bytes < a->snapshot.view.table->bytes || !atomic_compare_exchange_strong(&k->status_page->ticket, &id, 0)) return false;
+  a->snapshot.buffer = buffer;
+  if (!announce(k, a, &(struct message){0})) return k->posted = k->calls, true;
+  a->snapshot.buffer = NULL;
+  k->status_page->ticket = id;
+  return false;
+}
+
+static int ask_for_buffer(kedge_t *k, struct attempt *a, struct message *reply) {
+  int failure = announce(k, a, reply);
+  if (failure) return kdg_unsent(k, failure);
+  int code = kdg_await(k, reply, &a->buffer_fd, a->deadline);
+  k->one_domain = code == KEDGE_SKIPPED && reply->arg[0];
+  if (code == KEDGE_ETIMEOUT && a->flags & KEDGE_REQUIRED)
+    return kdg_fail(k, code, "the agent found no room within KEDGE_REQUIRED_TIMEOUT; see `kedge status`");
+  return code;
+}
+
 static int begin(kedge_t *k, struct attempt *a) {
   int code = describe(k, a);
   if (!code) code = kdg_take_files(k);
   if (code) return code;
-  struct message m = {.kind = BEGIN, .arg = {k->calls, (uint64_t)a->step, a->flags}};
-  kdg_pair(m.text, sizeof m.text, kdg_mode_name(k->mode), k->mode_reason);
-  code = kdg_tell(k, &m, (int[]){a->table_fd, k->writing.fd}, k->writing.fd < 0 ? 1 : 2);
-  kdg_close(&a->table_fd);
-  a->announced = !code;
-  if (!code) code = kdg_await(k, &m, &a->buffer_fd, a->deadline);
-  k->one_domain = code == KEDGE_SKIPPED && m.arg[0];
-  if (code == KEDGE_ETIMEOUT && a->announced && a->flags & KEDGE_REQUIRED)
-    return kdg_fail(k, code, "the agent found no room within KEDGE_REQUIRED_TIMEOUT; see `kedge status`");
-  if (code) return code;
+  kdg_lock(k);
+  /* A required checkpoint asks, since it must know that the disk has room too. */
+  if (a->flags & KEDGE_REQUIRED || !use_ticket(k, a)) {
+    struct message reply;
+    kdg_unlock(k);
+    if ((code = ask_for_buffer(k, a, &reply))) return code;
+    kdg_lock(k);
+    if (k->side < 0) code = kdg_fail(k, KEDGE_ENOAGENT, "the agent at %s has stopped; read its log, and restart it", k->socket);
+    else if (!(a->snapshot.buffer = kdg_map(k, &reply, a->buffer_fd))) code = kdg_fail_errno(k, "map the snapshot's buffer");
+  }
   /* The agent deletes both once their locks are free, which spares the pause. */
   kdg_close(&k->writing.fd);
   kdg_close(&k->reading.fd);
-  kdg_lock(k);
-  code = take(k, a, &m);
+  if (!code) code = take(k, a);
   kdg_unlock(k);
   return code;
 }

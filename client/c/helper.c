@@ -12,7 +12,7 @@
 enum { MAX_COLLAPSES = 3 };
 
 struct chores {
-  enum { IDLE, ASKED, OFFERED } preparation;
+  enum { IDLE, ASKED, SENT } preparation;
   uint64_t asked_bytes;
   struct range collapsing;
 };
@@ -40,9 +40,10 @@ static void hear_agent(kedge_t *k, struct chores *c) {
   struct message m;
   int fd, got = 0;
   while (k->side >= 0 && (got = kdg_receive(k->side, &m, &fd)) > 0) {
-    struct mapping *buffer = m.kind == BUFFER ? kdg_map(k, &m, fd) : NULL;
-    if (buffer) buffer->wanted = (struct range){0, kdg_min(buffer->bytes, c->asked_bytes)};
-    if (m.kind == PREPARED) c->preparation = OFFERED;
+    if (m.kind == BUFFER) kdg_map(k, &m, fd);
+    struct mapping *buffer = m.kind == ALLOCATED ? kdg_mapped(k, m.arg[0]) : NULL;
+    if (buffer) buffer->allocated = true, buffer->wanted = (struct range){0, kdg_min(buffer->bytes, c->asked_bytes)};
+    if (m.kind == PREPARED) c->preparation = SENT;
     if (m.kind == COPIED && k->snapshot.view.table && m.arg[0] == k->snapshot.seq) k->snapshot.draining = true;
     kdg_close(&fd);
   }
@@ -58,7 +59,7 @@ static bool prepare_step(kedge_t *k, struct chores *c) {
     while (m->wanted.start < m->wanted.end && m->populated[m->wanted.start / CHUNK]) m->wanted.start += CHUNK;
     if (m->wanted.start < m->wanted.end) return kdg_populate(m, m->wanted.start, 1), true;
   }
-  if (c->preparation == OFFERED) {
+  if (c->preparation == SENT) {
     kdg_send(k->side, &(struct message){.kind = MAPPED}, NULL, 0);
     c->preparation = IDLE;
   }

@@ -74,6 +74,7 @@ struct mapping {
   uint64_t id, bytes;
   char *base;               /* NULL if the slot is free */
   unsigned char *populated; /* for each chunk: its page table is filled */
+  bool allocated;           /* the agent has said that all its pages exist */
   struct range reserved;    /* all that is to be unmapped */
   struct range wanted;      /* offsets that the helper has yet to populate */
   int64_t used_at;
@@ -110,7 +111,8 @@ struct kedge {
 
   int link;
   uint64_t last_id, hello_id; /* hello_id is 0 once it is answered */
-  const struct status_page *status_page;
+  struct status_page *status_page;
+  uint64_t posted; /* the latest call on this connection that did not wait for the agent */
   struct published published; /* the last that was read whole */
 
   struct items regions;
@@ -188,7 +190,7 @@ int kdg_configure(kedge_t *k, const kedge_options_t *options);
 bool kdg_send(int socket, struct message *m, const int *fds, int count);
 int kdg_receive(int socket, struct message *m, int *fd); /* 1, 0 for none yet, or -1 at the end */
 int kdg_connect(kedge_t *k, int64_t patience, int64_t deadline);
-int kdg_tell(kedge_t *k, struct message *m, const int *fds, int count);
+int kdg_unsent(kedge_t *k, int cause); /* the result of a send that failed with this errno */
 int kdg_await(kedge_t *k, struct message *m, int *fd, int64_t deadline);
 int kdg_ask(kedge_t *k, struct message *m, int *fd, int64_t deadline);
 void kdg_disconnect(kedge_t *k);
@@ -219,6 +221,7 @@ bool kdg_cow_is_safe(struct range **private_memory, size_t *count, char why[REAS
 /* The functions from here to helper.c need the lock. */
 
 /* buffers.c */
+struct mapping *kdg_mapped(kedge_t *k, uint64_t id);
 struct mapping *kdg_map(kedge_t *k, const struct message *m, int fd);
 void kdg_populate(struct mapping *m, uint64_t offset, uint64_t bytes);
 void kdg_unmap_all(kedge_t *k);

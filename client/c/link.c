@@ -50,8 +50,8 @@ void kdg_disconnect(kedge_t *k) {
   kdg_wake(k);
   kdg_close(&k->link);
   kdg_read_status(k);
-  if (k->status_page) munmap((void *)k->status_page, sizeof *k->status_page);
-  k->status_page = NULL;
+  if (k->status_page) munmap(k->status_page, sizeof *k->status_page);
+  k->status_page = NULL, k->posted = 0;
   k->probed = false;
 }
 
@@ -60,11 +60,14 @@ static int lost(kedge_t *k) {
   return kdg_fail(k, KEDGE_ENOAGENT, "the agent at %s has stopped; read its log, and restart it", k->socket);
 }
 
-int kdg_tell(kedge_t *k, struct message *m, const int *fds, int count) {
+int kdg_unsent(kedge_t *k, int cause) {
+  if (cause == EPIPE || cause == ECONNRESET || cause == EBADF) return lost(k);
+  return kdg_fail(k, KEDGE_ETIMEOUT, "the agent at %s takes no messages (%s); check that it is not frozen", k->socket, strerror(cause));
+}
+
+static int tell(kedge_t *k, struct message *m, const int *fds, int count) {
   m->id = ++k->last_id;
-  if (kdg_send(k->link, m, fds, count)) return KEDGE_OK;
-  if (errno == EPIPE || errno == ECONNRESET || errno == EBADF) return lost(k);
-  return kdg_fail(k, KEDGE_ETIMEOUT, "the agent at %s takes no messages (%s); check that it is not frozen", k->socket, strerror(errno));
+  return kdg_send(k->link, m, fds, count) ? KEDGE_OK : kdg_unsent(k, errno);
 }
 
 /* Replaces the request in m with its reply, and returns the reply's code. */
@@ -96,7 +99,7 @@ int kdg_await(kedge_t *k, struct message *m, int *fd, int64_t deadline) {
 }
 
 int kdg_ask(kedge_t *k, struct message *m, int *fd, int64_t deadline) {
-  int code = kdg_tell(k, m, NULL, 0);
+  int code = tell(k, m, NULL, 0);
   return code ? code : kdg_await(k, m, fd, deadline);
 }
 
@@ -136,7 +139,7 @@ static int greet(kedge_t *k) {
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, pair)) return kdg_fail_errno(k, "make a socket");
   struct message m = {.kind = HELLO, .arg = {(uint64_t)k->rank, (uint64_t)k->size, k->calls, k->published.run_number}};
   kdg_pair(m.text, sizeof m.text, k->job, k->run);
-  int code = kdg_tell(k, &m, &pair[1], 1);
+  int code = tell(k, &m, &pair[1], 1);
   close(pair[1]);
   k->hello_id = m.id;
   kdg_lock(k);
@@ -148,9 +151,9 @@ static int greet(kedge_t *k) {
 static int await_welcome(kedge_t *k, int64_t deadline) {
   int fd = -1, code = kdg_await(k, &(struct message){.id = k->hello_id}, &fd, deadline);
   if (code) return code;
-  void *page = mmap(NULL, sizeof *k->status_page, PROT_READ, MAP_SHARED, fd, 0);
+  void *page = mmap(NULL, sizeof *k->status_page, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, fd, 0);
   if (page == MAP_FAILED) code = kdg_fail_errno(k, "map the agent's status");
-  else k->status_page = page, k->hello_id = 0;
+  else k->status_page = page, k->hello_id = 0, madvise(page, sizeof *k->status_page, MADV_DONTFORK);
   kdg_close(&fd);
   kdg_expect(k);
   return code;

@@ -7,7 +7,7 @@
 #include <stdint.h>
 
 enum {
-  PROTOCOL = 0x4b440001, /* "KD" and the version */
+  PROTOCOL = 0x4b440002, /* "KD" and the version */
   CHUNK = 2 << 20,
   ALIGN = 64,
   WORKERS = 4, /* of the agent, on one snapshot */
@@ -20,8 +20,8 @@ enum {
 enum kind {
   /* Requests. A newer one cancels an older one. */
   HELLO = 1, /* rank, size, calls, run number; text is job NUL run; {side socket} -> {status page} */
-  BEGIN,     /* seq, step, flags; text is mode NUL reason; {table, files} -> buffer ID, bytes, {buffer} */
-             /* or, if skipped, -> whether for want of a second domain */
+  BEGIN,     /* seq, step, flags, whether it took the ticket; text is mode NUL reason; {table, files} */
+             /* without the ticket -> buffer ID, bytes, {buffer}; if skipped -> whether for want of a second domain */
   SKIP,      /* seq, step; text is cause NUL detail; no reply */
   WAIT,      /* seq, durable, timeout in ns or -1 -> ID, step */
   PROBE,     /* -> ID, step; text is a note; {table} */
@@ -33,12 +33,13 @@ enum kind {
   REPLY,
   BUSY, /* every second until the reply */
   /* On the side socket, which the helper thread reads. */
-  PREPARE,  /* rank: bytes of the next snapshot */
-  BUFFER,   /* agent: buffer ID, bytes, {buffer} */
-  PREPARED, /* agent: no more buffers */
-  MAPPED,   /* rank: done with those buffers */
-  COPIED,   /* agent: seq; its workers have done all that they can */
-  ENDED     /* rank: the table's phase is final */
+  PREPARE,   /* rank: bytes of the next snapshot */
+  BUFFER,    /* agent: buffer ID, bytes, {buffer} */
+  ALLOCATED, /* agent: buffer ID; its pages exist */
+  PREPARED,  /* agent: no more buffers */
+  MAPPED,    /* rank: done with those buffers */
+  COPIED,    /* agent: seq; its workers have done all that they can */
+  ENDED      /* rank: the table's phase is final */
 };
 
 /* Every message has this size, in every version, and is sent in one piece. */
@@ -50,9 +51,13 @@ struct message {
   char text[1024];
 };
 
-/* Written by the agent. sequence is odd during a write. */
+/* Written by the agent, but for the ticket. */
 struct status_page {
-  _Atomic uint64_t sequence;
+  /* The ID of a buffer that the rank may fill without asking, or 0. Whichever side
+   * swaps it for 0 has the buffer. A rank sends BEGIN before it writes there. */
+  _Atomic uint64_t ticket;
+  _Atomic uint64_t heard;    /* the seq of the latest BEGIN that the status allows for */
+  _Atomic uint64_t sequence; /* odd while `now` is written */
   struct published {
     uint64_t run_number;
     int64_t saved_id, saved_step, durable_id, durable_step, skips;

@@ -59,8 +59,10 @@ int kedge_advise(kedge_t *k, unsigned *advice) {
   if (!advice) return kdg_fail(k, KEDGE_EINVAL, "kedge_advise needs somewhere to put the advice");
   struct timespec now;
   clock_gettime(CLOCK_REALTIME, &now);
+  /* Until the agent has heard of a call, the time that it gives is that call's own. */
+  bool current = !k->posted || k->status_page->heard >= k->posted;
   kdg_read_status(k);
   if (k->published.stop) *advice = KEDGE_CHECKPOINT_NOW | KEDGE_STOP_NOW;
-  else if (k->published.due_ns && k->published.due_ns <= now.tv_sec * SECOND + now.tv_nsec) *advice = KEDGE_CHECKPOINT_NOW;
+  else if (current && k->published.due_ns && k->published.due_ns <= now.tv_sec * SECOND + now.tv_nsec) *advice = KEDGE_CHECKPOINT_NOW;
   return KEDGE_OK;
 }

@@ -29,6 +29,7 @@ type capture struct {
 	seq     uint64
 	lazy    bool     // the call has returned before the copy
 	folder  *os.File // holds the rank's files, and their flock; may be nil
+	taken   Offer    // the buffer, if the rank did not ask for it
 	decided chan struct{}
 
 	buffer   []byte
@@ -54,6 +55,9 @@ func (c *capture) run(connected context.Context) {
 		time.Sleep(longestPoll)
 	}
 	c.Release()
+	if c.taken != nil {
+		c.taken.Release()
+	}
 	decide()
 }
 

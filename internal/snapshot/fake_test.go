@@ -54,6 +54,8 @@ func (b *fakeBuffer) ID() uint64    { return b.id }
 func (b *fakeBuffer) Fd() int       { return int(b.file.Fd()) }
 func (b *fakeBuffer) Bytes() []byte { return b.bytes }
 
+func (*fakeBuffer) Allocated(context.Context) error { return nil }
+
 var bufferIDs atomic.Uint64
 
 func newHost(t testing.TB) *fakeHost      { return startHost(t, false) }

@@ -12,6 +12,9 @@ import (
 
 // readFiles copies the rank's files into the buffer, a chunk at a time.
 func (c *capture) readFiles(ctx context.Context) error {
+	if c.folder == nil {
+		return errMalformed
+	}
 	root, err := os.OpenRoot(fdPath(c.folder))
 	if err != nil {
 		return err

@@ -20,13 +20,15 @@ type Region struct {
 	Bytes  int64
 }
 
-// Buffer is a memfd whose pages are already allocated, mapped into the agent.
+// Buffer is a memfd, mapped into the agent.
 type Buffer interface {
 	// ID is never shared with another memfd, so a rank can keep its mapping.
 	ID() uint64
 	Fd() int
 	// Bytes may be longer than the shard in it.
 	Bytes() []byte
+	// Allocated waits until the pages exist, or ctx ends.
+	Allocated(ctx context.Context) error
 }
 
 // Hello is what a rank says of itself. Its user has been checked.
@@ -37,6 +39,8 @@ type Hello struct {
 	// A rank that reconnects after its agent was restarted has made Calls
 	// checkpoint calls, and was last told Status.RunNumber.
 	Calls, RunNumber uint64
+	// Ticket is where the host may offer buffers, until Close withdraws the last.
+	Ticket *Ticket
 }
 
 // Host is the agent, as its ranks see it. Errors carry a fault.Code.
@@ -71,6 +75,9 @@ type Request struct {
 	Regions       []Region
 	Bytes         int64
 	Mode, Why     string // cow, deferred or copy, and the reason
+	// Taken is the redeemed Offer that the rank is filling already, or nil if it
+	// waits for a buffer. It is held until the Capture has been released.
+	Taken Offer
 }
 
 // Skipped is the error for a checkpoint that was not taken or not saved. The
@@ -88,7 +95,7 @@ type Rank interface {
 	// Prepare says that the next snapshot is likely to take bytes. It may take a
 	// while, and may overlap the other calls. It returns the buffers that the
 	// rank will probably be given, held until release, so that the rank can map
-	// them ahead of its pause.
+	// them ahead of its pause. Their pages need not be allocated yet.
 	Prepare(ctx context.Context, bytes int64) (buffers []Buffer, release func())
 	// Begin reserves the snapshot's whole buffer, or fails with *Skipped. It
 	// waits for room only if the request is Required. The host takes a Seq that

@@ -15,7 +15,7 @@ import (
 )
 
 // client/c/protocol.h defines the protocol, and documents each kind.
-const protocol = 0x4b440001
+const protocol = 0x4b440002
 
 type kind uint32
 
@@ -33,6 +33,7 @@ const (
 	kindBusy
 	kindPrepare
 	kindBuffer
+	kindAllocated
 	kindPrepared
 	kindMapped
 	kindCopied
@@ -152,8 +153,8 @@ func send(conn *net.UnixConn, m message, fds ...int) {
 }
 
 // sendBuffer names a buffer to the rank, which maps it unless it has already.
-func sendBuffer(conn *net.UnixConn, kind kind, id uint64, b Buffer) {
-	m := message{kind: kind, id: id, arg: [4]uint64{b.ID(), uint64(len(b.Bytes()))}}
+func sendBuffer(conn *net.UnixConn, m message, b Buffer) {
+	m.arg[0], m.arg[1] = b.ID(), uint64(len(b.Bytes()))
 	if len(b.Bytes()) == 0 {
 		send(conn, m)
 		return

@@ -8,7 +8,7 @@ import (
 
 const (
 	// A rank keeps eight mappings; these must not push out those in use.
-	maxOffered = 4
+	maxPrepared = 4
 	// A rank that is frozen, or in a long snapshot, cannot hold buffers for ever.
 	mappingTimeout = 30 * time.Second
 )
@@ -50,7 +50,7 @@ func offer[T any](channel chan<- T, value T) {
 	}
 }
 
-// prepare offers the rank its likely buffers, and holds them until it has mapped them.
+// prepare sends the rank its likely buffers, and holds them until it has mapped them.
 func (s *session) prepare(ctx context.Context, bytes int64, mapped <-chan struct{}) {
 	buffers, release := s.rank.Prepare(ctx, bytes)
 	if release != nil {
@@ -60,8 +60,15 @@ func (s *session) prepare(ctx context.Context, bytes int64, mapped <-chan struct
 	case <-mapped: // came late for the previous buffers
 	default:
 	}
-	for _, b := range buffers[:min(len(buffers), maxOffered)] {
-		sendBuffer(s.side, kindBuffer, 0, b)
+	// A call that comes before the pages exist can then take a buffer all the same.
+	buffers = buffers[:min(len(buffers), maxPrepared)]
+	for _, b := range buffers {
+		sendBuffer(s.side, message{kind: kindBuffer}, b)
+	}
+	for _, b := range buffers {
+		if b.Allocated(ctx) == nil && ctx.Err() == nil {
+			send(s.side, message{kind: kindAllocated, arg: [4]uint64{b.ID()}})
+		}
 	}
 	send(s.side, message{kind: kindPrepared})
 	select {

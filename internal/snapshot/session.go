@@ -27,6 +27,7 @@ type session struct {
 	conn, side *net.UnixConn
 	pid        int
 	rank       Rank
+	page       *statusPage
 	ended      chan struct{} // the rank has ended a snapshot
 	cores      cores
 
@@ -55,17 +56,16 @@ func (s *server) converse(ctx context.Context, conn *net.UnixConn) {
 	if err != nil && !errors.Is(err, errVersion) {
 		return
 	}
-	var page *statusPage
 	if err == nil {
-		page, err = ss.open(hello)
+		ss.page, err = ss.open(hello)
 	}
 	if err != nil {
 		s.log.Warn("refused a rank", "pid", ss.pid, "error", err)
 		send(conn, failure(hello.id, err))
 		return
 	}
-	defer page.close()
-	send(conn, message{kind: kindReply, id: hello.id}, int(page.file.Fd()))
+	defer ss.page.close()
+	send(conn, message{kind: kindReply, id: hello.id}, int(ss.page.file.Fd()))
 	ss.run()
 }
 
@@ -100,6 +100,7 @@ func (s *session) open(m *message) (*statusPage, error) {
 	defer s.stayBusy(m.id)()
 	s.rank, err = s.host.Open(Hello{
 		Job: m.text[0], Run: m.text[1], Rank: uint32(rank), Size: uint32(size), PID: s.pid, Calls: m.arg[2], RunNumber: m.arg[3],
+		Ticket: &page.ticket,
 	}, page.publish)
 	if err != nil {
 		side.Close()
@@ -132,6 +133,7 @@ func (s *session) run() {
 		<-c.decided
 	}
 	s.rank.Close(clean)
+	s.strand(s.page.ticket.redeem())
 	s.sweepSoon()
 	if !clean {
 		time.AfterFunc(time.Second, s.sweepSoon) // a dying process drops its locks one by one
@@ -205,37 +207,55 @@ func (s *session) answer(connected context.Context, r request) {
 	}
 }
 
+// begin answers only a rank that is waiting for a buffer.
 func (s *session) begin(connected context.Context, r request) error {
-	seq, step, flags := r.arg[0], int64(r.arg[1]), r.arg[2]
-	t, err := openTable(r.take())
-	if err != nil {
-		s.rank.Skip(seq, step, &Skipped{Cause: "rank", Detail: err.Error()})
+	seq, took := r.arg[0], r.arg[3] != 0
+	defer s.page.shared.heard.Store(seq)
+	c := &capture{session: s, seq: seq, lazy: r.text[0] != "copy", decided: make(chan struct{})}
+	if took {
+		c.taken = s.page.ticket.redeem()
+		r.ctx = connected // the rank's next message does not give this one up
+	}
+	var err error
+	if c.table, err = openTable(r.take()); err != nil {
+		s.rank.Skip(seq, int64(r.arg[1]), &Skipped{Cause: "rank", Detail: err.Error()})
+		s.strand(c.taken)
 		return err
 	}
-	c := &capture{session: s, table: t, seq: seq, lazy: r.text[0] != "copy", folder: r.take(), decided: make(chan struct{})}
+	c.folder = r.take()
 	s.awaitCaptures()
+	c.Capture, err = s.admit(r, c)
 	switch {
-	case t.phase.Load() == phaseVoid:
-		why := t.voided()
-		s.rank.Skip(seq, step, why)
-		err = why
-	case len(t.files) > 0 && c.folder == nil:
-		s.rank.Skip(seq, step, &Skipped{Cause: "rank", Detail: errMalformed.Error()})
-		err = errMalformed
-	default:
-		c.Capture, err = s.rank.Begin(r.ctx, Request{
-			Seq: seq, Step: step, Pin: flags&flagPin != 0, Required: flags&flagRequired != 0,
-			Regions: slices.Clone(t.regions), Bytes: t.bytes, Mode: r.text[0], Why: r.text[1],
-		})
-	}
-	if err != nil {
+	case err != nil && c.taken != nil && c.fits(c.taken):
+		c.Capture = refused{c.taken}
+	case err != nil:
 		c.close()
+		s.strand(c.taken)
 		return err
+	case !took:
+		sendBuffer(s.conn, message{kind: kindReply, id: r.id}, c.Buffer())
 	}
-	sendBuffer(s.conn, kindReply, r.id, c.Buffer())
 	s.captures = append(s.captures, c)
 	s.tasks.Go(func() { c.run(connected) })
 	return nil
+}
+
+// admit tells the host of a call, whatever becomes of it.
+func (s *session) admit(r request, c *capture) (Capture, error) {
+	step, flags, took := int64(r.arg[1]), r.arg[2], r.arg[3] != 0
+	switch {
+	case c.phase.Load() == phaseVoid:
+		why := c.voided()
+		s.rank.Skip(c.seq, step, why)
+		return nil, why
+	case len(c.files) > 0 && c.folder == nil, took && (c.taken == nil || !c.fits(c.taken)):
+		s.rank.Skip(c.seq, step, &Skipped{Cause: "rank", Detail: errMalformed.Error()})
+		return nil, errMalformed
+	}
+	return s.rank.Begin(r.ctx, Request{
+		Seq: c.seq, Step: step, Pin: flags&flagPin != 0, Required: flags&flagRequired != 0,
+		Regions: slices.Clone(c.regions), Bytes: c.bytes, Mode: r.text[0], Why: r.text[1], Taken: c.taken,
+	})
 }
 
 // awaitCaptures lets the host hear of a snapshot's end before the next one's
@@ -307,7 +327,7 @@ func (s *session) stage(r request) error {
 	buffer, release, err := s.rank.Stage(r.ctx)
 	if err == nil {
 		s.unstage = release
-		sendBuffer(s.conn, kindReply, r.id, buffer)
+		sendBuffer(s.conn, message{kind: kindReply, id: r.id}, buffer)
 	}
 	return err
 }

@@ -4,23 +4,32 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// statusWords is the size of protocol.h's status_page, less its sequence number.
+// statusWords is the size of protocol.h's published.
 const statusWords = 8 + 512/8
+
+// statusLayout mirrors protocol.h's status_page.
+type statusLayout struct {
+	ticket, heard, sequence atomic.Uint64
+	published               [statusWords]atomic.Uint64
+}
 
 // statusPage is memory that a rank reads without asking, under a sequence lock.
 type statusPage struct {
-	file *os.File
+	file   *os.File
+	mapped []byte
+	ticket Ticket
 
 	mu     sync.Mutex
-	mapped []byte // nil once closed
+	shared *statusLayout // nil once closed
 }
 
 func newStatusPage() (*statusPage, error) {
-	const size = 8 * (1 + statusWords)
+	const size = int(unsafe.Sizeof(statusLayout{}))
 	f, err := newMemfd("kedge-status", make([]byte, size))
 	if err != nil {
 		return nil, err
@@ -30,7 +39,8 @@ func newStatusPage() (*statusPage, error) {
 		f.Close()
 		return nil, err
 	}
-	return &statusPage{file: f, mapped: mapped}, nil
+	shared := (*statusLayout)(unsafe.Pointer(&mapped[0]))
+	return &statusPage{file: f, mapped: mapped, shared: shared, ticket: Ticket{word: &shared.ticket}}, nil
 }
 
 func (p *statusPage) publish(s Status) {
@@ -46,22 +56,21 @@ func (p *statusPage) publish(s Status) {
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	rest := p.mapped
-	words, ok := cut[atomic.Uint64](&rest, 1+statusWords)
-	if !ok {
+	if p.shared == nil {
 		return
 	}
-	words[0].Add(1)
+	p.shared.sequence.Add(1)
 	for i, word := range next {
-		words[1+i].Store(word)
+		p.shared.published[i].Store(word)
 	}
-	words[0].Add(1)
+	p.shared.sequence.Add(1)
 }
 
 func (p *statusPage) close() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.ticket.close()
+	p.shared = nil
 	_ = unix.Munmap(p.mapped) // cannot fail on what Mmap returned
-	p.mapped = nil
 	p.file.Close()
 }

@@ -228,6 +228,8 @@ func openTable(sent *os.File) (*table, error) {
 	return t, nil
 }
 
+func (t *table) fits(b Buffer) bool { return t.bytes <= int64(len(b.Bytes())) }
+
 // rankLetGo says that the rank will never write to the buffer again.
 func (t *table) rankLetGo() bool {
 	return t.phase.Load() >= phaseSealed || unix.Flock(int(t.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil
