@@ -11,6 +11,7 @@ import (
 	"halyard.example/kedge/internal/coordinator"
 	"halyard.example/kedge/internal/pb"
 	"halyard.example/kedge/internal/quorum"
+	"halyard.example/kedge/internal/store"
 )
 
 // idleStep is the longest time between two steps of the coordinator.
@@ -37,7 +38,7 @@ type leader struct {
 func newLeader(ctx context.Context, e *era, term *quorum.Term, cat catalog.Catalog) *leader {
 	l := &leader{
 		ctx: ctx, era: e, term: term, wake: make(chan struct{}, 1),
-		coordinator: coordinator.New(coordinator.Config{Hello: e.member.Hello, Term: term.Number, Nonce: rand.Uint64()>>1 + 1}, cat, time.Now()),
+		coordinator: coordinator.New(coordinator.Config{Hello: e.member.Hello, Term: term.Number, Nonce: rand.Uint64()>>1 + 1, Stripes: store.Stripes(e.member.Store)}, cat, time.Now()),
 		sessions:    map[uint64]*mailbox{}, names: map[string]*mailbox{}, requests: map[uint64]chan *pb.Answer{},
 	}
 	l.pace.Store(int64(l.coordinator.Heartbeat()))

@@ -17,6 +17,8 @@ type Config struct {
 	Hello *pb.Hello // the leader's own
 	Term  uint64
 	Nonce uint64 // random; keeps task IDs and confirmations apart from other leaders'
+	// Stripes is the number of servers that the store deals bundles out to; 0 if it is not known.
+	Stripes int
 }
 
 // Output is the result of one Step.
@@ -64,7 +66,7 @@ func New(config Config, cat catalog.Catalog, now time.Time) *Coordinator {
 	c.nodes, c.sessions = map[string]*node{}, map[uint64]*node{}
 	c.copies, c.damaged, c.rotten, c.strays = map[uint64][]held{}, map[place]string{}, map[uint64]bool{}, map[string]time.Time{}
 	c.resetRun()
-	c.wanted, c.slots = cat.Version, newSlots(int(config.Hello.Settings.StoreSlots))
+	c.wanted, c.slots = cat.Version, newSlots(config.Stripes, int(config.Hello.Settings.StoreSlots))
 	c.sweepDue = true
 	c.countLive() // sets what to keep, even if the roster is empty
 	for _, m := range cat.Members {

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -23,6 +24,8 @@ type drainState struct {
 	lastDrain    time.Duration
 	streamRates  []float64 // bytes a second of the latest drain tasks
 	writingIndex bool      // the manifest is being written
+	ordered      uint64    // the checkpoint that order is for
+	order        []int
 }
 
 // stepDrain keeps the store busy with the checkpoint that matters most.
@@ -119,18 +122,31 @@ func (c *Coordinator) drainBundles(k *pb.Checkpoint) {
 			}
 		}
 	}
-	for position, stored := range k.InStore {
-		if !stored && len(running[position]) == 0 && c.slotFree() {
+	for _, position := range c.drainOrder(k) {
+		if !k.InStore[position] && c.slotFree(position) && len(running[position]) == 0 {
 			c.drainBundle(k, position, nil)
 		}
 	}
 	// A hedge spends the store's bandwidth twice, so it gets only slots that nothing else can use.
 	for _, t := range slices.Clone(c.tasks) {
-		if rivals := running[t.position]; len(rivals) == 1 && rivals[0] == t && c.slotFree() && c.lagging(t) {
+		if rivals := running[t.position]; len(rivals) == 1 && rivals[0] == t && c.slotFree(t.position) && c.lagging(t) {
 			c.drainBundle(k, t.position, rivals)
 		}
 	}
 	c.shareRateCap()
+}
+
+// drainOrder returns the positions by their bundles' IDs, which are random. In the
+// record's order, all the streams would come from one rack and its partner.
+func (c *Coordinator) drainOrder(k *pb.Checkpoint) []int {
+	if bundles := k.Record.Bundles; c.ordered != k.Record.Id {
+		c.ordered, c.order = k.Record.Id, make([]int, len(bundles))
+		for position := range c.order {
+			c.order[position] = position
+		}
+		slices.SortFunc(c.order, func(a, b int) int { return cmp.Compare(bundles[a].Id, bundles[b].Id) })
+	}
+	return c.order
 }
 
 // lagging reports whether a fresh start elsewhere would clearly beat t.

@@ -30,6 +30,7 @@ type node struct {
 	tasks      []*task
 	failed     time.Time // when a task last failed here
 	granted    bool      // it may read the store
+	stripe     int       // on which it reads
 	damageSeen uint64
 }
 
@@ -100,7 +101,7 @@ func (c *Coordinator) Report(session uint64, up *pb.Up, now time.Time) {
 
 func (c *Coordinator) takeReport(n *node, up *pb.Up, now time.Time) {
 	if n.up != nil {
-		c.slots.count(n.up.Report.GetUsage(), up.Report.GetUsage())
+		c.countStoreUse(n, n.up.Report.GetUsage(), up.Report.GetUsage())
 	}
 	before := c.stateBytes(n)
 	n.up, n.reported, n.dirty = &pb.Up{Report: up.Report, Records: up.Records, Fence: up.Fence, Confirm: up.Confirm}, now, true

@@ -94,7 +94,7 @@ func (c *Coordinator) mend(busy map[uint64]bool) {
 			delete(c.damaged, at)
 		case busy[at.bundle] || c.rotten[at.bundle]:
 		case at.node == "":
-			if n := c.drainer(k.Record.Bundles[position], nil); n != nil && c.slotFree() {
+			if n := c.drainer(k.Record.Bundles[position], nil); n != nil && c.slotFree(position) {
 				busy[at.bundle] = true
 				c.rewrite(n, at.bundle)
 			}

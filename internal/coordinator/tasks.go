@@ -51,9 +51,7 @@ func (c *Coordinator) startTask(t *task) {
 	c.lastTask++
 	t.id, t.started, t.moved = c.token(c.lastTask), c.now, c.now
 	c.tasks, t.node.tasks, t.node.dirty = append(c.tasks, t), append(t.node.tasks, t), true
-	if t.usesSlot() {
-		c.busy++
-	}
+	c.useSlot(t, 1)
 }
 
 func (c *Coordinator) endTask(t *task, report *pb.TaskReport) {
@@ -62,9 +60,7 @@ func (c *Coordinator) endTask(t *task, report *pb.TaskReport) {
 	}
 	t.ended, t.node.dirty = true, true
 	t.node.tasks = slices.DeleteFunc(t.node.tasks, func(other *task) bool { return other == t })
-	if t.usesSlot() {
-		c.busy--
-	}
+	c.useSlot(t, -1)
 	if report.GetError() != "" && !report.Corrupt {
 		t.node.failed = c.now
 	}
@@ -115,41 +111,6 @@ func (c *Coordinator) watchTask(t *task) {
 		c.endTask(t, &pb.TaskReport{Done: true, Error: "it made no progress"})
 	}
 }
-
-// grantStore shares the slots among nodes that have to read the store. They go
-// before drains, which do not start while a reader waits.
-func (c *Coordinator) grantStore() {
-	c.readers = 0
-	granted := 0
-	for _, n := range c.live {
-		wants := n.up.Report.GetWantsStore()
-		if n.granted && !wants {
-			n.granted, n.dirty = false, true
-		}
-		if wants {
-			c.readers++
-		}
-		if n.granted {
-			granted++
-		}
-	}
-	for _, n := range c.live {
-		if granted < c.slots.limit && n.up.Report.GetWantsStore() && !n.granted {
-			n.granted, n.dirty = true, true
-			granted++
-		}
-	}
-	if c.readers > 0 && c.restoring() {
-		for _, t := range c.tasks {
-			if t.kind == pb.Task_DRAIN && !t.node.granted {
-				c.endTask(t, nil)
-			}
-		}
-	}
-	c.slots.step(c.now, granted+c.busy, 4*c.Heartbeat())
-}
-
-func (c *Coordinator) slotFree() bool { return c.readers == 0 && c.busy < c.slots.limit }
 
 // rested reports whether a node can take another task of a kind.
 func (c *Coordinator) rested(n *node, kind pb.Task_Kind, most int) bool {

@@ -101,7 +101,7 @@ func (c *Coordinator) startCheck(v *verification, k check) bool {
 	finding := &pb.Finding{Id: k.checkpoint.Record.Id, Bundle: b.Id}
 	if k.node != nil {
 		finding.Node = k.node.name()
-	} else if !c.slotFree() || len(c.live) == 0 {
+	} else if !c.slotFree(k.position) || len(c.live) == 0 {
 		return false
 	} else {
 		t.kind, t.node = pb.Task_CHECK_STORE, c.live[k.position%len(c.live)]

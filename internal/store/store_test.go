@@ -232,3 +232,11 @@ func TestStripesSurviveRestartAndMergeIntoADirectory(t *testing.T) {
 	require.Equal(t, locations[0], locations[1])
 	require.NotEqual(t, locations[0], locations[2])
 }
+
+// The leader counts slots by a bundle's position, so positions must go round any number of stripes.
+func TestBundlesGoRoundTheStripes(t *testing.T) {
+	first := spread("checkpoints/7-9/00/00000000000000ff.bundle")
+	for key, position := range map[string]uint64{"3f/0000000000000123": 63, "00/0000000000000abc-64": 64, "27/0000000000000001-999": 999} {
+		require.Equal(t, first+position, spread("checkpoints/7-9/"+key+".bundle"), key)
+	}
+}

@@ -5,7 +5,7 @@ import (
 	"context"
 	"io"
 	"net"
-	"path"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -127,15 +127,31 @@ func (s *striped) holder(ctx context.Context, key string) (*client, error) {
 	return stripes[spread(key)%uint64(len(stripes))].client, nil
 }
 
-// spread hashes a key, except that directories named by two hex digits go round the
-// stripes in turn, as a parallel file system deals out new files. By hash alone,
-// the fullest of 32 stripes would get 1.4 times its share of 1,000 bundles.
+// dealt matches a key that tells its position: in two hex digits as its directory's
+// name, unless the file's name ends with the position in decimal.
+var dealt = regexp.MustCompile(`^(.*/)([0-9a-f]{2})/[^/]*?(?:-(\d+)\.bundle)?$`)
+
+// spread hashes a key, except that those with a position go round the stripes in
+// turn, as a parallel file system deals out new files. By hash alone, the fullest
+// of 32 stripes would get 1.4 times its share of 1,000 bundles.
 func spread(key string) uint64 {
-	parent, dir := path.Split(path.Dir(key))
-	if turn, err := strconv.ParseUint(dir, 16, 8); err == nil && len(dir) == 2 {
-		return xxh3.HashString(parent)>>1 + turn
+	match := dealt.FindStringSubmatch(key)
+	if match == nil {
+		return xxh3.HashString(key)
 	}
-	return xxh3.HashString(key)
+	position, err := strconv.ParseUint(match[3], 10, 32)
+	if err != nil {
+		position, _ = strconv.ParseUint(match[2], 16, 8)
+	}
+	return xxh3.HashString(match[1])>>1 + position
+}
+
+// Stripes returns the number of servers that a store's files are dealt out to.
+func Stripes(s Store) int {
+	if s, ok := s.(*striped); ok {
+		return len(s.clients)
+	}
+	return 1
 }
 
 func (s *striped) Location(ctx context.Context) (string, error) {
