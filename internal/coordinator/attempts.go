@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -199,6 +200,8 @@ func (c *Coordinator) commit(run *pb.Run, a *attempt, t *timing) bool {
 		b := p.Bundle
 		record.Bundles = append(record.Bundles, &pb.Bundle{Id: b.Id, Root: b.Root, Ranks: b.Ranks, Bytes: b.Bytes, Holders: c.rankHolders(p.node, b)})
 	}
+	// A striped store deals bundles out by position, so this evens out its bytes.
+	slices.SortStableFunc(record.Bundles, func(a, b *pb.Bundle) int { return cmp.Compare(b.Bytes, a.Bytes) })
 	if _, err := ranks.Owners(record.Bundles, run.Size); err != nil {
 		a.skip = &pb.Skip{Cause: "rank", Detail: fmt.Sprintf("%v; give each process its own rank, and each launch its own run ID", err)}
 		return false

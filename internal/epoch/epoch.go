@@ -33,6 +33,8 @@ type Watcher struct {
 	Rand  *rand.Rand
 	// Dead, if set, reports that the processes at the addresses have surely all ended.
 	Dead func(ctx context.Context, addresses []string) bool
+	// Leeway is added to the lease's time while the network is slow.
+	Leeway time.Duration
 
 	location   string
 	entry      *pb.Ledger
@@ -74,7 +76,7 @@ func (w *Watcher) Look(ctx context.Context, now time.Time) (View, error) {
 		w.stillSince = now.Add(time.Duration(w.Rand.Int64N(int64(lasts / 16))))
 	}
 	switch still := now.Sub(w.stillSince); {
-	case w.entry.Number == 0, still > lasts, still > 0 && w.Dead != nil && w.Dead(ctx, w.lease.Addresses):
+	case w.entry.Number == 0, still > lasts+w.Leeway, still > 0 && w.Dead != nil && w.Dead(ctx, w.lease.Addresses):
 		return w.claim(ctx)
 	case here && w.entry.Allocation == w.Hello.Allocation:
 		return View{Entry: w.entry, Addresses: w.lease.Addresses}, nil

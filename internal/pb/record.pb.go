@@ -92,7 +92,7 @@ type Bundle struct {
 	Root          []byte                 `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"` // SHA-256 of the bundle's index
 	Ranks         []*Span                `protobuf:"bytes,3,rep,name=ranks,proto3" json:"ranks,omitempty"`
 	Bytes         int64                  `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Holders       []string               `protobuf:"bytes,5,rep,name=holders,proto3" json:"holders,omitempty"` // at the commit; the owner first
+	Holders       []string               `protobuf:"bytes,5,rep,name=holders,proto3" json:"holders,omitempty"` // at the commit: the owner, then one from each other domain, then any more
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

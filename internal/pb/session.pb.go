@@ -129,6 +129,7 @@ type Down struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	HeartbeatMs   int64                  `protobuf:"varint,2,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`
+	LeewayMs      int64                  `protobuf:"varint,20,opt,name=leeway_ms,json=leewayMs,proto3" json:"leeway_ms,omitempty"` // in a heartbeat: how much longer to bear silence, as the network is slow
 	Redirect      string                 `protobuf:"bytes,3,opt,name=redirect,proto3" json:"redirect,omitempty"`
 	Refused       string                 `protobuf:"bytes,4,opt,name=refused,proto3" json:"refused,omitempty"`
 	Voters        []string               `protobuf:"bytes,5,rep,name=voters,proto3" json:"voters,omitempty"` // control addresses
@@ -181,6 +182,13 @@ func (x *Down) GetTerm() uint64 {
 func (x *Down) GetHeartbeatMs() int64 {
 	if x != nil {
 		return x.HeartbeatMs
+	}
+	return 0
+}
+
+func (x *Down) GetLeewayMs() int64 {
+	if x != nil {
+		return x.LeewayMs
 	}
 	return 0
 }
@@ -488,10 +496,11 @@ const file_session_proto_rawDesc = "" +
 	"\x06report\x18\x05 \x01(\v2\r.kedge.ReportR\x06report\x12\x18\n" +
 	"\arecords\x18\x06 \x03(\x04R\arecords\x12\x14\n" +
 	"\x05fence\x18\a \x01(\x04R\x05fence\x12\x18\n" +
-	"\aconfirm\x18\b \x01(\x06R\aconfirm\"\x9d\x02\n" +
+	"\aconfirm\x18\b \x01(\x06R\aconfirm\"\xba\x02\n" +
 	"\x04Down\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12!\n" +
-	"\fheartbeat_ms\x18\x02 \x01(\x03R\vheartbeatMs\x12\x1a\n" +
+	"\fheartbeat_ms\x18\x02 \x01(\x03R\vheartbeatMs\x12\x1b\n" +
+	"\tleeway_ms\x18\x14 \x01(\x03R\bleewayMs\x12\x1a\n" +
 	"\bredirect\x18\x03 \x01(\tR\bredirect\x12\x18\n" +
 	"\arefused\x18\x04 \x01(\tR\arefused\x12\x16\n" +
 	"\x06voters\x18\x05 \x03(\tR\x06voters\x12%\n" +
@@ -516,9 +525,10 @@ const file_session_proto_rawDesc = "" +
 	"\fRaftSnapshot\x12$\n" +
 	"\x06voters\x18\x01 \x03(\v2\f.kedge.VoterR\x06voters\x12\"\n" +
 	"\rlast_voter_id\x18\x02 \x01(\x04R\vlastVoterId\x12\x14\n" +
-	"\x05state\x18\x03 \x01(\fR\x05state2]\n" +
+	"\x05state\x18\x03 \x01(\fR\x05state2\x7f\n" +
 	"\aCluster\x12%\n" +
-	"\aSession\x12\t.kedge.Up\x1a\v.kedge.Down(\x010\x01\x12+\n" +
+	"\aSession\x12\t.kedge.Up\x1a\v.kedge.Down(\x010\x01\x12 \n" +
+	"\x06Leader\x12\t.kedge.Up\x1a\v.kedge.Down\x12+\n" +
 	"\x04Raft\x12\x11.kedge.RaftPacket\x1a\x10.kedge.RaftReplyB#Z!halyard.example/kedge/internal/pbb\x06proto3"
 
 var (
@@ -556,11 +566,13 @@ var file_session_proto_depIdxs = []int32{
 	2,  // 6: kedge.RaftPacket.to:type_name -> kedge.Voter
 	2,  // 7: kedge.RaftSnapshot.voters:type_name -> kedge.Voter
 	0,  // 8: kedge.Cluster.Session:input_type -> kedge.Up
-	3,  // 9: kedge.Cluster.Raft:input_type -> kedge.RaftPacket
-	1,  // 10: kedge.Cluster.Session:output_type -> kedge.Down
-	4,  // 11: kedge.Cluster.Raft:output_type -> kedge.RaftReply
-	10, // [10:12] is the sub-list for method output_type
-	8,  // [8:10] is the sub-list for method input_type
+	0,  // 9: kedge.Cluster.Leader:input_type -> kedge.Up
+	3,  // 10: kedge.Cluster.Raft:input_type -> kedge.RaftPacket
+	1,  // 11: kedge.Cluster.Session:output_type -> kedge.Down
+	1,  // 12: kedge.Cluster.Leader:output_type -> kedge.Down
+	4,  // 13: kedge.Cluster.Raft:output_type -> kedge.RaftReply
+	11, // [11:14] is the sub-list for method output_type
+	8,  // [8:11] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name

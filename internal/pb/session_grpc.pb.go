@@ -22,6 +22,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Cluster_Session_FullMethodName = "/kedge.Cluster/Session"
+	Cluster_Leader_FullMethodName  = "/kedge.Cluster/Leader"
 	Cluster_Raft_FullMethodName    = "/kedge.Cluster/Raft"
 )
 
@@ -30,6 +31,8 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 type ClusterClient interface {
 	Session(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Up, Down], error)
+	// Leader redirects a node whose leader, Up.failed, is silent, once there is another.
+	Leader(ctx context.Context, in *Up, opts ...grpc.CallOption) (*Down, error)
 	Raft(ctx context.Context, in *RaftPacket, opts ...grpc.CallOption) (*RaftReply, error)
 }
 
@@ -54,6 +57,16 @@ func (c *clusterClient) Session(ctx context.Context, opts ...grpc.CallOption) (g
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Cluster_SessionClient = grpc.BidiStreamingClient[Up, Down]
 
+func (c *clusterClient) Leader(ctx context.Context, in *Up, opts ...grpc.CallOption) (*Down, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Down)
+	err := c.cc.Invoke(ctx, Cluster_Leader_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterClient) Raft(ctx context.Context, in *RaftPacket, opts ...grpc.CallOption) (*RaftReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RaftReply)
@@ -69,6 +82,8 @@ func (c *clusterClient) Raft(ctx context.Context, in *RaftPacket, opts ...grpc.C
 // for forward compatibility.
 type ClusterServer interface {
 	Session(grpc.BidiStreamingServer[Up, Down]) error
+	// Leader redirects a node whose leader, Up.failed, is silent, once there is another.
+	Leader(context.Context, *Up) (*Down, error)
 	Raft(context.Context, *RaftPacket) (*RaftReply, error)
 	mustEmbedUnimplementedClusterServer()
 }
@@ -82,6 +97,9 @@ type UnimplementedClusterServer struct{}
 
 func (UnimplementedClusterServer) Session(grpc.BidiStreamingServer[Up, Down]) error {
 	return status.Error(codes.Unimplemented, "method Session not implemented")
+}
+func (UnimplementedClusterServer) Leader(context.Context, *Up) (*Down, error) {
+	return nil, status.Error(codes.Unimplemented, "method Leader not implemented")
 }
 func (UnimplementedClusterServer) Raft(context.Context, *RaftPacket) (*RaftReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Raft not implemented")
@@ -114,6 +132,24 @@ func _Cluster_Session_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Cluster_SessionServer = grpc.BidiStreamingServer[Up, Down]
 
+func _Cluster_Leader_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Up)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).Leader(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_Leader_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).Leader(ctx, req.(*Up))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Cluster_Raft_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RaftPacket)
 	if err := dec(in); err != nil {
@@ -139,6 +175,10 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "kedge.Cluster",
 	HandlerType: (*ClusterServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Leader",
+			Handler:    _Cluster_Leader_Handler,
+		},
 		{
 			MethodName: "Raft",
 			Handler:    _Cluster_Raft_Handler,
