@@ -170,7 +170,8 @@ func (at *attempt) admit(rank uint32, request snapshot.Request) (*capture, error
 	}
 	d.intake.mu.Lock()
 	defer d.intake.mu.Unlock()
-	p, err := d.intake.admit(rank, request.Bytes)
+	taken, _ := request.Taken.(*tier.Buffer)
+	p, err := d.intake.admitInto(taken, rank, request.Bytes)
 	if err != nil {
 		return nil, err
 	}

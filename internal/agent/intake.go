@@ -118,6 +118,11 @@ func explainFull(err error, name string, need int64, usage func() (used, limit i
 
 // admit reserves room for a shard, unless it has some already. The caller holds in.mu.
 func (in *intake) admit(rank uint32, bytes int64) (*part, error) {
+	return in.admitInto(nil, rank, bytes)
+}
+
+// admitInto is admit for a shard that may have its buffer already.
+func (in *intake) admitInto(buffer *tier.Buffer, rank uint32, bytes int64) (*part, error) {
 	if in.closed {
 		return nil, errGivenUp
 	}
@@ -132,6 +137,8 @@ func (in *intake) admit(rank uint32, bytes int64) (*part, error) {
 		return nil, explainFull(tier.ErrFull, "disk", bytes, in.a.disk.Usage)
 	}
 	switch {
+	case buffer != nil:
+		p.buffer = buffer.Pin()
 	case in.purpose == own || in.file == nil:
 		if p.buffer, err = pool.Take(rank, bytes); err != nil {
 			return nil, explainFull(err, "memory", bytes, pool.Usage)

@@ -34,6 +34,7 @@ type rank struct {
 	id        uint32
 	publish   func(snapshot.Status)
 	published snapshot.Status
+	ticket    *snapshot.Ticket
 
 	connected, died bool
 	bytes           int64
@@ -72,11 +73,10 @@ func (k *rank) Prepare(ctx context.Context, bytes int64) ([]snapshot.Buffer, fun
 	if first {
 		a.pool.Stock(bytes, count, replicas)
 	}
+	a.wake.fire() // for keepOffers
 	var buffers []snapshot.Buffer
 	for _, b := range prepared {
-		if b.Allocated(ctx) == nil {
-			buffers = append(buffers, b)
-		}
+		buffers = append(buffers, b)
 	}
 	return buffers, release
 }
@@ -84,6 +84,7 @@ func (k *rank) Prepare(ctx context.Context, bytes int64) ([]snapshot.Buffer, fun
 func (k *rank) resize(bytes int64) {
 	if k.bytes != bytes {
 		k.bytes = bytes
+		k.withdraw()
 		k.a.claim()
 		k.a.notify()
 	}
@@ -151,6 +152,9 @@ func (k *rank) begin(ctx context.Context, request snapshot.Request) (*capture, e
 	defer a.mu.Unlock()
 	k.mode = mode{request.Mode, request.Why}
 	k.resize(request.Bytes)
+	if request.Taken == nil {
+		k.withdraw()
+	}
 	at := k.call(request.Seq, request.Step)
 	if at == nil {
 		if r.refused == nil && (r.outcome(request.Seq).Id != 0 || k.impostor()) {
@@ -299,6 +303,7 @@ func (k *rank) Close(clean bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	k.connected, k.died, k.durableSeq = false, !clean, 0
+	k.withdraw()
 	r.called(false)
 	if k.died {
 		for _, at := range r.attempts {

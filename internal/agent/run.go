@@ -51,8 +51,9 @@ func (a *Agent) Open(hello snapshot.Hello, publish func(snapshot.Status)) (snaps
 			ranks: map[uint32]*rank{}, attempts: map[uint64]*attempt{}, rounds: map[uint64]*round{}, outcomes: map[uint64]*pb.Outcome{},
 		}
 		a.runs[r.id] = r
+		go r.keepOffers()
 	}
-	k := &rank{a: a, run: r, id: hello.Rank, connected: true, calls: hello.Calls, publish: publish}
+	k := &rank{a: a, run: r, id: hello.Rank, connected: true, calls: hello.Calls, publish: publish, ticket: hello.Ticket}
 	if old := r.ranks[k.id]; old != nil {
 		k.bytes, k.mode = old.bytes, old.mode
 		k.calls = old.calls

@@ -138,7 +138,7 @@ func (p *Pool) unlabel(s *slab) {
 func (p *Pool) Find(key Key) *Buffer {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if s := p.byKey[key]; s != nil {
+	if s := p.byKey[key]; s != nil && p.withdraw(s) {
 		return p.pin(s)
 	}
 	return nil
@@ -168,7 +168,7 @@ func (p *Pool) Read(key Key, dst []byte, offset int64) (found, whole bool) {
 	if src := s.data[offset:]; &src[0] != &dst[0] {
 		copy(dst, src)
 	}
-	return true, s.whole
+	return !s.overwritten(), s.whole
 }
 
 // Forget empties the buffers of the bundles that unwanted picks.
@@ -282,7 +282,11 @@ func (p *Pool) cost(s *slab, rank uint32) cost {
 func (p *Pool) Take(rank uint32, bytes int64) (*Buffer, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.take(rank, Round(bytes), othersFavoured, p.limit)
+	b, err := p.take(rank, Round(bytes), othersFavoured, p.limit)
+	if errors.Is(err, ErrFull) && p.withdrawAll() {
+		return p.take(rank, Round(bytes), othersFavoured, p.limit)
+	}
+	return b, err
 }
 
 // TakeSpare is Take for a shard that can do without memory. It leaves this

@@ -32,6 +32,7 @@ type slab struct {
 	unmap   func()
 	id      uint64 // changes with the size, so that a rank maps it afresh
 	touched *touching
+	offer   atomic.Pointer[Ticket] // through which a rank may take it without asking
 
 	rank  uint32 // the last to use it
 	key   Key    // what it holds; the zero Key for nothing
