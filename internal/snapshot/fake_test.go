@@ -216,7 +216,12 @@ func (r *fakeRank) Begin(ctx context.Context, request Request) (Capture, error) 
 			return nil, err
 		}
 	}
-	buffer := r.take(request.Bytes)
+	var buffer *fakeBuffer
+	if request.Taken != nil {
+		buffer = request.Taken.(*fakeOffer).fakeBuffer
+	} else {
+		buffer = r.take(request.Bytes)
+	}
 	c := r.newAttempt(request)
 	c.buffer, c.ready = buffer, make([]atomic.Bool, chunksOf(request.Bytes))
 	if !r.quick {
@@ -327,7 +332,9 @@ func (c *fakeCapture) Void(why *Skipped) {
 
 func (c *fakeCapture) Release() {
 	assert.True(c.rank.t, isClosed(c.decided))
-	c.rank.put(c.buffer)
+	if c.Taken == nil {
+		c.rank.put(c.buffer)
+	}
 	close(c.released)
 }
 
