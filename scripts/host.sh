@@ -2,11 +2,17 @@
 # One host's share of a test cluster that spans machines. hosts.sh runs it on a
 # list of hosts; so can any other way of running a command everywhere.
 #
-#   host.sh store          serve one stripe of the store
-#   host.sh agents         start this host's agents, other than those that are running
-#   host.sh ranks RUN ...  start one recording rank on each; the rest goes to `kedge chaos rank`
+#   host.sh store ...      serve one stripe of the store; the rest goes to `kedge store serve`
+#   host.sh agents ...     start this host's agents, other than those that run, and record their memory
+#   host.sh ranks RUN ...  replace the ranks by one recording rank on each agent
+#   host.sh watch          record the job's events, its checkpoints and the store's counters (needs jq)
+#   host.sh wipe [SINCE]   kill the nodes and empty their disks, as a fault that lasts until `agents`
+#   host.sh slow SECONDS   let the first agent run for a tenth of the time
 #   host.sh stop [ranks]   end what was started here
+#
+# SINCE is when the host lost its power or its network, from `date +%s%6N`.
 set -euo pipefail
+shopt -s nullglob
 
 : "${KEDGE:=kedge}"
 : "${WORK:?the directory for disks and the stripe}" "${LOGS:?the directory for logs and histories}"
@@ -17,51 +23,138 @@ set -euo pipefail
 export KEDGE_STORE_SECRET
 mkdir -p "$WORK" "$LOGS/pids"
 
-# running NAME succeeds if the process last started under that name still lives.
+now() { date +%s%6N; }
+
+# pid_of NAME prints the process last started under that name, or fails if that has ended.
+# A dying process holds its ports and locks until its last thread is gone.
+pid_of() {
+  local pid started stat
+  read -r pid started 2>/dev/null <"$LOGS/pids/$1" && read -ra stat 2>/dev/null <"/proc/$pid/stat" &&
+    [ "${stat[21]}" = "$started" ] && [ "${stat[2]} ${stat[19]}" != "Z 1" ] && echo "$pid"
+}
+
+# running NAME succeeds if that process lives on. One that is on its way out is waited for.
 running() {
-  local pid started
-  [ -e "$LOGS/pids/$1" ] && read -r pid started <"$LOGS/pids/$1" &&
-    [ "$(cut -d' ' -f22 "/proc/$pid/stat" 2>/dev/null)" = "$started" ]
+  local pid stat exiting=4
+  while pid=$(pid_of "$1"); do
+    if read -ra stat 2>/dev/null <"/proc/$pid/stat" && ((!(stat[8] & exiting))); then return 0; fi
+    sleep 0.1
+  done
+  return 1
 }
 
 start() {
   local name=$1
   shift
-  "$KEDGE" "$@" >>"$LOGS/$name.log" 2>&1 </dev/null &
-  echo "$! $(cut -d' ' -f22 "/proc/$!/stat")" >"$LOGS/pids/$name"
+  "$@" >>"$LOGS/$name.log" 2>&1 </dev/null &
+  echo "$! $(cut -d' ' -f22 "/proc/$!/stat" 2>/dev/null)" >"$LOGS/pids/$name"
 }
 
-# each_node FUNCTION ARGS... calls it with node, slot and rack set.
+# end SIGNAL PREFIX... signals the processes whose names start so, and waits until they are gone.
+end() {
+  local prefix file pid files=()
+  for prefix in "${@:2}"; do files+=("$LOGS/pids/$prefix"*); done
+  for file in "${files[@]}"; do
+    if pid=$(pid_of "${file##*/}"); then kill "-$1" "$pid" 2>/dev/null || true; fi
+  done
+  for file in "${files[@]}"; do
+    while pid_of "${file##*/}" >/dev/null; do sleep 0.1; done
+    rm "$file"
+  done
+}
+
+# each_node FUNCTION ARGS... calls it with node, name, slot and rack set.
 each_node() {
   : "${INDEX:?this host, from 0}" "${HOSTS:?how many hosts run agents}"
-  rack=rack$((INDEX / HOSTS_PER_RACK))
+  local size=$((HOSTS * PER_HOST)) rack=rack$((INDEX / HOSTS_PER_RACK)) slot node name
   for ((slot = 0; slot < PER_HOST; slot++)); do
     node=$((INDEX * PER_HOST + slot))
-    name=$(printf n%04d "$node")
+    printf -v name n%04d "$node"
     "$@"
   done
 }
 
 agent() {
-  running "$name" || start "$name" agent --name "$name" --domain "$rack" --nodes $((HOSTS * PER_HOST)) \
+  running "agent-$name" || start "agent-$name" "$KEDGE" agent --name "$name" --domain "$rack" --nodes "$size" \
     --dir "$WORK/$name" --socket "$WORK/$name.sock" --memory "$MEMORY" \
     --listen "${LISTEN:-$ADDRESS}:$((PORT + 2 + 2 * slot))" --advertise "$ADDRESS" "$@"
 }
 
 rank() {
-  start "rank-$1-$name" chaos rank --history "$LOGS/history.jsonl" --run "$1" --rank "$node" --size $((HOSTS * PER_HOST)) \
+  start "rank-$name" "$KEDGE" chaos rank --history "$LOGS/history.jsonl" --run "$1" --rank "$node" --size "$size" \
     --node "$name" --domain "$rack" --socket "$WORK/$name.sock" --bytes "$BYTES" --pace "$PACE" "${@:2}"
 }
 
-case ${1:-} in
-store) start store store serve --dir "$WORK/store" --listen "${LISTEN:-$ADDRESS}:$PORT" "${@:2}" ;;
-agents) each_node agent "${@:2}" ;;
-ranks) each_node rank "${2:?a name for the run}" "${@:3}" ;;
-stop)
-  for file in "$LOGS/pids/${2:+rank-}"*; do
-    if running "${file##*/}"; then kill "$(cut -d' ' -f1 "$file")"; fi
-    rm -f "$file"
+# fault HARM SINCE records a fault of the node that ends now.
+fault() {
+  printf '{"op":"fault","harm":"%s","node":"%s","call":%s,"return":%s}\n' "$1" "$name" "$2" "$(now)" >>"$LOGS/faults.jsonl"
+}
+
+sample() {
+  local pid
+  pid=$(pid_of "agent-$name") || return 0
+  awk -v node="$name" -v now="$(now)" '{ kB[$1] = $2 } END {
+    printf "{\"op\":\"sample\",\"node\":\"%s\",\"call\":%s,\"usage\":{\"buffers\":%.0f,\"heap\":%.0f}}\n",
+      node, now, kB["RssShmem:"] * 1024, kB["RssAnon:"] * 1024 }' "/proc/$pid/status" >>"$LOGS/samples.jsonl" || true
+}
+
+# survey records the store's counters and the list of checkpoints. Either may be away during a fault.
+survey() {
+  local call
+  call=$(now)
+  "$KEDGE" store counters "$KEDGE_STORE" | jq -c '.unix_ms = (now * 1000 | floor)' >>"$LOGS/counters.json" || true
+  "$KEDGE" list --json --timeout 5s | jq -c --argjson call "$call" \
+    '{op: "list", call: $call, return: (now * 1e6 | floor), entries: map({id, step, state, pinned})}' >>"$LOGS/lists.jsonl" || true
+}
+
+every() {
+  while sleep "$1"; do "${@:2}"; done
+}
+
+empty() { rm -rf "${WORK:?}/$name"; }
+
+# slow stops and wakes the agent so often that it misses no heartbeat.
+slow() {
+  ((slot == 0)) || return 0
+  local pid since until=$((SECONDS + $1))
+  pid=$(pid_of "agent-$name") || { echo "host.sh: $name is not running" >&2 && return 1; }
+  since=$(now)
+  # shellcheck disable=SC2064 # pid is local
+  trap "kill -CONT $pid" EXIT
+  exec 3<> <(:) # nothing ever comes, so read is a sleep that starts no process
+  while ((SECONDS < until)); do
+    kill -STOP "$pid"
+    read -rt 0.045 -u 3 || kill -CONT "$pid"
+    read -rt 0.005 -u 3 || true
   done
+  fault freeze "$since"
+}
+
+case ${1:-} in
+store) start store "$KEDGE" store serve --dir "$WORK/store" --listen "${LISTEN:-$ADDRESS}:$PORT" "${@:2}" ;;
+agents)
+  each_node agent "${@:2}"
+  running sampler || start sampler every 10 each_node sample
+  if [ -e "$LOGS/wiped" ]; then
+    each_node fault wipe "$(<"$LOGS/wiped")"
+    rm "$LOGS/wiped"
+  fi
   ;;
-*) sed -n '2,8s/^# \{0,1\}//p' "$0" >&2 && exit 2 ;;
+ranks)
+  : "${2:?a name for the run}"
+  end TERM rank-
+  each_node rank "${@:2}"
+  ;;
+watch)
+  running events || start events "$KEDGE" events --follow --timeout 0
+  running survey || start survey every 2 survey
+  ;;
+wipe)
+  [ -e "$LOGS/wiped" ] || echo "${2:-$(now)}" >"$LOGS/wiped"
+  end KILL rank- agent-
+  each_node empty
+  ;;
+slow) each_node slow "${2:?how many seconds}" ;;
+stop) end TERM "${2:+rank-}" ;;
+*) sed -n '2,13s/^# \{0,1\}//p' "$0" >&2 && exit 2 ;;
 esac

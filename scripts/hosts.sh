@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs host.sh on every host of a file, one name a line, and passes its settings on.
 #
-#   hosts.sh HOSTFILE store|agents|ranks|stop ...
+#   hosts.sh HOSTFILE store|agents|ranks|watch|wipe|slow|stop ...
 #
 # REMOTE is the command that runs `bash` on a host (default: ssh). The script and
 # the secret go over its standard input, so the hosts need only the kedge program.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"net"
 
@@ -51,6 +52,27 @@ Several servers form one striped store: kedge://a:7400,b:7400.`,
 	flags.Var((*units.Size)(&config.Capacity), "capacity", "size at which the store is full, such as 64GiB (default no limit)")
 
 	group := &cobra.Command{Use: "store", Short: "Run a shared store for tests and benchmarks"}
-	group.AddCommand(serve)
+	group.AddCommand(serve, storeCounters())
 	root.AddCommand(group)
+}
+
+func storeCounters() *cobra.Command {
+	return &cobra.Command{
+		Use:     "counters URL",
+		Short:   "Print what a served store has read and written since it started, as JSON",
+		Example: `  kedge store counters kedge://a:7400,b:7400 | jq .bytes_read`,
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			s, err := store.Open(args[0])
+			if err != nil {
+				return err
+			}
+			defer s.Close()
+			counters, err := store.ReadCounters(cmd.Context(), s)
+			if err != nil {
+				return err
+			}
+			return json.NewEncoder(cmd.OutOrStdout()).Encode(counters)
+		},
+	}
 }
