@@ -106,7 +106,8 @@ int kedge_saved_size(kedge_t *k, const char *name, size_t *bytes);
  * past the last. *name lasts until the next probe or restore. */
 int kedge_saved_entry(kedge_t *k, size_t index, const char **name, size_t *bytes, int *is_file);
 /* Fills every protected region, by name, and brings back the saved files. It
- * probes first if needed, and succeeds only once every rank has its bytes. */
+ * probes first if needed, and succeeds only once every rank has its bytes. After
+ * an error, the regions may hold part of the checkpoint. */
 int kedge_restore(kedge_t *k, kedge_info_t *info);
 
 /* Where to write the file `name` (relative, may have directories) for the next

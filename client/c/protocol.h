@@ -25,7 +25,7 @@ enum kind {
   SKIP,      /* seq, step; text is cause NUL detail; no reply */
   WAIT,      /* seq, durable, timeout in ns or -1 -> ID, step */
   PROBE,     /* -> ID, step; text is a note; {table} */
-  STAGE,     /* -> buffer ID, bytes, {buffer} */
+  STAGE,     /* bytes wanted -> buffer ID, bytes, bytes verified, {buffer} */
   RESTORED,  /* code and text are the rank's failure -> nothing */
   CANCEL,    /* no reply */
   BYE,       /* the agent hangs up */

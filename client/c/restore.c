@@ -86,19 +86,64 @@ static int check_regions(kedge_t *k) {
   return KEDGE_OK;
 }
 
-/* Needs the lock. The files come first, since only they can fail. */
-static int unpack(kedge_t *k, const struct message *staged, int fd) {
-  struct mapping *buffer = kdg_map(k, staged, fd);
-  if (!buffer) return kdg_fail_errno(k, "map the restored shard");
-  if (buffer->bytes < k->saved.table->bytes) return kdg_fail(k, KEDGE_ESYSTEM, "the agent staged too few bytes; use one version of Kedge for both");
-  int code = kdg_restore_files(k, buffer);
-  for (size_t i = 0; !code && i < k->regions.count; i++) {
-    const struct item *r = &k->regions.at[i];
-    uint64_t offset = find_saved(k, r->name, i)->offset;
-    kdg_populate(buffer, offset, r->bytes);
-    if (r->bytes) kdg_stream(kdg_pointer(r->address), buffer->base + offset, r->bytes);
+/* The shard as far as the agent has verified it. The rank copies that part while the rest arrives. */
+struct staged {
+  struct message reply;
+  int fd;
+  uint64_t verified;
+  bool ended; /* by the agent, which expects no RESTORED */
+};
+
+/* Enough to make the round trip cheap. */
+#define STRIDE (8 * (uint64_t)CHUNK)
+
+static int stage(kedge_t *k, struct staged *s, uint64_t want) {
+  kdg_close(&s->fd);
+  s->reply = (struct message){.kind = STAGE, .arg = {kdg_min(want, k->saved.table->bytes)}};
+  int code = kdg_ask(k, &s->reply, &s->fd, NEVER);
+  s->verified = s->reply.arg[2];
+  s->ended = code != KEDGE_OK;
+  if (!code && s->reply.arg[1] < k->saved.table->bytes) return kdg_fail(k, KEDGE_ESYSTEM, "the agent staged too few bytes; use one version of Kedge for both");
+  return code;
+}
+
+static int unpack_files(kedge_t *k, struct staged *s) {
+  kdg_lock(k);
+  struct mapping *buffer = kdg_map(k, &s->reply, s->fd);
+  int code = buffer ? kdg_restore_files(k, buffer) : kdg_fail_errno(k, "map the restored shard");
+  kdg_unlock(k);
+  return code;
+}
+
+static int unpack_region(kedge_t *k, struct staged *s, const struct item *r, uint64_t offset) {
+  int code = KEDGE_OK;
+  for (uint64_t at = offset, end = offset + r->bytes; !code && at < end;) {
+    if (s->verified <= at && (code = stage(k, s, at + STRIDE))) break;
+    uint64_t bytes = kdg_min(end, s->verified) - at;
+    kdg_lock(k);
+    struct mapping *buffer = kdg_map(k, &s->reply, s->fd);
+    if (buffer) {
+      kdg_populate(buffer, at, bytes);
+      kdg_stream(kdg_pointer(r->address + (at - offset)), buffer->base + at, bytes);
+    } else {
+      code = kdg_fail_errno(k, "map the restored shard");
+    }
+    kdg_unlock(k);
+    at += bytes;
   }
   return code;
+}
+
+/* The files come first, so that one that cannot be written leaves the regions as they were. */
+static int unpack(kedge_t *k, struct staged *s) {
+  uint64_t all = k->saved.table->bytes, first = STRIDE;
+  for (size_t i = 0; i < k->saved.table->entries; i++)
+    if (k->saved.entries[i].is_file) first = all;
+  int code = stage(k, s, first);
+  if (!code) code = unpack_files(k, s);
+  for (size_t i = 0; !code && i < k->regions.count; i++)
+    code = unpack_region(k, s, &k->regions.at[i], find_saved(k, k->regions.at[i].name, i)->offset);
+  return code || s->verified == all ? code : stage(k, s, all);
 }
 
 static int restore(kedge_t *k, kedge_info_t *info) {
@@ -109,13 +154,10 @@ static int restore(kedge_t *k, kedge_info_t *info) {
   kdg_remove_folder(&k->reading);
   int failure = check_regions(k);
   if (!failure) {
-    struct message staged = {.kind = STAGE};
-    int fd = -1;
-    if ((code = kdg_ask(k, &staged, &fd, NEVER))) return code;
-    kdg_lock(k);
-    failure = unpack(k, &staged, fd);
-    kdg_unlock(k);
-    kdg_close(&fd);
+    struct staged staged = {.fd = -1};
+    failure = unpack(k, &staged);
+    kdg_close(&staged.fd);
+    if (staged.ended) return failure;
   }
   struct message done = {.kind = RESTORED, .code = failure};
   char own_error[sizeof k->error];

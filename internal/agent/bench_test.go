@@ -117,9 +117,7 @@ func BenchmarkRestore(b *testing.B) {
 				b.StartTimer()
 				shard, err := r.shard(b.Context(), 0)
 				require.NoError(b, err)
-				buffer, err := r.stage(b.Context(), shard)
-				require.NoError(b, err)
-				buffer.Release()
+				require.NoError(b, r.bring(b.Context(), shard))
 			}
 		})
 	}

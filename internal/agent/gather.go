@@ -22,10 +22,12 @@ const stragglerGrace = 50 * time.Millisecond
 // order is the chunks that a reader still has to get, and where they go.
 type order struct {
 	refs []bundle.Ref
-	// Either place gives each chunk's destination, or deliver is lent each
-	// chunk; with neither, chunks are only verified. Both are called from several goroutines.
+	// place gives each chunk's destination, and deliver is lent each verified chunk.
+	// Either may be nil. Both are called from several goroutines.
 	place   func(bundle.Ref) []byte
 	deliver func(bundle.Ref, []byte) error
+	// skipMemory is for an empty destination, which is where the memory tier would look.
+	skipMemory bool
 }
 
 // origin is one place to read verified chunks from.
@@ -44,7 +46,15 @@ func (r *reader) read(ctx context.Context, o *order) error {
 		for _, peer := range r.holders(t) {
 			holders = append(holders, r.peer(peer))
 		}
-		for _, origins := range [][]*origin{{r.memory()}, {r.disk()}, holders} {
+		tiers := [][]*origin{{r.memory()}, {r.disk()}, holders}
+		if h := r.a.held(r.bundle.Id); h == nil || h.file == nil {
+			// Asking would wait for every page of the destination before the first chunk is fetched.
+			tiers[1] = nil
+		}
+		if o.skipMemory {
+			tiers[0], o.skipMemory = nil, false
+		}
+		for _, origins := range tiers {
 			if err := r.pass(ctx, t, o, origins); err != nil {
 				return false, err
 			}
@@ -172,11 +182,15 @@ func (r *reader) pass(ctx context.Context, t *try, o *order, origins []*origin) 
 }
 
 func (r *reader) work(ctx context.Context, t *try, o *order, q *queue, from *origin) error {
-	scratch, free, err := tier.Scratch(bundle.ChunkBytes)
-	if err != nil {
-		return err
+	var scratch []byte
+	if o.place == nil {
+		memory, free, err := tier.Scratch(bundle.ChunkBytes)
+		if err != nil {
+			return err
+		}
+		defer free()
+		scratch = memory
 	}
-	defer free()
 	for ctx.Err() == nil && !from.failed.Load() {
 		ref, ok := q.next()
 		if !ok {

@@ -200,12 +200,15 @@ func restoreShard(ctx context.Context, k snapshot.Rank) (snapshot.Info, []byte, 
 	if err != nil || info.ID == 0 {
 		return info, nil, err
 	}
-	buffer, release, err := k.Stage(ctx)
-	if err != nil {
-		return info, nil, err
+	var data []byte
+	for first := true; first || int64(len(data)) < regions[0].Bytes; first = false {
+		buffer, verified, release, err := k.Stage(ctx, int64(len(data))+1)
+		if err != nil {
+			return info, nil, err
+		}
+		data = append(data, buffer.Bytes()[len(data):verified]...)
+		release()
 	}
-	data := slices.Clone(buffer.Bytes()[:regions[0].Bytes])
-	release()
 	return info, data, k.Restored(ctx, nil)
 }
 

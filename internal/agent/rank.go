@@ -56,7 +56,7 @@ func (k *rank) Prepare(ctx context.Context, bytes int64) ([]snapshot.Buffer, fun
 	if first && k.restores == 0 && a.orders.Job != "" {
 		// A restore is likely, and allocating pages would slow it down.
 		_ = a.awaitFor(ctx, probeGrace, func() bool { return k.restore != nil || k.calls > 0 })
-		_ = a.await(ctx, func() bool { return !k.restore.isStaging() })
+		_ = a.await(ctx, func() bool { return !k.restore.isBusy() })
 	}
 	count, replicas := 2, 1 // the newest saved checkpoint and the next, and the partner's newest
 	if a.disk == nil {

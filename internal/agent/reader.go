@@ -14,7 +14,6 @@ import (
 	"halyard.example/kedge/internal/bundle"
 	"halyard.example/kedge/internal/fault"
 	"halyard.example/kedge/internal/pb"
-	"halyard.example/kedge/internal/tier"
 	"halyard.example/kedge/internal/transfer"
 )
 
@@ -254,60 +253,4 @@ func (r *reader) shard(ctx context.Context, rank uint32) (*bundle.Shard, error) 
 		return s, nil
 	}
 	return nil, fmt.Errorf("bundle %s has no shard of rank %d", bundleName(r.bundle.Id), rank)
-}
-
-// stage returns a pinned buffer with every chunk of the shard verified. What
-// is in memory already is verified where it lies.
-func (r *reader) stage(ctx context.Context, s *bundle.Shard) (*tier.Buffer, error) {
-	a := r.a
-	key := keyOf(r.index, s.Rank)
-	a.mu.Lock()
-	err := a.await(ctx, func() bool { return !a.filling[key] })
-	if err != nil {
-		a.mu.Unlock()
-		return nil, err
-	}
-	a.filling[key] = true
-	buffer, err := a.bufferFor(ctx, key, s.Bytes)
-	a.mu.Unlock()
-	defer func() {
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		delete(a.filling, key)
-		a.wake.fire()
-	}()
-	if err != nil {
-		return nil, err
-	}
-	if err = a.staging.Acquire(ctx, 1); err == nil {
-		err = r.read(ctx, &order{refs: s.Refs(), place: func(ref bundle.Ref) []byte { return buffer.Chunk(s.Bytes, ref.Chunk) }})
-		a.staging.Release(1)
-	}
-	if err != nil {
-		buffer.Release()
-		return nil, err
-	}
-	buffer.Complete()
-	return buffer, nil
-}
-
-// bufferFor pins the buffer that holds key, or else waits for room for one.
-func (a *Agent) bufferFor(ctx context.Context, key tier.Key, bytes int64) (buffer *tier.Buffer, err error) {
-	waitErr := a.awaitFor(ctx, a.config.RestoreWait, func() bool {
-		if buffer, err = a.pool.Find(key), nil; buffer != nil {
-			return true
-		}
-		if buffer, err = a.pool.Take(key.Rank, bytes); err == nil {
-			buffer.Label(key, false)
-		}
-		return !errors.Is(err, tier.ErrFull) || tier.Round(bytes) > a.config.Memory
-	})
-	switch {
-	case waitErr != nil:
-		return nil, waitErr
-	case err != nil:
-		return nil, fault.New(fault.NoRoom, "node %s cannot restore rank %d: %w; raise the agent's --memory",
-			a.config.Name, key.Rank, explainFull(err, "memory", bytes, a.pool.Usage))
-	}
-	return buffer, nil
 }

@@ -245,3 +245,13 @@ func TestFetchMakesANewCopy(t *testing.T) {
 		assert.True(t, bytes.Equal(s.data, data))
 	}
 }
+
+func TestARankIsGivenNothingPastAGap(t *testing.T) {
+	var f front
+	assert.Zero(t, f.reach(bundle.ChunkBytes+1))
+	assert.False(t, f.add(1))
+	assert.False(t, f.add(3))
+	assert.Zero(t, f.reach(bundle.ChunkBytes+1))
+	assert.True(t, f.add(0))
+	assert.EqualValues(t, 2*bundle.ChunkBytes, f.reach(1))
+}

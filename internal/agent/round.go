@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 
 	"halyard.example/kedge/internal/bundle"
 	"halyard.example/kedge/internal/fault"
@@ -34,14 +33,24 @@ type restore struct {
 	round  *round
 	cancel context.CancelFunc // nil until staging starts
 	shard  *bundle.Shard      // once the index is read
-	buffer *tier.Buffer       // once staged, until the rank takes it
+	buffer *tier.Buffer       // once there is one, until the rank has copied it
+	front  front
 	err    error
-	ended  bool
+	ended  bool   // the staging has
+	copied func() // set once the rank has begun to copy; it ends the restore's precedence
 }
 
-// isStaging reports whether the shard is on its way, or may be about to be.
-func (rs *restore) isStaging() bool {
-	return rs != nil && !rs.ended && (rs.cancel != nil || rs.round.choice == nil)
+// isBusy reports whether a restore is under way, or may be about to be. A rank
+// that has probed and does other work is not.
+func (rs *restore) isBusy() bool {
+	return rs != nil && (rs.round.choice == nil || rs.cancel != nil && !rs.ended || rs.copied != nil)
+}
+
+func (rs *restore) release() {
+	if rs.buffer != nil {
+		rs.buffer.Release()
+		rs.buffer = nil
+	}
 }
 
 func (k *rank) joinRound() *restore {
@@ -71,9 +80,10 @@ func (k *rank) leaveRound() {
 	if rs.cancel != nil {
 		rs.cancel()
 	}
-	if rs.buffer != nil {
-		rs.buffer.Release()
+	if rs.copied != nil {
+		rs.copied()
 	}
+	rs.release()
 	rs.round.members--
 	rs.round.obey()
 	k.a.notify()
@@ -178,79 +188,6 @@ func (k *rank) Probe(ctx context.Context) (snapshot.Info, []snapshot.Region, err
 	return snapshot.Info{ID: rd.choice.Id, Step: rd.choice.Step, Note: rd.choice.Note}, slices.Clone(rs.shard.Regions), nil
 }
 
-func (k *rank) startStaging(source *pb.Source) {
-	a, rs := k.a, k.restore
-	rd := rs.round
-	id := source.Bundle.Id
-	if rd.known[id] == nil {
-		rd.known[id] = &knownBundle{}
-		a.newest = nil
-		for _, s := range rd.choice.Sources {
-			a.newest = append(a.newest, s.Bundle.GetId())
-		}
-		a.favour()
-	}
-	reader := a.newReader(rd.known[id], &rd.tiers, func() *pb.Source {
-		if newer := rd.source(k.id); newer.GetBundle().GetId() == id {
-			source = newer
-		}
-		return source
-	})
-	reader.workers = min(max(2, 2*stagingShards/len(k.run.ranks)), stagingShards)
-	var ctx context.Context
-	ctx, rs.cancel = context.WithCancel(a.ctx)
-	go func() {
-		defer reader.close()
-		var buffer *tier.Buffer
-		shard, err := reader.shard(ctx, k.id)
-		if err == nil {
-			a.mu.Lock()
-			rs.shard = shard
-			a.mu.Unlock()
-			a.wake.fire()
-			buffer, err = reader.stage(ctx, shard)
-		}
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		rs.ended = true
-		switch {
-		case k.restore != rs && err == nil:
-			buffer.Release()
-		case k.restore == rs && err != nil:
-			rs.err = err
-			rd.fail(err)
-		default:
-			rs.buffer = buffer
-		}
-		a.wake.fire()
-	}()
-}
-
-var errNoProbe = fault.New(fault.Invalid, "there is no checkpoint to restore: call kedge_probe first")
-
-// Stage implements snapshot.Rank.
-func (k *rank) Stage(ctx context.Context) (snapshot.Buffer, func(), error) {
-	k.a.mu.Lock()
-	defer k.a.mu.Unlock()
-	k.run.called(false)
-	rs := k.restore
-	if rs == nil || rs.shard == nil {
-		return nil, nil, errNoProbe
-	}
-	err := k.a.await(ctx, func() bool { return rs.round.verdict() != nil || rs.buffer != nil || rs.err != nil })
-	if err != nil {
-		rs.round.fail(fault.New(fault.Timeout, "rank %d stopped waiting for its shard", k.id))
-		_ = k.endRestore(ctx, nil)
-		return nil, nil, err
-	}
-	if rs.round.verdict() != nil || rs.err != nil {
-		return nil, nil, k.endRestore(ctx, rs.err)
-	}
-	buffer := rs.buffer
-	rs.buffer = nil
-	return buffer, sync.OnceFunc(buffer.Release), nil
-}
-
 // Restored implements snapshot.Rank.
 func (k *rank) Restored(ctx context.Context, failure error) error {
 	k.a.mu.Lock()
@@ -272,6 +209,7 @@ func (k *rank) Restored(ctx context.Context, failure error) error {
 // before the rank probes again, and moves the rank to its next round.
 func (k *rank) endRestore(ctx context.Context, failure error) error {
 	rd := k.restore.round
+	k.restore.release()
 	err := k.a.await(ctx, rd.decided)
 	k.run.called(false)
 	k.leaveRound()

@@ -100,12 +100,13 @@ const (
 	ownCopy
 	spareCopy // a replica that is whole in memory
 	unranked  // neither waits nor is waited for
+	awaited   // a restore from any tier; only background work gives way to it
 )
 
 // turns lets work give way to more urgent work.
 type turns struct {
 	mu      sync.Mutex
-	pending [unranked + 1]int
+	pending [awaited + 1]int
 	credit  int // urgent jobs that have ended since background work last went ahead
 	ended   signal
 }
@@ -143,14 +144,14 @@ func (t *turns) clear(u urgency) bool {
 	return !slices.ContainsFunc(t.pending[:u], func(n int) bool { return n > 0 })
 }
 
-// giveWay comes before each chunk of a drain or a check. It slows those while a save
-// or a restore needs the disk. To stop them would leave the store idle on all nodes at once.
+// giveWay comes before each chunk of a drain or a check. It slows those during a save
+// or a restore. To stop them would leave the store idle on all nodes at once.
 func (t *turns) giveWay(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, backgroundPatience)
 	defer cancel()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	_ = t.ended.await(ctx, &t.mu, func() bool { return t.clear(spareCopy) || t.credit >= backgroundShare })
+	_ = t.ended.await(ctx, &t.mu, func() bool { return t.clear(spareCopy) && t.pending[awaited] == 0 || t.credit >= backgroundShare })
 	t.credit = 0
 }
 

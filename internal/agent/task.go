@@ -132,11 +132,9 @@ func (t *task) stage(ctx context.Context, wanted []*pb.Span) error {
 	r.workers = stagingShards
 	for i := range r.index.Shards {
 		if s := &r.index.Shards[i]; ranks.Contains(wanted, s.Rank) {
-			buffer, err := r.stage(ctx, s)
-			if err != nil {
+			if err := r.bring(ctx, s); err != nil {
 				return err
 			}
-			buffer.Release()
 		}
 	}
 	return nil
@@ -178,11 +176,9 @@ func (t *task) mend(ctx context.Context, h *holding) (good bool, err error) {
 	a, r := t.a, t.reader
 	for i := range r.index.Shards {
 		if s := &r.index.Shards[i]; a.pool.Has(keyOf(r.index, s.Rank)) {
-			buffer, err := r.stage(ctx, s)
-			if err != nil {
+			if err := r.bring(ctx, s); err != nil {
 				return false, err
 			}
-			buffer.Release()
 		}
 	}
 	if a.disk == nil {

@@ -269,14 +269,15 @@ func (r *fakeRank) Probe(ctx context.Context) (Info, []Region, error) {
 	return Info{}, nil, nil
 }
 
-func (r *fakeRank) Stage(context.Context) (Buffer, func(), error) {
+// Stage gives no more than the rank wants, so a rank that copied further would get zeros.
+func (r *fakeRank) Stage(_ context.Context, want int64) (Buffer, int64, func(), error) {
 	c := r.latest()
 	if r.quick {
-		return c.buffer, func() {}, nil
+		return c.buffer, c.Bytes, func() {}, nil
 	}
 	b := r.take(c.Bytes)
-	copy(b.bytes, c.shard)
-	return b, func() { r.put(b) }, nil
+	clear(b.bytes[copy(b.bytes, c.shard[:want]):])
+	return b, want, func() { r.put(b) }, nil
 }
 
 func (r *fakeRank) Restored(_ context.Context, failure error) error {

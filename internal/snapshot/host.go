@@ -107,9 +107,9 @@ type Rank interface {
 	Wait(ctx context.Context, seq uint64, durable bool) (Info, error)
 	// Probe returns the run's checkpoint and this rank's regions in it.
 	Probe(ctx context.Context) (Info, []Region, error)
-	// Stage returns the probed shard, every chunk verified. The buffer does not
-	// change until release.
-	Stage(ctx context.Context) (buffer Buffer, release func(), err error)
+	// Stage returns the probed shard once its first want bytes are verified, and how
+	// many are. Those do not change until release. The rank calls again for the rest.
+	Stage(ctx context.Context, want int64) (buffer Buffer, verified int64, release func(), err error)
 	// Restored ends the restore of the probed checkpoint, with the rank's own
 	// failure if it had one, and blocks until every rank of the run has its bytes
 	// or one cannot. It is not called after Probe or Stage has failed.

@@ -324,10 +324,10 @@ func (s *session) probe(r request) error {
 
 // stage holds the shard until the rank's next message, by which it has been copied.
 func (s *session) stage(r request) error {
-	buffer, release, err := s.rank.Stage(r.ctx)
+	buffer, verified, release, err := s.rank.Stage(r.ctx, int64(min(r.arg[0], maxBytes)))
 	if err == nil {
 		s.unstage = release
-		sendBuffer(s.conn, message{kind: kindReply, id: r.id}, buffer)
+		sendBuffer(s.conn, message{kind: kindReply, id: r.id, arg: [4]uint64{2: uint64(verified)}}, buffer)
 	}
 	return err
 }

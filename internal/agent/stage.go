@@ -1,0 +1,208 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"halyard.example/kedge/internal/bundle"
+	"halyard.example/kedge/internal/fault"
+	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/snapshot"
+	"halyard.example/kedge/internal/tier"
+)
+
+// front is how far a shard is verified from its start, with no gap.
+type front struct {
+	mu     sync.Mutex
+	chunks uint32
+	beyond map[uint32]bool
+	want   int64 // the bytes that the rank waits for
+}
+
+// add notes a verified chunk, and reports whether that ends the rank's wait.
+func (f *front) add(chunk uint32) (awaited bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.beyond == nil {
+		f.beyond = map[uint32]bool{}
+	}
+	f.beyond[chunk] = true
+	before := f.bytes()
+	for ; f.beyond[f.chunks]; f.chunks++ {
+		delete(f.beyond, f.chunks)
+	}
+	return before < f.want && f.want <= f.bytes()
+}
+
+func (f *front) bytes() int64 { return int64(f.chunks) * bundle.ChunkBytes }
+
+// reach returns the verified bytes, and notes how many the rank wants.
+func (f *front) reach(want int64) int64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.want = want
+	return f.bytes()
+}
+
+func (k *rank) startStaging(source *pb.Source) {
+	a, rs := k.a, k.restore
+	rd := rs.round
+	id := source.Bundle.Id
+	if rd.known[id] == nil {
+		rd.known[id] = &knownBundle{}
+		a.newest = nil
+		for _, s := range rd.choice.Sources {
+			a.newest = append(a.newest, s.Bundle.GetId())
+		}
+		a.favour()
+	}
+	reader := a.newReader(rd.known[id], &rd.tiers, func() *pb.Source {
+		if newer := rd.source(k.id); newer.GetBundle().GetId() == id {
+			source = newer
+		}
+		return source
+	})
+	reader.workers = min(max(2, 2*stagingShards/len(k.run.ranks)), stagingShards)
+	var ctx context.Context
+	ctx, rs.cancel = context.WithCancel(a.ctx)
+	end := a.diskTurns.begin(awaited)
+	go func() {
+		defer end()
+		defer reader.close()
+		err := k.stage(ctx, rs, reader)
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		rs.ended = true
+		if k.restore == rs && err != nil {
+			rs.err = err
+			rd.fail(err)
+		}
+		a.wake.fire()
+	}()
+}
+
+func (k *rank) stage(ctx context.Context, rs *restore, r *reader) error {
+	a := k.a
+	shard, err := r.shard(ctx, k.id)
+	if err != nil {
+		return err
+	}
+	a.mu.Lock()
+	rs.shard = shard
+	a.mu.Unlock()
+	a.wake.fire()
+	return r.stage(ctx, shard, func(buffer *tier.Buffer) {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		if k.restore == rs {
+			rs.buffer = buffer.Pin()
+		}
+	}, func(chunk uint32) {
+		// The last bytes are given only when the staging has ended, which wakes the rank.
+		if int(chunk)+1 < len(shard.Hashes) && rs.front.add(chunk) {
+			a.wake.fire()
+		}
+	})
+}
+
+var errNoProbe = fault.New(fault.Invalid, "there is no checkpoint to restore: call kedge_probe first")
+
+// Stage implements snapshot.Rank.
+func (k *rank) Stage(ctx context.Context, want int64) (snapshot.Buffer, int64, func(), error) {
+	k.a.mu.Lock()
+	defer k.a.mu.Unlock()
+	k.run.called(false)
+	rs := k.restore
+	if rs == nil || rs.shard == nil {
+		return nil, 0, nil, errNoProbe
+	}
+	if rs.copied == nil {
+		rs.copied = k.a.diskTurns.begin(awaited)
+	}
+	var verified int64
+	err := k.a.await(ctx, func() bool {
+		verified = rs.front.reach(want)
+		return rs.round.verdict() != nil || rs.ended || rs.buffer != nil && verified >= max(1, want)
+	})
+	if err != nil {
+		rs.round.fail(fault.New(fault.Timeout, "rank %d stopped waiting for its shard", k.id))
+		_ = k.endRestore(ctx, nil)
+		return nil, 0, nil, err
+	}
+	if rs.round.verdict() != nil || rs.err != nil {
+		return nil, 0, nil, k.endRestore(ctx, rs.err)
+	}
+	if rs.ended {
+		verified = rs.shard.Bytes
+	}
+	buffer := rs.buffer.Pin()
+	return buffer, verified, sync.OnceFunc(buffer.Release), nil
+}
+
+// bring has a shard in memory, for no rank in particular.
+func (r *reader) bring(ctx context.Context, s *bundle.Shard) error {
+	return r.stage(ctx, s, func(*tier.Buffer) {}, func(uint32) {})
+}
+
+// stage verifies every chunk of a shard into a buffer, which it first shows to placed.
+// What is in memory already is verified where it lies. A verified chunk is not written again.
+func (r *reader) stage(ctx context.Context, s *bundle.Shard, placed func(*tier.Buffer), verified func(chunk uint32)) error {
+	a := r.a
+	key := keyOf(r.index, s.Rank)
+	a.mu.Lock()
+	err := a.await(ctx, func() bool { return !a.filling[key] })
+	if err != nil {
+		a.mu.Unlock()
+		return err
+	}
+	a.filling[key] = true
+	buffer, empty, err := a.bufferFor(ctx, key, s.Bytes)
+	a.mu.Unlock()
+	defer func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		delete(a.filling, key)
+		a.wake.fire()
+	}()
+	if err != nil {
+		return err
+	}
+	defer buffer.Release()
+	placed(buffer)
+	if err := a.staging.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer a.staging.Release(1)
+	err = r.read(ctx, &order{
+		refs: s.Refs(), skipMemory: empty,
+		place:   func(ref bundle.Ref) []byte { return buffer.Chunk(s.Bytes, ref.Chunk) },
+		deliver: func(ref bundle.Ref, _ []byte) error { verified(ref.Chunk); return nil },
+	})
+	if err == nil {
+		buffer.Complete()
+	}
+	return err
+}
+
+// bufferFor pins the buffer that holds key, or else waits for room for an empty one.
+func (a *Agent) bufferFor(ctx context.Context, key tier.Key, bytes int64) (buffer *tier.Buffer, empty bool, err error) {
+	waitErr := a.awaitFor(ctx, a.config.RestoreWait, func() bool {
+		if buffer, err = a.pool.Find(key), nil; buffer != nil {
+			return true
+		}
+		if buffer, err = a.pool.Take(key.Rank, bytes); err == nil {
+			buffer.Label(key, false)
+			empty = true
+		}
+		return !errors.Is(err, tier.ErrFull) || tier.Round(bytes) > a.config.Memory
+	})
+	switch {
+	case waitErr != nil:
+		return nil, false, waitErr
+	case err != nil:
+		return nil, false, fault.New(fault.NoRoom, "node %s cannot restore rank %d: %w; raise the agent's --memory",
+			a.config.Name, key.Rank, explainFull(err, "memory", bytes, a.pool.Usage))
+	}
+	return buffer, empty, nil
+}
