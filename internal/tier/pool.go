@@ -29,6 +29,7 @@ type Pool struct {
 	limit    int64
 	freed    func()
 	headroom func() int64
+	pages    allocator
 
 	mu       sync.Mutex
 	slabs    []*slab
@@ -65,8 +66,8 @@ func (b *Buffer) Bytes() []byte { return b.data }
 // Writing there any earlier would leave the buffer on small pages.
 func (b *Buffer) Chunk(shardBytes int64, chunk uint32) []byte {
 	offset, length := bundle.Extent(shardBytes, chunk)
-	for i := offset / hugePage; i*hugePage < offset+int64(length); i++ {
-		b.slab.touchPiece(b.touched, i)
+	for i := offset / pieceBytes; i*pieceBytes < offset+int64(length); i++ {
+		b.touched.touch(int(i))
 	}
 	return b.data[offset:][:length]
 }
@@ -334,6 +335,7 @@ func (p *Pool) take(rank uint32, size int64, dearest cost, limit int64) (*Buffer
 	}
 	p.unlabel(s)
 	s.rank = rank
+	p.pages.add(s.touched, needNow)
 	return p.pin(s), nil
 }
 
@@ -362,6 +364,7 @@ func (p *Pool) remove(s *slab) {
 }
 
 // fit makes s, or a new slab if s is nil, hold size bytes and not many more.
+// The caller has its pages allocated.
 func (p *Pool) fit(s *slab, size int64) (*slab, error) {
 	if s == nil {
 		var err error

@@ -31,6 +31,7 @@ func (p *Pool) Prepare(rank uint32, bytes int64, count int) (buffers []*Buffer, 
 		own = append(own, stray)
 	}
 	var held []*slab
+	need := needFirst
 	for _, s := range own {
 		if s == nil || s.size() < size {
 			more := size
@@ -44,6 +45,10 @@ func (p *Pool) Prepare(rank uint32, bytes int64, count int) (buffers []*Buffer, 
 			if s, err = p.fit(s, size); err != nil {
 				continue
 			}
+		}
+		p.pages.add(s.touched, need)
+		if s.key == (Key{}) {
+			need = needLater
 		}
 		s.rank = rank
 		s.holds++
@@ -66,6 +71,7 @@ func (p *Pool) Stock(bytes int64, own, count int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	size, claimed, limit := Round(bytes), p.claimed(), p.comfort()
+	need := needReplica
 	for range count {
 		guests := size + p.total(func(s *slab) bool { return !p.isClaimed(s) })
 		if guests > int64(count)*claimed || max(guests+int64(own)*claimed, p.used()+size) > limit {
@@ -75,6 +81,7 @@ func (p *Pool) Stock(bytes int64, own, count int) {
 		if err != nil {
 			return
 		}
-		s.rank = nobody
+		p.pages.add(s.touched, need)
+		s.rank, need = nobody, needLater
 	}
 }

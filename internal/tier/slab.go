@@ -1,9 +1,7 @@
 package tier
 
 import (
-	"errors"
 	"fmt"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -17,17 +15,17 @@ const Block = 4096
 // Round returns the room that bytes take in a buffer or a file.
 func Round(bytes int64) int64 { return max(Block, (bytes+Block-1)/Block*Block) }
 
-const (
-	hugePage     = 2 << 20
-	touchWorkers = 4
-)
+const hugePage = 2 << 20
 
 // slab is one memfd. The pool's lock guards all fields.
 type slab struct {
 	fd int
 	// moving is held to read data without a pin, and exclusively to change
 	// data or key.
-	moving  sync.RWMutex
+	moving sync.RWMutex
+	// mapped is held to allocate pages, and exclusively to change data or touched.
+	// It is not moving, since a label must not wait for the kernel.
+	mapped  sync.RWMutex
 	data    []byte
 	unmap   func()
 	id      uint64 // changes with the size, so that a rank maps it afresh
@@ -41,25 +39,6 @@ type slab struct {
 	holds int    // while held it is neither shrunk nor closed
 }
 
-// touching is the allocation of a slab's pages, which goes on in the background.
-type touching struct {
-	done    chan struct{}
-	err     error
-	pieces  []sync.Once // one for each huge page
-	failure sync.Once
-}
-
-func (t *touching) ended() bool {
-	select {
-	case <-t.done:
-		return true
-	default:
-		return false
-	}
-}
-
-func (t *touching) failed() bool { return t.ended() && t.err != nil }
-
 func newSlab() (*slab, error) {
 	fd, err := unix.MemfdCreate("kedge", unix.MFD_CLOEXEC)
 	if err != nil {
@@ -70,8 +49,10 @@ func newSlab() (*slab, error) {
 
 func (s *slab) size() int64 { return int64(len(s.data)) }
 
-// resize keeps the contents, and starts to allocate any new pages.
+// resize keeps the contents. New pages are yet to be allocated.
 func (s *slab) resize(size int64, id uint64) error {
+	s.mapped.Lock()
+	defer s.mapped.Unlock()
 	s.moving.Lock()
 	defer s.moving.Unlock()
 	data, unmap, err := mapAligned(s.fd, size)
@@ -83,8 +64,7 @@ func (s *slab) resize(size int64, id uint64) error {
 		return fmt.Errorf("size a buffer of %d bytes: %w", size, err)
 	}
 	s.unmap()
-	s.data, s.unmap, s.id, s.touched = data, unmap, id, &touching{done: make(chan struct{}), pieces: make([]sync.Once, (size+hugePage-1)/hugePage)}
-	go s.touch(s.touched)
+	s.data, s.unmap, s.id, s.touched = data, unmap, id, newTouching(s, size)
 	return nil
 }
 
@@ -104,50 +84,6 @@ func mapAligned(fd int, size int64) (data []byte, unmap func(), err error) {
 	return data, unmap, nil
 }
 
-func (s *slab) touch(t *touching) {
-	var next atomic.Int64
-	var group sync.WaitGroup
-	for range min(touchWorkers, runtime.GOMAXPROCS(0), len(t.pieces)) {
-		group.Go(func() {
-			for i := next.Add(1) - 1; i < int64(len(t.pieces)); i = next.Add(1) - 1 {
-				s.touchPiece(t, i)
-			}
-		})
-	}
-	group.Wait()
-	close(t.done)
-}
-
-func (s *slab) touchPiece(t *touching, i int64) {
-	t.pieces[i].Do(func() {
-		s.moving.RLock()
-		defer s.moving.RUnlock()
-		if s.touched != t {
-			return
-		}
-		if err := s.allocate(i*hugePage, min(s.size(), (i+1)*hugePage)); err != nil {
-			t.failure.Do(func() { t.err = err })
-		}
-	})
-}
-
-func (s *slab) allocate(from, to int64) error {
-	// A collapse needs one page to start from, and works even where shared memory
-	// gets no huge pages by itself. If it fails, small pages do.
-	if to-from == hugePage {
-		_ = unix.Madvise(s.data[from:from+Block], unix.MADV_POPULATE_WRITE)
-		_ = unix.Madvise(s.data[from:to], unix.MADV_COLLAPSE)
-	}
-	err := unix.Madvise(s.data[from:to], unix.MADV_POPULATE_WRITE)
-	if errors.Is(err, unix.EINVAL) { // before Linux 5.14
-		err = unix.Fallocate(s.fd, 0, from, to-from)
-	}
-	if err != nil {
-		return fmt.Errorf("the system has no memory for a buffer: %w", err)
-	}
-	return nil
-}
-
 func (s *slab) label(key Key, whole bool) {
 	if s.key == key && s.whole == whole {
 		return
@@ -159,6 +95,8 @@ func (s *slab) label(key Key, whole bool) {
 
 // close frees the pages even though a rank may still have them mapped.
 func (s *slab) close() {
+	s.mapped.Lock()
+	defer s.mapped.Unlock()
 	s.moving.Lock()
 	defer s.moving.Unlock()
 	s.unmap()

@@ -1,0 +1,134 @@
+package tier
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// pieceBytes are allocated at a time. Each collapse waits for work on every
+	// core of the machine, which on a busy one takes longer than a huge page does.
+	pieceBytes   = 8 * hugePage
+	touchWorkers = 8
+)
+
+// touching is the allocation of a slab's pages, which goes on in the background.
+type touching struct {
+	slab    *slab
+	done    chan struct{}
+	err     error
+	failure sync.Once
+	pieces  []sync.Once
+	left    atomic.Int64
+
+	next, need int // the allocator's
+}
+
+func newTouching(s *slab, size int64) *touching {
+	t := &touching{slab: s, done: make(chan struct{}), pieces: make([]sync.Once, (size+pieceBytes-1)/pieceBytes)}
+	t.left.Store(int64(len(t.pieces)))
+	return t
+}
+
+func (t *touching) ended() bool {
+	select {
+	case <-t.done:
+		return true
+	default:
+		return false
+	}
+}
+
+func (t *touching) failed() bool { return t.ended() && t.err != nil }
+
+// touch returns once piece i has its pages, or cannot have them.
+func (t *touching) touch(i int) {
+	t.pieces[i].Do(func() {
+		s, from := t.slab, int64(i)*pieceBytes
+		s.mapped.RLock()
+		defer s.mapped.RUnlock()
+		if s.touched == t {
+			if err := s.allocate(from, min(s.size(), from+pieceBytes)); err != nil {
+				t.failure.Do(func() { t.err = err })
+			}
+		}
+		if t.left.Add(-1) == 0 {
+			close(t.done)
+		}
+	})
+}
+
+func (s *slab) allocate(from, to int64) error {
+	// A collapse needs one page to start from, and works even where shared memory
+	// gets no huge pages by itself. If it fails, small pages do.
+	if huge := to - to%hugePage; huge > from {
+		for at := from; at < huge; at += hugePage {
+			_ = unix.Madvise(s.data[at:at+Block], unix.MADV_POPULATE_WRITE)
+		}
+		_ = unix.Madvise(s.data[from:huge], unix.MADV_COLLAPSE)
+	}
+	err := unix.Madvise(s.data[from:to], unix.MADV_POPULATE_WRITE)
+	if errors.Is(err, unix.EINVAL) { // before Linux 5.14
+		err = unix.Fallocate(s.fd, 0, from, to-from)
+	}
+	if err != nil {
+		return fmt.Errorf("the system has no memory for a buffer: %w", err)
+	}
+	return nil
+}
+
+// When a slab is first used.
+const (
+	needNow = iota
+	needFirst
+	needReplica // of the first checkpoint, which does not pause for it
+	needLater
+)
+
+// allocator gives slabs their pages, the soonest needed first.
+type allocator struct {
+	mu      sync.Mutex
+	queue   []*touching
+	workers int
+}
+
+// add queues t, or moves it ahead.
+func (a *allocator) add(t *touching, need int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	switch {
+	case t.next == len(t.pieces):
+		return
+	case slices.Contains(a.queue, t):
+		t.need = min(t.need, need)
+	default:
+		t.need, a.queue = need, append(a.queue, t)
+	}
+	slices.SortStableFunc(a.queue, func(x, y *touching) int { return cmp.Compare(x.need, y.need) })
+	for ; a.workers < min(touchWorkers, runtime.GOMAXPROCS(0)); a.workers++ {
+		go a.work()
+	}
+}
+
+func (a *allocator) work() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for len(a.queue) > 0 {
+		t := a.queue[0]
+		i := t.next
+		if t.next++; t.next == len(t.pieces) {
+			a.queue = slices.Delete(a.queue, 0, 1)
+		}
+		a.mu.Unlock()
+		t.touch(i)
+		a.mu.Lock()
+	}
+	a.workers--
+}
