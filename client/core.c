@@ -7,6 +7,7 @@
 #include "c/handle.c"
 #include "c/helper.c"
 #include "c/link.c"
+#include "c/notice.c"
 #include "c/plan.c"
 #include "c/regions.c"
 #include "c/restore.c"

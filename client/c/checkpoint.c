@@ -64,6 +64,8 @@ static int take(kedge_t *k, struct attempt *a) {
     strcpy(k->mode_reason, k->no_cow);
   }
   if (s->view.table) s->view.table->phase = ARMED;
+  /* The agent can help with a copy, or keep out of its way. */
+  if (s->mode == COPY) kdg_send_notice(k);
   if (s->view.table && s->mode == COPY) kdg_secure(k, 0, s->view.table->bytes, (struct range){0, UINT64_MAX});
   if (s->view.table) s->view.table->pause_ns = kdg_now() - a->started;
   if (s->view.table && (s->mode == COPY || !s->view.table->spans)) kdg_finish(k);
@@ -71,32 +73,14 @@ static int take(kedge_t *k, struct attempt *a) {
   return why ? kdg_fail(k, KEDGE_SKIPPED, "%s", why) : KEDGE_OK;
 }
 
-/* Returns 0 or an errno. It takes no lock. */
-static int announce(kedge_t *k, struct attempt *a, struct message *m) {
-  *m = (struct message){.kind = BEGIN, .id = ++k->last_id, .arg = {k->calls, (uint64_t)a->step, a->flags, a->snapshot.buffer != NULL}};
-  kdg_pair(m->text, sizeof m->text, kdg_mode_name(k->mode), k->mode_reason);
-  a->announced = kdg_send(k->link, m, (int[]){a->table_fd, k->writing.fd}, k->writing.fd < 0 ? 1 : 2);
-  return a->announced ? 0 : errno;
-}
-
-/* Takes the buffer that the agent has offered, if it will do. Needs the lock. */
-static bool use_ticket(kedge_t *k, struct attempt *a) {
-  uint64_t id = k->status_page->ticket;
-  struct mapping *buffer = k->side < 0 ? NULL : kdg_mapped(k, id);
-  if (!buffer || buffer->bytes < a->snapshot.view.table->bytes || !atomic_compare_exchange_strong(&k->status_page->ticket, &id, 0)) return false;
-  a->snapshot.buffer = buffer;
-  if (!announce(k, a, &(struct message){0})) return k->posted = k->calls, true;
-  a->snapshot.buffer = NULL;
-  k->status_page->ticket = id;
-  return false;
-}
-
-static int ask_for_buffer(kedge_t *k, struct attempt *a, struct message *reply) {
-  int failure = announce(k, a, reply);
-  if (failure) return kdg_unsent(k, failure);
-  int code = kdg_await(k, reply, &a->buffer_fd, a->deadline);
-  k->one_domain = code == KEDGE_SKIPPED && reply->arg[0];
-  if (code == KEDGE_ETIMEOUT && a->flags & KEDGE_REQUIRED)
+/* Replaces the request in m with the reply that names the buffer. */
+static int ask_for_buffer(kedge_t *k, struct attempt *a, struct message *m) {
+  int code = kdg_tell(k, m, (int[]){a->table_fd, k->writing.fd}, k->writing.fd < 0 ? 1 : 2);
+  kdg_close(&a->table_fd);
+  a->announced = !code;
+  if (!code) code = kdg_await(k, m, &a->buffer_fd, a->deadline);
+  k->one_domain = code == KEDGE_SKIPPED && m->arg[0];
+  if (code == KEDGE_ETIMEOUT && a->announced && a->flags & KEDGE_REQUIRED)
     return kdg_fail(k, code, "the agent found no room within KEDGE_REQUIRED_TIMEOUT; see `kedge status`");
   return code;
 }
@@ -105,15 +89,17 @@ static int begin(kedge_t *k, struct attempt *a) {
   int code = describe(k, a);
   if (!code) code = kdg_take_files(k);
   if (code) return code;
+  struct message m = {.kind = BEGIN, .arg = {k->calls, (uint64_t)a->step, a->flags}};
+  kdg_pair(m.text, sizeof m.text, kdg_mode_name(k->mode), k->mode_reason);
   kdg_lock(k);
   /* A required checkpoint asks, since it must know that the disk has room too. */
-  if (a->flags & KEDGE_REQUIRED || !use_ticket(k, a)) {
-    struct message reply;
+  a->announced = !(a->flags & KEDGE_REQUIRED) && kdg_take_ticket(k, &a->snapshot, &m, &a->table_fd);
+  if (!a->announced) {
     kdg_unlock(k);
-    if ((code = ask_for_buffer(k, a, &reply))) return code;
+    if ((code = ask_for_buffer(k, a, &m))) return code;
     kdg_lock(k);
     if (k->side < 0) code = kdg_fail(k, KEDGE_ENOAGENT, "the agent at %s has stopped; read its log, and restart it", k->socket);
-    else if (!(a->snapshot.buffer = kdg_map(k, &reply, a->buffer_fd))) code = kdg_fail_errno(k, "map the snapshot's buffer");
+    else if (!(a->snapshot.buffer = kdg_map(k, &m, a->buffer_fd))) code = kdg_fail_errno(k, "map the snapshot's buffer");
   }
   /* The agent deletes both once their locks are free, which spares the pause. */
   kdg_close(&k->writing.fd);
@@ -132,7 +118,9 @@ static void give_up(kedge_t *k, struct attempt *a, const char *cause) {
     kdg_pair(table->why, sizeof table->why, cause, k->error);
     table->phase = VOID;
   }
-  kdg_send(k->link, &m, NULL, 0);
+  kdg_lock(k);
+  if (!kdg_send_notice(k)) kdg_send(k->link, &m, NULL, 0);
+  kdg_unlock(k);
   kdg_note_skip(k, k->error);
 }
 
@@ -141,6 +129,7 @@ static void give_up(kedge_t *k, struct attempt *a, const char *cause) {
 static int start_call(kedge_t *k, struct attempt *a) {
   kdg_lock(k);
   kdg_finish(k);
+  kdg_send_notice(k);
   kdg_unlock(k);
   kdg_note_void(k);
   bool required = a->flags & KEDGE_REQUIRED;
@@ -176,6 +165,7 @@ int kedge_checkpoint(kedge_t *k, int64_t step, unsigned flags) {
   kdg_close(&a.buffer_fd);
   kdg_free_table(&a.snapshot.view);
   kdg_free_items(&a.files);
+  kdg_wake_soon(k);
   k->pause = kdg_now() - a.started;
   return code;
 }

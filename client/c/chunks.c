@@ -17,11 +17,12 @@ static void end_snapshot(kedge_t *k, enum phase phase) {
   struct snapshot *s = &k->snapshot;
   s->view.table->stall_ns = k->stall;
   s->view.table->phase = phase;
+  kdg_send_notice(k);
   kdg_free_table(&s->view);
   *s = (struct snapshot){0};
-  kdg_send(k->side, &(struct message){.kind = ENDED}, NULL, 0);
+  k->ended = true;
   k->prepare_at = kdg_now();
-  kdg_wake(k);
+  kdg_wake_soon(k);
 }
 
 void kdg_void(kedge_t *k, const char *why) {
@@ -151,6 +152,7 @@ void kdg_release(kedge_t *k, const struct item *region) {
   struct snapshot *s = &k->snapshot;
   uint64_t offset = region ? region->offset : 0, bytes = region ? region->bytes : s->view.table->bytes;
   int64_t start = kdg_now();
+  kdg_send_notice(k);
   /* By span, since a small region may share a chunk with others' uncopied bytes. */
   for (uint32_t i = 0; is_open(k) && i < s->view.table->spans; i++) {
     struct span span = s->view.spans[i];

@@ -6,6 +6,7 @@ static kedge_t *handles;
 
 static void close_descriptors(kedge_t *k) {
   int *fds[] = {&k->link, &k->side, &k->wake, &k->collapse[0], &k->collapse[1], &k->writing.fd, &k->reading.fd};
+  kdg_drop_notice(k);
   for (size_t i = 0; i < sizeof fds / sizeof *fds; i++) kdg_close(fds[i]);
   kdg_close(&(int){atomic_exchange(&k->uffd, -1)});
 }
@@ -33,6 +34,7 @@ __attribute__((destructor)) static void finish_at_exit(void) {
   for (kedge_t *k = handles; k; k = k->next) {
     kdg_lock(k);
     if (k->snapshot.mode == COW) kdg_finish(k);
+    kdg_send_notice(k);
     kdg_unlock(k);
   }
   unlock_handles();
@@ -43,6 +45,7 @@ static kedge_t *new_handle(void) {
   kedge_t *k = calloc(1, sizeof *k);
   if (!k) return NULL;
   k->link = k->side = k->uffd = k->wake = k->collapse[0] = k->collapse[1] = k->writing.fd = k->reading.fd = -1;
+  k->notice.fds[0] = k->notice.fds[1] = -1;
   k->prepare_at = NEVER;
   pthread_mutex_init(&k->lock, NULL);
   pthread_once(&once, watch_forks);

@@ -4,12 +4,14 @@
 #include "internal.h"
 
 #include <poll.h>
-#include <sys/eventfd.h>
+#include <sys/timerfd.h>
 
 /* Regions come in bursts, and only the total matters. */
 #define PREPARE_DELAY (5 * MILLISECOND)
+/* Longer than the rest of any call takes. */
+#define RETURN_DELAY (MILLISECOND / 4)
 
-enum { MAX_COLLAPSES = 3 };
+enum { MAX_COLLAPSES = 3, RESEND_MS = 100 };
 
 struct chores {
   enum { IDLE, ASKED, SENT } preparation;
@@ -17,7 +19,12 @@ struct chores {
   struct range collapsing;
 };
 
-void kdg_wake(kedge_t *k) { eventfd_write(k->wake, 1); }
+static void wake_after(kedge_t *k, long nanoseconds) { timerfd_settime(k->wake, 0, &(struct itimerspec){.it_value = {0, nanoseconds}}, NULL); }
+
+void kdg_wake(kedge_t *k) { wake_after(k, 1); }
+
+/* Lets the application's call return first, since the helper, and the agent that it wakes, may take its core. */
+void kdg_wake_soon(kedge_t *k) { wake_after(k, RETURN_DELAY); }
 
 /* Has the buffers of the next snapshot made ready. */
 void kdg_expect(kedge_t *k) {
@@ -48,6 +55,7 @@ static void hear_agent(kedge_t *k, struct chores *c) {
     kdg_close(&fd);
   }
   if (got < 0) {
+    kdg_drop_notice(k);
     kdg_close(&k->side);
     kdg_orphan(k);
   }
@@ -90,26 +98,29 @@ static void *help(void *handle) {
   for (uint64_t connection = 0; !k->quit;) {
     pthread_mutex_lock(&k->lock);
     if (connection != k->connections) connection = k->connections, chores.preparation = IDLE;
+    bool unsent = kdg_send_notice(k);
     kdg_serve_faults(k);
     hear_agent(k, &chores);
     bool resting = !k->snapshot.view.table, busy = k->snapshot.draining;
     if (busy) kdg_drain_step(k);
+    if (k->ended) k->ended = false, kdg_send(k->side, &(struct message){.kind = ENDED}, NULL, 0);
     if (resting) busy = prepare_step(k, &chores);
     struct pollfd fds[] = {{k->wake, POLLIN, 0}, {k->uffd, POLLIN, 0}, {k->side, POLLIN, 0}, {resting ? k->collapse[0] : -1, POLLIN, 0}};
     pthread_mutex_unlock(&k->lock);
 
     if (resting && !busy) busy = collapse_step(k, &chores.collapsing);
     int timeout = resting && chores.preparation == IDLE ? milliseconds_until(k->prepare_at) : -1;
+    if (unsent) timeout = RESEND_MS;
     /* Mutexes are unfair: without a nap the caller could wait for all the chores. */
     if (busy) timeout = k->contended;
-    eventfd_t count;
-    if (poll(fds, busy ? 3 : 4, timeout) > 0 && fds[0].revents) eventfd_read(k->wake, &count);
+    uint64_t expiries;
+    if (poll(fds, busy ? 3 : 4, timeout) > 0 && fds[0].revents && read(k->wake, &expiries, sizeof expiries) < 0) continue;
   }
   return NULL;
 }
 
 int kdg_start_helper(kedge_t *k) {
-  k->wake = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
+  k->wake = timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK);
   if (k->wake < 0 || pipe2(k->collapse, O_CLOEXEC | O_NONBLOCK)) return kdg_fail_errno(k, "make a pipe");
   kdg_lock(k); /* the thread inherits the blocked signals */
   int failure = pthread_create(&k->helper, NULL, help, k);

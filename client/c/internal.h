@@ -20,6 +20,7 @@
 
 #include "kedge.h"
 #include "protocol.h"
+#include "stream.h"
 
 /* Older than the kernels that we run on, C libraries often lack these. */
 #ifndef MADV_POPULATE_READ
@@ -97,6 +98,12 @@ struct folder {
   char path[96];
 };
 
+/* A BEGIN for a buffer that the rank took from the ticket, until it is sent. */
+struct notice {
+  struct message message;
+  int fds[2]; /* the table, or -1 if there is no notice; the files, or -1 */
+};
+
 struct kedge {
   struct kedge *next; /* among the process's handles */
   int broken;         /* the result of every call, once opening has failed */
@@ -109,7 +116,7 @@ struct kedge {
   bool huge_pages;
   int64_t max_stall, required_timeout;
 
-  int link;
+  int link; /* the helper sends on it too, but only a notice */
   uint64_t last_id, hello_id; /* hello_id is 0 once it is answered */
   struct status_page *status_page;
   uint64_t posted; /* the latest call on this connection that did not wait for the agent */
@@ -151,6 +158,8 @@ struct kedge {
   uint64_t connections;      /* counts the side sockets */
   char no_cow[REASON_BYTES]; /* why uffd is -1 */
   struct snapshot snapshot;
+  struct notice notice;
+  bool ended; /* the agent has yet to be told that a snapshot has */
   struct mapping mappings[MAPPINGS];
 };
 
@@ -174,7 +183,6 @@ bool kdg_is_name(const char *name, size_t max_bytes);
 bool kdg_is_mapped(uint64_t address, uint64_t bytes);
 void kdg_pair(char *to, size_t capacity, const char *first, const char *second);
 void kdg_close(int *fd);
-void kdg_stream(char *to, const char *from, size_t bytes);
 __attribute__((format(printf, 3, 4))) int kdg_fail(kedge_t *k, int code, const char *format, ...);
 int kdg_fail_errno(kedge_t *k, const char *action);
 
@@ -190,7 +198,7 @@ int kdg_configure(kedge_t *k, const kedge_options_t *options);
 bool kdg_send(int socket, struct message *m, const int *fds, int count);
 int kdg_receive(int socket, struct message *m, int *fd); /* 1, 0 for none yet, or -1 at the end */
 int kdg_connect(kedge_t *k, int64_t patience, int64_t deadline);
-int kdg_unsent(kedge_t *k, int cause); /* the result of a send that failed with this errno */
+int kdg_tell(kedge_t *k, struct message *m, const int *fds, int count);
 int kdg_await(kedge_t *k, struct message *m, int *fd, int64_t deadline);
 int kdg_ask(kedge_t *k, struct message *m, int *fd, int64_t deadline);
 void kdg_disconnect(kedge_t *k);
@@ -220,6 +228,11 @@ bool kdg_cow_is_safe(struct range **private_memory, size_t *count, char why[REAS
 
 /* The functions from here to helper.c need the lock. */
 
+/* notice.c */
+bool kdg_take_ticket(kedge_t *k, struct snapshot *s, const struct message *begin, int *table_fd);
+int kdg_send_notice(kedge_t *k);
+void kdg_drop_notice(kedge_t *k);
+
 /* buffers.c */
 struct mapping *kdg_mapped(kedge_t *k, uint64_t id);
 struct mapping *kdg_map(kedge_t *k, const struct message *m, int fd);
@@ -248,6 +261,7 @@ void kdg_serve_faults(kedge_t *k);
 int kdg_start_helper(kedge_t *k);
 void kdg_stop_helper(kedge_t *k);
 void kdg_wake(kedge_t *k);
+void kdg_wake_soon(kedge_t *k);
 void kdg_expect(kedge_t *k);
 void kdg_want_huge_pages(kedge_t *k, struct item *region);
 

@@ -44,6 +44,7 @@ int kdg_receive(int socket, struct message *m, int *fd) {
 void kdg_disconnect(kedge_t *k) {
   kdg_lock(k);
   kdg_orphan(k);
+  kdg_drop_notice(k);
   kdg_close(&k->side);
   kdg_unmap_all(k); /* the next agent's buffer IDs mean other buffers */
   kdg_unlock(k);
@@ -60,14 +61,15 @@ static int lost(kedge_t *k) {
   return kdg_fail(k, KEDGE_ENOAGENT, "the agent at %s has stopped; read its log, and restart it", k->socket);
 }
 
-int kdg_unsent(kedge_t *k, int cause) {
+int kdg_tell(kedge_t *k, struct message *m, const int *fds, int count) {
+  m->id = ++k->last_id;
+  kdg_lock(k);
+  int cause = kdg_send_notice(k);
+  kdg_unlock(k);
+  if (!cause && kdg_send(k->link, m, fds, count)) return KEDGE_OK;
+  if (!cause) cause = errno;
   if (cause == EPIPE || cause == ECONNRESET || cause == EBADF) return lost(k);
   return kdg_fail(k, KEDGE_ETIMEOUT, "the agent at %s takes no messages (%s); check that it is not frozen", k->socket, strerror(cause));
-}
-
-static int tell(kedge_t *k, struct message *m, const int *fds, int count) {
-  m->id = ++k->last_id;
-  return kdg_send(k->link, m, fds, count) ? KEDGE_OK : kdg_unsent(k, errno);
 }
 
 /* Replaces the request in m with its reply, and returns the reply's code. */
@@ -99,7 +101,7 @@ int kdg_await(kedge_t *k, struct message *m, int *fd, int64_t deadline) {
 }
 
 int kdg_ask(kedge_t *k, struct message *m, int *fd, int64_t deadline) {
-  int code = tell(k, m, NULL, 0);
+  int code = kdg_tell(k, m, NULL, 0);
   return code ? code : kdg_await(k, m, fd, deadline);
 }
 
@@ -139,7 +141,7 @@ static int greet(kedge_t *k) {
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, pair)) return kdg_fail_errno(k, "make a socket");
   struct message m = {.kind = HELLO, .arg = {(uint64_t)k->rank, (uint64_t)k->size, k->calls, k->published.run_number}};
   kdg_pair(m.text, sizeof m.text, k->job, k->run);
-  int code = tell(k, &m, &pair[1], 1);
+  int code = kdg_tell(k, &m, &pair[1], 1);
   close(pair[1]);
   k->hello_id = m.id;
   kdg_lock(k);

@@ -54,7 +54,7 @@ struct message {
 /* Written by the agent, but for the ticket. */
 struct status_page {
   /* The ID of a buffer that the rank may fill without asking, or 0. Whichever side
-   * swaps it for 0 has the buffer. A rank sends BEGIN before it writes there. */
+   * swaps it for 0 has the buffer. The rank's next request is then a BEGIN for it. */
   _Atomic uint64_t ticket;
   _Atomic uint64_t heard;    /* the seq of the latest BEGIN that the status allows for */
   _Atomic uint64_t sequence; /* odd while `now` is written */

@@ -4,9 +4,6 @@
 #include <stdarg.h>
 #include <sys/random.h>
 #include <time.h>
-#ifdef __SSE2__
-#include <emmintrin.h>
-#endif
 
 int64_t kdg_now(void) {
   struct timespec t;
@@ -71,25 +68,6 @@ void kdg_close(int *fd) {
   int old = *fd;
   *fd = -1; /* first, so that a fork in another thread never closes a reused number */
   if (old >= 0) close(old);
-}
-
-/* Copies past the cache. memcpy does so only for sizes far above a chunk. */
-void kdg_stream(char *to, const char *from, size_t bytes) {
-#ifdef __SSE2__
-  if (bytes >= 64 << 10) {
-    size_t head = -(uintptr_t)to % 64;
-    memcpy(to, from, head);
-    to += head, from += head, bytes -= head;
-    for (; bytes >= 64; to += 64, from += 64, bytes -= 64) {
-      const __m128i *in = (const __m128i *)from;
-      __m128i a = _mm_loadu_si128(in), b = _mm_loadu_si128(in + 1), c = _mm_loadu_si128(in + 2), d = _mm_loadu_si128(in + 3);
-      __m128i *out = (__m128i *)to;
-      _mm_stream_si128(out, a), _mm_stream_si128(out + 1, b), _mm_stream_si128(out + 2, c), _mm_stream_si128(out + 3, d);
-    }
-    _mm_sfence();
-  }
-#endif
-  memcpy(to, from, bytes);
 }
 
 /* The arguments may include the previous error. */

@@ -7,6 +7,7 @@
 #include <strings.h>
 
 #include "entries.h"
+#include "stream.h"
 
 static struct {
   bool sync;
@@ -198,7 +199,7 @@ int VELOC_Checkpoint_selective(int mode, int *ids, int id_count) {
   struct entries chosen = {0};
   state.has_regions = select_some(&chosen, mode, ids, id_count) && copies_reserve(&state.copies, &chosen);
   for (size_t i = 0; state.has_regions && i < chosen.count; i++)
-    memcpy(state.copies.at[i].ptr, chosen.at[i].ptr, chosen.at[i].bytes);
+    kdg_stream(state.copies.at[i].ptr, chosen.at[i].ptr, chosen.at[i].bytes);
   entries_clear(&chosen);
   state.valid &= state.has_regions;
   return result(state.has_regions);
@@ -312,7 +313,7 @@ int VELOC_Recover_selective(int mode, int *ids, int id_count) {
     const struct entry *saved = &state.copies.at[i], *place;
     if (!listed(saved->id, mode, ids, id_count)) continue;
     if (!(place = place_of(saved))) return VELOC_FAILURE;
-    memcpy(place->ptr, saved->ptr, saved->bytes);
+    kdg_stream(place->ptr, saved->ptr, saved->bytes);
   }
   return VELOC_SUCCESS;
 }

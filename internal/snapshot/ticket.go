@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -100,9 +101,20 @@ func (s *session) strand(offer Offer) {
 		return
 	}
 	s.tasks.Go(func() {
-		for unix.Kill(s.pid, 0) == nil && s.alive.Err() == nil {
+		for !hasEnded(s.pid) && s.alive.Err() == nil {
 			time.Sleep(longestPoll)
 		}
 		offer.Release()
 	})
+}
+
+// hasEnded is true of a zombie too, which nobody may ever reap.
+func hasEnded(pid int) bool {
+	fd, err := unix.PidfdOpen(pid, 0)
+	if err != nil {
+		return !errors.Is(err, unix.EMFILE)
+	}
+	defer unix.Close(fd)
+	ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+	return ready > 0
 }

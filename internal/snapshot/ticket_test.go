@@ -127,7 +127,6 @@ func TestTakenBufferOutlastsItsRank(t *testing.T) {
 	waitUntil(t, o.redeemed.Load)
 	require.Never(t, func() bool { return isClosed(o.released) }, 200*time.Millisecond, time.Millisecond)
 	require.NoError(t, p.Process.Kill())
-	_ = p.Wait()
 	<-o.released
 }
 
