@@ -3,12 +3,10 @@ package cluster
 import (
 	"context"
 	"sync"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"halyard.example/kedge/internal/catalog"
-	"halyard.example/kedge/internal/coordinator"
 	"halyard.example/kedge/internal/epoch"
 	"halyard.example/kedge/internal/pb"
 	"halyard.example/kedge/internal/quorum"
@@ -45,7 +43,7 @@ func (e *era) sit(id uint64, state *replica, start func(context.Context, quorum.
 	ctx, vacate := context.WithCancel(e.ctx)
 	hello := e.member.Hello
 	self := &pb.Voter{Id: id, Name: hello.Name, Incarnation: hello.Incarnation, Address: hello.ControlAddress}
-	post := &post{ctx: ctx, tls: e.member.TLS, epoch: e.number, from: self, queues: map[uint64]chan []byte{}}
+	post := &post{ctx: ctx, member: e.member, epoch: e.number, from: self, queues: map[uint64]chan []byte{}}
 	lead := func(ctx context.Context, term *quorum.Term) {
 		l := newLeader(ctx, e, term, state.Clone())
 		e.mu.Lock()
@@ -54,14 +52,7 @@ func (e *era) sit(id uint64, state *replica, start func(context.Context, quorum.
 		go l.run()
 	}
 	e.seat, e.vacate = id, vacate
-	e.group = start(ctx, quorum.Config{Self: self, Machine: state, Tick: e.tick, Send: post.send, Lead: lead})
-}
-
-// tick is 100 ms in a small cluster. A large one is slower to depose a silent
-// leader: reconnecting everyone is itself a load that can silence the next.
-func (e *era) tick() time.Duration {
-	bySize := min(time.Duration(e.member.pace.Load())-coordinator.QuickestHeartbeat+100*time.Millisecond, 400*time.Millisecond)
-	return max(bySize, time.Duration(e.member.Hello.Settings.GetHeartbeatMs())*time.Millisecond*2/5)
+	e.group = start(ctx, quorum.Config{Self: self, Machine: state, Patience: e.member.electionTime, Send: post.send, Lead: lead})
 }
 
 // seatFor returns the seat that a Raft message is meant for, and takes it if it

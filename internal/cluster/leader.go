@@ -27,6 +27,7 @@ type leader struct {
 	pace        atomic.Int64
 	serial      atomic.Uint64 // of sessions and requests
 	wake        chan struct{}
+	congestion  congestion
 
 	mu       sync.Mutex
 	events   []func()
@@ -45,7 +46,9 @@ func newLeader(ctx context.Context, e *era, term *quorum.Term, cat catalog.Catal
 	return l
 }
 
-func (l *leader) heartbeat() time.Duration { return time.Duration(l.pace.Load()) }
+func (l *leader) timing() (pace, leeway time.Duration) {
+	return time.Duration(l.pace.Load()), l.era.member.leeway.get()
+}
 
 // post queues an event for the coordinator, with the time at which it came.
 func (l *leader) post(event func(now time.Time)) {
@@ -74,6 +77,7 @@ func (l *leader) run() {
 		}
 		start := time.Now()
 		l.coordinator.SetVoters(l.term.Voters())
+		l.coordinator.Leeway = l.era.member.leeway.get()
 		out := l.coordinator.Step(start)
 		busy := time.Since(start)
 		if out.Fenced {

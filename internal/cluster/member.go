@@ -15,7 +15,6 @@ import (
 	"halyard.example/kedge/internal/epoch"
 	"halyard.example/kedge/internal/fault"
 	"halyard.example/kedge/internal/pb"
-	"halyard.example/kedge/internal/quorum"
 	"halyard.example/kedge/internal/rpc"
 )
 
@@ -29,6 +28,7 @@ type member struct {
 	node    Node
 	records *records
 	pace    atomic.Int64 // the heartbeat
+	leeway  leeway       // the cluster's, as its leaders have measured it
 	fence   uint64       // used by the session alone
 
 	mu        sync.Mutex
@@ -45,6 +45,9 @@ func Run(ctx context.Context, config Config, node Node) error {
 	config.Hello.Incarnation = rand.Uint64() | 1
 	records, err := openRecords(config.Dir, config.Log)
 	if err != nil {
+		return err
+	}
+	if err := rpc.Expedite(config.Listener); err != nil {
 		return err
 	}
 	m := &member{
@@ -88,6 +91,10 @@ func (m *member) state() (e *era, connected bool, pace time.Duration) {
 	return e, m.connected, time.Duration(m.pace.Load())
 }
 
+func (m *member) timing() (pace, leeway time.Duration) {
+	return time.Duration(m.pace.Load()), m.leeway.get()
+}
+
 // watchStore looks for an epoch to join or claim, for as long as there is no leader.
 func (m *member) watchStore(ctx context.Context) error {
 	watcher := &epoch.Watcher{Store: m.Store, Hello: m.Hello, Dead: allRefuse, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
@@ -107,6 +114,7 @@ func (m *member) watchStore(ctx context.Context) error {
 			}
 			continue
 		}
+		watcher.Leeway = m.leeway.get()
 		view, err := watcher.Look(ctx, time.Now())
 		if code := fault.CodeOf(err); code == fault.Denied || code == fault.Unsafe {
 			return err
@@ -138,15 +146,15 @@ func allRefuse(ctx context.Context, addresses []string) bool {
 	})
 }
 
-// mourn tells a seat if the leader at address is dead. A dying process closes its
-// sockets one by one, so its port gets a moment to follow its sessions.
-func mourn(ctx context.Context, group *quorum.Group, address string) {
-	for wait := 5 * time.Millisecond; wait < time.Second && rpc.Sleep(ctx, wait); wait *= 3 {
+// died reports whether the process at address, whose connection has just ended, is dead. A
+// dying process closes its sockets one by one, so its port gets a moment to follow.
+func died(ctx context.Context, address string) bool {
+	for wait := time.Millisecond; wait < time.Second && rpc.Sleep(ctx, wait); wait *= 3 {
 		if allRefuse(ctx, []string{address}) {
-			group.Died(address)
-			return
+			return true
 		}
 	}
+	return false
 }
 
 // join enters the view's epoch, unless the member has been in a later one.
@@ -221,8 +229,16 @@ func (m *member) followLeader(ctx context.Context) error {
 			case served:
 				m.Log.Info("lost the leader", "address", address, "error", err)
 				failed, refusedSince, tries = address, time.Time{}, 0
+				if errors.As(err, &turned) {
+					redirect = turned.redirect // the election is over
+					continue
+				}
 				if group, _ := e.roles(); group != nil {
-					go mourn(ctx, group, address)
+					go func() {
+						if died(ctx, address) {
+							group.Died(address)
+						}
+					}()
 				}
 				rpc.Sleep(ctx, stagger(pace))
 				continue

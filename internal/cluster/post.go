@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"crypto/tls"
 	"sync"
 	"time"
 
@@ -20,10 +19,10 @@ const (
 
 // post carries one seat's Raft messages. Raft sends again what is lost.
 type post struct {
-	ctx   context.Context
-	tls   *tls.Config
-	epoch uint64
-	from  *pb.Voter
+	ctx    context.Context
+	member *member
+	epoch  uint64
+	from   *pb.Voter
 
 	mu     sync.Mutex
 	queues map[uint64]chan []byte
@@ -52,7 +51,7 @@ func (p *post) deliver(to *pb.Voter, queue chan []byte) {
 		defer p.mu.Unlock()
 		delete(p.queues, to.Id)
 	}()
-	conn, err := rpc.Dial(to.Address, p.tls)
+	conn, err := rpc.Dial(to.Address, p.member.TLS)
 	if err != nil {
 		return
 	}
@@ -74,7 +73,7 @@ func (p *post) deliver(to *pb.Voter, queue chan []byte) {
 }
 
 func (p *post) call(conn *grpc.ClientConn, packet *pb.RaftPacket) error {
-	ctx, cancel := context.WithTimeout(p.ctx, postTimeout)
+	ctx, cancel := context.WithTimeout(p.ctx, postTimeout+p.member.leeway.get()/2)
 	defer cancel()
 	_, err := pb.NewClusterClient(conn).Raft(ctx, packet)
 	return err

@@ -60,25 +60,41 @@ func (s *service) Session(stream pb.Cluster_SessionServer) error {
 	if first.Hello.GetName() == "" || first.Hello.Domain == "" {
 		return status.Error(codes.InvalidArgument, "a session starts with the node's name and domain")
 	}
-	e, _, _ := s.member.state()
-	if e == nil || e.number != first.Epoch {
-		return errNotLeader
+	l, address, err := s.awaitLeader(first)
+	if l != nil {
+		return l.serve(stream, first, received)
+	} else if err != nil {
+		return err
 	}
-	// Waiting out an election here spares thousands of nodes a handshake for each try.
+	return stream.Send(&pb.Down{Redirect: address})
+}
+
+func (s *service) Leader(_ context.Context, up *pb.Up) (*pb.Down, error) {
+	_, address, err := s.awaitLeader(up)
+	return &pb.Down{Redirect: address}, err
+}
+
+// awaitLeader returns the leader's address, and the leader itself if it is here. Waiting
+// out an election here spares thousands of nodes a handshake for each try.
+func (s *service) awaitLeader(up *pb.Up) (*leader, string, error) {
+	e, _, _ := s.member.state()
+	if e == nil || e.number != up.Epoch {
+		return nil, "", errNotLeader
+	}
 	for deadline := time.Now().Add(electionWait); ; {
 		group, l := e.roles()
 		if l != nil {
-			return l.serve(stream, first, received)
+			return l, s.member.Hello.ControlAddress, nil
 		} else if group == nil {
-			return errNotLeader
+			return nil, "", errNotLeader
 		}
 		address, changed := group.Leader()
 		if address == s.member.Hello.ControlAddress {
 			address = "" // elected, and about to lead
 		}
 		wait := time.Until(deadline)
-		if address != "" && address != first.Failed || wait <= 0 {
-			return stream.Send(&pb.Down{Redirect: address})
+		if address != "" && address != up.Failed || wait <= 0 {
+			return nil, address, nil
 		}
 		select {
 		case <-changed:
@@ -93,6 +109,7 @@ type mailbox struct {
 	stop        context.CancelCauseFunc
 	down        atomic.Pointer[pb.Down]
 	full        chan struct{}
+	hungUp      atomic.Bool
 }
 
 // serve is the leader's end of a session.
@@ -106,28 +123,38 @@ func (l *leader) serve(stream pb.Cluster_SessionServer, first *pb.Up, received t
 	defer l.dismiss(id, box, first.Hello.Name)
 
 	// Returning ends the stream, which frees both of these even if the node is frozen.
-	pulse := startPulse(ctx, stop, l.heartbeat)
+	pulse := startPulse(ctx, stop, l.timing)
 	go func() {
 		for {
 			up, err := stream.Recv()
 			if err != nil {
-				stop(err)
+				// A node that lives has only lost patience. It has until the pulse stops to connect again.
+				if box.hungUp.Store(true); died(ctx, first.Hello.ControlAddress) {
+					stop(err)
+				}
 				return
 			}
-			pulse.heard()
+			if late := pulse.heard(); late > 0 {
+				l.era.member.leeway.raise(leewayFactor * l.congestion.note(first.Hello.Domain, late))
+			}
 			if up.Report != nil {
 				l.post(func(now time.Time) { l.coordinator.Report(id, up, now) })
 			}
 		}
 	}()
 	go func() {
-		for {
-			down := box.down.Swap(nil)
-			if down == nil {
-				down = &pb.Down{Term: l.term.Number, HeartbeatMs: l.heartbeat().Milliseconds()}
+		for told := time.Duration(0); ; {
+			var down *pb.Down
+			// Orders stand in for heartbeats, but must not keep a new leeway from the node.
+			if pace, leeway := l.timing(); leeway > told+pace || box.down.Load() == nil {
+				down, told = &pb.Down{Term: l.term.Number, HeartbeatMs: pace.Milliseconds(), LeewayMs: leeway.Milliseconds()}, leeway
+			} else {
+				down = box.down.Swap(nil)
 			}
-			if err := stream.Send(down); err != nil {
-				stop(err)
+			if stream.Send(down) != nil {
+				return // Recv fails too
+			} else if box.down.Load() != nil {
+				continue
 			}
 			select {
 			case <-ctx.Done():
@@ -145,7 +172,7 @@ func (l *leader) serve(stream pb.Cluster_SessionServer, first *pb.Up, received t
 func (l *leader) admit(id uint64, box *mailbox, first *pb.Up, received time.Time) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if old := l.names[first.Hello.Name]; old != nil && old.incarnation != box.incarnation {
+	if old := l.names[first.Hello.Name]; old != nil && old.incarnation != box.incarnation && !old.hungUp.Load() {
 		return false
 	} else if old != nil {
 		old.stop(nil)

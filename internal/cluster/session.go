@@ -25,6 +25,9 @@ type session struct {
 	confirm atomic.Uint64
 	fence   atomic.Uint64
 	news    chan struct{}
+	granted atomic.Bool   // it may read the store
+	words   atomic.Uint64 // heard from the leader
+	quiet   *time.Timer   // fires when the voters would give up on it
 }
 
 // session follows the leader at address until it is lost, and reports whether it ever served.
@@ -36,12 +39,13 @@ func (m *member) session(e *era, address, failed string) (served bool, err error
 	}
 	defer conn.Close()
 	ctx, stop := context.WithCancelCause(e.ctx)
-	s := &session{member: m, era: e, news: make(chan struct{}, 1)}
+	s := &session{member: m, era: e, news: make(chan struct{}, 1), quiet: time.NewTimer(m.electionTime())}
 	s.fence.Store(m.fence)
-	s.pulse = startPulse(ctx, stop, func() time.Duration { _, _, pace := m.state(); return pace })
+	s.pulse = startPulse(ctx, stop, m.timing)
 	var sending sync.WaitGroup
 	if s.stream, err = pb.NewClusterClient(conn).Session(ctx); err == nil {
 		sending.Go(func() { s.send(ctx, failed) })
+		sending.Go(func() { s.doubt(ctx, stop, address) })
 		served, err = s.receive()
 	}
 	stop(err)
@@ -83,7 +87,7 @@ func (s *session) send(ctx context.Context, failed string) {
 		case <-s.pulse.beats:
 			// Progress and idle times are not news, but the leader wants them now and then.
 			_, _, pace := s.state()
-			news = len(last.Tasks) > 0 || last.WantsStore || len(last.Runs) > 0 && time.Since(sent) > 8*pace
+			news = len(last.Tasks) > 0 || s.granted.Load() || len(last.Runs) > 0 && time.Since(sent) > 8*pace
 		}
 		if up = (&pb.Up{}); news {
 			up = s.report()
@@ -106,6 +110,9 @@ func (s *session) receive() (served bool, err error) {
 		s.era.term, served = down.Term, true
 		s.pulse.heard()
 		s.setConnected(true, time.Duration(down.HeartbeatMs)*time.Millisecond)
+		s.leeway.raise(time.Duration(down.LeewayMs) * time.Millisecond)
+		s.words.Add(1)
+		s.quiet.Reset(s.electionTime())
 		if down.Orders != nil {
 			s.obey(down)
 		}
@@ -121,6 +128,7 @@ func (s *session) obey(down *pb.Down) {
 	s.mu.Unlock()
 	s.records.want(down.Keep, down.Forget)
 	s.node.Obey(down.Orders)
+	s.granted.Store(down.Orders.StoreGranted)
 	s.fence.Store(max(s.fence.Load(), down.Fence))
 	if s.confirm.Swap(down.Confirm) != down.Confirm {
 		signal(s.news)

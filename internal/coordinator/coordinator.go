@@ -40,6 +40,9 @@ type Down struct {
 // Coordinator is one leader's state. What is not in the catalog is rebuilt from
 // the nodes' reports.
 type Coordinator struct {
+	// Leeway is how much longer than usual nodes may take to be heard, on a slow network. The driver sets it.
+	Leeway time.Duration
+
 	config  Config
 	cat     catalog.Catalog
 	now     time.Time
@@ -148,7 +151,7 @@ func (c *Coordinator) Heartbeat() time.Duration { return Heartbeat(c.Size(), c.s
 func (c *Coordinator) Size() int { return max(len(c.all), int(c.settings().Nodes)) }
 
 // reconnectTime is how long living nodes need to find a new leader.
-func (c *Coordinator) reconnectTime() time.Duration { return 8 * c.Heartbeat() }
+func (c *Coordinator) reconnectTime() time.Duration { return 8*c.Heartbeat() + c.Leeway/3 }
 
 func earliest(a, b time.Time) time.Time {
 	if a.IsZero() || !b.IsZero() && b.Before(a) {

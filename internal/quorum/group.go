@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// A follower stands for election after one to two times this many silent ticks.
-	electionTicks = 8
+	// electionTicks divide the patience. The leader speaks at each.
+	electionTicks = 16
 	// keptEntries of the applied log let a slow follower catch up without a snapshot.
 	keptEntries = 64
 	inboxSize   = 1024
@@ -40,8 +40,8 @@ type Machine interface {
 type Config struct {
 	Self    *pb.Voter
 	Machine Machine
-	// Tick returns the time between the leader's heartbeats.
-	Tick func() time.Duration
+	// Patience returns how long a follower bears a silent leader, and a leader a silent majority.
+	Patience func() time.Duration
 	// Send delivers a message or loses it, without blocking.
 	Send func(to *pb.Voter, message []byte)
 	// Lead is called when this seat wins a term and has applied every earlier
@@ -58,6 +58,7 @@ type Group struct {
 	seats   seats
 	senders map[uint64]*pb.Voter // lets a newcomer answer before it knows the group
 	term    *Term
+	silent  int // ticks since the leader last spoke
 
 	mu      sync.Mutex
 	leader  string
@@ -117,6 +118,9 @@ func (g *Group) Receive(from *pb.Voter, message []byte) {
 	g.offer(func() {
 		g.senders[from.Id] = from
 		_ = g.node.Step(m) // refuses only strays, such as a reply from a removed seat
+		if from.Id == g.node.BasicStatus().Lead {
+			g.silent = 0
+		}
 	})
 }
 
@@ -127,29 +131,42 @@ func (g *Group) offer(work func()) {
 	}
 }
 
-// Died says that the process at address has ended. If it led, the election need
-// not wait for a timeout. Seats stand in turn, so as not to split the vote.
+// Died says that the process at address has ended. If it led, the election need not wait for a timeout.
 func (g *Group) Died(address string) {
 	g.offer(func() {
-		dead := g.node.BasicStatus().Lead
-		if dead == raft.None || g.address(dead).GetAddress() != address {
-			return
+		if dead := g.node.BasicStatus().Lead; dead != raft.None && g.address(dead).GetAddress() == address {
+			g.replace(dead)
 		}
-		must(g.node.ForgetLeader())
-		turn := 1
-		for _, id := range g.storage.conf.GetVoters() {
-			if id != dead && id < g.config.Self.Id {
-				turn++
+	})
+}
+
+// replace gives up on the leader. Seats stand in turn, so as not to split the vote.
+func (g *Group) replace(leader uint64) {
+	must(g.node.ForgetLeader())
+	turn := 1
+	for _, id := range g.storage.conf.GetVoters() {
+		if id != leader && id < g.config.Self.Id {
+			turn++
+		}
+	}
+	time.AfterFunc(time.Duration(turn)*g.tickTime()/2, func() {
+		g.offer(func() {
+			if status := g.node.BasicStatus(); status.Lead == raft.None && status.RaftState == raft.StateFollower {
+				must(g.node.Campaign())
 			}
-		}
-		time.AfterFunc(time.Duration(turn)*g.config.Tick()/2, func() {
-			g.offer(func() {
-				if status := g.node.BasicStatus(); status.Lead == raft.None && status.RaftState == raft.StateFollower {
-					must(g.node.Campaign())
-				}
-			})
 		})
 	})
+}
+
+func (g *Group) tickTime() time.Duration { return g.config.Patience() / electionTicks }
+
+// tick replaces a silent leader on time. Left to itself, Raft would wait up to twice as long.
+func (g *Group) tick() {
+	g.node.Tick()
+	g.silent++
+	if status := g.node.BasicStatus(); g.silent == electionTicks && status.RaftState == raft.StateFollower && status.Lead != raft.None {
+		g.replace(status.Lead)
+	}
 }
 
 // Leader returns the address of the leader that this seat follows, if any, and
@@ -161,7 +178,7 @@ func (g *Group) Leader() (string, <-chan struct{}) {
 }
 
 func (g *Group) run(ctx context.Context) {
-	ticker := time.NewTimer(g.config.Tick())
+	ticker := time.NewTimer(g.tickTime())
 	defer ticker.Stop()
 	for {
 		g.reseat()
@@ -173,8 +190,8 @@ func (g *Group) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
-			g.node.Tick()
-			ticker.Reset(g.config.Tick())
+			g.tick()
+			ticker.Reset(g.tickTime())
 		case f := <-g.inbox:
 			f()
 		}

@@ -52,7 +52,7 @@ func (p *process) sit(id uint64, start func(context.Context, Config) *Group) {
 	var ctx context.Context
 	ctx, p.stop = context.WithCancel(n.ctx)
 	p.group = start(ctx, Config{
-		Self: self, Machine: p, Tick: func() time.Duration { return 100 * time.Millisecond },
+		Self: self, Machine: p, Patience: func() time.Duration { return 1500 * time.Millisecond },
 		Lead: func(_ context.Context, term *Term) { n.Lock(); defer n.Unlock(); p.term = term },
 		Send: func(to *pb.Voter, message []byte) {
 			n.Lock()

@@ -1,0 +1,39 @@
+package rpc
+
+import (
+	"context"
+	"net"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// lowDelay is the type of service that Linux's default queue sends first.
+const lowDelay = 0x10
+
+// expedite helps a control connection across a link that copies have filled: its packets
+// go first, and one that is lost is sent again without TCP's doubling wait. A kernel
+// that lacks an option only makes the connection as slow as any other.
+func expedite(_, _ string, conn syscall.RawConn) error {
+	return conn.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_TOS, lowDelay)
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
+	})
+}
+
+func dial(ctx context.Context, address string) (net.Conn, error) {
+	return (&net.Dialer{Control: expedite}).DialContext(ctx, "tcp", address)
+}
+
+// Expedite sets up a TCP listener for control connections, which inherit its options.
+func Expedite(listener net.Listener) error {
+	tcp, ok := listener.(*net.TCPListener)
+	if !ok {
+		return nil
+	}
+	conn, err := tcp.SyscallConn()
+	if err != nil {
+		return err
+	}
+	return expedite("", "", conn)
+}
