@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // After a crowded snapshot, this many must be calm before the workers help
@@ -20,6 +22,21 @@ const helperName = "kedge-helper\n"
 // measures how long the rank waits for a core while a checkpoint is saved.
 type cores struct {
 	calm atomic.Int64 // positive if a core is spare
+}
+
+// hasSpareCore says whether the agent can work on a snapshot at no cost to the rank.
+func (s *session) hasSpareCore(bytes int64) bool {
+	var own, ranks, shared unix.CPUSet
+	if unix.SchedGetaffinity(0, &own) == nil && unix.SchedGetaffinity(s.pid, &ranks) == nil {
+		for i := range shared {
+			shared[i] = own[i] & ranks[i]
+		}
+		if shared.Count() == 0 {
+			return true
+		}
+	}
+	// With a rank for each core there is nothing to measure, and too many threads to measure it on.
+	return int(s.sessions.Load()) < own.Count() && s.cores.observe(s.pid, bytes)
 }
 
 // observe returns what earlier snapshots showed, or false at first, and

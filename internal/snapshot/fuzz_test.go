@@ -33,12 +33,12 @@ func FuzzTable(f *testing.F) {
 		bytesOf([]entry{{bytes: 3*mib - 1, nameBytes: 1}, {offset: 3 * mib, bytes: 5, nameAt: 2, nameBytes: 3, isFile: 1}}),
 		bytesOf([]span{{address: 4096, offset: 16, bytes: 2 * mib}}),
 		make([]byte, 8), []byte("a\x00d/f\x00"))
-	require.NoError(f, new(table).parse(seed))
+	require.NoError(f, new(table).parse(seed, nil))
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		aligned := bytesOf(make([]uint64, len(data)/8+1))
 		var parsed table
-		if parsed.parse(aligned[:copy(aligned, data)]) != nil {
+		if parsed.parse(aligned[:copy(aligned, data)], nil) != nil {
 			return
 		}
 		require.Len(t, parsed.states, chunksOf(parsed.bytes))

@@ -72,7 +72,7 @@ type Request struct {
 	Seq           uint64 // counts every call of the rank, skipped or not, from 1
 	Step          int64
 	Pin, Required bool
-	Regions       []Region
+	Regions       []Region // shared between calls, so not to be changed
 	Bytes         int64
 	Mode, Why     string // cow, deferred or copy, and the reason
 	// Taken is the redeemed Offer that the rank is filling already, or nil if it

@@ -9,6 +9,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -25,6 +26,7 @@ type server struct {
 	readRank func(pid int, to []byte, from uintptr) error
 	log      *slog.Logger
 	tasks    sync.WaitGroup
+	sessions atomic.Int64
 	copiers  chan struct{} // a token for each chunk that is being copied
 	sweeps   chan struct{}
 }

@@ -32,6 +32,7 @@ type session struct {
 	cores      cores
 
 	captures []*capture // that may still be undecided
+	layout   *layout    // of the latest
 	unstage  func()
 }
 
@@ -111,6 +112,8 @@ func (s *session) open(m *message) (*statusPage, error) {
 }
 
 func (s *session) run() {
+	s.sessions.Add(1)
+	defer s.sessions.Add(-1)
 	connected, disconnect := context.WithCancel(s.alive)
 	requests, sideDone := make(chan request), make(chan struct{})
 	s.tasks.Go(func() { s.read(connected, requests) })
@@ -217,12 +220,12 @@ func (s *session) begin(connected context.Context, r request) error {
 		r.ctx = connected // the rank's next message does not give this one up
 	}
 	var err error
-	if c.table, err = openTable(r.take()); err != nil {
+	if c.table, err = openTable(r.take(), s.layout); err != nil {
 		s.rank.Skip(seq, int64(r.arg[1]), &Skipped{Cause: "rank", Detail: err.Error()})
 		s.strand(c.taken)
 		return err
 	}
-	c.folder = r.take()
+	c.folder, s.layout = r.take(), c.layout
 	s.awaitCaptures()
 	c.Capture, err = s.admit(r, c)
 	switch {
@@ -254,7 +257,7 @@ func (s *session) admit(r request, c *capture) (Capture, error) {
 	}
 	return s.rank.Begin(r.ctx, Request{
 		Seq: c.seq, Step: step, Pin: flags&flagPin != 0, Required: flags&flagRequired != 0,
-		Regions: slices.Clone(c.regions), Bytes: c.bytes, Mode: r.text[0], Why: r.text[1], Taken: c.taken,
+		Regions: c.regions, Bytes: c.bytes, Mode: r.text[0], Why: r.text[1], Taken: c.taken,
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"sort"
 	"strings"
 	"sync/atomic"
@@ -73,10 +74,8 @@ type table struct {
 	states []atomic.Uint32
 	spares []byte
 
-	bytes   int64
-	regions []Region
-	spans   []span
-	files   []file
+	*layout
+	spans []span
 
 	mapped []byte
 	lock   *os.File // the memfd, opened anew, to test the rank's flock
@@ -102,8 +101,19 @@ func cut[T any](b *[]byte, n uint32) ([]T, bool) {
 
 func chunksOf(bytes int64) int { return int((bytes + ChunkBytes - 1) / ChunkBytes) }
 
-// parse reads a table without its spares. b must be aligned to 8 bytes.
-func (t *table) parse(b []byte) error {
+// layout is a rank's list of regions, as it was sent and as it was understood.
+// Few calls change it, and a node may have 100,000 regions. It is never modified.
+type layout struct {
+	entries []entry
+	names   string
+
+	bytes   int64
+	regions []Region
+	files   []file
+}
+
+// parse reads a table without its spares. b must be aligned to 8 bytes. The last layout may be nil.
+func (t *table) parse(b []byte, last *layout) error {
 	headers, ok := cut[header](&b, 1)
 	if !ok {
 		return errMalformed
@@ -120,14 +130,21 @@ func (t *table) parse(b []byte) error {
 	if !ok1 || !ok2 || !ok3 || !ok4 {
 		return errMalformed
 	}
-	t.bytes, t.states, t.spans = int64(n.bytes), states, append([]span(nil), spans...)
-	if !t.parseEntries(entries, names) || !t.spansFit() {
+	t.layout, t.states, t.spans = last, states, slices.Clone(spans)
+	if last == nil || !slices.Equal(last.entries, entries) || last.names != string(names) {
+		t.layout = &layout{entries: slices.Clone(entries), names: string(names)}
+		if !t.understand() {
+			return errMalformed
+		}
+	}
+	if t.bytes != int64(n.bytes) || !t.spansFit() {
 		return errMalformed
 	}
 	return nil
 }
 
-func (t *table) parseEntries(entries []entry, names []byte) bool {
+func (t *layout) understand() bool {
+	entries, names := t.entries, t.names
 	seen := make(map[string]bool, len(entries))
 	t.regions = make([]Region, 0, len(entries))
 	var end uint64
@@ -136,7 +153,7 @@ func (t *table) parseEntries(entries []entry, names []byte) bool {
 		if e.nameBytes > maxName || nameEnd > uint64(len(names)) || e.bytes > maxBytes || e.offset != (end+regionAlign-1)/regionAlign*regionAlign {
 			return false
 		}
-		r := Region{Name: string(names[e.nameAt:nameEnd]), File: e.isFile != 0, Offset: int64(e.offset), Bytes: int64(e.bytes)}
+		r := Region{Name: names[e.nameAt:nameEnd], File: e.isFile != 0, Offset: int64(e.offset), Bytes: int64(e.bytes)}
 		if r.Name == "" || seen[r.Name] || !utf8.ValidString(r.Name) || strings.Contains(r.Name, "\x00") {
 			return false
 		}
@@ -150,7 +167,8 @@ func (t *table) parseEntries(entries []entry, names []byte) bool {
 		}
 		seen[r.Name], t.regions, end = true, append(t.regions, r), e.offset+e.bytes
 	}
-	return int64(end) == t.bytes
+	t.bytes = int64(end)
+	return end <= maxBytes
 }
 
 // spansFit says that the spans are in order, and each is inside a region of memory.
@@ -198,7 +216,7 @@ func (f file) extent() (int64, int64) { return f.Offset, f.Bytes }
 func fdPath(f *os.File) string { return fmt.Sprintf("/proc/self/fd/%d", f.Fd()) }
 
 // openTable maps the memfd that a rank sent, and closes it.
-func openTable(sent *os.File) (*table, error) {
+func openTable(sent *os.File, last *layout) (*table, error) {
 	if sent == nil {
 		return nil, errors.New("the agent did not receive the snapshot's table; raise its limit on open files")
 	}
@@ -219,7 +237,7 @@ func openTable(sent *os.File) (*table, error) {
 	if t.mapped, err = unix.Mmap(int(t.lock.Fd()), 0, int(info.Size()), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED); err == nil {
 		sparesAt := len(t.mapped) - maxWorkers*ChunkBytes
 		t.spares = t.mapped[sparesAt:]
-		err = t.parse(t.mapped[:sparesAt])
+		err = t.parse(t.mapped[:sparesAt], last)
 	}
 	if err != nil {
 		t.close()

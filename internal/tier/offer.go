@@ -19,7 +19,11 @@ func (p *Pool) Offer(rank uint32, bytes int64, ticket Ticket, show func(*Buffer)
 	size := Round(bytes)
 	var best *slab
 	for _, s := range p.slabs {
-		if s.rank != rank || s.pins > 0 || s.size() < size || s.size() > size+size/16 || s.touched.failed() {
+		if s.rank != rank || s.pins > 0 || s.size() < size || s.touched.failed() {
+			continue
+		}
+		// Take would shrink it, and the other ranks may need what that frees.
+		if s.size() > size+size/16 && p.used()+p.claimed() > p.limit {
 			continue
 		}
 		if best == nil || p.cost(s, rank) < p.cost(best, rank) {
