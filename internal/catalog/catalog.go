@@ -26,7 +26,7 @@ const (
 func EpochOf(id uint64) uint64 { return id / epochSpan }
 
 // Catalog is the replicated state. Only Apply may change it. A Record, Outcome,
-// Choice, Member or Event in it is replaced, never edited, so it can be shared.
+// Choice, Gap, Member or Event in it is replaced, never edited, so it can be shared.
 type Catalog struct{ *pb.Catalog }
 
 // New returns the state in which an epoch starts. manifests holds the records
@@ -120,6 +120,10 @@ func (c Catalog) Apply(entry *pb.Entry) {
 		c.commit(op.Commit)
 	case *pb.Entry_Save:
 		c.save(c.Find(op.Save))
+	case *pb.Entry_PassOver_:
+		c.passOver(op.PassOver.Gaps)
+	case *pb.Entry_Witnessed:
+		c.witnessed()
 	case *pb.Entry_Choose:
 		c.choose(op.Choose)
 	case *pb.Entry_Lose:
@@ -198,7 +202,7 @@ func (c Catalog) reset() {
 	next := c.Next
 	c.LastId++ // so that every reset has a mark of its own
 	next.Job, next.Size, next.Floor, next.ResetAt = "", 0, 0, c.LastId
-	next.Pins, next.Unpinned, next.Gaps = nil, nil, nil
+	next.Pins, next.Unpinned = nil, nil
 	c.NextChanged = true
 }
 

@@ -10,8 +10,9 @@ import (
 // commit gives a record the next ID. Nobody is told until it is saved.
 func (c Catalog) commit(op *pb.Entry_Commit) {
 	c.LastId++
-	k := &pb.Checkpoint{Record: op.Record, Version: c.Version, Branches: op.Branches}
+	k := &pb.Checkpoint{Record: op.Record, Version: c.Version}
 	k.Record.Id = c.LastId
+	k.Record.Gaps = c.gapsFor(k.Record, op.Branches)
 	if source := c.Find(op.CopyOf); source == nil {
 		c.Run.SettledSeq, c.Run.Branches = k.Record.Seq, false
 	} else if source.Manifest {
@@ -27,13 +28,8 @@ func (c Catalog) save(k *pb.Checkpoint) {
 	if record.Pin {
 		c.pin(record.Id)
 	}
-	if k.Branches {
-		c.Next.Gaps, c.NextChanged = append(c.Next.Gaps, &pb.Gap{After: record.Parent, Before: record.Id}), true
-		for _, other := range c.Checkpoints {
-			other.PassedOver = other.PassedOver || c.inGap(other.Record.Id)
-		}
-	}
-	if c.Run != nil && c.Run.Number == record.Run {
+	c.descendFrom(record)
+	if c.Run != nil && c.Run.Origin == record.Run {
 		c.Run.Chosen = 0
 		c.setOutcome(&pb.Outcome{Seq: record.Seq, Step: record.Step, Id: record.Id})
 	}
@@ -45,10 +41,6 @@ func (c Catalog) nameJob(record *pb.Record) {
 	}
 }
 
-func (c Catalog) inGap(id uint64) bool {
-	return slices.ContainsFunc(c.Next.Gaps, func(g *pb.Gap) bool { return g.After < id && id < g.Before })
-}
-
 // Adoptable reports whether a record from a node's disk is news to this epoch.
 func (c Catalog) Adoptable(record *pb.Record) bool {
 	id, next := record.Id, c.Next
@@ -57,11 +49,12 @@ func (c Catalog) Adoptable(record *pb.Record) bool {
 }
 
 // adopt takes in a record of an earlier epoch. It may never have been reported
-// saved, so its own parent passes nothing over: only the store log's gaps do.
+// saved, so its own gaps do not count yet.
 func (c Catalog) adopt(record *pb.Record) {
 	i, _ := c.position(record.Id)
-	c.Checkpoints = slices.Insert(c.Checkpoints, i, &pb.Checkpoint{Record: record, Saved: true, PassedOver: c.inGap(record.Id)})
+	c.Checkpoints = slices.Insert(c.Checkpoints, i, &pb.Checkpoint{Record: record, Saved: true, PassedOver: inGap(c.Next.Gaps, record.Id)})
 	c.nameJob(record)
+	c.attribute(record)
 	if record.Pin && !slices.Contains(c.Next.Unpinned, record.Id) {
 		c.pin(record.Id)
 	}

@@ -15,8 +15,7 @@ func (c Catalog) numberNextLedger() {
 	if !c.Active || !c.NextChanged || c.Pending != nil {
 		return
 	}
-	// Nothing below the floor is ever chosen, so older gaps have done their work.
-	c.Next.Gaps = slices.DeleteFunc(c.Next.Gaps, func(g *pb.Gap) bool { return g.Before <= c.Next.Floor })
+	c.pruneGaps()
 	entry := proto.CloneOf(c.Next)
 	entry.Number, entry.Roster = c.Stored.Number+1, c.Members
 	for _, k := range c.Checkpoints {
@@ -31,6 +30,9 @@ func (c Catalog) numberNextLedger() {
 
 func (c Catalog) markStored() {
 	c.Stored, c.StoredVersion, c.Pending = c.Pending, c.PendingVersion, nil
+	if c.UnstoredGaps = Unknown(c.Stored, c.UnstoredGaps); len(c.UnstoredGaps) == 0 {
+		c.witnessed()
+	}
 	for _, d := range c.Stored.Durable {
 		if k := c.Find(d.Id); k != nil {
 			k.Durable = true

@@ -35,12 +35,35 @@ func (c Catalog) begin(op *pb.Entry_Begin) {
 	c.Run = proto.CloneOf(op.Run)
 	c.Run.Number, c.Run.Version = c.Serial, c.Version
 	c.Next.Run, c.NextChanged = c.Serial, true
-	for _, k := range c.Checkpoints {
-		if r := k.Record; op.Resumes != 0 && r.Run == op.Resumes {
-			c.Run.SettledSeq = r.Seq
-			c.setOutcome(&pb.Outcome{Seq: r.Seq, Step: r.Step, Id: r.Id})
-		}
+	c.Run.Origin = cmp.Or(op.Resumes.GetOrigin(), c.Serial)
+	if restored := op.Resumes.GetRestored(); restored != 0 && !op.Resumes.SavedSince {
+		c.Run.Restored, c.Run.RestoredRound, c.Run.Branches, c.Run.Chosen = restored, op.Resumes.Round, true, restored
 	}
+	for _, k := range c.Checkpoints {
+		c.attribute(k.Record)
+	}
+}
+
+// CallsBefore returns the number of checkpoint calls that came before a round.
+func CallsBefore(round uint64) uint64 { return round >> 20 }
+
+// attribute gives the running run the outcome of a record that it made in an earlier epoch.
+func (c Catalog) attribute(record *pb.Record) {
+	run := c.Running()
+	if run == nil || run.Origin != record.Run || c.Outcome(record.Seq) != nil ||
+		slices.ContainsFunc(c.Checkpoints, func(k *pb.Checkpoint) bool {
+			return !k.Saved && k.Record.Run == run.Origin && k.Record.Seq == record.Seq
+		}) {
+		return
+	}
+	if c.Totals.Saved == 0 { // or else a later record has carried the same gaps
+		c.descendFrom(record)
+	}
+	run.SettledSeq = max(run.SettledSeq, record.Seq)
+	if run.Branches && record.Seq > CallsBefore(run.RestoredRound) {
+		run.Branches, run.Chosen = false, 0
+	}
+	c.setOutcome(&pb.Outcome{Seq: record.Seq, Step: record.Step, Id: record.Id})
 }
 
 // endRun fences a run. What it had committed but not saved is never reported.
@@ -51,7 +74,7 @@ func (c Catalog) endRun(id string) {
 		return
 	}
 	run.Ended, run.Chosen = true, 0
-	c.Checkpoints = slices.DeleteFunc(c.Checkpoints, func(k *pb.Checkpoint) bool { return !k.Saved && k.Record.Run == run.Number })
+	c.Checkpoints = slices.DeleteFunc(c.Checkpoints, func(k *pb.Checkpoint) bool { return !k.Saved && k.Record.Run == run.Origin })
 	// A number that no run has keeps a later epoch from resuming this one.
 	c.Serial++
 	c.Next.Run, c.NextChanged = c.Serial, true
@@ -107,7 +130,7 @@ func (c Catalog) choose(choice *pb.Choice) {
 	}
 	switch {
 	case choice.Restored:
-		run.Restored, run.Branches, run.Chosen = choice.Id, true, choice.Id
+		run.Restored, run.RestoredRound, run.Branches, run.Chosen = choice.Id, choice.Round, true, choice.Id
 	case choice.Error == "":
 		run.Chosen = choice.Id
 	case !run.Branches:

@@ -27,9 +27,10 @@ type member struct {
 	Config
 	node    Node
 	records *records
-	pace    atomic.Int64 // the heartbeat
-	leeway  leeway       // the cluster's, as its leaders have measured it
-	fence   uint64       // used by the session alone
+	pace    atomic.Int64               // the heartbeat
+	leeway  leeway                     // the cluster's, as its leaders have measured it
+	fence   uint64                     // used by the session alone
+	lineage atomic.Pointer[pb.Lineage] // of the run that fence names
 
 	mu        sync.Mutex
 	era       *era

@@ -29,10 +29,11 @@ type records struct {
 	changed chan struct{}
 	work    chan struct{}
 
-	mu     sync.Mutex
-	kept   map[uint64]*pb.Record // synced
-	keep   []*pb.Record
-	forget []uint64
+	mu             sync.Mutex
+	kept           map[uint64]*pb.Record // synced
+	keep           []*pb.Record
+	forget         []uint64
+	gaps, nextGaps *pb.Gaps // the first is synced
 }
 
 func recordKey(id uint64) string { return fmt.Sprint("records/", id, recordSuffix) }
@@ -69,6 +70,9 @@ func openRecords(dir string, log *slog.Logger) (*records, error) {
 			log.Warn("dropping a damaged commit record; other nodes keep it too", "id", id)
 			_ = r.disk.Delete(ctx, recordKey(id)) // if it stays, it is only ignored again
 		}
+	}
+	if err := r.readGaps(ctx); err != nil {
+		return nil, fmt.Errorf("%s in %s: %w", gapsKey, dir, err)
 	}
 	return r, r.disk.Delete(ctx, "records/")
 }
@@ -129,7 +133,7 @@ func (r *records) catchUp(ctx context.Context) error {
 	keep, forget := r.keep, r.forget
 	r.forget = nil
 	r.mu.Unlock()
-	var errs []error
+	errs := []error{r.writeGaps(ctx)}
 	for _, id := range forget {
 		if r.disk != nil {
 			errs = append(errs, r.disk.Delete(ctx, recordKey(id)))

@@ -67,14 +67,14 @@ func (m *member) setConnected(connected bool, pace time.Duration) {
 }
 
 func (s *session) report() *pb.Up {
-	return &pb.Up{Report: s.node.Report(), Records: s.records.ids(), Fence: s.fence.Load(), Confirm: s.confirm.Load()}
+	return &pb.Up{Report: s.node.Report(), Records: s.records.ids(), Fence: s.fence.Load(), Confirm: s.confirm.Load(), Gaps: s.records.keptGaps()}
 }
 
 // send ends when the stream does, and leaves the reason to receive.
 func (s *session) send(ctx context.Context, failed string) {
 	offered := s.records.before(s.era.number)
 	up := s.report()
-	up.Hello, up.Epoch, up.Offered, up.Failed = s.Hello, s.era.number, offered, failed
+	up.Hello, up.Epoch, up.Offered, up.Failed, up.Lineage = s.Hello, s.era.number, offered, failed, s.lineage.Load()
 	last, sent := up.Report, time.Now()
 	for s.stream.Send(up) == nil {
 		news := true
@@ -127,9 +127,13 @@ func (s *session) obey(down *pb.Down) {
 	}
 	s.mu.Unlock()
 	s.records.want(down.Keep, down.Forget)
+	s.records.wantGaps(down.Gaps)
 	s.node.Obey(down.Orders)
 	s.granted.Store(down.Orders.StoreGranted)
-	s.fence.Store(max(s.fence.Load(), down.Fence))
+	if down.Fence >= s.fence.Load() {
+		s.fence.Store(down.Fence)
+		s.lineage.Store(down.Lineage)
+	}
 	if s.confirm.Swap(down.Confirm) != down.Confirm {
 		signal(s.news)
 	}

@@ -16,9 +16,8 @@ func (c *Coordinator) collect() {
 	if !c.cat.Recalled {
 		return
 	}
-	c.survey()
 	retention := c.cat.Retain(c.keep, c.keepDur, func(k *pb.Checkpoint) bool {
-		return c.whole(k) && (k.Durable || c.recorded(k.Record.Id))
+		return c.whole(k) && !c.cat.Withheld(k.Record.Id) && (k.Durable || c.recorded(k.Record.Id))
 	})
 	for _, id := range retention.Collect {
 		if !c.gathered() {
@@ -31,7 +30,6 @@ func (c *Coordinator) collect() {
 		}
 		c.log(&pb.Entry{Op: &pb.Entry_Collect{Collect: id}})
 	}
-	c.survey()
 	if c.local == nil || !maps.Equal(c.local, retention.Local) {
 		// A new commit frees nothing, and at scale a round of orders would delay its save.
 		c.tellAll = c.tellAll || c.local == nil
@@ -46,7 +44,7 @@ func (c *Coordinator) collect() {
 				}
 			}
 		}
-		maps.DeleteFunc(c.rotten, func(bundle uint64, _ bool) bool { return c.committed[bundle] == nil })
+		maps.DeleteFunc(c.rotten, func(bundle uint64, _ bool) bool { return c.committedBundle(bundle) == nil })
 	}
 	if doubt := c.recordsMayBeAway(); doubt != c.inDoubt {
 		c.inDoubt, c.tellAll = doubt, true

@@ -50,7 +50,6 @@ func (c *Coordinator) stepRequests() {
 }
 
 func (c *Coordinator) stepRequest(r *request) *pb.Answer {
-	c.survey()
 	switch verb := r.command.Verb; {
 	case verb == pb.Command_STATUS:
 		return &pb.Answer{Status: c.status(r.command.Brief)}
@@ -224,7 +223,6 @@ func (c *Coordinator) verify(r *request) (poll, error) {
 		if !c.stepVerification(v) {
 			return nil
 		}
-		c.survey()
 		all := slices.DeleteFunc(c.list(), func(info *pb.CheckpointInfo) bool { return id != 0 && info.Id != id })
 		return &pb.Answer{Findings: v.findings, Checkpoints: all}
 	}, nil

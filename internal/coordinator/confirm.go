@@ -28,9 +28,7 @@ func (c *Coordinator) needConfirmation() { c.wanted = c.cat.Version }
 func (c *Coordinator) token(version uint64) uint64 { return c.config.Nonce + version }
 
 func (c *Coordinator) stepConfirm() {
-	// A later epoch does not wait for another allocation's roster, so its echoes prove nothing.
-	ownRoster := c.cat.Stored.RosterAllocation == c.cat.Stored.Allocation
-	if c.polled > c.confirmed && ownRoster && c.echoedBy(c.cat.Stored.Roster) && (c.cat.Pending == nil || c.echoedBy(c.cat.Pending.Roster)) {
+	if c.polled > c.confirmed && c.mostOfRoster(func(n *node) bool { return n.up.GetConfirm() == c.token(c.polled) }) {
 		c.confirm(c.polled)
 	}
 	if c.wanted <= c.confirmed || !c.cat.Active {
@@ -54,9 +52,15 @@ func (c *Coordinator) stepConfirm() {
 	}
 }
 
-func (c *Coordinator) echoedBy(roster []*pb.Member) bool {
-	token, roster := c.token(c.polled), catalog.Present(roster)
-	return 2*c.countOf(roster, func(n *node) bool { return n.up.GetConfirm() == token }) > len(roster)
+// mostOfRoster reports whether any later epoch must wait for a node that passes the test.
+func (c *Coordinator) mostOfRoster(test func(*node) bool) bool {
+	most := func(entry *pb.Ledger) bool {
+		roster := catalog.Present(entry.Roster)
+		return 2*c.countOf(roster, test) > len(roster)
+	}
+	// A later epoch does not wait for another allocation's roster.
+	stored, pending := c.cat.Stored, c.cat.Pending
+	return stored.RosterAllocation == stored.Allocation && most(stored) && (pending == nil || most(pending))
 }
 
 func (c *Coordinator) confirm(version uint64) {

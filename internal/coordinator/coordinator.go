@@ -53,6 +53,7 @@ type Coordinator struct {
 	holdings
 	runState
 	confirmation
+	gapState
 	storeState
 	taskState
 	drainState
@@ -86,10 +87,10 @@ func (c *Coordinator) Step(now time.Time) Output {
 	if c.cat.Active {
 		c.recall()
 		c.stepTasks()
-		c.survey()
+		c.learnGaps()
 		c.stepRuns()
 		c.stepSaves()
-		c.survey()
+		c.witnessGaps()
 		c.stepRounds()
 		c.collect()
 		c.stepDrain()

@@ -38,6 +38,7 @@ type holdings struct {
 
 	health      map[uint64]*health    // by checkpoint
 	unreachable int                   // saved checkpoints that are neither whole nor lost
+	spare       map[place]bool        // copies that are one too many
 	stale       bool                  // health is out of date
 	committed   map[uint64]*pb.Bundle // the bundles of all checkpoints; nil if they have changed
 	copiesMoved bool                  // since orders were last sent
@@ -129,7 +130,18 @@ func (c *Coordinator) copiesWanted() int { return max(2, min(int(c.settings().Co
 
 func inStore(k *pb.Checkpoint, position int) bool { return k.Dir != "" && k.InStore[position] }
 
-// survey brings health up to date.
+// committedBundle returns the bundle with this ID, if a checkpoint has it.
+func (c *Coordinator) committedBundle(id uint64) *pb.Bundle {
+	c.survey()
+	return c.committed[id]
+}
+
+func (c *Coordinator) healthOf(k *pb.Checkpoint) *health {
+	c.survey()
+	return c.health[k.Record.Id]
+}
+
+// survey brings health, spare and committed up to date, if a change has made them stale.
 func (c *Coordinator) survey() {
 	if c.committed == nil {
 		c.committed, c.stale = make(map[uint64]*pb.Bundle, len(c.copies)), true
@@ -143,13 +155,15 @@ func (c *Coordinator) survey() {
 		return
 	}
 	c.stale = false
-	c.health, c.unreachable = map[uint64]*health{}, 0
+	c.health, c.spare, c.unreachable = map[uint64]*health{}, map[place]bool{}, 0
 	for _, k := range c.cat.Checkpoints {
 		h := &health{}
 		for i, b := range k.Record.Bundles {
 			h.bytes += b.Bytes
 			for _, copy := range c.copies[b.Id] {
-				copy.node.dirty = copy.node.dirty || c.surplus(copy.node, b)
+				if c.surplus(copy.node, c.committed[b.Id]) {
+					c.spare[place{b.Id, copy.node.name()}], copy.node.dirty = true, true
+				}
 			}
 			live := len(c.holders(b)) > 0
 			if !live && !inStore(k, i) || c.rotten[b.Id] {
@@ -166,7 +180,7 @@ func (c *Coordinator) survey() {
 }
 
 func (c *Coordinator) whole(k *pb.Checkpoint) bool {
-	h := c.health[k.Record.Id]
+	h := c.healthOf(k)
 	return !k.Lost && h != nil && h.unreachable == 0
 }
 
@@ -234,7 +248,13 @@ func (c *Coordinator) noteRotten(read *pb.Checkpoint, bundle uint64, began time.
 	}
 	// A rollback shares its source's bundles, but each may have files of its own in the store.
 	for _, k := range c.cat.Checkpoints {
-		if i := positionOf(k, bundle); i >= 0 && !k.Lost && (k.Dir == read.GetDir() || !inStore(k, i)) {
+		i := positionOf(k, bundle)
+		switch {
+		case i < 0 || k.Lost || k.Dir != read.GetDir() && inStore(k, i):
+		case c.cat.Pinned(k.Record.Id) && !k.Durable && slices.ContainsFunc(k.Record.Bundles[i].Holders, func(name string) bool { return c.nodes[name] == nil }):
+			// A pin does not keep its holders in the roster, and one that was forgotten may yet return.
+			c.rotten[bundle], c.stale = true, true
+		default:
 			c.lose(k, fmt.Sprintf("no copy of bundle %016x verifies", bundle))
 		}
 	}

@@ -33,7 +33,6 @@ func (c *Coordinator) stepDrain() {
 	if !c.cat.Recalled || !c.cat.JobStored() {
 		return
 	}
-	c.survey()
 	k := c.cat.Find(c.cat.Drain.Id)
 	urgent := c.urgentDrain()
 	if urgent != nil && urgent == k && !c.cat.Drain.Final {

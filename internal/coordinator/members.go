@@ -18,6 +18,7 @@ type node struct {
 	joining bool      // it has a session, but no entry has been logged since
 	lost    bool      // it went down since the last Step
 	offered []*pb.Record
+	lineage *pb.Lineage // as of its first report
 
 	up       *pb.Up // its latest, kept while it is down
 	reported time.Time
@@ -86,7 +87,7 @@ func (c *Coordinator) Connect(session uint64, first *pb.Up, now time.Time) {
 		n.damageSeen, n.late, n.up = 0, 0, nil
 	}
 	n.hello, n.session, n.changed, n.joining, n.offered, n.sent = first.Hello, session, now, true, first.Offered, nil
-	c.sessions[session], c.moved = n, true
+	c.sessions[session], c.moved, n.lineage = n, true, first.Lineage
 	c.addCopies(n, first.Report.GetHoldings())
 	c.takeReport(n, first, now)
 }
@@ -104,7 +105,7 @@ func (c *Coordinator) takeReport(n *node, up *pb.Up, now time.Time) {
 		c.countStoreUse(n, n.up.Report.GetUsage(), up.Report.GetUsage())
 	}
 	before := c.stateBytes(n)
-	n.up, n.reported, n.dirty = &pb.Up{Report: up.Report, Records: up.Records, Fence: up.Fence, Confirm: up.Confirm}, now, true
+	n.up, n.reported, n.dirty = &pb.Up{Report: up.Report, Records: up.Records, Fence: up.Fence, Confirm: up.Confirm, Gaps: up.Gaps}, now, true
 	if after := c.stateBytes(n); after > 2*before || before > 2*after {
 		c.misplaced = true
 	}
@@ -229,12 +230,16 @@ func (c *Coordinator) oneDomain() bool {
 // forgetAbsent drops members that stay away once nothing waits for their copies.
 // Until this epoch has saved, they may hold a newer checkpoint than it knows of.
 func (c *Coordinator) forgetAbsent() {
-	if c.cat.Totals.Saved == 0 || !c.anyAbsent() || c.unreachable > 0 || c.health == nil {
+	if c.cat.Totals.Saved == 0 || !c.anyAbsent() || c.local == nil {
 		return
 	}
-	// Once they are forgotten, damage to a copy that has no twin yet would count as a loss.
-	for id, h := range c.health {
-		if c.local[id] && len(h.short) > 0 {
+	newest, _ := c.cat.Choose(c.whole)
+	for _, k := range c.cat.Checkpoints {
+		// No restore waits for an old pin, and it is whole again if its nodes ever return.
+		oldPin := c.cat.Pinned(k.Record.Id) && k.Record.Id < newest.GetRecord().GetId()
+		awaited := k.Saved && !k.Lost && !c.whole(k) && !oldPin
+		// Once they are forgotten, damage to a copy that has no twin yet would count as a loss.
+		if awaited || c.local[k.Record.Id] && len(c.healthOf(k).short) > 0 {
 			return
 		}
 	}

@@ -7,12 +7,14 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"halyard.example/kedge/internal/catalog"
 	"halyard.example/kedge/internal/fault"
 	"halyard.example/kedge/internal/pb"
 )
 
 // sendOrders sends each node its orders if they differ from the last it was sent.
 func (c *Coordinator) sendOrders() {
+	c.survey() // marks the nodes that have a copy to spare
 	var shared *sharedOrders
 	// Sources follow the copies, which any node's report can change.
 	restoring := c.copiesMoved && c.restoring()
@@ -38,6 +40,7 @@ type sharedOrders struct {
 	interval time.Duration
 	outcomes []*pb.Outcome
 	settled  uint64
+	lineage  *pb.Lineage
 }
 
 func (c *Coordinator) shareOrders() *sharedOrders {
@@ -46,6 +49,7 @@ func (c *Coordinator) shareOrders() *sharedOrders {
 	if run == nil {
 		return s
 	}
+	s.lineage = &pb.Lineage{Origin: run.Origin, Round: run.RestoredRound, Restored: run.Restored}
 	unsaved := c.firstUnsavedSeq()
 	s.settled = min(run.SettledSeq, unsaved-1)
 	for _, o := range run.Outcomes {
@@ -53,6 +57,7 @@ func (c *Coordinator) shareOrders() *sharedOrders {
 			if o.Seq >= unsaved {
 				continue
 			}
+			s.lineage.SavedSince = o.Seq > catalog.CallsBefore(run.RestoredRound)
 			k := c.cat.Find(o.Id)
 			durable := k.GetDurable() || k == nil && o.Id == c.newestDurable()
 			o = &pb.Outcome{Seq: o.Seq, Step: o.Step, Id: o.Id, Durable: durable, Gone: !durable && (k == nil || c.lost(k) || k.PassedOver)}
@@ -78,8 +83,9 @@ func (c *Coordinator) down(n *node, shared *sharedOrders) *pb.Down {
 		orders.Domains = uint32(c.domains)
 	}
 	if c.cat.Run != nil {
-		down.Fence = c.cat.Next.Run
+		down.Fence, down.Lineage = c.cat.Next.Run, shared.lineage
 	}
+	down.Gaps = c.gapsFor(n)
 	if c.polled != 0 {
 		down.Confirm = c.token(c.polled)
 	}
@@ -89,7 +95,7 @@ func (c *Coordinator) down(n *node, shared *sharedOrders) *pb.Down {
 		}
 	}
 	for _, h := range n.up.Report.GetHoldings() {
-		if c.garbage(h) || c.surplus(n, c.committed[h.Bundle]) {
+		if c.garbage(h) || c.spare[place{h.Bundle, n.name()}] {
 			orders.Drop = append(orders.Drop, h.Bundle)
 		}
 	}

@@ -23,12 +23,11 @@ func (c *Coordinator) stepRepair() {
 	if c.restoring() || c.since(c.started) < c.reconnectTime() || c.since(c.lastLoss) < c.reconnectTime() {
 		return
 	}
-	c.survey()
 	for _, k := range slices.Backward(c.cat.Checkpoints) {
 		if !k.Saved || !c.local[k.Record.Id] || c.lost(k) {
 			continue
 		}
-		for _, position := range c.health[k.Record.Id].short {
+		for _, position := range c.healthOf(k).short {
 			b := k.Record.Bundles[position]
 			if busy[b.Id] {
 				continue

@@ -95,7 +95,7 @@ func (c *Coordinator) choose(run *pb.Run, number uint64, r *round) {
 		return
 	}
 	// The run's own earlier calls come first, so that it can restore what it has just taken.
-	calls := number >> 20
+	calls := catalog.CallsBefore(number)
 	unsaved := slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool { return !k.Saved })
 	if unsaved && c.since(r.asked) < c.restoreWait() || len(c.attempts) > 0 && c.attempts[0].seq <= calls {
 		return
@@ -125,7 +125,7 @@ func (c *Coordinator) choose(run *pb.Run, number uint64, r *round) {
 func (c *Coordinator) explainPassed(passed []*pb.Checkpoint) []string {
 	var notes []string
 	for _, k := range passed {
-		notes = append(notes, explainMissing(k, c.health[k.Record.Id].unreachable))
+		notes = append(notes, explainMissing(k, c.healthOf(k).unreachable))
 	}
 	return notes
 }
@@ -224,7 +224,7 @@ func (c *Coordinator) restoring() bool {
 // nil if it may not be told yet.
 func (c *Coordinator) choiceFor(number uint64, spans []*pb.Span) *pb.Choice {
 	logged, r := c.cat.Round(number), c.rounds[number]
-	if logged == nil || logged.Version > c.confirmed || !c.cat.JobStored() {
+	if logged == nil || logged.Version > c.confirmed || !c.cat.JobStored() || c.cat.Unwitnessed {
 		return nil
 	}
 	choice := logged.Choice

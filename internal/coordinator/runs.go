@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -11,7 +12,7 @@ import (
 	"halyard.example/kedge/internal/ranks"
 )
 
-// A new run waits for the old one's last checkpoint for handoverWait, and twice
+// A new run waits for the old one's last checkpoint for up to handoverWait, and twice
 // as long as the one before took to save.
 const handoverWait = 10 * time.Second
 
@@ -66,7 +67,7 @@ func (c *Coordinator) stepRuns() {
 			newest = s
 		}
 	}
-	if newest != nil && (c.since(c.waiting[newest.id]) > c.handover() || !c.finishing(newest.active)) {
+	if newest != nil && (c.since(c.waiting[newest.id]) > c.handover(newest.active) || !c.finishing(newest.active)) {
 		c.begin(newest)
 		c.sightRuns()
 		c.stepAttempts()
@@ -127,7 +128,7 @@ func (c *Coordinator) refusal(id, job string, size uint32) error {
 // call that was saved without it. It must not hear that this call is saved.
 func (c *Coordinator) reusesID(r *pb.RunReport) bool {
 	return r.Number == 0 && slices.ContainsFunc(r.Attempts, func(a *pb.AttemptReport) bool {
-		return a.Bundle != nil && c.cat.Outcome(a.Seq).GetId() != 0 && c.committed[a.Bundle.Id] == nil
+		return a.Bundle != nil && c.cat.Outcome(a.Seq).GetId() != 0 && c.committedBundle(a.Bundle.Id) == nil
 	})
 }
 
@@ -167,14 +168,36 @@ func (c *Coordinator) fencedAbove(number uint64) bool {
 	return false
 }
 
-func (c *Coordinator) handover() time.Duration {
-	return handoverWait + 2*time.Duration(c.lastSave().GetTookMs())*time.Millisecond
+// lineageOf returns the latest that the nodes were told of a run of an earlier epoch, or nil for a new run.
+func (c *Coordinator) lineageOf(number uint64) (latest *pb.Lineage) {
+	for _, n := range c.live {
+		l := n.lineage
+		if l == nil || n.up.Fence != number {
+			continue
+		}
+		if order := cmp.Or(cmp.Compare(l.Round, latest.GetRound()), cmp.Compare(l.Restored, latest.GetRestored())); latest == nil || order > 0 || order == 0 && l.SavedSince {
+			latest = l
+		}
+	}
+	return latest
+}
+
+// handover is how long a run that began at the given time waits for the current one's
+// last checkpoint. If that run broke off, the checkpoint may well be stuck, and is not
+// worth a longer wait than the work that it would save.
+func (c *Coordinator) handover(began time.Time) time.Duration {
+	last := c.lastSave()
+	took := time.Duration(last.GetTookMs()) * time.Millisecond
+	if !c.failed || last == nil || slices.ContainsFunc(c.attempts, func(a *attempt) bool { return a.pin || a.required }) {
+		return handoverWait + 2*took
+	}
+	atStake := began.Sub(time.UnixMilli(max(last.UnixMs-last.TookMs, c.cat.Run.GetStartedUnixMs())))
+	return min(max(atStake, 4*c.Heartbeat()), handoverWait) + 2*took
 }
 
 // finishing reports whether the current run is about to save a checkpoint that
 // it took before the given time.
 func (c *Coordinator) finishing(before time.Time) bool {
-	c.survey()
 	if c.cat.Running() == nil {
 		return false
 	}
@@ -204,7 +227,7 @@ func (c *Coordinator) begin(s *sighting) {
 		event.Cause = "failure"
 	}
 	run := &pb.Run{Id: s.id, Job: s.job, Size: s.size, StartedUnixMs: c.now.UnixMilli()}
-	c.log(&pb.Entry{Op: &pb.Entry_Begin_{Begin: &pb.Entry_Begin{Run: run, Resumes: s.number}}})
+	c.log(&pb.Entry{Op: &pb.Entry_Begin_{Begin: &pb.Entry_Begin{Run: run, Resumes: c.lineageOf(s.number)}}})
 	c.needConfirmation()
 	c.event(event)
 	c.resetRun()

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"halyard.example/kedge/internal/catalog"
 	"halyard.example/kedge/internal/pb"
 )
 
@@ -19,17 +20,16 @@ func (c *Coordinator) stepSaves() {
 			return
 		}
 		c.log(&pb.Entry{Op: &pb.Entry_Save{Save: k.Record.Id}})
-		c.survey()
 		c.tellAll = true
 		if k.Record.Run != 0 {
-			event := &pb.Event{Kind: "saved", Id: k.Record.Id, Step: k.Record.Step, Bytes: c.health[k.Record.Id].bytes}
+			event := &pb.Event{Kind: "saved", Id: k.Record.Id, Step: k.Record.Step, Bytes: c.healthOf(k).bytes}
 			if t := c.timings[k.Record.Seq]; t != nil {
 				event.TookMs, event.PauseUs = c.since(t.called).Milliseconds(), t.pauseUs
 			}
 			c.event(event)
 		}
 		for _, passed := range c.cat.Checkpoints {
-			if k.Branches && passed.PassedOver && !passed.Lost && !c.whole(passed) && !c.cat.Pinned(passed.Record.Id) {
+			if len(k.Record.Gaps) > 0 && passed.PassedOver && !passed.Lost && !c.whole(passed) && !c.cat.Pinned(passed.Record.Id) {
 				c.lose(passed, "it was out of reach, and the job went on without it")
 			}
 		}
@@ -53,12 +53,12 @@ func (c *Coordinator) recorded(id uint64) bool {
 // firstUnsavedSeq returns the current run's oldest commit that its ranks may not yet hear of.
 func (c *Coordinator) firstUnsavedSeq() uint64 {
 	for _, o := range c.cat.Run.Outcomes {
-		if o.Id != 0 && !c.cat.JobStored() {
+		if o.Id != 0 && (!c.cat.JobStored() || c.cat.Withheld(o.Id)) {
 			return o.Seq
 		}
 	}
 	for _, k := range c.cat.Checkpoints {
-		if k.Record.Run == c.cat.Run.Number && !k.Saved {
+		if k.Record.Run == c.cat.Run.Origin && !k.Saved {
 			return k.Record.Seq
 		}
 	}
@@ -66,7 +66,10 @@ func (c *Coordinator) firstUnsavedSeq() uint64 {
 }
 
 // visible reports whether k may be called saved.
-func (c *Coordinator) visible(k *pb.Checkpoint) bool { return k.Saved && c.cat.JobStored() }
+func (c *Coordinator) visible(k *pb.Checkpoint) bool {
+	// An earlier epoch may have said so already.
+	return k.Saved && c.cat.JobStored() && (catalog.EpochOf(k.Record.Id) < c.cat.Epoch() || !c.cat.Withheld(k.Record.Id))
+}
 
 // lastSave returns the newest "saved" event, or nil.
 func (c *Coordinator) lastSave() *pb.Event {

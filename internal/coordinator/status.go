@@ -24,8 +24,7 @@ func (c *Coordinator) list() []*pb.CheckpointInfo {
 }
 
 func (c *Coordinator) info(k *pb.Checkpoint) *pb.CheckpointInfo {
-	c.survey()
-	r, h := k.Record, c.health[k.Record.Id]
+	r, h := k.Record, c.healthOf(k)
 	info := &pb.CheckpointInfo{
 		Id: r.Id, Step: r.Step, State: "saved", Pinned: c.cat.Pinned(r.Id), PassedOver: k.PassedOver, Parent: r.Parent,
 		Job: r.Job, Size: r.Size, Bytes: h.bytes, StoredBytes: k.StoredBytes, TakenUnixMs: r.TakenUnixMs,
@@ -94,7 +93,7 @@ func (c *Coordinator) runStatus() *pb.RunStatus {
 		StartedUnixMs: run.StartedUnixMs, RestoredId: run.Restored, OpenAttempts: uint32(len(c.attempts)),
 	}
 	for _, k := range c.cat.Checkpoints {
-		if k.Record.Run == run.Number && !c.visible(k) {
+		if k.Record.Run == run.Origin && !c.visible(k) {
 			s.OpenAttempts++
 		}
 	}

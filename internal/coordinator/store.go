@@ -102,11 +102,11 @@ func (c *Coordinator) noteStored() {
 			nowDurable = append(nowDurable, k)
 		}
 	}
-	jobStored := c.cat.JobStored()
+	held := !c.cat.JobStored() || len(c.cat.UnstoredGaps) > 0
 	c.log(&pb.Entry{Op: &pb.Entry_Stored{Stored: c.cat.Pending.Number}})
 	for _, k := range nowDurable {
 		c.event(&pb.Event{Kind: "durable", Id: k.Record.Id, Step: k.Record.Step, Bytes: k.StoredBytes, TookMs: c.lastDrain.Milliseconds()})
 	}
 	c.sweepDue = true
-	c.tellAll = c.tellAll || len(nowDurable) > 0 || !jobStored
+	c.tellAll = c.tellAll || len(nowDurable) > 0 || held
 }

@@ -22,9 +22,11 @@ type story struct {
 	c         *Coordinator
 	store     store.Store
 	storeDown bool
+	fullDisk  uint64 // the session of a node that can keep no gap
 	now       time.Time
 	hello     *pb.Hello
-	ups       []*pb.Up // by session, from 1
+	ups       []*pb.Up              // by session, from 1
+	records   map[uint64]*pb.Record // that any node was given
 	answers   map[uint64]*pb.Answer
 }
 
@@ -32,7 +34,7 @@ func newStory(t *testing.T) *story {
 	st, err := store.Open(t.TempDir())
 	require.NoError(t, err)
 	t.Cleanup(func() { st.Close() })
-	return &story{T: t, store: st, now: time.Unix(1_800_000_000, 0), answers: map[uint64]*pb.Answer{}}
+	return &story{T: t, store: st, now: time.Unix(1_800_000_000, 0), answers: map[uint64]*pb.Answer{}, records: map[uint64]*pb.Record{}}
 }
 
 // claim starts an epoch, whose only nodes are the named ones.
@@ -75,9 +77,14 @@ func (s *story) pass(d time.Duration) {
 		}
 		for _, down := range out.Downs {
 			up := s.ups[down.Session-1]
-			up.Confirm = down.Message.Confirm
+			if up.Confirm = down.Message.Confirm; down.Message.Gaps != nil && down.Session != s.fullDisk {
+				up.Gaps = down.Message.Gaps.Gaps
+			}
+			if down.Message.Fence != 0 {
+				up.Fence, up.Lineage = down.Message.Fence, down.Message.Lineage
+			}
 			for _, record := range down.Message.Keep {
-				if !slices.Contains(up.Records, record.Id) {
+				if s.records[record.Id] = record; !slices.Contains(up.Records, record.Id) {
 					up.Records = append(up.Records, record.Id)
 				}
 			}

@@ -45,6 +45,9 @@ type Catalog struct {
 	PendingVersion uint64    `protobuf:"varint,15,opt,name=pending_version,json=pendingVersion,proto3" json:"pending_version,omitempty"`
 	Stored         *Ledger   `protobuf:"bytes,16,opt,name=stored,proto3" json:"stored,omitempty"`
 	StoredVersion  uint64    `protobuf:"varint,17,opt,name=stored_version,json=storedVersion,proto3" json:"stored_version,omitempty"`
+	UnstoredGaps   []*Gap    `protobuf:"bytes,23,rep,name=unstored_gaps,json=unstoredGaps,proto3" json:"unstored_gaps,omitempty"`  // in next, and not in stored
+	Unwitnessed    bool      `protobuf:"varint,24,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`                       // one of those is not on most nodes' disks either
+	WithheldFrom   uint64    `protobuf:"varint,25,opt,name=withheld_from,json=withheldFrom,proto3" json:"withheld_from,omitempty"` // the first checkpoint that waits for that; 0: none
 	Totals         *Totals   `protobuf:"bytes,18,opt,name=totals,proto3" json:"totals,omitempty"`
 	Events         []*Event  `protobuf:"bytes,19,rep,name=events,proto3" json:"events,omitempty"`
 	EventsAfter    uint64    `protobuf:"varint,22,opt,name=events_after,json=eventsAfter,proto3" json:"events_after,omitempty"`
@@ -203,6 +206,27 @@ func (x *Catalog) GetStoredVersion() uint64 {
 	return 0
 }
 
+func (x *Catalog) GetUnstoredGaps() []*Gap {
+	if x != nil {
+		return x.UnstoredGaps
+	}
+	return nil
+}
+
+func (x *Catalog) GetUnwitnessed() bool {
+	if x != nil {
+		return x.Unwitnessed
+	}
+	return false
+}
+
+func (x *Catalog) GetWithheldFrom() uint64 {
+	if x != nil {
+		return x.WithheldFrom
+	}
+	return 0
+}
+
 func (x *Catalog) GetTotals() *Totals {
 	if x != nil {
 		return x.Totals
@@ -245,7 +269,6 @@ type Checkpoint struct {
 	Saved         bool                   `protobuf:"varint,3,opt,name=saved,proto3" json:"saved,omitempty"`
 	Lost          bool                   `protobuf:"varint,4,opt,name=lost,proto3" json:"lost,omitempty"`
 	PassedOver    bool                   `protobuf:"varint,5,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
-	Branches      bool                   `protobuf:"varint,6,opt,name=branches,proto3" json:"branches,omitempty"`                     // once saved, it passes over everything after its parent
 	Dir           string                 `protobuf:"bytes,7,opt,name=dir,proto3" json:"dir,omitempty"`                                // in the store, from the start of its drain
 	InStore       []bool                 `protobuf:"varint,8,rep,packed,name=in_store,json=inStore,proto3" json:"in_store,omitempty"` // for each bundle
 	StoredBytes   int64                  `protobuf:"varint,9,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
@@ -320,13 +343,6 @@ func (x *Checkpoint) GetPassedOver() bool {
 	return false
 }
 
-func (x *Checkpoint) GetBranches() bool {
-	if x != nil {
-		return x.Branches
-	}
-	return false
-}
-
 func (x *Checkpoint) GetDir() string {
 	if x != nil {
 		return x.Dir
@@ -378,6 +394,8 @@ type Run struct {
 	Chosen        uint64                 `protobuf:"varint,12,opt,name=chosen,proto3" json:"chosen,omitempty"` // from its choice until the round fails or the run saves
 	Restored      uint64                 `protobuf:"varint,13,opt,name=restored,proto3" json:"restored,omitempty"`
 	Branches      bool                   `protobuf:"varint,14,opt,name=branches,proto3" json:"branches,omitempty"` // its next commit descends from restored
+	Origin        uint64                 `protobuf:"varint,15,opt,name=origin,proto3" json:"origin,omitempty"`     // its first number, by which its records name it
+	RestoredRound uint64                 `protobuf:"varint,16,opt,name=restored_round,json=restoredRound,proto3" json:"restored_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -508,6 +526,20 @@ func (x *Run) GetBranches() bool {
 		return x.Branches
 	}
 	return false
+}
+
+func (x *Run) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *Run) GetRestoredRound() uint64 {
+	if x != nil {
+		return x.RestoredRound
+	}
+	return 0
 }
 
 type Round struct {
@@ -701,6 +733,8 @@ type Entry struct {
 	//	*Entry_Collect
 	//	*Entry_ResetJob
 	//	*Entry_Event
+	//	*Entry_PassOver_
+	//	*Entry_Witnessed
 	Op            isEntry_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -950,6 +984,24 @@ func (x *Entry) GetEvent() *Event {
 	return nil
 }
 
+func (x *Entry) GetPassOver() *Entry_PassOver {
+	if x != nil {
+		if x, ok := x.Op.(*Entry_PassOver_); ok {
+			return x.PassOver
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetWitnessed() bool {
+	if x != nil {
+		if x, ok := x.Op.(*Entry_Witnessed); ok {
+			return x.Witnessed
+		}
+	}
+	return false
+}
+
 type isEntry_Op interface {
 	isEntry_Op()
 }
@@ -1046,6 +1098,14 @@ type Entry_Event struct {
 	Event *Event `protobuf:"bytes,23,opt,name=event,proto3,oneof"`
 }
 
+type Entry_PassOver_ struct {
+	PassOver *Entry_PassOver `protobuf:"bytes,24,opt,name=pass_over,json=passOver,proto3,oneof"`
+}
+
+type Entry_Witnessed struct {
+	Witnessed bool `protobuf:"varint,25,opt,name=witnessed,proto3,oneof"`
+}
+
 func (*Entry_Barrier) isEntry_Op() {}
 
 func (*Entry_Members_) isEntry_Op() {}
@@ -1091,6 +1151,10 @@ func (*Entry_Collect) isEntry_Op() {}
 func (*Entry_ResetJob) isEntry_Op() {}
 
 func (*Entry_Event) isEntry_Op() {}
+
+func (*Entry_PassOver_) isEntry_Op() {}
+
+func (*Entry_Witnessed) isEntry_Op() {}
 
 type Entry_Members struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1147,7 +1211,7 @@ func (x *Entry_Members) GetForget() []string {
 type Entry_Begin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Run           *Run                   `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
-	Resumes       uint64                 `protobuf:"varint,2,opt,name=resumes,proto3" json:"resumes,omitempty"` // its number in an earlier epoch
+	Resumes       *Lineage               `protobuf:"bytes,2,opt,name=resumes,proto3" json:"resumes,omitempty"` // set if it began in an earlier epoch
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1189,11 +1253,11 @@ func (x *Entry_Begin) GetRun() *Run {
 	return nil
 }
 
-func (x *Entry_Begin) GetResumes() uint64 {
+func (x *Entry_Begin) GetResumes() *Lineage {
 	if x != nil {
 		return x.Resumes
 	}
-	return 0
+	return nil
 }
 
 type Entry_Commit struct {
@@ -1316,12 +1380,56 @@ func (x *Entry_Drained) GetStoredBytes() int64 {
 	return 0
 }
 
+type Entry_PassOver struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Gaps          []*Gap                 `protobuf:"bytes,1,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Entry_PassOver) Reset() {
+	*x = Entry_PassOver{}
+	mi := &file_catalog_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Entry_PassOver) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Entry_PassOver) ProtoMessage() {}
+
+func (x *Entry_PassOver) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Entry_PassOver.ProtoReflect.Descriptor instead.
+func (*Entry_PassOver) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{6, 4}
+}
+
+func (x *Entry_PassOver) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
 var File_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\rcatalog.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\x0eoperator.proto\"\x91\x06\n" +
+	"node.proto\x1a\x0eoperator.proto\x1a\rsession.proto\"\x89\a\n" +
 	"\aCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12\x16\n" +
@@ -1342,14 +1450,18 @@ const file_catalog_proto_rawDesc = "" +
 	"\apending\x18\x0e \x01(\v2\r.kedge.LedgerR\apending\x12'\n" +
 	"\x0fpending_version\x18\x0f \x01(\x04R\x0ependingVersion\x12%\n" +
 	"\x06stored\x18\x10 \x01(\v2\r.kedge.LedgerR\x06stored\x12%\n" +
-	"\x0estored_version\x18\x11 \x01(\x04R\rstoredVersion\x12%\n" +
+	"\x0estored_version\x18\x11 \x01(\x04R\rstoredVersion\x12/\n" +
+	"\runstored_gaps\x18\x17 \x03(\v2\n" +
+	".kedge.GapR\funstoredGaps\x12 \n" +
+	"\vunwitnessed\x18\x18 \x01(\bR\vunwitnessed\x12#\n" +
+	"\rwithheld_from\x18\x19 \x01(\x04R\fwithheldFrom\x12%\n" +
 	"\x06totals\x18\x12 \x01(\v2\r.kedge.TotalsR\x06totals\x12$\n" +
 	"\x06events\x18\x13 \x03(\v2\f.kedge.EventR\x06events\x12!\n" +
 	"\fevents_after\x18\x16 \x01(\x04R\veventsAfter\x12-\n" +
 	"\n" +
 	"electorate\x18\x14 \x03(\v2\r.kedge.MemberR\n" +
 	"electorate\x12%\n" +
-	"\x0enew_allocation\x18\x15 \x01(\bR\rnewAllocation\"\xba\x02\n" +
+	"\x0enew_allocation\x18\x15 \x01(\bR\rnewAllocation\"\x9e\x02\n" +
 	"\n" +
 	"Checkpoint\x12%\n" +
 	"\x06record\x18\x01 \x01(\v2\r.kedge.RecordR\x06record\x12\x18\n" +
@@ -1357,14 +1469,13 @@ const file_catalog_proto_rawDesc = "" +
 	"\x05saved\x18\x03 \x01(\bR\x05saved\x12\x12\n" +
 	"\x04lost\x18\x04 \x01(\bR\x04lost\x12\x1f\n" +
 	"\vpassed_over\x18\x05 \x01(\bR\n" +
-	"passedOver\x12\x1a\n" +
-	"\bbranches\x18\x06 \x01(\bR\bbranches\x12\x10\n" +
+	"passedOver\x12\x10\n" +
 	"\x03dir\x18\a \x01(\tR\x03dir\x12\x19\n" +
 	"\bin_store\x18\b \x03(\bR\ainStore\x12!\n" +
 	"\fstored_bytes\x18\t \x01(\x03R\vstoredBytes\x12\x1a\n" +
 	"\bmanifest\x18\n" +
 	" \x01(\bR\bmanifest\x12\x18\n" +
-	"\adurable\x18\v \x01(\bR\adurable\"\x82\x03\n" +
+	"\adurable\x18\v \x01(\bR\adurable\"\xc1\x03\n" +
 	"\x03Run\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
@@ -1381,7 +1492,9 @@ const file_catalog_proto_rawDesc = "" +
 	"\x06rounds\x18\v \x03(\v2\f.kedge.RoundR\x06rounds\x12\x16\n" +
 	"\x06chosen\x18\f \x01(\x04R\x06chosen\x12\x1a\n" +
 	"\brestored\x18\r \x01(\x04R\brestored\x12\x1a\n" +
-	"\bbranches\x18\x0e \x01(\bR\bbranches\"H\n" +
+	"\bbranches\x18\x0e \x01(\bR\bbranches\x12\x16\n" +
+	"\x06origin\x18\x0f \x01(\x04R\x06origin\x12%\n" +
+	"\x0erestored_round\x18\x10 \x01(\x04R\rrestoredRound\"H\n" +
 	"\x05Round\x12%\n" +
 	"\x06choice\x18\x01 \x01(\v2\r.kedge.ChoiceR\x06choice\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"p\n" +
@@ -1391,7 +1504,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\bpin_turn\x18\x03 \x01(\bR\apinTurn\x12&\n" +
 	"\x0fstarted_unix_ms\x18\x04 \x01(\x03R\rstartedUnixMs\"/\n" +
 	"\x05Batch\x12&\n" +
-	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\xc3\b\n" +
+	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\xd5\t\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\abarrier\x18\x01 \x01(\bH\x00R\abarrier\x120\n" +
 	"\amembers\x18\x02 \x01(\v2\x14.kedge.Entry.MembersH\x00R\amembers\x12\x1c\n" +
@@ -1416,14 +1529,16 @@ const file_catalog_proto_rawDesc = "" +
 	"\x05unpin\x18\x14 \x01(\x04H\x00R\x05unpin\x12\x1a\n" +
 	"\acollect\x18\x15 \x01(\x04H\x00R\acollect\x12\x1d\n" +
 	"\treset_job\x18\x16 \x01(\bH\x00R\bresetJob\x12$\n" +
-	"\x05event\x18\x17 \x01(\v2\f.kedge.EventH\x00R\x05event\x1aD\n" +
+	"\x05event\x18\x17 \x01(\v2\f.kedge.EventH\x00R\x05event\x124\n" +
+	"\tpass_over\x18\x18 \x01(\v2\x15.kedge.Entry.PassOverH\x00R\bpassOver\x12\x1e\n" +
+	"\twitnessed\x18\x19 \x01(\bH\x00R\twitnessed\x1aD\n" +
 	"\aMembers\x12!\n" +
 	"\x04join\x18\x01 \x03(\v2\r.kedge.MemberR\x04join\x12\x16\n" +
-	"\x06forget\x18\x02 \x03(\tR\x06forget\x1a?\n" +
+	"\x06forget\x18\x02 \x03(\tR\x06forget\x1aO\n" +
 	"\x05Begin\x12\x1c\n" +
 	"\x03run\x18\x01 \x01(\v2\n" +
-	".kedge.RunR\x03run\x12\x18\n" +
-	"\aresumes\x18\x02 \x01(\x04R\aresumes\x1ad\n" +
+	".kedge.RunR\x03run\x12(\n" +
+	"\aresumes\x18\x02 \x01(\v2\x0e.kedge.LineageR\aresumes\x1ad\n" +
 	"\x06Commit\x12%\n" +
 	"\x06record\x18\x01 \x01(\v2\r.kedge.RecordR\x06record\x12\x17\n" +
 	"\acopy_of\x18\x02 \x01(\x04R\x06copyOf\x12\x1a\n" +
@@ -1431,7 +1546,10 @@ const file_catalog_proto_rawDesc = "" +
 	"\aDrained\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\rR\bposition\x12!\n" +
-	"\fstored_bytes\x18\x03 \x01(\x03R\vstoredBytesB\x04\n" +
+	"\fstored_bytes\x18\x03 \x01(\x03R\vstoredBytes\x1a*\n" +
+	"\bPassOver\x12\x1e\n" +
+	"\x04gaps\x18\x01 \x03(\v2\n" +
+	".kedge.GapR\x04gapsB\x04\n" +
 	"\x02opB#Z!halyard.example/kedge/internal/pbb\x06proto3"
 
 var (
@@ -1446,60 +1564,67 @@ func file_catalog_proto_rawDescGZIP() []byte {
 	return file_catalog_proto_rawDescData
 }
 
-var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_catalog_proto_goTypes = []any{
-	(*Catalog)(nil),       // 0: kedge.Catalog
-	(*Checkpoint)(nil),    // 1: kedge.Checkpoint
-	(*Run)(nil),           // 2: kedge.Run
-	(*Round)(nil),         // 3: kedge.Round
-	(*Drain)(nil),         // 4: kedge.Drain
-	(*Batch)(nil),         // 5: kedge.Batch
-	(*Entry)(nil),         // 6: kedge.Entry
-	(*Entry_Members)(nil), // 7: kedge.Entry.Members
-	(*Entry_Begin)(nil),   // 8: kedge.Entry.Begin
-	(*Entry_Commit)(nil),  // 9: kedge.Entry.Commit
-	(*Entry_Drained)(nil), // 10: kedge.Entry.Drained
-	(*Member)(nil),        // 11: kedge.Member
-	(*Ledger)(nil),        // 12: kedge.Ledger
-	(*Totals)(nil),        // 13: kedge.Totals
-	(*Event)(nil),         // 14: kedge.Event
-	(*Record)(nil),        // 15: kedge.Record
-	(*Outcome)(nil),       // 16: kedge.Outcome
-	(*Choice)(nil),        // 17: kedge.Choice
+	(*Catalog)(nil),        // 0: kedge.Catalog
+	(*Checkpoint)(nil),     // 1: kedge.Checkpoint
+	(*Run)(nil),            // 2: kedge.Run
+	(*Round)(nil),          // 3: kedge.Round
+	(*Drain)(nil),          // 4: kedge.Drain
+	(*Batch)(nil),          // 5: kedge.Batch
+	(*Entry)(nil),          // 6: kedge.Entry
+	(*Entry_Members)(nil),  // 7: kedge.Entry.Members
+	(*Entry_Begin)(nil),    // 8: kedge.Entry.Begin
+	(*Entry_Commit)(nil),   // 9: kedge.Entry.Commit
+	(*Entry_Drained)(nil),  // 10: kedge.Entry.Drained
+	(*Entry_PassOver)(nil), // 11: kedge.Entry.PassOver
+	(*Member)(nil),         // 12: kedge.Member
+	(*Ledger)(nil),         // 13: kedge.Ledger
+	(*Gap)(nil),            // 14: kedge.Gap
+	(*Totals)(nil),         // 15: kedge.Totals
+	(*Event)(nil),          // 16: kedge.Event
+	(*Record)(nil),         // 17: kedge.Record
+	(*Outcome)(nil),        // 18: kedge.Outcome
+	(*Choice)(nil),         // 19: kedge.Choice
+	(*Lineage)(nil),        // 20: kedge.Lineage
 }
 var file_catalog_proto_depIdxs = []int32{
 	1,  // 0: kedge.Catalog.checkpoints:type_name -> kedge.Checkpoint
-	11, // 1: kedge.Catalog.members:type_name -> kedge.Member
+	12, // 1: kedge.Catalog.members:type_name -> kedge.Member
 	2,  // 2: kedge.Catalog.run:type_name -> kedge.Run
 	4,  // 3: kedge.Catalog.drain:type_name -> kedge.Drain
-	12, // 4: kedge.Catalog.next:type_name -> kedge.Ledger
-	12, // 5: kedge.Catalog.pending:type_name -> kedge.Ledger
-	12, // 6: kedge.Catalog.stored:type_name -> kedge.Ledger
-	13, // 7: kedge.Catalog.totals:type_name -> kedge.Totals
-	14, // 8: kedge.Catalog.events:type_name -> kedge.Event
-	11, // 9: kedge.Catalog.electorate:type_name -> kedge.Member
-	15, // 10: kedge.Checkpoint.record:type_name -> kedge.Record
-	16, // 11: kedge.Run.outcomes:type_name -> kedge.Outcome
-	3,  // 12: kedge.Run.rounds:type_name -> kedge.Round
-	17, // 13: kedge.Round.choice:type_name -> kedge.Choice
-	6,  // 14: kedge.Batch.entries:type_name -> kedge.Entry
-	7,  // 15: kedge.Entry.members:type_name -> kedge.Entry.Members
-	15, // 16: kedge.Entry.adopt:type_name -> kedge.Record
-	8,  // 17: kedge.Entry.begin:type_name -> kedge.Entry.Begin
-	16, // 18: kedge.Entry.skip:type_name -> kedge.Outcome
-	9,  // 19: kedge.Entry.commit:type_name -> kedge.Entry.Commit
-	17, // 20: kedge.Entry.choose:type_name -> kedge.Choice
-	4,  // 21: kedge.Entry.drain:type_name -> kedge.Drain
-	10, // 22: kedge.Entry.drained:type_name -> kedge.Entry.Drained
-	14, // 23: kedge.Entry.event:type_name -> kedge.Event
-	11, // 24: kedge.Entry.Members.join:type_name -> kedge.Member
-	2,  // 25: kedge.Entry.Begin.run:type_name -> kedge.Run
-	15, // 26: kedge.Entry.Commit.record:type_name -> kedge.Record
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	13, // 4: kedge.Catalog.next:type_name -> kedge.Ledger
+	13, // 5: kedge.Catalog.pending:type_name -> kedge.Ledger
+	13, // 6: kedge.Catalog.stored:type_name -> kedge.Ledger
+	14, // 7: kedge.Catalog.unstored_gaps:type_name -> kedge.Gap
+	15, // 8: kedge.Catalog.totals:type_name -> kedge.Totals
+	16, // 9: kedge.Catalog.events:type_name -> kedge.Event
+	12, // 10: kedge.Catalog.electorate:type_name -> kedge.Member
+	17, // 11: kedge.Checkpoint.record:type_name -> kedge.Record
+	18, // 12: kedge.Run.outcomes:type_name -> kedge.Outcome
+	3,  // 13: kedge.Run.rounds:type_name -> kedge.Round
+	19, // 14: kedge.Round.choice:type_name -> kedge.Choice
+	6,  // 15: kedge.Batch.entries:type_name -> kedge.Entry
+	7,  // 16: kedge.Entry.members:type_name -> kedge.Entry.Members
+	17, // 17: kedge.Entry.adopt:type_name -> kedge.Record
+	8,  // 18: kedge.Entry.begin:type_name -> kedge.Entry.Begin
+	18, // 19: kedge.Entry.skip:type_name -> kedge.Outcome
+	9,  // 20: kedge.Entry.commit:type_name -> kedge.Entry.Commit
+	19, // 21: kedge.Entry.choose:type_name -> kedge.Choice
+	4,  // 22: kedge.Entry.drain:type_name -> kedge.Drain
+	10, // 23: kedge.Entry.drained:type_name -> kedge.Entry.Drained
+	16, // 24: kedge.Entry.event:type_name -> kedge.Event
+	11, // 25: kedge.Entry.pass_over:type_name -> kedge.Entry.PassOver
+	12, // 26: kedge.Entry.Members.join:type_name -> kedge.Member
+	2,  // 27: kedge.Entry.Begin.run:type_name -> kedge.Run
+	20, // 28: kedge.Entry.Begin.resumes:type_name -> kedge.Lineage
+	17, // 29: kedge.Entry.Commit.record:type_name -> kedge.Record
+	14, // 30: kedge.Entry.PassOver.gaps:type_name -> kedge.Gap
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -1510,6 +1635,7 @@ func file_catalog_proto_init() {
 	file_record_proto_init()
 	file_node_proto_init()
 	file_operator_proto_init()
+	file_session_proto_init()
 	file_catalog_proto_msgTypes[6].OneofWrappers = []any{
 		(*Entry_Barrier)(nil),
 		(*Entry_Members_)(nil),
@@ -1534,6 +1660,8 @@ func file_catalog_proto_init() {
 		(*Entry_Collect)(nil),
 		(*Entry_ResetJob)(nil),
 		(*Entry_Event)(nil),
+		(*Entry_PassOver_)(nil),
+		(*Entry_Witnessed)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1541,7 +1669,7 @@ func file_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,6 +34,8 @@ type Up struct {
 	Records       []uint64               `protobuf:"varint,6,rep,packed,name=records,proto3" json:"records,omitempty"` // kept here; synced unless the node is diskless
 	Fence         uint64                 `protobuf:"varint,7,opt,name=fence,proto3" json:"fence,omitempty"`            // the highest run number that the node has been told
 	Confirm       uint64                 `protobuf:"fixed64,8,opt,name=confirm,proto3" json:"confirm,omitempty"`       // echoes Down.confirm
+	Gaps          []*Gap                 `protobuf:"bytes,9,rep,name=gaps,proto3" json:"gaps,omitempty"`               // kept here, as records are
+	Lineage       *Lineage               `protobuf:"bytes,10,opt,name=lineage,proto3" json:"lineage,omitempty"`        // of the run that fence names; only in the first message
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -124,6 +126,20 @@ func (x *Up) GetConfirm() uint64 {
 	return 0
 }
 
+func (x *Up) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+func (x *Up) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
 // Down without orders is a heartbeat, a redirect or a refusal.
 type Down struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -138,6 +154,8 @@ type Down struct {
 	Forget        []uint64               `protobuf:"varint,8,rep,packed,name=forget,proto3" json:"forget,omitempty"`
 	Fence         uint64                 `protobuf:"varint,9,opt,name=fence,proto3" json:"fence,omitempty"`
 	Confirm       uint64                 `protobuf:"fixed64,10,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	Gaps          *Gaps                  `protobuf:"bytes,11,opt,name=gaps,proto3" json:"gaps,omitempty"`       // to keep in place of those before; if unset, those stay
+	Lineage       *Lineage               `protobuf:"bytes,12,opt,name=lineage,proto3" json:"lineage,omitempty"` // of the run that fence names
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,6 +267,89 @@ func (x *Down) GetConfirm() uint64 {
 	return 0
 }
 
+func (x *Down) GetGaps() *Gaps {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+func (x *Down) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+// Lineage is what a later epoch must know of a run in order to resume it.
+type Lineage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Origin        uint64                 `protobuf:"varint,1,opt,name=origin,proto3" json:"origin,omitempty"`                           // the run's first number
+	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`                             // of its last restore
+	Restored      uint64                 `protobuf:"varint,3,opt,name=restored,proto3" json:"restored,omitempty"`                       // what that gave it; 0: it has not restored
+	SavedSince    bool                   `protobuf:"varint,4,opt,name=saved_since,json=savedSince,proto3" json:"saved_since,omitempty"` // it has heard of a later save
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lineage) Reset() {
+	*x = Lineage{}
+	mi := &file_session_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lineage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lineage) ProtoMessage() {}
+
+func (x *Lineage) ProtoReflect() protoreflect.Message {
+	mi := &file_session_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
+func (*Lineage) Descriptor() ([]byte, []int) {
+	return file_session_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Lineage) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *Lineage) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *Lineage) GetRestored() uint64 {
+	if x != nil {
+		return x.Restored
+	}
+	return 0
+}
+
+func (x *Lineage) GetSavedSince() bool {
+	if x != nil {
+		return x.SavedSince
+	}
+	return false
+}
+
 // Voter is one process's seat in the Raft group.
 type Voter struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -262,7 +363,7 @@ type Voter struct {
 
 func (x *Voter) Reset() {
 	*x = Voter{}
-	mi := &file_session_proto_msgTypes[2]
+	mi := &file_session_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +375,7 @@ func (x *Voter) String() string {
 func (*Voter) ProtoMessage() {}
 
 func (x *Voter) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[2]
+	mi := &file_session_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +388,7 @@ func (x *Voter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voter.ProtoReflect.Descriptor instead.
 func (*Voter) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{2}
+	return file_session_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Voter) GetId() uint64 {
@@ -330,7 +431,7 @@ type RaftPacket struct {
 
 func (x *RaftPacket) Reset() {
 	*x = RaftPacket{}
-	mi := &file_session_proto_msgTypes[3]
+	mi := &file_session_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +443,7 @@ func (x *RaftPacket) String() string {
 func (*RaftPacket) ProtoMessage() {}
 
 func (x *RaftPacket) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[3]
+	mi := &file_session_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +456,7 @@ func (x *RaftPacket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftPacket.ProtoReflect.Descriptor instead.
 func (*RaftPacket) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{3}
+	return file_session_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RaftPacket) GetEpoch() uint64 {
@@ -394,7 +495,7 @@ type RaftReply struct {
 
 func (x *RaftReply) Reset() {
 	*x = RaftReply{}
-	mi := &file_session_proto_msgTypes[4]
+	mi := &file_session_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +507,7 @@ func (x *RaftReply) String() string {
 func (*RaftReply) ProtoMessage() {}
 
 func (x *RaftReply) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[4]
+	mi := &file_session_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +520,7 @@ func (x *RaftReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftReply.ProtoReflect.Descriptor instead.
 func (*RaftReply) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{4}
+	return file_session_proto_rawDescGZIP(), []int{5}
 }
 
 type RaftSnapshot struct {
@@ -433,7 +534,7 @@ type RaftSnapshot struct {
 
 func (x *RaftSnapshot) Reset() {
 	*x = RaftSnapshot{}
-	mi := &file_session_proto_msgTypes[5]
+	mi := &file_session_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +546,7 @@ func (x *RaftSnapshot) String() string {
 func (*RaftSnapshot) ProtoMessage() {}
 
 func (x *RaftSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[5]
+	mi := &file_session_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +559,7 @@ func (x *RaftSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshot.ProtoReflect.Descriptor instead.
 func (*RaftSnapshot) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{5}
+	return file_session_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RaftSnapshot) GetVoters() []*Voter {
@@ -487,7 +588,7 @@ var File_session_proto protoreflect.FileDescriptor
 const file_session_proto_rawDesc = "" +
 	"\n" +
 	"\rsession.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\"\xf0\x01\n" +
+	"node.proto\"\xba\x02\n" +
 	"\x02Up\x12\"\n" +
 	"\x05hello\x18\x01 \x01(\v2\f.kedge.HelloR\x05hello\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12'\n" +
@@ -496,7 +597,11 @@ const file_session_proto_rawDesc = "" +
 	"\x06report\x18\x05 \x01(\v2\r.kedge.ReportR\x06report\x12\x18\n" +
 	"\arecords\x18\x06 \x03(\x04R\arecords\x12\x14\n" +
 	"\x05fence\x18\a \x01(\x04R\x05fence\x12\x18\n" +
-	"\aconfirm\x18\b \x01(\x06R\aconfirm\"\xba\x02\n" +
+	"\aconfirm\x18\b \x01(\x06R\aconfirm\x12\x1e\n" +
+	"\x04gaps\x18\t \x03(\v2\n" +
+	".kedge.GapR\x04gaps\x12(\n" +
+	"\alineage\x18\n" +
+	" \x01(\v2\x0e.kedge.LineageR\alineage\"\x85\x03\n" +
 	"\x04Down\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12!\n" +
 	"\fheartbeat_ms\x18\x02 \x01(\x03R\vheartbeatMs\x12\x1b\n" +
@@ -509,7 +614,15 @@ const file_session_proto_rawDesc = "" +
 	"\x06forget\x18\b \x03(\x04R\x06forget\x12\x14\n" +
 	"\x05fence\x18\t \x01(\x04R\x05fence\x12\x18\n" +
 	"\aconfirm\x18\n" +
-	" \x01(\x06R\aconfirm\"g\n" +
+	" \x01(\x06R\aconfirm\x12\x1f\n" +
+	"\x04gaps\x18\v \x01(\v2\v.kedge.GapsR\x04gaps\x12(\n" +
+	"\alineage\x18\f \x01(\v2\x0e.kedge.LineageR\alineage\"t\n" +
+	"\aLineage\x12\x16\n" +
+	"\x06origin\x18\x01 \x01(\x04R\x06origin\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1a\n" +
+	"\brestored\x18\x03 \x01(\x04R\brestored\x12\x1f\n" +
+	"\vsaved_since\x18\x04 \x01(\bR\n" +
+	"savedSince\"g\n" +
 	"\x05Voter\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
@@ -543,39 +656,46 @@ func file_session_proto_rawDescGZIP() []byte {
 	return file_session_proto_rawDescData
 }
 
-var file_session_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_session_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_session_proto_goTypes = []any{
 	(*Up)(nil),           // 0: kedge.Up
 	(*Down)(nil),         // 1: kedge.Down
-	(*Voter)(nil),        // 2: kedge.Voter
-	(*RaftPacket)(nil),   // 3: kedge.RaftPacket
-	(*RaftReply)(nil),    // 4: kedge.RaftReply
-	(*RaftSnapshot)(nil), // 5: kedge.RaftSnapshot
-	(*Hello)(nil),        // 6: kedge.Hello
-	(*Record)(nil),       // 7: kedge.Record
-	(*Report)(nil),       // 8: kedge.Report
-	(*Orders)(nil),       // 9: kedge.Orders
+	(*Lineage)(nil),      // 2: kedge.Lineage
+	(*Voter)(nil),        // 3: kedge.Voter
+	(*RaftPacket)(nil),   // 4: kedge.RaftPacket
+	(*RaftReply)(nil),    // 5: kedge.RaftReply
+	(*RaftSnapshot)(nil), // 6: kedge.RaftSnapshot
+	(*Hello)(nil),        // 7: kedge.Hello
+	(*Record)(nil),       // 8: kedge.Record
+	(*Report)(nil),       // 9: kedge.Report
+	(*Gap)(nil),          // 10: kedge.Gap
+	(*Orders)(nil),       // 11: kedge.Orders
+	(*Gaps)(nil),         // 12: kedge.Gaps
 }
 var file_session_proto_depIdxs = []int32{
-	6,  // 0: kedge.Up.hello:type_name -> kedge.Hello
-	7,  // 1: kedge.Up.offered:type_name -> kedge.Record
-	8,  // 2: kedge.Up.report:type_name -> kedge.Report
-	9,  // 3: kedge.Down.orders:type_name -> kedge.Orders
-	7,  // 4: kedge.Down.keep:type_name -> kedge.Record
-	2,  // 5: kedge.RaftPacket.from:type_name -> kedge.Voter
-	2,  // 6: kedge.RaftPacket.to:type_name -> kedge.Voter
-	2,  // 7: kedge.RaftSnapshot.voters:type_name -> kedge.Voter
-	0,  // 8: kedge.Cluster.Session:input_type -> kedge.Up
-	0,  // 9: kedge.Cluster.Leader:input_type -> kedge.Up
-	3,  // 10: kedge.Cluster.Raft:input_type -> kedge.RaftPacket
-	1,  // 11: kedge.Cluster.Session:output_type -> kedge.Down
-	1,  // 12: kedge.Cluster.Leader:output_type -> kedge.Down
-	4,  // 13: kedge.Cluster.Raft:output_type -> kedge.RaftReply
-	11, // [11:14] is the sub-list for method output_type
-	8,  // [8:11] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	7,  // 0: kedge.Up.hello:type_name -> kedge.Hello
+	8,  // 1: kedge.Up.offered:type_name -> kedge.Record
+	9,  // 2: kedge.Up.report:type_name -> kedge.Report
+	10, // 3: kedge.Up.gaps:type_name -> kedge.Gap
+	2,  // 4: kedge.Up.lineage:type_name -> kedge.Lineage
+	11, // 5: kedge.Down.orders:type_name -> kedge.Orders
+	8,  // 6: kedge.Down.keep:type_name -> kedge.Record
+	12, // 7: kedge.Down.gaps:type_name -> kedge.Gaps
+	2,  // 8: kedge.Down.lineage:type_name -> kedge.Lineage
+	3,  // 9: kedge.RaftPacket.from:type_name -> kedge.Voter
+	3,  // 10: kedge.RaftPacket.to:type_name -> kedge.Voter
+	3,  // 11: kedge.RaftSnapshot.voters:type_name -> kedge.Voter
+	0,  // 12: kedge.Cluster.Session:input_type -> kedge.Up
+	0,  // 13: kedge.Cluster.Leader:input_type -> kedge.Up
+	4,  // 14: kedge.Cluster.Raft:input_type -> kedge.RaftPacket
+	1,  // 15: kedge.Cluster.Session:output_type -> kedge.Down
+	1,  // 16: kedge.Cluster.Leader:output_type -> kedge.Down
+	5,  // 17: kedge.Cluster.Raft:output_type -> kedge.RaftReply
+	15, // [15:18] is the sub-list for method output_type
+	12, // [12:15] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_session_proto_init() }
@@ -591,7 +711,7 @@ func file_session_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_session_proto_rawDesc), len(file_session_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -18,24 +18,28 @@ type fact struct {
 	call     *call
 	saved    time.Time // when a client first heard so
 	durable  time.Time
-	logged   bool // a leader marked it saved
-	pinned   bool // as acknowledged, and no unpin was asked since
-	excused  bool // faults took all copies of one of its bundles, or of its record
-	expired  bool // it was collected, as retention allows
-	passed   bool // a run went on from an older one, or an operator asked to drop it
+	logged   bool  // a leader marked it saved
+	pinned   bool  // as acknowledged, and no unpin was asked since
+	excused  bool  // faults took all copies of one of its bundles, or of its record
+	expired  bool  // it was collected, as retention allows
+	passed   bool  // a run went on from an older one, or an operator asked to drop it
+	revived  bool  // pinned when only the nodes still had it, and not drained again yet
+	buriedBy *fact // a rank has heard of this checkpoint of that run
 	lastAway time.Time
 }
 
 // truth is the record that the promises are checked against.
 type truth struct {
-	facts    []*fact
-	made     map[uint64]bundleCopy
-	callOf   map[uint64]*call
-	harmed   map[uint64]bool
-	settled  map[copyOn]string // the domain, once it has been synced, or held by a diskless node
-	drained  map[string]bool
-	resetAt  time.Time // when a reset was last in doubt
-	restores int
+	facts     []*fact
+	made      map[uint64]bundleCopy
+	callOf    map[uint64]*call
+	harmed    map[uint64]bool
+	settled   map[copyOn]string // the domain, once it has been synced, or held by a diskless node
+	drained   map[string]bool
+	resetAt   time.Time // when a reset was last in doubt
+	amnesia   time.Time // when a node last lost its disk or was left behind
+	witnessed []*pb.Gap // by most nodes
+	restores  int
 }
 
 func (w *world) violate(format string, args ...any) {
@@ -73,11 +77,10 @@ func (w *world) checkEntry(g *group, entry *pb.Entry) {
 	}
 	if id := entry.GetSave(); id != 0 {
 		w.fact(id).logged = true
-		if k := g.cat.Find(id); k.Branches {
-			for _, f := range w.facts {
-				f.passed = f.passed || k.Record.Parent < f.id && f.id < id
-			}
-		}
+		w.wentOnFrom(w.fact(id))
+	}
+	for _, gap := range entry.GetPassOver().GetGaps() {
+		w.wentOnFrom(w.fact(gap.Before))
 	}
 	record := entry.GetCommit().GetRecord()
 	if record == nil {
@@ -105,6 +108,7 @@ func (w *world) checkSaved(c *call, o *pb.Outcome) {
 	if f.saved.IsZero() {
 		f.saved, f.pinned = w.now, c.pin && !w.unpinned[f.id]
 		w.checkNotReplaced(f)
+		w.bury(f)
 		for _, other := range w.facts {
 			if !other.saved.IsZero() && other.saved.Before(c.at) && other.id > f.id {
 				w.violate("checkpoint %d was taken after %d was saved", f.id, other.id)
@@ -149,9 +153,10 @@ func (w *world) checkResumed(p *part, choice *pb.Choice) {
 	if before, ok := r.restored[choice.Round]; ok && before != choice.Id && r.fenced.IsZero() && w.resetAt.Before(r.launched) {
 		w.violate("ranks of %s resumed from both %d and %d", r.id, before, choice.Id)
 	}
-	r.restored[choice.Round] = choice.Id
+	r.restored[choice.Round], r.base = choice.Id, choice.Id
 	if f := w.fact(choice.Id); f != nil {
 		w.restores++
+		w.bury(f)
 		w.checkNotReplaced(f)
 		if f.call.bundles[p.rank] != p.got {
 			w.violate("rank %d of %s got bytes that are not of checkpoint %d", p.rank, r.id, f.id)
@@ -310,11 +315,11 @@ func (w *world) checkStore() {
 	}
 	for _, f := range w.facts {
 		listed := slices.ContainsFunc(stored.Durable, func(d *pb.DurableEntry) bool { return d.Id == f.id })
-		if listed || f.durable.IsZero() || f.excused || !f.call.at.After(w.resetAt) {
+		if f.revived = f.revived && !listed; listed || f.durable.IsZero() || f.excused || !f.call.at.After(w.resetAt) {
 			continue
 		}
 		later := slices.DeleteFunc(slices.Clone(stored.Durable), func(d *pb.DurableEntry) bool { return d.Id < f.id })
-		if f.pinned || len(later) < int(w.settings.KeepDurable) {
+		if f.pinned && !f.revived || len(later) < int(w.settings.KeepDurable) {
 			w.violate("durable checkpoint %d (pinned: %v) was collected", f.id, f.pinned)
 		}
 	}

@@ -39,6 +39,13 @@ func (w *world) checkDecision(l *leader, entry *pb.Entry) {
 	if choice := entry.GetChoose(); choice.GetId() != 0 && cat.Round(choice.Round) == nil && cat.Find(choice.Id).PassedOver {
 		w.violate("checkpoint %d was chosen after the job had gone on without it", choice.Id)
 	}
+	if choice := entry.GetChoose(); choice != nil && cat.Round(choice.Round) == nil {
+		w.checkNotBuried(l, choice.Id, "chosen")
+	}
+	w.checkNotBuried(l, entry.GetManifest(), "made durable")
+	if entry.GetWitnessed() {
+		w.checkWitnesses(l)
+	}
 	if entry.GetRecalled() && cat.Next.Job != "" && len(l.heard) < len(cat.Members) && w.now.Sub(l.group.founded).Milliseconds() < w.settings.RestoreWaitMs {
 		w.violate("epoch %d did not wait for the records of absent nodes", cat.Epoch())
 	}

@@ -25,6 +25,8 @@ type run struct {
 	// fenced is when a later run first had an answer.
 	fenced   time.Time
 	restored map[uint64]uint64 // by round
+	base     uint64            // what it resumed from
+	buried   bool              // it has passed over what came after that
 }
 
 // call is one checkpoint call of all ranks.

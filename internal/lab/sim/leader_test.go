@@ -208,6 +208,7 @@ func (w *world) release(l *leader, out *coordinator.Output) {
 				for _, bundle := range down.Message.Orders.Drop {
 					w.checkSurplus(l, s.node, bundle)
 				}
+				w.checkHeard(l, down.Message)
 				s.downs = append(s.downs, down.Message)
 			}
 		}

@@ -25,13 +25,14 @@ type bundleCopy struct {
 type disk struct {
 	copies  map[uint64]bundleCopy
 	records map[uint64]*pb.Record
+	gaps    []*pb.Gap
 }
 
-func newDisk() disk { return disk{map[uint64]bundleCopy{}, map[uint64]*pb.Record{}} }
+func newDisk() disk { return disk{map[uint64]bundleCopy{}, map[uint64]*pb.Record{}, nil} }
 
 // afterPowerCut returns what a process would find on the disk.
 func (d disk) afterPowerCut() disk {
-	d = disk{maps.Clone(d.copies), maps.Clone(d.records)}
+	d = disk{maps.Clone(d.copies), maps.Clone(d.records), d.gaps}
 	maps.DeleteFunc(d.copies, func(_ uint64, c bundleCopy) bool { return !c.synced })
 	return d
 }
@@ -60,6 +61,7 @@ type process struct {
 	sent           *pb.Up
 	down           *pb.Down
 	fence, confirm uint64
+	lineage        *pb.Lineage
 	parts          []*part
 	tasks          map[uint64]*pb.TaskReport
 	damage         []*pb.Damage
@@ -152,7 +154,7 @@ func (w *world) seekLeader(n *node) {
 	l.sessions = append(l.sessions, n.session)
 	n.sent = w.report(n)
 	first := w.withAges(n, n.sent)
-	first.Hello, first.Epoch = n.hello, n.epoch
+	first.Hello, first.Epoch, first.Lineage = n.hello, n.epoch, n.lineage
 	for _, id := range first.Records {
 		if catalog.EpochOf(id) < n.epoch {
 			first.Offered = append(first.Offered, n.records[id])
@@ -179,7 +181,9 @@ func (w *world) listen(n *node) {
 }
 
 func (w *world) obey(n *node, down *pb.Down) {
-	n.down, n.fence, n.confirm = down, max(n.fence, down.Fence), down.Confirm
+	if n.down, n.confirm = down, down.Confirm; down.Fence >= n.fence {
+		n.fence, n.lineage = down.Fence, down.Lineage
+	}
 	for _, id := range down.Forget {
 		delete(n.records, id)
 	}
@@ -218,11 +222,14 @@ func (w *world) report(n *node) *pb.Up {
 	for _, p := range n.parts {
 		report.Runs = append(report.Runs, p.report())
 	}
-	return &pb.Up{Report: report, Records: slices.Sorted(maps.Keys(n.records)), Fence: n.fence, Confirm: n.confirm}
+	return &pb.Up{Report: report, Records: slices.Sorted(maps.Keys(n.records)), Fence: n.fence, Confirm: n.confirm, Gaps: n.gaps}
 }
 
 // work does a little of everything that the node has been told to, one disk operation at a time.
 func (w *world) work(n *node) {
+	if gaps := n.down.Gaps; gaps != nil && w.rand.IntN(2) == 0 {
+		n.gaps = gaps.Gaps
+	}
 	for _, record := range n.down.Keep {
 		if w.rand.IntN(2) == 0 {
 			n.records[record.Id] = record

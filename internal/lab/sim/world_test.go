@@ -217,11 +217,13 @@ func (w *world) leastQuorum() (nodes []*node) {
 
 func (w *world) fault() {
 	victims := w.victims()
-	switch kind := w.rand.IntN(13); kind {
+	switch kind := w.rand.IntN(14); kind {
 	case 0, 1, 2, 3:
 		for _, n := range victims {
 			held := n.copies
-			w.kill(n)
+			if w.cutPower(n); kind >= 2 {
+				w.amnesia = w.now
+			}
 			if kind == 2 {
 				w.logf("wipe %s", n.name)
 				n.disk = newDisk()
@@ -270,6 +272,8 @@ func (w *world) fault() {
 		w.later(func() { w.logf("store is well"); w.storeDown, w.flakiness = false, 0 })
 	case 9:
 		w.corrupt(victims)
+	case 13:
+		w.fallBack()
 	default:
 		w.launch()
 	}
@@ -279,7 +283,7 @@ func (w *world) fault() {
 // reallocate starts a new allocation, with all, some or none of the old nodes,
 // or on a copy of the store, which hides what their disks hold.
 func (w *world) reallocate() {
-	w.allocation += "'"
+	w.allocation, w.amnesia = w.allocation+"'", w.now
 	share := w.rand.IntN(4)
 	if share == 3 {
 		w.location += "'"
@@ -366,6 +370,7 @@ func (w *world) answered(answer *pb.Answer) {
 	}
 	if command.Verb == pb.Command_PIN && answer.Error == "" && !w.unpinned[command.Id] {
 		f := w.fact(command.Id)
+		f.revived = f.revived || !f.pinned && len(answer.Checkpoints) > 0 && answer.Checkpoints[0].State != "durable"
 		if f.pinned = true; f.saved.IsZero() {
 			f.saved = w.now
 		}

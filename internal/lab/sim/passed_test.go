@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/catalog"
+	"halyard.example/kedge/internal/pb"
+)
+
+// bury notes what a run has passed over, when a rank first hears of a checkpoint of
+// that run. It goes by what the ranks were told, and by no gap that the service made.
+func (w *world) bury(by *fact) {
+	r := by.call.run
+	if r.base == 0 || r.buried || by.record.Run == 0 {
+		return
+	}
+	r.buried = true
+	for _, f := range w.facts {
+		if r.base < f.id && f.id < by.id && (f.call.run != r || f.record.Run == 0) && f.buriedBy == nil {
+			f.buriedBy, f.passed = by, true
+		}
+	}
+}
+
+// wentOnFrom notes that f counts as saved. A run or rollback that made it has then given up what came after its base.
+func (w *world) wentOnFrom(by *fact) {
+	base, rollback := by.call.run.base, by.record.Run == 0
+	if rollback {
+		base = by.record.Parent
+	}
+	for _, f := range w.facts {
+		f.passed = f.passed || base != 0 && base < f.id && f.id < by.id && (rollback || f.call.run != by.call.run || f.record.Run == 0)
+	}
+}
+
+// checkWitnesses holds a leader's word that most nodes keep its gaps to what they told it.
+func (w *world) checkWitnesses(l *leader) {
+	cat := l.group.cat
+	roster := catalog.Present(cat.Stored.Roster)
+	for _, gap := range cat.UnstoredGaps {
+		count := 0
+		for n, up := range l.heard {
+			if catalog.HasGap(up.Gaps, gap) && slices.ContainsFunc(roster, func(m *pb.Member) bool { return m.Name == n.name }) {
+				count++
+			}
+		}
+		w.witnessed = append(w.witnessed, gap)
+		if 2*count <= len(roster) {
+			w.violate("the gap before %d was left to %d of %d nodes", gap.Before, count, len(roster))
+		}
+	}
+}
+
+// checkHeard requires that what a checkpoint passed over is in the store log, or was
+// left to most nodes, before its leader reports it.
+func (w *world) checkHeard(l *leader, down *pb.Down) {
+	for _, o := range down.Orders.Runs {
+		for _, outcome := range o.Outcomes {
+			by := w.fact(outcome.Id)
+			if by == nil || !by.saved.IsZero() {
+				continue
+			}
+			for _, f := range w.facts {
+				if r := by.call.run; r.base != 0 && r.base < f.id && f.id < by.id && f.call.run != r && !covers(w.witnessed, f.id) && !covers(w.ledger().Gaps, f.id) && w.ledger().ResetAt < f.id {
+					w.violate("%s reported %d saved, though a later epoch need not learn that it passed over %d", l.node.name, by.id, f.id)
+				}
+			}
+		}
+	}
+}
+
+func covers(gaps []*pb.Gap, id uint64) bool {
+	return slices.ContainsFunc(gaps, func(g *pb.Gap) bool { return g.After < id && id < g.Before })
+}
+
+// checkNotBuried judges a leader's decision to restore or drain a checkpoint. It is
+// excused only if the store never heard, and faults have erased what its nodes knew.
+func (w *world) checkNotBuried(l *leader, id uint64, what string) {
+	f := w.fact(id)
+	if f == nil || f.buriedBy == nil || !l.group.superseded.IsZero() {
+		return
+	}
+	known := covers(w.ledger().Gaps, id) || w.amnesia.Before(f.buriedBy.call.at) || l.domains(func(up *pb.Up) bool { return covers(up.Gaps, id) }) > 0
+	if known {
+		w.violate("checkpoint %d was %s, though the job had gone on without it and saved %d", id, what, f.buriedBy.id)
+	}
+}
+
+// fallBack strings together the faults under which a passed-over checkpoint could come
+// back: a store outage, the loss of a bundle's holders until a new run has saved, a
+// restart of the cluster, and damage to all that the new run saved.
+func (w *world) fallBack() {
+	if len(w.facts) == 0 {
+		return
+	}
+	newest := w.facts[len(w.facts)-1]
+	w.logf("the store and the holders of %d go away", newest.id)
+	w.storeDown = true
+	for _, n := range w.nodes {
+		if _, has := n.copies[newest.call.bundles[0]]; has {
+			w.cutPower(n)
+		}
+	}
+	w.launch()
+	wait := time.Duration(w.settings.RestoreWaitMs+w.rand.Int64N(6000)) * time.Millisecond
+	w.undo = append(w.undo, timed{w.now.Add(wait), func() {
+		for _, n := range w.nodes {
+			if w.now.Sub(epochStart) < faultTime {
+				w.cutPower(n)
+			}
+			w.start(n)
+		}
+		for _, f := range w.facts {
+			if f.id > newest.id && w.now.Sub(epochStart) < faultTime {
+				w.destroy(f)
+			}
+		}
+		w.storeDown = false
+		w.excuse()
+	}})
+}
+
+func (w *world) cutPower(n *node) {
+	held := n.copies
+	if w.kill(n); n.diskless {
+		w.amnesia = w.now
+	}
+	for id := range held {
+		_, still := n.copies[id]
+		w.harmed[id] = w.harmed[id] || !still
+	}
+}
