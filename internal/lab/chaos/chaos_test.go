@@ -12,6 +12,7 @@ import (
 // The quick share of the scenarios, with the race detector in every agent and rank.
 func TestQuickScenarios(t *testing.T) {
 	testenv.Need(t, "iproute2")
+	testenv.Unshare(t)
 	kedge := filepath.Join(t.TempDir(), "kedge")
 	testenv.Output(t, testenv.Command(t, "go", "build", "-race", "-o", kedge, testenv.Path("cmd", "kedge")))
 	t.Log(testenv.Output(t, testenv.Command(t, kedge, "chaos", "run", "--seed", "1", "tour", "unsent", "strangers")))

@@ -35,6 +35,7 @@ var damages = []damage{
 	{"truncate", func(r *runner, paths []string) error {
 		return eachFile(paths, func(file *os.File, size int64) error { return file.Truncate(r.rand.Int64N(size)) })
 	}},
+	{"tear", func(r *runner, paths []string) error { return eachFile(paths, r.tear) }},
 	{"swap", func(_ *runner, paths []string) error {
 		// Each file gets the bytes of the next, in place, so that an open descriptor sees them too.
 		var contents [][]byte
@@ -52,6 +53,10 @@ var damages = []damage{
 			return errors.Join(err, file.Truncate(int64(len(data))))
 		}))
 	}},
+}
+
+func damageNamed(name string) damage {
+	return damages[slices.IndexFunc(damages, func(d damage) bool { return d.name == name })]
 }
 
 // eachFile changes and syncs those of paths that still exist and are not empty.
@@ -72,6 +77,26 @@ func eachFile(paths []string, change func(file *os.File, size int64) error) erro
 		}
 	}
 	return nil
+}
+
+// tear spoils a file's end as a power cut does on a disk that ignores a flush. From a
+// sector in its last 64 KiB on, the file is missing, zero or stale, wholly or in part.
+func (r *runner) tear(file *os.File, size int64) error {
+	const sector = 512
+	from := (size - 1 - r.rand.Int64N(min(size, 64<<10))) / sector * sector
+	lost := make([]byte, size-from)
+	switch r.rand.IntN(4) {
+	case 0:
+		return file.Truncate(from)
+	case 1: // later sectors overtook this one
+		lost = lost[:min(len(lost), sector)]
+	case 2:
+		for i := range lost {
+			lost[i] = byte(r.rand.Uint32())
+		}
+	}
+	_, err := file.WriteAt(lost, from)
+	return err
 }
 
 func flip(file *os.File, offset int64, bit int) error {

@@ -96,7 +96,7 @@ func (r *runner) refused() {
 
 // damageAll spoils every copy.
 func (r *runner) damageAll() {
-	for _, d := range []damage{damages[1], damages[2]} {
+	for _, d := range []damage{damageNamed("truncate"), damageNamed("swap")} {
 		r.steps(3)
 		r.awaitSynced(r.drain())
 		r.spoilMemory(r.nodes...)
@@ -128,5 +128,76 @@ func (r *runner) missingCopies() {
 			r.whole(id, func() { r.steps(0) })
 		}
 	}
+	r.conclude()
+}
+
+// tornWrites cuts all power in each phase. It tears every file that was being written,
+// and then, as if their disks had ignored flushes, all of one rack's and one of each
+// pair of twins in the store.
+func (r *runner) tornWrites() {
+	r.warmUp()
+	for _, p := range slices.Concat(phases, phases) {
+		r.command(history.Verify, pb.Command_VERIFY, 0)
+		r.settle()
+		p.reach(r)
+		rack := r.aRack()
+		r.kill(r.nodes...)
+		r.stopStore(history.Kill)
+		r.note(history.Corrupt, "torn", rack...)
+		var torn []string
+		for _, node := range append(slices.Clone(r.nodes), theStore) {
+			all := files(r.dirOf(node))
+			for _, path := range slices.Sorted(maps.Keys(all)) {
+				name := filepath.Base(path)
+				unfinished := strings.HasPrefix(name, ".") || filepath.Ext(name) == ".part"
+				if unfinished || slices.Contains(rack, node) || all[path+".copy"] != nil || filepath.Base(filepath.Dir(path)) == "lease" {
+					torn = append(torn, path)
+				}
+			}
+		}
+		r.must(eachFile(torn, r.tear))
+		r.heal()
+		r.restored()
+		r.recovered()
+	}
+	r.conclude()
+}
+
+// passedOver falls back past a checkpoint while the store is down, and saves. Then the
+// cluster restarts with that checkpoint whole again, and with nothing newer.
+func (r *runner) passedOver() {
+	saveOn := func(avoided []int) (saved heard, holders []int) {
+		before := bundleFiles(r.Dir)
+		r.avoid(avoided)
+		saved = r.steps(1)
+		r.owed("both holders to flush", 0, func(ctx context.Context) error {
+			for ; len(holders) < 2 && ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+				holders = slices.DeleteFunc(slices.Clone(r.nodes), func(node int) bool {
+					return !slices.ContainsFunc(bundleFiles(r.disk(node)), func(path string) bool { return !slices.Contains(before, path) })
+				})
+			}
+			return ctx.Err()
+		})
+		return saved, holders
+	}
+	first, firstHolders := saveOn(nil)
+	r.drain()
+	r.stopStore(history.Kill)
+	_, away := saveOn(firstHolders)
+	r.kill(away...)
+	kept := bundleFiles(r.Dir)
+	last, holders := saveOn(nil)
+	r.expect(last.from.ID == first.saved.ID, "a restore of the first checkpoint", last.from)
+
+	r.kill(r.nodes...)
+	r.note(history.Corrupt, "the newest checkpoint's files", holders...)
+	for _, path := range bundleFiles(r.Dir) {
+		if !slices.Contains(kept, path) {
+			r.must(os.Remove(path))
+		}
+	}
+	r.heal()
+	got := r.restored().from
+	r.expect(got.ID == first.saved.ID, "the first checkpoint again", got)
 	r.conclude()
 }

@@ -116,6 +116,11 @@ func (s *story) broken(options Options) (promises []int) {
 // three has saved 1, 2 and 3 in run r, of which 1 is durable.
 func three() *story { return newStory().fresh("r").save(1).drain(1).save(2).save(3) }
 
+// fellBack has passed over 3, restored 2 and called for step 4.
+func fellBack() *story { return three().harm(Wipe, "a", "b").resume("s", "r", 2).call(4) }
+
+func (s *story) saved(id int64) *story { return s.both(Event{Op: Saved, ID: id, Step: id}) }
+
 func entry(id int64, state string) Entry { return Entry{ID: id, Step: id, State: state} }
 
 var (
@@ -136,6 +141,7 @@ func TestGoodHistoriesPass(t *testing.T) {
 		"a round that a new epoch voids":    three().harm(Cut, "c").launch("s").both(probeAgain),
 		"a rank cut off from the copies":    three().harm(Cut, "a").lasting().launch("s").both(Event{Op: Probe, Code: Unreachable}),
 		"a step lost with its manifest":     three().harm(Corrupt, "a", "b").list(one, two, Entry{ID: 3, State: "lost"}),
+		"a gap that nothing left can know":  fellBack().harm(Kill, "").saved(4).harm(Wipe, "a", "b").resume("t", "r", 3),
 		"a reset":                           three().add(Event{Op: Reset}).list().fresh("s"),
 		"a rollback":                        three().add(Event{Op: Rollback, From: 1, ID: 9, Step: 1}).launch("s").both(Event{Op: Restore, ID: 9, Step: 1, Digest: digest("r", 1)}),
 		"an unpin that may have worked":     three().add(Event{Op: Pin, ID: 2}).add(Event{Op: Unpin, ID: 2, Error: "timeout"}).list(one, two, last),
@@ -178,6 +184,8 @@ func TestBadHistoriesBreakTheirPromise(t *testing.T) {
 		{"older than durable", 4, three().drain(2).harm(Wipe, "a", "b", "").resume("s", "r", 1)},
 		{"none after a save", 4, three().harm(Wipe, "a", "b", "c").fresh("s")},
 		{"not the newest whole one", 4, three().harm(Wipe, "a", "b").add(Event{Op: Whole, ID: 2}).lasting().resume("s", "r", 1)},
+		{"passed over, as the store knows", 4, fellBack().saved(4).harm(Wipe, "a", "b").resume("t", "r", 3)},
+		{"passed over, as most nodes know", 4, fellBack().harm(Kill, "").saved(4).harm(Kill, "a", "c").lasting().resume("t", "r", 3)},
 		{"back after a reset", 4, three().add(Event{Op: Reset}).resume("s", "r", 3)},
 		{"an ID for two steps", 5, three().call(4).both(Event{Op: Saved, ID: 3, Step: 4})},
 		{"a kept ID at step 0", 5, three().list(one, two, Entry{ID: 3, State: "saved"})},

@@ -171,10 +171,18 @@ func (c *checker) judgeChoice(e *Event) {
 	}
 }
 
-// mayHaveForgotten reports whether every node that knew of k may be gone. Only
-// the store log outlives that, and it hears of k no later than its drain.
+// mayHaveForgotten reports whether nothing that is left need know what k passed over.
+// That takes a store that was away when k was saved, and has had no drain of k since.
+// Most nodes then knew, so they must have lost their disks, or been declared gone.
 func (c *checker) mayHaveForgotten(k *commit, e *Event) bool {
-	return !c.before(k.durable, e.Call) && c.harmTo(k, e).tooMuch()
+	storeAway := slices.ContainsFunc(c.events[Fault], func(f *Event) bool {
+		return f.Node == "" && !c.before(k.saved, f.Call) && !c.before(f.end(), k.born)
+	})
+	amnesia := slices.ContainsFunc(slices.Concat(c.events[Fault], c.events[Recover]), func(f *Event) bool {
+		erases := f.Node != "" && (f.Harm == Wipe || f.Harm == Corrupt || f.Harm == Kill && c.diskless[f.Node])
+		return (erases || f.Op == Recover) && !c.before(f.end(), k.born) && !c.before(e.end(), f.Call)
+	})
+	return storeAway && amnesia && !c.before(k.durable, e.Call) && c.harmTo(k, e).tooMuch()
 }
 
 func (c *checker) judgeFailure(e *Event) {
