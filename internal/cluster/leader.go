@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"math/rand/v2"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,10 @@ import (
 
 // idleStep is the longest time between two steps of the coordinator.
 const idleStep = 50 * time.Millisecond
+
+// An agent collects garbage often, to leave memory to its ranks. A leader of more than
+// largeCluster nodes would spend over a third of its time on that, scanning their sessions' stacks.
+const largeCluster = 1000
 
 // leader drives a coordinator for one term: it feeds it events, commits its
 // entries, and only then lets its orders, answers and store jobs out.
@@ -67,7 +72,12 @@ func (l *leader) run() {
 	log := l.era.member.Log
 	log.Info("leading", "epoch", l.era.number, "term", l.term.Number)
 	defer log.Info("no longer leading", "epoch", l.era.number, "term", l.term.Number)
+	roomy := false
 	for l.ctx.Err() == nil {
+		if !roomy && l.coordinator.Size() > largeCluster {
+			roomy = true
+			defer debug.SetGCPercent(debug.SetGCPercent(100))
+		}
 		l.mu.Lock()
 		events := l.events
 		l.events = nil

@@ -28,24 +28,21 @@ type pulse struct {
 // startPulse beats until ctx ends, and calls stop if the other end falls silent.
 func startPulse(ctx context.Context, stop context.CancelCauseFunc, timing timing) *pulse {
 	p := &pulse{timing: timing, beats: make(chan struct{}, 1), last: time.Now()}
-	go func() {
-		pace, _ := timing()
-		timer := time.NewTimer(pace)
-		defer timer.Stop()
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case <-timer.C:
-			}
-			pace, leeway := timing()
-			if over := p.missed.Add(1) - silentBeats; over > 0 && time.Duration(over)*pace > max(leeway, p.own.get()) {
-				stop(errSilent)
-			}
-			signal(p.beats)
-			timer.Reset(pace)
+	// A timer, not a goroutine: the garbage collector scans every stack of a leader's thousands.
+	var beat func()
+	beat = func() {
+		if ctx.Err() != nil {
+			return
 		}
-	}()
+		pace, leeway := timing()
+		if over := p.missed.Add(1) - silentBeats; over > 0 && time.Duration(over)*pace > max(leeway, p.own.get()) {
+			stop(errSilent)
+		}
+		signal(p.beats)
+		time.AfterFunc(pace, beat)
+	}
+	pace, _ := timing()
+	time.AfterFunc(pace, beat)
 	return p
 }
 
