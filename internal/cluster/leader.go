@@ -105,9 +105,9 @@ func (l *leader) run() {
 			case <-l.wake:
 			case <-time.After(max(idleStep, 10*busy)):
 			}
-			// A step reads every node, so letting reports gather halves its share of a core.
-			if busy > time.Millisecond {
-				time.Sleep(time.Until(start.Add(2 * busy)))
+			// A step reads every node, so letting reports gather cuts its share of a core.
+			if busy > time.Millisecond && !out.Awaited {
+				time.Sleep(time.Until(start.Add(busy + min(3*busy, idleStep))))
 			}
 		}
 	}

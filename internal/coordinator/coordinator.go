@@ -6,6 +6,7 @@ package coordinator
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"halyard.example/kedge/internal/catalog"
@@ -28,6 +29,7 @@ type Output struct {
 	Jobs    []*Job
 	Answers map[uint64]*pb.Answer // by request
 	Again   bool                  // step again at once
+	Awaited bool                  // ranks wait for the next events, so step as soon as they come
 	Fenced  bool                  // a newer epoch exists: leave this one
 }
 
@@ -102,6 +104,7 @@ func (c *Coordinator) Step(now time.Time) Output {
 	c.sendOrders()
 	out := c.out
 	out.Again = c.again
+	out.Awaited = c.wanted > c.confirmed || slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool { return !k.Saved })
 	c.out = Output{}
 	return out
 }

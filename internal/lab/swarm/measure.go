@@ -17,7 +17,11 @@ import (
 	"halyard.example/kedge/internal/ranks"
 )
 
-const voterCount = 5
+const (
+	voterCount = 5
+	// settleTime gives a false death time to show after a change of leader.
+	settleTime = 5 * time.Second
+)
 
 // Config describes one measurement.
 type Config struct {
@@ -37,6 +41,7 @@ type Result struct {
 	Saved        []float64 `json:"last_report_to_saved_s"`
 	Plan         []float64 `json:"restore_plan_s"`
 	Failover     float64   `json:"leader_death_to_saved_s"`
+	Silence      float64   `json:"leader_silence_to_saved_s"`
 	LeaderCPU    float64   `json:"leader_cpu_s_per_checkpoint"`
 	LeaderPeakMB float64   `json:"leader_peak_mb"`
 	FalseDeaths  int       `json:"false_deaths"`
@@ -50,13 +55,14 @@ all connected            %.2f s
 last report to saved     %s
 restore plan             %s
 leader's death to saved  %.2f s
+its silence to saved     %.2f s
 leader                   %.0f MB at its peak, %.2f CPU seconds a checkpoint
 false deaths             %d
-`, r.Nodes, r.Shards, r.Connect, spread(r.Saved), spread(r.Plan), r.Failover, r.LeaderPeakMB, r.LeaderCPU, r.FalseDeaths)
+`, r.Nodes, r.Shards, r.Connect, spread(r.Saved), spread(r.Plan), r.Failover, r.Silence, r.LeaderPeakMB, r.LeaderCPU, r.FalseDeaths)
 	return err
 }
 
-// Measure starts a swarm, has it save and restore, and kills its leader.
+// Measure starts a swarm, has it save and restore, kills its leader, and freezes the next.
 func Measure(ctx context.Context, config Config) (*Result, error) {
 	if config.Nodes < 2*rackSize || config.RanksPerNode < 1 || config.Repeats < 1 || config.Nodes > ranks.Max/config.RanksPerNode {
 		return nil, fault.New(fault.Invalid, "a swarm needs at least %d nodes, one repeat, and 1 to %d ranks in all", 2*rackSize, ranks.Max)
@@ -114,19 +120,30 @@ func (s *swarm) exercise(ctx context.Context, voters *local.Cluster, result *Res
 		result.Plan = append(result.Plan, plan.Seconds())
 		time.Sleep(s.config.Pause)
 	}
-	if after, err = leaderStat(ctx, voters, result); err != nil {
+	if result.Failover, err = s.failOver(ctx, voters, voters.Kill, result); err != nil {
 		return err
 	}
-	start := time.Now()
-	if err := voters.Kill(after.name); err != nil {
+	time.Sleep(settleTime)
+	if result.Silence, err = s.failOver(ctx, voters, voters.Freeze, result); err != nil {
 		return err
 	}
-	if _, err := s.save(ctx, 0); err != nil {
-		return err
-	}
-	result.Failover = time.Since(start).Seconds()
+	time.Sleep(settleTime)
 	_, err = leaderStat(ctx, voters, result)
 	return err
+}
+
+// failOver strikes the leader, and returns the seconds until a checkpoint is saved without it.
+func (s *swarm) failOver(ctx context.Context, voters *local.Cluster, strike func(...string) error, result *Result) (float64, error) {
+	old, err := leaderStat(ctx, voters, result)
+	if err != nil {
+		return 0, err
+	}
+	start := time.Now()
+	if err := strike(old.name); err != nil {
+		return 0, err
+	}
+	_, err = s.save(ctx, 0)
+	return time.Since(start).Seconds(), errors.Join(err, voters.Kill(old.name))
 }
 
 type leader struct {
