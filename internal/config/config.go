@@ -25,6 +25,8 @@ const (
 	fileVariable   = "KEDGE_CONFIG"
 	sharedFlag     = "store"
 	defaultCommand = "agent"
+	// checkCommand judges the agent's settings, so it reads them too.
+	checkCommand = "doctor"
 )
 
 var (
@@ -106,7 +108,11 @@ func keysOf(cmd *cobra.Command, flag string) []key {
 	for c := cmd; c.HasParent(); c = c.Parent() {
 		keys = append(keys, key{scopeOf(c), flag})
 	}
-	if flag == sharedFlag || scopeOf(cmd) == defaultCommand {
+	scope := scopeOf(cmd)
+	if agent, _, _ := cmd.Root().Find([]string{defaultCommand}); scope == checkCommand && agent.Flags().Lookup(flag) != nil {
+		return append(keys, keysOf(agent, flag)...)
+	}
+	if flag == sharedFlag || scope == defaultCommand {
 		keys = append(keys, key{"", flag})
 	}
 	return keys

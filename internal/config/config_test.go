@@ -47,7 +47,10 @@ func run(t *testing.T, line, env, file string) (string, error) {
 	local.PersistentFlags().String("dir", "", "")
 	up.Flags().Bool("diskless", false, "")
 	local.AddCommand(up)
-	root.AddCommand(agent, reset, local)
+	doctor := command("doctor")
+	doctor.Flags().String("dir", "", "")
+	doctor.Flags().Bool("diskless", false, "")
+	root.AddCommand(agent, reset, local, doctor)
 	Attach(root)
 	root.SetArgs(args)
 	err := root.Execute()
@@ -64,6 +67,7 @@ func TestSettings(t *testing.T) {
 		{"a generic variable changes no agent", "agent", "KEDGE_DIR=/opt/kedge", "", ""},
 		{"unless it names the command", "agent", "KEDGE_AGENT_DIR=/d", "", "dir=/d"},
 		{"the agent's settings change no other command", "local up", "KEDGE_DIR=/d KEDGE_DISKLESS=1", "dir = /d\ndiskless = 1", ""},
+		{"but doctor checks them", "doctor", "KEDGE_DISKLESS=1", "[agent]\ndir = /d", "dir=/d diskless=true"},
 		{"consent is never inherited", "reset --store /s", "KEDGE_YES=1 KEDGE_RESET_YES=1", "", "store=/s"},
 		{"a section covers the commands under it", "local up", "", "[local]\ndir = /a\ndiskless = on", "dir=/a diskless=true"},
 		{"the nearest section wins", "local up", "", "[local up]\ndir = /b\n[local]\ndir = /a", "dir=/b"},

@@ -63,17 +63,26 @@ func Examine(ctx context.Context, c Config) ([]Finding, error) {
 	} else if c.Sample < leastSample || c.Sample > mostSample {
 		return nil, fault.New(fault.Invalid, "--sample must be from 1MiB to 4GiB")
 	}
+	disk, store := c.disk(ctx), c.store(ctx)
+	listed := slices.ContainsFunc(store, func(f Finding) bool { return f.Check == rosterCheck })
 	return slices.Concat(
-		[]Finding{copyOnWrite(), hugePages(setting(hugePagesPath)), yama(setting(yamaPath)), c.domain(), c.memory(), c.memcpy()},
-		c.disk(ctx), c.store(ctx),
+		[]Finding{copyOnWrite(), hugePages(setting(hugePagesPath)), yama(setting(yamaPath)), c.domain(listed), c.memory(), c.memcpy()},
+		disk, store,
 	), nil
 }
 
-func (c Config) domain() Finding {
+// rosterCheck names the finding on the domains that the store lists.
+const rosterCheck = "domains"
+
+// domain fails if an agent with these settings would not start. But if the store lists
+// agents and no setting was given, they got theirs elsewhere, as a local cluster's do.
+func (c Config) domain(listed bool) Finding {
 	hostname, _ := os.Hostname() // without one, Domain says that it finds no such node
 	name := cmp.Or(c.Name, hostname)
 	domain, err := topology.Domain(name, c.Domain, c.Topology)
-	if err != nil {
+	if err != nil && listed && c.Domain == "" && c.Topology == "" {
+		return ok("domain", "none was given, so only those of the store's agents are checked")
+	} else if err != nil {
 		return fail("domain", err.Error(), "give doctor and the agents the same --domain or --topology")
 	}
 	return ok("domain", "%s is in %s", name, domain)
@@ -94,9 +103,9 @@ func roster(ctx context.Context, st store.Store) []Finding {
 	case 0:
 		return nil
 	case 1:
-		return []Finding{warn("domains", detail+", so nothing could be saved", "ask for nodes in three racks or more, and check their --domain")}
+		return []Finding{warn(rosterCheck, detail+", so nothing could be saved", "ask for nodes in three racks or more, and check their --domain")}
 	case 2:
-		return []Finding{warn("domains", detail+", so the loss of one would stop saving", "ask for nodes in three racks or more")}
+		return []Finding{warn(rosterCheck, detail+", so the loss of one would stop saving", "ask for nodes in three racks or more")}
 	}
-	return []Finding{ok("domains", "%s", detail)}
+	return []Finding{ok(rosterCheck, "%s", detail)}
 }
