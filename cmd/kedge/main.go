@@ -39,7 +39,7 @@ var groups = []struct {
 }{
 	{"Run a job:", []string{"run", "agent", "files", "halt", "doctor", "plan"}},
 	{"Watch it:", []string{"status", "restore-plan", "events", "dashboard"}},
-	{"Manage its checkpoints:", []string{"list", "pin", "unpin", "verify", "drain", "rollback", "import", "export", "recover", "reset"}},
+	{"Manage its checkpoints:", []string{"list", "pin", "unpin", "verify", "drain", "rollback", "import", "export", "recover", "clean", "reset"}},
 	{"Try and measure:", []string{"demo", "local", "ocean", "bench", "chaos", "store"}},
 }
 

@@ -146,6 +146,8 @@ func (c Catalog) Apply(entry *pb.Entry) {
 		c.unpin(op.Unpin)
 	case *pb.Entry_Collect:
 		c.collect(op.Collect)
+	case *pb.Entry_Release:
+		c.Released = op.Release
 	case *pb.Entry_ResetJob:
 		c.reset()
 	case *pb.Entry_Event:

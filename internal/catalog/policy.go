@@ -17,7 +17,8 @@ type Retention struct {
 
 // Retain keeps the last keep saved checkpoints and the last keepDurable durable
 // ones, and those that are pinned, draining or chosen. One that is not whole is
-// kept but not counted, and so is one that was passed over.
+// kept but not counted, and so is one that was passed over. Of those that were
+// released, only the store's copies count as the last saved.
 func (c Catalog) Retain(keep, keepDurable int, whole Whole) Retention {
 	r := Retention{Local: map[uint64]bool{}}
 	saved, durable := 0, 0
@@ -26,9 +27,9 @@ func (c Catalog) Retain(keep, keepDurable int, whole Whole) Retention {
 		id := k.Record.Id
 		recent := saved < keep || id == c.Drain.Id || id == c.Run.GetChosen()
 		switch {
-		case recent:
+		case recent && id > c.Released:
 			r.Local[id] = !k.Lost
-		case c.Pinned(id), k.Manifest && durable < keepDurable:
+		case c.Pinned(id), k.Manifest && (recent || durable < keepDurable):
 			r.Local[id] = !k.Lost && !k.Durable
 		default:
 			r.Collect = append(r.Collect, id)

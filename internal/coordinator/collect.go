@@ -75,7 +75,7 @@ func (c *Coordinator) garbage(h *pb.Holding) bool {
 		return true
 	}
 	// Until a run has begun, a late node may yet bring a record that names the copy.
-	if c.cat.Run == nil || c.reported[h.Run] {
+	if c.cat.Run == nil && c.cat.Released == 0 || c.reported[h.Run] {
 		return false
 	}
 	due, seen := c.strays[h.Run]

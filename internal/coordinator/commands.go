@@ -95,6 +95,8 @@ func (c *Coordinator) start(r *request) (poll, error) {
 		return c.setPin(command.Id, command.Verb == pb.Command_PIN)
 	case pb.Command_DRAIN:
 		return c.drainNewest(r)
+	case pb.Command_CLEAN:
+		return c.clean(r)
 	case pb.Command_VERIFY:
 		return c.verify(r)
 	case pb.Command_HALT:

@@ -12,13 +12,14 @@ import (
 
 // node is a member of the cluster, or one that is joining.
 type node struct {
-	hello   *pb.Hello
-	session uint64    // 0 while it is down
-	changed time.Time // when it last came up or went down
-	joining bool      // it has a session, but no entry has been logged since
-	lost    bool      // it went down since the last Step
-	offered []*pb.Record
-	lineage *pb.Lineage // as of its first report
+	hello    *pb.Hello
+	session  uint64    // 0 while it is down
+	changed  time.Time // when it last came up or went down
+	joining  bool      // it has a session, but no entry has been logged since
+	lost     bool      // it went down since the last Step
+	unbroken bool      // the same process reconnected before it was missed
+	offered  []*pb.Record
+	lineage  *pb.Lineage // as of its first report
 
 	up       *pb.Up // its latest, kept while it is down
 	reported time.Time
@@ -82,6 +83,7 @@ func (c *Coordinator) node(name string) *node {
 // numbered from 1. The node's copies count only from its new report on.
 func (c *Coordinator) Connect(session uint64, first *pb.Up, now time.Time) {
 	n := c.node(first.Hello.Name)
+	n.unbroken = (n.live() || n.lost) && n.hello.Incarnation == first.Hello.Incarnation
 	c.Disconnect(n.session, now)
 	if n.hello.Incarnation != first.Hello.Incarnation {
 		n.damageSeen, n.late, n.up = 0, 0, nil
@@ -157,7 +159,7 @@ func (c *Coordinator) admit() {
 		}
 		if n.lost && !n.live() {
 			went = append(went, n)
-		} else if n.joining && c.since(c.started) > c.reconnectTime() {
+		} else if n.joining && !n.unbroken && c.since(c.started) > c.reconnectTime() {
 			came = append(came, n)
 		}
 		joining, n.joining, n.lost = joining || n.joining, false, false
@@ -210,6 +212,10 @@ func (c *Coordinator) countOf(roster []*pb.Member, test func(*node) bool) int {
 }
 
 func (c *Coordinator) anyAbsent() bool { return len(c.live) < len(c.all) }
+
+func (c *Coordinator) absentNodes() []*node {
+	return slices.DeleteFunc(slices.Clone(c.all), (*node).live)
+}
 
 // gathered reports whether the nodes that are running have had time to connect.
 func (c *Coordinator) gathered() bool {

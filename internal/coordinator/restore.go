@@ -138,7 +138,7 @@ func (c *Coordinator) nothingToRestore(passed []*pb.Checkpoint) error {
 	}
 	why = cmp.Or(why, "its checkpoints were lost before one became durable")
 	const next = "go back with `kedge rollback ID` (see `kedge list`), or start over with `kedge reset`"
-	if absent := slices.DeleteFunc(slices.Clone(c.all), (*node).live); len(absent) > 0 {
+	if absent := c.absentNodes(); len(absent) > 0 {
 		return fault.New(fault.Unreachable, "job %q has saved, but cannot be restored now: %s. Bring back %s, %s", c.cat.Next.Job, why, names(absent), next)
 	}
 	return fault.New(fault.Lost, "job %q has saved, but cannot be restored: %s. You can %s", c.cat.Next.Job, why, next)

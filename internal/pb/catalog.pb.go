@@ -37,6 +37,7 @@ type Catalog struct {
 	Run         *Run                   `protobuf:"bytes,9,opt,name=run,proto3" json:"run,omitempty"`
 	EndedRuns   []string               `protobuf:"bytes,10,rep,name=ended_runs,json=endedRuns,proto3" json:"ended_runs,omitempty"`
 	Drain       *Drain                 `protobuf:"bytes,11,opt,name=drain,proto3" json:"drain,omitempty"`
+	Released    uint64                 `protobuf:"varint,26,opt,name=released,proto3" json:"released,omitempty"` // up to this durable checkpoint, the nodes keep only pins that the store lacks
 	// What the store log should say. Its roster and durable list are filled in
 	// from members and checkpoints when an entry is made.
 	Next           *Ledger   `protobuf:"bytes,12,opt,name=next,proto3" json:"next,omitempty"`
@@ -162,6 +163,13 @@ func (x *Catalog) GetDrain() *Drain {
 		return x.Drain
 	}
 	return nil
+}
+
+func (x *Catalog) GetReleased() uint64 {
+	if x != nil {
+		return x.Released
+	}
+	return 0
 }
 
 func (x *Catalog) GetNext() *Ledger {
@@ -735,6 +743,7 @@ type Entry struct {
 	//	*Entry_Event
 	//	*Entry_PassOver_
 	//	*Entry_Witnessed
+	//	*Entry_Release
 	Op            isEntry_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1002,6 +1011,15 @@ func (x *Entry) GetWitnessed() bool {
 	return false
 }
 
+func (x *Entry) GetRelease() uint64 {
+	if x != nil {
+		if x, ok := x.Op.(*Entry_Release); ok {
+			return x.Release
+		}
+	}
+	return 0
+}
+
 type isEntry_Op interface {
 	isEntry_Op()
 }
@@ -1106,6 +1124,10 @@ type Entry_Witnessed struct {
 	Witnessed bool `protobuf:"varint,25,opt,name=witnessed,proto3,oneof"`
 }
 
+type Entry_Release struct {
+	Release uint64 `protobuf:"varint,26,opt,name=release,proto3,oneof"`
+}
+
 func (*Entry_Barrier) isEntry_Op() {}
 
 func (*Entry_Members_) isEntry_Op() {}
@@ -1155,6 +1177,8 @@ func (*Entry_Event) isEntry_Op() {}
 func (*Entry_PassOver_) isEntry_Op() {}
 
 func (*Entry_Witnessed) isEntry_Op() {}
+
+func (*Entry_Release) isEntry_Op() {}
 
 type Entry_Members struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1429,7 +1453,7 @@ var File_catalog_proto protoreflect.FileDescriptor
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\rcatalog.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\x0eoperator.proto\x1a\rsession.proto\"\x89\a\n" +
+	"node.proto\x1a\x0eoperator.proto\x1a\rsession.proto\"\xa5\a\n" +
 	"\aCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12\x16\n" +
@@ -1444,7 +1468,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"ended_runs\x18\n" +
 	" \x03(\tR\tendedRuns\x12\"\n" +
-	"\x05drain\x18\v \x01(\v2\f.kedge.DrainR\x05drain\x12!\n" +
+	"\x05drain\x18\v \x01(\v2\f.kedge.DrainR\x05drain\x12\x1a\n" +
+	"\breleased\x18\x1a \x01(\x04R\breleased\x12!\n" +
 	"\x04next\x18\f \x01(\v2\r.kedge.LedgerR\x04next\x12!\n" +
 	"\fnext_changed\x18\r \x01(\bR\vnextChanged\x12'\n" +
 	"\apending\x18\x0e \x01(\v2\r.kedge.LedgerR\apending\x12'\n" +
@@ -1504,7 +1529,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\bpin_turn\x18\x03 \x01(\bR\apinTurn\x12&\n" +
 	"\x0fstarted_unix_ms\x18\x04 \x01(\x03R\rstartedUnixMs\"/\n" +
 	"\x05Batch\x12&\n" +
-	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\xd5\t\n" +
+	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\xf1\t\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\abarrier\x18\x01 \x01(\bH\x00R\abarrier\x120\n" +
 	"\amembers\x18\x02 \x01(\v2\x14.kedge.Entry.MembersH\x00R\amembers\x12\x1c\n" +
@@ -1531,7 +1556,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\treset_job\x18\x16 \x01(\bH\x00R\bresetJob\x12$\n" +
 	"\x05event\x18\x17 \x01(\v2\f.kedge.EventH\x00R\x05event\x124\n" +
 	"\tpass_over\x18\x18 \x01(\v2\x15.kedge.Entry.PassOverH\x00R\bpassOver\x12\x1e\n" +
-	"\twitnessed\x18\x19 \x01(\bH\x00R\twitnessed\x1aD\n" +
+	"\twitnessed\x18\x19 \x01(\bH\x00R\twitnessed\x12\x1a\n" +
+	"\arelease\x18\x1a \x01(\x04H\x00R\arelease\x1aD\n" +
 	"\aMembers\x12!\n" +
 	"\x04join\x18\x01 \x03(\v2\r.kedge.MemberR\x04join\x12\x16\n" +
 	"\x06forget\x18\x02 \x03(\tR\x06forget\x1aO\n" +
@@ -1662,6 +1688,7 @@ func file_catalog_proto_init() {
 		(*Entry_Event)(nil),
 		(*Entry_PassOver_)(nil),
 		(*Entry_Witnessed)(nil),
+		(*Entry_Release)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

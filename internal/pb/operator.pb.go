@@ -39,6 +39,7 @@ const (
 	Command_RECOVER          Command_Verb = 10
 	Command_PLAN_RESTORE     Command_Verb = 11 // answers plan
 	Command_STAGE            Command_Verb = 12 // node fetches the newest checkpoint's shards of ranks
+	Command_CLEAN            Command_Verb = 13 // DRAIN with wait, for the pins too; then the nodes drop their copies
 )
 
 // Enum value maps for Command_Verb.
@@ -57,6 +58,7 @@ var (
 		10: "RECOVER",
 		11: "PLAN_RESTORE",
 		12: "STAGE",
+		13: "CLEAN",
 	}
 	Command_Verb_value = map[string]int32{
 		"VERB_UNSPECIFIED": 0,
@@ -72,6 +74,7 @@ var (
 		"RECOVER":          10,
 		"PLAN_RESTORE":     11,
 		"STAGE":            12,
+		"CLEAN":            13,
 	}
 )
 
@@ -1362,7 +1365,7 @@ var File_operator_proto protoreflect.FileDescriptor
 const file_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x0eoperator.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\"\xf1\x02\n" +
+	"node.proto\"\xfc\x02\n" +
 	"\aCommand\x12'\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x13.kedge.Command.VerbR\x04verb\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -1371,7 +1374,7 @@ const file_operator_proto_rawDesc = "" +
 	"assumeDead\x12\x12\n" +
 	"\x04node\x18\x05 \x01(\tR\x04node\x12!\n" +
 	"\x05ranks\x18\x06 \x03(\v2\v.kedge.SpanR\x05ranks\x12\x14\n" +
-	"\x05brief\x18\a \x01(\bR\x05brief\"\xaa\x01\n" +
+	"\x05brief\x18\a \x01(\bR\x05brief\"\xb5\x01\n" +
 	"\x04Verb\x12\x14\n" +
 	"\x10VERB_UNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -1388,7 +1391,8 @@ const file_operator_proto_rawDesc = "" +
 	"\aRECOVER\x10\n" +
 	"\x12\x10\n" +
 	"\fPLAN_RESTORE\x10\v\x12\t\n" +
-	"\x05STAGE\x10\f\"\xf1\x01\n" +
+	"\x05STAGE\x10\f\x12\t\n" +
+	"\x05CLEAN\x10\r\"\xf1\x01\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x1d\n" +
 	"\n" +

@@ -43,6 +43,14 @@ func (w *world) checkDecision(l *leader, entry *pb.Entry) {
 		w.checkNotBuried(l, choice.Id, "chosen")
 	}
 	w.checkNotBuried(l, entry.GetManifest(), "made durable")
+	if id := entry.GetRelease(); id != 0 {
+		if w.ledger().Floor < id && w.ledger().ResetAt < id {
+			w.violate("the copies up to %d were released before it was durable", id)
+		}
+		for _, f := range w.facts {
+			f.passed = f.passed || f.id < id
+		}
+	}
 	if entry.GetWitnessed() {
 		w.checkWitnesses(l)
 	}
@@ -58,7 +66,8 @@ func (w *world) checkDecision(l *leader, entry *pb.Entry) {
 				}
 			}
 		}
-		if newer < int(w.settings.Keep) || cat.Find(id).Durable && durable < int(w.settings.KeepDurable) || cat.Pinned(id) || id == cat.Drain.Id || id == cat.Run.GetChosen() {
+		cleaned := id < cat.Released && !cat.Find(id).Durable
+		if newer < int(w.settings.Keep) && !cleaned || cat.Find(id).Durable && durable < int(w.settings.KeepDurable) || cat.Pinned(id) || id == cat.Drain.Id || id == cat.Run.GetChosen() {
 			w.violate("checkpoint %d was collected, with %d good ones after it, %d of them durable (pinned: %v)", id, newer, durable, cat.Pinned(id))
 		}
 		w.fact(id).expired = true

@@ -26,6 +26,7 @@ type run struct {
 	fenced   time.Time
 	restored map[uint64]uint64 // by round
 	base     uint64            // what it resumed from
+	branch   *fact             // its first checkpoint that counts as saved
 	buried   bool              // it has passed over what came after that
 }
 

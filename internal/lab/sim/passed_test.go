@@ -28,6 +28,10 @@ func (w *world) wentOnFrom(by *fact) {
 	base, rollback := by.call.run.base, by.record.Run == 0
 	if rollback {
 		base = by.record.Parent
+	} else if r := by.call.run; r.branch == nil || by.id <= r.branch.id {
+		r.branch = by
+	} else {
+		return
 	}
 	for _, f := range w.facts {
 		f.passed = f.passed || base != 0 && base < f.id && f.id < by.id && (rollback || f.call.run != by.call.run || f.record.Run == 0)
@@ -58,7 +62,7 @@ func (w *world) checkHeard(l *leader, down *pb.Down) {
 	for _, o := range down.Orders.Runs {
 		for _, outcome := range o.Outcomes {
 			by := w.fact(outcome.Id)
-			if by == nil || !by.saved.IsZero() {
+			if by == nil || by.call.run.buried {
 				continue
 			}
 			for _, f := range w.facts {

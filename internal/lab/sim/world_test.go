@@ -339,7 +339,7 @@ func (w *world) operate() {
 	if len(w.facts) == 0 || w.request.command != nil {
 		return
 	}
-	verbs := []pb.Command_Verb{pb.Command_PIN, pb.Command_PIN, pb.Command_UNPIN, pb.Command_DRAIN, pb.Command_VERIFY, pb.Command_LIST, pb.Command_STATUS, pb.Command_ROLLBACK}
+	verbs := []pb.Command_Verb{pb.Command_PIN, pb.Command_PIN, pb.Command_UNPIN, pb.Command_DRAIN, pb.Command_VERIFY, pb.Command_LIST, pb.Command_STATUS, pb.Command_ROLLBACK, pb.Command_CLEAN}
 	f := w.facts[max(0, len(w.facts)-1-w.rand.IntN(4))]
 	command := &pb.Command{Verb: verbs[w.rand.IntN(len(verbs))], Id: f.id, Wait: true}
 	if command.Verb == pb.Command_UNPIN {

@@ -1,0 +1,51 @@
+package coordinator
+
+import (
+	"slices"
+
+	"halyard.example/kedge/internal/fault"
+	"halyard.example/kedge/internal/pb"
+)
+
+// clean makes the newest checkpoint and the pins durable, and only then has the
+// nodes drop their copies. It answers with the newest, once they have.
+func (c *Coordinator) clean(r *request) (poll, error) {
+	asked := c.now
+	r.command.Wait = true
+	drain, err := c.drainNewest(r)
+	var drained *pb.Answer
+	released := false
+	return func() *pb.Answer {
+		if released {
+			if c.cat.Running() == nil && !c.inDoubt && slices.ContainsFunc(c.live, c.holdsUnneeded) {
+				return nil
+			}
+			return drained
+		}
+		if c.connectedRanks() > 0 {
+			if c.since(asked) < c.reconnectTime() {
+				return nil // word of its end may be on its way
+			}
+			return failure(fault.New(fault.Invalid, "a run is going on, and restores from the nodes' copies; end it first, for example with `kedge halt`"))
+		}
+		// It is asked each time, since a whole run may come and go while the pins drain.
+		if drained = drain(); drained == nil || drained.Error != "" {
+			return drained
+		}
+		newest, passed := c.cat.Choose(c.whole)
+		switch {
+		case c.anyAbsent() && (len(passed) > 0 || c.recordsMayBeAway()):
+			return failure(fault.New(fault.Unreachable, "nothing was deleted, since %s may hold part of a newer checkpoint; bring them back, or delete --dir on each node to give that up", names(c.absentNodes())))
+		case !newest.GetDurable() || c.cat.NextDrain(c.whole) != nil || !c.cat.Flushed(c.cat.Version):
+			return nil
+		}
+		c.endCurrentRun()
+		c.log(&pb.Entry{Op: &pb.Entry_Release{Release: newest.Record.Id}})
+		released, c.tellAll, c.again = true, true, true
+		return nil
+	}, err
+}
+
+func (c *Coordinator) holdsUnneeded(n *node) bool {
+	return slices.ContainsFunc(n.up.Report.GetHoldings(), func(h *pb.Holding) bool { return !c.needed[h.Bundle] })
+}
