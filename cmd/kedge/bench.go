@@ -49,7 +49,8 @@ func benchJobCommand() *cobra.Command {
 			return bench.Job(ctx, cfg)
 		})
 	cmd.Flags().IntVar(&schedule.Intervals, "intervals", 20, "the job's length, in checkpoint intervals")
-	cmd.Flags().IntVar(&schedule.Failures, "failures", 2, "nodes to kill and wipe; each has a spare")
+	cmd.Flags().IntVar(&schedule.Failures, "failures", 2, "nodes to kill and wipe, at about even gaps")
+	cmd.Flags().DurationVar(&schedule.NodeFailure, "node-failure", 0, "kill nodes at random instead, with this mean time between them, and compare with kedge plan; there is no baseline")
 	cmd.Flags().BoolVar(&schedule.Baseline, "baseline", true, "also run the job with blocking file-per-rank writes")
 	return cmd
 }

@@ -18,7 +18,7 @@ func init() {
 		Short: "Simulate a whole run: runtime lost, the best interval, and what it needs",
 		Long: `Simulate a whole run with Kedge's own placement, drain and retention code. The
 defaults describe 2,048 nodes with 40 GB each for 76 days. Take your own costs from
-kedge bench save and kedge doctor. No cluster is needed.`,
+kedge bench job and kedge doctor. No cluster is needed.`,
 		Example: `  kedge plan
   kedge plan --nodes 512 --state 96GB --store-rate 20GB/s --allocation-time 12h --compression 2 --json`,
 		Args: cobra.NoArgs,
@@ -43,6 +43,7 @@ kedge bench save and kedge doctor. No cluster is needed.`,
 	flags.DurationVar(&c.Pause, "pause", 10*time.Millisecond, "the slowest rank's pause")
 	flags.DurationVar(&c.Slowdown, "slowdown", 500*time.Millisecond, "what a checkpoint adds to the steps after it")
 	flags.DurationVar(&c.Relaunch, "relaunch", 15*time.Second, "from a fault until the new ranks call kedge_restore")
+	flags.DurationVar(&c.RestoreWait, "restore-wait", 30*time.Second, "how long a restore waits for dead nodes before it takes an older checkpoint")
 	flags.Var((*units.Rate)(&c.MemoryRate), "memory-rate", "how fast a node's ranks copy their state together")
 	flags.Var((*units.Rate)(&c.NetworkRate), "network-rate", "from one agent to another, with TLS")
 	flags.Var((*units.Rate)(&c.DiskRate), "disk-rate", "one node's disk")

@@ -22,6 +22,7 @@ type Config struct {
 
 	Pause, Slowdown time.Duration // of one checkpoint
 	Relaunch        time.Duration // from a fault until the ranks could restore
+	RestoreWait     time.Duration // for dead nodes to return, before a restore takes an older checkpoint
 
 	MemoryRate, NetworkRate, DiskRate, StoreRate int64
 	Compression                                  float64
@@ -40,7 +41,7 @@ func (c Config) validate() error {
 		return fault.New(fault.Invalid, "--nodes must fill more than one rack of --rack-size, and be 100,000 at most")
 	case min(c.State, c.MemoryRate, c.NetworkRate, c.DiskRate, c.StoreRate) <= 0 || !(c.Compression >= 1):
 		return fault.New(fault.Invalid, "--state and every rate must be positive, and --compression at least 1")
-	case min(c.Work, c.Interval) <= 0 || min(c.Allocation, c.Pause, c.Slowdown, c.Relaunch, c.NodeFailure, c.RackFailure) < 0:
+	case min(c.Work, c.Interval) <= 0 || min(c.Allocation, c.Pause, c.Slowdown, c.Relaunch, c.RestoreWait, c.NodeFailure, c.RackFailure) < 0:
 		return fault.New(fault.Invalid, "--work and --interval must be positive, and no time can be negative")
 	case c.Work.Seconds()/c.Interval.Seconds() > maxCheckpoints:
 		return fault.New(fault.Invalid, "that is over %.0f checkpoints; shorten --work, which hardly changes the shares", maxCheckpoints)

@@ -211,9 +211,6 @@ func (r *run) fail(first, count int) {
 		}
 	}
 	chosen, passed := r.cat.Choose(r.whole)
-	if len(passed) > 0 {
-		r.fallbacks++
-	}
 	from, fetch := &checkpoint{}, r.fetchTime()
 	if chosen != nil {
 		from = r.known[chosen.Record.Id]
@@ -223,6 +220,10 @@ func (r *run) fail(first, count int) {
 	wait := max(r.Relaunch.Seconds(), fetch)
 	if r.absent(from) > 0 {
 		wait = r.Relaunch.Seconds() + r.storeTime(r.absent(from))
+	}
+	if len(passed) > 0 {
+		r.fallbacks++
+		wait += r.RestoreWait.Seconds()
 	}
 	r.redone += r.work - from.work
 	r.work, r.sinceCall = from.work, from.work

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"halyard.example/kedge/internal/fault"
@@ -19,9 +18,12 @@ import (
 
 // Schedule is the length of a job, and its failures.
 type Schedule struct {
-	Intervals int  `json:"intervals"`
-	Failures  int  `json:"failures"`
-	Baseline  bool `json:"baseline"` // also run with blocking file-per-rank writes
+	Intervals int `json:"intervals"`
+	Failures  int `json:"failures"`
+	// NodeFailure, if it is set, replaces Failures: nodes die at random, as `kedge plan`
+	// assumes, with this mean time between them.
+	NodeFailure time.Duration `json:"node_failure_ns,omitempty"`
+	Baseline    bool          `json:"baseline"` // also run with blocking file-per-rank writes
 }
 
 // failure kills the node of a rank, some time after a launch's first step.
@@ -42,16 +44,21 @@ type wholeJob struct {
 
 // Job measures runtime lost: the ocean model runs under the launcher while nodes
 // die on a seeded schedule, and one drain takes 6.7 intervals. The same schedule
-// then meets blocking file-per-rank writes, at their own best interval.
+// then meets blocking file-per-rank writes, at their own best interval. A shorter
+// rehearsal before it measures what `kedge plan` needs to know.
 func Job(ctx context.Context, cfg Config) (*Report, error) {
-	if s := cfg.Schedule; s.Intervals < 1 || s.Failures < 0 {
-		return nil, fault.New(fault.Invalid, "--intervals must be positive, and --failures cannot be negative")
+	if s := cfg.Schedule; s.Intervals < 1 || s.Failures < 0 || s.NodeFailure < 0 {
+		return nil, fault.New(fault.Invalid, "--intervals must be positive, and --failures and --node-failure cannot be negative")
+	} else if s.NodeFailure > 0 && s.NodeFailure < max(cfg.Step, time.Second) {
+		return nil, fault.New(fault.Invalid, "the job would hardly get anywhere; make --node-failure at least --step, and 1s")
+	} else if s.NodeFailure > 0 {
+		cfg.Schedule.Failures, cfg.Schedule.Baseline = 0, false
 	}
 	// The rate is set by the state's size in memory, as it is for a library that does not compress.
 	if err := cfg.complete(time.Duration(ocean.DrainIntervals * float64(cfg.Step))); err != nil {
 		return nil, err
 	}
-	shape := func(setup *local.Config) { setup.Spares = cfg.Schedule.Failures }
+	shape := func(setup *local.Config) { setup.Spares = spares }
 	return run(ctx, "job", cfg, shape, func(b *bench, ctx context.Context) error {
 		j := &wholeJob{bench: b, model: ocean.Defaults(), random: rand.New(rand.NewPCG(cfg.Seed, 0))}
 		if err := b.withTeam(ctx, func(t *team) error { return t.floors(floorMemcpy, floorSocket, floorDiskWrite, floorStoreWrite) }); err != nil {
@@ -87,29 +94,40 @@ func (j *wholeJob) calibrate(ctx context.Context) error {
 }
 
 func (j *wholeJob) repeat(ctx context.Context) error {
+	costs, err := j.rehearse(ctx)
+	if err != nil {
+		return err
+	}
+	if _, err := j.alone(ctx); err != nil {
+		return err
+	}
+	j.failures = nil
+	for range j.Schedule.Failures {
+		j.failures = append(j.failures, failure{time.Duration((0.5 + j.random.Float64()) * float64(j.meanGap())), j.random.IntN(j.ranks())})
+	}
+	if _, err := j.withKedge(ctx, j.failures, j.Schedule.NodeFailure); err != nil {
+		return err
+	}
+	if j.Schedule.NodeFailure > 0 {
+		return j.predict(costs)
+	} else if j.Schedule.Baseline {
+		return j.withFiles(ctx)
+	}
+	return nil
+}
+
+// alone runs the steps with no checkpoints, for their time and their answer.
+func (j *wholeJob) alone(ctx context.Context) (*ocean.Log, error) {
 	plain, began := j.model, time.Now()
 	plain.Mode = ocean.None
 	log, err := ocean.RunOn(ctx, j.cluster, j.place, plain)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	end := log.Last(ocean.Finished)
-	j.ideal, j.digest, j.failures = end.Time.Sub(began).Seconds(), end.Digest, nil
+	j.ideal, j.digest = end.Time.Sub(began).Seconds(), end.Digest
 	j.report.add("the same steps alone", Seconds, j.ideal)
-	for range j.Schedule.Failures {
-		j.failures = append(j.failures, failure{time.Duration((0.5 + j.random.Float64()) * float64(j.meanGap())), j.random.IntN(j.ranks())})
-	}
-	if err := j.withKedge(ctx); err != nil {
-		return err
-	}
-	j.noteMemory()
-	if err := errors.Join(j.cluster.Down(), j.cluster.Wipe("all", "store")); err != nil {
-		return err
-	}
-	if j.cluster, err = local.Up(ctx, j.setup); err != nil || !j.Schedule.Baseline {
-		return err
-	}
-	return j.withFiles(ctx)
+	return log, nil
 }
 
 func (j *wholeJob) meanGap() time.Duration {
@@ -125,92 +143,32 @@ func (j *wholeJob) finish(prefix string, began time.Time, log *ocean.Log) error 
 	took := end.Time.Sub(began).Seconds()
 	j.report.add(prefix+"real time", Seconds, took)
 	j.report.add(prefix+"runtime lost", Percent, 100*(1-j.ideal/took))
-	j.report.add(prefix+"failures", Count, float64(len(log.Events(ocean.Stepped))-1))
 	for _, call := range log.Events(ocean.Checkpoint) {
 		j.report.add(prefix+"pause", Seconds, call.Seconds)
 	}
 	return nil
 }
 
-// saboteur kills nodes on schedule while the launcher runs the job.
-type saboteur struct {
-	*wholeJob
-	mu      sync.Mutex // also guards the report
-	pending []failure
-	nodes   []string // of the newest launch
-	timer   *time.Timer
-	struck  time.Time
-	err     error
-}
-
-func (s *saboteur) onLaunch(event launch.Event) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if event.Kind == "launch" {
-		s.nodes = event.Nodes
-		if !s.struck.IsZero() {
-			s.report.add("fault to relaunch", Seconds, event.Time.Sub(s.struck).Seconds())
-		}
-	}
-}
-
-func (s *saboteur) onModel(event ocean.Event) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	switch event.Kind {
-	case ocean.Started:
-		if event.ID != 0 {
-			s.report.add("restore", Seconds, event.Seconds)
-		}
-	case ocean.Stepped:
-		if !s.struck.IsZero() {
-			s.report.add("fault to first new step", Seconds, event.Time.Sub(s.struck).Seconds())
-		}
-		if len(s.pending) > 0 && s.timer == nil {
-			s.timer = time.AfterFunc(s.pending[0].after, s.strike)
-		}
-	case ocean.Finished:
-		s.pending = nil
-	}
-}
-
-func (s *saboteur) strike() {
-	s.mu.Lock()
-	if len(s.pending) == 0 {
-		s.mu.Unlock()
-		return
-	}
-	victim := s.nodes[s.pending[0].rank*len(s.nodes)/s.ranks()]
-	s.pending, s.timer, s.struck = s.pending[1:], nil, time.Now()
-	s.mu.Unlock()
-	err := s.cluster.Wipe(victim)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.err = errors.Join(s.err, err)
-}
-
-func (j *wholeJob) withKedge(ctx context.Context) error {
-	s, model := &saboteur{wholeJob: j, pending: j.failures}, j.model
+// withKedge runs the job under the launcher, and leaves a fresh cluster behind.
+func (j *wholeJob) withKedge(ctx context.Context, scheduled []failure, randomGap time.Duration) (*ocean.Log, error) {
+	s, model := newSaboteur(ctx, j, scheduled, randomGap), j.model
 	model.Mode = j.Mode
 	log, began := &ocean.Log{OnEvent: s.onModel}, time.Now()
 	var stderr bytes.Buffer
 	result, err := launch.Run(ctx, launch.Config{
-		Command: append([]string{j.cluster.Binary()}, model.Args()...), Ranks: j.ranks(), Spares: j.Schedule.Failures,
-		LocalDir: j.cluster.Dir(), Kedge: j.cluster.Binary(), MaxFailures: j.Schedule.Failures + 1,
+		Command: append([]string{j.cluster.Binary()}, model.Args()...), Ranks: j.ranks(), Spares: spares,
+		LocalDir: j.cluster.Dir(), Kedge: j.cluster.Binary(),
 		Env: []string{local.RankThreads}, Stdout: log, Stderr: &stderr, OnEvent: s.onLaunch,
 	})
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.pending = nil
 	if err == nil && result.Outcome != launch.Finished {
 		err = fmt.Errorf("the job %v\n%s", result, &stderr)
 	}
-	if err := errors.Join(err, s.err); err != nil {
-		return err
+	if err := errors.Join(err, s.retire()); err != nil {
+		return nil, err
 	}
 	status, err := j.cluster.Status(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for _, event := range status.GetEvents() {
 		switch event.GetKind() {
@@ -224,7 +182,12 @@ func (j *wholeJob) withKedge(ctx context.Context) error {
 		j.report.note("skipped: %s", event.Detail)
 	}
 	j.report.add("skips", Count, float64(len(log.Events(ocean.Skipped))))
-	return j.finish("", began, log)
+	j.noteMemory()
+	if err := errors.Join(j.finish("", began, log), j.cluster.Down(), j.cluster.Wipe("all", "store")); err != nil {
+		return nil, err
+	}
+	j.cluster, err = local.Up(ctx, j.setup)
+	return log, err
 }
 
 // withFiles gives the baseline every advantage: Young's interval, and a
@@ -262,5 +225,6 @@ func (j *wholeJob) withFiles(ctx context.Context) error {
 			}
 		}
 	}
+	j.report.add("baseline: failures", Count, float64(len(log.Events(ocean.Stepped))-1))
 	return j.finish("baseline: ", began, log)
 }
