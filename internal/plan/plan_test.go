@@ -52,6 +52,27 @@ func TestOnlyOverlappingLossesCostTheNewestCheckpoint(t *testing.T) {
 	require.Less(t, r.Fallbacks, r.Failures/10)
 }
 
+func secondsResuming(c Config, r *Report) float64 {
+	return r.Lost.Resuming / (100 - r.Lost.Total) * c.Work.Seconds()
+}
+
+// With so few checkpoints, most failures restore the one that was read at the allocation's start.
+func TestAColdReadIsNotRepeatedAfterAFailure(t *testing.T) {
+	c := large()
+	c.Allocation, c.Interval, c.NodeFailure = 4*time.Hour, 2*time.Hour, 5*time.Hour
+	r := simulated(t, c)
+	require.Less(t, secondsResuming(c, r)/r.Failures, 30.0, "a cold read takes 2,048 s")
+}
+
+func TestAFallbackWaitsForTheDeadNodes(t *testing.T) {
+	c := large()
+	c.Nodes, c.NodeFailure, c.RackFailure, c.Work, c.Runs = 64, 0, 10*time.Minute, 24*time.Hour, 32
+	hasty := simulated(t, c)
+	c.RestoreWait = 2 * time.Minute
+	r := simulated(t, c)
+	require.Greater(t, secondsResuming(c, r)-secondsResuming(c, hasty), 0.8*r.Fallbacks*c.RestoreWait.Seconds())
+}
+
 func TestTheBestIntervalIsNearYoungs(t *testing.T) {
 	c := large()
 	c.Work = 5 * 24 * time.Hour

@@ -43,11 +43,12 @@ type checkpoint struct {
 	emptied     map[int]bool // nodes that have lost their copies of it, and are not yet repaired
 	missing     map[int]bool // bundles with no copy on any node
 	freed       bool         // none of it is on the nodes any more
+	staged      bool         // it was read from the store, so each node has its own bundle in memory
 }
 
 // absent counts the bundles that only the store can have.
 func (r *run) absent(k *checkpoint) int {
-	if k.freed {
+	if k.freed && !k.staged {
 		return r.Nodes
 	}
 	return len(k.missing)
@@ -75,7 +76,8 @@ type run struct {
 	blame       *float64 // for that
 	sinceCall   float64  // the work done at the last call
 	attempt     *checkpoint
-	durableTime float64 // when the newest durable checkpoint was taken
+	safe        *checkpoint // the last one saved or restored
+	durableTime float64     // when the newest durable checkpoint was taken
 
 	savedAt, drainedAt, repairedAt, nodeFailsAt, rackFailsAt, stopAt float64
 }
@@ -83,7 +85,7 @@ type run struct {
 func simulate(c Config, l layout, seed uint64) (tally, error) {
 	r := &run{
 		Config: c, layout: l, random: rand.New(rand.NewPCG(c.Seed, seed)), known: map[uint64]*checkpoint{},
-		cat: catalog.New(&pb.Ledger{Epoch: 1}, nil), savedAt: never, drainedAt: never, repairedAt: never,
+		cat: catalog.New(&pb.Ledger{Epoch: 1}, nil), savedAt: never, drainedAt: never, repairedAt: never, safe: &checkpoint{},
 	}
 	r.cat.Apply(&pb.Entry{Op: &pb.Entry_Activate{}})
 	r.cat.Apply(&pb.Entry{Op: &pb.Entry_Begin_{Begin: &pb.Entry_Begin{Run: &pb.Run{}}}})
@@ -152,6 +154,7 @@ func (r *run) call() {
 func (r *run) save() {
 	r.cat.Apply(&pb.Entry{Op: &pb.Entry_Commit_{Commit: &pb.Entry_Commit{Record: &pb.Record{Parent: r.cat.Run.Restored, Run: r.cat.Run.Number}, Branches: r.cat.Run.Branches}}})
 	r.cat.Apply(&pb.Entry{Op: &pb.Entry_Save{Save: r.cat.LastId}})
+	r.safe = r.attempt
 	r.known[r.cat.LastId], r.attempt, r.savedAt = r.attempt, nil, never
 	r.saved++
 	r.tend()
@@ -178,7 +181,7 @@ func (r *run) tend() {
 	}
 	for id, local := range retention.Local {
 		if !local {
-			r.known[id].freed = true
+			r.known[id].freed, r.known[id].staged = true, false
 		}
 	}
 	for r.cat.Pending != nil {
@@ -205,8 +208,12 @@ func (r *run) finishDrain() {
 func (r *run) fail(first, count int) {
 	r.failures++
 	r.attempt, r.savedAt = nil, never
+	if r.now >= r.blocked && r.absent(r.safe) > 0 {
+		r.safe.staged = true
+		clear(r.safe.missing)
+	}
 	for _, k := range r.known {
-		if !k.freed {
+		if !k.freed || k.staged {
 			r.destroy(k, first, min(first+count, r.Nodes))
 		}
 	}
@@ -222,9 +229,12 @@ func (r *run) fail(first, count int) {
 		wait = r.Relaunch.Seconds() + r.storeTime(r.absent(from))
 	}
 	if len(passed) > 0 {
-		r.fallbacks++
 		wait += r.RestoreWait.Seconds()
 	}
+	if from.work < r.safe.work {
+		r.fallbacks++
+	}
+	r.safe = from
 	r.redone += r.work - from.work
 	r.work, r.sinceCall = from.work, from.work
 	r.block(wait+float64(r.State)/float64(r.MemoryRate), &r.resume)
@@ -237,7 +247,9 @@ func (r *run) destroy(k *checkpoint, first, end int) {
 		k.emptied, k.missing = map[int]bool{}, map[int]bool{}
 	}
 	for node := first; node < end; node++ {
-		k.emptied[node] = true
+		if k.emptied[node] = true; k.staged {
+			k.missing[node] = true
+		}
 		for _, bundle := range r.held[node] {
 			if !slices.ContainsFunc(r.holders[bundle], func(holder int) bool { return !k.emptied[holder] }) {
 				k.missing[bundle] = true
@@ -272,7 +284,7 @@ func (r *run) changeAllocation() {
 	r.finishDrain()
 	r.allocate(r.now)
 	for _, k := range r.known {
-		k.freed = true
+		k.freed, k.staged = true, false
 	}
 	r.block(r.Relaunch.Seconds()+r.drainTime(), &r.allocation)
 	r.advance(r.blocked)
