@@ -52,7 +52,7 @@ func (c Catalog) Adoptable(record *pb.Record) bool {
 // saved, so its own gaps do not count yet.
 func (c Catalog) adopt(record *pb.Record) {
 	i, _ := c.position(record.Id)
-	c.Checkpoints = slices.Insert(c.Checkpoints, i, &pb.Checkpoint{Record: record, Saved: true, PassedOver: inGap(c.Next.Gaps, record.Id)})
+	c.Checkpoints = slices.Insert(c.Checkpoints, i, &pb.Checkpoint{Record: record, Saved: true, PassedOver: InGap(c.Next.Gaps, record.Id)})
 	c.nameJob(record)
 	c.attribute(record)
 	if record.Pin && !slices.Contains(c.Next.Unpinned, record.Id) {

@@ -48,7 +48,7 @@ func (c Catalog) passOver(gaps []*pb.Gap) {
 	c.Next.Gaps, c.UnstoredGaps = append(c.Next.Gaps, gaps...), append(c.UnstoredGaps, gaps...)
 	c.NextChanged, c.Unwitnessed = true, true
 	for _, k := range c.Checkpoints {
-		k.PassedOver = k.PassedOver || inGap(gaps, k.Record.Id)
+		k.PassedOver = k.PassedOver || InGap(gaps, k.Record.Id)
 	}
 }
 
@@ -66,7 +66,8 @@ func (c Catalog) Withheld(id uint64) bool { return c.WithheldFrom != 0 && id >= 
 
 func (c Catalog) witnessed() { c.Unwitnessed, c.WithheldFrom = false, 0 }
 
-func inGap(gaps []*pb.Gap, id uint64) bool {
+// InGap reports whether one of gaps passes over id.
+func InGap(gaps []*pb.Gap, id uint64) bool {
 	return slices.ContainsFunc(gaps, func(g *pb.Gap) bool { return g.After < id && id < g.Before })
 }
 

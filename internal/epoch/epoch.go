@@ -187,26 +187,3 @@ func appendClaim(ctx context.Context, st store.Store, claim *pb.Ledger) error {
 	}
 	return err
 }
-
-// Salvage gets a store going whose newest log entry and its copy are both
-// damaged, by repeating the newest good one. It reports whether it had to.
-func Salvage(ctx context.Context, st store.Store, random *rand.Rand) (bool, error) {
-	top, err := ledger.Top(ctx, st)
-	if err != nil {
-		return false, err
-	}
-	for n := top; ; n-- {
-		entry, err := ledger.ReadEntry(ctx, st, n)
-		switch {
-		case err == nil && n == top:
-			return false, nil
-		case err == nil:
-			if err = appendClaim(ctx, st, successor(entry, top+1, random)); errors.Is(err, ledger.ErrFenced) {
-				_, err = Salvage(ctx, st, random) // another writer came next, and its entry will do if it is good
-			}
-			return true, err
-		case !errors.Is(err, ledger.ErrDamaged):
-			return false, fmt.Errorf("no good entry is left in the store log: %w", err)
-		}
-	}
-}

@@ -18,7 +18,7 @@ const checkpointsDir = "checkpoints"
 // What Kedge writes under checkpointsDir. Nothing else is ever deleted.
 var (
 	drainName    = regexp.MustCompile(`^\d+-(\d+)/$`)
-	manifestName = regexp.MustCompile(`^manifest-\d+(\.copy)?$`)
+	manifestName = regexp.MustCompile(`^manifest-(\d+)(\.copy)?$`)
 	fanName      = regexp.MustCompile(`^[0-9a-f]{2}/$`)
 	bundleName   = regexp.MustCompile(`^[0-9a-f]{16}(-\d+)?\.bundle$`)
 )
@@ -62,22 +62,29 @@ func ReadManifest(ctx context.Context, st store.Store, entry *pb.DurableEntry) (
 	return record, nil
 }
 
-// hasManifest reports whether any drain's directory holds a manifest.
-func hasManifest(ctx context.Context, st store.Store) (bool, error) {
+// FindManifests lists the manifests in the drains' directories, whatever the store log says of them.
+func FindManifests(ctx context.Context, st store.Store) (found []*pb.DurableEntry, err error) {
 	dirs, err := st.List(ctx, checkpointsDir)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	for _, dir := range dirs {
 		if !drainName.MatchString(dir) {
 			continue
 		}
-		names, err := st.List(ctx, checkpointsDir+"/"+strings.TrimSuffix(dir, "/"))
-		if found := slices.ContainsFunc(names, manifestName.MatchString); found || err != nil {
-			return found, err
+		dir = checkpointsDir + "/" + strings.TrimSuffix(dir, "/")
+		names, err := st.List(ctx, dir)
+		if err != nil {
+			return nil, err
+		}
+		for _, name := range names {
+			if match := manifestName.FindStringSubmatch(name); match != nil {
+				id, _ := strconv.ParseUint(match[1], 10, 64) // no manifest verifies under an ID that overflows
+				found = append(found, &pb.DurableEntry{Id: id, Dir: dir})
+			}
 		}
 	}
-	return false, nil
+	return slices.CompactFunc(found, func(a, b *pb.DurableEntry) bool { return a.Id == b.Id && a.Dir == b.Dir }), nil
 }
 
 // Sweep deletes old log entries, and the directories of drains up to number

@@ -55,7 +55,7 @@ func Top(ctx context.Context, st store.Store) (uint64, error) {
 // numbersIfDrained tells a new store from one that has lost its log. Taken for
 // new, that one would start the job over, and its checkpoints would be swept.
 func numbersIfDrained(ctx context.Context, st store.Store) ([]uint64, error) {
-	if drained, err := hasManifest(ctx, st); err != nil || !drained {
+	if drained, err := FindManifests(ctx, st); err != nil || len(drained) == 0 {
 		return nil, err
 	}
 	// The log is written first, so a store that was new a moment ago has one by now.
