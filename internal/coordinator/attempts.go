@@ -75,8 +75,23 @@ func (c *Coordinator) stepAttempts() {
 			c.tellAll = true
 		}
 	}
+	c.settleForgotten(run)
 	unsaved := c.firstUnsavedSeq()
 	maps.DeleteFunc(c.timings, func(seq uint64, _ *timing) bool { return seq <= run.SettledSeq && seq < unsaved })
+}
+
+// settleForgotten ends a rank's wait for the drain of a checkpoint that an earlier
+// epoch saved, and of which no node has brought this one a record.
+func (c *Coordinator) settleForgotten(run *pb.Run) {
+	if run.Origin == run.Number || len(c.attempts) > 0 || c.anyAbsent() && c.since(time.UnixMilli(run.StartedUnixMs)) < c.restoreWait() {
+		return
+	}
+	for _, p := range c.parts {
+		if p.DurableSeq > run.SettledSeq {
+			c.log(&pb.Entry{Op: &pb.Entry_Settle{Settle: p.DurableSeq}})
+			c.tellAll = true
+		}
+	}
 }
 
 func (c *Coordinator) gatherAttempts(run *pb.Run) []*attempt {

@@ -210,3 +210,16 @@ func TestABrokenRunsStuckCheckpointIsAwaitedNoLongerThanItIsWorth(t *testing.T) 
 	require.Greater(t, wait(time.Minute), handoverWait)
 	require.Less(t, wait(0), wait(time.Minute)-handoverWait/2)
 }
+
+func TestARunDoesNotWaitForTheDrainOfACheckpointWithNoRecordLeft(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	run := s.launch("run1")
+	s.save(run, 0, 1)
+	run.Attempts, run.DurableSeq, run.Number = nil, 1, s.c.cat.Run.Number
+	s.ups[0].Records, s.ups[1].Records = nil, nil
+	s.restart()
+	s.pass(5 * time.Second)
+	require.Empty(t, s.outcomes())
+	require.EqualValues(t, 1, s.c.nodes["a"].sent.Orders.Runs[0].SettledSeq)
+}
