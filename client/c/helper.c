@@ -14,7 +14,7 @@
 enum { MAX_COLLAPSES = 3, RESEND_MS = 100 };
 
 struct chores {
-  enum { IDLE, ASKED, SENT } preparation;
+  bool prepared; /* the agent holds buffers until they are mapped */
   uint64_t asked_bytes;
   struct range collapsing;
 };
@@ -50,7 +50,7 @@ static void hear_agent(kedge_t *k, struct chores *c) {
     if (m.kind == BUFFER) kdg_map(k, &m, fd);
     struct mapping *buffer = m.kind == ALLOCATED ? kdg_mapped(k, m.arg[0]) : NULL;
     if (buffer) buffer->allocated = true, buffer->wanted = (struct range){0, kdg_min(buffer->bytes, c->asked_bytes)};
-    if (m.kind == PREPARED) c->preparation = SENT;
+    if (m.kind == PREPARED) c->prepared = true;
     if (m.kind == COPIED && k->snapshot.view.table && m.arg[0] == k->snapshot.seq) k->snapshot.draining = true;
     kdg_close(&fd);
   }
@@ -63,19 +63,18 @@ static void hear_agent(kedge_t *k, struct chores *c) {
 
 /* Returns whether there may be more to do. */
 static bool prepare_step(kedge_t *k, struct chores *c) {
+  if (k->prepare_at <= kdg_now()) {
+    k->prepare_at = NEVER;
+    c->asked_bytes = k->region_bytes + k->file_bytes;
+    if (c->asked_bytes) kdg_send(k->side, &(struct message){.kind = PREPARE, .arg = {c->asked_bytes}}, NULL, 0);
+    c->prepared = false;
+  }
   for (struct mapping *m = k->mappings; m < k->mappings + MAPPINGS; m++) {
     while (m->wanted.start < m->wanted.end && m->populated[m->wanted.start / CHUNK]) m->wanted.start += CHUNK;
     if (m->wanted.start < m->wanted.end) return kdg_populate(m, m->wanted.start, 1), true;
   }
-  if (c->preparation == SENT) {
-    kdg_send(k->side, &(struct message){.kind = MAPPED}, NULL, 0);
-    c->preparation = IDLE;
-  }
-  if (c->preparation == IDLE && k->prepare_at <= kdg_now()) {
-    k->prepare_at = NEVER;
-    c->asked_bytes = k->region_bytes + k->file_bytes;
-    if (c->asked_bytes && kdg_send(k->side, &(struct message){.kind = PREPARE, .arg = {c->asked_bytes}}, NULL, 0)) c->preparation = ASKED;
-  }
+  if (c->prepared) kdg_send(k->side, &(struct message){.kind = MAPPED}, NULL, 0);
+  c->prepared = false;
   return false;
 }
 
@@ -95,9 +94,8 @@ static int milliseconds_until(int64_t time) {
 static void *help(void *handle) {
   kedge_t *k = handle;
   struct chores chores = {0};
-  for (uint64_t connection = 0; !k->quit;) {
+  while (!k->quit) {
     pthread_mutex_lock(&k->lock);
-    if (connection != k->connections) connection = k->connections, chores.preparation = IDLE;
     bool unsent = kdg_send_notice(k);
     kdg_serve_faults(k);
     hear_agent(k, &chores);
@@ -109,7 +107,7 @@ static void *help(void *handle) {
     pthread_mutex_unlock(&k->lock);
 
     if (resting && !busy) busy = collapse_step(k, &chores.collapsing);
-    int timeout = resting && chores.preparation == IDLE ? milliseconds_until(k->prepare_at) : -1;
+    int timeout = resting ? milliseconds_until(k->prepare_at) : -1;
     if (unsent) timeout = RESEND_MS;
     /* Mutexes are unfair: without a nap the caller could wait for all the chores. */
     if (busy) timeout = k->contended;

@@ -155,7 +155,6 @@ struct kedge {
   sigset_t signals; /* the caller's, while it holds lock */
   int side;
   atomic_int uffd;           /* may be compared with -1 without the lock */
-  uint64_t connections;      /* counts the side sockets */
   char no_cow[REASON_BYTES]; /* why uffd is -1 */
   struct snapshot snapshot;
   struct notice notice;

@@ -145,7 +145,7 @@ static int greet(kedge_t *k) {
   close(pair[1]);
   k->hello_id = m.id;
   kdg_lock(k);
-  k->side = pair[0], k->connections++;
+  k->side = pair[0];
   kdg_unlock(k);
   return code;
 }

@@ -33,7 +33,7 @@ enum kind {
   REPLY,
   BUSY, /* every second until the reply */
   /* On the side socket, which the helper thread reads. */
-  PREPARE,   /* rank: bytes of the next snapshot */
+  PREPARE,   /* rank: bytes of the next snapshot; ends any earlier preparation */
   BUFFER,    /* agent: buffer ID, bytes, {buffer} */
   ALLOCATED, /* agent: buffer ID; its pages exist */
   PREPARED,  /* agent: no more buffers */

@@ -13,19 +13,25 @@ const (
 	mappingTimeout = 30 * time.Second
 )
 
+// preparation is a rank's request for buffers. Its context ends with the next.
+type preparation struct {
+	ctx   context.Context
+	bytes int64
+}
+
 // serveSide answers the rank's helper thread until the side socket closes.
 func (s *session) serveSide(connected context.Context) {
-	// A rank has one preparation at a time, and says kindMapped to end it.
-	sizes, mapped := make(chan int64, 1), make(chan struct{}, 1)
+	wanted, mapped := make(chan preparation, 1), make(chan struct{}, 1)
 	var preparer sync.WaitGroup
 	preparer.Go(func() {
-		for bytes := range sizes {
-			s.prepare(connected, bytes, mapped)
+		for p := range wanted {
+			s.prepare(connected, p, mapped)
 		}
 	})
 	defer preparer.Wait()
-	defer close(mapped)
-	defer close(sizes)
+	defer close(wanted)
+	outdate := func() {}
+	defer func() { outdate() }()
 	for {
 		m, err := receive(s.side)
 		m.close()
@@ -37,8 +43,20 @@ func (s *session) serveSide(connected context.Context) {
 		case m.kind == kindMapped:
 			offer(mapped, struct{}{})
 		case m.kind == kindPrepare:
-			offer(sizes, int64(min(m.arg[0], maxBytes)))
+			outdate()
+			discard(wanted)
+			ctx, cancel := context.WithCancel(connected)
+			outdate = cancel
+			wanted <- preparation{ctx, int64(min(m.arg[0], maxBytes))}
 		}
+	}
+}
+
+// discard empties a channel that holds one value at most.
+func discard[T any](channel <-chan T) {
+	select {
+	case <-channel:
+	default:
 	}
 }
 
@@ -51,28 +69,30 @@ func offer[T any](channel chan<- T, value T) {
 }
 
 // prepare sends the rank its likely buffers, and holds them until it has mapped them.
-func (s *session) prepare(ctx context.Context, bytes int64, mapped <-chan struct{}) {
-	buffers, release := s.rank.Prepare(ctx, bytes)
+func (s *session) prepare(connected context.Context, p preparation, mapped <-chan struct{}) {
+	buffers, release := s.rank.Prepare(connected, p.bytes)
 	if release != nil {
 		defer release()
 	}
-	select {
-	case <-mapped: // came late for the previous buffers
-	default:
-	}
+	discard(mapped) // came late for the previous buffers
 	// A call that comes before the pages exist can then take a buffer all the same.
 	buffers = buffers[:min(len(buffers), maxPrepared)]
 	for _, b := range buffers {
 		sendBuffer(s.side, message{kind: kindBuffer}, b)
 	}
 	for _, b := range buffers {
-		if b.Allocated(ctx) == nil && ctx.Err() == nil {
+		err := b.Allocated(p.ctx)
+		if p.ctx.Err() != nil {
+			return
+		}
+		if err == nil {
 			send(s.side, message{kind: kindAllocated, arg: [4]uint64{b.ID()}})
 		}
 	}
 	send(s.side, message{kind: kindPrepared})
 	select {
 	case <-mapped:
+	case <-p.ctx.Done():
 	case <-time.After(mappingTimeout):
 	}
 }
