@@ -145,6 +145,7 @@ int kedge_checkpoint(kedge_t *k, int64_t step, unsigned flags) {
   int code = kdg_usable(k);
   if (code) return code;
   struct attempt a = {.step = step, .flags = flags, .started = kdg_now(), .table_fd = -1, .buffer_fd = -1};
+  k->calling = true;
   code = start_call(k, &a);
   if (flags & ~(unsigned)(KEDGE_DEFERRED | KEDGE_PIN | KEDGE_REQUIRED))
     code = kdg_fail(k, KEDGE_EINVAL, "flags %#x are unknown; use KEDGE_DEFERRED, KEDGE_PIN and KEDGE_REQUIRED", flags);
@@ -165,6 +166,7 @@ int kedge_checkpoint(kedge_t *k, int64_t step, unsigned flags) {
   kdg_close(&a.buffer_fd);
   kdg_free_table(&a.snapshot.view);
   kdg_free_items(&a.files);
+  k->calling = false;
   kdg_wake_soon(k);
   k->pause = kdg_now() - a.started;
   return code;

@@ -99,7 +99,7 @@ static void *help(void *handle) {
     bool unsent = kdg_send_notice(k);
     kdg_serve_faults(k);
     hear_agent(k, &chores);
-    bool resting = !k->snapshot.view.table, busy = k->snapshot.draining;
+    bool resting = !k->snapshot.view.table && !k->calling, busy = k->snapshot.draining;
     if (busy) kdg_drain_step(k);
     if (k->ended) k->ended = false, kdg_send(k->side, &(struct message){.kind = ENDED}, NULL, 0);
     if (resting) busy = prepare_step(k, &chores);

@@ -146,6 +146,7 @@ struct kedge {
   bool helper_started;
   int wake, collapse[2];
   atomic_bool quit, contended;
+  atomic_bool calling; /* a checkpoint call is under way, and each chore would hold up its next system call */
   _Atomic int64_t prepare_at;
 
   /* lock guards the rest. Its holder is the only one who can serve a write

@@ -24,7 +24,7 @@ enum kind {
              /* without the ticket -> buffer ID, bytes, {buffer}; if skipped -> whether for want of a second domain */
   SKIP,      /* seq, step; text is cause NUL detail; no reply */
   WAIT,      /* seq, durable, timeout in ns or -1 -> ID, step */
-  PROBE,     /* -> ID, step; text is a note; {table} */
+  PROBE,     /* bytes of the first snapshot, if there is no checkpoint -> ID, step; text is a note; {table} */
   STAGE,     /* bytes wanted -> buffer ID, bytes, bytes verified, {buffer} */
   RESTORED,  /* code and text are the rank's failure -> nothing */
   CANCEL,    /* no reply */

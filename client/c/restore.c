@@ -17,7 +17,7 @@ static int probe(kedge_t *k, kedge_info_t *info) {
   kdg_unlock(k);
   kdg_free_table(&k->saved);
   k->probed = false;
-  struct message m = {.kind = PROBE};
+  struct message m = {.kind = PROBE, .arg = {k->region_bytes}};
   int code = kdg_connect(k, 5 * SECOND, NEVER);
   if (!code) code = kdg_ask(k, &m, &fd, NEVER);
   if (!code) code = kdg_read_table(k, &k->saved, fd);

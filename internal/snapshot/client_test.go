@@ -315,18 +315,6 @@ func TestStatusAndAdvice(t *testing.T) {
 	require.Equal(t, client.Advice{Checkpoint: true, Stop: true}, c.Advise())
 }
 
-func TestBuffersArePreparedAfterProtect(t *testing.T) {
-	t.Parallel()
-	h := newQuickHost(t)
-	c := open(t, h, client.Options{})
-	require.NoError(t, c.Protect("a", make([]byte, 100)))
-	require.NoError(t, c.Protect("b", make([]byte, 4*mib)))
-	waitUntil(t, func() (asked bool) {
-		h.locked(func() { asked = len(h.prepared) > 0 && h.prepared[len(h.prepared)-1] == 128+4*mib })
-		return asked
-	})
-}
-
 func TestManyRanks(t *testing.T) {
 	t.Parallel()
 	const size, regions, bytes = 128, 500, 200

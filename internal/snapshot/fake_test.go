@@ -48,13 +48,22 @@ type fakeBuffer struct {
 	id           uint64
 	file         *os.File
 	bytes, space []byte
+	allocated    chan struct{} // nil if it is
 }
 
 func (b *fakeBuffer) ID() uint64    { return b.id }
 func (b *fakeBuffer) Fd() int       { return int(b.file.Fd()) }
 func (b *fakeBuffer) Bytes() []byte { return b.bytes }
 
-func (*fakeBuffer) Allocated(context.Context) error { return nil }
+func (b *fakeBuffer) Allocated(ctx context.Context) error {
+	if b.allocated != nil {
+		select {
+		case <-b.allocated:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
 
 var bufferIDs atomic.Uint64
 
@@ -135,7 +144,10 @@ func (h *fakeHost) take(bytes int64) (b *fakeBuffer) {
 	if b == nil {
 		b = newFakeBuffer(h.t, max(1, chunksOf(bytes))*ChunkBytes)
 	}
-	for junk := b.bytes[:copy(b.bytes, "junk")]; !h.quick && len(junk) < len(b.bytes); {
+	if h.quick {
+		return b
+	}
+	for junk := b.bytes[:copy(b.bytes, "junk")]; len(junk) < len(b.bytes); {
 		junk = b.bytes[:len(junk)+copy(b.bytes[len(junk):], junk)]
 	}
 	return b
@@ -157,7 +169,7 @@ func newFakeBuffer(t testing.TB, size int) *fakeBuffer {
 		bytes[i] = 0
 	}
 	_ = unix.Madvise(bytes, unix.MADV_COLLAPSE) // only for speed
-	return &fakeBuffer{bufferIDs.Add(1), f, bytes, space}
+	return &fakeBuffer{bufferIDs.Add(1), f, bytes, space, nil}
 }
 
 // outcome waits for an attempt to be released, or skipped.
@@ -193,7 +205,7 @@ type fakeRank struct {
 }
 
 func (r *fakeRank) Prepare(_ context.Context, bytes int64) ([]Buffer, func()) {
-	r.locked(func() { r.prepared = append(r.prepared, bytes) })
+	defer r.locked(func() { r.prepared = append(r.prepared, bytes) })
 	if !r.quick {
 		return nil, func() {}
 	}

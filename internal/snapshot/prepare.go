@@ -71,9 +71,7 @@ func offer[T any](channel chan<- T, value T) {
 // prepare sends the rank its likely buffers, and holds them until it has mapped them.
 func (s *session) prepare(connected context.Context, p preparation, mapped <-chan struct{}) {
 	buffers, release := s.rank.Prepare(connected, p.bytes)
-	if release != nil {
-		defer release()
-	}
+	defer release()
 	discard(mapped) // came late for the previous buffers
 	// A call that comes before the pages exist can then take a buffer all the same.
 	buffers = buffers[:min(len(buffers), maxPrepared)]
@@ -94,5 +92,18 @@ func (s *session) prepare(connected context.Context, p preparation, mapped <-cha
 	case <-mapped:
 	case <-p.ctx.Done():
 	case <-time.After(mappingTimeout):
+	}
+}
+
+// awaitFirstBuffer takes the first touch of a new job's buffer, which may cost ten
+// copies, out of its first pause. A restart does not wait: it is paid for at every failure.
+func (s *session) awaitFirstBuffer(ctx context.Context, bytes int64) {
+	if bytes == 0 {
+		return
+	}
+	buffers, release := s.rank.Prepare(ctx, bytes)
+	defer release()
+	if len(buffers) > 0 {
+		_ = buffers[0].Allocated(ctx) // the first checkpoint reports a failure
 	}
 }
