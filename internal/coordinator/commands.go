@@ -184,7 +184,7 @@ func (c *Coordinator) drainNewest(r *request) (poll, error) {
 		switch {
 		case r.draining != 0 && k != nil && c.newestDurable() >= r.draining:
 			return c.describeOne(c.newestDurable())
-		case len(passed) > 0 && c.anyAbsent() && c.since(asked) < c.restoreWait():
+		case len(passed) > 0 && c.anyAbsent() && !c.waitedSince(asked):
 			return nil
 		case k == nil && c.cat.Next.Job == "":
 			return failure(fault.New(fault.Invalid, "there is nothing to drain: the job has not saved a checkpoint"))

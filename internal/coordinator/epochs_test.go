@@ -223,3 +223,21 @@ func TestARunDoesNotWaitForTheDrainOfACheckpointWithNoRecordLeft(t *testing.T) {
 	require.Empty(t, s.outcomes())
 	require.EqualValues(t, 1, s.c.nodes["a"].sent.Orders.Runs[0].SettledSeq)
 }
+
+func TestANewLeaderDoesNotFallBackWhileNodesAreStillFindingIt(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b", "c", "d", "e")
+	run := s.launch("run1")
+	s.save(run, 0, 1)
+	s.save(run, 3, 4)
+	s.ups[0].Report.Runs = nil
+	s.launch("run2").Rounds = []*pb.RoundReport{{}}
+	late := s.ups[3]
+	s.ups = s.ups[:3]
+	s.lead(s.c.cat)
+	s.pass(s.c.restoreWait() + s.c.reconnectTime())
+	s.ups = append(s.ups, late)
+	s.c.Connect(4, late, s.now)
+	s.pass(time.Second)
+	require.EqualValues(t, 2, s.c.cat.Round(0).GetChoice().GetStep())
+}

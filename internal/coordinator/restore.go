@@ -101,7 +101,7 @@ func (c *Coordinator) choose(run *pb.Run, number uint64, r *round) {
 		return
 	}
 	chosen, passed := c.cat.Choose(c.whole)
-	if len(passed) > 0 && (c.anyAbsent() || !c.gathered()) && c.since(r.asked) < c.restoreWait() {
+	if len(passed) > 0 && (c.anyAbsent() || !c.gathered()) && !c.waitedSince(r.asked) {
 		return
 	}
 	// Absent nodes may keep the only records of an earlier epoch's last checkpoints.
@@ -120,6 +120,12 @@ func (c *Coordinator) choose(run *pb.Run, number uint64, r *round) {
 	r.chosen = c.now
 	c.log(&pb.Entry{Op: &pb.Entry_Choose{Choose: choice}})
 	c.needConfirmation()
+}
+
+// waitedSince reports whether absent nodes have had the restore wait. The time that
+// living ones need to find a new leader is no part of it.
+func (c *Coordinator) waitedSince(t time.Time) bool {
+	return min(c.since(t), c.since(c.started)-c.reconnectTime()) >= c.restoreWait()
 }
 
 func (c *Coordinator) explainPassed(passed []*pb.Checkpoint) []string {
