@@ -39,6 +39,7 @@ type truth struct {
 	resetAt   time.Time // when a reset was last in doubt
 	amnesia   time.Time // when a node last lost its disk or was left behind
 	witnessed []*pb.Gap // by most nodes
+	resumed   uint64    // what a run has just gone back to
 	restores  int
 }
 
@@ -158,6 +159,7 @@ func (w *world) checkResumed(p *part, choice *pb.Choice) {
 		w.restores++
 		w.bury(f)
 		w.checkNotReplaced(f)
+		w.resumed = f.id
 		if f.call.bundles[p.rank] != p.got {
 			w.violate("rank %d of %s got bytes that are not of checkpoint %d", p.rank, r.id, f.id)
 		}

@@ -91,36 +91,62 @@ func (w *world) checkNotBuried(l *leader, id uint64, what string) {
 	}
 }
 
-// fallBack strings together the faults under which a passed-over checkpoint could come
-// back: a store outage, the loss of a bundle's holders until a new run has saved, a
-// restart of the cluster, and damage to all that the new run saved.
+// fallBack keeps the holders of a bundle of the newest checkpoint away for longer than a restore waits.
 func (w *world) fallBack() {
 	if len(w.facts) == 0 {
 		return
 	}
 	newest := w.facts[len(w.facts)-1]
-	w.logf("the store and the holders of %d go away", newest.id)
-	w.storeDown = true
+	w.logf("the holders of %d go away", newest.id)
+	away := time.Duration(w.settings.RestoreWaitMs+2000+w.rand.Int64N(6000)) * time.Millisecond
 	for _, n := range w.nodes {
 		if _, has := n.copies[newest.call.bundles[0]]; has {
 			w.cutPower(n)
+			w.undo = append(w.undo, timed{w.now.Add(away), func() { w.start(n) }})
 		}
 	}
 	w.launch()
-	wait := time.Duration(w.settings.RestoreWaitMs+w.rand.Int64N(6000)) * time.Millisecond
+}
+
+// ambush follows a run that has gone back to base with the faults under which what it
+// passed over could return: a store outage, or a new epoch before its first commit;
+// then a restart of the cluster, with damage to all that the run has saved.
+func (w *world) ambush(base uint64) {
+	newest, wait := w.facts[len(w.facts)-1].id, time.Duration(w.rand.IntN(5000))*time.Millisecond
+	if newest == base || w.ambushed || w.now.Sub(epochStart) > faultTime-15*time.Second || w.rand.IntN(2) == 0 {
+		return
+	}
+	if w.ambushed = true; w.rand.IntN(3) > 0 {
+		w.logf("the store goes down")
+		w.storeDown = true
+	} else {
+		const claimTime = 6 * time.Second
+		for _, n := range w.leastQuorum() {
+			if n != nil {
+				w.logf("freeze %s", n.name)
+				n.frozen = true
+				w.undo = append(w.undo, timed{w.now.Add(claimTime), func() { n.frozen = false }})
+			}
+		}
+		wait += claimTime
+	}
+	vanish := w.rand.IntN(2) == 0
 	w.undo = append(w.undo, timed{w.now.Add(wait), func() {
 		for _, n := range w.nodes {
-			if w.now.Sub(epochStart) < faultTime {
-				w.cutPower(n)
-			}
+			w.cutPower(n)
 			w.start(n)
 		}
 		for _, f := range w.facts {
-			if f.id > newest.id && w.now.Sub(epochStart) < faultTime {
+			if f.id > newest {
 				w.destroy(f)
 			}
+			for _, n := range w.nodes {
+				if f.id > newest && vanish {
+					delete(n.copies, f.call.bundles[0])
+				}
+			}
 		}
-		w.storeDown = false
+		w.storeDown, w.ambushed = false, false
 		w.excuse()
 	}})
 }

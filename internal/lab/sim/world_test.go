@@ -31,6 +31,7 @@ type world struct {
 	size                  int
 	storeSpeed, taskTicks int
 	allocation, location  string
+	ambushed              bool
 	swapped               bool // an allocation has left nodes behind
 
 	nodes      []*node
@@ -129,6 +130,10 @@ func (w *world) play() {
 			w.operate()
 		}
 		w.step()
+		if w.resumed != 0 {
+			w.ambush(w.resumed)
+			w.resumed = 0
+		}
 	}
 	for _, u := range w.undo {
 		u.do()
