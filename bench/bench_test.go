@@ -17,7 +17,7 @@ func tinyRun(t *testing.T, task string, systems ...string) map[string][]systemRu
 	testenv.Need(t, "openmpi-bin", "libopenmpi-dev")
 	prefix := testenv.Prefix(t)
 	o := &options{
-		Task: task, Systems: systems, Ranks: 3, Nodes: 3, Uneven: true, Interval: 50 * time.Millisecond,
+		Task: task, Systems: systems, Ranks: 3, Nodes: 3, Uneven: true, SpareCores: -1, Interval: 50 * time.Millisecond,
 		Repeats: 1, Checkpoints: 1, Keep: 2, Intervals: 6, Failures: 1, size: "4MiB", nonce: task,
 		prefixes: map[string]*string{"kedge": &prefix}, disk: localtest.Dir(t), memory: t.TempDir(),
 		json: filepath.Join(t.TempDir(), "figures.json"),

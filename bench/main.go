@@ -18,6 +18,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+
+	"halyard.example/kedge/internal/affinity"
 )
 
 // options is one experiment. It is recorded in the JSON beside the figures.
@@ -28,6 +30,8 @@ type options struct {
 	Nodes       int
 	Bytes       uint64 // of a rank, on average
 	Uneven      bool
+	SpareCores  int // of a node; negative if nothing is bound
+	Cores       int // that the benchmark may use
 	Interval    time.Duration
 	Repeats     int
 	Checkpoints int
@@ -41,6 +45,7 @@ type options struct {
 	size, json      string
 	intervalSteps   int
 	programs, nonce string
+	bound           affinity.Cores // the nodes', in order
 }
 
 // storeShare is how many checkpoints pass while the store takes one.
@@ -57,8 +62,8 @@ func main() {
 		Short: "Compare Kedge with plain files and other checkpoint libraries",
 		Long: "costs measures the pause, the slowdown, the time to saved, and restores.\n" +
 			"job measures the runtime that a job loses to checkpoints and node failures.\n" +
-			"Everything shares the cores that bench may use, so choose them with taskset.",
-		Example:      "  taskset -c 0-15 go run ./bench costs --kedge /opt/kedge --veloc /opt/veloc",
+			"Without --spare-cores, everything shares the cores that bench may use.",
+		Example:      "  go run ./bench costs --spare-cores 2 --kedge /opt/kedge --veloc /opt/veloc",
 		ValidArgs:    []string{"costs", "job"},
 		Args:         cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
 		SilenceUsage: true,
@@ -76,6 +81,7 @@ func main() {
 	flags.IntVar(&o.Nodes, "nodes", 8, "simulated nodes, each a failure domain")
 	flags.StringVar(&o.size, "size", "256MiB", "state of each rank")
 	flags.BoolVar(&o.Uneven, "uneven", false, "vary the ranks' state from 0.25 to 1.75 times --size")
+	flags.IntVar(&o.SpareCores, "spare-cores", -1, "bind each rank to a core, and give each node this many more; -1 binds nothing")
 	flags.DurationVar(&o.Interval, "interval", 1500*time.Millisecond, "computing time between checkpoints")
 	flags.IntVar(&o.Repeats, "repeats", 3, "runs of each system")
 	flags.IntVar(&o.Checkpoints, "checkpoints", 1, "costs: intervals measured in each run")
@@ -125,6 +131,9 @@ func (o *options) check() (err error) {
 
 func run(ctx context.Context, o *options) error {
 	if err := o.check(); err != nil {
+		return err
+	}
+	if err := o.divideCores(); err != nil {
 		return err
 	}
 	chosen, err := chooseSystems(o)

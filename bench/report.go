@@ -6,7 +6,6 @@ import (
 	"io"
 	"math"
 	"os"
-	"runtime"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -47,14 +46,14 @@ type report struct {
 	Version       int
 	Options       *options
 	IntervalSteps int
-	Cores, User   int
+	User          int
 	Runs          map[string][]systemRun
 
 	order []system
 }
 
 func newReport(o *options, order []system) *report {
-	return &report{1, o, o.intervalSteps, runtime.NumCPU(), os.Getuid(), map[string][]systemRun{}, order}
+	return &report{1, o, o.intervalSteps, os.Getuid(), map[string][]systemRun{}, order}
 }
 
 func (r *report) add(name string, result figures, err error) {
@@ -78,8 +77,12 @@ func (r *report) add(name string, result figures, err error) {
 // write prints a Markdown table, and saves the JSON if it was asked for.
 func (r *report) write(w io.Writer) error {
 	o := r.Options
-	fmt.Fprintf(w, "%d ranks x %s on %d nodes, %d cores, user %d. Median (lowest-highest) of up to %d runs.\n\n",
-		o.Ranks, humanize.IBytes(o.Bytes), o.Nodes, r.Cores, r.User, o.Repeats)
+	cores := fmt.Sprint(o.Cores, " shared cores")
+	if o.SpareCores >= 0 {
+		cores = fmt.Sprint(o.SpareCores, " spare cores each")
+	}
+	fmt.Fprintf(w, "%d ranks x %s on %d nodes, %s, user %d. Median (lowest-highest) of up to %d runs.\n\n",
+		o.Ranks, humanize.IBytes(o.Bytes), o.Nodes, cores, r.User, o.Repeats)
 	table := tabwriter.NewWriter(w, 0, 0, 1, ' ', 0)
 	row := func(first string, cell func(column) string) {
 		cells := []string{first}

@@ -56,6 +56,11 @@ func trial(ctx context.Context, o *options, s system, measure func(context.Conte
 			Dir: clusterDir, Binary: filepath.Join(*o.prefixes["kedge"], "bin", "kedge"), Attached: true,
 			Nodes: o.Nodes, Racks: o.Nodes, Diskless: s.diskless, Keep: o.Keep,
 			Memory: fmt.Sprint(memory, "B"), StoreRate: fmt.Sprintf("%.0fB/s", o.storeRate()),
+			Customize: func(node *local.Node) {
+				if cores := o.coresOf(node.Index); len(cores) > 0 {
+					node.Prefix = []string{"taskset", "--cpu-list", cores.String()}
+				}
+			},
 		})
 		if err != nil {
 			return nil, err
@@ -95,7 +100,7 @@ func (t *site) command(ctx context.Context, task string, intervalSteps int) *exe
 	}
 	for name, value := range map[string]any{
 		"TASK": task, "MODE": t.system.mode, "NAME": t.nonce, "NODES": t.Nodes, "BYTES": t.Bytes, "UNEVEN": uneven,
-		"LOCAL": t.local, "STORE": t.store, "STORE_RATE": storeRate,
+		"CORES": t.bound, "LOCAL": t.local, "STORE": t.store, "STORE_RATE": storeRate,
 		"FLUSH_EVERY": storeShare, "FLUSH_SECONDS": max(1, int(storeShare*t.Interval.Seconds())),
 		"INTERVAL_STEPS": intervalSteps, "STEPS": intervalSteps * t.Intervals, "CHECKPOINTS": t.Checkpoints, "KEEP": t.Keep,
 	} {

@@ -97,7 +97,7 @@ func chooseSystems(o *options) ([]system, error) {
 			return nil, fmt.Errorf("%s cannot survive a failure; leave it out of --systems", name)
 		}
 		// FTI's heads poll, so with no core of their own they would halve the job's speed.
-		if s.mode == "heads" && runtime.NumCPU() < o.Ranks+o.Nodes {
+		if s.mode == "heads" && !o.hasSpareCores() {
 			s.mode = "inline"
 		}
 		chosen = append(chosen, s)

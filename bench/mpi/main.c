@@ -157,9 +157,10 @@ static void measure_costs(int interval) {
     backend_checkpoint(step, false);
     double pause = MPI_Wtime() - start;
     advance(interval);
+    /* Work that is still undone would hold up the next checkpoint, so it counts. */
+    require(everywhere(backend_wait()), "a checkpoint was not saved");
     report("cost", MPI_Wtime() - start - interval * base);
     report("pause", slowest(pause));
-    require(everywhere(backend_wait()), "a checkpoint was not saved");
     time_save("pause", "saved");
   }
   report("last_step", step);

@@ -27,6 +27,7 @@ static bool starting_mpi;
 static char local_dir[PATH_MAX];
 static const char *store_dir;
 static double store_rate;
+static cpu_set_t node_cores;
 /* When the store will have served all that it has been asked for. Every rank maps the same word. */
 static _Atomic long long *store_free_ns;
 
@@ -37,8 +38,24 @@ static int node(void) {
 
 const char *site_local_dir(void) { return local_dir; }
 
+/* Gives the node its share of BENCH_CORES, and binds this process to one of those, as launchers do. */
+static void bind_to_core(void) {
+  int cores[CPU_SETSIZE], count = 0, nodes = (int)number("NODES");
+  for (char *list = (char *)setting("CORES"); *list; list += *list == ',') cores[count++] = (int)strtol(list, &list, 10);
+  sched_getaffinity(0, sizeof node_cores, &node_cores);
+  if (count == 0) return;
+  const int each = count / nodes, *own = cores + node() * each;
+  cpu_set_t core;
+  CPU_ZERO(&core);
+  CPU_SET(own[atoi(getenv("OMPI_COMM_WORLD_RANK")) % (atoi(getenv("OMPI_COMM_WORLD_SIZE")) / nodes)], &core);
+  require(NEXT(sched_setaffinity)(0, sizeof core, &core) == 0, "sched_setaffinity");
+  CPU_ZERO(&node_cores);
+  for (int i = 0; i < each; i++) CPU_SET(own[i], &node_cores);
+}
+
 void site_enter(void) {
   int threads;
+  bind_to_core();
   starting_mpi = true;
   MPI_Init_thread(NULL, NULL, MPI_THREAD_MULTIPLE, &threads);
   starting_mpi = false;
@@ -75,9 +92,9 @@ int MPI_Comm_split_type(MPI_Comm comm, int type, int key, MPI_Info info, MPI_Com
   return MPI_Comm_split(comm, node(), key, result);
 }
 
-/* The cores that the driver chose are the whole cluster: a helper thread may not move to others. */
+/* A helper thread that asks for the whole machine gets its whole node. */
 int sched_setaffinity(pid_t pid, size_t bytes, const cpu_set_t *cores) {
-  return starting_mpi ? NEXT(sched_setaffinity)(pid, bytes, cores) : 0;
+  return starting_mpi ? NEXT(sched_setaffinity)(pid, bytes, cores) : NEXT(sched_setaffinity)(pid, sizeof node_cores, &node_cores);
 }
 
 static bool in_store(int fd) {

@@ -1,0 +1,76 @@
+// Package affinity reads and sets the cores that a process's threads may use.
+package affinity
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// Cores are core numbers, in ascending order.
+type Cores []int
+
+// Of returns every core that some thread of a process may use.
+func Of(pid int) (Cores, error) {
+	var cores Cores
+	err := eachThread(pid, func(thread int) error {
+		var set unix.CPUSet
+		err := unix.SchedGetaffinity(thread, &set)
+		for core, left := 0, set.Count(); left > 0; core++ {
+			if set.IsSet(core) {
+				cores, left = append(cores, core), left-1
+			}
+		}
+		return err
+	})
+	slices.Sort(cores)
+	return slices.Compact(cores), err
+}
+
+// Without returns the cores of c that are not in taken.
+func (c Cores) Without(taken Cores) Cores {
+	return slices.DeleteFunc(slices.Clone(c), func(core int) bool { return slices.Contains(taken, core) })
+}
+
+// String returns the list as taskset takes it.
+func (c Cores) String() string {
+	return strings.ReplaceAll(strings.Trim(fmt.Sprint([]int(c)), "[]"), " ", ",")
+}
+
+// Confine moves every thread of this process to c. New threads and children follow.
+func (c Cores) Confine() error {
+	var set unix.CPUSet
+	for _, core := range c {
+		set.Set(core)
+	}
+	// A thread that is not yet moved may start another, so go on until a pass finds none.
+	moved := map[int]bool{}
+	for before := -1; before < len(moved); {
+		before = len(moved)
+		err := eachThread(os.Getpid(), func(thread int) error {
+			moved[thread] = true
+			return unix.SchedSetaffinity(thread, &set)
+		})
+		if err != nil {
+			return fmt.Errorf("move to cores %v: %w", c, err)
+		}
+	}
+	return nil
+}
+
+// eachThread leaves out the threads that end meanwhile.
+func eachThread(pid int, visit func(thread int) error) error {
+	threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+	for _, entry := range threads {
+		thread, _ := strconv.Atoi(entry.Name())
+		if err := visit(thread); err != nil && !errors.Is(err, unix.ESRCH) {
+			return err
+		}
+	}
+	return err
+}
