@@ -182,7 +182,7 @@ func (at *attempt) admit(rank uint32, request snapshot.Request) (*capture, error
 	}
 	c.resumed = func() {}
 	// With a spare core, the agent's work does not lengthen the pause.
-	if request.Mode == "copy" && len(at.run.ranks) >= runtime.GOMAXPROCS(0)-1 {
+	if request.Mode == "copy" && len(at.run.ranks) >= runtime.NumCPU()-1 {
 		c.resumed = at.run.a.pauses.begin(request.Bytes)
 	}
 	c.unhashed.Store(int64(chunks))

@@ -43,7 +43,13 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer a.close()
-	group.Go(func() error { return snapshot.Serve(life, snapshot.Config{Socket: config.Socket, Log: config.Log}, a) })
+	host, err := onSpareCores(life, a, config.Log)
+	if err != nil {
+		return err
+	}
+	group.Go(func() error {
+		return snapshot.Serve(life, snapshot.Config{Socket: config.Socket, Log: config.Log}, host)
+	})
 	group.Go(func() error { return a.serve(cluster.Run) })
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
