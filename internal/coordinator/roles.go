@@ -6,6 +6,7 @@ import (
 
 	"halyard.example/kedge/internal/pb"
 	"halyard.example/kedge/internal/placement"
+	"halyard.example/kedge/internal/ranks"
 )
 
 // maxKeepers nodes keep each commit record. A record grows with the cluster, so
@@ -19,10 +20,7 @@ func (c *Coordinator) place() {
 		return
 	}
 	c.misplaced, c.placed, c.tellAll = false, c.now, true
-	partners := placement.Partners(c.describe(c.live), int(c.settings().Copies))
-	for _, n := range c.live {
-		n.partners = c.lookup(partners[n.name()])
-	}
+	c.pair()
 
 	pool := slices.DeleteFunc(slices.Clone(c.live), func(n *node) bool { return n.hello.Diskless })
 	var current []string
@@ -41,6 +39,42 @@ func (c *Coordinator) place() {
 	for _, n := range c.lookup(placement.Spread(c.describe(pool), current, min(len(pool), maxKeepers))) {
 		n.keeper = true
 	}
+}
+
+// pair gives out partners. A node sends its copy again if its partner drops out of its list.
+func (c *Coordinator) pair() {
+	nodes := c.describe(c.live)
+	if !c.allSized() {
+		// Each node that learnt its size would change the others' partners.
+		for i := range nodes {
+			nodes[i].Bytes = 0
+		}
+	}
+	partners := placement.Partners(nodes, int(c.settings().Copies))
+	for _, n := range c.live {
+		former := n.partners[:min(len(n.partners), c.copiesWanted()-1)]
+		n.partners = c.lookup(partners[n.name()])
+		for _, p := range former {
+			if p.live() && p.domain() != n.domain() && !slices.Contains(n.partners, p) {
+				n.partners = append(n.partners, p)
+			}
+		}
+	}
+}
+
+// allSized reports whether every rank of some run is on a node that knows its size.
+func (c *Coordinator) allSized() bool {
+	sized := map[string]int{} // ranks, by run
+	for _, n := range c.live {
+		for _, r := range n.up.GetReport().GetRuns() {
+			if r.StateBytes > 0 {
+				if sized[r.Id] += ranks.Count(r.Ranks); sized[r.Id] >= int(r.Size) {
+					return true
+				}
+			}
+		}
+	}
+	return false
 }
 
 // SetVoters tells the coordinator who votes, the leader first.
