@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"time"
 )
@@ -12,6 +13,10 @@ const (
 	mostGrace  = 10 * time.Second
 	// assumedPace stands in for the usual seconds a byte until one is measured.
 	assumedPace = 1 / 250e6
+	// mostStuck is how long a push may deliver nothing before it is slow, whatever the grace.
+	mostStuck = 3 * time.Second
+	// hedgeTrial is how long a hedge runs before it is compared with its rival.
+	hedgeTrial = time.Second
 )
 
 // habits is what a node has learnt from its earlier pushes.
@@ -31,11 +36,11 @@ func (h *habits) notePace(took time.Duration, bytes int64) {
 // noteAttempt learns from an attempt's pushes, oldest first. A hedge that was no
 // faster shows that this node or the whole network is slow, and more would add to that.
 func (h *habits) noteAttempt(pushes []*push) {
-	first := slices.IndexFunc(pushes, func(p *push) bool { return p.slow })
+	first := slices.IndexFunc(pushes, func(p *push) bool { return p.hedged })
 	switch {
 	case first < 0:
 		h.grace = max(leastGrace, h.grace*2/3)
-	case pushes[first].whole || !slices.ContainsFunc(pushes[first:], func(p *push) bool { return p.whole && !p.slow }):
+	case pushes[first].whole || !slices.ContainsFunc(pushes[first:], func(p *push) bool { return p.whole && !p.hedged }):
 		h.grace = min(mostGrace, 3*h.grace)
 	}
 }
@@ -77,15 +82,19 @@ func (rp *replication) measure(diskDone bool) (sending bool) {
 	if written := rp.diskNow - rp.diskStart; written > 0 {
 		pace = max(pace, rp.diskBusy.Seconds()/float64(written))
 	}
-	afresh := time.Duration(float64(total) * cmp.Or(pace, assumedPace) * float64(time.Second))
+	rp.settleRaces(total)
+	afresh := max(rp.leastAfresh, time.Duration(float64(total)*cmp.Or(pace, assumedPace)*float64(time.Second)))
 	grace := a.habits.grace
 	for _, p := range rp.pushes {
 		sent := p.sent.Load()
 		sending = sending || !p.whole
 		if !p.whole && (sent < ready || d.bundle != nil) {
 			p.busy += elapsed
-			if !p.slow && isSlow(sent, total, p.busy, afresh, grace) {
-				p.slow = true
+			if p.stuck += elapsed; sent > p.seen {
+				p.seen, p.stuck = sent, 0
+			}
+			if !p.slow && (p.stuck > mostStuck || isSlow(sent, total, p.busy, afresh, grace)) {
+				p.slow, p.hedged = true, true
 				a.log.Info("a partner is slow", "partner", p.peer.Name, "sent", sent, "of", total, "after", p.busy.String())
 			}
 		}
@@ -95,4 +104,34 @@ func (rp *replication) measure(diskDone bool) (sending bool) {
 		}
 	}
 	return sending
+}
+
+// loses reports whether a hedge that has sent some of total bytes will finish no sooner than
+// its rival, which went from before to now meanwhile.
+func loses(sent, before, now, total int64) bool {
+	return float64(total-now)*float64(sent) <= float64(total-sent)*float64(now-before)
+}
+
+// settleRaces ends a hedge that will lose, or the rival that it has overtaken. If it is this
+// node's link that is slow, the two only take from each other.
+func (rp *replication) settleRaces(total int64) {
+	for _, hedge := range rp.pushes {
+		sent := hedge.sent.Load()
+		for rival, before := range hedge.rivals {
+			now := rival.sent.Load()
+			if hedge.busy < hedgeTrial || max(sent, now) == total || hedge.err != nil || rival.err != nil {
+				continue
+			}
+			winner, loser := hedge, rival
+			if now > before && rival.stuck < mostStuck && loses(sent, before, now, total) {
+				winner, loser = rival, hedge
+			} else if sent <= now {
+				continue
+			}
+			loser.cancel()
+			loser.err, winner.slow = context.Canceled, false
+			rp.leastAfresh = max(rp.leastAfresh, time.Duration(float64(winner.busy)*float64(total)/float64(winner.sent.Load())))
+		}
+	}
+	rp.removeFailed()
 }

@@ -58,6 +58,8 @@ type intake struct {
 	closed  bool           // no new work starts
 	busy    sync.WaitGroup // work that uses the buffers or the file
 	diskErr error
+
+	putEnded signal
 }
 
 // part is one shard of an intake.

@@ -18,10 +18,11 @@ func (in *intake) Put(ctx context.Context, c transfer.Chunk, read func([]byte) e
 		return errGivenUp
 	}
 	defer in.busy.Done()
-	p, err := in.claim(c)
+	p, err := in.claim(ctx, c)
 	if p == nil {
 		return err
 	}
+	defer in.putEnded.fire()
 	defer func() {
 		if err != nil {
 			in.mu.Lock()
@@ -50,23 +51,30 @@ func (in *intake) Put(ctx context.Context, c transfer.Chunk, read func([]byte) e
 	return nil
 }
 
-// claim makes the caller a chunk's only writer. It returns neither part nor
-// error for a chunk that is here already.
-func (in *intake) claim(c transfer.Chunk) (*part, error) {
+// claim makes the caller a chunk's only writer, once any earlier try has ended. It
+// returns neither part nor error for a chunk that is here already.
+func (in *intake) claim(ctx context.Context, c transfer.Chunk) (*part, error) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	p, err := in.admit(c.Ref.Rank, c.ShardBytes)
 	if err != nil {
 		return nil, err
 	}
-	hash, have := p.hashes[c.Ref.Chunk]
+	var hash bundle.Hash
+	var have bool
+	err = in.putEnded.await(ctx, &in.mu, func() bool {
+		hash, have = p.hashes[c.Ref.Chunk]
+		return have || !p.begun[c.Ref.Chunk]
+	})
 	switch {
+	case err != nil:
+		return nil, err
 	case p.bytes != c.ShardBytes:
 		return nil, fmt.Errorf("rank %d has changed its size", c.Ref.Rank)
 	case have && hash == c.Hash:
 		return nil, nil
-	case p.begun[c.Ref.Chunk]:
-		return nil, fmt.Errorf("%v was sent twice", c.Ref)
+	case have:
+		return nil, fmt.Errorf("%v was sent twice, with different hashes", c.Ref)
 	case p.buffer == nil && in.diskErr != nil:
 		return nil, in.diskErr
 	}

@@ -8,14 +8,10 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"halyard.example/kedge/internal/pb"
 	"halyard.example/kedge/internal/tier"
-	"halyard.example/kedge/internal/transfer"
 )
 
 const (
@@ -43,6 +39,7 @@ type replication struct {
 
 	interval           time.Duration // until the next look
 	steered            time.Time
+	leastAfresh        time.Duration // what another partner would take, going by the hedges so far
 	diskStart, diskNow int64         // the node's count of bytes written, at the start and as of steered
 	diskBusy           time.Duration // with chunks to write
 	diskWaiting        time.Duration // since it last wrote one
@@ -52,19 +49,6 @@ type failure struct {
 	count int
 	at    time.Time
 	err   error
-}
-
-// push is the draft on its way to one partner.
-type push struct {
-	peer    *pb.Peer
-	cancel  context.CancelFunc
-	sent    atomic.Int64
-	busy    time.Duration // with something to send
-	started time.Time
-
-	slow, whole bool
-	syncErr     error // why the partner's copy will stay in memory
-	err         error
 }
 
 func (rp *replication) run() {
@@ -191,11 +175,25 @@ func (rp *replication) removeFailed() {
 }
 
 // pick returns the best partner that suits, and is neither in use nor resting.
+// What ails one partner often ails its whole domain.
 func (rp *replication) pick(suits func(*pb.Peer) bool) (best *pb.Peer) {
-	for _, peer := range rp.a.orders.Partners {
+	partners := rp.a.orders.Partners
+	troubles := map[string]int{} // by domain
+	for _, peer := range partners {
+		troubles[peer.Domain] += rp.failures[peer.Name].count
+	}
+	for _, p := range rp.pushes {
+		if p.slow && !p.whole {
+			troubles[p.peer.Domain]++
+		}
+	}
+	better := func(p, q *pb.Peer) bool {
+		return cmp.Or(rp.failures[p.Name].count-rp.failures[q.Name].count, troubles[p.Domain]-troubles[q.Domain]) < 0
+	}
+	for _, peer := range partners {
 		f := rp.failures[peer.Name]
 		inUse := slices.ContainsFunc(rp.pushes, func(p *push) bool { return p.peer.Name == peer.Name })
-		if !inUse && suits(peer) && time.Since(f.at) > retryDelay && (best == nil || f.count < rp.failures[best.Name].count) {
+		if !inUse && suits(peer) && time.Since(f.at) > retryDelay && (best == nil || better(peer, best)) {
 			best = peer
 		}
 	}
@@ -228,70 +226,4 @@ func (rp *replication) hopeless(nobodySyncs bool) (cause, detail string) {
 	}
 	return "partner", fmt.Sprintf("no partner of node %s can take its copy: node %s has %v; raise that cap, or unpin checkpoints",
 		a.config.Name, partners[0].Name, rp.failures[partners[0].Name].err)
-}
-
-func (rp *replication) start(peer *pb.Peer) {
-	ctx, cancel := context.WithCancel(rp.a.ctx)
-	p := &push{peer: peer, cancel: cancel, started: time.Now()}
-	rp.pushes, rp.interval = append(rp.pushes, p), steerInterval
-	if rp.failures[peer.Name].count == 0 {
-		rp.history = append(rp.history, p)
-	}
-	rp.group.Go(func() {
-		defer cancel()
-		err := rp.send(ctx, p)
-		rp.update(func() { p.err = cmp.Or(err, errGivenUp) })
-	})
-}
-
-func (rp *replication) update(change func()) {
-	rp.a.mu.Lock()
-	defer rp.a.mu.Unlock()
-	change()
-	rp.a.wake.fire()
-}
-
-// send returns when the push fails, or the partner goes away after it.
-func (rp *replication) send(ctx context.Context, p *push) error {
-	a, d := rp.a, rp.draft
-	out, err := a.peers.Offer(ctx, p.peer.DataAddress, d.intake.id)
-	if err != nil {
-		return err
-	}
-	defer out.Close()
-	streams, streaming := errgroup.WithContext(ctx)
-	next := 0 // in d.ready, under d.mu
-	for range transfer.Streams() {
-		streams.Go(func() error {
-			for {
-				d.mu.Lock()
-				err := d.grown.await(streaming, &d.mu, func() bool { return next < len(d.ready) || d.index != nil })
-				if err != nil || next == len(d.ready) {
-					d.mu.Unlock()
-					return err
-				}
-				c := d.ready[next]
-				next++
-				d.mu.Unlock()
-				if err := out.Send(streaming, c.Chunk, c.data); err != nil {
-					return err
-				}
-				p.sent.Add(int64(len(c.data)))
-			}
-		})
-	}
-	if err := streams.Wait(); err != nil {
-		return err
-	}
-	rp.update(func() { a.habits.notePace(p.busy+time.Since(rp.steered), p.sent.Load()) })
-	if err := out.Seal(ctx, d.index); err != nil {
-		return err
-	}
-	rp.update(func() { p.whole = true })
-	if err = out.Synced(ctx); transfer.Answered(err) {
-		rp.update(func() { p.syncErr = err })
-	} else if err != nil {
-		return err
-	}
-	return out.Watch(ctx)
 }

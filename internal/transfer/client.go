@@ -10,7 +10,10 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/bundle"
 )
@@ -70,17 +73,26 @@ func (c *Client) keep(address string, conn *conn) {
 }
 
 func (c *Client) dial(ctx context.Context, address string) (*conn, error) {
-	raw, err := (&net.Dialer{Timeout: stallTimeout, KeepAlive: 15 * time.Second}).DialContext(ctx, "tcp", address)
+	raw, err := (&net.Dialer{Timeout: stallTimeout, KeepAlive: 15 * time.Second, Control: keepLittleUnsent}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
 	return handshake(ctx, raw, tls.Client, c.config)
 }
 
+// keepLittleUnsent makes the bytes written to a socket a fair measure of those on the wire.
+func keepLittleUnsent(_, _ string, socket syscall.RawConn) (err error) {
+	closed := socket.Control(func(fd uintptr) {
+		err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, batchBytes)
+	})
+	return errors.Join(closed, err)
+}
+
 // request is a message, and what to do with the body of a good reply.
 type request struct {
 	frame
 	body  []byte
+	wrote func(bytes int) // is told how much of the body has left, if it is not nil
 	reply func(*conn, frame) error
 }
 
@@ -104,7 +116,7 @@ func Answered(err error) bool {
 }
 
 func (c *conn) exchange(r request) error {
-	if err := c.send(r.frame, r.body); err != nil {
+	if err := c.sendCounted(r.frame, r.body, r.wrote); err != nil {
 		return err
 	}
 	for {
@@ -180,54 +192,3 @@ func (c *Client) Read(ctx context.Context, address string, id uint64, ref bundle
 		return err
 	}})
 }
-
-// Chunk is what a receiver is told of a chunk before its bytes.
-type Chunk struct {
-	Ref        bundle.Ref
-	ShardBytes int64
-	Hash       bundle.Hash
-}
-
-// Push is a bundle on its way to a peer. Send may be called from several
-// goroutines; Seal, Synced and Watch follow in that order.
-type Push struct {
-	client  *Client
-	address string
-	id      uint64
-	conn    *conn
-}
-
-// Offer starts a push.
-func (c *Client) Offer(ctx context.Context, address string, id uint64) (*Push, error) {
-	p := &Push{client: c, address: address}
-	var err error
-	p.conn, err = c.start(ctx, address, request{frame: frame{Kind: opOffer, ID: id}, reply: func(_ *conn, f frame) error {
-		p.id = f.ID
-		return nil
-	}})
-	return p, err
-}
-
-// Send returns once the peer has verified the chunk. It fails with tier.ErrFull if the peer has no room.
-func (p *Push) Send(ctx context.Context, c Chunk, data []byte) error {
-	return p.client.do(ctx, p.address, request{frame: frame{Kind: opChunk, ID: p.id, Ref: c.Ref, ShardBytes: c.ShardBytes, Hash: c.Hash}, body: data})
-}
-
-// Seal returns once the peer lists a whole copy.
-func (p *Push) Seal(ctx context.Context, index *bundle.Index) error {
-	return p.conn.call(ctx, request{frame: frame{Kind: opSeal}, body: index.Encode()})
-}
-
-// Synced returns once the peer's copy is on its disk. After an error that is
-// Answered, the copy stays in the peer's memory.
-func (p *Push) Synced(ctx context.Context) error {
-	return p.conn.call(ctx, request{frame: frame{Kind: opSync}})
-}
-
-// Watch returns when the peer dies or freezes, or ctx ends.
-func (p *Push) Watch(ctx context.Context) error {
-	return p.conn.call(ctx, request{frame: frame{Kind: opWatch}})
-}
-
-// Close ends the push. The peer discards a copy that was not sealed.
-func (p *Push) Close() { p.conn.close() }

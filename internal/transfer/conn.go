@@ -25,6 +25,9 @@ const (
 	version = 1
 	// stallTimeout ends a request in which no byte moves.
 	stallTimeout = 3 * time.Second
+	// pushPatience ends a push in which nothing moves. On a congested network one connection
+	// often stalls while TCP backs off, and to start again would add to the congestion.
+	pushPatience = 5 * stallTimeout
 	// beatInterval is how often a peer that is working on a reply says so.
 	beatInterval = stallTimeout / 4
 	// batchBytes is how much goes through one system call. A TLS record alone is 16 KiB.
@@ -144,7 +147,9 @@ func fullRecords(config *tls.Config) *tls.Config {
 // close skips TLS's goodbye, which could block, and which frames make needless.
 func (c *conn) close() { c.wire.Close() }
 
-func (c *conn) send(f frame, body []byte) error {
+func (c *conn) send(f frame, body []byte) error { return c.sendCounted(f, body, nil) }
+
+func (c *conn) sendCounted(f frame, body []byte, wrote func(bytes int)) error {
 	out := writers.Get().(*bufio.Writer)
 	out.Reset(timed{c.wire})
 	c.wire.out = out
@@ -156,8 +161,14 @@ func (c *conn) send(f frame, body []byte) error {
 	if err := binary.Write(c.tls, binary.LittleEndian, f); err != nil {
 		return err
 	}
-	if _, err := c.tls.Write(body); err != nil {
-		return err
+	for done := 0; done < len(body); {
+		n, err := c.tls.Write(body[done:min(done+batchBytes, len(body))])
+		if err != nil {
+			return err
+		}
+		if done += n; wrote != nil {
+			wrote(done)
+		}
 	}
 	return out.Flush()
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -88,7 +89,7 @@ func TestErrorsKeepTheirMeaning(t *testing.T) {
 	defer c.Close()
 	assert.ErrorIs(t, c.Read(ctx, address, 2, bundle.Ref{}, dst), ErrMissing)
 	assert.ErrorIs(t, c.Read(ctx, address, 1, bundle.Ref{Chunk: 1}, dst), bundle.ErrCorrupt)
-	push, err := c.Offer(ctx, address, 5)
+	push, err := c.Offer(ctx, address, 5, new(atomic.Int64))
 	require.NoError(t, err)
 	defer push.Close()
 	assert.ErrorIs(t, push.Send(ctx, Chunk{Ref: bundle.Ref{Rank: 1}, ShardBytes: int64(len(chunk))}, chunk), tier.ErrFull)
@@ -117,12 +118,53 @@ func TestADeadIdleConnectionIsReplaced(t *testing.T) {
 func TestASlowSyncIsNotAStall(t *testing.T) {
 	config := credentials(t)
 	address, h := serve(t, config)
-	push, err := NewClient(config).Offer(t.Context(), address, 1)
+	push, err := NewClient(config).Offer(t.Context(), address, 1, new(atomic.Int64))
 	require.NoError(t, err)
 	require.NoError(t, push.Seal(t.Context(), index))
 	assert.NoError(t, push.Synced(t.Context()))
 	push.Close()
 	<-h.closed
+}
+
+// stalling reads nothing more from a connection once it has read over limit bytes from it, the first time only.
+type stalling struct {
+	net.Conn
+	limit   int
+	stalled *atomic.Bool
+	until   <-chan struct{}
+}
+
+func (s *stalling) Read(b []byte) (int, error) {
+	n, err := s.Conn.Read(b)
+	if s.limit -= n; s.limit < 0 && !s.stalled.Swap(true) {
+		<-s.until
+	}
+	return n, err
+}
+
+func TestAChunkWhoseConnectionStallsGoesAgain(t *testing.T) {
+	config := credentials(t)
+	address, _ := serve(t, config)
+	proxy, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer proxy.Close()
+	var stalled atomic.Bool
+	go func() {
+		for in, err := proxy.Accept(); err == nil; in, err = proxy.Accept() {
+			out, err := net.Dial("tcp", address)
+			if assert.NoError(t, err) {
+				go func() { _, _ = io.Copy(out, &stalling{in, bundle.ChunkBytes / 2, &stalled, t.Context().Done()}) }()
+				go func() { _, _ = io.Copy(in, out) }()
+			}
+		}
+	}()
+	var sent atomic.Int64
+	push, err := NewClient(config).Offer(t.Context(), proxy.Addr().String(), 1, &sent)
+	require.NoError(t, err)
+	defer push.Close()
+	require.NoError(t, push.Send(t.Context(), Chunk{ShardBytes: bundle.ChunkBytes}, make([]byte, bundle.ChunkBytes)))
+	assert.True(t, stalled.Load())
+	assert.EqualValues(t, bundle.ChunkBytes, sent.Load())
 }
 
 func TestAnotherClustersClientIsRefused(t *testing.T) {
