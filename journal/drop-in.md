@@ -50,6 +50,8 @@ default keeps that promise, so the pause includes the time to saved. `SCR_KEDGE_
 ## What the example programs showed
 VeloC's three C programs and SCR's `test_api`, `test_api_multiple`, `test_api_multiple_file`, and
 `test_ckpt` in C++ and both Fortran forms ran unchanged, twice each with a node wiped in between. `test_api_file`, which upstream
-does not test, runs but does not find its checkpoint the second time; we did not try it on SCR itself. `heatdis_file` routes a
+does not test, runs but does not find its checkpoint the second time. Nor does it on SCR 3.1.0, with no node lost: it routes a file
+without `SCR_Start_restart`, and both libraries then return the name unchanged. To guess that such a route is a restart would send
+another program's output into a directory that is about to be deleted. `heatdis_file` routes a
 different name at restart than at the checkpoint, so the routed name cannot be the key. Kedge refuses overlapping regions,
 which a program that swaps two arrays has for a moment; regions now move together, and real overlap goes through the private buffer.
