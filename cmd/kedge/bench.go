@@ -29,6 +29,7 @@ blocking file-per-rank writes in the same run. Flags after -- go to the agents.`
 		benchCommand("restore", "Restore from own memory, after a lost node, from own disk and from the store", 8, 3, bench.Restore),
 		benchCommand("drain", "The share of the store's rate that a drain and a cold restore use", 8, 3, bench.Drain),
 		benchCommand("stragglers", "Time to saved and durable with one partner, drainer or disk at a tenth of its speed", 4, 3, bench.Stragglers),
+		benchCommand("pair", "The cost of a GiB, on one node with ranks and its partner", 1, 1, bench.Pair),
 		benchJobCommand(),
 		&cobra.Command{
 			Use:    "rank",

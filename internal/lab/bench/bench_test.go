@@ -18,6 +18,11 @@ func tiny() bench.Config {
 		Step: 100 * time.Millisecond, Repeats: 1, Seed: 1, Schedule: bench.Schedule{Intervals: 10, Failures: 1, Baseline: true}}
 }
 
+func pair(ctx context.Context, cfg bench.Config) (*bench.Report, error) {
+	cfg.Nodes = 1
+	return bench.Pair(ctx, cfg)
+}
+
 // A benchmark fails on any wrong byte, so this also restores from every tier.
 func TestEachBenchmarkReportsItsFigures(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -27,6 +32,7 @@ func TestEachBenchmarkReportsItsFigures(t *testing.T) {
 		"save":       {bench.Save, []string{"floor: memcpy", "floor: socket", "floor: disk write", "baseline: file per rank, store", "restore, same nodes"}},
 		"restore":    {bench.Restore, []string{"restore, own memory", "restore, node lost", "restore, own disk", "restore, cold"}},
 		"drain":      {bench.Drain, []string{"saved to durable", "restore, bytes read / state"}},
+		"pair":       {pair, []string{"time to saved, per GiB", "restore, node lost, per GiB", "agent peak memory besides its buffers"}},
 		"job":        {bench.Job, []string{"the same steps alone", "real time", "baseline: real time"}},
 		"stragglers": {bench.Stragglers, []string{"to saved, slow partner", "to durable, slow drainer"}},
 	} {

@@ -48,6 +48,8 @@ type Config struct {
 	Seed         uint64        `json:"seed"`
 	AgentArgs    []string      `json:"agent_args,omitempty"`
 	Schedule     Schedule      `json:"schedule,omitzero"` // for Job only
+
+	holders int // nodes with no ranks
 }
 
 func (cfg *Config) ranks() int        { return cfg.Nodes * cfg.RanksPerNode }
@@ -63,7 +65,7 @@ func (cfg *Config) complete(drainTime time.Duration) error {
 	switch {
 	case !slices.Contains([]string{ocean.Auto, ocean.COW, ocean.Deferred, ocean.Copy}, cfg.Mode):
 		return fault.New(fault.Invalid, "there is no mode %q; choose auto, cow, deferred or copy", cfg.Mode)
-	case cfg.Nodes < 2 || cfg.Nodes > local.MaxNodes || cfg.Racks == 1:
+	case cfg.Nodes+cfg.holders < 2 || cfg.Nodes > local.MaxNodes || cfg.Racks == 1:
 		return fault.New(fault.Invalid, "a benchmark needs 2 to %d nodes in at least 2 racks; correct --nodes or --racks", local.MaxNodes)
 	case cfg.RanksPerNode < 1 || cfg.RanksPerNode > maxRanksPerNode:
 		return fault.New(fault.Invalid, "--ranks-per-node must be from 1 to %d", maxRanksPerNode)
@@ -113,7 +115,7 @@ func run(ctx context.Context, name string, cfg Config, shape func(*local.Config)
 		return nil, err
 	}
 	return b.report, local.InTempDir(ctx, cfg.Dir, func(dir string) (err error) {
-		b.setup = local.Config{Dir: dir, Binary: cfg.Binary, Nodes: cfg.Nodes, Racks: cfg.Racks, Diskless: cfg.Diskless,
+		b.setup = local.Config{Dir: dir, Binary: cfg.Binary, Nodes: cfg.Nodes + cfg.holders, Racks: cfg.Racks, Diskless: cfg.Diskless,
 			Memory: fmt.Sprint(cfg.Memory), StoreRate: fmt.Sprint(cfg.StoreRate), AgentArgs: cfg.AgentArgs, Attached: true, Customize: pin}
 		if shape != nil {
 			shape(&b.setup)
