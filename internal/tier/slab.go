@@ -111,5 +111,7 @@ func Scratch(bytes int) ([]byte, func(), error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("map %d bytes: %w", bytes, err)
 	}
+	// A direct write from small pages is split into several requests. Only a hint.
+	_ = unix.Madvise(b, unix.MADV_HUGEPAGE)
 	return b, func() { _ = unix.Munmap(b) }, nil
 }
