@@ -70,8 +70,8 @@ type Agent struct {
 	damage      []*pb.Damage
 	damageCount uint64
 	storeWants  int
-	newest      []uint64          // the bundles that this node's ranks last saved or restored
-	filling     map[tier.Key]bool // shards that are being brought into memory
+	newest      []uint64                             // the bundles that this node's ranks last saved or restored
+	filling     map[tier.Key]context.CancelCauseFunc // shards on their way into memory; nil unless a restore may overtake
 	habits      habits
 }
 
@@ -91,7 +91,7 @@ func newAgent(ctx context.Context, config Config, shared store.Store) (*Agent, e
 		runs:      map[string]*run{},
 		holdings:  map[uint64]*holding{},
 		tasks:     map[uint64]*task{},
-		filling:   map[tier.Key]bool{},
+		filling:   map[tier.Key]context.CancelCauseFunc{},
 	}
 	a.pool = tier.NewPool(config.Memory, a.wake.fire)
 	memory, _, err := tier.Scratch((receiveChunks + serveChunks) * bundle.ChunkBytes)

@@ -117,7 +117,7 @@ func BenchmarkRestore(b *testing.B) {
 				b.StartTimer()
 				shard, err := r.shard(b.Context(), 0)
 				require.NoError(b, err)
-				require.NoError(b, r.bring(b.Context(), shard))
+				require.NoError(b, r.stage(b.Context(), shard, staging{}))
 			}
 		})
 	}

@@ -106,7 +106,10 @@ func (a *Agent) favour() {
 			}
 		}
 	}
-	a.pool.Favour(ids)
+	a.pool.Favour(slices.Clone(ids))
+	for _, t := range a.tasks {
+		ids = append(ids, t.order.Source.GetBundle().GetId())
+	}
 	a.pool.Forget(func(id uint64) bool { return a.holdings[id] == nil && !slices.Contains(ids, id) })
 }
 

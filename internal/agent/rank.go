@@ -9,6 +9,7 @@ import (
 
 	"halyard.example/kedge/internal/fault"
 	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/rpc"
 	"halyard.example/kedge/internal/snapshot"
 	"halyard.example/kedge/internal/tier"
 	"halyard.example/kedge/internal/units"
@@ -45,6 +46,7 @@ type rank struct {
 	durableSeq      uint64
 	last            *attempt // of that call
 	restore         *restore // while it is in a round
+	restoreNews     signal   // for the rank's waits in a round
 }
 
 // Prepare implements snapshot.Rank.
@@ -55,8 +57,7 @@ func (k *rank) Prepare(ctx context.Context, bytes int64) ([]snapshot.Buffer, fun
 	first := k.calls == 0
 	if first && k.restores == 0 && a.orders.Job != "" {
 		// A restore is likely, and allocating pages would slow it down.
-		_ = a.awaitFor(ctx, probeGrace, func() bool { return k.restore != nil || k.calls > 0 })
-		_ = a.await(ctx, func() bool { return !k.restore.isBusy() })
+		k.awaitRestores(ctx)
 	}
 	count, replicas := 2, 1 // the newest saved checkpoint and the next, and the partner's newest
 	if a.disk == nil {
@@ -79,6 +80,20 @@ func (k *rank) Prepare(ctx context.Context, bytes int64) ([]snapshot.Buffer, fun
 		buffers = append(buffers, b)
 	}
 	return buffers, release
+}
+
+// awaitRestores returns once no rank here is being restored. It polls, since all of the
+// node's ranks would otherwise wake at each step of every other's restore.
+func (k *rank) awaitRestores(ctx context.Context) {
+	for busy := true; busy; {
+		k.a.mu.Unlock()
+		awake := rpc.Sleep(ctx, probeGrace)
+		k.a.mu.Lock()
+		busy = false
+		for _, other := range k.run.ranks {
+			busy = busy || awake && other.restore.isBusy()
+		}
+	}
 }
 
 func (k *rank) resize(bytes int64) {
@@ -159,6 +174,7 @@ func (k *rank) begin(ctx context.Context, request snapshot.Request) (*capture, e
 	if at == nil {
 		if r.refused == nil && (r.outcome(request.Seq).Id != 0 || k.impostor()) {
 			r.refused = reusedRun(r.id)
+			r.wakeRestores()
 		}
 		return nil, k.skipped(request.Seq)
 	}

@@ -255,3 +255,44 @@ func TestARankIsGivenNothingPastAGap(t *testing.T) {
 	assert.True(t, f.add(0))
 	assert.EqualValues(t, 2*bundle.ChunkBytes, f.reach(1))
 }
+
+func TestARepairAndARestoreShareABuffer(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(*Config){"disk": func(*Config) {}, "diskless": diskless} {
+		t.Run(name, func(t *testing.T) {
+			s, data := newSite(t), state(1, shardBytes)
+			owner, partner, spare := s.start("owner"), s.start("partner"), s.start("spare", change)
+			source := &pb.Source{Bundle: save(t, data, owner, partner), Holders: peers(partner)}
+			got, _, err := spare.restore(t, source)
+			require.NoError(t, err)
+			require.Equal(t, data, got)
+			before := spare.Report().Usage.MemoryUsed
+			require.Empty(t, spare.do(t, &pb.Task{Kind: pb.Task_FETCH, Source: source}).Error)
+			assert.Equal(t, before, spare.Report().Usage.MemoryUsed)
+			assert.Empty(t, spare.do(t, &pb.Task{Kind: pb.Task_CHECK, Source: source}).Error)
+		})
+	}
+}
+
+// The repair knows only a frozen holder, so the restore would wait for ever behind it.
+func TestARestoreOvertakesARepair(t *testing.T) {
+	t.Parallel()
+	s, data := newSite(t), state(1, shardBytes)
+	owner, partner, spare := s.start("owner"), s.start("partner"), s.start("spare")
+	b := save(t, data, owner, partner)
+	reader := func(holder *pb.Peer) *reader {
+		r := spare.newReader(&knownBundle{}, &tally{}, func() *pb.Source { return &pb.Source{Bundle: b, Holders: []*pb.Peer{holder}} })
+		r.index = owner.held(b.Id).index
+		return r
+	}
+	repair, restore := reader(frozen(t)), reader(partner.peer)
+	repair.background = true
+	shard, placed, repaired := repair.index.Shard(0), make(chan uint64, 100), make(chan error)
+	how := staging{placed: func(b *tier.Buffer) error { placed <- b.ID(); return nil }}
+	go func() { repaired <- repair.stage(timeout(t), shard, how) }()
+	first := <-placed
+	require.NoError(t, restore.stage(timeout(t), shard, how))
+	require.NoError(t, <-repaired)
+	assert.Equal(t, first, <-placed)
+	assert.EqualValues(t, shardBytes, repair.tiers.memory.Load())
+}

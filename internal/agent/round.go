@@ -43,13 +43,24 @@ type restore struct {
 // isBusy reports whether a restore is under way, or may be about to be. A rank
 // that has probed and does other work is not.
 func (rs *restore) isBusy() bool {
-	return rs != nil && (rs.round.choice == nil || rs.cancel != nil && !rs.ended || rs.copied != nil)
+	return rs != nil && (rs.round.choice == nil || rs.round.choice.Id != 0 && !rs.ended || rs.copied != nil)
 }
 
 func (rs *restore) release() {
 	if rs.buffer != nil {
 		rs.buffer.Release()
 		rs.buffer = nil
+	}
+}
+
+// awaitRound is Agent.await for the rank's own restore, or for the leader's word on it.
+func (k *rank) awaitRound(ctx context.Context, done func() bool) error {
+	return k.restoreNews.await(ctx, &k.a.mu, done)
+}
+
+func (r *run) wakeRestores() {
+	for _, k := range r.ranks {
+		k.restoreNews.fire()
 	}
 }
 
@@ -157,7 +168,7 @@ func (k *rank) Probe(ctx context.Context) (snapshot.Info, []snapshot.Region, err
 	rs := k.joinRound()
 	rd := rs.round
 	// A probe that times out leaves the rank in the round, where the others still are.
-	err := k.a.await(ctx, func() bool {
+	err := k.awaitRound(ctx, func() bool {
 		if k.impostor() {
 			return true
 		}
@@ -210,7 +221,7 @@ func (k *rank) Restored(ctx context.Context, failure error) error {
 func (k *rank) endRestore(ctx context.Context, failure error) error {
 	rd := k.restore.round
 	k.restore.release()
-	err := k.a.await(ctx, rd.decided)
+	err := k.awaitRound(ctx, rd.decided)
 	k.run.called(false)
 	k.leaveRound()
 	k.restores++

@@ -171,6 +171,7 @@ func (r *run) obey(orders *pb.RunOrders) {
 	for _, rd := range r.rounds {
 		rd.obey()
 	}
+	r.wakeRestores()
 	r.forget()
 	r.retire()
 }

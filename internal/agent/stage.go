@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"errors"
 	"sync"
 
 	"halyard.example/kedge/internal/bundle"
@@ -78,7 +77,7 @@ func (k *rank) startStaging(source *pb.Source) {
 			rs.err = err
 			rd.fail(err)
 		}
-		a.wake.fire()
+		k.restoreNews.fire()
 	}()
 }
 
@@ -91,18 +90,23 @@ func (k *rank) stage(ctx context.Context, rs *restore, r *reader) error {
 	a.mu.Lock()
 	rs.shard = shard
 	a.mu.Unlock()
-	a.wake.fire()
-	return r.stage(ctx, shard, func(buffer *tier.Buffer) {
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		if k.restore == rs {
-			rs.buffer = buffer.Pin()
-		}
-	}, func(chunk uint32) {
-		// The last bytes are given only when the staging has ended, which wakes the rank.
-		if int(chunk)+1 < len(shard.Hashes) && rs.front.add(chunk) {
-			a.wake.fire()
-		}
+	k.restoreNews.fire()
+	return r.stage(ctx, shard, staging{
+		placed: func(buffer *tier.Buffer) error {
+			a.mu.Lock()
+			defer a.mu.Unlock()
+			if k.restore == rs {
+				rs.buffer = buffer.Pin()
+			}
+			return nil
+		},
+		verified: func(ref bundle.Ref, _ []byte) error {
+			// The last bytes are given only when the staging has ended, which wakes the rank.
+			if int(ref.Chunk)+1 < len(shard.Hashes) && rs.front.add(ref.Chunk) {
+				k.restoreNews.fire()
+			}
+			return nil
+		},
 	})
 }
 
@@ -121,7 +125,7 @@ func (k *rank) Stage(ctx context.Context, want int64) (snapshot.Buffer, int64, f
 		rs.copied = k.a.diskTurns.begin(awaited)
 	}
 	var verified int64
-	err := k.a.await(ctx, func() bool {
+	err := k.awaitRound(ctx, func() bool {
 		verified = rs.front.reach(want)
 		return rs.round.verdict() != nil || rs.ended || rs.buffer != nil && verified >= max(1, want)
 	})
@@ -138,71 +142,4 @@ func (k *rank) Stage(ctx context.Context, want int64) (snapshot.Buffer, int64, f
 	}
 	buffer := rs.buffer.Pin()
 	return buffer, verified, sync.OnceFunc(buffer.Release), nil
-}
-
-// bring has a shard in memory, for no rank in particular.
-func (r *reader) bring(ctx context.Context, s *bundle.Shard) error {
-	return r.stage(ctx, s, func(*tier.Buffer) {}, func(uint32) {})
-}
-
-// stage verifies every chunk of a shard into a buffer, which it first shows to placed.
-// What is in memory already is verified where it lies. A verified chunk is not written again.
-func (r *reader) stage(ctx context.Context, s *bundle.Shard, placed func(*tier.Buffer), verified func(chunk uint32)) error {
-	a := r.a
-	key := keyOf(r.index, s.Rank)
-	a.mu.Lock()
-	err := a.await(ctx, func() bool { return !a.filling[key] })
-	if err != nil {
-		a.mu.Unlock()
-		return err
-	}
-	a.filling[key] = true
-	buffer, empty, err := a.bufferFor(ctx, key, s.Bytes)
-	a.mu.Unlock()
-	defer func() {
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		delete(a.filling, key)
-		a.wake.fire()
-	}()
-	if err != nil {
-		return err
-	}
-	defer buffer.Release()
-	placed(buffer)
-	if err := a.staging.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer a.staging.Release(1)
-	err = r.read(ctx, &order{
-		refs: s.Refs(), skipMemory: empty,
-		place:   func(ref bundle.Ref) []byte { return buffer.Chunk(s.Bytes, ref.Chunk) },
-		deliver: func(ref bundle.Ref, _ []byte) error { verified(ref.Chunk); return nil },
-	})
-	if err == nil {
-		buffer.Complete()
-	}
-	return err
-}
-
-// bufferFor pins the buffer that holds key, or else waits for room for an empty one.
-func (a *Agent) bufferFor(ctx context.Context, key tier.Key, bytes int64) (buffer *tier.Buffer, empty bool, err error) {
-	waitErr := a.awaitFor(ctx, a.config.RestoreWait, func() bool {
-		if buffer, err = a.pool.Find(key), nil; buffer != nil {
-			return true
-		}
-		if buffer, err = a.pool.Take(key.Rank, bytes); err == nil {
-			buffer.Label(key, false)
-			empty = true
-		}
-		return !errors.Is(err, tier.ErrFull) || tier.Round(bytes) > a.config.Memory
-	})
-	switch {
-	case waitErr != nil:
-		return nil, false, waitErr
-	case err != nil:
-		return nil, false, fault.New(fault.NoRoom, "node %s cannot restore rank %d: %w; raise the agent's --memory",
-			a.config.Name, key.Rank, explainFull(err, "memory", bytes, a.pool.Usage))
-	}
-	return buffer, empty, nil
 }

@@ -13,7 +13,6 @@ import (
 	"halyard.example/kedge/internal/bundle"
 	"halyard.example/kedge/internal/pb"
 	"halyard.example/kedge/internal/ranks"
-	"halyard.example/kedge/internal/transfer"
 )
 
 // task is one pb.Task, from the first orders that list it to the first that do not.
@@ -132,62 +131,12 @@ func (t *task) stage(ctx context.Context, wanted []*pb.Span) error {
 	r.workers = stagingShards
 	for i := range r.index.Shards {
 		if s := &r.index.Shards[i]; ranks.Contains(wanted, s.Rank) {
-			if err := r.bring(ctx, s); err != nil {
+			if err := r.stage(ctx, s, staging{}); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
-}
-
-func (t *task) fetch(ctx context.Context) error {
-	a, r := t.a, t.reader
-	r.mending = true
-	if err := r.readIndex(ctx); err != nil {
-		return err
-	}
-	x, why := r.index, repair
-	if h := a.held(x.ID); h != nil {
-		if good, err := t.mend(ctx, h); good || err != nil {
-			return err
-		}
-		why = mending
-	}
-	in := a.newIntake(x.ID, why)
-	defer in.Close()
-	err := r.read(ctx, &order{refs: x.Refs(), deliver: func(ref bundle.Ref, data []byte) error {
-		c := transfer.Chunk{Ref: ref, ShardBytes: x.Shard(ref.Rank).Bytes, Hash: x.Hash(ref)}
-		return in.Put(ctx, c, func(dst []byte) error {
-			copy(dst, data)
-			return nil
-		})
-	}})
-	if err == nil {
-		err = in.Seal(ctx, x)
-	}
-	if err == nil && a.disk != nil {
-		err = in.Synced(ctx)
-	}
-	return err
-}
-
-// mend makes good what is in memory, and reports whether the disk needs nothing either.
-func (t *task) mend(ctx context.Context, h *holding) (good bool, err error) {
-	a, r := t.a, t.reader
-	for i := range r.index.Shards {
-		if s := &r.index.Shards[i]; a.pool.Has(keyOf(r.index, s.Rank)) {
-			if err := r.bring(ctx, s); err != nil {
-				return false, err
-			}
-		}
-	}
-	if a.disk == nil {
-		return true, nil
-	}
-	if h.intake != nil {
-		return h.intake.Synced(ctx) == nil, ctx.Err()
-	}
-	return t.checkFile(ctx, h) == nil, ctx.Err()
 }
 
 // checkFile verifies the index and every chunk of a holding's file.

@@ -295,14 +295,24 @@ func (p *Pool) Take(rank uint32, bytes int64) (*Buffer, error) {
 func (p *Pool) TakeSpare(rank uint32, bytes int64) (*Buffer, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	size := Round(bytes)
-	guests := size + p.total(func(s *slab) bool { return s.pins > 0 && !p.isClaimed(s) })
-	// Ranks that have yet to say their size are taken to be as large as the guests.
 	limit := p.comfort()
-	if guests+2*max(p.claimed(), guests) > limit {
+	if !p.canSpare(bytes, limit) {
 		return nil, ErrFull
 	}
-	return p.take(rank, size, strayStale, limit)
+	return p.take(rank, Round(bytes), strayStale, limit)
+}
+
+// CanSpare reports whether a shard can be pinned and leave the room that TakeSpare does.
+func (p *Pool) CanSpare(bytes int64) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.canSpare(bytes, p.comfort())
+}
+
+func (p *Pool) canSpare(bytes, limit int64) bool {
+	guests := Round(bytes) + p.total(func(s *slab) bool { return s.pins > 0 && !p.isClaimed(s) })
+	// Ranks that have yet to say their size are taken to be as large as the guests.
+	return guests+2*max(p.claimed(), guests) <= limit
 }
 
 func (p *Pool) take(rank uint32, size int64, dearest cost, limit int64) (*Buffer, error) {
