@@ -80,6 +80,7 @@ func benchCommand(name, short string, nodes, repeats int, measure func(context.C
 	flags.IntVar(&cfg.Nodes, "nodes", nodes, "nodes with ranks")
 	flags.IntVar(&cfg.Racks, "racks", 0, "failure domains (default 4, or one for each node if that is fewer)")
 	flags.IntVar(&cfg.RanksPerNode, "ranks-per-node", 1, "ranks on each node")
+	flags.IntVar(&cfg.Regions, "regions", 4, "regions into which a rank's state is divided")
 	flags.Var((*units.Size)(&cfg.ShardBytes), "size", "the mean state of a rank")
 	flags.StringVar(&cfg.Mode, "mode", "auto", "auto, cow, deferred or copy")
 	flags.IntVar(&cfg.SpareCores, "spare-cores", -1, "pin each node to a core for each rank and this many more; -1 pins nothing")

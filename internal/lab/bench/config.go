@@ -20,6 +20,7 @@ import (
 
 const (
 	maxRanksPerNode = 1024
+	maxRegions      = 10000
 	minShardBytes   = 4 << 10
 	// memoryPerState is the default cap, in units of a node's state: two
 	// checkpoints of its own, one of its partner's, and room for uneven shards.
@@ -38,6 +39,7 @@ type Config struct {
 	Racks        int           `json:"racks"`
 	RanksPerNode int           `json:"ranks_per_node"`
 	ShardBytes   int64         `json:"shard_bytes"` // the mean
+	Regions      int           `json:"regions"`     // of each rank
 	Mode         string        `json:"mode"`
 	SpareCores   int           `json:"spare_cores"` // negative: nothing is pinned
 	Diskless     bool          `json:"diskless"`
@@ -67,6 +69,8 @@ func (cfg *Config) complete(drainTime time.Duration) error {
 		return fault.New(fault.Invalid, "there is no mode %q; choose auto, cow, deferred or copy", cfg.Mode)
 	case cfg.Nodes+cfg.holders < 2 || cfg.Nodes > local.MaxNodes || cfg.Racks == 1:
 		return fault.New(fault.Invalid, "a benchmark needs 2 to %d nodes in at least 2 racks; correct --nodes or --racks", local.MaxNodes)
+	case cfg.Regions < 1 || cfg.Regions > maxRegions:
+		return fault.New(fault.Invalid, "--regions must be from 1 to %d", maxRegions)
 	case cfg.RanksPerNode < 1 || cfg.RanksPerNode > maxRanksPerNode:
 		return fault.New(fault.Invalid, "--ranks-per-node must be from 1 to %d", maxRanksPerNode)
 	case cfg.ShardBytes < minShardBytes || cfg.Repeats < 1 || cfg.Step <= 0:

@@ -33,6 +33,7 @@ type request struct {
 	Passes     int
 	Required   bool
 	MeanBytes  int64
+	Regions    int
 	Seed       uint64
 	Mode       string
 	Disk       string // of the rank's node
@@ -89,7 +90,7 @@ func ServeRank(ctx context.Context, requests io.Reader, replies io.Writer) (err 
 func (r *rank) do(ctx context.Context, req request, rep *reply) (err error) {
 	switch req.Op {
 	case opAllocate:
-		if r.shard, err = newShard(shardBytes(req.MeanBytes, req.Seed, r.rank, r.size), req.Seed, r.rank); err != nil {
+		if r.shard, err = newShard(shardBytes(req.MeanBytes, req.Seed, r.rank, r.size), req.Regions, req.Seed, r.rank); err != nil {
 			return err
 		}
 		return r.step(req, rep)

@@ -16,7 +16,7 @@ const (
 	unevenness = 0.25
 )
 
-// regionShares divides a shard into regions, in tenths.
+// regionShares are the sizes of each four regions in turn, in tenths of the four.
 var regionShares = []int{4, 3, 2, 1}
 
 // region is one of a rank's arrays.
@@ -41,10 +41,14 @@ func shardBytes(mean int64, seed uint64, rank, size int) int64 {
 	return mean + more*int64(1-2*(rank%2))
 }
 
-func newShard(bytes int64, seed uint64, rank int) (*shard, error) {
+func newShard(bytes int64, regions int, seed uint64, rank int) (*shard, error) {
 	s := &shard{key: mix(mix(seed) + uint64(rank))}
-	for i, share := range regionShares {
-		words, err := mapped.Words[uint64](int(bytes) / 8 * share / 10)
+	shares := 0
+	for i := range regions {
+		shares += regionShares[i%len(regionShares)]
+	}
+	for i := range regions {
+		words, err := mapped.Words[uint64](max(1, int(bytes)/8*regionShares[i%len(regionShares)]/shares))
 		if err != nil {
 			return nil, err
 		}

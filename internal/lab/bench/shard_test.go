@@ -9,7 +9,7 @@ import (
 )
 
 func filled(t *testing.T, rank int, generation uint64, passes int) *shard {
-	s, err := newShard(1<<20, 1, rank)
+	s, err := newShard(1<<20, 4, 1, rank)
 	require.NoError(t, err)
 	require.NoError(t, s.rewrite(generation, passes, func(string) error { return nil }, func() {}))
 	return s

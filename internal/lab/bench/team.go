@@ -66,7 +66,7 @@ func closeAll[T io.Closer](closers []T) {
 type round []reply
 
 func (t *team) ask(req request) (round, error) {
-	req.MeanBytes, req.Seed, req.Mode = t.ShardBytes, t.Seed, t.Mode
+	req.MeanBytes, req.Regions, req.Seed, req.Mode = t.ShardBytes, t.Regions, t.Seed, t.Mode
 	for rank, requests := range t.requests {
 		req.Disk = t.cluster.Disk(t.place[rank])
 		if err := json.NewEncoder(requests).Encode(req); err != nil {
