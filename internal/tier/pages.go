@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,6 +18,9 @@ const (
 	// core of the machine, which on a busy one takes longer than a huge page does.
 	pieceBytes   = 8 * hugePage
 	touchWorkers = 8
+	// mappingLull is how long allocation waits after a slab was mapped, for the next. Each mmap
+	// would queue behind the allocations in progress, and hold up the whole pool meanwhile.
+	mappingLull = 10 * time.Millisecond
 )
 
 // touching is the allocation of a slab's pages, which goes on in the background.
@@ -97,6 +101,14 @@ type allocator struct {
 	mu      sync.Mutex
 	queue   []*touching
 	workers int
+	lull    time.Time // when work may go on
+}
+
+// makeWay is called before and after a slab is mapped.
+func (a *allocator) makeWay() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.lull = time.Now().Add(mappingLull)
 }
 
 // add queues t, or moves it ahead.
@@ -121,6 +133,12 @@ func (a *allocator) work() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for len(a.queue) > 0 {
+		if wait := time.Until(a.lull); wait > 0 {
+			a.mu.Unlock()
+			time.Sleep(wait)
+			a.mu.Lock()
+			continue
+		}
 		t := a.queue[0]
 		i := t.next
 		if t.next++; t.next == len(t.pieces) {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"halyard.example/kedge/internal/bundle"
 )
@@ -16,6 +17,9 @@ var ErrFull = errors.New("no room")
 
 // scratchBytes is about what an agent has in Scratch when it is busy.
 const scratchBytes = 32 << 20
+
+// headroomLife spares a dense node from reading several files for each of its buffers.
+const headroomLife = 100 * time.Millisecond
 
 // Key names a shard of a bundle.
 type Key struct {
@@ -31,12 +35,14 @@ type Pool struct {
 	headroom func() int64
 	pages    allocator
 
-	mu       sync.Mutex
-	slabs    []*slab
-	byKey    map[Key]*slab
-	lastID   uint64
-	claims   map[uint32]int64 // the shard sizes of this node's ranks
-	favoured []uint64         // bundles to evict last
+	mu        sync.Mutex
+	slabs     []*slab
+	byKey     map[Key]*slab
+	lastID    uint64
+	claims    map[uint32]int64 // the shard sizes of this node's ranks
+	available int64            // the memory that the pool has, and the headroom
+	measured  time.Time
+	favoured  []uint64 // bundles to evict last
 }
 
 // NewPool returns an empty pool. It calls freed, with no lock held, when there may be new room.
@@ -236,8 +242,10 @@ func (p *Pool) claimed() (n int64) {
 // comfort is the cap for buffers that the pool could do without. It leaves some
 // of the limit for scratch, and is lower still if the application may need the memory.
 func (p *Pool) comfort() int64 {
-	allocated := p.total(func(s *slab) bool { return s.touched.ended() })
-	return min(p.limit-min(scratchBytes, p.limit/8), max(p.used(), allocated+p.headroom()))
+	if time.Since(p.measured) > headroomLife {
+		p.available, p.measured = p.total(func(s *slab) bool { return s.touched.ended() })+p.headroom(), time.Now()
+	}
+	return min(p.limit-min(scratchBytes, p.limit/8), max(p.used(), p.available))
 }
 
 func (p *Pool) isClaimed(s *slab) bool {
@@ -389,6 +397,8 @@ func (p *Pool) fit(s *slab, size int64) (*slab, error) {
 		size = s.size()
 	}
 	p.lastID++
+	p.pages.makeWay()
+	defer p.pages.makeWay()
 	if err := s.resize(size, p.lastID); err != nil {
 		if s.holds == 0 {
 			p.remove(s)
