@@ -154,6 +154,7 @@ func (r *run) obey(orders *pb.RunOrders) {
 	for _, o := range orders.Outcomes {
 		r.learn(o)
 	}
+	r.mournUnlisted()
 	if orders.Refused != "" && r.refused == nil {
 		r.refused = fault.New(codeOr(orders.RefusedCode, fault.Replaced), "%s", orders.Refused)
 	}
@@ -195,6 +196,20 @@ func (r *run) learn(o *pb.Outcome) {
 		r.outcomes[o.Seq] = o
 		r.status.Skips++
 		r.status.SkipReason = o.Skip.Detail
+	}
+}
+
+// mournUnlisted ends the wait for the drain of a rank's last checkpoint, if the leader has
+// settled it without listing it: a new epoch found no record of it, or it was collected.
+func (r *run) mournUnlisted() {
+	for _, k := range r.ranks {
+		o := r.outcomes[k.calls]
+		if o.GetId() == 0 || o.Durable || o.Gone || o.Seq > r.orders.SettledSeq {
+			continue
+		}
+		if !slices.ContainsFunc(r.orders.Outcomes, func(listed *pb.Outcome) bool { return listed.Seq == o.Seq && listed.Id != 0 }) {
+			r.outcomes[o.Seq] = &pb.Outcome{Seq: o.Seq, Step: o.Step, Id: o.Id, Gone: true}
+		}
 	}
 }
 

@@ -319,3 +319,14 @@ func TestADiskRemembersOnlyItsOwnStoresBundles(t *testing.T) {
 	require.Len(t, held, 1)
 	assert.Equal(t, []any{b.Id, b.Root, "first", uint64(1), true}, []any{held[0].Bundle, held[0].Root, held[0].Run, held[0].Seq, held[0].Synced})
 }
+
+func TestAWaitEndsIfTheLeaderNoLongerKnowsTheCheckpoint(t *testing.T) {
+	t.Parallel()
+	a := newSite(t).start("a")
+	k := a.open(t, "run", 0, 1)
+	checkpoint(t, k, 1, nil)
+	a.Obey(&pb.Orders{Runs: outcome("run", &pb.Outcome{Seq: 1, Step: 10, Id: 7})})
+	a.Obey(&pb.Orders{Runs: []*pb.RunOrders{{Id: "run", Number: 2, SettledSeq: 1}}})
+	_, err := k.Wait(timeout(t), 1, true)
+	assert.Equal(t, fault.Lost, fault.CodeOf(err), "%v", err)
+}
