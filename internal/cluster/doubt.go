@@ -3,16 +3,18 @@ package cluster
 import (
 	"context"
 	"math/rand/v2"
+	"reflect"
 	"slices"
+	"sync"
 	"time"
 
 	"halyard.example/kedge/internal/pb"
 	"halyard.example/kedge/internal/rpc"
 )
 
-// doubt ends the session as soon as the voters have replaced a silent leader. The
-// session can therefore bear a long silence, and yet follow an election at once.
-func (s *session) doubt(ctx context.Context, stop context.CancelCauseFunc, leader string) {
+// doubt ends the session as soon as the voters name a leader other than the silent agent
+// at address. The session can therefore bear a long silence, and yet follow an election at once.
+func (s *session) doubt(ctx context.Context, stop context.CancelCauseFunc, address, failed string) {
 	for {
 		select {
 		case <-ctx.Done():
@@ -20,37 +22,49 @@ func (s *session) doubt(ctx context.Context, stop context.CancelCauseFunc, leade
 		case <-s.quiet.C:
 		}
 		heard := s.words.Load()
-		silent := func() bool { return s.words.Load() == heard }
-		for heard > 0 && silent() && ctx.Err() == nil {
-			if next := s.askVoter(ctx, leader, silent); next != "" {
-				stop(&turnedAway{redirect: next})
-			}
-			rpc.Sleep(ctx, electionWait/10)
+		if heard > 0 {
+			failed = address
 		}
+		s.mu.Lock()
+		voters := slices.DeleteFunc(slices.Clone(s.addresses), func(voter string) bool { return voter == address || voter == failed })
+		s.mu.Unlock()
+		rand.Shuffle(len(voters), reflect.Swapper(voters))
+
+		// One more voter is asked at each beat, for the first may have been in the leader's rack.
+		asking, cancel := context.WithCancel(ctx)
+		var askers sync.WaitGroup
+		for i := 0; s.words.Load() == heard && ctx.Err() == nil; i++ {
+			if i < len(voters) {
+				askers.Go(func() {
+					if next := s.ask(asking, voters[i], address, failed); next != "" && s.words.Load() == heard {
+						stop(&turnedAway{redirect: next})
+					}
+				})
+			}
+			pace, _ := s.timing()
+			rpc.Sleep(ctx, pace)
+		}
+		cancel()
+		askers.Wait()
 	}
 }
 
-// askVoter returns the leader's successor, if a voter learns of one while the leader is silent.
-func (s *session) askVoter(ctx context.Context, leader string, silent func() bool) string {
-	s.mu.Lock()
-	voters := slices.DeleteFunc(slices.Clone(s.addresses), func(address string) bool { return address == leader })
-	s.mu.Unlock()
-	if len(voters) == 0 {
-		return ""
-	}
-	conn, err := rpc.Dial(voters[rand.N(len(voters))], s.TLS)
+// ask waits until a voter names a leader that is at neither address.
+func (s *session) ask(ctx context.Context, voter, address, failed string) string {
+	conn, err := rpc.Dial(voter, s.TLS)
 	if err != nil {
 		return ""
 	}
 	defer conn.Close()
-	ctx, cancel := context.WithTimeout(ctx, s.electionTime()+electionWait)
-	defer cancel()
 	for {
-		down, err := pb.NewClusterClient(conn).Leader(ctx, &pb.Up{Epoch: s.era.number, Failed: leader})
-		if err != nil || !silent() {
+		down, _ := pb.NewClusterClient(conn).Leader(ctx, &pb.Up{Epoch: s.era.number, Failed: failed})
+		next := down.GetRedirect()
+		if next != "" && next != address && next != failed {
+			return next
+		}
+		// A voter holds the call while it knows no better leader. Any other answer came at once.
+		if pace, _ := s.timing(); (down == nil || next == address && address != failed) && !rpc.Sleep(ctx, pace) {
 			return ""
-		} else if down.Redirect != "" && down.Redirect != leader {
-			return down.Redirect
 		}
 	}
 }

@@ -27,7 +27,7 @@ type session struct {
 	news    chan struct{}
 	granted atomic.Bool   // it may read the store
 	words   atomic.Uint64 // heard from the leader
-	quiet   *time.Timer   // fires when the voters would give up on it
+	quiet   *time.Timer   // fires when it is time to doubt it
 }
 
 // session follows the leader at address until it is lost, and reports whether it ever served.
@@ -39,13 +39,14 @@ func (m *member) session(e *era, address, failed string) (served bool, err error
 	}
 	defer conn.Close()
 	ctx, stop := context.WithCancelCause(e.ctx)
-	s := &session{member: m, era: e, news: make(chan struct{}, 1), quiet: time.NewTimer(m.electionTime())}
+	pace, _ := m.timing()
+	s := &session{member: m, era: e, news: make(chan struct{}, 1), quiet: time.NewTimer(2 * pace)}
 	s.fence.Store(m.fence)
 	s.pulse = startPulse(ctx, stop, m.timing)
 	var sending sync.WaitGroup
+	sending.Go(func() { s.doubt(ctx, stop, address, failed) })
 	if s.stream, err = pb.NewClusterClient(conn).Session(ctx); err == nil {
 		sending.Go(func() { s.send(ctx, failed) })
-		sending.Go(func() { s.doubt(ctx, stop, address) })
 		served, err = s.receive()
 	}
 	stop(err)

@@ -16,6 +16,8 @@ const (
 	drainsPerNode = 2
 	// A drain of one bundle is hedged when another holder would finish it hedgeGain times sooner.
 	hedgeGain = 2
+	// A stream may be shed while it has done less than one part in shedBelow.
+	shedBelow = 5
 )
 
 type drainState struct {
@@ -112,6 +114,7 @@ func (c *Coordinator) setDrain(k *pb.Checkpoint, final bool) {
 }
 
 func (c *Coordinator) drainBundles(k *pb.Checkpoint) {
+	c.shedDrains()
 	running := map[int][]*task{}
 	for _, t := range c.tasks {
 		if t.kind == pb.Task_DRAIN && t.checkpoint == k && !t.ended {
@@ -135,6 +138,17 @@ func (c *Coordinator) drainBundles(k *pb.Checkpoint) {
 	c.shareRateCap()
 }
 
+// shedDrains takes back the slots that a stripe has lost, from streams that have barely begun.
+// Otherwise a look at too many would slow the stripe for as long as a bundle takes.
+func (c *Coordinator) shedDrains() {
+	for _, t := range slices.Backward(c.tasks) {
+		stripe := c.slots.stripeOf(t.position)
+		if t.kind == pb.Task_DRAIN && c.slots.stripes[stripe].tasks > c.slots.limit(stripe) && t.done < t.bundle().Bytes/shedBelow && !t.checkpoint.Manifest {
+			c.endTask(t, nil)
+		}
+	}
+}
+
 // drainOrder returns the positions by their bundles' IDs, which are random. In the
 // record's order, all the streams would come from one rack and its partner.
 func (c *Coordinator) drainOrder(k *pb.Checkpoint) []int {
@@ -151,11 +165,15 @@ func (c *Coordinator) drainOrder(k *pb.Checkpoint) []int {
 // lagging reports whether a fresh start elsewhere would clearly beat t.
 func (c *Coordinator) lagging(t *task) bool {
 	age := c.since(t.started)
-	if len(c.streamRates) == 0 || age < 2*c.Heartbeat() {
+	if len(c.streamRates) == 0 {
 		return false
 	}
 	usual := slices.Sorted(slices.Values(c.streamRates))[len(c.streamRates)/2]
 	size := float64(t.bundle().Bytes)
+	// A stream shows no progress at first, and a hedge on its stripe would halve its rate.
+	if (age - 2*c.Heartbeat()).Seconds() < size/usual/4 {
+		return false
+	}
 	left := (size - float64(t.done)) * age.Seconds() / float64(max(t.done, 1))
 	return left > hedgeGain*size/usual || age.Seconds() > hedgeGain*hedgeGain*size/usual+1
 }

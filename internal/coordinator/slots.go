@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// A store starts with this many slots in all, and at least so many on each stripe.
+	// A store starts with this many slots, or with so many on each stripe if it has several.
 	firstSlots, firstStripeSlots = 9, 3
 	// A higher rung must be this much better to be preferred.
 	slotGain = 1.05
@@ -45,7 +45,7 @@ type stripe struct {
 
 func newSlots(stripes, fixed int) *slots {
 	s := &slots{stripes: make([]stripe, max(1, stripes)), fixed: fixed, rest: leastRest}
-	for slotsOn(s.best) < firstStripeSlots || slotsOn(s.best)*len(s.stripes) < firstSlots {
+	for slotsOn(s.best) < firstStripeSlots || len(s.stripes) == 1 && slotsOn(s.best) < firstSlots {
 		s.best++
 	}
 	s.climb(s.best)

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -41,6 +42,10 @@ func (m storeModel) share(seed uint64) float64 {
 				}
 				streams = append(streams, stream{m.bytes, link})
 			}
+			slices.SortStableFunc(streams, func(a, b stream) int { return cmp.Compare(a.left, b.left) })
+			for len(streams) > s.limit(i) && m.bytes-streams[len(streams)-1].left < m.bytes/shedBelow {
+				streams, queued[i] = streams[:len(streams)-1], queued[i]+1
+			}
 			s.stripes[i].tasks = len(streams)
 			slices.SortFunc(streams, func(a, b stream) int { return int(a.link - b.link) })
 			budget := m.rate / math.Sqrt(max(1, float64(len(streams))/m.knee))
@@ -61,6 +66,7 @@ func TestSlotsFindWhatTheStoreLikes(t *testing.T) {
 		{"a file system", 1, 2048, 40e9, 256, 40e9, 0.8e9, 0},
 		{"one server", 1, 256, 0.4e9, 64, 1e9, 1e9, 0},
 		{"one server with a low knee", 1, 256, 30e6, 8, 200e6, 1e9, 0},
+		{"2 stripes", 2, 64, 31e6, 4, 200e6, 100e6, 0},
 		{"8 stripes", 8, 248, 31e6, 4, 200e6, 100e6, 0},
 		{"40 stripes", 40, 1000, 25e6, 4, 200e6, 100e6, 0},
 		{"a knee of 2", 8, 1000, 31e6, 2, 200e6, 100e6, 0},
@@ -75,6 +81,7 @@ func TestSlotsFindWhatTheStoreLikes(t *testing.T) {
 			assert.Greater(t, share, 0.8, m.name)
 			mean += share / seeds
 		}
+		t.Logf("%s: %.2f", m.name, mean)
 		assert.Greater(t, mean, 0.9, m.name)
 	}
 }
