@@ -80,8 +80,10 @@ agent() {
     --listen "${LISTEN:-$ADDRESS}:$((PORT + 2 + 2 * slot))" --advertise "$ADDRESS" "$@"
 }
 
+# Ranks are bound to the cores in turn, as mpirun would do.
 rank() {
-  start "rank-$name" "$KEDGE" chaos rank --history "$LOGS/history.jsonl" --run "$1" --rank "$node" --size "$size" \
+  start "rank-$name" taskset -c $((slot % $(nproc))) \
+    "$KEDGE" chaos rank --history "$LOGS/history.jsonl" --run "$1" --rank "$node" --size "$size" \
     --node "$name" --domain "$rack" --socket "$WORK/$name.sock" --bytes "$BYTES" --pace "$PACE" "${@:2}"
 }
 
