@@ -18,7 +18,7 @@ shopt -s nullglob
 : "${WORK:?the directory for disks and the stripe}" "${LOGS:?the directory for logs and histories}"
 : "${KEDGE_STORE_SECRET:?a secret that all hosts share}"
 : "${ADDRESS:=$(hostname)}" "${PORT:=7400}"
-: "${PER_HOST:=1}" "${HOSTS_PER_RACK:=1}"
+: "${PER_HOST:=1}" "${RACK_SIZE:=32}"
 : "${BYTES:=200MB}" "${MEMORY:=300MB}" "${PACE:=30s}"
 export KEDGE_STORE_SECRET
 mkdir -p "$WORK" "$LOGS/pids"
@@ -63,19 +63,19 @@ end() {
   done
 }
 
-# each_node FUNCTION ARGS... calls it with node, name, slot and rack set.
+# each_node FUNCTION ARGS... calls it with node, name, slot and rack set. A host is in one rack.
 each_node() {
-  : "${INDEX:?this host, from 0}" "${HOSTS:?how many hosts run agents}"
-  local size=$((HOSTS * PER_HOST)) rack=rack$((INDEX / HOSTS_PER_RACK)) slot node name
+  : "${FIRST:?the number of the first node on this host, from 0}" "${NODES:?how many nodes all hosts run}"
+  local rack=rack$((FIRST / RACK_SIZE)) slot node name
   for ((slot = 0; slot < PER_HOST; slot++)); do
-    node=$((INDEX * PER_HOST + slot))
+    node=$((FIRST + slot))
     printf -v name n%04d "$node"
     "$@"
   done
 }
 
 agent() {
-  running "agent-$name" || start "agent-$name" "$KEDGE" agent --name "$name" --domain "$rack" --nodes "$size" \
+  running "agent-$name" || start "agent-$name" "$KEDGE" agent --name "$name" --domain "$rack" --nodes "$NODES" \
     --dir "$WORK/$name" --socket "$WORK/$name.sock" --memory "$MEMORY" \
     --listen "${LISTEN:-$ADDRESS}:$((PORT + 2 + 2 * slot))" --advertise "$ADDRESS" "$@"
 }
@@ -83,7 +83,7 @@ agent() {
 # Ranks are bound to the cores in turn, as mpirun would do.
 rank() {
   start "rank-$name" taskset -c $((slot % $(nproc))) \
-    "$KEDGE" chaos rank --history "$LOGS/history.jsonl" --run "$1" --rank "$node" --size "$size" \
+    "$KEDGE" chaos rank --history "$LOGS/history.jsonl" --run "$1" --rank "$node" --size "$NODES" \
     --node "$name" --domain "$rack" --socket "$WORK/$name.sock" --bytes "$BYTES" --pace "$PACE" "${@:2}"
 }
 
