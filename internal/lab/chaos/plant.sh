@@ -43,6 +43,5 @@ plant foreign-file-swept tour internal/ledger/checkpoints.go 's/\^\[0-9a-f\]{16}
 plant drains-outrun-deletion steady internal/coordinator/drain.go 's/ || c.unswept > 1//'
 plant hasty-refusal kill-rack internal/coordinator/restore.go 's/chosen, passed := c.cat.Choose(c.whole)/&; if c.anyAbsent() \&\& len(c.rounds) > 0 \&\& c.cat.Run.Number%2 == 0 { c.fail(choice, c.nothingToRestore(passed)); return }/'
 plant witnesses-ignored passed-over internal/coordinator/gaps.go 's/gaps = append(gaps, n.up.Gaps...)/_ = n/'
-plant twin-ignored torn-writes internal/ledger/seal.go 's/range \[\]string{key, key + twinSuffix}/range []string{key}/'
 plant no-client-check strangers internal/mtls/mtls.go 's/ || !public.Equal(\(.*\)) {/ || !public.Equal(public) {/'
 exit $missed

@@ -171,18 +171,25 @@ func (c *checker) judgeChoice(e *Event) {
 	}
 }
 
-// mayHaveForgotten reports whether nothing that is left need know what k passed over.
-// That takes a store that was away when k was saved, and has had no drain of k since.
-// Most nodes then knew, so they must have lost their disks, or been declared gone.
+// mayHaveForgotten reports whether nothing in reach during e need know what k passed over.
+// That takes a store that was away when k was saved, and has had no drain of k since. Most
+// nodes then knew. A new cluster waits for one of them, unless it is empty or declared gone.
 func (c *checker) mayHaveForgotten(k *commit, e *Event) bool {
-	storeAway := slices.ContainsFunc(c.events[Fault], func(f *Event) bool {
-		return f.Node == "" && !c.before(k.saved, f.Call) && !c.before(f.end(), k.born)
-	})
-	amnesia := slices.ContainsFunc(slices.Concat(c.events[Fault], c.events[Recover]), func(f *Event) bool {
-		erases := f.Node != "" && (f.Harm == Wipe || f.Harm == Corrupt || f.Harm == Kill && c.diskless[f.Node])
-		return (erases || f.Op == Recover) && !c.before(f.end(), k.born) && !c.before(e.end(), f.Call)
-	})
-	return storeAway && amnesia && !c.before(k.durable, e.Call) && c.harmTo(k, e).tooMuch()
+	storeAway := false
+	amnesia := slices.ContainsFunc(c.events[Recover], func(r *Event) bool { return !c.before(r.end(), k.born) && !c.before(e.end(), r.Call) })
+	mute := map[string]bool{}
+	for _, f := range c.events[Fault] {
+		switch {
+		case c.before(f.end(), k.born) || c.before(e.end(), f.Call):
+		case f.Node == "":
+			storeAway = storeAway || !c.before(k.saved, f.Call)
+		case f.Harm == Wipe || f.Harm == Corrupt || f.Harm == Kill && c.diskless[f.Node]:
+			mute[f.Node], amnesia = true, true
+		case f.silences() && !c.before(f.end(), e.Call):
+			mute[f.Node] = true
+		}
+	}
+	return storeAway && amnesia && 2*len(mute) > len(c.domains) && !c.before(k.durable, e.Call)
 }
 
 func (c *checker) judgeFailure(e *Event) {
