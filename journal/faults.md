@@ -94,11 +94,28 @@ Seed 9013 then stopped three of 65 scenarios from saving, and two more faults we
 `damage-log` was wrong once: the allocation ended between a log entry and its twin, so it damaged the only copy. Agents
 rightly asked for `kedge recover`. It now leaves such an entry alone.
 
-## Open
+## Ten seconds in `cut-data`
 
-With a rack's chunk port blocked, saving resumed in 0.5 s at the median but once took 10.6 s. The cause was not traced.
+With a rack's chunk port blocked, saving once took 10.6 s to resume. Twelve more runs showed it in six, at 10.3 to 11.0 s, and all of
+it in the probe. The killed run's last checkpoint was captured on every node, so the new run waited the full 10 s for copies that
+could not pass. Giving up when pushes stall was rejected: at an interval of 5 minutes, 10 s is a cheap bet on a link that may recover.
+So the wait after a failure is now no longer than the work at stake, and at least 1 s. A pinned or required checkpoint, and a run
+that closed in good order, still get all of it.
+
+## Descriptors
+
+They were bounded, but by the rate. Nearly all were sockets that the owner had closed: a holder learnt of that only when its
+second beat failed, so it kept 1.5 s worth of finished pushes. It now reads the connection. With `steady` uncapped, sampled every 2 s on a loaded
+machine, an agent had 65 to 161 descriptors before (51 checkpoints a second on average) and 25 to 38 after (30 a second).
+
+## Torn writes
+
+Every file gets its name only after its sync, so an honest disk can tear only temporary files. `torn-writes` tears those, and also
+finished files, as a disk that ignores flushes would: short, zeroed or stale from a sector on, or with one sector missing.
+Unit tests tear log entries and manifests at every byte, and commit records at the edges of their parts. Nothing was misread.
+A torn newest log entry with no twin still needs `kedge recover`. It was most likely never acknowledged, but a lost twin looks the same.
 
 ## Not covered
 
-Clock jumps, since Go reads the clock through the vDSO and time namespaces do not move the wall clock. Torn or
-reordered writes within a power cut. A slow disk. Corruption of a snapshot between its copy and its hash, which nothing can detect.
+Clock jumps, since Go reads the clock through the vDSO and time namespaces do not move the wall clock. Writes to
+different files that a disk reorders across a flush. A slow disk. Corruption of a snapshot between its copy and its hash, which nothing can detect.

@@ -31,8 +31,14 @@ shortest election timeout. Sharing the records takes 1 ms (`go test ./internal/c
 overloaded 32-core VM). A snapshot for a new voter still takes 0.53 s there. Keeping only the names of durable pins in the
 catalog would remove that too, but rollback and verify would then have to wait for the store.
 
-## Left as it is
-- A run that outlives two epochs during one drain never hears that its checkpoint is durable, though the drain finishes.
-  Records name a run by its number, which changes with each epoch.
-- If an epoch ends before the store log has a gap, the next can choose a passed-over checkpoint when all newer ones are out of reach.
-- A pinned checkpoint that is out of reach keeps absent nodes in the roster until it is unpinned.
+## A second reading
+The first left three faults as limits. [Passing over](passing-over.md) covers the worst. Each fix has a test that failed before it.
+
+| Fault | Fix |
+|---|---|
+| A run that outlived two epochs during one drain never heard that its checkpoint was durable. Records named a run by its number, which changes with each epoch. | They name its first number. The nodes remember that beside the fence, so the half that vouches for a run also tells it. The run's ID would not do: a launch that reuses one would be told of its predecessor's saves. |
+| A record that returned after its run was resumed was not reported to that run, and with no record at all the run waited for ever. | It is reported when it is adopted. With none, the call is settled and the wait ends in `KEDGE_ELOST`. |
+| A pin that was out of reach kept dead nodes in the roster, and so in every majority. | They are forgotten once a newer checkpoint is whole. The pin is never logged as lost while one of its holders is forgotten, since that node may return. |
+| `kedge recover` went on from the entry before a damaged one. If that one had made a checkpoint durable, a restore went behind it, and the sweep deleted it. | It lists the manifests again. |
+| The restore wait ran while living nodes looked for a new leader. With a wait of 3 s, `freeze-rack` passed over two whole checkpoints. | It starts after the time to reconnect. |
+| A finished job's bundles stayed on the nodes. | `kedge clean`. An agent that deletes other stores' directories by age cannot know that they were drained. Nor can a command that reads the store alone, since saves go on without it. The leader can. |

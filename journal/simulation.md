@@ -46,3 +46,6 @@ more real faults, which are in [the review](review.md).
 `go test ./internal/lab/sim -seeds 10000 -v` then passed, with 33,602 epochs, 372,164 commits and 97,092 shards restored.
 After a later change to the coordinator, one seed of 10,000 failed, and the oracle was wrong a fourth time: both holders of a
 bundle, diskless and in two domains, died between their reports and the commit. That is now excused as rot is.
+
+With the ambush of [passing over](passing-over.md) there are 18 planted bugs. The oracle was wrong once more: a checkpoint that had left
+the store in good order, was adopted again from a node and then pinned, was expected in the store log before its new drain had ended.
