@@ -115,7 +115,7 @@ func (c Catalog) Apply(entry *pb.Entry) {
 	case *pb.Entry_Skip:
 		c.setOutcome(op.Skip)
 	case *pb.Entry_Settle:
-		c.Run.SettledSeq = op.Settle
+		c.Run.SettledSeq, c.Run.SkippedSeq = op.Settle, op.Settle
 	case *pb.Entry_Commit_:
 		c.commit(op.Commit)
 	case *pb.Entry_Save:

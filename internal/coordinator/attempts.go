@@ -38,6 +38,7 @@ type piece struct {
 type timing struct {
 	called  time.Time
 	pauseUs int64
+	skipped bool
 	ready   map[*node]time.Duration
 }
 
@@ -51,6 +52,7 @@ func (c *Coordinator) stepAttempts() {
 	if run == nil {
 		return
 	}
+	c.settleDropped(run)
 	oldest := true
 	for _, a := range c.gatherAttempts(run) {
 		if a.skip == nil && c.cat.Outcome(a.seq) == nil {
@@ -67,7 +69,11 @@ func (c *Coordinator) stepAttempts() {
 		}
 		if c.cat.Outcome(a.seq) == nil {
 			c.log(&pb.Entry{Op: &pb.Entry_Skip{Skip: &pb.Outcome{Seq: a.seq, Step: a.step, Skip: a.skip}}})
-			c.event(&pb.Event{Kind: "skipped", Step: a.step, Node: a.skip.Node, Cause: a.skip.Cause, Detail: a.skip.Detail})
+			// In a backlog, an outcome can be forgotten before its nodes hear it, and is then logged again.
+			if t := c.timings[a.seq]; !t.skipped {
+				t.skipped = true
+				c.event(&pb.Event{Kind: "skipped", Step: a.step, Node: a.skip.Node, Cause: a.skip.Cause, Detail: a.skip.Detail})
+			}
 			c.tellAll = true
 		}
 		if oldest {
@@ -78,6 +84,20 @@ func (c *Coordinator) stepAttempts() {
 	c.settleForgotten(run)
 	unsaved := c.firstUnsavedSeq()
 	maps.DeleteFunc(c.timings, func(seq uint64, _ *timing) bool { return seq <= run.SettledSeq && seq < unsaved })
+}
+
+// settleDropped gives up what an earlier epoch did. A node that was told to drop the
+// copies of those attempts was told this too, but their owners may still wait for them.
+func (c *Coordinator) settleDropped(run *pb.Run) {
+	if run.Origin == run.Number {
+		return
+	}
+	for _, n := range c.live {
+		if l := n.lineage; l.GetOrigin() == run.Origin && l.SkippedSeq > run.SettledSeq {
+			c.log(&pb.Entry{Op: &pb.Entry_Settle{Settle: l.SkippedSeq}})
+			c.tellAll = true
+		}
+	}
 }
 
 // settleForgotten ends a rank's wait for the drain of a checkpoint that an earlier

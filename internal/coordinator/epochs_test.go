@@ -241,3 +241,30 @@ func TestANewLeaderDoesNotFallBackWhileNodesAreStillFindingIt(t *testing.T) {
 	s.pass(time.Second)
 	require.EqualValues(t, 2, s.c.cat.Round(0).GetChoice().GetStep())
 }
+
+func TestAnAttemptWhoseCopiesTheLastEpochDroppedIsNotAwaited(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	run := s.launch("run1")
+	s.save(run, 0, 1)
+	run.Number = s.c.cat.Run.Number
+	// The leader gives the attempt up and its copies go, but its owner never hears.
+	s.capture(run)
+	s.pass(s.c.attemptDeadline() + time.Second)
+	s.restart()
+	s.pass(5 * time.Second)
+	s.save(run, 0, 1)
+	require.Len(t, s.c.list(), 2)
+}
+
+func TestABacklogOfSkipsIsCountedOnce(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	run := s.launch("run1")
+	s.capture(run)
+	for seq := range uint64(40) {
+		run.Attempts = append(run.Attempts, &pb.AttemptReport{Seq: seq + 2, Skip: &pb.Skip{Cause: "stalled"}})
+	}
+	s.pass(5 * time.Second)
+	require.EqualValues(t, 40, s.c.cat.Totals.Skips["stalled"])
+}

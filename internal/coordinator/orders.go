@@ -49,7 +49,7 @@ func (c *Coordinator) shareOrders() *sharedOrders {
 	if run == nil {
 		return s
 	}
-	s.lineage = &pb.Lineage{Origin: run.Origin, Round: run.RestoredRound, Restored: run.Restored}
+	s.lineage = &pb.Lineage{Origin: run.Origin, Round: run.RestoredRound, Restored: run.Restored, SkippedSeq: run.SkippedSeq}
 	unsaved := c.firstUnsavedSeq()
 	s.settled = min(run.SettledSeq, unsaved-1)
 	for _, o := range run.Outcomes {

@@ -404,6 +404,7 @@ type Run struct {
 	Branches      bool                   `protobuf:"varint,14,opt,name=branches,proto3" json:"branches,omitempty"` // its next commit descends from restored
 	Origin        uint64                 `protobuf:"varint,15,opt,name=origin,proto3" json:"origin,omitempty"`     // its first number, by which its records name it
 	RestoredRound uint64                 `protobuf:"varint,16,opt,name=restored_round,json=restoredRound,proto3" json:"restored_round,omitempty"`
+	SkippedSeq    uint64                 `protobuf:"varint,17,opt,name=skipped_seq,json=skippedSeq,proto3" json:"skipped_seq,omitempty"` // the last that was settled with no commit
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -546,6 +547,13 @@ func (x *Run) GetOrigin() uint64 {
 func (x *Run) GetRestoredRound() uint64 {
 	if x != nil {
 		return x.RestoredRound
+	}
+	return 0
+}
+
+func (x *Run) GetSkippedSeq() uint64 {
+	if x != nil {
+		return x.SkippedSeq
 	}
 	return 0
 }
@@ -1500,7 +1508,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\fstored_bytes\x18\t \x01(\x03R\vstoredBytes\x12\x1a\n" +
 	"\bmanifest\x18\n" +
 	" \x01(\bR\bmanifest\x12\x18\n" +
-	"\adurable\x18\v \x01(\bR\adurable\"\xc1\x03\n" +
+	"\adurable\x18\v \x01(\bR\adurable\"\xe2\x03\n" +
 	"\x03Run\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
@@ -1519,7 +1527,9 @@ const file_catalog_proto_rawDesc = "" +
 	"\brestored\x18\r \x01(\x04R\brestored\x12\x1a\n" +
 	"\bbranches\x18\x0e \x01(\bR\bbranches\x12\x16\n" +
 	"\x06origin\x18\x0f \x01(\x04R\x06origin\x12%\n" +
-	"\x0erestored_round\x18\x10 \x01(\x04R\rrestoredRound\"H\n" +
+	"\x0erestored_round\x18\x10 \x01(\x04R\rrestoredRound\x12\x1f\n" +
+	"\vskipped_seq\x18\x11 \x01(\x04R\n" +
+	"skippedSeq\"H\n" +
 	"\x05Round\x12%\n" +
 	"\x06choice\x18\x01 \x01(\v2\r.kedge.ChoiceR\x06choice\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"p\n" +

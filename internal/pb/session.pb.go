@@ -288,6 +288,7 @@ type Lineage struct {
 	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`                             // of its last restore
 	Restored      uint64                 `protobuf:"varint,3,opt,name=restored,proto3" json:"restored,omitempty"`                       // what that gave it; 0: it has not restored
 	SavedSince    bool                   `protobuf:"varint,4,opt,name=saved_since,json=savedSince,proto3" json:"saved_since,omitempty"` // it has heard of a later save
+	SkippedSeq    uint64                 `protobuf:"varint,5,opt,name=skipped_seq,json=skippedSeq,proto3" json:"skipped_seq,omitempty"` // its last attempt that a leader has settled as skipped, and whose copies may be gone
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -348,6 +349,13 @@ func (x *Lineage) GetSavedSince() bool {
 		return x.SavedSince
 	}
 	return false
+}
+
+func (x *Lineage) GetSkippedSeq() uint64 {
+	if x != nil {
+		return x.SkippedSeq
+	}
+	return 0
 }
 
 // Voter is one process's seat in the Raft group.
@@ -616,13 +624,15 @@ const file_session_proto_rawDesc = "" +
 	"\aconfirm\x18\n" +
 	" \x01(\x06R\aconfirm\x12\x1f\n" +
 	"\x04gaps\x18\v \x01(\v2\v.kedge.GapsR\x04gaps\x12(\n" +
-	"\alineage\x18\f \x01(\v2\x0e.kedge.LineageR\alineage\"t\n" +
+	"\alineage\x18\f \x01(\v2\x0e.kedge.LineageR\alineage\"\x95\x01\n" +
 	"\aLineage\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x04R\x06origin\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1a\n" +
 	"\brestored\x18\x03 \x01(\x04R\brestored\x12\x1f\n" +
 	"\vsaved_since\x18\x04 \x01(\bR\n" +
-	"savedSince\"g\n" +
+	"savedSince\x12\x1f\n" +
+	"\vskipped_seq\x18\x05 \x01(\x04R\n" +
+	"skippedSeq\"g\n" +
 	"\x05Voter\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
