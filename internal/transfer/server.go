@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -128,9 +129,11 @@ func (s *session) answer(ctx context.Context, f frame) error {
 	case f.Kind == opSync && s.push != nil:
 		return s.reply(nil, s.beating(ctx, s.push.Synced))
 	case f.Kind == opWatch:
-		return s.beating(ctx, func(ctx context.Context) error {
-			<-ctx.Done()
-			return ctx.Err()
+		// Nothing follows a watch, so the read returns as soon as the peer closes.
+		s.wire.patience = 0
+		return s.beating(ctx, func(context.Context) error {
+			_, err := s.receive()
+			return cmp.Or(err, errMalformed)
 		})
 	case f.Kind == opIndex:
 		index, err := s.holder.Index(f.ID)

@@ -198,3 +198,20 @@ func FuzzServer(f *testing.F) {
 		require.NoError(t, err)
 	})
 }
+
+// With a session that lingers until a beat fails, a holder's descriptors grow with the rate of checkpoints.
+func TestAWatchEndsWithItsConnection(t *testing.T) {
+	config := credentials(t)
+	address, h := serve(t, config)
+	push, err := NewClient(config).Offer(t.Context(), address, 1, new(atomic.Int64))
+	require.NoError(t, err)
+	defer push.Close()
+	require.NoError(t, push.conn.send(frame{Kind: opWatch}, nil))
+	// Beats still get through, so only a read can tell the holder.
+	require.NoError(t, push.conn.tls.CloseWrite())
+	select {
+	case <-h.closed:
+	case <-time.After(time.Minute):
+		t.Fatal("the holder kept the push")
+	}
+}
