@@ -44,6 +44,7 @@ type options struct {
 	disk, memory    string
 	size, json      string
 	intervalSteps   int
+	repeat          int
 	programs, nonce string
 	bound           affinity.Cores // the nodes', in order
 }
@@ -159,7 +160,7 @@ func run(ctx context.Context, o *options) error {
 	}
 	report := newReport(o, chosen)
 	var failed error
-	for repeat := range o.Repeats {
+	for o.repeat = range o.Repeats {
 		for _, s := range chosen {
 			start := time.Now()
 			result, err := trial(ctx, o, s, measure)
@@ -167,9 +168,9 @@ func run(ctx context.Context, o *options) error {
 				return errors.Join(ctx.Err(), failed, report.write(os.Stdout))
 			}
 			if err != nil {
-				failed = errors.Join(failed, fmt.Errorf("%s, run %d: %w", s.name, repeat+1, err))
+				failed = errors.Join(failed, fmt.Errorf("%s, run %d: %w", s.name, o.repeat+1, err))
 			}
-			fmt.Fprintf(os.Stderr, "run %d of %d: %s took %.1f s\n", repeat+1, o.Repeats, s.name, time.Since(start).Seconds())
+			fmt.Fprintf(os.Stderr, "run %d of %d: %s took %.1f s\n", o.repeat+1, o.Repeats, s.name, time.Since(start).Seconds())
 			report.add(s.name, result, err)
 		}
 	}

@@ -32,9 +32,10 @@ func measureCosts(ctx context.Context, t *site, result figures) error {
 	if err != nil {
 		return err
 	}
-	for _, name := range []string{"first_pause", "pause", "cost", "saved"} {
+	for _, name := range []string{"first_pause", "pause", "saved"} {
 		result[name] = median(seen[name])
 	}
+	result["cost"] = median(seen["interval"]) - slices.Min(seen["base"])
 	result["max_pause"] = slices.Max(slices.Concat(seen["first_pause"], seen["warm_up_pause"], seen["pause"]))
 	if t.system.floor {
 		return nil
@@ -63,8 +64,9 @@ func measureCosts(ctx context.Context, t *site, result figures) error {
 type failure struct{ step, node int }
 
 // schedule draws one failure in each equal part of the job after its second checkpoint.
+// Each round of runs has its own.
 func (o *options) schedule() []failure {
-	random := rand.New(rand.NewPCG(o.Seed, 0))
+	random := rand.New(rand.NewPCG(o.Seed, uint64(o.repeat)))
 	first, span := 2*o.intervalSteps, float64((o.Intervals-2)*o.intervalSteps)
 	failures := make([]failure, o.Failures)
 	for i := range failures {

@@ -140,26 +140,27 @@ static void warm_up(void) {
   for (int i = 1; i < warm_up_checkpoints(); i++) time_save("warm_up_pause", "warm_up_saved");
 }
 
+/* The driver takes the fastest "base" for the time of an interval with no checkpoint. A library can slow
+ * the steps before its first checkpoint, or long after one, and neither must hide its cost. */
+static void report_base(int interval) { report("base", interval * advance(interval / 3 + 1)); }
+
 static void measure_costs(int interval) {
-  /* A library can slow the steps before its first checkpoint, by preparing buffers. That must not
-   * hide its cost, so the faster steps are the base. */
   MPI_Barrier(comm);
-  double unprotected = advance(interval / 3 + 1);
+  report_base(interval);
   backend_protect();
-  advance(interval / 3 + 1);
-  double protected = advance(interval / 3 + 1);
-  double base = protected < unprotected ? protected : unprotected;
+  report_base(interval);
+  report_base(interval);
 
   warm_up();
   for (int i = 0; i < number("CHECKPOINTS"); i++) {
-    advance(1);
+    report_base(interval);
     double start = start_together();
     backend_checkpoint(step, false);
     double pause = MPI_Wtime() - start;
     advance(interval);
     /* Work that is still undone would hold up the next checkpoint, so it counts. */
     require(everywhere(backend_wait()), "a checkpoint was not saved");
-    report("cost", MPI_Wtime() - start - interval * base);
+    report("interval", MPI_Wtime() - start);
     report("pause", slowest(pause));
     time_save("pause", "saved");
   }
