@@ -87,8 +87,8 @@ func (rp *replication) send(ctx context.Context, p *push) error {
 // stream sends each chunk when it is ready.
 func (d *draft) stream(ctx context.Context, out *transfer.Push) error {
 	streams, ctx := errgroup.WithContext(ctx)
-	streams.SetLimit(transfer.Streams())
 	next := 0 // in d.ready, under d.mu
+	var running atomic.Int64
 	var stream func() error
 	stream = func() error {
 		for {
@@ -105,12 +105,14 @@ func (d *draft) stream(ctx context.Context, out *transfer.Push) error {
 			if err := out.Send(ctx, c.Chunk, c.data); err != nil {
 				return err
 			}
-			if time.Since(began) < quickChunk {
-				streams.TryGo(stream)
+			// The limit follows the cores that the agent has just now.
+			if n := running.Load(); time.Since(began) < quickChunk && int(n) < transfer.Streams() && running.CompareAndSwap(n, n+1) {
+				streams.Go(stream)
 			}
 		}
 	}
+	running.Store(2) // the second hides the round trip
 	streams.Go(stream)
-	streams.Go(stream) // hides the round trip
+	streams.Go(stream)
 	return streams.Wait()
 }
