@@ -30,8 +30,9 @@ type options struct {
 	Nodes       int
 	Bytes       uint64 // of a rank, on average
 	Uneven      bool
-	SpareCores  int // of a node; negative if nothing is bound
-	Cores       int // that the benchmark may use
+	SpareCores  int  // of a node; negative if nothing is bound
+	Roam        bool // ranks are bound to their node, not to a core
+	Cores       int  // that the benchmark may use
 	Interval    time.Duration
 	Repeats     int
 	Checkpoints int
@@ -83,6 +84,7 @@ func main() {
 	flags.StringVar(&o.size, "size", "256MiB", "state of each rank")
 	flags.BoolVar(&o.Uneven, "uneven", false, "vary the ranks' state from 0.25 to 1.75 times --size")
 	flags.IntVar(&o.SpareCores, "spare-cores", -1, "bind each rank to a core, and give each node this many more; -1 binds nothing")
+	flags.BoolVar(&o.Roam, "roam", false, "with --spare-cores, let ranks move among their node's cores")
 	flags.DurationVar(&o.Interval, "interval", 1500*time.Millisecond, "computing time between checkpoints")
 	flags.IntVar(&o.Repeats, "repeats", 3, "runs of each system")
 	flags.IntVar(&o.Checkpoints, "checkpoints", 1, "costs: intervals measured in each run")

@@ -94,13 +94,10 @@ func (t *site) command(ctx context.Context, task string, intervalSteps int) *exe
 	if task == "job" {
 		storeRate = t.storeRate()
 	}
-	var uneven int
-	if t.Uneven {
-		uneven = 1
-	}
+	bit := map[bool]int{true: 1}
 	for name, value := range map[string]any{
-		"TASK": task, "MODE": t.system.mode, "NAME": t.nonce, "NODES": t.Nodes, "BYTES": t.Bytes, "UNEVEN": uneven,
-		"CORES": t.bound, "LOCAL": t.local, "STORE": t.store, "STORE_RATE": storeRate,
+		"TASK": task, "MODE": t.system.mode, "NAME": t.nonce, "NODES": t.Nodes, "BYTES": t.Bytes, "UNEVEN": bit[t.Uneven],
+		"CORES": t.bound, "ROAM": bit[t.Roam], "LOCAL": t.local, "STORE": t.store, "STORE_RATE": storeRate,
 		"FLUSH_EVERY": storeShare, "FLUSH_SECONDS": max(1, int(storeShare*t.Interval.Seconds())),
 		"INTERVAL_STEPS": intervalSteps, "STEPS": intervalSteps * t.Intervals, "CHECKPOINTS": t.Checkpoints, "KEEP": t.Keep,
 	} {

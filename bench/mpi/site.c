@@ -48,9 +48,9 @@ static void bind_to_core(void) {
   cpu_set_t core;
   CPU_ZERO(&core);
   CPU_SET(own[atoi(getenv("OMPI_COMM_WORLD_RANK")) % (atoi(getenv("OMPI_COMM_WORLD_SIZE")) / nodes)], &core);
-  require(NEXT(sched_setaffinity)(0, sizeof core, &core) == 0, "sched_setaffinity");
   CPU_ZERO(&node_cores);
   for (int i = 0; i < each; i++) CPU_SET(own[i], &node_cores);
+  require(NEXT(sched_setaffinity)(0, sizeof core, number("ROAM") ? &node_cores : &core) == 0, "sched_setaffinity");
 }
 
 void site_enter(void) {

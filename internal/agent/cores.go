@@ -36,7 +36,8 @@ func onSpareCores(ctx context.Context, host snapshot.Host, log *slog.Logger) (sn
 	h := &guestHost{Host: host, changed: make(chan struct{}, 1), computing: map[*boundRank]int64{}}
 	go func() {
 		for current := all; ctx.Err() == nil; {
-			if cores := h.choose(all); !slices.Equal(cores, current) {
+			ranks, state := h.survey()
+			if cores := chooseCores(all, ranks, state); !slices.Equal(cores, current) {
 				if err := cores.Confine(); err != nil {
 					log.Warn("cannot keep off the ranks' cores", "error", err)
 				}
@@ -52,19 +53,37 @@ func onSpareCores(ctx context.Context, host snapshot.Host, log *slog.Logger) (sn
 	return h, nil
 }
 
-// choose returns the spare cores if they are enough, and else all.
-func (h *guestHost) choose(all affinity.Cores) affinity.Cores {
+// survey returns the cores that each computing rank may use, and the bytes of all.
+func (h *guestHost) survey() (ranks []affinity.Cores, state int64) {
 	h.mu.Lock()
 	computing := maps.Clone(h.computing)
 	h.mu.Unlock()
-	spare, state := all, int64(0)
 	for k, bytes := range computing {
-		taken, _ := affinity.Of(k.pid) // a rank that has ended takes none
-		if spare, state = spare.Without(taken), state+bytes; int64(len(spare))*spareCoreBytes <= state {
-			return all
+		allowed, _ := affinity.Of(k.pid) // a rank that has ended takes none
+		ranks, state = append(ranks, allowed), state+bytes
+	}
+	return ranks, state
+}
+
+// chooseCores returns the cores that no rank may use, if they are enough. Else it leaves each rank
+// one of its cores, to which the kernel can move it, and if that is not enough either, takes all.
+func chooseCores(all affinity.Cores, ranks []affinity.Cores, state int64) affinity.Cores {
+	unused, left := all, all
+	for _, allowed := range ranks {
+		unused = unused.Without(allowed)
+		if i := slices.IndexFunc(left, func(core int) bool { return slices.Contains(allowed, core) }); i >= 0 {
+			left = left.Without(left[i : i+1])
 		}
 	}
-	return spare
+	enough := func(spare affinity.Cores) bool { return int64(len(spare))*spareCoreBytes > state }
+	switch {
+	case enough(unused):
+		return unused
+	// Ranks that are few for their cores probably have many threads, or share the machine with other agents.
+	case enough(left) && len(left) > 1 && len(left) <= len(ranks):
+		return left
+	}
+	return all
 }
 
 func (h *guestHost) Open(hello snapshot.Hello, publish func(snapshot.Status)) (snapshot.Rank, error) {
