@@ -59,6 +59,11 @@ losing its link first, so no connection is closed.
   and a supervisor that moves between nodes would need an election and the job's output. Two guard steps on
   other nodes watch the first, and run `scontrol requeue`. This fault therefore costs a requeue and the work
   since the last durable checkpoint.
+- **`scancel` leaves no last drain.** It sends SIGTERM to every process of the batch script, and the agents' srun
+  answers that with SIGKILL for its tasks, even if it was started with the signal ignored (`srun_job.c`). Slurm would
+  kill them after `KillWait`, 30 s, anyway. A preemption with a grace time signals only the steps, and moves the job's end.
+  With the end read once, `kedge run` relaunched and was then killed in mid-run. It now reads the end each minute and after
+  each failure. `squeue` hides the end of a job with no time limit, even then.
 
 ### The guards requeued a healthy job
 

@@ -60,6 +60,7 @@ resume it, 70 if it kept failing. Any other is an error of Kedge's own.`,
 	f.StringVar(&o.agentLog, "agent-log", "", "append those agents' logs to this file")
 	f.StringVar(&o.deadline, "deadline", "", "have the last checkpoint durable by then: 11h30m, or 2030-01-31T18:00 (default: the end of the Slurm job)")
 	f.BoolVar(&o.Requeue, "requeue", false, "requeue the Slurm job when it runs out of time or nodes")
+	f.BoolVar(&o.Clean, "clean", false, "once the job has finished, free the nodes' disks as kedge clean does")
 	f.IntVar(&o.MaxFailures, "max-failures", launch.DefaultMaxFailures, "give up after this many crashes in a row with no new checkpoint")
 	f.DurationVar(&o.NodeWait, "node-wait", launch.DefaultNodeWait, "how long to wait for a node when no spare is left")
 	f.DurationVar(&o.HangAfter, "hang-after", 0, "relaunch when no rank calls Kedge for this long (default: 4 times the longest silence so far, and 10m at least)")

@@ -155,15 +155,25 @@ func (a *agents) revive(status *pb.Status, now time.Time) {
 		}
 	}
 	nodes := byName(status)
+	var due []string
+	together := true
 	for host, r := range a.revivals {
 		switch {
 		case nodes[host].GetUp():
 			a.revivals[host] = revival{now.Add(firstRevival), firstRevival}
 		case now.After(r.at) && !busy[host]:
 			a.revivals[host] = revival{now.Add(r.wait), min(2*r.wait, lastRevival)}
-			if err := a.start([]string{host}); err != nil {
-				fmt.Fprintln(a.config.Stderr, "agents:", err)
-			}
+			due, together = append(due, host), together && r.wait == firstRevival
+		}
+	}
+	// A preemption ends every agent. They get one step again, not thousands, unless that has failed.
+	size := 1
+	if together && len(due) == len(a.revivals) {
+		size = len(due)
+	}
+	for hosts := range slices.Chunk(due, size) {
+		if err := a.start(hosts); err != nil {
+			fmt.Fprintln(a.config.Stderr, "agents:", err)
 		}
 	}
 }

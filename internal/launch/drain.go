@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +16,7 @@ const progressEvery = 30 * time.Second
 
 // drain makes the newest checkpoint durable, and returns it. It takes as long as
 // the store needs, but gives up once no byte has moved for NodeWait.
-func (r *runner) drain(ctx context.Context) (*pb.CheckpointInfo, error) {
+func (r *runner) drain(ctx context.Context, clean bool) (*pb.CheckpointInfo, error) {
 	status, err := r.status(ctx)
 	if err == nil && status.Waiting == "" && status.Job == "" {
 		return nil, nil
@@ -36,7 +37,11 @@ func (r *runner) drain(ctx context.Context) (*pb.CheckpointInfo, error) {
 		stalled(r.watchDrain(ctx))
 	}()
 	answer, err := leader.Do(ctx, &pb.Command{Verb: pb.Command_DRAIN, Wait: true})
-	if ctx.Err() != nil {
+	if err == nil && clean {
+		if _, err := leader.Do(ctx, &pb.Command{Verb: pb.Command_CLEAN}); err != nil {
+			r.emit(Event{Kind: "drain", Text: fmt.Sprintf("the nodes' disks were not freed: %v", cmp.Or(context.Cause(ctx), err))})
+		}
+	} else if ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
 	stalled(nil)

@@ -54,6 +54,7 @@ type Config struct {
 	StopWait    time.Duration // for the job to take its last checkpoint and exit
 	Deadline    time.Time     // by when the last checkpoint must be durable
 	Requeue     bool          // requeue the Slurm job if it stops for want of time or nodes
+	Clean       bool          // once the job has finished, free the nodes' disks
 
 	// The first signal has the job take a last checkpoint, and the second ends it
 	// at once. The third gives up the drain.
@@ -189,7 +190,7 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 	if err != nil || result.Launches == 0 {
 		return result, err
 	}
-	result.Durable, err = r.drain(ctx)
+	result.Durable, err = r.drain(ctx, r.Clean && result.Outcome == Finished)
 	return result, err
 }
 
@@ -212,7 +213,7 @@ func (r *runner) supervise(ctx context.Context) (Result, error) {
 			return Result{}, r.site.agents.explain(err)
 		}
 		answered = answered || err == nil
-		o.now, o.signals = time.Now(), r.signalsSoFar()
+		o.now, o.signals, o.allocationEnd = time.Now(), r.signalsSoFar(), r.site.limit.end()
 		if len(o.signals) > 0 && r.site.agents.gone() {
 			return Result{}, errAgentsEnded
 		}
@@ -232,6 +233,7 @@ func (r *runner) supervise(ctx context.Context) (Result, error) {
 			})
 		}
 		if d.kill || o.exit != nil {
+			r.site.limit.refresh() // Slurm begins a preemption by signalling the steps
 			r.end(ctx, job, o.status, &background)
 			job = nil
 		}

@@ -27,11 +27,12 @@ type site struct {
 	launcher launcher
 	local    *local.Cluster // nil on real machines
 	agents   *agents        // nil if others started them
+	limit    *timeLimit     // nil outside Slurm
 	unguard  func()
 	scratch  string // holds what a launcher reads at its start
 }
 
-// openSite fills in what c leaves to the site: the store, spares and deadline.
+// openSite fills in what c leaves to the site: the store and spares.
 func openSite(ctx context.Context, c *Config, emit func(Event)) (s *site, err error) {
 	s = &site{Config: c, launcher: launcherOf(c), shape: shape{ranks: c.Ranks}, unguard: func() {}}
 	if s.launcher > script {

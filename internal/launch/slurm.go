@@ -9,8 +9,6 @@ import (
 	"os/exec"
 	"slices"
 	"strconv"
-	"strings"
-	"time"
 
 	"halyard.example/kedge/internal/fault"
 	"halyard.example/kedge/internal/topology"
@@ -28,12 +26,8 @@ func (s *site) openSlurm(ctx context.Context, emit func(Event)) error {
 	if err != nil {
 		return err
 	}
-	end, err := slurmEnd(ctx)
-	if err != nil {
+	if s.limit, err = followTimeLimit(ctx); err != nil {
 		return err
-	}
-	if s.Deadline.IsZero() || !end.IsZero() && end.Before(s.Deadline) {
-		s.Deadline = end
 	}
 	working := len(hosts) - s.Spares
 	if s.launcher == srun {
@@ -83,21 +77,6 @@ func stepEnv(l launcher, hostfile string) []string {
 		env = append(env, "SLURM_HOSTFILE="+hostfile, "SLURM_DISTRIBUTION=arbitrary", "SLURM_KILL_BAD_EXIT=1")
 	}
 	return env
-}
-
-// slurmEnd returns when the allocation ends, or zero if it has no limit.
-func slurmEnd(ctx context.Context) (time.Time, error) {
-	seconds := envInt("SLURM_JOB_END_TIME") // set since Slurm 23.02
-	if seconds == 0 {
-		out, err := slurmCommand(ctx, "squeue", "--noheader", "--format=%e", "--jobs="+slurmJob())
-		if err != nil {
-			return time.Time{}, err
-		}
-		if seconds, err = strconv.Atoi(strings.TrimSpace(out)); err != nil {
-			return time.Time{}, nil //nolint:nilerr // "NONE" or "Unknown"
-		}
-	}
-	return time.Unix(int64(seconds), 0), nil
 }
 
 // slurmJob names this job alone. The plain ID of an array's last task names the whole array.

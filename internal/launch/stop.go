@@ -19,8 +19,9 @@ const (
 
 // stopper decides when a job is advised to stop, and when it is made to.
 type stopper struct {
-	started, deadline time.Time
-	wait              time.Duration
+	started, given time.Time
+	deadline       time.Time // the earlier of the one given and the allocation's end
+	wait           time.Duration
 
 	drainTakes time.Duration // 0 until one has been measured
 
@@ -37,6 +38,9 @@ type stopper struct {
 // update returns the reason for a stop at the moment that one falls due. step is
 // the longest that the job has gone without calling the library.
 func (s *stopper) update(o observation, run *pb.RunStatus, step time.Duration) string {
+	if s.deadline = s.given; s.given.IsZero() || !o.allocationEnd.IsZero() && o.allocationEnd.Before(s.given) {
+		s.deadline = o.allocationEnd
+	}
 	s.measure(o.status.GetDrain())
 	s.advised = s.advised || run.GetStop()
 	if s.reason != "" {

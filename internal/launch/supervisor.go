@@ -28,6 +28,8 @@ type observation struct {
 	status  *pb.Status  // nil if no leader answered
 	exit    *exit       // set once, when the job has ended by itself
 	signals []os.Signal // all so far
+	// allocationEnd is zero if the scheduler has set none. It may move either way.
+	allocationEnd time.Time
 	// suspended is a process of the job on this machine that a signal has stopped, or 0.
 	suspended int
 }
@@ -91,7 +93,7 @@ func newSupervisor(c Config, shape shape, name string, now time.Time) *superviso
 		Config: c, name: name, since: now,
 		layout: layout{shape: shape, spares: c.Spares, joined: now, shunned: map[string]bool{}},
 		watch:  watch{hangAfter: c.HangAfter},
-		stop:   stopper{started: now, deadline: c.Deadline, wait: c.StopWait},
+		stop:   stopper{started: now, given: c.Deadline, wait: c.StopWait},
 	}
 }
 

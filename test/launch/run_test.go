@@ -197,6 +197,26 @@ exec sh -c "$2"
 	require.ErrorIs(t, syscall.Kill(readPid(t, filepath.Join(dir, "h1.pid")), 0), syscall.ESRCH, "an agent was left running")
 }
 
+func TestOnlyAFinishedJobIsCleanedAway(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Up(t, local.Config{Memory: "64MiB"})
+	bundles := func() int {
+		files, _ := filepath.Glob(filepath.Join(cluster.Disk(0), "*", "bundles", "*.bundle"))
+		return len(files)
+	}
+	stopped := start(t, run(cluster, "--clean"), model(t))
+	stopped.awaitSave(1)
+	require.NoError(t, stopped.cmd.Process.Signal(syscall.SIGINT))
+	last := stopped.wantStopped(cluster.Store())
+	require.Positive(t, bundles())
+
+	finished := start(t, run(cluster, "--clean"), model(t, fmt.Sprint("--steps=", last.Step+50)))
+	finished.wantExit(0)
+	require.NotContains(t, finished.said(), "not freed")
+	require.Eventually(t, func() bool { return bundles() == 0 }, hangLimit, 10*time.Millisecond)
+	require.GreaterOrEqual(t, durableStep(t, cluster.Store()), last.Step)
+}
+
 func TestMistakesAreNamed(t *testing.T) {
 	t.Parallel()
 	store := t.TempDir()

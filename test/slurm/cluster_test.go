@@ -83,7 +83,10 @@ SlurmdParameters=config_overrides
 TopologyPlugin=topology/tree
 SchedulerParameters=batch_sched_delay=0,sched_interval=1
 NodeName=n[0-5] CPUs=2
-PartitionName=all Nodes=ALL Default=YES State=UP
+PreemptType=preempt/partition_prio
+PreemptMode=REQUEUE
+PartitionName=all Nodes=ALL Default=YES State=UP GraceTime=40
+PartitionName=urgent Nodes=ALL PriorityTier=2 State=UP
 `))
 	t.Setenv("SLURM_CONF", s.path("slurm.conf"))
 	t.Setenv("KEDGE_AGENT_DIR", s.path("local/kedge"))

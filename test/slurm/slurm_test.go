@@ -74,6 +74,23 @@ func TestLossOfTheFirstNode(t *testing.T) {
 	s.finish(job)
 }
 
+// A preemption kills the ranks and the agents, and moves the job's end to that of its grace time.
+// The job uses that time, and stops cleanly before it is over.
+func TestPreemption(t *testing.T) {
+	if !inNamespaces(t) {
+		return
+	}
+	s := startSlurm(t)
+	job := s.run("sbatch", "--parsable", "--output=job.out", "--open-mode=append", "--nodes=4", "--ntasks-per-node=2", "--no-kill",
+		"--time=60", "--wrap", `exec kedge run --store checkpoints --requeue -- srun "$RING"`)
+	s.awaitLaunch("the first launch")
+	s.run("sbatch", "--partition=urgent", "--output=/dev/null", "--nodes=6", "--exclusive", "--wrap", `srun mkdir "$KEDGE_AGENT_DIR"`) // for the epilog
+	s.awaitLaunch("a save in the grace time")
+	next := s.awaitLaunch("a save in the next allocation")
+	require.Equal(t, s.number(`stopped at step (\d+)`), next.from)
+	s.finish(job)
+}
+
 // Open MPI's own launcher, in the same allocation, keeps the other ranks in place too.
 func TestMPIRun(t *testing.T) {
 	if !inNamespaces(t) {

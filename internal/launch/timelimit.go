@@ -1,0 +1,64 @@
+package launch
+
+import (
+	"context"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+const limitEvery = time.Minute
+
+// timeLimit follows the end of the Slurm job, which an administrator or a
+// preemption can move. A nil one has no end.
+type timeLimit struct {
+	unix  atomic.Int64 // 0: no limit
+	stale chan struct{}
+}
+
+func followTimeLimit(ctx context.Context) (*timeLimit, error) {
+	l := &timeLimit{stale: make(chan struct{}, 1)}
+	if err := l.read(ctx); err != nil {
+		return nil, err
+	}
+	go func() {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-l.stale:
+			case <-time.After(limitEvery):
+			}
+			_ = l.read(ctx) // the last answer stands while the controller is away
+		}
+	}()
+	return l, nil
+}
+
+func (l *timeLimit) read(ctx context.Context) error {
+	out, err := slurmCommand(ctx, "squeue", "--noheader", "--format=%e", "--jobs="+slurmJob())
+	if err == nil {
+		unix, _ := strconv.ParseInt(strings.TrimSpace(out), 10, 64) // or "NONE"
+		l.unix.Store(unix)
+	}
+	return err
+}
+
+func (l *timeLimit) end() time.Time {
+	if l == nil || l.unix.Load() == 0 {
+		return time.Time{}
+	}
+	return time.Unix(l.unix.Load(), 0)
+}
+
+// refresh has the end read again now, without waiting for it.
+func (l *timeLimit) refresh() {
+	if l == nil {
+		return
+	}
+	select {
+	case l.stale <- struct{}{}:
+	default:
+	}
+}
