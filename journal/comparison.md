@@ -28,3 +28,15 @@ wake-ups 13%, socket buffers and copies 14%, hashing 5%. The peers neither encry
 ## What it found
 Relaunching at once after the leader's node was lost got the new run refused as "replaced", 2 times in 25. A report that waited
 out the election made the dead run look newer than the live one. The coordinator was fixed.
+
+## Binding, and work that hid behind the interval
+The slowdown was mostly the benchmark's own doing: see [cores.md](cores.md). Binding then exposed an error in VeloC's favour. On one core
+its helper, at nice 10, got a tenth of the time, and did the rest of its XOR in the untimed wait after the interval: 308 ms of cost, for 635 with
+the wait counted. Its next checkpoint would wait for that work, so the wait now counts, for every system.
+
+On a loaded machine the steps before the first checkpoint were often the slowest, and costs came out negative. The base is now the
+fastest of the stretches with no checkpoint, before and between them. That can only overstate a cost; the `memcpy` row shows by how much.
+
+## How often the job fails
+A job of 10 intervals with one failure cannot show a factor of two. Recomputing and relaunching, alike for all, were 1.9 s of the 3.2 that VeloC
+lost. The target job checkpoints every 5 minutes and fails every 3 hours, so the comparison uses 36 intervals for each failure, with a new draw in each round.

@@ -33,3 +33,27 @@ room for, is now skipped after a second.
 others have 50 ms, and their chunks are then asked of the fastest. A reader calls a bundle corrupt only after every source has
 answered twice. It first gave its turn at the store back between the two looks, and so waited for ever; the tests had granted
 the store once and for all, and now grant it only on request.
+
+## When the network itself is slow
+
+**Problem.** 64 nodes of 200 MB on four machines sent two to three times the bytes of their copies, took 43-56 s to save, and then
+stopped saving, with their processors idle. It was reproduced on one machine: 8 network namespaces of 4 agents, 16 MB each, behind
+100 Mbit/s links. The floor is 5.1 s. One run each:
+
+| | Deep queues: first save; later ones, s | Queues of 12 packets, 15-20% loss | Failed pushes there |
+|---|---|---|---|
+| Before | 25-28; 7-10 | 21-24; 10-25 | 109-112 |
+| A stalled chunk goes again; a hedge that will lose is ended | 23; 8-12 | 19; 41, and a skip | 83 |
+| And progress counted in bytes as they leave | 25; 8-9 | 21; 15-16 | 11 |
+| And steady partners | **8.9**; 9-10 | **10**; 9-11 | 1 |
+
+The logs were full of "a partner is slow", so hedges were blamed, and the first change made things worse. Progress came in whole
+chunks, a chunk took seconds, and so every push looked stuck and no race could be judged. `TCP_NOTSENT_LOWAT` makes the bytes written a
+fair count of those on the wire. A push also starts with two streams now, and gains more only while chunks are quick.
+
+Logging each push's start showed the main cause, which was no hedge at all: three pushes began within 100 ms. The leader balanced
+partners by bytes again whenever a node first reported its size, and a partner that drops out of the list counts as lost. It now
+ignores sizes until every rank of a run has one, and keeps a former partner at the end of the list.
+
+Not built: hedging only once the leader sees that most other bundles are done. It cannot feed congestion, but a slow partner would then
+cost twice the normal time, against a target of 1.5.

@@ -53,3 +53,9 @@ without; 65, 42, 42, 39, 41 and 38 with. That is weak evidence for about 15%, an
 
 Running the agent at a low priority was left out. Ranks that spin in MPI never yield, and the same process serves write
 faults and Raft's heartbeats.
+
+**Socket settings gain nothing.** With one core for a node's rank and agent, a profile gave the agent's time as a multiple of its
+time in the cipher, which other load on the machine moves little. It was 3.2 by default, 3.4 with Reno for BBR, 3.3 with one stream, and 3.6 and
+4.7 with socket buffers of 128 and 256 KiB. Small buffers do halve the kernel's zeroing of new pages, an eighth of the whole, but lose more in
+wake-ups. The drain is a seventh. The cipher alone, at about 4 GB/s each way, takes 135 ms for 256 MiB. So with no spare core the cost cannot come
+to half of VeloC's under `crypto/tls`. Go 1.26 has no VAES cipher, and Debian 12's OpenSSL ran AES-128-GCM at 3.9 GB/s, no faster.
