@@ -2,12 +2,14 @@ package cluster
 
 import (
 	"context"
-	"math/rand/v2"
-	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
+
+	"halyard.example/kedge/internal/coordinator"
 	"halyard.example/kedge/internal/pb"
 	"halyard.example/kedge/internal/rpc"
 )
@@ -24,13 +26,14 @@ func (s *session) doubt(ctx context.Context, stop context.CancelCauseFunc, addre
 		heard := s.words.Load()
 		if heard > 0 {
 			failed = address
+		} else if failed == "" {
+			continue // a cluster that is starting is merely slow
 		}
 		s.mu.Lock()
 		voters := slices.DeleteFunc(slices.Clone(s.addresses), func(voter string) bool { return voter == address || voter == failed })
 		s.mu.Unlock()
-		rand.Shuffle(len(voters), reflect.Swapper(voters))
 
-		// One more voter is asked at each beat, for the first may have been in the leader's rack.
+		// The first voter is the likeliest successor. It may be in the leader's rack, so the others follow.
 		asking, cancel := context.WithCancel(ctx)
 		var askers sync.WaitGroup
 		for i := 0; s.words.Load() == heard && ctx.Err() == nil; i++ {
@@ -41,8 +44,7 @@ func (s *session) doubt(ctx context.Context, stop context.CancelCauseFunc, addre
 					}
 				})
 			}
-			pace, _ := s.timing()
-			rpc.Sleep(ctx, pace)
+			rpc.Sleep(ctx, s.answerTime())
 		}
 		cancel()
 		askers.Wait()
@@ -55,11 +57,17 @@ func (s *session) ask(ctx context.Context, voter, address, failed string) string
 	if err != nil {
 		return ""
 	}
-	defer conn.Close()
+	kept := false
+	defer func() {
+		if !kept {
+			conn.Close()
+		}
+	}()
 	for {
 		down, _ := pb.NewClusterClient(conn).Leader(ctx, &pb.Up{Epoch: s.era.number, Failed: failed})
 		next := down.GetRedirect()
 		if next != "" && next != address && next != failed {
+			kept = next == voter && s.successor.CompareAndSwap(nil, conn)
 			return next
 		}
 		// A voter holds the call while it knows no better leader. Any other answer came at once.
@@ -67,6 +75,24 @@ func (s *session) ask(ctx context.Context, voter, address, failed string) string
 			return ""
 		}
 	}
+}
+
+// dial connects to an agent, unless that was done to ask it. Handshakes are most of a large cluster's failover.
+func (m *member) dial(address string) (*grpc.ClientConn, error) {
+	if conn := m.successor.Swap(nil); conn != nil {
+		if strings.HasSuffix(conn.Target(), "/"+address) {
+			return conn, nil
+		}
+		conn.Close()
+	}
+	return rpc.Dial(address, m.TLS)
+}
+
+// answerTime is how long an agent may take to answer before another is asked too. In a
+// large cluster it is long, or the extra handshakes would make every answer later still.
+func (m *member) answerTime() time.Duration {
+	pace, _ := m.timing()
+	return pace + 3*(pace-coordinator.QuickestHeartbeat)
 }
 
 // mostElectionTime leaves time to save again within 5 s of a leader's silent death.

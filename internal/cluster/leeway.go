@@ -3,6 +3,7 @@ package cluster
 import (
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -20,26 +21,29 @@ const (
 
 // leeway is how much longer than usual silence is borne, because heartbeats have
 // come late. A link that fills up delays many a little before it delays one for long.
-type leeway struct {
-	mu   sync.Mutex
-	peak time.Duration
-	at   time.Time
+// It takes no lock, for a leader reads it at every message.
+type leeway struct{ latest atomic.Pointer[peak] }
+
+type peak struct {
+	height time.Duration
+	at     time.Time
 }
 
-func (l *leeway) get() time.Duration {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.faded()
+func (p *peak) faded() time.Duration {
+	if p == nil {
+		return 0
+	}
+	return time.Duration(float64(p.height) * math.Exp2(-time.Since(p.at).Seconds()/leewayHalfLife.Seconds()))
 }
 
-func (l *leeway) faded() time.Duration {
-	return time.Duration(float64(l.peak) * math.Exp2(-time.Since(l.at).Seconds()/leewayHalfLife.Seconds()))
-}
+func (l *leeway) get() time.Duration { return l.latest.Load().faded() }
 
 func (l *leeway) raise(to time.Duration) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.peak, l.at = max(l.faded(), min(to, mostLeeway)), time.Now()
+	for to = min(to, mostLeeway); ; {
+		if old := l.latest.Load(); to <= old.faded() || l.latest.CompareAndSwap(old, &peak{to, time.Now()}) {
+			return
+		}
+	}
 }
 
 // congestion tells trouble in the network from a node or rack that stalls, which

@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"halyard.example/kedge/internal/coordinator"
 	"halyard.example/kedge/internal/epoch"
 	"halyard.example/kedge/internal/fault"
@@ -25,12 +27,13 @@ const nameWait = 30 * time.Second
 // member is one agent's part in the cluster.
 type member struct {
 	Config
-	node    Node
-	records *records
-	pace    atomic.Int64               // the heartbeat
-	leeway  leeway                     // the cluster's, as its leaders have measured it
-	fence   uint64                     // used by the session alone
-	lineage atomic.Pointer[pb.Lineage] // of the run that fence names
+	node      Node
+	records   *records
+	pace      atomic.Int64                    // the heartbeat
+	successor atomic.Pointer[grpc.ClientConn] // to a voter that has named itself the leader
+	leeway    leeway                          // the cluster's, as its leaders have measured it
+	fence     uint64                          // used by the session alone
+	lineage   atomic.Pointer[pb.Lineage]      // of the run that fence names
 
 	mu        sync.Mutex
 	era       *era
@@ -69,6 +72,9 @@ func Run(ctx context.Context, config Config, node Node) error {
 	<-running.Done()
 	server.Stop()
 	parts.Wait()
+	if conn := m.successor.Load(); conn != nil {
+		conn.Close()
+	}
 	if cause := context.Cause(running); !errors.Is(cause, context.Cause(ctx)) {
 		return cause
 	}

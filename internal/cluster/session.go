@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/pb"
-	"halyard.example/kedge/internal/rpc"
 )
 
 // turnedAway is the answer of an agent that is not the leader, or that refuses this one.
@@ -33,14 +32,13 @@ type session struct {
 // session follows the leader at address until it is lost, and reports whether it ever served.
 // Nothing of the session outlives the call, so no old order follows a report to the next leader.
 func (m *member) session(e *era, address, failed string) (served bool, err error) {
-	conn, err := rpc.Dial(address, m.TLS)
+	conn, err := m.dial(address)
 	if err != nil {
 		return false, err
 	}
 	defer conn.Close()
 	ctx, stop := context.WithCancelCause(e.ctx)
-	pace, _ := m.timing()
-	s := &session{member: m, era: e, news: make(chan struct{}, 1), quiet: time.NewTimer(2 * pace)}
+	s := &session{member: m, era: e, news: make(chan struct{}, 1), quiet: time.NewTimer(m.answerTime())}
 	s.fence.Store(m.fence)
 	s.pulse = startPulse(ctx, stop, m.timing)
 	var sending sync.WaitGroup

@@ -24,7 +24,8 @@ type node struct {
 	up       *pb.Up // its latest, kept while it is down
 	reported time.Time
 	sent     *pb.Down
-	dirty    bool // its orders may have changed
+	dirty    bool      // its orders may have changed
+	review   time.Time // when to look at them anyway, if ever
 
 	partners   []*node
 	keeper     bool // of commit records
@@ -107,10 +108,22 @@ func (c *Coordinator) takeReport(n *node, up *pb.Up, now time.Time) {
 		c.countStoreUse(n, n.up.Report.GetUsage(), up.Report.GetUsage())
 	}
 	before := c.stateBytes(n)
-	n.up, n.reported, n.dirty = &pb.Up{Report: up.Report, Records: up.Records, Fence: up.Fence, Confirm: up.Confirm, Gaps: up.Gaps}, now, true
+	n.up, n.reported = &pb.Up{Report: up.Report, Records: up.Records, Fence: up.Fence, Confirm: up.Confirm, Gaps: up.Gaps}, now
+	if n.keeper || n.sent == nil || !midSave(up.Report) {
+		n.dirty = true
+	} else {
+		n.review = earliest(n.review, now.Add(c.Heartbeat()))
+	}
 	if after := c.stateBytes(n); after > 2*before || before > 2*after {
 		c.misplaced = true
 	}
+}
+
+// midSave reports whether a node waits for nothing but an attempt's outcome, which all
+// nodes will be told. Working out its orders at once would only delay that outcome.
+func midSave(report *pb.Report) bool {
+	runs := report.GetRuns()
+	return len(runs) == 1 && runs[0].Number != 0 && len(runs[0].Attempts) > 0 && len(runs[0].Rounds) == 0
 }
 
 // Disconnect ends a session.

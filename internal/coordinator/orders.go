@@ -19,13 +19,14 @@ func (c *Coordinator) sendOrders() {
 	// Sources follow the copies, which any node's report can change.
 	restoring := c.copiesMoved && c.restoring()
 	for _, n := range c.live {
-		if !n.dirty && !c.tellAll && !restoring && (!c.copiesMoved || len(n.tasks) == 0) {
+		due := !n.review.IsZero() && c.now.After(n.review)
+		if !n.dirty && !due && !c.tellAll && !restoring && (!c.copiesMoved || len(n.tasks) == 0) {
 			continue
 		}
 		if shared == nil {
 			shared = c.shareOrders()
 		}
-		n.dirty = false
+		n.dirty, n.review = false, time.Time{}
 		if down := c.down(n, shared); !proto.Equal(down, n.sent) {
 			n.sent = down
 			c.out.Downs = append(c.out.Downs, Down{n.session, down})
