@@ -42,7 +42,8 @@ keepers, spread over domains, give the same promise. In a cluster of 16 or fewer
 ## A run can outlive its epoch
 If most voters freeze, the rest start an epoch under a job that is still running. Ending that run would be simplest, but a
 job without a launcher would then never save again. It is resumed if half of the old roster vouches that it was the newest.
-Its restores in progress fail, since the new epoch could choose differently for the ranks that are not yet done.
+Its restores in progress fail, since the new epoch could choose differently for the ranks that are not yet done, unless a node has
+already heard that all were.
 
 ## Drain directories are numbered
 A directory named by checkpoint ID can be swept by a stale leader that has collected that ID, after a newer epoch has

@@ -36,8 +36,11 @@ func (c Catalog) begin(op *pb.Entry_Begin) {
 	c.Run.Number, c.Run.Version = c.Serial, c.Version
 	c.Next.Run, c.NextChanged = c.Serial, true
 	c.Run.Origin = cmp.Or(op.Resumes.GetOrigin(), c.Serial)
-	if restored := op.Resumes.GetRestored(); restored != 0 && !op.Resumes.SavedSince {
-		c.Run.Restored, c.Run.RestoredRound, c.Run.Branches, c.Run.Chosen = restored, op.Resumes.Round, true, restored
+	if verdict := op.Resumes.GetRestored(); verdict != nil {
+		c.choose(verdict)
+	}
+	if op.Resumes.GetSavedSince() {
+		c.Run.Branches, c.Run.Chosen = false, 0
 	}
 	for _, k := range c.Checkpoints {
 		c.attribute(k.Record)
@@ -60,7 +63,7 @@ func (c Catalog) attribute(record *pb.Record) {
 		c.descendFrom(record)
 	}
 	run.SettledSeq = max(run.SettledSeq, record.Seq)
-	if run.Branches && record.Seq > CallsBefore(run.RestoredRound) {
+	if run.Branches && record.Seq > CallsBefore(run.Verdict.Round) {
 		run.Branches, run.Chosen = false, 0
 	}
 	c.setOutcome(&pb.Outcome{Seq: record.Seq, Step: record.Step, Id: record.Id})
@@ -130,7 +133,7 @@ func (c Catalog) choose(choice *pb.Choice) {
 	}
 	switch {
 	case choice.Restored:
-		run.Restored, run.RestoredRound, run.Branches, run.Chosen = choice.Id, choice.Round, true, choice.Id
+		run.Restored, run.Verdict, run.Branches, run.Chosen = choice.Id, choice, true, choice.Id
 	case choice.Error == "":
 		run.Chosen = choice.Id
 	case !run.Branches:

@@ -44,7 +44,7 @@ func (c *Coordinator) collect() {
 				}
 			}
 		}
-		maps.DeleteFunc(c.rotten, func(bundle uint64, _ bool) bool { return c.committedBundle(bundle) == nil })
+		maps.DeleteFunc(c.rotten, func(bundle uint64, _ []string) bool { return c.committedBundle(bundle) == nil })
 	}
 	if doubt := c.recordsMayBeAway(); doubt != c.inDoubt {
 		c.inDoubt, c.tellAll = doubt, true

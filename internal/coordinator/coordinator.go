@@ -70,7 +70,7 @@ type Coordinator struct {
 func New(config Config, cat catalog.Catalog, now time.Time) *Coordinator {
 	c := &Coordinator{config: config, cat: cat, now: now, started: now}
 	c.nodes, c.sessions = map[string]*node{}, map[uint64]*node{}
-	c.copies, c.damaged, c.rotten, c.strays = map[uint64][]held{}, map[place]string{}, map[uint64]bool{}, map[string]time.Time{}
+	c.copies, c.damaged, c.rotten, c.strays = map[uint64][]held{}, map[place]string{}, map[uint64][]string{}, map[string]time.Time{}
 	c.resetRun()
 	c.wanted, c.slots = cat.Version, newSlots(config.Stripes, int(config.Hello.Settings.StoreSlots))
 	c.sweepDue = true

@@ -34,7 +34,7 @@ type health struct {
 type holdings struct {
 	copies  map[uint64][]held // by bundle, in the order of the nodes' names
 	damaged map[place]string
-	rotten  map[uint64]bool // no live source has a good copy of one of the bundle's chunks
+	rotten  map[uint64][]string // bundles of which no live node has a good copy, with the store's directories that have none
 
 	health      map[uint64]*health    // by checkpoint
 	unreachable int                   // saved checkpoints that are neither whole nor lost
@@ -166,7 +166,7 @@ func (c *Coordinator) survey() {
 				}
 			}
 			live := len(c.holders(b)) > 0
-			if !live && !inStore(k, i) || c.rotten[b.Id] {
+			if !live && !inStore(k, i) || c.isRotten(k, i) {
 				h.unreachable++
 			} else if live && !c.redundant(b) {
 				h.short = append(h.short, i)
@@ -242,22 +242,30 @@ func (c *Coordinator) noteRotten(read *pb.Checkpoint, bundle uint64, began time.
 			return
 		}
 	}
+	if !slices.Contains(c.rotten[bundle], read.GetDir()) {
+		c.rotten[bundle], c.stale = append(c.rotten[bundle], read.GetDir()), true
+	}
 	if c.anyAbsent() {
-		c.rotten[bundle], c.stale = true, true
 		return
 	}
-	// A rollback shares its source's bundles, but each may have files of its own in the store.
 	for _, k := range c.cat.Checkpoints {
 		i := positionOf(k, bundle)
-		switch {
-		case i < 0 || k.Lost || k.Dir != read.GetDir() && inStore(k, i):
-		case c.cat.Pinned(k.Record.Id) && !k.Durable && slices.ContainsFunc(k.Record.Bundles[i].Holders, func(name string) bool { return c.nodes[name] == nil }):
-			// A pin does not keep its holders in the roster, and one that was forgotten may yet return.
-			c.rotten[bundle], c.stale = true, true
-		default:
+		if i < 0 || k.Lost || !c.isRotten(k, i) {
+			continue
+		}
+		// A pin does not keep its holders in the roster, and one that was forgotten may yet return.
+		forgotten := slices.ContainsFunc(k.Record.Bundles[i].Holders, func(name string) bool { return c.nodes[name] == nil })
+		if !forgotten || k.Durable || !c.cat.Pinned(k.Record.Id) {
 			c.lose(k, fmt.Sprintf("no copy of bundle %016x verifies", bundle))
 		}
 	}
+}
+
+// isRotten reports whether no source of a bundle of k is good. A rollback shares
+// its source's bundles, but each may have files of its own in the store.
+func (c *Coordinator) isRotten(k *pb.Checkpoint, position int) bool {
+	dirs := c.rotten[k.Record.Bundles[position].Id]
+	return len(dirs) > 0 && (!inStore(k, position) || slices.Contains(dirs, k.Dir))
 }
 
 func (c *Coordinator) lose(k *pb.Checkpoint, why string) {

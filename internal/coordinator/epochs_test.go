@@ -268,3 +268,35 @@ func TestABacklogOfSkipsIsCountedOnce(t *testing.T) {
 	s.pass(5 * time.Second)
 	require.EqualValues(t, 40, s.c.cat.Totals.Skips["stalled"])
 }
+
+// Ranks that have heard the verdict are computing, and will join no other round.
+func TestARestoreThatSucceededStaysSoInTheNextEpoch(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	s.save(s.launch("run1"), 0, 1)
+	run, _ := s.resume("run2")
+	run.Rounds = []*pb.RoundReport{{Restored: 1}}
+	s.restart()
+	s.pass(5 * time.Second)
+	choice := s.c.nodes["a"].sent.Orders.Runs[0].Choices[0]
+	require.True(t, choice.Restored, choice.Error)
+	require.EqualValues(t, 1, choice.Step)
+}
+
+func TestRotOnTheNodesDoesNotHideAGoodFileInTheStore(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b", "c")
+	s.save(s.launch("run1"), 0, 1)
+	source := s.c.cat.LastId
+	s.c.Command(1, &pb.Command{Verb: pb.Command_ROLLBACK, Id: source})
+	s.c.Disconnect(3, s.now)
+	s.finishTasks(func(t *task) *pb.TaskReport {
+		if t.checkpoint.Record.Id == source {
+			return &pb.TaskReport{}
+		}
+		return &pb.TaskReport{Error: "damaged", Corrupt: true}
+	})
+	require.False(t, s.c.whole(s.c.cat.Find(source+1)))
+	_, choice := s.resume("run2")
+	require.Equal(t, source, choice.Id, choice.Error)
+}

@@ -50,7 +50,7 @@ func (c *Coordinator) shareOrders() *sharedOrders {
 	if run == nil {
 		return s
 	}
-	s.lineage = &pb.Lineage{Origin: run.Origin, Round: run.RestoredRound, Restored: run.Restored, SkippedSeq: run.SkippedSeq}
+	s.lineage = &pb.Lineage{Origin: run.Origin, Restored: run.Verdict, SkippedSeq: run.SkippedSeq}
 	unsaved := c.firstUnsavedSeq()
 	s.settled = min(run.SettledSeq, unsaved-1)
 	for _, o := range run.Outcomes {
@@ -58,7 +58,7 @@ func (c *Coordinator) shareOrders() *sharedOrders {
 			if o.Seq >= unsaved {
 				continue
 			}
-			s.lineage.SavedSince = o.Seq > catalog.CallsBefore(run.RestoredRound)
+			s.lineage.SavedSince = o.Seq > catalog.CallsBefore(run.Verdict.GetRound())
 			k := c.cat.Find(o.Id)
 			durable := k.GetDurable() || k == nil && o.Id == c.newestDurable()
 			o = &pb.Outcome{Seq: o.Seq, Step: o.Step, Id: o.Id, Durable: durable, Gone: !durable && (k == nil || c.lost(k) || k.PassedOver)}

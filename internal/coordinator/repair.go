@@ -91,7 +91,7 @@ func (c *Coordinator) mend(busy map[uint64]bool) {
 		switch {
 		case k == nil, at.node == "" && !inStore(k, position), at.node != "" && (n == nil || !n.live() || !c.needed[at.bundle]):
 			delete(c.damaged, at)
-		case busy[at.bundle] || c.rotten[at.bundle]:
+		case busy[at.bundle] || c.isRotten(k, position):
 		case at.node == "":
 			if n := c.drainer(k.Record.Bundles[position], nil); n != nil && c.slotFree(position) {
 				busy[at.bundle] = true

@@ -175,7 +175,8 @@ func (c *Coordinator) lineageOf(number uint64) (latest *pb.Lineage) {
 		if l == nil || n.up.Fence != number {
 			continue
 		}
-		if order := cmp.Or(cmp.Compare(l.Round, latest.GetRound()), cmp.Compare(l.Restored, latest.GetRestored())); latest == nil || order > 0 || order == 0 && l.SavedSince {
+		a, b := l.Restored, latest.GetRestored()
+		if order := cmp.Or(cmp.Compare(a.GetRound(), b.GetRound()), cmp.Compare(a.GetId(), b.GetId())); latest == nil || order > 0 || order == 0 && l.SavedSince {
 			latest = l
 		}
 	}

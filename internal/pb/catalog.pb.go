@@ -401,9 +401,9 @@ type Run struct {
 	Rounds        []*Round               `protobuf:"bytes,11,rep,name=rounds,proto3" json:"rounds,omitempty"`
 	Chosen        uint64                 `protobuf:"varint,12,opt,name=chosen,proto3" json:"chosen,omitempty"` // from its choice until the round fails or the run saves
 	Restored      uint64                 `protobuf:"varint,13,opt,name=restored,proto3" json:"restored,omitempty"`
-	Branches      bool                   `protobuf:"varint,14,opt,name=branches,proto3" json:"branches,omitempty"` // its next commit descends from restored
-	Origin        uint64                 `protobuf:"varint,15,opt,name=origin,proto3" json:"origin,omitempty"`     // its first number, by which its records name it
-	RestoredRound uint64                 `protobuf:"varint,16,opt,name=restored_round,json=restoredRound,proto3" json:"restored_round,omitempty"`
+	Branches      bool                   `protobuf:"varint,14,opt,name=branches,proto3" json:"branches,omitempty"`                       // its next commit descends from restored
+	Origin        uint64                 `protobuf:"varint,15,opt,name=origin,proto3" json:"origin,omitempty"`                           // its first number, by which its records name it
+	Verdict       *Choice                `protobuf:"bytes,16,opt,name=verdict,proto3" json:"verdict,omitempty"`                          // that gave it restored
 	SkippedSeq    uint64                 `protobuf:"varint,17,opt,name=skipped_seq,json=skippedSeq,proto3" json:"skipped_seq,omitempty"` // the last that was settled with no commit
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -544,11 +544,11 @@ func (x *Run) GetOrigin() uint64 {
 	return 0
 }
 
-func (x *Run) GetRestoredRound() uint64 {
+func (x *Run) GetVerdict() *Choice {
 	if x != nil {
-		return x.RestoredRound
+		return x.Verdict
 	}
-	return 0
+	return nil
 }
 
 func (x *Run) GetSkippedSeq() uint64 {
@@ -1508,7 +1508,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\fstored_bytes\x18\t \x01(\x03R\vstoredBytes\x12\x1a\n" +
 	"\bmanifest\x18\n" +
 	" \x01(\bR\bmanifest\x12\x18\n" +
-	"\adurable\x18\v \x01(\bR\adurable\"\xe2\x03\n" +
+	"\adurable\x18\v \x01(\bR\adurable\"\xe4\x03\n" +
 	"\x03Run\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
@@ -1526,8 +1526,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\x06chosen\x18\f \x01(\x04R\x06chosen\x12\x1a\n" +
 	"\brestored\x18\r \x01(\x04R\brestored\x12\x1a\n" +
 	"\bbranches\x18\x0e \x01(\bR\bbranches\x12\x16\n" +
-	"\x06origin\x18\x0f \x01(\x04R\x06origin\x12%\n" +
-	"\x0erestored_round\x18\x10 \x01(\x04R\rrestoredRound\x12\x1f\n" +
+	"\x06origin\x18\x0f \x01(\x04R\x06origin\x12'\n" +
+	"\averdict\x18\x10 \x01(\v2\r.kedge.ChoiceR\averdict\x12\x1f\n" +
 	"\vskipped_seq\x18\x11 \x01(\x04R\n" +
 	"skippedSeq\"H\n" +
 	"\x05Round\x12%\n" +
@@ -1639,28 +1639,29 @@ var file_catalog_proto_depIdxs = []int32{
 	17, // 11: kedge.Checkpoint.record:type_name -> kedge.Record
 	18, // 12: kedge.Run.outcomes:type_name -> kedge.Outcome
 	3,  // 13: kedge.Run.rounds:type_name -> kedge.Round
-	19, // 14: kedge.Round.choice:type_name -> kedge.Choice
-	6,  // 15: kedge.Batch.entries:type_name -> kedge.Entry
-	7,  // 16: kedge.Entry.members:type_name -> kedge.Entry.Members
-	17, // 17: kedge.Entry.adopt:type_name -> kedge.Record
-	8,  // 18: kedge.Entry.begin:type_name -> kedge.Entry.Begin
-	18, // 19: kedge.Entry.skip:type_name -> kedge.Outcome
-	9,  // 20: kedge.Entry.commit:type_name -> kedge.Entry.Commit
-	19, // 21: kedge.Entry.choose:type_name -> kedge.Choice
-	4,  // 22: kedge.Entry.drain:type_name -> kedge.Drain
-	10, // 23: kedge.Entry.drained:type_name -> kedge.Entry.Drained
-	16, // 24: kedge.Entry.event:type_name -> kedge.Event
-	11, // 25: kedge.Entry.pass_over:type_name -> kedge.Entry.PassOver
-	12, // 26: kedge.Entry.Members.join:type_name -> kedge.Member
-	2,  // 27: kedge.Entry.Begin.run:type_name -> kedge.Run
-	20, // 28: kedge.Entry.Begin.resumes:type_name -> kedge.Lineage
-	17, // 29: kedge.Entry.Commit.record:type_name -> kedge.Record
-	14, // 30: kedge.Entry.PassOver.gaps:type_name -> kedge.Gap
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	19, // 14: kedge.Run.verdict:type_name -> kedge.Choice
+	19, // 15: kedge.Round.choice:type_name -> kedge.Choice
+	6,  // 16: kedge.Batch.entries:type_name -> kedge.Entry
+	7,  // 17: kedge.Entry.members:type_name -> kedge.Entry.Members
+	17, // 18: kedge.Entry.adopt:type_name -> kedge.Record
+	8,  // 19: kedge.Entry.begin:type_name -> kedge.Entry.Begin
+	18, // 20: kedge.Entry.skip:type_name -> kedge.Outcome
+	9,  // 21: kedge.Entry.commit:type_name -> kedge.Entry.Commit
+	19, // 22: kedge.Entry.choose:type_name -> kedge.Choice
+	4,  // 23: kedge.Entry.drain:type_name -> kedge.Drain
+	10, // 24: kedge.Entry.drained:type_name -> kedge.Entry.Drained
+	16, // 25: kedge.Entry.event:type_name -> kedge.Event
+	11, // 26: kedge.Entry.pass_over:type_name -> kedge.Entry.PassOver
+	12, // 27: kedge.Entry.Members.join:type_name -> kedge.Member
+	2,  // 28: kedge.Entry.Begin.run:type_name -> kedge.Run
+	20, // 29: kedge.Entry.Begin.resumes:type_name -> kedge.Lineage
+	17, // 30: kedge.Entry.Commit.record:type_name -> kedge.Record
+	14, // 31: kedge.Entry.PassOver.gaps:type_name -> kedge.Gap
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }

@@ -285,10 +285,9 @@ func (x *Down) GetLineage() *Lineage {
 type Lineage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Origin        uint64                 `protobuf:"varint,1,opt,name=origin,proto3" json:"origin,omitempty"`                           // the run's first number
-	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`                             // of its last restore
-	Restored      uint64                 `protobuf:"varint,3,opt,name=restored,proto3" json:"restored,omitempty"`                       // what that gave it; 0: it has not restored
-	SavedSince    bool                   `protobuf:"varint,4,opt,name=saved_since,json=savedSince,proto3" json:"saved_since,omitempty"` // it has heard of a later save
-	SkippedSeq    uint64                 `protobuf:"varint,5,opt,name=skipped_seq,json=skippedSeq,proto3" json:"skipped_seq,omitempty"` // its last attempt that a leader has settled as skipped, and whose copies may be gone
+	Restored      *Choice                `protobuf:"bytes,2,opt,name=restored,proto3" json:"restored,omitempty"`                        // the verdict on its last good restore, if any
+	SavedSince    bool                   `protobuf:"varint,3,opt,name=saved_since,json=savedSince,proto3" json:"saved_since,omitempty"` // it has heard of a later save
+	SkippedSeq    uint64                 `protobuf:"varint,4,opt,name=skipped_seq,json=skippedSeq,proto3" json:"skipped_seq,omitempty"` // its last attempt that a leader has settled as skipped, and whose copies may be gone
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -330,18 +329,11 @@ func (x *Lineage) GetOrigin() uint64 {
 	return 0
 }
 
-func (x *Lineage) GetRound() uint64 {
-	if x != nil {
-		return x.Round
-	}
-	return 0
-}
-
-func (x *Lineage) GetRestored() uint64 {
+func (x *Lineage) GetRestored() *Choice {
 	if x != nil {
 		return x.Restored
 	}
-	return 0
+	return nil
 }
 
 func (x *Lineage) GetSavedSince() bool {
@@ -624,14 +616,13 @@ const file_session_proto_rawDesc = "" +
 	"\aconfirm\x18\n" +
 	" \x01(\x06R\aconfirm\x12\x1f\n" +
 	"\x04gaps\x18\v \x01(\v2\v.kedge.GapsR\x04gaps\x12(\n" +
-	"\alineage\x18\f \x01(\v2\x0e.kedge.LineageR\alineage\"\x95\x01\n" +
+	"\alineage\x18\f \x01(\v2\x0e.kedge.LineageR\alineage\"\x8e\x01\n" +
 	"\aLineage\x12\x16\n" +
-	"\x06origin\x18\x01 \x01(\x04R\x06origin\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1a\n" +
-	"\brestored\x18\x03 \x01(\x04R\brestored\x12\x1f\n" +
-	"\vsaved_since\x18\x04 \x01(\bR\n" +
+	"\x06origin\x18\x01 \x01(\x04R\x06origin\x12)\n" +
+	"\brestored\x18\x02 \x01(\v2\r.kedge.ChoiceR\brestored\x12\x1f\n" +
+	"\vsaved_since\x18\x03 \x01(\bR\n" +
 	"savedSince\x12\x1f\n" +
-	"\vskipped_seq\x18\x05 \x01(\x04R\n" +
+	"\vskipped_seq\x18\x04 \x01(\x04R\n" +
 	"skippedSeq\"g\n" +
 	"\x05Voter\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -681,6 +672,7 @@ var file_session_proto_goTypes = []any{
 	(*Gap)(nil),          // 10: kedge.Gap
 	(*Orders)(nil),       // 11: kedge.Orders
 	(*Gaps)(nil),         // 12: kedge.Gaps
+	(*Choice)(nil),       // 13: kedge.Choice
 }
 var file_session_proto_depIdxs = []int32{
 	7,  // 0: kedge.Up.hello:type_name -> kedge.Hello
@@ -692,20 +684,21 @@ var file_session_proto_depIdxs = []int32{
 	8,  // 6: kedge.Down.keep:type_name -> kedge.Record
 	12, // 7: kedge.Down.gaps:type_name -> kedge.Gaps
 	2,  // 8: kedge.Down.lineage:type_name -> kedge.Lineage
-	3,  // 9: kedge.RaftPacket.from:type_name -> kedge.Voter
-	3,  // 10: kedge.RaftPacket.to:type_name -> kedge.Voter
-	3,  // 11: kedge.RaftSnapshot.voters:type_name -> kedge.Voter
-	0,  // 12: kedge.Cluster.Session:input_type -> kedge.Up
-	0,  // 13: kedge.Cluster.Leader:input_type -> kedge.Up
-	4,  // 14: kedge.Cluster.Raft:input_type -> kedge.RaftPacket
-	1,  // 15: kedge.Cluster.Session:output_type -> kedge.Down
-	1,  // 16: kedge.Cluster.Leader:output_type -> kedge.Down
-	5,  // 17: kedge.Cluster.Raft:output_type -> kedge.RaftReply
-	15, // [15:18] is the sub-list for method output_type
-	12, // [12:15] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	13, // 9: kedge.Lineage.restored:type_name -> kedge.Choice
+	3,  // 10: kedge.RaftPacket.from:type_name -> kedge.Voter
+	3,  // 11: kedge.RaftPacket.to:type_name -> kedge.Voter
+	3,  // 12: kedge.RaftSnapshot.voters:type_name -> kedge.Voter
+	0,  // 13: kedge.Cluster.Session:input_type -> kedge.Up
+	0,  // 14: kedge.Cluster.Leader:input_type -> kedge.Up
+	4,  // 15: kedge.Cluster.Raft:input_type -> kedge.RaftPacket
+	1,  // 16: kedge.Cluster.Session:output_type -> kedge.Down
+	1,  // 17: kedge.Cluster.Leader:output_type -> kedge.Down
+	5,  // 18: kedge.Cluster.Raft:output_type -> kedge.RaftReply
+	16, // [16:19] is the sub-list for method output_type
+	13, // [13:16] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_session_proto_init() }

@@ -46,6 +46,6 @@ plant surplus-dropped-blindly coordinator/surplus.go 's/len(c.copies\[b.GetId()\
 plant first-save-unstored catalog/ledger.go 's/return c.Stored.Job == c.Next.Job && /return /'
 plant gap-not-awaited catalog/gaps.go 's/return c.WithheldFrom != 0 && /return false \&\& /'
 plant one-witness coordinator/gaps.go 's/c.mostOfRoster(keepsAll)/slices.ContainsFunc(c.live, keepsAll)/'
-plant lineage-forgotten catalog/runs.go 's/restored != 0 && /false \&\& /'
+plant lineage-forgotten catalog/runs.go 's/if op.Resumes.GetSavedSince() {/if op.Resumes != nil {/'
 plant replaced-run-resumes coordinator/runs.go 's/case c.cat.Ended(id):/case false:/; s/if s.number == 0 {/if s.number == 0 || s.alive {/'
 exit $missed

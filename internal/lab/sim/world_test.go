@@ -84,8 +84,10 @@ func newWorld(seed uint64, log func(string)) *world {
 	}
 	w.size = 1 + random.IntN(len(w.nodes))
 	w.settings = &pb.Settings{
-		Keep: 1 + random.Uint32N(3), KeepDurable: 1 + random.Uint32N(2), Copies: 2 + random.Uint32N(4)/3, RestoreWaitMs: 8000, AttemptDeadlineMs: 5000,
-		IntervalMs: 1000, Nodes: uint32(len(w.nodes) * random.IntN(2)),
+		Keep: 1 + random.Uint32N(3), KeepDurable: 1 + random.Uint32N(2), Copies: 2 + random.Uint32N(4)/3, RestoreWaitMs: 8000,
+		// A stall that only the deadline ends outlasts healTime with the second of these.
+		AttemptDeadlineMs: []int64{5000, 120_000}[random.IntN(2)],
+		IntervalMs:        1000, Nodes: uint32(len(w.nodes) * random.IntN(2)),
 	}
 	w.logf("%d nodes in %d domains, %d ranks, keep %d and %d", len(w.nodes), domains, w.size, w.settings.Keep, w.settings.KeepDurable)
 	for _, n := range w.nodes {
