@@ -50,6 +50,8 @@ func (c *Cluster) Status(ctx context.Context) (*pb.Status, error) {
 
 // WaitReady returns when the leader sees every running agent, has its voters and can serve.
 func (c *Cluster) WaitReady(ctx context.Context) error {
+	ctx, cancel := c.startLimit(ctx)
+	defer cancel()
 	obstacle := "no leader has answered"
 	for {
 		answer, err := c.Do(ctx, &pb.Command{Verb: pb.Command_STATUS, Brief: true})

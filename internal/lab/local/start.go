@@ -33,13 +33,17 @@ func (c *Cluster) Start(ctx context.Context, targets ...string) error {
 	return c.start(ctx, selected, nil)
 }
 
+func (c *Cluster) startLimit(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeoutCause(ctx, startTimeout,
+		fault.New(fault.Timeout, "not ready after %v; see the logs in %s/logs", startTimeout, c.Dir()))
+}
+
 // start launches the selection and then calls ready, if it is not nil. A process
 // that exits meanwhile ends the wait, with its own last words as the error.
 func (c *Cluster) start(ctx context.Context, selected selection, ready func(context.Context) error) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	ctx, cancel := context.WithTimeoutCause(ctx, startTimeout,
-		fault.New(fault.Timeout, "not ready after %v; see the logs in %s/logs", startTimeout, c.Dir()))
+	ctx, cancel := c.startLimit(ctx)
 	defer cancel()
 
 	for _, server := range selected.servers {
