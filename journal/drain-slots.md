@@ -28,8 +28,45 @@ Slots are pulled, so a slow node simply takes fewer bundles, and matters only at
 holder too when that would finish it twice as soon, and only with a slot that no unstarted bundle can use.
 
 ## Stripes
-By hash, the fullest of 32 stripes gets about 1.4 times its share of 1,000 bundles, which caps the store at 70%. Bundles
-now go round 64 directories by their position in the record, and the directories round the stripes.
+By hash, the fullest of 32 stripes gets about 1.4 times its share of 1,000 bundles, which caps the store at 70%. Going round 64
+directories was even only if the stripes divide 64, and caps 40 stripes at 80%. A key now tells the bundle's position,
+positions go round the stripes, and the record is sorted by size.
+
+At 248 nodes, 8 stripes with a knee of 4 still gave 71% to a drain and 53% to a restore. We blamed streams that pile up on a slow stripe.
+`kedge bench scale --nodes 160 --size 2MiB --stripes 8 --knee 4` did not show it: 98% and 94%. It took 128 nodes of 8 MB in network
+namespaces, 8 to a host with one 100 Mbit/s link, and stripes of 4 MB/s. Shares of the store's rate, on a busy machine:
+
+| | Drain | Restore |
+|---|---|---|
+| Slots for the whole store, tuned; two runs | 72%, 70% | 85%, 85% |
+| The same, fixed at the ideal 32 | 94% | 79% |
+| Fixed at 32, with links of 2 Gbit/s | 93% | 94% |
+| Slots for each stripe, tuned; two runs | 92%, 98% | 98%, 99% |
+| One host in eight at 32 Mbit/s: before; after | 66%; 92% | 72%; 99% |
+| One in eight at 16 Mbit/s, which alone takes as long as the store: before; after | 72%; 89% | 59%; 70% |
+| 32 stripes of 1 MB/s, after | 91% | 98% |
+
+So piling up was at most a part. The drain lost most to the tuner, and the restore to the links: slots went to nodes in the order of
+their names, so all streams came from a few hosts. Now slots are counted by stripe, and nodes take turns in a random order.
+
+Cutting each file across the stripes would balance any sizes, but a file would no longer appear whole in one step. It was not built.
+
+## Half of the stripes as a control
+Every second stripe tries the neighbouring rung, and is measured against the others at the same moment, so a save's noise cancels.
+In `slots_test.go`'s model, over 20 seeds:
+
+- With links so slow that a stripe needs 16 streams, the tuner stalled at 78-96%: a higher rung gains only during saves. A rung that does no harm now stays on trial: 96%.
+- Starting at 4 a stripe gave 92% where 3 gave 99%, since the first look upward then passes a knee of 4.
+- A stream holds its slot for a minute, so on separate machines two stripes that began at 6 and 9 stayed there, at 69%. Every striped store now
+  starts at 3, and a look that does harm ends at once, by cancelling streams that have done less than a fifth. That took the model's slow links from 91% to 96%.
+
+With 4 bundles a stripe, a drain got 78%. The loss fitted a hedge of each stripe's last stream, before its first report of progress,
+on the same stripe. A hedge now waits for a quarter of a bundle's usual time, and a like run gave 91%.
+
+## Which checkpoint comes next
+The newest durable checkpoint should never be older than two drains and an interval. But when a drain ends during a save, the
+newest saved one is already over an interval old, by up to the time to saved. The leader now waits for that save, if it is due within a twelfth of a
+drain, which keeps the store 92% busy at worst. Starting to drain before the commit would cost no idle time, but needs a drain of something that may never be saved. It was not built.
 
 ## Deletion holds back drains
 With 16 KiB shards and back-to-back checkpoints, 12,968 drains outran the sweep and the store reached 35,000 files. No drain
