@@ -119,3 +119,8 @@ A torn newest log entry with no twin still needs `kedge recover`. It was most li
 
 Clock jumps, since Go reads the clock through the vDSO and time namespaces do not move the wall clock. Writes to
 different files that a disk reorders across a flush. A slow disk. Corruption of a snapshot between its copy and its hash, which nothing can detect.
+
+## A torn history
+
+A soak's history could not be read: a rank was killed in the middle of its one `write`, which stopped at a page's edge, and the
+next writer went on from there. The reader now drops such a stump. That soak, of 403 node failures, then showed no violation.

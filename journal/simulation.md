@@ -49,3 +49,4 @@ bundle, diskless and in two domains, died between their reports and the commit. 
 
 With the ambush of [passing over](passing-over.md) there are 18 planted bugs. The oracle was wrong once more: a checkpoint that had left
 the store in good order, was adopted again from a node and then pinned, was expected in the store log before its new drain had ended.
+After `kedge clean`, rot in the store alone excuses a loss.

@@ -142,6 +142,9 @@ func (c Catalog) Apply(entry *pb.Entry) {
 		c.markStored()
 	case *pb.Entry_Pin:
 		c.pin(op.Pin)
+		if k := c.Find(op.Pin); k != nil && !k.Manifest {
+			c.passOver([]*pb.Gap{pinOf(k.Record)})
+		}
 	case *pb.Entry_Unpin:
 		c.unpin(op.Unpin)
 	case *pb.Entry_Collect:

@@ -37,7 +37,24 @@ func (c Catalog) gapsFor(record *pb.Record, branches bool) []*pb.Gap {
 	if branches && record.Parent+1 < record.Id {
 		gaps = append(gaps, &pb.Gap{After: record.Parent, Before: record.Id})
 	}
+	if record.Pin {
+		gaps = append(gaps, pinOf(record))
+	}
 	return Unknown(c.Stored, gaps)
+}
+
+func pinOf(record *pb.Record) *pb.Gap {
+	return &pb.Gap{After: record.Id, Before: record.Id, RunId: record.RunId, Seq: record.Seq}
+}
+
+// MissingPins returns the pins of earlier epochs of which this one has seen no record.
+func (c Catalog) MissingPins() (missing []*pb.Gap) {
+	for _, g := range c.Next.Gaps {
+		if id := g.Before; g.RunId != "" && EpochOf(id) < c.Epoch() && c.Find(id) == nil && !slices.Contains(c.Collected, id) && !slices.Contains(c.Next.Unpinned, id) {
+			missing = append(missing, g)
+		}
+	}
+	return missing
 }
 
 // passOver takes in gaps for good.

@@ -227,7 +227,7 @@ func (c *Coordinator) waitingFor(a *attempt) []*node {
 }
 
 func (c *Coordinator) commit(run *pb.Run, a *attempt, t *timing) bool {
-	record := &pb.Record{Step: a.step, Job: run.Job, Size: run.Size, Run: run.Origin, Seq: a.seq, Pin: a.pin, TakenUnixMs: t.called.UnixMilli()}
+	record := &pb.Record{Step: a.step, Job: run.Job, Size: run.Size, Run: run.Origin, RunId: run.Id, Seq: a.seq, Pin: a.pin, TakenUnixMs: t.called.UnixMilli()}
 	for _, p := range a.pieces {
 		if p.Bundle == nil || !c.redundant(p.Bundle) {
 			return false

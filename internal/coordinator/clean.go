@@ -36,7 +36,7 @@ func (c *Coordinator) clean(r *request) (poll, error) {
 		switch {
 		case c.anyAbsent() && (len(passed) > 0 || c.recordsMayBeAway()):
 			return failure(fault.New(fault.Unreachable, "nothing was deleted, since %s may hold part of a newer checkpoint; bring them back, or delete --dir on each node to give that up", names(c.absentNodes())))
-		case !newest.GetDurable() || c.cat.NextDrain(c.whole) != nil || !c.cat.Flushed(c.cat.Version):
+		case !newest.GetDurable() || c.cat.NextDrain(c.whole) != nil || !c.cat.Flushed(c.cat.Version) || c.canMendStore():
 			return nil
 		}
 		c.endCurrentRun()
@@ -46,6 +46,16 @@ func (c *Coordinator) clean(r *request) (poll, error) {
 	}, err
 }
 
+// canMendStore reports whether a file that is known to be damaged may yet be rewritten from a node.
+func (c *Coordinator) canMendStore() bool {
+	for at := range c.damaged {
+		if at.node == "" && len(c.copies[at.bundle]) > 0 && len(c.rotten[at.bundle]) == 0 {
+			return true
+		}
+	}
+	return false
+}
+
 func (c *Coordinator) holdsUnneeded(n *node) bool {
-	return slices.ContainsFunc(n.up.Report.GetHoldings(), func(h *pb.Holding) bool { return !c.needed[h.Bundle] })
+	return slices.ContainsFunc(n.up.Report.GetHoldings(), func(h *pb.Holding) bool { return !c.stays(h) })
 }

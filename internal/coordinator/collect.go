@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"halyard.example/kedge/internal/pb"
@@ -49,6 +50,11 @@ func (c *Coordinator) collect() {
 	if doubt := c.recordsMayBeAway(); doubt != c.inDoubt {
 		c.inDoubt, c.tellAll = doubt, true
 	}
+	var missing []*pb.Gap
+	if !c.cat.NewAllocation && !c.outOfRoom() && c.countOf(c.cat.Electorate, (*node).live) < len(c.cat.Electorate) {
+		missing = c.cat.MissingPins()
+	}
+	c.missingPins, c.tellAll = missing, c.tellAll || len(missing) != len(c.missingPins)
 	if !c.strayAt.IsZero() && c.now.After(c.strayAt) {
 		c.strayAt, c.tellAll = time.Time{}, true
 	}
@@ -57,15 +63,23 @@ func (c *Coordinator) collect() {
 // recordsMayBeAway reports whether absent nodes may keep the only records of copies
 // here. The copies then stay until this epoch saves, or a whole run cannot for want of room.
 func (c *Coordinator) recordsMayBeAway() bool {
-	totals := c.cat.Totals
-	noRoom := totals.Skips["disk"]+totals.Skips["memory"]+totals.Skips["partner"] > 0 && c.connectedRanks() == c.cat.Run.GetSize()
-	return c.cat.Next.Job != "" && totals.Saved == 0 && c.anyAbsent() && !noRoom
+	return c.cat.Next.Job != "" && c.cat.Totals.Saved == 0 && c.anyAbsent() && !c.outOfRoom()
+}
+
+func (c *Coordinator) outOfRoom() bool {
+	skips := c.cat.Totals.Skips
+	return skips["disk"]+skips["memory"]+skips["partner"] > 0 && c.connectedRanks() == c.cat.Run.GetSize()
+}
+
+// stays reports whether a copy is of a checkpoint that stays on the nodes.
+func (c *Coordinator) stays(h *pb.Holding) bool {
+	return c.needed[h.Bundle] || slices.ContainsFunc(c.missingPins, func(g *pb.Gap) bool { return g.RunId == h.Run && g.Seq == h.Seq })
 }
 
 // garbage reports whether a copy is of no checkpoint that stays on the nodes,
 // and of no attempt that could still commit.
 func (c *Coordinator) garbage(h *pb.Holding) bool {
-	if c.needed == nil || c.needed[h.Bundle] || c.inDoubt {
+	if c.needed == nil || c.stays(h) || c.inDoubt {
 		return false
 	}
 	if run := c.cat.Running(); run.GetId() == h.Run {

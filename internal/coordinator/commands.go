@@ -242,7 +242,7 @@ func (c *Coordinator) rollback(id uint64) (poll, error) {
 	}
 	c.endCurrentRun()
 	record := proto.CloneOf(source.Record)
-	record.Parent, record.Run, record.Seq, record.Pin = id, 0, 0, false
+	record.Parent, record.Run, record.Pin = id, 0, false
 	c.log(&pb.Entry{Op: &pb.Entry_Commit_{Commit: &pb.Entry_Commit{Record: record, CopyOf: id, Branches: true}}})
 	newID := c.cat.LastId
 	c.event(&pb.Event{Kind: "rollback", Id: newID, Step: record.Step, Detail: fmt.Sprint("to checkpoint ", id)})

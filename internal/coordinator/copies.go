@@ -43,11 +43,12 @@ type holdings struct {
 	committed   map[uint64]*pb.Bundle // the bundles of all checkpoints; nil if they have changed
 	copiesMoved bool                  // since orders were last sent
 
-	local   map[uint64]bool // checkpoints whose copies stay on the nodes
-	needed  map[uint64]bool // their bundles
-	inDoubt bool            // no copy is dropped
-	strays  map[string]time.Time
-	strayAt time.Time // when the next stray run's copies can go
+	local       map[uint64]bool // checkpoints whose copies stay on the nodes
+	needed      map[uint64]bool // their bundles
+	inDoubt     bool            // no copy is dropped
+	missingPins []*pb.Gap       // whose copies stay, though they are of no checkpoint here
+	strays      map[string]time.Time
+	strayAt     time.Time // when the next stray run's copies can go
 }
 
 func (c *Coordinator) addCopies(n *node, holdings []*pb.Holding) {

@@ -53,7 +53,7 @@ func (c *Coordinator) stepRounds() {
 		switch t := tallies[number]; {
 		case choice.GetRestored() || choice.GetError() != "":
 			r.owners = nil
-		case t.stale:
+		case t.stale || overtaken(run, number):
 			c.fail(&pb.Choice{Round: number}, fault.New(fault.Unreachable, "the cluster restarted during this restore; probe again"))
 		case choice == nil:
 			c.choose(run, number, r)
@@ -61,6 +61,14 @@ func (c *Coordinator) stepRounds() {
 			c.watchRestore(run, choice, r, t)
 		}
 	}
+}
+
+// overtaken reports whether other ranks have left a round that an earlier epoch
+// failed. Those still in it would wait for them in vain.
+func overtaken(run *pb.Run, number uint64) bool {
+	return run.Origin != run.Number && slices.ContainsFunc(run.Rounds, func(r *pb.Round) bool {
+		return r.Choice.Round > number && catalog.CallsBefore(r.Choice.Round) == catalog.CallsBefore(number)
+	})
 }
 
 func (c *Coordinator) tallyRounds(run *pb.Run) map[uint64]*tally {

@@ -175,6 +175,7 @@ type Record struct {
 	Pin           bool                   `protobuf:"varint,8,opt,name=pin,proto3" json:"pin,omitempty"`                                      // taken with KEDGE_PIN
 	TakenUnixMs   int64                  `protobuf:"varint,9,opt,name=taken_unix_ms,json=takenUnixMs,proto3" json:"taken_unix_ms,omitempty"` // for display only
 	Bundles       []*Bundle              `protobuf:"bytes,10,rep,name=bundles,proto3" json:"bundles,omitempty"`
+	RunId         string                 `protobuf:"bytes,12,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	Gaps          []*Gap                 `protobuf:"bytes,11,rep,name=gaps,proto3" json:"gaps,omitempty"` // what it and its ancestors passed over, unless the store log had that at the commit
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -280,6 +281,13 @@ func (x *Record) GetBundles() []*Bundle {
 	return nil
 }
 
+func (x *Record) GetRunId() string {
+	if x != nil {
+		return x.RunId
+	}
+	return ""
+}
+
 func (x *Record) GetGaps() []*Gap {
 	if x != nil {
 		return x.Gaps
@@ -347,11 +355,14 @@ func (x *Member) GetEarlier() bool {
 	return false
 }
 
-// Gap is the IDs strictly between after and before.
+// Gap is what a later epoch must know even if it finds no record. Either the IDs
+// strictly between after and before were passed over, or the two are one ID, which is pinned.
 type Gap struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
 	Before        uint64                 `protobuf:"varint,2,opt,name=before,proto3" json:"before,omitempty"`
+	RunId         string                 `protobuf:"bytes,3,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"` // of a pin: with seq, how the nodes' copies name it
+	Seq           uint64                 `protobuf:"varint,4,opt,name=seq,proto3" json:"seq,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,6 +407,20 @@ func (x *Gap) GetAfter() uint64 {
 func (x *Gap) GetBefore() uint64 {
 	if x != nil {
 		return x.Before
+	}
+	return 0
+}
+
+func (x *Gap) GetRunId() string {
+	if x != nil {
+		return x.RunId
+	}
+	return ""
+}
+
+func (x *Gap) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
 	}
 	return 0
 }
@@ -778,7 +803,7 @@ const file_record_proto_rawDesc = "" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12!\n" +
 	"\x05ranks\x18\x03 \x03(\v2\v.kedge.SpanR\x05ranks\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12\x18\n" +
-	"\aholders\x18\x05 \x03(\tR\aholders\"\x8d\x02\n" +
+	"\aholders\x18\x05 \x03(\tR\aholders\"\xa4\x02\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x16\n" +
@@ -790,16 +815,19 @@ const file_record_proto_rawDesc = "" +
 	"\x03pin\x18\b \x01(\bR\x03pin\x12\"\n" +
 	"\rtaken_unix_ms\x18\t \x01(\x03R\vtakenUnixMs\x12'\n" +
 	"\abundles\x18\n" +
-	" \x03(\v2\r.kedge.BundleR\abundles\x12\x1e\n" +
+	" \x03(\v2\r.kedge.BundleR\abundles\x12\x15\n" +
+	"\x06run_id\x18\f \x01(\tR\x05runId\x12\x1e\n" +
 	"\x04gaps\x18\v \x03(\v2\n" +
 	".kedge.GapR\x04gaps\"N\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12\x18\n" +
-	"\aearlier\x18\x03 \x01(\bR\aearlier\"3\n" +
+	"\aearlier\x18\x03 \x01(\bR\aearlier\"\\\n" +
 	"\x03Gap\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
-	"\x06before\x18\x02 \x01(\x04R\x06before\"&\n" +
+	"\x06before\x18\x02 \x01(\x04R\x06before\x12\x15\n" +
+	"\x06run_id\x18\x03 \x01(\tR\x05runId\x12\x10\n" +
+	"\x03seq\x18\x04 \x01(\x04R\x03seq\"&\n" +
 	"\x04Gaps\x12\x1e\n" +
 	"\x04gaps\x18\x01 \x03(\v2\n" +
 	".kedge.GapR\x04gaps\"\x88\x01\n" +

@@ -235,6 +235,8 @@ func TestFiles(t *testing.T) {
 	probe := first.Begin(Event{Op: Probe, Run: "r"})
 	second.Begin(Event{Op: Probe, Run: "r", Rank: 1})
 	probe.ID = 7
+	_, err = first.file.WriteString(`{"op":"checkpoint","digest":"8c`)
+	require.NoError(t, err)
 	first.End(probe)
 	_, err = first.file.WriteString("\r\n" + `{"op":"sav`)
 	require.NoError(t, err)

@@ -142,7 +142,7 @@ func scan(path string, each func(Event)) error {
 			return err
 		}
 		if len(bytes.TrimSpace(line)) > 0 {
-			e, err := parse(line)
+			e, err := parse(skipTorn(line))
 			switch {
 			case err == nil:
 				each(e)
@@ -155,6 +155,17 @@ func scan(path string, each func(Event)) error {
 			return nil
 		}
 	}
+}
+
+// skipTorn drops the start of an event from the front of a line. A kill can end a
+// write at a page's edge, and the next writer then goes on from there.
+func skipTorn(line []byte) []byte {
+	if i := bytes.LastIndex(line, []byte(`{"op":"`)); i > 0 {
+		if _, err := parse(line[:i]); errors.Is(err, io.ErrUnexpectedEOF) {
+			return line[i:]
+		}
+	}
+	return line
 }
 
 var (

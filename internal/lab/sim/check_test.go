@@ -40,6 +40,7 @@ type truth struct {
 	amnesia   time.Time // when a node last lost its disk or was left behind
 	witnessed []*pb.Gap // by most nodes
 	resumed   uint64    // what a run has just gone back to
+	released  uint64    // up to which an operator has left checkpoints to the store
 	restores  int
 }
 
@@ -81,7 +82,9 @@ func (w *world) checkEntry(g *group, entry *pb.Entry) {
 		w.wentOnFrom(w.fact(id))
 	}
 	for _, gap := range entry.GetPassOver().GetGaps() {
-		w.wentOnFrom(w.fact(gap.Before))
+		if gap.After < gap.Before {
+			w.wentOnFrom(w.fact(gap.Before))
+		}
 	}
 	record := entry.GetCommit().GetRecord()
 	if record == nil {

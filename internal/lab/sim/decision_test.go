@@ -44,7 +44,7 @@ func (w *world) checkDecision(l *leader, entry *pb.Entry) {
 	}
 	w.checkNotBuried(l, entry.GetManifest(), "made durable")
 	if id := entry.GetRelease(); id != 0 {
-		if w.ledger().Floor < id && w.ledger().ResetAt < id {
+		if w.released = id; w.ledger().Floor < id && w.ledger().ResetAt < id {
 			w.violate("the copies up to %d were released before it was durable", id)
 		}
 		for _, f := range w.facts {

@@ -189,7 +189,7 @@ func (w *world) obey(n *node, down *pb.Down) {
 	}
 	for _, id := range down.Orders.Drop {
 		w.checkDrop(n, id)
-		spare := slices.ContainsFunc(w.facts, func(f *fact) bool { return f.call == w.callOf[id] && w.spare(n, f, id) })
+		spare := slices.ContainsFunc(w.facts, func(f *fact) bool { return f.call == w.callOf[id] && (f.id <= w.released || w.spare(n, f, id)) })
 		if delete(n.copies, id); spare {
 			w.excuse() // faults may have taken the copies that stay, since the order was sent
 		}

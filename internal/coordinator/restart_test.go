@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"halyard.example/kedge/internal/pb"
 )
@@ -299,4 +300,46 @@ func TestRotOnTheNodesDoesNotHideAGoodFileInTheStore(t *testing.T) {
 	require.False(t, s.c.whole(s.c.cat.Find(source+1)))
 	_, choice := s.resume("run2")
 	require.Equal(t, source, choice.Id, choice.Error)
+}
+
+func TestTheCopiesOfAPinStayWhileItsRecordMayBeAway(t *testing.T) {
+	for _, storeDown := range []bool{false, true} {
+		s := newStory(t)
+		s.claim("first", "a", "b", "c", "d", "e")
+		run := s.launch("run1")
+		s.save(run, 0, 1)
+		s.storeDown = storeDown
+		replicate := s.capture(run)
+		pin := run.Attempts[1]
+		pin.Pin = true
+		replicate()
+		s.pass(8 * time.Second)
+		require.NotZero(t, s.outcomes()[1].Id)
+
+		for _, up := range s.ups[:3] {
+			up.Records = up.Records[:1]
+		}
+		s.ups, s.ups[0].Report.Runs = s.ups[:3], nil
+		s.restart()
+		run, _ = s.resume("run2")
+		s.save(run, 1, 2)
+		s.pass(2 * time.Minute)
+		require.NotZero(t, s.outcomes()[0].Id)
+		require.NotContains(t, s.c.nodes["a"].sent.Orders.Drop, pin.Bundle.Id)
+	}
+}
+
+func TestARankThatMissedAFailedRoundOfTheLastEpochCatchesUp(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	s.save(s.launch("run1"), 0, 1)
+	s.ups[0].Report.Runs = nil
+	ahead := s.launch("run2")
+	s.pass(5 * time.Second)
+	behind := proto.CloneOf(ahead)
+	ahead.Number, ahead.Rounds, behind.Rounds = s.c.cat.Run.Number, []*pb.RoundReport{{Round: 1}}, []*pb.RoundReport{{}}
+	s.ups[1].Report.Runs = []*pb.RunReport{behind}
+	s.restart()
+	s.pass(5 * time.Second)
+	require.Contains(t, s.c.cat.Round(0).GetChoice().GetError(), "probe again")
 }
