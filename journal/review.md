@@ -45,6 +45,8 @@ The first left three faults as limits. [Passing over](passing-over.md) covers th
 | If an epoch ended while the verdict on a restore was going out, some ranks went on and the others were told to probe again, and waited for them until the deadline. The simulation's deadline of 5 s hid that; half of its seeds now have 2 minutes. | The nodes tell the next epoch the verdict. |
 | A rank that missed the failure of a round in one epoch was given a choice for it in the next, and waited for ranks that had moved on. | A resumed run's round fails once a later one is logged. |
 | A new epoch that had none of a pin's keepers dropped the pin's copies after its first save, so the pin was incomplete when they returned. Giving a pin's record to every node would cost 8 GB at 10,000 nodes. | A pin travels as a gap does, and names the call that its copies carry. They stay while a node of the last roster is away, unless a whole run has skipped for want of room. |
+| Copies whose record might be away were dropped after any skip for room, even one that the run's own unsaved attempts had caused. | Only after a skip with no attempt open, which dropping them could prevent. |
+| On 256 machines, repair filled a node's disk, so that it skipped its own checkpoints. | Repair prefers a partner that keeps room for the next one. |
 | With a node away, rot on the nodes that a rollback's drain met also counted against its source's good file in the store. Restores said that all was lost. | Rot is noted for each directory. |
 | A backlog of more than 16 skips was counted several times: 1,051 for 348 calls. | Each is counted once. |
 | A finished job's bundles stayed on the nodes. | `kedge clean`. An agent that deletes other stores' directories by age cannot know that they were drained. Nor can a command that reads the store alone, since saves go on without it. The leader can. |

@@ -15,8 +15,7 @@ func init() {
 		Long: `Make the newest checkpoint and every pin durable, then delete the copies on the nodes.
 
 Older checkpoints that are neither durable nor pinned are deleted. The job can still
-resume, from the store. Run it while the agents are up and no run is going on.
-It does not read the store's copies back; kedge verify does.`,
+resume, from the store. Run it while the agents are up and no run is going on.`,
 		Example: `  mpirun ./model && kedge clean --store /scratch/job1`,
 	}, 0, func(ctx context.Context, c *console.Console, _ uint64) error { return c.Clean(ctx) })
 }

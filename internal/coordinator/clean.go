@@ -36,7 +36,7 @@ func (c *Coordinator) clean(r *request) (poll, error) {
 		switch {
 		case c.anyAbsent() && (len(passed) > 0 || c.recordsMayBeAway()):
 			return failure(fault.New(fault.Unreachable, "nothing was deleted, since %s may hold part of a newer checkpoint; bring them back, or delete --dir on each node to give that up", names(c.absentNodes())))
-		case !newest.GetDurable() || c.cat.NextDrain(c.whole) != nil || !c.cat.Flushed(c.cat.Version) || c.canMendStore():
+		case !newest.GetDurable() || c.cat.NextDrain(c.whole) != nil || !c.cat.Flushed(c.cat.Version):
 			return nil
 		}
 		c.endCurrentRun()
@@ -44,16 +44,6 @@ func (c *Coordinator) clean(r *request) (poll, error) {
 		released, c.tellAll, c.again = true, true, true
 		return nil
 	}, err
-}
-
-// canMendStore reports whether a file that is known to be damaged may yet be rewritten from a node.
-func (c *Coordinator) canMendStore() bool {
-	for at := range c.damaged {
-		if at.node == "" && len(c.copies[at.bundle]) > 0 && len(c.rotten[at.bundle]) == 0 {
-			return true
-		}
-	}
-	return false
 }
 
 func (c *Coordinator) holdsUnneeded(n *node) bool {

@@ -66,9 +66,18 @@ func (c *Coordinator) recordsMayBeAway() bool {
 	return c.cat.Next.Job != "" && c.cat.Totals.Saved == 0 && c.anyAbsent() && !c.outOfRoom()
 }
 
+// outOfRoom reports whether a whole run has just skipped for want of room that only older copies can free.
 func (c *Coordinator) outOfRoom() bool {
-	skips := c.cat.Totals.Skips
-	return skips["disk"]+skips["memory"]+skips["partner"] > 0 && c.connectedRanks() == c.cat.Run.GetSize()
+	run := c.cat.Running()
+	if len(run.GetOutcomes()) == 0 || c.connectedRanks() != run.Size || len(c.attempts) > 0 || c.firstUnsavedSeq() <= run.SettledSeq {
+		return false
+	}
+	skip := run.Outcomes[len(run.Outcomes)-1].Skip
+	if n := c.nodes[skip.GetNode()]; n != nil && skip.Cause == "memory" {
+		// A synced copy gives up its memory by itself.
+		return slices.ContainsFunc(n.up.GetReport().GetHoldings(), func(h *pb.Holding) bool { return !h.Synced && h.Run != run.Id })
+	}
+	return skip.GetCause() == "disk" || skip.GetCause() == "partner"
 }
 
 // stays reports whether a copy is of a checkpoint that stays on the nodes.

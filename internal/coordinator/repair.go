@@ -44,16 +44,19 @@ func (c *Coordinator) stepRepair() {
 // by partners spreads the repair as evenly as the saves.
 func (c *Coordinator) newHolder(b *pb.Bundle) *node {
 	holders := c.holders(b)
+	var best *node
 	for _, h := range holders {
 		for _, n := range h.node.partners {
 			taken := slices.ContainsFunc(holders, func(h held) bool { return h.node.domain() == n.domain() && !c.isDamaged(b.Id, h.node.name()) })
-			if !taken && n.live() && c.since(n.failed) > taskRetry {
-				if c.rested(n, pb.Task_FETCH, 1) {
-					return n
-				}
-				return nil
+			if !taken && n.live() && c.since(n.failed) > taskRetry && (best == nil || !roomy(best, b) && roomy(n, b)) {
+				best = n
 			}
 		}
+	}
+	if best != nil && c.rested(best, pb.Task_FETCH, 1) {
+		return best
+	} else if best != nil {
+		return nil
 	}
 	// Every domain in reach has a copy, so what is missing is a synced one.
 	for _, h := range holders {
@@ -62,6 +65,12 @@ func (c *Coordinator) newHolder(b *pb.Bundle) *node {
 		}
 	}
 	return nil
+}
+
+// roomy reports whether n could take b, and then its own and its partner's share of the next checkpoint.
+func roomy(n *node, b *pb.Bundle) bool {
+	usage := n.up.GetReport().GetUsage()
+	return usage.GetDiskCap() == 0 || usage.DiskUsed+3*b.Bytes <= usage.DiskCap
 }
 
 func (c *Coordinator) fetch(n *node, k *pb.Checkpoint, position int) {

@@ -322,3 +322,30 @@ func TestCopiesThatAnAbsentNodeMayVouchForStayUntilTheirRoomIsNeeded(t *testing.
 	s.pass(10 * time.Second)
 	require.Equal(t, []uint64{7}, s.c.nodes["a"].sent.Orders.Drop)
 }
+
+func TestASkipThatDroppingThemWouldNotPreventFreesNoCopiesInDoubt(t *testing.T) {
+	s, _ := slowSaves(t)
+	s.claim("first", "a")
+	s.ups[0].Report.Holdings = []*pb.Holding{{Bundle: 7, Run: "run1", Seq: 1, Synced: true}}
+	run := s.launch("run2")
+	s.pass(time.Minute)
+	run.Attempts = []*pb.AttemptReport{{Seq: 1, Skip: &pb.Skip{Cause: "memory"}}}
+	s.pass(10 * time.Second)
+	require.Empty(t, s.c.nodes["a"].sent.Orders.Drop)
+}
+
+func TestRepairPrefersANodeThatKeepsRoomForTheNextCheckpoint(t *testing.T) {
+	for _, full := range []int{2, 3} {
+		s := newStory(t)
+		s.claim("first", "a", "b", "c", "d")
+		run := s.launch("run1")
+		s.capture(run)()
+		run.Attempts[0].Bundle.Bytes = 100
+		s.ups[full].Report.Usage = &pb.Usage{DiskUsed: 800, DiskCap: 1000}
+		s.pass(5 * time.Second)
+		s.c.Disconnect(2, s.now)
+		s.pass(5 * time.Second)
+		require.Empty(t, s.c.nodes[s.ups[full].Hello.Name].tasks)
+		require.Len(t, s.c.nodes[s.ups[5-full].Hello.Name].tasks, 1)
+	}
+}
