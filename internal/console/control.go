@@ -70,7 +70,7 @@ func (c *Console) doWithProgress(ctx context.Context, command *pb.Command) (*pb.
 				return progress{what: "waiting: " + s.Waiting}
 			case s.StoreError != "":
 				return progress{what: "the store fails: " + s.StoreError}
-			case command.Verb == pb.Command_VERIFY:
+			case command.Verb == pb.Command_VERIFY, command.Verb == pb.Command_CLEAN && s.VerifyBytes > 0:
 				return progress{what: "verifying", done: s.VerifyBytesDone, total: s.VerifyBytes}
 			case d.GetId() == 0:
 				return progress{what: "waiting for the newest checkpoint"}

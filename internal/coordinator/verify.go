@@ -55,6 +55,18 @@ func (c *Coordinator) newVerification(checkpoints []*pb.Checkpoint) *verificatio
 	return v
 }
 
+// newStoreVerification leaves out the nodes' copies.
+func (c *Coordinator) newStoreVerification(checkpoints []*pb.Checkpoint) *verification {
+	v := c.newVerification(checkpoints)
+	v.queue = slices.DeleteFunc(v.queue, func(k check) bool {
+		if k.node != nil {
+			v.bytes -= k.checkpoint.Record.Bundles[k.position].Bytes
+		}
+		return k.node != nil
+	})
+	return v
+}
+
 // mendFiles checks files that the leader can write again from its catalog.
 func (c *Coordinator) mendFiles(v *verification, id uint64, mend func(context.Context, store.Store) ([]string, error)) {
 	var mended []string
