@@ -26,6 +26,7 @@ const (
 	// checkpoints of its own, one of its partner's, and room for uneven shards.
 	memoryPerState = 4
 	minMemory      = 128 << 20
+	minStoreRate   = 1e6 // the cluster's own log shares the store's budget with a drain's chunks
 )
 
 // Config is what all the benchmarks share.
@@ -89,7 +90,7 @@ func (cfg *Config) complete(drainTime time.Duration) error {
 		}
 	}
 	if cfg.StoreRate == 0 {
-		cfg.StoreRate = int64(float64(cfg.stateBytes())/drainTime.Seconds()) + 1
+		cfg.StoreRate = max(minStoreRate, int64(float64(cfg.stateBytes())/drainTime.Seconds()))
 	}
 	return nil
 }

@@ -74,6 +74,7 @@ func (t *team) measurePair() (newest saved, err error) {
 		if newest, err = t.save(); err != nil {
 			return newest, err
 		}
+		t.report.note("snapshots by %s: %s", newest.round[0].Mode, newest.round[0].Reason)
 		t.report.add("pause", Seconds, newest.slowest(func(r reply) time.Duration { return r.Pause }))
 		t.report.add("time to saved", Seconds, newest.toSaved())
 		t.report.add("both agents' processor time", Seconds, 2*(t.agentSeconds()-before))
