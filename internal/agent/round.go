@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
+	"time"
 
 	"halyard.example/kedge/internal/bundle"
 	"halyard.example/kedge/internal/fault"
@@ -16,12 +18,16 @@ import (
 // roundShift is where a round's number has the rank's checkpoint calls.
 const roundShift = 20
 
+// choiceGrace is the longest that second copies wait for a choice, which takes a few syncs.
+const choiceGrace = 250 * time.Millisecond
+
 // round is one choice of checkpoint, for the ranks here.
 type round struct {
 	run      *run
 	id       uint64
 	members  int
 	choice   *pb.Choice
+	chosen   func() // lets second copies and drains go on
 	restored uint32
 	err      error // the first failure here
 	tiers    tally
@@ -73,6 +79,8 @@ func (k *rank) joinRound() *restore {
 		if rd == nil {
 			rd = &round{run: r, id: id, known: map[uint64]*knownBundle{}}
 			r.rounds[id] = rd
+			rd.chosen = sync.OnceFunc(k.a.diskTurns.begin(ownCopy))
+			time.AfterFunc(choiceGrace, rd.chosen)
 		}
 		rd.members++
 		rd.obey()
@@ -110,6 +118,7 @@ func (rd *round) obey() {
 			rd.fail(fault.New(fault.Unreachable, "the choice of checkpoint changed during the restore; probe again"))
 		default:
 			rd.choice = c
+			rd.chosen()
 		}
 	}
 	if rd.members == 0 && (rd.err == nil || rd.decided()) {

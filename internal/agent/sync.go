@@ -107,13 +107,13 @@ const (
 type turns struct {
 	mu      sync.Mutex
 	pending [awaited + 1]int
-	credit  int // urgent jobs that have ended since background work last went ahead
+	credit  int // writes of a save since background work last went ahead
 	ended   signal
 }
 
 const (
-	// backgroundShare is the number of urgent jobs for each chunk of background work.
-	backgroundShare = 8
+	// backgroundShare is the number of a save's writes for each chunk of background work.
+	backgroundShare = 16
 	// backgroundPatience keeps a slow disk from stalling a drain.
 	backgroundPatience = 100 * time.Millisecond
 )
@@ -125,7 +125,7 @@ func (t *turns) begin(u urgency) (end func()) {
 	return func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		if u < spareCopy {
+		if u == streamed || u == ownCopy {
 			t.credit++
 		}
 		if t.pending[u]--; t.pending[u] == 0 || t.credit == backgroundShare {
