@@ -84,6 +84,12 @@ func (a *Agent) remove(file *tier.Stored) {
 	if err := file.Remove(); err != nil {
 		a.log.Warn("cannot delete a bundle", "error", err)
 	}
+	a.mu.Lock()
+	empty := len(a.holdings) == 0
+	a.mu.Unlock()
+	if empty { // as after `kedge clean`
+		a.disk.Shed()
+	}
 }
 
 // held returns the holding of a bundle as it is now. Holdings are replaced, never changed.

@@ -89,6 +89,14 @@ func (d *Disk) Expect(ranks bool) {
 	d.watchSpares()
 }
 
+// Shed deletes the spares at once, unless the node has ranks.
+func (d *Disk) Shed() {
+	d.mu.Lock()
+	expecting := d.expecting
+	d.mu.Unlock()
+	d.trim(!expecting)
+}
+
 func (d *Disk) watchSpares() {
 	if d.expiry != nil {
 		d.expiry.Stop()
