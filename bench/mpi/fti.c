@@ -51,7 +51,9 @@ void backend_before_write(int region) { (void)region; }
 
 /* FTI has no call for this, so watch for the head's message and leave it for FTI to receive. */
 bool backend_wait(void) {
-  for (int finished = !heads; !finished; usleep(1000))
+  for (int finished = !heads; !finished;) {
     MPI_Iprobe(MPI_ANY_SOURCE, GENERAL_TAG, MPI_COMM_WORLD, &finished, MPI_STATUS_IGNORE);
+    if (!finished) usleep(1000);
+  }
   return true;
 }

@@ -6,6 +6,7 @@
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <limits.h>
+#include <pthread.h>
 #include <sched.h>
 #include <stdatomic.h>
 #include <stdio.h>
@@ -27,7 +28,8 @@ static bool starting_mpi;
 static char local_dir[PATH_MAX];
 static const char *store_dir;
 static double store_rate;
-static cpu_set_t node_cores;
+/* The node's spare cores, or all of its cores if none is spare. */
+static cpu_set_t helper_cores;
 /* When the store will have served all that it has been asked for. Every rank maps the same word. */
 static _Atomic long long *store_free_ns;
 
@@ -42,15 +44,17 @@ const char *site_local_dir(void) { return local_dir; }
 static void bind_to_core(void) {
   int cores[CPU_SETSIZE], count = 0, nodes = (int)number("NODES");
   for (char *list = (char *)setting("CORES"); *list; list += *list == ',') cores[count++] = (int)strtol(list, &list, 10);
-  sched_getaffinity(0, sizeof node_cores, &node_cores);
+  sched_getaffinity(0, sizeof helper_cores, &helper_cores);
   if (count == 0) return;
-  const int each = count / nodes, *own = cores + node() * each;
-  cpu_set_t core;
-  CPU_ZERO(&core);
-  CPU_SET(own[atoi(getenv("OMPI_COMM_WORLD_RANK")) % (atoi(getenv("OMPI_COMM_WORLD_SIZE")) / nodes)], &core);
-  CPU_ZERO(&node_cores);
-  for (int i = 0; i < each; i++) CPU_SET(own[i], &node_cores);
-  require(NEXT(sched_setaffinity)(0, sizeof core, number("ROAM") ? &node_cores : &core) == 0, "sched_setaffinity");
+  const int each = count / nodes, *own = cores + node() * each, processes = atoi(getenv("OMPI_COMM_WORLD_SIZE")) / nodes;
+  cpu_set_t mine;
+  CPU_ZERO(&mine);
+  CPU_ZERO(&helper_cores);
+  for (int i = 0; i < each; i++) {
+    if (number("ROAM") || i == atoi(getenv("OMPI_COMM_WORLD_RANK")) % processes) CPU_SET(own[i], &mine);
+    if (i >= processes || processes == each) CPU_SET(own[i], &helper_cores);
+  }
+  require(NEXT(sched_setaffinity)(0, sizeof mine, &mine) == 0, "sched_setaffinity");
 }
 
 void site_enter(void) {
@@ -92,9 +96,15 @@ int MPI_Comm_split_type(MPI_Comm comm, int type, int key, MPI_Info info, MPI_Com
   return MPI_Comm_split(comm, node(), key, result);
 }
 
-/* A helper thread that asks for the whole machine gets its whole node. */
+/* Kedge's agent finds the spare cores by itself. The other libraries' threads are put there. */
+int pthread_create(pthread_t *thread, const pthread_attr_t *attributes, void *(*start)(void *), void *argument) {
+  int error = NEXT(pthread_create)(thread, attributes, start, argument);
+  if (!error && !starting_mpi && !getenv("KEDGE_SOCKET")) pthread_setaffinity_np(*thread, sizeof helper_cores, &helper_cores);
+  return error;
+}
+
 int sched_setaffinity(pid_t pid, size_t bytes, const cpu_set_t *cores) {
-  return starting_mpi ? NEXT(sched_setaffinity)(pid, bytes, cores) : NEXT(sched_setaffinity)(pid, sizeof node_cores, &node_cores);
+  return starting_mpi ? NEXT(sched_setaffinity)(pid, bytes, cores) : NEXT(sched_setaffinity)(pid, sizeof helper_cores, &helper_cores);
 }
 
 static bool in_store(int fd) {
