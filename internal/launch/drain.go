@@ -68,8 +68,9 @@ func (r *runner) watchDrain(ctx context.Context) error {
 		status, err := r.status(ctx)
 		r.site.agents.revive(status, time.Now())
 		d := status.GetDrain()
-		if d.GetBytesDone() > 0 && d.BytesDone != done {
-			done, moved = d.BytesDone, time.Now()
+		// A clean reads the store back.
+		if now := d.GetBytesDone() + status.GetVerifyBytesDone(); now > 0 && now != done {
+			done, moved = now, time.Now()
 		}
 		if time.Since(moved) > r.NodeWait {
 			if problem := status.GetStoreError() + status.GetWaiting(); problem != "" {
