@@ -106,6 +106,7 @@ func (m *member) timing() (pace, leeway time.Duration) {
 func (m *member) watchStore(ctx context.Context) error {
 	watcher := &epoch.Watcher{Store: m.Store, Hello: m.Hello, Dead: allRefuse, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
 	complaint := ""
+	var seen *pb.Ledger
 	for {
 		_, connected, pace := m.state()
 		if connected {
@@ -132,6 +133,11 @@ func (m *member) watchStore(ctx context.Context) error {
 		}
 		if view.Entry != nil {
 			m.join(ctx, view)
+			// Its leader lives, and lists the nodes anew as they join. Thousands must not read every list.
+			if view.Entry.Epoch == seen.GetEpoch() && view.Entry.Number != seen.GetNumber() {
+				pace += 4 * stagger(pace)
+			}
+			seen = view.Entry
 		} else if err == nil {
 			pace /= 4 // a claim is in the making
 		}
