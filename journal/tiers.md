@@ -24,7 +24,8 @@ a shared 32-core AMD EPYC VM. Variants ran in turn, three or four times, at load
 | New files, in a later series | 3.22-3.46 | 169-213 |
 | Recycled files, in that series | 3.01-3.42 | 157-279 |
 
-Direct I/O stays, for its CPU. Recycling files gained nothing that the noise did not cover, and was not committed.
+Direct I/O stays, for its CPU. Recycling files gained nothing that the noise did not cover, but that test was
+wrong: see [disk.md](disk.md).
 `fallocate` gained no time here; it stays because it finds a full disk before the first write.
 
 The commit record needs a sync too, and replicas' writes start just then. Resting the disk for a third of the time that the
@@ -33,7 +34,7 @@ own bundle took moved time to saved from 1.09-1.14 times the floor to 0.89-1.13 
 
 The same rest after a streamed replica took a tight cap from 454-600 ms to 368-462 (three pairs of
 `kedge bench save --nodes 2 --size 256MiB --memory 380MiB`, load 22 to 44). That is still 1.9 to 2.6 times the floor, and
-the cause was not found. One guess, that own writes slip into gaps in the stream, was wrong: keeping the disk free for
+the cause was found [only later](disk.md). One guess, that own writes slip into gaps in the stream, was wrong: keeping the disk free for
 30 ms after each chunk gave 530-561 ms against 508-580.
 
 **The price.** If an owner's disk is slow and its partner has ranks too, the partner writes its own bundle, rests, and then

@@ -1,0 +1,42 @@
+# A restore is a pipeline
+
+**Problem.** A restore from own disk took three times the floor. With 64 ranks a node, one from own memory was slower than VeloC's
+unverified one, and one after a lost node took 636 ms for 512 MiB. Processor profiles showed nothing, so each step of each rank was
+logged with its time. The machine is a 32-core AMD EPYC VM.
+
+| What the log, or the code beside it, showed | Change |
+|---|---|
+| The rank began to copy only when its whole shard was verified. | It asks for 16 MiB more at a time, and copies behind the verified front. A smaller shard still takes one round trip. |
+| A new buffer was searched like any other tier, so all its pages were allocated and hashed before the first read. | An empty buffer is not searched. |
+| Buffers for the next checkpoint were prepared between the choice and the staging. On a new node that held up 63 of 64 ranks for 380 ms. | Preparation waits until no rank on the node is being restored. |
+| The last rank heard the verdict 53 ms after the first: each step of one rank woke every other. | A rank has its own signal. Now 3 ms. |
+| The choice took 67 ms, its syncs behind the last checkpoint's second copies. | Those wait for the choice, for 250 ms at most. |
+| Drains and repairs that began when the agents came back went on during the restore. | [They give way](disk.md). |
+| A replacement node fetched and held its shard twice, for the restore and for the repair. | They share a buffer. A restore overtakes a repair, since waiting for work that gives way to it would be slow. |
+
+The price of the first change: after a failed restore, a rank's regions may hold part of the checkpoint. That was already so
+when another rank failed.
+
+**Huge pages, in larger pieces.** Each `MADV_COLLAPSE` waits for work on every core. Milliseconds to allocate 512 MiB of a memfd on
+4 threads, four runs at a load average of 76:
+
+| Small pages | Collapsed 2 MiB at a time | 8 MiB | 32 MiB |
+|---|---|---|---|
+| 143-178 | 574-902 | 201-343 | 172-472 |
+
+Pieces are now 16 MiB, since a reader waits for a whole piece. Small pages are as quick to allocate, but [halve the disk's speed](disk.md).
+One queue serves all buffers, the soonest needed first.
+
+**Result.** `go run ./bench costs --ranks 128 --nodes 2 --size 8MiB --uneven --interval 1s --systems kedge-auto-diskless`, idle, as root.
+The last row is from another instance of the machine, and includes changes to the client and the transfer.
+
+| | Own memory, ms | Node lost, ms |
+|---|---|---|
+| Before (one run) | 204 | 1,193 |
+| The first two changes, and larger pieces (one run) | 200 | 786 |
+| The next two as well (two runs) | 119-124 | 417-437 |
+
+[Performance](../docs/performance.md) has the other tiers against their floors.
+
+**Not tried.** The agent's spare cores could share the rank's copy, with `process_vm_writev`. That would help a node with one large
+rank; with eight nodes on one machine, memory bandwidth is the limit.
