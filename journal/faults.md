@@ -100,7 +100,8 @@ With a rack's chunk port blocked, saving once took 10.6 s to resume. Twelve more
 it in the probe. The killed run's last checkpoint was captured on every node, so the new run waited the full 10 s for copies that
 could not pass. Giving up when pushes stall was rejected: at an interval of 5 minutes, 10 s is a cheap bet on a link that may recover.
 So the wait after a failure is now no longer than the work at stake, and at least 1 s. A pinned or required checkpoint, and a run
-that closed in good order, still get all of it.
+that closed in good order, still get all of it. The same twelve runs, beside other scenarios, then had worst times of 0.75 to 5.1 s.
+What is left was not traced; it is near the 3 s after which a push to a silent partner fails.
 
 ## Descriptors
 

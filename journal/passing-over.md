@@ -31,9 +31,10 @@ Records carry the gaps too, for a B that was never reported but is adopted. They
 
 Nodes are told, with the fence, what the run restored and whether it has saved since. An epoch that resumes the run takes that from them.
 
-The store log keeps every gap above the floor, and 1,024 in all if there are fewer. That is a gap for each epoch and each fallback.
+The store log keeps every gap above the floor, and 1,024 in all if there are fewer. There is one for each epoch and each fallback.
+A pin that is not yet durable takes the same road, so that an epoch without its record keeps its copies.
 
 ## Evidence
 The simulation now ambushes a run that has fallen back: it takes the store or the voters away, restarts the cluster, and destroys what the run
-saved. Planted bugs that report too early, accept one witness or forget the restore are caught within 42 seeds. One that ignores the witnesses
+saved. Planted bugs that report too early, accept one witness or forget the restore are caught within 33 seeds. One that ignores the witnesses
 shows in 4 of 3,000, and every time in the `passed-over` scenario on real agents.

@@ -49,4 +49,6 @@ bundle, diskless and in two domains, died between their reports and the commit. 
 
 With the ambush of [passing over](passing-over.md) there are 18 planted bugs. The oracle was wrong once more: a checkpoint that had left
 the store in good order, was adopted again from a node and then pinned, was expected in the store log before its new drain had ended.
-After `kedge clean`, rot in the store alone excuses a loss.
+Once `kedge clean` has had the copies dropped, rot in the store alone excuses a loss. With the ambush, and an attempt deadline of
+2 minutes in half of the seeds, it found five more faults, which are in [the review](review.md). 10,000 seeds then passed,
+with 37,496 epochs, 325,543 commits and 91,426 shards restored.
