@@ -115,6 +115,7 @@ Every file gets its name only after its sync, so an honest disk can tear only te
 finished files, as a disk that ignores flushes would: short, zeroed or stale from a sector on, or with one sector missing.
 Unit tests tear log entries and manifests at every byte, and commit records at the edges of their parts. Nothing was misread.
 A torn newest log entry with no twin still needs `kedge recover`. It was most likely never acknowledged, but a lost twin looks the same.
+The scenario once made that case by mistake: it tore a temporary name that was a second link to a synced entry. It now leaves those alone.
 
 ## Not covered
 

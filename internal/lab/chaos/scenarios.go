@@ -64,6 +64,8 @@ func scenarios() []scenario {
 		scenario{name: "three-copies", script: few, flags: []string{"--copies", "3"}, memory: 96 << 20, diskCap: 200 << 20},
 		scenario{name: "diskless", script: few, diskless: true, memory: 192 << 20},
 		scenario{name: "large-shards", script: few, ranks: 6, bytes: 4 << 20, pace: 400 * time.Millisecond, memory: 128 << 20, diskCap: 200 << 20},
+		// A rank copies the first 16 MiB of a shard while the rest is verified, and one shard here has 22.
+		scenario{name: "streamed-restores", script: (*runner).streamedRestores, layout: []int{1, 1, 1}, ranks: 3, bytes: 8 << 20, pace: 500 * time.Millisecond, memory: 160 << 20, diskCap: 220 << 20},
 		scenario{name: "plain-store", script: tour("kill-leader", "wipe-rack", "wipe-all", "freeze-leader"), plainStore: true},
 		scenario{name: "one-rack", script: (*runner).oneRack, layout: []int{3}},
 		scenario{name: "each-rack", script: (*runner).eachRack, flags: noDrains},
@@ -185,6 +187,15 @@ func (r *runner) fiveRestores() {
 		got := r.steps(0).from
 		r.expect(got == want, fmt.Sprint("checkpoint ", want, " again"), got)
 		r.settle()
+	}
+	r.conclude()
+}
+
+// streamedRestores strikes while ranks copy their shards.
+func (r *runner) streamedRestores() {
+	r.warmUp()
+	for _, name := range []string{"kill-node", "wipe-rack", "freeze-node", "spoil-rack", "cut-data", "power-cut"} {
+		r.episode(kindNamed(name), phases[len(phases)-1])
 	}
 	r.conclude()
 }

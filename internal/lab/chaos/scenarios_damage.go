@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"halyard.example/kedge/internal/creds"
@@ -149,7 +150,8 @@ func (r *runner) tornWrites() {
 			all := files(r.dirOf(node))
 			for _, path := range slices.Sorted(maps.Keys(all)) {
 				name := filepath.Base(path)
-				unfinished := strings.HasPrefix(name, ".") || filepath.Ext(name) == ".part"
+				// A temporary name with a second link is of a file that was synced and published.
+				unfinished := (strings.HasPrefix(name, ".") || filepath.Ext(name) == ".part") && all[path].Sys().(*syscall.Stat_t).Nlink == 1
 				if unfinished || slices.Contains(rack, node) || all[path+".copy"] != nil || filepath.Base(filepath.Dir(path)) == "lease" {
 					torn = append(torn, path)
 				}
