@@ -34,7 +34,6 @@ type capture struct {
 
 	buffer   []byte
 	missing  []atomic.Int32 // for each chunk: how many of its memory and its files are yet to come
-	counted  []atomic.Bool  // for each chunk: its memory has been taken from missing
 	unready  atomic.Int64   // chunks
 	nextFile atomic.Int64   // the chunk whose files are to be read next
 	progress chan struct{}
@@ -107,6 +106,11 @@ func (c *capture) fill(connected context.Context) *Skipped {
 			continue
 		}
 		startFiles()
+		// Hashing and sending would take cores and memory bandwidth from the copy, for which the rank may be waiting.
+		if phase == phaseArmed && spare && slices.ContainsFunc(pending, c.isUncopied) {
+			startMemory()
+			continue
+		}
 		before := len(pending)
 		if pending = slices.DeleteFunc(pending, c.collect); len(pending) < before {
 			poll, advanced = shortestPoll, time.Now()
@@ -140,7 +144,7 @@ func (c *capture) failure(ctx context.Context, phase uint32, departed bool) *Ski
 // layOut zeroes the gaps between regions, and counts what each chunk waits
 // for. It returns all the chunks.
 func (c *capture) layOut() (chunks []int) {
-	c.missing, c.counted = make([]atomic.Int32, len(c.states)), make([]atomic.Bool, len(c.states))
+	c.missing = make([]atomic.Int32, len(c.states))
 	c.unready.Store(int64(len(c.states)))
 	c.nextFile.Store(int64(c.firstFileChunk()))
 	var end int64
@@ -165,14 +169,14 @@ func (c *capture) firstFileChunk() int {
 	return int(c.files[0].Offset / ChunkBytes)
 }
 
-// collect says whether a chunk's memory is in the buffer, and counts it once.
+func (c *capture) isUncopied(chunk int) bool { return c.states[chunk].Load() != chunkDone }
+
+// collect counts a chunk's memory, if it is in the buffer.
 func (c *capture) collect(chunk int) bool {
-	if c.states[chunk].Load() != chunkDone {
+	if c.isUncopied(chunk) {
 		return false
 	}
-	if !c.counted[chunk].Swap(true) {
-		c.arrived(chunk)
-	}
+	c.arrived(chunk)
 	return true
 }
 

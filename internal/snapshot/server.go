@@ -48,8 +48,8 @@ func serve(ctx context.Context, config Config, host Host, readRank func(int, []b
 		host:     host,
 		readRank: readRank,
 		log:      cmp.Or(config.Log, slog.Default()),
-		// Half of the processors stay free for admissions, hashing and sending.
-		copiers: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+		// One processor stays free for admissions and heartbeats.
+		copiers: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-1)),
 		sweeps:  make(chan struct{}, 1),
 	}
 	s.tasks.Go(func() { s.sweepUntil(ctx) })

@@ -16,6 +16,7 @@ func (c *capture) copyMemory(ctx context.Context) {
 		workers.Go(func() { c.copyAhead(ctx, uint32(worker), &cursor) })
 	}
 	workers.Wait()
+	offer(c.progress, struct{}{})
 	if c.lazy && c.phase.Load() == phaseArmed {
 		send(c.session.side, message{kind: kindCopied, arg: [4]uint64{c.seq}})
 	}
@@ -77,7 +78,6 @@ func (c *capture) copyChunk(chunk int, worker uint32) bool {
 		})
 		c.states[chunk].Store(chunkDone)
 	}
-	c.collect(chunk)
 	return err == nil
 }
 
