@@ -18,6 +18,10 @@ once all ranks are captured. Options:
 - Copy into a reused private buffer, and hand that to the agent in deferred mode at the vote. The pause is still one copy;
   the price is memory. Chosen. The one-call `VELOC_Checkpoint` has no vote and needs no buffer.
 
+That copy was a plain `memcpy`, and 70% slower than the C interface's. With the core's streaming stores it pauses 4 ranks of 128 MiB for 17-22 ms,
+against the C interface's 22-29. The first call takes 37-49 against 14-15, since it first touches the private buffer; to do that earlier would
+double the memory of programs that never use these calls.
+
 A rank that votes no calls `kedge_skip`, which was added for this. It needs no collective, so it also serves `VELOC_Init_single`.
 
 ## Several names in one history

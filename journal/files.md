@@ -11,7 +11,8 @@ Times are ms, from `BenchmarkFiles`, three runs' medians on a shared 32-core AMD
 | 64 of 1 MiB | 38-49 | 0.9-1.1 |
 | 1 of 1 MiB | 0.6-1.0 | 0.4-0.5 |
 
-The call has a fixed cost, a table and one round trip to the agent, so the 10% holds only from about 10 MiB.
+The call has a fixed cost, so the 10% does not hold for small files. Those figures include a round trip to the agent. Without it
+([offers.md](offers.md)), a directory, a table and a message add 0.25 ms to a write of 64 KiB that takes 0.11-0.16.
 
 **The agent reads the files.** For the rank to do so would add 84-90 for 256 MiB, as measured for `pread` from shared
 memory, and freeing the pages more. So the call only lists the directory, renames it and passes its descriptor. After the

@@ -32,5 +32,5 @@ boundary, keeps eight mappings, and fills their page tables in the background af
 
 **A trap in measuring.** The first of three identical collapses took 863 ms, not 24. The likely cause is memory that the
 VM's host had yet to back, which may also be most of the 1.1 s above. First pauses of 0.5-1.5 s showed up when the
-benchmark's host was still allocating its buffer, so it now allocates first. A real first checkpoint that follows
-`kedge_protect` at once still waits for the allocation.
+benchmark's host was still allocating its buffer, so it now allocates first. A real job now waits for the allocation
+in its first probe ([offers.md](offers.md)).

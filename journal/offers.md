@@ -33,6 +33,18 @@ woke the agent, and the scheduler gave it the rank's core. So a lazy call sends 
 a millisecond later, or at the first fault. The news that a copy has ended goes the same way. This shortens the pause and not the
 cost: the agent's work is the same, and falls in the next step.
 
+On an idle 32-core AMD EPYC VM, the slowest rank's later pauses, in ms, two runs each. The earlier figures are from other runs, with ranks unbound.
+
+| `go run ./bench costs`, diskless | Before | After | `memcpy` |
+|---|---|---|---|
+| cow, 8 x 256 MiB, `--spare-cores 0` | 33 | 1.5, 2.2 | |
+| copy, the same | 115 | 73, 103 | 85, 81 |
+| `auto` (copy), 128 ranks of 8 MiB on 2 nodes | 60 | 31, 25 | |
+| deferred, the same | 68 | 11, 6.5 | |
+| One file of 64 KiB, with its write (tmpfs alone: 0.16, 0.11) | 2.5, on a busy machine | 0.41, 0.35 | |
+
+With four ranks to a core, the median deferred call takes 0.12 ms. The slowest is one that lost its core to another rank or an agent.
+
 ## A dense node
 
 `kedge bench save --nodes 2 --ranks-per-node 128 --regions 500 --size 4MiB --diskless --step 200ms`, on 16 cores at a load average of

@@ -103,10 +103,50 @@ Timers inside the call showed admission at 0-3 ms, and the copy at 17-53 ms of p
 So the copy is at the floor, and the rest is the core being shared. A node holds back its own chunks during a copy, but
 still receives its partner's and drains the previous checkpoint. Never counting a core as spare gave 62-66 against 51-77.
 The whole agent at nice 19 gave 78-99 against 83-114, and a cost of 573-722 against 795-859. Neither closes the gap.
-Pausing receives and drains while a local rank is in its copy has not been tried.
+Receives and drains now wait while a local rank is in its copy.
 
 First checkpoints took 54-223 ms, and 1.7-2.5 s as the first run on a new VM. In the one such run that was timed inside,
 the rank spent 0.7-0.9 s of processor time in the copy, presumably on page faults in a buffer not yet allocated.
+
+## Copy first, then hash and send
+
+Chunks used to be hashed and sent as they were copied. With bound ranks and real agents, that work took the workers' cores and
+memory bandwidth, so the rank caught up with them. Where a core is spare, nothing is now handed on until the whole shard is copied,
+and the workers may have all cores but one.
+
+`go run ./bench costs --spare-cores N --interval 500ms --checkpoints 3`, diskless, 256 MiB a rank, on an idle 32-core AMD EPYC VM.
+Two runs each, in ms. The stall is the median rank's time in write faults or `kedge_before_write`, at one checkpoint. `memcpy` by eight ranks took 81-85.
+
+| Ranks, spare cores each | Mode | | Pause | Stall | Pause + slowdown | To saved |
+|---|---|---|---|---|---|---|
+| 8, 2 | cow | as it came | 1.4, 1.4 | 26, 32 | 385, 305 | 333, 388 |
+| | | copy first | 1.5, 1.4 | 9, 2 | 167, 72 | 363, 341 |
+| | | and more workers | 1.4, 1.4 | 2, 2 | 104, 120 | 363, 363 |
+| | deferred | as it came | 0.3, 0.3 | 31, 29 | 205, 230 | 373, 340 |
+| | | both | 0.2, 0.3 | 10, 7 | 61, 201 | 349, 362 |
+| | copy | as it came | 81, 86 | | 144, 162 | 332, 359 |
+| | | copy first | 65, 65 | | 94, 160 | 357, 348 |
+| | | and more workers | 67, 76 | | 135, 243 | 360, 374 |
+| | | no workers | 76 (one run) | | 189 | 354 |
+| 4, 4 | cow | as it came | 1.5, 1.1 | 7, 4 | 32, 22 | 216, 191 |
+| | | both | 1.4, 1.0 | 3, 1 | 26, 22 | 216, 193 |
+| | copy | as it came | 47, 52 | | 54, 57 | 205, 199 |
+| | | both | 37, 32 | | 47, 44 | 210, 192 |
+
+The extra workers help cow a little and may hurt copy, both within the noise; cow is the default, so they stayed. Time to saved did not move, because
+the agent is short of processor time and does the same work. Where a disk or the network is the limit, it should grow by the copy's time; that was not measured.
+
+With a stall of 2 ms, what is left of cow's cost is not in the faults, so batching the lifts further could gain no more than that. It is presumably the agents'
+use of memory bandwidth and of the cores' other threads, which every mode pays alike.
+
+**The copy loop is at the memory's limit.** Best of seven, in ms for 256 MiB in 2 MiB pieces, on a busy machine:
+
+| Threads | `memcpy` | `rep movsb` | SSE2 streaming (kept) | AVX2 | AVX-512 | SSE2, prefetched past the cache | SSE2, four streams |
+|---|---|---|---|---|---|---|---|
+| 1 | 25.7 | 28.3 | 17.0 | 17.0 | 17.6 | 15.3 | 19.0 |
+| 4 | 68.7 | 67.7 | 46.3 | 46.6 | 46.8 | 46.2 | 47.1 |
+
+[offers.md](offers.md) covers the wait for the agent, and first checkpoints.
 
 ## Last checkpoints
 
