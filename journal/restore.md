@@ -9,7 +9,7 @@ logged with its time. The machine is a 32-core AMD EPYC VM.
 | The rank began to copy only when its whole shard was verified. | It asks for 16 MiB more at a time, and copies behind the verified front. A smaller shard still takes one round trip. |
 | A new buffer was searched like any other tier, so all its pages were allocated and hashed before the first read. | An empty buffer is not searched. |
 | Buffers for the next checkpoint were prepared between the choice and the staging. On a new node that held up 63 of 64 ranks for 380 ms. | Preparation waits until no rank on the node is being restored. |
-| The last rank heard the verdict 53 ms after the first: each step of one rank woke every other. | A rank has its own signal. Now 3 ms. |
+| The last rank heard the verdict 53 ms after the first. Each step of one rank woke every other. | A rank has its own signal. With the change above, 3 ms. |
 | The choice took 67 ms, its syncs behind the last checkpoint's second copies. | Those wait for the choice, for 250 ms at most. |
 | Drains and repairs that began when the agents came back went on during the restore. | [They give way](disk.md). |
 | A replacement node fetched and held its shard twice, for the restore and for the repair. | They share a buffer. A restore overtakes a repair, since waiting for work that gives way to it would be slow. |
