@@ -343,3 +343,23 @@ func TestARankThatMissedAFailedRoundOfTheLastEpochCatchesUp(t *testing.T) {
 	s.pass(5 * time.Second)
 	require.Contains(t, s.c.cat.Round(0).GetChoice().GetError(), "probe again")
 }
+
+func TestANewLeaderHearsFromTheHoldersBeforeItSendsARestoreToTheStore(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b", "c")
+	s.save(s.launch("run1"), 1, 2)
+	s.finishTasks(func(*task) *pb.TaskReport { return &pb.TaskReport{} })
+	require.Equal(t, "durable", s.c.list()[0].State)
+
+	s.hello.Settings.Nodes, s.ups = 3, s.ups[:1]
+	s.ups[0].Hello.Settings.Nodes, s.ups[0].Report.Runs = 3, nil
+	s.launch("run2").Rounds = []*pb.RoundReport{{}}
+	s.lead(s.c.cat)
+	for s.pass(time.Second); s.now.Sub(s.c.started) <= s.c.reconnectTime(); s.now = s.now.Add(10 * time.Millisecond) {
+		s.c.Step(s.now)
+	}
+	require.Equal(t, "run2", s.c.cat.Run.Id)
+	require.Nil(t, s.c.cat.Round(0))
+	s.pass(3 * time.Second)
+	require.NotZero(t, s.c.cat.Round(0).GetChoice().GetId(), "the holders are dead, so the store has to serve")
+}

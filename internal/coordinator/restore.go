@@ -112,6 +112,10 @@ func (c *Coordinator) choose(run *pb.Run, number uint64, r *round) {
 	if len(passed) > 0 && (c.anyAbsent() || !c.gathered()) && !c.waitedSince(r.asked) {
 		return
 	}
+	// A new leader has yet to hear from living holders, and would send their bundles' readers to the store.
+	if !c.gathered() && slices.ContainsFunc(chosen.GetRecord().GetBundles(), func(b *pb.Bundle) bool { return len(c.holders(b)) == 0 }) {
+		return
+	}
 	// Absent nodes may keep the only records of an earlier epoch's last checkpoints.
 	inherited := c.cat.Next.Job != "" && catalog.EpochOf(chosen.GetRecord().GetId()) < c.cat.Epoch()
 	if inherited && c.anyAbsent() && !c.recover && c.since(c.active) < c.restoreWait() {
