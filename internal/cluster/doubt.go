@@ -37,22 +37,27 @@ func (s *session) doubt(ctx context.Context, stop context.CancelCauseFunc, addre
 		asking, cancel := context.WithCancel(ctx)
 		var askers sync.WaitGroup
 		for i := 0; s.words.Load() == heard && ctx.Err() == nil; i++ {
+			refused := make(chan struct{}, 1)
 			if i < len(voters) {
 				askers.Go(func() {
-					if next := s.ask(asking, voters[i], address, failed); next != "" && s.words.Load() == heard {
+					if next := s.ask(asking, voters[i], address, failed, refused); next != "" && s.words.Load() == heard {
 						stop(&turnedAway{redirect: next})
 					}
 				})
 			}
-			rpc.Sleep(ctx, s.answerTime())
+			select {
+			case <-ctx.Done():
+			case <-refused:
+			case <-time.After(s.answerTime()):
+			}
 		}
 		cancel()
 		askers.Wait()
 	}
 }
 
-// ask waits until a voter names a leader that is at neither address.
-func (s *session) ask(ctx context.Context, voter, address, failed string) string {
+// ask waits until a voter names a leader that is at neither address. It signals refused if a call fails.
+func (s *session) ask(ctx context.Context, voter, address, failed string, refused chan struct{}) string {
 	conn, err := rpc.Dial(voter, s.TLS)
 	if err != nil {
 		return ""
@@ -64,14 +69,17 @@ func (s *session) ask(ctx context.Context, voter, address, failed string) string
 		}
 	}()
 	for {
-		down, _ := pb.NewClusterClient(conn).Leader(ctx, &pb.Up{Epoch: s.era.number, Failed: failed})
+		down, err := pb.NewClusterClient(conn).Leader(ctx, &pb.Up{Epoch: s.era.number, Failed: failed})
+		if err != nil {
+			signal(refused)
+		}
 		next := down.GetRedirect()
 		if next != "" && next != address && next != failed {
 			kept = next == voter && s.successor.CompareAndSwap(nil, conn)
 			return next
 		}
 		// A voter holds the call while it knows no better leader. Any other answer came at once.
-		if pace, _ := s.timing(); (down == nil || next == address && address != failed) && !rpc.Sleep(ctx, pace) {
+		if pace, _ := s.timing(); (err != nil || next == address && address != failed) && !rpc.Sleep(ctx, pace) {
 			return ""
 		}
 	}

@@ -87,8 +87,8 @@ func (b *bench) coldRestores() error {
 	if err := b.coldRestore("cold restore", "restore"); err != nil {
 		return err
 	}
-	// Without slots the store can be too congested to serve a restore at all, which is a result.
-	return b.coldRestore("  with no admission", "restore|restore-failed", "--store-slots", fmt.Sprint(b.Nodes))
+	// Without slots a stream can wait longer for its turn than a local cluster's short restore wait.
+	return b.coldRestore("  with no admission", "restore|restore-failed", "--store-slots", fmt.Sprint(b.Nodes), "--restore-wait", "1m")
 }
 
 func (b *bench) coldRestore(name, outcomes string, agentArgs ...string) error {
