@@ -51,7 +51,7 @@ None gave a wrong byte. The first 58 scenarios found two of them; the other two 
 | The second half of a region not write-protected | `rival-runs` | 3: bytes never held at a call |
 | Chunks not verified on reading | `damage` | 3 |
 | Fall back past the newest durable checkpoint | `damage-all` | 4 |
-| `max_stall` of a minute | `freeze-agent` | 6: a pause of 9.3 s |
+| A call that waits for its agent as a required one does | `freeze-agent` | 6: a pause of 8.6 s |
 | The sweep deletes any `*.bundle` | `tour` | 8: a planted file gone |
 | Any client certificate accepted | `strangers` | 10 |
 
@@ -126,3 +126,14 @@ different files that a disk reorders across a flush. A slow disk. Corruption of 
 
 A soak's history could not be read: a rank was killed in the middle of its one `write`, which stopped at a page's edge, and the
 next writer went on from there. The reader now drops such a stump. That soak, of 403 node failures, then showed no violation.
+
+## Each promise against its check
+
+Writing [the list of checks](../docs/checks.md) showed where none existed, and two faults in `kedge clean`.
+
+| What was seen | Cause, and what changed |
+|---|---|
+| After a flipped byte in the store, `kedge clean` succeeded and the job could not restore | It deleted two good copies on the word of an unread third. Waiting only for known damage to be mended was tried, and misses this case. It now reads back what the nodes still hold, which costs one read of each such checkpoint. |
+| `du` gave 64 to 81 MB a node both before and after a clean | Dropped files are kept for a minute to be written over. The test counted only `*.bundle`. A node with no ranks and no bundles now deletes them at once. |
+| No scenario's shard was over 12 MB | A rank asks for 16 MiB at a time, so copying during verification had never met a fault. `streamed-restores` has 22 MiB. Three soaks with shards of up to 33 MiB (236 node failures; one under a cap of 1.27 times the shard, one on 150 Mbit/s links) and `damage` at that size showed no violation. |
+| The planted `max_stall` of a minute was no longer caught | With an offered buffer the call returns, and the rank then hung in `kedge_wait`, which is no pause. The bug is now planted in the call's own deadline. |

@@ -38,7 +38,7 @@ plant reused-id damage-all internal/catalog/catalog.go 's/c.LastId++ .. so that 
 plant unguarded-chunk rival-runs client/c/guard.c 's/{span.address, span.address + span.bytes}, true/{span.address, span.address + span.bytes \/ 8192 * 4096}, true/'
 plant unverified-read damage internal/bundle/index.go 's/if Sum(data) != x.Hash(ref)/if false/'
 plant no-floor damage-all internal/catalog/policy.go 's/ && k.Record.Id >= c.Next.Floor//'
-plant unbounded-stall freeze-agent client/c/settings.c 's/"KEDGE_MAX_STALL", 0.5/"KEDGE_MAX_STALL", 60/'
+plant unbounded-stall freeze-agent client/c/checkpoint.c 's/required ? k->required_timeout : k->max_stall/k->required_timeout/'
 plant foreign-file-swept tour internal/ledger/checkpoints.go 's/\^\[0-9a-f\]{16}(-\\d+)?\\.bundle/\\.bundle/'
 plant drains-outrun-deletion steady internal/coordinator/drain.go 's/ || c.unswept > 1//'
 plant hasty-refusal kill-rack internal/coordinator/restore.go 's/chosen, passed := c.cat.Choose(c.whole)/&; if c.anyAbsent() \&\& len(c.rounds) > 0 \&\& c.cat.Run.Number%2 == 0 { c.fail(choice, c.nothingToRestore(passed)); return }/'
