@@ -34,3 +34,14 @@ On two cores with an empty build cache, `.ci/run` took 12 min 40 s, of which 77 
 about 70 s the build with the race detector. It used 20.5 minutes of processor time, so testing more packages at once
 could gain little. Every program with the race detector slept for a second at its exit, and `go test` repeated the
 linter's vet; both are now off.
+
+## Twenty runs of the whole suite on a loaded machine
+
+The suite ran as CI runs it, on 16 cores at `nice 10`, at load averages of 30 to 190, while the code changed. Twelve runs passed. The other
+eight had three causes, and none was a wrong assertion.
+
+| Runs | Test | Cause |
+|---|---|---|
+| 2 | `TestLossOfTheFirstNode` | The guard [lost its beats](launch.md#the-guards-requeued-a-healthy-job). It has not failed since the guard was rewritten. |
+| 5 | `TestEachBenchmarkReportsItsFigures/pair` | A drain of 2,000 s over 512 KiB made a store of 262 B/s, from which a restarted node could never read the log. The rate now has a floor, and the wait a limit. |
+| 1 | `TestUnderTheRealLeader` | A leader 40 ms old chose a durable checkpoint before a living holder had reconnected, so a reader went to the store. |
