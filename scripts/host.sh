@@ -18,7 +18,7 @@ shopt -s nullglob
 : "${WORK:?the directory for disks and the stripe}" "${LOGS:?the directory for logs and histories}"
 : "${KEDGE_STORE_SECRET:?a secret that all hosts share}"
 : "${ADDRESS:=$(hostname)}" "${PORT:=7400}"
-: "${PER_HOST:=1}" "${RACK_SIZE:=32}"
+: "${PER_HOST:=1}"
 : "${BYTES:=200MB}" "${MEMORY:=300MB}" "${PACE:=30s}"
 export KEDGE_STORE_SECRET
 mkdir -p "$WORK" "$LOGS/pids"
@@ -63,10 +63,10 @@ end() {
   done
 }
 
-# each_node FUNCTION ARGS... calls it with node, name, slot and rack set. A host is in one rack.
+# each_node FUNCTION ARGS... calls it with node, name and slot set.
 each_node() {
-  : "${FIRST:?the number of the first node on this host, from 0}" "${NODES:?how many nodes all hosts run}"
-  local rack=rack$((FIRST / RACK_SIZE)) slot node name
+  : "${FIRST:?the number of the first node on this host, from 0}" "${NODES:?how many nodes all hosts run}" "${RACK:?the rack of this host}"
+  local slot node name
   for ((slot = 0; slot < PER_HOST; slot++)); do
     node=$((FIRST + slot))
     printf -v name n%04d "$node"
@@ -75,7 +75,7 @@ each_node() {
 }
 
 agent() {
-  running "agent-$name" || start "agent-$name" "$KEDGE" agent --name "$name" --domain "$rack" --nodes "$NODES" \
+  running "agent-$name" || start "agent-$name" "$KEDGE" agent --name "$name" --domain "$RACK" --nodes "$NODES" \
     --dir "$WORK/$name" --socket "$WORK/$name.sock" --memory "$MEMORY" \
     --listen "${LISTEN:-$ADDRESS}:$((PORT + 2 + 2 * slot))" --advertise "$ADDRESS" "$@"
 }
@@ -84,7 +84,7 @@ agent() {
 rank() {
   start "rank-$name" taskset -c $((slot % $(nproc))) \
     "$KEDGE" chaos rank --history "$LOGS/history.jsonl" --run "$1" --rank "$node" --size "$NODES" \
-    --node "$name" --domain "$rack" --socket "$WORK/$name.sock" --bytes "$BYTES" --pace "$PACE" "${@:2}"
+    --node "$name" --domain "$RACK" --socket "$WORK/$name.sock" --bytes "$BYTES" --pace "$PACE" "${@:2}"
 }
 
 # fault HARM SINCE records a fault of the node that ends now.
