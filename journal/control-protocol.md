@@ -38,3 +38,16 @@ We first left a hedge's extra copy until its checkpoint was collected, since dro
 overloaded machines nearly every save was hedged. One node held eight bundles of the first checkpoint, so the second did not
 fit on its disk, so nothing was ever collected: the job never saved again. Surplus copies are now dropped. Choosing afresh which
 to keep is unsafe, because two choices can cross in flight and drop both. The record fixes the ones that stay.
+
+## The leader's time at 10,000 nodes
+A save took 0.83-1.26 s from its last report, and the leader 15 core-seconds. A profile gave 38% to the garbage collector, mostly for the
+sessions' stacks: agents collect at 25% growth to spare the ranks' memory. A trace of the steps showed the leader resting for as long as its
+last step, 190 ms, right after the commit. It also rebuilt every node's orders for each of a save's three reports, and found them unchanged.
+
+| Three runs each, idle 32-core VM | Last report to saved | Core-seconds | Peak memory |
+|---|---|---|---|
+| Before | 0.83-1.26 s | 14.7-15.1 | 976 MB |
+| Collect at 100% when leading over 1,000 nodes; no rest while ranks wait | 0.68-0.92 s | 7.9-8.7 | 1,343 MB |
+| No orders rebuilt in mid-save; no lock on the leeway | 0.43-0.61 s | 5.5-6.0 | 1,352 MB |
+
+The host was short of processors in some runs of the first two rows. One such run of the last code took up to 1.32 s.
