@@ -73,3 +73,14 @@ is spare where they can, and the free memory is remembered for 100 ms.
 - A rank that finds part of its buffer unallocated collapses that part itself. Plain faults would leave it on small pages for good.
 - Fresh memory on a VM was touched at 250 MB/s, against 10 GB/s for a copy. A probe that finds no checkpoint now waits for the first buffer.
   That moves the time from the first pause to the start, once in a job's life. A restart does not wait, since every failure would pay.
+
+`kedge bench save --size 256MiB --step 500ms`, which touches its state before it protects it and never probes, on an idle machine. Old and new took turns:
+
+| Slowest rank, ms | Before | After |
+|---|---|---|
+| First pause | skipped, 55, 319 | 46, 13, 82; in two earlier runs 18, 18 |
+| First pause + slowdown | skipped, 374, 380 | 194, 191, 208 |
+| Later pause | 1.7, 1.7, 1.9 | 0.9, 0.9, 1.0 |
+
+What is left of the first pause is presumably the copy of regions that are not on huge pages yet. One figure got worse: in `BenchmarkCheckpoint`, a first
+`copy` with no spare core costs 16-42 ms with the next step, against 17-23. The cause was not found; the pause itself is the same.
