@@ -69,6 +69,7 @@ func (c *capture) close() {
 // fill returns nil once the buffer holds the snapshot. No worker outlives it.
 func (c *capture) fill(connected context.Context) *Skipped {
 	pending := c.layOut()
+	uncopied := slices.Clone(pending)
 	ctx, fail := context.WithCancelCause(c.session.alive)
 	var workers sync.WaitGroup
 	defer workers.Wait()
@@ -106,18 +107,18 @@ func (c *capture) fill(connected context.Context) *Skipped {
 			continue
 		}
 		startFiles()
-		// Hashing and sending would take cores and memory bandwidth from the copy, for which the rank may be waiting.
-		if phase == phaseArmed && spare && slices.ContainsFunc(pending, c.isUncopied) {
+		if left := slices.DeleteFunc(uncopied, c.isCopied); len(left) < len(uncopied) {
+			uncopied, poll, advanced = left, shortestPoll, time.Now()
+		}
+		if phase == phaseArmed && (spare || len(uncopied) == 0 || time.Since(advanced) > headStart) {
 			startMemory()
+		}
+		// Hashing and sending would take cores and memory bandwidth from the copy, for which the rank may be waiting.
+		if phase == phaseArmed && len(uncopied) > 0 {
 			continue
 		}
-		before := len(pending)
-		if pending = slices.DeleteFunc(pending, c.collect); len(pending) < before {
-			poll, advanced = shortestPoll, time.Now()
-		}
+		pending = slices.DeleteFunc(pending, c.collect)
 		switch {
-		case phase == phaseArmed && (spare || len(pending) == 0 || time.Since(advanced) > headStart):
-			startMemory()
 		case phase == phaseSealed && c.unready.Load() == 0:
 			return nil
 		case phase == phaseSealed && slices.ContainsFunc(pending, c.isForsaken):
@@ -169,11 +170,11 @@ func (c *capture) firstFileChunk() int {
 	return int(c.files[0].Offset / ChunkBytes)
 }
 
-func (c *capture) isUncopied(chunk int) bool { return c.states[chunk].Load() != chunkDone }
+func (c *capture) isCopied(chunk int) bool { return c.states[chunk].Load() == chunkDone }
 
 // collect counts a chunk's memory, if it is in the buffer.
 func (c *capture) collect(chunk int) bool {
-	if c.isUncopied(chunk) {
+	if !c.isCopied(chunk) {
 		return false
 	}
 	c.arrived(chunk)
