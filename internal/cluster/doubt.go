@@ -103,6 +103,13 @@ func (m *member) answerTime() time.Duration {
 	return pace + 3*(pace-coordinator.QuickestHeartbeat)
 }
 
+// doubtTime is how long after the leader's last word a node asks the voters. That word may be a heartbeat
+// older than the leader's death, and thousands of handshakes must not reach a voter before it has voted.
+func (m *member) doubtTime() time.Duration {
+	pace, _ := m.timing()
+	return m.electionTime() + (pace-coordinator.QuickestHeartbeat)*3/2
+}
+
 // mostElectionTime leaves time to save again within 5 s of a leader's silent death.
 const mostElectionTime = 3200 * time.Millisecond
 
@@ -110,6 +117,5 @@ const mostElectionTime = 3200 * time.Millisecond
 // than a session, since it takes a majority of them to depose it.
 func (m *member) electionTime() time.Duration {
 	pace, leeway := m.timing()
-	// A node doubts its leader after the same time, which must be well over a heartbeat.
-	return max(min(silentBeats*pace+leeway, mostElectionTime), pace*8/5, time.Duration(m.Hello.Settings.GetHeartbeatMs())*3*time.Millisecond)
+	return max(min(silentBeats*pace+leeway, mostElectionTime), time.Duration(m.Hello.Settings.GetHeartbeatMs())*3*time.Millisecond)
 }

@@ -111,7 +111,7 @@ func (s *session) receive() (served bool, err error) {
 		s.setConnected(true, time.Duration(down.HeartbeatMs)*time.Millisecond)
 		s.leeway.raise(time.Duration(down.LeewayMs) * time.Millisecond)
 		s.words.Add(1)
-		s.quiet.Reset(s.electionTime())
+		s.quiet.Reset(s.doubtTime())
 		if down.Orders != nil {
 			s.obey(down)
 		}
