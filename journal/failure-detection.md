@@ -42,3 +42,6 @@ if there is. With the leader's host cut off during a lossy save, every other nod
 Two mistakes followed. Nodes that lost the leader's whole rack dialled each frozen voter in turn, 4.5 s in all, so a node now
 also asks while it connects. That multiplied the handshakes of a starting cluster of 10,000, which on a starved machine took 112 s to connect. Now it asks
 only after losing a leader, and waits longer in a large cluster. It asks the likeliest successor first, and keeps that connection for its session.
+
+Asking as soon as Raft's timeout had passed took 6.0, 12.4 and 15.0 s to save again at 10,000 nodes. Our reading is that the first askers' handshakes
+delayed the successor's own vote. Nodes now wait until the election should be over: 6.6 and 6.8 s, and 11.5 s on a host that was short of processors.
