@@ -65,7 +65,7 @@ end() {
 
 # each_node FUNCTION ARGS... calls it with node, name and slot set.
 each_node() {
-  : "${FIRST:?the number of the first node on this host, from 0}" "${NODES:?how many nodes all hosts run}" "${RACK:?the rack of this host}"
+  : "${FIRST:?the number of the first node on this host, from 0}" "${NODES:?how many nodes all hosts run}" "${RACK:?give each host a rack, after its name in the file of hosts}"
   local slot node name
   for ((slot = 0; slot < PER_HOST; slot++)); do
     node=$((FIRST + slot))
