@@ -65,8 +65,8 @@ on the same stripe. A hedge now waits for a quarter of a bundle's usual time, an
 
 ## Which checkpoint comes next
 The newest durable checkpoint should never be older than two drains and an interval. But when a drain ends during a save, the
-newest saved one is already over an interval old, by up to the time to saved. The leader now waits for that save, if it is due within a twelfth of a
-drain, which keeps the store 92% busy at worst. Starting to drain before the commit would cost no idle time, but needs a drain of something that may never be saved. It was not built.
+newest saved one is already over an interval old, by up to the time to saved. Waiting for that save, if it is due within a twelfth of a
+drain, was built and removed: it cannot improve the worst case, and on separate machines it [only idled the store](scale.md). Starting to drain before the commit would cost no idle time, but needs a drain of something that may never be saved. It was not built.
 
 ## Deletion holds back drains
 With 16 KiB shards and back-to-back checkpoints, 12,968 drains outran the sweep and the store reached 35,000 files. No drain

@@ -18,8 +18,6 @@ const (
 	hedgeGain = 2
 	// A stream may be shed while it has done less than one part in shedBelow.
 	shedBelow = 5
-	// To start on a fresher checkpoint, the store may rest for one part in restShare of a drain.
-	restShare = 12
 )
 
 type drainState struct {
@@ -51,7 +49,7 @@ func (c *Coordinator) stepDrain() {
 			k = c.cat.NextDrain(c.whole)
 		}
 		// Small checkpoints drain faster than they are deleted, and would fill the store.
-		if k == nil || c.unswept > 1 || k != urgent && !c.cat.Pinned(k.Record.Id) && c.fresherSoon() {
+		if k == nil || c.unswept > 1 {
 			return
 		}
 		c.setDrain(k, k == urgent)
@@ -62,18 +60,6 @@ func (c *Coordinator) stepDrain() {
 	} else {
 		c.writeManifest(k)
 	}
-}
-
-// fresherSoon reports whether a checkpoint that was taken before the last drain ended is about
-// to be saved. The one before it is already over an interval old, and would age by two drains more.
-func (c *Coordinator) fresherSoon() bool {
-	took, until := time.Duration(c.lastSave().GetTookMs())*time.Millisecond, c.drainMoved.Add(c.lastDrain/restShare)
-	for _, t := range c.timings {
-		if t.called.Before(c.drainMoved) && t.called.Add(took).Before(until) && c.now.Before(until) {
-			return true
-		}
-	}
-	return false
 }
 
 // urgentDrain returns the newest checkpoint that a rank or an operator waits for.
