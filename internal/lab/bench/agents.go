@@ -1,6 +1,14 @@
 package bench
 
-import "github.com/prometheus/procfs"
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"halyard.example/kedge/internal/rpc"
+)
 
 // agents returns those that are running.
 func (b *bench) agents() (agents []procfs.Proc) {
@@ -17,8 +25,26 @@ func (b *bench) noteMemory() {
 	for _, agent := range b.agents() {
 		status, _ := agent.NewStatus()
 		b.peakMemory = max(b.peakMemory, status.VmHWM)
-		// The buffers are the only shared memory. If they have shrunk since the peak, this is too high.
-		b.peakOverhead = max(b.peakOverhead, status.VmHWM-status.RssShmem+status.VmPTE)
+	}
+}
+
+// watchOverhead samples the agents' memory besides their buffers, which are their only
+// shared memory. The kernel keeps a peak only of the sum, and buffers can shrink.
+func (b *bench) watchOverhead(ctx context.Context) (stop func()) {
+	agents := b.agents()
+	ctx, cancel := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		for awake := true; awake; awake = rpc.Sleep(ctx, 50*time.Millisecond) {
+			for _, agent := range agents {
+				status, _ := agent.NewStatus()
+				b.peakOverhead = max(b.peakOverhead, status.RssAnon+status.RssFile+status.VmPTE)
+			}
+		}
+	})
+	return func() {
+		cancel()
+		watcher.Wait()
 	}
 }
 

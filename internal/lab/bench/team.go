@@ -27,6 +27,7 @@ type team struct {
 // withTeam starts a run whose ranks hold fresh data, and ends it after work.
 func (b *bench) withTeam(ctx context.Context, work func(*team) error) (err error) {
 	t := &team{bench: b}
+	defer b.watchOverhead(ctx)()
 	var childEnds []io.Closer
 	t.ranks, err = b.cluster.StartRanks(ctx, b.place, []string{b.cluster.Binary(), "bench", "rank"}, func(_ int, cmd *exec.Cmd) error {
 		requests, err := cmd.StdinPipe()
