@@ -71,6 +71,9 @@ next, agents crashed before any ID was reported, which fails the run but proves 
 - `steady` first saved as fast as it could, and failed on the agents: from 84 to 119 descriptors and from 24 to 33 MB.
   Its rate had risen from 4 to 70 checkpoints a second as other work on the machine ended, and both figures follow the
   rate. At a fixed 40 a second, with the same limits, both stay flat over all 22,000.
+- `spoil-rack` relaunches in the middle of a restore. The runner kills ranks one by one, and once, in some 6 ms, two heard that
+  another had left. That error is right, but no record showed the kill until the processes were gone. The runner now notes
+  when it begins to kill a run, which excuses that one error in that run.
 
 ## A second look
 

@@ -120,7 +120,11 @@ func (j *job) kill(on func(node int) bool) {
 // stop ends every rank that a launcher could reach. Those on frozen or cut-off nodes live on.
 func (r *runner) stop() {
 	for _, j := range r.jobs {
-		j.kill(func(node int) bool { return !r.unusable[node] })
+		reachable := func(node int) bool { return !r.unusable[node] }
+		if slices.ContainsFunc(j.nodes, reachable) {
+			r.record.Note(history.Event{Op: history.Stop, Note: j.run})
+		}
+		j.kill(reachable)
 	}
 	r.jobs = slices.DeleteFunc(r.jobs, func(j *job) bool { return j.now().exited == len(j.ranks) })
 }

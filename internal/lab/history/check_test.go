@@ -126,6 +126,7 @@ func entry(id int64, state string) Entry { return Entry{ID: id, Step: id, State:
 var (
 	one, two, last = entry(1, "durable"), entry(2, "saved"), entry(3, "saved")
 	repaired       = Event{Op: Repaired, Entries: []Entry{last}}
+	rankLeft       = Event{Op: Restore, Code: Unreachable, Error: "a rank on a left before the restore was complete; launch the job again"}
 	probeAgain     = Event{Op: Probe, Code: Unreachable, Error: "the cluster restarted; probe again"}
 )
 
@@ -138,6 +139,7 @@ func TestGoodHistoriesPass(t *testing.T) {
 		"two domains out of reach":          three().harm(Cut, "a").lasting().harm(Freeze, "c").lasting().resume("s", "r", 2),
 		"bad copies that no verify found":   three().harm(Corrupt, "a").add(repaired).harm(Wipe, "b").resume("s", "r", 1),
 		"a loss that is owned up to":        three().harm(Corrupt, "a", "b").launch("s").both(Event{Op: Restore, Code: Lost}).list(one, two, entry(3, "lost")),
+		"a restore that the launcher ends":  three().launch("s").add(Event{Op: Stop, Note: "s"}).both(rankLeft),
 		"a round that a new epoch voids":    three().harm(Cut, "c").launch("s").both(probeAgain),
 		"a rank cut off from the copies":    three().harm(Cut, "a").lasting().launch("s").both(Event{Op: Probe, Code: Unreachable}),
 		"a step lost with its manifest":     three().harm(Corrupt, "a", "b").list(one, two, Entry{ID: 3, State: "lost"}),
@@ -174,6 +176,8 @@ func TestBadHistoriesBreakTheirPromise(t *testing.T) {
 		{"durable but not in the store", 2, three().drain(3).harm(Wipe, "a", "b", "c").launch("s").both(Event{Op: Probe, Code: Unreachable})},
 		{"given up on for one absent domain", 1, three().harm(Kill, "c").lasting().launch("s").both(Event{Op: Probe, Code: Unreachable})},
 		{"a round voided long after a fault", 1, three().harm(Cut, "c").wait(6 * time.Second).launch("s").both(probeAgain)},
+		{"a rank that left before its run was ended", 1, three().add(Event{Op: Stop, Note: "r"}).launch("s").both(rankLeft).add(Event{Op: Stop, Note: "s"})},
+		{"another error in a run that is being ended", 1, three().launch("s").add(Event{Op: Stop, Note: "s"}).both(probeAgain)},
 		{"a round voided by a full disk", 1, three().harm(Full, "a").launch("s").both(probeAgain)},
 		{"lost at step 0 with no cause", 1, three().list(one, two, Entry{ID: 3, State: "lost"})},
 		{"a wrong byte", 3, three().resume("s", "r", 3).edit(func(e *Event) { e.Digest = "other" })},

@@ -42,6 +42,7 @@ const (
 	Header    Op = "header"    // Version, Boot and Offset
 	Node      Op = "node"      // Node is in Domain, and may be Diskless
 	Fault     Op = "fault"     // Harm was done to Node, or to the store if there is none, from Call to Return
+	Stop      Op = "stop"      // the launcher begins to kill the ranks of the run that Note names
 	Repaired  Op = "repaired"  // with no fault left, a list showed these Entries with all their copies
 	Whole     Op = "whole"     // each shard of ID is known to have a good copy within reach
 	Sample    Op = "sample"    // the Usage of Node's agent

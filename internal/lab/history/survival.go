@@ -4,6 +4,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -202,7 +203,7 @@ func (c *checker) judgeFailure(e *Event) {
 	if e.Code == Lost && h.tooMuch() || c.mayMiss(k, e) && (e.Code == Lost || c.mayMissFloor(e)) {
 		return
 	}
-	if e.Code == Unreachable && c.interrupted(e) {
+	if e.Code == Unreachable && (c.interrupted(e) || c.deserted(e)) {
 		return
 	}
 	c.fail(c.survivalPromise(k, e), e.Return, "run %s could not restore, though %d was saved and no fault since explains it: %s", e.Run, k.id, e.Error)
@@ -222,6 +223,12 @@ func (c *checker) interrupted(e *Event) bool {
 		return f.silences() && voided.MatchString(e.Error) &&
 			(during(f.Call, f.Call.Add(aftershock)) || during(f.end(), f.end().Add(aftershock)))
 	})
+}
+
+// deserted reports whether e says that a rank has left, after the launcher began to kill its run.
+func (c *checker) deserted(e *Event) bool {
+	return strings.Contains(e.Error, "left before the restore was complete") &&
+		slices.ContainsFunc(c.events[Stop], func(s *Event) bool { return s.Note == e.Run && !c.before(e.Return, s.Call) })
 }
 
 // silences reports whether the fault keeps its node, or the store, from answering.
