@@ -29,7 +29,8 @@ def spread(values: list[float]) -> str:
         return "none"
     values = sorted(values)
     p99 = values[math.ceil(0.99 * len(values)) - 1]
-    return f"least {values[0]:.3f}, median {statistics.median(values):.3f}, p99 {p99:.3f}, most {values[-1]:.3f} s of {len(values)}"
+    median = statistics.median(values)
+    return f"least {values[0]:.3f}, median {median:.3f}, p99 {p99:.3f}, most {values[-1]:.3f} s of {len(values)}"
 
 
 def moved(counters: list[Record], field: str, event: Record) -> float:
@@ -50,11 +51,13 @@ def print_timeline(events: list[Record], counters: list[Record], rate: float) ->
             text = f"{took:.1f} s, {e['bytes'] / took / rate:.1%} of the store's rate"
             if durable:
                 age = (e["unix_ms"] - durable["unix_ms"]) / 1e3
-                text += f"; the one before was saved {age:.0f} s ago, and taken {age + durable['took_ms'] / 1e3:.0f} s ago"
+                taken = age + durable["took_ms"] / 1e3
+                text += f"; the one before was saved {age:.0f} s ago, and taken {taken:.0f} s ago"
             durable = saved.get(e["id"])
         elif e["kind"] == "restore":
             share = e["tiers"]["store"] / took / rate
-            text = f"{took:.1f} s, {share:.1%} of the store's rate; {e['tiers']}; the store counted {moved(counters, 'bytes_read', e)} read"
+            counted = moved(counters, "bytes_read", e)
+            text = f"{took:.1f} s, {share:.1%} of the store's rate; {e['tiers']}; the store counted {counted} read"
         if e["kind"] not in ("saved", "drain", "node-up"):
             print(time.strftime("%T", time.gmtime(e["unix_ms"] / 1e3)), e["kind"], f"step {e['step']}:", text)
 
