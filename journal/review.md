@@ -50,3 +50,9 @@ The first left three faults as limits. [Passing over](passing-over.md) covers th
 | With a node away, rot on the nodes that a rollback's drain met also counted against its source's good file in the store. Restores said that all was lost. | Rot is noted for each directory. |
 | A backlog of more than 16 skips was counted several times: 1,051 for 348 calls. | Each is counted once. |
 | A finished job's bundles stayed on the nodes. | `kedge clean`. An agent that deletes other stores' directories by age cannot know that they were drained. Nor can a command that reads the store alone, since saves go on without it. The leader can. |
+
+## A restore that never ended
+Two nodes died 0.8 s apart in `kedge bench job`, and took the job's only checkpoint with them. The leader answered `KEDGE_ELOST`, which also
+means "restore again for an older one". The ocean model did so for ever, as would the VeloC and SCR libraries and `kedge files`. The fault
+runner had missed it, since it probes first and takes any error from a probe as final. With nothing left, the answer is now `KEDGE_EUNREACHABLE`.
+The checker and the simulation know that answer by its text, and judge it as before.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"halyard.example/kedge/internal/fault"
 	"halyard.example/kedge/internal/pb"
 )
 
@@ -362,4 +363,14 @@ func TestANewLeaderHearsFromTheHoldersBeforeItSendsARestoreToTheStore(t *testing
 	require.Nil(t, s.c.cat.Round(0))
 	s.pass(3 * time.Second)
 	require.NotZero(t, s.c.cat.Round(0).GetChoice().GetId(), "the holders are dead, so the store has to serve")
+}
+
+// Programs restore again for as long as they hear that a checkpoint is lost.
+func TestWithNothingLeftARestoreEndsInAnErrorThatIsNotRetried(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b", "c")
+	s.destroy(s.save(s.launch("run1"), 1, 2))
+	_, choice := s.resume("run2")
+	require.Contains(t, choice.Error, "has saved, but cannot be restored: ")
+	require.Equal(t, fault.Unreachable, fault.Code(choice.ErrorCode))
 }

@@ -159,7 +159,8 @@ func (c *Coordinator) nothingToRestore(passed []*pb.Checkpoint) error {
 	if absent := c.absentNodes(); len(absent) > 0 {
 		return fault.New(fault.Unreachable, "job %q has saved, but cannot be restored now: %s. Bring back %s, %s", c.cat.Next.Job, why, names(absent), next)
 	}
-	return fault.New(fault.Lost, "job %q has saved, but cannot be restored: %s. You can %s", c.cat.Next.Job, why, next)
+	// Not fault.Lost, after which programs try again.
+	return fault.New(fault.Unreachable, "job %q has saved, but cannot be restored: %s. You can %s", c.cat.Next.Job, why, next)
 }
 
 func (c *Coordinator) watchRestore(run *pb.Run, choice *pb.Choice, r *round, t *tally) {

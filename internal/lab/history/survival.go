@@ -200,10 +200,11 @@ func (c *checker) judgeFailure(e *Event) {
 	}
 	// A newer checkpoint, of which nobody heard, may be the one that failed.
 	h := c.harmTo(k, e)
-	if e.Code == Lost && h.tooMuch() || c.mayMiss(k, e) && (e.Code == Lost || c.mayMissFloor(e)) {
+	lost := e.Code == Lost || strings.Contains(e.Error, "has saved, but cannot be restored: ")
+	if lost && h.tooMuch() || c.mayMiss(k, e) && (lost || c.mayMissFloor(e)) {
 		return
 	}
-	if e.Code == Unreachable && (c.interrupted(e) || c.deserted(e)) {
+	if !lost && (c.interrupted(e) || c.deserted(e)) {
 		return
 	}
 	c.fail(c.survivalPromise(k, e), e.Return, "run %s could not restore, though %d was saved and no fault since explains it: %s", e.Run, k.id, e.Error)

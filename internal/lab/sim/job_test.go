@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"halyard.example/kedge/internal/fault"
 	"halyard.example/kedge/internal/pb"
 )
 
@@ -179,7 +178,7 @@ func (w *world) obeyRun(p *part, o *pb.RunOrders) {
 		switch p.choice = choice; {
 		case choice.Error != "":
 			w.logf("%s rank %d: %s", p.run.id, p.rank, choice.Error)
-			p.run.stuck = p.run.stuck || choice.Id == 0 && fault.Code(choice.ErrorCode) == fault.Lost ||
+			p.run.stuck = p.run.stuck || choice.Id == 0 && strings.Contains(choice.Error, "has saved, but cannot be restored: ") ||
 				w.swapped && w.lastCalm.Equal(w.now.Add(-tick)) && strings.Contains(choice.Error, "has saved, but")
 			p.run.broken = p.run.broken || p.round.Round > 2
 			p.round, p.choice, p.probed = &pb.RoundReport{Round: p.round.Round + 1}, nil, w.now
