@@ -14,7 +14,7 @@ load. Each rank keeps its own pace from its own start, so this is probably the t
 
 **The bound on durable lag** of two drains and an interval was missed at 1,000 nodes, 77 s against 74 s. It leaves out
 time to saved, which was 5 s there. With the [wait for a fresher checkpoint](drain-slots.md#which-checkpoint-comes-next) it was 74 s against 76 s,
-and the store ran at 97% instead of 99%. That was luck in the timing, and the wait was removed.
+and the store ran at 97% instead of 99%. That was luck in the timing, and the wait was removed. A run without it gave 75 s against 74 s.
 
 **The storm is real.** With no admission a cold restore got 73% of the store's rate at 128 nodes and 53% at 256. At
 1,000 it failed: the store sent a node nothing for 10 s. The benchmark waited for a restore that never came, and so
