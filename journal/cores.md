@@ -34,3 +34,10 @@ core, and a save that ranks waited for took 670 ms; following the cores as they 
 **The limit of 10 GiB a spare core** is reasoned, not measured at that size. One core saves about 0.55 GiB a second, its share of
 receiving included (768 MiB kept one busy for 1.4 s). At the limit a save takes 18 s, which with a failure every 3 hours costs
 0.17% of the run. At 40 GB on one core it would cost more than sharing the ranks' cores for a few seconds.
+
+**Result.** With 8 ranks on a quiet machine, cow costs 75 ms against VeloC's 170, and a whole job loses 6.0% against 12.1%. The peers' threads
+are put on the spare cores too: a review pointed out that SCR's had inherited the rank's one core.
+
+**With no spare core, the order of work matters.** The first full comparison gave cow a cost of 1,738 ms there, and copy 702. The agent
+hashed and sent each chunk as the rank's write faults copied it, on the same core, and a profile showed ranks spinning at their barrier.
+Holding that work back until the shard is copied, as was done already with a spare core, gave 604 ms against copy's 544.
