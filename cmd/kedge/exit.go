@@ -31,7 +31,7 @@ var exits = []struct {
 	{5, fault.Replaced, "a newer run has replaced this one"},
 	{6, fault.Timeout, "the time ran out; the command may still take effect"},
 	{7, fault.Lost, "a checkpoint is lost, or damage was not mended"},
-	{8, fault.Unreachable, "a copy may exist, but none can be read now"},
+	{8, fault.Unreachable, "no allowed checkpoint can be read now"},
 	{9, fault.NoRoom, "a cap can never hold the checkpoint"},
 	{10, fault.Denied, "the job or the store is someone else's"},
 	{11, fault.Unsafe, "going on would put checkpoints at risk"},

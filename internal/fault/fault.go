@@ -18,7 +18,7 @@ const (
 	Replaced    Code = -4  // a newer run has fenced this one
 	Timeout     Code = -5  // the wait ended first
 	Lost        Code = -6  // no copy verifies
-	Unreachable Code = -7  // a copy may exist, but none can be read now
+	Unreachable Code = -7  // no allowed checkpoint can be read now
 	NoRoom      Code = -8  // a cap can never hold the checkpoint
 	Denied      Code = -9  // another user's job
 	Unsafe      Code = -10 // the request would break a promise

@@ -127,6 +127,7 @@ var (
 	one, two, last = entry(1, "durable"), entry(2, "saved"), entry(3, "saved")
 	repaired       = Event{Op: Repaired, Entries: []Entry{last}}
 	rankLeft       = Event{Op: Restore, Code: Unreachable, Error: "a rank on a left before the restore was complete; launch the job again"}
+	nothingLeft    = Event{Op: Probe, Code: Unreachable, Error: "job x has saved, but cannot be restored: all is lost"}
 	probeAgain     = Event{Op: Probe, Code: Unreachable, Error: "the cluster restarted; probe again"}
 )
 
@@ -178,6 +179,7 @@ func TestBadHistoriesBreakTheirPromise(t *testing.T) {
 		{"a round voided long after a fault", 1, three().harm(Cut, "c").wait(6 * time.Second).launch("s").both(probeAgain)},
 		{"a rank that left before its run was ended", 1, three().add(Event{Op: Stop, Note: "r"}).launch("s").both(rankLeft).add(Event{Op: Stop, Note: "s"})},
 		{"another error in a run that is being ended", 1, three().launch("s").add(Event{Op: Stop, Note: "s"}).both(probeAgain)},
+		{"given up on after a voided round", 1, three().harm(Cut, "c").launch("s").both(probeAgain).both(nothingLeft)},
 		{"a round voided by a full disk", 1, three().harm(Full, "a").launch("s").both(probeAgain)},
 		{"lost at step 0 with no cause", 1, three().list(one, two, Entry{ID: 3, State: "lost"})},
 		{"a wrong byte", 3, three().resume("s", "r", 3).edit(func(e *Event) { e.Digest = "other" })},

@@ -104,10 +104,11 @@ func (c *checker) checkChoices() {
 		run  string
 		id   int64
 		code int
+		lost bool
 	}
 	judged := map[answer]bool{}
 	for _, e := range slices.Concat(c.events[Probe], c.events[Restore]) {
-		key := answer{e.Run, e.ID, e.Code}
+		key := answer{e.Run, e.ID, e.Code, e.saysLost()}
 		if e.Return == 0 || judged[key] {
 			continue
 		}
@@ -200,7 +201,7 @@ func (c *checker) judgeFailure(e *Event) {
 	}
 	// A newer checkpoint, of which nobody heard, may be the one that failed.
 	h := c.harmTo(k, e)
-	lost := e.Code == Lost || strings.Contains(e.Error, "has saved, but cannot be restored: ")
+	lost := e.saysLost()
 	if lost && h.tooMuch() || c.mayMiss(k, e) && (lost || c.mayMissFloor(e)) {
 		return
 	}
@@ -224,6 +225,11 @@ func (c *checker) interrupted(e *Event) bool {
 		return f.silences() && voided.MatchString(e.Error) &&
 			(during(f.Call, f.Call.Add(aftershock)) || during(f.end(), f.end().Add(aftershock)))
 	})
+}
+
+// saysLost reports whether e gives up a checkpoint, or all of them, for good.
+func (e *Event) saysLost() bool {
+	return e.Code == Lost || strings.Contains(e.Error, "has saved, but cannot be restored: ")
 }
 
 // deserted reports whether e says that a rank has left, after the launcher began to kill its run.
