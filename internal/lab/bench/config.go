@@ -6,13 +6,14 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 	"runtime"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"halyard.example/kedge/internal/affinity"
 	"halyard.example/kedge/internal/fault"
 	"halyard.example/kedge/internal/lab/local"
 	"halyard.example/kedge/internal/lab/ocean"
@@ -147,22 +148,16 @@ func (cfg *Config) pinning() (func(*local.Node), error) {
 	if cfg.SpareCores < 0 {
 		return func(*local.Node) {}, nil
 	}
-	var allowed unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+	cores, err := affinity.Of(os.Getpid())
+	if err != nil {
 		return nil, err
-	}
-	var cores []string
-	for core := 0; len(cores) < allowed.Count(); core++ {
-		if allowed.IsSet(core) {
-			cores = append(cores, fmt.Sprint(core))
-		}
 	}
 	each := min(runtime.NumCPU(), cfg.RanksPerNode+cfg.SpareCores)
 	return func(node *local.Node) {
-		var own []string
+		var own affinity.Cores
 		for i := range each {
 			own = append(own, cores[(node.Index*each+i)%len(cores)])
 		}
-		node.Prefix = []string{"taskset", "--cpu-list", strings.Join(own, ",")}
+		node.Prefix = []string{"taskset", "--cpu-list", own.String()}
 	}, nil
 }
