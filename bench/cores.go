@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"os"
 
-	"halyard.example/kedge/internal/affinity"
+	"halyard.example/kedge/internal/node/affinity"
 )
 
 // divideCores gives each node a core for each rank and its spare ones, unless nothing is to be bound.

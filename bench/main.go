@@ -19,7 +19,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"halyard.example/kedge/internal/affinity"
+	"halyard.example/kedge/internal/node/affinity"
 )
 
 // options is one experiment. It is recorded in the JSON beside the figures.

@@ -14,7 +14,7 @@ import (
 	"syscall"
 	"time"
 
-	"halyard.example/kedge/internal/lab/local"
+	"halyard.example/kedge/internal/launch/local"
 )
 
 // hangLimit ends a launch that hangs.

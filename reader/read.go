@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"halyard.example/kedge/internal/bundle"
-	"halyard.example/kedge/internal/fault"
-	"halyard.example/kedge/internal/snapshot"
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/node/snapshot"
 )
 
 // windowBytes is how much Copy reads ahead of what it has written.

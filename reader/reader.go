@@ -15,11 +15,11 @@ import (
 	"sync"
 	"time"
 
-	"halyard.example/kedge/internal/bundle"
-	"halyard.example/kedge/internal/fault"
-	"halyard.example/kedge/internal/ledger"
-	"halyard.example/kedge/internal/pb"
-	"halyard.example/kedge/internal/ranks"
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/ranks"
 	"halyard.example/kedge/internal/store"
 )
 

@@ -1,6 +1,6 @@
 /* The files API. Files live in private directories on tmpfs. Each directory is
  * flocked while it is wanted, and agents delete those that are not, so that
- * nothing outlives a rank that dies. See internal/snapshot/files.go. */
+ * nothing outlives a rank that dies. See internal/node/snapshot/files.go. */
 #include "internal.h"
 
 #include <dirent.h>

@@ -1,4 +1,4 @@
-/* What a rank and its agent exchange. internal/snapshot mirrors it in
+/* What a rank and its agent exchange. internal/node/snapshot mirrors it in
  * message.go and table.go. Both ends are on one machine, so integers are native. */
 #ifndef KEDGE_PROTOCOL_H
 #define KEDGE_PROTOCOL_H

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halyard.example/kedge/internal/agent"
-	"halyard.example/kedge/internal/units"
+	"halyard.example/kedge/internal/base/units"
+	"halyard.example/kedge/internal/node/agent"
 )
 
 // intervalFlag is a duration, or auto for 0.

@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/lab/bench"
-	"halyard.example/kedge/internal/units"
 )
 
 func init() {

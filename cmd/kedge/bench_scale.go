@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/lab/scale"
-	"halyard.example/kedge/internal/units"
 )
 
 func benchScaleCommand() *cobra.Command {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/lab/chaos"
 	"halyard.example/kedge/internal/lab/history"
-	"halyard.example/kedge/internal/units"
 )
 
 func init() {

@@ -1,5 +1,5 @@
 package main
 
-import "halyard.example/kedge/internal/config"
+import "halyard.example/kedge/internal/base/config"
 
 func init() { config.Attach(root) }

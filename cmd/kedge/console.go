@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halyard.example/kedge/internal/console"
+	"halyard.example/kedge/internal/ops/console"
 )
 
 // usualTimeout is for commands that move no data. It outlasts a wait for absent nodes.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halyard.example/kedge/internal/console"
-	"halyard.example/kedge/internal/dashboard"
+	"halyard.example/kedge/internal/ops/console"
+	"halyard.example/kedge/internal/ops/dashboard"
 )
 
 func init() {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/lab/demo"
-	"halyard.example/kedge/internal/units"
 )
 
 func init() {

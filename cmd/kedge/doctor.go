@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halyard.example/kedge/internal/console"
-	"halyard.example/kedge/internal/doctor"
-	"halyard.example/kedge/internal/units"
+	"halyard.example/kedge/internal/base/units"
+	"halyard.example/kedge/internal/ops/console"
+	"halyard.example/kedge/internal/ops/doctor"
 )
 
 func init() {

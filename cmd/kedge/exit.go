@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halyard.example/kedge/internal/fault"
+	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/launch"
 )
 

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halyard.example/kedge/internal/archive"
-	"halyard.example/kedge/internal/fault"
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/ops/archive"
 )
 
 func init() { root.AddCommand(exportCommand()) }

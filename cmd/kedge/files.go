@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halyard.example/kedge/internal/archive"
+	"halyard.example/kedge/internal/ops/archive"
 )
 
 func init() {

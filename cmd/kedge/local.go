@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halyard.example/kedge/internal/lab/local"
+	"halyard.example/kedge/internal/launch/local"
 )
 
 func init() {

@@ -13,8 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halyard.example/kedge/internal/console"
-	"halyard.example/kedge/internal/fault"
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/ops/console"
 )
 
 // release is the Makefile's VERSION.

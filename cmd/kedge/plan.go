@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halyard.example/kedge/internal/plan"
-	"halyard.example/kedge/internal/units"
+	"halyard.example/kedge/internal/base/units"
+	"halyard.example/kedge/internal/ops/plan"
 )
 
 func init() {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halyard.example/kedge/internal/console"
+	"halyard.example/kedge/internal/ops/console"
 )
 
 func init() {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/store"
-	"halyard.example/kedge/internal/units"
 )
 
 func init() {

@@ -14,8 +14,8 @@ import (
 
 	"github.com/kballard/go-shellquote"
 
-	"halyard.example/kedge/internal/fault"
-	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/format/pb"
 )
 
 const (

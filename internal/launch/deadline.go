@@ -4,7 +4,7 @@ import (
 	"strings"
 	"time"
 
-	"halyard.example/kedge/internal/fault"
+	"halyard.example/kedge/internal/base/fault"
 )
 
 // ParseDeadline reads a time from now, such as 11h30m, or a moment in local time

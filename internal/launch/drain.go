@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"time"
 
-	"halyard.example/kedge/internal/operator"
-	"halyard.example/kedge/internal/pb"
-	"halyard.example/kedge/internal/units"
+	"halyard.example/kedge/internal/base/units"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/ops/operator"
 )
 
 const progressEvery = 30 * time.Second

@@ -14,7 +14,7 @@ import (
 	"syscall"
 	"time"
 
-	"halyard.example/kedge/internal/topology"
+	"halyard.example/kedge/internal/launch/topology"
 )
 
 const (

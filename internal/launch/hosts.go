@@ -4,8 +4,8 @@ import (
 	"regexp"
 	"strings"
 
-	"halyard.example/kedge/internal/fault"
-	"halyard.example/kedge/internal/topology"
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/launch/topology"
 )
 
 // A name that starts with a dash would be an option to the remote shell.

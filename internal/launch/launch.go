@@ -18,10 +18,10 @@ import (
 	"sync"
 	"time"
 
-	"halyard.example/kedge/internal/fault"
-	"halyard.example/kedge/internal/operator"
-	"halyard.example/kedge/internal/pb"
-	"halyard.example/kedge/internal/ranks"
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/ranks"
+	"halyard.example/kedge/internal/ops/operator"
 )
 
 // Defaults for a zero field of Config.

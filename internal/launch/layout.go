@@ -7,10 +7,10 @@ import (
 	"strings"
 	"time"
 
-	"halyard.example/kedge/internal/fault"
-	"halyard.example/kedge/internal/pb"
-	"halyard.example/kedge/internal/placement"
-	"halyard.example/kedge/internal/ranks"
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/control/placement"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/ranks"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"halyard.example/kedge/internal/operator"
-	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/ops/operator"
 )
 
 const (

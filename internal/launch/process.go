@@ -15,7 +15,7 @@ import (
 	"syscall"
 	"time"
 
-	"halyard.example/kedge/internal/fault"
+	"halyard.example/kedge/internal/base/fault"
 )
 
 // termGrace is how long a launcher gets to end its ranks. It would wait much

@@ -14,10 +14,10 @@ import (
 
 	"github.com/kballard/go-shellquote"
 
-	"halyard.example/kedge/internal/fault"
-	"halyard.example/kedge/internal/lab/local"
-	"halyard.example/kedge/internal/operator"
-	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/local"
+	"halyard.example/kedge/internal/ops/operator"
 )
 
 // site is where a job runs. It knows how to start processes there.

@@ -10,8 +10,8 @@ import (
 	"slices"
 	"strconv"
 
-	"halyard.example/kedge/internal/fault"
-	"halyard.example/kedge/internal/topology"
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/launch/topology"
 )
 
 func (c *Config) inSlurm() bool {

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/format/pb"
 )
 
 const (

@@ -13,8 +13,8 @@ import (
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
-	"halyard.example/kedge/internal/pb"
-	"halyard.example/kedge/internal/ranks"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/ranks"
 )
 
 // world plays the cluster and the job for a supervisor, on a clock of its own.

@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/format/pb"
 )
 
 const (

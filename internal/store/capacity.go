@@ -8,8 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"halyard.example/kedge/internal/fault"
-	"halyard.example/kedge/internal/units"
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/units"
 )
 
 // capacity is a served directory's quota. A limit of 0 means none.

@@ -17,8 +17,8 @@ import (
 	"sync"
 	"time"
 
-	"halyard.example/kedge/internal/fault"
-	"halyard.example/kedge/internal/mtls"
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/mtls"
 )
 
 // client is the store of one Server.

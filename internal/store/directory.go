@@ -14,7 +14,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"halyard.example/kedge/internal/fault"
+	"halyard.example/kedge/internal/base/fault"
 )
 
 // maxCalls bounds the threads that a hung file system can hold.

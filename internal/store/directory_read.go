@@ -6,7 +6,7 @@ import (
 	"io/fs"
 	"os"
 
-	"halyard.example/kedge/internal/fault"
+	"halyard.example/kedge/internal/base/fault"
 )
 
 // directBytes is the shortest read that bypasses the page cache. That is faster

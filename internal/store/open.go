@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"halyard.example/kedge/internal/fault"
+	"halyard.example/kedge/internal/base/fault"
 )
 
 // Open returns the store in a directory, or at a URL such as kedge://host:port.

@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"halyard.example/kedge/internal/fault"
+	"halyard.example/kedge/internal/base/fault"
 )
 
 // CheckPrivate fails if another user owns key or can get at it. A served store has its secret instead.

@@ -13,8 +13,8 @@ import (
 	"path/filepath"
 	"strings"
 
-	"halyard.example/kedge/internal/fault"
-	"halyard.example/kedge/internal/mtls"
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/mtls"
 )
 
 // The environment variables that give a served store's secret. The first wins.

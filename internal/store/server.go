@@ -17,7 +17,7 @@ import (
 	"strings"
 	"time"
 
-	"halyard.example/kedge/internal/fault"
+	"halyard.example/kedge/internal/base/fault"
 )
 
 // Defaults for the stand-in: 5,000 operations a second, and full speed for up to 64 transfers.

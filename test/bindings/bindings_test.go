@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"halyard.example/kedge/internal/lab/local"
-	"halyard.example/kedge/internal/lab/local/localtest"
+	"halyard.example/kedge/internal/launch/local"
+	"halyard.example/kedge/internal/launch/local/localtest"
 	"halyard.example/kedge/test/testenv"
 )
 

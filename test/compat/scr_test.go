@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/format/pb"
 )
 
 func TestSCR(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"halyard.example/kedge/internal/lab/local"
+	"halyard.example/kedge/internal/launch/local"
 )
 
 // BenchmarkCommands times each command on fresh random data, beside a synced copy

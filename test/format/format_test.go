@@ -18,10 +18,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"halyard.example/kedge/client"
-	"halyard.example/kedge/internal/creds"
-	"halyard.example/kedge/internal/lab/local"
-	"halyard.example/kedge/internal/lab/local/localtest"
-	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/base/creds"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/local"
+	"halyard.example/kedge/internal/launch/local/localtest"
 	"halyard.example/kedge/reader"
 )
 

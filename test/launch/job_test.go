@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"halyard.example/kedge/internal/lab/local/localtest"
 	"halyard.example/kedge/internal/lab/ocean"
+	"halyard.example/kedge/internal/launch/local/localtest"
 	"halyard.example/kedge/reader"
 	"halyard.example/kedge/test/testenv"
 )

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"halyard.example/kedge/internal/lab/local"
-	"halyard.example/kedge/internal/lab/local/localtest"
 	"halyard.example/kedge/internal/lab/ocean"
+	"halyard.example/kedge/internal/launch/local"
+	"halyard.example/kedge/internal/launch/local/localtest"
 )
 
 // BenchmarkRecovery times a fault to the first new step, detection included, for

@@ -15,10 +15,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/client"
-	"halyard.example/kedge/internal/lab/local"
-	"halyard.example/kedge/internal/lab/local/localtest"
+	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/lab/ocean"
-	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/launch/local"
+	"halyard.example/kedge/internal/launch/local/localtest"
 	"halyard.example/kedge/test/testenv"
 )
 

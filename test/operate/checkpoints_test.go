@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"halyard.example/kedge/internal/lab/local"
 	"halyard.example/kedge/internal/lab/ocean"
+	"halyard.example/kedge/internal/launch/local"
 )
 
 func TestPinDrainRollbackAndReset(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"halyard.example/kedge/internal/lab/local"
+	"halyard.example/kedge/internal/launch/local"
 )
 
 func TestCleanFreesTheDisksAndTheJobStillResumes(t *testing.T) {

@@ -12,9 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"halyard.example/kedge/internal/doctor"
-	"halyard.example/kedge/internal/health"
-	"halyard.example/kedge/internal/lab/local"
+	"halyard.example/kedge/internal/launch/local"
+	"halyard.example/kedge/internal/ops/doctor"
+	"halyard.example/kedge/internal/ops/health"
 )
 
 type status struct {

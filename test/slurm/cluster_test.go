@@ -13,7 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"halyard.example/kedge/internal/lab/local/localtest"
+	"halyard.example/kedge/internal/launch/local/localtest"
 	"halyard.example/kedge/test/testenv"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"halyard.example/kedge/internal/rpc"
+	"halyard.example/kedge/internal/control/rpc"
 )
 
 // agents returns those that are running.

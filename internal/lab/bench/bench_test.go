@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/internal/lab/bench"
-	"halyard.example/kedge/internal/lab/local/localtest"
+	"halyard.example/kedge/internal/launch/local/localtest"
 )
 
 func tiny() bench.Config {

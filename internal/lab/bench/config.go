@@ -13,10 +13,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"halyard.example/kedge/internal/affinity"
-	"halyard.example/kedge/internal/fault"
-	"halyard.example/kedge/internal/lab/local"
+	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/lab/ocean"
+	"halyard.example/kedge/internal/launch/local"
+	"halyard.example/kedge/internal/node/affinity"
 )
 
 const (

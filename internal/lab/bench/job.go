@@ -9,11 +9,11 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"halyard.example/kedge/internal/fault"
+	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/lab/figures"
-	"halyard.example/kedge/internal/lab/local"
 	"halyard.example/kedge/internal/lab/ocean"
 	"halyard.example/kedge/internal/launch"
+	"halyard.example/kedge/internal/launch/local"
 )
 
 // Schedule is the length of a job, and its failures.

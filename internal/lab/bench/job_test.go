@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/internal/lab/bench"
-	"halyard.example/kedge/internal/lab/local/localtest"
+	"halyard.example/kedge/internal/launch/local/localtest"
 )
 
 // How close the prediction comes depends on the machine, so only its parts are checked.

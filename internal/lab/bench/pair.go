@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"halyard.example/kedge/internal/fault"
-	"halyard.example/kedge/internal/lab/local"
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/launch/local"
 )
 
 // pairDrainTime is that of a large cluster, whose nodes share the store.

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
+	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/lab/ocean"
-	"halyard.example/kedge/internal/plan"
-	"halyard.example/kedge/internal/units"
+	"halyard.example/kedge/internal/ops/plan"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"halyard.example/kedge/client"
+	"halyard.example/kedge/internal/base/rankenv"
 	"halyard.example/kedge/internal/lab/ocean"
-	"halyard.example/kedge/internal/rankenv"
 )
 
 // The things that a rank can be asked to do.

@@ -11,8 +11,8 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/lab/figures"
-	"halyard.example/kedge/internal/units"
 )
 
 // Unit is what a figure counts.

@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/lab/figures"
-	"halyard.example/kedge/internal/lab/local"
-	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/launch/local"
 )
 
 // drainSteps is how many steps one drain takes by default, where the benchmark waits for drains.

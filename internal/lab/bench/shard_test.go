@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"halyard.example/kedge/internal/codec"
+	"halyard.example/kedge/internal/format/codec"
 )
 
 func filled(t *testing.T, rank int, generation uint64, passes int) *shard {

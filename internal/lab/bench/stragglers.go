@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"halyard.example/kedge/internal/lab/local"
-	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/local"
 )
 
 // slowdown is how many times slower a straggler is.

@@ -12,7 +12,7 @@ import (
 	"slices"
 	"time"
 
-	"halyard.example/kedge/internal/lab/local"
+	"halyard.example/kedge/internal/launch/local"
 )
 
 // team is the ranks of one run, seen from the benchmark.

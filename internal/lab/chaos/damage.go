@@ -10,9 +10,9 @@ import (
 	"slices"
 	"strings"
 
+	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/lab/history"
-	"halyard.example/kedge/internal/ledger"
-	"halyard.example/kedge/internal/pb"
 	"halyard.example/kedge/internal/store"
 )
 

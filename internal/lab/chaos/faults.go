@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/lab/history"
-	"halyard.example/kedge/internal/pb"
 )
 
 // kind is one kind of failure.

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/lab/history"
-	"halyard.example/kedge/internal/lab/local"
+	"halyard.example/kedge/internal/launch/local"
 )
 
 // theStore stands for the store in a list of nodes.

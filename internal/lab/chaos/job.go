@@ -14,7 +14,7 @@ import (
 
 	"halyard.example/kedge/client"
 	"halyard.example/kedge/internal/lab/history"
-	"halyard.example/kedge/internal/lab/local"
+	"halyard.example/kedge/internal/launch/local"
 )
 
 // job is one run of recording ranks, as their launcher sees it.

@@ -13,9 +13,9 @@ import (
 	"syscall"
 	"time"
 
+	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/lab/history"
-	"halyard.example/kedge/internal/lab/local"
-	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/launch/local"
 )
 
 // sample records what the kernel says of each agent, and of the store.

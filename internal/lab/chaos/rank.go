@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/client"
-	"halyard.example/kedge/internal/fault"
+	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/lab/history"
 )
 

@@ -15,9 +15,9 @@ import (
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/lab/history"
-	"halyard.example/kedge/internal/lab/local"
-	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/launch/local"
 )
 
 // patience is how long the service has for anything that it owes.

@@ -14,7 +14,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
-	"halyard.example/kedge/internal/lab/local"
+	"halyard.example/kedge/internal/launch/local"
 )
 
 // A scenario runs in network, mount and process namespaces of its own, so nothing

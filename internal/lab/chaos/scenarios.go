@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/lab/history"
-	"halyard.example/kedge/internal/pb"
 )
 
 // scenario is a script and the cluster that it needs. A zero field takes the value in withDefaults.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/lab/history"
-	"halyard.example/kedge/internal/pb"
 )
 
 // operate pins, rolls back and resets, with failures between.

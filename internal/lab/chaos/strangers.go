@@ -19,9 +19,10 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 
-	"halyard.example/kedge/internal/creds"
+	"halyard.example/kedge/internal/base/creds"
+	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/lab/history"
-	"halyard.example/kedge/internal/pb"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -99,7 +100,7 @@ func (r *runner) askStatus(address string, as credentials.TransportCredentials) 
 	defer conn.Close()
 	ctx, cancel := context.WithTimeout(r.ctx, patience)
 	defer cancel()
-	_, err = pb.NewOperatorClient(conn).Do(ctx, &pb.Command{Verb: pb.Command_STATUS})
+	_, err = rpc.NewOperatorClient(conn).Do(ctx, &pb.Command{Verb: pb.Command_STATUS})
 	return err
 }
 

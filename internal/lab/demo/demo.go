@@ -12,12 +12,12 @@ import (
 	"sync"
 	"time"
 
-	"halyard.example/kedge/internal/fault"
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/units"
+	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/lab/figures"
-	"halyard.example/kedge/internal/lab/local"
 	"halyard.example/kedge/internal/lab/ocean"
-	"halyard.example/kedge/internal/pb"
-	"halyard.example/kedge/internal/units"
+	"halyard.example/kedge/internal/launch/local"
 )
 
 const (

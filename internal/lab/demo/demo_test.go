@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/internal/lab/demo"
-	"halyard.example/kedge/internal/lab/local/localtest"
+	"halyard.example/kedge/internal/launch/local/localtest"
 )
 
 func TestDemoTellsTheWholeStoryAndLeavesNothing(t *testing.T) {

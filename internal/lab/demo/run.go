@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/lab/figures"
-	"halyard.example/kedge/internal/lab/local"
 	"halyard.example/kedge/internal/lab/ocean"
+	"halyard.example/kedge/internal/launch/local"
 )
 
 // run is one launch of the model.

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"halyard.example/kedge/internal/pb"
-	"halyard.example/kedge/internal/units"
+	"halyard.example/kedge/internal/base/units"
+	"halyard.example/kedge/internal/format/pb"
 )
 
 // Quantile returns the smallest sample with at least that share of all at or

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"halyard.example/kedge/internal/fault"
+	"halyard.example/kedge/internal/base/fault"
 )
 
 // The ways to checkpoint.

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"sync"
 
-	"halyard.example/kedge/internal/lab/local"
+	"halyard.example/kedge/internal/launch/local"
 )
 
 // Log collects the events that rank 0 writes to it. Other lines are ignored.

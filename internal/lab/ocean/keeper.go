@@ -10,7 +10,7 @@ import (
 	"os"
 
 	"halyard.example/kedge/client"
-	"halyard.example/kedge/internal/fault"
+	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/store"
 )
 

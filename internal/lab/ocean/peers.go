@@ -13,7 +13,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"halyard.example/kedge/client"
-	"halyard.example/kedge/internal/fault"
+	"halyard.example/kedge/internal/base/fault"
 )
 
 const (

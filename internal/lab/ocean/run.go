@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"halyard.example/kedge/client"
-	"halyard.example/kedge/internal/fault"
-	"halyard.example/kedge/internal/rankenv"
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/rankenv"
 )
 
 // The kinds of Event.

@@ -3,7 +3,7 @@ package ocean
 import (
 	"slices"
 
-	"halyard.example/kedge/internal/codec"
+	"halyard.example/kedge/internal/format/codec"
 )
 
 // DrainIntervals is how many checkpoint intervals one drain takes at Halyard.

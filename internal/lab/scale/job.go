@@ -8,10 +8,10 @@ import (
 	"strings"
 	"time"
 
+	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/lab/history"
-	"halyard.example/kedge/internal/lab/local"
-	"halyard.example/kedge/internal/pb"
-	"halyard.example/kedge/internal/rpc"
+	"halyard.example/kedge/internal/launch/local"
 )
 
 // launch starts a new run, with rank r on node r.

@@ -7,11 +7,11 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/lab/figures"
 	"halyard.example/kedge/internal/lab/history"
-	"halyard.example/kedge/internal/lab/local"
-	"halyard.example/kedge/internal/pb"
-	"halyard.example/kedge/internal/rpc"
+	"halyard.example/kedge/internal/launch/local"
 )
 
 // usage returns each agent's resident megabytes and processor seconds.

@@ -7,11 +7,11 @@ import (
 	"strings"
 	"time"
 
+	"halyard.example/kedge/internal/base/units"
+	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/lab/figures"
 	"halyard.example/kedge/internal/lab/history"
-	"halyard.example/kedge/internal/lab/local"
-	"halyard.example/kedge/internal/pb"
-	"halyard.example/kedge/internal/units"
+	"halyard.example/kedge/internal/launch/local"
 )
 
 const victim = "rack1"

@@ -12,12 +12,12 @@ import (
 	"path/filepath"
 	"time"
 
-	"halyard.example/kedge/internal/fault"
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/lab/chaos"
 	"halyard.example/kedge/internal/lab/history"
-	"halyard.example/kedge/internal/lab/local"
 	"halyard.example/kedge/internal/lab/ocean"
-	"halyard.example/kedge/internal/units"
+	"halyard.example/kedge/internal/launch/local"
 )
 
 // Config describes one run.

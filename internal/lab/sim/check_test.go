@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"halyard.example/kedge/internal/ledger"
-	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/format/pb"
 )
 
 // fact is what the world knows of one committed checkpoint.

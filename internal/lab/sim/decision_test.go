@@ -3,8 +3,8 @@ package sim
 import (
 	"slices"
 
-	"halyard.example/kedge/internal/ledger"
-	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/format/pb"
 )
 
 // checkDecision holds an entry to what its leader knew. Faults excuse a loss, so

@@ -8,7 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/format/pb"
 )
 
 // run is one launch of the job, with one rank a node. Nothing stops a run that

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"halyard.example/kedge/internal/catalog"
-	"halyard.example/kedge/internal/coordinator"
-	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/coordinator"
+	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
 )
 

@@ -8,9 +8,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"halyard.example/kedge/internal/catalog"
-	"halyard.example/kedge/internal/epoch"
-	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/epoch"
+	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
 )
 

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"halyard.example/kedge/internal/catalog"
-	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/format/pb"
 )
 
 // bury notes what a run has passed over, when a rank first hears of a checkpoint of

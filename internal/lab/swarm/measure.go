@@ -11,10 +11,10 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
-	"halyard.example/kedge/internal/fault"
-	"halyard.example/kedge/internal/lab/local"
-	"halyard.example/kedge/internal/pb"
-	"halyard.example/kedge/internal/ranks"
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/ranks"
+	"halyard.example/kedge/internal/launch/local"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/format/pb"
 )
 
 const (

@@ -15,10 +15,10 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/test/bufconn"
 
-	"halyard.example/kedge/internal/cluster"
-	"halyard.example/kedge/internal/creds"
-	"halyard.example/kedge/internal/lab/local"
-	"halyard.example/kedge/internal/pb"
+	"halyard.example/kedge/internal/base/creds"
+	"halyard.example/kedge/internal/control/cluster"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/local"
 	"halyard.example/kedge/internal/store"
 )
 

@@ -1,0 +1,52 @@
+// Package rankenv reads a process's place in its job from the launcher's environment.
+package rankenv
+
+import (
+	"os"
+	"strconv"
+	"strings"
+
+	"halyard.example/kedge/internal/base/fault"
+)
+
+// launchers is in order of precedence. Slurm's step variable is used because a
+// batch script has SLURM_PROCID and SLURM_NTASKS without being a rank.
+var launchers = []struct{ rank, size string }{
+	{"KEDGE_RANK", "KEDGE_SIZE"},
+	{"OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE"},
+	{"PMI_RANK", "PMI_SIZE"},
+	{"SLURM_PROCID", "SLURM_STEP_NUM_TASKS"},
+}
+
+// Get returns this process's rank and the number of ranks. Outside a launcher, size is 0.
+func Get() (rank, size int, err error) {
+	for _, names := range launchers {
+		rankText, sizeText := os.Getenv(names.rank), os.Getenv(names.size)
+		if rankText == "" || sizeText == "" {
+			continue
+		}
+		rank, rankErr := strconv.Atoi(rankText)
+		size, sizeErr := strconv.Atoi(sizeText)
+		if rankErr != nil || sizeErr != nil || rank < 0 || rank >= size {
+			return 0, 0, fault.New(fault.Invalid, "%s=%q and %s=%q are not a rank and a rank count; correct or unset them",
+				names.rank, rankText, names.size, sizeText)
+		}
+		return rank, size, nil
+	}
+	return 0, 0, nil
+}
+
+// Launch returns text that is the same on every rank of one launch, and differs
+// between launches. It is empty if the launcher gives none.
+func Launch() string {
+	names := []string{"KEDGE_RUN", "PMIX_NAMESPACE", "OMPI_MCA_orte_precondition_transports", "PMI_JOBID", "SLURM_JOB_ID", "SLURM_RESTART_COUNT"}
+	// Open MPI starts the ranks on its own node outside the step that has the others.
+	if os.Getenv("OMPI_COMM_WORLD_SIZE") == "" {
+		names = append(names, "SLURM_STEP_ID")
+	}
+	var text string
+	for _, name := range names {
+		text += os.Getenv(name) + "\n"
+	}
+	return strings.TrimRight(text, "\n")
+}

@@ -1,0 +1,257 @@
+// Package catalog is the state machine of the commit log: checkpoints, runs,
+// pins, and what the store log should say of them. It is pure: the same entries
+// always give the same state.
+package catalog
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// IDs, run numbers and drain numbers are epoch*epochSpan plus a count, so they
+// rise across epochs, read well in decimal, and stay below 2^53 for 9 million epochs.
+const epochSpan = 1_000_000_000
+
+const (
+	keptEvents   = 1024
+	keptUnpinned = 1024
+)
+
+// EpochOf returns the epoch that made an ID or a run number.
+func EpochOf(id uint64) uint64 { return id / epochSpan }
+
+// Catalog is the replicated state. Only Apply may change it. A Record, Outcome,
+// Choice, Gap, Member or Event in it is replaced, never edited, so it can be shared.
+type Catalog struct{ *pb.Catalog }
+
+// New returns the state in which an epoch starts. manifests holds the records
+// of claim's durable checkpoints; one that is absent is lost.
+func New(claim *pb.Ledger, manifests map[uint64]*pb.Record) Catalog {
+	c := Catalog{&pb.Catalog{
+		LastId:        claim.Epoch * epochSpan,
+		Serial:        claim.Epoch * epochSpan,
+		Members:       slices.Clone(claim.Roster),
+		Stored:        claim,
+		Electorate:    Present(claim.Roster),
+		NewAllocation: claim.Allocation != claim.RosterAllocation,
+		Next:          proto.CloneOf(claim),
+		Drain:         &pb.Drain{},
+		Totals:        &pb.Totals{},
+	}}
+	c.Next.Roster, c.Next.Durable = nil, nil
+	for i, m := range c.Members {
+		c.Members[i] = &pb.Member{Name: m.Name, Domain: m.Domain, Earlier: m.Earlier || c.NewAllocation}
+	}
+	for _, d := range claim.Durable {
+		record, found := manifests[d.Id]
+		if !found {
+			record = &pb.Record{Id: d.Id}
+		}
+		c.Checkpoints = append(c.Checkpoints, &pb.Checkpoint{
+			Record: record, Saved: true, Lost: d.Lost || !found, PassedOver: d.PassedOver, Manifest: true, Durable: true,
+			Dir: d.Dir, InStore: slices.Repeat([]bool{true}, len(record.Bundles)), StoredBytes: d.StoredBytes,
+		})
+	}
+	return c
+}
+
+// Clone returns a copy that shares the records, which with hundreds of pins
+// would take seconds to copy. Nothing else may use c during the call.
+func (c Catalog) Clone() Catalog {
+	records := make([]*pb.Record, len(c.Checkpoints))
+	for i, k := range c.Checkpoints {
+		records[i], k.Record = k.Record, nil
+	}
+	clone := proto.CloneOf(c.Catalog)
+	for i, record := range records {
+		c.Checkpoints[i].Record, clone.Checkpoints[i].Record = record, record
+	}
+	return Catalog{clone}
+}
+
+// Epoch returns the epoch that the catalog belongs to.
+func (c Catalog) Epoch() uint64 { return c.Stored.Epoch }
+
+// Find returns checkpoint id, or nil.
+func (c Catalog) Find(id uint64) *pb.Checkpoint {
+	if i, found := c.position(id); found {
+		return c.Checkpoints[i]
+	}
+	return nil
+}
+
+func (c Catalog) position(id uint64) (int, bool) {
+	return slices.BinarySearchFunc(c.Checkpoints, id, func(k *pb.Checkpoint, id uint64) int { return cmp.Compare(k.Record.Id, id) })
+}
+
+// Pinned reports whether checkpoint id is pinned.
+func (c Catalog) Pinned(id uint64) bool { return slices.Contains(c.Next.Pins, id) }
+
+// Apply makes one change. The leader decides on the very state that its entry
+// is applied to, so entries are not checked again here.
+func (c Catalog) Apply(entry *pb.Entry) {
+	c.Version++
+	switch op := entry.Op.(type) {
+	case *pb.Entry_Members_:
+		c.changeMembers(op.Members)
+	case *pb.Entry_Activate:
+		c.Active, c.NextChanged = true, true
+		c.Next.RosterAllocation = c.Next.Allocation
+	case *pb.Entry_Recalled:
+		c.Recalled = true
+	case *pb.Entry_Adopt:
+		c.adopt(op.Adopt)
+	case *pb.Entry_Begin_:
+		c.begin(op.Begin)
+	case *pb.Entry_EndRun:
+		c.endRun(op.EndRun)
+	case *pb.Entry_Halt:
+		c.Run.Stop = true
+	case *pb.Entry_Skip:
+		c.setOutcome(op.Skip)
+	case *pb.Entry_Settle:
+		c.Run.SettledSeq, c.Run.SkippedSeq = op.Settle, op.Settle
+	case *pb.Entry_Commit_:
+		c.commit(op.Commit)
+	case *pb.Entry_Save:
+		c.save(c.Find(op.Save))
+	case *pb.Entry_PassOver_:
+		c.passOver(op.PassOver.Gaps)
+	case *pb.Entry_Witnessed:
+		c.witnessed()
+	case *pb.Entry_Choose:
+		c.choose(op.Choose)
+	case *pb.Entry_Lose:
+		k := c.Find(op.Lose)
+		k.Lost, c.NextChanged = true, c.NextChanged || k.Manifest
+	case *pb.Entry_Drain:
+		c.startDrain(op.Drain)
+	case *pb.Entry_Drained_:
+		k := c.Find(op.Drained.Id)
+		k.InStore[op.Drained.Position] = true
+		k.StoredBytes += op.Drained.StoredBytes
+	case *pb.Entry_Manifest:
+		c.Find(op.Manifest).Manifest = true
+		c.Next.Floor, c.NextChanged = max(c.Next.Floor, op.Manifest), true
+	case *pb.Entry_Stored:
+		c.markStored()
+	case *pb.Entry_Pin:
+		c.pin(op.Pin)
+		if k := c.Find(op.Pin); k != nil && !k.Manifest {
+			c.passOver([]*pb.Gap{pinOf(k.Record)})
+		}
+	case *pb.Entry_Unpin:
+		c.unpin(op.Unpin)
+	case *pb.Entry_Collect:
+		c.collect(op.Collect)
+	case *pb.Entry_Release:
+		c.Released = op.Release
+	case *pb.Entry_ResetJob:
+		c.reset()
+	case *pb.Entry_Event:
+		c.note(op.Event)
+	}
+	c.numberNextLedger()
+}
+
+// Present returns the members that have been in the roster's own allocation.
+func Present(roster []*pb.Member) []*pb.Member {
+	return slices.DeleteFunc(slices.Clone(roster), (*pb.Member).GetEarlier)
+}
+
+// HasMember reports whether m is listed, under the same domain and allocation.
+func (c Catalog) HasMember(m *pb.Member) bool {
+	i, found := slices.BinarySearchFunc(c.Members, m, byName)
+	return found && proto.Equal(c.Members[i], m)
+}
+
+func byName(a, b *pb.Member) int { return strings.Compare(a.Name, b.Name) }
+
+func (c Catalog) changeMembers(change *pb.Entry_Members) {
+	leaving := map[string]bool{}
+	for _, name := range change.Forget {
+		leaving[name] = true
+	}
+	for _, m := range change.Join {
+		leaving[m.Name] = true
+	}
+	staying := slices.DeleteFunc(slices.Clone(c.Members), func(m *pb.Member) bool { return leaving[m.Name] })
+	c.Members, c.NextChanged = append(staying, change.Join...), true
+	slices.SortFunc(c.Members, byName)
+}
+
+func (c Catalog) pin(id uint64) {
+	if !c.Pinned(id) {
+		c.Next.Pins = append(c.Next.Pins, id)
+	}
+	c.NextChanged = true
+}
+
+func (c Catalog) unpin(id uint64) {
+	c.Next.Pins, c.NextChanged = slices.DeleteFunc(c.Next.Pins, func(p uint64) bool { return p == id }), true
+	if c.Find(id).GetRecord().GetPin() && !slices.Contains(c.Next.Unpinned, id) {
+		c.Next.Unpinned = last(append(c.Next.Unpinned, id), keptUnpinned)
+	}
+}
+
+func (c Catalog) reset() {
+	for len(c.Checkpoints) > 0 {
+		c.collect(c.Checkpoints[0].Record.Id)
+	}
+	c.Drain = &pb.Drain{}
+	next := c.Next
+	c.LastId++ // so that every reset has a mark of its own
+	next.Job, next.Size, next.Floor, next.ResetAt = "", 0, 0, c.LastId
+	next.Pins, next.Unpinned = nil, nil
+	c.NextChanged = true
+}
+
+// note adds an event and counts it in the totals.
+func (c Catalog) note(event *pb.Event) {
+	event = proto.CloneOf(event)
+	event.Serial = c.Version
+	if len(c.Events) == keptEvents {
+		c.EventsAfter = c.Events[0].Serial
+	}
+	c.Events = last(append(c.Events, event), keptEvents)
+	totals := c.Totals
+	switch event.Kind {
+	case "run":
+		totals.SinceUnixMs = cmp.Or(totals.SinceUnixMs, event.UnixMs)
+		if event.Cause == "failure" {
+			totals.Failures++
+		}
+	case "saved":
+		totals.Saved++
+		totals.PauseUs += event.PauseUs
+	case "durable":
+		totals.Durable++
+	case "restore":
+		totals.Restores++
+		if k := c.Find(event.Id); k != nil {
+			totals.RedoneMs += max(0, event.UnixMs-max(k.Record.TakenUnixMs, c.lastRestoreBefore(event)))
+		}
+	case "skipped":
+		if totals.Skips == nil {
+			totals.Skips = map[string]uint64{}
+		}
+		totals.Skips[event.Cause]++
+	}
+}
+
+// lastRestoreBefore returns the time up to which lost work is already counted.
+func (c Catalog) lastRestoreBefore(event *pb.Event) int64 {
+	for _, e := range slices.Backward(c.Events) {
+		if e.Kind == "restore" && e != event {
+			return e.UnixMs
+		}
+	}
+	return c.Totals.SinceUnixMs
+}
+
+func last[T any](s []T, n int) []T { return s[max(0, len(s)-n):] }

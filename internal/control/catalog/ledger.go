@@ -1,0 +1,65 @@
+package catalog
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// numberNextLedger fixes the contents of the next store log entry. Because that
+// happens in the commit log, all leaders of an epoch write the same entries, and
+// one that was deposed can do no harm.
+func (c Catalog) numberNextLedger() {
+	if !c.Active || !c.NextChanged || c.Pending != nil {
+		return
+	}
+	c.pruneGaps()
+	entry := proto.CloneOf(c.Next)
+	entry.Number, entry.Roster = c.Stored.Number+1, c.Members
+	for _, k := range c.Checkpoints {
+		if k.Manifest {
+			entry.Durable = append(entry.Durable, &pb.DurableEntry{
+				Id: k.Record.Id, Dir: k.Dir, Lost: k.Lost, PassedOver: k.PassedOver, StoredBytes: k.StoredBytes,
+			})
+		}
+	}
+	c.Pending, c.PendingVersion, c.NextChanged = entry, c.Version, false
+}
+
+func (c Catalog) markStored() {
+	c.Stored, c.StoredVersion, c.Pending = c.Pending, c.PendingVersion, nil
+	if c.UnstoredGaps = Unknown(c.Stored, c.UnstoredGaps); len(c.UnstoredGaps) == 0 {
+		c.witnessed()
+	}
+	for _, d := range c.Stored.Durable {
+		if k := c.Find(d.Id); k != nil {
+			k.Durable = true
+		}
+	}
+}
+
+// Flushed reports whether the store log has every change made up to version.
+func (c Catalog) Flushed(version uint64) bool {
+	return c.StoredVersion >= version || c.Pending == nil && !c.NextChanged
+}
+
+// JobStored reports whether the store knows if the job has saved. Until it
+// does, a later epoch could give another answer, so none is given.
+func (c Catalog) JobStored() bool {
+	return c.Stored.Job == c.Next.Job && c.Stored.ResetAt == c.Next.ResetAt
+}
+
+// DirsInUse returns the store directories that this or a later epoch may need.
+func (c Catalog) DirsInUse() map[string]bool {
+	dirs := map[string]bool{}
+	for _, k := range c.Checkpoints {
+		dirs[k.Dir] = true
+	}
+	for _, d := range slices.Concat(c.Stored.Durable, c.Pending.GetDurable()) {
+		dirs[d.Dir] = true
+	}
+	delete(dirs, "")
+	return dirs
+}

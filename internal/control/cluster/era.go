@@ -1,0 +1,117 @@
+package cluster
+
+import (
+	"context"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/epoch"
+	"halyard.example/kedge/internal/control/quorum"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// era is a member's time in one epoch.
+type era struct {
+	member *member
+	number uint64
+	ctx    context.Context
+	end    context.CancelFunc
+	term   uint64 // the highest whose leader the session has obeyed
+
+	mu     sync.Mutex
+	seat   uint64
+	group  *quorum.Group
+	vacate context.CancelFunc
+	leader *leader
+}
+
+func newEra(ctx context.Context, m *member, view epoch.View) *era {
+	e := &era{member: m, number: view.Entry.Epoch}
+	e.ctx, e.end = context.WithCancel(ctx)
+	if view.Claimed.Catalog != nil {
+		e.sit(1, &replica{view.Claimed}, quorum.Found)
+	}
+	return e
+}
+
+func (e *era) sit(id uint64, state *replica, start func(context.Context, quorum.Config) *quorum.Group) {
+	if e.vacate != nil {
+		e.vacate()
+	}
+	ctx, vacate := context.WithCancel(e.ctx)
+	hello := e.member.Hello
+	self := &pb.Voter{Id: id, Name: hello.Name, Incarnation: hello.Incarnation, Address: hello.ControlAddress}
+	post := &post{ctx: ctx, member: e.member, epoch: e.number, from: self, queues: map[uint64]chan []byte{}}
+	lead := func(ctx context.Context, term *quorum.Term) {
+		l := newLeader(ctx, e, term, state.Clone())
+		e.mu.Lock()
+		e.leader = l
+		e.mu.Unlock()
+		go l.run()
+	}
+	e.seat, e.vacate = id, vacate
+	e.group = start(ctx, quorum.Config{Self: self, Machine: state, Patience: e.member.electionTime, Send: post.send, Lead: lead})
+}
+
+// seatFor returns the seat that a Raft message is meant for, and takes it if it
+// is new. A message for an earlier seat or process finds none.
+func (e *era) seatFor(to *pb.Voter) *quorum.Group {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if to.GetIncarnation() != e.member.Hello.Incarnation || to.Id < e.seat || to.Id == 0 {
+		return nil
+	}
+	if to.Id > e.seat {
+		e.sit(to.Id, &replica{}, quorum.Join)
+	}
+	return e.group
+}
+
+func (e *era) lastSeat() uint64 {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.seat
+}
+
+// roles returns the member's seat and its leadership, each nil if it has none.
+func (e *era) roles() (*quorum.Group, *leader) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.leader != nil && e.leader.ctx.Err() != nil {
+		e.leader = nil
+	}
+	return e.group, e.leader
+}
+
+// replica is the catalog as Raft sees it.
+type replica struct{ catalog.Catalog }
+
+func (r *replica) Apply(data []byte) {
+	batch := &pb.Batch{}
+	must(proto.Unmarshal(data, batch))
+	for _, entry := range batch.Entries {
+		r.Catalog.Apply(entry)
+	}
+}
+
+func (r *replica) Snapshot() []byte { return marshal(r.Catalog.Catalog) }
+
+func (r *replica) Restore(snapshot []byte) {
+	r.Catalog.Catalog = &pb.Catalog{}
+	must(proto.Unmarshal(snapshot, r.Catalog.Catalog))
+}
+
+func marshal(m proto.Message) []byte {
+	data, err := proto.Marshal(m)
+	must(err)
+	return data
+}
+
+// must is for coding messages that Kedge made itself, which fails only on a bug.
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}

@@ -1,0 +1,168 @@
+package cluster
+
+import (
+	"context"
+	"math/rand/v2"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/coordinator"
+	"halyard.example/kedge/internal/control/quorum"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/store"
+)
+
+// idleStep is the longest time between two steps of the coordinator.
+const idleStep = 50 * time.Millisecond
+
+// An agent collects garbage often, to leave memory to its ranks. A leader of more than
+// largeCluster nodes would spend over a third of its time on that, scanning their sessions' stacks.
+const largeCluster = 1000
+
+// leader drives a coordinator for one term: it feeds it events, commits its
+// entries, and only then lets its orders, answers and store jobs out.
+type leader struct {
+	ctx         context.Context
+	era         *era
+	term        *quorum.Term
+	coordinator *coordinator.Coordinator
+	pace        atomic.Int64
+	serial      atomic.Uint64 // of sessions and requests
+	wake        chan struct{}
+	congestion  congestion
+
+	mu       sync.Mutex
+	events   []func()
+	sessions map[uint64]*mailbox
+	names    map[string]*mailbox
+	requests map[uint64]chan *pb.Answer
+}
+
+func newLeader(ctx context.Context, e *era, term *quorum.Term, cat catalog.Catalog) *leader {
+	l := &leader{
+		ctx: ctx, era: e, term: term, wake: make(chan struct{}, 1),
+		coordinator: coordinator.New(coordinator.Config{Hello: e.member.Hello, Term: term.Number, Nonce: rand.Uint64()>>1 + 1, Stripes: store.Stripes(e.member.Store)}, cat, time.Now()),
+		sessions:    map[uint64]*mailbox{}, names: map[string]*mailbox{}, requests: map[uint64]chan *pb.Answer{},
+	}
+	l.pace.Store(int64(l.coordinator.Heartbeat()))
+	return l
+}
+
+func (l *leader) timing() (pace, leeway time.Duration) {
+	return time.Duration(l.pace.Load()), l.era.member.leeway.get()
+}
+
+// post queues an event for the coordinator, with the time at which it came.
+func (l *leader) post(event func(now time.Time)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.postLocked(event)
+}
+
+func (l *leader) postLocked(event func(now time.Time)) {
+	now := time.Now()
+	l.events = append(l.events, func() { event(now) })
+	signal(l.wake)
+}
+
+func (l *leader) run() {
+	log := l.era.member.Log
+	log.Info("leading", "epoch", l.era.number, "term", l.term.Number)
+	defer log.Info("no longer leading", "epoch", l.era.number, "term", l.term.Number)
+	roomy := false
+	for l.ctx.Err() == nil {
+		if !roomy && l.coordinator.Size() > largeCluster {
+			roomy = true
+			defer debug.SetGCPercent(debug.SetGCPercent(100))
+		}
+		l.mu.Lock()
+		events := l.events
+		l.events = nil
+		l.mu.Unlock()
+		for _, event := range events {
+			event()
+		}
+		start := time.Now()
+		l.coordinator.SetVoters(l.term.Voters())
+		l.coordinator.Leeway = l.era.member.leeway.get()
+		out := l.coordinator.Step(start)
+		busy := time.Since(start)
+		if out.Fenced {
+			log.Warn("a newer epoch has claimed the store", "epoch", l.era.number)
+			l.era.end()
+			return
+		}
+		if len(out.Entries) > 0 && l.term.Commit(marshal(&pb.Batch{Entries: out.Entries})) != nil {
+			return
+		}
+		l.release(out)
+		if !out.Again {
+			select {
+			case <-l.ctx.Done():
+			case <-l.wake:
+			case <-time.After(max(idleStep, 10*busy)):
+			}
+			// A step reads every node, so letting reports gather cuts its share of a core.
+			if busy > time.Millisecond && !out.Awaited {
+				time.Sleep(time.Until(start.Add(busy + min(3*busy, idleStep))))
+			}
+		}
+	}
+}
+
+func (l *leader) release(out coordinator.Output) {
+	m := l.era.member
+	l.term.Want(l.coordinator.WantedVoters())
+	l.pace.Store(int64(l.coordinator.Heartbeat()))
+	for _, job := range out.Jobs {
+		go func() {
+			ctx, cancel := context.WithTimeout(l.ctx, job.Timeout)
+			defer cancel()
+			err := job.Run(ctx, m.Store)
+			l.post(func(now time.Time) { l.coordinator.Finish(job, err, now) })
+		}()
+	}
+	l.mu.Lock()
+	for _, down := range out.Downs {
+		if box := l.sessions[down.Session]; box != nil {
+			box.down.Store(down.Message)
+			signal(box.full)
+		}
+	}
+	for id, answer := range out.Answers {
+		if waiter := l.requests[id]; waiter != nil {
+			waiter <- answer
+		}
+	}
+	l.mu.Unlock()
+	for _, entry := range out.Entries {
+		if e := entry.GetEvent(); e != nil {
+			m.Log.Info(e.Kind, "id", e.Id, "step", e.Step, "about", e.Node, "detail", e.Detail, "took_ms", e.TookMs)
+		}
+	}
+}
+
+// do runs an operator's command, and returns nil if the leader or the caller goes first.
+func (l *leader) do(ctx context.Context, command *pb.Command) *pb.Answer {
+	id, answer := l.serial.Add(1), make(chan *pb.Answer, 1)
+	l.mu.Lock()
+	l.requests[id] = answer
+	l.postLocked(func(time.Time) { l.coordinator.Command(id, command) })
+	l.mu.Unlock()
+	defer func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		delete(l.requests, id)
+		l.postLocked(func(time.Time) { l.coordinator.Cancel(id) })
+	}()
+	select {
+	case a := <-answer:
+		return a
+	case <-ctx.Done():
+	case <-l.ctx.Done():
+	}
+	return nil
+}

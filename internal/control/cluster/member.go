@@ -1,0 +1,278 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/control/coordinator"
+	"halyard.example/kedge/internal/control/epoch"
+	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// nameWait is how long a name may be refused before it counts as taken. A
+// leader needs less to notice that the name's last process is dead.
+const nameWait = 30 * time.Second
+
+// member is one agent's part in the cluster.
+type member struct {
+	Config
+	node      Node
+	records   *records
+	pace      atomic.Int64                    // the heartbeat
+	successor atomic.Pointer[grpc.ClientConn] // to a voter that has named itself the leader
+	leeway    leeway                          // the cluster's, as its leaders have measured it
+	fence     uint64                          // used by the session alone
+	lineage   atomic.Pointer[pb.Lineage]      // of the run that fence names
+
+	mu        sync.Mutex
+	era       *era
+	addresses []string // where the leader may be, likeliest first
+	connected bool
+	wake      chan struct{} // the session has something new to try
+	lonely    chan struct{} // the session has ended
+}
+
+// Run keeps node in the cluster until ctx ends, or until it may not join: the
+// store belongs to another live allocation, or its name is taken.
+func Run(ctx context.Context, config Config, node Node) error {
+	config.Hello.Incarnation = rand.Uint64() | 1
+	records, err := openRecords(config.Dir, config.Log)
+	if err != nil {
+		return err
+	}
+	if err := rpc.Expedite(config.Listener); err != nil {
+		return err
+	}
+	m := &member{
+		Config: config, node: node, records: records,
+		wake: make(chan struct{}, 1), lonely: make(chan struct{}, 1),
+	}
+	m.pace.Store(int64(coordinator.Heartbeat(int(config.Hello.Settings.GetNodes()), config.Hello.Settings)))
+	server := rpc.NewServer(config.TLS)
+	rpc.RegisterClusterServer(server, &service{member: m})
+	rpc.RegisterOperatorServer(server, &service{member: m})
+
+	running, stop := context.WithCancelCause(ctx)
+	var parts sync.WaitGroup
+	parts.Go(func() { stop(server.Serve(config.Listener)) })
+	parts.Go(func() { stop(m.watchStore(running)) })
+	parts.Go(func() { stop(m.followLeader(running)) })
+	parts.Go(func() { records.run(running) })
+	<-running.Done()
+	server.Stop()
+	parts.Wait()
+	if conn := m.successor.Load(); conn != nil {
+		conn.Close()
+	}
+	if cause := context.Cause(running); !errors.Is(cause, context.Cause(ctx)) {
+		return cause
+	}
+	return nil
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// state returns the member's epoch, if it has one that stands, and its session's state.
+func (m *member) state() (e *era, connected bool, pace time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.era != nil && m.era.ctx.Err() == nil {
+		e = m.era
+	}
+	return e, m.connected, time.Duration(m.pace.Load())
+}
+
+func (m *member) timing() (pace, leeway time.Duration) {
+	return time.Duration(m.pace.Load()), m.leeway.get()
+}
+
+// watchStore looks for an epoch to join or claim, for as long as there is no leader.
+func (m *member) watchStore(ctx context.Context) error {
+	watcher := &epoch.Watcher{Store: m.Store, Hello: m.Hello, Dead: allRefuse, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
+	complaint := ""
+	var seen *pb.Ledger
+	for {
+		_, connected, pace := m.state()
+		if connected {
+			select {
+			case <-ctx.Done():
+				return nil
+			case <-m.lonely:
+			}
+			watcher.Forget()
+			// The voters usually name the next leader before the store is needed.
+			if !rpc.Sleep(ctx, pace+4*stagger(pace)) {
+				return nil
+			}
+			continue
+		}
+		watcher.Leeway = m.leeway.get()
+		view, err := watcher.Look(ctx, time.Now())
+		if code := fault.CodeOf(err); code == fault.Denied || code == fault.Unsafe {
+			return err
+		}
+		if err != nil && ctx.Err() == nil && err.Error() != complaint {
+			complaint = err.Error()
+			m.Log.Error("cannot read the cluster's state from the store", "error", err)
+		}
+		if view.Entry != nil {
+			m.join(ctx, view)
+			// Its leader lives, and lists the nodes anew as they join. Thousands must not read every list.
+			if view.Entry.Epoch == seen.GetEpoch() && view.Entry.Number != seen.GetNumber() {
+				pace += 4 * stagger(pace)
+			}
+			seen = view.Entry
+		} else if err == nil {
+			pace /= 4 // a claim is in the making
+		}
+		if !rpc.Sleep(ctx, pace) {
+			return nil
+		}
+	}
+}
+
+// allRefuse reports whether nothing listens at any of the addresses.
+func allRefuse(ctx context.Context, addresses []string) bool {
+	dialer := net.Dialer{Timeout: 200 * time.Millisecond}
+	return !slices.ContainsFunc(addresses, func(address string) bool {
+		conn, err := dialer.DialContext(ctx, "tcp", address)
+		if err == nil {
+			conn.Close()
+		}
+		return !errors.Is(err, syscall.ECONNREFUSED)
+	})
+}
+
+// died reports whether the process at address, whose connection has just ended, is dead. A
+// dying process closes its sockets one by one, so its port gets a moment to follow.
+func died(ctx context.Context, address string) bool {
+	for wait := time.Millisecond; wait < time.Second && rpc.Sleep(ctx, wait); wait *= 3 {
+		if allRefuse(ctx, []string{address}) {
+			return true
+		}
+	}
+	return false
+}
+
+// join enters the view's epoch, unless the member has been in a later one.
+func (m *member) join(ctx context.Context, view epoch.View) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.era == nil || view.Entry.Epoch > m.era.number {
+		if m.era != nil {
+			m.era.end()
+		}
+		m.Log.Info("joining epoch", "epoch", view.Entry.Epoch, "claimed", view.Claimed.Catalog != nil)
+		m.era, m.addresses = newEra(ctx, m, view), nil
+	}
+	if old := m.era; view.Entry.Epoch == old.number {
+		if old.ctx.Err() != nil {
+			// It left on seeing a claim that came to nothing. Its seat stays given up.
+			m.era = newEra(ctx, m, view)
+			m.era.seat = old.lastSeat()
+		}
+		m.addresses = merge(m.addresses, view.Addresses)
+		signal(m.wake)
+	}
+}
+
+// merge returns first and then the rest of second, without growing for ever.
+func merge(first, second []string) []string {
+	const most = 12
+	merged := slices.Clone(first)
+	for _, address := range second {
+		if address != "" && !slices.Contains(merged, address) {
+			merged = append(merged, address)
+		}
+	}
+	return merged[max(0, len(merged)-most):]
+}
+
+// nextAddress returns an address to try, and moves it to the end of the line.
+func (m *member) nextAddress() (address string, known int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if len(m.addresses) == 0 {
+		return "", 0
+	}
+	address = m.addresses[0]
+	m.addresses = append(m.addresses[1:], address)
+	return address, len(m.addresses)
+}
+
+// stagger is how long a node of a large cluster holds back after losing its
+// leader. Thousands of handshakes at once would delay the very election they wait for.
+func stagger(pace time.Duration) time.Duration {
+	spread := pace - coordinator.QuickestHeartbeat
+	return 3*spread/4 + rand.N(spread+1)
+}
+
+// followLeader holds a session with the leader, and finds the next when it ends.
+func (m *member) followLeader(ctx context.Context) error {
+	var failed, redirect string
+	var refusedSince time.Time
+	for tries := 1; ctx.Err() == nil; tries++ {
+		e, _, pace := m.state()
+		address, known := redirect, 1
+		if address == "" {
+			address, known = m.nextAddress()
+		}
+		redirected := redirect != ""
+		if redirect = ""; e != nil && address != "" {
+			served, err := m.session(e, address, failed)
+			_, _, pace = m.state()
+			var turned *turnedAway
+			switch {
+			case served:
+				m.Log.Info("lost the leader", "address", address, "error", err)
+				failed, refusedSince, tries = address, time.Time{}, 0
+				if errors.As(err, &turned) {
+					redirect = turned.redirect // the election is over
+					continue
+				}
+				if group, _ := e.roles(); group != nil {
+					go func() {
+						if died(ctx, address) {
+							group.Died(address)
+						}
+					}()
+				}
+				rpc.Sleep(ctx, stagger(pace))
+				continue
+			case !errors.As(err, &turned):
+			case turned.refused == "" && !redirected:
+				redirect = turned.redirect
+			case turned.refused != "" && refusedSince.IsZero():
+				refusedSince = time.Now()
+				m.Log.Warn("the leader refuses this agent for now", "reason", turned.refused)
+			case turned.refused != "" && time.Since(refusedSince) > nameWait:
+				return fault.New(fault.Invalid, "%s", turned.refused)
+			}
+		}
+		if redirect == "" && (e == nil || tries >= known) {
+			tries = 0
+			select {
+			case <-ctx.Done():
+			case <-m.wake:
+			case <-time.After(pace/4 + rand.N(pace/4)):
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,35 @@
+// Package cluster keeps an agent in its cluster: it finds the leader through the
+// store, starts an epoch when there is none, and votes and leads when it is
+// its turn.
+package cluster
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"net"
+
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/store"
+)
+
+// Node is the part of an agent that holds data.
+type Node interface {
+	// Report returns the node's state in a message that the node will not change.
+	Report() *pb.Report
+	// Changed receives a value when a Report would tell the leader something new.
+	// While a task runs or the store is wanted, reports also go out at every heartbeat.
+	Changed() <-chan struct{}
+	// Obey replaces the node's orders, and must not block. When it returns, no
+	// later Report lists a dropped holding. The last orders stand while there is no leader.
+	Obey(orders *pb.Orders)
+}
+
+// Config is what Run needs.
+type Config struct {
+	Hello    *pb.Hello    // Run fills in Incarnation
+	Listener net.Listener // plain TCP, reached at Hello.ControlAddress
+	Store    store.Store
+	TLS      *tls.Config // for both ends of a connection
+	Dir      string      // where commit records are kept; empty on a diskless node
+	Log      *slog.Logger
+}

@@ -1,0 +1,260 @@
+package coordinator
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/ranks"
+)
+
+// A node is late if its bundle takes lateFactor times the median, and lateMargin more.
+const (
+	lateFactor = 3
+	lateMargin = 5 * time.Second
+)
+
+// attempt is one checkpoint call of the current run, as the live nodes report it now.
+type attempt struct {
+	seq      uint64
+	step     int64
+	first    *node // the one that step is from
+	pin      bool
+	required bool
+	skip     *pb.Skip
+	pieces   []piece
+	captured int // ranks in sealed bundles
+}
+
+type piece struct {
+	node *node
+	*pb.AttemptReport
+}
+
+// timing outlives an attempt's reports, until it is saved.
+type timing struct {
+	called  time.Time
+	pauseUs int64
+	skipped bool
+	ready   map[*node]time.Duration
+}
+
+// after is false for an earlier leader's commit, which has no timing.
+func (t *timing) after(when time.Time) bool { return t != nil && t.called.After(when) }
+
+// stepAttempts skips the attempts that cannot commit and commits, in order, those that can.
+func (c *Coordinator) stepAttempts() {
+	c.attempts = nil
+	run := c.cat.Running()
+	if run == nil {
+		return
+	}
+	c.settleDropped(run)
+	oldest := true
+	for _, a := range c.gatherAttempts(run) {
+		if a.skip == nil && c.cat.Outcome(a.seq) == nil {
+			a.skip = c.abandoned(a)
+		}
+		if a.skip == nil && oldest && c.cat.Outcome(a.seq) == nil {
+			if c.tryCommit(run, a) {
+				continue
+			}
+		}
+		if a.skip == nil && c.cat.Outcome(a.seq) == nil {
+			c.attempts, oldest = append(c.attempts, a), false
+			continue
+		}
+		if c.cat.Outcome(a.seq) == nil {
+			c.log(&pb.Entry{Op: &pb.Entry_Skip{Skip: &pb.Outcome{Seq: a.seq, Step: a.step, Skip: a.skip}}})
+			// In a backlog, an outcome can be forgotten before its nodes hear it, and is then logged again.
+			if t := c.timings[a.seq]; !t.skipped {
+				t.skipped = true
+				c.event(&pb.Event{Kind: "skipped", Step: a.step, Node: a.skip.Node, Cause: a.skip.Cause, Detail: a.skip.Detail})
+			}
+			c.tellAll = true
+		}
+		if oldest {
+			c.log(&pb.Entry{Op: &pb.Entry_Settle{Settle: a.seq}})
+			c.tellAll = true
+		}
+	}
+	c.settleForgotten(run)
+	unsaved := c.firstUnsavedSeq()
+	maps.DeleteFunc(c.timings, func(seq uint64, _ *timing) bool { return seq <= run.SettledSeq && seq < unsaved })
+}
+
+// settleDropped gives up what an earlier epoch did. A node that was told to drop the
+// copies of those attempts was told this too, but their owners may still wait for them.
+func (c *Coordinator) settleDropped(run *pb.Run) {
+	if run.Origin == run.Number {
+		return
+	}
+	for _, n := range c.live {
+		if l := n.lineage; l.GetOrigin() == run.Origin && l.SkippedSeq > run.SettledSeq {
+			c.log(&pb.Entry{Op: &pb.Entry_Settle{Settle: l.SkippedSeq}})
+			c.tellAll = true
+		}
+	}
+}
+
+// settleForgotten ends a rank's wait for the drain of a checkpoint that an earlier
+// epoch saved, and of which no node has brought this one a record.
+func (c *Coordinator) settleForgotten(run *pb.Run) {
+	if run.Origin == run.Number || len(c.attempts) > 0 || c.anyAbsent() && c.since(time.UnixMilli(run.StartedUnixMs)) < c.restoreWait() {
+		return
+	}
+	for _, p := range c.parts {
+		if p.DurableSeq > run.SettledSeq {
+			c.log(&pb.Entry{Op: &pb.Entry_Settle{Settle: p.DurableSeq}})
+			c.tellAll = true
+		}
+	}
+}
+
+func (c *Coordinator) gatherAttempts(run *pb.Run) []*attempt {
+	found := map[uint64]*attempt{}
+	for _, p := range c.parts {
+		for _, r := range p.Attempts {
+			if r.Seq <= run.SettledSeq {
+				continue
+			}
+			a := found[r.Seq]
+			if a == nil {
+				a = &attempt{seq: r.Seq, step: r.Step, first: p.node}
+				found[r.Seq] = a
+			}
+			a.add(piece{p.node, r})
+			t := c.timings[r.Seq]
+			if t == nil {
+				t = &timing{ready: map[*node]time.Duration{}}
+				c.timings[r.Seq] = t
+			}
+			t.called = earliest(t.called, p.node.reported.Add(-time.Duration(r.AgeMs)*time.Millisecond))
+			t.pauseUs = max(t.pauseUs, r.PauseUs+r.StallUs)
+		}
+	}
+	return slices.SortedFunc(maps.Values(found), bySeq)
+}
+
+func (a *attempt) add(p piece) {
+	a.pieces = append(a.pieces, p)
+	a.pin, a.required = a.pin || p.Pin, a.required || p.Required
+	a.captured += ranks.Count(p.Bundle.GetRanks())
+	switch {
+	case a.skip != nil:
+	case p.Skip != nil:
+		a.skip = &pb.Skip{Cause: p.Skip.Cause, Detail: p.Skip.Detail, Node: p.node.name()}
+	case p.Step != a.step:
+		a.skip = &pb.Skip{Cause: "step", Node: p.node.name(), Detail: fmt.Sprintf(
+			"ranks disagree on the step of checkpoint call %d: ranks %s on %s passed %d, and ranks %s on %s passed %d; every rank must make the same calls",
+			a.seq, a.pieces[0].ranks(), a.first.name(), a.step, p.ranks(), p.node.name(), p.Step)}
+	}
+}
+
+// ranks names the ranks that made the call, as far as that is known.
+func (p piece) ranks() string {
+	for _, r := range p.node.up.Report.Runs {
+		if slices.Contains(r.Attempts, p.AttemptReport) {
+			return ranks.String(r.Ranks)
+		}
+	}
+	return ""
+}
+
+func hasAttempt(r *pb.RunReport, seq uint64) bool {
+	return slices.ContainsFunc(r.Attempts, func(a *pb.AttemptReport) bool { return a.Seq == seq })
+}
+
+// abandoned returns a skip if one of the run's nodes will never take part in a.
+func (c *Coordinator) abandoned(a *attempt) *pb.Skip {
+	if a.captured >= int(c.cat.Run.Size) {
+		return nil
+	}
+	for _, p := range c.parts {
+		if p.LowSeq > a.seq && len(p.Ranks) > 0 && !hasAttempt(p.RunReport, a.seq) {
+			return &pb.Skip{Cause: "rank", Node: p.node.name(), Detail: fmt.Sprintf(
+				"ranks %s on %s took no part in checkpoint call %d: they exited, or could not reach their agent", ranks.String(p.Ranks), p.node.name(), a.seq)}
+		}
+	}
+	return nil
+}
+
+// tryCommit commits the oldest open attempt if it is complete, or sets its skip
+// if it has run out of time. Only the oldest is ever given up, so the settled
+// seq always covers it and no leader can commit it later.
+func (c *Coordinator) tryCommit(run *pb.Run, a *attempt) bool {
+	t := c.timings[a.seq]
+	ready := 0
+	for _, p := range a.pieces {
+		if p.Bundle != nil && c.redundant(p.Bundle) {
+			ready += ranks.Count(p.Bundle.Ranks)
+			if _, known := t.ready[p.node]; !known {
+				t.ready[p.node] = c.since(t.called)
+			}
+		}
+	}
+	switch {
+	case ready >= int(run.Size):
+		return c.commit(run, a, t)
+	case c.oneDomain():
+		a.skip = &pb.Skip{Cause: "domains", Detail: fmt.Sprintf(
+			"every running agent is in domain %q, and a checkpoint needs copies in two; start agents in another domain, or correct --domain", a.first.domain())}
+	case c.since(t.called) > c.attemptDeadline():
+		late := c.waitingFor(a)
+		a.skip = &pb.Skip{Cause: "deadline", Detail: fmt.Sprintf(
+			"checkpoint call %d was not saved within %v: %d of %d ranks were ready, and it waited for %s; check or replace those nodes, or raise --attempt-deadline",
+			a.seq, c.attemptDeadline(), ready, run.Size, names(late))}
+		for _, n := range late {
+			a.skip.Node = late[0].name()
+			n.late++
+		}
+	}
+	return false
+}
+
+// waitingFor returns the run's nodes whose share of a is not ready.
+func (c *Coordinator) waitingFor(a *attempt) []*node {
+	var nodes []*node
+	for _, p := range slices.Concat(c.absent, c.parts) {
+		if _, ready := c.timings[a.seq].ready[p.node]; !ready || !p.node.live() {
+			nodes = append(nodes, p.node)
+		}
+	}
+	return nodes
+}
+
+func (c *Coordinator) commit(run *pb.Run, a *attempt, t *timing) bool {
+	record := &pb.Record{Step: a.step, Job: run.Job, Size: run.Size, Run: run.Origin, RunId: run.Id, Seq: a.seq, Pin: a.pin, TakenUnixMs: t.called.UnixMilli()}
+	for _, p := range a.pieces {
+		if p.Bundle == nil || !c.redundant(p.Bundle) {
+			return false
+		}
+		b := p.Bundle
+		record.Bundles = append(record.Bundles, &pb.Bundle{Id: b.Id, Root: b.Root, Ranks: b.Ranks, Bytes: b.Bytes, Holders: c.rankHolders(p.node, b)})
+	}
+	// A striped store deals bundles out by position, so this evens out its bytes.
+	slices.SortStableFunc(record.Bundles, func(a, b *pb.Bundle) int { return cmp.Compare(b.Bytes, a.Bytes) })
+	if _, err := ranks.Owners(record.Bundles, run.Size); err != nil {
+		a.skip = &pb.Skip{Cause: "rank", Detail: fmt.Sprintf("%v; give each process its own rank, and each launch its own run ID", err)}
+		return false
+	}
+	if run.Branches {
+		record.Parent = run.Restored
+	} else if n := len(c.cat.Checkpoints); n > 0 {
+		record.Parent = c.cat.Checkpoints[n-1].Record.Id
+	}
+	c.log(&pb.Entry{Op: &pb.Entry_Commit_{Commit: &pb.Entry_Commit{Record: record, Branches: run.Branches}}})
+	c.needConfirmation()
+
+	times := slices.Sorted(maps.Values(t.ready))
+	limit := max(lateFactor*times[(len(times)-1)/2], times[(len(times)-1)/2]+lateMargin)
+	for n, took := range t.ready {
+		if n.late++; took <= limit {
+			n.late = 0
+		}
+	}
+	return true
+}

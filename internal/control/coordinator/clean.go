@@ -1,0 +1,67 @@
+package coordinator
+
+import (
+	"slices"
+
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// clean makes the newest checkpoint and the pins durable, reads them back, and only
+// then has the nodes drop their copies. It answers with the newest, once they have.
+func (c *Coordinator) clean(r *request) (poll, error) {
+	asked := c.now
+	r.command.Wait = true
+	drain, err := c.drainNewest(r)
+	var drained *pb.Answer
+	var verified []*pb.Checkpoint
+	released := false
+	return func() *pb.Answer {
+		if released {
+			if c.cat.Running() == nil && !c.inDoubt && slices.ContainsFunc(c.live, c.holdsUnneeded) {
+				return nil
+			}
+			return drained
+		}
+		if c.connectedRanks() > 0 {
+			if c.since(asked) < c.reconnectTime() {
+				return nil // word of its end may be on its way
+			}
+			return failure(fault.New(fault.Invalid, "a run is going on, and restores from the nodes' copies; end it first, for example with `kedge halt`"))
+		}
+		// It is asked each time, since a whole run may come and go while the pins drain.
+		if drained = drain(); drained == nil || drained.Error != "" {
+			return drained
+		}
+		newest, passed := c.cat.Choose(c.whole)
+		switch {
+		case c.anyAbsent() && (len(passed) > 0 || c.recordsMayBeAway()):
+			return failure(fault.New(fault.Unreachable, "nothing was deleted, since %s may hold part of a newer checkpoint; bring them back, or delete --dir on each node to give that up", names(c.absentNodes())))
+		case !newest.GetDurable() || c.cat.NextDrain(c.whole) != nil || !c.cat.Flushed(c.cat.Version):
+			return nil
+		}
+		// Until the release, damage in the store can be mended from the nodes.
+		held := slices.DeleteFunc(slices.Clone(c.cat.Checkpoints), func(k *pb.Checkpoint) bool {
+			return !k.Durable || k.Lost || !slices.ContainsFunc(k.Record.Bundles, func(b *pb.Bundle) bool { return len(c.holders(b)) > 0 })
+		})
+		if r.verification == nil || slices.ContainsFunc(held, func(k *pb.Checkpoint) bool { return !slices.Contains(verified, k) }) {
+			r.verification, verified = c.newStoreVerification(held), held
+		}
+		if !c.stepVerification(r.verification) {
+			return nil
+		}
+		for _, f := range r.verification.findings {
+			if !f.Mended {
+				return failure(fault.New(fault.Unsafe, "nothing was deleted, since the store's copy of checkpoint %d did not verify (%s); run `kedge verify`, and then try again", f.Id, f.Detail))
+			}
+		}
+		c.endCurrentRun()
+		c.log(&pb.Entry{Op: &pb.Entry_Release{Release: newest.Record.Id}})
+		released, c.tellAll, c.again = true, true, true
+		return nil
+	}, err
+}
+
+func (c *Coordinator) holdsUnneeded(n *node) bool {
+	return slices.ContainsFunc(n.up.Report.GetHoldings(), func(h *pb.Holding) bool { return !c.stays(h) })
+}

@@ -1,0 +1,114 @@
+package coordinator
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// strayGrace is how long copies from an unknown run are left alone. Their
+// owner's report of the run may still be on its way.
+const strayGrace = 5 * time.Second
+
+// collect applies retention, and works out which bundles stay on the nodes.
+func (c *Coordinator) collect() {
+	if !c.cat.Recalled {
+		return
+	}
+	retention := c.cat.Retain(c.keep, c.keepDur, func(k *pb.Checkpoint) bool {
+		return c.whole(k) && !c.cat.Withheld(k.Record.Id) && (k.Durable || c.recorded(k.Record.Id))
+	})
+	for _, id := range retention.Collect {
+		if !c.gathered() {
+			retention.Local[id] = true // a node that has yet to connect may ask to keep more
+			continue
+		}
+		if c.cat.Find(id).Dir != "" {
+			c.sweepDue = true
+			c.unswept++
+		}
+		c.log(&pb.Entry{Op: &pb.Entry_Collect{Collect: id}})
+	}
+	if c.local == nil || !maps.Equal(c.local, retention.Local) {
+		// A new commit frees nothing, and at scale a round of orders would delay its save.
+		c.tellAll = c.tellAll || c.local == nil
+		for id, local := range c.local {
+			c.tellAll = c.tellAll || local != retention.Local[id]
+		}
+		c.local, c.needed = retention.Local, map[uint64]bool{}
+		for _, k := range c.cat.Checkpoints {
+			for _, b := range k.Record.Bundles {
+				if c.local[k.Record.Id] {
+					c.needed[b.Id] = true
+				}
+			}
+		}
+		maps.DeleteFunc(c.rotten, func(bundle uint64, _ []string) bool { return c.committedBundle(bundle) == nil })
+	}
+	if doubt := c.recordsMayBeAway(); doubt != c.inDoubt {
+		c.inDoubt, c.tellAll = doubt, true
+	}
+	var missing []*pb.Gap
+	if !c.cat.NewAllocation && !c.outOfRoom() && c.countOf(c.cat.Electorate, (*node).live) < len(c.cat.Electorate) {
+		missing = c.cat.MissingPins()
+	}
+	c.missingPins, c.tellAll = missing, c.tellAll || len(missing) != len(c.missingPins)
+	if !c.strayAt.IsZero() && c.now.After(c.strayAt) {
+		c.strayAt, c.tellAll = time.Time{}, true
+	}
+}
+
+// recordsMayBeAway reports whether absent nodes may keep the only records of copies
+// here. The copies then stay until this epoch saves, or a whole run cannot for want of room.
+func (c *Coordinator) recordsMayBeAway() bool {
+	return c.cat.Next.Job != "" && c.cat.Totals.Saved == 0 && c.anyAbsent() && !c.outOfRoom()
+}
+
+// outOfRoom reports whether a whole run has just skipped for want of room that only older copies can free.
+func (c *Coordinator) outOfRoom() bool {
+	run := c.cat.Running()
+	if len(run.GetOutcomes()) == 0 || c.connectedRanks() != run.Size || len(c.attempts) > 0 || c.firstUnsavedSeq() <= run.SettledSeq {
+		return false
+	}
+	skip := run.Outcomes[len(run.Outcomes)-1].Skip
+	if n := c.nodes[skip.GetNode()]; n != nil && skip.Cause == "memory" {
+		// A synced copy gives up its memory by itself.
+		return slices.ContainsFunc(n.up.GetReport().GetHoldings(), func(h *pb.Holding) bool { return !h.Synced && h.Run != run.Id })
+	}
+	return skip.GetCause() == "disk" || skip.GetCause() == "partner"
+}
+
+// stays reports whether a copy is of a checkpoint that stays on the nodes.
+func (c *Coordinator) stays(h *pb.Holding) bool {
+	return c.needed[h.Bundle] || slices.ContainsFunc(c.missingPins, func(g *pb.Gap) bool { return g.RunId == h.Run && g.Seq == h.Seq })
+}
+
+// garbage reports whether a copy is of no checkpoint that stays on the nodes,
+// and of no attempt that could still commit.
+func (c *Coordinator) garbage(h *pb.Holding) bool {
+	if c.needed == nil || c.stays(h) || c.inDoubt {
+		return false
+	}
+	if run := c.cat.Running(); run.GetId() == h.Run {
+		return h.Seq <= run.SettledSeq || c.cat.Outcome(h.Seq) != nil
+	}
+	if c.cat.Ended(h.Run) {
+		return true
+	}
+	// Until a run has begun, a late node may yet bring a record that names the copy.
+	if c.cat.Run == nil && c.cat.Released == 0 || c.reported[h.Run] {
+		return false
+	}
+	due, seen := c.strays[h.Run]
+	if !seen {
+		due = c.now.Add(strayGrace)
+		c.strays[h.Run] = due
+	}
+	if c.now.After(due) {
+		return true
+	}
+	c.strayAt = earliest(c.strayAt, due)
+	return false
+}

@@ -1,0 +1,81 @@
+package coordinator
+
+import (
+	"context"
+	"time"
+
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/store"
+)
+
+// confirmation shows that no later epoch was serving when an entry was committed.
+// Raft cannot: an old epoch keeps its own quorum. Either the store log has no
+// later claim, or more than half of the roster still follows this leader, and
+// both are asked after the commit, so no clock is trusted.
+type confirmation struct {
+	wanted    uint64 // a catalog version
+	confirmed uint64
+	asked     time.Time // when wanted first passed confirmed
+	polled    uint64    // the version that the nodes are asked to echo
+	checking  bool
+}
+
+// needConfirmation asks for everything logged so far to be confirmed.
+func (c *Coordinator) needConfirmation() { c.wanted = c.cat.Version }
+
+func (c *Coordinator) token(version uint64) uint64 { return c.config.Nonce + version }
+
+func (c *Coordinator) stepConfirm() {
+	if c.polled > c.confirmed && c.mostOfRoster(func(n *node) bool { return n.up.GetConfirm() == c.token(c.polled) }) {
+		c.confirm(c.polled)
+	}
+	if c.wanted <= c.confirmed || !c.cat.Active {
+		c.asked = time.Time{}
+		return
+	}
+	c.asked = earliest(c.asked, c.now)
+	// The store can vouch only once it knows the newest run, or the next epoch could resume an older one.
+	if !c.checking && c.storeUsable() && c.cat.Stored.Run == c.cat.Next.Run {
+		stored, version := c.cat.Stored, c.wanted
+		c.checking = true
+		c.startJob(func(ctx context.Context, st store.Store) error { return ledger.Check(ctx, st, stored) }, func(err error) {
+			if c.checking = false; err == nil {
+				c.confirm(version)
+			}
+		})
+	}
+	// Asking every node costs more the more there are, so the store gets a head start to match.
+	if c.polled <= c.confirmed && (c.storeError != "" || c.since(c.asked) >= c.Heartbeat()/5) {
+		c.polled, c.tellAll = c.wanted, true
+	}
+}
+
+// mostOfRoster reports whether any later epoch must wait for a node that passes the test.
+func (c *Coordinator) mostOfRoster(test func(*node) bool) bool {
+	most := func(entry *pb.Ledger) bool {
+		roster := catalog.Present(entry.Roster)
+		return 2*c.countOf(roster, test) > len(roster)
+	}
+	// A later epoch does not wait for another allocation's roster.
+	stored, pending := c.cat.Stored, c.cat.Pending
+	return stored.RosterAllocation == stored.Allocation && most(stored) && (pending == nil || most(pending))
+}
+
+func (c *Coordinator) confirm(version uint64) {
+	if version <= c.confirmed {
+		return
+	}
+	before := c.confirmed
+	c.confirmed, c.asked, c.again = version, time.Time{}, true
+	if run := c.cat.Running(); run != nil {
+		c.tellAll = c.tellAll || run.Version > before
+		for _, r := range run.Rounds {
+			c.tellAll = c.tellAll || r.Version > before
+		}
+	}
+	for _, n := range c.live {
+		n.dirty = n.dirty || n.keeper
+	}
+}

@@ -1,0 +1,167 @@
+// Package coordinator is the leader's logic: runs, attempts, restores, drains
+// and repair. It does no I/O and reads no clock. Its driver feeds it events and
+// calls Step, and acts on an Output only once the Output's entries are committed.
+// That lets the coordinator apply each entry to its own catalog at once.
+package coordinator
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// Config is fixed for one term of one leader.
+type Config struct {
+	Hello *pb.Hello // the leader's own
+	Term  uint64
+	Nonce uint64 // random; keeps task IDs and confirmations apart from other leaders'
+	// Stripes is the number of servers that the store deals bundles out to; 0 if it is not known.
+	Stripes int
+}
+
+// Output is the result of one Step.
+type Output struct {
+	Entries []*pb.Entry
+	Downs   []Down
+	Jobs    []*Job
+	Answers map[uint64]*pb.Answer // by request
+	Again   bool                  // step again at once
+	Awaited bool                  // ranks wait for the next events, so step as soon as they come
+	Fenced  bool                  // a newer epoch exists: leave this one
+}
+
+// Down is a message for one session.
+type Down struct {
+	Session uint64
+	Message *pb.Down
+}
+
+// Coordinator is one leader's state. What is not in the catalog is rebuilt from
+// the nodes' reports.
+type Coordinator struct {
+	// Leeway is how much longer than usual nodes may take to be heard, on a slow network. The driver sets it.
+	Leeway time.Duration
+
+	config  Config
+	cat     catalog.Catalog
+	now     time.Time
+	started time.Time
+	out     Output
+
+	fleet
+	holdings
+	runState
+	confirmation
+	gapState
+	storeState
+	taskState
+	drainState
+	requests []*request
+
+	// tellAll is set by any change that may alter every node's orders.
+	tellAll bool
+	again   bool
+}
+
+// New returns a coordinator that owns cat.
+func New(config Config, cat catalog.Catalog, now time.Time) *Coordinator {
+	c := &Coordinator{config: config, cat: cat, now: now, started: now}
+	c.nodes, c.sessions = map[string]*node{}, map[uint64]*node{}
+	c.copies, c.damaged, c.rotten, c.strays = map[uint64][]held{}, map[place]string{}, map[uint64][]string{}, map[string]time.Time{}
+	c.resetRun()
+	c.wanted, c.slots = cat.Version, newSlots(config.Stripes, int(config.Hello.Settings.StoreSlots))
+	c.sweepDue = true
+	c.countLive() // sets what to keep, even if the roster is empty
+	for _, m := range cat.Members {
+		c.node(m.Name).hello.Domain = m.Domain
+	}
+	return c
+}
+
+// Step acts on everything that has happened since the last Step. It should also
+// be called about ten times a second.
+func (c *Coordinator) Step(now time.Time) Output {
+	c.now, c.again = now, false
+	c.stepMembers()
+	if c.cat.Active {
+		c.recall()
+		c.stepTasks()
+		c.learnGaps()
+		c.stepRuns()
+		c.stepSaves()
+		c.witnessGaps()
+		c.stepRounds()
+		c.collect()
+		c.stepDrain()
+		c.stepRepair()
+	}
+	c.stepRequests()
+	c.stepConfirm()
+	c.stepStore()
+	c.sendOrders()
+	out := c.out
+	out.Again = c.again
+	out.Awaited = c.wanted > c.confirmed || slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool { return !k.Saved })
+	c.out = Output{}
+	return out
+}
+
+// log applies an entry and hands it to the driver to commit.
+func (c *Coordinator) log(entry *pb.Entry) {
+	c.cat.Apply(entry)
+	c.out.Entries = append(c.out.Entries, entry)
+	switch entry.Op.(type) {
+	case *pb.Entry_Commit_, *pb.Entry_Adopt, *pb.Entry_Collect, *pb.Entry_ResetJob, *pb.Entry_Begin_, *pb.Entry_EndRun:
+		c.committed = nil
+	case *pb.Entry_Lose, *pb.Entry_Save, *pb.Entry_Drained_:
+		c.stale = c.stale || c.unreachable > 0 || entry.GetDrained() == nil
+	}
+}
+
+func (c *Coordinator) event(e *pb.Event) {
+	e.UnixMs = c.now.UnixMilli()
+	c.log(&pb.Entry{Op: &pb.Entry_Event{Event: e}})
+}
+
+func (c *Coordinator) settings() *pb.Settings { return c.config.Hello.Settings }
+
+func (c *Coordinator) restoreWait() time.Duration {
+	return time.Duration(c.settings().RestoreWaitMs) * time.Millisecond
+}
+
+func (c *Coordinator) attemptDeadline() time.Duration {
+	return time.Duration(c.settings().AttemptDeadlineMs) * time.Millisecond
+}
+
+func (c *Coordinator) since(t time.Time) time.Duration { return c.now.Sub(t) }
+
+// QuickestHeartbeat is that of clusters of up to 500 nodes.
+const QuickestHeartbeat = 250 * time.Millisecond
+
+// Heartbeat is how often a leader and each of its nodes speak when they have
+// nothing to say. It grows with the cluster, to bound the leader's idle load.
+func Heartbeat(nodes int, settings *pb.Settings) time.Duration {
+	bySize := min(time.Duration(nodes)*500*time.Microsecond, 2*time.Second)
+	return max(QuickestHeartbeat, bySize, time.Duration(settings.GetHeartbeatMs())*time.Millisecond)
+}
+
+// Heartbeat returns that of this cluster.
+func (c *Coordinator) Heartbeat() time.Duration { return Heartbeat(c.Size(), c.settings()) }
+
+// Size returns the number of nodes that the cluster has or expects.
+func (c *Coordinator) Size() int { return max(len(c.all), int(c.settings().Nodes)) }
+
+// reconnectTime is how long living nodes need to find a new leader.
+func (c *Coordinator) reconnectTime() time.Duration { return 8*c.Heartbeat() + c.Leeway/3 }
+
+func earliest(a, b time.Time) time.Time {
+	if a.IsZero() || !b.IsZero() && b.Before(a) {
+		return b
+	}
+	return a
+}
+
+func bySeq(a, b *attempt) int { return cmp.Compare(a.seq, b.seq) }

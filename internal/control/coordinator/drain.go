@@ -1,0 +1,251 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/store"
+)
+
+const (
+	drainsPerNode = 2
+	// A drain of one bundle is hedged when another holder would finish it hedgeGain times sooner.
+	hedgeGain = 2
+	// A stream may be shed while it has done less than one part in shedBelow.
+	shedBelow = 5
+)
+
+type drainState struct {
+	drainMoved   time.Time
+	drainError   string
+	lastDrain    time.Duration
+	streamRates  []float64 // bytes a second of the latest drain tasks
+	writingIndex bool      // the manifest is being written
+	ordered      uint64    // the checkpoint that order is for
+	order        []int
+}
+
+// stepDrain keeps the store busy with the checkpoint that matters most.
+func (c *Coordinator) stepDrain() {
+	if !c.cat.Recalled || !c.cat.JobStored() {
+		return
+	}
+	k := c.cat.Find(c.cat.Drain.Id)
+	urgent := c.urgentDrain()
+	if urgent != nil && urgent == k && !c.cat.Drain.Final {
+		c.setDrain(k, true)
+	}
+	if k == nil && c.cat.Drain.Id != 0 || k != nil && c.giveUp(k, urgent) {
+		c.setDrain(nil, false)
+		k = nil
+	}
+	if k == nil {
+		if k = urgent; k == nil {
+			k = c.cat.NextDrain(c.whole)
+		}
+		// Small checkpoints drain faster than they are deleted, and would fill the store.
+		if k == nil || c.unswept > 1 {
+			return
+		}
+		c.setDrain(k, k == urgent)
+		c.event(&pb.Event{Kind: "drain", Id: k.Record.Id, Step: k.Record.Step})
+	}
+	if slices.Contains(k.InStore, false) {
+		c.drainBundles(k)
+	} else {
+		c.writeManifest(k)
+	}
+}
+
+// urgentDrain returns the newest checkpoint that a rank or an operator waits for.
+func (c *Coordinator) urgentDrain() *pb.Checkpoint {
+	var id uint64
+	for _, p := range c.parts {
+		if p.DurableSeq != 0 {
+			id = max(id, c.cat.Outcome(p.DurableSeq).GetId())
+		}
+	}
+	for _, r := range c.requests {
+		id = max(id, r.draining)
+	}
+	if k := c.cat.Find(id); c.cat.Drainable(k) && c.whole(k) {
+		return k
+	}
+	return nil
+}
+
+// giveUp reports whether to leave the drain in hand. A final drain is not left
+// for another, or a job that asks after every checkpoint would never get one.
+func (c *Coordinator) giveUp(k, urgent *pb.Checkpoint) bool {
+	switch {
+	case c.writingIndex:
+		return false
+	case !c.cat.Drainable(k):
+		return true
+	case urgent != nil && urgent != k && !c.cat.Drain.Final:
+		return true
+	case !c.whole(k):
+		return c.gathered()
+	}
+	next := c.cat.NextDrain(c.whole)
+	return next != nil && next != k && c.since(c.drainMoved) > c.attemptDeadline() && !c.drainMoved.IsZero()
+}
+
+func (c *Coordinator) setDrain(k *pb.Checkpoint, final bool) {
+	before := c.cat.Drain
+	drain := &pb.Drain{Id: k.GetRecord().GetId(), Final: final, PinTurn: before.PinTurn, StartedUnixMs: before.StartedUnixMs}
+	if drain.Id != before.Id {
+		for _, t := range c.tasks {
+			if t.kind == pb.Task_DRAIN && !t.checkpoint.Manifest {
+				c.endTask(t, nil)
+			}
+		}
+		if k != nil {
+			drain.PinTurn, drain.StartedUnixMs = !c.cat.Pinned(drain.Id), c.now.UnixMilli()
+		}
+		c.drainMoved, c.drainError = c.now, ""
+	}
+	c.log(&pb.Entry{Op: &pb.Entry_Drain{Drain: drain}})
+}
+
+func (c *Coordinator) drainBundles(k *pb.Checkpoint) {
+	c.shedDrains()
+	running := map[int][]*task{}
+	for _, t := range c.tasks {
+		if t.kind == pb.Task_DRAIN && t.checkpoint == k && !t.ended {
+			running[t.position] = append(running[t.position], t)
+			if t.moved.After(c.drainMoved) && t.done > 0 {
+				c.drainMoved = t.moved
+			}
+		}
+	}
+	for _, position := range c.drainOrder(k) {
+		if !k.InStore[position] && c.slotFree(position) && len(running[position]) == 0 {
+			c.drainBundle(k, position, nil)
+		}
+	}
+	// A hedge spends the store's bandwidth twice, so it gets only slots that nothing else can use.
+	for _, t := range slices.Clone(c.tasks) {
+		if rivals := running[t.position]; len(rivals) == 1 && rivals[0] == t && c.slotFree(t.position) && c.lagging(t) {
+			c.drainBundle(k, t.position, rivals)
+		}
+	}
+	c.shareRateCap()
+}
+
+// shedDrains takes back the slots that a stripe has lost, from streams that have barely begun.
+// Otherwise a look at too many would slow the stripe for as long as a bundle takes.
+func (c *Coordinator) shedDrains() {
+	for _, t := range slices.Backward(c.tasks) {
+		stripe := c.slots.stripeOf(t.position)
+		if t.kind == pb.Task_DRAIN && c.slots.stripes[stripe].tasks > c.slots.limit(stripe) && t.done < t.bundle().Bytes/shedBelow && !t.checkpoint.Manifest {
+			c.endTask(t, nil)
+		}
+	}
+}
+
+// drainOrder returns the positions by their bundles' IDs, which are random. In the
+// record's order, all the streams would come from one rack and its partner.
+func (c *Coordinator) drainOrder(k *pb.Checkpoint) []int {
+	if bundles := k.Record.Bundles; c.ordered != k.Record.Id {
+		c.ordered, c.order = k.Record.Id, make([]int, len(bundles))
+		for position := range c.order {
+			c.order[position] = position
+		}
+		slices.SortFunc(c.order, func(a, b int) int { return cmp.Compare(bundles[a].Id, bundles[b].Id) })
+	}
+	return c.order
+}
+
+// lagging reports whether a fresh start elsewhere would clearly beat t.
+func (c *Coordinator) lagging(t *task) bool {
+	age := c.since(t.started)
+	if len(c.streamRates) == 0 {
+		return false
+	}
+	usual := slices.Sorted(slices.Values(c.streamRates))[len(c.streamRates)/2]
+	size := float64(t.bundle().Bytes)
+	// A stream shows no progress at first, and a hedge on its stripe would halve its rate.
+	if (age - 2*c.Heartbeat()).Seconds() < size/usual/4 {
+		return false
+	}
+	left := (size - float64(t.done)) * age.Seconds() / float64(max(t.done, 1))
+	return left > hedgeGain*size/usual || age.Seconds() > hedgeGain*hedgeGain*size/usual+1
+}
+
+// drainBundle orders the least busy holder that is not already at it to write one bundle.
+func (c *Coordinator) drainBundle(k *pb.Checkpoint, position int, rivals []*task) {
+	n := c.drainer(k.Record.Bundles[position], rivals)
+	if n == nil {
+		return
+	}
+	t := &task{kind: pb.Task_DRAIN, node: n, checkpoint: k, position: position}
+	t.finish = func(report *pb.TaskReport) {
+		switch {
+		case report == nil || k.InStore[position]:
+		case report.Corrupt:
+			c.noteRotten(k, t.bundle().Id, t.started)
+		case report.Error != "":
+			c.drainError = fmt.Sprintf("%s could not write a bundle: %s", n.name(), report.Error)
+		default:
+			c.log(&pb.Entry{Op: &pb.Entry_Drained_{Drained: &pb.Entry_Drained{Id: k.Record.Id, Position: uint32(position), StoredBytes: report.StoredBytes}}})
+			c.drainMoved, c.drainError = c.now, ""
+			rate := float64(t.bundle().Bytes+1) / max(c.since(t.started), time.Millisecond).Seconds()
+			c.streamRates = append(c.streamRates[max(0, len(c.streamRates)-31):], rate)
+			for _, rival := range c.tasks {
+				if rival.kind == pb.Task_DRAIN && rival.checkpoint == k && rival.position == position {
+					c.endTask(rival, nil)
+					if rival != t && rival.started.Before(t.started) {
+						rival.node.failed = c.now // overtaken, so others go first next time
+					}
+				}
+			}
+		}
+	}
+	c.startTask(t)
+}
+
+func (c *Coordinator) drainer(b *pb.Bundle, rivals []*task) *node {
+	var best *node
+	for _, h := range c.holders(b) {
+		n := h.node
+		if !c.rested(n, pb.Task_DRAIN, drainsPerNode) || len(rivals) > 0 && rivals[0].node == n {
+			continue
+		}
+		if best == nil || n.failed.Before(best.failed) || n.failed.Equal(best.failed) && len(n.tasks) < len(best.tasks) {
+			best = n
+		}
+	}
+	return best
+}
+
+// shareRateCap splits the job's cap evenly among the drain tasks.
+func (c *Coordinator) shareRateCap() {
+	limit := c.settings().DrainBytesPerS
+	if share := max(1, limit/int64(max(c.busy, 1))); limit > 0 && share != c.rateCap {
+		c.rateCap = share
+		for _, t := range c.tasks {
+			t.node.dirty = true
+		}
+	}
+}
+
+func (c *Coordinator) writeManifest(k *pb.Checkpoint) {
+	if c.writingIndex || !c.storeUsable() {
+		return
+	}
+	dir, record := k.Dir, k.Record
+	c.writingIndex = true
+	c.startJob(func(ctx context.Context, st store.Store) error { return ledger.WriteManifest(ctx, st, dir, record) }, func(err error) {
+		if c.writingIndex = false; err == nil && c.cat.Drainable(c.cat.Find(record.Id)) {
+			c.lastDrain = c.since(time.UnixMilli(c.cat.Drain.StartedUnixMs))
+			c.log(&pb.Entry{Op: &pb.Entry_Manifest{Manifest: record.Id}})
+			c.setDrain(nil, false)
+		}
+	})
+}

@@ -1,0 +1,329 @@
+package coordinator
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// node is a member of the cluster, or one that is joining.
+type node struct {
+	hello    *pb.Hello
+	session  uint64    // 0 while it is down
+	changed  time.Time // when it last came up or went down
+	joining  bool      // it has a session, but no entry has been logged since
+	lost     bool      // it went down since the last Step
+	unbroken bool      // the same process reconnected before it was missed
+	offered  []*pb.Record
+	lineage  *pb.Lineage // as of its first report
+
+	up       *pb.Up // its latest, kept while it is down
+	reported time.Time
+	sent     *pb.Down
+	dirty    bool      // its orders may have changed
+	review   time.Time // when to look at them anyway, if ever
+
+	partners   []*node
+	keeper     bool // of commit records
+	late       uint32
+	tasks      []*task
+	failed     time.Time // when a task last failed here
+	granted    bool      // it may read the store
+	stripe     int       // on which it reads
+	damageSeen uint64
+}
+
+func (n *node) name() string   { return n.hello.Name }
+func (n *node) domain() string { return n.hello.Domain }
+func (n *node) live() bool     { return n.session != 0 }
+
+// run returns the node's latest report of a run, or nil.
+func (n *node) run(id string) *pb.RunReport {
+	for _, r := range n.up.GetReport().GetRuns() {
+		if r.Id == id {
+			return r
+		}
+	}
+	return nil
+}
+
+// fleet is the nodes, and what follows from which of them are up.
+type fleet struct {
+	nodes         map[string]*node
+	sessions      map[uint64]*node
+	all           []*node // by name
+	live          []*node // by name
+	domains       int     // with a live node
+	moved         bool    // a node came or went
+	misplaced     bool    // that, or a change in a node's size, since the last placement
+	lastLoss      time.Time
+	wantedVoters  []*pb.Voter
+	placed        time.Time
+	voters        []*pb.Voter // as the driver last saw them, the leader first
+	toldOneDomain bool
+	keep          int
+	keepDur       int
+	recover       bool // the operator vouches that no earlier epoch is running
+}
+
+func (c *Coordinator) node(name string) *node {
+	n := c.nodes[name]
+	if n == nil {
+		n = &node{hello: &pb.Hello{Name: name}, changed: c.started}
+		c.nodes[name] = n
+		c.all, c.moved = append(c.all, n), true
+	}
+	return n
+}
+
+// Connect starts a node's session, and ends any earlier one. Sessions are
+// numbered from 1. The node's copies count only from its new report on.
+func (c *Coordinator) Connect(session uint64, first *pb.Up, now time.Time) {
+	n := c.node(first.Hello.Name)
+	n.unbroken = (n.live() || n.lost) && n.hello.Incarnation == first.Hello.Incarnation
+	c.Disconnect(n.session, now)
+	if n.hello.Incarnation != first.Hello.Incarnation {
+		n.damageSeen, n.late, n.up = 0, 0, nil
+	}
+	n.hello, n.session, n.changed, n.joining, n.offered, n.sent = first.Hello, session, now, true, first.Offered, nil
+	c.sessions[session], c.moved, n.lineage = n, true, first.Lineage
+	c.addCopies(n, first.Report.GetHoldings())
+	c.takeReport(n, first, now)
+}
+
+// Report replaces what is known of a session's node.
+func (c *Coordinator) Report(session uint64, up *pb.Up, now time.Time) {
+	if n := c.sessions[session]; n != nil {
+		c.replaceCopies(n, n.up.Report.GetHoldings(), up.Report.GetHoldings())
+		c.takeReport(n, up, now)
+	}
+}
+
+func (c *Coordinator) takeReport(n *node, up *pb.Up, now time.Time) {
+	if n.up != nil {
+		c.countStoreUse(n, n.up.Report.GetUsage(), up.Report.GetUsage())
+	}
+	before := c.stateBytes(n)
+	n.up, n.reported = &pb.Up{Report: up.Report, Records: up.Records, Fence: up.Fence, Confirm: up.Confirm, Gaps: up.Gaps}, now
+	if n.keeper || n.sent == nil || !midSave(up.Report) {
+		n.dirty = true
+	} else {
+		n.review = earliest(n.review, now.Add(c.Heartbeat()))
+	}
+	if after := c.stateBytes(n); after > 2*before || before > 2*after {
+		c.misplaced = true
+	}
+}
+
+// midSave reports whether a node waits for nothing but an attempt's outcome, which all
+// nodes will be told. Working out its orders at once would only delay that outcome.
+func midSave(report *pb.Report) bool {
+	runs := report.GetRuns()
+	return len(runs) == 1 && runs[0].Number != 0 && len(runs[0].Attempts) > 0 && len(runs[0].Rounds) == 0
+}
+
+// Disconnect ends a session.
+func (c *Coordinator) Disconnect(session uint64, now time.Time) {
+	n := c.sessions[session]
+	if n == nil {
+		return
+	}
+	delete(c.sessions, session)
+	c.removeCopies(n, n.up.Report.GetHoldings())
+	n.session, n.changed, n.lost, n.joining, n.granted, c.moved = 0, now, true, false, false, true
+	c.lastLoss = now
+	for _, t := range n.tasks {
+		t.orphaned = true
+	}
+}
+
+// stepMembers logs who has joined. A node gets no orders before an entry made
+// after it connected is committed, so it never obeys a leader that was already deposed.
+func (c *Coordinator) stepMembers() {
+	if c.moved {
+		slices.SortFunc(c.all, func(a, b *node) int { return strings.Compare(a.name(), b.name()) })
+		c.admit()
+		c.countLive()
+	}
+	if !c.cat.Active && c.blocker() == "" {
+		c.log(&pb.Entry{Op: &pb.Entry_Activate{Activate: true}})
+		c.event(&pb.Event{Kind: "epoch", Node: c.config.Hello.Name, Detail: fmt.Sprint("epoch ", c.cat.Epoch(), " started")})
+		c.started, c.tellAll = c.now, true
+	}
+	if one := c.oneDomain(); one != c.toldOneDomain {
+		c.toldOneDomain, c.tellAll = one, true
+	}
+	c.forgetAbsent()
+	c.place()
+}
+
+func (c *Coordinator) admit() {
+	change := &pb.Entry_Members{}
+	var came, went []*node
+	joining := false
+	for _, n := range c.all {
+		member := &pb.Member{Name: n.name(), Domain: n.domain()}
+		if n.joining && !c.cat.HasMember(member) {
+			change.Join = append(change.Join, member)
+		}
+		if n.lost && !n.live() {
+			went = append(went, n)
+		} else if n.joining && !n.unbroken && c.since(c.started) > c.reconnectTime() {
+			came = append(came, n)
+		}
+		joining, n.joining, n.lost = joining || n.joining, false, false
+	}
+	if len(change.Join) > 0 {
+		c.log(&pb.Entry{Op: &pb.Entry_Members_{Members: change}})
+	} else if joining {
+		c.log(&pb.Entry{Op: &pb.Entry_Barrier{Barrier: true}})
+	}
+	if len(went) > 0 {
+		c.event(&pb.Event{Kind: "node-down", Node: went[0].name(), Detail: names(went)})
+	}
+	if len(came) > 0 {
+		c.event(&pb.Event{Kind: "node-up", Node: came[0].name(), Detail: names(came)})
+	}
+}
+
+func (c *Coordinator) countLive() {
+	c.live, c.keep, c.keepDur = nil, int(c.settings().Keep), int(c.settings().KeepDurable)
+	for _, n := range c.all {
+		if n.live() {
+			c.live = append(c.live, n)
+		}
+		c.keep, c.keepDur = max(c.keep, int(n.hello.Settings.GetKeep())), max(c.keepDur, int(n.hello.Settings.GetKeepDurable()))
+	}
+	c.domains, c.moved, c.misplaced, c.stale, c.wantedVoters = countDomains(c.live), false, true, true, nil
+}
+
+// blocker says why the epoch cannot serve yet. An earlier epoch that has lost
+// the store goes on saving while it hears more than half of its roster, so this
+// one waits for the other half.
+func (c *Coordinator) blocker() string {
+	roster := c.cat.Electorate
+	have, need := c.countOf(roster, (*node).live), (len(roster)+1)/2
+	if c.cat.Active || c.recover || have >= need || c.cat.NewAllocation {
+		return ""
+	}
+	return fmt.Sprintf("%d of the %d nodes last listed in the store have joined, and %d must; if the others are gone for good, run `kedge recover`",
+		have, len(roster), need)
+}
+
+func (c *Coordinator) countOf(roster []*pb.Member, test func(*node) bool) int {
+	count := 0
+	for _, m := range roster {
+		if n := c.nodes[m.Name]; n != nil && test(n) {
+			count++
+		}
+	}
+	return count
+}
+
+func (c *Coordinator) anyAbsent() bool { return len(c.live) < len(c.all) }
+
+func (c *Coordinator) absentNodes() []*node {
+	return slices.DeleteFunc(slices.Clone(c.all), (*node).live)
+}
+
+// gathered reports whether the nodes that are running have had time to connect.
+func (c *Coordinator) gathered() bool {
+	return !c.anyAbsent() && len(c.live) >= int(c.settings().Nodes) || c.since(c.started) > c.reconnectTime()
+}
+
+// oneDomain reports whether it is clear that no second domain is coming.
+func (c *Coordinator) oneDomain() bool {
+	if c.domains > 1 || c.since(c.lastLoss) < c.reconnectTime() {
+		return false
+	}
+	if expected := int(c.settings().Nodes); expected > 0 && len(c.all) >= expected {
+		return c.gathered()
+	}
+	return c.since(c.started) > 2*c.reconnectTime()
+}
+
+// forgetAbsent drops members that stay away once nothing waits for their copies.
+// Until this epoch has saved, they may hold a newer checkpoint than it knows of.
+func (c *Coordinator) forgetAbsent() {
+	if c.cat.Totals.Saved == 0 || !c.anyAbsent() || c.local == nil {
+		return
+	}
+	newest, _ := c.cat.Choose(c.whole)
+	for _, k := range c.cat.Checkpoints {
+		// No restore waits for an old pin, and it is whole again if its nodes ever return.
+		oldPin := c.cat.Pinned(k.Record.Id) && k.Record.Id < newest.GetRecord().GetId()
+		awaited := k.Saved && !k.Lost && !c.whole(k) && !oldPin
+		// Once they are forgotten, damage to a copy that has no twin yet would count as a loss.
+		if awaited || c.local[k.Record.Id] && len(c.healthOf(k).short) > 0 {
+			return
+		}
+	}
+	c.forget(func(n *node) bool { return c.since(n.changed) > 2*c.restoreWait() })
+}
+
+func (c *Coordinator) forget(gone func(*node) bool) {
+	change := &pb.Entry_Members{}
+	c.all = slices.DeleteFunc(c.all, func(n *node) bool {
+		if n.live() || !gone(n) {
+			return false
+		}
+		change.Forget = append(change.Forget, n.name())
+		delete(c.nodes, n.name())
+		return true
+	})
+	if len(change.Forget) > 0 {
+		c.log(&pb.Entry{Op: &pb.Entry_Members_{Members: change}})
+	}
+}
+
+// recall adopts the records of earlier epochs, and decides when enough nodes
+// have returned for the catalog to be trusted.
+func (c *Coordinator) recall() {
+	for _, n := range c.live {
+		for _, record := range n.offered {
+			if c.cat.Adoptable(record) {
+				c.log(&pb.Entry{Op: &pb.Entry_Adopt{Adopt: record}})
+				c.tellAll = true
+			}
+		}
+		n.offered = nil
+	}
+	if c.cat.Recalled {
+		return
+	}
+	expected := int(c.settings().Nodes)
+	ownAllocation := c.countOf(c.cat.Members, func(n *node) bool { return n.hello.Incarnation != 0 })
+	if c.cat.NewAllocation && expected > 0 && ownAllocation >= expected {
+		c.forget(func(n *node) bool { return n.hello.Incarnation == 0 })
+	}
+	if c.cat.Next.Job == "" || !c.anyAbsent() || c.recover || c.since(c.started) > c.restoreWait() {
+		c.log(&pb.Entry{Op: &pb.Entry_Recalled{Recalled: true}})
+		c.tellAll = true
+	}
+}
+
+func countDomains(nodes []*node) int {
+	seen := map[string]bool{}
+	for _, n := range nodes {
+		seen[n.domain()] = true
+	}
+	return len(seen)
+}
+
+// names lists nodes for people.
+func names(nodes []*node) string {
+	const most = 8
+	var list []string
+	for _, n := range nodes[:min(len(nodes), most)] {
+		list = append(list, n.name())
+	}
+	text := strings.Join(list, ", ")
+	if len(nodes) > most {
+		text += fmt.Sprintf(" and %d more", len(nodes)-most)
+	}
+	return cmp.Or(text, "no node")
+}

@@ -1,0 +1,126 @@
+package coordinator
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// stepRepair mends damaged copies, and brings the retained checkpoints, newest
+// first, back to enough domains. It leaves the network to a restore, and gives
+// nodes that have just dropped out a moment to return.
+func (c *Coordinator) stepRepair() {
+	busy := map[uint64]bool{}
+	for _, t := range c.tasks {
+		if !t.ended && (t.kind == pb.Task_FETCH || t.kind == pb.Task_DRAIN && inStore(t.checkpoint, t.position)) {
+			busy[t.bundle().Id] = true
+		}
+	}
+	c.mend(busy)
+	if c.restoring() || c.since(c.started) < c.reconnectTime() || c.since(c.lastLoss) < c.reconnectTime() {
+		return
+	}
+	for _, k := range slices.Backward(c.cat.Checkpoints) {
+		if !k.Saved || !c.local[k.Record.Id] || c.lost(k) {
+			continue
+		}
+		for _, position := range c.healthOf(k).short {
+			b := k.Record.Bundles[position]
+			if busy[b.Id] {
+				continue
+			}
+			if n := c.newHolder(b); n != nil {
+				busy[b.Id] = true
+				c.fetch(n, k, position)
+			}
+		}
+	}
+}
+
+// newHolder returns a rested partner of a holder, in a domain that lacks b. Going
+// by partners spreads the repair as evenly as the saves.
+func (c *Coordinator) newHolder(b *pb.Bundle) *node {
+	holders := c.holders(b)
+	var best *node
+	for _, h := range holders {
+		for _, n := range h.node.partners {
+			taken := slices.ContainsFunc(holders, func(h held) bool { return h.node.domain() == n.domain() && !c.isDamaged(b.Id, h.node.name()) })
+			if !taken && n.live() && c.since(n.failed) > taskRetry && (best == nil || !roomy(best, b) && roomy(n, b)) {
+				best = n
+			}
+		}
+	}
+	if best != nil && c.rested(best, pb.Task_FETCH, 1) {
+		return best
+	} else if best != nil {
+		return nil
+	}
+	// Every domain in reach has a copy, so what is missing is a synced one.
+	for _, h := range holders {
+		if !h.Synced && !h.node.hello.Diskless && c.rested(h.node, pb.Task_FETCH, 1) {
+			return h.node
+		}
+	}
+	return nil
+}
+
+// roomy reports whether n could take b, and then its own and its partner's share of the next checkpoint.
+func roomy(n *node, b *pb.Bundle) bool {
+	usage := n.up.GetReport().GetUsage()
+	return usage.GetDiskCap() == 0 || usage.DiskUsed+3*b.Bytes <= usage.DiskCap
+}
+
+func (c *Coordinator) fetch(n *node, k *pb.Checkpoint, position int) {
+	c.startMending(&task{kind: pb.Task_FETCH, node: n, checkpoint: k, position: position}, n.name())
+}
+
+func (c *Coordinator) startMending(t *task, where string) {
+	t.finish = func(report *pb.TaskReport) {
+		switch {
+		case report == nil:
+		case report.Corrupt:
+			t.node.failed = c.now
+			c.noteRotten(t.checkpoint, t.bundle().Id, t.started)
+		case report.Error == "":
+			delete(c.damaged, place{t.bundle().Id, where})
+			c.stale = true
+		}
+	}
+	c.startTask(t)
+}
+
+func (c *Coordinator) mend(busy map[uint64]bool) {
+	byPlace := func(a, b place) int { return cmp.Or(cmp.Compare(a.bundle, b.bundle), strings.Compare(b.node, a.node)) }
+	for _, at := range slices.SortedFunc(maps.Keys(c.damaged), byPlace) {
+		k, position := c.findBundle(at.bundle)
+		n := c.nodes[at.node]
+		switch {
+		case k == nil, at.node == "" && !inStore(k, position), at.node != "" && (n == nil || !n.live() || !c.needed[at.bundle]):
+			delete(c.damaged, at)
+		case busy[at.bundle] || c.isRotten(k, position):
+		case at.node == "":
+			if n := c.drainer(k.Record.Bundles[position], nil); n != nil && c.slotFree(position) {
+				busy[at.bundle] = true
+				c.rewrite(n, at.bundle)
+			}
+		case c.rested(n, pb.Task_FETCH, 1):
+			busy[at.bundle] = true
+			c.fetch(n, k, position)
+		}
+	}
+}
+
+// rewrite replaces each of a bundle's files in the store. A rollback and its
+// source may have one each, and a report of damage does not say which.
+func (c *Coordinator) rewrite(n *node, bundle uint64) {
+	started := map[string]bool{}
+	for _, k := range c.cat.Checkpoints {
+		if i := positionOf(k, bundle); i >= 0 && !k.Lost && inStore(k, i) && !started[k.Dir] {
+			started[k.Dir] = true
+			c.startMending(&task{kind: pb.Task_DRAIN, node: n, checkpoint: k, position: i}, "")
+		}
+	}
+}

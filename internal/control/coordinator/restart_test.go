@@ -1,0 +1,376 @@
+package coordinator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// restart starts a new epoch of the same allocation, on the nodes as they are.
+func (s *story) restart() {
+	ups := s.ups
+	s.storeDown = false
+	s.claim("first")
+	for _, up := range ups {
+		up.Offered = nil
+		for _, id := range up.Records {
+			up.Offered = append(up.Offered, s.records[id])
+		}
+	}
+	s.ups = ups
+	s.lead(s.c.cat)
+}
+
+// save has a run's next checkpoint held by two nodes, and returns its bundle.
+func (s *story) save(run *pb.RunReport, a, b int) uint64 {
+	s.capture(run)
+	attempt := run.Attempts[len(run.Attempts)-1]
+	for _, i := range []int{a, b} {
+		s.ups[i].Report.Holdings = append(s.ups[i].Report.Holdings, &pb.Holding{Bundle: attempt.Bundle.Id, Run: run.Id, Seq: attempt.Seq, Synced: true})
+	}
+	s.pass(8 * time.Second)
+	return attempt.Bundle.Id
+}
+
+func (s *story) destroy(bundle uint64) {
+	for _, up := range s.ups {
+		up.Report.Holdings = slices.DeleteFunc(up.Report.Holdings, func(h *pb.Holding) bool { return h.Bundle == bundle })
+	}
+}
+
+// resume launches a run in place of all others, and has it restore.
+func (s *story) resume(id string) (*pb.RunReport, *pb.Choice) {
+	s.ups[0].Report.Runs = nil
+	run := s.launch(id)
+	run.Rounds = []*pb.RoundReport{{Restored: 1}}
+	s.pass(40 * time.Second)
+	run.Rounds, run.Number = nil, s.c.cat.Run.Number
+	return run, s.c.cat.Round(0).GetChoice()
+}
+
+func (s *story) outcomes() []*pb.Outcome { return s.c.nodes["a"].sent.Orders.Runs[0].Outcomes }
+
+// fallenBack leaves a run that has restored step 1 while the store is down, because
+// step 2 is on d and e, which are away.
+func fallenBack(t *testing.T, pin bool) (*story, *pb.RunReport) {
+	s := newStory(t)
+	s.claim("first", "a", "b", "c", "d", "e")
+	run := s.launch("run1")
+	s.save(run, 0, 1)
+	s.save(run, 3, 4)
+	s.records[s.c.cat.LastId].Pin = pin
+	s.storeDown = true
+	s.c.Disconnect(4, s.now)
+	s.c.Disconnect(5, s.now)
+	run, choice := s.resume("run2")
+	require.EqualValues(t, s.c.cat.LastId-1, choice.Id)
+	return s, run
+}
+
+func (s *story) requireStepTwoStaysPassedOver() {
+	_, choice := s.resume("run3")
+	require.EqualValues(s, 1, choice.Step)
+	s.finishTasks(func(*task) *pb.TaskReport { return &pb.TaskReport{} })
+	for _, k := range s.c.list() {
+		require.False(s, k.Step == 2 && k.State == "durable")
+	}
+}
+
+func TestWhatARunPassedOverInAStoreOutageOutlivesTheCluster(t *testing.T) {
+	s, run := fallenBack(t, false)
+	bundle := s.save(run, 0, 1)
+	require.NotZero(t, s.outcomes()[0].Id, "saving goes on without the store")
+	s.destroy(bundle)
+	// Of the three that knew, one is enough.
+	s.ups[0].Records, s.ups[0].Gaps, s.ups[1].Records, s.ups[1].Gaps, s.ups[2].Records = nil, nil, nil, nil, nil
+	s.restart()
+	s.requireStepTwoStaysPassedOver()
+	require.Empty(t, s.ups[2].Gaps, "the store has it now")
+}
+
+func TestASaveIsWithheldUntilItsGapIsWitnessed(t *testing.T) {
+	s, run := fallenBack(t, false)
+	s.fullDisk = 3
+	s.save(run, 0, 1)
+	require.Empty(t, s.outcomes())
+	require.Len(t, s.c.list(), 2)
+	s.fullDisk, s.c.nodes["c"].sent = 0, nil
+	s.pass(3 * time.Second)
+	require.NotZero(t, s.outcomes()[0].Id)
+}
+
+func TestAnAdoptedRecordPassesOverWhatItsEpochNeverTold(t *testing.T) {
+	s, run := fallenBack(t, false)
+	bundle := s.save(run, 0, 1)
+	for _, up := range s.ups {
+		up.Gaps = nil
+	}
+	s.restart()
+	s.pass(5 * time.Second)
+	s.destroy(bundle)
+	s.requireStepTwoStaysPassedOver()
+}
+
+func TestARunThatOutlivesItsEpochStillPassesOver(t *testing.T) {
+	s, run := fallenBack(t, false)
+	s.restart()
+	s.pass(5 * time.Second)
+	bundle := s.save(run, 0, 1)
+	require.NotZero(t, s.outcomes()[0].Id)
+	s.destroy(bundle)
+	s.requireStepTwoStaysPassedOver()
+}
+
+func TestAPassedOverPinIsNotDrainedWhenItsRecordReturnsLate(t *testing.T) {
+	s, run := fallenBack(t, true)
+	s.storeDown = false
+	s.lead(s.c.cat)
+	s.c.Disconnect(4, s.now)
+	s.c.Disconnect(5, s.now)
+	s.save(run, 0, 1)
+	s.finishTasks(func(*task) *pb.TaskReport { return &pb.TaskReport{} })
+	s.restart()
+	s.requireStepTwoStaysPassedOver()
+}
+
+func TestARunThatOutlivesTwoEpochsHearsThatItsCheckpointIsDurable(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	run := s.launch("run1")
+	s.save(run, 0, 1)
+	run.Attempts, run.DurableSeq = nil, 1
+	for range 2 {
+		run.Number = s.c.cat.Run.Number
+		s.restart()
+		s.pass(5 * time.Second)
+	}
+	s.finishTasks(func(*task) *pb.TaskReport { return &pb.TaskReport{} })
+	require.Len(t, s.outcomes(), 1)
+	require.True(t, s.outcomes()[0].Durable)
+}
+
+func TestARunHearsOfARecordThatReturnsAfterItWasResumed(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b", "c")
+	run := s.launch("run1")
+	s.save(run, 0, 1)
+	run.Attempts, run.DurableSeq, run.Number = nil, 1, s.c.cat.Run.Number
+	s.ups[0].Records, s.ups[1].Records = nil, nil
+	s.restart()
+	s.c.Disconnect(3, s.now)
+	s.pass(40 * time.Second)
+	s.c.Connect(3, s.ups[2], s.now)
+	s.finishTasks(func(*task) *pb.TaskReport { return &pb.TaskReport{} })
+	require.Len(t, s.outcomes(), 1)
+	require.True(t, s.outcomes()[0].Durable)
+}
+
+func TestAPinThatIsOutOfReachKeepsNoNodeInTheRoster(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b", "c", "d", "e")
+	run := s.launch("run1")
+	s.save(run, 3, 4)
+	pin := s.c.cat.LastId
+	s.c.Command(1, &pb.Command{Verb: pb.Command_PIN, Id: pin})
+	s.pass(3 * time.Second)
+	s.c.Disconnect(4, s.now)
+	s.c.Disconnect(5, s.now)
+	s.save(run, 0, 1)
+	s.pass(70 * time.Second)
+	require.Len(t, s.c.cat.Stored.Roster, 3)
+
+	s.c.Connect(4, s.ups[3], s.now)
+	s.c.Connect(5, s.ups[4], s.now)
+	s.finishTasks(func(*task) *pb.TaskReport { return &pb.TaskReport{} })
+	require.True(t, s.c.cat.Find(pin).Durable, "its nodes came back after all")
+}
+
+func TestABrokenRunsStuckCheckpointIsAwaitedNoLongerThanItIsWorth(t *testing.T) {
+	wait := func(worth time.Duration) time.Duration {
+		s := newStory(t)
+		s.claim("first", "a", "b")
+		s.pass(5 * time.Second)
+		run := s.launch("run1")
+		s.capture(run)()
+		s.pass(2*time.Second + worth)
+		s.capture(run)
+		run.Connected, run.Died = 0, 1
+		s.launch("run2")
+		began := s.now
+		for s.c.cat.Run.Id != "run2" {
+			s.ups[0].Report.Runs[1].ActiveForMs = s.now.Sub(began).Milliseconds()
+			s.pass(time.Second)
+		}
+		return s.now.Sub(began)
+	}
+	require.Greater(t, wait(time.Minute), handoverWait)
+	require.Less(t, wait(0), wait(time.Minute)-handoverWait/2)
+}
+
+func TestARunDoesNotWaitForTheDrainOfACheckpointWithNoRecordLeft(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	run := s.launch("run1")
+	s.save(run, 0, 1)
+	run.Attempts, run.DurableSeq, run.Number = nil, 1, s.c.cat.Run.Number
+	s.ups[0].Records, s.ups[1].Records = nil, nil
+	s.restart()
+	s.pass(5 * time.Second)
+	require.Empty(t, s.outcomes())
+	require.EqualValues(t, 1, s.c.nodes["a"].sent.Orders.Runs[0].SettledSeq)
+}
+
+func TestANewLeaderDoesNotFallBackWhileNodesAreStillFindingIt(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b", "c", "d", "e")
+	run := s.launch("run1")
+	s.save(run, 0, 1)
+	s.save(run, 3, 4)
+	s.ups[0].Report.Runs = nil
+	s.launch("run2").Rounds = []*pb.RoundReport{{}}
+	late := s.ups[3]
+	s.ups = s.ups[:3]
+	s.lead(s.c.cat)
+	s.pass(s.c.restoreWait() + s.c.reconnectTime())
+	s.ups = append(s.ups, late)
+	s.c.Connect(4, late, s.now)
+	s.pass(time.Second)
+	require.EqualValues(t, 2, s.c.cat.Round(0).GetChoice().GetStep())
+}
+
+func TestAnAttemptWhoseCopiesTheLastEpochDroppedIsNotAwaited(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	run := s.launch("run1")
+	s.save(run, 0, 1)
+	run.Number = s.c.cat.Run.Number
+	// The leader gives the attempt up and its copies go, but its owner never hears.
+	s.capture(run)
+	s.pass(s.c.attemptDeadline() + time.Second)
+	s.restart()
+	s.pass(5 * time.Second)
+	s.save(run, 0, 1)
+	require.Len(t, s.c.list(), 2)
+}
+
+func TestABacklogOfSkipsIsCountedOnce(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	run := s.launch("run1")
+	s.capture(run)
+	for seq := range uint64(40) {
+		run.Attempts = append(run.Attempts, &pb.AttemptReport{Seq: seq + 2, Skip: &pb.Skip{Cause: "stalled"}})
+	}
+	s.pass(5 * time.Second)
+	require.EqualValues(t, 40, s.c.cat.Totals.Skips["stalled"])
+}
+
+// Ranks that have heard the verdict are computing, and will join no other round.
+func TestARestoreThatSucceededStaysSoInTheNextEpoch(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	s.save(s.launch("run1"), 0, 1)
+	run, _ := s.resume("run2")
+	run.Rounds = []*pb.RoundReport{{Restored: 1}}
+	s.restart()
+	s.pass(5 * time.Second)
+	choice := s.c.nodes["a"].sent.Orders.Runs[0].Choices[0]
+	require.True(t, choice.Restored, choice.Error)
+	require.EqualValues(t, 1, choice.Step)
+}
+
+func TestRotOnTheNodesDoesNotHideAGoodFileInTheStore(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b", "c")
+	s.save(s.launch("run1"), 0, 1)
+	source := s.c.cat.LastId
+	s.c.Command(1, &pb.Command{Verb: pb.Command_ROLLBACK, Id: source})
+	s.c.Disconnect(3, s.now)
+	s.finishTasks(func(t *task) *pb.TaskReport {
+		if t.checkpoint.Record.Id == source {
+			return &pb.TaskReport{}
+		}
+		return &pb.TaskReport{Error: "damaged", Corrupt: true}
+	})
+	require.False(t, s.c.whole(s.c.cat.Find(source+1)))
+	_, choice := s.resume("run2")
+	require.Equal(t, source, choice.Id, choice.Error)
+}
+
+func TestTheCopiesOfAPinStayWhileItsRecordMayBeAway(t *testing.T) {
+	for _, storeDown := range []bool{false, true} {
+		s := newStory(t)
+		s.claim("first", "a", "b", "c", "d", "e")
+		run := s.launch("run1")
+		s.save(run, 0, 1)
+		s.storeDown = storeDown
+		replicate := s.capture(run)
+		pin := run.Attempts[1]
+		pin.Pin = true
+		replicate()
+		s.pass(8 * time.Second)
+		require.NotZero(t, s.outcomes()[1].Id)
+
+		for _, up := range s.ups[:3] {
+			up.Records = up.Records[:1]
+		}
+		s.ups, s.ups[0].Report.Runs = s.ups[:3], nil
+		s.restart()
+		run, _ = s.resume("run2")
+		s.save(run, 1, 2)
+		s.pass(2 * time.Minute)
+		require.NotZero(t, s.outcomes()[0].Id)
+		require.NotContains(t, s.c.nodes["a"].sent.Orders.Drop, pin.Bundle.Id)
+	}
+}
+
+func TestARankThatMissedAFailedRoundOfTheLastEpochCatchesUp(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	s.save(s.launch("run1"), 0, 1)
+	s.ups[0].Report.Runs = nil
+	ahead := s.launch("run2")
+	s.pass(5 * time.Second)
+	behind := proto.CloneOf(ahead)
+	ahead.Number, ahead.Rounds, behind.Rounds = s.c.cat.Run.Number, []*pb.RoundReport{{Round: 1}}, []*pb.RoundReport{{}}
+	s.ups[1].Report.Runs = []*pb.RunReport{behind}
+	s.restart()
+	s.pass(5 * time.Second)
+	require.Contains(t, s.c.cat.Round(0).GetChoice().GetError(), "probe again")
+}
+
+func TestANewLeaderHearsFromTheHoldersBeforeItSendsARestoreToTheStore(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b", "c")
+	s.save(s.launch("run1"), 1, 2)
+	s.finishTasks(func(*task) *pb.TaskReport { return &pb.TaskReport{} })
+	require.Equal(t, "durable", s.c.list()[0].State)
+
+	s.hello.Settings.Nodes, s.ups = 3, s.ups[:1]
+	s.ups[0].Hello.Settings.Nodes, s.ups[0].Report.Runs = 3, nil
+	s.launch("run2").Rounds = []*pb.RoundReport{{}}
+	s.lead(s.c.cat)
+	for s.pass(time.Second); s.now.Sub(s.c.started) <= s.c.reconnectTime(); s.now = s.now.Add(10 * time.Millisecond) {
+		s.c.Step(s.now)
+	}
+	require.Equal(t, "run2", s.c.cat.Run.Id)
+	require.Nil(t, s.c.cat.Round(0))
+	s.pass(3 * time.Second)
+	require.NotZero(t, s.c.cat.Round(0).GetChoice().GetId(), "the holders are dead, so the store has to serve")
+}
+
+// Programs restore again for as long as they hear that a checkpoint is lost.
+func TestWithNothingLeftARestoreEndsInAnErrorThatIsNotRetried(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b", "c")
+	s.destroy(s.save(s.launch("run1"), 1, 2))
+	_, choice := s.resume("run2")
+	require.Contains(t, choice.Error, "has saved, but cannot be restored: ")
+	require.Equal(t, fault.Unreachable, fault.Code(choice.ErrorCode))
+}

@@ -1,0 +1,274 @@
+package coordinator
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/ranks"
+)
+
+// round is the leader's own knowledge of one choice and its restore.
+type round struct {
+	asked   time.Time
+	chosen  time.Time
+	broken  time.Time // since when the chosen checkpoint has not been whole
+	waiting time.Time // since when a restored rank has waited for ranks that have not joined
+	owners  []int32   // rank to bundle, in the chosen checkpoint
+}
+
+// tally is one round as the nodes report it now.
+type tally struct {
+	restored uint32
+	tiers    *pb.TierBytes
+	failure  *pb.RoundReport
+	failedOn *node
+	entered  int  // ranks on the nodes that are in it
+	stale    bool // a node entered it under an earlier epoch's choice
+}
+
+// stepRounds picks a checkpoint for each new round, and gives each restore its verdict.
+func (c *Coordinator) stepRounds() {
+	run := c.cat.Running()
+	if run == nil {
+		return
+	}
+	tallies := c.tallyRounds(run)
+	maps.DeleteFunc(c.rounds, func(number uint64, _ *round) bool { return tallies[number] == nil })
+	for _, number := range slices.Sorted(maps.Keys(tallies)) {
+		r := c.rounds[number]
+		if r == nil {
+			r = &round{asked: c.now, chosen: c.now}
+			c.rounds[number] = r
+		}
+		choice := c.cat.Round(number).GetChoice()
+		switch t := tallies[number]; {
+		case choice.GetRestored() || choice.GetError() != "":
+			r.owners = nil
+		case t.stale || overtaken(run, number):
+			c.fail(&pb.Choice{Round: number}, fault.New(fault.Unreachable, "the cluster restarted during this restore; probe again"))
+		case choice == nil:
+			c.choose(run, number, r)
+		case choice.Id != 0:
+			c.watchRestore(run, choice, r, t)
+		}
+	}
+}
+
+// overtaken reports whether other ranks have left a round that an earlier epoch
+// failed. Those still in it would wait for them in vain.
+func overtaken(run *pb.Run, number uint64) bool {
+	return run.Origin != run.Number && slices.ContainsFunc(run.Rounds, func(r *pb.Round) bool {
+		return r.Choice.Round > number && catalog.CallsBefore(r.Choice.Round) == catalog.CallsBefore(number)
+	})
+}
+
+func (c *Coordinator) tallyRounds(run *pb.Run) map[uint64]*tally {
+	tallies := map[uint64]*tally{}
+	for _, p := range c.parts {
+		for _, r := range p.Rounds {
+			t := tallies[r.Round]
+			if t == nil {
+				t = &tally{tiers: &pb.TierBytes{}}
+				tallies[r.Round] = t
+			}
+			t.restored += r.Restored
+			t.entered += ranks.Count(p.Ranks)
+			t.stale = t.stale || p.Number != 0 && p.Number != run.Number
+			t.tiers.Memory += r.Tiers.GetMemory()
+			t.tiers.Disk += r.Tiers.GetDisk()
+			t.tiers.Peer += r.Tiers.GetPeer()
+			t.tiers.Store += r.Tiers.GetStore()
+			if r.Error != "" && (t.failure == nil || r.CorruptBundle != 0) {
+				t.failure, t.failedOn = r, p.node
+			}
+		}
+	}
+	return tallies
+}
+
+// choose makes a round's choice, unless it is right to wait.
+func (c *Coordinator) choose(run *pb.Run, number uint64, r *round) {
+	choice := &pb.Choice{Round: number}
+	if len(run.Rounds) > 0 && number < run.Rounds[0].Choice.Round {
+		c.fail(choice, fault.New(fault.Invalid, "this rank is several restores behind the others; every rank must make the same calls"))
+		return
+	}
+	// The run's own earlier calls come first, so that it can restore what it has just taken.
+	calls := catalog.CallsBefore(number)
+	unsaved := slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool { return !k.Saved })
+	if unsaved && c.since(r.asked) < c.restoreWait() || len(c.attempts) > 0 && c.attempts[0].seq <= calls {
+		return
+	}
+	chosen, passed := c.cat.Choose(c.whole)
+	if len(passed) > 0 && (c.anyAbsent() || !c.gathered()) && !c.waitedSince(r.asked) {
+		return
+	}
+	// A new leader has yet to hear from living holders, and would send their bundles' readers to the store.
+	if !c.gathered() && slices.ContainsFunc(chosen.GetRecord().GetBundles(), func(b *pb.Bundle) bool { return len(c.holders(b)) == 0 }) {
+		return
+	}
+	// Absent nodes may keep the only records of an earlier epoch's last checkpoints.
+	inherited := c.cat.Next.Job != "" && catalog.EpochOf(chosen.GetRecord().GetId()) < c.cat.Epoch()
+	if inherited && c.anyAbsent() && !c.recover && c.since(c.active) < c.restoreWait() {
+		return
+	}
+	if chosen == nil && c.cat.Next.Job != "" {
+		c.fail(choice, c.nothingToRestore(passed))
+		return
+	}
+	if chosen != nil {
+		choice.Id, choice.Step = chosen.Record.Id, chosen.Record.Step
+		choice.Note = strings.Join(c.explainPassed(passed), "; ")
+	}
+	r.chosen = c.now
+	c.log(&pb.Entry{Op: &pb.Entry_Choose{Choose: choice}})
+	c.needConfirmation()
+}
+
+// waitedSince reports whether absent nodes have had the restore wait. The time that
+// living ones need to find a new leader is no part of it.
+func (c *Coordinator) waitedSince(t time.Time) bool {
+	return min(c.since(t), c.since(c.started)-c.reconnectTime()) >= c.restoreWait()
+}
+
+func (c *Coordinator) explainPassed(passed []*pb.Checkpoint) []string {
+	var notes []string
+	for _, k := range passed {
+		notes = append(notes, explainMissing(k, c.healthOf(k).unreachable))
+	}
+	return notes
+}
+
+// nothingToRestore explains why a job that has saved cannot resume.
+func (c *Coordinator) nothingToRestore(passed []*pb.Checkpoint) error {
+	why := strings.Join(c.explainPassed(passed), "; ")
+	if floor := c.cat.Next.Floor; floor != 0 && !slices.Contains(passed, c.cat.Find(floor)) {
+		why = strings.TrimPrefix(fmt.Sprintf("%s; checkpoint %d, the newest that was durable, is lost or was passed over, and nothing older is taken unasked", why, floor), "; ")
+	}
+	why = cmp.Or(why, "its checkpoints were lost before one became durable")
+	const next = "go back with `kedge rollback ID` (see `kedge list`), or start over with `kedge reset`"
+	if absent := c.absentNodes(); len(absent) > 0 {
+		return fault.New(fault.Unreachable, "job %q has saved, but cannot be restored now: %s. Bring back %s, %s", c.cat.Next.Job, why, names(absent), next)
+	}
+	// Not fault.Lost, after which programs try again.
+	return fault.New(fault.Unreachable, "job %q has saved, but cannot be restored: %s. You can %s", c.cat.Next.Job, why, next)
+}
+
+func (c *Coordinator) watchRestore(run *pb.Run, choice *pb.Choice, r *round, t *tally) {
+	k := c.cat.Find(choice.Id)
+	switch {
+	case t.failure != nil:
+		code := fault.Code(t.failure.ErrorCode)
+		if t.failure.CorruptBundle != 0 {
+			c.noteRotten(k, t.failure.CorruptBundle, r.chosen)
+			code = fault.Lost
+		}
+		c.fail(choice, fault.New(cmp.Or(code, fault.System), "%s (on %s)", t.failure.Error, t.failedOn.name()))
+		return
+	case t.restored >= run.Size:
+		verdict := proto.CloneOf(choice)
+		verdict.Restored = true
+		c.log(&pb.Entry{Op: &pb.Entry_Choose{Choose: verdict}})
+		c.event(&pb.Event{Kind: "restore", Id: choice.Id, Step: choice.Step, Detail: choice.Note, TookMs: c.since(r.asked).Milliseconds(), Tiers: t.tiers})
+		c.tellAll = true
+		return
+	case k == nil || k.Lost:
+		c.fail(choice, fault.New(fault.Lost, "checkpoint %d was lost or collected after the probe; probe again", choice.Id))
+		return
+	}
+	if c.whole(k) {
+		r.broken = time.Time{}
+	} else if r.broken = earliest(r.broken, c.now); c.lost(k) || c.since(r.broken) > c.restoreWait() {
+		c.fail(choice, fault.New(fault.Unreachable, "%s any more; probe again", c.explainPassed([]*pb.Checkpoint{k})[0]))
+		return
+	}
+	if t.restored > 0 {
+		if err := c.missingRanks(run, r, t); err != nil {
+			c.fail(choice, err)
+		}
+	}
+}
+
+// missingRanks returns an error if the ranks that have their bytes wait in vain.
+func (c *Coordinator) missingRanks(run *pb.Run, r *round, t *tally) error {
+	for _, p := range c.parts {
+		if int(p.Connected) < ranks.Count(p.Ranks) {
+			return fault.New(fault.Unreachable, "a rank on %s left before the restore was complete; launch the job again", p.node.name())
+		}
+	}
+	if t.entered >= int(run.Size) {
+		r.waiting = time.Time{}
+		return nil
+	}
+	limit := c.attemptDeadline()
+	if len(c.absent) > 0 {
+		limit = c.restoreWait()
+	}
+	if r.waiting = earliest(r.waiting, c.now); c.since(r.waiting) > limit {
+		return fault.New(fault.Timeout, "only %d of %d ranks have joined this restore in %v; check that all of them started with the same run ID, and make the same calls", t.entered, run.Size, limit)
+	}
+	return nil
+}
+
+func (c *Coordinator) fail(choice *pb.Choice, err error) {
+	verdict := proto.CloneOf(choice)
+	verdict.Error, verdict.ErrorCode = err.Error(), int32(fault.CodeOf(err))
+	c.log(&pb.Entry{Op: &pb.Entry_Choose{Choose: verdict}})
+	c.needConfirmation()
+	c.event(&pb.Event{Kind: "restore-failed", Id: choice.Id, Step: choice.Step, Detail: verdict.Error})
+	c.tellAll = true
+}
+
+// restoring reports whether ranks may be reading a chosen checkpoint.
+func (c *Coordinator) restoring() bool {
+	for number, r := range c.rounds {
+		choice := c.cat.Round(number).GetChoice()
+		if choice.GetId() != 0 && !choice.Restored && choice.Error == "" && c.since(r.chosen) < c.attemptDeadline() && c.connectedRanks() > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// choiceFor returns a round's choice with the sources of one node's ranks, or
+// nil if it may not be told yet.
+func (c *Coordinator) choiceFor(number uint64, spans []*pb.Span) *pb.Choice {
+	logged, r := c.cat.Round(number), c.rounds[number]
+	if logged == nil || logged.Version > c.confirmed || !c.cat.JobStored() || c.cat.Unwitnessed {
+		return nil
+	}
+	choice := logged.Choice
+	k := c.cat.Find(choice.Id)
+	if k == nil || r == nil || choice.Restored || choice.Error != "" {
+		return choice
+	}
+	if r.owners == nil {
+		r.owners, _ = ranks.Owners(k.Record.Bundles, k.Record.Size) // checked at the commit
+	}
+	choice = proto.CloneOf(choice)
+	for _, position := range positionsOf(r.owners, spans) {
+		choice.Sources = append(choice.Sources, c.source(k, position))
+	}
+	return choice
+}
+
+// positionsOf returns the bundles that hold the given ranks.
+func positionsOf(owners []int32, spans []*pb.Span) []int {
+	var positions []int
+	for rank := range ranks.All(spans) {
+		if int(rank) < len(owners) && (len(positions) == 0 || positions[len(positions)-1] != int(owners[rank])) {
+			positions = append(positions, int(owners[rank]))
+		}
+	}
+	slices.Sort(positions)
+	return slices.Compact(positions)
+}

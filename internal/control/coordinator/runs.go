@@ -1,0 +1,258 @@
+package coordinator
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/ranks"
+)
+
+// A new run waits for the old one's last checkpoint for up to handoverWait, and twice
+// as long as the one before took to save.
+const handoverWait = 10 * time.Second
+
+// part is one node's share of a run.
+type part struct {
+	node *node
+	*pb.RunReport
+}
+
+// sighting is a run as the live nodes report it.
+type sighting struct {
+	id, job string
+	size    uint32
+	number  uint64    // the highest that a node remembers
+	active  time.Time // its first probe or checkpoint
+	alive   bool      // it has a connected rank
+}
+
+// after guesses whether s was launched after other. Ages are only as good as the
+// reports were prompt, so that a run has living ranks counts for more.
+func (s *sighting) after(other *sighting) bool {
+	if s.alive != other.alive {
+		return s.alive
+	}
+	return s.active.After(other.active)
+}
+
+// runState is what the leader knows of the current run beyond the catalog.
+type runState struct {
+	parts    []part // on live nodes
+	absent   []part // as last reported by nodes that are down
+	active   time.Time
+	failed   bool // a rank or a node of it died
+	attempts []*attempt
+	timings  map[uint64]*timing // by seq
+	rounds   map[uint64]*round
+
+	reported map[string]bool // every run that a live node lists
+	waiting  map[string]time.Time
+}
+
+func (c *Coordinator) resetRun() {
+	c.runState = runState{timings: map[uint64]*timing{}, rounds: map[uint64]*round{}, waiting: map[string]time.Time{}, reported: c.reported}
+}
+
+func (c *Coordinator) stepRuns() {
+	newcomers := c.sightRuns()
+	c.stepAttempts()
+	var newest *sighting
+	for _, s := range newcomers {
+		if c.judge(s) && (newest == nil || s.after(newest)) {
+			newest = s
+		}
+	}
+	if newest != nil && (c.since(c.waiting[newest.id]) > c.handover(newest.active) || !c.finishing(newest.active)) {
+		c.begin(newest)
+		c.sightRuns()
+		c.stepAttempts()
+	}
+}
+
+// sightRuns finds the parts of the current run, and returns the other active runs.
+func (c *Coordinator) sightRuns() []*sighting {
+	current := c.cat.Running().GetId()
+	c.parts, c.absent, c.reported = c.parts[:0], c.absent[:0], map[string]bool{}
+	var others []*sighting
+	byID := map[string]*sighting{}
+	for _, n := range c.all {
+		for _, r := range n.up.GetReport().GetRuns() {
+			if r.Id == current && !n.live() {
+				c.absent, c.failed = append(c.absent, part{n, r}), c.failed || r.Connected > 0
+			}
+			if !n.live() {
+				continue
+			}
+			c.reported[r.Id] = true
+			active := n.reported.Add(-time.Duration(r.ActiveForMs) * time.Millisecond)
+			if r.Id == current {
+				c.parts, c.failed = append(c.parts, part{n, r}), c.failed || r.Died > 0
+				if r.Active {
+					c.active = earliest(c.active, active)
+				}
+			} else if r.Active {
+				s := byID[r.Id]
+				if s == nil {
+					s = &sighting{id: r.Id, job: r.Job, size: r.Size}
+					byID[r.Id], others = s, append(others, s)
+				}
+				s.number, s.active, s.alive = max(s.number, r.Number), earliest(s.active, active), s.alive || r.Connected > 0
+			}
+		}
+	}
+	return others
+}
+
+// refusal returns why a run that is not the current one never will be, if that is known.
+func (c *Coordinator) refusal(id, job string, size uint32) error {
+	saved := c.cat.Next
+	switch {
+	case c.cat.Ended(id):
+		return fault.New(fault.Replaced, "run %q was replaced by a newer run, or ended by a command or a restart of the cluster; exit, and launch the job with a new run ID", id)
+	case size == 0 || size > ranks.Max:
+		return fault.New(fault.Invalid, "a job has 1 to %d ranks, not %d", ranks.Max, size)
+	case saved.Job != "" && saved.Job != job:
+		return fault.New(fault.Mismatch, "the store holds job %q, not %q; use that name or another store, or discard its checkpoints with `kedge reset`", saved.Job, job)
+	case saved.Job != "" && saved.Size != size:
+		return fault.New(fault.Mismatch, "job %q was saved with %d ranks, not %d; launch %d, or read its shards with `kedge export`", job, saved.Size, size, saved.Size)
+	}
+	return nil
+}
+
+// reusesID reports whether a node that is new to the current run has sealed a
+// call that was saved without it. It must not hear that this call is saved.
+func (c *Coordinator) reusesID(r *pb.RunReport) bool {
+	return r.Number == 0 && slices.ContainsFunc(r.Attempts, func(a *pb.AttemptReport) bool {
+		return a.Bundle != nil && c.cat.Outcome(a.Seq).GetId() != 0 && c.committedBundle(a.Bundle.Id) == nil
+	})
+}
+
+// judge reports whether a run may begin now, and ends one that never may.
+func (c *Coordinator) judge(s *sighting) bool {
+	if c.refusal(s.id, s.job, s.size) != nil || !c.cat.Recalled {
+		return false
+	}
+	if _, known := c.waiting[s.id]; !known {
+		c.waiting[s.id] = c.now
+	}
+	if s.number == 0 {
+		// A run that was cut off before its first answer must not fence the one that took its place.
+		if s.alive && (c.failed || c.connectedRanks() == 0) || !s.active.Before(c.active) {
+			return true
+		}
+	} else if catalog.EpochOf(s.number) < c.cat.Epoch() && c.cat.Run == nil && c.cat.Next.Run <= s.number && !c.fencedAbove(s.number) {
+		// The run outlived its epoch. Any run that replaced it there is known to the
+		// store or to most nodes, so it goes on once half of them vouch for it.
+		if 2*c.countOf(c.cat.Electorate, func(n *node) bool { return n.live() && n.up.Fence == s.number }) >= len(c.cat.Electorate) {
+			return true
+		}
+		if c.since(c.waiting[s.id]) < c.restoreWait() && c.anyAbsent() {
+			return false
+		}
+	}
+	c.endRun(s.id)
+	return false
+}
+
+func (c *Coordinator) fencedAbove(number uint64) bool {
+	for _, n := range c.live {
+		if n.up.Fence > number && catalog.EpochOf(n.up.Fence) < c.cat.Epoch() {
+			return true
+		}
+	}
+	return false
+}
+
+// lineageOf returns the latest that the nodes were told of a run of an earlier epoch, or nil for a new run.
+func (c *Coordinator) lineageOf(number uint64) (latest *pb.Lineage) {
+	for _, n := range c.live {
+		l := n.lineage
+		if l == nil || n.up.Fence != number {
+			continue
+		}
+		a, b := l.Restored, latest.GetRestored()
+		if order := cmp.Or(cmp.Compare(a.GetRound(), b.GetRound()), cmp.Compare(a.GetId(), b.GetId())); latest == nil || order > 0 || order == 0 && l.SavedSince {
+			latest = l
+		}
+	}
+	return latest
+}
+
+// handover is how long a run that began at the given time waits for the current one's
+// last checkpoint. If that run broke off, the checkpoint may well be stuck, and is not
+// worth a longer wait than the work that it would save.
+func (c *Coordinator) handover(began time.Time) time.Duration {
+	last := c.lastSave()
+	took := time.Duration(last.GetTookMs()) * time.Millisecond
+	if !c.failed || last == nil || slices.ContainsFunc(c.attempts, func(a *attempt) bool { return a.pin || a.required }) {
+		return handoverWait + 2*took
+	}
+	atStake := began.Sub(time.UnixMilli(max(last.UnixMs-last.TookMs, c.cat.Run.GetStartedUnixMs())))
+	return min(max(atStake, 4*c.Heartbeat()), handoverWait) + 2*took
+}
+
+// finishing reports whether the current run is about to save a checkpoint that
+// it took before the given time.
+func (c *Coordinator) finishing(before time.Time) bool {
+	if c.cat.Running() == nil {
+		return false
+	}
+	for _, k := range c.cat.Checkpoints {
+		if !k.Saved && c.whole(k) && c.domains >= 2 && !c.timings[k.Record.Seq].after(before) {
+			return true
+		}
+	}
+	// Ranks that have closed leave their agents to hash what is left.
+	closed := 0
+	for _, p := range c.parts {
+		if p.Connected == 0 && p.Died == 0 {
+			closed += ranks.Count(p.Ranks)
+		}
+	}
+	for _, a := range c.attempts {
+		if a.skip == nil && max(a.captured, closed) == int(c.cat.Run.Size) && c.domains >= 2 && !c.timings[a.seq].after(before) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Coordinator) begin(s *sighting) {
+	event := &pb.Event{Kind: "run", Detail: fmt.Sprintf("run %s began with %d ranks", s.id, s.size)}
+	if c.failed {
+		event.Cause = "failure"
+	}
+	run := &pb.Run{Id: s.id, Job: s.job, Size: s.size, StartedUnixMs: c.now.UnixMilli()}
+	c.log(&pb.Entry{Op: &pb.Entry_Begin_{Begin: &pb.Entry_Begin{Run: run, Resumes: c.lineageOf(s.number)}}})
+	c.needConfirmation()
+	c.event(event)
+	c.resetRun()
+	c.active, c.tellAll = s.active, true
+	for _, n := range c.all {
+		n.late = 0
+	}
+}
+
+func (c *Coordinator) endRun(id string) {
+	if c.cat.Running().GetId() == id {
+		active := c.active
+		c.resetRun()
+		c.active = active
+	}
+	c.log(&pb.Entry{Op: &pb.Entry_EndRun{EndRun: id}})
+	c.tellAll = true
+}
+
+// connectedRanks counts the current run's ranks on live nodes.
+func (c *Coordinator) connectedRanks() uint32 {
+	var count uint32
+	for _, p := range c.parts {
+		count += p.Connected
+	}
+	return count
+}

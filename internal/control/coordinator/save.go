@@ -1,0 +1,82 @@
+package coordinator
+
+import (
+	"math"
+	"slices"
+
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// stepSaves marks commits saved, in order, once their records are kept in two
+// domains. Keepers get a record only after it is confirmed, so an epoch that was
+// replaced leaves nothing for a later one to adopt.
+func (c *Coordinator) stepSaves() {
+	for _, k := range c.cat.Checkpoints {
+		if k.Saved {
+			continue
+		}
+		if k.Version > c.confirmed || !c.recorded(k.Record.Id) {
+			return
+		}
+		c.log(&pb.Entry{Op: &pb.Entry_Save{Save: k.Record.Id}})
+		c.tellAll = true
+		if k.Record.Run != 0 {
+			event := &pb.Event{Kind: "saved", Id: k.Record.Id, Step: k.Record.Step, Bytes: c.healthOf(k).bytes}
+			if t := c.timings[k.Record.Seq]; t != nil {
+				event.TookMs, event.PauseUs = c.since(t.called).Milliseconds(), t.pauseUs
+			}
+			c.event(event)
+		}
+		for _, passed := range c.cat.Checkpoints {
+			if len(k.Record.Gaps) > 0 && passed.PassedOver && !passed.Lost && !c.whole(passed) && !c.cat.Pinned(passed.Record.Id) {
+				c.lose(passed, "it was out of reach, and the job went on without it")
+			}
+		}
+	}
+}
+
+// recorded reports whether a commit record would outlive any one domain, and a
+// power cut unless no node has a disk.
+func (c *Coordinator) recorded(id uint64) bool {
+	var keepers []*node
+	synced, disk := false, false
+	for _, n := range c.live {
+		disk = disk || !n.hello.Diskless
+		if slices.Contains(n.up.Records, id) {
+			keepers, synced = append(keepers, n), synced || !n.hello.Diskless
+		}
+	}
+	return countDomains(keepers) >= 2 && (synced || !disk)
+}
+
+// firstUnsavedSeq returns the current run's oldest commit that its ranks may not yet hear of.
+func (c *Coordinator) firstUnsavedSeq() uint64 {
+	for _, o := range c.cat.Run.Outcomes {
+		if o.Id != 0 && (!c.cat.JobStored() || c.cat.Withheld(o.Id)) {
+			return o.Seq
+		}
+	}
+	for _, k := range c.cat.Checkpoints {
+		if k.Record.Run == c.cat.Run.Origin && !k.Saved {
+			return k.Record.Seq
+		}
+	}
+	return math.MaxUint64
+}
+
+// visible reports whether k may be called saved.
+func (c *Coordinator) visible(k *pb.Checkpoint) bool {
+	// An earlier epoch may have said so already.
+	return k.Saved && c.cat.JobStored() && (catalog.EpochOf(k.Record.Id) < c.cat.Epoch() || !c.cat.Withheld(k.Record.Id))
+}
+
+// lastSave returns the newest "saved" event, or nil.
+func (c *Coordinator) lastSave() *pb.Event {
+	for _, e := range slices.Backward(c.cat.Events) {
+		if e.Kind == "saved" {
+			return e
+		}
+	}
+	return nil
+}

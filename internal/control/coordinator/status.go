@@ -1,0 +1,186 @@
+package coordinator
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+func (c *Coordinator) list() []*pb.CheckpointInfo {
+	var infos []*pb.CheckpointInfo
+	for _, k := range c.cat.Checkpoints {
+		if c.visible(k) {
+			infos = append(infos, c.info(k))
+		}
+	}
+	return infos
+}
+
+func (c *Coordinator) info(k *pb.Checkpoint) *pb.CheckpointInfo {
+	r, h := k.Record, c.healthOf(k)
+	info := &pb.CheckpointInfo{
+		Id: r.Id, Step: r.Step, State: "saved", Pinned: c.cat.Pinned(r.Id), PassedOver: k.PassedOver, Parent: r.Parent,
+		Job: r.Job, Size: r.Size, Bytes: h.bytes, StoredBytes: k.StoredBytes, TakenUnixMs: r.TakenUnixMs,
+		Bundles: uint32(len(r.Bundles)), BundlesUnreachable: uint32(h.unreachable),
+	}
+	if c.local[r.Id] {
+		info.BundlesShort = uint32(len(h.short))
+	}
+	if c.lost(k) {
+		info.State = "lost"
+	} else if k.Durable {
+		info.State = "durable"
+	}
+	return info
+}
+
+func (c *Coordinator) status(brief bool) *pb.Status {
+	s := &pb.Status{
+		Epoch: c.cat.Epoch(), Leader: c.config.Hello.Name, NowUnixMs: c.now.UnixMilli(), Waiting: c.blocker(),
+		StoreError: cmp.Or(c.storeError, c.drainError), Job: c.cat.Next.Job, Checkpoints: c.list(),
+		Run: c.runStatus(), Drain: c.drainStatus(), Totals: proto.CloneOf(c.cat.Totals), Settings: c.settings(), IntervalMs: c.interval().Milliseconds(),
+	}
+	if s.Waiting == "" && !c.cat.Recalled {
+		s.Waiting = "giving " + names(c.absentNodes()) + " time to return with their checkpoints"
+	}
+	s.Floor, s.EventsAfter = c.cat.Next.Floor, c.cat.EventsAfter
+	for _, r := range c.requests {
+		if v := r.verification; v != nil {
+			s.VerifyBytes, s.VerifyBytesDone = s.VerifyBytes+v.bytes, s.VerifyBytesDone+v.bytesDone
+		}
+	}
+	if !brief {
+		s.Events = slices.Clone(c.cat.Events)
+	}
+	for _, n := range c.all {
+		s.Nodes = append(s.Nodes, c.nodeStatus(n))
+	}
+	return s
+}
+
+func (c *Coordinator) nodeStatus(n *node) *pb.NodeStatus {
+	s := &pb.NodeStatus{
+		Hello: n.hello, Up: n.live(), Usage: n.up.GetReport().GetUsage(), Late: n.late,
+		Voter: slices.ContainsFunc(c.voters, func(v *pb.Voter) bool { return v.Name == n.name() && v.Incarnation == n.hello.Incarnation }),
+	}
+	if !n.live() {
+		s.DownForMs = c.since(n.changed).Milliseconds()
+	}
+	if r := n.run(c.cat.Run.GetId()); r != nil {
+		s.Ranks, s.Connected, s.Died, s.Modes, s.StateBytes = r.Ranks, r.Connected, r.Died, r.Modes, r.StateBytes
+		s.IdleMs = r.IdleMs + c.since(n.reported).Milliseconds()
+	}
+	for _, p := range n.partners[:min(len(n.partners), c.copiesWanted()-1)] {
+		s.Partners = append(s.Partners, p.name())
+	}
+	return s
+}
+
+func (c *Coordinator) runStatus() *pb.RunStatus {
+	run := c.cat.Run
+	if run == nil {
+		return nil
+	}
+	s := &pb.RunStatus{
+		Id: run.Id, Number: run.Number, Size: run.Size, Connected: c.connectedRanks(), Stop: run.Stop, Ended: run.Ended,
+		StartedUnixMs: run.StartedUnixMs, RestoredId: run.Restored, OpenAttempts: uint32(len(c.attempts)),
+	}
+	for _, k := range c.cat.Checkpoints {
+		if k.Record.Run == run.Origin && !c.visible(k) {
+			s.OpenAttempts++
+		}
+	}
+	for _, o := range run.Outcomes {
+		s.LastId = max(s.LastId, o.Id)
+	}
+	if len(c.attempts) > 0 {
+		waiting := c.waitingFor(c.attempts[0])
+		for _, n := range waiting[:min(len(waiting), 32)] {
+			s.WaitingFor = append(s.WaitingFor, n.name())
+		}
+	}
+	return s
+}
+
+func (c *Coordinator) drainStatus() *pb.DrainStatus {
+	s := &pb.DrainStatus{Slots: uint32(c.slots.total()), SlotsBusy: uint32(c.busy)}
+	for _, e := range c.cat.Events {
+		if e.Kind == "durable" {
+			s.LastTookMs = e.TookMs
+		}
+	}
+	k := c.cat.Find(c.cat.Drain.Id)
+	if k == nil {
+		return s
+	}
+	partial := map[int]int64{}
+	for _, t := range c.tasks {
+		if t.kind == pb.Task_DRAIN && t.checkpoint == k {
+			partial[t.position] = max(partial[t.position], t.done)
+		}
+	}
+	s.Id = k.Record.Id
+	for position, b := range k.Record.Bundles {
+		s.Bytes += b.Bytes
+		if k.InStore[position] {
+			s.BytesDone += b.Bytes
+		} else {
+			s.BytesDone += partial[position]
+		}
+	}
+	s.BytesPerS = int64(float64(s.BytesDone) / max(c.since(time.UnixMilli(c.cat.Drain.StartedUnixMs)), time.Millisecond).Seconds())
+	return s
+}
+
+// planRestore says what a restore would do if the named nodes or domains were gone.
+func (c *Coordinator) planRestore(assumeDead []string) (*pb.RestorePlan, error) {
+	for _, name := range assumeDead {
+		if !slices.ContainsFunc(c.all, func(n *node) bool { return n.name() == name || n.domain() == name }) {
+			return nil, fault.New(fault.Invalid, "no node or domain is called %q; `kedge status` lists them", name)
+		}
+	}
+	dead := func(h held) bool {
+		return slices.Contains(assumeDead, h.node.name()) || slices.Contains(assumeDead, h.node.domain())
+	}
+	plan := &pb.RestorePlan{}
+	for _, k := range c.cat.Candidates() {
+		tiers, missing := &pb.TierBytes{}, 0
+		for position, b := range k.Record.Bundles {
+			holders := slices.DeleteFunc(slices.Clone(c.holders(b)), dead)
+			own := slices.IndexFunc(holders, func(h held) bool { return h.node.name() == b.Holders[0] })
+			switch {
+			case c.isRotten(k, position) || len(holders) == 0 && !inStore(k, position):
+				missing++
+			case own >= 0 && holders[own].InMemory:
+				tiers.Memory += b.Bytes
+			case own >= 0:
+				tiers.Disk += b.Bytes
+			case len(holders) > 0:
+				tiers.Peer += b.Bytes
+			default:
+				tiers.Store += b.Bytes
+			}
+		}
+		if missing == 0 {
+			plan.Id, plan.Step, plan.Tiers, plan.Reason = k.Record.Id, k.Record.Step, tiers, "it is the newest checkpoint that is whole"
+			return plan, nil
+		}
+		plan.Passed = append(plan.Passed, explainMissing(k, missing))
+	}
+	plan.Reason = "the job has not saved a checkpoint, and would start from the beginning"
+	if plan.Error = c.cat.Next.Job != ""; plan.Error {
+		plan.Reason = strings.Join(append(plan.Passed[:len(plan.Passed):len(plan.Passed)], "no checkpoint that a restore may take would be whole"), "; ")
+	}
+	return plan, nil
+}
+
+func explainMissing(k *pb.Checkpoint, missing int) string {
+	return fmt.Sprintf("checkpoint %d (step %d) has no good copy in reach of %d of its %d bundles", k.Record.Id, k.Record.Step, missing, len(k.Record.Bundles))
+}

@@ -1,0 +1,135 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+const (
+	// taskRetry is how long a node is left alone after a task has failed on it.
+	taskRetry = time.Second
+	// taskStall is how long a task may make no progress.
+	taskStall = 30 * time.Second
+)
+
+// task is work on one bundle that a node has been ordered to do.
+type task struct {
+	id         uint64
+	kind       pb.Task_Kind
+	node       *node
+	checkpoint *pb.Checkpoint
+	position   int
+	ranks      []*pb.Span
+	// finish gets the final report, or nil if the task was cancelled or its node was lost.
+	finish func(*pb.TaskReport)
+
+	started  time.Time
+	moved    time.Time
+	done     int64
+	orphaned bool
+	ended    bool
+}
+
+func (t *task) bundle() *pb.Bundle { return t.checkpoint.Record.Bundles[t.position] }
+
+// usesSlot reports whether the task counts against the store's slots.
+func (t *task) usesSlot() bool { return t.kind == pb.Task_DRAIN || t.kind == pb.Task_CHECK_STORE }
+
+type taskState struct {
+	tasks    []*task
+	lastTask uint64
+	slots    *slots
+	busy     int // slots in use
+	readers  int // nodes that want the store
+	rateCap  int64
+}
+
+func (c *Coordinator) startTask(t *task) {
+	c.lastTask++
+	t.id, t.started, t.moved = c.token(c.lastTask), c.now, c.now
+	c.tasks, t.node.tasks, t.node.dirty = append(c.tasks, t), append(t.node.tasks, t), true
+	c.useSlot(t, 1)
+}
+
+func (c *Coordinator) endTask(t *task, report *pb.TaskReport) {
+	if t.ended {
+		return
+	}
+	t.ended, t.node.dirty = true, true
+	t.node.tasks = slices.DeleteFunc(t.node.tasks, func(other *task) bool { return other == t })
+	c.useSlot(t, -1)
+	if report.GetError() != "" && !report.Corrupt {
+		t.node.failed = c.now
+	}
+	if t.finish != nil {
+		t.finish(report)
+	}
+}
+
+// stepTasks takes in damage and progress, and lets readers at the store.
+func (c *Coordinator) stepTasks() {
+	for _, n := range c.live {
+		for _, d := range n.up.Report.GetDamage() {
+			if d.Serial > n.damageSeen {
+				n.damageSeen, n.dirty = d.Serial, true
+				c.noteDamage(place{d.Bundle, d.Node}, d.Detail)
+			}
+		}
+	}
+	for _, t := range c.tasks {
+		c.watchTask(t)
+	}
+	c.tasks = slices.DeleteFunc(c.tasks, func(t *task) bool { return t.ended })
+	c.grantStore()
+}
+
+func (c *Coordinator) watchTask(t *task) {
+	if t.orphaned || t.checkpoint.Lost || c.cat.Find(t.checkpoint.Record.Id) == nil {
+		c.endTask(t, nil)
+		return
+	}
+	for _, r := range t.node.up.Report.GetTasks() {
+		if r.Id != t.id {
+			continue
+		}
+		if r.BytesDone != t.done { // mending counts twice: as it checks, and as it rewrites
+			t.done, t.moved = r.BytesDone, c.now
+		}
+		if r.Done {
+			c.endTask(t, r)
+		}
+	}
+	if t.node.up.Report.GetWantsStore() && !t.node.granted {
+		t.moved = c.now
+	}
+	// The last bytes include a sync, which can take as long as the rest did. Staging
+	// shows progress only by whole shards, and nothing waits for it.
+	if t.kind != pb.Task_STAGE && c.since(t.moved) > taskStall+t.moved.Sub(t.started) {
+		c.endTask(t, &pb.TaskReport{Done: true, Error: "it made no progress"})
+	}
+}
+
+// rested reports whether a node can take another task of a kind.
+func (c *Coordinator) rested(n *node, kind pb.Task_Kind, most int) bool {
+	count := 0
+	for _, t := range n.tasks {
+		if t.kind == kind {
+			count++
+		}
+	}
+	return count < most && c.since(n.failed) > taskRetry
+}
+
+func (c *Coordinator) taskOrder(t *task) *pb.Task {
+	order := &pb.Task{Id: t.id, Kind: t.kind, Source: c.source(t.checkpoint, t.position), Ranks: t.ranks}
+	if t.usesSlot() {
+		order.StoreKey = ledger.BundleKey(t.checkpoint.Dir, t.position, t.bundle().Id)
+	}
+	if t.kind == pb.Task_DRAIN {
+		order.BytesPerS = c.rateCap
+	}
+	return order
+}

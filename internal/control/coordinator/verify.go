@@ -1,0 +1,147 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/store"
+)
+
+// check is one copy that `kedge verify` has yet to read.
+type check struct {
+	checkpoint *pb.Checkpoint
+	position   int
+	node       *node // nil: the store
+}
+
+// verification reads every copy of some checkpoints, then waits for the damage to be mended.
+type verification struct {
+	queue            []check
+	running          int
+	bytes, bytesDone int64
+	findings         []*pb.Finding
+	damaged          map[*pb.Finding]bool // as opposed to unread
+	quiet            time.Time            // since when nothing has been checked or mended
+}
+
+func (c *Coordinator) newVerification(checkpoints []*pb.Checkpoint) *verification {
+	v := &verification{damaged: map[*pb.Finding]bool{}}
+	stored := c.cat.Stored
+	c.mendFiles(v, 0, func(ctx context.Context, st store.Store) ([]string, error) { return ledger.MendEntry(ctx, st, stored) })
+	for _, k := range checkpoints {
+		if dir, record := k.Dir, k.Record; k.Manifest {
+			c.mendFiles(v, record.Id, func(ctx context.Context, st store.Store) ([]string, error) {
+				return ledger.MendManifest(ctx, st, dir, record)
+			})
+		}
+		for position, b := range k.Record.Bundles {
+			for _, h := range c.holders(b) {
+				v.queue = append(v.queue, check{k, position, h.node})
+			}
+			if inStore(k, position) {
+				v.queue = append(v.queue, check{k, position, nil})
+			}
+			if len(c.holders(b)) == 0 && !inStore(k, position) {
+				v.findings = append(v.findings, &pb.Finding{Id: k.Record.Id, Bundle: b.Id, Node: b.Holders[0], Detail: "no copy is in reach"})
+			}
+		}
+	}
+	for _, k := range v.queue {
+		v.bytes += k.checkpoint.Record.Bundles[k.position].Bytes
+	}
+	return v
+}
+
+// newStoreVerification leaves out the nodes' copies.
+func (c *Coordinator) newStoreVerification(checkpoints []*pb.Checkpoint) *verification {
+	v := c.newVerification(checkpoints)
+	v.queue = slices.DeleteFunc(v.queue, func(k check) bool {
+		if k.node != nil {
+			v.bytes -= k.checkpoint.Record.Bundles[k.position].Bytes
+		}
+		return k.node != nil
+	})
+	return v
+}
+
+// mendFiles checks files that the leader can write again from its catalog.
+func (c *Coordinator) mendFiles(v *verification, id uint64, mend func(context.Context, store.Store) ([]string, error)) {
+	var mended []string
+	v.running++
+	c.startJob(func(ctx context.Context, st store.Store) (err error) {
+		mended, err = mend(ctx, st)
+		return err
+	}, func(err error) {
+		v.running--
+		for _, key := range mended {
+			if id == 0 || c.cat.Find(id) != nil {
+				v.findings = append(v.findings, &pb.Finding{Id: id, Detail: key + " was missing or damaged", Mended: true})
+			}
+		}
+		if err != nil {
+			v.findings = append(v.findings, &pb.Finding{Id: id, Detail: "it could not be read: " + err.Error()})
+		}
+	})
+}
+
+// stepVerification reports whether v is over.
+func (c *Coordinator) stepVerification(v *verification) bool {
+	v.queue = slices.DeleteFunc(v.queue, func(k check) bool { return c.startCheck(v, k) })
+	unmended := false
+	for f := range v.damaged {
+		k := c.cat.Find(f.Id)
+		f.Mended = (k == nil || !k.Lost) && !c.isDamaged(f.Bundle, f.Node)
+		unmended = unmended || !f.Mended && !k.GetLost()
+	}
+	mending := slices.ContainsFunc(c.tasks, func(t *task) bool {
+		return !t.ended && slices.ContainsFunc(v.findings, func(f *pb.Finding) bool { return f.Bundle == t.bundle().Id })
+	})
+	if len(v.queue) > 0 || v.running > 0 {
+		return false
+	}
+	v.quiet = earliest(v.quiet, c.now)
+	return !unmended || !mending && c.since(v.quiet) > 3*taskRetry || c.since(v.quiet) > c.attemptDeadline()
+}
+
+// startCheck reports whether the check has left the queue.
+func (c *Coordinator) startCheck(v *verification, k check) bool {
+	b := k.checkpoint.Record.Bundles[k.position]
+	t := &task{kind: pb.Task_CHECK, node: k.node, checkpoint: k.checkpoint, position: k.position}
+	finding := &pb.Finding{Id: k.checkpoint.Record.Id, Bundle: b.Id}
+	if k.node != nil {
+		finding.Node = k.node.name()
+	} else if !c.slotFree(k.position) || len(c.live) == 0 {
+		return false
+	} else {
+		t.kind, t.node = pb.Task_CHECK_STORE, c.live[k.position%len(c.live)]
+	}
+	if t.node.live() && !c.rested(t.node, t.kind, 1) {
+		return false
+	}
+	v.running++
+	t.finish = func(report *pb.TaskReport) {
+		v.running, v.bytesDone = v.running-1, v.bytesDone+b.Bytes
+		collected := c.cat.Find(finding.Id) == nil || k.node != nil && !c.needed[b.Id]
+		switch {
+		case collected, k.checkpoint.Lost, report != nil && report.Error == "":
+			return
+		case report == nil:
+			finding.Detail = "it could not be read: " + t.node.name() + " went down"
+		case report.Corrupt:
+			finding.Detail, v.damaged[finding] = report.Error, true
+			c.noteDamage(place{b.Id, finding.Node}, report.Error)
+			if k.node == nil && len(c.holders(b)) == 0 {
+				c.noteRotten(k.checkpoint, b.Id, t.started)
+			}
+		default:
+			finding.Detail = "it could not be read: " + report.Error
+		}
+		v.findings = append(v.findings, finding)
+	}
+	t.orphaned = !t.node.live()
+	c.startTask(t)
+	return true
+}

@@ -1,0 +1,189 @@
+// Package epoch decides when an agent that has no leader starts a cluster of
+// its own, and starts it. A claim is always safe, because the new epoch serves
+// nothing until the old one cannot; the lease only keeps claims rare.
+package epoch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/store"
+)
+
+const (
+	storeTimeout     = 10 * time.Second
+	manifestsPerBeat = 8
+)
+
+// Watcher follows the store log and the lease for one agent. It compares no
+// clocks: a lease has lapsed when this agent has seen it stand still for long enough.
+type Watcher struct {
+	Store store.Store
+	Hello *pb.Hello
+	Rand  *rand.Rand
+	// Dead, if set, reports that the processes at the addresses have surely all ended.
+	Dead func(ctx context.Context, addresses []string) bool
+	// Leeway is added to the lease's time while the network is slow.
+	Leeway time.Duration
+
+	location   string
+	entry      *pb.Ledger
+	lease      *pb.Lease
+	stillSince time.Time // zero unless every look since the lease last moved has succeeded
+}
+
+// View is the result of one look at the store.
+type View struct {
+	Entry     *pb.Ledger      // of the epoch to join; nil if there is none for this agent yet
+	Addresses []string        // where its leader may be
+	Claimed   catalog.Catalog // set if this agent has just started that epoch
+}
+
+// leaseTime is how long a lease lasts. Large clusters get longer, as their
+// leader can be busy for seconds while everyone connects.
+func leaseTime(nodes int) time.Duration {
+	return 3*time.Second + time.Duration(min(nodes, 4000))*5*time.Millisecond
+}
+
+// Forget restarts the wait for the lease, after a time of not looking.
+func (w *Watcher) Forget() { w.stillSince = time.Time{} }
+
+// Look reads the store, and claims an epoch if the last one's lease has lapsed.
+// An error with the code fault.Denied or fault.Unsafe is final.
+func (w *Watcher) Look(ctx context.Context, now time.Time) (View, error) {
+	before := w.lease
+	moved, err := w.read(ctx)
+	if err != nil {
+		w.Forget()
+		return View{}, err
+	}
+	// Only its lease tells a copy of a store from the store itself at another mount point.
+	here, beating := w.entry.Location == w.location, before != nil && before.Beat != w.lease.Beat
+	settings := w.Hello.Settings
+	lasts := max(leaseTime(max(len(w.entry.Roster), int(settings.GetNodes()))), 12*time.Duration(settings.GetHeartbeatMs())*time.Millisecond)
+	if moved || w.stillSince.IsZero() {
+		// The jitter lets one claim become visible before the others are tried.
+		w.stillSince = now.Add(time.Duration(w.Rand.Int64N(int64(lasts / 16))))
+	}
+	switch still := now.Sub(w.stillSince); {
+	case w.entry.Number == 0, still > lasts+w.Leeway, still > 0 && w.Dead != nil && w.Dead(ctx, w.lease.Addresses):
+		return w.claim(ctx)
+	case here && w.entry.Allocation == w.Hello.Allocation:
+		return View{Entry: w.entry, Addresses: w.lease.Addresses}, nil
+	case beating && !here:
+		return View{}, fault.New(fault.Denied, "the store is in use as %s, and this agent sees it as %s: mount it at the same path on every node", w.entry.Location, w.location)
+	case beating:
+		return View{}, fault.New(fault.Denied, "the store is in use by allocation %q, and this agent belongs to %q: stop that one first, or use another store",
+			w.entry.Allocation, w.Hello.Allocation)
+	}
+	return View{}, nil
+}
+
+// read refreshes the entry and the lease, and reports whether either has changed.
+func (w *Watcher) read(ctx context.Context) (moved bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	if w.location == "" {
+		if w.location, err = w.Store.Location(ctx); err != nil {
+			return false, err
+		}
+	}
+	top, err := ledger.Top(ctx, w.Store)
+	if err != nil {
+		return false, err
+	}
+	if top < w.entry.GetNumber() {
+		return false, fmt.Errorf("the store log went back from entry %d to %d: if the store was replaced, restart the agents", w.entry.Number, top)
+	}
+	if moved = w.entry == nil || top != w.entry.Number; moved {
+		entry, err := ledger.ReadEntry(ctx, w.Store, top)
+		if errors.Is(err, ledger.ErrDamaged) {
+			return false, fmt.Errorf("%w: run `kedge recover` to go on from the entry before", err)
+		} else if err != nil {
+			return false, err
+		}
+		w.entry = entry
+	}
+	lease, err := ledger.ReadLease(ctx, w.Store, w.entry)
+	if err != nil {
+		return false, err
+	}
+	moved = moved || !proto.Equal(lease, w.lease)
+	w.lease = lease
+	return moved, nil
+}
+
+func (w *Watcher) claim(ctx context.Context) (View, error) {
+	claim := successor(w.entry, w.entry.Number+1, w.Rand)
+	claim.Claimant, claim.Allocation = w.Hello.ControlAddress, w.Hello.Allocation
+	if claim.Location != w.location {
+		claim.Location, claim.Roster = w.location, nil
+	}
+	manifests := map[uint64]*pb.Record{}
+	err := briefly(ctx, func(ctx context.Context) error { return appendClaim(ctx, w.Store, claim) })
+	// Hundreds of pins take long to read, so only the winner reads them, and it keeps the lease meanwhile.
+	for i := 0; i < len(claim.Durable) && err == nil; i++ {
+		err = briefly(ctx, func(ctx context.Context) error { return w.load(ctx, claim, i, manifests) })
+	}
+	if errors.Is(err, ledger.ErrFenced) {
+		return View{}, nil
+	} else if err != nil {
+		return View{}, err
+	}
+	return View{Entry: claim, Addresses: []string{claim.Claimant}, Claimed: catalog.New(claim, manifests)}, nil
+}
+
+// load adds the manifest of claim's durable checkpoint i, unless it is lost.
+func (w *Watcher) load(ctx context.Context, claim *pb.Ledger, i int, manifests map[uint64]*pb.Record) error {
+	record, err := ledger.ReadManifest(ctx, w.Store, claim.Durable[i])
+	if err == nil {
+		manifests[record.Id] = record
+	} else if !errors.Is(err, ledger.ErrDamaged) && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if (i+1)%manifestsPerBeat != 0 {
+		return nil
+	}
+	return ledger.Renew(ctx, w.Store, claim, &pb.Lease{Beat: uint64(i), Addresses: []string{claim.Claimant}})
+}
+
+// briefly bounds a few store operations.
+func briefly(ctx context.Context, work func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	return work(ctx)
+}
+
+// successor returns a claim that follows entry. Any entry between the two may
+// have been a claim as well.
+func successor(entry *pb.Ledger, number uint64, random *rand.Rand) *pb.Ledger {
+	claim := proto.CloneOf(entry)
+	for n := entry.Number + 1; n <= number; n++ {
+		claim.Claims = append(claim.Claims, n)
+		claim.Epoch++
+	}
+	claim.Number, claim.Nonce = number, random.Uint64()
+	return claim
+}
+
+func appendClaim(ctx context.Context, st store.Store, claim *pb.Ledger) error {
+	if err := ledger.Append(ctx, st, claim); err != nil {
+		return err
+	}
+	// A claimant that slept can find its number free only because the log was compacted.
+	top, err := ledger.Top(ctx, st)
+	if err == nil && top != claim.Number {
+		return ledger.ErrFenced
+	}
+	return err
+}

@@ -1,0 +1,239 @@
+// Package bundle is the stored form of one node's shards of one checkpoint.
+// docs/bundle-format.md gives the byte layout.
+package bundle
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"halyard.example/kedge/internal/node/snapshot"
+)
+
+// ChunkBytes is the size of every chunk of a shard but its last.
+const ChunkBytes = snapshot.ChunkBytes
+
+// MaxIndexBytes bounds an encoded index. It is enough for 8 TiB of shards.
+const MaxIndexBytes = 64 << 20
+
+// ErrCorrupt marks bytes that were read and are wrong, as opposed to a failure to read.
+var ErrCorrupt = errors.New("corrupt")
+
+func corrupt(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrCorrupt, fmt.Sprintf(format, args...))
+}
+
+// Hash is a chunk's XXH3-128, in its canonical big-endian form.
+type Hash [16]byte
+
+// Sum hashes a chunk.
+func Sum(chunk []byte) Hash { return xxh3.Hash128(chunk).Bytes() }
+
+// Ref names a chunk within a bundle.
+type Ref struct{ Rank, Chunk uint32 }
+
+func (r Ref) String() string { return fmt.Sprintf("chunk %d of rank %d", r.Chunk, r.Rank) }
+
+// Chunks returns the number of chunks in a shard of the given size.
+func Chunks(bytes int64) int { return int((bytes + ChunkBytes - 1) / ChunkBytes) }
+
+// Extent returns where a chunk lies in a shard of the given size.
+func Extent(bytes int64, chunk uint32) (offset int64, length int) {
+	offset = int64(chunk) * ChunkBytes
+	return offset, int(min(ChunkBytes, bytes-offset))
+}
+
+// Slice returns a chunk of the shard whose bytes are given.
+func Slice(shard []byte, chunk uint32) []byte {
+	offset, length := Extent(int64(len(shard)), chunk)
+	return shard[offset:][:length]
+}
+
+// Shard describes one rank's state.
+type Shard struct {
+	Rank    uint32
+	Bytes   int64
+	Regions []snapshot.Region
+	Hashes  []Hash // one for each chunk
+}
+
+// Refs lists the shard's chunks in order.
+func (s *Shard) Refs() []Ref {
+	refs := make([]Ref, len(s.Hashes))
+	for i := range refs {
+		refs[i] = Ref{s.Rank, uint32(i)}
+	}
+	return refs
+}
+
+// Index is what a bundle holds. It is the same for every copy, however stored.
+type Index struct {
+	ID     uint64
+	Run    string
+	Seq    uint64
+	Step   int64
+	Shards []Shard // by rising rank
+}
+
+// Shard returns the shard of rank, or nil.
+func (x *Index) Shard(rank uint32) *Shard {
+	i, ok := slices.BinarySearchFunc(x.Shards, rank, func(s Shard, r uint32) int { return cmp.Compare(s.Rank, r) })
+	if !ok {
+		return nil
+	}
+	return &x.Shards[i]
+}
+
+// Refs lists every chunk, shard by shard.
+func (x *Index) Refs() []Ref {
+	var refs []Ref
+	for i := range x.Shards {
+		refs = append(refs, x.Shards[i].Refs()...)
+	}
+	return refs
+}
+
+// Ranks lists the ranks that have a shard here.
+func (x *Index) Ranks() []uint32 {
+	ranks := make([]uint32, len(x.Shards))
+	for i, s := range x.Shards {
+		ranks[i] = s.Rank
+	}
+	return ranks
+}
+
+// Bytes is the size of all shards.
+func (x *Index) Bytes() (n int64) {
+	for _, s := range x.Shards {
+		n += s.Bytes
+	}
+	return n
+}
+
+// Has reports whether ref names a chunk of the bundle.
+func (x *Index) Has(ref Ref) bool {
+	s := x.Shard(ref.Rank)
+	return s != nil && int(ref.Chunk) < len(s.Hashes)
+}
+
+// Len returns the size of a chunk that the bundle has.
+func (x *Index) Len(ref Ref) int {
+	_, length := Extent(x.Shard(ref.Rank).Bytes, ref.Chunk)
+	return length
+}
+
+// Hash returns the hash of a chunk that the bundle has.
+func (x *Index) Hash(ref Ref) Hash { return x.Shard(ref.Rank).Hashes[ref.Chunk] }
+
+// Verify checks the bytes of a chunk that the bundle has.
+func (x *Index) Verify(ref Ref, data []byte) error {
+	if Sum(data) != x.Hash(ref) {
+		return corrupt("%v does not match its hash", ref)
+	}
+	return nil
+}
+
+// Root is the SHA-256 of the encoded index, which a commit record names.
+func (x *Index) Root() []byte {
+	sum := sha256.Sum256(x.Encode())
+	return sum[:]
+}
+
+var le = binary.LittleEndian
+
+// Encode returns the index's only encoding.
+func (x *Index) Encode() []byte {
+	text := func(b []byte, s string) []byte { return append(le.AppendUint32(b, uint32(len(s))), s...) }
+	b := le.AppendUint64(nil, x.ID)
+	b = le.AppendUint64(b, x.Seq)
+	b = le.AppendUint64(b, uint64(x.Step))
+	b = le.AppendUint32(b, ChunkBytes)
+	b = text(b, x.Run)
+	b = le.AppendUint32(b, uint32(len(x.Shards)))
+	for _, s := range x.Shards {
+		b = le.AppendUint32(b, s.Rank)
+		b = le.AppendUint64(b, uint64(s.Bytes))
+		b = le.AppendUint32(b, uint32(len(s.Regions)))
+		for _, r := range s.Regions {
+			var kind uint32
+			if r.File {
+				kind = 1
+			}
+			b = le.AppendUint32(text(b, r.Name), kind)
+			b = le.AppendUint64(b, uint64(r.Offset))
+			b = le.AppendUint64(b, uint64(r.Bytes))
+		}
+		for _, h := range s.Hashes {
+			b = append(b, h[:]...)
+		}
+	}
+	return b
+}
+
+// cursor reads fields until its bytes run out, and zeros after that.
+type cursor struct {
+	rest  []byte
+	short bool
+}
+
+func (c *cursor) take(n int) []byte {
+	if n > len(c.rest) {
+		c.short, c.rest = true, nil
+		return make([]byte, len(Hash{}))
+	}
+	b := c.rest[:n]
+	c.rest = c.rest[n:]
+	return b
+}
+
+func (c *cursor) u32() uint32  { return le.Uint32(c.take(4)) }
+func (c *cursor) u64() uint64  { return le.Uint64(c.take(8)) }
+func (c *cursor) text() string { return string(c.take(int(c.u32()))) }
+
+// DecodeIndex parses what Encode returned. Every error is ErrCorrupt.
+func DecodeIndex(b []byte) (*Index, error) {
+	c := &cursor{rest: b}
+	x := &Index{ID: c.u64(), Seq: c.u64(), Step: int64(c.u64())}
+	if size := c.u32(); size != ChunkBytes {
+		return nil, corrupt("the index has chunks of %d bytes", size)
+	}
+	x.Run = c.text()
+	for n := c.u32(); n > 0 && !c.short; n-- {
+		s, err := c.shard()
+		if err != nil {
+			return nil, err
+		}
+		if len(x.Shards) > 0 && s.Rank <= x.Shards[len(x.Shards)-1].Rank {
+			return nil, corrupt("rank %d is out of order in the index", s.Rank)
+		}
+		x.Shards = append(x.Shards, s)
+	}
+	if c.short || len(c.rest) > 0 {
+		return nil, corrupt("the index has the wrong length")
+	}
+	return x, nil
+}
+
+func (c *cursor) shard() (Shard, error) {
+	s := Shard{Rank: c.u32(), Bytes: int64(c.u64())}
+	if s.Bytes < 0 || s.Bytes/ChunkBytes > int64(len(c.rest)) {
+		return s, corrupt("rank %d has an impossible size", s.Rank)
+	}
+	for n := c.u32(); n > 0 && !c.short; n-- {
+		name, kind := c.text(), c.u32()
+		r := snapshot.Region{Name: name, File: kind == 1, Offset: int64(c.u64()), Bytes: int64(c.u64())}
+		if kind > 1 || r.Offset < 0 || r.Bytes < 0 || r.Bytes > 0 && r.Bytes > s.Bytes-r.Offset {
+			return s, corrupt("region %q does not fit the shard of rank %d", name, s.Rank)
+		}
+		s.Regions = append(s.Regions, r)
+	}
+	for n := Chunks(s.Bytes); n > 0 && !c.short; n-- {
+		s.Hashes = append(s.Hashes, Hash(c.take(len(Hash{}))))
+	}
+	return s, nil
+}

@@ -1,0 +1,143 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strconv"
+	"strings"
+
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/store"
+)
+
+const (
+	logDir = "log"
+	// logTail entries are kept, so that a listing that races with the writer
+	// still shows a recent one.
+	logTail = 8
+)
+
+// ErrFenced means that another epoch has taken the next number of the log.
+var ErrFenced = errors.New("a newer epoch has claimed the store")
+
+func logKey(number uint64) string { return fmt.Sprintf("%s/%012d", logDir, number) }
+
+// numbers returns the numbers of the log's entries, rising.
+func numbers(ctx context.Context, st store.Store) ([]uint64, error) {
+	names, err := st.List(ctx, logDir)
+	var found []uint64
+	for _, name := range names {
+		name = strings.TrimSuffix(name, twinSuffix)
+		if n, err := strconv.ParseUint(name, 10, 64); err == nil && logKey(n) == logDir+"/"+name {
+			found = append(found, n)
+		}
+	}
+	return slices.Compact(found), err
+}
+
+// Top returns the number of the newest entry, or 0 for a new store.
+func Top(ctx context.Context, st store.Store) (uint64, error) {
+	all, err := numbers(ctx, st)
+	if err == nil && len(all) == 0 {
+		all, err = numbersIfDrained(ctx, st)
+	}
+	if err != nil || len(all) == 0 {
+		return 0, err
+	}
+	return all[len(all)-1], nil
+}
+
+// numbersIfDrained tells a new store from one that has lost its log. Taken for
+// new, that one would start the job over, and its checkpoints would be swept.
+func numbersIfDrained(ctx context.Context, st store.Store) ([]uint64, error) {
+	if drained, err := FindManifests(ctx, st); err != nil || len(drained) == 0 {
+		return nil, err
+	}
+	// The log is written first, so a store that was new a moment ago has one by now.
+	all, err := numbers(ctx, st)
+	if err == nil && len(all) == 0 {
+		err = fault.New(fault.Unsafe, "the store has checkpoints, but its log/ directory, which lists them, is missing or empty: "+
+			"put that back or finish copying the store; to start over, use a new store")
+	}
+	return all, err
+}
+
+// ReadEntry returns entry number. Entry 0 is empty.
+func ReadEntry(ctx context.Context, st store.Store, number uint64) (*pb.Ledger, error) {
+	entry := &pb.Ledger{}
+	if number == 0 {
+		return entry, nil
+	}
+	if err := readTwins(ctx, st, logKey(number), entry, func() bool { return entry.Number == number }); err != nil {
+		return nil, err
+	}
+	return entry, nil
+}
+
+// Read returns the newest entry, which is empty for a new store.
+func Read(ctx context.Context, st store.Store) (*pb.Ledger, error) {
+	top, err := Top(ctx, st)
+	if err != nil {
+		return nil, err
+	}
+	return ReadEntry(ctx, st, top)
+}
+
+// Append writes entry under its number, or fails with ErrFenced. Every leader of
+// an epoch gives a number the same contents, so finding the entry there is success.
+func Append(ctx context.Context, st store.Store, entry *pb.Ledger) error {
+	key, data := logKey(entry.Number), Seal(entry)
+	err := st.Create(ctx, key, data)
+	if errors.Is(err, fs.ErrExist) {
+		_, err = holds(ctx, st, entry.Number, entry)
+	}
+	if err != nil {
+		return err
+	}
+	// This also syncs the directory, which whoever made key may not have lived to do.
+	return st.Put(ctx, key+twinSuffix, bytes.NewReader(data))
+}
+
+// MendEntry is MendManifest for an entry of the log that has been appended.
+func MendEntry(ctx context.Context, st store.Store, entry *pb.Ledger) ([]string, error) {
+	return mendTwins(ctx, st, logKey(entry.Number), entry)
+}
+
+// holds reports whether entry number exists, and fails if it is not of own's epoch.
+func holds(ctx context.Context, st store.Store, number uint64, own *pb.Ledger) (bool, error) {
+	entry, err := ReadEntry(ctx, st, number)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return false, nil
+	case errors.Is(err, ErrDamaged), err == nil && (entry.Epoch != own.Epoch || entry.Nonce != own.Nonce):
+		return true, ErrFenced
+	}
+	return true, err
+}
+
+// Check fails with ErrFenced if an epoch was claimed after entry. A claim takes
+// the first free number and is never deleted, so it is found by reading on.
+func Check(ctx context.Context, st store.Store, entry *pb.Ledger) error {
+	for n := entry.Number + 1; ; n++ {
+		if found, err := holds(ctx, st, n, entry); err != nil || !found {
+			return err
+		}
+	}
+}
+
+// compact deletes the entries well before stored, other than claims and the entry
+// before each. A leader may not know that its last append took effect, and reads on from there.
+func compact(ctx context.Context, st store.Store, stored *pb.Ledger) error {
+	all, err := numbers(ctx, st)
+	for _, n := range all {
+		if err == nil && n+logTail < stored.Number && !slices.Contains(stored.Claims, n) && !slices.Contains(stored.Claims, n+1) {
+			err = errors.Join(st.Delete(ctx, logKey(n)+twinSuffix), st.Delete(ctx, logKey(n)))
+		}
+	}
+	return err
+}

@@ -1,0 +1,87 @@
+package local
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/store"
+)
+
+// planStore gives each stripe a directory and an address, which it keeps for the cluster's life.
+func (c *Cluster) planStore() error {
+	cfg := &c.layout.Config
+	// With another number of stripes, the files that are there would not be found.
+	if old := c.stripesOnDisk(); old != 0 && old != max(1, cfg.Stripes) {
+		return fault.New(fault.Invalid, "the store in %s has another layout; give --stripes %d, or choose another --dir", c.StoreDir(), old)
+	}
+	if cfg.PlainStore {
+		return nil
+	}
+	for stripe := range max(1, cfg.Stripes) {
+		// The ports stay taken until all are chosen, so that they differ.
+		listener, err := net.Listen("tcp", net.JoinHostPort(cmp.Or(cfg.StoreHost, c.layout.Host), "0"))
+		if err != nil {
+			return fmt.Errorf("find a port for the store: %w", err)
+		}
+		defer listener.Close()
+		s := server{Name: "store", Dir: c.StoreDir(), Address: listener.Addr().String()}
+		if cfg.Stripes > 1 {
+			s.Name, s.Dir = fmt.Sprint("store", stripe), c.stripeDir(stripe)
+		}
+		c.layout.Servers = append(c.layout.Servers, s)
+	}
+	return nil
+}
+
+func (c *Cluster) stripeDir(stripe int) string {
+	return filepath.Join(c.StoreDir(), fmt.Sprint("stripe", stripe))
+}
+
+// stripesOnDisk returns 0 for an empty store.
+func (c *Cluster) stripesOnDisk() int {
+	entries, _ := os.ReadDir(c.StoreDir())
+	stripes, _ := fs.Glob(os.DirFS(c.StoreDir()), "stripe*")
+	return max(len(stripes), min(1, len(entries)))
+}
+
+func (c *Cluster) serverCommand(s server) *exec.Cmd {
+	cfg := &c.layout.Config
+	args := []string{"store", "serve", "--dir", s.Dir, "--listen", s.Address, "--secret-file", c.runPath("secret")}
+	if cfg.StoreRate != "" {
+		args = append(args, "--rate", cfg.StoreRate)
+	}
+	cmd := exec.Command(cfg.Binary, slices.Concat(args, cfg.StoreArgs)...)
+	cmd.Env = serverEnv()
+	return cmd
+}
+
+// Store returns the store's location, which is all that store.Open needs.
+func (c *Cluster) Store() string {
+	if c.layout.Config.PlainStore {
+		return c.StoreDir()
+	}
+	var addresses []string
+	for _, s := range c.layout.Servers {
+		addresses = append(addresses, s.Address)
+	}
+	return "kedge://" + strings.Join(addresses, ",") + "?secret-file=" + c.runPath("secret")
+}
+
+// StoreCounters returns what the store's servers have done since they last started.
+func (c *Cluster) StoreCounters(ctx context.Context) (store.Counters, error) {
+	shared, err := store.Open(c.Store())
+	if err != nil {
+		return store.Counters{}, err
+	}
+	defer shared.Close()
+	return store.ReadCounters(ctx, shared)
+}

@@ -1,0 +1,77 @@
+package topology
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"halyard.example/kedge/internal/base/fault"
+)
+
+// maxHosts keeps a mistyped range from filling memory.
+const maxHosts = 1 << 20
+
+// Expand returns the names in a Slurm host list such as "n[001-032,40],gpu[1-2]a".
+func Expand(list string) ([]string, error) {
+	var hosts []string
+	for _, pattern := range field.FindAllString(list, -1) {
+		names, err := expandPattern(pattern, maxHosts-len(hosts))
+		if err != nil {
+			return nil, fault.New(fault.Invalid, "host list %q: %w; write names and ranges as in n[001-032,40],login1", pattern, err)
+		}
+		hosts = append(hosts, names...)
+	}
+	return hosts, nil
+}
+
+// field matches up to a comma, semicolon or space that is outside brackets.
+var field = regexp.MustCompile(`(?:\[[^\]]*\]|[^,;\s\pZ])+`)
+
+func expandPattern(pattern string, limit int) ([]string, error) {
+	names := []string{""}
+	for pattern != "" {
+		literal, rest, opened := strings.Cut(pattern, "[")
+		ranges, rest, closed := strings.Cut(rest, "]")
+		if opened != closed || strings.Contains(literal, "]") {
+			return nil, errors.New("its brackets do not match")
+		}
+		numbers := []string{""}
+		if opened {
+			var err error
+			if numbers, err = expandRanges(ranges, limit/len(names)); err != nil {
+				return nil, err
+			}
+		}
+		longer := make([]string, 0, len(names)*len(numbers))
+		for _, name := range names {
+			for _, number := range numbers {
+				longer = append(longer, name+literal+number)
+			}
+		}
+		names, pattern = longer, rest
+	}
+	return names, nil
+}
+
+func expandRanges(ranges string, limit int) (numbers []string, err error) {
+	for part := range strings.SplitSeq(ranges, ",") {
+		from, to, isRange := strings.Cut(part, "-")
+		if from = strings.TrimSpace(from); !isRange {
+			to = from
+		}
+		first, badFirst := strconv.ParseUint(from, 10, 62)
+		last, badLast := strconv.ParseUint(strings.TrimSpace(to), 10, 62)
+		if badFirst != nil || badLast != nil || last < first {
+			return nil, fmt.Errorf("%q is not a number or a rising range", part)
+		}
+		if int64(last-first) >= int64(limit-len(numbers)) {
+			return nil, fmt.Errorf("the list names more than %d hosts", maxHosts)
+		}
+		for n := first; n <= last; n++ {
+			numbers = append(numbers, fmt.Sprintf("%0*d", len(from), n))
+		}
+	}
+	return numbers, nil
+}

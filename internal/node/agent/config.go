@@ -1,0 +1,124 @@
+package agent
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"golang.org/x/sys/unix"
+
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/topology"
+	"halyard.example/kedge/internal/node/snapshot"
+)
+
+// Config has a field for each flag of `kedge agent`, whose help describes them.
+type Config struct {
+	Store, Dir, Socket           string
+	Name, Host, Domain, Topology string
+	Listen, Advertise            string
+	Allocation                   string
+	Memory, Disk, DrainRate      int64
+	Diskless                     bool
+	Keep, KeepDurable, Copies    int
+	Nodes, StoreSlots            int
+	RestoreWait, AttemptDeadline time.Duration
+	Heartbeat                    time.Duration // 0: by the size of the cluster
+	Interval                     time.Duration // 0: from the measured cost and failure rate
+	Log                          *slog.Logger
+}
+
+// Defaults returns the settings of an agent that is given no flags.
+func Defaults() Config {
+	c := Config{
+		Listen: ":0", Keep: 2, KeepDurable: 2, Copies: 2,
+		RestoreWait: 30 * time.Second, AttemptDeadline: 2 * time.Minute, Interval: 5 * time.Minute,
+	}
+	if job := os.Getenv("SLURM_JOB_ID"); job != "" {
+		c.Allocation = "slurm-" + job + "." + cmp.Or(os.Getenv("SLURM_RESTART_COUNT"), "0")
+	}
+	return c
+}
+
+// maxKeep bounds the retention settings, which size every report.
+const maxKeep = 1000
+
+// complete checks the settings, and fills in those that depend on the machine.
+func (c *Config) complete() error {
+	for _, rule := range []struct {
+		broken bool
+		text   string
+	}{
+		{c.Keep < 1 || c.Keep > maxKeep, fmt.Sprintf("--keep must be from 1 to %d", maxKeep)},
+		{c.KeepDurable < 1 || c.KeepDurable > maxKeep, fmt.Sprintf("--keep-durable must be from 1 to %d", maxKeep)},
+		{c.Copies < 2 || c.Copies > 3, "--copies must be 2 or 3"},
+		{c.Nodes < 0 || c.StoreSlots < 0, "--nodes and --store-slots cannot be negative"},
+		{c.Heartbeat < 0 || c.Heartbeat > 4*time.Second, "--heartbeat must be 4s at most"},
+		{c.RestoreWait < time.Millisecond || c.AttemptDeadline < time.Millisecond, "--restore-wait and --attempt-deadline must be 1ms or more"},
+		{!utf8.ValidString(c.Name + c.Host + c.Socket + c.Allocation + c.Advertise), "--name, --host, --socket, --allocation and --advertise must be valid UTF-8"},
+		{strings.Count(c.Advertise, ":") == 1, "--advertise takes a host with no port: the ports are those of --listen"},
+		{c.Diskless && c.Disk != 0, "--disk has no meaning with --diskless: leave one out"},
+	} {
+		if rule.broken {
+			return fault.New(fault.Invalid, "%s", rule.text)
+		}
+	}
+	hostname, err := os.Hostname()
+	if err != nil {
+		return err
+	}
+	c.Host = cmp.Or(strings.TrimSpace(c.Host), hostname)
+	c.Name = cmp.Or(strings.TrimSpace(c.Name), hostname)
+	c.Socket = cmp.Or(c.Socket, snapshot.DefaultSocket())
+	if c.Socket, err = filepath.Abs(c.Socket); err != nil {
+		return err
+	}
+	if c.Domain, err = topology.Domain(c.Name, c.Domain, c.Topology); err != nil {
+		return err
+	}
+	if c.Dir == "" && !c.Diskless {
+		if c.Dir, err = defaultDir(); err != nil {
+			return err
+		}
+	}
+	if c.Memory == 0 {
+		var info unix.Sysinfo_t
+		if err := unix.Sysinfo(&info); err != nil {
+			return err
+		}
+		c.Memory = int64(info.Totalram) * int64(info.Unit) / 2
+	}
+	return nil
+}
+
+// defaultDir is in /var/tmp, which lasts through a reboot. Anyone can create a
+// name there, so it is used only if it is the user's own.
+func defaultDir() (string, error) {
+	dir := fmt.Sprintf("/var/tmp/kedge-%d", os.Getuid())
+	_ = os.Mkdir(dir, 0o700)
+	var stat unix.Stat_t
+	if err := unix.Lstat(dir, &stat); err != nil || int(stat.Uid) != os.Getuid() || stat.Mode&(unix.S_IFMT|0o022) != unix.S_IFDIR {
+		return "", fault.New(fault.Invalid, "%s cannot be made a private directory: give --dir, on this node's own disk", dir)
+	}
+	return dir, nil
+}
+
+func (c *Config) hello(control, data string) *pb.Hello {
+	return &pb.Hello{
+		Name: c.Name, Domain: c.Domain, Host: c.Host, Socket: c.Socket, Diskless: c.Diskless, Allocation: c.Allocation,
+		ControlAddress: control, DataAddress: data,
+		Settings: &pb.Settings{
+			Keep: uint32(c.Keep), KeepDurable: uint32(c.KeepDurable), Copies: uint32(c.Copies),
+			HeartbeatMs:   c.Heartbeat.Milliseconds(),
+			RestoreWaitMs: c.RestoreWait.Milliseconds(), AttemptDeadlineMs: c.AttemptDeadline.Milliseconds(),
+			IntervalMs: c.Interval.Milliseconds(), DrainBytesPerS: c.DrainRate,
+			StoreSlots: uint32(c.StoreSlots), Nodes: uint32(c.Nodes),
+		},
+	}
+}

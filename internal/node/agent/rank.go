@@ -1,0 +1,344 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/units"
+	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/node/snapshot"
+	"halyard.example/kedge/internal/node/tier"
+)
+
+const (
+	// roomGrace is how long a checkpoint call waits for a buffer or a file that is being let go.
+	roomGrace = 50 * time.Millisecond
+	// allocationGrace is how long it waits for a new buffer's pages. The rest are allocated during the copy.
+	allocationGrace = 50 * time.Millisecond
+	// probeGrace is how long after a rank has protected its regions it is expected to probe.
+	probeGrace = 100 * time.Millisecond
+	// maxOpenAttempts keeps a job that checkpoints faster than it can be saved from queueing without end.
+	maxOpenAttempts = 8
+)
+
+type mode struct{ name, why string }
+
+// rank is one connection of one rank. It implements snapshot.Rank.
+type rank struct {
+	a         *Agent
+	run       *run
+	id        uint32
+	publish   func(snapshot.Status)
+	published snapshot.Status
+	ticket    *snapshot.Ticket
+
+	connected, died bool
+	bytes           int64
+	mode            mode
+	calls           uint64 // its highest seq
+	restores        uint64 // and failed probes, since that call
+	waiting         uint64 // the seq for which it is waiting for room
+	durableSeq      uint64
+	last            *attempt // of that call
+	restore         *restore // while it is in a round
+	restoreNews     signal   // for the rank's waits in a round
+}
+
+// Prepare implements snapshot.Rank.
+func (k *rank) Prepare(ctx context.Context, bytes int64) ([]snapshot.Buffer, func()) {
+	a := k.a
+	a.mu.Lock()
+	k.resize(bytes)
+	first := k.calls == 0
+	if first && k.restores == 0 && a.orders.Job != "" {
+		// A restore is likely, and allocating pages would slow it down.
+		k.awaitRestores(ctx)
+	}
+	count, replicas := 2, 1 // the newest saved checkpoint and the next, and the partner's newest
+	if a.disk == nil {
+		count = int(a.keep()) + 1
+		// A drain usually keeps one more.
+		if int64(count+1)*a.copies()*k.run.stateBytes() <= a.config.Memory {
+			count++
+		}
+		replicas = count
+	}
+	replicas *= int(a.copies()) - 1
+	a.mu.Unlock()
+	prepared, release := a.pool.Prepare(k.id, bytes, count)
+	if first {
+		a.pool.Stock(bytes, count, replicas)
+	}
+	a.wake.fire() // for keepOffers
+	var buffers []snapshot.Buffer
+	for _, b := range prepared {
+		buffers = append(buffers, b)
+	}
+	return buffers, release
+}
+
+// awaitRestores returns once no rank here is being restored. It polls, since all of the
+// node's ranks would otherwise wake at each step of every other's restore.
+func (k *rank) awaitRestores(ctx context.Context) {
+	for busy := true; busy; {
+		k.a.mu.Unlock()
+		awake := rpc.Sleep(ctx, probeGrace)
+		k.a.mu.Lock()
+		busy = false
+		for _, other := range k.run.ranks {
+			busy = busy || awake && other.restore.isBusy()
+		}
+	}
+}
+
+func (k *rank) resize(bytes int64) {
+	if k.bytes != bytes {
+		k.bytes = bytes
+		k.withdraw()
+		k.a.claim()
+		k.a.notify()
+	}
+}
+
+// advance notes that the rank has made every call before seq.
+func (k *rank) advance(seq uint64) {
+	for missed := max(k.calls+1, seq-min(seq, rememberedAttempts)); missed < seq; missed++ {
+		k.calls, k.restores = missed, 0
+		if k.last = k.run.attempt(missed); k.last != nil {
+			k.last.fail("stalled", "rank %d gave up waiting for the agent on node %s; check that node's load", k.id, k.a.config.Name)
+		}
+	}
+}
+
+// call notes a checkpoint call, and returns its attempt unless that is settled already.
+func (k *rank) call(seq uint64, step int64) *attempt {
+	r := k.run
+	r.called(true)
+	k.leaveRound()
+	k.advance(seq)
+	k.calls, k.restores = max(k.calls, seq), 0
+	if k.last = r.attempt(seq); k.last != nil {
+		k.last.join(k.id, step)
+	}
+	k.a.notify()
+	return k.last
+}
+
+// impostor reports whether the run has saved a call that this rank has yet to make,
+// which means that an earlier launch had its ID. Orders always list the newest save.
+func (k *rank) impostor() bool {
+	return slices.ContainsFunc(k.run.orders.Outcomes, func(o *pb.Outcome) bool { return o.Id != 0 && o.Seq > k.calls })
+}
+
+// Skip implements snapshot.Rank.
+func (k *rank) Skip(seq uint64, step int64, why *snapshot.Skipped) {
+	k.a.mu.Lock()
+	defer k.a.mu.Unlock()
+	if at := k.call(seq, step); at != nil {
+		at.fail(why.Cause, "rank %d on node %s: %s", k.id, k.a.config.Name, why.Detail)
+	}
+}
+
+// Begin implements snapshot.Rank.
+func (k *rank) Begin(ctx context.Context, request snapshot.Request) (snapshot.Capture, error) {
+	c, err := k.begin(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	brief, cancel := context.WithTimeout(ctx, allocationGrace)
+	defer cancel()
+	if err := c.buffer.Allocated(brief); err != nil {
+		skipped := &snapshot.Skipped{Cause: "memory", Detail: err.Error() + "; lower the agent's --memory"}
+		c.Void(skipped)
+		c.Release()
+		return nil, skipped
+	}
+	return c, nil
+}
+
+func (k *rank) begin(ctx context.Context, request snapshot.Request) (*capture, error) {
+	a, r := k.a, k.run
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	k.mode = mode{request.Mode, request.Why}
+	k.resize(request.Bytes)
+	if request.Taken == nil {
+		k.withdraw()
+	}
+	at := k.call(request.Seq, request.Step)
+	if at == nil {
+		if r.refused == nil && (r.outcome(request.Seq).Id != 0 || k.impostor()) {
+			r.refused = reusedRun(r.id)
+			r.wakeRestores()
+		}
+		return nil, k.skipped(request.Seq)
+	}
+	at.pin = at.pin || request.Pin
+	at.required = at.required || request.Required
+	if cause, err := r.checkCaps(); err != nil && at.skip == nil {
+		at.err = err
+		at.fail(cause, "%v", err)
+	}
+	var c *capture
+	var full error
+	admitted := func() bool {
+		if at.skip != nil {
+			return true
+		}
+		c, full = at.admit(k.id, request)
+		return !errors.Is(full, tier.ErrFull)
+	}
+	k.waiting = request.Seq
+	if request.Required {
+		_ = a.await(ctx, admitted)
+	} else {
+		_ = a.awaitFor(ctx, roomGrace, admitted)
+	}
+	k.waiting = 0
+	if c != nil {
+		return c, nil
+	}
+	if room, ok := errors.AsType[*noRoom](full); ok && room.tier == "memory" && a.flushing() {
+		at.fail("memory", "node %s has %v while its disk is still writing the last checkpoint; checkpoint less often, or raise the agent's --memory", a.config.Name, room)
+	} else if ok {
+		at.fail(room.tier, "node %s has %v while earlier checkpoints are still being saved or kept; checkpoint less often, or raise the agent's --%s", a.config.Name, room, room.tier)
+	} else if errors.Is(full, errBacklog) {
+		at.fail("stalled", "node %s has %d checkpoints that are not saved yet; checkpoint less often, or see what `kedge status` is waiting for", a.config.Name, maxOpenAttempts)
+	} else {
+		at.fail("memory", "node %s: %v; lower the agent's --memory", a.config.Name, full)
+	}
+	return nil, k.skipped(request.Seq)
+}
+
+// checkCaps fails if the node can never hold the checkpoints that it has to.
+func (r *run) checkCaps() (cause string, err error) {
+	a := r.a
+	var memory, disk int64
+	for _, k := range r.ranks {
+		memory += tier.Round(k.bytes)
+		disk += tier.Footprint(k.bytes)
+	}
+	tooSmall := func(flag string, limit, need int64, what string) (string, error) {
+		// Rounded up, so that the figure is enough as printed.
+		return flag, fault.New(fault.NoRoom, "--%s on node %s is %s, which can never hold %s of its ranks' %s: set it to %dMiB or more",
+			flag, a.config.Name, units.Size(limit), what, units.Size(r.stateBytes()), (need+1<<20-1)>>20)
+	}
+	if a.disk == nil {
+		if need := memory * (a.keep() + 1) * a.copies(); need > a.config.Memory {
+			return tooSmall("memory", a.config.Memory, need, fmt.Sprintf("%d checkpoints, with replicas,", a.keep()+1))
+		}
+		return "", nil
+	}
+	if memory > a.config.Memory {
+		return tooSmall("memory", a.config.Memory, memory, "one snapshot")
+	}
+	if _, limit := a.disk.Usage(); disk*(a.keep()+2)*a.copies() > limit {
+		return tooSmall("disk", limit, disk*(a.keep()+2)*a.copies(), fmt.Sprintf("%d checkpoints, with replicas,", a.keep()+2))
+	}
+	return "", nil
+}
+
+// result returns what became of the rank's call, or nil while that is open.
+func (k *rank) result(seq uint64) *pb.Outcome {
+	if at := k.last; at != nil && at.seq == seq && at.outcome != nil && at.outcome.Id == 0 {
+		return at.outcome
+	}
+	return k.run.outcome(seq)
+}
+
+// skipped is the error for a call that will never be saved.
+func (k *rank) skipped(seq uint64) error {
+	if k.run.refused != nil {
+		return k.run.refused
+	}
+	skip := k.result(seq).GetSkip()
+	if at := k.last; at != nil && at.seq == seq {
+		if at.err != nil {
+			return at.err
+		}
+		if skip == nil {
+			skip = at.skip
+		}
+	}
+	return &snapshot.Skipped{Cause: skip.GetCause(), Detail: skip.GetDetail()}
+}
+
+// Wait implements snapshot.Rank.
+func (k *rank) Wait(ctx context.Context, seq uint64, durable bool) (snapshot.Info, error) {
+	a, r := k.a, k.run
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	r.called(false)
+	if seq > k.calls {
+		r.called(true)
+		k.leaveRound()
+		k.advance(seq + 1)
+	}
+	if seq > 0 && r.attempts[seq] == nil {
+		// The call was made to an earlier agent. Unless it was saved, it never will be.
+		if at := r.attempt(seq); at != nil {
+			at.giveUp("stalled", fmt.Sprintf("the agent on node %s was restarted before the checkpoint was saved", a.config.Name))
+		}
+	}
+	if durable {
+		// It stays set if the wait times out, since the rank may poll.
+		k.durableSeq = seq
+		a.notify()
+	}
+	var o *pb.Outcome
+	err := a.await(ctx, func() bool {
+		o = k.result(seq)
+		return r.refused != nil || o != nil && (o.Id == 0 || !durable || o.Durable || o.Gone)
+	})
+	if err != nil {
+		return snapshot.Info{}, err
+	}
+	r.called(false)
+	if durable {
+		k.durableSeq = 0
+	}
+	switch {
+	case o.GetId() != 0 && (!durable || o.Durable):
+		return snapshot.Info{ID: o.Id, Step: o.Step}, nil
+	case o.GetGone():
+		return snapshot.Info{}, fault.New(fault.Lost, "checkpoint %d was saved, but was lost or deleted before it reached the store: take another and wait for that", o.Id)
+	case o.GetSkip().GetCause() == "domains":
+		return snapshot.Info{}, fault.New(fault.Unsafe, "%s", o.Skip.Detail)
+	}
+	return snapshot.Info{}, k.skipped(seq)
+}
+
+// Close implements snapshot.Rank.
+func (k *rank) Close(clean bool) {
+	a, r := k.a, k.run
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	k.connected, k.died, k.durableSeq = false, !clean, 0
+	k.withdraw()
+	r.called(false)
+	if k.died {
+		for _, at := range r.attempts {
+			if at.seq > k.calls {
+				at.fail("rank", "rank %d on node %s died before its checkpoint call", k.id, a.config.Name)
+			}
+		}
+		if k.restore != nil && k.restore.round.choice.GetId() != 0 {
+			k.restore.round.fail(fault.New(fault.System, "rank %d on node %s died during the restore", k.id, a.config.Name))
+		}
+		time.AfterFunc(deathNotice, func() {
+			a.mu.Lock()
+			defer a.mu.Unlock()
+			r.retire()
+		})
+	}
+	k.leaveRound()
+	a.claim()
+	r.review()
+	r.retire()
+	a.notify()
+}

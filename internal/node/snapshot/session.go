@@ -1,0 +1,349 @@
+package snapshot
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"net"
+	"os"
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/base/fault"
+)
+
+const (
+	helloTimeout = time.Minute
+	heartbeat    = time.Second
+	// A wait of no time is a poll, which should still get the host's answer.
+	leastWait = time.Millisecond
+)
+
+// session is one rank's connection. One goroutine answers its requests in order.
+type session struct {
+	*server
+	alive      context.Context // ends when the agent stops
+	conn, side *net.UnixConn
+	pid        int
+	rank       Rank
+	page       *statusPage
+	ended      chan struct{} // the rank has ended a snapshot
+	cores      cores
+
+	captures []*capture // that may still be undecided
+	layout   *layout    // of the latest
+	unstage  func()
+}
+
+// request is a message, and a context that ends when the rank stops waiting for it.
+type request struct {
+	*message
+	ctx context.Context
+}
+
+func (s *server) converse(ctx context.Context, conn *net.UnixConn) {
+	defer conn.Close()
+	// A close alone is not seen while a child that is being started holds a copy of the socket.
+	defer conn.CloseWrite() //nolint:errcheck // the rank may have gone
+	ss := &session{server: s, alive: ctx, conn: conn, ended: make(chan struct{}, 1), unstage: func() {}}
+	// Reads end at once, and writes to a frozen rank too. The rank itself sees
+	// the end only after its captures are decided.
+	defer context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Now()) })()
+	silent := time.AfterFunc(helloTimeout, func() { conn.Close() })
+	hello, err := receive(conn)
+	silent.Stop()
+	defer hello.close()
+	if err != nil && !errors.Is(err, errVersion) {
+		return
+	}
+	if err == nil {
+		ss.page, err = ss.open(hello)
+	}
+	if err != nil {
+		s.log.Warn("refused a rank", "pid", ss.pid, "error", err)
+		send(conn, failure(hello.id, err))
+		return
+	}
+	defer ss.page.close()
+	send(conn, message{kind: kindReply, id: hello.id}, int(ss.page.file.Fd()))
+	ss.run()
+}
+
+func (s *session) open(m *message) (*statusPage, error) {
+	peer, err := peerOf(s.conn)
+	if err != nil {
+		return nil, err
+	}
+	s.pid = int(peer.Pid)
+	if int(peer.Uid) != os.Geteuid() {
+		return nil, fault.New(fault.Denied, "the agent serves user %d, not user %d; run the job and its agents as one user", os.Geteuid(), peer.Uid)
+	}
+	rank, size := m.arg[0], m.arg[1]
+	if m.kind != kindHello || len(m.files) != 1 || rank >= size || size > math.MaxInt32 || m.text[0] == "" || m.text[1] == "" {
+		return nil, errMalformed
+	}
+	side, err := net.FileConn(m.files[0])
+	m.close()
+	if err != nil {
+		return nil, err
+	}
+	var isUnix bool
+	if s.side, isUnix = side.(*net.UnixConn); !isUnix {
+		side.Close()
+		return nil, errMalformed
+	}
+	page, err := newStatusPage()
+	if err != nil {
+		side.Close()
+		return nil, err
+	}
+	defer s.stayBusy(m.id)()
+	s.rank, err = s.host.Open(Hello{
+		Job: m.text[0], Run: m.text[1], Rank: uint32(rank), Size: uint32(size), PID: s.pid, Calls: m.arg[2], RunNumber: m.arg[3],
+		Ticket: &page.ticket,
+	}, page.publish)
+	if err != nil {
+		side.Close()
+		page.close()
+		return nil, err
+	}
+	return page, nil
+}
+
+func (s *session) run() {
+	s.sessions.Add(1)
+	defer s.sessions.Add(-1)
+	connected, disconnect := context.WithCancel(s.alive)
+	requests, sideDone := make(chan request), make(chan struct{})
+	s.tasks.Go(func() { s.read(connected, requests) })
+	s.tasks.Go(func() {
+		defer close(sideDone)
+		s.serveSide(connected)
+	})
+	clean := false
+	for r := range requests {
+		if clean = r.kind == kindBye; !clean {
+			s.answer(connected, r)
+		}
+		r.close()
+	}
+	disconnect()
+	s.side.Close()
+	<-sideDone
+	s.unstage()
+	for _, c := range s.captures {
+		<-c.decided
+	}
+	s.rank.Close(clean)
+	s.strand(s.page.ticket.redeem())
+	s.sweepSoon()
+	if !clean {
+		time.AfterFunc(time.Second, s.sweepSoon) // a dying process drops its locks one by one
+	}
+}
+
+// read passes on requests until the rank leaves. Each cancels the one before.
+func (s *session) read(connected context.Context, requests chan<- request) {
+	defer close(requests)
+	cancel := func() {}
+	for {
+		m, err := receive(s.conn)
+		cancel()
+		if err != nil {
+			return
+		}
+		ctx, stop := context.WithCancel(connected)
+		cancel = stop
+		last := m.kind == kindBye
+		requests <- request{m, ctx}
+		if last {
+			stop()
+			return
+		}
+	}
+}
+
+// stayBusy lets a waiting rank tell a slow answer from a frozen agent.
+func (s *session) stayBusy(id uint64) (stop func()) {
+	done := make(chan struct{})
+	timer := time.AfterFunc(heartbeat, func() {
+		for {
+			send(s.conn, message{kind: kindBusy, id: id})
+			select {
+			case <-done:
+				return
+			case <-time.After(heartbeat):
+			}
+		}
+	})
+	return func() {
+		timer.Stop()
+		close(done)
+	}
+}
+
+func (s *session) answer(connected context.Context, r request) {
+	s.unstage()
+	s.unstage = func() {}
+	defer s.stayBusy(r.id)()
+	var err error
+	switch r.kind {
+	case kindBegin:
+		err = s.begin(connected, r)
+	case kindSkip:
+		s.rank.Skip(r.arg[0], int64(r.arg[1]), &Skipped{Cause: r.text[0], Detail: r.text[1]})
+	case kindWait:
+		err = s.wait(r)
+	case kindProbe:
+		err = s.probe(r)
+	case kindStage:
+		err = s.stage(r)
+	case kindRestored:
+		err = s.restored(r)
+	case kindCancel:
+	default:
+		err = errMalformed
+	}
+	if err != nil && s.alive.Err() == nil {
+		send(s.conn, failure(r.id, err))
+	}
+}
+
+// begin answers only a rank that is waiting for a buffer.
+func (s *session) begin(connected context.Context, r request) error {
+	seq, took := r.arg[0], r.arg[3] != 0
+	defer s.page.shared.heard.Store(seq)
+	c := &capture{session: s, seq: seq, lazy: r.text[0] != "copy", decided: make(chan struct{})}
+	if took {
+		c.taken = s.page.ticket.redeem()
+		r.ctx = connected // the rank's next message does not give this one up
+	}
+	var err error
+	if c.table, err = openTable(r.take(), s.layout); err != nil {
+		s.rank.Skip(seq, int64(r.arg[1]), &Skipped{Cause: "rank", Detail: err.Error()})
+		s.strand(c.taken)
+		return err
+	}
+	c.folder, s.layout = r.take(), c.layout
+	s.awaitCaptures()
+	c.Capture, err = s.admit(r, c)
+	switch {
+	case err != nil && c.taken != nil && c.fits(c.taken):
+		c.Capture = refused{c.taken}
+	case err != nil:
+		c.close()
+		s.strand(c.taken)
+		return err
+	case !took:
+		sendBuffer(s.conn, message{kind: kindReply, id: r.id}, c.Buffer())
+	}
+	s.captures = append(s.captures, c)
+	s.tasks.Go(func() { c.run(connected) })
+	return nil
+}
+
+// admit tells the host of a call, whatever becomes of it.
+func (s *session) admit(r request, c *capture) (Capture, error) {
+	step, flags, took := int64(r.arg[1]), r.arg[2], r.arg[3] != 0
+	switch {
+	case c.phase.Load() == phaseVoid:
+		why := c.voided()
+		s.rank.Skip(c.seq, step, why)
+		return nil, why
+	case len(c.files) > 0 && c.folder == nil, took && (c.taken == nil || !c.fits(c.taken)):
+		s.rank.Skip(c.seq, step, &Skipped{Cause: "rank", Detail: errMalformed.Error()})
+		return nil, errMalformed
+	}
+	return s.rank.Begin(r.ctx, Request{
+		Seq: c.seq, Step: step, Pin: flags&flagPin != 0, Required: flags&flagRequired != 0,
+		Regions: c.regions, Bytes: c.bytes, Mode: r.text[0], Why: r.text[1], Taken: c.taken,
+	})
+}
+
+// awaitCaptures lets the host hear of a snapshot's end before the next one's
+// start, so that its memory counts as free. The rank has ended it already, so
+// the wait is short, unless there are files still to read.
+func (s *session) awaitCaptures() {
+	s.captures = slices.DeleteFunc(s.captures, func(c *capture) bool {
+		if len(c.files) == 0 {
+			select {
+			case <-c.decided:
+			case <-time.After(20 * time.Millisecond):
+			}
+		}
+		return isClosed(c.decided)
+	})
+}
+
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}
+
+func (s *session) wait(r request) error {
+	ctx, durable, timeout := r.ctx, r.arg[1] != 0, time.Duration(r.arg[2])
+	if timeout >= 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, max(timeout, leastWait))
+		defer cancel()
+	}
+	info, err := s.rank.Wait(ctx, r.arg[0], durable)
+	if err != nil && errors.Is(err, ctx.Err()) && fault.CodeOf(err) == fault.System {
+		return fault.New(fault.Timeout, "the checkpoint did not get that far in %v; wait longer, or see `kedge status`", timeout)
+	}
+	if err == nil {
+		send(s.conn, infoReply(r.id, info))
+	}
+	return err
+}
+
+func infoReply(id uint64, info Info) message {
+	return message{kind: kindReply, id: id, arg: [4]uint64{info.ID, uint64(info.Step)}, text: [2]string{info.Note}}
+}
+
+func (s *session) probe(r request) error {
+	info, regions, err := s.rank.Probe(r.ctx)
+	// A probe that was cut short must never pass for "no checkpoint yet".
+	if err := cmp.Or(err, r.ctx.Err()); err != nil {
+		return err
+	}
+	if info.ID == 0 {
+		s.awaitFirstBuffer(r.ctx, int64(min(r.arg[0], maxBytes)))
+		send(s.conn, message{kind: kindReply, id: r.id, code: codeNone, text: [2]string{"the job has no checkpoint yet"}})
+		return nil
+	}
+	list, err := listRegions(regions)
+	if err != nil {
+		return err
+	}
+	defer list.Close()
+	send(s.conn, infoReply(r.id, info), int(list.Fd()))
+	return nil
+}
+
+// stage holds the shard until the rank's next message, by which it has been copied.
+func (s *session) stage(r request) error {
+	buffer, verified, release, err := s.rank.Stage(r.ctx, int64(min(r.arg[0], maxBytes)))
+	if err == nil {
+		s.unstage = release
+		sendBuffer(s.conn, message{kind: kindReply, id: r.id, arg: [4]uint64{2: uint64(verified)}}, buffer)
+	}
+	return err
+}
+
+func (s *session) restored(r request) error {
+	var own error
+	if r.code != 0 {
+		own = fault.New(fault.Code(r.code), "%s", r.text[0])
+	}
+	if err := s.rank.Restored(r.ctx, own); err != nil {
+		return err
+	}
+	send(s.conn, message{kind: kindReply, id: r.id})
+	return nil
+}

@@ -1,0 +1,90 @@
+package snapshot
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"halyard.example/kedge/internal/base/fault"
+)
+
+// DefaultSocket returns where this user's agent listens unless told otherwise.
+// It reads no environment, which may differ between an agent and its ranks.
+// The C client has the same rule.
+func DefaultSocket() string { return fmt.Sprintf("/tmp/kedge-%d/agent.sock", os.Geteuid()) }
+
+// Dial connects to the agent at path, however long that is. An agent that
+// accepts is ready for ranks.
+func Dial(path string) (conn net.Conn, err error) {
+	err = withShortPath(path, func(short string) error {
+		conn, err = net.Dial("unix", short)
+		return err
+	})
+	return conn, err
+}
+
+// withShortPath gives use a name for path that fits in a sockaddr_un.
+func withShortPath(path string, use func(short string) error) error {
+	dir, err := os.OpenFile(filepath.Dir(path), unix.O_PATH|unix.O_DIRECTORY, 0)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return use(fmt.Sprintf("/proc/self/fd/%d/%s", dir.Fd(), filepath.Base(path)))
+}
+
+// listen takes over the socket of a dead agent, but not of a living one.
+func listen(path string) (listener *net.UnixListener, err error) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return nil, err
+	}
+	if path == DefaultSocket() {
+		if err := checkPrivate(filepath.Dir(path)); err != nil {
+			return nil, err
+		}
+	}
+	if info, err := os.Lstat(path); err == nil {
+		if info.Mode().Type() != fs.ModeSocket {
+			return nil, fault.New(fault.Invalid, "%s exists and is not a socket; choose another --socket", path)
+		}
+		conn, err := Dial(path)
+		if err == nil {
+			conn.Close()
+		}
+		if !errors.Is(err, unix.ECONNREFUSED) {
+			return nil, fault.New(fault.Invalid, "another agent listens on %s; stop it, or choose another --socket", path)
+		}
+		os.Remove(path)
+	}
+	err = withShortPath(path, func(short string) error {
+		listener, err = net.ListenUnix("unix", &net.UnixAddr{Name: short, Net: "unix"})
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("listen on %s: %w", path, err)
+	}
+	listener.SetUnlinkOnClose(false) // the short name has gone with its descriptor
+	if err := os.Chmod(path, 0o600); err != nil {
+		listener.Close()
+		return nil, err
+	}
+	return listener, nil
+}
+
+// checkPrivate refuses a directory that another user made or can write to.
+func checkPrivate(dir string) error {
+	info, err := os.Lstat(dir)
+	if err != nil {
+		return err
+	}
+	if !info.IsDir() || int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() || info.Mode().Perm()&0o077 != 0 {
+		return fault.New(fault.Denied, "%s is not this user's directory with mode 0700; remove it, or choose another --socket", dir)
+	}
+	return nil
+}

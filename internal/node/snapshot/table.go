@@ -1,0 +1,308 @@
+package snapshot
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"sort"
+	"strings"
+	"sync/atomic"
+	"unicode/utf8"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"halyard.example/kedge/internal/base/fault"
+)
+
+// These mirror client/c/protocol.h, which gives the rules for phases and states.
+const (
+	regionAlign = 64
+	maxWorkers  = 4
+	maxEntries  = 65536
+	maxName     = 1023
+	maxBytes    = 1 << 44
+)
+
+const (
+	phasePending = iota
+	phaseArmed
+	phaseSealed
+	phaseVoid
+)
+
+const (
+	chunkFree   = 0
+	chunkDone   = 1
+	chunkAgent  = 0x10
+	chunkStolen = 0x20
+)
+
+type header struct {
+	phase, hint  atomic.Uint32
+	pause, stall atomic.Int64
+	counts
+	why [464]byte
+}
+
+type counts struct {
+	bytes                             uint64
+	entries, spans, chunks, nameBytes uint32
+}
+
+type entry struct {
+	offset, bytes     uint64
+	mtime             int64
+	nameAt            uint32
+	nameBytes, isFile uint16
+}
+
+type span struct{ address, offset, bytes uint64 }
+
+// file is a region that the agent reads from the rank's directory.
+type file struct {
+	Region
+	mtime int64
+}
+
+// table is one snapshot's shared memory. The rank can write to all of it, so
+// whatever is used as a size or an index is copied out and then checked.
+type table struct {
+	*header
+	states []atomic.Uint32
+	spares []byte
+
+	*layout
+	spans []span
+
+	mapped []byte
+	lock   *os.File // the memfd, opened anew, to test the rank's flock
+}
+
+var errMalformed = fault.New(fault.Invalid, "the rank sent a malformed request; use one version of Kedge for the library and the agent")
+
+// cut takes n values from the front of b, if it holds that many.
+func cut[T any](b *[]byte, n uint32) ([]T, bool) {
+	var value T
+	size := uint64(n) * uint64(unsafe.Sizeof(value))
+	if size > uint64(len(*b)) {
+		*b = nil
+		return nil, false
+	}
+	if n == 0 {
+		return nil, true
+	}
+	values := unsafe.Slice((*T)(unsafe.Pointer(&(*b)[0])), n)
+	*b = (*b)[size:]
+	return values, true
+}
+
+func chunksOf(bytes int64) int { return int((bytes + ChunkBytes - 1) / ChunkBytes) }
+
+// layout is a rank's list of regions, as it was sent and as it was understood.
+// Few calls change it, and a node may have 100,000 regions. It is never modified.
+type layout struct {
+	entries []entry
+	names   string
+
+	bytes   int64
+	regions []Region
+	files   []file
+}
+
+// parse reads a table without its spares. b must be aligned to 8 bytes. The last layout may be nil.
+func (t *table) parse(b []byte, last *layout) error {
+	headers, ok := cut[header](&b, 1)
+	if !ok {
+		return errMalformed
+	}
+	t.header = &headers[0]
+	n := t.counts
+	if n.bytes > maxBytes || n.entries > maxEntries || n.spans > n.entries || int(n.chunks) != chunksOf(int64(n.bytes)) {
+		return errMalformed
+	}
+	entries, ok1 := cut[entry](&b, n.entries)
+	spans, ok2 := cut[span](&b, n.spans)
+	states, ok3 := cut[atomic.Uint32](&b, n.chunks)
+	names, ok4 := cut[byte](&b, n.nameBytes)
+	if !ok1 || !ok2 || !ok3 || !ok4 {
+		return errMalformed
+	}
+	t.layout, t.states, t.spans = last, states, slices.Clone(spans)
+	if last == nil || !slices.Equal(last.entries, entries) || last.names != string(names) {
+		t.layout = &layout{entries: slices.Clone(entries), names: string(names)}
+		if !t.understand() {
+			return errMalformed
+		}
+	}
+	if t.bytes != int64(n.bytes) || !t.spansFit() {
+		return errMalformed
+	}
+	return nil
+}
+
+func (t *layout) understand() bool {
+	entries, names := t.entries, t.names
+	seen := make(map[string]bool, len(entries))
+	t.regions = make([]Region, 0, len(entries))
+	var end uint64
+	for _, e := range entries {
+		nameEnd := uint64(e.nameAt) + uint64(e.nameBytes)
+		if e.nameBytes > maxName || nameEnd > uint64(len(names)) || e.bytes > maxBytes || e.offset != (end+regionAlign-1)/regionAlign*regionAlign {
+			return false
+		}
+		r := Region{Name: names[e.nameAt:nameEnd], File: e.isFile != 0, Offset: int64(e.offset), Bytes: int64(e.bytes)}
+		if r.Name == "" || seen[r.Name] || !utf8.ValidString(r.Name) || strings.Contains(r.Name, "\x00") {
+			return false
+		}
+		if r.File {
+			if !fs.ValidPath(r.Name) || r.Name == "." {
+				return false
+			}
+			t.files = append(t.files, file{r, e.mtime})
+		} else if len(t.files) > 0 {
+			return false // files come last
+		}
+		seen[r.Name], t.regions, end = true, append(t.regions, r), e.offset+e.bytes
+	}
+	t.bytes = int64(end)
+	return end <= maxBytes
+}
+
+// spansFit says that the spans are in order, and each is inside a region of memory.
+func (t *table) spansFit() bool {
+	regions := t.regions
+	var end uint64
+	for _, s := range t.spans {
+		if s.offset < end || s.offset > maxBytes || s.bytes == 0 || s.bytes > maxBytes {
+			return false
+		}
+		end = s.offset + s.bytes
+		for len(regions) > 0 && regions[0].Offset+regions[0].Bytes < int64(end) {
+			regions = regions[1:]
+		}
+		if len(regions) == 0 || regions[0].File || regions[0].Offset > int64(s.offset) {
+			return false
+		}
+	}
+	return true
+}
+
+// pieces calls visit with each part of a list that lies in a chunk. The list is
+// in order of offset; extent gives an element's offset and size.
+func pieces[T any](list []T, extent func(T) (int64, int64), chunk int, visit func(of T, from, to int64) error) error {
+	start, end := int64(chunk)*ChunkBytes, int64(chunk+1)*ChunkBytes
+	first := sort.Search(len(list), func(i int) bool {
+		offset, bytes := extent(list[i])
+		return offset+bytes > start
+	})
+	for _, element := range list[first:] {
+		offset, bytes := extent(element)
+		if offset >= end {
+			break
+		}
+		if err := visit(element, max(offset, start), min(offset+bytes, end)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s span) extent() (int64, int64) { return int64(s.offset), int64(s.bytes) }
+func (f file) extent() (int64, int64) { return f.Offset, f.Bytes }
+
+func fdPath(f *os.File) string { return fmt.Sprintf("/proc/self/fd/%d", f.Fd()) }
+
+// openTable maps the memfd that a rank sent, and closes it.
+func openTable(sent *os.File, last *layout) (*table, error) {
+	if sent == nil {
+		return nil, errors.New("the agent did not receive the snapshot's table; raise its limit on open files")
+	}
+	defer sent.Close()
+	// A table that could shrink would let the rank crash the agent.
+	if seals, err := unix.FcntlInt(sent.Fd(), unix.F_GET_SEALS, 0); err != nil || seals&unix.F_SEAL_SHRINK == 0 {
+		return nil, errMalformed
+	}
+	info, err := sent.Stat()
+	if err != nil || info.Size() < maxWorkers*ChunkBytes {
+		return nil, errMalformed
+	}
+	t := new(table)
+	// The descriptor that was sent carries the rank's flock, and so would its mapping.
+	if t.lock, err = os.OpenFile(fdPath(sent), os.O_RDWR, 0); err != nil {
+		return nil, err
+	}
+	if t.mapped, err = unix.Mmap(int(t.lock.Fd()), 0, int(info.Size()), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED); err == nil {
+		sparesAt := len(t.mapped) - maxWorkers*ChunkBytes
+		t.spares = t.mapped[sparesAt:]
+		err = t.parse(t.mapped[:sparesAt], last)
+	}
+	if err != nil {
+		t.close()
+		return nil, err
+	}
+	return t, nil
+}
+
+func (t *table) fits(b Buffer) bool { return t.bytes <= int64(len(b.Bytes())) }
+
+// rankLetGo says that the rank will never write to the buffer again.
+func (t *table) rankLetGo() bool {
+	return t.phase.Load() >= phaseSealed || unix.Flock(int(t.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil
+}
+
+// voided returns the rank's reason, once the phase is phaseVoid.
+func (t *table) voided() *Skipped {
+	why := textPair(t.why[:])
+	return &Skipped{Cause: why[0], Detail: why[1]}
+}
+
+func (t *table) close() {
+	_ = unix.Munmap(t.mapped) // fails only if nothing was mapped
+	t.lock.Close()
+}
+
+// listRegions returns a probe's table.
+func listRegions(regions []Region) (*os.File, error) {
+	var h header
+	var names []byte
+	entries := make([]entry, len(regions))
+	for i, r := range regions {
+		entries[i] = entry{offset: uint64(r.Offset), bytes: uint64(r.Bytes), nameAt: uint32(len(names)), nameBytes: uint16(len(r.Name))}
+		if r.File {
+			entries[i].isFile = 1
+		}
+		names = append(append(names, r.Name...), 0)
+		h.bytes = max(h.bytes, uint64(r.Offset+r.Bytes))
+	}
+	h.entries, h.nameBytes = uint32(len(entries)), uint32(len(names))
+	return newMemfd("kedge-regions", bytesOf(unsafe.Slice(&h, 1)), bytesOf(entries), names)
+}
+
+func bytesOf[T any](values []T) []byte {
+	var value T
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(values))), len(values)*int(unsafe.Sizeof(value)))
+}
+
+func newMemfd(name string, contents ...[]byte) (*os.File, error) {
+	fd, err := unix.MemfdCreate(name, unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
+	if err != nil {
+		return nil, fmt.Errorf("create %s: %w", name, err)
+	}
+	f := os.NewFile(uintptr(fd), name)
+	for _, b := range contents {
+		if _, err = f.Write(b); err != nil {
+			break
+		}
+	}
+	if err == nil {
+		_, err = unix.FcntlInt(f.Fd(), unix.F_ADD_SEALS, unix.F_SEAL_SHRINK)
+	}
+	if err != nil {
+		f.Close()
+		return nil, fmt.Errorf("fill %s: %w", name, err)
+	}
+	return f, nil
+}

@@ -1,0 +1,220 @@
+package tier
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+	"pgregory.net/rapid"
+
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/format/bundle"
+)
+
+func noop() {}
+
+// Under any sequence of calls the pool stays within its cap, a pinned buffer
+// keeps its bytes, a label never shows another shard's, and Take fails only
+// when the pins leave no room.
+func TestPoolInvariants(t *testing.T) {
+	const limit = 64 * Block
+	rapid.Check(t, func(t *rapid.T) {
+		p := NewPool(limit, noop)
+		defer p.Close()
+		type pin struct {
+			*Buffer
+			mark byte
+		}
+		var pins []pin
+		var keys []Key
+		rank, size := rapid.Uint32Range(0, 3), rapid.Int64Range(0, 30*Block)
+		take := func(t *rapid.T, take func(uint32, int64) (*Buffer, error), bytes int64) error {
+			key := Key{uint64(len(keys) + 1), rank.Draw(t, "rank")}
+			b, err := take(key.Rank, bytes)
+			if err == nil {
+				require.GreaterOrEqual(t, int64(len(b.Bytes())), bytes)
+				b.Bytes()[0] = byte(key.Bundle)
+				b.Label(key, true)
+				pins, keys = append(pins, pin{b, byte(key.Bundle)}), append(keys, key)
+			}
+			return err
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"take": func(t *rapid.T) {
+				bytes := size.Draw(t, "bytes")
+				pinned := p.total(func(s *slab) bool { return s.pins > 0 })
+				require.Equal(t, pinned+Round(bytes) <= limit, take(t, p.Take, bytes) == nil)
+			},
+			"take spare": func(t *rapid.T) { _ = take(t, p.TakeSpare, size.Draw(t, "bytes")) },
+			"release": func(t *rapid.T) {
+				if len(pins) > 0 {
+					i := rapid.IntRange(0, len(pins)-1).Draw(t, "pin")
+					pins[i].Release()
+					pins = slices.Delete(pins, i, i+1)
+				}
+			},
+			"prepare": func(t *rapid.T) {
+				r, bytes := rank.Draw(t, "rank"), size.Draw(t, "bytes")
+				p.Claim(map[uint32]int64{r: bytes})
+				_, release := p.Prepare(r, bytes, 2)
+				release()
+			},
+			"favour": func(*rapid.T) { p.Favour([]uint64{uint64(len(keys))}) },
+			"": func(t *rapid.T) {
+				require.LessOrEqual(t, p.used(), int64(limit))
+				for _, b := range pins {
+					require.Equal(t, b.mark, b.Bytes()[0])
+				}
+				for _, key := range keys {
+					got := []byte{byte(key.Bundle)}
+					p.Read(key, got, 0)
+					require.Equal(t, byte(key.Bundle), got[0])
+				}
+			},
+		})
+	})
+}
+
+func TestARankAlternatesBetweenItsPreparedBuffers(t *testing.T) {
+	p := NewPool(1<<30, noop)
+	p.Claim(map[uint32]int64{0: Block})
+	prepared, release := p.Prepare(0, Block, 2)
+	release()
+	for id := uint64(1); id < 6; id++ {
+		b, err := p.Take(0, Block)
+		require.NoError(t, err)
+		assert.Equal(t, prepared[(id+1)%2].ID(), b.ID())
+		assert.True(t, id == 1 || p.Has(Key{id - 1, 0}))
+		b.Label(Key{id, 0}, true)
+		b.Release()
+		p.Favour([]uint64{id})
+	}
+}
+
+func TestSpareBuffersLeaveTheApplicationItsMemory(t *testing.T) {
+	p := NewPool(1<<30, noop)
+	p.headroom = func() int64 { return Block / 2 }
+	p.Claim(map[uint32]int64{0: Block})
+	prepared, release := p.Prepare(0, Block, 2)
+	release()
+	assert.Len(t, prepared, 1)
+	_, err := p.TakeSpare(1, Block)
+	assert.ErrorIs(t, err, ErrFull)
+}
+
+func TestHeadroom(t *testing.T) {
+	root := t.TempDir()
+	put := func(name, text string) {
+		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(root, name)), 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(root, name), []byte(text), 0o600))
+	}
+	put("proc/meminfo", "MemTotal:  800 kB\nMemFree: 1 kB\nMemAvailable:   300 kB\n")
+	assert.EqualValues(t, 200<<10, headroom(root))
+
+	put("proc/self/cgroup", "0::/job/step\n")
+	put("sys/fs/cgroup/job/step/memory.max", "max\n")
+	put("sys/fs/cgroup/job/memory.max", "8000\n")
+	put("sys/fs/cgroup/job/memory.stat", "anon 1000\nfile 5000\nshmem 500\n")
+	assert.EqualValues(t, 5500, headroom(root))
+
+	put("proc/self/cgroup", "5:cpu:/other\n4:memory:/\n")
+	put("sys/fs/cgroup/memory/memory.limit_in_bytes", "800\n")
+	put("sys/fs/cgroup/memory/memory.stat", "total_rss 100\n")
+	assert.EqualValues(t, 600, headroom(root))
+}
+
+func mount(t *testing.T, dir string) (*Disk, *Contents) {
+	d, err := OpenDisk(dir, 1<<20, noop)
+	require.NoError(t, err)
+	t.Cleanup(func() { d.Close() })
+	c, err := d.Mount("x")
+	require.NoError(t, err)
+	return d, c
+}
+
+// write returns a file of one chunk, ready to commit.
+func write(t *testing.T, d *Disk, id uint64) (*File, *bundle.Index) {
+	memory, free, err := Scratch(5000)
+	require.NoError(t, err)
+	defer free()
+	data := append(memory[:0], bytes.Repeat([]byte{byte(id)}, 5000)...)
+	f := d.Create(id)
+	require.NoError(t, f.Reserve(3, 5000))
+	require.NoError(t, f.Write(bundle.Ref{Rank: 3}, data))
+	return f, &bundle.Index{ID: id, Shards: []bundle.Shard{{Rank: 3, Bytes: 5000, Hashes: []bundle.Hash{bundle.Sum(data)}}}}
+}
+
+func commit(t *testing.T, d *Disk, id uint64) *Stored {
+	f, x := write(t, d, id)
+	s, err := f.Commit(x)
+	require.NoError(t, err)
+	return s
+}
+
+func TestMountAfterACrash(t *testing.T) {
+	dir := t.TempDir()
+	d, _ := mount(t, dir)
+	one, two, cut := commit(t, d, 1), commit(t, d, 2), commit(t, d, 3)
+	unfinished, _ := write(t, d, 4)
+	require.NoError(t, os.Truncate(cut.path, 2*Block))
+	for _, move := range [][2]string{{one.path, one.path + "~"}, {two.path, one.path}, {one.path + "~", two.path}} {
+		require.NoError(t, os.Rename(move[0], move[1]))
+	}
+	foreign := filepath.Join(d.dir, "notes.part")
+	require.NoError(t, os.WriteFile(foreign, nil, 0o600))
+	d.Close()
+
+	d, found := mount(t, dir)
+	require.Len(t, found.Files, 2)
+	assert.ErrorIs(t, found.Damaged[3], bundle.ErrCorrupt)
+	assert.FileExists(t, foreign)
+	memory, free, err := Scratch(5000)
+	require.NoError(t, err)
+	defer free()
+	for _, s := range found.Files { // swapped, so known by what they hold
+		require.NoError(t, s.Read(bundle.Ref{Rank: 3}, memory[:5000]))
+		assert.Equal(t, bytes.Repeat([]byte{byte(s.Index.ID)}, 5000), memory[:5000])
+		require.NoError(t, s.Remove())
+	}
+	used, _ := d.Usage()
+	assert.Zero(t, used)
+	require.NoError(t, d.Close())
+	assert.NoFileExists(t, unfinished.stem+".part")
+	assert.Zero(t, dirBytes(d.dir))
+	assert.FileExists(t, foreign)
+}
+
+func TestTheDiskKeepsToItsCap(t *testing.T) {
+	d, _ := mount(t, t.TempDir())
+	s := commit(t, d, 1)
+	info, err := os.Stat(s.path)
+	require.NoError(t, err)
+	used, limit := d.Usage()
+	assert.LessOrEqual(t, info.Size(), used)
+	f, _ := write(t, d, 2)
+	assert.ErrorIs(t, f.Reserve(4, limit-used), ErrFull)
+	f.Abort()
+	after, _ := d.Usage()
+	assert.Equal(t, used, after)
+}
+
+func TestOpenDiskRefuses(t *testing.T) {
+	dir := t.TempDir()
+	mount(t, dir)
+	_, err := OpenDisk(dir, 0, noop)
+	assert.ErrorContains(t, err, "another agent")
+
+	var stat unix.Statfs_t
+	require.NoError(t, unix.Statfs("/dev/shm", &stat))
+	require.EqualValues(t, unix.TMPFS_MAGIC, stat.Type)
+	memory, err := os.MkdirTemp("/dev/shm", "kedge-test")
+	require.NoError(t, err)
+	defer os.RemoveAll(memory)
+	_, err = OpenDisk(memory, 0, noop)
+	assert.Equal(t, fault.Unsafe, fault.CodeOf(err))
+}

@@ -1,0 +1,194 @@
+package transfer
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"runtime"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"halyard.example/kedge/internal/format/bundle"
+)
+
+// Streams returns the number of requests to keep in flight to one peer. Each
+// keeps one core busy, and two hide the round trip.
+func Streams() int { return min(max(2, runtime.GOMAXPROCS(0)), 8) }
+
+// maxIdle bounds the connections kept for reuse, over all peers.
+const maxIdle = 32
+
+// Client calls other agents.
+type Client struct {
+	config *tls.Config
+
+	mu   sync.Mutex
+	idle []idleConn // oldest first
+}
+
+type idleConn struct {
+	address string
+	*conn
+}
+
+// NewClient returns a client with no connections.
+func NewClient(config *tls.Config) *Client { return &Client{config: fullRecords(config)} }
+
+// Close closes the idle connections.
+func (c *Client) Close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, i := range c.idle {
+		i.close()
+	}
+	c.idle = nil
+}
+
+func (c *Client) reuse(address string) *conn {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for n := len(c.idle) - 1; n >= 0; n-- {
+		if i := c.idle[n]; i.address == address {
+			c.idle = append(c.idle[:n], c.idle[n+1:]...)
+			return i.conn
+		}
+	}
+	return nil
+}
+
+func (c *Client) keep(address string, conn *conn) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.idle = append(c.idle, idleConn{address, conn}); len(c.idle) > maxIdle {
+		c.idle[0].close()
+		c.idle = c.idle[1:]
+	}
+}
+
+func (c *Client) dial(ctx context.Context, address string) (*conn, error) {
+	raw, err := (&net.Dialer{Timeout: stallTimeout, KeepAlive: 15 * time.Second, Control: keepLittleUnsent}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return handshake(ctx, raw, tls.Client, c.config)
+}
+
+// keepLittleUnsent makes the bytes written to a socket a fair measure of those on the wire.
+func keepLittleUnsent(_, _ string, socket syscall.RawConn) (err error) {
+	closed := socket.Control(func(fd uintptr) {
+		err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, batchBytes)
+	})
+	return errors.Join(closed, err)
+}
+
+// request is a message, and what to do with the body of a good reply.
+type request struct {
+	frame
+	body  []byte
+	wrote func(bytes int) // is told how much of the body has left, if it is not nil
+	reply func(*conn, frame) error
+}
+
+// call fails with a *remoteError if the connection is still good, and closes it otherwise.
+func (c *conn) call(ctx context.Context, r request) error {
+	stop := context.AfterFunc(ctx, c.close)
+	err := c.exchange(r)
+	if !stop() {
+		return context.Cause(ctx)
+	}
+	if err != nil && !Answered(err) {
+		c.close()
+	}
+	return err
+}
+
+// Answered reports whether err is the peer's own word, and not a failure to reach it.
+func Answered(err error) bool {
+	_, ok := errors.AsType[*remoteError](err)
+	return ok
+}
+
+func (c *conn) exchange(r request) error {
+	if err := c.sendCounted(r.frame, r.body, r.wrote); err != nil {
+		return err
+	}
+	for {
+		f, err := c.receive()
+		switch {
+		case err != nil:
+			return err
+		case f.Kind == replyBeat && f.Length == 0:
+			continue
+		case f.Kind == replyOK && r.reply != nil:
+			return r.reply(c, f)
+		}
+		text, err := c.body(f, maxTextBytes)
+		if err != nil || f.Kind == replyOK {
+			return err
+		}
+		return &remoteError{string(text), replyErrors[f.Kind]}
+	}
+}
+
+// start makes a request that is safe to repeat, and returns its connection.
+func (c *Client) start(ctx context.Context, address string, r request) (*conn, error) {
+	for {
+		conn := c.reuse(address)
+		fresh := conn == nil
+		if fresh {
+			var err error
+			if conn, err = c.dial(ctx, address); err != nil {
+				return nil, err
+			}
+		}
+		switch err := conn.call(ctx, r); {
+		case err == nil:
+			return conn, nil
+		case Answered(err):
+			c.keep(address, conn)
+			return nil, err
+		case fresh || ctx.Err() != nil || errors.Is(err, os.ErrDeadlineExceeded):
+			return nil, err
+		}
+		// The idle connection was to a process that has gone.
+	}
+}
+
+func (c *Client) do(ctx context.Context, address string, r request) error {
+	conn, err := c.start(ctx, address, r)
+	if err == nil {
+		c.keep(address, conn)
+	}
+	return err
+}
+
+// Index fetches a bundle's index. The caller checks its root.
+func (c *Client) Index(ctx context.Context, address string, id uint64) (*bundle.Index, error) {
+	var encoded []byte
+	err := c.do(ctx, address, request{frame: frame{Kind: opIndex, ID: id}, reply: func(c *conn, f frame) (err error) {
+		encoded, err = c.body(f, bundle.MaxIndexBytes)
+		return err
+	}})
+	if err != nil {
+		return nil, err
+	}
+	return bundle.DecodeIndex(encoded)
+}
+
+// Read fetches a chunk into dst, which has its size. The caller verifies it.
+func (c *Client) Read(ctx context.Context, address string, id uint64, ref bundle.Ref, dst []byte) error {
+	return c.do(ctx, address, request{frame: frame{Kind: opRead, ID: id, Ref: ref}, reply: func(c *conn, f frame) error {
+		if int(f.Length) != len(dst) {
+			return fmt.Errorf("the peer sent %d bytes for %v, which has %d", f.Length, ref, len(dst))
+		}
+		_, err := io.ReadFull(c.tls, dst)
+		return err
+	}})
+}

@@ -1,0 +1,82 @@
+package archive
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"halyard.example/kedge/internal/base/fault"
+)
+
+// inside joins dir and a name from a checkpoint, which may be anything. dir is
+// always new and gets its symbolic links last, so the name alone decides.
+func inside(dir, name string) (string, error) {
+	if !filepath.IsLocal(name) {
+		return "", fault.New(fault.Unsafe, "the checkpoint's file %q would lie outside the directory", name)
+	}
+	return filepath.Join(dir, name), nil
+}
+
+// create makes a new file, and its directories.
+func create(path string, fill func(*os.File) error) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o777); err != nil {
+		return err
+	}
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	if err != nil {
+		return err
+	}
+	return errors.Join(fill(f), f.Close())
+}
+
+// copyFile copies src to the new file dst, which must come to size bytes.
+func copyFile(dst, src string, size int64) error {
+	in, err := os.Open(src)
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	return create(dst, func(out *os.File) error {
+		// Between file systems the kernel does not copy, and io.Copy's buffer is small.
+		n, err := io.CopyBuffer(struct{ io.Writer }{out}, struct{ io.Reader }{in}, make([]byte, min(size+1, 1<<20)))
+		if err == nil && n != size {
+			return changed(src)
+		}
+		return err
+	})
+}
+
+func changed(path string) error {
+	return fault.New(fault.Unsafe, "%s changed while it was read; run this only when the program has stopped writing", path)
+}
+
+// startWriteback lets the disk work while later chunks are read. The sync that
+// follows reports any error.
+func startWriteback(f *os.File, offset int64, length int) {
+	_ = unix.SyncFileRange(int(f.Fd()), offset, int64(length), unix.SYNC_FILE_RANGE_WRITE)
+}
+
+func syncPath(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+func syncTree(dir string) error {
+	var group errgroup.Group
+	group.SetLimit(4 * parallel)
+	err := filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type() != fs.ModeSymlink {
+			group.Go(func() error { return syncPath(path) })
+		}
+		return err
+	})
+	return errors.Join(err, group.Wait())
+}

@@ -1,0 +1,121 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/ops/operator"
+	"halyard.example/kedge/internal/store"
+	"halyard.example/kedge/reader"
+)
+
+const (
+	knockWait   = time.Second
+	clusterWait = 15 * time.Second
+)
+
+// OpenDurable opens a checkpoint, 0 for the newest. If a cluster is running and
+// that checkpoint is only saved, it is drained first.
+func OpenDurable(ctx context.Context, location string, id uint64, say func(string)) (*reader.Checkpoint, error) {
+	c, unread := reader.Open(ctx, location, id)
+	if unread == nil && id != 0 || unread != nil && !errors.Is(unread, reader.ErrNotFound) {
+		return c, unread
+	}
+	if !anyVoterListens(ctx, location) {
+		return c, unread
+	}
+	leader, status, err := findCluster(ctx, location)
+	if err != nil {
+		say(fmt.Sprintf("a newer checkpoint may be saved on the nodes, but %v", err))
+		return c, unread
+	}
+	defer leader.Close()
+	whole := slices.DeleteFunc(status.Checkpoints, func(k *pb.CheckpointInfo) bool {
+		return k.State == "lost" || k.PassedOver || id != 0 && k.Id != id
+	})
+	if len(whole) == 0 || unread == nil && whole[len(whole)-1].Id <= c.ID {
+		return c, unread
+	} else if unread == nil {
+		c.Close()
+	}
+	if id == 0 {
+		say("the newest checkpoint is not in the store yet; draining it")
+		_, err = leader.Do(ctx, &pb.Command{Verb: pb.Command_DRAIN, Wait: true})
+	} else {
+		// The pin stays: removing it could remove one that somebody has set meanwhile.
+		say(fmt.Sprintf("checkpoint %d is not in the store yet; pinning it, which drains it (undo that with `kedge unpin %[1]d`)", id))
+		err = pinUntilDurable(ctx, leader, id)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return reader.Open(ctx, location, id)
+}
+
+func pinUntilDurable(ctx context.Context, leader *operator.Client, id uint64) error {
+	answer, err := leader.Do(ctx, &pb.Command{Verb: pb.Command_PIN, Id: id})
+	for err == nil {
+		i := slices.IndexFunc(answer.Checkpoints, func(k *pb.CheckpointInfo) bool { return k.Id == id && k.State != "lost" })
+		if i < 0 {
+			return fault.New(fault.Lost, "checkpoint %d was lost or unpinned before it was durable; `kedge list` shows the others", id)
+		} else if answer.Checkpoints[i].State == "durable" {
+			return nil
+		}
+		time.Sleep(200 * time.Millisecond)
+		answer, err = leader.Do(ctx, &pb.Command{Verb: pb.Command_LIST})
+	}
+	return err
+}
+
+// anyVoterListens tells a cluster that is between leaders, and worth a wait, from none.
+func anyVoterListens(ctx context.Context, location string) bool {
+	st, err := store.Open(location)
+	if err != nil {
+		return false
+	}
+	defer st.Close()
+	entry, err := ledger.Read(ctx, st)
+	if err != nil {
+		return false
+	}
+	// A copy's lease names the original's cluster.
+	if here, err := st.Location(ctx); err != nil || here != entry.Location {
+		return false
+	}
+	lease, _ := ledger.ReadLease(ctx, st, entry) // with none, nobody is known to ask
+	var knocks sync.WaitGroup
+	var answered atomic.Bool
+	for _, address := range lease.GetAddresses() {
+		knocks.Go(func() {
+			if conn, err := net.DialTimeout("tcp", address, knockWait); err == nil {
+				answered.Store(true)
+				conn.Close()
+			}
+		})
+	}
+	knocks.Wait()
+	return answered.Load()
+}
+
+func findCluster(ctx context.Context, location string) (*operator.Client, *pb.Status, error) {
+	leader, err := operator.Dial(ctx, location)
+	if err != nil {
+		return nil, nil, err
+	}
+	leader.Patience = clusterWait
+	answer, err := leader.Do(ctx, &pb.Command{Verb: pb.Command_STATUS, Brief: true})
+	if err != nil {
+		leader.Close()
+		return nil, nil, err
+	}
+	return leader, answer.Status, nil
+}

@@ -1,0 +1,126 @@
+package archive
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/reader"
+)
+
+// Export writes the given ranks of c, or all, under dir, which must be new or
+// empty. A file has its name there only once it is whole, verified and synced.
+func Export(ctx context.Context, c *reader.Checkpoint, ranks []int, dir string) (Summary, error) {
+	summary := Summary{Version: formatVersion, ID: c.ID, Step: c.Step, Job: c.Job, Ranks: c.Ranks}
+	if ranks = slices.Compact(slices.Sorted(slices.Values(ranks))); len(ranks) == 0 {
+		for rank := range c.Ranks {
+			ranks = append(ranks, rank)
+		}
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return summary, fault.New(fault.Invalid, "%w; name a new or empty directory", err)
+	}
+	// Making it is exclusive, so two exports cannot share dir.
+	staging := filepath.Join(dir, ".unfinished")
+	if entries, err := os.ReadDir(dir); err != nil {
+		return summary, err
+	} else if len(entries) > 0 {
+		return summary, fault.New(fault.Invalid, "%s already holds %s, and nothing is overwritten; name a new or empty directory", dir, entries[0].Name())
+	} else if err := os.Mkdir(staging, 0o700); err != nil {
+		return summary, err
+	}
+	defer os.RemoveAll(staging)
+
+	var bytes atomic.Int64
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallel)
+	for _, rank := range ranks {
+		group.Go(func() error { return exportRank(ctx, c, rank, filepath.Join(staging, rankDir(rank)), &bytes) })
+	}
+	if err := group.Wait(); err != nil {
+		return summary, err
+	}
+	summary.Bytes = bytes.Load()
+	for _, rank := range ranks {
+		if err := os.Rename(filepath.Join(staging, rankDir(rank)), filepath.Join(dir, rankDir(rank))); err != nil {
+			return summary, err
+		}
+	}
+	return summary, writeSummary(dir, summary)
+}
+
+func exportRank(ctx context.Context, c *reader.Checkpoint, rank int, dir string, bytes *atomic.Int64) error {
+	regions, err := c.Regions(ctx, rank)
+	if err != nil {
+		return err
+	}
+	if err := os.Mkdir(dir, 0o700); err != nil {
+		return err
+	}
+	paths := make([]string, len(regions))
+	for i, r := range regions {
+		if paths[i] = filepath.Join(dir, regionsDir, regionFile(r.Name)); r.File {
+			paths[i], err = inside(filepath.Join(dir, filesDir), r.Name)
+		}
+		if err == nil {
+			err = create(paths[i], func(*os.File) error { return nil })
+		}
+		if err != nil {
+			return fmt.Errorf("rank %d: %w; `kedge export --rank %d --region NAME -` writes it under no name", rank, err, rank)
+		}
+		bytes.Add(r.Bytes)
+	}
+	// A rank may have more files than a process can hold open.
+	err = c.Scan(ctx, rank, func(region int, offset int64, data []byte) error {
+		f, err := os.OpenFile(paths[region], os.O_WRONLY, 0)
+		if err != nil {
+			return err
+		}
+		_, err = f.WriteAt(data, offset)
+		startWriteback(f, offset, len(data))
+		return errors.Join(err, f.Close())
+	})
+	if err != nil {
+		return err
+	}
+	return syncTree(dir)
+}
+
+func writeSummary(dir string, summary Summary) error {
+	text, err := json.MarshalIndent(summary, "", "  ")
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(dir, summaryName)
+	err = create(path, func(f *os.File) error {
+		_, err := f.Write(append(text, '\n'))
+		return err
+	})
+	return errors.Join(err, syncPath(path), syncPath(dir))
+}
+
+func readSummary(dir string) (summary Summary, err error) {
+	path := filepath.Join(dir, summaryName)
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return summary, fault.New(fault.Invalid, "%s is missing, so this is not a whole export; for restart files of your own, use --region or --file", path)
+	} else if err != nil {
+		return summary, err
+	}
+	if err := json.Unmarshal(text, &summary); err != nil {
+		return summary, fault.New(fault.Invalid, "%s: %w", path, err)
+	}
+	if summary.Version != formatVersion {
+		return summary, fault.New(fault.Invalid, "%s has version %d, and this kedge reads version %d", path, summary.Version, formatVersion)
+	}
+	return summary, nil
+}

@@ -1,0 +1,212 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"halyard.example/kedge/client"
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/ranks"
+)
+
+// ImportOptions name the files to import: an export in Dir, or patterns.
+type ImportOptions struct {
+	Dir            string
+	Regions, Files []string // NAME=PATH, where %d stands for the rank plus First
+	First          int
+	Ranks          int    // 0: as many as have files
+	Step           *int64 // needed with patterns
+	Job            string
+	Store          string
+	Pin            bool
+	Force          bool // even if the store has checkpoints
+}
+
+// input is what an import commits.
+type input struct {
+	Summary
+	sources func(rank int) ([]source, error)
+}
+
+// Import commits files as one checkpoint, and waits until it is durable. Each
+// process takes an equal share of the ranks.
+func Import(ctx context.Context, p Process, o ImportOptions) (Summary, error) {
+	in, err := o.input()
+	if err != nil {
+		return Summary{}, err
+	}
+	// Every file is looked at before a first rank fences anything.
+	shards := map[int][]source{}
+	for rank := range in.Ranks {
+		if rank*p.Count/in.Ranks != p.Index {
+			continue
+		}
+		if shards[rank], err = in.sources(rank); err != nil {
+			return Summary{}, err
+		}
+		if name := repeated(shards[rank]); name != "" {
+			return Summary{}, fault.New(fault.Invalid, "two inputs of rank %d are both named %q; name each with NAME=PATH", rank, name)
+		}
+		in.Bytes += total(shards[rank])
+	}
+	if len(shards) == 0 {
+		return in.Summary, nil
+	}
+	leader, status, err := findCluster(ctx, o.Store)
+	if err != nil {
+		return Summary{}, fmt.Errorf("an import needs running agents, as under `kedge run`: %w", err)
+	}
+	leader.Close()
+	if run := status.Run; run.GetConnected() > 0 && !run.Ended && run.Id != p.run {
+		return Summary{}, fault.New(fault.Unsafe, "the job is running, and an import would replace that run; stop it first, with `kedge halt`")
+	}
+	if n := len(status.Checkpoints); n > 0 && !o.Force {
+		return Summary{}, fault.New(fault.Unsafe, "the store already has checkpoints, up to step %d, and the job would resume from the import instead; use another store, or --force", status.Checkpoints[n-1].Step)
+	}
+	sockets := []string{""}
+	if p.Count == 1 {
+		sockets = socketsHere(status)
+	}
+	return interruptible(ctx, func() (Summary, error) { return commit(p, in.Summary, shards, sockets, o.Pin) })
+}
+
+func commit(p Process, summary Summary, shards map[int][]source, sockets []string, pin bool) (Summary, error) {
+	// All open first, so that each node makes one bundle of its ranks.
+	clients := map[int]*client.Client{}
+	for rank := range shards {
+		k, err := p.open(summary.Job, sockets[rank*len(sockets)/summary.Ranks], rank, summary.Ranks)
+		if err != nil {
+			return summary, err
+		}
+		defer k.Close()
+		clients[rank] = k
+	}
+	var group errgroup.Group
+	group.SetLimit(parallel)
+	for rank, k := range clients {
+		group.Go(func() error { return take(k, shards[rank], summary.Step, pin) })
+	}
+	if err := group.Wait(); errors.Is(err, client.ErrNoRoom) && p.Count == 1 {
+		return summary, fmt.Errorf("%w; or spread the import over the nodes, as in: srun kedge import", err)
+	} else if err != nil {
+		return summary, err
+	}
+	for _, k := range clients {
+		info, err := k.Wait(client.Durable, client.Forever)
+		if err != nil {
+			return summary, err
+		}
+		summary.ID = info.ID
+	}
+	return summary, nil
+}
+
+// socketsHere returns the agents on this machine: all of a local cluster's.
+func socketsHere(status *pb.Status) (sockets []string) {
+	here, _ := os.Hostname()
+	for _, n := range status.Nodes {
+		if n.Up && n.Hello.Host == here {
+			sockets = append(sockets, n.Hello.Socket)
+		}
+	}
+	if sockets == nil {
+		return []string{""}
+	}
+	slices.Sort(sockets)
+	return sockets
+}
+
+func repeated(sources []source) string {
+	seen := map[string]bool{}
+	for _, s := range sources {
+		if seen[s.name] {
+			return s.name
+		}
+		seen[s.name] = true
+	}
+	return ""
+}
+
+func (o ImportOptions) input() (in input, err error) {
+	switch patterns := len(o.Regions) + len(o.Files); {
+	case o.Dir != "" && (patterns > 0 || o.Ranks != 0):
+		return in, fault.New(fault.Invalid, "give either the directory of an export, or --region, --file and --ranks; quote a pattern so that it stays one word")
+	case o.Dir != "":
+		in.Summary, err = readSummary(o.Dir)
+		in.sources = func(rank int) ([]source, error) { return exportedSources(filepath.Join(o.Dir, rankDir(rank))) }
+	case patterns == 0:
+		return in, fault.New(fault.Invalid, "nothing to import; give --region NAME=PATH, --file PATH, or the directory of an export")
+	case o.Step == nil:
+		return in, fault.New(fault.Invalid, "give --step, the step that the files were written at")
+	default:
+		in, err = o.patternInput()
+	}
+	if err == nil && (in.Ranks < 1 || in.Ranks > ranks.Max) {
+		err = fault.New(fault.Invalid, "a job has 1 to %d ranks, not %d", ranks.Max, in.Ranks)
+	}
+	in.Version, in.ID, in.Bytes = formatVersion, 0, 0
+	in.Job, in.Step = cmp.Or(o.Job, in.Job), *cmp.Or(o.Step, &in.Step)
+	return in, err
+}
+
+func (o ImportOptions) patternInput() (in input, err error) {
+	var patterns []pattern
+	in.Ranks = o.Ranks
+	for i, text := range slices.Concat(o.Regions, o.Files) {
+		p, err := parsePattern(text, i >= len(o.Regions))
+		if err != nil {
+			return in, err
+		}
+		patterns = append(patterns, p)
+		if o.Ranks == 0 && number.MatchString(p.path) {
+			n, err := p.count(o.First)
+			if err != nil {
+				return in, err
+			}
+			in.Ranks = max(in.Ranks, n)
+		}
+	}
+	in.Ranks = cmp.Or(in.Ranks, 1)
+	in.sources = func(rank int) (all []source, _ error) {
+		for _, p := range patterns {
+			sources, err := p.sources(rank + o.First)
+			if err != nil {
+				return nil, err
+			}
+			all = append(all, sources...)
+		}
+		return all, nil
+	}
+	return in, nil
+}
+
+func exportedSources(dir string) (all []source, _ error) {
+	if _, err := os.Stat(dir); err != nil {
+		return nil, fault.New(fault.Invalid, "%w; only an export of every rank can be imported", err)
+	}
+	for _, kind := range []string{regionsDir, filesDir} {
+		sources, err := dirSources(filepath.Join(dir, kind), "")
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		for _, s := range sources {
+			if s.file = kind == filesDir; !s.file {
+				if s.name, err = url.PathUnescape(s.name); err != nil {
+					return nil, fault.New(fault.Invalid, "%s: %w; write a %% in a region's name as %%25", s.path, err)
+				}
+			}
+			all = append(all, s)
+		}
+	}
+	return all, nil
+}

@@ -1,0 +1,138 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"halyard.example/kedge/internal/base/fault"
+)
+
+// treeRegion is the region that holds a tree: what a directory has besides its files' bytes.
+const treeRegion = "kedge-tree.json"
+
+type tree struct {
+	Version int     `json:"version"`
+	Entries []entry `json:"entries"` // each directory before its contents
+}
+
+// entry is a file, a directory or a symbolic link. Names are bytes, which JSON's
+// strings would not keep.
+type entry struct {
+	Path     []byte      `json:"path"`
+	Mode     fs.FileMode `json:"mode"`
+	Modified int64       `json:"modified_ns"`
+	Bytes    int64       `json:"bytes,omitempty"`
+	Target   []byte      `json:"target,omitempty"`
+}
+
+func readTree(dir string) (tree, error) {
+	t := tree{Version: formatVersion}
+	// The slash makes the walk follow dir itself, if that is a link.
+	err := filepath.WalkDir(dir+"/", func(path string, d fs.DirEntry, err error) error {
+		if err != nil {
+			return fault.New(fault.Invalid, "%w", err)
+		}
+		info, err := d.Info()
+		if err != nil {
+			return err
+		}
+		name, err := filepath.Rel(dir, path)
+		e := entry{Path: []byte(name), Mode: info.Mode(), Modified: info.ModTime().UnixNano()}
+		switch info.Mode().Type() {
+		case 0:
+			e.Bytes = info.Size()
+		case fs.ModeDir:
+		case fs.ModeSymlink:
+			var target string
+			target, err = os.Readlink(path)
+			e.Target = []byte(target)
+		default:
+			return fault.New(fault.Invalid, "%s is not a file, a directory or a link, so it cannot be saved; move it elsewhere", path)
+		}
+		t.Entries = append(t.Entries, e)
+		return err
+	})
+	return t, err
+}
+
+// files returns the tree's files in dir, to be saved under prefix.
+func (t tree) files(dir, prefix string) (sources []source) {
+	for _, e := range t.Entries {
+		if name := string(e.Path); e.Mode.IsRegular() {
+			sources = append(sources, source{filepath.Join(prefix, name), filepath.Join(dir, name), e.Bytes, time.Unix(0, e.Modified), true})
+		}
+	}
+	return sources
+}
+
+// apply gives dir, which holds the tree's files, all the rest.
+func (t tree) apply(dir string) error {
+	if t.Version != formatVersion {
+		return fault.New(fault.Invalid, "the directory was saved in version %d of the format; use a newer kedge", t.Version)
+	}
+	// A root keeps a later entry from leaving dir through an earlier link.
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	for _, e := range t.Entries {
+		if e.Mode.IsDir() {
+			err = root.MkdirAll(string(e.Path), 0o700)
+		} else if !e.Mode.IsRegular() {
+			err = root.Symlink(string(e.Target), string(e.Path))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for _, e := range slices.Backward(t.Entries) {
+		if name := string(e.Path); e.Mode.Type() != fs.ModeSymlink {
+			if err := errors.Join(root.Chtimes(name, time.Time{}, time.Unix(0, e.Modified)), root.Chmod(name, e.Mode&(fs.ModePerm|fs.ModeSetgid))); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// replace puts the directory fresh in dir's place, and returns where dir's old
+// contents now are, if it had any.
+func replace(dir, fresh string) (old string, err error) {
+	// This takes the place of nothing, or of an empty directory.
+	if err = unix.Rename(fresh, dir); !errors.Is(err, unix.ENOTEMPTY) && !errors.Is(err, unix.EEXIST) {
+		return "", renameError(dir, err)
+	}
+	if old, err = os.MkdirTemp(filepath.Dir(dir), filepath.Base(dir)+".replaced-"); err != nil {
+		return "", err
+	}
+	err = unix.Renameat2(unix.AT_FDCWD, fresh, unix.AT_FDCWD, dir, unix.RENAME_EXCHANGE)
+	if err == nil {
+		if unix.Rename(fresh, old) != nil {
+			return fresh, os.Remove(old)
+		}
+		return old, nil
+	}
+	// NFS and Lustre cannot exchange. There dir is missing for a moment, but never mixed.
+	if err := unix.Rename(dir, old); err != nil {
+		return "", errors.Join(renameError(dir, err), os.Remove(old))
+	}
+	if err := unix.Rename(fresh, dir); err != nil {
+		return "", fmt.Errorf("%w; its old contents are in %s", renameError(dir, err), old)
+	}
+	return old, nil
+}
+
+func renameError(dir string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fault.New(fault.Invalid, "%s cannot be replaced: %w; it must be a directory, and not a mount point", dir, err)
+}

@@ -1,0 +1,45 @@
+package console
+
+import (
+	"context"
+	"crypto/rand"
+	"net"
+	"net/url"
+	"strings"
+
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/ops/dashboard"
+	"halyard.example/kedge/internal/store"
+)
+
+const leastToken = 16
+
+// Dashboard serves the page and the metrics until ctx ends.
+func (c *Console) Dashboard(ctx context.Context, listen, tokenFile string) error {
+	token := rand.Text()
+	if tokenFile != "" {
+		text, err := store.EnsureSecret(ctx, tokenFile)
+		if err != nil {
+			return fault.New(fault.Invalid, "--token-file: %w", err)
+		}
+		if token = strings.TrimSpace(text); len(token) < leastToken || url.QueryEscape(token) != token {
+			return fault.New(fault.Invalid, "--token-file %s must hold %d or more letters and digits, on one line; delete it to have one made", tokenFile, leastToken)
+		}
+	}
+	listener, err := net.Listen("tcp", listen)
+	if err != nil {
+		return fault.New(fault.Invalid, "%w: choose another HOST:PORT with --listen", err)
+	}
+	defer listener.Close()
+	if !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
+		c.remark("this is plain HTTP, so whoever can watch the network can read the token; an SSH tunnel avoids that")
+	}
+	base := "http://" + listener.Addr().String()
+	// The token is in the fragment, which a browser sends to nobody.
+	page := base + "/#" + token
+	if err := c.print(map[string]string{"url": page, "metrics_url": base + "/metrics", "token": token}, page+"\n"); err != nil {
+		return err
+	}
+	return dashboard.Serve(ctx, listener, token, func(ctx context.Context) (*pb.Status, error) { return c.Look(ctx, true) })
+}

@@ -1,0 +1,39 @@
+package console
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/ops/doctor"
+	"halyard.example/kedge/internal/ops/health"
+)
+
+// Doctor checks this node and the store, if o names one. It fails if any check does.
+func Doctor(ctx context.Context, o Options, config doctor.Config) error {
+	c := &Console{Options: o}
+	ctx, cancel := c.limit(ctx)
+	defer cancel()
+	config.Store = o.Store
+	findings, err := doctor.Examine(ctx, config)
+	if errors.Is(ctx.Err(), context.Canceled) || err != nil {
+		return cmp.Or(err, ctx.Err())
+	}
+	w, failed := &sheet{indent: 21}, 0
+	for _, f := range findings {
+		w.section(fmt.Sprintf("%-6s%s", f.Result, f.Check)).add(4, "%s", f.Detail)
+		if f.Fix != "" {
+			w.add(3, "fix: %s", f.Fix)
+		}
+		if f.Result == doctor.Fail {
+			failed++
+		}
+	}
+	var verdict error
+	if failed > 0 {
+		verdict = fault.New(fault.Unsafe, "%s failed; each has its fix beside it", health.Count(failed, "check"))
+	}
+	return cmp.Or(c.print(findings, w.String()), verdict)
+}

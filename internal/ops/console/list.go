@@ -1,0 +1,89 @@
+package console
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/units"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/ops/health"
+	"halyard.example/kedge/internal/ops/plainjson"
+	"halyard.example/kedge/internal/ops/stored"
+)
+
+// List prints the checkpoints that are kept, oldest first. With storeOnly, or if
+// no cluster runs, those are the durable ones.
+func (c *Console) List(ctx context.Context, storeOnly bool) error {
+	answer, err := c.doOrRead(ctx, &pb.Command{Verb: pb.Command_LIST}, storeOnly, func(_ context.Context, all []*stored.Checkpoint) (*pb.Answer, error) {
+		answer := &pb.Answer{}
+		for _, k := range all {
+			answer.Checkpoints = append(answer.Checkpoints, k.Info)
+		}
+		return answer, nil
+	})
+	if err != nil {
+		return err
+	}
+	return c.printList(answer.Checkpoints)
+}
+
+// doOrRead sends a command, or answers it with read if there is no leader to send it to.
+func (c *Console) doOrRead(ctx context.Context, command *pb.Command, storeOnly bool,
+	read func(context.Context, []*stored.Checkpoint) (*pb.Answer, error),
+) (*pb.Answer, error) {
+	if !storeOnly {
+		answer, err := c.doWithProgress(ctx, command)
+		if fault.CodeOf(err) != fault.NoAgent || ctx.Err() != nil {
+			return answer, err
+		}
+	}
+	ctx, cancel := c.limit(ctx)
+	defer cancel()
+	all, err := stored.List(ctx, c.client.Store())
+	if err != nil {
+		return nil, timedOut(ctx, err)
+	}
+	if !storeOnly {
+		c.remark("no leader answers, so this is from the store alone; the nodes' disks may hold newer checkpoints")
+	}
+	answer, err := read(ctx, all)
+	return answer, timedOut(ctx, err)
+}
+
+func (c *Console) printList(all []*pb.CheckpointInfo) error {
+	if len(all) == 0 {
+		return c.print(plainjson.Array(all), "There are no checkpoints.\n")
+	}
+	rows := [][]string{{"ID", "STEP", "STATE", "TAKEN", "SIZE", "IN STORE", "NOTES"}}
+	for _, k := range all {
+		taken, inStore := "-", "-"
+		if k.TakenUnixMs != 0 {
+			taken = time.UnixMilli(k.TakenUnixMs).Format(time.DateTime)
+		}
+		if k.State == "durable" {
+			inStore = units.Size(k.StoredBytes).String()
+		}
+		rows = append(rows, []string{fmt.Sprint(k.Id), fmt.Sprint(k.Step), k.State, taken, units.Size(k.Bytes).String(), inStore, notes(k)})
+	}
+	return c.print(plainjson.Array(all), table(rows))
+}
+
+func notes(k *pb.CheckpointInfo) string {
+	var all []string
+	if k.Pinned {
+		all = append(all, "pinned")
+	}
+	if k.PassedOver {
+		all = append(all, "passed over")
+	}
+	if k.BundlesUnreachable > 0 {
+		all = append(all, health.Count(k.BundlesUnreachable, "bundle")+" out of reach")
+	}
+	if k.BundlesShort > 0 {
+		all = append(all, health.Count(k.BundlesShort, "bundle")+" short of copies")
+	}
+	return strings.Join(all, ", ")
+}

@@ -1,0 +1,111 @@
+package console
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/units"
+	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/ranks"
+	"halyard.example/kedge/internal/ops/health"
+	"halyard.example/kedge/internal/ops/plainjson"
+)
+
+const (
+	clearScreen = "\x1b[H\x1b[2J"
+	watchEvery  = 2 * time.Second
+	// watchLogEvery spares a batch log.
+	watchLogEvery = time.Minute
+)
+
+// Status prints the state of the job on one screen, or with nodes a line for each node.
+func (c *Console) Status(ctx context.Context, nodes bool) error {
+	s, err := c.Look(ctx, true)
+	if err != nil {
+		return err
+	}
+	return c.printStatus(s, nodes, "")
+}
+
+// Watch repeats Status until ctx ends, and outlasts any outage. An interval of 0
+// is chosen to suit a terminal or a log.
+func (c *Console) Watch(ctx context.Context, nodes bool, every time.Duration) error {
+	if every < 0 {
+		return fault.New(fault.Invalid, "--every %v is negative: give a time such as 5s", every)
+	}
+	before, usual := "\n", watchLogEvery
+	if isTerminal(c.Out) {
+		before, usual = clearScreen, watchEvery
+	}
+	if every == 0 {
+		every = usual
+	}
+	for {
+		s, err := c.Look(ctx, true)
+		switch {
+		case ctx.Err() != nil:
+			return nil //nolint:nilerr // an interrupt is how a watch ends
+		case err != nil:
+			now := time.Now()
+			err = c.print(map[string]any{"now_unix_ms": now.UnixMilli(), "error": err.Error()},
+				before+line("UNKNOWN   %s  %v", now.Format(time.TimeOnly), err))
+		default:
+			err = c.printStatus(s, nodes, before)
+		}
+		if err != nil || !rpc.Sleep(ctx, every) {
+			return err
+		}
+	}
+}
+
+func (c *Console) printStatus(s *pb.Status, nodes bool, before string) error {
+	summary := health.Summarize(s)
+	if c.JSON {
+		object := plainjson.Object(s)
+		delete(object, "events")
+		object["summary"] = summary
+		return c.print(object, "")
+	}
+	if nodes {
+		return c.print(nil, before+nodeTable(s, summary))
+	}
+	return c.print(nil, before+screen(s, summary))
+}
+
+func nodeTable(s *pb.Status, summary *health.Summary) string {
+	blame := map[string]string{}
+	for _, suspect := range summary.Suspects {
+		blame[suspect.Name] = suspect.Why
+	}
+	rows := [][]string{{"NODE", "DOMAIN", "STATE", "RANKS", "PARTNERS", "MEMORY", "DISK", "BLAME", "MODES"}}
+	for _, nodes := range health.ByDomain(s.Nodes) {
+		for _, n := range nodes {
+			state, memory, disk := "up", usedOf(n.Usage.GetMemoryUsed(), n.Usage.GetMemoryCap()), usedOf(n.Usage.GetDiskUsed(), n.Usage.GetDiskCap())
+			switch {
+			case !n.Up:
+				state, memory, disk = "down "+health.Span(n.DownForMs), "-", "-"
+			case n.Hello.GetName() == s.Leader:
+				state = "leader"
+			case n.Voter:
+				state = "voter"
+			}
+			var modes []string
+			for _, m := range n.Modes {
+				modes = append(modes, describeMode(health.Mode{Mode: m.Mode, Reason: m.Reason, Ranks: m.Ranks}))
+			}
+			rows = append(rows, []string{
+				n.Hello.GetName(), n.Hello.GetDomain(), state, ranks.String(n.Ranks), strings.Join(n.Partners, ","),
+				memory, disk, blame[n.Hello.GetName()], strings.Join(modes, "; "),
+			})
+		}
+	}
+	return table(rows)
+}
+
+func usedOf(used, limit int64) string {
+	return fmt.Sprintf("%v of %v", units.Size(used), units.Size(limit))
+}

@@ -1,0 +1,102 @@
+package console
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/ops/health"
+	"halyard.example/kedge/internal/ops/plainjson"
+	"halyard.example/kedge/internal/ops/stored"
+)
+
+// Verify reads every copy of checkpoint id, or of all if id is 0. It fails if
+// damage is left or a checkpoint is lost.
+func (c *Console) Verify(ctx context.Context, id uint64, storeOnly bool) error {
+	answer, err := c.doOrRead(ctx, &pb.Command{Verb: pb.Command_VERIFY, Id: id}, storeOnly,
+		func(ctx context.Context, all []*stored.Checkpoint) (*pb.Answer, error) {
+			return c.verifyStore(ctx, all, id)
+		})
+	if err != nil {
+		return err
+	}
+	verdict := judge(answer)
+	return cmp.Or(c.print(map[string]any{
+		"ok": verdict == nil, "checkpoints": plainjson.Array(answer.Checkpoints), "findings": plainjson.Array(answer.Findings),
+	}, verifyText(answer)), verdict)
+}
+
+func (c *Console) verifyStore(ctx context.Context, all []*stored.Checkpoint, id uint64) (*pb.Answer, error) {
+	if id != 0 {
+		if all = slices.DeleteFunc(all, func(k *stored.Checkpoint) bool { return k.Info.Id != id }); len(all) == 0 {
+			return nil, fault.New(fault.Invalid, "the store holds no checkpoint %d; `kedge list` shows those that are kept", id)
+		}
+	}
+	answer, total := &pb.Answer{}, int64(0)
+	for _, k := range all {
+		answer.Checkpoints = append(answer.Checkpoints, k.Info)
+		total += k.Info.Bytes
+	}
+	var done atomic.Int64
+	started := time.Now()
+	defer c.showProgress(ctx, func(context.Context) progress {
+		n := done.Load()
+		return progress{"verifying", n, total, int64(float64(n) / time.Since(started).Seconds())}
+	})()
+	for _, k := range all {
+		findings, err := k.Verify(ctx, c.client.Store(), func(bytes int64) { done.Add(bytes) })
+		if err != nil {
+			return nil, err
+		}
+		answer.Findings = append(answer.Findings, findings...)
+	}
+	return answer, nil
+}
+
+func judge(answer *pb.Answer) error {
+	var left, lost int
+	for _, f := range answer.Findings {
+		if !f.Mended {
+			left++
+		}
+	}
+	for _, k := range answer.Checkpoints {
+		if k.State == "lost" {
+			lost++
+		}
+	}
+	const next = "`kedge restore-plan` shows what a restore would use"
+	switch {
+	case lost > 0:
+		return fault.New(fault.Lost, "%s lost; %s", health.Count(lost, "checkpoint"), next)
+	case left > 0:
+		return fault.New(fault.Lost, "%s not mended; with its agents running, a node's good copy can mend another, and %s", health.Count(left, "finding"), next)
+	}
+	return nil
+}
+
+func verifyText(answer *pb.Answer) string {
+	var out strings.Builder
+	verdicts := map[uint64]string{}
+	for _, f := range answer.Findings {
+		fate := "not mended"
+		if f.Mended {
+			fate, verdicts[f.Id] = "mended", cmp.Or(verdicts[f.Id], "was damaged, and is mended")
+		} else {
+			verdicts[f.Id] = "has a copy that is damaged or cannot be read"
+		}
+		out.WriteString(line("checkpoint %d, bundle %016x, in %s: %s (%s)", f.Id, f.Bundle, cmp.Or(f.Node, "the store"), f.Detail, fate))
+	}
+	for _, k := range answer.Checkpoints {
+		if k.State == "lost" {
+			verdicts[k.Id] = "is lost"
+		}
+		out.WriteString(line("%s %s", named(k), cmp.Or(verdicts[k.Id], "is intact")))
+	}
+	return cmp.Or(out.String(), "There are no checkpoints.\n")
+}

@@ -1,0 +1,36 @@
+package dashboard
+
+import (
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/ranks"
+	"halyard.example/kedge/internal/ops/health"
+	"halyard.example/kedge/internal/ops/plainjson"
+)
+
+// node is the little that the map needs, because the page asks for thousands every few seconds.
+type node struct {
+	Name  string `json:"name"`
+	Up    bool   `json:"up"`
+	Voter bool   `json:"voter,omitempty"`
+	Ranks string `json:"ranks,omitempty"`
+}
+
+type domain struct {
+	Name  string `json:"name"`
+	Nodes []node `json:"nodes"`
+}
+
+func viewOf(s *pb.Status) map[string]any {
+	domains := []domain{}
+	for _, nodes := range health.ByDomain(s.Nodes) {
+		d := domain{Name: nodes[0].Hello.GetDomain()}
+		for _, n := range nodes {
+			d.Nodes = append(d.Nodes, node{n.Hello.GetName(), n.Up, n.Voter, ranks.String(n.Ranks)})
+		}
+		domains = append(domains, d)
+	}
+	return map[string]any{
+		"job": s.Job, "epoch": s.Epoch, "leader": s.Leader, "now": s.NowUnixMs, "summary": health.Summarize(s), "domains": domains,
+		"run": plainjson.Object(s.Run), "drain": plainjson.Object(s.Drain), "totals": plainjson.Object(s.Totals), "events": plainjson.Array(s.Events),
+	}
+}

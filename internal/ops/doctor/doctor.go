@@ -1,0 +1,111 @@
+// Package doctor checks a node and a store before a long run, and says how to
+// fix what it finds. It removes whatever it writes.
+package doctor
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"slices"
+
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/launch/topology"
+	"halyard.example/kedge/internal/store"
+)
+
+// Config has the agent's settings, and the job's size if it is known.
+type Config struct {
+	Store, Dir, Name, Domain, Topology string
+	Diskless                           bool
+	Memory                             int64 // 0: half of the node's
+	State                              int64 // bytes on one node; 0: unknown
+	Nodes                              int
+	Sample                             int64 // the most bytes to move in one measurement
+}
+
+// The results of a check.
+const (
+	OK   = "ok"
+	Warn = "warn" // the job would run, but slower or less safely than it could
+	Fail = "fail" // the agent would not start, or the job would not be saved
+)
+
+// Finding is the result of one check.
+type Finding struct {
+	Check  string `json:"check"`
+	Result string `json:"result"`
+	Detail string `json:"detail"`
+	Fix    string `json:"fix"`
+	// PerSecond is a measured bandwidth in bytes, or 0.
+	PerSecond int64 `json:"bytes_per_s"`
+}
+
+func ok(check, format string, args ...any) Finding {
+	return Finding{Check: check, Result: OK, Detail: fmt.Sprintf(format, args...)}
+}
+
+func warn(check, detail, fix string) Finding {
+	return Finding{Check: check, Result: Warn, Detail: detail, Fix: fix}
+}
+
+func fail(check, detail, fix string) Finding {
+	return Finding{Check: check, Result: Fail, Detail: detail, Fix: fix}
+}
+
+const leastSample, mostSample = 1 << 20, 4 << 30
+
+// Examine runs every check.
+func Examine(ctx context.Context, c Config) ([]Finding, error) {
+	if c.Nodes < 1 {
+		return nil, fault.New(fault.Invalid, "--nodes must be 1 or more")
+	} else if c.Sample < leastSample || c.Sample > mostSample {
+		return nil, fault.New(fault.Invalid, "--sample must be from 1MiB to 4GiB")
+	}
+	disk, store := c.disk(ctx), c.store(ctx)
+	listed := slices.ContainsFunc(store, func(f Finding) bool { return f.Check == rosterCheck })
+	return slices.Concat(
+		[]Finding{copyOnWrite(), hugePages(setting(hugePagesPath)), yama(setting(yamaPath)), c.domain(listed), c.memory(), c.memcpy()},
+		disk, store,
+	), nil
+}
+
+// rosterCheck names the finding on the domains that the store lists.
+const rosterCheck = "domains"
+
+// domain fails if an agent with these settings would not start. But if the store lists
+// agents and no setting was given, they got theirs elsewhere, as a local cluster's do.
+func (c Config) domain(listed bool) Finding {
+	hostname, _ := os.Hostname() // without one, Domain says that it finds no such node
+	name := cmp.Or(c.Name, hostname)
+	domain, err := topology.Domain(name, c.Domain, c.Topology)
+	if err != nil && listed && c.Domain == "" && c.Topology == "" {
+		return ok("domain", "none was given, so only those of the store's agents are checked")
+	} else if err != nil {
+		return fail("domain", err.Error(), "give doctor and the agents the same --domain or --topology")
+	}
+	return ok("domain", "%s is in %s", name, domain)
+}
+
+// roster judges the domains of the last cluster that used the store, if any did.
+func roster(ctx context.Context, st store.Store) []Finding {
+	entry, err := ledger.Read(ctx, st)
+	if err != nil {
+		return []Finding{fail("store log", err.Error(), "if it is damaged, `kedge recover` goes on from the entry before")}
+	}
+	domains := map[string]bool{}
+	for _, m := range entry.Roster {
+		domains[m.Domain] = true
+	}
+	detail := fmt.Sprintf("the store lists %d nodes; domains: %d", len(entry.Roster), len(domains))
+	switch len(domains) {
+	case 0:
+		return nil
+	case 1:
+		return []Finding{warn(rosterCheck, detail+", so nothing could be saved", "ask for nodes in three racks or more, and check their --domain")}
+	case 2:
+		return []Finding{warn(rosterCheck, detail+", so the loss of one would stop saving", "ask for nodes in three racks or more")}
+	}
+	return []Finding{ok(rosterCheck, "%s", detail)}
+}

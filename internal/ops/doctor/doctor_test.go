@@ -1,0 +1,86 @@
+package doctor
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/internal/launch/local/localtest"
+	"halyard.example/kedge/internal/store"
+)
+
+// examine returns the worst finding of each check, and requires that dir is left empty.
+func examine(ctx context.Context, t *testing.T, dir string, c Config) map[string]Finding {
+	c.Nodes, c.Sample = 4, 3<<20
+	findings, err := Examine(ctx, c)
+	require.NoError(t, err)
+	worst := map[string]Finding{}
+	for _, f := range findings {
+		require.Equal(t, f.Result != OK, f.Fix != "", "%+v", f)
+		if before, seen := worst[f.Check]; !seen || before.Result == OK {
+			worst[f.Check] = f
+		}
+	}
+	left, err := os.ReadDir(dir)
+	require.NoError(t, err)
+	require.Empty(t, left)
+	return worst
+}
+
+func TestItMeasuresAndLeavesNothingBehind(t *testing.T) {
+	dir := localtest.Dir(t)
+	c := Config{Dir: filepath.Join(dir, "new", "disk"), Store: filepath.Join(dir, "new", "store"), Domain: "Rack1", Name: "n1"}
+	found := examine(t.Context(), t, dir, c)
+	for _, check := range []string{"memcpy", "disk write", "disk read", "store write", "store read"} {
+		require.Equal(t, OK, found[check].Result, found[check].Detail)
+		require.Positive(t, found[check].PerSecond)
+	}
+	require.Equal(t, "n1 is in rack1", found["domain"].Detail)
+	require.Contains(t, found["store"].Detail, "same file system")
+
+	interrupted, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.Equal(t, Fail, examine(interrupted, t, dir, c)["store write"].Result)
+}
+
+func TestItFindsWhatWouldStopAJob(t *testing.T) {
+	t.Setenv("SLURM_TOPOLOGY_ADDR", "")
+	dir, file := localtest.Dir(t), filepath.Join(t.TempDir(), "file")
+	require.NoError(t, os.WriteFile(file, nil, 0o600))
+	found := examine(t.Context(), t, dir, Config{Dir: dir, Store: file, State: 1 << 50})
+	for _, check := range []string{"domain", "memory", "disk", "store write"} {
+		require.Equal(t, Fail, found[check].Result, check)
+	}
+	require.Equal(t, "--dir /dev/shm is in memory (tmpfs), so it is no safe place for a node's copies",
+		examine(t.Context(), t, dir, Config{Dir: "/dev/shm"})["disk"].Detail)
+}
+
+type overwriting struct{ store.Store }
+
+func (overwriting) Create(context.Context, string, []byte) error { return nil }
+
+func TestAStoreWithoutExclusiveCreateFails(t *testing.T) {
+	st, err := store.Open(t.TempDir())
+	require.NoError(t, err)
+	defer st.Close()
+	_, _, err = Config{Sample: 1 << 20}.exercise(t.Context(), overwriting{st})
+	require.ErrorContains(t, err, "exclusive create")
+}
+
+func TestSettings(t *testing.T) {
+	for text, want := range map[string]string{"[always] madvise never": OK, "always [madvise] never": OK, "always madvise [never]": Warn, "": Warn} {
+		require.Equal(t, want, hugePages(text).Result, text)
+	}
+	for scope, want := range map[string]string{"": OK, "0": OK, "2": Warn, "3": Warn} {
+		require.Equal(t, want, yama(scope).Result, scope)
+	}
+	const gb = 1_000_000_000
+	for c, want := range map[Config]string{
+		{State: 40 * gb}: OK, {State: 40 * gb, Memory: 45 * gb}: Fail, {State: 40 * gb, Memory: 100 * gb}: Warn, {State: 40 * gb, Diskless: true}: Fail,
+	} {
+		require.Equal(t, want, c.judgeMemory(128*gb).Result, "%+v", c)
+	}
+}

@@ -1,0 +1,187 @@
+package doctor
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
+
+	"halyard.example/kedge/internal/base/units"
+	"halyard.example/kedge/internal/node/agent"
+	"halyard.example/kedge/internal/node/tier"
+	"halyard.example/kedge/internal/store"
+)
+
+const (
+	// With the default retention: 2 kept and 2 on their way, each with a partner's replica.
+	checkpointsOnNode = 2 * (2 + 2)
+	// 2 kept and 1 on its way.
+	checkpointsInStore = 2 + 1
+
+	scratchPrefix = "kedge-doctor-"
+	writeAtMost   = 2 * time.Second
+	tidyWithin    = 30 * time.Second
+)
+
+// nearest returns path, or its nearest parent that exists. Kedge would create the rest.
+func nearest(path string) string {
+	for path = filepath.Clean(path); ; path = filepath.Dir(path) {
+		if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || path == filepath.Dir(path) {
+			return path
+		}
+	}
+}
+
+func (c Config) disk(ctx context.Context) []Finding {
+	if c.Diskless {
+		return []Finding{warn("disk", "diskless: a power cut to all nodes goes back to the newest durable checkpoint", "if the nodes have disks, give --dir")}
+	}
+	const fix = "give --dir a writable directory on this node's own disk"
+	dir := cmp.Or(c.Dir, "/var/tmp")
+	// A directory of its own, because an agent may hold the lock on dir.
+	scratch, err := os.MkdirTemp(nearest(dir), scratchPrefix)
+	if err != nil {
+		return []Finding{fail("disk", err.Error(), fix)}
+	}
+	defer os.RemoveAll(scratch)
+	disk, err := tier.OpenDisk(scratch, 0, func() {})
+	if err != nil {
+		cause, _, _ := strings.Cut(strings.ReplaceAll(err.Error(), scratch, dir), "; ")
+		return []Finding{fail("disk", cause, fix+", or --diskless")}
+	}
+	defer disk.Close()
+	found := []Finding{space("disk", dir, checkpointsOnNode*c.State*10/9, Fail, "free some space, or give --dir a larger disk")}
+	st, err := store.Open(scratch)
+	if err != nil {
+		return append(found, fail("disk", err.Error(), fix))
+	}
+	defer st.Close()
+	write, read, err := c.exercise(ctx, st)
+	if err != nil {
+		return append(found, fail("disk write", err.Error(), fix))
+	}
+	saving := measured("disk write", write, 2*c.State, "synced", "a node's state and its partner's")
+	if interval := agent.Defaults().Interval; float64(2*c.State) > float64(write)*interval.Seconds() {
+		saving.Result, saving.Fix = Warn, fmt.Sprintf("that is over the default interval of %v: use a faster disk, or a longer --interval", interval)
+	}
+	return append(found, saving, measured("disk read", read, c.State, "", "a node's state"))
+}
+
+func (c Config) store(ctx context.Context) []Finding {
+	const fix = "give --store a writable directory that all nodes share, or the URL of a running server"
+	if c.Store == "" {
+		return []Finding{warn("store", "not checked", "give --store or set KEDGE_STORE")}
+	}
+	location, found := c.Store, []Finding(nil)
+	if !strings.Contains(location, "://") {
+		location = nearest(location)
+		// Compression may make up for a shortfall.
+		found = append(found, space("store", c.Store, checkpointsInStore*c.State*int64(c.Nodes), Warn, "free some space, or check the quota; `kedge list` shows sizes after compression"))
+		if c.isOnNode(location) {
+			found = append(found, warn("store", "it is in memory, or on the same file system as --dir", "put the store on a file system that all nodes share, and that outlives them"))
+		}
+	}
+	st, err := store.Open(location)
+	if err != nil {
+		return append(found, fail("store", err.Error(), fix))
+	}
+	defer st.Close()
+	write, read, err := c.exercise(ctx, st)
+	if err != nil {
+		return append(found, fail("store write", err.Error(), fix))
+	}
+	found = append(found, measured("store write", write, c.State, "from this node", "its state"), measured("store read", read, c.State, "to this node", "its state"))
+	if location == filepath.Clean(c.Store) || location == c.Store {
+		found = append(found, roster(ctx, st)...)
+	}
+	return found
+}
+
+func (c Config) isOnNode(path string) bool {
+	var kind unix.Statfs_t
+	var shared, own unix.Stat_t
+	return unix.Statfs(path, &kind) == nil && kind.Type == unix.TMPFS_MAGIC ||
+		!c.Diskless && unix.Stat(path, &shared) == nil && unix.Stat(nearest(cmp.Or(c.Dir, "/var/tmp")), &own) == nil && shared.Dev == own.Dev
+}
+
+func space(check, path string, need int64, short, fix string) Finding {
+	var stat unix.Statfs_t
+	if err := unix.Statfs(nearest(path), &stat); err != nil {
+		return fail(check, fmt.Sprintf("%s: %v", path, err), "check the path and its permissions")
+	}
+	free := int64(stat.Bavail) * stat.Bsize
+	f := ok(check, "%s has %v free", path, units.Size(free))
+	if need > 0 {
+		f.Detail += fmt.Sprintf(", and needs %v", units.Size(need))
+	}
+	if free < need {
+		f.Result, f.Fix = short, fix
+	}
+	return f
+}
+
+// exercise does what Kedge relies on a store for, and returns its bandwidths.
+func (c Config) exercise(ctx context.Context, st store.Store) (write, read int64, err error) {
+	dir := scratchPrefix + rand.Text() + "/"
+	claim, file := dir+"claim", dir+"data"
+	defer func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), tidyWithin)
+		defer cancel()
+		err = cmp.Or(err, st.Delete(ctx, claim), st.Delete(ctx, file), st.Delete(ctx, dir))
+	}()
+	if err := st.Create(ctx, claim, []byte("first")); err != nil {
+		return 0, 0, err
+	}
+	if err := st.Create(ctx, claim, []byte("second")); !errors.Is(err, fs.ErrExist) {
+		return 0, 0, cmp.Or(err, errors.New("an exclusive create replaced a file, so two leaders could both write here"))
+	}
+
+	block := make([]byte, 8<<20)
+	rand.Read(block)
+	sent, got := xxh3.New(), xxh3.New()
+	start := time.Now()
+	body := &noise{block: block, until: start.Add(writeAtMost)}
+	if err := st.Put(ctx, file, io.TeeReader(io.LimitReader(body, c.Sample), sent)); err != nil {
+		return 0, 0, err
+	}
+	write, start = perSecond(body.given, start), time.Now()
+	stream, err := st.Read(ctx, file, 0, body.given)
+	if err != nil {
+		return 0, 0, err
+	}
+	defer stream.Close()
+	if _, err := io.CopyBuffer(got, stream, block); err != nil {
+		return 0, 0, err
+	}
+	if !bytes.Equal(sent.Sum(nil), got.Sum(nil)) {
+		return 0, 0, errors.New("a file read back differently from how it was written")
+	}
+	return write, perSecond(body.given, start), nil
+}
+
+// noise repeats a block that does not compress, until a time.
+type noise struct {
+	block []byte
+	until time.Time
+	given int64
+}
+
+func (r *noise) Read(p []byte) (int, error) {
+	if r.given > 0 && time.Now().After(r.until) {
+		return 0, io.EOF
+	}
+	n := copy(p, r.block[r.given%int64(len(r.block)):])
+	r.given += int64(n)
+	return n, nil
+}

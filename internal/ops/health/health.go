@@ -1,0 +1,190 @@
+// Package health works out from a leader's status whether a run is safe, what a
+// fault would cost, and which nodes are at fault. The terminal, the dashboard
+// and the metrics all show its one Summary.
+package health
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// The levels of a Summary.
+const (
+	OK       = "ok"
+	Warning  = "warning"  // checkpoints are late, or less safe than they should be
+	Critical = "critical" // nothing can be saved, or nothing restored
+)
+
+// overdueIntervals is how many intervals may pass without a checkpoint before that is a problem.
+const overdueIntervals = 3
+
+// Summary is a status, digested.
+type Summary struct {
+	Level    string   `json:"level"`
+	Problems []string `json:"problems"` // worst first
+	Running  bool     `json:"running"`
+
+	Saved   *Point `json:"newest_saved"` // what a restore would take now
+	Durable *Point `json:"newest_durable"`
+	// What it would cost, at worst, to lose any one domain, or every node with its disk.
+	Domain Risk `json:"if_a_domain_dies"`
+	All    Risk `json:"if_all_nodes_die"`
+
+	BundlesShort uint32  `json:"bundles_short"`
+	Lost         int     `json:"lost_checkpoints"`
+	DrainLeftMs  int64   `json:"drain_left_ms"` // 0: idle or unknown
+	ElapsedMs    int64   `json:"elapsed_ms"`
+	RuntimeLost  float64 `json:"runtime_lost"` // pauses and redone work, as a share of ElapsedMs
+
+	NodesUp int    `json:"nodes_up"`
+	Domains int    `json:"domains_up"`
+	Memory  Tier   `json:"memory"`
+	Disk    Tier   `json:"disk"`
+	Modes   []Mode `json:"modes"` // most ranks first
+
+	SkipsInARow int       `json:"skips_in_a_row"`
+	Skips       []Skip    `json:"skips"`    // latest first
+	Suspects    []Suspect `json:"suspects"` // worst first
+}
+
+// Point is a checkpoint.
+type Point struct {
+	ID    uint64 `json:"id"`
+	Step  int64  `json:"step"`
+	AgeMs int64  `json:"age_ms"`
+}
+
+// Risk is where a fault would put the job.
+type Risk struct {
+	BackTo *Point `json:"back_to"` // null: no checkpoint is sure to be left
+	WorkMs int64  `json:"work_ms"`
+	Text   string `json:"text"`
+}
+
+// Summarize digests s.
+func Summarize(s *pb.Status) *Summary {
+	m := &Summary{Level: OK, Problems: []string{}, Running: s.Run.GetConnected() > 0 && !s.Run.GetEnded()}
+	usable := candidates(s)
+	saved := first(usable, func(*pb.CheckpointInfo) bool { return true })
+	durable := first(usable, func(k *pb.CheckpointInfo) bool { return k.State == "durable" })
+	redundant := first(usable, func(k *pb.CheckpointInfo) bool { return k.State == "durable" || k.BundlesShort == 0 })
+	m.Saved, m.Durable = point(s, saved), point(s, durable)
+	m.Domain, m.All = m.risk(s, saved, redundant), m.risk(s, saved, durable)
+	for _, k := range s.Checkpoints {
+		if k.State == "lost" {
+			m.Lost++
+		} else if !k.PassedOver {
+			m.BundlesShort += k.BundlesShort
+		}
+	}
+	m.DrainLeftMs = LeftMs(s.Drain.GetBytes()-s.Drain.GetBytesDone(), s.Drain.GetBytesPerS())
+	m.addRuntime(s)
+	m.addNodes(s)
+	m.addSkips(s)
+	m.Suspects = suspects(s)
+	m.judge(s, saved, redundant)
+	return m
+}
+
+// candidates returns the checkpoints that a restore could take now, newest first.
+func candidates(s *pb.Status) []*pb.CheckpointInfo {
+	var found []*pb.CheckpointInfo
+	for _, k := range slices.Backward(s.Checkpoints) {
+		if k.State != "lost" && !k.PassedOver && k.BundlesUnreachable == 0 && k.Id >= s.Floor {
+			found = append(found, k)
+		}
+	}
+	return found
+}
+
+func first(all []*pb.CheckpointInfo, test func(*pb.CheckpointInfo) bool) *pb.CheckpointInfo {
+	if i := slices.IndexFunc(all, test); i >= 0 {
+		return all[i]
+	}
+	return nil
+}
+
+func point(s *pb.Status, k *pb.CheckpointInfo) *Point {
+	if k == nil {
+		return nil
+	}
+	return &Point{k.Id, k.Step, max(0, s.NowUnixMs-k.TakenUnixMs)}
+}
+
+// risk is the cost of going back to k. The time between runs, which can be days
+// in a queue, is not work.
+func (m *Summary) risk(s *pb.Status, newest, k *pb.CheckpointInfo) Risk {
+	taken := cmp.Or(k.GetTakenUnixMs(), s.Totals.GetSinceUnixMs(), newest.GetTakenUnixMs(), s.NowUnixMs)
+	work := max(0, newest.GetTakenUnixMs()-taken)
+	if m.Running {
+		restored := first(s.Checkpoints, func(k *pb.CheckpointInfo) bool { return k.Id == s.Run.RestoredId })
+		work = max(0, s.NowUnixMs-taken)
+		if started := s.Run.StartedUnixMs; taken < started {
+			base := restored.GetTakenUnixMs()
+			if restored == nil && s.Run.RestoredId > k.GetId() {
+				base = started // it has been collected, so this is the bound
+			}
+			work = max(0, s.NowUnixMs-started) + max(0, base-taken)
+		}
+	}
+	r := Risk{BackTo: point(s, k), WorkMs: work}
+	switch {
+	case k == nil && s.Job == "" && !m.Running:
+		r.Text = "nothing: the job has not saved yet"
+	case k == nil:
+		r.Text = "everything: no checkpoint is sure to be left"
+	case k == newest && !m.Running:
+		r.Text = fmt.Sprintf("nothing that was saved: step %d is safe", k.Step)
+	default:
+		r.Text = fmt.Sprintf("%s of work, back to step %d", Span(work), k.Step)
+	}
+	return r
+}
+
+// addRuntime stops the clock at a finished job's last checkpoint, or waiting would shrink the loss.
+func (m *Summary) addRuntime(s *pb.Status) {
+	t, end := s.Totals, s.NowUnixMs
+	if t.GetSinceUnixMs() == 0 {
+		return
+	}
+	if !m.Running {
+		end = s.Run.GetStartedUnixMs()
+		for _, e := range s.Events {
+			if e.Kind == "saved" || e.Kind == "skipped" || e.Kind == "restore" {
+				end = max(end, e.UnixMs)
+			}
+		}
+	}
+	if m.ElapsedMs = max(0, end-t.SinceUnixMs); m.ElapsedMs > 0 {
+		m.RuntimeLost = min(1, (float64(t.PauseUs)/1000+float64(t.RedoneMs))/float64(m.ElapsedMs))
+	}
+}
+
+func (m *Summary) judge(s *pb.Status, saved, redundant *pb.CheckpointInfo) {
+	note := func(level string, applies bool, format string, args ...any) {
+		if applies {
+			m.Problems = append(m.Problems, fmt.Sprintf(format, args...))
+			if m.Level == OK {
+				m.Level = level
+			}
+		}
+	}
+	serving := s.Waiting == ""
+	note(Critical, !serving, "the cluster cannot serve yet: %s", s.Waiting)
+	note(Critical, serving && s.Job != "" && saved == nil, "no checkpoint can be restored; `kedge restore-plan` says why")
+	note(Critical, serving && m.Domains < 2, "agents run in one domain only, so nothing can be saved; start some in another")
+	note(Warning, s.StoreError != "", "the store fails, so nothing becomes durable: %s", s.StoreError)
+	if newest := len(s.Checkpoints) - 1; saved != nil && s.Checkpoints[newest] != saved && !s.Checkpoints[newest].PassedOver {
+		note(Warning, true, "checkpoint %d, the newest, is lost or out of reach", s.Checkpoints[newest].Id)
+	}
+	note(Warning, saved != redundant, "checkpoint %d has %s short of copies, until repair or the next checkpoint",
+		saved.GetId(), Count(saved.GetBundlesShort(), "bundle"))
+	note(Warning, m.Running && s.Run.Connected < s.Run.Size, "only %d of %d ranks are connected", s.Run.GetConnected(), s.Run.GetSize())
+	note(Warning, m.SkipsInARow > 0, "%s skipped since the last one that was saved", Count(m.SkipsInARow, "checkpoint"))
+	sinceSave := s.NowUnixMs - max(saved.GetTakenUnixMs(), s.Run.GetStartedUnixMs())
+	note(Warning, m.Running && s.IntervalMs > 0 && sinceSave > overdueIntervals*s.IntervalMs,
+		"nothing was saved for %s, and the interval is %s", Span(sinceSave), Span(s.IntervalMs))
+}

@@ -1,0 +1,80 @@
+// Package plan simulates a whole run, with the service's own placement, choice of
+// drain, retention and choice of restore, to say what it would lose and need.
+package plan
+
+import (
+	"time"
+
+	"halyard.example/kedge/internal/base/fault"
+)
+
+// maxCheckpoints bounds one simulated run.
+const maxCheckpoints = 2e6
+
+// Config describes a job and its machine. Sizes and rates are of one node, in
+// bytes and bytes a second, except the store's.
+type Config struct {
+	Nodes, RackSize int
+	State           int64
+	Work            time.Duration // the run's length with no checkpoints and no failures
+	Interval        time.Duration
+	Allocation      time.Duration // 0: the run fits in one
+
+	Pause, Slowdown time.Duration // of one checkpoint
+	Relaunch        time.Duration // from a fault until the ranks could restore
+	RestoreWait     time.Duration // for dead nodes to return, before a restore takes an older checkpoint
+
+	MemoryRate, NetworkRate, DiskRate, StoreRate int64
+	Compression                                  float64
+	Diskless                                     bool
+
+	NodeFailure, RackFailure time.Duration // mean time between them in the whole machine; 0: never
+	Keep, KeepDurable        int
+	Copies                   int
+	Runs                     int // simulated, each with its own failures
+	Seed                     uint64
+}
+
+func (c Config) validate() error {
+	switch {
+	case c.RackSize < 1 || c.Nodes <= c.RackSize || c.Nodes > 100_000:
+		return fault.New(fault.Invalid, "--nodes must fill more than one rack of --rack-size, and be 100,000 at most")
+	case min(c.State, c.MemoryRate, c.NetworkRate, c.DiskRate, c.StoreRate) <= 0 || !(c.Compression >= 1):
+		return fault.New(fault.Invalid, "--state and every rate must be positive, and --compression at least 1")
+	case min(c.Work, c.Interval) <= 0 || min(c.Allocation, c.Pause, c.Slowdown, c.Relaunch, c.RestoreWait, c.NodeFailure, c.RackFailure) < 0:
+		return fault.New(fault.Invalid, "--work and --interval must be positive, and no time can be negative")
+	case c.Work.Seconds()/c.Interval.Seconds() > maxCheckpoints:
+		return fault.New(fault.Invalid, "that is over %.0f checkpoints; shorten --work, which hardly changes the shares", maxCheckpoints)
+	case min(c.Keep, c.KeepDurable, c.Runs) < 1 || c.Runs > 1000 || c.Copies < 2 || c.Copies > 3:
+		return fault.New(fault.Invalid, "--keep and --keep-durable must be positive, --runs 1 to 1000, and --copies 2 or 3")
+	case c.Allocation > 0 && c.Allocation.Seconds() < 2*c.drainTime()+c.saveTime()+c.Relaunch.Seconds()+c.Interval.Seconds():
+		return fault.New(fault.Invalid, "an allocation of %v leaves no time to work between a cold read and a last drain of %.0f s each", c.Allocation, c.drainTime())
+	}
+	return nil
+}
+
+// saveTime is the seconds from a call until it is saved. Each disk writes its
+// own bundle and its partners' at once.
+func (c Config) saveTime() float64 {
+	copying := float64(c.State) / float64(c.MemoryRate)
+	sending := float64(c.State) * float64(c.Copies-1) / float64(c.NetworkRate)
+	if c.Diskless {
+		return max(copying, sending)
+	}
+	return max(copying, sending, float64(c.State)*float64(c.Copies)/float64(c.DiskRate))
+}
+
+// fetchTime is the seconds to bring one bundle from another node.
+func (c Config) fetchTime() float64 {
+	if c.Diskless {
+		return float64(c.State) / float64(c.NetworkRate)
+	}
+	return float64(c.State) / float64(min(c.NetworkRate, c.DiskRate))
+}
+
+// storeTime is the seconds that the store takes over some bundles.
+func (c Config) storeTime(bundles int) float64 {
+	return max(float64(bundles)*float64(c.State)/c.Compression/float64(c.StoreRate), c.fetchTime())
+}
+
+func (c Config) drainTime() float64 { return c.storeTime(c.Nodes) }

@@ -1,0 +1,97 @@
+package plan
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/internal/base/fault"
+)
+
+func large() Config {
+	return Config{
+		Nodes: 2048, RackSize: 32, State: 40e9, Work: 20 * 24 * time.Hour, Interval: 5 * time.Minute, Slowdown: 600 * time.Millisecond,
+		Relaunch: 15 * time.Second, MemoryRate: 40e9, NetworkRate: 5e9, DiskRate: 5e9, StoreRate: 40e9, Compression: 1,
+		NodeFailure: 3 * time.Hour, Keep: 2, KeepDurable: 2, Copies: 2, Runs: 8,
+	}
+}
+
+func simulated(t *testing.T, c Config) *Report {
+	require.NoError(t, c.validate())
+	r, err := average(c, newLayout(c))
+	require.NoError(t, err)
+	l := r.Lost
+	require.InDelta(t, l.Total, l.Pauses+l.Slowdown+l.Redone+l.Resuming+l.Allocations, 1e-6, "the causes add up")
+	return r
+}
+
+func TestAgreesWithTheFirstOrderFormula(t *testing.T) {
+	r := simulated(t, large())
+	// cost/interval + (interval/2 + time to saved + time to resume)/MTBF
+	require.InEpsilon(t, 100*(0.6/300+(150+16+16)/10800.0), r.Lost.Total, 0.08)
+	require.InEpsilon(t, 2048.0/300, r.Saved/r.Durable, 0.05)
+	require.LessOrEqual(t, r.DurableLagMeanS, 2*r.DrainS)
+	require.EqualValues(t, 4*2*40e9, r.DiskBytes, "keep+2 checkpoints and their replicas")
+	require.EqualValues(t, 3*2048*40e9, r.StoreBytes, "keep-durable+1")
+}
+
+func TestEachAllocationPaysForADrainAndAColdRead(t *testing.T) {
+	c := large()
+	c.Allocation = 12 * time.Hour
+	require.InEpsilon(t, 100*2*2048/43200.0, simulated(t, c).Lost.Allocations, 0.05)
+	c.Compression = 2
+	require.InEpsilon(t, 100*2048/43200.0, simulated(t, c).Lost.Allocations, 0.05)
+}
+
+func TestOnlyOverlappingLossesCostTheNewestCheckpoint(t *testing.T) {
+	c := large()
+	c.Nodes, c.NodeFailure, c.RackFailure, c.Work = 64, 0, 10*time.Minute, 24*time.Hour
+	r := simulated(t, c)
+	require.Positive(t, r.Fallbacks)
+	require.Less(t, r.Fallbacks, r.Failures/10)
+}
+
+func secondsResuming(c Config, r *Report) float64 {
+	return r.Lost.Resuming / (100 - r.Lost.Total) * c.Work.Seconds()
+}
+
+// With so few checkpoints, most failures restore the one that was read at the allocation's start.
+func TestAColdReadIsNotRepeatedAfterAFailure(t *testing.T) {
+	c := large()
+	c.Allocation, c.Interval, c.NodeFailure = 4*time.Hour, 2*time.Hour, 5*time.Hour
+	r := simulated(t, c)
+	require.Less(t, secondsResuming(c, r)/r.Failures, 30.0, "a cold read takes 2,048 s")
+}
+
+func TestAFallbackWaitsForTheDeadNodes(t *testing.T) {
+	c := large()
+	c.Nodes, c.NodeFailure, c.RackFailure, c.Work, c.Runs = 64, 0, 10*time.Minute, 24*time.Hour, 32
+	hasty := simulated(t, c)
+	c.RestoreWait = 2 * time.Minute
+	r := simulated(t, c)
+	require.Greater(t, secondsResuming(c, r)-secondsResuming(c, hasty), 0.8*r.Fallbacks*c.RestoreWait.Seconds())
+}
+
+func TestTheBestIntervalIsNearYoungs(t *testing.T) {
+	c := large()
+	c.Work = 5 * 24 * time.Hour
+	r, err := Make(c)
+	require.NoError(t, err)
+	require.InEpsilon(t, 114, r.BestIntervalS, 0.45)
+	require.Less(t, r.BestLost.Total, r.Lost.Total)
+}
+
+func TestHopelessInputIsRefused(t *testing.T) {
+	for name, change := range map[string]func(*Config){
+		"one rack":         func(c *Config) { c.Nodes = 32 },
+		"short allocation": func(c *Config) { c.Allocation = time.Hour },
+		"endless":          func(c *Config) { c.Interval = time.Millisecond },
+		"no progress":      func(c *Config) { c.Work, c.NodeFailure = time.Hour, 10*time.Second },
+	} {
+		c := large()
+		change(&c)
+		_, err := Make(c)
+		require.Equal(t, fault.Invalid, fault.CodeOf(err), name)
+	}
+}

@@ -1,0 +1,292 @@
+package plan
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/placement"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+var never = math.Inf(1)
+
+// layout says which nodes hold each node's bundle, the owner first.
+type layout struct {
+	holders [][]int
+	held    [][]int // the inverse
+}
+
+func newLayout(c Config) layout {
+	nodes := make([]placement.Node, c.Nodes)
+	for i := range nodes {
+		nodes[i] = placement.Node{Name: strconv.Itoa(i), Domain: strconv.Itoa(i / c.RackSize), Bytes: c.State, Diskless: c.Diskless}
+	}
+	partners := placement.Partners(nodes, c.Copies)
+	l := layout{make([][]int, c.Nodes), make([][]int, c.Nodes)}
+	for i, n := range nodes {
+		names := partners[n.Name]
+		for _, name := range append([]string{n.Name}, names[:min(len(names), c.Copies-1)]...) {
+			holder, _ := strconv.Atoi(name)
+			l.holders[i], l.held[holder] = append(l.holders[i], holder), append(l.held[holder], i)
+		}
+	}
+	return l
+}
+
+// checkpoint is what the simulation knows of one beyond the catalog.
+type checkpoint struct {
+	work, taken float64
+	emptied     map[int]bool // nodes that have lost their copies of it, and are not yet repaired
+	missing     map[int]bool // bundles with no copy on any node
+	freed       bool         // none of it is on the nodes any more
+	staged      bool         // it was read from the store, so each node has its own bundle in memory
+}
+
+// absent counts the bundles that only the store can have.
+func (r *run) absent(k *checkpoint) int {
+	if k.freed && !k.staged {
+		return r.Nodes
+	}
+	return len(k.missing)
+}
+
+// tally is what one run adds up. Times are in seconds.
+type tally struct {
+	real, pause, redone, resume, allocation      float64
+	saved, skipped, durable, failures, fallbacks float64
+	lagArea, lagMax                              float64
+	localMax, storeMax                           int
+}
+
+// run is one simulated run. Each event's field holds when it comes next.
+type run struct {
+	Config
+	layout
+	tally
+	random *rand.Rand
+	cat    catalog.Catalog
+	known  map[uint64]*checkpoint
+
+	now, work   float64
+	blocked     float64  // the job does not work until then
+	blame       *float64 // for that
+	sinceCall   float64  // the work done at the last call
+	attempt     *checkpoint
+	safe        *checkpoint // the last one saved or restored
+	durableTime float64     // when the newest durable checkpoint was taken
+
+	savedAt, drainedAt, repairedAt, nodeFailsAt, rackFailsAt, stopAt float64
+}
+
+func simulate(c Config, l layout, seed uint64) (tally, error) {
+	r := &run{
+		Config: c, layout: l, random: rand.New(rand.NewPCG(c.Seed, seed)), known: map[uint64]*checkpoint{},
+		cat: catalog.New(&pb.Ledger{Epoch: 1}, nil), savedAt: never, drainedAt: never, repairedAt: never, safe: &checkpoint{},
+	}
+	r.cat.Apply(&pb.Entry{Op: &pb.Entry_Activate{}})
+	r.cat.Apply(&pb.Entry{Op: &pb.Entry_Begin_{Begin: &pb.Entry_Begin{Run: &pb.Run{}}}})
+	r.nodeFailsAt, r.rackFailsAt = r.draw(c.NodeFailure.Seconds()), r.draw(c.RackFailure.Seconds())
+	r.allocate(0)
+	for total := c.Work.Seconds(); ; {
+		start := max(r.now, r.blocked)
+		doneAt, callAt := start+total-r.work, start+r.sinceCall+c.Interval.Seconds()-r.work
+		next := min(doneAt, callAt, r.savedAt, r.drainedAt, r.repairedAt, r.nodeFailsAt, r.rackFailsAt, max(r.stopAt, start))
+		r.advance(next)
+		switch next {
+		case doneAt:
+			r.real = r.now
+			return r.tally, nil
+		case r.savedAt:
+			r.save()
+		case r.drainedAt:
+			r.finishDrain()
+		case r.repairedAt:
+			r.repair()
+		case r.nodeFailsAt:
+			r.nodeFailsAt = r.draw(c.NodeFailure.Seconds())
+			r.fail(r.random.IntN(c.Nodes), 1)
+		case r.rackFailsAt:
+			r.rackFailsAt = r.draw(c.RackFailure.Seconds())
+			r.fail(r.random.IntN(c.Nodes)/c.RackSize*c.RackSize, c.RackSize)
+		case callAt:
+			r.call()
+		default:
+			r.changeAllocation()
+		}
+		if r.now > 20*total {
+			return r.tally, fault.New(fault.Invalid, "the job would lose over 95%% of its time; failures come faster than it can save and resume")
+		}
+	}
+}
+
+func (r *run) draw(mean float64) float64 {
+	if mean == 0 {
+		return never
+	}
+	return r.now + r.random.ExpFloat64()*mean
+}
+
+func (r *run) advance(to float64) {
+	idle := max(0, min(to, r.blocked)-r.now)
+	if idle > 0 {
+		*r.blame += idle
+	}
+	r.work += to - r.now - idle
+	r.lagArea += (to - r.now) * ((to+r.now)/2 - r.durableTime)
+	r.now, r.lagMax = to, max(r.lagMax, to-r.durableTime)
+}
+
+func (r *run) block(seconds float64, blame *float64) { r.blocked, r.blame = r.now+seconds, blame }
+
+func (r *run) call() {
+	if r.sinceCall = r.work; r.attempt != nil {
+		r.skipped++
+		return
+	}
+	r.attempt, r.savedAt = &checkpoint{work: r.work, taken: r.now}, r.now+r.saveTime()
+	r.block((r.Pause + r.Slowdown).Seconds(), &r.pause)
+}
+
+func (r *run) save() {
+	r.cat.Apply(&pb.Entry{Op: &pb.Entry_Commit_{Commit: &pb.Entry_Commit{Record: &pb.Record{Parent: r.cat.Run.Restored, Run: r.cat.Run.Number}, Branches: r.cat.Run.Branches}}})
+	r.cat.Apply(&pb.Entry{Op: &pb.Entry_Save{Save: r.cat.LastId}})
+	r.safe = r.attempt
+	r.known[r.cat.LastId], r.attempt, r.savedAt = r.attempt, nil, never
+	r.saved++
+	r.tend()
+}
+
+func (r *run) whole(k *pb.Checkpoint) bool { return k.Durable || r.absent(r.known[k.Record.Id]) == 0 }
+
+// tend collects, and starts a drain if the store is idle, as the leader does.
+func (r *run) tend() {
+	local, stored := 0, len(r.cat.DirsInUse())
+	for _, k := range r.cat.Checkpoints {
+		if !r.known[k.Record.Id].freed {
+			local++
+		}
+	}
+	r.localMax, r.storeMax = max(r.localMax, local), max(r.storeMax, stored)
+	if k := r.cat.Find(r.cat.Drain.Id); k == nil || !r.cat.Drainable(k) || !r.whole(k) {
+		r.startDrain(r.cat.NextDrain(r.whole))
+	}
+	retention := r.cat.Retain(r.Keep, r.KeepDurable, r.whole)
+	for _, id := range retention.Collect {
+		r.cat.Apply(&pb.Entry{Op: &pb.Entry_Collect{Collect: id}})
+		delete(r.known, id)
+	}
+	for id, local := range retention.Local {
+		if !local {
+			r.known[id].freed, r.known[id].staged = true, false
+		}
+	}
+	for r.cat.Pending != nil {
+		r.cat.Apply(&pb.Entry{Op: &pb.Entry_Stored{}})
+	}
+}
+
+func (r *run) startDrain(k *pb.Checkpoint) {
+	r.cat.Apply(&pb.Entry{Op: &pb.Entry_Drain{Drain: &pb.Drain{Id: k.GetRecord().GetId()}}})
+	if r.drainedAt = never; k != nil {
+		r.drainedAt = r.now + r.drainTime()
+	}
+}
+
+func (r *run) finishDrain() {
+	r.cat.Apply(&pb.Entry{Op: &pb.Entry_Manifest{Manifest: r.cat.Drain.Id}})
+	r.cat.Apply(&pb.Entry{Op: &pb.Entry_Stored{}})
+	r.durableTime = r.known[r.cat.Drain.Id].taken
+	r.durable++
+	r.tend()
+}
+
+// fail takes count nodes and their disks, and resumes on spares.
+func (r *run) fail(first, count int) {
+	r.failures++
+	r.attempt, r.savedAt = nil, never
+	if r.now >= r.blocked && r.absent(r.safe) > 0 {
+		r.safe.staged = true
+		clear(r.safe.missing)
+	}
+	for _, k := range r.known {
+		if !k.freed || k.staged {
+			r.destroy(k, first, min(first+count, r.Nodes))
+		}
+	}
+	chosen, passed := r.cat.Choose(r.whole)
+	from, fetch := &checkpoint{}, r.fetchTime()
+	if chosen != nil {
+		from = r.known[chosen.Record.Id]
+		r.cat.Apply(&pb.Entry{Op: &pb.Entry_Choose{Choose: &pb.Choice{Id: chosen.Record.Id, Restored: true}}})
+	}
+	// A spare fetches from its partner while the job relaunches. The store is read only after.
+	wait := max(r.Relaunch.Seconds(), fetch)
+	if r.absent(from) > 0 {
+		wait = r.Relaunch.Seconds() + r.storeTime(r.absent(from))
+	}
+	if len(passed) > 0 {
+		wait += r.RestoreWait.Seconds()
+	}
+	if from.work < r.safe.work {
+		r.fallbacks++
+	}
+	r.safe = from
+	r.redone += r.work - from.work
+	r.work, r.sinceCall = from.work, from.work
+	r.block(wait+float64(r.State)/float64(r.MemoryRate), &r.resume)
+	r.repairedAt = r.blocked + 2*float64(r.Keep)*fetch
+	r.tend()
+}
+
+func (r *run) destroy(k *checkpoint, first, end int) {
+	if k.emptied == nil {
+		k.emptied, k.missing = map[int]bool{}, map[int]bool{}
+	}
+	for node := first; node < end; node++ {
+		if k.emptied[node] = true; k.staged {
+			k.missing[node] = true
+		}
+		for _, bundle := range r.held[node] {
+			if !slices.ContainsFunc(r.holders[bundle], func(holder int) bool { return !k.emptied[holder] }) {
+				k.missing[bundle] = true
+			}
+		}
+	}
+}
+
+func (r *run) repair() {
+	r.repairedAt = never
+	for _, k := range r.known {
+		clear(k.emptied)
+	}
+}
+
+// allocate starts an allocation, whose job stops in time for a last save and drain.
+func (r *run) allocate(start float64) {
+	if r.stopAt = never; r.Allocation > 0 {
+		r.stopAt = start + r.Allocation.Seconds() - r.saveTime() - r.drainTime()
+	}
+}
+
+// changeAllocation takes a last checkpoint, drains it, and reads it on other
+// nodes. The wait in the queue is not counted, nor are failures meanwhile.
+func (r *run) changeAllocation() {
+	began := r.now
+	r.attempt, r.sinceCall = &checkpoint{work: r.work, taken: r.now}, r.work
+	r.save()
+	r.startDrain(r.cat.Find(r.cat.LastId))
+	r.block(r.saveTime()+r.drainTime(), &r.allocation)
+	r.advance(r.blocked)
+	r.finishDrain()
+	r.allocate(r.now)
+	for _, k := range r.known {
+		k.freed, k.staged = true, false
+	}
+	r.block(r.Relaunch.Seconds()+r.drainTime(), &r.allocation)
+	r.advance(r.blocked)
+	r.nodeFailsAt, r.rackFailsAt, r.repairedAt = r.nodeFailsAt+r.now-began, r.rackFailsAt+r.now-began, never
+}

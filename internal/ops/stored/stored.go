@@ -1,0 +1,122 @@
+// Package stored lists and verifies durable checkpoints from the store alone,
+// for when no cluster runs. It never writes.
+package stored
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/store"
+)
+
+// bundlesAtOnce hides the store's latency without crowding it.
+const bundlesAtOnce = 4
+
+// Checkpoint is one that the store log names.
+type Checkpoint struct {
+	Info *pb.CheckpointInfo
+
+	dir     string
+	bundles []*pb.Bundle
+	flaw    string // why its manifest cannot be used, if it cannot
+}
+
+// List returns the durable checkpoints, oldest first.
+func List(ctx context.Context, st store.Store) ([]*Checkpoint, error) {
+	entry, err := ledger.Read(ctx, st)
+	switch {
+	case errors.Is(err, ledger.ErrDamaged):
+		return nil, fault.New(fault.Lost, "%w: run `kedge recover` to go on from the entry before", err)
+	case err != nil:
+		return nil, err
+	case entry.Number == 0:
+		return nil, fault.New(fault.NoAgent, "no agent has used this store; check --store, and that the agents are running")
+	}
+	var all []*Checkpoint
+	for _, d := range entry.Durable {
+		r, err := ledger.ReadManifest(ctx, st, d)
+		if err != nil && !isDamage(err) {
+			return nil, err
+		}
+		k := &Checkpoint{dir: d.Dir, bundles: r.GetBundles(), Info: &pb.CheckpointInfo{
+			Id: d.Id, Step: r.GetStep(), State: "durable", Pinned: slices.Contains(entry.Pins, d.Id), PassedOver: d.PassedOver,
+			Parent: r.GetParent(), Job: r.GetJob(), Size: r.GetSize(), StoredBytes: d.StoredBytes,
+			TakenUnixMs: r.GetTakenUnixMs(), Bundles: uint32(len(r.GetBundles())),
+		}}
+		for _, b := range k.bundles {
+			k.Info.Bytes += b.Bytes
+		}
+		if err != nil {
+			k.flaw = err.Error()
+		}
+		if d.Lost || err != nil {
+			k.Info.State = "lost"
+		}
+		all = append(all, k)
+	}
+	return all, nil
+}
+
+func isDamage(err error) bool {
+	return errors.Is(err, ledger.ErrDamaged) || errors.Is(err, bundle.ErrCorrupt) || errors.Is(err, fs.ErrNotExist)
+}
+
+// Verify reads every chunk of k, and returns a finding for each damaged file. It
+// calls read, from several goroutines, with the size of each good chunk.
+func (k *Checkpoint) Verify(ctx context.Context, st store.Store, read func(bytes int64)) ([]*pb.Finding, error) {
+	if k.flaw != "" {
+		return []*pb.Finding{{Id: k.Info.Id, Detail: k.flaw}}, nil
+	}
+	findings := make([]*pb.Finding, len(k.bundles))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(bundlesAtOnce)
+	for i, b := range k.bundles {
+		group.Go(func() error {
+			key := ledger.BundleKey(k.dir, i, b.Id)
+			err := verifyBundle(bundle.InStore(ctx, st, key), b, read)
+			if isDamage(err) {
+				findings[i] = &pb.Finding{Id: k.Info.Id, Bundle: b.Id, Detail: err.Error()}
+			} else if err != nil {
+				return fmt.Errorf("read %s: %w", key, err)
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	return slices.DeleteFunc(findings, func(f *pb.Finding) bool { return f == nil }), err
+}
+
+var buffers = sync.Pool{New: func() any { return new([bundle.ChunkBytes]byte) }}
+
+func verifyBundle(src bundle.Source, b *pb.Bundle, read func(int64)) error {
+	layout, err := bundle.Open(src)
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(layout.Index.Root(), b.Root) {
+		return fmt.Errorf("%w: the file is not the bundle that the manifest names", bundle.ErrCorrupt)
+	}
+	workers := max(1, runtime.GOMAXPROCS(0)/bundlesAtOnce)
+	return layout.Stream(src, layout.Index.Refs(), workers, func(ref bundle.Ref, unpack bundle.Unpack) error {
+		buffer := buffers.Get().(*[bundle.ChunkBytes]byte)
+		defer buffers.Put(buffer)
+		_, length := bundle.Extent(layout.Index.Shard(ref.Rank).Bytes, ref.Chunk)
+		if err := unpack(buffer[:length]); err != nil {
+			return err
+		}
+		read(int64(length))
+		return nil
+	})
+}
