@@ -43,6 +43,8 @@ type Status struct {
 	EventsAfter     uint64                 `protobuf:"varint,16,opt,name=events_after,json=eventsAfter,proto3" json:"events_after,omitempty"`               // the serial of the newest event that is no longer kept
 	VerifyBytesDone int64                  `protobuf:"varint,17,opt,name=verify_bytes_done,json=verifyBytesDone,proto3" json:"verify_bytes_done,omitempty"` // over all copies that open VERIFY commands read
 	VerifyBytes     int64                  `protobuf:"varint,18,opt,name=verify_bytes,json=verifyBytes,proto3" json:"verify_bytes,omitempty"`
+	Notice          *Notice                `protobuf:"bytes,19,opt,name=notice,proto3" json:"notice,omitempty"`   // added from the store by the command that asked
+	Refusal         string                 `protobuf:"bytes,20,opt,name=refusal,proto3" json:"refusal,omitempty"` // why a run that has ranks on the nodes may not begin
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -203,6 +205,97 @@ func (x *Status) GetVerifyBytes() int64 {
 	return 0
 }
 
+func (x *Status) GetNotice() *Notice {
+	if x != nil {
+		return x.Notice
+	}
+	return nil
+}
+
+func (x *Status) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
+// Notice is what `kedge run` last said of the job. It is kept in the store, so it outlasts the agents.
+type Notice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	State         string                 `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"` // running, waiting, finished, stopped, out-of-nodes or gave-up
+	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	UnixMs        int64                  `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	Run           uint64                 `protobuf:"varint,4,opt,name=run,proto3" json:"run,omitempty"` // the newest run's number at that time
+	Id            uint64                 `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`   // and the newest checkpoint's ID
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Notice) Reset() {
+	*x = Notice{}
+	mi := &file_status_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Notice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Notice) ProtoMessage() {}
+
+func (x *Notice) ProtoReflect() protoreflect.Message {
+	mi := &file_status_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Notice.ProtoReflect.Descriptor instead.
+func (*Notice) Descriptor() ([]byte, []int) {
+	return file_status_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Notice) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *Notice) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Notice) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *Notice) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *Notice) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
 type NodeStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hello         *Hello                 `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"` // only name and domain for a node that this leader has not met
@@ -224,7 +317,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_status_proto_msgTypes[1]
+	mi := &file_status_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +329,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[1]
+	mi := &file_status_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,7 +342,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{1}
+	return file_status_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *NodeStatus) GetHello() *Hello {
@@ -356,13 +449,14 @@ type RunStatus struct {
 	LastId        uint64                 `protobuf:"varint,9,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"` // its newest saved checkpoint
 	OpenAttempts  uint32                 `protobuf:"varint,10,opt,name=open_attempts,json=openAttempts,proto3" json:"open_attempts,omitempty"`
 	WaitingFor    []string               `protobuf:"bytes,11,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"` // nodes that the oldest open attempt lacks, 32 at most
+	Failed        bool                   `protobuf:"varint,12,opt,name=failed,proto3" json:"failed,omitempty"`                          // a rank of it, or a node with ranks, died
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RunStatus) Reset() {
 	*x = RunStatus{}
-	mi := &file_status_proto_msgTypes[2]
+	mi := &file_status_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +468,7 @@ func (x *RunStatus) String() string {
 func (*RunStatus) ProtoMessage() {}
 
 func (x *RunStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[2]
+	mi := &file_status_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +481,7 @@ func (x *RunStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunStatus.ProtoReflect.Descriptor instead.
 func (*RunStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{2}
+	return file_status_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RunStatus) GetId() string {
@@ -467,6 +561,13 @@ func (x *RunStatus) GetWaitingFor() []string {
 	return nil
 }
 
+func (x *RunStatus) GetFailed() bool {
+	if x != nil {
+		return x.Failed
+	}
+	return false
+}
+
 type DrainStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // 0: idle
@@ -476,13 +577,14 @@ type DrainStatus struct {
 	Slots         uint32                 `protobuf:"varint,5,opt,name=slots,proto3" json:"slots,omitempty"`
 	SlotsBusy     uint32                 `protobuf:"varint,6,opt,name=slots_busy,json=slotsBusy,proto3" json:"slots_busy,omitempty"`
 	LastTookMs    int64                  `protobuf:"varint,7,opt,name=last_took_ms,json=lastTookMs,proto3" json:"last_took_ms,omitempty"` // the last whole drain
+	StillMs       int64                  `protobuf:"varint,8,opt,name=still_ms,json=stillMs,proto3" json:"still_ms,omitempty"`            // since the drain in hand last moved a byte
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DrainStatus) Reset() {
 	*x = DrainStatus{}
-	mi := &file_status_proto_msgTypes[3]
+	mi := &file_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +596,7 @@ func (x *DrainStatus) String() string {
 func (*DrainStatus) ProtoMessage() {}
 
 func (x *DrainStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[3]
+	mi := &file_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +609,7 @@ func (x *DrainStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainStatus.ProtoReflect.Descriptor instead.
 func (*DrainStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{3}
+	return file_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DrainStatus) GetId() uint64 {
@@ -559,6 +661,13 @@ func (x *DrainStatus) GetLastTookMs() int64 {
 	return 0
 }
 
+func (x *DrainStatus) GetStillMs() int64 {
+	if x != nil {
+		return x.StillMs
+	}
+	return 0
+}
+
 // Totals count from the start of the epoch.
 type Totals struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -576,7 +685,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_status_proto_msgTypes[4]
+	mi := &file_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +697,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[4]
+	mi := &file_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +710,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{4}
+	return file_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Totals) GetSinceUnixMs() int64 {
@@ -682,7 +791,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_status_proto_msgTypes[5]
+	mi := &file_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +803,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[5]
+	mi := &file_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +816,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{5}
+	return file_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Event) GetSerial() uint64 {
@@ -799,7 +908,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\"\xf6\x04\n" +
+	"node.proto\x1a\rlisting.proto\"\xb7\x05\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1e\n" +
@@ -821,7 +930,15 @@ const file_status_proto_rawDesc = "" +
 	"\x05floor\x18\x0f \x01(\x04R\x05floor\x12!\n" +
 	"\fevents_after\x18\x10 \x01(\x04R\veventsAfter\x12*\n" +
 	"\x11verify_bytes_done\x18\x11 \x01(\x03R\x0fverifyBytesDone\x12!\n" +
-	"\fverify_bytes\x18\x12 \x01(\x03R\vverifyBytes\"\x81\x03\n" +
+	"\fverify_bytes\x18\x12 \x01(\x03R\vverifyBytes\x12%\n" +
+	"\x06notice\x18\x13 \x01(\v2\r.kedge.NoticeR\x06notice\x12\x18\n" +
+	"\arefusal\x18\x14 \x01(\tR\arefusal\"q\n" +
+	"\x06Notice\x12\x14\n" +
+	"\x05state\x18\x01 \x01(\tR\x05state\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x17\n" +
+	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12\x10\n" +
+	"\x03run\x18\x04 \x01(\x04R\x03run\x12\x0e\n" +
+	"\x02id\x18\x05 \x01(\x04R\x02id\"\x81\x03\n" +
 	"\n" +
 	"NodeStatus\x12\"\n" +
 	"\x05hello\x18\x01 \x01(\v2\f.kedge.HelloR\x05hello\x12\x0e\n" +
@@ -838,7 +955,7 @@ const file_status_proto_rawDesc = "" +
 	"\x04late\x18\v \x01(\rR\x04late\x12\x1f\n" +
 	"\vstate_bytes\x18\f \x01(\x03R\n" +
 	"stateBytes\x12\x17\n" +
-	"\aidle_ms\x18\r \x01(\x03R\x06idleMs\"\xb7\x02\n" +
+	"\aidle_ms\x18\r \x01(\x03R\x06idleMs\"\xcf\x02\n" +
 	"\tRunStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -853,7 +970,8 @@ const file_status_proto_rawDesc = "" +
 	"\ropen_attempts\x18\n" +
 	" \x01(\rR\fopenAttempts\x12\x1f\n" +
 	"\vwaiting_for\x18\v \x03(\tR\n" +
-	"waitingFor\"\xc9\x01\n" +
+	"waitingFor\x12\x16\n" +
+	"\x06failed\x18\f \x01(\bR\x06failed\"\xe4\x01\n" +
 	"\vDrainStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -864,7 +982,8 @@ const file_status_proto_rawDesc = "" +
 	"\n" +
 	"slots_busy\x18\x06 \x01(\rR\tslotsBusy\x12 \n" +
 	"\flast_took_ms\x18\a \x01(\x03R\n" +
-	"lastTookMs\"\xb6\x02\n" +
+	"lastTookMs\x12\x19\n" +
+	"\bstill_ms\x18\b \x01(\x03R\astillMs\"\xb6\x02\n" +
 	"\x06Totals\x12\"\n" +
 	"\rsince_unix_ms\x18\x01 \x01(\x03R\vsinceUnixMs\x12\x14\n" +
 	"\x05saved\x18\x02 \x01(\x04R\x05saved\x12\x18\n" +
@@ -905,42 +1024,44 @@ func file_status_proto_rawDescGZIP() []byte {
 	return file_status_proto_rawDescData
 }
 
-var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_status_proto_goTypes = []any{
 	(*Status)(nil),         // 0: kedge.Status
-	(*NodeStatus)(nil),     // 1: kedge.NodeStatus
-	(*RunStatus)(nil),      // 2: kedge.RunStatus
-	(*DrainStatus)(nil),    // 3: kedge.DrainStatus
-	(*Totals)(nil),         // 4: kedge.Totals
-	(*Event)(nil),          // 5: kedge.Event
-	nil,                    // 6: kedge.Totals.SkipsEntry
-	(*CheckpointInfo)(nil), // 7: kedge.CheckpointInfo
-	(*Settings)(nil),       // 8: kedge.Settings
-	(*Hello)(nil),          // 9: kedge.Hello
-	(*Usage)(nil),          // 10: kedge.Usage
-	(*Span)(nil),           // 11: kedge.Span
-	(*ModeCount)(nil),      // 12: kedge.ModeCount
-	(*TierBytes)(nil),      // 13: kedge.TierBytes
+	(*Notice)(nil),         // 1: kedge.Notice
+	(*NodeStatus)(nil),     // 2: kedge.NodeStatus
+	(*RunStatus)(nil),      // 3: kedge.RunStatus
+	(*DrainStatus)(nil),    // 4: kedge.DrainStatus
+	(*Totals)(nil),         // 5: kedge.Totals
+	(*Event)(nil),          // 6: kedge.Event
+	nil,                    // 7: kedge.Totals.SkipsEntry
+	(*CheckpointInfo)(nil), // 8: kedge.CheckpointInfo
+	(*Settings)(nil),       // 9: kedge.Settings
+	(*Hello)(nil),          // 10: kedge.Hello
+	(*Usage)(nil),          // 11: kedge.Usage
+	(*Span)(nil),           // 12: kedge.Span
+	(*ModeCount)(nil),      // 13: kedge.ModeCount
+	(*TierBytes)(nil),      // 14: kedge.TierBytes
 }
 var file_status_proto_depIdxs = []int32{
-	1,  // 0: kedge.Status.nodes:type_name -> kedge.NodeStatus
-	7,  // 1: kedge.Status.checkpoints:type_name -> kedge.CheckpointInfo
-	2,  // 2: kedge.Status.run:type_name -> kedge.RunStatus
-	3,  // 3: kedge.Status.drain:type_name -> kedge.DrainStatus
-	4,  // 4: kedge.Status.totals:type_name -> kedge.Totals
-	5,  // 5: kedge.Status.events:type_name -> kedge.Event
-	8,  // 6: kedge.Status.settings:type_name -> kedge.Settings
-	9,  // 7: kedge.NodeStatus.hello:type_name -> kedge.Hello
-	10, // 8: kedge.NodeStatus.usage:type_name -> kedge.Usage
-	11, // 9: kedge.NodeStatus.ranks:type_name -> kedge.Span
-	12, // 10: kedge.NodeStatus.modes:type_name -> kedge.ModeCount
-	6,  // 11: kedge.Totals.skips:type_name -> kedge.Totals.SkipsEntry
-	13, // 12: kedge.Event.tiers:type_name -> kedge.TierBytes
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	2,  // 0: kedge.Status.nodes:type_name -> kedge.NodeStatus
+	8,  // 1: kedge.Status.checkpoints:type_name -> kedge.CheckpointInfo
+	3,  // 2: kedge.Status.run:type_name -> kedge.RunStatus
+	4,  // 3: kedge.Status.drain:type_name -> kedge.DrainStatus
+	5,  // 4: kedge.Status.totals:type_name -> kedge.Totals
+	6,  // 5: kedge.Status.events:type_name -> kedge.Event
+	9,  // 6: kedge.Status.settings:type_name -> kedge.Settings
+	1,  // 7: kedge.Status.notice:type_name -> kedge.Notice
+	10, // 8: kedge.NodeStatus.hello:type_name -> kedge.Hello
+	11, // 9: kedge.NodeStatus.usage:type_name -> kedge.Usage
+	12, // 10: kedge.NodeStatus.ranks:type_name -> kedge.Span
+	13, // 11: kedge.NodeStatus.modes:type_name -> kedge.ModeCount
+	7,  // 12: kedge.Totals.skips:type_name -> kedge.Totals.SkipsEntry
+	14, // 13: kedge.Event.tiers:type_name -> kedge.TierBytes
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }
@@ -957,7 +1078,7 @@ func file_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_status_proto_rawDesc), len(file_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,78 @@
+// Package notice carries what `kedge run` knows of a job to the commands that watch
+// it. It goes through the store, because the agents often end with `kedge run`.
+package notice
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/store"
+)
+
+// The states of a job.
+const (
+	Running    = "running"      // it is launched, or about to be
+	Waiting    = "waiting"      // it stands still until a node or the cluster returns
+	Finished   = "finished"     // it has done its work
+	Stopped    = "stopped"      // it was asked to stop, or its allocation ran out
+	OutOfNodes = "out-of-nodes" // it stopped because no spare was left
+	GaveUp     = "gave-up"      // it kept failing, or `kedge run` ended with an error
+)
+
+// States lists them all.
+var States = []string{Running, Waiting, Finished, Stopped, OutOfNodes, GaveUp}
+
+const key = "notice"
+
+// Post replaces the store's notice. last is the newest status that the caller has, or nil.
+func Post(ctx context.Context, st store.Store, last *pb.Status, state, reason string) error {
+	entry, err := ledger.Read(ctx, st)
+	if err != nil {
+		return err
+	}
+	n := &pb.Notice{
+		State: state, Reason: reason, UnixMs: time.Now().UnixMilli(),
+		Run: max(entry.Run, last.GetRun().GetNumber()), Id: max(entry.Floor, entry.ResetAt),
+	}
+	for _, k := range last.GetCheckpoints() {
+		n.Id = max(n.Id, k.Id)
+	}
+	return st.Put(ctx, key, bytes.NewReader(ledger.Seal(n)))
+}
+
+// Read returns the store's notice, or nil if it has none or the job has gone on since.
+func Read(ctx context.Context, st store.Store) (*pb.Notice, error) {
+	data, err := st.Get(ctx, key)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil //nolint:nilnil // most jobs that `kedge run` did not launch have none
+	} else if err != nil {
+		return nil, err
+	}
+	n := &pb.Notice{}
+	if err := ledger.Unseal(data, n); err != nil {
+		return nil, fmt.Errorf("the notice of `kedge run`: %w", err)
+	}
+	entry, err := ledger.Read(ctx, st)
+	if err != nil {
+		return nil, err
+	}
+	// A run number alone proves nothing here: the end of a run takes one too.
+	if entry.ResetAt > n.Id || n.State != Running && entry.Run > n.Run && entry.Floor > n.Id {
+		return nil, nil //nolint:nilnil // as above
+	}
+	return n, nil
+}
+
+// Current returns n, or nil if the leader's status shows that a run has begun since the job stood still.
+func Current(n *pb.Notice, s *pb.Status) *pb.Notice {
+	if n.GetState() != Running && s.GetRun().GetNumber() > n.GetRun() {
+		return nil
+	}
+	return n
+}
