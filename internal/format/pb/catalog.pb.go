@@ -280,8 +280,10 @@ type Checkpoint struct {
 	Dir           string                 `protobuf:"bytes,7,opt,name=dir,proto3" json:"dir,omitempty"`                                // in the store, from the start of its drain
 	InStore       []bool                 `protobuf:"varint,8,rep,packed,name=in_store,json=inStore,proto3" json:"in_store,omitempty"` // for each bundle
 	StoredBytes   int64                  `protobuf:"varint,9,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
-	Manifest      bool                   `protobuf:"varint,10,opt,name=manifest,proto3" json:"manifest,omitempty"` // written, so the store log will list it
-	Durable       bool                   `protobuf:"varint,11,opt,name=durable,proto3" json:"durable,omitempty"`   // the store log lists it
+	Manifest      bool                   `protobuf:"varint,10,opt,name=manifest,proto3" json:"manifest,omitempty"`                 // written, so the store log will list it
+	Durable       bool                   `protobuf:"varint,11,opt,name=durable,proto3" json:"durable,omitempty"`                   // the store log lists it
+	ViaStore      bool                   `protobuf:"varint,12,opt,name=via_store,json=viaStore,proto3" json:"via_store,omitempty"` // the store stands in for a second domain, so it drains first and is saved with its manifest
+	Lone          bool                   `protobuf:"varint,13,opt,name=lone,proto3" json:"lone,omitempty"`                         // its copies never were in two domains, and no node keeps its record
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -386,6 +388,20 @@ func (x *Checkpoint) GetDurable() bool {
 	return false
 }
 
+func (x *Checkpoint) GetViaStore() bool {
+	if x != nil {
+		return x.ViaStore
+	}
+	return false
+}
+
+func (x *Checkpoint) GetLone() bool {
+	if x != nil {
+		return x.Lone
+	}
+	return false
+}
+
 type Run struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -405,6 +421,7 @@ type Run struct {
 	Origin        uint64                 `protobuf:"varint,15,opt,name=origin,proto3" json:"origin,omitempty"`                           // its first number, by which its records name it
 	Verdict       *Choice                `protobuf:"bytes,16,opt,name=verdict,proto3" json:"verdict,omitempty"`                          // that gave it restored
 	SkippedSeq    uint64                 `protobuf:"varint,17,opt,name=skipped_seq,json=skippedSeq,proto3" json:"skipped_seq,omitempty"` // the last that was settled with no commit
+	Continues     bool                   `protobuf:"varint,18,opt,name=continues,proto3" json:"continues,omitempty"`                     // it has saved, or has found that the job had not
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -556,6 +573,13 @@ func (x *Run) GetSkippedSeq() uint64 {
 		return x.SkippedSeq
 	}
 	return 0
+}
+
+func (x *Run) GetContinues() bool {
+	if x != nil {
+		return x.Continues
+	}
+	return false
 }
 
 type Round struct {
@@ -752,6 +776,8 @@ type Entry struct {
 	//	*Entry_PassOver_
 	//	*Entry_Witnessed
 	//	*Entry_Release
+	//	*Entry_ViaStore_
+	//	*Entry_Abandon_
 	Op            isEntry_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1028,6 +1054,24 @@ func (x *Entry) GetRelease() uint64 {
 	return 0
 }
 
+func (x *Entry) GetViaStore() *Entry_ViaStore {
+	if x != nil {
+		if x, ok := x.Op.(*Entry_ViaStore_); ok {
+			return x.ViaStore
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetAbandon() *Entry_Abandon {
+	if x != nil {
+		if x, ok := x.Op.(*Entry_Abandon_); ok {
+			return x.Abandon
+		}
+	}
+	return nil
+}
+
 type isEntry_Op interface {
 	isEntry_Op()
 }
@@ -1136,6 +1180,14 @@ type Entry_Release struct {
 	Release uint64 `protobuf:"varint,26,opt,name=release,proto3,oneof"`
 }
 
+type Entry_ViaStore_ struct {
+	ViaStore *Entry_ViaStore `protobuf:"bytes,27,opt,name=via_store,json=viaStore,proto3,oneof"`
+}
+
+type Entry_Abandon_ struct {
+	Abandon *Entry_Abandon `protobuf:"bytes,28,opt,name=abandon,proto3,oneof"`
+}
+
 func (*Entry_Barrier) isEntry_Op() {}
 
 func (*Entry_Members_) isEntry_Op() {}
@@ -1187,6 +1239,10 @@ func (*Entry_PassOver_) isEntry_Op() {}
 func (*Entry_Witnessed) isEntry_Op() {}
 
 func (*Entry_Release) isEntry_Op() {}
+
+func (*Entry_ViaStore_) isEntry_Op() {}
+
+func (*Entry_Abandon_) isEntry_Op() {}
 
 type Entry_Members struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1456,6 +1512,110 @@ func (x *Entry_PassOver) GetGaps() []*Gap {
 	return nil
 }
 
+type Entry_ViaStore struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Lone          bool                   `protobuf:"varint,2,opt,name=lone,proto3" json:"lone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Entry_ViaStore) Reset() {
+	*x = Entry_ViaStore{}
+	mi := &file_catalog_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Entry_ViaStore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Entry_ViaStore) ProtoMessage() {}
+
+func (x *Entry_ViaStore) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Entry_ViaStore.ProtoReflect.Descriptor instead.
+func (*Entry_ViaStore) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{6, 5}
+}
+
+func (x *Entry_ViaStore) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Entry_ViaStore) GetLone() bool {
+	if x != nil {
+		return x.Lone
+	}
+	return false
+}
+
+type Entry_Abandon struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // a lone commit
+	Skip          *Skip                  `protobuf:"bytes,2,opt,name=skip,proto3" json:"skip,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Entry_Abandon) Reset() {
+	*x = Entry_Abandon{}
+	mi := &file_catalog_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Entry_Abandon) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Entry_Abandon) ProtoMessage() {}
+
+func (x *Entry_Abandon) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Entry_Abandon.ProtoReflect.Descriptor instead.
+func (*Entry_Abandon) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{6, 6}
+}
+
+func (x *Entry_Abandon) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Entry_Abandon) GetSkip() *Skip {
+	if x != nil {
+		return x.Skip
+	}
+	return nil
+}
+
 var File_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_proto_rawDesc = "" +
@@ -1494,7 +1654,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"electorate\x18\x14 \x03(\v2\r.kedge.MemberR\n" +
 	"electorate\x12%\n" +
-	"\x0enew_allocation\x18\x15 \x01(\bR\rnewAllocation\"\x9e\x02\n" +
+	"\x0enew_allocation\x18\x15 \x01(\bR\rnewAllocation\"\xcf\x02\n" +
 	"\n" +
 	"Checkpoint\x12%\n" +
 	"\x06record\x18\x01 \x01(\v2\r.kedge.RecordR\x06record\x12\x18\n" +
@@ -1508,7 +1668,9 @@ const file_catalog_proto_rawDesc = "" +
 	"\fstored_bytes\x18\t \x01(\x03R\vstoredBytes\x12\x1a\n" +
 	"\bmanifest\x18\n" +
 	" \x01(\bR\bmanifest\x12\x18\n" +
-	"\adurable\x18\v \x01(\bR\adurable\"\xe4\x03\n" +
+	"\adurable\x18\v \x01(\bR\adurable\x12\x1b\n" +
+	"\tvia_store\x18\f \x01(\bR\bviaStore\x12\x12\n" +
+	"\x04lone\x18\r \x01(\bR\x04lone\"\x82\x04\n" +
 	"\x03Run\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
@@ -1529,7 +1691,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\x06origin\x18\x0f \x01(\x04R\x06origin\x12'\n" +
 	"\averdict\x18\x10 \x01(\v2\r.kedge.ChoiceR\averdict\x12\x1f\n" +
 	"\vskipped_seq\x18\x11 \x01(\x04R\n" +
-	"skippedSeq\"H\n" +
+	"skippedSeq\x12\x1c\n" +
+	"\tcontinues\x18\x12 \x01(\bR\tcontinues\"H\n" +
 	"\x05Round\x12%\n" +
 	"\x06choice\x18\x01 \x01(\v2\r.kedge.ChoiceR\x06choice\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"p\n" +
@@ -1539,7 +1702,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\bpin_turn\x18\x03 \x01(\bR\apinTurn\x12&\n" +
 	"\x0fstarted_unix_ms\x18\x04 \x01(\x03R\rstartedUnixMs\"/\n" +
 	"\x05Batch\x12&\n" +
-	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\xf1\t\n" +
+	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\xc5\v\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\abarrier\x18\x01 \x01(\bH\x00R\abarrier\x120\n" +
 	"\amembers\x18\x02 \x01(\v2\x14.kedge.Entry.MembersH\x00R\amembers\x12\x1c\n" +
@@ -1567,7 +1730,9 @@ const file_catalog_proto_rawDesc = "" +
 	"\x05event\x18\x17 \x01(\v2\f.kedge.EventH\x00R\x05event\x124\n" +
 	"\tpass_over\x18\x18 \x01(\v2\x15.kedge.Entry.PassOverH\x00R\bpassOver\x12\x1e\n" +
 	"\twitnessed\x18\x19 \x01(\bH\x00R\twitnessed\x12\x1a\n" +
-	"\arelease\x18\x1a \x01(\x04H\x00R\arelease\x1aD\n" +
+	"\arelease\x18\x1a \x01(\x04H\x00R\arelease\x124\n" +
+	"\tvia_store\x18\x1b \x01(\v2\x15.kedge.Entry.ViaStoreH\x00R\bviaStore\x120\n" +
+	"\aabandon\x18\x1c \x01(\v2\x14.kedge.Entry.AbandonH\x00R\aabandon\x1aD\n" +
 	"\aMembers\x12!\n" +
 	"\x04join\x18\x01 \x03(\v2\r.kedge.MemberR\x04join\x12\x16\n" +
 	"\x06forget\x18\x02 \x03(\tR\x06forget\x1aO\n" +
@@ -1585,7 +1750,13 @@ const file_catalog_proto_rawDesc = "" +
 	"\fstored_bytes\x18\x03 \x01(\x03R\vstoredBytes\x1a*\n" +
 	"\bPassOver\x12\x1e\n" +
 	"\x04gaps\x18\x01 \x03(\v2\n" +
-	".kedge.GapR\x04gapsB\x04\n" +
+	".kedge.GapR\x04gaps\x1a.\n" +
+	"\bViaStore\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04lone\x18\x02 \x01(\bR\x04lone\x1a:\n" +
+	"\aAbandon\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
+	"\x04skip\x18\x02 \x01(\v2\v.kedge.SkipR\x04skipB\x04\n" +
 	"\x02opB*Z(halyard.example/kedge/internal/format/pbb\x06proto3"
 
 var (
@@ -1600,7 +1771,7 @@ func file_catalog_proto_rawDescGZIP() []byte {
 	return file_catalog_proto_rawDescData
 }
 
-var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_catalog_proto_goTypes = []any{
 	(*Catalog)(nil),        // 0: kedge.Catalog
 	(*Checkpoint)(nil),     // 1: kedge.Checkpoint
@@ -1614,54 +1785,60 @@ var file_catalog_proto_goTypes = []any{
 	(*Entry_Commit)(nil),   // 9: kedge.Entry.Commit
 	(*Entry_Drained)(nil),  // 10: kedge.Entry.Drained
 	(*Entry_PassOver)(nil), // 11: kedge.Entry.PassOver
-	(*Member)(nil),         // 12: kedge.Member
-	(*Ledger)(nil),         // 13: kedge.Ledger
-	(*Gap)(nil),            // 14: kedge.Gap
-	(*Totals)(nil),         // 15: kedge.Totals
-	(*Event)(nil),          // 16: kedge.Event
-	(*Record)(nil),         // 17: kedge.Record
-	(*Outcome)(nil),        // 18: kedge.Outcome
-	(*Choice)(nil),         // 19: kedge.Choice
-	(*Lineage)(nil),        // 20: kedge.Lineage
+	(*Entry_ViaStore)(nil), // 12: kedge.Entry.ViaStore
+	(*Entry_Abandon)(nil),  // 13: kedge.Entry.Abandon
+	(*Member)(nil),         // 14: kedge.Member
+	(*Ledger)(nil),         // 15: kedge.Ledger
+	(*Gap)(nil),            // 16: kedge.Gap
+	(*Totals)(nil),         // 17: kedge.Totals
+	(*Event)(nil),          // 18: kedge.Event
+	(*Record)(nil),         // 19: kedge.Record
+	(*Outcome)(nil),        // 20: kedge.Outcome
+	(*Choice)(nil),         // 21: kedge.Choice
+	(*Lineage)(nil),        // 22: kedge.Lineage
+	(*Skip)(nil),           // 23: kedge.Skip
 }
 var file_catalog_proto_depIdxs = []int32{
 	1,  // 0: kedge.Catalog.checkpoints:type_name -> kedge.Checkpoint
-	12, // 1: kedge.Catalog.members:type_name -> kedge.Member
+	14, // 1: kedge.Catalog.members:type_name -> kedge.Member
 	2,  // 2: kedge.Catalog.run:type_name -> kedge.Run
 	4,  // 3: kedge.Catalog.drain:type_name -> kedge.Drain
-	13, // 4: kedge.Catalog.next:type_name -> kedge.Ledger
-	13, // 5: kedge.Catalog.pending:type_name -> kedge.Ledger
-	13, // 6: kedge.Catalog.stored:type_name -> kedge.Ledger
-	14, // 7: kedge.Catalog.unstored_gaps:type_name -> kedge.Gap
-	15, // 8: kedge.Catalog.totals:type_name -> kedge.Totals
-	16, // 9: kedge.Catalog.events:type_name -> kedge.Event
-	12, // 10: kedge.Catalog.electorate:type_name -> kedge.Member
-	17, // 11: kedge.Checkpoint.record:type_name -> kedge.Record
-	18, // 12: kedge.Run.outcomes:type_name -> kedge.Outcome
+	15, // 4: kedge.Catalog.next:type_name -> kedge.Ledger
+	15, // 5: kedge.Catalog.pending:type_name -> kedge.Ledger
+	15, // 6: kedge.Catalog.stored:type_name -> kedge.Ledger
+	16, // 7: kedge.Catalog.unstored_gaps:type_name -> kedge.Gap
+	17, // 8: kedge.Catalog.totals:type_name -> kedge.Totals
+	18, // 9: kedge.Catalog.events:type_name -> kedge.Event
+	14, // 10: kedge.Catalog.electorate:type_name -> kedge.Member
+	19, // 11: kedge.Checkpoint.record:type_name -> kedge.Record
+	20, // 12: kedge.Run.outcomes:type_name -> kedge.Outcome
 	3,  // 13: kedge.Run.rounds:type_name -> kedge.Round
-	19, // 14: kedge.Run.verdict:type_name -> kedge.Choice
-	19, // 15: kedge.Round.choice:type_name -> kedge.Choice
+	21, // 14: kedge.Run.verdict:type_name -> kedge.Choice
+	21, // 15: kedge.Round.choice:type_name -> kedge.Choice
 	6,  // 16: kedge.Batch.entries:type_name -> kedge.Entry
 	7,  // 17: kedge.Entry.members:type_name -> kedge.Entry.Members
-	17, // 18: kedge.Entry.adopt:type_name -> kedge.Record
+	19, // 18: kedge.Entry.adopt:type_name -> kedge.Record
 	8,  // 19: kedge.Entry.begin:type_name -> kedge.Entry.Begin
-	18, // 20: kedge.Entry.skip:type_name -> kedge.Outcome
+	20, // 20: kedge.Entry.skip:type_name -> kedge.Outcome
 	9,  // 21: kedge.Entry.commit:type_name -> kedge.Entry.Commit
-	19, // 22: kedge.Entry.choose:type_name -> kedge.Choice
+	21, // 22: kedge.Entry.choose:type_name -> kedge.Choice
 	4,  // 23: kedge.Entry.drain:type_name -> kedge.Drain
 	10, // 24: kedge.Entry.drained:type_name -> kedge.Entry.Drained
-	16, // 25: kedge.Entry.event:type_name -> kedge.Event
+	18, // 25: kedge.Entry.event:type_name -> kedge.Event
 	11, // 26: kedge.Entry.pass_over:type_name -> kedge.Entry.PassOver
-	12, // 27: kedge.Entry.Members.join:type_name -> kedge.Member
-	2,  // 28: kedge.Entry.Begin.run:type_name -> kedge.Run
-	20, // 29: kedge.Entry.Begin.resumes:type_name -> kedge.Lineage
-	17, // 30: kedge.Entry.Commit.record:type_name -> kedge.Record
-	14, // 31: kedge.Entry.PassOver.gaps:type_name -> kedge.Gap
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	12, // 27: kedge.Entry.via_store:type_name -> kedge.Entry.ViaStore
+	13, // 28: kedge.Entry.abandon:type_name -> kedge.Entry.Abandon
+	14, // 29: kedge.Entry.Members.join:type_name -> kedge.Member
+	2,  // 30: kedge.Entry.Begin.run:type_name -> kedge.Run
+	22, // 31: kedge.Entry.Begin.resumes:type_name -> kedge.Lineage
+	19, // 32: kedge.Entry.Commit.record:type_name -> kedge.Record
+	16, // 33: kedge.Entry.PassOver.gaps:type_name -> kedge.Gap
+	23, // 34: kedge.Entry.Abandon.skip:type_name -> kedge.Skip
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -1700,6 +1877,8 @@ func file_catalog_proto_init() {
 		(*Entry_PassOver_)(nil),
 		(*Entry_Witnessed)(nil),
 		(*Entry_Release)(nil),
+		(*Entry_ViaStore_)(nil),
+		(*Entry_Abandon_)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1707,7 +1886,7 @@ func file_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

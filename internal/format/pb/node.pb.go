@@ -647,6 +647,8 @@ type AttemptReport struct {
 	PauseUs       int64                  `protobuf:"varint,7,opt,name=pause_us,json=pauseUs,proto3" json:"pause_us,omitempty"` // the slowest rank's
 	StallUs       int64                  `protobuf:"varint,8,opt,name=stall_us,json=stallUs,proto3" json:"stall_us,omitempty"` // the most that a rank waited on chunks after its pause
 	AgeMs         int64                  `protobuf:"varint,9,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`       // since the first call here, as of this report
+	Replaces      uint64                 `protobuf:"varint,10,opt,name=replaces,proto3" json:"replaces,omitempty"`             // every rank in it allows that work up to this checkpoint is pushed out, restored or not
+	Progress      int64                  `protobuf:"varint,11,opt,name=progress,proto3" json:"progress,omitempty"`             // rises as its bytes are hashed, sent and written
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -744,9 +746,23 @@ func (x *AttemptReport) GetAgeMs() int64 {
 	return 0
 }
 
+func (x *AttemptReport) GetReplaces() uint64 {
+	if x != nil {
+		return x.Replaces
+	}
+	return 0
+}
+
+func (x *AttemptReport) GetProgress() int64 {
+	if x != nil {
+		return x.Progress
+	}
+	return 0
+}
+
 type Skip struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One of memory, disk, stalled, void, step, rank, partner, domains, deadline, replaced.
+	// One of memory, disk, stalled, void, step, rank, partner, store, deadline, replaced, unrestored.
 	Cause         string `protobuf:"bytes,1,opt,name=cause,proto3" json:"cause,omitempty"`
 	Detail        string `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"` // a sentence for people, with the next step
 	Node          string `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
@@ -1986,7 +2002,7 @@ const file_node_proto_rawDesc = "" +
 	"\tModeCount\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\tR\x04mode\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x14\n" +
-	"\x05ranks\x18\x03 \x01(\rR\x05ranks\"\xf8\x01\n" +
+	"\x05ranks\x18\x03 \x01(\rR\x05ranks\"\xb0\x02\n" +
 	"\rAttemptReport\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x10\n" +
@@ -1996,7 +2012,10 @@ const file_node_proto_rawDesc = "" +
 	"\x06bundle\x18\x06 \x01(\v2\r.kedge.BundleR\x06bundle\x12\x19\n" +
 	"\bpause_us\x18\a \x01(\x03R\apauseUs\x12\x19\n" +
 	"\bstall_us\x18\b \x01(\x03R\astallUs\x12\x15\n" +
-	"\x06age_ms\x18\t \x01(\x03R\x05ageMs\"H\n" +
+	"\x06age_ms\x18\t \x01(\x03R\x05ageMs\x12\x1a\n" +
+	"\breplaces\x18\n" +
+	" \x01(\x04R\breplaces\x12\x1a\n" +
+	"\bprogress\x18\v \x01(\x03R\bprogress\"H\n" +
 	"\x04Skip\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x12\n" +

@@ -288,6 +288,7 @@ type Lineage struct {
 	Restored      *Choice                `protobuf:"bytes,2,opt,name=restored,proto3" json:"restored,omitempty"`                        // the verdict on its last good restore, if any
 	SavedSince    bool                   `protobuf:"varint,3,opt,name=saved_since,json=savedSince,proto3" json:"saved_since,omitempty"` // it has heard of a later save
 	SkippedSeq    uint64                 `protobuf:"varint,4,opt,name=skipped_seq,json=skippedSeq,proto3" json:"skipped_seq,omitempty"` // its last attempt that a leader has settled as skipped, and whose copies may be gone
+	Continues     bool                   `protobuf:"varint,5,opt,name=continues,proto3" json:"continues,omitempty"`                     // as in Run
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -348,6 +349,13 @@ func (x *Lineage) GetSkippedSeq() uint64 {
 		return x.SkippedSeq
 	}
 	return 0
+}
+
+func (x *Lineage) GetContinues() bool {
+	if x != nil {
+		return x.Continues
+	}
+	return false
 }
 
 // Voter is one process's seat in the Raft group.
@@ -616,14 +624,15 @@ const file_session_proto_rawDesc = "" +
 	"\aconfirm\x18\n" +
 	" \x01(\x06R\aconfirm\x12\x1f\n" +
 	"\x04gaps\x18\v \x01(\v2\v.kedge.GapsR\x04gaps\x12(\n" +
-	"\alineage\x18\f \x01(\v2\x0e.kedge.LineageR\alineage\"\x8e\x01\n" +
+	"\alineage\x18\f \x01(\v2\x0e.kedge.LineageR\alineage\"\xac\x01\n" +
 	"\aLineage\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x04R\x06origin\x12)\n" +
 	"\brestored\x18\x02 \x01(\v2\r.kedge.ChoiceR\brestored\x12\x1f\n" +
 	"\vsaved_since\x18\x03 \x01(\bR\n" +
 	"savedSince\x12\x1f\n" +
 	"\vskipped_seq\x18\x04 \x01(\x04R\n" +
-	"skippedSeq\"g\n" +
+	"skippedSeq\x12\x1c\n" +
+	"\tcontinues\x18\x05 \x01(\bR\tcontinues\"g\n" +
 	"\x05Voter\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +

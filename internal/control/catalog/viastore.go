@@ -1,0 +1,25 @@
+package catalog
+
+import (
+	"slices"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// viaStore lets a commit drain before it is saved.
+func (c Catalog) viaStore(op *pb.Entry_ViaStore) {
+	k := c.Find(op.Id)
+	k.ViaStore, k.Lone = true, op.Lone
+}
+
+// abandon takes back a lone commit. Nobody has heard of it, so its call is a skip.
+func (c Catalog) abandon(op *pb.Entry_Abandon) {
+	i, _ := c.position(op.Id)
+	record := c.Checkpoints[i].Record
+	c.Checkpoints = slices.Delete(c.Checkpoints, i, i+1)
+	run := c.Run
+	// If it was the first since a restore, the next commit is.
+	run.Branches = run.Branches || run.Verdict != nil && run.Chosen != 0 && i == len(c.Checkpoints)
+	run.SkippedSeq = max(run.SkippedSeq, record.Seq)
+	c.setOutcome(&pb.Outcome{Seq: record.Seq, Step: record.Step, Skip: op.Skip})
+}
