@@ -50,7 +50,7 @@ func (c *Coordinator) status(brief bool) *pb.Status {
 	if s.Waiting == "" && !c.cat.Recalled {
 		s.Waiting = "giving " + names(c.absentNodes()) + " time to return with their checkpoints"
 	}
-	s.Floor, s.EventsAfter = c.cat.Next.Floor, c.cat.EventsAfter
+	s.Floor, s.EventsAfter, s.Refusal = c.cat.Next.Floor, c.cat.EventsAfter, c.refusedRun()
 	for _, r := range c.requests {
 		if v := r.verification; v != nil {
 			s.VerifyBytes, s.VerifyBytesDone = s.VerifyBytes+v.bytes, s.VerifyBytesDone+v.bytesDone
@@ -63,6 +63,25 @@ func (c *Coordinator) status(brief bool) *pb.Status {
 		s.Nodes = append(s.Nodes, c.nodeStatus(n))
 	}
 	return s
+}
+
+// refusedRun says why ranks that are connected can save nothing. Those of a
+// replaced run do not matter while the current one goes on.
+func (c *Coordinator) refusedRun() string {
+	if c.cat.Running() != nil && c.connectedRanks() > 0 {
+		return ""
+	}
+	for _, n := range c.live {
+		for _, r := range n.up.GetReport().GetRuns() {
+			if r.Connected == 0 {
+				continue
+			}
+			if err := c.refusal(r.Id, r.Job, r.Size); err != nil {
+				return err.Error()
+			}
+		}
+	}
+	return ""
 }
 
 func (c *Coordinator) nodeStatus(n *node) *pb.NodeStatus {
@@ -90,7 +109,14 @@ func (c *Coordinator) runStatus() *pb.RunStatus {
 	}
 	s := &pb.RunStatus{
 		Id: run.Id, Number: run.Number, Size: run.Size, Connected: c.connectedRanks(), Stop: run.Stop, Ended: run.Ended,
-		StartedUnixMs: run.StartedUnixMs, RestoredId: run.Restored, OpenAttempts: uint32(len(c.attempts)),
+		StartedUnixMs: run.StartedUnixMs, RestoredId: run.Restored, OpenAttempts: uint32(len(c.attempts)), Failed: c.failed,
+	}
+	for _, e := range slices.Backward(c.cat.Events) {
+		if e.Kind == "saved" || e.Kind == "run" {
+			break
+		} else if e.Kind == "skipped" {
+			s.Skipped, s.SkipDetail = s.Skipped+1, cmp.Or(s.SkipDetail, e.Detail)
+		}
 	}
 	for _, k := range c.cat.Checkpoints {
 		if k.Record.Run == run.Origin && !c.visible(k) {
@@ -127,6 +153,9 @@ func (c *Coordinator) drainStatus() *pb.DrainStatus {
 		}
 	}
 	s.Id = k.Record.Id
+	if !c.drainMoved.IsZero() {
+		s.StillMs = c.since(c.drainMoved).Milliseconds()
+	}
 	for position, b := range k.Record.Bundles {
 		s.Bytes += b.Bytes
 		if k.InStore[position] {

@@ -450,6 +450,8 @@ type RunStatus struct {
 	OpenAttempts  uint32                 `protobuf:"varint,10,opt,name=open_attempts,json=openAttempts,proto3" json:"open_attempts,omitempty"`
 	WaitingFor    []string               `protobuf:"bytes,11,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"` // nodes that the oldest open attempt lacks, 32 at most
 	Failed        bool                   `protobuf:"varint,12,opt,name=failed,proto3" json:"failed,omitempty"`                          // a rank of it, or a node with ranks, died
+	Skipped       uint32                 `protobuf:"varint,13,opt,name=skipped,proto3" json:"skipped,omitempty"`                        // its attempts since its last saved one
+	SkipDetail    string                 `protobuf:"bytes,14,opt,name=skip_detail,json=skipDetail,proto3" json:"skip_detail,omitempty"` // why the newest of those was skipped
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -566,6 +568,20 @@ func (x *RunStatus) GetFailed() bool {
 		return x.Failed
 	}
 	return false
+}
+
+func (x *RunStatus) GetSkipped() uint32 {
+	if x != nil {
+		return x.Skipped
+	}
+	return 0
+}
+
+func (x *RunStatus) GetSkipDetail() string {
+	if x != nil {
+		return x.SkipDetail
+	}
+	return ""
 }
 
 type DrainStatus struct {
@@ -955,7 +971,7 @@ const file_status_proto_rawDesc = "" +
 	"\x04late\x18\v \x01(\rR\x04late\x12\x1f\n" +
 	"\vstate_bytes\x18\f \x01(\x03R\n" +
 	"stateBytes\x12\x17\n" +
-	"\aidle_ms\x18\r \x01(\x03R\x06idleMs\"\xcf\x02\n" +
+	"\aidle_ms\x18\r \x01(\x03R\x06idleMs\"\x8a\x03\n" +
 	"\tRunStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -971,7 +987,10 @@ const file_status_proto_rawDesc = "" +
 	" \x01(\rR\fopenAttempts\x12\x1f\n" +
 	"\vwaiting_for\x18\v \x03(\tR\n" +
 	"waitingFor\x12\x16\n" +
-	"\x06failed\x18\f \x01(\bR\x06failed\"\xe4\x01\n" +
+	"\x06failed\x18\f \x01(\bR\x06failed\x12\x18\n" +
+	"\askipped\x18\r \x01(\rR\askipped\x12\x1f\n" +
+	"\vskip_detail\x18\x0e \x01(\tR\n" +
+	"skipDetail\"\xe4\x01\n" +
 	"\vDrainStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
