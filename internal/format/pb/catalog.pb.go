@@ -34,6 +34,7 @@ type Catalog struct {
 	Checkpoints []*Checkpoint          `protobuf:"bytes,6,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`     // by rising ID
 	Collected   []uint64               `protobuf:"varint,7,rep,packed,name=collected,proto3" json:"collected,omitempty"` // IDs of earlier epochs that must not be adopted again
 	Members     []*Member              `protobuf:"bytes,8,rep,name=members,proto3" json:"members,omitempty"`             // by name
+	Absences    []*Absence             `protobuf:"bytes,40,rep,name=absences,proto3" json:"absences,omitempty"`          // of nodes that are down, whether or not they are still members
 	Run         *Run                   `protobuf:"bytes,9,opt,name=run,proto3" json:"run,omitempty"`
 	EndedRuns   []string               `protobuf:"bytes,10,rep,name=ended_runs,json=endedRuns,proto3" json:"ended_runs,omitempty"`
 	Drain       *Drain                 `protobuf:"bytes,11,opt,name=drain,proto3" json:"drain,omitempty"`
@@ -140,6 +141,13 @@ func (x *Catalog) GetCollected() []uint64 {
 func (x *Catalog) GetMembers() []*Member {
 	if x != nil {
 		return x.Members
+	}
+	return nil
+}
+
+func (x *Catalog) GetAbsences() []*Absence {
+	if x != nil {
+		return x.Absences
 	}
 	return nil
 }
@@ -270,6 +278,66 @@ func (x *Catalog) GetNewAllocation() bool {
 	return false
 }
 
+type Absence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Domain        string                 `protobuf:"bytes,2,opt,name=domain,proto3" json:"domain,omitempty"`
+	SinceUnixMs   int64                  `protobuf:"varint,3,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"` // for display only
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Absence) Reset() {
+	*x = Absence{}
+	mi := &file_catalog_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Absence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Absence) ProtoMessage() {}
+
+func (x *Absence) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Absence.ProtoReflect.Descriptor instead.
+func (*Absence) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Absence) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Absence) GetDomain() string {
+	if x != nil {
+		return x.Domain
+	}
+	return ""
+}
+
+func (x *Absence) GetSinceUnixMs() int64 {
+	if x != nil {
+		return x.SinceUnixMs
+	}
+	return 0
+}
+
 type Checkpoint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Record        *Record                `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
@@ -290,7 +358,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_catalog_proto_msgTypes[1]
+	mi := &file_catalog_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -302,7 +370,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[1]
+	mi := &file_catalog_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -315,7 +383,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{1}
+	return file_catalog_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Checkpoint) GetRecord() *Record {
@@ -428,7 +496,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_catalog_proto_msgTypes[2]
+	mi := &file_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +508,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[2]
+	mi := &file_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +521,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{2}
+	return file_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Run) GetId() string {
@@ -592,7 +660,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_catalog_proto_msgTypes[3]
+	mi := &file_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +672,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[3]
+	mi := &file_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +685,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{3}
+	return file_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Round) GetChoice() *Choice {
@@ -646,7 +714,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_catalog_proto_msgTypes[4]
+	mi := &file_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +726,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[4]
+	mi := &file_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +739,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{4}
+	return file_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Drain) GetId() uint64 {
@@ -711,7 +779,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_catalog_proto_msgTypes[5]
+	mi := &file_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +791,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[5]
+	mi := &file_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +804,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{5}
+	return file_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Batch) GetEntries() []*Entry {
@@ -778,6 +846,7 @@ type Entry struct {
 	//	*Entry_Release
 	//	*Entry_ViaStore_
 	//	*Entry_Abandon_
+	//	*Entry_Roll_
 	Op            isEntry_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -785,7 +854,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_catalog_proto_msgTypes[6]
+	mi := &file_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +866,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[6]
+	mi := &file_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +879,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{6}
+	return file_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Entry) GetOp() isEntry_Op {
@@ -1072,6 +1141,15 @@ func (x *Entry) GetAbandon() *Entry_Abandon {
 	return nil
 }
 
+func (x *Entry) GetRoll() *Entry_Roll {
+	if x != nil {
+		if x, ok := x.Op.(*Entry_Roll_); ok {
+			return x.Roll
+		}
+	}
+	return nil
+}
+
 type isEntry_Op interface {
 	isEntry_Op()
 }
@@ -1188,6 +1266,10 @@ type Entry_Abandon_ struct {
 	Abandon *Entry_Abandon `protobuf:"bytes,28,opt,name=abandon,proto3,oneof"`
 }
 
+type Entry_Roll_ struct {
+	Roll *Entry_Roll `protobuf:"bytes,29,opt,name=roll,proto3,oneof"`
+}
+
 func (*Entry_Barrier) isEntry_Op() {}
 
 func (*Entry_Members_) isEntry_Op() {}
@@ -1244,6 +1326,8 @@ func (*Entry_ViaStore_) isEntry_Op() {}
 
 func (*Entry_Abandon_) isEntry_Op() {}
 
+func (*Entry_Roll_) isEntry_Op() {}
+
 type Entry_Members struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Join          []*Member              `protobuf:"bytes,1,rep,name=join,proto3" json:"join,omitempty"`
@@ -1254,7 +1338,7 @@ type Entry_Members struct {
 
 func (x *Entry_Members) Reset() {
 	*x = Entry_Members{}
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1350,7 @@ func (x *Entry_Members) String() string {
 func (*Entry_Members) ProtoMessage() {}
 
 func (x *Entry_Members) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[7]
+	mi := &file_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1363,7 @@ func (x *Entry_Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry_Members.ProtoReflect.Descriptor instead.
 func (*Entry_Members) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{6, 0}
+	return file_catalog_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *Entry_Members) GetJoin() []*Member {
@@ -1306,7 +1390,7 @@ type Entry_Begin struct {
 
 func (x *Entry_Begin) Reset() {
 	*x = Entry_Begin{}
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1402,7 @@ func (x *Entry_Begin) String() string {
 func (*Entry_Begin) ProtoMessage() {}
 
 func (x *Entry_Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[8]
+	mi := &file_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1415,7 @@ func (x *Entry_Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry_Begin.ProtoReflect.Descriptor instead.
 func (*Entry_Begin) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{6, 1}
+	return file_catalog_proto_rawDescGZIP(), []int{7, 1}
 }
 
 func (x *Entry_Begin) GetRun() *Run {
@@ -1359,7 +1443,7 @@ type Entry_Commit struct {
 
 func (x *Entry_Commit) Reset() {
 	*x = Entry_Commit{}
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1455,7 @@ func (x *Entry_Commit) String() string {
 func (*Entry_Commit) ProtoMessage() {}
 
 func (x *Entry_Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[9]
+	mi := &file_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1468,7 @@ func (x *Entry_Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry_Commit.ProtoReflect.Descriptor instead.
 func (*Entry_Commit) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{6, 2}
+	return file_catalog_proto_rawDescGZIP(), []int{7, 2}
 }
 
 func (x *Entry_Commit) GetRecord() *Record {
@@ -1419,7 +1503,7 @@ type Entry_Drained struct {
 
 func (x *Entry_Drained) Reset() {
 	*x = Entry_Drained{}
-	mi := &file_catalog_proto_msgTypes[10]
+	mi := &file_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1515,7 @@ func (x *Entry_Drained) String() string {
 func (*Entry_Drained) ProtoMessage() {}
 
 func (x *Entry_Drained) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[10]
+	mi := &file_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1528,7 @@ func (x *Entry_Drained) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry_Drained.ProtoReflect.Descriptor instead.
 func (*Entry_Drained) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{6, 3}
+	return file_catalog_proto_rawDescGZIP(), []int{7, 3}
 }
 
 func (x *Entry_Drained) GetId() uint64 {
@@ -1477,7 +1561,7 @@ type Entry_PassOver struct {
 
 func (x *Entry_PassOver) Reset() {
 	*x = Entry_PassOver{}
-	mi := &file_catalog_proto_msgTypes[11]
+	mi := &file_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1573,7 @@ func (x *Entry_PassOver) String() string {
 func (*Entry_PassOver) ProtoMessage() {}
 
 func (x *Entry_PassOver) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[11]
+	mi := &file_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1586,7 @@ func (x *Entry_PassOver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry_PassOver.ProtoReflect.Descriptor instead.
 func (*Entry_PassOver) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{6, 4}
+	return file_catalog_proto_rawDescGZIP(), []int{7, 4}
 }
 
 func (x *Entry_PassOver) GetGaps() []*Gap {
@@ -1522,7 +1606,7 @@ type Entry_ViaStore struct {
 
 func (x *Entry_ViaStore) Reset() {
 	*x = Entry_ViaStore{}
-	mi := &file_catalog_proto_msgTypes[12]
+	mi := &file_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1618,7 @@ func (x *Entry_ViaStore) String() string {
 func (*Entry_ViaStore) ProtoMessage() {}
 
 func (x *Entry_ViaStore) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[12]
+	mi := &file_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1631,7 @@ func (x *Entry_ViaStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry_ViaStore.ProtoReflect.Descriptor instead.
 func (*Entry_ViaStore) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{6, 5}
+	return file_catalog_proto_rawDescGZIP(), []int{7, 5}
 }
 
 func (x *Entry_ViaStore) GetId() uint64 {
@@ -1574,7 +1658,7 @@ type Entry_Abandon struct {
 
 func (x *Entry_Abandon) Reset() {
 	*x = Entry_Abandon{}
-	mi := &file_catalog_proto_msgTypes[13]
+	mi := &file_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1670,7 @@ func (x *Entry_Abandon) String() string {
 func (*Entry_Abandon) ProtoMessage() {}
 
 func (x *Entry_Abandon) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[13]
+	mi := &file_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1683,7 @@ func (x *Entry_Abandon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry_Abandon.ProtoReflect.Descriptor instead.
 func (*Entry_Abandon) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{6, 6}
+	return file_catalog_proto_rawDescGZIP(), []int{7, 6}
 }
 
 func (x *Entry_Abandon) GetId() uint64 {
@@ -1616,12 +1700,64 @@ func (x *Entry_Abandon) GetSkip() *Skip {
 	return nil
 }
 
+type Entry_Roll struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Down          []*Absence             `protobuf:"bytes,1,rep,name=down,proto3" json:"down,omitempty"`
+	Up            []string               `protobuf:"bytes,2,rep,name=up,proto3" json:"up,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Entry_Roll) Reset() {
+	*x = Entry_Roll{}
+	mi := &file_catalog_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Entry_Roll) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Entry_Roll) ProtoMessage() {}
+
+func (x *Entry_Roll) ProtoReflect() protoreflect.Message {
+	mi := &file_catalog_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Entry_Roll.ProtoReflect.Descriptor instead.
+func (*Entry_Roll) Descriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{7, 7}
+}
+
+func (x *Entry_Roll) GetDown() []*Absence {
+	if x != nil {
+		return x.Down
+	}
+	return nil
+}
+
+func (x *Entry_Roll) GetUp() []string {
+	if x != nil {
+		return x.Up
+	}
+	return nil
+}
+
 var File_catalog_proto protoreflect.FileDescriptor
 
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\rcatalog.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\fstatus.proto\x1a\rsession.proto\"\xa5\a\n" +
+	"node.proto\x1a\fstatus.proto\x1a\rsession.proto\"\xd1\a\n" +
 	"\aCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12\x16\n" +
@@ -1630,7 +1766,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\brecalled\x18\x05 \x01(\bR\brecalled\x123\n" +
 	"\vcheckpoints\x18\x06 \x03(\v2\x11.kedge.CheckpointR\vcheckpoints\x12\x1c\n" +
 	"\tcollected\x18\a \x03(\x04R\tcollected\x12'\n" +
-	"\amembers\x18\b \x03(\v2\r.kedge.MemberR\amembers\x12\x1c\n" +
+	"\amembers\x18\b \x03(\v2\r.kedge.MemberR\amembers\x12*\n" +
+	"\babsences\x18( \x03(\v2\x0e.kedge.AbsenceR\babsences\x12\x1c\n" +
 	"\x03run\x18\t \x01(\v2\n" +
 	".kedge.RunR\x03run\x12\x1d\n" +
 	"\n" +
@@ -1654,7 +1791,11 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"electorate\x18\x14 \x03(\v2\r.kedge.MemberR\n" +
 	"electorate\x12%\n" +
-	"\x0enew_allocation\x18\x15 \x01(\bR\rnewAllocation\"\xcf\x02\n" +
+	"\x0enew_allocation\x18\x15 \x01(\bR\rnewAllocation\"Y\n" +
+	"\aAbsence\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06domain\x18\x02 \x01(\tR\x06domain\x12\"\n" +
+	"\rsince_unix_ms\x18\x03 \x01(\x03R\vsinceUnixMs\"\xcf\x02\n" +
 	"\n" +
 	"Checkpoint\x12%\n" +
 	"\x06record\x18\x01 \x01(\v2\r.kedge.RecordR\x06record\x12\x18\n" +
@@ -1702,7 +1843,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\bpin_turn\x18\x03 \x01(\bR\apinTurn\x12&\n" +
 	"\x0fstarted_unix_ms\x18\x04 \x01(\x03R\rstartedUnixMs\"/\n" +
 	"\x05Batch\x12&\n" +
-	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\xc5\v\n" +
+	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\xaa\f\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\abarrier\x18\x01 \x01(\bH\x00R\abarrier\x120\n" +
 	"\amembers\x18\x02 \x01(\v2\x14.kedge.Entry.MembersH\x00R\amembers\x12\x1c\n" +
@@ -1732,7 +1873,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\twitnessed\x18\x19 \x01(\bH\x00R\twitnessed\x12\x1a\n" +
 	"\arelease\x18\x1a \x01(\x04H\x00R\arelease\x124\n" +
 	"\tvia_store\x18\x1b \x01(\v2\x15.kedge.Entry.ViaStoreH\x00R\bviaStore\x120\n" +
-	"\aabandon\x18\x1c \x01(\v2\x14.kedge.Entry.AbandonH\x00R\aabandon\x1aD\n" +
+	"\aabandon\x18\x1c \x01(\v2\x14.kedge.Entry.AbandonH\x00R\aabandon\x12'\n" +
+	"\x04roll\x18\x1d \x01(\v2\x11.kedge.Entry.RollH\x00R\x04roll\x1aD\n" +
 	"\aMembers\x12!\n" +
 	"\x04join\x18\x01 \x03(\v2\r.kedge.MemberR\x04join\x12\x16\n" +
 	"\x06forget\x18\x02 \x03(\tR\x06forget\x1aO\n" +
@@ -1756,7 +1898,10 @@ const file_catalog_proto_rawDesc = "" +
 	"\x04lone\x18\x02 \x01(\bR\x04lone\x1a:\n" +
 	"\aAbandon\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
-	"\x04skip\x18\x02 \x01(\v2\v.kedge.SkipR\x04skipB\x04\n" +
+	"\x04skip\x18\x02 \x01(\v2\v.kedge.SkipR\x04skip\x1a:\n" +
+	"\x04Roll\x12\"\n" +
+	"\x04down\x18\x01 \x03(\v2\x0e.kedge.AbsenceR\x04down\x12\x0e\n" +
+	"\x02up\x18\x02 \x03(\tR\x02upB\x04\n" +
 	"\x02opB*Z(halyard.example/kedge/internal/format/pbb\x06proto3"
 
 var (
@@ -1771,74 +1916,79 @@ func file_catalog_proto_rawDescGZIP() []byte {
 	return file_catalog_proto_rawDescData
 }
 
-var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_catalog_proto_goTypes = []any{
 	(*Catalog)(nil),        // 0: kedge.Catalog
-	(*Checkpoint)(nil),     // 1: kedge.Checkpoint
-	(*Run)(nil),            // 2: kedge.Run
-	(*Round)(nil),          // 3: kedge.Round
-	(*Drain)(nil),          // 4: kedge.Drain
-	(*Batch)(nil),          // 5: kedge.Batch
-	(*Entry)(nil),          // 6: kedge.Entry
-	(*Entry_Members)(nil),  // 7: kedge.Entry.Members
-	(*Entry_Begin)(nil),    // 8: kedge.Entry.Begin
-	(*Entry_Commit)(nil),   // 9: kedge.Entry.Commit
-	(*Entry_Drained)(nil),  // 10: kedge.Entry.Drained
-	(*Entry_PassOver)(nil), // 11: kedge.Entry.PassOver
-	(*Entry_ViaStore)(nil), // 12: kedge.Entry.ViaStore
-	(*Entry_Abandon)(nil),  // 13: kedge.Entry.Abandon
-	(*Member)(nil),         // 14: kedge.Member
-	(*Ledger)(nil),         // 15: kedge.Ledger
-	(*Gap)(nil),            // 16: kedge.Gap
-	(*Totals)(nil),         // 17: kedge.Totals
-	(*Event)(nil),          // 18: kedge.Event
-	(*Record)(nil),         // 19: kedge.Record
-	(*Outcome)(nil),        // 20: kedge.Outcome
-	(*Choice)(nil),         // 21: kedge.Choice
-	(*Lineage)(nil),        // 22: kedge.Lineage
-	(*Skip)(nil),           // 23: kedge.Skip
+	(*Absence)(nil),        // 1: kedge.Absence
+	(*Checkpoint)(nil),     // 2: kedge.Checkpoint
+	(*Run)(nil),            // 3: kedge.Run
+	(*Round)(nil),          // 4: kedge.Round
+	(*Drain)(nil),          // 5: kedge.Drain
+	(*Batch)(nil),          // 6: kedge.Batch
+	(*Entry)(nil),          // 7: kedge.Entry
+	(*Entry_Members)(nil),  // 8: kedge.Entry.Members
+	(*Entry_Begin)(nil),    // 9: kedge.Entry.Begin
+	(*Entry_Commit)(nil),   // 10: kedge.Entry.Commit
+	(*Entry_Drained)(nil),  // 11: kedge.Entry.Drained
+	(*Entry_PassOver)(nil), // 12: kedge.Entry.PassOver
+	(*Entry_ViaStore)(nil), // 13: kedge.Entry.ViaStore
+	(*Entry_Abandon)(nil),  // 14: kedge.Entry.Abandon
+	(*Entry_Roll)(nil),     // 15: kedge.Entry.Roll
+	(*Member)(nil),         // 16: kedge.Member
+	(*Ledger)(nil),         // 17: kedge.Ledger
+	(*Gap)(nil),            // 18: kedge.Gap
+	(*Totals)(nil),         // 19: kedge.Totals
+	(*Event)(nil),          // 20: kedge.Event
+	(*Record)(nil),         // 21: kedge.Record
+	(*Outcome)(nil),        // 22: kedge.Outcome
+	(*Choice)(nil),         // 23: kedge.Choice
+	(*Lineage)(nil),        // 24: kedge.Lineage
+	(*Skip)(nil),           // 25: kedge.Skip
 }
 var file_catalog_proto_depIdxs = []int32{
-	1,  // 0: kedge.Catalog.checkpoints:type_name -> kedge.Checkpoint
-	14, // 1: kedge.Catalog.members:type_name -> kedge.Member
-	2,  // 2: kedge.Catalog.run:type_name -> kedge.Run
-	4,  // 3: kedge.Catalog.drain:type_name -> kedge.Drain
-	15, // 4: kedge.Catalog.next:type_name -> kedge.Ledger
-	15, // 5: kedge.Catalog.pending:type_name -> kedge.Ledger
-	15, // 6: kedge.Catalog.stored:type_name -> kedge.Ledger
-	16, // 7: kedge.Catalog.unstored_gaps:type_name -> kedge.Gap
-	17, // 8: kedge.Catalog.totals:type_name -> kedge.Totals
-	18, // 9: kedge.Catalog.events:type_name -> kedge.Event
-	14, // 10: kedge.Catalog.electorate:type_name -> kedge.Member
-	19, // 11: kedge.Checkpoint.record:type_name -> kedge.Record
-	20, // 12: kedge.Run.outcomes:type_name -> kedge.Outcome
-	3,  // 13: kedge.Run.rounds:type_name -> kedge.Round
-	21, // 14: kedge.Run.verdict:type_name -> kedge.Choice
-	21, // 15: kedge.Round.choice:type_name -> kedge.Choice
-	6,  // 16: kedge.Batch.entries:type_name -> kedge.Entry
-	7,  // 17: kedge.Entry.members:type_name -> kedge.Entry.Members
-	19, // 18: kedge.Entry.adopt:type_name -> kedge.Record
-	8,  // 19: kedge.Entry.begin:type_name -> kedge.Entry.Begin
-	20, // 20: kedge.Entry.skip:type_name -> kedge.Outcome
-	9,  // 21: kedge.Entry.commit:type_name -> kedge.Entry.Commit
-	21, // 22: kedge.Entry.choose:type_name -> kedge.Choice
-	4,  // 23: kedge.Entry.drain:type_name -> kedge.Drain
-	10, // 24: kedge.Entry.drained:type_name -> kedge.Entry.Drained
-	18, // 25: kedge.Entry.event:type_name -> kedge.Event
-	11, // 26: kedge.Entry.pass_over:type_name -> kedge.Entry.PassOver
-	12, // 27: kedge.Entry.via_store:type_name -> kedge.Entry.ViaStore
-	13, // 28: kedge.Entry.abandon:type_name -> kedge.Entry.Abandon
-	14, // 29: kedge.Entry.Members.join:type_name -> kedge.Member
-	2,  // 30: kedge.Entry.Begin.run:type_name -> kedge.Run
-	22, // 31: kedge.Entry.Begin.resumes:type_name -> kedge.Lineage
-	19, // 32: kedge.Entry.Commit.record:type_name -> kedge.Record
-	16, // 33: kedge.Entry.PassOver.gaps:type_name -> kedge.Gap
-	23, // 34: kedge.Entry.Abandon.skip:type_name -> kedge.Skip
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	2,  // 0: kedge.Catalog.checkpoints:type_name -> kedge.Checkpoint
+	16, // 1: kedge.Catalog.members:type_name -> kedge.Member
+	1,  // 2: kedge.Catalog.absences:type_name -> kedge.Absence
+	3,  // 3: kedge.Catalog.run:type_name -> kedge.Run
+	5,  // 4: kedge.Catalog.drain:type_name -> kedge.Drain
+	17, // 5: kedge.Catalog.next:type_name -> kedge.Ledger
+	17, // 6: kedge.Catalog.pending:type_name -> kedge.Ledger
+	17, // 7: kedge.Catalog.stored:type_name -> kedge.Ledger
+	18, // 8: kedge.Catalog.unstored_gaps:type_name -> kedge.Gap
+	19, // 9: kedge.Catalog.totals:type_name -> kedge.Totals
+	20, // 10: kedge.Catalog.events:type_name -> kedge.Event
+	16, // 11: kedge.Catalog.electorate:type_name -> kedge.Member
+	21, // 12: kedge.Checkpoint.record:type_name -> kedge.Record
+	22, // 13: kedge.Run.outcomes:type_name -> kedge.Outcome
+	4,  // 14: kedge.Run.rounds:type_name -> kedge.Round
+	23, // 15: kedge.Run.verdict:type_name -> kedge.Choice
+	23, // 16: kedge.Round.choice:type_name -> kedge.Choice
+	7,  // 17: kedge.Batch.entries:type_name -> kedge.Entry
+	8,  // 18: kedge.Entry.members:type_name -> kedge.Entry.Members
+	21, // 19: kedge.Entry.adopt:type_name -> kedge.Record
+	9,  // 20: kedge.Entry.begin:type_name -> kedge.Entry.Begin
+	22, // 21: kedge.Entry.skip:type_name -> kedge.Outcome
+	10, // 22: kedge.Entry.commit:type_name -> kedge.Entry.Commit
+	23, // 23: kedge.Entry.choose:type_name -> kedge.Choice
+	5,  // 24: kedge.Entry.drain:type_name -> kedge.Drain
+	11, // 25: kedge.Entry.drained:type_name -> kedge.Entry.Drained
+	20, // 26: kedge.Entry.event:type_name -> kedge.Event
+	12, // 27: kedge.Entry.pass_over:type_name -> kedge.Entry.PassOver
+	13, // 28: kedge.Entry.via_store:type_name -> kedge.Entry.ViaStore
+	14, // 29: kedge.Entry.abandon:type_name -> kedge.Entry.Abandon
+	15, // 30: kedge.Entry.roll:type_name -> kedge.Entry.Roll
+	16, // 31: kedge.Entry.Members.join:type_name -> kedge.Member
+	3,  // 32: kedge.Entry.Begin.run:type_name -> kedge.Run
+	24, // 33: kedge.Entry.Begin.resumes:type_name -> kedge.Lineage
+	21, // 34: kedge.Entry.Commit.record:type_name -> kedge.Record
+	18, // 35: kedge.Entry.PassOver.gaps:type_name -> kedge.Gap
+	25, // 36: kedge.Entry.Abandon.skip:type_name -> kedge.Skip
+	1,  // 37: kedge.Entry.Roll.down:type_name -> kedge.Absence
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -1850,7 +2000,7 @@ func file_catalog_proto_init() {
 	file_node_proto_init()
 	file_status_proto_init()
 	file_session_proto_init()
-	file_catalog_proto_msgTypes[6].OneofWrappers = []any{
+	file_catalog_proto_msgTypes[7].OneofWrappers = []any{
 		(*Entry_Barrier)(nil),
 		(*Entry_Members_)(nil),
 		(*Entry_Activate)(nil),
@@ -1879,6 +2029,7 @@ func file_catalog_proto_init() {
 		(*Entry_Release)(nil),
 		(*Entry_ViaStore_)(nil),
 		(*Entry_Abandon_)(nil),
+		(*Entry_Roll_)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1886,7 +2037,7 @@ func file_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

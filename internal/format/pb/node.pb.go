@@ -428,6 +428,7 @@ type RunReport struct {
 	Modes         []*ModeCount   `protobuf:"bytes,14,rep,name=modes,proto3" json:"modes,omitempty"`
 	Died          uint32         `protobuf:"varint,15,opt,name=died,proto3" json:"died,omitempty"`                   // ranks that left without kedge_close
 	IdleMs        int64          `protobuf:"varint,16,opt,name=idle_ms,json=idleMs,proto3" json:"idle_ms,omitempty"` // since any rank here last called the library, as of this report
+	Dead          []*Span        `protobuf:"bytes,17,rep,name=dead,proto3" json:"dead,omitempty"`                    // the ranks that died counts
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -572,6 +573,13 @@ func (x *RunReport) GetIdleMs() int64 {
 		return x.IdleMs
 	}
 	return 0
+}
+
+func (x *RunReport) GetDead() []*Span {
+	if x != nil {
+		return x.Dead
+	}
+	return nil
 }
 
 type ModeCount struct {
@@ -1978,7 +1986,7 @@ const file_node_proto_rawDesc = "" +
 	"\x06damage\x18\x04 \x03(\v2\r.kedge.DamageR\x06damage\x12\x1f\n" +
 	"\vwants_store\x18\x05 \x01(\bR\n" +
 	"wantsStore\x12\"\n" +
-	"\x05usage\x18\x06 \x01(\v2\f.kedge.UsageR\x05usage\"\xe4\x03\n" +
+	"\x05usage\x18\x06 \x01(\v2\f.kedge.UsageR\x05usage\"\x85\x04\n" +
 	"\tRunReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\tR\x03job\x12\x12\n" +
@@ -1998,7 +2006,8 @@ const file_node_proto_rawDesc = "" +
 	"stateBytes\x12&\n" +
 	"\x05modes\x18\x0e \x03(\v2\x10.kedge.ModeCountR\x05modes\x12\x12\n" +
 	"\x04died\x18\x0f \x01(\rR\x04died\x12\x17\n" +
-	"\aidle_ms\x18\x10 \x01(\x03R\x06idleMs\"M\n" +
+	"\aidle_ms\x18\x10 \x01(\x03R\x06idleMs\x12\x1f\n" +
+	"\x04dead\x18\x11 \x03(\v2\v.kedge.SpanR\x04dead\"M\n" +
 	"\tModeCount\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\tR\x04mode\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x14\n" +
@@ -2182,26 +2191,27 @@ var file_node_proto_depIdxs = []int32{
 	6,  // 7: kedge.RunReport.attempts:type_name -> kedge.AttemptReport
 	8,  // 8: kedge.RunReport.rounds:type_name -> kedge.RoundReport
 	5,  // 9: kedge.RunReport.modes:type_name -> kedge.ModeCount
-	7,  // 10: kedge.AttemptReport.skip:type_name -> kedge.Skip
-	22, // 11: kedge.AttemptReport.bundle:type_name -> kedge.Bundle
-	9,  // 12: kedge.RoundReport.tiers:type_name -> kedge.TierBytes
-	15, // 13: kedge.Orders.runs:type_name -> kedge.RunOrders
-	14, // 14: kedge.Orders.partners:type_name -> kedge.Peer
-	19, // 15: kedge.Orders.tasks:type_name -> kedge.Task
-	16, // 16: kedge.RunOrders.outcomes:type_name -> kedge.Outcome
-	17, // 17: kedge.RunOrders.choices:type_name -> kedge.Choice
-	7,  // 18: kedge.Outcome.skip:type_name -> kedge.Skip
-	18, // 19: kedge.Choice.sources:type_name -> kedge.Source
-	22, // 20: kedge.Source.bundle:type_name -> kedge.Bundle
-	14, // 21: kedge.Source.holders:type_name -> kedge.Peer
-	0,  // 22: kedge.Task.kind:type_name -> kedge.Task.Kind
-	18, // 23: kedge.Task.source:type_name -> kedge.Source
-	21, // 24: kedge.Task.ranks:type_name -> kedge.Span
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	21, // 10: kedge.RunReport.dead:type_name -> kedge.Span
+	7,  // 11: kedge.AttemptReport.skip:type_name -> kedge.Skip
+	22, // 12: kedge.AttemptReport.bundle:type_name -> kedge.Bundle
+	9,  // 13: kedge.RoundReport.tiers:type_name -> kedge.TierBytes
+	15, // 14: kedge.Orders.runs:type_name -> kedge.RunOrders
+	14, // 15: kedge.Orders.partners:type_name -> kedge.Peer
+	19, // 16: kedge.Orders.tasks:type_name -> kedge.Task
+	16, // 17: kedge.RunOrders.outcomes:type_name -> kedge.Outcome
+	17, // 18: kedge.RunOrders.choices:type_name -> kedge.Choice
+	7,  // 19: kedge.Outcome.skip:type_name -> kedge.Skip
+	18, // 20: kedge.Choice.sources:type_name -> kedge.Source
+	22, // 21: kedge.Source.bundle:type_name -> kedge.Bundle
+	14, // 22: kedge.Source.holders:type_name -> kedge.Peer
+	0,  // 23: kedge.Task.kind:type_name -> kedge.Task.Kind
+	18, // 24: kedge.Task.source:type_name -> kedge.Source
+	21, // 25: kedge.Task.ranks:type_name -> kedge.Span
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }

@@ -148,7 +148,8 @@ type Down struct {
 	LeewayMs      int64                  `protobuf:"varint,20,opt,name=leeway_ms,json=leewayMs,proto3" json:"leeway_ms,omitempty"` // in a heartbeat: how much longer to bear silence, as the network is slow
 	Redirect      string                 `protobuf:"bytes,3,opt,name=redirect,proto3" json:"redirect,omitempty"`
 	Refused       string                 `protobuf:"bytes,4,opt,name=refused,proto3" json:"refused,omitempty"`
-	Voters        []string               `protobuf:"bytes,5,rep,name=voters,proto3" json:"voters,omitempty"` // control addresses
+	Claiming      bool                   `protobuf:"varint,13,opt,name=claiming,proto3" json:"claiming,omitempty"` // with no leader: this agent is busy writing its claim to the store
+	Voters        []string               `protobuf:"bytes,5,rep,name=voters,proto3" json:"voters,omitempty"`       // control addresses
 	Orders        *Orders                `protobuf:"bytes,6,opt,name=orders,proto3" json:"orders,omitempty"`
 	Keep          []*Record              `protobuf:"bytes,7,rep,name=keep,proto3" json:"keep,omitempty"`
 	Forget        []uint64               `protobuf:"varint,8,rep,packed,name=forget,proto3" json:"forget,omitempty"`
@@ -223,6 +224,13 @@ func (x *Down) GetRefused() string {
 		return x.Refused
 	}
 	return ""
+}
+
+func (x *Down) GetClaiming() bool {
+	if x != nil {
+		return x.Claiming
+	}
+	return false
 }
 
 func (x *Down) GetVoters() []string {
@@ -609,13 +617,14 @@ const file_session_proto_rawDesc = "" +
 	"\x04gaps\x18\t \x03(\v2\n" +
 	".kedge.GapR\x04gaps\x12(\n" +
 	"\alineage\x18\n" +
-	" \x01(\v2\x0e.kedge.LineageR\alineage\"\x85\x03\n" +
+	" \x01(\v2\x0e.kedge.LineageR\alineage\"\xa1\x03\n" +
 	"\x04Down\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12!\n" +
 	"\fheartbeat_ms\x18\x02 \x01(\x03R\vheartbeatMs\x12\x1b\n" +
 	"\tleeway_ms\x18\x14 \x01(\x03R\bleewayMs\x12\x1a\n" +
 	"\bredirect\x18\x03 \x01(\tR\bredirect\x12\x18\n" +
-	"\arefused\x18\x04 \x01(\tR\arefused\x12\x16\n" +
+	"\arefused\x18\x04 \x01(\tR\arefused\x12\x1a\n" +
+	"\bclaiming\x18\r \x01(\bR\bclaiming\x12\x16\n" +
 	"\x06voters\x18\x05 \x03(\tR\x06voters\x12%\n" +
 	"\x06orders\x18\x06 \x01(\v2\r.kedge.OrdersR\x06orders\x12!\n" +
 	"\x04keep\x18\a \x03(\v2\r.kedge.RecordR\x04keep\x12\x16\n" +

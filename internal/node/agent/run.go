@@ -27,6 +27,7 @@ type run struct {
 	number  uint64
 	orders  *pb.RunOrders // the last
 	refused error
+	unsafe  error // why the leader will not let its checkpoints push out saved work
 
 	ranks    map[uint32]*rank // each that opened here, by its latest connection
 	attempts map[uint64]*attempt
@@ -121,6 +122,9 @@ func (r *run) called(active bool) {
 		r.activeAt = r.lastCall
 	}
 }
+
+// refusing reports whether the run's next checkpoint call is likely to get an error.
+func (r *run) refusing() bool { return r.refused != nil || r.unsafe != nil }
 
 // review seals or skips the attempts that a rank's coming or going has decided.
 func (r *run) review() {
