@@ -1,0 +1,39 @@
+/* The requests of history.h. */
+#include "internal.h"
+
+#include "history.h"
+
+/* One kind of request. Its first argument says which, as in internal/node/snapshot/history.go. */
+enum { HISTORY = 64 };
+enum {
+  LABEL,    /* seq; text is the label */
+  KEPT,     /* -> how many, {an array of kedge_kept_t} */
+  ROLL_BACK /* ID */
+};
+
+static int ask_history(kedge_t *k, struct message *m, int *fd) {
+  m->kind = HISTORY;
+  int code = kdg_usable(k);
+  if (!code) code = kdg_connect(k, 5 * SECOND, NEVER);
+  return code ? code : kdg_ask(k, m, fd, NEVER);
+}
+
+int kedge_label(kedge_t *k, const char *label) {
+  struct message m = {.arg = {LABEL, k ? k->calls + 1 : 0}};
+  snprintf(m.text, sizeof m.text, "%s", label);
+  return ask_history(k, &m, NULL);
+}
+
+int kedge_list_kept(kedge_t *k, kedge_kept_t **kept, size_t *count) {
+  struct message m = {.arg = {KEPT}};
+  *kept = NULL, *count = 0;
+  int fd = -1, code = ask_history(k, &m, &fd);
+  if (code) return code;
+  size_t bytes = m.arg[0] * sizeof **kept;
+  if ((*kept = malloc(bytes + 1)) && pread(fd, *kept, bytes, 0) == (ssize_t)bytes) *count = m.arg[0];
+  else code = kdg_fail_errno(k, "read the list of checkpoints");
+  kdg_close(&fd);
+  return code;
+}
+
+int kedge_roll_back(kedge_t *k, int64_t id) { return ask_history(k, &(struct message){.arg = {ROLL_BACK, (uint64_t)id}}, NULL); }

@@ -1,0 +1,22 @@
+/* Names for checkpoints, and going back to an older one. These calls serve the SCR and VeloC
+ * libraries, and are not installed. One rank makes them for the whole run. */
+#ifndef KEDGE_HISTORY_H
+#define KEDGE_HISTORY_H
+
+#include "kedge.h"
+
+/* internal/node/snapshot/history.go mirrors it. */
+typedef struct {
+  int64_t id, step;
+  int32_t durable, passed_over;
+  char label[1024];
+} kedge_kept_t;
+
+/* Names this rank's next checkpoint call. */
+int kedge_label(kedge_t *k, const char *label);
+/* The checkpoints that are kept and not lost, oldest first, for the caller to free. */
+int kedge_list_kept(kedge_t *k, kedge_kept_t **kept, size_t *count);
+/* Pins the newer checkpoints, and does as `kedge rollback` does. That ends the run. */
+int kedge_roll_back(kedge_t *k, int64_t id);
+
+#endif
