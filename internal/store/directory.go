@@ -15,6 +15,7 @@ import (
 	"syscall"
 
 	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/vfs"
 )
 
 // maxCalls bounds the threads that a hung file system can hold.
@@ -68,8 +69,8 @@ func (d *directory) do(ctx context.Context, call func() error) error {
 }
 
 // open is do for a call that opens a file. If the call is abandoned, undo gets the file.
-func (d *directory) open(ctx context.Context, call func() (*os.File, error), undo func(*os.File)) (*os.File, error) {
-	var file *os.File
+func (d *directory) open(ctx context.Context, call func() (*vfs.File, error), undo func(*vfs.File)) (*vfs.File, error) {
+	var file *vfs.File
 	done := d.start(ctx, func() (err error) {
 		file, err = call()
 		return err
@@ -88,7 +89,7 @@ func (d *directory) open(ctx context.Context, call func() (*os.File, error), und
 }
 
 // release runs undo even if ctx has ended, but waits for it only until then.
-func (d *directory) release(ctx context.Context, file *os.File, undo func(*os.File)) {
+func (d *directory) release(ctx context.Context, file *vfs.File, undo func(*vfs.File)) {
 	done := make(chan error)
 	go func() {
 		undo(file)
@@ -162,7 +163,7 @@ func resolve(path string) (string, error) {
 }
 
 func (d *directory) Put(ctx context.Context, key string, body io.Reader) error {
-	return d.write(ctx, key, body, os.Rename)
+	return d.write(ctx, key, body, vfs.Rename)
 }
 
 func (d *directory) Create(ctx context.Context, key string, data []byte) error {
@@ -220,7 +221,9 @@ func (d *directory) Delete(ctx context.Context, key string) error {
 		if err := remove(path); err != nil {
 			return ignoreMissing(d.found(&fs.PathError{Op: "delete", Path: path, Err: err}))
 		}
-		return ignoreMissing(syncDir(filepath.Dir(path)))
+		// Lustre makes this durable only with the next new name. A deleted file that
+		// comes back with nothing that followed it is a deletion still to be done.
+		return ignoreMissing(vfs.Sync(filepath.Dir(path)))
 	})
 }
 
@@ -231,7 +234,7 @@ func removeDir(path string) error {
 	}
 	for _, entry := range entries {
 		if isUnfinished(entry.Name()) {
-			if err := ignoreMissing(os.Remove(filepath.Join(path, entry.Name()))); err != nil {
+			if err := ignoreMissing(vfs.Remove(filepath.Join(path, entry.Name()))); err != nil {
 				return err
 			}
 		}

@@ -4,9 +4,9 @@ import (
 	"context"
 	"io"
 	"io/fs"
-	"os"
 
 	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/vfs"
 )
 
 // directBytes is the shortest read that bypasses the page cache. That is faster
@@ -21,8 +21,8 @@ func (d *directory) Read(ctx context.Context, key string, offset, length int64) 
 		return nil, fault.New(fault.Invalid, "read %s: the length is negative", key)
 	}
 	var size int64
-	file, err := d.open(ctx, func() (*os.File, error) {
-		file, err := os.Open(d.path(key))
+	file, err := d.open(ctx, func() (*vfs.File, error) {
+		file, err := vfs.Open(d.path(key))
 		if err := d.found(err); err != nil {
 			return nil, err
 		}
@@ -31,7 +31,7 @@ func (d *directory) Read(ctx context.Context, key string, offset, length int64) 
 			return nil, err
 		}
 		if min(length, size) >= directBytes {
-			setDirect(file, true)
+			file.SetDirect(true)
 		}
 		return file, nil
 	}, closeFile)
@@ -44,14 +44,14 @@ func (d *directory) Read(ctx context.Context, key string, offset, length int64) 
 	return &fileReader{ctx: ctx, dir: d, file: file, offset: offset, left: min(length, size-offset)}, nil
 }
 
-func closeFile(file *os.File) { file.Close() }
+func closeFile(file *vfs.File) { file.Close() }
 
 // fileReader reads through a block of its own, so that a read abandoned in a
 // hung file system cannot write to the caller's memory later.
 type fileReader struct {
 	ctx          context.Context
 	dir          *directory
-	file         *os.File
+	file         *vfs.File
 	offset, left int64
 	buf          *block
 	unread       []byte

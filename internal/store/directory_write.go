@@ -11,7 +11,7 @@ import (
 	"sync"
 	"unsafe"
 
-	"golang.org/x/sys/unix"
+	"halyard.example/kedge/internal/base/vfs"
 )
 
 const (
@@ -34,7 +34,7 @@ func (d *directory) write(ctx context.Context, key string, body io.Reader, publi
 	}
 	path := d.path(key)
 	temp := filepath.Join(filepath.Dir(path), unfinishedPrefix+rand.Text())
-	file, err := d.open(ctx, func() (*os.File, error) { return d.createFile(temp) }, discard)
+	file, err := d.open(ctx, func() (*vfs.File, error) { return d.createFile(temp) }, discard)
 	if err != nil {
 		return err
 	}
@@ -53,7 +53,7 @@ func (d *directory) write(ctx context.Context, key string, body io.Reader, publi
 		err := publish(temp, path)
 		// The loser of a Create acts on the winner's file, so that must be durable too.
 		if err == nil || errors.Is(err, fs.ErrExist) {
-			if err := d.syncParents(path); err != nil {
+			if err := vfs.SyncName(path, d.root); err != nil {
 				return err
 			}
 		}
@@ -61,17 +61,17 @@ func (d *directory) write(ctx context.Context, key string, body io.Reader, publi
 	})
 }
 
-func discard(temp *os.File) {
+func discard(temp *vfs.File) {
 	temp.Close()
-	os.Remove(temp.Name())
+	vfs.Remove(temp.Name())
 }
 
-func (d *directory) createFile(path string) (file *os.File, err error) {
+func (d *directory) createFile(path string) (file *vfs.File, err error) {
 	if err := d.checkRoot(); err != nil {
 		return nil, err
 	}
 	if !d.seen.Load() {
-		if err := createRoot(d.root); err != nil {
+		if err := vfs.MakeDir(d.root, 0o700); err != nil {
 			return nil, err
 		}
 		d.seen.Store(true)
@@ -79,7 +79,7 @@ func (d *directory) createFile(path string) (file *os.File, err error) {
 	// A Delete may remove the empty directory between the two steps.
 	for range 10 {
 		if err = os.MkdirAll(filepath.Dir(path), 0o700); err == nil {
-			file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+			file, err = vfs.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 		}
 		if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrExist) {
 			break
@@ -88,22 +88,8 @@ func (d *directory) createFile(path string) (file *os.File, err error) {
 	return file, err
 }
 
-// createRoot makes path and its missing parents, and syncs the entry of each.
-func createRoot(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := createRoot(filepath.Dir(path)); err != nil {
-		return err
-	}
-	if err := os.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	return syncDir(filepath.Dir(path))
-}
-
 // copy reads one block while it writes the last.
-func (d *directory) copy(ctx context.Context, file *os.File, body io.Reader) error {
+func (d *directory) copy(ctx context.Context, file *vfs.File, body io.Reader) error {
 	var writing <-chan error
 	for first, last := true, false; !last; first = false {
 		buf := blocks.Get().(*block)
@@ -122,7 +108,7 @@ func (d *directory) copy(ctx context.Context, file *os.File, body io.Reader) err
 		writing = d.start(ctx, func() error {
 			defer blocks.Put(buf)
 			if changed {
-				setDirect(file, direct)
+				file.SetDirect(direct)
 			}
 			_, err := file.Write(buf[:n])
 			return err
@@ -145,20 +131,9 @@ func fill(buf []byte, r io.Reader) (n int, err error) {
 	return n, err
 }
 
-// setDirect switches O_DIRECT. A file system that refuses goes on using its cache.
-func setDirect(file *os.File, on bool) {
-	flags := 0
-	if on {
-		flags = unix.O_DIRECT
-	}
-	if conn, err := file.SyscallConn(); err == nil {
-		_ = conn.Control(func(fd uintptr) { _, _ = unix.FcntlInt(fd, unix.F_SETFL, flags) })
-	}
-}
-
 // link is an exclusive rename that works on every shared file system.
 func link(from, to string) error {
-	err := os.Link(from, to)
+	err := vfs.Link(from, to)
 	if errors.Is(err, fs.ErrExist) {
 		// NFS reports this of our own link if it had to send the request twice.
 		a, errA := os.Stat(from)
@@ -169,24 +144,4 @@ func link(from, to string) error {
 		return nil
 	}
 	return err
-}
-
-// syncParents syncs every directory up to the root, since another writer may
-// have made one and not yet synced it.
-func (d *directory) syncParents(path string) error {
-	for path != d.root {
-		path = filepath.Dir(path)
-		if err := syncDir(path); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }

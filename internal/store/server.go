@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/vfs"
 )
 
 // Defaults for the stand-in: 5,000 operations a second, and full speed for up to 64 transfers.
@@ -67,7 +68,7 @@ func NewServer(config ServerConfig) (*Server, error) {
 		capacity: capacity{limit: config.Capacity},
 	}
 	if err == nil {
-		err = createRoot(root)
+		err = vfs.MakeDir(root, 0o700)
 	}
 	if err == nil {
 		_, err = os.ReadDir(root)

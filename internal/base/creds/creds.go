@@ -25,6 +25,9 @@ const Key = "credentials.pem"
 func Ensure(ctx context.Context, s store.Store) (*tls.Config, error) {
 	config, err := Load(ctx, s)
 	if errors.Is(err, fs.ErrNotExist) {
+		config, err = awaitReturn(ctx, s)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
 		config, err = create(ctx, s)
 	}
 	if err != nil {
@@ -73,7 +76,11 @@ func generate() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	der, err := x509.MarshalPKCS8PrivateKey(key)
+	return encode(cert)
+}
+
+func encode(cert tls.Certificate) ([]byte, error) {
+	der, err := x509.MarshalPKCS8PrivateKey(cert.PrivateKey)
 	if err != nil {
 		return nil, err
 	}

@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"halyard.example/kedge/internal/format/codec"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -98,7 +97,7 @@ func (l *Layout) Stream(src Source, refs []Ref, workers int, visit func(Ref, Unp
 					if short != nil {
 						return short
 					}
-					return l.unpack(ref, dst, stored)
+					return l.Index.unpack(ref, dst, stored, l.Places[ref].Codec)
 				})
 			})
 		}
@@ -121,13 +120,6 @@ func (l *Layout) neighbours(refs []Ref) (n int, bytes int64) {
 		n++
 	}
 	return n, bytes
-}
-
-func (l *Layout) unpack(ref Ref, dst, stored []byte) error {
-	if err := codec.Decode(dst, stored, l.Places[ref].Codec); err != nil {
-		return corrupt("%v does not decode: %v", ref, err)
-	}
-	return l.Index.Verify(ref, dst)
 }
 
 // ReadShard writes the verified bytes of rank's shard to w, each at its offset

@@ -14,15 +14,16 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/format/bundle"
 )
 
 // openDirect bypasses the page cache, which would take the ranks' memory and
 // cores, on the file systems that can.
-func openDirect(path string, flags int) (*os.File, error) {
-	f, err := os.OpenFile(path, flags|unix.O_DIRECT, 0o600)
-	if errors.Is(err, unix.EINVAL) {
-		return os.OpenFile(path, flags, 0o600)
+func openDirect(path string, flags int) (*vfs.File, error) {
+	f, err := vfs.OpenFile(path, flags, 0o600)
+	if err == nil {
+		f.SetDirect(true)
 	}
 	return f, err
 }
@@ -41,7 +42,7 @@ type File struct {
 	reserved int64            // more than needed if the file was a larger spare
 
 	growing   sync.Mutex // never taken by Reserve, which must not wait for the disk
-	file      *os.File
+	file      *vfs.File
 	stem      string
 	allocated int64
 	failed    atomic.Bool // the file is not fit to be a spare
@@ -96,7 +97,7 @@ func (f *File) open() (err error) {
 	f.mu.Lock()
 	s, ok := f.disk.reuse(f.first, &f.reserved)
 	f.mu.Unlock()
-	if ok && os.Rename(s.path, f.stem+".part") == nil {
+	if ok && vfs.Rename(s.path, f.stem+".part") == nil {
 		f.allocated = s.bytes
 	}
 	f.file, err = openDirect(f.stem+".part", os.O_CREATE|os.O_WRONLY)
@@ -105,7 +106,7 @@ func (f *File) open() (err error) {
 
 // allocate extends the file over every extent. Writes inside a file run in
 // parallel, and writes past its end do not.
-func (f *File) allocate() (*os.File, error) {
+func (f *File) allocate() (*vfs.File, error) {
 	f.growing.Lock()
 	defer f.growing.Unlock()
 	if f.file == nil {
@@ -188,10 +189,10 @@ func (f *File) Commit(index *bundle.Index) (*Stored, error) {
 	if err := errors.Join(file.Sync(), file.Close()); err != nil {
 		return nil, err
 	}
-	if err := os.Rename(f.stem+".part", f.stem+".bundle"); err != nil {
+	if err := vfs.Rename(f.stem+".part", f.stem+".bundle"); err != nil {
 		return nil, err
 	}
-	if err := syncPath(f.disk.dir); err != nil {
+	if err := vfs.Sync(f.disk.dir); err != nil {
 		return nil, err
 	}
 	f.disk.free(f.reserved - f.needed)
@@ -204,8 +205,8 @@ func (f *File) Abort() {
 		f.file.Close()
 	}
 	if f.failed.Load() && f.stem != "" {
-		_ = os.Remove(f.stem + ".part")
-		_ = os.Remove(f.stem + ".bundle")
+		_ = vfs.Remove(f.stem + ".part")
+		_ = vfs.Remove(f.stem + ".bundle")
 	} else if f.file != nil {
 		f.disk.keep(f.stem+".part", []uint32{f.first})
 	}
@@ -266,11 +267,11 @@ func (s *Stored) Read(ref bundle.Ref, dst []byte) error {
 // Remove makes a spare of the file, or deletes it, and frees its room.
 func (s *Stored) Remove() error {
 	part := strings.TrimSuffix(s.path, ".bundle") + ".part"
-	if !s.Damaged.Load() && os.Rename(s.path, part) == nil && syncPath(s.disk.dir) == nil {
+	if !s.Damaged.Load() && vfs.Rename(s.path, part) == nil && vfs.Sync(s.disk.dir) == nil {
 		s.disk.keep(part, s.Index.Ranks())
 	} else {
-		_ = os.Remove(part)
-		if err := os.Remove(s.path); err != nil && !errors.Is(err, os.ErrNotExist) {
+		_ = vfs.Remove(part)
+		if err := vfs.Remove(s.path); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}
 	}

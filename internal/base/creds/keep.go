@@ -1,0 +1,73 @@
+package creds
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"time"
+
+	"halyard.example/kedge/internal/store"
+)
+
+const (
+	// keepInterval is how often the leader looks for the file.
+	keepInterval = 2 * time.Second
+	// returnWait is how long an agent gives a leader to put a missing file back.
+	returnWait = 4 * keepInterval
+	// refreshInterval is far shorter than the age at which any site purges files.
+	refreshInterval = time.Hour
+)
+
+// Keep is for the leader, until ctx ends. Sites purge old files from the file
+// systems that stores are on, and without this one no command or restarted agent
+// can reach the job. So Keep rewrites it now and then, and puts it back if it goes.
+func Keep(ctx context.Context, s store.Store, config *tls.Config, log *slog.Logger) {
+	ours, err := encode(config.Certificates[0])
+	if err != nil {
+		log.Warn("cannot keep the credentials in the store", "error", err)
+		return
+	}
+	var refreshed time.Time
+	for sleep(ctx, keepInterval) == nil {
+		// A store that is away is reported by others, and asked again next time.
+		switch stored, err := s.Get(ctx, Key); {
+		case errors.Is(err, fs.ErrNotExist):
+			if s.Create(ctx, Key, ours) == nil {
+				log.Warn("the credentials had been deleted from the store, and are back; exempt the store from purges", "file", Key)
+			}
+		case bytes.Equal(stored, ours) && time.Since(refreshed) > refreshInterval:
+			if s.Put(ctx, Key, bytes.NewReader(ours)) == nil {
+				refreshed = time.Now()
+			}
+		}
+	}
+}
+
+// awaitReturn is Load for a store whose credentials are missing. If it has had a
+// leader, that one may still run, and new credentials would lock this agent out.
+func awaitReturn(ctx context.Context, s store.Store) (*tls.Config, error) {
+	leases, err := s.List(ctx, "lease")
+	if err != nil {
+		return nil, err
+	}
+	for start := time.Now(); ; {
+		config, err := Load(ctx, s)
+		if !errors.Is(err, fs.ErrNotExist) || len(leases) == 0 || time.Since(start) >= returnWait {
+			return config, err
+		}
+		if err := sleep(ctx, keepInterval/4); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}

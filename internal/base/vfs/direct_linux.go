@@ -1,0 +1,15 @@
+package vfs
+
+import "golang.org/x/sys/unix"
+
+// SetDirect switches direct I/O, which bypasses the page cache and needs aligned
+// buffers, offsets and lengths. A file system that refuses goes on using its cache.
+func (f *File) SetDirect(on bool) {
+	flags := 0
+	if on {
+		flags = unix.O_DIRECT
+	}
+	if conn, err := f.SyscallConn(); err == nil {
+		_ = conn.Control(func(fd uintptr) { _, _ = unix.FcntlInt(fd, unix.F_SETFL, flags) })
+	}
+}

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package vfs
+
+// SetDirect does nothing here, where only the reader runs.
+func (f *File) SetDirect(bool) {}

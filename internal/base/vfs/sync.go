@@ -1,0 +1,69 @@
+package vfs
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// Sync syncs a file's bytes, or the names in a directory. The latter is enough
+// on a node's own disk. Where the file system may be shared, use SyncName.
+func Sync(path string) error {
+	f, err := Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+// SyncName makes the name of a regular file durable, and those of its directories
+// below top. Another writer may have made one of them and not yet synced it.
+func SyncName(path, top string) error {
+	// A file that has been deleted since has no name to keep.
+	if err := syncInode(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for top = filepath.Clean(top); path != top && path != filepath.Dir(path); {
+		path = filepath.Dir(path)
+		if err := Sync(path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// syncInode is for Lustre. From 2.16 on, its client ignores a sync of a directory,
+// and tells the metadata server only of a file's first sync, or the first after a
+// change of its attributes. That server commits in order, so such a sync also
+// commits every earlier change of a name. See journal/power-cuts.md.
+func syncInode(path string) error {
+	f, err := Open(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	if err := f.Chmod(info.Mode()); err != nil {
+		return err
+	}
+	return f.Sync()
+}
+
+// MakeDir makes dir and its missing parents, and syncs the name of each as Sync does.
+func MakeDir(dir string, mode fs.FileMode) error {
+	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(filepath.Clean(dir))
+	if err := MakeDir(parent, mode); err != nil {
+		return err
+	}
+	if err := report(Op{Verb: Created, Path: dir}, os.MkdirAll(dir, mode)); err != nil {
+		return err
+	}
+	return Sync(parent)
+}
