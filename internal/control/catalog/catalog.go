@@ -118,6 +118,12 @@ func (c Catalog) Apply(entry *pb.Entry) {
 		c.Run.SettledSeq, c.Run.SkippedSeq = op.Settle, op.Settle
 	case *pb.Entry_Commit_:
 		c.commit(op.Commit)
+	case *pb.Entry_ViaStore_:
+		c.viaStore(op.ViaStore)
+	case *pb.Entry_Abandon_:
+		c.abandon(op.Abandon)
+	case *pb.Entry_Roll_:
+		c.roll(op.Roll)
 	case *pb.Entry_Save:
 		c.save(c.Find(op.Save))
 	case *pb.Entry_PassOver_:
@@ -136,7 +142,11 @@ func (c Catalog) Apply(entry *pb.Entry) {
 		k.InStore[op.Drained.Position] = true
 		k.StoredBytes += op.Drained.StoredBytes
 	case *pb.Entry_Manifest:
-		c.Find(op.Manifest).Manifest = true
+		k := c.Find(op.Manifest)
+		if !k.Saved {
+			c.save(k)
+		}
+		k.Manifest = true
 		c.Next.Floor, c.NextChanged = max(c.Next.Floor, op.Manifest), true
 	case *pb.Entry_Stored:
 		c.markStored()

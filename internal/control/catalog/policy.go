@@ -67,8 +67,14 @@ func (c Catalog) Choose(whole Whole) (chosen *pb.Checkpoint, passed []*pb.Checkp
 // Drainable reports whether k may still become durable. One that the running
 // job has fallen back from may not: that would raise the floor over the job.
 func (c Catalog) Drainable(k *pb.Checkpoint) bool {
-	chosen := c.Run.GetChosen()
-	return k != nil && k.Saved && !k.Lost && !k.PassedOver && !k.Manifest && (chosen == 0 || k.Record.Id <= chosen)
+	switch chosen := c.Run.GetChosen(); {
+	case k == nil || k.Lost || k.Manifest || k.PassedOver:
+		return false
+	case !k.Saved:
+		return k.ViaStore
+	default:
+		return chosen == 0 || k.Record.Id <= chosen
+	}
 }
 
 // NextDrain returns the checkpoint to drain next, or nil: the newest, taking

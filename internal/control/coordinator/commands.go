@@ -237,8 +237,6 @@ func (c *Coordinator) rollback(id uint64) (poll, error) {
 		return nil, err
 	} else if !c.whole(source) {
 		return nil, fault.New(fault.Lost, "checkpoint %d is not whole; bring back its nodes, or pick another from `kedge list`", id)
-	} else if c.domains < 2 {
-		return nil, fault.New(fault.Unsafe, "a rollback is recorded in two domains, and only one has agents running; start more")
 	}
 	c.endCurrentRun()
 	record := proto.CloneOf(source.Record)

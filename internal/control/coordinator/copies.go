@@ -169,7 +169,7 @@ func (c *Coordinator) survey() {
 			live := len(c.holders(b)) > 0
 			if !live && !inStore(k, i) || c.isRotten(k, i) {
 				h.unreachable++
-			} else if live && !c.redundant(b) {
+			} else if live && !c.redundant(b) && (c.domains > 1 || !inStore(k, i)) {
 				h.short = append(h.short, i)
 			}
 		}

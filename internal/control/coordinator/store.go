@@ -15,7 +15,8 @@ const (
 	storeRetry   = 250 * time.Millisecond
 	// A periodic sweep removes what a cancelled drain wrote after its directory was swept.
 	sweepEvery = time.Minute
-	jobTimeout = 10 * time.Second
+	// A job is several syncs, each of which can take seconds on a busy store.
+	jobTimeout = 2 * time.Minute
 )
 
 // Job is work on the store. The driver runs it in the background, for Timeout at
@@ -31,6 +32,7 @@ type storeState struct {
 	storeFailed                   time.Time
 	appending, renewing, sweeping bool
 	renewed, swept                time.Time
+	renewal                       time.Duration // how long the last one took
 	beat                          uint64
 	unswept                       int // collected checkpoints whose files may still be in the store
 	sweepDue                      bool
@@ -71,11 +73,11 @@ func (c *Coordinator) stepStore() {
 	stored := c.cat.Stored
 	if !c.renewing && c.since(c.renewed) >= leaseRenewal {
 		c.beat++
-		lease := &pb.Lease{Term: c.config.Term, Beat: c.beat, Addresses: c.voterAddresses()}
+		lease := &pb.Lease{Term: c.config.Term, Beat: c.beat, Addresses: c.voterAddresses(), WriteMs: c.renewal.Milliseconds()}
 		c.renewing, c.renewed = true, c.now
 		c.startJob(func(ctx context.Context, st store.Store) error { return ledger.Renew(ctx, st, stored, lease) }, func(err error) {
 			if c.renewing = false; err == nil {
-				c.storeError = ""
+				c.storeError, c.renewal = "", c.since(c.renewed)
 			}
 		})
 	}

@@ -21,7 +21,9 @@ import (
 )
 
 const (
-	storeTimeout     = 10 * time.Second
+	readTimeout = 10 * time.Second
+	// A claim is several syncs, each of which can take seconds on a busy store.
+	claimTimeout     = 2 * time.Minute
 	manifestsPerBeat = 8
 )
 
@@ -71,6 +73,7 @@ func (w *Watcher) Look(ctx context.Context, now time.Time) (View, error) {
 	here, beating := w.entry.Location == w.location, before != nil && before.Beat != w.lease.Beat
 	settings := w.Hello.Settings
 	lasts := max(leaseTime(max(len(w.entry.Roster), int(settings.GetNodes()))), 12*time.Duration(settings.GetHeartbeatMs())*time.Millisecond)
+	lasts += 3 * time.Duration(w.lease.WriteMs) * time.Millisecond
 	if moved || w.stillSince.IsZero() {
 		// The jitter lets one claim become visible before the others are tried.
 		w.stillSince = now.Add(time.Duration(w.Rand.Int64N(int64(lasts / 16))))
@@ -91,7 +94,7 @@ func (w *Watcher) Look(ctx context.Context, now time.Time) (View, error) {
 
 // read refreshes the entry and the lease, and reports whether either has changed.
 func (w *Watcher) read(ctx context.Context) (moved bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	if w.location == "" {
 		if w.location, err = w.Store.Location(ctx); err != nil {
@@ -159,7 +162,7 @@ func (w *Watcher) load(ctx context.Context, claim *pb.Ledger, i int, manifests m
 
 // briefly bounds a few store operations.
 func briefly(ctx context.Context, work func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
 	defer cancel()
 	return work(ctx)
 }

@@ -39,6 +39,8 @@ type CheckpointInfo struct {
 	Bundles            uint32                 `protobuf:"varint,12,opt,name=bundles,proto3" json:"bundles,omitempty"`
 	BundlesShort       uint32                 `protobuf:"varint,13,opt,name=bundles_short,json=bundlesShort,proto3" json:"bundles_short,omitempty"`                   // with live copies in fewer domains than wanted; 0 if only the store is meant to hold it
 	BundlesUnreachable uint32                 `protobuf:"varint,14,opt,name=bundles_unreachable,json=bundlesUnreachable,proto3" json:"bundles_unreachable,omitempty"` // with no live copy and none in the store
+	PinNote            string                 `protobuf:"bytes,15,opt,name=pin_note,json=pinNote,proto3" json:"pin_note,omitempty"`
+	Label              string                 `protobuf:"bytes,20,opt,name=label,proto3" json:"label,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -171,11 +173,25 @@ func (x *CheckpointInfo) GetBundlesUnreachable() uint32 {
 	return 0
 }
 
+func (x *CheckpointInfo) GetPinNote() string {
+	if x != nil {
+		return x.PinNote
+	}
+	return ""
+}
+
+func (x *CheckpointInfo) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
+}
+
 var File_listing_proto protoreflect.FileDescriptor
 
 const file_listing_proto_rawDesc = "" +
 	"\n" +
-	"\rlisting.proto\x12\x05kedge\"\x8e\x03\n" +
+	"\rlisting.proto\x12\x05kedge\"\xbf\x03\n" +
 	"\x0eCheckpointInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x14\n" +
@@ -192,7 +208,9 @@ const file_listing_proto_rawDesc = "" +
 	"\rtaken_unix_ms\x18\v \x01(\x03R\vtakenUnixMs\x12\x18\n" +
 	"\abundles\x18\f \x01(\rR\abundles\x12#\n" +
 	"\rbundles_short\x18\r \x01(\rR\fbundlesShort\x12/\n" +
-	"\x13bundles_unreachable\x18\x0e \x01(\rR\x12bundlesUnreachableB*Z(halyard.example/kedge/internal/format/pbb\x06proto3"
+	"\x13bundles_unreachable\x18\x0e \x01(\rR\x12bundlesUnreachable\x12\x19\n" +
+	"\bpin_note\x18\x0f \x01(\tR\apinNote\x12\x14\n" +
+	"\x05label\x18\x14 \x01(\tR\x05labelB*Z(halyard.example/kedge/internal/format/pbb\x06proto3"
 
 var (
 	file_listing_proto_rawDescOnce sync.Once

@@ -31,7 +31,7 @@ const (
 	Command_LIST             Command_Verb = 2 // answers checkpoints
 	Command_PIN              Command_Verb = 3 // of id; returns once the store log has it
 	Command_UNPIN            Command_Verb = 4
-	Command_DRAIN            Command_Verb = 5 // the newest checkpoint goes next; answers it, and with wait only once it is durable
+	Command_DRAIN            Command_Verb = 5 // the newest checkpoint goes next; answers it, and with wait only once it and the pins are durable
 	Command_VERIFY           Command_Verb = 6 // every copy of id (0: of all); mends what it can; answers findings and checkpoints
 	Command_HALT             Command_Verb = 7 // advises the current run to stop
 	Command_ROLLBACK         Command_Verb = 8 // answers the new checkpoint
@@ -39,7 +39,7 @@ const (
 	Command_RECOVER          Command_Verb = 10
 	Command_PLAN_RESTORE     Command_Verb = 11 // answers plan
 	Command_STAGE            Command_Verb = 12 // node fetches the newest checkpoint's shards of ranks
-	Command_CLEAN            Command_Verb = 13 // DRAIN with wait, for the pins too; then the nodes drop their copies
+	Command_CLEAN            Command_Verb = 13 // DRAIN with wait; then the nodes drop their copies
 )
 
 // Enum value maps for Command_Verb.
@@ -113,7 +113,10 @@ type Command struct {
 	AssumeDead    []string               `protobuf:"bytes,4,rep,name=assume_dead,json=assumeDead,proto3" json:"assume_dead,omitempty"` // nodes or domains, for PLAN_RESTORE
 	Node          string                 `protobuf:"bytes,5,opt,name=node,proto3" json:"node,omitempty"`
 	Ranks         []*Span                `protobuf:"bytes,6,rep,name=ranks,proto3" json:"ranks,omitempty"`
-	Brief         bool                   `protobuf:"varint,7,opt,name=brief,proto3" json:"brief,omitempty"` // STATUS without events
+	Brief         bool                   `protobuf:"varint,7,opt,name=brief,proto3" json:"brief,omitempty"`                        // STATUS without events
+	Step          *int64                 `protobuf:"varint,8,opt,name=step,proto3,oneof" json:"step,omitempty"`                    // ROLLBACK with no id: to the newest checkpoint of this step
+	Note          string                 `protobuf:"bytes,9,opt,name=note,proto3" json:"note,omitempty"`                           // PIN: why it is kept
+	PinNewer      bool                   `protobuf:"varint,10,opt,name=pin_newer,json=pinNewer,proto3" json:"pin_newer,omitempty"` // ROLLBACK: pin what it leaves
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -193,6 +196,27 @@ func (x *Command) GetRanks() []*Span {
 func (x *Command) GetBrief() bool {
 	if x != nil {
 		return x.Brief
+	}
+	return false
+}
+
+func (x *Command) GetStep() int64 {
+	if x != nil && x.Step != nil {
+		return *x.Step
+	}
+	return 0
+}
+
+func (x *Command) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
+func (x *Command) GetPinNewer() bool {
+	if x != nil {
+		return x.PinNewer
 	}
 	return false
 }
@@ -446,7 +470,7 @@ var File_operator_proto protoreflect.FileDescriptor
 const file_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x0eoperator.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\xfc\x02\n" +
+	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\xcf\x03\n" +
 	"\aCommand\x12'\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x13.kedge.Command.VerbR\x04verb\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -455,7 +479,11 @@ const file_operator_proto_rawDesc = "" +
 	"assumeDead\x12\x12\n" +
 	"\x04node\x18\x05 \x01(\tR\x04node\x12!\n" +
 	"\x05ranks\x18\x06 \x03(\v2\v.kedge.SpanR\x05ranks\x12\x14\n" +
-	"\x05brief\x18\a \x01(\bR\x05brief\"\xb5\x01\n" +
+	"\x05brief\x18\a \x01(\bR\x05brief\x12\x17\n" +
+	"\x04step\x18\b \x01(\x03H\x00R\x04step\x88\x01\x01\x12\x12\n" +
+	"\x04note\x18\t \x01(\tR\x04note\x12\x1b\n" +
+	"\tpin_newer\x18\n" +
+	" \x01(\bR\bpinNewer\"\xb5\x01\n" +
 	"\x04Verb\x12\x14\n" +
 	"\x10VERB_UNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -473,7 +501,8 @@ const file_operator_proto_rawDesc = "" +
 	"\x12\x10\n" +
 	"\fPLAN_RESTORE\x10\v\x12\t\n" +
 	"\x05STAGE\x10\f\x12\t\n" +
-	"\x05CLEAN\x10\r\"\xf1\x01\n" +
+	"\x05CLEAN\x10\rB\a\n" +
+	"\x05_step\"\xf1\x01\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x1d\n" +
 	"\n" +
@@ -545,6 +574,7 @@ func file_operator_proto_init() {
 	file_node_proto_init()
 	file_listing_proto_init()
 	file_status_proto_init()
+	file_operator_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -176,7 +176,8 @@ type Record struct {
 	TakenUnixMs   int64                  `protobuf:"varint,9,opt,name=taken_unix_ms,json=takenUnixMs,proto3" json:"taken_unix_ms,omitempty"` // for display only
 	Bundles       []*Bundle              `protobuf:"bytes,10,rep,name=bundles,proto3" json:"bundles,omitempty"`
 	RunId         string                 `protobuf:"bytes,12,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
-	Gaps          []*Gap                 `protobuf:"bytes,11,rep,name=gaps,proto3" json:"gaps,omitempty"` // what it and its ancestors passed over, unless the store log had that at the commit
+	Gaps          []*Gap                 `protobuf:"bytes,11,rep,name=gaps,proto3" json:"gaps,omitempty"`   // what it and its ancestors passed over, unless the store log had that at the commit
+	Label         string                 `protobuf:"bytes,20,opt,name=label,proto3" json:"label,omitempty"` // what the program calls it, if anything
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -293,6 +294,13 @@ func (x *Record) GetGaps() []*Gap {
 		return x.Gaps
 	}
 	return nil
+}
+
+func (x *Record) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
 }
 
 type Member struct {
@@ -477,6 +485,7 @@ type DurableEntry struct {
 	Lost          bool                   `protobuf:"varint,3,opt,name=lost,proto3" json:"lost,omitempty"`
 	PassedOver    bool                   `protobuf:"varint,4,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
 	StoredBytes   int64                  `protobuf:"varint,5,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	LostBundle    uint64                 `protobuf:"fixed64,6,opt,name=lost_bundle,json=lostBundle,proto3" json:"lost_bundle,omitempty"` // with lost: the one of which no copy verified, if that was the cause
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -546,6 +555,118 @@ func (x *DurableEntry) GetStoredBytes() int64 {
 	return 0
 }
 
+func (x *DurableEntry) GetLostBundle() uint64 {
+	if x != nil {
+		return x.LostBundle
+	}
+	return 0
+}
+
+// Unfinished is a checkpoint on its way into the store. Its manifest is written only once the log names it here.
+type Unfinished struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Dir           string                 `protobuf:"bytes,2,opt,name=dir,proto3" json:"dir,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unfinished) Reset() {
+	*x = Unfinished{}
+	mi := &file_record_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unfinished) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unfinished) ProtoMessage() {}
+
+func (x *Unfinished) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unfinished.ProtoReflect.Descriptor instead.
+func (*Unfinished) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Unfinished) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Unfinished) GetDir() string {
+	if x != nil {
+		return x.Dir
+	}
+	return ""
+}
+
+type PinNote struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Text          string                 `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PinNote) Reset() {
+	*x = PinNote{}
+	mi := &file_record_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinNote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinNote) ProtoMessage() {}
+
+func (x *PinNote) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinNote.ProtoReflect.Descriptor instead.
+func (*PinNote) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PinNote) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *PinNote) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
 // Ledger is one entry of the store log. Each entry holds the whole state, so
 // the highest-numbered one is all that a reader needs.
 type Ledger struct {
@@ -568,13 +689,19 @@ type Ledger struct {
 	Pins             []uint64               `protobuf:"varint,16,rep,packed,name=pins,proto3" json:"pins,omitempty"`
 	Unpinned         []uint64               `protobuf:"varint,17,rep,packed,name=unpinned,proto3" json:"unpinned,omitempty"` // taken with KEDGE_PIN and unpinned since
 	Gaps             []*Gap                 `protobuf:"bytes,18,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	Unfinished       []*Unfinished          `protobuf:"bytes,20,rep,name=unfinished,proto3" json:"unfinished,omitempty"`
+	LastDrain        uint64                 `protobuf:"varint,21,opt,name=last_drain,json=lastDrain,proto3" json:"last_drain,omitempty"` // no drain with a higher number had a manifest when this entry was written
+	Tombstones       []string               `protobuf:"bytes,22,rep,name=tombstones,proto3" json:"tombstones,omitempty"`                 // directories that may be deleted, until they have been
+	PinNotes         []*PinNote             `protobuf:"bytes,23,rep,name=pin_notes,json=pinNotes,proto3" json:"pin_notes,omitempty"`
+	Keep             uint32                 `protobuf:"varint,24,opt,name=keep,proto3" json:"keep,omitempty"` // with keep_durable: the agents' retention, for commands that run without them
+	KeepDurable      uint32                 `protobuf:"varint,25,opt,name=keep_durable,json=keepDurable,proto3" json:"keep_durable,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +713,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +726,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{7}
+	return file_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Ledger) GetNumber() uint64 {
@@ -728,19 +855,62 @@ func (x *Ledger) GetGaps() []*Gap {
 	return nil
 }
 
+func (x *Ledger) GetUnfinished() []*Unfinished {
+	if x != nil {
+		return x.Unfinished
+	}
+	return nil
+}
+
+func (x *Ledger) GetLastDrain() uint64 {
+	if x != nil {
+		return x.LastDrain
+	}
+	return 0
+}
+
+func (x *Ledger) GetTombstones() []string {
+	if x != nil {
+		return x.Tombstones
+	}
+	return nil
+}
+
+func (x *Ledger) GetPinNotes() []*PinNote {
+	if x != nil {
+		return x.PinNotes
+	}
+	return nil
+}
+
+func (x *Ledger) GetKeep() uint32 {
+	if x != nil {
+		return x.Keep
+	}
+	return 0
+}
+
+func (x *Ledger) GetKeepDurable() uint32 {
+	if x != nil {
+		return x.KeepDurable
+	}
+	return 0
+}
+
 // Lease is rewritten by the leader of an epoch for as long as it leads.
 type Lease struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Beat          uint64                 `protobuf:"varint,2,opt,name=beat,proto3" json:"beat,omitempty"`
-	Addresses     []string               `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"` // the leader's, then the other voters'
+	Addresses     []string               `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`             // the leader's, then the other voters'
+	WriteMs       int64                  `protobuf:"varint,4,opt,name=write_ms,json=writeMs,proto3" json:"write_ms,omitempty"` // how long the renewal before this one took
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +922,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +935,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{8}
+	return file_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Lease) GetTerm() uint64 {
@@ -789,6 +959,13 @@ func (x *Lease) GetAddresses() []string {
 	return nil
 }
 
+func (x *Lease) GetWriteMs() int64 {
+	if x != nil {
+		return x.WriteMs
+	}
+	return 0
+}
+
 var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
@@ -803,7 +980,7 @@ const file_record_proto_rawDesc = "" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12!\n" +
 	"\x05ranks\x18\x03 \x03(\v2\v.kedge.SpanR\x05ranks\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12\x18\n" +
-	"\aholders\x18\x05 \x03(\tR\aholders\"\xa4\x02\n" +
+	"\aholders\x18\x05 \x03(\tR\aholders\"\xba\x02\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x16\n" +
@@ -818,7 +995,8 @@ const file_record_proto_rawDesc = "" +
 	" \x03(\v2\r.kedge.BundleR\abundles\x12\x15\n" +
 	"\x06run_id\x18\f \x01(\tR\x05runId\x12\x1e\n" +
 	"\x04gaps\x18\v \x03(\v2\n" +
-	".kedge.GapR\x04gaps\"N\n" +
+	".kedge.GapR\x04gaps\x12\x14\n" +
+	"\x05label\x18\x14 \x01(\tR\x05label\"N\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12\x18\n" +
@@ -830,14 +1008,23 @@ const file_record_proto_rawDesc = "" +
 	"\x03seq\x18\x04 \x01(\x04R\x03seq\"&\n" +
 	"\x04Gaps\x12\x1e\n" +
 	"\x04gaps\x18\x01 \x03(\v2\n" +
-	".kedge.GapR\x04gaps\"\x88\x01\n" +
+	".kedge.GapR\x04gaps\"\xa9\x01\n" +
 	"\fDurableEntry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\tR\x03dir\x12\x12\n" +
 	"\x04lost\x18\x03 \x01(\bR\x04lost\x12\x1f\n" +
 	"\vpassed_over\x18\x04 \x01(\bR\n" +
 	"passedOver\x12!\n" +
-	"\fstored_bytes\x18\x05 \x01(\x03R\vstoredBytes\"\xfe\x03\n" +
+	"\fstored_bytes\x18\x05 \x01(\x03R\vstoredBytes\x12\x1f\n" +
+	"\vlost_bundle\x18\x06 \x01(\x06R\n" +
+	"lostBundle\".\n" +
+	"\n" +
+	"Unfinished\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
+	"\x03dir\x18\x02 \x01(\tR\x03dir\"-\n" +
+	"\aPinNote\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\"\xd4\x05\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -860,11 +1047,23 @@ const file_record_proto_rawDesc = "" +
 	"\x04pins\x18\x10 \x03(\x04R\x04pins\x12\x1a\n" +
 	"\bunpinned\x18\x11 \x03(\x04R\bunpinned\x12\x1e\n" +
 	"\x04gaps\x18\x12 \x03(\v2\n" +
-	".kedge.GapR\x04gapsJ\x04\b\x13\x10\x14\"M\n" +
+	".kedge.GapR\x04gaps\x121\n" +
+	"\n" +
+	"unfinished\x18\x14 \x03(\v2\x11.kedge.UnfinishedR\n" +
+	"unfinished\x12\x1d\n" +
+	"\n" +
+	"last_drain\x18\x15 \x01(\x04R\tlastDrain\x12\x1e\n" +
+	"\n" +
+	"tombstones\x18\x16 \x03(\tR\n" +
+	"tombstones\x12+\n" +
+	"\tpin_notes\x18\x17 \x03(\v2\x0e.kedge.PinNoteR\bpinNotes\x12\x12\n" +
+	"\x04keep\x18\x18 \x01(\rR\x04keep\x12!\n" +
+	"\fkeep_durable\x18\x19 \x01(\rR\vkeepDurableJ\x04\b\x13\x10\x14\"h\n" +
 	"\x05Lease\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04beat\x18\x02 \x01(\x04R\x04beat\x12\x1c\n" +
-	"\taddresses\x18\x03 \x03(\tR\taddressesB*Z(halyard.example/kedge/internal/format/pbb\x06proto3"
+	"\taddresses\x18\x03 \x03(\tR\taddresses\x12\x19\n" +
+	"\bwrite_ms\x18\x04 \x01(\x03R\awriteMsB*Z(halyard.example/kedge/internal/format/pbb\x06proto3"
 
 var (
 	file_record_proto_rawDescOnce sync.Once
@@ -878,7 +1077,7 @@ func file_record_proto_rawDescGZIP() []byte {
 	return file_record_proto_rawDescData
 }
 
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_record_proto_goTypes = []any{
 	(*Span)(nil),         // 0: kedge.Span
 	(*Bundle)(nil),       // 1: kedge.Bundle
@@ -887,8 +1086,10 @@ var file_record_proto_goTypes = []any{
 	(*Gap)(nil),          // 4: kedge.Gap
 	(*Gaps)(nil),         // 5: kedge.Gaps
 	(*DurableEntry)(nil), // 6: kedge.DurableEntry
-	(*Ledger)(nil),       // 7: kedge.Ledger
-	(*Lease)(nil),        // 8: kedge.Lease
+	(*Unfinished)(nil),   // 7: kedge.Unfinished
+	(*PinNote)(nil),      // 8: kedge.PinNote
+	(*Ledger)(nil),       // 9: kedge.Ledger
+	(*Lease)(nil),        // 10: kedge.Lease
 }
 var file_record_proto_depIdxs = []int32{
 	0, // 0: kedge.Bundle.ranks:type_name -> kedge.Span
@@ -898,11 +1099,13 @@ var file_record_proto_depIdxs = []int32{
 	3, // 4: kedge.Ledger.roster:type_name -> kedge.Member
 	6, // 5: kedge.Ledger.durable:type_name -> kedge.DurableEntry
 	4, // 6: kedge.Ledger.gaps:type_name -> kedge.Gap
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	7, // 7: kedge.Ledger.unfinished:type_name -> kedge.Unfinished
+	8, // 8: kedge.Ledger.pin_notes:type_name -> kedge.PinNote
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -916,7 +1119,7 @@ func file_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
