@@ -24,6 +24,9 @@ import (
 // leader needs less to notice that the name's last process is dead.
 const nameWait = 30 * time.Second
 
+// claimNotice is well under the shortest lease.
+const claimNotice = 500 * time.Millisecond
+
 // member is one agent's part in the cluster.
 type member struct {
 	Config
@@ -32,6 +35,8 @@ type member struct {
 	pace      atomic.Int64                    // the heartbeat
 	successor atomic.Pointer[grpc.ClientConn] // to a voter that has named itself the leader
 	leeway    leeway                          // the cluster's, as its leaders have measured it
+	looking   atomic.Pointer[time.Time]       // since when it has been at the store, if it is now
+	rival     atomic.Bool                     // another agent has said that it is writing its claim
 	fence     uint64                          // used by the session alone
 	lineage   atomic.Pointer[pb.Lineage]      // of the run that fence names
 
@@ -123,7 +128,13 @@ func (m *member) watchStore(ctx context.Context) error {
 			continue
 		}
 		watcher.Leeway = m.leeway.get()
-		view, err := watcher.Look(ctx, time.Now())
+		if m.rival.Swap(false) {
+			watcher.Forget()
+		}
+		now := time.Now()
+		m.looking.Store(&now)
+		view, err := watcher.Look(ctx, now)
+		m.looking.Store(nil)
 		if code := fault.CodeOf(err); code == fault.Denied || code == fault.Unsafe {
 			return err
 		}
@@ -145,6 +156,13 @@ func (m *member) watchStore(ctx context.Context) error {
 			return nil
 		}
 	}
+}
+
+// claiming reports whether the member has been at the store for longer than reading takes. On a
+// slow store a claim outlasts a lease, and rivals that went by the lease would fence it for ever.
+func (m *member) claiming() bool {
+	since := m.looking.Load()
+	return since != nil && time.Since(*since) > claimNotice
 }
 
 // allRefuse reports whether nothing listens at any of the addresses.
@@ -256,6 +274,8 @@ func (m *member) followLeader(ctx context.Context) error {
 				rpc.Sleep(ctx, stagger(pace))
 				continue
 			case !errors.As(err, &turned):
+			case turned.claiming:
+				m.rival.Store(true)
 			case turned.refused == "" && !redirected:
 				redirect = turned.redirect
 			case turned.refused != "" && refusedSince.IsZero():

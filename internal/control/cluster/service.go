@@ -61,6 +61,9 @@ func (s *service) Session(stream rpc.Cluster_SessionServer) error {
 	if first.Hello.GetName() == "" || first.Hello.Domain == "" {
 		return status.Error(codes.InvalidArgument, "a session starts with the node's name and domain")
 	}
+	if e, _, _ := s.member.state(); (e == nil || e.number < first.Epoch) && s.member.claiming() {
+		return stream.Send(&pb.Down{Claiming: true})
+	}
 	l, address, err := s.awaitLeader(first)
 	if l != nil {
 		return l.serve(stream, first, received)

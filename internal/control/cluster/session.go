@@ -12,7 +12,10 @@ import (
 )
 
 // turnedAway is the answer of an agent that is not the leader, or that refuses this one.
-type turnedAway struct{ redirect, refused string }
+type turnedAway struct {
+	redirect, refused string
+	claiming          bool
+}
 
 func (t *turnedAway) Error() string { return "turned away" }
 
@@ -103,7 +106,7 @@ func (s *session) receive() (served bool, err error) {
 		case err != nil:
 			return served, err
 		case down.Term == 0:
-			return served, &turnedAway{down.Redirect, down.Refused}
+			return served, &turnedAway{down.Redirect, down.Refused, down.Claiming}
 		case down.Term < s.era.term:
 			return served, errors.New("its term is over")
 		}
