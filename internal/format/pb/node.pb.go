@@ -657,6 +657,7 @@ type AttemptReport struct {
 	AgeMs         int64                  `protobuf:"varint,9,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`       // since the first call here, as of this report
 	Replaces      uint64                 `protobuf:"varint,10,opt,name=replaces,proto3" json:"replaces,omitempty"`             // every rank in it allows that work up to this checkpoint is pushed out, restored or not
 	Progress      int64                  `protobuf:"varint,11,opt,name=progress,proto3" json:"progress,omitempty"`             // rises as its bytes are hashed, sent and written
+	Label         string                 `protobuf:"bytes,12,opt,name=label,proto3" json:"label,omitempty"`                    // what the program calls the checkpoint; one node's is enough
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -768,9 +769,16 @@ func (x *AttemptReport) GetProgress() int64 {
 	return 0
 }
 
+func (x *AttemptReport) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
+}
+
 type Skip struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One of memory, disk, stalled, void, step, rank, partner, store, deadline, replaced, unrestored.
+	// One of memory, disk, stalled, void, step, rank, partner, node, store, deadline, replaced, unrestored.
 	Cause         string `protobuf:"bytes,1,opt,name=cause,proto3" json:"cause,omitempty"`
 	Detail        string `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"` // a sentence for people, with the next step
 	Node          string `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
@@ -1237,7 +1245,8 @@ type Orders struct {
 	Keep          uint32   `protobuf:"varint,9,opt,name=keep,proto3" json:"keep,omitempty"`
 	Job           string   `protobuf:"bytes,10,opt,name=job,proto3" json:"job,omitempty"` // of the saved checkpoints, if any
 	Size          uint32   `protobuf:"varint,11,opt,name=size,proto3" json:"size,omitempty"`
-	Domains       uint32   `protobuf:"varint,12,opt,name=domains,proto3" json:"domains,omitempty"` // with a live node; 0 while the allocation is still joining
+	Domains       uint32   `protobuf:"varint,12,opt,name=domains,proto3" json:"domains,omitempty"`                 // with a live node; 0 while the allocation is still joining
+	Dispensable   []uint64 `protobuf:"fixed64,13,rep,packed,name=dispensable,proto3" json:"dispensable,omitempty"` // holdings that the job can do without, should another job need their room
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1354,6 +1363,13 @@ func (x *Orders) GetDomains() uint32 {
 		return x.Domains
 	}
 	return 0
+}
+
+func (x *Orders) GetDispensable() []uint64 {
+	if x != nil {
+		return x.Dispensable
+	}
+	return nil
 }
 
 type Peer struct {
@@ -2011,7 +2027,7 @@ const file_node_proto_rawDesc = "" +
 	"\tModeCount\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\tR\x04mode\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x14\n" +
-	"\x05ranks\x18\x03 \x01(\rR\x05ranks\"\xb0\x02\n" +
+	"\x05ranks\x18\x03 \x01(\rR\x05ranks\"\xc6\x02\n" +
 	"\rAttemptReport\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x10\n" +
@@ -2024,7 +2040,8 @@ const file_node_proto_rawDesc = "" +
 	"\x06age_ms\x18\t \x01(\x03R\x05ageMs\x12\x1a\n" +
 	"\breplaces\x18\n" +
 	" \x01(\x04R\breplaces\x12\x1a\n" +
-	"\bprogress\x18\v \x01(\x03R\bprogress\"H\n" +
+	"\bprogress\x18\v \x01(\x03R\bprogress\x12\x14\n" +
+	"\x05label\x18\f \x01(\tR\x05label\"H\n" +
 	"\x04Skip\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x12\n" +
@@ -2063,7 +2080,7 @@ const file_node_proto_rawDesc = "" +
 	"\bdisk_cap\x18\x04 \x01(\x03R\adiskCap\x12\x1d\n" +
 	"\n" +
 	"store_read\x18\x05 \x01(\x03R\tstoreRead\x12#\n" +
-	"\rstore_written\x18\x06 \x01(\x03R\fstoreWritten\"\xe1\x02\n" +
+	"\rstore_written\x18\x06 \x01(\x03R\fstoreWritten\"\x83\x03\n" +
 	"\x06Orders\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunOrdersR\x04runs\x12'\n" +
 	"\bpartners\x18\x02 \x03(\v2\v.kedge.PeerR\bpartners\x12\x16\n" +
@@ -2079,7 +2096,8 @@ const file_node_proto_rawDesc = "" +
 	"\x03job\x18\n" +
 	" \x01(\tR\x03job\x12\x12\n" +
 	"\x04size\x18\v \x01(\rR\x04size\x12\x18\n" +
-	"\adomains\x18\f \x01(\rR\adomains\"\x8e\x01\n" +
+	"\adomains\x18\f \x01(\rR\adomains\x12 \n" +
+	"\vdispensable\x18\r \x03(\x06R\vdispensable\"\x8e\x01\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12!\n" +

@@ -52,6 +52,12 @@ func (rs *restore) isBusy() bool {
 	return rs != nil && (rs.round.choice == nil || rs.round.choice.Id != 0 && !rs.ended || rs.copied != nil)
 }
 
+// restoring reports whether the rank is in a round that may give it a checkpoint.
+// One that found none stays in its round, and its next call is a checkpoint.
+func (k *rank) restoring() bool {
+	return k.restore != nil && (k.restore.round.choice == nil || k.restore.round.choice.Id != 0)
+}
+
 func (rs *restore) release() {
 	if rs.buffer != nil {
 		rs.buffer.Release()

@@ -34,6 +34,8 @@ type run struct {
 	rounds   map[uint64]*round
 	outcomes map[uint64]*pb.Outcome
 	status   snapshot.Status
+	label    string // the program's name for call labelSeq
+	labelSeq uint64
 
 	activeAt, lastCall, lastCheckpoint time.Time
 }
@@ -305,6 +307,11 @@ func (r *run) report() *pb.RunReport {
 	})
 	for _, seq := range slices.Sorted(maps.Keys(r.attempts)) {
 		report.Attempts = append(report.Attempts, r.attempts[seq].report()...)
+	}
+	for _, at := range report.Attempts {
+		if at.Seq == r.labelSeq {
+			at.Label = r.label
+		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(r.rounds)) {
 		report.Rounds = append(report.Rounds, r.rounds[id].report())

@@ -1,0 +1,15 @@
+package pb
+
+import "strings"
+
+// PinMissed starts the reason for the skip of a call with KEDGE_PIN. The next checkpoint
+// makes up for any other skip, but not for this one.
+const PinMissed = "a pin was missed: "
+
+// Of returns the skip as it is told of a call that asked for a pin, or did not.
+func (s *Skip) Of(pin bool) *Skip {
+	if s == nil || !pin || strings.HasPrefix(s.Detail, PinMissed) {
+		return s
+	}
+	return &Skip{Cause: s.Cause, Detail: PinMissed + s.Detail, Node: s.Node}
+}
