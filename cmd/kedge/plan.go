@@ -23,7 +23,7 @@ kedge bench job and kedge doctor. No cluster is needed.`,
   kedge plan --nodes 512 --state 96GB --store-rate 20GB/s --allocation-time 12h --compression 2 --json`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			report, err := plan.Make(c)
+			report, err := plan.Make(cmd.Context(), c)
 			if err != nil {
 				return err
 			} else if asJSON {

@@ -109,7 +109,7 @@ func (j *wholeJob) repeat(ctx context.Context) error {
 		return err
 	}
 	if j.Schedule.NodeFailure > 0 {
-		return j.predict(costs)
+		return j.predict(ctx, costs)
 	} else if j.Schedule.Baseline {
 		return j.withFiles(ctx)
 	}

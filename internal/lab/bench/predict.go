@@ -68,12 +68,12 @@ func (j *wholeJob) rehearse(ctx context.Context) (plan.Config, error) {
 
 // predict has `kedge plan` simulate the run that has just ended. Of that run it is told
 // only how often nodes died, since a few dozen failures fall far from their mean rate.
-func (j *wholeJob) predict(c plan.Config) error {
+func (j *wholeJob) predict(ctx context.Context, c plan.Config) error {
 	c.Work, c.Interval = seconds(j.ideal), seconds(j.ideal/float64(j.Schedule.Intervals))
 	if failures := j.last("failures"); failures > 0 {
 		c.NodeFailure = seconds(j.last("real time") / failures)
 	}
-	predicted, err := plan.Make(c)
+	predicted, err := plan.Make(ctx, c)
 	if err != nil {
 		j.report.note("kedge plan has no prediction: %v", err)
 		return nil

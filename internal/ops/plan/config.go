@@ -3,13 +3,14 @@
 package plan
 
 import (
+	"slices"
 	"time"
 
 	"halyard.example/kedge/internal/base/fault"
 )
 
-// maxCheckpoints bounds one simulated run.
-const maxCheckpoints = 2e6
+// maxEvents bounds the checkpoints of one simulated run, and its failures.
+const maxEvents = 2e6
 
 // Config describes a job and its machine. Sizes and rates are of one node, in
 // bytes and bytes a second, except the store's.
@@ -43,8 +44,10 @@ func (c Config) validate() error {
 		return fault.New(fault.Invalid, "--state and every rate must be positive, and --compression at least 1")
 	case min(c.Work, c.Interval) <= 0 || min(c.Allocation, c.Pause, c.Slowdown, c.Relaunch, c.RestoreWait, c.NodeFailure, c.RackFailure) < 0:
 		return fault.New(fault.Invalid, "--work and --interval must be positive, and no time can be negative")
-	case c.Work.Seconds()/c.Interval.Seconds() > maxCheckpoints:
-		return fault.New(fault.Invalid, "that is over %.0f checkpoints; shorten --work, which hardly changes the shares", maxCheckpoints)
+	case c.Work.Seconds()/c.Interval.Seconds() > maxEvents:
+		return fault.New(fault.Invalid, "that is over %.0f checkpoints; shorten --work, which hardly changes the shares", maxEvents)
+	case slices.ContainsFunc([]time.Duration{c.NodeFailure, c.RackFailure}, func(mean time.Duration) bool { return mean > 0 && c.Work/mean > maxEvents }):
+		return fault.New(fault.Invalid, "that is over %.0f failures; check --node-failure and --rack-failure, or shorten --work", maxEvents)
 	case min(c.Keep, c.KeepDurable, c.Runs) < 1 || c.Runs > 1000 || c.Copies < 2 || c.Copies > 3:
 		return fault.New(fault.Invalid, "--keep and --keep-durable must be positive, --runs 1 to 1000, and --copies 2 or 3")
 	case c.Allocation > 0 && c.Allocation.Seconds() < 2*c.drainTime()+c.saveTime()+c.Relaunch.Seconds()+c.Interval.Seconds():

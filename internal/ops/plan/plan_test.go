@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -19,7 +20,7 @@ func large() Config {
 
 func simulated(t *testing.T, c Config) *Report {
 	require.NoError(t, c.validate())
-	r, err := average(c, newLayout(c))
+	r, err := average(t.Context(), c, newLayout(c))
 	require.NoError(t, err)
 	l := r.Lost
 	require.InDelta(t, l.Total, l.Pauses+l.Slowdown+l.Redone+l.Resuming+l.Allocations, 1e-6, "the causes add up")
@@ -76,7 +77,7 @@ func TestAFallbackWaitsForTheDeadNodes(t *testing.T) {
 func TestTheBestIntervalIsNearYoungs(t *testing.T) {
 	c := large()
 	c.Work = 5 * 24 * time.Hour
-	r, err := Make(c)
+	r, err := Make(t.Context(), c)
 	require.NoError(t, err)
 	require.InEpsilon(t, 114, r.BestIntervalS, 0.45)
 	require.Less(t, r.BestLost.Total, r.Lost.Total)
@@ -87,11 +88,20 @@ func TestHopelessInputIsRefused(t *testing.T) {
 		"one rack":         func(c *Config) { c.Nodes = 32 },
 		"short allocation": func(c *Config) { c.Allocation = time.Hour },
 		"endless":          func(c *Config) { c.Interval = time.Millisecond },
+		"endless failures": func(c *Config) { c.NodeFailure = time.Millisecond },
+		"never ahead":      func(c *Config) { c.NodeFailure = time.Second },
 		"no progress":      func(c *Config) { c.Work, c.NodeFailure = time.Hour, 10*time.Second },
 	} {
 		c := large()
 		change(&c)
-		_, err := Make(c)
+		_, err := Make(t.Context(), c)
 		require.Equal(t, fault.Invalid, fault.CodeOf(err), name)
 	}
+}
+
+func TestAnInterruptEndsTheSimulation(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := Make(ctx, large())
+	require.ErrorIs(t, err, context.Canceled)
 }

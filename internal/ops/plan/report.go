@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"math"
@@ -46,12 +47,12 @@ type Report struct {
 }
 
 // Make simulates the run at its own interval, and at others to find the best.
-func Make(c Config) (*Report, error) {
+func Make(ctx context.Context, c Config) (*Report, error) {
 	if err := c.validate(); err != nil {
 		return nil, err
 	}
 	l := newLayout(c)
-	report, err := average(c, l)
+	report, err := average(ctx, c, l)
 	if err != nil {
 		return nil, err
 	}
@@ -70,20 +71,20 @@ func Make(c Config) (*Report, error) {
 		if other.validate() != nil {
 			continue
 		}
-		if r, err := average(other, l); err == nil && r.Lost.Total < report.BestLost.Total {
+		if r, err := average(ctx, other, l); err == nil && r.Lost.Total < report.BestLost.Total {
 			report.BestIntervalS, report.BestLost = other.Interval.Seconds(), r.Lost
 		}
 	}
-	return report, nil
+	return report, ctx.Err()
 }
 
-func average(c Config, l layout) (*Report, error) {
+func average(ctx context.Context, c Config, l layout) (*Report, error) {
 	tallies := make([]tally, c.Runs)
 	var runs errgroup.Group
 	runs.SetLimit(runtime.GOMAXPROCS(0))
 	for i := range tallies {
 		runs.Go(func() (err error) {
-			tallies[i], err = simulate(c, l, uint64(i))
+			tallies[i], err = simulate(ctx, c, l, uint64(i))
 			return err
 		})
 	}

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"context"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -11,6 +12,9 @@ import (
 	"halyard.example/kedge/internal/control/placement"
 	"halyard.example/kedge/internal/format/pb"
 )
+
+// After enoughFailures, the share of time lost so far is that of the whole run.
+const enoughFailures = 10_000
 
 var never = math.Inf(1)
 
@@ -82,7 +86,7 @@ type run struct {
 	savedAt, drainedAt, repairedAt, nodeFailsAt, rackFailsAt, stopAt float64
 }
 
-func simulate(c Config, l layout, seed uint64) (tally, error) {
+func simulate(ctx context.Context, c Config, l layout, seed uint64) (tally, error) {
 	r := &run{
 		Config: c, layout: l, random: rand.New(rand.NewPCG(c.Seed, seed)), known: map[uint64]*checkpoint{},
 		cat: catalog.New(&pb.Ledger{Epoch: 1}, nil), savedAt: never, drainedAt: never, repairedAt: never, safe: &checkpoint{},
@@ -117,8 +121,10 @@ func simulate(c Config, l layout, seed uint64) (tally, error) {
 		default:
 			r.changeAllocation()
 		}
-		if r.now > 20*total {
+		if r.now > 20*total || r.failures > enoughFailures && r.now > 20*r.work {
 			return r.tally, fault.New(fault.Invalid, "the job would lose over 95%% of its time; failures come faster than it can save and resume")
+		} else if err := ctx.Err(); err != nil {
+			return r.tally, err
 		}
 	}
 }
