@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"halyard.example/kedge/internal/base/config"
 	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/ops/console"
 )
@@ -60,6 +61,7 @@ func main() {
 // execute runs the command line. An error from before a command starts is the user's to correct.
 func execute(ctx context.Context) error {
 	group()
+	walk(root, config.Decimal)
 	started := false
 	walk(root, func(cmd *cobra.Command) {
 		if run := cmd.RunE; run != nil {
