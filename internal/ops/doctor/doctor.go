@@ -66,7 +66,7 @@ func Examine(ctx context.Context, c Config) ([]Finding, error) {
 	disk, store := c.disk(ctx), c.store(ctx)
 	listed := slices.ContainsFunc(store, func(f Finding) bool { return f.Check == rosterCheck })
 	return slices.Concat(
-		[]Finding{copyOnWrite(), hugePages(setting(hugePagesPath)), yama(setting(yamaPath)), c.domain(listed), c.memory(), c.memcpy()},
+		[]Finding{copyOnWrite(), hugePages(setting(hugePagesPath)), yama(setting(yamaPath)), c.domain(listed), c.memory(), c.staging(stagingDir), c.memcpy()},
 		disk, store,
 	), nil
 }
@@ -103,9 +103,9 @@ func roster(ctx context.Context, st store.Store) []Finding {
 	case 0:
 		return nil
 	case 1:
-		return []Finding{warn(rosterCheck, detail+", so nothing could be saved", "ask for nodes in three racks or more, and check their --domain")}
+		return []Finding{warn(rosterCheck, detail+", so a checkpoint is saved only once the store has it", "for quicker saves, ask for nodes in three racks or more, and check their --domain")}
 	case 2:
-		return []Finding{warn(rosterCheck, detail+", so the loss of one would stop saving", "ask for nodes in three racks or more")}
+		return []Finding{warn(rosterCheck, detail+", so after the loss of one, saves would wait for the store", "ask for nodes in three racks or more")}
 	}
 	return []Finding{ok(rosterCheck, "%s", detail)}
 }

@@ -54,6 +54,8 @@ func TestItFindsWhatWouldStopAJob(t *testing.T) {
 	for _, check := range []string{"domain", "memory", "disk", "store write"} {
 		require.Equal(t, Fail, found[check].Result, check)
 	}
+	require.Equal(t, Warn, found["staging"].Result)
+	require.Contains(t, found["staging"].Detail, "/dev/shm has")
 	require.Equal(t, "--dir /dev/shm is in memory (tmpfs), so it is no safe place for a node's copies",
 		examine(t.Context(), t, dir, Config{Dir: "/dev/shm"})["disk"].Detail)
 }

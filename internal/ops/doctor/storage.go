@@ -29,6 +29,9 @@ const (
 	// 2 kept and 1 on its way.
 	checkpointsInStore = 2 + 1
 
+	// stagingDir is where ranks write the files that they checkpoint.
+	stagingDir = "/dev/shm"
+
 	scratchPrefix = "kedge-doctor-"
 	writeAtMost   = 2 * time.Second
 	tidyWithin    = 30 * time.Second
@@ -106,6 +109,11 @@ func (c Config) store(ctx context.Context) []Finding {
 		found = append(found, roster(ctx, st)...)
 	}
 	return found
+}
+
+// staging only warns, because a job that protects memory and writes no files needs no room there.
+func (c Config) staging(dir string) Finding {
+	return space("staging", dir, c.State, Warn, "if the job checkpoints files (kedge_write_path, SCR, VeloC, `kedge files`), ask the site for a larger "+dir)
 }
 
 func (c Config) isOnNode(path string) bool {
