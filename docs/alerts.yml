@@ -2,17 +2,34 @@
 groups:
   - name: kedge
     rules:
+      - alert: KedgeUnwatched
+        expr: up{job="kedge"} == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "`kedge dashboard` does not answer, so no other alert can fire."}
       - alert: KedgeNoLeader
-        # Between allocations there is none either, so this fires only after a run was seen.
-        expr: kedge_up == 0 and last_over_time(kedge_running[1h]) == 1
+        # Between allocations there is none either. So this needs a run that was seen, and whose end was not.
+        expr: >
+          kedge_up == 0 and last_over_time(kedge_running[1d]) == 1
+          unless ignoring(state) kedge_job_state == 1
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "No leader answers, so nothing is being saved."}
+      - alert: KedgeJobStandsStill
+        expr: max without(state) (kedge_job_state{state=~"broken|waiting|out-of-nodes|gave-up"}) == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "The job should be running, and is not. `kedge status` says why."}
       - alert: KedgeCritical
-        expr: kedge_health{level="critical"} == 1
+        expr: kedge_health{level="critical"} == 1 unless ignoring(level, state) kedge_job_state{state=~"broken|waiting|out-of-nodes|gave-up"} == 1
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "Nothing can be saved, or nothing restored. Run `kedge status`."}
+      - alert: KedgeWarning
+        expr: kedge_health{level="warning"} == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "Checkpoints are late, or less safe than they should be. Run `kedge status`."}
       - alert: KedgeWorkAtRisk
         expr: kedge_work_at_risk_seconds{loss="domain"} > ignoring(loss) (3 * kedge_interval_seconds)
         for: 5m
@@ -37,6 +54,11 @@ groups:
         expr: kedge_lost_checkpoints > 0
         labels: {severity: warning}
         annotations: {summary: "A checkpoint is lost. Run `kedge verify`."}
+      - alert: KedgePinStranded
+        expr: kedge_pins_stranded > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "A pinned checkpoint is lost or out of reach. Bring back its nodes."}
       - alert: KedgeStraggler
         expr: kedge_node_late >= 3
         labels: {severity: warning}

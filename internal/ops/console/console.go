@@ -3,6 +3,7 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -15,6 +16,8 @@ import (
 	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/ops/health"
+	"halyard.example/kedge/internal/ops/notice"
 	"halyard.example/kedge/internal/ops/operator"
 )
 
@@ -25,6 +28,8 @@ const (
 	patiencePerNode = 6 * time.Millisecond
 	// patienceUnused is for a store with no lease to wait out: its first agent claims it at once.
 	patienceUnused = 2 * time.Second
+	// noticeTimeout, added to dashboard.LookTimeout, stays under Prometheus's 10 s for a scrape.
+	noticeTimeout = 3 * time.Second
 )
 
 // Options are what every command takes.
@@ -96,6 +101,25 @@ func (c *Console) do(ctx context.Context, command *pb.Command) (*pb.Answer, erro
 func (c *Console) Look(ctx context.Context, events bool) (*pb.Status, error) {
 	answer, err := c.do(ctx, &pb.Command{Verb: pb.Command_STATUS, Brief: !events})
 	return answer.GetStatus(), err
+}
+
+// lookAtJob is Look with the notice of `kedge run`. If there is one and no leader
+// answers, the error is a health.Silence.
+func (c *Console) lookAtJob(ctx context.Context) (*pb.Status, error) {
+	s, err := c.Look(ctx, true)
+	if run := s.GetRun(); run.GetConnected() > 0 && !run.Failed && !run.Ended {
+		return s, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, min(noticeTimeout, cmp.Or(c.Timeout, noticeTimeout)))
+	defer cancel()
+	// A store that fails shows in the leader's status, or in the error of the look.
+	told, _ := notice.Read(ctx, c.client.Store())
+	if err == nil {
+		s.Notice = notice.Current(told, s)
+	} else if told != nil {
+		err = &health.Silence{Cause: err, Notice: told}
+	}
+	return s, err
 }
 
 // print writes value as one line of JSON, or else text.

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"halyard.example/kedge/internal/base/fault"
-	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/dashboard"
 	"halyard.example/kedge/internal/store"
 )
@@ -41,5 +40,5 @@ func (c *Console) Dashboard(ctx context.Context, listen, tokenFile string) error
 	if err := c.print(map[string]string{"url": page, "metrics_url": base + "/metrics", "token": token}, page+"\n"); err != nil {
 		return err
 	}
-	return dashboard.Serve(ctx, listener, token, func(ctx context.Context) (*pb.Status, error) { return c.Look(ctx, true) })
+	return dashboard.Serve(ctx, listener, token, c.lookAtJob)
 }

@@ -30,7 +30,8 @@ func screen(s *pb.Status, m *health.Summary) string {
 	w.section("At risk").add(1, "if a rack dies now:  %s", m.Domain.Text)
 	w.add(1, "if every node does:  %s", m.All.Text)
 	w.section("Saved").add(1, "%s", describePoint(m.Saved)+suffix(m.BundlesShort > 0, "; in all, %s short of copies", health.Count(m.BundlesShort, "bundle")))
-	w.section("Durable").add(1, "%s", describePoint(m.Durable)+suffix(m.Lost > 0, "; %s lost", health.Count(m.Lost, "checkpoint")))
+	w.section("Durable").add(1, "%s", describePoint(m.Durable)+suffix(m.Lost > 0, "; %s lost", health.Count(m.Lost, "checkpoint"))+
+		suffix(m.PinsNotDurable > 0, "; %s not yet", health.Count(m.PinsNotDurable, "pin")))
 	w.section("Drain").add(1, "%s", describeDrain(s.Drain))
 	w.section("Run").add(1, "%s", describeRun(s, m))
 	if t := s.Totals; m.ElapsedMs > 0 {
@@ -91,7 +92,9 @@ func describeDrain(d *pb.DrainStatus) string {
 
 func describeRun(s *pb.Status, m *health.Summary) string {
 	run := s.Run
-	if !m.Running {
+	if !m.Running && m.State == s.Notice.GetState() {
+		return "none: " + health.Told(s.Notice, s.NowUnixMs)
+	} else if !m.Running {
 		return "none is going on"
 	}
 	return fmt.Sprintf("%d of %d ranks, for %s", run.Connected, run.Size, health.Span(s.NowUnixMs-run.StartedUnixMs)) +

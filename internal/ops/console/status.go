@@ -24,7 +24,7 @@ const (
 
 // Status prints the state of the job on one screen, or with nodes a line for each node.
 func (c *Console) Status(ctx context.Context, nodes bool) error {
-	s, err := c.Look(ctx, true)
+	s, err := c.lookAtJob(ctx)
 	if err != nil {
 		return err
 	}
@@ -45,14 +45,12 @@ func (c *Console) Watch(ctx context.Context, nodes bool, every time.Duration) er
 		every = usual
 	}
 	for {
-		s, err := c.Look(ctx, true)
+		s, err := c.lookAtJob(ctx)
 		switch {
 		case ctx.Err() != nil:
 			return nil //nolint:nilerr // an interrupt is how a watch ends
 		case err != nil:
-			now := time.Now()
-			err = c.print(map[string]any{"now_unix_ms": now.UnixMilli(), "error": err.Error()},
-				before+line("UNKNOWN   %s  %v", now.Format(time.TimeOnly), err))
+			err = c.printOutage(health.OutageOf(err), before)
 		default:
 			err = c.printStatus(s, nodes, before)
 		}
@@ -60,6 +58,15 @@ func (c *Console) Watch(ctx context.Context, nodes bool, every time.Duration) er
 			return err
 		}
 	}
+}
+
+func (c *Console) printOutage(o health.Outage, before string) error {
+	now, w := time.Now(), &sheet{indent: labelWidth}
+	w.section(strings.ToUpper(o.Level)).add(1, "%s", now.Format(time.TimeOnly))
+	for _, problem := range o.Problems {
+		w.add(3, "%s", problem)
+	}
+	return c.print(map[string]any{"now_unix_ms": now.UnixMilli(), "error": strings.Join(o.Problems, "; "), "level": o.Level, "state": o.State}, before+w.String())
 }
 
 func (c *Console) printStatus(s *pb.Status, nodes bool, before string) error {

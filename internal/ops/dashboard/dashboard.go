@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/ops/health"
 )
 
 // LookTimeout lets a scrape report a missing leader within Prometheus's default of 10 s.
@@ -58,16 +59,19 @@ func handler(token string, look Look) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(page))
 	mux.Handle("GET /view.json", private(func(w http.ResponseWriter, _ *http.Request, s *pb.Status, err error) {
-		if err != nil {
-			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-			return
-		}
 		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(viewOf(s)) // fails only if the browser has gone
+		var view any
+		if err == nil {
+			view = viewOf(s)
+		} else {
+			view = health.OutageOf(err)
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		_ = json.NewEncoder(w).Encode(view) // fails only if the browser has gone
 	}))
-	mux.Handle("GET /metrics", private(func(w http.ResponseWriter, r *http.Request, s *pb.Status, _ error) {
+	mux.Handle("GET /metrics", private(func(w http.ResponseWriter, r *http.Request, s *pb.Status, err error) {
 		registry := prometheus.NewRegistry()
-		registry.MustRegister(metrics{s})
+		registry.MustRegister(metrics{s, err})
 		promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP(w, r)
 	}))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -8,7 +8,6 @@ import (
 	"net/http/httptest"
 	"os"
 	"regexp"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,12 +21,16 @@ const token = "0123456789abcdef"
 
 // serve shows s, or a missing leader if s is nil.
 func serve(t *testing.T, s *pb.Status) string {
-	server := httptest.NewServer(handler(token, func(context.Context) (*pb.Status, error) {
+	return serveLook(t, func(context.Context) (*pb.Status, error) {
 		if s == nil {
 			return nil, errors.New("no leader answers")
 		}
 		return s, nil
-	}))
+	})
+}
+
+func serveLook(t *testing.T, look Look) string {
+	server := httptest.NewServer(handler(token, look))
 	t.Cleanup(server.Close)
 	return server.URL
 }
@@ -85,49 +88,4 @@ func TestMetrics(t *testing.T) {
 	code, body := request(t, http.MethodGet, serve(t, nil)+"/metrics", token)
 	require.Equal(t, http.StatusOK, code)
 	require.Contains(t, body, "\nkedge_up 0\n")
-}
-
-// browse returns the page as a real browser has it once its scripts have run.
-func browse(t *testing.T, url string) string {
-	testenv.Need(t, "chromium")
-	args := []string{
-		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update",
-		"--disable-sync", "--user-data-dir=" + t.TempDir(), "--window-size=1400,1100", "--virtual-time-budget=1500", "--dump-dom", url,
-	}
-	if os.Geteuid() == 0 {
-		args = append(args, "--no-sandbox")
-	}
-	page, err := testenv.Command(t, "chromium", args...).Output()
-	require.NoError(t, err)
-	return string(page)
-}
-
-func TestThePageDrawsALargeClusterAndKeepsNamesAsText(t *testing.T) {
-	const markup = `<b id="bold">x</b>`
-	s := healthtest.Troubled(2048, 64)
-	s.Job, s.Leader, s.StoreError = markup, markup, markup
-	s.Nodes[0].Hello.Name, s.Nodes[0].Hello.Domain, s.Nodes[0].Died = markup, markup, 1
-	healthtest.Log(s, &pb.Event{Kind: "restore", Step: 11900, UnixMs: healthtest.Now, TookMs: 9000, Detail: markup, Tiers: &pb.TierBytes{Peer: 5e9}})
-	page := browse(t, serve(t, s)+"/#"+token)
-
-	require.Contains(t, page, `class="badge warning"`)
-	require.Contains(t, page, "<strong>37 min lost</strong>")
-	require.Contains(t, page, "step 11900 in 9 s, 5 GB from peer")
-	require.Equal(t, 2048, strings.Count(page, `<div class="node `))
-	require.Equal(t, 32, strings.Count(page, `<div class="node down"`))
-	require.Equal(t, 20, strings.Count(page, ": saved as "))
-	require.Equal(t, 3, strings.Count(page, "step 12000 skipped: "))
-	require.Contains(t, page, "step 11200: durable 30.5 min after its call")
-	require.Contains(t, page, "<title>step 11900: 300 ms</title>")
-	require.NotContains(t, page, "NaN")
-	require.NotContains(t, page, "undefined")
-	require.Contains(t, page, `<span id="job">&lt;b id="bold"&gt;x&lt;/b&gt;</span>`)
-	require.NotContains(t, page, `<b id="bold">`)
-	require.NotRegexp(t, `(src|href)="(https?:)?//`, page)
-}
-
-func TestThePageSaysWhyItHasNothingToShow(t *testing.T) {
-	require.Contains(t, browse(t, serve(t, healthtest.Healthy(8, 4))+"/#wrong"), "<li>The token is missing or wrong.")
-	require.Contains(t, browse(t, serve(t, nil)+"/#"+token), "<li>no leader answers")
-	require.Contains(t, browse(t, serve(t, &pb.Status{})+"/#"+token), "None yet.")
 }

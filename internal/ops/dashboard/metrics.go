@@ -10,8 +10,11 @@ import (
 // skipCauses start at zero, or increase() would miss the first skip of each.
 var skipCauses = []string{"memory", "disk", "stalled", "void", "step", "rank", "partner", "domains", "deadline", "replaced"}
 
-// metrics collects from one status, which is nil if no leader answered.
-type metrics struct{ status *pb.Status }
+// metrics collects from one look at the job.
+type metrics struct {
+	status *pb.Status
+	err    error
+}
 
 // Describe sends nothing, which makes the collector unchecked: its series depend on the status.
 func (metrics) Describe(chan<- *prometheus.Desc) {}
@@ -46,14 +49,14 @@ func seconds(ms int64) float64 { return float64(ms) / 1000 }
 
 func (m metrics) Collect(to chan<- prometheus.Metric) {
 	out, s := sink(to), m.status
-	out.gauge("up", "Whether a leader answers.", is(s != nil))
-	if s == nil {
+	out.gauge("up", "Whether a leader answers.", is(m.err == nil))
+	if m.err != nil {
+		outage := health.OutageOf(m.err)
+		out.verdict(outage.Level, outage.State)
 		return
 	}
 	h := health.Summarize(s)
-	for _, level := range []string{health.OK, health.Warning, health.Critical} {
-		out.gauge("health", "1 for the level that kedge status shows.", is(h.Level == level), "level", level)
-	}
+	out.verdict(h.Level, h.State)
 	out.gauge("epoch", "The cluster's epoch. Counters restart with it.", float64(s.Epoch))
 	out.gauge("running", "Whether a run has ranks connected.", is(h.Running))
 	out.gauge("store_up", "Whether the store works.", is(s.StoreError == ""))
@@ -61,6 +64,15 @@ func (m metrics) Collect(to chan<- prometheus.Metric) {
 	out.checkpoints(s, h)
 	out.totals(s.Totals, h)
 	out.nodes(s, h)
+}
+
+func (out sink) verdict(level, state string) {
+	for _, l := range []string{health.OK, health.Warning, health.Critical} {
+		out.gauge("health", "1 for the level that kedge status shows.", is(l == level), "level", l)
+	}
+	for _, s := range health.States {
+		out.gauge("job_state", "1 for the job's state.", is(s == state), "state", s)
+	}
 }
 
 func (out sink) checkpoints(s *pb.Status, h *health.Summary) {
@@ -74,6 +86,8 @@ func (out sink) checkpoints(s *pb.Status, h *health.Summary) {
 		out.gauge("work_at_risk_seconds", "Work to redo if one domain, or all nodes, died now.", seconds(risk.WorkMs), "loss", loss)
 	}
 	out.gauge("lost_checkpoints", "Listed checkpoints that are lost.", float64(h.Lost))
+	out.gauge("pins_stranded", "Pinned checkpoints that are lost or out of reach.", float64(h.PinsStranded))
+	out.gauge("pins_not_durable", "Pinned checkpoints that only the nodes hold.", float64(h.PinsNotDurable))
 	out.gauge("bundles_short", "Bundles with copies in too few domains.", float64(h.BundlesShort))
 	out.gauge("skips_in_a_row", "Checkpoints skipped since the last saved one.", float64(h.SkipsInARow))
 	out.gauge("drain_left_bytes", "What the drain in hand has yet to copy.", float64(s.Drain.GetBytes()-s.Drain.GetBytesDone()))

@@ -15,17 +15,15 @@ import (
 const (
 	OK       = "ok"
 	Warning  = "warning"  // checkpoints are late, or less safe than they should be
-	Critical = "critical" // nothing can be saved, or nothing restored
+	Critical = "critical" // the job stands still when it should run, nothing can be saved, or nothing restored
 )
-
-// overdueIntervals is how many intervals may pass without a checkpoint before that is a problem.
-const overdueIntervals = 3
 
 // Summary is a status, digested.
 type Summary struct {
 	Level    string   `json:"level"`
 	Problems []string `json:"problems"` // worst first
 	Running  bool     `json:"running"`
+	State    string   `json:"state"` // one of States
 
 	Saved   *Point `json:"newest_saved"` // what a restore would take now
 	Durable *Point `json:"newest_durable"`
@@ -33,11 +31,13 @@ type Summary struct {
 	Domain Risk `json:"if_a_domain_dies"`
 	All    Risk `json:"if_all_nodes_die"`
 
-	BundlesShort uint32  `json:"bundles_short"`
-	Lost         int     `json:"lost_checkpoints"`
-	DrainLeftMs  int64   `json:"drain_left_ms"` // 0: idle or unknown
-	ElapsedMs    int64   `json:"elapsed_ms"`
-	RuntimeLost  float64 `json:"runtime_lost"` // pauses and redone work, as a share of ElapsedMs
+	BundlesShort   uint32  `json:"bundles_short"`
+	Lost           int     `json:"lost_checkpoints"`
+	PinsStranded   int     `json:"pins_stranded"`    // lost, or out of reach
+	PinsNotDurable int     `json:"pins_not_durable"` // whole, but only on the nodes
+	DrainLeftMs    int64   `json:"drain_left_ms"`    // 0: idle or unknown
+	ElapsedMs      int64   `json:"elapsed_ms"`
+	RuntimeLost    float64 `json:"runtime_lost"` // pauses and redone work, as a share of ElapsedMs
 
 	NodesUp int    `json:"nodes_up"`
 	Domains int    `json:"domains_up"`
@@ -161,30 +161,4 @@ func (m *Summary) addRuntime(s *pb.Status) {
 	if m.ElapsedMs = max(0, end-t.SinceUnixMs); m.ElapsedMs > 0 {
 		m.RuntimeLost = min(1, (float64(t.PauseUs)/1000+float64(t.RedoneMs))/float64(m.ElapsedMs))
 	}
-}
-
-func (m *Summary) judge(s *pb.Status, saved, redundant *pb.CheckpointInfo) {
-	note := func(level string, applies bool, format string, args ...any) {
-		if applies {
-			m.Problems = append(m.Problems, fmt.Sprintf(format, args...))
-			if m.Level == OK {
-				m.Level = level
-			}
-		}
-	}
-	serving := s.Waiting == ""
-	note(Critical, !serving, "the cluster cannot serve yet: %s", s.Waiting)
-	note(Critical, serving && s.Job != "" && saved == nil, "no checkpoint can be restored; `kedge restore-plan` says why")
-	note(Critical, serving && m.Domains < 2, "agents run in one domain only, so nothing can be saved; start some in another")
-	note(Warning, s.StoreError != "", "the store fails, so nothing becomes durable: %s", s.StoreError)
-	if newest := len(s.Checkpoints) - 1; saved != nil && s.Checkpoints[newest] != saved && !s.Checkpoints[newest].PassedOver {
-		note(Warning, true, "checkpoint %d, the newest, is lost or out of reach", s.Checkpoints[newest].Id)
-	}
-	note(Warning, saved != redundant, "checkpoint %d has %s short of copies, until repair or the next checkpoint",
-		saved.GetId(), Count(saved.GetBundlesShort(), "bundle"))
-	note(Warning, m.Running && s.Run.Connected < s.Run.Size, "only %d of %d ranks are connected", s.Run.GetConnected(), s.Run.GetSize())
-	note(Warning, m.SkipsInARow > 0, "%s skipped since the last one that was saved", Count(m.SkipsInARow, "checkpoint"))
-	sinceSave := s.NowUnixMs - max(saved.GetTakenUnixMs(), s.Run.GetStartedUnixMs())
-	note(Warning, m.Running && s.IntervalMs > 0 && sinceSave > overdueIntervals*s.IntervalMs,
-		"nothing was saved for %s, and the interval is %s", Span(sinceSave), Span(s.IntervalMs))
 }

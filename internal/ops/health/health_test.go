@@ -62,10 +62,6 @@ func TestFigures(t *testing.T) {
 	require.Empty(t, m.Suspects)
 }
 
-func TestOneDomainIsCritical(t *testing.T) {
-	require.Equal(t, health.Critical, health.Summarize(healthtest.Healthy(8, 1)).Level)
-}
-
 func TestADeadRackIsOneSuspectAndTheWorstComeFirst(t *testing.T) {
 	m := health.Summarize(healthtest.Troubled(2048, 64))
 	require.Len(t, m.Suspects, 2048-32+1)

@@ -15,6 +15,9 @@ const (
 	fullDisk       = 0.95
 )
 
+// blameless skips name the node that noticed, while the fault lies elsewhere.
+var blameless = []string{"partner", "domains", "replaced"}
+
 // Tier is the use of memory or disk on the nodes that are up.
 type Tier struct {
 	Used         int64   `json:"used_bytes"`
@@ -116,7 +119,7 @@ func (m *Summary) addSkips(s *pb.Status) {
 func recentSkips(events []*pb.Event) (causes map[string][]string, attempts int) {
 	causes = map[string][]string{}
 	for _, e := range slices.Backward(events) {
-		if e.Kind == "skipped" {
+		if e.Kind == "skipped" && !slices.Contains(blameless, e.Cause) {
 			causes[e.Node] = append(causes[e.Node], e.Cause)
 		}
 		if e.Kind == "skipped" || e.Kind == "saved" {
@@ -130,10 +133,20 @@ func recentSkips(events []*pb.Event) (causes map[string][]string, attempts int) 
 
 func suspects(s *pb.Status) []Suspect {
 	skips, attempts := recentSkips(s.Events)
-	// Every attempt waits for all its nodes at first. Only the last few stand out.
-	waitingFor := s.Run.GetWaitingFor()
-	if len(waitingFor) > min(8, max(1, len(s.Nodes)/4)) {
+	// Every attempt waits for all its nodes at first, and a launcher answers one death by
+	// killing every rank. So only a few nodes stand out, and none beside a dead one.
+	few := min(8, max(1, len(s.Nodes)/4))
+	if slices.ContainsFunc(s.Nodes, func(n *pb.NodeStatus) bool { return !n.Up && len(n.Ranks) > 0 }) {
+		few = 0
+	}
+	waitingFor, bereaved := s.Run.GetWaitingFor(), 0
+	if len(waitingFor) > few {
 		waitingFor = nil
+	}
+	for _, n := range s.Nodes {
+		if n.Died > 0 {
+			bereaved++
+		}
 	}
 	all := []Suspect{}
 	for _, nodes := range ByDomain(s.Nodes) {
@@ -142,7 +155,7 @@ func suspects(s *pb.Status) []Suspect {
 		dead := len(nodes) > 1 && !slices.ContainsFunc(nodes, (*pb.NodeStatus).GetUp)
 		for _, n := range nodes {
 			name := n.Hello.GetName()
-			one := suspect(n, skips[name], attempts, slices.Contains(waitingFor, name))
+			one := suspect(n, skips[name], attempts, slices.Contains(waitingFor, name), bereaved <= few)
 			if whole.weight += one.weight; !dead && one.weight > 0 {
 				all = append(all, one)
 			}
@@ -155,7 +168,7 @@ func suspects(s *pb.Status) []Suspect {
 	return all
 }
 
-func suspect(n *pb.NodeStatus, skips []string, attempts int, awaited bool) Suspect {
+func suspect(n *pb.NodeStatus, skips []string, attempts int, awaited, diedAlone bool) Suspect {
 	s := Suspect{Name: n.Hello.GetName(), Domain: n.Hello.GetDomain()}
 	var reasons []string
 	note := func(applies bool, weight int, format string, args ...any) {
@@ -165,7 +178,7 @@ func suspect(n *pb.NodeStatus, skips []string, attempts int, awaited bool) Suspe
 	}
 	note(!n.Up && len(n.Ranks) > 0, weightDownWithRanks, "down for %s, with ranks of this run", Span(n.DownForMs))
 	note(!n.Up && len(n.Ranks) == 0, weightOther, "down for %s", Span(n.DownForMs))
-	note(n.Died > 0, weightDied, "%s died", Count(n.Died, "rank"))
+	note(n.Died > 0 && diedAlone, weightDied, "%s died", Count(n.Died, "rank"))
 	note(len(skips) > 0, weightSkip*len(skips), "skipped %d of the last %d (%s)",
 		len(skips), attempts, strings.Join(slices.Compact(slices.Sorted(slices.Values(skips))), ", "))
 	note(n.Late > 0, weightLate*int(min(n.Late, recentAttempts)), "late for %s in a row", Count(n.Late, "checkpoint"))

@@ -1,11 +1,11 @@
-import { clock, html, span, svg } from "./dom.js";
+import { clock, html, patch, span, svg } from "./dom.js";
 
 const LEFT = 76, RIGHT = 12, BOTTOM = 20;
-const FAULTS = ["node-down", "lost", "restore-failed"];
+export const isFault = (kind) => /down|died|lost|failed/.test(kind);
 
 const tip = (text) => svg("title", {}, text);
 const label = (x, y, anchor, text, tone = "") => svg("text", { x, y, "text-anchor": anchor, class: tone }, text);
-const nothing = (into) => into.replaceChildren(html("p", { class: "quiet" }, "None yet."));
+const nothing = (into) => patch(into, [html("p", { class: "quiet" }, "None yet.")]);
 
 // attempts returns a row for each checkpoint call, with its drain if it had one.
 export function attempts(events) {
@@ -46,7 +46,7 @@ export function timeline(into, rows, view) {
 
   let labelled = -Infinity;
   for (const e of view.events.filter((e) => e.unix_ms >= from)) {
-    const at = x(e.unix_ms), fault = FAULTS.includes(e.kind);
+    const at = x(e.unix_ms), fault = isFault(e.kind);
     if (!fault && e.kind !== "restore") continue;
     const text = fault ? e.kind.replace("-", " ") : `restore of step ${e.step}, ${span(e.took_ms)}`;
     if (fault) marks.push(bar(e.unix_ms, e.unix_ms, top - 4, bottom - top + 4, "fault", `${text}: ${e.detail}`));
@@ -71,7 +71,7 @@ export function timeline(into, rows, view) {
     marks.push(bar(called, event.unix_ms, y, thick, "saved", `${name}: saved as ${event.id} in ${span(event.took_ms)}`));
     if (durable) marks.push(svg("circle", { cx: x(durable), cy: middle, r: 4.5, class: "durable" }, tip(`${name}: durable ${span(durable - called)} after its call`)));
   });
-  into.replaceChildren(svg("svg", { width, height: bottom + BOTTOM, role: "img", "aria-label": "Timeline of checkpoints" }, ...marks));
+  patch(into, [svg("svg", { width, height: bottom + BOTTOM, role: "img", "aria-label": "Timeline of checkpoints" }, ...marks)]);
 }
 
 // bars plots a time in milliseconds for each event.
@@ -87,5 +87,5 @@ export function bars(into, events, value, tone) {
     { x: left + i * pitch + (pitch - thick) / 2, y: y(value(e)), width: thick, height: bottom - y(value(e)), class: tone },
     tip(`step ${e.step}: ${span(value(e))}`)));
   const ends = [label(left, bottom + 15, "start", `step ${events[0].step}`), label(width, bottom + 15, "end", `step ${events.at(-1).step}`)];
-  into.replaceChildren(svg("svg", { width, height: bottom + BOTTOM, role: "img", "aria-label": `Highest: ${span(highest)}` }, ...grid, ...columns, ...ends));
+  patch(into, [svg("svg", { width, height: bottom + BOTTOM, role: "img", "aria-label": `Highest: ${span(highest)}` }, ...grid, ...columns, ...ends)]);
 }

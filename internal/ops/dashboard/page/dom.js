@@ -10,6 +10,45 @@ export const html = (tag, attributes, ...children) => fill(document.createElemen
 export const svg = (tag, attributes, ...children) => fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 export const byId = (id) => document.getElementById(id);
 
+// patch makes into's children look like fresh, and keeps the nodes that it can, because
+// a selection, a scroll position and a tooltip all end with their node. Items of a list
+// that shifts need a data-key.
+export function patch(into, fresh) {
+  const keyOf = (node, i) => `${node.nodeName} ${node.dataset?.key ?? i}`;
+  const wanted = new Set(fresh.map(keyOf)), old = new Map();
+  [...into.childNodes].forEach((node, i) => (wanted.has(keyOf(node, i)) && !old.has(keyOf(node, i)) ? old.set(keyOf(node, i), node) : node.remove()));
+  let next = into.firstChild;
+  fresh.forEach((node, i) => {
+    const kept = old.get(keyOf(node, i));
+    old.delete(keyOf(node, i));
+    if (!kept) return into.insertBefore(node, next);
+    // A move ends a selection too, so the selected node stays and the others make way.
+    if (kept !== next && getSelection().containsNode(kept, true)) while (into.childNodes[i] !== kept) into.append(into.childNodes[i]);
+    else if (kept !== next) into.insertBefore(kept, next);
+    update(kept, node);
+    next = kept.nextSibling;
+  });
+}
+
+function update(node, fresh) {
+  if (node.isEqualNode(fresh)) return;
+  if (node.nodeType === Node.TEXT_NODE) return retype(node, fresh.data);
+  for (const name of node.getAttributeNames()) if (!fresh.hasAttribute(name)) node.removeAttribute(name);
+  for (const { name, value } of fresh.attributes) node.setAttribute(name, value);
+  patch(node, [...fresh.childNodes]);
+}
+
+// retype changes only the characters that differ, so a selection of the others stands.
+function retype(node, text) {
+  const before = node.data, most = Math.min(before.length, text.length);
+  let head = 0, tail = 0;
+  while (head < most && before[head] === text[head]) head++;
+  while (head + tail < most && before.at(-1 - tail) === text.at(-1 - tail)) tail++;
+  node.replaceData(head, before.length - head - tail, text.slice(head, text.length - tail));
+}
+
+export const write = (id, text) => patch(byId(id), text ? [new Text(text)] : []);
+
 export const clock = (ms) => new Date(ms).toLocaleTimeString([], { hourCycle: "h23" });
 const rounded = (n) => Number(n.toPrecision(3));
 

@@ -1,20 +1,31 @@
-import { attempts, bars, timeline } from "./charts.js";
-import { byId, clock, html, size, span } from "./dom.js";
+import { attempts, bars, isFault, timeline } from "./charts.js";
+import { byId, clock, html, patch, size, span, write } from "./dom.js";
+import { onSearch, showMap } from "./map.js";
 
-const REFRESH_MS = 2000, MOST_SUSPECTS = 5, MOST_EVENTS = 8, SMALL_MAP = 24, LARGE_MAP = 256;
+// The server answers within 8 s even if it finds no leader.
+const REFRESH_MS = 2000, STALE_MS = 6000, GIVE_UP_MS = 12000;
+const ROUTINE = ["saved", "drain", "durable"];
 const TONES = {
-  "node-down": "fault", lost: "fault", damage: "fault", "restore-failed": "fault", skipped: "skipped",
-  restore: "restore", rollback: "restore", reset: "restore", halt: "restore", "node-up": "saved", run: "durable", epoch: "durable",
+  damage: "fault", skipped: "skipped", restore: "restore", rollback: "restore", reset: "restore", halt: "restore",
+  "node-up": "saved", run: "durable", epoch: "durable",
 };
 const main = document.querySelector("main");
-let view;
+// view is the last status, received when it came, and outage why the last look brought none.
+let view, received = Date.now(), outage;
 
-function showLevel(level, problems) {
-  byId("level").textContent = level;
+// showVerdict runs by the clock, since a connection that hangs causes no event.
+function showVerdict() {
+  const age = Date.now() - received, stale = Boolean(outage) || age > STALE_MS;
+  if (!view && !stale) return;
+  const { level, state, problems } = outage ?? (stale ? { level: "unknown", problems: ["The last request has had no answer yet."] } : view.summary);
+  const word = level !== "unknown" ? level : state || (view ? "stale" : level);
+  write("level", word);
   byId("level").className = `badge ${level}`;
   byId("problems").className = level;
-  byId("problems").replaceChildren(...problems.map((p) => html("li", {}, p)));
-  document.title = `${level}: Kedge ${view?.job ?? ""}`;
+  const lines = stale && view ? [...problems, `The data below is stale: it is from ${clock(received)}, ${span(1000 * Math.floor(age / 1000))} ago.`] : problems;
+  patch(byId("problems"), lines.map((p) => html("li", { "data-key": p.replace(/\d\S*/g, "") }, p)));
+  main.classList.toggle("stale", stale);
+  document.title = `${word}: Kedge ${view?.job ?? ""}`;
 }
 
 function showCards({ summary: s, drain, totals }) {
@@ -24,7 +35,7 @@ function showCards({ summary: s, drain, totals }) {
     ? [`${Math.floor((100 * drain.bytes_done) / (drain.bytes || 1))}%`, `of ${size(drain.bytes)}` + (s.drain_left_ms ? `, ${span(s.drain_left_ms)} left` : drain.bytes_done ? ", finishing" : "")]
     : ["idle", ""];
   const skips = s.skips.reduce((sum, skip) => sum + skip.count, 0);
-  byId("cards").replaceChildren(...[
+  patch(byId("cards"), [
     ["If a rack dies now", ...risk(s.if_a_domain_dies)],
     ["If every node dies", ...risk(s.if_all_nodes_die)],
     ["Newest saved", ...point(s.newest_saved)],
@@ -35,30 +46,17 @@ function showCards({ summary: s, drain, totals }) {
     html("div", { class: "panel" }, html("span", { class: "quiet" }, title), html("strong", {}, value), html("span", { class: "quiet" }, note))));
 }
 
-function showMap({ domains, leader, summary: { suspects } }) {
-  const why = new Map(suspects.map((s) => [s.name, s.why]));
-  const cell = (n) => {
-    const state = !n.up ? "down" : why.has(n.name) ? "suspect" : n.ranks ? "busy" : "idle";
-    const notes = [n.name, n.up ? "up" : "down", n.name === leader && "leader", n.ranks && `ranks ${n.ranks}`, why.get(n.name)];
-    return html("div", { class: `node ${state}${n.voter && n.up ? " voter" : ""}`, title: notes.filter(Boolean).join(", ") });
-  };
-  const count = domains.reduce((sum, d) => sum + d.nodes.length, 0);
-  byId("map").className = count > LARGE_MAP ? "large" : count > SMALL_MAP ? "medium" : "";
-  byId("map").replaceChildren(...domains.map((d) => html("div", { class: "rack" }, d.name, html("div", { class: "nodes" }, ...d.nodes.map(cell)))));
-  const listed = suspects.slice(0, MOST_SUSPECTS);
-  if (suspects.length > listed.length) listed.push({ name: "and", why: `${suspects.length - listed.length} more, marked above` });
-  byId("suspects").replaceChildren(...listed.flatMap((s) => [html("dt", {}, s.name), html("dd", {}, s.why)]));
-}
-
 function describe(e) {
-  if (e.kind !== "restore") return (e.kind === "skipped" ? `step ${e.step}: ` : "") + e.detail;
+  if (e.kind !== "restore") return [e.kind === "skipped" ? `step ${e.step}` : e.id && `checkpoint ${e.id}`, !e.detail.includes(e.node) && e.node, e.detail].filter(Boolean).join(": ");
   const sources = Object.entries(e.tiers ?? {}).filter(([, bytes]) => bytes).map(([tier, bytes]) => `${size(bytes)} from ${tier}`);
   return [`step ${e.step} in ${span(e.took_ms)}`, ...sources, e.detail].filter(Boolean).join(", ");
 }
 
-function showEvents({ events }) {
-  byId("events").replaceChildren(...events.filter((e) => e.kind in TONES).slice(-MOST_EVENTS).reverse().map((e) =>
-    html("tr", {}, html("td", { class: "quiet" }, clock(e.unix_ms)), html("td", { class: `kind ${TONES[e.kind]}` }, e.kind), html("td", {}, describe(e)))));
+function showEvents({ epoch, events }) {
+  patch(byId("events"), events.filter((e) => !ROUTINE.includes(e.kind)).reverse().map((e) => html("tr", { "data-key": `${epoch}:${e.serial}` },
+    html("td", { class: "quiet" }, clock(e.unix_ms)),
+    html("td", { class: `kind ${isFault(e.kind) ? "fault" : TONES[e.kind] ?? "pause"}` }, e.kind),
+    html("td", {}, describe(e)))));
 }
 
 function showCharts() {
@@ -73,28 +71,33 @@ function showCharts() {
 
 function show() {
   main.hidden = false;
-  byId("job").textContent = view.job;
-  const ranks = view.summary.running ? `${view.run.connected} of ${view.run.size} ranks` : "no run";
-  byId("where").textContent = `${ranks} · ${view.summary.nodes_up} nodes up · epoch ${view.epoch} · leader ${view.leader} · ${clock(view.now)}`;
-  showLevel(view.summary.level, view.summary.problems);
+  write("job", view.job);
+  const { running, state, nodes_up } = view.summary;
+  const ranks = running ? `${view.run.connected} of ${view.run.size} ranks` : `no run (${state})`;
+  write("where", `${ranks} · ${nodes_up} nodes up · epoch ${view.epoch} · leader ${view.leader} · ${clock(view.now)}`);
   for (const part of [showCards, showMap, showEvents, showCharts]) part(view);
 }
 
 async function refresh() {
   try {
-    const reply = await fetch("view.json", { headers: { Authorization: `Bearer ${location.hash.slice(1)}` } });
-    if (!reply.ok) throw new Error(await reply.text());
-    view = await reply.json();
-    show();
-    main.classList.remove("stale");
+    const reply = await fetch("view.json", { headers: { Authorization: `Bearer ${location.hash.slice(1)}` }, signal: AbortSignal.timeout(GIVE_UP_MS) });
+    if (reply.ok) {
+      [view, received, outage] = [await reply.json(), Date.now(), undefined];
+      show();
+    } else if (reply.status === 503) {
+      outage = await reply.json();
+    } else {
+      outage = { level: "unknown", problems: [await reply.text()] };
+    }
   } catch (error) {
-    // What is on the page is now old, and must not pass for good news.
-    main.classList.add("stale");
-    showLevel("unknown", [error.message]);
+    outage = { level: "unknown", problems: [`The server does not answer: ${error.message}. Check \`kedge dashboard\` and the tunnel.`] };
   }
+  showVerdict();
   setTimeout(refresh, REFRESH_MS);
 }
 
 byId("window").addEventListener("change", showCharts);
 addEventListener("resize", showCharts);
+onSearch(() => showMap(view));
+setInterval(showVerdict, 1000);
 refresh();

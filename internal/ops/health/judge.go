@@ -1,0 +1,177 @@
+package health
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/ops/notice"
+)
+
+const (
+	// overdueIntervals is how many intervals may pass without a checkpoint before that is a problem.
+	overdueIntervals = 3
+	// Once a save is overdue, this many skips in a row mean that saving has stopped, and so does this much time.
+	hopelessSkips = 3
+	hopelessMs    = int64(time.Hour / time.Millisecond)
+	// slowStartMs is how long a job may take from its launch to its first restore or checkpoint.
+	slowStartMs = int64(15 * time.Minute / time.Millisecond)
+	// stuckDrainMs is how long the store may get nothing while a checkpoint waits for it.
+	stuckDrainMs = int64(2 * time.Minute / time.Millisecond)
+)
+
+// The states of a job besides those of package notice.
+const (
+	Broken = "broken" // its run lost a rank or a node, and no other has begun
+	Idle   = "idle"   // no run is going on, and `kedge run` has not said why
+)
+
+// States lists every state of a job.
+var States = append([]string{Broken, Idle}, notice.States...)
+
+// note records a problem if it applies. Critical ones are noted first.
+func (m *Summary) note(level string, applies bool, format string, args ...any) {
+	if applies {
+		m.Problems = append(m.Problems, fmt.Sprintf(format, args...))
+		if m.Level == OK {
+			m.Level = level
+		}
+	}
+}
+
+func (m *Summary) judge(s *pb.Status, saved, redundant *pb.CheckpointInfo) {
+	m.judgeJob(s)
+	serving := s.Waiting == ""
+	m.note(Critical, !serving, "the cluster cannot serve yet: %s", s.Waiting)
+	m.note(Critical, serving && s.Job != "" && saved == nil, "no checkpoint can be restored; `kedge restore-plan` says why")
+	m.note(Critical, s.Refusal != "", "the job's checkpoints are refused: %s", s.Refusal)
+	m.note(Critical, s.StoreError != "" && (m.Domains < 2 || s.Job == "" && m.Running), "the store fails, so nothing can be saved: %s", s.StoreError)
+	m.judgeSaving(s, saved)
+
+	m.note(Warning, s.StoreError != "" && m.Domains >= 2 && (s.Job != "" || !m.Running), "the store fails, so nothing becomes durable: %s", s.StoreError)
+	still := drainStillMs(s, saved)
+	m.note(Warning, s.StoreError == "" && still > stuckDrainMs, "the drain has stood still for %s, so nothing becomes durable", Span(still))
+	if newest := len(s.Checkpoints) - 1; saved != nil && s.Checkpoints[newest] != saved && !s.Checkpoints[newest].PassedOver {
+		m.note(Warning, true, "checkpoint %d, the newest, is lost or out of reach", s.Checkpoints[newest].Id)
+	}
+	m.note(Warning, saved != redundant, "checkpoint %d has %s short of copies, until repair or the next checkpoint",
+		saved.GetId(), Count(saved.GetBundlesShort(), "bundle"))
+	m.judgePins(s)
+	m.note(Warning, m.Disk.FullestShare > fullDisk, "the disk of %s is %.0f%% full", m.Disk.Fullest, 100*m.Disk.FullestShare)
+	m.note(Warning, m.State == Idle && s.Notice != nil && s.Run.GetNumber() <= s.Notice.Run && s.NowUnixMs-s.Notice.UnixMs > slowStartMs,
+		"`kedge run` launched the job %s ago, and no rank has restored or saved", Span(s.NowUnixMs-s.Notice.GetUnixMs()))
+	m.note(Warning, m.Running && !s.Run.Failed && s.Run.Connected < s.Run.Size, "only %d of %d ranks are connected", s.Run.GetConnected(), s.Run.GetSize())
+	m.note(Warning, m.SkipsInARow > 0, "%s skipped since the last one that was saved", Count(m.SkipsInARow, "checkpoint"))
+}
+
+// judgeJob sets the job's state, and notes one that stands still when it should run.
+func (m *Summary) judgeJob(s *pb.Status) {
+	said, failed := s.Notice.GetState(), s.Run.GetFailed() && !s.Run.GetEnded()
+	switch {
+	case m.Running && !failed:
+		m.State = notice.Running
+	case said != "" && said != notice.Running:
+		m.State = said
+		m.note(Critical, halted(said), "%s", Told(s.Notice, s.NowUnixMs))
+	case failed && m.Running:
+		m.State = Broken
+		m.note(Critical, true, "the run has lost ranks, so nothing can be saved: %d of %d are connected", s.Run.Connected, s.Run.Size)
+	case failed:
+		m.State = Broken
+		m.note(Critical, true, "the run broke off, as a rank or a node died, and no other has begun")
+	default:
+		m.State = Idle
+	}
+}
+
+// halted reports whether a job in this state stands still against its owner's will.
+func halted(state string) bool {
+	return state == notice.Waiting || state == notice.OutOfNodes || state == notice.GaveUp
+}
+
+// Told puts a notice into words.
+func Told(n *pb.Notice, nowMs int64) string {
+	format := cmp.Or(map[string]string{
+		notice.Running:    "`kedge run` launched the job %s ago, and has not said that it ended",
+		notice.Waiting:    "the job has stood still for %s",
+		notice.Finished:   "the job finished %s ago",
+		notice.OutOfNodes: "the job stopped %s ago for want of nodes",
+		notice.GaveUp:     "`kedge run` gave up %s ago",
+	}[n.State], "the job stopped %s ago")
+	text := fmt.Sprintf(format, Span(nowMs-n.UnixMs))
+	if n.Reason == "" || n.State == notice.Running || n.State == notice.Finished {
+		return text
+	}
+	return text + ": " + n.Reason
+}
+
+func (m *Summary) judgeSaving(s *pb.Status, saved *pb.CheckpointInfo) {
+	since := s.NowUnixMs - max(saved.GetTakenUnixMs(), s.Run.GetStartedUnixMs())
+	if !m.Running || s.IntervalMs == 0 || since <= overdueIntervals*s.IntervalMs {
+		return
+	}
+	level := Warning
+	if m.SkipsInARow >= hopelessSkips || since > max(hopelessMs, overdueIntervals*ownIntervalMs(s.Events)) {
+		level = Critical
+	}
+	m.note(level, true, "nothing was saved for %s, and the interval is %s", Span(since), Span(s.IntervalMs))
+}
+
+// ownIntervalMs is the time between the last two saves. A job need not follow the advised interval.
+func ownIntervalMs(events []*pb.Event) int64 {
+	var before, last int64
+	for _, e := range events {
+		if e.Kind == "saved" {
+			before, last = last, e.UnixMs
+		}
+	}
+	return last - cmp.Or(before, last)
+}
+
+// drainStillMs is how long the store has got nothing while it had something to get.
+func drainStillMs(s *pb.Status, saved *pb.CheckpointInfo) int64 {
+	if s.Drain.GetId() != 0 || saved.GetState() != "saved" {
+		return s.Drain.GetStillMs()
+	}
+	since := s.NowUnixMs
+	for _, e := range slices.Backward(s.Events) {
+		if e.Kind == "drain" || e.Kind == "durable" {
+			break
+		} else if e.Kind == "saved" {
+			since = e.UnixMs
+		}
+	}
+	return s.NowUnixMs - since
+}
+
+// judgePins notes pins that the store lacks and may never get.
+func (m *Summary) judgePins(s *pb.Status) {
+	var gone, short []uint64
+	for _, k := range s.Checkpoints {
+		switch {
+		case !k.Pinned:
+		case k.State == "lost" || k.BundlesUnreachable > 0:
+			gone = append(gone, k.Id)
+		case k.State != "durable":
+			if m.PinsNotDurable++; k.BundlesShort > 0 {
+				short = append(short, k.Id)
+			}
+		}
+	}
+	m.PinsStranded = len(gone)
+	m.note(Warning, len(gone) > 0, "%s lost or out of reach: %s", Count(len(gone), "pinned checkpoint"), some(gone))
+	m.note(Warning, len(short) > 0, "%s short of copies, and not yet durable: %s", Count(len(short), "pinned checkpoint"), some(short))
+}
+
+// some names the first of ids.
+func some(ids []uint64) string {
+	switch len(ids) {
+	case 0:
+		return ""
+	case 1:
+		return fmt.Sprint(ids[0])
+	}
+	return fmt.Sprintf("%d, and more that `kedge list` shows", ids[0])
+}
