@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/internal/format/codec"
-	"halyard.example/kedge/internal/node/snapshot"
 )
 
 // write returns a file that holds shards as ranks 0, 2, 4..., last chunk first.
@@ -22,7 +21,7 @@ func write(t testing.TB, compress bool, shards ...[]byte) []byte {
 	x := &Index{ID: 42, Run: "run", Seq: 3, Step: -5}
 	for i, data := range shards {
 		s := Shard{Rank: uint32(2 * i), Bytes: int64(len(data)), Hashes: make([]Hash, Chunks(int64(len(data))))}
-		s.Regions = []snapshot.Region{{Name: "état", File: i == 1, Bytes: s.Bytes}}
+		s.Regions = []Region{{Name: "état", File: i == 1, Bytes: s.Bytes}}
 		for _, ref := range slices.Backward(s.Refs()) {
 			chunk := Slice(data, ref.Chunk)
 			s.Hashes[ref.Chunk] = Sum(chunk)

@@ -11,15 +11,14 @@ import (
 	"slices"
 
 	"github.com/zeebo/xxh3"
-
-	"halyard.example/kedge/internal/node/snapshot"
 )
 
 // ChunkBytes is the size of every chunk of a shard but its last.
-const ChunkBytes = snapshot.ChunkBytes
+const ChunkBytes = 2 << 20
 
-// MaxIndexBytes bounds an encoded index. It is enough for 8 TiB of shards.
-const MaxIndexBytes = 64 << 20
+// MaxIndexBytes bounds an encoded index. It is enough for 192 ranks, each with
+// 65,536 regions that have names of 60 bytes.
+const MaxIndexBytes = 1 << 30
 
 // ErrCorrupt marks bytes that were read and are wrong, as opposed to a failure to read.
 var ErrCorrupt = errors.New("corrupt")
@@ -54,11 +53,46 @@ func Slice(shard []byte, chunk uint32) []byte {
 	return shard[offset:][:length]
 }
 
+// Region is a named part of a shard. Regions lie in the shard in order, each at
+// a multiple of 64 bytes, with zeros between them.
+type Region struct {
+	Name   string
+	File   bool // the contents of a file that the application wrote
+	Offset int64
+	Bytes  int64
+	// Description says what the bytes mean, in lines of key=value, such as an
+	// array's type and shape. It is empty for plain bytes. Kept as text, keys that
+	// a later version adds survive here.
+	Description string
+}
+
+// The bits of a region's flags in the index.
+const (
+	flagFile = 1 << iota
+	flagDescribed
+)
+
+// IndexBytes returns what a shard with these regions and this size adds to an index.
+func IndexBytes(regions []Region, bytes int64) int64 {
+	n := 16 + int64(Chunks(bytes)*len(Hash{}))
+	for _, r := range regions {
+		n += 24 + int64(len(r.Name))
+		if r.Description != "" {
+			n += 4 + int64(len(r.Description))
+		}
+	}
+	return n
+}
+
+// MaxShardsIndexBytes bounds the sum of IndexBytes over a bundle's shards. The
+// rest is for the index's own fields.
+const MaxShardsIndexBytes = MaxIndexBytes - 4096
+
 // Shard describes one rank's state.
 type Shard struct {
 	Rank    uint32
 	Bytes   int64
-	Regions []snapshot.Region
+	Regions []Region
 	Hashes  []Hash // one for each chunk
 }
 
@@ -160,13 +194,19 @@ func (x *Index) Encode() []byte {
 		b = le.AppendUint64(b, uint64(s.Bytes))
 		b = le.AppendUint32(b, uint32(len(s.Regions)))
 		for _, r := range s.Regions {
-			var kind uint32
+			var flags uint32
 			if r.File {
-				kind = 1
+				flags |= flagFile
 			}
-			b = le.AppendUint32(text(b, r.Name), kind)
+			if r.Description != "" {
+				flags |= flagDescribed
+			}
+			b = le.AppendUint32(text(b, r.Name), flags)
 			b = le.AppendUint64(b, uint64(r.Offset))
 			b = le.AppendUint64(b, uint64(r.Bytes))
+			if r.Description != "" {
+				b = text(b, r.Description)
+			}
 		}
 		for _, h := range s.Hashes {
 			b = append(b, h[:]...)
@@ -225,9 +265,15 @@ func (c *cursor) shard() (Shard, error) {
 		return s, corrupt("rank %d has an impossible size", s.Rank)
 	}
 	for n := c.u32(); n > 0 && !c.short; n-- {
-		name, kind := c.text(), c.u32()
-		r := snapshot.Region{Name: name, File: kind == 1, Offset: int64(c.u64()), Bytes: int64(c.u64())}
-		if kind > 1 || r.Offset < 0 || r.Bytes < 0 || r.Bytes > 0 && r.Bytes > s.Bytes-r.Offset {
+		name, flags := c.text(), c.u32()
+		r := Region{Name: name, File: flags&flagFile != 0, Offset: int64(c.u64()), Bytes: int64(c.u64())}
+		if flags&flagDescribed != 0 {
+			r.Description = c.text()
+		}
+		if flags > flagFile|flagDescribed || flags&flagDescribed != 0 && r.Description == "" {
+			return s, corrupt("region %q of rank %d has impossible flags", name, s.Rank)
+		}
+		if r.Offset < 0 || r.Bytes < 0 || r.Bytes > 0 && r.Bytes > s.Bytes-r.Offset {
 			return s, corrupt("region %q does not fit the shard of rank %d", name, s.Rank)
 		}
 		s.Regions = append(s.Regions, r)

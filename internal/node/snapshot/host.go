@@ -6,19 +6,15 @@ package snapshot
 import (
 	"context"
 	"time"
+
+	"halyard.example/kedge/internal/format/bundle"
 )
 
 // ChunkBytes is the size of every chunk of a shard but its last.
-const ChunkBytes = 2 << 20
+const ChunkBytes = bundle.ChunkBytes
 
-// Region is a named part of a shard. Regions lie in the shard's buffer in
-// order, each at a multiple of 64 bytes, with zeros between them.
-type Region struct {
-	Name   string
-	File   bool // the contents of a file that the application wrote
-	Offset int64
-	Bytes  int64
-}
+// Region is a named part of a shard, which lies in its buffer as it does in a bundle.
+type Region = bundle.Region
 
 // Buffer is a memfd, mapped into the agent.
 type Buffer interface {
@@ -74,6 +70,7 @@ type Request struct {
 	Pin, Required bool
 	Regions       []Region // shared between calls, so not to be changed
 	Bytes         int64
+	IndexBytes    int64  // bundle.IndexBytes of the shard
 	Mode, Why     string // cow, deferred or copy, and the reason
 	// Taken is the redeemed Offer that the rank is filling already, or nil if it
 	// waits for a buffer. It is held until the Capture has been released.

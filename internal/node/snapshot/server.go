@@ -17,7 +17,8 @@ import (
 
 // Config says where and how to serve.
 type Config struct {
-	Socket string       // DefaultSocket if empty
+	Store  string       // the job's, as the user gave it
+	Socket string       // SocketFor(Store) if empty
 	Log    *slog.Logger // slog.Default if nil
 }
 

@@ -257,7 +257,7 @@ func (s *session) admit(r request, c *capture) (Capture, error) {
 	}
 	return s.rank.Begin(r.ctx, Request{
 		Seq: c.seq, Step: step, Pin: flags&flagPin != 0, Required: flags&flagRequired != 0,
-		Regions: c.regions, Bytes: c.bytes, Mode: r.text[0], Why: r.text[1], Taken: c.taken,
+		Regions: c.regions, Bytes: c.bytes, IndexBytes: c.indexBytes, Mode: r.text[0], Why: r.text[1], Taken: c.taken,
 	})
 }
 

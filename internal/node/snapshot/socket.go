@@ -3,10 +3,12 @@ package snapshot
 import (
 	"errors"
 	"fmt"
+	"hash/fnv"
 	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -18,6 +20,30 @@ import (
 // It reads no environment, which may differ between an agent and its ranks.
 // The C client has the same rule.
 func DefaultSocket() string { return fmt.Sprintf("/tmp/kedge-%d/agent.sock", os.Geteuid()) }
+
+// SocketFor returns where this user's agent for a store listens unless told
+// otherwise. It reads no environment, which may differ between an agent and its
+// ranks, and does not touch the store, which may be down. client/c/address.c has
+// the same rule.
+func SocketFor(store string) string {
+	sum := fnv.New64a()
+	sum.Write([]byte(storeName(store)))
+	return fmt.Sprintf("%s/agent-%016x.sock", socketHome(), sum.Sum64())
+}
+
+func socketHome() string { return fmt.Sprintf("/tmp/kedge-%d", os.Geteuid()) }
+
+// storeName makes a directory's path absolute and clean.
+func storeName(store string) string {
+	if store = strings.TrimSpace(store); store == "" || strings.Contains(store, "://") {
+		return store
+	}
+	if !filepath.IsAbs(store) {
+		here, _ := unix.Getwd() // as the C library has it: os.Getwd prefers $PWD
+		store = filepath.Join(here, store)
+	}
+	return filepath.Clean(store)
+}
 
 // Dial connects to the agent at path, however long that is. An agent that
 // accepts is ready for ranks.

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/format/bundle"
 )
 
 // These mirror client/c/protocol.h, which gives the rules for phases and states.
@@ -107,9 +108,9 @@ type layout struct {
 	entries []entry
 	names   string
 
-	bytes   int64
-	regions []Region
-	files   []file
+	bytes, indexBytes int64
+	regions           []Region
+	files             []file
 }
 
 // parse reads a table without its spares. b must be aligned to 8 bytes. The last layout may be nil.
@@ -167,7 +168,7 @@ func (t *layout) understand() bool {
 		}
 		seen[r.Name], t.regions, end = true, append(t.regions, r), e.offset+e.bytes
 	}
-	t.bytes = int64(end)
+	t.bytes, t.indexBytes = int64(end), bundle.IndexBytes(t.regions, int64(end))
 	return end <= maxBytes
 }
 
