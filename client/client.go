@@ -42,6 +42,7 @@ const (
 	Deferred Flags = C.KEDGE_DEFERRED // the caller will call BeforeWrite before it changes a region
 	Pin      Flags = C.KEDGE_PIN      // keep the checkpoint until it is unpinned
 	Required Flags = C.KEDGE_REQUIRED // wait for room instead of skipping
+	Replace  Flags = C.KEDGE_REPLACE  // may push out saved work that this run does not continue
 )
 
 // Level is how far Wait follows a checkpoint.

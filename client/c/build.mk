@@ -24,9 +24,10 @@ $(BUILD)/lib/libkedge.a: $(BUILD)/obj/kedge.o
 	@mkdir -p $(@D)
 	$(AR) rcs $@ $<
 
+# nodelete: a dlclose must not unmap the code of a running helper thread.
 $(LIBKEDGE).$(ABI): $(BUILD)/obj/kedge.o
 	@mkdir -p $(@D)
-	$(CC) -shared -pthread -Wl,-soname,$(@F) -Wl,--no-undefined $(LDFLAGS) -o $@ $<
+	$(CC) -shared -pthread -Wl,-soname,$(@F) -Wl,--no-undefined -Wl,-z,nodelete $(LDFLAGS) -o $@ $<
 
 $(LIBKEDGE): $(LIBKEDGE).$(ABI)
 	ln -sf $(<F) $@

@@ -11,6 +11,8 @@ struct attempt {
   bool announced; /* the agent has the table, and learns the outcome from it */
 };
 
+static uint64_t replaces(const kedge_t *k, const struct attempt *a) { return a->flags & KEDGE_REPLACE ? UINT64_MAX : k->replaces; }
+
 static uint64_t place(struct items *items, uint64_t offset) {
   for (struct item *item = items->at; item < items->at + items->count; item++) {
     item->offset = offset, item->placed = true;
@@ -79,7 +81,7 @@ static int ask_for_buffer(kedge_t *k, struct attempt *a, struct message *m) {
   kdg_close(&a->table_fd);
   a->announced = !code;
   if (!code) code = kdg_await(k, m, &a->buffer_fd, a->deadline);
-  k->one_domain = code == KEDGE_SKIPPED && m->arg[0];
+  k->unsafe = code == KEDGE_SKIPPED && m->arg[0];
   if (code == KEDGE_ETIMEOUT && a->announced && a->flags & KEDGE_REQUIRED)
     return kdg_fail(k, code, "the agent found no room within KEDGE_REQUIRED_TIMEOUT; see `kedge status`");
   return code;
@@ -89,7 +91,7 @@ static int begin(kedge_t *k, struct attempt *a) {
   int code = describe(k, a);
   if (!code) code = kdg_take_files(k);
   if (code) return code;
-  struct message m = {.kind = BEGIN, .arg = {k->calls, (uint64_t)a->step, a->flags}};
+  struct message m = {.kind = BEGIN, .arg = {k->calls, (uint64_t)a->step, a->flags, replaces(k, a)}};
   kdg_pair(m.text, sizeof m.text, kdg_mode_name(k->mode), k->mode_reason);
   kdg_lock(k);
   /* A required checkpoint asks, since it must know that the disk has room too. */
@@ -112,7 +114,7 @@ static int begin(kedge_t *k, struct attempt *a) {
 /* Tells the agent, if it listens, that this call gave up for the reason in k->error. */
 static void give_up(kedge_t *k, struct attempt *a, const char *cause) {
   struct table *table = a->snapshot.view.table;
-  struct message m = {.kind = a->announced ? CANCEL : SKIP, .arg = {k->calls, (uint64_t)a->step}};
+  struct message m = {.kind = a->announced ? CANCEL : SKIP, .arg = {k->calls, (uint64_t)a->step, a->flags}};
   kdg_pair(m.text, sizeof m.text, cause, k->error);
   if (table) {
     kdg_pair(table->why, sizeof table->why, cause, k->error);
@@ -122,6 +124,7 @@ static void give_up(kedge_t *k, struct attempt *a, const char *cause) {
   if (!kdg_send_notice(k)) kdg_send(k->link, &m, NULL, 0);
   kdg_unlock(k);
   kdg_note_skip(k, k->error);
+  if (k->pinning) kdg_fail(k, KEDGE_SKIPPED, "%s", k->skip_reason);
 }
 
 /* Ends the previous snapshot and counts this call, whatever becomes of it, so
@@ -136,7 +139,8 @@ static int start_call(kedge_t *k, struct attempt *a) {
   a->deadline = kdg_after(required ? k->required_timeout : k->max_stall);
   int code = kdg_connect(k, required ? (int64_t)kdg_min((uint64_t)k->required_timeout, 5 * SECOND) : 0, a->deadline);
   k->calls++;
-  k->skipped = k->one_domain = k->probed = false;
+  k->skipped = k->unsafe = k->probed = false;
+  k->pinning = a->flags & KEDGE_PIN;
   k->stall = 0;
   return code;
 }
@@ -147,11 +151,12 @@ int kedge_checkpoint(kedge_t *k, int64_t step, unsigned flags) {
   struct attempt a = {.step = step, .flags = flags, .started = kdg_now(), .table_fd = -1, .buffer_fd = -1};
   k->calling = true;
   code = start_call(k, &a);
-  if (flags & ~(unsigned)(KEDGE_DEFERRED | KEDGE_PIN | KEDGE_REQUIRED))
-    code = kdg_fail(k, KEDGE_EINVAL, "flags %#x are unknown; use KEDGE_DEFERRED, KEDGE_PIN and KEDGE_REQUIRED", flags);
+  if (flags & ~(unsigned)(KEDGE_DEFERRED | KEDGE_PIN | KEDGE_REQUIRED | KEDGE_REPLACE))
+    code = kdg_fail(k, KEDGE_EINVAL, "flags %#x are unknown; use KEDGE_DEFERRED, KEDGE_PIN, KEDGE_REQUIRED and KEDGE_REPLACE", flags);
+  if (replaces(k, &a)) k->unrestored = false; /* the leader judges whether the ID covers the saved work */
   if (k->unrestored)
     code = kdg_fail(k, KEDGE_EUNSAFE, "rank %d could not restore, and a checkpoint of its fresh state would push out the saved ones; "
-                    "restore again, or start over with `kedge reset`", k->rank);
+                    "restore again, or if you mean it, set KEDGE_REPLACE to the newest ID in `kedge list`", k->rank);
   k->started = !k->unrestored;
   if (!code) code = begin(k, &a);
   bool stalled = code == KEDGE_ETIMEOUT || code == KEDGE_ENOAGENT;
@@ -201,7 +206,7 @@ int kedge_wait(kedge_t *k, int level, double timeout_s, kedge_info_t *info) {
   kdg_note_void(k);
   if (!k->skipped) code = kdg_connect(k, (int64_t)kdg_min((uint64_t)timeout, 5 * SECOND), deadline);
   kdg_note_void(k);
-  if (k->skipped) return kdg_fail(k, k->one_domain ? KEDGE_EUNSAFE : KEDGE_SKIPPED, "%s", k->skip_reason);
+  if (k->skipped) return kdg_fail(k, k->unsafe ? KEDGE_EUNSAFE : KEDGE_SKIPPED, "%s", k->skip_reason);
   struct message m = {.kind = WAIT, .arg = {k->calls, level == KEDGE_DURABLE, timeout == NEVER ? UINT64_MAX : (uint64_t)timeout}};
   if (!code) code = kdg_ask(k, &m, NULL, deadline);
   if (!code && info) *info = (kedge_info_t){(int64_t)m.arg[0], (int64_t)m.arg[1]};

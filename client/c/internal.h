@@ -115,6 +115,7 @@ struct kedge {
   enum mode wanted;
   bool huge_pages;
   int64_t max_stall, required_timeout;
+  uint64_t replaces; /* the newest checkpoint that KEDGE_REPLACE lets this run push out, or 0 */
 
   int link; /* the helper sends on it too, but only a notice */
   uint64_t last_id, hello_id; /* hello_id is 0 once it is answered */
@@ -136,7 +137,8 @@ struct kedge {
   char mode_reason[REASON_BYTES];
   int64_t pause;
   bool skipped; /* the latest call was */
-  bool one_domain; /* and that was why */
+  bool unsafe;  /* and that was because it would push out saved work */
+  bool pinning; /* the latest call had KEDGE_PIN */
   int64_t own_skips, skips_at_own;
   char skip_reason[512];
   _Atomic int64_t stall;

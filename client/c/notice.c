@@ -11,7 +11,7 @@ bool kdg_take_ticket(kedge_t *k, struct snapshot *s, const struct message *begin
   s->buffer = buffer;
   k->posted = k->calls;
   k->notice = (struct notice){*begin, {*table_fd, k->writing.fd}};
-  k->notice.message.arg[3] = true;
+  k->notice.message.arg[2] |= TOOK_TICKET;
   *table_fd = k->writing.fd = -1;
   return true;
 }

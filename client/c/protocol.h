@@ -7,7 +7,7 @@
 #include <stdint.h>
 
 enum {
-  PROTOCOL = 0x4b440002, /* "KD" and the version */
+  PROTOCOL = 0x4b440003, /* "KD" and the version */
   CHUNK = 2 << 20,
   ALIGN = 64,
   WORKERS = 4, /* of the agent, on one snapshot */
@@ -20,9 +20,9 @@ enum {
 enum kind {
   /* Requests. A newer one cancels an older one. */
   HELLO = 1, /* rank, size, calls, run number; text is job NUL run; {side socket} -> {status page} */
-  BEGIN,     /* seq, step, flags, whether it took the ticket; text is mode NUL reason; {table, files} */
-             /* without the ticket -> buffer ID, bytes, {buffer}; if skipped -> whether for want of a second domain */
-  SKIP,      /* seq, step; text is cause NUL detail; no reply */
+  BEGIN,     /* seq, step, flags, the newest ID that it may replace; text is mode NUL reason; {table, files} */
+             /* without the ticket -> buffer ID, bytes, {buffer}; if skipped -> whether refused as unsafe */
+  SKIP,      /* seq, step, flags; text is cause NUL detail; no reply */
   WAIT,      /* seq, durable, timeout in ns or -1 -> ID, step */
   PROBE,     /* bytes of the first snapshot, if there is no checkpoint -> ID, step; text is a note; {table} */
   STAGE,     /* bytes wanted -> buffer ID, bytes, bytes verified, {buffer} */
@@ -41,6 +41,9 @@ enum kind {
   COPIED,    /* agent: seq; its workers have done all that they can */
   ENDED      /* rank: the table's phase is final */
 };
+
+/* A flag of BEGIN, beside those of kedge_checkpoint. */
+enum { TOOK_TICKET = 1 << 16 };
 
 /* Every message has this size, in every version, and is sent in one piece. */
 struct message {

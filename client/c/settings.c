@@ -113,6 +113,17 @@ static int set_mode(kedge_t *k, const char *mode) {
   return KEDGE_OK;
 }
 
+static int set_replaces(kedge_t *k) {
+  const char *text = kdg_env("KEDGE_REPLACE");
+  if (!text) return KEDGE_OK;
+  char *end;
+  long long id = strtoll(text, &end, 10);
+  if (end == text || !is_blank(end) || id < 0 || id == LLONG_MAX)
+    return kdg_fail(k, KEDGE_EINVAL, "KEDGE_REPLACE is \"%s\"; set it to the ID of the newest checkpoint that this run may push out", text);
+  k->replaces = (uint64_t)id;
+  return KEDGE_OK;
+}
+
 static int set_socket(kedge_t *k, const char *path) {
   char directory[PATH_MAX] = "";
   if (!path) { /* as snapshot.DefaultSocket */
@@ -133,6 +144,7 @@ int kdg_configure(kedge_t *k, const kedge_options_t *o) {
   int code = o->size ? KEDGE_OK : find_rank(k);
   if (!code) code = set_name(k, k->job, "job's name", job ? job : "job");
   if (!code) code = run ? set_name(k, k->run, "run's ID", run) : find_run(k);
+  if (!code) code = set_replaces(k);
   if (!code) code = set_mode(k, setting(o->snapshot, "KEDGE_SNAPSHOT"));
   if (!code) code = set_duration(k, &k->max_stall, o->max_stall_s, "KEDGE_MAX_STALL", 0.5);
   if (!code) code = set_duration(k, &k->required_timeout, o->required_timeout_s, "KEDGE_REQUIRED_TIMEOUT", 600);

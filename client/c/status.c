@@ -13,6 +13,9 @@ void kdg_read_status(kedge_t *k) {
     atomic_thread_fence(memory_order_acquire);
     if (sequence % 2 || sequence != k->status_page->sequence) continue;
     if (!now.run_number) now.run_number = k->published.run_number;
+    /* A restarted agent starts from nothing, but what was saved stays so. */
+    if (now.saved_id < k->published.saved_id) now.saved_id = k->published.saved_id, now.saved_step = k->published.saved_step;
+    if (now.durable_id < k->published.durable_id) now.durable_id = k->published.durable_id, now.durable_step = k->published.durable_step;
     k->published = now;
     return;
   }
@@ -24,7 +27,9 @@ void kdg_note_skip(kedge_t *k, const char *why) {
   k->skipped = true;
   k->own_skips++;
   k->skips_at_own = k->published.skips;
-  snprintf(k->skip_reason, sizeof k->skip_reason, "%.*s", (int)sizeof k->skip_reason - 1, why);
+  static const char missed[] = "a pin was missed: ";
+  const char *prefix = k->pinning && !strstr(why, missed) ? missed : "";
+  snprintf(k->skip_reason, sizeof k->skip_reason, "%s%.*s", prefix, (int)(sizeof k->skip_reason - sizeof missed), why);
 }
 
 void kdg_note_void(kedge_t *k) {

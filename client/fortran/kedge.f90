@@ -16,7 +16,7 @@ module kedge
   integer, parameter, public :: KEDGE_EINVAL = -1, KEDGE_ENOAGENT = -2, KEDGE_EMISMATCH = -3, KEDGE_EREPLACED = -4
   integer, parameter, public :: KEDGE_ETIMEOUT = -5, KEDGE_ELOST = -6, KEDGE_EUNREACHABLE = -7, KEDGE_ENOROOM = -8
   integer, parameter, public :: KEDGE_EDENIED = -9, KEDGE_EUNSAFE = -10, KEDGE_ESYSTEM = -11
-  integer, parameter, public :: KEDGE_DEFERRED = 1, KEDGE_PIN = 2, KEDGE_REQUIRED = 4
+  integer, parameter, public :: KEDGE_DEFERRED = 1, KEDGE_PIN = 2, KEDGE_REQUIRED = 4, KEDGE_REPLACE = 8
   integer, parameter, public :: KEDGE_SAVED = 1, KEDGE_DURABLE = 2
   integer, parameter, public :: KEDGE_CHECKPOINT_NOW = 1, KEDGE_STOP_NOW = 2
 

@@ -135,16 +135,19 @@ class Client:
         self._check(self._lib.kedge_unprotect(self._handle, _text(name)))
         del self._regions[name]
 
-    def checkpoint(self, step: int, *, deferred: bool = False, pin: bool = False, required: bool = False) -> bool:
+    def checkpoint(
+        self, step: int, *, deferred: bool = False, pin: bool = False, required: bool = False, replace: bool = False
+    ) -> bool:
         """Snapshots every region, and the files written since the last call.
 
         Returns False if it was skipped, and status() says why. A required one waits for room, and raises instead.
+        With replace, it may push out saved work that this run does not continue.
         """
         problem = self._abandoned() if -(2**63) <= step < 2**63 else f"step {step} does not fit in 64 bits"
         if problem:
             self.skip(problem)  # the call still counts, so this rank stays in step with the others
             raise InvalidError(problem)
-        flags = deferred * _core.DEFERRED | pin * _core.PIN | required * _core.REQUIRED
+        flags = deferred * _core.DEFERRED | pin * _core.PIN | required * _core.REQUIRED | replace * _core.REPLACE
         code = self._lib.kedge_checkpoint(self._handle, step, flags)
         if code == SkippedError.code and not required:
             return False

@@ -7,7 +7,7 @@ from ctypes import POINTER, c_char, c_char_p, c_double, c_int, c_int64, c_size_t
 
 from ._errors import ResourceError
 
-DEFERRED, PIN, REQUIRED = 1, 2, 4
+DEFERRED, PIN, REQUIRED, REPLACE = 1, 2, 4, 8
 CHECKPOINT_NOW, STOP_NOW = 1, 2
 RUN_BYTES = 256
 PATH_BYTES = 4096

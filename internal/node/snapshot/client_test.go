@@ -239,16 +239,16 @@ func TestSkipsAndRefusals(t *testing.T) {
 }
 
 // A rank that calls after its attempt was refused learns from its wait what the others do.
-func TestWaitFailsWhenOneDomainCausedTheSkip(t *testing.T) {
+func TestWaitFailsWhenTheRunWouldPushOutSavedWork(t *testing.T) {
 	t.Parallel()
 	h := newHost(t)
 	c := open(t, h, client.Options{})
 	h.locked(func() {
-		h.onBegin = func(context.Context, Request) error { return &Skipped{Cause: "domains", Detail: "one rack"} }
+		h.onBegin = func(context.Context, Request) error { return &Skipped{Cause: "unrestored", Detail: "this run has not restored"} }
 	})
-	requireError(t, c.Checkpoint(1, client.Required), client.ErrSkipped, "one rack")
+	requireError(t, c.Checkpoint(1, client.Required), client.ErrSkipped, "not restored")
 	_, err := c.Wait(client.Saved, client.Forever)
-	requireError(t, err, client.ErrUnsafe, "one rack")
+	requireError(t, err, client.ErrUnsafe, "not restored")
 
 	require.ErrorIs(t, c.Skip("a write failed"), client.ErrSkipped)
 	_, err = c.Wait(client.Saved, client.Forever)

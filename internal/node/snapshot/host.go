@@ -68,6 +68,7 @@ type Request struct {
 	Seq           uint64 // counts every call of the rank, skipped or not, from 1
 	Step          int64
 	Pin, Required bool
+	Replaces      uint64   // the user lets this run push out checkpoints up to this ID, without continuing them
 	Regions       []Region // shared between calls, so not to be changed
 	Bytes         int64
 	IndexBytes    int64  // bundle.IndexBytes of the shard
@@ -82,6 +83,7 @@ type Request struct {
 type Skipped struct {
 	Cause  string // as in pb.Skip
 	Detail string
+	Pin    bool // the call, which went to Rank.Skip, asked for a pin
 }
 
 func (s *Skipped) Error() string { return s.Detail }

@@ -15,7 +15,7 @@ import (
 )
 
 // client/c/protocol.h defines the protocol, and documents each kind.
-const protocol = 0x4b440002
+const protocol = 0x4b440003
 
 type kind uint32
 
@@ -40,12 +40,13 @@ const (
 	kindEnded
 )
 
-// Results that are not errors, and flags, from kedge.h.
+// Results that are not errors, and flags, from kedge.h and protocol.h.
 const (
-	codeNone     = 1
-	codeSkipped  = 2
-	flagPin      = 2
-	flagRequired = 4
+	codeNone       = 1
+	codeSkipped    = 2
+	flagPin        = 2
+	flagRequired   = 4
+	flagTookTicket = 1 << 16
 )
 
 const (
@@ -168,7 +169,7 @@ func failure(id uint64, err error) message {
 	if skipped, ok := errors.AsType[*Skipped](err); ok {
 		m.code = codeSkipped
 		// No later call can do better, so kedge_wait is an error, as it is for the ranks that called in time.
-		if skipped.Cause == "domains" {
+		if skipped.Cause == "unrestored" {
 			m.arg[0] = 1
 		}
 	}

@@ -192,7 +192,7 @@ func (s *session) answer(connected context.Context, r request) {
 	case kindBegin:
 		err = s.begin(connected, r)
 	case kindSkip:
-		s.rank.Skip(r.arg[0], int64(r.arg[1]), &Skipped{Cause: r.text[0], Detail: r.text[1]})
+		s.skip(r, &Skipped{Cause: r.text[0], Detail: r.text[1]})
 	case kindWait:
 		err = s.wait(r)
 	case kindProbe:
@@ -201,6 +201,8 @@ func (s *session) answer(connected context.Context, r request) {
 		err = s.stage(r)
 	case kindRestored:
 		err = s.restored(r)
+	case kindHistory:
+		err = s.history(r)
 	case kindCancel:
 	default:
 		err = errMalformed
@@ -210,9 +212,18 @@ func (s *session) answer(connected context.Context, r request) {
 	}
 }
 
+// has tests a flag of a checkpoint call.
+func (r request) has(flag uint64) bool { return r.arg[2]&flag != 0 }
+
+// skip tells the host of a checkpoint call that will not reach Begin.
+func (s *session) skip(r request, why *Skipped) {
+	why.Pin = r.has(flagPin)
+	s.rank.Skip(r.arg[0], int64(r.arg[1]), why)
+}
+
 // begin answers only a rank that is waiting for a buffer.
 func (s *session) begin(connected context.Context, r request) error {
-	seq, took := r.arg[0], r.arg[3] != 0
+	seq, took := r.arg[0], r.has(flagTookTicket)
 	defer s.page.shared.heard.Store(seq)
 	c := &capture{session: s, seq: seq, lazy: r.text[0] != "copy", decided: make(chan struct{})}
 	if took {
@@ -221,7 +232,7 @@ func (s *session) begin(connected context.Context, r request) error {
 	}
 	var err error
 	if c.table, err = openTable(r.take(), s.layout); err != nil {
-		s.rank.Skip(seq, int64(r.arg[1]), &Skipped{Cause: "rank", Detail: err.Error()})
+		s.skip(r, &Skipped{Cause: "rank", Detail: err.Error()})
 		s.strand(c.taken)
 		return err
 	}
@@ -245,18 +256,18 @@ func (s *session) begin(connected context.Context, r request) error {
 
 // admit tells the host of a call, whatever becomes of it.
 func (s *session) admit(r request, c *capture) (Capture, error) {
-	step, flags, took := int64(r.arg[1]), r.arg[2], r.arg[3] != 0
+	took := r.has(flagTookTicket)
 	switch {
 	case c.phase.Load() == phaseVoid:
 		why := c.voided()
-		s.rank.Skip(c.seq, step, why)
+		s.skip(r, why)
 		return nil, why
 	case len(c.files) > 0 && c.folder == nil, took && (c.taken == nil || !c.fits(c.taken)):
-		s.rank.Skip(c.seq, step, &Skipped{Cause: "rank", Detail: errMalformed.Error()})
+		s.skip(r, &Skipped{Cause: "rank", Detail: errMalformed.Error()})
 		return nil, errMalformed
 	}
 	return s.rank.Begin(r.ctx, Request{
-		Seq: c.seq, Step: step, Pin: flags&flagPin != 0, Required: flags&flagRequired != 0,
+		Seq: c.seq, Step: int64(r.arg[1]), Pin: r.has(flagPin), Required: r.has(flagRequired), Replaces: r.arg[3],
 		Regions: c.regions, Bytes: c.bytes, IndexBytes: c.indexBytes, Mode: r.text[0], Why: r.text[1], Taken: c.taken,
 	})
 }
