@@ -11,17 +11,14 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"halyard.example/kedge/internal/base/fault"
 )
 
 // Domain returns node's domain: from flagValue, else from topologyFile, else
 // from Slurm's environment. It is in lower case, so that Rack1 and rack1 are one domain.
 func Domain(node, flagValue, topologyFile string) (string, error) {
-	if domain := strings.TrimSpace(flagValue); domain != "" {
-		return strings.ToLower(domain), nil
+	if domain := domainName(flagValue); domain != "" {
+		return domain, nil
 	}
 	if topologyFile != "" {
 		domain, err := fromFile(node, topologyFile)
@@ -53,16 +50,14 @@ func fromSlurm(address, pattern string) string {
 
 func fromFile(node, path string) (string, error) {
 	data, err := os.ReadFile(path)
-	if err == nil {
-		data, _, err = transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), data)
-	}
 	if err != nil {
 		return "", err
 	}
 	node = strings.ToLower(node)
 	short, _, _ := strings.Cut(node, ".")
 	var exact, loose []string
-	text := strings.NewReplacer("\r\n", "\n", "\r", "\n", `"`, "").Replace(strings.ToLower(string(data)))
+	listed := map[string]string{}
+	text := strings.ToLower(Text(data))
 	var line string
 	for i, part := range strings.Split(text+"\n", "\n") {
 		part, _, _ = strings.Cut(part, "#")
@@ -74,8 +69,15 @@ func fromFile(node, path string) (string, error) {
 		if err != nil {
 			return "", fmt.Errorf("line %d: %w", i+1, err)
 		}
+		// Slurm allows a node on two switches. In a plain file, the lines `n1,rack1 u10`
+		// and `n2,rack1 u11` show like this that rack1 is no host.
+		plain := !strings.Contains(line, "=")
 		line = ""
 		for _, host := range hosts {
+			if other, twice := listed[host]; plain && twice && other != domain {
+				return "", fmt.Errorf("line %d: %s is in %s and %s: give each host one domain, in the second of two columns, and quote a name with spaces", i+1, host, other, domain)
+			}
+			listed[host] = domain
 			if host == node {
 				exact = append(exact, domain)
 			} else if host == short || strings.HasPrefix(host, node+".") {
@@ -99,27 +101,31 @@ func fromFile(node, path string) (string, error) {
 // parseLine reads `HOSTLIST DOMAIN`, or a line of Slurm's topology.conf.
 func parseLine(line string) (hosts []string, domain string, err error) {
 	if strings.Contains(line, "=") {
-		return parseSlurmLine(line)
+		return parseSlurmLine(strings.ReplaceAll(line, `"`, ""))
 	}
-	fields := field.FindAllStringIndex(line, -1)
-	if len(fields) == 0 {
+	if line = strings.Trim(line, ",; \t"); strings.Trim(line, `",; `) == "" {
 		return nil, "", nil
 	}
-	last := fields[len(fields)-1]
-	list := strings.TrimRight(line[:last[0]], ",; \t")
-	domain = line[last[0]:last[1]]
-	// In `n1 rack 1` or `n1,rack1,row2`, the last word would be the wrong domain.
-	threeColumns := len(fields) > 2 && !strings.ContainsAny(line[len(list):last[0]], " \t")
-	if list == "" || strings.Contains(domain, "[") || threeColumns || !commaSeparated(list) {
-		return nil, "", fmt.Errorf("%q is not a host list and a domain, such as `n[001-032],n040 rack1`", line)
+	// The line is never read from its end: there, the last word of `n1 rack 1` or
+	// `n1, rack1, u10` would be taken for the domain.
+	for _, form := range lineForms {
+		if match := form.FindStringSubmatch(line); match != nil && domainName(match[2]) != "" {
+			hosts, err = Expand(strings.Trim(match[1], `"`))
+			return hosts, domainName(match[2]), err
+		}
 	}
-	hosts, err = Expand(list)
-	return hosts, domain, err
+	return nil, "", fmt.Errorf("%.80q is not two columns, a host list and a domain, such as `n[001-032],n040 rack1`: remove any other column, and quote a name with spaces", line)
 }
 
-func commaSeparated(list string) bool {
-	gaps := field.Split(list, -1)
-	return len(gaps) < 3 || !slices.ContainsFunc(gaps[1:len(gaps)-1], func(gap string) bool { return !strings.Contains(gap, ",") })
+const (
+	hostName     = `(?:\[[^\]]*\]|[^,;\s"])+`
+	domainColumn = `("[^"\[]*"|[^,;\s"\[]+)`
+)
+
+// lineForms are a table's row, and a list of hosts with the domain after a space.
+var lineForms = []*regexp.Regexp{
+	regexp.MustCompile(`^("[^"]*"|` + hostName + `)\s*[,;]\s*` + domainColumn + `$`),
+	regexp.MustCompile(`^("[^"]*"|` + hostName + `(?:\s*,\s*` + hostName + `)*)\s+` + domainColumn + `$`),
 }
 
 // parseSlurmLine returns no hosts for an upper switch or a setting such as BlockSizes.

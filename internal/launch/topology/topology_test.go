@@ -31,6 +31,9 @@ func TestFilesAsTyped(t *testing.T) {
 		"node,rack\n\"n02\",\"rack2\"\n,\n",
 		"n[01, 02], n07  rack2\nn02 RACK2",
 		"n02.example.org;rack2",
+		"n02\u00a0rack2\u200b\u00a0\rn01 rack1",
+		"\"n01,n02\", “rack2”,,\n\"\",\"\"",
+		"switchname=rack2\u00a0nodes=n02",
 		"SwitchName=top Switches=rack[1-2]\nswitchname = rack2 Nodes=n[01-04],\\\n  n09 LinkSpeed=10",
 		"BlockName=rack2 Nodes=n[01-04]\nBlockSizes=4,8",
 	} {
@@ -44,17 +47,33 @@ func TestFilesAsTyped(t *testing.T) {
 
 func TestDoubtfulFilesAreRefused(t *testing.T) {
 	for text, want := range map[string]string{
-		"n01 rack1":            "n02 is not listed",
-		"n02 a\nn[01-03] b":    "n02 is in a and b",
-		"# racks\nn02":         "line 2",
-		"n02 rack 2":           "line 1",
-		"n02,rack2,row1":       "line 1",
-		"rack2 n[01-03]":       "line 1",
-		"n[01-03 rack2":        "brackets",
-		"Swich=a Nodes=n[1-2]": "SwitchName=",
+		"n01 rack1":                    "n02 is not listed",
+		"n02 a\nn[01-03] b":            "n02 is in a and b",
+		"# racks\nn02":                 "line 2",
+		"n02 rack 2":                   "line 1",
+		"n02,rack2,row1":               "line 1",
+		"n02, rack2, u10":              "two columns",
+		"n02; rack2; u10":              "two columns",
+		"n02\track2\tu10":              "two columns",
+		"n02,,u10":                     "two columns",
+		`n02,"rack2" u10`:              "two columns",
+		`n02 "rack2`:                   "two columns",
+		"n02,rack2 u10\nn03,rack2 u11": "rack2 is in u10 and u11",
+		"n02,Rack A\nn03,Rack B":       "quote a name",
+		"rack2 n[01-03]":               "line 1",
+		"n[01-03 rack2":                "brackets",
+		"Swich=a Nodes=n[1-2]":         "SwitchName=",
 	} {
 		_, err := lookUp(t, "n02", text)
 		require.ErrorContains(t, err, want, text)
+	}
+}
+
+func TestAQuotedDomainKeepsItsSpaces(t *testing.T) {
+	for _, text := range []string{`n1,"Rack A"`, "n1\t'rack\u00a0 a'"} {
+		domain, err := lookUp(t, "n1", text)
+		require.NoError(t, err, text)
+		require.Equal(t, "rack a", domain, text)
 	}
 }
 
