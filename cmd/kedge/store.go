@@ -9,10 +9,11 @@ import (
 
 	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/store"
+	"halyard.example/kedge/internal/store/standin"
 )
 
 func init() {
-	var config store.ServerConfig
+	var config standin.Config
 	var listen, secretFile string
 	serve := &cobra.Command{
 		Use:   "serve --dir DIR --rate RATE",
@@ -30,7 +31,7 @@ Several servers form one striped store: kedge://a:7400,b:7400.`,
 			if config.Secret, err = store.EnsureSecret(cmd.Context(), secretFile); err != nil {
 				return err
 			}
-			server, err := store.NewServer(config)
+			server, err := standin.New(cmd.Context(), config)
 			if err != nil {
 				return err
 			}
@@ -38,7 +39,7 @@ Several servers form one striped store: kedge://a:7400,b:7400.`,
 			if err != nil {
 				return fmt.Errorf("%w: choose another address with --listen", err)
 			}
-			fmt.Fprintln(cmd.OutOrStdout(), store.URL(listener))
+			fmt.Fprintln(cmd.OutOrStdout(), standin.URL(listener))
 			return server.Serve(cmd.Context(), listener)
 		},
 	}
@@ -47,8 +48,8 @@ Several servers form one striped store: kedge://a:7400,b:7400.`,
 	flags.Var((*units.Rate)(&config.Rate), "rate", "bandwidth for all clients together, such as 400MB/s (default no limit)")
 	flags.StringVar(&listen, "listen", "127.0.0.1:0", "HOST:PORT to serve on; port 0 picks one")
 	flags.StringVar(&secretFile, "secret-file", "", "the file with the secret, created if absent (default $"+store.SecretFileEnv+")")
-	flags.DurationVar(&config.OpCost, "op-cost", store.DefaultOpCost, "time for one file operation; they run one at a time")
-	flags.IntVar(&config.Knee, "knee", store.DefaultKnee, "transfers at once above which bandwidth falls, to half at 4 times as many; 0 for never")
+	flags.DurationVar(&config.OpCost, "op-cost", standin.DefaultOpCost, "time for one file operation; they run one at a time")
+	flags.IntVar(&config.Knee, "knee", standin.DefaultKnee, "transfers at once above which bandwidth falls, to half at 4 times as many; 0 for never")
 	flags.Var((*units.Size)(&config.Capacity), "capacity", "size at which the store is full, such as 64GiB (default no limit)")
 
 	group := &cobra.Command{Use: "store", Short: "Run a shared store for tests and benchmarks"}

@@ -21,7 +21,7 @@ import (
 	"halyard.example/kedge/internal/base/mtls"
 )
 
-// client is the store of one Server.
+// client is the store of one server.
 type client struct {
 	address   string
 	transport *http.Transport
@@ -53,21 +53,21 @@ func (c *client) call(ctx context.Context, method, verb string, query url.Values
 	target := url.URL{Scheme: "https", Host: c.address, Path: "/v1/" + verb, RawQuery: query.Encode()}
 	request, err := http.NewRequestWithContext(ctx, method, target.String(), body)
 	if err != nil {
-		return nil, fault.New(fault.Invalid, "store %s%s: %w", scheme, c.address, err)
+		return nil, fault.New(fault.Invalid, "store %s%s: %w", Scheme, c.address, err)
 	}
 	response, err := c.transport.RoundTrip(request)
 	switch {
 	case errors.Is(err, mtls.ErrStranger):
-		return nil, fault.New(fault.Denied, "store %s%s has another secret: set %s to the server's --secret-file", scheme, c.address, SecretFileEnv)
+		return nil, fault.New(fault.Denied, "store %s%s has another secret: set %s to the server's --secret-file", Scheme, c.address, SecretFileEnv)
 	case err != nil:
 		return nil, c.unreachable(ctx, err)
 	case response.StatusCode == http.StatusOK:
 		return response.Body, nil
 	}
 	defer response.Body.Close()
-	code, err := strconv.Atoi(response.Header.Get(codeHeader))
+	code, err := strconv.Atoi(response.Header.Get(CodeHeader))
 	if err != nil {
-		return nil, fmt.Errorf("store %s%s answered %s: run the same version of kedge on both sides", scheme, c.address, response.Status)
+		return nil, fmt.Errorf("store %s%s answered %s: run the same version of kedge on both sides", Scheme, c.address, response.Status)
 	}
 	text, _ := io.ReadAll(response.Body)
 	kind := map[int]error{http.StatusNotFound: fs.ErrNotExist, http.StatusConflict: fs.ErrExist}[response.StatusCode]
@@ -76,10 +76,10 @@ func (c *client) call(ctx context.Context, method, verb string, query url.Values
 
 func (c *client) unreachable(ctx context.Context, err error) error {
 	if ctx.Err() != nil {
-		return fmt.Errorf("store %s%s: %w", scheme, c.address, ctx.Err())
+		return fmt.Errorf("store %s%s: %w", Scheme, c.address, ctx.Err())
 	}
 	// The cause is not wrapped: a connection's io.EOF is not the end of a file.
-	return fault.New(fault.Unreachable, "store %s%s does not answer (%s): check that `kedge store serve` runs there", scheme, c.address, err.Error())
+	return fault.New(fault.Unreachable, "store %s%s does not answer (%s): check that `kedge store serve` runs there", Scheme, c.address, err.Error())
 }
 
 // fetch returns the whole answer to a call on key.
@@ -187,9 +187,6 @@ func (c *client) Close() error {
 	return nil
 }
 
-// socketBuffer is small, so that bytes that a writer has sent are nearly bytes that the store has taken.
-const socketBuffer = 128 << 10
-
 // dialAbortable makes connections that discard unsent data when they are closed, so that
 // a cancelled write stops taking the store's bandwidth.
 func dialAbortable(ctx context.Context, network, address string) (net.Conn, error) {
@@ -198,5 +195,5 @@ func dialAbortable(ctx context.Context, network, address string) (net.Conn, erro
 		return nil, err
 	}
 	tcp := conn.(*net.TCPConn)
-	return conn, errors.Join(tcp.SetLinger(0), tcp.SetWriteBuffer(socketBuffer))
+	return conn, errors.Join(tcp.SetLinger(0), tcp.SetWriteBuffer(SocketBuffer))
 }

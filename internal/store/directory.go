@@ -199,7 +199,7 @@ func (d *directory) List(ctx context.Context, dir string) ([]string, error) {
 	for _, entry := range entries {
 		if entry.IsDir() {
 			names = append(names, entry.Name()+"/")
-		} else if !isUnfinished(entry.Name()) {
+		} else if !IsUnfinished(entry.Name()) {
 			names = append(names, entry.Name())
 		}
 	}
@@ -233,7 +233,7 @@ func removeDir(path string) error {
 		return err
 	}
 	for _, entry := range entries {
-		if isUnfinished(entry.Name()) {
+		if IsUnfinished(entry.Name()) {
 			if err := ignoreMissing(vfs.Remove(filepath.Join(path, entry.Name()))); err != nil {
 				return err
 			}

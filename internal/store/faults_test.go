@@ -1,4 +1,4 @@
-package store
+package store_test
 
 import (
 	"bytes"
@@ -14,13 +14,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/store"
+	"halyard.example/kedge/internal/store/standin"
 )
 
 // Opening a FIFO blocks in the kernel, as a call to a hung file server does.
 func TestCallsReturnFromAHungFileSystem(t *testing.T) {
 	root := t.TempDir()
 	require.NoError(t, syscall.Mkfifo(root+"/hung", 0o600))
-	for _, s := range []Store{newDirectory(root), served(t, root)} {
+	for _, s := range []store.Store{store.NewDirectory(root), served(t, root)} {
 		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 		_, err := s.Read(ctx, "hung", 0, 1)
 		cancel()
@@ -35,7 +37,7 @@ func TestLocationFollowsLinksBeforeTheStoreExists(t *testing.T) {
 	root, err := filepath.EvalSymlinks(t.TempDir())
 	require.NoError(t, err)
 	require.NoError(t, os.Symlink(root, root+"/link"))
-	location, err := newDirectory(root + "/link/a/b").Location(t.Context())
+	location, err := store.NewDirectory(root + "/link/a/b").Location(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, root+"/a/b", location)
 	require.NoDirExists(t, root+"/a")
@@ -43,17 +45,17 @@ func TestLocationFollowsLinksBeforeTheStoreExists(t *testing.T) {
 
 func TestFileSystemErrorsNameTheNextStep(t *testing.T) {
 	for errno, code := range map[syscall.Errno]fault.Code{syscall.ENOSPC: fault.NoRoom, syscall.EDQUOT: fault.NoRoom, syscall.EROFS: fault.Denied, syscall.EACCES: fault.Denied} {
-		require.Equal(t, code, fault.CodeOf(explain(&fs.PathError{Err: errno})))
+		require.Equal(t, code, fault.CodeOf(store.Explain(&fs.PathError{Err: errno})))
 	}
 	file := t.TempDir() + "/file"
 	require.NoError(t, os.WriteFile(file, nil, 0o600))
-	require.ErrorContains(t, newDirectory(file).Create(t.Context(), "x", nil), "names a directory")
+	require.ErrorContains(t, store.NewDirectory(file).Create(t.Context(), "x", nil), "names a directory")
 }
 
 func TestFullStoreRefusesBundlesUntilOneIsDeleted(t *testing.T) {
 	dir := t.TempDir()
 	require.NoError(t, os.WriteFile(dir+"/old.bundle", noise(2<<20), 0o600))
-	address, _ := serve(t, ServerConfig{Dir: dir, Capacity: 3 << 20})
+	address, _ := serve(t, standin.Config{Dir: dir, Capacity: 3 << 20})
 	s := dial(t, address)
 	put := func(size int) error { return s.Put(t.Context(), "new.bundle", bytes.NewReader(noise(size))) }
 	for _, size := range []int{2 << 20, 40 << 20} {
@@ -68,35 +70,59 @@ func TestFullStoreRefusesBundlesUntilOneIsDeleted(t *testing.T) {
 	}
 }
 
+func TestFullStoreRefusesSmallFilesToo(t *testing.T) {
+	address, _ := serve(t, standin.Config{Dir: t.TempDir(), Capacity: 1000})
+	s := dial(t, address)
+	require.NoError(t, s.Create(t.Context(), "filler", noise(1000)))
+	require.Equal(t, fault.NoRoom, fault.CodeOf(s.Create(t.Context(), "log/1", noise(1))))
+	require.Equal(t, fault.NoRoom, fault.CodeOf(s.Put(t.Context(), "filler", bytes.NewReader(noise(1)))))
+	requireFile(t, s, "filler", noise(1000))
+	require.NoError(t, s.Delete(t.Context(), "filler"))
+	require.NoError(t, s.Create(t.Context(), "log/1", noise(1000)))
+}
+
+func TestEveryKindOfStoreChecksWhoCanReadAFile(t *testing.T) {
+	root, err := os.MkdirTemp("/tmp", "kedge-test") // t.TempDir is out of other users' reach
+	require.NoError(t, err)
+	defer os.RemoveAll(root)
+	for _, s := range []store.Store{store.NewDirectory(root + "/a"), served(t, root+"/b"), served(t, root+"/c", root+"/d")} {
+		require.NoError(t, s.Create(t.Context(), "key", nil))
+		require.NoError(t, store.CheckPrivate(t.Context(), s, "key"))
+		require.Error(t, store.CheckPrivate(t.Context(), struct{ store.Store }{s}, "key"), "a kind that cannot tell")
+		require.NoError(t, filepath.WalkDir(root, func(path string, _ fs.DirEntry, _ error) error { return os.Chmod(path, 0o755) }))
+		require.ErrorContains(t, store.CheckPrivate(t.Context(), s, "key"), "chmod 600")
+	}
+}
+
 func TestSecrets(t *testing.T) {
-	address, _ := serve(t, ServerConfig{Dir: t.TempDir()})
-	t.Setenv(SecretEnv, "")
-	t.Setenv(SecretFileEnv, "")
-	_, err := Open(scheme + address)
-	require.ErrorContains(t, err, SecretFileEnv)
+	address, _ := serve(t, standin.Config{Dir: t.TempDir()})
+	t.Setenv(store.SecretEnv, "")
+	t.Setenv(store.SecretFileEnv, "")
+	_, err := store.Open(store.Scheme + address)
+	require.ErrorContains(t, err, store.SecretFileEnv)
 
 	file := t.TempDir() + "/secret"
-	secret, err := EnsureSecret(t.Context(), file)
+	secret, err := store.EnsureSecret(t.Context(), file)
 	require.NoError(t, err)
-	again, err := EnsureSecret(t.Context(), file)
+	again, err := store.EnsureSecret(t.Context(), file)
 	require.NoError(t, err)
 	require.Equal(t, secret, again)
-	t.Setenv(SecretFileEnv, file)
-	s, err := Open(scheme + address)
+	t.Setenv(store.SecretFileEnv, file)
+	s, err := store.Open(store.Scheme + address)
 	require.NoError(t, err)
 	require.Equal(t, fault.Denied, fault.CodeOf(s.Put(t.Context(), "x", bytes.NewReader(noise(1<<20)))))
 
 	require.NoError(t, os.WriteFile(file+"2", []byte(testSecret+"\r\n"), 0o600))
-	s, err = Open(scheme + address + "?secret-file=" + file + "2")
+	s, err = store.Open(store.Scheme + address + "?secret-file=" + file + "2")
 	require.NoError(t, err)
 	requireList(t, s, "")
 	require.NoError(t, s.Close())
 }
 
 func TestBadLocationsAreRefused(t *testing.T) {
-	t.Setenv(SecretEnv, testSecret)
+	t.Setenv(store.SecretEnv, testSecret)
 	for _, location := range []string{"", "s3://bucket", "kedge://", "kedge://host", "kedge://a:1,", "kedge://a:1,a:1", "kedge://a:1/path"} {
-		_, err := Open(location)
+		_, err := store.Open(location)
 		require.Equal(t, fault.Invalid, fault.CodeOf(err), location)
 	}
 }
@@ -104,7 +130,7 @@ func TestBadLocationsAreRefused(t *testing.T) {
 func TestServerDeathIsNotTheEndOfAFile(t *testing.T) {
 	dir := t.TempDir()
 	require.NoError(t, os.WriteFile(dir+"/f", noise(8<<20), 0o600))
-	address, stop := serve(t, ServerConfig{Dir: dir, Rate: 100_000})
+	address, stop := serve(t, standin.Config{Dir: dir, Rate: 100_000})
 	s := dial(t, address)
 	r, err := s.Read(t.Context(), "f", 0, 8<<20)
 	require.NoError(t, err)
@@ -125,7 +151,7 @@ func TestCountersLeaveOutSmallFiles(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, r.Close())
 	}
-	counters, err := ReadCounters(t.Context(), s)
+	counters, err := store.ReadCounters(t.Context(), s)
 	require.NoError(t, err)
 	require.Equal(t, []int64{1 << 20, 1000, 4}, []int64{counters.BytesWritten, counters.BytesRead, counters.Operations})
 	require.Positive(t, counters.Busy)

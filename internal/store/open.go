@@ -42,4 +42,5 @@ func checkDir(dir string) error {
 	return checkKey(strings.TrimSuffix(dir, "/"))
 }
 
-func isUnfinished(name string) bool { return strings.HasPrefix(name, unfinishedPrefix) }
+// IsUnfinished reports whether a name in a directory store is that of a write which has not ended.
+func IsUnfinished(name string) bool { return strings.HasPrefix(name, unfinishedPrefix) }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"net/http"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -9,11 +10,34 @@ import (
 	"halyard.example/kedge/internal/base/fault"
 )
 
-// CheckPrivate fails if another user owns key or can get at it. A served store has its secret instead.
+// CheckPrivate fails if another user owns key or can get at it. A served store's
+// secret does not guard its directory, so there the server looks.
 func CheckPrivate(ctx context.Context, s Store, key string) error {
-	d, ok := s.(*directory)
+	checker, ok := s.(interface {
+		checkPrivate(ctx context.Context, key string) error
+	})
 	if !ok {
-		return nil
+		return fault.New(fault.Denied, "a store of type %T cannot show who may read %s", s, key)
+	}
+	return checker.checkPrivate(ctx, key)
+}
+
+func (c *client) checkPrivate(ctx context.Context, key string) error {
+	_, err := c.fetch(ctx, http.MethodGet, "private", key, nil)
+	return err
+}
+
+func (s *striped) checkPrivate(ctx context.Context, key string) error {
+	c, err := s.holder(ctx, key)
+	if err != nil {
+		return err
+	}
+	return c.checkPrivate(ctx, key)
+}
+
+func (d *directory) checkPrivate(ctx context.Context, key string) error {
+	if err := checkKey(key); err != nil {
+		return err
 	}
 	return d.do(ctx, func() error {
 		path, err := filepath.EvalSymlinks(d.path(key))

@@ -66,8 +66,8 @@ func readSecret(file string) (string, error) {
 	return string(text), nil
 }
 
-// secretConfig derives the one key that a server and its clients hold.
-func secretConfig(secret string) (*tls.Config, error) {
+// SecretConfig derives the one key that a server and its clients hold.
+func SecretConfig(secret string) (*tls.Config, error) {
 	secret = strings.TrimSpace(secret)
 	if len(secret) < minSecretLength {
 		return nil, fault.New(fault.Invalid, "the store's secret is too short: use %d characters or more", minSecretLength)

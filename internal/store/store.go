@@ -1,5 +1,5 @@
-// Package store is the shared store: a directory, or the throttled stand-in for
-// a parallel file system.
+// Package store is the shared store: a directory, or a client of the servers in
+// package standin.
 package store
 
 import (

@@ -1,4 +1,4 @@
-package store
+package store_test
 
 import (
 	"bytes"
@@ -20,14 +20,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/store"
+	"halyard.example/kedge/internal/store/standin"
 )
 
 const testSecret = "a secret for the tests"
 
 // serve runs a server until stop or the end of the test, and returns its address.
-func serve(t testing.TB, config ServerConfig) (address string, stop func()) {
+func serve(t testing.TB, config standin.Config) (address string, stop func()) {
 	config.Secret = testSecret
-	server, err := NewServer(config)
+	server, err := standin.New(t.Context(), config)
 	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -42,28 +44,28 @@ func serve(t testing.TB, config ServerConfig) (address string, stop func()) {
 	return listener.Addr().String(), stop
 }
 
-func dial(t testing.TB, addresses ...string) Store {
-	s, err := Dial(scheme+strings.Join(addresses, ","), testSecret)
+func dial(t testing.TB, addresses ...string) store.Store {
+	s, err := store.Dial(store.Scheme+strings.Join(addresses, ","), testSecret)
 	require.NoError(t, err)
 	t.Cleanup(func() { s.Close() })
 	return s
 }
 
-func served(t testing.TB, dirs ...string) Store {
+func served(t testing.TB, dirs ...string) store.Store {
 	var addresses []string
 	for _, dir := range dirs {
-		address, _ := serve(t, ServerConfig{Dir: dir})
+		address, _ := serve(t, standin.Config{Dir: dir})
 		addresses = append(addresses, address)
 	}
 	return dial(t, addresses...)
 }
 
 // eachBackend runs test on each kind of store, all of whose files lie under root.
-func eachBackend(t *testing.T, test func(t *testing.T, s Store, root string)) {
-	for name, open := range map[string]func(*testing.T, string) Store{
-		"directory": func(_ *testing.T, root string) Store { return newDirectory(root + "/new/store") },
-		"served":    func(t *testing.T, root string) Store { return served(t, root+"/a") },
-		"striped":   func(t *testing.T, root string) Store { return served(t, root+"/a", root+"/b", root+"/c") },
+func eachBackend(t *testing.T, test func(t *testing.T, s store.Store, root string)) {
+	for name, open := range map[string]func(*testing.T, string) store.Store{
+		"directory": func(_ *testing.T, root string) store.Store { return store.NewDirectory(root + "/new/store") },
+		"served":    func(t *testing.T, root string) store.Store { return served(t, root+"/a") },
+		"striped":   func(t *testing.T, root string) store.Store { return served(t, root+"/a", root+"/b", root+"/c") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -79,14 +81,14 @@ func noise(n int) []byte {
 	return data
 }
 
-func requireFile(t *testing.T, s Store, key string, want []byte) {
+func requireFile(t *testing.T, s store.Store, key string, want []byte) {
 	t.Helper()
 	got, err := s.Get(t.Context(), key)
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(want, got), "%s differs", key)
 }
 
-func requireList(t *testing.T, s Store, dir string, want ...string) {
+func requireList(t *testing.T, s store.Store, dir string, want ...string) {
 	t.Helper()
 	got, err := s.List(t.Context(), dir)
 	require.NoError(t, err)
@@ -94,20 +96,20 @@ func requireList(t *testing.T, s Store, dir string, want ...string) {
 }
 
 func TestFilesComeBackAndArePrivate(t *testing.T) {
-	eachBackend(t, func(t *testing.T, s Store, root string) {
+	eachBackend(t, func(t *testing.T, s store.Store, root string) {
 		const key = "odd ?&%#/ü/file"
 		_, err := s.Get(t.Context(), key)
 		require.ErrorIs(t, err, fs.ErrNotExist)
 		_, err = s.Read(t.Context(), key, 0, 1)
 		require.ErrorIs(t, err, fs.ErrNotExist)
-		for _, size := range []int{0, 1, blockBytes, 2*blockBytes + 17, 5} {
+		for _, size := range []int{0, 1, store.BlockBytes, 2*store.BlockBytes + 17, 5} {
 			require.NoError(t, s.Put(t.Context(), key, bytes.NewReader(noise(size))))
 			requireFile(t, s, key, noise(size))
 		}
 		require.NoError(t, filepath.Walk(root, func(path string, info fs.FileInfo, err error) error {
 			if err == nil && path != root {
 				require.Zero(t, info.Mode().Perm()&0o077, path)
-				require.False(t, isUnfinished(info.Name()), path)
+				require.False(t, store.IsUnfinished(info.Name()), path)
 			}
 			return err
 		}))
@@ -115,9 +117,9 @@ func TestFilesComeBackAndArePrivate(t *testing.T) {
 }
 
 func TestReadRanges(t *testing.T) {
-	const size = blockBytes + 100
+	const size = store.BlockBytes + 100
 	data := noise(size)
-	eachBackend(t, func(t *testing.T, s Store, _ string) {
+	eachBackend(t, func(t *testing.T, s store.Store, _ string) {
 		require.NoError(t, s.Put(t.Context(), "f", bytes.NewReader(data)))
 		for _, c := range []struct{ offset, length, from, to int64 }{
 			{0, math.MaxInt64, 0, size}, {7, 9, 7, 16}, {4099, size, 4099, size}, {70001, 300001, 70001, 370002}, {7, 0, 7, 7}, {-10, 4, size - 10, size - 6},
@@ -133,9 +135,9 @@ func TestReadRanges(t *testing.T) {
 }
 
 func TestFailedBodyKeepsTheOldFile(t *testing.T) {
-	eachBackend(t, func(t *testing.T, s Store, _ string) {
+	eachBackend(t, func(t *testing.T, s store.Store, _ string) {
 		require.NoError(t, s.Create(t.Context(), "d/f", []byte("old")))
-		for _, size := range []int{0, 10, blockBytes + 10} {
+		for _, size := range []int{0, 10, store.BlockBytes + 10} {
 			body := io.MultiReader(bytes.NewReader(noise(size)), iotest.ErrReader(io.ErrUnexpectedEOF))
 			require.ErrorIs(t, s.Put(t.Context(), "d/f", body), io.ErrUnexpectedEOF)
 			requireFile(t, s, "d/f", []byte("old"))
@@ -145,7 +147,7 @@ func TestFailedBodyKeepsTheOldFile(t *testing.T) {
 }
 
 func TestOneCreateWins(t *testing.T) {
-	eachBackend(t, func(t *testing.T, s Store, _ string) {
+	eachBackend(t, func(t *testing.T, s store.Store, _ string) {
 		errs := make([]error, 32)
 		var group sync.WaitGroup
 		for i := range errs {
@@ -166,14 +168,14 @@ func TestOneCreateWins(t *testing.T) {
 }
 
 func TestListAndDelete(t *testing.T) {
-	eachBackend(t, func(t *testing.T, s Store, root string) {
+	eachBackend(t, func(t *testing.T, s store.Store, root string) {
 		requireList(t, s, "")
 		for _, key := range []string{"d/a", "d/a.b", "d/e/1", "d/e/2", "d/e/3"} {
 			require.NoError(t, s.Create(t.Context(), key, nil))
 		}
 		dirs, _ := filepath.Glob(root + "/*/d/e")
 		more, _ := filepath.Glob(root + "/*/*/d/e")
-		require.NoError(t, os.WriteFile(filepath.Join(append(dirs, more...)[0], unfinishedPrefix+"x"), nil, 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(append(dirs, more...)[0], store.UnfinishedPrefix+"x"), nil, 0o600))
 		requireList(t, s, "d/", "a", "a.b", "e/")
 		requireList(t, s, "d/e", "1", "2", "3")
 		require.NoError(t, s.Delete(t.Context(), "d/e/"))
@@ -186,8 +188,8 @@ func TestListAndDelete(t *testing.T) {
 }
 
 func TestBadKeysAreRefused(t *testing.T) {
-	eachBackend(t, func(t *testing.T, s Store, _ string) {
-		for _, key := range []string{"", ".", "/", "../x", "/x", "a//b", "a/../../b", "a\x00", unfinishedPrefix + "x"} {
+	eachBackend(t, func(t *testing.T, s store.Store, _ string) {
+		for _, key := range []string{"", ".", "/", "../x", "/x", "a//b", "a/../../b", "a\x00", store.UnfinishedPrefix + "x"} {
 			_, getErr := s.Get(t.Context(), key)
 			for _, err := range []error{getErr, s.Put(t.Context(), key, strings.NewReader("x")), s.Delete(t.Context(), key)} {
 				require.Equal(t, fault.Invalid, fault.CodeOf(err), "%q: %v", key, err)
@@ -198,7 +200,7 @@ func TestBadKeysAreRefused(t *testing.T) {
 
 // An unmounted store must not look like one that has no checkpoints.
 func TestVanishedStoreIsUnreachable(t *testing.T) {
-	eachBackend(t, func(t *testing.T, s Store, root string) {
+	eachBackend(t, func(t *testing.T, s store.Store, root string) {
 		require.NoError(t, s.Create(t.Context(), "log/1", nil))
 		require.NoError(t, os.RemoveAll(root))
 		_, getErr := s.Get(t.Context(), "log/1")
@@ -221,7 +223,7 @@ func TestStripesSurviveRestartAndMergeIntoADirectory(t *testing.T) {
 		require.NoError(t, os.CopyFS(merged, os.DirFS(dir)))
 	}
 	var locations []string
-	for _, s := range []Store{first, served(t, b, a), newDirectory(merged)} {
+	for _, s := range []store.Store{first, served(t, b, a), store.NewDirectory(merged)} {
 		for i := range 20 {
 			requireFile(t, s, fmt.Sprint("d/", i), noise(i))
 		}
@@ -235,8 +237,8 @@ func TestStripesSurviveRestartAndMergeIntoADirectory(t *testing.T) {
 
 // The leader counts slots by a bundle's position, so positions must go round any number of stripes.
 func TestBundlesGoRoundTheStripes(t *testing.T) {
-	first := spread("checkpoints/7-9/00/00000000000000ff.bundle")
+	first := store.Spread("checkpoints/7-9/00/00000000000000ff.bundle")
 	for key, position := range map[string]uint64{"3f/0000000000000123": 63, "00/0000000000000abc-64": 64, "27/0000000000000001-999": 999} {
-		require.Equal(t, first+position, spread("checkpoints/7-9/"+key+".bundle"), key)
+		require.Equal(t, first+position, store.Spread("checkpoints/7-9/"+key+".bundle"), key)
 	}
 }

@@ -17,16 +17,14 @@ import (
 	"halyard.example/kedge/internal/base/fault"
 )
 
-const scheme = "kedge://"
-
 // Dial is Open for kedge://host:port[,host:port...]. An empty secret is taken
 // from the file that a final ?secret-file=PATH names, or else from the environment.
 func Dial(url, secret string) (Store, error) {
-	list, ok := strings.CutPrefix(url, scheme)
+	list, ok := strings.CutPrefix(url, Scheme)
 	list, secretFile, _ := strings.Cut(list, "?secret-file=")
 	var addresses []string
 	for address := range strings.SplitSeq(strings.TrimSuffix(list, "/"), ",") {
-		address = strings.TrimPrefix(strings.TrimSpace(address), scheme)
+		address = strings.TrimPrefix(strings.TrimSpace(address), Scheme)
 		_, port, _ := net.SplitHostPort(address)
 		if _, err := strconv.ParseUint(port, 10, 16); !ok || err != nil || slices.Contains(addresses, address) {
 			return nil, fault.New(fault.Invalid, "%q is not a store: give a directory, or kedge://host:port with any further servers after commas, each once", url)
@@ -39,7 +37,7 @@ func Dial(url, secret string) (Store, error) {
 			return nil, err
 		}
 	}
-	config, err := secretConfig(secret)
+	config, err := SecretConfig(secret)
 	if err != nil {
 		return nil, err
 	}

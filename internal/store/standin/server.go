@@ -1,4 +1,6 @@
-package store
+// Package standin serves a directory as a throttled stand-in for a parallel file
+// system, for tests and benchmarks. Its client is in package store.
+package standin
 
 import (
 	"bytes"
@@ -11,14 +13,13 @@ import (
 	"log"
 	"net"
 	"net/http"
-	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
 
 	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/base/vfs"
+	"halyard.example/kedge/internal/store"
 )
 
 // Defaults for the stand-in: 5,000 operations a second, and full speed for up to 64 transfers.
@@ -27,11 +28,8 @@ const (
 	DefaultKnee   = 64
 )
 
-// codeHeader carries a failure's fault.Code.
-const codeHeader = "Kedge-Fault"
-
-// ServerConfig describes a stand-in for a parallel file system. A zero limit is no limit.
-type ServerConfig struct {
+// Config describes a stand-in for a parallel file system. A zero limit is no limit.
+type Config struct {
 	Dir      string
 	Secret   string
 	Rate     int64         // bytes a second, for reads and writes of all clients together
@@ -42,49 +40,42 @@ type ServerConfig struct {
 
 // Server serves a directory, which keeps the layout of a directory store.
 type Server struct {
-	dir      *directory
+	dir      store.Store
+	root     string
 	tls      *tls.Config
 	throttle throttle
-	capacity capacity
+	capacity *capacity
 }
 
-// NewServer creates the directory if it is missing.
-func NewServer(config ServerConfig) (*Server, error) {
+// New creates the directory if it is missing.
+func New(ctx context.Context, config Config) (*Server, error) {
 	if config.Dir == "" || config.Rate < 0 || config.OpCost < 0 || config.Knee < 0 || config.Capacity < 0 {
 		return nil, fault.New(fault.Invalid, "a store server needs --dir, and limits of 0 or more")
 	}
-	tlsConfig, err := secretConfig(config.Secret)
+	tlsConfig, err := store.SecretConfig(config.Secret)
 	if err != nil {
 		return nil, err
 	}
-	root, err := filepath.Abs(config.Dir)
-	if err == nil {
-		root, err = resolve(root)
+	if err := vfs.MakeDir(config.Dir, 0o700); err != nil {
+		return nil, fault.New(fault.Invalid, "%w: give --dir a directory that you can write", err)
 	}
-	s := &Server{
-		dir:      newDirectory(root),
-		tls:      tlsConfig,
-		throttle: throttle{rate: config.Rate, opCost: config.OpCost, knee: config.Knee},
-		capacity: capacity{limit: config.Capacity},
+	s := &Server{tls: tlsConfig, throttle: throttle{rate: config.Rate, opCost: config.OpCost, knee: config.Knee}}
+	if s.dir, err = store.Open(config.Dir); err != nil {
+		return nil, err
 	}
-	if err == nil {
-		err = vfs.MakeDir(root, 0o700)
+	// Once the directory has been listed, its absence is an outage.
+	if _, err := s.dir.List(ctx, ""); err != nil {
+		return nil, err
 	}
-	if err == nil {
-		_, err = os.ReadDir(root)
+	if s.root, err = s.dir.Location(ctx); err != nil {
+		return nil, err
 	}
-	if err == nil && config.Capacity > 0 {
-		err = s.capacity.measure(root)
-	}
-	if err != nil {
-		return nil, explain(err)
-	}
-	s.dir.seen.Store(true)
-	return s, nil
+	s.capacity, err = newCapacity(s.root, config.Capacity)
+	return s, err
 }
 
 // URL is the address that Open takes for a server on listener.
-func URL(listener net.Listener) string { return scheme + listener.Addr().String() }
+func URL(listener net.Listener) string { return store.Scheme + listener.Addr().String() }
 
 // Serve answers on listener until ctx ends, then closes it and returns nil.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
@@ -94,9 +85,10 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	mux.Handle("GET /v1/get", s.operation(s.get))
 	mux.Handle("GET /v1/read", s.operation(s.read))
 	mux.Handle("GET /v1/list", s.operation(s.list))
+	mux.Handle("GET /v1/private", s.operation(s.private))
 	mux.Handle("DELETE /v1/delete", s.operation(s.delete))
 	mux.HandleFunc("GET /v1/location", func(w http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(w).Encode(s.dir.root)
+		_ = json.NewEncoder(w).Encode(s.root)
 	})
 	mux.HandleFunc("GET /v1/counters", func(w http.ResponseWriter, _ *http.Request) {
 		_ = json.NewEncoder(w).Encode(s.throttle.snapshot())
@@ -106,7 +98,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	// What a socket has buffered is charged to the budget even if its writer has given up.
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		if tcp, ok := conn.(*tls.Conn).NetConn().(*net.TCPConn); ok {
-			_ = tcp.SetReadBuffer(socketBuffer) // a closed connection fails by itself
+			_ = tcp.SetReadBuffer(store.SocketBuffer) // a closed connection fails by itself
 		}
 		return ctx
 	}
@@ -134,7 +126,7 @@ func (s *Server) operation(run func(w http.ResponseWriter, r *http.Request, key 
 		} else if errors.Is(err, fs.ErrExist) {
 			status = http.StatusConflict
 		}
-		w.Header().Set(codeHeader, strconv.Itoa(int(fault.CodeOf(err))))
+		w.Header().Set(store.CodeHeader, strconv.Itoa(int(fault.CodeOf(err))))
 		// Closing on a client that still sends would reset the connection and lose
 		// the answer. So send it whole, and read on until the client hangs up.
 		control := http.NewResponseController(w)
@@ -148,13 +140,19 @@ func (s *Server) operation(run func(w http.ResponseWriter, r *http.Request, key 
 }
 
 func (s *Server) put(_ http.ResponseWriter, r *http.Request, key string) error {
-	return s.receive(r, key, bundleCounter(key, &s.throttle.counters.BytesWritten), func(from, to string) error {
-		return s.capacity.replace(to, func() error { return os.Rename(from, to) })
+	return s.receive(r, key, bundleCounter(key, &s.throttle.counters.BytesWritten), func(body io.Reader) error {
+		return s.dir.Put(r.Context(), key, body)
 	})
 }
 
 func (s *Server) create(_ http.ResponseWriter, r *http.Request, key string) error {
-	return s.receive(r, key, nil, link)
+	return s.receive(r, key, nil, func(body io.Reader) error {
+		data, err := io.ReadAll(body)
+		if err != nil {
+			return err
+		}
+		return s.dir.Create(r.Context(), key, data)
+	})
 }
 
 func bundleCounter(key string, counter *int64) *int64 {
@@ -164,19 +162,16 @@ func bundleCounter(key string, counter *int64) *int64 {
 	return nil
 }
 
-func (s *Server) receive(r *http.Request, key string, count *int64, publish func(from, to string) error) error {
+func (s *Server) receive(r *http.Request, key string, count *int64, write func(io.Reader) error) error {
 	body := &transfer{ctx: r.Context(), throttle: &s.throttle, from: r.Body, count: count}
 	defer body.end()
-	room := &claim{capacity: &s.capacity, from: body}
-	err := s.dir.write(r.Context(), key, room, func(from, to string) error {
-		err := publish(from, to)
-		if err == nil {
-			s.capacity.used.Add(room.taken)
-		}
-		return err
-	})
-	s.capacity.used.Add(-room.taken)
-	return err
+	room := &claim{capacity: s.capacity, from: body}
+	defer func() { s.capacity.settle(key, room.taken) }()
+	return write(room)
+}
+
+func (s *Server) private(_ http.ResponseWriter, r *http.Request, key string) error {
+	return store.CheckPrivate(r.Context(), s.dir, key)
 }
 
 func (s *Server) get(w http.ResponseWriter, r *http.Request, key string) error {
@@ -221,5 +216,6 @@ func (s *Server) list(w http.ResponseWriter, r *http.Request, dir string) error 
 }
 
 func (s *Server) delete(_ http.ResponseWriter, r *http.Request, key string) error {
-	return s.capacity.replace(s.dir.path(key), func() error { return s.dir.Delete(context.WithoutCancel(r.Context()), key) })
+	defer s.capacity.settle(key, 0)
+	return s.dir.Delete(context.WithoutCancel(r.Context()), key)
 }

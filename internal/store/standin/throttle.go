@@ -1,4 +1,4 @@
-package store
+package standin
 
 import (
 	"context"
@@ -6,6 +6,8 @@ import (
 	"math"
 	"sync"
 	"time"
+
+	"halyard.example/kedge/internal/store"
 )
 
 const (
@@ -16,16 +18,6 @@ const (
 	// it every late timer would be lost bandwidth. An idle store saves up nothing.
 	catchUp = 50 * time.Millisecond
 )
-
-// Counters tell what a server has done since it started. The bytes are those
-// of Put and Read on *.bundle files, without leases, log entries and manifests.
-type Counters struct {
-	BytesRead    int64         `json:"bytes_read"`
-	BytesWritten int64         `json:"bytes_written"`
-	Operations   int64         `json:"operations"`
-	Busy         time.Duration `json:"busy_ns"`      // with a transfer past its first turn
-	PeakClients  int           `json:"peak_clients"` // such transfers at once
-}
 
 // throttle shares one budget of bytes, and one of operations, among all clients.
 // Each budget is the time until which it is booked.
@@ -38,7 +30,7 @@ type throttle struct {
 	bulk, first, metadata time.Time
 	clients               int
 	busySince             time.Time
-	counters              Counters
+	counters              store.Counters
 }
 
 // operate waits for one file operation. They are served one at a time.
@@ -70,7 +62,7 @@ func (t *throttle) book(n int, first bool) time.Time {
 	return t.bulk
 }
 
-func (t *throttle) snapshot() Counters {
+func (t *throttle) snapshot() store.Counters {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	counters := t.counters
