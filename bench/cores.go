@@ -8,7 +8,7 @@ import (
 )
 
 // divideCores gives each node a core for each rank and its spare ones, unless nothing is to be bound.
-// This process moves to the cores that are left, and with it mpirun and Kedge's store, which is no part of a node.
+// This process moves to any cores that are left, and with it mpirun and Kedge's store, which is no part of a node.
 func (o *options) divideCores() error {
 	all, err := affinity.Of(os.Getpid())
 	o.Cores = len(all)
@@ -16,11 +16,14 @@ func (o *options) divideCores() error {
 		return err
 	}
 	each := o.Ranks/o.Nodes + o.SpareCores
-	if each*o.Nodes >= len(all) {
-		return fmt.Errorf("%d nodes of %d cores and the store need %d cores, and there are %d; lower --spare-cores, --ranks or --nodes",
-			o.Nodes, each, each*o.Nodes+1, len(all))
+	if each*o.Nodes > len(all) {
+		return fmt.Errorf("%d nodes of %d cores need %d cores, and there are %d; lower --spare-cores, --ranks or --nodes",
+			o.Nodes, each, each*o.Nodes, len(all))
 	}
 	o.bound = all[:each*o.Nodes]
+	if len(o.bound) == len(all) {
+		return nil
+	}
 	return all.Without(o.bound).Confine()
 }
 

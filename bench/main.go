@@ -1,5 +1,5 @@
 // Bench runs one MPI job on Kedge, on plain files and on other checkpoint
-// libraries, in turns, and prints what each costs. See docs/comparison.md.
+// libraries, in turns, and prints what each costs. See docs/performance.md.
 package main
 
 import (
@@ -30,6 +30,8 @@ type options struct {
 	Nodes       int
 	Bytes       uint64 // of a rank, on average
 	Uneven      bool
+	Work        string
+	Network     string
 	SpareCores  int  // of a node; negative if nothing is bound
 	Roam        bool // ranks are bound to their node, not to a core
 	Cores       int  // that the benchmark may use
@@ -43,6 +45,7 @@ type options struct {
 
 	prefixes        map[string]*string
 	disk, memory    string
+	hugeMemory      string
 	size, json      string
 	intervalSteps   int
 	repeat          int
@@ -78,22 +81,27 @@ func main() {
 	for _, name := range []string{"kedge", "veloc", "scr", "fti"} {
 		o.prefixes[name] = flags.String(name, "", "the prefix where "+name+" is installed")
 	}
-	flags.StringSliceVar(&o.Systems, "systems", nil, "any of "+strings.Join(systemNames(), ", ")+" (default: the main ones that are installed)")
+	o.prefixes[other] = flags.String(other, "", "the prefix of another build of Kedge")
+	flags.StringSliceVar(&o.Systems, "systems", nil, "any of "+strings.Join(systemNames(), ", ")+
+		"; add +huge to a peer, or any of +diskless, +undrained, +plain and +other to Kedge (default: the main ones that are installed)")
 	flags.IntVar(&o.Ranks, "ranks", 8, "ranks")
 	flags.IntVar(&o.Nodes, "nodes", 8, "simulated nodes, each a failure domain")
 	flags.StringVar(&o.size, "size", "256MiB", "state of each rank")
 	flags.BoolVar(&o.Uneven, "uneven", false, "vary the ranks' state from 0.25 to 1.75 times --size")
+	flags.StringVar(&o.Work, "work", "memory", "what bounds a step: memory, on an ocean's data, or latency, on random words")
+	flags.StringVar(&o.Network, "network", "tcp", "how MPI, and so the other libraries, reach other nodes: tcp or memory")
 	flags.IntVar(&o.SpareCores, "spare-cores", -1, "bind each rank to a core, and give each node this many more; -1 binds nothing")
 	flags.BoolVar(&o.Roam, "roam", false, "with --spare-cores, let ranks move among their node's cores")
 	flags.DurationVar(&o.Interval, "interval", 1500*time.Millisecond, "computing time between checkpoints")
 	flags.IntVar(&o.Repeats, "repeats", 3, "runs of each system")
-	flags.IntVar(&o.Checkpoints, "checkpoints", 1, "costs: intervals measured in each run")
+	flags.IntVar(&o.Checkpoints, "checkpoints", 7, "costs: intervals measured in each run")
 	flags.IntVar(&o.Keep, "keep", 2, "finished checkpoints that Kedge's and VeloC's nodes keep")
 	flags.IntVar(&o.Intervals, "intervals", 15, "job: its length")
 	flags.IntVar(&o.Failures, "failures", 1, "job: nodes lost")
 	flags.Uint64Var(&o.Seed, "seed", 1, "job: seed of the failure schedule")
 	flags.StringVar(&o.disk, "disk", "/var/tmp", "a directory on a disk, for the store and Kedge's nodes")
 	flags.StringVar(&o.memory, "memory", "/dev/shm", "a tmpfs directory, for the other libraries' nodes")
+	flags.StringVar(&o.hugeMemory, "huge-memory", "", "a tmpfs directory mounted with huge=always, for +huge")
 	flags.StringVar(&o.json, "json", "", "also write every figure to this file")
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -114,10 +122,13 @@ func (o *options) check() (err error) {
 	if o.Repeats < 1 || o.Checkpoints < 1 || o.Keep < 1 || o.Interval <= 0 {
 		return errors.New("--repeats, --checkpoints, --keep and --interval must be positive")
 	}
+	if networks[o.Network] == "" || o.Work != "memory" && o.Work != "latency" {
+		return errors.New("--network is tcp or memory, and --work is memory or latency")
+	}
 	if o.Failures < 0 || o.Failures > o.Intervals-2 {
 		return errors.New("--failures must be from 0 to --intervals minus 2")
 	}
-	for _, path := range append(slices.Collect(maps.Values(o.prefixes)), &o.disk, &o.memory) {
+	for _, path := range append(slices.Collect(maps.Values(o.prefixes)), &o.disk, &o.memory, &o.hugeMemory) {
 		if *path == "" {
 			continue
 		}

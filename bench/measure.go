@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"halyard.example/kedge/bench/internal/table"
 )
 
 type samples map[string][]float64
@@ -33,13 +36,21 @@ func measureCosts(ctx context.Context, t *site, result figures) error {
 		return err
 	}
 	for _, name := range []string{"first_pause", "pause", "saved"} {
-		result[name] = median(seen[name])
+		result[name] = table.Median(seen[name])
 	}
-	result["cost"] = median(seen["interval"]) - slices.Min(seen["base"])
+	result["cost"] = -slices.Min(seen["base"])
+	for _, interval := range seen["interval"] {
+		result["cost"] += interval / float64(len(seen["interval"]))
+	}
 	result["max_pause"] = slices.Max(slices.Concat(seen["first_pause"], seen["warm_up_pause"], seen["pause"]))
 	if t.system.floor {
 		return nil
 	}
+	held, err := t.memoryHeld()
+	if err != nil {
+		return err
+	}
+	result["memory"] = held / float64(t.Bytes) / float64(t.Ranks)
 	restore := func(name string) error {
 		restored, err := t.collect(ctx, "restore", 0)
 		if err != nil {
@@ -57,7 +68,18 @@ func measureCosts(ctx context.Context, t *site, result figures) error {
 	if err := t.replace(ctx, t.Nodes-1); err != nil {
 		return err
 	}
-	return restore("restore_lost")
+	if err := restore("restore_lost"); err != nil {
+		return err
+	}
+	result["best_lost"] = t.lostAtBestInterval(result)
+	return nil
+}
+
+// lostAtBestInterval is the percentage of runtime that these costs come to, to first order, at Young's interval.
+// A rank has 1 MB of state for each second of a nominal interval, and a node fails once in 36 of those.
+func (o *options) lostAtBestInterval(f figures) float64 {
+	betweenFailures := 36 * float64(o.Bytes) / 1e6
+	return 100 * (math.Sqrt(2*max(f["cost"], f["pause"])/betweenFailures) + (f["saved"]+f["restore_lost"])/betweenFailures)
 }
 
 // failure strikes when the job first finishes a step, so every system meets it at the same point of its work.
@@ -77,7 +99,7 @@ func (o *options) schedule() []failure {
 
 func measureJob(ctx context.Context, t *site, result figures) error {
 	failures := t.schedule()
-	if t.system == noCheckpoints {
+	if t.system.name == noCheckpoints.name {
 		failures = nil
 	}
 	var start, struck time.Time
@@ -116,12 +138,7 @@ func measureJob(ctx context.Context, t *site, result figures) error {
 	}
 	result["recomputed"] = (result["steps"]/float64(t.intervalSteps) - float64(t.Intervals)) * t.Interval.Seconds()
 	if len(resumes) > 0 {
-		result["resume"] = median(resumes)
+		result["resume"] = table.Median(resumes)
 	}
 	return nil
-}
-
-func median(values []float64) float64 {
-	sorted := slices.Sorted(slices.Values(values))
-	return (sorted[len(sorted)/2] + sorted[(len(sorted)-1)/2]) / 2
 }

@@ -4,14 +4,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"math"
 	"os"
-	"slices"
 	"strings"
-	"text/tabwriter"
 
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sys/unix"
+
+	"halyard.example/kedge/bench/internal/table"
 )
 
 type column struct {
@@ -27,6 +26,8 @@ var columns = map[string][]column{
 		{"saved", "To saved, ms", 1e3},
 		{"restore_local", "Restore, ms", 1e3},
 		{"restore_lost", "Restore, node lost, ms", 1e3},
+		{"memory", "Memory, states", 1},
+		{"best_lost", "Lost at best, %", 1},
 	},
 	"job": {
 		{"runtime", "Runtime, s", 1},
@@ -83,20 +84,19 @@ func (r *report) write(w io.Writer) error {
 	}
 	fmt.Fprintf(w, "%d ranks x %s on %d nodes, %s, user %d. Median (lowest-highest) of up to %d runs.\n\n",
 		o.Ranks, humanize.IBytes(o.Bytes), o.Nodes, cores, r.User, o.Repeats)
-	table := tabwriter.NewWriter(w, 0, 0, 1, ' ', 0)
-	row := func(first string, cell func(column) string) {
-		cells := []string{first}
-		for _, c := range columns[o.Task] {
-			cells = append(cells, cell(c))
-		}
-		fmt.Fprintf(table, "| %s\t|\n", strings.Join(cells, "\t| "))
+	head := []string{""}
+	for _, c := range columns[o.Task] {
+		head = append(head, c.title)
 	}
-	row("", func(c column) string { return c.title })
-	row("---", func(column) string { return "---" })
+	var rows [][]string
 	for _, s := range r.order {
-		row(s.name, func(c column) string { return cell(r.Runs[s.name], c) })
+		row := []string{s.name}
+		for _, c := range columns[o.Task] {
+			row = append(row, cell(r.Runs[s.name], c))
+		}
+		rows = append(rows, row)
 	}
-	if err := table.Flush(); err != nil || o.json == "" {
+	if err := table.Write(w, head, rows); err != nil || o.json == "" {
 		return err
 	}
 	encoded, err := json.MarshalIndent(r, "", "  ")
@@ -116,19 +116,5 @@ func cell(runs []systemRun, c column) string {
 			failed += " failed"
 		}
 	}
-	if len(values) == 0 {
-		return strings.TrimSpace(failed)
-	}
-	return fmt.Sprintf("%s (%s-%s)%s", round(median(values)), round(slices.Min(values)), round(slices.Max(values)), failed)
-}
-
-func round(value float64) string {
-	switch size := math.Abs(value); {
-	case size >= 100:
-		return fmt.Sprintf("%.0f", value)
-	case size >= 10:
-		return fmt.Sprintf("%.1f", value)
-	default:
-		return fmt.Sprintf("%.2f", value)
-	}
+	return strings.TrimSpace(table.Cell(values) + failed)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,11 +15,15 @@ import (
 	"syscall"
 	"time"
 
+	"halyard.example/kedge/bench/internal/usage"
 	"halyard.example/kedge/internal/launch/local"
 )
 
 // hangLimit ends a launch that hangs.
 const hangLimit = 10 * time.Minute
+
+// networks are Open MPI's names for them.
+var networks = map[string]string{"tcp": "tcp", "memory": "vader"}
 
 // site is the simulated cluster of one system's run.
 type site struct {
@@ -29,12 +34,12 @@ type site struct {
 	pids         map[int][]int  // of the latest launch, by node
 }
 
-// figures are seconds, but for "lost", which is a percentage.
+// figures are seconds, but for "memory", in states, and the percentages "lost" and "best_lost".
 type figures map[string]float64
 
 // trial measures a system on a fresh site. After an error, it returns the figures so far.
 func trial(ctx context.Context, o *options, s system, measure func(context.Context, *site, figures) error) (result figures, err error) {
-	t := &site{options: o, system: s, store: filepath.Join(o.programs, "store"), local: filepath.Join(o.memory, "kedge-"+o.nonce)}
+	t := &site{options: o, system: s, store: filepath.Join(o.programs, "store"), local: filepath.Join(s.memory(o), "kedge-"+o.nonce)}
 	clusterDir := filepath.Join(o.programs, "cluster")
 	defer func() {
 		err = errors.Join(err, os.RemoveAll(t.store), os.RemoveAll(t.local), os.RemoveAll(clusterDir))
@@ -46,16 +51,11 @@ func trial(ctx context.Context, o *options, s system, measure func(context.Conte
 	if err := errors.Join(os.Mkdir(t.store, 0o700), os.Mkdir(t.local, 0o700)); err != nil {
 		return nil, err
 	}
-	if s.prefix == "kedge" {
-		// Room for the kept checkpoints, a draining one, a new one and one being dropped, each with a partner's.
-		memory := 2*uint64(o.Keep+3)*o.Bytes*uint64(o.Ranks/o.Nodes) + 8<<20*uint64(o.Ranks)
-		if o.Uneven {
-			memory += memory * 3 / 4
-		}
+	if s.isKedge() {
 		t.cluster, err = local.Up(ctx, local.Config{
-			Dir: clusterDir, Binary: filepath.Join(*o.prefixes["kedge"], "bin", "kedge"), Attached: true,
+			Dir: clusterDir, Binary: filepath.Join(s.installedAt(o), "bin", "kedge"), Attached: true,
 			Nodes: o.Nodes, Racks: o.Nodes, Diskless: s.diskless, Keep: o.Keep,
-			Memory: fmt.Sprint(memory, "B"), StoreRate: fmt.Sprintf("%.0fB/s", o.storeRate()),
+			StoreRate: fmt.Sprintf("%.0fB/s", o.storeRate()), AgentArgs: s.agentArgs,
 			Customize: func(node *local.Node) {
 				if cores := o.coresOf(node.Index); len(cores) > 0 {
 					node.Prefix = []string{"taskset", "--cpu-list", cores.String()}
@@ -83,9 +83,13 @@ func (t *site) command(ctx context.Context, task string, intervalSteps int) *exe
 	cmd.Args = append(cmd.Args, t.system.program(t.options))
 	cmd.Dir = t.store
 	cmd.Env = append(os.Environ(), "KEDGE_SNAPSHOT="+t.system.snapshot)
-	// One machine, shared memory only, no spinning against helpers, and no lingering after a kill.
+	bit := map[bool]int{true: 1}
+	// Ranks with cores of their own spin, but VeloC's thread runs at nice 10 and would starve.
+	yield := t.SpareCores < 0 || t.system.prefix == "veloc"
+	// One machine, one network, and no lingering after a kill.
 	for _, mca := range []string{
-		"plm=isolated", "pml=ob1", "btl=self,vader", "oob_tcp_if_include=lo", "mpi_yield_when_idle=1",
+		"plm=isolated", "pml=ob1", "btl=self," + networks[t.Network], "btl_tcp_if_include=lo", "oob_tcp_if_include=lo",
+		fmt.Sprint("mpi_yield_when_idle=", bit[yield]),
 		"odls_base_sigkill_timeout=0", "orte_tmpdir_base=" + t.local, "btl_vader_backing_directory=" + t.local,
 	} {
 		cmd.Env = append(cmd.Env, "OMPI_MCA_"+mca)
@@ -94,9 +98,8 @@ func (t *site) command(ctx context.Context, task string, intervalSteps int) *exe
 	if task == "job" {
 		storeRate = t.storeRate()
 	}
-	bit := map[bool]int{true: 1}
 	for name, value := range map[string]any{
-		"TASK": task, "MODE": t.system.mode, "NAME": t.nonce, "NODES": t.Nodes, "BYTES": t.Bytes, "UNEVEN": bit[t.Uneven],
+		"TASK": task, "WORK": t.Work, "MODE": t.system.mode, "NAME": t.nonce, "NODES": t.Nodes, "BYTES": t.Bytes, "UNEVEN": bit[t.Uneven],
 		"CORES": t.bound, "ROAM": bit[t.Roam], "LOCAL": t.local, "STORE": t.store, "STORE_RATE": storeRate,
 		"FLUSH_EVERY": storeShare, "FLUSH_SECONDS": max(1, int(storeShare*t.Interval.Seconds())),
 		"INTERVAL_STEPS": intervalSteps, "STEPS": intervalSteps * t.Intervals, "CHECKPOINTS": t.Checkpoints, "KEEP": t.Keep,
@@ -150,6 +153,27 @@ func (t *site) killRanks() {
 		}
 	}
 	clear(t.pids)
+}
+
+// memoryHeld returns the most that Kedge's agents have had resident, or what another library's files take now.
+func (t *site) memoryHeld() (bytes float64, err error) {
+	if t.cluster == nil {
+		err = filepath.Walk(t.local, func(_ string, info fs.FileInfo, _ error) error {
+			if info != nil { // a helper thread may have been deleting
+				bytes += float64(info.Size())
+			}
+			return nil
+		})
+		return bytes, err
+	}
+	for node := range t.Nodes {
+		_, peak, err := usage.Of(t.cluster.Pid(node))
+		if err != nil {
+			return 0, err
+		}
+		bytes += peak
+	}
+	return bytes, nil
 }
 
 // replace loses all that a node holds, and puts an empty one in its place.

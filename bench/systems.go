@@ -2,68 +2,93 @@ package main
 
 import (
 	"context"
-	"embed"
 	"fmt"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
-)
 
-//go:embed mpi
-var sources embed.FS
+	"halyard.example/kedge/bench/internal/source"
+)
 
 // system is one way to checkpoint: a backend in mpi/, the library behind it, and its settings.
 type system struct {
-	name     string
-	backend  string
-	prefix   string // the flag that says where the library is
-	library  string
-	mode     string // BENCH_MODE
-	snapshot string // KEDGE_SNAPSHOT
-	diskless bool
-	floor    bool // it cannot restore after the loss of a node
-	main     bool // it runs by default
+	name      string
+	backend   string
+	prefix    string // the flag that says where the library is
+	library   string
+	mode      string // BENCH_MODE
+	snapshot  string // KEDGE_SNAPSHOT
+	agentArgs []string
+	diskless  bool
+	huge      bool // its nodes' files are on huge pages
+	floor     bool // it cannot restore after the loss of a node
+	main      bool // it runs by default
 }
 
 var noCheckpoints = system{name: "no-checkpoints", backend: "memcpy", floor: true}
 
-var systems = slices.Concat(
-	kedgeSystems("", false), kedgeSystems("-diskless", true),
-	[]system{
-		{name: "veloc", backend: "veloc", prefix: "veloc", library: "veloc-client", main: true},
-		{name: "scr-xor", backend: "scr", prefix: "scr", library: "scr", mode: "XOR", main: true},
-		{name: "scr-partner", backend: "scr", prefix: "scr", library: "scr", mode: "PARTNER"},
-		{name: "fti", backend: "fti", prefix: "fti", library: "fti", mode: "heads", main: true},
-		{name: "write+fsync", backend: "blocking", main: true},
-		{name: "tmpfs", backend: "blocking", mode: "tmpfs", floor: true},
-		{name: "memcpy", backend: "memcpy", floor: true},
-	})
+// other is the prefix of a second build of Kedge.
+const other = "other"
 
-func kedgeSystems(suffix string, diskless bool) []system {
-	all := []system{
-		{name: "auto", snapshot: "auto", main: !diskless},
-		{name: "cow", snapshot: "cow"},
-		{name: "deferred", snapshot: "auto", mode: "deferred"},
-		{name: "copy", snapshot: "copy", main: diskless},
-		{name: "files", snapshot: "auto", mode: "files"},
-		{name: "veloc", backend: "veloc", library: "veloc-client"},
-		{name: "veloc-phases", backend: "veloc", library: "veloc-client", mode: "phases"},
-		{name: "scr", backend: "scr", library: "scr", mode: "XOR"},
-		{name: "scr-nowait", backend: "scr", library: "scr", mode: "nowait"},
+var systems = []system{
+	{name: "kedge", backend: "kedge", prefix: "kedge", library: "kedge", snapshot: "auto", main: true},
+	{name: "kedge-cow", backend: "kedge", prefix: "kedge", library: "kedge", snapshot: "cow"},
+	{name: "kedge-deferred", backend: "kedge", prefix: "kedge", library: "kedge", snapshot: "auto", mode: "deferred"},
+	{name: "kedge-copy", backend: "kedge", prefix: "kedge", library: "kedge", snapshot: "copy"},
+	{name: "kedge-files", backend: "kedge", prefix: "kedge", library: "kedge", snapshot: "auto", mode: "files"},
+	{name: "kedge-veloc", backend: "veloc", prefix: "kedge", library: "veloc-client"},
+	{name: "kedge-veloc-phases", backend: "veloc", prefix: "kedge", library: "veloc-client", mode: "phases"},
+	{name: "kedge-scr", backend: "scr", prefix: "kedge", library: "scr", mode: "XOR"},
+	{name: "kedge-scr-nowait", backend: "scr", prefix: "kedge", library: "scr", mode: "nowait"},
+	{name: "veloc", backend: "veloc", prefix: "veloc", library: "veloc-client", main: true},
+	{name: "scr-xor", backend: "scr", prefix: "scr", library: "scr", mode: "XOR", main: true},
+	{name: "scr-partner", backend: "scr", prefix: "scr", library: "scr", mode: "PARTNER"},
+	{name: "fti", backend: "fti", prefix: "fti", library: "fti", mode: "heads", main: true},
+	{name: "write+fsync", backend: "blocking", main: true},
+	{name: "tmpfs", backend: "blocking", mode: "tmpfs", floor: true},
+	{name: "memcpy", backend: "memcpy", floor: true},
+}
+
+func (s system) isKedge() bool { return s.prefix == "kedge" || s.prefix == other }
+
+// parseSystem reads a system's name, followed by any variations.
+func parseSystem(name string) (system, bool) {
+	if at := slices.Index(systemNames(), name); at >= 0 {
+		return systems[at], true
 	}
-	for i := range all {
-		s := &all[i]
-		s.name, s.prefix, s.diskless = "kedge-"+s.name+suffix, "kedge", diskless
-		if s.backend == "" {
-			s.backend, s.library = "kedge", "kedge"
-		}
+	plus := strings.LastIndex(name, "+")
+	if plus < 0 {
+		return system{}, false
 	}
-	return all
+	s, known := parseSystem(name[:plus])
+	s.name = name
+	switch variation := name[plus+1:]; {
+	case variation == "huge":
+		s.huge = true
+		return s, known && !s.isKedge()
+	case variation == "diskless":
+		s.diskless = true
+	case variation == "undrained":
+		s.agentArgs = append(s.agentArgs, "--drain-rate", "1kB/s")
+	case variation == "plain":
+		s.agentArgs = append(s.agentArgs, "--wire", "plain")
+	case variation == other && s.isKedge():
+		s.prefix = other
+	default:
+		known = false
+	}
+	return s, known && s.isKedge()
+}
+
+// memory returns the directory of the nodes' files.
+func (s system) memory(o *options) string {
+	if s.huge {
+		return o.hugeMemory
+	}
+	return o.memory
 }
 
 func systemNames() []string {
@@ -75,7 +100,7 @@ func systemNames() []string {
 }
 
 func chooseSystems(o *options) ([]system, error) {
-	installed := func(s system) bool { return s.prefix == "" || *o.prefixes[s.prefix] != "" }
+	installed := func(s system) bool { return s.prefix == "" || s.installedAt(o) != "" }
 	if len(o.Systems) == 0 {
 		for _, s := range systems {
 			if s.main && installed(s) {
@@ -85,11 +110,13 @@ func chooseSystems(o *options) ([]system, error) {
 	}
 	var chosen []system
 	for i, name := range o.Systems {
-		at := slices.Index(systemNames(), name)
-		if at < 0 || slices.Contains(o.Systems[:i], name) {
+		s, known := parseSystem(name)
+		if !known || slices.Contains(o.Systems[:i], name) {
 			return nil, fmt.Errorf("%q is unknown or repeated; --systems takes %s", name, strings.Join(systemNames(), ", "))
 		}
-		s := systems[at]
+		if s.memory(o) == "" {
+			return nil, fmt.Errorf("%s needs --huge-memory DIR", name)
+		}
 		if !installed(s) {
 			return nil, fmt.Errorf("%s needs --%s PREFIX", name, s.prefix)
 		}
@@ -108,28 +135,24 @@ func chooseSystems(o *options) ([]system, error) {
 func (s system) program(o *options) string { return filepath.Join(o.programs, s.name) }
 
 func compile(ctx context.Context, o *options, chosen []system) error {
-	if err := os.CopyFS(o.programs, sources); err != nil {
+	if err := source.Unpack(o.programs); err != nil {
 		return err
 	}
 	var group errgroup.Group
 	group.SetLimit(runtime.NumCPU())
 	for _, s := range chosen {
-		cmd := exec.CommandContext(ctx, "mpicc", "-O2", "-Wall", "-Wextra", "-Werror", "-rdynamic", "-o", s.program(o),
-			"main.c", "site.c", "files.c", s.backend+".c", "-ldl")
-		cmd.Dir = filepath.Join(o.programs, "mpi")
-		if s.prefix != "" {
-			prefix := *o.prefixes[s.prefix]
-			cmd.Args = append(cmd.Args, "-isystem", prefix+"/include", "-l"+s.library)
-			for _, lib := range []string{prefix + "/lib", prefix + "/lib64"} {
-				cmd.Args = append(cmd.Args, "-L"+lib, "-Xlinker", "-rpath="+lib)
-			}
-		}
 		group.Go(func() error {
-			if out, err := cmd.CombinedOutput(); err != nil {
-				return fmt.Errorf("compile %s: %w\n%s", s.name, err, out)
-			}
-			return nil
+			return source.Compile(ctx, o.programs, "mpicc", s.program(o), s.installedAt(o), s.library,
+				"-rdynamic", "mpi/main.c", "mpi/site.c", "mpi/files.c", "mpi/"+s.backend+".c", "-ldl")
 		})
 	}
 	return group.Wait()
+}
+
+// installedAt returns the prefix of the system's library, if it has one and it was given.
+func (s system) installedAt(o *options) string {
+	if s.prefix == "" {
+		return ""
+	}
+	return *o.prefixes[s.prefix]
 }

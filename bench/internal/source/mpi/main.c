@@ -6,16 +6,18 @@
 #include <string.h>
 #include <sys/mman.h>
 
+#include "../ocean/ocean.h"
 #include "bench.h"
 
-/* A step applies a linear congruential generator this often to each word. The
- * words look random, and their value at any step has a closed form. */
+/* With BENCH_WORK=memory the state is an ocean. Otherwise a step applies a linear congruential generator
+ * this often to each word. The words look random, and their value at any step has a closed form. */
 enum { ROUNDS = 2 };
 static const uint64_t MULTIPLIER = 6364136223846793005u, INCREMENT = 1442695040888963407u;
 
 struct region regions[REGIONS];
 static MPI_Comm comm;
 static int rank, step;
+static bool ocean;
 
 const char *setting(const char *name) {
   char variable[64];
@@ -53,15 +55,16 @@ static double start_together(void) {
 }
 
 static uint64_t initial_word(int field, size_t index) {
+  if (ocean) return ocean_word((uint64_t)rank * FIELDS + field, index, 0);
   uint64_t x = ((uint64_t)rank * FIELDS + field + 1) << 40 | index;
   x = (x ^ x >> 30) * 0xbf58476d1ce4e5b9u;
   x = (x ^ x >> 27) * 0x94d049bb133111ebu;
   return x ^ x >> 31;
 }
 
-/* Uneven shards run from 0.25 to 1.75 times the mean, in an order unrelated to the node. */
 static void allocate(void) {
-  double share = number("UNEVEN") ? 0.25 + 1.5 * (rank * 7 % 16) / 15 : 1;
+  double share = number("UNEVEN") ? uneven_share(rank) : 1;
+  ocean = !strcmp(setting("WORK"), "memory");
   size_t bytes = (size_t)(number("BYTES") * share / FIELDS) & ~(size_t)7;
   for (int field = 0; field < FIELDS; field++) {
     uint64_t *words = mmap(NULL, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
@@ -82,7 +85,8 @@ static void check_every_word(void) {
   }
   for (int field = 0; field < FIELDS; field++) {
     const uint64_t *words = regions[field].ptr;
-    for (size_t i = 0; i < regions[field].bytes / 8; i++) wrong += words[i] != initial_word(field, i) * multiplier + increment;
+    for (size_t i = 0; i < regions[field].bytes / 8; i++)
+      wrong += words[i] != (ocean ? ocean_word((uint64_t)rank * FIELDS + field, i, step) : initial_word(field, i) * multiplier + increment);
   }
   require(wrong == 0, "the state has wrong words");
   require(slowest(step) == step, "the ranks are at different steps");
@@ -109,7 +113,7 @@ static double advance(int steps) {
   for (int n = 0; n < steps; n++) {
     for (int field = 0; field < FIELDS; field++) {
       backend_before_write(field);
-      rewrite(regions[field].ptr, regions[field].bytes / 8);
+      (ocean ? ocean_sweep : rewrite)(regions[field].ptr, regions[field].bytes / 8);
     }
     backend_before_write(FIELDS);
     step++;
@@ -152,8 +156,9 @@ static void measure_costs(int interval) {
   report_base(interval);
 
   warm_up();
+  report_base(interval);
+  /* One after the other, so that work which only some checkpoints cause is counted too. */
   for (int i = 0; i < number("CHECKPOINTS"); i++) {
-    report_base(interval);
     double start = start_together();
     backend_checkpoint(step, false);
     double pause = MPI_Wtime() - start;
@@ -162,8 +167,9 @@ static void measure_costs(int interval) {
     require(everywhere(backend_wait()), "a checkpoint was not saved");
     report("interval", MPI_Wtime() - start);
     report("pause", slowest(pause));
-    time_save("pause", "saved");
   }
+  report_base(interval);
+  for (int i = 0; i < 3; i++) time_save("pause", "saved");
   report("last_step", step);
 }
 

@@ -1,0 +1,81 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"os"
+	"time"
+)
+
+// load is what a step is.
+type load struct {
+	work  string
+	step  time.Duration
+	slice float64 // words that a rank rewrites in a step; with 0, the job measures its pace
+}
+
+// job is one launch of job/main.c.
+type job struct {
+	load
+	saver     string
+	intervals int
+	build     int
+	env       []string
+	see       func(name string) error // is told of each figure as it comes
+}
+
+type samples map[string][]float64
+
+// launch runs the node's ranks to their end.
+func (n *node) launch(ctx context.Context, j job) (samples, error) {
+	cores := n.ownCores()
+	cmd := command(ctx, cores[:len(cores)-n.spare], j.env, n.program(j.build))
+	for name, value := range map[string]any{
+		"NODE": n.index, "CHILDREN": n.children(), "FIRST_RANK": n.ranksBefore(n.index), "SIZE": n.ranks(), "BYTES": n.bytes,
+		"SAVER": j.saver, "STEP_S": j.step.Seconds(), "SLICE": j.slice, "MEMORY_BOUND": map[string]int{"memory": 1}[j.work],
+		"INTERVALS": j.intervals, "INTERVAL_STEPS": int(n.interval / j.step),
+	} {
+		cmd.Env = append(cmd.Env, fmt.Sprint("BENCH_", name, "=", value))
+	}
+	for _, conn := range n.tree {
+		file, err := conn.File()
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		cmd.ExtraFiles = append(cmd.ExtraFiles, file)
+	}
+	cmd.Stderr = os.Stderr
+	output, err := cmd.StdoutPipe()
+	if err != nil {
+		return nil, err
+	}
+	if err := cmd.Start(); err != nil {
+		return nil, err
+	}
+	seen := samples{}
+	for lines := bufio.NewScanner(output); err == nil && lines.Scan(); {
+		var name string
+		var value float64
+		_, err = fmt.Sscanf(lines.Text(), "@ %s %g", &name, &value)
+		if seen[name] = append(seen[name], value); err == nil && j.see != nil {
+			err = j.see(name)
+		}
+	}
+	if err != nil {
+		_, _ = cmd.Process.Kill(), cmd.Wait()
+		return nil, err
+	}
+	if err := cmd.Wait(); err != nil {
+		return nil, fmt.Errorf("the ranks of node %d: %w", n.index, err)
+	}
+	return seen, nil
+}
+
+func (s samples) mean(name string) (mean float64) {
+	for _, value := range s[name] {
+		mean += value / float64(len(s[name]))
+	}
+	return mean
+}
