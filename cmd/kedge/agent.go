@@ -3,12 +3,15 @@ package main
 import (
 	"errors"
 	"log/slog"
+	"os/signal"
 	"runtime/debug"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"halyard.example/kedge/internal/base/spool"
 	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/node/agent"
 )
@@ -46,7 +49,11 @@ from --topology, or from Slurm's topology.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			// The heap is mostly buffers, so collecting it often costs little, and its slack is the ranks' memory.
 			debug.SetGCPercent(25)
-			c.Log = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), nil))
+			// Saving goes on if whatever reads the log stalls, or ends.
+			signal.Ignore(syscall.SIGPIPE)
+			log := spool.New(cmd.ErrOrStderr(), func(lines int) { c.Log.Warn("the log's reader fell behind", "lines_lost", lines) })
+			defer log.Close()
+			c.Log = slog.New(slog.NewJSONHandler(log, nil))
 			return agent.Run(cmd.Context(), c)
 		},
 	}
@@ -57,7 +64,7 @@ from --topology, or from Slurm's topology.`,
 	f.BoolVar(&c.Diskless, "diskless", false, "keep copies in memory only; a power cut to all nodes then goes back to the store")
 	f.StringVar(&c.Domain, "domain", "", "this node's failure domain")
 	f.StringVar(&c.Topology, "topology", "", "a file that gives each node's domain")
-	f.Var((*units.Size)(&c.Memory), "memory", "cap on memory for snapshots, such as 64GiB (default half of the node's)")
+	f.Var((*units.Size)(&c.Memory), "memory", "memory for snapshots, such as 64GiB; more keeps more checkpoints in it (default what the state needs)")
 	f.Var((*units.Size)(&c.Disk), "disk", "cap on --dir (default nine tenths of its free space)")
 	f.IntVar(&c.Keep, "keep", c.Keep, "saved checkpoints to keep")
 	f.IntVar(&c.KeepDurable, "keep-durable", c.KeepDurable, "durable checkpoints to keep in the store")
@@ -71,6 +78,7 @@ from --topology, or from Slurm's topology.`,
 	f.StringVar(&c.Name, "name", "", "this node's name in the cluster (default the host name)")
 	f.StringVar(&c.Host, "host", "", "the name that the launcher knows this machine by (default the host name)")
 	f.StringVar(&c.Socket, "socket", c.Socket, "where ranks connect (default $KEDGE_SOCKET, or the library's own default)")
+	f.StringVar(&c.Network, "network", "", "the interface for copies: a name, a pattern such as 'hsn*', or a subnet (default the fastest that peers reach)")
 	f.StringVar(&c.Listen, "listen", c.Listen, "HOST:PORT for control, with data on PORT+1; port 0 picks both")
 	f.StringVar(&c.Advertise, "advertise", "", "the host name or IP address at which other nodes reach this one (default that of --listen, or --host)")
 	f.StringVar(&c.Allocation, "allocation", c.Allocation, "an ID that changes when the job gets new nodes (default from Slurm)")

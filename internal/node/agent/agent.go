@@ -93,7 +93,11 @@ func newAgent(ctx context.Context, config Config, shared store.Store) (*Agent, e
 		tasks:     map[uint64]*task{},
 		filling:   map[tier.Key]context.CancelCauseFunc{},
 	}
-	a.pool = tier.NewPool(config.Memory, a.wake.fire)
+	newPool := tier.NewPool
+	if config.lean() {
+		newPool = tier.NewLeanPool
+	}
+	a.pool = newPool(config.Memory, a.wake.fire)
 	memory, _, err := tier.Scratch((receiveChunks + serveChunks) * bundle.ChunkBytes)
 	if err != nil {
 		return nil, err

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
@@ -42,6 +43,8 @@ type draft struct {
 	intake       *intake
 	captures     map[uint32]*capture
 	bundle       *pb.Bundle // once sealed
+	indexBytes   int64      // of the captures
+	sent         int64      // the most that any push has, as of the last look
 	pause, stall time.Duration
 
 	mu    sync.Mutex
@@ -168,6 +171,11 @@ func (at *attempt) admit(rank uint32, request snapshot.Request) (*capture, error
 	if err != nil {
 		return nil, err
 	}
+	if d.indexBytes+request.IndexBytes > bundle.MaxShardsIndexBytes {
+		at.err = fault.New(fault.NoRoom, "the names and descriptions of the regions and files on node %s take over 1 GiB; merge some", at.run.a.config.Name)
+		at.fail("void", "%v", at.err)
+		return nil, at.err
+	}
 	d.intake.mu.Lock()
 	defer d.intake.mu.Unlock()
 	taken, _ := request.Taken.(*tier.Buffer)
@@ -187,6 +195,7 @@ func (at *attempt) admit(rank uint32, request snapshot.Request) (*capture, error
 	}
 	c.unhashed.Store(int64(chunks))
 	d.captures[rank] = c
+	d.indexBytes += request.IndexBytes
 	return c, nil
 }
 
@@ -204,6 +213,7 @@ func (at *attempt) openDraft() (*draft, error) {
 		return nil, errBacklog
 	}
 	a := at.run.a
+	a.hurryFlushes()
 	d := &draft{attempt: at, intake: a.newIntake(max(1, rand.Uint64()), own), captures: map[uint32]*capture{}}
 	at.drafts = append(at.drafts, d)
 	a.favour()
@@ -287,6 +297,7 @@ func (at *attempt) report() (reports []*pb.AttemptReport) {
 	for _, d := range at.drafts {
 		r := add()
 		r.Bundle, r.PauseUs, r.StallUs = d.bundle, d.pause.Microseconds(), d.stall.Microseconds()
+		r.Progress = d.bytes.Load() + d.intake.written.Load() + d.sent
 	}
 	return reports
 }

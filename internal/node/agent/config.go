@@ -16,13 +16,14 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/topology"
 	"halyard.example/kedge/internal/node/snapshot"
+	"halyard.example/kedge/internal/node/tier"
 )
 
 // Config has a field for each flag of `kedge agent`, whose help describes them.
 type Config struct {
 	Store, Dir, Socket           string
 	Name, Host, Domain, Topology string
-	Listen, Advertise            string
+	Listen, Advertise, Network   string
 	Allocation                   string
 	Memory, Disk, DrainRate      int64
 	Diskless                     bool
@@ -32,6 +33,8 @@ type Config struct {
 	Heartbeat                    time.Duration // 0: by the size of the cluster
 	Interval                     time.Duration // 0: from the measured cost and failure rate
 	Log                          *slog.Logger
+
+	autoMemory bool // Memory was not given
 }
 
 // Defaults returns the settings of an agent that is given no flags.
@@ -63,6 +66,7 @@ func (c *Config) complete() error {
 		{c.RestoreWait < time.Millisecond || c.AttemptDeadline < time.Millisecond, "--restore-wait and --attempt-deadline must be 1ms or more"},
 		{!utf8.ValidString(c.Name + c.Host + c.Socket + c.Allocation + c.Advertise), "--name, --host, --socket, --allocation and --advertise must be valid UTF-8"},
 		{strings.Count(c.Advertise, ":") == 1, "--advertise takes a host with no port: the ports are those of --listen"},
+		{isInterface(c.Advertise), "--advertise takes a host: to send copies over an interface, give --network"},
 		{c.Diskless && c.Disk != 0, "--disk has no meaning with --diskless: leave one out"},
 	} {
 		if rule.broken {
@@ -75,7 +79,7 @@ func (c *Config) complete() error {
 	}
 	c.Host = cmp.Or(strings.TrimSpace(c.Host), hostname)
 	c.Name = cmp.Or(strings.TrimSpace(c.Name), hostname)
-	c.Socket = cmp.Or(c.Socket, snapshot.DefaultSocket())
+	c.Socket = cmp.Or(c.Socket, snapshot.SocketFor(c.Store))
 	if c.Socket, err = filepath.Abs(c.Socket); err != nil {
 		return err
 	}
@@ -88,14 +92,13 @@ func (c *Config) complete() error {
 		}
 	}
 	if c.Memory == 0 {
-		var info unix.Sysinfo_t
-		if err := unix.Sysinfo(&info); err != nil {
-			return err
-		}
-		c.Memory = int64(info.Totalram) * int64(info.Unit) / 2
+		c.Memory, c.autoMemory = tier.MemoryLimit(), true
 	}
 	return nil
 }
+
+// lean says that memory holds only the snapshots that are being saved, and the newest.
+func (c *Config) lean() bool { return c.autoMemory && !c.Diskless }
 
 // defaultDir is in /var/tmp, which lasts through a reboot. Anyone can create a
 // name there, so it is used only if it is the user's own.

@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"halyard.example/kedge/internal/format/bundle"
-	"halyard.example/kedge/internal/format/codec"
 )
 
 // rateBurst is the step in which a drain is paced and counted.
@@ -59,12 +58,18 @@ func (t *task) encode(ctx context.Context, w io.Writer) error {
 	err = t.reader.read(ctx, &order{refs: x.Refs(), deliver: func(ref bundle.Ref, data []byte) error {
 		t.a.pauses.wait(ctx)
 		t.a.coding <- struct{}{}
-		stored, id := codec.Encode((<-spare)[:0], data)
+		packed, err := x.Pack(ref, <-spare, data)
 		<-t.a.coding
-		defer func() { spare <- stored }()
+		defer func() { spare <- packed.Stored }()
+		if err != nil {
+			return err
+		}
+		if packed.Fallback != nil {
+			t.a.log.Error("a chunk did not survive compression and is stored raw; check this node's memory, and report this", "error", packed.Fallback)
+		}
 		writing.Lock()
 		defer writing.Unlock()
-		return out.Add(ref, stored, id)
+		return out.Put(packed)
 	}})
 	if err != nil {
 		return err

@@ -120,8 +120,8 @@ func (a *Agent) bufferFor(ctx context.Context, key tier.Key, bytes int64, how st
 	case waitErr != nil:
 		return nil, false, waitErr
 	case err != nil && how.take == nil:
-		return nil, false, fault.New(fault.NoRoom, "node %s cannot restore rank %d: %w; raise the agent's --memory",
-			a.config.Name, key.Rank, explainFull(err, "memory", bytes, a.pool.Usage))
+		return nil, false, fault.New(fault.NoRoom, "node %s cannot restore rank %d: %w; %s",
+			a.config.Name, key.Rank, explainFull(err, "memory", bytes, a.pool.Usage), memoryAdvice(err))
 	}
 	return buffer, empty, err
 }

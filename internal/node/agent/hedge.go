@@ -87,6 +87,7 @@ func (rp *replication) measure(diskDone bool) (sending bool) {
 	grace := a.habits.grace
 	for _, p := range rp.pushes {
 		sent := p.sent.Load()
+		d.sent = max(d.sent, sent)
 		sending = sending || !p.whole
 		if !p.whole && (sent < ready || d.bundle != nil) {
 			p.busy += elapsed

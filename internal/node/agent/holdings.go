@@ -43,6 +43,16 @@ func (a *Agent) flushing() bool {
 	return false
 }
 
+// hurryFlushes stops this node's earlier bundles from giving way to replicas. Under a run of
+// checkpoints they would otherwise never be written, and would each keep a buffer.
+func (a *Agent) hurryFlushes() {
+	for _, h := range a.holdings {
+		if h.intake != nil && h.intake.purpose == own {
+			h.intake.hurry()
+		}
+	}
+}
+
 // holdFile lists a synced copy in place of any other of that bundle.
 func (a *Agent) holdFile(file *tier.Stored, root []byte) {
 	if old := a.holdings[file.Index.ID]; old != nil {

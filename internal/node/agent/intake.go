@@ -41,6 +41,7 @@ type intake struct {
 	ctx     context.Context
 	abort   context.CancelFunc
 	file    *tier.File // nil on a diskless node
+	mend    sync.Once
 	writes  lane
 	written atomic.Int64
 	// Once a shard is streamed, no write of this file gives way: it would be waiting for itself.
@@ -111,7 +112,7 @@ func (e *noRoom) Error() string {
 }
 
 func explainFull(err error, name string, need int64, usage func() (used, limit int64)) error {
-	if !errors.Is(err, tier.ErrFull) {
+	if _, system := errors.AsType[*tier.Shortage](err); system || !errors.Is(err, tier.ErrFull) {
 		return err
 	}
 	used, limit := usage()
@@ -135,8 +136,13 @@ func (in *intake) admitInto(buffer *tier.Buffer, rank uint32, bytes int64) (*par
 	pool := in.a.pool
 	var err error
 	// A look ahead, so that no shard is evicted from memory in vain.
-	if in.file != nil && !in.file.Fits(bytes) {
-		return nil, explainFull(tier.ErrFull, "disk", bytes, in.a.disk.Usage)
+	toDisk := in.file != nil && in.diskErr == nil
+	if toDisk && !in.file.Fits(bytes) {
+		if in.purpose != own || in.a.config.Disk != 0 {
+			return nil, in.a.diskFull(bytes)
+		}
+		// One disk that others have filled must not stop the whole job. A second partner makes up for it.
+		toDisk, in.diskErr = false, in.a.diskFull(bytes)
 	}
 	switch {
 	case buffer != nil:
@@ -148,10 +154,10 @@ func (in *intake) admitInto(buffer *tier.Buffer, rank uint32, bytes int64) (*par
 	case in.purpose != mending:
 		p.buffer, _ = pool.TakeSpare(rank, bytes)
 	}
-	if in.file != nil {
+	if toDisk {
 		if err := in.file.Reserve(rank, bytes); err != nil {
 			p.release()
-			return nil, explainFull(err, "disk", bytes, in.a.disk.Usage)
+			return nil, in.a.diskFull(bytes)
 		}
 	}
 	if p.buffer == nil {
@@ -216,6 +222,7 @@ func (in *intake) writable() error {
 	if in.ctx.Err() != nil {
 		return errGivenUp
 	}
+	in.mend.Do(func() { _ = in.noteDisk(in.a.disk.Mend()) })
 	return in.noteDisk(nil)
 }
 

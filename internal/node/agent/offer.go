@@ -23,7 +23,7 @@ func (r *run) reviewOffers() {
 	for _, k := range r.ranks {
 		switch {
 		case k.ticket == nil:
-		case !admitting || !k.connected || k.bytes == 0 || k.restore != nil || k.waiting != 0 || r.outcome(k.calls+1) != nil:
+		case !admitting || !k.connected || k.bytes == 0 || k.restoring() || k.waiting != 0 || r.outcome(k.calls+1) != nil:
 			k.withdraw()
 		case k.ticket.Blank() && !k.impostor():
 			r.a.pool.Offer(k.id, k.bytes, k.ticket, func(b *tier.Buffer) { k.ticket.Show(b) })
@@ -33,7 +33,7 @@ func (r *run) reviewOffers() {
 
 // admitting says that one more call from every rank would find room on the disk and in the backlog.
 func (r *run) admitting() bool {
-	if _, err := r.checkCaps(); err != nil || r.refused != nil {
+	if _, err := r.checkLimits(); err != nil || r.refusing() {
 		return false
 	}
 	open := 0
@@ -45,7 +45,7 @@ func (r *run) admitting() bool {
 	if open >= maxOpenAttempts {
 		return false
 	}
-	if r.a.disk == nil {
+	if r.a.config.Disk == 0 { // a disk that is full is made up for by partners
 		return true
 	}
 	used, limit := r.a.disk.Usage()

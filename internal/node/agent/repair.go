@@ -58,9 +58,9 @@ func chunkOf(x *bundle.Index, ref bundle.Ref) transfer.Chunk {
 func (t *task) stageInto(ctx context.Context, in *intake, s *bundle.Shard) error {
 	a, take := t.a, t.a.pool.Take
 	if a.disk != nil {
-		take = a.pool.TakeSpare
+		take = a.pool.Borrow
 	}
-	if in.purpose == mending || a.disk != nil && !a.pool.CanSpare(s.Bytes) {
+	if in.purpose == mending || a.disk != nil && !a.pool.CanBorrow(s.Rank, s.Bytes) {
 		return tier.ErrFull
 	}
 	if !in.enter() {

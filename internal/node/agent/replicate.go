@@ -224,6 +224,6 @@ func (rp *replication) hopeless(nobodySyncs bool) (cause, detail string) {
 	if !allFull || accepted || rp.draft.attempt.required {
 		return "", ""
 	}
-	return "partner", fmt.Sprintf("no partner of node %s can take its copy: node %s has %v; raise that cap, or unpin checkpoints",
+	return "partner", fmt.Sprintf("no partner of node %s can take its copy: node %s has %v; make room there, or unpin checkpoints",
 		a.config.Name, partners[0].Name, rp.failures[partners[0].Name].err)
 }

@@ -28,6 +28,7 @@ func frozen(t *testing.T) *pb.Peer {
 func (n *node) breakDisk(t *testing.T) {
 	dirs, _ := filepath.Glob(filepath.Join(n.config.Dir, "*", "bundles"))
 	require.NoError(t, os.Remove(dirs[0]))
+	require.NoError(t, os.WriteFile(dirs[0], nil, 0o600))
 }
 
 func (n *node) skip(t *testing.T) *pb.Skip {

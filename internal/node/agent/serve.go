@@ -1,13 +1,10 @@
 package agent
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/tls"
 	"fmt"
-	"net"
-	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -48,7 +45,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	group.Go(func() error {
-		return snapshot.Serve(life, snapshot.Config{Socket: config.Socket, Log: config.Log}, host)
+		return snapshot.Serve(life, snapshot.Config{Socket: config.Socket, Store: config.Store, Log: config.Log}, host)
 	})
 	group.Go(func() error { return a.serve(cluster.Run) })
 	if err := group.Wait(); ctx.Err() == nil {
@@ -60,20 +57,27 @@ func Run(ctx context.Context, config Config) error {
 // serve answers peers, and has join keep the agent in its cluster.
 func (a *Agent) serve(join func(context.Context, cluster.Config, cluster.Node) error) error {
 	c := &a.config
+	go a.pool.Watch(a.ctx, a.yieldMemory)
 	control, data, err := listen(c.Listen)
 	if err != nil {
 		return fault.New(fault.Invalid, "cannot use --listen %s: %w; give HOST:PORT with PORT and PORT+1 free, or port 0", c.Listen, err)
 	}
 	defer control.Close()
 	defer data.Close()
+	addresses, err := c.dataAddresses(data)
+	if err != nil {
+		return err
+	}
 	credentials, records, err := a.connect(a.ctx)
 	if err != nil {
 		return err
 	}
 	defer a.peers.Close()
-	a.background.Go(func() { transfer.Serve(a.ctx, data, credentials, a, c.AttemptDeadline) })
-	hello := c.hello(c.advertised(control), c.advertised(data))
-	a.log.Info("agent started", "domain", c.Domain, "socket", c.Socket, "address", hello.ControlAddress, "dir", c.Dir, "memory", c.Memory)
+	hello := c.hello(c.advertised(control), transfer.Join(addresses))
+	a.background.Go(func() {
+		transfer.Serve(a.ctx, data, transfer.Named(credentials, hello.DataAddress), a, c.AttemptDeadline)
+	})
+	a.log.Info("agent started", "domain", c.Domain, "socket", c.Socket, "address", hello.DataAddress, "control", hello.ControlAddress, "dir", c.Dir, "memory", c.Memory)
 	return join(a.ctx, cluster.Config{Hello: hello, Listener: control, Store: a.store, TLS: credentials, Dir: records, Log: a.log}, a)
 }
 
@@ -84,35 +88,6 @@ func (a *Agent) close() {
 	if a.disk != nil {
 		a.disk.Close()
 	}
-}
-
-// listen opens the control port, and the data port after it.
-func listen(address string) (control, data net.Listener, err error) {
-	host, port, err := net.SplitHostPort(address)
-	if err != nil {
-		return nil, nil, err
-	}
-	if control, err = net.Listen("tcp", address); err != nil {
-		return nil, nil, err
-	}
-	if port != "0" {
-		port = strconv.Itoa(control.Addr().(*net.TCPAddr).Port + 1)
-	}
-	if data, err = net.Listen("tcp", net.JoinHostPort(host, port)); err != nil {
-		control.Close()
-		return nil, nil, err
-	}
-	return control, data, nil
-}
-
-// advertised returns the address at which other nodes reach a listener.
-func (c *Config) advertised(l net.Listener) string {
-	address := l.Addr().(*net.TCPAddr)
-	host := c.Host
-	if !address.IP.IsUnspecified() {
-		host = address.IP.String()
-	}
-	return net.JoinHostPort(cmp.Or(c.Advertise, host), strconv.Itoa(address.Port))
 }
 
 // connect waits for the store, and takes up the bundles that the disk has for
@@ -154,15 +129,15 @@ func identify(ctx context.Context, s store.Store) (*tls.Config, string, error) {
 }
 
 func (a *Agent) goOnline(credentials *tls.Config, identity string) (records string, err error) {
-	a.peers = transfer.NewClient(credentials)
+	a.peers = transfer.NewClient(credentials, a.log)
 	if a.disk != nil {
 		found, err := a.disk.Mount(identity)
 		if err != nil {
 			return "", fault.New(fault.Invalid, "cannot use --dir: %w", err)
 		}
 		records = found.Records
-		for dir, bytes := range found.Others {
-			a.log.Warn("--dir also has copies that belong to another store; delete them if that job is over", "dir", dir, "bytes", bytes)
+		for dir, bytes := range a.disk.Others() {
+			a.log.Warn("--dir also has copies that another store's job may need; delete them if that job is over", "dir", dir, "bytes", bytes)
 		}
 		for id, cause := range found.Damaged {
 			a.reportDamage(id, a.config.Name, cause)
@@ -172,6 +147,7 @@ func (a *Agent) goOnline(credentials *tls.Config, identity string) (records stri
 			a.holdFile(file, file.Index.Root())
 		}
 		a.mu.Unlock()
+		a.background.Go(a.tendDisk)
 	}
 	close(a.online)
 	return records, nil

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/format/bundle"
 )
 
@@ -38,30 +39,54 @@ var unfit = map[uint32]string{
 // A file's name has its bundle's ID and a random part, so a mended copy can lie beside the one it replaces.
 var fileName = regexp.MustCompile(`^([0-9a-f]{16})-[0-9a-f]{8}\.(bundle|part)$`)
 
-// Disk is a node's directory. Each store that it was used with has a directory
-// of its own in it, so one job never sees or drops another's bundles.
+// Disk is a node's directory. Each store that it was used with has a home
+// in it, so several jobs can use it at once, and none sees another's bundles.
 type Disk struct {
-	root  string
-	lock  *os.File
-	freed func()
-	dir   string // of the bundles; set by Mount
+	root      string
+	owner     int // of root, at the start
+	capacity  int64
+	automatic bool // the cap follows the free space
+	freed     func()
+	home, dir string    // dir has the bundles; both are set by Mount
+	touched   time.Time // by Tend
+
+	mending sync.Mutex
+	lock    *os.File // on home
 
 	trimming    sync.Mutex
 	mu          sync.Mutex
 	used, limit int64 // spares are not in used: they are deleted when their room is needed
-	automatic   bool  // the cap follows the free space
+	space       space
 	spares      []spare
 	expecting   bool
 	expiry      *time.Timer // of the spares
 }
 
-// OpenDisk checks and locks dir. A limit of 0 is nine tenths of the free space.
+// OpenDisk checks dir. A limit of 0 is nine tenths of the free space, as that changes.
 // The disk calls freed, with no lock held, when there is new room.
 func OpenDisk(dir string, limit int64, freed func()) (*Disk, error) {
-	unusable := func(err error) error {
-		return fault.New(fault.Invalid, "cannot use --dir: %w; give a writable directory on this node's own disk, or --diskless", err)
+	root, err := checkRoot(dir)
+	if err != nil {
+		return nil, err
 	}
-	if err := makeDir(dir); err != nil {
+	d := &Disk{root: dir, owner: ownerOf(root), freed: freed, capacity: limit, limit: limit, automatic: limit == 0, touched: time.Now()}
+	if d.automatic {
+		var stat unix.Statfs_t
+		if err := unix.Statfs(dir, &stat); err != nil {
+			return nil, unusable(err)
+		}
+		d.capacity, d.limit = int64(stat.Blocks)*stat.Bsize/10*9, int64(stat.Bavail)*stat.Bsize/10*9
+	}
+	return d, nil
+}
+
+func unusable(err error) error {
+	return fault.New(fault.Invalid, "cannot use --dir: %w; give a writable directory on this node's own disk, or --diskless", err)
+}
+
+// checkRoot makes dir, and describes the name itself if that is a link.
+func checkRoot(dir string) (fs.FileInfo, error) {
+	if err := vfs.MakeDir(dir, 0o700); err != nil {
 		return nil, unusable(err)
 	}
 	var stat unix.Statfs_t
@@ -71,43 +96,10 @@ func OpenDisk(dir string, limit int64, freed func()) (*Disk, error) {
 	if why, bad := unfit[uint32(stat.Type)]; bad {
 		return nil, fault.New(fault.Unsafe, "--dir %s is %s, so it is no safe place for a node's copies; give a directory on this node's own disk, or --diskless", dir, why)
 	}
-	lock, err := os.OpenFile(filepath.Join(dir, "kedge.lock"), os.O_CREATE|os.O_RDWR, 0o600)
-	if err != nil {
-		return nil, unusable(err)
+	if err := unix.Access(dir+"/.", unix.W_OK); err != nil {
+		return nil, unusable(&os.PathError{Op: "write in", Path: dir, Err: err})
 	}
-	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		lock.Close()
-		return nil, fault.New(fault.Invalid, "another agent is using --dir %s (%w); stop it, or give each agent its own directory", dir, err)
-	}
-	d := &Disk{root: dir, lock: lock, freed: freed, limit: limit, automatic: limit == 0}
-	if d.automatic {
-		d.limit = int64(stat.Bavail) * stat.Bsize / 10 * 9
-	}
-	return d, nil
-}
-
-// makeDir is os.MkdirAll that outlives a power cut.
-func makeDir(dir string) error {
-	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	parent := filepath.Dir(filepath.Clean(dir))
-	if err := makeDir(parent); err != nil {
-		return err
-	}
-	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return syncPath(parent)
-}
-
-func syncPath(path string) error {
-	f, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	return f.Sync()
+	return os.Lstat(dir)
 }
 
 // Contents is what Mount found.
@@ -115,28 +107,20 @@ type Contents struct {
 	Records string // an existing directory for this store's commit records
 	Files   []*Stored
 	Damaged map[uint64]error // by the bundle that a file was named for
-	Others  map[string]int64 // the bytes in each directory of another store, which is left alone
 }
 
 // Mount opens the directory for the store with the given identity. It makes
 // spares of the unfinished files there, and removes those whose index is corrupt.
 func (d *Disk) Mount(identity string) (*Contents, error) {
-	home := filepath.Join(d.root, "store-"+identity)
-	d.dir = filepath.Join(home, "bundles")
-	c := &Contents{Records: filepath.Join(home, "records"), Damaged: map[uint64]error{}, Others: map[string]int64{}}
+	d.home = filepath.Join(d.root, homePrefix+identity)
+	d.dir = filepath.Join(d.home, bundlesName)
+	c := &Contents{Records: filepath.Join(d.home, recordsName), Damaged: map[uint64]error{}}
+	if err := d.Mend(); err != nil {
+		return nil, err
+	}
 	// The last process may have died between a rename and its sync.
-	if err := errors.Join(makeDir(d.dir), makeDir(c.Records), syncPath(d.dir)); err != nil {
+	if err := vfs.Sync(d.dir); err != nil {
 		return nil, err
-	}
-	homes, err := os.ReadDir(d.root)
-	if err != nil {
-		return nil, err
-	}
-	for _, e := range homes {
-		if ok, _ := filepath.Match("store-*", e.Name()); ok && e.Name() != filepath.Base(home) {
-			other := filepath.Join(d.root, e.Name())
-			c.Others[other] = dirBytes(filepath.Join(other, "bundles"))
-		}
 	}
 	entries, err := os.ReadDir(d.dir)
 	if err != nil {
@@ -168,28 +152,21 @@ func (d *Disk) Mount(identity string) (*Contents, error) {
 		c.Files = append(c.Files, &Stored{Layout: layout, disk: d, path: path, bytes: size})
 		d.adopt(size)
 	}
+	d.trimming.Lock()
+	d.measure()
+	d.trimming.Unlock()
 	d.trim(false)
 	return c, nil
-}
-
-func dirBytes(dir string) (n int64) {
-	entries, _ := os.ReadDir(dir)
-	for _, e := range entries {
-		if info, err := e.Info(); err == nil {
-			n += info.Size()
-		}
-	}
-	return n
 }
 
 func (d *Disk) adopt(bytes int64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.used += bytes
-	if d.automatic {
-		d.limit += bytes / 10 * 9
-	}
 }
+
+// Capacity is the most that the cap can ever be.
+func (d *Disk) Capacity() int64 { return d.capacity }
 
 // Usage returns the bytes written or reserved, and the cap.
 func (d *Disk) Usage() (used, limit int64) {
@@ -218,5 +195,8 @@ func (d *Disk) free(bytes int64) {
 // Close deletes the spares, and unlocks the directory.
 func (d *Disk) Close() error {
 	d.trim(true)
-	return d.lock.Close()
+	d.mending.Lock()
+	defer d.mending.Unlock()
+	d.unlock()
+	return nil
 }

@@ -30,8 +30,8 @@ func (p *Pool) Offer(rank uint32, bytes int64, ticket Ticket, show func(*Buffer)
 			best = s
 		}
 	}
-	// The newest checkpoint is overwritten only where the cap can never hold two.
-	if best == nil || p.cost(best, rank) == ownFavoured && 2*p.claimed() <= p.limit {
+	// The newest checkpoint is overwritten only where there is no room for two.
+	if best == nil || p.cost(best, rank) == ownFavoured && 2*p.claimed() <= p.target() {
 		return
 	}
 	best.offer.Store(&ticket)
@@ -84,4 +84,5 @@ func (b *Buffer) Redeem() {
 	defer b.pool.mu.Unlock()
 	b.pool.unlabel(b.slab)
 	b.slab.offer.Store(nil)
+	b.pool.noteTaken(b.slab)
 }

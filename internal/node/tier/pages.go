@@ -25,12 +25,13 @@ const (
 
 // touching is the allocation of a slab's pages, which goes on in the background.
 type touching struct {
-	slab    *slab
-	done    chan struct{}
-	err     error
-	failure sync.Once
-	pieces  []sync.Once
-	left    atomic.Int64
+	slab      *slab
+	done      chan struct{}
+	err       error
+	failure   sync.Once
+	pieces    []sync.Once
+	left      atomic.Int64
+	abandoned atomic.Bool
 
 	next, need int // the allocator's
 }
@@ -52,13 +53,20 @@ func (t *touching) ended() bool {
 
 func (t *touching) failed() bool { return t.ended() && t.err != nil }
 
+var errAbandoned = errors.New("the job needed the memory of a buffer")
+
+// abandon makes the allocation fail at once, if it has not ended.
+func (t *touching) abandon() { t.abandoned.Store(true) }
+
 // touch returns once piece i has its pages, or cannot have them.
 func (t *touching) touch(i int) {
 	t.pieces[i].Do(func() {
 		s, from := t.slab, int64(i)*pieceBytes
 		s.mapped.RLock()
 		defer s.mapped.RUnlock()
-		if s.touched == t {
+		if t.abandoned.Load() {
+			t.failure.Do(func() { t.err = errAbandoned })
+		} else if s.touched == t {
 			if err := s.allocate(from, min(s.size(), from+pieceBytes)); err != nil {
 				t.failure.Do(func() { t.err = err })
 			}

@@ -7,19 +7,12 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"time"
 
 	"halyard.example/kedge/internal/format/bundle"
 )
 
 // ErrFull means that a cap leaves no room now.
 var ErrFull = errors.New("no room")
-
-// scratchBytes is about what an agent has in Scratch when it is busy.
-const scratchBytes = 32 << 20
-
-// headroomLife spares a dense node from reading several files for each of its buffers.
-const headroomLife = 100 * time.Millisecond
 
 // Key names a shard of a bundle.
 type Key struct {
@@ -30,24 +23,32 @@ type Key struct {
 // Pool is a cache of shards in buffers that are allocated once and reused. A
 // buffer that nobody pins may be taken for something else at any time.
 type Pool struct {
-	limit    int64
-	freed    func()
-	headroom func() int64
-	pages    allocator
+	limit int64
+	freed func()
+	pages allocator
 
-	mu        sync.Mutex
-	slabs     []*slab
-	byKey     map[Key]*slab
-	lastID    uint64
-	claims    map[uint32]int64 // the shard sizes of this node's ranks
-	available int64            // the memory that the pool has, and the headroom
-	measured  time.Time
-	favoured  []uint64 // bundles to evict last
+	mu       sync.Mutex
+	slabs    []*slab
+	byKey    map[Key]*slab
+	lastID   uint64
+	claims   map[uint32]int64 // the shard sizes of this node's ranks
+	budget   budget
+	favoured []uint64 // bundles to evict last
 }
 
 // NewPool returns an empty pool. It calls freed, with no lock held, when there may be new room.
 func NewPool(limit int64, freed func()) *Pool {
-	return &Pool{limit: limit, freed: freed, headroom: func() int64 { return headroom("/") }, byKey: map[Key]*slab{}}
+	p := &Pool{limit: limit, freed: freed, byKey: map[Key]*slab{}, budget: budget{read: ReadMemory, changed: make(chan struct{}, 1)}}
+	p.budget.note(0, ReadMemory())
+	return p
+}
+
+// NewLeanPool returns a pool that keeps to LeanBytes, so that replicas and older checkpoints are only on
+// the disk. It goes beyond that, up to limit, only where a checkpoint would be skipped otherwise.
+func NewLeanPool(limit int64, freed func()) *Pool {
+	p := NewPool(limit, freed)
+	p.budget.lean = true
+	return p
 }
 
 // Buffer is one pin on a slab.
@@ -201,6 +202,8 @@ func (p *Pool) Claim(sizes map[uint32]int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.claims = sizes
+	p.budget.ranks = max(p.budget.ranks, len(sizes))
+	p.budget.wake()
 }
 
 // Close frees every buffer that is not in use.
@@ -239,13 +242,8 @@ func (p *Pool) claimed() (n int64) {
 	return n
 }
 
-// comfort is the cap for buffers that the pool could do without. It leaves some
-// of the limit for scratch, and is lower still if the application may need the memory.
-func (p *Pool) comfort() int64 {
-	if time.Since(p.measured) > headroomLife {
-		p.available, p.measured = p.total(func(s *slab) bool { return s.touched.ended() })+p.headroom(), time.Now()
-	}
-	return min(p.limit-min(scratchBytes, p.limit/8), max(p.used(), p.available))
+func (p *Pool) isFavoured(s *slab) bool {
+	return s.key != Key{} && slices.Contains(p.favoured, s.key.Bundle)
 }
 
 func (p *Pool) isClaimed(s *slab) bool {
@@ -268,8 +266,7 @@ const (
 )
 
 func (p *Pool) cost(s *slab, rank uint32) cost {
-	empty := s.key == Key{}
-	favoured := !empty && slices.Contains(p.favoured, s.key.Bundle)
+	empty, favoured := s.key == Key{}, p.isFavoured(s)
 	switch {
 	case s.rank == rank && empty:
 		return ownEmpty
@@ -287,13 +284,25 @@ func (p *Pool) cost(s *slab, rank uint32) cost {
 	return strayStale
 }
 
-// Take pins an empty buffer for a shard of rank, evicting whatever it must.
+// Take pins an empty buffer for a shard of rank, evicting whatever it must. Its
+// ErrFull is a *Shortage if the cap had room, and the system has none.
 func (p *Pool) Take(rank uint32, bytes int64) (*Buffer, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	b, err := p.take(rank, Round(bytes), othersFavoured, p.limit)
+	p.measure()
+	size, limit := Round(bytes), p.limit
+	if p.budget.lean && p.inUse(rank) >= leanDepth {
+		limit = min(limit, max(leanFloor, p.used()))
+	}
+	ceiling := min(limit, p.ceiling())
+	b, err := p.take(rank, size, othersFavoured, ceiling)
 	if errors.Is(err, ErrFull) && p.withdrawAll() {
-		return p.take(rank, Round(bytes), othersFavoured, p.limit)
+		b, err = p.take(rank, size, othersFavoured, ceiling)
+	}
+	if errors.Is(err, ErrFull) && ceiling < limit {
+		p.budget.short = true
+		p.budget.wake()
+		return nil, &Shortage{p.budget.system}
 	}
 	return b, err
 }
@@ -303,18 +312,38 @@ func (p *Pool) Take(rank uint32, bytes int64) (*Buffer, error) {
 func (p *Pool) TakeSpare(rank uint32, bytes int64) (*Buffer, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	limit := p.comfort()
+	p.measure()
+	return p.takeSpare(rank, bytes, p.comfort())
+}
+
+// Borrow is TakeSpare for a shard that a restore here may be about to want. A lean pool
+// gives it a buffer too, unless the node has ranks and this is not one of them.
+func (p *Pool) Borrow(rank uint32, bytes int64) (*Buffer, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.takeSpare(rank, bytes, p.borrowLimit(rank))
+}
+
+// CanBorrow reports whether a shard can be pinned and leave the room that Borrow does.
+func (p *Pool) CanBorrow(rank uint32, bytes int64) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.canSpare(bytes, p.borrowLimit(rank))
+}
+
+func (p *Pool) borrowLimit(rank uint32) int64 {
+	p.measure()
+	if _, here := p.claims[rank]; here || len(p.claims) == 0 {
+		return p.lessScratch(p.affordable())
+	}
+	return p.comfort()
+}
+
+func (p *Pool) takeSpare(rank uint32, bytes, limit int64) (*Buffer, error) {
 	if !p.canSpare(bytes, limit) {
 		return nil, ErrFull
 	}
 	return p.take(rank, Round(bytes), strayStale, limit)
-}
-
-// CanSpare reports whether a shard can be pinned and leave the room that TakeSpare does.
-func (p *Pool) CanSpare(bytes int64) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.canSpare(bytes, p.comfort())
 }
 
 func (p *Pool) canSpare(bytes, limit int64) bool {
@@ -339,7 +368,7 @@ func (p *Pool) take(rank uint32, size int64, dearest cost, limit int64) (*Buffer
 	if len(idle) > 0 {
 		// Keeping a favoured shard is worth a new buffer only if every rank can have one.
 		c := p.cost(idle[0], rank)
-		if c < grow || room < size || c == ownFavoured && 2*p.claimed() > p.comfort() {
+		if c < grow || room < size || c == ownFavoured && 2*p.claimed() > p.comfort() || c == strayStale && p.used()+size > p.comfort() {
 			chosen, idle = idle[0], idle[1:]
 			room += chosen.size()
 		}
@@ -347,14 +376,19 @@ func (p *Pool) take(rank uint32, size int64, dearest cost, limit int64) (*Buffer
 	if !p.evict(idle, size-room) {
 		return nil, ErrFull
 	}
+	if chosen != nil {
+		// Before it is resized, or a reader would take what is left for the whole shard.
+		p.unlabel(chosen)
+	}
 	s, err := p.fit(chosen, size)
 	if err != nil {
 		return nil, err
 	}
-	p.unlabel(s)
 	s.rank = rank
 	p.pages.add(s.touched, needNow)
-	return p.pin(s), nil
+	b := p.pin(s)
+	p.noteTaken(s)
+	return b, nil
 }
 
 // evict closes the first of victims until they have given up bytes, or closes none.
@@ -397,6 +431,7 @@ func (p *Pool) fit(s *slab, size int64) (*slab, error) {
 		size = s.size()
 	}
 	p.lastID++
+	p.budget.wake()
 	p.pages.makeWay()
 	defer p.pages.makeWay()
 	if err := s.resize(size, p.lastID); err != nil {

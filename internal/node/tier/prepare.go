@@ -11,6 +11,7 @@ const nobody = math.MaxUint32
 func (p *Pool) Prepare(rank uint32, bytes int64, count int) (buffers []*Buffer, release func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.measure()
 	size := Round(bytes)
 	count = min(count, max(1, int(p.comfort()/max(size, p.claimed()))))
 	var own, surplus []*slab
@@ -38,7 +39,7 @@ func (p *Pool) Prepare(rank uint32, bytes int64, count int) (buffers []*Buffer, 
 			if s != nil {
 				more -= s.size()
 			}
-			if s != nil && s.pins > 0 || p.used()+more > p.limit {
+			if s != nil && s.pins > 0 || p.used()+more > p.ceiling() {
 				continue
 			}
 			var err error
@@ -70,10 +71,14 @@ func (p *Pool) Prepare(rank uint32, bytes int64, count int) (buffers []*Buffer, 
 func (p *Pool) Stock(bytes int64, own, count int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.measure()
 	size, claimed, limit := Round(bytes), p.claimed(), p.comfort()
 	need := needReplica
 	for range count {
 		guests := size + p.total(func(s *slab) bool { return !p.isClaimed(s) })
+		if p.budget.lean && !p.canSpare(claimed, limit) {
+			return
+		}
 		if guests > int64(count)*claimed || max(guests+int64(own)*claimed, p.used()+size) > limit {
 			return
 		}

@@ -49,6 +49,15 @@ func newSlab() (*slab, error) {
 
 func (s *slab) size() int64 { return int64(len(s.data)) }
 
+// allocated returns the bytes that have their pages.
+func (s *slab) allocated() int64 {
+	var stat unix.Stat_t
+	if s.touched.ended() && s.touched.err == nil || unix.Fstat(s.fd, &stat) != nil {
+		return s.size()
+	}
+	return stat.Blocks * 512
+}
+
 // resize keeps the contents. New pages are yet to be allocated.
 func (s *slab) resize(size int64, id uint64) error {
 	s.mapped.Lock()

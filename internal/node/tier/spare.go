@@ -59,7 +59,8 @@ func (d *Disk) reuse(rank uint32, reserved *int64) (s spare, ok bool) {
 	return s, true
 }
 
-// trim deletes spares until they fit in what the cap has left, or all of them.
+// trim deletes spares until they fit in what the cap has left, or all of them. It then
+// makes sure that the file system has the room that the cap promised.
 func (d *Disk) trim(all bool) {
 	// Held throughout, so that nobody grows a file into room that is not free yet.
 	d.trimming.Lock()
@@ -78,6 +79,9 @@ func (d *Disk) trim(all bool) {
 	d.mu.Unlock()
 	for _, path := range doomed {
 		_ = os.Remove(path)
+	}
+	if !all {
+		d.reclaim()
 	}
 }
 

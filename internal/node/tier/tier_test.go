@@ -98,34 +98,13 @@ func TestARankAlternatesBetweenItsPreparedBuffers(t *testing.T) {
 
 func TestSpareBuffersLeaveTheApplicationItsMemory(t *testing.T) {
 	p := NewPool(1<<30, noop)
-	p.headroom = func() int64 { return Block / 2 }
+	newMachine(p, 1<<30).job.Store(7<<27 - Block/2)
 	p.Claim(map[uint32]int64{0: Block})
 	prepared, release := p.Prepare(0, Block, 2)
 	release()
 	assert.Len(t, prepared, 1)
 	_, err := p.TakeSpare(1, Block)
 	assert.ErrorIs(t, err, ErrFull)
-}
-
-func TestHeadroom(t *testing.T) {
-	root := t.TempDir()
-	put := func(name, text string) {
-		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(root, name)), 0o700))
-		require.NoError(t, os.WriteFile(filepath.Join(root, name), []byte(text), 0o600))
-	}
-	put("proc/meminfo", "MemTotal:  800 kB\nMemFree: 1 kB\nMemAvailable:   300 kB\n")
-	assert.EqualValues(t, 200<<10, headroom(root))
-
-	put("proc/self/cgroup", "0::/job/step\n")
-	put("sys/fs/cgroup/job/step/memory.max", "max\n")
-	put("sys/fs/cgroup/job/memory.max", "8000\n")
-	put("sys/fs/cgroup/job/memory.stat", "anon 1000\nfile 5000\nshmem 500\n")
-	assert.EqualValues(t, 5500, headroom(root))
-
-	put("proc/self/cgroup", "5:cpu:/other\n4:memory:/\n")
-	put("sys/fs/cgroup/memory/memory.limit_in_bytes", "800\n")
-	put("sys/fs/cgroup/memory/memory.stat", "total_rss 100\n")
-	assert.EqualValues(t, 600, headroom(root))
 }
 
 func mount(t *testing.T, dir string) (*Disk, *Contents) {
@@ -206,8 +185,13 @@ func TestTheDiskKeepsToItsCap(t *testing.T) {
 func TestOpenDiskRefuses(t *testing.T) {
 	dir := t.TempDir()
 	mount(t, dir)
-	_, err := OpenDisk(dir, 0, noop)
+	second, err := OpenDisk(dir, 0, noop)
+	require.NoError(t, err)
+	defer second.Close()
+	_, err = second.Mount("x")
 	assert.ErrorContains(t, err, "another agent")
+	_, err = second.Mount("another store")
+	assert.NoError(t, err)
 
 	var stat unix.Statfs_t
 	require.NoError(t, unix.Statfs("/dev/shm", &stat))

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"os"
 	"runtime"
@@ -28,18 +29,18 @@ const maxIdle = 32
 // Client calls other agents.
 type Client struct {
 	config *tls.Config
+	log    *slog.Logger
 
-	mu   sync.Mutex
-	idle []idleConn // oldest first
-}
-
-type idleConn struct {
-	address string
-	*conn
+	mu     sync.Mutex
+	idle   []*conn           // oldest first
+	routes map[string]*route // by peer
+	warned bool              // of a slower network
 }
 
 // NewClient returns a client with no connections.
-func NewClient(config *tls.Config) *Client { return &Client{config: fullRecords(config)} }
+func NewClient(config *tls.Config, log *slog.Logger) *Client {
+	return &Client{config: fullRecords(config), log: log, routes: map[string]*route{}}
+}
 
 // Close closes the idle connections.
 func (c *Client) Close() {
@@ -51,33 +52,46 @@ func (c *Client) Close() {
 	c.idle = nil
 }
 
-func (c *Client) reuse(address string) *conn {
+func (c *Client) reuse(to destination) *conn {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for n := len(c.idle) - 1; n >= 0; n-- {
-		if i := c.idle[n]; i.address == address {
+		if i := c.idle[n]; i.to == to {
 			c.idle = append(c.idle[:n], c.idle[n+1:]...)
-			return i.conn
+			return i
 		}
 	}
 	return nil
 }
 
-func (c *Client) keep(address string, conn *conn) {
+func (c *Client) keep(conn *conn) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.idle = append(c.idle, idleConn{address, conn}); len(c.idle) > maxIdle {
+	if c.idle = append(c.idle, conn); len(c.idle) > maxIdle {
 		c.idle[0].close()
 		c.idle = c.idle[1:]
 	}
 }
 
-func (c *Client) dial(ctx context.Context, address string) (*conn, error) {
-	raw, err := (&net.Dialer{Timeout: stallTimeout, KeepAlive: 15 * time.Second, Control: keepLittleUnsent}).DialContext(ctx, "tcp", address)
+// destination is one of a peer's addresses.
+type destination struct{ peer, address string }
+
+func (c *Client) dial(ctx context.Context, to destination) (*conn, error) {
+	raw, err := (&net.Dialer{Timeout: stallTimeout, KeepAlive: 15 * time.Second, Control: keepLittleUnsent}).DialContext(ctx, "tcp", to.address)
 	if err != nil {
 		return nil, err
 	}
-	return handshake(ctx, raw, tls.Client, c.config)
+	config := Named(c.config, to.peer)
+	conn, err := handshake(ctx, raw, tls.Client, config)
+	if err != nil {
+		return nil, err
+	}
+	if len(config.NextProtos) > 0 && conn.tls.ConnectionState().NegotiatedProtocol == "" {
+		conn.close()
+		return nil, fmt.Errorf("%s is another agent", to.address)
+	}
+	conn.to = to
+	return conn, nil
 }
 
 // keepLittleUnsent makes the bytes written to a socket a fair measure of those on the wire.
@@ -138,13 +152,20 @@ func (c *conn) exchange(r request) error {
 }
 
 // start makes a request that is safe to repeat, and returns its connection.
-func (c *Client) start(ctx context.Context, address string, r request) (*conn, error) {
+func (c *Client) start(ctx context.Context, peer string, r request) (*conn, error) {
+	address, err := c.resolve(ctx, peer)
+	if err != nil {
+		return nil, err
+	}
+	to := destination{peer, address}
 	for {
-		conn := c.reuse(address)
+		conn := c.reuse(to)
 		fresh := conn == nil
 		if fresh {
-			var err error
-			if conn, err = c.dial(ctx, address); err != nil {
+			if conn, err = c.dial(ctx, to); err != nil {
+				if ctx.Err() == nil {
+					c.forget(peer)
+				}
 				return nil, err
 			}
 		}
@@ -152,7 +173,7 @@ func (c *Client) start(ctx context.Context, address string, r request) (*conn, e
 		case err == nil:
 			return conn, nil
 		case Answered(err):
-			c.keep(address, conn)
+			c.keep(conn)
 			return nil, err
 		case fresh || ctx.Err() != nil || errors.Is(err, os.ErrDeadlineExceeded):
 			return nil, err
@@ -164,7 +185,7 @@ func (c *Client) start(ctx context.Context, address string, r request) (*conn, e
 func (c *Client) do(ctx context.Context, address string, r request) error {
 	conn, err := c.start(ctx, address, r)
 	if err == nil {
-		c.keep(address, conn)
+		c.keep(conn)
 	}
 	return err
 }

@@ -123,12 +123,13 @@ func (w *wire) Write(b []byte) (int, error) {
 type conn struct {
 	wire *wire
 	tls  *tls.Conn
+	to   destination // of a client's
 }
 
 func handshake(ctx context.Context, raw net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*conn, error) {
 	w := &wire{Conn: raw, patience: stallTimeout}
 	w.in = bufio.NewReaderSize(timed{w}, batchBytes/2)
-	c := &conn{w, side(w, config)}
+	c := &conn{wire: w, tls: side(w, config)}
 	if err := c.tls.HandshakeContext(ctx); err != nil {
 		raw.Close()
 		return nil, err

@@ -85,7 +85,7 @@ func serve(t testing.TB, config *tls.Config) (address string, h holder) {
 func TestErrorsKeepTheirMeaning(t *testing.T) {
 	config, ctx := credentials(t), t.Context()
 	address, _ := serve(t, config)
-	c, dst := NewClient(config), make([]byte, len(chunk))
+	c, dst := NewClient(config, quiet), make([]byte, len(chunk))
 	defer c.Close()
 	assert.ErrorIs(t, c.Read(ctx, address, 2, bundle.Ref{}, dst), ErrMissing)
 	assert.ErrorIs(t, c.Read(ctx, address, 1, bundle.Ref{Chunk: 1}, dst), bundle.ErrCorrupt)
@@ -96,16 +96,16 @@ func TestErrorsKeepTheirMeaning(t *testing.T) {
 
 	// The connection that carried the refused chunk is still in step.
 	require.Len(t, c.idle, 1)
-	used := c.idle[0].conn
+	used := c.idle[0]
 	require.NoError(t, c.Read(ctx, address, 1, bundle.Ref{}, dst))
 	assert.Equal(t, chunk, dst)
-	assert.Same(t, used, c.idle[0].conn)
+	assert.Same(t, used, c.idle[0])
 }
 
 func TestADeadIdleConnectionIsReplaced(t *testing.T) {
 	config := credentials(t)
 	address, _ := serve(t, config)
-	c := NewClient(config)
+	c := NewClient(config, quiet)
 	defer c.Close()
 	for range 2 {
 		x, err := c.Index(t.Context(), address, 1)
@@ -118,7 +118,7 @@ func TestADeadIdleConnectionIsReplaced(t *testing.T) {
 func TestASlowSyncIsNotAStall(t *testing.T) {
 	config := credentials(t)
 	address, h := serve(t, config)
-	push, err := NewClient(config).Offer(t.Context(), address, 1, new(atomic.Int64))
+	push, err := NewClient(config, quiet).Offer(t.Context(), address, 1, new(atomic.Int64))
 	require.NoError(t, err)
 	require.NoError(t, push.Seal(t.Context(), index))
 	assert.NoError(t, push.Synced(t.Context()))
@@ -159,7 +159,7 @@ func TestAChunkWhoseConnectionStallsGoesAgain(t *testing.T) {
 		}
 	}()
 	var sent atomic.Int64
-	push, err := NewClient(config).Offer(t.Context(), proxy.Addr().String(), 1, &sent)
+	push, err := NewClient(config, quiet).Offer(t.Context(), proxy.Addr().String(), 1, &sent)
 	require.NoError(t, err)
 	defer push.Close()
 	require.NoError(t, push.Send(t.Context(), Chunk{ShardBytes: bundle.ChunkBytes}, make([]byte, bundle.ChunkBytes)))
@@ -169,7 +169,7 @@ func TestAChunkWhoseConnectionStallsGoesAgain(t *testing.T) {
 
 func TestAnotherClustersClientIsRefused(t *testing.T) {
 	address, _ := serve(t, credentials(t))
-	_, err := NewClient(credentials(t)).Index(t.Context(), address, 1)
+	_, err := NewClient(credentials(t), quiet).Index(t.Context(), address, 1)
 	require.Error(t, err)
 	assert.False(t, Answered(err))
 }
@@ -185,9 +185,9 @@ func FuzzServer(f *testing.F) {
 	}
 	config := credentials(f)
 	address, _ := serve(f, config)
-	c := NewClient(config)
+	c := NewClient(config, quiet)
 	f.Fuzz(func(t *testing.T, b []byte) {
-		conn, err := c.dial(t.Context(), address)
+		conn, err := c.dial(t.Context(), destination{address, address})
 		require.NoError(t, err)
 		defer conn.close()
 		_, _ = conn.tls.Write(b)
@@ -203,7 +203,7 @@ func FuzzServer(f *testing.F) {
 func TestAWatchEndsWithItsConnection(t *testing.T) {
 	config := credentials(t)
 	address, h := serve(t, config)
-	push, err := NewClient(config).Offer(t.Context(), address, 1, new(atomic.Int64))
+	push, err := NewClient(config, quiet).Offer(t.Context(), address, 1, new(atomic.Int64))
 	require.NoError(t, err)
 	defer push.Close()
 	require.NoError(t, push.conn.send(frame{Kind: opWatch}, nil))

@@ -1,0 +1,208 @@
+package tier
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/base/units"
+)
+
+const (
+	// scratchBytes is about what an agent has in Scratch when it is busy.
+	scratchBytes = 32 << 20
+	// leanSlack lets a lean pool keep a small state twice over, with its replicas.
+	leanSlack = 32 << 20
+	// leanDepth is how many snapshots of a rank a lean pool holds while the disk catches
+	// up. Below leanFloor bytes in all, it holds any number.
+	leanDepth = 3
+	leanFloor = 256 << 20
+	// surplusLife is how long a lean pool keeps extra buffers if no checkpoints come to show that they are needless.
+	surplusLife = 10 * time.Minute
+
+	// measureLife spares a dense node from reading several files for each of its buffers.
+	measureLife = 100 * time.Millisecond
+	// rankAppetite is the bytes a second at which a rank can touch new memory.
+	rankAppetite          = 2e9
+	leastWatch, mostWatch = 10 * time.Millisecond, 5 * time.Second
+)
+
+// LeanBytes is what a lean pool keeps to, for ranks that protect state bytes.
+func LeanBytes(state int64) int64 { return state + state/4 + leanSlack }
+
+// Shortage is an ErrFull for which the system's limit is to blame, and not the cap.
+type Shortage struct{ Memory }
+
+func (s *Shortage) Unwrap() error { return ErrFull }
+func (s *Shortage) Error() string {
+	return fmt.Sprintf("%s has only %s of its %s left", s.Source, units.Size(max(0, s.Free)), units.Size(s.Limit))
+}
+
+// budget is what the pool knows of the memory that it shares with the ranks. The pool's lock guards it.
+type budget struct {
+	lean    bool
+	read    func() Memory
+	changed chan struct{} // wakes Watch
+
+	system   Memory
+	reach    int64 // the size at which the pool would leave the system nothing
+	measured time.Time
+	short    bool // a Take has failed with a Shortage since Watch last looked
+	ranks    int  // the most that have had claims; they allocate before they claim again
+
+	calm    int64 // bytes taken since a rank last needed two buffers at once
+	takenAt time.Time
+}
+
+// The pool leaves the system a margin that depends on how much it wants the memory. It takes
+// buffers that only add speed, and those without which a checkpoint is skipped, down to the first
+// two. Past the third it gives back even the newest checkpoint, which the disk has.
+func (b *budget) optional() int64  { return b.reach - b.system.Limit/8 }
+func (b *budget) necessary() int64 { return b.reach - b.lastMargin()*3/2 }
+func (b *budget) critical() int64  { return b.reach - b.lastMargin() }
+
+func (b *budget) lastMargin() int64 {
+	return max(b.system.Limit/128, min(b.system.Limit/16, 64<<20))
+}
+
+func (p *Pool) allocated() (n int64) {
+	for _, s := range p.slabs {
+		n += s.allocated()
+	}
+	return n
+}
+
+func (p *Pool) measure() {
+	if b := &p.budget; time.Since(b.measured) > measureLife {
+		system := b.read()
+		b.note(p.allocated(), system)
+	}
+}
+
+func (b *budget) note(allocated int64, system Memory) {
+	b.system, b.reach, b.measured = system, allocated+system.Free, time.Now()
+}
+
+func (b *budget) wake() {
+	select {
+	case b.changed <- struct{}{}:
+	default:
+	}
+}
+
+// ceiling is the cap for buffers that the pool needs. What it has already it may use.
+func (p *Pool) ceiling() int64 { return min(p.limit, max(p.used(), p.budget.necessary())) }
+
+// affordable is the cap for buffers that the pool could do without.
+func (p *Pool) affordable() int64 { return min(p.limit, max(p.used(), p.budget.optional())) }
+
+// target is the size that the pool keeps to while it has a choice.
+func (p *Pool) target() int64 {
+	if p.budget.lean {
+		return min(p.affordable(), LeanBytes(p.claimed()))
+	}
+	return p.affordable()
+}
+
+// comfort is target, with some of the cap left for scratch.
+func (p *Pool) comfort() int64 { return p.lessScratch(p.target()) }
+
+func (p *Pool) lessScratch(size int64) int64 { return min(size, p.limit-min(scratchBytes, p.limit/8)) }
+
+func (p *Pool) inUse(rank uint32) (n int) {
+	for _, s := range p.slabs {
+		if s.rank == rank && s.pins > 0 && s.offer.Load() == nil {
+			n++
+		}
+	}
+	return n
+}
+
+// noteTaken is called when s starts to take a new shard.
+func (p *Pool) noteTaken(s *slab) {
+	b := &p.budget
+	if b.takenAt = time.Now(); p.inUse(s.rank) > 1 {
+		b.calm = 0
+	} else if p.isClaimed(s) {
+		b.calm += s.size()
+	}
+}
+
+// Watch gives memory back as the ranks take more, until ctx ends. When only
+// buffers in use are left, it calls squeezed, with no lock held.
+func (p *Pool) Watch(ctx context.Context, squeezed func(*Shortage)) {
+	for {
+		next, shortage := p.review()
+		if shortage != nil {
+			squeezed(shortage)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(next):
+		case <-p.budget.changed:
+			time.Sleep(leastWatch) // a node's ranks come together
+		}
+	}
+}
+
+// review returns when to look again: before the ranks could take half of what is left.
+func (p *Pool) review() (next time.Duration, shortage *Shortage) {
+	b := &p.budget
+	p.mu.Lock()
+	allocated, read := p.allocated(), b.read
+	p.mu.Unlock()
+	system := read()
+
+	p.mu.Lock()
+	// Pages that came or went during the read must not look like the ranks'.
+	b.note(max(allocated, p.allocated()), system)
+	before, spare := p.used(), b.optional()
+	if claimed := p.claimed(); b.lean && (claimed > 0 && b.calm >= 2*claimed || time.Since(b.takenAt) > surplusLife) {
+		spare = min(spare, LeanBytes(claimed))
+	}
+	p.shed(spare, p.isSurplus)
+	p.shed(b.critical(), func(*slab) bool { return true })
+	used := p.used()
+	if used > max(0, b.critical()) {
+		shortage = &Shortage{system}
+	}
+	next = mostWatch
+	if seconds := float64(b.reach-used) / 2 / rankAppetite / float64(max(1, b.ranks)); (used > 0 || b.short) && seconds < next.Seconds() {
+		next = max(leastWatch, time.Duration(seconds*float64(time.Second)))
+	}
+	room := used < before || b.short
+	b.short = false
+	p.mu.Unlock()
+	if room {
+		p.freed()
+	}
+	return next, shortage
+}
+
+// isSurplus is false of the buffers that a restore here would read, and of a rank's only one.
+func (p *Pool) isSurplus(s *slab) bool {
+	return !p.isFavoured(s) &&
+		(!p.isClaimed(s) || slices.ContainsFunc(p.slabs, func(other *slab) bool { return other != s && other.rank == s.rank }))
+}
+
+// shed closes idle buffers that may go, the least useful first, until the pool is within limit.
+func (p *Pool) shed(limit int64, mayGo func(*slab) bool) {
+	excess := p.used() - limit
+	if excess <= 0 {
+		return
+	}
+	for _, s := range slices.SortedStableFunc(slices.Values(p.slabs), func(a, b *slab) int { return cmp.Compare(p.cost(a, a.rank), p.cost(b, b.rank)) }) {
+		if excess <= 0 || !mayGo(s) || !p.withdraw(s) || s.pins > 0 {
+			continue
+		}
+		excess -= s.size()
+		if s.holds == 0 {
+			p.remove(s)
+		} else {
+			s.touched.abandon() // its rank lets go when the allocation has ended
+		}
+	}
+}

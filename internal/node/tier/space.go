@@ -1,0 +1,162 @@
+package tier
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// dispensableName lists the bundles of a home that no restore needs, as its leader last said.
+	// A store that cannot be found proves nothing: it may be unmounted, or have been moved.
+	dispensableName = "dispensable"
+	// surveyLife is how long what is known of other stores' homes is believed.
+	surveyLife = time.Minute
+)
+
+// space is what a Disk knows of its file system.
+type space struct {
+	room        int64            // that this store's bundles may take without deleting another's
+	reclaimable int64            // in homes that no agent is using
+	others      map[string]int64 // the bytes in each other home that cannot be reclaimed
+	surveyed    time.Time
+}
+
+// MarkDispensable records which bundles another job may delete for room, once this agent has ended.
+// The list is not synced, since a part of it, or none, only makes that job delete less.
+func (d *Disk) MarkDispensable(ids []uint64) error {
+	path := filepath.Join(d.home, dispensableName)
+	if len(ids) == 0 {
+		return os.RemoveAll(path)
+	}
+	var list []byte
+	for _, id := range ids {
+		list = fmt.Appendf(list, "%016x\n", id)
+	}
+	return os.WriteFile(path, list, 0o600)
+}
+
+// measure reports whether the cap has risen. The caller holds d.trimming.
+func (d *Disk) measure() bool {
+	var stat unix.Statfs_t
+	if unix.Statfs(d.root, &stat) != nil {
+		return false // Mend says why
+	}
+	d.mu.Lock()
+	s := d.space
+	d.mu.Unlock()
+	if time.Since(s.surveyed) > surveyLife {
+		s = d.survey()
+	}
+	// What this store has already it can always write over.
+	own, free := dirBytes(d.dir), int64(stat.Bavail)*stat.Bsize
+	s.room = max(own, (own+free)/10*9)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	before := d.limit
+	if d.space = s; d.automatic {
+		d.limit = max(own, (own+free+s.reclaimable)/10*9)
+	}
+	return d.limit > before
+}
+
+func (d *Disk) otherHomes() (homes []string) {
+	entries, _ := os.ReadDir(d.root)
+	for _, e := range entries {
+		home := filepath.Join(d.root, e.Name())
+		if strings.HasPrefix(e.Name(), homePrefix) && e.IsDir() && home != d.home {
+			homes = append(homes, home)
+		}
+	}
+	return homes
+}
+
+func (d *Disk) survey() space {
+	s := space{others: map[string]int64{}, surveyed: time.Now()}
+	for _, home := range d.otherHomes() {
+		kept := dirBytes(filepath.Join(home, bundlesName))
+		eachDispensable(home, func(_ string, bytes int64) {
+			kept -= bytes
+			s.reclaimable += bytes
+		})
+		if kept > 0 {
+			s.others[home] = kept
+		}
+	}
+	return s
+}
+
+// eachDispensable visits the spares and the listed bundles of a home, unless an agent is using it.
+func eachDispensable(home string, visit func(path string, bytes int64)) {
+	lock, err := lockDir(home, unix.LOCK_SH)
+	if err != nil {
+		return
+	}
+	defer lock.Close()
+	list, _ := os.ReadFile(filepath.Join(home, dispensableName))
+	entries, _ := os.ReadDir(filepath.Join(home, bundlesName))
+	for _, e := range entries {
+		name := fileName.FindStringSubmatch(e.Name())
+		if info, err := e.Info(); err == nil && name != nil && info.Mode().IsRegular() && (name[2] == "part" || bytes.Contains(list, []byte(name[1]))) {
+			visit(filepath.Join(home, bundlesName, e.Name()), info.Size())
+		}
+	}
+}
+
+// reclaim deletes dispensable files of other stores until this one's fit. The caller holds d.trimming.
+func (d *Disk) reclaim() {
+	d.mu.Lock()
+	lacking := d.used - d.space.room
+	for _, s := range d.spares {
+		lacking += s.bytes
+	}
+	some := d.space.reclaimable > 0
+	d.mu.Unlock()
+	if lacking <= 0 || !some {
+		return
+	}
+	for _, home := range d.otherHomes() {
+		// Blocks are freed at the last close, which so comes after the home is unlocked.
+		var doomed []*os.File
+		eachDispensable(home, func(path string, bytes int64) {
+			if lacking <= 0 {
+				return
+			}
+			if f, err := os.Open(path); err == nil {
+				doomed = append(doomed, f)
+			}
+			if os.Remove(path) == nil {
+				lacking -= bytes / 10 * 9
+			}
+		})
+		for _, f := range doomed {
+			f.Close()
+		}
+	}
+	d.mu.Lock()
+	d.space.surveyed = time.Time{}
+	d.mu.Unlock()
+	d.measure()
+}
+
+// Others returns the bytes in each directory of another store that only its owner can give up.
+func (d *Disk) Others() map[string]int64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.space.others
+}
+
+func dirBytes(dir string) (n int64) {
+	entries, _ := os.ReadDir(dir)
+	for _, e := range entries {
+		if info, err := e.Info(); err == nil {
+			n += info.Size()
+		}
+	}
+	return n
+}
