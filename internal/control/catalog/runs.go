@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -26,6 +27,19 @@ func (c Catalog) Running() *pb.Run {
 // Ended reports whether the run with this ID is known to be over.
 func (c Catalog) Ended(id string) bool { return slices.Contains(c.EndedRuns, id) }
 
+// Fits returns an error unless a run may go on with the saved job, of which there is none if its name is empty.
+func Fits(savedJob string, savedSize uint32, job string, size uint32) error {
+	switch {
+	case savedJob == "":
+	case savedJob != job:
+		return fault.New(fault.Mismatch, "the store holds job %q, not %q; use that name or another store, or discard its checkpoints with `kedge reset`", savedJob, job)
+	case savedSize != size:
+		return fault.New(fault.Mismatch, "job %q was saved with %d ranks, not %d; launch %d, or write its shards out with `kedge export`, divide them anew, and `kedge import` them into a new store",
+			job, savedSize, size, savedSize)
+	}
+	return nil
+}
+
 // begin fences the current run and starts another.
 func (c Catalog) begin(op *pb.Entry_Begin) {
 	if run := c.Running(); run != nil {
@@ -36,6 +50,7 @@ func (c Catalog) begin(op *pb.Entry_Begin) {
 	c.Run.Number, c.Run.Version = c.Serial, c.Version
 	c.Next.Run, c.NextChanged = c.Serial, true
 	c.Run.Origin = cmp.Or(op.Resumes.GetOrigin(), c.Serial)
+	c.Run.Continues = c.Next.Job == "" || op.Resumes.GetContinues()
 	if verdict := op.Resumes.GetRestored(); verdict != nil {
 		c.choose(verdict)
 	}
@@ -98,6 +113,7 @@ func (c Catalog) outcomePosition(seq uint64) (int, bool) {
 // setOutcome records an outcome, and forgets old ones other than the newest
 // saved and the newest durable.
 func (c Catalog) setOutcome(outcome *pb.Outcome) {
+	c.Run.Continues = c.Run.Continues || outcome.Id != 0
 	i, _ := c.outcomePosition(outcome.Seq)
 	all := slices.Insert(c.Run.Outcomes, i, outcome)
 	var kept []*pb.Outcome

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"halyard.example/kedge/internal/base/creds"
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/coordinator"
 	"halyard.example/kedge/internal/control/quorum"
@@ -72,6 +73,7 @@ func (l *leader) run() {
 	log := l.era.member.Log
 	log.Info("leading", "epoch", l.era.number, "term", l.term.Number)
 	defer log.Info("no longer leading", "epoch", l.era.number, "term", l.term.Number)
+	go creds.Keep(l.ctx, l.era.member.Store, l.era.member.TLS, log)
 	roomy := false
 	for l.ctx.Err() == nil {
 		if !roomy && l.coordinator.Size() > largeCluster {

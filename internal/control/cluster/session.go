@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"halyard.example/kedge/internal/control/coordinator"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/format/pb"
 )
@@ -90,7 +91,7 @@ func (s *session) send(ctx context.Context, failed string) {
 		case <-s.pulse.beats:
 			// Progress and idle times are not news, but the leader wants them now and then.
 			_, _, pace := s.state()
-			news = len(last.Tasks) > 0 || s.granted.Load() || len(last.Runs) > 0 && time.Since(sent) > 8*pace
+			news = len(last.Tasks) > 0 || s.granted.Load() || len(last.Runs) > 0 && time.Since(sent) > coordinator.ReportEvery*pace
 		}
 		if up = (&pb.Up{}); news {
 			up = s.report()

@@ -24,6 +24,7 @@ type attempt struct {
 	first    *node // the one that step is from
 	pin      bool
 	required bool
+	label    string
 	skip     *pb.Skip
 	pieces   []piece
 	captured int // ranks in sealed bundles
@@ -36,10 +37,12 @@ type piece struct {
 
 // timing outlives an attempt's reports, until it is saved.
 type timing struct {
-	called  time.Time
-	pauseUs int64
-	skipped bool
-	ready   map[*node]time.Duration
+	called   time.Time
+	pauseUs  int64
+	skipped  bool
+	ready    map[*node]time.Duration
+	progress map[*node]int64 // the most that each has reported
+	moved    time.Time       // when that last rose
 }
 
 // after is false for an earlier leader's commit, which has no timing.
@@ -54,12 +57,13 @@ func (c *Coordinator) stepAttempts() {
 	}
 	c.settleDropped(run)
 	oldest := true
-	for _, a := range c.gatherAttempts(run) {
+	attempts := c.gatherAttempts(run)
+	for i, a := range attempts {
 		if a.skip == nil && c.cat.Outcome(a.seq) == nil {
 			a.skip = c.abandoned(a)
 		}
 		if a.skip == nil && oldest && c.cat.Outcome(a.seq) == nil {
-			if c.tryCommit(run, a) {
+			if a.skip = cmp.Or(c.discontinued(run, a), c.overtakenInQueue(a, attempts[i+1:])); a.skip == nil && c.tryCommit(run, a) {
 				continue
 			}
 		}
@@ -68,13 +72,7 @@ func (c *Coordinator) stepAttempts() {
 			continue
 		}
 		if c.cat.Outcome(a.seq) == nil {
-			c.log(&pb.Entry{Op: &pb.Entry_Skip{Skip: &pb.Outcome{Seq: a.seq, Step: a.step, Skip: a.skip}}})
-			// In a backlog, an outcome can be forgotten before its nodes hear it, and is then logged again.
-			if t := c.timings[a.seq]; !t.skipped {
-				t.skipped = true
-				c.event(&pb.Event{Kind: "skipped", Step: a.step, Node: a.skip.Node, Cause: a.skip.Cause, Detail: a.skip.Detail})
-			}
-			c.tellAll = true
+			c.skip(a)
 		}
 		if oldest {
 			c.log(&pb.Entry{Op: &pb.Entry_Settle{Settle: a.seq}})
@@ -84,6 +82,17 @@ func (c *Coordinator) stepAttempts() {
 	c.settleForgotten(run)
 	unsaved := c.firstUnsavedSeq()
 	maps.DeleteFunc(c.timings, func(seq uint64, _ *timing) bool { return seq <= run.SettledSeq && seq < unsaved })
+}
+
+func (c *Coordinator) skip(a *attempt) {
+	skip := c.blame(a, a.skip)
+	c.log(&pb.Entry{Op: &pb.Entry_Skip{Skip: &pb.Outcome{Seq: a.seq, Step: a.step, Skip: skip.Of(a.pin)}}})
+	// In a backlog, an outcome can be forgotten before its nodes hear it, and is then logged again.
+	if t := c.timings[a.seq]; !t.skipped {
+		t.skipped = true
+		c.announceSkip(a.step, a.pin, skip)
+	}
+	c.tellAll = true
 }
 
 // settleDropped gives up what an earlier epoch did. A node that was told to drop the
@@ -129,11 +138,14 @@ func (c *Coordinator) gatherAttempts(run *pb.Run) []*attempt {
 			a.add(piece{p.node, r})
 			t := c.timings[r.Seq]
 			if t == nil {
-				t = &timing{ready: map[*node]time.Duration{}}
+				t = &timing{ready: map[*node]time.Duration{}, progress: map[*node]int64{}}
 				c.timings[r.Seq] = t
 			}
 			t.called = earliest(t.called, p.node.reported.Add(-time.Duration(r.AgeMs)*time.Millisecond))
 			t.pauseUs = max(t.pauseUs, r.PauseUs+r.StallUs)
+			if r.Progress > t.progress[p.node] {
+				t.progress[p.node], t.moved = r.Progress, c.now
+			}
 		}
 	}
 	return slices.SortedFunc(maps.Values(found), bySeq)
@@ -142,11 +154,12 @@ func (c *Coordinator) gatherAttempts(run *pb.Run) []*attempt {
 func (a *attempt) add(p piece) {
 	a.pieces = append(a.pieces, p)
 	a.pin, a.required = a.pin || p.Pin, a.required || p.Required
+	a.label = cmp.Or(a.label, p.Label)
 	a.captured += ranks.Count(p.Bundle.GetRanks())
 	switch {
 	case a.skip != nil:
 	case p.Skip != nil:
-		a.skip = &pb.Skip{Cause: p.Skip.Cause, Detail: p.Skip.Detail, Node: p.node.name()}
+		a.skip = &pb.Skip{Cause: p.Skip.Cause, Detail: p.Skip.Detail, Node: p.node.name(), Shortage: p.Skip.Shortage}
 	case p.Step != a.step:
 		a.skip = &pb.Skip{Cause: "step", Node: p.node.name(), Detail: fmt.Sprintf(
 			"ranks disagree on the step of checkpoint call %d: ranks %s on %s passed %d, and ranks %s on %s passed %d; every rank must make the same calls",
@@ -198,38 +211,27 @@ func (c *Coordinator) tryCommit(run *pb.Run, a *attempt) bool {
 	}
 	switch {
 	case ready >= int(run.Size):
-		return c.commit(run, a, t)
-	case c.oneDomain():
-		a.skip = &pb.Skip{Cause: "domains", Detail: fmt.Sprintf(
-			"every running agent is in domain %q, and a checkpoint needs copies in two; start agents in another domain, or correct --domain", a.first.domain())}
-	case c.since(t.called) > c.attemptDeadline():
-		late := c.waitingFor(a)
-		a.skip = &pb.Skip{Cause: "deadline", Detail: fmt.Sprintf(
-			"checkpoint call %d was not saved within %v: %d of %d ranks were ready, and it waited for %s; check or replace those nodes, or raise --attempt-deadline",
-			a.seq, c.attemptDeadline(), ready, run.Size, names(late))}
-		for _, n := range late {
-			a.skip.Node = late[0].name()
-			n.late++
+		committed := c.commit(run, a, t, c.redundant)
+		if committed {
+			c.noteLate(t)
 		}
+		return committed
+	case c.oneDomain() && c.held(a) && !c.storeBusy():
+		committed := c.commit(run, a, t, func(b *pb.Bundle) bool { return len(c.holders(b)) > 0 })
+		if committed {
+			c.log(&pb.Entry{Op: &pb.Entry_ViaStore_{ViaStore: &pb.Entry_ViaStore{Id: c.cat.LastId, Lone: true}}})
+		}
+		return committed
 	}
+	a.skip = c.overdue(a, t, ready)
 	return false
 }
 
-// waitingFor returns the run's nodes whose share of a is not ready.
-func (c *Coordinator) waitingFor(a *attempt) []*node {
-	var nodes []*node
-	for _, p := range slices.Concat(c.absent, c.parts) {
-		if _, ready := c.timings[a.seq].ready[p.node]; !ready || !p.node.live() {
-			nodes = append(nodes, p.node)
-		}
-	}
-	return nodes
-}
-
-func (c *Coordinator) commit(run *pb.Run, a *attempt, t *timing) bool {
-	record := &pb.Record{Step: a.step, Job: run.Job, Size: run.Size, Run: run.Origin, RunId: run.Id, Seq: a.seq, Pin: a.pin, TakenUnixMs: t.called.UnixMilli()}
+// commit commits a if every bundle of it is ready.
+func (c *Coordinator) commit(run *pb.Run, a *attempt, t *timing, ready func(*pb.Bundle) bool) bool {
+	record := &pb.Record{Step: a.step, Job: run.Job, Size: run.Size, Run: run.Origin, RunId: run.Id, Seq: a.seq, Pin: a.pin, Label: a.label, TakenUnixMs: t.called.UnixMilli()}
 	for _, p := range a.pieces {
-		if p.Bundle == nil || !c.redundant(p.Bundle) {
+		if p.Bundle == nil || !ready(p.Bundle) {
 			return false
 		}
 		b := p.Bundle
@@ -248,7 +250,11 @@ func (c *Coordinator) commit(run *pb.Run, a *attempt, t *timing) bool {
 	}
 	c.log(&pb.Entry{Op: &pb.Entry_Commit_{Commit: &pb.Entry_Commit{Record: record, Branches: run.Branches}}})
 	c.needConfirmation()
+	return true
+}
 
+// noteLate counts the commits in a row that each node has held up.
+func (c *Coordinator) noteLate(t *timing) {
 	times := slices.Sorted(maps.Values(t.ready))
 	limit := max(lateFactor*times[(len(times)-1)/2], times[(len(times)-1)/2]+lateMargin)
 	for n, took := range t.ready {
@@ -256,5 +262,4 @@ func (c *Coordinator) commit(run *pb.Run, a *attempt, t *timing) bool {
 			n.late = 0
 		}
 	}
-	return true
 }

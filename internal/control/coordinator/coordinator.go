@@ -59,6 +59,7 @@ type Coordinator struct {
 	storeState
 	taskState
 	drainState
+	viaStoreState
 	requests []*request
 
 	// tellAll is set by any change that may alter every node's orders.
@@ -76,8 +77,10 @@ func New(config Config, cat catalog.Catalog, now time.Time) *Coordinator {
 	c.sweepDue = true
 	c.countLive() // sets what to keep, even if the roster is empty
 	for _, m := range cat.Members {
-		c.node(m.Name).hello.Domain = m.Domain
+		n := c.node(m.Name)
+		n.hello.Domain, n.earlier = m.Domain, m.Earlier
 	}
+	c.takeAbsences()
 	return c
 }
 
@@ -90,6 +93,7 @@ func (c *Coordinator) Step(now time.Time) Output {
 		c.recall()
 		c.stepTasks()
 		c.learnGaps()
+		c.announceStored()
 		c.stepRuns()
 		c.stepSaves()
 		c.witnessGaps()
@@ -104,19 +108,22 @@ func (c *Coordinator) Step(now time.Time) Output {
 	c.sendOrders()
 	out := c.out
 	out.Again = c.again
-	out.Awaited = c.wanted > c.confirmed || slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool { return !k.Saved })
+	out.Awaited = c.wanted > c.confirmed || slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool { return !k.Saved && !k.ViaStore })
 	c.out = Output{}
 	return out
 }
 
 // log applies an entry and hands it to the driver to commit.
 func (c *Coordinator) log(entry *pb.Entry) {
+	if k := c.cat.Find(entry.GetManifest()); k != nil && !k.Saved {
+		c.unannounced = append(c.unannounced, k)
+	}
 	c.cat.Apply(entry)
 	c.out.Entries = append(c.out.Entries, entry)
 	switch entry.Op.(type) {
-	case *pb.Entry_Commit_, *pb.Entry_Adopt, *pb.Entry_Collect, *pb.Entry_ResetJob, *pb.Entry_Begin_, *pb.Entry_EndRun:
+	case *pb.Entry_Commit_, *pb.Entry_Adopt, *pb.Entry_Collect, *pb.Entry_ResetJob, *pb.Entry_Begin_, *pb.Entry_EndRun, *pb.Entry_Abandon_:
 		c.committed = nil
-	case *pb.Entry_Lose, *pb.Entry_Save, *pb.Entry_Drained_:
+	case *pb.Entry_Lose, *pb.Entry_Save, *pb.Entry_Manifest, *pb.Entry_Drained_:
 		c.stale = c.stale || c.unreachable > 0 || entry.GetDrained() == nil
 	}
 }
@@ -132,14 +139,13 @@ func (c *Coordinator) restoreWait() time.Duration {
 	return time.Duration(c.settings().RestoreWaitMs) * time.Millisecond
 }
 
-func (c *Coordinator) attemptDeadline() time.Duration {
-	return time.Duration(c.settings().AttemptDeadlineMs) * time.Millisecond
-}
-
 func (c *Coordinator) since(t time.Time) time.Duration { return c.now.Sub(t) }
 
 // QuickestHeartbeat is that of clusters of up to 500 nodes.
 const QuickestHeartbeat = 250 * time.Millisecond
+
+// ReportEvery is the number of heartbeats after which a node with a run reports, even with no news.
+const ReportEvery = 8
 
 // Heartbeat is how often a leader and each of its nodes speak when they have
 // nothing to say. It grows with the cluster, to bound the leader's idle load.

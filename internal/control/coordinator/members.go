@@ -12,14 +12,16 @@ import (
 
 // node is a member of the cluster, or one that is joining.
 type node struct {
-	hello    *pb.Hello
-	session  uint64    // 0 while it is down
-	changed  time.Time // when it last came up or went down
-	joining  bool      // it has a session, but no entry has been logged since
-	lost     bool      // it went down since the last Step
-	unbroken bool      // the same process reconnected before it was missed
-	offered  []*pb.Record
-	lineage  *pb.Lineage // as of its first report
+	hello     *pb.Hello
+	session   uint64    // 0 while it is down
+	changed   time.Time // when it last came up or went down
+	joining   bool      // it has a session, but no entry has been logged since
+	lost      bool      // it went down since the last Step
+	unbroken  bool      // the same process reconnected before it was missed
+	earlier   bool      // it was a member of an earlier allocation
+	downSince time.Time // as the catalog has it; zero unless it is listed as absent
+	offered   []*pb.Record
+	lineage   *pb.Lineage // as of its first report
 
 	up       *pb.Up // its latest, kept while it is down
 	reported time.Time
@@ -57,6 +59,8 @@ type fleet struct {
 	sessions      map[uint64]*node
 	all           []*node // by name
 	live          []*node // by name
+	departed      []*node // down for so long that they are no longer members
+	rollCalled    bool    // since the living have had time to connect
 	domains       int     // with a live node
 	moved         bool    // a node came or went
 	misplaced     bool    // that, or a change in a node's size, since the last placement
@@ -74,6 +78,10 @@ func (c *Coordinator) node(name string) *node {
 	n := c.nodes[name]
 	if n == nil {
 		n = &node{hello: &pb.Hello{Name: name}, changed: c.started}
+		if i := slices.IndexFunc(c.departed, func(d *node) bool { return d.name() == name }); i >= 0 {
+			n.downSince = c.departed[i].downSince
+			c.departed = slices.Delete(c.departed, i, i+1)
+		}
 		c.nodes[name] = n
 		c.all, c.moved = append(c.all, n), true
 	}
@@ -148,11 +156,13 @@ func (c *Coordinator) stepMembers() {
 		slices.SortFunc(c.all, func(a, b *node) int { return strings.Compare(a.name(), b.name()) })
 		c.admit()
 		c.countLive()
+	} else if !c.rollCalled && c.since(c.started) > c.reconnectTime() {
+		c.callRoll()
 	}
 	if !c.cat.Active && c.blocker() == "" {
 		c.log(&pb.Entry{Op: &pb.Entry_Activate{Activate: true}})
 		c.event(&pb.Event{Kind: "epoch", Node: c.config.Hello.Name, Detail: fmt.Sprint("epoch ", c.cat.Epoch(), " started")})
-		c.started, c.tellAll = c.now, true
+		c.started, c.rollCalled, c.tellAll = c.now, false, true
 	}
 	if one := c.oneDomain(); one != c.toldOneDomain {
 		c.toldOneDomain, c.tellAll = one, true
@@ -163,17 +173,12 @@ func (c *Coordinator) stepMembers() {
 
 func (c *Coordinator) admit() {
 	change := &pb.Entry_Members{}
-	var came, went []*node
+	c.callRoll()
 	joining := false
 	for _, n := range c.all {
 		member := &pb.Member{Name: n.name(), Domain: n.domain()}
 		if n.joining && !c.cat.HasMember(member) {
 			change.Join = append(change.Join, member)
-		}
-		if n.lost && !n.live() {
-			went = append(went, n)
-		} else if n.joining && !n.unbroken && c.since(c.started) > c.reconnectTime() {
-			came = append(came, n)
 		}
 		joining, n.joining, n.lost = joining || n.joining, false, false
 	}
@@ -181,12 +186,6 @@ func (c *Coordinator) admit() {
 		c.log(&pb.Entry{Op: &pb.Entry_Members_{Members: change}})
 	} else if joining {
 		c.log(&pb.Entry{Op: &pb.Entry_Barrier{Barrier: true}})
-	}
-	if len(went) > 0 {
-		c.event(&pb.Event{Kind: "node-down", Node: went[0].name(), Detail: names(went)})
-	}
-	if len(came) > 0 {
-		c.event(&pb.Event{Kind: "node-up", Node: came[0].name(), Detail: names(came)})
 	}
 }
 
@@ -235,17 +234,6 @@ func (c *Coordinator) gathered() bool {
 	return !c.anyAbsent() && len(c.live) >= int(c.settings().Nodes) || c.since(c.started) > c.reconnectTime()
 }
 
-// oneDomain reports whether it is clear that no second domain is coming.
-func (c *Coordinator) oneDomain() bool {
-	if c.domains > 1 || c.since(c.lastLoss) < c.reconnectTime() {
-		return false
-	}
-	if expected := int(c.settings().Nodes); expected > 0 && len(c.all) >= expected {
-		return c.gathered()
-	}
-	return c.since(c.started) > 2*c.reconnectTime()
-}
-
 // forgetAbsent drops members that stay away once nothing waits for their copies.
 // Until this epoch has saved, they may hold a newer checkpoint than it knows of.
 func (c *Coordinator) forgetAbsent() {
@@ -273,6 +261,9 @@ func (c *Coordinator) forget(gone func(*node) bool) {
 		}
 		change.Forget = append(change.Forget, n.name())
 		delete(c.nodes, n.name())
+		if !n.downSince.IsZero() {
+			c.departed = append(c.departed, n)
+		}
 		return true
 	})
 	if len(change.Forget) > 0 {

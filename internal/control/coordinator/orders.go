@@ -37,20 +37,21 @@ func (c *Coordinator) sendOrders() {
 
 // sharedOrders is what is the same for every node.
 type sharedOrders struct {
-	voters   []string
-	interval time.Duration
-	outcomes []*pb.Outcome
-	settled  uint64
-	lineage  *pb.Lineage
+	voters      []string
+	interval    time.Duration
+	outcomes    []*pb.Outcome
+	settled     uint64
+	lineage     *pb.Lineage
+	dispensable map[call]bool
 }
 
 func (c *Coordinator) shareOrders() *sharedOrders {
-	s := &sharedOrders{voters: c.voterAddresses(), interval: c.interval()}
+	s := &sharedOrders{voters: c.voterAddresses(), interval: c.interval(), dispensable: c.dispensable()}
 	run := c.cat.Running()
 	if run == nil {
 		return s
 	}
-	s.lineage = &pb.Lineage{Origin: run.Origin, Restored: run.Verdict, SkippedSeq: run.SkippedSeq}
+	s.lineage = &pb.Lineage{Origin: run.Origin, Restored: run.Verdict, SkippedSeq: run.SkippedSeq, Continues: run.Continues}
 	unsaved := c.firstUnsavedSeq()
 	s.settled = min(run.SettledSeq, unsaved-1)
 	for _, o := range run.Outcomes {
@@ -66,6 +67,23 @@ func (c *Coordinator) shareOrders() *sharedOrders {
 		s.outcomes = append(s.outcomes, o)
 	}
 	return s
+}
+
+// call is how a node's copies name their checkpoint. A rollback has its source's.
+type call struct {
+	run string
+	seq uint64
+}
+
+// dispensable returns the checkpoints that the store has, or has a newer one in place of.
+func (c *Coordinator) dispensable() map[call]bool {
+	found := map[call]bool{}
+	for _, k := range c.cat.Checkpoints {
+		id, of := k.Record.Id, call{k.Record.RunId, k.Record.Seq}
+		soFar, seen := found[of]
+		found[of] = (soFar || !seen) && (k.Durable && !k.Lost || !k.Durable && !c.cat.Pinned(id) && id < c.newestDurable())
+	}
+	return found
 }
 
 func (c *Coordinator) down(n *node, shared *sharedOrders) *pb.Down {
@@ -98,6 +116,8 @@ func (c *Coordinator) down(n *node, shared *sharedOrders) *pb.Down {
 	for _, h := range n.up.Report.GetHoldings() {
 		if c.garbage(h) || c.spare[place{h.Bundle, n.name()}] {
 			orders.Drop = append(orders.Drop, h.Bundle)
+		} else if shared.dispensable[call{h.Run, h.Seq}] && !c.isDamaged(h.Bundle, "") {
+			orders.Dispensable = append(orders.Dispensable, h.Bundle)
 		}
 	}
 	for _, t := range n.tasks {
@@ -147,7 +167,7 @@ func (c *Coordinator) recordOrders(n *node, down *pb.Down) {
 	}
 	for _, k := range c.cat.Checkpoints {
 		wanted := k.Saved && c.local[k.Record.Id] || !k.Saved && k.Version <= c.confirmed
-		if wanted && !slices.Contains(n.up.Records, k.Record.Id) {
+		if wanted && !k.Lone && !slices.Contains(n.up.Records, k.Record.Id) {
 			down.Keep = append(down.Keep, k.Record)
 		}
 	}

@@ -49,7 +49,10 @@ func (s *story) resume(id string) (*pb.RunReport, *pb.Choice) {
 	s.ups[0].Report.Runs = nil
 	run := s.launch(id)
 	run.Rounds = []*pb.RoundReport{{Restored: 1}}
-	s.pass(40 * time.Second)
+	for range 40 {
+		s.pass(time.Second)
+		run.ActiveForMs += 1000
+	}
 	run.Rounds, run.Number = nil, s.c.cat.Run.Number
 	return run, s.c.cat.Round(0).GetChoice()
 }

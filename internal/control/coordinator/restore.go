@@ -109,7 +109,11 @@ func (c *Coordinator) choose(run *pb.Run, number uint64, r *round) {
 		return
 	}
 	chosen, passed := c.cat.Choose(c.whole)
-	if len(passed) > 0 && (c.anyAbsent() || !c.gathered()) && !c.waitedSince(r.asked) {
+	probed := r.asked
+	if number == 0 {
+		probed = earliest(probed, c.active) // it may have waited for the same nodes already, in order to begin
+	}
+	if len(passed) > 0 && (c.anyAbsent() || !c.gathered()) && !c.waitedSince(probed) {
 		return
 	}
 	// A new leader has yet to hear from living holders, and would send their bundles' readers to the store.

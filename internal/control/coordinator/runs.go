@@ -46,6 +46,7 @@ type runState struct {
 	absent   []part // as last reported by nodes that are down
 	active   time.Time
 	failed   bool // a rank or a node of it died
+	mourned  bool // an event has told of a rank's death
 	attempts []*attempt
 	timings  map[uint64]*timing // by seq
 	rounds   map[uint64]*round
@@ -60,6 +61,7 @@ func (c *Coordinator) resetRun() {
 
 func (c *Coordinator) stepRuns() {
 	newcomers := c.sightRuns()
+	c.noteDeath()
 	c.stepAttempts()
 	var newest *sighting
 	for _, s := range newcomers {
@@ -80,7 +82,7 @@ func (c *Coordinator) sightRuns() []*sighting {
 	c.parts, c.absent, c.reported = c.parts[:0], c.absent[:0], map[string]bool{}
 	var others []*sighting
 	byID := map[string]*sighting{}
-	for _, n := range c.all {
+	for _, n := range slices.Concat(c.all, c.departed) {
 		for _, r := range n.up.GetReport().GetRuns() {
 			if r.Id == current && !n.live() {
 				c.absent, c.failed = append(c.absent, part{n, r}), c.failed || r.Connected > 0
@@ -110,18 +112,13 @@ func (c *Coordinator) sightRuns() []*sighting {
 
 // refusal returns why a run that is not the current one never will be, if that is known.
 func (c *Coordinator) refusal(id, job string, size uint32) error {
-	saved := c.cat.Next
 	switch {
 	case c.cat.Ended(id):
 		return fault.New(fault.Replaced, "run %q was replaced by a newer run, or ended by a command or a restart of the cluster; exit, and launch the job with a new run ID", id)
 	case size == 0 || size > ranks.Max:
 		return fault.New(fault.Invalid, "a job has 1 to %d ranks, not %d", ranks.Max, size)
-	case saved.Job != "" && saved.Job != job:
-		return fault.New(fault.Mismatch, "the store holds job %q, not %q; use that name or another store, or discard its checkpoints with `kedge reset`", saved.Job, job)
-	case saved.Job != "" && saved.Size != size:
-		return fault.New(fault.Mismatch, "job %q was saved with %d ranks, not %d; launch %d, or read its shards with `kedge export`", job, saved.Size, size, saved.Size)
 	}
-	return nil
+	return catalog.Fits(c.cat.Next.Job, c.cat.Next.Size, job, size)
 }
 
 // reusesID reports whether a node that is new to the current run has sealed a
@@ -176,7 +173,7 @@ func (c *Coordinator) lineageOf(number uint64) (latest *pb.Lineage) {
 			continue
 		}
 		a, b := l.Restored, latest.GetRestored()
-		if order := cmp.Or(cmp.Compare(a.GetRound(), b.GetRound()), cmp.Compare(a.GetId(), b.GetId())); latest == nil || order > 0 || order == 0 && l.SavedSince {
+		if order := cmp.Or(cmp.Compare(a.GetRound(), b.GetRound()), cmp.Compare(a.GetId(), b.GetId())); latest == nil || order > 0 || order == 0 && (l.SavedSince || l.Continues && !latest.SavedSince) {
 			latest = l
 		}
 	}
@@ -203,7 +200,7 @@ func (c *Coordinator) finishing(before time.Time) bool {
 		return false
 	}
 	for _, k := range c.cat.Checkpoints {
-		if !k.Saved && c.whole(k) && c.domains >= 2 && !c.timings[k.Record.Seq].after(before) {
+		if (!k.Saved || awaitsLedger(k)) && c.whole(k) && !c.timings[k.Record.Seq].after(before) {
 			return true
 		}
 	}
@@ -215,7 +212,7 @@ func (c *Coordinator) finishing(before time.Time) bool {
 		}
 	}
 	for _, a := range c.attempts {
-		if a.skip == nil && max(a.captured, closed) == int(c.cat.Run.Size) && c.domains >= 2 && !c.timings[a.seq].after(before) {
+		if a.skip == nil && max(a.captured, closed) == int(c.cat.Run.Size) && !c.timings[a.seq].after(before) {
 			return true
 		}
 	}

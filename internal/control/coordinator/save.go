@@ -17,21 +17,39 @@ func (c *Coordinator) stepSaves() {
 			continue
 		}
 		if k.Version > c.confirmed || !c.recorded(k.Record.Id) {
+			c.routeViaStore(k)
 			return
 		}
 		c.log(&pb.Entry{Op: &pb.Entry_Save{Save: k.Record.Id}})
-		c.tellAll = true
-		if k.Record.Run != 0 {
-			event := &pb.Event{Kind: "saved", Id: k.Record.Id, Step: k.Record.Step, Bytes: c.healthOf(k).bytes}
-			if t := c.timings[k.Record.Seq]; t != nil {
-				event.TookMs, event.PauseUs = c.since(t.called).Milliseconds(), t.pauseUs
-			}
-			c.event(event)
+		c.announceSave(k)
+	}
+}
+
+// announceStored tells of the checkpoints that were saved by becoming durable.
+func (c *Coordinator) announceStored() {
+	c.unannounced = slices.DeleteFunc(c.unannounced, func(k *pb.Checkpoint) bool {
+		if k.Durable {
+			c.announceSave(k)
 		}
-		for _, passed := range c.cat.Checkpoints {
-			if len(k.Record.Gaps) > 0 && passed.PassedOver && !passed.Lost && !c.whole(passed) && !c.cat.Pinned(passed.Record.Id) {
-				c.lose(passed, "it was out of reach, and the job went on without it")
-			}
+		return k.Durable
+	})
+}
+
+func (c *Coordinator) announceSave(k *pb.Checkpoint) {
+	c.tellAll = true
+	if k.Record.Run != 0 {
+		event := &pb.Event{Kind: "saved", Id: k.Record.Id, Step: k.Record.Step}
+		for _, b := range k.Record.Bundles {
+			event.Bytes += b.Bytes
+		}
+		if t := c.timings[k.Record.Seq]; t != nil && k.Record.Run == c.cat.Run.Origin {
+			event.TookMs, event.PauseUs = c.since(t.called).Milliseconds(), t.pauseUs
+		}
+		c.event(event)
+	}
+	for _, passed := range c.cat.Checkpoints {
+		if len(k.Record.Gaps) > 0 && passed.PassedOver && !passed.Lost && !c.whole(passed) && !c.cat.Pinned(passed.Record.Id) {
+			c.lose(passed, "it was out of reach, and the job went on without it")
 		}
 	}
 }
@@ -53,7 +71,7 @@ func (c *Coordinator) recorded(id uint64) bool {
 // firstUnsavedSeq returns the current run's oldest commit that its ranks may not yet hear of.
 func (c *Coordinator) firstUnsavedSeq() uint64 {
 	for _, o := range c.cat.Run.Outcomes {
-		if o.Id != 0 && (!c.cat.JobStored() || c.cat.Withheld(o.Id)) {
+		if o.Id != 0 && (!c.cat.JobStored() || c.cat.Withheld(o.Id) || awaitsLedger(c.cat.Find(o.Id))) {
 			return o.Seq
 		}
 	}
@@ -68,7 +86,7 @@ func (c *Coordinator) firstUnsavedSeq() uint64 {
 // visible reports whether k may be called saved.
 func (c *Coordinator) visible(k *pb.Checkpoint) bool {
 	// An earlier epoch may have said so already.
-	return k.Saved && c.cat.JobStored() && (catalog.EpochOf(k.Record.Id) < c.cat.Epoch() || !c.cat.Withheld(k.Record.Id))
+	return k.Saved && !awaitsLedger(k) && c.cat.JobStored() && (catalog.EpochOf(k.Record.Id) < c.cat.Epoch() || !c.cat.Withheld(k.Record.Id))
 }
 
 // lastSave returns the newest "saved" event, or nil.

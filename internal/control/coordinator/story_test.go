@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -23,6 +24,7 @@ type story struct {
 	store     store.Store
 	storeDown bool
 	fullDisk  uint64 // the session of a node that can keep no gap
+	noRecords uint64 // that of one that can keep no record
 	now       time.Time
 	hello     *pb.Hello
 	ups       []*pb.Up              // by session, from 1
@@ -84,7 +86,7 @@ func (s *story) pass(d time.Duration) {
 				up.Fence, up.Lineage = down.Message.Fence, down.Message.Lineage
 			}
 			for _, record := range down.Message.Keep {
-				if s.records[record.Id] = record; !slices.Contains(up.Records, record.Id) {
+				if s.records[record.Id] = record; !slices.Contains(up.Records, record.Id) && down.Session != s.noRecords {
 					up.Records = append(up.Records, record.Id)
 				}
 			}
@@ -103,17 +105,22 @@ func (s *story) launch(id string) *pb.RunReport {
 }
 
 // capture seals a run's next checkpoint, and returns what makes its copies.
-func (s *story) capture(run *pb.RunReport) (replicate func()) {
+func (s *story) capture(run *pb.RunReport, edits ...func(*pb.AttemptReport)) (replicate func()) {
 	seq := uint64(len(run.Attempts) + 1)
 	attempt := &pb.AttemptReport{Seq: seq, Step: int64(seq), Bundle: &pb.Bundle{Id: rand.Uint64(), Ranks: run.Ranks}}
+	for _, edit := range edits {
+		edit(attempt)
+	}
 	run.Attempts = append(run.Attempts, attempt)
 	s.pass(time.Second)
 	return func() {
-		for _, up := range s.ups[:2] {
+		for _, up := range s.ups[:min(2, len(s.ups))] {
 			up.Report.Holdings = append(up.Report.Holdings, &pb.Holding{Bundle: attempt.Bundle.Id, Run: run.Id, Seq: seq, Synced: true})
 		}
 	}
 }
+
+func replacing(a *pb.AttemptReport) { a.Replaces = math.MaxUint64 }
 
 // slowSaves leaves a run that has exited with one checkpoint saved, which took
 // 40 s, and a second captured.
@@ -183,7 +190,7 @@ func TestEchoesConfirmNothingUntilTheStoreKnowsTheAllocation(t *testing.T) {
 	s, _ := slowSaves(t)
 	s.claim("second", "a", "b")
 	s.storeDown = true
-	s.capture(s.launch("run2"))()
+	s.capture(s.launch("run2"), replacing)()
 	s.pass(time.Minute)
 	require.Empty(t, s.c.list())
 }
@@ -204,7 +211,7 @@ func TestTheLastAllocationsNodesAreNotNeededToSaveWithoutTheStore(t *testing.T) 
 	s.claim("second", "c", "d")
 	s.pass(time.Minute)
 	s.storeDown = true
-	s.capture(s.launch("run2"))()
+	s.capture(s.launch("run2"), replacing)()
 	s.pass(time.Minute)
 	require.Len(t, s.c.list(), 1)
 }
@@ -318,7 +325,7 @@ func TestCopiesThatAnAbsentNodeMayVouchForStayUntilTheirRoomIsNeeded(t *testing.
 	run := s.launch("run2")
 	s.pass(time.Minute)
 	require.Empty(t, s.c.nodes["a"].sent.Orders.Drop)
-	run.Attempts = []*pb.AttemptReport{{Seq: 1, Skip: &pb.Skip{Cause: "disk"}}}
+	run.Attempts = []*pb.AttemptReport{{Seq: 1, Skip: &pb.Skip{Cause: "disk", Shortage: pb.Skip_DISK}}}
 	s.pass(10 * time.Second)
 	require.Equal(t, []uint64{7}, s.c.nodes["a"].sent.Orders.Drop)
 }
@@ -329,7 +336,7 @@ func TestASkipThatDroppingThemWouldNotPreventFreesNoCopiesInDoubt(t *testing.T) 
 	s.ups[0].Report.Holdings = []*pb.Holding{{Bundle: 7, Run: "run1", Seq: 1, Synced: true}}
 	run := s.launch("run2")
 	s.pass(time.Minute)
-	run.Attempts = []*pb.AttemptReport{{Seq: 1, Skip: &pb.Skip{Cause: "memory"}}}
+	run.Attempts = []*pb.AttemptReport{{Seq: 1, Skip: &pb.Skip{Cause: "memory", Shortage: pb.Skip_MEMORY}}}
 	s.pass(10 * time.Second)
 	require.Empty(t, s.c.nodes["a"].sent.Orders.Drop)
 }

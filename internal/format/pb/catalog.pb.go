@@ -50,6 +50,7 @@ type Catalog struct {
 	UnstoredGaps   []*Gap    `protobuf:"bytes,23,rep,name=unstored_gaps,json=unstoredGaps,proto3" json:"unstored_gaps,omitempty"`  // in next, and not in stored
 	Unwitnessed    bool      `protobuf:"varint,24,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`                       // one of those is not on most nodes' disks either
 	WithheldFrom   uint64    `protobuf:"varint,25,opt,name=withheld_from,json=withheldFrom,proto3" json:"withheld_from,omitempty"` // the first checkpoint that waits for that; 0: none
+	HasSaved       bool      `protobuf:"varint,50,opt,name=has_saved,json=hasSaved,proto3" json:"has_saved,omitempty"`             // a run has saved in this epoch
 	Totals         *Totals   `protobuf:"bytes,18,opt,name=totals,proto3" json:"totals,omitempty"`
 	Events         []*Event  `protobuf:"bytes,19,rep,name=events,proto3" json:"events,omitempty"`
 	EventsAfter    uint64    `protobuf:"varint,22,opt,name=events_after,json=eventsAfter,proto3" json:"events_after,omitempty"`
@@ -243,6 +244,13 @@ func (x *Catalog) GetWithheldFrom() uint64 {
 	return 0
 }
 
+func (x *Catalog) GetHasSaved() bool {
+	if x != nil {
+		return x.HasSaved
+	}
+	return false
+}
+
 func (x *Catalog) GetTotals() *Totals {
 	if x != nil {
 		return x.Totals
@@ -348,10 +356,12 @@ type Checkpoint struct {
 	Dir           string                 `protobuf:"bytes,7,opt,name=dir,proto3" json:"dir,omitempty"`                                // in the store, from the start of its drain
 	InStore       []bool                 `protobuf:"varint,8,rep,packed,name=in_store,json=inStore,proto3" json:"in_store,omitempty"` // for each bundle
 	StoredBytes   int64                  `protobuf:"varint,9,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
-	Manifest      bool                   `protobuf:"varint,10,opt,name=manifest,proto3" json:"manifest,omitempty"`                 // written, so the store log will list it
-	Durable       bool                   `protobuf:"varint,11,opt,name=durable,proto3" json:"durable,omitempty"`                   // the store log lists it
-	ViaStore      bool                   `protobuf:"varint,12,opt,name=via_store,json=viaStore,proto3" json:"via_store,omitempty"` // the store stands in for a second domain, so it drains first and is saved with its manifest
-	Lone          bool                   `protobuf:"varint,13,opt,name=lone,proto3" json:"lone,omitempty"`                         // its copies never were in two domains, and no node keeps its record
+	Manifest      bool                   `protobuf:"varint,10,opt,name=manifest,proto3" json:"manifest,omitempty"`                        // written, so the store log will list it
+	Durable       bool                   `protobuf:"varint,11,opt,name=durable,proto3" json:"durable,omitempty"`                          // the store log lists it
+	ViaStore      bool                   `protobuf:"varint,12,opt,name=via_store,json=viaStore,proto3" json:"via_store,omitempty"`        // the store stands in for a second domain, so it drains first and is saved with its manifest
+	Lone          bool                   `protobuf:"varint,13,opt,name=lone,proto3" json:"lone,omitempty"`                                // its copies never were in two domains, and no node keeps its record
+	LostBundle    uint64                 `protobuf:"fixed64,50,opt,name=lost_bundle,json=lostBundle,proto3" json:"lost_bundle,omitempty"` // with lost: the one of which no copy verified, if that was the cause
+	Resumable     bool                   `protobuf:"varint,51,opt,name=resumable,proto3" json:"resumable,omitempty"`                      // dir is an earlier epoch's, and has not been searched for finished bundles
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -466,6 +476,20 @@ func (x *Checkpoint) GetViaStore() bool {
 func (x *Checkpoint) GetLone() bool {
 	if x != nil {
 		return x.Lone
+	}
+	return false
+}
+
+func (x *Checkpoint) GetLostBundle() uint64 {
+	if x != nil {
+		return x.LostBundle
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetResumable() bool {
+	if x != nil {
+		return x.Resumable
 	}
 	return false
 }
@@ -847,6 +871,7 @@ type Entry struct {
 	//	*Entry_ViaStore_
 	//	*Entry_Abandon_
 	//	*Entry_Roll_
+	//	*Entry_Upkeep
 	Op            isEntry_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1150,6 +1175,15 @@ func (x *Entry) GetRoll() *Entry_Roll {
 	return nil
 }
 
+func (x *Entry) GetUpkeep() *Upkeep {
+	if x != nil {
+		if x, ok := x.Op.(*Entry_Upkeep); ok {
+			return x.Upkeep
+		}
+	}
+	return nil
+}
+
 type isEntry_Op interface {
 	isEntry_Op()
 }
@@ -1270,6 +1304,10 @@ type Entry_Roll_ struct {
 	Roll *Entry_Roll `protobuf:"bytes,29,opt,name=roll,proto3,oneof"`
 }
 
+type Entry_Upkeep struct {
+	Upkeep *Upkeep `protobuf:"bytes,50,opt,name=upkeep,proto3,oneof"`
+}
+
 func (*Entry_Barrier) isEntry_Op() {}
 
 func (*Entry_Members_) isEntry_Op() {}
@@ -1327,6 +1365,8 @@ func (*Entry_ViaStore_) isEntry_Op() {}
 func (*Entry_Abandon_) isEntry_Op() {}
 
 func (*Entry_Roll_) isEntry_Op() {}
+
+func (*Entry_Upkeep) isEntry_Op() {}
 
 type Entry_Members struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1757,7 +1797,7 @@ var File_catalog_proto protoreflect.FileDescriptor
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\rcatalog.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\fstatus.proto\x1a\rsession.proto\"\xd1\a\n" +
+	"node.proto\x1a\fstatus.proto\x1a\rsession.proto\x1a\fupkeep.proto\"\xee\a\n" +
 	"\aCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12\x16\n" +
@@ -1784,7 +1824,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\runstored_gaps\x18\x17 \x03(\v2\n" +
 	".kedge.GapR\funstoredGaps\x12 \n" +
 	"\vunwitnessed\x18\x18 \x01(\bR\vunwitnessed\x12#\n" +
-	"\rwithheld_from\x18\x19 \x01(\x04R\fwithheldFrom\x12%\n" +
+	"\rwithheld_from\x18\x19 \x01(\x04R\fwithheldFrom\x12\x1b\n" +
+	"\thas_saved\x182 \x01(\bR\bhasSaved\x12%\n" +
 	"\x06totals\x18\x12 \x01(\v2\r.kedge.TotalsR\x06totals\x12$\n" +
 	"\x06events\x18\x13 \x03(\v2\f.kedge.EventR\x06events\x12!\n" +
 	"\fevents_after\x18\x16 \x01(\x04R\veventsAfter\x12-\n" +
@@ -1795,7 +1836,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\aAbsence\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12\"\n" +
-	"\rsince_unix_ms\x18\x03 \x01(\x03R\vsinceUnixMs\"\xcf\x02\n" +
+	"\rsince_unix_ms\x18\x03 \x01(\x03R\vsinceUnixMs\"\x8e\x03\n" +
 	"\n" +
 	"Checkpoint\x12%\n" +
 	"\x06record\x18\x01 \x01(\v2\r.kedge.RecordR\x06record\x12\x18\n" +
@@ -1811,7 +1852,10 @@ const file_catalog_proto_rawDesc = "" +
 	" \x01(\bR\bmanifest\x12\x18\n" +
 	"\adurable\x18\v \x01(\bR\adurable\x12\x1b\n" +
 	"\tvia_store\x18\f \x01(\bR\bviaStore\x12\x12\n" +
-	"\x04lone\x18\r \x01(\bR\x04lone\"\x82\x04\n" +
+	"\x04lone\x18\r \x01(\bR\x04lone\x12\x1f\n" +
+	"\vlost_bundle\x182 \x01(\x06R\n" +
+	"lostBundle\x12\x1c\n" +
+	"\tresumable\x183 \x01(\bR\tresumable\"\x82\x04\n" +
 	"\x03Run\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
@@ -1843,7 +1887,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\bpin_turn\x18\x03 \x01(\bR\apinTurn\x12&\n" +
 	"\x0fstarted_unix_ms\x18\x04 \x01(\x03R\rstartedUnixMs\"/\n" +
 	"\x05Batch\x12&\n" +
-	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\xaa\f\n" +
+	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\xd3\f\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\abarrier\x18\x01 \x01(\bH\x00R\abarrier\x120\n" +
 	"\amembers\x18\x02 \x01(\v2\x14.kedge.Entry.MembersH\x00R\amembers\x12\x1c\n" +
@@ -1874,7 +1918,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\arelease\x18\x1a \x01(\x04H\x00R\arelease\x124\n" +
 	"\tvia_store\x18\x1b \x01(\v2\x15.kedge.Entry.ViaStoreH\x00R\bviaStore\x120\n" +
 	"\aabandon\x18\x1c \x01(\v2\x14.kedge.Entry.AbandonH\x00R\aabandon\x12'\n" +
-	"\x04roll\x18\x1d \x01(\v2\x11.kedge.Entry.RollH\x00R\x04roll\x1aD\n" +
+	"\x04roll\x18\x1d \x01(\v2\x11.kedge.Entry.RollH\x00R\x04roll\x12'\n" +
+	"\x06upkeep\x182 \x01(\v2\r.kedge.UpkeepH\x00R\x06upkeep\x1aD\n" +
 	"\aMembers\x12!\n" +
 	"\x04join\x18\x01 \x03(\v2\r.kedge.MemberR\x04join\x12\x16\n" +
 	"\x06forget\x18\x02 \x03(\tR\x06forget\x1aO\n" +
@@ -1942,8 +1987,9 @@ var file_catalog_proto_goTypes = []any{
 	(*Record)(nil),         // 21: kedge.Record
 	(*Outcome)(nil),        // 22: kedge.Outcome
 	(*Choice)(nil),         // 23: kedge.Choice
-	(*Lineage)(nil),        // 24: kedge.Lineage
-	(*Skip)(nil),           // 25: kedge.Skip
+	(*Upkeep)(nil),         // 24: kedge.Upkeep
+	(*Lineage)(nil),        // 25: kedge.Lineage
+	(*Skip)(nil),           // 26: kedge.Skip
 }
 var file_catalog_proto_depIdxs = []int32{
 	2,  // 0: kedge.Catalog.checkpoints:type_name -> kedge.Checkpoint
@@ -1977,18 +2023,19 @@ var file_catalog_proto_depIdxs = []int32{
 	13, // 28: kedge.Entry.via_store:type_name -> kedge.Entry.ViaStore
 	14, // 29: kedge.Entry.abandon:type_name -> kedge.Entry.Abandon
 	15, // 30: kedge.Entry.roll:type_name -> kedge.Entry.Roll
-	16, // 31: kedge.Entry.Members.join:type_name -> kedge.Member
-	3,  // 32: kedge.Entry.Begin.run:type_name -> kedge.Run
-	24, // 33: kedge.Entry.Begin.resumes:type_name -> kedge.Lineage
-	21, // 34: kedge.Entry.Commit.record:type_name -> kedge.Record
-	18, // 35: kedge.Entry.PassOver.gaps:type_name -> kedge.Gap
-	25, // 36: kedge.Entry.Abandon.skip:type_name -> kedge.Skip
-	1,  // 37: kedge.Entry.Roll.down:type_name -> kedge.Absence
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	24, // 31: kedge.Entry.upkeep:type_name -> kedge.Upkeep
+	16, // 32: kedge.Entry.Members.join:type_name -> kedge.Member
+	3,  // 33: kedge.Entry.Begin.run:type_name -> kedge.Run
+	25, // 34: kedge.Entry.Begin.resumes:type_name -> kedge.Lineage
+	21, // 35: kedge.Entry.Commit.record:type_name -> kedge.Record
+	18, // 36: kedge.Entry.PassOver.gaps:type_name -> kedge.Gap
+	26, // 37: kedge.Entry.Abandon.skip:type_name -> kedge.Skip
+	1,  // 38: kedge.Entry.Roll.down:type_name -> kedge.Absence
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -2000,6 +2047,7 @@ func file_catalog_proto_init() {
 	file_node_proto_init()
 	file_status_proto_init()
 	file_session_proto_init()
+	file_upkeep_proto_init()
 	file_catalog_proto_msgTypes[7].OneofWrappers = []any{
 		(*Entry_Barrier)(nil),
 		(*Entry_Members_)(nil),
@@ -2030,6 +2078,7 @@ func file_catalog_proto_init() {
 		(*Entry_ViaStore_)(nil),
 		(*Entry_Abandon_)(nil),
 		(*Entry_Roll_)(nil),
+		(*Entry_Upkeep)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -25,6 +25,55 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Skip_Shortage int32
+
+const (
+	Skip_NONE   Skip_Shortage = 0
+	Skip_MEMORY Skip_Shortage = 1
+	Skip_DISK   Skip_Shortage = 2
+)
+
+// Enum value maps for Skip_Shortage.
+var (
+	Skip_Shortage_name = map[int32]string{
+		0: "NONE",
+		1: "MEMORY",
+		2: "DISK",
+	}
+	Skip_Shortage_value = map[string]int32{
+		"NONE":   0,
+		"MEMORY": 1,
+		"DISK":   2,
+	}
+)
+
+func (x Skip_Shortage) Enum() *Skip_Shortage {
+	p := new(Skip_Shortage)
+	*p = x
+	return p
+}
+
+func (x Skip_Shortage) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Skip_Shortage) Descriptor() protoreflect.EnumDescriptor {
+	return file_node_proto_enumTypes[0].Descriptor()
+}
+
+func (Skip_Shortage) Type() protoreflect.EnumType {
+	return &file_node_proto_enumTypes[0]
+}
+
+func (x Skip_Shortage) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Skip_Shortage.Descriptor instead.
+func (Skip_Shortage) EnumDescriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{6, 0}
+}
+
 type Task_Kind int32
 
 const (
@@ -72,11 +121,11 @@ func (x Task_Kind) String() string {
 }
 
 func (Task_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_node_proto_enumTypes[0].Descriptor()
+	return file_node_proto_enumTypes[1].Descriptor()
 }
 
 func (Task_Kind) Type() protoreflect.EnumType {
-	return &file_node_proto_enumTypes[0]
+	return &file_node_proto_enumTypes[1]
 }
 
 func (x Task_Kind) Number() protoreflect.EnumNumber {
@@ -779,9 +828,10 @@ func (x *AttemptReport) GetLabel() string {
 type Skip struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One of memory, disk, stalled, void, step, rank, partner, node, store, deadline, replaced, unrestored.
-	Cause         string `protobuf:"bytes,1,opt,name=cause,proto3" json:"cause,omitempty"`
-	Detail        string `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"` // a sentence for people, with the next step
-	Node          string `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
+	Cause         string        `protobuf:"bytes,1,opt,name=cause,proto3" json:"cause,omitempty"`
+	Detail        string        `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"` // a sentence for people, with the next step
+	Node          string        `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
+	Shortage      Skip_Shortage `protobuf:"varint,10,opt,name=shortage,proto3,enum=kedge.Skip_Shortage" json:"shortage,omitempty"` // what dropping older copies could free
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -835,6 +885,13 @@ func (x *Skip) GetNode() string {
 		return x.Node
 	}
 	return ""
+}
+
+func (x *Skip) GetShortage() Skip_Shortage {
+	if x != nil {
+		return x.Shortage
+	}
+	return Skip_NONE
 }
 
 // A round is one choice of checkpoint. A rank is in round
@@ -2041,11 +2098,18 @@ const file_node_proto_rawDesc = "" +
 	"\breplaces\x18\n" +
 	" \x01(\x04R\breplaces\x12\x1a\n" +
 	"\bprogress\x18\v \x01(\x03R\bprogress\x12\x14\n" +
-	"\x05label\x18\f \x01(\tR\x05label\"H\n" +
+	"\x05label\x18\f \x01(\tR\x05label\"\xa6\x01\n" +
 	"\x04Skip\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x12\n" +
-	"\x04node\x18\x03 \x01(\tR\x04node\"\xc3\x01\n" +
+	"\x04node\x18\x03 \x01(\tR\x04node\x120\n" +
+	"\bshortage\x18\n" +
+	" \x01(\x0e2\x14.kedge.Skip.ShortageR\bshortage\"*\n" +
+	"\bShortage\x12\b\n" +
+	"\x04NONE\x10\x00\x12\n" +
+	"\n" +
+	"\x06MEMORY\x10\x01\x12\b\n" +
+	"\x04DISK\x10\x02\"\xc3\x01\n" +
 	"\vRoundReport\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1a\n" +
 	"\brestored\x18\x02 \x01(\rR\brestored\x12\x14\n" +
@@ -2171,65 +2235,67 @@ func file_node_proto_rawDescGZIP() []byte {
 	return file_node_proto_rawDescData
 }
 
-var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_node_proto_goTypes = []any{
-	(Task_Kind)(0),        // 0: kedge.Task.Kind
-	(*Hello)(nil),         // 1: kedge.Hello
-	(*Settings)(nil),      // 2: kedge.Settings
-	(*Report)(nil),        // 3: kedge.Report
-	(*RunReport)(nil),     // 4: kedge.RunReport
-	(*ModeCount)(nil),     // 5: kedge.ModeCount
-	(*AttemptReport)(nil), // 6: kedge.AttemptReport
-	(*Skip)(nil),          // 7: kedge.Skip
-	(*RoundReport)(nil),   // 8: kedge.RoundReport
-	(*TierBytes)(nil),     // 9: kedge.TierBytes
-	(*Holding)(nil),       // 10: kedge.Holding
-	(*Damage)(nil),        // 11: kedge.Damage
-	(*Usage)(nil),         // 12: kedge.Usage
-	(*Orders)(nil),        // 13: kedge.Orders
-	(*Peer)(nil),          // 14: kedge.Peer
-	(*RunOrders)(nil),     // 15: kedge.RunOrders
-	(*Outcome)(nil),       // 16: kedge.Outcome
-	(*Choice)(nil),        // 17: kedge.Choice
-	(*Source)(nil),        // 18: kedge.Source
-	(*Task)(nil),          // 19: kedge.Task
-	(*TaskReport)(nil),    // 20: kedge.TaskReport
-	(*Span)(nil),          // 21: kedge.Span
-	(*Bundle)(nil),        // 22: kedge.Bundle
+	(Skip_Shortage)(0),    // 0: kedge.Skip.Shortage
+	(Task_Kind)(0),        // 1: kedge.Task.Kind
+	(*Hello)(nil),         // 2: kedge.Hello
+	(*Settings)(nil),      // 3: kedge.Settings
+	(*Report)(nil),        // 4: kedge.Report
+	(*RunReport)(nil),     // 5: kedge.RunReport
+	(*ModeCount)(nil),     // 6: kedge.ModeCount
+	(*AttemptReport)(nil), // 7: kedge.AttemptReport
+	(*Skip)(nil),          // 8: kedge.Skip
+	(*RoundReport)(nil),   // 9: kedge.RoundReport
+	(*TierBytes)(nil),     // 10: kedge.TierBytes
+	(*Holding)(nil),       // 11: kedge.Holding
+	(*Damage)(nil),        // 12: kedge.Damage
+	(*Usage)(nil),         // 13: kedge.Usage
+	(*Orders)(nil),        // 14: kedge.Orders
+	(*Peer)(nil),          // 15: kedge.Peer
+	(*RunOrders)(nil),     // 16: kedge.RunOrders
+	(*Outcome)(nil),       // 17: kedge.Outcome
+	(*Choice)(nil),        // 18: kedge.Choice
+	(*Source)(nil),        // 19: kedge.Source
+	(*Task)(nil),          // 20: kedge.Task
+	(*TaskReport)(nil),    // 21: kedge.TaskReport
+	(*Span)(nil),          // 22: kedge.Span
+	(*Bundle)(nil),        // 23: kedge.Bundle
 }
 var file_node_proto_depIdxs = []int32{
-	2,  // 0: kedge.Hello.settings:type_name -> kedge.Settings
-	4,  // 1: kedge.Report.runs:type_name -> kedge.RunReport
-	10, // 2: kedge.Report.holdings:type_name -> kedge.Holding
-	20, // 3: kedge.Report.tasks:type_name -> kedge.TaskReport
-	11, // 4: kedge.Report.damage:type_name -> kedge.Damage
-	12, // 5: kedge.Report.usage:type_name -> kedge.Usage
-	21, // 6: kedge.RunReport.ranks:type_name -> kedge.Span
-	6,  // 7: kedge.RunReport.attempts:type_name -> kedge.AttemptReport
-	8,  // 8: kedge.RunReport.rounds:type_name -> kedge.RoundReport
-	5,  // 9: kedge.RunReport.modes:type_name -> kedge.ModeCount
-	21, // 10: kedge.RunReport.dead:type_name -> kedge.Span
-	7,  // 11: kedge.AttemptReport.skip:type_name -> kedge.Skip
-	22, // 12: kedge.AttemptReport.bundle:type_name -> kedge.Bundle
-	9,  // 13: kedge.RoundReport.tiers:type_name -> kedge.TierBytes
-	15, // 14: kedge.Orders.runs:type_name -> kedge.RunOrders
-	14, // 15: kedge.Orders.partners:type_name -> kedge.Peer
-	19, // 16: kedge.Orders.tasks:type_name -> kedge.Task
-	16, // 17: kedge.RunOrders.outcomes:type_name -> kedge.Outcome
-	17, // 18: kedge.RunOrders.choices:type_name -> kedge.Choice
-	7,  // 19: kedge.Outcome.skip:type_name -> kedge.Skip
-	18, // 20: kedge.Choice.sources:type_name -> kedge.Source
-	22, // 21: kedge.Source.bundle:type_name -> kedge.Bundle
-	14, // 22: kedge.Source.holders:type_name -> kedge.Peer
-	0,  // 23: kedge.Task.kind:type_name -> kedge.Task.Kind
-	18, // 24: kedge.Task.source:type_name -> kedge.Source
-	21, // 25: kedge.Task.ranks:type_name -> kedge.Span
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	3,  // 0: kedge.Hello.settings:type_name -> kedge.Settings
+	5,  // 1: kedge.Report.runs:type_name -> kedge.RunReport
+	11, // 2: kedge.Report.holdings:type_name -> kedge.Holding
+	21, // 3: kedge.Report.tasks:type_name -> kedge.TaskReport
+	12, // 4: kedge.Report.damage:type_name -> kedge.Damage
+	13, // 5: kedge.Report.usage:type_name -> kedge.Usage
+	22, // 6: kedge.RunReport.ranks:type_name -> kedge.Span
+	7,  // 7: kedge.RunReport.attempts:type_name -> kedge.AttemptReport
+	9,  // 8: kedge.RunReport.rounds:type_name -> kedge.RoundReport
+	6,  // 9: kedge.RunReport.modes:type_name -> kedge.ModeCount
+	22, // 10: kedge.RunReport.dead:type_name -> kedge.Span
+	8,  // 11: kedge.AttemptReport.skip:type_name -> kedge.Skip
+	23, // 12: kedge.AttemptReport.bundle:type_name -> kedge.Bundle
+	0,  // 13: kedge.Skip.shortage:type_name -> kedge.Skip.Shortage
+	10, // 14: kedge.RoundReport.tiers:type_name -> kedge.TierBytes
+	16, // 15: kedge.Orders.runs:type_name -> kedge.RunOrders
+	15, // 16: kedge.Orders.partners:type_name -> kedge.Peer
+	20, // 17: kedge.Orders.tasks:type_name -> kedge.Task
+	17, // 18: kedge.RunOrders.outcomes:type_name -> kedge.Outcome
+	18, // 19: kedge.RunOrders.choices:type_name -> kedge.Choice
+	8,  // 20: kedge.Outcome.skip:type_name -> kedge.Skip
+	19, // 21: kedge.Choice.sources:type_name -> kedge.Source
+	23, // 22: kedge.Source.bundle:type_name -> kedge.Bundle
+	15, // 23: kedge.Source.holders:type_name -> kedge.Peer
+	1,  // 24: kedge.Task.kind:type_name -> kedge.Task.Kind
+	19, // 25: kedge.Task.source:type_name -> kedge.Source
+	22, // 26: kedge.Task.ranks:type_name -> kedge.Span
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -2243,7 +2309,7 @@ func file_node_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -11,5 +11,5 @@ func (s *Skip) Of(pin bool) *Skip {
 	if s == nil || !pin || strings.HasPrefix(s.Detail, PinMissed) {
 		return s
 	}
-	return &Skip{Cause: s.Cause, Detail: PinMissed + s.Detail, Node: s.Node}
+	return &Skip{Cause: s.Cause, Detail: PinMissed + s.Detail, Node: s.Node, Shortage: s.Shortage}
 }

@@ -18,6 +18,7 @@ type fact struct {
 	call     *call
 	saved    time.Time // when a client first heard so
 	durable  time.Time
+	lone     bool  // committed without two domains and a synced copy, so only the store can save it
 	logged   bool  // a leader marked it saved
 	pinned   bool  // as acknowledged, and no unpin was asked since
 	excused  bool  // faults took all copies of one of its bundles, or of its record
@@ -33,6 +34,7 @@ type truth struct {
 	facts     []*fact
 	made      map[uint64]bundleCopy
 	callOf    map[uint64]*call
+	short     map[uint64]bool // bundles that lacked those at their commit
 	harmed    map[uint64]bool
 	settled   map[copyOn]string // the domain, once it has been synced, or held by a diskless node
 	drained   map[string]bool
@@ -77,7 +79,11 @@ func (w *world) checkEntry(g *group, entry *pb.Entry) {
 	if record := entry.GetAdopt(); record != nil {
 		w.fact(record.Id).logged = true
 	}
-	if id := entry.GetSave(); id != 0 {
+	id := entry.GetSave()
+	if f := w.fact(entry.GetManifest()); f != nil && g.cat.Find(f.id).ViaStore {
+		id = f.id
+	}
+	if id != 0 {
 		w.fact(id).logged = true
 		w.wentOnFrom(w.fact(id))
 	}
@@ -99,6 +105,7 @@ func (w *world) checkEntry(g *group, entry *pb.Entry) {
 		if w.callOf[b.Id] != f.call || len(record.Bundles) != w.size {
 			w.violate("checkpoint %d is not one whole call", f.id)
 		}
+		f.lone = f.lone || w.short[b.Id] && entry.GetCommit().CopyOf == 0
 		// Every copy can rot, or die with its node, between its verification and the commit.
 		f.excused = f.excused || w.harmed[b.Id] && !w.heldGood(b.Id)
 	}
@@ -110,6 +117,9 @@ func (w *world) checkSaved(c *call, o *pb.Outcome) {
 		w.violate("call %d of %s was given checkpoint %d, which is another call's", c.seq, c.run.id, o.Id)
 	}
 	if f.saved.IsZero() {
+		if f.lone && !o.Durable && w.ledger().Floor <= f.id {
+			w.violate("checkpoint %d was called saved with one domain, before it was durable", f.id)
+		}
 		f.saved, f.pinned = w.now, c.pin && !w.unpinned[f.id]
 		w.checkNotReplaced(f)
 		w.bury(f)

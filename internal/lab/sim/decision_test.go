@@ -14,13 +14,13 @@ func (w *world) checkDecision(l *leader, entry *pb.Entry) {
 	if op := entry.GetCommit(); op != nil && op.CopyOf == 0 {
 		for _, b := range op.Record.Bundles {
 			synced := l.domains(holds(b, true)) > 0 || w.node(b.Holders[0]).diskless
-			if l.domains(holds(b, false)) < 2 || !synced {
-				w.violate("call %d was committed without two domains and a synced copy", op.Record.Seq)
-			}
+			w.short[b.Id] = l.domains(holds(b, false)) < 2 || !synced
 		}
 	}
 	if id := entry.GetSave(); id != 0 && l.domains(keeps(id)) < 2 {
 		w.violate("checkpoint %d was saved without its record in two domains", id)
+	} else if id != 0 && w.fact(id).lone {
+		w.violate("checkpoint %d was saved without two domains and a synced copy", id)
 	}
 	if k := cat.Find(entry.GetLose()); k != nil && !k.PassedOver && !w.fact(k.Record.Id).excused && w.intactInStore(k) {
 		w.violate("checkpoint %d was given up, though the store has all of it", k.Record.Id)

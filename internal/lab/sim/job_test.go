@@ -129,9 +129,9 @@ func (w *world) stepPart(n *node, p *part) bool {
 
 func (w *world) snapshot(n *node, p *part, c *call) {
 	p.seq++
-	a := &pb.AttemptReport{Seq: p.seq, Step: int64(p.seq), Pin: c.pin}
+	a := &pb.AttemptReport{Seq: p.seq, Step: w.stepOf(p.run.base) + int64(p.seq), Pin: c.pin}
 	if len(p.attempts) >= 2 || w.rand.IntN(60) == 0 {
-		a.Skip = &pb.Skip{Cause: "memory"}
+		a.Skip = &pb.Skip{Cause: "memory", Shortage: pb.Skip_MEMORY}
 	} else {
 		a.Bundle = &pb.Bundle{Id: w.rand.Uint64(), Root: fmt.Append(nil, p.run.id, p.seq, p.rank), Ranks: p.spans(), Bytes: 1 << 20}
 		c.bundles[p.rank] = a.Bundle.Id
@@ -139,6 +139,13 @@ func (w *world) snapshot(n *node, p *part, c *call) {
 		n.copies[a.Bundle.Id] = w.made[a.Bundle.Id]
 	}
 	p.attempts = append(p.attempts, a)
+}
+
+func (w *world) stepOf(id uint64) int64 {
+	if f := w.fact(id); f != nil {
+		return f.record.Step
+	}
+	return 0
 }
 
 // replicate sends a bundle to the first partners in reach that make enough domains.

@@ -17,6 +17,8 @@ const (
 	faultTime = 60 * time.Second
 	// healTime is how long the job has, once the faults stop, to save and drain again.
 	healTime = 60 * time.Second
+	// One seed in oneDomainEvery has a single rack.
+	oneDomainEvery = 8
 )
 
 var epochStart = time.Unix(1_800_000_000, 0)
@@ -71,10 +73,13 @@ func newWorld(seed uint64, log func(string)) *world {
 		answeredAt: map[*run]time.Time{}, unpinned: map[uint64]bool{},
 		truth: truth{
 			made: map[uint64]bundleCopy{}, callOf: map[uint64]*call{}, drained: map[string]bool{}, harmed: map[uint64]bool{},
-			settled: map[copyOn]string{},
+			settled: map[copyOn]string{}, short: map[uint64]bool{},
 		},
 	}
 	domains, diskless := 2+random.IntN(3), []int{0, 0, 0, 0, 0, 0, 30, 100}[random.IntN(8)]
+	if seed%oneDomainEvery == 0 {
+		domains = 1
+	}
 	for i := range domains + random.IntN(5) {
 		domain := i
 		if i >= domains {

@@ -4,11 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"time"
 
 	"halyard.example/kedge/internal/base/fault"
-	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/snapshot"
@@ -44,9 +45,10 @@ type rank struct {
 	restores        uint64 // and failed probes, since that call
 	waiting         uint64 // the seq for which it is waiting for room
 	durableSeq      uint64
-	last            *attempt // of that call
-	restore         *restore // while it is in a round
-	restoreNews     signal   // for the rank's waits in a round
+	replaces        map[uint64]uint64 // by seq, for its open calls with KEDGE_REPLACE
+	last            *attempt          // of that call
+	restore         *restore          // while it is in a round
+	restoreNews     signal            // for the rank's waits in a round
 }
 
 // Prepare implements snapshot.Rank.
@@ -140,6 +142,7 @@ func (k *rank) Skip(seq uint64, step int64, why *snapshot.Skipped) {
 	k.a.mu.Lock()
 	defer k.a.mu.Unlock()
 	if at := k.call(seq, step); at != nil {
+		at.pin = at.pin || why.Pin
 		at.fail(why.Cause, "rank %d on node %s: %s", k.id, k.a.config.Name, why.Detail)
 	}
 }
@@ -153,7 +156,7 @@ func (k *rank) Begin(ctx context.Context, request snapshot.Request) (snapshot.Ca
 	brief, cancel := context.WithTimeout(ctx, allocationGrace)
 	defer cancel()
 	if err := c.buffer.Allocated(brief); err != nil {
-		skipped := &snapshot.Skipped{Cause: "memory", Detail: err.Error() + "; lower the agent's --memory"}
+		skipped := &snapshot.Skipped{Cause: "memory", Detail: err.Error() + "; " + memoryAdvice(err)}
 		c.Void(skipped)
 		c.Release()
 		return nil, skipped
@@ -180,7 +183,16 @@ func (k *rank) begin(ctx context.Context, request snapshot.Request) (*capture, e
 	}
 	at.pin = at.pin || request.Pin
 	at.required = at.required || request.Required
-	if cause, err := r.checkCaps(); err != nil && at.skip == nil {
+	maps.DeleteFunc(k.replaces, func(seq, _ uint64) bool { return r.attempts[seq] == nil })
+	if request.Replaces > 0 {
+		k.replaces[request.Seq] = request.Replaces
+	}
+	// Only the flag can have changed since the leader refused the run.
+	if r.unsafe != nil && request.Replaces != math.MaxUint64 && at.skip == nil {
+		at.err = r.unsafe
+		at.fail("unrestored", "%v", r.unsafe)
+	}
+	if cause, err := r.checkLimits(); err != nil && at.skip == nil {
 		at.err = err
 		at.fail(cause, "%v", err)
 	}
@@ -203,44 +215,8 @@ func (k *rank) begin(ctx context.Context, request snapshot.Request) (*capture, e
 	if c != nil {
 		return c, nil
 	}
-	if room, ok := errors.AsType[*noRoom](full); ok && room.tier == "memory" && a.flushing() {
-		at.fail("memory", "node %s has %v while its disk is still writing the last checkpoint; checkpoint less often, or raise the agent's --memory", a.config.Name, room)
-	} else if ok {
-		at.fail(room.tier, "node %s has %v while earlier checkpoints are still being saved or kept; checkpoint less often, or raise the agent's --%s", a.config.Name, room, room.tier)
-	} else if errors.Is(full, errBacklog) {
-		at.fail("stalled", "node %s has %d checkpoints that are not saved yet; checkpoint less often, or see what `kedge status` is waiting for", a.config.Name, maxOpenAttempts)
-	} else {
-		at.fail("memory", "node %s: %v; lower the agent's --memory", a.config.Name, full)
-	}
+	at.refuse(full)
 	return nil, k.skipped(request.Seq)
-}
-
-// checkCaps fails if the node can never hold the checkpoints that it has to.
-func (r *run) checkCaps() (cause string, err error) {
-	a := r.a
-	var memory, disk int64
-	for _, k := range r.ranks {
-		memory += tier.Round(k.bytes)
-		disk += tier.Footprint(k.bytes)
-	}
-	tooSmall := func(flag string, limit, need int64, what string) (string, error) {
-		// Rounded up, so that the figure is enough as printed.
-		return flag, fault.New(fault.NoRoom, "--%s on node %s is %s, which can never hold %s of its ranks' %s: set it to %dMiB or more",
-			flag, a.config.Name, units.Size(limit), what, units.Size(r.stateBytes()), (need+1<<20-1)>>20)
-	}
-	if a.disk == nil {
-		if need := memory * (a.keep() + 1) * a.copies(); need > a.config.Memory {
-			return tooSmall("memory", a.config.Memory, need, fmt.Sprintf("%d checkpoints, with replicas,", a.keep()+1))
-		}
-		return "", nil
-	}
-	if memory > a.config.Memory {
-		return tooSmall("memory", a.config.Memory, memory, "one snapshot")
-	}
-	if _, limit := a.disk.Usage(); disk*(a.keep()+2)*a.copies() > limit {
-		return tooSmall("disk", limit, disk*(a.keep()+2)*a.copies(), fmt.Sprintf("%d checkpoints, with replicas,", a.keep()+2))
-	}
-	return "", nil
 }
 
 // result returns what became of the rank's call, or nil while that is open.
@@ -264,6 +240,10 @@ func (k *rank) skipped(seq uint64) error {
 		if skip == nil {
 			skip = at.skip
 		}
+		skip = skip.Of(at.pin)
+	}
+	if skip.GetCause() == "unrestored" {
+		return fault.New(fault.Unsafe, "%s", skip.Detail)
 	}
 	return &snapshot.Skipped{Cause: skip.GetCause(), Detail: skip.GetDetail()}
 }
@@ -307,8 +287,6 @@ func (k *rank) Wait(ctx context.Context, seq uint64, durable bool) (snapshot.Inf
 		return snapshot.Info{ID: o.Id, Step: o.Step}, nil
 	case o.GetGone():
 		return snapshot.Info{}, fault.New(fault.Lost, "checkpoint %d was saved, but was lost or deleted before it reached the store: take another and wait for that", o.Id)
-	case o.GetSkip().GetCause() == "domains":
-		return snapshot.Info{}, fault.New(fault.Unsafe, "%s", o.Skip.Detail)
 	}
 	return snapshot.Info{}, k.skipped(seq)
 }

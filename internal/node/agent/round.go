@@ -240,6 +240,9 @@ func (k *rank) endRestore(ctx context.Context, failure error) error {
 	k.run.called(false)
 	k.leaveRound()
 	k.restores++
+	if rd.choice.GetRestored() {
+		k.run.unsafe = nil
+	}
 	switch {
 	case failure != nil:
 		return failure

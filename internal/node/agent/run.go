@@ -3,10 +3,12 @@ package agent
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
 	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
 	"halyard.example/kedge/internal/node/snapshot"
@@ -56,9 +58,9 @@ func (a *Agent) Open(hello snapshot.Hello, publish func(snapshot.Status)) (snaps
 		a.runs[r.id] = r
 		go r.keepOffers()
 	}
-	k := &rank{a: a, run: r, id: hello.Rank, connected: true, calls: hello.Calls, publish: publish, ticket: hello.Ticket}
+	k := &rank{a: a, run: r, id: hello.Rank, connected: true, calls: hello.Calls, publish: publish, ticket: hello.Ticket, replaces: map[uint64]uint64{}}
 	if old := r.ranks[k.id]; old != nil {
-		k.bytes, k.mode = old.bytes, old.mode
+		k.bytes, k.mode, k.replaces = old.bytes, old.mode, old.replaces
 		k.calls = old.calls
 		if hello.Calls == old.calls {
 			k.restores = old.restores
@@ -76,10 +78,8 @@ func (a *Agent) Open(hello snapshot.Hello, publish func(snapshot.Status)) (snaps
 }
 
 func (a *Agent) checkHello(h snapshot.Hello) error {
-	if o := a.orders; o.Job != "" && o.Job != h.Job {
-		return fault.New(fault.Mismatch, "this store holds checkpoints of job %q, not %q: use that name, another store, or `kedge reset`", o.Job, h.Job)
-	} else if o.Size != 0 && o.Size != h.Size {
-		return fault.New(fault.Mismatch, "the saved checkpoints have %d ranks, not %d: launch %d ranks, or start afresh with `kedge reset`", o.Size, h.Size, o.Size)
+	if err := catalog.Fits(a.orders.Job, a.orders.Size, h.Job, h.Size); err != nil {
+		return err
 	}
 	r := a.runs[h.Run]
 	if r == nil {
@@ -189,11 +189,14 @@ func codeOr(code int32, otherwise fault.Code) fault.Code { return cmp.Or(fault.C
 func (r *run) learn(o *pb.Outcome) {
 	known := r.outcomes[o.Seq]
 	info := snapshot.Info{ID: o.Id, Step: o.Step}
+	if at := r.attempts[o.Seq]; at != nil && at.pin && o.Skip != nil {
+		o = &pb.Outcome{Seq: o.Seq, Step: o.Step, Skip: o.Skip.Of(true)}
+	}
 	switch {
 	case o.Id != 0:
 		r.outcomes[o.Seq] = o
 		if o.Id > r.status.Saved.ID {
-			r.status.Saved = info
+			r.status.Saved, r.unsafe = info, nil
 		}
 		if o.Durable && o.Id > r.status.Durable.ID {
 			r.status.Durable = info
@@ -202,6 +205,9 @@ func (r *run) learn(o *pb.Outcome) {
 		r.outcomes[o.Seq] = o
 		r.status.Skips++
 		r.status.SkipReason = o.Skip.Detail
+		if o.Skip.Cause == "unrestored" {
+			r.unsafe = fault.New(fault.Unsafe, "%s", o.Skip.Detail)
+		}
 	}
 }
 
@@ -287,18 +293,20 @@ func (r *run) report() *pb.RunReport {
 		report.ActiveForMs = time.Since(r.activeAt).Milliseconds()
 	}
 	modes := map[mode]uint32{}
+	var dead []uint32
 	for _, k := range r.ranks {
 		if k.connected {
 			report.Connected++
 		}
 		if k.died {
-			report.Died++
+			dead = append(dead, k.id)
 		}
 		if k.mode.name != "" {
 			modes[k.mode]++
 		}
 		report.DurableSeq = max(report.DurableSeq, k.durableSeq)
 	}
+	report.Died, report.Dead = uint32(len(dead)), ranks.Spans(dead)
 	for m, n := range modes {
 		report.Modes = append(report.Modes, &pb.ModeCount{Mode: m.name, Reason: m.why, Ranks: n})
 	}
@@ -309,6 +317,7 @@ func (r *run) report() *pb.RunReport {
 		report.Attempts = append(report.Attempts, r.attempts[seq].report()...)
 	}
 	for _, at := range report.Attempts {
+		at.Replaces = r.replaces(at)
 		if at.Seq == r.labelSeq {
 			at.Label = r.label
 		}
@@ -317,4 +326,16 @@ func (r *run) report() *pb.RunReport {
 		report.Rounds = append(report.Rounds, r.rounds[id].report())
 	}
 	return report
+}
+
+// replaces returns up to which checkpoint every rank of a sealed bundle allows work to be pushed out.
+func (r *run) replaces(at *pb.AttemptReport) (least uint64) {
+	if at.Bundle == nil {
+		return 0
+	}
+	least = math.MaxUint64
+	for id := range ranks.All(at.Bundle.Ranks) {
+		least = min(least, r.ranks[id].replaces[at.Seq])
+	}
+	return least
 }

@@ -1,0 +1,96 @@
+package coordinator
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/ranks"
+)
+
+// An attempt may take deadlineFactor times as long as the last save did.
+const deadlineFactor = 3
+
+// attemptDeadline is the longest wait for something that shows no progress.
+func (c *Coordinator) attemptDeadline() time.Duration {
+	set := time.Duration(c.settings().AttemptDeadlineMs) * time.Millisecond
+	return max(set, deadlineFactor*time.Duration(c.lastSave().GetTookMs())*time.Millisecond)
+}
+
+// overdue returns a skip if a is past its deadline, and its bytes have stopped moving.
+func (c *Coordinator) overdue(a *attempt, t *timing, ready int) *pb.Skip {
+	limit := c.attemptDeadline()
+	if c.since(t.called) <= limit || c.since(t.moved) <= max(limit/4, 2*ReportEvery*c.Heartbeat()) {
+		return nil
+	}
+	if c.oneDomain() && c.held(a) {
+		return &pb.Skip{Cause: "store", Detail: fmt.Sprintf(
+			"with agents in one domain, a checkpoint is saved once it is in the store, which has not taken the one before in %v; `kedge status` says why", limit)}
+	}
+	late := c.waitingFor(a)
+	skip := &pb.Skip{Cause: "deadline", Detail: fmt.Sprintf(
+		"checkpoint call %d was not saved within %v: %d of %d ranks were ready, and it waited for %s; check or replace those nodes, or raise --attempt-deadline",
+		a.seq, limit, ready, c.cat.Run.Size, names(late))}
+	for _, n := range late {
+		skip.Node = late[0].name()
+		n.late++
+	}
+	return skip
+}
+
+// missingNodes returns the nodes that are down with ranks of the run. A leader that
+// never met them knows only that ranks are missing, and which nodes are down.
+func (c *Coordinator) missingNodes() (nodes []*node) {
+	present := 0
+	for _, p := range c.parts {
+		present += ranks.Count(p.Ranks)
+	}
+	if present >= int(c.cat.Run.Size) {
+		return nil
+	}
+	for _, p := range c.absent {
+		nodes = append(nodes, p.node)
+	}
+	if len(nodes) > 0 {
+		return nodes
+	}
+	return slices.DeleteFunc(slices.Concat(c.absentNodes(), c.departed), func(n *node) bool {
+		return n.up != nil || n.downSince.UnixMilli() < c.cat.Run.StartedUnixMs
+	})
+}
+
+// waitingFor returns the nodes that hold a up.
+func (c *Coordinator) waitingFor(a *attempt) []*node {
+	// The others may only be waiting for them, as their partners.
+	nodes := c.missingNodes()
+	if len(nodes) > 0 {
+		return nodes
+	}
+	for _, p := range c.parts {
+		if _, ready := c.timings[a.seq].ready[p.node]; !ready {
+			nodes = append(nodes, p.node)
+		}
+	}
+	return nodes
+}
+
+// blame puts a skip down to the run's dead nodes, if it has any. No call can be saved
+// without them, so the healthy nodes run out of room, and would be named for that.
+func (c *Coordinator) blame(a *attempt, skip *pb.Skip) *pb.Skip {
+	missing := c.missingNodes()
+	if len(missing) == 0 || !slices.Contains([]string{"memory", "disk", "stalled", "partner"}, skip.Cause) {
+		return skip
+	}
+	return &pb.Skip{Cause: "node", Node: missing[0].name(), Detail: fmt.Sprintf(
+		"checkpoint call %d cannot be saved while the agent on %s is down; restart it, or launch the job on other nodes", a.seq, names(missing))}
+}
+
+// announceSkip logs the events of a skip.
+func (c *Coordinator) announceSkip(step int64, pin bool, skip *pb.Skip) {
+	skip = skip.Of(pin)
+	c.event(&pb.Event{Kind: "skipped", Step: step, Node: skip.Node, Cause: skip.Cause, Detail: skip.Detail})
+	if pin {
+		c.event(&pb.Event{Kind: "pin-missed", Step: step, Node: skip.Node, Cause: skip.Cause, Detail: skip.Detail})
+	}
+}

@@ -1,0 +1,82 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/ranks"
+)
+
+// While the agents are all in one domain, the store is the second. A checkpoint is then
+// committed on its owners' copies alone, drained, and saved with its manifest. No rank
+// hears of it until it is durable. One goes at a time, and later calls stay open meanwhile.
+type viaStoreState struct {
+	oldestUnsaved *pb.Checkpoint
+	unsavedSince  time.Time        // when it became the oldest
+	unannounced   []*pb.Checkpoint // saved with their manifests, and waiting for the store log
+}
+
+// oneDomain reports whether it is clear that no second domain is coming.
+func (c *Coordinator) oneDomain() bool {
+	if c.domains > 1 || c.since(c.lastLoss) < c.reconnectTime() {
+		return false
+	}
+	if expected := int(c.settings().Nodes); expected > 0 && len(c.all) >= expected {
+		return c.gathered()
+	}
+	return c.since(c.started) > 2*c.reconnectTime()
+}
+
+// held reports whether every rank's shard of a is in a bundle that a live node holds.
+func (c *Coordinator) held(a *attempt) bool {
+	count := 0
+	for _, p := range a.pieces {
+		if p.Bundle != nil && len(c.holders(p.Bundle)) > 0 {
+			count += ranks.Count(p.Bundle.Ranks)
+		}
+	}
+	return count >= int(c.cat.Run.Size)
+}
+
+// storeBusy reports whether an earlier commit has yet to be saved.
+func (c *Coordinator) storeBusy() bool {
+	return slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool { return !k.Saved || k.ViaStore && !k.Durable })
+}
+
+// overtakenInQueue returns a skip if a waits for the store with a later call ready behind it.
+func (c *Coordinator) overtakenInQueue(a *attempt, later []*attempt) *pb.Skip {
+	if a.pin || a.required || !c.oneDomain() || !c.storeBusy() ||
+		!slices.ContainsFunc(later, func(b *attempt) bool { return b.skip == nil && c.held(b) }) {
+		return nil
+	}
+	return &pb.Skip{Cause: "store", Detail: "with agents in one domain, a checkpoint is saved once it is in the store, " +
+		"and the store was still taking an earlier one; checkpoint less often"}
+}
+
+// routeViaStore is given the oldest commit that is not saved. It sends it through the store
+// if it has no other way, and takes back a lone one that cannot get there or need not.
+func (c *Coordinator) routeViaStore(k *pb.Checkpoint) {
+	if c.oldestUnsaved != k {
+		c.oldestUnsaved, c.unsavedSince = k, c.now
+	}
+	var skip *pb.Skip
+	switch next := c.cat.Find(k.Record.Id + 1); {
+	// A domain whose disks are full can keep no record, and so is as good as none.
+	case !k.ViaStore && (c.oneDomain() || k.Version <= c.confirmed && c.since(c.unsavedSince) > 2*c.reconnectTime()):
+		c.log(&pb.Entry{Op: &pb.Entry_ViaStore_{ViaStore: &pb.Entry_ViaStore{Id: k.Record.Id}}})
+	case !k.Lone:
+	case !c.whole(k) && c.gathered() && c.since(c.lastLoss) > c.reconnectTime():
+		skip = &pb.Skip{Cause: "store", Detail: "the only copy of a part of the checkpoint was lost before it reached the store"}
+	case next != nil && !k.Record.Pin && c.recorded(next.Record.Id):
+		skip = &pb.Skip{Cause: "store", Detail: "a later checkpoint was saved in two domains before this one reached the store"}
+	}
+	if skip != nil {
+		c.announceSkip(k.Record.Step, k.Record.Pin, skip)
+		c.log(&pb.Entry{Op: &pb.Entry_Abandon_{Abandon: &pb.Entry_Abandon{Id: k.Record.Id, Skip: skip.Of(k.Record.Pin)}}})
+		c.tellAll, c.again = true, true
+	}
+}
+
+// awaitsLedger reports whether k has its manifest, and may not be called saved until the store log lists it.
+func awaitsLedger(k *pb.Checkpoint) bool { return k.GetViaStore() && k.Manifest && !k.Durable }

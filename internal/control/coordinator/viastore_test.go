@@ -1,0 +1,100 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+func drained(*task) *pb.TaskReport { return &pb.TaskReport{} }
+
+func alone(t *testing.T) (*story, *pb.RunReport) {
+	s := newStory(t)
+	s.claim("first", "a")
+	s.pass(5 * time.Second)
+	run := s.launch("run1")
+	s.pass(time.Second)
+	run.Number = s.c.cat.Run.Number
+	return s, run
+}
+
+func TestInOneDomainACheckpointIsSavedOnceItIsDurable(t *testing.T) {
+	s, run := alone(t)
+	s.capture(run)()
+	s.pass(5 * time.Minute)
+	require.Empty(t, s.outcomes())
+	require.Empty(t, s.c.cat.Stored.Job, "a job that ends here starts afresh")
+	require.Empty(t, s.records, "no later epoch may adopt it")
+
+	s.finishTasks(drained)
+	require.True(t, s.outcomes()[0].Durable)
+	require.Equal(t, "job", s.c.cat.Stored.Job)
+	require.Len(t, s.events("saved"), 1)
+	require.Zero(t, s.c.list()[0].BundlesShort)
+}
+
+func TestCallsThatWaitForTheStoreGiveWayToLaterOnesUnlessPinned(t *testing.T) {
+	s, run := alone(t)
+	for seq := 1; seq <= 5; seq++ {
+		s.capture(run, func(a *pb.AttemptReport) { a.Pin = seq == 3 })()
+	}
+	for range 3 {
+		s.finishTasks(drained)
+	}
+	var causes []string
+	for _, o := range s.outcomes() {
+		causes = append(causes, o.Skip.GetCause())
+	}
+	require.Equal(t, []string{"", "store", "", "store", ""}, causes)
+}
+
+func TestAClusterThatDropsToOneDomainGoesOnSaving(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	run := s.launch("run1")
+	s.call(run, 1, 0)
+	run.Number = s.c.cat.Run.Number
+	s.capture(run)()
+	s.pass(time.Second) // committed, and its record is not kept yet
+	s.c.Disconnect(2, s.now)
+	s.capture(run)()
+	for range 3 {
+		s.finishTasks(drained)
+	}
+	require.Len(t, s.outcomes(), 3)
+	require.True(t, s.outcomes()[2].Durable)
+}
+
+func TestALoneCommitThatLosesItsCopyIsASkip(t *testing.T) {
+	s, run := alone(t)
+	s.capture(run, func(a *pb.AttemptReport) { a.Pin = true })()
+	s.pass(2 * time.Second)
+	s.ups[0].Report.Holdings = nil
+	s.pass(2 * time.Second)
+	require.Contains(t, s.outcomes()[0].Skip.GetDetail(), pb.PinMissed)
+	s.capture(run)()
+	s.finishTasks(drained)
+	require.True(t, s.outcomes()[1].Durable)
+}
+
+func TestASecondDomainDoesNotWaitForTheStore(t *testing.T) {
+	s, run := alone(t)
+	s.capture(run)()
+	s.pass(2 * time.Second)
+	s.ups = append(s.ups, &pb.Up{Hello: &pb.Hello{Name: "b", Domain: "b", Incarnation: 1}, Report: &pb.Report{}})
+	s.c.Connect(2, s.ups[1], s.now)
+	require.NotZero(t, s.call(run, 2, 0).GetId())
+	require.Equal(t, "store", s.outcomes()[0].Skip.GetCause())
+}
+
+func TestACommitWhoseRecordNoSecondDomainCanKeepIsSavedThroughTheStore(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	s.noRecords = 2
+	require.Nil(t, s.call(s.launch("run1"), 1, 0))
+	s.finishTasks(drained)
+	require.True(t, s.outcomes()[0].Durable)
+}
