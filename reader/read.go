@@ -13,7 +13,6 @@ import (
 
 	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/format/bundle"
-	"halyard.example/kedge/internal/node/snapshot"
 )
 
 // windowBytes is how much Copy reads ahead of what it has written.
@@ -100,7 +99,7 @@ func (c *Checkpoint) locate(ctx context.Context, rank int, name string, offset, 
 	if s, err = c.shard(ctx, rank); err != nil {
 		return nil, 0, 0, err
 	}
-	i := slices.IndexFunc(s.Regions, func(r snapshot.Region) bool { return r.Name == name })
+	i := slices.IndexFunc(s.Regions, func(r bundle.Region) bool { return r.Name == name })
 	if i < 0 {
 		return nil, 0, 0, fault.New(fault.Invalid, "region %q %w in rank %d of checkpoint %d, which has %s", name, ErrNotFound, rank, c.ID, names(s.Regions))
 	}
@@ -114,7 +113,7 @@ func (c *Checkpoint) locate(ctx context.Context, rank int, name string, offset, 
 	return s, r.Offset + offset, length, nil
 }
 
-func names(regions []snapshot.Region) string {
+func names(regions []bundle.Region) string {
 	const most = 12
 	var shown []string
 	for _, r := range regions[:min(most, len(regions))] {

@@ -17,7 +17,7 @@ import (
 // table of places, and a trailer.
 const (
 	magic        = "KEDGEBDL"
-	version      = 1
+	version = 2 // a version 1 file is one whose regions have no descriptions
 	placeBytes   = 16
 	trailerBytes = 64
 	// A stored chunk is never much larger than the chunk.
@@ -82,7 +82,7 @@ func Open(src Source) (*Layout, error) {
 	switch v, check := c.u32(), c.u32(); {
 	case string(c.rest) != magic || v != ^check:
 		return nil, corrupt("the file does not end as a bundle does")
-	case v != version:
+	case v < 1 || v > version:
 		return nil, fmt.Errorf("%w %d: use a newer kedge", ErrVersion, v)
 	case indexBytes > MaxIndexBytes || tableBytes > indexBytes:
 		return nil, corrupt("the trailer gives impossible lengths")

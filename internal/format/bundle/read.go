@@ -55,8 +55,12 @@ func readEnd(src Source, back, length int) ([]byte, error) {
 		return nil, err
 	}
 	defer r.Close()
-	b := make([]byte, length)
-	return b, fill(r, b)
+	// The buffer grows with what is read, since a damaged trailer may give any length.
+	b, err := io.ReadAll(r)
+	if err == nil && len(b) < length {
+		err = corrupt("the file is too short")
+	}
+	return b, err
 }
 
 // Unpack puts a chunk's verified bytes in dst, which has the chunk's size. Its
