@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -21,8 +22,20 @@ with the same number of processes every time. In DIR, %d or %04d stands for the 
   srun ./model --days 30
   srun kedge files save /local/restart/%d`,
 	}
+	cmd.PersistentFlags().String("store", "", "the job's shared store; an agent of another is refused (default $KEDGE_STORE)")
 	cmd.AddCommand(filesSaveCommand(), filesRestoreCommand())
 	root.AddCommand(cmd)
+}
+
+// thisProcess is for the commands that act as ranks. The client reads its store
+// from the environment, so --store goes there.
+func thisProcess(cmd *cobra.Command) (archive.Process, error) {
+	if store := cmd.Flag("store").Value.String(); store != "" {
+		if err := os.Setenv("KEDGE_STORE", store); err != nil {
+			return archive.Process{}, err
+		}
+	}
+	return archive.ThisProcess()
 }
 
 func filesSaveCommand() *cobra.Command {
@@ -35,7 +48,7 @@ func filesSaveCommand() *cobra.Command {
 		Example: "  kedge files save --step 36000 restart",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			p, err := archive.ThisProcess()
+			p, err := thisProcess(cmd)
 			if err != nil {
 				return err
 			}
@@ -52,29 +65,32 @@ func filesSaveCommand() *cobra.Command {
 	f := cmd.Flags()
 	f.Int64Var(&step, "step", 0, "the checkpoint's step (default: one more than the last)")
 	f.BoolVar(&o.Pin, "pin", false, "keep the checkpoint until it is unpinned")
+	f.BoolVar(&o.AllowEmpty, "allow-empty", false, "save a directory that holds no files, for a program in which only some ranks write")
 	f.BoolVar(&o.Durable, "durable", false, "wait until it is in the shared store")
 	f.BoolVar(&asJSON, "json", false, "print the result as JSON")
 	return cmd
 }
 
 func filesRestoreCommand() *cobra.Command {
-	var store string
-	var discard, asJSON bool
+	var o archive.RestoreOptions
+	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "restore [flags] DIR",
 		Short: "Replace a directory with the newest checkpoint's",
 		Long: `Replace a directory, in one step, with the newest checkpoint's. What it held is kept
-beside it, as DIR.replaced-N. If the job has no checkpoint yet, nothing changes, and that
-is no error.`,
+beside it, as DIR.replaced-N. If the job has no checkpoint yet, that is no error, and the
+directory stays as the job first found it.`,
 		Example: `  kedge files restore --delete restart
   step=$(kedge files restore --json restart | jq .step)`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			p, err := archive.ThisProcess()
+			p, err := thisProcess(cmd)
 			if err != nil {
 				return err
 			}
-			r, err := archive.RestoreDir(cmd.Context(), p, store, args[0], discard)
+			launch, _ := strconv.Atoi(os.Getenv("KEDGE_LAUNCH")) // unset outside `kedge run`
+			o.Relaunched = launch > 1
+			r, err := archive.RestoreDir(cmd.Context(), p, args[0], o)
 			if r.Old != "" {
 				fmt.Fprintln(os.Stderr, "kedge: what the directory held is now in", r.Old)
 			}
@@ -86,8 +102,8 @@ is no error.`,
 			return printMoved(asJSON, r, fmt.Sprint("restored ", r.Summary))
 		},
 	}
-	cmd.Flags().StringVar(&store, "store", "", "the job's shared store, by which a late rank learns that there is no checkpoint (default $KEDGE_STORE)")
-	cmd.Flags().BoolVar(&discard, "delete", false, "delete what the directory held")
+	cmd.Flags().BoolVar(&o.AsIs, "as-is", false, "with no checkpoint, start from the directories even if they have changed since the job first started")
+	cmd.Flags().BoolVar(&o.Delete, "delete", false, "delete what the directory held")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the result as JSON")
 	return cmd
 }

@@ -27,7 +27,7 @@ process takes an equal share of the ranks to its own node's agent.`,
   kedge run -- srun kedge import out`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			p, err := archive.ThisProcess()
+			p, err := thisProcess(cmd)
 			if err != nil {
 				return err
 			}

@@ -147,7 +147,7 @@ func TestExportDrainsFirst(t *testing.T) {
 	var saved []archive.Summary
 	for i := range 3 {
 		u.random(fmt.Sprint("d", i, "/restart"), 2_000_000)
-		saved = append(saved, u.summary(fmt.Sprint("kedge files save --json d", i)))
+		saved = append(saved, u.summary(fmt.Sprintf("mkdir -p d; cp d%d/restart d; kedge files save --json d", i)))
 	}
 	require.NoError(t, u.Wipe("node0"))
 	u.run("kedge export newest; diff -r d2 newest/rank0/files")
@@ -178,7 +178,7 @@ func TestFilesAlone(t *testing.T) {
 	require.Equal(t, crashed, u.describe("kept"))
 	u.run(elsewhere + "--delete kept")
 	require.Equal(t, want, u.describe("kept"))
-	require.Equal(t, "kept\nrestart\n", u.run("ls -A"))
+	require.Equal(t, "kept\nrestart\n", u.run("ls -A -I '.*.kedge'"))
 }
 
 // With no checkpoint, a restore waits for no other rank, and the save after it starts a new run.

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/vfs"
 )
 
 // inside joins dir and a name from a checkpoint, which may be anything. dir is
@@ -61,20 +62,12 @@ func startWriteback(f *os.File, offset int64, length int) {
 	_ = unix.SyncFileRange(int(f.Fd()), offset, int64(length), unix.SYNC_FILE_RANGE_WRITE)
 }
 
-func syncPath(path string) error {
-	f, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
-}
-
 func syncTree(dir string) error {
 	var group errgroup.Group
 	group.SetLimit(4 * parallel)
 	err := filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type() != fs.ModeSymlink {
-			group.Go(func() error { return syncPath(path) })
+			group.Go(func() error { return vfs.Sync(path) })
 		}
 		return err
 	})

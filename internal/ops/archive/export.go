@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/reader"
 )
 
@@ -26,7 +27,7 @@ func Export(ctx context.Context, c *reader.Checkpoint, ranks []int, dir string) 
 			ranks = append(ranks, rank)
 		}
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := vfs.MakeDir(dir, 0o700); err != nil {
 		return summary, fault.New(fault.Invalid, "%w; name a new or empty directory", err)
 	}
 	// Making it is exclusive, so two exports cannot share dir.
@@ -51,7 +52,7 @@ func Export(ctx context.Context, c *reader.Checkpoint, ranks []int, dir string) 
 	}
 	summary.Bytes = bytes.Load()
 	for _, rank := range ranks {
-		if err := os.Rename(filepath.Join(staging, rankDir(rank)), filepath.Join(dir, rankDir(rank))); err != nil {
+		if err := vfs.Rename(filepath.Join(staging, rankDir(rank)), filepath.Join(dir, rankDir(rank))); err != nil {
 			return summary, err
 		}
 	}
@@ -100,12 +101,15 @@ func writeSummary(dir string, summary Summary) error {
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(dir, summaryName)
-	err = create(path, func(f *os.File) error {
-		_, err := f.Write(append(text, '\n'))
+	// The summary says that the export is whole, so it must not outlive a rank's name.
+	if err := vfs.Sync(dir); err != nil {
 		return err
-	})
-	return errors.Join(err, syncPath(path), syncPath(dir))
+	}
+	path := filepath.Join(dir, summaryName)
+	if err := os.WriteFile(path, append(text, '\n'), 0o666); err != nil {
+		return err
+	}
+	return vfs.SyncName(path, dir)
 }
 
 func readSummary(dir string) (summary Summary, err error) {

@@ -1,68 +1,104 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"halyard.example/kedge/client"
 	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/vfs"
 )
 
 // SaveOptions are the settings of SaveDir.
 type SaveOptions struct {
 	Step         *int64 // nil: one more than the newest checkpoint's
 	Pin, Durable bool
+	AllowEmpty   bool
 }
 
 // SaveDir commits a directory of each process as one checkpoint. A %d in dir
 // stands for the process's rank.
 func SaveDir(ctx context.Context, p Process, dir string, o SaveOptions) (Summary, error) {
 	return interruptible(ctx, func() (Summary, error) {
-		dir := expand(dir, p.Index)
-		t, err := readTree(dir)
+		dir, err := locate(expand(dir, p.Index))
 		if err != nil {
 			return Summary{}, err
 		}
-		sources := t.files(dir, "")
-		if len(sources) == 0 && p.Count == 1 {
-			return Summary{}, fault.New(fault.Invalid, "%s holds no files, and saving it would push out a checkpoint that does; check the path", dir)
-		}
-		described, err := json.Marshal(t)
-		if err != nil {
-			return Summary{}, err
+		t, unfit := savable(dir, o.AllowEmpty)
+		if unfit != nil && p.Count == 1 {
+			return Summary{}, unfit
 		}
 		k, err := p.open("", "", p.Index, p.Count)
 		if err != nil {
-			return Summary{}, err
+			return Summary{}, cmp.Or(unfit, err)
 		}
 		defer k.Close()
-		if o.Step == nil {
-			last, err := k.Probe()
-			if err != nil && !errors.Is(err, client.ErrNone) {
-				return Summary{}, err
-			}
-			o.Step = new(last.Step + 1)
+		if unfit != nil {
+			_ = k.Skip("its directory cannot be saved") // so that the other ranks fail now, and not at their deadline
+			return Summary{}, unfit
 		}
-		if err := k.Protect(treeRegion, described); err != nil {
-			return Summary{}, err
-		}
-		if err := take(k, sources, *o.Step, o.Pin); err != nil {
-			return Summary{}, err
-		}
-		level := client.Saved
-		if o.Durable {
-			level = client.Durable
-		}
-		saved, err := k.Wait(level, client.Forever)
-		return Summary{Version: formatVersion, ID: saved.ID, Step: saved.Step, Ranks: p.Count, Bytes: total(sources)}, err
+		saved, err := save(ctx, k, dir, t, o)
+		return Summary{Version: formatVersion, ID: saved.ID, Step: saved.Step, Ranks: p.Count, Bytes: total(t.files(dir, ""))}, err
 	})
+}
+
+func savable(dir string, allowEmpty bool) (tree, error) {
+	if err := checkOnlyRestartFiles(dir); err != nil {
+		return tree{}, err
+	}
+	t, err := readTree(dir)
+	if err == nil && !allowEmpty && len(t.files(dir, "")) == 0 {
+		err = fault.New(fault.Invalid, "%s holds no files, and saving it would push out a checkpoint that does; check the path, or give --allow-empty if some ranks write none", dir)
+	}
+	return t, err
+}
+
+func save(ctx context.Context, k *client.Client, dir string, t tree, o SaveOptions) (saved client.Info, err error) {
+	described, err := json.Marshal(t)
+	if err != nil {
+		return saved, err
+	}
+	began, err := readNote(dir)
+	if err != nil {
+		return saved, err
+	}
+	// With a step given, whether to save over checkpoints that cannot be read is the leader's to judge.
+	last, err := k.Probe()
+	if err != nil && !errors.Is(err, client.ErrNone) && (o.Step == nil || !errors.Is(err, client.ErrUnreachable)) {
+		return saved, err
+	}
+	// This run restores nothing, so the leader refuses it unless it vouches for the directory.
+	continues := last.ID != 0 && began == noteOf(last)
+	if err = k.Protect(treeRegion, described); err == nil {
+		err = take(k, t.files(dir, ""), *cmp.Or(o.Step, new(last.Step+1)), flagsFor(o.Pin, continues))
+	}
+	if err == nil {
+		saved, err = k.Wait(client.Saved, client.Forever)
+	}
+	if errors.Is(err, client.ErrUnsafe) && last.ID != 0 && !continues {
+		return saved, fmt.Errorf("%s does not go on from the job's newest checkpoint; run `kedge files restore` before the program (%w)", dir, err)
+	} else if err != nil {
+		return saved, err
+	}
+	if err := noteOf(saved).write(ctx, dir); err != nil || !o.Durable {
+		return saved, err
+	}
+	return k.Wait(client.Durable, client.Forever)
+}
+
+// RestoreOptions are the settings of RestoreDir.
+type RestoreOptions struct {
+	Delete     bool // what the directory held, instead of keeping it aside
+	AsIs       bool // with no checkpoint, start from whatever the directory holds
+	Relaunched bool // by `kedge run`, after a failure
 }
 
 // Restored is the result of RestoreDir. Its ID is 0 if the job has no checkpoint yet.
@@ -72,8 +108,8 @@ type Restored struct {
 }
 
 // RestoreDir makes dir hold exactly the files of the newest checkpoint, or leaves
-// it as it is. What it held is moved aside, and deleted only if discard is set.
-func RestoreDir(ctx context.Context, p Process, store, dir string, discard bool) (Restored, error) {
+// it as it is. What it held is moved aside.
+func RestoreDir(ctx context.Context, p Process, dir string, o RestoreOptions) (Restored, error) {
 	return interruptible(ctx, func() (Restored, error) {
 		r := Restored{Summary: Summary{Version: formatVersion, Ranks: p.Count}}
 		dir, err := replaceable(expand(dir, p.Index))
@@ -89,12 +125,16 @@ func RestoreDir(ctx context.Context, p Process, store, dir string, discard bool)
 		for errors.Is(err, client.ErrLost) { // each time, one more checkpoint is ruled out
 			info, entries, described, err = restore(k)
 		}
-		if errors.Is(err, client.ErrNone) || errors.Is(err, client.ErrReplaced) && p.overtaken(ctx, store) {
-			return r, nil
+		if errors.Is(err, client.ErrNone) || errors.Is(err, client.ErrReplaced) && p.overtaken(ctx) {
+			if p.Count == 1 {
+				return r, nil
+			}
+			r.Old, err = startAlike(ctx, dir, o)
+			return r, err
 		} else if err != nil {
 			return r, err
 		}
-		fresh, err := os.MkdirTemp(filepath.Dir(dir), "."+filepath.Base(dir)+".restoring-")
+		fresh, err := makeFresh(dir)
 		if err != nil {
 			return r, err
 		}
@@ -105,29 +145,30 @@ func RestoreDir(ctx context.Context, p Process, store, dir string, discard bool)
 			return r, errors.Join(err, os.RemoveAll(fresh))
 		}
 		r.ID, r.Step = info.ID, info.Step
-		if err = syncPath(filepath.Dir(dir)); err == nil && discard && r.Old != "" {
+		if err = noteOf(info).write(ctx, dir); err == nil && o.Delete && r.Old != "" {
 			r.Old, err = "", os.RemoveAll(r.Old)
 		}
 		return r, err
 	})
 }
 
-// replaceable resolves dir, and makes its parent.
+// replaceable locates dir, and makes its parent.
 func replaceable(dir string) (string, error) {
-	if dir == "" {
-		return "", fault.New(fault.Invalid, "the directory's name is empty")
-	}
-	dir, err := filepath.Abs(dir)
+	dir, err := locate(dir)
 	if err != nil {
 		return "", err
 	}
-	if resolved, err := filepath.EvalSymlinks(dir); err == nil {
-		dir = resolved
-	}
-	if here, err := filepath.EvalSymlinks("/proc/self/cwd"); err == nil && strings.HasPrefix(here+"/", strings.TrimSuffix(dir, "/")+"/") {
+	if holds(dir, "/proc/self/cwd") {
 		return "", fault.New(fault.Invalid, "%s is replaced as a whole, which would leave your script in the old one; run this from outside it", dir)
 	}
-	return dir, os.MkdirAll(filepath.Dir(dir), 0o777)
+	if err := checkOnlyRestartFiles(dir); err != nil {
+		return "", err
+	}
+	return dir, vfs.MakeDir(filepath.Dir(dir), 0o777)
+}
+
+func makeFresh(dir string) (string, error) {
+	return os.MkdirTemp(filepath.Dir(dir), "."+filepath.Base(dir)+".restoring-")
 }
 
 // restore returns the restored files, and their tree if SaveDir made the checkpoint.

@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/client"
 	"halyard.example/kedge/internal/base/fault"
@@ -57,6 +59,9 @@ func Import(ctx context.Context, p Process, o ImportOptions) (Summary, error) {
 		if name := repeated(shards[rank]); name != "" {
 			return Summary{}, fault.New(fault.Invalid, "two inputs of rank %d are both named %q; name each with NAME=PATH", rank, name)
 		}
+		if len(shards[rank]) == 0 && o.Dir == "" {
+			return Summary{}, fault.New(fault.Invalid, "rank %d has no files to import; check that its directory is whole", rank)
+		}
 		in.Bytes += total(shards[rank])
 	}
 	if len(shards) == 0 {
@@ -77,29 +82,50 @@ func Import(ctx context.Context, p Process, o ImportOptions) (Summary, error) {
 	if p.Count == 1 {
 		sockets = socketsHere(status)
 	}
-	return interruptible(ctx, func() (Summary, error) { return commit(p, in.Summary, shards, sockets, o.Pin) })
+	return interruptible(ctx, func() (Summary, error) { return commit(p, in.Summary, shards, sockets, flagsFor(o.Pin, o.Force)) })
 }
 
-func commit(p Process, summary Summary, shards map[int][]source, sockets []string, pin bool) (Summary, error) {
-	// All open first, so that each node makes one bundle of its ranks.
+// descriptorsPerRank is more than an open client holds.
+const descriptorsPerRank = 16
+
+// commit hands the ranks over in batches that fit the limit on open files. The
+// last batch stays to wait for the checkpoint.
+func commit(p Process, summary Summary, shards map[int][]source, sockets []string, flags client.Flags) (Summary, error) {
+	var limit unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
+		return summary, err
+	}
 	clients := map[int]*client.Client{}
-	for rank := range shards {
-		k, err := p.open(summary.Job, sockets[rank*len(sockets)/summary.Ranks], rank, summary.Ranks)
-		if err != nil {
+	closeAll := func() (err error) {
+		for _, k := range clients {
+			err = cmp.Or(err, k.Close())
+		}
+		clear(clients)
+		return err
+	}
+	defer func() { _ = closeAll() }() // by then, Wait or another error has said how it went
+	for batch := range slices.Chunk(slices.Sorted(maps.Keys(shards)), int(max(1, min(limit.Cur/descriptorsPerRank, ranks.Max)))) {
+		if err := closeAll(); err != nil {
 			return summary, err
 		}
-		defer k.Close()
-		clients[rank] = k
-	}
-	var group errgroup.Group
-	group.SetLimit(parallel)
-	for rank, k := range clients {
-		group.Go(func() error { return take(k, shards[rank], summary.Step, pin) })
-	}
-	if err := group.Wait(); errors.Is(err, client.ErrNoRoom) && p.Count == 1 {
-		return summary, fmt.Errorf("%w; or spread the import over the nodes, as in: srun kedge import", err)
-	} else if err != nil {
-		return summary, err
+		// All open first, so that each node makes one bundle of its ranks.
+		for _, rank := range batch {
+			k, err := p.open(summary.Job, sockets[rank*len(sockets)/summary.Ranks], rank, summary.Ranks)
+			if err != nil {
+				return summary, err
+			}
+			clients[rank] = k
+		}
+		var group errgroup.Group
+		group.SetLimit(parallel)
+		for rank, k := range clients {
+			group.Go(func() error { return take(k, shards[rank], summary.Step, flags) })
+		}
+		if err := group.Wait(); errors.Is(err, client.ErrNoRoom) && p.Count == 1 {
+			return summary, fmt.Errorf("%w; or spread the import over the nodes, as in: srun kedge import", err)
+		} else if err != nil {
+			return summary, err
+		}
 	}
 	for _, k := range clients {
 		info, err := k.Wait(client.Durable, client.Forever)

@@ -40,7 +40,7 @@ func ThisProcess() (Process, error) {
 		return Process{}, fault.New(fault.Invalid, "this launcher gives its ranks no common name; set KEDGE_RUN to one that is new at each launch")
 	}
 	name := fmt.Sprintf("command-%.12x", sha256.Sum256([]byte(launch)))
-	tally := fmt.Sprint(cmp.Or(os.Getenv("KEDGE_SOCKET"), snapshot.DefaultSocket()), ".commands-", index)
+	tally := fmt.Sprint(cmp.Or(os.Getenv("KEDGE_SOCKET"), snapshot.SocketFor(os.Getenv("KEDGE_STORE"))), ".commands-", index)
 	commands := 0
 	if last, err := os.ReadFile(tally); err == nil {
 		// The count of another launch does not match, which leaves 0.
@@ -57,7 +57,8 @@ func ThisProcess() (Process, error) {
 
 // overtaken reports whether the other ranks have found no checkpoint, and have begun
 // their next command. Nothing made them wait for this one, and its run is fenced.
-func (p Process) overtaken(ctx context.Context, store string) bool {
+func (p Process) overtaken(ctx context.Context) bool {
+	store := os.Getenv("KEDGE_STORE")
 	if p.Count == 1 || store == "" {
 		return false
 	}
@@ -91,7 +92,7 @@ func (s source) unchanged() error {
 }
 
 // take hands sources to the agent as one rank's checkpoint.
-func take(k *client.Client, sources []source, step int64, pin bool) error {
+func take(k *client.Client, sources []source, step int64, flags client.Flags) error {
 	var mapped [][]byte
 	defer func() {
 		for _, data := range mapped {
@@ -128,11 +129,18 @@ func take(k *client.Client, sources []source, step int64, pin bool) error {
 			return err
 		}
 	}
+	return k.Checkpoint(step, flags)
+}
+
+func flagsFor(pin, replace bool) client.Flags {
 	flags := client.Required
 	if pin {
 		flags |= client.Pin
 	}
-	return k.Checkpoint(step, flags)
+	if replace {
+		flags |= client.Replace
+	}
+	return flags
 }
 
 func mapFile(s source) ([]byte, error) {
