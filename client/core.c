@@ -1,4 +1,6 @@
 /* cgo compiles only this directory, so the core is built here as one unit. */
+#include "c/address.c"
+#include "c/array.c"
 #include "c/buffers.c"
 #include "c/checkpoint.c"
 #include "c/chunks.c"
@@ -6,6 +8,7 @@
 #include "c/guard.c"
 #include "c/handle.c"
 #include "c/helper.c"
+#include "c/items.c"
 #include "c/link.c"
 #include "c/notice.c"
 #include "c/plan.c"

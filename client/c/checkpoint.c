@@ -22,8 +22,7 @@ static uint64_t place(struct items *items, uint64_t offset) {
 }
 
 static int describe(kedge_t *k, struct attempt *a) {
-  int code = KEDGE_OK;
-  for (size_t i = 0; !code && i < k->regions.count; i++) code = kdg_check_access(k, &k->regions.at[i], false);
+  int code = kdg_check_regions(k, false);
   if (!code) code = kdg_list_files(k, &a->files);
   if (code) return code;
   k->file_bytes = place(&a->files, place(&k->regions, 0)) - k->region_bytes;
@@ -158,14 +157,18 @@ int kedge_checkpoint(kedge_t *k, int64_t step, unsigned flags) {
     code = kdg_fail(k, KEDGE_EUNSAFE, "rank %d could not restore, and a checkpoint of its fresh state would push out the saved ones; "
                     "restore again, or if you mean it, set KEDGE_REPLACE to the newest ID in `kedge list`", k->rank);
   k->started = !k->unrestored;
+  if (replaces(k, &a) >= (uint64_t)k->restored_id) kdg_free_items(&k->unfilled);
+  if (!code) code = kdg_check_filled(k);
   if (!code) code = begin(k, &a);
   bool stalled = code == KEDGE_ETIMEOUT || code == KEDGE_ENOAGENT;
   if (code) give_up(k, &a, stalled ? "stalled" : "rank");
   if (stalled && !(flags & KEDGE_REQUIRED)) code = KEDGE_SKIPPED;
   /* A fault that the caller can mend leaves its files in place for the next call. */
   if (a.announced || code == KEDGE_SKIPPED) {
-    kdg_remove_folder(&k->writing);
+    kdg_drop_files(k);
     kdg_remove_folder(&k->reading);
+  } else {
+    k->asked_before = k->leftovers = k->writing.fd >= 0;
   }
   kdg_close(&a.table_fd);
   kdg_close(&a.buffer_fd);
@@ -186,7 +189,7 @@ int kedge_skip(kedge_t *k, const char *why) {
   start_call(k, &a);
   kdg_fail(k, KEDGE_SKIPPED, "%s", reason);
   give_up(k, &a, "rank");
-  kdg_remove_folder(&k->writing);
+  kdg_drop_files(k);
   return KEDGE_SKIPPED;
 }
 

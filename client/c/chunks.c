@@ -51,13 +51,7 @@ static bool read_memory(char *to, uint64_t from, size_t bytes, struct range trus
 static bool read_chunk(kedge_t *k, uint32_t chunk, char *to, struct range trusted) {
   const struct view *v = &k->snapshot.view;
   uint64_t start = (uint64_t)chunk * CHUNK, end = start + CHUNK;
-  uint32_t low = 0, high = v->table->spans;
-  while (low < high) {
-    uint32_t middle = (low + high) / 2;
-    if (v->spans[middle].offset + v->spans[middle].bytes <= start) low = middle + 1;
-    else high = middle;
-  }
-  for (const struct span *s = v->spans + low; s < v->spans + v->table->spans && s->offset < end; s++) {
+  for (const struct span *s = v->spans + kdg_span_after(v, start); s < v->spans + v->table->spans && s->offset < end; s++) {
     uint64_t from = kdg_max(s->offset, start), bytes = kdg_min(s->offset + s->bytes, end) - from;
     if (read_memory(to + (from - start), s->address + (from - s->offset), bytes, trusted)) continue;
     kdg_void(k, "a region was freed before its copy had finished; call kedge_unprotect first");
@@ -148,15 +142,16 @@ void kdg_finish(kedge_t *k) {
 /* Lets the application change or free a region, or all if region is NULL. The
  * time counts as a stall. */
 void kdg_release(kedge_t *k, const struct item *region) {
-  if (region && !region->placed) return;
   struct snapshot *s = &k->snapshot;
-  uint64_t offset = region ? region->offset : 0, bytes = region ? region->bytes : s->view.table->bytes;
+  /* A name that has moved since the call may now be on memory that another name had then. */
+  bool placed = region && region->placed, moved = region && !placed;
+  uint64_t offset = placed ? region->offset : 0, end = placed ? offset + region->bytes : s->view.table->bytes;
   int64_t start = kdg_now();
   kdg_send_notice(k);
   /* By span, since a small region may share a chunk with others' uncopied bytes. */
-  for (uint32_t i = 0; is_open(k) && i < s->view.table->spans; i++) {
+  for (uint32_t i = kdg_span_after(&s->view, offset); is_open(k) && i < s->view.table->spans && s->view.spans[i].offset < end; i++) {
     struct span span = s->view.spans[i];
-    if (span.offset < offset || span.offset >= offset + bytes) continue;
+    if (moved && (span.address >= region->address + region->bytes || region->address >= span.address + span.bytes)) continue;
     kdg_secure(k, span.offset, span.bytes, everything);
     if (s->mode == COW) kdg_lift(k, span.offset, span.bytes);
   }

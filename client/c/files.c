@@ -79,13 +79,39 @@ static int name_clash(kedge_t *k, const char *name) {
   return kdg_fail(k, KEDGE_EINVAL, "\"%s\" names both a region and a file; rename one", name);
 }
 
+/* Site cleaners, such as logind's RemoveIPC, empty /dev/shm under running jobs. */
+static bool is_deleted(const struct folder *folder) { return folder->fd >= 0 && access(folder->path, F_OK); }
+
+/* Forgets the files of the next checkpoint. */
+void kdg_drop_files(kedge_t *k) {
+  kdg_remove_folder(&k->writing);
+  kdg_free_items(&k->asked);
+  k->asked_before = k->leftovers = k->files_lost = false;
+}
+
+bool kdg_forget_path(kedge_t *k, const char *name) {
+  char clean[MAX_FILE_NAME + 1];
+  return k->asked.count && !clean_name(k, name, clean) && kdg_remove(&k->asked, clean);
+}
+
+/* Notes that the next checkpoint must have this file. */
+static int expect_file(kedge_t *k, const char *name) {
+  if (k->asked_before) kdg_free_items(&k->asked), k->asked_before = false;
+  if (is_deleted(&k->writing)) kdg_close(&k->writing.fd), k->files_lost |= k->asked.count > 0;
+  int code = k->writing.fd < 0 ? new_folder(k, &k->writing) : KEDGE_OK;
+  if (code || kdg_find(&k->asked, name)) return code;
+  /* What was written for a call that failed must not pass for this call's. */
+  if (k->leftovers) unlinkat(k->writing.fd, name, 0);
+  return kdg_add(&k->asked, name) ? KEDGE_OK : kdg_fail_errno(k, "remember the file");
+}
+
 int kedge_write_path(kedge_t *k, const char *name, char *path, size_t capacity) {
   char clean[MAX_FILE_NAME + 1];
   if (path && capacity && path != name) *path = 0;
   int code = kdg_usable(k);
   if (!code) code = clean_name(k, name, clean);
   if (!code && kdg_find(&k->regions, clean)) code = name_clash(k, clean);
-  if (!code && k->writing.fd < 0) code = new_folder(k, &k->writing);
+  if (!code) code = expect_file(k, clean);
   if (!code) code = make_parents(k, &k->writing, clean);
   return code ? code : give_path(k, &k->writing, clean, path, capacity);
 }
@@ -96,12 +122,19 @@ int kedge_read_path(kedge_t *k, const char *name, char *path, size_t capacity) {
   int code = kdg_usable(k);
   if (!code) code = clean_name(k, name, clean);
   if (code) return code;
+  if (is_deleted(&k->reading))
+    return kdg_fail(k, KEDGE_ESYSTEM, "something deleted the restored files in %s, as logind's RemoveIPC does; restore again", k->reading.path);
   if (k->reading.fd < 0 || faccessat(k->reading.fd, *clean ? clean : ".", F_OK, 0))
     return kdg_fail(k, KEDGE_EMISMATCH, "no file \"%s\" has been restored to rank %d; call kedge_restore first, and see kedge_saved_entry", name, k->rank);
   return give_path(k, &k->reading, clean, path, capacity);
 }
 
 static int list_directory(kedge_t *k, const char *directory, struct items *files);
+
+static void note_written(kedge_t *k, const char *name) {
+  struct item *asked = kdg_find(&k->asked, name);
+  if (asked) asked->placed = true;
+}
 
 static int list_entry(kedge_t *k, const char *name, struct items *files) {
   struct stat info;
@@ -113,8 +146,9 @@ static int list_entry(kedge_t *k, const char *name, struct items *files) {
   if (kdg_find(&k->regions, name)) return name_clash(k, name);
   if (k->regions.count + files->count >= MAX_ENTRIES)
     return kdg_fail(k, KEDGE_EINVAL, "a rank can save %d regions and files at most; merge some", MAX_ENTRIES);
-  struct item *file = kdg_append(files, name);
+  struct item *file = kdg_add(files, name);
   if (!file) return kdg_fail_errno(k, "list the files");
+  note_written(k, name);
   file->bytes = (uint64_t)info.st_size;
   file->mtime_ns = info.st_mtim.tv_sec * SECOND + info.st_mtim.tv_nsec;
   return KEDGE_OK;
@@ -127,6 +161,7 @@ static int list_directory(kedge_t *k, const char *directory, struct items *files
   struct dirent **children;
   int code = KEDGE_OK, count = scandirat(k->writing.fd, *directory ? directory : ".", &children, is_child, by_name);
   if (count < 0) return file_error(k, "list", directory);
+  size_t before = files->count;
   for (int i = 0; i < count; free(children[i++])) {
     char *name;
     if (code) continue;
@@ -134,12 +169,24 @@ static int list_directory(kedge_t *k, const char *directory, struct items *files
     else code = list_entry(k, name, files), free(name);
   }
   free(children);
+  if (files->count > before) note_written(k, directory);
   return code;
 }
 
 /* Lists every file, not only those whose paths were asked for: a library may
  * write others beside them. */
-int kdg_list_files(kedge_t *k, struct items *files) { return k->writing.fd < 0 ? KEDGE_OK : list_directory(k, "", files); }
+int kdg_list_files(kedge_t *k, struct items *files) {
+  if (k->files_lost || is_deleted(&k->writing))
+    return kdg_fail(k, KEDGE_SKIPPED, "something deleted this checkpoint's files in /dev/shm, as logind's RemoveIPC does; the next starts anew");
+  for (size_t i = 0; i < k->asked.count; i++) k->asked.at[i].placed = false;
+  int code = k->writing.fd < 0 ? KEDGE_OK : list_directory(k, "", files);
+  struct list missing = {0};
+  for (const struct item *asked = k->asked.at; asked < k->asked.at + k->asked.count; asked++)
+    if (!asked->placed) kdg_list(&missing, *asked->name ? asked->name : ".");
+  if (code || !missing.count) return code;
+  return kdg_fail(k, KEDGE_EINVAL, "rank %d asked for the path of %s, and wrote no file there; write it, or withdraw it with kedge_unprotect", k->rank,
+                  missing.text);
+}
 
 /* After the rename, a stale path cannot change what the agent is reading. */
 int kdg_take_files(kedge_t *k) {

@@ -124,9 +124,9 @@ static void lift_around(kedge_t *k, const struct span *span, uint64_t block) {
 /* Lifts the spans that start in these bytes of the shard. They must be secure. */
 void kdg_lift(kedge_t *k, uint64_t offset, uint64_t bytes) {
   const struct view *v = &k->snapshot.view;
-  for (uint32_t i = 0; is_guarded(k) && i < v->table->spans; i++) {
+  if (!is_guarded(k)) return;
+  for (uint32_t i = kdg_span_after(v, offset); is_guarded(k) && i < v->table->spans && v->spans[i].offset < offset + bytes; i++) {
     const struct span *span = &v->spans[i];
-    if (span->offset < offset || span->offset >= offset + bytes) continue;
     struct uffdio_range range = {span->address, span->bytes};
     for (uint64_t block = range.start / BLOCK; is_guarded(k) && block * BLOCK < range.start + range.len; block++) lift_around(k, span, block);
     ioctl(k->uffd, UFFDIO_WAKE, &range);

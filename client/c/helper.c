@@ -34,11 +34,7 @@ void kdg_expect(kedge_t *k) {
 void kdg_want_huge_pages(kedge_t *k, struct item *region) {
   struct range blocks = {kdg_up(region->address, BLOCK), kdg_down(region->address + region->bytes, BLOCK)};
   if (!k->huge_pages || blocks.start >= blocks.end || region->collapses == MAX_COLLAPSES) return;
-  /* Pages that are first touched from now on cost nothing to make huge. The
-   * advice takes in the ends, so as not to split the mapping. */
-  uint64_t start = kdg_down(region->address, kdg_page());
-  if (!region->collapses) madvise(kdg_pointer(start), region->address + region->bytes - start, MADV_HUGEPAGE);
-  /* Moving the others is dear, and a plain copy gains little from it. */
+  /* Moving pages is dear, and a plain copy gains little from it. */
   if (k->mode == COPY && k->uffd < 0) return;
   if (write(k->collapse[1], &blocks, sizeof blocks) == sizeof blocks) region->collapses++;
 }
@@ -78,10 +74,23 @@ static bool prepare_step(kedge_t *k, struct chores *c) {
   return false;
 }
 
+/* Whether the application has written to every page of a block. A page that was
+ * only read is the kernel's page of zeros, which is present but not exclusive. */
+static bool is_written(uint64_t block) {
+  const uint64_t present_and_exclusive = UINT64_C(1) << 63 | UINT64_C(1) << 56;
+  uint64_t pages[BLOCK / 4096], count = BLOCK / kdg_page();
+  int pagemap = open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC);
+  bool written = pread(pagemap, pages, count * sizeof *pages, (off_t)(block / kdg_page() * sizeof *pages)) == (ssize_t)(count * sizeof *pages);
+  kdg_close(&pagemap);
+  for (uint64_t i = 0; written && i < count; i++) written = (pages[i] & present_and_exclusive) == present_and_exclusive;
+  return written;
+}
+
 /* A block at a time, since the next snapshot's faults wait for it. */
 static bool collapse_step(kedge_t *k, struct range *r) {
   if (r->start >= r->end && read(k->collapse[0], r, sizeof *r) != sizeof *r) return false;
-  madvise(kdg_pointer(r->start), BLOCK, MADV_COLLAPSE);
+  /* A huge page, like MADV_HUGEPAGE, would make a block's untouched pages resident. */
+  if (is_written(r->start)) madvise(kdg_pointer(r->start), BLOCK, MADV_COLLAPSE);
   r->start += BLOCK;
   return true;
 }

@@ -44,20 +44,30 @@ struct range {
   uint64_t start, end;
 };
 
-/* A protected region, or a file that the application wrote. */
+/* A region, or a file that the application wrote. */
 struct item {
   char *name;
+  char *text;    /* a region's description, or why its protect failed; may be NULL */
   uint64_t hash; /* of the name */
+  uint32_t next; /* in its bucket */
   uint64_t address, bytes;
   int64_t mtime_ns;
   uint64_t offset; /* in the latest snapshot */
-  bool placed;     /* offset is set */
+  bool placed;     /* offset is set; for a name that was asked for, the listing has it */
   int collapses;   /* times that it was queued for huge pages */
 };
 
 struct items {
   struct item *at;
+  uint32_t *buckets;
   size_t count, capacity;
+};
+
+/* Names for a message. */
+struct list {
+  unsigned count, left_out;
+  size_t used;
+  char text[320];
 };
 
 /* A mapped table. */
@@ -111,6 +121,8 @@ struct kedge {
   char error[KEDGE_ERROR_BYTES];
 
   char job[MAX_NAME + 1], run[KEDGE_RUN_BYTES], socket[PATH_MAX];
+  char store[PATH_MAX]; /* empty until the agent tells, if the rank names none */
+  bool searching;       /* socket is only a guess */
   int rank, size;
   enum mode wanted;
   bool huge_pages;
@@ -124,9 +136,18 @@ struct kedge {
   struct published published; /* the last that was read whole */
 
   struct items regions;
+  bool disjoint;         /* no region has moved since they were found not to overlap */
+  struct items refused;  /* names whose latest protect failed */
+  struct items unfilled; /* regions of checkpoint restored_id that no restore has filled */
+  int64_t restored_id;
+  struct items asked; /* the names given to kedge_write_path */
+  bool asked_before;  /* all of those were for a call that failed */
+  bool leftovers;     /* writing may hold that call's files */
+  bool files_lost;    /* writing was deleted with some of this checkpoint's files */
   _Atomic uint64_t region_bytes, file_bytes;
   struct folder writing, reading;
   struct view saved; /* the probed checkpoint's entries */
+  struct items saved_items; /* the same, in the same order, by name */
   kedge_info_t saved_info;
   bool probed; /* saved is what a restore would use */
   bool started;    /* it has restored, learnt that there is nothing to restore, or checkpointed */
@@ -196,6 +217,10 @@ void kdg_unlock(kedge_t *k);
 /* settings.c */
 int kdg_configure(kedge_t *k, const kedge_options_t *options);
 
+/* address.c */
+int kdg_set_address(kedge_t *k, const char *socket, const char *store);
+int kdg_reach(kedge_t *k, int64_t patience);
+
 /* link.c. A deadline of NEVER still ends if the agent falls silent. */
 bool kdg_send(int socket, struct message *m, const int *fds, int count);
 int kdg_receive(int socket, struct message *m, int *fd); /* 1, 0 for none yet, or -1 at the end */
@@ -211,16 +236,29 @@ void kdg_note_skip(kedge_t *k, const char *why);
 void kdg_note_void(kedge_t *k);
 const char *kdg_mode_name(enum mode mode);
 
-/* regions.c */
+/* items.c */
 struct item *kdg_find(const struct items *items, const char *name);
-struct item *kdg_append(struct items *items, const char *name);
+struct item *kdg_add(struct items *items, const char *name);
+bool kdg_remove(struct items *items, const char *name);
 void kdg_free_items(struct items *items);
-int kdg_check_access(kedge_t *k, const struct item *region, bool writing);
+void kdg_list(struct list *list, const char *name);
+
+/* regions.c */
+int kdg_protect(kedge_t *k, const char *name, uint64_t address, uint64_t bytes, const char *description);
+int kdg_refuse(kedge_t *k, const char *name, int code);
+int kdg_check_regions(kedge_t *k, bool writing);
+
+/* array.c */
+int kdg_check_meaning(kedge_t *k, const struct item *region, const struct item *saved);
+
+/* restore.c */
+int kdg_check_filled(kedge_t *k);
 
 /* table.c */
 int kdg_new_table(kedge_t *k, struct snapshot *s, const struct items *files, const struct span *spans, size_t count, int *fd);
 int kdg_read_table(kedge_t *k, struct view *view, int fd);
 void kdg_free_table(struct view *view);
+uint32_t kdg_span_after(const struct view *view, uint64_t offset);
 
 /* plan.c */
 int kdg_plan(kedge_t *k, unsigned flags, struct span **spans, size_t *count);
@@ -270,6 +308,8 @@ void kdg_want_huge_pages(kedge_t *k, struct item *region);
 /* files.c */
 int kdg_list_files(kedge_t *k, struct items *files);
 int kdg_take_files(kedge_t *k);
+void kdg_drop_files(kedge_t *k);
+bool kdg_forget_path(kedge_t *k, const char *name);
 int kdg_restore_files(kedge_t *k, struct mapping *buffer);
 void kdg_remove_folder(struct folder *folder);
 

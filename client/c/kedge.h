@@ -19,7 +19,7 @@ enum {
   KEDGE_SKIPPED = 2, /* this checkpoint will not be saved; the job can go on */
   KEDGE_EINVAL = -1,
   KEDGE_ENOAGENT = -2,
-  KEDGE_EMISMATCH = -3, /* job, rank count or regions differ from the saved ones */
+  KEDGE_EMISMATCH = -3, /* store, job, rank count or regions differ from the saved ones */
   KEDGE_EREPLACED = -4, /* a newer run has taken over the job */
   KEDGE_ETIMEOUT = -5,
   KEDGE_ELOST = -6,        /* no copy verifies; probe again */
@@ -38,6 +38,9 @@ enum {
   KEDGE_REPLACE = 8   /* may push out saved work that this run does not continue */
 };
 
+/* Orders of kedge_protect_array: the last index varies fastest, or the first. */
+enum { KEDGE_ORDER_C = 'C', KEDGE_ORDER_F = 'F' };
+
 /* Levels of kedge_wait. */
 enum { KEDGE_SAVED = 1, KEDGE_DURABLE = 2 };
 
@@ -51,7 +54,7 @@ typedef struct {
   const char *job;    /* KEDGE_JOB, or "job" */
   const char *run;    /* the same on every rank, and new at each launch */
   int rank, size;     /* both from the launcher if size is 0 */
-  const char *socket; /* KEDGE_SOCKET, or the agent's default */
+  const char *socket; /* KEDGE_SOCKET, or the default of KEDGE_STORE's agent */
   const char *snapshot;      /* KEDGE_SNAPSHOT: "auto", "cow" or "copy" */
   double max_stall_s;        /* KEDGE_MAX_STALL, or 0.5 */
   double required_timeout_s; /* KEDGE_REQUIRED_TIMEOUT, or 600 */
@@ -78,8 +81,16 @@ int kedge_close(kedge_t *k);
 const char *kedge_error(const kedge_t *k);
 
 /* Adds any memory to later checkpoints. The same name again replaces it. A name
- * is 1 to 255 bytes of UTF-8. Unprotect a region before freeing it. */
+ * is 1 to 255 bytes of UTF-8. Names may trade places, so long as no two regions
+ * overlap at a checkpoint or restore. After a failure, both of those fail until
+ * the name is protected or unprotected. Unprotect a region before freeing it. */
 int kedge_protect(kedge_t *k, const char *name, void *ptr, size_t bytes);
+/* The same for an array, which is restored only into one of the same type, shape
+ * and order. The type is named as in NumPy: "f8", "i4", "u1", "c16", or "V24" for
+ * a struct of 24 bytes. A leading < or > gives a byte order other than the host's. */
+int kedge_protect_array(kedge_t *k, const char *name, void *ptr, const char *type, int dimensions, const int64_t *shape, int order);
+/* Leaves a name out of later checkpoints on purpose: a region, a saved region that
+ * was not restored, or a file whose path was asked for and that is not written. */
 int kedge_unprotect(kedge_t *k, const char *name);
 
 /* Snapshots every region, and the files written since the last call. Every rank
@@ -108,11 +119,13 @@ int kedge_saved_size(kedge_t *k, const char *name, size_t *bytes);
 int kedge_saved_entry(kedge_t *k, size_t index, const char **name, size_t *bytes, int *is_file);
 /* Fills every protected region, by name, and brings back the saved files. It
  * probes first if needed, and succeeds only once every rank has its bytes. After
- * an error, the regions may hold part of the checkpoint. */
+ * an error, the regions may hold part of the checkpoint. A saved region that was
+ * not protected stops checkpoints until a later restore fills it. */
 int kedge_restore(kedge_t *k, kedge_info_t *info);
 
 /* Where to write the file `name` (relative, may have directories) for the next
- * kedge_checkpoint, which takes it away. Close it before that call. */
+ * kedge_checkpoint, which takes it away. Close it before that call, which fails
+ * if the file is missing. */
 int kedge_write_path(kedge_t *k, const char *name, char *path, size_t capacity);
 /* Where the restored file `name` can be read, until the next checkpoint or restore. */
 int kedge_read_path(kedge_t *k, const char *name, char *path, size_t capacity);
@@ -124,6 +137,9 @@ void kedge_new_run(char run[KEDGE_RUN_BYTES]);
 /* Disconnects a handle because another rank's open failed. Returns code, as does
  * every later call but kedge_close, with this message. NULL is allowed. */
 int kedge_abandon(kedge_t *k, int code, const char *message);
+/* Stands in for a kedge_protect whose arguments the binding turned down. Returns
+ * KEDGE_EINVAL, with the message `region "name" problem`. */
+int kedge_refuse(kedge_t *k, const char *name, const char *problem);
 
 #ifdef __cplusplus
 }

@@ -3,7 +3,6 @@
 
 #include <poll.h>
 #include <sys/socket.h>
-#include <sys/un.h>
 
 /* A working agent speaks every second. */
 enum { SILENT_SECONDS = 30 };
@@ -105,43 +104,16 @@ int kdg_ask(kedge_t *k, struct message *m, int *fd, int64_t deadline) {
   return code ? code : kdg_await(k, m, fd, deadline);
 }
 
-/* Goes through /proc, since the path may not fit in a sockaddr_un. */
-static int dial(const char *path) {
-  int node = open(path, O_PATH | O_CLOEXEC);
-  if (node < 0) return -1;
-  struct sockaddr_un address = {.sun_family = AF_UNIX};
-  snprintf(address.sun_path, sizeof address.sun_path, "/proc/self/fd/%d", node);
-  int fd = socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0);
-  bool connected = fd >= 0 && !connect(fd, (struct sockaddr *)&address, sizeof address);
-  int cause = errno;
-  if (!connected) kdg_close(&fd);
-  close(node);
-  errno = cause;
-  return fd;
-}
-
-static int reach(kedge_t *k, int64_t patience) {
-  int64_t deadline = kdg_after(patience);
-  while ((k->link = dial(k->socket)) < 0) {
-    if (errno == EACCES)
-      return kdg_fail(k, KEDGE_EDENIED, "this user may not use the agent at %s; run the job and its agents as one user", k->socket);
-    if ((errno != ENOENT && errno != ECONNREFUSED && errno != EAGAIN) || kdg_now() >= deadline)
-      return kdg_fail(k, KEDGE_ENOAGENT, "no agent listens at %s (%s); start `kedge agent` on this node, or set KEDGE_SOCKET", k->socket, strerror(errno));
-    usleep(10000);
-  }
-  struct ucred peer = {.uid = (uid_t)-1};
-  getsockopt(k->link, SOL_SOCKET, SO_PEERCRED, &peer, &(socklen_t){sizeof peer});
-  if (peer.uid == geteuid()) return KEDGE_OK;
-  kdg_close(&k->link);
-  return kdg_fail(k, KEDGE_EDENIED, "the agent at %s belongs to user %u; run the job and its agents as one user", k->socket, (unsigned)peer.uid);
-}
-
 static int greet(kedge_t *k) {
-  int pair[2];
-  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, pair)) return kdg_fail_errno(k, "make a socket");
+  int pair[2], store = memfd_create("kedge-store", MFD_CLOEXEC); /* a path may not fit in a message */
+  if (store < 0 || write(store, k->store, strlen(k->store)) < 0 || socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, pair)) {
+    kdg_fail_errno(k, "greet the agent");
+    return kdg_close(&store), KEDGE_ESYSTEM;
+  }
   struct message m = {.kind = HELLO, .arg = {(uint64_t)k->rank, (uint64_t)k->size, k->calls, k->published.run_number}};
   kdg_pair(m.text, sizeof m.text, k->job, k->run);
-  int code = kdg_tell(k, &m, &pair[1], 1);
+  int code = kdg_tell(k, &m, (int[]){pair[1], store}, 2);
+  close(store);
   close(pair[1]);
   k->hello_id = m.id;
   kdg_lock(k);
@@ -151,8 +123,11 @@ static int greet(kedge_t *k) {
 }
 
 static int await_welcome(kedge_t *k, int64_t deadline) {
-  int fd = -1, code = kdg_await(k, &(struct message){.id = k->hello_id}, &fd, deadline);
+  struct message m = {.id = k->hello_id};
+  int fd = -1, code = kdg_await(k, &m, &fd, deadline);
   if (code) return code;
+  /* Another job's agent may have the socket when the rank reconnects. */
+  if (!*k->store) strcpy(k->store, m.text);
   void *page = mmap(NULL, sizeof *k->status_page, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, fd, 0);
   if (page == MAP_FAILED) code = kdg_fail_errno(k, "map the agent's status");
   else k->status_page = page, k->hello_id = 0, madvise(page, sizeof *k->status_page, MADV_DONTFORK);
@@ -166,7 +141,7 @@ static int await_welcome(kedge_t *k, int64_t deadline) {
 int kdg_connect(kedge_t *k, int64_t patience, int64_t deadline) {
   if (k->link >= 0 && poll(&(struct pollfd){k->link, POLLRDHUP, 0}, 1, 0) > 0) kdg_disconnect(k);
   int code = KEDGE_OK;
-  if (k->link < 0 && !(code = reach(k, patience))) code = greet(k);
+  if (k->link < 0 && !(code = kdg_reach(k, patience))) code = greet(k);
   if (!code && k->hello_id) {
     code = await_welcome(k, deadline);
     /* To hang up on a slow agent would look to it like this rank's death. */

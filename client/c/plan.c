@@ -98,7 +98,7 @@ int kdg_plan(kedge_t *k, unsigned flags, struct span **spans, size_t *count) {
   for (struct item *region = k->regions.at; k->mode != COW && region < k->regions.at + k->regions.count; region++) {
     /* A step counter is copied in the call, in case it is not announced like a field. */
     if (k->mode == DEFERRED && region->bytes <= kdg_page()) continue;
-    if (k->mode == DEFERRED && !region->collapses) kdg_want_huge_pages(k, region);
+    if (k->mode == DEFERRED) kdg_want_huge_pages(k, region);
     if (region->bytes) (*spans)[(*count)++] = (struct span){region->address, region->offset, region->bytes};
   }
   return KEDGE_OK;

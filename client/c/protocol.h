@@ -13,13 +13,15 @@ enum {
   WORKERS = 4, /* of the agent, on one snapshot */
   MAX_ENTRIES = 65536,
   MAX_NAME = 255,
+  MAX_DESCRIPTION = 4096,
   MAX_FILE_NAME = 1023
 };
 
 /* Each kind lists its arguments, then {descriptors}, then -> its reply's. */
 enum kind {
   /* Requests. A newer one cancels an older one. */
-  HELLO = 1, /* rank, size, calls, run number; text is job NUL run; {side socket} -> {status page} */
+  HELLO = 1, /* rank, size, calls, run number; text is job NUL run; {side socket, a file with the store's name} */
+             /* -> text is the agent's store, if it fits; {status page} */
   BEGIN,     /* seq, step, flags, the newest ID that it may replace; text is mode NUL reason; {table, files} */
              /* without the ticket -> buffer ID, bytes, {buffer}; if skipped -> whether refused as unsafe */
   SKIP,      /* seq, step, flags; text is cause NUL detail; no reply */
@@ -97,6 +99,7 @@ struct entry {
   int64_t mtime_ns; /* of a file */
   uint32_t name_at;
   uint16_t name_bytes, is_file; /* a NUL follows the name */
+  uint32_t description_at, description_bytes; /* among the names, and a NUL follows it too */
 };
 
 /* Memory that is copied chunk by chunk, in order of offset. The rank has copied

@@ -1,34 +1,7 @@
-/* The list of protected regions. */
+/* The list of protected regions, and whether it is fit for a checkpoint or a restore. */
 #include "internal.h"
 
 #include <sys/uio.h>
-
-struct item *kdg_find(const struct items *items, const char *name) {
-  uint64_t hash = kdg_hash(0, name);
-  for (size_t i = 0; name && i < items->count; i++)
-    if (items->at[i].hash == hash && !strcmp(items->at[i].name, name)) return &items->at[i];
-  return NULL;
-}
-
-struct item *kdg_append(struct items *items, const char *name) {
-  if (items->count == items->capacity) {
-    size_t capacity = items->capacity * 2 + 16;
-    struct item *grown = realloc(items->at, capacity * sizeof *grown);
-    if (!grown) return NULL;
-    items->at = grown, items->capacity = capacity;
-  }
-  struct item *item = &items->at[items->count];
-  *item = (struct item){.name = strdup(name), .hash = kdg_hash(0, name)};
-  if (!item->name) return NULL;
-  items->count++;
-  return item;
-}
-
-void kdg_free_items(struct items *items) {
-  for (size_t i = 0; i < items->count; i++) free(items->at[i].name);
-  free(items->at);
-  *items = (struct items){0};
-}
 
 /* Finishes the open snapshot's copy of a region, or of all if region is NULL. */
 static void secure_region(kedge_t *k, const struct item *region) {
@@ -41,21 +14,8 @@ static void secure_region(kedge_t *k, const struct item *region) {
   kdg_unlock(k);
 }
 
-static int check_memory(kedge_t *k, const char *name, const struct item *replaced, uint64_t address, uint64_t bytes) {
-  if (bytes && (!address || bytes > INT64_MAX || address + bytes < address || !kdg_is_mapped(address, bytes)))
-    return kdg_fail(k, KEDGE_EINVAL, "region \"%s\" (%zu bytes at %p) is not all this process's memory; check its pointer and size", name,
-                    (size_t)bytes, (void *)kdg_pointer(address));
-  for (size_t i = 0; i < k->regions.count; i++) {
-    const struct item *other = &k->regions.at[i];
-    if (other != replaced && kdg_max(address, other->address) < kdg_min(address + bytes, other->address + other->bytes))
-      return kdg_fail(k, KEDGE_EINVAL, "region \"%s\" overlaps region \"%s\"; protect each byte once, or unprotect \"%s\" first", name,
-                      other->name, other->name);
-  }
-  return KEDGE_OK;
-}
-
 /* Turns what would be a crash in the copy into an error. */
-int kdg_check_access(kedge_t *k, const struct item *region, bool writing) {
+static int check_access(kedge_t *k, const struct item *region, bool writing) {
   if (!kdg_is_mapped(region->address, region->bytes))
     return kdg_fail(k, KEDGE_EINVAL, "region \"%s\" has been freed or moved; protect it again, or unprotect it", region->name);
   if (!region->bytes || (region->placed && !writing)) return KEDGE_OK;
@@ -66,39 +26,111 @@ int kdg_check_access(kedge_t *k, const struct item *region, bool writing) {
   return kdg_fail(k, KEDGE_EINVAL, "region \"%s\" cannot be %s; protect ordinary host memory", region->name, writing ? "written" : "read");
 }
 
-int kedge_protect(kedge_t *k, const char *name, void *ptr, size_t bytes) {
+static int by_address(const void *a, const void *b) {
+  uint64_t x = (*(const struct item *const *)a)->address, y = (*(const struct item *const *)b)->address;
+  return (x > y) - (x < y);
+}
+
+/* Not judged at kedge_protect, since names that trade places overlap until the last has moved. */
+static int check_overlap(kedge_t *k) {
+  if (k->disjoint) return KEDGE_OK;
+  const struct item **sorted = calloc(k->regions.count + 1, sizeof *sorted);
+  if (!sorted) return kdg_fail_errno(k, "sort the regions");
+  size_t count = 0;
+  for (size_t i = 0; i < k->regions.count; i++)
+    if (k->regions.at[i].bytes) sorted[count++] = &k->regions.at[i];
+  qsort(sorted, count, sizeof *sorted, by_address);
+  int code = KEDGE_OK;
+  for (size_t i = 1; !code && i < count; i++)
+    if (sorted[i]->address < sorted[i - 1]->address + sorted[i - 1]->bytes)
+      code = kdg_fail(k, KEDGE_EINVAL, "region \"%s\" overlaps region \"%s\"; protect each byte once, and after a swap protect every name again",
+                      sorted[i]->name, sorted[i - 1]->name);
+  free(sorted);
+  k->disjoint = !code;
+  return code;
+}
+
+int kdg_check_regions(kedge_t *k, bool writing) {
+  const struct item *failed = k->refused.at;
+  if (k->refused.count)
+    return kdg_fail(k, KEDGE_EINVAL, "the last kedge_protect of \"%.255s\" failed (%s); protect it again, or unprotect it", failed->name,
+                    failed->text ? failed->text : "no memory");
+  int code = check_overlap(k);
+  for (size_t i = 0; !code && i < k->regions.count; i++) code = check_access(k, &k->regions.at[i], writing);
+  return code;
+}
+
+/* Remembers that a protect failed with k->error, so that no checkpoint goes on without the region. Returns code. */
+int kdg_refuse(kedge_t *k, const char *name, int code) {
+  struct item *failed = kdg_add(&k->refused, name ? name : "");
+  if (!failed) return k->broken = code;
+  free(failed->text);
+  failed->text = strdup(k->error);
+  return code;
+}
+
+int kedge_refuse(kedge_t *k, const char *name, const char *problem) {
   int code = kdg_usable(k);
-  if (code) return code;
-  if (!kdg_is_name(name, MAX_NAME))
-    return kdg_fail(k, KEDGE_EINVAL, "a region's name must be 1 to %d bytes of UTF-8, without control characters", MAX_NAME);
-  struct item *region = kdg_find(&k->regions, name);
-  if (region && region->address == (uintptr_t)ptr && region->bytes == bytes) return KEDGE_OK;
-  if ((code = check_memory(k, name, region, (uintptr_t)ptr, bytes))) return code;
-  if (region) secure_region(k, region);
-  else if (k->regions.count == MAX_ENTRIES) return kdg_fail(k, KEDGE_EINVAL, "a rank can protect %d regions at most; merge some", MAX_ENTRIES);
-  else if (!(region = kdg_append(&k->regions, name))) return kdg_fail_errno(k, "remember the region");
+  return code ? code : kdg_refuse(k, name, kdg_fail(k, KEDGE_EINVAL, "region \"%.255s\" %s", name ? name : "", problem ? problem : "was refused"));
+}
+
+static int move_region(kedge_t *k, struct item *region, const char *name, uint64_t address, uint64_t bytes) {
+  if (bytes && (!address || bytes > INT64_MAX || address + bytes < address || !kdg_is_mapped(address, bytes)))
+    return kdg_fail(k, KEDGE_EINVAL, "region \"%s\" (%zu bytes at %p) is not all this process's memory; check its pointer and size", name,
+                    (size_t)bytes, (void *)kdg_pointer(address));
+  if (!region && k->regions.count == MAX_ENTRIES) return kdg_fail(k, KEDGE_EINVAL, "a rank can protect %d regions at most; merge some", MAX_ENTRIES);
+  if (!region && !(region = kdg_add(&k->regions, name))) return kdg_fail_errno(k, "remember the region");
+  if (region->placed) secure_region(k, region);
+  bool resized = bytes != region->bytes;
   k->region_bytes += kdg_up(bytes, ALIGN) - kdg_up(region->bytes, ALIGN);
-  *region = (struct item){.name = region->name, .hash = region->hash, .address = (uintptr_t)ptr, .bytes = bytes};
+  region->address = address, region->bytes = bytes;
+  region->placed = k->disjoint = false;
+  /* Names that trade places at every step bring no new memory. */
+  if (!resized) return KEDGE_OK;
+  region->collapses = 0;
   kdg_want_huge_pages(k, region);
   kdg_expect(k);
   return KEDGE_OK;
 }
 
+static int set_region(kedge_t *k, const char *name, uint64_t address, uint64_t bytes, const char *description) {
+  if (!kdg_is_name(name, MAX_NAME))
+    return kdg_fail(k, KEDGE_EINVAL, "a region's name must be 1 to %d bytes of UTF-8, without control characters", MAX_NAME);
+  struct item *region = kdg_find(&k->regions, name);
+  int code = region && region->address == address && region->bytes == bytes ? KEDGE_OK : move_region(k, region, name, address, bytes);
+  if (code) return code;
+  region = kdg_find(&k->regions, name);
+  free(region->text);
+  region->text = description ? strdup(description) : NULL;
+  return description && !region->text ? kdg_fail_errno(k, "remember the region") : KEDGE_OK;
+}
+
+/* description is NULL for plain bytes. */
+int kdg_protect(kedge_t *k, const char *name, uint64_t address, uint64_t bytes, const char *description) {
+  int code = set_region(k, name, address, bytes, description);
+  if (code) return kdg_refuse(k, name, code);
+  kdg_remove(&k->refused, name);
+  return KEDGE_OK;
+}
+
+int kedge_protect(kedge_t *k, const char *name, void *ptr, size_t bytes) {
+  int code = kdg_usable(k);
+  return code ? code : kdg_protect(k, name, (uintptr_t)ptr, bytes, NULL);
+}
+
 static int no_such_region(kedge_t *k, const char *name) {
-  return kdg_fail(k, KEDGE_EINVAL, "no region is named \"%s\"; use the name given to kedge_protect", name ? name : "");
+  return kdg_fail(k, KEDGE_EINVAL, "no region is named \"%s\"; use the name given to kedge_protect", name);
 }
 
 int kedge_unprotect(kedge_t *k, const char *name) {
   int code = kdg_usable(k);
   if (code) return code;
-  struct item *region = kdg_find(&k->regions, name);
-  if (!region) return no_such_region(k, name);
-  secure_region(k, region);
-  k->region_bytes -= kdg_up(region->bytes, ALIGN);
-  free(region->name);
-  k->regions.count--;
-  memmove(region, region + 1, (size_t)(k->regions.at + k->regions.count - region) * sizeof *region);
-  return KEDGE_OK;
+  if (!name) name = "";
+  const struct item *region = kdg_find(&k->regions, name);
+  if (region && region->placed) secure_region(k, region);
+  if (region) k->region_bytes -= kdg_up(region->bytes, ALIGN);
+  int found = kdg_remove(&k->regions, name) + kdg_remove(&k->refused, name) + kdg_remove(&k->unfilled, name) + kdg_forget_path(k, name);
+  return found ? KEDGE_OK : no_such_region(k, name);
 }
 
 int kedge_before_write(kedge_t *k, const char *name) {

@@ -1,14 +1,19 @@
 /* Probing for a checkpoint, and restoring from it. */
 #include "internal.h"
 
-static const struct entry *find_saved(const kedge_t *k, const char *name, size_t guess) {
+static int index_saved(kedge_t *k) {
   const struct view *v = &k->saved;
-  for (size_t i = 0; i < v->table->entries; i++) {
-    const struct entry *e = &v->entries[(guess + i) % v->table->entries];
-    if (!strcmp(v->names + e->name_at, name)) return e;
+  for (const struct entry *e = v->entries; e < v->entries + v->table->entries; e++) {
+    struct item *item = kdg_add(&k->saved_items, v->names + e->name_at);
+    if (item && item - k->saved_items.at != e - v->entries)
+      return kdg_fail(k, KEDGE_ESYSTEM, "the checkpoint names \"%s\" twice; run `kedge verify`", item->name);
+    if (!item || (e->description_bytes && !(item->text = strdup(v->names + e->description_at)))) return kdg_fail_errno(k, "list the saved regions");
+    item->offset = e->offset, item->bytes = e->bytes;
   }
-  return NULL;
+  return KEDGE_OK;
 }
+
+static bool is_saved_file(const kedge_t *k, const struct item *saved) { return k->saved.entries[saved - k->saved_items.at].is_file; }
 
 static int probe(kedge_t *k, kedge_info_t *info) {
   int fd = -1;
@@ -16,12 +21,14 @@ static int probe(kedge_t *k, kedge_info_t *info) {
   kdg_finish(k);
   kdg_unlock(k);
   kdg_free_table(&k->saved);
+  kdg_free_items(&k->saved_items);
   k->probed = false;
   struct message m = {.kind = PROBE, .arg = {k->region_bytes}};
   int code = kdg_connect(k, 5 * SECOND, NEVER);
   if (!code) code = kdg_ask(k, &m, &fd, NEVER);
   if (!code) code = kdg_read_table(k, &k->saved, fd);
   kdg_close(&fd);
+  if (!code && (code = index_saved(k))) kdg_free_table(&k->saved);
   if (code) return code;
   k->probed = true;
   k->saved_info = (kedge_info_t){(int64_t)m.arg[0], (int64_t)m.arg[1]};
@@ -54,7 +61,7 @@ int kedge_saved_size(kedge_t *k, const char *name, size_t *bytes) {
   int code = have_entries(k);
   if (code) return code;
   if (!name || !bytes) return kdg_fail(k, KEDGE_EINVAL, "kedge_saved_size needs a name, and somewhere to put the size");
-  const struct entry *e = find_saved(k, name, 0);
+  const struct item *e = kdg_find(&k->saved_items, name);
   if (!e) return kdg_fail(k, KEDGE_EMISMATCH, "the checkpoint holds nothing named \"%s\" for rank %d; kedge_saved_entry lists what it has", name, k->rank);
   *bytes = e->bytes;
   return KEDGE_OK;
@@ -71,19 +78,43 @@ int kedge_saved_entry(kedge_t *k, size_t index, const char **name, size_t *bytes
   return KEDGE_OK;
 }
 
-static int check_regions(kedge_t *k) {
-  for (size_t i = 0; i < k->regions.count; i++) {
-    const struct item *r = &k->regions.at[i];
-    const struct entry *e = find_saved(k, r->name, i);
-    if (!e || e->is_file)
-      return kdg_fail(k, KEDGE_EMISMATCH, "the checkpoint has no region \"%s\" for rank %d; protect it after the restore instead", r->name, k->rank);
-    if (e->bytes != r->bytes)
-      return kdg_fail(k, KEDGE_EMISMATCH, "region \"%s\" of rank %d has %zu bytes, but %zu were saved; size it with kedge_saved_size", r->name,
-                      k->rank, (size_t)r->bytes, (size_t)e->bytes);
-    int code = kdg_check_access(k, r, true);
-    if (code) return code;
+/* Fails unless every protected region can take its saved bytes. It lists all that cannot. */
+static int match_regions(kedge_t *k) {
+  struct list unsaved = {0}, different = {0}, unprotected = {0};
+  int code = kdg_check_regions(k, true);
+  if (code) return code;
+  char first[sizeof k->error];
+  for (const struct item *r = k->regions.at; r < k->regions.at + k->regions.count; r++) {
+    const struct item *saved = kdg_find(&k->saved_items, r->name);
+    if (!saved || is_saved_file(k, saved)) kdg_list(&unsaved, r->name);
+    else if (!code && (code = kdg_check_meaning(k, r, saved))) strcpy(first, k->error);
+    else if (code && kdg_check_meaning(k, r, saved)) kdg_list(&different, r->name);
   }
+  if (!unsaved.count) return code ? kdg_fail(k, code, "%s%s%s", first, different.count ? ". These differ too: " : "", different.text) : KEDGE_OK;
+  for (const struct item *saved = k->saved_items.at; saved < k->saved_items.at + k->saved_items.count; saved++)
+    if (!is_saved_file(k, saved) && !kdg_find(&k->regions, saved->name)) kdg_list(&unprotected, saved->name);
+  return kdg_fail(k, KEDGE_EMISMATCH, "the checkpoint has no region %s for rank %d; protect a new region after the restore%s%s", unsaved.text, k->rank,
+                  unprotected.count ? ". It has these, which are not protected: " : "", unprotected.text);
+}
+
+/* Restores of one checkpoint add up, so that a program can restore in stages. */
+static int note_unfilled(kedge_t *k) {
+  if (k->restored_id == k->saved_info.id) return KEDGE_OK;
+  kdg_free_items(&k->unfilled);
+  for (const struct item *saved = k->saved_items.at; saved < k->saved_items.at + k->saved_items.count; saved++)
+    if (!is_saved_file(k, saved) && !kdg_add(&k->unfilled, saved->name)) return kdg_fail_errno(k, "list the saved regions");
+  k->restored_id = k->saved_info.id;
   return KEDGE_OK;
+}
+
+/* A checkpoint without a saved region would in time push out the last that has it. */
+int kdg_check_filled(kedge_t *k) {
+  struct list names = {0};
+  for (size_t i = 0; i < k->unfilled.count; i++) kdg_list(&names, k->unfilled.at[i].name);
+  if (!names.count) return KEDGE_OK;
+  return kdg_fail(k, KEDGE_EUNSAFE, "rank %d has not restored %s, which checkpoint %lld holds; protect each region before kedge_restore, "
+                  "or drop it with kedge_unprotect, or if you mean it, set KEDGE_REPLACE=%lld", k->rank, names.text, (long long)k->restored_id,
+                  (long long)k->restored_id);
 }
 
 /* The shard as far as the agent has verified it. The rank copies that part while the rest arrives. */
@@ -141,8 +172,11 @@ static int unpack(kedge_t *k, struct staged *s) {
     if (k->saved.entries[i].is_file) first = all;
   int code = stage(k, s, first);
   if (!code) code = unpack_files(k, s);
-  for (size_t i = 0; !code && i < k->regions.count; i++)
-    code = unpack_region(k, s, &k->regions.at[i], find_saved(k, k->regions.at[i].name, i)->offset);
+  /* In the saved order, which is how the bytes arrive. */
+  for (const struct item *saved = k->saved_items.at; !code && saved < k->saved_items.at + k->saved_items.count; saved++) {
+    const struct item *region = kdg_find(&k->regions, saved->name);
+    if (region) code = unpack_region(k, s, region, saved->offset);
+  }
   return code || s->verified == all ? code : stage(k, s, all);
 }
 
@@ -152,7 +186,8 @@ static int restore(kedge_t *k, kedge_info_t *info) {
   if (code) return code;
   k->probed = false;
   kdg_remove_folder(&k->reading);
-  int failure = check_regions(k);
+  int failure = match_regions(k);
+  if (!failure) failure = note_unfilled(k);
   if (!failure) {
     struct staged staged = {.fd = -1};
     failure = unpack(k, &staged);
@@ -165,9 +200,10 @@ static int restore(kedge_t *k, kedge_info_t *info) {
   if (failure) strcpy(done.text, own_error);
   code = kdg_ask(k, &done, NULL, NEVER);
   if (failure) code = kdg_fail(k, failure, "%s", own_error);
-  if (code) kdg_remove_folder(&k->reading);
-  else if (info) *info = k->saved_info;
-  return code;
+  if (code) return kdg_remove_folder(&k->reading), code;
+  for (size_t i = 0; i < k->regions.count; i++) kdg_remove(&k->unfilled, k->regions.at[i].name);
+  if (info) *info = k->saved_info;
+  return KEDGE_OK;
 }
 
 int kedge_restore(kedge_t *k, kedge_info_t *info) {

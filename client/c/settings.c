@@ -124,18 +124,6 @@ static int set_replaces(kedge_t *k) {
   return KEDGE_OK;
 }
 
-static int set_socket(kedge_t *k, const char *path) {
-  char directory[PATH_MAX] = "";
-  if (!path) { /* as snapshot.DefaultSocket */
-    snprintf(k->socket, sizeof k->socket, "/tmp/kedge-%u/agent.sock", (unsigned)geteuid());
-    return KEDGE_OK;
-  }
-  /* The rank may change its directory before it reconnects. */
-  if (*path != '/' && !getcwd(directory, sizeof directory)) return kdg_fail_errno(k, "find the working directory");
-  if (snprintf(k->socket, sizeof k->socket, "%s%s%s", directory, *directory ? "/" : "", path) < (int)sizeof k->socket) return KEDGE_OK;
-  return kdg_fail(k, KEDGE_EINVAL, "the socket's path is over %d bytes; choose a shorter one", PATH_MAX - 1);
-}
-
 int kdg_configure(kedge_t *k, const kedge_options_t *o) {
   const char *job = setting(o->job, "KEDGE_JOB"), *run = setting(o->run, "KEDGE_RUN");
   k->rank = o->rank, k->size = o->size;
@@ -148,5 +136,5 @@ int kdg_configure(kedge_t *k, const kedge_options_t *o) {
   if (!code) code = set_mode(k, setting(o->snapshot, "KEDGE_SNAPSHOT"));
   if (!code) code = set_duration(k, &k->max_stall, o->max_stall_s, "KEDGE_MAX_STALL", 0.5);
   if (!code) code = set_duration(k, &k->required_timeout, o->required_timeout_s, "KEDGE_REQUIRED_TIMEOUT", 600);
-  return code ? code : set_socket(k, setting(o->socket, "KEDGE_SOCKET"));
+  return code ? code : kdg_set_address(k, setting(o->socket, "KEDGE_SOCKET"), kdg_env("KEDGE_STORE"));
 }

@@ -25,8 +25,11 @@ static void fill(kedge_t *k, struct snapshot *s, const struct items *files, cons
   struct view *v = &s->view;
   for (uint32_t i = 0, name_at = 0; i < v->table->entries; i++) {
     const struct item *item = nth_item(k, files, i);
-    v->entries[i] = (struct entry){item->offset, item->bytes, item->mtime_ns, name_at, (uint16_t)strlen(item->name), i >= k->regions.count};
+    v->entries[i] = (struct entry){item->offset, item->bytes, item->mtime_ns, name_at, (uint16_t)strlen(item->name), i >= k->regions.count, 0, 0};
     name_at = (uint32_t)(stpcpy(v->names + name_at, item->name) + 1 - v->names);
+    if (!item->text) continue;
+    v->entries[i].description_at = name_at, v->entries[i].description_bytes = (uint32_t)strlen(item->text);
+    name_at = (uint32_t)(stpcpy(v->names + name_at, item->text) + 1 - v->names);
   }
   for (uint32_t c = 0; c < v->table->chunks; c++) atomic_init(&v->states[c], DONE);
   for (uint32_t i = 0, block = 0; i < v->table->spans; block += blocks_of(&spans[i++])) {
@@ -41,7 +44,7 @@ int kdg_new_table(kedge_t *k, struct snapshot *s, const struct items *files, con
   struct table header = {.entries = (uint32_t)(k->regions.count + files->count), .spans = (uint32_t)count};
   for (size_t i = 0; i < header.entries; i++) {
     const struct item *item = nth_item(k, files, i);
-    header.name_bytes += (uint32_t)strlen(item->name) + 1;
+    header.name_bytes += (uint32_t)(strlen(item->name) + 1 + (item->text ? strlen(item->text) + 1 : 0));
     header.bytes = item->offset + item->bytes;
   }
   header.chunks = (uint32_t)(kdg_up(header.bytes, CHUNK) / CHUNK);
@@ -64,12 +67,14 @@ int kdg_new_table(kedge_t *k, struct snapshot *s, const struct items *files, con
   return KEDGE_OK;
 }
 
+static bool is_text(const struct view *v, uint64_t at, uint64_t bytes) { return at + bytes < v->table->name_bytes && !v->names[at + bytes]; }
+
 static bool is_whole(struct view *v) {
   if (v->bytes < sizeof *v->table || shared_bytes(v->table) > v->bytes) return false;
   locate(v);
   for (const struct entry *e = v->entries; e < v->entries + v->table->entries; e++) {
-    uint64_t end = (uint64_t)e->name_at + e->name_bytes;
-    if (end >= v->table->name_bytes || v->names[end] || e->offset > v->table->bytes || e->bytes > v->table->bytes - e->offset) return false;
+    if (!is_text(v, e->name_at, e->name_bytes) || (e->description_bytes && !is_text(v, e->description_at, e->description_bytes))) return false;
+    if (e->offset > v->table->bytes || e->bytes > v->table->bytes - e->offset) return false;
   }
   return true;
 }
@@ -82,6 +87,17 @@ int kdg_read_table(kedge_t *k, struct view *view, int fd) {
   if (is_whole(view)) return KEDGE_OK;
   kdg_free_table(view);
   return kdg_fail(k, KEDGE_ESYSTEM, "the agent sent a malformed list of regions; use one version of Kedge for both");
+}
+
+/* The index of the first span that ends after an offset in the shard. */
+uint32_t kdg_span_after(const struct view *v, uint64_t offset) {
+  uint32_t low = 0, high = v->table->spans;
+  while (low < high) {
+    uint32_t middle = (low + high) / 2;
+    if (v->spans[middle].offset + v->spans[middle].bytes <= offset) low = middle + 1;
+    else high = middle;
+  }
+  return low;
 }
 
 void kdg_free_table(struct view *view) {

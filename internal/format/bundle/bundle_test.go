@@ -22,16 +22,20 @@ func write(t testing.TB, compress bool, shards ...[]byte) []byte {
 	for i, data := range shards {
 		s := Shard{Rank: uint32(2 * i), Bytes: int64(len(data)), Hashes: make([]Hash, Chunks(int64(len(data))))}
 		s.Regions = []Region{{Name: "état", File: i == 1, Bytes: s.Bytes}}
+		if i == 0 {
+			s.Regions[0].Description = "type=|u1\n"
+		}
+		x.Shards = append(x.Shards, s)
 		for _, ref := range slices.Backward(s.Refs()) {
 			chunk := Slice(data, ref.Chunk)
 			s.Hashes[ref.Chunk] = Sum(chunk)
-			id := codec.Raw
+			p := Packed{ref: ref, Stored: chunk, codec: codec.Raw}
 			if compress {
-				chunk, id = codec.Encode(nil, chunk)
+				p, err = x.Pack(ref, nil, chunk)
+				require.NoError(t, err)
 			}
-			require.NoError(t, w.Add(ref, chunk, id))
+			require.NoError(t, w.Put(p))
 		}
-		x.Shards = append(x.Shards, s)
 	}
 	size, err := w.Finish(x)
 	require.NoError(t, err)
@@ -103,7 +107,7 @@ func TestABrokenStreamIsNotCorruption(t *testing.T) {
 
 func TestALaterVersionIsNotCorruption(t *testing.T) {
 	file := write(t, false, small...)
-	copy(file[len(file)-16:], le.AppendUint32(le.AppendUint32(nil, 2), ^uint32(2)))
+	copy(file[len(file)-16:], le.AppendUint32(le.AppendUint32(nil, version+1), ^uint32(version+1)))
 	_, err := Open(source(file))
 	assert.ErrorIs(t, err, ErrVersion)
 }

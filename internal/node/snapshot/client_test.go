@@ -121,10 +121,16 @@ func TestBadRegions(t *testing.T) {
 	require.NoError(t, c.Protect("a", data[:50]))
 	require.NoError(t, c.Protect("empty", data[10:10]))
 	require.NoError(t, c.Protect("next", data[50:]))
-	requireError(t, c.Protect("b", data[49:50]), client.ErrInvalid, `"b" overlaps region "a"`)
-	requireError(t, c.Protect("a", data[:51]), client.ErrInvalid, `"a" overlaps region "next"`)
+	require.NoError(t, c.Protect("b", data[49:50]))
+	requireError(t, c.Checkpoint(1, 0), client.ErrInvalid, `"b" overlaps region "a"`)
+	require.NoError(t, c.Unprotect("b"))
+	require.NoError(t, c.Protect("a", data[:51]))
+	requireError(t, c.Checkpoint(1, 0), client.ErrInvalid, `"next" overlaps region "a"`)
+	require.NoError(t, c.Protect("a", data[:50]))
 	for _, name := range []string{"", "a\nb", "a\x00b", "\xff", "\xc0\xaf", "\xed\xa0\x80", "\xe2\x82", string(bytes.Repeat([]byte("n"), 256))} {
 		requireError(t, c.Protect(name, nil), client.ErrInvalid, "name must be")
+		requireError(t, c.Checkpoint(1, 0), client.ErrInvalid, "the last kedge_protect of")
+		require.NoError(t, c.Unprotect(name))
 	}
 	require.NoError(t, c.Protect("海/🌊:@", nil))
 	requireError(t, c.Unprotect("b"), client.ErrInvalid, `no region is named "b"`)
@@ -244,7 +250,9 @@ func TestWaitFailsWhenTheRunWouldPushOutSavedWork(t *testing.T) {
 	h := newHost(t)
 	c := open(t, h, client.Options{})
 	h.locked(func() {
-		h.onBegin = func(context.Context, Request) error { return &Skipped{Cause: "unrestored", Detail: "this run has not restored"} }
+		h.onBegin = func(context.Context, Request) error {
+			return &Skipped{Cause: "unrestored", Detail: "this run has not restored"}
+		}
 	})
 	requireError(t, c.Checkpoint(1, client.Required), client.ErrSkipped, "not restored")
 	_, err := c.Wait(client.Saved, client.Forever)

@@ -50,6 +50,7 @@ func TestFilesMixWithRegions(t *testing.T) {
 		}
 		_, err := c.WritePath("never/written")
 		require.NoError(t, err)
+		require.NoError(t, c.Unprotect("never/written"))
 		written := mustOpen(t, path)
 		require.NoError(t, c.Checkpoint(1, flags))
 		require.NoFileExists(t, path)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -14,6 +13,9 @@ import (
 
 	"golang.org/x/sys/unix"
 )
+
+// socketCheck is well within the 5 s for which a rank waits for a socket to appear.
+const socketCheck = 2 * time.Second
 
 // Config says where and how to serve.
 type Config struct {
@@ -24,6 +26,7 @@ type Config struct {
 
 type server struct {
 	host     Host
+	store    ownStore
 	readRank func(pid int, to []byte, from uintptr) error
 	log      *slog.Logger
 	tasks    sync.WaitGroup
@@ -40,13 +43,14 @@ func Serve(ctx context.Context, config Config, host Host) error {
 
 // serve lets a test hold up the workers' reads.
 func serve(ctx context.Context, config Config, host Host, readRank func(int, []byte, uintptr) error) error {
-	path := cmp.Or(config.Socket, DefaultSocket())
+	path := cmp.Or(config.Socket, SocketFor(config.Store))
 	listener, err := listen(path)
 	if err != nil {
 		return err
 	}
 	s := &server{
 		host:     host,
+		store:    ownStore{name: storeName(config.Store)},
 		readRank: readRank,
 		log:      cmp.Or(config.Log, slog.Default()),
 		// One processor stays free for admissions and heartbeats.
@@ -54,15 +58,21 @@ func serve(ctx context.Context, config Config, host Host, readRank func(int, []b
 		sweeps:  make(chan struct{}, 1),
 	}
 	s.tasks.Go(func() { s.sweepUntil(ctx) })
-	s.tasks.Go(func() {
-		<-ctx.Done()
-		os.Remove(path) // while it is still ours
-		listener.Close()
-	})
+	for listener != nil {
+		current := listener
+		s.tasks.Go(func() { s.accept(ctx, current) })
+		listener = s.renew(ctx, current)
+	}
+	s.tasks.Wait()
+	sweep()
+	return nil
+}
+
+func (s *server) accept(ctx context.Context, listener *socket) {
 	for {
 		conn, err := listener.AcceptUnix()
 		if errors.Is(err, net.ErrClosed) {
-			break
+			return
 		}
 		if err != nil {
 			s.log.Warn("cannot accept a rank", "error", err)
@@ -71,9 +81,31 @@ func serve(ctx context.Context, config Config, host Host, readRank func(int, []b
 		}
 		s.tasks.Go(func() { s.converse(ctx, conn) })
 	}
-	s.tasks.Wait()
-	sweep()
-	return nil
+}
+
+// renew waits until a site's cleaner has deleted the socket, and returns a new one
+// in its place, or nil once ctx ends. Either way it closes the old one.
+func (s *server) renew(ctx context.Context, old *socket) *socket {
+	defer old.close()
+	for warned := false; ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(socketCheck):
+		}
+		if old.isThere() {
+			continue
+		}
+		renewed, err := listen(old.path)
+		if err == nil {
+			s.log.Warn("something deleted the socket, so the agent made it again", "socket", old.path)
+			return renewed
+		}
+		if !warned {
+			s.log.Error("the socket is gone, and new ranks cannot connect", "error", err)
+			warned = true
+		}
+	}
 }
 
 func peerOf(conn *net.UnixConn) (peer *unix.Ucred, err error) {

@@ -66,7 +66,7 @@ func (s *server) converse(ctx context.Context, conn *net.UnixConn) {
 		return
 	}
 	defer ss.page.close()
-	send(conn, message{kind: kindReply, id: hello.id}, int(ss.page.file.Fd()))
+	send(conn, message{kind: kindReply, id: hello.id, text: [2]string{s.store.forReply()}}, int(ss.page.file.Fd()))
 	ss.run()
 }
 
@@ -80,8 +80,12 @@ func (s *session) open(m *message) (*statusPage, error) {
 		return nil, fault.New(fault.Denied, "the agent serves user %d, not user %d; run the job and its agents as one user", os.Geteuid(), peer.Uid)
 	}
 	rank, size := m.arg[0], m.arg[1]
-	if m.kind != kindHello || len(m.files) != 1 || rank >= size || size > math.MaxInt32 || m.text[0] == "" || m.text[1] == "" {
+	if m.kind != kindHello || len(m.files) != 2 || rank >= size || size > math.MaxInt32 || m.text[0] == "" || m.text[1] == "" {
 		return nil, errMalformed
+	}
+	defer s.stayBusy(m.id)()
+	if err := s.store.check(s.alive, m.files[1]); err != nil {
+		return nil, err
 	}
 	side, err := net.FileConn(m.files[0])
 	m.close()
@@ -98,7 +102,6 @@ func (s *session) open(m *message) (*statusPage, error) {
 		side.Close()
 		return nil, err
 	}
-	defer s.stayBusy(m.id)()
 	s.rank, err = s.host.Open(Hello{
 		Job: m.text[0], Run: m.text[1], Rank: uint32(rank), Size: uint32(size), PID: s.pid, Calls: m.arg[2], RunNumber: m.arg[3],
 		Ticket: &page.ticket,

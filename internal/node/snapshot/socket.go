@@ -1,6 +1,8 @@
 package snapshot
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"hash/fnv"
@@ -15,11 +17,6 @@ import (
 
 	"halyard.example/kedge/internal/base/fault"
 )
-
-// DefaultSocket returns where this user's agent listens unless told otherwise.
-// It reads no environment, which may differ between an agent and its ranks.
-// The C client has the same rule.
-func DefaultSocket() string { return fmt.Sprintf("/tmp/kedge-%d/agent.sock", os.Geteuid()) }
 
 // SocketFor returns where this user's agent for a store listens unless told
 // otherwise. It reads no environment, which may differ between an agent and its
@@ -57,6 +54,10 @@ func Dial(path string) (conn net.Conn, err error) {
 
 // withShortPath gives use a name for path that fits in a sockaddr_un.
 func withShortPath(path string, use func(short string) error) error {
+	// systemd-tmpfiles spares a socket that /proc/net/unix lists by its own path.
+	if len(path) < len(unix.RawSockaddrUnix{}.Path) && filepath.IsAbs(path) {
+		return use(path)
+	}
 	dir, err := os.OpenFile(filepath.Dir(path), unix.O_PATH|unix.O_DIRECTORY, 0)
 	if err != nil {
 		return err
@@ -65,12 +66,31 @@ func withShortPath(path string, use func(short string) error) error {
 	return use(fmt.Sprintf("/proc/self/fd/%d/%s", dir.Fd(), filepath.Base(path)))
 }
 
+// socket is a listener, and the file by which ranks find it.
+type socket struct {
+	*net.UnixListener
+	path string
+	file fs.FileInfo
+}
+
+func (s *socket) isThere() bool {
+	now, err := os.Lstat(s.path)
+	return err == nil && os.SameFile(now, s.file)
+}
+
+func (s *socket) close() {
+	if s.isThere() {
+		os.Remove(s.path)
+	}
+	s.Close()
+}
+
 // listen takes over the socket of a dead agent, but not of a living one.
-func listen(path string) (listener *net.UnixListener, err error) {
+func listen(path string) (*socket, error) {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return nil, err
 	}
-	if path == DefaultSocket() {
+	if filepath.Dir(path) == socketHome() {
 		if err := checkPrivate(filepath.Dir(path)); err != nil {
 			return nil, err
 		}
@@ -88,19 +108,24 @@ func listen(path string) (listener *net.UnixListener, err error) {
 		}
 		os.Remove(path)
 	}
-	err = withShortPath(path, func(short string) error {
-		listener, err = net.ListenUnix("unix", &net.UnixAddr{Name: short, Net: "unix"})
+	s := &socket{path: path}
+	err := withShortPath(path, func(short string) error {
+		listener, err := (&net.ListenConfig{Control: makePrivate}).Listen(context.Background(), "unix", short)
+		s.UnixListener, _ = listener.(*net.UnixListener)
 		return err
 	})
 	if err != nil {
 		return nil, fmt.Errorf("listen on %s: %w", path, err)
 	}
-	listener.SetUnlinkOnClose(false) // the short name has gone with its descriptor
-	if err := os.Chmod(path, 0o600); err != nil {
-		listener.Close()
-		return nil, err
-	}
-	return listener, nil
+	s.SetUnlinkOnClose(false)  // by then, the name may be another agent's
+	s.file, _ = os.Lstat(path) // if it is gone already, it is made again
+	return s, nil
+}
+
+// makePrivate sets a socket's mode before the bind, which gives that mode to its file.
+func makePrivate(_, _ string, raw syscall.RawConn) (err error) {
+	controlErr := raw.Control(func(fd uintptr) { err = unix.Fchmod(int(fd), 0o600) })
+	return cmp.Or(controlErr, err)
 }
 
 // checkPrivate refuses a directory that another user made or can write to.

@@ -20,11 +20,12 @@ import (
 
 // These mirror client/c/protocol.h, which gives the rules for phases and states.
 const (
-	regionAlign = 64
-	maxWorkers  = 4
-	maxEntries  = 65536
-	maxName     = 1023
-	maxBytes    = 1 << 44
+	regionAlign    = 64
+	maxWorkers     = 4
+	maxEntries     = 65536
+	maxName        = 1023
+	maxDescription = 4096
+	maxBytes       = 1 << 44
 )
 
 const (
@@ -54,10 +55,11 @@ type counts struct {
 }
 
 type entry struct {
-	offset, bytes     uint64
-	mtime             int64
-	nameAt            uint32
-	nameBytes, isFile uint16
+	offset, bytes                   uint64
+	mtime                           int64
+	nameAt                          uint32
+	nameBytes, isFile               uint16
+	descriptionAt, descriptionBytes uint32
 }
 
 type span struct{ address, offset, bytes uint64 }
@@ -144,18 +146,28 @@ func (t *table) parse(b []byte, last *layout) error {
 	return nil
 }
 
+// text returns a name or a description, if it is well formed.
+func (t *layout) text(at, bytes, limit uint32) (string, bool) {
+	if bytes > limit || uint64(at)+uint64(bytes) > uint64(len(t.names)) {
+		return "", false
+	}
+	text := t.names[at:][:bytes]
+	return text, utf8.ValidString(text) && !strings.Contains(text, "\x00")
+}
+
 func (t *layout) understand() bool {
-	entries, names := t.entries, t.names
+	entries := t.entries
 	seen := make(map[string]bool, len(entries))
 	t.regions = make([]Region, 0, len(entries))
 	var end uint64
 	for _, e := range entries {
-		nameEnd := uint64(e.nameAt) + uint64(e.nameBytes)
-		if e.nameBytes > maxName || nameEnd > uint64(len(names)) || e.bytes > maxBytes || e.offset != (end+regionAlign-1)/regionAlign*regionAlign {
+		name, ok1 := t.text(e.nameAt, uint32(e.nameBytes), maxName)
+		description, ok2 := t.text(e.descriptionAt, e.descriptionBytes, maxDescription)
+		if !ok1 || !ok2 || e.bytes > maxBytes || e.offset != (end+regionAlign-1)/regionAlign*regionAlign {
 			return false
 		}
-		r := Region{Name: names[e.nameAt:nameEnd], File: e.isFile != 0, Offset: int64(e.offset), Bytes: int64(e.bytes)}
-		if r.Name == "" || seen[r.Name] || !utf8.ValidString(r.Name) || strings.Contains(r.Name, "\x00") {
+		r := Region{Name: name, File: e.isFile != 0, Offset: int64(e.offset), Bytes: int64(e.bytes), Description: description}
+		if r.Name == "" || seen[r.Name] {
 			return false
 		}
 		if r.File {
@@ -276,6 +288,8 @@ func listRegions(regions []Region) (*os.File, error) {
 			entries[i].isFile = 1
 		}
 		names = append(append(names, r.Name...), 0)
+		entries[i].descriptionAt, entries[i].descriptionBytes = uint32(len(names)), uint32(len(r.Description))
+		names = append(append(names, r.Description...), 0)
 		h.bytes = max(h.bytes, uint64(r.Offset+r.Bytes))
 	}
 	h.entries, h.nameBytes = uint32(len(entries)), uint32(len(names))

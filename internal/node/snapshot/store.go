@@ -1,0 +1,69 @@
+package snapshot
+
+import (
+	"context"
+	"io"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/store"
+)
+
+const locateTimeout = 10 * time.Second
+
+// ownStore keeps another job's ranks from reading or overwriting this job's checkpoints.
+type ownStore struct {
+	name    string   // from storeName
+	aliases sync.Map // other names that were found to mean this store
+}
+
+// check reads the name of a rank's store, which may be none, and fails if that is
+// another store. It reaches for the stores only if the names differ.
+func (s *ownStore) check(ctx context.Context, named *os.File) error {
+	text, err := io.ReadAll(io.NewSectionReader(named, 0, unix.PathMax))
+	if err != nil {
+		return errMalformed
+	}
+	name := string(text)
+	if _, known := s.aliases.Load(name); known || name == s.name || name == "" || s.name == "" {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
+	defer cancel()
+	own, err := locate(ctx, s.name)
+	if err == nil {
+		var other string
+		if other, err = locate(ctx, name); err == nil && other == own {
+			s.aliases.Store(name, nil)
+			return nil
+		}
+	}
+	refusal := fault.New(fault.Mismatch, "this rank names the store %s, but the agent at its socket serves %s; "+
+		"start an agent for the rank's store, or correct KEDGE_STORE or KEDGE_SOCKET", name, s.name)
+	if err != nil {
+		return fault.New(fault.Mismatch, "%v (they could not be compared: %v)", refusal, err)
+	}
+	return refusal
+}
+
+func locate(ctx context.Context, name string) (string, error) {
+	s, err := store.Open(name)
+	if err != nil {
+		return "", err
+	}
+	defer s.Close()
+	return s.Location(ctx)
+}
+
+// forReply returns the name for a rank that named none to give when it
+// reconnects, unless a message would cut it short.
+func (s *ownStore) forReply() string {
+	if len(s.name) >= messageBytes-textAt {
+		return ""
+	}
+	return s.name
+}
