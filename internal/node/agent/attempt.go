@@ -129,7 +129,7 @@ func (at *attempt) giveUp(cause, detail string) bool {
 	}
 	a := at.run.a
 	a.log.Warn("skipping a checkpoint", "run", at.run.id, "seq", at.seq, "cause", cause, "detail", detail)
-	at.skip = &pb.Skip{Cause: cause, Detail: strings.ToValidUTF8(detail, "?"), Node: a.config.Name}
+	at.skip = &pb.Skip{Cause: cause, Detail: strings.ToValidUTF8(detail, "?"), Node: a.config.Name, Shortage: a.shortage(cause)}
 	at.end()
 	return true
 }

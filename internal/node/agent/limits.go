@@ -6,11 +6,12 @@ import (
 
 	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/base/units"
+	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/tier"
 )
 
 // workingBytes is about the most that an agent has resident besides its buffers.
-const workingBytes = 64 << 20
+const workingBytes = 112 << 20
 
 // MemoryNeed is what an agent with default settings takes, on a node whose ranks protect state bytes.
 func MemoryNeed(state int64, diskless bool) int64 {
@@ -64,6 +65,17 @@ func (at *attempt) refuse(why error) {
 	default:
 		at.fail("memory", "node %s has no memory for a snapshot of %s: %v; %s", a.config.Name, units.Size(at.run.stateBytes()), why, memoryAdvice(why))
 	}
+}
+
+// shortage says what dropping this cluster's copies would free for an attempt that was skipped for cause.
+func (a *Agent) shortage(cause string) pb.Skip_Shortage {
+	switch {
+	case cause == "memory" && !a.config.lean():
+		return pb.Skip_MEMORY
+	case cause == "disk" || cause == "partner":
+		return pb.Skip_DISK
+	}
+	return pb.Skip_NONE
 }
 
 func memoryAdvice(why error) string {

@@ -290,7 +290,7 @@ func TestOpenRefuses(t *testing.T) {
 func TestWaitTellsTheLeadersWord(t *testing.T) {
 	t.Parallel()
 	for want, orders := range map[fault.Code][]*pb.RunOrders{
-		fault.Unsafe:   outcome("run", &pb.Outcome{Seq: 1, Skip: &pb.Skip{Cause: "domains"}}),
+		fault.Unsafe:   outcome("run", &pb.Outcome{Seq: 1, Skip: &pb.Skip{Cause: "unrestored"}}),
 		fault.Lost:     outcome("run", &pb.Outcome{Seq: 1, Step: 10, Id: 7, Gone: true}),
 		fault.Replaced: {{Id: "run", Refused: "replaced"}},
 		fault.Invalid:  outcome("run", &pb.Outcome{Seq: 1, Step: 99, Id: 7, Durable: true}), // of an earlier launch with this ID
