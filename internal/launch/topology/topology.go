@@ -56,7 +56,7 @@ func fromFile(node, path string) (string, error) {
 	node = strings.ToLower(node)
 	short, _, _ := strings.Cut(node, ".")
 	var exact, loose []string
-	listed := map[string]string{}
+	lines := table{domains: map[string]string{}}
 	text := strings.ToLower(Text(data))
 	var line string
 	for i, part := range strings.Split(text+"\n", "\n") {
@@ -65,19 +65,12 @@ func fromFile(node, path string) (string, error) {
 		if line += part; continued {
 			continue
 		}
-		hosts, domain, err := parseLine(line)
+		hosts, domain, err := lines.parse(line)
 		if err != nil {
 			return "", fmt.Errorf("line %d: %w", i+1, err)
 		}
-		// Slurm allows a node on two switches. In a plain file, the lines `n1,rack1 u10`
-		// and `n2,rack1 u11` show like this that rack1 is no host.
-		plain := !strings.Contains(line, "=")
 		line = ""
 		for _, host := range hosts {
-			if other, twice := listed[host]; plain && twice && other != domain {
-				return "", fmt.Errorf("line %d: %s is in %s and %s: give each host one domain, in the second of two columns, and quote a name with spaces", i+1, host, other, domain)
-			}
-			listed[host] = domain
 			if host == node {
 				exact = append(exact, domain)
 			} else if host == short || strings.HasPrefix(host, node+".") {
@@ -96,36 +89,6 @@ func fromFile(node, path string) (string, error) {
 		return exact[0], nil
 	}
 	return "", fmt.Errorf("%s is in %s: list it in one domain only, or give --domain", node, strings.Join(exact, " and "))
-}
-
-// parseLine reads `HOSTLIST DOMAIN`, or a line of Slurm's topology.conf.
-func parseLine(line string) (hosts []string, domain string, err error) {
-	if strings.Contains(line, "=") {
-		return parseSlurmLine(strings.ReplaceAll(line, `"`, ""))
-	}
-	if line = strings.Trim(line, ",; \t"); strings.Trim(line, `",; `) == "" {
-		return nil, "", nil
-	}
-	// The line is never read from its end: there, the last word of `n1 rack 1` or
-	// `n1, rack1, u10` would be taken for the domain.
-	for _, form := range lineForms {
-		if match := form.FindStringSubmatch(line); match != nil && domainName(match[2]) != "" {
-			hosts, err = Expand(strings.Trim(match[1], `"`))
-			return hosts, domainName(match[2]), err
-		}
-	}
-	return nil, "", fmt.Errorf("%.80q is not two columns, a host list and a domain, such as `n[001-032],n040 rack1`: remove any other column, and quote a name with spaces", line)
-}
-
-const (
-	hostName     = `(?:\[[^\]]*\]|[^,;\s"])+`
-	domainColumn = `("[^"\[]*"|[^,;\s"\[]+)`
-)
-
-// lineForms are a table's row, and a list of hosts with the domain after a space.
-var lineForms = []*regexp.Regexp{
-	regexp.MustCompile(`^("[^"]*"|` + hostName + `)\s*[,;]\s*` + domainColumn + `$`),
-	regexp.MustCompile(`^("[^"]*"|` + hostName + `(?:\s*,\s*` + hostName + `)*)\s+` + domainColumn + `$`),
 }
 
 // parseSlurmLine returns no hosts for an upper switch or a setting such as BlockSizes.

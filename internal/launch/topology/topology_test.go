@@ -55,6 +55,7 @@ func TestDoubtfulFilesAreRefused(t *testing.T) {
 		"n02, rack2, u10":              "two columns",
 		"n02; rack2; u10":              "two columns",
 		"n02\track2\tu10":              "two columns",
+		"n02,rack2 u10\nn03,rack2":     "commas separate",
 		"n02,,u10":                     "two columns",
 		`n02,"rack2" u10`:              "two columns",
 		`n02 "rack2`:                   "two columns",

@@ -1,0 +1,64 @@
+package topology
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+)
+
+const (
+	hostName     = `(?:\[[^\]]*\]|[^,;\s"])+`
+	domainColumn = `("[^"\[]*"|[^,;\s"\[]+)`
+)
+
+var (
+	// row is a line as a spreadsheet writes it: n1,rack1.
+	row = regexp.MustCompile(`^("[^"]*"|` + hostName + `)\s*[,;]\s*` + domainColumn + `$`)
+	// listing is a list of hosts, with the domain after a space: n1,n2 rack1.
+	listing = regexp.MustCompile(`^("[^"]*"|` + hostName + `(?:\s*,\s*` + hostName + `)*)\s+` + domainColumn + `$`)
+	// enclosed matches the parts of a line in which a comma separates nothing.
+	enclosed = regexp.MustCompile(`\[[^\]]*\]|"[^"]*"`)
+)
+
+// table reads the lines of one file. Alone, `n1,rack1 u10` is two hosts in the
+// domain u10, and only the other lines can show that it is a row with a third column.
+type table struct {
+	domains map[string]string // by host
+	commas  *regexp.Regexp    // the form of the lines that have any
+}
+
+// parse reads `HOSTLIST DOMAIN`, or a line of Slurm's topology.conf.
+func (t *table) parse(line string) (hosts []string, domain string, err error) {
+	if strings.Contains(line, "=") {
+		return parseSlurmLine(strings.ReplaceAll(line, `"`, ""))
+	}
+	if line = strings.Trim(line, ",; \t"); strings.Trim(line, `",; `) == "" {
+		return nil, "", nil
+	}
+	form := listing
+	if row.MatchString(line) {
+		form = row
+	}
+	match := form.FindStringSubmatch(line)
+	if match == nil || domainName(match[2]) == "" {
+		return nil, "", fmt.Errorf("%.80q is not two columns, a host list and a domain, such as `n[001-032],n040 rack1`: remove any other column, and quote a name with spaces", line)
+	}
+	if strings.ContainsAny(enclosed.ReplaceAllString(line, ""), ",;") {
+		if t.commas = cmp.Or(t.commas, form); form != t.commas {
+			return nil, "", errors.New("commas separate columns on some lines and hosts on others: give every line two columns, and quote a list of hosts or a name with spaces")
+		}
+	}
+	domain = domainName(match[2])
+	if hosts, err = Expand(strings.Trim(match[1], `"`)); err != nil {
+		return nil, "", err
+	}
+	for _, host := range hosts {
+		if other, twice := t.domains[host]; twice && other != domain {
+			return nil, "", fmt.Errorf("%s is in %s and %s: give each host one domain, in the second of two columns, and quote a name with spaces", host, other, domain)
+		}
+		t.domains[host] = domain
+	}
+	return hosts, domain, nil
+}
