@@ -51,12 +51,20 @@ func Export(ctx context.Context, c *reader.Checkpoint, ranks []int, dir string) 
 		return summary, err
 	}
 	summary.Bytes = bytes.Load()
+	return summary, publish(staging, dir, ranks, summary)
+}
+
+// publish syncs the ranks' directories, moves them from staging to dir, and then writes the summary.
+func publish(staging, dir string, ranks []int, summary Summary) error {
+	if err := syncTree(staging); err != nil {
+		return err
+	}
 	for _, rank := range ranks {
 		if err := vfs.Rename(filepath.Join(staging, rankDir(rank)), filepath.Join(dir, rankDir(rank))); err != nil {
-			return summary, err
+			return err
 		}
 	}
-	return summary, writeSummary(dir, summary)
+	return writeSummary(dir, summary)
 }
 
 func exportRank(ctx context.Context, c *reader.Checkpoint, rank int, dir string, bytes *atomic.Int64) error {
@@ -81,7 +89,7 @@ func exportRank(ctx context.Context, c *reader.Checkpoint, rank int, dir string,
 		bytes.Add(r.Bytes)
 	}
 	// A rank may have more files than a process can hold open.
-	err = c.Scan(ctx, rank, func(region int, offset int64, data []byte) error {
+	return c.Scan(ctx, rank, func(region int, offset int64, data []byte) error {
 		f, err := os.OpenFile(paths[region], os.O_WRONLY, 0)
 		if err != nil {
 			return err
@@ -90,10 +98,6 @@ func exportRank(ctx context.Context, c *reader.Checkpoint, rank int, dir string,
 		startWriteback(f, offset, len(data))
 		return errors.Join(err, f.Close())
 	})
-	if err != nil {
-		return err
-	}
-	return syncTree(dir)
 }
 
 func writeSummary(dir string, summary Summary) error {

@@ -142,7 +142,10 @@ func RestoreDir(ctx context.Context, p Process, dir string, o RestoreOptions) (R
 			r.Old, err = replace(dir, fresh)
 		}
 		if err != nil {
-			return r, errors.Join(err, os.RemoveAll(fresh))
+			if r.Old != fresh {
+				err = errors.Join(err, os.RemoveAll(fresh))
+			}
+			return r, err
 		}
 		r.ID, r.Step = info.ID, info.Step
 		if err = noteOf(info).write(ctx, dir); err == nil && o.Delete && r.Old != "" {
@@ -219,5 +222,5 @@ func build(k *client.Client, dir string, files []client.Entry, described []byte)
 			return 0, err
 		}
 	}
-	return bytes, syncTree(dir)
+	return bytes, nil
 }

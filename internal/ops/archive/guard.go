@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -17,6 +18,9 @@ import (
 
 // magics start the files of a store and of a node's disk: bundles, and sealed messages.
 var magics = []string{"KEDGEBDL", "KEDGEMSG"}
+
+// agentsName matches what an agent makes before it has any copies: their directory, and its socket.
+var agentsName = regexp.MustCompile(`^(store-[0-9a-f]{16}|agent-[0-9a-f]{16}\.sock)$`)
 
 // locate returns the absolute path of a restart directory, which need not exist.
 func locate(dir string) (string, error) {
@@ -61,14 +65,14 @@ func checkOnlyRestartFiles(dir string) error {
 			return nil
 		case err != nil:
 			return err
+		case agentsName.MatchString(entry.Name()):
+			return refuse("an agent's directory", filepath.Dir(path))
 		case entry.IsDir():
 			mount, err := mountOf(path)
 			if top = cmp.Or(top, mount); err == nil && mount != top {
 				return refuse("another file system", path)
 			}
 			return err
-		case entry.Name() == "kedge.lock", entry.Type() == fs.ModeSocket && strings.HasPrefix(entry.Name(), "agent"):
-			return refuse("an agent's directory", filepath.Dir(path))
 		case entry.Type().IsRegular() && isKedges(path):
 			return refuse("a store or a node's copies", path)
 		}

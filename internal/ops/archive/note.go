@@ -48,7 +48,7 @@ func readNote(dir string) (n note, err error) {
 	return n, nil
 }
 
-// write also syncs the names beside dir, and so that of dir itself.
+// write also makes the name of dir durable on Lustre, which keeps it with the next new file.
 func (n note) write(ctx context.Context, dir string) error {
 	text, err := json.Marshal(n)
 	if err != nil {

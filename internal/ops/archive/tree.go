@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/vfs"
 )
 
 // treeRegion is the region that holds a tree: what a directory has besides its files' bytes.
@@ -103,9 +104,20 @@ func (t tree) apply(dir string) error {
 	return nil
 }
 
-// replace puts the directory fresh in dir's place, and returns where dir's old
-// contents now are, if it had any.
+// replace syncs the directory fresh and puts it in dir's place. It returns where
+// dir's old contents now are, if it had any.
 func replace(dir, fresh string) (old string, err error) {
+	if err := syncTree(fresh); err != nil {
+		return "", err
+	}
+	if old, err = swap(dir, fresh); err != nil {
+		return old, err
+	}
+	// Or the note that follows could outlive a power cut that the swap did not.
+	return old, vfs.Sync(filepath.Dir(dir))
+}
+
+func swap(dir, fresh string) (old string, err error) {
 	// This takes the place of nothing, or of an empty directory.
 	if err = unix.Rename(fresh, dir); !errors.Is(err, unix.ENOTEMPTY) && !errors.Is(err, unix.EEXIST) {
 		return "", renameError(dir, err)
