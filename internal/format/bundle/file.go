@@ -141,13 +141,13 @@ func (w *Writer) write(b []byte) error {
 	return err
 }
 
-// Add writes a chunk as codec.Encode returned it.
-func (w *Writer) Add(ref Ref, stored []byte, id codec.ID) error {
-	w.places[ref] = Place{w.bytes, uint32(len(stored)), id}
-	return w.write(stored)
+// Put writes a chunk that Pack returned.
+func (w *Writer) Put(p Packed) error {
+	w.places[p.ref] = Place{w.bytes, uint32(len(p.Stored)), p.codec}
+	return w.write(p.Stored)
 }
 
-// Finish ends the file, and returns its size. Every chunk of x must have been added.
+// Finish ends the file, and returns its size. Every chunk of x must have been put.
 func (w *Writer) Finish(x *Index) (int64, error) {
 	tail, err := (&Layout{x, w.places}).Tail()
 	if err == nil {

@@ -45,6 +45,3 @@ func (x *Index) unpack(ref Ref, dst, stored []byte, id codec.ID) error {
 	}
 	return x.Verify(ref, dst)
 }
-
-// Put writes a chunk.
-func (w *Writer) Put(p Packed) error { return w.Add(p.ref, p.Stored, p.codec) }

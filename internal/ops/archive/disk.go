@@ -1,6 +1,9 @@
 package archive
 
 import (
+	"bytes"
+	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"io/fs"
@@ -12,6 +15,7 @@ import (
 
 	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/base/vfs"
+	"halyard.example/kedge/internal/store"
 )
 
 // inside joins dir and a name from a checkpoint, which may be anything. dir is
@@ -60,6 +64,25 @@ func changed(path string) error {
 // follows reports any error.
 func startWriteback(f *os.File, offset int64, length int) {
 	_ = unix.SyncFileRange(int(f.Fd()), offset, int64(length), unix.SYNC_FILE_RANGE_WRITE)
+}
+
+// putJSON writes a file as a store does: whole or not at all, and synced. On Lustre
+// that also syncs the names made before it.
+func putJSON(ctx context.Context, dir, name string, value any) error {
+	text, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	files, err := store.Open(dir)
+	if err != nil {
+		return err
+	}
+	defer files.Close()
+	err = files.Put(ctx, name, bytes.NewReader(append(text, '\n')))
+	if cause, ok := errors.AsType[*fs.PathError](err); ok { // without the advice for a store
+		return &fs.PathError{Op: "write", Path: filepath.Join(dir, name), Err: cause.Err}
+	}
+	return err
 }
 
 func syncTree(dir string) error {

@@ -42,20 +42,20 @@ func Export(ctx context.Context, c *reader.Checkpoint, ranks []int, dir string) 
 	defer os.RemoveAll(staging)
 
 	var bytes atomic.Int64
-	group, ctx := errgroup.WithContext(ctx)
+	group, running := errgroup.WithContext(ctx)
 	group.SetLimit(parallel)
 	for _, rank := range ranks {
-		group.Go(func() error { return exportRank(ctx, c, rank, filepath.Join(staging, rankDir(rank)), &bytes) })
+		group.Go(func() error { return exportRank(running, c, rank, filepath.Join(staging, rankDir(rank)), &bytes) })
 	}
 	if err := group.Wait(); err != nil {
 		return summary, err
 	}
 	summary.Bytes = bytes.Load()
-	return summary, publish(staging, dir, ranks, summary)
+	return summary, publish(ctx, staging, dir, ranks, summary)
 }
 
 // publish syncs the ranks' directories, moves them from staging to dir, and then writes the summary.
-func publish(staging, dir string, ranks []int, summary Summary) error {
+func publish(ctx context.Context, staging, dir string, ranks []int, summary Summary) error {
 	if err := syncTree(staging); err != nil {
 		return err
 	}
@@ -64,7 +64,11 @@ func publish(staging, dir string, ranks []int, summary Summary) error {
 			return err
 		}
 	}
-	return writeSummary(dir, summary)
+	// The summary says that the export is whole, so it must not outlive a rank's name.
+	if err := vfs.Sync(dir); err != nil {
+		return err
+	}
+	return putJSON(ctx, dir, summaryName, summary)
 }
 
 func exportRank(ctx context.Context, c *reader.Checkpoint, rank int, dir string, bytes *atomic.Int64) error {
@@ -98,22 +102,6 @@ func exportRank(ctx context.Context, c *reader.Checkpoint, rank int, dir string,
 		startWriteback(f, offset, len(data))
 		return errors.Join(err, f.Close())
 	})
-}
-
-func writeSummary(dir string, summary Summary) error {
-	text, err := json.MarshalIndent(summary, "", "  ")
-	if err != nil {
-		return err
-	}
-	// The summary says that the export is whole, so it must not outlive a rank's name.
-	if err := vfs.Sync(dir); err != nil {
-		return err
-	}
-	path := filepath.Join(dir, summaryName)
-	if err := os.WriteFile(path, append(text, '\n'), 0o666); err != nil {
-		return err
-	}
-	return vfs.SyncName(path, dir)
 }
 
 func readSummary(dir string) (summary Summary, err error) {

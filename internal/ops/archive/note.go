@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -15,7 +14,6 @@ import (
 
 	"halyard.example/kedge/client"
 	"halyard.example/kedge/internal/base/fault"
-	"halyard.example/kedge/internal/store"
 )
 
 // note says where the work in a restart directory began. Each `kedge files` is a
@@ -48,22 +46,9 @@ func readNote(dir string) (n note, err error) {
 	return n, nil
 }
 
-// write also makes the name of dir durable on Lustre, which keeps it with the next new file.
 func (n note) write(ctx context.Context, dir string) error {
-	text, err := json.Marshal(n)
-	if err != nil {
-		return err
-	}
-	parent, err := store.Open(filepath.Dir(dir))
-	if err != nil {
-		return err
-	}
-	defer parent.Close()
-	if err := parent.Put(ctx, noteName(dir), bytes.NewReader(text)); err != nil {
-		if cause, ok := errors.AsType[*fs.PathError](err); ok {
-			err = cause.Err // without the advice for a store
-		}
-		return fmt.Errorf("write %s in %s: %w; the next save needs it, so keep the directory where you can write beside it", noteName(dir), filepath.Dir(dir), err)
+	if err := putJSON(ctx, filepath.Dir(dir), noteName(dir), n); err != nil {
+		return fmt.Errorf("%w; the next save needs it, so keep the directory where you can write beside it", err)
 	}
 	return nil
 }

@@ -46,7 +46,7 @@ func TestAnExportWithASummaryIsWholeAfterAPowerCut(t *testing.T) {
 		staging := filepath.Join(disk.Root, ".unfinished")
 		put(t, staging+"/rank0/files/f", "ice")
 		put(t, staging+"/rank1/files/f", "ice")
-		require.NoError(t, publish(staging, disk.Root, []int{0, 1}, Summary{Version: formatVersion}))
+		require.NoError(t, publish(t.Context(), staging, disk.Root, []int{0, 1}, Summary{Version: formatVersion}))
 		returned = true
 		disk.Cut()
 	})

@@ -114,6 +114,17 @@ func (n *inode) syncNames() {
 	}
 }
 
+// unsyncedNames counts the names under n that have changed since their last sync.
+func (n *inode) unsyncedNames() (count int) {
+	for _, history := range n.names {
+		count += min(1, len(history)-1)
+		if child := history[len(history)-1]; child != nil {
+			count += child.unsyncedNames()
+		}
+	}
+	return count
+}
+
 // outcome chooses what a cut leaves. Each function picks one of n versions, of
 // which the first is synced, for one name or one sector.
 type outcome struct {

@@ -83,13 +83,25 @@ func (d *Disk) tryOutcomes(op vfs.Op) error {
 		return err
 	}
 	oldest, newest := func(int) int { return 0 }, func(n int) int { return n - 1 }
-	for _, o := range []outcome{
+	outcomes := []outcome{
 		{"nothing unsynced", oldest, oldest},
 		{"unsynced names, but not bytes", newest, oldest},
 		{"unsynced bytes, but not names", oldest, newest},
 		{"some of both", d.random.IntN, d.random.IntN},
-		{"some of both", d.random.IntN, d.random.IntN},
-	} {
+	}
+	// Nothing but a sync orders two names.
+	for lost := range root.unsyncedNames() {
+		seen := 0
+		outcomes = append(outcomes, outcome{"all but one name", func(n int) int {
+			if n > 1 {
+				if seen++; seen == lost+1 {
+					return 0
+				}
+			}
+			return n - 1
+		}, newest})
+	}
+	for _, o := range outcomes {
 		image := filepath.Join(d.images, "boot")
 		if err := o.write(image, root); err != nil {
 			return err
