@@ -1,7 +1,5 @@
 # Import, export and the files commands
 
-The figures are in docs/data.md.
-
 ## Each command is a run, and its ranks must agree on a name
 
 A script may call `kedge files save` many times in one launch, with one `KEDGE_RUN`. Used as it is, every
@@ -31,3 +29,22 @@ in the lease: if all refuse there is no cluster, and otherwise it waits out the 
 Pinning the checkpoint for the length of an export would protect it from collection. It was dropped: pins are
 not counted, so the export's unpin could remove one that an operator had set meanwhile. An export that loses
 its checkpoint fails and says to pin it. Where a pin is the only way to drain an older one, it is left in place.
+
+## Speed, in the first release
+
+Seconds for the whole command, on random data and a local cluster of 4 nodes, whose disks and store share
+one disk. Ranges are over 3 runs, on a 32-core AMD EPYC VM that was busy with other work (load average
+60 to 72).
+
+| | 4 files of 4 KiB | 2,000 of 4 KiB | 4 of 128 MiB |
+|---|---|---|---|
+| `cp -r`, then `sync` of each file in turn | 0.02 | 0.92-1.14 | 0.42-0.44 |
+| `import` as 4 ranks, until durable (three copies) | 0.11-0.13 | 0.18-0.19 | 1.14-1.72 |
+| `export`, synced | 0.03-0.07 | 0.16-0.21 | 0.62-0.75 |
+| `export -` of one file, into `cmp` | 0.03-0.06 | 0.04-0.05 | 0.39-0.59 |
+| `files save` alone, until saved (two copies) | 0.04-0.09 | 0.17-0.23 | 0.71-0.88 |
+| `files restore` alone, synced | 0.03-0.05 | 0.44-0.52 | 0.76-0.88 |
+
+```sh
+go test ./test/data -run '^$' -bench Commands -benchtime 3x
+```
