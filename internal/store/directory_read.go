@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"io"
 	"io/fs"
 
@@ -86,7 +87,7 @@ func (r *fileReader) next() error {
 		switch {
 		case int64(n) >= to:
 			return nil
-		case err == io.EOF:
+		case errors.Is(err, io.EOF):
 			return io.ErrUnexpectedEOF
 		}
 		return err

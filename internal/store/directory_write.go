@@ -63,7 +63,7 @@ func (d *directory) write(ctx context.Context, key string, body io.Reader, publi
 
 func discard(temp *vfs.File) {
 	temp.Close()
-	vfs.Remove(temp.Name())
+	_ = vfs.Remove(temp.Name())
 }
 
 func (d *directory) createFile(path string) (file *vfs.File, err error) {

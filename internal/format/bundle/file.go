@@ -17,7 +17,7 @@ import (
 // table of places, and a trailer.
 const (
 	magic        = "KEDGEBDL"
-	version = 2 // a version 1 file is one whose regions have no descriptions
+	version      = 2 // a version 1 file is one whose regions have no descriptions
 	placeBytes   = 16
 	trailerBytes = 64
 	// A stored chunk is never much larger than the chunk.
