@@ -43,7 +43,7 @@ func (s *site) guard(hosts []string) (release func(), err error) {
 		guards.Wait()
 	}
 	for _, host := range others {
-		cmd := exec.CommandContext(ctx, "srun", append(stepOptions("kedge-guard", []string{host}), s.Kedge, "guard", first)...)
+		cmd := exec.CommandContext(ctx, "srun", append(s.stepOptions("kedge-guard", []string{host}), s.Kedge, "guard", first)...)
 		beats, err := cmd.StdinPipe()
 		if err != nil {
 			return release, err
@@ -119,9 +119,15 @@ func guardFor(ctx context.Context, first string, beats io.Reader, silence time.D
 // slurmHosts returns the nodes that this allocation still has: none once the job has been requeued.
 func slurmHosts(ctx context.Context) ([]string, error) {
 	out, err := slurmCommand(ctx, "squeue", "--noheader", "--Format=RestartCnt: ,NodeList:", "--jobs="+slurmJob())
-	restarts, hosts, _ := strings.Cut(strings.TrimSpace(out), " ")
-	if err != nil || restarts != strconv.Itoa(envInt("SLURM_RESTART_COUNT")) {
+	var lists []string
+	for line := range strings.Lines(out) { // one for each component
+		restarts, hosts, _ := strings.Cut(strings.TrimSpace(line), " ")
+		if restarts == strconv.Itoa(envInt("SLURM_RESTART_COUNT")) {
+			lists = append(lists, hosts)
+		}
+	}
+	if err != nil || lists == nil {
 		return nil, err
 	}
-	return topology.Expand(hosts)
+	return topology.Expand(strings.Join(lists, ","))
 }

@@ -31,7 +31,9 @@ type shape struct {
 	names   []string // the nodes in rank order; nil: all that the leader lists
 	joining bool     // their agents have only just been started
 	ranks   int      // 0: as many as the checkpoints have, or one a node
-	perNode int      // 0: the ranks are spread over every node but the spares
+	counts  []int    // of each slot's ranks; nil: they are spread over every node but the spares
+	// components are those of a heterogeneous Slurm job, by node. A spare serves only its own.
+	components map[string]int
 }
 
 // layout assigns nodes to slots. A slot's ranks never change.
@@ -100,12 +102,27 @@ func (l *layout) choose(status *pb.Status) error {
 	pool := l.pool(byName(status))
 	working := len(pool) - l.spares
 	if working < 1 {
-		return fault.New(fault.Invalid, "%d spares leave none of the %d nodes for the job; lower --spares or add nodes", l.spares, len(pool))
+		return tooManySpares(l.spares, len(pool))
 	}
-	l.ranks = cmp.Or(l.ranks, int(newest(status).GetSize()), working)
-	perNode := max(l.perNode, 1)
-	l.slots = slices.Clone(pool[:min(working, (l.ranks+perNode-1)/perNode)])
+	if l.counts == nil {
+		l.ranks = cmp.Or(l.ranks, int(newest(status).GetSize()), working)
+		l.counts = spread(l.ranks, min(working, l.ranks))
+	}
+	l.slots = slices.Clone(pool[:len(l.counts)])
 	return nil
+}
+
+func tooManySpares(spares, nodes int) error {
+	return fault.New(fault.Invalid, "%d spares leave none of the %d nodes for the job; lower --spares or add nodes", spares, nodes)
+}
+
+// spread returns how many ranks each node has, when they fill the nodes in blocks.
+func spread(ranks, nodes int) []int {
+	counts := make([]int, nodes)
+	for rank := range ranks {
+		counts[rank*nodes/ranks]++
+	}
+	return counts
 }
 
 // lost returns the slots' nodes that have died or restarted since the launch.
@@ -149,14 +166,14 @@ func (l *layout) filter(keep func(string) bool) []string {
 	return slices.DeleteFunc(slices.Clone(l.slots), func(name string) bool { return !keep(name) })
 }
 
-// idle returns the live nodes with no slot that are shunned, or that are not.
-func (l *layout) idle(nodes map[string]*pb.NodeStatus, shunned bool) []string {
+// sparesFor returns the live nodes that could take one's slot, and that are shunned, or that are not.
+func (l *layout) sparesFor(node string, nodes map[string]*pb.NodeStatus, shunned bool) []string {
 	taken := make(map[string]bool, len(l.slots))
 	for _, name := range l.slots {
 		taken[name] = true
 	}
 	return slices.DeleteFunc(slices.Clone(l.pool(nodes)), func(name string) bool {
-		return taken[name] || !nodes[name].GetUp() || l.shunned[name] != shunned
+		return taken[name] || !nodes[name].GetUp() || l.shunned[name] != shunned || l.components[name] != l.components[node]
 	})
 }
 
@@ -164,7 +181,7 @@ func (l *layout) idle(nodes map[string]*pb.NodeStatus, shunned bool) []string {
 func (l *layout) shunLate(status *pb.Status, run *pb.RunStatus) *pb.NodeStatus {
 	nodes := byName(status)
 	late := l.filter(func(name string) bool { return nodes[name].GetLate() >= lateLimit && !l.shunned[name] })
-	if run == nil || len(late) == 0 || len(late) > len(l.idle(nodes, false)) {
+	if run == nil || len(late) == 0 || len(late) > len(l.sparesFor(late[0], nodes, false)) {
 		return nil
 	}
 	l.shunned[late[0]] = true
@@ -180,9 +197,9 @@ func (l *layout) replace(status *pb.Status) []move {
 		if !gone && !l.shunned[name] {
 			continue
 		}
-		spares := l.idle(nodes, false)
+		spares := l.sparesFor(name, nodes, false)
 		if len(spares) == 0 && gone {
-			spares = l.idle(nodes, true)
+			spares = l.sparesFor(name, nodes, true)
 		}
 		if len(spares) > 0 {
 			l.slots[slot] = pickSpare(nodes, name, spares)
@@ -193,11 +210,13 @@ func (l *layout) replace(status *pb.Status) []move {
 }
 
 func (l *layout) ranksOf(slot int) []*pb.Span {
-	var held []uint32
-	for r := slot * l.ranks / len(l.slots); r < l.ranks && r*len(l.slots)/l.ranks <= slot; r++ {
-		if r*len(l.slots)/l.ranks == slot {
-			held = append(held, uint32(r))
-		}
+	first := 0
+	for _, n := range l.counts[:slot] {
+		first += n
+	}
+	held := make([]uint32, l.counts[slot])
+	for i := range held {
+		held[i] = uint32(first + i)
 	}
 	return ranks.Spans(held)
 }

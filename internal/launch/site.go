@@ -3,16 +3,11 @@ package launch
 import (
 	"context"
 	"crypto/rand"
-	"fmt"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
-
-	"github.com/kballard/go-shellquote"
 
 	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/format/pb"
@@ -28,6 +23,9 @@ type site struct {
 	local    *local.Cluster // nil on real machines
 	agents   *agents        // nil if others started them
 	limit    *timeLimit     // nil outside Slurm
+	job      []component    // nil outside Slurm
+	parts    []part         // of the command, in Slurm
+	alone    bool           // the job and its one agent are on this machine
 	unguard  func()
 	scratch  string // holds what a launcher reads at its start
 }
@@ -41,6 +39,9 @@ func openSite(ctx context.Context, c *Config, emit func(Event)) (s *site, err er
 		} else if n != 0 {
 			s.shape.ranks = n
 		}
+		if err := checkCounts(c.Command[0], c.Command[1:]); err != nil && (s.launcher != srun || !c.inSlurm()) {
+			return nil, err
+		}
 		if arg, ok := placesItself(c.Command[1:]); ok && c.LocalDir == "" {
 			return nil, fault.New(fault.Invalid, "kedge run chooses the hosts, so that spares can replace dead ones; remove %s from the arguments of %s", arg, c.Command[0])
 		}
@@ -52,6 +53,8 @@ func openSite(ctx context.Context, c *Config, emit func(Event)) (s *site, err er
 		err = s.openHosts(ctx, c.Hosts, rand.Text(), s.shellAgents, emit)
 	case c.inSlurm():
 		err = s.openSlurm(ctx, emit)
+	default:
+		err = s.openAlone(ctx, emit)
 	}
 	if err == nil && s.launcher != none {
 		s.scratch, err = os.MkdirTemp("", "kedge-run-")
@@ -87,11 +90,15 @@ func (s *site) openLocal() (err error) {
 
 // openHosts uses the agents on hosts if they already serve the store, and else starts them.
 func (s *site) openHosts(ctx context.Context, hosts []string, allocation string, start agentStarter, emit func(Event)) error {
-	if s.Spares >= len(hosts) {
-		return fault.New(fault.Invalid, "%d spares leave none of the %d nodes for the job; lower --spares or add nodes", s.Spares, len(hosts))
-	}
-	if s.shape.names = serving(ctx, s.Store, hosts); s.shape.names != nil {
+	if s.shape.names = serving(peek(ctx, s.Store), hosts); s.shape.names != nil {
 		return nil
+	}
+	return s.startAgents(hosts, allocation, start, emit)
+}
+
+func (s *site) startAgents(hosts []string, allocation string, start agentStarter, emit func(Event)) error {
+	if s.Spares >= len(hosts) {
+		return tooManySpares(s.Spares, len(hosts))
 	}
 	s.shape.names, s.shape.joining = hosts, true
 	emit(Event{Kind: "agents", Text: "starting agents on " + list(hosts)})
@@ -101,8 +108,8 @@ func (s *site) openHosts(ctx context.Context, hosts []string, allocation string,
 	return err
 }
 
-// serving returns the names of the nodes on hosts, if a cluster has one on each.
-func serving(ctx context.Context, store string, hosts []string) []string {
+// peek returns the status of a cluster that already serves the store, or nil.
+func peek(ctx context.Context, store string) *pb.Status {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	leader, err := operator.Dial(ctx, store)
@@ -111,8 +118,13 @@ func serving(ctx context.Context, store string, hosts []string) []string {
 	}
 	defer leader.Close()
 	answer, _ := leader.Do(ctx, &pb.Command{Verb: pb.Command_STATUS, Brief: true})
+	return answer.GetStatus()
+}
+
+// serving returns the names of the nodes on hosts, if the cluster has one on each.
+func serving(status *pb.Status, hosts []string) []string {
 	onHost := map[string]string{}
-	for _, n := range answer.GetStatus().GetNodes() {
+	for _, n := range status.GetNodes() {
 		onHost[shortHost(n.Hello.GetHost())] = n.Hello.GetName()
 	}
 	names := make([]string, len(hosts))
@@ -130,137 +142,4 @@ func shortHost(host string) string {
 		host, _, _ = strings.Cut(host, ".")
 	}
 	return host
-}
-
-func (s *site) launch(p plan) (*job, error) {
-	env := slices.Concat([]string{"KEDGE_STORE=" + s.Store}, s.Env)
-	// A script may have many steps, and each must be a run of its own, as it is by Slurm's IDs.
-	if s.launcher != script || !s.inSlurm() {
-		env = append(env, "KEDGE_RUN="+p.run)
-	}
-	j := newJob(s.launcher != none)
-	start := s.startLauncher
-	if s.launcher == none {
-		start = s.startRanks
-	}
-	if err := start(j, p, env); err != nil {
-		j.end()
-		return nil, err
-	}
-	j.started()
-	return j, nil
-}
-
-func (p plan) node(rank int) *pb.Hello { return p.nodes[rank*len(p.nodes)/p.ranks] }
-
-func (s *site) startRanks(j *job, p plan, env []string) error {
-	here, err := os.Hostname()
-	if err != nil {
-		return err
-	}
-	for rank := range p.ranks {
-		node := p.node(rank)
-		env := slices.Concat(env, []string{"KEDGE_SOCKET=" + node.Socket}, local.RankEnv(p.run, rank, p.ranks))
-		cmd := exec.Command(s.Command[0], s.Command[1:]...)
-		start := cmd.Start
-		switch {
-		case s.local != nil:
-			index := slices.Index(s.shape.names, node.Name)
-			cmd = s.local.Command(context.Background(), index, s.Command[0], s.Command[1:]...)
-			start = func() error { return s.local.StartRank(index, cmd) }
-		case len(s.Shell) > 0:
-			if cmd, _, err = s.remote(node.Host, "KILL", slices.Concat([]string{"env"}, env, s.Command)); err != nil {
-				return err
-			}
-			start = cmd.Start
-		case shortHost(node.Host) != shortHost(here):
-			return fault.New(fault.Invalid, "%s is on another machine; launch with mpirun or srun, or name a remote shell, as in --shell ssh", node.Name)
-		}
-		if cmd.Stdin == nil && rank == 0 {
-			cmd.Stdin = rewound(s.Stdin)
-		}
-		cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), env...), s.Stdout, s.Stderr
-		if err := j.add(fmt.Sprintf("rank %d on %s", rank, node.Name), cmd, start); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (s *site) startLauncher(j *job, p plan, env []string) error {
-	var options []string
-	var err error
-	if s.local != nil {
-		env, err = s.placeLocally(p, env)
-	} else {
-		options, env, err = s.placeOnHosts(p, env)
-	}
-	if err != nil {
-		return err
-	}
-	if s.launcher > script && rankOption(s.Command[1:]) == 0 {
-		options = append(options, "-n", strconv.Itoa(p.ranks))
-	}
-	cmd := exec.Command(s.Command[0], append(options, s.Command[1:]...)...)
-	// These would make every rank the same one.
-	inherited := slices.DeleteFunc(os.Environ(), func(v string) bool {
-		return strings.HasPrefix(v, "KEDGE_RANK=") || strings.HasPrefix(v, "KEDGE_SIZE=")
-	})
-	// Open MPI would wait a second between the signals with which it ends its ranks.
-	cmd.Env = slices.Concat([]string{"OMPI_MCA_odls_base_sigkill_timeout=0"}, inherited, env)
-	cmd.Stdin, cmd.Stdout, cmd.Stderr = rewound(s.Stdin), s.Stdout, s.Stderr
-	return j.add(filepath.Base(s.Command[0]), cmd, cmd.Start)
-}
-
-// placeLocally has Open MPI start each rank through `kedge local exec`, which
-// finds its node in KEDGE_NODES. With another launcher, the user says so.
-func (s *site) placeLocally(p plan, env []string) ([]string, error) {
-	names := make([]string, len(p.nodes))
-	for i, node := range p.nodes {
-		names[i] = node.Name
-	}
-	// A script, because Open MPI splits the command at spaces.
-	wrapper := filepath.Join(s.scratch, "exec")
-	text := "#!/bin/sh\nexec " + shellquote.Join(s.local.Binary(), "local", "exec", "--dir", s.local.Dir(), "--") + " \"$@\"\n"
-	env = append(env, "KEDGE_NODES="+strings.Join(names, ","), "KEDGE_SOCKET="+p.nodes[0].Socket,
-		"OMPI_MCA_orte_fork_agent=/bin/sh "+wrapper, "PRTE_MCA_odls_base_exec_agent=/bin/sh "+wrapper)
-	return env, os.WriteFile(wrapper, []byte(text), 0o600)
-}
-
-// placeOnHosts writes a file with each rank's host, and points the launcher at it.
-func (s *site) placeOnHosts(p plan, env []string) (options, _ []string, err error) {
-	var hosts strings.Builder
-	for rank := range p.ranks {
-		fmt.Fprintln(&hosts, p.node(rank).Host)
-	}
-	hostfile := filepath.Join(s.scratch, "hosts")
-	if socket := p.nodes[0].Socket; !slices.ContainsFunc(p.nodes, func(n *pb.Hello) bool { return n.Socket != socket }) {
-		env = append(env, "KEDGE_SOCKET="+socket)
-	}
-	if s.launcher >= mpirun {
-		options = []string{"-machinefile", hostfile}
-	}
-	if s.launcher == openMPI {
-		options = append(options, exportOptions(env)...)
-		// Otherwise it sorts the hosts, and a spare would move every rank after its own.
-		if _, mapped := findOption(s.Command[1:], "map-by", "N", "npernode", "npersocket", "pernode", "bynode", "rankfile"); !mapped {
-			options = append(options, "--map-by", "seq")
-		}
-	}
-	env = append(env, "KEDGE_HOSTFILE="+hostfile)
-	if s.inSlurm() {
-		env = append(env, stepEnv(s.launcher, hostfile)...)
-	}
-	return options, env, os.WriteFile(hostfile, []byte(hosts.String()), 0o600)
-}
-
-// exportOptions has Open MPI pass Kedge's variables to ranks on other hosts.
-func exportOptions(env []string) (options []string) {
-	for _, v := range slices.Concat(os.Environ(), env) {
-		name, _, _ := strings.Cut(v, "=")
-		if strings.HasPrefix(name, "KEDGE_") && name != "KEDGE_RANK" && name != "KEDGE_SIZE" && !slices.Contains(options, name) {
-			options = append(options, "-x", name)
-		}
-	}
-	return options
 }

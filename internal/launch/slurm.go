@@ -2,7 +2,6 @@ package launch
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -18,53 +17,126 @@ func (c *Config) inSlurm() bool {
 	return os.Getenv("SLURM_JOB_ID") != "" && c.LocalDir == "" && len(c.Hosts) == 0
 }
 
-func (s *site) openSlurm(ctx context.Context, emit func(Event)) error {
+func (s *site) openSlurm(ctx context.Context, emit func(Event)) (err error) {
 	if envInt("SLURM_STEP_NUM_TASKS") > 1 {
 		return fault.New(fault.Invalid, "kedge run was started once for each task; put it before srun, as in: kedge run -- srun ./model")
 	}
-	hosts, err := topology.Expand(os.Getenv("SLURM_JOB_NODELIST"))
-	if err != nil {
+	if s.job, err = allocation(); err != nil {
+		return err
+	}
+	if err := s.divideJob(); err != nil {
 		return err
 	}
 	if s.limit, err = followTimeLimit(ctx); err != nil {
 		return err
 	}
-	working := len(hosts) - s.Spares
-	if s.launcher == srun {
-		working = cmp.Or(option(s.Command[1:], "-N", "--nodes"), working)
-		s.shape.perNode = option(s.Command[1:], "--ntasks-per-node")
-	}
-	if working > len(hosts)-s.Spares {
-		return fault.New(fault.Invalid, "srun is told to use %d nodes, but %d spares leave %d; ask sbatch for more nodes", working, s.Spares, len(hosts)-s.Spares)
-	}
-	s.Spares = len(hosts) - working
-	s.shape.perNode = cmp.Or(s.shape.perNode, envInt("SLURM_NTASKS_PER_NODE"))
-	// The spares' share of the job's tasks is not run.
-	s.shape.ranks = cmp.Or(s.shape.ranks, s.shape.perNode*working, envInt("SLURM_NTASKS")*working/max(len(hosts), 1), working)
+	hosts := s.shape.names
 	if s.Requeue {
 		if s.unguard, err = s.guard(hosts); err != nil {
 			return err
 		}
 	}
 	allocation := fmt.Sprintf("slurm-%s.%d", os.Getenv("SLURM_JOB_ID"), envInt("SLURM_RESTART_COUNT"))
-	return s.openHosts(ctx, hosts, allocation, slurmAgents, emit)
+	return s.openHosts(ctx, hosts, allocation, s.slurmAgents, emit)
 }
 
-func slurmAgents(hosts, argv []string) ([]tethered, error) {
+// allocation returns the components of this Slurm job. All but a heterogeneous job have one.
+func allocation() ([]component, error) {
+	job := make([]component, max(envInt("SLURM_HET_SIZE"), 1))
+	for i := range job {
+		suffix := ""
+		if len(job) > 1 {
+			suffix = fmt.Sprint("_HET_GROUP_", i)
+		}
+		hosts, err := topology.Expand(os.Getenv("SLURM_JOB_NODELIST" + suffix))
+		if err != nil {
+			return nil, err
+		} else if len(hosts) == 0 {
+			return nil, fault.New(fault.Invalid, "SLURM_JOB_ID is set, but SLURM_JOB_NODELIST%s is not; run this in sbatch or salloc, or unset it", suffix)
+		}
+		job[i] = component{hosts: hosts, tasks: envInt("SLURM_NTASKS" + suffix), perNode: envInt("SLURM_NTASKS_PER_NODE" + suffix)}
+	}
+	return job, nil
+}
+
+// divideJob decides which nodes are spares, and how many ranks the others have.
+func (s *site) divideJob() (err error) {
+	for i := range s.job {
+		if s.job[i].spares = s.Spares; len(s.job) > 1 {
+			s.job[i].spares = min(s.Spares, len(s.job[i].hosts)-1)
+		}
+	}
+	if nodes := len(s.job[0].hosts); s.job[0].spares >= nodes {
+		return tooManySpares(s.Spares, nodes)
+	}
+	var args []string // none: one program, on the first component
+	if s.launcher == srun {
+		args = s.Command[1:]
+	} else if s.launcher == script {
+		args = slices.Repeat([]string{":"}, len(s.job)-1) // it may use every component
+	}
+	if s.parts, err = divide(args, s.job, s.shape.ranks); err != nil {
+		return err
+	}
+	s.shape = shapeOf(s.job, s.parts)
+	s.Spares = len(s.shape.names) - len(s.shape.counts)
+	return nil
+}
+
+// shapeOf gives each part the first free nodes of its component. The rest are spares.
+func shapeOf(job []component, parts []part) shape {
+	s, taken := shape{components: componentOf(job)}, make([]int, len(job))
+	for _, p := range parts {
+		s.names = append(s.names, job[p.component].hosts[taken[p.component]:][:p.nodes]...)
+		s.counts, s.ranks = append(s.counts, spread(p.ranks, p.nodes)...), s.ranks+p.ranks
+		taken[p.component] += p.nodes
+	}
+	for i, c := range job {
+		s.names = append(s.names, c.hosts[taken[i]:]...)
+	}
+	return s
+}
+
+func componentOf(job []component) map[string]int {
+	in := map[string]int{}
+	for i, c := range job {
+		for _, host := range c.hosts {
+			in[host] = i
+		}
+	}
+	return in
+}
+
+func (s *site) slurmAgents(hosts, argv []string) (commands []tethered, err error) {
 	named := `set -- "$@" --name "$SLURMD_NODENAME" --host "$SLURMD_NODENAME"; `
-	cmd := exec.Command("srun", slices.Concat(stepOptions("kedge-agent", hosts), []string{"sh", "-c", named + tether("TERM"), "sh"}, argv)...)
-	rope, err := cmd.StdinPipe()
-	return []tethered{{cmd, rope, hosts}}, err
+	in := componentOf(s.job)
+	for i := range s.job {
+		own := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return in[host] != i })
+		if len(own) == 0 {
+			continue
+		}
+		cmd := exec.Command("srun", slices.Concat(s.stepOptions("kedge-agent", own), []string{"sh", "-c", named + tether("TERM"), "sh"}, argv)...)
+		rope, err := cmd.StdinPipe()
+		if err != nil {
+			return nil, err
+		}
+		commands = append(commands, tethered{cmd, rope, own})
+	}
+	return commands, nil
 }
 
-// stepOptions describe a step with a task on one host, or on all. It shares its
-// resources with the job's steps, and outlives them and any node.
-func stepOptions(name string, hosts []string) []string {
+// stepOptions describe a step with a task on one host, or on all of a component. It
+// shares its resources with the job's steps, and outlives them and any node. On
+// Slingshot it takes no virtual network: a node has few, and TCP needs none.
+func (s *site) stepOptions(name string, hosts []string) []string {
 	n := strconv.Itoa(len(hosts))
-	options := []string{"--job-name=" + name, "--overlap", "--whole", "--no-kill", "--kill-on-bad-exit=0", "--wait=0", "--mpi=none",
+	options := []string{"--job-name=" + name, "--overlap", "--whole", "--no-kill", "--kill-on-bad-exit=0", "--wait=0", "--mpi=none", "--network=no_vni",
 		"--cpu-bind=none", "--export=ALL", "--input=all", "--quiet", "--nodes=" + n, "--ntasks=" + n, "--ntasks-per-node=1"}
 	if len(hosts) == 1 {
 		options = append(options, "--nodelist="+hosts[0])
+	}
+	if len(s.job) > 1 {
+		options = append(options, fmt.Sprint("--het-group=", componentOf(s.job)[hosts[0]]))
 	}
 	return options
 }
@@ -74,7 +146,10 @@ func stepEnv(l launcher, hostfile string) []string {
 	// A step with a task on a silent node keeps its CPUs until Slurm gives the node up.
 	env := []string{"SLURM_OVERLAP=1"}
 	if l < mpirun { // mpirun has srun start its own daemons
-		env = append(env, "SLURM_HOSTFILE="+hostfile, "SLURM_DISTRIBUTION=arbitrary", "SLURM_KILL_BAD_EXIT=1")
+		env = append(env, "SLURM_KILL_BAD_EXIT=1")
+	}
+	if l == script {
+		env = append(env, "SLURM_HOSTFILE="+hostfile, "SLURM_DISTRIBUTION=arbitrary")
 	}
 	return env
 }

@@ -47,11 +47,19 @@ type decision struct {
 	launch   *plan
 }
 
-// plan is one launch. Rank r runs on nodes[r*len(nodes)/ranks].
+// plan is one launch.
 type plan struct {
-	run   string
-	ranks int
-	nodes []*pb.Hello
+	run    string
+	nodes  []*pb.Hello
+	counts []int // of each node's ranks
+}
+
+// byRank returns each rank's node.
+func (p plan) byRank() (nodes []*pb.Hello) {
+	for slot, n := range p.counts {
+		nodes = append(nodes, slices.Repeat(p.nodes[slot:slot+1], n)...)
+	}
+	return nodes
 }
 
 type phase int
@@ -307,12 +315,12 @@ func (s *supervisor) launch() {
 	if s.launches++; s.launches == 1 {
 		s.firstID = newest(s.status).GetId()
 	}
-	p := &plan{run: fmt.Sprint(s.name, "-", s.launches), ranks: s.layout.ranks, nodes: s.layout.occupy(s.status)}
+	p := &plan{run: fmt.Sprint(s.name, "-", s.launches), counts: s.layout.counts, nodes: s.layout.occupy(s.status)}
 	s.out.launch, s.before, s.waitingFor = p, s.status, ""
 	s.watch.start(s.now)
 	s.enter(running)
 	s.out.events = append(s.out.events, Event{Kind: "launch", Run: p.run, Nodes: slices.Clone(s.layout.slots),
-		Text: fmt.Sprintf("launch %d: %d ranks on %s", s.launches, p.ranks, list(s.layout.slots))})
+		Text: fmt.Sprintf("launch %d: %d ranks on %s", s.launches, s.layout.ranks, list(s.layout.slots))})
 }
 
 func (s *supervisor) end(r Result) {

@@ -439,7 +439,7 @@ func TestLayoutUnderRandomFaults(t *testing.T) {
 				require.True(t, !all[name].Up || w.layout.slots[slot] == name)
 				for rank := range ranks.All(w.layout.ranksOf(slot)) {
 					held++
-					require.True(t, w.plan == nil || w.plan.node(int(rank)).Name == w.layout.slots[slot])
+					require.True(t, w.plan == nil || w.plan.byRank()[rank].Name == w.layout.slots[slot])
 				}
 			}
 			require.Equal(t, w.Ranks, held)

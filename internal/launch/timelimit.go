@@ -38,11 +38,17 @@ func followTimeLimit(ctx context.Context) (*timeLimit, error) {
 
 func (l *timeLimit) read(ctx context.Context) error {
 	out, err := slurmCommand(ctx, "squeue", "--noheader", "--format=%e", "--jobs="+slurmJob())
-	if err == nil {
-		unix, _ := strconv.ParseInt(strings.TrimSpace(out), 10, 64) // or "NONE"
-		l.unix.Store(unix)
+	if err != nil {
+		return err
 	}
-	return err
+	var first int64
+	for field := range strings.FieldsSeq(out) { // one for each component
+		if unix, _ := strconv.ParseInt(field, 10, 64); first == 0 || 0 < unix && unix < first { // or "NONE"
+			first = unix
+		}
+	}
+	l.unix.Store(first)
+	return nil
 }
 
 func (l *timeLimit) end() time.Time {

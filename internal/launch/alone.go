@@ -1,0 +1,55 @@
+package launch
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"io/fs"
+	"os"
+	"os/exec"
+	"slices"
+
+	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/store"
+)
+
+// openAlone gives the job an agent on this machine, unless the store has agents of its own.
+func (s *site) openAlone(ctx context.Context, emit func(Event)) error {
+	if s.launcher == srun || len(s.Shell) > 0 {
+		return nil // the ranks are meant for other machines
+	}
+	if theirs, err := startedByHand(ctx, s.Store); theirs || err != nil || peek(ctx, s.Store) != nil {
+		return err
+	}
+	host, err := os.Hostname()
+	if err != nil {
+		return err
+	}
+	s.alone = true
+	s.AgentFlags = slices.Concat([]string{"--domain", host, "--listen", "127.0.0.1:0"}, s.AgentFlags)
+	return s.startAgents([]string{host}, rand.Text(), ownAgent, emit)
+}
+
+// startedByHand reports whether the store's last agents belonged to no allocation. They
+// may be about to return, with checkpoints that an agent here would pass over.
+func startedByHand(ctx context.Context, location string) (bool, error) {
+	st, err := store.Open(location)
+	if err != nil {
+		return false, err
+	}
+	defer st.Close()
+	entry, err := ledger.Read(ctx, st)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	here, err := st.Location(ctx)
+	return entry.Location == here && entry.Allocation == "", err
+}
+
+func ownAgent(hosts, argv []string) ([]tethered, error) {
+	cmd := exec.Command("sh", slices.Concat([]string{"-c", tether("TERM"), "sh"}, argv)...)
+	rope, err := cmd.StdinPipe()
+	return []tethered{{cmd, rope, hosts}}, err
+}

@@ -1,0 +1,82 @@
+package launch
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"halyard.example/kedge/internal/base/fault"
+)
+
+// checkCounts refuses several programs unless each has its number of ranks, which its placement needs.
+func checkCounts(launcher string, args []string) error {
+	all := programs(args)
+	if len(all) > 1 && slices.ContainsFunc(all, func(p program) bool { return p.number(rankOptions...) == 0 }) {
+		return fault.New(fault.Invalid, "give each program its number of ranks, as in: %s -n 3 ./ocean : -n 1 ./ice", launcher)
+	}
+	return nil
+}
+
+// counted adds the number of ranks to a launcher's arguments, if they lack it.
+func counted(args []string, ranks int) []string {
+	if rankOption(args) > 0 {
+		return args
+	}
+	return slices.Concat([]string{"-n", strconv.Itoa(ranks)}, args)
+}
+
+// writeHosts writes a file with a line for each rank's host.
+func writeHosts(dir, name string, hosts []string) (string, error) {
+	path := filepath.Join(dir, name)
+	return path, os.WriteFile(path, []byte(strings.Join(hosts, "\n")+"\n"), 0o600)
+}
+
+// placeOpenMPI gives each program its ranks' hosts and Kedge's variables: both
+// options apply only to the program that they precede.
+func placeOpenMPI(args, hosts, env []string, dir string) ([]string, error) {
+	all := programs(args)
+	for i, p := range all {
+		ranks := p.number(rankOptions...)
+		file, err := writeHosts(dir, fmt.Sprint("hosts.", i), hosts[:ranks])
+		if err != nil {
+			return nil, err
+		}
+		hosts, all[i].options = hosts[ranks:], slices.Concat([]string{"-machinefile", file}, exportOptions(env), p.options)
+	}
+	// Otherwise it sorts the hosts, and a spare would move every rank after its own.
+	if _, mapped := findOption(args, "map-by", "N", "npernode", "npersocket", "pernode", "bynode", "rankfile"); !mapped {
+		all[0].options = slices.Concat([]string{"--map-by", "seq"}, all[0].options)
+	}
+	return arguments(all), nil
+}
+
+// exportOptions has Open MPI pass Kedge's variables to ranks on other hosts.
+func exportOptions(env []string) (options []string) {
+	for _, v := range slices.Concat(os.Environ(), env) {
+		name, _, _ := strings.Cut(v, "=")
+		if strings.HasPrefix(name, "KEDGE_") && name != "KEDGE_RANK" && name != "KEDGE_SIZE" && !slices.Contains(options, name) {
+			options = append(options, "-x", name)
+		}
+	}
+	return options
+}
+
+// renumber runs its arguments with this node's place in KEDGE_NODES as its number.
+const renumber = `id=0; IFS=,; for node in $KEDGE_NODES; do [ "$node" = "$SLURMD_NODENAME" ] && export SLURM_NODEID=$id; id=$((id+1)); done; exec "$@"`
+
+// hydraEnv keeps the order of hosts when MPICH has srun start its proxies. Each
+// takes the ranks of the host whose place in the machine file is its SLURM_NODEID,
+// but Slurm numbers nodes in an order of its own.
+func hydraEnv(args, hosts []string) []string {
+	named, _ := programs(args)[0].cut("-launcher", "-bootstrap")
+	if cmp.Or(named, os.Getenv("HYDRA_LAUNCHER"), os.Getenv("HYDRA_BOOTSTRAP"), "slurm") != "slurm" {
+		return nil
+	}
+	// MPICH puts these words between srun's options and the proxy. It splits them at spaces only.
+	extra := os.Getenv("HYDRA_LAUNCHER_EXTRA_ARGS") + " sh -c " + strings.ReplaceAll(renumber, " ", "\t") + " sh"
+	return []string{"HYDRA_LAUNCHER_EXTRA_ARGS=" + extra, "KEDGE_NODES=" + strings.Join(slices.Compact(slices.Clone(hosts)), ",")}
+}

@@ -1,0 +1,138 @@
+package launch
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/launch/topology"
+)
+
+// maxListed is how many tasks srun can place from one list of hosts: MAX_RANGES in Slurm's hostlist.c.
+const maxListed = 256 << 10
+
+var (
+	nodeOptions  = []string{"-N", "--nodes"}
+	groupOptions = []string{"--het-group", "--pack-group"}
+)
+
+// component is the nodes of a Slurm job, or of one part of a heterogeneous job.
+type component struct {
+	hosts          []string
+	tasks, perNode int // as asked of sbatch; 0 if they were not
+	spares         int
+}
+
+// part is one program of an srun, on nodes that no other shares.
+type part struct {
+	program
+	component    int
+	ranks, nodes int
+}
+
+// divide shares the working nodes among srun's programs. It needs ranks only for a sole program with no -n.
+func divide(args []string, job []component, ranks int) ([]part, error) {
+	parts, err := assign(programs(args), len(job))
+	if err != nil {
+		return nil, err
+	}
+	if len(parts) == 1 {
+		parts[0].ranks = cmp.Or(parts[0].ranks, ranks)
+	}
+	for i, c := range job {
+		var own []*part
+		for j := range parts {
+			if parts[j].component == i {
+				own = append(own, &parts[j])
+			}
+		}
+		if err := c.divide(own); err != nil {
+			return nil, err
+		}
+	}
+	return parts, nil
+}
+
+// assign gives each program its component, as srun does. One that names several runs in each.
+func assign(all []program, components int) (parts []part, err error) {
+	for i, p := range all {
+		named, p := p.cut(groupOptions...)
+		groups := []string{"0"}
+		if components > 1 {
+			if groups, err = topology.Expand("[" + strings.Trim(cmp.Or(named, strconv.Itoa(i)), "[]") + "]"); err != nil {
+				return nil, fault.New(fault.Invalid, "srun's --het-group: %w", err)
+			}
+		}
+		for _, group := range groups {
+			c, err := strconv.Atoi(group)
+			if err != nil || c >= components {
+				return nil, fault.New(fault.Invalid, "srun's program %d is for component %s, but the job has %d; choose one with --het-group", i+1, group, components)
+			}
+			parts = append(parts, part{p, c, p.number(rankOptions...), p.number(nodeOptions...)})
+		}
+	}
+	return parts, nil
+}
+
+// divide fills in the ranks and nodes that srun's options leave open.
+func (c component) divide(parts []*part) error {
+	working := len(c.hosts) - c.spares
+	var open []*part
+	free, unplaced := working, 0
+	for _, p := range parts {
+		perNode := cmp.Or(p.number("--ntasks-per-node"), c.perNode)
+		if p.ranks == 0 && p.nodes == 0 && len(parts) > 1 {
+			return fault.New(fault.Invalid, "give each program its number of ranks, as in: srun -n 3 ./ocean : -n 1 ./ice")
+		} else if p.ranks == 0 {
+			// The spares' share of the job's tasks is not run.
+			p.nodes = cmp.Or(p.nodes, working)
+			p.ranks = cmp.Or(perNode*p.nodes, c.tasks*p.nodes/len(c.hosts), p.nodes)
+		}
+		if p.nodes == 0 && perNode > 0 {
+			p.nodes = min(working, (p.ranks+perNode-1)/perNode)
+		}
+		if p.nodes = min(p.nodes, p.ranks); p.nodes == 0 {
+			open, unplaced = append(open, p), unplaced+p.ranks
+		}
+		free -= p.nodes
+	}
+	if free < len(open) {
+		return fault.New(fault.Invalid, "srun needs %d nodes, as no two programs share one, but %d spares leave %d; ask sbatch for more nodes", working-free+len(open), c.spares, working)
+	}
+	for i, p := range open {
+		share := (free*p.ranks + unplaced/2) / unplaced
+		p.nodes = min(max(share, 1), free-(len(open)-1-i), p.ranks)
+		free, unplaced = free-p.nodes, unplaced-p.ranks
+	}
+	return nil
+}
+
+// placeSrun returns srun's arguments for parts whose ranks are on hosts. Each
+// program gets a list of hosts, which from Slurm 23.11 rules out a number of
+// nodes. A list that is too long is cut between nodes, into parts of one step.
+func placeSrun(parts []part, hosts []string, components int, dir string) ([]string, error) {
+	var placed []program
+	for _, p := range parts {
+		_, bare := p.cut(slices.Concat(nodeOptions, rankOptions, []string{"-m", "--distribution"})...)
+		for left := p.ranks; left > 0; {
+			n := min(left, maxListed)
+			if n < left && hosts[n] != hosts[0] {
+				n = slices.Index(hosts, hosts[n])
+			}
+			file, err := writeHosts(dir, fmt.Sprint("hosts.", len(placed)), hosts[:n])
+			if err != nil {
+				return nil, err
+			}
+			options := []string{fmt.Sprint("--ntasks=", n), "--nodelist=" + file, "--distribution=arbitrary"}
+			if components > 1 {
+				options = append(options, fmt.Sprint("--het-group=", p.component))
+			}
+			placed = append(placed, program{append(options, bare.options...), p.command})
+			hosts, left = hosts[n:], left-n
+		}
+	}
+	return arguments(placed), nil
+}

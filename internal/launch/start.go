@@ -1,0 +1,149 @@
+package launch
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/kballard/go-shellquote"
+
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/local"
+)
+
+// hostfileName is the file in a site's scratch directory that has each rank's host.
+const hostfileName = "hosts"
+
+func (s *site) launch(p plan) (*job, error) {
+	env := slices.Concat([]string{"KEDGE_STORE=" + s.Store}, s.Env)
+	// A script may have many steps, and each must be a run of its own, as it is by Slurm's IDs.
+	if s.launcher != script || !s.inSlurm() {
+		env = append(env, "KEDGE_RUN="+p.run)
+	}
+	j := newJob(s.launcher != none)
+	start := s.startLauncher
+	if s.launcher == none {
+		start = s.startRanks
+	}
+	if err := start(j, p, env); err != nil {
+		j.end()
+		return nil, err
+	}
+	j.started()
+	return j, nil
+}
+
+func (s *site) startRanks(j *job, p plan, env []string) error {
+	here, err := os.Hostname()
+	if err != nil {
+		return err
+	}
+	nodes := p.byRank()
+	for rank, node := range nodes {
+		env := slices.Concat(env, []string{"KEDGE_SOCKET=" + node.Socket}, local.RankEnv(p.run, rank, len(nodes)))
+		cmd := exec.Command(s.Command[0], s.Command[1:]...)
+		start := cmd.Start
+		switch {
+		case s.local != nil:
+			index := slices.Index(s.shape.names, node.Name)
+			cmd = s.local.Command(context.Background(), index, s.Command[0], s.Command[1:]...)
+			start = func() error { return s.local.StartRank(index, cmd) }
+		case len(s.Shell) > 0:
+			if cmd, _, err = s.remote(node.Host, "KILL", slices.Concat([]string{"env"}, env, s.Command)); err != nil {
+				return err
+			}
+			start = cmd.Start
+		case shortHost(node.Host) != shortHost(here):
+			return fault.New(fault.Invalid, "%s is on another machine; launch with mpirun or srun, or name a remote shell, as in --shell ssh", node.Name)
+		}
+		if cmd.Stdin == nil && rank == 0 {
+			cmd.Stdin = rewound(s.Stdin)
+		}
+		cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), env...), s.Stdout, s.Stderr
+		if err := j.add(fmt.Sprintf("rank %d on %s", rank, node.Name), cmd, start); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *site) startLauncher(j *job, p plan, env []string) error {
+	args := s.Command[1:]
+	if s.launcher > script && s.parts == nil || s.launcher >= mpirun {
+		args = counted(args, len(p.byRank()))
+	}
+	var err error
+	if s.local != nil {
+		env, err = s.placeLocally(p, env)
+	} else {
+		args, env, err = s.placeOnHosts(p, args, env)
+	}
+	if err != nil {
+		return err
+	}
+	cmd := exec.Command(s.Command[0], args...)
+	// These would make every rank the same one.
+	inherited := slices.DeleteFunc(os.Environ(), func(v string) bool {
+		return strings.HasPrefix(v, "KEDGE_RANK=") || strings.HasPrefix(v, "KEDGE_SIZE=")
+	})
+	// Open MPI would wait a second between the signals with which it ends its ranks.
+	cmd.Env = slices.Concat([]string{"OMPI_MCA_odls_base_sigkill_timeout=0"}, inherited, env)
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = rewound(s.Stdin), s.Stdout, s.Stderr
+	return j.add(filepath.Base(s.Command[0]), cmd, cmd.Start)
+}
+
+// placeLocally has Open MPI start each rank through `kedge local exec`, which
+// finds its node in KEDGE_NODES. With another launcher, the user says so.
+func (s *site) placeLocally(p plan, env []string) ([]string, error) {
+	names := make([]string, len(p.nodes))
+	for i, node := range p.nodes {
+		names[i] = node.Name
+	}
+	// A script, because Open MPI splits the command at spaces.
+	wrapper := filepath.Join(s.scratch, "exec")
+	text := "#!/bin/sh\nexec " + shellquote.Join(s.local.Binary(), "local", "exec", "--dir", s.local.Dir(), "--") + " \"$@\"\n"
+	env = append(env, "KEDGE_NODES="+strings.Join(names, ","), "KEDGE_SOCKET="+p.nodes[0].Socket,
+		"OMPI_MCA_orte_fork_agent=/bin/sh "+wrapper, "PRTE_MCA_odls_base_exec_agent=/bin/sh "+wrapper)
+	return env, os.WriteFile(wrapper, []byte(text), 0o600)
+}
+
+// placeOnHosts writes a file with each rank's host, and points the launcher at it.
+func (s *site) placeOnHosts(p plan, args, env []string) (_, _ []string, err error) {
+	var hosts []string
+	for _, node := range p.byRank() {
+		hosts = append(hosts, node.Host)
+	}
+	hostfile, err := writeHosts(s.scratch, hostfileName, hosts)
+	if err != nil {
+		return nil, nil, err
+	}
+	env = append(env, "KEDGE_HOSTFILE="+hostfile)
+	if socket := p.nodes[0].Socket; !slices.ContainsFunc(p.nodes, func(n *pb.Hello) bool { return n.Socket != socket }) {
+		env = append(env, "KEDGE_SOCKET="+socket)
+	}
+	if s.inSlurm() {
+		env = append(env, stepEnv(s.launcher, hostfile)...)
+	}
+	switch {
+	case s.alone:
+	case s.launcher == openMPI:
+		args, err = placeOpenMPI(args, hosts, env, s.scratch)
+	case s.launcher == mpirun:
+		if s.inSlurm() {
+			env = append(env, hydraEnv(args, hosts)...)
+		}
+		args = slices.Concat([]string{"-machinefile", hostfile}, args)
+	case s.launcher == srun && s.inSlurm():
+		args, err = placeSrun(s.parts, hosts, len(s.job), s.scratch)
+	case s.inSlurm():
+		var path string
+		path, err = s.interceptSrun()
+		env = append(env, path)
+	}
+	return args, env, err
+}

@@ -1,0 +1,71 @@
+package launch
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/kballard/go-shellquote"
+)
+
+// interceptSrun returns a PATH on which a script's srun goes through Step.
+func (s *site) interceptSrun() (string, error) {
+	srun, err := exec.LookPath("srun")
+	if err != nil {
+		return "", err
+	}
+	bin := filepath.Join(s.scratch, "bin")
+	text := "#!/bin/sh\nexec " + shellquote.Join(s.Kedge, "step", s.scratch, srun) + " \"$@\"\n"
+	err = errors.Join(os.MkdirAll(bin, 0o700), os.WriteFile(filepath.Join(bin, "srun"), []byte(text), 0o700))
+	return "PATH=" + bin + ":" + os.Getenv("PATH"), err
+}
+
+// Step becomes the srun of a job's script, on the nodes of the launch that has its files in scratch.
+func Step(scratch, srun string, args []string) error {
+	text, err := os.ReadFile(filepath.Join(scratch, hostfileName))
+	if err != nil {
+		return err
+	}
+	job, err := allocation()
+	if err != nil {
+		return err
+	}
+	if args, err = placeStep(args, job, strings.Fields(string(text)), scratch); err != nil {
+		return err
+	}
+	return fmt.Errorf("start %s: %w", srun, syscall.Exec(srun, slices.Concat([]string{"srun"}, args), os.Environ()))
+}
+
+// placeStep places an srun that SLURM_HOSTFILE cannot. launched has each rank's host.
+func placeStep(args []string, job []component, launched []string, scratch string) ([]string, error) {
+	all := programs(args)
+	_, own := placesItself(args)
+	if own || len(all) == 1 && len(job) == 1 && all[0].number(nodeOptions...) == 0 && len(launched) <= maxListed {
+		return args, nil
+	}
+	nodes, in := slices.Compact(slices.Clone(launched)), componentOf(job)
+	for i := range job {
+		c := &job[i]
+		c.hosts = slices.DeleteFunc(slices.Clone(nodes), func(host string) bool { return in[host] != i })
+		c.tasks = len(slices.DeleteFunc(slices.Clone(launched), func(host string) bool { return in[host] != i }))
+	}
+	parts, err := divide(args, job, 0)
+	if err != nil {
+		return nil, err
+	}
+	shape := shapeOf(job, parts)
+	var hosts []string
+	for slot, n := range shape.counts {
+		hosts = append(hosts, slices.Repeat(shape.names[slot:slot+1], n)...)
+	}
+	dir, err := os.MkdirTemp(scratch, "step-") // steps may run side by side
+	if err != nil {
+		return nil, err
+	}
+	return placeSrun(parts, hosts, len(job), dir)
+}
