@@ -15,14 +15,16 @@ import (
 
 	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/launch"
+	"halyard.example/kedge/internal/launch/topology"
+	"halyard.example/kedge/internal/ops/console"
 )
 
 func init() { root.AddCommand(runCommand()) }
 
 type runOptions struct {
 	launch.Config
-	hosts, hostfile, shell, agentLog, deadline string
-	agentFlags                                 []string
+	hosts, hostfile, shell, network, agentLog, deadline string
+	agentFlags                                          []string
 }
 
 func runCommand() *cobra.Command {
@@ -33,15 +35,17 @@ func runCommand() *cobra.Command {
 		Long: `Run a job, relaunch it after faults, and drain its last checkpoint.
 
 COMMAND is mpirun, mpiexec or srun with its arguments, or a program to start once
-for each rank. In a Slurm job, or with --hosts, it also starts the agents.
+for each rank. Unless agents already serve the store, it starts them: in the Slurm
+job, on --hosts, or else on this machine.
 
 On "kedge halt", SIGTERM, SIGINT or SIGUSR1, or as the deadline nears, the job is
 advised to take a last checkpoint and exit. A second signal ends the job at once,
 and a third gives up the drain.
 
 Exit status: 0 if the job finished, 75 if it stopped and the same command will
-resume it, 70 if it kept failing. Any other is an error of Kedge's own.`,
-		Example: `  kedge run --spares 2 --agent "--dir /local/kedge" -- srun ./model
+resume it, 70 if it failed. Any other is an error of Kedge's own.`,
+		Example: `  kedge run --store checkpoints -- ./model
+  kedge run --spares 2 --agent "--dir /local/kedge" -- srun ./model
   kedge run --spares 1 --hostfile hosts --shell ssh --agent "--dir /local/kedge --topology racks.txt" -- mpirun -n 64 ./model
   kedge run --dir /tmp/cluster --spares 1 -- kedge ocean --steps 2000`,
 		RunE: func(cmd *cobra.Command, args []string) error { return o.run(cmd.Context(), args) },
@@ -57,11 +61,14 @@ resume it, 70 if it kept failing. Any other is an error of Kedge's own.`,
 	f.StringVar(&o.hostfile, "hostfile", "", "start agents on the hosts in this file, one a line")
 	f.StringVar(&o.shell, "shell", "", "the command that reaches a host, such as ssh")
 	f.StringArrayVar(&o.agentFlags, "agent", nil, "flags for the agents that it starts, quoted as one word")
+	f.StringVar(&o.network, "network", "", "the network for their copies: an interface, a pattern such as 'hsn*', or a subnet (default the fastest)")
 	f.StringVar(&o.agentLog, "agent-log", "", "append those agents' logs to this file")
 	f.StringVar(&o.deadline, "deadline", "", "have the last checkpoint durable by then: 11h30m, or 2030-01-31T18:00 (default: the end of the Slurm job)")
 	f.BoolVar(&o.Requeue, "requeue", false, "requeue the Slurm job when it runs out of time or nodes")
 	f.BoolVar(&o.Clean, "clean", false, "once the job has finished, free the nodes' disks as kedge clean does")
 	f.IntVar(&o.MaxFailures, "max-failures", launch.DefaultMaxFailures, "give up after this many crashes in a row with no new checkpoint")
+	f.IntSliceVar(&o.NoRetry, "no-retry", nil, "exit statuses of the job that are final, such as 3,42")
+	f.IntVar(&o.FallBack, "fall-back", 0, "before giving up, go back one checkpoint and try again, up to this many times; what it leaves is pinned")
 	f.DurationVar(&o.NodeWait, "node-wait", launch.DefaultNodeWait, "how long to wait for a node when no spare is left")
 	f.DurationVar(&o.HangAfter, "hang-after", 0, "relaunch when no rank calls Kedge for this long (default: 4 times the longest silence so far, and 10m at least)")
 	f.DurationVar(&o.StopWait, "stop-wait", launch.DefaultStopWait, "how long the job may take to follow the advice to stop")
@@ -83,7 +90,7 @@ func (o *runOptions) run(ctx context.Context, command []string) error {
 	signals := make(chan os.Signal, 3)
 	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM, syscall.SIGUSR1)
 	say := func(at time.Time, text string) {
-		fmt.Fprintln(os.Stderr, "kedge run:", at.Format("15:04:05.000"), text)
+		fmt.Fprintln(os.Stderr, "kedge run:", at.Format("15:04:05.000"), console.Printable(text))
 	}
 	o.Command, o.Signals, o.Stdin, o.Stdout, o.Stderr = command, signals, os.Stdin, os.Stdout, os.Stderr
 	o.OnEvent = func(e launch.Event) { say(e.Time, e.Text) }
@@ -105,7 +112,7 @@ func (o *runOptions) parse() (err error) {
 		if err != nil {
 			return fault.New(fault.Invalid, "--hostfile: %w", err)
 		}
-		o.hosts = string(text) + "\n" + o.hosts
+		o.hosts = topology.Text(text) + "\n" + o.hosts
 	}
 	if o.hosts == "" {
 		o.LocalDir = cmp.Or(o.LocalDir, os.Getenv("KEDGE_LOCAL_DIR"))
@@ -117,6 +124,9 @@ func (o *runOptions) parse() (err error) {
 	}
 	if o.AgentFlags, err = shellquote.Split(strings.Join(o.agentFlags, " ")); err != nil {
 		return fault.New(fault.Invalid, "--agent: %w", err)
+	}
+	if o.network != "" {
+		o.AgentFlags = append(o.AgentFlags, "--network", o.network)
 	}
 	if o.deadline != "" {
 		o.Deadline, err = launch.ParseDeadline(o.deadline, time.Now())

@@ -27,8 +27,10 @@ const (
 // tether is a shell script that runs its arguments, and sends them a signal when
 // its standard input ends. Neither ssh nor srun passes on a signal as it is,
 // but both pass on the end of input, also when this process is killed.
+//
+// The shell does not stay to wait: Slurm 25.05 starts it with SIGCHLD blocked, and dash would never wake.
 func tether(signal string) string {
-	return `exec 3<&0; "$@" </dev/null 3<&- & p=$!; { read _ <&3; kill -` + signal + ` $p; } >/dev/null 2>&1 & t=$!; wait $p; s=$?; kill $t 2>/dev/null; exit $s`
+	return `exec 3<&0; ({ read _ <&3; kill -` + signal + ` $$; } >/dev/null 2>&1 &); exec "$@" </dev/null 3<&-`
 }
 
 // tethered is a command that ends when rope is closed.

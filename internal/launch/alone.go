@@ -3,8 +3,6 @@ package launch
 import (
 	"context"
 	"crypto/rand"
-	"errors"
-	"io/fs"
 	"os"
 	"os/exec"
 	"slices"
@@ -39,9 +37,7 @@ func startedByHand(ctx context.Context, location string) (bool, error) {
 	}
 	defer st.Close()
 	entry, err := ledger.Read(ctx, st)
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
-	} else if err != nil {
+	if err != nil || entry.Number == 0 {
 		return false, err
 	}
 	here, err := st.Location(ctx)

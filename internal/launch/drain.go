@@ -5,24 +5,31 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/base/units"
+	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/operator"
 )
 
 const progressEvery = 30 * time.Second
 
-// drain makes the newest checkpoint durable, and returns it. It takes as long as
-// the store needs, but gives up once no byte has moved for NodeWait.
-func (r *runner) drain(ctx context.Context, clean bool) (*pb.CheckpointInfo, error) {
+// drain makes the newest checkpoint and the pins durable, and returns the newest. It
+// takes as long as the store needs, but gives up once no byte has moved for NodeWait.
+// A pin that was already lost in first is not this job's failure.
+func (r *runner) drain(ctx context.Context, clean bool, first *pb.Status) (*pb.CheckpointInfo, error) {
 	status, err := r.status(ctx)
 	if err == nil && status.Waiting == "" && status.Job == "" {
 		return nil, nil
 	}
 	if last := newest(status); last != nil && last.State != "durable" {
 		r.emit(Event{Kind: "drain", Text: fmt.Sprintf("draining checkpoint %d (step %d, %s)", last.Id, last.Step, units.Size(last.Bytes))})
+	}
+	if pinned := pins(status, "saved"); len(pinned) > 0 {
+		r.emit(Event{Kind: "drain", Text: "draining the pins: " + describe(pinned...)})
 	}
 	// The poller may close its client at any time.
 	leader, err := operator.Dial(ctx, r.Store)
@@ -37,6 +44,9 @@ func (r *runner) drain(ctx context.Context, clean bool) (*pb.CheckpointInfo, err
 		stalled(r.watchDrain(ctx))
 	}()
 	answer, err := leader.Do(ctx, &pb.Command{Verb: pb.Command_DRAIN, Wait: true})
+	if err == nil {
+		err = awaitPins(ctx, leader, first)
+	}
 	if err == nil && clean {
 		if _, err := leader.Do(ctx, &pb.Command{Verb: pb.Command_CLEAN}); err != nil {
 			r.emit(Event{Kind: "drain", Text: fmt.Sprintf("the nodes' disks were not freed: %v", cmp.Or(context.Cause(ctx), err))})
@@ -46,10 +56,44 @@ func (r *runner) drain(ctx context.Context, clean bool) (*pb.CheckpointInfo, err
 	}
 	stalled(nil)
 	<-watched
-	if err != nil {
-		return nil, fmt.Errorf("the newest checkpoint is not durable, so other nodes would resume from an older one: %w", err)
+	durable := newest(&pb.Status{Checkpoints: answer.GetCheckpoints()})
+	switch stranded := pins(r.last, "saved"); {
+	case err == nil:
+		return durable, nil
+	case len(stranded) > 0:
+		err = fmt.Errorf("the store lacks the pins of %s; run again on the same nodes before their disks are wiped: %w", describe(stranded...), err)
 	}
-	return newest(&pb.Status{Checkpoints: answer.Checkpoints}), nil
+	if durable == nil && newest(r.last).GetState() != "durable" {
+		err = fmt.Errorf("the newest checkpoint is not durable, so other nodes would resume from an older one: %w", err)
+	}
+	return durable, err
+}
+
+// awaitPins returns once no pin is on the nodes alone.
+func awaitPins(ctx context.Context, leader *operator.Client, first *pb.Status) error {
+	for {
+		answer, err := leader.Do(ctx, &pb.Command{Verb: pb.Command_LIST})
+		if err != nil {
+			return err
+		}
+		now := &pb.Status{Checkpoints: answer.Checkpoints}
+		if len(pins(now, "saved")) == 0 {
+			return lostPins(first, now)
+		}
+		if !rpc.Sleep(ctx, 4*pollEvery) {
+			return ctx.Err()
+		}
+	}
+}
+
+func lostPins(before, after *pb.Status) error {
+	lost := slices.DeleteFunc(pins(after, "lost"), func(c *pb.CheckpointInfo) bool {
+		return slices.ContainsFunc(pins(before, "lost"), func(old *pb.CheckpointInfo) bool { return old.Id == c.Id })
+	})
+	if len(lost) == 0 {
+		return nil
+	}
+	return fault.New(fault.Lost, "the pins of %s were lost before they reached the store; bring back their nodes, or give them up with `kedge unpin`", describe(lost...))
 }
 
 // watchDrain reports progress until ctx ends or the drain stalls.

@@ -8,12 +8,12 @@ package launch
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"runtime"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -21,7 +21,6 @@ import (
 	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
-	"halyard.example/kedge/internal/ops/operator"
 )
 
 // Defaults for a zero field of Config.
@@ -33,7 +32,7 @@ const (
 
 // Config describes a job. It runs on the local cluster in LocalDir, or else on
 // Hosts, or else in the Slurm allocation that this process is in, or else on
-// the cluster that already serves Store.
+// the cluster that already serves Store, or else on this machine.
 type Config struct {
 	Command  []string
 	Launcher bool // Command starts the ranks itself; implied for mpirun, mpiexec and srun
@@ -49,6 +48,8 @@ type Config struct {
 	Kedge      string    // the kedge command; default: this program
 
 	MaxFailures int           // crashes in a row with no progress
+	NoRetry     []int         // exit statuses after which the job is not relaunched
+	FallBack    int           // how many checkpoints to go back, one after each crash loop
 	NodeWait    time.Duration // for a node or the cluster to return
 	HangAfter   time.Duration // 0: learned from the job
 	StopWait    time.Duration // for the job to take its last checkpoint and exit
@@ -82,6 +83,8 @@ type Result struct {
 	Launches int
 	Durable  *pb.CheckpointInfo // the newest checkpoint; nil if the job has none
 	requeue  bool               // another allocation would help, and nobody asked for a stop
+	starved  bool               // it ran out of nodes
+	ousted   bool               // another supervisor has the job now
 }
 
 // String is a line for the job's log.
@@ -96,7 +99,7 @@ func (r Result) String() string {
 // Event is a step that Run took.
 type Event struct {
 	Time time.Time
-	// One of agents, launch, failure, spare, wait, halt, drain and requeue.
+	// One of agents, launch, resume, saving, failure, rollback, spare, wait, halt, drain and requeue.
 	Kind  string
 	Text  string
 	Run   string   // of a launch
@@ -131,8 +134,10 @@ func (c *Config) complete() (err error) {
 		return fault.New(fault.Invalid, "no command to run; put it after --, as in: kedge run -- mpirun -n 8 ./model")
 	case c.Ranks < 0 || c.Ranks > ranks.Max:
 		return fault.New(fault.Invalid, "--ranks must be between 1 and %d", ranks.Max)
-	case min(c.Spares, c.MaxFailures) < 0 || min(c.NodeWait, c.HangAfter, c.StopWait) < 0:
-		return fault.New(fault.Invalid, "--spares, --max-failures, --node-wait, --hang-after and --stop-wait cannot be negative")
+	case min(c.Spares, c.MaxFailures, c.FallBack) < 0 || min(c.NodeWait, c.HangAfter, c.StopWait) < 0:
+		return fault.New(fault.Invalid, "--spares, --max-failures, --fall-back, --node-wait, --hang-after and --stop-wait cannot be negative")
+	case slices.ContainsFunc(c.NoRetry, func(code int) bool { return code < 1 || code > 255 }):
+		return fault.New(fault.Invalid, "--no-retry takes exit statuses from 1 to 255")
 	case c.LocalDir != "" && len(c.Hosts) > 0:
 		return fault.New(fault.Invalid, "a local cluster has its own nodes; give either --dir or --hosts")
 	case len(c.Hosts) > 0 && len(c.Shell) == 0:
@@ -145,6 +150,12 @@ func (c *Config) complete() (err error) {
 	if err := findProgram(c.Command[0]); err != nil {
 		return err
 	}
+	// A rank or an agent may have another working directory.
+	if c.Store != "" && !strings.Contains(c.Store, "://") {
+		if c.Store, err = filepath.Abs(c.Store); err != nil {
+			return err
+		}
+	}
 	c.MaxFailures = cmp.Or(c.MaxFailures, DefaultMaxFailures)
 	c.NodeWait = cmp.Or(c.NodeWait, DefaultNodeWait)
 	c.StopWait = cmp.Or(c.StopWait, DefaultStopWait)
@@ -154,158 +165,4 @@ func (c *Config) complete() (err error) {
 	output := new(sync.Mutex)
 	c.Stdout, c.Stderr, c.AgentLog = shared(c.Stdout, output), shared(c.Stderr, output), shared(c.AgentLog, output)
 	return err
-}
-
-const (
-	pollEvery   = 50 * time.Millisecond
-	pollPerNode = 100 * time.Microsecond // a large cluster's status costs its leader more
-)
-
-// Slurm signals every step at once when it cancels, preempts or requeues a job.
-var errAgentsEnded = fault.New(fault.NoAgent, "the agents were ended together with the job, so the next run resumes from the newest checkpoint that it can reach; to stop cleanly, signal only kedge run, or use `kedge halt`")
-
-// runner is the impure half of Run.
-type runner struct {
-	Config
-	site *site
-	poller
-	wake chan struct{} // a signal came
-
-	mu      sync.Mutex
-	signals []os.Signal
-}
-
-func (r *runner) run(ctx context.Context) (Result, error) {
-	var err error
-	if r.site, err = openSite(ctx, &r.Config, r.emit); err != nil {
-		return Result{}, err
-	}
-	defer r.site.close()
-	r.store = r.Store
-	if r.client, err = operator.Dial(ctx, r.Store); err != nil {
-		return Result{}, err
-	}
-	defer func() { r.client.Close() }()
-	result, err := r.supervise(ctx)
-	if err != nil || result.Launches == 0 {
-		return result, err
-	}
-	result.Durable, err = r.drain(ctx, r.Clean && result.Outcome == Finished)
-	return result, err
-}
-
-func (r *runner) supervise(ctx context.Context) (Result, error) {
-	s := newSupervisor(r.Config, r.site.shape, runPrefix+strings.ToLower(rand.Text()[:10]), time.Now())
-	// A child gets its parent-death signal when the thread that started it ends.
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	var job *job
-	defer func() { job.end() }()
-	var background sync.WaitGroup
-	defer background.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	for answered := false; ; {
-		// The exit is read first, so that the status is newer than its cause.
-		o := observation{exit: job.exit(), suspended: job.suspended()}
-		var err error
-		if o.status, err = r.status(ctx); err != nil && !answered && !r.site.agents.starting() {
-			return Result{}, r.site.agents.explain(err)
-		}
-		answered = answered || err == nil
-		o.now, o.signals, o.allocationEnd = time.Now(), r.signalsSoFar(), r.site.limit.end()
-		if len(o.signals) > 0 && r.site.agents.gone() {
-			return Result{}, errAgentsEnded
-		}
-		r.site.agents.revive(o.status, o.now)
-
-		d := s.decide(o)
-		for _, e := range d.events {
-			r.emit(e)
-		}
-		for _, c := range d.commands {
-			// HALT is repeated until the status shows it, and STAGE only saves time.
-			client := r.client
-			background.Go(func() {
-				ctx, cancel := context.WithTimeout(ctx, askTimeout)
-				defer cancel()
-				_, _ = client.Do(ctx, c)
-			})
-		}
-		if d.kill || o.exit != nil {
-			r.site.limit.refresh() // Slurm begins a preemption by signalling the steps
-			r.end(ctx, job, o.status, &background)
-			job = nil
-		}
-		if d.err != nil || d.result != nil {
-			return *cmp.Or(d.result, &Result{}), d.err
-		}
-		if d.launch != nil {
-			if job, err = r.site.launch(*d.launch); err != nil {
-				return Result{}, err
-			}
-		}
-		pause := pollEvery + time.Duration(len(o.status.GetNodes()))*pollPerNode
-		select {
-		case <-ctx.Done():
-			return Result{}, ctx.Err()
-		case <-job.exited():
-		case <-r.wake:
-		case <-time.After(pause):
-		}
-	}
-}
-
-// end ends a job. A launcher that has lost a node lingers long after its other
-// ranks have gone, and the relaunch need not wait for that.
-func (r *runner) end(ctx context.Context, job *job, status *pb.Status, background *sync.WaitGroup) {
-	ended := make(chan struct{})
-	background.Go(func() {
-		defer close(ended)
-		job.end()
-	})
-	for watching := r.site.launcher > script && status.GetRun().GetConnected() > 0; watching; {
-		select {
-		case <-ended:
-			return
-		case <-time.After(pollEvery):
-			if status, err := r.status(ctx); err == nil && status.Run.GetConnected() == 0 {
-				return
-			}
-		}
-	}
-	<-ended
-}
-
-func (r *runner) emit(e Event) {
-	if r.OnEvent != nil {
-		e.Time = time.Now()
-		r.OnEvent(e)
-	}
-}
-
-func (r *runner) countSignals(ctx context.Context, abort context.CancelCauseFunc) {
-	for n := 1; ; n++ {
-		select {
-		case <-ctx.Done():
-			return
-		case s := <-r.Signals:
-			if n == 3 {
-				abort(fmt.Errorf("ended by a third signal (%v); the newest checkpoint may not be durable", s))
-			}
-			r.mu.Lock()
-			r.signals = append(r.signals, s)
-			r.mu.Unlock()
-			select {
-			case r.wake <- struct{}{}:
-			default:
-			}
-		}
-	}
-}
-
-func (r *runner) signalsSoFar() []os.Signal {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.signals
 }

@@ -34,6 +34,7 @@ type shape struct {
 	counts  []int    // of each slot's ranks; nil: they are spread over every node but the spares
 	// components are those of a heterogeneous Slurm job, by node. A spare serves only its own.
 	components map[string]int
+	parts      []int // each slot's part of an srun; nil outside Slurm
 }
 
 // layout assigns nodes to slots. A slot's ranks never change.
@@ -53,7 +54,7 @@ type layout struct {
 	joined time.Time // when mostUp last rose
 }
 
-// move is a spare taking a slot.
+// move is a node taking a slot.
 type move struct {
 	from, to string
 	ranks    []*pb.Span
@@ -191,7 +192,7 @@ func (l *layout) shunLate(status *pb.Status, run *pb.RunStatus) *pb.NodeStatus {
 // replace gives the slots of dead and shunned nodes to spares, as far as they last.
 func (l *layout) replace(status *pb.Status) []move {
 	nodes := byName(status)
-	var moves []move
+	before := slices.Clone(l.slots)
 	for slot, name := range l.slots {
 		gone := l.dead(nodes[name])
 		if !gone && !l.shunned[name] {
@@ -203,10 +204,51 @@ func (l *layout) replace(status *pb.Status) []move {
 		}
 		if len(spares) > 0 {
 			l.slots[slot] = pickSpare(nodes, name, spares)
+		}
+	}
+	l.sortParts()
+	var moves []move
+	for slot, name := range before {
+		if name != l.slots[slot] {
 			moves = append(moves, move{name, l.slots[slot], l.ranksOf(slot)})
 		}
 	}
 	return moves
+}
+
+// sortParts trades nodes until each part's all come before the next part's, within a
+// component. Slurm's PMIx numbers a step's nodes part by part but lists them sorted,
+// and MPI_Init fails if the two differ. A spare costs one trade for each border that it crosses.
+func (l *layout) sortParts() {
+	order := positions(l.names)
+	slotsOf := map[int][]int{}
+	for slot := range l.parts {
+		component := l.components[l.slots[slot]]
+		slotsOf[component] = append(slotsOf[component], slot)
+	}
+	for _, slots := range slotsOf {
+		held := slices.SortedFunc(slices.Values(slots), func(a, b int) int { return order[l.slots[a]] - order[l.slots[b]] })
+		// The node in held[i] belongs in the part of slots[i].
+		arriving := map[int][]string{}
+		var vacated []int
+		for i, slot := range held {
+			if part := l.parts[slots[i]]; part != l.parts[slot] {
+				arriving[part], vacated = append(arriving[part], l.slots[slot]), append(vacated, slot)
+			}
+		}
+		for _, slot := range vacated {
+			part := l.parts[slot]
+			l.slots[slot], arriving[part] = arriving[part][0], arriving[part][1:]
+		}
+	}
+}
+
+func positions(names []string) map[string]int {
+	at := make(map[string]int, len(names))
+	for i, name := range names {
+		at[name] = i
+	}
+	return at
 }
 
 func (l *layout) ranksOf(slot int) []*pb.Span {

@@ -26,10 +26,10 @@ func TestALauncherMayNotChooseHosts(t *testing.T) {
 }
 
 func TestParseHosts(t *testing.T) {
-	hosts, err := ParseHosts("\uFEFF# rack 1\r\n a slots=4\r\n\r\nb:8\nc.example, d[1-2],a, # spare\n")
+	hosts, err := ParseHosts("\uFEFF# rack 1\r\n a slots=4\r\n\r\nb:8\nb\t4 \r\nc.example, d[1-2],a, # spare\n")
 	require.NoError(t, err)
 	require.Equal(t, []string{"a", "b", "c.example", "d1", "d2"}, hosts)
-	for _, bad := range []string{"", "# none\n", "-v", "a$b"} {
+	for _, bad := range []string{"", "# none\n", "-v", "a$b", "a,4", "4"} {
 		_, err := ParseHosts(bad)
 		require.Error(t, err, bad)
 	}

@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -18,6 +19,7 @@ const (
 type poller struct {
 	store  string
 	client *operator.Client // the last to get an answer
+	last   *pb.Status       // and that answer
 }
 
 func (p *poller) status(ctx context.Context) (*pb.Status, error) {
@@ -64,6 +66,6 @@ func (p *poller) status(ctx context.Context) (*pb.Status, error) {
 			client.Close()
 		}
 	}
-	p.client = best.client
+	p.client, p.last = best.client, cmp.Or(best.answer.GetStatus(), p.last)
 	return best.answer.GetStatus(), best.err
 }

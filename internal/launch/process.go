@@ -30,6 +30,7 @@ type job struct {
 	over   chan struct{} // closed when one has failed, or all have succeeded
 	once   sync.Once
 	result exit
+	task   firstTaskExit
 
 	scanned time.Time // for a stopped process
 	stopped int
@@ -59,7 +60,11 @@ func (j *job) add(name string, cmd *exec.Cmd, start func() error) error {
 	j.mu.Unlock()
 	j.alive.Go(func() {
 		if err := cmd.Wait(); !cmd.ProcessState.Success() {
-			j.finish(exit{fmt.Sprintf("%s ended with %v", name, err)})
+			e := exit{fmt.Sprintf("%s ended with %v", name, err), cmd.ProcessState.ExitCode()}
+			if code := int(j.task.code.Load()); code != 0 {
+				e = exit{fmt.Sprint("a task of srun ended with exit status ", code), code}
+			}
+			j.finish(e)
 		}
 		j.clear(pid)
 	})

@@ -72,7 +72,8 @@ func (s *site) divideJob() (err error) {
 	var args []string // none: one program, on the first component
 	if s.launcher == srun {
 		args = s.Command[1:]
-	} else if s.launcher == script {
+	}
+	if s.launcher == script {
 		args = slices.Repeat([]string{":"}, len(s.job)-1) // it may use every component
 	}
 	if s.parts, err = divide(args, s.job, s.shape.ranks); err != nil {
@@ -86,9 +87,10 @@ func (s *site) divideJob() (err error) {
 // shapeOf gives each part the first free nodes of its component. The rest are spares.
 func shapeOf(job []component, parts []part) shape {
 	s, taken := shape{components: componentOf(job)}, make([]int, len(job))
-	for _, p := range parts {
+	for i, p := range parts {
 		s.names = append(s.names, job[p.component].hosts[taken[p.component]:][:p.nodes]...)
-		s.counts, s.ranks = append(s.counts, spread(p.ranks, p.nodes)...), s.ranks+p.ranks
+		s.counts, s.ranks = append(s.counts, p.counts...), s.ranks+p.ranks
+		s.parts = append(s.parts, slices.Repeat([]int{i}, p.nodes)...)
 		taken[p.component] += p.nodes
 	}
 	for i, c := range job {

@@ -31,6 +31,7 @@ type part struct {
 	program
 	component    int
 	ranks, nodes int
+	counts       []int // of each node's ranks
 }
 
 // divide shares the working nodes among srun's programs. It needs ranks only for a sole program with no -n.
@@ -53,7 +54,23 @@ func divide(args []string, job []component, ranks int) ([]part, error) {
 			return nil, err
 		}
 	}
-	return parts, nil
+	var listable []part
+	for _, p := range parts {
+		listable = append(listable, p.split()...)
+	}
+	return listable, nil
+}
+
+// split spreads p's ranks over its nodes, and cuts it between nodes if it has more than srun can list.
+func (p part) split() (pieces []part) {
+	for _, n := range spread(p.ranks, p.nodes) {
+		if len(pieces) == 0 || pieces[len(pieces)-1].ranks+n > maxListed {
+			pieces = append(pieces, part{program: p.program, component: p.component})
+		}
+		last := &pieces[len(pieces)-1]
+		last.ranks, last.nodes, last.counts = last.ranks+n, last.nodes+1, append(last.counts, n)
+	}
+	return pieces
 }
 
 // assign gives each program its component, as srun does. One that names several runs in each.
@@ -71,7 +88,7 @@ func assign(all []program, components int) (parts []part, err error) {
 			if err != nil || c >= components {
 				return nil, fault.New(fault.Invalid, "srun's program %d is for component %s, but the job has %d; choose one with --het-group", i+1, group, components)
 			}
-			parts = append(parts, part{p, c, p.number(rankOptions...), p.number(nodeOptions...)})
+			parts = append(parts, part{program: p, component: c, ranks: p.number(rankOptions...), nodes: p.number(nodeOptions...)})
 		}
 	}
 	return parts, nil
@@ -100,7 +117,7 @@ func (c component) divide(parts []*part) error {
 		free -= p.nodes
 	}
 	if free < len(open) {
-		return fault.New(fault.Invalid, "srun needs %d nodes, as no two programs share one, but %d spares leave %d; ask sbatch for more nodes", working-free+len(open), c.spares, working)
+		return fault.New(fault.Invalid, "srun needs %d nodes, as no two programs share one, but the job has %d besides its spares; ask sbatch for more nodes", working-free+len(open), working)
 	}
 	for i, p := range open {
 		share := (free*p.ranks + unplaced/2) / unplaced
@@ -111,28 +128,20 @@ func (c component) divide(parts []*part) error {
 }
 
 // placeSrun returns srun's arguments for parts whose ranks are on hosts. Each
-// program gets a list of hosts, which from Slurm 23.11 rules out a number of
-// nodes. A list that is too long is cut between nodes, into parts of one step.
+// gets a list of hosts, which from Slurm 23.11 rules out a number of nodes.
 func placeSrun(parts []part, hosts []string, components int, dir string) ([]string, error) {
-	var placed []program
-	for _, p := range parts {
-		_, bare := p.cut(slices.Concat(nodeOptions, rankOptions, []string{"-m", "--distribution"})...)
-		for left := p.ranks; left > 0; {
-			n := min(left, maxListed)
-			if n < left && hosts[n] != hosts[0] {
-				n = slices.Index(hosts, hosts[n])
-			}
-			file, err := writeHosts(dir, fmt.Sprint("hosts.", len(placed)), hosts[:n])
-			if err != nil {
-				return nil, err
-			}
-			options := []string{fmt.Sprint("--ntasks=", n), "--nodelist=" + file, "--distribution=arbitrary"}
-			if components > 1 {
-				options = append(options, fmt.Sprint("--het-group=", p.component))
-			}
-			placed = append(placed, program{append(options, bare.options...), p.command})
-			hosts, left = hosts[n:], left-n
+	placed := make([]program, len(parts))
+	for i, p := range parts {
+		file, err := writeHosts(dir, fmt.Sprint("hosts.", i), hosts[:p.ranks])
+		if err != nil {
+			return nil, err
 		}
+		options := []string{fmt.Sprint("--ntasks=", p.ranks), "--nodelist=" + file, "--distribution=arbitrary"}
+		if components > 1 {
+			options = append(options, fmt.Sprint("--het-group=", p.component))
+		}
+		_, bare := p.cut(slices.Concat(nodeOptions, rankOptions, []string{"-m", "--distribution"})...)
+		placed[i], hosts = program{append(options, bare.options...), p.command}, hosts[p.ranks:]
 	}
 	return arguments(placed), nil
 }

@@ -3,6 +3,7 @@ package launch
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,7 +21,7 @@ import (
 const hostfileName = "hosts"
 
 func (s *site) launch(p plan) (*job, error) {
-	env := slices.Concat([]string{"KEDGE_STORE=" + s.Store}, s.Env)
+	env := slices.Concat([]string{"KEDGE_STORE=" + s.Store, fmt.Sprint("KEDGE_LAUNCH=", p.number)}, s.Env)
 	// A script may have many steps, and each must be a run of its own, as it is by Slurm's IDs.
 	if s.launcher != script || !s.inSlurm() {
 		env = append(env, "KEDGE_RUN="+p.run)
@@ -94,6 +95,9 @@ func (s *site) startLauncher(j *job, p plan, env []string) error {
 	// Open MPI would wait a second between the signals with which it ends its ranks.
 	cmd.Env = slices.Concat([]string{"OMPI_MCA_odls_base_sigkill_timeout=0"}, inherited, env)
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = rewound(s.Stdin), s.Stdout, s.Stderr
+	if len(s.NoRetry) > 0 && s.inSlurm() {
+		cmd.Stderr = io.MultiWriter(&j.task, s.Stderr)
+	}
 	return j.add(filepath.Base(s.Command[0]), cmd, cmd.Start)
 }
 

@@ -48,7 +48,7 @@ func placeStep(args []string, job []component, launched []string, scratch string
 	if own || len(all) == 1 && len(job) == 1 && all[0].number(nodeOptions...) == 0 && len(launched) <= maxListed {
 		return args, nil
 	}
-	nodes, in := slices.Compact(slices.Clone(launched)), componentOf(job)
+	nodes, in, order := slices.Compact(slices.Clone(launched)), componentOf(job), positions(shapeOf(job, nil).names)
 	for i := range job {
 		c := &job[i]
 		c.hosts = slices.DeleteFunc(slices.Clone(nodes), func(host string) bool { return in[host] != i })
@@ -57,6 +57,11 @@ func placeStep(args []string, job []component, launched []string, scratch string
 	parts, err := divide(args, job, 0)
 	if err != nil {
 		return nil, err
+	}
+	if len(parts) > 1 { // see layout.sortParts
+		for _, c := range job {
+			slices.SortFunc(c.hosts, func(a, b string) int { return order[a] - order[b] })
+		}
 	}
 	shape := shapeOf(job, parts)
 	var hosts []string

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/ops/health"
 )
 
 const (
@@ -24,6 +25,7 @@ type stopper struct {
 	wait           time.Duration
 
 	drainTakes time.Duration // 0 until one has been measured
+	pins       int           // that have yet to drain
 
 	reason  string // empty until a stop is due
 	requeue bool
@@ -42,6 +44,9 @@ func (s *stopper) update(o observation, run *pb.RunStatus, step time.Duration) s
 		s.deadline = o.allocationEnd
 	}
 	s.measure(o.status.GetDrain())
+	if o.status != nil {
+		s.pins = len(pins(o.status, "saved"))
+	}
 	s.advised = s.advised || run.GetStop()
 	if s.reason != "" {
 		if run.GetLastId() > s.lastID {
@@ -59,6 +64,9 @@ func (s *stopper) update(o observation, run *pb.RunStatus, step time.Duration) s
 		s.reason = fmt.Sprintf("the deadline is in %v", s.deadline.Sub(o.now).Round(time.Second))
 		if s.drainTakes > 0 {
 			s.reason += fmt.Sprintf(", and a drain takes %v", s.drainTakes.Round(time.Millisecond))
+		}
+		if s.pins > 0 {
+			s.reason += fmt.Sprintf(", with %s to drain first", health.Count(s.pins, "pin"))
 		}
 		s.requeue = true
 	default:
@@ -83,13 +91,14 @@ func (s *stopper) measure(d *pb.DrainStatus) {
 
 func (s *stopper) margin() time.Duration { return min(maxMargin, s.deadline.Sub(s.started)/10) }
 
-// drainLead is how long before the deadline the last drain has to start. Other
-// jobs share the store, so it allows half as much again as was measured.
+// drainLead is how long before the deadline the drains of the pins and of the last checkpoint
+// have to start. Other jobs share the store, so it allows half as much again as was measured.
 func (s *stopper) drainLead() time.Duration {
+	drains := time.Duration(1 + s.pins)
 	if s.drainTakes == 0 {
-		return s.deadline.Sub(s.started) / 10
+		return drains * s.deadline.Sub(s.started) / 10
 	}
-	return s.drainTakes*3/2 + s.margin()/2
+	return drains*s.drainTakes*3/2 + s.margin()/2
 }
 
 // late reports whether any more waiting would put the last drain at risk.

@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"slices"
@@ -13,13 +14,8 @@ import (
 const (
 	// runPrefix starts the ID of every run that a supervisor launches.
 	runPrefix = "launch-"
-	// blameWait is how long a failed job waits for the leader to name a dead node,
-	// before the failure counts as the program's own.
-	blameWait = 500 * time.Millisecond
 	// settleWait bounds the wait for the leader to hear that the ranks have gone.
 	settleWait = 5 * time.Second
-	// Lost nodes are rarely the job's fault, so they get this many times MaxFailures.
-	nodeFailureFactor = 10
 )
 
 // observation is all that the supervisor learns at one moment.
@@ -32,15 +28,21 @@ type observation struct {
 	allocationEnd time.Time
 	// suspended is a process of the job on this machine that a signal has stopped, or 0.
 	suspended int
+	// rolledBack is set once, when a rollback has ended. status is newer than that.
+	rolledBack *exit
 }
 
 // exit is how a job's processes ended. failure is empty if all succeeded.
-type exit struct{ failure string }
+type exit struct {
+	failure string
+	code    int // the exit status of the one that failed, or -1
+}
 
 // decision is carried out in the order of its fields.
 type decision struct {
 	events   []Event
-	commands []*pb.Command
+	commands []*pb.Command // sent once each, with no regard to the answer
+	rollback *pb.Command   // its outcome comes in an observation
 	kill     bool
 	err      error
 	result   *Result
@@ -50,6 +52,7 @@ type decision struct {
 // plan is one launch.
 type plan struct {
 	run    string
+	number int // 1 for the first
 	nodes  []*pb.Hello
 	counts []int // of each node's ranks
 }
@@ -65,10 +68,11 @@ func (p plan) byRank() (nodes []*pb.Hello) {
 type phase int
 
 const (
-	placing  phase = iota // no job; looking for its nodes
-	running               // the job's processes exist
-	blaming               // it failed by itself; looking for the cause
-	settling              // it is over; waiting for its last checkpoint to be saved
+	placing    phase = iota // no job; looking for its nodes
+	running                 // the job's processes exist
+	blaming                 // it failed by itself; looking for the cause
+	retreating              // it keeps failing; rolling back
+	settling                // it is over; waiting for its last checkpoint to be saved
 )
 
 // supervisor decides what happens to a job. It reads no clock and does no I/O.
@@ -80,16 +84,18 @@ type supervisor struct {
 	layout   layout
 	watch    watch
 	stop     stopper
+	narrator narrator
+	retreat  retreat
 	launches int
-	firstID  uint64 // the newest checkpoint at the first launch
 
+	first             *pb.Status // at the first launch
 	before            *pb.Status // at the last launch
-	failure           string     // while blaming
+	last              *pb.Status // the last that was heard
+	failed            exit       // while blaming
 	mourned           []string   // nodes reported lost since the last launch
 	crashes, failures int        // since the last progress; failures includes lost nodes
 	result            Result     // while settling
 	clean             bool       // the job exited by itself, with success
-	starved           bool       // it ran out of nodes
 	waitingFor        string     // as last reported
 
 	observation
@@ -107,7 +113,9 @@ func newSupervisor(c Config, shape shape, name string, now time.Time) *superviso
 
 func (s *supervisor) decide(o observation) decision {
 	s.observation, s.out = o, decision{}
+	s.last = cmp.Or(o.status, s.last)
 	s.layout.observe(o.now, o.status)
+	s.narrate()
 	if reason := s.stop.update(o, s.run(), s.watch.longest); reason != "" {
 		s.say("halt", "stopping: %s", reason)
 	}
@@ -117,6 +125,9 @@ func (s *supervisor) decide(o observation) decision {
 	}
 	if s.phase == blaming {
 		s.blame()
+	}
+	if s.phase == retreating {
+		s.awaitRollback()
 	}
 	if s.phase == placing {
 		s.place()
@@ -151,7 +162,7 @@ func (s *supervisor) supervise() {
 	case s.clean:
 		s.end(Result{Outcome: Finished, Reason: "the job finished"})
 	case s.exit != nil:
-		s.failure = s.exit.failure
+		s.failed = *s.exit
 		s.enter(blaming)
 	case s.stop.reason != "":
 		s.halt(run)
@@ -184,6 +195,9 @@ func (s *supervisor) check(run *pb.RunStatus) {
 	if lost := s.layout.lost(s.status); len(lost) > 0 {
 		s.out.kill = true
 		s.fail(describeLoss(lost), false)
+	} else if s.refused() {
+		s.out.kill = true
+		s.end(refusal(run))
 	} else if hang := s.watch.hang(s.now, run); hang != "" {
 		s.out.kill = true
 		s.fail(hang, true)
@@ -191,67 +205,6 @@ func (s *supervisor) check(run *pb.RunStatus) {
 		s.out.kill = true
 		s.fail(fmt.Sprintf("%s held up %d checkpoints in a row", late.Hello.Name, late.Late), false)
 	}
-}
-
-func (s *supervisor) blame() {
-	lost := s.layout.lost(s.status)
-	switch {
-	case len(lost) > 0:
-		s.fail(describeLoss(lost), false)
-	case s.status == nil:
-		s.fail(s.failure+", and the cluster does not answer", false)
-	case s.rival(s.status.Run):
-		s.say("failure", "%s", s.failure)
-		s.out.result = &Result{Outcome: GaveUp, Launches: s.launches,
-			Reason: fmt.Sprintf("another `kedge run` has taken over this store as %s; give each job a store of its own", s.status.Run.Id)}
-	case s.now.Sub(s.since) >= blameWait && len(s.layout.down(s.status)) == 0:
-		s.fail(s.failure, true)
-	}
-}
-
-// fail counts a failure, and either relaunches or gives up.
-func (s *supervisor) fail(cause string, crash bool) {
-	s.say("failure", "%s", cause)
-	s.mourned = s.layout.lost(s.status)
-	if progressed(s.before, s.status) {
-		s.crashes, s.failures = 0, 0
-	} else {
-		s.failures++
-		if crash {
-			s.crashes++
-		}
-	}
-	if s.stop.reason == "" && (s.crashes >= s.MaxFailures || s.failures >= nodeFailureFactor*s.MaxFailures) {
-		since := "and never saved a checkpoint"
-		if c := newest(s.status); c != nil {
-			since = fmt.Sprintf("without getting past step %d (checkpoint %d)", c.Step, c.Id)
-		}
-		s.end(Result{Outcome: GaveUp, Reason: fmt.Sprintf(
-			"the job failed %d times in a row %s; the last time, %s. Look at its output, or go back with `kedge rollback`", s.failures, since, cause)})
-		return
-	}
-	s.enter(placing)
-}
-
-// progressed reports whether a job got further. One that saves the step it has
-// just restored, and then crashes, did not.
-func progressed(before, after *pb.Status) bool {
-	old, fresh := newest(before), 0
-	for _, c := range after.GetCheckpoints() {
-		if c.Id > old.GetId() && c.State != "lost" {
-			fresh++
-		}
-	}
-	return fresh > 1 || fresh == 1 && (old == nil || newest(after).GetStep() != old.Step)
-}
-
-func newest(status *pb.Status) *pb.CheckpointInfo {
-	for _, c := range slices.Backward(status.GetCheckpoints()) {
-		if c.State != "lost" && !c.PassedOver {
-			return c
-		}
-	}
-	return nil
 }
 
 func (s *supervisor) place() {
@@ -268,8 +221,7 @@ func (s *supervisor) place() {
 	case missing == "":
 		s.launch()
 	case s.now.Sub(s.since) > s.NodeWait:
-		s.starved = true
-		s.end(Result{Outcome: Stopped, requeue: s.launches > 0, Reason: fmt.Sprintf("waited %v for %s", s.NodeWait, missing)})
+		s.end(Result{Outcome: Stopped, starved: true, requeue: s.launches > 0, Reason: fmt.Sprintf("waited %v for %s", s.NodeWait, missing)})
 	case missing != s.waitingFor && s.now.Sub(s.since) > time.Second:
 		s.waitingFor = missing
 		s.say("wait", "waiting for %s", missing)
@@ -307,21 +259,28 @@ func (s *supervisor) mourn() {
 	lost := slices.DeleteFunc(s.layout.lost(s.status), func(name string) bool { return slices.Contains(s.mourned, name) })
 	if s.launches > 0 && len(lost) > 0 {
 		s.mourned = append(s.mourned, lost...)
-		s.say("wait", "%s", describeLoss(lost))
+		s.say("failure", "%s", describeLoss(lost))
 	}
 }
 
 func (s *supervisor) launch() {
 	if s.launches++; s.launches == 1 {
-		s.firstID = newest(s.status).GetId()
+		s.first = s.status
 	}
-	p := &plan{run: fmt.Sprint(s.name, "-", s.launches), counts: s.layout.counts, nodes: s.layout.occupy(s.status)}
+	p := &plan{run: s.runID(), number: s.launches, counts: s.layout.counts, nodes: s.layout.occupy(s.status)}
 	s.out.launch, s.before, s.waitingFor = p, s.status, ""
+	s.narrator.resumed = 0
 	s.watch.start(s.now)
 	s.enter(running)
 	s.out.events = append(s.out.events, Event{Kind: "launch", Run: p.run, Nodes: slices.Clone(s.layout.slots),
 		Text: fmt.Sprintf("launch %d: %d ranks on %s", s.launches, s.layout.ranks, list(s.layout.slots))})
+	if s.status.Job == "" {
+		s.say("resume", "the job has no checkpoint yet, so it starts from the beginning")
+	}
 }
+
+// runID names the last launch.
+func (s *supervisor) runID() string { return fmt.Sprint(s.name, "-", s.launches) }
 
 func (s *supervisor) end(r Result) {
 	s.result, s.result.Launches = r, s.launches
@@ -338,26 +297,42 @@ func (s *supervisor) settle() {
 	if len(s.layout.lost(s.status)) == 0 && (saving && waited < s.NodeWait || unsure && waited < settleWait) {
 		return
 	}
+	if s.result.Outcome == Finished {
+		s.doubtFinish()
+	}
 	// An allocation too short to get anywhere would be requeued for ever.
-	if s.result.requeue && !s.starved && s.status != nil && (s.launches == 0 || newest(s.status).GetId() <= s.firstID) {
+	if s.result.requeue && !s.result.starved && s.status != nil && (s.launches == 0 || newest(s.status).GetId() <= newest(s.first).GetId()) {
 		s.result.requeue = false
-		s.result.Reason += "; it saved no checkpoint, so it needs a longer allocation"
+		s.result.Reason += "; it saved no checkpoint" + cmp.Or(skips(run), ", so it needs a longer allocation")
 	}
 	s.out.result = &s.result
+}
+
+// doubtFinish looks for signs that an exit status of 0 was no success. The job is
+// not relaunched: if it did finish, that would write its last output twice.
+func (s *supervisor) doubtFinish() {
+	run := s.run()
+	switch {
+	case s.refused():
+		s.result = refusal(run)
+	case run.GetFailed() && len(s.layout.lost(s.status)) == 0:
+		s.result = Result{Outcome: GaveUp, Reason: "the job exited with status 0, but ranks left without kedge_close, as after an error. " +
+			"Look at its output; if it did finish, have every rank call kedge_close"}
+	case run.GetLastId() == 0 && run.GetSkipped() > 0:
+		s.result = Result{Outcome: GaveUp, Reason: "the job exited with status 0, but saved no checkpoint" + skips(run)}
+	}
+	s.result.Launches = s.launches
+}
+
+func skips(run *pb.RunStatus) string {
+	if run.GetSkipped() == 0 {
+		return ""
+	}
+	return ", as each was skipped: " + run.SkipDetail
 }
 
 func (s *supervisor) enter(p phase) { s.phase, s.since = p, s.now }
 
 func (s *supervisor) say(kind, format string, args ...any) {
 	s.out.events = append(s.out.events, Event{Kind: kind, Text: fmt.Sprintf(format, args...)})
-}
-
-func describeLoss(nodes []string) string { return "lost " + list(nodes) }
-
-func list(names []string) string {
-	const most = 8
-	if len(names) > most {
-		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
-	}
-	return strings.Join(names, ", ")
 }

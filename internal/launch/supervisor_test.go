@@ -31,6 +31,9 @@ type world struct {
 	halts   int
 	staged  []string
 	log     []string
+
+	rollbacks  []int64 // the steps gone back to
+	rolledBack *exit
 }
 
 var start = time.Unix(1e9, 0)
@@ -55,7 +58,8 @@ func (w *world) step(e *exit) {
 	if e != nil {
 		w.leave()
 	}
-	o := observation{now: w.clock, exit: e, signals: w.sent}
+	o := observation{now: w.clock, exit: e, signals: w.sent, rolledBack: w.rolledBack}
+	w.rolledBack = nil
 	if !w.silent {
 		o.status = proto.CloneOf(w.state)
 	}
@@ -71,6 +75,13 @@ func (w *world) step(e *exit) {
 		} else {
 			w.staged = append(w.staged, c.Node+":"+ranks.String(c.Ranks))
 		}
+	}
+	if d.rollback != nil {
+		require.True(w.t, d.rollback.PinNewer)
+		all := w.state.Checkpoints
+		step := all[d.rollback.Id-1].Step
+		w.state.Checkpoints = append(all, &pb.CheckpointInfo{Id: uint64(len(all) + 1), Step: step, State: "saved"})
+		w.rollbacks, w.rolledBack = append(w.rollbacks, step), &exit{}
 	}
 	if d.kill {
 		w.kills++
@@ -128,7 +139,7 @@ func (w *world) restart(node int) {
 }
 
 func (w *world) crash() {
-	w.step(&exit{"model ended with exit status 1"})
+	w.step(&exit{"model ended with exit status 1", 1})
 	w.pass(time.Second)
 }
 
@@ -171,7 +182,7 @@ func TestANodeLostBetweenLaunchesIsNamedOnce(t *testing.T) {
 
 func TestAFailureThatComesBeforeItsNodeIsDownIsNoCrash(t *testing.T) {
 	w := newWorld(t, 4, Config{Spares: 2, MaxFailures: 1})
-	w.step(&exit{"killed"})
+	w.step(&exit{"killed", -1})
 	w.pass(200 * time.Millisecond)
 	w.down(0)
 	w.pass(time.Second)

@@ -135,6 +135,10 @@ func TestANodeThatHoldsUpCommitsIsReplaced(t *testing.T) {
 // With SLOW_SOCKET set, the test program is a rank that ends at its first saved
 // checkpoint, and that is far too slow on that socket's node.
 func TestMain(m *testing.M) {
+	if flaw := os.Getenv("FLAW"); flaw != "" {
+		flawed(flaw)
+		return
+	}
 	slow := os.Getenv("SLOW_SOCKET")
 	if slow == "" {
 		m.Run()
@@ -221,11 +225,12 @@ func TestMistakesAreNamed(t *testing.T) {
 	t.Parallel()
 	store := t.TempDir()
 	for args, want := range map[string]string{
-		"":                    "put it after --",
-		"-- ./absent":         "give the program's path",
-		"-- true":             "no agent has used this store",
-		"--spares -1 -- true": "negative",
-		"--hosts a,b -- true": "--shell ssh",
+		"":                     "put it after --",
+		"-- ./absent":          "give the program's path",
+		"--shell ssh -- true":  "no agent has used this store",
+		"--no-retry 0 -- true": "from 1 to 255",
+		"--spares -1 -- true":  "negative",
+		"--hosts a,b -- true":  "--shell ssh",
 		"--hosts a --shell false --spares 1 true": "leave none",
 		"--hosts a,b --shell false -- true":       "every agent has exited",
 		"--deadline 11:30 -- true":                "neither a length",

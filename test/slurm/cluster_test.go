@@ -34,8 +34,12 @@ func inNamespaces(t *testing.T) bool {
 	unshare := testenv.Unshare(t)
 	cmd := testenv.Command(t, "unshare", append(unshare, os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")...)
 	cmd.Cancel = func() error { return cmd.Process.Kill() }
+	path := filepath.Dir(testenv.Kedge(t)) + ":"
+	if prefix := os.Getenv("SLURM_PREFIX"); prefix != "" { // a Slurm other than the system's
+		path += prefix + "/bin:" + prefix + "/sbin:"
+	}
 	// The ranks are on different hosts here, so MPIEnv's loopback will not do.
-	cmd.Env = append(os.Environ(), "PATH="+filepath.Dir(testenv.Kedge(t))+":"+os.Getenv("PATH")+":/usr/sbin",
+	cmd.Env = append(os.Environ(), "PATH="+path+os.Getenv("PATH")+":/usr/sbin",
 		"RING="+testenv.Compile(t, "mpicc", "testdata/ring.c"), "OMPI_MCA_pml=ob1", "OMPI_MCA_btl=self,tcp", "OMPI_MCA_mpi_yield_when_idle=1")
 	t.Log(testenv.Output(t, cmd))
 	return false
@@ -58,6 +62,9 @@ func startSlurm(t *testing.T) *slurm {
 		hosts += fmt.Sprintf("10.9.0.%d n%d\n", i+10, i)
 	}
 	s.write("hosts", hosts)
+	if os.Getenv("SLURM_PREFIX") != "" { // a current Slurm looks for cgroups unless told not to, and 22.05 cannot be told
+		s.write("cgroup.conf", "CgroupPlugin=disabled\n")
+	}
 	s.write("munge.key", rand.Text()+rand.Text())
 	s.write("topology.conf", "SwitchName=r0 Nodes=n[0-1]\nSwitchName=r1 Nodes=n[2-3]\nSwitchName=r2 Nodes=n[4-5]\nSwitchName=top Switches=r[0-2]\n")
 	// As at most sites, a job leaves nothing on its nodes' disks.
@@ -67,7 +74,7 @@ func startSlurm(t *testing.T) *slurm {
 SlurmctldHost=head
 SlurmUser=USER
 SlurmdUser=USER
-AuthInfo=socket=DIR/munge.socket,cred_expire=5
+AuthInfo=socket=DIR/local/munge.socket,cred_expire=5
 StateSaveLocation=DIR/state
 SlurmctldPidFile=DIR/slurmctld.pid
 SlurmdSpoolDir=DIR/local/spool
@@ -81,7 +88,7 @@ MpiDefault=pmix
 SelectType=select/cons_tres
 SlurmdParameters=config_overrides
 TopologyPlugin=topology/tree
-SchedulerParameters=batch_sched_delay=0,sched_interval=1
+SchedulerParameters=batch_sched_delay=0,sched_interval=1,bf_interval=1
 NodeName=n[0-5] CPUs=2
 PreemptType=preempt/partition_prio
 PreemptMode=REQUEUE
@@ -98,11 +105,7 @@ PartitionName=urgent Nodes=ALL PriorityTier=2 State=UP
 		ip link add switch type bridge; ip address add 10.9.0.1/24 dev switch; ip link set switch up`)
 	t.Cleanup(s.showLogs)
 
-	s.daemon("munged", "munged", "--foreground", "--force", "--key-file", s.path("munge.key"),
-		"--socket", s.path("munge.socket"), "--pid-file", s.path("munge.pid"), "--seed-file", s.path("munge.seed"))
-	s.await("munged", func() bool {
-		return exec.Command("munge", "--no-input", "--socket", s.path("munge.socket")).Run() == nil
-	})
+	s.run("sh", testenv.Path("test/slurm/testdata/munge.sh"), s.dir)
 	s.daemon("slurmctld", "slurmctld", "-D")
 	for i := range nodes {
 		name := fmt.Sprint("n", i)

@@ -189,7 +189,8 @@ func (s *slurm) atoi(text string) int {
 }
 
 func (s *slurm) state(job string) string {
-	return s.run("squeue", "--noheader", "--states=all", "--format=%T", "--jobs="+job)
+	first, _, _ := strings.Cut(s.run("squeue", "--noheader", "--states=all", "--format=%T", "--jobs="+job), "\n") // of its components
+	return first
 }
 
 // ring computes what testdata/ring.c prints after some steps.

@@ -14,4 +14,4 @@ mount --bind "$dir/disk-$name" "$dir/local"
 mount -t tmpfs shm /dev/shm
 # The shell stays as the first process, to reap what Slurm leaves behind.
 # shellcheck disable=SC2016 # the inner shell expands it
-exec unshare --pid --fork --kill-child --mount-proc sh -c 'slurmd -D -N "$0" & wait' "$name"
+exec unshare --pid --fork --kill-child --mount-proc sh -ec 'sh "$1/munge.sh" "$2"; slurmd -D -N "$0" & wait' "$name" "$(dirname "$0")" "$dir"

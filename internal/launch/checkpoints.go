@@ -1,0 +1,60 @@
+package launch
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// newestWith returns the newest checkpoint that a restore may take and that passes test, or nil.
+func newestWith(status *pb.Status, test func(*pb.CheckpointInfo) bool) *pb.CheckpointInfo {
+	for _, c := range slices.Backward(status.GetCheckpoints()) {
+		if c.State != "lost" && !c.PassedOver && test(c) {
+			return c
+		}
+	}
+	return nil
+}
+
+func newest(status *pb.Status) *pb.CheckpointInfo {
+	return newestWith(status, func(*pb.CheckpointInfo) bool { return true })
+}
+
+func newestDurable(status *pb.Status) *pb.CheckpointInfo {
+	return newestWith(status, func(c *pb.CheckpointInfo) bool { return c.State == "durable" })
+}
+
+// pins returns the pinned checkpoints that are in a state.
+func pins(status *pb.Status, state string) []*pb.CheckpointInfo {
+	return slices.DeleteFunc(slices.Clone(status.GetCheckpoints()), func(c *pb.CheckpointInfo) bool { return !c.Pinned || c.State != state })
+}
+
+// progressed reports whether a job got further. One that saves the step it has
+// just restored, and then crashes, did not.
+func progressed(before, after *pb.Status) bool {
+	old, fresh := newest(before), 0
+	for _, c := range after.GetCheckpoints() {
+		if c.Id > old.GetId() && c.State != "lost" {
+			fresh++
+		}
+	}
+	return fresh > 1 || fresh == 1 && (old == nil || newest(after).GetStep() != old.Step)
+}
+
+func describe(checkpoints ...*pb.CheckpointInfo) string {
+	names := make([]string, len(checkpoints))
+	for i, c := range checkpoints {
+		names[i] = fmt.Sprintf("checkpoint %d (step %d)", c.Id, c.Step)
+	}
+	return list(names)
+}
+
+func list(names []string) string {
+	const most = 8
+	if len(names) > most {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
+	}
+	return strings.Join(names, ", ")
+}

@@ -1,0 +1,114 @@
+package launch
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+const (
+	// blameWait is how long a failed job waits for the leader to name a dead node,
+	// before the failure counts as the program's own.
+	blameWait = 500 * time.Millisecond
+	// Lost nodes are rarely the job's fault, so they get this many times MaxFailures.
+	nodeFailureFactor = 10
+)
+
+// retreat is how far crash loops have driven the job back.
+type retreat struct {
+	times    int
+	from, to int64 // steps: the furthest that it had got, and the last that it went back to
+}
+
+func (s *supervisor) blame() {
+	lost := s.layout.lost(s.status)
+	switch {
+	case len(lost) > 0:
+		s.fail(describeLoss(lost), false)
+	case s.status == nil:
+		s.fail(s.failed.failure+", and the cluster does not answer", false)
+	case s.rival(s.status.Run):
+		s.say("failure", "%s", s.failed.failure)
+		s.out.result = &Result{Outcome: GaveUp, Launches: s.launches, ousted: true,
+			Reason: fmt.Sprintf("another `kedge run` has taken over this store as %s; give each job a store of its own", s.status.Run.Id)}
+	case s.now.Sub(s.since) < blameWait || len(s.layout.down(s.status)) > 0:
+	case slices.Contains(s.NoRetry, s.failed.code):
+		s.end(Result{Outcome: GaveUp, Reason: s.failed.failure + ", which --no-retry makes final"})
+	case s.refused():
+		s.end(refusal(s.run()))
+	default:
+		s.fail(s.failed.failure, true)
+	}
+}
+
+// refused reports whether the run's checkpoints are refused for a reason that a relaunch would not change.
+func (s *supervisor) refused() bool {
+	const cause = "unrestored"
+	return s.run().GetSkipped() > 0 && s.status.Totals.GetSkips()[cause] > s.before.GetTotals().GetSkips()[cause]
+}
+
+func refusal(run *pb.RunStatus) Result {
+	return Result{Outcome: GaveUp, Reason: "the job's checkpoints are refused: " + run.SkipDetail}
+}
+
+// fail counts a failure, and relaunches, falls back or gives up.
+func (s *supervisor) fail(cause string, crash bool) {
+	s.say("failure", "%s", cause)
+	s.mourned = s.layout.lost(s.status)
+	if progressed(s.before, s.status) {
+		s.crashes, s.failures = 0, 0
+	} else {
+		s.failures++
+		if crash {
+			s.crashes++
+		}
+	}
+	if s.stop.reason != "" || s.crashes < s.MaxFailures && s.failures < nodeFailureFactor*s.MaxFailures {
+		s.enter(placing)
+		return
+	}
+	since := "and never saved a checkpoint"
+	if c := newest(s.status); c != nil {
+		since = fmt.Sprintf("without getting past step %d (checkpoint %d)", c.Step, c.Id)
+	}
+	loop := fmt.Sprintf("the job failed %d times in a row %s", s.failures, since)
+	if !crash || !s.fallBack(loop) {
+		s.end(Result{Outcome: GaveUp, Reason: fmt.Sprintf("%s; the last time, %s. Look at its output, or go back with `kedge rollback`", loop, cause)})
+	}
+}
+
+// fallBack goes back to an earlier step than any that has failed, if it may. What
+// it leaves is pinned, since the fault may lie elsewhere.
+func (s *supervisor) fallBack(loop string) bool {
+	left := newest(s.status)
+	if left == nil {
+		return false
+	}
+	if s.retreat.times == 0 || left.Step > s.retreat.from {
+		s.retreat = retreat{from: left.Step, to: left.Step}
+	}
+	to := newestWith(s.status, func(c *pb.CheckpointInfo) bool {
+		return c.Step < min(left.Step, s.retreat.to) && c.BundlesUnreachable == 0
+	})
+	if to == nil || s.retreat.times >= s.FallBack {
+		return false
+	}
+	s.say("rollback", "%s; going back to %s, and pinning the newer ones", loop, describe(to))
+	s.retreat.times, s.retreat.to, s.crashes, s.failures = s.retreat.times+1, to.Step, 0, 0
+	s.out.rollback = &pb.Command{Verb: pb.Command_ROLLBACK, Id: to.Id, PinNewer: true}
+	s.enter(retreating)
+	return true
+}
+
+func (s *supervisor) awaitRollback() {
+	switch {
+	case s.rolledBack != nil && s.rolledBack.failure != "":
+		s.end(Result{Outcome: GaveUp, Reason: "the job keeps failing, and so did the rollback: " + s.rolledBack.failure})
+	case s.rolledBack != nil || s.stop.reason != "":
+		s.enter(placing)
+	}
+}
+
+func describeLoss(nodes []string) string { return "lost " + list(nodes) }

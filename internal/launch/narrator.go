@@ -1,0 +1,115 @@
+package launch
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/ops/health"
+)
+
+const (
+	// troubleWait keeps out of the log what mends itself: a job that checkpoints often skips some.
+	troubleWait = 5 * time.Second
+	// stillLimit is how long a drain may move no byte before it counts as stopped.
+	stillLimit = time.Minute
+)
+
+// narrator finds what the job's log must say of its checkpoints.
+type narrator struct {
+	resumed  uint64 // the checkpoint last reported as restored
+	refusal  string // as last reported
+	saving   trouble
+	draining trouble
+}
+
+// trouble is a fault that is reported once when it has lasted, and once when it is over.
+type trouble struct {
+	since    time.Time // zero while all is well
+	reported bool
+	past     uint64 // it is over when a checkpoint newer than this one gets through
+}
+
+// update reports whether the trouble has just begun or ended. through is the newest checkpoint that got through.
+func (t *trouble) update(now time.Time, failing bool, through uint64) (began, ended bool) {
+	switch {
+	case !t.reported && !failing, through > t.past && !t.since.IsZero():
+		ended, *t = t.reported, trouble{}
+	case t.since.IsZero():
+		t.since, t.past = now, through
+	case !t.reported && now.Sub(t.since) >= troubleWait:
+		began, t.reported = true, true
+	}
+	return began, ended
+}
+
+func (s *supervisor) narrate() {
+	if s.phase == running {
+		s.narrateSaving()
+	}
+	if s.status == nil {
+		return
+	}
+	s.narrateResume()
+	s.narrateDraining()
+	if refusal := s.status.Refusal; refusal != "" && refusal != s.narrator.refusal && s.launches > 0 {
+		s.narrator.refusal = refusal
+		s.say("saving", "the job may not begin: %s", refusal)
+	}
+}
+
+func (s *supervisor) narrateResume() {
+	id := s.run().GetRestoredId()
+	if id == 0 || id == s.narrator.resumed {
+		return
+	}
+	s.narrator.resumed = id
+	text := fmt.Sprint("resumed from checkpoint ", id)
+	// A job that saves often may have pushed it out already.
+	known := slices.Concat(s.status.Checkpoints, s.before.GetCheckpoints())
+	if i := slices.IndexFunc(known, func(c *pb.CheckpointInfo) bool { return c.Id == id }); i >= 0 {
+		text += fmt.Sprintf(" (step %d), taken %s ago", known[i].Step, health.Span(s.status.NowUnixMs-known[i].TakenUnixMs))
+	}
+	if last := newest(s.before); last.GetId() > id && s.run().Id == s.runID() {
+		text += fmt.Sprintf("; checkpoint %d (step %d) is newer, but could not be restored", last.Id, last.Step)
+	}
+	s.say("resume", "%s", text)
+}
+
+func (s *supervisor) narrateSaving() {
+	var problem string
+	switch run := s.run(); {
+	case s.status == nil:
+		problem = "the cluster does not answer"
+	case s.status.Waiting != "":
+		problem = "the cluster cannot serve: " + s.status.Waiting
+	case run.GetSkipped() > 0:
+		problem = run.SkipDetail
+	}
+	last := newest(s.last)
+	if began, ended := s.narrator.saving.update(s.now, problem != "", last.GetId()); began {
+		s.say("saving", "no checkpoint is being saved: %s. %s", problem, fallback("saved", last))
+	} else if ended {
+		s.say("saving", "saving again: %s", describe(last))
+	}
+}
+
+func (s *supervisor) narrateDraining() {
+	problem, durable := s.status.StoreError, newestDurable(s.status)
+	if still := s.status.Drain.GetStillMs(); problem == "" && still > stillLimit.Milliseconds() {
+		problem = "no byte has moved for " + health.Span(still)
+	}
+	if began, ended := s.narrator.draining.update(s.now, problem != "", durable.GetId()); began {
+		s.say("drain", "no checkpoint is reaching the store: %s. %s", problem, fallback("durable", durable))
+	} else if ended {
+		s.say("drain", "the store works again: %s is durable", describe(durable))
+	}
+}
+
+func fallback(state string, c *pb.CheckpointInfo) string {
+	if c == nil {
+		return "None is " + state + " yet"
+	}
+	return fmt.Sprintf("The newest that is %s is %s", state, describe(c))
+}

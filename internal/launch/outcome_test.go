@@ -1,0 +1,115 @@
+package launch
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+func (w *world) wantSaid(times int, text string) {
+	require.Equal(w.t, times, strings.Count(strings.Join(w.log, "\n"), text), "%q in %q", text, w.log)
+}
+
+func TestTheLogNamesTheResumedCheckpoint(t *testing.T) {
+	w := newWorld(t, 2, Config{})
+	w.wantSaid(1, "starts from the beginning")
+	w.state.Job, w.state.NowUnixMs = "job", 90_000
+	w.save(10)
+	w.save(20)
+	w.crash()
+	w.state.Run.RestoredId = 1
+	w.pass(time.Second)
+	w.wantSaid(1, "resumed from checkpoint 1 (step 10), taken 1m30s ago; checkpoint 2 (step 20) is newer")
+	w.wantSaid(1, "starts from the beginning")
+}
+
+func TestTheLogSaysWhenSavingAndDrainingStopAndResume(t *testing.T) {
+	w := newWorld(t, 2, Config{})
+	for step := range int64(20) { // skips between frequent saves are no news
+		w.state.Run.Skipped, w.state.Run.SkipDetail = 1, "no memory"
+		w.pass(time.Second)
+		w.save(step)
+	}
+	w.wantSaid(0, "no memory")
+	w.state.StoreError = "quota exceeded"
+	w.pass(time.Minute)
+	w.wantSaid(1, "no checkpoint is being saved: no memory. The newest that is saved is checkpoint 20")
+	w.wantSaid(1, "no checkpoint is reaching the store: quota exceeded. None is durable yet")
+
+	w.state.Run.Skipped, w.state.StoreError = 0, ""
+	w.pass(time.Minute)
+	w.wantSaid(0, "again")
+	w.save(20)
+	w.state.Checkpoints[20].State = "durable"
+	w.state.Drain = &pb.DrainStatus{Id: 22, StillMs: 2 * stillLimit.Milliseconds()}
+	w.pass(time.Minute)
+	w.wantSaid(1, "saving again: checkpoint 21")
+	w.wantSaid(1, "the store works again")
+	w.wantSaid(1, "no byte has moved for 2m")
+}
+
+func TestAnExitOf0IsNotAlwaysAFinish(t *testing.T) {
+	for reason, status := range map[string]*pb.Status{
+		"without kedge_close": {Run: &pb.RunStatus{Failed: true, LastId: 1}},
+		"skipped: no memory":  {Run: &pb.RunStatus{Skipped: 4, SkipDetail: "no memory"}},
+		"refused: restore":    {Run: &pb.RunStatus{Skipped: 1, SkipDetail: "restore first"}, Totals: &pb.Totals{Skips: map[string]uint64{"unrestored": 1}}},
+	} {
+		w := newWorld(t, 2, Config{})
+		proto.Merge(w.state, status)
+		w.step(&exit{})
+		w.wantEnd(GaveUp, reason)
+		require.Equal(t, 1, w.outcome.Launches)
+	}
+}
+
+func TestAFinalExitStatusIsNotRetried(t *testing.T) {
+	w := newWorld(t, 3, Config{NoRetry: []int{1}, Spares: 1})
+	w.step(&exit{"model ended with exit status 1", 1})
+	w.down(0) // so the status was only an echo of that
+	w.pass(time.Second)
+	w.wantOn("n2 n1")
+	w.crash()
+	w.wantEnd(GaveUp, "--no-retry")
+	require.Equal(t, 2, w.launches)
+}
+
+func TestFallingBackGoesFurtherEachTime(t *testing.T) {
+	w := newWorld(t, 2, Config{FallBack: 2, MaxFailures: 1})
+	loop := func() {
+		w.crash() // after progress
+		w.crash()
+	}
+	for step := range int64(5) {
+		w.save(10 * step)
+	}
+	loop()
+	w.save(40) // and fails at the same place
+	loop()
+	w.save(50) // this got past it, so the next loop is another fault
+	loop()
+	w.crash()
+	require.Equal(t, []int64{30, 20, 20, 10}, w.rollbacks)
+	w.crash()
+	w.wantEnd(GaveUp, "without getting past step 10")
+}
+
+func TestTheDeadlineLeavesTimeForThePins(t *testing.T) {
+	end := start.Add(12 * time.Hour)
+	w := newWorld(t, 2, Config{Deadline: end, HangAfter: 24 * time.Hour})
+	w.state.Drain = &pb.DrainStatus{LastTookMs: time.Hour.Milliseconds()}
+	for step := range int64(3) {
+		w.save(step)
+		w.state.Checkpoints[step].Pinned = true
+	}
+	w.state.Checkpoints[0].State = "durable"
+	for w.halts == 0 {
+		w.pass(10 * time.Second)
+	}
+	require.InDelta(t, 3*1.5*time.Hour.Seconds(), end.Sub(w.clock).Seconds(), 2*maxMargin.Seconds())
+	w.wantSaid(1, "2 pins to drain first")
+}

@@ -1,0 +1,84 @@
+package launch
+
+import (
+	"context"
+	"time"
+
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/ops/notice"
+	"halyard.example/kedge/internal/store"
+)
+
+const (
+	postTimeout = 5 * time.Second
+	postRetry   = time.Second
+)
+
+// post is what `kedge status` is to say of the job.
+type post struct {
+	state, reason string
+	last          *pb.Status
+}
+
+// poster writes posts to the store in order, and never holds up a relaunch: a newer one replaces one that waits.
+type poster struct {
+	next chan post
+	done chan struct{}
+}
+
+func startPoster(ctx context.Context, location string) (*poster, error) {
+	st, err := store.Open(location)
+	if err != nil {
+		return nil, err
+	}
+	p := &poster{make(chan post, 1), make(chan struct{})}
+	go func() {
+		defer close(p.done)
+		defer st.Close()
+		var due post
+		var retry <-chan time.Time
+		for {
+			select {
+			case <-retry:
+			case next, open := <-p.next:
+				if due = next; !open {
+					return
+				}
+			}
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), postTimeout)
+			if retry = nil; notice.Post(ctx, st, due.last, due.state, due.reason) != nil {
+				retry = time.After(postRetry)
+			}
+			cancel()
+		}
+	}()
+	return p, nil
+}
+
+func (p *poster) post(next post) {
+	select {
+	case <-p.next:
+	default:
+	}
+	p.next <- next
+}
+
+// close gives the last post a moment to be written.
+func (p *poster) close() {
+	close(p.next)
+	select {
+	case <-p.done:
+	case <-time.After(postTimeout):
+	}
+}
+
+// lastPost describes the end of a job.
+func lastPost(r Result, err error, last *pb.Status) post {
+	switch {
+	case err != nil:
+		return post{notice.GaveUp, err.Error(), last}
+	case r.starved:
+		return post{notice.OutOfNodes, r.Reason, last}
+	}
+	return post{map[Outcome]string{Finished: notice.Finished, Stopped: notice.Stopped, GaveUp: notice.GaveUp}[r.Outcome], r.Reason, last}
+}

@@ -1,0 +1,211 @@
+package launch
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"os"
+	"runtime"
+	"strings"
+	"sync"
+	"time"
+
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/ops/notice"
+	"halyard.example/kedge/internal/ops/operator"
+)
+
+const (
+	pollEvery   = 50 * time.Millisecond
+	pollPerNode = 100 * time.Microsecond // a large cluster's status costs its leader more
+)
+
+// Slurm signals every step at once when it cancels, preempts or requeues a job.
+var errAgentsEnded = fault.New(fault.NoAgent, "the agents were ended together with the job, so the next run resumes from the newest checkpoint that it can reach; to stop cleanly, signal only kedge run, or use `kedge halt`")
+
+// runner is the impure half of Run.
+type runner struct {
+	Config
+	site *site
+	poller
+	poster *poster
+	waited bool          // status has been told that the job waits
+	wake   chan struct{} // a signal came
+
+	mu      sync.Mutex
+	signals []os.Signal
+}
+
+func (r *runner) run(ctx context.Context) (Result, error) {
+	var err error
+	if r.site, err = openSite(ctx, &r.Config, r.emit); err != nil {
+		return Result{}, err
+	}
+	defer r.site.close()
+	r.store = r.Store
+	if r.client, err = operator.Dial(ctx, r.Store); err != nil {
+		return Result{}, err
+	}
+	defer func() { r.client.Close() }()
+	if r.poster, err = startPoster(ctx, r.Store); err != nil {
+		return Result{}, err
+	}
+	defer r.poster.close()
+	s := newSupervisor(r.Config, r.site.shape, runPrefix+strings.ToLower(rand.Text()[:10]), time.Now())
+	result, err := r.supervise(ctx, s)
+	// Even with no launch, the nodes may hold what an earlier one could not drain.
+	if err == nil && (s.launches > 0 || s.status != nil && s.status.Waiting == "") {
+		result.Durable, err = r.drain(ctx, r.Clean && result.Outcome == Finished, cmp.Or(s.first, s.status))
+	}
+	if !result.ousted && (s.launches > 0 || r.waited) {
+		r.poster.post(lastPost(result, err, r.last))
+	}
+	return result, err
+}
+
+func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
+	// A child gets its parent-death signal when the thread that started it ends.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var job *job
+	defer func() { job.end() }()
+	var background sync.WaitGroup
+	defer background.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	rolledBack := make(chan *exit, 1)
+	for answered := false; ; {
+		// The exit is read first, so that the status is newer than its cause.
+		o := observation{exit: job.exit(), suspended: job.suspended()}
+		select {
+		case o.rolledBack = <-rolledBack:
+		default:
+		}
+		var err error
+		if o.status, err = r.status(ctx); err != nil && !answered && !r.site.agents.starting() {
+			return Result{}, r.site.agents.explain(err)
+		}
+		answered = answered || err == nil
+		o.now, o.signals, o.allocationEnd = time.Now(), r.signalsSoFar(), r.site.limit.end()
+		if len(o.signals) > 0 && r.site.agents.gone() {
+			return Result{}, errAgentsEnded
+		}
+		r.site.agents.revive(o.status, o.now)
+
+		d := s.decide(o)
+		for _, e := range d.events {
+			r.emit(e)
+			if e.Kind == "launch" {
+				r.poster.post(post{notice.Running, e.Text, r.last})
+			} else if e.Kind == "wait" && answered {
+				r.waited = true
+				r.poster.post(post{notice.Waiting, e.Text, r.last})
+			}
+		}
+		if d.rollback != nil {
+			background.Go(func() { rolledBack <- r.carryOut(ctx, d.rollback) })
+		}
+		for _, c := range d.commands {
+			// HALT is repeated until the status shows it, and STAGE only saves time.
+			client := r.client
+			background.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, askTimeout)
+				defer cancel()
+				_, _ = client.Do(ctx, c)
+			})
+		}
+		if d.kill || o.exit != nil {
+			r.site.limit.refresh() // Slurm begins a preemption by signalling the steps
+			r.end(ctx, job, o.status, &background)
+			job = nil
+		}
+		if d.err != nil || d.result != nil {
+			return *cmp.Or(d.result, &Result{}), d.err
+		}
+		if d.launch != nil {
+			if job, err = r.site.launch(*d.launch); err != nil {
+				return Result{}, err
+			}
+		}
+		pause := pollEvery + time.Duration(len(o.status.GetNodes()))*pollPerNode
+		select {
+		case <-ctx.Done():
+			return Result{}, ctx.Err()
+		case <-job.exited():
+		case <-r.wake:
+		case <-time.After(pause):
+		}
+	}
+}
+
+// carryOut has the leader do a command that may take long.
+func (r *runner) carryOut(ctx context.Context, command *pb.Command) *exit {
+	// The poller may close its client at any time.
+	leader, err := operator.Dial(ctx, r.Store)
+	if err != nil {
+		return &exit{failure: err.Error()}
+	}
+	defer leader.Close()
+	ctx, cancel := context.WithTimeout(ctx, r.NodeWait)
+	defer cancel()
+	if _, err := leader.Do(ctx, command); err != nil {
+		return &exit{failure: err.Error()}
+	}
+	return &exit{}
+}
+
+// end ends a job. A launcher that has lost a node lingers long after its other
+// ranks have gone, and the relaunch need not wait for that.
+func (r *runner) end(ctx context.Context, job *job, status *pb.Status, background *sync.WaitGroup) {
+	ended := make(chan struct{})
+	background.Go(func() {
+		defer close(ended)
+		job.end()
+	})
+	for watching := r.site.launcher > script && status.GetRun().GetConnected() > 0; watching; {
+		select {
+		case <-ended:
+			return
+		case <-time.After(pollEvery):
+			if status, err := r.status(ctx); err == nil && status.Run.GetConnected() == 0 {
+				return
+			}
+		}
+	}
+	<-ended
+}
+
+func (r *runner) emit(e Event) {
+	if r.OnEvent != nil {
+		e.Time = time.Now()
+		r.OnEvent(e)
+	}
+}
+
+func (r *runner) countSignals(ctx context.Context, abort context.CancelCauseFunc) {
+	for n := 1; ; n++ {
+		select {
+		case <-ctx.Done():
+			return
+		case s := <-r.Signals:
+			if n == 3 {
+				abort(fmt.Errorf("ended by a third signal (%v); the newest checkpoint may not be durable", s))
+			}
+			r.mu.Lock()
+			r.signals = append(r.signals, s)
+			r.mu.Unlock()
+			select {
+			case r.wake <- struct{}{}:
+			default:
+			}
+		}
+	}
+}
+
+func (r *runner) signalsSoFar() []os.Signal {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.signals
+}

@@ -1,0 +1,91 @@
+package launch
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func hostRange(prefix string, n int) (hosts []string) {
+	for i := range n {
+		hosts = append(hosts, fmt.Sprint(prefix, i))
+	}
+	return hosts
+}
+
+func TestDivide(t *testing.T) {
+	plain := []component{{hosts: hostRange("n", 5), spares: 1}}
+	packed := []component{{hosts: hostRange("n", 5), spares: 1, perNode: 2, tasks: 10}}
+	mixed := []component{{hosts: hostRange("a", 3), spares: 1, perNode: 4}, {hosts: hostRange("b", 1), tasks: 2}}
+	for _, c := range []struct {
+		job        []component
+		args, want string
+	}{
+		{plain, "true", "[n0 n1 n2 n3 n4] [1 1 1 1]"},
+		{plain, "-N2 -n 5 true", "[n0 n1 n2 n3 n4] [3 2]"},
+		{plain, "-n 9 true : -n 1 true", "[n0 n1 n2 n3 n4] [3 3 3 1]"},
+		{plain, "-n 4 true : --nodes=3 true", "[n0 n1 n2 n3 n4] [4 1 1 1]"},
+		{plain, "-N 4 true : -n 1 true", "needs 5 nodes"},
+		{plain, "-n 4 true : true", "give each program"},
+		{packed, "true", "[n0 n1 n2 n3 n4] [2 2 2 2]"},
+		{packed, "-n 3 true : -n 1 true", "[n0 n1 n2 n3 n4] [2 1 1]"},
+		{mixed, "true : true", "[a0 a1 b0 a2] [4 4 2]"},
+		{mixed, "--het-group=0,1 true", "[a0 a1 b0 a2] [4 4 2]"},
+		{mixed, "--het-group 1 true", "[b0 a0 a1 a2] [2]"},
+		{mixed, "true : true : true", "the job has 2"},
+	} {
+		parts, err := divide(strings.Fields(c.args), c.job, 0)
+		if err != nil {
+			require.ErrorContains(t, err, c.want, c.args)
+			continue
+		}
+		s := shapeOf(c.job, parts)
+		require.Equal(t, c.want, fmt.Sprint(s.names, s.counts), c.args)
+	}
+}
+
+// Halyard's 393,216 ranks are more than srun can read from one list.
+func TestALongListOfHostsIsCutBetweenNodes(t *testing.T) {
+	var hosts, listed []string
+	for _, host := range hostRange("n", 2048) {
+		hosts = append(hosts, slices.Repeat([]string{host}, 192)...)
+	}
+	args, err := placeStep(strings.Fields("-N 2048 -m block --label true -N 1"), []component{{hosts: hostRange("n", 2050)}}, hosts, t.TempDir())
+	require.NoError(t, err)
+	for _, p := range programs(args) {
+		file, _ := p.cut("--nodelist")
+		text, err := os.ReadFile(file)
+		require.NoError(t, err)
+		own := strings.Fields(string(text))
+		require.LessOrEqual(t, len(own), maxListed)
+		require.Zero(t, len(own)%192)
+		require.Equal(t, program{[]string{fmt.Sprint("--ntasks=", len(own)), "--nodelist=" + file, "--distribution=arbitrary", "--label"}, []string{"true", "-N", "1"}}, p)
+		listed = append(listed, own...)
+	}
+	require.True(t, slices.Equal(hosts, listed))
+}
+
+func TestASpareServesOnlyItsOwnComponent(t *testing.T) {
+	w := newWorld(t, 4, Config{Spares: 2})
+	w.layout.components = map[string]int{"n1": 1, "n3": 1}
+	w.down(1)
+	w.pass(downGrace * 2)
+	w.wantOn("n0 n3")
+	w.down(3)
+	w.pass(downGrace * 2)
+	require.Nil(t, w.plan)
+}
+
+func TestPartsKeepSlurmsOrderWhenASpareComes(t *testing.T) {
+	w := newWorld(t, 7, Config{Spares: 1})
+	w.layout.names, w.layout.parts = hostRange("n", 7), []int{0, 0, 1, 1, 2, 2}
+	w.save(1)
+	w.down(0)
+	w.pass(downGrace * 2)
+	w.wantOn("n2 n1 n4 n3 n6 n5")
+	require.Equal(t, []string{"n2:0", "n4:2", "n6:4"}, w.staged)
+}

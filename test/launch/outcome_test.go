@@ -1,0 +1,103 @@
+package launch_test
+
+import (
+	"context"
+	"errors"
+	"log"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/client"
+	"halyard.example/kedge/internal/launch/local"
+	"halyard.example/kedge/internal/launch/local/localtest"
+	"halyard.example/kedge/internal/ops/notice"
+	"halyard.example/kedge/internal/store"
+	"halyard.example/kedge/reader"
+)
+
+// flawed is a rank that saves steps 1 to 5, and has one flaw.
+func flawed(flaw string) {
+	k, err := client.Open(client.Options{})
+	if err != nil {
+		log.Fatal(err)
+	}
+	var step int64
+	if err = k.Protect("step", client.Value(&step)); err == nil && flaw != "no-restore" {
+		if _, err = k.Restore(); errors.Is(err, client.ErrNone) {
+			err = nil
+		}
+	}
+	if flaw == "poisoned" && step == 5 {
+		os.Exit(3)
+	}
+	for last := 5 + min(step, 1); err == nil && step < last; {
+		var flags client.Flags
+		if step++; flaw == "pins" {
+			flags = client.Pin
+		}
+		err = k.Checkpoint(step, client.Required|flags)
+		if err == nil {
+			_, err = k.Wait(client.Saved, client.Forever)
+		}
+	}
+	if flaw == "no-close" {
+		os.Exit(0)
+	}
+	if err = errors.Join(err, k.Close()); err != nil || flaw == "poisoned" && step == 5 {
+		log.Fatal(err)
+	}
+}
+
+func flawedRank(flaw string) []string { return []string{"env", "FLAW=" + flaw, os.Args[0]} }
+
+func wantNotice(t *testing.T, c *local.Cluster, state string) {
+	st, err := store.Open(c.Store())
+	require.NoError(t, err)
+	defer st.Close()
+	n, err := notice.Read(context.Background(), st)
+	require.NoError(t, err)
+	require.Equal(t, state, n.GetState())
+}
+
+func TestEveryPinIsDurableAtTheExit(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, local.Config{StoreRate: "4kB/s"})
+	start(t, run(c, ""), flawedRank("pins")).wantExit(0)
+	status, err := c.Status(t.Context())
+	require.NoError(t, err)
+	require.Len(t, status.Checkpoints, 5)
+	for _, k := range status.Checkpoints {
+		stored, err := reader.Open(t.Context(), c.Store(), k.Id)
+		require.NoError(t, err)
+		stored.Close()
+	}
+	wantNotice(t, c, notice.Finished)
+}
+
+func TestAJobThatNeverClosesOrRestoresHasNotFinished(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, local.Config{})
+	j := start(t, run(c, ""), flawedRank("no-close"))
+	j.wantExit(70)
+	require.Contains(t, j.said(), "without kedge_close")
+	wantNotice(t, c, notice.GaveUp)
+
+	j = start(t, run(c, ""), flawedRank("no-restore"))
+	j.wantExit(70)
+	require.Contains(t, j.said(), "checkpoints are refused")
+	require.NotContains(t, j.said(), "launch 2")
+}
+
+func TestFallingBackKeepsWhatItLeaves(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, local.Config{})
+	j := start(t, run(c, "--fall-back 1 --max-failures 1"), flawedRank("poisoned"))
+	j.wantExit(0)
+	require.EqualValues(t, 6, durableStep(t, c.Store()))
+	status, err := c.Status(t.Context())
+	require.NoError(t, err)
+	left := status.Checkpoints[0]
+	require.Equal(t, []any{int64(5), true, "durable"}, []any{left.Step, left.Pinned, left.State})
+}
