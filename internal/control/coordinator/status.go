@@ -27,7 +27,7 @@ func (c *Coordinator) info(k *pb.Checkpoint) *pb.CheckpointInfo {
 	r, h := k.Record, c.healthOf(k)
 	info := &pb.CheckpointInfo{
 		Id: r.Id, Step: r.Step, State: "saved", Pinned: c.cat.Pinned(r.Id), PassedOver: k.PassedOver, Parent: r.Parent,
-		Job: r.Job, Size: r.Size, Bytes: h.bytes, StoredBytes: k.StoredBytes, TakenUnixMs: r.TakenUnixMs,
+		Label: r.Label, Job: r.Job, Size: r.Size, Bytes: h.bytes, StoredBytes: k.StoredBytes, TakenUnixMs: r.TakenUnixMs,
 		Bundles: uint32(len(r.Bundles)), BundlesUnreachable: uint32(h.unreachable),
 	}
 	if c.local[r.Id] {
@@ -59,7 +59,7 @@ func (c *Coordinator) status(brief bool) *pb.Status {
 	if !brief {
 		s.Events = slices.Clone(c.cat.Events)
 	}
-	for _, n := range c.all {
+	for _, n := range slices.Concat(c.all, c.departed) {
 		s.Nodes = append(s.Nodes, c.nodeStatus(n))
 	}
 	return s
@@ -90,7 +90,7 @@ func (c *Coordinator) nodeStatus(n *node) *pb.NodeStatus {
 		Voter: slices.ContainsFunc(c.voters, func(v *pb.Voter) bool { return v.Name == n.name() && v.Incarnation == n.hello.Incarnation }),
 	}
 	if !n.live() {
-		s.DownForMs = c.since(n.changed).Milliseconds()
+		s.DownForMs = c.since(cmp.Or(n.downSince, n.changed)).Milliseconds()
 	}
 	if r := n.run(c.cat.Run.GetId()); r != nil {
 		s.Ranks, s.Connected, s.Died, s.Modes, s.StateBytes = r.Ranks, r.Connected, r.Died, r.Modes, r.StateBytes

@@ -8,7 +8,7 @@ import (
 )
 
 // skipCauses start at zero, or increase() would miss the first skip of each.
-var skipCauses = []string{"memory", "disk", "stalled", "void", "step", "rank", "partner", "domains", "deadline", "replaced"}
+var skipCauses = []string{"memory", "disk", "stalled", "void", "step", "rank", "partner", "node", "store", "unrestored", "deadline", "replaced"}
 
 // metrics collects from one look at the job.
 type metrics struct {
