@@ -126,31 +126,30 @@ func (c *Client) Close() error {
 	return nil
 }
 
-// Number is a type that holds no pointers, so that its bytes can be restored.
-type Number interface {
-	~int | ~int8 | ~int16 | ~int32 | ~int64 | ~uint | ~uint8 | ~uint16 | ~uint32 | ~uint64 |
-		~float32 | ~float64 | ~complex64 | ~complex128
-}
-
-// Bytes returns the memory of s, for Protect.
-func Bytes[T Number](s []T) []byte {
-	var element T
-	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(s))), len(s)*int(unsafe.Sizeof(element)))
-}
-
-// Value returns the memory of *p, for Protect.
-func Value[T Number](p *T) []byte { return Bytes(unsafe.Slice(p, 1)) }
-
 // Protect adds data to later checkpoints. The same name again replaces it.
-func (c *Client) Protect(name string, data []byte) error {
+//
+// data is a slice of numbers or of arrays of numbers, or a pointer to one of those
+// elements. It is restored only into the same type and shape. A []byte is plain
+// bytes, which match anything of their size.
+func (c *Client) Protect(name string, data any) error {
 	var s cStrings
 	defer s.free()
-	pin, start := new(runtime.Pinner), unsafe.Pointer(nil)
-	if len(data) > 0 {
-		start = unsafe.Pointer(&data[0])
-		pin.Pin(start)
+	a, problem := arrayOf(data)
+	if problem != "" {
+		return c.result(C.kedge_refuse(c.k, s.add(name), s.add(problem)))
 	}
-	if err := c.result(C.kedge_protect(c.k, s.add(name), start, C.size_t(len(data)))); err != nil {
+	pin := new(runtime.Pinner)
+	if a.start != nil {
+		pin.Pin(a.start)
+	}
+	var code C.int
+	if a.element == "" {
+		code = C.kedge_protect(c.k, s.add(name), a.start, C.size_t(a.bytes))
+	} else {
+		shape := (*C.int64_t)(unsafe.SliceData(a.shape))
+		code = C.kedge_protect_array(c.k, s.add(name), a.start, s.add(a.element), C.int(len(a.shape)), shape, C.KEDGE_ORDER_C)
+	}
+	if err := c.result(code); err != nil {
 		pin.Unpin()
 		return err
 	}
@@ -159,7 +158,16 @@ func (c *Client) Protect(name string, data []byte) error {
 	return nil
 }
 
-// Unprotect leaves a region out of later checkpoints.
+// Describe gives a protected region a description as a checkpoint stores it, until
+// it is protected again. It is for tools that copy checkpoints.
+func (c *Client) Describe(name, description string) error {
+	var s cStrings
+	defer s.free()
+	return c.result(C.kedge_describe(c.k, s.add(name), s.add(description)))
+}
+
+// Unprotect leaves a name out of later checkpoints on purpose: a region, a saved
+// region that was not restored, or a file that will not be written after all.
 func (c *Client) Unprotect(name string) error {
 	var s cStrings
 	defer s.free()

@@ -10,7 +10,7 @@ const (
 	ErrSkipped     Code = 2 // this checkpoint will not be saved; the job can go on
 	ErrInvalid     Code = -1
 	ErrNoAgent     Code = -2
-	ErrMismatch    Code = -3 // job, rank count or regions differ from the saved ones
+	ErrMismatch    Code = -3 // store, job, rank count or regions differ from the saved ones
 	ErrReplaced    Code = -4 // a newer run has taken over the job
 	ErrTimeout     Code = -5
 	ErrLost        Code = -6 // no copy verifies; probe again

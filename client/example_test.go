@@ -14,7 +14,7 @@ func Example() {
 	}
 	defer c.Close()
 	field := make([]float64, 1<<20)
-	if err := c.Protect("field", client.Bytes(field)); err != nil {
+	if err := c.Protect("field", field); err != nil {
 		log.Fatal(err)
 	}
 	restored, err := c.Restore()

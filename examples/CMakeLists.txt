@@ -8,6 +8,9 @@ find_package(MPI REQUIRED COMPONENTS C)
 add_executable(heat c/heat.c)
 target_link_libraries(heat Kedge::kedge MPI::MPI_C)
 
+add_executable(leapfrog c/leapfrog.c)
+target_link_libraries(leapfrog Kedge::kedge MPI::MPI_C m)
+
 add_executable(drifters files/drifters.c)
 target_link_libraries(drifters Kedge::kedge_static MPI::MPI_C)
 

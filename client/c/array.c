@@ -49,6 +49,15 @@ int kedge_protect_array(kedge_t *k, const char *name, void *ptr, const char *typ
   return problem ? kedge_refuse(k, name, problem) : kdg_protect(k, name, (uintptr_t)ptr, (uint64_t)bytes, description);
 }
 
+int kedge_describe(kedge_t *k, const char *name, const char *description) {
+  int code = kdg_usable(k);
+  if (code) return code;
+  const struct item *region = kdg_find(&k->regions, name);
+  if (!region) return kedge_refuse(k, name, "cannot be described before it is protected");
+  if (description && strlen(description) >= MAX_DESCRIPTION) return kedge_refuse(k, name, "has a description of over 4,095 bytes; shorten it");
+  return kdg_protect(k, name, region->address, region->bytes, description && *description ? description : NULL);
+}
+
 struct value {
   int bytes;
   const char *text;

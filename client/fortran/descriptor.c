@@ -2,29 +2,43 @@
 #include <ISO_Fortran_binding.h>
 #include <kedge_mpi.h>
 #include <stdio.h>
-#include <stdlib.h>
 #include <string.h>
 
 /* type(kedge_t) of kedge.f90. */
 typedef struct {
   kedge_t *core;
-  char refusal[512]; /* why the latest call never reached the core, or "" */
 } handle_t;
 
-/* Sets the array's size, or says why Kedge cannot take the array. */
-static const char *measure(const CFI_cdesc_t *array, size_t *bytes) {
+/* Only a descriptor's first three fields are the same for all compilers, and two
+ * compilers may give different layouts one version. So the name, whose other
+ * fields are known, must read as it should too. */
+static int is_readable(const CFI_cdesc_t *name, const CFI_cdesc_t *array) {
+  return name->version == CFI_VERSION && array->version == CFI_VERSION && name->type == CFI_type_char && name->rank == 0 &&
+         name->attribute == CFI_attribute_other && (size_t)array->rank <= CFI_MAX_RANK;
+}
+
+/* Sets the array's shape and size, or says why Kedge cannot take the array. */
+static const char *measure(const CFI_cdesc_t *array, int64_t shape[CFI_MAX_RANK], size_t *bytes) {
   *bytes = array->elem_len;
   if (!array->base_addr) return "is not allocated: allocate it first";
   if (array->rank > 0 && array->dim[array->rank - 1].extent == -1)
     return "is an assumed-size array: pass a section with an upper bound, such as a(1:n)";
   int dense = 1;
   for (int i = 0; i < array->rank; i++) {
-    CFI_index_t extent = array->dim[i].extent;
+    shape[i] = array->dim[i].extent > 0 ? array->dim[i].extent : 0;
     /* CFI_is_contiguous refuses a stride that is never taken, as in a(:, j:j:2). */
-    if (extent > 1 && array->dim[i].sm != (CFI_index_t)*bytes) dense = 0;
-    *bytes *= extent > 0 ? (size_t)extent : 0;
+    if (shape[i] > 1 && array->dim[i].sm != (CFI_index_t)*bytes) dense = 0;
+    *bytes *= (size_t)shape[i];
   }
   return dense || *bytes == 0 ? NULL : "is not contiguous: protect the whole array that it is a section of";
+}
+
+/* NumPy's letter for a type. Any type that C lacks is V, which is known by its size alone. */
+static char letter_of(CFI_type_t type) {
+  if (type == CFI_type_int8_t || type == CFI_type_int16_t || type == CFI_type_int32_t || type == CFI_type_int64_t) return 'i';
+  if (type == CFI_type_float || type == CFI_type_double || type == CFI_type_long_double) return 'f';
+  if (type == CFI_type_float_Complex || type == CFI_type_double_Complex || type == CFI_type_long_double_Complex) return 'c';
+  return type == CFI_type_Bool ? 'b' : type == CFI_type_char ? 'S' : 'V';
 }
 
 /* Applications call this directly. Given a Fortran procedure in between, gfortran
@@ -33,18 +47,18 @@ void kedge_fortran_protect(handle_t *k, const CFI_cdesc_t *name, const CFI_cdesc
   const char *text = name->base_addr;
   size_t length = name->elem_len, bytes;
   while (length > 0 && text[length - 1] == ' ') length--;
+  char terminated[1024] = "", type[32]; /* any name that is cut short here is too long for the core anyway */
+  memcpy(terminated, text, length < sizeof terminated ? length : sizeof terminated - 1);
 
-  const char *problem = measure(array, &bytes);
-  char *terminated = problem ? NULL : strndup(text, length);
-  if (!terminated) {
-    snprintf(k->refusal, sizeof k->refusal, "region \"%.*s\" %s", (int)(length < 255 ? length : 255), text,
-             problem ? problem : "cannot be added: memory ran out");
-    *ierr = problem ? KEDGE_EINVAL : KEDGE_ESYSTEM;
+  int64_t shape[CFI_MAX_RANK];
+  const char *problem = is_readable(name, array) ? measure(array, shape, &bytes)
+                                                 : "comes from another compiler than libkedge_fortran: build Kedge with the program's MPIFC and MPICC";
+  if (problem) {
+    *ierr = kedge_refuse(k->core, terminated, problem);
     return;
   }
-  k->refusal[0] = '\0';
-  *ierr = kedge_protect(k->core, terminated, array->base_addr, bytes);
-  free(terminated);
+  snprintf(type, sizeof type, "%c%zu", letter_of(array->type), array->elem_len);
+  *ierr = kedge_protect_array(k->core, terminated, array->base_addr, type, array->rank, shape, KEDGE_ORDER_F);
 }
 
 int kedge_fortran_open_mpi(kedge_t **k, const char *job, MPI_Fint comm) {

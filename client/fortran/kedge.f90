@@ -26,7 +26,6 @@ module kedge
   type, bind(c), public :: kedge_t
     private
     type(c_ptr) :: core = c_null_ptr
-    character(kind=c_char) :: refusal(512) = c_null_char
   end type
 
   type, public :: kedge_status_t
@@ -60,13 +59,6 @@ module kedge
   end interface
 
 contains
-
-  ! The core's handle, for a call whose error will replace any refusal.
-  type(c_ptr) function core(k)
-    type(kedge_t), intent(inout) :: k
-    k%refusal(1) = c_null_char
-    core = k%core
-  end function
 
   subroutine kedge_open(k, ierr, job, run, rank, size, socket, snapshot, max_stall_s, required_timeout_s)
     type(kedge_t), intent(out) :: k
@@ -115,22 +107,21 @@ contains
   subroutine kedge_close(k, ierr)
     type(kedge_t), intent(inout) :: k
     integer, intent(out) :: ierr
-    ierr = c_close(core(k))
+    ierr = c_close(k%core)
     k%core = c_null_ptr
   end subroutine
 
   function kedge_error(k) result(message)
     type(kedge_t), intent(in) :: k
     character(:), allocatable :: message
-    message = from_c(k%refusal)
-    if (message == '') message = from_c_pointer(c_error(k%core))
+    message = from_c_pointer(c_error(k%core))
   end function
 
   subroutine kedge_unprotect(k, name, ierr)
     type(kedge_t), intent(inout) :: k
     character(*), intent(in) :: name
     integer, intent(out) :: ierr
-    ierr = c_unprotect(core(k), to_c(name))
+    ierr = c_unprotect(k%core, to_c(name))
   end subroutine
 
   subroutine checkpoint_64(k, step, ierr, flags)
@@ -141,7 +132,7 @@ contains
     integer(c_int) :: bits
     bits = 0
     if (present(flags)) bits = flags
-    ierr = c_checkpoint(core(k), step, bits)
+    ierr = c_checkpoint(k%core, step, bits)
   end subroutine
 
   subroutine checkpoint_32(k, step, ierr, flags)
@@ -156,7 +147,7 @@ contains
     type(kedge_t), intent(inout) :: k
     character(*), intent(in) :: why
     integer, intent(out) :: ierr
-    ierr = c_skip(core(k), to_c(why))
+    ierr = c_skip(k%core, to_c(why))
   end subroutine
 
   subroutine kedge_before_write(k, ierr, name)
@@ -164,9 +155,9 @@ contains
     integer, intent(out) :: ierr
     character(*), intent(in), optional :: name
     if (present(name)) then
-      ierr = c_before_write(core(k), to_c(name))
+      ierr = c_before_write(k%core, to_c(name))
     else
-      ierr = c_before_write(core(k))
+      ierr = c_before_write(k%core)
     end if
   end subroutine
 
@@ -179,7 +170,7 @@ contains
     real(c_double) :: limit
     limit = -1
     if (present(timeout_s)) limit = timeout_s
-    ierr = c_wait(core(k), level, limit, info)
+    ierr = c_wait(k%core, level, limit, info)
   end subroutine
 
   subroutine kedge_status(k, status, ierr)
@@ -187,7 +178,7 @@ contains
     type(kedge_status_t), intent(out) :: status
     integer, intent(out) :: ierr
     type(c_status_t) :: raw
-    ierr = c_status(core(k), raw)
+    ierr = c_status(k%core, raw)
     status%saved = raw%saved
     status%durable = raw%durable
     status%skips = raw%skips
@@ -202,7 +193,7 @@ contains
     type(kedge_t), intent(inout) :: k
     integer, intent(out) :: advice, ierr
     advice = 0
-    ierr = c_advise(core(k), advice)
+    ierr = c_advise(k%core, advice)
   end subroutine
 
   subroutine advise_mpi(k, advice, comm, ierr)
@@ -210,7 +201,7 @@ contains
     integer, intent(in) :: comm
     integer, intent(out) :: advice, ierr
     advice = 0
-    ierr = c_advise_mpi(core(k), advice, comm)
+    ierr = c_advise_mpi(k%core, advice, comm)
   end subroutine
 
   subroutine advise_mpi_f08(k, advice, comm, ierr)
@@ -224,7 +215,7 @@ contains
     type(kedge_t), intent(inout) :: k
     type(kedge_info_t), intent(out) :: info
     integer, intent(out) :: ierr
-    ierr = c_probe(core(k), info)
+    ierr = c_probe(k%core, info)
   end subroutine
 
   subroutine kedge_saved_size(k, name, bytes, ierr)
@@ -233,7 +224,7 @@ contains
     integer(c_size_t), intent(out) :: bytes
     integer, intent(out) :: ierr
     bytes = 0
-    ierr = c_saved_size(core(k), to_c(name), bytes)
+    ierr = c_saved_size(k%core, to_c(name), bytes)
   end subroutine
 
   ! index counts from 1.
@@ -249,7 +240,7 @@ contains
     name = ''
     bytes = 0
     file = 0
-    ierr = c_saved_entry(core(k), int(index - 1, c_size_t), address, bytes, file)
+    ierr = c_saved_entry(k%core, int(index - 1, c_size_t), address, bytes, file)
     if (ierr == KEDGE_OK) name = from_c_pointer(address)
     is_file = file /= 0
   end subroutine
@@ -258,7 +249,7 @@ contains
     type(kedge_t), intent(inout) :: k
     type(kedge_info_t), intent(out) :: info
     integer, intent(out) :: ierr
-    ierr = c_restore(core(k), info)
+    ierr = c_restore(k%core, info)
   end subroutine
 
   subroutine kedge_write_path(k, name, path, ierr)
@@ -267,7 +258,7 @@ contains
     character(:), allocatable, intent(out) :: path
     integer, intent(out) :: ierr
     character(kind=c_char) :: buffer(path_max)
-    ierr = c_write_path(core(k), to_c(name), buffer, path_max)
+    ierr = c_write_path(k%core, to_c(name), buffer, path_max)
     if (ierr /= KEDGE_OK) buffer(1) = c_null_char
     path = from_c(buffer)
   end subroutine
@@ -278,7 +269,7 @@ contains
     character(:), allocatable, intent(out) :: path
     integer, intent(out) :: ierr
     character(kind=c_char) :: buffer(path_max)
-    ierr = c_read_path(core(k), to_c(name), buffer, path_max)
+    ierr = c_read_path(k%core, to_c(name), buffer, path_max)
     if (ierr /= KEDGE_OK) buffer(1) = c_null_char
     path = from_c(buffer)
   end subroutine

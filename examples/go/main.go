@@ -38,7 +38,7 @@ func run(steps int64) error {
 		return err
 	}
 	defer k.Close()
-	if err := k.Protect("orbits", client.Bytes(orbits)); err != nil {
+	if err := k.Protect("orbits", orbits); err != nil {
 		return err
 	}
 	from, err := k.Restore()

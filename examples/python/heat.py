@@ -16,7 +16,7 @@ def main(steps: int) -> None:
     u = (np.arange(CELLS + 2.0) + comm.rank * CELLS) % 977
 
     with kedge.Client("heat", comm) as k:
-        k.protect("u", u)
+        k.protect("u", lambda: u)
         saved = k.restore()
         step = saved.step if saved else 0
         if comm.rank == 0:
@@ -24,7 +24,7 @@ def main(steps: int) -> None:
         while step < steps:
             comm.Sendrecv(u[1:2], left, recvbuf=u[-1:], source=right)
             comm.Sendrecv(u[-2:-1], right, recvbuf=u[:1], source=left)
-            u[1:-1] += 0.1 * (u[:-2] - 2 * u[1:-1] + u[2:])  # in place: Kedge holds this array
+            u[1:-1] += 0.1 * (u[:-2] - 2 * u[1:-1] + u[2:])
             step += 1
             if step % 100 == 0 and step < steps:
                 k.checkpoint(step)

@@ -16,6 +16,9 @@ import (
 	"halyard.example/kedge/test/testenv"
 )
 
+// replaceAll lets a run push out whatever earlier ones saved.
+const replaceAll = "KEDGE_REPLACE=9000000000000000000"
+
 func testdata(name string) string { return testenv.Path("test", "bindings", "testdata", name) }
 
 func read(t *testing.T, path string) string {
@@ -31,6 +34,13 @@ func TestFortran(t *testing.T) {
 	for _, mode := range []string{"save", "restore"} {
 		require.Contains(t, testenv.Output(t, testenv.MPIRun(t, cluster.Dir(), 1, program, mode)), mode+" passed")
 	}
+}
+
+func TestFortranRefusesAnotherCompilersDescriptors(t *testing.T) {
+	testenv.Need(t, "libopenmpi-dev", "gfortran")
+	program := testenv.Compile(t, "mpicc", testdata("descriptor.c"), "-lkedge_fortran")
+	out := testenv.Output(t, testenv.MPIRun(t, localtest.Up(t, local.Config{Nodes: 3}).Dir(), 1, program))
+	require.Regexp(t, `^0 \n(-1 .*"u" comes from another compiler.*\n){3}$`, out)
 }
 
 // These can only be passed as temporary copies, so they must not compile.
@@ -55,6 +65,9 @@ func TestFortranFollowsTheHeader(t *testing.T) {
 	names := regexp.MustCompile(`KEDGE_\w+ = -?\d+|kedge_\w+\(`).FindAllString(header, -1)
 	require.Greater(t, len(names), 30)
 	for _, name := range names {
+		if name == "kedge_protect_array(" || strings.HasPrefix(name, "KEDGE_ORDER") {
+			continue // Fortran's kedge_protect knows the array
+		}
 		require.Regexp(t, `public ::.*\b`+strings.TrimSuffix(name, "(")+`\b`, module)
 	}
 }
@@ -75,6 +88,6 @@ except kedge.InvalidError as error:
 	require.Equal(t, 3, strings.Count(out, "rank 1: "), out)
 
 	pytest := testenv.Command(t, python[0], append(python[1:], "-m", "pytest", "-q", "-p", "no:cacheprovider", testenv.Path("client/python/tests"))...)
-	pytest.Env = append(pytest.Env, cluster.Env(0)...)
+	pytest.Env = append(pytest.Env, append(cluster.Env(0), replaceAll)...)
 	t.Log(testenv.Output(t, pytest))
 }

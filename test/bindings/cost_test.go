@@ -49,6 +49,7 @@ func (p costProgram) run(t testing.TB, cluster *local.Cluster, bytes, rounds int
 	cmd := testenv.Command(t, argv[0], argv[1:]...)
 	// With copy, the whole cost is inside the call, for every language alike.
 	cmd.Env = slices.Concat(cmd.Env, cluster.Env(0), local.RankEnv(rand.Text(), 0, 1), []string{"KEDGE_SNAPSHOT=copy"})
+	cmd.Env = append(cmd.Env, replaceAll) // the programs share a store
 	fields := strings.Fields(testenv.Output(t, cmd))
 	require.Len(t, fields, len(measures)*(warmUp+rounds))
 	var samples seconds

@@ -54,11 +54,28 @@ func TestBadInputIsExplainedAndLosesNothing(t *testing.T) {
 	require.Equal(t, 2, strings.Count(misuse(t, cluster, 2, program, "4096"), "state 1"))
 }
 
-func TestOneDomainSavesNothing(t *testing.T) {
+func TestOneDomainSavesThroughTheStore(t *testing.T) {
 	testenv.Need(t, "libopenmpi-dev")
 	program := testenv.Compile(t, "mpicc", testdata("misuse.c"))
 	cluster := localtest.Up(t, local.Config{Nodes: 3, Racks: 1})
-	refused(t, misuse(t, cluster, 2, program, "4096"), unsafe, `domain`, `agent`)
+	require.NotContains(t, misuse(t, cluster, 2, program, "4096"), ":")
+	require.NoError(t, cluster.Wipe("rack0"))
+	require.NoError(t, cluster.Start(t.Context(), "rack0"))
+	require.Equal(t, 2, strings.Count(misuse(t, cluster, 2, program, "4096"), "state 1"))
+}
+
+func TestARunThatNeverRestoresMustSayThatItMeansIt(t *testing.T) {
+	testenv.Need(t, "libopenmpi-dev")
+	program := testenv.Compile(t, "mpicc", testdata("misuse.c"))
+	cluster := localtest.Up(t, local.Config{Nodes: 3})
+	misuse(t, cluster, 2, program, "4096")
+	misuse(t, cluster, 2, program, "4096")
+
+	out := misuse(t, cluster, 2, program, "4096", "fresh")
+	refused(t, out, unsafe, `restore`, `KEDGE_REPLACE=\d+`)
+	require.Equal(t, 2, strings.Count(out, "again "+unsafe), out)
+	require.NotContains(t, misuse(t, cluster, 2, "env", regexp.MustCompile(`KEDGE_REPLACE=\d+`).FindString(out), program, "4096", "fresh"), ":")
+	require.Equal(t, 2, strings.Count(misuse(t, cluster, 2, program, "4096"), "state 1"))
 }
 
 // The leader remembers what it told the first launch, which is that there is no checkpoint yet.

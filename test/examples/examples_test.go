@@ -83,10 +83,9 @@ func uninterrupted(t *testing.T, program []string, steps int) []string {
 	return digestsIn(t, out)
 }
 
-// loseANode kills a node with its disk under the running program, then runs the
-// program to an end with every rank on another node.
-func loseANode(t *testing.T, program []string) (steps int, digests []string) {
-	cluster := localtest.Up(t, local.Config{Nodes: 4, Binary: testenv.Kedge(t)})
+// wipeInMidRun kills a node or a rack, with its disks, under a program that has
+// saved, and starts it again. It returns a step that was saved.
+func wipeInMidRun(t *testing.T, cluster *local.Cluster, program []string, target string) (saved int) {
 	var log bytes.Buffer
 	job := launch(t, cluster, program, forever)
 	job.Stdout, job.Stderr = &log, &log
@@ -94,7 +93,6 @@ func loseANode(t *testing.T, program []string) (steps int, digests []string) {
 	ended := make(chan error, 1)
 	go func() { ended <- job.Wait() }()
 
-	saved := 0
 	for ; saved == 0; saved = newestStep(t, cluster) {
 		select {
 		case err := <-ended:
@@ -102,9 +100,17 @@ func loseANode(t *testing.T, program []string) (steps int, digests []string) {
 		case <-time.After(50 * time.Millisecond):
 		}
 	}
-	require.NoError(t, cluster.Wipe("node1"))
+	require.NoError(t, cluster.Wipe(target))
 	require.Error(t, <-ended)
-	require.NoError(t, cluster.Start(t.Context(), "node1"))
+	require.NoError(t, cluster.Start(t.Context(), target))
+	return saved
+}
+
+// loseANode loses a node under the running program, then runs the program to an
+// end with every rank on another node.
+func loseANode(t *testing.T, program []string) (steps int, digests []string) {
+	cluster := localtest.Up(t, local.Config{Nodes: 4, Binary: testenv.Kedge(t)})
+	saved := wipeInMidRun(t, cluster, program, "node1")
 
 	// A job with no steps to take says where it resumes, so that the next can go further.
 	rotated := append([]string{"--rotate", "1", "--"}, program...)

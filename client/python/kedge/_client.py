@@ -2,17 +2,19 @@
 
 from __future__ import annotations
 
+import contextlib
 import ctypes
 import enum
 import itertools
 import os
 import weakref
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Literal, NamedTuple, Protocol
 
 from . import _core
-from ._errors import BY_CODE, InvalidError, NoCheckpointError, SkippedError
-from ._region import Region
+from ._errors import BY_CODE, Error, InvalidError, NoCheckpointError, SkippedError
+from ._region import Region, UnfitError
 
 
 class Communicator(Protocol):
@@ -91,6 +93,7 @@ class Client:
         self._lib = _core.library()
         self._comm = comm
         self._regions: dict[str, Region] = {}
+        self._sources: dict[str, Callable[[], object]] = {}
         self._handle = ctypes.c_void_p()
         # The finalizer holds the regions, so their memory outlives the core's last copy.
         self._close = weakref.finalize(self, _close, self._lib, self._handle, self._regions)
@@ -125,15 +128,23 @@ class Client:
             raise BY_CODE[code]("the last checkpoint did not reach the agent; call wait before close to learn why")
 
     def protect(self, name: str, data: object) -> None:
-        """Adds a contiguous, writable buffer to later checkpoints. The same name again replaces it."""
-        region = Region(name, data)
-        self._check(self._lib.kedge_protect(self._handle, _text(name), region.address, region.size))
-        self._regions[name] = region
+        """Adds a contiguous, writable buffer to later checkpoints. The same name again replaces it.
+
+        data may be a function that returns the buffer, such as `lambda: u`. It is asked again at each checkpoint,
+        restore and before_write, so the name follows the variable through `u, v = v, u` and `u = u + du`.
+        """
+        self._sources.pop(name, None)
+        if callable(data):
+            self._sources[name] = data
+            self._follow(name)
+        else:
+            self._hold(name, data)
 
     def unprotect(self, name: str) -> None:
-        """Leaves a region out of later checkpoints."""
+        """Leaves out of later checkpoints a region, a saved one that was not restored, or an unwritten file."""
         self._check(self._lib.kedge_unprotect(self._handle, _text(name)))
-        del self._regions[name]
+        self._regions.pop(name, None)
+        self._sources.pop(name, None)
 
     def checkpoint(
         self, step: int, *, deferred: bool = False, pin: bool = False, required: bool = False, replace: bool = False
@@ -143,6 +154,7 @@ class Client:
         Returns False if it was skipped, and status() says why. A required one waits for room, and raises instead.
         With replace, it may push out saved work that this run does not continue.
         """
+        self._follow_all()
         problem = self._abandoned() if -(2**63) <= step < 2**63 else f"step {step} does not fit in 64 bits"
         if problem:
             self.skip(problem)  # the call still counts, so this rank stays in step with the others
@@ -162,6 +174,8 @@ class Client:
 
     def before_write(self, name: str | None = None) -> None:
         """After a deferred checkpoint, makes a region, or every region, safe to change."""
+        if name in self._sources:
+            self._follow(name)
         self._check(self._lib.kedge_before_write(self._handle, None if name is None else _text(name)))
 
     def wait(self, level: Level = Level.SAVED, timeout_s: float | None = None) -> Info:
@@ -209,6 +223,7 @@ class Client:
 
     def restore(self) -> Info | None:
         """Fills every region in place and brings back the files, or returns None if the job has no checkpoint yet."""
+        self._follow_all()
         if problem := self._abandoned():
             raise InvalidError(problem)
         info = _core.Info()
@@ -226,12 +241,43 @@ class Client:
         self._check(self._lib.kedge_read_path(self._handle, _text(name), path, len(path)))
         return Path(os.fsdecode(path.value))
 
+    def _hold(self, name: str, data: object) -> None:
+        try:
+            region = Region(data)
+        except UnfitError as problem:
+            raise self._refuse(name, str(problem)) from None
+        if region.type is None:
+            code = self._lib.kedge_protect(self._handle, _text(name), region.address, region.size)
+        else:
+            shape = (ctypes.c_int64 * len(region.shape))(*region.shape)
+            code = self._lib.kedge_protect_array(
+                self._handle, _text(name), region.address, _text(region.type), len(shape), shape, ord(region.order)
+            )
+        self._check(code)
+        self._regions[name] = region
+
+    def _follow(self, name: str) -> None:
+        try:
+            data = self._sources[name]()
+        except Exception as error:
+            raise self._refuse(name, f"has a function that raised {error!r}") from error
+        self._hold(name, data)
+
+    def _follow_all(self) -> None:
+        for name in self._sources:
+            # The core remembers a failure, and reports it from a call that keeps this rank in step with the others.
+            with contextlib.suppress(InvalidError):
+                self._follow(name)
+
+    def _refuse(self, name: str, problem: str) -> Error:
+        return BY_CODE[self._lib.kedge_refuse(self._handle, _text(name), _text(problem))](self._message())
+
     def _abandoned(self) -> str:
         for name, region in self._regions.items():
-            if region.abandoned():
+            if name not in self._sources and region.abandoned():
                 return (
                     f'the program no longer holds the array of region "{name}": '
-                    "update it in place (a[...] = new), or protect the new array under the same name"
+                    "update it in place (a[...] = new), or protect a function that returns it (lambda: a)"
                 )
         return ""
 

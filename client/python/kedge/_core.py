@@ -58,6 +58,8 @@ def library() -> ctypes.CDLL:
     lib.kedge_error.argtypes = (handle,)
     lib.kedge_error.restype = c_char_p
     lib.kedge_protect.argtypes = (handle, c_char_p, c_void_p, c_size_t)
+    lib.kedge_protect_array.argtypes = (handle, c_char_p, c_void_p, c_char_p, c_int, POINTER(c_int64), c_int)
+    lib.kedge_refuse.argtypes = (handle, c_char_p, c_char_p)
     lib.kedge_unprotect.argtypes = (handle, c_char_p)
     lib.kedge_checkpoint.argtypes = (handle, c_int64, c_uint)
     lib.kedge_skip.argtypes = (handle, c_char_p)

@@ -34,7 +34,7 @@ class NoAgentError(Error, ConnectionError):
 
 
 class MismatchError(Error):
-    """The job, rank count or regions differ from the saved ones."""
+    """The store, job, rank count or regions differ from the saved ones."""
 
     code = -3
 

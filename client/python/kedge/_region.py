@@ -3,12 +3,15 @@
 from __future__ import annotations
 
 import ctypes
+import hashlib
 import re
 import sys
 from ctypes import POINTER, c_int, c_ssize_t, c_void_p, py_object
 from typing import Any
 
-from ._errors import InvalidError
+
+class UnfitError(Exception):
+    """Says why an object cannot be a region, in words that follow the region's name."""
 
 
 class _Buffer(ctypes.Structure):
@@ -33,14 +36,17 @@ _release_buffer = ctypes.PYFUNCTYPE(None, POINTER(_Buffer))(("PyBuffer_Release",
 class Region:
     """While this lives, its memory can be neither freed nor moved."""
 
-    def __init__(self, name: str, data: Any) -> None:
-        self._view = _view_of(name, data)
+    def __init__(self, data: Any) -> None:
+        self._view = _view_of(data)
         self._owners = _owners(data)
         buffer = _Buffer()
         _get_buffer(self._view, buffer, _FULL_READ_ONLY)
         self.address: int | None = buffer.buf
         self.size = self._view.nbytes
         _release_buffer(buffer)
+        self.type = _type_of(data, self._view)
+        self.shape = self._view.shape or ()
+        self.order = "C" if self._view.c_contiguous else "F"
 
     def abandoned(self) -> bool:
         """Whether the program has lost every way to the array, as `u = u + 1` does."""
@@ -67,23 +73,48 @@ def _owners(data: Any) -> tuple[object, ...]:
     return ()
 
 
-def _view_of(name: str, data: Any) -> memoryview:
-    def refuse(problem: str) -> InvalidError:
-        return InvalidError(f'region "{name}" {problem}')
+_LETTERS = {"b": "?", "i": "bhilqn", "u": "BHILQN", "f": "efdg"}
+_MOST_FIELD_BYTES = 200  # a type's name has 255 at most
 
+
+def _type_of(data: Any, view: memoryview) -> str | None:
+    """The element's type as NumPy names it, or None for plain bytes."""
+    numpy = sys.modules.get("numpy")
+    if numpy and isinstance(data, numpy.ndarray):
+        if not data.dtype.names:
+            return str(data.dtype.str)
+        fields = ascii(_fields(data.dtype))
+        if len(fields) > _MOST_FIELD_BYTES:
+            fields = hashlib.sha256(fields.encode()).hexdigest()
+        return f"V{view.itemsize} {fields}"
+    code = view.format.lstrip("@=<>!")
+    if code in ("B", "c") and view.ndim == 1:
+        return None
+    letter = next((letter for letter, codes in _LETTERS.items() if code in tuple(codes)), "V")
+    return {"<": "<", ">": ">", "!": ">"}.get(view.format[0], "=") + f"{letter}{view.itemsize}"
+
+
+def _fields(dtype: Any) -> object:
+    """A record's names, types and offsets. dtype.descr fails for fields that are out of order."""
+    if dtype.names:
+        return [(name, _fields(dtype[name]), dtype.fields[name][1]) for name in dtype.names]
+    return (_fields(dtype.base), dtype.shape) if dtype.shape else dtype.str
+
+
+def _view_of(data: Any) -> memoryview:
     masked = sys.modules.get("numpy.ma")
     if masked and isinstance(data, masked.MaskedArray):
-        raise refuse("is a masked array, whose buffer leaves out the mask: protect its .data and .mask as two regions")
+        raise UnfitError("is a masked array, whose buffer lacks the mask: protect its .data and .mask as two regions")
     try:
         view = memoryview(data)
     except TypeError:
-        raise refuse(f"is a {type(data).__name__}, which has no buffer: keep it in a NumPy array") from None
+        raise UnfitError(f"is a {type(data).__name__}, which has no buffer: keep it in a NumPy array") from None
     except (ValueError, BufferError) as error:
-        raise refuse(f'has no usable buffer ({error}): for dates and durations, protect .view("int64")') from None
+        raise UnfitError(f'has no usable buffer ({error}): for dates and durations, protect .view("int64")') from None
     if view.readonly:
-        raise refuse("is read-only, so it could not be restored: keep it in a writable array")
+        raise UnfitError("is read-only, so it could not be restored: keep it in a writable array")
     if not view.contiguous:
-        raise refuse("is not contiguous: protect the whole array that it is a slice of")
+        raise UnfitError("is not contiguous: protect the whole array that it is a slice of")
     if "O" in re.sub(":[^:]*:", "", view.format):  # field names stand between colons
-        raise refuse("holds Python objects, whose addresses mean nothing after a restart: use a numeric dtype")
+        raise UnfitError("holds Python objects, whose addresses mean nothing after a restart: use a numeric dtype")
     return view

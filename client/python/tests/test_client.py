@@ -78,6 +78,64 @@ def test_every_kind_of_buffer_comes_back():
             k.restore()
 
 
+RECORD = [("salt", "f4"), ("heat", "f4")]
+
+
+@pytest.mark.parametrize(
+    ("saved", "other", "difference"),
+    [
+        (np.ones((3, 3)), np.zeros((3, 3), order="F"), "order"),
+        (np.ones((3, 4)), np.zeros((4, 3)), "shape"),
+        (np.ones(4), np.zeros(4, "i8"), "type"),
+        (np.ones(4, "<f8"), np.zeros(4, ">f8"), "type"),
+        (np.ones(4, RECORD), np.zeros(4, RECORD[::-1]), "type"),
+        (np.ones(4, [("a" * 300, "f8")]), np.zeros(4, [("a" * 300, "i8")]), "type"),
+        (np.ones(4, "U2"), np.zeros(4, "S8"), "type"),
+        (np.ones(4), array.array("q", [0] * 4), "type"),
+        (np.ones(4), array.array("d", [0] * 4), None),
+        (np.ones((2, 2)), (ctypes.c_double * 2 * 2)(), None),
+        (np.ones((4, 1)), np.zeros((4, 1), order="F"), None),
+        (np.ones(4), bytearray(32), None),
+    ],
+)
+def test_restores_only_into_the_same_kind_of_array(k, saved, other, difference):
+    k.protect("u", saved)
+    k.checkpoint(1, required=True)
+    k.wait()
+    k.protect("u", other)
+    if difference:
+        with pytest.raises(kedge.MismatchError, match=f'"u" .* saved with {difference}='):
+            k.restore()
+        assert not any(bytes(other))
+    else:
+        k.restore()
+        assert bytes(other) == bytes(saved)
+
+
+@pytest.mark.parametrize("deferred", [False, True])
+def test_a_function_follows_its_variable(k, deferred):
+    u, v = np.zeros(1 << 20), np.ones(1 << 20)
+    k.protect("u", lambda: u)
+    k.protect("v", lambda: v)
+    u, v = v, u
+    v = v + 2
+    k.checkpoint(1, deferred=deferred, required=True)
+    u, v = v, u
+    k.before_write("u")
+    u[:] = -1
+    k.wait()
+    k.restore()
+    assert (u == 1).all()
+    assert (v == 2).all()
+
+    v = None
+    with pytest.raises(kedge.InvalidError, match='"v" is a NoneType'):
+        k.checkpoint(2)
+    assert "NoneType" in k.status().skip_reason
+    v = np.zeros(1)
+    assert k.checkpoint(2, required=True)
+
+
 def test_deferred_saves_the_bytes_at_the_call():
     u = np.ones(1 << 21)
     with connect() as k:
@@ -111,6 +169,8 @@ def test_deferred_saves_the_bytes_at_the_call():
 def test_refuses_what_it_could_not_restore(k, data, problem):
     with pytest.raises(kedge.InvalidError, match=f'"x" .*{problem}'):
         k.protect("x", data)
+    with pytest.raises(kedge.InvalidError, match=problem):
+        k.checkpoint(1)
 
 
 def test_refuses_arguments_that_c_would_truncate(k):

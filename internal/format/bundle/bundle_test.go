@@ -127,6 +127,17 @@ func TestNeighboursAreReadTogether(t *testing.T) {
 	assert.Equal(t, []int64{3 * ChunkBytes, 4}, lengths)
 }
 
+func TestIndexBytesIsWhatAShardAdds(t *testing.T) {
+	l, err := Open(source(write(t, false, small...)))
+	require.NoError(t, err)
+	require.Equal(t, "type=|u1\n", l.Index.Shards[0].Regions[0].Description)
+	bytes := int64(len((&Index{Run: l.Index.Run}).Encode()))
+	for _, s := range l.Index.Shards {
+		bytes += IndexBytes(s.Regions, s.Bytes)
+	}
+	require.Len(t, l.Index.Encode(), int(bytes))
+}
+
 func FuzzDecodeIndex(f *testing.F) {
 	l, err := Open(source(write(f, false, small...)))
 	require.NoError(f, err)

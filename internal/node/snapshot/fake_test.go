@@ -26,6 +26,7 @@ const patience = time.Minute
 type fakeHost struct {
 	t      testing.TB
 	socket string
+	store  string
 	stop   func()
 	// quick leaves out the junk, and keeps shards in their buffers.
 	quick bool
@@ -91,7 +92,9 @@ func startHost(t testing.TB, quick bool) *fakeHost {
 func (h *fakeHost) start() {
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error, 1)
-	go func() { done <- serve(ctx, Config{Socket: h.socket, Log: slog.New(slog.DiscardHandler)}, h, h.read) }()
+	go func() {
+		done <- serve(ctx, Config{Store: h.store, Socket: h.socket, Log: slog.New(slog.DiscardHandler)}, h, h.read)
+	}()
 	h.stop = sync.OnceFunc(func() {
 		cancel()
 		assert.NoError(h.t, <-done)

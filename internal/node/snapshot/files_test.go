@@ -102,6 +102,37 @@ func TestBadFiles(t *testing.T) {
 	require.NoFileExists(t, filepath.Join(filesHome(), "escaped"))
 }
 
+func TestAFileThatWasAskedForMustBeWritten(t *testing.T) {
+	t.Parallel()
+	h := newHost(t)
+	c := open(t, h, client.Options{})
+	ask := func(name string) string {
+		path, err := c.WritePath(name)
+		require.NoError(t, err)
+		return path
+	}
+	ask(".")
+	requireError(t, c.Checkpoint(1, 0), client.ErrInvalid, `the path of "."`)
+	writeFile(t, c, "ocean", []byte("day 1"))
+	ask("./ice")
+	require.NoError(t, os.Mkdir(ask("tracers"), 0o700))
+	for range 2 {
+		requireError(t, c.Checkpoint(1, 0), client.ErrInvalid, `the path of "ice", "tracers", and wrote no file`)
+	}
+
+	// The file that the failed call left must not stand in for the next day's.
+	ask("ocean")
+	writeFile(t, c, "ice", []byte("day 2"))
+	requireError(t, c.Checkpoint(2, 0), client.ErrInvalid, `the path of "ocean", and`)
+	require.NoError(t, os.WriteFile(filepath.Join(ask("tracers"), "salt"), []byte("day 3"), 0o600))
+	save(t, c, 3)
+	requireSaved(h, 5, "tracers/salt", []byte("day 3"))
+
+	ask("ice")
+	require.ErrorIs(t, c.Skip("no ice"), client.ErrSkipped)
+	save(t, c, 4)
+}
+
 func TestFileThatChangesAfterTheCallIsNotSaved(t *testing.T) {
 	t.Parallel()
 	h := newHost(t)

@@ -89,6 +89,8 @@ contains
     end associate
     call kedge_protect(k, 'x', unallocated, ierr); call expect(KEDGE_EINVAL, 'not allocated')
     call assumed_size(columns)
+    call kedge_checkpoint(k, 1, ierr); call expect(KEDGE_EINVAL, 'the last kedge_protect of "x" failed')
+    call kedge_unprotect(k, 'x', ierr); call expect(KEDGE_OK)
     call kedge_unprotect(k, 'stranger', ierr); call expect(KEDGE_EINVAL, 'stranger')
   end subroutine
 
@@ -130,6 +132,21 @@ contains
     call assert(iand(advice, KEDGE_STOP_NOW) == 0, 'advice')
   end subroutine
 
+  ! Each has the size of what was saved, and another meaning.
+  subroutine mismatches()
+    type(kedge_info_t) :: info
+    integer, target :: counts(5, 2)
+    real, target :: turned(2, 5), parts(6)
+    call kedge_protect(k, 'columns', counts, ierr); call expect(KEDGE_OK)
+    call kedge_restore(k, info, ierr); call expect(KEDGE_EMISMATCH, 'type=(<i4), but was saved with type=(<f4)')
+    call kedge_protect(k, 'columns', turned, ierr); call expect(KEDGE_OK)
+    call kedge_restore(k, info, ierr); call expect(KEDGE_EMISMATCH, 'shape=(2,5), but was saved with shape=(5,2)')
+    call kedge_protect(k, 'columns', columns(:, 2:3), ierr); call expect(KEDGE_OK)
+    call kedge_protect(k, 'waves', parts, ierr); call expect(KEDGE_OK)
+    call kedge_restore(k, info, ierr); call expect(KEDGE_EMISMATCH, 'saved with type=(<c8)')
+    call kedge_protect(k, 'waves', waves, ierr); call expect(KEDGE_OK)
+  end subroutine
+
   subroutine restore()
     type(kedge_info_t) :: info
     integer(c_size_t) :: bytes
@@ -147,6 +164,7 @@ contains
     call expect(KEDGE_NONE)
     call assert(i == 11 .and. files == 'notes/a.txt', 'nine regions and a file')
 
+    call mismatches()
     call kedge_restore(k, info, ierr); call expect(KEDGE_OK)
     call assert(info%step == 2_int64**40, 'step')
     call assert(all(nint(field) == reshape([(i, i=1, size(field))], shape(field))), 'field')
