@@ -13,7 +13,9 @@ func init() {
 	addConsoleCommand(&cobra.Command{
 		Use:   "reset",
 		Short: "Delete every checkpoint, so that the job starts over",
-		Long:  "Delete every checkpoint, so that the job starts over. On a terminal it asks first.",
+		Long: `Delete every checkpoint, pinned ones too, so that the job starts over.
+
+On a terminal it asks first. Anywhere else it needs --yes. It needs no agents.`,
 		Example: `  kedge reset --store /scratch/job1
   kedge reset --yes`,
 	}, usualTimeout, func(ctx context.Context, c *console.Console, _ uint64) error {

@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -9,14 +11,26 @@ import (
 )
 
 func init() {
-	addConsoleCommand(&cobra.Command{
-		Use:   "rollback ID",
+	var step *int64
+	var pinNewer bool
+	flags := addConsoleCommand(&cobra.Command{
+		Use:   "rollback {ID | --step N}",
 		Short: "Go back to an older checkpoint",
 		Long: `Go back to an older checkpoint: its data is committed again under a new ID.
 
 The current run can commit nothing more, and the next one restores that data.
-Pin any newer checkpoint that you want to keep.`,
-		Example: "  kedge rollback --store /scratch/job1 1000000042",
-		Args:    cobra.ExactArgs(1),
-	}, usualTimeout, func(ctx context.Context, c *console.Console, id uint64) error { return c.Rollback(ctx, id) })
+Newer checkpoints are deleted as the job goes on, unless they are pinned.
+With no agents running, it goes back to a checkpoint that the store has.`,
+		Example: `  kedge rollback --store /scratch/job1 1000000042
+  kedge rollback --step 36000 --pin-newer`,
+		Args: cobra.MaximumNArgs(1),
+	}, usualTimeout, func(ctx context.Context, c *console.Console, id uint64) error {
+		return c.Rollback(ctx, id, step, pinNewer)
+	}).Flags()
+	flags.Func("step", "go back to the checkpoint of step `N`", func(text string) error {
+		n, err := strconv.ParseInt(strings.TrimSpace(text), 10, 64)
+		step = &n
+		return err
+	})
+	flags.BoolVar(&pinNewer, "pin-newer", false, "pin the checkpoints that it leaves behind")
 }

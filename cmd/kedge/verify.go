@@ -14,6 +14,7 @@ func init() {
 		Use:   "verify [ID]",
 		Short: "Read every copy of the checkpoints, and mend damaged ones",
 		Long: `Read every copy of one checkpoint or of all, and mend damaged ones from good ones.
+A lost checkpoint whose files are back is found again.
 
 If no cluster runs, the store's copies are read from here and nothing is mended.
 The exit status is 7 if damage is left or a checkpoint is lost.`,

@@ -59,7 +59,9 @@ func TestPinDrainRollbackAndReset(t *testing.T) {
 	require.Empty(t, s.list())
 
 	require.Zero(t, s.runTo(5))
-	require.JSONEq(t, `{"ok":true}`, s.says("reset", "--json"))
+	require.Contains(t, s.kedge("reset").exits(2).err.String(), "--yes")
+	require.NotEmpty(t, s.list())
+	require.JSONEq(t, `{"ok":true}`, s.says("reset", "--yes", "--json"))
 	require.Empty(t, s.list())
 }
 

@@ -53,7 +53,7 @@ func New(claim *pb.Ledger, manifests map[uint64]*pb.Record) Catalog {
 			record = &pb.Record{Id: d.Id}
 		}
 		c.Checkpoints = append(c.Checkpoints, &pb.Checkpoint{
-			Record: record, Saved: true, Lost: d.Lost || !found, PassedOver: d.PassedOver, Manifest: true, Durable: true,
+			Record: record, Saved: true, Lost: d.Lost || !found, LostBundle: d.LostBundle, PassedOver: d.PassedOver, Manifest: true, Durable: true,
 			Dir: d.Dir, InStore: slices.Repeat([]bool{true}, len(record.Bundles)), StoredBytes: d.StoredBytes,
 		})
 	}
@@ -89,9 +89,6 @@ func (c Catalog) position(id uint64) (int, bool) {
 	return slices.BinarySearchFunc(c.Checkpoints, id, func(k *pb.Checkpoint, id uint64) int { return cmp.Compare(k.Record.Id, id) })
 }
 
-// Pinned reports whether checkpoint id is pinned.
-func (c Catalog) Pinned(id uint64) bool { return slices.Contains(c.Next.Pins, id) }
-
 // Apply makes one change. The leader decides on the very state that its entry
 // is applied to, so entries are not checked again here.
 func (c Catalog) Apply(entry *pb.Entry) {
@@ -104,6 +101,7 @@ func (c Catalog) Apply(entry *pb.Entry) {
 		c.Next.RosterAllocation = c.Next.Allocation
 	case *pb.Entry_Recalled:
 		c.Recalled = true
+		c.giveUpUnfinished()
 	case *pb.Entry_Adopt:
 		c.adopt(op.Adopt)
 	case *pb.Entry_Begin_:
@@ -133,8 +131,9 @@ func (c Catalog) Apply(entry *pb.Entry) {
 	case *pb.Entry_Choose:
 		c.choose(op.Choose)
 	case *pb.Entry_Lose:
-		k := c.Find(op.Lose)
-		k.Lost, c.NextChanged = true, c.NextChanged || k.Manifest
+		c.lose(op.Lose, 0)
+	case *pb.Entry_Upkeep:
+		c.upkeep(op.Upkeep)
 	case *pb.Entry_Drain:
 		c.startDrain(op.Drain)
 	case *pb.Entry_Drained_:
@@ -142,12 +141,7 @@ func (c Catalog) Apply(entry *pb.Entry) {
 		k.InStore[op.Drained.Position] = true
 		k.StoredBytes += op.Drained.StoredBytes
 	case *pb.Entry_Manifest:
-		k := c.Find(op.Manifest)
-		if !k.Saved {
-			c.save(k)
-		}
-		k.Manifest = true
-		c.Next.Floor, c.NextChanged = max(c.Next.Floor, op.Manifest), true
+		c.markManifest(c.Find(op.Manifest))
 	case *pb.Entry_Stored:
 		c.markStored()
 	case *pb.Entry_Pin:
@@ -195,20 +189,6 @@ func (c Catalog) changeMembers(change *pb.Entry_Members) {
 	slices.SortFunc(c.Members, byName)
 }
 
-func (c Catalog) pin(id uint64) {
-	if !c.Pinned(id) {
-		c.Next.Pins = append(c.Next.Pins, id)
-	}
-	c.NextChanged = true
-}
-
-func (c Catalog) unpin(id uint64) {
-	c.Next.Pins, c.NextChanged = slices.DeleteFunc(c.Next.Pins, func(p uint64) bool { return p == id }), true
-	if c.Find(id).GetRecord().GetPin() && !slices.Contains(c.Next.Unpinned, id) {
-		c.Next.Unpinned = last(append(c.Next.Unpinned, id), keptUnpinned)
-	}
-}
-
 func (c Catalog) reset() {
 	for len(c.Checkpoints) > 0 {
 		c.collect(c.Checkpoints[0].Record.Id)
@@ -217,8 +197,8 @@ func (c Catalog) reset() {
 	next := c.Next
 	c.LastId++ // so that every reset has a mark of its own
 	next.Job, next.Size, next.Floor, next.ResetAt = "", 0, 0, c.LastId
-	next.Pins, next.Unpinned = nil, nil
-	c.NextChanged = true
+	next.Pins, next.Unpinned, next.PinNotes, next.Unfinished = nil, nil, nil, nil
+	c.fenceRuns()
 }
 
 // note adds an event and counts it in the totals.

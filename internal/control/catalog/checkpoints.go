@@ -15,15 +15,25 @@ func (c Catalog) commit(op *pb.Entry_Commit) {
 	k.Record.Gaps = c.gapsFor(k.Record, op.Branches)
 	if source := c.Find(op.CopyOf); source == nil {
 		c.Run.SettledSeq, c.Run.Branches = k.Record.Seq, false
-	} else if source.Manifest {
-		k.Dir, k.InStore, k.StoredBytes = source.Dir, slices.Clone(source.InStore), source.StoredBytes
+	} else {
+		c.fenceRuns()
+		if source.Manifest {
+			k.Dir, k.InStore, k.StoredBytes = source.Dir, slices.Clone(source.InStore), source.StoredBytes
+		}
 	}
 	c.Checkpoints = append(c.Checkpoints, k)
+}
+
+// fenceRuns keeps this and later epochs from resuming any run so far, by logging a number that no run has.
+func (c Catalog) fenceRuns() {
+	c.Serial++
+	c.Next.Run, c.NextChanged = c.Serial, true
 }
 
 func (c Catalog) save(k *pb.Checkpoint) {
 	k.Saved = true
 	record := k.Record
+	c.HasSaved = c.HasSaved || record.Run != 0
 	c.nameJob(record)
 	if record.Pin {
 		c.pin(record.Id)
@@ -45,14 +55,23 @@ func (c Catalog) nameJob(record *pb.Record) {
 func (c Catalog) Adoptable(record *pb.Record) bool {
 	id, next := record.Id, c.Next
 	fits := next.Job == "" || next.Job == record.Job && next.Size == record.Size
-	return fits && EpochOf(id) < c.Epoch() && id > next.ResetAt && c.Find(id) == nil && !slices.Contains(c.Collected, id)
+	return fits && EpochOf(id) < c.Epoch() && id > next.ResetAt && Unread(c.Find(id)) && !slices.Contains(c.Collected, id)
 }
+
+// Unread reports whether k is nil, or is known only by its ID because its manifest could not be read.
+func Unread(k *pb.Checkpoint) bool { return k == nil || k.Lost && len(k.Record.Bundles) == 0 }
 
 // adopt takes in a record of an earlier epoch. It may never have been reported
 // saved, so its own gaps do not count yet.
 func (c Catalog) adopt(record *pb.Record) {
-	i, _ := c.position(record.Id)
-	c.Checkpoints = slices.Insert(c.Checkpoints, i, &pb.Checkpoint{Record: record, Saved: true, PassedOver: InGap(c.Next.Gaps, record.Id)})
+	i, listed := c.position(record.Id)
+	if listed {
+		c.found(record)
+		return
+	}
+	k := &pb.Checkpoint{Record: record, Saved: true, PassedOver: InGap(c.Next.Gaps, record.Id)}
+	c.Checkpoints = slices.Insert(c.Checkpoints, i, k)
+	c.inheritDir(k)
 	c.nameJob(record)
 	c.attribute(record)
 	if record.Pin && !slices.Contains(c.Next.Unpinned, record.Id) {
@@ -65,13 +84,56 @@ func (c Catalog) startDrain(drain *pb.Drain) {
 	if k := c.Find(drain.Id); k != nil && k.Dir == "" {
 		c.Serial++
 		k.Dir, k.InStore = ledger.Dir(drain.Id, c.Serial), make([]bool, len(k.Record.Bundles))
+		c.NextChanged = true
 	}
 }
 
-// collect forgets a checkpoint. If it was durable, the next store log entry is its tombstone.
+func (c Catalog) markManifest(k *pb.Checkpoint) {
+	if !k.Saved {
+		c.save(k)
+	}
+	k.Manifest, c.NextChanged = true, true
+	// A pin that was passed over is kept for study. No restore has to reach it.
+	if !k.PassedOver {
+		c.Next.Floor = max(c.Next.Floor, k.Record.Id)
+	}
+}
+
+func (c Catalog) lose(id, bundle uint64) {
+	k := c.Find(id)
+	k.Lost, k.LostBundle, c.NextChanged = true, bundle, c.NextChanged || k.Manifest
+}
+
+// found undoes lose.
+func (c Catalog) found(record *pb.Record) {
+	k := c.Find(record.Id)
+	if Unread(k) {
+		k.Record, k.InStore = record, slices.Repeat([]bool{true}, len(record.Bundles))
+	}
+	k.Lost, k.LostBundle, c.NextChanged = false, 0, c.NextChanged || k.Manifest
+}
+
+func (c Catalog) upkeep(change *pb.Upkeep) {
+	switch op := change.Op.(type) {
+	case *pb.Upkeep_Lose_:
+		c.lose(op.Lose.Id, op.Lose.Bundle)
+	case *pb.Upkeep_Found:
+		c.found(op.Found)
+	case *pb.Upkeep_Swept_:
+		c.Next.Tombstones = slices.DeleteFunc(c.Next.Tombstones, func(dir string) bool { return slices.Contains(op.Swept.Dirs, dir) })
+	case *pb.Upkeep_Keep_:
+		c.Next.Keep, c.Next.KeepDurable, c.NextChanged = op.Keep.Saved, op.Keep.Durable, true
+	case *pb.Upkeep_Note:
+		c.setNote(op.Note)
+	case *pb.Upkeep_Resumed_:
+		c.resume(op.Resumed)
+	}
+}
+
+// collect forgets a checkpoint. If it has a directory, the next store log entry has the tombstone.
 func (c Catalog) collect(id uint64) {
 	i, _ := c.position(id)
-	c.NextChanged = c.NextChanged || c.Checkpoints[i].Manifest
+	c.NextChanged = c.NextChanged || c.Checkpoints[i].Dir != ""
 	c.Checkpoints = slices.Delete(c.Checkpoints, i, i+1)
 	if EpochOf(id) < c.Epoch() {
 		c.Collected = append(c.Collected, id)

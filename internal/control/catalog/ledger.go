@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -17,14 +18,23 @@ func (c Catalog) numberNextLedger() {
 	}
 	c.pruneGaps()
 	entry := proto.CloneOf(c.Next)
-	entry.Number, entry.Roster = c.Stored.Number+1, c.Members
+	entry.Number, entry.Roster, entry.LastDrain = c.Stored.Number+1, c.Members, c.Serial
 	for _, k := range c.Checkpoints {
 		if k.Manifest {
 			entry.Durable = append(entry.Durable, &pb.DurableEntry{
-				Id: k.Record.Id, Dir: k.Dir, Lost: k.Lost, PassedOver: k.PassedOver, StoredBytes: k.StoredBytes,
+				Id: k.Record.Id, Dir: k.Dir, Lost: k.Lost, LostBundle: k.LostBundle, PassedOver: k.PassedOver, StoredBytes: k.StoredBytes,
 			})
+		} else if k.Dir != "" {
+			entry.Unfinished = append(entry.Unfinished, &pb.Unfinished{Id: k.Record.Id, Dir: k.Dir})
 		}
 	}
+	kept := ledger.Dirs(entry)
+	for _, dir := range ledger.Dirs(c.Stored) {
+		if !slices.Contains(kept, dir) && !slices.Contains(c.Next.Tombstones, dir) {
+			c.Next.Tombstones = append(c.Next.Tombstones, dir)
+		}
+	}
+	entry.Tombstones = slices.Clone(c.Next.Tombstones)
 	c.Pending, c.PendingVersion, c.NextChanged = entry, c.Version, false
 }
 
@@ -57,8 +67,8 @@ func (c Catalog) DirsInUse() map[string]bool {
 	for _, k := range c.Checkpoints {
 		dirs[k.Dir] = true
 	}
-	for _, d := range slices.Concat(c.Stored.Durable, c.Pending.GetDurable()) {
-		dirs[d.Dir] = true
+	for _, dir := range slices.Concat(ledger.Dirs(c.Stored), ledger.Dirs(c.Pending)) {
+		dirs[dir] = true
 	}
 	delete(dirs, "")
 	return dirs

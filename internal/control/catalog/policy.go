@@ -26,11 +26,13 @@ func (c Catalog) Retain(keep, keepDurable int, whole Whole) Retention {
 	for _, k := range slices.Backward(c.Checkpoints) {
 		id := k.Record.Id
 		recent := saved < keep || id == c.Drain.Id || id == c.Run.GetChosen()
+		// What is missing today may be back tomorrow, and then needs the rest of its copies.
+		wanted := !k.Lost || c.Pinned(id) || saved == 0 && !k.PassedOver
 		switch {
 		case recent && id > c.Released:
-			r.Local[id] = !k.Lost
+			r.Local[id] = wanted
 		case c.Pinned(id), k.Manifest && (recent || durable < keepDurable):
-			r.Local[id] = !k.Lost && !k.Durable
+			r.Local[id] = wanted && !k.Durable
 		default:
 			r.Collect = append(r.Collect, id)
 		}
@@ -68,8 +70,10 @@ func (c Catalog) Choose(whole Whole) (chosen *pb.Checkpoint, passed []*pb.Checkp
 // job has fallen back from may not: that would raise the floor over the job.
 func (c Catalog) Drainable(k *pb.Checkpoint) bool {
 	switch chosen := c.Run.GetChosen(); {
-	case k == nil || k.Lost || k.Manifest || k.PassedOver:
+	case k == nil || k.Lost || k.Manifest:
 		return false
+	case k.PassedOver:
+		return c.Pinned(k.Record.Id)
 	case !k.Saved:
 		return k.ViaStore
 	default:
@@ -85,7 +89,7 @@ func (c Catalog) NextDrain(whole Whole) *pb.Checkpoint {
 		if !c.Drainable(k) || !whole(k) {
 			continue
 		}
-		if k.Record.Id > c.Next.Floor {
+		if k.Record.Id > c.Next.Floor && !k.PassedOver {
 			newest = k
 		}
 		if pinned == nil && c.Pinned(k.Record.Id) {

@@ -9,10 +9,10 @@ import (
 
 // clean makes the newest checkpoint and the pins durable, reads them back, and only
 // then has the nodes drop their copies. It answers with the newest, once they have.
-func (c *Coordinator) clean(r *request) (poll, error) {
+func (c *Coordinator) clean(r *request) poll {
 	asked := c.now
 	r.command.Wait = true
-	drain, err := c.drainNewest(r)
+	drain := c.drain(r)
 	var drained *pb.Answer
 	var verified []*pb.Checkpoint
 	released := false
@@ -59,7 +59,7 @@ func (c *Coordinator) clean(r *request) (poll, error) {
 		c.log(&pb.Entry{Op: &pb.Entry_Release{Release: newest.Record.Id}})
 		released, c.tellAll, c.again = true, true, true
 		return nil
-	}, err
+	}
 }
 
 func (c *Coordinator) holdsUnneeded(n *node) bool {

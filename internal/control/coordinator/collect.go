@@ -1,11 +1,15 @@
 package coordinator
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"time"
 
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/epoch"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/store"
 )
 
 // strayGrace is how long copies from an unknown run are left alone. Their
@@ -14,8 +18,14 @@ const strayGrace = 5 * time.Second
 
 // collect applies retention, and works out which bundles stay on the nodes.
 func (c *Coordinator) collect() {
-	if !c.cat.Recalled {
+	if c.behindNodes() {
+		c.local, c.needed = nil, nil // so that no record or copy is dropped
 		return
+	} else if !c.cat.Recalled {
+		return
+	}
+	if next := c.cat.Next; c.gathered() && (int(next.Keep) != c.keep || int(next.KeepDurable) != c.keepDur) {
+		c.log(catalog.Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Keep_{Keep: &pb.Upkeep_Keep{Saved: uint32(c.keep), Durable: uint32(c.keepDur)}}}))
 	}
 	retention := c.cat.Retain(c.keep, c.keepDur, func(k *pb.Checkpoint) bool {
 		return c.whole(k) && !c.cat.Withheld(k.Record.Id) && (k.Durable || c.recorded(k.Record.Id))
@@ -31,13 +41,19 @@ func (c *Coordinator) collect() {
 		}
 		c.log(&pb.Entry{Op: &pb.Entry_Collect{Collect: id}})
 	}
-	if c.local == nil || !maps.Equal(c.local, retention.Local) {
+	bundles := 0 // a checkpoint gains them when its manifest is found
+	for _, k := range c.cat.Checkpoints {
+		if bundles += len(k.Record.Bundles); k.Lost && retention.Local[k.Record.Id] && c.outOfRoom() {
+			retention.Local[k.Record.Id] = false
+		}
+	}
+	if c.local == nil || !maps.Equal(c.local, retention.Local) || bundles != c.neededFor {
 		// A new commit frees nothing, and at scale a round of orders would delay its save.
 		c.tellAll = c.tellAll || c.local == nil
 		for id, local := range c.local {
 			c.tellAll = c.tellAll || local != retention.Local[id]
 		}
-		c.local, c.needed = retention.Local, map[uint64]bool{}
+		c.local, c.needed, c.neededFor = retention.Local, map[uint64]bool{}, bundles
 		for _, k := range c.cat.Checkpoints {
 			for _, b := range k.Record.Bundles {
 				if c.local[k.Record.Id] {
@@ -51,7 +67,7 @@ func (c *Coordinator) collect() {
 		c.inDoubt, c.tellAll = doubt, true
 	}
 	var missing []*pb.Gap
-	if !c.cat.NewAllocation && !c.outOfRoom() && c.countOf(c.cat.Electorate, (*node).live) < len(c.cat.Electorate) {
+	if !c.outOfRoom() {
 		missing = c.cat.MissingPins()
 	}
 	c.missingPins, c.tellAll = missing, c.tellAll || len(missing) != len(c.missingPins)
@@ -60,10 +76,31 @@ func (c *Coordinator) collect() {
 	}
 }
 
+// behindNodes reports whether a node has a record from what is this epoch's future, as after
+// the store was put back from a backup. The epoch then makes way for a later one, which adopts the record.
+func (c *Coordinator) behindNodes() bool {
+	newest := c.cat.LastId
+	for _, n := range c.live {
+		for _, id := range n.up.Records {
+			newest = max(newest, id)
+		}
+	}
+	if newest == c.cat.LastId {
+		return false
+	}
+	if own := c.cat.Epoch(); !c.vacating && c.storeUsable() {
+		c.vacating = true
+		c.startJob(func(ctx context.Context, st store.Store) error {
+			return epoch.Vacate(ctx, st, own, catalog.EpochOf(newest))
+		}, func(error) { c.vacating = false })
+	}
+	return true
+}
+
 // recordsMayBeAway reports whether absent nodes may keep the only records of copies
 // here. The copies then stay until this epoch saves, or a whole run cannot for want of room.
 func (c *Coordinator) recordsMayBeAway() bool {
-	return c.cat.Next.Job != "" && c.cat.Totals.Saved == 0 && c.anyAbsent() && !c.outOfRoom()
+	return c.cat.Next.Job != "" && !c.cat.HasSaved && c.anyAbsent() && !c.outOfRoom()
 }
 
 // outOfRoom reports whether a whole run has just skipped for want of room that only older copies can free.
@@ -73,11 +110,11 @@ func (c *Coordinator) outOfRoom() bool {
 		return false
 	}
 	skip := run.Outcomes[len(run.Outcomes)-1].Skip
-	if n := c.nodes[skip.GetNode()]; n != nil && skip.Cause == "memory" {
+	if n := c.nodes[skip.GetNode()]; n != nil && skip.Shortage == pb.Skip_MEMORY {
 		// A synced copy gives up its memory by itself.
 		return slices.ContainsFunc(n.up.GetReport().GetHoldings(), func(h *pb.Holding) bool { return !h.Synced && h.Run != run.Id })
 	}
-	return skip.GetCause() == "disk" || skip.GetCause() == "partner"
+	return skip.GetShortage() == pb.Skip_DISK
 }
 
 // stays reports whether a copy is of a checkpoint that stays on the nodes.

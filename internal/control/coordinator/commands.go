@@ -1,12 +1,10 @@
 package coordinator
 
 import (
-	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
 )
@@ -91,24 +89,16 @@ func (c *Coordinator) start(r *request) (poll, error) {
 	case pb.Command_PLAN_RESTORE:
 		plan, err := c.planRestore(command.AssumeDead)
 		return answer(&pb.Answer{Plan: plan}), err
-	case pb.Command_PIN, pb.Command_UNPIN:
-		return c.setPin(command.Id, command.Verb == pb.Command_PIN)
+	case pb.Command_PIN, pb.Command_UNPIN, pb.Command_ROLLBACK, pb.Command_RESET:
+		return c.change(command)
 	case pb.Command_DRAIN:
-		return c.drainNewest(r)
+		return c.drain(r), nil
 	case pb.Command_CLEAN:
-		return c.clean(r)
+		return c.clean(r), nil
 	case pb.Command_VERIFY:
 		return c.verify(r)
 	case pb.Command_HALT:
 		return c.halt()
-	case pb.Command_ROLLBACK:
-		return c.rollback(command.Id)
-	case pb.Command_RESET:
-		c.endCurrentRun()
-		c.log(&pb.Entry{Op: &pb.Entry_ResetJob{ResetJob: true}})
-		c.event(&pb.Event{Kind: "reset"})
-		c.tellAll = true
-		return c.onceStored(0), nil
 	case pb.Command_STAGE:
 		return c.stage(command.Node, command.Ranks)
 	}
@@ -133,28 +123,41 @@ func (c *Coordinator) describeOne(id uint64) *pb.Answer {
 	return &pb.Answer{}
 }
 
-func (c *Coordinator) find(id uint64) (*pb.Checkpoint, error) {
-	if k := c.cat.Find(id); k != nil && c.visible(k) {
-		return k, nil
-	}
-	return nil, fault.New(fault.Invalid, "there is no checkpoint %d; `kedge list` shows those that are kept", id)
+func (c *Coordinator) reach() catalog.Reach {
+	return catalog.Reach{Visible: c.visible, Whole: c.whole, Lost: c.lost}
 }
 
-func (c *Coordinator) setPin(id uint64, pin bool) (poll, error) {
-	k, err := c.find(id)
-	switch {
-	case !pin && (err == nil || c.cat.Pinned(id)):
-		c.log(&pb.Entry{Op: &pb.Entry_Unpin{Unpin: id}})
-		c.event(&pb.Event{Kind: "unpin", Id: id})
-	case err != nil:
+// change carries out a pin, an unpin, a rollback or a reset.
+func (c *Coordinator) change(command *pb.Command) (poll, error) {
+	change, err := c.cat.Decide(command, c.reach())
+	if err != nil {
 		return nil, err
-	case c.lost(k):
-		return nil, fault.New(fault.Lost, "checkpoint %d is lost; `kedge list` shows the others", id)
-	default:
-		c.log(&pb.Entry{Op: &pb.Entry_Pin{Pin: id}})
-		c.event(&pb.Event{Kind: "pin", Id: id, Step: k.Record.Step})
 	}
-	return c.onceStored(id), nil
+	if change.EndsRun {
+		c.endCurrentRun()
+		c.tellAll = true
+	}
+	for _, entry := range change.Entries {
+		if event := entry.GetEvent(); event != nil {
+			c.event(event)
+		} else {
+			c.log(entry)
+		}
+	}
+	if change.Source == nil {
+		return c.onceStored(change.ID), nil
+	}
+	var stored poll
+	return func() *pb.Answer {
+		// Going back to a durable checkpoint is finished only when it would outlive every node.
+		if k := c.cat.Find(change.ID); k != nil && (!k.Saved || change.Source.Manifest && c.cat.Drainable(k)) {
+			return nil
+		}
+		if stored == nil {
+			stored = c.onceStored(change.ID)
+		}
+		return stored()
+	}, nil
 }
 
 func (c *Coordinator) halt() (poll, error) {
@@ -171,91 +174,6 @@ func (c *Coordinator) endCurrentRun() {
 	if run := c.cat.Running(); run != nil {
 		c.endRun(run.Id)
 	}
-}
-
-// drainNewest makes the newest checkpoint durable, or a later one if the job goes on.
-func (c *Coordinator) drainNewest(r *request) (poll, error) {
-	asked := c.now
-	return func() *pb.Answer {
-		if r.draining == 0 && c.since(asked) < c.attemptDeadline() && c.finishing(asked) {
-			return nil
-		}
-		k, passed := c.cat.Choose(c.whole)
-		switch {
-		case r.draining != 0 && k != nil && c.newestDurable() >= r.draining:
-			return c.describeOne(c.newestDurable())
-		case len(passed) > 0 && c.anyAbsent() && !c.waitedSince(asked):
-			return nil
-		case k == nil && c.cat.Next.Job == "":
-			return failure(fault.New(fault.Invalid, "there is nothing to drain: the job has not saved a checkpoint"))
-		case k == nil:
-			return failure(c.nothingToRestore(passed))
-		case k.Durable:
-			return c.describeOne(k.Record.Id)
-		}
-		if !k.Manifest && !c.cat.Drainable(k) && c.connectedRanks() == 0 {
-			c.endCurrentRun()
-		}
-		if target := c.cat.Find(r.draining); target == nil || !target.Manifest && (!c.cat.Drainable(target) || !c.whole(target)) {
-			r.draining, c.again = k.Record.Id, true
-		} else if !r.command.Wait {
-			return c.describeOne(r.draining)
-		}
-		return nil
-	}, nil
-}
-
-func (c *Coordinator) newestDurable() uint64 { return c.cat.Stored.Floor }
-
-func (c *Coordinator) verify(r *request) (poll, error) {
-	id := r.command.Id
-	checkpoints := slices.DeleteFunc(slices.Clone(c.cat.Checkpoints), func(k *pb.Checkpoint) bool { return !c.visible(k) || k.Lost })
-	if id != 0 {
-		k, err := c.find(id)
-		if err != nil {
-			return nil, err
-		} else if k.Lost {
-			return nil, fault.New(fault.Lost, "checkpoint %d is lost; `kedge list` shows the others", id)
-		}
-		checkpoints = []*pb.Checkpoint{k}
-	}
-	v := c.newVerification(checkpoints)
-	r.verification = v
-	return func() *pb.Answer {
-		if !c.stepVerification(v) {
-			return nil
-		}
-		all := slices.DeleteFunc(c.list(), func(info *pb.CheckpointInfo) bool { return id != 0 && info.Id != id })
-		return &pb.Answer{Findings: v.findings, Checkpoints: all}
-	}, nil
-}
-
-// rollback commits an old checkpoint's bundles again under a new ID, and ends the current run.
-func (c *Coordinator) rollback(id uint64) (poll, error) {
-	source, err := c.find(id)
-	if err != nil {
-		return nil, err
-	} else if !c.whole(source) {
-		return nil, fault.New(fault.Lost, "checkpoint %d is not whole; bring back its nodes, or pick another from `kedge list`", id)
-	}
-	c.endCurrentRun()
-	record := proto.CloneOf(source.Record)
-	record.Parent, record.Run, record.Pin = id, 0, false
-	c.log(&pb.Entry{Op: &pb.Entry_Commit_{Commit: &pb.Entry_Commit{Record: record, CopyOf: id, Branches: true}}})
-	newID := c.cat.LastId
-	c.event(&pb.Event{Kind: "rollback", Id: newID, Step: record.Step, Detail: fmt.Sprint("to checkpoint ", id)})
-	var stored poll
-	return func() *pb.Answer {
-		// Going back to a durable checkpoint is finished only when it would outlive every node.
-		k := c.cat.Find(newID)
-		if k != nil && (!k.Saved || source.Manifest && c.cat.Drainable(k)) {
-			return nil
-		}
-		if stored == nil {
-			stored = c.onceStored(newID)
-		}
-		return stored()
-	}, nil
 }
 
 // stage has a spare fetch the shards that it is about to be given.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 )
@@ -32,9 +33,10 @@ type health struct {
 
 // holdings is who has what, from the live nodes' own reports.
 type holdings struct {
-	copies  map[uint64][]held // by bundle, in the order of the nodes' names
-	damaged map[place]string
-	rotten  map[uint64][]string // bundles of which no live node has a good copy, with the store's directories that have none
+	copies   map[uint64][]held // by bundle, in the order of the nodes' names
+	damaged  map[place]string
+	rotten   map[uint64][]string // bundles of which no live node has a good copy, with the store's directories that have none
+	searches map[uint64]*search  // the latest, by checkpoint
 
 	health      map[uint64]*health    // by checkpoint
 	unreachable int                   // saved checkpoints that are neither whole nor lost
@@ -45,6 +47,7 @@ type holdings struct {
 
 	local       map[uint64]bool // checkpoints whose copies stay on the nodes
 	needed      map[uint64]bool // their bundles
+	neededFor   int             // how many bundles those checkpoints had then
 	inDoubt     bool            // no copy is dropped
 	missingPins []*pb.Gap       // whose copies stay, though they are of no checkpoint here
 	strays      map[string]time.Time
@@ -169,7 +172,7 @@ func (c *Coordinator) survey() {
 			live := len(c.holders(b)) > 0
 			if !live && !inStore(k, i) || c.isRotten(k, i) {
 				h.unreachable++
-			} else if live && !c.redundant(b) && (c.domains > 1 || !inStore(k, i)) {
+			} else if live && !k.Lost && !c.redundant(b) && (c.domains > 1 || !inStore(k, i)) {
 				h.short = append(h.short, i)
 			}
 		}
@@ -257,7 +260,7 @@ func (c *Coordinator) noteRotten(read *pb.Checkpoint, bundle uint64, began time.
 		// A pin does not keep its holders in the roster, and one that was forgotten may yet return.
 		forgotten := slices.ContainsFunc(k.Record.Bundles[i].Holders, func(name string) bool { return c.nodes[name] == nil })
 		if !forgotten || k.Durable || !c.cat.Pinned(k.Record.Id) {
-			c.lose(k, fmt.Sprintf("no copy of bundle %016x verifies", bundle))
+			c.loseBy(k, bundle, fmt.Sprintf("no copy of bundle %016x verifies", bundle))
 		}
 	}
 }
@@ -269,8 +272,15 @@ func (c *Coordinator) isRotten(k *pb.Checkpoint, position int) bool {
 	return len(dirs) > 0 && (!inStore(k, position) || slices.Contains(dirs, k.Dir))
 }
 
-func (c *Coordinator) lose(k *pb.Checkpoint, why string) {
-	c.log(&pb.Entry{Op: &pb.Entry_Lose{Lose: k.Record.Id}})
+func (c *Coordinator) lose(k *pb.Checkpoint, why string) { c.loseBy(k, 0, why) }
+
+// loseBy marks k lost for want of a bundle, where a search will look for it. With 0, no one bundle is the cause.
+func (c *Coordinator) loseBy(k *pb.Checkpoint, bundle uint64, why string) {
+	if bundle == 0 {
+		c.log(&pb.Entry{Op: &pb.Entry_Lose{Lose: k.Record.Id}})
+	} else {
+		c.log(catalog.Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Lose_{Lose: &pb.Upkeep_Lose{Id: k.Record.Id, Bundle: bundle}}}))
+	}
 	c.event(&pb.Event{Kind: "lost", Id: k.Record.Id, Step: k.Record.Step, Detail: why})
 	c.tellAll = true
 }

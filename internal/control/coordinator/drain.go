@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
@@ -26,6 +27,7 @@ type drainState struct {
 	lastDrain    time.Duration
 	streamRates  []float64 // bytes a second of the latest drain tasks
 	writingIndex bool      // the manifest is being written
+	resuming     bool      // an inherited directory is being searched
 	ordered      uint64    // the checkpoint that order is for
 	order        []int
 }
@@ -48,6 +50,9 @@ func (c *Coordinator) stepDrain() {
 		if k = urgent; k == nil {
 			k = c.cat.NextDrain(c.whole)
 		}
+		if k == nil {
+			c.drainError = ""
+		}
 		// Small checkpoints drain faster than they are deleted, and would fill the store.
 		if k == nil || c.unswept > 1 {
 			return
@@ -55,11 +60,32 @@ func (c *Coordinator) stepDrain() {
 		c.setDrain(k, k == urgent)
 		c.event(&pb.Event{Kind: "drain", Id: k.Record.Id, Step: k.Record.Step})
 	}
-	if slices.Contains(k.InStore, false) {
+	switch {
+	case k.Resumable:
+		c.resumeDrain(k)
+	case slices.Contains(k.InStore, false):
 		c.drainBundles(k)
-	} else {
+	case c.cat.Announced(k):
 		c.writeManifest(k)
 	}
+}
+
+// resumeDrain finds the bundles that an earlier epoch has already written.
+func (c *Coordinator) resumeDrain(k *pb.Checkpoint) {
+	if c.resuming || !c.storeUsable() {
+		return
+	}
+	dir, record, resumed := k.Dir, k.Record, &pb.Upkeep_Resumed{Id: k.Record.Id}
+	c.resuming = true
+	c.startJob(func(ctx context.Context, st store.Store) (err error) {
+		resumed.Positions, err = ledger.Resume(ctx, st, dir, record)
+		return err
+	}, func(err error) {
+		if c.resuming = false; err == nil && c.cat.Find(record.Id).GetResumable() {
+			c.log(catalog.Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Resumed_{Resumed: resumed}}))
+			c.stale, c.drainMoved = true, c.now
+		}
+	})
 }
 
 // urgentDrain returns the newest checkpoint that a rank or an operator waits for.
@@ -108,7 +134,7 @@ func (c *Coordinator) setDrain(k *pb.Checkpoint, final bool) {
 		if k != nil {
 			drain.PinTurn, drain.StartedUnixMs = !c.cat.Pinned(drain.Id), c.now.UnixMilli()
 		}
-		c.drainMoved, c.drainError = c.now, ""
+		c.drainMoved = c.now
 	}
 	c.log(&pb.Entry{Op: &pb.Entry_Drain{Drain: drain}})
 }
@@ -242,7 +268,10 @@ func (c *Coordinator) writeManifest(k *pb.Checkpoint) {
 	dir, record := k.Dir, k.Record
 	c.writingIndex = true
 	c.startJob(func(ctx context.Context, st store.Store) error { return ledger.WriteManifest(ctx, st, dir, record) }, func(err error) {
-		if c.writingIndex = false; err == nil && c.cat.Drainable(c.cat.Find(record.Id)) {
+		if c.writingIndex = false; err != nil {
+			c.drainError = "the manifest could not be written: " + err.Error()
+		} else if c.cat.Drainable(c.cat.Find(record.Id)) {
+			c.drainError = ""
 			c.lastDrain = c.since(time.UnixMilli(c.cat.Drain.StartedUnixMs))
 			c.log(&pb.Entry{Op: &pb.Entry_Manifest{Manifest: record.Id}})
 			c.setDrain(nil, false)

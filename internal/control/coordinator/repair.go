@@ -20,6 +20,7 @@ func (c *Coordinator) stepRepair() {
 		}
 	}
 	c.mend(busy)
+	c.stepSearches()
 	if c.restoring() || c.since(c.started) < c.reconnectTime() || c.since(c.lastLoss) < c.reconnectTime() {
 		return
 	}

@@ -81,7 +81,10 @@ func (s *story) requireStepTwoStaysPassedOver() {
 	require.EqualValues(s, 1, choice.Step)
 	s.finishTasks(func(*task) *pb.TaskReport { return &pb.TaskReport{} })
 	for _, k := range s.c.list() {
-		require.False(s, k.Step == 2 && k.State == "durable")
+		if k.Step == 2 {
+			require.Equal(s, k.Pinned, k.State == "durable")
+			require.NotEqual(s, k.Id, s.c.cat.Next.Floor)
+		}
 	}
 }
 
@@ -130,7 +133,7 @@ func TestARunThatOutlivesItsEpochStillPassesOver(t *testing.T) {
 	s.requireStepTwoStaysPassedOver()
 }
 
-func TestAPassedOverPinIsNotDrainedWhenItsRecordReturnsLate(t *testing.T) {
+func TestAPassedOverPinWhoseRecordReturnsLateIsDrainedButNeverRestored(t *testing.T) {
 	s, run := fallenBack(t, true)
 	s.storeDown = false
 	s.lead(s.c.cat)

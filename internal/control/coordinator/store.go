@@ -3,8 +3,10 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
+	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
@@ -29,10 +31,13 @@ type Job struct {
 
 type storeState struct {
 	storeError                    string
+	appendError                   string // stands until an append succeeds, whatever else does
+	vacating, reserving           bool
+	reserved                      time.Time
 	storeFailed                   time.Time
 	appending, renewing, sweeping bool
 	renewed, swept                time.Time
-	renewal                       time.Duration // how long the last one took
+	renewals                      []time.Duration // how long the last few took
 	beat                          uint64
 	unswept                       int // collected checkpoints whose files may still be in the store
 	sweepDue                      bool
@@ -65,7 +70,9 @@ func (c *Coordinator) stepStore() {
 	if entry := c.cat.Pending; entry != nil && !c.appending {
 		c.appending = true
 		c.startJob(func(ctx context.Context, st store.Store) error { return ledger.Append(ctx, st, entry) }, func(err error) {
-			if c.appending = false; err == nil {
+			if c.appending, c.appendError = false, ""; err != nil {
+				c.appendError = err.Error()
+			} else {
 				c.noteStored()
 			}
 		})
@@ -73,11 +80,15 @@ func (c *Coordinator) stepStore() {
 	stored := c.cat.Stored
 	if !c.renewing && c.since(c.renewed) >= leaseRenewal {
 		c.beat++
-		lease := &pb.Lease{Term: c.config.Term, Beat: c.beat, Addresses: c.voterAddresses(), WriteMs: c.renewal.Milliseconds()}
+		lease := &pb.Lease{Term: c.config.Term, Beat: c.beat, Addresses: c.voterAddresses()}
+		if len(c.renewals) > 0 {
+			// The quickest, since one that spanned an outage or a freeze says nothing of the store's speed.
+			lease.WriteMs = slices.Min(c.renewals).Milliseconds()
+		}
 		c.renewing, c.renewed = true, c.now
 		c.startJob(func(ctx context.Context, st store.Store) error { return ledger.Renew(ctx, st, stored, lease) }, func(err error) {
 			if c.renewing = false; err == nil {
-				c.storeError, c.renewal = "", c.since(c.renewed)
+				c.storeError, c.renewals = c.appendError, append(c.renewals[max(0, len(c.renewals)-2):], c.since(c.renewed))
 			}
 		})
 	}
@@ -93,7 +104,19 @@ func (c *Coordinator) stepStore() {
 		}, func(err error) {
 			// A sweep that fails is tried again, but holds up no drain.
 			c.sweeping, c.sweepDue, c.unswept = false, c.sweepDue || err != nil, c.unswept-tombstoned
+			gone := slices.DeleteFunc(slices.Clone(stored.Tombstones), func(dir string) bool { return !slices.Contains(c.cat.Next.Tombstones, dir) })
+			if err == nil && len(gone) > 0 {
+				c.log(catalog.Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Swept_{Swept: &pb.Upkeep_Swept{Dirs: gone}}}))
+				c.reserved = time.Time{} // before the next drain takes the room
+			}
 		}).Timeout = sweepEvery
+	}
+	if stored.Job != "" && !c.reserving && c.since(c.reserved) > sweepEvery {
+		c.reserving, c.reserved = true, c.now
+		c.startJob(func(ctx context.Context, st store.Store) error {
+			_ = ledger.Reserve(ctx, st, stored) // the writes that matter report a store that fails
+			return nil
+		}, func(error) { c.reserving = false })
 	}
 }
 

@@ -87,7 +87,8 @@ func (c *Coordinator) stepTasks() {
 }
 
 func (c *Coordinator) watchTask(t *task) {
-	if t.orphaned || t.checkpoint.Lost || c.cat.Find(t.checkpoint.Record.Id) == nil {
+	checking := t.kind == pb.Task_CHECK || t.kind == pb.Task_CHECK_STORE
+	if t.orphaned || t.checkpoint.Lost && !checking || c.cat.Find(t.checkpoint.Record.Id) == nil {
 		c.endTask(t, nil)
 		return
 	}

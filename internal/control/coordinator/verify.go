@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
@@ -27,6 +28,43 @@ type verification struct {
 	quiet            time.Time            // since when nothing has been checked or mended
 }
 
+// verify first looks for what was lost, and then reads every copy of the rest.
+func (c *Coordinator) verify(r *request) (poll, error) {
+	id, asked := r.command.Id, c.now
+	if _, err := c.cat.Named(r.command, c.reach()); id != 0 && err != nil {
+		return nil, err
+	}
+	return func() *pb.Answer {
+		if r.verification == nil {
+			checkpoints := slices.DeleteFunc(slices.Clone(c.cat.Checkpoints), func(k *pb.Checkpoint) bool {
+				return !c.visible(k) || id != 0 && k.Record.Id != id
+			})
+			if c.searching(checkpoints, asked) {
+				return nil
+			} else if c.cat.Find(id).GetLost() {
+				return failure(fault.New(fault.Lost, "checkpoint %d is lost; `kedge list` shows the others", id))
+			}
+			r.verification = c.newVerification(slices.DeleteFunc(checkpoints, (*pb.Checkpoint).GetLost))
+		}
+		if !c.stepVerification(r.verification) {
+			return nil
+		}
+		all := slices.DeleteFunc(c.list(), func(info *pb.CheckpointInfo) bool { return id != 0 && info.Id != id })
+		return &pb.Answer{Findings: r.verification.findings, Checkpoints: all}
+	}, nil
+}
+
+// checksOf returns a check for each copy of one of k's bundles.
+func (c *Coordinator) checksOf(k *pb.Checkpoint, position int) (checks []check) {
+	for _, h := range c.holders(k.Record.Bundles[position]) {
+		checks = append(checks, check{k, position, h.node})
+	}
+	if inStore(k, position) {
+		checks = append(checks, check{k, position, nil})
+	}
+	return checks
+}
+
 func (c *Coordinator) newVerification(checkpoints []*pb.Checkpoint) *verification {
 	v := &verification{damaged: map[*pb.Finding]bool{}}
 	stored := c.cat.Stored
@@ -38,13 +76,8 @@ func (c *Coordinator) newVerification(checkpoints []*pb.Checkpoint) *verificatio
 			})
 		}
 		for position, b := range k.Record.Bundles {
-			for _, h := range c.holders(b) {
-				v.queue = append(v.queue, check{k, position, h.node})
-			}
-			if inStore(k, position) {
-				v.queue = append(v.queue, check{k, position, nil})
-			}
-			if len(c.holders(b)) == 0 && !inStore(k, position) {
+			checks := c.checksOf(k, position)
+			if v.queue = append(v.queue, checks...); len(checks) == 0 {
 				v.findings = append(v.findings, &pb.Finding{Id: k.Record.Id, Bundle: b.Id, Node: b.Holders[0], Detail: "no copy is in reach"})
 			}
 		}
@@ -126,7 +159,12 @@ func (c *Coordinator) startCheck(v *verification, k check) bool {
 		v.running, v.bytesDone = v.running-1, v.bytesDone+b.Bytes
 		collected := c.cat.Find(finding.Id) == nil || k.node != nil && !c.needed[b.Id]
 		switch {
-		case collected, k.checkpoint.Lost, report != nil && report.Error == "":
+		case collected:
+			return
+		case report != nil && report.Error == "":
+			c.noteGood(k)
+			return
+		case k.checkpoint.Lost:
 			return
 		case report == nil:
 			finding.Detail = "it could not be read: " + t.node.name() + " went down"

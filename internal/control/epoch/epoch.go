@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
 	"time"
 
@@ -57,6 +56,13 @@ func leaseTime(nodes int) time.Duration {
 	return 3*time.Second + time.Duration(min(nodes, 4000))*5*time.Millisecond
 }
 
+// lasts is how long the lease that was last read may stand still.
+func (w *Watcher) lasts() time.Duration {
+	settings := w.Hello.GetSettings()
+	lasts := max(leaseTime(max(len(w.entry.Roster), int(settings.GetNodes()))), 12*time.Duration(settings.GetHeartbeatMs())*time.Millisecond)
+	return lasts + 3*time.Duration(w.lease.WriteMs)*time.Millisecond
+}
+
 // Forget restarts the wait for the lease, after a time of not looking.
 func (w *Watcher) Forget() { w.stillSince = time.Time{} }
 
@@ -71,16 +77,15 @@ func (w *Watcher) Look(ctx context.Context, now time.Time) (View, error) {
 	}
 	// Only its lease tells a copy of a store from the store itself at another mount point.
 	here, beating := w.entry.Location == w.location, before != nil && before.Beat != w.lease.Beat
-	settings := w.Hello.Settings
-	lasts := max(leaseTime(max(len(w.entry.Roster), int(settings.GetNodes()))), 12*time.Duration(settings.GetHeartbeatMs())*time.Millisecond)
-	lasts += 3 * time.Duration(w.lease.WriteMs) * time.Millisecond
+	lasts := w.lasts()
 	if moved || w.stillSince.IsZero() {
 		// The jitter lets one claim become visible before the others are tried.
 		w.stillSince = now.Add(time.Duration(w.Rand.Int64N(int64(lasts / 16))))
 	}
 	switch still := now.Sub(w.stillSince); {
-	case w.entry.Number == 0, still > lasts+w.Leeway, still > 0 && w.Dead != nil && w.Dead(ctx, w.lease.Addresses):
+	case w.entry.Number == 0, w.entry.Vacant && still > 0, still > lasts+w.Leeway, still > 0 && w.Dead != nil && w.Dead(ctx, w.lease.Addresses):
 		return w.claim(ctx)
+	case w.entry.Vacant:
 	case here && w.entry.Allocation == w.Hello.Allocation:
 		return View{Entry: w.entry, Addresses: w.lease.Addresses}, nil
 	case beating && !here:
@@ -124,69 +129,4 @@ func (w *Watcher) read(ctx context.Context) (moved bool, err error) {
 	moved = moved || !proto.Equal(lease, w.lease)
 	w.lease = lease
 	return moved, nil
-}
-
-func (w *Watcher) claim(ctx context.Context) (View, error) {
-	claim := successor(w.entry, w.entry.Number+1, w.Rand)
-	claim.Claimant, claim.Allocation = w.Hello.ControlAddress, w.Hello.Allocation
-	if claim.Location != w.location {
-		claim.Location, claim.Roster = w.location, nil
-	}
-	manifests := map[uint64]*pb.Record{}
-	err := briefly(ctx, func(ctx context.Context) error { return appendClaim(ctx, w.Store, claim) })
-	// Hundreds of pins take long to read, so only the winner reads them, and it keeps the lease meanwhile.
-	for i := 0; i < len(claim.Durable) && err == nil; i++ {
-		err = briefly(ctx, func(ctx context.Context) error { return w.load(ctx, claim, i, manifests) })
-	}
-	if errors.Is(err, ledger.ErrFenced) {
-		return View{}, nil
-	} else if err != nil {
-		return View{}, err
-	}
-	return View{Entry: claim, Addresses: []string{claim.Claimant}, Claimed: catalog.New(claim, manifests)}, nil
-}
-
-// load adds the manifest of claim's durable checkpoint i, unless it is lost.
-func (w *Watcher) load(ctx context.Context, claim *pb.Ledger, i int, manifests map[uint64]*pb.Record) error {
-	record, err := ledger.ReadManifest(ctx, w.Store, claim.Durable[i])
-	if err == nil {
-		manifests[record.Id] = record
-	} else if !errors.Is(err, ledger.ErrDamaged) && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if (i+1)%manifestsPerBeat != 0 {
-		return nil
-	}
-	return ledger.Renew(ctx, w.Store, claim, &pb.Lease{Beat: uint64(i), Addresses: []string{claim.Claimant}})
-}
-
-// briefly bounds a few store operations.
-func briefly(ctx context.Context, work func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
-	defer cancel()
-	return work(ctx)
-}
-
-// successor returns a claim that follows entry. Any entry between the two may
-// have been a claim as well.
-func successor(entry *pb.Ledger, number uint64, random *rand.Rand) *pb.Ledger {
-	claim := proto.CloneOf(entry)
-	for n := entry.Number + 1; n <= number; n++ {
-		claim.Claims = append(claim.Claims, n)
-		claim.Epoch++
-	}
-	claim.Number, claim.Nonce = number, random.Uint64()
-	return claim
-}
-
-func appendClaim(ctx context.Context, st store.Store, claim *pb.Ledger) error {
-	if err := ledger.Append(ctx, st, claim); err != nil {
-		return err
-	}
-	// A claimant that slept can find its number free only because the log was compacted.
-	top, err := ledger.Top(ctx, st)
-	if err == nil && top != claim.Number {
-		return ledger.ErrFenced
-	}
-	return err
 }

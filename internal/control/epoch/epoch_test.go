@@ -103,7 +103,8 @@ func TestSalvageGoesOnPastADestroyedEntryUnderAHigherEpoch(t *testing.T) {
 	salvaged, err = Salvage(t.Context(), w.Store, w.Rand)
 	require.NoError(t, err)
 	require.True(t, salvaged)
-	require.EqualValues(t, 3, look(t, w, 0).Entry.Epoch)
+	look(t, w, 0)
+	require.EqualValues(t, 4, look(t, w, time.Second).Claimed.Epoch(), "no lease is waited out")
 }
 
 // spy calls read before each manifest is read.

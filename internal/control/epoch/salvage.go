@@ -4,71 +4,180 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"io/fs"
 	"math/rand/v2"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
+	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
 )
 
-// Salvage gets a store going whose newest log entry and its copy are both
-// damaged, by repeating the newest good one. It reports whether it had to.
+// foundNote is on the pins that Salvage sets. The part of the log that is gone may have had a pin for any checkpoint.
+const foundNote = "found by kedge recover"
+
+// Salvage rebuilds, from the manifests, a store log that is missing, damaged, or
+// older or newer than the data. It deletes nothing, and reports whether it had to write.
 func Salvage(ctx context.Context, st store.Store, random *rand.Rand) (bool, error) {
-	top, err := ledger.Top(ctx, st)
+	good, top, err := ledger.LastGood(ctx, st)
 	if err != nil {
 		return false, err
 	}
-	for n := top; ; n-- {
-		entry, err := ledger.ReadEntry(ctx, st, n)
-		switch {
-		case err == nil && n == top:
-			return false, nil
-		case err == nil:
-			if err := relist(ctx, st, entry); err != nil {
-				return true, err
-			}
-			if err = appendClaim(ctx, st, successor(entry, top+1, random)); errors.Is(err, ledger.ErrFenced) {
-				_, err = Salvage(ctx, st, random) // another writer came next, and its entry will do if it is good
-			}
-			return true, err
-		case !errors.Is(err, ledger.ErrDamaged):
-			return false, fmt.Errorf("no good entry is left in the store log: %w", err)
-		}
+	s := &salvage{st: st, entry: proto.CloneOf(good), damaged: good.Number != top}
+	if err := s.rebuild(ctx); err != nil || !s.damaged && proto.Equal(s.entry, good) {
+		return false, err
 	}
+	claim, err := successor(ctx, st, s.entry, top+1, random)
+	if err != nil {
+		return false, err
+	}
+	claim.LastDrain = max(claim.LastDrain, s.lastDrain)
+	if err = appendClaim(ctx, st, claim); errors.Is(err, ledger.ErrFenced) {
+		again, err := Salvage(ctx, st, random) // another writer came next, and its entry will do if it is good
+		return again || s.damaged, err
+	}
+	return true, err
 }
 
-// relist adds to entry the checkpoints that a later one may have made durable.
-// A manifest is written after its bundles and deleted before them, so these are whole.
-func relist(ctx context.Context, st store.Store, entry *pb.Ledger) error {
-	found, err := ledger.FindManifests(ctx, st)
+// salvage turns the last good entry of a log into one that matches the store's data.
+type salvage struct {
+	st        store.Store
+	entry     *pb.Ledger
+	damaged   bool // later entries are unreadable
+	astray    bool // entry is from another time than the data, so its tombstones prove nothing
+	lastDrain uint64
+}
+
+func (s *salvage) rebuild(ctx context.Context) error {
+	found, dirs, err := s.survey(ctx)
 	if err != nil {
 		return err
 	}
-	byID := func(a, b *pb.DurableEntry) int { return cmp.Compare(a.Id, b.Id) }
-	slices.SortFunc(found, byID)
-	floor := entry.Floor
-	for _, d := range slices.Backward(found) {
-		i, listed := slices.BinarySearchFunc(entry.Durable, d, byID)
-		if listed || d.Id <= entry.ResetAt || catalog.InGap(entry.Gaps, d.Id) || d.Id < floor && !slices.Contains(entry.Pins, d.Id) {
-			continue
-		}
-		record, err := ledger.ReadManifest(ctx, st, d)
-		if errors.Is(err, ledger.ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
-			continue
-		} else if err != nil {
+	entry := s.entry
+	missing := func(d *pb.DurableEntry) bool {
+		return !slices.ContainsFunc(found, func(f *pb.DurableEntry) bool { return f.Id == d.Id && f.Dir == d.Dir })
+	}
+	floorMissing := slices.ContainsFunc(entry.Durable, func(d *pb.DurableEntry) bool { return d.Id == entry.Floor && missing(d) })
+	if s.astray = floorMissing || entry.Number == 0; !s.astray && !s.damaged {
+		err := ledger.Match(ctx, s.st, entry)
+		if s.astray = fault.CodeOf(err) == fault.Unsafe; err != nil && !s.astray {
 			return err
 		}
-		if record.Id > entry.Floor {
-			entry.Job, entry.Size, entry.Floor = record.Job, record.Size, record.Id
+	}
+	if s.astray {
+		entry.Tombstones = nil
+	}
+	entry.Durable = slices.DeleteFunc(entry.Durable, func(d *pb.DurableEntry) bool {
+		if d.Lost = d.Lost || missing(d); dirs[d.Dir] {
+			return false
 		}
-		entry.Durable, entry.Gaps = slices.Insert(entry.Durable, i, d), append(entry.Gaps, catalog.Unknown(entry, record.Gaps)...)
-		if record.Pin && !slices.Contains(slices.Concat(entry.Pins, entry.Unpinned), d.Id) {
-			entry.Pins = append(entry.Pins, d.Id)
+		entry.Pins = slices.DeleteFunc(entry.Pins, func(id uint64) bool { return id == d.Id })
+		return true
+	})
+	for _, d := range slices.Backward(found) {
+		if s.wanted(d) {
+			if err := s.relist(ctx, d); err != nil {
+				return err
+			}
+		}
+	}
+	for _, d := range entry.Durable {
+		if s.astray && !d.Lost {
+			s.pin(d.Id, foundNote)
+		}
+	}
+	for _, d := range slices.Backward(entry.Durable) {
+		if !d.Lost && !d.PassedOver {
+			if floorMissing || d.Id > entry.Floor {
+				entry.Floor = d.Id
+			}
+			break
 		}
 	}
 	return nil
+}
+
+func byID(a, b *pb.DurableEntry) int { return cmp.Compare(a.Id, b.Id) }
+
+// survey returns the store's manifests by rising ID, and the directories that exist.
+func (s *salvage) survey(ctx context.Context) (found []*pb.DurableEntry, dirs map[string]bool, err error) {
+	drains, err := ledger.Drains(ctx, s.st)
+	dirs = map[string]bool{}
+	for _, d := range drains {
+		dirs[d.Dir], s.lastDrain = true, max(s.lastDrain, d.Number)
+		ids, err := ledger.Manifests(ctx, s.st, d.Dir)
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, id := range ids {
+			found = append(found, &pb.DurableEntry{Id: id, Dir: d.Dir})
+		}
+	}
+	slices.SortStableFunc(found, byID)
+	return found, dirs, err
+}
+
+// wanted reports whether a manifest should be added to the log.
+func (s *salvage) wanted(d *pb.DurableEntry) bool {
+	entry := s.entry
+	_, listed := slices.BinarySearchFunc(entry.Durable, d, byID)
+	switch {
+	case listed || d.Id <= entry.ResetAt:
+		return false
+	case s.astray:
+		return true
+	case slices.Contains(entry.Tombstones, d.Dir):
+		return false
+	case s.damaged: // only what the next entry could have made durable
+		return slices.Contains(entry.Pins, d.Id) || d.Id >= entry.Floor && !catalog.InGap(entry.Gaps, d.Id)
+	}
+	// A directory that the log names has the manifest of a rollback's source, or of a drain that the agents will finish.
+	return !slices.Contains(ledger.Dirs(entry), d.Dir)
+}
+
+func (s *salvage) relist(ctx context.Context, d *pb.DurableEntry) error {
+	entry := s.entry
+	record, err := readManifest(ctx, s.st, d)
+	if record == nil {
+		return err
+	}
+	there, err := ledger.FindBundles(ctx, s.st, d.Dir, record)
+	if err != nil {
+		return err
+	}
+	if newest := len(entry.Durable) - 1; d.Id > entry.Floor && (newest < 0 || d.Id > entry.Durable[newest].Id) {
+		entry.Job, entry.Size = record.Job, record.Size
+	} else if record.Job != entry.Job || record.Size != entry.Size {
+		return nil // from before a reset
+	}
+	if position := slices.Index(there, false); position >= 0 {
+		d.Lost, d.LostBundle = true, record.Bundles[position].Id
+	}
+	for _, b := range record.Bundles {
+		d.StoredBytes += b.Bytes // at most
+	}
+	d.PassedOver = catalog.InGap(entry.Gaps, d.Id)
+	i, _ := slices.BinarySearchFunc(entry.Durable, d, byID)
+	entry.Durable, entry.Gaps = slices.Insert(entry.Durable, i, d), append(entry.Gaps, catalog.Unknown(entry, record.Gaps)...)
+	entry.Tombstones = slices.DeleteFunc(entry.Tombstones, func(dir string) bool { return dir == d.Dir })
+	entry.Unfinished = slices.DeleteFunc(entry.Unfinished, func(u *pb.Unfinished) bool { return u.Id == d.Id })
+	if record.Pin && !slices.Contains(entry.Unpinned, d.Id) {
+		s.pin(d.Id, "")
+	} else if !s.damaged {
+		s.pin(d.Id, foundNote)
+	}
+	return nil
+}
+
+func (s *salvage) pin(id uint64, note string) {
+	if slices.Contains(s.entry.Pins, id) {
+		return
+	}
+	s.entry.Pins = append(s.entry.Pins, id)
+	if note != "" {
+		s.entry.PinNotes = append(s.entry.PinNotes, &pb.PinNote{Id: id, Text: note})
+	}
 }

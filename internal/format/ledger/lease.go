@@ -6,26 +6,53 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
+	"strconv"
 
+	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
 )
 
+const leaseDir = "lease"
+
 // Each epoch has its own lease, so a leader that wakes late cannot overwrite a newer one.
-func leaseKey(epoch uint64) string { return fmt.Sprintf("lease/%d", epoch) }
+func leaseKey(epoch uint64) string { return fmt.Sprintf("%s/%d", leaseDir, epoch) }
 
 // Renew rewrites the lease of stored's epoch, unless that epoch is fenced.
 func Renew(ctx context.Context, st store.Store, stored *pb.Ledger, lease *pb.Lease) error {
 	if err := Check(ctx, st, stored); err != nil {
 		return err
 	}
-	return st.Put(ctx, leaseKey(stored.Epoch), bytes.NewReader(Seal(lease)))
+	key, data := leaseKey(stored.Epoch), Seal(lease)
+	err := st.Put(ctx, key, bytes.NewReader(data))
+	if fault.CodeOf(err) == fault.NoRoom {
+		// Beats would soon use up the reserve. It is spent only on saying where the leader is.
+		if old, unread := ReadLease(ctx, st, stored); unread == nil && !slices.Equal(old.Addresses, lease.Addresses) {
+			return putSmall(ctx, st, key, data)
+		}
+	}
+	return err
+}
+
+// LastLeased returns the highest epoch that has had a lease, whatever the log says.
+func LastLeased(ctx context.Context, st store.Store) (last uint64, err error) {
+	names, err := st.List(ctx, leaseDir)
+	for _, name := range names {
+		if epoch, err := strconv.ParseUint(name, 10, 23); err == nil { // IDs have room for no more
+			last = max(last, epoch)
+		}
+	}
+	return last, err
 }
 
 // ReadLease returns the lease of entry's epoch. While there is no good one, the
-// agent that claimed the epoch is the only address known.
+// agent that claimed the epoch is the only address known. An epoch that a command claimed has none.
 func ReadLease(ctx context.Context, st store.Store, entry *pb.Ledger) (*pb.Lease, error) {
 	lease := &pb.Lease{}
+	if entry.Vacant {
+		return lease, nil
+	}
 	data, err := st.Get(ctx, leaseKey(entry.Epoch))
 	if err == nil {
 		err = Unseal(data, lease)

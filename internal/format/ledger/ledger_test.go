@@ -71,15 +71,16 @@ func TestOneDamagedFileIsSurvivedAndTwoAreNotHidden(t *testing.T) {
 	require.ErrorIs(t, err, ErrDamaged)
 }
 
-func TestSweepLeavesLaterDrainsAndOthersFiles(t *testing.T) {
+func TestSweepDeletesOnlyWhatHasATombstoneOrNoManifest(t *testing.T) {
 	st, dir := openStore(t)
-	used, dead, later := Dir(1, 1), Dir(2, 2), Dir(3, 9)
+	used, dead, later, unlisted, unfinished := Dir(1, 1), Dir(2, 2), Dir(3, 9), Dir(3, 3), Dir(4, 4)
 	stay := []string{BundleKey(used, 7, 7), BundleKey(later, 7, 7), dead + "/notes.txt", dead + "/07/mine.bundle", checkpointsDir + "/results/07/0000000000000007.bundle"}
-	for _, key := range append(stay, BundleKey(dead, 7, 7), BundleKey(dead, 8, 8)) {
+	stay = append(stay, BundleKey(unlisted, 7, 7), manifestKey(unlisted, 3)+twinSuffix)
+	for _, key := range append(stay, BundleKey(unfinished, 7, 7), BundleKey(dead, 7, 7), BundleKey(dead, 8, 8)) {
 		require.NoError(t, st.Put(t.Context(), key, strings.NewReader("x")))
 	}
 	require.NoError(t, WriteManifest(t.Context(), st, dead, &pb.Record{Id: 2}))
-	require.NoError(t, Sweep(t.Context(), st, &pb.Ledger{}, 5, map[string]bool{used: true}))
+	require.NoError(t, Sweep(t.Context(), st, &pb.Ledger{Tombstones: []string{dead}}, 5, map[string]bool{used: true}))
 
 	var left []string
 	require.NoError(t, filepath.WalkDir(dir, func(path string, d os.DirEntry, err error) error {

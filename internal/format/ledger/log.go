@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +9,6 @@ import (
 	"strconv"
 	"strings"
 
-	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
 )
@@ -53,16 +51,15 @@ func Top(ctx context.Context, st store.Store) (uint64, error) {
 }
 
 // numbersIfDrained tells a new store from one that has lost its log. Taken for
-// new, that one would start the job over, and its checkpoints would be swept.
+// new, that one would start the job over.
 func numbersIfDrained(ctx context.Context, st store.Store) ([]uint64, error) {
-	if drained, err := FindManifests(ctx, st); err != nil || len(drained) == 0 {
+	if drained, err := Unlisted(ctx, st, &pb.Ledger{}); err != nil || len(drained) == 0 {
 		return nil, err
 	}
 	// The log is written first, so a store that was new a moment ago has one by now.
 	all, err := numbers(ctx, st)
 	if err == nil && len(all) == 0 {
-		err = fault.New(fault.Unsafe, "the store has checkpoints, but its log/ directory, which lists them, is missing or empty: "+
-			"put that back or finish copying the store; to start over, use a new store")
+		err = mismatch("the store has checkpoints, but its log/ directory, which lists them, is missing or empty")
 	}
 	return all, err
 }
@@ -88,11 +85,26 @@ func Read(ctx context.Context, st store.Store) (*pb.Ledger, error) {
 	return ReadEntry(ctx, st, top)
 }
 
+// LastGood returns the newest entry that verifies, which is empty if none does, and the number of the newest of all.
+func LastGood(ctx context.Context, st store.Store) (entry *pb.Ledger, top uint64, err error) {
+	all, err := numbers(ctx, st)
+	if err != nil || len(all) == 0 {
+		return &pb.Ledger{}, 0, err
+	}
+	top = all[len(all)-1]
+	for _, n := range slices.Backward(all) {
+		if entry, err = ReadEntry(ctx, st, n); !errors.Is(err, ErrDamaged) {
+			return entry, top, err
+		}
+	}
+	return &pb.Ledger{}, top, nil
+}
+
 // Append writes entry under its number, or fails with ErrFenced. Every leader of
 // an epoch gives a number the same contents, so finding the entry there is success.
 func Append(ctx context.Context, st store.Store, entry *pb.Ledger) error {
 	key, data := logKey(entry.Number), Seal(entry)
-	err := st.Create(ctx, key, data)
+	err := withRoom(ctx, st, func() error { return st.Create(ctx, key, data) })
 	if errors.Is(err, fs.ErrExist) {
 		_, err = holds(ctx, st, entry.Number, entry)
 	}
@@ -100,7 +112,7 @@ func Append(ctx context.Context, st store.Store, entry *pb.Ledger) error {
 		return err
 	}
 	// This also syncs the directory, which whoever made key may not have lived to do.
-	return st.Put(ctx, key+twinSuffix, bytes.NewReader(data))
+	return putSmall(ctx, st, key+twinSuffix, data)
 }
 
 // MendEntry is MendManifest for an entry of the log that has been appended.

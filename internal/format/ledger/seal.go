@@ -83,7 +83,7 @@ func mendTwins(ctx context.Context, st store.Store, key string, m proto.Message)
 		if found := m.ProtoReflect().New().Interface(); Unseal(data, found) == nil && proto.Equal(found, m) {
 			continue
 		}
-		if err := st.Put(ctx, k, bytes.NewReader(Seal(m))); err != nil {
+		if err := putSmall(ctx, st, k, Seal(m)); err != nil {
 			return mended, err
 		}
 		mended = append(mended, k)

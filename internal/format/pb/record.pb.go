@@ -695,6 +695,7 @@ type Ledger struct {
 	PinNotes         []*PinNote             `protobuf:"bytes,23,rep,name=pin_notes,json=pinNotes,proto3" json:"pin_notes,omitempty"`
 	Keep             uint32                 `protobuf:"varint,24,opt,name=keep,proto3" json:"keep,omitempty"` // with keep_durable: the agents' retention, for commands that run without them
 	KeepDurable      uint32                 `protobuf:"varint,25,opt,name=keep_durable,json=keepDurable,proto3" json:"keep_durable,omitempty"`
+	Vacant           bool                   `protobuf:"varint,26,opt,name=vacant,proto3" json:"vacant,omitempty"` // no agent leads this epoch: it was claimed only to fence the last one
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -897,13 +898,20 @@ func (x *Ledger) GetKeepDurable() uint32 {
 	return 0
 }
 
+func (x *Ledger) GetVacant() bool {
+	if x != nil {
+		return x.Vacant
+	}
+	return false
+}
+
 // Lease is rewritten by the leader of an epoch for as long as it leads.
 type Lease struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Beat          uint64                 `protobuf:"varint,2,opt,name=beat,proto3" json:"beat,omitempty"`
 	Addresses     []string               `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`             // the leader's, then the other voters'
-	WriteMs       int64                  `protobuf:"varint,4,opt,name=write_ms,json=writeMs,proto3" json:"write_ms,omitempty"` // how long the renewal before this one took
+	WriteMs       int64                  `protobuf:"varint,4,opt,name=write_ms,json=writeMs,proto3" json:"write_ms,omitempty"` // how long a renewal has lately taken
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1024,7 +1032,7 @@ const file_record_proto_rawDesc = "" +
 	"\x03dir\x18\x02 \x01(\tR\x03dir\"-\n" +
 	"\aPinNote\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\tR\x04text\"\xd4\x05\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\"\xec\x05\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -1058,7 +1066,8 @@ const file_record_proto_rawDesc = "" +
 	"tombstones\x12+\n" +
 	"\tpin_notes\x18\x17 \x03(\v2\x0e.kedge.PinNoteR\bpinNotes\x12\x12\n" +
 	"\x04keep\x18\x18 \x01(\rR\x04keep\x12!\n" +
-	"\fkeep_durable\x18\x19 \x01(\rR\vkeepDurableJ\x04\b\x13\x10\x14\"h\n" +
+	"\fkeep_durable\x18\x19 \x01(\rR\vkeepDurable\x12\x16\n" +
+	"\x06vacant\x18\x1a \x01(\bR\x06vacantJ\x04\b\x13\x10\x14\"h\n" +
 	"\x05Lease\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04beat\x18\x02 \x01(\x04R\x04beat\x12\x1c\n" +

@@ -25,6 +25,7 @@ type fact struct {
 	expired  bool  // it was collected, as retention allows
 	passed   bool  // a run went on from an older one, or an operator asked to drop it
 	revived  bool  // pinned when only the nodes still had it, and not drained again yet
+	forStudy bool  // a pin that was drained after it was passed over
 	buriedBy *fact // a rank has heard of this checkpoint of that run
 	lastAway time.Time
 }
@@ -306,9 +307,9 @@ func (w *world) checkDelete(key string) {
 	if !strings.HasPrefix(key, "checkpoints/") && !strings.HasPrefix(key, "log/") && !strings.HasPrefix(key, "lease/") || strings.HasSuffix(key, "theirs") {
 		w.violate("%s was deleted, which Kedge did not write", key)
 	}
-	for _, d := range w.ledger().Durable {
-		if strings.HasPrefix(key, d.Dir+"/") {
-			w.violate("%s was deleted before the tombstone of checkpoint %d", key, d.Id)
+	for _, dir := range ledger.Dirs(w.ledger()) {
+		if strings.HasPrefix(key, dir+"/") {
+			w.violate("%s was deleted while the store log names its directory", key)
 		}
 	}
 }
@@ -316,7 +317,13 @@ func (w *world) checkDelete(key string) {
 // checkStore holds the store log to the durable checkpoints that must survive.
 func (w *world) checkStore() {
 	stored := w.ledger()
+	if err := ledger.Match(context.Background(), &storeClient{w: w}, stored); err != nil {
+		w.violate("agents would refuse a store that only they have written: %v", err)
+	}
 	for _, d := range stored.Durable {
+		if d.PassedOver && d.Id == stored.Floor && w.fact(d.Id).forStudy {
+			w.violate("checkpoint %d became the floor after it was passed over", d.Id)
+		}
 		record, err := ledger.ReadManifest(context.Background(), &storeClient{w: w}, d)
 		if err != nil {
 			w.violate("the store log lists %d without its manifest: %v", d.Id, err)

@@ -22,10 +22,11 @@ func (w *world) checkDecision(l *leader, entry *pb.Entry) {
 	} else if id != 0 && w.fact(id).lone {
 		w.violate("checkpoint %d was saved without two domains and a synced copy", id)
 	}
-	if k := cat.Find(entry.GetLose()); k != nil && !k.PassedOver && !w.fact(k.Record.Id).excused && w.intactInStore(k) {
+	lost := max(entry.GetLose(), entry.GetUpkeep().GetLose().GetId())
+	if k := cat.Find(lost); k != nil && !k.PassedOver && !w.fact(k.Record.Id).excused && w.intactInStore(k) {
 		w.violate("checkpoint %d was given up, though the store has all of it", k.Record.Id)
 	}
-	if k := cat.Find(entry.GetLose()); k != nil && slices.ContainsFunc(k.Record.Bundles, func(b *pb.Bundle) bool { return w.rottedOn(cat.Members, b.Id) }) {
+	if k := cat.Find(lost); k != nil && slices.ContainsFunc(k.Record.Bundles, func(b *pb.Bundle) bool { return w.rottedOn(cat.Members, b.Id) }) {
 		w.fact(k.Record.Id).excused = true
 	}
 	for _, g := range w.groups {
@@ -42,7 +43,14 @@ func (w *world) checkDecision(l *leader, entry *pb.Entry) {
 	if choice := entry.GetChoose(); choice != nil && cat.Round(choice.Round) == nil {
 		w.checkNotBuried(l, choice.Id, "chosen")
 	}
-	w.checkNotBuried(l, entry.GetManifest(), "made durable")
+	// A pin that was passed over still goes to the store, but no restore may then have to reach it.
+	if k := cat.Find(entry.GetManifest()); !k.GetPassedOver() {
+		w.checkNotBuried(l, entry.GetManifest(), "made the floor")
+	} else if !cat.Pinned(k.Record.Id) {
+		w.violate("checkpoint %d was made durable, though it was passed over and is not pinned", k.Record.Id)
+	} else {
+		w.fact(k.Record.Id).forStudy = true
+	}
 	if id := entry.GetRelease(); id != 0 {
 		if w.released = id; w.ledger().Floor < id && w.ledger().ResetAt < id {
 			w.violate("the copies up to %d were released before it was durable", id)

@@ -2,20 +2,28 @@ package console
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
 	"strings"
 
 	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/epoch"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/plainjson"
 )
 
-// Pin keeps checkpoint id from garbage collection.
-func (c *Console) Pin(ctx context.Context, id uint64) error {
-	return c.change(ctx, &pb.Command{Verb: pb.Command_PIN, Id: id}, func(k *pb.CheckpointInfo) string {
+// Pin keeps checkpoint id from garbage collection. The note, if any, says why.
+func (c *Console) Pin(ctx context.Context, id uint64, note string) error {
+	if err := catalog.CheckNote(note); err != nil {
+		return err
+	}
+	return c.change(ctx, &pb.Command{Verb: pb.Command_PIN, Id: id, Note: note}, func(k *pb.CheckpointInfo) string {
+		if k.State == "saved" {
+			return fmt.Sprintf("Pinned %s. It is not in the store yet; `kedge drain --wait` returns when it is.", named(k))
+		}
 		return fmt.Sprintf("Pinned %s.", named(k))
 	})
 }
@@ -37,16 +45,24 @@ func (c *Console) Drain(ctx context.Context, wait bool) error {
 	})
 }
 
-// Rollback makes checkpoint id the one that the next run restores.
-func (c *Console) Rollback(ctx context.Context, id uint64) error {
-	return c.change(ctx, &pb.Command{Verb: pb.Command_ROLLBACK, Id: id}, func(k *pb.CheckpointInfo) string {
-		return fmt.Sprintf("The next run restores %s, which has the data of checkpoint %d.", named(k), id)
+// Rollback makes a checkpoint the one that the next run restores. It is named by its
+// id, or by its step if that is set. With pinNewer, those that the job leaves behind are pinned.
+func (c *Console) Rollback(ctx context.Context, id uint64, step *int64, pinNewer bool) error {
+	if (id == 0) == (step == nil) {
+		return fault.New(fault.Invalid, "give either a checkpoint's ID or --step; `kedge list` shows both")
+	}
+	return c.change(ctx, &pb.Command{Verb: pb.Command_ROLLBACK, Id: id, Step: step, PinNewer: pinNewer}, func(k *pb.CheckpointInfo) string {
+		return fmt.Sprintf("The next run restores %s, which has the data of checkpoint %d.", named(k), cmp.Or(id, k.Parent))
 	})
 }
 
 // change sends a command that is answered with one checkpoint, and prints that.
 func (c *Console) change(ctx context.Context, command *pb.Command, say func(*pb.CheckpointInfo) string) error {
-	answer, err := c.doWithProgress(ctx, command)
+	do := c.amend
+	if command.Verb == pb.Command_DRAIN || command.Verb == pb.Command_CLEAN {
+		do = c.doWithProgress
+	}
+	answer, err := do(ctx, command)
 	if err != nil {
 		return err
 	}
@@ -92,7 +108,7 @@ func (c *Console) Halt(ctx context.Context) error {
 	return c.print(done, "The run is advised to take a last checkpoint and exit.\n")
 }
 
-// Recover has the cluster serve with the nodes that it has, and lists what they hold.
+// Recover rebuilds a bad store log, has the cluster serve with the nodes that it has, and lists what they hold.
 func (c *Console) Recover(ctx context.Context) error {
 	limited, cancel := c.limit(ctx)
 	defer cancel()
@@ -101,21 +117,24 @@ func (c *Console) Recover(ctx context.Context) error {
 		return timedOut(limited, err)
 	}
 	if salvaged {
-		c.remark("the store log's newest entry was damaged, so it goes on from the last good one")
+		c.remark("the store's log was damaged or did not match its checkpoints, and is rebuilt from their manifests. Nothing was deleted. " +
+			"Pins, unpins and resets in the part that is gone must be given again; unpin what is `found by kedge recover` once you do not need it")
 	}
 	answer, err := c.do(ctx, &pb.Command{Verb: pb.Command_RECOVER})
-	if err != nil {
+	if fault.CodeOf(err) == fault.NoAgent && salvaged {
+		return c.List(ctx, true)
+	} else if err != nil {
 		return err
 	}
 	return c.printList(answer.Checkpoints)
 }
 
-// Reset deletes every checkpoint. On a terminal it asks first, unless told yes.
+// Reset deletes every checkpoint, once it is told yes: by the caller, or by a person at a terminal.
 func (c *Console) Reset(ctx context.Context, yes bool) error {
-	if !yes && isTerminal(c.In) && isTerminal(c.Err) && !c.confirm(ctx, "This deletes every checkpoint in "+c.Store+", pinned ones too. Type yes to go on: ") {
-		return fault.New(fault.Invalid, "nothing was deleted; type yes, or give --yes, to reset the job")
+	if !yes && (!isTerminal(c.In) || !c.confirm(ctx, "This deletes every checkpoint in "+c.Store+", pinned ones too. Type yes to go on: ")) {
+		return fault.New(fault.Invalid, "nothing was deleted; type yes at a terminal, or give --yes, to reset the job")
 	}
-	if _, err := c.do(ctx, &pb.Command{Verb: pb.Command_RESET}); err != nil {
+	if _, err := c.amend(ctx, &pb.Command{Verb: pb.Command_RESET}); err != nil {
 		return err
 	}
 	return c.print(done, "The job has no checkpoints. Its next run starts from the beginning.\n")

@@ -1,8 +1,10 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,11 +20,7 @@ import (
 // no cluster runs, those are the durable ones.
 func (c *Console) List(ctx context.Context, storeOnly bool) error {
 	answer, err := c.doOrRead(ctx, &pb.Command{Verb: pb.Command_LIST}, storeOnly, func(_ context.Context, all []*stored.Checkpoint) (*pb.Answer, error) {
-		answer := &pb.Answer{}
-		for _, k := range all {
-			answer.Checkpoints = append(answer.Checkpoints, k.Info)
-		}
-		return answer, nil
+		return infos(all), nil
 	})
 	if err != nil {
 		return err
@@ -68,12 +66,20 @@ func (c *Console) printList(all []*pb.CheckpointInfo) error {
 		}
 		rows = append(rows, []string{fmt.Sprint(k.Id), fmt.Sprint(k.Step), k.State, taken, units.Size(k.Bytes).String(), inStore, notes(k)})
 	}
+	if slices.ContainsFunc(all, func(k *pb.CheckpointInfo) bool { return k.Label != "" }) {
+		rows[0] = slices.Insert(rows[0], 2, "NAME")
+		for i, k := range all {
+			rows[i+1] = slices.Insert(rows[i+1], 2, cmp.Or(Printable(k.Label), "-"))
+		}
+	}
 	return c.print(plainjson.Array(all), table(rows))
 }
 
 func notes(k *pb.CheckpointInfo) string {
 	var all []string
-	if k.Pinned {
+	if k.PinNote != "" {
+		all = append(all, fmt.Sprintf("pinned (%s)", Printable(k.PinNote)))
+	} else if k.Pinned {
 		all = append(all, "pinned")
 	}
 	if k.PassedOver {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/control/epoch"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/health"
 	"halyard.example/kedge/internal/ops/plainjson"
@@ -20,7 +21,7 @@ import (
 func (c *Console) Verify(ctx context.Context, id uint64, storeOnly bool) error {
 	answer, err := c.doOrRead(ctx, &pb.Command{Verb: pb.Command_VERIFY, Id: id}, storeOnly,
 		func(ctx context.Context, all []*stored.Checkpoint) (*pb.Answer, error) {
-			return c.verifyStore(ctx, all, id)
+			return c.verifyStore(ctx, all, id, !storeOnly)
 		})
 	if err != nil {
 		return err
@@ -31,7 +32,8 @@ func (c *Console) Verify(ctx context.Context, id uint64, storeOnly bool) error {
 	}, verifyText(answer)), verdict)
 }
 
-func (c *Console) verifyStore(ctx context.Context, all []*stored.Checkpoint, id uint64) (*pb.Answer, error) {
+// verifyStore reads the store's copies from here. If it may write, it logs the lost ones that prove whole.
+func (c *Console) verifyStore(ctx context.Context, all []*stored.Checkpoint, id uint64, write bool) (*pb.Answer, error) {
 	if id != 0 {
 		if all = slices.DeleteFunc(all, func(k *stored.Checkpoint) bool { return k.Info.Id != id }); len(all) == 0 {
 			return nil, fault.New(fault.Invalid, "the store holds no checkpoint %d; `kedge list` shows those that are kept", id)
@@ -48,12 +50,21 @@ func (c *Console) verifyStore(ctx context.Context, all []*stored.Checkpoint, id 
 		n := done.Load()
 		return progress{"verifying", n, total, int64(float64(n) / time.Since(started).Seconds())}
 	})()
+	var found []uint64
 	for _, k := range all {
 		findings, err := k.Verify(ctx, c.client.Store(), func(bytes int64) { done.Add(bytes) })
 		if err != nil {
 			return nil, err
 		}
 		answer.Findings = append(answer.Findings, findings...)
+		if len(findings) == 0 && k.Info.State == "lost" {
+			k.Info.State, found = "durable", append(found, k.Info.Id)
+		}
+	}
+	if write && len(found) > 0 {
+		if err := epoch.NewVisitor(c.client.Store()).Found(ctx, found); err != nil {
+			c.remark("checkpoints %v are whole again, but stay listed as lost until the next restore: %v", found, err)
+		}
 	}
 	return answer, nil
 }

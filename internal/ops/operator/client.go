@@ -2,6 +2,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -43,6 +44,7 @@ type Client struct {
 	mu     sync.Mutex
 	tls    *tls.Config
 	known  []string // addresses from the last lease read
+	voters []string // from the last status, which outdates the lease while the store is down
 	leader *grpc.ClientConn
 }
 
@@ -84,6 +86,7 @@ func (c *Client) Do(ctx context.Context, command *pb.Command) (*pb.Answer, error
 		case err == nil && answer.Error != "":
 			return answer, fault.New(fault.Code(answer.ErrorCode), "%s", answer.Error)
 		case err == nil:
+			c.learnVoters(answer.Status)
 			return answer, nil
 		case ctx.Err() != nil, status.Code(err) == codes.DeadlineExceeded:
 			c.doubted.Store(true)
@@ -95,6 +98,20 @@ func (c *Client) Do(ctx context.Context, command *pb.Command) (*pb.Answer, error
 		}
 		c.mu.Unlock()
 		conn.Close()
+	}
+}
+
+func (c *Client) learnVoters(s *pb.Status) {
+	var voters []string
+	for _, n := range s.GetNodes() {
+		if n.Up && n.Voter {
+			voters = append(voters, n.Hello.ControlAddress)
+		}
+	}
+	if len(voters) > 0 {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.voters = voters
 	}
 }
 
@@ -143,7 +160,7 @@ func (c *Client) connect(ctx context.Context) (*grpc.ClientConn, error) {
 	}
 }
 
-// find returns the connection in hand, or asks every known voter at once.
+// find returns the connection in hand, or looks for the leader.
 func (c *Client) find(ctx context.Context) (*grpc.ClientConn, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -154,21 +171,43 @@ func (c *Client) find(ctx context.Context) (*grpc.ClientConn, error) {
 		c.leader.Close()
 		c.leader = nil
 	}
-	if err := c.look(ctx); len(c.known) == 0 {
-		return nil, err
+	if len(c.voters) > 0 {
+		// Only the store knows of a newer epoch, but one that is down must not hold up the search.
+		glance, cancel := context.WithTimeout(ctx, lookTimeout/10)
+		defer cancel()
+		if c.look(glance) == nil {
+			c.leader = c.ask(ctx, c.known)
+		}
+		if c.leader == nil {
+			c.leader = c.ask(ctx, c.voters)
+		}
+		if c.leader != nil {
+			return c.leader, nil
+		}
 	}
+	if err := c.look(ctx); len(c.known) == 0 {
+		return nil, cmp.Or(err, errors.New("no agent has started since the store was last changed"))
+	}
+	if c.leader = c.ask(ctx, c.known); c.leader == nil {
+		return nil, fmt.Errorf("the store last listed %v", c.known)
+	}
+	return c.leader, nil
+}
+
+// ask pings every address at once, and returns a connection to the leader if it is at one.
+func (c *Client) ask(ctx context.Context, addresses []string) (leader *grpc.ClientConn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var first sync.Once
 	var pings sync.WaitGroup
-	for _, address := range c.known {
+	for _, address := range addresses {
 		conn, err := rpc.Dial(address, c.tls)
 		if err != nil {
 			continue
 		}
 		pings.Go(func() {
 			if ping(ctx, conn) == nil {
-				first.Do(func() { c.leader, conn = conn, nil; cancel() })
+				first.Do(func() { leader, conn = conn, nil; cancel() })
 			}
 			if conn != nil {
 				conn.Close()
@@ -176,10 +215,7 @@ func (c *Client) find(ctx context.Context) (*grpc.ClientConn, error) {
 		})
 	}
 	pings.Wait()
-	if c.leader == nil {
-		return nil, fmt.Errorf("the store last listed %v", c.known)
-	}
-	return c.leader, nil
+	return leader
 }
 
 func (c *Client) look(ctx context.Context) error {

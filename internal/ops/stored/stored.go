@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
@@ -53,6 +54,7 @@ func List(ctx context.Context, st store.Store) ([]*Checkpoint, error) {
 		k := &Checkpoint{dir: d.Dir, bundles: r.GetBundles(), Info: &pb.CheckpointInfo{
 			Id: d.Id, Step: r.GetStep(), State: "durable", Pinned: slices.Contains(entry.Pins, d.Id), PassedOver: d.PassedOver,
 			Parent: r.GetParent(), Job: r.GetJob(), Size: r.GetSize(), StoredBytes: d.StoredBytes,
+			Label: r.GetLabel(), PinNote: catalog.PinNote(entry, d.Id),
 			TakenUnixMs: r.GetTakenUnixMs(), Bundles: uint32(len(r.GetBundles())),
 		}}
 		for _, b := range k.bundles {

@@ -1,0 +1,123 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+	"unicode/utf8"
+
+	"google.golang.org/protobuf/proto"
+
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// longestNote is in characters. Every entry of the store log repeats every note.
+const longestNote = 200
+
+// Reach is what the one who carries out a command knows beyond the catalog:
+// a leader, or the command itself when it has only the store.
+type Reach struct {
+	Visible func(*pb.Checkpoint) bool // it may be named
+	Whole   Whole
+	Lost    func(*pb.Checkpoint) bool // no absent node could make it whole
+	Where   string                    // ends "there is no checkpoint 7"
+}
+
+// Change is what a command does.
+type Change struct {
+	Entries []*pb.Entry
+	EndsRun bool           // the current run must be ended before the entries are applied
+	ID      uint64         // the checkpoint to answer with, if any
+	Source  *pb.Checkpoint // of a rollback
+}
+
+func (ch *Change) add(entry *pb.Entry, event *pb.Event) {
+	ch.Entries = append(ch.Entries, entry, &pb.Entry{Op: &pb.Entry_Event{Event: event}})
+}
+
+// Upkeep wraps a change as an entry.
+func Upkeep(change *pb.Upkeep) *pb.Entry { return &pb.Entry{Op: &pb.Entry_Upkeep{Upkeep: change}} }
+
+// CheckNote fails if a pin cannot have this note.
+func CheckNote(note string) error {
+	if !utf8.ValidString(note) || utf8.RuneCountInString(note) > longestNote {
+		return fault.New(fault.Invalid, "a pin's note is at most %d characters of UTF-8; shorten or retype it", longestNote)
+	}
+	return nil
+}
+
+// Decide works out a PIN, UNPIN, ROLLBACK or RESET, and changes nothing.
+func (c Catalog) Decide(command *pb.Command, reach Reach) (*Change, error) {
+	change := &Change{ID: command.Id}
+	if command.Verb == pb.Command_RESET {
+		change.add(&pb.Entry{Op: &pb.Entry_ResetJob{ResetJob: true}}, &pb.Event{Kind: "reset"})
+		change.EndsRun = true
+		return change, nil
+	}
+	k, err := c.Named(command, reach)
+	switch {
+	case command.Verb == pb.Command_UNPIN && (err == nil || c.Pinned(command.Id)):
+		change.add(&pb.Entry{Op: &pb.Entry_Unpin{Unpin: command.Id}}, &pb.Event{Kind: "unpin", Id: command.Id})
+	case err != nil:
+		return nil, err
+	case command.Verb == pb.Command_ROLLBACK:
+		return c.rollback(k, command.PinNewer, reach)
+	case reach.Lost(k):
+		return nil, fault.New(fault.Lost, "checkpoint %d is lost; if its files are back, `kedge verify` finds it again, and `kedge list` shows the others", k.Record.Id)
+	default:
+		change.pin(k, command.Note)
+	}
+	return change, CheckNote(command.Note)
+}
+
+func (ch *Change) pin(k *pb.Checkpoint, note string) {
+	id := k.Record.Id
+	if note != "" {
+		ch.Entries = append(ch.Entries, Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Note{Note: &pb.PinNote{Id: id, Text: note}}}))
+	}
+	ch.add(&pb.Entry{Op: &pb.Entry_Pin{Pin: id}}, &pb.Event{Kind: "pin", Id: id, Step: k.Record.Step, Detail: note})
+}
+
+// Named returns the checkpoint that a command names by its ID or its step. Of
+// several with that step it takes the newest, but one that the job went on from first.
+func (c Catalog) Named(command *pb.Command, reach Reach) (*pb.Checkpoint, error) {
+	if command.Step == nil {
+		if k := c.Find(command.Id); k != nil && reach.Visible(k) {
+			return k, nil
+		}
+		return nil, fault.New(fault.Invalid, "there is no checkpoint %d%s; `kedge list` shows those that are kept", command.Id, reach.Where)
+	}
+	var other *pb.Checkpoint
+	for _, k := range slices.Backward(c.Checkpoints) {
+		switch {
+		case Unread(k) || !reach.Visible(k) || k.Record.Step != *command.Step:
+		case !k.PassedOver && !k.Lost:
+			return k, nil
+		case other == nil || other.Lost && !k.Lost:
+			other = k
+		}
+	}
+	if other == nil {
+		return nil, fault.New(fault.Invalid, "there is no checkpoint of step %d%s; `kedge list` shows those that are kept", *command.Step, reach.Where)
+	}
+	return other, nil
+}
+
+// rollback commits an old checkpoint's bundles again under a new ID.
+func (c Catalog) rollback(source *pb.Checkpoint, pinNewer bool, reach Reach) (*Change, error) {
+	id := source.Record.Id
+	if !reach.Whole(source) {
+		return nil, fault.New(fault.Lost, "checkpoint %d is not whole; bring back its nodes or files and run `kedge verify`, or pick another from `kedge list`", id)
+	}
+	change := &Change{EndsRun: true, ID: c.LastId + 1, Source: source}
+	for _, k := range c.Checkpoints {
+		if pinNewer && k.Record.Id > id && !k.PassedOver && !c.Pinned(k.Record.Id) && reach.Visible(k) && reach.Whole(k) {
+			change.pin(k, fmt.Sprint("left by a rollback to step ", source.Record.Step))
+		}
+	}
+	record := proto.CloneOf(source.Record)
+	record.Parent, record.Run, record.Pin = id, 0, false
+	change.add(&pb.Entry{Op: &pb.Entry_Commit_{Commit: &pb.Entry_Commit{Record: record, CopyOf: id, Branches: true}}},
+		&pb.Event{Kind: "rollback", Id: change.ID, Step: record.Step, Detail: fmt.Sprint("to checkpoint ", id)})
+	return change, nil
+}

@@ -1,0 +1,44 @@
+package catalog
+
+import (
+	"slices"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// Pinned reports whether checkpoint id is pinned.
+func (c Catalog) Pinned(id uint64) bool { return slices.Contains(c.Next.Pins, id) }
+
+// PinNote returns why, by entry, checkpoint id is pinned, if anyone has said.
+func PinNote(entry *pb.Ledger, id uint64) string {
+	for _, note := range entry.PinNotes {
+		if note.Id == id {
+			return note.Text
+		}
+	}
+	return ""
+}
+
+func (c Catalog) pin(id uint64) {
+	if !c.Pinned(id) {
+		c.Next.Pins = append(c.Next.Pins, id)
+	}
+	c.NextChanged = true
+}
+
+func (c Catalog) unpin(id uint64) {
+	c.Next.Pins = slices.DeleteFunc(c.Next.Pins, func(p uint64) bool { return p == id })
+	c.setNote(&pb.PinNote{Id: id})
+	// A record or a gap that says it is pinned may turn up later.
+	if !slices.Contains(c.Next.Unpinned, id) {
+		c.Next.Unpinned = last(append(c.Next.Unpinned, id), keptUnpinned)
+	}
+}
+
+func (c Catalog) setNote(note *pb.PinNote) {
+	c.Next.PinNotes = slices.DeleteFunc(c.Next.PinNotes, func(old *pb.PinNote) bool { return old.Id == note.Id })
+	if note.Text != "" {
+		c.Next.PinNotes = append(c.Next.PinNotes, note)
+	}
+	c.NextChanged = true
+}

@@ -1,0 +1,40 @@
+package catalog
+
+import (
+	"slices"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// The store log names a drain's directory before its manifest is written. A later
+// epoch can therefore tell an interrupted drain from a log that is out of date, and go on with it.
+// Next.Unfinished holds the directories of earlier epochs that no checkpoint here has yet.
+
+// Announced reports whether the store log names k's directory, so that its manifest may be written.
+func (c Catalog) Announced(k *pb.Checkpoint) bool {
+	return slices.ContainsFunc(c.Stored.Unfinished, func(u *pb.Unfinished) bool { return u.Id == k.Record.Id && u.Dir == k.Dir })
+}
+
+// inheritDir gives an adopted checkpoint the directory that it was being drained to, if any.
+func (c Catalog) inheritDir(k *pb.Checkpoint) {
+	if i := slices.IndexFunc(c.Next.Unfinished, func(u *pb.Unfinished) bool { return u.Id == k.Record.Id }); i >= 0 {
+		k.Dir, k.InStore, k.Resumable = c.Next.Unfinished[i].Dir, make([]bool, len(k.Record.Bundles)), true
+		c.Next.Unfinished = slices.Delete(c.Next.Unfinished, i, i+1)
+	}
+}
+
+// resume takes in the bundles that an inherited directory has. The store does not tell their sizes, so they count as uncompressed.
+func (c Catalog) resume(op *pb.Upkeep_Resumed) {
+	k := c.Find(op.Id)
+	k.Resumable = false
+	for _, position := range op.Positions {
+		k.InStore[position] = true
+		k.StoredBytes += k.Record.Bundles[position].Bytes
+	}
+}
+
+// giveUpUnfinished drops the directories whose checkpoints no node has brought.
+func (c Catalog) giveUpUnfinished() {
+	c.NextChanged = c.NextChanged || len(c.Next.Unfinished) > 0
+	c.Next.Unfinished = nil
+}

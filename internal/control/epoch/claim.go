@@ -1,0 +1,177 @@
+package epoch
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/store"
+)
+
+func (w *Watcher) claim(ctx context.Context) (View, error) {
+	var claim *pb.Ledger
+	err := briefly(ctx, func(ctx context.Context) (err error) {
+		if claim, err = nextClaim(ctx, w.Store, w.entry, w.Rand); err != nil {
+			return err
+		}
+		claim.Claimant, claim.Allocation, claim.Vacant = w.Hello.ControlAddress, w.Hello.Allocation, false
+		if claim.Location != w.location {
+			claim.Location, claim.Roster = w.location, nil
+		}
+		return appendClaim(ctx, w.Store, claim)
+	})
+	var cat catalog.Catalog
+	if err == nil {
+		// Hundreds of pins take long to read, so only the winner reads them, and it keeps the lease meanwhile.
+		cat, err = load(ctx, w.Store, claim, func(ctx context.Context, read int) error {
+			return ledger.Renew(ctx, w.Store, claim, &pb.Lease{Beat: uint64(read), Addresses: []string{claim.Claimant}})
+		})
+	}
+	if errors.Is(err, ledger.ErrFenced) {
+		return View{}, nil
+	} else if err != nil {
+		return View{}, err
+	}
+	return View{Entry: claim, Addresses: []string{claim.Claimant}, Claimed: cat}, nil
+}
+
+// nextClaim returns the claim that follows entry, unless entry does not match the store's data.
+func nextClaim(ctx context.Context, st store.Store, entry *pb.Ledger, random *rand.Rand) (*pb.Ledger, error) {
+	err := ledger.Match(ctx, st, entry)
+	if fault.CodeOf(err) == fault.Unsafe {
+		if top, unread := ledger.Top(ctx, st); unread != nil {
+			return nil, unread
+		} else if top != entry.Number {
+			return nil, ledger.ErrFenced // a leader is at work, and the data has moved on with its log
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return successor(ctx, st, entry, entry.Number+1, random)
+}
+
+// successor returns a vacant claim that follows entry. Any entry between the two may have been a
+// claim as well, and a log that is out of date may not know of every epoch, whose IDs must not come again.
+func successor(ctx context.Context, st store.Store, entry *pb.Ledger, number uint64, random *rand.Rand) (*pb.Ledger, error) {
+	claim := proto.CloneOf(entry)
+	for n := entry.Number + 1; n <= number; n++ {
+		claim.Claims = append(claim.Claims, n)
+		claim.Epoch++
+	}
+	claim.Number, claim.Nonce, claim.Claimant, claim.Vacant = number, random.Uint64(), "", true
+	used, err := ledger.LastLeased(ctx, st)
+	if err != nil {
+		return nil, err
+	}
+	drains, err := ledger.Drains(ctx, st)
+	for _, d := range drains {
+		used = max(used, catalog.EpochOf(d.Number))
+	}
+	claim.Epoch = max(claim.Epoch, used+1, catalog.EpochOf(entry.Floor)+1)
+	return claim, err
+}
+
+func appendClaim(ctx context.Context, st store.Store, claim *pb.Ledger) error {
+	if err := ledger.Append(ctx, st, claim); err != nil {
+		return err
+	}
+	// A claimant that slept can find its number free only because the log was compacted.
+	top, err := ledger.Top(ctx, st)
+	if err == nil && top != claim.Number {
+		return ledger.ErrFenced
+	}
+	return err
+}
+
+// Vacate ends the epoch own, so that the next is later than the epoch after. It fails with ledger.ErrFenced once that is done.
+func Vacate(ctx context.Context, st store.Store, own, after uint64) error {
+	entry, err := ledger.Read(ctx, st)
+	if err != nil {
+		return err
+	} else if entry.Epoch != own {
+		return ledger.ErrFenced
+	}
+	claim, err := successor(ctx, st, entry, entry.Number+1, newRand())
+	if err != nil {
+		return err
+	}
+	claim.Epoch = max(claim.Epoch, after+1)
+	if err := appendClaim(ctx, st, claim); errors.Is(err, ledger.ErrFenced) {
+		return Vacate(ctx, st, own, after) // the number may have gone to the epoch's own next entry
+	} else if err != nil {
+		return err
+	}
+	return ledger.ErrFenced
+}
+
+func newRand() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }
+
+// load returns the catalog with which claim's epoch starts. It calls beat, if set, after every few manifests.
+func load(ctx context.Context, st store.Store, claim *pb.Ledger, beat func(ctx context.Context, read int) error) (cat catalog.Catalog, err error) {
+	manifests := map[uint64]*pb.Record{}
+	for i, d := range claim.Durable {
+		if err := briefly(ctx, func(ctx context.Context) error {
+			record, err := readManifest(ctx, st, d)
+			if record != nil {
+				manifests[d.Id] = record
+			}
+			if err != nil || beat == nil || (i+1)%manifestsPerBeat != 0 {
+				return err
+			}
+			return beat(ctx, i)
+		}); err != nil {
+			return cat, err
+		}
+	}
+	cat = catalog.New(claim, manifests)
+	for _, u := range claim.Unfinished {
+		if err := briefly(ctx, func(ctx context.Context) error { return adoptFinished(ctx, st, cat, u) }); err != nil {
+			return cat, err
+		}
+	}
+	return cat, nil
+}
+
+// adoptFinished takes in a drain that lacks only its log entry. The store may have its only copy.
+func adoptFinished(ctx context.Context, st store.Store, cat catalog.Catalog, u *pb.Unfinished) error {
+	record, err := readManifest(ctx, st, &pb.DurableEntry{Id: u.Id, Dir: u.Dir})
+	if record == nil || !cat.Adoptable(record) {
+		return err
+	}
+	found, err := ledger.FindBundles(ctx, st, u.Dir, record)
+	if err != nil || slices.Contains(found, false) {
+		return err
+	}
+	resumed := &pb.Upkeep_Resumed{Id: u.Id}
+	for position := range found {
+		resumed.Positions = append(resumed.Positions, uint32(position))
+	}
+	cat.Apply(&pb.Entry{Op: &pb.Entry_Adopt{Adopt: record}})
+	cat.Apply(catalog.Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Resumed_{Resumed: resumed}}))
+	return nil
+}
+
+// readManifest returns nil for a manifest that is missing or damaged.
+func readManifest(ctx context.Context, st store.Store, d *pb.DurableEntry) (*pb.Record, error) {
+	record, err := ledger.ReadManifest(ctx, st, d)
+	if errors.Is(err, ledger.ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return record, err
+}
+
+// briefly bounds a few store operations.
+func briefly(ctx context.Context, work func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
+	defer cancel()
+	return work(ctx)
+}

@@ -1,0 +1,164 @@
+package epoch
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/store"
+)
+
+// lookEvery is how often a Visitor reads a lease that it waits out.
+const lookEvery = 250 * time.Millisecond
+
+// Visitor carries out a command on the store alone. It claims an epoch for that, as an agent
+// would, so a cluster that is alive after all is fenced and starts again from what the command wrote.
+type Visitor struct{ watcher Watcher }
+
+// NewVisitor returns a Visitor that has not looked at the store yet.
+func NewVisitor(st store.Store) *Visitor { return &Visitor{Watcher{Store: st}} }
+
+// Look reads the lease, and reports whether the epoch is known to have no leader.
+// A look before a search for the leader makes that time count towards the lease's.
+func (v *Visitor) Look(ctx context.Context) (vacant bool, err error) {
+	w := &v.watcher
+	moved, err := w.read(ctx)
+	if err != nil {
+		w.Forget()
+		return false, err
+	}
+	if moved || w.stillSince.IsZero() {
+		w.stillSince = time.Now()
+	}
+	return w.entry.Vacant, nil
+}
+
+// awaitLapse fails if an agent keeps the lease.
+func (v *Visitor) awaitLapse(ctx context.Context) error {
+	w := &v.watcher
+	for first := true; ; first = false {
+		before := w.stillSince
+		vacant, err := v.Look(ctx)
+		switch {
+		case err != nil:
+			return err
+		case w.entry.Number == 0:
+			return fault.New(fault.NoAgent, "no agent has used this store; check --store")
+		case vacant || time.Since(w.stillSince) > w.lasts():
+			return nil
+		case !first && !w.stillSince.Equal(before):
+			return fault.New(fault.NoAgent, "agents are using the store as %s, but their leader at %v does not answer here; run the command on one of the job's nodes",
+				w.entry.Location, w.lease.Addresses)
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(lookEvery):
+		}
+	}
+}
+
+// Do carries out a PIN, UNPIN, ROLLBACK or RESET, and returns the ID to answer with.
+// It fails with ledger.ErrFenced if agents start meanwhile.
+func (v *Visitor) Do(ctx context.Context, command *pb.Command) (uint64, error) {
+	st := v.watcher.Store
+	cat, err := v.open(ctx)
+	if err != nil {
+		return 0, err
+	}
+	var unread error
+	change, err := cat.Decide(command, catalog.Reach{
+		Visible: (*pb.Checkpoint).GetDurable, Lost: (*pb.Checkpoint).GetLost,
+		Whole: func(k *pb.Checkpoint) bool {
+			found, err := ledger.FindBundles(ctx, st, k.Dir, k.Record)
+			if err != nil {
+				unread = err
+			}
+			return !k.Lost && !slices.Contains(found, false)
+		},
+		Where: " in the store, and one that only the nodes have needs running agents, as under `kedge run`",
+	})
+	if unread != nil {
+		return 0, unread
+	} else if err != nil {
+		return 0, err
+	}
+	if err := v.commit(ctx, cat, change.Entries); err != nil {
+		return 0, err
+	}
+	switch k := cat.Find(change.ID); {
+	case change.Source != nil:
+		if err = ledger.WriteManifest(ctx, st, k.Dir, k.Record); err == nil {
+			err = flush(ctx, st, cat, &pb.Entry{Op: &pb.Entry_Manifest{Manifest: change.ID}})
+		}
+	case command.Verb == pb.Command_UNPIN && dispensable(cat, change.ID):
+		err = flush(ctx, st, cat, &pb.Entry{Op: &pb.Entry_Collect{Collect: change.ID}})
+	}
+	if err != nil {
+		return 0, err
+	}
+	if err := ledger.Sweep(ctx, st, cat.Stored, cat.Serial, cat.DirsInUse()); err != nil {
+		return 0, fmt.Errorf("the change is made, but the files that it frees are not all deleted yet, which the next agents will do: %w", err)
+	}
+	return change.ID, nil
+}
+
+// Found logs that lost checkpoints have verified.
+func (v *Visitor) Found(ctx context.Context, ids []uint64) error {
+	cat, err := v.open(ctx)
+	if err != nil {
+		return err
+	}
+	var entries []*pb.Entry
+	for _, id := range ids {
+		if k := cat.Find(id); !catalog.Unread(k) {
+			entries = append(entries, catalog.Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Found{Found: k.Record}}))
+		}
+	}
+	return v.commit(ctx, cat, entries)
+}
+
+// open returns the catalog of an epoch that is not claimed yet, so a command that is refused writes nothing.
+func (v *Visitor) open(ctx context.Context) (catalog.Catalog, error) {
+	w := &v.watcher
+	if err := v.awaitLapse(ctx); err != nil {
+		return catalog.Catalog{}, err
+	}
+	claim, err := nextClaim(ctx, w.Store, w.entry, newRand())
+	if err != nil {
+		return catalog.Catalog{}, err
+	}
+	return load(ctx, w.Store, claim, nil)
+}
+
+// commit claims cat's epoch, and logs entries in it. The roster stays, for the next agents to wait for.
+func (v *Visitor) commit(ctx context.Context, cat catalog.Catalog, entries []*pb.Entry) error {
+	if err := appendClaim(ctx, v.watcher.Store, cat.Stored); err != nil {
+		return err
+	}
+	return flush(ctx, v.watcher.Store, cat, append(entries, &pb.Entry{Op: &pb.Entry_Activate{Activate: true}})...)
+}
+
+// flush applies entries, and writes the store log entries that follow from them.
+func flush(ctx context.Context, st store.Store, cat catalog.Catalog, entries ...*pb.Entry) error {
+	for _, entry := range entries {
+		cat.Apply(entry)
+	}
+	for cat.Pending != nil {
+		if err := ledger.Append(ctx, st, cat.Pending); err != nil {
+			return err
+		}
+		cat.Apply(&pb.Entry{Op: &pb.Entry_Stored{Stored: cat.Pending.Number}})
+	}
+	return nil
+}
+
+// dispensable reports whether the last agents would have deleted checkpoint id, as far as the log tells.
+func dispensable(cat catalog.Catalog, id uint64) bool {
+	return cat.Next.Keep != 0 && slices.Contains(cat.Retain(int(cat.Next.Keep), int(cat.Next.KeepDurable), (*pb.Checkpoint).GetDurable).Collect, id)
+}

@@ -1,0 +1,151 @@
+package ledger
+
+import (
+	"context"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/store"
+)
+
+// Drain is a directory that a drain has made, whatever the store log says of it.
+type Drain struct {
+	Dir        string
+	ID, Number uint64
+}
+
+func parseDrain(dir string) (d Drain, ok bool) {
+	match := drainName.FindStringSubmatch(path.Base(dir) + "/")
+	if match == nil {
+		return d, false
+	}
+	id, badID := strconv.ParseUint(match[1], 10, 53)
+	number, badNumber := strconv.ParseUint(match[2], 10, 53)
+	return Drain{dir, id, number}, badID == nil && badNumber == nil
+}
+
+// Drains lists the drains' directories.
+func Drains(ctx context.Context, st store.Store) (found []Drain, err error) {
+	names, err := st.List(ctx, checkpointsDir)
+	for _, name := range names {
+		if d, ok := parseDrain(path.Join(checkpointsDir, name)); ok && strings.HasSuffix(name, "/") {
+			found = append(found, d)
+		}
+	}
+	return found, err
+}
+
+// Manifests returns the IDs that have a manifest in dir, damaged or not.
+func Manifests(ctx context.Context, st store.Store, dir string) (ids []uint64, err error) {
+	names, err := st.List(ctx, dir)
+	for _, name := range names {
+		if match := manifestName.FindStringSubmatch(name); match != nil {
+			id, _ := strconv.ParseUint(match[1], 10, 64) // no manifest verifies under an ID that overflows
+			ids = append(ids, id)
+		}
+	}
+	return slices.Compact(ids), err
+}
+
+// FindBundles reports, for each of record's bundles, whether dir has its file.
+func FindBundles(ctx context.Context, st store.Store, dir string, record *pb.Record) ([]bool, error) {
+	found := make([]bool, len(record.Bundles))
+	listed := map[string][]string{}
+	for position, b := range record.Bundles {
+		key := BundleKey(dir, position, b.Id)
+		names, known := listed[path.Dir(key)]
+		if !known {
+			var err error
+			if names, err = st.List(ctx, path.Dir(key)); err != nil {
+				return nil, err
+			}
+			listed[path.Dir(key)] = names
+		}
+		found[position] = slices.Contains(names, path.Base(key))
+	}
+	return found, nil
+}
+
+// Resume returns the positions of the bundles that an interrupted drain has left in
+// dir. Their writers may have died before they synced the names, so it does that.
+func Resume(ctx context.Context, st store.Store, dir string, record *pb.Record) (positions []uint32, err error) {
+	found, err := FindBundles(ctx, st, dir, record)
+	synced := map[string]bool{}
+	for position, there := range found {
+		if !there {
+			continue
+		}
+		positions = append(positions, uint32(position))
+		if key := path.Dir(BundleKey(dir, position, 0)) + "/" + resumedName; !synced[key] {
+			if err := st.Put(ctx, key, strings.NewReader("")); err != nil {
+				return nil, err
+			}
+			synced[key] = true
+		}
+	}
+	return positions, err
+}
+
+// Dirs returns the directories of entry's checkpoints, durable and unfinished.
+func Dirs(entry *pb.Ledger) (dirs []string) {
+	for _, d := range entry.GetDurable() {
+		dirs = append(dirs, d.Dir)
+	}
+	for _, u := range entry.GetUnfinished() {
+		dirs = append(dirs, u.Dir)
+	}
+	return dirs
+}
+
+// Unlisted returns the drains that have a manifest, and that entry neither names nor has reset.
+func Unlisted(ctx context.Context, st store.Store, entry *pb.Ledger) (unlisted []Drain, err error) {
+	drains, err := Drains(ctx, st)
+	listed := Dirs(entry)
+	for _, d := range drains {
+		if d.ID <= entry.ResetAt || slices.Contains(listed, d.Dir) {
+			continue
+		}
+		if ids, err := Manifests(ctx, st, d.Dir); err != nil {
+			return nil, err
+		} else if len(ids) > 0 {
+			unlisted = append(unlisted, d)
+		}
+	}
+	return unlisted, err
+}
+
+// Match fails with fault.Unsafe if entry is older or newer than the checkpoints
+// beside it, as in a backup or in a copy that was made while the job ran. That
+// means nothing unless entry is still the newest afterwards.
+func Match(ctx context.Context, st store.Store, entry *pb.Ledger) error {
+	unlisted, err := Unlisted(ctx, st, entry)
+	if err != nil || len(unlisted) == 0 {
+		return err
+	}
+	last := entry.LastDrain
+	for _, dir := range Dirs(entry) {
+		d, _ := parseDrain(dir)
+		last = max(last, d.Number)
+	}
+	for _, d := range unlisted {
+		if d.Number > last {
+			return mismatch("the store's log is older than its data: it does not know of " + d.Dir)
+		}
+	}
+	for _, d := range entry.Durable {
+		if ids, err := Manifests(ctx, st, d.Dir); err != nil {
+			return err
+		} else if !d.Lost && !slices.Contains(ids, d.Id) {
+			return mismatch("the store's log does not match its data: it lists " + d.Dir + ", which is missing, and not " + unlisted[0].Dir)
+		}
+	}
+	return nil
+}
+
+func mismatch(what string) error {
+	return fault.New(fault.Unsafe, "%s. Nothing was deleted. If the store is being copied, let that finish; otherwise run `kedge recover`, which rebuilds the log", what)
+}

@@ -1,0 +1,48 @@
+package console
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/control/epoch"
+	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/ops/stored"
+)
+
+// amend has the leader carry out a pin, an unpin, a rollback or a reset. With no agents, it does so on the store alone.
+func (c *Console) amend(ctx context.Context, command *pb.Command) (*pb.Answer, error) {
+	ctx, cancel := c.limit(ctx)
+	defer cancel()
+	for {
+		visitor := epoch.NewVisitor(c.client.Store())
+		glance, stop := context.WithTimeout(ctx, time.Second)
+		vacant, _ := visitor.Look(glance) // a leader can be reached while the store is down
+		stop()
+		if !vacant {
+			if answer, err := c.client.Do(ctx, command); fault.CodeOf(err) != fault.NoAgent || ctx.Err() != nil {
+				return answer, err
+			}
+		}
+		id, err := visitor.Do(ctx, command)
+		if errors.Is(err, ledger.ErrFenced) {
+			continue // agents have just started
+		} else if err != nil {
+			return nil, timedOut(ctx, err)
+		}
+		c.remark("no agents are running, so this was done on the store; the next ones go on from it")
+		all, err := stored.List(ctx, c.client.Store())
+		return infos(slices.DeleteFunc(all, func(k *stored.Checkpoint) bool { return k.Info.Id != id })), timedOut(ctx, err)
+	}
+}
+
+func infos(all []*stored.Checkpoint) *pb.Answer {
+	answer := &pb.Answer{}
+	for _, k := range all {
+		answer.Checkpoints = append(answer.Checkpoints, k.Info)
+	}
+	return answer
+}
