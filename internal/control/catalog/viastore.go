@@ -9,7 +9,7 @@ import (
 // viaStore lets a commit drain before it is saved.
 func (c Catalog) viaStore(op *pb.Entry_ViaStore) {
 	k := c.Find(op.Id)
-	k.ViaStore, k.Lone = true, op.Lone
+	k.ViaStore, k.Lone = !op.Off, op.Lone
 }
 
 // abandon takes back a lone commit. Nobody has heard of it, so its call is a skip.

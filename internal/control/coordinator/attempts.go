@@ -41,8 +41,8 @@ type timing struct {
 	pauseUs  int64
 	skipped  bool
 	ready    map[*node]time.Duration
-	progress map[*node]int64 // the most that each has reported
-	moved    time.Time       // when that last rose
+	progress map[*node]int64     // the most that each has reported
+	moved    map[*node]time.Time // when that last rose
 }
 
 // after is false for an earlier leader's commit, which has no timing.
@@ -138,13 +138,13 @@ func (c *Coordinator) gatherAttempts(run *pb.Run) []*attempt {
 			a.add(piece{p.node, r})
 			t := c.timings[r.Seq]
 			if t == nil {
-				t = &timing{ready: map[*node]time.Duration{}, progress: map[*node]int64{}}
+				t = &timing{ready: map[*node]time.Duration{}, progress: map[*node]int64{}, moved: map[*node]time.Time{}}
 				c.timings[r.Seq] = t
 			}
 			t.called = earliest(t.called, p.node.reported.Add(-time.Duration(r.AgeMs)*time.Millisecond))
 			t.pauseUs = max(t.pauseUs, r.PauseUs+r.StallUs)
 			if r.Progress > t.progress[p.node] {
-				t.progress[p.node], t.moved = r.Progress, c.now
+				t.progress[p.node], t.moved[p.node] = r.Progress, c.now
 			}
 		}
 	}

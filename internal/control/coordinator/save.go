@@ -20,6 +20,9 @@ func (c *Coordinator) stepSaves() {
 			c.routeViaStore(k)
 			return
 		}
+		if k.ViaStore {
+			c.log(&pb.Entry{Op: &pb.Entry_ViaStore_{ViaStore: &pb.Entry_ViaStore{Id: k.Record.Id, Off: true}}})
+		}
 		c.log(&pb.Entry{Op: &pb.Entry_Save{Save: k.Record.Id}})
 		c.announceSave(k)
 	}

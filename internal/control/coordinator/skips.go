@@ -18,17 +18,23 @@ func (c *Coordinator) attemptDeadline() time.Duration {
 	return max(set, deadlineFactor*time.Duration(c.lastSave().GetTookMs())*time.Millisecond)
 }
 
-// overdue returns a skip if a is past its deadline, and its bytes have stopped moving.
+// overdue returns a skip if a is past its deadline, and waits for a node whose bytes do not move.
 func (c *Coordinator) overdue(a *attempt, t *timing, ready int) *pb.Skip {
 	limit := c.attemptDeadline()
-	if c.since(t.called) <= limit || c.since(t.moved) <= max(limit/4, 2*ReportEvery*c.Heartbeat()) {
+	if c.since(t.called) <= limit {
+		return nil
+	}
+	waited := c.waitingFor(a)
+	late := slices.DeleteFunc(slices.Clone(waited), func(n *node) bool {
+		return n.live() && c.since(t.moved[n]) <= max(limit/4, 2*ReportEvery*c.Heartbeat())
+	})
+	if len(waited) > 0 && len(late) == 0 {
 		return nil
 	}
 	if c.oneDomain() && c.held(a) {
 		return &pb.Skip{Cause: "store", Detail: fmt.Sprintf(
 			"with agents in one domain, a checkpoint is saved once it is in the store, which has not taken the one before in %v; `kedge status` says why", limit)}
 	}
-	late := c.waitingFor(a)
 	skip := &pb.Skip{Cause: "deadline", Detail: fmt.Sprintf(
 		"checkpoint call %d was not saved within %v: %d of %d ranks were ready, and it waited for %s; check or replace those nodes, or raise --attempt-deadline",
 		a.seq, limit, ready, c.cat.Run.Size, names(late))}

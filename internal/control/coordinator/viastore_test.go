@@ -98,3 +98,16 @@ func TestACommitWhoseRecordNoSecondDomainCanKeepIsSavedThroughTheStore(t *testin
 	s.finishTasks(drained)
 	require.True(t, s.outcomes()[0].Durable)
 }
+
+func TestACommitWhoseRecordIsKeptLateNeverWaitsForTheStore(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	s.noRecords = 2
+	s.call(s.launch("run1"), 1, 0)
+	s.pass(5 * time.Second)
+	s.ups[1].Records = s.ups[0].Records
+	s.pass(3 * time.Second)
+	require.NotZero(t, s.outcomes()[0].Id)
+	s.c.log(&pb.Entry{Op: &pb.Entry_Manifest{Manifest: s.outcomes()[0].Id}})
+	require.Len(t, s.c.list(), 1)
+}

@@ -1640,6 +1640,7 @@ type Entry_ViaStore struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Lone          bool                   `protobuf:"varint,2,opt,name=lone,proto3" json:"lone,omitempty"`
+	Off           bool                   `protobuf:"varint,3,opt,name=off,proto3" json:"off,omitempty"` // two domains keep its record after all
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1684,6 +1685,13 @@ func (x *Entry_ViaStore) GetId() uint64 {
 func (x *Entry_ViaStore) GetLone() bool {
 	if x != nil {
 		return x.Lone
+	}
+	return false
+}
+
+func (x *Entry_ViaStore) GetOff() bool {
+	if x != nil {
+		return x.Off
 	}
 	return false
 }
@@ -1887,7 +1895,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\bpin_turn\x18\x03 \x01(\bR\apinTurn\x12&\n" +
 	"\x0fstarted_unix_ms\x18\x04 \x01(\x03R\rstartedUnixMs\"/\n" +
 	"\x05Batch\x12&\n" +
-	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\xd3\f\n" +
+	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\xe5\f\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\abarrier\x18\x01 \x01(\bH\x00R\abarrier\x120\n" +
 	"\amembers\x18\x02 \x01(\v2\x14.kedge.Entry.MembersH\x00R\amembers\x12\x1c\n" +
@@ -1937,10 +1945,11 @@ const file_catalog_proto_rawDesc = "" +
 	"\fstored_bytes\x18\x03 \x01(\x03R\vstoredBytes\x1a*\n" +
 	"\bPassOver\x12\x1e\n" +
 	"\x04gaps\x18\x01 \x03(\v2\n" +
-	".kedge.GapR\x04gaps\x1a.\n" +
+	".kedge.GapR\x04gaps\x1a@\n" +
 	"\bViaStore\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04lone\x18\x02 \x01(\bR\x04lone\x1a:\n" +
+	"\x04lone\x18\x02 \x01(\bR\x04lone\x12\x10\n" +
+	"\x03off\x18\x03 \x01(\bR\x03off\x1a:\n" +
 	"\aAbandon\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\x04skip\x18\x02 \x01(\v2\v.kedge.SkipR\x04skip\x1a:\n" +

@@ -76,7 +76,9 @@ func (k *rank) Prepare(ctx context.Context, bytes int64) ([]snapshot.Buffer, fun
 	if first {
 		a.pool.Stock(bytes, count, replicas)
 	}
-	a.wake.fire() // for keepOffers
+	a.mu.Lock()
+	k.run.reviewOffers() // now, since the rank may call as soon as it is answered
+	a.mu.Unlock()
 	var buffers []snapshot.Buffer
 	for _, b := range prepared {
 		buffers = append(buffers, b)

@@ -207,6 +207,7 @@ func (k *rank) Probe(ctx context.Context) (snapshot.Info, []snapshot.Region, err
 		k.leaveRound()
 		return snapshot.Info{}, nil, reusedRun(k.run.id)
 	case rd.verdict() == nil && rd.choice.Id == 0:
+		k.run.reviewOffers() // so that the job's first call need not wait for a busy agent
 		return snapshot.Info{Note: rd.choice.Note}, nil, nil
 	case rd.verdict() != nil || rs.shard == nil:
 		return snapshot.Info{}, nil, k.endRestore(ctx, rs.err)
@@ -242,6 +243,7 @@ func (k *rank) endRestore(ctx context.Context, failure error) error {
 	k.restores++
 	if rd.choice.GetRestored() {
 		k.run.unsafe = nil
+		k.run.reviewOffers()
 	}
 	switch {
 	case failure != nil:
