@@ -8,6 +8,7 @@ import (
 	"sync"
 	"weak"
 
+	"github.com/klauspost/compress/huff0"
 	"github.com/klauspost/compress/zstd"
 )
 
@@ -30,6 +31,11 @@ type workspace struct {
 
 	words                     []uint64
 	plan, symbols, bits, temp []byte
+	huffman                   huff0.Scratch
+	drawn                     [1 << 13]uint32
+	sample                    sample
+	spans                     []span // of a block
+	values                    [blockWords]uint64
 }
 
 // idle holds the workspaces that are not in use, until a collection frees them.
@@ -67,12 +73,13 @@ func Encode(dst, src []byte) ([]byte, ID) {
 	w := takeWorkspace()
 	defer w.release()
 	start, id, size := len(dst), Raw, len(src)
+	repeats := w.repeats(src)
 	if layout, ok := detectLayout(src); ok {
-		if dst = w.encodeField(dst, src, layout); len(dst)-start < size {
+		if dst = w.encodeField(dst, src, layout, repeats); len(dst)-start < size {
 			id, size = Field, len(dst)-start
 		}
 	}
-	if w.zstdMayBeat(src, size) {
+	if repeats || w.zstdMayBeat(src, size) {
 		if w.temp = w.encoder.EncodeAll(src, w.temp[:0]); len(w.temp) < size {
 			return append(dst[:start], w.temp...), Zstd
 		}
@@ -81,21 +88,6 @@ func Encode(dst, src []byte) ([]byte, ID) {
 		return append(dst[:start], src...), Raw
 	}
 	return dst, id
-}
-
-// zstdMayBeat compresses a sample of src, to judge whether all of it could come to less than size.
-func (w *workspace) zstdMayBeat(src []byte, size int) bool {
-	const pieces, pieceBytes = 32, 4 << 10
-	if len(src) <= 2*pieces*pieceBytes {
-		return true
-	}
-	sample := w.bits[:0]
-	for i := range pieces {
-		sample = append(sample, src[i*(len(src)-pieceBytes)/(pieces-1):][:pieceBytes]...)
-	}
-	w.bits, w.temp = sample, w.encoder.EncodeAll(sample, w.temp[:0])
-	estimate := float64(len(w.temp)) / float64(len(sample)) * float64(len(src))
-	return estimate < min(1.05*float64(size), 0.99*float64(len(src)))
 }
 
 // Decode fills dst, which has the size of the original, from its encoding src.

@@ -17,7 +17,7 @@ import (
 
 const chunkBytes = 2 << 20
 
-type sample struct {
+type example struct {
 	name     string
 	data     []byte
 	minRatio float64
@@ -40,7 +40,7 @@ func waves[F float32 | float64](n int, noise float64) []F {
 	return values
 }
 
-func samples() []sample {
+func examples() []example {
 	noise := make([]byte, chunkBytes)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
 	var text []byte
@@ -52,7 +52,7 @@ func samples() []sample {
 		}
 	}
 	little, smooth := binary.LittleEndian, waves[float64](chunkBytes/8, 0)
-	return []sample{
+	return []example{
 		{"smooth64", pack(little, smooth), 1.7},
 		{"smooth64-big", pack(binary.BigEndian, smooth), 1.7},
 		{"smooth64-unaligned", pack(little, smooth)[3:], 1.7},
@@ -78,7 +78,7 @@ func roundTrip(t require.TestingT, data []byte) int {
 }
 
 func TestSamplesShrinkAndComeBack(t *testing.T) {
-	for _, s := range samples() {
+	for _, s := range examples() {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
 			require.GreaterOrEqual(t, float64(len(s.data))/float64(roundTrip(t, s.data)), s.minRatio)
@@ -98,13 +98,27 @@ func TestFieldKeepsSpecialValues(t *testing.T) {
 		w := takeWorkspace()
 		defer w.release()
 		decoded := make([]byte, len(data))
-		require.NoError(t, Decode(decoded, w.encodeField(nil, data, l), Field))
+		require.NoError(t, Decode(decoded, w.encodeField(nil, data, l, false), Field))
 		require.Equal(t, data, decoded)
 	})
 }
 
+// No piece of a sample holds both a level and its copy.
+func TestCopiedLevelsShrinkAsWithZstd(t *testing.T) {
+	w := takeWorkspace()
+	defer w.release()
+	for _, level := range []int{4608, 9001, 60000} {
+		for _, data := range [][]byte{
+			pack(binary.BigEndian, slices.Repeat(waves[float64](level, 0.01), chunkBytes/8/level)),
+			pack(binary.LittleEndian, slices.Repeat(waves[float32](level, 0.01), chunkBytes/4/level)),
+		} {
+			require.LessOrEqual(t, roundTrip(t, data), len(w.encoder.EncodeAll(data, nil)), "levels of %d", level)
+		}
+	}
+}
+
 func TestWrongSizeOrFormatIsAnError(t *testing.T) {
-	for _, s := range samples() {
+	for _, s := range examples() {
 		encoded, id := Encode(nil, s.data)
 		require.Error(t, Decode(make([]byte, len(s.data)+8), encoded, id), s.name)
 		require.Error(t, Decode(make([]byte, len(s.data)-8), encoded, id), s.name)
@@ -115,7 +129,7 @@ func TestWrongSizeOrFormatIsAnError(t *testing.T) {
 
 func FuzzCodec(f *testing.F) {
 	f.Add([]byte{}, uint16(0))
-	for _, s := range samples() {
+	for _, s := range examples() {
 		encoded, _ := Encode(nil, s.data[:4000])
 		f.Add(encoded, uint16(4000))
 		f.Add(s.data[:4000], uint16(0))
@@ -130,7 +144,7 @@ func FuzzCodec(f *testing.F) {
 
 // BenchmarkCodec also measures, in both byte orders, the *.f64be files in $KEDGE_BENCH_DATA.
 func BenchmarkCodec(b *testing.B) {
-	all := samples()
+	all := examples()
 	files, _ := filepath.Glob(filepath.Join(os.Getenv("KEDGE_BENCH_DATA"), "*.f64be"))
 	for _, file := range files {
 		big, err := os.ReadFile(file)
@@ -139,7 +153,7 @@ func BenchmarkCodec(b *testing.B) {
 		for word := range slices.Chunk(little, 8) {
 			slices.Reverse(word)
 		}
-		all = append(all, sample{name: filepath.Base(file), data: big}, sample{name: filepath.Base(file) + "-little", data: little})
+		all = append(all, example{name: filepath.Base(file), data: big}, example{name: filepath.Base(file) + "-little", data: little})
 	}
 	w := takeWorkspace()
 	for _, s := range all {

@@ -1,15 +1,10 @@
 package codec
 
-import (
-	"encoding/binary"
-	"math/bits"
-)
+import "encoding/binary"
 
 const (
 	headerBytes = 15
 	blockWords  = 2048 // share a model
-	// A symbol is twice a residual's length in bits, plus 1 if the sign was guessed wrong, or this.
-	negativeZero = 130
 )
 
 // prepare sizes the workspace for n words, and returns them after their margin.
@@ -20,39 +15,28 @@ func (w *workspace) prepare(n int) []uint64 {
 	return w.words
 }
 
-func (w *workspace) encodeField(dst, src []byte, l layout) []byte {
+func (w *workspace) encodeField(dst, src []byte, l layout, repeats bool) []byte {
 	n := (len(src) - l.skip) / l.width
 	words := w.prepare(n)
 	l.load(words[margin:], src)
-	strides := findStrides(words)
+	strides, models := w.sample.findStrides(words), newRanking()
 	w.bits = resize(w.bits, len(src)+16)
-	plan, symbols, out := w.plan[:0], w.symbols[:0], bitWriter{buf: w.bits}
-	last, shift := uint64(0), l.shift()
-	for i := margin; i < len(words); {
-		end := min(i+blockWords, len(words))
-		code := chooseModel(words, i, end, strides)
+	plan, symbols := w.plan[:0], w.symbols[:0]
+	var last uint64
+	var bitCount uint
+	for from := margin; from < len(words); from += blockWords {
+		to := min(from+blockWords, len(words))
+		code := w.sample.chooseModel(words, from, to, strides, models)
+		w.spans = liveSpans(w.spans[:0], words[:to], from)
 		plan = append(plan, code)
-		for m := modelOf(code, strides); i < end; {
-			zeros := i
-			for i < end && words[i] == 0 {
-				i++
-			}
-			live := i
-			for ; i < end && words[i] != 0; i++ {
-				word := words[i]
-				if word == signBit {
-					symbols = append(symbols, negativeZero)
-					continue
-				}
-				guess := m.predict(words, i, last)
-				r := residual(word, guess, shift)
-				length := uint(bits.Len64(r))
-				symbols = append(symbols, byte(length<<1)|byte((word^guess)>>63))
-				out.write(r, max(length, 1)-1)
-				last = word
-			}
-			plan = binary.AppendUvarint(binary.AppendUvarint(plan, uint64(live-zeros)), uint64(i-live))
+		live, end := 0, from
+		for _, s := range w.spans {
+			plan = binary.AppendUvarint(binary.AppendUvarint(plan, uint64(s.from-end)), uint64(s.to-s.from))
+			live, end = live+s.to-s.from, s.to
 		}
+		symbols = symbols[:len(symbols)+live]
+		last = modelOf(code, strides).encode(words, w.spans, w.values[:], symbols[len(symbols)-live:], last, l.shift())
+		bitCount = packResiduals(w.bits, bitCount, w.values[:live])
 	}
 
 	start := len(dst)
@@ -63,13 +47,29 @@ func (w *workspace) encodeField(dst, src []byte, l layout) []byte {
 	dst = binary.LittleEndian.AppendUint16(dst, uint16(strides[0]))
 	dst = binary.LittleEndian.AppendUint16(dst, uint16(strides[1]))
 	dst = append(dst, make([]byte, 8)...)
-	for i, section := range [][]byte{plan, symbols} {
-		before := len(dst)
-		dst = w.encoder.EncodeAll(section, dst)
-		binary.LittleEndian.PutUint32(dst[start+7+4*i:], uint32(len(dst)-before))
-	}
+	planAt := len(dst)
+	dst = w.encoder.EncodeAll(plan, dst)
+	symbolsAt := len(dst)
+	dst = w.appendSymbols(dst, symbols, int(bitCount/8), repeats)
+	binary.LittleEndian.PutUint32(dst[start+7:], uint32(symbolsAt-planAt))
+	binary.LittleEndian.PutUint32(dst[start+11:], uint32(len(dst)-symbolsAt))
 	dst = append(append(dst, src[:l.skip]...), src[l.skip+n*l.width:]...)
-	return append(dst, out.bytes()...)
+	return append(dst, w.bits[:(bitCount+7)/8]...)
+}
+
+// liveSpans appends the runs of words that are not zero, starting at from. If zeros end the words, the last run is empty.
+func liveSpans(spans []span, words []uint64, from int) []span {
+	for i := from; i < len(words); {
+		for i < len(words) && words[i] == 0 {
+			i++
+		}
+		start := i
+		for i < len(words) && words[i] != 0 {
+			i++
+		}
+		spans = append(spans, span{start, i})
+	}
+	return spans
 }
 
 func (w *workspace) decodeField(dst, src []byte) error {
@@ -98,7 +98,7 @@ func (w *workspace) decodeField(dst, src []byte) error {
 	src = src[planBytes+symbolBytes:]
 	src = src[copy(dst[:l.skip], src):]
 	src = src[copy(tail, src):]
-	if !rebuild(words, plan, symbols, bitReader{buf: src}, strides, l.shift()) {
+	if !w.rebuild(words, plan, symbols, src, strides, l.shift()) {
 		return errDamaged
 	}
 	l.store(dst, words[margin:])
@@ -106,8 +106,9 @@ func (w *workspace) decodeField(dst, src []byte) error {
 }
 
 // rebuild fills words, and reports whether the sections held exactly that many.
-func rebuild(words []uint64, plan, symbols []byte, in bitReader, strides [2]int, shift uint) bool {
+func (w *workspace) rebuild(words []uint64, plan, symbols, in []byte, strides [2]int, shift uint) bool {
 	var last uint64
+	var bitCount uint
 	run := func(limit int) (int, bool) {
 		length, size := binary.Uvarint(plan)
 		plan = plan[max(size, 0):]
@@ -118,33 +119,25 @@ func rebuild(words []uint64, plan, symbols []byte, in bitReader, strides [2]int,
 		if !ok {
 			return false
 		}
-		for m, end := modelOf(byte(code), strides), min(i+blockWords, len(words)); i < end; {
+		end, count := min(i+blockWords, len(words)), 0
+		clear(words[i:end])
+		for w.spans = w.spans[:0]; i < end; {
 			zeros, ok := run(end - i)
 			if !ok {
 				return false
 			}
-			clear(words[i : i+zeros])
-			i += zeros
-			live, ok := run(min(end-i, len(symbols)))
+			live, ok := run(min(end-i-zeros, len(symbols)-count))
 			if !ok {
 				return false
 			}
-			for _, symbol := range symbols[:live] {
-				word := uint64(signBit)
-				if symbol < negativeZero {
-					var r uint64
-					if length := uint(symbol >> 1); length > 0 {
-						r = 1<<(length-1) | in.read(length-1)
-					}
-					guess := m.predict(words, i, last)
-					word = (guess&^signBit>>shift+(r>>1^-(r&1)))<<shift | (guess^uint64(symbol)<<63)&signBit
-					last = word
-				}
-				words[i] = word
-				i++
-			}
-			symbols = symbols[live:]
+			w.spans = append(w.spans, span{i + zeros, i + zeros + live})
+			i, count = i+zeros+live, count+live
+		}
+		if count > 0 {
+			bitCount = unpackResiduals(w.values[:], symbols[:count], in, bitCount, shift)
+			last = modelOf(byte(code), strides).decode(words, w.spans, w.values[:], symbols[:count], last, shift)
+			symbols = symbols[count:]
 		}
 	}
-	return len(plan) == 0 && len(symbols) == 0 && int(in.at+7)/8 == len(in.buf)
+	return len(plan) == 0 && len(symbols) == 0 && int(bitCount+7)/8 == len(in)
 }

@@ -28,10 +28,13 @@ func TestStoredChunksStillDecode(t *testing.T) {
 
 func TestPredictorsMatchTheFormat(t *testing.T) {
 	var words []uint64
-	for _, value := range []float64{2, 3, 5, 11, 23, 47, 97, 199} {
+	for _, value := range []float64{2, 3, 5, 11, 23, 47, 97, 199, 1} {
 		words = append(words, math.Float64bits(value))
 	}
 	for p, want := range []float64{199, 301, 353, 23, 211, 44, 307} {
-		require.Equal(t, want, math.Float64frombits(model{predictor(p), 4}.predict(words, 8, words[7])), "predictor %d", p)
+		words[8] = math.Float64bits(want)
+		symbols := []byte{1}
+		model{predictor(p), 4}.encode(words, []span{{8, 9}}, []uint64{0}, symbols, words[7], 0)
+		require.Zero(t, symbols[0], "predictor %d", p)
 	}
 }

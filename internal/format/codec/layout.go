@@ -3,6 +3,9 @@ package codec
 import (
 	"encoding/binary"
 	"math/bits"
+	"unsafe"
+
+	"golang.org/x/sys/cpu"
 )
 
 // layout says how a chunk's bytes form words. A 4-byte word is held as the float64
@@ -37,29 +40,44 @@ func (l layout) raw(b []byte) (word uint64) {
 }
 
 func (l layout) load(words []uint64, src []byte) {
+	src = src[l.skip:]
+	if l.width == 8 {
+		copy(memoryOf(words), src)
+		l.swapToHost(words)
+		return
+	}
 	for i := range words {
-		word := l.raw(src[l.skip+i*l.width:])
-		if l.width == 4 {
-			word = word&signBit | word&^signBit>>(32-narrowShift)
-		}
-		words[i] = word
+		word := l.raw(src[4*i:])
+		words[i] = word&signBit | word&^signBit>>(32-narrowShift)
 	}
 }
 
+// store may change words.
 func (l layout) store(dst []byte, words []uint64) {
+	dst = dst[l.skip:]
+	if l.width == 8 {
+		l.swapToHost(words)
+		copy(dst, memoryOf(words))
+		return
+	}
 	for i, word := range words {
-		if l.width == 4 {
-			word = word&signBit | word<<(32-narrowShift)
-		}
+		narrow := uint32((word&signBit | word<<(32-narrowShift)) >> 32)
 		if l.bigEndian {
-			word = bits.ReverseBytes64(word)
-		} else if l.width == 4 {
-			word >>= 32
+			narrow = bits.ReverseBytes32(narrow)
 		}
-		if l.width == 8 {
-			binary.LittleEndian.PutUint64(dst[l.skip+i*8:], word)
-		} else {
-			binary.LittleEndian.PutUint32(dst[l.skip+i*4:], uint32(word))
+		binary.LittleEndian.PutUint32(dst[4*i:], narrow)
+	}
+}
+
+func memoryOf(words []uint64) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(words))), 8*len(words))
+}
+
+// swapToHost turns 8-byte words from the layout's byte order to this processor's, or back.
+func (l layout) swapToHost(words []uint64) {
+	if l.bigEndian != cpu.IsBigEndian {
+		for i, word := range words {
+			words[i] = bits.ReverseBytes64(word)
 		}
 	}
 }
