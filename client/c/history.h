@@ -1,5 +1,5 @@
-/* Names for checkpoints, and going back to an older one. These calls serve the SCR and VeloC
- * libraries, and are not installed. One rank makes them for the whole run. */
+/* What the SCR and VeloC libraries need beyond kedge.h, chiefly names for checkpoints and going
+ * back to an older one. One rank does those for the whole run. This header is not installed. */
 #ifndef KEDGE_HISTORY_H
 #define KEDGE_HISTORY_H
 
@@ -18,5 +18,7 @@ int kedge_label(kedge_t *k, const char *label);
 int kedge_list_kept(kedge_t *k, kedge_kept_t **kept, size_t *count);
 /* Pins the newer checkpoints, and does as `kedge rollback` does. That ends the run. */
 int kedge_roll_back(kedge_t *k, int64_t id);
+/* Deletes the files that a failed checkpoint call has left for a second try. */
+void kedge_discard_files(kedge_t *k);
 
 #endif

@@ -7,5 +7,6 @@ $(patsubst %.c,$(BUILD)/obj/%.o,$(wildcard client/dropin/*.c client/veloc/*.c cl
 	@mkdir -p $(@D)
 	$(MPICC) -std=gnu11 -fPIC -Iclient/c -Iclient/dropin $(WARN) $(CPPFLAGS) $(CFLAGS) -c -o $@ $<
 
-LINK_DROPIN = $(MPICC) -shared -Wl,-soname,$(@F) -Wl,--no-undefined -Wl,-rpath,'$$ORIGIN' $(LDFLAGS) -o $@ \
+# nodelete: a binding may unload the library while its threads run.
+LINK_DROPIN = $(MPICC) -shared -pthread -Wl,-soname,$(@F) -Wl,-z,nodelete -Wl,--no-undefined -Wl,-rpath,'$$ORIGIN' $(LDFLAGS) -o $@ \
     $(filter %.o,$^) -L$(BUILD)/lib -lkedge

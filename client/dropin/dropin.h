@@ -5,6 +5,7 @@
 
 #include <mpi.h>
 #include <stdbool.h>
+#include <sys/stat.h>
 
 #include "kedge.h"
 
@@ -16,9 +17,8 @@ extern struct dropin {
   kedge_t *kedge; /* NULL unless open */
   MPI_Comm comm;  /* the library's own, or MPI_COMM_NULL for a lone process */
   int rank;
-  /* The program failed to restart from the job's checkpoint, and cannot be told that from
-   * there being none. If it starts afresh, its checkpoints must not push the real ones out. */
-  bool restart_failed;
+  int64_t found_id; /* of the first checkpoint that a probe found, or 0 */
+  bool restored;    /* since the run began or went back; the library then judges whether it continues that work */
 } dropin;
 
 /* Both print a line and return false: the first on this rank, the second on rank 0 only. */
@@ -31,11 +31,19 @@ bool dropin_everywhere(bool ok);
 
 bool dropin_open(MPI_Comm comm);
 bool dropin_is_open(void);
+/* Collective: begins a new run, after a rollback has ended this one. Nothing stays protected. */
+bool dropin_reopen(void);
 /* Waits until the latest checkpoint has reached level, and closes. */
 bool dropin_close(int level);
 
 /* kedge_probe, passing over checkpoints that turn out to be lost. */
 int dropin_probe(kedge_info_t *info);
+/* kedge_restore, which prints the cause of a failure. */
+int dropin_restore(void);
+/* Whether the user has said, with KEDGE_REPLACE, that this run may push out what it found. */
+bool dropin_may_replace(void);
+/* Gives up a checkpoint because the run does not continue the saved work. Returns false. */
+bool dropin_refuse(const char *cause);
 enum capture {
   COPY_NOW,
   COPY_LATER, /* the memory is the library's, which calls kedge_before_write */
@@ -43,22 +51,53 @@ enum capture {
 };
 /* Takes a checkpoint of what is protected. It waits for room, and for the one before. With wait,
  * or if the one before was not saved, success means saved: two are never lost unnoticed. */
-bool dropin_checkpoint(int64_t step, enum capture capture, bool wait);
+bool dropin_checkpoint(const char *label, int64_t step, enum capture capture, bool wait);
 /* Gives up the checkpoint that this rank would have taken, for all ranks. Returns false. */
 bool dropin_skip(const char *why);
 /* Whether the latest checkpoint, if there is one, reaches level. */
 bool dropin_wait(int level);
 
+/* older.c */
+
+/* Which kept checkpoints would do. */
+struct wish {
+  const char *label; /* NULL: any that the job has not left behind */
+  bool or_unlabelled;
+  int64_t min_step, max_step;
+};
+struct older {
+  int64_t id, step; /* id 0: none */
+  bool behind_durable;
+};
+/* Collective: finds the newest that would do. Returns false if the checkpoints cannot be listed. */
+bool older_find(struct wish wish, struct older *found);
+/* Whether a program that has rejected a checkpoint may have this one instead. If not, says why. */
+bool older_may_stand_in(const struct older *older);
+/* Collective: a rollback that pins what it leaves. The next probe finds that checkpoint, under a new ID. */
+bool older_go_back(const struct older *older);
+bool older_read_settings(void);
+
 /* files.c */
 
 /* Creates the directories above path. */
 bool dropin_make_parents(const char *path);
-void dropin_empty_dir(const char *dir);
-bool dropin_copy(const char *from, const char *to);
+/* Removes what it can, and is quiet if another rank does the same. */
+void dropin_remove_tree(const char *path);
+/* Replaces `to` by a new file. */
+bool dropin_copy(const char *from, const char *to, mode_t mode);
+bool dropin_same_bytes(const char *a, const char *b);
+int64_t dropin_mtime_ns(const struct stat *info);
 /* Syncs a file, or a directory. */
 bool dropin_sync(const char *path);
-/* Syncs the directories above an absolute path. */
-bool dropin_sync_parents(const char *path);
+
+/* Directories that have new entries. Each is synced once, since that is a request to a metadata server. */
+struct parents {
+  void *tree;
+};
+/* Adds the directories above an absolute path. */
+bool parents_add(struct parents *parents, const char *path);
+/* Syncs and forgets them. */
+bool parents_sync(struct parents *parents);
 
 /* settings.c: a key is the name of its environment variable, which overrides the other sources. */
 

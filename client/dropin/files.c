@@ -3,7 +3,9 @@
 #include <fcntl.h>
 #include <ftw.h>
 #include <limits.h>
+#include <search.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/sendfile.h>
 #include <sys/stat.h>
@@ -11,20 +13,15 @@
 
 #include "dropin.h"
 
-static bool each_parent(const char *path, bool (*visit)(const char *)) {
+#define FOR_EACH_PARENT(dir, path) \
+  for (const char *slash = (path); (slash = strchr(slash + 1, '/')) && snprintf(dir, sizeof dir, "%.*s", (int)(slash - (path)), (path));)
+
+bool dropin_make_parents(const char *path) {
   char dir[PATH_MAX];
-  for (const char *slash = path; (slash = strchr(slash + 1, '/'));) {
-    snprintf(dir, sizeof dir, "%.*s", (int)(slash - path), path);
-    if (!visit(dir)) return false;
-  }
+  FOR_EACH_PARENT(dir, path)
+    if (access(dir, F_OK) != 0 && mkdir(dir, 0777) != 0 && errno != EEXIST) return dropin_fail("create %s: %m", dir);
   return true;
 }
-
-static bool make_dir(const char *dir) {
-  return access(dir, F_OK) == 0 || mkdir(dir, 0777) == 0 || errno == EEXIST || dropin_fail("create %s: %m", dir);
-}
-
-bool dropin_make_parents(const char *path) { return each_parent(path, make_dir); }
 
 bool dropin_sync(const char *path) {
   int fd = open(path, O_RDONLY | O_CLOEXEC);
@@ -35,22 +32,43 @@ bool dropin_sync(const char *path) {
   return ok;
 }
 
-/* A directory that this user cannot write has no new entry of ours. */
-static bool sync_dir(const char *dir) { return access(dir, R_OK | W_OK) != 0 || dropin_sync(dir); }
+static int by_name(const void *a, const void *b) { return strcmp(a, b); }
 
-bool dropin_sync_parents(const char *path) { return each_parent(path, sync_dir); }
-
-static int remove_below(const char *path, const struct stat *info, int type, struct FTW *position) {
-  (void)info, (void)type;
-  return position->level > 0 && remove(path) != 0;
+bool parents_add(struct parents *parents, const char *path) {
+  char dir[PATH_MAX];
+  FOR_EACH_PARENT(dir, path) {
+    if (tfind(dir, &parents->tree, by_name)) continue;
+    char *copy = strdup(dir);
+    if (!copy || !tsearch(copy, &parents->tree, by_name)) return free(copy), dropin_fail("out of memory");
+  }
+  return true;
 }
 
-void dropin_empty_dir(const char *dir) { nftw(dir, remove_below, 8, FTW_DEPTH | FTW_PHYS); }
+bool parents_sync(struct parents *parents) {
+  bool ok = true;
+  while (parents->tree) {
+    char *dir = *(char **)parents->tree;
+    /* A directory that this user cannot write has no new entry of ours. */
+    ok = ok && (access(dir, R_OK | W_OK) != 0 || dropin_sync(dir));
+    tdelete(dir, &parents->tree, by_name);
+    free(dir);
+  }
+  return ok;
+}
 
-bool dropin_copy(const char *from, const char *to) {
+static int remove_entry(const char *path, const struct stat *info, int type, struct FTW *position) {
+  (void)info, (void)type, (void)position;
+  remove(path);
+  return 0;
+}
+
+void dropin_remove_tree(const char *path) { nftw(path, remove_entry, 8, FTW_DEPTH | FTW_PHYS); }
+
+bool dropin_copy(const char *from, const char *to, mode_t mode) {
   int in = open(from, O_RDONLY | O_CLOEXEC);
   if (in < 0) return dropin_fail("open %s: %m", from);
-  int out = open(to, O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666);
+  unlink(to);
+  int out = open(to, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode & 0777);
   ssize_t sent = -1;
   if (out >= 0) {
     do sent = sendfile(out, in, NULL, 1 << 30);
@@ -61,3 +79,20 @@ bool dropin_copy(const char *from, const char *to) {
   close(in);
   return sent == 0;
 }
+
+bool dropin_same_bytes(const char *a, const char *b) {
+  enum { PIECE = 1 << 20 };
+  FILE *x = fopen(a, "re"), *y = fopen(b, "re");
+  char *pieces = malloc(2 * PIECE);
+  bool same = x && y && pieces;
+  for (size_t got = PIECE; same && got == PIECE;) {
+    got = fread(pieces, 1, PIECE, x);
+    same = fread(pieces + PIECE, 1, PIECE, y) == got && !memcmp(pieces, pieces + PIECE, got) && !ferror(x) && !ferror(y);
+  }
+  free(pieces);
+  if (x) fclose(x);
+  if (y) fclose(y);
+  return same;
+}
+
+int64_t dropin_mtime_ns(const struct stat *info) { return info->st_mtim.tv_sec * 1000000000LL + info->st_mtim.tv_nsec; }

@@ -1,7 +1,8 @@
-#include <limits.h>
 #include <stdarg.h>
+#include <stdlib.h>
 
 #include "dropin.h"
+#include "history.h"
 #include "kedge_mpi.h"
 
 /* Attempts have a deadline of their own. This one ends a wait for a cluster that has no leader. */
@@ -69,6 +70,21 @@ bool dropin_open(MPI_Comm comm) {
   return false;
 }
 
+bool dropin_reopen(void) {
+  static int times;
+  char first[KEDGE_RUN_BYTES], run[KEDGE_RUN_BYTES];
+  kedge_new_run(first);
+  /* `kedge run` knows its runs by how their IDs begin. */
+  snprintf(run, sizeof run, "%.240s+%d", first, ++times);
+  MPI_Bcast(run, sizeof run, MPI_CHAR, 0, dropin.comm);
+  kedge_options_t options = {.run = run, .rank = dropin.rank};
+  MPI_Comm_size(dropin.comm, &options.size);
+  kedge_close(dropin.kedge);
+  latest = NONE_TAKEN;
+  dropin.restored = false;
+  return dropin_everywhere(dropin_ok(kedge_open(&dropin.kedge, &options)));
+}
+
 bool dropin_is_open(void) { return dropin.kedge || dropin_fail("the checkpoint library is not initialized"); }
 
 bool dropin_close(int level) {
@@ -89,11 +105,35 @@ __attribute__((destructor)) static void finish_copies(void) {
 
 int dropin_probe(kedge_info_t *info) {
   int code;
-  while ((code = kedge_probe(dropin.kedge, info)) == KEDGE_ELOST) dropin_ok(code);
+  kedge_info_t found;
+  while ((code = kedge_probe(dropin.kedge, &found)) == KEDGE_ELOST) dropin_ok(code);
   if (code < 0) dropin_ok(code);
+  if (!dropin.found_id) dropin.found_id = found.id;
+  if (info) *info = found;
   static bool told;
   if (code == KEDGE_OK && *kedge_error(dropin.kedge) && !told) told = !dropin_tell("%s", kedge_error(dropin.kedge));
   return code;
+}
+
+int dropin_restore(void) {
+  int code = kedge_restore(dropin.kedge, NULL);
+  dropin.restored |= dropin_ok(code);
+  return code;
+}
+
+bool dropin_may_replace(void) {
+  const char *word = getenv("KEDGE_REPLACE");
+  return word && *word && strtoll(word, NULL, 10) >= dropin.found_id;
+}
+
+bool dropin_refuse(const char *cause) {
+  char why[512];
+  snprintf(why, sizeof why,
+           "%.250s, so it may not push out the job's checkpoints; run it again, go back with `kedge rollback ID`, "
+           "or set KEDGE_REPLACE=%lld to replace them",
+           cause, (long long)dropin.found_id);
+  dropin_tell("%s", why);
+  return dropin_skip(why);
 }
 
 bool dropin_wait(int level) {
@@ -111,23 +151,18 @@ bool dropin_skip(const char *why) {
   return false;
 }
 
-bool dropin_checkpoint(int64_t step, enum capture capture, bool wait) {
-  if (dropin.restart_failed) {
-    const char *why =
-        "this run failed to restart from the job's checkpoint, so it may not replace it; run it again, "
-        "go back with `kedge rollback ID`, or start afresh with `kedge reset`";
-    dropin_tell("%s", why);
-    return dropin_skip(why);
-  }
+bool dropin_checkpoint(const char *label, int64_t step, enum capture capture, bool wait) {
   bool behind = !dropin_wait(KEDGE_SAVED);
-  int code = kedge_checkpoint(dropin.kedge, step, KEDGE_REQUIRED | (capture == BY_MODE ? 0 : KEDGE_DEFERRED));
+  /* If the agent does not answer this, the checkpoint fails as well, and says why. */
+  if (dropin.rank == 0) kedge_label(dropin.kedge, label);
+  unsigned flags = KEDGE_REQUIRED | (capture == BY_MODE ? 0 : KEDGE_DEFERRED) | (dropin.restored ? KEDGE_REPLACE : 0);
+  int code = kedge_checkpoint(dropin.kedge, step, flags);
   if (code == KEDGE_OK && capture == COPY_NOW) code = kedge_before_write(dropin.kedge, NULL);
   latest = code == KEDGE_OK ? PENDING : NOT_SAVED;
   if (code != KEDGE_OK) {
     dropin_fail("%s", kedge_error(dropin.kedge));
     /* Kedge keeps the files for a second try, but here the next checkpoint is a different one. */
-    char files[PATH_MAX];
-    if (kedge_write_path(dropin.kedge, ".", files, sizeof files) == KEDGE_OK) dropin_empty_dir(files);
+    kedge_discard_files(dropin.kedge);
     return false;
   }
   return !(wait || behind) || dropin_wait(KEDGE_SAVED);

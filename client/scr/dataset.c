@@ -1,39 +1,70 @@
+/* A dataset's routes, and its record in a checkpoint. */
 #define _GNU_SOURCE
 #include "dataset.h"
 
-#include <argz.h>
-#include <errno.h>
-#include <limits.h>
+#include <inttypes.h>
+#include <stdarg.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <unistd.h>
 
 static const char RECORD[] = "scr1";
 
+__attribute__((format(printf, 2, 3))) static bool add_string(struct strings *list, const char *format, ...) {
+  char line[2 * KEY_BYTES];
+  va_list arguments;
+  va_start(arguments, format);
+  vsnprintf(line, sizeof line, format, arguments);
+  va_end(arguments);
+  return !argz_add(&list->argz, &list->bytes, line) || dropin_fail("out of memory");
+}
+
+static bool add_strings(struct strings *list, struct strings more) {
+  return !more.bytes || !argz_append(&list->argz, &list->bytes, more.argz, more.bytes) || dropin_fail("out of memory");
+}
+
 void dataset_clear(struct dataset *d) {
-  free(d->keys);
+  free(d->keys.argz);
+  free(d->files.argz);
   *d = (struct dataset){0};
 }
 
+bool dataset_add_file(struct dataset *d, const struct file *f) {
+  return add_string(&d->files, "file %o %" PRId64 " %" PRId64 " %d %" PRIx64 " %s", f->mode, f->bytes, f->mtime_ns, f->base, f->slot,
+                    f->key);
+}
+
+bool dataset_next_file(const struct dataset *d, struct file *f) {
+  int key_at = 0;
+  if (!(f->line = argz_next(d->files.argz, d->files.bytes, f->line))) return false;
+  sscanf(f->line, "file %o %" SCNd64 " %" SCNd64 " %d %" SCNx64 " %n", &f->mode, &f->bytes, &f->mtime_ns, &f->base, &f->slot, &key_at);
+  f->key = f->line + key_at;
+  return true;
+}
+
 static bool has_key(const struct dataset *d, const char *wanted) {
-  FOR_EACH_KEY(key, d)
+  FOR_EACH_STRING(key, d->keys)
     if (!strcmp(key, wanted)) return true;
   return false;
 }
 
+bool dataset_written_path(const struct dataset *d, const char *key, char path[SCR_MAX_FILENAME]) {
+  if (d->where == IN_KEDGE) return dropin_ok(kedge_write_path(dropin.kedge, key, path, SCR_MAX_FILENAME));
+  struct file routed = routed_file(key);
+  return d->where == STAGED ? staged_path(d, &routed, path) : own_path(key, path);
+}
+
 bool dataset_route_write(struct dataset *d, const char *name, char path[SCR_MAX_FILENAME]) {
   char key[KEY_BYTES];
-  if (!key_of(name, key)) return false;
-  if (!has_key(d, key) && argz_add(&d->keys, &d->key_bytes, key)) return dropin_fail("out of memory");
-  if (d->in_place) return own_path(key, path) && dropin_make_parents(path);
-  return dropin_ok(kedge_write_path(dropin.kedge, key, path, SCR_MAX_FILENAME));
+  return key_of(name, key) && (has_key(d, key) || add_string(&d->keys, "%s", key)) && dataset_written_path(d, key, path) &&
+         (d->where == IN_KEDGE || dropin_make_parents(path));
 }
 
 /* Older programs name a file by its last part alone. Returns NULL unless exactly one key ends so. */
 static const char *key_by_last_part(const struct dataset *d, const char *wanted) {
   const char *found = NULL;
   int matches = 0;
-  FOR_EACH_KEY(key, d)
+  FOR_EACH_STRING(key, d->keys)
     if (!strcmp(basename(key), basename(wanted))) found = key, matches++;
   return matches == 1 ? found : NULL;
 }
@@ -45,83 +76,28 @@ bool dataset_route_read(const struct dataset *d, const char *name, char path[SCR
    * that the program did not name is the exception: it has no way to know its own directory. */
   bool guess = !has_key(d, named) && (!strchr(name, '/') || !strncmp(d->name, UNNAMED, strlen(UNNAMED)));
   const char *key = guess && key_by_last_part(d, named) ? key_by_last_part(d, named) : named;
-  if (d->in_place) return own_path(key, path) && access(path, R_OK) == 0;
+  if (d->where == IN_PLACE) return own_path(key, path) && access(path, R_OK) == 0;
   return kedge_read_path(dropin.kedge, key, path, SCR_MAX_FILENAME) == KEDGE_OK;
 }
 
-static uint64_t fnv1a(const char *text) {
-  uint64_t hash = 0xcbf29ce484222325u;
-  for (; *text; text++) hash = (hash ^ (unsigned char)*text) * 0x100000001b3u;
-  return hash;
-}
-
-static int compare_hashes(const void *a, const void *b) { return memcmp(a, b, sizeof(uint64_t)); }
-
-bool dataset_is_shared(const struct dataset *d) {
-  int size, count = (int)argz_count(d->keys, d->key_bytes), total = 0, shared = false;
-  MPI_Comm_size(dropin.comm, &size);
-  MPI_Allreduce(&count, &total, 1, MPI_INT, MPI_SUM, dropin.comm);
-  bool root = dropin.rank == 0;
-  uint64_t *hashes = calloc((size_t)(root ? total : count) + 1, sizeof *hashes), *next = hashes;
-  int *counts = calloc(root ? 2 * (size_t)size : 1, sizeof *counts), *offsets = root && counts ? counts + size : NULL;
-  /* In doubt, files count as shared: that is only slower. */
-  if (!dropin_everywhere(hashes && counts)) {
-    shared = true;
-  } else {
-    FOR_EACH_KEY(key, d) *next++ = fnv1a(key);
-    MPI_Gather(&count, 1, MPI_INT, counts, 1, MPI_INT, 0, dropin.comm);
-    for (int rank = 1; root && rank < size; rank++) offsets[rank] = offsets[rank - 1] + counts[rank - 1];
-    MPI_Gatherv(root ? MPI_IN_PLACE : hashes, count, MPI_UINT64_T, hashes, counts, offsets, MPI_UINT64_T, 0, dropin.comm);
-    if (root) qsort(hashes, total, sizeof *hashes, compare_hashes);
-    for (int i = 1; root && i < total; i++) shared |= hashes[i] == hashes[i - 1];
-  }
-  free(hashes);
-  free(counts);
-  return !dropin_everywhere(!shared);
-}
-
-/* Visits each file that the program both routed and created. */
-static bool each_in_place(const struct dataset *d, bool (*visit)(const char *key, const char *path)) {
-  char path[SCR_MAX_FILENAME];
-  FOR_EACH_KEY(key, d)
-    if (!own_path(key, path) || ((access(path, F_OK) == 0 || errno != ENOENT) && !visit(key, path))) return false;
+static bool hand_to_kedge(const struct dataset *d) {
+  char staged[SCR_MAX_FILENAME], held[PATH_MAX];
+  FOR_EACH_FILE(f, d)
+    if (S_ISREG(f.mode) && !(staged_path(d, &f, staged) && dropin_ok(kedge_write_path(dropin.kedge, f.key, held, sizeof held)) &&
+                             dropin_copy(staged, held, 0600)))
+      return false;
   return true;
 }
 
-static bool sync_file(const char *key, const char *path) {
-  (void)key;
-  return dropin_sync(path) && dropin_sync_parents(path);
-}
-
-static bool unlink_file(const char *key, const char *path) {
-  if (unlink(path) != 0 && errno != ENOENT) return dropin_fail("delete %s: %m", path);
-  char dir[SCR_MAX_FILENAME];
-  strcpy(dir, path);
-  do *strrchr(dir, '/') = 0;
-  while (*key == 'p' && strlen(dir) > strlen(prefix()) && rmdir(dir) == 0);
-  return true;
-}
-
-static bool hand_to_kedge(const char *key, const char *path) {
-  char held[PATH_MAX];
-  return dropin_ok(kedge_write_path(dropin.kedge, key, held, sizeof held)) && dropin_copy(path, held);
-}
-
-bool dataset_sync(const struct dataset *d) { return each_in_place(d, sync_file); }
-
-bool dataset_unlink(const struct dataset *d) { return each_in_place(d, unlink_file); }
-
-bool dataset_commit(const struct dataset *d, int64_t step, bool wait) {
-  char *record = NULL;
-  size_t bytes = 0;
-  bool ok = (!argz_add(&record, &bytes, d->held ? "held" : "in-place") && !argz_add(&record, &bytes, d->name) &&
-             !argz_append(&record, &bytes, d->keys, d->key_bytes)) ||
-            dropin_fail("out of memory");
-  ok = ok && (!d->held || !d->in_place || each_in_place(d, hand_to_kedge));
-  ok = ok && dropin_ok(kedge_protect(dropin.kedge, RECORD, record, bytes));
-  ok = ok ? dropin_checkpoint(step, COPY_NOW, wait) : dropin_skip("a rank could not gather its files; see the job's output");
+bool dataset_commit(const struct dataset *d, bool wait) {
+  struct strings record = {0};
+  bool ok = add_string(&record, d->held ? "held" : "in-place") && add_string(&record, "%s", d->name) &&
+            add_string(&record, "facts %" PRIx64 " %" PRId64 " %d %d %s", d->token, d->count, d->shared, d->asked, d->current) &&
+            add_strings(&record, d->keys) && add_strings(&record, d->files) && (!d->held || d->where == IN_KEDGE || hand_to_kedge(d)) &&
+            dropin_ok(kedge_protect(dropin.kedge, RECORD, record.argz, record.bytes));
+  ok = ok ? dropin_checkpoint(d->name, d->number, COPY_NOW, wait) : dropin_skip("a rank could not gather its files; see the job's output");
   kedge_unprotect(dropin.kedge, RECORD);
-  free(record);
+  free(record.argz);
   return ok;
 }
 
@@ -132,23 +108,52 @@ int dataset_probe(kedge_info_t *info, size_t *record_bytes) {
   return KEDGE_EMISMATCH;
 }
 
-static int restore_once(struct dataset *d) {
+static bool read_line(struct dataset *d, const char *line) {
+  int shared, asked, end;
+  if (sscanf(line, "facts %" SCNx64 " %" SCNd64 " %d %d%n", &d->token, &d->count, &shared, &asked, &end) != 4)
+    return add_string(strncmp(line, "file ", 5) ? &d->keys : &d->files, "%s", line);
+  d->shared = shared, d->asked = asked;
+  snprintf(d->current, sizeof d->current, "%s", line + end + 1);
+  return true;
+}
+
+/* The first release kept no modes, so its files stay private. */
+static bool list_saved_files(struct dataset *d) {
+  const char *key;
   size_t bytes;
-  int code = dataset_probe(NULL, &bytes);
-  if (code != KEDGE_OK) return code;
-  /* Two more zeros end both leading strings, whatever the region holds. */
-  char *record = calloc(bytes + 2, 1);
-  bool ok = (record || dropin_fail("out of memory")) && dropin_ok(kedge_protect(dropin.kedge, RECORD, record, bytes));
-  ok = dropin_ok(code = kedge_restore(dropin.kedge, NULL)) && ok;
-  kedge_unprotect(dropin.kedge, RECORD);
-  if (ok) {
-    const char *name = strchr(record, 0) + 1, *keys = strchr(name, 0) + 1;
-    d->held = !strcmp(record, "held");
-    d->in_place = !d->held;
-    snprintf(d->name, sizeof d->name, "%s", name);
-    ok = keys <= record + bytes && !argz_append(&d->keys, &d->key_bytes, keys, record + bytes - keys);
+  int is_file;
+  for (size_t i = 0; kedge_saved_entry(dropin.kedge, i, &key, &bytes, &is_file) == KEDGE_OK; i++) {
+    struct file f = routed_file(key);
+    f.mode = S_IFREG | 0600, f.bytes = (int64_t)bytes;
+    if (is_file && !dataset_add_file(d, &f)) return false;
   }
-  free(record);
+  return true;
+}
+
+static bool read_record(struct dataset *d, struct strings record) {
+  int position = 0;
+  d->count = d->number;
+  FOR_EACH_STRING(line, record) {
+    if (position == 0) d->held = !strcmp(line, "held");
+    if (position == 1) snprintf(d->name, sizeof d->name, "%s", line);
+    if (position++ > 1 && !read_line(d, line)) return false;
+  }
+  d->where = d->held ? IN_KEDGE : IN_PLACE;
+  return d->token || list_saved_files(d);
+}
+
+static int restore_once(struct dataset *d) {
+  struct strings record;
+  kedge_info_t info;
+  int code = dataset_probe(&info, &record.bytes);
+  if (code != KEDGE_OK) return code;
+  d->number = info.step;
+  /* One more zero ends the last string, whatever the region holds. */
+  record.argz = calloc(record.bytes + 1, 1);
+  bool ok = (record.argz || dropin_fail("out of memory")) && dropin_ok(kedge_protect(dropin.kedge, RECORD, record.argz, record.bytes));
+  ok = (code = dropin_restore()) == KEDGE_OK && ok && read_record(d, record);
+  kedge_unprotect(dropin.kedge, RECORD);
+  free(record.argz);
   return ok || code < 0 ? code : KEDGE_ESYSTEM;
 }
 
@@ -159,26 +164,4 @@ int dataset_restore(struct dataset *d) {
   int code;
   while ((code = restore_once(d)) == KEDGE_ELOST) continue;
   return dropin_everywhere(code >= 0) ? code : KEDGE_ESYSTEM;
-}
-
-/* Under a temporary name first, since the path may hold a file that someone still needs whole. */
-static bool publish_file(const char *key) {
-  char held[PATH_MAX], path[SCR_MAX_FILENAME], partial[PATH_MAX];
-  if (!dropin_ok(kedge_read_path(dropin.kedge, key, held, sizeof held)) || !own_path(key, path)) return false;
-  snprintf(partial, sizeof partial, "%.*s.kedge-partial-%d", (int)(basename(path) - path), path, dropin.rank);
-  if (dropin_make_parents(path) && dropin_copy(held, partial) && dropin_sync(partial) &&
-      (rename(partial, path) == 0 || dropin_fail("write %s: %m", path)))
-    return dropin_sync_parents(path);
-  unlink(partial);
-  return false;
-}
-
-bool dataset_publish(struct dataset *d) {
-  if (d->in_place) return true;
-  bool ok = true;
-  const char *key;
-  int is_file;
-  for (size_t i = 0; ok && kedge_saved_entry(dropin.kedge, i, &key, NULL, &is_file) == KEDGE_OK; i++)
-    ok = !is_file || publish_file(key);
-  return d->in_place = dropin_everywhere(ok);
 }

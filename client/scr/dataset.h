@@ -1,11 +1,20 @@
-/* An SCR dataset, and how it lies in a Kedge checkpoint.
+/* An SCR dataset, and how it lies in a Kedge checkpoint and in the prefix.
  *
  * A file's key is "prefix/" and its path below SCR_PREFIX, so that the directory can move between
  * runs, or "root/" and its absolute path. The region "scr1" is a row of strings that each end in a
- * zero byte: "held" or "in-place", the dataset's name, and this rank's keys. The checkpoint has
- * the files of a held dataset, under their keys. Those of the other kind are only at their own paths. */
+ * zero byte: "held" or "in-place", the dataset's name, and then any of
+ *
+ *   KEY                                        a path that this rank routed
+ *   file MODE BYTES MTIME_NS BASE SLOT KEY     a struct file
+ *   facts TOKEN COUNT SHARED ASKED CURRENT     the fields of struct dataset with those names
+ *
+ * The checkpoint has the files of a held dataset, under their keys. Those of the other kind are
+ * only at their own paths. The first release wrote neither "file" nor "facts". */
 #ifndef SCR_DATASET_H
 #define SCR_DATASET_H
+
+#include <argz.h>
+#include <limits.h>
 
 #include "dropin.h"
 #include "scr.h"
@@ -17,15 +26,46 @@ enum { SCR_FAILURE = 1, KEY_BYTES = SCR_MAX_FILENAME + 8 };
 /* With its number, the name of a dataset that the program did not name. */
 #define UNNAMED "scr.dataset."
 
-struct dataset {
-  char name[SCR_MAX_FILENAME];
-  bool held;     /* Kedge has the files, or will */
-  bool in_place; /* the program opens them at their own paths */
-  char *keys;    /* an argz vector */
-  size_t key_bytes;
+/* Where the program opens a dataset's files. */
+enum where {
+  IN_KEDGE,
+  STAGED, /* beside their own paths, to which they move once the checkpoint is saved */
+  IN_PLACE
 };
 
-#define FOR_EACH_KEY(key, dataset) for (const char *key = NULL; (key = argz_next((dataset)->keys, (dataset)->key_bytes, key));)
+struct strings {
+  char *argz;
+  size_t bytes;
+};
+
+struct dataset {
+  char name[SCR_MAX_FILENAME];
+  int64_t number; /* the step of its checkpoint */
+  enum where where;
+  bool held;                      /* Kedge has the files, or will */
+  uint64_t token;                 /* tells it from every other dataset; 0 if the first release wrote it */
+  int64_t count;                  /* of the job's checkpoints, up to this one */
+  bool shared;                    /* two ranks routed one path */
+  bool asked;                     /* the program that wrote it calls SCR_Have_restart */
+  char current[SCR_MAX_FILENAME]; /* the SCR_CURRENT that it descends from */
+  struct strings keys;            /* that this rank routed */
+  struct strings files;           /* that it answers for; a directory comes before its contents */
+  bool placed;                    /* its files were all put at their own paths, and no later ones over them */
+};
+
+/* A file or directory at, below or beside a routed path. Each routed path has a staging directory,
+ * which slot names. It stands for the first `base` bytes of the key. */
+struct file {
+  const char *key;
+  mode_t mode;
+  int64_t bytes, mtime_ns;
+  int base;
+  uint64_t slot;
+  const char *line; /* in dataset.files */
+};
+
+#define FOR_EACH_STRING(string, list) for (const char *string = NULL; (string = argz_next((list).argz, (list).bytes, string));)
+#define FOR_EACH_FILE(f, dataset) for (struct file f = {0}; dataset_next_file(dataset, &f);)
 
 /* paths.c */
 
@@ -33,24 +73,87 @@ bool set_prefix(const char *dir);
 const char *prefix(void);
 bool key_of(const char *name, char key[KEY_BYTES]);
 bool own_path(const char *key, char path[SCR_MAX_FILENAME]);
+uint64_t hash_of(const char *key);
+/* The routed path itself, with no stamp yet. */
+struct file routed_file(const char *key);
+/* DIR/.kedge-new/TOKEN/SLOT/NAME, for a file whose own path is DIR/NAME. */
+bool staged_path(const struct dataset *d, const struct file *f, char path[SCR_MAX_FILENAME]);
+/* The staging directory of f's SLOT, or the one `up` levels above it. */
+bool staging_dir(const struct dataset *d, const struct file *f, int up, char path[SCR_MAX_FILENAME]);
 
 /* dataset.c */
 
 void dataset_clear(struct dataset *d);
+bool dataset_add_file(struct dataset *d, const struct file *f);
+bool dataset_next_file(const struct dataset *d, struct file *f);
 bool dataset_route_write(struct dataset *d, const char *name, char path[SCR_MAX_FILENAME]);
 bool dataset_route_read(const struct dataset *d, const char *name, char path[SCR_MAX_FILENAME]);
-/* Collective: whether two ranks have routed one file. */
-bool dataset_is_shared(const struct dataset *d);
-/* Syncs the files that were written in place. */
-bool dataset_sync(const struct dataset *d);
-bool dataset_unlink(const struct dataset *d);
-bool dataset_commit(const struct dataset *d, int64_t step, bool wait);
+/* Where the program was told to write a routed path. */
+bool dataset_written_path(const struct dataset *d, const char *key, char path[SCR_MAX_FILENAME]);
+bool dataset_commit(const struct dataset *d, bool wait);
 /* Probes, and fails if the checkpoint is not a dataset. */
 int dataset_probe(kedge_info_t *info, size_t *record_bytes);
 /* Collective: restores the newest checkpoint. Returns KEDGE_OK, KEDGE_NONE or an error. */
 int dataset_restore(struct dataset *d);
-/* Collective: copies the files of the restored dataset to their own paths. */
+
+/* gather.c */
+
+/* Collective: sets d->shared. If every rank is valid, syncs and lists what they wrote. */
+bool dataset_gather(struct dataset *d, bool valid);
+
+/* place.c: all but the last two are collective. */
+
+/* Whether one of the own paths is taken. */
+bool dataset_would_overwrite(const struct dataset *d);
+/* Moves the staged files to their own paths. */
+bool dataset_place(struct dataset *d, bool is_checkpoint);
+/* Copies the restored files to their own paths, except over those that are there since it was placed. */
 bool dataset_publish(struct dataset *d);
+enum condition {
+  ABSENT,     /* some file is only in Kedge, or nowhere */
+  INTACT,     /* all are at their own paths */
+  EDITED,     /* somebody has changed one since */
+  OVERWRITTEN /* a later checkpoint may have, and Kedge has no copy */
+};
+/* Finishes a move that a crash cut short, and compares the restored dataset with its own paths. */
+bool dataset_inspect(struct dataset *d, enum condition *condition);
+void dataset_discard_staged(const struct dataset *d);
+/* Deletes the files at their own paths, if they are still the dataset's. */
+bool dataset_unlink(const struct dataset *d);
+
+/* placed.c: collective. */
+
+#define PLACED_LIST ".kedge-placed"
+enum placement { NOT_PLACED, PLACING, PLACED };
+/* With overwrites, no other checkpoint counts as placed any more. */
+bool placed_note(uint64_t token, enum placement placement, bool overwrites);
+/* Of token, or with 0 of whichever came last. */
+bool placed_read(uint64_t token, enum placement *placement);
+
+/* restart.c: collective. */
+
+/* With publish, the checkpoint is put at its own paths at once. current is SCR_CURRENT, or NULL. */
+bool restart_open(const char *current, bool publish);
+void restart_close(void);
+/* Sets *offered to the checkpoint that the program should read, or NULL. */
+bool restart_offer(const struct dataset **offered);
+/* missed is the last name that this rank could not route, or empty. */
+bool restart_complete(bool valid, const char *missed);
+/* SCR_Current. */
+bool restart_from(const char *name);
+/* Why the run may not push out the job's checkpoints, or NULL. Ends the offer if it is about to take one. */
+const char *restart_refusal(bool checkpointing);
+/* Gives a new dataset its place in the job's history. */
+void restart_describe(struct dataset *d);
+/* What is known of the checkpoint that a restart would get: no name if nothing. It has no keys or files. */
+const struct dataset *restart_newest(void);
+void restart_note_newest(const struct dataset *d);
+/* Puts that checkpoint at its own paths, unless it has been. */
+bool restart_publish_newest(void);
+/* Whether the program has called SCR_Have_restart. */
+bool restart_was_asked(void);
+/* Restores the newest checkpoint, or SCR_CURRENT, unless that has been done. */
+bool restart_load(void);
 
 /* advice.c */
 

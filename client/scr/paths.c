@@ -1,4 +1,4 @@
-#include <limits.h>
+#include <inttypes.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -49,4 +49,30 @@ bool key_of(const char *name, char key[KEY_BYTES]) {
 bool own_path(const char *key, char path[SCR_MAX_FILENAME]) {
   const char *rest = key + strcspn(key, "/");
   return snprintf(path, SCR_MAX_FILENAME, "%s%s", *key == 'p' ? prefix_dir : "", rest) < SCR_MAX_FILENAME || too_long(rest);
+}
+
+/* FNV-1a. */
+uint64_t hash_of(const char *key) {
+  uint64_t hash = 0xcbf29ce484222325u;
+  for (; *key; key++) hash = (hash ^ (unsigned char)*key) * 0x100000001b3u;
+  return hash;
+}
+
+struct file routed_file(const char *key) {
+  const char *slash = strrchr(key, '/');
+  return (struct file){.key = key, .base = (int)(slash ? slash - key : (long)strlen(key)), .slot = hash_of(key)};
+}
+
+bool staging_dir(const struct dataset *d, const struct file *f, int up, char path[SCR_MAX_FILENAME]) {
+  char key[2 * KEY_BYTES];
+  snprintf(key, sizeof key, "%.*s/.kedge-new/%" PRIx64 "/%" PRIx64, f->base, f->key, d->token, f->slot);
+  while (up-- > 0) *strrchr(key, '/') = 0;
+  return own_path(key, path);
+}
+
+bool staged_path(const struct dataset *d, const struct file *f, char path[SCR_MAX_FILENAME]) {
+  if (!staging_dir(d, f, 0, path)) return false;
+  if (strlen(path) + strlen(f->key + f->base) >= SCR_MAX_FILENAME) return too_long(f->key);
+  strcat(path, f->key + f->base);
+  return true;
 }

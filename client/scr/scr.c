@@ -1,5 +1,4 @@
 #define _GNU_SOURCE
-#include <limits.h>
 #include <stdarg.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -10,25 +9,24 @@
 enum { UNSET = -1 };
 
 static struct {
-  int bypass, global_restart, flush_on_restart, wait;
-  double flush;
-  char wanted[SCR_MAX_FILENAME]; /* SCR_Current's */
+  int bypass, wait;
+  double flush; /* SCR_FLUSH, or UNSET */
+  bool init_failed;
 
   enum { IDLE, WRITING, READING } phase;
-  struct dataset dataset; /* being written, or offered for restart */
+  struct dataset writing;
+  const struct dataset *reading;
+  char missed[SCR_MAX_FILENAME]; /* the last name that it does not have */
   int flags;
-  bool valid; /* no route has failed in this phase */
+  const char *refusal; /* why what is being written may replace nothing */
+  bool valid;          /* no route of what is being written has failed */
+  bool misused;        /* a dataset was started inside the restart, whose paths it must not get */
   double started;
-  int64_t number; /* of the latest dataset, and the step of its checkpoint */
-
-  enum { NOT_LOADED, OFFERED, OVER, REFUSED } restart;
-  bool asked_restart;
-  enum { UNKNOWN, OWN_FILES, SHARED_FILES } pattern;
-  char newest[SCR_MAX_FILENAME]; /* the checkpoint that a restart would get, if known */
-  bool newest_unpublished;
+  bool shares_files;
 
   struct written {
     struct dataset dataset;
+    bool is_checkpoint;
     struct written *next;
   } * written; /* in place by this run, for SCR_Delete */
 } state;
@@ -69,52 +67,36 @@ const char *SCR_Configf(const char *format, ...) {
 
 static bool read_prefix(void) { return set_prefix(settings_get("SCR_PREFIX") ? settings_get("SCR_PREFIX") : "."); }
 
-static bool read_settings(void) {
-  char usual[PATH_MAX];
+static bool read_settings(bool *publish) {
+  char usual[PATH_MAX], checked[SCR_MAX_FILENAME];
   if (!dropin_everywhere(read_prefix())) return false;
   snprintf(usual, sizeof usual, "%s/.scrconf", prefix());
   const char *named = settings_get("SCR_CONF_FILE");
-  state.bypass = UNSET;
-  state.wait = state.flush = 1;
-  if (!settings_load(named ? named : usual, "", named) || !read_prefix() || !advice_open() ||
+  int global_restart = 0, flush_on_restart = 0;
+  state.flush = state.bypass = UNSET;
+  state.wait = 1;
+  if (!settings_load(named ? named : usual, "", named) || !read_prefix() || !advice_open() || !older_read_settings() ||
       !settings_flag("SCR_CACHE_BYPASS", &state.bypass) || !settings_flag("CKPT:0 BYPASS", &state.bypass) ||
-      !settings_flag("SCR_GLOBAL_RESTART", &state.global_restart) ||
-      !settings_flag("SCR_FLUSH_ON_RESTART", &state.flush_on_restart) || !settings_flag("SCR_KEDGE_WAIT", &state.wait) ||
-      !settings_number("SCR_FLUSH", &state.flush) ||
-      (settings_get("SCR_CURRENT") && !copy_name(state.wanted, settings_get("SCR_CURRENT"))))
+      !settings_flag("SCR_GLOBAL_RESTART", &global_restart) || !settings_flag("SCR_FLUSH_ON_RESTART", &flush_on_restart) ||
+      !settings_flag("SCR_KEDGE_WAIT", &state.wait) || !settings_number("SCR_FLUSH", &state.flush) ||
+      (settings_get("SCR_CURRENT") && !copy_name(checked, settings_get("SCR_CURRENT"))))
     return false;
+  *publish = global_restart || flush_on_restart;
   settings_report_unused("SCR_");
   return true;
 }
 
-static bool refuse_restart(void) {
-  state.restart = REFUSED;
-  dropin.restart_failed = true;
-  return false;
-}
-
-static bool load_restart(void) {
-  if (state.restart != NOT_LOADED) return state.restart != REFUSED;
-  int code = dataset_restore(&state.dataset);
-  if (code < 0) return refuse_restart();
-  state.restart = code == KEDGE_OK ? OFFERED : OVER;
-  if (code == KEDGE_NONE) return true;
-  strcpy(state.newest, state.dataset.name);
-  if (state.dataset.held) state.pattern = OWN_FILES;
-  if ((state.global_restart || state.flush_on_restart) && !dataset_publish(&state.dataset)) return refuse_restart();
-  state.newest_unpublished = !state.dataset.in_place;
-  return true;
-}
-
 int SCR_Init(void) {
+  int enabled = 1;
+  if (!settings_flag("SCR_ENABLE", &enabled) || !enabled) return SCR_FAILURE;
+  if (!dropin.kedge) state = (__typeof__(state)){.init_failed = true};
   if (!dropin_open(MPI_COMM_WORLD)) return SCR_FAILURE;
-  memset(&state, 0, sizeof state);
-  kedge_info_t newest = {0};
-  bool ok = dropin_everywhere(read_settings()) && dropin_everywhere(dataset_probe(&newest, &(size_t){0}) >= 0);
-  state.number = newest.step;
-  /* A program with these settings may read its files without any further call. */
-  ok = ok && (!(state.global_restart || state.flush_on_restart) || load_restart());
-  if (!ok) dropin_close(KEDGE_SAVED);
+  bool publish = false, ok = dropin_everywhere(read_settings(&publish)) && restart_open(settings_get("SCR_CURRENT"), publish);
+  if (!ok) {
+    restart_close();
+    dropin_close(KEDGE_SAVED);
+  }
+  state.init_failed = !ok;
   return result(ok);
 }
 
@@ -122,9 +104,9 @@ int SCR_Finalize(void) {
   if (!dropin_is_open()) return SCR_FAILURE;
   bool ok = dropin_everywhere(dropin_wait(KEDGE_DURABLE));
   /* A job that was told to stop has time for one pass through the store, and will resume from Kedge's copy. */
-  if (state.newest_unpublished && state.flush && !(advice_was_stop() && state.asked_restart))
-    ok = dataset_restore(&state.dataset) == KEDGE_OK && dataset_publish(&state.dataset) && ok;
-  dataset_clear(&state.dataset);
+  if (state.flush && !(advice_was_stop() && restart_was_asked())) ok = restart_publish_newest() && ok;
+  restart_close();
+  dataset_clear(&state.writing);
   for (struct written *w; (w = state.written); free(w)) {
     state.written = w->next;
     dataset_clear(&w->dataset);
@@ -132,13 +114,20 @@ int SCR_Finalize(void) {
   return result(dropin_close(KEDGE_SAVED) && ok);
 }
 
+static bool route(const char *name, char *path) {
+  /* A program that overlooks such a failure would write over its good files. */
+  if (state.init_failed || state.misused) return dropin_fail("%s gets no path, since an earlier SCR call failed", name);
+  if (!dropin.kedge || state.phase == IDLE) return copy_name(path, name);
+  if (state.phase == WRITING) return dataset_route_write(&state.writing, name, path);
+  if (dataset_route_read(state.reading, name, path)) return true;
+  strcpy(state.missed, name);
+  return false;
+}
+
 int SCR_Route_file(const char *name, char *path) {
   char own[SCR_MAX_FILENAME]; /* name and path may be one buffer */
   if (!path) return result(dropin_fail("the buffer for SCR_Route_file's path is NULL"));
-  bool ok = copy_name(own, name);
-  if (ok && (!dropin.kedge || state.phase == IDLE)) return result(copy_name(path, own));
-  ok = ok &&
-       (state.phase == WRITING ? dataset_route_write(&state.dataset, own, path) : dataset_route_read(&state.dataset, own, path));
+  bool ok = copy_name(own, name) && route(own, path);
   state.valid &= ok;
   if (!ok) *path = 0;
   return result(ok);
@@ -146,55 +135,80 @@ int SCR_Route_file(const char *name, char *path) {
 
 /* Without SCR_CACHE_BYPASS=0, SCR lets ranks share a file, and lets a program restart by opening
  * the paths itself. Files go straight to Kedge only once the program has shown that it does neither. */
-static bool checkpoint_in_place(void) {
-  if (state.bypass == 1 || state.pattern == SHARED_FILES) return true;
-  return state.bypass == UNSET && (state.pattern == UNKNOWN || !state.asked_restart);
+static bool needs_own_paths(const struct dataset *d) {
+  const struct dataset *newest = restart_newest();
+  bool flush_is_due = state.flush >= 1 && state.flush < 1e18 && d->count % (int64_t)state.flush == 0;
+  if (state.bypass == 1 || state.shares_files || newest->shared || flush_is_due || state.flags & SCR_FLAG_OUTPUT) return true;
+  return state.bypass == UNSET && (!newest->held || !restart_was_asked());
 }
 
 int SCR_Start_output(const char *name, int flags) {
+  state.misused = state.phase == READING;
   if (!in_phase(IDLE, __func__)) return SCR_FAILURE;
-  if (state.restart != REFUSED) state.restart = OVER;
-  dataset_clear(&state.dataset);
-  snprintf(state.dataset.name, sizeof state.dataset.name, UNNAMED "%lld", (long long)++state.number);
-  state.valid = !name || !*name || copy_name(state.dataset.name, name);
-  state.dataset.in_place = flags != SCR_FLAG_CHECKPOINT || checkpoint_in_place();
+  struct dataset *d = &state.writing;
+  bool is_checkpoint = flags & SCR_FLAG_CHECKPOINT;
   state.flags = flags;
+  state.refusal = restart_refusal(is_checkpoint);
+  dataset_clear(d);
+  restart_describe(d);
+  snprintf(d->name, sizeof d->name, UNNAMED "%lld", (long long)d->number);
+  state.valid = !name || !*name || copy_name(d->name, name);
+  d->held = is_checkpoint && state.bypass != 1;
+  if (is_checkpoint)
+    d->where = needs_own_paths(d) ? STAGED : IN_KEDGE;
+  else
+    d->where = state.refusal ? STAGED : IN_PLACE;
   state.started = MPI_Wtime();
   state.phase = WRITING;
   return result(state.valid);
 }
 
-static bool complete_checkpoint(struct dataset *d) {
-  bool shared = dataset_is_shared(d);
-  state.pattern = shared || state.pattern == SHARED_FILES ? SHARED_FILES : OWN_FILES;
-  if (shared && !d->in_place) {
+/* The files of a checkpoint that was not saved may not replace those of one that was. */
+static bool place_unless_taken(struct dataset *d) {
+  if (!dataset_would_overwrite(d)) return dataset_place(d, false);
+  return dropin_tell("%s would replace files at its own paths, so it stays in the .kedge-new directories beside them", d->name);
+}
+
+static bool complete_checkpoint(struct dataset *d, bool valid) {
+  state.shares_files |= d->shared;
+  if (state.refusal) return dropin_refuse(state.refusal);
+  if (d->shared && d->where == IN_KEDGE) {
     dropin_tell(
-        "several ranks wrote one file of %s, which nodes cannot hold; it is not saved, and later ones will be written in place. "
-        "Set SCR_CACHE_BYPASS=1 to do so from the start",
+        "several ranks wrote one file of %s, which nodes cannot hold; it is not saved, and later ones will go to their own paths. "
+        "Unset SCR_CACHE_BYPASS to do so from the start",
         d->name);
-    return dropin_skip("several ranks wrote one file; set SCR_CACHE_BYPASS=1");
+    return dropin_skip("several ranks wrote one file; unset SCR_CACHE_BYPASS");
   }
-  d->held = !shared && state.bypass != 1;
-  if (!dropin_everywhere(dataset_commit(d, state.number, state.wait))) return false;
-  strcpy(state.newest, d->name);
-  state.newest_unpublished = !d->in_place;
-  advice_note_checkpoint(MPI_Wtime() - state.started);
-  return true;
+  if (!valid) return dropin_skip("the checkpoint is not valid on every rank");
+  bool staged = d->where == STAGED, saved = dropin_everywhere(dataset_commit(d, state.wait || staged));
+  /* The newest durable checkpoint may have no files but those. */
+  bool safe = saved && (!staged || restart_newest()->held || !dataset_would_overwrite(d) || dropin_everywhere(dropin_wait(KEDGE_DURABLE)));
+  if (staged && !safe) place_unless_taken(d);
+  bool ok = safe && (!staged || dataset_place(d, true));
+  if (saved) restart_note_newest(d);
+  if (ok) advice_note_checkpoint(MPI_Wtime() - state.started);
+  return ok;
 }
 
 int SCR_Complete_output(int valid) {
   if (!in_phase(WRITING, __func__)) return SCR_FAILURE;
   state.phase = IDLE;
-  struct dataset *d = &state.dataset;
-  bool ok = dropin_everywhere(valid && state.valid && (!d->in_place || dataset_sync(d)));
+  struct dataset *d = &state.writing;
+  bool is_checkpoint = state.flags & SCR_FLAG_CHECKPOINT, ok = dataset_gather(d, valid && state.valid);
   if (!ok) dropin_tell("%s is not valid on every rank, so no restart will use it", d->name);
-  if (state.flags & SCR_FLAG_CHECKPOINT)
-    ok = ok ? complete_checkpoint(d) : dropin_skip("the program reported that its checkpoint is not valid");
-  struct written *w = d->in_place ? malloc(sizeof *w) : NULL;
+  if (d->where == STAGED && (!ok || (is_checkpoint && state.refusal))) {
+    dataset_discard_staged(d);
+    MPI_Barrier(dropin.comm); /* before a rank stages the next dataset there */
+  }
+  if (is_checkpoint)
+    ok = complete_checkpoint(d, ok);
+  else if (ok && d->where == STAGED)
+    ok = place_unless_taken(d);
+  struct written *w = d->where == IN_PLACE ? malloc(sizeof *w) : NULL;
   if (w) {
-    *w = (struct written){*d, state.written};
+    *w = (struct written){*d, is_checkpoint, state.written};
     state.written = w;
-    d->keys = NULL;
+    *d = (struct dataset){0};
   }
   dataset_clear(d);
   return result(ok);
@@ -207,17 +221,9 @@ int SCR_Complete_checkpoint(int valid) { return SCR_Complete_output(valid); }
 int SCR_Have_restart(int *flag, char *name) {
   if (!flag) return result(dropin_fail("the flag for SCR's answer is NULL"));
   *flag = 0;
-  if (!in_phase(IDLE, __func__)) return SCR_FAILURE;
-  state.asked_restart = true;
-  if (!load_restart()) return SCR_FAILURE;
-  if (state.restart != OFFERED) return SCR_SUCCESS;
-  if (*state.wanted && strcmp(state.wanted, state.dataset.name)) {
-    dropin_tell("%s was asked for, but a restart can only have the newest checkpoint, %s; to go back, use `kedge rollback ID`",
-                state.wanted, state.dataset.name);
-    return result(refuse_restart());
-  }
-  *flag = 1;
-  if (name) strcpy(name, state.dataset.name);
+  if (!in_phase(IDLE, __func__) || !restart_offer(&state.reading)) return SCR_FAILURE;
+  *flag = state.reading != NULL;
+  if (*flag && name) strcpy(name, state.reading->name);
   return SCR_SUCCESS;
 }
 
@@ -226,51 +232,43 @@ int SCR_Start_restart(char *name) {
   if (SCR_Have_restart(&offered, name) != SCR_SUCCESS) return SCR_FAILURE;
   if (!offered) return result(dropin_tell("there is no checkpoint to restart from; ask SCR_Have_restart first"));
   state.phase = READING;
-  state.valid = true;
+  *state.missed = 0;
   return SCR_SUCCESS;
 }
 
 int SCR_Complete_restart(int valid) {
   if (!in_phase(READING, __func__)) return SCR_FAILURE;
   state.phase = IDLE;
-  if (dropin_everywhere(valid)) {
-    state.restart = OVER;
-    return SCR_SUCCESS;
-  }
-  if (!state.dataset.in_place && !dropin_everywhere(state.valid) && dataset_publish(&state.dataset))
-    return result(
-        dropin_tell("a rank looked for a file that it did not write, so %s is now at its own paths and is offered again. "
-                    "Set SCR_GLOBAL_RESTART=1 to do so from the start",
-                    state.dataset.name));
-  dropin_tell("the program could not read %s; to restart from an earlier checkpoint, use `kedge rollback ID`",
-              state.dataset.name);
-  return result(refuse_restart());
+  state.misused = false;
+  return result(restart_complete(valid, state.missed));
 }
 
 int SCR_Current(const char *name) {
-  if (!in_phase(IDLE, __func__) || !copy_name(state.wanted, name)) return SCR_FAILURE;
-  return SCR_SUCCESS;
+  char checked[SCR_MAX_FILENAME];
+  return result(in_phase(IDLE, __func__) && copy_name(checked, name) && restart_from(checked));
 }
 
 static bool forget(const char *name, bool unlink) {
   char checked[SCR_MAX_FILENAME];
-  if (!in_phase(IDLE, unlink ? "SCR_Delete" : "SCR_Drop") || !copy_name(checked, name) || !load_restart()) return false;
-  if (!strcmp(name, state.newest))
+  if (!in_phase(IDLE, unlink ? "SCR_Delete" : "SCR_Drop") || !copy_name(checked, name) || !restart_load()) return false;
+  if (!strcmp(name, restart_newest()->name))
     return dropin_tell("%s is the newest checkpoint, which a program cannot remove; use `kedge rollback ID` or `kedge reset`",
                        name);
-  /* The checkpoint that replaces it may still be on its way. */
-  bool ok = state.wait || dropin_everywhere(dropin_wait(KEDGE_SAVED));
+  bool ok = true;
   for (struct written **link = &state.written, *w; ok && (w = *link);) {
     if (strcmp(w->dataset.name, name)) {
       link = &w->next;
       continue;
     }
-    ok = !unlink || dataset_unlink(&w->dataset);
+    /* Before a checkpoint's only files go, the one that replaces it must outlive the nodes. */
+    if (unlink && w->is_checkpoint && !w->dataset.held && !dropin_everywhere(dropin_wait(KEDGE_DURABLE)))
+      return dropin_tell("%s is not deleted, since the latest checkpoint is not durable", name);
+    ok = dropin_everywhere(!unlink || dataset_unlink(&w->dataset));
     *link = w->next;
     dataset_clear(&w->dataset);
     free(w);
   }
-  return dropin_everywhere(ok);
+  return ok;
 }
 
 int SCR_Drop(const char *name) { return result(forget(name, false)); }

@@ -31,7 +31,7 @@ int SCR_Init(void);
 /* Waits until the last checkpoint is durable. */
 int SCR_Finalize(void);
 
-/* The path to open in place of name. Outside a start and its complete, that is name itself. */
+/* The path to open in place of name, which must then be written. Outside a start and its complete, that is name itself. */
 int SCR_Route_file(const char *name, char *path);
 
 /* name may be NULL, here and in the restart calls. */
@@ -43,12 +43,13 @@ int SCR_Complete_checkpoint(int valid);
 
 int SCR_Have_restart(int *flag, char *name);
 int SCR_Start_restart(char *name);
+/* After a failure, SCR_Have_restart offers the checkpoint before, unless that is behind the newest durable one. */
 int SCR_Complete_restart(int valid);
 
 int SCR_Need_checkpoint(int *flag);
 int SCR_Should_exit(int *flag);
 
-/* Restart from this checkpoint, and no other. */
+/* Rolls the job back to this checkpoint, and puts its files at their own paths. */
 int SCR_Current(const char *name);
 /* Forget a dataset. SCR_Delete also removes the files that this run wrote at their own paths. */
 int SCR_Drop(const char *name);

@@ -56,15 +56,26 @@ int entries_protect(const struct entries *list) {
   struct entries now = {0};
   int code = KEDGE_OK;
   for (size_t i = 0; i < list->count; i++) {
-    const struct entry *entry = &list->at[i];
-    bool kept = contains(&protected, entry, i);
-    if (!kept && (code || (code = kedge_protect(dropin.kedge, entry->name, entry->ptr, entry->bytes)))) continue;
-    if (entries_add(&now, *entry)) continue;
-    kedge_unprotect(dropin.kedge, entry->name);
+    struct entry entry = list->at[i];
+    if (!contains(&protected, &entry, i)) {
+      if (code) continue;
+      /* A name that failed stops checkpoints. It is listed as no memory at all, so that the next call withdraws it. */
+      if ((code = kedge_protect(dropin.kedge, entry.name, entry.ptr, entry.bytes))) entry.ptr = MAP_FAILED;
+    }
+    if (entries_add(&now, entry)) continue;
+    kedge_unprotect(dropin.kedge, entry.name);
     code = KEDGE_ESYSTEM;
   }
   entries_clear(&protected);
   protected = now;
+  return code;
+}
+
+int entries_restore(void) {
+  int code = dropin_restore(), is_file;
+  const char *name;
+  for (size_t i = 0; code == KEDGE_OK && kedge_saved_entry(dropin.kedge, i, &name, NULL, &is_file) == KEDGE_OK; i++)
+    if (!is_file && !find(&protected, name, i)) kedge_unprotect(dropin.kedge, name);
   return code;
 }
 

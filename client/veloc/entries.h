@@ -4,7 +4,7 @@
  *   NAME:file                 the routed file
  *   NAME:veloc1@VERSION/RANK  one byte, so that a probe finds the version without a restore
  *
- * Kedge restores only the newest checkpoint, so each one also carries the latest version of every other name. */
+ * A restart gets one checkpoint, so each one also carries the latest version of every other name. */
 #ifndef VELOC_ENTRIES_H
 #define VELOC_ENTRIES_H
 
@@ -37,6 +37,8 @@ void copies_free(struct entries *list);
 
 /* Makes list, and nothing else, the regions that Kedge protects. Returns a KEDGE_ code. */
 int entries_protect(const struct entries *list);
+/* Restores those, and leaves the rest out on purpose: saved_carry_others keeps the other names. */
+int entries_restore(void);
 /* VeloC allows regions to overlap, and Kedge does not. This sorts the list by address. */
 bool entries_overlap(struct entries *list);
 

@@ -1,15 +1,15 @@
 #define _GNU_SOURCE
+#include <fcntl.h>
 #include <limits.h>
 #include <stdio.h>
 #include <string.h>
-#include <sys/mman.h>
 #include <unistd.h>
 
 #include "entries.h"
 
 static unsigned own_id;
 
-/* Every name but carried_for is in carried (a file's id is a memfd), as the newest checkpoint has it. */
+/* Every name but carried_for is in carried (a file's id is a descriptor), as the newest checkpoint has it. */
 static struct entries carried, carried_files;
 static char carried_for[NAME_BYTES];
 static bool job_is_empty;
@@ -71,11 +71,17 @@ int saved_find(const char *name, int *version, struct entries *regions) {
   return code;
 }
 
-static bool copy_carried_file(const struct entry *file, bool into_checkpoint) {
+/* An open file outlives the checkpoint call that takes the restored ones away. */
+static bool hold_file(struct entry *file) {
+  char path[PATH_MAX];
+  return dropin_ok(kedge_read_path(dropin.kedge, file->name, path, sizeof path)) &&
+         ((file->id = open(path, O_RDONLY | O_CLOEXEC)) >= 0 || dropin_fail("open %s: %m", path));
+}
+
+static bool carry_file(const struct entry *file) {
   char held[32], path[PATH_MAX];
   snprintf(held, sizeof held, "/proc/self/fd/%d", file->id);
-  if (into_checkpoint) return dropin_ok(kedge_write_path(dropin.kedge, file->name, path, sizeof path)) && dropin_copy(held, path);
-  return dropin_ok(kedge_read_path(dropin.kedge, file->name, path, sizeof path)) && dropin_copy(path, held);
+  return dropin_ok(kedge_write_path(dropin.kedge, file->name, path, sizeof path)) && dropin_copy(held, path, 0600);
 }
 
 /* The program's memory has moved on, and its last vote may have failed on another rank, so only
@@ -89,14 +95,14 @@ static int fetch_others(const char *name) {
   bool ok = true;
   for (size_t i = 0; ok && saved_entry(i, &entry, &is_file); i++) {
     if (after_name(entry.name, name)) continue;
-    if (is_file) ok = (entry.id = memfd_create(entry.name, MFD_CLOEXEC)) >= 0 || dropin_fail("hold %s in memory: %m", entry.name);
-    ok = ok && entries_add(is_file ? &carried_files : &others, entry);
+    entry.id = -1;
+    ok = entries_add(is_file ? &carried_files : &others, entry);
   }
   ok = ok && copies_reserve(&carried, &others) && dropin_ok(entries_protect(&carried));
   entries_clear(&others);
   /* Even after a failure here, since the other ranks wait for this one. */
-  if (!dropin_ok(code = kedge_restore(dropin.kedge, NULL))) return code;
-  for (size_t i = 0; ok && i < carried_files.count; i++) ok = copy_carried_file(&carried_files.at[i], false);
+  if ((code = entries_restore()) != KEDGE_OK) return code;
+  for (size_t i = 0; ok && i < carried_files.count; i++) ok = hold_file(&carried_files.at[i]);
   return ok ? KEDGE_OK : KEDGE_ESYSTEM;
 }
 
@@ -121,9 +127,9 @@ bool saved_commit(const char *name, int version, const struct entries *regions, 
   bool ok = true;
   for (size_t i = 0; ok && i < regions->count; i++) ok = entries_add(&all, regions->at[i]);
   for (size_t i = 0; ok && i < carried.count; i++) ok = entries_add(&all, carried.at[i]);
-  for (size_t i = 0; ok && i < carried_files.count; i++) ok = copy_carried_file(&carried_files.at[i], true);
+  for (size_t i = 0; ok && i < carried_files.count; i++) ok = carry_file(&carried_files.at[i]);
   ok = ok && entries_add(&all, marker) && dropin_ok(entries_protect(&all));
   entries_clear(&all);
-  return ok ? dropin_checkpoint(version, capture, wait)
+  return ok ? dropin_checkpoint(name, version, capture, wait)
             : dropin_skip("a rank could not gather its regions; see the job's output");
 }

@@ -6,7 +6,8 @@
 #include <stdlib.h>
 #include <strings.h>
 
-#include "entries.h"
+#include "lineage.h"
+#include "persistent.h"
 #include "stream.h"
 
 static struct {
@@ -20,11 +21,14 @@ static struct {
   char name[NAME_BYTES]; /* of this phase, or the last one */
   int version;
   bool valid, has_regions, has_file;
+  char original[PATH_MAX], routed[VELOC_MAX_NAME]; /* of that file */
+  enum origin origin;                              /* of a restart */
+  const char *refusal;                             /* of a checkpoint */
   /* The phase's regions. They must be taken at VELOC_Checkpoint_mem, and may be committed only at the vote. */
   struct entries copies;
 
-  bool under_way; /* the run has restarted or taken a checkpoint */
-  char failed_name[NAME_BYTES];
+  bool under_way;    /* the run has restarted or taken a checkpoint */
+  bool flush_failed; /* and no wait has reported it */
 } state;
 
 static int result(bool ok) { return ok ? VELOC_SUCCESS : VELOC_FAILURE; }
@@ -90,19 +94,20 @@ static void release_regions(void) {
   if (state.capture == BY_MODE) kedge_before_write(dropin.kedge, NULL);
 }
 
-static bool read_settings(const char *config) {
+static bool read_settings(unsigned id, const char *config) {
   if (config && *config && !settings_load(config, "VELOC_", true)) return false;
   const char *mode = settings_get("VELOC_MODE");
   state.sync = mode && !strcasecmp(mode, "sync");
   if (mode && !state.sync && strcasecmp(mode, "async")) return dropin_tell("mode is \"%s\"; give sync or async", mode);
   state.capture = getenv("KEDGE_SNAPSHOT") && *getenv("KEDGE_SNAPSHOT") ? BY_MODE : COPY_NOW;
+  if (!persistent_open(id) || !older_read_settings()) return false;
   settings_report_unused("VELOC_");
   return true;
 }
 
 static bool start(unsigned id, const char *config) {
   memset(&state, 0, sizeof state);
-  if (dropin_everywhere(read_settings(config)) && dropin_everywhere(saved_open(id))) return true;
+  if (dropin_everywhere(read_settings(id, config)) && dropin_everywhere(saved_open(id))) return true;
   dropin_close(KEDGE_SAVED);
   return false;
 }
@@ -111,12 +116,27 @@ int VELOC_Init(MPI_Comm comm, const char *config) { return result(dropin_open(co
 
 int VELOC_Init_single(unsigned int id, const char *config) { return result(dropin_open(MPI_COMM_NULL) && start(id, config)); }
 
+/* Waits until the latest checkpoint is saved, and its file is at its original path. */
+static bool settle(void) {
+  bool saved = dropin_wait(KEDGE_SAVED);
+  state.flush_failed |= !persistent_settle(saved);
+  return saved;
+}
+
+static bool wait_for_latest(void) {
+  bool ok = settle() && !state.flush_failed;
+  state.flush_failed = false;
+  return ok;
+}
+
 int VELOC_Finalize(int drain) {
   if (!dropin_is_open()) return VELOC_FAILURE;
   copies_free(&state.copies);
   entries_clear(&state.declared);
   saved_close();
-  return result(dropin_close(drain ? KEDGE_DURABLE : KEDGE_SAVED));
+  lineage_close();
+  bool ok = wait_for_latest();
+  return result(dropin_close(drain ? KEDGE_DURABLE : KEDGE_SAVED) && ok);
 }
 
 static bool valid_set(const char *set) { return dropin_is_open() && ((set && !*set) || valid_name(set, 0)); }
@@ -161,14 +181,29 @@ int VELOC_Mem_unprotect(int id) { return VELOC_Region_unprotect(id, ""); }
 int VELOC_Mem_clear(void) { return VELOC_Region_clear(""); }
 int VELOC_Cleanup(const char *name) { return result(dropin_is_open() && valid_name(name, 0)); }
 
+static bool route_write(const char *original) {
+  if (!original || !*original || strlen(original) >= sizeof state.original)
+    return dropin_fail("a file's name must have 1 to %d bytes", PATH_MAX - 1);
+  strcpy(state.original, original);
+  return dropin_ok(kedge_write_path(dropin.kedge, file_entry(state.name).name, state.routed, sizeof state.routed));
+}
+
+/* A rank has one file in a version, whatever the program calls it. */
+static bool route_read(void) {
+  char path[PATH_MAX];
+  if (state.origin == PERSISTENT)
+    return persistent_path(state.name, state.version, path) &&
+           (snprintf(state.routed, sizeof state.routed, "%s", path) < VELOC_MAX_NAME || dropin_fail("%s is too long a path", path));
+  persistent_report_change(state.name, state.version);
+  return dropin_ok(kedge_read_path(dropin.kedge, file_entry(state.name).name, state.routed, sizeof state.routed));
+}
+
 int VELOC_Route_file(const char *original, char *routed) {
-  (void)original; /* a rank has one file in a version, whatever the program calls it */
   if (!dropin_is_open()) return VELOC_FAILURE;
   if (state.phase == IDLE || !routed)
     return result(dropin_fail("VELOC_Route_file needs a buffer, and must be called between a begin and its end"));
-  struct entry file = file_entry(state.name);
-  bool ok = dropin_ok(
-      (state.phase == CHECKPOINTING ? kedge_write_path : kedge_read_path)(dropin.kedge, file.name, routed, VELOC_MAX_NAME));
+  bool ok = state.phase == CHECKPOINTING ? route_write(original) : route_read();
+  strcpy(routed, ok ? state.routed : "");
   state.has_file = true;
   state.valid &= ok;
   return result(ok);
@@ -184,6 +219,7 @@ static void begin(unsigned phase, const char *name, int version) {
 
 int VELOC_Checkpoint_begin(const char *name, int version) {
   if (!in_phase(IDLE, __func__) || !valid_name(name, version)) return VELOC_FAILURE;
+  state.refusal = lineage_refusal(name, version);
   if (!saved_carry_others(name)) return result(dropin_skip("the job's other checkpoint names could not be read"));
   begin(CHECKPOINTING, name, version);
   return VELOC_SUCCESS;
@@ -210,7 +246,12 @@ int VELOC_Checkpoint_mem(void) { return VELOC_Checkpoint_selective(VELOC_CKPT_AL
 static bool end_checkpoint(bool valid, const struct entries *regions, enum capture capture) {
   state.phase = IDLE;
   state.under_way = true;
-  if (valid) return saved_commit(state.name, state.version, regions, capture, state.sync);
+  settle();
+  if (state.refusal) return dropin_refuse(state.refusal);
+  if (valid) {
+    state.flush_failed |= state.has_file && !persistent_flush(state.name, state.version, state.routed, state.original);
+    return saved_commit(state.name, state.version, regions, capture, state.sync) && (!state.sync || wait_for_latest());
+  }
   dropin_fail("version %d of %s is not valid here, so no rank commits it", state.version, state.name);
   return dropin_skip("the program reported that its checkpoint is not valid");
 }
@@ -235,36 +276,20 @@ int VELOC_Checkpoint(const char *name, int version) {
   return result(ok);
 }
 
-int VELOC_Checkpoint_wait(void) { return result(in_phase(IDLE, __func__) && dropin_wait(KEDGE_SAVED)); }
+int VELOC_Checkpoint_wait(void) { return result(in_phase(IDLE, __func__) && wait_for_latest()); }
 
 int VELOC_Checkpoint_finished(void) {
-  return result(in_phase(IDLE, __func__) && kedge_wait(dropin.kedge, KEDGE_SAVED, 0, NULL) != KEDGE_ETIMEOUT);
-}
-
-/* A failure to restart from a name stands until a restart from that same name succeeds. */
-static bool note_restart(const char *name, bool ok) {
-  if (!dropin.restart_failed) strcpy(state.failed_name, name);
-  if (!strcmp(state.failed_name, name)) dropin.restart_failed = !ok;
-  state.under_way |= ok;
-  return ok;
-}
-
-static bool only_newest(const char *name, int wanted, int newest) {
-  dropin_tell("version %d of %s was asked for, but a restart can only have the newest, %d; to go back, use `kedge rollback ID`",
-              wanted, name, newest);
-  if (!state.under_way) note_restart(name, false);
-  return false;
+  return result(in_phase(IDLE, __func__) && !persistent_is_busy() && kedge_wait(dropin.kedge, KEDGE_SAVED, 0, NULL) != KEDGE_ETIMEOUT);
 }
 
 int VELOC_Restart_test(const char *name, int limit) {
   if (!in_phase(IDLE, __func__) || !valid_name(name, limit)) return VELOC_FAILURE;
-  int version, code = saved_find(name, &version, NULL);
+  int version = lineage_test(name, limit ? limit : INT_MAX);
   if (!state.under_way) {
     strcpy(state.name, name);
     announce_regions();
   }
-  if (code < 0) note_restart(name, false);
-  return code == KEDGE_OK && (limit == 0 || version <= limit || only_newest(name, limit, version)) ? version : VELOC_FAILURE;
+  return version < 0 ? VELOC_FAILURE : version;
 }
 
 /* Returns the program's memory for a saved region, or NULL. */
@@ -277,24 +302,28 @@ static const struct entry *place_of(const struct entry *saved) {
 }
 
 /* Restores straight into the program's memory if it may and can, or else into state.copies for it to pick from. */
+static bool restore_regions(struct entries *saved, bool in_place) {
+  bool ok = true;
+  for (size_t i = 0; in_place && ok && i < saved->count; i++) {
+    const struct entry *place = place_of(&saved->at[i]);
+    if ((ok = place)) saved->at[i].ptr = place->ptr;
+  }
+  in_place = in_place && !entries_overlap(saved);
+  ok = ok && (in_place || copies_reserve(&state.copies, saved));
+  ok = dropin_ok(entries_protect(!ok ? &(struct entries){0} : in_place ? saved : &state.copies)) && ok;
+  /* Even after a failure here, since the other ranks wait for this one. */
+  return entries_restore() == KEDGE_OK && ok;
+}
+
 static bool begin_restart(const char *name, int version, bool in_place) {
   if (!in_phase(IDLE, "A restart") || !valid_name(name, version)) return false;
+  settle();
+  copies_free(&state.copies);
   struct entries saved = {0};
-  int newest, code = saved_find(name, &newest, &saved);
-  if (code == KEDGE_NONE) return dropin_tell("the job has no checkpoint named %s", name);
-  bool ok = code == KEDGE_OK ? version == newest || only_newest(name, version, newest) : note_restart(name, false);
+  bool ok = (state.origin = lineage_select(name, version, &saved)) != NOWHERE;
   if (ok) {
     begin(RESTARTING, name, version);
-    for (size_t i = 0; in_place && ok && i < saved.count; i++) {
-      const struct entry *place = place_of(&saved.at[i]);
-      if ((ok = place)) saved.at[i].ptr = place->ptr;
-    }
-    copies_free(&state.copies);
-    in_place = in_place && !entries_overlap(&saved);
-    ok = ok && (in_place || copies_reserve(&state.copies, &saved));
-    ok = dropin_ok(entries_protect(!ok ? &(struct entries){0} : in_place ? &saved : &state.copies)) && ok;
-    /* Even after a failure here, since the other ranks wait for this one. */
-    ok = dropin_everywhere(dropin_ok(kedge_restore(dropin.kedge, NULL)) && ok);
+    ok = dropin_everywhere(state.origin == KEDGE ? restore_regions(&saved, in_place) : persistent_read(name, version, &state.copies));
     if (!ok) VELOC_Restart_end(false);
   }
   entries_clear(&saved);
@@ -312,9 +341,10 @@ int VELOC_Recover_selective(int mode, int *ids, int id_count) {
   for (size_t i = 0; i < state.copies.count; i++) {
     const struct entry *saved = &state.copies.at[i], *place;
     if (!listed(saved->id, mode, ids, id_count)) continue;
-    if (!(place = place_of(saved))) return VELOC_FAILURE;
+    if (!(place = place_of(saved))) return result(state.valid = false);
     kdg_stream(place->ptr, saved->ptr, saved->bytes);
   }
+  state.valid = true;
   return VELOC_SUCCESS;
 }
 
@@ -337,5 +367,7 @@ int VELOC_Restart_end(int success) {
   state.phase = IDLE;
   copies_free(&state.copies);
   announce_regions();
-  return result(note_restart(state.name, success));
+  bool ok = success && state.valid;
+  state.under_way |= ok;
+  return result(lineage_note_restart(state.name, ok));
 }

@@ -58,9 +58,9 @@ int VELOC_Checkpoint_wait(void);
 /* Succeeds if VELOC_Checkpoint_wait would not block. */
 int VELOC_Checkpoint_finished(void);
 
-/* The saved version of name, unless it is above a limit other than 0. Otherwise VELOC_FAILURE. */
+/* The newest kept version of name, up to limit unless that is 0. VELOC_FAILURE if there is none. */
 int VELOC_Restart_test(const char *name, int limit);
-/* All of the next three in one call, which spares a copy. */
+/* All of the next three in one call, which spares a copy. An older version rolls the job back to it. */
 int VELOC_Restart(const char *name, int version);
 int VELOC_Restart_begin(const char *name, int version);
 int VELOC_Recover_mem(void);

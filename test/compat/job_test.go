@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -39,8 +40,12 @@ func compile(t *testing.T, source, library string) string {
 }
 
 func newJob(t *testing.T, program string, env ...string) *job {
-	cluster := localtest.Up(t, local.Config{Binary: testenv.Kedge(t), Nodes: ranks, Memory: "256MiB"})
-	return &job{cluster, t, program, t.TempDir(), env}
+	return newJobOn(t, local.Config{}, program).with(env...)
+}
+
+func newJobOn(t *testing.T, config local.Config, program string) *job {
+	config.Binary, config.Nodes, config.Memory = testenv.Kedge(t), ranks, "256MiB"
+	return &job{Cluster: localtest.Up(t, config), t: t, program: program, dir: t.TempDir()}
 }
 
 func (j *job) command(args ...string) *exec.Cmd {
@@ -54,7 +59,22 @@ func (j *job) run(args ...string) string {
 	return testenv.Output(j.t, j.command(args...))
 }
 
+// with returns the job with more settings.
+func (j *job) with(env ...string) *job {
+	changed := *j
+	changed.env = slices.Concat(j.env, env)
+	return &changed
+}
+
+func (j *job) read(name string) string {
+	j.t.Helper()
+	text, err := os.ReadFile(filepath.Join(j.dir, name))
+	require.NoError(j.t, err)
+	return string(text)
+}
+
 func (j *job) write(name, text string) {
+	require.NoError(j.t, os.MkdirAll(filepath.Dir(filepath.Join(j.dir, name)), 0o700))
 	require.NoError(j.t, os.WriteFile(filepath.Join(j.dir, name), []byte(text), 0o600))
 }
 
@@ -65,14 +85,28 @@ func (j *job) loseNode() {
 	j.dir = j.t.TempDir()
 }
 
-// newestStep returns 0 if nothing is saved.
-func (j *job) newestStep() int64 {
+func (j *job) list() []*pb.CheckpointInfo {
 	answer, err := j.Do(j.t.Context(), &pb.Command{Verb: pb.Command_LIST})
 	require.NoError(j.t, err)
-	if len(answer.Checkpoints) == 0 {
+	return answer.Checkpoints
+}
+
+// newestStep returns 0 if nothing is saved.
+func (j *job) newestStep() int64 {
+	all := j.list()
+	if len(all) == 0 {
 		return 0
 	}
-	return answer.Checkpoints[len(answer.Checkpoints)-1].Step
+	return all[len(all)-1].Step
+}
+
+func (j *job) pinnedSteps() (steps []int64) {
+	for _, k := range j.list() {
+		if k.Pinned {
+			steps = append(steps, k.Step)
+		}
+	}
+	return steps
 }
 
 // startUntil starts the program, and returns once it has saved step. The channel gives its exit.

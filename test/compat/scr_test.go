@@ -19,8 +19,7 @@ func TestSCR(t *testing.T) {
 		j.run("save_then_vote_against")
 		j.loseNode()
 		j.run("restart_from_day_three")
-		require.Contains(t, j.run("start_afresh_after_a_bad_restart"), "kedge rollback")
-		require.Contains(t, j.run("ask_for_an_older_one"), "first was asked for")
+		require.Contains(t, j.run("ask_for_an_unknown_one"), "unknown was asked for")
 		require.Contains(t, j.run("read_a_neighbours_file"), "SCR_GLOBAL_RESTART=1")
 	})
 
@@ -32,6 +31,17 @@ func TestSCR(t *testing.T) {
 			j.run("restart_from_a_shared_file")
 		})
 	}
+
+	t.Run("a checkpoint of the first release", func(t *testing.T) {
+		t.Parallel()
+		j := newJob(t, program)
+		j.run("save_as_the_first_release")
+		j.write("old/rank1", "9")
+		require.Contains(t, j.run("restart_from_the_first_release"), "old/rank1 differs")
+		require.Equal(t, "9", j.read("old/rank1"))
+		j.with("SCR_GLOBAL_RESTART=1").run("restart_from_the_first_release")
+		require.Equal(t, "72", j.read("old/rank2"))
+	})
 
 	t.Run("config and halt", func(t *testing.T) {
 		t.Parallel()

@@ -1,6 +1,8 @@
 package compat_test
 
 import (
+	"encoding/binary"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -18,6 +20,7 @@ func TestVeloC(t *testing.T) {
 		require.Contains(t, j.run("vote_against_six"), "version 6 of ocean is not valid")
 		require.Contains(t, j.run("start_afresh_after_asking_for_four"), "kedge rollback")
 		require.Contains(t, j.run("start_afresh_after_one_rank_has_no_room"), "protect at least as many")
+		require.Contains(t, j.run("start_afresh_unasked"), "has not restarted from ocean")
 		j.loseNode()
 		j.run("expect_five")
 
@@ -35,6 +38,46 @@ func TestVeloC(t *testing.T) {
 		j.run("expect_three_names")
 	})
 
+	t.Run("routed files reach their paths, and older versions are kept", func(t *testing.T) {
+		t.Parallel()
+		j := newJob(t, program)
+		j.write("config", "persistent = kept\n")
+		j.run("leave_files")
+		j.write("latest.0", "changed")
+		require.Contains(t, j.run("take_one_more_file", "4"), "latest.0 has changed")
+		require.Contains(t, j.run("reject_five"), "KEDGE_PAST_DURABLE=1")
+		require.Contains(t, j.with("KEDGE_PAST_DURABLE=1").run("reject_five"), "went back")
+		require.Equal(t, []int64{5}, j.pinnedSteps())
+		j.run("name_five")
+
+		moved := newJob(t, program)
+		moved.dir = j.dir
+		require.Contains(t, moved.run("take_one_more_file", "5"), "from the `persistent` directory")
+	})
+
+	t.Run("a campaign of the real library goes on", func(t *testing.T) {
+		t.Parallel()
+		j := newJob(t, program)
+		j.write("config", "persistent = .\n")
+		for rank := range ranks {
+			for _, version := range []int{500, 600} {
+				file, err := binary.Append(nil, binary.NativeEndian, struct {
+					Regions uint64
+					ID      int32
+					Bytes   uint64
+					Value   int32
+				}{1, 3, 4, int32(version + rank)})
+				require.NoError(t, err)
+				if rank == 1 && version == 600 {
+					file = file[:len(file)-1]
+				}
+				j.write(fmt.Sprintf("ocean-%d-%d.dat", rank, version), string(file))
+			}
+		}
+		require.Contains(t, j.run("take_over_regions"), "version 600 of ocean in")
+		require.EqualValues(t, 501, j.newestStep())
+	})
+
 	t.Run("lone processes", func(t *testing.T) {
 		t.Parallel()
 		j := newJob(t, program, "VELOC_MODE=sync")
@@ -49,7 +92,7 @@ func TestVeloC(t *testing.T) {
 		j.write("typed", "\ufeff; notes\r\n[main]\r\n\r\n  Scratch = /tmp/my scratch  ; fast\r\npersistent: \"/lustre\"\r\nMODE\t=\tAsync # usual\r\nchksum=true")
 		output := j.run("misuse", "typed")
 		require.Equal(t, 1, strings.Count(output, "no effect"))
-		require.Contains(t, output, "checkpoints: VELOC_SCRATCH VELOC_PERSISTENT VELOC_CHKSUM\n")
+		require.Contains(t, output, "checkpoints: VELOC_SCRATCH VELOC_CHKSUM\n")
 
 		j.write("mode", "mode = fast\n")
 		j.write("line", "mode = sync\r\n\r\nscratch /tmp\r\n")

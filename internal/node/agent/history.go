@@ -10,7 +10,8 @@ import (
 	"halyard.example/kedge/internal/ops/operator"
 )
 
-var _ snapshot.Historian = (*rank)(nil)
+// History implements snapshot.HasHistory.
+func (k *boundRank) History() snapshot.Historian { return k.Rank.(*rank) }
 
 // Label implements snapshot.Historian.
 func (k *rank) Label(seq uint64, label string) {

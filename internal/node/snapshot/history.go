@@ -24,7 +24,10 @@ type Kept struct {
 	Durable, PassedOver bool
 }
 
-// Historian is a Rank that can name checkpoints, and go back to older ones.
+// HasHistory is a Rank that serves these requests.
+type HasHistory interface{ History() Historian }
+
+// Historian names checkpoints, and goes back to older ones.
 type Historian interface {
 	// Label names the run's checkpoint call seq, which is yet to be made.
 	Label(seq uint64, label string)
@@ -43,10 +46,11 @@ type keptEntry struct {
 }
 
 func (s *session) history(r request) error {
-	historian, ok := s.rank.(Historian)
+	rank, ok := s.rank.(HasHistory)
 	if !ok {
 		return errMalformed
 	}
+	historian := rank.History()
 	switch r.arg[0] {
 	case verbLabel:
 		historian.Label(r.arg[1], r.text[0])

@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <kedge_mpi.h>
 #include <scr.h>
 #include <unistd.h>
 
@@ -46,6 +47,11 @@ static void save_then_vote_against(void) {
   OK(SCR_Drop("both"));
   OK(SCR_Delete("output"));
   EXPECT(at_own_path("both", 20) && !at_own_path("output", 40));
+
+  OK(SCR_Start_checkpoint());
+  OK(SCR_Route_file(file_of("unwritten", rank), path));
+  if (rank != 1) write_number(path, 0);
+  FAILS(SCR_Complete_checkpoint(1));
 }
 
 static void restart_from_day_three(void) {
@@ -61,20 +67,10 @@ static void restart_from_day_three(void) {
   EXPECT(!have_restart());
 }
 
-static void start_afresh_after_a_bad_restart(void) {
+static void ask_for_an_unknown_one(void) {
   int flag;
   OK(SCR_Init());
-  OK(SCR_Start_restart(found));
-  FAILS(SCR_Complete_restart(rank != 1));
-  FAILS(SCR_Have_restart(&flag, NULL));
-  EXPECT(!flag);
-  FAILS(write_dataset("afresh", SCR_FLAG_CHECKPOINT, 0, true));
-}
-
-static void ask_for_an_older_one(void) {
-  int flag;
-  OK(SCR_Init());
-  OK(SCR_Current("first"));
+  FAILS(SCR_Current("unknown"));
   FAILS(SCR_Have_restart(&flag, NULL));
   FAILS(write_dataset("afresh", SCR_FLAG_CHECKPOINT, 0, true));
 }
@@ -164,18 +160,45 @@ static void run_until_halted(void) {
   OK(SCR_Finalize());
 }
 
-static void init_fails(void) { FAILS(SCR_Init()); }
+/* Its record had only the kind, the name and the keys. */
+static void save_as_the_first_release(void) {
+  kedge_t *k;
+  char record[64], key[32];
+  snprintf(key, sizeof key, "prefix/old/rank%d", rank);
+  size_t bytes = 1 + snprintf(record, sizeof record, "held%cold%c%s", 0, 0, key);
+  EXPECT(!kedge_open_mpi(&k, NULL, MPI_COMM_WORLD) && !kedge_protect(k, "scr1", record, bytes));
+  EXPECT(!kedge_write_path(k, key, path, sizeof path));
+  write_number(path, 70 + rank);
+  EXPECT(!kedge_checkpoint(k, 7, KEDGE_REQUIRED) && !kedge_wait(k, KEDGE_DURABLE, -1, NULL) && !kedge_close(k));
+}
+
+static void restart_from_the_first_release(void) {
+  char name[32];
+  snprintf(name, sizeof name, "old/rank%d", rank);
+  OK(SCR_Init());
+  OK(SCR_Start_restart(found));
+  OK(SCR_Route_file(name, path));
+  EXPECT(!strcmp(found, "old") && read_number(path) == 70 + rank);
+  OK(SCR_Complete_restart(1));
+  OK(SCR_Finalize());
+}
+
+static void init_fails(void) {
+  FAILS(SCR_Init());
+  FAILS(SCR_Route_file("restart", path));
+}
 
 int main(int argc, char **argv) {
   static const struct scenario all[] = {SCENARIO(save_then_vote_against),
                                         SCENARIO(restart_from_day_three),
-                                        SCENARIO(start_afresh_after_a_bad_restart),
-                                        SCENARIO(ask_for_an_older_one),
+                                        SCENARIO(ask_for_an_unknown_one),
                                         SCENARIO(read_a_neighbours_file),
                                         SCENARIO(share_a_file),
                                         SCENARIO(restart_from_a_shared_file),
                                         SCENARIO(configure),
                                         SCENARIO(run_until_halted),
+                                        SCENARIO(save_as_the_first_release),
+                                        SCENARIO(restart_from_the_first_release),
                                         SCENARIO(init_fails),
                                         {0}};
   return play(all, argc, argv);

@@ -45,6 +45,7 @@ static void expect_five(void) {
 
 static void vote_against_six(void) {
   init();
+  OK(VELOC_Restart("ocean", 5));
   fill(6);
   OK(VELOC_Checkpoint_begin("ocean", 6));
   OK(VELOC_Checkpoint_mem());
@@ -57,6 +58,12 @@ static void start_afresh_after_asking_for_four(void) {
   init();
   FAILS(VELOC_Restart_test("ocean", 4));
   FAILS(VELOC_Checkpoint("ocean", 1));
+  FAILS(VELOC_Finalize(0));
+}
+
+static void start_afresh_unasked(void) {
+  init();
+  FAILS(VELOC_Checkpoint("ocean", 7));
   FAILS(VELOC_Finalize(0));
 }
 
@@ -114,6 +121,7 @@ static void save_three_names(void) {
 /* A run that knows nothing of the other names must keep them too. */
 static void save_ice_alone(void) {
   init();
+  OK(VELOC_Restart("ice", 22));
   fill(23);
   OK(VELOC_Mem_unprotect(-7));
   OK(VELOC_Checkpoint("ice", 23));
@@ -171,6 +179,81 @@ static void swap_and_overlap(void) {
   OK(VELOC_Finalize(1));
 }
 
+static void init_with_no_regions(void) { OK(VELOC_Init(MPI_COMM_WORLD, "config")); }
+
+static const char *original(const char *stem) {
+  static char name[64];
+  snprintf(name, sizeof name, "%s.%d", stem, rank);
+  return name;
+}
+
+static int write_file(const char *stem, int version, bool valid) {
+  char path[VELOC_MAX_NAME];
+  OK(VELOC_Checkpoint_begin("heat", version));
+  OK(VELOC_Route_file(original(stem), path));
+  write_number(path, version);
+  VELOC_Checkpoint_end(valid);
+  return VELOC_Checkpoint_wait();
+}
+
+static void restart_file(int version, bool valid) {
+  char path[VELOC_MAX_NAME];
+  OK(VELOC_Restart_begin("heat", version));
+  OK(VELOC_Route_file("any", path));
+  EXPECT(read_number(path) == version);
+  VELOC_Restart_end(valid);
+}
+
+static void leave_files(void) {
+  init_with_no_regions();
+  OK(write_file("first", 1, true));
+  OK(write_file("latest", 2, true));
+  EXPECT(read_number(original("first")) == 1 && read_number(original("latest")) == 2);
+  FAILS(write_file("latest", 3, rank != 1));
+  EXPECT(read_number(original("latest")) == 2);
+  OK(write_file("latest", 4, true));
+  OK(VELOC_Finalize(1));
+  EXPECT(read_number(original("latest")) == 4);
+}
+
+/* The argument is the version that it must find. */
+static void take_one_more_file(void) {
+  init_with_no_regions();
+  int version = VELOC_Restart_test("heat", 0);
+  EXPECT(version == atoi(argument));
+  restart_file(version, true);
+  OK(write_file("latest", version + 1, true));
+  OK(VELOC_Finalize(1));
+}
+
+static void reject_five(void) {
+  init_with_no_regions();
+  restart_file(5, rank != 1);
+  int version = VELOC_Restart_test("heat", 4);
+  EXPECT(version == (getenv("KEDGE_PAST_DURABLE") ? 4 : VELOC_FAILURE));
+  if (version > 0) restart_file(version, true);
+  if (version < 0) FAILS(write_file("latest", 1, true));
+  VELOC_Finalize(1);
+  EXPECT(read_number(original("latest")) == 5);
+}
+
+static void name_five(void) {
+  init_with_no_regions();
+  EXPECT(VELOC_Restart_test("heat", 0) == 4);
+  restart_file(5, true);
+  OK(VELOC_Finalize(1));
+}
+
+static void take_over_regions(void) {
+  init_with_no_regions();
+  OK(VELOC_Mem_protect(3, &small, 1, sizeof small));
+  EXPECT(VELOC_Restart_test("ocean", 0) == 500);
+  OK(VELOC_Restart("ocean", 500));
+  EXPECT(small == 500 + rank);
+  OK(VELOC_Checkpoint("ocean", 501));
+  OK(VELOC_Finalize(0));
+}
+
 static void init_fails(void) { FAILS(VELOC_Init(MPI_COMM_WORLD, argument)); }
 
 int main(int argc, char **argv) {
@@ -185,6 +268,12 @@ int main(int argc, char **argv) {
                                         SCENARIO(expect_three_names),
                                         SCENARIO(alone),
                                         SCENARIO(swap_and_overlap),
+                                        SCENARIO(start_afresh_unasked),
+                                        SCENARIO(leave_files),
+                                        SCENARIO(take_one_more_file),
+                                        SCENARIO(reject_five),
+                                        SCENARIO(name_five),
+                                        SCENARIO(take_over_regions),
                                         SCENARIO(init_fails),
                                         {0}};
   return play(all, argc, argv);

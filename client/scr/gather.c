@@ -1,0 +1,140 @@
+/* Finding out what the program has written: the routed paths, what is below them, and what it put beside them. */
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <fts.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+
+#include "dataset.h"
+
+static int by_hash_then_position(const void *a, const void *b, void *hashes) {
+  int i = *(const int *)a, j = *(const int *)b;
+  uint64_t x = ((uint64_t *)hashes)[i], y = ((uint64_t *)hashes)[j];
+  return x != y ? (x > y) - (x < y) : i - j;
+}
+
+/* Collective: for each of this rank's keys, whether a lower rank has routed it too. NULL without memory. */
+static char *find_repeats(const struct dataset *d) {
+  int size, count = (int)argz_count(d->keys.argz, d->keys.bytes), total = 0;
+  MPI_Comm_size(dropin.comm, &size);
+  MPI_Allreduce(&count, &total, 1, MPI_INT, MPI_SUM, dropin.comm);
+  bool root = dropin.rank == 0;
+  size_t room = (size_t)(root ? total : count) + 1;
+  uint64_t *hashes = calloc(room, sizeof *hashes), *next = hashes;
+  char *repeats = calloc(room, 1);
+  int *counts = calloc(root ? 2 * (size_t)size + room : 1, sizeof *counts);
+  if (dropin_everywhere((hashes && repeats && counts) || dropin_fail("out of memory"))) {
+    int *offsets = root ? counts + size : NULL, *order = root ? offsets + size : NULL;
+    FOR_EACH_STRING(key, d->keys) *next++ = hash_of(key);
+    MPI_Gather(&count, 1, MPI_INT, counts, 1, MPI_INT, 0, dropin.comm);
+    for (int rank = 1; root && rank < size; rank++) offsets[rank] = offsets[rank - 1] + counts[rank - 1];
+    MPI_Gatherv(root ? MPI_IN_PLACE : hashes, count, MPI_UINT64_T, hashes, counts, offsets, MPI_UINT64_T, 0, dropin.comm);
+    for (int i = 0; root && i < total; i++) order[i] = i;
+    if (root) qsort_r(order, total, sizeof *order, by_hash_then_position, hashes);
+    for (int i = 1; root && i < total; i++) repeats[order[i]] = hashes[order[i]] == hashes[order[i - 1]];
+    MPI_Scatterv(repeats, counts, offsets, MPI_CHAR, root ? MPI_IN_PLACE : repeats, count, MPI_CHAR, 0, dropin.comm);
+  } else {
+    free(repeats);
+    repeats = NULL;
+  }
+  free(hashes);
+  free(counts);
+  return repeats;
+}
+
+/* Each writer syncs, since a parallel file system flushes only the caller's node. */
+static bool sync_routed(const char *path, const struct stat *info) {
+  if (!S_ISDIR(info->st_mode)) return dropin_sync(path);
+  int fd = open(path, O_RDONLY | O_CLOEXEC);
+  bool ok = (fd >= 0 && syncfs(fd) == 0) || dropin_fail("sync %s: %m", path);
+  if (fd >= 0) close(fd);
+  return ok;
+}
+
+static bool check_routed(const struct dataset *d) {
+  char path[SCR_MAX_FILENAME];
+  struct stat info;
+  FOR_EACH_STRING(key, d->keys) {
+    if (!dataset_written_path(d, key, path)) return false;
+    if (stat(path, &info) != 0)
+      return dropin_fail("%s was routed for %s, but not written; open the path that SCR_Route_file returns", basename(path), d->name);
+    if (d->where != IN_KEDGE && !sync_routed(path, &info)) return false;
+  }
+  return true;
+}
+
+static bool is_at_or_below_a_key(const struct dataset *d, const char *path) {
+  FOR_EACH_STRING(key, d->keys)
+    if (!strncmp(path, key, strlen(key)) && (path[strlen(key)] == '/' || !path[strlen(key)])) return true;
+  return false;
+}
+
+static bool list_entry(struct dataset *d, struct file f, const FTSENT *entry, bool is_routed) {
+  if (entry->fts_info == FTS_DP) return true;
+  if (entry->fts_errno) return dropin_fail("read %s: %s", entry->fts_path, strerror(entry->fts_errno));
+  f.mode = entry->fts_statp->st_mode, f.bytes = entry->fts_statp->st_size, f.mtime_ns = dropin_mtime_ns(entry->fts_statp);
+  if (d->where == IN_KEDGE && S_ISDIR(f.mode) && !is_at_or_below_a_key(d, f.key)) return true; /* Kedge made it */
+  if (d->where != IN_KEDGE && S_ISREG(f.mode) && !is_routed && !dropin_sync(entry->fts_path)) return false;
+  return dataset_add_file(d, &f);
+}
+
+/* Lists root, whose key is the first `length` bytes of routed's. */
+static bool list_tree(struct dataset *d, char *root, struct file routed, int length) {
+  FTS *walk = fts_open((char *[]){root, NULL}, FTS_PHYSICAL | FTS_NOCHDIR, NULL);
+  bool ok = walk || dropin_fail("read %s: %m", root);
+  for (const FTSENT *entry; ok && (entry = fts_read(walk));) {
+    if (entry->fts_level == 0 && d->where != IN_PLACE) continue;
+    char key[KEY_BYTES];
+    const char *below = entry->fts_path + strlen(root) + (length == 0);
+    if (snprintf(key, sizeof key, "%.*s%s", length, routed.key, below) >= (int)sizeof key) {
+      ok = dropin_fail("the path of %s is too long; shorten it", entry->fts_name);
+      break;
+    }
+    struct file f = d->where == IN_KEDGE ? routed_file(key) : routed;
+    f.key = key;
+    ok = list_entry(d, f, entry, !strcmp(key, routed.key));
+  }
+  if (walk) fts_close(walk);
+  return ok;
+}
+
+static bool list_files(struct dataset *d, const char *repeats) {
+  char path[SCR_MAX_FILENAME];
+  FOR_EACH_STRING(key, d->keys) {
+    if (*repeats++) continue;
+    if (!dataset_written_path(d, key, path)) return false;
+    struct file routed = routed_file(key);
+    int length = d->where == IN_KEDGE ? 0 : d->where == STAGED ? routed.base : (int)strlen(key);
+    path[strlen(path) - strlen(key + length) - (length == 0)] = 0;
+    if (!list_tree(d, path, routed, length)) return false;
+    if (d->where == IN_KEDGE) break; /* one folder has them all */
+  }
+  return true;
+}
+
+/* Files that Kedge will not hold must be found again after a power cut. */
+static bool sync_names(const struct dataset *d) {
+  char path[SCR_MAX_FILENAME];
+  struct parents parents = {0};
+  bool ok = true;
+  FOR_EACH_FILE(f, d) ok = ok && (d->where == STAGED ? staged_path(d, &f, path) : own_path(f.key, path)) && parents_add(&parents, path);
+  return parents_sync(&parents) && ok;
+}
+
+static bool can_be_held(const struct dataset *d) {
+  FOR_EACH_FILE(f, d)
+    if (!S_ISREG(f.mode) && !S_ISDIR(f.mode)) return false;
+  return !d->shared;
+}
+
+bool dataset_gather(struct dataset *d, bool valid) {
+  char *repeats = find_repeats(d);
+  if (!repeats) return false;
+  d->shared = !dropin_everywhere(!memchr(repeats, true, argz_count(d->keys.argz, d->keys.bytes)));
+  bool ok = dropin_everywhere(valid && check_routed(d)) && dropin_everywhere(list_files(d, repeats));
+  free(repeats);
+  if (!ok || d->where == IN_KEDGE) return ok;
+  d->held = dropin_everywhere(d->held && can_be_held(d));
+  return d->held || dropin_everywhere(sync_names(d));
+}

@@ -1,0 +1,115 @@
+#include "lineage.h"
+
+#include <stdio.h>
+#include <string.h>
+
+#include "persistent.h"
+
+static struct lineage {
+  struct entries continued; /* names that the run has restarted from or checkpointed */
+  bool restarted;
+  char failed_name[NAME_BYTES];
+  bool rejected; /* that failure was the program's verdict, or a restore's */
+} run;
+
+void lineage_close(void) {
+  entries_clear(&run.continued);
+  run = (struct lineage){0};
+}
+
+static bool is_continued(const char *name) {
+  for (size_t i = 0; i < run.continued.count; i++)
+    if (!strcmp(run.continued.at[i].name, name)) return true;
+  return false;
+}
+
+static void note_continued(const char *name) {
+  struct entry entry = {0};
+  strcpy(entry.name, name);
+  if (!is_continued(name)) entries_add(&run.continued, entry);
+}
+
+/* A question about older versions, from a run that is under way, is no attempt to restart. */
+static void note_not_found(const char *name) {
+  if (!*run.failed_name && !is_continued(name)) strcpy(run.failed_name, name);
+}
+
+bool lineage_note_restart(const char *name, bool ok) {
+  if (!*run.failed_name || !strcmp(run.failed_name, name)) {
+    strcpy(run.failed_name, ok ? "" : name);
+    run.rejected = !ok;
+  }
+  if (ok) note_continued(name);
+  run.restarted |= ok;
+  return ok;
+}
+
+static bool find_older(const char *name, int lowest, int highest, struct older *older) {
+  if (!older_find((struct wish){name, .or_unlabelled = true, .min_step = lowest, .max_step = highest}, older)) return false;
+  if (!older->id)
+    return dropin_tell("version %d of %s%s was asked for, but is not kept; see `kedge list`", highest, name,
+                       lowest < highest ? " or an older one" : "");
+  /* A program may pass different verdicts on different ranks. */
+  return dropin_everywhere(!run.rejected) || older_may_stand_in(older);
+}
+
+/* For a name that Kedge does not have. */
+static int find_persistent(const char *name, int limit) {
+  bool any = false;
+  int version = dropin_may_replace() ? -1 : persistent_find(name, limit, &any);
+  if (version < 0 && any) note_not_found(name);
+  return version;
+}
+
+int lineage_test(const char *name, int limit) {
+  int newest, code = saved_find(name, &newest, NULL);
+  struct older older;
+  if (code == KEDGE_NONE) return find_persistent(name, limit);
+  if (code == KEDGE_OK && newest <= limit) return newest;
+  if (code == KEDGE_OK && find_older(name, 0, limit, &older)) return (int)older.step;
+  note_not_found(name);
+  return -1;
+}
+
+static bool go_back(const char *name, int version, struct entries *regions) {
+  struct older older;
+  if (!find_older(name, version, version, &older)) return false;
+  saved_close();
+  entries_clear(regions);
+  int newest;
+  return older_go_back(&older) && saved_find(name, &newest, regions) == KEDGE_OK &&
+         (newest == version || dropin_tell("that checkpoint has version %d of %s, not %d", newest, name, version));
+}
+
+enum origin lineage_select(const char *name, int version, struct entries *regions) {
+  int newest, code = saved_find(name, &newest, regions);
+  if (code == KEDGE_NONE && find_persistent(name, version) == version) {
+    dropin_tell("Kedge does not have %s, so the restart reads version %d from the `persistent` directory", name, version);
+    return PERSISTENT;
+  }
+  if (code == KEDGE_NONE) {
+    dropin_tell("the job has no version %d of %s", version, name);
+    return NOWHERE;
+  }
+  if (code == KEDGE_OK && (newest == version || go_back(name, version, regions))) return KEDGE;
+  note_not_found(name);
+  return NOWHERE;
+}
+
+/* A program may write a name that it never reads, such as a log. It shows by its version that it goes on. */
+static bool follows_saved(const char *name, int version) {
+  int newest, code = saved_find(name, &newest, NULL);
+  return code == KEDGE_NONE || (code == KEDGE_OK && run.restarted && version >= newest);
+}
+
+const char *lineage_refusal(const char *name, int version) {
+  static char cause[NAME_BYTES + 64];
+  bool failed = *run.failed_name;
+  if (dropin_may_replace() || (!failed && (is_continued(name) || follows_saved(name, version)))) {
+    *run.failed_name = 0;
+    note_continued(name);
+    return NULL;
+  }
+  snprintf(cause, sizeof cause, "this run %s from %s", failed ? "failed to restart" : "has not restarted", failed ? run.failed_name : name);
+  return cause;
+}
