@@ -56,6 +56,8 @@ type Region struct {
 	Name  string
 	Bytes int64
 	File  bool
+	// Description gives the element type, shape and order, if the program did, in lines of key=value.
+	Description string
 }
 
 // Open returns a durable checkpoint of the store at location, a path or a URL.
@@ -120,7 +122,7 @@ func (c *Checkpoint) Regions(ctx context.Context, rank int) ([]Region, error) {
 	}
 	regions := make([]Region, len(s.Regions))
 	for i, r := range s.Regions {
-		regions[i] = Region{r.Name, r.Bytes, r.File}
+		regions[i] = Region{r.Name, r.Bytes, r.File, r.Description}
 	}
 	return regions, nil
 }

@@ -80,7 +80,11 @@ func exportRank(ctx context.Context, c *reader.Checkpoint, rank int, dir string,
 		return err
 	}
 	paths := make([]string, len(regions))
+	descriptions := map[string]string{}
 	for i, r := range regions {
+		if r.Description != "" {
+			descriptions[r.Name] = r.Description
+		}
 		if paths[i] = filepath.Join(dir, regionsDir, regionFile(r.Name)); r.File {
 			paths[i], err = inside(filepath.Join(dir, filesDir), r.Name)
 		}
@@ -91,6 +95,11 @@ func exportRank(ctx context.Context, c *reader.Checkpoint, rank int, dir string,
 			return fmt.Errorf("rank %d: %w; `kedge export --rank %d --region NAME -` writes it under no name", rank, err, rank)
 		}
 		bytes.Add(r.Bytes)
+	}
+	if len(descriptions) > 0 {
+		if err := putJSON(ctx, dir, describedName, descriptions); err != nil {
+			return err
+		}
 	}
 	// A rank may have more files than a process can hold open.
 	return c.Scan(ctx, rank, func(region int, offset int64, data []byte) error {

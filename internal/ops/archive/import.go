@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -220,6 +221,14 @@ func exportedSources(dir string) (all []source, _ error) {
 	if _, err := os.Stat(dir); err != nil {
 		return nil, fault.New(fault.Invalid, "%w; only an export of every rank can be imported", err)
 	}
+	var descriptions map[string]string
+	text, err := os.ReadFile(filepath.Join(dir, describedName))
+	if err == nil {
+		err = json.Unmarshal(text, &descriptions)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fault.New(fault.Invalid, "%s in %s: %w; correct it, or delete it to import plain bytes", describedName, dir, err)
+	}
 	for _, kind := range []string{regionsDir, filesDir} {
 		sources, err := dirSources(filepath.Join(dir, kind), "")
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -230,6 +239,7 @@ func exportedSources(dir string) (all []source, _ error) {
 				if s.name, err = url.PathUnescape(s.name); err != nil {
 					return nil, fault.New(fault.Invalid, "%s: %w; write a %% in a region's name as %%25", s.path, err)
 				}
+				s.description = descriptions[s.name]
 			}
 			all = append(all, s)
 		}

@@ -5,6 +5,7 @@
 //	checkpoint.json        a Summary; it comes last
 //	rank0/regions/NAME     a region's bytes; in NAME, % and / are written %25 and %2F
 //	rank0/files/PATH       a file, under its own name
+//	rank0/regions.json     the description of each region that has one, by name
 package archive
 
 import (
@@ -16,6 +17,7 @@ import (
 
 const (
 	summaryName   = "checkpoint.json"
+	describedName = "regions.json"
 	formatVersion = 1
 	regionsDir    = "regions"
 	filesDir      = "files"

@@ -50,7 +50,7 @@ func (p pattern) sources(n int) ([]source, error) {
 	case !info.Mode().IsRegular():
 		return nil, fault.New(fault.Invalid, "%s is not a plain file", path)
 	}
-	return []source{{name, path, info.Size(), info.ModTime(), p.file}}, nil
+	return []source{{name, path, info.Size(), info.ModTime(), p.file, ""}}, nil
 }
 
 // dirSources returns the files in dir. It has no way to keep a link.

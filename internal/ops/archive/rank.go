@@ -77,10 +77,11 @@ func (p Process) open(job, socket string, rank, size int) (*client.Client, error
 
 // source is a file to be saved under a name, as a file or as a region.
 type source struct {
-	name, path string
-	bytes      int64
-	modified   time.Time
-	file       bool
+	name, path  string
+	bytes       int64
+	modified    time.Time
+	file        bool
+	description string // of a region
 }
 
 func (s source) unchanged() error {
@@ -114,7 +115,10 @@ func take(k *client.Client, sources []source, step int64, flags client.Flags) er
 			return err
 		}
 		mapped = append(mapped, data)
-		return k.Protect(s.name, data)
+		if err := k.Protect(s.name, data); err != nil || s.description == "" {
+			return err
+		}
+		return k.Describe(s.name, s.description)
 	}
 	for _, s := range sources {
 		if err := add(s); err != nil {

@@ -67,7 +67,7 @@ func readTree(dir string) (tree, error) {
 func (t tree) files(dir, prefix string) (sources []source) {
 	for _, e := range t.Entries {
 		if name := string(e.Path); e.Mode.IsRegular() {
-			sources = append(sources, source{filepath.Join(prefix, name), filepath.Join(dir, name), e.Bytes, time.Unix(0, e.Modified), true})
+			sources = append(sources, source{filepath.Join(prefix, name), filepath.Join(dir, name), e.Bytes, time.Unix(0, e.Modified), true, ""})
 		}
 	}
 	return sources
