@@ -54,9 +54,9 @@ static bool load_newest(void) {
   return restart.stage != OFFERED || restart.condition != EDITED || publish_offered() || fail();
 }
 
-/* Kedge knows nothing of this checkpoint, so the user vouches for it. */
+/* Only the user vouches for these files. */
 static bool offer_own_paths(const char *name) {
-  dropin_tell("Kedge does not have %s, so the restart reads the files at their own paths", name);
+  dropin_tell("Kedge has no copy of %s, so the restart reads the files at their own paths", name);
   dataset_clear(&restart.offered);
   snprintf(restart.offered.name, sizeof restart.offered.name, "%s", name);
   restart.offered.where = IN_PLACE;
@@ -66,19 +66,18 @@ static bool offer_own_paths(const char *name) {
 }
 
 static bool load_named(const char *name) {
-  struct older older;
-  if (!strcmp(name, restart.newest.name)) return restart.stage == OFFERED || (restart.stage != REJECTED && load_newest());
-  if (!older_find((struct wish){.label = name, .max_step = INT64_MAX}, &older)) return fail();
-  if (older.id && !(older_go_back(&older) && load_newest())) return fail();
-  if (older.id && restart.stage == REJECTED) {
-    dropin_tell("set SCR_CURRENT to another checkpoint that `kedge list` shows, such as the pinned one that the job has left");
-    return fail();
+  if (strcmp(name, restart.newest.name)) {
+    struct older older;
+    if (!older_find((struct wish){.label = name, .max_step = INT64_MAX}, &older)) return fail();
+    if (older.id && !(older_go_back(&older) && load_newest())) return fail();
+  } else if (restart.stage == OVER && !load_newest()) {
+    return false;
   }
-  if (older.id) return true;
+  if (restart.stage == OFFERED && !strcmp(name, restart.offered.name)) return true;
   if (!*restart.newest.name || dropin_may_replace()) return offer_own_paths(name);
   dropin_tell(
-      "%s was asked for, but no kept checkpoint has that name; see `kedge list`. If its files are at their own paths, "
-      "set KEDGE_REPLACE=%lld to go on from them",
+      "%s was asked for, but Kedge has no usable checkpoint of that name; `kedge list` shows the others. If you know that "
+      "its files are whole at their own paths, set KEDGE_REPLACE=%lld to go on from them",
       name, (long long)dropin.found_id);
   return fail();
 }

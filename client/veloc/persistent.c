@@ -23,6 +23,7 @@ static struct {
   bool started, ok, moved;
   atomic_bool busy;
   pthread_t thread;
+  pid_t process; /* which has that thread, unlike its children */
   int source; /* keeps the file, which Kedge takes away */
   char original[PATH_MAX], partial[PATH_MAX], link[PATH_MAX];
 } flush;
@@ -54,13 +55,18 @@ bool persistent_path(const char *name, int version, char path[PATH_MAX]) {
   return print_path(path, "%s/%s-%u-%d.dat", directory, name, own_id, version);
 }
 
+static bool link_to(const char *target) {
+  unlink(flush.link);
+  return dropin_make_parents(flush.link) && (symlink(target, flush.link) == 0 || dropin_fail("create %s: %m", flush.link));
+}
+
+/* The version is listed before it replaces a file, which could otherwise pass for an edit of the version before. */
 static bool move_to_original(void) {
   struct parents parents = {0};
   flush.moved = true;
-  unlink(flush.link);
-  bool ok = (rename(flush.partial, flush.original) == 0 || dropin_fail("write %s: %m", flush.original)) && dropin_sync(flush.original) &&
-            dropin_make_parents(flush.link) && (symlink(flush.original, flush.link) == 0 || dropin_fail("create %s: %m", flush.link)) &&
-            parents_add(&parents, flush.original) && parents_add(&parents, flush.link);
+  bool ok = link_to(flush.partial) && (rename(flush.partial, flush.original) == 0 || dropin_fail("write %s: %m", flush.original)) &&
+            link_to(flush.original) && dropin_sync(flush.original) && parents_add(&parents, flush.original) &&
+            parents_add(&parents, flush.link);
   return parents_sync(&parents) && ok;
 }
 
@@ -76,11 +82,13 @@ static void *copy_out(void *unused) {
 }
 
 bool persistent_flush(const char *name, int version, const char *routed, const char *original) {
-  if (!*directory || difftime(time(NULL), last_flush) < interval_s) return true;
+  if (!*directory) return true;
+  if (!persistent_path(name, version, flush.link)) return false;
+  unlink(flush.link); /* an earlier run's, of other work */
+  if (difftime(time(NULL), last_flush) < interval_s) return true;
   last_flush = time(NULL);
-  if (!absolute(original, flush.original) || !print_path(flush.partial, "%s.kedge-new-%u", flush.original, own_id) ||
-      !persistent_path(name, version, flush.link))
-    return false;
+  flush.process = getpid();
+  if (!absolute(original, flush.original) || !print_path(flush.partial, "%s.kedge-new-%u", flush.original, own_id)) return false;
   if ((flush.source = open(routed, O_RDONLY | O_CLOEXEC)) < 0) return dropin_fail("%s was routed, but cannot be read: %m", original);
   flush.moved = false;
   flush.busy = true;
@@ -103,16 +111,17 @@ bool persistent_settle(bool saved) {
   return ok;
 }
 
+/* The real library's backend finishes the copy of a program that exits without finalizing. */
+__attribute__((destructor)) static void finish_flush(void) {
+  enum { PATIENCE_S = 10 };
+  if (flush.started && flush.process == getpid())
+    persistent_settle(kedge_wait(dropin.kedge, KEDGE_SAVED, PATIENCE_S, NULL) == KEDGE_OK);
+}
+
 /* A link is made after its file, so a file that is newer has been written again. */
 static bool is_changed_since_linked(const char *path) {
   struct stat link, file;
   return lstat(path, &link) == 0 && S_ISLNK(link.st_mode) && stat(path, &file) == 0 && dropin_mtime_ns(&file) > dropin_mtime_ns(&link);
-}
-
-void persistent_report_change(const char *name, int version) {
-  char path[PATH_MAX], original[PATH_MAX];
-  if (*directory && persistent_path(name, version, path) && is_changed_since_linked(path) && realpath(path, original))
-    dropin_fail("%s has changed since version %d of %s was saved; the restart reads the file as it was", original, version, name);
 }
 
 /* Fails unless the file is exactly as long as its header says: the real library writes in place. */
@@ -157,6 +166,15 @@ static int newest_listed(const char *name, int limit) {
       newest = version;
   if (dir) closedir(dir);
   return newest;
+}
+
+bool persistent_is_edited(const char *name, int version) {
+  char path[PATH_MAX], original[PATH_MAX];
+  if (!*directory || !persistent_path(name, version, path) || !is_changed_since_linked(path) || !realpath(path, original)) return false;
+  bool edited = newest_listed(name, INT_MAX) == version;
+  dropin_fail("%s has changed since version %d of %s was saved%s", original, version, name,
+              edited ? ", so the restart reads it" : ", perhaps by a later version; the restart reads Kedge's copy");
+  return edited;
 }
 
 int persistent_find(const char *name, int limit, bool *any) {

@@ -17,8 +17,8 @@ bool persistent_flush(const char *name, int version, const char *routed, const c
 /* Waits for the copy. It replaces a file only if the checkpoint was saved. */
 bool persistent_settle(bool saved);
 bool persistent_is_busy(void);
-/* Says so if the file at the original path is no longer as it was left. */
-void persistent_report_change(const char *name, int version);
+/* Whether a user has changed the file at the original path. Any change is reported. */
+bool persistent_is_edited(const char *name, int version);
 
 /* Collective: the newest version up to limit that is whole on every rank, or -1. *any tells whether a rank has one at all. */
 int persistent_find(const char *name, int limit, bool *any);

@@ -191,10 +191,9 @@ static bool route_write(const char *original) {
 /* A rank has one file in a version, whatever the program calls it. */
 static bool route_read(void) {
   char path[PATH_MAX];
-  if (state.origin == PERSISTENT)
+  if (state.origin == PERSISTENT || persistent_is_edited(state.name, state.version))
     return persistent_path(state.name, state.version, path) &&
            (snprintf(state.routed, sizeof state.routed, "%s", path) < VELOC_MAX_NAME || dropin_fail("%s is too long a path", path));
-  persistent_report_change(state.name, state.version);
   return dropin_ok(kedge_read_path(dropin.kedge, file_entry(state.name).name, state.routed, sizeof state.routed));
 }
 

@@ -43,7 +43,7 @@ func TestVeloC(t *testing.T) {
 		j := newJob(t, program)
 		j.write("config", "persistent = kept\n")
 		j.run("leave_files")
-		j.write("latest.0", "changed")
+		j.write("latest.0", "99")
 		require.Contains(t, j.run("take_one_more_file", "4"), "latest.0 has changed")
 		require.Contains(t, j.run("reject_five"), "KEDGE_PAST_DURABLE=1")
 		require.Contains(t, j.with("KEDGE_PAST_DURABLE=1").run("reject_five"), "went back")

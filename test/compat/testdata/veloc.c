@@ -196,12 +196,14 @@ static int write_file(const char *stem, int version, bool valid) {
   return VELOC_Checkpoint_wait();
 }
 
-static void restart_file(int version, bool valid) {
+/* Returns the number in the file. */
+static int restart_file(int version, bool valid) {
   char path[VELOC_MAX_NAME];
   OK(VELOC_Restart_begin("heat", version));
   OK(VELOC_Route_file("any", path));
-  EXPECT(read_number(path) == version);
+  int number = read_number(path);
   VELOC_Restart_end(valid);
+  return number;
 }
 
 static void leave_files(void) {
@@ -216,14 +218,17 @@ static void leave_files(void) {
   EXPECT(read_number(original("latest")) == 4);
 }
 
-/* The argument is the version that it must find. */
+/* The argument is the version that it must find. It exits without waiting. */
 static void take_one_more_file(void) {
   init_with_no_regions();
   int version = VELOC_Restart_test("heat", 0);
   EXPECT(version == atoi(argument));
-  restart_file(version, true);
-  OK(write_file("latest", version + 1, true));
-  OK(VELOC_Finalize(1));
+  EXPECT(restart_file(version, true) == read_number(original("latest")));
+  char path[VELOC_MAX_NAME];
+  OK(VELOC_Checkpoint_begin("heat", version + 1));
+  OK(VELOC_Route_file(original("latest"), path));
+  write_number(path, version + 1);
+  OK(VELOC_Checkpoint_end(1));
 }
 
 static void reject_five(void) {
@@ -231,7 +236,7 @@ static void reject_five(void) {
   restart_file(5, rank != 1);
   int version = VELOC_Restart_test("heat", 4);
   EXPECT(version == (getenv("KEDGE_PAST_DURABLE") ? 4 : VELOC_FAILURE));
-  if (version > 0) restart_file(version, true);
+  if (version > 0) EXPECT(restart_file(version, true) == 4);
   if (version < 0) FAILS(write_file("latest", 1, true));
   VELOC_Finalize(1);
   EXPECT(read_number(original("latest")) == 5);
@@ -240,7 +245,7 @@ static void reject_five(void) {
 static void name_five(void) {
   init_with_no_regions();
   EXPECT(VELOC_Restart_test("heat", 0) == 4);
-  restart_file(5, true);
+  EXPECT(restart_file(5, true) == 5);
   OK(VELOC_Finalize(1));
 }
 
