@@ -50,7 +50,8 @@ func pinOf(record *pb.Record) *pb.Gap {
 // MissingPins returns the pins of earlier epochs of which this one has seen no record.
 func (c Catalog) MissingPins() (missing []*pb.Gap) {
 	for _, g := range c.Next.Gaps {
-		if id := g.Before; g.RunId != "" && EpochOf(id) < c.Epoch() && c.Find(id) == nil && !slices.Contains(c.Collected, id) && !slices.Contains(c.Next.Unpinned, id) {
+		if id := g.Before; g.RunId != "" && EpochOf(id) < c.Epoch() && c.Find(id) == nil && !slices.Contains(c.Collected, id) &&
+			(c.Pinned(id) || !slices.Contains(c.Next.Unpinned, id)) {
 			missing = append(missing, g)
 		}
 	}

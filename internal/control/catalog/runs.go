@@ -74,7 +74,7 @@ func (c Catalog) attribute(record *pb.Record) {
 		}) {
 		return
 	}
-	if c.Totals.Saved == 0 { // or else a later record has carried the same gaps
+	if !c.HasSaved { // or else a later record has carried the same gaps
 		c.descendFrom(record)
 	}
 	run.SettledSeq = max(run.SettledSeq, record.Seq)

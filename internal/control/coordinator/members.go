@@ -237,7 +237,7 @@ func (c *Coordinator) gathered() bool {
 // forgetAbsent drops members that stay away once nothing waits for their copies.
 // Until this epoch has saved, they may hold a newer checkpoint than it knows of.
 func (c *Coordinator) forgetAbsent() {
-	if c.cat.Totals.Saved == 0 || !c.anyAbsent() || c.local == nil {
+	if !c.cat.HasSaved || !c.anyAbsent() || c.local == nil {
 		return
 	}
 	newest, _ := c.cat.Choose(c.whole)

@@ -192,6 +192,6 @@ func (c *Coordinator) interval() time.Duration {
 	}
 	cost := max(float64(totals.PauseUs)/float64(totals.Saved)/1e6, float64(saved.Bytes)/float64(max(1, len(c.parts)))/copyBytesPerS)
 	mtbf := (priorMTBF + time.Duration(max(0, saved.UnixMs-totals.SinceUnixMs))*time.Millisecond).Seconds() / float64(totals.Failures+1)
-	seconds := max(math.Sqrt(2*cost*mtbf), 1.5*float64(saved.TookMs)/1e3, 1)
+	seconds := max(math.Sqrt(2*cost*mtbf), 1.5*c.saveTime().Seconds(), 1)
 	return time.Duration(seconds) * time.Second
 }

@@ -108,6 +108,9 @@ func (c *Coordinator) choose(run *pb.Run, number uint64, r *round) {
 	if unsaved && c.since(r.asked) < c.restoreWait() || len(c.attempts) > 0 && c.attempts[0].seq <= calls {
 		return
 	}
+	if c.reconsidering(r.asked) {
+		return
+	}
 	chosen, passed := c.cat.Choose(c.whole)
 	probed := r.asked
 	if number == 0 {

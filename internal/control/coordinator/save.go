@@ -3,6 +3,7 @@ package coordinator
 import (
 	"math"
 	"slices"
+	"time"
 
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/pb"
@@ -100,4 +101,20 @@ func (c *Coordinator) lastSave() *pb.Event {
 		}
 	}
 	return nil
+}
+
+// saveTime is how long a save takes: the quicker of the last two, since one may have sat out an outage.
+func (c *Coordinator) saveTime() time.Duration {
+	var took []int64
+	for _, e := range slices.Backward(c.cat.Events) {
+		if e.Kind == "saved" {
+			if took = append(took, e.TookMs); len(took) == 2 {
+				break
+			}
+		}
+	}
+	if len(took) == 0 {
+		return 0
+	}
+	return time.Duration(slices.Min(took)) * time.Millisecond
 }

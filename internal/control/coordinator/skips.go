@@ -9,13 +9,13 @@ import (
 	"halyard.example/kedge/internal/format/ranks"
 )
 
-// An attempt may take deadlineFactor times as long as the last save did.
+// An attempt may take deadlineFactor times as long as a save does.
 const deadlineFactor = 3
 
 // attemptDeadline is the longest wait for something that shows no progress.
 func (c *Coordinator) attemptDeadline() time.Duration {
 	set := time.Duration(c.settings().AttemptDeadlineMs) * time.Millisecond
-	return max(set, deadlineFactor*time.Duration(c.lastSave().GetTookMs())*time.Millisecond)
+	return max(set, deadlineFactor*c.saveTime())
 }
 
 // overdue returns a skip if a is past its deadline, and waits for a node whose bytes do not move.

@@ -111,3 +111,14 @@ func TestACommitWhoseRecordIsKeptLateNeverWaitsForTheStore(t *testing.T) {
 	s.c.log(&pb.Entry{Op: &pb.Entry_Manifest{Manifest: s.outcomes()[0].Id}})
 	require.Len(t, s.c.list(), 1)
 }
+
+func TestOneSaveThatSatOutAnOutageDoesNotStretchTheInterval(t *testing.T) {
+	s, run := alone(t)
+	for _, outage := range []time.Duration{0, 5 * time.Minute} {
+		s.capture(run)()
+		s.pass(outage)
+		s.finishTasks(drained)
+	}
+	require.Len(t, s.events("saved"), 2)
+	require.Less(t, s.c.interval(), time.Minute)
+}
