@@ -12,17 +12,18 @@ import (
 	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/launch/topology"
+	"halyard.example/kedge/internal/node/tier"
 	"halyard.example/kedge/internal/store"
 )
 
 // Config has the agent's settings, and the job's size if it is known.
 type Config struct {
-	Store, Dir, Name, Domain, Topology string
-	Diskless                           bool
-	Memory                             int64 // 0: half of the node's
-	State                              int64 // bytes on one node; 0: unknown
-	Nodes                              int
-	Sample                             int64 // the most bytes to move in one measurement
+	Store, Dir, Name, Domain, Topology, Network string
+	Diskless                                    bool
+	Memory                                      int64 // 0: what the state needs
+	State                                       int64 // bytes on one node; 0: unknown
+	Nodes                                       int
+	Sample                                      int64 // the most bytes to move in one measurement
 }
 
 // The results of a check.
@@ -66,7 +67,7 @@ func Examine(ctx context.Context, c Config) ([]Finding, error) {
 	disk, store := c.disk(ctx), c.store(ctx)
 	listed := slices.ContainsFunc(store, func(f Finding) bool { return f.Check == rosterCheck })
 	return slices.Concat(
-		[]Finding{copyOnWrite(), hugePages(setting(hugePagesPath)), yama(setting(yamaPath)), c.domain(listed), c.memory(), c.staging(stagingDir), c.memcpy()},
+		[]Finding{copyOnWrite(), hugePages(setting(hugePagesPath)), yama(setting(yamaPath)), c.domain(listed), c.network(), c.judgeMemory(tier.ReadMemory()), c.staging(stagingDir), c.memcpy()},
 		disk, store,
 	), nil
 }

@@ -2,6 +2,7 @@ package doctor
 
 import (
 	"context"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/internal/launch/local/localtest"
+	"halyard.example/kedge/internal/node/fabric"
+	"halyard.example/kedge/internal/node/tier"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -83,6 +86,19 @@ func TestSettings(t *testing.T) {
 	for c, want := range map[Config]string{
 		{State: 40 * gb}: OK, {State: 40 * gb, Memory: 45 * gb}: Fail, {State: 40 * gb, Memory: 100 * gb}: Warn, {State: 40 * gb, Diskless: true}: Fail,
 	} {
-		require.Equal(t, want, c.judgeMemory(128*gb).Result, "%+v", c)
+		require.Equal(t, want, c.judgeMemory(tier.Memory{Limit: 128 * gb}).Result, "%+v", c)
 	}
+	confined := Config{State: 40 * gb}.judgeMemory(tier.Memory{Limit: 64 << 30, Source: "cgroup /job1"})
+	require.Equal(t, Fail, confined.Result)
+	require.Contains(t, confined.Detail, "cgroup /job1 allows 64 GiB")
+}
+
+func TestItShowsTheNetworkForCopies(t *testing.T) {
+	c := Config{State: 40e9}
+	fast, slow := fabric.Link{Name: "ib0", IP: netip.MustParseAddr("10.1.0.7"), Bits: 100e9}, fabric.Link{Name: "eth0", Bits: 1e9}
+	require.Equal(t, ok("network", "copies use ib0 (10.1.0.7) at 100 Gbit/s: 3.2s or more for a node's state; a peer that cannot reach it tries eth0"),
+		c.judgeNetwork([]fabric.Link{fast, slow}))
+	require.Equal(t, Warn, c.judgeNetwork([]fabric.Link{slow}).Result)
+	require.Contains(t, Config{Network: "lo"}.network().Detail, "copies use lo (")
+	require.Equal(t, Fail, Config{Network: "absent0"}.network().Result)
 }

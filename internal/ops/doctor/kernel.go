@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/base/units"
+	"halyard.example/kedge/internal/node/agent"
 	"halyard.example/kedge/internal/node/tier"
 	"halyard.example/kedge/internal/ops/health"
 )
@@ -75,35 +76,24 @@ func yama(scope string) Finding {
 		"leave each rank a spare hardware thread, or as root: sysctl kernel.yama.ptrace_scope=0 (from 3, that needs a reboot)")
 }
 
-func (c Config) memory() Finding {
+// judgeMemory says whether the job and its agent fit under the node's tightest limit.
+func (c Config) judgeMemory(m tier.Memory) Finding {
 	const check = "memory"
-	var info unix.Sysinfo_t
-	if err := unix.Sysinfo(&info); err != nil {
-		return fail(check, err.Error(), "allow the sysinfo system call")
+	has := fmt.Sprintf("%s allows %v, of which %v is free", m.Source, units.Size(m.Limit), units.Size(m.Free))
+	if c.State == 0 {
+		return ok(check, "%s", has)
 	}
-	return c.judgeMemory(int64(info.Totalram) * int64(info.Unit))
-}
-
-func (c Config) judgeMemory(total int64) Finding {
-	const check = "memory"
-	limit, need := c.Memory, c.State+c.State/4
-	if limit == 0 {
-		limit = total / 2
-	}
-	if c.Diskless {
-		need = checkpointsOnNode * c.State
-	}
-	has := fmt.Sprintf("the cap is %v of %v", units.Size(limit), units.Size(total))
+	need := agent.MemoryNeed(c.State, c.Diskless)
 	switch {
-	case c.State+need > total:
-		return fail(check, fmt.Sprintf("the state and its snapshots need %v, and the node has %v", units.Size(c.State+need), units.Size(total)),
-			"spread the job over more nodes")
-	case limit < need:
-		return fail(check, fmt.Sprintf("%s, and snapshots need %v", has, units.Size(need)), fmt.Sprintf("give the agents --memory %dMiB", need>>20+1))
-	case c.State+limit > total:
-		return warn(check, has+", which leaves too little for the job", fmt.Sprintf("give the agents --memory %dMiB or less", (total-c.State)>>20))
+	case c.State+need > m.Limit:
+		return fail(check, fmt.Sprintf("%s, but the state and its agent need %v", has, units.Size(c.State+need)),
+			"ask the scheduler for more memory, or spread the job over more nodes")
+	case c.Memory > 0 && c.Memory < need-agent.MemoryNeed(0, c.Diskless):
+		return fail(check, fmt.Sprintf("%s, but --memory is %v and the agent needs %v", has, units.Size(c.Memory), units.Size(need)), "leave --memory out")
+	case c.State+c.Memory > m.Limit:
+		return warn(check, fmt.Sprintf("%s, so a --memory of %v leaves too little for the job", has, units.Size(c.Memory)), "leave --memory out")
 	}
-	return ok(check, "%s", has)
+	return ok(check, "%s; the agent needs %v", has, units.Size(need))
 }
 
 func (c Config) memcpy() Finding {
