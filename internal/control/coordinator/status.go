@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -20,6 +21,13 @@ func (c *Coordinator) list() []*pb.CheckpointInfo {
 			infos = append(infos, c.info(k))
 		}
 	}
+	// A pin that no record matches must be seen, because `kedge drain --wait` fails until it is unpinned.
+	for _, id := range c.cat.Next.Pins {
+		if c.cat.Recalled && c.cat.Find(id) == nil {
+			infos = append(infos, &pb.CheckpointInfo{Id: id, State: "lost", Pinned: true, PinNote: catalog.PinNote(c.cat.Next, id)})
+		}
+	}
+	slices.SortStableFunc(infos, func(a, b *pb.CheckpointInfo) int { return cmp.Compare(a.Id, b.Id) })
 	return infos
 }
 
@@ -27,7 +35,7 @@ func (c *Coordinator) info(k *pb.Checkpoint) *pb.CheckpointInfo {
 	r, h := k.Record, c.healthOf(k)
 	info := &pb.CheckpointInfo{
 		Id: r.Id, Step: r.Step, State: "saved", Pinned: c.cat.Pinned(r.Id), PassedOver: k.PassedOver, Parent: r.Parent,
-		Label: r.Label, Job: r.Job, Size: r.Size, Bytes: h.bytes, StoredBytes: k.StoredBytes, TakenUnixMs: r.TakenUnixMs,
+		Label: r.Label, PinNote: catalog.PinNote(c.cat.Next, r.Id), Job: r.Job, Size: r.Size, Bytes: h.bytes, StoredBytes: k.StoredBytes, TakenUnixMs: r.TakenUnixMs,
 		Bundles: uint32(len(r.Bundles)), BundlesUnreachable: uint32(h.unreachable),
 	}
 	if c.local[r.Id] {
@@ -71,17 +79,25 @@ func (c *Coordinator) refusedRun() string {
 	if c.cat.Running() != nil && c.connectedRanks() > 0 {
 		return ""
 	}
+	leaving := c.justReplaced()
 	for _, n := range c.live {
 		for _, r := range n.up.GetReport().GetRuns() {
 			if r.Connected == 0 {
 				continue
 			}
-			if err := c.refusal(r.Id, r.Job, r.Size); err != nil {
+			if err := c.refusal(r.Id, r.Job, r.Size); err != nil && (fault.CodeOf(err) != fault.Replaced || !leaving) {
 				return err.Error()
 			}
 		}
 	}
 	return ""
+}
+
+// justReplaced reports whether the ranks of a run that was ended may still be on their way out.
+func (c *Coordinator) justReplaced() bool {
+	return slices.ContainsFunc(c.cat.Events, func(e *pb.Event) bool {
+		return c.since(time.UnixMilli(e.UnixMs)) < handoverWait && slices.Contains([]string{"epoch", "run", "rollback", "reset"}, e.Kind)
+	})
 }
 
 func (c *Coordinator) nodeStatus(n *node) *pb.NodeStatus {
