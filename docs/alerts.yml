@@ -59,6 +59,10 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "A pinned checkpoint is lost or out of reach. Bring back its nodes."}
+      - alert: KedgePinMissed
+        expr: kedge_pins_missed > 0
+        labels: {severity: warning}
+        annotations: {summary: "A checkpoint that the job wanted to keep was skipped."}
       - alert: KedgeStraggler
         expr: kedge_node_late >= 3
         labels: {severity: warning}

@@ -8,7 +8,9 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -20,6 +22,11 @@ import (
 type status struct {
 	Leader  string
 	Summary health.Summary
+	Nodes   []node
+}
+
+type node struct {
+	DownForMs int64 `json:"down_for_ms"`
 }
 
 func (s site) status() status { return decode[status](s.t, s.says("status", "--json")) }
@@ -52,12 +59,20 @@ func TestStatusAndPlanThroughTheLossOfARack(t *testing.T) {
 	require.Equal(t, "rack1", s.status().Summary.Suspects[0].Name)
 }
 
+// One agent dies under ranks that go on. It must keep the blame, alone, after it has left the roster.
 func TestStatusSaysWhyCheckpointsAreSkipped(t *testing.T) {
-	s := up(t, local.Config{Nodes: 2, Racks: 1})
-	s.kedge("ocean", "--steps", "2", "--every", "1", "--width", "64", "--height", "64").start().cmd.Wait() //nolint:errcheck // it cannot save
-	text := s.says("status")
-	require.Regexp(t, `^CRITICAL .*\n +agents run in one domain only`, text)
-	require.Regexp(t, `Skips +\d+ of \d+: domains \d+\n +last, .*domain`, text)
+	const restoreWait = time.Second
+	s := up(t, local.Config{Nodes: 4, Racks: 4, RestoreWait: restoreWait})
+	argv := []string{s.Binary(), "ocean", "--steps", "100000000", "--every", "50", "--width", "64", "--height", "64", "--pace", "10ms"}
+	_, err := s.StartRanks(t.Context(), s.Placement(4, 0), argv, nil)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return s.status().Summary.Saved != nil }, patience, tick)
+	require.NoError(t, s.SignalAgent(3, syscall.SIGKILL))
+	require.Eventually(t, func() bool {
+		now := s.status()
+		return now.Summary.SkipsInARow > 0 && slices.ContainsFunc(now.Nodes, func(n node) bool { return n.DownForMs > 4*restoreWait.Milliseconds() })
+	}, patience, tick)
+	require.Regexp(t, `(?s)^CRITICAL .*the run has lost ranks.*Skips +\d+ of \d+: node \d+.*last, .*node3.*Blame +node3 in rack3: down[^\n]*\n$`, s.says("status"))
 }
 
 type event struct {
@@ -134,7 +149,7 @@ func TestDoctorChecksAServedStoreAndADiskInUse(t *testing.T) {
 	findings := decode[[]doctor.Finding](t, s.says(append(args, "--json")...))
 	require.True(t, slices.ContainsFunc(findings, func(f doctor.Finding) bool { return f.Check == "store read" && f.PerSecond > 0 }))
 	require.Contains(t, findings, doctor.Finding{Check: "domains", Result: doctor.OK, Detail: "the store lists 4 nodes; domains: 4"})
-	require.Regexp(t, `fail +memory .*\n +fix: `, s.kedge(append(args, "--state", "1PB")...).exits(11).out.String())
+	require.Regexp(t, `fail +memory .*\n(  .*\n)* +fix: `, s.kedge(append(args, "--state", "1PB")...).exits(11).out.String())
 	left, err := filepath.Glob(filepath.Join(s.Dir(), "*", "kedge-doctor-*"))
 	require.NoError(t, err)
 	require.Empty(t, left)

@@ -21,7 +21,7 @@ import (
 const (
 	level    = `document.getElementById("level")?.textContent`
 	problems = `document.getElementById("problems")?.textContent`
-	named    = `document.getElementById("named").textContent`
+	named    = `document.getElementById("named")?.textContent`
 	found    = `[...document.querySelectorAll(".found")].map((n) => n.dataset.key)`
 )
 

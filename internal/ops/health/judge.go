@@ -18,6 +18,8 @@ const (
 	hopelessMs    = int64(time.Hour / time.Millisecond)
 	// slowStartMs is how long a job may take from its launch to its first restore or checkpoint.
 	slowStartMs = int64(15 * time.Minute / time.Millisecond)
+	// missedPinMs is how long a skipped pin is a problem. Nothing mends it, so it lasts until someone has looked.
+	missedPinMs = int64(24 * time.Hour / time.Millisecond)
 	// stuckDrainMs is how long the store may get nothing while a checkpoint waits for it.
 	stuckDrainMs = int64(2 * time.Minute / time.Millisecond)
 )
@@ -146,7 +148,7 @@ func drainStillMs(s *pb.Status, saved *pb.CheckpointInfo) int64 {
 	return s.NowUnixMs - since
 }
 
-// judgePins notes pins that the store lacks and may never get.
+// judgePins notes pins that were skipped, or that the store lacks and may never get.
 func (m *Summary) judgePins(s *pb.Status) {
 	var gone, short []uint64
 	for _, k := range s.Checkpoints {
@@ -160,7 +162,14 @@ func (m *Summary) judgePins(s *pb.Status) {
 			}
 		}
 	}
+	var missed *pb.Event
+	for _, e := range s.Events {
+		if e.Kind == "pin-missed" && s.NowUnixMs-e.UnixMs < missedPinMs {
+			missed, m.PinsMissed = e, m.PinsMissed+1
+		}
+	}
 	m.PinsStranded = len(gone)
+	m.note(Warning, missed != nil, "%s skipped, the last at step %d: %s", Count(m.PinsMissed, "pinned checkpoint"), missed.GetStep(), missed.GetDetail())
 	m.note(Warning, len(gone) > 0, "%s lost or out of reach: %s", Count(len(gone), "pinned checkpoint"), some(gone))
 	m.note(Warning, len(short) > 0, "%s short of copies, and not yet durable: %s", Count(len(short), "pinned checkpoint"), some(short))
 }

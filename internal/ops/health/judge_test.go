@@ -59,7 +59,10 @@ func TestTheVerdictIsTrue(t *testing.T) {
 			s.Checkpoints[1].Pinned, s.Checkpoints[1].BundlesUnreachable = true, 1
 		},
 		"warning: 1 pinned checkpoint short of copies": func(s *pb.Status) { s.Checkpoints[1].Pinned, s.Checkpoints[1].BundlesShort = true, 1 },
-		"warning: the disk of node3 is 100% full":      func(s *pb.Status) { s.Nodes[3].Usage.DiskCap = s.Nodes[3].Usage.DiskUsed },
+		"warning: 1 pinned checkpoint skipped, the last at step 70: no room": func(s *pb.Status) {
+			healthtest.Log(s, &pb.Event{Kind: "pin-missed", UnixMs: s.NowUnixMs - 600*minute, Step: 70, Detail: "no room"})
+		},
+		"warning: the disk of node3 is 100% full": func(s *pb.Status) { s.Nodes[3].Usage.DiskCap = s.Nodes[3].Usage.DiskUsed },
 	} {
 		s := healthtest.Healthy(8, 4)
 		change(s)
@@ -102,6 +105,8 @@ func TestHealthyNodesGetNoBlame(t *testing.T) {
 		n.Died = 1 // the launcher has killed the rest
 	}
 	require.Empty(t, blamed(s))
+	healthtest.Log(s, &pb.Event{Kind: "rank-died", Node: "node2"})
+	require.Equal(t, []string{"node2"}, blamed(s))
 
 	s = healthtest.Healthy(8, 4)
 	s.Nodes[3].Up, s.Nodes[0].Died, s.Run.WaitingFor = false, 1, []string{"node1"}

@@ -148,6 +148,12 @@ func suspects(s *pb.Status) []Suspect {
 			bereaved++
 		}
 	}
+	var firstBereaved string
+	for _, e := range s.Events {
+		if e.Kind == "rank-died" || e.Kind == "run" {
+			firstBereaved = e.Node
+		}
+	}
 	all := []Suspect{}
 	for _, nodes := range ByDomain(s.Nodes) {
 		domain := nodes[0].Hello.GetDomain()
@@ -155,7 +161,7 @@ func suspects(s *pb.Status) []Suspect {
 		dead := len(nodes) > 1 && !slices.ContainsFunc(nodes, (*pb.NodeStatus).GetUp)
 		for _, n := range nodes {
 			name := n.Hello.GetName()
-			one := suspect(n, skips[name], attempts, slices.Contains(waitingFor, name), bereaved <= few)
+			one := suspect(n, skips[name], attempts, slices.Contains(waitingFor, name), bereaved <= few || few > 0 && name == firstBereaved)
 			if whole.weight += one.weight; !dead && one.weight > 0 {
 				all = append(all, one)
 			}
@@ -168,7 +174,7 @@ func suspects(s *pb.Status) []Suspect {
 	return all
 }
 
-func suspect(n *pb.NodeStatus, skips []string, attempts int, awaited, diedAlone bool) Suspect {
+func suspect(n *pb.NodeStatus, skips []string, attempts int, awaited, diedFirst bool) Suspect {
 	s := Suspect{Name: n.Hello.GetName(), Domain: n.Hello.GetDomain()}
 	var reasons []string
 	note := func(applies bool, weight int, format string, args ...any) {
@@ -178,7 +184,7 @@ func suspect(n *pb.NodeStatus, skips []string, attempts int, awaited, diedAlone 
 	}
 	note(!n.Up && len(n.Ranks) > 0, weightDownWithRanks, "down for %s, with ranks of this run", Span(n.DownForMs))
 	note(!n.Up && len(n.Ranks) == 0, weightOther, "down for %s", Span(n.DownForMs))
-	note(n.Died > 0 && diedAlone, weightDied, "%s died", Count(n.Died, "rank"))
+	note(n.Died > 0 && diedFirst, weightDied, "%s died", Count(n.Died, "rank"))
 	note(len(skips) > 0, weightSkip*len(skips), "skipped %d of the last %d (%s)",
 		len(skips), attempts, strings.Join(slices.Compact(slices.Sorted(slices.Values(skips))), ", "))
 	note(n.Late > 0, weightLate*int(min(n.Late, recentAttempts)), "late for %s in a row", Count(n.Late, "checkpoint"))

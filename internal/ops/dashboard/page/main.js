@@ -7,7 +7,7 @@ const REFRESH_MS = 2000, STALE_MS = 6000, GIVE_UP_MS = 12000;
 const ROUTINE = ["saved", "drain", "durable"];
 const TONES = {
   damage: "fault", skipped: "skipped", restore: "restore", rollback: "restore", reset: "restore", halt: "restore",
-  "node-up": "saved", run: "durable", epoch: "durable",
+  "node-up": "saved", found: "saved", run: "durable", epoch: "durable",
 };
 const main = document.querySelector("main");
 // view is the last status, received when it came, and outage why the last look brought none.

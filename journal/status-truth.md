@@ -1,0 +1,39 @@
+# Status that is true when the job stands still
+
+**Problem.** The verdict judged checkpoints only. A job with no spare, or one that `kedge run` had given up on, had a whole
+checkpoint and no connected rank, which is also what a finished job looks like. So the screen, the page and the metrics
+showed OK. Worse, the agents end with `kedge run`, and the only alert for a missing leader looked back one hour: by the
+morning it had resolved itself.
+
+**Who knows the job's state, and how it gets out.**
+
+| Option | Outcome |
+|---|---|
+| `kedge run` sends its state with each status poll, and the leader keeps it | Proposed, not built. It dies with the agents, which is the case that matters most, so a second path would still be needed. |
+| A field of the store log | Not built. Only a leader appends, and `kedge run` gives up when there is none, too. |
+| One small file in the store, written by `kedge run` | Chosen (package notice). One path, with or without a leader. |
+
+The file is best effort, so the verdict does not rest on it alone: the leader now reports that a run lost a rank or a
+node, and a broken run with no successor is critical whoever launched it.
+
+A notice has to lapse when the job goes on without `kedge run`. The first draft stamped it with one number, on the wrong
+guess that runs and checkpoints count in one series; they have two. A higher run number in the store log proves nothing
+either, since ending a run takes one. So with a leader, a newer run outdates the notice; with none, it takes a newer
+durable checkpoint as well, or a reset.
+
+**Other false greens**, found by reading the leader's state against the verdict: ranks that go on under a refused run; a
+drain that moves no byte; pins that are skipped, out of reach or short; a full disk; a store error that every lease
+renewal cleared. "Nothing saved" turns critical after three skips, or after an hour and three of the job's own intervals,
+because a job need not follow the advised one.
+
+**Blame.** A launcher answers one death by killing every rank, so "ranks died" named every node. It now counts only on a
+few nodes, or on the one whose rank died first, and never beside a dead node.
+
+**The page.** A hung connection fires no event, so staleness goes by a timer (6 s), apart from the request's own timeout.
+To keep a selection, pausing the refresh while text is selected was rejected: a forgotten select-all would freeze the
+page. The page is patched in place instead, with keys on rows, and the selected node is never moved. `--dump-dom` could
+test none of this, so the tests speak the DevTools protocol over Chromium's pipe, which needs no module.
+
+**Alerts.** A real Prometheus scrapes a real cluster through running, out of nodes, no agents, gave up and halted, with
+the shipped rules unchanged; it checks which conditions hold. `promtool` checks the waits, which are minutes long.
+Nothing had watched the dashboard process itself, whose death silenced every rule.
