@@ -32,6 +32,10 @@ func TestFromTheArchive(t *testing.T) {
 	t.Run("exports only its API", func(t *testing.T) {
 		header, err := os.ReadFile(filepath.Join(prefix, "include", "kedge.h"))
 		require.NoError(t, err)
+		// The SCR and VeloC libraries link these.
+		private, err := os.ReadFile(testenv.Path("client", "c", "history.h"))
+		require.NoError(t, err)
+		header = append(header, private...)
 		symbols := strings.Fields(shell(t, prefix, prefix, `
 			{ nm -D --defined-only lib/libkedge.so; nm -g --defined-only lib/libkedge.a; } | awk 'NF == 3 {print $3}'`))
 		require.Contains(t, symbols, "kedge_open")

@@ -70,7 +70,7 @@ func benchCheckpoint(b *testing.B, pages string, work int, mode string) {
 	if mode == "deferred" {
 		setting, flags = "auto", client.Deferred
 	}
-	p := benchRank(h, 4, "KEDGE_SNAPSHOT="+setting, "KEDGE_HUGE_PAGES="+map[string]string{"huge": "1", "small": "0"}[pages])
+	p := benchRank(h, 4, "KEDGE_SNAPSHOT="+setting, map[string]string{"huge": "RANK_ON_HUGE_PAGES=1", "small": "KEDGE_HUGE_PAGES=0"}[pages])
 	times := timings{}
 	p.do("memcpy -", benchBytes)
 	h.put(h.take(benchBytes)) // allocating is the host's cost, not the snapshot's
@@ -91,7 +91,7 @@ func timed(do func()) time.Duration {
 
 func BenchmarkRestore(b *testing.B) {
 	h := newQuickHost(b)
-	p := benchRank(h, 4)
+	p := benchRank(h, 4, "RANK_ON_HUGE_PAGES=1")
 	p.do("checkpoint")
 	p.do("wait - 60")
 	times := timings{}

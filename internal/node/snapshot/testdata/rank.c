@@ -67,6 +67,9 @@ static int add(void *at) {
   r = &regions[count++];
   *r = (struct region){.at = at, .bytes = (size_t)a};
   strcpy(r->name, name);
+  /* As on a node whose transparent huge pages are set to "always". */
+  size_t head = (size_t)at % (size_t)getpagesize();
+  if (getenv("RANK_ON_HUGE_PAGES")) madvise(r->at - head, head + r->bytes, MADV_HUGEPAGE);
   return kedge_protect(k, name, at, r->bytes);
 }
 
