@@ -204,8 +204,8 @@ func (w *world) survey() {
 	if calm {
 		w.lastCalm = w.now
 	}
-	for _, f := range w.facts[max(0, len(w.facts)-12):] {
-		if !calm {
+	for i, f := range w.facts {
+		if !calm && (f.pinned || i >= len(w.facts)-12) {
 			f.lastAway = w.now
 		}
 	}

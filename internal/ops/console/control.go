@@ -13,6 +13,7 @@ import (
 	"halyard.example/kedge/internal/control/epoch"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/plainjson"
+	"halyard.example/kedge/internal/ops/stored"
 )
 
 // Pin keeps checkpoint id from garbage collection. The note, if any, says why.
@@ -121,8 +122,13 @@ func (c *Console) Recover(ctx context.Context) error {
 			"Pins, unpins and resets in the part that is gone must be given again; unpin what is `found by kedge recover` once you do not need it")
 	}
 	answer, err := c.do(ctx, &pb.Command{Verb: pb.Command_RECOVER})
-	if fault.CodeOf(err) == fault.NoAgent && salvaged {
-		return c.List(ctx, true)
+	if fault.CodeOf(err) == fault.NoAgent && limited.Err() == nil {
+		all, err := stored.List(limited, c.client.Store())
+		if err != nil {
+			return timedOut(limited, err)
+		}
+		c.remark("no agents are running, and the store is ready for them; if they then wait for nodes that are gone, recover again")
+		return c.printList(infos(all).Checkpoints)
 	} else if err != nil {
 		return err
 	}
