@@ -51,12 +51,15 @@ func (c *Coordinator) callRoll() {
 }
 
 // noteDeath logs the first ranks of the current run to die. The launcher then ends the rest, which is no news.
+// Nor are ranks that follow a dead node, which a new leader can tell only once the living have connected.
 func (c *Coordinator) noteDeath() {
 	i := slices.IndexFunc(c.parts, func(p part) bool { return p.Died > 0 })
-	if i < 0 || c.mourned {
+	if i < 0 || c.mourned || !c.gathered() {
 		return
 	}
-	c.mourned = true
+	if c.mourned = true; len(c.missingNodes()) > 0 {
+		return
+	}
 	for _, e := range slices.Backward(c.cat.Events) {
 		if e.Kind == "rank-died" {
 			return // under the last leader

@@ -118,3 +118,17 @@ func TestARestoreInANewEpochWaitsForMissingNodesOnce(t *testing.T) {
 	}
 	require.EqualValues(t, 1, s.c.cat.Round(0).GetChoice().GetStep())
 }
+
+func TestARankThatFollowsTheLeadersRackIsNotBlamed(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b", "c")
+	run := s.launch("run1")
+	run.Size = 2
+	s.pass(5 * time.Second)
+	run.Connected, run.Died, run.Dead = 0, 1, run.Ranks
+	s.ups = s.ups[:2]
+	s.lead(s.c.cat)
+	s.pass(5 * time.Second)
+	require.Len(t, s.events("node-down"), 1)
+	require.Empty(t, s.events("rank-died"))
+}
