@@ -13,7 +13,6 @@ func TestStatusTellsOfRanksThatGoOnAfterTheirRunHasEnded(t *testing.T) {
 	s := newStory(t)
 	s.claim("first", "a", "b")
 	run := s.launch("run")
-	run.Connected = 1
 	s.capture(run)()
 	s.pass(2 * handoverWait)
 	require.Empty(t, s.c.status(true).Refusal)

@@ -8,6 +8,7 @@ import (
 
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/health"
+	"halyard.example/kedge/internal/ops/notice"
 )
 
 // The status screen has a fixed budget, whatever the size of the cluster.
@@ -92,7 +93,7 @@ func describeDrain(d *pb.DrainStatus) string {
 
 func describeRun(s *pb.Status, m *health.Summary) string {
 	run := s.Run
-	if !m.Running && m.State == s.Notice.GetState() {
+	if m.State == notice.Finished || m.State == notice.Stopped {
 		return "none: " + health.Told(s.Notice, s.NowUnixMs)
 	} else if !m.Running {
 		return "none is going on"

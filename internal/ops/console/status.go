@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -62,7 +63,11 @@ func (c *Console) Watch(ctx context.Context, nodes bool, every time.Duration) er
 
 func (c *Console) printOutage(o health.Outage, before string) error {
 	now, w := time.Now(), &sheet{indent: labelWidth}
-	w.section(strings.ToUpper(o.Level)).add(1, "%s", now.Format(time.TimeOnly))
+	word := o.Level
+	if word == health.Unknown {
+		word = cmp.Or(o.State, word)
+	}
+	w.section(strings.ToUpper(word)).add(1, "%s", now.Format(time.TimeOnly))
 	for _, problem := range o.Problems {
 		w.add(3, "%s", problem)
 	}

@@ -81,12 +81,15 @@ func (c Config) domain(listed bool) Finding {
 	hostname, _ := os.Hostname() // without one, Domain says that it finds no such node
 	name := cmp.Or(c.Name, hostname)
 	domain, err := topology.Domain(name, c.Domain, c.Topology)
-	if err != nil && listed && c.Domain == "" && c.Topology == "" {
+	switch given := c.Domain != "" || c.Topology != ""; {
+	case err == nil:
+		return ok("domain", "%s is in %s", name, domain)
+	case !given && listed:
 		return ok("domain", "none was given, so only those of the store's agents are checked")
-	} else if err != nil {
-		return fail("domain", err.Error(), "give doctor and the agents the same --domain or --topology")
+	case !given && c.Nodes == 1:
+		return warn("domain", "none is known, which is enough for `kedge run` on this machine alone", "on a cluster, give doctor and the agents the same --domain or --topology")
 	}
-	return ok("domain", "%s is in %s", name, domain)
+	return fail("domain", err.Error(), "give doctor and the agents the same --domain or --topology")
 }
 
 // roster judges the domains of the last cluster that used the store, if any did.

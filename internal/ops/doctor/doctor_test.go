@@ -57,6 +57,7 @@ func TestItFindsWhatWouldStopAJob(t *testing.T) {
 	for _, check := range []string{"domain", "memory", "disk", "store write"} {
 		require.Equal(t, Fail, found[check].Result, check)
 	}
+	require.Equal(t, Warn, Config{Nodes: 1}.domain(false).Result, "one machine needs none")
 	require.Equal(t, Warn, found["staging"].Result)
 	require.Contains(t, found["staging"].Detail, "/dev/shm has")
 	require.Equal(t, "--dir /dev/shm is in memory (tmpfs), so it is no safe place for a node's copies",
