@@ -19,7 +19,7 @@ var (
 	drainName    = regexp.MustCompile(`^(\d+)-(\d+)/$`)
 	manifestName = regexp.MustCompile(`^manifest-(\d+)(\.copy)?$`)
 	fanName      = regexp.MustCompile(`^[0-9a-f]{2}/$`)
-	bundleName   = regexp.MustCompile(`^([0-9a-f]{16}(-\d+)?\.bundle|` + resumedName + `)$`)
+	bundleName   = regexp.MustCompile(`^[0-9a-f]{16}(-\d+)?\.bundle$|^` + resumedName + `$`)
 )
 
 // Dir names the directory of one drain. A drain number is never used again, so
