@@ -46,6 +46,7 @@ Scenarios: ` + strings.Join(chaos.Names(), ", ") + ".",
 	flags.IntVar(&config.Failures, "failures", 600, "node failures in the soak")
 	flags.Int64Var(&config.Checkpoints, "checkpoints", 22000, "checkpoints in the steady run")
 	flags.BoolVar(&config.Keep, "keep-records", false, "keep the history and logs of scenarios that pass too")
+	flags.BoolVar(&config.DefaultCaps, "default-caps", false, "leave --memory and --disk to the agents, unless a scenario sets its own")
 	play.Flags().AddFlagSet(flags)
 	return []*cobra.Command{run, play}
 }
@@ -97,6 +98,8 @@ Ranks need no launcher and no shared files. To relaunch, start them all with a n
 	flags.BoolVar(&config.Lockstep, "lockstep", false, "also wait for each checkpoint's outcome")
 	flags.Int64Var(&config.PinEvery, "pin-every", 0, "pin each checkpoint whose step is a multiple of this")
 	flags.BoolVar(&config.WrongStep, "wrong-step", false, "name a wrong step at every third checkpoint")
+	flags.StringVar(&config.Start, "start", chaos.StartRestore, "restore; or blind (no restore), probe (only that) or rewind (restore, then count from step 1)")
+	flags.BoolVar(&config.Replace, "replace", false, "let checkpoints push out work that this run does not continue")
 	flags.DurationVar(&config.Patience, "patience", time.Minute, "how long to wait for the agent, and for the first and last checkpoints")
 	return rank
 }

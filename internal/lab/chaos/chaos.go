@@ -36,6 +36,7 @@ type Config struct {
 	Failures    int   // of nodes, in the soak
 	Checkpoints int64 // in the steady run
 	Keep        bool  // the records of scenarios that pass
+	DefaultCaps bool  // in every scenario that sets no cap of its own
 }
 
 // Names returns the names of all scenarios.
@@ -51,7 +52,7 @@ func find(name string) (scenario, error) {
 	if i < 0 {
 		return scenario{}, fault.New(fault.Invalid, "there is no scenario %q; choose from %s", name, strings.Join(Names(), ", "))
 	}
-	return scenarios()[i].withDefaults(), nil
+	return scenarios()[i], nil
 }
 
 // Run plays the named scenarios, or all but the long ones, each in a sandbox of its own.
@@ -129,7 +130,7 @@ func (cfg Config) runOne(ctx context.Context, s scenario) (report string, err er
 
 func (cfg Config) playIn(ctx context.Context, dir string, s scenario, out io.Writer) error {
 	cmd, err := sandboxed(ctx, "chaos", "play", s.name, "--dir", dir, "--seed", fmt.Sprint(cfg.Seed),
-		"--failures", fmt.Sprint(cfg.Failures), "--checkpoints", fmt.Sprint(cfg.Checkpoints))
+		"--failures", fmt.Sprint(cfg.Failures), "--checkpoints", fmt.Sprint(cfg.Checkpoints), fmt.Sprint("--default-caps=", cfg.DefaultCaps))
 	if err != nil {
 		return err
 	}
@@ -149,7 +150,8 @@ func Play(ctx context.Context, cfg Config, name string) error {
 	if cfg.Dir, err = filepath.Abs(cfg.Dir); err != nil {
 		return err
 	}
-	r := &runner{Config: cfg, scenario: s, rand: rand.New(rand.NewPCG(cfg.Seed, xxh3.HashString(name)))}
+	s.defaultCaps = s.defaultCaps || cfg.DefaultCaps && s.memory+s.diskCap == 0
+	r := &runner{Config: cfg, scenario: s.withDefaults(), rand: rand.New(rand.NewPCG(cfg.Seed, xxh3.HashString(name)))}
 	return r.play(ctx)
 }
 

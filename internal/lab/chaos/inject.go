@@ -102,7 +102,7 @@ func (r *runner) splitDisks() {
 	for _, node := range r.nodes {
 		dirs, err := filepath.Glob(filepath.Join(r.disk(node), "*", "records"))
 		r.expect(len(dirs) == 1, "a directory of records", fmt.Sprint(dirs, err))
-		r.must(makeDisk(dirs[0]))
+		r.must(makeDisk(dirs[0], r.imageBytes))
 		r.inner[r.disk(node)] = dirs
 	}
 }
@@ -219,7 +219,7 @@ func (r *runner) fill(nodes ...int) {
 			continue
 		}
 		r.must(err)
-		err = unix.Fallocate(int(file.Fd()), 0, 0, imageBytes)
+		err = unix.Fallocate(int(file.Fd()), 0, 0, r.imageBytes)
 		r.must(file.Close())
 		if !errors.Is(err, unix.ENOSPC) {
 			r.must(fmt.Errorf("filling %s did not run out of room: %w", path, err))

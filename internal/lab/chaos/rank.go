@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"halyard.example/kedge/client"
@@ -28,8 +29,18 @@ type Rank struct {
 	Lockstep     bool          // each checkpoint also waits for the last one's outcome
 	PinEvery     int64         // steps; 0 for never
 	WrongStep    bool          // every third checkpoint names a step that the other ranks do not
+	Start        string        // restore; or a user's mistake: blind, probe or rewind
+	Replace      bool          // checkpoints may push out work that the run does not continue
 	Patience     time.Duration // for the agent to appear, and for a checkpoint that is waited for
 }
+
+// The ways in which a rank can start.
+const (
+	StartRestore = "restore"
+	startBlind   = "blind"  // it neither probes nor restores
+	startProbe   = "probe"  // it probes, and does not restore
+	startRewind  = "rewind" // it restores, and counts its steps from 1 again
+)
 
 // What a rank prints besides history.Op names. Each line is a word, an ID, a step and perhaps a remark.
 const calling = "calling"
@@ -48,6 +59,9 @@ type recordingRank struct {
 func (cfg Rank) Main(ctx context.Context, out io.Writer) (err error) {
 	if cfg.Run == "" || cfg.Rank < 0 || cfg.Rank >= cfg.Size {
 		return fault.New(fault.Invalid, "a rank needs --run, and a --rank from 0 to below --size")
+	}
+	if !slices.Contains([]string{StartRestore, startBlind, startProbe, startRewind}, cfg.Start) {
+		return fault.New(fault.Invalid, "a rank cannot start by %q; give --start restore, blind, probe or rewind", cfg.Start)
 	}
 	r := &recordingRank{Rank: cfg, out: out, reported: map[history.Op]uint64{}}
 	if r.record, err = history.Append(cfg.History); err != nil {
@@ -81,7 +95,7 @@ func (r *recordingRank) live() (err error) {
 	if err != nil {
 		return err
 	}
-	from, err := r.restore()
+	from, err := r.start()
 	if err != nil {
 		return fmt.Errorf("restore: %w", err)
 	}
@@ -129,6 +143,19 @@ func (r *recordingRank) open() (err error) {
 	}
 }
 
+// start returns the checkpoint whose step the rank goes on from.
+func (r *recordingRank) start() (from client.Info, err error) {
+	switch r.Start {
+	case StartRestore:
+		return r.restore()
+	case startProbe:
+		_, err = r.ask(history.Probe, r.kedge.Probe)
+	case startRewind:
+		_, err = r.restore()
+	}
+	return from, err
+}
+
 // restore probes again for as long as checkpoints turn out to be lost.
 func (r *recordingRank) restore() (client.Info, error) {
 	for {
@@ -169,6 +196,9 @@ func (r *recordingRank) checkpoint(step int64, due time.Time) error {
 	var flags client.Flags
 	if e.Pinned {
 		flags |= client.Pin
+	}
+	if e.Replaces = r.Replace; r.Replace {
+		flags |= client.Replace
 	}
 	if r.Mode == "deferred" {
 		flags |= client.Deferred

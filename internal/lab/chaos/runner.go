@@ -100,7 +100,7 @@ func (r *runner) play(ctx context.Context) (err error) {
 	}
 	if privileged() {
 		for _, dir := range r.disks() {
-			r.must(makeDisk(dir))
+			r.must(makeDisk(dir, r.imageBytes))
 		}
 	}
 	r.up()
@@ -127,24 +127,31 @@ func (r *runner) disks() []string {
 	return dirs
 }
 
-// up starts a new allocation on the disks as they are.
-func (r *runner) up() {
+func (r *runner) allocation() local.Config {
 	config := local.Config{
 		Dir: r.Dir, RackSizes: r.layout, Diskless: r.diskless, Attached: true,
-		Memory: fmt.Sprint(r.memory), RestoreWait: 3 * time.Second, AgentArgs: r.flags,
+		RestoreWait: 3 * time.Second, AgentArgs: r.flags,
 		PlainStore: r.plainStore, StoreHost: storeIP,
 		Customize: func(node *local.Node) {
 			node.Prefix, node.Listen = inNode(node.Index), fmt.Sprint(nodeIP(node.Index), ":", controlPort)
 			node.Env = []string{"GOMAXPROCS=2"}
 		},
 	}
-	if !r.diskless {
+	if !r.defaultCaps {
+		config.Memory = fmt.Sprint(r.memory)
+	}
+	if !r.defaultCaps && !r.diskless {
 		config.Disk = fmt.Sprint(r.diskCap)
 	}
 	if !r.plainStore {
 		config.StoreRate = "40MB/s" // slow enough that a drain is nearly always under way
 	}
-	cluster, err := local.Up(r.ctx, config)
+	return config
+}
+
+// up starts a new allocation on the disks as they are.
+func (r *runner) up() {
+	cluster, err := local.Up(r.ctx, r.allocation())
 	r.must(err)
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -264,7 +271,11 @@ func (r *runner) command(op history.Op, verb pb.Command_Verb, id uint64) {
 // drain makes the newest checkpoint durable, and returns its ID.
 func (r *runner) drain() (id uint64) {
 	r.owed("a drain", 0, func(ctx context.Context) error {
+		e := r.record.Begin(history.Event{Op: history.Drain})
 		answer, err := r.cluster.Do(ctx, &pb.Command{Verb: pb.Command_DRAIN, Wait: true})
+		if err == nil {
+			r.record.End(e)
+		}
 		for _, k := range answer.GetCheckpoints() {
 			id = k.Id
 		}

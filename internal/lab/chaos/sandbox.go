@@ -27,7 +27,6 @@ const (
 	controlPort = 7000
 	dataPort    = controlPort + 1
 	scratch     = "/run" // a tmpfs of the sandbox's own
-	imageBytes  = 256 << 20
 )
 
 func nodeIP(node int) string { return fmt.Sprint("10.99.0.", node+1) }
@@ -118,11 +117,11 @@ func imagePath(dir string) string {
 }
 
 // makeDisk gives dir an ext4 file system of its own, which can fill up and lose power.
-func makeDisk(dir string) error {
+func makeDisk(dir string, bytes int64) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	if err := tool("", "mkfs.ext4", "-q", "-m0", "-b4096", imagePath(dir), fmt.Sprint(imageBytes>>10, "k")); err != nil {
+	if err := tool("", "mkfs.ext4", "-q", "-m0", "-b4096", imagePath(dir), fmt.Sprint(bytes>>10, "k")); err != nil {
 		return err
 	}
 	return errors.Join(mountDisk(dir), os.Chmod(dir, 0o700), os.Remove(filepath.Join(dir, "lost+found")))

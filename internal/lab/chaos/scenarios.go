@@ -21,6 +21,8 @@ type scenario struct {
 	diskless        bool
 	plainStore      bool
 	memory, diskCap int64
+	defaultCaps     bool     // agents get no --memory or --disk
+	imageBytes      int64    // of each disk
 	flags           []string // for each agent
 	ranks           int
 	bytes           int64 // the mean size of a shard
@@ -33,7 +35,10 @@ func (s scenario) withDefaults() scenario {
 	if s.layout == nil {
 		s.layout = []int{2, 2, 2}
 	}
-	s.memory, s.diskCap = cmp.Or(s.memory, 64<<20), cmp.Or(s.diskCap, 160<<20)
+	if !s.defaultCaps {
+		s.memory, s.diskCap = cmp.Or(s.memory, 64<<20), cmp.Or(s.diskCap, 160<<20)
+	}
+	s.imageBytes = cmp.Or(s.imageBytes, 256<<20)
 	s.ranks, s.bytes = cmp.Or(s.ranks, 8), cmp.Or(s.bytes, 1<<20)
 	s.pace, s.longOutage = cmp.Or(s.pace, 200*time.Millisecond), cmp.Or(s.longOutage, 15*time.Second)
 	return s
@@ -41,6 +46,9 @@ func (s scenario) withDefaults() scenario {
 
 // noDrains leaves the nodes' copies as the only ones.
 var noDrains = []string{"--drain-rate", "10kB/s"}
+
+// slowDrains takes several checkpoints' time over one, so that pins queue up.
+var slowDrains = []string{"--drain-rate", "8MB/s"}
 
 func scenarios() []scenario {
 	var all []scenario
@@ -88,6 +96,17 @@ func scenarios() []scenario {
 		scenario{name: "operator", script: (*runner).operate},
 		scenario{name: "recover", script: (*runner).recoverMinority, layout: []int{1, 1, 2, 2}},
 		scenario{name: "allocations", script: (*runner).allocations},
+		scenario{name: "unrestored", script: (*runner).unrestored},
+		scenario{name: "old-log", script: (*runner).oldLog, plainStore: true},
+		scenario{name: "old-data", script: (*runner).oldData, plainStore: true},
+		scenario{name: "late-file", script: (*runner).lateFile, plainStore: true},
+		scenario{name: "pins", script: (*runner).pins, flags: slowDrains},
+		scenario{name: "stranded-pins", script: (*runner).strandedPins, flags: slowDrains},
+		scenario{name: "no-agents", script: (*runner).noAgents, plainStore: true},
+		scenario{name: "default-caps", script: few, defaultCaps: true},
+		// The largest shard is too big for an agent to keep twice by default, so replicas go straight to the disk.
+		scenario{name: "default-caps-large", script: (*runner).largeOnDefaults, defaultCaps: true, imageBytes: 1 << 30, plainStore: true,
+			layout: []int{1, 1, 1}, ranks: 3, bytes: 20 << 20, pace: time.Second, longOutage: 3 * time.Second},
 		scenario{name: "strangers", script: (*runner).strangers, layout: []int{1, 1}, ranks: 2, bytes: 64 << 10},
 		scenario{name: "soak", script: (*runner).soak, layout: []int{3, 3, 3, 3}, ranks: 12, bytes: 800 << 10, longOutage: 10 * time.Second, long: true},
 		// Copies, commits and restores take most of the time here, so that is where the blows land.
@@ -107,10 +126,27 @@ func tour(kinds ...string) func(*runner) {
 	}
 }
 
+// oneRack has the store for its second domain. It loses the rack, and the store's
+// unsynced writes, the moment that a checkpoint is called saved.
 func (r *runner) oneRack() {
 	r.relaunch()
-	h := r.until("a refusal", 0, func(_ *job, h heard) bool { return h.skip != "" && h.called > 5 || h.failure != "" })
-	r.expect(strings.Contains(h.skip+h.failure, "domain"), "a word about domains", h)
+	for range 3 {
+		r.saving()
+		r.wipe(r.nodes...)
+		r.stopStore(history.Kill)
+		r.heal()
+		r.restored()
+	}
+	r.saving()
+	r.stopStore(history.Freeze)
+	r.sleep(10 * r.pace)
+	r.wipe(r.nodes...)
+	r.stopStore(history.Kill)
+	r.undo = r.undo[1:] // a store that was killed needs no thaw
+	r.heal()
+	r.restored()
+	r.saving()
+	tour("kill-leader", "wipe-node", "kill-rank", "cut-leader")(r)
 }
 
 // loseRack wipes a rack, which returns empty, and goes on from what is left.
@@ -198,6 +234,20 @@ func (r *runner) streamedRestores() {
 		r.episode(kindNamed(name), phases[len(phases)-1])
 	}
 	r.conclude()
+}
+
+// largeOnDefaults loses each rack, and then all power, the moment that a checkpoint is called saved.
+func (r *runner) largeOnDefaults() {
+	r.relaunch()
+	for _, rack := range r.racks {
+		r.saving()
+		r.loseRack(rack)
+		r.settle()
+	}
+	r.saving()
+	r.kill(r.nodes...)
+	r.heal()
+	tour("cut-data", "kill-agent", "spoil-rack")(r)
 }
 
 // rivalRuns starts each run while the last one is still saving.

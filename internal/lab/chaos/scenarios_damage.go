@@ -88,10 +88,15 @@ func (r *runner) awaitSynced(id uint64) (copies [][]string) {
 	return copies
 }
 
-// refused checks that, with the newest durable checkpoint beyond saving, a run gets an error and nothing else.
-func (r *runner) refused() {
+// unrestorable checks that, with the newest durable checkpoint not whole, a run gets an error and nothing else.
+func (r *runner) unrestorable() {
 	h := r.ended("an error for every rank", r.relaunch())
 	r.expect(h.started == 0 && h.failure != "", "an error for every rank", fmt.Sprintf("%+v", h))
+}
+
+// refused is for a checkpoint that is beyond saving.
+func (r *runner) refused() {
+	r.unrestorable()
 	r.command(history.Reset, pb.Command_RESET, 0)
 }
 

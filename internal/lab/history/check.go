@@ -118,12 +118,15 @@ func Check(events []Event, options Options) Verdict {
 		}
 	}
 	c.gatherCommits()
+	c.checkOneDomain()
 	c.checkBytes() // first, since it learns which attempt an unreported ID was
 	c.checkCommits()
 	c.checkOrder()
 	c.checkRounds()
 	c.checkChoices()
 	c.checkLists()
+	c.checkContinuity()
+	c.checkPinsStored()
 	c.checkPauses()
 	c.checkUsage()
 	c.checkObservations()

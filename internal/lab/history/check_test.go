@@ -66,7 +66,7 @@ func (s *story) call(step int64) *story {
 
 // save takes a checkpoint whose ID is its step.
 func (s *story) save(step int64) *story {
-	return s.call(step).both(Event{Op: Saved, ID: step, Step: step})
+	return s.call(step).saved(step)
 }
 
 func (s *story) drain(id int64) *story { return s.both(Event{Op: Durable, ID: id, Step: id}) }
@@ -121,10 +121,24 @@ func fellBack() *story { return three().harm(Wipe, "a", "b").resume("s", "r", 2)
 
 func (s *story) saved(id int64) *story { return s.both(Event{Op: Saved, ID: id, Step: id}) }
 
+func (s *story) inOneDomain() *story {
+	for i := range 3 {
+		s.events[i].Domain = "a"
+	}
+	return s
+}
+
+// pinned has pinned 2, and then saved and drained 4.
+func pinned() *story { return three().add(Event{Op: Pin, ID: 2}).save(4).drain(4) }
+
+func pin(state string) Entry { return Entry{ID: 2, Step: 2, State: state, Pinned: true} }
+
 func entry(id int64, state string) Entry { return Entry{ID: id, Step: id, State: state} }
 
 var (
 	one, two, last = entry(1, "durable"), entry(2, "saved"), entry(3, "saved")
+	four           = entry(4, "durable")
+	replacing      = Event{Op: Checkpoint, Step: 4, Replaces: true}
 	repaired       = Event{Op: Repaired, Entries: []Entry{last}}
 	rankLeft       = Event{Op: Restore, Code: Unreachable, Error: "a rank on a left before the restore was complete; launch the job again"}
 	nothingLeft    = Event{Op: Probe, Code: Unreachable, Error: "job x has saved, but cannot be restored: all is lost"}
@@ -133,40 +147,45 @@ var (
 
 func TestGoodHistoriesPass(t *testing.T) {
 	for name, s := range map[string]*story{
-		"a restart":                         three().list(one, two, last).resume("s", "r", 3).save(4),
-		"a commit that nobody heard of":     three().call(4).resume("s", "r", 4),
-		"a fallback after two lost domains": three().harm(Wipe, "a", "b").resume("s", "r", 1).save(4).list(one, entry(4, "saved")),
-		"a lost disk and a lost memory":     three().harm(Wipe, "a").harm(Kill, "b").resume("s", "r", 1),
-		"two domains out of reach":          three().harm(Cut, "a").lasting().harm(Freeze, "c").lasting().resume("s", "r", 2),
-		"bad copies that no verify found":   three().harm(Corrupt, "a").add(repaired).harm(Wipe, "b").resume("s", "r", 1),
-		"a loss that is owned up to":        three().harm(Corrupt, "a", "b").launch("s").both(Event{Op: Restore, Code: Lost}).list(one, two, entry(3, "lost")),
-		"a restore that the launcher ends":  three().launch("s").add(Event{Op: Stop, Note: "s"}).both(rankLeft),
-		"a round that a new epoch voids":    three().harm(Cut, "c").launch("s").both(probeAgain),
-		"a rank cut off from the copies":    three().harm(Cut, "a").lasting().launch("s").both(Event{Op: Probe, Code: Unreachable}),
-		"a step lost with its manifest":     three().harm(Corrupt, "a", "b").list(one, two, Entry{ID: 3, State: "lost"}),
-		"a gap that nothing left can know":  fellBack().harm(Kill, "").saved(4).harm(Wipe, "a", "b").resume("t", "r", 3),
-		"a reset":                           three().add(Event{Op: Reset}).list().fresh("s"),
-		"a rollback":                        three().add(Event{Op: Rollback, From: 1, ID: 9, Step: 1}).launch("s").both(Event{Op: Restore, ID: 9, Step: 1, Digest: digest("r", 1)}),
-		"an unpin that may have worked":     three().add(Event{Op: Pin, ID: 2}).add(Event{Op: Unpin, ID: 2, Error: "timeout"}).list(one, two, last),
-		"a frozen rank's long pause":        three().harm(StopRank, "b").lasting().call(4).edit(func(e *Event) { e.Return += 9e6 }),
-		"no saves during a fault":           three().harm(Cut, "a").lasting().wait(time.Hour).call(4),
-		"flat usage":                        three().samples(0),
+		"a restart":                              three().list(one, two, last).resume("s", "r", 3).save(4),
+		"a commit that nobody heard of":          three().call(4).resume("s", "r", 4),
+		"a fallback after two lost domains":      three().harm(Wipe, "a", "b").resume("s", "r", 1).save(4).list(one, entry(4, "saved")),
+		"a lost disk and a lost memory":          three().harm(Wipe, "a").harm(Kill, "b").resume("s", "r", 1),
+		"two domains out of reach":               three().harm(Cut, "a").lasting().harm(Freeze, "c").lasting().resume("s", "r", 2),
+		"bad copies that no verify found":        three().harm(Corrupt, "a").add(repaired).harm(Wipe, "b").resume("s", "r", 1),
+		"a loss that is owned up to":             three().harm(Corrupt, "a", "b").launch("s").both(Event{Op: Restore, Code: Lost}).list(one, two, entry(3, "lost")),
+		"a restore that the launcher ends":       three().launch("s").add(Event{Op: Stop, Note: "s"}).both(rankLeft),
+		"a round that a new epoch voids":         three().harm(Cut, "c").launch("s").both(probeAgain),
+		"a rank cut off from the copies":         three().harm(Cut, "a").lasting().launch("s").both(Event{Op: Probe, Code: Unreachable}),
+		"a step lost with its manifest":          three().harm(Corrupt, "a", "b").list(one, two, Entry{ID: 3, State: "lost"}),
+		"a gap that nothing left can know":       fellBack().harm(Kill, "").saved(4).harm(Wipe, "a", "b").resume("t", "r", 3),
+		"a reset":                                three().add(Event{Op: Reset}).list().fresh("s"),
+		"a rollback":                             three().add(Event{Op: Rollback, From: 1, ID: 9, Step: 1}).launch("s").both(Event{Op: Restore, ID: 9, Step: 1, Digest: digest("r", 1)}),
+		"an unpin that may have worked":          three().add(Event{Op: Pin, ID: 2}).add(Event{Op: Unpin, ID: 2, Error: "timeout"}).list(one, two, last),
+		"a frozen rank's long pause":             three().harm(StopRank, "b").lasting().call(4).edit(func(e *Event) { e.Return += 9e6 }),
+		"no saves during a fault":                three().harm(Cut, "a").lasting().wait(time.Hour).call(4),
+		"one domain, and the store":              newStory().inOneDomain().fresh("r").save(1).drain(1).save(2).drain(2).harm(Wipe, "a", "b", "c").resume("s", "r", 2),
+		"work that the user replaces":            three().launch("s").both(replacing).saved(4),
+		"a first run with no restore":            newStory().launch("r").save(1),
+		"a run that is rightly refused":          three().launch("s").call(1).both(Event{Op: Exit, Code: Unsafe}),
+		"a pin that a drain stored":              pinned().add(Event{Op: Drain}).list(one, pin("durable"), last, four),
+		"a drain that owns up to a pin":          pinned().harm(Wipe, "a", "b").add(Event{Op: Drain, Error: "stranded"}).list(one, pin("lost"), four),
+		"a pin drained after it was passed over": fellBack().saved(4).add(Event{Op: Pin, ID: 3}).as("r").drain(3).harm(Wipe, "a", "b").resume("t", "r", 1),
+		"a backup that was recovered":            three().drain(2).harm(Wipe, "a", "b", "").add(Event{Op: Recover}).resume("s", "r", 1),
+		"flat usage":                             three().samples(0),
 	} {
 		require.Empty(t, s.broken(Defaults), name)
 	}
 }
 
 func TestBadHistoriesBreakTheirPromise(t *testing.T) {
-	oneDomain := three()
-	for i := range 3 {
-		oneDomain.events[i].Domain = "a"
-	}
 	for _, test := range []struct {
 		name    string
 		promise int
 		s       *story
 	}{
-		{"saved with one domain", 1, oneDomain},
+		{"saved with one domain", 1, three().inOneDomain()},
+		{"listed as saved with one domain", 1, newStory().inOneDomain().fresh("r").save(1).drain(1).call(2).list(one, two)},
 		{"saved without a rank", 1, three().add(Event{Op: Checkpoint, Run: "r", Step: 4}).both(Event{Op: Saved, ID: 4, Step: 4})},
 		{"gone with one domain", 1, three().harm(Wipe, "a").resume("s", "r", 2)},
 		{"gone with a power cut", 1, three().harm(Kill, "a", "b", "c").resume("s", "r", 2)},
@@ -188,6 +207,8 @@ func TestBadHistoriesBreakTheirPromise(t *testing.T) {
 		{"success before all have begun", 3, three().resume("s", "r", 3).edit(func(e *Event) { e.Call += 5000; e.Return += 5000 })},
 		{"a wrong final state", 3, three().add(Event{Op: Reference, Step: 3, Digest: "x"}, Event{Op: Final, Run: "r", Step: 3, Digest: "y"})},
 		{"older than durable", 4, three().drain(2).harm(Wipe, "a", "b", "").resume("s", "r", 1)},
+		{"older than durable, after a recover", 4, three().drain(2).harm(Wipe, "a", "b").harm(Corrupt, "").add(Event{Op: Recover}).resume("s", "r", 1)},
+		{"older than a pin that was durable first", 4, three().add(Event{Op: Pin, ID: 3}).drain(3).harm(Wipe, "a", "b", "").resume("s", "r", 2).save(4)},
 		{"none after a save", 4, three().harm(Wipe, "a", "b", "c").fresh("s")},
 		{"not the newest whole one", 4, three().harm(Wipe, "a", "b").add(Event{Op: Whole, ID: 2}).lasting().resume("s", "r", 1)},
 		{"passed over, as the store knows", 4, fellBack().saved(4).harm(Wipe, "a", "b").resume("t", "r", 3)},
@@ -213,6 +234,15 @@ func TestBadHistoriesBreakTheirPromise(t *testing.T) {
 		{"a commit in flight at the fence", 9, three().call(4).resume("s", "r", 3).as("r").both(Event{Op: Saved, ID: 4, Step: 4})},
 		{"a stranger let in", 10, three().add(Event{Op: Intrusion, Error: "answered"})},
 		{"an aborted rank", 10, three().add(Event{Op: Crash, Run: "r", Error: "SIGSEGV"})},
+		{"a checkpoint's file deleted", 11, three().add(Event{Op: Spared, Error: "gone"})},
+		{"a save with no restore", 12, three().launch("s").save(4)},
+		{"a save after a probe alone", 12, three().launch("s").both(Event{Op: Probe, ID: 3, Step: 3}).save(4)},
+		{"a save after one rank's failed restore", 12, three().resume("s", "r", 3).edit(func(e *Event) { e.Code = Failed }).save(4)},
+		{"a step counted from 1 again", 12, three().resume("s", "r", 3).call(1).both(Event{Op: Saved, ID: 4, Step: 1})},
+		{"one rank's word for all", 12, three().launch("s").both(replacing).edit(func(e *Event) { e.Replaces = false }).saved(4)},
+		{"a good run refused", 12, three().resume("s", "r", 3).call(4).both(Event{Op: Exit, Code: Unsafe})},
+		{"a pin left behind by a drain", 13, pinned().add(Event{Op: Drain}).list(one, pin("saved"), last, four)},
+		{"a pin gone with the nodes after a drain", 13, pinned().add(Event{Op: Drain}).harm(Wipe, "a", "b").list(one, four)},
 		{"no progress", Liveness, three().wait(time.Hour).call(4)},
 		{"a crashed agent", Liveness, three().add(Event{Op: Crash, Node: "a", Error: "panic"})},
 	} {

@@ -73,11 +73,45 @@ func (c *checker) own(k *commit) *attempt {
 	return k.attempt
 }
 
+// checkOneDomain requires that, with one domain, whoever hears of a checkpoint hears that it is
+// durable (promise 1). From then on, the other checks hold it to what durable promises.
+func (c *checker) checkOneDomain() {
+	domains := slices.Compact(slices.Sorted(maps.Values(c.domains)))
+	if len(domains) != 1 {
+		return
+	}
+	fail := func(at Time, id int64) {
+		c.fail(1, at, "%d was called saved before it was durable, with %s as the only domain", id, domains[0])
+	}
+	for _, e := range c.events[Saved] {
+		first := func(op Op, counts func(*Event) bool) Time {
+			for _, x := range c.events[op] {
+				if x.Run == e.Run && x.Rank == e.Rank && counts(x) {
+					return x.Call
+				}
+			}
+			return forever
+		}
+		// A rank asks for both levels before it goes on, unless it is killed between the two.
+		later := func(x *Event) bool { return x.Call > e.Call }
+		if first(Durable, func(d *Event) bool { return d.ID >= e.ID }) > min(first(Checkpoint, later), first(Final, later)) {
+			fail(e.Call, e.ID)
+		}
+	}
+	for _, e := range c.events[List] {
+		for _, entry := range e.Entries {
+			if entry.State == "saved" {
+				fail(e.Return, entry.ID)
+			}
+		}
+	}
+	for _, k := range c.byID {
+		k.durable = k.saved
+	}
+}
+
 // checkCommits judges what had to be true before each commit (promises 1 and 9).
 func (c *checker) checkCommits() {
-	if domains := slices.Compact(slices.Sorted(maps.Values(c.domains))); len(domains) == 1 && len(c.byID) > 0 {
-		c.fail(1, c.byID[0].saved, "%d was called saved with %s as the only domain", c.byID[0].id, domains[0])
-	}
 	for _, k := range c.byID {
 		a := c.own(k)
 		if a == nil {

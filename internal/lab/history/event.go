@@ -18,7 +18,7 @@ const (
 	Open       Op = "open"       // Size, Node, Domain
 	Probe      Op = "probe"      // ID, Step
 	Restore    Op = "restore"    // ID, Step, and the Digest of what came back
-	Checkpoint Op = "checkpoint" // Step, Pinned, and the Digest at the call; returns once every byte is rewritten
+	Checkpoint Op = "checkpoint" // Step, Pinned, Replaces, and the Digest at the call; returns once every byte is rewritten
 	Saved      Op = "saved"      // ID and Step were reported saved
 	Durable    Op = "durable"    // ID and Step were reported durable
 	Skip       Op = "skip"       // kedge_wait said that Step was skipped, and why in Error
@@ -33,6 +33,7 @@ const (
 	Unpin    Op = "unpin"    // ID
 	Rollback Op = "rollback" // From the old ID to the new ID
 	Verify   Op = "verify"   // every copy was checked and mended
+	Drain    Op = "drain"    // a drain that is waited for, or a clean
 	Reset    Op = "reset"
 	Recover  Op = "recover"
 )
@@ -49,6 +50,7 @@ const (
 	Steady    Op = "steady"    // from Call to Return the load did not change, so usage must not grow
 	Reference Op = "reference" // the Digest that Rank has at Step in a run with no checkpoints
 	Foreign   Op = "foreign"   // a planted file was looked for; Error if it is gone or changed
+	Spared    Op = "spared"    // a file of a checkpoint that nothing had made dispensable was looked for; Error if it is gone
 	Intrusion Op = "intrusion" // a stranger tried what Note says; Error if it worked
 	Crash     Op = "crash"     // a process ended, or raced, without being told to
 	Await     Op = "await"     // the runner waited for what Note says; Error if it never came
@@ -77,6 +79,7 @@ const (
 	Replaced    = -4
 	Lost        = -6
 	Unreachable = -7
+	Unsafe      = -10
 	Failed      = -11
 )
 
@@ -111,6 +114,7 @@ type Event struct {
 	Error  string `json:"error,omitempty"`
 	Note   string `json:"note,omitempty"`
 
+	Replaces bool    `json:"replaces,omitempty"` // the user allowed the call to push out other work
 	Harm     Harm    `json:"harm,omitempty"`
 	Diskless bool    `json:"diskless,omitempty"`
 	Entries  []Entry `json:"entries,omitempty"`

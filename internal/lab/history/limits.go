@@ -90,7 +90,7 @@ func median(samples []*Event, of func(*Usage) int64) int64 {
 
 // checkObservations turns what was seen from outside into violations.
 func (c *checker) checkObservations() {
-	for op, promise := range map[Op]int{Foreign: 8, Intrusion: 10, Await: Liveness, Crash: Liveness} {
+	for op, promise := range map[Op]int{Foreign: 8, Spared: 11, Intrusion: 10, Await: Liveness, Crash: Liveness} {
 		for _, e := range c.events[op] {
 			switch {
 			case op == Crash && e.Run != "":

@@ -46,6 +46,31 @@ func (c *checker) checkLists() {
 	}
 }
 
+// checkPinsStored requires that a drain succeeds only with every pin in the store (promise 13).
+func (c *checker) checkPinsStored() {
+	for _, k := range c.byID {
+		if !c.everPinned(k) {
+			continue
+		}
+		drains := c.events[Drain]
+		i := slices.IndexFunc(drains, func(d *Event) bool { return d.succeeded() && c.pinnedThroughout(k, d) })
+		if i < 0 {
+			continue
+		}
+		for _, e := range c.events[List] {
+			if !e.succeeded() || !c.before(drains[i].Return, e.Call) || !c.pinnedThroughout(k, e) || c.harmTo(k, e).store {
+				continue
+			}
+			// A pin can be lost with its nodes before the store hears of it. Then no drain knows of it either.
+			j := slices.IndexFunc(e.Entries, func(x Entry) bool { return x.ID == k.id })
+			if j >= 0 && e.Entries[j].State != "durable" || j < 0 && !c.mayHaveMissed(k, drains[i]) {
+				c.fail(13, e.Return, "a drain succeeded, but pin %d is not in the store; the list was %v", k.id, e.Entries)
+				break
+			}
+		}
+	}
+}
+
 // mayHaveMissed is mayMiss at any time up to e, since a loss is remembered.
 func (c *checker) mayHaveMissed(k *commit, e *Event) bool {
 	return c.mayMiss(k, &Event{Call: k.saved, Return: e.Return})

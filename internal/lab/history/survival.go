@@ -82,6 +82,21 @@ func (c *checker) mayMiss(k *commit, e *Event) bool {
 func saved(k *commit) Time   { return k.saved }
 func durable(k *commit) Time { return k.durable }
 
+// floor is when k became the oldest that a restore may take. A pin that
+// reached the store after the job had gone on from something older never does.
+func (c *checker) floor(k *commit) Time {
+	if k.durable == forever || !c.everPinned(k) {
+		return k.durable
+	}
+	rolledBack := slices.ContainsFunc(c.events[Rollback], func(r *Event) bool {
+		return r.From < k.id && (r.ID > k.id || !r.succeeded()) && !c.before(r.end(), k.born) && !c.before(k.durable, r.Call)
+	})
+	if rolledBack || c.passedOver(k, func(by *commit) bool { return !c.before(k.durable, by.born) }) != nil {
+		return forever
+	}
+	return k.durable
+}
+
 // newest returns the highest ID that had reached a level before e, and that no reset may have forgotten.
 func (c *checker) newest(e *Event, level func(*commit) Time) *commit {
 	for _, k := range slices.Backward(c.byID) {
@@ -134,7 +149,7 @@ func (c *checker) judgeChoice(e *Event) {
 	if chosen == nil {
 		return
 	}
-	if floor := c.newest(e, durable); floor != nil && floor.id > e.ID {
+	if floor := c.newest(e, c.floor); floor != nil && floor.id > e.ID && !c.recoveredFromBackup(floor, e) {
 		c.fail(4, e.Return, "run %s was given %d, after %d was reported durable", e.Run, e.ID, floor.id)
 	}
 	for _, r := range c.events[Reset] {
@@ -171,6 +186,16 @@ func (c *checker) judgeChoice(e *Event) {
 		}
 		return
 	}
+}
+
+// recoveredFromBackup reports whether, between k and e, an operator put
+// old data in the store's place and then had the job go on from that.
+func (c *checker) recoveredFromBackup(k *commit, e *Event) bool {
+	return slices.ContainsFunc(c.events[Fault], func(f *Event) bool {
+		return f.Node == "" && f.Harm == Wipe && c.before(k.durable, f.Call) && slices.ContainsFunc(c.events[Recover], func(r *Event) bool {
+			return r.succeeded() && c.before(f.Call, r.Call) && c.before(r.Return, e.Call)
+		})
+	})
 }
 
 // mayHaveForgotten reports whether nothing in reach during e need know what k passed over.
@@ -243,7 +268,7 @@ func (e *Event) silences() bool { return slices.Contains([]Harm{Kill, Wipe, Free
 
 // mayMissFloor reports whether even the newest durable checkpoint may be out of reach.
 func (c *checker) mayMissFloor(e *Event) bool {
-	floor := c.newest(e, durable)
+	floor := c.newest(e, c.floor)
 	if floor == nil {
 		return true
 	}
