@@ -134,7 +134,7 @@ func (x Task_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Task_Kind.Descriptor instead.
 func (Task_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{18, 0}
+	return file_node_proto_rawDescGZIP(), []int{19, 0}
 }
 
 // Hello is what does not change while an agent's process lives.
@@ -707,6 +707,7 @@ type AttemptReport struct {
 	Replaces      uint64                 `protobuf:"varint,10,opt,name=replaces,proto3" json:"replaces,omitempty"`             // every rank in it allows that work up to this checkpoint is pushed out, restored or not
 	Progress      int64                  `protobuf:"varint,11,opt,name=progress,proto3" json:"progress,omitempty"`             // rises as its bytes are hashed, sent and written
 	Label         string                 `protobuf:"bytes,12,opt,name=label,proto3" json:"label,omitempty"`                    // what the program calls the checkpoint; one node's is enough
+	Atlas         *Atlas                 `protobuf:"bytes,30,opt,name=atlas,proto3" json:"atlas,omitempty"`                    // with bundle: its arrays
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -825,9 +826,16 @@ func (x *AttemptReport) GetLabel() string {
 	return ""
 }
 
+func (x *AttemptReport) GetAtlas() *Atlas {
+	if x != nil {
+		return x.Atlas
+	}
+	return nil
+}
+
 type Skip struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One of memory, disk, stalled, void, step, rank, partner, node, store, deadline, replaced, unrestored.
+	// One of memory, disk, stalled, void, step, rank, partner, node, store, deadline, replaced, unrestored, layout.
 	Cause         string        `protobuf:"bytes,1,opt,name=cause,proto3" json:"cause,omitempty"`
 	Detail        string        `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"` // a sentence for people, with the next step
 	Node          string        `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
@@ -904,6 +912,7 @@ type RoundReport struct {
 	CorruptBundle uint64                 `protobuf:"fixed64,4,opt,name=corrupt_bundle,json=corruptBundle,proto3" json:"corrupt_bundle,omitempty"` // with error: every source answered, and none had a good copy of one chunk
 	Tiers         *TierBytes             `protobuf:"bytes,5,opt,name=tiers,proto3" json:"tiers,omitempty"`
 	ErrorCode     int32                  `protobuf:"varint,6,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"` // a fault.Code
+	Wish          *Wish                  `protobuf:"bytes,30,opt,name=wish,proto3" json:"wish,omitempty"`                            // set once a rank here asks for other blocks than it saved
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -978,6 +987,13 @@ func (x *RoundReport) GetErrorCode() int32 {
 		return x.ErrorCode
 	}
 	return 0
+}
+
+func (x *RoundReport) GetWish() *Wish {
+	if x != nil {
+		return x.Wish
+	}
+	return nil
 }
 
 type TierBytes struct {
@@ -1300,8 +1316,9 @@ type Orders struct {
 	DamageSeen    uint64   `protobuf:"varint,7,opt,name=damage_seen,json=damageSeen,proto3" json:"damage_seen,omitempty"`
 	IntervalMs    int64    `protobuf:"varint,8,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"` // advice: checkpoint this often
 	Keep          uint32   `protobuf:"varint,9,opt,name=keep,proto3" json:"keep,omitempty"`
-	Job           string   `protobuf:"bytes,10,opt,name=job,proto3" json:"job,omitempty"` // of the saved checkpoints, if any
-	Size          uint32   `protobuf:"varint,11,opt,name=size,proto3" json:"size,omitempty"`
+	Job           string   `protobuf:"bytes,10,opt,name=job,proto3" json:"job,omitempty"`                          // of the saved checkpoints, if any
+	Size          uint32   `protobuf:"varint,11,opt,name=size,proto3" json:"size,omitempty"`                       // 0: any number of ranks fits
+	Undescribed   string   `protobuf:"bytes,30,opt,name=undescribed,proto3" json:"undescribed,omitempty"`          // with size: a region that binds the job to it
 	Domains       uint32   `protobuf:"varint,12,opt,name=domains,proto3" json:"domains,omitempty"`                 // with a live node; 0 while the allocation is still joining
 	Dispensable   []uint64 `protobuf:"fixed64,13,rep,packed,name=dispensable,proto3" json:"dispensable,omitempty"` // holdings that the job can do without, should another job need their room
 	unknownFields protoimpl.UnknownFields
@@ -1413,6 +1430,13 @@ func (x *Orders) GetSize() uint32 {
 		return x.Size
 	}
 	return 0
+}
+
+func (x *Orders) GetUndescribed() string {
+	if x != nil {
+		return x.Undescribed
+	}
+	return ""
 }
 
 func (x *Orders) GetDomains() uint32 {
@@ -1697,8 +1721,10 @@ type Choice struct {
 	Note          string                 `protobuf:"bytes,4,opt,name=note,proto3" json:"note,omitempty"`   // what was passed over, if anything
 	Error         string                 `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"` // the round failed, at the probe or at the restore
 	ErrorCode     int32                  `protobuf:"varint,6,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
-	Restored      bool                   `protobuf:"varint,7,opt,name=restored,proto3" json:"restored,omitempty"` // every rank of the run holds its bytes
-	Sources       []*Source              `protobuf:"bytes,8,rep,name=sources,proto3" json:"sources,omitempty"`    // the bundles with this node's ranks; holders change as nodes come and go
+	Restored      bool                   `protobuf:"varint,7,opt,name=restored,proto3" json:"restored,omitempty"`    // every rank of the run holds its bytes
+	Sources       []*Source              `protobuf:"bytes,8,rep,name=sources,proto3" json:"sources,omitempty"`       // the bundles with this node's ranks; holders change as nodes come and go
+	Route         *Route                 `protobuf:"bytes,30,opt,name=route,proto3" json:"route,omitempty"`          // if the checkpoint has another number of ranks, or the node has a wish
+	Resharded     bool                   `protobuf:"varint,31,opt,name=resharded,proto3" json:"resharded,omitempty"` // with restored: some rank got other blocks than it saved
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1789,6 +1815,97 @@ func (x *Choice) GetSources() []*Source {
 	return nil
 }
 
+func (x *Choice) GetRoute() *Route {
+	if x != nil {
+		return x.Route
+	}
+	return nil
+}
+
+func (x *Choice) GetResharded() bool {
+	if x != nil {
+		return x.Resharded
+	}
+	return false
+}
+
+// Route answers a Wish.
+type Route struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Size          uint32                 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`                 // the checkpoint's number of ranks
+	Atlas         *Atlas                 `protobuf:"bytes,2,opt,name=atlas,proto3" json:"atlas,omitempty"`                // without its tilings
+	Serial        uint32                 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`             // of the wish
+	Sources       []*Source              `protobuf:"bytes,4,rep,name=sources,proto3" json:"sources,omitempty"`            // the bundles that have cells of it
+	Fetching      []uint64               `protobuf:"fixed64,5,rep,packed,name=fetching,proto3" json:"fetching,omitempty"` // those to wait for, while one node reads each from the store for all
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Route) Reset() {
+	*x = Route{}
+	mi := &file_node_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Route) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Route) ProtoMessage() {}
+
+func (x *Route) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Route.ProtoReflect.Descriptor instead.
+func (*Route) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Route) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Route) GetAtlas() *Atlas {
+	if x != nil {
+		return x.Atlas
+	}
+	return nil
+}
+
+func (x *Route) GetSerial() uint32 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Route) GetSources() []*Source {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
+func (x *Route) GetFetching() []uint64 {
+	if x != nil {
+		return x.Fetching
+	}
+	return nil
+}
+
 // Source says where a bundle can be read.
 type Source struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1801,7 +1918,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +1930,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +1943,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{17}
+	return file_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Source) GetBundle() *Bundle {
@@ -1864,7 +1981,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +1993,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +2006,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{18}
+	return file_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Task) GetId() uint64 {
@@ -1948,7 +2065,7 @@ type TaskReport struct {
 
 func (x *TaskReport) Reset() {
 	*x = TaskReport{}
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2077,7 @@ func (x *TaskReport) String() string {
 func (*TaskReport) ProtoMessage() {}
 
 func (x *TaskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2090,7 @@ func (x *TaskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskReport.ProtoReflect.Descriptor instead.
 func (*TaskReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{19}
+	return file_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TaskReport) GetId() uint64 {
@@ -2023,7 +2140,7 @@ var File_node_proto protoreflect.FileDescriptor
 const file_node_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"node.proto\x12\x05kedge\x1a\frecord.proto\"\xb6\x02\n" +
+	"node.proto\x12\x05kedge\x1a\vatlas.proto\x1a\frecord.proto\"\xb6\x02\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12 \n" +
@@ -2084,7 +2201,7 @@ const file_node_proto_rawDesc = "" +
 	"\tModeCount\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\tR\x04mode\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x14\n" +
-	"\x05ranks\x18\x03 \x01(\rR\x05ranks\"\xc6\x02\n" +
+	"\x05ranks\x18\x03 \x01(\rR\x05ranks\"\xea\x02\n" +
 	"\rAttemptReport\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x10\n" +
@@ -2098,7 +2215,8 @@ const file_node_proto_rawDesc = "" +
 	"\breplaces\x18\n" +
 	" \x01(\x04R\breplaces\x12\x1a\n" +
 	"\bprogress\x18\v \x01(\x03R\bprogress\x12\x14\n" +
-	"\x05label\x18\f \x01(\tR\x05label\"\xa6\x01\n" +
+	"\x05label\x18\f \x01(\tR\x05label\x12\"\n" +
+	"\x05atlas\x18\x1e \x01(\v2\f.kedge.AtlasR\x05atlas\"\xa6\x01\n" +
 	"\x04Skip\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x12\n" +
@@ -2109,7 +2227,7 @@ const file_node_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\n" +
 	"\n" +
 	"\x06MEMORY\x10\x01\x12\b\n" +
-	"\x04DISK\x10\x02\"\xc3\x01\n" +
+	"\x04DISK\x10\x02\"\xe4\x01\n" +
 	"\vRoundReport\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1a\n" +
 	"\brestored\x18\x02 \x01(\rR\brestored\x12\x14\n" +
@@ -2117,7 +2235,8 @@ const file_node_proto_rawDesc = "" +
 	"\x0ecorrupt_bundle\x18\x04 \x01(\x06R\rcorruptBundle\x12&\n" +
 	"\x05tiers\x18\x05 \x01(\v2\x10.kedge.TierBytesR\x05tiers\x12\x1d\n" +
 	"\n" +
-	"error_code\x18\x06 \x01(\x05R\terrorCode\"a\n" +
+	"error_code\x18\x06 \x01(\x05R\terrorCode\x12\x1f\n" +
+	"\x04wish\x18\x1e \x01(\v2\v.kedge.WishR\x04wish\"a\n" +
 	"\tTierBytes\x12\x16\n" +
 	"\x06memory\x18\x01 \x01(\x03R\x06memory\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x03R\x04disk\x12\x12\n" +
@@ -2144,7 +2263,7 @@ const file_node_proto_rawDesc = "" +
 	"\bdisk_cap\x18\x04 \x01(\x03R\adiskCap\x12\x1d\n" +
 	"\n" +
 	"store_read\x18\x05 \x01(\x03R\tstoreRead\x12#\n" +
-	"\rstore_written\x18\x06 \x01(\x03R\fstoreWritten\"\x83\x03\n" +
+	"\rstore_written\x18\x06 \x01(\x03R\fstoreWritten\"\xa5\x03\n" +
 	"\x06Orders\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunOrdersR\x04runs\x12'\n" +
 	"\bpartners\x18\x02 \x03(\v2\v.kedge.PeerR\bpartners\x12\x16\n" +
@@ -2159,7 +2278,8 @@ const file_node_proto_rawDesc = "" +
 	"\x04keep\x18\t \x01(\rR\x04keep\x12\x10\n" +
 	"\x03job\x18\n" +
 	" \x01(\tR\x03job\x12\x12\n" +
-	"\x04size\x18\v \x01(\rR\x04size\x12\x18\n" +
+	"\x04size\x18\v \x01(\rR\x04size\x12 \n" +
+	"\vundescribed\x18\x1e \x01(\tR\vundescribed\x12\x18\n" +
 	"\adomains\x18\f \x01(\rR\adomains\x12 \n" +
 	"\vdispensable\x18\r \x03(\x06R\vdispensable\"\x8e\x01\n" +
 	"\x04Peer\x12\x12\n" +
@@ -2184,7 +2304,7 @@ const file_node_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\x04R\x02id\x12\x18\n" +
 	"\adurable\x18\x04 \x01(\bR\adurable\x12\x1f\n" +
 	"\x04skip\x18\x05 \x01(\v2\v.kedge.SkipR\x04skip\x12\x12\n" +
-	"\x04gone\x18\x06 \x01(\bR\x04gone\"\xd0\x01\n" +
+	"\x04gone\x18\x06 \x01(\bR\x04gone\"\x92\x02\n" +
 	"\x06Choice\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -2194,7 +2314,15 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"error_code\x18\x06 \x01(\x05R\terrorCode\x12\x1a\n" +
 	"\brestored\x18\a \x01(\bR\brestored\x12'\n" +
-	"\asources\x18\b \x03(\v2\r.kedge.SourceR\asources\"s\n" +
+	"\asources\x18\b \x03(\v2\r.kedge.SourceR\asources\x12\"\n" +
+	"\x05route\x18\x1e \x01(\v2\f.kedge.RouteR\x05route\x12\x1c\n" +
+	"\tresharded\x18\x1f \x01(\bR\tresharded\"\x9c\x01\n" +
+	"\x05Route\x12\x12\n" +
+	"\x04size\x18\x01 \x01(\rR\x04size\x12\"\n" +
+	"\x05atlas\x18\x02 \x01(\v2\f.kedge.AtlasR\x05atlas\x12\x16\n" +
+	"\x06serial\x18\x03 \x01(\rR\x06serial\x12'\n" +
+	"\asources\x18\x04 \x03(\v2\r.kedge.SourceR\asources\x12\x1a\n" +
+	"\bfetching\x18\x05 \x03(\x06R\bfetching\"s\n" +
 	"\x06Source\x12%\n" +
 	"\x06bundle\x18\x01 \x01(\v2\r.kedge.BundleR\x06bundle\x12%\n" +
 	"\aholders\x18\x02 \x03(\v2\v.kedge.PeerR\aholders\x12\x1b\n" +
@@ -2236,7 +2364,7 @@ func file_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_node_proto_goTypes = []any{
 	(Skip_Shortage)(0),    // 0: kedge.Skip.Shortage
 	(Task_Kind)(0),        // 1: kedge.Task.Kind
@@ -2257,45 +2385,53 @@ var file_node_proto_goTypes = []any{
 	(*RunOrders)(nil),     // 16: kedge.RunOrders
 	(*Outcome)(nil),       // 17: kedge.Outcome
 	(*Choice)(nil),        // 18: kedge.Choice
-	(*Source)(nil),        // 19: kedge.Source
-	(*Task)(nil),          // 20: kedge.Task
-	(*TaskReport)(nil),    // 21: kedge.TaskReport
-	(*Span)(nil),          // 22: kedge.Span
-	(*Bundle)(nil),        // 23: kedge.Bundle
+	(*Route)(nil),         // 19: kedge.Route
+	(*Source)(nil),        // 20: kedge.Source
+	(*Task)(nil),          // 21: kedge.Task
+	(*TaskReport)(nil),    // 22: kedge.TaskReport
+	(*Span)(nil),          // 23: kedge.Span
+	(*Bundle)(nil),        // 24: kedge.Bundle
+	(*Atlas)(nil),         // 25: kedge.Atlas
+	(*Wish)(nil),          // 26: kedge.Wish
 }
 var file_node_proto_depIdxs = []int32{
 	3,  // 0: kedge.Hello.settings:type_name -> kedge.Settings
 	5,  // 1: kedge.Report.runs:type_name -> kedge.RunReport
 	11, // 2: kedge.Report.holdings:type_name -> kedge.Holding
-	21, // 3: kedge.Report.tasks:type_name -> kedge.TaskReport
+	22, // 3: kedge.Report.tasks:type_name -> kedge.TaskReport
 	12, // 4: kedge.Report.damage:type_name -> kedge.Damage
 	13, // 5: kedge.Report.usage:type_name -> kedge.Usage
-	22, // 6: kedge.RunReport.ranks:type_name -> kedge.Span
+	23, // 6: kedge.RunReport.ranks:type_name -> kedge.Span
 	7,  // 7: kedge.RunReport.attempts:type_name -> kedge.AttemptReport
 	9,  // 8: kedge.RunReport.rounds:type_name -> kedge.RoundReport
 	6,  // 9: kedge.RunReport.modes:type_name -> kedge.ModeCount
-	22, // 10: kedge.RunReport.dead:type_name -> kedge.Span
+	23, // 10: kedge.RunReport.dead:type_name -> kedge.Span
 	8,  // 11: kedge.AttemptReport.skip:type_name -> kedge.Skip
-	23, // 12: kedge.AttemptReport.bundle:type_name -> kedge.Bundle
-	0,  // 13: kedge.Skip.shortage:type_name -> kedge.Skip.Shortage
-	10, // 14: kedge.RoundReport.tiers:type_name -> kedge.TierBytes
-	16, // 15: kedge.Orders.runs:type_name -> kedge.RunOrders
-	15, // 16: kedge.Orders.partners:type_name -> kedge.Peer
-	20, // 17: kedge.Orders.tasks:type_name -> kedge.Task
-	17, // 18: kedge.RunOrders.outcomes:type_name -> kedge.Outcome
-	18, // 19: kedge.RunOrders.choices:type_name -> kedge.Choice
-	8,  // 20: kedge.Outcome.skip:type_name -> kedge.Skip
-	19, // 21: kedge.Choice.sources:type_name -> kedge.Source
-	23, // 22: kedge.Source.bundle:type_name -> kedge.Bundle
-	15, // 23: kedge.Source.holders:type_name -> kedge.Peer
-	1,  // 24: kedge.Task.kind:type_name -> kedge.Task.Kind
-	19, // 25: kedge.Task.source:type_name -> kedge.Source
-	22, // 26: kedge.Task.ranks:type_name -> kedge.Span
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	24, // 12: kedge.AttemptReport.bundle:type_name -> kedge.Bundle
+	25, // 13: kedge.AttemptReport.atlas:type_name -> kedge.Atlas
+	0,  // 14: kedge.Skip.shortage:type_name -> kedge.Skip.Shortage
+	10, // 15: kedge.RoundReport.tiers:type_name -> kedge.TierBytes
+	26, // 16: kedge.RoundReport.wish:type_name -> kedge.Wish
+	16, // 17: kedge.Orders.runs:type_name -> kedge.RunOrders
+	15, // 18: kedge.Orders.partners:type_name -> kedge.Peer
+	21, // 19: kedge.Orders.tasks:type_name -> kedge.Task
+	17, // 20: kedge.RunOrders.outcomes:type_name -> kedge.Outcome
+	18, // 21: kedge.RunOrders.choices:type_name -> kedge.Choice
+	8,  // 22: kedge.Outcome.skip:type_name -> kedge.Skip
+	20, // 23: kedge.Choice.sources:type_name -> kedge.Source
+	19, // 24: kedge.Choice.route:type_name -> kedge.Route
+	25, // 25: kedge.Route.atlas:type_name -> kedge.Atlas
+	20, // 26: kedge.Route.sources:type_name -> kedge.Source
+	24, // 27: kedge.Source.bundle:type_name -> kedge.Bundle
+	15, // 28: kedge.Source.holders:type_name -> kedge.Peer
+	1,  // 29: kedge.Task.kind:type_name -> kedge.Task.Kind
+	20, // 30: kedge.Task.source:type_name -> kedge.Source
+	23, // 31: kedge.Task.ranks:type_name -> kedge.Span
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -2303,6 +2439,7 @@ func file_node_proto_init() {
 	if File_node_proto != nil {
 		return
 	}
+	file_atlas_proto_init()
 	file_record_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2310,7 +2447,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
