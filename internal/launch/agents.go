@@ -28,7 +28,7 @@ const (
 // its standard input ends. Neither ssh nor srun passes on a signal as it is,
 // but both pass on the end of input, also when this process is killed.
 //
-// The shell does not stay to wait: Slurm 25.05 starts it with SIGCHLD blocked, and dash would never wake.
+// The shell does not stay to wait: under Slurm 25.05, dash never wakes when its child exits.
 func tether(signal string) string {
 	return `exec 3<&0; ({ read _ <&3; kill -` + signal + ` $$; } >/dev/null 2>&1 &); exec "$@" </dev/null 3<&-`
 }

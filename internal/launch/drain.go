@@ -5,12 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/base/units"
-	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/operator"
 )
@@ -19,8 +17,7 @@ const progressEvery = 30 * time.Second
 
 // drain makes the newest checkpoint and the pins durable, and returns the newest. It
 // takes as long as the store needs, but gives up once no byte has moved for NodeWait.
-// A pin that was already lost in first is not this job's failure.
-func (r *runner) drain(ctx context.Context, clean bool, first *pb.Status) (*pb.CheckpointInfo, error) {
+func (r *runner) drain(ctx context.Context, clean bool) (*pb.CheckpointInfo, error) {
 	status, err := r.status(ctx)
 	if err == nil && status.Waiting == "" && status.Job == "" {
 		return nil, nil
@@ -44,9 +41,6 @@ func (r *runner) drain(ctx context.Context, clean bool, first *pb.Status) (*pb.C
 		stalled(r.watchDrain(ctx))
 	}()
 	answer, err := leader.Do(ctx, &pb.Command{Verb: pb.Command_DRAIN, Wait: true})
-	if err == nil {
-		err = awaitPins(ctx, leader, first)
-	}
 	if err == nil && clean {
 		if _, err := leader.Do(ctx, &pb.Command{Verb: pb.Command_CLEAN}); err != nil {
 			r.emit(Event{Kind: "drain", Text: fmt.Sprintf("the nodes' disks were not freed: %v", cmp.Or(context.Cause(ctx), err))})
@@ -60,40 +54,13 @@ func (r *runner) drain(ctx context.Context, clean bool, first *pb.Status) (*pb.C
 	switch stranded := pins(r.last, "saved"); {
 	case err == nil:
 		return durable, nil
-	case len(stranded) > 0:
+	case len(stranded) > 0 && fault.CodeOf(err) != fault.Lost: // which names them itself
 		err = fmt.Errorf("the store lacks the pins of %s; run again on the same nodes before their disks are wiped: %w", describe(stranded...), err)
 	}
 	if durable == nil && newest(r.last).GetState() != "durable" {
 		err = fmt.Errorf("the newest checkpoint is not durable, so other nodes would resume from an older one: %w", err)
 	}
 	return durable, err
-}
-
-// awaitPins returns once no pin is on the nodes alone.
-func awaitPins(ctx context.Context, leader *operator.Client, first *pb.Status) error {
-	for {
-		answer, err := leader.Do(ctx, &pb.Command{Verb: pb.Command_LIST})
-		if err != nil {
-			return err
-		}
-		now := &pb.Status{Checkpoints: answer.Checkpoints}
-		if len(pins(now, "saved")) == 0 {
-			return lostPins(first, now)
-		}
-		if !rpc.Sleep(ctx, 4*pollEvery) {
-			return ctx.Err()
-		}
-	}
-}
-
-func lostPins(before, after *pb.Status) error {
-	lost := slices.DeleteFunc(pins(after, "lost"), func(c *pb.CheckpointInfo) bool {
-		return slices.ContainsFunc(pins(before, "lost"), func(old *pb.CheckpointInfo) bool { return old.Id == c.Id })
-	})
-	if len(lost) == 0 {
-		return nil
-	}
-	return fault.New(fault.Lost, "the pins of %s were lost before they reached the store; bring back their nodes, or give them up with `kedge unpin`", describe(lost...))
 }
 
 // watchDrain reports progress until ctx ends or the drain stalls.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/ops/health"
 )
 
 const (
@@ -73,7 +74,7 @@ func (s *supervisor) fail(cause string, crash bool) {
 	if c := newest(s.status); c != nil {
 		since = fmt.Sprintf("without getting past step %d (checkpoint %d)", c.Step, c.Id)
 	}
-	loop := fmt.Sprintf("the job failed %d times in a row %s", s.failures, since)
+	loop := fmt.Sprintf("the job failed %s in a row %s", health.Count(s.failures, "time"), since)
 	if !crash || !s.fallBack(loop) {
 		s.end(Result{Outcome: GaveUp, Reason: fmt.Sprintf("%s; the last time, %s. Look at its output, or go back with `kedge rollback`", loop, cause)})
 	}

@@ -57,7 +57,7 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 	result, err := r.supervise(ctx, s)
 	// Even with no launch, the nodes may hold what an earlier one could not drain.
 	if err == nil && (s.launches > 0 || s.status != nil && s.status.Waiting == "") {
-		result.Durable, err = r.drain(ctx, r.Clean && result.Outcome == Finished, cmp.Or(s.first, s.status))
+		result.Durable, err = r.drain(ctx, r.Clean && result.Outcome == Finished)
 	}
 	if !result.ousted && (s.launches > 0 || r.waited) {
 		r.poster.post(lastPost(result, err, r.last))
@@ -87,7 +87,7 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 		if o.status, err = r.status(ctx); err != nil && !answered && !r.site.agents.starting() {
 			return Result{}, r.site.agents.explain(err)
 		}
-		answered = answered || err == nil
+		answered, o.silence = answered || err == nil, err
 		o.now, o.signals, o.allocationEnd = time.Now(), r.signalsSoFar(), r.site.limit.end()
 		if len(o.signals) > 0 && r.site.agents.gone() {
 			return Result{}, errAgentsEnded

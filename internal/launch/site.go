@@ -3,11 +3,15 @@ package launch
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/format/pb"
@@ -100,12 +104,32 @@ func (s *site) startAgents(hosts []string, allocation string, start agentStarter
 	if s.Spares >= len(hosts) {
 		return tooManySpares(s.Spares, len(hosts))
 	}
+	if err := checkWritable(s.Store); err != nil {
+		return err
+	}
 	s.shape.names, s.shape.joining = hosts, true
 	emit(Event{Kind: "agents", Text: "starting agents on " + list(hosts)})
 	argv := slices.Concat([]string{s.Kedge, "agent", "--store", s.Store, "--allocation", allocation, "--nodes", strconv.Itoa(len(hosts))}, s.AgentFlags)
 	var err error
 	s.agents, err = startAgents(s.Config, hosts, argv, start)
 	return err
+}
+
+// checkWritable refuses a store that cannot be made, which agents would wait for as for one that is down.
+func checkWritable(store string) error {
+	if !filepath.IsAbs(store) {
+		return nil // a server
+	}
+	dir := store
+	err := unix.Access(dir+"/", unix.W_OK)
+	for errors.Is(err, unix.ENOENT) {
+		dir = filepath.Dir(dir)
+		err = unix.Access(dir, unix.W_OK)
+	}
+	if err != nil {
+		return fault.New(fault.Invalid, "the store cannot be written in %s: %w; give --store a directory of your own", dir, err)
+	}
+	return nil
 }
 
 // peek returns the status of a cluster that already serves the store, or nil.

@@ -22,6 +22,7 @@ const (
 type observation struct {
 	now     time.Time
 	status  *pb.Status  // nil if no leader answered
+	silence error       // and then why
 	exit    *exit       // set once, when the job has ended by itself
 	signals []os.Signal // all so far
 	// allocationEnd is zero if the scheduler has set none. It may move either way.
@@ -224,6 +225,9 @@ func (s *supervisor) place() {
 		s.end(Result{Outcome: Stopped, starved: true, requeue: s.launches > 0, Reason: fmt.Sprintf("waited %v for %s", s.NodeWait, missing)})
 	case missing != s.waitingFor && s.now.Sub(s.since) > time.Second:
 		s.waitingFor = missing
+		if s.silence != nil {
+			missing += ": " + s.silence.Error()
+		}
 		s.say("wait", "waiting for %s", missing)
 	}
 }

@@ -5,11 +5,15 @@ import (
 	"errors"
 	"log"
 	"os"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/client"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/lab/ocean"
 	"halyard.example/kedge/internal/launch/local"
 	"halyard.example/kedge/internal/launch/local/localtest"
 	"halyard.example/kedge/internal/ops/notice"
@@ -100,4 +104,30 @@ func TestFallingBackKeepsWhatItLeaves(t *testing.T) {
 	require.NoError(t, err)
 	left := status.Checkpoints[0]
 	require.Equal(t, []any{int64(5), true, "durable"}, []any{left.Step, left.Pinned, left.State})
+}
+
+// By the time of the outage, every voter that the store's lease listed at the start has another address.
+func TestTheLeadersDeathInAStoreOutage(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, local.Config{Nodes: 3, Racks: 3, Spares: 2})
+	j := start(t, run(c, ""), model(t))
+	j.awaitSave(1)
+	starts := len(j.events.Events(ocean.Started))
+	require.NoError(t, c.Kill("all"))
+	require.NoError(t, c.Start(t.Context(), "all"))
+	j.awaitSave(starts + 1)
+	var status *pb.Status
+	j.await("five voters", func() bool {
+		status, _ = c.Status(t.Context())
+		return len(status.GetNodes()) == 5 && !slices.ContainsFunc(status.Nodes, func(n *pb.NodeStatus) bool { return !n.Voter })
+	})
+	require.NoError(t, c.Kill("store"))
+	j.awaitMessage("no checkpoint is reaching the store")
+	before := len(j.said())
+	require.NoError(t, c.Kill(status.Leader))
+	// The leader may have been a spare, whose death alone needs no relaunch.
+	require.NoError(t, c.Kill(status.Nodes[slices.IndexFunc(status.Nodes, func(n *pb.NodeStatus) bool {
+		return n.Connected > 0 && n.Hello.Name != status.Leader
+	})].Hello.Name))
+	j.await("a relaunch", func() bool { return strings.Contains(j.said()[before:], "ranks on") })
 }

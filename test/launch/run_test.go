@@ -225,12 +225,13 @@ func TestMistakesAreNamed(t *testing.T) {
 	t.Parallel()
 	store := t.TempDir()
 	for args, want := range map[string]string{
-		"":                     "put it after --",
-		"-- ./absent":          "give the program's path",
-		"--shell ssh -- true":  "no agent has used this store",
-		"--no-retry 0 -- true": "from 1 to 255",
-		"--spares -1 -- true":  "negative",
-		"--hosts a,b -- true":  "--shell ssh",
+		"":                    "put it after --",
+		"-- ./absent":         "give the program's path",
+		"--shell ssh -- true": "no agent has used this store",
+		"--store /dev/null/store --hosts a --shell false -- true": "cannot be written",
+		"--no-retry 0 -- true":                    "from 1 to 255",
+		"--spares -1 -- true":                     "negative",
+		"--hosts a,b -- true":                     "--shell ssh",
 		"--hosts a --shell false --spares 1 true": "leave none",
 		"--hosts a,b --shell false -- true":       "every agent has exited",
 		"--deadline 11:30 -- true":                "neither a length",

@@ -1,0 +1,39 @@
+# Placing ranks under Slurm and MPI launchers
+
+A spare must take a dead node's ranks and leave the rest in place, or much of the state crosses the network
+at each failure. Release 3e4d1b8 did that with one file that had a line for each rank. Six kinds of launch broke it.
+
+| Launch | Cause | Fix |
+|---|---|---|
+| `mpirun A : B` | Open MPI's `-machinefile` and `-x` belong to one program | each program gets its slice and its own `-x` |
+| `srun A : B`, heterogeneous jobs | every part read the same first lines, and parts may not share a node | nodes are divided among the parts; each has a list, and agents have a step in each component |
+| `srun -N` | from 23.11, `_validate_arbitrary` refuses it beside a list | `-N` sizes the layout and is then removed; a script's srun goes through `kedge step` |
+| over 262,144 ranks | srun folds the file to `n[1,1,1,...]`, and `MAX_RANGES` bounds one bracket | the list is cut between nodes into parts of one step |
+| MPICH under Slurm | a proxy takes its ranks by `SLURM_NODEID`, which follows Slurm's order | a prefix in `HYDRA_LAUNCHER_EXTRA_ARGS` renumbers it |
+| exit on 25.05 | see below | the wrapper execs the agent |
+
+## Options read and not taken
+- `host*192` lines do not help with the limit: `slurm_read_hostfile` expands them before it folds the list.
+- A plain `--nodelist` with block distribution has no limit, but Slurm sorts it, so a spare shifts every later rank.
+- `--multi-prog` would keep two programs in one step, but drops each program's own options, such as `-c`.
+- An arbitrary distribution for MPICH's proxies: MPICH itself passes `-N`, which 23.11 refuses beside it.
+
+## A spare broke MPI_Init in a step of two parts
+The first version passed on 25.05.8 and failed on 22.05: with parts on n0,n5,n2 and n3,n4, every relaunch died in
+PMIx with "unexpected contrib from n4:3". The plugin takes a node's number from its part's offset, while srun
+sorts the joined list. 25.05 has the same two lines, and differs in how a node finds its own name, so its pass was
+not trusted. The layout now trades nodes until the parts are in Slurm's order: n0,n3,n2 and n5,n4. That moves one
+more node's ranks for each later part, at the same time as the spare's fetch. Both versions pass.
+
+## The wrapper on 25.05
+Every job took 3 s longer to end, and its agents' step was then killed. The first guess was that srun no longer passed on the end of
+its input, but `cat` saw it at once. `ps` showed the agent and its watcher as zombies under a shell that slept in `wait`,
+so dash was not being woken by SIGCHLD. The wrapper now leaves a watcher behind and execs the agent, so nothing waits.
+
+## `--no-retry` under srun
+A task that exited with 42 made srun exit with 143, the status of the tasks that it then ended. Accounting may be off, so
+the first failure is read from srun's own message, and only when `--no-retry` is given.
+
+## Not run
+`--network=no_vni` was checked against the Slingshot plugin's source only, which has it from 23.02.1. A step of
+393,216 ranks was only parsed by srun; steps of two parts ran with 8 ranks.
