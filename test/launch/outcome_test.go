@@ -2,6 +2,7 @@ package launch_test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"log"
 	"os"
@@ -28,7 +29,8 @@ func flawed(flaw string) {
 		log.Fatal(err)
 	}
 	var step int64
-	if err = k.Protect("step", client.Value(&step)); err == nil && flaw != "no-restore" {
+	noise := make([]byte, 256<<10) // so that a slow store falls behind
+	if err = errors.Join(k.Protect("step", client.Value(&step)), k.Protect("noise", noise)); err == nil && flaw != "no-restore" {
 		if _, err = k.Restore(); errors.Is(err, client.ErrNone) {
 			err = nil
 		}
@@ -37,6 +39,7 @@ func flawed(flaw string) {
 		os.Exit(3)
 	}
 	for last := 5 + min(step, 1); err == nil && step < last; {
+		rand.Read(noise)
 		var flags client.Flags
 		if step++; flaw == "pins" {
 			flags = client.Pin
@@ -67,7 +70,7 @@ func wantNotice(t *testing.T, c *local.Cluster, state string) {
 
 func TestEveryPinIsDurableAtTheExit(t *testing.T) {
 	t.Parallel()
-	c := localtest.Up(t, local.Config{StoreRate: "4kB/s"})
+	c := localtest.Up(t, local.Config{StoreRate: "2MB/s"})
 	start(t, run(c, ""), flawedRank("pins")).wantExit(0)
 	status, err := c.Status(t.Context())
 	require.NoError(t, err)

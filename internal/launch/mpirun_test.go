@@ -1,0 +1,24 @@
+package launch
+
+import (
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The words are split as MPICH splits them, and run as srun would on the spare, which Slurm numbers last.
+func TestMPICHsProxiesAreNumberedByTheMachineFile(t *testing.T) {
+	t.Setenv("HYDRA_LAUNCHER_EXTRA_ARGS", "--external-launcher")
+	env := hydraEnv([]string{"true"}, strings.Fields("n0 n0 n4 n4 n2 n2"))
+	words := strings.Split(strings.TrimPrefix(env[0], "HYDRA_LAUNCHER_EXTRA_ARGS="), " ")
+	require.Equal(t, "--external-launcher", words[0])
+	proxy := exec.Command(words[1], append(words[2:], "/usr/bin/printenv", "SLURM_NODEID")...)
+	proxy.Env = append(env, "SLURMD_NODENAME=n4", "SLURM_NODEID=2")
+	out, err := proxy.Output()
+	require.NoError(t, err)
+	require.Equal(t, "1\n", string(out))
+
+	require.Empty(t, hydraEnv(strings.Fields("-launcher ssh true"), []string{"n0"}), "ssh would take the words for its own")
+}
