@@ -13,6 +13,7 @@ import (
 
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/node/restore"
 	"halyard.example/kedge/internal/node/snapshot"
 )
 
@@ -58,7 +59,9 @@ func BenchmarkSave(b *testing.B) {
 				all.Wait()
 				saved = time.Since(start)
 				for i, n := range nodes {
-					n.until(b, "syncs", func(r *pb.Report) bool { return holds(ids[i], n.disk != nil)(r) && holds(ids[i^1], n.disk != nil)(r) })
+					n.until(b, "syncs", func(r *pb.Report) bool {
+						return holds(ids[i], n.held.Disk != nil)(r) && holds(ids[i^1], n.held.Disk != nil)(r)
+					})
 					n.Obey(&pb.Orders{Runs: outcome("run", &pb.Outcome{Seq: seq, Step: int64(10 * seq), Id: seq}), Drop: ids})
 				}
 				time.Sleep(100 * time.Millisecond)
@@ -91,7 +94,9 @@ func saveOnce(b *testing.B, owner, partner *node, k snapshot.Rank, seq uint64, d
 	c.Release()
 	id := owner.sealed(b, seq).Id
 	partner.until(b, "a copy", holds(id, false))
-	owner.until(b, "a sync", func(r *pb.Report) bool { return holds(id, owner.disk != nil)(r) || holds(id, true)(partner.Report()) })
+	owner.until(b, "a sync", func(r *pb.Report) bool {
+		return holds(id, owner.held.Disk != nil)(r) || holds(id, true)(partner.Report())
+	})
 	return id
 }
 
@@ -101,7 +106,7 @@ func BenchmarkRestore(b *testing.B) {
 	s, data := newSite(b), state(1, *benchMiB<<20)
 	roomy := func(c *Config) { c.Memory = 4 * int64(len(data)) }
 	owner, partner := s.start("owner", roomy), s.start("partner", roomy)
-	source := &pb.Source{Bundle: save(b, data, owner, partner), Holders: peers(partner)}
+	source := &pb.Source{Bundle: saveAndEnd(b, data, owner, partner), Holders: peers(partner)}
 	for _, tier := range []string{"memory", "disk", "peer"} {
 		b.Run(tier, func(b *testing.B) {
 			for b.Loop() {
@@ -110,14 +115,14 @@ func BenchmarkRestore(b *testing.B) {
 					owner.stop()
 					owner = s.start(map[string]string{"disk": "owner", "peer": "spare"}[tier], roomy)
 				}
-				owner.mu.Lock()
-				r := owner.newReader(&knownBundle{}, &tally{}, func() *pb.Source { return source })
-				owner.mu.Unlock()
-				r.workers = stagingShards
+				owner.Lock()
+				r := owner.sources.NewReader(&restore.Known{}, &restore.Tally{}, func() *pb.Source { return source })
+				owner.Unlock()
+				r.Workers = restore.StagingShards
 				b.StartTimer()
-				shard, err := r.shard(b.Context(), 0)
+				shard, err := r.Shard(b.Context(), 0)
 				require.NoError(b, err)
-				require.NoError(b, r.stage(b.Context(), shard, staging{}))
+				require.NoError(b, r.Stage(b.Context(), shard, restore.Staging{}))
 			}
 		})
 	}

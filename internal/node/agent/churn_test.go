@@ -27,7 +27,7 @@ func (s *site) socket(n *node) string {
 	path := filepath.Join(s.dir, n.config.Name+".sock")
 	ctx, stop := context.WithCancel(context.Background())
 	var server sync.WaitGroup
-	server.Go(func() { assert.NoError(s.t, snapshot.Serve(ctx, snapshot.Config{Socket: path}, n)) })
+	server.Go(func() { assert.NoError(s.t, snapshot.Serve(ctx, snapshot.Config{Socket: path}, n.runs)) })
 	s.t.Cleanup(server.Wait)
 	s.t.Cleanup(stop)
 	return path
@@ -161,7 +161,7 @@ func TestDamageFoundWhileARankCopies(t *testing.T) {
 	}
 
 	a.until(t, "a mended copy", func(r *pb.Report) bool {
-		return len(r.Tasks) <= 1 && !a.held(id).file.Damaged.Load()
+		return len(r.Tasks) <= 1 && !a.held.Get(id).File.Damaged.Load()
 	})
 	spoil(chunks-2, b, a)
 	c = open("last", "u", "v")

@@ -68,7 +68,7 @@ func TestUnderTheRealLeader(t *testing.T) {
 	nodes[1] = s.start("b")
 	launch("second", nodes, restoreLast)
 	for _, n := range nodes {
-		assert.Zero(t, n.storeRead.Load())
+		assert.Zero(t, n.sources.StoreRead.Load())
 		wipe(n)
 	}
 	launch("third", startAll("two")[1:], restoreLast)

@@ -97,9 +97,6 @@ func (c *Config) complete() error {
 	return nil
 }
 
-// lean says that memory holds only the snapshots that are being saved, and the newest.
-func (c *Config) lean() bool { return c.autoMemory && !c.Diskless }
-
 // defaultDir is in /var/tmp, which lasts through a reboot. Anyone can create a
 // name there, so it is used only if it is the user's own.
 func defaultDir() (string, error) {
@@ -124,4 +121,15 @@ func (c *Config) hello(control, data string) *pb.Hello {
 			StoreSlots: uint32(c.StoreSlots), Nodes: uint32(c.Nodes),
 		},
 	}
+}
+
+// workingBytes is about the most that an agent has resident besides its buffers.
+const workingBytes = 112 << 20
+
+// MemoryNeed is what an agent with default settings takes, on a node whose ranks protect state bytes.
+func MemoryNeed(state int64, diskless bool) int64 {
+	if c := Defaults(); diskless {
+		return state*int64((c.Keep+1)*c.Copies) + workingBytes
+	}
+	return tier.LeanBytes(state) + workingBytes
 }

@@ -18,6 +18,7 @@ import (
 	"halyard.example/kedge/internal/control/cluster"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/node/holdings"
 	"halyard.example/kedge/internal/node/snapshot"
 	"halyard.example/kedge/internal/store"
 )
@@ -99,7 +100,7 @@ func timeout(t testing.TB) context.Context {
 }
 
 func (n *node) open(t testing.TB, run string, rank, size uint32) snapshot.Rank {
-	k, err := n.Open(snapshot.Hello{Job: "job", Run: run, Rank: rank, Size: size}, func(snapshot.Status) {})
+	k, err := n.runs.Open(snapshot.Hello{Job: "job", Run: run, Rank: rank, Size: size}, func(snapshot.Status) {})
 	require.NoError(t, err)
 	return k
 }
@@ -179,15 +180,15 @@ func outcome(run string, o *pb.Outcome) []*pb.RunOrders {
 	return []*pb.RunOrders{{Id: run, Number: 1, Outcomes: []*pb.Outcome{o}, SettledSeq: o.Seq}}
 }
 
-// save has a run of one rank save data on owner and partners, and end.
-func save(t testing.TB, data []byte, owner *node, partners ...*node) *pb.Bundle {
+// saveAndEnd has a run of one rank save data on owner and partners, and end.
+func saveAndEnd(t testing.TB, data []byte, owner *node, partners ...*node) *pb.Bundle {
 	t.Helper()
 	owner.Obey(&pb.Orders{Partners: peers(partners...), Copies: uint32(len(partners) + 1)})
 	k := owner.open(t, "first", 0, 1)
 	checkpoint(t, k, 1, data)
 	b := owner.sealed(t, 1)
 	for _, n := range append(partners, owner) {
-		n.until(t, "a copy", holds(b.Id, n.disk != nil))
+		n.until(t, "a copy", holds(b.Id, n.held.Disk != nil))
 	}
 	owner.Obey(&pb.Orders{Runs: outcome("first", &pb.Outcome{Seq: 1, Step: 10, Id: 7})})
 	k.Close(true)
@@ -250,7 +251,7 @@ func (n *node) do(t testing.TB, task *pb.Task) *pb.TaskReport {
 func (n *node) file(t testing.TB, id uint64) (path string) {
 	t.Helper()
 	n.until(t, "one file", func(*pb.Report) bool {
-		paths, _ := filepath.Glob(filepath.Join(n.config.Dir, "*", "bundles", bundleName(id)+"-*.bundle"))
+		paths, _ := filepath.Glob(filepath.Join(n.config.Dir, "*", "bundles", holdings.Name(id)+"-*.bundle"))
 		path = append(paths, "")[0]
 		return len(paths) == 1
 	})
@@ -266,4 +267,4 @@ func flip(t testing.TB, path string, chunk int) {
 }
 
 // evict empties the node's memory of a bundle.
-func (n *node) evict(id uint64) { n.pool.Forget(func(other uint64) bool { return other == id }) }
+func (n *node) evict(id uint64) { n.held.Pool.Forget(func(other uint64) bool { return other == id }) }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -28,7 +29,8 @@ func TestCheckpointDoesNotWaitForTheAgent(t *testing.T) {
 		socket := filepath.Join(s.dir, "agent.sock")
 		ctx, stop := context.WithCancel(t.Context())
 		var server sync.WaitGroup
-		server.Go(func() { assert.NoError(t, snapshot.Serve(ctx, snapshot.Config{Socket: socket}, n)) })
+		host := &ticketSpy{Host: n.runs}
+		server.Go(func() { assert.NoError(t, snapshot.Serve(ctx, snapshot.Config{Socket: socket}, host)) })
 		t.Cleanup(server.Wait)
 		t.Cleanup(stop)
 
@@ -45,17 +47,17 @@ func TestCheckpointDoesNotWaitForTheAgent(t *testing.T) {
 		}
 
 		require.Eventually(t, func() bool {
-			n.mu.Lock()
-			if !n.runs["run"].ranks[0].ticket.Blank() {
+			n.Lock()
+			if !host.ticket.Load().Blank() {
 				return true
 			}
-			n.mu.Unlock()
+			n.Unlock()
 			return false
 		}, patience, time.Millisecond)
 		copy(data, state(1, shardBytes))
 		err = c.Checkpoint(2, 0)
 		clear(data)
-		n.mu.Unlock()
+		n.Unlock()
 		require.NoError(t, err)
 
 		_, err = c.Wait(client.Saved, patience)
@@ -64,4 +66,14 @@ func TestCheckpointDoesNotWaitForTheAgent(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(state(1, shardBytes), data))
 	}
+}
+
+type ticketSpy struct {
+	snapshot.Host
+	ticket atomic.Pointer[snapshot.Ticket]
+}
+
+func (s *ticketSpy) Open(hello snapshot.Hello, publish func(snapshot.Status)) (snapshot.Rank, error) {
+	s.ticket.Store(hello.Ticket)
+	return s.Host.Open(hello, publish)
 }

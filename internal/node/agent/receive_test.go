@@ -11,6 +11,7 @@ import (
 
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/node/holdings"
 )
 
 // A chunk is sent again while its first try still holds its place. Whether that
@@ -27,14 +28,14 @@ func TestAChunkThatComesTwiceAtOnce(t *testing.T) {
 		for where, memory := range map[string]int64{"in memory": 256 << 20, "streamed": 64 << 10} {
 			t.Run(name+", "+where, func(t *testing.T) {
 				n := newSite(t).start("holder", func(c *Config) { c.Memory = memory })
-				in, chunk, ctx := n.Receive(x.ID), chunkOf(x, bundle.Ref{}), timeout(t)
+				in, chunk, ctx := n.held.Receive(x.ID), holdings.ChunkOf(x, bundle.Ref{}), timeout(t)
 				defer in.Close()
 				again := make(chan error, 1)
 				err := in.Put(ctx, chunk, func(dst []byte) error {
-					waiting := in.(*intake).putEnded.wait()
 					go func() { again <- in.Put(ctx, chunk, good) }()
 					select {
-					case <-waiting:
+					case err := <-again:
+						again <- err
 						t.Error("the second try ended before the first")
 					case <-time.After(50 * time.Millisecond):
 					}

@@ -15,6 +15,7 @@ import (
 	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/node/restore"
 	"halyard.example/kedge/internal/node/tier"
 )
 
@@ -30,7 +31,7 @@ type saved struct {
 func newSaved(t *testing.T) *saved {
 	s := &saved{site: newSite(t), data: state(1, shardBytes)}
 	s.a, s.b = s.start("a"), s.start("b")
-	s.source = &pb.Source{Bundle: save(t, s.data, s.a, s.b), Holders: peers(s.a, s.b)}
+	s.source = &pb.Source{Bundle: saveAndEnd(t, s.data, s.a, s.b), Holders: peers(s.a, s.b)}
 	s.b.evict(s.id())
 	report := s.a.do(t, &pb.Task{Kind: pb.Task_DRAIN, Source: s.source, StoreKey: "c/bundle"})
 	require.Empty(t, report.Error)
@@ -44,7 +45,7 @@ func newSaved(t *testing.T) *saved {
 func (s *saved) id() uint64 { return s.source.Bundle.Id }
 
 func (s *saved) flipMemory(chunk int) {
-	buffer := s.a.pool.Find(tier.Key{Bundle: s.id()})
+	buffer := s.a.held.Pool.Find(tier.Key{Bundle: s.id()})
 	defer buffer.Release()
 	buffer.Bytes()[chunk*bundle.ChunkBytes] ^= 1
 }
@@ -151,7 +152,7 @@ func TestAFrozenHolderIsGoneAround(t *testing.T) {
 	s.source.Holders = []*pb.Peer{frozen(t), s.b.peer}
 	c := s.start("c")
 	assert.EqualValues(t, shardBytes, s.mustRestore(c).Peer)
-	assert.Zero(t, c.storeRead.Load())
+	assert.Zero(t, c.sources.StoreRead.Load())
 }
 
 func TestTheStoreIsReadOnceAndOnlyWhenGranted(t *testing.T) {
@@ -162,7 +163,7 @@ func TestTheStoreIsReadOnceAndOnlyWhenGranted(t *testing.T) {
 	c.Obey(&pb.Orders{Tasks: []*pb.Task{{Id: 1, Kind: pb.Task_STAGE, Source: s.source, Ranks: s.source.Bundle.Ranks}}})
 	assert.Zero(t, c.until(t, "a request", (*pb.Report).GetWantsStore).Usage.StoreRead)
 	assert.EqualValues(t, shardBytes, s.mustRestore(c).Store)
-	assert.InDelta(t, shardBytes, c.storeRead.Load(), 1000)
+	assert.InDelta(t, shardBytes, c.sources.StoreRead.Load(), 1000)
 	c.until(t, "the end of the request", func(r *pb.Report) bool { return !r.WantsStore })
 }
 
@@ -192,7 +193,7 @@ func TestCheckFindsDamageAndFetchMendsIt(t *testing.T) {
 		"the index": func(_ *saved, path string) error { return os.Truncate(path, tier.Block+tier.Round(shardBytes)) },
 		"deleted":   func(_ *saved, path string) error { return os.Remove(path) },
 		"swapped": func(s *saved, path string) error {
-			other := save(s.t, state(2, shardBytes), s.start("c"), s.b)
+			other := saveAndEnd(s.t, state(2, shardBytes), s.start("c"), s.b)
 			return os.Rename(s.b.file(s.t, other.Id), path)
 		},
 	} {
@@ -239,21 +240,11 @@ func TestFetchMakesANewCopy(t *testing.T) {
 	for i, change := range []func(*Config){diskless, func(*Config) {}, func(c *Config) { c.Memory = 1 }} {
 		n := s.start(fmt.Sprint("new", i), change)
 		require.Empty(t, n.do(t, &pb.Task{Kind: pb.Task_FETCH, Source: s.source}).Error)
-		assert.True(t, holds(s.id(), n.disk != nil)(n.Report()))
+		assert.True(t, holds(s.id(), n.held.Disk != nil)(n.Report()))
 		data, _, err := s.start(fmt.Sprint("reader", i)).restore(t, &pb.Source{Bundle: s.source.Bundle, Holders: peers(n)})
 		require.NoError(t, err)
 		assert.True(t, bytes.Equal(s.data, data))
 	}
-}
-
-func TestARankIsGivenNothingPastAGap(t *testing.T) {
-	var f front
-	assert.Zero(t, f.reach(bundle.ChunkBytes+1))
-	assert.False(t, f.add(1))
-	assert.False(t, f.add(3))
-	assert.Zero(t, f.reach(bundle.ChunkBytes+1))
-	assert.True(t, f.add(0))
-	assert.EqualValues(t, 2*bundle.ChunkBytes, f.reach(1))
 }
 
 func TestARepairAndARestoreShareABuffer(t *testing.T) {
@@ -262,7 +253,7 @@ func TestARepairAndARestoreShareABuffer(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s, data := newSite(t), state(1, shardBytes)
 			owner, partner, spare := s.start("owner"), s.start("partner"), s.start("spare", change)
-			source := &pb.Source{Bundle: save(t, data, owner, partner), Holders: peers(partner)}
+			source := &pb.Source{Bundle: saveAndEnd(t, data, owner, partner), Holders: peers(partner)}
 			got, _, err := spare.restore(t, source)
 			require.NoError(t, err)
 			require.Equal(t, data, got)
@@ -279,20 +270,21 @@ func TestARestoreOvertakesARepair(t *testing.T) {
 	t.Parallel()
 	s, data := newSite(t), state(1, shardBytes)
 	owner, partner, spare := s.start("owner"), s.start("partner"), s.start("spare")
-	b := save(t, data, owner, partner)
-	reader := func(holder *pb.Peer) *reader {
-		r := spare.newReader(&knownBundle{}, &tally{}, func() *pb.Source { return &pb.Source{Bundle: b, Holders: []*pb.Peer{holder}} })
-		r.index = owner.held(b.Id).index
+	b := saveAndEnd(t, data, owner, partner)
+	var tiers restore.Tally
+	reader := func(holder *pb.Peer) *restore.Reader {
+		r := spare.sources.NewReader(&restore.Known{}, &tiers, func() *pb.Source { return &pb.Source{Bundle: b, Holders: []*pb.Peer{holder}} })
+		r.Index = owner.held.Get(b.Id).Index
 		return r
 	}
-	repair, restore := reader(frozen(t)), reader(partner.peer)
-	repair.background = true
-	shard, placed, repaired := repair.index.Shard(0), make(chan uint64, 100), make(chan error)
-	how := staging{placed: func(b *tier.Buffer) error { placed <- b.ID(); return nil }}
-	go func() { repaired <- repair.stage(timeout(t), shard, how) }()
+	repair, urgent := reader(frozen(t)), reader(partner.peer)
+	repair.Background = true
+	shard, placed, repaired := repair.Index.Shard(0), make(chan uint64, 100), make(chan error)
+	how := restore.Staging{Placed: func(b *tier.Buffer) error { placed <- b.ID(); return nil }}
+	go func() { repaired <- repair.Stage(timeout(t), shard, how) }()
 	first := <-placed
-	require.NoError(t, restore.stage(timeout(t), shard, how))
+	require.NoError(t, urgent.Stage(timeout(t), shard, how))
 	require.NoError(t, <-repaired)
 	assert.Equal(t, first, <-placed)
-	assert.EqualValues(t, shardBytes, repair.tiers.memory.Load())
+	assert.EqualValues(t, shardBytes, tiers.Report().Memory)
 }

@@ -24,7 +24,7 @@ func laptop(t *testing.T) (*node, func(run string) *client.Client) {
 	socket := filepath.Join(s.dir, "agent.sock")
 	ctx, stop := context.WithCancel(t.Context())
 	var server sync.WaitGroup
-	server.Go(func() { assert.NoError(t, snapshot.Serve(ctx, snapshot.Config{Socket: socket}, n)) })
+	server.Go(func() { assert.NoError(t, snapshot.Serve(ctx, snapshot.Config{Socket: socket}, n.runs)) })
 	t.Cleanup(server.Wait)
 	t.Cleanup(stop)
 	return n, func(run string) *client.Client {
@@ -42,16 +42,14 @@ func TestAJobsFirstCallDoesNotWaitForTheAgent(t *testing.T) {
 	c := launch("run")
 	_, err := c.Restore()
 	require.ErrorIs(t, err, client.ErrNone)
-	n.mu.Lock()
+	n.Lock()
 	err = c.Checkpoint(1, 0)
-	n.mu.Unlock()
+	n.Unlock()
 	require.NoError(t, err)
 
 	saved, err := c.Wait(client.Saved, patience)
 	require.NoError(t, err)
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	require.Equal(t, saved.ID, n.runs["run"].status.Durable.ID, "one domain has no other way to save")
+	require.Equal(t, saved.ID, c.Status().Durable.ID, "one domain has no other way to save")
 }
 
 func TestARunThatDoesNotContinueIsRefusedUntilItMeansIt(t *testing.T) {

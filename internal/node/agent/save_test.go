@@ -14,6 +14,7 @@ import (
 	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
+	"halyard.example/kedge/internal/node/sched"
 	"halyard.example/kedge/internal/node/snapshot"
 )
 
@@ -177,7 +178,7 @@ func TestARankThatTurnsUpPastASealedAttemptSkipsIt(t *testing.T) {
 	a := newSite(t).start("a")
 	checkpoint(t, a.open(t, "run", 0, 2), 1, state(1, 100))
 	a.sealed(t, 1)
-	_, err := a.Open(snapshot.Hello{Job: "job", Run: "run", Rank: 1, Size: 2, Calls: 1}, func(snapshot.Status) {})
+	_, err := a.runs.Open(snapshot.Hello{Job: "job", Run: "run", Rank: 1, Size: 2, Calls: 1}, func(snapshot.Status) {})
 	require.NoError(t, err)
 	assert.Equal(t, "stalled", a.skip(t).Cause)
 }
@@ -188,7 +189,7 @@ func TestAReplicaThatIsPartlyInMemoryIsSynced(t *testing.T) {
 	a, b := s.start("a"), s.start("b", func(c *Config) { c.Memory = 2 * shardBytes })
 	a.Obey(&pb.Orders{Partners: peers(b)})
 	small, large := a.open(t, "run", 0, 2), a.open(t, "run", 1, 2)
-	end := b.diskTurns.begin(ownCopy) // the small shard's write is still waiting when the replica is sealed
+	end := b.Sched.Turns.Begin(sched.OwnCopy) // the small shard's write is still waiting when the replica is sealed
 	checkpoint(t, small, 1, state(1, 100))
 	checkpoint(t, large, 1, state(2, shardBytes))
 	id := a.sealed(t, 1).Id
@@ -282,7 +283,7 @@ func TestOpenRefuses(t *testing.T) {
 		"already open":      {Job: "job", Run: "run", Size: 2},
 		"an earlier launch": {Job: "job", Run: "run", Size: 2, Rank: 1},
 	} {
-		_, err := a.Open(hello, func(snapshot.Status) {})
+		_, err := a.runs.Open(hello, func(snapshot.Status) {})
 		assert.ErrorContains(t, err, text)
 	}
 }
@@ -308,7 +309,7 @@ func TestADiskRemembersOnlyItsOwnStoresBundles(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
 	a := s.start("a")
-	b := save(t, state(1, shardBytes), a, s.start("b"))
+	b := saveAndEnd(t, state(1, shardBytes), a, s.start("b"))
 	a.stop()
 
 	a = s.start("a", func(c *Config) { c.Store += "-other" })

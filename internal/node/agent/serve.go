@@ -40,12 +40,9 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer a.close()
-	host, err := onSpareCores(life, a, config.Log)
-	if err != nil {
-		return err
-	}
+	group.Go(func() error { return a.Sched.Run(life, a.Log) })
 	group.Go(func() error {
-		return snapshot.Serve(life, snapshot.Config{Socket: config.Socket, Store: config.Store, Log: config.Log}, host)
+		return snapshot.Serve(life, snapshot.Config{Socket: config.Socket, Store: config.Store, Log: config.Log}, a.runs)
 	})
 	group.Go(func() error { return a.serve(cluster.Run) })
 	if err := group.Wait(); ctx.Err() == nil {
@@ -57,7 +54,7 @@ func Run(ctx context.Context, config Config) error {
 // serve answers peers, and has join keep the agent in its cluster.
 func (a *Agent) serve(join func(context.Context, cluster.Config, cluster.Node) error) error {
 	c := &a.config
-	go a.pool.Watch(a.ctx, a.yieldMemory)
+	go a.held.Pool.Watch(a.Life, a.runs.YieldMemory)
 	control, data, err := listen(c.Listen)
 	if err != nil {
 		return fault.New(fault.Invalid, "cannot use --listen %s: %w; give HOST:PORT with PORT and PORT+1 free, or port 0", c.Listen, err)
@@ -68,26 +65,25 @@ func (a *Agent) serve(join func(context.Context, cluster.Config, cluster.Node) e
 	if err != nil {
 		return err
 	}
-	credentials, records, err := a.connect(a.ctx)
+	credentials, records, err := a.connect(a.Life)
 	if err != nil {
 		return err
 	}
-	defer a.peers.Close()
+	peers := transfer.NewClient(credentials, a.Log)
+	defer peers.Close()
+	a.saver.Peers, a.sources.Peers = peers, peers
 	hello := c.hello(c.advertised(control), transfer.Join(addresses))
-	a.background.Go(func() {
-		transfer.Serve(a.ctx, data, transfer.Named(credentials, hello.DataAddress), a, c.AttemptDeadline)
+	a.serving.Go(func() {
+		transfer.Serve(a.Life, data, transfer.Named(credentials, hello.DataAddress), a.held, c.AttemptDeadline)
 	})
-	a.log.Info("agent started", "domain", c.Domain, "socket", c.Socket, "address", hello.DataAddress, "control", hello.ControlAddress, "dir", c.Dir, "memory", c.Memory)
-	return join(a.ctx, cluster.Config{Hello: hello, Listener: control, Store: a.store, TLS: credentials, Dir: records, Log: a.log}, a)
+	a.Log.Info("agent started", "domain", c.Domain, "socket", c.Socket, "address", hello.DataAddress, "control", hello.ControlAddress, "dir", c.Dir, "memory", c.Memory)
+	return join(a.Life, cluster.Config{Hello: hello, Listener: control, Store: a.store, TLS: credentials, Dir: records, Log: a.Log}, a)
 }
 
 // close is called once the agent's context has ended.
 func (a *Agent) close() {
-	a.background.Wait()
-	a.pool.Close()
-	if a.disk != nil {
-		a.disk.Close()
-	}
+	a.serving.Wait()
+	a.held.Close()
 }
 
 // connect waits for the store, and takes up the bundles that the disk has for
@@ -97,7 +93,7 @@ func (a *Agent) connect(ctx context.Context) (*tls.Config, string, error) {
 	for {
 		credentials, identity, err := identify(ctx, a.store)
 		if err == nil {
-			records, err := a.goOnline(credentials, identity)
+			records, err := a.held.Mount(identity)
 			return credentials, records, err
 		}
 		if code := fault.CodeOf(err); code == fault.Invalid || code == fault.Denied || code == fault.NoRoom {
@@ -105,7 +101,7 @@ func (a *Agent) connect(ctx context.Context) (*tls.Config, string, error) {
 		}
 		if time.Since(warned) > storeWarnInterval {
 			warned = time.Now()
-			a.log.Warn("waiting for the store", "error", err)
+			a.Log.Warn("waiting for the store", "error", err)
 		}
 		select {
 		case <-time.After(storeRetryDelay):
@@ -126,29 +122,4 @@ func identify(ctx context.Context, s store.Store) (*tls.Config, string, error) {
 	location, err := s.Location(ctx)
 	sum := sha256.Sum256(append([]byte(location), credentials.Certificates[0].Certificate[0]...))
 	return credentials, fmt.Sprintf("%x", sum[:8]), err
-}
-
-func (a *Agent) goOnline(credentials *tls.Config, identity string) (records string, err error) {
-	a.peers = transfer.NewClient(credentials, a.log)
-	if a.disk != nil {
-		found, err := a.disk.Mount(identity)
-		if err != nil {
-			return "", fault.New(fault.Invalid, "cannot use --dir: %w", err)
-		}
-		records = found.Records
-		for dir, bytes := range a.disk.Others() {
-			a.log.Warn("--dir also has copies that another store's job may need; delete them if that job is over", "dir", dir, "bytes", bytes)
-		}
-		for id, cause := range found.Damaged {
-			a.reportDamage(id, a.config.Name, cause)
-		}
-		a.mu.Lock()
-		for _, file := range found.Files {
-			a.holdFile(file, file.Index.Root())
-		}
-		a.mu.Unlock()
-		a.background.Go(a.tendDisk)
-	}
-	close(a.online)
-	return records, nil
 }

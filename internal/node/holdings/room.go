@@ -1,0 +1,49 @@
+package holdings
+
+import (
+	"errors"
+	"fmt"
+
+	"halyard.example/kedge/internal/base/units"
+	"halyard.example/kedge/internal/node/tier"
+)
+
+// NoRoom is tier.ErrFull with the tier and the figures.
+type NoRoom struct {
+	Tier              string // also the name of its flag
+	need, used, limit int64
+}
+
+func (e *NoRoom) Unwrap() error { return tier.ErrFull }
+
+func (e *NoRoom) Error() string {
+	return fmt.Sprintf("no room in %s for %s more, with %s of %s in use", e.Tier, units.Size(e.need), units.Size(e.used), units.Size(e.limit))
+}
+
+func ExplainFull(err error, name string, need int64, usage func() (used, limit int64)) error {
+	if _, system := errors.AsType[*tier.Shortage](err); system || !errors.Is(err, tier.ErrFull) {
+		return err
+	}
+	used, limit := usage()
+	return &NoRoom{name, need, used, limit}
+}
+
+// diskFull explains why the disk has no room for a shard.
+func (set *Set) diskFull(need int64) error {
+	err := ExplainFull(tier.ErrFull, "disk", need, set.Disk.Usage)
+	var others int64
+	for _, bytes := range set.Disk.Others() {
+		others += bytes
+	}
+	if others == 0 || set.Caps.Disk != 0 {
+		return err
+	}
+	return fmt.Errorf("%w, beside %s of other jobs' copies in %s", err, units.Size(others), set.Caps.Dir)
+}
+
+func MemoryAdvice(why error) string {
+	if _, system := errors.AsType[*tier.Shortage](why); errors.Is(why, tier.ErrFull) && !system {
+		return "raise the agent's --memory"
+	}
+	return "give the job more memory, or more nodes"
+}

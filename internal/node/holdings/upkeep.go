@@ -1,0 +1,52 @@
+package holdings
+
+import (
+	"io/fs"
+	"maps"
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/base/tick"
+)
+
+// tendInterval is how soon the agent sees what others have done to its disk.
+const tendInterval = 2 * time.Second
+
+// tendDisk follows the free space, undoes the work of cleaners, and leaves word for
+// later jobs of what they may delete. It ends with the agent.
+func (set *Set) tendDisk() {
+	var marked []uint64
+	var ordered, failing bool
+	for set.Life.Err() == nil {
+		select {
+		case <-tick.After(tendInterval):
+		case <-set.Life.Done():
+		}
+		err := set.Disk.Tend()
+		set.reportMissing()
+		set.Lock()
+		// Until a leader has spoken, the list that the last agent left stands.
+		ids, told := slices.Sorted(slices.Values(set.Orders.Dispensable)), set.Orders.Copies > 0
+		set.Unlock()
+		if err == nil && told && (!ordered || !slices.Equal(ids, marked)) {
+			err = set.Disk.MarkDispensable(ids)
+			marked, ordered = ids, err == nil
+		}
+		if err != nil && !failing {
+			set.Log.Warn("cannot keep up this node's directory", "error", err)
+		}
+		failing = err != nil
+	}
+}
+
+// reportMissing tells the leader of files that were removed, so that it counts them no more and has them replaced.
+func (set *Set) reportMissing() {
+	set.Lock()
+	held := slices.Collect(maps.Values(set.all))
+	set.Unlock()
+	for _, h := range held {
+		if h.File != nil && !h.File.Damaged.Load() && h.File.Missing() && set.Get(h.Index.ID) == h {
+			set.ReportDamage(h.Index.ID, set.Name, DiskError(fs.ErrNotExist))
+		}
+	}
+}

@@ -1,0 +1,56 @@
+// Package restore gets verified chunks, each from the fastest tier that has it, for ranks and for tasks.
+package restore
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/node/board"
+	"halyard.example/kedge/internal/node/holdings"
+	"halyard.example/kedge/internal/node/tier"
+	"halyard.example/kedge/internal/node/transfer"
+	"halyard.example/kedge/internal/store"
+)
+
+const (
+	// StagingShards is the number of shards that are brought into memory at once.
+	StagingShards = 8
+	usualWorkers  = 4
+	storeStreams  = 2
+	// retryDelay is the rest between two looks at the sources.
+	retryDelay = 200 * time.Millisecond
+)
+
+// Sources are the places from which a node can get chunks.
+type Sources struct {
+	*board.Board
+	Store     store.Store
+	Peers     *transfer.Client // set before the first orders
+	Patience  time.Duration    // with sources from which nothing comes
+	StoreRead atomic.Int64
+
+	held               *holdings.Set
+	staging, streaming *semaphore.Weighted
+
+	// The board's lock guards what follows.
+	storeWants int
+	filling    map[tier.Key]context.CancelCauseFunc // shards on their way into memory; nil unless a restore may overtake
+}
+
+// New returns the sources of the node that has held.
+func New(held *holdings.Set, shared store.Store, patience time.Duration) *Sources {
+	return &Sources{
+		Board: held.Board, Store: shared, Patience: patience, held: held,
+		staging: semaphore.NewWeighted(StagingShards), streaming: semaphore.NewWeighted(storeStreams),
+		filling: map[tier.Key]context.CancelCauseFunc{},
+	}
+}
+
+// Report adds the node's use of the store. The caller holds the board's lock.
+func (src *Sources) Report(report *pb.Report) {
+	report.WantsStore, report.Usage.StoreRead = src.storeWants > 0, src.StoreRead.Load()
+}

@@ -1,0 +1,181 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"sync"
+	"time"
+
+	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/node/holdings"
+	"halyard.example/kedge/internal/node/sched"
+	"halyard.example/kedge/internal/node/tier"
+)
+
+// theStore is the store's name among the sources of a try.
+const theStore = "the store"
+
+var errNotGranted = errors.New("waiting for a turn to read")
+
+func (r *Reader) wantStore(want bool) {
+	if r.wantsStore == want {
+		return
+	}
+	r.wantsStore = want
+	r.src.Lock()
+	defer r.src.Unlock()
+	if want {
+		r.src.storeWants++
+	} else {
+		r.src.storeWants--
+	}
+	r.src.Notify()
+}
+
+func (src *Sources) storeGranted() bool {
+	src.Lock()
+	defer src.Unlock()
+	return src.Orders.StoreGranted
+}
+
+// meteredRead counts a stream from the store, and ends it if it stalls.
+type meteredRead struct {
+	io.ReadCloser
+	src   *Sources
+	ctx   context.Context
+	stall *time.Timer
+	stop  func()
+}
+
+func (m *meteredRead) Read(b []byte) (int, error) {
+	m.stall.Reset(m.src.Patience)
+	n, err := m.ReadCloser.Read(b)
+	m.stall.Stop()
+	m.src.StoreRead.Add(int64(n))
+	if err != nil && m.ctx.Err() != nil {
+		err = context.Cause(m.ctx)
+	}
+	return n, err
+}
+
+func (m *meteredRead) Close() error {
+	defer m.stop()
+	return m.ReadCloser.Close()
+}
+
+// storeSource reads the store's copy, a few streams at a time on this node, while the leader allows.
+func (r *Reader) storeSource(ctx context.Context, key string) bundle.Source {
+	src := r.src
+	r.wantStore(true)
+	return func(offset, length int64) (io.ReadCloser, error) {
+		if err := src.streaming.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		ctx, cancel := context.WithCancelCause(ctx)
+		m := &meteredRead{src: src, ctx: ctx, stall: time.AfterFunc(src.Patience, func() { cancel(errors.New("it sends nothing")) })}
+		m.stop = func() {
+			m.stall.Stop()
+			cancel(nil)
+			src.streaming.Release(1)
+		}
+		err := errNotGranted
+		if src.storeGranted() {
+			m.ReadCloser, err = src.Store.Read(ctx, key, offset, length)
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			err = fmt.Errorf("%w: the file %s is missing", bundle.ErrCorrupt, key)
+		}
+		if err != nil {
+			m.stop()
+			return nil, err
+		}
+		return m, nil
+	}
+}
+
+func (r *Reader) noteStore(t *try, err error) {
+	if errors.Is(err, bundle.ErrCorrupt) {
+		r.blame("", err)
+	}
+	t.note(theStore, err)
+}
+
+// loadLayout reads the end of the store's copy, if there is one. The caller is alone.
+func (r *Reader) loadLayout(ctx context.Context, t *try) *bundle.Layout {
+	if t.source.StoreKey == "" {
+		return nil
+	}
+	layout, err := bundle.Open(r.storeSource(ctx, t.source.StoreKey))
+	if err == nil {
+		err = r.checkRoot(layout.Index)
+	}
+	if err != nil {
+		r.noteStore(t, err)
+		return nil
+	}
+	r.known.mu.Lock()
+	defer r.known.mu.Unlock()
+	r.known.layout = layout
+	return layout
+}
+
+// storePass is pass for the store's copy.
+func (r *Reader) storePass(ctx context.Context, t *try, o *Order) error {
+	if len(o.Refs) == 0 || t.source.StoreKey == "" {
+		return nil
+	}
+	k := r.known
+	var layout *bundle.Layout
+	have := func() bool {
+		layout = k.layout
+		return layout != nil
+	}
+	if err := k.alone(ctx, have, func() { layout = r.loadLayout(ctx, t) }); err != nil || layout == nil {
+		return err
+	}
+	workers := min(r.Workers, sched.CodecWorkers)
+	memory, free, err := tier.Scratch(workers * bundle.ChunkBytes)
+	if err != nil {
+		return err
+	}
+	defer free()
+	scratch := holdings.NewReserve(memory)
+	var mu sync.Mutex
+	var undelivered error
+	arrived := map[bundle.Ref]bool{}
+	err = layout.Stream(r.storeSource(ctx, t.source.StoreKey), o.Refs, workers, func(ref bundle.Ref, unpack bundle.Unpack) error {
+		spare, release, err := scratch.Take(ctx, bundle.ChunkBytes)
+		if err != nil {
+			return err
+		}
+		defer release()
+		dst := r.destination(o, ref, spare)
+		if err := r.src.Sched.Code(func() error { return unpack(dst) }); err != nil {
+			r.noteStore(t, err)
+			// The file may have been written anew, with its chunks in other places.
+			k.mu.Lock()
+			defer k.mu.Unlock()
+			k.layout = nil
+			return nil
+		}
+		err = r.got(o, ref, dst, &r.tiers.store)
+		granted := r.src.storeGranted()
+		mu.Lock()
+		defer mu.Unlock()
+		if arrived[ref] = err == nil; err != nil {
+			undelivered = err
+		} else if !granted {
+			err = errNotGranted
+		}
+		return err
+	})
+	o.Refs = slices.DeleteFunc(o.Refs, func(ref bundle.Ref) bool { return arrived[ref] })
+	if err != nil {
+		r.noteStore(t, err)
+	}
+	return undelivered
+}

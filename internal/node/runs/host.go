@@ -1,0 +1,69 @@
+// Package runs follows the ranks of a node through their checkpoint calls and restores.
+package runs
+
+import (
+	"time"
+
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/node/board"
+	"halyard.example/kedge/internal/node/holdings"
+	"halyard.example/kedge/internal/node/restore"
+	"halyard.example/kedge/internal/node/save"
+)
+
+// Config has the settings that hold until the leader gives others.
+type Config struct {
+	Store    string
+	Keep     int
+	Interval time.Duration
+}
+
+// Host is a node's runs. It is a snapshot.Host to their ranks.
+type Host struct {
+	*board.Board
+	config  Config
+	held    *holdings.Set
+	saver   *save.Saver
+	sources *restore.Sources
+	runs    map[string]*run // under the board's lock
+}
+
+// New returns a host with no runs.
+func New(config Config, held *holdings.Set, saver *save.Saver, sources *restore.Sources) *Host {
+	return &Host{Board: held.Board, config: config, held: held, saver: saver, sources: sources, runs: map[string]*run{}}
+}
+
+func (host *Host) keep() int64 { return int64(max(host.Orders.Keep, uint32(host.config.Keep))) }
+
+// Saving returns the bundles of the attempts that may yet be saved. The caller holds the board's lock.
+func (host *Host) Saving() (ids []uint64) {
+	for _, r := range host.runs {
+		for _, at := range r.attempts {
+			for _, d := range at.drafts {
+				if at.skip == nil {
+					ids = append(ids, d.ID())
+				}
+			}
+		}
+	}
+	return ids
+}
+
+// Report adds the runs. The caller holds the board's lock.
+func (host *Host) Report(report *pb.Report) {
+	for _, r := range host.runs {
+		report.Runs = append(report.Runs, r.report())
+	}
+}
+
+// Obey follows the board's orders. The caller holds its lock.
+func (host *Host) Obey() {
+	for _, orders := range host.Orders.Runs {
+		if r := host.runs[orders.Id]; r != nil {
+			r.obey(orders)
+		}
+	}
+	for _, r := range host.runs {
+		r.publish()
+	}
+}

@@ -1,0 +1,82 @@
+package runs
+
+import (
+	"errors"
+	"fmt"
+
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/units"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/node/holdings"
+	"halyard.example/kedge/internal/node/tier"
+)
+
+// checkLimits fails if the node can never hold the checkpoints that it has to.
+func (r *run) checkLimits() (cause string, err error) {
+	host := r.host
+	var memory, disk int64
+	for _, k := range r.ranks {
+		memory += tier.Round(k.bytes)
+		disk += tier.Footprint(k.bytes)
+	}
+	tooSmall := func(flag string, given bool, limit, need int64, what string) (string, error) {
+		subject, advice := "--"+flag, "set it to"
+		if !given {
+			subject, advice = "the "+flag+" that the job may use", "give it"
+		}
+		// Rounded up, so that the figure is enough as printed.
+		return flag, fault.New(fault.NoRoom, "%s on node %s is %s, which can never hold %s of its ranks' %s: %s %dMiB or more",
+			subject, host.Name, units.Size(limit), what, units.Size(r.stateBytes()), advice, (need+1<<20-1)>>20)
+	}
+	what := "one snapshot"
+	if host.held.Disk == nil {
+		memory, what = memory*(host.keep()+1)*host.saver.Copies(), fmt.Sprintf("%d checkpoints, with replicas,", host.keep()+1)
+	}
+	if memory > host.held.Caps.Memory {
+		return tooSmall("memory", !host.held.Caps.AutoMemory, host.held.Caps.Memory, memory, what)
+	}
+	if need := disk * (host.keep() + 2) * host.saver.Copies(); host.held.Disk != nil && need > host.held.Disk.Capacity() {
+		return tooSmall("disk", host.held.Caps.Disk != 0, host.held.Disk.Capacity(), need, fmt.Sprintf("%d checkpoints, with replicas,", host.keep()+2))
+	}
+	return "", nil
+}
+
+// refuse skips the attempt because a shard was not admitted.
+func (at *attempt) refuse(why error) {
+	host := at.run.host
+	room, capped := errors.AsType[*holdings.NoRoom](why)
+	switch {
+	case errors.Is(why, errBacklog):
+		at.Fail("stalled", "node %s has %d checkpoints that are not saved yet; checkpoint less often, or see what `kedge status` is waiting for", host.Name, maxOpenAttempts)
+	case capped && room.Tier == "memory" && host.held.Flushing():
+		at.Fail("memory", "node %s has %v while its disk is still writing the last checkpoint; checkpoint less often, or raise the agent's --memory", host.Name, room)
+	case capped:
+		at.Fail(room.Tier, "node %s has %v while earlier checkpoints are still being saved or kept; checkpoint less often, or raise the agent's --%s", host.Name, room, room.Tier)
+	default:
+		at.Fail("memory", "node %s has no memory for a snapshot of %s: %v; %s", host.Name, units.Size(at.run.stateBytes()), why, holdings.MemoryAdvice(why))
+	}
+}
+
+// shortage says what dropping this cluster's copies would free for an attempt that was skipped for cause.
+func (host *Host) shortage(cause string) pb.Skip_Shortage {
+	switch {
+	case cause == "memory" && !host.held.Caps.Lean():
+		return pb.Skip_MEMORY
+	case cause == "disk" || cause == "partner":
+		return pb.Skip_DISK
+	}
+	return pb.Skip_NONE
+}
+
+// YieldMemory skips the open attempts, since a checkpoint is worth less than the rank that the kernel would kill for it.
+func (host *Host) YieldMemory(why *tier.Shortage) {
+	host.Lock()
+	defer host.Unlock()
+	for _, r := range host.runs {
+		for _, at := range r.attempts {
+			if len(at.drafts) > 0 {
+				at.GiveUp("memory", fmt.Sprintf("node %s gave a snapshot's memory back to the job: %v; %s", host.Name, why, holdings.MemoryAdvice(why)))
+			}
+		}
+	}
+}

@@ -1,0 +1,333 @@
+package runs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/node/holdings"
+	"halyard.example/kedge/internal/node/sched"
+	"halyard.example/kedge/internal/node/snapshot"
+	"halyard.example/kedge/internal/node/tier"
+)
+
+const (
+	// roomGrace is how long a checkpoint call waits for a buffer or a file that is being let go.
+	roomGrace = 50 * time.Millisecond
+	// allocationGrace is how long it waits for a new buffer's pages. The rest are allocated during the copy.
+	allocationGrace = 50 * time.Millisecond
+	// probeGrace is how long after a rank has protected its regions it is expected to probe.
+	probeGrace = 100 * time.Millisecond
+	// maxOpenAttempts keeps a job that checkpoints faster than it can be saved from queueing without end.
+	maxOpenAttempts = 8
+)
+
+type mode struct{ name, why string }
+
+// rank is one connection of one rank. It implements snapshot.Rank.
+type rank struct {
+	host      *Host
+	run       *run
+	id        uint32
+	publish   func(snapshot.Status)
+	published snapshot.Status
+	ticket    *snapshot.Ticket
+	seat      *sched.Seat // it computes from a checkpoint call or the end of a wait, until it waits, restores or leaves
+
+	connected, died bool
+	bytes           int64
+	mode            mode
+	calls           uint64 // its highest seq
+	restores        uint64 // and failed probes, since that call
+	waiting         uint64 // the seq for which it is waiting for room
+	durableSeq      uint64
+	replaces        map[uint64]uint64 // by seq, for its open calls with KEDGE_REPLACE
+	last            *attempt          // of that call
+	restore         *recovery         // while it is in a round
+	restoreNews     sched.Signal      // for the rank's waits in a round
+}
+
+// Prepare implements snapshot.Rank.
+func (k *rank) Prepare(ctx context.Context, bytes int64) ([]snapshot.Buffer, func()) {
+	host := k.host
+	host.Lock()
+	k.resize(bytes)
+	first := k.calls == 0
+	if first && k.restores == 0 && host.Orders.Job != "" {
+		// A restore is likely, and allocating pages would slow it down.
+		k.awaitRestores(ctx)
+	}
+	count, replicas := 2, 1 // the newest saved checkpoint and the next, and the partner's newest
+	if host.held.Disk == nil {
+		count = int(host.keep()) + 1
+		// A drain usually keeps one more.
+		if int64(count+1)*host.saver.Copies()*k.run.stateBytes() <= host.held.Caps.Memory {
+			count++
+		}
+		replicas = count
+	}
+	replicas *= int(host.saver.Copies()) - 1
+	host.Unlock()
+	prepared, release := host.held.Pool.Prepare(k.id, bytes, count)
+	if first {
+		host.held.Pool.Stock(bytes, count, replicas)
+	}
+	host.Lock()
+	k.run.reviewOffers() // now, since the rank may call as soon as it is answered
+	host.Unlock()
+	var buffers []snapshot.Buffer
+	for _, b := range prepared {
+		buffers = append(buffers, b)
+	}
+	return buffers, release
+}
+
+// awaitRestores returns once no rank here is being restored. It polls, since all of the
+// node's ranks would otherwise wake at each step of every other's restore.
+func (k *rank) awaitRestores(ctx context.Context) {
+	for busy := true; busy; {
+		k.host.Unlock()
+		awake := rpc.Sleep(ctx, probeGrace)
+		k.host.Lock()
+		busy = false
+		for _, other := range k.run.ranks {
+			busy = busy || awake && other.restore.isBusy()
+		}
+	}
+}
+
+func (k *rank) resize(bytes int64) {
+	if k.bytes != bytes {
+		k.bytes = bytes
+		k.withdraw()
+		k.host.claim()
+		k.host.Notify()
+	}
+}
+
+func (k *rank) compute() { k.seat.Compute(k.bytes) }
+
+// advance notes that the rank has made every call before seq.
+func (k *rank) advance(seq uint64) {
+	for missed := max(k.calls+1, seq-min(seq, rememberedAttempts)); missed < seq; missed++ {
+		k.calls, k.restores = missed, 0
+		if k.last = k.run.attempt(missed); k.last != nil {
+			k.last.Fail("stalled", "rank %d gave up waiting for the agent on node %s; check that node's load", k.id, k.host.Name)
+		}
+	}
+}
+
+// call notes a checkpoint call, and returns its attempt unless that is settled already.
+func (k *rank) call(seq uint64, step int64) *attempt {
+	r := k.run
+	r.called(true)
+	k.leaveRound()
+	k.advance(seq)
+	k.calls, k.restores = max(k.calls, seq), 0
+	if k.last = r.attempt(seq); k.last != nil {
+		k.last.join(k.id, step)
+	}
+	k.host.Notify()
+	return k.last
+}
+
+// impostor reports whether the run has saved a call that this rank has yet to make,
+// which means that an earlier launch had its ID. Orders always list the newest save.
+func (k *rank) impostor() bool {
+	return slices.ContainsFunc(k.run.orders.Outcomes, func(o *pb.Outcome) bool { return o.Id != 0 && o.Seq > k.calls })
+}
+
+// Skip implements snapshot.Rank.
+func (k *rank) Skip(seq uint64, step int64, why *snapshot.Skipped) {
+	k.host.Lock()
+	defer k.host.Unlock()
+	if at := k.call(seq, step); at != nil {
+		at.pin = at.pin || why.Pin
+		at.Fail(why.Cause, "rank %d on node %s: %s", k.id, k.host.Name, why.Detail)
+	}
+}
+
+// Begin implements snapshot.Rank.
+func (k *rank) Begin(ctx context.Context, request snapshot.Request) (snapshot.Capture, error) {
+	c, err := k.begin(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	brief, cancel := context.WithTimeout(ctx, allocationGrace)
+	defer cancel()
+	if err := c.Buffer().Allocated(brief); err != nil {
+		skipped := &snapshot.Skipped{Cause: "memory", Detail: err.Error() + "; " + holdings.MemoryAdvice(err)}
+		c.Void(skipped)
+		c.Release()
+		return nil, skipped
+	}
+	return c, nil
+}
+
+func (k *rank) begin(ctx context.Context, request snapshot.Request) (snapshot.Capture, error) {
+	host, r := k.host, k.run
+	host.Lock()
+	defer host.Unlock()
+	k.mode = mode{request.Mode, request.Why}
+	k.resize(request.Bytes)
+	k.compute()
+	if request.Taken == nil {
+		k.withdraw()
+	}
+	at := k.call(request.Seq, request.Step)
+	if at == nil {
+		if r.refused == nil && (r.outcome(request.Seq).Id != 0 || k.impostor()) {
+			r.refused = reusedRun(r.id)
+			r.wakeRestores()
+		}
+		return nil, k.skipped(request.Seq)
+	}
+	at.pin = at.pin || request.Pin
+	at.required = at.required || request.Required
+	maps.DeleteFunc(k.replaces, func(seq, _ uint64) bool { return r.attempts[seq] == nil })
+	if request.Replaces > 0 {
+		k.replaces[request.Seq] = request.Replaces
+	}
+	// Only the flag can have changed since the leader refused the run.
+	if r.unsafe != nil && request.Replaces != math.MaxUint64 && at.skip == nil {
+		at.err = r.unsafe
+		at.Fail("unrestored", "%v", r.unsafe)
+	}
+	if cause, err := r.checkLimits(); err != nil && at.skip == nil {
+		at.err = err
+		at.Fail(cause, "%v", err)
+	}
+	var c snapshot.Capture
+	var full error
+	admitted := func() bool {
+		if at.skip != nil {
+			return true
+		}
+		c, full = at.admit(k.id, request)
+		return !errors.Is(full, tier.ErrFull)
+	}
+	k.waiting = request.Seq
+	if request.Required {
+		_ = host.Await(ctx, admitted)
+	} else {
+		_ = host.AwaitFor(ctx, roomGrace, admitted)
+	}
+	k.waiting = 0
+	if c != nil {
+		return c, nil
+	}
+	at.refuse(full)
+	return nil, k.skipped(request.Seq)
+}
+
+// result returns what became of the rank's call, or nil while that is open.
+func (k *rank) result(seq uint64) *pb.Outcome {
+	if at := k.last; at != nil && at.seq == seq && at.outcome != nil && at.outcome.Id == 0 {
+		return at.outcome
+	}
+	return k.run.outcome(seq)
+}
+
+// skipped is the error for a call that will never be saved.
+func (k *rank) skipped(seq uint64) error {
+	if k.run.refused != nil {
+		return k.run.refused
+	}
+	skip := k.result(seq).GetSkip()
+	if at := k.last; at != nil && at.seq == seq {
+		if at.err != nil {
+			return at.err
+		}
+		if skip == nil {
+			skip = at.skip
+		}
+		skip = skip.Of(at.pin)
+	}
+	if skip.GetCause() == "unrestored" {
+		return fault.New(fault.Unsafe, "%s", skip.Detail)
+	}
+	return &snapshot.Skipped{Cause: skip.GetCause(), Detail: skip.GetDetail()}
+}
+
+// Wait implements snapshot.Rank.
+func (k *rank) Wait(ctx context.Context, seq uint64, durable bool) (snapshot.Info, error) {
+	host, r := k.host, k.run
+	host.Lock()
+	defer host.Unlock()
+	r.called(false)
+	k.seat.Vacate()
+	defer k.compute()
+	if seq > k.calls {
+		r.called(true)
+		k.leaveRound()
+		k.advance(seq + 1)
+	}
+	if seq > 0 && r.attempts[seq] == nil {
+		// The call was made to an earlier agent. Unless it was saved, it never will be.
+		if at := r.attempt(seq); at != nil {
+			at.GiveUp("stalled", fmt.Sprintf("the agent on node %s was restarted before the checkpoint was saved", host.Name))
+		}
+	}
+	if durable {
+		// It stays set if the wait times out, since the rank may poll.
+		k.durableSeq = seq
+		host.Notify()
+	}
+	var o *pb.Outcome
+	err := host.Await(ctx, func() bool {
+		o = k.result(seq)
+		return r.refused != nil || o != nil && (o.Id == 0 || !durable || o.Durable || o.Gone)
+	})
+	if err != nil {
+		return snapshot.Info{}, err
+	}
+	r.called(false)
+	if durable {
+		k.durableSeq = 0
+	}
+	switch {
+	case o.GetId() != 0 && (!durable || o.Durable):
+		return snapshot.Info{ID: o.Id, Step: o.Step}, nil
+	case o.GetGone():
+		return snapshot.Info{}, fault.New(fault.Lost, "checkpoint %d was saved, but was lost or deleted before it reached the store: take another and wait for that", o.Id)
+	}
+	return snapshot.Info{}, k.skipped(seq)
+}
+
+// Close implements snapshot.Rank.
+func (k *rank) Close(clean bool) {
+	host, r := k.host, k.run
+	host.Lock()
+	defer host.Unlock()
+	k.connected, k.died, k.durableSeq = false, !clean, 0
+	k.seat.Vacate()
+	k.withdraw()
+	r.called(false)
+	if k.died {
+		for _, at := range r.attempts {
+			if at.seq > k.calls {
+				at.Fail("rank", "rank %d on node %s died before its checkpoint call", k.id, host.Name)
+			}
+		}
+		if k.restore != nil && k.restore.round.choice.GetId() != 0 {
+			k.restore.round.fail(fault.New(fault.System, "rank %d on node %s died during the restore", k.id, host.Name))
+		}
+		time.AfterFunc(deathNotice, func() {
+			host.Lock()
+			defer host.Unlock()
+			r.retire()
+		})
+	}
+	k.leaveRound()
+	host.claim()
+	r.review()
+	r.retire()
+	host.Notify()
+}

@@ -1,0 +1,265 @@
+package runs
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/ranks"
+	"halyard.example/kedge/internal/node/board"
+	"halyard.example/kedge/internal/node/restore"
+	"halyard.example/kedge/internal/node/sched"
+	"halyard.example/kedge/internal/node/snapshot"
+	"halyard.example/kedge/internal/node/tier"
+)
+
+// roundShift is where a round's number has the rank's checkpoint calls.
+const roundShift = 20
+
+// choiceGrace is the longest that second copies wait for a choice, which takes a few syncs.
+const choiceGrace = 250 * time.Millisecond
+
+// round is one choice of checkpoint, for the ranks here.
+type round struct {
+	run      *run
+	id       uint64
+	members  int
+	choice   *pb.Choice
+	chosen   func() // lets second copies and drains go on
+	restored uint32
+	err      error // the first failure here
+	tiers    restore.Tally
+	known    map[uint64]*restore.Known
+}
+
+// recovery is one rank's part in a round. Its shard is staged in the background from the probe on.
+type recovery struct {
+	round  *round
+	cancel context.CancelFunc // nil until staging starts
+	shard  *bundle.Shard      // once the index is read
+	buffer *tier.Buffer       // once there is one, until the rank has copied it
+	front  front
+	err    error
+	ended  bool   // the staging has
+	copied func() // set once the rank has begun to copy; it ends the restore's precedence
+}
+
+// isBusy reports whether a restore is under way, or may be about to be. A rank
+// that has probed and does other work is not.
+func (rs *recovery) isBusy() bool {
+	return rs != nil && (rs.round.choice == nil || rs.round.choice.Id != 0 && !rs.ended || rs.copied != nil)
+}
+
+// restoring reports whether the rank is in a round that may give it a checkpoint.
+// One that found none stays in its round, and its next call is a checkpoint.
+func (k *rank) restoring() bool {
+	return k.restore != nil && (k.restore.round.choice == nil || k.restore.round.choice.Id != 0)
+}
+
+func (rs *recovery) release() {
+	if rs.buffer != nil {
+		rs.buffer.Release()
+		rs.buffer = nil
+	}
+}
+
+// awaitRound is Board.Await for the rank's own restore, or for the leader's word on it.
+func (k *rank) awaitRound(ctx context.Context, done func() bool) error {
+	return k.restoreNews.Await(ctx, k.host, done)
+}
+
+func (r *run) wakeRestores() {
+	for _, k := range r.ranks {
+		k.restoreNews.Fire()
+	}
+}
+
+func (k *rank) joinRound() *recovery {
+	r := k.run
+	r.called(true)
+	if k.restore == nil {
+		id := k.calls<<roundShift + k.restores
+		rd := r.rounds[id]
+		if rd == nil {
+			rd = &round{run: r, id: id, known: map[uint64]*restore.Known{}}
+			r.rounds[id] = rd
+			rd.chosen = sync.OnceFunc(k.host.Sched.Turns.Begin(sched.OwnCopy))
+			time.AfterFunc(choiceGrace, rd.chosen)
+		}
+		rd.members++
+		rd.obey()
+		k.restore = &recovery{round: rd}
+		k.host.Notify()
+	}
+	return k.restore
+}
+
+func (k *rank) leaveRound() {
+	rs := k.restore
+	if rs == nil {
+		return
+	}
+	k.restore = nil
+	if rs.cancel != nil {
+		rs.cancel()
+	}
+	if rs.copied != nil {
+		rs.copied()
+	}
+	rs.release()
+	rs.round.members--
+	rs.round.obey()
+	k.host.Notify()
+}
+
+// obey takes the round's choice from the last orders, and forgets a round that nobody needs.
+func (rd *round) obey() {
+	r := rd.run
+	for _, c := range r.orders.Choices {
+		switch {
+		case c.Round != rd.id || rd.decided():
+		case rd.choice != nil && c.Error == "" && c.Id != rd.choice.Id:
+			rd.fail(fault.New(fault.Unreachable, "the choice of checkpoint changed during the restore; probe again"))
+		default:
+			rd.choice = c
+			rd.chosen()
+		}
+	}
+	if rd.members == 0 && (rd.err == nil || rd.decided()) {
+		delete(r.rounds, rd.id)
+		r.host.Notify()
+	}
+}
+
+// verdict returns the error with which the leader ended the round.
+func (rd *round) verdict() error {
+	switch {
+	case rd.choice.GetRestored():
+		return nil
+	case rd.run.refused != nil:
+		return rd.run.refused
+	case rd.choice.GetError() != "":
+		return fault.New(codeOr(rd.choice.ErrorCode, fault.System), "%s", rd.choice.Error)
+	}
+	return nil
+}
+
+func (rd *round) decided() bool { return rd.choice.GetRestored() || rd.verdict() != nil }
+
+func (rd *round) fail(err error) {
+	if rd.err == nil && !rd.decided() {
+		rd.err = err
+		rd.run.host.Log.Warn("a restore failed", "run", rd.run.id, "checkpoint", rd.choice.GetId(), "error", err)
+		rd.run.host.Notify()
+	}
+}
+
+func (rd *round) source(rank uint32) *pb.Source {
+	for _, s := range rd.choice.GetSources() {
+		if ranks.Contains(s.Bundle.GetRanks(), rank) {
+			return s
+		}
+	}
+	return nil
+}
+
+func (rd *round) report() *pb.RoundReport {
+	report := &pb.RoundReport{Round: rd.id, Restored: rd.restored, Tiers: rd.tiers.Report()}
+	if rd.err != nil {
+		report.Error, report.ErrorCode = board.Text(rd.err), int32(fault.CodeOf(rd.err))
+		if lost, ok := errors.AsType[*restore.LostError](rd.err); ok {
+			report.CorruptBundle = lost.Bundle
+		}
+	}
+	return report
+}
+
+// Probe implements snapshot.Rank.
+func (k *rank) Probe(ctx context.Context) (info snapshot.Info, _ []snapshot.Region, _ error) {
+	k.host.Lock()
+	defer k.host.Unlock()
+	defer func() {
+		if info.ID == 0 {
+			k.compute()
+		}
+	}()
+	k.seat.Vacate()
+	rs := k.joinRound()
+	rd := rs.round
+	// A probe that times out leaves the rank in the round, where the others still are.
+	err := k.awaitRound(ctx, func() bool {
+		if k.impostor() {
+			return true
+		}
+		// The rank was restored in this round over an earlier connection.
+		for rd.choice.GetRestored() {
+			k.leaveRound()
+			k.restores++
+			rs = k.joinRound()
+			rd = rs.round
+		}
+		if source := rd.source(k.id); source != nil && rs.cancel == nil && rd.verdict() == nil {
+			k.startStaging(source)
+		}
+		return rd.verdict() != nil || rd.choice != nil && rd.choice.Id == 0 || rs.shard != nil || rs.err != nil
+	})
+	switch {
+	case err != nil:
+		return snapshot.Info{}, nil, err
+	case k.impostor():
+		// The round's choice was made for the earlier launch, before what that saved.
+		k.leaveRound()
+		return snapshot.Info{}, nil, reusedRun(k.run.id)
+	case rd.verdict() == nil && rd.choice.Id == 0:
+		k.run.reviewOffers() // so that the job's first call need not wait for a busy agent
+		return snapshot.Info{Note: rd.choice.Note}, nil, nil
+	case rd.verdict() != nil || rs.shard == nil:
+		return snapshot.Info{}, nil, k.endRestore(ctx, rs.err)
+	}
+	return snapshot.Info{ID: rd.choice.Id, Step: rd.choice.Step, Note: rd.choice.Note}, slices.Clone(rs.shard.Regions), nil
+}
+
+// Restored implements snapshot.Rank.
+func (k *rank) Restored(ctx context.Context, failure error) error {
+	k.host.Lock()
+	defer k.host.Unlock()
+	defer k.compute()
+	k.run.called(false)
+	if k.restore == nil {
+		return errNoProbe
+	}
+	if rd := k.restore.round; failure == nil {
+		rd.restored++
+		k.host.Notify()
+	} else {
+		rd.fail(fault.New(fault.CodeOf(failure), "rank %d: %w", k.id, failure))
+	}
+	return k.endRestore(ctx, failure)
+}
+
+// endRestore waits for the leader's verdict, so that it knows of a failure
+// before the rank probes again, and moves the rank to its next round.
+func (k *rank) endRestore(ctx context.Context, failure error) error {
+	rd := k.restore.round
+	k.restore.release()
+	err := k.awaitRound(ctx, rd.decided)
+	k.run.called(false)
+	k.leaveRound()
+	k.restores++
+	if rd.choice.GetRestored() {
+		k.run.unsafe = nil
+		k.run.reviewOffers()
+	}
+	switch {
+	case failure != nil:
+		return failure
+	case err != nil:
+		return err
+	}
+	return rd.verdict()
+}

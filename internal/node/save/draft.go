@@ -1,0 +1,127 @@
+package save
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/ranks"
+	"halyard.example/kedge/internal/node/holdings"
+	"halyard.example/kedge/internal/node/sched"
+	"halyard.example/kedge/internal/node/snapshot"
+	"halyard.example/kedge/internal/node/tier"
+	"halyard.example/kedge/internal/node/transfer"
+)
+
+// Draft is one bundle of an attempt.
+type Draft struct {
+	saver        *Saver
+	attempt      Attempt
+	intake       *holdings.Intake
+	captures     map[uint32]*capture
+	bundle       *pb.Bundle // once sealed
+	indexBytes   int64      // of the captures
+	sent         int64      // the most that any push has, as of the last look
+	pause, stall time.Duration
+
+	mu    sync.Mutex
+	ready []readyChunk  // hashed, in the order in which pushes send them
+	index *bundle.Index // once sealed
+	grown sched.Signal
+	bytes atomic.Int64 // in ready
+}
+
+type readyChunk struct {
+	transfer.Chunk
+	data []byte
+}
+
+// Open starts a bundle, and its replication.
+func (saver *Saver) Open(at Attempt) *Draft {
+	saver.held.HurryFlushes()
+	d := &Draft{saver: saver, attempt: at, intake: saver.held.NewIntake(max(1, rand.Uint64()), holdings.Own), captures: map[uint32]*capture{}}
+	go (&replication{saver: saver, draft: d}).run()
+	return d
+}
+
+// ID is the bundle's.
+func (d *Draft) ID() uint64 { return d.intake.ID() }
+
+// Sealed reports whether the draft has become a holding.
+func (d *Draft) Sealed() bool { return d.bundle != nil }
+
+// Has reports whether a rank's shard was admitted.
+func (d *Draft) Has(rank uint32) bool { return d.captures[rank] != nil }
+
+// Fits reports whether the index has room for a shard's entry.
+func (d *Draft) Fits(request snapshot.Request) bool {
+	return d.indexBytes+request.IndexBytes <= bundle.MaxShardsIndexBytes
+}
+
+// Admit reserves the memory and the disk for a rank's shard.
+func (d *Draft) Admit(rank uint32, seat *sched.Seat, request snapshot.Request) (snapshot.Capture, error) {
+	taken, _ := request.Taken.(*tier.Buffer)
+	buffer, err := d.intake.Admit(taken, rank, request.Bytes)
+	if err != nil {
+		return nil, err
+	}
+	chunks := bundle.Chunks(request.Bytes)
+	c := &capture{
+		draft: d, buffer: buffer.Pin(), sending: buffer.Pin(), resumed: func() {},
+		shard: bundle.Shard{Rank: rank, Bytes: request.Bytes, Regions: request.Regions, Hashes: make([]bundle.Hash, chunks)},
+	}
+	if request.Mode == "copy" {
+		c.resumed = seat.Pause(request.Bytes)
+	}
+	c.unhashed.Store(int64(chunks))
+	d.captures[rank] = c
+	d.indexBytes += request.IndexBytes
+	return c, nil
+}
+
+// Hashed reports whether there are shards, and all of them are whole and hashed.
+func (d *Draft) Hashed() bool {
+	for _, c := range d.captures {
+		if !c.sealed || c.unhashed.Load() > 0 {
+			return false
+		}
+	}
+	return len(d.captures) > 0
+}
+
+// Shards returns those of a draft that is hashed, in the order of their ranks.
+func (d *Draft) Shards() (shards []bundle.Shard) {
+	for _, rank := range slices.Sorted(maps.Keys(d.captures)) {
+		shards = append(shards, d.captures[rank].shard)
+	}
+	return shards
+}
+
+// Seal makes a holding of a draft that is hashed.
+func (d *Draft) Seal(run string, seq uint64, step int64) error {
+	x := &bundle.Index{ID: d.ID(), Run: run, Seq: seq, Step: step, Shards: d.Shards()}
+	root, err := d.intake.SealOwn(x)
+	if err != nil {
+		return err
+	}
+	d.bundle = &pb.Bundle{Id: x.ID, Root: root, Ranks: ranks.Spans(x.Ranks()), Bytes: x.Bytes()}
+	d.mu.Lock()
+	d.index = x
+	d.mu.Unlock()
+	d.grown.Fire()
+	return nil
+}
+
+// Close frees a draft that is not sealed. A sealed one is a holding, which only the leader drops.
+func (d *Draft) Close() { d.intake.Close() }
+
+// Report adds the draft's part to its attempt's.
+func (d *Draft) Report(r *pb.AttemptReport) {
+	r.Bundle, r.PauseUs, r.StallUs = d.bundle, d.pause.Microseconds(), d.stall.Microseconds()
+	r.Progress = d.bytes.Load() + d.intake.Written() + d.sent
+}

@@ -1,0 +1,138 @@
+package save
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+)
+
+const (
+	// A push may take leastGrace before it is called slow, and up to mostGrace while hedges do not pay.
+	leastGrace = 100 * time.Millisecond
+	mostGrace  = 10 * time.Second
+	// assumedPace stands in for the usual seconds a byte until one is measured.
+	assumedPace = 1 / 250e6
+	// mostStuck is how long a push may deliver nothing before it is slow, whatever the grace.
+	mostStuck = 3 * time.Second
+	// hedgeTrial is how long a hedge runs before it is compared with its rival.
+	hedgeTrial = time.Second
+)
+
+// habits is what a node has learnt from its earlier pushes.
+type habits struct {
+	pace  float64 // the usual seconds a byte to a partner; 0 until one is measured
+	grace time.Duration
+}
+
+// newHabits starts out patient: the first push pays for handshakes and for the partner's buffers.
+func newHabits() habits { return habits{grace: 4 * leastGrace} }
+
+func (h *habits) notePace(took time.Duration, bytes int64) {
+	pace := took.Seconds() / float64(max(1, bytes))
+	h.pace = (2*cmp.Or(h.pace, pace) + pace) / 3
+}
+
+// noteAttempt learns from an attempt's pushes, oldest first. A hedge that was no
+// faster shows that this node or the whole network is slow, and more would add to that.
+func (h *habits) noteAttempt(pushes []*push) {
+	first := slices.IndexFunc(pushes, func(p *push) bool { return p.hedged })
+	switch {
+	case first < 0:
+		h.grace = max(leastGrace, h.grace*2/3)
+	case pushes[first].whole || !slices.ContainsFunc(pushes[first:], func(p *push) bool { return p.whole && !p.hedged }):
+		h.grace = min(mostGrace, 3*h.grace)
+	}
+}
+
+// isSlow judges a push that has sent some of total bytes in busy, where
+// another partner would take afresh for all of them.
+func isSlow(sent, total int64, busy, afresh, grace time.Duration) bool {
+	if busy > 4*afresh+5*grace {
+		return true
+	}
+	if busy < grace || busy < afresh/4 || sent == 0 && busy < afresh {
+		return false
+	}
+	remaining := busy.Seconds() * float64(total-sent) / float64(max(sent, 1))
+	return remaining > 3*afresh.Seconds()
+}
+
+// measure marks the pushes that are slow, and reports whether any is under way.
+func (rp *replication) measure(diskDone bool) (sending bool) {
+	saver, d := rp.saver, rp.draft
+	// A longer gap means that this process was kept from running, which is no partner's fault.
+	elapsed := min(time.Since(rp.steered), rp.interval+steerInterval/2)
+	rp.steered = time.Now()
+	ready := d.bytes.Load()
+	if !diskDone && (d.intake.Written() < ready || d.bundle != nil) {
+		if written := saver.held.DiskWritten.Load(); written > rp.diskNow {
+			rp.diskNow, rp.diskWaiting = written, 0
+		}
+		rp.diskBusy += elapsed
+		rp.diskWaiting += elapsed
+	}
+
+	var total int64
+	for _, c := range d.captures {
+		total += c.shard.Bytes
+	}
+	// Another partner would take the usual time, and being faster than the disk here gains nothing.
+	pace := saver.habits.pace
+	if written := rp.diskNow - rp.diskStart; written > 0 {
+		pace = max(pace, rp.diskBusy.Seconds()/float64(written))
+	}
+	rp.settleRaces(total)
+	afresh := max(rp.leastAfresh, time.Duration(float64(total)*cmp.Or(pace, assumedPace)*float64(time.Second)))
+	grace := saver.habits.grace
+	for _, p := range rp.pushes {
+		sent := p.sent.Load()
+		d.sent = max(d.sent, sent)
+		sending = sending || !p.whole
+		if !p.whole && (sent < ready || d.bundle != nil) {
+			p.busy += elapsed
+			if p.stuck += elapsed; sent > p.seen {
+				p.seen, p.stuck = sent, 0
+			}
+			if !p.slow && (p.stuck > mostStuck || isSlow(sent, total, p.busy, afresh, grace)) {
+				p.slow, p.hedged = true, true
+				saver.Log.Info("a partner is slow", "partner", p.peer.Name, "sent", sent, "of", total, "after", p.busy.String())
+			}
+		}
+		if p.slow {
+			// Two slow partners are less likely than a slow owner.
+			afresh, grace = 4*afresh, 10*grace
+		}
+	}
+	return sending
+}
+
+// loses reports whether a hedge that has sent some of total bytes will finish no sooner than
+// its rival, which went from before to now meanwhile.
+func loses(sent, before, now, total int64) bool {
+	return float64(total-now)*float64(sent) <= float64(total-sent)*float64(now-before)
+}
+
+// settleRaces ends a hedge that will lose, or the rival that it has overtaken. If it is this
+// node's link that is slow, the two only take from each other.
+func (rp *replication) settleRaces(total int64) {
+	for _, hedge := range rp.pushes {
+		sent := hedge.sent.Load()
+		for rival, before := range hedge.rivals {
+			now := rival.sent.Load()
+			if hedge.busy < hedgeTrial || max(sent, now) == total || hedge.err != nil || rival.err != nil {
+				continue
+			}
+			winner, loser := hedge, rival
+			if now > before && rival.stuck < mostStuck && loses(sent, before, now, total) {
+				winner, loser = rival, hedge
+			} else if sent <= now {
+				continue
+			}
+			loser.cancel()
+			loser.err, winner.slow = context.Canceled, false
+			rp.leastAfresh = max(rp.leastAfresh, time.Duration(float64(winner.busy)*float64(total)/float64(winner.sent.Load())))
+		}
+	}
+	rp.removeFailed()
+}

@@ -1,0 +1,75 @@
+package save
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+func TestAPushIsSlowOnlyIfAnotherWouldFinishWellBeforeIt(t *testing.T) {
+	const total, afresh = 1000, 10 * time.Second
+	for _, c := range []struct {
+		sent int64
+		busy time.Duration
+		slow bool
+	}{
+		{25, 2500 * time.Millisecond, true}, // a tenth of the usual speed
+		{10, time.Second, false},            // too early to tell
+		{250, 5 * time.Second, false},       // half the speed
+		{900, 35 * time.Second, false},      // slow, but nearly done
+		{total, time.Minute, true},          // sent, and never confirmed
+	} {
+		assert.Equal(t, c.slow, isSlow(c.sent, total, c.busy, afresh, leastGrace), "%+v", c)
+	}
+}
+
+func TestHedgesThatDoNotPayComeLater(t *testing.T) {
+	h := habits{grace: leastGrace}
+	h.noteAttempt([]*push{{hedged: true}, {whole: true}})
+	assert.Equal(t, leastGrace, h.grace)
+	for range 10 {
+		h.noteAttempt([]*push{{hedged: true, whole: true}, {}})
+	}
+	assert.Equal(t, mostGrace, h.grace)
+	for range 20 {
+		h.noteAttempt([]*push{{whole: true}})
+	}
+	assert.Equal(t, leastGrace, h.grace)
+}
+
+func TestOnlyOneOfTwoPushesOnASlowLinkGoesOn(t *testing.T) {
+	const total = 1000
+	for name, c := range map[string]struct {
+		before, now, sent int64
+		stuck             time.Duration
+		left              []string
+	}{
+		"both share the link":       {300, 350, 50, 0, []string{"first"}},
+		"the first is slow":         {10, 20, 100, 0, []string{"hedge"}},
+		"it may yet be overtaken":   {300, 305, 100, 0, []string{"first", "hedge"}},
+		"it was fast, and is stuck": {300, 900, 50, 2 * mostStuck, []string{"first", "hedge"}},
+		"it is never confirmed":     {total, total, 50, 0, []string{"first", "hedge"}},
+		"neither moves":             {20, 20, 0, 0, []string{"first", "hedge"}},
+	} {
+		var cancelled int
+		newPush := func(name string, sent int64) *push {
+			p := &push{peer: &pb.Peer{Name: name}, cancel: func() { cancelled++ }, busy: hedgeTrial}
+			p.sent.Store(sent)
+			return p
+		}
+		first, hedge := newPush("first", c.now), newPush("hedge", c.sent)
+		first.slow, first.stuck, hedge.rivals = true, c.stuck, map[*push]int64{first: c.before}
+		rp := &replication{pushes: []*push{first, hedge}}
+		rp.settleRaces(total)
+		var left []string
+		for _, p := range rp.pushes {
+			left = append(left, p.peer.Name)
+		}
+		assert.Equal(t, c.left, left, name)
+		assert.Equal(t, 2-len(left), cancelled, name)
+		assert.Equal(t, len(left) == 2, rp.pushes[0].slow, name)
+	}
+}

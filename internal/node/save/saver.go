@@ -1,0 +1,40 @@
+// Package save makes a bundle of a node's snapshots: it hashes them, and sends them to the disk and to partners.
+package save
+
+import (
+	"cmp"
+
+	"halyard.example/kedge/internal/node/board"
+	"halyard.example/kedge/internal/node/holdings"
+	"halyard.example/kedge/internal/node/transfer"
+)
+
+// Saver opens a node's drafts. Its methods and theirs are called with the board's lock held.
+type Saver struct {
+	*board.Board
+	Peers *transfer.Client // set before the first orders
+
+	held   *holdings.Set
+	copies int // until the leader says
+	habits habits
+}
+
+// New returns the saver of the node that has held.
+func New(held *holdings.Set, copies int) *Saver {
+	return &Saver{Board: held.Board, held: held, copies: copies, habits: newHabits()}
+}
+
+// Copies returns the number of domains that must hold each bundle.
+func (saver *Saver) Copies() int64 { return cmp.Or(int64(saver.Orders.Copies), int64(saver.copies)) }
+
+// Attempt is the checkpoint call that a draft is for. Its methods are called with the board's lock held.
+type Attempt interface {
+	// Review is called when a shard has become whole or hashed.
+	Review()
+	// Fail skips the attempt for want of a shard, and GiveUp asks the leader to skip it.
+	Fail(cause, format string, args ...any)
+	GiveUp(cause, detail string) bool
+	Saved() bool
+	Skipped() bool
+	Required() bool
+}

@@ -1,0 +1,141 @@
+package tasks
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/time/rate"
+
+	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/ranks"
+	"halyard.example/kedge/internal/node/board"
+	"halyard.example/kedge/internal/node/holdings"
+	"halyard.example/kedge/internal/node/restore"
+)
+
+// task is one pb.Task, from the first orders that list it to the first that do not.
+type task struct {
+	set     *Set
+	order   *pb.Task // the latest
+	cancel  context.CancelFunc
+	reader  *restore.Reader
+	limiter *rate.Limiter
+	read    restore.Tally
+	stored  atomic.Int64
+	done    bool
+	err     error
+}
+
+// Obey starts the new tasks, and cancels those no longer listed.
+func (set *Set) Obey() {
+	orders := set.Orders.Tasks
+	for id, t := range set.all {
+		if !slices.ContainsFunc(orders, func(o *pb.Task) bool { return o.Id == id }) {
+			t.cancel()
+			delete(set.all, id)
+		}
+	}
+	for _, o := range orders {
+		t := set.all[o.Id]
+		fresh := t == nil
+		if fresh {
+			t = &task{set: set, limiter: rate.NewLimiter(rate.Inf, rateBurst)}
+			set.all[o.Id] = t
+		}
+		t.order = o
+		if o.BytesPerS > 0 {
+			t.limiter.SetLimit(rate.Limit(o.BytesPerS))
+		} else {
+			t.limiter.SetLimit(rate.Inf)
+		}
+		if fresh {
+			t.start()
+		}
+	}
+}
+
+func (t *task) start() {
+	set, order := t.set, t.order
+	var ctx context.Context
+	ctx, t.cancel = context.WithCancel(set.Life)
+	if order.Source.GetBundle() == nil {
+		t.done, t.err = true, errors.New("the task names no bundle")
+		set.Notify()
+		return
+	}
+	t.reader = set.sources.NewReader(&restore.Known{}, &t.read, func() *pb.Source { return t.order.Source })
+	t.reader.Background = order.Kind != pb.Task_STAGE
+	go func() {
+		err := t.perform(ctx, order)
+		t.reader.Close()
+		if err != nil && ctx.Err() == nil {
+			set.Log.Warn("a task failed", "kind", order.Kind.String(), "bundle", holdings.Name(order.Source.Bundle.Id), "error", err)
+		}
+		set.Lock()
+		defer set.Unlock()
+		t.done, t.err = true, err
+		set.Notify()
+	}()
+}
+
+func (t *task) perform(ctx context.Context, order *pb.Task) error {
+	slots := t.set.working
+	var work func(context.Context) error
+	switch order.Kind {
+	case pb.Task_STAGE:
+		return t.stage(ctx, order.Ranks)
+	case pb.Task_DRAIN:
+		slots = t.set.draining
+		work = func(ctx context.Context) error { return t.drain(ctx, order.StoreKey) }
+	case pb.Task_FETCH:
+		work = t.fetch
+	case pb.Task_CHECK:
+		work = t.reader.Check
+	case pb.Task_CHECK_STORE:
+		work = func(ctx context.Context) error { return t.reader.CheckStore(ctx, order.StoreKey) }
+	default:
+		return fmt.Errorf("unknown task %v: run one version of kedge on all nodes", order.Kind)
+	}
+	if err := slots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer slots.Release(1)
+	return work(ctx)
+}
+
+func (t *task) report() *pb.TaskReport {
+	report := &pb.TaskReport{Id: t.order.Id, Done: t.done, StoredBytes: t.stored.Load()}
+	// A task that verifies two tiers counts both, so that the leader sees it move throughout.
+	report.BytesDone = t.read.Total()
+	if t.err != nil {
+		_, lost := errors.AsType[*restore.LostError](t.err)
+		report.Error, report.Corrupt = board.Text(t.err), lost || errors.Is(t.err, bundle.ErrCorrupt)
+	}
+	return report
+}
+
+func (t *task) stage(ctx context.Context, wanted []*pb.Span) error {
+	set, r := t.set, t.reader
+	set.Lock()
+	if !slices.Contains(set.held.Newest, r.Bundle.Id) {
+		set.held.Newest = append(set.held.Newest, r.Bundle.Id)
+		set.held.Favour()
+	}
+	set.Unlock()
+	if err := r.ReadIndex(ctx); err != nil {
+		return err
+	}
+	r.Workers = restore.StagingShards
+	for i := range r.Index.Shards {
+		if s := &r.Index.Shards[i]; ranks.Contains(wanted, s.Rank) {
+			if err := r.Stage(ctx, s, restore.Staging{}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
