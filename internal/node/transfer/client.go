@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"halyard.example/kedge/internal/base/mtls"
 	"halyard.example/kedge/internal/format/bundle"
 )
 
@@ -23,11 +24,17 @@ import (
 // keeps one core busy, and two hide the round trip.
 func Streams() int { return min(max(2, runtime.GOMAXPROCS(0)), 8) }
 
-// maxIdle bounds the connections kept for reuse, over all peers.
-const maxIdle = 32
+// maxIdle bounds the connections kept for reuse, over all peers: one for each core, to each of two partners.
+var maxIdle = max(32, 2*runtime.NumCPU())
+
+// maxCalls retires a connection long before its keys have sealed as much as is safe.
+const maxCalls = 1 << 15
 
 // Client calls other agents.
 type Client struct {
+	// Wire may be set before the first call.
+	Wire Wire
+
 	config *tls.Config
 	log    *slog.Logger
 
@@ -39,7 +46,7 @@ type Client struct {
 
 // NewClient returns a client with no connections.
 func NewClient(config *tls.Config, log *slog.Logger) *Client {
-	return &Client{config: fullRecords(config), log: log, routes: map[string]*route{}}
+	return &Client{config: config, log: log, routes: map[string]*route{}}
 }
 
 // Close closes the idle connections.
@@ -65,6 +72,10 @@ func (c *Client) reuse(to destination) *conn {
 }
 
 func (c *Client) keep(conn *conn) {
+	if conn.calls++; conn.calls >= maxCalls {
+		conn.close()
+		return
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.idle = append(c.idle, conn); len(c.idle) > maxIdle {
@@ -82,11 +93,11 @@ func (c *Client) dial(ctx context.Context, to destination) (*conn, error) {
 		return nil, err
 	}
 	config := Named(c.config, to.peer)
-	conn, err := handshake(ctx, raw, tls.Client, config)
+	conn, err := handshake(ctx, raw, mtls.Client, config, c.Wire)
 	if err != nil {
 		return nil, err
 	}
-	if len(config.NextProtos) > 0 && conn.tls.ConnectionState().NegotiatedProtocol == "" {
+	if len(config.NextProtos) > 0 && conn.sealed.Protocol == "" {
 		conn.close()
 		return nil, fmt.Errorf("%s is another agent", to.address)
 	}
@@ -97,7 +108,7 @@ func (c *Client) dial(ctx context.Context, to destination) (*conn, error) {
 // keepLittleUnsent makes the bytes written to a socket a fair measure of those on the wire.
 func keepLittleUnsent(_, _ string, socket syscall.RawConn) (err error) {
 	closed := socket.Control(func(fd uintptr) {
-		err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, batchBytes)
+		err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, mtls.RecordBytes)
 	})
 	return errors.Join(closed, err)
 }
@@ -130,7 +141,17 @@ func Answered(err error) bool {
 }
 
 func (c *conn) exchange(r request) error {
-	if err := c.sendCounted(r.frame, r.body, r.wrote); err != nil {
+	way := io.Writer(c.sealed)
+	if r.Kind == opChunk && c.wire == Plain {
+		// The body stays as it is until the reply, so the socket needs no copy of it.
+		pipe, err := newLender(c.socket)
+		if err != nil {
+			return err
+		}
+		defer pipe.close()
+		way = pipe
+	}
+	if err := c.sendBy(way, r.frame, r.body, r.wrote); err != nil {
 		return err
 	}
 	for {
@@ -209,7 +230,7 @@ func (c *Client) Read(ctx context.Context, address string, id uint64, ref bundle
 		if int(f.Length) != len(dst) {
 			return fmt.Errorf("the peer sent %d bytes for %v, which has %d", f.Length, ref, len(dst))
 		}
-		_, err := io.ReadFull(c.tls, dst)
+		_, err := io.ReadFull(c.chunks(), dst)
 		return err
 	}})
 }

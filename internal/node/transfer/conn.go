@@ -1,4 +1,4 @@
-// Package transfer moves chunks between agents over mutual TLS.
+// Package transfer moves chunks between agents, over the connections of package mtls.
 //
 // A connection carries one request and its reply at a time, and a caller gets
 // speed from several connections. Both start with a frame of fixed size, which
@@ -6,7 +6,6 @@
 package transfer
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -14,15 +13,15 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"sync"
 	"time"
 
+	"halyard.example/kedge/internal/base/mtls"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/node/tier"
 )
 
 const (
-	version = 1
+	version = 2
 	// stallTimeout ends a request in which no byte moves.
 	stallTimeout = 3 * time.Second
 	// pushPatience ends a push in which nothing moves. On a congested network one connection
@@ -30,8 +29,6 @@ const (
 	pushPatience = 5 * stallTimeout
 	// beatInterval is how often a peer that is working on a reply says so.
 	beatInterval = stallTimeout / 4
-	// batchBytes is how much goes through one system call. A TLS record alone is 16 KiB.
-	batchBytes   = 256 << 10
 	maxTextBytes = 4 << 10
 )
 
@@ -74,6 +71,7 @@ func (e *remoteError) Unwrap() error { return e.is }
 
 type frame struct {
 	Version    uint16
+	Wire       Wire // of the sender
 	Kind       kind
 	Length     uint32
 	ID         uint64 // of a bundle, or for opChunk of a push
@@ -82,21 +80,13 @@ type frame struct {
 	Hash       bundle.Hash
 }
 
-// wire lies under TLS. It gathers records into large reads and writes, and
-// fails one that makes no progress.
-type wire struct {
+// timed is a socket that fails a read or write which makes no progress.
+type timed struct {
 	net.Conn
 	patience time.Duration // for reads; 0 is for ever
-	in       *bufio.Reader
-	out      *bufio.Writer // only while a message is being sent
 }
 
-var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, batchBytes) }}
-
-// timed is the socket with deadlines.
-type timed struct{ *wire }
-
-func (t timed) Read(b []byte) (int, error) {
+func (t *timed) Read(b []byte) (int, error) {
 	var deadline time.Time
 	if t.patience > 0 {
 		deadline = time.Now().Add(t.patience)
@@ -105,65 +95,52 @@ func (t timed) Read(b []byte) (int, error) {
 	return t.Conn.Read(b)
 }
 
-func (t timed) Write(b []byte) (int, error) {
-	// A receiver that waits for its disk reads nothing meanwhile.
-	_ = t.SetWriteDeadline(time.Now().Add(3 * stallTimeout))
+func (t *timed) Write(b []byte) (int, error) {
+	t.expectWrite()
 	return t.Conn.Write(b)
 }
 
-func (w *wire) Read(b []byte) (int, error) { return w.in.Read(b) }
-
-func (w *wire) Write(b []byte) (int, error) {
-	if w.out != nil {
-		return w.out.Write(b)
-	}
-	return timed{w}.Write(b)
-}
+// expectWrite is patient, since a receiver that waits for its disk reads nothing meanwhile.
+func (t *timed) expectWrite() { _ = t.SetWriteDeadline(time.Now().Add(3 * stallTimeout)) }
 
 type conn struct {
-	wire *wire
-	tls  *tls.Conn
-	to   destination // of a client's
+	socket *timed
+	sealed *mtls.Conn
+	wire   Wire
+	to     destination // of a client's
+	calls  int         // that a client has made
 }
 
-func handshake(ctx context.Context, raw net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*conn, error) {
-	w := &wire{Conn: raw, patience: stallTimeout}
-	w.in = bufio.NewReaderSize(timed{w}, batchBytes/2)
-	c := &conn{wire: w, tls: side(w, config)}
-	if err := c.tls.HandshakeContext(ctx); err != nil {
-		raw.Close()
+func handshake(ctx context.Context, raw net.Conn, side func(net.Conn, *tls.Config) *mtls.Conn, config *tls.Config, wire Wire) (*conn, error) {
+	mtls.Unpace(raw)
+	socket := &timed{Conn: raw, patience: stallTimeout}
+	c := &conn{socket: socket, sealed: side(socket, config), wire: wire}
+	if err := c.sealed.Handshake(ctx); err != nil {
 		return nil, err
 	}
 	return c, nil
 }
 
-// fullRecords returns config with TLS's small first records turned off.
-func fullRecords(config *tls.Config) *tls.Config {
-	config = config.Clone()
-	config.DynamicRecordSizingDisabled = true
-	config.SessionTicketsDisabled = true
-	return config
+func (c *conn) close() { c.socket.Close() }
+
+// chunks is the way that the bytes of chunks take. All else is sealed on any wire.
+func (c *conn) chunks() io.ReadWriter {
+	if c.wire == Plain {
+		return c.socket
+	}
+	return c.sealed
 }
 
-// close skips TLS's goodbye, which could block, and which frames make needless.
-func (c *conn) close() { c.wire.Close() }
+func (c *conn) send(f frame, body []byte) error { return c.sendBy(c.sealed, f, body, nil) }
 
-func (c *conn) send(f frame, body []byte) error { return c.sendCounted(f, body, nil) }
-
-func (c *conn) sendCounted(f frame, body []byte, wrote func(bytes int)) error {
-	out := writers.Get().(*bufio.Writer)
-	out.Reset(timed{c.wire})
-	c.wire.out = out
-	defer func() {
-		c.wire.out = nil
-		writers.Put(out)
-	}()
-	f.Version, f.Length = version, uint32(len(body))
-	if err := binary.Write(c.tls, binary.LittleEndian, f); err != nil {
+// sendBy writes the body to way, and tells wrote how much of it has left, if that is not nil.
+func (c *conn) sendBy(way io.Writer, f frame, body []byte, wrote func(bytes int)) error {
+	f.Version, f.Wire, f.Length = version, c.wire, uint32(len(body))
+	if err := binary.Write(c.sealed, binary.LittleEndian, f); err != nil {
 		return err
 	}
 	for done := 0; done < len(body); {
-		n, err := c.tls.Write(body[done:min(done+batchBytes, len(body))])
+		n, err := way.Write(body[done:min(done+mtls.RecordBytes, len(body))])
 		if err != nil {
 			return err
 		}
@@ -171,12 +148,12 @@ func (c *conn) sendCounted(f frame, body []byte, wrote func(bytes int)) error {
 			wrote(done)
 		}
 	}
-	return out.Flush()
+	return nil
 }
 
 func (c *conn) receive() (frame, error) {
 	var f frame
-	if err := binary.Read(c.tls, binary.LittleEndian, &f); err != nil {
+	if err := binary.Read(c.sealed, binary.LittleEndian, &f); err != nil {
 		return f, err
 	}
 	if f.Version != version {
@@ -190,11 +167,6 @@ func (c *conn) body(f frame, limit int) ([]byte, error) {
 		return nil, fmt.Errorf("a message of %d bytes is over the limit of %d", f.Length, limit)
 	}
 	b := make([]byte, f.Length)
-	_, err := io.ReadFull(c.tls, b)
+	_, err := io.ReadFull(c.sealed, b)
 	return b, err
-}
-
-// beat may overlap a read, which can itself write an alert, so it leaves wire.out alone.
-func (c *conn) beat() error {
-	return binary.Write(c.tls, binary.LittleEndian, frame{Version: version, Kind: replyBeat})
 }

@@ -35,7 +35,7 @@ func (c *Client) Offer(ctx context.Context, address string, id uint64, sent *ato
 		return nil
 	}})
 	if err == nil {
-		p.conn.wire.patience = pushPatience
+		p.conn.socket.patience = pushPatience
 	}
 	return p, err
 }

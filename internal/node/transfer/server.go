@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"halyard.example/kedge/internal/base/mtls"
 	"halyard.example/kedge/internal/format/bundle"
 )
 
@@ -47,10 +48,14 @@ type server struct {
 	pushes   sync.Map // of Receiver, by a random ID
 }
 
-// Serve answers peers until ctx ends. It gives up a push that is not sealed within patience.
+// Serve is Encrypted.Serve.
 func Serve(ctx context.Context, listener net.Listener, config *tls.Config, holder Holder, patience time.Duration) {
+	Encrypted.Serve(ctx, listener, config, holder, patience)
+}
+
+// Serve answers peers that use the same wire, until ctx ends. It gives up a push that is not sealed within patience.
+func (w Wire) Serve(ctx context.Context, listener net.Listener, config *tls.Config, holder Holder, patience time.Duration) {
 	s := &server{holder: holder, patience: patience}
-	config = fullRecords(config)
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -64,7 +69,7 @@ func Serve(ctx context.Context, listener net.Listener, config *tls.Config, holde
 			continue
 		}
 		group.Go(func() {
-			if c, err := handshake(ctx, raw, tls.Server, config); err == nil {
+			if c, err := handshake(ctx, raw, mtls.Server, config, w); err == nil {
 				(&session{server: s, conn: c}).serve(ctx)
 			}
 		})
@@ -84,13 +89,13 @@ func (s *session) serve(ctx context.Context) {
 	defer cancel()
 	context.AfterFunc(ctx, s.close)
 	for {
-		s.wire.patience = 0
+		s.socket.patience = 0
 		if s.push != nil {
-			s.wire.patience = s.patience
+			s.socket.patience = s.patience
 		}
 		f, err := s.receive()
 		if err == nil {
-			s.wire.patience = stallTimeout
+			s.socket.patience = stallTimeout
 			err = s.answer(ctx, f)
 		}
 		if err != nil {
@@ -108,6 +113,10 @@ var errMalformed = errors.New("malformed request")
 // answer fails only if the connection is of no more use.
 func (s *session) answer(ctx context.Context, f frame) error {
 	switch {
+	case f.Wire != s.wire && f.Length == 0:
+		return s.reply(nil, fmt.Errorf("one agent has --wire %s and another --wire %s; give all agents the same", s.wire, f.Wire))
+	case f.Wire != s.wire:
+		return errMalformed
 	case f.Kind == opChunk:
 		return s.chunk(ctx, f)
 	case f.Kind == opSeal && s.push != nil:
@@ -130,7 +139,7 @@ func (s *session) answer(ctx context.Context, f frame) error {
 		return s.reply(nil, s.beating(ctx, s.push.Synced))
 	case f.Kind == opWatch:
 		// Nothing follows a watch, so the read returns as soon as the peer closes.
-		s.wire.patience = 0
+		s.socket.patience = 0
 		return s.beating(ctx, func(context.Context) error {
 			_, err := s.receive()
 			return cmp.Or(err, errMalformed)
@@ -144,10 +153,11 @@ func (s *session) answer(ctx context.Context, f frame) error {
 	case f.Kind == opRead:
 		// No beats: a reader is better served by another source than by a stuck disk.
 		data, release, err := s.holder.Read(ctx, f.ID, f.Ref)
-		if err == nil {
-			defer release()
+		if err != nil {
+			return s.reply(nil, err)
 		}
-		return s.reply(data, err)
+		defer release()
+		return s.sendBy(s.chunks(), frame{Kind: replyOK}, data, nil)
 	}
 	return errMalformed
 }
@@ -159,7 +169,7 @@ func (s *session) chunk(ctx context.Context, f frame) error {
 	if _, length := bundle.Extent(f.ShardBytes, f.Ref.Chunk); int(f.Ref.Chunk) >= bundle.Chunks(f.ShardBytes) || length != int(f.Length) {
 		return errMalformed
 	}
-	body := &io.LimitedReader{R: s.tls, N: int64(f.Length)}
+	body := &io.LimitedReader{R: s.chunks(), N: int64(f.Length)}
 	var broken error
 	err := errors.New("the peer gave this copy up")
 	if push, ok := s.pushes.Load(f.ID); ok {
@@ -194,7 +204,7 @@ func (s *session) beating(ctx context.Context, work func(context.Context) error)
 		if done {
 			return
 		}
-		if s.beat() != nil {
+		if s.send(frame{Kind: replyBeat}, nil) != nil {
 			cancel()
 			return
 		}

@@ -190,10 +190,10 @@ func FuzzServer(f *testing.F) {
 		conn, err := c.dial(t.Context(), destination{address, address})
 		require.NoError(t, err)
 		defer conn.close()
-		_, _ = conn.tls.Write(b)
-		_ = conn.tls.CloseWrite()
+		_, _ = conn.sealed.Write(b)
+		_ = conn.socket.Conn.(*net.TCPConn).CloseWrite()
 		defer time.AfterFunc(beatInterval, conn.close).Stop()
-		_, _ = io.Copy(io.Discard, conn.tls)
+		_, _ = io.Copy(io.Discard, conn.sealed)
 		_, err = c.Index(t.Context(), address, 1)
 		require.NoError(t, err)
 	})
@@ -208,7 +208,7 @@ func TestAWatchEndsWithItsConnection(t *testing.T) {
 	defer push.Close()
 	require.NoError(t, push.conn.send(frame{Kind: opWatch}, nil))
 	// Beats still get through, so only a read can tell the holder.
-	require.NoError(t, push.conn.tls.CloseWrite())
+	require.NoError(t, push.conn.socket.Conn.(*net.TCPConn).CloseWrite())
 	select {
 	case <-h.closed:
 	case <-time.After(time.Minute):

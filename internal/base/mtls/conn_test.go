@@ -1,0 +1,160 @@
+package mtls
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"encoding/hex"
+	"io"
+	"net"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func newConfig(t *testing.T) *tls.Config {
+	_, key, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	cert, err := Certificate(key)
+	require.NoError(t, err)
+	return Config(cert)
+}
+
+func pair(t *testing.T) (client, server *Conn) {
+	config := newConfig(t)
+	near, far := net.Pipe()
+	client, server = Client(near, config), Server(far, config)
+	t.Cleanup(func() { client.Close() })
+	done := make(chan error)
+	go func() { done <- server.Handshake(t.Context()) }()
+	require.NoError(t, client.Handshake(t.Context()))
+	require.NoError(t, <-done)
+	return client, server
+}
+
+// withEachCipher runs test with this machine's best cipher, and with the one that every machine has.
+func withEachCipher(t *testing.T, test func(*testing.T)) {
+	t.Run("best", test)
+	defer func(real func() bool) { haveOCB = real }(haveOCB)
+	haveOCB = func() bool { return false }
+	t.Run("GCM", test)
+}
+
+// capture returns the record that carries text from c to peer, and keeps it from arriving.
+func capture(t *testing.T, c, peer *Conn, text string) []byte {
+	go func() { _, _ = io.WriteString(c, text) }()
+	sealed := make([]byte, headerBytes+len(text)+tagBytes)
+	_, err := io.ReadFull(peer.Conn, sealed)
+	require.NoError(t, err)
+	return sealed
+}
+
+func TestBytesArriveInReadsOfAnySize(t *testing.T) {
+	withEachCipher(t, func(t *testing.T) {
+		client, server := pair(t)
+		sent := make([]byte, 2*RecordBytes+77)
+		_, _ = rand.Read(sent)
+		for _, size := range []int{1000, RecordBytes - 1, RecordBytes, len(sent)} {
+			go func() { _, _ = client.Write(sent) }()
+			got := make([]byte, len(sent))
+			for piece := range slices.Chunk(got, size) {
+				_, err := io.ReadFull(server, piece)
+				require.NoError(t, err)
+			}
+			require.True(t, bytes.Equal(sent, got))
+			client, server = server, client
+		}
+	})
+}
+
+func TestOnlyTheNextRecordOpens(t *testing.T) {
+	withEachCipher(t, func(t *testing.T) {
+		for _, fault := range []string{"damaged", "repeated", "dropped", "reflected", "foreign", "too long", "cut short"} {
+			client, server := pair(t)
+			first, second := capture(t, client, server, "one"), capture(t, client, server, "two")
+			want, wantErr, arriving := "one", errForged, slices.Concat(first, second)
+			switch fault {
+			case "damaged":
+				arriving[len(first)+headerBytes] ^= 1
+			case "repeated":
+				arriving = slices.Concat(first, first)
+			case "dropped":
+				want, arriving = "", second
+			case "reflected":
+				want, arriving = "", capture(t, server, client, "one")
+			case "foreign":
+				other, peer := pair(t)
+				want, arriving = "", capture(t, other, peer, "one")
+			case "too long":
+				arriving[len(first)+headerBytes-1] = 1
+			case "cut short":
+				wantErr, arriving = io.ErrUnexpectedEOF, arriving[:len(first)+headerBytes]
+			}
+			go func() {
+				_, _ = client.Conn.Write(arriving)
+				client.Close()
+			}()
+			got, err := io.ReadAll(server)
+			assert.Equal(t, want, string(got), fault)
+			assert.ErrorIs(t, err, wantErr, fault)
+			server.Close()
+		}
+	})
+}
+
+// net/http interrupts reads in this way.
+func TestAReadGoesOnAfterItsDeadline(t *testing.T) {
+	client, server := pair(t)
+	sealed, got := capture(t, client, server, "whole"), make([]byte, 5)
+	for _, piece := range [][]byte{sealed[:2], sealed[2:9]} {
+		go func() {
+			_, _ = client.Conn.Write(piece)
+			_ = server.SetReadDeadline(time.Unix(1, 0))
+		}()
+		_, err := server.Read(got)
+		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+		require.NoError(t, server.SetReadDeadline(time.Time{}))
+	}
+	go func() { _, _ = client.Conn.Write(sealed[9:]) }()
+	_, err := server.Read(got)
+	require.NoError(t, err)
+	assert.Equal(t, "whole", string(got))
+}
+
+func TestOneEndWithoutOCBIsEnough(t *testing.T) {
+	defer func(real func() bool) { haveOCB = real }(haveOCB)
+	answers := make(chan bool, 2)
+	answers <- true
+	answers <- false
+	haveOCB = func() bool { return <-answers }
+	client, server := pair(t)
+	go func() { _, _ = client.Write([]byte{7}) }()
+	got := []byte{0}
+	_, err := server.Read(got)
+	require.NoError(t, err)
+	assert.Equal(t, []byte{7}, got)
+}
+
+// The values are from appendix A of RFC 7253.
+func TestOCBMatchesTheStandard(t *testing.T) {
+	decode := func(text string) []byte {
+		b, _ := hex.DecodeString(text)
+		return b
+	}
+	key := decode("000102030405060708090A0B0C0D0E0F")
+	aead, err := newOCB(key)
+	if err != nil {
+		t.Skip("no libgcrypt: ", err)
+	}
+	nonce, text := decode("BBAA99887766554433221101"), key[:8]
+	sealed := aead.Seal(nil, nonce, text, text)
+	assert.Equal(t, decode("6820B3657B6F615A5725BDA0D3B4EB3A257C9AF1F8F03009"), sealed)
+	opened, err := aead.Open(nil, nonce, sealed, text)
+	require.NoError(t, err)
+	assert.Equal(t, text, opened)
+}

@@ -1,0 +1,108 @@
+package transfer
+
+import (
+	"context"
+	"crypto/rand"
+	"runtime"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/node/tier"
+)
+
+// memory holds one shard, and verifies it as an agent does.
+type memory struct {
+	holder
+	shard []byte
+}
+
+func newMemory(t testing.TB, bytes int) memory {
+	shard, free, err := tier.Scratch(bytes)
+	require.NoError(t, err)
+	t.Cleanup(free)
+	_, _ = rand.Read(shard)
+	return memory{shard: shard}
+}
+
+func (m memory) chunk(ref bundle.Ref) []byte {
+	offset, length := bundle.Extent(int64(len(m.shard)), ref.Chunk)
+	return m.shard[offset:][:length]
+}
+
+func (m memory) Receive(uint64) Receiver { return m }
+
+func (m memory) Put(_ context.Context, c Chunk, read func([]byte) error) error {
+	err := read(m.chunk(c.Ref))
+	if err == nil && bundle.Sum(m.chunk(c.Ref)) != c.Hash {
+		return bundle.ErrCorrupt
+	}
+	return err
+}
+
+func (m memory) Read(_ context.Context, _ uint64, ref bundle.Ref) ([]byte, func(), error) {
+	return m.chunk(ref), func() {}, nil
+}
+
+// each calls move for every chunk, on all cores.
+func (m memory) each(move func(bundle.Ref) error) error {
+	var group errgroup.Group
+	var next atomic.Uint32
+	for range runtime.GOMAXPROCS(0) {
+		group.Go(func() (err error) {
+			for i := next.Add(1); err == nil && int(i) <= bundle.Chunks(int64(len(m.shard))); i = next.Add(1) {
+				err = move(bundle.Ref{Chunk: i - 1})
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func (m memory) push(ctx context.Context, c *Client, address string) error {
+	push, err := c.Offer(ctx, address, 1, new(atomic.Int64))
+	if err != nil {
+		return err
+	}
+	defer push.Close()
+	return m.each(func(ref bundle.Ref) error {
+		return push.Send(ctx, Chunk{ref, int64(len(m.shard)), bundle.Sum(m.chunk(ref))}, m.chunk(ref))
+	})
+}
+
+func (m memory) fetch(ctx context.Context, c *Client, address string) error {
+	return m.each(func(ref bundle.Ref) error { return c.Read(ctx, address, 1, ref, m.chunk(ref)) })
+}
+
+func processorTime() time.Duration {
+	var u syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &u)
+	return time.Duration(u.Utime.Nano() + u.Stime.Nano())
+}
+
+// BenchmarkWire gives the processor time of both ends together. A push is hashed at each, and a fetch at neither.
+func BenchmarkWire(b *testing.B) {
+	config, near, far := credentials(b), newMemory(b, 1<<30), newMemory(b, 1<<30)
+	for _, wire := range []Wire{Encrypted, Plain} {
+		c, address := NewClient(config, quiet), serveOn(b, wire, config, far)
+		c.Wire = wire
+		measure := func(name string, move func(context.Context, *Client, string) error) {
+			b.Run(wire.String()+"/"+name, func(b *testing.B) {
+				b.SetBytes(1 << 30)
+				before := processorTime()
+				for b.Loop() {
+					require.NoError(b, move(b.Context(), c, address))
+				}
+				b.ReportMetric(float64((processorTime()-before).Milliseconds())/float64(b.N), "cpu-ms/GiB")
+			})
+		}
+		measure("push", near.push)
+		measure("fetch", near.fetch)
+		c.Close()
+	}
+}
