@@ -9,6 +9,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 )
@@ -37,6 +39,11 @@ func Sum(chunk []byte) Hash { return xxh3.Hash128(chunk).Bytes() }
 type Ref struct{ Rank, Chunk uint32 }
 
 func (r Ref) String() string { return fmt.Sprintf("chunk %d of rank %d", r.Chunk, r.Rank) }
+
+// Compare orders chunks as an index lists them.
+func (r Ref) Compare(other Ref) int {
+	return cmp.Or(cmp.Compare(r.Rank, other.Rank), cmp.Compare(r.Chunk, other.Chunk))
+}
 
 // Chunks returns the number of chunks in a shard of the given size.
 func Chunks(bytes int64) int { return int((bytes + ChunkBytes - 1) / ChunkBytes) }
@@ -167,9 +174,28 @@ func (x *Index) Hash(ref Ref) Hash { return x.Shard(ref.Rank).Hashes[ref.Chunk] 
 // Verify checks the bytes of a chunk that the bundle has.
 func (x *Index) Verify(ref Ref, data []byte) error {
 	if Sum(data) != x.Hash(ref) {
-		return corrupt("%v does not match its hash", ref)
+		return corrupt("%s does not match its hash", x.describe(ref))
 	}
 	return nil
+}
+
+// describe names a chunk and the regions in it, for an error.
+func (x *Index) describe(ref Ref) string {
+	const most = 4
+	s := x.Shard(ref.Rank)
+	start, length := Extent(s.Bytes, ref.Chunk)
+	var names []string
+	for _, r := range s.Regions {
+		if max(r.Offset, start) < min(r.Offset+r.Bytes, start+int64(length)) {
+			names = append(names, strconv.Quote(r.Name))
+		}
+	}
+	if len(names) > most {
+		names = append(names[:most], fmt.Sprint(len(names)-most, " more"))
+	} else if len(names) == 0 {
+		return ref.String()
+	}
+	return fmt.Sprintf("%v (in %s)", ref, strings.Join(names, ", "))
 }
 
 // Root is the SHA-256 of the encoded index, which a commit record names.

@@ -41,7 +41,7 @@ func (x *Index) Pack(ref Ref, room, data []byte) (Packed, error) {
 
 func (x *Index) unpack(ref Ref, dst, stored []byte, id codec.ID) error {
 	if err := codec.Decode(dst, stored, id); err != nil {
-		return corrupt("%v does not decode: %v", ref, err)
+		return corrupt("%s does not decode: %v", x.describe(ref), err)
 	}
 	return x.Verify(ref, dst)
 }

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"halyard.example/kedge/internal/base/tick"
 )
 
 // socketCheck is well within the 5 s for which a rank waits for a socket to appear.
@@ -91,7 +93,7 @@ func (s *server) renew(ctx context.Context, old *socket) *socket {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-time.After(socketCheck):
+		case <-tick.After(socketCheck):
 		}
 		if old.isThere() {
 			continue

@@ -1,0 +1,140 @@
+package atlas
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// Portable reports whether a checkpoint with this atlas can be restored on any layout.
+func Portable(a *pb.Atlas) bool { return len(a.GetArrays()) > 0 && a.Undescribed == "" }
+
+// SizeError refuses a number of ranks for a checkpoint that is not portable. Its undescribed region may be unknown.
+func SizeError(job string, saved, size uint32, undescribed string) error {
+	what := "its regions do"
+	if undescribed != "" {
+		what = fmt.Sprintf("its region or file %q does", undescribed)
+	}
+	return fault.New(fault.Mismatch, "job %q was saved with %d ranks, not %d, and %s not say where in a global array it lies; launch %d. "+
+		"A checkpoint in which every region is a block, or the same on every rank, resumes on any number", job, saved, size, what, saved)
+}
+
+// Find returns the array with this name, or nil.
+func Find(a *pb.Atlas, name string) *pb.Array {
+	if i, found := slices.BinarySearchFunc(a.GetArrays(), name, func(a *pb.Array, name string) int { return strings.Compare(a.Name, name) }); found {
+		return a.Arrays[i]
+	}
+	return nil
+}
+
+// Accepts returns an error unless the checkpoint with this atlas can fill a block of another layout.
+func Accepts(saved *pb.Atlas, b *Block) error {
+	array := Find(saved, b.Array)
+	switch {
+	case saved.GetUndescribed() != "":
+		return fault.New(fault.Mismatch, "%q lies elsewhere than it did in the checkpoint, whose region or file %q does not say where in a global array it lies; "+
+			"restore on the saved layout, describe every region, and save again", b.Array, saved.Undescribed)
+	case array == nil:
+		return fault.New(fault.Mismatch, "the checkpoint has no array %q; protect a new region after the restore, and see `kedge show` for what it has", b.Array)
+	case array.Same && b.Same && (array.Type == "" || b.Type == "") && array.Bytes == b.Describe().Bytes:
+		// Plain bytes go with anything of their size.
+	case !alike(array, b.Describe()):
+		return fault.New(fault.Mismatch, "%q is %s, but was saved as %s; restore into an array like the saved one, and convert that", b.Array, spell(b.Describe()), spell(array))
+	}
+	return nil
+}
+
+// Wish returns boxes that cover the blocks, with their halos. The saved atlas must accept each.
+func Wish(blocks []*Block) (*pb.Atlas, error) {
+	c := rankChart()
+	var halo int64
+	for _, b := range blocks {
+		if b.Same {
+			b = &Block{Array: b.Array, Same: true} // its name is all that matters
+		}
+		cells := b.Interior
+		for d := range cells.Dims {
+			halo = max(halo, cells.Lo[d]-b.Extent.Lo[d], b.Extent.Hi[d]-cells.Hi[d])
+		}
+		if cells.Cells() == 0 {
+			cells = b.Extent
+		}
+		if err := c.addBlock(0, b, cells); err != nil {
+			return nil, err
+		}
+	}
+	return c.finish(func(a *charted) (*pb.Tiling, error) {
+		if a.Same {
+			return &pb.Tiling{}, nil
+		}
+		// Interiors share faces, so they merge. Blocks with their halos would not.
+		boxes, _ := a.boxes()
+		boxes = cover(merge(boxes))
+		for i := range boxes {
+			for d := range boxes[i].Dims {
+				boxes[i].Lo[d] -= halo
+				boxes[i].Hi[d] += halo
+			}
+		}
+		return pack(&pb.Tiling{}, 0, boxes), nil
+	})
+}
+
+// Router finds the bundles of one checkpoint that hold given cells. It is not safe for concurrent use.
+type Router struct {
+	saved *pb.Atlas
+	trees map[uint32]*tree // by tiling
+}
+
+// NewRouter takes a record's atlas.
+func NewRouter(saved *pb.Atlas) *Router { return &Router{saved, map[uint32]*tree{}} }
+
+// Route returns the positions of the bundles that a wish needs, in order. Of those that have an
+// array that is the same on every rank it takes one, by seed unless one is needed anyway.
+func (r *Router) Route(wish *pb.Atlas, seed uint64) []int {
+	needed := map[int]bool{}
+	done := map[[2]uint32]bool{}
+	var choices [][]uint32
+	for _, wanted := range wish.GetArrays() {
+		saved := Find(r.saved, wanted.Name)
+		if saved == nil || done[[2]uint32{wanted.Tiling, saved.Tiling}] {
+			continue
+		}
+		done[[2]uint32{wanted.Tiling, saved.Tiling}] = true
+		if saved.Same {
+			choices = append(choices, r.saved.Tilings[saved.Tiling].Owners)
+			continue
+		}
+		for _, box := range unpack(wish.Tilings[wanted.Tiling]) {
+			r.find(saved, &box, needed)
+		}
+	}
+	for _, owners := range choices {
+		if !slices.ContainsFunc(owners, func(position uint32) bool { return needed[int(position)] }) {
+			needed[int(owners[seed%uint64(len(owners))])] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(needed))
+}
+
+// Holding returns the positions of the bundles that may have cells of an array in box, in order.
+func (r *Router) Holding(array *pb.Array, box Box) []int {
+	if array.Same {
+		return []int{int(r.saved.Tilings[array.Tiling].Owners[0])}
+	}
+	needed := map[int]bool{}
+	r.find(array, &box, needed)
+	return slices.Sorted(maps.Keys(needed))
+}
+
+func (r *Router) find(array *pb.Array, box *Box, needed map[int]bool) {
+	tiling := r.saved.Tilings[array.Tiling]
+	if r.trees[array.Tiling] == nil {
+		r.trees[array.Tiling] = newTree(unpack(tiling))
+	}
+	r.trees[array.Tiling].find(box, func(i int) { needed[int(tiling.Owners[i])] = true })
+}
