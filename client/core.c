@@ -11,6 +11,7 @@
 #include "c/items.c"
 #include "c/link.c"
 #include "c/notice.c"
+#include "c/output.c"
 #include "c/plan.c"
 #include "c/regions.c"
 #include "c/restore.c"
