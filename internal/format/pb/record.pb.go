@@ -93,6 +93,7 @@ type Bundle struct {
 	Ranks         []*Span                `protobuf:"bytes,3,rep,name=ranks,proto3" json:"ranks,omitempty"`
 	Bytes         int64                  `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Holders       []string               `protobuf:"bytes,5,rep,name=holders,proto3" json:"holders,omitempty"` // at the commit: the owner, then one from each other domain, then any more
+	Floats        []*Floats              `protobuf:"bytes,10,rep,name=floats,proto3" json:"floats,omitempty"`  // only in its owner's report; the record has the sums
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,6 +163,184 @@ func (x *Bundle) GetHolders() []string {
 	return nil
 }
 
+func (x *Bundle) GetFloats() []*Floats {
+	if x != nil {
+		return x.Floats
+	}
+	return nil
+}
+
+// Floats counts the values of the float regions of one name, over the ranks.
+type Floats struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // empty: all regions together, since their names are too many
+	Values    int64                  `protobuf:"varint,2,opt,name=values,proto3" json:"values,omitempty"`
+	Nonfinite int64                  `protobuf:"varint,3,opt,name=nonfinite,proto3" json:"nonfinite,omitempty"` // NaNs and infinities
+	// In a record only: nonfinite has changed before, so this is no fixed mask.
+	Varies        bool    `protobuf:"varint,4,opt,name=varies,proto3" json:"varies,omitempty"`
+	Worst         float64 `protobuf:"fixed64,5,opt,name=worst,proto3" json:"worst,omitempty"` // with varies: the largest share of the values that it has been
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Floats) Reset() {
+	*x = Floats{}
+	mi := &file_record_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Floats) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Floats) ProtoMessage() {}
+
+func (x *Floats) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Floats.ProtoReflect.Descriptor instead.
+func (*Floats) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Floats) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Floats) GetValues() int64 {
+	if x != nil {
+		return x.Values
+	}
+	return 0
+}
+
+func (x *Floats) GetNonfinite() int64 {
+	if x != nil {
+		return x.Nonfinite
+	}
+	return 0
+}
+
+func (x *Floats) GetVaries() bool {
+	if x != nil {
+		return x.Varies
+	}
+	return false
+}
+
+func (x *Floats) GetWorst() float64 {
+	if x != nil {
+		return x.Worst
+	}
+	return 0
+}
+
+// BlowUp is a gain of NaNs or infinities, which may spread over many checkpoints.
+type BlowUp struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // the first checkpoint that showed it
+	Step          int64                  `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
+	Clean         uint64                 `protobuf:"varint,3,opt,name=clean,proto3" json:"clean,omitempty"` // the one before, which is pinned for it
+	CleanStep     int64                  `protobuf:"varint,4,opt,name=clean_step,json=cleanStep,proto3" json:"clean_step,omitempty"`
+	Regions       []string               `protobuf:"bytes,5,rep,name=regions,proto3" json:"regions,omitempty"`      // in the order in which they gained
+	Quiet         uint32                 `protobuf:"varint,6,opt,name=quiet,proto3" json:"quiet,omitempty"`         // checkpoints since it last spread
+	Retreated     bool                   `protobuf:"varint,7,opt,name=retreated,proto3" json:"retreated,omitempty"` // it has shrunk, as a moving mask does
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BlowUp) Reset() {
+	*x = BlowUp{}
+	mi := &file_record_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BlowUp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BlowUp) ProtoMessage() {}
+
+func (x *BlowUp) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BlowUp.ProtoReflect.Descriptor instead.
+func (*BlowUp) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *BlowUp) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *BlowUp) GetStep() int64 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *BlowUp) GetClean() uint64 {
+	if x != nil {
+		return x.Clean
+	}
+	return 0
+}
+
+func (x *BlowUp) GetCleanStep() int64 {
+	if x != nil {
+		return x.CleanStep
+	}
+	return 0
+}
+
+func (x *BlowUp) GetRegions() []string {
+	if x != nil {
+		return x.Regions
+	}
+	return nil
+}
+
+func (x *BlowUp) GetQuiet() uint32 {
+	if x != nil {
+		return x.Quiet
+	}
+	return 0
+}
+
+func (x *BlowUp) GetRetreated() bool {
+	if x != nil {
+		return x.Retreated
+	}
+	return false
+}
+
 // Record is a commit record. In the store it is the manifest.
 type Record struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -176,15 +355,18 @@ type Record struct {
 	TakenUnixMs   int64                  `protobuf:"varint,9,opt,name=taken_unix_ms,json=takenUnixMs,proto3" json:"taken_unix_ms,omitempty"` // for display only
 	Bundles       []*Bundle              `protobuf:"bytes,10,rep,name=bundles,proto3" json:"bundles,omitempty"`
 	RunId         string                 `protobuf:"bytes,12,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
-	Gaps          []*Gap                 `protobuf:"bytes,11,rep,name=gaps,proto3" json:"gaps,omitempty"`   // what it and its ancestors passed over, unless the store log had that at the commit
-	Label         string                 `protobuf:"bytes,20,opt,name=label,proto3" json:"label,omitempty"` // what the program calls it, if anything
+	Gaps          []*Gap                 `protobuf:"bytes,11,rep,name=gaps,proto3" json:"gaps,omitempty"`                       // what it and its ancestors passed over, unless the store log had that at the commit
+	Label         string                 `protobuf:"bytes,20,opt,name=label,proto3" json:"label,omitempty"`                     // what the program calls it, if anything
+	ClockMs       int64                  `protobuf:"varint,30,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"` // since the job's first checkpoint; it never falls below the parent's
+	Floats        []*Floats              `protobuf:"bytes,31,rep,name=floats,proto3" json:"floats,omitempty"`                   // by name
+	BlowUps       []*BlowUp              `protobuf:"bytes,32,rep,name=blow_ups,json=blowUps,proto3" json:"blow_ups,omitempty"`  // in it or its ancestors, and not yet dismissed by an unpin; oldest first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_record_proto_msgTypes[2]
+	mi := &file_record_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -196,7 +378,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[2]
+	mi := &file_record_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -209,7 +391,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{2}
+	return file_record_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Record) GetId() uint64 {
@@ -303,6 +485,27 @@ func (x *Record) GetLabel() string {
 	return ""
 }
 
+func (x *Record) GetClockMs() int64 {
+	if x != nil {
+		return x.ClockMs
+	}
+	return 0
+}
+
+func (x *Record) GetFloats() []*Floats {
+	if x != nil {
+		return x.Floats
+	}
+	return nil
+}
+
+func (x *Record) GetBlowUps() []*BlowUp {
+	if x != nil {
+		return x.BlowUps
+	}
+	return nil
+}
+
 type Member struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -314,7 +517,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_record_proto_msgTypes[3]
+	mi := &file_record_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +529,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[3]
+	mi := &file_record_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +542,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{3}
+	return file_record_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Member) GetName() string {
@@ -377,7 +580,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_record_proto_msgTypes[4]
+	mi := &file_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +592,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[4]
+	mi := &file_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +605,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{4}
+	return file_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Gap) GetAfter() uint64 {
@@ -443,7 +646,7 @@ type Gaps struct {
 
 func (x *Gaps) Reset() {
 	*x = Gaps{}
-	mi := &file_record_proto_msgTypes[5]
+	mi := &file_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +658,7 @@ func (x *Gaps) String() string {
 func (*Gaps) ProtoMessage() {}
 
 func (x *Gaps) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[5]
+	mi := &file_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +671,7 @@ func (x *Gaps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gaps.ProtoReflect.Descriptor instead.
 func (*Gaps) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{5}
+	return file_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Gaps) GetGaps() []*Gap {
@@ -492,7 +695,7 @@ type DurableEntry struct {
 
 func (x *DurableEntry) Reset() {
 	*x = DurableEntry{}
-	mi := &file_record_proto_msgTypes[6]
+	mi := &file_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +707,7 @@ func (x *DurableEntry) String() string {
 func (*DurableEntry) ProtoMessage() {}
 
 func (x *DurableEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[6]
+	mi := &file_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +720,7 @@ func (x *DurableEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurableEntry.ProtoReflect.Descriptor instead.
 func (*DurableEntry) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{6}
+	return file_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DurableEntry) GetId() uint64 {
@@ -573,7 +776,7 @@ type Unfinished struct {
 
 func (x *Unfinished) Reset() {
 	*x = Unfinished{}
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +788,7 @@ func (x *Unfinished) String() string {
 func (*Unfinished) ProtoMessage() {}
 
 func (x *Unfinished) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +801,7 @@ func (x *Unfinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfinished.ProtoReflect.Descriptor instead.
 func (*Unfinished) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{7}
+	return file_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Unfinished) GetId() uint64 {
@@ -619,13 +822,14 @@ type PinNote struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Text          string                 `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	BlowUp        uint64                 `protobuf:"varint,3,opt,name=blow_up,json=blowUp,proto3" json:"blow_up,omitempty"` // the ID of the BlowUp that it was pinned for, if any
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PinNote) Reset() {
 	*x = PinNote{}
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +841,7 @@ func (x *PinNote) String() string {
 func (*PinNote) ProtoMessage() {}
 
 func (x *PinNote) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +854,7 @@ func (x *PinNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinNote.ProtoReflect.Descriptor instead.
 func (*PinNote) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{8}
+	return file_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PinNote) GetId() uint64 {
@@ -665,6 +869,13 @@ func (x *PinNote) GetText() string {
 		return x.Text
 	}
 	return ""
+}
+
+func (x *PinNote) GetBlowUp() uint64 {
+	if x != nil {
+		return x.BlowUp
+	}
+	return 0
 }
 
 // Ledger is one entry of the store log. Each entry holds the whole state, so
@@ -693,16 +904,18 @@ type Ledger struct {
 	LastDrain        uint64                 `protobuf:"varint,21,opt,name=last_drain,json=lastDrain,proto3" json:"last_drain,omitempty"` // no drain with a higher number had a manifest when this entry was written
 	Tombstones       []string               `protobuf:"bytes,22,rep,name=tombstones,proto3" json:"tombstones,omitempty"`                 // directories that may be deleted, until they have been
 	PinNotes         []*PinNote             `protobuf:"bytes,23,rep,name=pin_notes,json=pinNotes,proto3" json:"pin_notes,omitempty"`
-	Keep             uint32                 `protobuf:"varint,24,opt,name=keep,proto3" json:"keep,omitempty"` // with keep_durable: the agents' retention, for commands that run without them
+	Keep             uint32                 `protobuf:"varint,24,opt,name=keep,proto3" json:"keep,omitempty"` // the agents' --keep, for commands that run without them
 	KeepDurable      uint32                 `protobuf:"varint,25,opt,name=keep_durable,json=keepDurable,proto3" json:"keep_durable,omitempty"`
-	Vacant           bool                   `protobuf:"varint,26,opt,name=vacant,proto3" json:"vacant,omitempty"` // no agent leads this epoch: it was claimed only to fence the last one
+	KeepRule         string                 `protobuf:"bytes,30,opt,name=keep_rule,json=keepRule,proto3" json:"keep_rule,omitempty"`          // for durable checkpoints; agents add to it, and only `kedge keep` shortens it
+	LastBlowUp       uint64                 `protobuf:"varint,31,opt,name=last_blow_up,json=lastBlowUp,proto3" json:"last_blow_up,omitempty"` // the newest for which a checkpoint was pinned
+	Vacant           bool                   `protobuf:"varint,26,opt,name=vacant,proto3" json:"vacant,omitempty"`                             // no agent leads this epoch: it was claimed only to fence the last one
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +927,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +940,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{9}
+	return file_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Ledger) GetNumber() uint64 {
@@ -898,6 +1111,20 @@ func (x *Ledger) GetKeepDurable() uint32 {
 	return 0
 }
 
+func (x *Ledger) GetKeepRule() string {
+	if x != nil {
+		return x.KeepRule
+	}
+	return ""
+}
+
+func (x *Ledger) GetLastBlowUp() uint64 {
+	if x != nil {
+		return x.LastBlowUp
+	}
+	return 0
+}
+
 func (x *Ledger) GetVacant() bool {
 	if x != nil {
 		return x.Vacant
@@ -918,7 +1145,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1157,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1170,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{10}
+	return file_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Lease) GetTerm() uint64 {
@@ -982,13 +1209,30 @@ const file_record_proto_rawDesc = "" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x16\n" +
-	"\x06stride\x18\x03 \x01(\rR\x06stride\"\x7f\n" +
+	"\x06stride\x18\x03 \x01(\rR\x06stride\"\xa6\x01\n" +
 	"\x06Bundle\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12!\n" +
 	"\x05ranks\x18\x03 \x03(\v2\v.kedge.SpanR\x05ranks\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12\x18\n" +
-	"\aholders\x18\x05 \x03(\tR\aholders\"\xba\x02\n" +
+	"\aholders\x18\x05 \x03(\tR\aholders\x12%\n" +
+	"\x06floats\x18\n" +
+	" \x03(\v2\r.kedge.FloatsR\x06floats\"\x80\x01\n" +
+	"\x06Floats\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06values\x18\x02 \x01(\x03R\x06values\x12\x1c\n" +
+	"\tnonfinite\x18\x03 \x01(\x03R\tnonfinite\x12\x16\n" +
+	"\x06varies\x18\x04 \x01(\bR\x06varies\x12\x14\n" +
+	"\x05worst\x18\x05 \x01(\x01R\x05worst\"\xaf\x01\n" +
+	"\x06BlowUp\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x14\n" +
+	"\x05clean\x18\x03 \x01(\x04R\x05clean\x12\x1d\n" +
+	"\n" +
+	"clean_step\x18\x04 \x01(\x03R\tcleanStep\x12\x18\n" +
+	"\aregions\x18\x05 \x03(\tR\aregions\x12\x14\n" +
+	"\x05quiet\x18\x06 \x01(\rR\x05quiet\x12\x1c\n" +
+	"\tretreated\x18\a \x01(\bR\tretreated\"\xa6\x03\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x16\n" +
@@ -1004,7 +1248,10 @@ const file_record_proto_rawDesc = "" +
 	"\x06run_id\x18\f \x01(\tR\x05runId\x12\x1e\n" +
 	"\x04gaps\x18\v \x03(\v2\n" +
 	".kedge.GapR\x04gaps\x12\x14\n" +
-	"\x05label\x18\x14 \x01(\tR\x05label\"N\n" +
+	"\x05label\x18\x14 \x01(\tR\x05label\x12\x19\n" +
+	"\bclock_ms\x18\x1e \x01(\x03R\aclockMs\x12%\n" +
+	"\x06floats\x18\x1f \x03(\v2\r.kedge.FloatsR\x06floats\x12(\n" +
+	"\bblow_ups\x18  \x03(\v2\r.kedge.BlowUpR\ablowUps\"N\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12\x18\n" +
@@ -1029,10 +1276,11 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"Unfinished\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
-	"\x03dir\x18\x02 \x01(\tR\x03dir\"-\n" +
+	"\x03dir\x18\x02 \x01(\tR\x03dir\"F\n" +
 	"\aPinNote\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\tR\x04text\"\xec\x05\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\x12\x17\n" +
+	"\ablow_up\x18\x03 \x01(\x04R\x06blowUp\"\xab\x06\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -1066,7 +1314,10 @@ const file_record_proto_rawDesc = "" +
 	"tombstones\x12+\n" +
 	"\tpin_notes\x18\x17 \x03(\v2\x0e.kedge.PinNoteR\bpinNotes\x12\x12\n" +
 	"\x04keep\x18\x18 \x01(\rR\x04keep\x12!\n" +
-	"\fkeep_durable\x18\x19 \x01(\rR\vkeepDurable\x12\x16\n" +
+	"\fkeep_durable\x18\x19 \x01(\rR\vkeepDurable\x12\x1b\n" +
+	"\tkeep_rule\x18\x1e \x01(\tR\bkeepRule\x12 \n" +
+	"\flast_blow_up\x18\x1f \x01(\x04R\n" +
+	"lastBlowUp\x12\x16\n" +
 	"\x06vacant\x18\x1a \x01(\bR\x06vacantJ\x04\b\x13\x10\x14\"h\n" +
 	"\x05Lease\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
@@ -1086,35 +1337,40 @@ func file_record_proto_rawDescGZIP() []byte {
 	return file_record_proto_rawDescData
 }
 
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_record_proto_goTypes = []any{
 	(*Span)(nil),         // 0: kedge.Span
 	(*Bundle)(nil),       // 1: kedge.Bundle
-	(*Record)(nil),       // 2: kedge.Record
-	(*Member)(nil),       // 3: kedge.Member
-	(*Gap)(nil),          // 4: kedge.Gap
-	(*Gaps)(nil),         // 5: kedge.Gaps
-	(*DurableEntry)(nil), // 6: kedge.DurableEntry
-	(*Unfinished)(nil),   // 7: kedge.Unfinished
-	(*PinNote)(nil),      // 8: kedge.PinNote
-	(*Ledger)(nil),       // 9: kedge.Ledger
-	(*Lease)(nil),        // 10: kedge.Lease
+	(*Floats)(nil),       // 2: kedge.Floats
+	(*BlowUp)(nil),       // 3: kedge.BlowUp
+	(*Record)(nil),       // 4: kedge.Record
+	(*Member)(nil),       // 5: kedge.Member
+	(*Gap)(nil),          // 6: kedge.Gap
+	(*Gaps)(nil),         // 7: kedge.Gaps
+	(*DurableEntry)(nil), // 8: kedge.DurableEntry
+	(*Unfinished)(nil),   // 9: kedge.Unfinished
+	(*PinNote)(nil),      // 10: kedge.PinNote
+	(*Ledger)(nil),       // 11: kedge.Ledger
+	(*Lease)(nil),        // 12: kedge.Lease
 }
 var file_record_proto_depIdxs = []int32{
-	0, // 0: kedge.Bundle.ranks:type_name -> kedge.Span
-	1, // 1: kedge.Record.bundles:type_name -> kedge.Bundle
-	4, // 2: kedge.Record.gaps:type_name -> kedge.Gap
-	4, // 3: kedge.Gaps.gaps:type_name -> kedge.Gap
-	3, // 4: kedge.Ledger.roster:type_name -> kedge.Member
-	6, // 5: kedge.Ledger.durable:type_name -> kedge.DurableEntry
-	4, // 6: kedge.Ledger.gaps:type_name -> kedge.Gap
-	7, // 7: kedge.Ledger.unfinished:type_name -> kedge.Unfinished
-	8, // 8: kedge.Ledger.pin_notes:type_name -> kedge.PinNote
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	0,  // 0: kedge.Bundle.ranks:type_name -> kedge.Span
+	2,  // 1: kedge.Bundle.floats:type_name -> kedge.Floats
+	1,  // 2: kedge.Record.bundles:type_name -> kedge.Bundle
+	6,  // 3: kedge.Record.gaps:type_name -> kedge.Gap
+	2,  // 4: kedge.Record.floats:type_name -> kedge.Floats
+	3,  // 5: kedge.Record.blow_ups:type_name -> kedge.BlowUp
+	6,  // 6: kedge.Gaps.gaps:type_name -> kedge.Gap
+	5,  // 7: kedge.Ledger.roster:type_name -> kedge.Member
+	8,  // 8: kedge.Ledger.durable:type_name -> kedge.DurableEntry
+	6,  // 9: kedge.Ledger.gaps:type_name -> kedge.Gap
+	9,  // 10: kedge.Ledger.unfinished:type_name -> kedge.Unfinished
+	10, // 11: kedge.Ledger.pin_notes:type_name -> kedge.PinNote
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -1128,7 +1384,7 @@ func file_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

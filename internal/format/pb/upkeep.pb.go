@@ -269,6 +269,7 @@ type Upkeep_Keep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Saved         uint32                 `protobuf:"varint,1,opt,name=saved,proto3" json:"saved,omitempty"`
 	Durable       uint32                 `protobuf:"varint,2,opt,name=durable,proto3" json:"durable,omitempty"`
+	Rule          string                 `protobuf:"bytes,3,opt,name=rule,proto3" json:"rule,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -315,6 +316,13 @@ func (x *Upkeep_Keep) GetDurable() uint32 {
 		return x.Durable
 	}
 	return 0
+}
+
+func (x *Upkeep_Keep) GetRule() string {
+	if x != nil {
+		return x.Rule
+	}
+	return ""
 }
 
 type Upkeep_Resumed struct {
@@ -373,7 +381,7 @@ var File_upkeep_proto protoreflect.FileDescriptor
 
 const file_upkeep_proto_rawDesc = "" +
 	"\n" +
-	"\fupkeep.proto\x12\x05kedge\x1a\frecord.proto\"\xcd\x03\n" +
+	"\fupkeep.proto\x12\x05kedge\x1a\frecord.proto\"\xe1\x03\n" +
 	"\x06Upkeep\x12(\n" +
 	"\x04lose\x18\x01 \x01(\v2\x12.kedge.Upkeep.LoseH\x00R\x04lose\x12%\n" +
 	"\x05found\x18\x02 \x01(\v2\r.kedge.RecordH\x00R\x05found\x12+\n" +
@@ -385,10 +393,11 @@ const file_upkeep_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06bundle\x18\x02 \x01(\x06R\x06bundle\x1a\x1b\n" +
 	"\x05Swept\x12\x12\n" +
-	"\x04dirs\x18\x01 \x03(\tR\x04dirs\x1a6\n" +
+	"\x04dirs\x18\x01 \x03(\tR\x04dirs\x1aJ\n" +
 	"\x04Keep\x12\x14\n" +
 	"\x05saved\x18\x01 \x01(\rR\x05saved\x12\x18\n" +
-	"\adurable\x18\x02 \x01(\rR\adurable\x1a7\n" +
+	"\adurable\x18\x02 \x01(\rR\adurable\x12\x12\n" +
+	"\x04rule\x18\x03 \x01(\tR\x04rule\x1a7\n" +
 	"\aResumed\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\rR\tpositionsB\x04\n" +

@@ -1,0 +1,115 @@
+// Package floats counts the NaNs and infinities in typed float regions, and
+// tells a model that blows up from one that has a mask of them.
+package floats
+
+import (
+	"maps"
+	"slices"
+	"sort"
+	"strings"
+	"sync/atomic"
+
+	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// maxNames bounds every report and record. Past it, all regions are counted as one.
+const maxNames = 256
+
+// Counter counts in one shard. A nil Counter counts nothing.
+type Counter struct{ regions []*region }
+
+type region struct {
+	name        string
+	offset, end int64
+	format      *format
+	nonfinite   atomic.Int64
+}
+
+// NewCounter returns a Counter for a shard with these regions, or nil if none holds floats.
+func NewCounter(regions []bundle.Region) *Counter {
+	var found []*region
+	for _, r := range regions {
+		if f := formatOf(r.Description); f != nil {
+			found = append(found, &region{name: strings.ToValidUTF8(r.Name, "?"), offset: r.Offset, end: r.Offset + r.Bytes - r.Bytes%f.bytes, format: f})
+		}
+	}
+	if len(found) == 0 {
+		return nil
+	}
+	sort.SliceStable(found, func(i, j int) bool { return found[i].end < found[j].end })
+	return &Counter{found}
+}
+
+// Count looks at the piece of the shard that starts at offset, a multiple of 8. Each byte
+// must be given once, and is best given while it is in the cache. Calls may run at the same time.
+func (c *Counter) Count(offset int64, piece []byte) {
+	if c == nil {
+		return
+	}
+	end := offset + int64(len(piece))
+	for _, r := range c.regions[sort.Search(len(c.regions), func(i int) bool { return c.regions[i].end > offset }):] {
+		if r.offset == r.end {
+			continue
+		} else if r.offset >= end {
+			break
+		}
+		if n := r.format.count(piece[max(r.offset, offset)-offset : min(r.end, end)-offset]); n > 0 {
+			r.nonfinite.Add(n)
+		}
+	}
+}
+
+// Report returns what the counters of a bundle's shards have found, for pb.Bundle.Floats.
+func Report(counters []*Counter) []*pb.Floats {
+	t := tally{}
+	for _, c := range counters {
+		if c == nil {
+			continue
+		}
+		for _, r := range c.regions {
+			t.add(r.name, (r.end-r.offset)/r.format.bytes, r.nonfinite.Load())
+		}
+	}
+	return t.list(false)
+}
+
+// Sum adds up the reports of a checkpoint's bundles. Where the ranks are placed does not change the result.
+func Sum(bundles []*pb.Bundle) []*pb.Floats {
+	t := tally{}
+	for _, b := range bundles {
+		t.addAll(b.Floats)
+	}
+	return t.list(false)
+}
+
+type tally map[string]*pb.Floats
+
+func (t tally) add(name string, values, nonfinite int64) {
+	if t[name] == nil {
+		t[name] = &pb.Floats{Name: name}
+	}
+	t[name].Values += values
+	t[name].Nonfinite += nonfinite
+}
+
+func (t tally) addAll(all []*pb.Floats) {
+	for _, f := range all {
+		t.add(f.Name, f.Values, f.Nonfinite)
+	}
+}
+
+// list returns the counts by name, or as one.
+func (t tally) list(asOne bool) (all []*pb.Floats) {
+	if asOne || len(t) > maxNames || t[""] != nil {
+		one := tally{}
+		for _, f := range t {
+			one.add("", f.Values, f.Nonfinite)
+		}
+		t = one
+	}
+	for _, name := range slices.Sorted(maps.Keys(t)) {
+		all = append(all, t[name])
+	}
+	return all
+}

@@ -1,0 +1,167 @@
+// Package retention reads and writes the rule that says which durable checkpoints are kept.
+package retention
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+
+	"halyard.example/kedge/internal/base/fault"
+)
+
+// Usage is the help of a flag that takes a Rule.
+const Usage = "durable checkpoints to keep: the last N, and N at each spacing, as in 2,6h:4,1d:7,1000steps:5"
+
+// Every entry of the store log lists every durable checkpoint, which these bound.
+const (
+	maxCount = 1000
+	maxTerms = 8
+)
+
+const day = 24 * time.Hour
+
+// Rule keeps the Last checkpoints, and those that any of its Terms keeps.
+type Rule struct {
+	Last  int
+	Terms []Term // by rising spacing, times before steps
+}
+
+// Term cuts the job into periods, and keeps the first checkpoint in each of the
+// last Count periods that have one. So an outage or a jump of the clock uses up one period at most.
+type Term struct {
+	Every time.Duration // or else
+	Steps int64
+	Count int
+}
+
+// Period numbers the period of a checkpoint with this job clock and step.
+func (t Term) Period(clockMs, step int64) int64 {
+	if t.Steps == 0 {
+		return clockMs / t.Every.Milliseconds()
+	} else if step < 0 {
+		return (step+1)/t.Steps - 1
+	}
+	return step / t.Steps
+}
+
+func (t Term) String() string {
+	if t.Steps != 0 {
+		return fmt.Sprintf("%dsteps:%d", t.Steps, t.Count)
+	}
+	size, unit := time.Millisecond, "ms"
+	for name, larger := range map[string]time.Duration{"s": time.Second, "m": time.Minute, "h": time.Hour, "d": day} {
+		if larger > size && t.Every%larger == 0 {
+			size, unit = larger, name
+		}
+	}
+	return fmt.Sprintf("%d%s:%d", t.Every/size, unit, t.Count)
+}
+
+func bySpacing(a, b Term) int {
+	return cmp.Or(cmp.Compare(a.Steps, b.Steps), cmp.Compare(a.Every, b.Every))
+}
+
+// String returns the one spelling of the rule, which Stored reads.
+func (r Rule) String() string {
+	parts := []string{strconv.Itoa(r.Last)}
+	for _, t := range r.Terms {
+		parts = append(parts, t.String())
+	}
+	return strings.Join(parts, ",")
+}
+
+// Union returns the shortest rule that keeps all that r or other does.
+func (r Rule) Union(other Rule) Rule {
+	terms := slices.Concat(r.Terms, other.Terms)
+	slices.SortFunc(terms, func(a, b Term) int { return cmp.Or(bySpacing(a, b), cmp.Compare(b.Count, a.Count)) })
+	return Rule{max(r.Last, other.Last), slices.CompactFunc(terms, func(a, b Term) bool { return bySpacing(a, b) == 0 })}
+}
+
+// Covers reports whether r keeps all that other does.
+func (r Rule) Covers(other Rule) bool {
+	both := r.Union(other)
+	return both.Last == r.Last && slices.Equal(both.Terms, r.Terms)
+}
+
+// Parse reads a rule as a user gives it. With no plain number, it keeps the last 2.
+func Parse(text string) (Rule, error) {
+	parts := strings.Split(text, ",")
+	if len(parts) > maxTerms+1 {
+		return Rule{}, fault.New(fault.Invalid, "a rule has %d spacings at most; leave some out", maxTerms)
+	}
+	var rule Rule
+	for _, part := range parts {
+		one, err := parsePart(strings.ToLower(strings.TrimSpace(part)))
+		if err != nil {
+			return Rule{}, fault.New(fault.Invalid, "%q %v; a rule looks like 2,6h:4,1d:7,1000steps:5", part, err)
+		}
+		rule = rule.Union(one)
+	}
+	rule.Last = cmp.Or(rule.Last, 2)
+	return rule, nil
+}
+
+// Stored reads what String wrote. The empty text is the rule that keeps nothing.
+func Stored(text string) (rule Rule) {
+	for part := range strings.SplitSeq(text, ",") {
+		one, _ := parsePart(part) // it was checked before it was written
+		rule = rule.Union(one)
+	}
+	return rule
+}
+
+func parsePart(part string) (Rule, error) {
+	spacing, number, spaced := strings.Cut(part, ":")
+	if !spaced {
+		number = part
+	}
+	count, err := strconv.Atoi(strings.TrimSpace(number))
+	if err != nil || count < 1 || count > maxCount {
+		return Rule{}, fmt.Errorf("needs a count from 1 to %d", maxCount)
+	} else if !spaced {
+		return Rule{Last: count}, nil
+	}
+	term, ok := parseSpacing(strings.Join(strings.Fields(spacing), ""))
+	if !ok {
+		return Rule{}, fmt.Errorf("needs a spacing of 1ms or more in s, m, h, d or w, or a whole number of steps")
+	}
+	term.Count = count
+	return Rule{Terms: []Term{term}}, nil
+}
+
+func parseSpacing(text string) (t Term, ok bool) {
+	number := strings.TrimRightFunc(text, unicode.IsLetter)
+	var err error
+	switch unit := text[len(number):]; unit {
+	case "step", "steps":
+		t.Steps, err = strconv.ParseInt(number, 10, 64)
+		return t, err == nil && t.Steps > 0
+	case "d", "w":
+		hours := map[string]time.Duration{"d": 24, "w": 7 * 24}[unit]
+		if t.Every, err = time.ParseDuration(number + "h"); t.Every <= 0 || t.Every > math.MaxInt64/hours || strings.ContainsFunc(number, unicode.IsLetter) {
+			return t, false
+		}
+		t.Every *= hours
+	default:
+		t.Every, err = time.ParseDuration(text)
+	}
+	t.Every = t.Every.Round(time.Millisecond)
+	return t, err == nil && t.Every > 0
+}
+
+// Set implements pflag.Value.
+func (r *Rule) Set(text string) error {
+	rule, err := Parse(text)
+	if err == nil {
+		*r = rule
+	}
+	return err
+}
+
+// Type implements pflag.Value.
+func (*Rule) Type() string { return "rule" }
