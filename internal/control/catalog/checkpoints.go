@@ -35,6 +35,9 @@ func (c Catalog) save(k *pb.Checkpoint) {
 	record := k.Record
 	c.HasSaved = c.HasSaved || record.Run != 0
 	c.nameJob(record)
+	if c.Next.Size != record.Size {
+		c.Next.Size, c.NextChanged = record.Size, true
+	}
 	if record.Pin {
 		c.pin(record.Id)
 	}
@@ -54,7 +57,7 @@ func (c Catalog) nameJob(record *pb.Record) {
 // Adoptable reports whether a record from a node's disk is news to this epoch.
 func (c Catalog) Adoptable(record *pb.Record) bool {
 	id, next := record.Id, c.Next
-	fits := next.Job == "" || next.Job == record.Job && next.Size == record.Size
+	fits := next.Job == "" || next.Job == record.Job
 	return fits && EpochOf(id) < c.Epoch() && id > next.ResetAt && Unread(c.Find(id)) && !slices.Contains(c.Collected, id)
 }
 
@@ -122,7 +125,7 @@ func (c Catalog) upkeep(change *pb.Upkeep) {
 	case *pb.Upkeep_Swept_:
 		c.Next.Tombstones = slices.DeleteFunc(c.Next.Tombstones, func(dir string) bool { return slices.Contains(op.Swept.Dirs, dir) })
 	case *pb.Upkeep_Keep_:
-		c.Next.Keep, c.Next.KeepDurable, c.NextChanged = op.Keep.Saved, op.Keep.Durable, true
+		c.Next.Keep, c.Next.KeepDurable, c.Next.KeepRule, c.NextChanged = op.Keep.Saved, op.Keep.Durable, op.Keep.Rule, true
 	case *pb.Upkeep_Note:
 		c.setNote(op.Note)
 	case *pb.Upkeep_Resumed_:

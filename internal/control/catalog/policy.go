@@ -29,7 +29,7 @@ func (c Catalog) Retain(keep, keepDurable int, whole Whole) Retention {
 		// What is missing today may be back tomorrow, and then needs the rest of its copies.
 		wanted := !k.Lost || c.Pinned(id) || saved == 0 && !k.PassedOver
 		switch {
-		case recent && id > c.Released:
+		case recent && id > c.Released, id == c.Run.GetChosen():
 			r.Local[id] = wanted
 		case c.Pinned(id), k.Manifest && (recent || durable < keepDurable):
 			r.Local[id] = wanted && !k.Durable

@@ -357,7 +357,8 @@ type Record struct {
 	RunId         string                 `protobuf:"bytes,12,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	Gaps          []*Gap                 `protobuf:"bytes,11,rep,name=gaps,proto3" json:"gaps,omitempty"`                       // what it and its ancestors passed over, unless the store log had that at the commit
 	Label         string                 `protobuf:"bytes,20,opt,name=label,proto3" json:"label,omitempty"`                     // what the program calls it, if anything
-	ClockMs       int64                  `protobuf:"varint,30,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"` // since the job's first checkpoint; it never falls below the parent's
+	Atlas         *Atlas                 `protobuf:"bytes,30,opt,name=atlas,proto3" json:"atlas,omitempty"`                     // absent in a checkpoint of 0.1.0
+	ClockMs       int64                  `protobuf:"varint,33,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"` // since the job's first checkpoint; it never falls below the parent's
 	Floats        []*Floats              `protobuf:"bytes,31,rep,name=floats,proto3" json:"floats,omitempty"`                   // by name
 	BlowUps       []*BlowUp              `protobuf:"bytes,32,rep,name=blow_ups,json=blowUps,proto3" json:"blow_ups,omitempty"`  // in it or its ancestors, and not yet dismissed by an unpin; oldest first
 	unknownFields protoimpl.UnknownFields
@@ -483,6 +484,13 @@ func (x *Record) GetLabel() string {
 		return x.Label
 	}
 	return ""
+}
+
+func (x *Record) GetAtlas() *Atlas {
+	if x != nil {
+		return x.Atlas
+	}
+	return nil
 }
 
 func (x *Record) GetClockMs() int64 {
@@ -1205,7 +1213,7 @@ var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
 	"\n" +
-	"\frecord.proto\x12\x05kedge\"J\n" +
+	"\frecord.proto\x12\x05kedge\x1a\vatlas.proto\"J\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x16\n" +
@@ -1232,7 +1240,7 @@ const file_record_proto_rawDesc = "" +
 	"clean_step\x18\x04 \x01(\x03R\tcleanStep\x12\x18\n" +
 	"\aregions\x18\x05 \x03(\tR\aregions\x12\x14\n" +
 	"\x05quiet\x18\x06 \x01(\rR\x05quiet\x12\x1c\n" +
-	"\tretreated\x18\a \x01(\bR\tretreated\"\xa6\x03\n" +
+	"\tretreated\x18\a \x01(\bR\tretreated\"\xca\x03\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x16\n" +
@@ -1248,8 +1256,9 @@ const file_record_proto_rawDesc = "" +
 	"\x06run_id\x18\f \x01(\tR\x05runId\x12\x1e\n" +
 	"\x04gaps\x18\v \x03(\v2\n" +
 	".kedge.GapR\x04gaps\x12\x14\n" +
-	"\x05label\x18\x14 \x01(\tR\x05label\x12\x19\n" +
-	"\bclock_ms\x18\x1e \x01(\x03R\aclockMs\x12%\n" +
+	"\x05label\x18\x14 \x01(\tR\x05label\x12\"\n" +
+	"\x05atlas\x18\x1e \x01(\v2\f.kedge.AtlasR\x05atlas\x12\x19\n" +
+	"\bclock_ms\x18! \x01(\x03R\aclockMs\x12%\n" +
 	"\x06floats\x18\x1f \x03(\v2\r.kedge.FloatsR\x06floats\x12(\n" +
 	"\bblow_ups\x18  \x03(\v2\r.kedge.BlowUpR\ablowUps\"N\n" +
 	"\x06Member\x12\x12\n" +
@@ -1352,25 +1361,27 @@ var file_record_proto_goTypes = []any{
 	(*PinNote)(nil),      // 10: kedge.PinNote
 	(*Ledger)(nil),       // 11: kedge.Ledger
 	(*Lease)(nil),        // 12: kedge.Lease
+	(*Atlas)(nil),        // 13: kedge.Atlas
 }
 var file_record_proto_depIdxs = []int32{
 	0,  // 0: kedge.Bundle.ranks:type_name -> kedge.Span
 	2,  // 1: kedge.Bundle.floats:type_name -> kedge.Floats
 	1,  // 2: kedge.Record.bundles:type_name -> kedge.Bundle
 	6,  // 3: kedge.Record.gaps:type_name -> kedge.Gap
-	2,  // 4: kedge.Record.floats:type_name -> kedge.Floats
-	3,  // 5: kedge.Record.blow_ups:type_name -> kedge.BlowUp
-	6,  // 6: kedge.Gaps.gaps:type_name -> kedge.Gap
-	5,  // 7: kedge.Ledger.roster:type_name -> kedge.Member
-	8,  // 8: kedge.Ledger.durable:type_name -> kedge.DurableEntry
-	6,  // 9: kedge.Ledger.gaps:type_name -> kedge.Gap
-	9,  // 10: kedge.Ledger.unfinished:type_name -> kedge.Unfinished
-	10, // 11: kedge.Ledger.pin_notes:type_name -> kedge.PinNote
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	13, // 4: kedge.Record.atlas:type_name -> kedge.Atlas
+	2,  // 5: kedge.Record.floats:type_name -> kedge.Floats
+	3,  // 6: kedge.Record.blow_ups:type_name -> kedge.BlowUp
+	6,  // 7: kedge.Gaps.gaps:type_name -> kedge.Gap
+	5,  // 8: kedge.Ledger.roster:type_name -> kedge.Member
+	8,  // 9: kedge.Ledger.durable:type_name -> kedge.DurableEntry
+	6,  // 10: kedge.Ledger.gaps:type_name -> kedge.Gap
+	9,  // 11: kedge.Ledger.unfinished:type_name -> kedge.Unfinished
+	10, // 12: kedge.Ledger.pin_notes:type_name -> kedge.PinNote
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -1378,6 +1389,7 @@ func file_record_proto_init() {
 	if File_record_proto != nil {
 		return
 	}
+	file_atlas_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
