@@ -29,10 +29,10 @@ type client struct {
 
 func newClient(address string, config *tls.Config) *client {
 	return &client{address, &http.Transport{
-		DialContext:         dialAbortable,
-		TLSClientConfig:     config,
-		TLSHandshakeTimeout: time.Minute,
-		WriteBufferSize:     64 << 10, // keeps a chunk's framing and its data in one write
+		DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			return dial(ctx, address, config)
+		},
+		WriteBufferSize:     mtls.RecordBytes,
 		DisableCompression:  true,
 		MaxIdleConnsPerHost: 4,
 		IdleConnTimeout:     time.Minute,
@@ -126,6 +126,11 @@ func (c *client) Put(ctx context.Context, key string, body io.Reader) error {
 	return cmp.Or(lent.recall(), err)
 }
 
+// PieceBytes is what a client or server sends at once. It leaves room in a record for HTTP's framing.
+const PieceBytes = mtls.RecordBytes - 4<<10
+
+var pieces = sync.Pool{New: func() any { return new([PieceBytes]byte) }}
+
 // loan is a reader that can be taken back: net/http may read a body after its call returns.
 type loan struct {
 	mu   sync.Mutex
@@ -144,6 +149,13 @@ func (r *loan) Read(p []byte) (int, error) {
 		r.err = err
 	}
 	return n, err
+}
+
+// WriteTo makes each piece one record. Otherwise net/http sends 32 KiB at a time.
+func (r *loan) WriteTo(w io.Writer) (int64, error) {
+	piece := pieces.Get().(*[PieceBytes]byte)
+	defer pieces.Put(piece)
+	return io.CopyBuffer(w, struct{ io.Reader }{r}, piece[:])
 }
 
 // recall ends the loan, and returns the reader's own failure, if any.
@@ -187,13 +199,24 @@ func (c *client) Close() error {
 	return nil
 }
 
-// dialAbortable makes connections that discard unsent data when they are closed, so that
+// dial makes connections that discard unsent data when they are closed, so that
 // a cancelled write stops taking the store's bandwidth.
-func dialAbortable(ctx context.Context, network, address string) (net.Conn, error) {
-	conn, err := (&net.Dialer{Timeout: 30 * time.Second}).DialContext(ctx, network, address)
+func dial(ctx context.Context, address string, config *tls.Config) (net.Conn, error) {
+	raw, err := (&net.Dialer{Timeout: 30 * time.Second}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	tcp := conn.(*net.TCPConn)
-	return conn, errors.Join(tcp.SetLinger(0), tcp.SetWriteBuffer(SocketBuffer))
+	tcp := raw.(*net.TCPConn)
+	if err := errors.Join(tcp.SetLinger(0), tcp.SetWriteBuffer(SocketBuffer)); err != nil {
+		tcp.Close()
+		return nil, err
+	}
+	mtls.Unpace(tcp)
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	conn := mtls.Client(tcp, config)
+	if err := conn.Handshake(ctx); err != nil {
+		return nil, err
+	}
+	return conn, nil
 }

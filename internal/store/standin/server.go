@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/mtls"
 	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/store"
 )
@@ -95,19 +96,31 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	})
 	// A client that fails its handshake is told so itself.
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: time.Minute, ErrorLog: log.New(io.Discard, "", 0)}
-	// What a socket has buffered is charged to the budget even if its writer has given up.
-	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
-		if tcp, ok := conn.(*tls.Conn).NetConn().(*net.TCPConn); ok {
-			_ = tcp.SetReadBuffer(store.SocketBuffer) // a closed connection fails by itself
-		}
-		return ctx
-	}
 	defer server.Close()
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := server.Serve(tls.NewListener(listener, s.tls)); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(sealing{listener, s.tls}); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
+}
+
+// sealing is a listener of sealed connections.
+type sealing struct {
+	net.Listener
+	config *tls.Config
+}
+
+func (l sealing) Accept() (net.Conn, error) {
+	raw, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	// What a socket has buffered is charged to the budget even if its writer has given up.
+	if tcp, ok := raw.(*net.TCPConn); ok {
+		_ = tcp.SetReadBuffer(store.SocketBuffer) // a closed connection fails by itself
+	}
+	mtls.Unpace(raw)
+	return mtls.Server(raw, l.config), nil
 }
 
 // operation charges for a file operation, runs it, and reports its error.
@@ -177,7 +190,7 @@ func (s *Server) private(_ http.ResponseWriter, r *http.Request, key string) err
 func (s *Server) get(w http.ResponseWriter, r *http.Request, key string) error {
 	data, err := s.dir.Get(r.Context(), key)
 	if err == nil {
-		s.send(w, r, bytes.NewReader(data), nil)
+		s.send(w, r, bytes.NewReader(data), int64(len(data)), nil)
 	}
 	return err
 }
@@ -193,15 +206,15 @@ func (s *Server) read(w http.ResponseWriter, r *http.Request, key string) error 
 		return err
 	}
 	defer file.Close()
-	s.send(w, r, file, bundleCounter(key, &s.throttle.counters.BytesRead))
+	s.send(w, r, file, length, bundleCounter(key, &s.throttle.counters.BytesRead))
 	return nil
 }
 
-func (s *Server) send(w http.ResponseWriter, r *http.Request, from io.Reader, count *int64) {
+func (s *Server) send(w http.ResponseWriter, r *http.Request, from io.Reader, most int64, count *int64) {
 	body := &transfer{ctx: r.Context(), throttle: &s.throttle, from: from, count: count}
 	defer body.end()
 	// Hiding w's ReadFrom makes the copy use whole turns.
-	if _, err := io.CopyBuffer(struct{ io.Writer }{w}, body, make([]byte, turnBytes)); err != nil {
+	if _, err := io.CopyBuffer(struct{ io.Writer }{w}, body, make([]byte, min(max(1, most), store.PieceBytes))); err != nil {
 		// Only a broken connection tells the client that this is not the whole file.
 		panic(http.ErrAbortHandler)
 	}

@@ -11,9 +11,11 @@ import (
 )
 
 const (
-	// turnBytes is what a transfer moves before it queues again. Its first turn
-	// skips the queue, so a lease or a log entry never waits behind bundles.
+	// turnBytes is the least that a transfer may move before it queues again. Its first
+	// turn skips the queue, so a lease or a log entry never waits behind bundles.
 	turnBytes = 64 << 10
+	// A turn wakes both ends, which costs more than its bytes. So turns grow while each transfer gets this many a second.
+	turnsPerSecond = 4
 	// catchUp is how much unused time running transfers may make up for. Without
 	// it every late timer would be lost bandwidth. An idle store saves up nothing.
 	catchUp = 50 * time.Millisecond
@@ -80,10 +82,11 @@ type transfer struct {
 	count    *int64 // in throttle.counters, or nil
 	moved    int64
 	bulk     bool
+	turn     int // bytes, once it is bulk
 }
 
 func (r *transfer) Read(p []byte) (int, error) {
-	n, err := r.from.Read(p[:min(len(p), turnBytes)])
+	n, err := r.from.Read(p[:min(len(p), max(turnBytes, r.turn))])
 	if n == 0 {
 		return 0, err
 	}
@@ -100,6 +103,12 @@ func (r *transfer) Read(p []byte) (int, error) {
 	}
 	if r.count != nil {
 		*r.count += int64(n)
+	}
+	if r.bulk {
+		r.turn = store.PieceBytes
+		if t.rate > 0 {
+			r.turn = int(min(store.PieceBytes, t.rate/turnsPerSecond/int64(t.clients)))
+		}
 	}
 	until := t.book(n, !r.bulk)
 	t.mu.Unlock()
