@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/bits"
 	"slices"
 	"time"
 
+	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/base/units"
 )
 
@@ -138,10 +140,15 @@ func (p *Pool) Watch(ctx context.Context, squeezed func(*Shortage)) {
 		if shortage != nil {
 			squeezed(shortage)
 		}
+		// Periods of few lengths, so that nodes with unlike room look in the same instant.
+		period := next.Truncate(time.Second)
+		if period == 0 {
+			period = time.Second >> bits.Len64(uint64(time.Second/next))
+		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(next):
+		case <-tick.After(max(leastWatch, period)):
 		case <-p.budget.changed:
 			time.Sleep(leastWatch) // a node's ranks come together
 		}
