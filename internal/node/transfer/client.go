@@ -227,10 +227,22 @@ func (c *Client) Index(ctx context.Context, address string, id uint64) (*bundle.
 // Read fetches a chunk into dst, which has its size. The caller verifies it.
 func (c *Client) Read(ctx context.Context, address string, id uint64, ref bundle.Ref, dst []byte) error {
 	return c.do(ctx, address, request{frame: frame{Kind: opRead, ID: id, Ref: ref}, reply: func(c *conn, f frame) error {
-		if int(f.Length) != len(dst) {
-			return fmt.Errorf("the peer sent %d bytes for %v, which has %d", f.Length, ref, len(dst))
-		}
-		_, err := io.ReadFull(c.chunks(), dst)
-		return err
+		return readInto(dst, c.chunks(), f, ref)
 	}})
+}
+
+// ReadPart fetches the answer to a question of package part into dst, which has its
+// size. An answer holds its own hash, so it is sealed on any wire.
+func (c *Client) ReadPart(ctx context.Context, address string, id uint64, ref bundle.Ref, question, dst []byte) error {
+	return c.do(ctx, address, request{frame: frame{Kind: opReadPart, ID: id, Ref: ref}, body: question, reply: func(c *conn, f frame) error {
+		return readInto(dst, c.sealed, f, ref)
+	}})
+}
+
+func readInto(dst []byte, way io.Reader, f frame, ref bundle.Ref) error {
+	if int(f.Length) != len(dst) {
+		return fmt.Errorf("the peer sent %d bytes of %v, not %d", f.Length, ref, len(dst))
+	}
+	_, err := io.ReadFull(way, dst)
+	return err
 }

@@ -46,6 +46,7 @@ const (
 	opWatch                 // never answered, but for beats
 	opIndex
 	opRead
+	opReadPart // the body is a question of package part
 )
 
 // Replies.

@@ -14,6 +14,7 @@ import (
 
 	"halyard.example/kedge/internal/base/mtls"
 	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/format/part"
 )
 
 // maxShardBytes is the largest shard whose hashes fit in an index.
@@ -129,6 +130,8 @@ func (s *session) answer(ctx context.Context, f frame) error {
 			err = s.beating(ctx, func(ctx context.Context) error { return s.push.Seal(ctx, index) })
 		}
 		return s.reply(nil, err)
+	case f.Kind == opReadPart:
+		return s.part(ctx, f)
 	case f.Length > 0:
 		return errMalformed
 	case f.Kind == opOffer && s.push == nil:
@@ -160,6 +163,22 @@ func (s *session) answer(ctx context.Context, f frame) error {
 		return s.sendBy(s.chunks(), frame{Kind: replyOK}, data, nil)
 	}
 	return errMalformed
+}
+
+func (s *session) part(ctx context.Context, f frame) error {
+	question, err := s.body(f, part.MaxQuestionBytes)
+	if err != nil {
+		return err
+	}
+	data, release, err := s.holder.Read(ctx, f.ID, f.Ref)
+	if err != nil {
+		return s.reply(nil, err)
+	}
+	answer, done, err := part.Cut(question, data)
+	if release(); err == nil {
+		defer done()
+	}
+	return s.reply(answer, err)
 }
 
 func (s *session) chunk(ctx context.Context, f frame) error {

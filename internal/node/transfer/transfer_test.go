@@ -17,6 +17,7 @@ import (
 
 	"halyard.example/kedge/internal/base/creds"
 	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/format/part"
 	"halyard.example/kedge/internal/node/tier"
 	"halyard.example/kedge/internal/store"
 )
@@ -100,6 +101,19 @@ func TestErrorsKeepTheirMeaning(t *testing.T) {
 	require.NoError(t, c.Read(ctx, address, 1, bundle.Ref{}, dst))
 	assert.Equal(t, chunk, dst)
 	assert.Same(t, used, c.idle[0])
+}
+
+func TestAPartOfAChunkComesWithItsHash(t *testing.T) {
+	config := credentials(t)
+	address, _ := serve(t, config)
+	c := NewClient(config, quiet)
+	defer c.Close()
+	question, bytes := part.Ask([]*part.Move{{From: 4, Run: 4}}, 0, int64(len(chunk)))
+	answer, hash := make([]byte, bytes), bundle.Sum(chunk[4:8])
+	assert.ErrorIs(t, c.ReadPart(t.Context(), address, 2, bundle.Ref{}, question, answer), ErrMissing)
+	assert.True(t, Answered(c.ReadPart(t.Context(), address, 1, bundle.Ref{}, question[:1], answer)))
+	require.NoError(t, c.ReadPart(t.Context(), address, 1, bundle.Ref{}, question, answer))
+	assert.Equal(t, append([]byte("only"), hash[:]...), answer)
 }
 
 func TestADeadIdleConnectionIsReplaced(t *testing.T) {
