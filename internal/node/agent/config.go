@@ -17,6 +17,7 @@ import (
 	"halyard.example/kedge/internal/launch/topology"
 	"halyard.example/kedge/internal/node/snapshot"
 	"halyard.example/kedge/internal/node/tier"
+	"halyard.example/kedge/internal/node/transfer"
 )
 
 // Config has a field for each flag of `kedge agent`, whose help describes them.
@@ -27,6 +28,7 @@ type Config struct {
 	Allocation                   string
 	Memory, Disk, DrainRate      int64
 	Diskless                     bool
+	Wire                         transfer.Wire
 	Keep, KeepDurable, Copies    int
 	Nodes, StoreSlots            int
 	RestoreWait, AttemptDeadline time.Duration

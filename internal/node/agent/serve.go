@@ -11,6 +11,7 @@ import (
 
 	"halyard.example/kedge/internal/base/creds"
 	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/mtls"
 	"halyard.example/kedge/internal/control/cluster"
 	"halyard.example/kedge/internal/node/snapshot"
 	"halyard.example/kedge/internal/node/transfer"
@@ -70,13 +71,15 @@ func (a *Agent) serve(join func(context.Context, cluster.Config, cluster.Node) e
 		return err
 	}
 	peers := transfer.NewClient(credentials, a.Log)
+	peers.Wire = c.Wire
 	defer peers.Close()
 	a.saver.Peers, a.sources.Peers = peers, peers
 	hello := c.hello(c.advertised(control), transfer.Join(addresses))
 	a.serving.Go(func() {
-		transfer.Serve(a.Life, data, transfer.Named(credentials, hello.DataAddress), a.held, c.AttemptDeadline)
+		c.Wire.Serve(a.Life, data, transfer.Named(credentials, hello.DataAddress), a.held, c.AttemptDeadline)
 	})
-	a.Log.Info("agent started", "domain", c.Domain, "socket", c.Socket, "address", hello.DataAddress, "control", hello.ControlAddress, "dir", c.Dir, "memory", c.Memory)
+	a.Log.Info("agent started", "domain", c.Domain, "socket", c.Socket, "address", hello.DataAddress, "control", hello.ControlAddress, "dir", c.Dir, "memory", c.Memory,
+		"wire", c.Wire.String(), "cipher", mtls.Cipher())
 	return join(a.Life, cluster.Config{Hello: hello, Listener: control, Store: a.store, TLS: credentials, Dir: records, Log: a.Log}, a)
 }
 

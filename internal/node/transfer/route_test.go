@@ -20,7 +20,7 @@ func listener(t *testing.T) net.Listener {
 }
 
 func serveAs(t *testing.T, l net.Listener, config *tls.Config, peer string) {
-	go Serve(t.Context(), l, Named(config, peer), holder{}, time.Minute)
+	go Encrypted.Serve(t.Context(), l, Named(config, peer), holder{}, time.Minute)
 }
 
 // Each listener stands for one of a peer's networks.

@@ -49,11 +49,6 @@ type server struct {
 	pushes   sync.Map // of Receiver, by a random ID
 }
 
-// Serve is Encrypted.Serve.
-func Serve(ctx context.Context, listener net.Listener, config *tls.Config, holder Holder, patience time.Duration) {
-	Encrypted.Serve(ctx, listener, config, holder, patience)
-}
-
 // Serve answers peers that use the same wire, until ctx ends. It gives up a push that is not sealed within patience.
 func (w Wire) Serve(ctx context.Context, listener net.Listener, config *tls.Config, holder Holder, patience time.Duration) {
 	s := &server{holder: holder, patience: patience}

@@ -79,7 +79,7 @@ func serve(t testing.TB, config *tls.Config) (address string, h holder) {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	h = holder{make(chan struct{}, 1)}
-	go Serve(t.Context(), l, config, h, time.Minute)
+	go Encrypted.Serve(t.Context(), l, config, h, time.Minute)
 	return l.Addr().String(), h
 }
 
