@@ -25,6 +25,11 @@ sorts the joined list. 25.05 has the same two lines, and differs in how a node f
 not trusted. The layout now trades nodes until the parts are in Slurm's order: n0,n3,n2 and n5,n4. That moves one
 more node's ranks for each later part, at the same time as the spare's fetch. Both versions pass.
 
+## Open MPI 5
+5.0.11 joins two `-machinefile` options into one name, which it cannot open. With one file, the second program finds no
+nodes. `--default-hostfile` alone placed the ranks rightly, but srun then got no list of nodes, so it would have waited for a dead one.
+`ras ^slurm` put ranks on the wrong nodes. What works is the whole list as the machine file, and the later programs' hosts as the default one.
+
 ## The wrapper on 25.05
 Every job took 3 s longer to end, and its agents' step was then killed. The first guess was that srun no longer passed on the end of
 its input, but `cat` saw it at once. `ps` showed the agent and its watcher as zombies under a shell that slept in `wait`,

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,12 +14,15 @@ import (
 type launcher int
 
 const (
-	none    launcher = iota // the supervisor does
-	script                  // some command, which is only given variables
-	srun                    // Slurm's own
-	mpirun                  // MPICH, Intel MPI and their kin, which pass on the whole environment
-	openMPI                 // passes on only the variables that it is told to
+	none     launcher = iota // the supervisor does
+	script                   // some command, which is only given variables
+	srun                     // Slurm's own
+	mpirun                   // MPICH, Intel MPI and their kin, which pass on the whole environment
+	openMPI                  // passes on only the variables that it is told to
+	openMPI5                 // and takes only one machine file
 )
+
+var beforeVersion5 = regexp.MustCompile(`\) [1-4]\.`)
 
 func launcherOf(c *Config) launcher {
 	// Debian installs mpirun.openmpi and mpiexec.mpich beside the plain names.
@@ -28,10 +32,13 @@ func launcherOf(c *Config) launcher {
 		return srun
 	case name == "mpirun" || name == "mpiexec":
 		version, _ := exec.Command(c.Command[0], "--version").Output()
-		if bytes.Contains(version, []byte("open-mpi.org")) {
+		switch {
+		case !bytes.Contains(version, []byte("open-mpi.org")):
+			return mpirun
+		case beforeVersion5.Match(version):
 			return openMPI
 		}
-		return mpirun
+		return openMPI5
 	case c.Launcher || c.inSlurm():
 		return script
 	}

@@ -36,16 +36,26 @@ func writeHosts(dir, name string, hosts []string) (string, error) {
 }
 
 // placeOpenMPI gives each program its ranks' hosts and Kedge's variables: both
-// options apply only to the program that they precede.
-func placeOpenMPI(args, hosts, env []string, dir string) ([]string, error) {
+// options apply only to the program that they precede. In version 5 the one machine
+// file names all the nodes to use, and the later programs share the default one.
+func placeOpenMPI(l launcher, args, hosts, env []string, dir string) ([]string, error) {
 	all := programs(args)
 	for i, p := range all {
 		ranks := p.number(rankOptions...)
-		file, err := writeHosts(dir, fmt.Sprint("hosts.", i), hosts[:ranks])
+		own := hosts[:ranks]
+		if l == openMPI5 {
+			own = hosts
+		}
+		file, err := writeHosts(dir, fmt.Sprint("hosts.", i), own)
 		if err != nil {
 			return nil, err
 		}
-		hosts, all[i].options = hosts[ranks:], slices.Concat([]string{"-machinefile", file}, exportOptions(env), p.options)
+		hosts, all[i].options = hosts[ranks:], slices.Concat(exportOptions(env), p.options)
+		if l == openMPI || i == 0 {
+			all[i].options = slices.Concat([]string{"-machinefile", file}, all[i].options)
+		} else if i == 1 {
+			all[0].options = slices.Concat([]string{"--default-hostfile", file}, all[0].options)
+		}
 	}
 	// Otherwise it sorts the hosts, and a spare would move every rank after its own.
 	if _, mapped := findOption(args, "map-by", "N", "npernode", "npersocket", "pernode", "bynode", "rankfile"); !mapped {

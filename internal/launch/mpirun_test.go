@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"os"
 	"os/exec"
 	"strings"
 	"testing"
@@ -21,4 +22,16 @@ func TestMPICHsProxiesAreNumberedByTheMachineFile(t *testing.T) {
 	require.Equal(t, "1\n", string(out))
 
 	require.Empty(t, hydraEnv(strings.Fields("-launcher ssh true"), []string{"n0"}), "ssh would take the words for its own")
+}
+
+func TestOpenMPI5GetsOneMachineFile(t *testing.T) {
+	args, err := placeOpenMPI(openMPI5, strings.Fields("-n 1 true : -n 1 true : -n 1 true"), []string{"a", "c", "b"}, nil, t.TempDir())
+	require.NoError(t, err)
+	require.Equal(t, 1, strings.Count(strings.Join(args, " "), " -machinefile "))
+	for option, want := range map[string]string{"-machinefile": "a\nc\nb\n", "--default-hostfile": "c\nb\n"} {
+		file, _ := programs(args)[0].cut(option)
+		text, err := os.ReadFile(file)
+		require.NoError(t, err)
+		require.Equal(t, want, string(text))
+	}
 }

@@ -135,8 +135,8 @@ func (s *site) placeOnHosts(p plan, args, env []string) (_, _ []string, err erro
 	}
 	switch {
 	case s.alone:
-	case s.launcher == openMPI:
-		args, err = placeOpenMPI(args, hosts, env, s.scratch)
+	case s.launcher >= openMPI:
+		args, err = placeOpenMPI(s.launcher, args, hosts, env, s.scratch)
 	case s.launcher == mpirun:
 		if s.inSlurm() {
 			env = append(env, hydraEnv(args, hosts)...)
