@@ -2,7 +2,6 @@ package launch
 
 import (
 	"context"
-	"crypto/rand"
 	"os"
 	"os/exec"
 	"slices"
@@ -25,7 +24,7 @@ func (s *site) openAlone(ctx context.Context, emit func(Event)) error {
 	}
 	s.alone = true
 	s.AgentFlags = slices.Concat([]string{"--domain", host, "--listen", "127.0.0.1:0"}, s.AgentFlags)
-	return s.startAgents([]string{host}, rand.Text(), ownAgent, emit)
+	return s.startAgents([]string{host}, newAllocation(), ownAgent, emit)
 }
 
 // startedByHand reports whether the store's last agents belonged to no allocation. They

@@ -76,7 +76,12 @@ func (s *supervisor) fail(cause string, crash bool) {
 	}
 	loop := fmt.Sprintf("the job failed %s in a row %s", health.Count(s.failures, "time"), since)
 	if !crash || !s.fallBack(loop) {
-		s.end(Result{Outcome: GaveUp, Reason: fmt.Sprintf("%s; the last time, %s. Look at its output, or go back with `kedge rollback`", loop, cause)})
+		advice := "Look at its output"
+		// A launch that the leader never let begin, as with another rank count, did not fail for its checkpoint.
+		if s.run() != nil && newest(s.status) != nil {
+			advice += ", or go back with `kedge rollback`"
+		}
+		s.end(Result{Outcome: GaveUp, Reason: fmt.Sprintf("%s; the last time, %s. %s", loop, cause, advice)})
 	}
 }
 

@@ -18,8 +18,11 @@ const (
 
 // narrator finds what the job's log must say of its checkpoints.
 type narrator struct {
-	resumed  uint64 // the checkpoint last reported as restored
-	refusal  string // as last reported
+	resumed  uint64             // the checkpoint last reported as restored
+	refusal  string             // as last reported
+	missed   map[[2]uint64]bool // pins, by their events' epoch and serial
+	skips    uint64             // in all, when the events were last read
+	read     time.Time          // and that time
 	saving   trouble
 	draining trouble
 }
@@ -53,9 +56,34 @@ func (s *supervisor) narrate() {
 	}
 	s.narrateResume()
 	s.narrateDraining()
+	s.narratePins()
 	if refusal := s.status.Refusal; refusal != "" && refusal != s.narrator.refusal && s.launches > 0 {
 		s.narrator.refusal = refusal
 		s.say("saving", "the job may not begin: %s", refusal)
+	}
+}
+
+// needsEvents reports whether a pin may have been missed. Events make a status much longer.
+func (s *supervisor) needsEvents() bool {
+	return s.phase == settling || countSkips(s.last) != s.narrator.skips && s.now.Sub(s.narrator.read) >= time.Second
+}
+
+func countSkips(status *pb.Status) (sum uint64) {
+	for _, n := range status.GetTotals().GetSkips() {
+		sum += n
+	}
+	return sum
+}
+
+func (s *supervisor) narratePins() {
+	if len(s.status.Events) > 0 {
+		s.narrator.skips, s.narrator.read = countSkips(s.status), s.now
+	}
+	for _, e := range s.status.Events {
+		if key := [2]uint64{s.status.Epoch, e.Serial}; e.Kind == "pin-missed" && s.first != nil && e.UnixMs >= s.first.NowUnixMs && !s.narrator.missed[key] {
+			s.narrator.missed[key] = true
+			s.say("saving", "the pin of step %d was missed: %s", e.Step, e.Detail)
+		}
 	}
 }
 

@@ -113,3 +113,18 @@ func TestTheDeadlineLeavesTimeForThePins(t *testing.T) {
 	require.InDelta(t, 3*1.5*time.Hour.Seconds(), end.Sub(w.clock).Seconds(), 2*maxMargin.Seconds())
 	w.wantSaid(1, "2 pins to drain first")
 }
+
+func TestAMissedPinIsInTheLogAndItsLastLine(t *testing.T) {
+	w := newWorld(t, 2, Config{})
+	w.pass(time.Second)
+	require.False(t, w.needsEvents())
+	w.state.Totals = &pb.Totals{Skips: map[string]uint64{"memory": 1}}
+	w.pass(time.Second)
+	require.True(t, w.needsEvents())
+	w.state.Events = []*pb.Event{{Serial: 1, Kind: "pin-missed", Step: 3, UnixMs: -1}, {Serial: 2, Kind: "pin-missed", Step: 26, Detail: "no memory"}}
+	w.pass(time.Second)
+	require.False(t, w.needsEvents())
+	w.step(&exit{})
+	w.wantSaid(1, "the pin of step 26 was missed: no memory")
+	w.wantEnd(Finished, "it missed 1 pin")
+}

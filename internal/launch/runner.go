@@ -84,10 +84,15 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 		default:
 		}
 		var err error
-		if o.status, err = r.status(ctx); err != nil && !answered && !r.site.agents.starting() {
+		if o.status, err = r.ask(ctx, o.exit != nil || s.needsEvents()); err != nil && !answered && !r.site.agents.starting() {
 			return Result{}, r.site.agents.explain(err)
 		}
 		answered, o.silence = answered || err == nil, err
+		if s.launches == 0 {
+			if err := r.site.checkFree(o.status); err != nil {
+				return Result{}, err
+			}
+		}
 		o.now, o.signals, o.allocationEnd = time.Now(), r.signalsSoFar(), r.site.limit.end()
 		if len(o.signals) > 0 && r.site.agents.gone() {
 			return Result{}, errAgentsEnded

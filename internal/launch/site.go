@@ -22,16 +22,17 @@ import (
 // site is where a job runs. It knows how to start processes there.
 type site struct {
 	*Config
-	shape    shape
-	launcher launcher
-	local    *local.Cluster // nil on real machines
-	agents   *agents        // nil if others started them
-	limit    *timeLimit     // nil outside Slurm
-	job      []component    // nil outside Slurm
-	parts    []part         // of the command, in Slurm
-	alone    bool           // the job and its one agent are on this machine
-	unguard  func()
-	scratch  string // holds what a launcher reads at its start
+	shape      shape
+	launcher   launcher
+	local      *local.Cluster // nil on real machines
+	agents     *agents        // nil if others started them
+	limit      *timeLimit     // nil outside Slurm
+	job        []component    // nil outside Slurm
+	parts      []part         // of the command, in Slurm
+	allocation string         // of the agents that it started
+	alone      bool           // the job and its one agent are on this machine
+	unguard    func()
+	scratch    string // holds what a launcher reads at its start
 }
 
 // openSite fills in what c leaves to the site: the store and spares.
@@ -54,7 +55,7 @@ func openSite(ctx context.Context, c *Config, emit func(Event)) (s *site, err er
 	case c.LocalDir != "":
 		err = s.openLocal()
 	case len(c.Hosts) > 0:
-		err = s.openHosts(ctx, c.Hosts, rand.Text(), s.shellAgents, emit)
+		err = s.openHosts(ctx, c.Hosts, newAllocation(), s.shellAgents, emit)
 	case c.inSlurm():
 		err = s.openSlurm(ctx, emit)
 	default:
@@ -107,12 +108,25 @@ func (s *site) startAgents(hosts []string, allocation string, start agentStarter
 	if err := checkWritable(s.Store); err != nil {
 		return err
 	}
-	s.shape.names, s.shape.joining = hosts, true
+	s.shape.names, s.shape.joining, s.allocation = hosts, true, allocation
 	emit(Event{Kind: "agents", Text: "starting agents on " + list(hosts)})
 	argv := slices.Concat([]string{s.Kedge, "agent", "--store", s.Store, "--allocation", allocation, "--nodes", strconv.Itoa(len(hosts))}, s.AgentFlags)
 	var err error
 	s.agents, err = startAgents(s.Config, hosts, argv, start)
 	return err
+}
+
+// newAllocation names agents that last only as long as this supervisor.
+func newAllocation() string { return runPrefix + rand.Text() }
+
+// checkFree refuses a cluster whose agents would end with the supervisor that this one replaced.
+func (s *site) checkFree(status *pb.Status) error {
+	allocation := byName(status)[status.GetLeader()].GetHello().GetAllocation()
+	launched := strings.HasPrefix(status.GetRun().GetId(), runPrefix) && status.Run.Connected > 0
+	if strings.HasPrefix(allocation, runPrefix) && allocation != s.allocation || strings.HasPrefix(allocation, "slurm-") && launched {
+		return fault.New(fault.Denied, "another `kedge run` has a job on this store; stop it with `kedge halt`, or give this one a store of its own")
+	}
+	return nil
 }
 
 // checkWritable refuses a store that cannot be made, which agents would wait for as for one that is down.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/ops/health"
 )
 
 const (
@@ -106,9 +107,10 @@ type supervisor struct {
 func newSupervisor(c Config, shape shape, name string, now time.Time) *supervisor {
 	return &supervisor{
 		Config: c, name: name, since: now,
-		layout: layout{shape: shape, spares: c.Spares, joined: now, shunned: map[string]bool{}},
-		watch:  watch{hangAfter: c.HangAfter},
-		stop:   stopper{started: now, given: c.Deadline, wait: c.StopWait},
+		layout:   layout{shape: shape, spares: c.Spares, joined: now, shunned: map[string]bool{}},
+		narrator: narrator{missed: map[[2]uint64]bool{}},
+		watch:    watch{hangAfter: c.HangAfter},
+		stop:     stopper{started: now, given: c.Deadline, wait: c.StopWait},
 	}
 }
 
@@ -308,6 +310,9 @@ func (s *supervisor) settle() {
 	if s.result.requeue && !s.result.starved && s.status != nil && (s.launches == 0 || newest(s.status).GetId() <= newest(s.first).GetId()) {
 		s.result.requeue = false
 		s.result.Reason += "; it saved no checkpoint" + cmp.Or(skips(run), ", so it needs a longer allocation")
+	}
+	if missed := len(s.narrator.missed); missed > 0 {
+		s.result.Reason += "; it missed " + health.Count(missed, "pin")
 	}
 	s.out.result = &s.result
 }

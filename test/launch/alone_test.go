@@ -27,6 +27,9 @@ func TestOneMachineNeedsOnlyAStore(t *testing.T) {
 			command := append(words("run --store", store, "--agent=--dir="+filepath.Join(dir, "disk"), "--"), words(launcher)...)
 			j := start(t, command, model(t))
 			j.awaitSave(1)
+			twin := start(t, command, model(t))
+			twin.wantExit(10)
+			require.Contains(t, twin.said(), "another `kedge run` has a job")
 			require.NoError(t, j.cmd.Process.Signal(syscall.SIGINT))
 			end := j.wantStopped(store)
 
