@@ -9,16 +9,18 @@ scratch=$(mktemp -d /var/tmp/kedge-planted-XXXXXX)
 trap 'rm -rf "$scratch"' EXIT
 wanted=" $* " missed=0
 
-# plant BUG SCENARIO FILE SED-SCRIPT
+# plant BUG SCENARIO FILES SED-SCRIPT. A bug is in several files if a second guard would hide it.
 plant() {
   [[ $wanted == "  " || $wanted == *" $1 "* ]] || return 0
   rm -rf "$scratch/tree" && mkdir "$scratch/tree"
   git archive HEAD | tar -xC "$scratch/tree"
-  sed -i "$4" "$scratch/tree/$3"
-  if git show "HEAD:$3" | cmp -s - "$scratch/tree/$3"; then
-    echo "$1 no longer applies to $3; update its line in $0" >&2
-    exit 2
-  fi
+  for file in $3; do
+    sed -i "$4" "$scratch/tree/$file"
+    if git show "HEAD:$file" | cmp -s - "$scratch/tree/$file"; then
+      echo "$1 no longer applies to $file; update its line in $0" >&2
+      exit 2
+    fi
+  done
   go -C "$scratch/tree" build -trimpath -o ../kedge ./cmd/kedge
   "$scratch/kedge" chaos run --dir "$scratch/runs" --checkpoints 2000 "$2" >"$scratch/out" 2>&1 || true
   if found=$(grep -m1 -oE 'promise [0-9]+: .{,150}' "$scratch/out"); then
@@ -31,10 +33,10 @@ plant() {
 
 plant early-commit unsent internal/control/coordinator/copies.go 's/len(domains) >= c.copiesWanted()/len(domains) >= 1/'
 plant same-rack-partner each-rack internal/control/coordinator/members.go 's/return n.hello.Domain/return n.hello.Name/'
-plant unsynced-bundle unsynced internal/node/tier/file.go 's/file.Sync(), //; s/err := syncPath(f.disk.dir)/err := error(nil)/'
-plant unsynced-record unsynced internal/store/directory_write.go 's/file.Sync(), //'
+plant unsynced-bundle unsynced internal/node/tier/file.go 's/file.Sync(), //; s/err := vfs.Sync(f.disk.dir)/err := error(nil)/'
+plant unsynced-record unsynced "internal/store/directory_write.go internal/base/vfs/sync.go" 's/file.Sync(), //; s/^\treturn f.Sync()/\treturn nil/'
 plant collected-pin operator internal/control/catalog/policy.go 's/case c.Pinned(id), /case /'
-plant reused-id damage-all internal/control/catalog/catalog.go 's/c.LastId++ .. so that every reset.*/c.LastId -= c.LastId % epochSpan/'
+plant reused-id damage-all "internal/control/catalog/catalog.go internal/control/coordinator/collect.go" 's/newest == c.cat.LastId/newest >= c.cat.LastId/; s/c.LastId++ .. so that every reset.*/c.LastId -= c.LastId % epochSpan/'
 plant unguarded-chunk rival-runs client/c/guard.c 's/{span.address, span.address + span.bytes}, true/{span.address, span.address + span.bytes \/ 8192 * 4096}, true/'
 plant unverified-read damage internal/format/bundle/index.go 's/if Sum(data) != x.Hash(ref)/if false/'
 plant no-floor damage-all internal/control/catalog/policy.go 's/ && k.Record.Id >= c.Next.Floor//'
@@ -48,7 +50,7 @@ plant saved-before-durable one-rack internal/control/coordinator/viastore.go 's/
 plant unrestored-run-saves unrestored internal/control/coordinator/continues.go 's/case run.Continues || /case true || /'
 plant rewound-run-saves unrestored internal/control/coordinator/continues.go 's/a.step < run.Verdict.Step/false/'
 plant good-run-refused kill-rank internal/control/coordinator/continues.go 's/ || run.Verdict != nil//'
-plant log-trusted old-data internal/format/ledger/drains.go 's/len(unlisted) == 0/len(unlisted) >= 0/'
+plant log-trusted old-data "internal/format/ledger/drains.go internal/format/ledger/sweep.go" 's/len(unlisted) == 0/len(unlisted) >= 0/; s/if slices.Contains(stored.Tombstones, d.Dir) /if true /'
 plant recovered-unpinned old-log internal/control/epoch/salvage.go 's/s.pin(d.Id, foundNote)/_ = d/'
 plant lost-for-good late-file internal/control/coordinator/search.go 's/c.noteFound(k.Record)/_ = k/'
 plant pins-left-behind stranded-pins internal/control/coordinator/drain_command.go 's/} else if len(stranded) == 0 {/} else if len(stranded) >= 0 {/'

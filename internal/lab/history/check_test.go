@@ -194,6 +194,7 @@ func TestBadHistoriesBreakTheirPromise(t *testing.T) {
 		{"an error with no cause", 1, three().launch("s").both(Event{Op: Restore, Code: Lost})},
 		{"listed as lost with no cause", 1, three().list(one, two, entry(3, "lost"))},
 		{"durable but not in the store", 2, three().drain(3).harm(Wipe, "a", "b", "c").launch("s").both(Event{Op: Probe, Code: Unreachable})},
+		{"lost, though its files are back", 2, three().drain(3).harm(Wipe, "a", "b").harm(Corrupt, "").add(Event{Op: Whole, ID: 3}).lasting().launch("s").both(nothingLeft)},
 		{"given up on for one absent domain", 1, three().harm(Kill, "c").lasting().launch("s").both(Event{Op: Probe, Code: Unreachable})},
 		{"a round voided long after a fault", 1, three().harm(Cut, "c").wait(6 * time.Second).launch("s").both(probeAgain)},
 		{"a rank that left before its run was ended", 1, three().add(Event{Op: Stop, Note: "r"}).launch("s").both(rankLeft).add(Event{Op: Stop, Note: "s"})},

@@ -64,12 +64,17 @@ func (c *checker) harmTo(k *commit, e *Event) harm {
 	return h
 }
 
+// knownWhole reports whether k had a good copy of each shard within reach all through e, whatever harm came before.
+func (c *checker) knownWhole(k *commit, e *Event) bool {
+	return slices.ContainsFunc(c.events[Whole], func(w *Event) bool {
+		return w.ID == k.id && !c.before(e.Call, w.Call) && !c.before(w.end(), e.end())
+	})
+}
+
 // mayMiss reports whether the promises allow k to be out of reach during e.
 func (c *checker) mayMiss(k *commit, e *Event) bool {
-	for _, w := range c.events[Whole] {
-		if w.ID == k.id && !c.before(e.Call, w.Call) && !c.before(w.end(), e.end()) {
-			return false
-		}
+	if c.knownWhole(k, e) {
+		return false
 	}
 	h := c.harmTo(k, e)
 	if c.before(k.durable, e.Call) {
@@ -227,7 +232,7 @@ func (c *checker) judgeFailure(e *Event) {
 	// A newer checkpoint, of which nobody heard, may be the one that failed.
 	h := c.harmTo(k, e)
 	lost := e.saysLost()
-	if lost && h.tooMuch() || c.mayMiss(k, e) && (lost || c.mayMissFloor(e)) {
+	if lost && h.tooMuch() && !c.knownWhole(k, e) || c.mayMiss(k, e) && (lost || c.mayMissFloor(e)) {
 		return
 	}
 	if !lost && (c.interrupted(e) || c.deserted(e)) {
