@@ -82,7 +82,7 @@ func (s *supervisor) narratePins() {
 	for _, e := range s.status.Events {
 		if key := [2]uint64{s.status.Epoch, e.Serial}; e.Kind == "pin-missed" && s.first != nil && e.UnixMs >= s.first.NowUnixMs && !s.narrator.missed[key] {
 			s.narrator.missed[key] = true
-			s.say("saving", "the pin of step %d was missed: %s", e.Step, e.Detail)
+			s.say("saving", "step %d: %s", e.Step, e.Detail)
 		}
 	}
 }

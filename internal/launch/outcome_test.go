@@ -121,10 +121,10 @@ func TestAMissedPinIsInTheLogAndItsLastLine(t *testing.T) {
 	w.state.Totals = &pb.Totals{Skips: map[string]uint64{"memory": 1}}
 	w.pass(time.Second)
 	require.True(t, w.needsEvents())
-	w.state.Events = []*pb.Event{{Serial: 1, Kind: "pin-missed", Step: 3, UnixMs: -1}, {Serial: 2, Kind: "pin-missed", Step: 26, Detail: "no memory"}}
+	w.state.Events = []*pb.Event{{Serial: 1, Kind: "pin-missed", Step: 3, UnixMs: -1}, {Serial: 2, Kind: "pin-missed", Step: 26, Detail: "a pin was missed"}}
 	w.pass(time.Second)
 	require.False(t, w.needsEvents())
 	w.step(&exit{})
-	w.wantSaid(1, "the pin of step 26 was missed: no memory")
+	w.wantSaid(1, "step 26: a pin was missed")
 	w.wantEnd(Finished, "it missed 1 pin")
 }
