@@ -63,6 +63,10 @@ groups:
         expr: kedge_pins_missed > 0
         labels: {severity: warning}
         annotations: {summary: "A checkpoint that the job wanted to keep was skipped."}
+      - alert: KedgeBlowUp
+        expr: kedge_blow_ups > 0
+        labels: {severity: critical}
+        annotations: {summary: "The model's state has gained NaNs or infinities. `kedge status` names the last clean checkpoint."}
       - alert: KedgeStraggler
         expr: kedge_node_late >= 3
         labels: {severity: warning}

@@ -16,7 +16,8 @@ func init() {
 		Long: `List the checkpoints that are kept, oldest first.
 
 A saved checkpoint survives the loss of any one domain. A durable one is in the
-store too. If no cluster runs, the durable ones are listed from the store.`,
+store too. If no cluster runs, the durable ones are listed from the store.
+KEPT FOR gives each reason why a checkpoint is not deleted.`,
 		Example: `  kedge list --store /scratch/job1
   kedge list --json | jq '.[-1].step'`,
 	}, usualTimeout, func(ctx context.Context, c *console.Console, _ uint64) error {

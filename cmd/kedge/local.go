@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"halyard.example/kedge/internal/format/retention"
 	"halyard.example/kedge/internal/launch/local"
 )
 
@@ -45,7 +46,7 @@ func localUpCommand(dir *string) *cobra.Command {
   kedge local up --dir /var/tmp/k --rack-sizes 4,2,1 --spares 2 -- --interval 10s`,
 		Args: onlyAfterDash,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			cfg.Dir, cfg.AgentArgs = *dir, args
+			cfg.Dir, cfg.AgentArgs = *dir, append(cfg.AgentArgs, args...)
 			cluster, err := local.Up(cmd.Context(), cfg)
 			if err != nil {
 				return err
@@ -63,7 +64,11 @@ func localUpCommand(dir *string) *cobra.Command {
 	flags.StringVar(&cfg.Memory, "memory", "", "each agent's memory cap, such as 1GiB")
 	flags.StringVar(&cfg.Disk, "disk", "", "each agent's disk cap")
 	flags.IntVar(&cfg.Keep, "keep", 0, "saved checkpoints to keep (default: the agent's)")
-	flags.IntVar(&cfg.KeepDurable, "keep-durable", 0, "durable checkpoints to keep (default: the agent's)")
+	flags.Func("keep-durable", retention.Usage+" (default: the agent's)", func(rule string) error {
+		cfg.AgentArgs = append(cfg.AgentArgs, "--keep-durable", rule)
+		_, err := retention.Parse(rule)
+		return err
+	})
 	flags.IntVar(&cfg.Copies, "copies", 0, "domains that hold each shard (default: the agent's)")
 	flags.DurationVar(&cfg.RestoreWait, "restore-wait", 0, "how long a restore waits for unreachable nodes (default 10s)")
 	flags.StringVar(&cfg.StoreRate, "store-rate", "", "bandwidth of each store server, such as 100MB/s (default: no limit)")

@@ -7,11 +7,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"halyard.example/kedge/internal/base/units"
+	"halyard.example/kedge/internal/format/retention"
 	"halyard.example/kedge/internal/ops/plan"
 )
 
 func init() {
 	c := plan.Config{State: 40e9, MemoryRate: 40e9, NetworkRate: 5e9, DiskRate: 5e9, StoreRate: 40e9}
+	rule := retention.Rule{Last: 2}
 	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "plan",
@@ -23,6 +25,7 @@ kedge bench job and kedge doctor. No cluster is needed.`,
   kedge plan --nodes 512 --state 96GB --store-rate 20GB/s --allocation-time 12h --compression 2 --json`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			c.KeepDurable, c.KeepTerms = rule.Last, rule.Terms
 			report, err := plan.Make(cmd.Context(), c)
 			if err != nil {
 				return err
@@ -53,7 +56,8 @@ kedge bench job and kedge doctor. No cluster is needed.`,
 	flags.DurationVar(&c.NodeFailure, "node-failure", 3*time.Hour, "mean time between node failures in the whole machine; 0 for never")
 	flags.DurationVar(&c.RackFailure, "rack-failure", 30*24*time.Hour, "mean time between losses of a whole rack; 0 for never")
 	flags.IntVar(&c.Keep, "keep", 2, "saved checkpoints to keep")
-	flags.IntVar(&c.KeepDurable, "keep-durable", 2, "durable checkpoints to keep")
+	flags.Var(&rule, "keep-durable", retention.Usage)
+	flags.DurationVar(&c.Step, "step", 0, "the time of one step, if --keep-durable counts steps")
 	flags.IntVar(&c.Copies, "copies", 2, "domains that hold each shard")
 	flags.IntVar(&c.Runs, "runs", 8, "runs to average, each with its own failures")
 	flags.Uint64Var(&c.Seed, "seed", 1, "decides the failures")

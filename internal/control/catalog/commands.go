@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"unicode/utf8"
@@ -9,6 +10,7 @@ import (
 
 	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/retention"
 )
 
 // longestNote is in characters. Every entry of the store log repeats every note.
@@ -20,6 +22,7 @@ type Reach struct {
 	Visible func(*pb.Checkpoint) bool // it may be named
 	Whole   Whole
 	Lost    func(*pb.Checkpoint) bool // no absent node could make it whole
+	Asked   retention.Rule            // by the agents that are running
 	Where   string                    // ends "there is no checkpoint 7"
 }
 
@@ -46,13 +49,16 @@ func CheckNote(note string) error {
 	return nil
 }
 
-// Decide works out a PIN, UNPIN, ROLLBACK or RESET, and changes nothing.
+// Decide works out a PIN, UNPIN, ROLLBACK, RESET or KEEP, and changes nothing.
 func (c Catalog) Decide(command *pb.Command, reach Reach) (*Change, error) {
 	change := &Change{ID: command.Id}
 	if command.Verb == pb.Command_RESET {
 		change.add(&pb.Entry{Op: &pb.Entry_ResetJob{ResetJob: true}}, &pb.Event{Kind: "reset"})
 		change.EndsRun = true
 		return change, nil
+	}
+	if command.Verb == pb.Command_KEEP {
+		return c.replaceRule(command, reach)
 	}
 	k, err := c.Named(command, reach)
 	switch {
@@ -65,17 +71,18 @@ func (c Catalog) Decide(command *pb.Command, reach Reach) (*Change, error) {
 	case reach.Lost(k):
 		return nil, fault.New(fault.Lost, "checkpoint %d is lost; if its files are back, `kedge verify` finds it again, and `kedge list` shows the others", k.Record.Id)
 	default:
-		change.pin(k, command.Note)
+		// The note is written anew, which dismisses a blow-up that it was for.
+		change.pin(k, &pb.PinNote{Text: cmp.Or(command.Note, PinNote(c.Next, k.Record.Id))})
 	}
 	return change, CheckNote(command.Note)
 }
 
-func (ch *Change) pin(k *pb.Checkpoint, note string) {
+func (ch *Change) pin(k *pb.Checkpoint, note *pb.PinNote) {
 	id := k.Record.Id
-	if note != "" {
-		ch.Entries = append(ch.Entries, Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Note{Note: &pb.PinNote{Id: id, Text: note}}}))
+	if note.Id = id; note.Text != "" {
+		ch.Entries = append(ch.Entries, Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Note{Note: note}}))
 	}
-	ch.add(&pb.Entry{Op: &pb.Entry_Pin{Pin: id}}, &pb.Event{Kind: "pin", Id: id, Step: k.Record.Step, Detail: note})
+	ch.add(&pb.Entry{Op: &pb.Entry_Pin{Pin: id}}, &pb.Event{Kind: "pin", Id: id, Step: k.Record.Step, Detail: note.Text})
 }
 
 // Named returns the checkpoint that a command names by its ID or its step. Of
@@ -112,7 +119,7 @@ func (c Catalog) rollback(source *pb.Checkpoint, pinNewer bool, reach Reach) (*C
 	change := &Change{EndsRun: true, ID: c.LastId + 1, Source: source}
 	for _, k := range c.Checkpoints {
 		if pinNewer && k.Record.Id > id && !k.PassedOver && !c.Pinned(k.Record.Id) && reach.Visible(k) && reach.Whole(k) {
-			change.pin(k, fmt.Sprint("left by a rollback to step ", source.Record.Step))
+			change.pin(k, &pb.PinNote{Text: fmt.Sprint("left by a rollback to step ", source.Record.Step)})
 		}
 	}
 	record := proto.CloneOf(source.Record)

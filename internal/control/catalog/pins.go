@@ -11,12 +11,16 @@ func (c Catalog) Pinned(id uint64) bool { return slices.Contains(c.Next.Pins, id
 
 // PinNote returns why, by entry, checkpoint id is pinned, if anyone has said.
 func PinNote(entry *pb.Ledger, id uint64) string {
+	return noteOf(entry, id).GetText()
+}
+
+func noteOf(entry *pb.Ledger, id uint64) *pb.PinNote {
 	for _, note := range entry.PinNotes {
 		if note.Id == id {
-			return note.Text
+			return note
 		}
 	}
-	return ""
+	return nil
 }
 
 func (c Catalog) pin(id uint64) {
@@ -40,5 +44,5 @@ func (c Catalog) setNote(note *pb.PinNote) {
 	if note.Text != "" {
 		c.Next.PinNotes = append(c.Next.PinNotes, note)
 	}
-	c.NextChanged = true
+	c.Next.LastBlowUp, c.NextChanged = max(c.Next.LastBlowUp, note.BlowUp), true
 }

@@ -9,43 +9,6 @@ import (
 // Whole reports whether every bundle of a checkpoint can be read now.
 type Whole func(*pb.Checkpoint) bool
 
-// Retention is what garbage collection must leave.
-type Retention struct {
-	Collect []uint64        // to forget
-	Local   map[uint64]bool // whose copies stay on the nodes
-}
-
-// Retain keeps the last keep saved checkpoints and the last keepDurable durable
-// ones, and those that are pinned, draining or chosen. One that is not whole is
-// kept but not counted, and so is one that was passed over. Of those that were
-// released, only the store's copies count as the last saved.
-func (c Catalog) Retain(keep, keepDurable int, whole Whole) Retention {
-	r := Retention{Local: map[uint64]bool{}}
-	saved, durable := 0, 0
-	keep, keepDurable = max(1, keep), max(1, keepDurable)
-	for _, k := range slices.Backward(c.Checkpoints) {
-		id := k.Record.Id
-		recent := saved < keep || id == c.Drain.Id || id == c.Run.GetChosen()
-		// What is missing today may be back tomorrow, and then needs the rest of its copies.
-		wanted := !k.Lost || c.Pinned(id) || saved == 0 && !k.PassedOver
-		switch {
-		case recent && id > c.Released, id == c.Run.GetChosen():
-			r.Local[id] = wanted
-		case c.Pinned(id), k.Manifest && (recent || durable < keepDurable):
-			r.Local[id] = wanted && !k.Durable
-		default:
-			r.Collect = append(r.Collect, id)
-		}
-		if k.Saved && !k.Lost && !k.PassedOver && whole(k) {
-			saved++
-			if k.Durable {
-				durable++
-			}
-		}
-	}
-	return r
-}
-
 // Candidates returns what a restore may use, newest first.
 func (c Catalog) Candidates() []*pb.Checkpoint {
 	var found []*pb.Checkpoint
@@ -82,9 +45,10 @@ func (c Catalog) Drainable(k *pb.Checkpoint) bool {
 }
 
 // NextDrain returns the checkpoint to drain next, or nil: the newest, taking
-// turns with the oldest pinned one.
+// turns with the oldest that is pinned or owed.
 func (c Catalog) NextDrain(whole Whole) *pb.Checkpoint {
 	var newest, pinned *pb.Checkpoint
+	owed := c.Owed(whole)
 	for _, k := range c.Checkpoints {
 		if !c.Drainable(k) || !whole(k) {
 			continue
@@ -92,7 +56,7 @@ func (c Catalog) NextDrain(whole Whole) *pb.Checkpoint {
 		if k.Record.Id > c.Next.Floor && !k.PassedOver {
 			newest = k
 		}
-		if pinned == nil && c.Pinned(k.Record.Id) {
+		if pinned == nil && (c.Pinned(k.Record.Id) || slices.Contains(owed, k.Record.Id)) {
 			pinned = k
 		}
 	}
@@ -100,4 +64,13 @@ func (c Catalog) NextDrain(whole Whole) *pb.Checkpoint {
 		return pinned
 	}
 	return newest
+}
+
+// DrainOf returns the drain of k, or of nothing, with whose turn it is after that.
+func (c Catalog) DrainOf(k *pb.Checkpoint, whole Whole) *pb.Drain {
+	drain := &pb.Drain{Id: k.GetRecord().GetId(), PinTurn: c.Drain.PinTurn}
+	if k != nil && drain.Id != c.Drain.Id {
+		drain.PinTurn = !c.Pinned(drain.Id) && !slices.Contains(c.Owed(whole), drain.Id)
+	}
+	return drain
 }

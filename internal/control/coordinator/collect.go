@@ -24,12 +24,11 @@ func (c *Coordinator) collect() {
 	} else if !c.cat.Recalled {
 		return
 	}
-	if next := c.cat.Next; c.gathered() && (int(next.Keep) != c.keep || int(next.KeepDurable) != c.keepDur) {
-		c.log(catalog.Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Keep_{Keep: &pb.Upkeep_Keep{Saved: uint32(c.keep), Durable: uint32(c.keepDur)}}}))
-	}
-	retention := c.cat.Retain(c.keep, c.keepDur, func(k *pb.Checkpoint) bool {
-		return c.whole(k) && !c.cat.Withheld(k.Record.Id) && (k.Durable || c.recorded(k.Record.Id))
-	})
+	c.mergeRules()
+	c.holdClean()
+	c.extendRule()
+	retention := c.retention()
+	c.kept = retention
 	for _, id := range retention.Collect {
 		if !c.gathered() {
 			retention.Local[id] = true // a node that has yet to connect may ask to keep more

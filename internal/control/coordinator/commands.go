@@ -89,7 +89,7 @@ func (c *Coordinator) start(r *request) (poll, error) {
 	case pb.Command_PLAN_RESTORE:
 		plan, err := c.planRestore(command.AssumeDead)
 		return answer(&pb.Answer{Plan: plan}), err
-	case pb.Command_PIN, pb.Command_UNPIN, pb.Command_ROLLBACK, pb.Command_RESET:
+	case pb.Command_PIN, pb.Command_UNPIN, pb.Command_ROLLBACK, pb.Command_RESET, pb.Command_KEEP:
 		return c.change(command)
 	case pb.Command_DRAIN:
 		return c.drain(r), nil
@@ -124,10 +124,10 @@ func (c *Coordinator) describeOne(id uint64) *pb.Answer {
 }
 
 func (c *Coordinator) reach() catalog.Reach {
-	return catalog.Reach{Visible: c.visible, Whole: c.whole, Lost: c.lost}
+	return catalog.Reach{Visible: c.visible, Whole: c.whole, Lost: c.lost, Asked: c.askedRule}
 }
 
-// change carries out a pin, an unpin, a rollback or a reset.
+// change carries out a pin, an unpin, a rollback, a reset or a change of the rule.
 func (c *Coordinator) change(command *pb.Command) (poll, error) {
 	change, err := c.cat.Decide(command, c.reach())
 	if err != nil {
@@ -137,13 +137,7 @@ func (c *Coordinator) change(command *pb.Command) (poll, error) {
 		c.endCurrentRun()
 		c.tellAll = true
 	}
-	for _, entry := range change.Entries {
-		if event := entry.GetEvent(); event != nil {
-			c.event(event)
-		} else {
-			c.log(entry)
-		}
-	}
+	c.apply(change)
 	if change.Source == nil {
 		return c.onceStored(change.ID), nil
 	}
@@ -158,6 +152,16 @@ func (c *Coordinator) change(command *pb.Command) (poll, error) {
 		}
 		return stored()
 	}, nil
+}
+
+func (c *Coordinator) apply(change *catalog.Change) {
+	for _, entry := range change.Entries {
+		if event := entry.GetEvent(); event != nil {
+			c.event(event)
+		} else {
+			c.log(entry)
+		}
+	}
 }
 
 func (c *Coordinator) halt() (poll, error) {

@@ -30,6 +30,8 @@ type drainState struct {
 	resuming     bool      // an inherited directory is being searched
 	ordered      uint64    // the checkpoint that order is for
 	order        []int
+	keepState
+	packState
 }
 
 // stepDrain keeps the store busy with the checkpoint that matters most.
@@ -55,17 +57,20 @@ func (c *Coordinator) stepDrain() {
 		}
 		// Small checkpoints drain faster than they are deleted, and would fill the store.
 		if k == nil || c.unswept > 1 {
+			c.assignPackers(nil)
 			return
 		}
 		c.setDrain(k, k == urgent)
 		c.event(&pb.Event{Kind: "drain", Id: k.Record.Id, Step: k.Record.Step})
 	}
-	switch {
-	case k.Resumable:
+	if k.Resumable {
+		c.assignPackers(nil)
 		c.resumeDrain(k)
-	case slices.Contains(k.InStore, false):
+		return
+	}
+	if c.assignPackers(k); slices.Contains(k.InStore, false) {
 		c.drainBundles(k)
-	case c.cat.Announced(k):
+	} else if c.cat.Announced(k) {
 		c.writeManifest(k)
 	}
 }
@@ -124,7 +129,8 @@ func (c *Coordinator) giveUp(k, urgent *pb.Checkpoint) bool {
 
 func (c *Coordinator) setDrain(k *pb.Checkpoint, final bool) {
 	before := c.cat.Drain
-	drain := &pb.Drain{Id: k.GetRecord().GetId(), Final: final, PinTurn: before.PinTurn, StartedUnixMs: before.StartedUnixMs}
+	drain := c.cat.DrainOf(k, c.whole)
+	drain.Final, drain.StartedUnixMs = final, before.StartedUnixMs
 	if drain.Id != before.Id {
 		for _, t := range c.tasks {
 			if t.kind == pb.Task_DRAIN && !t.checkpoint.Manifest {
@@ -132,7 +138,7 @@ func (c *Coordinator) setDrain(k *pb.Checkpoint, final bool) {
 			}
 		}
 		if k != nil {
-			drain.PinTurn, drain.StartedUnixMs = !c.cat.Pinned(drain.Id), c.now.UnixMilli()
+			drain.StartedUnixMs = c.now.UnixMilli()
 		}
 		c.drainMoved = c.now
 	}
@@ -204,7 +210,7 @@ func (c *Coordinator) lagging(t *task) bool {
 	return left > hedgeGain*size/usual || age.Seconds() > hedgeGain*hedgeGain*size/usual+1
 }
 
-// drainBundle orders the least busy holder that is not already at it to write one bundle.
+// drainBundle orders a holder that is not already at it to write one bundle.
 func (c *Coordinator) drainBundle(k *pb.Checkpoint, position int, rivals []*task) {
 	n := c.drainer(k.Record.Bundles[position], rivals)
 	if n == nil {
@@ -236,12 +242,15 @@ func (c *Coordinator) drainBundle(k *pb.Checkpoint, position int, rivals []*task
 	c.startTask(t)
 }
 
+// drainer prefers the packer, which has the bundle compressed, and then the least busy holder.
 func (c *Coordinator) drainer(b *pb.Bundle, rivals []*task) *node {
 	var best *node
 	for _, h := range c.holders(b) {
 		n := h.node
 		if !c.rested(n, pb.Task_DRAIN, drainsPerNode) || len(rivals) > 0 && rivals[0].node == n {
 			continue
+		} else if slices.Contains(c.packs[n], b.Id) && !c.failedLately(n) {
+			return n
 		}
 		if best == nil || n.failed.Before(best.failed) || n.failed.Equal(best.failed) && len(n.tasks) < len(best.tasks) {
 			best = n

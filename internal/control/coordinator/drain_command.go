@@ -8,10 +8,11 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 )
 
-// drain answers with the newest checkpoint. If the command waits, that is once the store has it and every pin.
+// drain answers with the newest checkpoint. If the command waits, that is once the store has it, every pin,
+// and what the rule is owed.
 func (c *Coordinator) drain(r *request) poll {
 	asked, newest := c.now, c.drainNewest(r)
-	var pins []uint64
+	var pins, owed []uint64
 	return func() *pb.Answer {
 		answer := newest()
 		if answer == nil || answer.Error != "" || !r.command.Wait {
@@ -19,10 +20,10 @@ func (c *Coordinator) drain(r *request) poll {
 		}
 		// A job that goes on pinning must not keep the command waiting for ever.
 		if pins == nil || c.connectedRanks() == 0 {
-			pins = append([]uint64{}, c.cat.Next.Pins...)
+			pins, owed = append([]uint64{}, c.cat.Next.Pins...), c.cat.Owed(c.whole)
 		}
 		stranded, coming := c.strandedPins(pins, asked)
-		if coming {
+		if coming || slices.ContainsFunc(owed, c.onItsWay) {
 			return nil
 		} else if len(stranded) == 0 {
 			return answer
@@ -32,6 +33,12 @@ func (c *Coordinator) drain(r *request) poll {
 		refusal.Checkpoints = answer.Checkpoints
 		return refusal
 	}
+}
+
+// onItsWay reports whether an owed checkpoint has yet to become durable, and still can.
+func (c *Coordinator) onItsWay(id uint64) bool {
+	k := c.cat.Find(id)
+	return k.GetManifest() && !k.Durable || c.cat.Drainable(k) && c.whole(k) && slices.Contains(c.cat.Owed(c.whole), id)
 }
 
 // strandedPins returns those of pins that cannot reach the store, and whether any other has yet to.

@@ -102,3 +102,9 @@ func Describe(b *pb.BlowUp) string {
 	}
 	return fmt.Sprintf("%s gained NaNs or infinities by step %d", where, b.Step)
 }
+
+// Explain is Describe, with what was done about it and what a user can do.
+func Explain(b *pb.BlowUp) string {
+	return fmt.Sprintf("%s; the checkpoint before, of step %d, is pinned. `kedge rollback %d` goes back to it; if nothing is wrong, `kedge unpin %[3]d`",
+		Describe(b), b.CleanStep, b.Clean)
+}

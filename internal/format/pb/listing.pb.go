@@ -42,7 +42,7 @@ type CheckpointInfo struct {
 	PinNote            string                 `protobuf:"bytes,15,opt,name=pin_note,json=pinNote,proto3" json:"pin_note,omitempty"`
 	Label              string                 `protobuf:"bytes,20,opt,name=label,proto3" json:"label,omitempty"`
 	KeptFor            []string               `protobuf:"bytes,21,rep,name=kept_for,json=keptFor,proto3" json:"kept_for,omitempty"` // each reason, such as "last 2 saved", "6h:4" or "pinned"
-	BlowUps            []*BlowUp              `protobuf:"bytes,22,rep,name=blow_ups,json=blowUps,proto3" json:"blow_ups,omitempty"` // that it comes after, and whose pins stand
+	BlowUps            []*BlowUp              `protobuf:"bytes,22,rep,name=blow_ups,json=blowUps,proto3" json:"blow_ups,omitempty"` // that it comes after, and that nobody has dismissed
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }

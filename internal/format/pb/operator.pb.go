@@ -40,7 +40,7 @@ const (
 	Command_PLAN_RESTORE     Command_Verb = 11 // answers plan
 	Command_STAGE            Command_Verb = 12 // node fetches the newest checkpoint's shards of ranks
 	Command_CLEAN            Command_Verb = 13 // DRAIN with wait; then the nodes drop their copies
-	Command_KEEP             Command_Verb = 20 // answers rule; if one is given, it replaces the store's, and checkpoints are those that it frees
+	Command_KEEP             Command_Verb = 20 // rule replaces the store's
 )
 
 // Enum value maps for Command_Verb.
@@ -121,6 +121,7 @@ type Command struct {
 	Note          string                 `protobuf:"bytes,9,opt,name=note,proto3" json:"note,omitempty"`                           // PIN: why it is kept
 	PinNewer      bool                   `protobuf:"varint,10,opt,name=pin_newer,json=pinNewer,proto3" json:"pin_newer,omitempty"` // ROLLBACK: pin what it leaves
 	Rule          string                 `protobuf:"bytes,20,opt,name=rule,proto3" json:"rule,omitempty"`                          // KEEP
+	Yes           bool                   `protobuf:"varint,21,opt,name=yes,proto3" json:"yes,omitempty"`                           // KEEP: even if that deletes checkpoints
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -232,6 +233,13 @@ func (x *Command) GetRule() string {
 	return ""
 }
 
+func (x *Command) GetYes() bool {
+	if x != nil {
+		return x.Yes
+	}
+	return false
+}
+
 type Answer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Error         string                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
@@ -240,7 +248,6 @@ type Answer struct {
 	Checkpoints   []*CheckpointInfo      `protobuf:"bytes,4,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"` // oldest first
 	Findings      []*Finding             `protobuf:"bytes,5,rep,name=findings,proto3" json:"findings,omitempty"`
 	Plan          *RestorePlan           `protobuf:"bytes,6,opt,name=plan,proto3" json:"plan,omitempty"`
-	Rule          string                 `protobuf:"bytes,20,opt,name=rule,proto3" json:"rule,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -315,13 +322,6 @@ func (x *Answer) GetPlan() *RestorePlan {
 		return x.Plan
 	}
 	return nil
-}
-
-func (x *Answer) GetRule() string {
-	if x != nil {
-		return x.Rule
-	}
-	return ""
 }
 
 type Finding struct {
@@ -489,7 +489,7 @@ var File_operator_proto protoreflect.FileDescriptor
 const file_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x0eoperator.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\xed\x03\n" +
+	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\xff\x03\n" +
 	"\aCommand\x12'\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x13.kedge.Command.VerbR\x04verb\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -503,7 +503,8 @@ const file_operator_proto_rawDesc = "" +
 	"\x04note\x18\t \x01(\tR\x04note\x12\x1b\n" +
 	"\tpin_newer\x18\n" +
 	" \x01(\bR\bpinNewer\x12\x12\n" +
-	"\x04rule\x18\x14 \x01(\tR\x04rule\"\xbf\x01\n" +
+	"\x04rule\x18\x14 \x01(\tR\x04rule\x12\x10\n" +
+	"\x03yes\x18\x15 \x01(\bR\x03yes\"\xbf\x01\n" +
 	"\x04Verb\x12\x14\n" +
 	"\x10VERB_UNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -523,7 +524,7 @@ const file_operator_proto_rawDesc = "" +
 	"\x05STAGE\x10\f\x12\t\n" +
 	"\x05CLEAN\x10\r\x12\b\n" +
 	"\x04KEEP\x10\x14B\a\n" +
-	"\x05_step\"\x85\x02\n" +
+	"\x05_step\"\xf1\x01\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x1d\n" +
 	"\n" +
@@ -531,8 +532,7 @@ const file_operator_proto_rawDesc = "" +
 	"\x06status\x18\x03 \x01(\v2\r.kedge.StatusR\x06status\x127\n" +
 	"\vcheckpoints\x18\x04 \x03(\v2\x15.kedge.CheckpointInfoR\vcheckpoints\x12*\n" +
 	"\bfindings\x18\x05 \x03(\v2\x0e.kedge.FindingR\bfindings\x12&\n" +
-	"\x04plan\x18\x06 \x01(\v2\x12.kedge.RestorePlanR\x04plan\x12\x12\n" +
-	"\x04rule\x18\x14 \x01(\tR\x04rule\"u\n" +
+	"\x04plan\x18\x06 \x01(\v2\x12.kedge.RestorePlanR\x04plan\"u\n" +
 	"\aFinding\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06bundle\x18\x02 \x01(\x06R\x06bundle\x12\x12\n" +

@@ -360,7 +360,7 @@ type Record struct {
 	Atlas         *Atlas                 `protobuf:"bytes,30,opt,name=atlas,proto3" json:"atlas,omitempty"`                     // absent in a checkpoint of 0.1.0
 	ClockMs       int64                  `protobuf:"varint,33,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"` // since the job's first checkpoint; it never falls below the parent's
 	Floats        []*Floats              `protobuf:"bytes,31,rep,name=floats,proto3" json:"floats,omitempty"`                   // by name
-	BlowUps       []*BlowUp              `protobuf:"bytes,32,rep,name=blow_ups,json=blowUps,proto3" json:"blow_ups,omitempty"`  // in it or its ancestors, and not yet dismissed by an unpin; oldest first
+	BlowUps       []*BlowUp              `protobuf:"bytes,32,rep,name=blow_ups,json=blowUps,proto3" json:"blow_ups,omitempty"`  // in it or its ancestors, and not dismissed at the commit; oldest first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -830,7 +830,7 @@ type PinNote struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Text          string                 `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
-	BlowUp        uint64                 `protobuf:"varint,3,opt,name=blow_up,json=blowUp,proto3" json:"blow_up,omitempty"` // the ID of the BlowUp that it was pinned for, if any
+	BlowUp        uint64                 `protobuf:"varint,3,opt,name=blow_up,json=blowUp,proto3" json:"blow_up,omitempty"` // the ID of the BlowUp that it was pinned for, until a user pins it too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

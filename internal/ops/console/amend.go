@@ -13,7 +13,7 @@ import (
 	"halyard.example/kedge/internal/ops/stored"
 )
 
-// amend has the leader carry out a pin, an unpin, a rollback or a reset. With no agents, it does so on the store alone.
+// amend has the leader carry out a pin, an unpin, a rollback, a reset or a new rule. With no agents, it does so on the store alone.
 func (c *Console) amend(ctx context.Context, command *pb.Command) (*pb.Answer, error) {
 	ctx, cancel := c.limit(ctx)
 	defer cancel()

@@ -55,7 +55,7 @@ func (c *Console) printList(all []*pb.CheckpointInfo) error {
 	if len(all) == 0 {
 		return c.print(plainjson.Array(all), "There are no checkpoints.\n")
 	}
-	rows := [][]string{{"ID", "STEP", "STATE", "TAKEN", "SIZE", "IN STORE", "NOTES"}}
+	rows := [][]string{{"ID", "STEP", "STATE", "TAKEN", "SIZE", "IN STORE", "KEPT FOR", "NOTES"}}
 	for _, k := range all {
 		taken, inStore := "-", "-"
 		if k.TakenUnixMs != 0 {
@@ -64,7 +64,7 @@ func (c *Console) printList(all []*pb.CheckpointInfo) error {
 		if k.State == "durable" {
 			inStore = units.Size(k.StoredBytes).String()
 		}
-		rows = append(rows, []string{fmt.Sprint(k.Id), fmt.Sprint(k.Step), k.State, taken, units.Size(k.Bytes).String(), inStore, notes(k)})
+		rows = append(rows, []string{fmt.Sprint(k.Id), fmt.Sprint(k.Step), k.State, taken, units.Size(k.Bytes).String(), inStore, keptFor(k), notes(k)})
 	}
 	if slices.ContainsFunc(all, func(k *pb.CheckpointInfo) bool { return k.Label != "" }) {
 		rows[0] = slices.Insert(rows[0], 2, "NAME")
@@ -75,12 +75,21 @@ func (c *Console) printList(all []*pb.CheckpointInfo) error {
 	return c.print(plainjson.Array(all), table(rows))
 }
 
+func keptFor(k *pb.CheckpointInfo) string {
+	// The rule does not speak for a pin whose record is missing.
+	if k.Pinned && !slices.Contains(k.KeptFor, "pinned") {
+		return strings.Join(append(slices.Clone(k.KeptFor), "pinned"), ", ")
+	}
+	return cmp.Or(strings.Join(k.KeptFor, ", "), "-")
+}
+
 func notes(k *pb.CheckpointInfo) string {
 	var all []string
 	if k.PinNote != "" {
 		all = append(all, fmt.Sprintf("pinned (%s)", Printable(k.PinNote)))
-	} else if k.Pinned {
-		all = append(all, "pinned")
+	}
+	if len(k.BlowUps) > 0 {
+		all = append(all, fmt.Sprint("new NaNs or infinities since step ", k.BlowUps[0].Step))
 	}
 	if k.PassedOver {
 		all = append(all, "passed over")

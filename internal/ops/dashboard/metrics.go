@@ -89,6 +89,7 @@ func (out sink) checkpoints(s *pb.Status, h *health.Summary) {
 	out.gauge("pins_stranded", "Pinned checkpoints that are lost or out of reach.", float64(h.PinsStranded))
 	out.gauge("pins_missed", "KEDGE_PIN checkpoints that were skipped in the last day.", float64(h.PinsMissed))
 	out.gauge("pins_not_durable", "Pinned checkpoints that only the nodes hold.", float64(h.PinsNotDurable))
+	out.gauge("blow_ups", "Gains of NaNs or infinities, for which the last clean checkpoint is pinned.", float64(h.BlowUps))
 	out.gauge("bundles_short", "Bundles with copies in too few domains.", float64(h.BundlesShort))
 	out.gauge("skips_in_a_row", "Checkpoints skipped since the last saved one.", float64(h.SkipsInARow))
 	out.gauge("drain_left_bytes", "What the drain in hand has yet to copy.", float64(s.Drain.GetBytes()-s.Drain.GetBytesDone()))

@@ -14,7 +14,7 @@ import (
 // The levels of a Summary.
 const (
 	OK       = "ok"
-	Warning  = "warning"  // checkpoints are late, or less safe than they should be
+	Warning  = "warning"  // checkpoints are late, less safe than they should be, or gaining NaNs
 	Critical = "critical" // the job stands still when it should run, nothing can be saved, or nothing restored
 )
 
@@ -36,6 +36,7 @@ type Summary struct {
 	PinsStranded   int     `json:"pins_stranded"`    // lost, or out of reach
 	PinsNotDurable int     `json:"pins_not_durable"` // whole, but only on the nodes
 	PinsMissed     int     `json:"pins_missed"`      // KEDGE_PIN calls that were skipped in the last day
+	BlowUps        int     `json:"blow_ups"`         // gains of NaNs or infinities that the newest checkpoint comes after
 	DrainLeftMs    int64   `json:"drain_left_ms"`    // 0: idle or unknown
 	ElapsedMs      int64   `json:"elapsed_ms"`
 	RuntimeLost    float64 `json:"runtime_lost"` // pauses and redone work, as a share of ElapsedMs

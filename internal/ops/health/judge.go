@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"halyard.example/kedge/internal/format/floats"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/notice"
 )
@@ -52,6 +53,10 @@ func (m *Summary) judge(s *pb.Status, saved, redundant *pb.CheckpointInfo) {
 	m.note(Critical, s.StoreError != "" && (m.Domains < 2 || s.Job == "" && m.Running), "the store fails, so nothing can be saved: %s", s.StoreError)
 	m.judgeSaving(s, saved)
 
+	m.BlowUps = len(saved.GetBlowUps())
+	for _, b := range saved.GetBlowUps() {
+		m.note(Warning, true, "%s", floats.Explain(b))
+	}
 	m.note(Warning, s.StoreError != "" && m.Domains >= 2 && (s.Job != "" || !m.Running), "the store fails, so nothing becomes durable: %s", s.StoreError)
 	still := drainStillMs(s, saved)
 	m.note(Warning, s.StoreError == "" && still > stuckDrainMs, "the drain has stood still for %s, so nothing becomes durable", Span(still))

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/format/retention"
 )
 
 // maxEvents bounds the checkpoints of one simulated run, and its failures.
@@ -31,6 +32,8 @@ type Config struct {
 
 	NodeFailure, RackFailure time.Duration // mean time between them in the whole machine; 0: never
 	Keep, KeepDurable        int
+	KeepTerms                []retention.Term // the rest of --keep-durable
+	Step                     time.Duration    // of work; only a term of steps needs it
 	Copies                   int
 	Runs                     int // simulated, each with its own failures
 	Seed                     uint64
@@ -50,6 +53,8 @@ func (c Config) validate() error {
 		return fault.New(fault.Invalid, "that is over %.0f failures; check --node-failure and --rack-failure, or shorten --work", maxEvents)
 	case min(c.Keep, c.KeepDurable, c.Runs) < 1 || c.Runs > 1000 || c.Copies < 2 || c.Copies > 3:
 		return fault.New(fault.Invalid, "--keep and --keep-durable must be positive, --runs 1 to 1000, and --copies 2 or 3")
+	case c.Step < 0 || c.Step == 0 && slices.ContainsFunc(c.KeepTerms, func(t retention.Term) bool { return t.Steps != 0 }):
+		return fault.New(fault.Invalid, "--keep-durable counts steps, so give the time that one takes with --step")
 	case c.Allocation > 0 && c.Allocation.Seconds() < 2*c.drainTime()+c.saveTime()+c.Relaunch.Seconds()+c.Interval.Seconds():
 		return fault.New(fault.Invalid, "an allocation of %v leaves no time to work between a cold read and a last drain of %.0f s each", c.Allocation, c.drainTime())
 	}

@@ -11,6 +11,7 @@ import (
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/placement"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/retention"
 )
 
 // After enoughFailures, the share of time lost so far is that of the whole run.
@@ -73,6 +74,7 @@ type run struct {
 	tally
 	random *rand.Rand
 	cat    catalog.Catalog
+	limits catalog.Limits
 	known  map[uint64]*checkpoint
 
 	now, work   float64
@@ -92,6 +94,8 @@ func simulate(ctx context.Context, c Config, l layout, seed uint64) (tally, erro
 		cat: catalog.New(&pb.Ledger{Epoch: 1}, nil), savedAt: never, drainedAt: never, repairedAt: never, safe: &checkpoint{},
 	}
 	r.cat.Apply(&pb.Entry{Op: &pb.Entry_Activate{}})
+	r.limits = catalog.Limits{Saved: c.Keep, Durable: retention.Rule{Last: c.KeepDurable, Terms: c.KeepTerms}, Owed: catalog.MaxOwed}
+	r.cat.Apply(catalog.Keeping(c.Keep, r.limits.Durable))
 	r.cat.Apply(&pb.Entry{Op: &pb.Entry_Begin_{Begin: &pb.Entry_Begin{Run: &pb.Run{}}}})
 	r.nodeFailsAt, r.rackFailsAt = r.draw(c.NodeFailure.Seconds()), r.draw(c.RackFailure.Seconds())
 	r.allocate(0)
@@ -158,7 +162,11 @@ func (r *run) call() {
 }
 
 func (r *run) save() {
-	r.cat.Apply(&pb.Entry{Op: &pb.Entry_Commit_{Commit: &pb.Entry_Commit{Record: &pb.Record{Parent: r.cat.Run.Restored, Run: r.cat.Run.Number}, Branches: r.cat.Run.Branches}}})
+	record := &pb.Record{Parent: r.cat.Run.Restored, Run: r.cat.Run.Number, ClockMs: int64(1000 * r.attempt.taken)}
+	if r.Step > 0 {
+		record.Step = int64(math.Round(r.attempt.work / r.Step.Seconds()))
+	}
+	r.cat.Apply(&pb.Entry{Op: &pb.Entry_Commit_{Commit: &pb.Entry_Commit{Record: record, Branches: r.cat.Run.Branches}}})
 	r.cat.Apply(&pb.Entry{Op: &pb.Entry_Save{Save: r.cat.LastId}})
 	r.safe = r.attempt
 	r.known[r.cat.LastId], r.attempt, r.savedAt = r.attempt, nil, never
@@ -180,12 +188,12 @@ func (r *run) tend() {
 	if k := r.cat.Find(r.cat.Drain.Id); k == nil || !r.cat.Drainable(k) || !r.whole(k) {
 		r.startDrain(r.cat.NextDrain(r.whole))
 	}
-	retention := r.cat.Retain(r.Keep, r.KeepDurable, r.whole)
-	for _, id := range retention.Collect {
+	kept := r.cat.Retained(r.limits, r.whole)
+	for _, id := range kept.Collect {
 		r.cat.Apply(&pb.Entry{Op: &pb.Entry_Collect{Collect: id}})
 		delete(r.known, id)
 	}
-	for id, local := range retention.Local {
+	for id, local := range kept.Local {
 		if !local {
 			r.known[id].freed, r.known[id].staged = true, false
 		}
@@ -196,7 +204,7 @@ func (r *run) tend() {
 }
 
 func (r *run) startDrain(k *pb.Checkpoint) {
-	r.cat.Apply(&pb.Entry{Op: &pb.Entry_Drain{Drain: &pb.Drain{Id: k.GetRecord().GetId()}}})
+	r.cat.Apply(&pb.Entry{Op: &pb.Entry_Drain{Drain: r.cat.DrainOf(k, r.whole)}})
 	if r.drainedAt = never; k != nil {
 		r.drainedAt = r.now + r.drainTime()
 	}

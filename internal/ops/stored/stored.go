@@ -34,8 +34,7 @@ type Checkpoint struct {
 	flaw    string // why its manifest cannot be used, if it cannot
 }
 
-// List returns the durable checkpoints, oldest first.
-func List(ctx context.Context, st store.Store) ([]*Checkpoint, error) {
+func newestEntry(ctx context.Context, st store.Store) (*pb.Ledger, error) {
 	entry, err := ledger.Read(ctx, st)
 	switch {
 	case errors.Is(err, ledger.ErrDamaged):
@@ -45,7 +44,17 @@ func List(ctx context.Context, st store.Store) ([]*Checkpoint, error) {
 	case entry.Number == 0:
 		return nil, fault.New(fault.NoAgent, "no agent has used this store; check --store, and that the agents are running")
 	}
+	return entry, nil
+}
+
+// List returns the durable checkpoints, oldest first.
+func List(ctx context.Context, st store.Store) ([]*Checkpoint, error) {
+	entry, err := newestEntry(ctx, st)
+	if err != nil {
+		return nil, err
+	}
 	var all []*Checkpoint
+	manifests := map[uint64]*pb.Record{}
 	for _, d := range entry.Durable {
 		r, err := ledger.ReadManifest(ctx, st, d)
 		if err != nil && !isDamage(err) {
@@ -62,13 +71,40 @@ func List(ctx context.Context, st store.Store) ([]*Checkpoint, error) {
 		}
 		if err != nil {
 			k.flaw = err.Error()
+		} else {
+			manifests[d.Id] = r
 		}
 		if d.Lost || err != nil {
 			k.Info.State = "lost"
 		}
 		all = append(all, k)
 	}
-	return all, nil
+	cat := catalog.New(entry, manifests)
+	why := cat.InStore().Why
+	for _, k := range all {
+		if k.Info.BlowUps = cat.BlowUps(cat.Find(k.Info.Id).Record); entry.KeepRule != "" {
+			k.Info.KeptFor = why[k.Info.Id]
+		}
+	}
+	return all, match(ctx, st, entry)
+}
+
+// match fails if the log is older or newer than the data, as in a backup. Whole checkpoints would look lost.
+func match(ctx context.Context, st store.Store, entry *pb.Ledger) error {
+	err := ledger.Match(ctx, st, entry)
+	if fault.CodeOf(err) != fault.Unsafe {
+		return err
+	}
+	if top, unread := ledger.Top(ctx, st); unread != nil || top != entry.Number {
+		return unread // a leader is at work, and the data has moved on with its log
+	}
+	return err
+}
+
+// Rule returns the store's rule for durable checkpoints; it is empty if the store has none yet.
+func Rule(ctx context.Context, st store.Store) (string, error) {
+	entry, err := newestEntry(ctx, st)
+	return entry.GetKeepRule(), err
 }
 
 func isDamage(err error) bool {

@@ -1,7 +1,7 @@
 import { clock, html, patch, span, svg } from "./dom.js";
 
 const LEFT = 76, RIGHT = 12, BOTTOM = 20;
-export const isFault = (kind) => /down|died|lost|failed|missed/.test(kind);
+export const isFault = (kind) => /down|died|lost|failed|missed|blow-up/.test(kind);
 
 const tip = (text) => svg("title", {}, text);
 const label = (x, y, anchor, text, tone = "") => svg("text", { x, y, "text-anchor": anchor, class: tone }, text);

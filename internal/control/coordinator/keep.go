@@ -1,0 +1,132 @@
+package coordinator
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/retention"
+)
+
+type keepState struct {
+	askedRule  retention.Rule // by all the agents together
+	toldLonger bool           // that the store's rule is longer
+	kept       catalog.Retention
+	lastCommit uint64 // by this leader, of a call made at lastCalled
+	lastCalled time.Time
+}
+
+// mergeRules works out what the agents ask to keep.
+func (c *Coordinator) mergeRules() {
+	c.askedRule = retention.Rule{}
+	merge := func(s *pb.Settings) {
+		c.askedRule.Last = max(c.askedRule.Last, int(s.GetKeepDurable()))
+	}
+	merge(c.settings())
+	for _, n := range c.all {
+		merge(n.hello.Settings)
+	}
+}
+
+// rule returns what to keep in the store. Agents only add to the store's rule,
+// or one start without the flag would delete a week of checkpoints.
+func (c *Coordinator) rule() retention.Rule {
+	rule := c.cat.Rule().Union(c.askedRule)
+	if c.cat.Next.KeepRule == "" {
+		// Release 0.1.0 logged no rule, so what it kept has to tell. One more than the rule may have awaited collection.
+		kept := 0
+		for _, d := range c.cat.Stored.Durable {
+			if catalog.EpochOf(d.Id) < c.cat.Epoch() && !d.Lost && !d.PassedOver && !c.cat.Pinned(d.Id) {
+				kept++
+			}
+		}
+		if kept > max(c.keep, rule.Last+1) {
+			rule.Last = kept
+		}
+	}
+	return rule
+}
+
+// extendRule logs what the agents add to the store's rule, and says once if they ask for less.
+func (c *Coordinator) extendRule() {
+	if !c.gathered() {
+		return
+	}
+	rule := c.rule()
+	if int(c.cat.Next.Keep) != c.keep || !c.cat.Rule().Covers(rule) {
+		c.log(catalog.Keeping(c.keep, rule))
+	}
+	if !c.toldLonger && !c.askedRule.Covers(rule) {
+		c.toldLonger = true
+		c.event(&pb.Event{Kind: "keep", Detail: fmt.Sprintf("the store's rule %v holds, though the agents ask for %v; `kedge keep %[2]v` shortens it", rule, c.askedRule)})
+	}
+}
+
+func (c *Coordinator) retention() catalog.Retention {
+	limits := catalog.Limits{Saved: c.keep, Durable: c.rule()}
+	if slices.ContainsFunc(limits.Durable.Terms, func(t retention.Term) bool { return t.Steps != 0 }) {
+		limits.Owed = c.roomForOwed()
+	}
+	return c.cat.Retained(limits, func(k *pb.Checkpoint) bool {
+		return c.whole(k) && !c.cat.Withheld(k.Record.Id) && (k.Durable || c.recorded(k.Record.Id))
+	})
+}
+
+// roomForOwed returns how many checkpoints can wait for the store without crowding out a new one.
+// It goes by the caps and not by what is in use, which lags behind each drop.
+func (c *Coordinator) roomForOwed() int {
+	if len(c.cat.Checkpoints) == 0 || c.outOfRoom() {
+		return 0
+	}
+	others := c.keep + 2 // one is drained, and one is saved
+	var share int64      // of one checkpoint, on one node
+	for _, k := range c.cat.Checkpoints {
+		if len(k.Record.Bundles) > 0 {
+			share = k.Record.Bundles[0].Bytes * int64(c.settings().Copies) // the first is the largest
+		}
+		if !k.Durable && c.cat.Pinned(k.Record.Id) {
+			others++
+		}
+	}
+	fit := int64(catalog.MaxOwed + others)
+	for _, n := range c.live {
+		usage := n.up.GetReport().GetUsage()
+		limit := usage.GetDiskCap()
+		if n.hello.Diskless {
+			limit = usage.GetMemoryCap()
+		}
+		if limit > 0 && share > 0 {
+			fit = min(fit, limit/share)
+		}
+	}
+	return max(0, int(fit)-others)
+}
+
+// complete adds to the next commit's record what follows from its parent.
+func (c *Coordinator) complete(record *pb.Record, called time.Time) {
+	c.cat.CompareFloats(record)
+	// Retention goes by the job's own clock. Setting the machine's clock does not
+	// move it under one leader, and from one leader to the next it can only advance.
+	if parent := c.cat.Find(record.Parent); !catalog.Unread(parent) {
+		elapsed := record.TakenUnixMs - parent.Record.TakenUnixMs
+		if record.Parent == c.lastCommit {
+			elapsed = called.Sub(c.lastCalled).Milliseconds()
+		}
+		record.ClockMs = parent.Record.ClockMs + max(0, elapsed)
+	}
+	c.lastCommit, c.lastCalled = record.Id, called
+}
+
+// holdClean pins the last clean checkpoint before retention can collect it.
+func (c *Coordinator) holdClean() {
+	for change := c.cat.HoldClean(); change != nil; change = c.cat.HoldClean() {
+		c.apply(change)
+	}
+}
+
+// explain adds to info why k is kept, and what has gone wrong in it.
+func (c *Coordinator) explain(k *pb.Checkpoint, info *pb.CheckpointInfo) {
+	info.KeptFor, info.BlowUps = c.kept.Why[k.Record.Id], c.cat.BlowUps(k.Record)
+}
