@@ -32,7 +32,7 @@ type array struct {
 // arrayOf describes a slice, or what a pointer points to. It returns what is wrong with anything else.
 func arrayOf(data any) (a array, problem string) {
 	if data == nil {
-		return array{}, ""
+		return array{shape: []int64{0}}, ""
 	}
 	v := reflect.ValueOf(data)
 	switch {

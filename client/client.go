@@ -131,10 +131,36 @@ func (c *Client) Close() error {
 // data is a slice of numbers or of arrays of numbers, or a pointer to one of those
 // elements. It is restored only into the same type and shape. A []byte is plain
 // bytes, which match anything of their size.
-func (c *Client) Protect(name string, data any) error {
+func (c *Client) Protect(name string, data any) error { return c.protect(name, data, nil, false) }
+
+// ProtectBlock is Protect for a block of a global array. If every region is protected by this
+// call or ProtectSame, the checkpoint can be restored on any number of ranks, divided in any way.
+func (c *Client) ProtectBlock(name string, data any, block Block) error {
+	return c.protect(name, data, &block, false)
+}
+
+// ProtectSame is Protect for data whose bytes are equal on every rank that protects it.
+func (c *Client) ProtectSame(name string, data any) error { return c.protect(name, data, nil, true) }
+
+// Uncovered counts the cells of a block, without its halo, that no saved block had in a restore on another layout. They keep their values.
+func (c *Client) Uncovered(name string) (int64, error) {
+	var s cStrings
+	defer s.free()
+	var cells C.int64_t
+	err := c.result(C.kedge_uncovered(c.k, s.add(name), &cells))
+	return int64(cells), err
+}
+
+func (c *Client) protect(name string, data any, block *Block, same bool) error {
 	var s cStrings
 	defer s.free()
 	a, problem := arrayOf(data)
+	if a.element == "" && (same || block != nil) {
+		a.element = "u1"
+	}
+	if problem == "" && block != nil {
+		problem = a.view(block)
+	}
 	if problem != "" {
 		return c.result(C.kedge_refuse(c.k, s.add(name), s.add(problem)))
 	}
@@ -143,11 +169,15 @@ func (c *Client) Protect(name string, data any) error {
 		pin.Pin(a.start)
 	}
 	var code C.int
-	if a.element == "" {
+	switch dimensions, shape := C.int(len(a.shape)), (*C.int64_t)(unsafe.SliceData(a.shape)); {
+	case block != nil:
+		code = protectBlock(c.k, s.add(name), a, block)
+	case same:
+		code = C.kedge_protect_same(c.k, s.add(name), a.start, s.add(a.element), dimensions, shape, C.KEDGE_ORDER_C)
+	case a.element == "":
 		code = C.kedge_protect(c.k, s.add(name), a.start, C.size_t(a.bytes))
-	} else {
-		shape := (*C.int64_t)(unsafe.SliceData(a.shape))
-		code = C.kedge_protect_array(c.k, s.add(name), a.start, s.add(a.element), C.int(len(a.shape)), shape, C.KEDGE_ORDER_C)
+	default:
+		code = C.kedge_protect_array(c.k, s.add(name), a.start, s.add(a.element), dimensions, shape, C.KEDGE_ORDER_C)
 	}
 	if err := c.result(code); err != nil {
 		pin.Unpin()

@@ -1,4 +1,5 @@
 /* cgo compiles only this directory, so the core is built here as one unit. */
+#include "c/access.c"
 #include "c/address.c"
 #include "c/array.c"
 #include "c/buffers.c"
@@ -10,10 +11,12 @@
 #include "c/helper.c"
 #include "c/items.c"
 #include "c/link.c"
+#include "c/message.c"
 #include "c/notice.c"
 #include "c/output.c"
 #include "c/plan.c"
 #include "c/regions.c"
+#include "c/reshard.c"
 #include "c/restore.c"
 #include "c/safety.c"
 #include "c/settings.c"

@@ -5,7 +5,7 @@
 
 #include <inttypes.h>
 
-enum { MAX_DIMENSIONS = 64, MAX_TYPE = 255 };
+enum { MAX_DIMENSIONS = 64, MAX_BLOCK_DIMENSIONS = 8, MAX_TYPE = 255, SUM_DIGITS = 16 };
 
 /* Writes the type's line, and returns the size of an element, or -1. */
 static int64_t describe_type(FILE *out, const char *type) {
@@ -37,16 +37,76 @@ static const char *describe_array(FILE *out, const char *type, int dimensions, c
   return NULL;
 }
 
-int kedge_protect_array(kedge_t *k, const char *name, void *ptr, const char *type, int dimensions, const int64_t *shape, int order) {
+static void describe_list(FILE *out, const char *key, int dimensions, const int64_t *list) {
+  fputs(key, out);
+  for (int i = 0; i < dimensions; i++) fprintf(out, "%s%" PRId64, i ? "," : "", list[i]);
+  fputc('\n', out);
+}
+
+/* Returns why a block of this shape cannot lie there, or NULL. */
+static const char *describe_block(FILE *out, const char *name, int dimensions, const int64_t *shape, const kedge_block_t *b, char why[REASON_BYTES]) {
+  if (dimensions < 1 || dimensions > MAX_BLOCK_DIMENSIONS) return "needs 1 to 8 dimensions to be a block; declare a scalar the same on every rank";
+  if (!b->global_shape || !b->offset) return "needs both a global shape and an offset to be a block";
+  if (b->array && !kdg_is_name(b->array, MAX_NAME)) return "needs an array name of 1 to 255 bytes of UTF-8, without control characters";
+  if (b->array && name && strcmp(b->array, name)) fprintf(out, "array=%s\n", b->array);
+  describe_list(out, "global=", dimensions, b->global_shape);
+  describe_list(out, "offset=", dimensions, b->offset);
+  fputs("halo=", out);
+  int64_t cells = 1;
+  for (int i = 0; i < dimensions; i++) {
+    int64_t before = b->halo ? b->halo[i] : 0, after = b->halo_after ? b->halo_after[i] : before, global = b->global_shape[i];
+    if (global < 0 || __builtin_mul_overflow(cells, global, &cells)) return "has a negative or enormous global extent; check its global shape";
+    if (before < 0 || after < 0 || before > shape[i] || after > shape[i] - before)
+      return "has a halo that is negative, or wider than the region; its shape must include the halo at both ends";
+    int64_t interior = shape[i] - before - after;
+    if (b->offset[i] < 0 || b->offset[i] > global - interior) {
+      snprintf(why, REASON_BYTES, "does not fit its global array: without the halo it has %" PRId64 " cells from offset %" PRId64
+               " along an extent of %" PRId64 "; offsets count from 0, and skip the halo", interior, b->offset[i], global);
+      return why;
+    }
+    fprintf(out, "%s%" PRId64 ":%" PRId64, i ? "," : "", before, after);
+  }
+  fputc('\n', out);
+  return NULL;
+}
+
+/* An array, as the caller gave it. */
+struct array {
+  void *ptr;
+  const char *type;
+  int dimensions;
+  const int64_t *shape;
+  int order;
+  const kedge_block_t *block;
+  bool same;
+};
+
+static int protect_array(kedge_t *k, const char *name, struct array a) {
   int code = kdg_usable(k);
   if (code) return code;
-  char description[MAX_DESCRIPTION];
+  char description[MAX_DESCRIPTION], why[REASON_BYTES];
   FILE *out = fmemopen(description, sizeof description, "w");
   if (!out) return kdg_refuse(k, name, kdg_fail_errno(k, "describe the region"));
   int64_t bytes;
-  const char *problem = describe_array(out, type, dimensions, shape, order, &bytes);
+  const char *problem = describe_array(out, a.type, a.dimensions, a.shape, a.order, &bytes);
+  if (!problem && a.block) problem = describe_block(out, name, a.dimensions, a.shape, a.block, why);
+  if (a.same) fprintf(out, "same=%0*d\n", SUM_DIGITS, 0);
   fclose(out);
-  return problem ? kedge_refuse(k, name, problem) : kdg_protect(k, name, (uintptr_t)ptr, (uint64_t)bytes, description);
+  return problem ? kedge_refuse(k, name, problem) : kdg_protect(k, name, (uintptr_t)a.ptr, (uint64_t)bytes, description);
+}
+
+int kedge_protect_array(kedge_t *k, const char *name, void *ptr, const char *type, int dimensions, const int64_t *shape, int order) {
+  return protect_array(k, name, (struct array){ptr, type, dimensions, shape, order, NULL, false});
+}
+
+int kedge_protect_block(kedge_t *k, const char *name, void *ptr, const char *type, int dimensions, const int64_t *shape, int order,
+                        const kedge_block_t *block) {
+  static const kedge_block_t nowhere;
+  return protect_array(k, name, (struct array){ptr, type, dimensions, shape, order, block ? block : &nowhere, false});
+}
+
+int kedge_protect_same(kedge_t *k, const char *name, void *ptr, const char *type, int dimensions, const int64_t *shape, int order) {
+  return protect_array(k, name, (struct array){ptr, type, dimensions, shape, order, NULL, true});
 }
 
 int kedge_describe(kedge_t *k, const char *name, const char *description) {
@@ -58,15 +118,44 @@ int kedge_describe(kedge_t *k, const char *name, const char *description) {
   return kdg_protect(k, name, region->address, region->bytes, description && *description ? description : NULL);
 }
 
-struct value {
-  int bytes;
-  const char *text;
-};
-
-static struct value value_of(const char *description, const char *key) {
-  for (const char *line = description; *line; line += strcspn(line, "\n"), line += *line == '\n')
+struct value kdg_value(const char *description, const char *key) {
+  for (const char *line = description; line && *line; line += strcspn(line, "\n"), line += *line == '\n')
     if (!strncmp(line, key, strlen(key))) return (struct value){(int)strcspn(line + strlen(key), "\n"), line + strlen(key)};
   return (struct value){0, ""};
+}
+
+bool kdg_differ(const struct item *a, const struct item *b, const char *key) {
+  struct value x = kdg_value(a->text, key), y = kdg_value(b->text, key);
+  return x.bytes != y.bytes || memcmp(x.text, y.text, (size_t)x.bytes);
+}
+
+/* Each step can be undone, so a change to any one word changes the result. */
+static uint64_t mix(uint64_t sum, uint64_t word) {
+  sum = (sum ^ word) * UINT64_C(0x9e3779b97f4a7c15);
+  return sum ^ sum >> 32;
+}
+
+static uint64_t sum_of(const char *data, uint64_t bytes) {
+  uint64_t lanes[8] = {0}, words[8], sum = 0; /* lanes do not wait for each other */
+  for (uint64_t at = 0; at < bytes; at += sizeof words) {
+    if (bytes - at >= sizeof words) memcpy(words, data + at, sizeof words);
+    else memcpy(memset(words, 0, sizeof words), data + at, bytes - at);
+    for (int i = 0; i < 8; i++) lanes[i] = mix(lanes[i], words[i]);
+  }
+  for (int i = 0; i < 8; i++) sum = mix(sum, lanes[i]);
+  return sum;
+}
+
+/* Puts a sum of its bytes in the description of each region that is declared the same on every
+ * rank. The agents and the leader then compare ranks by their descriptions alone. */
+void kdg_sum_same(kedge_t *k) {
+  for (struct item *r = k->regions.at; r < k->regions.at + k->regions.count; r++) {
+    struct value same = kdg_value(r->text, "same=");
+    if (same.bytes != SUM_DIGITS) continue;
+    char digits[SUM_DIGITS + 1];
+    snprintf(digits, sizeof digits, "%016" PRIx64, sum_of(kdg_pointer(r->address), r->bytes));
+    memcpy(r->text + (same.text - r->text), digits, SUM_DIGITS);
+  }
 }
 
 /* Fails unless the region's bytes mean what the saved ones do. Plain bytes, on
@@ -74,8 +163,8 @@ static struct value value_of(const char *description, const char *key) {
 int kdg_check_meaning(kedge_t *k, const struct item *region, const struct item *saved) {
   static const char *const keys[] = {"type=", "shape=", "order="};
   for (size_t i = 0; region->text && saved->text && i < sizeof keys / sizeof *keys; i++) {
-    struct value own = value_of(region->text, keys[i]), other = value_of(saved->text, keys[i]);
-    if (own.bytes != other.bytes || memcmp(own.text, other.text, (size_t)own.bytes))
+    struct value own = kdg_value(region->text, keys[i]), other = kdg_value(saved->text, keys[i]);
+    if (kdg_differ(region, saved, keys[i]))
       return kdg_fail(k, KEDGE_EMISMATCH, "region \"%s\" of rank %d has %s(%.*s), but was saved with %s(%.*s); restore into an array like the saved one, and convert that",
                       region->name, k->rank, keys[i], own.bytes, own.text, keys[i], other.bytes, other.text);
   }

@@ -1,4 +1,4 @@
-/* The files API. Files live in private directories on tmpfs. Each directory is
+/* The files API. Files live in private directories under KEDGE_STAGING. Each directory is
  * flocked while it is wanted, and agents delete those that are not, so that
  * nothing outlives a rank that dies. See internal/node/snapshot/files.go. */
 #include "internal.h"
@@ -8,14 +8,20 @@
 #include <inttypes.h>
 #include <sys/file.h>
 
+static const char *staging(void) {
+  const char *chosen = kdg_env("KEDGE_STAGING");
+  return chosen ? chosen : "/dev/shm";
+}
+
 static int file_error(kedge_t *k, const char *action, const char *name) {
-  return kdg_fail(k, KEDGE_ESYSTEM, "cannot %s \"%s\": %s; check the name, and that /dev/shm has room", action, name, strerror(errno));
+  return kdg_fail(k, KEDGE_ESYSTEM, "cannot %s \"%s\": %s; check the name, and that %s has room, or set KEDGE_STAGING", action, name, strerror(errno), staging());
 }
 
 static int new_folder(kedge_t *k, struct folder *folder) {
-  char home[32];
+  char home[PATH_MAX / 2];
   struct stat info;
-  snprintf(home, sizeof home, "/dev/shm/kedge-%u", (unsigned)geteuid());
+  if (*staging() != '/' || (size_t)snprintf(home, sizeof home, "%s/kedge-%u", staging(), (unsigned)geteuid()) >= sizeof home)
+    return kdg_fail(k, KEDGE_EINVAL, "KEDGE_STAGING is \"%.255s\"; give an absolute path of under 2,000 bytes", staging());
   if ((mkdir(home, 0700) && errno != EEXIST) || lstat(home, &info)) return file_error(k, "create", home);
   if (!S_ISDIR(info.st_mode) || info.st_uid != geteuid() || info.st_mode & 077)
     return kdg_fail(k, KEDGE_EDENIED, "%s is not this user's directory with mode 0700; have it removed", home);
@@ -177,7 +183,7 @@ static int list_directory(kedge_t *k, const char *directory, struct items *files
  * write others beside them. */
 int kdg_list_files(kedge_t *k, struct items *files) {
   if (k->files_lost || is_deleted(&k->writing))
-    return kdg_fail(k, KEDGE_SKIPPED, "something deleted this checkpoint's files in /dev/shm, as logind's RemoveIPC does; the next starts anew");
+    return kdg_fail(k, KEDGE_SKIPPED, "something deleted this checkpoint's files in %s, as logind's RemoveIPC does; the next starts anew", staging());
   for (size_t i = 0; i < k->asked.count; i++) k->asked.at[i].placed = false;
   int code = k->writing.fd < 0 ? KEDGE_OK : list_directory(k, "", files);
   struct list missing = {0};

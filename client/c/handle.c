@@ -112,34 +112,10 @@ int kedge_close(kedge_t *k) {
     unlock_handles();
     pthread_mutex_destroy(&k->lock);
   }
-  struct items *lists[] = {&k->regions, &k->refused, &k->unfilled, &k->asked, &k->saved_items};
+  struct items *lists[] = {&k->regions, &k->refused, &k->unfilled, &k->asked, &k->outputs, &k->saved_items};
   for (size_t i = 0; i < sizeof lists / sizeof *lists; i++) kdg_free_items(lists[i]);
   free(k);
   return code;
 }
 
 const char *kedge_error(const kedge_t *k) { return k ? k->error : "there is no handle: kedge_open was not called, or ran out of memory"; }
-
-int kdg_usable(kedge_t *k) {
-  if (!k) return KEDGE_EINVAL;
-  if (k->forked) return kdg_fail(k, KEDGE_EINVAL, "this handle belongs to the parent process; a child must open its own");
-  return k->broken;
-}
-
-void kdg_lock(kedge_t *k) {
-  sigset_t blocked, old;
-  sigfillset(&blocked);
-  sigdelset(&blocked, SIGSEGV); /* blocking these would only turn them fatal */
-  sigdelset(&blocked, SIGBUS);
-  pthread_sigmask(SIG_BLOCK, &blocked, &old);
-  k->contended = true;
-  pthread_mutex_lock(&k->lock);
-  k->contended = false;
-  k->signals = old;
-}
-
-void kdg_unlock(kedge_t *k) {
-  sigset_t old = k->signals;
-  pthread_mutex_unlock(&k->lock);
-  pthread_sigmask(SIG_SETMASK, &old, NULL);
-}

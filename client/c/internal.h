@@ -54,6 +54,7 @@ struct item {
   int64_t mtime_ns;
   uint64_t offset; /* in the latest snapshot */
   bool placed;     /* offset is set; for a name that was asked for, the listing has it */
+  int64_t uncovered; /* cells that the latest restore had nothing for */
   int collapses;   /* times that it was queued for huge pages */
 };
 
@@ -105,7 +106,7 @@ struct snapshot {
 /* A directory of the files API, alive while someone holds fd's flock. */
 struct folder {
   int fd;
-  char path[96];
+  char path[PATH_MAX];
 };
 
 /* A BEGIN for a buffer that the rank took from the ticket, until it is sent. */
@@ -140,6 +141,8 @@ struct kedge {
   struct items refused;  /* names whose latest protect failed */
   struct items unfilled; /* regions of checkpoint restored_id that no restore has filled */
   int64_t restored_id;
+  bool resharded; /* that was on another layout, so other ranks may have taken what is unfilled here */
+  struct items outputs; /* see output.h */
   struct items asked; /* the names given to kedge_write_path */
   bool asked_before;  /* all of those were for a call that failed */
   bool leftovers;     /* writing may hold that call's files */
@@ -149,6 +152,7 @@ struct kedge {
   struct view saved; /* the probed checkpoint's entries */
   struct items saved_items; /* the same, in the same order, by name */
   kedge_info_t saved_info;
+  uint64_t saved_ranks; /* if they are not this run's number, and saved lists the global arrays; else 0 */
   bool probed; /* saved is what a restore would use */
   bool started;    /* it has restored, learnt that there is nothing to restore, or checkpointed */
   bool unrestored; /* before that, a probe or restore failed */
@@ -209,7 +213,7 @@ void kdg_close(int *fd);
 __attribute__((format(printf, 3, 4))) int kdg_fail(kedge_t *k, int code, const char *format, ...);
 int kdg_fail_errno(kedge_t *k, const char *action);
 
-/* handle.c */
+/* access.c */
 int kdg_usable(kedge_t *k);
 void kdg_lock(kedge_t *k);
 void kdg_unlock(kedge_t *k);
@@ -221,9 +225,11 @@ int kdg_configure(kedge_t *k, const kedge_options_t *options);
 int kdg_set_address(kedge_t *k, const char *socket, const char *store);
 int kdg_reach(kedge_t *k, int64_t patience);
 
-/* link.c. A deadline of NEVER still ends if the agent falls silent. */
+/* message.c */
 bool kdg_send(int socket, struct message *m, const int *fds, int count);
 int kdg_receive(int socket, struct message *m, int *fd); /* 1, 0 for none yet, or -1 at the end */
+
+/* link.c. A deadline of NEVER still ends if the agent falls silent. */
 int kdg_connect(kedge_t *k, int64_t patience, int64_t deadline);
 int kdg_tell(kedge_t *k, struct message *m, const int *fds, int count);
 int kdg_await(kedge_t *k, struct message *m, int *fd, int64_t deadline);
@@ -249,7 +255,20 @@ int kdg_refuse(kedge_t *k, const char *name, int code);
 int kdg_check_regions(kedge_t *k, bool writing);
 
 /* array.c */
+struct value {
+  int bytes;
+  const char *text;
+};
+struct value kdg_value(const char *description, const char *key); /* key ends in "="; description may be NULL */
+bool kdg_differ(const struct item *a, const struct item *b, const char *key);
+void kdg_sum_same(kedge_t *k);
 int kdg_check_meaning(kedge_t *k, const struct item *region, const struct item *saved);
+
+/* reshard.c */
+bool kdg_must_reshard(const kedge_t *k);
+int kdg_reshard(kedge_t *k, bool *ended);
+void kdg_array_name(const struct item *region, char name[MAX_NAME + 1]);
+void kdg_note_uncovered(kedge_t *k);
 
 /* restore.c */
 int kdg_check_filled(kedge_t *k);

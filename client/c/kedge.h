@@ -73,6 +73,15 @@ typedef struct {
   char skip_reason[512]; /* the latest */
 } kedge_status_t;
 
+/* Where an array lies in a global one. Each list has an entry for each dimension. */
+typedef struct {
+  const int64_t *global_shape;
+  const int64_t *offset;     /* of the first cell after the halo, counted from 0 */
+  const int64_t *halo;       /* cells at each end that belong to neighbours; NULL: none */
+  const int64_t *halo_after; /* those at the far end; NULL: the same as halo */
+  const char *array;         /* the global array's name, for a rank with several blocks; NULL: the region's */
+} kedge_block_t;
+
 /* Connects to this node's agent. Unless memory ran out, *k is set even on
  * failure, for kedge_error and kedge_close. */
 int kedge_open(kedge_t **k, const kedge_options_t *options);
@@ -89,6 +98,13 @@ int kedge_protect(kedge_t *k, const char *name, void *ptr, size_t bytes);
  * and order. The type is named as in NumPy: "f8", "i4", "u1", "c16", or "V24" for
  * a struct of 24 bytes. A leading < or > gives a byte order other than the host's. */
 int kedge_protect_array(kedge_t *k, const char *name, void *ptr, const char *type, int dimensions, const int64_t *shape, int order);
+/* The same for a block of a global array of 1 to 8 dimensions; shape includes its halo.
+ * If every region is protected by this call or the next, the checkpoint can be restored
+ * on any number of ranks, divided in any way. No two blocks may have a cell in common. */
+int kedge_protect_block(kedge_t *k, const char *name, void *ptr, const char *type, int dimensions, const int64_t *shape, int order,
+                        const kedge_block_t *block);
+/* The same for an array whose bytes are equal on every rank that protects it. Each checkpoint checks that. */
+int kedge_protect_same(kedge_t *k, const char *name, void *ptr, const char *type, int dimensions, const int64_t *shape, int order);
 /* Leaves a name out of later checkpoints on purpose: a region, a saved region that
  * was not restored, or a file whose path was asked for and that is not written. */
 int kedge_unprotect(kedge_t *k, const char *name);
@@ -122,6 +138,9 @@ int kedge_saved_entry(kedge_t *k, size_t index, const char **name, size_t *bytes
  * an error, the regions may hold part of the checkpoint. A saved region that was
  * not protected stops checkpoints until a later restore fills it. */
 int kedge_restore(kedge_t *k, kedge_info_t *info);
+/* After a restore on another layout: how many cells of a block, without its halo, no
+ * saved block had. They keep their values, and kedge_error names the blocks with any. */
+int kedge_uncovered(kedge_t *k, const char *name, int64_t *cells);
 
 /* Where to write the file `name` (relative, may have directories) for the next
  * kedge_checkpoint, which takes it away. Close it before that call, which fails

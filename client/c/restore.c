@@ -1,5 +1,5 @@
 /* Probing for a checkpoint, and restoring from it. */
-#include "internal.h"
+#include "output.h"
 
 static int index_saved(kedge_t *k) {
   const struct view *v = &k->saved;
@@ -31,6 +31,7 @@ static int probe(kedge_t *k, kedge_info_t *info) {
   if (!code && (code = index_saved(k))) kdg_free_table(&k->saved);
   if (code) return code;
   k->probed = true;
+  k->saved_ranks = m.arg[2];
   k->saved_info = (kedge_info_t){(int64_t)m.arg[0], (int64_t)m.arg[1]};
   if (info) *info = k->saved_info;
   return kdg_fail(k, KEDGE_OK, "%s", m.text); /* what was passed over, if anything */
@@ -63,6 +64,9 @@ int kedge_saved_size(kedge_t *k, const char *name, size_t *bytes) {
   if (!name || !bytes) return kdg_fail(k, KEDGE_EINVAL, "kedge_saved_size needs a name, and somewhere to put the size");
   const struct item *e = kdg_find(&k->saved_items, name);
   if (!e) return kdg_fail(k, KEDGE_EMISMATCH, "the checkpoint holds nothing named \"%s\" for rank %d; kedge_saved_entry lists what it has", name, k->rank);
+  if (k->saved_ranks && !kdg_value(e->text, "same=").bytes)
+    return kdg_fail(k, KEDGE_EMISMATCH, "\"%s\" was saved in blocks on %llu ranks, so it has no size for rank %d; keep its global shape in a region "
+                    "that is the same on every rank, and restore that first", name, (unsigned long long)k->saved_ranks, k->rank);
   *bytes = e->bytes;
   return KEDGE_OK;
 }
@@ -81,8 +85,7 @@ int kedge_saved_entry(kedge_t *k, size_t index, const char **name, size_t *bytes
 /* Fails unless every protected region can take its saved bytes. It lists all that cannot. */
 static int match_regions(kedge_t *k) {
   struct list unsaved = {0}, different = {0}, unprotected = {0};
-  int code = kdg_check_regions(k, true);
-  if (code) return code;
+  int code = KEDGE_OK;
   char first[sizeof k->error];
   for (const struct item *r = k->regions.at; r < k->regions.at + k->regions.count; r++) {
     const struct item *saved = kdg_find(&k->saved_items, r->name);
@@ -107,10 +110,25 @@ static int note_unfilled(kedge_t *k) {
   return KEDGE_OK;
 }
 
-/* A checkpoint without a saved region would in time push out the last that has it. */
+static void note_filled(kedge_t *k) {
+  for (const struct item *r = k->regions.at; r < k->regions.at + k->regions.count; r++) {
+    char array[MAX_NAME + 1];
+    kdg_array_name(r, array);
+    kdg_remove(&k->unfilled, r->name);
+    if (k->saved_ranks) kdg_remove(&k->unfilled, array);
+  }
+}
+
+/* A checkpoint without a saved region would in time push out the last that has it. After a restore on
+ * another layout, a rank answers only for what it protects. The leader sees that some rank has the rest. */
 int kdg_check_filled(kedge_t *k) {
   struct list names = {0};
-  for (size_t i = 0; i < k->unfilled.count; i++) kdg_list(&names, k->unfilled.at[i].name);
+  for (size_t i = 0; !k->resharded && i < k->unfilled.count; i++) kdg_list(&names, k->unfilled.at[i].name);
+  for (size_t i = 0; k->resharded && k->unfilled.count && i < k->regions.count; i++) {
+    char array[MAX_NAME + 1];
+    kdg_array_name(&k->regions.at[i], array);
+    if (kdg_find(&k->unfilled, k->regions.at[i].name) || (k->saved_ranks && kdg_find(&k->unfilled, array))) kdg_list(&names, k->regions.at[i].name);
+  }
   if (!names.count) return KEDGE_OK;
   return kdg_fail(k, KEDGE_EUNSAFE, "rank %d has not restored %s, which checkpoint %lld holds; protect each region before kedge_restore, "
                   "or drop it with kedge_unprotect, or if you mean it, set KEDGE_REPLACE=%lld", k->rank, names.text, (long long)k->restored_id,
@@ -180,20 +198,28 @@ static int unpack(kedge_t *k, struct staged *s) {
   return code || s->verified == all ? code : stage(k, s, all);
 }
 
+/* Fills the regions from the shard that this rank saved. */
+static int take_own_shard(kedge_t *k, bool *ended) {
+  struct staged staged = {.fd = -1};
+  int code = match_regions(k);
+  if (!code) code = unpack(k, &staged);
+  kdg_close(&staged.fd);
+  *ended = staged.ended;
+  return code;
+}
+
 static int restore(kedge_t *k, kedge_info_t *info) {
   int code = kdg_connect(k, 5 * SECOND, NEVER);
   if (!code && !k->probed) code = probe(k, NULL);
   if (code) return code;
   k->probed = false;
   kdg_remove_folder(&k->reading);
-  int failure = match_regions(k);
+  for (size_t i = 0; i < k->regions.count; i++) k->regions.at[i].uncovered = 0;
+  bool ended = false;
+  int failure = kdg_check_regions(k, true);
+  if (!failure) failure = kdg_must_reshard(k) ? kdg_reshard(k, &ended) : take_own_shard(k, &ended);
+  if (ended) return failure;
   if (!failure) failure = note_unfilled(k);
-  if (!failure) {
-    struct staged staged = {.fd = -1};
-    failure = unpack(k, &staged);
-    kdg_close(&staged.fd);
-    if (staged.ended) return failure;
-  }
   struct message done = {.kind = RESTORED, .code = failure};
   char own_error[sizeof k->error];
   strcpy(own_error, k->error);
@@ -201,7 +227,10 @@ static int restore(kedge_t *k, kedge_info_t *info) {
   code = kdg_ask(k, &done, NULL, NEVER);
   if (failure) code = kdg_fail(k, failure, "%s", own_error);
   if (code) return kdg_remove_folder(&k->reading), code;
-  for (size_t i = 0; i < k->regions.count; i++) kdg_remove(&k->unfilled, k->regions.at[i].name);
+  k->resharded = done.arg[0];
+  note_filled(k);
+  if ((code = kdg_cut_outputs(k, &k->outputs))) return code;
+  kdg_note_uncovered(k);
   if (info) *info = k->saved_info;
   return KEDGE_OK;
 }

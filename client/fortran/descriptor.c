@@ -41,24 +41,74 @@ static char letter_of(CFI_type_t type) {
   return type == CFI_type_Bool ? 'b' : type == CFI_type_char ? 'S' : 'V';
 }
 
-/* Applications call this directly. Given a Fortran procedure in between, gfortran
+/* Any name that is cut short here is too long for the core anyway. */
+enum { NAME_BYTES = 1024 };
+
+static const char *terminate(const CFI_cdesc_t *name, char terminated[NAME_BYTES]) {
+  const char *text = name->base_addr;
+  size_t length = name->elem_len;
+  while (length > 0 && text[length - 1] == ' ') length--;
+  snprintf(terminated, NAME_BYTES, "%.*s", (int)(length < NAME_BYTES ? length : NAME_BYTES), text);
+  return terminated;
+}
+
+/* A region, as the core wants it. */
+struct region {
+  char name[NAME_BYTES], type[32];
+  int64_t shape[CFI_MAX_RANK];
+  const char *problem;
+};
+
+static struct region region_of(const CFI_cdesc_t *name, const CFI_cdesc_t *array) {
+  struct region r = {.problem = "comes from another compiler than libkedge_fortran: build Kedge with the program's MPIFC and MPICC"};
+  size_t bytes;
+  terminate(name, r.name);
+  if (is_readable(name, array)) r.problem = measure(array, r.shape, &bytes);
+  snprintf(r.type, sizeof r.type, "%c%zu", letter_of(array->type), array->elem_len);
+  return r;
+}
+
+/* Applications call these three directly. Given a Fortran procedure in between, gfortran
  * passes a temporary copy of a section like cells%salt, and the copy looks contiguous. */
 void kedge_fortran_protect(handle_t *k, const CFI_cdesc_t *name, const CFI_cdesc_t *array, int *ierr) {
-  const char *text = name->base_addr;
-  size_t length = name->elem_len, bytes;
-  while (length > 0 && text[length - 1] == ' ') length--;
-  char terminated[1024] = "", type[32]; /* any name that is cut short here is too long for the core anyway */
-  memcpy(terminated, text, length < sizeof terminated ? length : sizeof terminated - 1);
+  struct region r = region_of(name, array);
+  *ierr = r.problem ? kedge_refuse(k->core, r.name, r.problem)
+                    : kedge_protect_array(k->core, r.name, array->base_addr, r.type, array->rank, r.shape, KEDGE_ORDER_F);
+}
 
-  int64_t shape[CFI_MAX_RANK];
-  const char *problem = is_readable(name, array) ? measure(array, shape, &bytes)
-                                                 : "comes from another compiler than libkedge_fortran: build Kedge with the program's MPIFC and MPICC";
-  if (problem) {
-    *ierr = kedge_refuse(k->core, terminated, problem);
-    return;
+void kedge_fortran_protect_same(handle_t *k, const CFI_cdesc_t *name, const CFI_cdesc_t *array, int *ierr) {
+  struct region r = region_of(name, array);
+  *ierr = r.problem ? kedge_refuse(k->core, r.name, r.problem)
+                    : kedge_protect_same(k->core, r.name, array->base_addr, r.type, array->rank, r.shape, KEDGE_ORDER_F);
+}
+
+/* Returns a list with an integer for each dimension, or NULL if it is absent or r has a problem. */
+static const int64_t *widen(const CFI_cdesc_t *list, int dimensions, int64_t wide[CFI_MAX_RANK], struct region *r) {
+  if (!list || r->problem) return NULL;
+  if (list->rank != 1 || list->dim[0].extent != dimensions || (list->type != CFI_type_int32_t && list->type != CFI_type_int64_t)) {
+    r->problem = "needs an integer for each of its dimensions in its global shape, its offset and its halo";
+    return NULL;
   }
-  snprintf(type, sizeof type, "%c%zu", letter_of(array->type), array->elem_len);
-  *ierr = kedge_protect_array(k->core, terminated, array->base_addr, type, array->rank, shape, KEDGE_ORDER_F);
+  for (int i = 0; i < dimensions; i++) {
+    const void *element = (const char *)list->base_addr + i * list->dim[0].sm;
+    wide[i] = list->type == CFI_type_int32_t ? *(const int32_t *)element : *(const int64_t *)element;
+  }
+  return wide;
+}
+
+void kedge_fortran_protect_block(handle_t *k, const CFI_cdesc_t *name, const CFI_cdesc_t *array, const CFI_cdesc_t *global_shape,
+                                 const CFI_cdesc_t *offset, int *ierr, const CFI_cdesc_t *halo, const CFI_cdesc_t *halo_after,
+                                 const CFI_cdesc_t *array_name) {
+  struct region r = region_of(name, array);
+  int64_t lists[4][CFI_MAX_RANK];
+  char terminated[NAME_BYTES];
+  kedge_block_t block = {.array = array_name ? terminate(array_name, terminated) : NULL};
+  block.global_shape = widen(global_shape, array->rank, lists[0], &r);
+  block.offset = widen(offset, array->rank, lists[1], &r);
+  block.halo = widen(halo, array->rank, lists[2], &r);
+  block.halo_after = widen(halo_after, array->rank, lists[3], &r);
+  *ierr = r.problem ? kedge_refuse(k->core, r.name, r.problem)
+                    : kedge_protect_block(k->core, r.name, array->base_addr, r.type, array->rank, r.shape, KEDGE_ORDER_F, &block);
 }
 
 int kedge_fortran_open_mpi(kedge_t **k, const char *job, MPI_Fint comm) {

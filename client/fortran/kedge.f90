@@ -8,7 +8,8 @@ module kedge
   private
 
   public :: kedge_info_t, kedge_open, kedge_open_mpi, kedge_close, kedge_error
-  public :: kedge_protect, kedge_unprotect, kedge_checkpoint, kedge_skip, kedge_before_write, kedge_wait
+  public :: kedge_protect, kedge_protect_block, kedge_protect_same, kedge_uncovered
+  public :: kedge_unprotect, kedge_checkpoint, kedge_skip, kedge_before_write, kedge_wait
   public :: kedge_status, kedge_advise, kedge_advise_mpi
   public :: kedge_probe, kedge_saved_size, kedge_saved_entry, kedge_restore, kedge_write_path, kedge_read_path
 
@@ -38,6 +39,27 @@ module kedge
   interface
     ! intent(inout) makes an expression or a vector subscript a compile-time error.
     subroutine kedge_protect(k, name, array, ierr) bind(c, name='kedge_fortran_protect')
+      import
+      type(kedge_t), intent(inout) :: k
+      character(len=*, kind=c_char), intent(in) :: name
+      type(*), dimension(..), intent(inout), target :: array
+      integer(c_int), intent(out) :: ierr
+    end subroutine
+
+    ! offset counts the cells before the block's first, without its halo. The lists are integers of 4 or 8 bytes.
+    subroutine kedge_protect_block(k, name, array, global_shape, offset, ierr, halo, halo_after, array_name) &
+      bind(c, name='kedge_fortran_protect_block')
+      import
+      type(kedge_t), intent(inout) :: k
+      character(len=*, kind=c_char), intent(in) :: name
+      type(*), dimension(..), intent(inout), target :: array
+      type(*), dimension(..), intent(in) :: global_shape, offset
+      integer(c_int), intent(out) :: ierr
+      type(*), dimension(..), intent(in), optional :: halo, halo_after
+      character(len=*, kind=c_char), intent(in), optional :: array_name
+    end subroutine
+
+    subroutine kedge_protect_same(k, name, array, ierr) bind(c, name='kedge_fortran_protect_same')
       import
       type(kedge_t), intent(inout) :: k
       character(len=*, kind=c_char), intent(in) :: name
@@ -250,6 +272,15 @@ contains
     type(kedge_info_t), intent(out) :: info
     integer, intent(out) :: ierr
     ierr = c_restore(k%core, info)
+  end subroutine
+
+  subroutine kedge_uncovered(k, name, cells, ierr)
+    type(kedge_t), intent(inout) :: k
+    character(*), intent(in) :: name
+    integer(c_int64_t), intent(out) :: cells
+    integer, intent(out) :: ierr
+    cells = 0
+    ierr = c_uncovered(k%core, to_c(name), cells)
   end subroutine
 
   subroutine kedge_write_path(k, name, path, ierr)

@@ -51,6 +51,13 @@ module kedge_c
       character(kind=c_char), intent(in) :: name(*)
     end function
 
+    integer(c_int) function c_uncovered(k, name, cells) bind(c, name='kedge_uncovered')
+      import
+      type(c_ptr), value :: k
+      character(kind=c_char), intent(in) :: name(*)
+      integer(c_int64_t), intent(inout) :: cells
+    end function
+
     integer(c_int) function c_checkpoint(k, step, flags) bind(c, name='kedge_checkpoint')
       import
       type(c_ptr), value :: k

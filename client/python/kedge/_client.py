@@ -7,13 +7,15 @@ import ctypes
 import enum
 import itertools
 import os
+import warnings
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any, Literal, NamedTuple, Protocol
 
 from . import _core
 from ._errors import BY_CODE, Error, InvalidError, NoCheckpointError, SkippedError
+from ._place import Halo, Place, integers
 from ._region import Region, UnfitError
 
 
@@ -94,6 +96,7 @@ class Client:
         self._comm = comm
         self._regions: dict[str, Region] = {}
         self._sources: dict[str, Callable[[], object]] = {}
+        self._places: dict[str, Place] = {}
         self._handle = ctypes.c_void_p()
         # The finalizer holds the regions, so their memory outlives the core's last copy.
         self._close = weakref.finalize(self, _close, self._lib, self._handle, self._regions)
@@ -127,12 +130,31 @@ class Client:
         if code := self._close():
             raise BY_CODE[code]("the last checkpoint did not reach the agent; call wait before close to learn why")
 
-    def protect(self, name: str, data: object) -> None:
+    def protect(
+        self,
+        name: str,
+        data: object,
+        *,
+        global_shape: Iterable[int] | int | None = None,
+        offset: Iterable[int] | int | None = None,
+        halo: Halo | None = None,
+        array: str | None = None,
+        same: bool = False,
+    ) -> None:
         """Adds a contiguous, writable buffer to later checkpoints. The same name again replaces it.
 
         data may be a function that returns the buffer, such as `lambda: u`. It is asked again at each checkpoint,
         restore and before_write, so the name follows the variable through `u, v = v, u` and `u = u + du`.
+
+        With global_shape, data is a block of a global array, named array if the rank has several. offset is where
+        its first cell after the halo lies. halo is one width, or for each dimension a width or a pair (before, after).
+        same declares that its bytes are equal on every rank that protects it. If every region is described in one
+        of these two ways, the checkpoint can be restored on any number of ranks, divided in any way.
         """
+        try:
+            self._places[name] = Place(global_shape, offset, halo, array, same)
+        except UnfitError as problem:
+            raise self._refuse(name, str(problem)) from None
         self._sources.pop(name, None)
         if callable(data):
             self._sources[name] = data
@@ -144,6 +166,7 @@ class Client:
         """Leaves out of later checkpoints a region, a saved one that was not restored, or an unwritten file."""
         self._check(self._lib.kedge_unprotect(self._handle, _text(name)))
         self._regions.pop(name, None)
+        self._places.pop(name, None)
         self._sources.pop(name, None)
 
     def checkpoint(
@@ -227,7 +250,17 @@ class Client:
         if problem := self._abandoned():
             raise InvalidError(problem)
         info = _core.Info()
-        return Info(info.id, info.step) if self._found(self._lib.kedge_restore(self._handle, info)) else None
+        if not self._found(self._lib.kedge_restore(self._handle, info)):
+            return None
+        if any(place.is_block and self.uncovered(name) for name, place in self._places.items()):
+            warnings.warn(self._message(), stacklevel=2)
+        return Info(info.id, info.step)
+
+    def uncovered(self, name: str) -> int:
+        """The cells of a block, without its halo, that no saved block had at the restore. They keep their values."""
+        cells = ctypes.c_int64()
+        self._check(self._lib.kedge_uncovered(self._handle, _text(name), cells))
+        return cells.value
 
     def write_path(self, name: str) -> Path:
         """Where to write a file for the next checkpoint. Close it before that call."""
@@ -242,17 +275,22 @@ class Client:
         return Path(os.fsdecode(path.value))
 
     def _hold(self, name: str, data: object) -> None:
+        place = self._places[name]
         try:
             region = Region(data)
+            block = place.block(len(region.shape))
         except UnfitError as problem:
             raise self._refuse(name, str(problem)) from None
-        if region.type is None:
-            code = self._lib.kedge_protect(self._handle, _text(name), region.address, region.size)
+        memory = self._handle, _text(name), region.address
+        meaning = _text(region.type or "u1"), len(region.shape), integers(region.shape), ord(region.order)
+        if block is not None:
+            code = self._lib.kedge_protect_block(*memory, *meaning, block)
+        elif place.same:
+            code = self._lib.kedge_protect_same(*memory, *meaning)
+        elif region.type is None:
+            code = self._lib.kedge_protect(*memory, region.size)
         else:
-            shape = (ctypes.c_int64 * len(region.shape))(*region.shape)
-            code = self._lib.kedge_protect_array(
-                self._handle, _text(name), region.address, _text(region.type), len(shape), shape, ord(region.order)
-            )
+            code = self._lib.kedge_protect_array(*memory, *meaning)
         self._check(code)
         self._regions[name] = region
 

@@ -26,6 +26,16 @@ class Options(ctypes.Structure):
     )
 
 
+class Block(ctypes.Structure):
+    _fields_ = (
+        ("global_shape", POINTER(c_int64)),
+        ("offset", POINTER(c_int64)),
+        ("halo", POINTER(c_int64)),
+        ("halo_after", POINTER(c_int64)),
+        ("array", c_char_p),
+    )
+
+
 class Info(ctypes.Structure):
     _fields_ = (("id", c_int64), ("step", c_int64))
 
@@ -59,6 +69,9 @@ def library() -> ctypes.CDLL:
     lib.kedge_error.restype = c_char_p
     lib.kedge_protect.argtypes = (handle, c_char_p, c_void_p, c_size_t)
     lib.kedge_protect_array.argtypes = (handle, c_char_p, c_void_p, c_char_p, c_int, POINTER(c_int64), c_int)
+    lib.kedge_protect_same.argtypes = lib.kedge_protect_array.argtypes
+    lib.kedge_protect_block.argtypes = (*lib.kedge_protect_array.argtypes, POINTER(Block))
+    lib.kedge_uncovered.argtypes = (handle, c_char_p, POINTER(c_int64))
     lib.kedge_refuse.argtypes = (handle, c_char_p, c_char_p)
     lib.kedge_unprotect.argtypes = (handle, c_char_p)
     lib.kedge_checkpoint.argtypes = (handle, c_int64, c_uint)

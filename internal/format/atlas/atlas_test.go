@@ -94,14 +94,14 @@ func (c *checkpoint) restore(t *testing.T, random *rand.Rand, saved *pb.Atlas, w
 	}
 	require.NoError(t, plan.Complete())
 	for i, w := range wanted {
-		want, wantGaps := w.Restored(c.covered)
+		want, wantUncovered := w.Restored(c.covered)
 		got := encode(slices.Repeat([]int64{atlastest.Unset}, len(want)))
-		filled, gaps := blocks[i].Filled(targets[i])
+		filled, uncovered := blocks[i].Filled(targets[i])
 		for _, m := range filled {
 			m.Copy(got, *targets[i].Memory, 0)
 		}
 		require.Equal(t, encode(want), got)
-		require.Equal(t, wantGaps, gaps)
+		require.Equal(t, wantUncovered, uncovered)
 	}
 }
 
@@ -122,7 +122,7 @@ func TestAnyLayoutGetsTheSavedCells(t *testing.T) {
 		c := save(random, blocks[land:], 1+random.IntN(4))
 		saved, err := c.atlas()
 		require.NoError(t, err)
-		require.Equal(t, land > 0, saved.Arrays[0].Gaps)
+		require.Equal(t, land > 0, saved.Arrays[0].Uncovered)
 		for node := range slices.Chunk(atlastest.Divide(random, global, 1+random.IntN(12)), 1+random.IntN(4)) {
 			c.restore(t, random, saved, node)
 		}

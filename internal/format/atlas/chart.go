@@ -193,7 +193,7 @@ func Join(bundles []*pb.Atlas, name func(position uint32) string, earlier *pb.At
 	for _, a := range all.GetArrays() {
 		if !a.Same {
 			whole := Whole(a.Shape)
-			a.Gaps = covered[a.Tiling] < whole.Cells()
+			a.Uncovered = covered[a.Tiling] < whole.Cells()
 		}
 	}
 	return all, err

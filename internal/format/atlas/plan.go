@@ -144,7 +144,7 @@ func (p *Plan) Complete() error {
 			if w.saved.Same {
 				return fmt.Errorf("none of the bundles that were read has %q", name)
 			}
-			if whole := Whole(w.saved.Shape); !w.saved.Gaps && t.lacks(&whole) > 0 {
+			if whole := Whole(w.saved.Shape); !w.saved.Uncovered && t.lacks(&whole) > 0 {
 				return fmt.Errorf("the bundles that were read lack cells of %q in %v", name, t.Window.Box)
 			}
 		}
@@ -174,10 +174,10 @@ func (b *Block) Target(memory *[]byte) *Target {
 
 // Filled returns the bytes of a block that its target's plan fills, as moves onto themselves,
 // and counts the cells of its interior that no saved block has.
-func (b *Block) Filled(t *Target) (moves []*part.Move, gaps int64) {
+func (b *Block) Filled(t *Target) (moves []*part.Move, uncovered int64) {
 	filled := []Box{b.Extent}
 	if !b.Same {
-		filled, gaps = merge(slices.Clone(t.sources)), t.lacks(&b.Interior)
+		filled, uncovered = merge(slices.Clone(t.sources)), t.lacks(&b.Interior)
 	}
 	for _, box := range filled {
 		piece := *b
@@ -186,5 +186,5 @@ func (b *Block) Filled(t *Target) (moves []*part.Move, gaps int64) {
 			moves = append(moves, m)
 		}
 	}
-	return moves, gaps
+	return moves, uncovered
 }

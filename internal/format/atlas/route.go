@@ -13,13 +13,25 @@ import (
 // Portable reports whether a checkpoint with this atlas can be restored on any layout.
 func Portable(a *pb.Atlas) bool { return len(a.GetArrays()) > 0 && a.Undescribed == "" }
 
+// Fits returns an error unless a run may go on with the saved job that the orders name, if they name one.
+func Fits(saved *pb.Orders, job string, size uint32) error {
+	switch {
+	case saved.Job == "":
+	case saved.Job != job:
+		return fault.New(fault.Mismatch, "the store holds job %q, not %q; use that name or another store, or discard its checkpoints with `kedge reset`", saved.Job, job)
+	case saved.Size != size && saved.Size != 0:
+		return SizeError(job, saved.Size, size, saved.Undescribed)
+	}
+	return nil
+}
+
 // SizeError refuses a number of ranks for a checkpoint that is not portable. Its undescribed region may be unknown.
 func SizeError(job string, saved, size uint32, undescribed string) error {
 	what := "its regions do"
 	if undescribed != "" {
 		what = fmt.Sprintf("its region or file %q does", undescribed)
 	}
-	return fault.New(fault.Mismatch, "job %q was saved with %d ranks, not %d, and %s not say where in a global array it lies; launch %d. "+
+	return fault.New(fault.Mismatch, "job %q was saved with %d ranks, not %d, and %s not have a place in a global array; launch %d. "+
 		"A checkpoint in which every region is a block, or the same on every rank, resumes on any number", job, saved, size, what, saved)
 }
 
@@ -40,8 +52,6 @@ func Accepts(saved *pb.Atlas, b *Block) error {
 			"restore on the saved layout, describe every region, and save again", b.Array, saved.Undescribed)
 	case array == nil:
 		return fault.New(fault.Mismatch, "the checkpoint has no array %q; protect a new region after the restore, and see `kedge show` for what it has", b.Array)
-	case array.Same && b.Same && (array.Type == "" || b.Type == "") && array.Bytes == b.Describe().Bytes:
-		// Plain bytes go with anything of their size.
 	case !alike(array, b.Describe()):
 		return fault.New(fault.Mismatch, "%q is %s, but was saved as %s; restore into an array like the saved one, and convert that", b.Array, spell(b.Describe()), spell(array))
 	}

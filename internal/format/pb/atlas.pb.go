@@ -90,12 +90,12 @@ type Array struct {
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Type          string                 `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"` // as in a description; empty for plain bytes
 	Shape         []int64                `protobuf:"varint,3,rep,packed,name=shape,proto3" json:"shape,omitempty"`
-	Fortran       bool                   `protobuf:"varint,4,opt,name=fortran,proto3" json:"fortran,omitempty"` // the first index varies fastest, in some block at least
-	Bytes         int64                  `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`     // of the whole array
-	Gaps          bool                   `protobuf:"varint,6,opt,name=gaps,proto3" json:"gaps,omitempty"`       // some of its cells are in no block
-	Same          bool                   `protobuf:"varint,7,opt,name=same,proto3" json:"same,omitempty"`       // each rank that has it has all of it
-	Sum           uint64                 `protobuf:"fixed64,8,opt,name=sum,proto3" json:"sum,omitempty"`        // with same: of its bytes
-	Tiling        uint32                 `protobuf:"varint,9,opt,name=tiling,proto3" json:"tiling,omitempty"`   // arrays that are divided alike share one
+	Fortran       bool                   `protobuf:"varint,4,opt,name=fortran,proto3" json:"fortran,omitempty"`     // the first index varies fastest, in some block at least
+	Bytes         int64                  `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`         // of the whole array
+	Uncovered     bool                   `protobuf:"varint,6,opt,name=uncovered,proto3" json:"uncovered,omitempty"` // some of its cells are in no block
+	Same          bool                   `protobuf:"varint,7,opt,name=same,proto3" json:"same,omitempty"`           // each rank that has it has all of it
+	Sum           uint64                 `protobuf:"fixed64,8,opt,name=sum,proto3" json:"sum,omitempty"`            // with same: of its bytes
+	Tiling        uint32                 `protobuf:"varint,9,opt,name=tiling,proto3" json:"tiling,omitempty"`       // arrays that are divided alike share one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -165,9 +165,9 @@ func (x *Array) GetBytes() int64 {
 	return 0
 }
 
-func (x *Array) GetGaps() bool {
+func (x *Array) GetUncovered() bool {
 	if x != nil {
-		return x.Gaps
+		return x.Uncovered
 	}
 	return false
 }
@@ -324,14 +324,14 @@ const file_atlas_proto_rawDesc = "" +
 	"\x05Atlas\x12$\n" +
 	"\x06arrays\x18\x01 \x03(\v2\f.kedge.ArrayR\x06arrays\x12'\n" +
 	"\atilings\x18\x02 \x03(\v2\r.kedge.TilingR\atilings\x12 \n" +
-	"\vundescribed\x18\x03 \x01(\tR\vundescribed\"\xc7\x01\n" +
+	"\vundescribed\x18\x03 \x01(\tR\vundescribed\"\xd1\x01\n" +
 	"\x05Array\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x14\n" +
 	"\x05shape\x18\x03 \x03(\x03R\x05shape\x12\x18\n" +
 	"\afortran\x18\x04 \x01(\bR\afortran\x12\x14\n" +
-	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\x12\x12\n" +
-	"\x04gaps\x18\x06 \x01(\bR\x04gaps\x12\x12\n" +
+	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\x12\x1c\n" +
+	"\tuncovered\x18\x06 \x01(\bR\tuncovered\x12\x12\n" +
 	"\x04same\x18\a \x01(\bR\x04same\x12\x10\n" +
 	"\x03sum\x18\b \x01(\x06R\x03sum\x12\x16\n" +
 	"\x06tiling\x18\t \x01(\rR\x06tiling\"p\n" +

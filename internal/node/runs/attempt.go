@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/format/atlas"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/save"
 	"halyard.example/kedge/internal/node/snapshot"
@@ -26,6 +27,7 @@ type attempt struct {
 	pin, required bool
 	started       time.Time
 	drafts        []*save.Draft // all but the last are sealed
+	atlases       []*pb.Atlas   // of the sealed drafts
 	skip          *pb.Skip
 	err           error       // what the ranks get in place of the skip, if trying again is no use
 	outcome       *pb.Outcome // once the leader has given one
@@ -174,6 +176,12 @@ func (at *attempt) Review() {
 	if d.Sealed() {
 		return
 	}
+	arrays, err := atlas.Of(d.Shards())
+	if err != nil {
+		at.Fail("layout", "%v", err)
+		return
+	}
+	at.atlases = append(at.atlases, arrays)
 	if err := d.Seal(at.run.id, at.seq, at.step); err != nil {
 		at.Fail("void", "node %s cannot seal its bundle: %v", at.run.host.Name, err)
 	}
@@ -201,8 +209,11 @@ func (at *attempt) report() (reports []*pb.AttemptReport) {
 		add()
 		return reports
 	}
-	for _, d := range at.drafts {
-		d.Report(add())
+	for i, d := range at.drafts {
+		r := add()
+		if d.Report(r); d.Sealed() {
+			r.Atlas = at.atlases[i]
+		}
 	}
 	return reports
 }

@@ -51,6 +51,7 @@ type rank struct {
 	replaces        map[uint64]uint64 // by seq, for its open calls with KEDGE_REPLACE
 	last            *attempt          // of that call
 	restore         *recovery         // while it is in a round
+	resharded       bool              // its run's last restore was on another layout
 	restoreNews     sched.Signal      // for the rank's waits in a round
 }
 
@@ -200,6 +201,9 @@ func (k *rank) begin(ctx context.Context, request snapshot.Request) (snapshot.Ca
 		at.err = r.unsafe
 		at.Fail("unrestored", "%v", r.unsafe)
 	}
+	if r.misdescribed != nil && at.skip == nil {
+		at.Fail("layout", "%v", r.misdescribed)
+	}
 	if cause, err := r.checkLimits(); err != nil && at.skip == nil {
 		at.err = err
 		at.Fail(cause, "%v", err)
@@ -241,6 +245,11 @@ func (k *rank) skipped(seq uint64) error {
 		return k.run.refused
 	}
 	skip := k.result(seq).GetSkip()
+	if skip.GetCause() == "layout" {
+		// The program has now been told, and may mend its descriptions.
+		k.run.misdescribed = nil
+		return fault.New(fault.Invalid, "%s", skip.Detail)
+	}
 	if at := k.last; at != nil && at.seq == seq {
 		if at.err != nil {
 			return at.err

@@ -35,6 +35,8 @@ type round struct {
 	err      error // the first failure here
 	tiers    restore.Tally
 	known    map[uint64]*restore.Known
+
+	resharding resharding
 }
 
 // recovery is one rank's part in a round. Its shard is staged in the background from the probe on.
@@ -45,6 +47,7 @@ type recovery struct {
 	buffer *tier.Buffer       // once there is one, until the rank has copied it
 	front  front
 	err    error
+	wished bool   // for other blocks than the rank saved
 	ended  bool   // the staging has
 	copied func() // set once the rank has begun to copy; it ends the restore's precedence
 }
@@ -66,6 +69,17 @@ func (rs *recovery) release() {
 		rs.buffer.Release()
 		rs.buffer = nil
 	}
+}
+
+// stop ends the staging, and lets go of what it holds.
+func (rs *recovery) stop() {
+	if rs.cancel != nil {
+		rs.cancel()
+	}
+	if rs.copied != nil {
+		rs.copied()
+	}
+	rs.release()
 }
 
 // awaitRound is Board.Await for the rank's own restore, or for the leader's word on it.
@@ -105,13 +119,7 @@ func (k *rank) leaveRound() {
 		return
 	}
 	k.restore = nil
-	if rs.cancel != nil {
-		rs.cancel()
-	}
-	if rs.copied != nil {
-		rs.copied()
-	}
-	rs.release()
+	rs.stop()
 	rs.round.members--
 	rs.round.obey()
 	k.host.Notify()
@@ -129,6 +137,9 @@ func (rd *round) obey() {
 			rd.choice = c
 			rd.chosen()
 		}
+	}
+	if rd.members == 0 {
+		rd.resharding.stop()
 	}
 	if rd.members == 0 && (rd.err == nil || rd.decided()) {
 		delete(r.rounds, rd.id)
@@ -169,7 +180,7 @@ func (rd *round) source(rank uint32) *pb.Source {
 }
 
 func (rd *round) report() *pb.RoundReport {
-	report := &pb.RoundReport{Round: rd.id, Restored: rd.restored, Tiers: rd.tiers.Report()}
+	report := &pb.RoundReport{Round: rd.id, Restored: rd.restored, Tiers: rd.tiers.Report(), Wish: rd.resharding.sent}
 	if rd.err != nil {
 		report.Error, report.ErrorCode = board.Text(rd.err), int32(fault.CodeOf(rd.err))
 		if lost, ok := errors.AsType[*restore.LostError](rd.err); ok {
@@ -206,7 +217,7 @@ func (k *rank) Probe(ctx context.Context) (info snapshot.Info, _ []snapshot.Regi
 		if source := rd.source(k.id); source != nil && rs.cancel == nil && rd.verdict() == nil {
 			k.startStaging(source)
 		}
-		return rd.verdict() != nil || rd.choice != nil && rd.choice.Id == 0 || rs.shard != nil || rs.err != nil
+		return rd.verdict() != nil || rd.choice != nil && rd.choice.Id == 0 || rd.otherSize() != 0 || rs.shard != nil || rs.err != nil
 	})
 	switch {
 	case err != nil:
@@ -218,6 +229,8 @@ func (k *rank) Probe(ctx context.Context) (info snapshot.Info, _ []snapshot.Regi
 	case rd.verdict() == nil && rd.choice.Id == 0:
 		k.run.reviewOffers() // so that the job's first call need not wait for a busy agent
 		return snapshot.Info{Note: rd.choice.Note}, nil, nil
+	case rd.verdict() == nil && rd.otherSize() != 0:
+		return snapshot.Info{ID: rd.choice.Id, Step: rd.choice.Step, Note: rd.choice.Note, OtherSize: rd.otherSize()}, listArrays(rd.choice.Route.Atlas), nil
 	case rd.verdict() != nil || rs.shard == nil:
 		return snapshot.Info{}, nil, k.endRestore(ctx, rs.err)
 	}
@@ -252,7 +265,7 @@ func (k *rank) endRestore(ctx context.Context, failure error) error {
 	k.leaveRound()
 	k.restores++
 	if rd.choice.GetRestored() {
-		k.run.unsafe = nil
+		k.run.unsafe, k.resharded = nil, rd.choice.Resharded
 		k.run.reviewOffers()
 	}
 	switch {

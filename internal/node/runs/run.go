@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/fault"
-	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/format/atlas"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
 	"halyard.example/kedge/internal/node/snapshot"
@@ -30,6 +30,8 @@ type run struct {
 	orders  *pb.RunOrders // the last
 	refused error
 	unsafe  error // why the leader will not let its checkpoints push out saved work
+	// misdescribed is why the last checkpoint's blocks were refused, until a rank has been told.
+	misdescribed error
 
 	ranks    map[uint32]*rank // each that opened here, by its latest connection
 	attempts map[uint64]*attempt
@@ -78,7 +80,7 @@ func (host *Host) Open(hello snapshot.Hello, publish func(snapshot.Status)) (sna
 }
 
 func (host *Host) checkHello(h snapshot.Hello) error {
-	if err := catalog.Fits(host.Orders.Job, host.Orders.Size, h.Job, h.Size); err != nil {
+	if err := atlas.Fits(host.Orders, h.Job, h.Size); err != nil {
 		return err
 	}
 	r := host.runs[h.Run]
@@ -126,7 +128,7 @@ func (r *run) called(active bool) {
 }
 
 // refusing reports whether the run's next checkpoint call is likely to get an error.
-func (r *run) refusing() bool { return r.refused != nil || r.unsafe != nil }
+func (r *run) refusing() bool { return r.refused != nil || r.unsafe != nil || r.misdescribed != nil }
 
 // review seals or skips the attempts that a rank's coming or going has decided.
 func (r *run) review() {
@@ -207,6 +209,8 @@ func (r *run) learn(o *pb.Outcome) {
 		r.status.SkipReason = o.Skip.Detail
 		if o.Skip.Cause == "unrestored" {
 			r.unsafe = fault.New(fault.Unsafe, "%s", o.Skip.Detail)
+		} else if o.Skip.Cause == "layout" {
+			r.misdescribed = fault.New(fault.Invalid, "%s", o.Skip.Detail)
 		}
 	}
 }

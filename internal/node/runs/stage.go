@@ -125,6 +125,7 @@ func (k *rank) Stage(ctx context.Context, want int64) (snapshot.Buffer, int64, f
 	}
 	if rs.copied == nil {
 		rs.copied = k.host.Sched.Turns.Begin(sched.Awaited)
+		rs.round.reviewWishes()
 	}
 	var verified int64
 	err := k.awaitRound(ctx, func() bool {

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -52,7 +53,9 @@ func (f file) read(root *os.Root, to []byte, offset int64) error {
 }
 
 // filesHome holds the directories of this user's ranks. See client/c/files.c.
-func filesHome() string { return fmt.Sprintf("/dev/shm/kedge-%d", os.Geteuid()) }
+func filesHome() string {
+	return fmt.Sprintf("%s/kedge-%d", cmp.Or(os.Getenv("KEDGE_STAGING"), "/dev/shm"), os.Geteuid())
+}
 
 var folderName = regexp.MustCompile(`^files-[0-9a-f]{16}$`)
 

@@ -61,6 +61,9 @@ type Info struct {
 	ID   uint64
 	Step int64
 	Note string // from a probe: what was passed over
+	// OtherSize is from a probe too: the number of ranks that saved it, if that is
+	// not the run's. The probe then lists its global arrays, in place of regions.
+	OtherSize uint32
 }
 
 // Request is one checkpoint call.

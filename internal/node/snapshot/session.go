@@ -204,6 +204,8 @@ func (s *session) answer(connected context.Context, r request) {
 		err = s.stage(r)
 	case kindRestored:
 		err = s.restored(r)
+	case kindReshard:
+		err = s.reshard(r)
 	case kindHistory:
 		err = s.history(r)
 	case kindCancel:
@@ -317,7 +319,7 @@ func (s *session) wait(r request) error {
 }
 
 func infoReply(id uint64, info Info) message {
-	return message{kind: kindReply, id: id, arg: [4]uint64{info.ID, uint64(info.Step)}, text: [2]string{info.Note}}
+	return message{kind: kindReply, id: id, arg: [4]uint64{info.ID, uint64(info.Step), uint64(info.OtherSize)}, text: [2]string{info.Note}}
 }
 
 func (s *session) probe(r request) error {
@@ -358,6 +360,10 @@ func (s *session) restored(r request) error {
 	if err := s.rank.Restored(r.ctx, own); err != nil {
 		return err
 	}
-	send(s.conn, message{kind: kindReply, id: r.id})
+	reply := message{kind: kindReply, id: r.id}
+	if rank, ok := s.rank.(Resharder); ok && rank.Resharded() {
+		reply.arg[0] = 1
+	}
+	send(s.conn, reply)
 	return nil
 }

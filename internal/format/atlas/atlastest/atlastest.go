@@ -118,13 +118,13 @@ func (b Block) Saved(covered map[int64]bool) []int64 {
 
 // Restored returns what the block's memory must be after a restore from another layout,
 // and how many cells of its interior no saved block had.
-func (b Block) Restored(covered map[int64]bool) (memory []int64, gaps int64) {
+func (b Block) Restored(covered map[int64]bool) (memory []int64, uncovered int64) {
 	for _, c := range b.Cells() {
 		if memory = append(memory, c.Index); !covered[c.Index] {
 			if memory[len(memory)-1] = Unset; !c.Halo {
-				gaps++
+				uncovered++
 			}
 		}
 	}
-	return memory, gaps
+	return memory, uncovered
 }

@@ -1,0 +1,130 @@
+/* A restore on another layout. The agent gathers each region's cells in a buffer, and
+ * says which parts of it they are. The rank copies those, and leaves the rest alone. */
+#include "internal.h"
+
+static bool is_block(const struct item *region) { return kdg_value(region->text, "global=").bytes; }
+static bool is_described(const struct item *region) { return is_block(region) || kdg_value(region->text, "same=").bytes; }
+
+void kdg_array_name(const struct item *region, char name[MAX_NAME + 1]) {
+  struct value array = kdg_value(region->text, "array=");
+  snprintf(name, MAX_NAME + 1, "%.*s", array.bytes ? array.bytes : MAX_NAME, array.bytes ? array.text : region->name);
+}
+
+/* Whether the rank needs anything but the shard that it saved. */
+bool kdg_must_reshard(const kedge_t *k) {
+  static const char *const keys[] = {"array=", "global=", "offset=", "halo=", "shape=", "order="};
+  bool moved = k->saved_ranks, added = false, described = true;
+  for (const struct item *r = k->regions.at; !moved && r < k->regions.at + k->regions.count; r++) {
+    const struct item *saved = kdg_find(&k->saved_items, r->name);
+    added |= !saved, described &= is_described(r);
+    for (size_t i = 0; saved && is_block(r) && is_block(saved) && i < sizeof keys / sizeof *keys; i++) moved |= kdg_differ(r, saved, keys[i]);
+  }
+  return moved || (added && described);
+}
+
+static int list_wanted(kedge_t *k, int *fd) {
+  struct list plain = {0};
+  for (const struct item *r = k->regions.at; r < k->regions.at + k->regions.count; r++)
+    if (!is_described(r)) kdg_list(&plain, r->name);
+  if (plain.count)
+    return kdg_fail(k, KEDGE_EMISMATCH, "the checkpoint was saved on another layout, and rank %d does not say where %s lies in a global array; "
+                    "protect each region as a block or as the same on every rank, or protect it after the restore", k->rank, plain.text);
+  bool written = (*fd = memfd_create("kedge-wanted", MFD_CLOEXEC)) >= 0;
+  for (const struct item *r = k->regions.at; written && r < k->regions.at + k->regions.count; r++)
+    written = dprintf(*fd, "%zu%c%s%c%s%c", (size_t)r->bytes, 0, r->name, 0, r->text, 0) > 0;
+  return written ? KEDGE_OK : kdg_fail_errno(k, "list the regions");
+}
+
+/* The agent's answer, as far as it has been read. */
+struct words {
+  const uint64_t *next, *end;
+  bool malformed;
+};
+
+static uint64_t next_word(struct words *w, uint64_t most) {
+  if (w->next < w->end && *w->next <= most) return *w->next++;
+  w->malformed = true;
+  return 0;
+}
+
+struct level {
+  uint64_t count, spacing;
+};
+
+static void copy_runs(char *to, const char *from, uint64_t run, const struct level *level, uint64_t levels) {
+  if (!levels) kdg_stream(to, from, run);
+  for (uint64_t i = 0; levels && i < level->count; i++) copy_runs(to + i * level->spacing, from + i * level->spacing, run, level + 1, levels - 1);
+}
+
+static void copy_patch(struct words *w, const struct item *region, const char *from) {
+  struct level level[8];
+  uint64_t offset = next_word(w, region->bytes), run = next_word(w, region->bytes - offset), levels = next_word(w, 8);
+  uint64_t room = region->bytes - offset - run;
+  for (uint64_t i = 0; i < levels; i++) {
+    level[i].count = kdg_max(1, next_word(w, region->bytes));
+    level[i].spacing = next_word(w, room / kdg_max(1, level[i].count - 1));
+    room -= (level[i].count - 1) * level[i].spacing;
+  }
+  if (!w->malformed) copy_runs(kdg_pointer(region->address) + offset, from + offset, run, level, levels);
+}
+
+/* Needs the lock. */
+static int copy_regions(kedge_t *k, struct words *w, struct mapping *buffer) {
+  for (struct item *r = k->regions.at; !w->malformed && r < k->regions.at + k->regions.count; r++) {
+    uint64_t offset = next_word(w, buffer->bytes);
+    if ((w->malformed |= r->bytes > buffer->bytes - offset)) break;
+    r->uncovered = (int64_t)next_word(w, INT64_MAX);
+    kdg_populate(buffer, offset, r->bytes);
+    for (uint64_t patches = next_word(w, INT64_MAX); patches && !w->malformed; patches--) copy_patch(w, r, buffer->base + offset);
+  }
+  return w->malformed ? kdg_fail(k, KEDGE_ESYSTEM, "the agent sent a malformed list of cells; use one version of Kedge for both") : KEDGE_OK;
+}
+
+static int take_cells(kedge_t *k, int patches, const struct message *staged, int buffer_fd) {
+  struct stat info;
+  const uint64_t *words = fstat(patches, &info) ? MAP_FAILED : mmap(NULL, (size_t)info.st_size, PROT_READ, MAP_SHARED, patches, 0);
+  if (words == MAP_FAILED) return kdg_fail_errno(k, "map the list of cells");
+  kdg_lock(k);
+  struct mapping *buffer = kdg_map(k, staged, buffer_fd);
+  int code = buffer ? copy_regions(k, &(struct words){words, words + (size_t)info.st_size / sizeof *words, false}, buffer)
+                    : kdg_fail_errno(k, "map the restored blocks");
+  kdg_unlock(k);
+  munmap((void *)words, (size_t)info.st_size);
+  return code;
+}
+
+/* Fills the regions. If it was the agent that failed, the restore has ended, and the agent expects no RESTORED. */
+int kdg_reshard(kedge_t *k, bool *ended) {
+  int wanted = -1, patches = -1, buffer = -1;
+  struct message m = {.kind = RESHARD};
+  int code = list_wanted(k, &wanted);
+  if (!code) {
+    code = kdg_tell(k, &m, &wanted, 1);
+    if (!code) code = kdg_await(k, &m, &patches, NEVER);
+    m = (struct message){.kind = STAGE, .arg = {m.arg[0]}};
+    if (!code) code = kdg_ask(k, &m, &buffer, NEVER);
+    *ended = code;
+  }
+  if (!code && k->regions.count) code = take_cells(k, patches, &m, buffer);
+  kdg_close(&wanted);
+  kdg_close(&patches);
+  kdg_close(&buffer);
+  return code;
+}
+
+/* Adds to the note of a restore that has succeeded. */
+void kdg_note_uncovered(kedge_t *k) {
+  struct list names = {0};
+  for (const struct item *r = k->regions.at; r < k->regions.at + k->regions.count; r++)
+    if (r->uncovered) kdg_list(&names, r->name);
+  if (names.count) kdg_fail(k, KEDGE_OK, "no saved block had some cells of %s on rank %d, so they keep their values", names.text, k->rank);
+}
+
+int kedge_uncovered(kedge_t *k, const char *name, int64_t *cells) {
+  int code = kdg_usable(k);
+  if (code) return code;
+  const struct item *region = kdg_find(&k->regions, name);
+  if (!region || !cells) return kdg_fail(k, KEDGE_EINVAL, "kedge_uncovered needs the name of a protected region, and somewhere to put the count");
+  *cells = region->uncovered;
+  return KEDGE_OK;
+}

@@ -1,0 +1,256 @@
+package runs
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/format/atlas"
+	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/node/restore"
+	"halyard.example/kedge/internal/node/sched"
+	"halyard.example/kedge/internal/node/snapshot"
+	"halyard.example/kedge/internal/node/tier"
+)
+
+const (
+	// wishGrace is how long a rank's wish waits for those of the node's other ranks, so that a chunk is read once for all.
+	wishGrace = time.Second
+	// bundlesAtOnce is how many bundles a node takes cells from at a time, and cellWorkers is shared among them.
+	bundlesAtOnce, cellWorkers = 4, 8
+)
+
+// resharding is the part of a round that gives ranks other blocks than they saved.
+type resharding struct {
+	waiting []*wish        // for the other ranks
+	blocks  []*atlas.Block // of every wish that has been sent
+	sent    *pb.Wish
+	stops   []context.CancelFunc // one for each gathering
+}
+
+// wish is the blocks that one rank wants.
+type wish struct {
+	rank     *rank
+	recovery *recovery
+	blocks   []*atlas.Block
+	buffer   *tier.Buffer // the gathering's own pin
+	memory   []byte
+	targets  []*atlas.Target
+}
+
+// otherSize returns the number of ranks that saved the round's checkpoint, if that is not the run's, or else 0.
+func (rd *round) otherSize() uint32 {
+	if size := rd.choice.GetRoute().GetSize(); size != rd.run.size {
+		return size
+	}
+	return 0
+}
+
+// listArrays is what a probe shows to a rank that has no shard in the checkpoint.
+func listArrays(saved *pb.Atlas) (regions []snapshot.Region) {
+	for _, a := range saved.GetArrays() {
+		r := snapshot.Region{Name: a.Name}
+		if a.Same {
+			r.Bytes, r.Description = a.Bytes, "same=0\n"
+		}
+		regions = append(regions, r)
+	}
+	return regions
+}
+
+// Resharded implements snapshot.Resharder.
+func (k *rank) Resharded() bool {
+	k.host.Lock()
+	defer k.host.Unlock()
+	return k.resharded
+}
+
+// Reshard implements snapshot.Resharder.
+func (k *rank) Reshard(ctx context.Context, regions []snapshot.Region, bytes int64) ([]snapshot.Filled, error) {
+	k.host.Lock()
+	defer k.host.Unlock()
+	k.run.called(false)
+	if k.restore == nil {
+		return nil, errNoProbe
+	}
+	// The rank's own shard, which may be on its way, is of no use.
+	rd := k.restore.round
+	k.restore.stop()
+	rs := &recovery{round: rd, wished: true}
+	k.restore = rs
+	w, err := k.newWish(ctx, regions, bytes)
+	if err == nil {
+		rd.resharding.waiting = append(rd.resharding.waiting, w)
+		rd.reviewWishes()
+		defer time.AfterFunc(wishGrace, func() {
+			k.host.Lock()
+			defer k.host.Unlock()
+			if slices.Contains(rd.resharding.waiting, w) {
+				rd.sendWishes()
+			}
+		}).Stop()
+		if err = k.awaitRound(ctx, func() bool { return rs.ended || rd.verdict() != nil }); err != nil {
+			err = fault.New(fault.Timeout, "rank %d stopped waiting for its blocks", k.id)
+		}
+	}
+	if err != nil {
+		rd.fail(err)
+		return nil, k.endRestore(ctx, err)
+	} else if rs.err != nil || rd.verdict() != nil {
+		return nil, k.endRestore(ctx, rs.err)
+	}
+	rs.shard = &bundle.Shard{Rank: k.id, Bytes: bytes}
+	k.host.Unlock()
+	defer k.host.Lock()
+	filled := make([]snapshot.Filled, len(w.blocks))
+	for i, b := range w.blocks {
+		filled[i].Patches, filled[i].Uncovered = b.Filled(w.targets[i])
+	}
+	return filled, nil
+}
+
+func (k *rank) newWish(ctx context.Context, regions []snapshot.Region, bytes int64) (*wish, error) {
+	w := &wish{rank: k, recovery: k.restore}
+	for _, r := range regions {
+		b, err := atlas.Parse(r)
+		if b == nil {
+			return nil, fault.New(fault.Invalid, "region %q of rank %d is no block (%v); protect it again", r.Name, k.id, err)
+		}
+		w.blocks, w.targets = append(w.blocks, b), append(w.targets, b.Target(&w.memory))
+	}
+	buffer, err := k.host.sources.TakeBuffer(ctx, k.id, bytes)
+	if err != nil {
+		return nil, err
+	}
+	w.buffer, w.recovery.buffer, w.memory = buffer, buffer.Pin(), buffer.Bytes()
+	return w, nil
+}
+
+// reviewWishes sends the waiting wishes once every rank here has said what it wants.
+func (rd *round) reviewWishes() {
+	if len(rd.resharding.waiting) == 0 {
+		return
+	}
+	for _, k := range rd.run.ranks {
+		if rs := k.restore; k.connected && (rs == nil || rs.round != rd || rs.copied == nil && (!rs.wished || rs.buffer == nil && !rs.ended)) {
+			return
+		}
+	}
+	rd.sendWishes()
+}
+
+// sendWishes asks the leader which bundles have the waiting ranks' cells, and starts to gather them.
+func (rd *round) sendWishes() {
+	host, r := rd.run.host, &rd.resharding
+	wishes := r.waiting
+	for _, w := range wishes {
+		r.blocks = append(r.blocks, w.blocks...)
+	}
+	boxes, err := atlas.Wish(r.blocks)
+	serial := r.sent.GetSerial() + 1
+	ctx, cancel := context.WithCancel(host.Life)
+	r.waiting, r.sent, r.stops = nil, &pb.Wish{Serial: serial, Atlas: boxes}, append(r.stops, cancel)
+	host.Notify()
+	go func() {
+		if err == nil {
+			err = rd.gather(ctx, serial, wishes)
+		}
+		host.Lock()
+		defer host.Unlock()
+		if err != nil && ctx.Err() == nil {
+			rd.fail(err)
+		}
+		for _, w := range wishes {
+			w.buffer.Release()
+			w.recovery.ended, w.recovery.err = true, err
+			w.rank.restoreNews.Fire()
+		}
+	}()
+}
+
+// stop is called when the round has no ranks left.
+func (r *resharding) stop() {
+	for _, stop := range r.stops {
+		stop()
+	}
+	for _, w := range r.waiting {
+		w.buffer.Release()
+	}
+	r.waiting = nil
+}
+
+// gather fills the wishes' buffers, once the leader has answered.
+func (rd *round) gather(ctx context.Context, serial uint32, wishes []*wish) error {
+	host := rd.run.host
+	host.Lock()
+	err := host.Await(ctx, func() bool { return rd.choice.GetRoute().GetSerial() >= serial })
+	route := rd.choice.GetRoute()
+	host.Unlock()
+	if err != nil {
+		return err
+	}
+	var targets []*atlas.Target
+	for _, w := range wishes {
+		for _, b := range w.blocks {
+			if err := atlas.Accepts(route.Atlas, b); err != nil {
+				return err
+			}
+		}
+		// A page that is written before its allocation stays a small one.
+		if err := w.buffer.Allocated(ctx); err != nil {
+			return fault.New(fault.NoRoom, "node %s cannot restore rank %d: %w; give the job more memory, or more nodes", host.Name, w.rank.id, err)
+		}
+		targets = append(targets, w.targets...)
+	}
+	plan := atlas.NewPlan(route.Atlas, targets)
+	turns := make(chan struct{}, bundlesAtOnce)
+	workers := cellWorkers / max(1, min(bundlesAtOnce, len(route.Sources)))
+	group, ctx := errgroup.WithContext(ctx)
+	for _, source := range route.Sources {
+		group.Go(func() error {
+			reader, err := rd.awaitSource(ctx, source)
+			if err != nil {
+				return err
+			}
+			turns <- struct{}{}
+			defer func() { <-turns }()
+			defer reader.Close()
+			defer host.Sched.Turns.Begin(sched.Awaited)()
+			reader.Workers = workers
+			if err := reader.ReadIndex(ctx); err != nil {
+				return err
+			}
+			reads, err := plan.Reads(reader.Index)
+			if err != nil {
+				return err
+			}
+			return reader.ReadCells(ctx, reads)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return plan.Complete()
+}
+
+// awaitSource returns a reader of a bundle, once no node is fetching that from the store for all.
+func (rd *round) awaitSource(ctx context.Context, source *pb.Source) (*restore.Reader, error) {
+	host, id := rd.run.host, source.Bundle.Id
+	host.Lock()
+	defer host.Unlock()
+	if err := host.Await(ctx, func() bool { return !slices.Contains(rd.choice.GetRoute().GetFetching(), id) }); err != nil {
+		return nil, err
+	}
+	return host.sources.NewReader(&restore.Known{}, &rd.tiers, func() *pb.Source {
+		for _, newer := range rd.choice.GetRoute().GetSources() {
+			if newer.Bundle.Id == id {
+				source = newer
+			}
+		}
+		return source
+	}), nil
+}
