@@ -79,6 +79,7 @@ from --topology, or from Slurm's topology.`,
 	f.StringVar(&c.Host, "host", "", "the name that the launcher knows this machine by (default the host name)")
 	f.StringVar(&c.Socket, "socket", c.Socket, "where ranks connect (default $KEDGE_SOCKET, or the library's own default)")
 	f.StringVar(&c.Network, "network", "", "the interface for copies: a name, a pattern such as 'hsn*', or a subnet (default the fastest that peers reach)")
+	f.Var(&c.Wire, "wire", "plain sends copies between nodes unencrypted, for less processor time; all agents need the same")
 	f.StringVar(&c.Listen, "listen", c.Listen, "HOST:PORT for control, with data on PORT+1; port 0 picks both")
 	f.StringVar(&c.Advertise, "advertise", "", "the host name or IP address at which other nodes reach this one (default that of --listen, or --host)")
 	f.StringVar(&c.Allocation, "allocation", c.Allocation, "an ID that changes when the job gets new nodes (default from Slurm)")

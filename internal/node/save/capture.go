@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/format/floats"
+	"halyard.example/kedge/internal/node/sched"
 	"halyard.example/kedge/internal/node/snapshot"
 	"halyard.example/kedge/internal/node/tier"
 	"halyard.example/kedge/internal/node/transfer"
@@ -13,9 +15,11 @@ import (
 // capture is one rank's shard of a draft. It implements snapshot.Capture.
 type capture struct {
 	draft    *Draft
+	seat     *sched.Seat
 	shard    bundle.Shard
-	buffer   *tier.Buffer // the writers' pin
-	sending  *tier.Buffer // the pushes' pin
+	buffer   *tier.Buffer    // the writers' pin
+	sending  *tier.Buffer    // the pushes' pin
+	floats   *floats.Counter // nil counts nothing
 	unhashed atomic.Int64
 	sealed   bool
 	resumed  func() // ends the wait for a rank that is paused in its copy
@@ -23,6 +27,9 @@ type capture struct {
 
 // Buffer implements snapshot.Capture.
 func (c *capture) Buffer() snapshot.Buffer { return c.buffer }
+
+// Spare implements snapshot.Capture.
+func (c *capture) Spare() bool { return c.seat.Spare(c.shard.Bytes) }
 
 // Ready implements snapshot.Capture.
 func (c *capture) Ready(chunk int) {
@@ -40,6 +47,7 @@ func (c *capture) hash(chunk uint32) {
 	data := bundle.Slice(c.buffer.Bytes()[:c.shard.Bytes], chunk)
 	info := transfer.Chunk{Ref: bundle.Ref{Rank: c.shard.Rank, Chunk: chunk}, ShardBytes: c.shard.Bytes, Hash: bundle.Sum(data)}
 	c.shard.Hashes[chunk] = info.Hash
+	c.floats.Count(int64(chunk)*bundle.ChunkBytes, data)
 	in.Accept(info, data)
 	d.mu.Lock()
 	d.ready = append(d.ready, readyChunk{info, data})

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/format/floats"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
 	"halyard.example/kedge/internal/node/holdings"
@@ -72,11 +73,14 @@ func (d *Draft) Admit(rank uint32, seat *sched.Seat, request snapshot.Request) (
 	}
 	chunks := bundle.Chunks(request.Bytes)
 	c := &capture{
-		draft: d, buffer: buffer.Pin(), sending: buffer.Pin(), resumed: func() {},
+		draft: d, seat: seat, buffer: buffer.Pin(), sending: buffer.Pin(), resumed: func() {},
 		shard: bundle.Shard{Rank: rank, Bytes: request.Bytes, Regions: request.Regions, Hashes: make([]bundle.Hash, chunks)},
 	}
 	if request.Mode == "copy" {
 		c.resumed = seat.Pause(request.Bytes)
+	}
+	if !d.saver.IgnoreNaNs {
+		c.floats = floats.NewCounter(request.Regions)
 	}
 	c.unhashed.Store(int64(chunks))
 	d.captures[rank] = c
@@ -109,7 +113,11 @@ func (d *Draft) Seal(run string, seq uint64, step int64) error {
 	if err != nil {
 		return err
 	}
-	d.bundle = &pb.Bundle{Id: x.ID, Root: root, Ranks: ranks.Spans(x.Ranks()), Bytes: x.Bytes()}
+	var counters []*floats.Counter
+	for _, s := range x.Shards {
+		counters = append(counters, d.captures[s.Rank].floats)
+	}
+	d.bundle = &pb.Bundle{Id: x.ID, Root: root, Ranks: ranks.Spans(x.Ranks()), Bytes: x.Bytes(), Floats: floats.Report(counters)}
 	d.mu.Lock()
 	d.index = x
 	d.mu.Unlock()

@@ -12,7 +12,8 @@ import (
 // Saver opens a node's drafts. Its methods and theirs are called with the board's lock held.
 type Saver struct {
 	*board.Board
-	Peers *transfer.Client // set before the first orders
+	Peers      *transfer.Client // set before the first orders
+	IgnoreNaNs bool
 
 	held   *holdings.Set
 	copies int // until the leader says

@@ -7,6 +7,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"sync/atomic"
 
 	"halyard.example/kedge/internal/node/affinity"
 )
@@ -38,12 +39,13 @@ func chooseCores(all affinity.Cores, ranks []affinity.Cores, state int64) affini
 
 // Seat is a rank's place on the node's cores.
 type Seat struct {
-	s   *Scheduler
-	pid int
+	s    *Scheduler
+	pid  int
+	calm atomic.Int64 // positive if the last snapshots left the rank its cores
 }
 
 // Seat returns the seat of a rank that is not computing yet.
-func (s *Scheduler) Seat(pid int) *Seat { return &Seat{s, pid} }
+func (s *Scheduler) Seat(pid int) *Seat { return &Seat{s: s, pid: pid} }
 
 // Compute says that the rank, which protects so many bytes, needs its cores from now on.
 func (seat *Seat) Compute(bytes int64) { seat.set(bytes, true) }

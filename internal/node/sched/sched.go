@@ -35,6 +35,13 @@ func New() *Scheduler {
 	}
 }
 
+// Full reports whether the ranks leave the agent no core.
+func (s *Scheduler) Full() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.computing) >= runtime.NumCPU()
+}
+
 // Start queues work, and never blocks.
 func (s *Scheduler) Start(work func()) { s.hashing.Add(work) }
 
