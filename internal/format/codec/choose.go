@@ -18,6 +18,7 @@ type sample struct {
 	spots     []span
 	residuals [strideSpots]uint64
 	symbols   [strideSpots]byte
+	scores    [maxStride]uint32 // by distance, from the greatest down
 }
 
 // draw picks up to n words of words[from:to].
@@ -35,7 +36,7 @@ func (s *sample) draw(words []uint64, from, to, n int) {
 // cost estimates the bits that m leaves of the sample.
 func (s *sample) cost(words []uint64, m model) (total int) {
 	symbols := s.symbols[:len(s.spots)]
-	m.encode(words, s.spots, s.residuals[:], symbols, 0, 0)
+	best.guess(words, s.spots, s.residuals[:], symbols, 0, m, 0)
 	for _, symbol := range symbols {
 		total += int(symbol >> 1)
 	}
@@ -48,20 +49,26 @@ func unlike(change, earlier uint64) uint32 {
 	return uint32(bits.Len64(uint64(d<<1^d>>63) | 1))
 }
 
+// scoreStrides adds how unlike the change to the last word of a, and of b, is to that at each distance.
+func scoreStrides(scores *[maxStride]uint32, a, b *[maxStride + 1]uint64) {
+	changeA, changeB := a[maxStride]-a[maxStride-1], b[maxStride]-b[maxStride-1]
+	for j := range maxStride {
+		scores[j] += unlike(changeA, a[j+1]-a[j]) + unlike(changeB, b[j+1]-b[j])
+	}
+}
+
 // findStrides returns two distances at which the words change alike: usually a
 // row and a level, or the size of a structure. Each of its three rounds has fewer distances and more spots.
 func (s *sample) findStrides(words []uint64) (strides [2]int) {
 	const firstSpots, secondSpots, group = 12, 48, 32
 	s.draw(words, margin, len(words), strideSpots)
-	var scores [maxStride]uint32 // by distance, from the greatest down
+	scores := &s.scores
+	clear(scores[:])
 	for i := 0; i+2 <= min(firstSpots, len(s.spots)); i += 2 {
-		a, b := (*[maxStride + 1]uint64)(words[s.spots[i].from-maxStride:]), (*[maxStride + 1]uint64)(words[s.spots[i+1].from-maxStride:])
-		changeA, changeB := a[maxStride]-a[maxStride-1], b[maxStride]-b[maxStride-1]
-		for j := range maxStride {
-			scores[j] += unlike(changeA, a[j+1]-a[j]) + unlike(changeB, b[j+1]-b[j])
-		}
+		window := func(spot span) *[maxStride + 1]uint64 { return (*[maxStride + 1]uint64)(words[spot.from-maxStride:]) }
+		best.scoreStrides(scores, window(s.spots[i]), window(s.spots[i+1]))
 	}
-	best := [2]int{math.MaxInt, math.MaxInt}
+	costs := [2]int{math.MaxInt, math.MaxInt}
 	// Short distances always look good in a smooth field, so each half octave sends its own best.
 	for low := 2; low < maxStride; low *= 2 {
 		for _, part := range []span{{low, low * 3 / 2}, {low * 3 / 2, low * 2}} {
@@ -78,10 +85,10 @@ func (s *sample) findStrides(words []uint64) (strides [2]int) {
 				}
 			}
 			cost := min(s.cost(words, model{above, stride}), s.cost(words, model{plane, stride}), s.cost(words, model{curved, stride}))
-			if cost < best[0] {
-				best, strides = [2]int{cost, best[0]}, [2]int{stride, strides[0]}
-			} else if cost < best[1] {
-				best[1], strides[1] = cost, stride
+			if cost < costs[0] {
+				costs, strides = [2]int{cost, costs[0]}, [2]int{stride, strides[0]}
+			} else if cost < costs[1] {
+				costs[1], strides[1] = cost, stride
 			}
 		}
 	}

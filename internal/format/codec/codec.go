@@ -29,13 +29,14 @@ type workspace struct {
 	encoder *zstd.Encoder
 	decoder *zstd.Decoder
 
-	words                     []uint64
-	plan, symbols, bits, temp []byte
-	huffman                   huff0.Scratch
-	drawn                     [1 << 13]uint32
-	sample                    sample
-	spans                     []span // of a block
-	values                    [blockWords]uint64
+	words                      []uint64
+	plan, symbols, front, temp []byte
+	huffman                    huff0.Scratch
+	drawn                      [1 << 13]uint32
+	sample                     sample
+	spans                      []span // of a block
+	marks                      [blockWords / 64]uint64
+	values                     [blockWords]uint64
 }
 
 // idle holds the workspaces that are not in use, until a collection frees them.

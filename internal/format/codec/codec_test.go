@@ -86,9 +86,10 @@ func TestSamplesShrinkAndComeBack(t *testing.T) {
 	}
 }
 
+var special = []uint64{0, signBit, 1, signBit | 1, 1<<63 - 1, 1<<64 - 1, 0x7ff0 << 48, 0xfff0 << 48, 0x7ff0<<48 | 1, 0x7fef<<48 | 1, 0x3ff0 << 48}
+
 // Every layout must be lossless on every bit pattern, whether or not Encode would pick it.
 func TestFieldKeepsSpecialValues(t *testing.T) {
-	special := []uint64{0, signBit, 1, signBit | 1, 1<<63 - 1, 1<<64 - 1, 0x7ff0 << 48, 0xfff0 << 48, 0x7ff0<<48 | 1, 0x7fef<<48 | 1, 0x3ff0 << 48}
 	rapid.Check(t, func(t *rapid.T) {
 		words := rapid.SliceOfN(rapid.OneOf(rapid.SampledFrom(special), rapid.Uint64()), 3, 200).Draw(t, "words")
 		data := bytes.Repeat(pack(binary.LittleEndian, words), rapid.IntRange(1, 40).Draw(t, "repeats"))

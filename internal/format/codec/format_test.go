@@ -34,7 +34,7 @@ func TestPredictorsMatchTheFormat(t *testing.T) {
 	for p, want := range []float64{199, 301, 353, 23, 211, 44, 307} {
 		words[8] = math.Float64bits(want)
 		symbols := []byte{1}
-		model{predictor(p), 4}.encode(words, []span{{8, 9}}, []uint64{0}, symbols, words[7], 0)
+		guessWords(words, []span{{8, 9}}, []uint64{0}, symbols, words[7], model{predictor(p), 4}, 0)
 		require.Zero(t, symbols[0], "predictor %d", p)
 	}
 }

@@ -26,6 +26,9 @@ func (l layout) shift() uint {
 	return 0
 }
 
+// tail returns the bytes after the last whole word.
+func (l layout) tail(chunk []byte) []byte { return chunk[len(chunk)-(len(chunk)-l.skip)%l.width:] }
+
 // raw returns the word at the start of b, from the top bit down.
 func (l layout) raw(b []byte) (word uint64) {
 	if l.width == 8 {
@@ -42,13 +45,16 @@ func (l layout) raw(b []byte) (word uint64) {
 func (l layout) load(words []uint64, src []byte) {
 	src = src[l.skip:]
 	if l.width == 8 {
-		copy(memoryOf(words), src)
+		copy(words, wordsOf[uint64](src))
 		l.swapToHost(words)
 		return
 	}
-	for i := range words {
-		word := l.raw(src[4*i:])
-		words[i] = word&signBit | word&^signBit>>(32-narrowShift)
+	for i, narrow := range wordsOf[uint32](src)[:len(words)] {
+		if l.bigEndian != cpu.IsBigEndian {
+			narrow = bits.ReverseBytes32(narrow)
+		}
+		// The shift copies the sign into the exponent's unused bits.
+		words[i] = uint64(int64(int32(narrow))) << narrowShift &^ (signBit - 1<<(31+narrowShift))
 	}
 }
 
@@ -57,20 +63,22 @@ func (l layout) store(dst []byte, words []uint64) {
 	dst = dst[l.skip:]
 	if l.width == 8 {
 		l.swapToHost(words)
-		copy(dst, memoryOf(words))
+		copy(wordsOf[uint64](dst), words)
 		return
 	}
+	out := wordsOf[uint32](dst)[:len(words)]
 	for i, word := range words {
 		narrow := uint32((word&signBit | word<<(32-narrowShift)) >> 32)
-		if l.bigEndian {
+		if l.bigEndian != cpu.IsBigEndian {
 			narrow = bits.ReverseBytes32(narrow)
 		}
-		binary.LittleEndian.PutUint32(dst[4*i:], narrow)
+		out[i] = narrow
 	}
 }
 
-func memoryOf(words []uint64) []byte {
-	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(words))), 8*len(words))
+// wordsOf views b as whole words of this processor, which need not be aligned.
+func wordsOf[W uint32 | uint64](b []byte) []W {
+	return unsafe.Slice((*W)(unsafe.Pointer(unsafe.SliceData(b))), len(b)/int(unsafe.Sizeof(W(0))))
 }
 
 // swapToHost turns 8-byte words from the layout's byte order to this processor's, or back.
@@ -82,17 +90,20 @@ func (l layout) swapToHost(words []uint64) {
 	}
 }
 
+// golden is 2^64 over the golden ratio. Its multiples spread evenly.
+const golden = 0x9e3779b97f4a7c15
+
 // scatter returns the i-th of a sequence of positions below n that no row length lines up with.
 func scatter(i, n int) int {
-	position, _ := bits.Mul64(uint64(i+1)*0x9e3779b97f4a7c15, uint64(n))
+	position, _ := bits.Mul64(uint64(i+1)*golden, uint64(n))
 	return int(position)
 }
 
 // detectLayout finds the layout in which neighbouring words share the most leading bits.
-func detectLayout(src []byte) (best layout, ok bool) {
+func detectLayout(src []byte) (found layout, ok bool) {
 	const samples, chance = 512, 4 // text and noise share fewer bits than chance
 	if len(src) < 256 {
-		return best, false
+		return found, false
 	}
 	var spots []int
 	for i := 0; i < 8*samples && len(spots) < samples; i++ {
@@ -114,10 +125,10 @@ func detectLayout(src []byte) (best layout, ok bool) {
 					}
 				}
 				if score > bestScore {
-					best, bestScore = l, score
+					found, bestScore = l, score
 				}
 			}
 		}
 	}
-	return best, bestScore > 0
+	return found, bestScore > 0
 }

@@ -36,15 +36,18 @@ type model struct {
 // span is the words from one index up to another.
 type span struct{ from, to int }
 
-// encode gives each word of the spans a residual and a symbol. last is the last live word before them,
-// and it returns the new one.
-func (m model) encode(words []uint64, spans []span, residuals []uint64, symbols []byte, last uint64, shift uint) uint64 {
-	return walkers[m.predictor][0](words, spans, residuals, symbols, last, m.stride, shift)
+// walker visits the words of the spans, each of which has a value and a symbol. last is
+// the last word before them that has a magnitude, and it returns the new one.
+type walker func(words []uint64, spans []span, values []uint64, symbols []byte, last uint64, m model, shift uint) uint64
+
+// guessWords gives each word its residual and its symbol.
+func guessWords(words []uint64, spans []span, residuals []uint64, symbols []byte, last uint64, m model, shift uint) uint64 {
+	return walkers[m.predictor][0](words, spans, residuals, symbols, last, m, shift)
 }
 
-// decode fills the spans from the changes of unpackResiduals.
-func (m model) decode(words []uint64, spans []span, changes []uint64, symbols []byte, last uint64, shift uint) uint64 {
-	return walkers[m.predictor][1](words, spans, changes, symbols, last, m.stride, shift)
+// buildWords makes the words from the changes of unpackResiduals.
+func buildWords(words []uint64, spans []span, changes []uint64, symbols []byte, last uint64, m model, shift uint) uint64 {
+	return walkers[m.predictor][1](words, spans, changes, symbols, last, m, shift)
 }
 
 // The compiler makes a loop for each array type, in which the array's length is a constant.
@@ -52,8 +55,6 @@ func (m model) decode(words []uint64, spans []span, changes []uint64, symbols []
 type constant interface {
 	[0]bool | [1]bool | [2]bool | [3]bool | [4]bool | [5]bool | [6]bool
 }
-
-type walker func(words []uint64, spans []span, values []uint64, symbols []byte, last uint64, s int, shift uint) uint64
 
 var walkers = [predictors][2]walker{
 	bothWays[[previous]bool](), bothWays[[linear]bool](), bothWays[[quadratic]bool](), bothWays[[above]bool](),
@@ -64,10 +65,10 @@ func bothWays[P constant]() [2]walker { return [2]walker{walk[P, [0]bool], walk[
 
 // walk guesses each word of the spans in turn. Zeros are land or padding, so a formula that would touch one gives
 // way to a simpler one. Only additions are used, and never a NaN result, so every processor computes the same bits.
-func walk[Predictor, Decoding constant](words []uint64, spans []span, values []uint64, symbols []byte, last uint64, s int, shift uint) uint64 {
+func walk[Predictor, Decoding constant](words []uint64, spans []span, values []uint64, symbols []byte, last uint64, m model, shift uint) uint64 {
 	var p Predictor
 	var decoding Decoding
-	k, values := 0, values[:len(symbols)]
+	k, s, values := 0, m.stride, values[:len(symbols)]
 	shift &= 63
 	for _, span := range spans {
 		for i := span.from; i < span.to; i, k = i+1, k+1 {
@@ -128,7 +129,7 @@ func walk[Predictor, Decoding constant](words []uint64, spans []span, values []u
 			} else if symbols[k] >= negativeZero {
 				words[i] = signBit
 			} else {
-				last = (guess>>shift<<shift+values[k])&^signBit | (guess^values[k])&signBit
+				last = guess>>shift<<shift + values[k]
 				words[i] = last
 			}
 		}

@@ -27,8 +27,8 @@ func packResiduals(out []byte, at uint, residuals []uint64) uint {
 	return at
 }
 
-// unpackResiduals undoes packResiduals, and reads zeros past the end of in. Each change has the
-// difference of magnitudes in its low 63 bits, and in its top bit whether the sign differs.
+// unpackResiduals undoes packResiduals, and reads zeros past the end of in. A change is
+// what to add to the guess: the difference of magnitudes, and the top bit if the sign differs.
 func unpackResiduals(changes []uint64, symbols, in []byte, at uint, shift uint) uint {
 	changes = changes[:len(symbols)]
 	var padded [9]byte
@@ -47,7 +47,7 @@ func unpackResiduals(changes []uint64, symbols, in []byte, at uint, shift uint) 
 		top := uint64(length-n) << (n & 63)
 		r := (binary.LittleEndian.Uint64(b[:])>>skip|uint64(b[8])<<1<<(63-skip))&(1<<(n&63)-1) | top
 		at += n
-		changes[i] = (r>>1^-(r&1))<<(shift&63)&^signBit | uint64(symbol)<<63
+		changes[i] = (r>>1^-(r&1))<<(shift&63) ^ uint64(symbol)<<63
 	}
 	return at
 }
