@@ -219,6 +219,7 @@ func (c Catalog) note(event *pb.Event) {
 	case "saved":
 		totals.Saved++
 		totals.PauseUs += event.PauseUs
+		totals.SlowdownUs += event.SlowdownUs
 	case "durable":
 		totals.Durable++
 	case "restore":

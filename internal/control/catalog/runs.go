@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/format/atlas"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -38,6 +39,14 @@ func Fits(savedJob string, savedSize uint32, job string, size uint32) error {
 			job, savedSize, size, savedSize)
 	}
 	return nil
+}
+
+// FitsOrders returns an error unless a run may go on with the saved job that orders describe.
+func FitsOrders(orders *pb.Orders, job string, size uint32) error {
+	if err := Fits(orders.Job, size, job, size); err != nil || orders.Job == "" || orders.Size == 0 || orders.Size == size {
+		return err
+	}
+	return atlas.SizeError(job, orders.Size, size, orders.Undescribed)
 }
 
 // begin fences the current run and starts another.

@@ -37,12 +37,13 @@ type piece struct {
 
 // timing outlives an attempt's reports, until it is saved.
 type timing struct {
-	called   time.Time
-	pauseUs  int64
-	skipped  bool
-	ready    map[*node]time.Duration
-	progress map[*node]int64     // the most that each has reported
-	moved    map[*node]time.Time // when that last rose
+	called     time.Time
+	pauseUs    int64
+	slowdownUs int64
+	skipped    bool
+	ready      map[*node]time.Duration
+	progress   map[*node]int64     // the most that each has reported
+	moved      map[*node]time.Time // when that last rose
 }
 
 // after is false for an earlier leader's commit, which has no timing.
@@ -142,7 +143,7 @@ func (c *Coordinator) gatherAttempts(run *pb.Run) []*attempt {
 				c.timings[r.Seq] = t
 			}
 			t.called = earliest(t.called, p.node.reported.Add(-time.Duration(r.AgeMs)*time.Millisecond))
-			t.pauseUs = max(t.pauseUs, r.PauseUs+r.StallUs)
+			t.pauseUs, t.slowdownUs = max(t.pauseUs, r.PauseUs+r.StallUs), max(t.slowdownUs, r.SlowdownUs)
 			if r.Progress > t.progress[p.node] {
 				t.progress[p.node], t.moved[p.node] = r.Progress, c.now
 			}
@@ -235,7 +236,7 @@ func (c *Coordinator) commit(run *pb.Run, a *attempt, t *timing, ready func(*pb.
 			return false
 		}
 		b := p.Bundle
-		record.Bundles = append(record.Bundles, &pb.Bundle{Id: b.Id, Root: b.Root, Ranks: b.Ranks, Bytes: b.Bytes, Holders: c.rankHolders(p.node, b)})
+		record.Bundles = append(record.Bundles, &pb.Bundle{Id: b.Id, Root: b.Root, Ranks: b.Ranks, Bytes: b.Bytes, Floats: b.Floats, Holders: c.rankHolders(p.node, b)})
 	}
 	// A striped store deals bundles out by position, so this evens out its bytes.
 	slices.SortStableFunc(record.Bundles, func(a, b *pb.Bundle) int { return cmp.Compare(b.Bytes, a.Bytes) })
@@ -248,6 +249,7 @@ func (c *Coordinator) commit(run *pb.Run, a *attempt, t *timing, ready func(*pb.
 	} else if n := len(c.cat.Checkpoints); n > 0 {
 		record.Parent = c.cat.Checkpoints[n-1].Record.Id
 	}
+	c.complete(record, t.called)
 	c.log(&pb.Entry{Op: &pb.Entry_Commit_{Commit: &pb.Entry_Commit{Record: record, Branches: run.Branches}}})
 	c.needConfirmation()
 	return true

@@ -70,7 +70,6 @@ type fleet struct {
 	voters        []*pb.Voter // as the driver last saw them, the leader first
 	toldOneDomain bool
 	keep          int
-	keepDur       int
 	recover       bool // the operator vouches that no earlier epoch is running
 }
 
@@ -190,14 +189,15 @@ func (c *Coordinator) admit() {
 }
 
 func (c *Coordinator) countLive() {
-	c.live, c.keep, c.keepDur = nil, int(c.settings().Keep), int(c.settings().KeepDurable)
+	c.live, c.keep = nil, int(c.settings().Keep)
 	for _, n := range c.all {
 		if n.live() {
 			c.live = append(c.live, n)
 		}
-		c.keep, c.keepDur = max(c.keep, int(n.hello.Settings.GetKeep())), max(c.keepDur, int(n.hello.Settings.GetKeepDurable()))
+		c.keep = max(c.keep, int(n.hello.Settings.GetKeep()))
 	}
 	c.domains, c.moved, c.misplaced, c.stale, c.wantedVoters = countDomains(c.live), false, true, true, nil
+	c.mergeRules()
 }
 
 // blocker says why the epoch cannot serve yet. An earlier epoch that has lost

@@ -123,6 +123,7 @@ func (c *Coordinator) down(n *node, shared *sharedOrders) *pb.Down {
 	for _, t := range n.tasks {
 		orders.Tasks = append(orders.Tasks, c.taskOrder(t))
 	}
+	orders.Pack = c.packOrders(n)
 	c.recordOrders(n, down)
 	return down
 }
@@ -190,7 +191,7 @@ func (c *Coordinator) interval() time.Duration {
 	if saved == nil {
 		return first
 	}
-	cost := max(float64(totals.PauseUs)/float64(totals.Saved)/1e6, float64(saved.Bytes)/float64(max(1, len(c.parts)))/copyBytesPerS)
+	cost := max(float64(totals.PauseUs+totals.SlowdownUs)/float64(totals.Saved)/1e6, float64(saved.Bytes)/float64(max(1, len(c.parts)))/copyBytesPerS)
 	mtbf := (priorMTBF + time.Duration(max(0, saved.UnixMs-totals.SinceUnixMs))*time.Millisecond).Seconds() / float64(totals.Failures+1)
 	seconds := max(math.Sqrt(2*cost*mtbf), 1.5*c.saveTime().Seconds(), 1)
 	return time.Duration(seconds) * time.Second

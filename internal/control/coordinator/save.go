@@ -47,7 +47,7 @@ func (c *Coordinator) announceSave(k *pb.Checkpoint) {
 			event.Bytes += b.Bytes
 		}
 		if t := c.timings[k.Record.Seq]; t != nil && k.Record.Run == c.cat.Run.Origin {
-			event.TookMs, event.PauseUs = c.since(t.called).Milliseconds(), t.pauseUs
+			event.TookMs, event.PauseUs, event.SlowdownUs = c.since(t.called).Milliseconds(), t.pauseUs, t.slowdownUs
 		}
 		c.event(event)
 	}

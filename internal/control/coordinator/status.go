@@ -46,6 +46,7 @@ func (c *Coordinator) info(k *pb.Checkpoint) *pb.CheckpointInfo {
 	} else if k.Durable {
 		info.State = "durable"
 	}
+	c.explain(k, info)
 	return info
 }
 

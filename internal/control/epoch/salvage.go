@@ -71,7 +71,9 @@ func (s *salvage) rebuild(ctx context.Context) error {
 		entry.Tombstones = nil
 	}
 	entry.Durable = slices.DeleteFunc(entry.Durable, func(d *pb.DurableEntry) bool {
-		if d.Lost = d.Lost || missing(d); dirs[d.Dir] {
+		// A pin's directory may be on its way back, and a search then finds it again.
+		awaited := slices.Contains(entry.Pins, d.Id) && !slices.ContainsFunc(found, func(f *pb.DurableEntry) bool { return f.Id == d.Id })
+		if d.Lost = d.Lost || missing(d); dirs[d.Dir] || awaited {
 			return false
 		}
 		entry.Pins = slices.DeleteFunc(entry.Pins, func(id uint64) bool { return id == d.Id })
@@ -150,7 +152,7 @@ func (s *salvage) relist(ctx context.Context, d *pb.DurableEntry) error {
 	}
 	if newest := len(entry.Durable) - 1; d.Id > entry.Floor && (newest < 0 || d.Id > entry.Durable[newest].Id) {
 		entry.Job, entry.Size = record.Job, record.Size
-	} else if record.Job != entry.Job || record.Size != entry.Size {
+	} else if record.Job != entry.Job {
 		return nil // from before a reset
 	}
 	if position := slices.Index(there, false); position >= 0 {

@@ -161,5 +161,5 @@ func flush(ctx context.Context, st store.Store, cat catalog.Catalog, entries ...
 
 // dispensable reports whether the last agents would have deleted checkpoint id, as far as the log tells.
 func dispensable(cat catalog.Catalog, id uint64) bool {
-	return cat.Next.Keep != 0 && slices.Contains(cat.Retain(int(cat.Next.Keep), int(cat.Next.KeepDurable), (*pb.Checkpoint).GetDurable).Collect, id)
+	return cat.Next.Keep != 0 && slices.Contains(cat.InStore().Collect, id)
 }

@@ -150,6 +150,7 @@ type Hello struct {
 	Diskless       bool                   `protobuf:"varint,8,opt,name=diskless,proto3" json:"diskless,omitempty"`
 	Allocation     string                 `protobuf:"bytes,9,opt,name=allocation,proto3" json:"allocation,omitempty"`
 	Settings       *Settings              `protobuf:"bytes,10,opt,name=settings,proto3" json:"settings,omitempty"`
+	PlainWire      bool                   `protobuf:"varint,11,opt,name=plain_wire,json=plainWire,proto3" json:"plain_wire,omitempty"` // copies cross the network unencrypted
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -254,6 +255,13 @@ func (x *Hello) GetSettings() *Settings {
 	return nil
 }
 
+func (x *Hello) GetPlainWire() bool {
+	if x != nil {
+		return x.PlainWire
+	}
+	return false
+}
+
 // Settings apply to the whole job. The leader's hold, except that keep and
 // keep_durable are the highest that any node asks for.
 type Settings struct {
@@ -268,6 +276,7 @@ type Settings struct {
 	StoreSlots        uint32                 `protobuf:"varint,8,opt,name=store_slots,json=storeSlots,proto3" json:"store_slots,omitempty"`                 // 0: found by measuring
 	Nodes             uint32                 `protobuf:"varint,9,opt,name=nodes,proto3" json:"nodes,omitempty"`                                             // in the allocation; 0: unknown
 	HeartbeatMs       int64                  `protobuf:"varint,10,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`             // the shortest; 0: by the size of the cluster alone
+	KeepRule          string                 `protobuf:"bytes,30,opt,name=keep_rule,json=keepRule,proto3" json:"keep_rule,omitempty"`                       // all of --keep-durable; keep_durable is its plain number
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -370,6 +379,13 @@ func (x *Settings) GetHeartbeatMs() int64 {
 		return x.HeartbeatMs
 	}
 	return 0
+}
+
+func (x *Settings) GetKeepRule() string {
+	if x != nil {
+		return x.KeepRule
+	}
+	return ""
 }
 
 type Report struct {
@@ -700,14 +716,15 @@ type AttemptReport struct {
 	Pin           bool                   `protobuf:"varint,3,opt,name=pin,proto3" json:"pin,omitempty"`
 	Required      bool                   `protobuf:"varint,4,opt,name=required,proto3" json:"required,omitempty"`
 	Skip          *Skip                  `protobuf:"bytes,5,opt,name=skip,proto3" json:"skip,omitempty"`
-	Bundle        *Bundle                `protobuf:"bytes,6,opt,name=bundle,proto3" json:"bundle,omitempty"`                   // set once every rank in it is captured and hashed; no holders
-	PauseUs       int64                  `protobuf:"varint,7,opt,name=pause_us,json=pauseUs,proto3" json:"pause_us,omitempty"` // the slowest rank's
-	StallUs       int64                  `protobuf:"varint,8,opt,name=stall_us,json=stallUs,proto3" json:"stall_us,omitempty"` // the most that a rank waited on chunks after its pause
-	AgeMs         int64                  `protobuf:"varint,9,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`       // since the first call here, as of this report
-	Replaces      uint64                 `protobuf:"varint,10,opt,name=replaces,proto3" json:"replaces,omitempty"`             // every rank in it allows that work up to this checkpoint is pushed out, restored or not
-	Progress      int64                  `protobuf:"varint,11,opt,name=progress,proto3" json:"progress,omitempty"`             // rises as its bytes are hashed, sent and written
-	Label         string                 `protobuf:"bytes,12,opt,name=label,proto3" json:"label,omitempty"`                    // what the program calls the checkpoint; one node's is enough
-	Atlas         *Atlas                 `protobuf:"bytes,30,opt,name=atlas,proto3" json:"atlas,omitempty"`                    // with bundle: its arrays
+	Bundle        *Bundle                `protobuf:"bytes,6,opt,name=bundle,proto3" json:"bundle,omitempty"`                             // set once every rank in it is captured and hashed; no holders
+	PauseUs       int64                  `protobuf:"varint,7,opt,name=pause_us,json=pauseUs,proto3" json:"pause_us,omitempty"`           // the slowest rank's
+	StallUs       int64                  `protobuf:"varint,8,opt,name=stall_us,json=stallUs,proto3" json:"stall_us,omitempty"`           // the most that a rank waited on chunks after its pause
+	AgeMs         int64                  `protobuf:"varint,9,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`                 // since the first call here, as of this report
+	Replaces      uint64                 `protobuf:"varint,10,opt,name=replaces,proto3" json:"replaces,omitempty"`                       // every rank in it allows that work up to this checkpoint is pushed out, restored or not
+	Progress      int64                  `protobuf:"varint,11,opt,name=progress,proto3" json:"progress,omitempty"`                       // rises as its bytes are hashed, sent and written
+	SlowdownUs    int64                  `protobuf:"varint,13,opt,name=slowdown_us,json=slowdownUs,proto3" json:"slowdown_us,omitempty"` // what the agent's work has taken from the ranks' cores since the call before
+	Label         string                 `protobuf:"bytes,12,opt,name=label,proto3" json:"label,omitempty"`                              // what the program calls the checkpoint; one node's is enough
+	Atlas         *Atlas                 `protobuf:"bytes,30,opt,name=atlas,proto3" json:"atlas,omitempty"`                              // with bundle: its arrays
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -815,6 +832,13 @@ func (x *AttemptReport) GetReplaces() uint64 {
 func (x *AttemptReport) GetProgress() int64 {
 	if x != nil {
 		return x.Progress
+	}
+	return 0
+}
+
+func (x *AttemptReport) GetSlowdownUs() int64 {
+	if x != nil {
+		return x.SlowdownUs
 	}
 	return 0
 }
@@ -1321,6 +1345,7 @@ type Orders struct {
 	Undescribed   string   `protobuf:"bytes,30,opt,name=undescribed,proto3" json:"undescribed,omitempty"`          // with size: a region that binds the job to it
 	Domains       uint32   `protobuf:"varint,12,opt,name=domains,proto3" json:"domains,omitempty"`                 // with a live node; 0 while the allocation is still joining
 	Dispensable   []uint64 `protobuf:"fixed64,13,rep,packed,name=dispensable,proto3" json:"dispensable,omitempty"` // holdings that the job can do without, should another job need their room
+	Pack          []uint64 `protobuf:"fixed64,14,rep,packed,name=pack,proto3" json:"pack,omitempty"`               // holdings to compress now, since this node will be asked to drain them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1449,6 +1474,13 @@ func (x *Orders) GetDomains() uint32 {
 func (x *Orders) GetDispensable() []uint64 {
 	if x != nil {
 		return x.Dispensable
+	}
+	return nil
+}
+
+func (x *Orders) GetPack() []uint64 {
+	if x != nil {
+		return x.Pack
 	}
 	return nil
 }
@@ -2140,7 +2172,7 @@ var File_node_proto protoreflect.FileDescriptor
 const file_node_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"node.proto\x12\x05kedge\x1a\vatlas.proto\x1a\frecord.proto\"\xb6\x02\n" +
+	"node.proto\x12\x05kedge\x1a\vatlas.proto\x1a\frecord.proto\"\xd5\x02\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12 \n" +
@@ -2154,7 +2186,9 @@ const file_node_proto_rawDesc = "" +
 	"allocation\x18\t \x01(\tR\n" +
 	"allocation\x12+\n" +
 	"\bsettings\x18\n" +
-	" \x01(\v2\x0f.kedge.SettingsR\bsettings\"\xd7\x02\n" +
+	" \x01(\v2\x0f.kedge.SettingsR\bsettings\x12\x1d\n" +
+	"\n" +
+	"plain_wire\x18\v \x01(\bR\tplainWire\"\xf4\x02\n" +
 	"\bSettings\x12\x12\n" +
 	"\x04keep\x18\x01 \x01(\rR\x04keep\x12!\n" +
 	"\fkeep_durable\x18\x02 \x01(\rR\vkeepDurable\x12\x16\n" +
@@ -2168,7 +2202,8 @@ const file_node_proto_rawDesc = "" +
 	"storeSlots\x12\x14\n" +
 	"\x05nodes\x18\t \x01(\rR\x05nodes\x12!\n" +
 	"\fheartbeat_ms\x18\n" +
-	" \x01(\x03R\vheartbeatMs\"\xef\x01\n" +
+	" \x01(\x03R\vheartbeatMs\x12\x1b\n" +
+	"\tkeep_rule\x18\x1e \x01(\tR\bkeepRule\"\xef\x01\n" +
 	"\x06Report\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunReportR\x04runs\x12*\n" +
 	"\bholdings\x18\x02 \x03(\v2\x0e.kedge.HoldingR\bholdings\x12'\n" +
@@ -2201,7 +2236,7 @@ const file_node_proto_rawDesc = "" +
 	"\tModeCount\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\tR\x04mode\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x14\n" +
-	"\x05ranks\x18\x03 \x01(\rR\x05ranks\"\xea\x02\n" +
+	"\x05ranks\x18\x03 \x01(\rR\x05ranks\"\x8b\x03\n" +
 	"\rAttemptReport\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x10\n" +
@@ -2214,7 +2249,9 @@ const file_node_proto_rawDesc = "" +
 	"\x06age_ms\x18\t \x01(\x03R\x05ageMs\x12\x1a\n" +
 	"\breplaces\x18\n" +
 	" \x01(\x04R\breplaces\x12\x1a\n" +
-	"\bprogress\x18\v \x01(\x03R\bprogress\x12\x14\n" +
+	"\bprogress\x18\v \x01(\x03R\bprogress\x12\x1f\n" +
+	"\vslowdown_us\x18\r \x01(\x03R\n" +
+	"slowdownUs\x12\x14\n" +
 	"\x05label\x18\f \x01(\tR\x05label\x12\"\n" +
 	"\x05atlas\x18\x1e \x01(\v2\f.kedge.AtlasR\x05atlas\"\xa6\x01\n" +
 	"\x04Skip\x12\x14\n" +
@@ -2263,7 +2300,7 @@ const file_node_proto_rawDesc = "" +
 	"\bdisk_cap\x18\x04 \x01(\x03R\adiskCap\x12\x1d\n" +
 	"\n" +
 	"store_read\x18\x05 \x01(\x03R\tstoreRead\x12#\n" +
-	"\rstore_written\x18\x06 \x01(\x03R\fstoreWritten\"\xa5\x03\n" +
+	"\rstore_written\x18\x06 \x01(\x03R\fstoreWritten\"\xb9\x03\n" +
 	"\x06Orders\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunOrdersR\x04runs\x12'\n" +
 	"\bpartners\x18\x02 \x03(\v2\v.kedge.PeerR\bpartners\x12\x16\n" +
@@ -2281,7 +2318,8 @@ const file_node_proto_rawDesc = "" +
 	"\x04size\x18\v \x01(\rR\x04size\x12 \n" +
 	"\vundescribed\x18\x1e \x01(\tR\vundescribed\x12\x18\n" +
 	"\adomains\x18\f \x01(\rR\adomains\x12 \n" +
-	"\vdispensable\x18\r \x03(\x06R\vdispensable\"\x8e\x01\n" +
+	"\vdispensable\x18\r \x03(\x06R\vdispensable\x12\x12\n" +
+	"\x04pack\x18\x0e \x03(\x06R\x04pack\"\x8e\x01\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12!\n" +

@@ -695,6 +695,7 @@ type Totals struct {
 	PauseUs       int64                  `protobuf:"varint,6,opt,name=pause_us,json=pauseUs,proto3" json:"pause_us,omitempty"`                                                        // the slowest rank's pause and stalls, summed over checkpoints
 	RedoneMs      int64                  `protobuf:"varint,7,opt,name=redone_ms,json=redoneMs,proto3" json:"redone_ms,omitempty"`                                                     // from each restored checkpoint's call to the end of its restore
 	Failures      uint64                 `protobuf:"varint,8,opt,name=failures,proto3" json:"failures,omitempty"`                                                                     // runs that ended without closing
+	SlowdownUs    int64                  `protobuf:"varint,9,opt,name=slowdown_us,json=slowdownUs,proto3" json:"slowdown_us,omitempty"`                                               // summed over checkpoints, as pause_us is
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -785,12 +786,19 @@ func (x *Totals) GetFailures() uint64 {
 	return 0
 }
 
+func (x *Totals) GetSlowdownUs() int64 {
+	if x != nil {
+		return x.SlowdownUs
+	}
+	return 0
+}
+
 type Event struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Serial uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
 	UnixMs int64                  `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// One of epoch, run, saved, skipped, drain, durable, lost, found, restore, restore-failed,
-	// node-down, node-up, rank-died, damage, pin, pin-missed, unpin, rollback, reset, halt.
+	// node-down, node-up, rank-died, damage, pin, pin-missed, unpin, rollback, reset, halt, blow-up, keep.
 	Kind          string     `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
 	Id            uint64     `protobuf:"varint,4,opt,name=id,proto3" json:"id,omitempty"`
 	Step          int64      `protobuf:"varint,5,opt,name=step,proto3" json:"step,omitempty"`
@@ -800,7 +808,8 @@ type Event struct {
 	PauseUs       int64      `protobuf:"varint,9,opt,name=pause_us,json=pauseUs,proto3" json:"pause_us,omitempty"`
 	Bytes         int64      `protobuf:"varint,10,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Tiers         *TierBytes `protobuf:"bytes,11,opt,name=tiers,proto3" json:"tiers,omitempty"`
-	Cause         string     `protobuf:"bytes,12,opt,name=cause,proto3" json:"cause,omitempty"` // of a skip
+	Cause         string     `protobuf:"bytes,12,opt,name=cause,proto3" json:"cause,omitempty"`                              // of a skip
+	SlowdownUs    int64      `protobuf:"varint,13,opt,name=slowdown_us,json=slowdownUs,proto3" json:"slowdown_us,omitempty"` // saved: the most that an agent took from its ranks' cores since the call before
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -919,6 +928,13 @@ func (x *Event) GetCause() string {
 	return ""
 }
 
+func (x *Event) GetSlowdownUs() int64 {
+	if x != nil {
+		return x.SlowdownUs
+	}
+	return 0
+}
+
 var File_status_proto protoreflect.FileDescriptor
 
 const file_status_proto_rawDesc = "" +
@@ -1002,7 +1018,7 @@ const file_status_proto_rawDesc = "" +
 	"slots_busy\x18\x06 \x01(\rR\tslotsBusy\x12 \n" +
 	"\flast_took_ms\x18\a \x01(\x03R\n" +
 	"lastTookMs\x12\x19\n" +
-	"\bstill_ms\x18\b \x01(\x03R\astillMs\"\xb6\x02\n" +
+	"\bstill_ms\x18\b \x01(\x03R\astillMs\"\xd7\x02\n" +
 	"\x06Totals\x12\"\n" +
 	"\rsince_unix_ms\x18\x01 \x01(\x03R\vsinceUnixMs\x12\x14\n" +
 	"\x05saved\x18\x02 \x01(\x04R\x05saved\x12\x18\n" +
@@ -1011,11 +1027,13 @@ const file_status_proto_rawDesc = "" +
 	"\x05skips\x18\x05 \x03(\v2\x18.kedge.Totals.SkipsEntryR\x05skips\x12\x19\n" +
 	"\bpause_us\x18\x06 \x01(\x03R\apauseUs\x12\x1b\n" +
 	"\tredone_ms\x18\a \x01(\x03R\bredoneMs\x12\x1a\n" +
-	"\bfailures\x18\b \x01(\x04R\bfailures\x1a8\n" +
+	"\bfailures\x18\b \x01(\x04R\bfailures\x12\x1f\n" +
+	"\vslowdown_us\x18\t \x01(\x03R\n" +
+	"slowdownUs\x1a8\n" +
 	"\n" +
 	"SkipsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa4\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc5\x02\n" +
 	"\x05Event\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x12\n" +
@@ -1029,7 +1047,9 @@ const file_status_proto_rawDesc = "" +
 	"\x05bytes\x18\n" +
 	" \x01(\x03R\x05bytes\x12&\n" +
 	"\x05tiers\x18\v \x01(\v2\x10.kedge.TierBytesR\x05tiers\x12\x14\n" +
-	"\x05cause\x18\f \x01(\tR\x05causeB*Z(halyard.example/kedge/internal/format/pbb\x06proto3"
+	"\x05cause\x18\f \x01(\tR\x05cause\x12\x1f\n" +
+	"\vslowdown_us\x18\r \x01(\x03R\n" +
+	"slowdownUsB*Z(halyard.example/kedge/internal/format/pbb\x06proto3"
 
 var (
 	file_status_proto_rawDescOnce sync.Once

@@ -50,4 +50,5 @@ plant gap-not-awaited control/catalog/gaps.go 's/return c.WithheldFrom != 0 && /
 plant one-witness control/coordinator/gaps.go 's/c.mostOfRoster(keepsAll)/slices.ContainsFunc(c.live, keepsAll)/'
 plant lineage-forgotten control/catalog/runs.go 's/if op.Resumes.GetSavedSince() {/if op.Resumes != nil {/'
 plant replaced-run-resumes control/coordinator/runs.go 's/case c.cat.Ended(id):/case false:/; s/if s.number == 0 {/if s.number == 0 || s.alive {/'
+plant saved-before-durable control/coordinator/viastore.go 's/return k.GetViaStore() && /return false \&\& /'
 exit $missed
