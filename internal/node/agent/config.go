@@ -14,6 +14,7 @@ import (
 
 	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/retention"
 	"halyard.example/kedge/internal/launch/topology"
 	"halyard.example/kedge/internal/node/snapshot"
 	"halyard.example/kedge/internal/node/tier"
@@ -27,7 +28,8 @@ type Config struct {
 	Listen, Advertise, Network   string
 	Allocation                   string
 	Memory, Disk, DrainRate      int64
-	Diskless                     bool
+	Diskless, IgnoreNaNs         bool
+	KeepRule                     retention.Rule
 	Wire                         transfer.Wire
 	Keep, KeepDurable, Copies    int
 	Nodes, StoreSlots            int
@@ -42,7 +44,7 @@ type Config struct {
 // Defaults returns the settings of an agent that is given no flags.
 func Defaults() Config {
 	c := Config{
-		Listen: ":0", Keep: 2, KeepDurable: 2, Copies: 2,
+		Listen: ":0", Keep: 2, KeepDurable: 2, Copies: 2, KeepRule: retention.Rule{Last: 2},
 		RestoreWait: 30 * time.Second, AttemptDeadline: 2 * time.Minute, Interval: 5 * time.Minute,
 	}
 	if job := os.Getenv("SLURM_JOB_ID"); job != "" {
