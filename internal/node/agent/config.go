@@ -116,7 +116,7 @@ func defaultDir() (string, error) {
 func (c *Config) hello(control, data string) *pb.Hello {
 	return &pb.Hello{
 		Name: c.Name, Domain: c.Domain, Host: c.Host, Socket: c.Socket, Diskless: c.Diskless, Allocation: c.Allocation,
-		ControlAddress: control, DataAddress: data,
+		ControlAddress: control, DataAddress: data, PlainWire: c.Wire == transfer.Plain,
 		Settings: &pb.Settings{
 			Keep: uint32(c.Keep), KeepDurable: uint32(c.KeepDurable), Copies: uint32(c.Copies),
 			HeartbeatMs:   c.Heartbeat.Milliseconds(),
