@@ -7,27 +7,35 @@ import (
 )
 
 const (
-	strideSpots = 128
-	modelSpots  = 32
+	spotWords   = 4 // neighbours cost a vector no more than one word
+	strideSpots = 48
+	modelSpots  = 12
 	// Between full searches, a block chooses among the few models that did best in the last.
 	searchEvery, finalists = 4, 3
 )
 
-// sample is a few scattered live words, by which to judge models.
+// sample is a few scattered spots of live words, by which to judge models.
 type sample struct {
 	spots     []span
-	residuals [strideSpots]uint64
-	symbols   [strideSpots]byte
+	words     int // in all
+	residuals [spotWords * strideSpots]uint64
+	symbols   [spotWords * strideSpots]byte
 	scores    [maxStride]uint32 // by distance, from the greatest down
 }
 
-// draw picks up to n words of words[from:to].
+// draw picks up to n spots of words[from:to].
 func (s *sample) draw(words []uint64, from, to, n int) {
 	spots, found := resize(s.spots, n), 0
+	s.words = 0
 	for try := 0; try < 4*n && found < n; try++ {
 		i := from + scatter(try, to-from)
-		if spots[found] = (span{i, i + 1}); words[i]<<1 != 0 {
-			found++
+		if words[i]<<1 != 0 {
+			end := i + 1
+			for end < min(i+spotWords, to) && words[end] != 0 {
+				end++
+			}
+			spots[found] = span{i, end}
+			found, s.words = found+1, s.words+end-i
 		}
 	}
 	s.spots = spots[:found]
@@ -35,7 +43,7 @@ func (s *sample) draw(words []uint64, from, to, n int) {
 
 // cost estimates the bits that m leaves of the sample.
 func (s *sample) cost(words []uint64, m model) (total int) {
-	symbols := s.symbols[:len(s.spots)]
+	symbols := s.symbols[:s.words]
 	best.guess(words, s.spots, s.residuals[:], symbols, 0, m, 0)
 	for _, symbol := range symbols {
 		total += int(symbol >> 1)
@@ -58,9 +66,9 @@ func scoreStrides(scores *[maxStride]uint32, a, b *[maxStride + 1]uint64) {
 }
 
 // findStrides returns two distances at which the words change alike: usually a
-// row and a level, or the size of a structure. Each of its three rounds has fewer distances and more spots.
+// row and a level, or the size of a structure. Each of its three rounds has fewer distances and more words.
 func (s *sample) findStrides(words []uint64) (strides [2]int) {
-	const firstSpots, secondSpots, group = 12, 48, 32
+	const firstSpots, group = 12, 32
 	s.draw(words, margin, len(words), strideSpots)
 	scores := &s.scores
 	clear(scores[:])
@@ -76,7 +84,7 @@ func (s *sample) findStrides(words []uint64) (strides [2]int) {
 			for from, width := part.from, max(1, min(group, low/32)); from < part.to; from += width {
 				own := scores[maxStride-from-width : maxStride-from]
 				distance, score := from+width-1-slices.Index(own, slices.Min(own)), uint32(0)
-				for _, spot := range s.spots[:min(secondSpots, len(s.spots))] {
+				for _, spot := range s.spots {
 					i := spot.from
 					score += unlike(words[i]-words[i-1], words[i-distance]-words[i-distance-1])
 				}

@@ -1,6 +1,10 @@
 package codec
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+)
 
 const (
 	stretchBytes = 8 << 10
@@ -47,18 +51,44 @@ func (w *workspace) repeats(src []byte) bool {
 	return again*share >= drawn
 }
 
-// zstdMayBeat compresses a sample of src, to judge whether all of it could come to less than size.
+// liveWords counts the 8-byte words of b that are not zero.
+func (w *workspace) liveWords(b []byte) (n int) {
+	for block := range slices.Chunk(wordsOf[uint64](b), blockWords) {
+		clear(w.marks[:])
+		best.markLive(&w.marks, block)
+		for _, mark := range w.marks {
+			n += bits.OnesCount64(mark)
+		}
+	}
+	return n
+}
+
+// zstdMayBeat compresses a sample of src, and if in doubt a larger one, to judge whether all of it could come to less than size.
 func (w *workspace) zstdMayBeat(src []byte, size int) bool {
-	const pieces, pieceBytes, share = 32, 1 << 10, 4
-	if len(src) <= share*pieces*pieceBytes {
+	// No sample can judge a chunk that is nearly empty, and zstd is quick on it.
+	if size < len(src)/64 {
 		return true
 	}
-	sample := w.front[:0]
-	for i := range pieces {
-		sample = append(sample, src[scatter(i, len(src)-pieceBytes)&^7:][:pieceBytes]...)
+	live := w.liveWords(src)
+	for _, trial := range []struct {
+		pieces, pieceBytes int
+		slack              float64 // short pieces compress worse than the whole, by up to this
+	}{{12, 1 << 10, 1.25}, {8, 8 << 10, 1.12}} {
+		if len(src) <= 4*trial.pieces*trial.pieceBytes {
+			break
+		}
+		// Zeros cost next to nothing, so the sample starts at live words and is scaled by them.
+		sample := w.front[:0]
+		for i := 0; i < 16*trial.pieces && len(sample) < trial.pieces*trial.pieceBytes; i++ {
+			if piece := src[scatter(i, len(src)-trial.pieceBytes)&^7:][:trial.pieceBytes]; binary.LittleEndian.Uint64(piece) != 0 {
+				sample = append(sample, piece...)
+			}
+		}
+		w.front, w.temp = sample, w.encoder.EncodeAll(sample, w.temp[:0])
+		estimate := float64(len(w.temp)) / float64(max(1, w.liveWords(sample))) * float64(live)
+		if estimate >= min(trial.slack*float64(size), 0.99*float64(len(src))) {
+			return false
+		}
 	}
-	w.front, w.temp = sample, w.encoder.EncodeAll(sample, w.temp[:0])
-	// Short pieces compress worse than the whole, by up to a fifth.
-	estimate := float64(len(w.temp)) / float64(len(sample)) * float64(len(src))
-	return estimate < min(1.2*float64(size), 0.99*float64(len(src)))
+	return true
 }
