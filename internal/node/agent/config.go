@@ -114,11 +114,15 @@ func defaultDir() (string, error) {
 }
 
 func (c *Config) hello(control, data string) *pb.Hello {
+	rule := c.KeepRule
+	if c.KeepDurable != Defaults().KeepDurable {
+		rule.Last = c.KeepDurable
+	}
 	return &pb.Hello{
 		Name: c.Name, Domain: c.Domain, Host: c.Host, Socket: c.Socket, Diskless: c.Diskless, Allocation: c.Allocation,
 		ControlAddress: control, DataAddress: data, PlainWire: c.Wire == transfer.Plain,
 		Settings: &pb.Settings{
-			Keep: uint32(c.Keep), KeepDurable: uint32(c.KeepDurable), Copies: uint32(c.Copies),
+			Keep: uint32(c.Keep), KeepDurable: uint32(rule.Last), KeepRule: rule.String(), Copies: uint32(c.Copies),
 			HeartbeatMs:   c.Heartbeat.Milliseconds(),
 			RestoreWaitMs: c.RestoreWait.Milliseconds(), AttemptDeadlineMs: c.AttemptDeadline.Milliseconds(),
 			IntervalMs: c.Interval.Milliseconds(), DrainBytesPerS: c.DrainRate,
