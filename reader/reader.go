@@ -1,6 +1,6 @@
 // Package reader reads durable checkpoints from a store, with no cluster. Any
-// process can read any part of any rank, for analysis or to restart on another
-// number of ranks. Every byte is verified against the commit record.
+// process can read any part of a global array, or of any rank.
+// Every byte is verified against the commit record.
 //
 // A running job deletes its older checkpoints, so pin one that takes long to read.
 package reader
@@ -39,6 +39,7 @@ type Checkpoint struct {
 	Taken time.Time
 
 	store   store.Store
+	atlas   *pb.Atlas
 	owners  []int32 // for each rank, its place in bundles
 	bundles []part
 }
@@ -63,11 +64,39 @@ type Region struct {
 // Open returns a durable checkpoint of the store at location, a path or a URL.
 // ID 0 is the newest.
 func Open(ctx context.Context, location string, id uint64) (*Checkpoint, error) {
+	return openWith(location, func(st store.Store) (*Checkpoint, error) { return open(ctx, st, id) })
+}
+
+// OpenStep returns the newest durable checkpoint of a step.
+func OpenStep(ctx context.Context, location string, step int64) (*Checkpoint, error) {
+	return openWith(location, func(st store.Store) (*Checkpoint, error) {
+		log, err := ledger.Read(ctx, st)
+		if err != nil {
+			return nil, err
+		}
+		var steps []int64
+		for _, d := range slices.Backward(log.Durable) {
+			if d.Lost {
+				continue
+			}
+			record, err := ledger.ReadManifest(ctx, st, d)
+			if err != nil {
+				return nil, err
+			} else if record.Step == step {
+				return newCheckpoint(st, d, record)
+			}
+			steps = append(steps, record.Step)
+		}
+		return nil, fault.New(fault.Invalid, "step %d %w among those of the durable checkpoints, %v; `kedge list` shows them all", step, ErrNotFound, steps)
+	})
+}
+
+func openWith(location string, open func(store.Store) (*Checkpoint, error)) (*Checkpoint, error) {
 	st, err := store.Open(location)
 	if err != nil {
 		return nil, err
 	}
-	c, err := open(ctx, st, id)
+	c, err := open(st)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("store %s: %w", location, err), st.Close())
 	}
@@ -87,8 +116,12 @@ func open(ctx context.Context, st store.Store, id uint64) (*Checkpoint, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Checkpoint{ID: record.Id, Step: record.Step, Job: record.Job, Ranks: int(record.Size),
-		Taken: time.UnixMilli(record.TakenUnixMs), store: st, bundles: make([]part, len(record.Bundles))}
+	return newCheckpoint(st, entry, record)
+}
+
+func newCheckpoint(st store.Store, entry *pb.DurableEntry, record *pb.Record) (c *Checkpoint, err error) {
+	c = &Checkpoint{ID: record.Id, Step: record.Step, Job: record.Job, Ranks: int(record.Size),
+		Taken: time.UnixMilli(record.TakenUnixMs), store: st, atlas: record.Atlas, bundles: make([]part, len(record.Bundles))}
 	for i, b := range record.Bundles {
 		c.bundles[i].key, c.bundles[i].root = ledger.BundleKey(entry.Dir, i, b.Id), b.Root
 	}
@@ -108,7 +141,7 @@ func choose(durable []*pb.DurableEntry, id uint64) (*pb.DurableEntry, error) {
 	if id == 0 {
 		return nil, fault.New(fault.Invalid, "durable checkpoint %w; check the store's path, or run `kedge drain --wait` while the cluster is up", ErrNotFound)
 	}
-	return nil, fault.New(fault.Invalid, "checkpoint %d %w among the durable ones, %v; `kedge list` shows them all", id, ErrNotFound, ids)
+	return nil, fault.New(fault.Invalid, "checkpoint %d %w among the durable ones, %v; `kedge list` shows them all, and `kedge pin ID` makes a saved one durable", id, ErrNotFound, ids)
 }
 
 // Close ends the use of the store.
@@ -140,11 +173,22 @@ func (c *Checkpoint) shard(ctx context.Context, rank int) (*shard, error) {
 		return nil, fault.New(fault.Invalid, "rank %d %w: checkpoint %d has ranks 0 to %d", rank, ErrNotFound, c.ID, c.Ranks-1)
 	}
 	p := &c.bundles[c.owners[rank]]
-	source := bundle.InStore(ctx, c.store, p.key)
+	layout, err := c.layout(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	s := layout.Index.Shard(uint32(rank))
+	if s == nil {
+		return nil, explain(p.key, fmt.Errorf("%w: it lacks rank %d", ErrCorrupt, rank))
+	}
+	return &shard{s, layout, bundle.InStore(ctx, c.store, p.key), p.key}, nil
+}
+
+func (c *Checkpoint) layout(ctx context.Context, p *part) (*bundle.Layout, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.layout == nil {
-		layout, err := bundle.Open(source)
+		layout, err := bundle.Open(bundle.InStore(ctx, c.store, p.key))
 		if err == nil && !bytes.Equal(layout.Index.Root(), p.root) {
 			err = fmt.Errorf("%w: it is not the bundle that the commit record names", ErrCorrupt)
 		}
@@ -153,11 +197,7 @@ func (c *Checkpoint) shard(ctx context.Context, rank int) (*shard, error) {
 		}
 		p.layout = layout
 	}
-	s := p.layout.Index.Shard(uint32(rank))
-	if s == nil {
-		return nil, explain(p.key, fmt.Errorf("%w: it lacks rank %d", ErrCorrupt, rank))
-	}
-	return &shard{s, p.layout, source, p.key}, nil
+	return p.layout, nil
 }
 
 func explain(key string, err error) error {

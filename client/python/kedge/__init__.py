@@ -1,4 +1,4 @@
-"""Checkpoints for NumPy arrays and other buffers. See docs/integrate.md."""
+"""Checkpoints for NumPy arrays and other buffers. See docs/integrate.md, and docs/data.md for reading them."""
 
 from ._client import Advice, Client, Communicator, Entry, Info, Level, Status
 from ._errors import (
@@ -17,9 +17,12 @@ from ._errors import (
     UnreachableError,
     UnsafeError,
 )
+from ._reader import Array, Checkpoint, open
 
 __all__ = [
     "Advice",
+    "Array",
+    "Checkpoint",
     "Client",
     "Communicator",
     "DeniedError",
@@ -40,4 +43,5 @@ __all__ = [
     "TimedOutError",
     "UnreachableError",
     "UnsafeError",
+    "open",
 ]

@@ -362,3 +362,5 @@ func (c *fakeCapture) region(name string) []byte {
 	require.GreaterOrEqual(c.rank.t, i, 0, "no region %s", name)
 	return c.shard[c.Regions[i].Offset:][:c.Regions[i].Bytes]
 }
+
+func (c *fakeCapture) Spare() bool { return true }

@@ -1,0 +1,170 @@
+"""Durable checkpoints as arrays. The kedge command reads, decodes and verifies them."""
+
+from __future__ import annotations
+
+import ast
+import json
+import math
+import mmap
+import os
+import subprocess
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Any
+
+from ._errors import DeniedError, InvalidError, LostError, ResourceError
+
+# By the statuses of `kedge help exit-status`.
+_ERRORS = {2: InvalidError, 7: LostError, 10: DeniedError}
+# A mapping holds a file descriptor, and a program may keep thousands of small slices.
+_LEAST_MAPPED_BYTES = 32 << 20
+
+
+def open(store: str | os.PathLike[str], *, id: int | None = None, step: int | None = None) -> Checkpoint:
+    """Returns the store's newest durable checkpoint, or the one with this ID or step. It needs no cluster."""
+    if id is not None and (step is not None or not 0 < id < 2**64):
+        raise InvalidError("give either a step, or an ID from `kedge list`")
+    location = os.fsdecode(store)
+    request = {
+        "store": location if "://" in location else os.path.abspath(location),
+        "id": None if id is None else int(id),
+        "step": None if step is None else int(step),
+    }
+    return Checkpoint(request)
+
+
+class Checkpoint(Mapping[str, "Array"]):
+    """A durable checkpoint's global arrays, by name. With one rank, all of its regions count as such."""
+
+    def __init__(self, request: dict[str, Any]) -> None:
+        listing = json.loads(_ask(request))
+        self.id: int = listing["id"]
+        self.step: int = listing["step"]
+        self.job: str = listing["job"]
+        self.ranks: int = listing["ranks"]
+        self._request = {**request, "id": self.id, "step": None}
+        self._arrays = {entry["name"]: Array(self._request, entry) for entry in listing["arrays"]}
+        if self.ranks == 1 and "rank" not in request:
+            self._arrays = {**self.rank(0), **self._arrays}
+
+    def rank(self, rank: int) -> Checkpoint:
+        """One rank's regions as it saved them, halos included. Plain regions and files are arrays of bytes."""
+        return Checkpoint({**self._request, "rank": int(rank)})
+
+    def to_xarray(self, dims: Mapping[str, Sequence[str]] | None = None) -> Any:
+        """The numeric arrays as a lazy xarray.Dataset. dims may name each array's dimensions.
+
+        NetCDF allows no slash in a name, so each becomes an underscore. A record gives a variable for each field.
+        """
+        from ._xarray import dataset_of
+
+        return dataset_of(self, dims or {})
+
+    def __getitem__(self, name: str) -> Array:
+        if name not in self._arrays:
+            raise KeyError(
+                f"checkpoint {self.id} has no array {name!r}, only {list(self)}; "
+                "a region with no global shape is in checkpoint.rank(N)"
+            )
+        return self._arrays[name]
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._arrays)
+
+    def __len__(self) -> int:
+        return len(self._arrays)
+
+    def __repr__(self) -> str:
+        return f"<kedge.Checkpoint {self.id} of {self.job!r} at step {self.step}: {', '.join(self)}>"
+
+
+class Array:
+    """An array in the store. Indexing reads only the chunks that it needs, and gives a NumPy array.
+
+    Cells that are in no block are NaN, or zero if the type has no NaN.
+    """
+
+    def __init__(self, request: dict[str, Any], entry: dict[str, Any]) -> None:
+        self.name: str = entry["name"]
+        self.type: str = entry["type"]
+        self.shape: tuple[int, ...] = tuple(entry["shape"])
+        self.ndim, self.size = len(self.shape), math.prod(self.shape)
+        self.nbytes: int = entry["bytes"]
+        self._request = {**request, "name": self.name}
+        self._fortran: bool = entry["fortran"]
+        self._uncovered: bool = entry["uncovered"]
+
+    @property
+    def dtype(self) -> Any:
+        import numpy
+
+        kind, _, fields = self.type.partition(" ")
+        if not fields.startswith("["):
+            return numpy.dtype(kind)
+        return numpy.dtype({**_record(ast.literal_eval(fields)), "itemsize": int(kind[2:])})
+
+    def tobytes(self) -> bytes:
+        """All of the array, in C's order. It does not need NumPy, and leaves zeros where there is no block."""
+        return bytes(self._read({}, self.nbytes))
+
+    def __getitem__(self, key: Any) -> Any:
+        import numpy
+
+        from ._index import split
+
+        ranges, rest = split(key, self.shape)
+        shape, dtype = [len(r) for r in ranges], self.dtype
+        blank = numpy.array(numpy.nan, dtype) if self._uncovered and dtype.kind in "fc" else None
+        picked = [{"start": r.start, "count": len(r), "step": r.step} for r in ranges]
+        data = self._read({"ranges": picked, "fortran": self._fortran}, math.prod(shape) * dtype.itemsize, blank)
+        return numpy.ndarray(shape, dtype, data, order="F" if self._fortran else "C")[rest]
+
+    def __array__(self, dtype: Any = None, copy: bool | None = None) -> Any:
+        return self[...].astype(dtype or self.dtype, copy=False)
+
+    def __len__(self) -> int:
+        if not self.shape:
+            raise TypeError("a scalar has no length; read it with [()]")
+        return self.shape[0]
+
+    def __repr__(self) -> str:
+        return f"<kedge.Array {self.name!r} of {self.type}, shape {self.shape}>"
+
+    def _read(self, picked: dict[str, Any], size: int, blank: Any = None) -> Any:
+        if not size:
+            return bytearray()
+        file = os.memfd_create("kedge-slice")
+        try:
+            os.ftruncate(file, size)
+            # A private mapping shows the file's pages until they are written to. If the slice
+            # cannot fit in memory it fails now, and not at the last of those pages.
+            memory = mmap.mmap(file, size, access=mmap.ACCESS_COPY)
+            if blank is not None:
+                import numpy
+
+                numpy.frombuffer(mmap.mmap(file, size), blank.dtype)[:] = blank
+            _ask({**self._request, **picked}, file)
+        except OSError as error:
+            raise ResourceError(f"cannot hold {size} bytes of {self.name!r} ({error}); read a smaller slice") from None
+        finally:
+            os.close(file)
+        return memory if size >= _LEAST_MAPPED_BYTES else bytearray(memory)
+
+
+def _record(fields: Any) -> Any:
+    """Undoes _region._fields."""
+    if isinstance(fields, list):
+        names, formats, offsets = zip(*fields)
+        return {"names": names, "formats": [_record(field) for field in formats], "offsets": offsets}
+    return (_record(fields[0]), fields[1]) if isinstance(fields, tuple) else fields
+
+
+def _ask(request: dict[str, Any], out: int = subprocess.PIPE) -> bytes:
+    """Runs `kedge read`. A process for each request keeps arrays safe to use across threads, forks and pickles."""
+    try:
+        done = subprocess.run(["kedge", "read"], input=json.dumps(request).encode(), stdout=out, stderr=subprocess.PIPE)
+    except OSError as error:
+        raise ResourceError(f"cannot run the kedge command ({error}); add Kedge's bin directory to PATH") from None
+    if done.returncode:
+        message = done.stderr.decode(errors="replace").strip().removeprefix("kedge: ")
+        raise _ERRORS.get(done.returncode, ResourceError)(message or f"`kedge read` ended with {done.returncode}")
+    return done.stdout

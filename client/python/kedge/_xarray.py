@@ -1,0 +1,49 @@
+"""A checkpoint as a lazy xarray.Dataset."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import numpy
+import xarray
+from xarray.backends.common import BackendArray
+from xarray.core import indexing
+
+from ._errors import InvalidError
+from ._reader import Array, Checkpoint
+
+
+class _Variable(BackendArray):
+    """An array, or one field of its records."""
+
+    def __init__(self, array: Array, field: str | None) -> None:
+        self._array, self._field = array, field
+        self.shape = array.shape
+        self.dtype = (array.dtype[field] if field else array.dtype).newbyteorder("=")
+
+    def __getitem__(self, key: Any) -> Any:
+        return indexing.explicit_indexing_adapter(key, self.shape, indexing.IndexingSupport.BASIC, self._read)
+
+    def _read(self, key: tuple[Any, ...]) -> Any:
+        cells = self._array[key]
+        return numpy.asarray(cells[self._field] if self._field else cells, self.dtype)
+
+
+def dataset_of(checkpoint: Checkpoint, dims: Mapping[str, Sequence[str]]) -> Any:
+    if unknown := [name for name in dims if name not in checkpoint]:
+        raise InvalidError(f"dims names {unknown}, but the checkpoint has only {list(checkpoint)}")
+    variables = {}
+    for name, array in checkpoint.items():
+        # Arrays share a dimension if it has the same place and extent in both.
+        names = dims.get(name, [f"dim{axis}_{extent}" for axis, extent in enumerate(array.shape)])
+        for field in array.dtype.names or [None]:
+            data = _Variable(array, field)
+            label = (f"{name}_{field}" if field else name).replace("/", "_")
+            while label in variables or (label != name and label in checkpoint):
+                label += "_"
+            if data.dtype.kind != "V":
+                variables[label] = xarray.Variable(names, indexing.LazilyIndexedArray(data))
+    # As text, since classic NetCDF has no integers of 64 bits.
+    attributes = {"job": checkpoint.job, "checkpoint": str(checkpoint.id), "step": str(checkpoint.step)}
+    return xarray.Dataset(variables, attrs=attributes)

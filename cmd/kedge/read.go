@@ -1,0 +1,24 @@
+package main
+
+import (
+	"encoding/json"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"halyard.example/kedge/internal/ops/contents"
+)
+
+// The Python package reads checkpoints through this, so that they are decoded in one place.
+func init() {
+	root.AddCommand(&cobra.Command{
+		Use: "read", Hidden: true, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			var request contents.Request
+			if err := json.NewDecoder(os.Stdin).Decode(&request); err != nil {
+				return err
+			}
+			return request.Answer(cmd.Context(), os.Stdout)
+		},
+	})
+}

@@ -1,0 +1,165 @@
+package reader
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/format/atlas"
+	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// bundlesAtOnce hides the store's latency without crowding it.
+const bundlesAtOnce = 8
+
+// Array is a global array, or one rank's region seen as an array.
+type Array struct {
+	Name      string  `json:"name"`
+	Type      string  `json:"type"` // as NumPy spells it; "|u1" for plain bytes and files
+	Shape     []int64 `json:"shape"`
+	Fortran   bool    `json:"fortran"` // it is quickest to read with its first index varying fastest
+	Bytes     int64   `json:"bytes"`
+	Same      bool    `json:"same"`      // on every rank that has it
+	Uncovered bool    `json:"uncovered"` // some cells are in no block
+}
+
+func arrayOf(a *pb.Array) Array {
+	return Array{a.Name, cmp.Or(a.Type, "|u1"), append([]int64{}, a.Shape...), a.Fortran, a.Bytes, a.Same, a.Uncovered}
+}
+
+// Range is Count indexes of one dimension, from Start and Step apart.
+type Range struct{ Start, Count, Step int64 }
+
+// Slice picks cells of an array, and says how to lay them out.
+type Slice struct {
+	Ranges  []Range // one for each dimension; nil is all of the array
+	Fortran bool    // the first index varies fastest
+}
+
+// Arrays lists the global arrays, by name.
+func (c *Checkpoint) Arrays() (arrays []Array) {
+	for _, a := range c.atlas.GetArrays() {
+		arrays = append(arrays, arrayOf(a))
+	}
+	return arrays
+}
+
+// Portable reports whether global arrays are all that the checkpoint holds, so that it can be restored on any layout.
+func (c *Checkpoint) Portable() bool { return atlas.Portable(c.atlas) }
+
+// Global reports whether the region is a block of a global array, or the same on every rank.
+func (r Region) Global() bool {
+	block, _ := atlas.Parse(r.stored())
+	return block != nil
+}
+
+func (r Region) stored() bundle.Region {
+	return bundle.Region{Name: r.Name, Bytes: r.Bytes, Description: r.Description}
+}
+
+// Array returns the region as an array of its own, with any halo.
+func (r Region) Array() Array {
+	return arrayOf(atlas.Alone(r.stored()).Describe())
+}
+
+// ReadArray fills dst with a slice of a global array. It reads only the chunks that
+// have cells of it, each once. Cells that are in no block are left as they were.
+func (c *Checkpoint) ReadArray(ctx context.Context, name string, slice Slice, dst []byte) error {
+	array := atlas.Find(c.atlas, name)
+	if array == nil {
+		return fault.New(fault.Invalid, "array %q %w in checkpoint %d; `kedge show` lists its arrays", name, ErrNotFound, c.ID)
+	}
+	target, err := slice.target(array, dst)
+	if err != nil || len(dst) == 0 {
+		return err
+	}
+	plan := atlas.NewPlan(c.atlas, []*atlas.Target{target})
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(bundlesAtOnce)
+	for _, position := range atlas.NewRouter(c.atlas).Holding(array, target.Window.Box) {
+		group.Go(func() error {
+			p := &c.bundles[position]
+			layout, err := c.layout(ctx, p)
+			if err != nil {
+				return err
+			}
+			reads, err := plan.Reads(layout.Index)
+			if err != nil {
+				return err
+			}
+			return c.take(ctx, p.key, layout, reads)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return fmt.Errorf("array %q: %w", name, err)
+	}
+	return plan.Complete()
+}
+
+// ReadSlice is ReadArray for one rank's region, as Region.Array describes it.
+func (c *Checkpoint) ReadSlice(ctx context.Context, rank int, name string, slice Slice, dst []byte) error {
+	s, _, _, err := c.locate(ctx, rank, name, 0, -1)
+	if err != nil {
+		return err
+	}
+	block := atlas.Alone(s.Regions[slices.IndexFunc(s.Regions, func(r bundle.Region) bool { return r.Name == name })])
+	target, err := slice.target(block.Describe(), dst)
+	if err != nil {
+		return err
+	}
+	reads := atlas.Reads{}
+	reads.Add(s.Shard, block.MoveTo(target.Window), target)
+	return c.take(ctx, s.key, s.layout, reads)
+}
+
+func (s Slice) target(array *pb.Array, dst []byte) (*atlas.Target, error) {
+	if len(array.Shape) > atlas.MaxDims {
+		return nil, fault.New(fault.Invalid, "%q has over %d dimensions, so it cannot be sliced; `kedge export` gives its bytes", array.Name, atlas.MaxDims)
+	} else if s.Ranges != nil && len(s.Ranges) != len(array.Shape) {
+		return nil, fault.New(fault.Invalid, "%q has %d dimensions, not %d", array.Name, len(array.Shape), len(s.Ranges))
+	}
+	w := &atlas.Window{Box: atlas.Box{Dims: len(array.Shape)}, Fortran: s.Fortran}
+	bytes := atlas.ElementBytes(array.Type)
+	for d, extent := range array.Shape {
+		r := Range{0, extent, 1}
+		if s.Ranges != nil {
+			r = s.Ranges[d]
+		}
+		if r.Count <= 1 {
+			r.Step = 1
+		}
+		if r.Start < 0 || r.Count < 0 || r.Step < 1 || r.Start > extent || r.Count > 0 && (r.Start == extent || r.Count-1 > (extent-1-r.Start)/r.Step) {
+			return nil, fault.New(fault.Invalid, "the range %+v does not fit dimension %d of %q, whose shape is %v", r, d, array.Name, array.Shape)
+		}
+		w.Box.Lo[d], w.Box.Hi[d], w.Step[d] = r.Start, r.Start+(r.Count-1)*r.Step+1, r.Step
+		bytes *= r.Count
+	}
+	if bytes != int64(len(dst)) {
+		return nil, fault.New(fault.Invalid, "that slice of %q takes %d bytes, not %d", array.Name, bytes, len(dst))
+	}
+	return &atlas.Target{Array: array.Name, Window: w, Memory: &dst}, nil
+}
+
+// take reads, verifies and copies from the chunks of one bundle.
+func (c *Checkpoint) take(ctx context.Context, key string, layout *bundle.Layout, reads atlas.Reads) error {
+	err := layout.Stream(bundle.InStore(ctx, c.store, key), reads.Refs(), min(16, runtime.GOMAXPROCS(0)), func(ref bundle.Ref, unpack bundle.Unpack) error {
+		buffer := chunks.Get().(*[bundle.ChunkBytes]byte)
+		defer chunks.Put(buffer)
+		chunk := buffer[:layout.Index.Len(ref)]
+		err := unpack(chunk)
+		if err == nil {
+			reads[ref].Take(chunk)
+		}
+		return err
+	})
+	if err != nil {
+		return explain(key, err)
+	}
+	return nil
+}
