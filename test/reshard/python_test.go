@@ -21,5 +21,5 @@ func python(t *testing.T, cluster *local.Cluster, args ...string) string {
 }
 
 func TestPython(t *testing.T) {
-	python(t, up(t, local.Config{Nodes: 2, PlainStore: true}), "-m", "pytest", "-q", "-p", "no:cacheprovider", testenv.Path("client/python/tests/test_reader.py"))
+	python(t, up(t, local.Config{Nodes: 2, PlainStore: true}), "-m", "pytest", "-q", "-p", "no:cacheprovider", testenv.Path("test/reshard/testdata/test_arrays.py"))
 }

@@ -100,7 +100,8 @@ class Array:
         kind, _, fields = self.type.partition(" ")
         if not fields.startswith("["):
             return numpy.dtype(kind)
-        return numpy.dtype({**_record(ast.literal_eval(fields)), "itemsize": int(kind[2:])})
+        record: Any = {**_record(ast.literal_eval(fields)), "itemsize": int(kind[2:])}
+        return numpy.dtype(record)
 
     def tobytes(self) -> bytes:
         """All of the array, in C's order. It does not need NumPy, and leaves zeros where there is no block."""

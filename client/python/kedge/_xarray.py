@@ -1,5 +1,7 @@
 """A checkpoint as a lazy xarray.Dataset."""
 
+# mypy: allow-untyped-calls
+
 from __future__ import annotations
 
 from collections.abc import Mapping, Sequence
