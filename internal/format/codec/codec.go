@@ -32,6 +32,7 @@ type workspace struct {
 	words                      []uint64
 	plan, symbols, front, temp []byte
 	huffman                    huff0.Scratch
+	codes                      codes
 	drawn                      [1 << 13]uint32
 	sample                     sample
 	spans                      []span // of a block
@@ -74,13 +75,13 @@ func Encode(dst, src []byte) ([]byte, ID) {
 	w := takeWorkspace()
 	defer w.release()
 	start, id, size := len(dst), Raw, len(src)
-	repeats := w.repeats(src)
+	repeats, live := w.survey(src)
 	if layout, ok := detectLayout(src); ok {
 		if dst = w.encodeField(dst, src, layout, repeats); len(dst)-start < size {
 			id, size = Field, len(dst)-start
 		}
 	}
-	if repeats || w.zstdMayBeat(src, size) {
+	if repeats || w.zstdMayBeat(src, live, size) {
 		if w.temp = w.encoder.EncodeAll(src, w.temp[:0]); len(w.temp) < size {
 			return append(dst[:start], w.temp...), Zstd
 		}

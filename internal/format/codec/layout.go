@@ -101,11 +101,11 @@ func scatter(i, n int) int {
 
 // detectLayout finds the layout in which neighbouring words share the most leading bits.
 func detectLayout(src []byte) (found layout, ok bool) {
-	const samples, chance = 512, 4 // text and noise share fewer bits than chance
+	const samples, chance = 256, 4 // text and noise share fewer bits than chance
 	if len(src) < 256 {
 		return found, false
 	}
-	var spots []int
+	spots := make([]int, 0, samples)
 	for i := 0; i < 8*samples && len(spots) < samples; i++ {
 		// Zeros cost nothing in any layout.
 		if at := 8 * scatter(i, len(src)/8-3); binary.LittleEndian.Uint64(src[at+8:]) != 0 {

@@ -29,15 +29,17 @@ func drawPairs(offsets *[stretchBytes / 16]uint64, stretch []byte) (n int) {
 	return n
 }
 
-// repeats reports whether about a twentieth or more of src's changing bytes stand earlier in it too, as when levels or
+// survey reports whether about a twentieth or more of src's changing bytes stand earlier in it too, as when levels or
 // halos are copies. Pieces of a sample cannot show that, so it draws pairs of words by their content.
-func (w *workspace) repeats(src []byte) bool {
+// The same pass counts the live words.
+func (w *workspace) survey(src []byte) (repeats bool, live int) {
 	const share = 40
 	seen, offsets := &w.drawn, (*[stretchBytes / 16]uint64)(w.values[:])
 	clear(seen[:])
 	drawn, again := 0, 0
 	// It looks at the even words of one stretch and the odd words of the next, and so sees half of any copy.
 	for i := 0; i+8 < len(src); i += stretchBytes {
+		live += w.liveWords(src[i:min(len(src), i+stretchBytes)])
 		stretch := src[i+i/stretchBytes%2*8:]
 		for _, at := range offsets[:best.drawPairs(offsets, stretch[:min(len(stretch), stretchBytes)])] {
 			first, hash := pairAt(stretch, at)
@@ -48,7 +50,7 @@ func (w *workspace) repeats(src []byte) bool {
 			*slot = mark
 		}
 	}
-	return again*share >= drawn
+	return again*share >= drawn, live
 }
 
 // liveWords counts the 8-byte words of b that are not zero.
@@ -64,12 +66,11 @@ func (w *workspace) liveWords(b []byte) (n int) {
 }
 
 // zstdMayBeat compresses a sample of src, and if in doubt a larger one, to judge whether all of it could come to less than size.
-func (w *workspace) zstdMayBeat(src []byte, size int) bool {
+func (w *workspace) zstdMayBeat(src []byte, live, size int) bool {
 	// No sample can judge a chunk that is nearly empty, and zstd is quick on it.
 	if size < len(src)/64 {
 		return true
 	}
-	live := w.liveWords(src)
 	for _, trial := range []struct {
 		pieces, pieceBytes int
 		slack              float64 // short pieces compress worse than the whole, by up to this

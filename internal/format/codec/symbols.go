@@ -1,11 +1,6 @@
 package codec
 
-import (
-	"encoding/binary"
-	"slices"
-
-	"github.com/klauspost/compress/huff0"
-)
+import "encoding/binary"
 
 // symbolBlock is how many symbols share a Huffman table.
 const symbolBlock = 16 << 10
@@ -26,9 +21,11 @@ func (w *workspace) appendHuffman(dst, symbols []byte) ([]byte, bool) {
 	blocks := len(symbols)/symbolBlock + 1
 	for block := range blocks {
 		literals := symbols[block*len(symbols)/blocks : (block+1)*len(symbols)/blocks]
-		w.huffman.Reuse = huff0.ReusePolicyNone
-		coded, _, err := huff0.Compress4X(literals, &w.huffman)
-		if err != nil || literalsHeader+len(coded)+1 >= len(literals) {
+		start := len(dst)
+		var ok bool
+		dst, ok = w.appendLiterals(append(dst, make([]byte, 8)...), literals)
+		coded := dst[start+8:]
+		if !ok || literalsHeader+len(coded)+1 >= len(literals) {
 			return dst, false
 		}
 		header := uint64(literalsHeader+len(coded)+1)<<3 | compressedBlock
@@ -36,7 +33,8 @@ func (w *workspace) appendHuffman(dst, symbols []byte) ([]byte, bool) {
 			header |= 1
 		}
 		header |= (fourStreamLiterals | uint64(len(literals))<<4 | uint64(len(coded))<<22) << 24
-		dst = append(append(binary.LittleEndian.AppendUint64(slices.Grow(dst, len(coded)+9), header), coded...), noSequences)
+		binary.LittleEndian.PutUint64(dst[start:], header)
+		dst = append(dst, noSequences)
 	}
 	return dst, true
 }
