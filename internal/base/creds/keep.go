@@ -9,14 +9,15 @@ import (
 	"log/slog"
 	"time"
 
+	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/store"
 )
 
 const (
 	// keepInterval is how often the leader looks for the file.
-	keepInterval = 2 * time.Second
+	keepInterval = 5 * time.Second
 	// returnWait is how long an agent gives a leader to put a missing file back.
-	returnWait = 4 * keepInterval
+	returnWait = keepInterval * 8 / 5
 	// refreshInterval is far shorter than the age at which any site purges files.
 	refreshInterval = time.Hour
 )
@@ -31,7 +32,7 @@ func Keep(ctx context.Context, s store.Store, config *tls.Config, log *slog.Logg
 		return
 	}
 	var refreshed time.Time
-	for sleep(ctx, keepInterval) == nil {
+	for sleep(ctx, tick.Until(keepInterval)) == nil {
 		// A store that is away is reported by others, and asked again next time.
 		switch stored, err := s.Get(ctx, Key); {
 		case errors.Is(err, fs.ErrNotExist):
@@ -58,7 +59,7 @@ func awaitReturn(ctx context.Context, s store.Store) (*tls.Config, error) {
 		if !errors.Is(err, fs.ErrNotExist) || len(leases) == 0 || time.Since(start) >= returnWait {
 			return config, err
 		}
-		if err := sleep(ctx, keepInterval/4); err != nil {
+		if err := sleep(ctx, keepInterval/10); err != nil {
 			return nil, err
 		}
 	}

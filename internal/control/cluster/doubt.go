@@ -3,13 +3,9 @@ package cluster
 import (
 	"context"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
-	"google.golang.org/grpc"
-
-	"halyard.example/kedge/internal/control/coordinator"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/format/pb"
 )
@@ -21,9 +17,12 @@ func (s *session) doubt(ctx context.Context, stop context.CancelCauseFunc, addre
 		select {
 		case <-ctx.Done():
 			return
-		case <-s.quiet.C:
+		case <-s.suspicious:
 		}
 		heard := s.words.Load()
+		if !s.doubting.Load() {
+			continue // a word has come since
+		}
 		if heard > 0 {
 			failed = address
 		} else if failed == "" {
@@ -48,7 +47,7 @@ func (s *session) doubt(ctx context.Context, stop context.CancelCauseFunc, addre
 			select {
 			case <-ctx.Done():
 			case <-refused:
-			case <-time.After(s.answerTime()):
+			case <-time.After(s.pace().Answer()):
 			}
 		}
 		cancel()
@@ -56,66 +55,45 @@ func (s *session) doubt(ctx context.Context, stop context.CancelCauseFunc, addre
 	}
 }
 
-// ask waits until a voter names a leader that is at neither address. It signals refused if a call fails.
+// ask waits until a voter names a leader that is at neither address. It signals refused if the voter cannot tell.
 func (s *session) ask(ctx context.Context, voter, address, failed string, refused chan struct{}) string {
-	conn, err := rpc.Dial(voter, s.TLS)
-	if err != nil {
-		return ""
-	}
-	kept := false
-	defer func() {
-		if !kept {
-			conn.Close()
-		}
-	}()
 	for {
-		down, err := rpc.NewClusterClient(conn).Leader(ctx, &pb.Up{Epoch: s.era.number, Failed: failed})
-		if err != nil {
-			signal(refused)
+		if link, err := rpc.Open(ctx, voter, s.TLS, rpc.Session); err == nil {
+			stop := context.AfterFunc(ctx, link.Close)
+			next := s.question(ctx, link, address, failed)
+			if !stop() || next != voter || !s.successor.CompareAndSwap(nil, link) {
+				link.Close()
+			}
+			if next != "" {
+				return next
+			}
 		}
-		next := down.GetRedirect()
-		if next != "" && next != address && next != failed {
-			kept = next == voter && s.successor.CompareAndSwap(nil, conn)
-			return next
-		}
-		// A voter holds the call while it knows no better leader. Any other answer came at once.
-		if pace, _ := s.timing(); (err != nil || next == address && address != failed) && !rpc.Sleep(ctx, pace) {
+		if signal(refused); !rpc.Sleep(ctx, s.pace().Lag) {
 			return ""
 		}
 	}
 }
 
-// dial connects to an agent, unless that was done to ask it. Handshakes are most of a large cluster's failover.
-func (m *member) dial(address string) (*grpc.ClientConn, error) {
-	if conn := m.successor.Swap(nil); conn != nil {
-		if strings.HasSuffix(conn.Target(), "/"+address) {
-			return conn, nil
+func (s *session) question(ctx context.Context, link *rpc.Link, address, failed string) string {
+	down := &pb.Down{}
+	for link.Send(&pb.Up{Epoch: s.era.number, Failed: failed}) == nil && link.Receive(down) == nil && !down.Seatless && !down.Claiming {
+		if next := down.Redirect; next != "" && next != address && next != failed {
+			return next
+		} else if next == address && address != failed {
+			// A voter holds the question while it knows no better leader. This answer came at once.
+			rpc.Sleep(ctx, s.pace().Lag)
 		}
-		conn.Close()
 	}
-	return rpc.Dial(address, m.TLS)
+	return ""
 }
 
-// answerTime is how long an agent may take to answer before another is asked too. In a
-// large cluster it is long, or the extra handshakes would make every answer later still.
-func (m *member) answerTime() time.Duration {
-	pace, _ := m.timing()
-	return pace + 3*(pace-coordinator.QuickestHeartbeat)
-}
-
-// doubtTime is how long after the leader's last word a node asks the voters. That word may be a heartbeat
-// older than the leader's death, and thousands of handshakes must not reach a voter before it has voted.
-func (m *member) doubtTime() time.Duration {
-	pace, _ := m.timing()
-	return m.electionTime() + (pace-coordinator.QuickestHeartbeat)*3/2
-}
-
-// mostElectionTime leaves time to save again within 5 s of a leader's silent death.
-const mostElectionTime = 3200 * time.Millisecond
-
-// electionTime is how long the voters bear a silent leader. They can be stricter
-// than a session, since it takes a majority of them to depose it.
-func (m *member) electionTime() time.Duration {
-	pace, leeway := m.timing()
-	return max(min(silentBeats*pace+leeway, mostElectionTime), time.Duration(m.Hello.Settings.GetHeartbeatMs())*3*time.Millisecond)
+// open connects to an agent, unless that was done to ask it. Handshakes are most of a large cluster's failover.
+func (m *member) open(ctx context.Context, address string) (*rpc.Link, error) {
+	if link := m.successor.Swap(nil); link != nil {
+		if link.Address == address {
+			return link, nil
+		}
+		link.Close()
+	}
+	return rpc.Open(ctx, address, m.TLS, rpc.Session)
 }

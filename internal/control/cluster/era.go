@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -20,11 +21,12 @@ type era struct {
 	end    context.CancelFunc
 	term   uint64 // the highest whose leader the session has obeyed
 
-	mu     sync.Mutex
-	seat   uint64
-	group  *quorum.Group
-	vacate context.CancelFunc
-	leader *leader
+	mu      sync.Mutex
+	seat    uint64
+	group   *quorum.Group
+	vacate  context.CancelFunc
+	leader  *leader
+	vouched uint64
 }
 
 func newEra(ctx context.Context, m *member, view epoch.View) *era {
@@ -50,9 +52,21 @@ func (e *era) sit(id uint64, state *replica, start func(context.Context, quorum.
 		e.leader = l
 		e.mu.Unlock()
 		go l.run()
+		go l.beat()
 	}
+	patience := func() time.Duration { return e.member.pace().Election() }
 	e.seat, e.vacate = id, vacate
-	e.group = start(ctx, quorum.Config{Self: self, Machine: state, Patience: e.member.electionTime, Send: post.send, Lead: lead})
+	e.group = start(ctx, quorum.Config{Self: self, Machine: state, Patience: patience, Send: post.send, Lead: lead})
+	e.group.Vouch(e.vouched)
+}
+
+// vouch tells the seat, now or once there is one, of which term the session hears the leader; 0 for none.
+func (e *era) vouch(term uint64) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.vouched = term; e.group != nil {
+		e.group.Vouch(term)
+	}
 }
 
 // seatFor returns the seat that a Raft message is meant for, and takes it if it

@@ -12,12 +12,13 @@ import (
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/coordinator"
 	"halyard.example/kedge/internal/control/quorum"
+	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
 )
 
-// idleStep is the longest time between two steps of the coordinator.
-const idleStep = 50 * time.Millisecond
+// soon is the time between two steps of a coordinator that waits for more than events.
+const soon = 50 * time.Millisecond
 
 // An agent collects garbage often, to leave memory to its ranks. A leader of more than
 // largeCluster nodes would spend over a third of its time on that, scanning their sessions' stacks.
@@ -30,30 +31,37 @@ type leader struct {
 	era         *era
 	term        *quorum.Term
 	coordinator *coordinator.Coordinator
-	pace        atomic.Int64
-	serial      atomic.Uint64 // of sessions and requests
+	usual       atomic.Pointer[timing.Pace] // without the leeway
+	heir        atomic.Pointer[pb.Voter]    // to which it is handing over
+	serial      atomic.Uint64               // of sessions and requests
 	wake        chan struct{}
 	congestion  congestion
+	overdue     atomic.Int32  // sessions whose answer is
+	unanswered  atomic.Int32  // sessions that have yet to answer the heartbeat in hand
+	answered    chan struct{} // none is left
 
 	mu       sync.Mutex
 	events   []func()
-	sessions map[uint64]*mailbox
-	names    map[string]*mailbox
+	sessions map[uint64]*attendant
+	names    map[string]*attendant
+	watchers map[*watcher]bool
 	requests map[uint64]chan *pb.Answer
 }
 
 func newLeader(ctx context.Context, e *era, term *quorum.Term, cat catalog.Catalog) *leader {
 	l := &leader{
-		ctx: ctx, era: e, term: term, wake: make(chan struct{}, 1),
+		ctx: ctx, era: e, term: term, wake: make(chan struct{}, 1), answered: make(chan struct{}, 1),
 		coordinator: coordinator.New(coordinator.Config{Hello: e.member.Hello, Term: term.Number, Nonce: rand.Uint64()>>1 + 1, Stripes: store.Stripes(e.member.Store)}, cat, time.Now()),
-		sessions:    map[uint64]*mailbox{}, names: map[string]*mailbox{}, requests: map[uint64]chan *pb.Answer{},
+		sessions:    map[uint64]*attendant{}, names: map[string]*attendant{}, watchers: map[*watcher]bool{}, requests: map[uint64]chan *pb.Answer{},
 	}
-	l.pace.Store(int64(l.coordinator.Heartbeat()))
+	l.usual.Store(new(l.coordinator.Pace()))
 	return l
 }
 
-func (l *leader) timing() (pace, leeway time.Duration) {
-	return time.Duration(l.pace.Load()), l.era.member.leeway.get()
+func (l *leader) pace() timing.Pace {
+	pace := *l.usual.Load()
+	pace.Leeway = l.era.member.leeway.get()
+	return pace
 }
 
 // post queues an event for the coordinator, with the time at which it came.
@@ -64,9 +72,22 @@ func (l *leader) post(event func(now time.Time)) {
 }
 
 func (l *leader) postLocked(event func(now time.Time)) {
+	l.queueLocked(event)
+	signal(l.wake)
+}
+
+// queue is post for an event that may wait for the next step, unless it is urgent.
+func (l *leader) queue(event func(now time.Time), urgent bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.queueLocked(event); urgent {
+		signal(l.wake)
+	}
+}
+
+func (l *leader) queueLocked(event func(now time.Time)) {
 	now := time.Now()
 	l.events = append(l.events, func() { event(now) })
-	signal(l.wake)
 }
 
 func (l *leader) run() {
@@ -89,7 +110,7 @@ func (l *leader) run() {
 		}
 		start := time.Now()
 		l.coordinator.SetVoters(l.term.Voters())
-		l.coordinator.Leeway = l.era.member.leeway.get()
+		l.coordinator.Leeway, l.coordinator.Overdue = l.era.member.leeway.get(), l.overdue.Load() > 0
 		out := l.coordinator.Step(start)
 		busy := time.Since(start)
 		if out.Fenced {
@@ -101,15 +122,26 @@ func (l *leader) run() {
 			return
 		}
 		l.release(out)
+		if out.Heir != nil {
+			log.Info("handing over to a node with no ranks", "to", out.Heir.Name)
+			if l.heir.Store(out.Heir); l.term.Yield(out.Heir) != nil {
+				return
+			}
+			l.heir.Store(nil)
+		}
 		if !out.Again {
+			var timer <-chan time.Time
+			if out.Soon {
+				timer = time.After(max(soon, 10*busy))
+			}
 			select {
 			case <-l.ctx.Done():
 			case <-l.wake:
-			case <-time.After(max(idleStep, 10*busy)):
+			case <-timer:
 			}
 			// A step reads every node, so letting reports gather cuts its share of a core.
 			if busy > time.Millisecond && !out.Awaited {
-				time.Sleep(time.Until(start.Add(busy + min(3*busy, idleStep))))
+				time.Sleep(time.Until(start.Add(busy + min(3*busy, soon))))
 			}
 		}
 	}
@@ -118,7 +150,8 @@ func (l *leader) run() {
 func (l *leader) release(out coordinator.Output) {
 	m := l.era.member
 	l.term.Want(l.coordinator.WantedVoters())
-	l.pace.Store(int64(l.coordinator.Heartbeat()))
+	l.usual.Store(new(l.coordinator.Pace()))
+	l.term.Vouch(!l.coordinator.Overdue && l.coordinator.VotersHeard())
 	for _, job := range out.Jobs {
 		go func() {
 			ctx, cancel := context.WithTimeout(l.ctx, job.Timeout)
@@ -129,9 +162,14 @@ func (l *leader) release(out coordinator.Output) {
 	}
 	l.mu.Lock()
 	for _, down := range out.Downs {
-		if box := l.sessions[down.Session]; box != nil {
-			box.down.Store(down.Message)
-			signal(box.full)
+		if a := l.sessions[down.Session]; a != nil {
+			a.orders.Store(down.Message)
+			signal(a.work)
+		}
+	}
+	if out.News {
+		for w := range l.watchers {
+			signal(w.changed)
 		}
 	}
 	for id, answer := range out.Answers {

@@ -11,12 +11,10 @@ import (
 	"syscall"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"halyard.example/kedge/internal/base/fault"
-	"halyard.example/kedge/internal/control/coordinator"
 	"halyard.example/kedge/internal/control/epoch"
 	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -32,13 +30,13 @@ type member struct {
 	Config
 	node      Node
 	records   *records
-	pace      atomic.Int64                    // the heartbeat
-	successor atomic.Pointer[grpc.ClientConn] // to a voter that has named itself the leader
-	leeway    leeway                          // the cluster's, as its leaders have measured it
-	looking   atomic.Pointer[time.Time]       // since when it has been at the store, if it is now
-	rival     atomic.Bool                     // another agent has said that it is writing its claim
-	fence     uint64                          // used by the session alone
-	lineage   atomic.Pointer[pb.Lineage]      // of the run that fence names
+	told      atomic.Pointer[timing.Pace] // by the last leader, without its leeway
+	successor atomic.Pointer[rpc.Link]    // to a voter that has named itself the leader
+	leeway    leeway                      // the cluster's, as its leaders have measured it
+	looking   atomic.Pointer[time.Time]   // since when it has been at the store, if it is now
+	rival     atomic.Bool                 // another agent has said that it is writing its claim
+	fence     uint64                      // used by the session alone
+	lineage   atomic.Pointer[pb.Lineage]  // of the run that fence names
 
 	mu        sync.Mutex
 	era       *era
@@ -63,12 +61,12 @@ func Run(ctx context.Context, config Config, node Node) error {
 		Config: config, node: node, records: records,
 		wake: make(chan struct{}, 1), lonely: make(chan struct{}, 1),
 	}
-	m.pace.Store(int64(coordinator.Heartbeat(int(config.Hello.Settings.GetNodes()), config.Hello.Settings)))
-	server := rpc.NewServer(config.TLS)
-	rpc.RegisterClusterServer(server, &service{member: m})
-	rpc.RegisterOperatorServer(server, &service{member: m})
-
+	m.told.Store(new(timing.Of(int(config.Hello.Settings.GetNodes()), config.Hello.Settings)))
 	running, stop := context.WithCancelCause(ctx)
+	service := &service{member: m}
+	server := rpc.NewServer(config.TLS, func(kind rpc.Kind, link *rpc.Link) { service.serve(running, kind, link) })
+	rpc.RegisterOperatorServer(server, service)
+
 	var parts sync.WaitGroup
 	parts.Go(func() { stop(server.Serve(config.Listener)) })
 	parts.Go(func() { stop(m.watchStore(running)) })
@@ -77,8 +75,8 @@ func Run(ctx context.Context, config Config, node Node) error {
 	<-running.Done()
 	server.Stop()
 	parts.Wait()
-	if conn := m.successor.Load(); conn != nil {
-		conn.Close()
+	if link := m.successor.Load(); link != nil {
+		link.Close()
 	}
 	if cause := context.Cause(running); !errors.Is(cause, context.Cause(ctx)) {
 		return cause
@@ -94,17 +92,19 @@ func signal(c chan struct{}) {
 }
 
 // state returns the member's epoch, if it has one that stands, and its session's state.
-func (m *member) state() (e *era, connected bool, pace time.Duration) {
+func (m *member) state() (e *era, connected bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.era != nil && m.era.ctx.Err() == nil {
 		e = m.era
 	}
-	return e, m.connected, time.Duration(m.pace.Load())
+	return e, m.connected
 }
 
-func (m *member) timing() (pace, leeway time.Duration) {
-	return time.Duration(m.pace.Load()), m.leeway.get()
+func (m *member) pace() timing.Pace {
+	pace := *m.told.Load()
+	pace.Leeway = m.leeway.get()
+	return pace
 }
 
 // watchStore looks for an epoch to join or claim, for as long as there is no leader.
@@ -113,8 +113,8 @@ func (m *member) watchStore(ctx context.Context) error {
 	complaint := ""
 	var seen *pb.Ledger
 	for {
-		_, connected, pace := m.state()
-		if connected {
+		rest := m.pace().Lag
+		if _, connected := m.state(); connected {
 			select {
 			case <-ctx.Done():
 				return nil
@@ -122,7 +122,7 @@ func (m *member) watchStore(ctx context.Context) error {
 			}
 			watcher.Forget()
 			// The voters usually name the next leader before the store is needed.
-			if !rpc.Sleep(ctx, pace+4*stagger(pace)) {
+			if !rpc.Sleep(ctx, m.pace().Answer()) {
 				return nil
 			}
 			continue
@@ -146,13 +146,13 @@ func (m *member) watchStore(ctx context.Context) error {
 			m.join(ctx, view)
 			// Its leader lives, and lists the nodes anew as they join. Thousands must not read every list.
 			if view.Entry.Epoch == seen.GetEpoch() && view.Entry.Number != seen.GetNumber() {
-				pace += 4 * stagger(pace)
+				rest = m.pace().Answer()
 			}
 			seen = view.Entry
 		} else if err == nil {
-			pace /= 4 // a claim is in the making
+			rest /= 4 // a claim is in the making
 		}
-		if !rpc.Sleep(ctx, pace) {
+		if !rpc.Sleep(ctx, rest) {
 			return nil
 		}
 	}
@@ -234,19 +234,12 @@ func (m *member) nextAddress() (address string, known int) {
 	return address, len(m.addresses)
 }
 
-// stagger is how long a node of a large cluster holds back after losing its
-// leader. Thousands of handshakes at once would delay the very election they wait for.
-func stagger(pace time.Duration) time.Duration {
-	spread := pace - coordinator.QuickestHeartbeat
-	return 3*spread/4 + rand.N(spread+1)
-}
-
 // followLeader holds a session with the leader, and finds the next when it ends.
 func (m *member) followLeader(ctx context.Context) error {
 	var failed, redirect string
 	var refusedSince time.Time
 	for tries := 1; ctx.Err() == nil; tries++ {
-		e, _, pace := m.state()
+		e, _ := m.state()
 		address, known := redirect, 1
 		if address == "" {
 			address, known = m.nextAddress()
@@ -254,7 +247,6 @@ func (m *member) followLeader(ctx context.Context) error {
 		redirected := redirect != ""
 		if redirect = ""; e != nil && address != "" {
 			served, err := m.session(e, address, failed)
-			_, _, pace = m.state()
 			var turned *turnedAway
 			switch {
 			case served:
@@ -271,7 +263,7 @@ func (m *member) followLeader(ctx context.Context) error {
 						}
 					}()
 				}
-				rpc.Sleep(ctx, stagger(pace))
+				rpc.Sleep(ctx, m.pace().Stagger())
 				continue
 			case !errors.As(err, &turned):
 			case turned.claiming:
@@ -287,10 +279,11 @@ func (m *member) followLeader(ctx context.Context) error {
 		}
 		if redirect == "" && (e == nil || tries >= known) {
 			tries = 0
+			lag := m.pace().Lag
 			select {
 			case <-ctx.Done():
 			case <-m.wake:
-			case <-time.After(pace/4 + rand.N(pace/4)):
+			case <-time.After(lag/4 + rand.N(lag/4)):
 			}
 		}
 	}

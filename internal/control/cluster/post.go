@@ -5,8 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/format/pb"
 )
@@ -14,7 +12,8 @@ import (
 const (
 	postQueue   = 256
 	postTimeout = 3 * time.Second
-	postIdle    = 10 * time.Second
+	// A link outlasts the time between checkpoints, each of which would otherwise pay for a handshake.
+	postIdle = time.Hour
 )
 
 // post carries one seat's Raft messages. Raft sends again what is lost.
@@ -43,7 +42,7 @@ func (p *post) send(to *pb.Voter, message []byte) {
 	}
 }
 
-// deliver serves one queue until a call fails or nothing is left to say. The next
+// deliver serves one queue until its link fails or is long idle. The next
 // message then starts on a new connection, free of the old one's back-off.
 func (p *post) deliver(to *pb.Voter, queue chan []byte) {
 	defer func() {
@@ -51,30 +50,31 @@ func (p *post) deliver(to *pb.Voter, queue chan []byte) {
 		defer p.mu.Unlock()
 		delete(p.queues, to.Id)
 	}()
-	conn, err := rpc.Dial(to.Address, p.member.TLS)
+	ctx, cancel := context.WithCancel(p.ctx)
+	defer cancel()
+	limit := postTimeout + p.member.leeway.get()/2
+	stuck := time.AfterFunc(limit, cancel)
+	defer stuck.Stop()
+	link, err := rpc.Open(ctx, to.Address, p.member.TLS, rpc.Raft)
 	if err != nil {
 		return
 	}
-	defer conn.Close()
-	for err == nil {
+	defer link.CloseWith(ctx)()
+	go func() {
+		_ = link.Receive(&pb.RaftPacket{}) // nothing comes back but the end of the link
+		cancel()
+	}()
+	for err = link.Bound(limit); err == nil; {
+		stuck.Reset(postIdle)
 		select {
-		case <-p.ctx.Done():
-			return
-		case <-time.After(postIdle):
+		case <-ctx.Done():
 			return
 		case message := <-queue:
 			packet := &pb.RaftPacket{Epoch: p.epoch, From: p.from, To: to, Messages: [][]byte{message}}
 			for len(queue) > 0 && len(packet.Messages) < postQueue {
 				packet.Messages = append(packet.Messages, <-queue)
 			}
-			err = p.call(conn, packet)
+			err = link.Send(packet)
 		}
 	}
-}
-
-func (p *post) call(conn *grpc.ClientConn, packet *pb.RaftPacket) error {
-	ctx, cancel := context.WithTimeout(p.ctx, postTimeout+p.member.leeway.get()/2)
-	defer cancel()
-	_, err := rpc.NewClusterClient(conn).Raft(ctx, packet)
-	return err
 }

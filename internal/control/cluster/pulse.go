@@ -1,59 +1,85 @@
 package cluster
 
 import (
-	"context"
 	"errors"
-	"sync/atomic"
+	"sync"
 	"time"
-)
 
-// silentBeats heartbeats without a word, and the leeway, end a session.
-const silentBeats = 6
+	"halyard.example/kedge/internal/control/timing"
+)
 
 var errSilent = errors.New("it fell silent")
 
-// timing returns the time between heartbeats, and the cluster's leeway.
-type timing func() (pace, leeway time.Duration)
-
-// pulse times one end of a session. It counts its own beats, not the clock, so a
-// process that was frozen or starved does not blame the other end.
+// pulse times the words from the other end of a session. While they are on time, it never
+// wakes. Then it counts its own glances, not the clock, so a process that was frozen or
+// starved does not blame the other end.
 type pulse struct {
-	timing timing
-	missed atomic.Int32
-	beats  chan struct{} // time to say something
-	last   time.Time     // of the last word
-	own    leeway        // this connection may be worse than the others
+	pace func() timing.Pace
+	// overdue is called at each glance at a word that has not come, and with 0 when it has after all.
+	overdue func(by time.Duration)
+	stop    func(error)
+
+	mu      sync.Mutex
+	timer   *time.Timer
+	due     time.Time // zero if no word is expected
+	glances int
+	own     leeway // this connection may be worse than the others
+	ended   bool
 }
 
-// startPulse beats until ctx ends, and calls stop if the other end falls silent.
-func startPulse(ctx context.Context, stop context.CancelCauseFunc, timing timing) *pulse {
-	p := &pulse{timing: timing, beats: make(chan struct{}, 1), last: time.Now()}
-	// A timer, not a goroutine: the garbage collector scans every stack of a leader's thousands.
-	var beat func()
-	beat = func() {
-		if ctx.Err() != nil {
-			return
-		}
-		pace, leeway := timing()
-		if over := p.missed.Add(1) - silentBeats; over > 0 && time.Duration(over)*pace > max(leeway, p.own.get()) {
-			stop(errSilent)
-		}
-		signal(p.beats)
-		time.AfterFunc(pace, beat)
+// expect says that a word should come within the given time. It reports false if one is expected already.
+func (p *pulse) expect(within time.Duration) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.due.IsZero() || p.ended {
+		return false
 	}
-	pace, _ := timing()
-	time.AfterFunc(pace, beat)
-	return p
+	if p.due = time.Now().Add(within); p.timer == nil {
+		p.timer = time.AfterFunc(within+timing.Glance, p.glance)
+	} else {
+		p.timer.Reset(within + timing.Glance)
+	}
+	return true
 }
 
-// heard takes in a word from the other end, and returns how late it was.
-func (p *pulse) heard() time.Duration {
-	pace, _ := p.timing()
-	missed, now := p.missed.Swap(0), time.Now()
-	late := min(now.Sub(p.last), time.Duration(missed+1)*pace) - pace
-	if p.last = now; late < leastLate {
-		return 0
+func (p *pulse) glance() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.due.IsZero() || time.Since(p.due) < timing.Glance {
+		return // the word came as the timer fired
+	}
+	p.glances++
+	by, pace := time.Duration(p.glances)*timing.Glance, p.pace()
+	p.overdue(by)
+	if pace.Leeway = max(pace.Leeway, p.own.get()); by >= pace.Patience() {
+		p.stop(errSilent)
+	}
+	p.timer.Reset(timing.Glance)
+}
+
+// heard takes in a word, and returns whether it was expected, and if so how late it was.
+func (p *pulse) heard() (expected bool, late time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.due.IsZero() {
+		return false, 0
+	}
+	late = min(time.Since(p.due), time.Duration(p.glances+1)*timing.Glance)
+	if p.glances > 0 {
+		p.overdue(0)
+	}
+	p.timer.Stop()
+	if p.due, p.glances = (time.Time{}), 0; late < leastLate {
+		return true, 0
 	}
 	p.own.raise(late * leewayFactor)
-	return late
+	return true, late
+}
+
+// end stops the timing for good.
+func (p *pulse) end() {
+	p.mu.Lock()
+	p.ended = true
+	p.mu.Unlock()
+	p.heard()
 }

@@ -8,35 +8,41 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/internal/control/timing"
 )
 
-const testPace = 250 * time.Millisecond
+var testPace = timing.Of(1, nil)
 
-// borne plays words with the given gaps before them, and returns how long the pulse then bears silence.
-func borne(t *testing.T, told time.Duration, gaps ...time.Duration) (silence time.Duration) {
+// borne plays words that are each so late, and returns how long the pulse then bears the lack of the next.
+func borne(t *testing.T, told time.Duration, delays ...time.Duration) (silence time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithCancelCause(t.Context())
-		p := startPulse(ctx, stop, func() (time.Duration, time.Duration) { return testPace, told })
-		time.Sleep(time.Millisecond)
-		for _, gap := range gaps {
-			time.Sleep(gap)
+		pace := testPace
+		pace.Leeway = told
+		p := &pulse{pace: func() timing.Pace { return pace }, overdue: func(time.Duration) {}, stop: stop}
+		defer p.end()
+		for _, delay := range delays {
+			p.expect(pace.Beat)
+			time.Sleep(pace.Beat + delay)
 			p.heard()
 		}
 		require.NoError(t, ctx.Err())
-		last := time.Now()
+		p.expect(0)
+		due := time.Now()
 		<-ctx.Done()
-		silence = time.Since(last)
+		silence = time.Since(due)
 	})
 	return silence
 }
 
 func TestPulseBearsWhatLateHeartbeatsForetell(t *testing.T) {
 	const ms = time.Millisecond
-	assert.LessOrEqual(t, borne(t, 0, testPace, testPace+50*ms, testPace), 7*testPace, "a healthy connection")
-	assert.GreaterOrEqual(t, borne(t, 4*time.Second, testPace), 6*testPace+4*time.Second, "the cluster's leeway")
+	assert.LessOrEqual(t, borne(t, 0, 0, 50*ms, 0), 1250*ms, "a healthy connection")
+	assert.GreaterOrEqual(t, borne(t, 4*time.Second, 0), 5250*ms, "the cluster's leeway")
 	// One packet is lost once, then one twice, and so on, and TCP doubles its wait each time.
-	silence := borne(t, 0, testPace+200*ms, testPace+600*ms, testPace+1400*ms, testPace+3000*ms, testPace+6200*ms)
-	assert.LessOrEqual(t, silence, 7*testPace+mostLeeway)
+	silence := borne(t, 0, 200*ms, 600*ms, 1400*ms, 3000*ms, 6200*ms)
+	assert.LessOrEqual(t, silence, 1500*ms+mostLeeway)
 }
 
 func TestLeewayFades(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"halyard.example/kedge/internal/control/coordinator"
 	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -23,87 +23,115 @@ func (t *turnedAway) Error() string { return "turned away" }
 // session is the node's end of its connection to a leader.
 type session struct {
 	*member
-	era     *era
-	stream  rpc.Cluster_SessionClient
-	pulse   *pulse
-	confirm atomic.Uint64
-	fence   atomic.Uint64
-	news    chan struct{}
-	granted atomic.Bool   // it may read the store
-	words   atomic.Uint64 // heard from the leader
-	quiet   *time.Timer   // fires when it is time to doubt it
+	era        *era
+	link       *rpc.Link
+	pulse      pulse
+	confirm    atomic.Uint64
+	fence      atomic.Uint64
+	news       chan struct{}
+	granted    atomic.Bool   // it may read the store
+	words      atomic.Uint64 // heard from the leader
+	doubting   atomic.Bool   // the next is so late that there may be a new leader
+	suspicious chan struct{} // doubting has been set
+
+	sending sync.Mutex
+	last    *pb.Report
 }
 
 // session follows the leader at address until it is lost, and reports whether it ever served.
 // Nothing of the session outlives the call, so no old order follows a report to the next leader.
 func (m *member) session(e *era, address, failed string) (served bool, err error) {
-	conn, err := m.dial(address)
-	if err != nil {
-		return false, err
-	}
-	defer conn.Close()
 	ctx, stop := context.WithCancelCause(e.ctx)
-	s := &session{member: m, era: e, news: make(chan struct{}, 1), quiet: time.NewTimer(m.answerTime())}
+	s := &session{member: m, era: e, news: make(chan struct{}, 1), suspicious: make(chan struct{}, 1)}
 	s.fence.Store(m.fence)
-	s.pulse = startPulse(ctx, stop, m.timing)
-	var sending sync.WaitGroup
-	sending.Go(func() { s.doubt(ctx, stop, address, failed) })
-	if s.stream, err = rpc.NewClusterClient(conn).Session(ctx); err == nil {
-		sending.Go(func() { s.send(ctx, failed) })
+	s.pulse = pulse{pace: m.pace, overdue: s.overdue, stop: stop}
+	s.pulse.expect(0)
+	var parts sync.WaitGroup
+	parts.Go(func() { s.doubt(ctx, stop, address, failed) })
+	if s.link, err = m.open(ctx, address); err == nil {
+		defer s.link.CloseWith(ctx)()
+		s.sending.Lock() // until the hello has gone
+		parts.Go(func() { s.send(ctx, failed) })
 		served, err = s.receive()
 	}
 	stop(err)
-	sending.Wait()
+	s.pulse.end()
+	parts.Wait()
+	e.vouch(0)
 	m.fence = s.fence.Load()
-	m.setConnected(false, 0)
+	m.setConnected(false)
 	return served, context.Cause(ctx)
 }
 
-func (m *member) setConnected(connected bool, pace time.Duration) {
+func (s *session) overdue(by time.Duration) {
+	if by == 0 {
+		s.doubting.Store(false)
+		return
+	}
+	s.era.vouch(0)
+	limit := s.pace().Doubt()
+	if s.words.Load() == 0 {
+		limit = s.pace().Answer()
+	}
+	if by >= limit && !s.doubting.Swap(true) {
+		signal(s.suspicious)
+	}
+}
+
+func (m *member) setConnected(connected bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.connected && !connected {
 		signal(m.lonely)
 	}
-	if m.connected = connected; pace > 0 {
-		m.pace.Store(int64(pace))
-	}
+	m.connected = connected
 }
 
+// report needs the sending lock, so that reports go out in the order in which they were made.
 func (s *session) report() *pb.Up {
-	return &pb.Up{Report: s.node.Report(), Records: s.records.ids(), Fence: s.fence.Load(), Confirm: s.confirm.Load(), Gaps: s.records.keptGaps()}
+	s.last = s.node.Report()
+	return &pb.Up{Report: s.last, Records: s.records.ids(), Fence: s.fence.Load(), Confirm: s.confirm.Load(), Gaps: s.records.keptGaps()}
 }
 
-// send ends when the stream does, and leaves the reason to receive.
+// send tells the leader all news. It ends when the link does, and leaves the reason to receive.
 func (s *session) send(ctx context.Context, failed string) {
 	offered := s.records.before(s.era.number)
 	up := s.report()
 	up.Hello, up.Epoch, up.Offered, up.Failed, up.Lineage = s.Hello, s.era.number, offered, failed, s.lineage.Load()
-	last, sent := up.Report, time.Now()
-	for s.stream.Send(up) == nil {
-		news := true
+	for {
+		err := s.link.Send(up)
+		if s.sending.Unlock(); err != nil {
+			return
+		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-s.node.Changed():
 		case <-s.records.changed:
 		case <-s.news:
-		case <-s.pulse.beats:
-			// Progress and idle times are not news, but the leader wants them now and then.
-			_, _, pace := s.state()
-			news = len(last.Tasks) > 0 || s.granted.Load() || len(last.Runs) > 0 && time.Since(sent) > coordinator.ReportEvery*pace
 		}
-		if up = (&pb.Up{}); news {
-			up = s.report()
-			last, sent = up.Report, time.Now()
-		}
+		s.sending.Lock()
+		up = s.report()
 	}
 }
 
+// answer replies to a heartbeat in the goroutine that heard it, which spares the node a second wake-up.
+func (s *session) answer(beat *pb.Down) error {
+	s.sending.Lock()
+	defer s.sending.Unlock()
+	up := &pb.Up{}
+	// Progress and idle times are not news, but the leader wants them now and then.
+	if len(s.last.Tasks) > 0 || s.granted.Load() || beat.WantsReport && len(s.last.Runs) > 0 {
+		up = s.report()
+	}
+	up.Answer = true
+	return s.link.Send(up)
+}
+
 func (s *session) receive() (served bool, err error) {
-	for {
-		down, err := s.stream.Recv()
-		switch {
+	for err == nil {
+		down := &pb.Down{}
+		switch err = s.link.Receive(down); {
 		case err != nil:
 			return served, err
 		case down.Term == 0:
@@ -112,15 +140,22 @@ func (s *session) receive() (served bool, err error) {
 			return served, errors.New("its term is over")
 		}
 		s.era.term, served = down.Term, true
+		if down.Orders == nil {
+			s.told.Store(&timing.Pace{Beat: time.Duration(down.HeartbeatMs) * time.Millisecond, Lag: time.Duration(down.LagMs) * time.Millisecond})
+			s.leeway.raise(time.Duration(down.LeewayMs) * time.Millisecond)
+		}
 		s.pulse.heard()
-		s.setConnected(true, time.Duration(down.HeartbeatMs)*time.Millisecond)
-		s.leeway.raise(time.Duration(down.LeewayMs) * time.Millisecond)
+		s.pulse.expect(s.pace().Beat)
 		s.words.Add(1)
-		s.quiet.Reset(s.doubtTime())
+		s.setConnected(true)
+		s.era.vouch(down.Term)
 		if down.Orders != nil {
 			s.obey(down)
+		} else {
+			err = s.answer(down)
 		}
 	}
+	return served, err
 }
 
 func (s *session) obey(down *pb.Down) {

@@ -2,7 +2,9 @@ package coordinator
 
 import (
 	"cmp"
+	"math"
 	"slices"
+	"time"
 
 	"halyard.example/kedge/internal/format/pb"
 )
@@ -24,7 +26,12 @@ func (c *Coordinator) useSlot(t *task, change int) {
 // grantStore shares the slots among nodes that have to read the store. They go
 // before drains, which do not start while a reader waits.
 func (c *Coordinator) grantStore() {
-	c.slots.step(c.now, 4*c.Heartbeat())
+	// Progress is reported at heartbeats, so a sample must end with one.
+	window := time.Duration(math.MaxInt64)
+	if c.beaten {
+		window = 4*c.Pace().Lag - c.Pace().Beat/2
+	}
+	c.slots.step(c.now, window)
 	stripes := c.slots.stripes
 	for i := range stripes {
 		stripes[i].readers = 0

@@ -35,8 +35,8 @@ type piece struct {
 	*pb.AttemptReport
 }
 
-// timing outlives an attempt's reports, until it is saved.
-type timing struct {
+// timeline outlives an attempt's reports, until it is saved.
+type timeline struct {
 	called     time.Time
 	pauseUs    int64
 	slowdownUs int64
@@ -46,8 +46,8 @@ type timing struct {
 	moved      map[*node]time.Time // when that last rose
 }
 
-// after is false for an earlier leader's commit, which has no timing.
-func (t *timing) after(when time.Time) bool { return t != nil && t.called.After(when) }
+// after is false for an earlier leader's commit, which has no timeline.
+func (t *timeline) after(when time.Time) bool { return t != nil && t.called.After(when) }
 
 // stepAttempts skips the attempts that cannot commit and commits, in order, those that can.
 func (c *Coordinator) stepAttempts() {
@@ -82,14 +82,14 @@ func (c *Coordinator) stepAttempts() {
 	}
 	c.settleForgotten(run)
 	unsaved := c.firstUnsavedSeq()
-	maps.DeleteFunc(c.timings, func(seq uint64, _ *timing) bool { return seq <= run.SettledSeq && seq < unsaved })
+	maps.DeleteFunc(c.timelines, func(seq uint64, _ *timeline) bool { return seq <= run.SettledSeq && seq < unsaved })
 }
 
 func (c *Coordinator) skip(a *attempt) {
 	skip := c.blame(a, a.skip)
 	c.log(&pb.Entry{Op: &pb.Entry_Skip{Skip: &pb.Outcome{Seq: a.seq, Step: a.step, Skip: skip.Of(a.pin)}}})
 	// In a backlog, an outcome can be forgotten before its nodes hear it, and is then logged again.
-	if t := c.timings[a.seq]; !t.skipped {
+	if t := c.timelines[a.seq]; !t.skipped {
 		t.skipped = true
 		c.announceSkip(a.step, a.pin, skip)
 	}
@@ -137,10 +137,10 @@ func (c *Coordinator) gatherAttempts(run *pb.Run) []*attempt {
 				found[r.Seq] = a
 			}
 			a.add(piece{p.node, r})
-			t := c.timings[r.Seq]
+			t := c.timelines[r.Seq]
 			if t == nil {
-				t = &timing{ready: map[*node]time.Duration{}, progress: map[*node]int64{}, moved: map[*node]time.Time{}}
-				c.timings[r.Seq] = t
+				t = &timeline{ready: map[*node]time.Duration{}, progress: map[*node]int64{}, moved: map[*node]time.Time{}}
+				c.timelines[r.Seq] = t
 			}
 			t.called = earliest(t.called, p.node.reported.Add(-time.Duration(r.AgeMs)*time.Millisecond))
 			t.pauseUs, t.slowdownUs = max(t.pauseUs, r.PauseUs+r.StallUs), max(t.slowdownUs, r.SlowdownUs)
@@ -200,7 +200,7 @@ func (c *Coordinator) abandoned(a *attempt) *pb.Skip {
 // if it has run out of time. Only the oldest is ever given up, so the settled
 // seq always covers it and no leader can commit it later.
 func (c *Coordinator) tryCommit(run *pb.Run, a *attempt) bool {
-	t := c.timings[a.seq]
+	t := c.timelines[a.seq]
 	ready := 0
 	for _, p := range a.pieces {
 		if p.Bundle != nil && c.redundant(p.Bundle) {
@@ -229,7 +229,7 @@ func (c *Coordinator) tryCommit(run *pb.Run, a *attempt) bool {
 }
 
 // commit commits a if every bundle of it is ready.
-func (c *Coordinator) commit(run *pb.Run, a *attempt, t *timing, ready func(*pb.Bundle) bool) bool {
+func (c *Coordinator) commit(run *pb.Run, a *attempt, t *timeline, ready func(*pb.Bundle) bool) bool {
 	record := &pb.Record{Step: a.step, Job: run.Job, Size: run.Size, Run: run.Origin, RunId: run.Id, Seq: a.seq, Pin: a.pin, Label: a.label, TakenUnixMs: t.called.UnixMilli()}
 	for _, p := range a.pieces {
 		if p.Bundle == nil || !ready(p.Bundle) {
@@ -256,7 +256,7 @@ func (c *Coordinator) commit(run *pb.Run, a *attempt, t *timing, ready func(*pb.
 }
 
 // noteLate counts the commits in a row that each node has held up.
-func (c *Coordinator) noteLate(t *timing) {
+func (c *Coordinator) noteLate(t *timeline) {
 	times := slices.Sorted(maps.Values(t.ready))
 	limit := max(lateFactor*times[(len(times)-1)/2], times[(len(times)-1)/2]+lateMargin)
 	for n, took := range t.ready {

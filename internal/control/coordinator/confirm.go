@@ -47,7 +47,7 @@ func (c *Coordinator) stepConfirm() {
 		})
 	}
 	// Asking every node costs more the more there are, so the store gets a head start to match.
-	if c.polled <= c.confirmed && (c.storeError != "" || c.since(c.asked) >= c.Heartbeat()/5) {
+	if c.polled <= c.confirmed && (c.storeError != "" || c.since(c.asked) >= c.Pace().Lag/5) {
 		c.polled, c.tellAll = c.wanted, true
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -30,6 +31,9 @@ type Output struct {
 	Answers map[uint64]*pb.Answer // by request
 	Again   bool                  // step again at once
 	Awaited bool                  // ranks wait for the next events, so step as soon as they come
+	Soon    bool                  // something waits for a time shorter than a heartbeat
+	News    bool                  // the status has changed in a way that a launcher acts on
+	Heir    *pb.Voter             // hand the leadership over to it
 	Fenced  bool                  // a newer epoch exists: leave this one
 }
 
@@ -44,6 +48,8 @@ type Down struct {
 type Coordinator struct {
 	// Leeway is how much longer than usual nodes may take to be heard, on a slow network. The driver sets it.
 	Leeway time.Duration
+	// Overdue says that a node has not answered its heartbeat in time. The driver sets it.
+	Overdue bool
 
 	config  Config
 	cat     catalog.Catalog
@@ -60,6 +66,7 @@ type Coordinator struct {
 	taskState
 	drainState
 	viaStoreState
+	restState
 	requests []*request
 
 	// tellAll is set by any change that may alter every node's orders.
@@ -84,8 +91,8 @@ func New(config Config, cat catalog.Catalog, now time.Time) *Coordinator {
 	return c
 }
 
-// Step acts on everything that has happened since the last Step. It should also
-// be called about ten times a second.
+// Step acts on everything that has happened since the last Step. It should also be called
+// after each Beat, and ten times a second or more while an Output says Soon.
 func (c *Coordinator) Step(now time.Time) Output {
 	c.now, c.again = now, false
 	c.stepMembers()
@@ -109,7 +116,8 @@ func (c *Coordinator) Step(now time.Time) Output {
 	out := c.out
 	out.Again = c.again
 	out.Awaited = c.wanted > c.confirmed || slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool { return !k.Saved && !k.ViaStore })
-	c.out = Output{}
+	out.Soon, out.News, out.Heir = out.Awaited || c.restless(), c.news(), c.heir()
+	c.out, c.beaten = Output{}, false
 	return out
 }
 
@@ -141,27 +149,21 @@ func (c *Coordinator) restoreWait() time.Duration {
 
 func (c *Coordinator) since(t time.Time) time.Duration { return c.now.Sub(t) }
 
-// QuickestHeartbeat is that of clusters of up to 500 nodes.
-const QuickestHeartbeat = 250 * time.Millisecond
-
-// ReportEvery is the number of heartbeats after which a node with a run reports, even with no news.
-const ReportEvery = 8
-
-// Heartbeat is how often a leader and each of its nodes speak when they have
-// nothing to say. It grows with the cluster, to bound the leader's idle load.
-func Heartbeat(nodes int, settings *pb.Settings) time.Duration {
-	bySize := min(time.Duration(nodes)*500*time.Microsecond, 2*time.Second)
-	return max(QuickestHeartbeat, bySize, time.Duration(settings.GetHeartbeatMs())*time.Millisecond)
+// Pace returns that of this cluster.
+func (c *Coordinator) Pace() timing.Pace {
+	pace := timing.Of(c.Size(), c.settings())
+	pace.Leeway = c.Leeway
+	return pace
 }
 
-// Heartbeat returns that of this cluster.
-func (c *Coordinator) Heartbeat() time.Duration { return Heartbeat(c.Size(), c.settings()) }
+// Heartbeat is also the time between a task's reports of progress.
+func (c *Coordinator) Heartbeat() time.Duration { return c.Pace().Beat }
 
 // Size returns the number of nodes that the cluster has or expects.
 func (c *Coordinator) Size() int { return max(len(c.all), int(c.settings().Nodes)) }
 
 // reconnectTime is how long living nodes need to find a new leader.
-func (c *Coordinator) reconnectTime() time.Duration { return 8*c.Heartbeat() + c.Leeway/3 }
+func (c *Coordinator) reconnectTime() time.Duration { return c.Pace().Reconnect() }
 
 func earliest(a, b time.Time) time.Time {
 	if a.IsZero() || !b.IsZero() && b.Before(a) {

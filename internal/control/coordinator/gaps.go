@@ -43,7 +43,7 @@ func (c *Coordinator) witnessGaps() {
 		return
 	}
 	c.unwitnessedSince = earliest(c.unwitnessedSince, c.now)
-	if !c.askingNodes && (c.storeError != "" || c.since(c.unwitnessedSince) > 4*c.Heartbeat()) {
+	if !c.askingNodes && (c.storeError != "" || c.since(c.unwitnessedSince) > 4*c.Pace().Lag) {
 		c.askingNodes, c.tellAll = true, true
 	}
 	keepsAll := func(n *node) bool {

@@ -119,7 +119,7 @@ func (c *Coordinator) takeReport(n *node, up *pb.Up, now time.Time) {
 	if n.keeper || n.sent == nil || !midSave(up.Report) {
 		n.dirty = true
 	} else {
-		n.review = earliest(n.review, now.Add(c.Heartbeat()))
+		n.review = earliest(n.review, now.Add(c.Pace().Lag))
 	}
 	if after := c.stateBytes(n); after > 2*before || before > 2*after {
 		c.misplaced = true

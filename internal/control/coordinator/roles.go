@@ -80,7 +80,7 @@ func (c *Coordinator) allSized() bool {
 // SetVoters tells the coordinator who votes, the leader first.
 func (c *Coordinator) SetVoters(voters []*pb.Voter) {
 	if !slices.Equal(c.voters, voters) {
-		c.voters, c.wantedVoters, c.tellAll, c.renewed = voters, nil, true, c.started.Add(-leaseRenewal)
+		c.voters, c.wantedVoters, c.tellAll, c.renewed = voters, nil, true, time.Time{}
 	}
 }
 
@@ -108,7 +108,7 @@ func (c *Coordinator) WantedVoters() []*pb.Voter {
 			current = append(current, v.Name)
 		}
 	}
-	chosen := c.lookup(placement.Spread(c.describe(c.live), current, VoterCount(len(c.live), c.domains)))
+	chosen := c.lookup(placement.Voters(c.describeWork(), current, VoterCount(len(c.live), c.domains)))
 	if !slices.Contains(chosen, self) {
 		chosen[max(0, slices.IndexFunc(chosen, func(n *node) bool { return n.domain() == self.domain() }))] = self
 	}

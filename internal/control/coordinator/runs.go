@@ -42,21 +42,21 @@ func (s *sighting) after(other *sighting) bool {
 
 // runState is what the leader knows of the current run beyond the catalog.
 type runState struct {
-	parts    []part // on live nodes
-	absent   []part // as last reported by nodes that are down
-	active   time.Time
-	failed   bool // a rank or a node of it died
-	mourned  bool // an event has told of a rank's death
-	attempts []*attempt
-	timings  map[uint64]*timing // by seq
-	rounds   map[uint64]*round
+	parts     []part // on live nodes
+	absent    []part // as last reported by nodes that are down
+	active    time.Time
+	failed    bool // a rank or a node of it died
+	mourned   bool // an event has told of a rank's death
+	attempts  []*attempt
+	timelines map[uint64]*timeline // by seq
+	rounds    map[uint64]*round
 
 	reported map[string]bool // every run that a live node lists
 	waiting  map[string]time.Time
 }
 
 func (c *Coordinator) resetRun() {
-	c.runState = runState{timings: map[uint64]*timing{}, rounds: map[uint64]*round{}, waiting: map[string]time.Time{}, reported: c.reported}
+	c.runState = runState{timelines: map[uint64]*timeline{}, rounds: map[uint64]*round{}, waiting: map[string]time.Time{}, reported: c.reported}
 }
 
 func (c *Coordinator) stepRuns() {
@@ -69,6 +69,7 @@ func (c *Coordinator) stepRuns() {
 			newest = s
 		}
 	}
+	c.newcomers = slices.ContainsFunc(newcomers, func(s *sighting) bool { return c.refusal(s.id, s.job, s.size) == nil })
 	if newest != nil && (c.since(c.waiting[newest.id]) > c.handover(newest.active) || !c.finishing(newest.active)) {
 		c.begin(newest)
 		c.sightRuns()
@@ -190,7 +191,7 @@ func (c *Coordinator) handover(began time.Time) time.Duration {
 		return handoverWait + 2*took
 	}
 	atStake := began.Sub(time.UnixMilli(max(last.UnixMs-last.TookMs, c.cat.Run.GetStartedUnixMs())))
-	return min(max(atStake, 4*c.Heartbeat()), handoverWait) + 2*took
+	return min(max(atStake, 4*c.Pace().Lag), handoverWait) + 2*took
 }
 
 // finishing reports whether the current run is about to save a checkpoint that
@@ -200,7 +201,7 @@ func (c *Coordinator) finishing(before time.Time) bool {
 		return false
 	}
 	for _, k := range c.cat.Checkpoints {
-		if (!k.Saved || awaitsLedger(k)) && c.whole(k) && !c.timings[k.Record.Seq].after(before) {
+		if (!k.Saved || awaitsLedger(k)) && c.whole(k) && !c.timelines[k.Record.Seq].after(before) {
 			return true
 		}
 	}
@@ -212,7 +213,7 @@ func (c *Coordinator) finishing(before time.Time) bool {
 		}
 	}
 	for _, a := range c.attempts {
-		if a.skip == nil && max(a.captured, closed) == int(c.cat.Run.Size) && !c.timings[a.seq].after(before) {
+		if a.skip == nil && max(a.captured, closed) == int(c.cat.Run.Size) && !c.timelines[a.seq].after(before) {
 			return true
 		}
 	}

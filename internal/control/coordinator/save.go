@@ -46,7 +46,7 @@ func (c *Coordinator) announceSave(k *pb.Checkpoint) {
 		for _, b := range k.Record.Bundles {
 			event.Bytes += b.Bytes
 		}
-		if t := c.timings[k.Record.Seq]; t != nil && k.Record.Run == c.cat.Run.Origin {
+		if t := c.timelines[k.Record.Seq]; t != nil && k.Record.Run == c.cat.Run.Origin {
 			event.TookMs, event.PauseUs, event.SlowdownUs = c.since(t.called).Milliseconds(), t.pauseUs, t.slowdownUs
 		}
 		c.event(event)

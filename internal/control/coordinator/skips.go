@@ -19,14 +19,14 @@ func (c *Coordinator) attemptDeadline() time.Duration {
 }
 
 // overdue returns a skip if a is past its deadline, and waits for a node whose bytes do not move.
-func (c *Coordinator) overdue(a *attempt, t *timing, ready int) *pb.Skip {
+func (c *Coordinator) overdue(a *attempt, t *timeline, ready int) *pb.Skip {
 	limit := c.attemptDeadline()
 	if c.since(t.called) <= limit {
 		return nil
 	}
 	waited := c.waitingFor(a)
 	late := slices.DeleteFunc(slices.Clone(waited), func(n *node) bool {
-		return n.live() && c.since(t.moved[n]) <= max(limit/4, 2*ReportEvery*c.Heartbeat())
+		return n.live() && c.since(t.moved[n]) <= max(limit/4, 2*c.Pace().Report())
 	})
 	if len(waited) > 0 && len(late) == 0 {
 		return nil
@@ -74,7 +74,7 @@ func (c *Coordinator) waitingFor(a *attempt) []*node {
 		return nodes
 	}
 	for _, p := range c.parts {
-		if _, ready := c.timings[a.seq].ready[p.node]; !ready {
+		if _, ready := c.timelines[a.seq].ready[p.node]; !ready {
 			nodes = append(nodes, p.node)
 		}
 	}

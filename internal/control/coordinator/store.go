@@ -13,8 +13,7 @@ import (
 )
 
 const (
-	leaseRenewal = 500 * time.Millisecond
-	storeRetry   = 250 * time.Millisecond
+	storeRetry = 250 * time.Millisecond
 	// A periodic sweep removes what a cancelled drain wrote after its directory was swept.
 	sweepEvery = time.Minute
 	// A job is several syncs, each of which can take seconds on a busy store.
@@ -78,17 +77,18 @@ func (c *Coordinator) stepStore() {
 		})
 	}
 	stored := c.cat.Stored
-	if !c.renewing && c.since(c.renewed) >= leaseRenewal {
+	if !c.renewing && c.renewalDue() {
 		c.beat++
 		lease := &pb.Lease{Term: c.config.Term, Beat: c.beat, Addresses: c.voterAddresses()}
 		if len(c.renewals) > 0 {
 			// The quickest, since one that spanned an outage or a freeze says nothing of the store's speed.
 			lease.WriteMs = slices.Min(c.renewals).Milliseconds()
 		}
-		c.renewing, c.renewed = true, c.now
+		began := c.now
+		c.renewing, c.renewed = true, began
 		c.startJob(func(ctx context.Context, st store.Store) error { return ledger.Renew(ctx, st, stored, lease) }, func(err error) {
 			if c.renewing = false; err == nil {
-				c.storeError, c.renewals = c.appendError, append(c.renewals[max(0, len(c.renewals)-2):], c.since(c.renewed))
+				c.storeError, c.renewals = c.appendError, append(c.renewals[max(0, len(c.renewals)-2):], c.since(began))
 			}
 		})
 	}

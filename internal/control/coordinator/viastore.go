@@ -78,5 +78,5 @@ func (c *Coordinator) routeViaStore(k *pb.Checkpoint) {
 	}
 }
 
-// awaitsLedger reports whether k has its manifest, and may not be called saved until the store log lists it.
-func awaitsLedger(k *pb.Checkpoint) bool { return k.GetViaStore() && k.Manifest && !k.Durable }
+// awaitsLedger reports whether k was saved by the store, and may not be called saved until the store log lists it.
+func awaitsLedger(k *pb.Checkpoint) bool { return k.GetViaStore() && k.Saved && !k.Durable }

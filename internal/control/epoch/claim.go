@@ -156,6 +156,8 @@ func adoptFinished(ctx context.Context, st store.Store, cat catalog.Catalog, u *
 		resumed.Positions = append(resumed.Positions, uint32(position))
 	}
 	cat.Apply(&pb.Entry{Op: &pb.Entry_Adopt{Adopt: record}})
+	// It may never have had a second domain.
+	cat.Apply(&pb.Entry{Op: &pb.Entry_ViaStore_{ViaStore: &pb.Entry_ViaStore{Id: u.Id}}})
 	cat.Apply(catalog.Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Resumed_{Resumed: resumed}}))
 	return nil
 }

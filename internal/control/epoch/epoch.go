@@ -8,12 +8,14 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
@@ -50,16 +52,13 @@ type View struct {
 	Claimed   catalog.Catalog // set if this agent has just started that epoch
 }
 
-// leaseTime is how long a lease lasts. Large clusters get longer, as their
-// leader can be busy for seconds while everyone connects.
-func leaseTime(nodes int) time.Duration {
-	return 3*time.Second + time.Duration(min(nodes, 4000))*5*time.Millisecond
-}
-
 // lasts is how long the lease that was last read may stand still.
 func (w *Watcher) lasts() time.Duration {
-	settings := w.Hello.GetSettings()
-	lasts := max(leaseTime(max(len(w.entry.Roster), int(settings.GetNodes()))), 12*time.Duration(settings.GetHeartbeatMs())*time.Millisecond)
+	pace := timing.Of(max(len(w.entry.Roster), int(w.Hello.GetSettings().GetNodes())), w.Hello.GetSettings())
+	lasts := pace.StrangersLease()
+	if w.Hello != nil && w.entry.RosterAllocation == w.Hello.Allocation && slices.ContainsFunc(w.entry.Roster, func(m *pb.Member) bool { return m.Name == w.Hello.Name }) {
+		lasts = pace.Lease()
+	}
 	return lasts + 3*time.Duration(w.lease.WriteMs)*time.Millisecond
 }
 

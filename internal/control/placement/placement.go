@@ -20,13 +20,23 @@ type Node struct {
 // domains as can be. Within that it keeps as many of current as it can, earlier
 // ones first, and then prefers nodes with a disk.
 func Spread(nodes []Node, current []string, n int) []string {
+	return spread(nodes, current, n, func(Node) bool { return false })
+}
+
+// Voters is Spread, but puts nodes with no state of their own before all else within the spread.
+// Their work then holds up no rank.
+func Voters(nodes []Node, current []string, n int) []string {
+	return spread(nodes, current, n, func(node Node) bool { return node.Bytes > 0 })
+}
+
+func spread(nodes []Node, current []string, n int, shunned func(Node) bool) []string {
 	seniority := make(map[string]int, len(current))
 	for i, name := range slices.Backward(current) {
 		seniority[name] = len(current) - i
 	}
 	nodes = slices.Clone(nodes)
 	slices.SortFunc(nodes, func(a, b Node) int {
-		return cmp.Or(seniority[b.Name]-seniority[a.Name], falseFirst(a.Diskless, b.Diskless), cmp.Compare(a.Name, b.Name))
+		return cmp.Or(falseFirst(shunned(a), shunned(b)), seniority[b.Name]-seniority[a.Name], falseFirst(a.Diskless, b.Diskless), cmp.Compare(a.Name, b.Name))
 	})
 	// Round r holds each domain's r-th choice.
 	var rounds [][]string

@@ -9,6 +9,7 @@ import (
 	"io"
 	"log"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -19,7 +20,7 @@ import (
 )
 
 const (
-	// electionTicks divide the patience. The leader speaks at each.
+	// electionTicks divide the patience. The leader speaks at each, unless the group rests.
 	electionTicks = 16
 	// keptEntries of the applied log let a slow follower catch up without a snapshot.
 	keptEntries = 64
@@ -59,6 +60,9 @@ type Group struct {
 	senders map[uint64]*pb.Voter // lets a newcomer answer before it knows the group
 	term    *Term
 	silent  int // ticks since the leader last spoke
+	vouched atomic.Uint64
+	nudge   chan struct{} // what is vouched for or wanted has changed
+	strayed bool          // since this leader's last tick, a seat has stood for election
 
 	mu      sync.Mutex
 	leader  string
@@ -87,7 +91,7 @@ func Join(ctx context.Context, config Config) *Group {
 }
 
 func newGroup(config Config) *Group {
-	g := &Group{config: config, inbox: make(chan func(), inboxSize), senders: map[uint64]*pb.Voter{}, changed: make(chan struct{})}
+	g := &Group{config: config, inbox: make(chan func(), inboxSize), senders: map[uint64]*pb.Voter{}, changed: make(chan struct{}), nudge: make(chan struct{}, 1)}
 	g.storage = &storage{MemoryStorage: raft.NewMemoryStorage(), state: g.snapshot}
 	return g
 }
@@ -121,6 +125,7 @@ func (g *Group) Receive(from *pb.Voter, message []byte) {
 		if from.Id == g.node.BasicStatus().Lead {
 			g.silent = 0
 		}
+		g.strayed = g.strayed || m.GetType() == raftpb.MsgPreVote
 	})
 }
 
@@ -162,9 +167,10 @@ func (g *Group) tickTime() time.Duration { return g.config.Patience() / election
 
 // tick replaces a silent leader on time. Left to itself, Raft would wait up to twice as long.
 func (g *Group) tick() {
-	g.node.Tick()
-	g.silent++
-	if status := g.node.BasicStatus(); g.silent == electionTicks && status.RaftState == raft.StateFollower && status.Lead != raft.None {
+	g.strayed = false
+	if status := g.node.BasicStatus(); status.RaftState != raft.StateFollower || status.Lead == raft.None {
+		g.node.Tick()
+	} else if g.silent++; g.silent >= electionTicks {
 		g.replace(status.Lead)
 	}
 }
@@ -180,11 +186,19 @@ func (g *Group) Leader() (string, <-chan struct{}) {
 func (g *Group) run(ctx context.Context) {
 	ticker := time.NewTimer(g.tickTime())
 	defer ticker.Stop()
-	for {
+	for ticking := true; ; {
 		g.reseat()
 		for g.node.HasReady() {
 			g.handle(ctx, g.node.Ready())
 			g.reseat()
+		}
+		g.checkYield()
+		if resting := g.resting(); resting && ticking {
+			ticker.Stop()
+			ticking, g.silent = false, 0
+		} else if !resting && !ticking {
+			ticker.Reset(g.tickTime())
+			ticking = true
 		}
 		select {
 		case <-ctx.Done():
@@ -192,6 +206,7 @@ func (g *Group) run(ctx context.Context) {
 		case <-ticker.C:
 			g.tick()
 			ticker.Reset(g.tickTime())
+		case <-g.nudge:
 		case f := <-g.inbox:
 			f()
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -36,4 +37,16 @@ func Expedite(listener net.Listener) error {
 		return err
 	}
 	return expedite("", "", conn)
+}
+
+// Bound has the kernel end the link when bytes that were sent on it go unacknowledged for that long.
+// A new connection is then free of this one's back-off.
+func (l *Link) Bound(limit time.Duration) error {
+	conn, err := l.raw.(*net.TCPConn).SyscallConn()
+	if err != nil {
+		return err
+	}
+	return conn.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(limit.Milliseconds())) // as in expedite
+	})
 }

@@ -23,7 +23,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Up without a report is a heartbeat.
+// Up without a report answers a heartbeat. A first one without a hello only asks where the leader is.
 type Up struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hello         *Hello                 `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"` // this and the next three only in the first message
@@ -36,6 +36,7 @@ type Up struct {
 	Confirm       uint64                 `protobuf:"fixed64,8,opt,name=confirm,proto3" json:"confirm,omitempty"`       // echoes Down.confirm
 	Gaps          []*Gap                 `protobuf:"bytes,9,rep,name=gaps,proto3" json:"gaps,omitempty"`               // kept here, as records are
 	Lineage       *Lineage               `protobuf:"bytes,10,opt,name=lineage,proto3" json:"lineage,omitempty"`        // of the run that fence names; only in the first message
+	Answer        bool                   `protobuf:"varint,11,opt,name=answer,proto3" json:"answer,omitempty"`         // to a heartbeat, so its report has no news
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -140,15 +141,25 @@ func (x *Up) GetLineage() *Lineage {
 	return nil
 }
 
+func (x *Up) GetAnswer() bool {
+	if x != nil {
+		return x.Answer
+	}
+	return false
+}
+
 // Down without orders is a heartbeat, a redirect or a refusal.
 type Down struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	HeartbeatMs   int64                  `protobuf:"varint,2,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`
-	LeewayMs      int64                  `protobuf:"varint,20,opt,name=leeway_ms,json=leewayMs,proto3" json:"leeway_ms,omitempty"` // in a heartbeat: how much longer to bear silence, as the network is slow
+	LagMs         int64                  `protobuf:"varint,21,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`                   // in a heartbeat: the most that a word should take
+	WantsReport   bool                   `protobuf:"varint,22,opt,name=wants_report,json=wantsReport,proto3" json:"wants_report,omitempty"` // in a heartbeat: from every node that has a run
+	LeewayMs      int64                  `protobuf:"varint,20,opt,name=leeway_ms,json=leewayMs,proto3" json:"leeway_ms,omitempty"`          // in a heartbeat: how much longer to bear silence, as the network is slow
 	Redirect      string                 `protobuf:"bytes,3,opt,name=redirect,proto3" json:"redirect,omitempty"`
 	Refused       string                 `protobuf:"bytes,4,opt,name=refused,proto3" json:"refused,omitempty"`
 	Claiming      bool                   `protobuf:"varint,13,opt,name=claiming,proto3" json:"claiming,omitempty"` // with no leader: this agent is busy writing its claim to the store
+	Seatless      bool                   `protobuf:"varint,14,opt,name=seatless,proto3" json:"seatless,omitempty"` // with no leader: this agent is no voter of the epoch
 	Voters        []string               `protobuf:"bytes,5,rep,name=voters,proto3" json:"voters,omitempty"`       // control addresses
 	Orders        *Orders                `protobuf:"bytes,6,opt,name=orders,proto3" json:"orders,omitempty"`
 	Keep          []*Record              `protobuf:"bytes,7,rep,name=keep,proto3" json:"keep,omitempty"`
@@ -205,6 +216,20 @@ func (x *Down) GetHeartbeatMs() int64 {
 	return 0
 }
 
+func (x *Down) GetLagMs() int64 {
+	if x != nil {
+		return x.LagMs
+	}
+	return 0
+}
+
+func (x *Down) GetWantsReport() bool {
+	if x != nil {
+		return x.WantsReport
+	}
+	return false
+}
+
 func (x *Down) GetLeewayMs() int64 {
 	if x != nil {
 		return x.LeewayMs
@@ -229,6 +254,13 @@ func (x *Down) GetRefused() string {
 func (x *Down) GetClaiming() bool {
 	if x != nil {
 		return x.Claiming
+	}
+	return false
+}
+
+func (x *Down) GetSeatless() bool {
+	if x != nil {
+		return x.Seatless
 	}
 	return false
 }
@@ -503,26 +535,29 @@ func (x *RaftPacket) GetMessages() [][]byte {
 	return nil
 }
 
-type RaftReply struct {
+// News goes to a command that watches the leader, at each change and at each heartbeat.
+type News struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Changed       bool                   `protobuf:"varint,1,opt,name=changed,proto3" json:"changed,omitempty"`
+	HeartbeatMs   int64                  `protobuf:"varint,2,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RaftReply) Reset() {
-	*x = RaftReply{}
+func (x *News) Reset() {
+	*x = News{}
 	mi := &file_session_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RaftReply) String() string {
+func (x *News) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RaftReply) ProtoMessage() {}
+func (*News) ProtoMessage() {}
 
-func (x *RaftReply) ProtoReflect() protoreflect.Message {
+func (x *News) ProtoReflect() protoreflect.Message {
 	mi := &file_session_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -534,9 +569,23 @@ func (x *RaftReply) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RaftReply.ProtoReflect.Descriptor instead.
-func (*RaftReply) Descriptor() ([]byte, []int) {
+// Deprecated: Use News.ProtoReflect.Descriptor instead.
+func (*News) Descriptor() ([]byte, []int) {
 	return file_session_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *News) GetChanged() bool {
+	if x != nil {
+		return x.Changed
+	}
+	return false
+}
+
+func (x *News) GetHeartbeatMs() int64 {
+	if x != nil {
+		return x.HeartbeatMs
+	}
+	return 0
 }
 
 type RaftSnapshot struct {
@@ -604,7 +653,7 @@ var File_session_proto protoreflect.FileDescriptor
 const file_session_proto_rawDesc = "" +
 	"\n" +
 	"\rsession.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\"\xba\x02\n" +
+	"node.proto\"\xd2\x02\n" +
 	"\x02Up\x12\"\n" +
 	"\x05hello\x18\x01 \x01(\v2\f.kedge.HelloR\x05hello\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12'\n" +
@@ -617,14 +666,18 @@ const file_session_proto_rawDesc = "" +
 	"\x04gaps\x18\t \x03(\v2\n" +
 	".kedge.GapR\x04gaps\x12(\n" +
 	"\alineage\x18\n" +
-	" \x01(\v2\x0e.kedge.LineageR\alineage\"\xa1\x03\n" +
+	" \x01(\v2\x0e.kedge.LineageR\alineage\x12\x16\n" +
+	"\x06answer\x18\v \x01(\bR\x06answer\"\xf7\x03\n" +
 	"\x04Down\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12!\n" +
-	"\fheartbeat_ms\x18\x02 \x01(\x03R\vheartbeatMs\x12\x1b\n" +
+	"\fheartbeat_ms\x18\x02 \x01(\x03R\vheartbeatMs\x12\x15\n" +
+	"\x06lag_ms\x18\x15 \x01(\x03R\x05lagMs\x12!\n" +
+	"\fwants_report\x18\x16 \x01(\bR\vwantsReport\x12\x1b\n" +
 	"\tleeway_ms\x18\x14 \x01(\x03R\bleewayMs\x12\x1a\n" +
 	"\bredirect\x18\x03 \x01(\tR\bredirect\x12\x18\n" +
 	"\arefused\x18\x04 \x01(\tR\arefused\x12\x1a\n" +
-	"\bclaiming\x18\r \x01(\bR\bclaiming\x12\x16\n" +
+	"\bclaiming\x18\r \x01(\bR\bclaiming\x12\x1a\n" +
+	"\bseatless\x18\x0e \x01(\bR\bseatless\x12\x16\n" +
 	"\x06voters\x18\x05 \x03(\tR\x06voters\x12%\n" +
 	"\x06orders\x18\x06 \x01(\v2\r.kedge.OrdersR\x06orders\x12!\n" +
 	"\x04keep\x18\a \x03(\v2\r.kedge.RecordR\x04keep\x12\x16\n" +
@@ -652,8 +705,10 @@ const file_session_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12 \n" +
 	"\x04from\x18\x02 \x01(\v2\f.kedge.VoterR\x04from\x12\x1c\n" +
 	"\x02to\x18\x03 \x01(\v2\f.kedge.VoterR\x02to\x12\x1a\n" +
-	"\bmessages\x18\x04 \x03(\fR\bmessages\"\v\n" +
-	"\tRaftReply\"n\n" +
+	"\bmessages\x18\x04 \x03(\fR\bmessages\"C\n" +
+	"\x04News\x12\x18\n" +
+	"\achanged\x18\x01 \x01(\bR\achanged\x12!\n" +
+	"\fheartbeat_ms\x18\x02 \x01(\x03R\vheartbeatMs\"n\n" +
 	"\fRaftSnapshot\x12$\n" +
 	"\x06voters\x18\x01 \x03(\v2\f.kedge.VoterR\x06voters\x12\"\n" +
 	"\rlast_voter_id\x18\x02 \x01(\x04R\vlastVoterId\x12\x14\n" +
@@ -678,7 +733,7 @@ var file_session_proto_goTypes = []any{
 	(*Lineage)(nil),      // 2: kedge.Lineage
 	(*Voter)(nil),        // 3: kedge.Voter
 	(*RaftPacket)(nil),   // 4: kedge.RaftPacket
-	(*RaftReply)(nil),    // 5: kedge.RaftReply
+	(*News)(nil),         // 5: kedge.News
 	(*RaftSnapshot)(nil), // 6: kedge.RaftSnapshot
 	(*Hello)(nil),        // 7: kedge.Hello
 	(*Record)(nil),       // 8: kedge.Record

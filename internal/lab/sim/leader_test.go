@@ -145,6 +145,8 @@ func (w *world) stepLeader(l *leader) {
 			}
 			l.inbox = nil
 			l.c.SetVoters(l.voters)
+			l.c.Overdue = slices.ContainsFunc(l.sessions, func(s *session) bool { return s.leaderWaits > patience/5 })
+			l.c.Beat()
 			l.held = new(l.c.Step(w.now))
 		}
 		out := l.held

@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/format/pb"
@@ -21,6 +22,8 @@ const (
 	voterCount = 5
 	// settleTime gives a false death time to show after a change of leader.
 	settleTime = 5 * time.Second
+	// Idle time is measured over idlePauses of the pauses between reports, after as many for the drain to end.
+	idlePauses = 10
 )
 
 // Config describes one measurement.
@@ -43,6 +46,8 @@ type Result struct {
 	Failover     float64   `json:"leader_death_to_saved_s"`
 	Silence      float64   `json:"leader_silence_to_saved_s"`
 	LeaderCPU    float64   `json:"leader_cpu_s_per_checkpoint"`
+	IdleLeader   float64   `json:"idle_leader_percent_of_a_core"`
+	IdleVoter    float64   `json:"idle_voter_percent_of_a_core"`
 	LeaderPeakMB float64   `json:"leader_peak_mb"`
 	FalseDeaths  int       `json:"false_deaths"`
 }
@@ -57,8 +62,9 @@ restore plan             %s
 leader's death to saved  %.2f s
 its silence to saved     %.2f s
 leader                   %.0f MB at its peak, %.2f CPU seconds a checkpoint
+idle, of a core          %.2f%% for the leader, %.3f%% for a voter
 false deaths             %d
-`, r.Nodes, r.Shards, r.Connect, spread(r.Saved), spread(r.Plan), r.Failover, r.Silence, r.LeaderPeakMB, r.LeaderCPU, r.FalseDeaths)
+`, r.Nodes, r.Shards, r.Connect, spread(r.Saved), spread(r.Plan), r.Failover, r.Silence, r.LeaderPeakMB, r.LeaderCPU, r.IdleLeader, r.IdleVoter, r.FalseDeaths)
 	return err
 }
 
@@ -120,6 +126,9 @@ func (s *swarm) exercise(ctx context.Context, voters *local.Cluster, result *Res
 		result.Plan = append(result.Plan, plan.Seconds())
 		time.Sleep(s.config.Pause)
 	}
+	if err := s.idle(ctx, voters, result); err != nil {
+		return err
+	}
 	if result.Failover, err = s.failOver(ctx, voters, voters.Kill, result); err != nil {
 		return err
 	}
@@ -130,6 +139,38 @@ func (s *swarm) exercise(ctx context.Context, voters *local.Cluster, result *Res
 	time.Sleep(settleTime)
 	_, err = leaderStat(ctx, voters, result)
 	return err
+}
+
+// idle measures the agents between checkpoints.
+func (s *swarm) idle(ctx context.Context, voters *local.Cluster, result *Result) error {
+	leader, err := leaderStat(ctx, voters, result)
+	if err != nil {
+		return err
+	}
+	span := idlePauses * s.config.Pause
+	for _, sign := range []float64{-1, 1} {
+		time.Sleep(span)
+		for i, n := range voters.Nodes() {
+			used, err := runTime(voters.Pid(i))
+			if err != nil {
+				return err
+			}
+			if percent := sign * 100 * used.Seconds() / span.Seconds(); n.Name == leader.name {
+				result.IdleLeader += percent
+			} else {
+				result.IdleVoter += percent / (voterCount - 1)
+			}
+		}
+	}
+	return nil
+}
+
+// runTime reads a process's processor clock, which unlike /proc is finer than an idle agent's use.
+func runTime(pid int) (time.Duration, error) {
+	const schedulerClock = 2
+	var used unix.Timespec
+	err := unix.ClockGettime(int32(^pid<<3|schedulerClock), &used)
+	return time.Duration(used.Nano()), err
 }
 
 // failOver strikes the leader, and returns the seconds until a checkpoint is saved without it.

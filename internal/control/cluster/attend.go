@@ -1,0 +1,158 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"halyard.example/kedge/internal/base/tick"
+	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/control/timing"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// attendant is the leader's end of one session. It keeps only the latest of what it has to send.
+type attendant struct {
+	hello        *pb.Hello
+	stop         context.CancelCauseFunc
+	pulse        pulse
+	beat, orders atomic.Pointer[pb.Down]
+	work         chan struct{}
+	hungUp       atomic.Bool
+}
+
+// attend serves a session until it or the term ends.
+func (l *leader) attend(link *rpc.Link, first *pb.Up, received time.Time) {
+	ctx, stop := context.WithCancelCause(l.ctx)
+	defer stop(nil)
+	id, a := l.serial.Add(1), &attendant{hello: first.Hello, stop: stop, work: make(chan struct{}, 1)}
+	a.pulse = pulse{pace: l.pace, overdue: l.noteOverdue, stop: stop}
+	a.beat.Store(l.heartbeat())
+	if refusal := l.admit(id, a, first, received); refusal != "" {
+		_ = link.Send(&pb.Down{Refused: refusal})
+		return
+	}
+	go l.listen(ctx, link, id, a)
+	// This frees a Send to a frozen node. It leaves time to name an heir to the others.
+	context.AfterFunc(ctx, func() {
+		a.pulse.end()
+		l.dismiss(id, a)
+		time.AfterFunc(timing.Glance, link.Close)
+	})
+	for ctx.Err() == nil {
+		for _, next := range []*atomic.Pointer[pb.Down]{&a.beat, &a.orders} {
+			if down := next.Swap(nil); down != nil {
+				_ = link.Send(down) // listen fails too
+			}
+		}
+		select {
+		case <-ctx.Done():
+		case <-a.work:
+		}
+	}
+	if heir := l.heir.Load(); heir != nil && l.ctx.Err() != nil {
+		_ = link.Send(&pb.Down{Redirect: heir.Address}) // or the node asks the voters
+	}
+}
+
+func (l *leader) listen(ctx context.Context, link *rpc.Link, id uint64, a *attendant) {
+	for {
+		up := &pb.Up{}
+		if err := link.Receive(up); err != nil {
+			// A node that lives has only lost patience. It has until the pulse stops to connect again.
+			if a.hungUp.Store(true); died(ctx, a.hello.ControlAddress) {
+				a.stop(err)
+			}
+			return
+		}
+		if up.Report != nil {
+			// The step at the end of the beat takes in all the answers at once.
+			l.queue(func(now time.Time) { l.coordinator.Report(id, up, now) }, !up.Answer || l.unanswered.Load() <= 0)
+		}
+		expected, late := a.pulse.heard()
+		if late > 0 {
+			l.era.member.leeway.raise(leewayFactor * l.congestion.note(a.hello.Domain, late))
+		}
+		if expected && l.unanswered.Add(-1) == 0 {
+			signal(l.answered)
+		}
+	}
+}
+
+// admit returns why the node may not join, if so. A name is refused while another process that has it is still heard from.
+func (l *leader) admit(id uint64, a *attendant, first *pb.Up, received time.Time) (refusal string) {
+	if own := l.era.member.Hello; a.hello.PlainWire != own.PlainWire {
+		wire := map[bool]string{true: "plain", false: "encrypted"}
+		return fmt.Sprintf("this agent has --wire %s and the leader, %s, has --wire %s; give all agents the same", wire[a.hello.PlainWire], own.Name, wire[own.PlainWire])
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if old := l.names[a.hello.Name]; old != nil && old.hello.Incarnation != a.hello.Incarnation && !old.hungUp.Load() {
+		return fmt.Sprintf("another running agent is called %q; give each its own --name", a.hello.Name)
+	} else if old != nil {
+		old.stop(nil)
+	}
+	l.sessions[id], l.names[a.hello.Name] = a, a
+	l.postLocked(func(time.Time) { l.coordinator.Connect(id, first, received) })
+	return ""
+}
+
+func (l *leader) dismiss(id uint64, a *attendant) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.sessions, id)
+	if l.names[a.hello.Name] == a {
+		delete(l.names, a.hello.Name)
+	}
+	l.postLocked(func(now time.Time) { l.coordinator.Disconnect(id, now) })
+}
+
+// noteOverdue counts the nodes that owe an answer. While there are any, Raft and the lease must speak for the leader.
+func (l *leader) noteOverdue(by time.Duration) {
+	if by == 0 && l.overdue.Add(-1) == 0 || by == timing.Glance && l.overdue.Add(1) == 1 {
+		signal(l.wake)
+	}
+}
+
+func (l *leader) heartbeat() *pb.Down {
+	pace := l.pace()
+	return &pb.Down{Term: l.term.Number, HeartbeatMs: pace.Beat.Milliseconds(), LagMs: pace.Lag.Milliseconds(), LeewayMs: pace.Leeway.Milliseconds()}
+}
+
+// beat is all that wakes an idle cluster. Every node hears it at the same moment, and answers.
+func (l *leader) beat() {
+	for count := time.Duration(1); ; count++ {
+		pace := l.pace()
+		select {
+		case <-l.ctx.Done():
+			return
+		case <-tick.After(pace.Beat):
+		}
+		down := l.heartbeat()
+		down.WantsReport = count%(pace.Report()/pace.Beat) == 0
+		l.unanswered.Store(1) // so that the first answers do not pass for all
+		l.mu.Lock()
+		for _, a := range l.sessions {
+			if a.pulse.expect(0) {
+				l.unanswered.Add(1)
+			}
+			a.beat.Store(down)
+			signal(a.work)
+		}
+		for w := range l.watchers {
+			signal(w.beat)
+		}
+		l.mu.Unlock()
+		if l.unanswered.Add(-1) > 0 {
+			limit := time.NewTimer(pace.Lag / 2)
+			select {
+			case <-l.answered:
+			case <-limit.C:
+			}
+			limit.Stop()
+		}
+		l.unanswered.Store(0)
+		l.post(func(time.Time) { l.coordinator.Beat() })
+	}
+}

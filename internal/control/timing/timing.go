@@ -1,0 +1,87 @@
+// Package timing holds the durations on which the parts of the control plane must agree.
+// Nearly all follow from a cluster's Pace. None of them bears on safety: a wrong one costs time.
+package timing
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+const (
+	// beat is as rare as it can be while a job resumes within 4 s of a node's silent death.
+	// Each one interrupts a rank on every node.
+	beat = time.Second
+	// Glance is the step in which an overdue word is waited for. TCP needs 200 ms to send a lost packet again.
+	Glance = 250 * time.Millisecond
+	// A leader needs lagPerNode for a word with each node, if they all speak at once and its cores are shared.
+	lagPerNode = 500 * time.Microsecond
+	mostLag    = 2 * time.Second
+)
+
+// Pace is how quickly a cluster talks.
+type Pace struct {
+	Beat   time.Duration // between heartbeats, which the leader sends and each node answers
+	Lag    time.Duration // the most that a word between the leader and a healthy node should take
+	Leeway time.Duration // how much longer silence is borne, because words have lately come late
+}
+
+// Of returns the pace of a cluster on a network that has shown no delays.
+func Of(nodes int, settings *pb.Settings) Pace {
+	set := time.Duration(settings.GetHeartbeatMs()) * time.Millisecond
+	return Pace{Beat: max(beat, set), Lag: max(Glance, min(time.Duration(nodes)*lagPerNode, mostLag), set)}
+}
+
+// Finding failures.
+
+// Patience is how long a word may be overdue before its session ends.
+func (p Pace) Patience() time.Duration { return 5*p.Lag + p.Leeway }
+
+// Election is how long the voters bear a leader whose heartbeat is a Glance overdue. They can be stricter than a
+// session, since it takes a majority of them to depose it. The cap leaves time to save again within 5 s.
+func (p Pace) Election() time.Duration {
+	const most = 2500 * time.Millisecond
+	return max(min(min(4*p.Lag, 2*time.Second)+p.Leeway, most), 3*p.Beat-2*beat)
+}
+
+// Finding the next leader.
+
+// Stagger is how long a node holds back after losing its leader. Thousands of
+// handshakes at once would delay the very election that they wait for.
+func (p Pace) Stagger() time.Duration {
+	spread := (p.Lag - Glance) / 8
+	return spread + rand.N(spread+1)
+}
+
+// Doubt is how long a heartbeat may be overdue before a node asks the voters for a successor.
+func (p Pace) Doubt() time.Duration { return Glance + p.Election() + p.Stagger() }
+
+// Answer is how long a voter may take to answer before another is asked too. In a
+// large cluster it is long, or the extra handshakes would make every answer later still.
+func (p Pace) Answer() time.Duration { return p.Lag + 3*(p.Lag-Glance) }
+
+// Reconnect is how long living nodes need to find a new leader.
+func (p Pace) Reconnect() time.Duration { return 8*p.Lag + p.Leeway/3 }
+
+// Reporting.
+
+// Report is the time between the reports of a node that has a run and no news. Hangs are told from them.
+func (p Pace) Report() time.Duration { return max(p.Beat, (8 * p.Lag).Truncate(p.Beat)) }
+
+// Keeping the lease, which tells an agent with no leader that there is one.
+
+const (
+	// Renewal is the least time between two renewals while a node may be looking for the leader.
+	// They are a Beat apart at most.
+	Renewal = beat / 2
+	// CalmRenewal is the time between them while every node is heard. Each is a synced write.
+	CalmRenewal = 5 * beat
+)
+
+// Lease is how long one of the cluster's nodes sees the lease stand still before it claims an epoch.
+// Large clusters get longer, as their leader can be busy for seconds while everyone connects.
+func (p Pace) Lease() time.Duration { return max(3*p.Beat, 12*p.Lag) }
+
+// StrangersLease is Lease for anyone else. The leader does not miss them, and so renews no sooner for them.
+func (p Pace) StrangersLease() time.Duration { return p.Lease() + CalmRenewal }

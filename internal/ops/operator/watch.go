@@ -1,0 +1,66 @@
+package operator
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/control/timing"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// Watch signals wake when the status is worth asking for, until ctx ends: at each event, when nodes or
+// ranks come or go, and all the time while no leader is heard. Polling would cost a coupled job far more.
+func Watch(ctx context.Context, location string, wake chan<- struct{}) {
+	signal := func() {
+		select {
+		case wake <- struct{}{}:
+		default:
+		}
+	}
+	var unheard *time.Timer
+	unheard = time.AfterFunc(time.Hour, func() {
+		if signal(); ctx.Err() == nil {
+			unheard.Reset(retryEvery / 2)
+		}
+	})
+	defer unheard.Stop()
+	for unheard.Reset(0); ctx.Err() == nil; rpc.Sleep(ctx, retryEvery) {
+		client, err := Dial(ctx, location)
+		if err != nil {
+			continue
+		}
+		for ctx.Err() == nil {
+			client.follow(ctx, func(news *pb.News) {
+				if unheard.Reset(time.Duration(news.HeartbeatMs)*time.Millisecond + timing.Glance); news.Changed {
+					signal()
+				}
+			})
+			unheard.Reset(0)
+			client.doubted.Store(true)
+			rpc.Sleep(ctx, retryEvery)
+		}
+		client.Close()
+	}
+}
+
+// follow passes on one leader's news until it is lost. The caller polls meanwhile, and reports any error.
+func (c *Client) follow(ctx context.Context, hear func(*pb.News)) {
+	conn, err := c.connect(ctx)
+	if err != nil {
+		return
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silent := time.AfterFunc(pingTimeout, cancel)
+	defer silent.Stop()
+	link, err := rpc.Open(ctx, strings.TrimPrefix(conn.Target(), rpc.Scheme), c.tls, rpc.News)
+	if err != nil {
+		return
+	}
+	defer link.CloseWith(ctx)()
+	for news := (&pb.News{}); link.Receive(news) == nil; hear(news) {
+		silent.Reset(time.Duration(news.HeartbeatMs)*time.Millisecond + pingTimeout)
+	}
+}
