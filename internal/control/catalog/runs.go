@@ -6,8 +6,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"halyard.example/kedge/internal/base/fault"
-	"halyard.example/kedge/internal/format/atlas"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -27,27 +25,6 @@ func (c Catalog) Running() *pb.Run {
 
 // Ended reports whether the run with this ID is known to be over.
 func (c Catalog) Ended(id string) bool { return slices.Contains(c.EndedRuns, id) }
-
-// Fits returns an error unless a run may go on with the saved job, of which there is none if its name is empty.
-func Fits(savedJob string, savedSize uint32, job string, size uint32) error {
-	switch {
-	case savedJob == "":
-	case savedJob != job:
-		return fault.New(fault.Mismatch, "the store holds job %q, not %q; use that name or another store, or discard its checkpoints with `kedge reset`", savedJob, job)
-	case savedSize != size:
-		return fault.New(fault.Mismatch, "job %q was saved with %d ranks, not %d; launch %d, or write its shards out with `kedge export`, divide them anew, and `kedge import` them into a new store",
-			job, savedSize, size, savedSize)
-	}
-	return nil
-}
-
-// FitsOrders returns an error unless a run may go on with the saved job that orders describe.
-func FitsOrders(orders *pb.Orders, job string, size uint32) error {
-	if err := Fits(orders.Job, size, job, size); err != nil || orders.Job == "" || orders.Size == 0 || orders.Size == size {
-		return err
-	}
-	return atlas.SizeError(job, orders.Size, size, orders.Undescribed)
-}
 
 // begin fences the current run and starts another.
 func (c Catalog) begin(op *pb.Entry_Begin) {

@@ -244,6 +244,9 @@ func (c *Coordinator) commit(run *pb.Run, a *attempt, t *timeline, ready func(*p
 		a.skip = &pb.Skip{Cause: "rank", Detail: fmt.Sprintf("%v; give each process its own rank, and each launch its own run ID", err)}
 		return false
 	}
+	if a.skip = c.chart(run, record, a.pieces); a.skip != nil {
+		return false
+	}
 	if run.Branches {
 		record.Parent = run.Restored
 	} else if n := len(c.cat.Checkpoints); n > 0 {

@@ -97,7 +97,8 @@ func (c *Coordinator) down(n *node, shared *sharedOrders) *pb.Down {
 	if !c.cat.Active {
 		return down
 	}
-	orders.Job, orders.Size, orders.StoreGranted = c.cat.Next.Job, c.cat.Next.Size, n.granted
+	saved := c.savedJob()
+	orders.Job, orders.Size, orders.Undescribed, orders.StoreGranted = saved.Job, saved.Size, saved.Undescribed, n.granted
 	if c.domains > 1 || c.oneDomain() {
 		orders.Domains = uint32(c.domains)
 	}
@@ -109,7 +110,7 @@ func (c *Coordinator) down(n *node, shared *sharedOrders) *pb.Down {
 		down.Confirm = c.token(c.polled)
 	}
 	for _, r := range n.up.Report.GetRuns() {
-		if o := c.runOrders(r, shared); o != nil {
+		if o := c.runOrders(n, r, shared); o != nil {
 			orders.Runs = append(orders.Runs, o)
 		}
 	}
@@ -128,7 +129,7 @@ func (c *Coordinator) down(n *node, shared *sharedOrders) *pb.Down {
 	return down
 }
 
-func (c *Coordinator) runOrders(r *pb.RunReport, shared *sharedOrders) *pb.RunOrders {
+func (c *Coordinator) runOrders(n *node, r *pb.RunReport, shared *sharedOrders) *pb.RunOrders {
 	run := c.cat.Running()
 	var refusal error
 	if run.GetId() != r.Id {
@@ -144,7 +145,7 @@ func (c *Coordinator) runOrders(r *pb.RunReport, shared *sharedOrders) *pb.RunOr
 	}
 	o := &pb.RunOrders{Id: r.Id, Number: run.Number, Outcomes: shared.outcomes, SettledSeq: shared.settled, Stop: run.Stop}
 	for _, round := range r.Rounds {
-		if choice := c.choiceFor(round.Round, r.Ranks); choice != nil {
+		if choice := c.choiceFor(n, round.Round, r.Ranks); choice != nil {
 			o.Choices = append(o.Choices, choice)
 		} else if r.Number != 0 && r.Number != run.Number {
 			return nil // the new number must come with the end of the rounds begun under the old one

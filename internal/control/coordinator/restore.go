@@ -23,6 +23,8 @@ type round struct {
 	broken  time.Time // since when the chosen checkpoint has not been whole
 	waiting time.Time // since when a restored rank has waited for ranks that have not joined
 	owners  []int32   // rank to bundle, in the chosen checkpoint
+
+	resharding resharding
 }
 
 // tally is one round as the nodes report it now.
@@ -58,6 +60,7 @@ func (c *Coordinator) stepRounds() {
 		case choice == nil:
 			c.choose(run, number, r)
 		case choice.Id != 0:
+			c.stepReshard(run, choice, &r.resharding)
 			c.watchRestore(run, choice, r, t)
 		}
 	}
@@ -133,6 +136,10 @@ func (c *Coordinator) choose(run *pb.Run, number uint64, r *round) {
 		return
 	}
 	if chosen != nil {
+		if err := fitsRun(chosen.Record, run); err != nil {
+			c.fail(choice, err)
+			return
+		}
 		choice.Id, choice.Step = chosen.Record.Id, chosen.Record.Step
 		choice.Note = strings.Join(c.explainPassed(passed), "; ")
 	}
@@ -184,8 +191,9 @@ func (c *Coordinator) watchRestore(run *pb.Run, choice *pb.Choice, r *round, t *
 	case t.restored >= run.Size:
 		verdict := proto.CloneOf(choice)
 		verdict.Restored = true
+		c.noteResharded(run, verdict)
 		c.log(&pb.Entry{Op: &pb.Entry_Choose{Choose: verdict}})
-		c.event(&pb.Event{Kind: "restore", Id: choice.Id, Step: choice.Step, Detail: choice.Note, TookMs: c.since(r.asked).Milliseconds(), Tiers: t.tiers})
+		c.event(&pb.Event{Kind: "restore", Id: choice.Id, Step: choice.Step, Detail: verdict.Note, TookMs: c.since(r.asked).Milliseconds(), Tiers: t.tiers})
 		c.tellAll = true
 		return
 	case k == nil || k.Lost:
@@ -248,7 +256,7 @@ func (c *Coordinator) restoring() bool {
 
 // choiceFor returns a round's choice with the sources of one node's ranks, or
 // nil if it may not be told yet.
-func (c *Coordinator) choiceFor(number uint64, spans []*pb.Span) *pb.Choice {
+func (c *Coordinator) choiceFor(n *node, number uint64, spans []*pb.Span) *pb.Choice {
 	logged, r := c.cat.Round(number), c.rounds[number]
 	if logged == nil || logged.Version > c.confirmed || !c.cat.JobStored() || c.cat.Unwitnessed {
 		return nil
@@ -258,10 +266,13 @@ func (c *Coordinator) choiceFor(number uint64, spans []*pb.Span) *pb.Choice {
 	if k == nil || r == nil || choice.Restored || choice.Error != "" {
 		return choice
 	}
+	choice = proto.CloneOf(choice)
+	if choice.Route = c.routeFor(n, k, &r.resharding); k.Record.Size != c.cat.Run.Size {
+		return choice
+	}
 	if r.owners == nil {
 		r.owners, _ = ranks.Owners(k.Record.Bundles, k.Record.Size) // checked at the commit
 	}
-	choice = proto.CloneOf(choice)
 	for _, position := range positionsOf(r.owners, spans) {
 		choice.Sources = append(choice.Sources, c.source(k, position))
 	}

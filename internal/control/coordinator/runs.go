@@ -8,6 +8,7 @@ import (
 
 	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/format/atlas"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
 )
@@ -119,7 +120,7 @@ func (c *Coordinator) refusal(id, job string, size uint32) error {
 	case size == 0 || size > ranks.Max:
 		return fault.New(fault.Invalid, "a job has 1 to %d ranks, not %d", ranks.Max, size)
 	}
-	return catalog.Fits(c.cat.Next.Job, c.cat.Next.Size, job, size)
+	return atlas.Fits(c.savedJob(), job, size)
 }
 
 // reusesID reports whether a node that is new to the current run has sealed a
