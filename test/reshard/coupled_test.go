@@ -59,7 +59,7 @@ func TestTheCoupledModelChangesItsRanks(t *testing.T) {
 	require.NoError(t, err)
 	plot := string(regexp.MustCompile("(?s)```python\n(.*?)```").FindSubmatch(manual)[1])
 	require.LessOrEqual(t, strings.Count(plot, "\n"), 5)
-	dir := python(t, cluster, "-c", strings.ReplaceAll(plot, "/scratch/ocean/store", cluster.Store()))
+	dir, _ := python(t, cluster, "-c", strings.ReplaceAll(plot, "/scratch/ocean/store", cluster.Store()))
 	require.FileExists(t, filepath.Join(dir, "surface.png"))
 }
 

@@ -21,18 +21,24 @@ import (
 	"halyard.example/kedge/test/testenv"
 )
 
-func up(t *testing.T, config local.Config) *local.Cluster {
+func up(t testing.TB, config local.Config) *local.Cluster {
 	config.Binary = testenv.Kedge(t)
 	return localtest.Up(t, config)
 }
 
 // launch runs each rank of a new run in a goroutine, and returns their errors.
 func launch(cluster *local.Cluster, size int, work func(rank int, k *client.Client) error) []error {
+	return launchOn(cluster, cluster.Placement(size, 0), work)
+}
+
+// launchOn is launch with each rank's node given.
+func launchOn(cluster *local.Cluster, nodes []int, work func(rank int, k *client.Client) error) []error {
+	size := len(nodes)
 	run, errs := fmt.Sprint("run-", rand.Uint64()), make([]error, size)
 	var ranks sync.WaitGroup
 	for rank := range size {
 		ranks.Go(func() {
-			k, err := client.Open(client.Options{Run: run, Rank: rank, Size: size, Socket: cluster.Socket(cluster.NodeOf(rank, size, 0)), Snapshot: "copy", MaxStall: time.Minute})
+			k, err := client.Open(client.Options{Run: run, Rank: rank, Size: size, Socket: cluster.Socket(nodes[rank]), Snapshot: "copy", MaxStall: time.Minute})
 			if err == nil {
 				err = errors.Join(work(rank, k), k.Close())
 			}
@@ -43,7 +49,7 @@ func launch(cluster *local.Cluster, size int, work func(rank int, k *client.Clie
 	return errs
 }
 
-func succeed(t *testing.T, errs []error) {
+func succeed(t testing.TB, errs []error) {
 	t.Helper()
 	require.NoError(t, errors.Join(errs...))
 }

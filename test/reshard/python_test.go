@@ -9,15 +9,14 @@ import (
 	"halyard.example/kedge/test/testenv"
 )
 
-func python(t *testing.T, cluster *local.Cluster, args ...string) string {
+func python(t testing.TB, cluster *local.Cluster, args ...string) (dir, out string) {
 	testenv.Need(t, "python3-pytest", "python3-numpy", "python3-xarray", "python3-netcdf4", "python3-matplotlib")
 	line := append(testenv.Python(t), args...)
 	cmd := testenv.Command(t, line[0], line[1:]...)
 	cmd.Dir = t.TempDir()
 	cmd.Env = append(cmd.Env, "PATH="+filepath.Dir(testenv.Kedge(t))+":"+os.Getenv("PATH"), "KEDGE_STORE="+cluster.Store(),
 		"TEST_SOCKETS="+cluster.Socket(0)+","+cluster.Socket(1), "MPLBACKEND=agg", "MPLCONFIGDIR="+cmd.Dir)
-	testenv.Output(t, cmd)
-	return cmd.Dir
+	return cmd.Dir, testenv.Output(t, cmd)
 }
 
 func TestPython(t *testing.T) {

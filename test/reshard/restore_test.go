@@ -98,9 +98,9 @@ func TestTheSameNumberOfRanks(t *testing.T) {
 			err = errors.Join(err, four.protect(k, i, memory))
 		}
 		_, failed := k.Restore()
-		return errors.Join(err, failed, save(k, 3, 0))
+		return errors.Join(err, failed, save(k, 2, 0))
 	}))
-	strips(global, 1, 2).restore(t, cluster, 3, covered, false)
+	strips(global, 1, 2).restore(t, cluster, 2, covered, false)
 }
 
 // Rows become columns, so that every node wants a part of every chunk.

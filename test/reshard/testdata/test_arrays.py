@@ -149,8 +149,8 @@ def test_netcdf(tmp_path: Path) -> None:
 def test_show() -> None:
     out = subprocess.check_output(["kedge", "show", str(kedge.open(STORE, step=10).id)], text=True)
     rows = [re.split(" {2,}", line) for line in out.splitlines()]
-    assert ["u", "<f8", "12 x 9 x 5", "4.2KiB", "in blocks"] in rows
-    assert ["seed", "bytes", "3", "9B", "by ranks 0-2"] in rows
+    assert ["u", "<f8", "12 x 9 x 5", "4.2 KiB", "in blocks"] in rows
+    assert ["seed", "bytes", "3", "9 B", "by ranks 0-2"] in rows
 
 
 def test_damage_names_its_region(request: pytest.FixtureRequest) -> None:
