@@ -41,6 +41,7 @@ const (
 	Command_STAGE            Command_Verb = 12 // node fetches the newest checkpoint's shards of ranks
 	Command_CLEAN            Command_Verb = 13 // DRAIN with wait; then the nodes drop their copies
 	Command_KEEP             Command_Verb = 20 // rule replaces the store's
+	Command_GIVE_UP          Command_Verb = 21 // the scheduler has taken the nodes in assume_dead away for good, so nothing waits for them
 )
 
 // Enum value maps for Command_Verb.
@@ -61,6 +62,7 @@ var (
 		12: "STAGE",
 		13: "CLEAN",
 		20: "KEEP",
+		21: "GIVE_UP",
 	}
 	Command_Verb_value = map[string]int32{
 		"VERB_UNSPECIFIED": 0,
@@ -78,6 +80,7 @@ var (
 		"STAGE":            12,
 		"CLEAN":            13,
 		"KEEP":             20,
+		"GIVE_UP":          21,
 	}
 )
 
@@ -489,7 +492,7 @@ var File_operator_proto protoreflect.FileDescriptor
 const file_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x0eoperator.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\xff\x03\n" +
+	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\x8c\x04\n" +
 	"\aCommand\x12'\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x13.kedge.Command.VerbR\x04verb\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -504,7 +507,7 @@ const file_operator_proto_rawDesc = "" +
 	"\tpin_newer\x18\n" +
 	" \x01(\bR\bpinNewer\x12\x12\n" +
 	"\x04rule\x18\x14 \x01(\tR\x04rule\x12\x10\n" +
-	"\x03yes\x18\x15 \x01(\bR\x03yes\"\xbf\x01\n" +
+	"\x03yes\x18\x15 \x01(\bR\x03yes\"\xcc\x01\n" +
 	"\x04Verb\x12\x14\n" +
 	"\x10VERB_UNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -523,7 +526,8 @@ const file_operator_proto_rawDesc = "" +
 	"\fPLAN_RESTORE\x10\v\x12\t\n" +
 	"\x05STAGE\x10\f\x12\t\n" +
 	"\x05CLEAN\x10\r\x12\b\n" +
-	"\x04KEEP\x10\x14B\a\n" +
+	"\x04KEEP\x10\x14\x12\v\n" +
+	"\aGIVE_UP\x10\x15B\a\n" +
 	"\x05_step\"\xf1\x01\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x1d\n" +

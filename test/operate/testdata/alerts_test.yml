@@ -30,6 +30,7 @@ tests:
       - {series: 'kedge_lost_checkpoints{instance="ailing"}', values: 1x600}
       - {series: 'kedge_pins_stranded{instance="ailing"}', values: 1x600}
       - {series: 'kedge_pins_missed{instance="ailing"}', values: 1x600}
+      - {series: 'kedge_blow_ups{instance="blown up"}', values: 1x600}
       - {series: 'kedge_node_late{instance="ailing",node="n1"}', values: 3x600}
       - {series: 'kedge_tier_fullest_ratio{instance="ailing",tier="disk"}', values: 0.99x600}
       - {series: 'kedge_pause_seconds_total{instance="ailing"}', values: 0+3x600}
@@ -41,6 +42,7 @@ tests:
           - {labels: '{alertname="KedgeNoLeader",instance="cluster died"}', value: 1}
           - {labels: '{alertname="KedgeJobStandsStill",instance="no spare"}', value: 1}
           - {labels: '{alertname="KedgeCritical",instance="critical"}', value: 1}
+          - {labels: '{alertname="KedgeBlowUp",instance="blown up"}', value: 1}
       # All eleven other rules fire for the ailing job, and none has lapsed by the morning.
       - expr: count by (instance) (ALERTS{alertstate="firing"})
         eval_time: 9h
@@ -49,4 +51,5 @@ tests:
           - {labels: '{instance="cluster died"}', value: 1}
           - {labels: '{instance="no spare"}', value: 1}
           - {labels: '{instance="critical"}', value: 1}
+          - {labels: '{instance="blown up"}', value: 1}
           - {labels: '{instance="ailing"}', value: 11}

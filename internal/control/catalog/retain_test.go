@@ -1,0 +1,226 @@
+package catalog
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+	"pgregory.net/rapid"
+
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/retention"
+)
+
+// job drives a catalog as a leader does, and remembers every checkpoint that was ever durable.
+type job struct {
+	Catalog
+	limits  Limits
+	head    *pb.Record
+	history map[uint64]*pb.Record
+}
+
+func newJob(rule retention.Rule) *job {
+	j := &job{Catalog: New(&pb.Ledger{Epoch: 1}, nil), limits: Limits{Saved: 1, Durable: rule, Owed: MaxOwed}, head: &pb.Record{}, history: map[uint64]*pb.Record{}}
+	j.start()
+	j.log(Keeping(1, rule))
+	return j
+}
+
+func notLost(k *pb.Checkpoint) bool { return !k.Lost }
+
+func (j *job) log(entries ...*pb.Entry) {
+	for _, e := range entries {
+		j.Apply(e)
+	}
+	for j.Pending != nil {
+		j.Apply(&pb.Entry{Op: &pb.Entry_Stored{}})
+	}
+}
+
+func (j *job) start() {
+	j.log(&pb.Entry{Op: &pb.Entry_Activate{}}, &pb.Entry{Op: &pb.Entry_Begin_{Begin: &pb.Entry_Begin{Run: &pb.Run{}}}})
+}
+
+// collect goes on until nothing more is due, as a leader's steps do.
+func (j *job) collect() {
+	for before := -1; before != len(j.Checkpoints); {
+		before = len(j.Checkpoints)
+		for _, id := range j.Retained(j.limits, notLost).Collect {
+			j.log(&pb.Entry{Op: &pb.Entry_Collect{Collect: id}})
+		}
+	}
+}
+
+func (j *job) save(steps int64, elapsed time.Duration) {
+	j.head = &pb.Record{Parent: j.head.Id, Step: j.head.Step + steps, ClockMs: j.head.ClockMs + elapsed.Milliseconds(), Bundles: []*pb.Bundle{{}}}
+	j.log(&pb.Entry{Op: &pb.Entry_Commit_{Commit: &pb.Entry_Commit{Record: j.head}}}, &pb.Entry{Op: &pb.Entry_Save{Save: j.LastId + 1}})
+}
+
+// drain finishes the drain in hand, and starts the next.
+func (j *job) drain() {
+	if k := j.Find(j.Drain.Id); j.Drainable(k) {
+		j.log(&pb.Entry{Op: &pb.Entry_Manifest{Manifest: k.Record.Id}})
+		j.history[k.Record.Id] = k.Record
+	}
+	j.log(&pb.Entry{Op: &pb.Entry_Drain{Drain: j.DrainOf(j.NextDrain(notLost), notLost)}})
+}
+
+func (j *job) do(t require.TestingT, command *pb.Command) *Change {
+	change, err := j.Decide(command, Reach{Visible: (*pb.Checkpoint).GetSaved, Whole: notLost, Lost: (*pb.Checkpoint).GetLost})
+	require.NoError(t, err)
+	j.log(change.Entries...)
+	return change
+}
+
+func (j *job) rollback(t require.TestingT, id uint64) {
+	j.head = j.Find(j.do(t, &pb.Command{Verb: pb.Command_ROLLBACK, Id: id}).ID).Record
+	j.log(&pb.Entry{Op: &pb.Entry_Save{Save: j.head.Id}})
+}
+
+// reallocate goes on from the store alone, and takes the rule from it.
+func (j *job) reallocate() {
+	claim := proto.CloneOf(j.Stored)
+	claim.Epoch++
+	j.Catalog, j.head = New(claim, j.history), &pb.Record{}
+	j.limits.Durable = j.Rule()
+	j.start()
+	for _, k := range j.Checkpoints {
+		if alive(k) {
+			j.head = k.Record
+		}
+	}
+}
+
+func (j *job) steps(test func(*pb.Checkpoint) bool) (steps []int64) {
+	for _, k := range j.Checkpoints {
+		if test(k) {
+			steps = append(steps, k.Record.Step)
+		}
+	}
+	return steps
+}
+
+// naive returns what a rule keeps of some durable checkpoints, straight from its definition.
+func naive(rule retention.Rule, all map[uint64]*pb.Record) map[uint64]bool {
+	ids, kept := slices.Sorted(maps.Keys(all)), map[uint64]bool{}
+	for _, id := range last(ids, rule.Last) {
+		kept[id] = true
+	}
+	for _, term := range rule.Terms {
+		first := map[int64]uint64{}
+		for _, id := range slices.Backward(ids) {
+			if term.Steps != 0 {
+				first[all[id].Step/term.Steps] = id
+			} else {
+				first[all[id].ClockMs/term.Every.Milliseconds()] = id
+			}
+		}
+		for _, period := range last(slices.Sorted(maps.Keys(first)), term.Count) {
+			kept[first[period]] = true
+		}
+	}
+	return kept
+}
+
+// Collection sees only what is left. It must keep what the definition picks from the
+// whole history or, once rollbacks and losses have rewritten that, from what was left then.
+func TestRetentionAgreesWithANaiveModel(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		count := rapid.IntRange(1, 4)
+		rule := retention.Rule{Last: count.Draw(t, "last"), Terms: []retention.Term{
+			{Every: time.Hour, Count: count.Draw(t, "hours")}, {Every: 6 * time.Hour, Count: count.Draw(t, "quarters")}, {Steps: 50, Count: count.Draw(t, "fifties")},
+		}}
+		j, known := newJob(rule), map[uint64]*pb.Record{}
+		living := func() map[uint64]*pb.Record {
+			all := map[uint64]*pb.Record{}
+			for _, k := range j.Checkpoints {
+				if k.Durable && alive(k) {
+					all[k.Record.Id] = k.Record
+				}
+			}
+			return all
+		}
+		for range 150 {
+			var some *pb.Checkpoint
+			if n := len(j.Checkpoints); n > 0 {
+				some = j.Checkpoints[rapid.IntRange(0, n-1).Draw(t, "some")]
+			}
+			switch action := rapid.IntRange(0, 29).Draw(t, "action"); {
+			case action == 29:
+				j.reallocate()
+			case action == 28 && some != nil && !some.Lost:
+				j.rollback(t, some.Record.Id)
+				clear(known)
+			case action == 27 && some != nil:
+				j.log(&pb.Entry{Op: &pb.Entry_Lose{Lose: some.Record.Id}})
+				clear(known)
+			case action == 26 && some != nil && !some.Lost:
+				j.do(t, &pb.Command{Verb: pb.Command_PIN, Id: some.Record.Id})
+			case action == 25 && some != nil:
+				j.do(t, &pb.Command{Verb: pb.Command_UNPIN, Id: some.Record.Id})
+			case action == 24:
+				j.save(10, 10*365*24*time.Hour)
+			case action%2 == 0:
+				j.save(rapid.Int64Range(0, 40).Draw(t, "steps"), time.Duration(rapid.IntRange(0, 90).Draw(t, "minutes"))*time.Minute)
+			default:
+				j.drain()
+			}
+			maps.Copy(known, living())
+			j.collect()
+			want, left := naive(rule, known), living()
+			for id := range want {
+				require.Contains(t, left, id, "it was deleted")
+			}
+			for id := range left {
+				require.True(t, want[id] || j.Pinned(id), "%d is kept for no reason", id)
+			}
+			require.Len(t, j.Retained(j.limits, notLost).Why, len(j.Checkpoints), "each has a reason")
+		}
+	})
+}
+
+func TestASlowStoreStillGetsEveryNthStep(t *testing.T) {
+	j := newJob(retention.Stored("1,100steps:5"))
+	for i := range 100 {
+		if j.save(10, time.Minute); i%3 == 0 {
+			j.drain()
+		}
+		j.collect()
+	}
+	for j.drain(); j.Drain.Id != 0; j.drain() {
+		j.collect()
+	}
+	j.collect()
+	require.Equal(t, []int64{600, 700, 800, 900, 1000}, j.steps((*pb.Checkpoint).GetDurable))
+}
+
+func TestNoMoreWaitForTheStoreThanTheNodesHaveRoomFor(t *testing.T) {
+	j := newJob(retention.Stored("1,10steps:100"))
+	j.limits.Owed = 2
+	for range 10 {
+		j.save(10, time.Minute)
+		j.collect()
+	}
+	require.Equal(t, []int64{80, 90, 100}, j.steps(alive))
+}
+
+func TestARollbackDeletesNothingUntilTheJobHasGoneOn(t *testing.T) {
+	j := newJob(retention.Stored("1,1h:3"))
+	hours := func(n int) {
+		for range n {
+			j.save(1, time.Hour)
+			j.drain()
+			j.drain()
+			j.collect()
+		}
+	}
+	hours(5)
+	j.rollback(t, j.Checkpoints[0].Record.Id)
+	hours(1)
+	require.Equal(t, []int64{4, 5}, j.steps((*pb.Checkpoint).GetPassedOver))
+	hours(2)
+	require.Equal(t, []int64{4, 5, 6}, j.steps((*pb.Checkpoint).GetSaved))
+}
