@@ -28,7 +28,7 @@ const (
 	measureLife = 100 * time.Millisecond
 	// rankAppetite is the bytes a second at which a rank can touch new memory.
 	rankAppetite          = 2e9
-	leastWatch, mostWatch = 10 * time.Millisecond, 5 * time.Second
+	leastWatch, mostWatch = 10 * time.Millisecond, tick.Chores
 )
 
 // LeanBytes is what a lean pool keeps to, for ranks that protect state bytes.
