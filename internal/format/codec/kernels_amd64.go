@@ -4,7 +4,7 @@ import "golang.org/x/sys/cpu"
 
 func init() {
 	if x := &cpu.X86; x.HasAVX512F && x.HasAVX512CD && x.HasAVX512DQ && x.HasAVX512BW && x.HasAVX512VL && x.HasBMI2 {
-		best = kernels{markLiveAVX512, guessAVX512, buildAVX, packBMI2, unpackAVX512, scoreStridesAVX512, drawPairsAVX512}
+		best = kernels{swapAVX512, markLiveAVX512, guessAVX512, buildAVX, packBMI2, unpackAVX512, scoreStridesAVX512, drawPairsAVX512}
 	}
 }
 
@@ -17,6 +17,9 @@ func unpackAVX512(changes []uint64, symbols, in []byte, at uint, shift uint) uin
 //
 //go:noescape
 func unpackEights(changes []uint64, symbols, in []byte, at uint, shift uint) (done int, next uint)
+
+//go:noescape
+func swapAVX512(dst, src []uint64)
 
 //go:noescape
 func markLiveAVX512(marks *[blockWords / 64]uint64, words []uint64)

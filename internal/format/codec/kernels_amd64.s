@@ -32,16 +32,54 @@ TEXT ·markLiveAVX512(SB), NOSPLIT, $0-32
 	MOVQ marks+0(FP), DI
 	MOVQ words_base+8(FP), SI
 	MOVQ words_len+16(FP), CX
+	JMP  more
 
 next:
+	PREFETCHT0 4096(SI) // this is the first pass over a chunk
+	VMOVDQU64  (SI), Z0
+	VPTESTMQ   Z0, Z0, K2
+	KMOVB      K2, AX
+	MOVB       AX, (DI)
+	INCQ       DI
+	ADDQ       $64, SI
+	SUBQ       $8, CX
+
+more:
+	CMPQ        CX, $8
+	JGT         next
 	LANES(CX)
 	VMOVDQU64.Z (SI), K1, Z0
 	VPTESTMQ    Z0, Z0, K2
 	KMOVB       K2, (DI)
-	INCQ        DI
-	ADDQ        $64, SI
-	SUBQ        $8, CX
+	VZEROUPPER
+	RET
+
+DATA reversed<>+0(SB)/8, $0x0001020304050607
+DATA reversed<>+8(SB)/8, $0x08090a0b0c0d0e0f
+GLOBL reversed<>(SB), RODATA|NOPTR, $16
+
+TEXT ·swapAVX512(SB), NOSPLIT, $0-48
+	MOVQ            dst_base+0(FP), DI
+	MOVQ            src_base+24(FP), SI
+	MOVQ            src_len+32(FP), CX
+	VBROADCASTI32X4 reversed<>(SB), Z1
+	JMP             more
+
+next:
+	VMOVDQU64 (SI), Z0
+	VPSHUFB   Z1, Z0, Z0
+	VMOVDQU64 Z0, (DI)
+	ADDQ      $64, SI
+	ADDQ      $64, DI
+	SUBQ      $8, CX
+
+more:
+	CMPQ        CX, $8
 	JGT         next
+	LANES(CX)
+	VMOVDQU64.Z (SI), K1, Z0
+	VPSHUFB     Z1, Z0, Z0
+	VMOVDQU64   Z0, K1, (DI)
 	VZEROUPPER
 	RET
 

@@ -45,8 +45,7 @@ func (l layout) raw(b []byte) (word uint64) {
 func (l layout) load(words []uint64, src []byte) {
 	src = src[l.skip:]
 	if l.width == 8 {
-		copy(words, wordsOf[uint64](src))
-		l.swapToHost(words)
+		l.move(words, wordsOf[uint64](src)[:len(words)])
 		return
 	}
 	for i, narrow := range wordsOf[uint32](src)[:len(words)] {
@@ -58,12 +57,10 @@ func (l layout) load(words []uint64, src []byte) {
 	}
 }
 
-// store may change words.
 func (l layout) store(dst []byte, words []uint64) {
 	dst = dst[l.skip:]
 	if l.width == 8 {
-		l.swapToHost(words)
-		copy(wordsOf[uint64](dst), words)
+		l.move(wordsOf[uint64](dst)[:len(words)], words)
 		return
 	}
 	out := wordsOf[uint32](dst)[:len(words)]
@@ -81,12 +78,19 @@ func wordsOf[W uint32 | uint64](b []byte) []W {
 	return unsafe.Slice((*W)(unsafe.Pointer(unsafe.SliceData(b))), len(b)/int(unsafe.Sizeof(W(0))))
 }
 
-// swapToHost turns 8-byte words from the layout's byte order to this processor's, or back.
-func (l layout) swapToHost(words []uint64) {
-	if l.bigEndian != cpu.IsBigEndian {
-		for i, word := range words {
-			words[i] = bits.ReverseBytes64(word)
-		}
+// move copies 8-byte words from the layout's byte order to this processor's, or back.
+func (l layout) move(dst, src []uint64) {
+	if l.bigEndian == cpu.IsBigEndian {
+		copy(dst, src)
+	} else {
+		best.swap(dst, src)
+	}
+}
+
+// swap copies words to a slice of the same length, with their bytes reversed.
+func swap(dst, src []uint64) {
+	for i, word := range src {
+		dst[i] = bits.ReverseBytes64(word)
 	}
 }
 
