@@ -42,11 +42,15 @@ On "kedge halt", SIGTERM, SIGINT or SIGUSR1, or as the deadline nears, the job i
 advised to take a last checkpoint and exit. A second signal ends the job at once,
 and a third gives up the drain.
 
+With --watch, COMMAND need not call Kedge. It starts from the files of step
+$KEDGE_RESTORED_STEP, which is 0 at first, and a stop waits for its next set.
+
 Exit status: 0 if the job finished, 75 if it stopped and the same command will
 resume it, 70 if it failed. Any other is an error of Kedge's own.`,
 		Example: `  kedge run --store checkpoints -- ./model
   kedge run --spares 2 --agent "--dir /local/kedge" -- srun ./model
   kedge run --spares 1 --hostfile hosts --shell ssh --agent "--dir /local/kedge --topology racks.txt" -- mpirun -n 64 ./model
+  kedge run --spares 1 --watch 'restart.{step}' --output traj.xyz -- ./model.sh
   kedge run --dir /tmp/cluster --spares 1 -- kedge ocean --steps 2000`,
 		RunE: func(cmd *cobra.Command, args []string) error { return o.run(cmd.Context(), args) },
 	}
@@ -57,6 +61,8 @@ resume it, 70 if it failed. Any other is an error of Kedge's own.`,
 	f.IntVar(&o.Spares, "spares", 0, "nodes to keep free, to replace dead ones")
 	f.IntVar(&o.Ranks, "ranks", 0, "number of ranks (default: from the launcher's -n, Slurm or the checkpoints, or one a node)")
 	f.BoolVar(&o.Launcher, "launcher", false, "COMMAND starts the ranks itself, as a script around mpirun does")
+	f.StringArrayVar(&o.Watch.Restart, "watch", nil, "save the restart files that COMMAND writes, such as 'restart.{step}'; give one for each part of a set")
+	f.StringArrayVar(&o.Watch.Output, "output", nil, "with --watch: files that COMMAND appends to, which a restore cuts back")
 	f.StringVar(&o.hosts, "hosts", "", "start agents on these hosts, separated by commas")
 	f.StringVar(&o.hostfile, "hostfile", "", "start agents on the hosts in this file, one a line")
 	f.StringVar(&o.shell, "shell", "", "the command that reaches a host, such as ssh")

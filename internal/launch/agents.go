@@ -40,17 +40,15 @@ type tethered struct {
 	hosts []string
 }
 
-// remote returns a command that runs argv on host, in this working directory.
-func (c *Config) remote(host, signal string, argv []string) (*exec.Cmd, io.Closer, error) {
+// remote returns a command that runs a shell script with the arguments argv on host, in this working directory.
+func (c *Config) remote(host, script string, argv []string) (*exec.Cmd, error) {
 	dir, err := os.Getwd()
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	// As with ssh, the command is one word, which the host's shell reads.
-	line := shellquote.Join(slices.Concat([]string{"sh", "-c", `cd "$0" || exit; ` + tether(signal), dir}, argv)...)
-	cmd := exec.Command(c.Shell[0], slices.Concat(c.Shell[1:], []string{host, line})...)
-	rope, err := cmd.StdinPipe()
-	return cmd, rope, err
+	line := shellquote.Join(slices.Concat([]string{"sh", "-c", `cd "$0" || exit; ` + script, dir}, argv)...)
+	return exec.Command(c.Shell[0], slices.Concat(c.Shell[1:], []string{host, line})...), nil
 }
 
 // agentStarter prepares the commands that run argv as the agent of each host.
@@ -59,7 +57,11 @@ type agentStarter func(hosts, argv []string) ([]tethered, error)
 func (c *Config) shellAgents(hosts, argv []string) ([]tethered, error) {
 	var commands []tethered
 	for _, host := range hosts {
-		cmd, rope, err := c.remote(host, "TERM", slices.Concat(argv, []string{"--name", host, "--host", host}))
+		cmd, err := c.remote(host, tether("TERM"), slices.Concat(argv, []string{"--name", host, "--host", host}))
+		if err != nil {
+			return nil, err
+		}
+		rope, err := cmd.StdinPipe()
 		if err != nil {
 			return nil, err
 		}

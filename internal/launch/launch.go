@@ -21,6 +21,7 @@ import (
 	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
+	"halyard.example/kedge/internal/launch/watched"
 )
 
 // Defaults for a zero field of Config.
@@ -38,6 +39,7 @@ type Config struct {
 	Launcher bool // Command starts the ranks itself; implied for mpirun, mpiexec and srun
 	Ranks    int  // 0: from the launcher's arguments, Slurm or the checkpoints, or one a node
 	Spares   int
+	Watch    watched.Patterns // the files of a program that does not call Kedge
 
 	Store      string // not needed with LocalDir
 	LocalDir   string
@@ -64,7 +66,7 @@ type Config struct {
 	Env            []string // added to the job's environment
 	Stdin          *os.File // if it is a regular file, each launch reads it from the start
 	Stdout, Stderr io.Writer
-	OnEvent        func(Event)
+	OnEvent        func(Event) // called by one goroutine at a time
 }
 
 // Outcome is how a job ended. Its value is the exit status of `kedge run`.
@@ -99,7 +101,7 @@ func (r Result) String() string {
 // Event is a step that Run took.
 type Event struct {
 	Time time.Time
-	// One of agents, launch, resume, saving, failure, rollback, spare, wait, halt, drain and requeue.
+	// One of agents, launch, resume, saving, failure, rollback, spare, wait, watch, halt, drain and requeue.
 	Kind  string
 	Text  string
 	Run   string   // of a launch
@@ -147,7 +149,7 @@ func (c *Config) complete() (err error) {
 	case c.Requeue && !c.inSlurm():
 		return fault.New(fault.Invalid, "--requeue works only in a Slurm batch job")
 	}
-	if err := findProgram(c.Command[0]); err != nil {
+	if err := cmp.Or(c.Watch.Check(), findProgram(c.Command[0])); err != nil {
 		return err
 	}
 	// A rank or an agent may have another working directory.

@@ -34,6 +34,7 @@ type shape struct {
 	counts  []int    // of each slot's ranks; nil: they are spread over every node but the spares
 	// components are those of a heterogeneous Slurm job, by node. A spare serves only its own.
 	components map[string]int
+	watched    bool  // the job has one rank in each slot, its watcher
 	parts      []int // each slot's part of an srun; nil outside Slurm
 }
 
@@ -252,6 +253,9 @@ func positions(names []string) map[string]int {
 }
 
 func (l *layout) ranksOf(slot int) []*pb.Span {
+	if l.watched {
+		return ranks.Spans([]uint32{uint32(slot)})
+	}
 	first := 0
 	for _, n := range l.counts[:slot] {
 		first += n

@@ -25,7 +25,8 @@ const termGrace = time.Second
 // job is the processes of one launch: a launcher, or one for each rank. A nil
 // job has none.
 type job struct {
-	gentle bool // its processes have others to end, so they get SIGTERM first
+	gentle bool   // its processes have others to end, so they get SIGTERM first
+	cancel func() // ends what a watched job runs in place of processes
 	alive  sync.WaitGroup
 	over   chan struct{} // closed when one has failed, or all have succeeded
 	once   sync.Once
@@ -40,7 +41,7 @@ type job struct {
 }
 
 func newJob(gentle bool) *job {
-	return &job{gentle: gentle, over: make(chan struct{}), groups: map[int]bool{}}
+	return &job{gentle: gentle, cancel: func() {}, over: make(chan struct{}), groups: map[int]bool{}}
 }
 
 // add starts cmd by calling start. It gets a process group of its own, so that a
@@ -122,6 +123,7 @@ func (j *job) end() {
 	if j == nil {
 		return
 	}
+	j.cancel()
 	grace := time.Duration(0)
 	if j.gentle {
 		j.signal(syscall.SIGTERM)

@@ -34,6 +34,8 @@ type runner struct {
 	waited bool          // status has been told that the job waits
 	wake   chan struct{} // a signal came
 
+	emitting sync.Mutex
+
 	mu      sync.Mutex
 	signals []os.Signal
 }
@@ -184,6 +186,8 @@ func (r *runner) end(ctx context.Context, job *job, status *pb.Status, backgroun
 
 func (r *runner) emit(e Event) {
 	if r.OnEvent != nil {
+		r.emitting.Lock()
+		defer r.emitting.Unlock()
 		e.Time = time.Now()
 		r.OnEvent(e)
 	}

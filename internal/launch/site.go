@@ -32,12 +32,13 @@ type site struct {
 	allocation string         // of the agents that it started
 	alone      bool           // the job and its one agent are on this machine
 	unguard    func()
+	emit       func(Event)
 	scratch    string // holds what a launcher reads at its start
 }
 
 // openSite fills in what c leaves to the site: the store and spares.
 func openSite(ctx context.Context, c *Config, emit func(Event)) (s *site, err error) {
-	s = &site{Config: c, launcher: launcherOf(c), shape: shape{ranks: c.Ranks}, unguard: func() {}}
+	s = &site{Config: c, launcher: launcherOf(c), shape: shape{ranks: c.Ranks}, unguard: func() {}, emit: emit}
 	if s.launcher > script {
 		if n := rankOption(c.Command[1:]); n != 0 && c.Ranks != 0 && n != c.Ranks {
 			return nil, fault.New(fault.Invalid, "--ranks is %d, but %s is told to start %d; give only one of them", c.Ranks, c.Command[0], n)

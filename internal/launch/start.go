@@ -26,6 +26,13 @@ func (s *site) launch(p plan) (*job, error) {
 	if s.launcher != script || !s.inSlurm() {
 		env = append(env, "KEDGE_RUN="+p.run)
 	}
+	if s.watching() {
+		return s.launchWatched(p, env), nil
+	}
+	return s.startProgram(p, env)
+}
+
+func (s *site) startProgram(p plan, env []string) (*job, error) {
 	j := newJob(s.launcher != none)
 	start := s.startLauncher
 	if s.launcher == none {
@@ -40,27 +47,17 @@ func (s *site) launch(p plan) (*job, error) {
 }
 
 func (s *site) startRanks(j *job, p plan, env []string) error {
-	here, err := os.Hostname()
-	if err != nil {
-		return err
-	}
 	nodes := p.byRank()
 	for rank, node := range nodes {
 		env := slices.Concat(env, []string{"KEDGE_SOCKET=" + node.Socket}, local.RankEnv(p.run, rank, len(nodes)))
-		cmd := exec.Command(s.Command[0], s.Command[1:]...)
-		start := cmd.Start
-		switch {
-		case s.local != nil:
-			index := slices.Index(s.shape.names, node.Name)
-			cmd = s.local.Command(context.Background(), index, s.Command[0], s.Command[1:]...)
-			start = func() error { return s.local.StartRank(index, cmd) }
-		case len(s.Shell) > 0:
-			if cmd, _, err = s.remote(node.Host, "KILL", slices.Concat([]string{"env"}, env, s.Command)); err != nil {
+		cmd, start, err := s.onNode(node, env, tether("KILL"), s.Command)
+		if err != nil {
+			return err
+		}
+		if s.local == nil && len(s.Shell) > 0 {
+			if _, err := cmd.StdinPipe(); err != nil { // the tether
 				return err
 			}
-			start = cmd.Start
-		case shortHost(node.Host) != shortHost(here):
-			return fault.New(fault.Invalid, "%s is on another machine; launch with mpirun or srun, or name a remote shell, as in --shell ssh", node.Name)
 		}
 		if cmd.Stdin == nil && rank == 0 {
 			cmd.Stdin = rewound(s.Stdin)
@@ -71,6 +68,26 @@ func (s *site) startRanks(j *job, p plan, env []string) error {
 		}
 	}
 	return nil
+}
+
+// onNode prepares argv to run on a node. Through a remote shell, script starts it, with env.
+func (s *site) onNode(node *pb.Hello, env []string, script string, argv []string) (cmd *exec.Cmd, start func() error, err error) {
+	here, err := os.Hostname()
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case s.local != nil:
+		index := slices.Index(s.shape.names, node.Name)
+		cmd = s.local.Command(context.Background(), index, argv[0], argv[1:]...)
+		return cmd, func() error { return s.local.StartRank(index, cmd) }, nil
+	case len(s.Shell) > 0:
+		cmd, err = s.remote(node.Host, script, slices.Concat([]string{"env"}, env, argv))
+	case shortHost(node.Host) != shortHost(here):
+		err = fault.New(fault.Invalid, "%s is on another machine; launch with mpirun or srun, or name a remote shell, as in --shell ssh", node.Name)
+	default:
+		cmd = exec.Command(argv[0], argv[1:]...)
+	}
+	return cmd, func() error { return cmd.Start() }, err
 }
 
 func (s *site) startLauncher(j *job, p plan, env []string) error {

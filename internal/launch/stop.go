@@ -23,6 +23,7 @@ type stopper struct {
 	started, given time.Time
 	deadline       time.Time // the earlier of the one given and the allocation's end
 	wait           time.Duration
+	watched        bool // the job hears no advice, and is ended after its next set
 
 	drainTakes time.Duration // 0 until one has been measured
 	pins       int           // that have yet to drain
@@ -34,7 +35,7 @@ type stopper struct {
 	runID   string // at that time
 	lastID  uint64
 	saves   int  // since then
-	script  bool // one of them was by a later run, as from `kedge files save`, which advice does not reach
+	script  bool // one of them was by a watcher or a later run, as of `kedge files save`, which advice does not reach
 }
 
 // update returns the reason for a stop at the moment that one falls due. step is
@@ -48,9 +49,12 @@ func (s *stopper) update(o observation, run *pb.RunStatus, step time.Duration) s
 		s.pins = len(pins(o.status, "saved"))
 	}
 	s.advised = s.advised || run.GetStop()
+	if s.watched {
+		s.wait = max(s.wait, 2*step)
+	}
 	if s.reason != "" {
 		if run.GetLastId() > s.lastID {
-			s.lastID, s.saves, s.script = run.LastId, s.saves+1, s.runID != "" && run.Id != s.runID
+			s.lastID, s.saves, s.script = run.LastId, s.saves+1, s.watched || s.runID != "" && run.Id != s.runID
 		}
 		return ""
 	}

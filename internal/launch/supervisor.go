@@ -105,12 +105,13 @@ type supervisor struct {
 }
 
 func newSupervisor(c Config, shape shape, name string, now time.Time) *supervisor {
+	shape.watched = c.watching()
 	return &supervisor{
 		Config: c, name: name, since: now,
 		layout:   layout{shape: shape, spares: c.Spares, joined: now, shunned: map[string]bool{}},
 		narrator: narrator{missed: map[[2]uint64]bool{}},
 		watch:    watch{hangAfter: c.HangAfter},
-		stop:     stopper{started: now, given: c.Deadline, wait: c.StopWait},
+		stop:     stopper{started: now, given: c.Deadline, wait: c.StopWait, watched: c.watching()},
 	}
 }
 
@@ -160,7 +161,7 @@ func (s *supervisor) supervise() {
 	s.watch.update(s.observation, run)
 	s.clean = s.exit != nil && s.exit.failure == ""
 	switch {
-	case s.clean && s.stop.advised:
+	case s.clean && s.stop.advised && !s.watching():
 		s.end(s.stop.result())
 	case s.clean:
 		s.end(Result{Outcome: Finished, Reason: "the job finished"})

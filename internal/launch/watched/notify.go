@@ -1,0 +1,285 @@
+package watched
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// recheckAfter is how long an output's length must hold to be believed.
+const recheckAfter = 2 * time.Millisecond
+
+// observer follows what this node's processes do to the program's files. The
+// program is never held up, and its single writes wake nobody but for an output.
+type observer struct {
+	matcher
+	run  string
+	file *os.File      // inotify
+	news chan struct{} // there are writes to collect
+
+	mu       sync.Mutex
+	paths    map[int32][]string // by watch; a directory may go by several names
+	before   map[string]stamp   // restart files that were there at the launch, until they are written
+	writes   []write
+	pending  map[string]int // each file's place in writes
+	label    string         // of the last write
+	census   int            // the program's processes when that label began; 0 until counted
+	moved    string         // by the last event
+	outputs  map[string]*length
+	initial  map[string]int64 // their sizes at the launch
+	appended map[string]bool
+	fresh    []string                      // outputs that may have had writes before they were followed
+	lengths  map[string]map[string]*length // by label: the outputs as they were at its last write
+	labels   []string                      // in lengths, oldest first
+	broken   error
+}
+
+// length is an output's size between two of its writes. It can be read only after the
+// fact, and the kernel tells of a write only once that is over. So a reading counts
+// when it has been repeated, or a restart file was written after it, with no write between.
+type length struct {
+	bytes      int64
+	read, sure bool
+}
+
+func newObserver(m matcher, run string) (*observer, error) {
+	fd, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("watch files: %w; see fs.inotify.max_user_instances", err)
+	}
+	o := &observer{matcher: m, run: run, file: os.NewFile(uintptr(fd), "inotify"), news: make(chan struct{}, 1),
+		paths: map[int32][]string{}, pending: map[string]int{}, before: map[string]stamp{},
+		outputs: map[string]*length{}, initial: map[string]int64{}, appended: map[string]bool{}, lengths: map[string]map[string]*length{}}
+	for _, dir := range m.dirs() {
+		o.follow(dir, unix.IN_CREATE|unix.IN_CLOSE_WRITE|unix.IN_MOVED_FROM|unix.IN_MOVED_TO|unix.IN_DELETE_SELF|unix.IN_MOVE_SELF)
+		found, err := listFiles(dir)
+		o.broken = errors.Join(o.broken, err)
+		for _, path := range found {
+			if m.isOutput(path) {
+				o.followOutput(path)
+				o.initial[path] = stampOf(path).bytes
+			} else if m.isRestart(path) {
+				o.before[path] = stampOf(path)
+			}
+		}
+	}
+	go o.listen()
+	return o, o.broken
+}
+
+func (o *observer) control(do func(fd int)) {
+	if conn, err := o.file.SyscallConn(); err == nil {
+		_ = conn.Control(func(fd uintptr) { do(int(fd)) }) // it fails only once the watcher is leaving
+	}
+}
+
+func (o *observer) follow(path string, events uint32) {
+	o.control(func(fd int) {
+		if watch, err := unix.InotifyAddWatch(fd, path, events); err == nil {
+			o.paths[int32(watch)] = append(o.paths[int32(watch)], path)
+		} else if !errors.Is(err, unix.ENOENT) {
+			o.broken = fmt.Errorf("watch %s: %w; see fs.inotify.max_user_watches", path, err)
+		}
+	})
+}
+
+func (o *observer) followOutput(path string) {
+	o.follow(path, unix.IN_MODIFY)
+	o.outputs[path] = new(length)
+}
+
+func (o *observer) listen() {
+	conn, err := o.file.SyscallConn()
+	for err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+		var deadline time.Time
+		if !o.catchUp() {
+			deadline = time.Now().Add(recheckAfter)
+		}
+		if err = o.file.SetReadDeadline(deadline); err == nil {
+			err = conn.Read(func(fd uintptr) bool {
+				queued, _ := unix.IoctlGetInt(int(fd), unix.TIOCINQ)
+				return queued > 0
+			})
+		}
+	}
+}
+
+// catchUp takes in all events so far, and reports whether every output's length is known.
+func (o *observer) catchUp() (known bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.drain()
+	readings := map[*length]int64{}
+	for path, l := range o.outputs {
+		if !l.sure {
+			readings[l] = stampOf(path).bytes
+		}
+	}
+	o.drain()
+	known = true
+	for _, l := range o.outputs {
+		if bytes, ok := readings[l]; ok && !l.sure {
+			*l = length{bytes: bytes, read: true, sure: l.read && l.bytes == bytes}
+		}
+		known = known && l.sure
+	}
+	if len(o.writes) > 0 || o.broken != nil {
+		select {
+		case o.news <- struct{}{}:
+		default:
+		}
+	}
+	return known
+}
+
+func (o *observer) drain() {
+	var buffer [16 << 10]byte
+	for n := 1; n > 0; {
+		n = 0
+		o.control(func(fd int) { n, _ = unix.Read(fd, buffer[:]) }) // it fails when the queue is empty
+		for events := buffer[:max(n, 0)]; len(events) > 0; {
+			var e unix.InotifyEvent
+			_, _ = binary.Decode(events, binary.NativeEndian, &e) // the kernel gives whole events
+			name := bytes.TrimRight(events[unix.SizeofInotifyEvent:][:e.Len], "\x00")
+			events = events[unix.SizeofInotifyEvent+e.Len:]
+			if e.Mask&unix.IN_Q_OVERFLOW != 0 {
+				o.broken = errors.New("the kernel dropped news of the program's files; raise fs.inotify.max_queued_events")
+			}
+			for _, path := range o.paths[e.Wd] {
+				o.handle(filepath.Join(path, string(name)), e.Mask)
+			}
+		}
+	}
+	for _, path := range o.fresh {
+		o.outputs[path], o.appended[path] = new(length), o.appended[path] || stampOf(path).bytes > 0
+	}
+	o.fresh = nil
+}
+
+func (o *observer) handle(path string, mask uint32) {
+	from := o.moved
+	o.moved = ""
+	n, isRestart := o.restartFile(path)
+	switch {
+	case mask&(unix.IN_DELETE_SELF|unix.IN_MOVE_SELF) != 0:
+		o.broken = fmt.Errorf("the job removed the directory %s, which is watched; have it leave the directory in place", path)
+	case mask&(unix.IN_ISDIR|unix.IN_IGNORED) != 0:
+	case mask&unix.IN_MOVED_FROM != 0:
+		o.moved = path
+	case mask&unix.IN_MODIFY != 0:
+		o.outputs[path], o.appended[path] = new(length), true
+	case isRestart:
+		o.wrote(path, n.label, from, mask)
+	case mask&unix.IN_CLOSE_WRITE == 0 && o.isOutput(path):
+		o.followOutput(path)
+		o.fresh = append(o.fresh, path)
+	}
+}
+
+func (o *observer) wrote(path, label, from string, mask uint32) {
+	// Fortran opens a file for writing even to read it.
+	if old, ok := o.before[path]; ok && old == stampOf(path) {
+		return
+	}
+	delete(o.before, path)
+	if label != o.label {
+		o.label, o.census = label, 0
+		clear(o.pending) // a rolling name may be in writes already, for an earlier set
+	}
+	if _, ok := o.pending[path]; !ok {
+		o.pending[path], o.writes = len(o.writes), append(o.writes, write{Path: path})
+	}
+	w := &o.writes[o.pending[path]]
+	if mask&unix.IN_MOVED_TO != 0 {
+		w.From = from
+	}
+	if mask&unix.IN_CREATE == 0 {
+		w.Closes++
+	}
+	o.markLengths(label)
+}
+
+// keptLabels bounds how many sets may pass before one of them is saved.
+const keptLabels = 64
+
+func (o *observer) markLengths(label string) {
+	if o.lengths[label] == nil {
+		o.lengths[label], o.labels = map[string]*length{}, append(o.labels, label)
+	}
+	if len(o.labels) > keptLabels {
+		delete(o.lengths, o.labels[0])
+		o.labels = o.labels[1:]
+	}
+	for path, l := range o.outputs {
+		l.sure = l.sure || l.read
+		o.lengths[label][path] = l
+	}
+}
+
+// collect returns the writes since the last call.
+func (o *observer) collect() ([]write, error) {
+	o.catchUp()
+	o.mu.Lock()
+	writes, census, err := o.writes, o.census, o.broken
+	o.writes = nil
+	clear(o.pending)
+	o.mu.Unlock()
+	if len(writes) > 0 && census == 0 {
+		census = len(processesOf(o.run))
+		o.mu.Lock()
+		o.census = census
+		o.mu.Unlock()
+	}
+	for i := range writes {
+		writes[i].Bytes, writes[i].Processes = stampOf(writes[i].Path).bytes, census
+	}
+	return writes, err
+}
+
+// unknown stands for the length of an output that cannot be told.
+const unknown = -1
+
+// lengthsAt returns how long the outputs were when this node wrote its part of a
+// set, and which of them it appends to. One that did not exist has no length. It
+// names an output that has just grown by a write that it has not heard of.
+func (o *observer) lengthsAt(label string, present []string) (lengths map[string]int64, appended []string, growing string) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	lengths = map[string]int64{}
+	for _, path := range present {
+		if lengths[path] = o.initial[path]; stampOf(path).bytes != lengths[path] {
+			lengths[path] = unknown
+		}
+	}
+	for path, mine := range o.appended {
+		if !mine {
+			continue
+		}
+		appended, lengths[path] = append(appended, path), unknown
+		if l := o.lengths[label][path]; l != nil && l.sure {
+			lengths[path] = l.bytes
+		} else if l == nil && o.lengths[label] != nil {
+			delete(lengths, path)
+		}
+		now, bytes := o.outputs[path], stampOf(path).bytes
+		if o.drain(); now == o.outputs[path] && now.sure && now.bytes < bytes {
+			growing = path
+		}
+	}
+	return lengths, appended, growing
+}
+
+// changed returns those of paths that are not as they were at the launch.
+func (o *observer) changed(paths []string) []string {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return slices.DeleteFunc(paths, func(path string) bool { return o.before[path] == stampOf(path) })
+}

@@ -1,0 +1,79 @@
+package watched
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// runVariable marks the program's processes, which inherit it.
+const runVariable = "KEDGE_WATCHED"
+
+// Whatever cannot be read in /proc is another user's, or has just gone.
+
+// processesOf returns the directories in /proc of the living processes whose run starts so. A
+// dying one loses its environment before its files are closed.
+func processesOf(run string) (living []string) {
+	mark := []byte(runVariable + "=" + run)
+	for _, process := range ownProcesses() {
+		if environment, _ := os.ReadFile(process + "/environ"); bytes.Contains(environment, mark) {
+			living = append(living, process)
+		}
+	}
+	return living
+}
+
+func ownProcesses() (own []string) {
+	entries, _ := os.ReadDir("/proc")
+	for _, e := range entries {
+		var stat unix.Stat_t
+		if process := "/proc/" + e.Name(); e.Name()[0] <= '9' && unix.Stat(process, &stat) == nil && int(stat.Uid) == os.Geteuid() {
+			own = append(own, process)
+		}
+	}
+	return own
+}
+
+// openForWriting returns a path that one of the processes could write to without
+// opening it again, if wanted says so of any. Paths are in dirs, as the patterns spell them.
+func openForWriting(processes, dirs []string, wanted func(path string) bool) string {
+	spelled := map[string][]string{}
+	for _, dir := range dirs {
+		absolute, _ := filepath.Abs(dir)
+		resolved, _ := filepath.EvalSymlinks(absolute)
+		spelled[resolved] = append(spelled[resolved], dir)
+	}
+	for _, process := range processes {
+		for _, target := range writable(process) {
+			for _, dir := range spelled[filepath.Dir(target)] {
+				if path := filepath.Join(dir, filepath.Base(target)); wanted(path) {
+					return path
+				}
+			}
+		}
+	}
+	return ""
+}
+
+func writable(process string) (paths []string) {
+	descriptors, _ := os.ReadDir(process + "/fd")
+	for _, d := range descriptors {
+		link := process + "/fd/" + d.Name()
+		// The link's own mode tells how the file was opened.
+		if info, err := os.Lstat(link); err == nil && info.Mode()&0o200 != 0 {
+			target, _ := os.Readlink(link)
+			paths = append(paths, target)
+		}
+	}
+	mappings, _ := os.ReadFile(process + "/maps")
+	for line := range strings.Lines(string(mappings)) {
+		if fields := strings.Fields(line); len(fields) > 5 && fields[1][1] == 'w' && fields[1][3] == 's' {
+			_, path, _ := strings.Cut(strings.TrimSuffix(line, "\n"), " /")
+			paths = append(paths, "/"+path)
+		}
+	}
+	return paths
+}

@@ -1,0 +1,145 @@
+package watched
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/base64"
+	"encoding/gob"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strings"
+	"sync"
+)
+
+// verb is what an order asks of a watcher. Every watcher answers each, before any gets the next.
+type verb int
+
+const (
+	begin   verb = iota // connect, and mark the directories
+	fetch               // restore the checkpoint, and compare it with the directories
+	prepare             // put aside what does not belong, and cut the outputs
+	fill                // write the slices of the files that are missing
+	publish             // give those files their names
+	observe             // start to watch
+	inspect             // say what speaks against a set
+	stage               // copy slices of it
+	commit              // save what was staged
+	discard             // or drop it
+	flush               // report all that has happened
+)
+
+type order struct {
+	Verb     verb
+	Greeting greeting // begin
+	Shared   []string // prepare: the directories that every node sees
+	Label    string   // of the set
+	Step     int64
+	Slices   []slice          // stage: to copy; prepare and publish: one of each file to put back
+	Paths    []string         // sorted. prepare: files that are in place; fill: that are not; inspect: the set's; commit: outputs to sync
+	Lengths  map[string]int64 // commit: of the outputs in this node's care
+}
+
+type greeting struct {
+	Patterns
+	Run, Store, Socket string
+	Rank, Size         int
+	Relaunched         bool
+}
+
+// report is a watcher's answer to an order, or else only its news.
+type report struct {
+	Answer bool
+	Writes []write
+	Failed string // the watcher cannot go on
+	Gone   bool   // and it is not known which
+
+	Sees      []string // fetch: the directories in which it found the first node's mark
+	Saved     *record  // fetch: nil if the job has no checkpoint
+	Differing []string // fetch: files that are not in place as they were saved
+
+	Against   string           // inspect, stage and commit: why the set cannot be saved now
+	Passing   bool             // that may pass with no further write
+	Processes int              // inspect: the program's, on this node
+	Lengths   map[string]int64 // inspect: of outputs, when the set was written
+	Appended  []string         // inspect: those that this node's processes have written to
+	Digest    uint64           // stage
+	Notes     []string         // for the job's log
+}
+
+// write says that a node's processes have created or closed a restart file.
+type write struct {
+	Path      string
+	From      string // the restart file that it was renamed from
+	Closes    int
+	Bytes     int64
+	Processes int // the program's, when the set's first file was seen
+}
+
+// slice is some or all of a file.
+type slice struct {
+	Path       string      `json:"path"`
+	Offset     int64       `json:"offset"`
+	Length     int64       `json:"length"`
+	Bytes      int64       `json:"bytes"` // of the whole file
+	Shared     bool        `json:"shared"`
+	Mode       fs.FileMode `json:"mode"`
+	ModifiedNs int64       `json:"modified_ns"`
+}
+
+// Orders and reports travel on the watchers' standard input and output, which
+// srun and ssh carry with no port or credential of ours. srun sends its input
+// to every task, and keeps an output line whole only up to 1,024 bytes. So a
+// message is cut into lines that each name their node.
+const (
+	linePrefix = "kedge-watch"
+	lineBytes  = 540
+)
+
+type sender struct {
+	mu sync.Mutex
+	w  io.Writer
+}
+
+func (s *sender) send(node string, message any) error {
+	var encoded, lines bytes.Buffer
+	if err := gob.NewEncoder(&encoded).Encode(message); err != nil {
+		return err
+	}
+	for piece := range slices.Chunk(encoded.Bytes(), lineBytes) {
+		fmt.Fprintln(&lines, linePrefix, node, base64.StdEncoding.EncodeToString(piece))
+	}
+	fmt.Fprintln(&lines, linePrefix, node, ".")
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, err := lines.WriteTo(s.w)
+	return err
+}
+
+// receive delivers the messages of the nodes that it wants, until r ends. It
+// skips other lines, such as a login shell prints.
+func receive[T any](r io.Reader, wants func(node string) bool, deliver func(node string, message T)) error {
+	pieces := map[string][]byte{}
+	lines := bufio.NewScanner(r)
+	for lines.Scan() {
+		_, line, _ := strings.Cut(lines.Text(), linePrefix+" ")
+		node, piece, _ := strings.Cut(strings.TrimSpace(line), " ")
+		var err error
+		switch {
+		case !wants(node):
+		case piece != ".":
+			pieces[node], err = base64.StdEncoding.AppendDecode(pieces[node], []byte(piece))
+		default:
+			var message T
+			if err = gob.NewDecoder(bytes.NewReader(pieces[node])).Decode(&message); err == nil {
+				deliver(node, message)
+			}
+			delete(pieces, node)
+		}
+		if err != nil {
+			return fmt.Errorf("read a message of the watcher on %s: %w", node, err)
+		}
+	}
+	return lines.Err()
+}

@@ -1,0 +1,166 @@
+package launch
+
+import (
+	"context"
+	"io"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/watched"
+)
+
+func (c *Config) watching() bool { return len(c.Watch.Restart) > 0 }
+
+// watchers are the processes that are a watched program's ranks: one on each of its nodes.
+type watchers struct {
+	*job
+	nodes           []watched.Node
+	orders, reports []io.Closer
+}
+
+// launchWatched returns a job that puts the checkpoint back, runs the program, and saves its sets.
+func (s *site) launchWatched(p plan, env []string) *job {
+	j := newJob(false)
+	ctx, cancel := context.WithCancel(context.Background())
+	j.cancel = cancel
+	j.alive.Go(func() {
+		// A child gets its parent-death signal when the thread that started it ends.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		defer cancel()
+		w := &watchers{job: newJob(true)}
+		defer w.stop()
+		e := s.runWatched(ctx, w, p, env)
+		if e.failure == "" {
+			w.stop() // first, so that the supervisor finds the run ended
+		}
+		j.finish(e)
+	})
+	return j
+}
+
+func (s *site) runWatched(ctx context.Context, w *watchers, p plan, env []string) exit {
+	failed := func(err error) exit { return exit{"--watch: " + err.Error(), -1} }
+	if err := s.startWatchers(w, p, env); err != nil {
+		return failed(err)
+	}
+	session, err := watched.NewSession(ctx, watched.Config{Patterns: s.Watch, Run: p.run, Store: s.Store, Ranks: len(p.byRank()),
+		Relaunched: p.number > 1, Nodes: w.nodes, Say: func(text string) { s.emit(Event{Kind: "watch", Text: text}) }})
+	if err != nil {
+		return failed(err)
+	}
+	restored, err := session.Restore(ctx)
+	if err != nil {
+		return failed(err)
+	}
+	program, err := s.startProgram(p, slices.Concat(env, restored))
+	if err != nil {
+		return failed(err)
+	}
+	// The session is over by then: to end the program closes its files, finished or not.
+	defer program.end()
+	ctx, abandon := context.WithCancel(ctx)
+	defer abandon()
+	finished := make(chan struct{})
+	go func() {
+		if <-program.exited(); program.exit().failure == "" {
+			close(finished)
+		} else {
+			abandon()
+		}
+	}()
+	err = session.Follow(ctx, finished)
+	if e := program.exit(); e != nil && (e.failure != "" || err == nil) {
+		return *e
+	}
+	return failed(err)
+}
+
+func (s *site) startWatchers(w *watchers, p plan, env []string) error {
+	defer w.started()
+	links := map[*pb.Hello]*watched.Link{}
+	start := func(cmd *exec.Cmd, start func() error, nodes ...*pb.Hello) error {
+		orders, err := cmd.StdinPipe()
+		if err != nil {
+			return err
+		}
+		reports, written, err := os.Pipe()
+		if err != nil {
+			return err
+		}
+		defer written.Close()
+		w.orders, w.reports = append(w.orders, orders), append(w.reports, reports)
+		cmd.Env, cmd.Stdout, cmd.Stderr = append(cmd.Environ(), env...), written, s.Stderr
+		link := watched.NewLink(orders, reports)
+		for _, node := range nodes {
+			links[node] = link
+		}
+		return w.add("a watcher", cmd, start)
+	}
+	for _, nodes := range s.watcherGroups(p.nodes) {
+		cmd, begin, err := s.watcherCommand(nodes, env)
+		if err == nil {
+			err = start(cmd, begin, nodes...)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for _, node := range p.nodes {
+		w.nodes = append(w.nodes, watched.Node{Name: s.watcherName(node), Socket: node.Socket, Link: links[node]})
+	}
+	return nil
+}
+
+// watcherGroups returns the nodes that each command serves. In Slurm, that is a step for each component.
+func (s *site) watcherGroups(nodes []*pb.Hello) [][]*pb.Hello {
+	if !s.inSlurm() {
+		return slices.Collect(slices.Chunk(nodes, 1))
+	}
+	groups, in := make([][]*pb.Hello, len(s.job)), componentOf(s.job)
+	for _, node := range nodes {
+		groups[in[node.Host]] = append(groups[in[node.Host]], node)
+	}
+	return slices.DeleteFunc(groups, func(group []*pb.Hello) bool { return len(group) == 0 })
+}
+
+// watcherName is one word, which a task of Slurm can tell by itself.
+func (s *site) watcherName(node *pb.Hello) string {
+	if s.inSlurm() {
+		return node.Host
+	}
+	return strings.Join(strings.Fields(node.Name), "_")
+}
+
+func (s *site) watcherCommand(nodes []*pb.Hello, env []string) (*exec.Cmd, func() error, error) {
+	if !s.inSlurm() {
+		return s.onNode(nodes[0], env, `exec "$@"`, []string{s.Kedge, "watcher", s.watcherName(nodes[0])})
+	}
+	var hosts []string
+	for _, node := range nodes {
+		hosts = append(hosts, node.Host)
+	}
+	cmd := exec.Command("srun", append(s.stepOptions("kedge-watcher", hosts), "--kill-on-bad-exit=1", "--nodelist="+strings.Join(hosts, ","),
+		"sh", "-c", `exec "$0" watcher "$SLURMD_NODENAME"`, s.Kedge)...)
+	return cmd, cmd.Start, nil
+}
+
+// stop lets the watchers leave, which they do when their orders end.
+func (w *watchers) stop() {
+	for _, orders := range w.orders {
+		orders.Close()
+	}
+	select {
+	case <-w.exited():
+	case <-time.After(termGrace):
+	}
+	w.end()
+	for _, reports := range w.reports {
+		reports.Close()
+	}
+}
