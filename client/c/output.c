@@ -25,7 +25,7 @@ int kdg_protect_output(kedge_t *k, struct items *outputs, const char *path) {
   if (item && !item->text && (item->text = calloc(1, sizeof(struct output) + strlen(directory) + strlen(path) + 2)))
     sprintf(((struct output *)item->text)->path, "%s%s%s", directory, *directory ? "/" : "", path);
   if (!item || !item->text) return kdg_refuse(k, path, output_error(k, "remember", path));
-  return kdg_protect(k, path, (uintptr_t)item->text, sizeof(int64_t), NULL);
+  return kedge_protect_same(k, path, item->text, "i8", 0, NULL, KEDGE_ORDER_C);
 }
 
 /* NULL once the name has been unprotected, or given to other memory. */

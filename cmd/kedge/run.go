@@ -14,6 +14,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/spool"
+	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/launch"
 	"halyard.example/kedge/internal/launch/topology"
 	"halyard.example/kedge/internal/ops/console"
@@ -38,7 +40,7 @@ COMMAND is mpirun, mpiexec or srun with its arguments, or a program to start onc
 for each rank. Unless agents already serve the store, it starts them: in the Slurm
 job, on --hosts, or else on this machine.
 
-On "kedge halt", SIGTERM, SIGINT or SIGUSR1, or as the deadline nears, the job is
+On "kedge halt", SIGTERM, SIGINT, SIGHUP or SIGUSR1, or as the deadline nears, the job is
 advised to take a last checkpoint and exit. A second signal ends the job at once,
 and a third gives up the drain.
 
@@ -95,17 +97,29 @@ func (o *runOptions) run(ctx context.Context, command []string) error {
 	}
 	signals := make(chan os.Signal, 3)
 	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM, syscall.SIGUSR1)
-	say := func(at time.Time, text string) {
-		fmt.Fprintln(os.Stderr, "kedge run:", at.Format("15:04:05.000"), console.Printable(text))
+	if !signal.Ignored(syscall.SIGHUP) { // as under nohup
+		signal.Notify(signals, syscall.SIGHUP)
 	}
+	// The job goes on if whatever reads the log stalls, or ends. It would inherit an ignored signal.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	var log *spool.Writer
+	say := func(at time.Time, text string) {
+		fmt.Fprintln(log, "kedge run:", at.Format("15:04:05.000"), console.Printable(text))
+	}
+	log = spool.New(os.Stderr, func(lines int) {
+		say(time.Now(), fmt.Sprintf("%d lines of this log were lost, as its reader fell behind", lines))
+	})
+	o.Log = log
 	o.Command, o.Signals, o.Stdin, o.Stdout, o.Stderr = command, signals, os.Stdin, os.Stdout, os.Stderr
 	o.OnEvent = func(e launch.Event) { say(e.Time, e.Text) }
 
+	go tick.Collect(ctx)
 	// A signal starts an orderly stop, so it must not cancel the work.
 	result, err := launch.Run(context.WithoutCancel(ctx), o.Config)
 	if result.Reason != "" {
 		say(time.Now(), result.String())
 	}
+	log.Close()
 	if err == nil && result.Outcome != launch.Finished {
 		os.Exit(int(result.Outcome))
 	}

@@ -12,8 +12,8 @@ import (
 func init() {
 	root.AddCommand(&cobra.Command{
 		Use: "watcher NODE", Hidden: true, Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			return watched.Serve(cmd.Context(), args[0], os.Stdin, os.Stdout)
+		Run: func(cmd *cobra.Command, args []string) {
+			watched.Serve(cmd.Context(), args[0], os.Stdin, os.Stdout)
 		},
 	})
 }

@@ -136,7 +136,7 @@ func (a *agents) relay(log io.Reader) {
 		_, _ = a.config.AgentLog.Write(line)
 		var entry struct{ Level string }
 		if json.Unmarshal(line, &entry) != nil || entry.Level == "ERROR" {
-			fmt.Fprintf(a.config.Stderr, "agents: %s", line)
+			fmt.Fprintf(a.config.Log, "agents: %s", line)
 		}
 	}
 }
@@ -177,7 +177,7 @@ func (a *agents) revive(status *pb.Status, now time.Time) {
 	}
 	for hosts := range slices.Chunk(due, size) {
 		if err := a.start(hosts); err != nil {
-			fmt.Fprintln(a.config.Stderr, "agents:", err)
+			fmt.Fprintln(a.config.Log, "agents:", err)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -95,9 +96,12 @@ func (s *supervisor) fallBack(loop string) bool {
 	if s.retreat.times == 0 || left.Step > s.retreat.from {
 		s.retreat = retreat{from: left.Step, to: left.Step}
 	}
-	to := newestWith(s.status, func(c *pb.CheckpointInfo) bool {
+	earlier := func(c *pb.CheckpointInfo) bool {
 		return c.Step < min(left.Step, s.retreat.to) && c.BundlesUnreachable == 0
-	})
+	}
+	// No try is spent on a checkpoint that has the same NaNs.
+	cleaner := func(c *pb.CheckpointInfo) bool { return earlier(c) && len(c.BlowUps) < len(left.BlowUps) }
+	to := cmp.Or(newestWith(s.status, cleaner), newestWith(s.status, earlier))
 	if to == nil || s.retreat.times >= s.FallBack {
 		return false
 	}

@@ -14,11 +14,12 @@ import (
 	"syscall"
 	"time"
 
+	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/launch/topology"
 )
 
 const (
-	beatEvery = time.Second
+	beatEvery = 2 * time.Second
 	// guardSilence is how long a guard hears no beat before it asks Slurm, and then between questions.
 	guardSilence = 10 * time.Second
 	lastBeat     = "end"
@@ -67,7 +68,7 @@ func beat(ctx context.Context, w io.Writer) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(beatEvery):
+		case <-tick.After(beatEvery):
 			if _, err := io.WriteString(w, "\n"); err != nil {
 				return
 			}

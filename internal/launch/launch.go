@@ -46,7 +46,7 @@ type Config struct {
 	Hosts      []string
 	Shell      []string // runs a command on a host, as ssh does
 	AgentFlags []string
-	AgentLog   io.Writer // every line that the agents log; their errors also go to Stderr
+	AgentLog   io.Writer // every line that the agents log
 	Kedge      string    // the kedge command; default: this program
 
 	MaxFailures int           // crashes in a row with no progress
@@ -66,6 +66,7 @@ type Config struct {
 	Env            []string // added to the job's environment
 	Stdin          *os.File // if it is a regular file, each launch reads it from the start
 	Stdout, Stderr io.Writer
+	Log            io.Writer   // for the agents' errors; it must not block
 	OnEvent        func(Event) // called by one goroutine at a time
 }
 
@@ -165,6 +166,7 @@ func (c *Config) complete() (err error) {
 		c.Kedge, err = os.Executable()
 	}
 	output := new(sync.Mutex)
+	c.Log = shared(c.Log, new(sync.Mutex))
 	c.Stdout, c.Stderr, c.AgentLog = shared(c.Stdout, output), shared(c.Stderr, output), shared(c.AgentLog, output)
 	return err
 }

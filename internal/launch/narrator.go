@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"halyard.example/kedge/internal/format/floats"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/health"
 )
@@ -18,6 +19,7 @@ const (
 
 // narrator finds what the job's log must say of its checkpoints.
 type narrator struct {
+	blowUp   uint64             // the last that was reported
 	resumed  uint64             // the checkpoint last reported as restored
 	refusal  string             // as last reported
 	missed   map[[2]uint64]bool // pins, by their events' epoch and serial
@@ -57,6 +59,7 @@ func (s *supervisor) narrate() {
 	s.narrateResume()
 	s.narrateDraining()
 	s.narratePins()
+	s.narrateBlowUps()
 	if refusal := s.status.Refusal; refusal != "" && refusal != s.narrator.refusal && s.launches > 0 {
 		s.narrator.refusal = refusal
 		s.say("saving", "the job may not begin: %s", refusal)
@@ -83,6 +86,15 @@ func (s *supervisor) narratePins() {
 		if key := [2]uint64{s.status.Epoch, e.Serial}; e.Kind == "pin-missed" && s.first != nil && e.UnixMs >= s.first.NowUnixMs && !s.narrator.missed[key] {
 			s.narrator.missed[key] = true
 			s.say("saving", "step %d: %s", e.Step, e.Detail)
+		}
+	}
+}
+
+func (s *supervisor) narrateBlowUps() {
+	for _, b := range newest(s.status).GetBlowUps() {
+		if b.Id > s.narrator.blowUp {
+			s.narrator.blowUp = b.Id
+			s.say("saving", "%s", floats.Explain(b))
 		}
 	}
 }

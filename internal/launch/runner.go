@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/notice"
 	"halyard.example/kedge/internal/ops/operator"
@@ -19,6 +20,7 @@ import (
 
 const (
 	pollEvery   = 50 * time.Millisecond
+	calmEvery   = 5 * time.Second        // each poll interrupts the ranks beside the leader and this process
 	pollPerNode = 100 * time.Microsecond // a large cluster's status costs its leader more
 )
 
@@ -32,7 +34,7 @@ type runner struct {
 	poller
 	poster *poster
 	waited bool          // status has been told that the job waits
-	wake   chan struct{} // a signal came
+	wake   chan struct{} // a signal came, or news from the leader
 
 	emitting sync.Mutex
 
@@ -77,6 +79,7 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 	defer background.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	background.Go(func() { operator.Watch(ctx, r.Store, r.wake) })
 	rolledBack := make(chan *exit, 1)
 	for answered := false; ; {
 		// The exit is read first, so that the status is newer than its cause.
@@ -137,6 +140,9 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 			}
 		}
 		pause := pollEvery + time.Duration(len(o.status.GetNodes()))*pollPerNode
+		if s.calm(calmEvery) {
+			pause = tick.Until(calmEvery)
+		}
 		select {
 		case <-ctx.Done():
 			return Result{}, ctx.Err()

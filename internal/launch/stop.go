@@ -58,13 +58,13 @@ func (s *stopper) update(o observation, run *pb.RunStatus, step time.Duration) s
 		}
 		return ""
 	}
-	switch lead := s.drainLead() + min(step, s.wait) + s.margin(); {
+	switch {
 	case len(o.signals) > 0:
 		// Schedulers warn of a time limit with SIGUSR1.
 		s.reason, s.requeue = fmt.Sprintf("got a signal (%v)", o.signals[0]), o.signals[0] == syscall.SIGUSR1
 	case run.GetStop():
 		s.reason = "asked by `kedge halt`"
-	case !s.deadline.IsZero() && !o.now.Before(s.deadline.Add(-lead)):
+	case s.due(o.now, step):
 		s.reason = fmt.Sprintf("the deadline is in %v", s.deadline.Sub(o.now).Round(time.Second))
 		if s.drainTakes > 0 {
 			s.reason += fmt.Sprintf(", and a drain takes %v", s.drainTakes.Round(time.Millisecond))
@@ -78,6 +78,11 @@ func (s *stopper) update(o observation, run *pb.RunStatus, step time.Duration) s
 	}
 	s.since, s.runID, s.lastID = o.now, run.GetId(), run.GetLastId()
 	return s.reason
+}
+
+// due reports whether the deadline calls for a stop by then.
+func (s *stopper) due(at time.Time, step time.Duration) bool {
+	return !s.deadline.IsZero() && !at.Before(s.deadline.Add(-s.drainLead()-min(step, s.wait)-s.margin()))
 }
 
 // measure takes the longer of the last whole drain and the one under way. A new

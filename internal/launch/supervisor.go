@@ -152,6 +152,15 @@ func (s *supervisor) run() *pb.RunStatus {
 	return run
 }
 
+// calm reports whether nothing but news from the leader, a signal or the job's exit
+// could call for a decision in the coming while.
+func (s *supervisor) calm(while time.Duration) bool {
+	run := s.run()
+	return s.phase == running && run != nil && s.status.Waiting == "" && run.Connected == run.Size && len(s.layout.down(s.status)) == 0 &&
+		s.watch.died.IsZero() && s.suspended == 0 && s.stop.reason == "" && !s.stop.due(s.now.Add(while), s.watch.longest) &&
+		(s.HangAfter == 0 || s.now.Add(while).Sub(s.watch.heard) < s.HangAfter)
+}
+
 func (s *supervisor) rival(run *pb.RunStatus) bool {
 	return strings.HasPrefix(run.GetId(), runPrefix) && !strings.HasPrefix(run.Id, s.name) && run.Id != s.before.GetRun().GetId()
 }

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"halyard.example/kedge/internal/base/tick"
 )
 
 const limitEvery = time.Minute
@@ -28,7 +30,7 @@ func followTimeLimit(ctx context.Context) (*timeLimit, error) {
 			case <-ctx.Done():
 				return
 			case <-l.stale:
-			case <-time.After(limitEvery):
+			case <-tick.After(limitEvery):
 			}
 			_ = l.read(ctx) // the last answer stands while the controller is away
 		}

@@ -21,6 +21,7 @@ type watchers struct {
 	*job
 	nodes           []watched.Node
 	orders, reports []io.Closer
+	reading         bool // they have put the checkpoint back
 }
 
 // launchWatched returns a job that puts the checkpoint back, runs the program, and saves its sets.
@@ -28,7 +29,8 @@ func (s *site) launchWatched(p plan, env []string) *job {
 	j := newJob(false)
 	ctx, cancel := context.WithCancel(context.Background())
 	j.cancel = cancel
-	j.alive.Go(func() {
+	j.alive.Add(1)
+	go func() {
 		// A child gets its parent-death signal when the thread that started it ends.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
@@ -36,11 +38,13 @@ func (s *site) launchWatched(p plan, env []string) *job {
 		w := &watchers{job: newJob(true)}
 		defer w.stop()
 		e := s.runWatched(ctx, w, p, env)
-		if e.failure == "" {
-			w.stop() // first, so that the supervisor finds the run ended
+		// A relaunch need not wait for watchers that only read. With a node lost, they take seconds to end.
+		if e.failure == "" || !w.reading {
+			w.stop()
 		}
 		j.finish(e)
-	})
+		j.alive.Done()
+	}()
 	return j
 }
 
@@ -58,6 +62,7 @@ func (s *site) runWatched(ctx context.Context, w *watchers, p plan, env []string
 	if err != nil {
 		return failed(err)
 	}
+	w.reading = true
 	program, err := s.startProgram(p, slices.Concat(env, restored))
 	if err != nil {
 		return failed(err)

@@ -20,7 +20,7 @@ func TestWatchedModel(t *testing.T) {
 	}
 	s := startSlurm(t)
 	require.NoError(t, os.Mkdir(s.path("unbroken"), 0o700))
-	plain := s.run("sbatch", "--parsable", "--chdir=unbroken", "--nodes=3", "--ntasks-per-node=2", "--wrap", `srun "$UNCHANGED" . 0 90`)
+	plain := s.run("sbatch", "--parsable", "--chdir=unbroken", "--nodes=3", "--ntasks-per-node=2", "--wrap", `srun "$UNCHANGED" . 0 90 && srun mkdir -p "$KEDGE_AGENT_DIR"`) // for the epilog
 	s.await("an unbroken run", func() bool { return s.state(plain) == "COMPLETED" })
 
 	for _, step := range []int{20, 24, 50, 60} {

@@ -33,6 +33,17 @@ func stampOf(path string) stamp {
 	return stamp{stat.Ino, stat.Size, stat.Mtim.Nano()}
 }
 
+// hasHole reports whether some block of a file has never been written, if its file system tells.
+func hasHole(path string) bool {
+	f, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	hole, err := f.Seek(0, unix.SEEK_HOLE)
+	return err == nil && hole < stampOf(path).bytes
+}
+
 func listFiles(dir string) (paths []string, err error) {
 	entries, err := os.ReadDir(dir)
 	for _, e := range entries {

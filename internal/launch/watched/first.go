@@ -37,9 +37,9 @@ func (w *watcher) firstState(own []string) (belongs func(string) bool, lengths m
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, nil, err
 		}
-		known := json.Unmarshal(text, &first) == nil && first.Store == w.Store && slices.Equal(first.Output, w.Patterns.Output)
+		known := json.Unmarshal(text, &first) == nil && first.Store == w.Store && slices.Equal(first.Output, w.Output)
 		if !known {
-			first = firstNote{Store: w.Store, Output: w.Patterns.Output, Lengths: map[string]int64{}}
+			first = firstNote{Store: w.Store, Output: w.Output, Lengths: map[string]int64{}}
 		}
 		// Between two runs the user may have brought restart files to start from, or shortened an output.
 		for _, output := range where(here, w.isOutput) {

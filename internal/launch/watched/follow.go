@@ -81,7 +81,7 @@ func (s *Session) saveNewest(ctx context.Context, finished bool) (waiting string
 	for _, c := range s.sets.ready() {
 		version, against := c.version, objection{why: c.lacks}
 		if against.why == "" {
-			if against, err = s.save(ctx, c, finished); err != nil {
+			if against, err = s.save(ctx, c); err != nil {
 				return "", err
 			}
 		}
@@ -113,16 +113,16 @@ func (s *Session) sayOnce(text string) {
 }
 
 // save copies a set between two inspections, and commits it if nothing has touched it meanwhile.
-func (s *Session) save(ctx context.Context, c *set, finished bool) (objection, error) {
+func (s *Session) save(ctx context.Context, c *set) (objection, error) {
 	version, shares := c.version, c.divide(len(s.Nodes), s.isShared)
-	if _, against, err := s.inspect(ctx, c, version, finished); err != nil || against.why != "" {
+	if _, against, err := s.inspect(ctx, c, version); err != nil || against.why != "" {
 		return against, err
 	}
 	staged, err := s.ask(ctx, func(i int) order { return order{Verb: stage, Slices: shares[i]} })
 	if err != nil {
 		return objection{}, err
 	}
-	inspected, against, err := s.inspect(ctx, c, version, finished)
+	inspected, against, err := s.inspect(ctx, c, version)
 	if err != nil {
 		return against, err
 	}
@@ -145,13 +145,15 @@ func (s *Session) save(ctx context.Context, c *set, finished bool) (objection, e
 	return against, err
 }
 
-func (s *Session) inspect(ctx context.Context, c *set, version int, finished bool) ([]report, objection, error) {
+func (s *Session) inspect(ctx context.Context, c *set, version int) ([]report, objection, error) {
 	paths := make([][]string, len(s.Nodes))
 	for at, f := range c.files {
 		carer := s.carer(at.node, f.path)
 		paths[carer] = append(paths[carer], f.path)
 	}
-	reports, err := s.ask(ctx, func(i int) order { return order{Verb: inspect, Label: c.label, Paths: sorted(paths[i])} })
+	reports, err := s.ask(ctx, func(i int) order {
+		return order{Verb: inspect, Label: c.label, Proven: c.proven, Paths: sorted(paths[i])}
+	})
 	against := s.objections(reports)
 	switch {
 	case err != nil:
@@ -159,7 +161,7 @@ func (s *Session) inspect(ctx context.Context, c *set, version int, finished boo
 		against = objection{why: "the program wrote over it before it could be read"}
 	case c.version != version:
 		against = objection{"it changed while it was read", true}
-	case against.why == "" && !c.proven && !finished:
+	case against.why == "" && !c.proven:
 		// A writer that died has closed its file too. The model's writers lived to write another set.
 		for i, r := range reports {
 			if r.Processes < s.sets.model.processes[i] {

@@ -32,6 +32,7 @@ type observer struct {
 	pending  map[string]int // each file's place in writes
 	label    string         // of the last write
 	census   int            // the program's processes when that label began; 0 until counted
+	echoes   []int          // watches on that label's files
 	moved    string         // by the last event
 	outputs  map[string]*length
 	initial  map[string]int64 // their sizes at the launch
@@ -59,7 +60,7 @@ func newObserver(m matcher, run string) (*observer, error) {
 		paths: map[int32][]string{}, pending: map[string]int{}, before: map[string]stamp{},
 		outputs: map[string]*length{}, initial: map[string]int64{}, appended: map[string]bool{}, lengths: map[string]map[string]*length{}}
 	for _, dir := range m.dirs() {
-		o.follow(dir, unix.IN_CREATE|unix.IN_CLOSE_WRITE|unix.IN_MOVED_FROM|unix.IN_MOVED_TO|unix.IN_DELETE_SELF|unix.IN_MOVE_SELF)
+		o.follow(dir, unix.IN_OPEN|unix.IN_CREATE|unix.IN_CLOSE_WRITE|unix.IN_MOVED_FROM|unix.IN_MOVED_TO|unix.IN_DELETE_SELF|unix.IN_MOVE_SELF)
 		found, err := listFiles(dir)
 		o.broken = errors.Join(o.broken, err)
 		for _, path := range found {
@@ -67,7 +68,9 @@ func newObserver(m matcher, run string) (*observer, error) {
 				o.followOutput(path)
 				o.initial[path] = stampOf(path).bytes
 			} else if m.isRestart(path) {
-				o.before[path] = stampOf(path)
+				if o.before[path] = stampOf(path); m.rolling {
+					o.echo(path)
+				}
 			}
 		}
 	}
@@ -167,31 +170,32 @@ func (o *observer) drain() {
 func (o *observer) handle(path string, mask uint32) {
 	from := o.moved
 	o.moved = ""
-	n, isRestart := o.restartFile(path)
 	switch {
 	case mask&(unix.IN_DELETE_SELF|unix.IN_MOVE_SELF) != 0:
 		o.broken = fmt.Errorf("the job removed the directory %s, which is watched; have it leave the directory in place", path)
-	case mask&(unix.IN_ISDIR|unix.IN_IGNORED) != 0:
+	case mask&(unix.IN_ISDIR|unix.IN_IGNORED|unix.IN_OPEN) != 0:
 	case mask&unix.IN_MOVED_FROM != 0:
 		o.moved = path
 	case mask&unix.IN_MODIFY != 0:
 		o.outputs[path], o.appended[path] = new(length), true
-	case isRestart:
-		o.wrote(path, n.label, from, mask)
+	case o.isRestart(path):
+		o.wrote(path, from, mask)
 	case mask&unix.IN_CLOSE_WRITE == 0 && o.isOutput(path):
 		o.followOutput(path)
 		o.fresh = append(o.fresh, path)
 	}
 }
 
-func (o *observer) wrote(path, label, from string, mask uint32) {
+func (o *observer) wrote(path, from string, mask uint32) {
 	// Fortran opens a file for writing even to read it.
 	if old, ok := o.before[path]; ok && old == stampOf(path) {
 		return
 	}
 	delete(o.before, path)
-	if label != o.label {
-		o.label, o.census = label, 0
+	n, _ := o.restartFile(path)
+	if n.label != o.label {
+		o.label, o.census = n.label, 0
+		o.forgetEchoes()
 		clear(o.pending) // a rolling name may be in writes already, for an earlier set
 	}
 	if _, ok := o.pending[path]; !ok {
@@ -203,8 +207,30 @@ func (o *observer) wrote(path, label, from string, mask uint32) {
 	}
 	if mask&unix.IN_CREATE == 0 {
 		w.Closes++
+	} else {
+		o.echo(path)
 	}
-	o.markLengths(label)
+	o.markLengths(n.label)
+}
+
+// The kernel merges an event with an equal one just before it, which would hide closes.
+// The events of opens keep one process's closes apart, and an echo those of several.
+// Without one a set may only be saved later, so errors do not matter.
+func (o *observer) echo(path string) {
+	o.control(func(fd int) {
+		if watch, err := unix.InotifyAddWatch(fd, path, unix.IN_CLOSE_WRITE); err == nil && !o.rolling {
+			o.echoes = append(o.echoes, watch)
+		}
+	})
+}
+
+func (o *observer) forgetEchoes() {
+	o.control(func(fd int) {
+		for _, watch := range o.echoes {
+			_, _ = unix.InotifyRmWatch(fd, uint32(watch))
+		}
+	})
+	o.echoes = nil
 }
 
 // keptLabels bounds how many sets may pass before one of them is saved.

@@ -41,12 +41,10 @@ func (w *watcher) fetch() (r report, err error) {
 			return fault.New(fault.Mismatch, "the checkpoint holds %s, which no --watch names; give the patterns that it was saved with", s.Path)
 		}
 		ours, theirs := xxh3.New(), xxh3.New()
-		if stampOf(s.Path).bytes != s.Bytes || copyRange(theirs, s.Path, s.Offset, s.Length) != nil {
-			return nil
-		}
-		err := copyRange(ours, restored, 0, s.Length)
-		same[i] = ours.Sum128() == theirs.Sum128()
-		return err
+		// A file that cannot be read is put back like one that differs.
+		same[i] = stampOf(s.Path).bytes == s.Bytes && copyRange(theirs, s.Path, s.Offset, s.Length) == nil &&
+			copyRange(ours, restored, 0, s.Length) == nil && ours.Sum128() == theirs.Sum128()
+		return nil
 	})
 	for i, s := range w.saved.Slices {
 		if !same[i] {
@@ -73,7 +71,7 @@ func (w *watcher) restore() (*record, error) {
 	}
 	saved := new(record)
 	if err := json.Unmarshal(text, saved); err != nil || saved.Version != recordVersion {
-		return nil, cmp.Or(err, error(fault.New(fault.Invalid, "the set was saved in version %d of the format; use a newer kedge", saved.Version)))
+		return nil, cmp.Or(err, fault.New(fault.Invalid, "the set was saved in version %d of the format; use a newer kedge", saved.Version))
 	}
 	return saved, nil
 }

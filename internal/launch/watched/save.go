@@ -77,6 +77,9 @@ func (w *watcher) inspect(o order) (r report, err error) {
 			return report{Against: s.Path + " changed while it was read", Passing: true}, nil
 		}
 	}
+	if i := slices.IndexFunc(o.Paths, func(path string) bool { return !o.Proven && hasHole(path) }); i >= 0 {
+		return report{Against: "a part of " + o.Paths[i] + " is still unwritten", Passing: true}, nil
+	}
 	own, err := w.own()
 	for _, path := range w.observer.changed(where(own, inSet)) {
 		if _, known := slices.BinarySearch(o.Paths, path); !known {

@@ -47,7 +47,11 @@ type Session struct {
 	sets    *sets
 	last    savedSet
 	said    map[string]bool
+	notes   int
 }
+
+// maxNotes keeps thousands of nodes from each telling the log what they have moved.
+const maxNotes = 8
 
 type arrival struct {
 	node int
@@ -120,7 +124,11 @@ func (s *Session) hear(a arrival) error {
 		return fmt.Errorf("on %s: %s", s.Nodes[a.node].Name, a.Failed)
 	}
 	for _, text := range a.Notes {
-		s.Say(s.Nodes[a.node].Name + " " + text)
+		if s.notes++; s.notes <= maxNotes {
+			s.Say(s.Nodes[a.node].Name + " " + text)
+		} else if s.notes == maxNotes+1 {
+			s.Say("more files were kept in the same way")
+		}
 	}
 	for _, w := range a.Writes {
 		if s.sets.note(a.node, w); s.sets.rewound != "" {

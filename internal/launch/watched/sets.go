@@ -171,13 +171,13 @@ func (s *sets) missing(c *set) string {
 }
 
 // unlike says how a set falls short of the model.
-func (s *sets) unlike(c *set) string {
+func (s *sets) unlike(c *set, counting bool) string {
 	before, now := s.model.sizes(), c.sizes()
 	for at, usual := range s.model.files {
 		switch f := c.files[at]; {
 		case f == nil:
 			return "it has no " + at.part
-		case f.closes < usual.closes:
+		case counting && f.closes < usual.closes:
 			return fmt.Sprintf("%s was closed %d times, and usually %d", f.path, f.closes, usual.closes)
 		case !s.varying[at.part] && now[at.part] != before[at.part]:
 			return fmt.Sprintf("%s has %d bytes, and usually %d", f.path, now[at.part], before[at.part])
@@ -187,7 +187,7 @@ func (s *sets) unlike(c *set) string {
 }
 
 func (s *sets) usual(c *set) bool {
-	if s.model == nil || s.irregular || c.step < s.model.step || len(c.files) != len(s.model.files) || s.missing(c) != "" || s.unlike(c) != "" {
+	if s.model == nil || s.irregular || c.step < s.model.step || len(c.files) != len(s.model.files) || s.missing(c) != "" || s.unlike(c, true) != "" {
 		return false
 	}
 	// Only its size tells that a file which is reopened is finished.
@@ -205,9 +205,9 @@ func (s *sets) finish() {
 		if c.proven {
 			continue
 		}
-		// A script may have hidden the program's failure.
+		// A script may have hidden the program's failure. The size of a file that is overwritten would not show that.
 		if c.proven, c.lacks = true, s.missing(c); c.lacks == "" && s.model != nil && !s.irregular {
-			c.lacks = s.unlike(c)
+			c.lacks = s.unlike(c, s.rolling)
 		}
 	}
 }

@@ -26,7 +26,7 @@ type watcher struct {
 }
 
 // Serve is the watcher of a node, until its orders end.
-func Serve(ctx context.Context, node string, orders io.Reader, reports io.Writer) error {
+func Serve(ctx context.Context, node string, orders io.Reader, reports io.Writer) {
 	out, queue := &sender{w: reports}, make(chan order, 1)
 	ctx, ended := context.WithCancel(ctx)
 	defer ended()
@@ -35,18 +35,19 @@ func Serve(ctx context.Context, node string, orders io.Reader, reports io.Writer
 		// The Session learns of an error from this process's exit.
 		_ = receive(orders, func(to string) bool { return to == node }, func(_ string, o order) { queue <- o })
 	}()
-	done := make(chan error, 1)
-	go func() { done <- new(watcher).serve(ctx, queue, func(r report) error { return out.send(node, r) }) }()
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		new(watcher).serve(ctx, queue, func(r report) error { return out.send(node, r) })
+	}()
 	<-ctx.Done()
 	select {
-	case err := <-done:
-		return err
+	case <-done:
 	case <-time.After(time.Second): // it is in a call that waits for other ranks
-		return nil
 	}
 }
 
-func (w *watcher) serve(ctx context.Context, orders <-chan order, send func(report) error) error {
+func (w *watcher) serve(ctx context.Context, orders <-chan order, send func(report) error) {
 	var news <-chan struct{}
 	var gathered <-chan time.Time
 	for {
@@ -57,7 +58,7 @@ func (w *watcher) serve(ctx context.Context, orders <-chan order, send func(repo
 			if w.k != nil {
 				_ = w.k.Close() // each checkpoint was waited for
 			}
-			return nil
+			return
 		case <-news:
 			news, gathered = nil, time.After(gatherFor)
 			continue

@@ -36,6 +36,7 @@ type order struct {
 	Shared   []string // prepare: the directories that every node sees
 	Label    string   // of the set
 	Step     int64
+	Proven   bool             // inspect
 	Slices   []slice          // stage: to copy; prepare and publish: one of each file to put back
 	Paths    []string         // sorted. prepare: files that are in place; fill: that are not; inspect: the set's; commit: outputs to sync
 	Lengths  map[string]int64 // commit: of the outputs in this node's care

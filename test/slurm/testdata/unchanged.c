@@ -13,7 +13,7 @@
 
 enum { FIELDS = 3, WORDS = 1 << 14, EVERY = 10 };
 static uint64_t state[FIELDS][WORDS], spoilt;
-static int rank;
+static int rank, size;
 
 static void move(int writing, const char *path, void *data, size_t bytes, off_t offset) {
   int fd = open(path, writing ? O_WRONLY | O_CREAT : O_RDWR, 0666);
@@ -26,7 +26,9 @@ static void restart_files(int writing, const char *dir, long step) {
   for (int f = 1; f < FIELDS; f++) move(writing, path, state[f], sizeof state[f], (f - 1) * sizeof state[f]);
   move(writing, path, &spoilt, sizeof spoilt, (FIELDS - 1) * sizeof state[0]);
   snprintf(path, sizeof path, "whole.%06ld", step);
-  move(writing, path, state[0], sizeof state[0], rank * sizeof state[0]);
+  /* From the end, so that the file has its full size from the first. */
+  for (int turn = size - 1; turn >= 0; turn--, MPI_Barrier(MPI_COMM_WORLD))
+    if (turn == rank) move(writing, path, state[0], sizeof state[0], rank * sizeof state[0]);
 }
 
 int main(int argc, char **argv) {
@@ -34,6 +36,7 @@ int main(int argc, char **argv) {
   char hold[32];
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  MPI_Comm_size(MPI_COMM_WORLD, &size);
   FILE *track = rank ? NULL : fopen("track", "a"), *forcing = fopen("poison", "r");
   if (forcing && fscanf(forcing, "%ld", &poison) != 1) return 1;
   for (int i = 0; i < FIELDS * WORDS; i++) state[i / WORDS][i % WORDS] = (uint64_t)rank << 32 | i;
