@@ -37,6 +37,7 @@ func newAgent(life context.Context, c Config, shared store.Store) (*Agent, error
 		return nil, err
 	}
 	a.saver = save.New(a.held, c.Copies)
+	a.saver.IgnoreNaNs = c.IgnoreNaNs
 	a.sources = restore.New(a.held, shared, c.RestoreWait)
 	a.runs = runs.New(runs.Config{Store: c.Store, Keep: c.Keep, Interval: c.Interval}, a.held, a.saver, a.sources)
 	a.tasks = tasks.New(a.held, a.sources)

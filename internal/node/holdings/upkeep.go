@@ -4,13 +4,9 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
-	"time"
 
 	"halyard.example/kedge/internal/base/tick"
 )
-
-// tendInterval is how soon the agent sees what others have done to its disk.
-const tendInterval = 2 * time.Second
 
 // tendDisk follows the free space, undoes the work of cleaners, and leaves word for
 // later jobs of what they may delete. It ends with the agent.
@@ -19,7 +15,7 @@ func (set *Set) tendDisk() {
 	var ordered, failing bool
 	for set.Life.Err() == nil {
 		select {
-		case <-tick.After(tendInterval):
+		case <-tick.After(tick.Chores):
 		case <-set.Life.Done():
 		}
 		err := set.Disk.Tend()

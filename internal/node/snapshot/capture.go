@@ -85,7 +85,7 @@ func (c *capture) fill(connected context.Context) *Skipped {
 	})
 	startMemory := sync.OnceFunc(func() { workers.Go(func() { c.copyMemory(ctx) }) })
 
-	spare := c.session.hasSpareCore(c.bytes)
+	spare := c.Spare()
 	gone, poll, advanced := connected.Done(), shortestPoll, time.Now()
 	for {
 		select {
