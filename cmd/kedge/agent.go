@@ -12,7 +12,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"halyard.example/kedge/internal/base/spool"
+	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/base/units"
+	"halyard.example/kedge/internal/format/retention"
 	"halyard.example/kedge/internal/node/agent"
 )
 
@@ -54,6 +56,7 @@ from --topology, or from Slurm's topology.`,
 			log := spool.New(cmd.ErrOrStderr(), func(lines int) { c.Log.Warn("the log's reader fell behind", "lines_lost", lines) })
 			defer log.Close()
 			c.Log = slog.New(slog.NewJSONHandler(log, nil))
+			go tick.Collect(cmd.Context())
 			return agent.Run(cmd.Context(), c)
 		},
 	}
@@ -67,7 +70,8 @@ from --topology, or from Slurm's topology.`,
 	f.Var((*units.Size)(&c.Memory), "memory", "memory for snapshots, such as 64GiB; more keeps more checkpoints in it (default what the state needs)")
 	f.Var((*units.Size)(&c.Disk), "disk", "cap on --dir (default nine tenths of its free space)")
 	f.IntVar(&c.Keep, "keep", c.Keep, "saved checkpoints to keep")
-	f.IntVar(&c.KeepDurable, "keep-durable", c.KeepDurable, "durable checkpoints to keep in the store")
+	f.Var(&c.KeepRule, "keep-durable", retention.Usage)
+	f.BoolVar(&c.IgnoreNaNs, "ignore-nans", false, "do not pin the last clean checkpoint when a float region gains NaNs or infinities")
 	f.IntVar(&c.Copies, "copies", c.Copies, "domains that hold each shard: 2 or 3")
 	f.Var((*intervalFlag)(&c.Interval), "interval", "how often to advise a checkpoint, or auto to follow the measured cost and failure rate")
 	f.DurationVar(&c.RestoreWait, "restore-wait", c.RestoreWait, "how long a restore waits for an unreachable copy before it takes an older checkpoint")

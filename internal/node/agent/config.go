@@ -31,7 +31,7 @@ type Config struct {
 	Diskless, IgnoreNaNs         bool
 	KeepRule                     retention.Rule
 	Wire                         transfer.Wire
-	Keep, KeepDurable, Copies    int
+	Keep, Copies                 int
 	Nodes, StoreSlots            int
 	RestoreWait, AttemptDeadline time.Duration
 	Heartbeat                    time.Duration // 0: by the size of the cluster
@@ -44,7 +44,7 @@ type Config struct {
 // Defaults returns the settings of an agent that is given no flags.
 func Defaults() Config {
 	c := Config{
-		Listen: ":0", Keep: 2, KeepDurable: 2, Copies: 2, KeepRule: retention.Rule{Last: 2},
+		Listen: ":0", Keep: 2, Copies: 2, KeepRule: retention.Rule{Last: 2},
 		RestoreWait: 30 * time.Second, AttemptDeadline: 2 * time.Minute, Interval: 5 * time.Minute,
 	}
 	if job := os.Getenv("SLURM_JOB_ID"); job != "" {
@@ -63,7 +63,6 @@ func (c *Config) complete() error {
 		text   string
 	}{
 		{c.Keep < 1 || c.Keep > maxKeep, fmt.Sprintf("--keep must be from 1 to %d", maxKeep)},
-		{c.KeepDurable < 1 || c.KeepDurable > maxKeep, fmt.Sprintf("--keep-durable must be from 1 to %d", maxKeep)},
 		{c.Copies < 2 || c.Copies > 3, "--copies must be 2 or 3"},
 		{c.Nodes < 0 || c.StoreSlots < 0, "--nodes and --store-slots cannot be negative"},
 		{c.Heartbeat < 0 || c.Heartbeat > 4*time.Second, "--heartbeat must be 4s at most"},
@@ -114,15 +113,11 @@ func defaultDir() (string, error) {
 }
 
 func (c *Config) hello(control, data string) *pb.Hello {
-	rule := c.KeepRule
-	if c.KeepDurable != Defaults().KeepDurable {
-		rule.Last = c.KeepDurable
-	}
 	return &pb.Hello{
 		Name: c.Name, Domain: c.Domain, Host: c.Host, Socket: c.Socket, Diskless: c.Diskless, Allocation: c.Allocation,
 		ControlAddress: control, DataAddress: data, PlainWire: c.Wire == transfer.Plain,
 		Settings: &pb.Settings{
-			Keep: uint32(c.Keep), KeepDurable: uint32(rule.Last), KeepRule: rule.String(), Copies: uint32(c.Copies),
+			Keep: uint32(c.Keep), KeepDurable: uint32(c.KeepRule.Last), KeepRule: c.KeepRule.String(), Copies: uint32(c.Copies),
 			HeartbeatMs:   c.Heartbeat.Milliseconds(),
 			RestoreWaitMs: c.RestoreWait.Milliseconds(), AttemptDeadlineMs: c.AttemptDeadline.Milliseconds(),
 			IntervalMs: c.Interval.Milliseconds(), DrainBytesPerS: c.DrainRate,
