@@ -21,9 +21,42 @@ type Limits struct {
 
 // Retention is what garbage collection must leave.
 type Retention struct {
-	Collect []uint64            // to forget
-	Local   map[uint64]bool     // whose copies stay on the nodes
-	Why     map[uint64][]string // each of the others is kept
+	Collect []uint64        // to forget
+	Local   map[uint64]bool // whose copies stay on the nodes
+
+	limits  Limits
+	reasons []reasons  // of those that stay
+	firsts  [][]uint64 // for each term
+}
+
+// reasons says why a checkpoint stays, apart from the terms.
+type reasons struct {
+	id                                                        uint64
+	lastSaved, lastDurable, pinned, owed, draining, restoring bool
+}
+
+// Why returns each reason for which a checkpoint stays.
+func (r Retention) Why(id uint64) (all []string) {
+	i := slices.IndexFunc(r.reasons, func(why reasons) bool { return why.id == id })
+	if i < 0 {
+		return nil
+	}
+	because := func(applies bool, text string) {
+		if applies {
+			all = append(all, text)
+		}
+	}
+	why := r.reasons[i]
+	because(why.lastSaved, fmt.Sprintf("last %d saved", r.limits.Saved))
+	because(why.lastDurable, fmt.Sprintf("last %d durable", r.limits.Durable.Last))
+	for i, term := range r.limits.Durable.Terms {
+		because(slices.Contains(r.firsts[i], id), term.String())
+	}
+	because(why.pinned, "pinned")
+	because(why.owed, "owed to the store")
+	because(why.draining, "draining")
+	because(why.restoring, "restoring")
+	return all
 }
 
 // Rule returns the store's rule for durable checkpoints.
@@ -39,42 +72,28 @@ func Keeping(saved int, durable retention.Rule) *pb.Entry {
 // not counted, and so is one that was passed over. Of those that were released,
 // only the store's copies count as the last saved.
 func (c Catalog) Retained(limits Limits, whole Whole) Retention {
-	r := Retention{Local: map[uint64]bool{}, Why: map[uint64][]string{}}
+	limits.Saved, limits.Durable.Last = max(1, limits.Saved), max(1, limits.Durable.Last)
+	r := Retention{Local: map[uint64]bool{}, limits: limits, reasons: make([]reasons, 0, len(c.Checkpoints))}
 	counts := func(k *pb.Checkpoint) bool { return alive(k) && whole(k) }
 	for _, term := range limits.Durable.Terms {
-		name := term.String()
-		for _, k := range c.firsts(term, (*pb.Checkpoint).GetManifest, func(k *pb.Checkpoint) bool { return k.Durable && counts(k) }) {
-			r.Why[k.Record.Id] = append(r.Why[k.Record.Id], name)
-		}
+		r.firsts = append(r.firsts, c.firsts(term, (*pb.Checkpoint).GetManifest, func(k *pb.Checkpoint) bool { return k.Durable && counts(k) }))
 	}
-	keep, keepDurable := max(1, limits.Saved), max(1, limits.Durable.Last)
-	lastSaved, lastDurable := fmt.Sprintf("last %d saved", keep), fmt.Sprintf("last %d durable", keepDurable)
 	owed, saved, durable, waiting := c.owedBy(limits.Durable, whole), 0, 0, 0
 	for _, k := range slices.Backward(c.Checkpoints) {
 		id := k.Record.Id
-		var why []string
-		because := func(applies bool, reason string) bool {
-			if applies {
-				why = append(why, reason)
-			}
-			return applies
-		}
 		held := id > c.Released
-		recent := because(saved < keep && (held || k.Manifest), lastSaved)
-		recent = because(id == c.Drain.Id && (held || k.Manifest), "draining") || recent
-		chosen := because(id == c.Run.GetChosen(), "restoring")
-		because(k.Manifest && durable < keepDurable, lastDurable)
-		because(c.Pinned(id), "pinned")
-		if slices.Contains(owed, id) && (len(why) > 0 || waiting < limits.Owed) {
-			if len(why) == 0 {
-				waiting++
-			}
-			why = append(why, "owed to the store")
+		why := reasons{
+			id: id, lastSaved: saved < limits.Saved && (held || k.Manifest), lastDurable: k.Manifest && durable < limits.Durable.Last,
+			pinned: c.Pinned(id), draining: id == c.Drain.Id && (held || k.Manifest), restoring: id == c.Run.GetChosen(),
+		}
+		stays := why != reasons{id: id} || slices.ContainsFunc(r.firsts, func(ids []uint64) bool { return slices.Contains(ids, id) })
+		if why.owed = slices.Contains(owed, id); why.owed && !stays && waiting < limits.Owed {
+			stays, waiting = true, waiting+1
 		}
 		// What is missing today may be back tomorrow, and then needs the rest of its copies.
-		wanted := !k.Lost || c.Pinned(id) || saved == 0 && !k.PassedOver
-		if why = append(why, r.Why[id]...); len(why) > 0 {
-			r.Why[id], r.Local[id] = why, wanted && (recent && held || chosen || !k.Durable)
+		wanted := !k.Lost || why.pinned || saved == 0 && !k.PassedOver
+		if stays {
+			r.reasons, r.Local[id] = append(r.reasons, why), wanted && ((why.lastSaved || why.draining) && held || why.restoring || !k.Durable)
 		} else {
 			r.Collect = append(r.Collect, id)
 		}
@@ -93,17 +112,12 @@ func (c Catalog) InStore() Retention {
 	return c.Retained(Limits{Saved: int(c.Next.Keep), Durable: c.Rule()}, (*pb.Checkpoint).GetDurable)
 }
 
-// Retain is Retained with the store's terms.
-func (c Catalog) Retain(keep, keepDurable int, whole Whole) Retention {
-	return c.Retained(Limits{Saved: keep, Durable: c.Rule().Union(retention.Rule{Last: keepDurable})}, whole)
-}
-
 // alive reports whether the job may go on from k.
 func alive(k *pb.Checkpoint) bool { return k.Saved && !k.Lost && !k.PassedOver }
 
 // firsts returns, among some checkpoints, the first of each of a term's last periods, newest first. One that
 // does not count stays beside the one that replaces it, so a rollback deletes nothing until the job has gone on.
-func (c Catalog) firsts(term retention.Term, among, counts func(*pb.Checkpoint) bool) (kept []*pb.Checkpoint) {
+func (c Catalog) firsts(term retention.Term, among, counts func(*pb.Checkpoint) bool) (ids []uint64) {
 	var all []*pb.Checkpoint
 	var counted, passed *pb.Checkpoint // the last of each so far
 	samePeriod := func(a, b *pb.Checkpoint) bool {
@@ -130,13 +144,13 @@ func (c Catalog) firsts(term retention.Term, among, counts func(*pb.Checkpoint) 
 				continue
 			}
 		}
-		if kept = append(kept, k); counts(k) {
+		if ids = append(ids, k.Record.Id); counts(k) {
 			if periods++; periods == term.Count {
 				break
 			}
 		}
 	}
-	return kept
+	return ids
 }
 
 // Owed returns the checkpoints that the rule names by their steps, and that the store lacks.
@@ -148,9 +162,9 @@ func (c Catalog) owedBy(rule retention.Rule, whole Whole) (ids []uint64) {
 		if term.Steps == 0 {
 			continue
 		}
-		for _, k := range c.firsts(term, alive, whole) {
-			if !k.Manifest {
-				ids = append(ids, k.Record.Id)
+		for _, id := range c.firsts(term, alive, whole) {
+			if !c.Find(id).Manifest {
+				ids = append(ids, id)
 			}
 		}
 	}
@@ -179,4 +193,9 @@ func (c Catalog) replaceRule(command *pb.Command, reach Reach) (*Change, error) 
 		return nil, fault.New(fault.Invalid, "nothing was changed, since %v would delete the checkpoints of steps %v; pin those that you need, and give --yes", rule, steps)
 	}
 	return change, nil
+}
+
+// Retain is Retained with no terms.
+func (c Catalog) Retain(keep, keepDurable int, whole Whole) Retention {
+	return c.Retained(Limits{Saved: keep, Durable: retention.Rule{Last: keepDurable}}, whole)
 }

@@ -177,7 +177,10 @@ func TestRetentionAgreesWithANaiveModel(t *testing.T) {
 			for id := range left {
 				require.True(t, want[id] || j.Pinned(id), "%d is kept for no reason", id)
 			}
-			require.Len(t, j.Retained(j.limits, notLost).Why, len(j.Checkpoints), "each has a reason")
+			kept := j.Retained(j.limits, notLost)
+			for _, k := range j.Checkpoints {
+				require.NotEmpty(t, kept.Why(k.Record.Id))
+			}
 		}
 	})
 }

@@ -24,7 +24,6 @@ func (c *Coordinator) collect() {
 	} else if !c.cat.Recalled {
 		return
 	}
-	c.mergeRules()
 	c.holdClean()
 	c.extendRule()
 	retention := c.retention()

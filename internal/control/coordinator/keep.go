@@ -21,8 +21,11 @@ type keepState struct {
 // mergeRules works out what the agents ask to keep.
 func (c *Coordinator) mergeRules() {
 	c.askedRule = retention.Rule{}
+	seen := map[string]bool{"": true}
 	merge := func(s *pb.Settings) {
-		c.askedRule.Last = max(c.askedRule.Last, int(s.GetKeepDurable()))
+		if c.askedRule.Last = max(c.askedRule.Last, int(s.GetKeepDurable())); !seen[s.GetKeepRule()] {
+			c.askedRule, seen[s.KeepRule] = c.askedRule.Union(retention.Stored(s.KeepRule)), true
+		}
 	}
 	merge(c.settings())
 	for _, n := range c.all {
@@ -128,5 +131,5 @@ func (c *Coordinator) holdClean() {
 
 // explain adds to info why k is kept, and what has gone wrong in it.
 func (c *Coordinator) explain(k *pb.Checkpoint, info *pb.CheckpointInfo) {
-	info.KeptFor, info.BlowUps = c.kept.Why[k.Record.Id], c.cat.BlowUps(k.Record)
+	info.KeptFor, info.BlowUps = c.kept.Why(k.Record.Id), c.cat.BlowUps(k.Record)
 }

@@ -108,6 +108,9 @@ func Parse(text string) (Rule, error) {
 
 // Stored reads what String wrote. The empty text is the rule that keeps nothing.
 func Stored(text string) (rule Rule) {
+	if last, err := strconv.Atoi(text); err == nil {
+		return Rule{Last: last} // a leader reads it at every step
+	}
 	for part := range strings.SplitSeq(text, ",") {
 		one, _ := parsePart(part) // it was checked before it was written
 		rule = rule.Union(one)

@@ -11,6 +11,7 @@ import (
 	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/epoch"
+	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/plainjson"
 	"halyard.example/kedge/internal/ops/stored"
@@ -113,6 +114,7 @@ func (c *Console) Halt(ctx context.Context) error {
 func (c *Console) Recover(ctx context.Context) error {
 	limited, cancel := c.limit(ctx)
 	defer cancel()
+	before, _, _ := ledger.LastGood(limited, c.client.Store()) // Salvage deals with a log that cannot be read
 	salvaged, err := epoch.Salvage(limited, c.client.Store(), rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	if err != nil {
 		return timedOut(limited, err)
@@ -120,6 +122,10 @@ func (c *Console) Recover(ctx context.Context) error {
 	if salvaged {
 		c.remark("the store's log was damaged or did not match its checkpoints, and is rebuilt from their manifests. Nothing was deleted. " +
 			"Pins, unpins and resets in the part that is gone must be given again; unpin what is `found by kedge recover` once you do not need it")
+		if after, err := ledger.Read(limited, c.client.Store()); err == nil && after.Floor < before.GetFloor() {
+			c.remark("checkpoint %d was the newest durable one, but its files are not in the store, so the job may resume from an older one. "+
+				"If they are still being copied, let that finish and run `kedge recover` again", before.Floor)
+		}
 	}
 	answer, err := c.do(ctx, &pb.Command{Verb: pb.Command_RECOVER})
 	if fault.CodeOf(err) == fault.NoAgent && limited.Err() == nil {

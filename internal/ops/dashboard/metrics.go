@@ -8,7 +8,7 @@ import (
 )
 
 // skipCauses start at zero, or increase() would miss the first skip of each.
-var skipCauses = []string{"memory", "disk", "stalled", "void", "step", "rank", "partner", "node", "store", "unrestored", "deadline", "replaced"}
+var skipCauses = []string{"memory", "disk", "stalled", "void", "step", "rank", "partner", "node", "store", "unrestored", "deadline", "replaced", "layout"}
 
 // metrics collects from one look at the job.
 type metrics struct {
@@ -114,8 +114,9 @@ func (out sink) totals(t *pb.Totals, h *health.Summary) {
 	out.counter("restores", "Restores that finished.", float64(t.GetRestores()))
 	out.counter("failures", "Runs that ended without closing.", float64(t.GetFailures()))
 	out.counter("pause_seconds", "The slowest rank's pauses and stalls.", float64(t.GetPauseUs())/1e6)
+	out.counter("slowdown_seconds", "What the agents' work took from the ranks' cores, on the busiest node.", float64(t.GetSlowdownUs())/1e6)
 	out.counter("redone_seconds", "Time from each restored checkpoint to the end of its restore.", seconds(t.GetRedoneMs()))
-	out.gauge("runtime_lost_ratio", "Pauses and redone work, as a share of the epoch's runtime.", h.RuntimeLost)
+	out.gauge("runtime_lost_ratio", "Pauses, slowdown and redone work, as a share of the epoch's runtime.", h.RuntimeLost)
 	skips := map[string]uint64{}
 	for _, cause := range skipCauses {
 		skips[cause] = 0

@@ -39,7 +39,7 @@ type Summary struct {
 	BlowUps        int     `json:"blow_ups"`         // gains of NaNs or infinities that the newest checkpoint comes after
 	DrainLeftMs    int64   `json:"drain_left_ms"`    // 0: idle or unknown
 	ElapsedMs      int64   `json:"elapsed_ms"`
-	RuntimeLost    float64 `json:"runtime_lost"` // pauses and redone work, as a share of ElapsedMs
+	RuntimeLost    float64 `json:"runtime_lost"` // pauses, slowdown and redone work, as a share of ElapsedMs
 
 	NodesUp int    `json:"nodes_up"`
 	Domains int    `json:"domains_up"`
@@ -161,6 +161,6 @@ func (m *Summary) addRuntime(s *pb.Status) {
 		}
 	}
 	if m.ElapsedMs = max(0, end-t.SinceUnixMs); m.ElapsedMs > 0 {
-		m.RuntimeLost = min(1, (float64(t.PauseUs)/1000+float64(t.RedoneMs))/float64(m.ElapsedMs))
+		m.RuntimeLost = min(1, (float64(t.PauseUs+t.SlowdownUs)/1000+float64(t.RedoneMs))/float64(m.ElapsedMs))
 	}
 }

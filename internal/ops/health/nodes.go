@@ -16,7 +16,7 @@ const (
 )
 
 // blameless skips name the node that noticed, while the fault lies elsewhere.
-var blameless = []string{"partner", "store", "unrestored", "replaced"}
+var blameless = []string{"partner", "store", "unrestored", "replaced", "layout"}
 
 // Tier is the use of memory or disk on the nodes that are up.
 type Tier struct {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/format/retention"
 )
 
 func large() Config {
@@ -104,4 +105,14 @@ func TestAnInterruptEndsTheSimulation(t *testing.T) {
 	cancel()
 	_, err := Make(ctx, large())
 	require.ErrorIs(t, err, context.Canceled)
+}
+
+func TestThinnedCheckpointsTakeTheirSpace(t *testing.T) {
+	c := large()
+	c.Runs, c.KeepTerms = 1, retention.Stored("6h:4,1d:7").Terms
+	require.EqualValues(t, (3+4+7-1)*2048*40e9, simulated(t, c).StoreBytes, "one is the first of both its periods")
+	c.KeepTerms = retention.Stored("9000steps:5").Terms
+	require.ErrorContains(t, c.validate(), "--step")
+	c.Step = time.Second
+	require.GreaterOrEqual(t, simulated(t, c).StoreBytes, int64((2+5)*2048*40e9))
 }

@@ -80,10 +80,10 @@ func List(ctx context.Context, st store.Store) ([]*Checkpoint, error) {
 		all = append(all, k)
 	}
 	cat := catalog.New(entry, manifests)
-	why := cat.InStore().Why
+	kept := cat.InStore()
 	for _, k := range all {
 		if k.Info.BlowUps = cat.BlowUps(cat.Find(k.Info.Id).Record); entry.KeepRule != "" {
-			k.Info.KeptFor = why[k.Info.Id]
+			k.Info.KeptFor = kept.Why(k.Info.Id)
 		}
 	}
 	return all, match(ctx, st, entry)
