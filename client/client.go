@@ -196,6 +196,14 @@ func (c *Client) Describe(name, description string) error {
 	return c.result(C.kedge_describe(c.k, s.add(name), s.add(description)))
 }
 
+// ProtectOutput records the length of an appended file with each checkpoint, and has a
+// restore cut it back. Call it before Restore, on the one rank that writes the file.
+func (c *Client) ProtectOutput(path string) error {
+	var s cStrings
+	defer s.free()
+	return c.result(C.kedge_protect_output(c.k, s.add(path)))
+}
+
 // Unprotect leaves a name out of later checkpoints on purpose: a region, a saved
 // region that was not restored, or a file that will not be written after all.
 func (c *Client) Unprotect(name string) error {

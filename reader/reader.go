@@ -7,6 +7,7 @@ package reader
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -108,11 +109,15 @@ func open(ctx context.Context, st store.Store, id uint64) (*Checkpoint, error) {
 	if err != nil {
 		return nil, err
 	}
+	var record *pb.Record
 	entry, err := choose(log.Durable, id)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		record, err = ledger.ReadManifest(ctx, st, entry)
 	}
-	record, err := ledger.ReadManifest(ctx, st, entry)
+	// A log that does not match the data may call an old checkpoint the newest, or list one that is gone.
+	if id == 0 || err != nil {
+		err = cmp.Or(ledger.MatchAtRest(ctx, st, log), err)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -15,12 +15,6 @@
 
 static const char remapped[] = "a region was freed, moved or discarded before its copy had finished; call kedge_unprotect first";
 
-void kdg_drop_guard(kedge_t *k, const char *why) {
-  kdg_close(&(int){atomic_exchange(&k->uffd, -1)});
-  snprintf(k->no_cow, sizeof k->no_cow, "%s", why);
-  kdg_wake(k); /* the helper's poll keeps the descriptor alive */
-}
-
 /* Never the user-mode-only kind, with which read(2) into a region would fail. */
 void kdg_open_guard(kedge_t *k) {
   int device = open("/dev/userfaultfd", O_RDWR | O_CLOEXEC), flags = O_CLOEXEC | O_NONBLOCK;

@@ -190,6 +190,7 @@ struct kedge {
   struct mapping mappings[MAPPINGS];
 };
 
+static inline bool kdg_is_open(const kedge_t *k) { return k->snapshot.view.table; }
 static inline uint64_t kdg_min(uint64_t a, uint64_t b) { return a < b ? a : b; }
 static inline uint64_t kdg_max(uint64_t a, uint64_t b) { return a > b ? a : b; }
 static inline uint64_t kdg_down(uint64_t n, uint64_t unit) { return n / unit * unit; }
@@ -298,19 +299,25 @@ struct mapping *kdg_map(kedge_t *k, const struct message *m, int fd);
 void kdg_populate(struct mapping *m, uint64_t offset, uint64_t bytes);
 void kdg_unmap_all(kedge_t *k);
 
+/* snapshot.c */
+void kdg_drop_guard(kedge_t *k, const char *why);
+void kdg_end_snapshot(kedge_t *k, enum phase phase);
+void kdg_void(kedge_t *k, const char *why);
+
 /* chunks.c. `trusted` is memory that no other thread can be unmapping. */
+bool kdg_copy_if_free(kedge_t *k, uint32_t chunk, struct range trusted);
 void kdg_secure(kedge_t *k, uint64_t offset, uint64_t bytes, struct range trusted);
 void kdg_read_ahead(kedge_t *k, uint64_t offset, uint64_t end, struct range trusted);
 bool kdg_is_secure(const struct snapshot *s, uint64_t offset, uint64_t bytes);
+
+/* finish.c */
 void kdg_drain_step(kedge_t *k);
 void kdg_release(kedge_t *k, const struct item *region);
 void kdg_finish(kedge_t *k);
-void kdg_void(kedge_t *k, const char *why);
 void kdg_orphan(kedge_t *k);
 
 /* guard.c */
 void kdg_open_guard(kedge_t *k);
-void kdg_drop_guard(kedge_t *k, const char *why);
 bool kdg_guard(kedge_t *k);
 void kdg_lift(kedge_t *k, uint64_t offset, uint64_t bytes);
 void kdg_unguard(kedge_t *k);
@@ -319,6 +326,8 @@ void kdg_serve_faults(kedge_t *k);
 /* helper.c */
 int kdg_start_helper(kedge_t *k);
 void kdg_stop_helper(kedge_t *k);
+
+/* chores.c */
 void kdg_wake(kedge_t *k);
 void kdg_wake_soon(kedge_t *k);
 void kdg_expect(kedge_t *k);

@@ -235,6 +235,8 @@ static int restore(kedge_t *k, kedge_info_t *info) {
   return KEDGE_OK;
 }
 
+int kedge_protect_output(kedge_t *k, const char *path) { return k ? kdg_protect_output(k, &k->outputs, path) : KEDGE_EINVAL; }
+
 int kedge_restore(kedge_t *k, kedge_info_t *info) {
   if (info) *info = (kedge_info_t){0};
   int code = kdg_usable(k);

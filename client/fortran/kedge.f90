@@ -8,7 +8,7 @@ module kedge
   private
 
   public :: kedge_info_t, kedge_open, kedge_open_mpi, kedge_close, kedge_error
-  public :: kedge_protect, kedge_protect_block, kedge_protect_same, kedge_uncovered
+  public :: kedge_protect, kedge_protect_block, kedge_protect_same, kedge_protect_output, kedge_uncovered
   public :: kedge_unprotect, kedge_checkpoint, kedge_skip, kedge_before_write, kedge_wait
   public :: kedge_status, kedge_advise, kedge_advise_mpi
   public :: kedge_probe, kedge_saved_size, kedge_saved_entry, kedge_restore, kedge_write_path, kedge_read_path
@@ -138,6 +138,13 @@ contains
     character(:), allocatable :: message
     message = from_c_pointer(c_error(k%core))
   end function
+
+  subroutine kedge_protect_output(k, path, ierr)
+    type(kedge_t), intent(inout) :: k
+    character(*), intent(in) :: path
+    integer, intent(out) :: ierr
+    ierr = c_protect_output(k%core, to_c(path))
+  end subroutine
 
   subroutine kedge_unprotect(k, name, ierr)
     type(kedge_t), intent(inout) :: k

@@ -45,6 +45,12 @@ module kedge_c
       type(c_ptr), value :: k
     end function
 
+    integer(c_int) function c_protect_output(k, path) bind(c, name='kedge_protect_output')
+      import
+      type(c_ptr), value :: k
+      character(kind=c_char), intent(in) :: path(*)
+    end function
+
     integer(c_int) function c_unprotect(k, name) bind(c, name='kedge_unprotect')
       import
       type(c_ptr), value :: k

@@ -162,6 +162,13 @@ class Client:
         else:
             self._hold(name, data)
 
+    def protect_output(self, path: str | os.PathLike[str]) -> None:
+        """Records the length of an appended file with each checkpoint, and has a restore cut it back.
+
+        Call it before restore, on the one rank that writes the file, and flush the file before each checkpoint.
+        """
+        self._check(self._lib.kedge_protect_output(self._handle, _text(path)))
+
     def unprotect(self, name: str) -> None:
         """Leaves out of later checkpoints a region, a saved one that was not restored, or an unwritten file."""
         self._check(self._lib.kedge_unprotect(self._handle, _text(name)))
@@ -252,7 +259,7 @@ class Client:
         info = _core.Info()
         if not self._found(self._lib.kedge_restore(self._handle, info)):
             return None
-        if any(place.is_block and self.uncovered(name) for name, place in self._places.items()):
+        if any(self._places[name].is_block and self.uncovered(name) for name in self._regions):
             warnings.warn(self._message(), stacklevel=2)
         return Info(info.id, info.step)
 

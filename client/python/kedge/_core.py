@@ -73,6 +73,7 @@ def library() -> ctypes.CDLL:
     lib.kedge_protect_block.argtypes = (*lib.kedge_protect_array.argtypes, POINTER(Block))
     lib.kedge_uncovered.argtypes = (handle, c_char_p, POINTER(c_int64))
     lib.kedge_refuse.argtypes = (handle, c_char_p, c_char_p)
+    lib.kedge_protect_output.argtypes = (handle, c_char_p)
     lib.kedge_unprotect.argtypes = (handle, c_char_p)
     lib.kedge_checkpoint.argtypes = (handle, c_int64, c_uint)
     lib.kedge_skip.argtypes = (handle, c_char_p)

@@ -207,9 +207,10 @@ func (r *run) learn(o *pb.Outcome) {
 		r.outcomes[o.Seq] = o
 		r.status.Skips++
 		r.status.SkipReason = o.Skip.Detail
-		if o.Skip.Cause == "unrestored" {
+		switch o.Skip.Cause {
+		case "unrestored":
 			r.unsafe = fault.New(fault.Unsafe, "%s", o.Skip.Detail)
-		} else if o.Skip.Cause == "layout" {
+		case "layout":
 			r.misdescribed = fault.New(fault.Invalid, "%s", o.Skip.Detail)
 		}
 	}

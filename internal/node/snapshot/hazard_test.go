@@ -299,7 +299,7 @@ func waitUntil(t *testing.T, condition func() bool) {
 func helperOf(pid int) string {
 	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*", pid))
 	for _, thread := range threads {
-		if name, _ := os.ReadFile(thread + "/comm"); string(name) == helperName {
+		if name, _ := os.ReadFile(thread + "/comm"); string(name) == "kedge-helper\n" {
 			return thread
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"net"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -32,7 +31,6 @@ type server struct {
 	readRank func(pid int, to []byte, from uintptr) error
 	log      *slog.Logger
 	tasks    sync.WaitGroup
-	sessions atomic.Int64
 	copiers  chan struct{} // a token for each chunk that is being copied
 	sweeps   chan struct{}
 }

@@ -29,7 +29,6 @@ type session struct {
 	rank       Rank
 	page       *statusPage
 	ended      chan struct{} // the rank has ended a snapshot
-	cores      cores
 
 	captures []*capture // that may still be undecided
 	layout   *layout    // of the latest
@@ -115,8 +114,6 @@ func (s *session) open(m *message) (*statusPage, error) {
 }
 
 func (s *session) run() {
-	s.sessions.Add(1)
-	defer s.sessions.Add(-1)
 	connected, disconnect := context.WithCancel(s.alive)
 	requests, sideDone := make(chan request), make(chan struct{})
 	s.tasks.Go(func() { s.read(connected, requests) })

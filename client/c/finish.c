@@ -1,0 +1,53 @@
+/* Brings an open snapshot to its seal: the chunks that are left, and then the guard. */
+#include "internal.h"
+
+static const struct range everything = {0, UINT64_MAX}, nothing = {0, 0};
+
+/* Only the rank seals, and only after every read. That proves to the agent that
+ * the process it read was this one, and had not exited or called exec. */
+static void seal(kedge_t *k) {
+  if (kdg_is_open(k) && k->snapshot.mode == COW) kdg_unguard(k);
+  if (kdg_is_open(k)) kdg_end_snapshot(k, SEALED);
+}
+
+/* The helper's work while the application runs: one chunk, or else the seal. */
+void kdg_drain_step(kedge_t *k) {
+  struct snapshot *s = &k->snapshot;
+  while (s->next < s->view.table->chunks)
+    if (kdg_copy_if_free(k, s->next++, nothing)) return;
+  kdg_secure(k, 0, s->view.table->bytes, nothing);
+  seal(k);
+}
+
+/* Ends a snapshot that has no agent. Unlike other voids, it leaves cow usable. */
+void kdg_orphan(kedge_t *k) {
+  bool guarded = kdg_is_open(k) && k->snapshot.mode == COW;
+  kdg_void(k, "the agent stopped during the snapshot; restart it");
+  if (guarded) kdg_open_guard(k);
+}
+
+void kdg_finish(kedge_t *k) {
+  if (!kdg_is_open(k)) return;
+  kdg_secure(k, 0, k->snapshot.view.table->bytes, everything);
+  seal(k);
+}
+
+/* Lets the application change or free a region, or all if region is NULL. The
+ * time counts as a stall. */
+void kdg_release(kedge_t *k, const struct item *region) {
+  struct snapshot *s = &k->snapshot;
+  /* A name that has moved since the call may now be on memory that another name had then. */
+  bool placed = region && region->placed, moved = region && !placed;
+  uint64_t offset = placed ? region->offset : 0, end = placed ? offset + region->bytes : s->view.table->bytes;
+  int64_t start = kdg_now();
+  kdg_send_notice(k);
+  /* By span, since a small region may share a chunk with others' uncopied bytes. */
+  for (uint32_t i = kdg_span_after(&s->view, offset); kdg_is_open(k) && i < s->view.table->spans && s->view.spans[i].offset < end; i++) {
+    struct span span = s->view.spans[i];
+    if (moved && (span.address >= region->address + region->bytes || region->address >= span.address + span.bytes)) continue;
+    kdg_secure(k, span.offset, span.bytes, everything);
+    if (s->mode == COW) kdg_lift(k, span.offset, span.bytes);
+  }
+  k->stall += kdg_now() - start;
+  if (kdg_is_open(k) && kdg_is_secure(s, 0, s->view.table->bytes)) seal(k);
+}

@@ -1,0 +1,21 @@
+package ledger
+
+import (
+	"context"
+
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/store"
+)
+
+// MatchAtRest is Match for one who reads a store that a leader may be writing to.
+func MatchAtRest(ctx context.Context, st store.Store, entry *pb.Ledger) error {
+	err := Match(ctx, st, entry)
+	if fault.CodeOf(err) != fault.Unsafe {
+		return err
+	}
+	if top, unread := Top(ctx, st); unread != nil || top != entry.Number {
+		return unread // the data has moved on with its log
+	}
+	return err
+}
