@@ -1,12 +1,12 @@
 // Package codec compresses chunks without loss. Its functions are safe for
-// concurrent use, and keep no memory while idle. docs/codec-format.md gives the bytes.
+// concurrent use. docs/codec-format.md gives the bytes.
 package codec
 
 import (
 	"errors"
 	"fmt"
 	"sync"
-	"weak"
+	"time"
 
 	"github.com/klauspost/compress/huff0"
 	"github.com/klauspost/compress/zstd"
@@ -40,27 +40,40 @@ type workspace struct {
 	values                     [blockWords]uint64
 }
 
-// idle holds the workspaces that are not in use, until a collection frees them.
-// A sync.Pool would keep one for each core that a caller has ever run on.
+// idleLife is longer than the usual time between checkpoints.
+const idleLife = 10 * time.Minute
+
+// idle holds the workspaces that are not in use. A sync.Pool would keep one for each core that a caller has ever
+// run on. It would also lose them to collections, and making one again is enough to start the next collection.
 var idle struct {
 	sync.Mutex
-	list []weak.Pointer[workspace]
+	list   []*workspace
+	expiry *time.Timer
+}
+
+func forgetIdle() {
+	idle.Lock()
+	defer idle.Unlock()
+	idle.list = nil
 }
 
 func (w *workspace) release() {
 	idle.Lock()
 	defer idle.Unlock()
-	idle.list = append(idle.list, weak.Make(w))
+	idle.list = append(idle.list, w)
+	if idle.expiry == nil {
+		idle.expiry = time.AfterFunc(idleLife, forgetIdle)
+	}
+	idle.expiry.Reset(idleLife)
 }
 
 func takeWorkspace() *workspace {
 	idle.Lock()
 	defer idle.Unlock()
-	for len(idle.list) > 0 {
-		w := idle.list[len(idle.list)-1].Value()
-		if idle.list = idle.list[:len(idle.list)-1]; w != nil {
-			return w
-		}
+	if n := len(idle.list) - 1; n >= 0 {
+		w := idle.list[n]
+		idle.list = idle.list[:n]
+		return w
 	}
 	// The options are constant and valid, so the constructors cannot fail.
 	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),

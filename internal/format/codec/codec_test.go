@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -116,6 +117,21 @@ func TestCopiedLevelsShrinkAsWithZstd(t *testing.T) {
 			require.LessOrEqual(t, roundTrip(t, data), len(w.encoder.EncodeAll(data, nil)), "levels of %d", level)
 		}
 	}
+}
+
+// An agent collects garbage often, and on the ranks' cores.
+func TestAChunkLeavesLittleGarbage(t *testing.T) {
+	data := pack(binary.LittleEndian, waves[float64](chunkBytes/8, 0.01))
+	room, decoded := make([]byte, chunkBytes), make([]byte, chunkBytes)
+	var before, after runtime.MemStats
+	for range 2 {
+		runtime.GC()
+		runtime.ReadMemStats(&before)
+		encoded, id := Encode(room[:0], data)
+		require.NoError(t, Decode(decoded, encoded, id))
+		runtime.ReadMemStats(&after)
+	}
+	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(chunkBytes/8))
 }
 
 func TestWrongSizeOrFormatIsAnError(t *testing.T) {
