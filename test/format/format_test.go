@@ -1,5 +1,6 @@
 // Every release must open the stores in testdata, which earlier ones wrote. Never
-// change them. When a format changes, add one: go test ./test/format -write v2
+// change them. When a format changes, add one with `go test ./test/format -write v3`,
+// and one to testdata/clusters with its write.sh.
 package format_test
 
 import (
@@ -115,10 +116,15 @@ func restore(rank int, k *client.Client, step int64) error {
 func writeStore(t *testing.T, to string) {
 	require.NoDirExists(t, to)
 	cluster := localtest.Up(t, local.Config{Nodes: 2, Racks: 2, PlainStore: true})
-	eachRank(t, cluster, func(rank int, k *client.Client) error { return save(rank, k, 10, client.Pin) })
-	eachRank(t, cluster, func(rank int, k *client.Client) error { return save(rank, k, 20, 0) })
+	eachRank(t, cluster, func(rank int, k *client.Client) error {
+		if err := save(rank, k, 10, client.Pin); err != nil {
+			return err
+		}
+		return save(rank, k, 20, 0)
+	})
 	require.NoError(t, cluster.Down())
 	require.NoError(t, os.Remove(filepath.Join(cluster.StoreDir(), creds.Key)))
+	require.NoError(t, os.RemoveAll(filepath.Join(cluster.StoreDir(), "reserve")))
 	require.NoError(t, os.CopyFS(to, os.DirFS(cluster.StoreDir())))
 }
 
@@ -126,7 +132,7 @@ func TestStoresOfEveryReleaseOpen(t *testing.T) {
 	if *write != "" {
 		writeStore(t, filepath.Join("testdata", *write))
 	}
-	stores, err := filepath.Glob("testdata/*")
+	stores, err := filepath.Glob("testdata/v*")
 	require.NoError(t, err)
 	require.NotEmpty(t, stores)
 	for _, fixture := range stores {

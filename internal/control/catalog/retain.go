@@ -128,7 +128,7 @@ func (c Catalog) firsts(term retention.Term, among, counts func(*pb.Checkpoint) 
 			continue
 		}
 		// Nothing says which period an unread one is of.
-		if Unread(k) || !samePeriod(counted, k) && !(k.PassedOver && samePeriod(passed, k)) {
+		if Unread(k) || !samePeriod(counted, k) && (!k.PassedOver || !samePeriod(passed, k)) {
 			all = append(all, k)
 		}
 		if counts(k) {

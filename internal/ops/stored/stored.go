@@ -86,19 +86,7 @@ func List(ctx context.Context, st store.Store) ([]*Checkpoint, error) {
 			k.Info.KeptFor = kept.Why(k.Info.Id)
 		}
 	}
-	return all, match(ctx, st, entry)
-}
-
-// match fails if the log is older or newer than the data, as in a backup. Whole checkpoints would look lost.
-func match(ctx context.Context, st store.Store, entry *pb.Ledger) error {
-	err := ledger.Match(ctx, st, entry)
-	if fault.CodeOf(err) != fault.Unsafe {
-		return err
-	}
-	if top, unread := ledger.Top(ctx, st); unread != nil || top != entry.Number {
-		return unread // a leader is at work, and the data has moved on with its log
-	}
-	return err
+	return all, ledger.MatchAtRest(ctx, st, entry)
 }
 
 // Rule returns the store's rule for durable checkpoints; it is empty if the store has none yet.

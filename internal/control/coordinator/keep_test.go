@@ -1,0 +1,104 @@
+package coordinator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+func withNaNs(n int64) func(*pb.AttemptReport) {
+	return func(a *pb.AttemptReport) { a.Bundle.Floats = []*pb.Floats{{Name: "u", Values: 1000, Nonfinite: n}} }
+}
+
+func (s *story) saveOne(run *pb.RunReport, edits ...func(*pb.AttemptReport)) {
+	s.capture(run, edits...)()
+	s.pass(4 * time.Second)
+}
+
+func (s *story) pinnedSteps() (steps []int64) {
+	for _, k := range s.c.list() {
+		if k.Pinned {
+			steps = append(steps, k.Step)
+		}
+	}
+	return steps
+}
+
+// The store never hears of the pin, and no drain finishes. The next epoch has only the nodes' records.
+func TestACleanCheckpointThatIsOnlySavedStaysPinnedInTheNextEpoch(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	run := s.launch("run1")
+	s.saveOne(run, withNaNs(0))
+	s.saveOne(run, withNaNs(0))
+	s.storeDown = true
+	for _, n := range []int64{1, 10, 100, 1000} {
+		s.saveOne(run, withNaNs(n))
+	}
+	require.Equal(t, []int64{2}, s.pinnedSteps())
+
+	s.restart()
+	s.pass(time.Minute)
+	require.Equal(t, []int64{2}, s.pinnedSteps())
+	all := s.c.list()
+	require.Len(t, all[len(all)-1].BlowUps, 1)
+}
+
+func TestTheJobsClockOnlyAdvances(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	run := s.launch("run1")
+	var clocks []int64
+	for _, jump := range []time.Duration{0, 0, -48 * time.Hour, 0, 48 * time.Hour} {
+		if s.now = s.now.Add(jump); jump != 0 {
+			s.lead(s.c.cat)
+		}
+		s.saveOne(run)
+		clocks = append(clocks, s.c.cat.Find(s.c.cat.LastId).Record.ClockMs/1000)
+	}
+	require.Equal(t, []int64{0, 5, 5, 10, 48*3600 + 15}, clocks)
+}
+
+func TestOneHolderPacksABundleUntilItGoesOrTheStoreHasIt(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	s.saveOne(s.launch("run1"))
+	packers := func() (names []string) {
+		for _, n := range s.c.live {
+			if len(n.sent.Orders.Pack) > 0 {
+				names = append(names, n.name())
+			}
+		}
+		return names
+	}
+	require.Equal(t, []string{"a"}, packers())
+	require.Equal(t, "a", s.c.tasks[0].node.name())
+	s.ups[0].Report.Holdings = nil
+	s.pass(time.Second)
+	require.Equal(t, []string{"b"}, packers())
+	s.finishTasks(succeed)
+	s.pass(10 * time.Second)
+	require.True(t, slices.ContainsFunc(s.c.cat.Checkpoints, (*pb.Checkpoint).GetDurable))
+	require.Empty(t, packers())
+}
+
+func TestAStoreThatLoggedNoRuleKeepsAsManyAsItHad(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	s.hello.Settings.KeepDurable = 5
+	s.lead(s.c.cat)
+	run := s.launch("run1")
+	for range 6 {
+		s.saveOne(run)
+		s.finishTasks(succeed)
+	}
+	s.claim("second", "c", "d")
+	s.c.cat.Next.KeepRule, s.c.cat.Next.KeepDurable = "", 0
+	s.pass(2 * time.Minute)
+	require.Len(t, s.c.list(), 5)
+	require.Equal(t, "5", s.c.cat.Stored.KeepRule)
+}

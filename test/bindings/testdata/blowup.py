@@ -1,0 +1,20 @@
+"""blowup.c, with complex numbers."""
+
+import sys
+
+import kedge
+import numpy as np
+
+sea = np.zeros((300, 500), np.complex128)
+sea[0] = np.nan
+counts = np.zeros(8, np.int64)
+with kedge.Client() as k:
+    k.protect("sea", sea)
+    k.protect("counts", counts)
+    saved = k.restore()
+    for step in range(saved.step + 1 if saved else 1, int(sys.argv[1]) + 1):
+        counts[step % 8] = -1  # the bits of a NaN
+        if step >= 4:
+            sea[-1, -step] = complex(0, np.nan)
+        k.checkpoint(step, required=True)
+        k.wait()
