@@ -214,9 +214,14 @@ func dial(ctx context.Context, address string, config *tls.Config) (net.Conn, er
 	mtls.Unpace(tcp)
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	conn := mtls.Client(tcp, config)
-	if err := conn.Handshake(ctx); err != nil {
+	conn := tls.Client(tcp, config)
+	if err := conn.HandshakeContext(ctx); err != nil {
+		tcp.Close()
 		return nil, err
 	}
-	return conn, nil
+	if conn.ConnectionState().NegotiatedProtocol != recordsProtocol {
+		return conn, nil
+	}
+	sealed := mtls.Continue(conn)
+	return sealed, sealed.Handshake(ctx)
 }

@@ -8,6 +8,9 @@ const (
 	Scheme = "kedge://"
 	// CodeHeader carries a failure's fault.Code.
 	CodeHeader = "Kedge-Fault"
+	// recordsProtocol is the ALPN name for HTTP over package mtls's records. A server that lacks it speaks
+	// HTTPS, which lets one benchmark drive the clusters of several releases.
+	recordsProtocol = "kedge-records"
 	// SocketBuffer is small, so that bytes that a writer has sent are nearly bytes that the store has taken.
 	SocketBuffer = 128 << 10
 )

@@ -77,5 +77,7 @@ func SecretConfig(secret string) (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	return mtls.Config(cert), nil
+	config := mtls.Config(cert)
+	config.NextProtos = []string{recordsProtocol}
+	return config, nil
 }
