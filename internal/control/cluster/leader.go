@@ -12,6 +12,7 @@ import (
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/coordinator"
 	"halyard.example/kedge/internal/control/quorum"
+	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
@@ -154,7 +155,7 @@ func (l *leader) release(out coordinator.Output) {
 	l.term.Vouch(!l.coordinator.Overdue && l.coordinator.VotersHeard())
 	for _, job := range out.Jobs {
 		go func() {
-			ctx, cancel := context.WithTimeout(l.ctx, job.Timeout)
+			ctx, cancel := context.WithTimeout(l.ctx, storejob.Timeout(job))
 			defer cancel()
 			err := job.Run(ctx, m.Store)
 			l.post(func(now time.Time) { l.coordinator.Finish(job, err, now) })

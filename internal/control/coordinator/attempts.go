@@ -77,7 +77,6 @@ func (c *Coordinator) stepAttempts() {
 		}
 		if oldest {
 			c.log(&pb.Entry{Op: &pb.Entry_Settle{Settle: a.seq}})
-			c.tellAll = true
 		}
 	}
 	c.settleForgotten(run)
@@ -93,7 +92,6 @@ func (c *Coordinator) skip(a *attempt) {
 		t.skipped = true
 		c.announceSkip(a.step, a.pin, skip)
 	}
-	c.tellAll = true
 }
 
 // settleDropped gives up what an earlier epoch did. A node that was told to drop the
@@ -105,7 +103,6 @@ func (c *Coordinator) settleDropped(run *pb.Run) {
 	for _, n := range c.live {
 		if l := n.lineage; l.GetOrigin() == run.Origin && l.SkippedSeq > run.SettledSeq {
 			c.log(&pb.Entry{Op: &pb.Entry_Settle{Settle: l.SkippedSeq}})
-			c.tellAll = true
 		}
 	}
 }
@@ -119,7 +116,6 @@ func (c *Coordinator) settleForgotten(run *pb.Run) {
 	for _, p := range c.parts {
 		if p.DurableSeq > run.SettledSeq {
 			c.log(&pb.Entry{Op: &pb.Entry_Settle{Settle: p.DurableSeq}})
-			c.tellAll = true
 		}
 	}
 }

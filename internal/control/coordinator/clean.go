@@ -57,7 +57,7 @@ func (c *Coordinator) clean(r *request) poll {
 		}
 		c.endCurrentRun()
 		c.log(&pb.Entry{Op: &pb.Entry_Release{Release: newest.Record.Id}})
-		released, c.tellAll, c.again = true, true, true
+		released, c.again = true, true
 		return nil
 	}
 }

@@ -1,15 +1,13 @@
 package coordinator
 
 import (
-	"context"
 	"maps"
 	"slices"
 	"time"
 
 	"halyard.example/kedge/internal/control/catalog"
-	"halyard.example/kedge/internal/control/epoch"
+	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/store"
 )
 
 // strayGrace is how long copies from an unknown run are left alone. Their
@@ -46,11 +44,6 @@ func (c *Coordinator) collect() {
 		}
 	}
 	if c.local == nil || !maps.Equal(c.local, retention.Local) || bundles != c.neededFor {
-		// A new commit frees nothing, and at scale a round of orders would delay its save.
-		c.tellAll = c.tellAll || c.local == nil
-		for id, local := range c.local {
-			c.tellAll = c.tellAll || local != retention.Local[id]
-		}
 		c.local, c.needed, c.neededFor = retention.Local, map[uint64]bool{}, bundles
 		for _, k := range c.cat.Checkpoints {
 			for _, b := range k.Record.Bundles {
@@ -61,16 +54,8 @@ func (c *Coordinator) collect() {
 		}
 		maps.DeleteFunc(c.rotten, func(bundle uint64, _ []string) bool { return c.committedBundle(bundle) == nil })
 	}
-	if doubt := c.recordsMayBeAway(); doubt != c.inDoubt {
-		c.inDoubt, c.tellAll = doubt, true
-	}
-	var missing []*pb.Gap
-	if !c.outOfRoom() {
-		missing = c.cat.MissingPins()
-	}
-	c.missingPins, c.tellAll = missing, c.tellAll || len(missing) != len(c.missingPins)
-	if !c.strayAt.IsZero() && c.now.After(c.strayAt) {
-		c.strayAt, c.tellAll = time.Time{}, true
+	if c.inDoubt, c.missingPins = c.recordsMayBeAway(), nil; !c.outOfRoom() {
+		c.missingPins = c.cat.MissingPins()
 	}
 }
 
@@ -88,9 +73,7 @@ func (c *Coordinator) behindNodes() bool {
 	}
 	if own := c.cat.Epoch(); !c.vacating && c.storeUsable() {
 		c.vacating = true
-		c.startJob(func(ctx context.Context, st store.Store) error {
-			return epoch.Vacate(ctx, st, own, catalog.EpochOf(newest))
-		}, func(error) { c.vacating = false })
+		c.askStore(&storejob.Vacate{Own: own, After: catalog.EpochOf(newest)})
 	}
 	return true
 }
@@ -141,9 +124,5 @@ func (c *Coordinator) garbage(h *pb.Holding) bool {
 		due = c.now.Add(strayGrace)
 		c.strays[h.Run] = due
 	}
-	if c.now.After(due) {
-		return true
-	}
-	c.strayAt = earliest(c.strayAt, due)
-	return false
+	return c.now.After(due)
 }

@@ -135,7 +135,6 @@ func (c *Coordinator) change(command *pb.Command) (poll, error) {
 	}
 	if change.EndsRun {
 		c.endCurrentRun()
-		c.tellAll = true
 	}
 	c.apply(change)
 	if change.Source == nil {
@@ -170,7 +169,6 @@ func (c *Coordinator) halt() (poll, error) {
 	}
 	c.log(&pb.Entry{Op: &pb.Entry_Halt{Halt: true}})
 	c.event(&pb.Event{Kind: "halt"})
-	c.tellAll = true
 	return answer(&pb.Answer{}), nil
 }
 

@@ -1,13 +1,11 @@
 package coordinator
 
 import (
-	"context"
 	"time"
 
 	"halyard.example/kedge/internal/control/catalog"
-	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/store"
 )
 
 // confirmation shows that no later epoch was serving when an entry was committed.
@@ -38,17 +36,12 @@ func (c *Coordinator) stepConfirm() {
 	c.asked = earliest(c.asked, c.now)
 	// The store can vouch only once it knows the newest run, or the next epoch could resume an older one.
 	if !c.checking && c.storeUsable() && c.cat.Stored.Run == c.cat.Next.Run {
-		stored, version := c.cat.Stored, c.wanted
 		c.checking = true
-		c.startJob(func(ctx context.Context, st store.Store) error { return ledger.Check(ctx, st, stored) }, func(err error) {
-			if c.checking = false; err == nil {
-				c.confirm(version)
-			}
-		})
+		c.askStore(&storejob.Check{Stored: c.cat.Stored, Version: c.wanted})
 	}
 	// Asking every node costs more the more there are, so the store gets a head start to match.
 	if c.polled <= c.confirmed && (c.storeError != "" || c.since(c.asked) >= c.Pace().Lag/5) {
-		c.polled, c.tellAll = c.wanted, true
+		c.polled = c.wanted
 	}
 }
 
@@ -67,14 +60,7 @@ func (c *Coordinator) confirm(version uint64) {
 	if version <= c.confirmed {
 		return
 	}
-	before := c.confirmed
 	c.confirmed, c.asked, c.again = version, time.Time{}, true
-	if run := c.cat.Running(); run != nil {
-		c.tellAll = c.tellAll || run.Version > before
-		for _, r := range run.Rounds {
-			c.tellAll = c.tellAll || r.Version > before
-		}
-	}
 	for _, n := range c.live {
 		n.dirty = n.dirty || n.keeper
 	}

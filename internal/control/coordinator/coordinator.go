@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 )
@@ -27,7 +28,7 @@ type Config struct {
 type Output struct {
 	Entries []*pb.Entry
 	Downs   []Down
-	Jobs    []*Job
+	Jobs    []storejob.Job
 	Answers map[uint64]*pb.Answer // by request
 	Again   bool                  // step again at once
 	Awaited bool                  // ranks wait for the next events, so step as soon as they come
@@ -67,11 +68,10 @@ type Coordinator struct {
 	drainState
 	viaStoreState
 	restState
+	audienceState
 	requests []*request
 
-	// tellAll is set by any change that may alter every node's orders.
-	tellAll bool
-	again   bool
+	again bool
 }
 
 // New returns a coordinator that owns cat.
@@ -79,9 +79,10 @@ func New(config Config, cat catalog.Catalog, now time.Time) *Coordinator {
 	c := &Coordinator{config: config, cat: cat, now: now, started: now}
 	c.nodes, c.sessions = map[string]*node{}, map[uint64]*node{}
 	c.copies, c.damaged, c.rotten, c.strays = map[uint64][]held{}, map[place]string{}, map[uint64][]string{}, map[string]time.Time{}
+	c.movedBundles = map[uint64]bool{}
 	c.resetRun()
 	c.wanted, c.slots = cat.Version, newSlots(config.Stripes, int(config.Hello.Settings.StoreSlots))
-	c.sweepDue = true
+	c.sweepDue, c.mendings = true, map[*storejob.Mend]*verification{}
 	c.countLive() // sets what to keep, even if the roster is empty
 	for _, m := range cat.Members {
 		n := c.node(m.Name)
@@ -125,6 +126,9 @@ func (c *Coordinator) Step(now time.Time) Output {
 func (c *Coordinator) log(entry *pb.Entry) {
 	if k := c.cat.Find(entry.GetManifest()); k != nil && !k.Saved {
 		c.unannounced = append(c.unannounced, k)
+	}
+	if d := entry.GetDrained(); d != nil {
+		c.movedBundles[c.cat.Find(d.Id).Record.Bundles[d.Position].Id] = true
 	}
 	c.cat.Apply(entry)
 	c.out.Entries = append(c.out.Entries, entry)

@@ -38,12 +38,12 @@ type holdings struct {
 	rotten   map[uint64][]string // bundles of which no live node has a good copy, with the store's directories that have none
 	searches map[uint64]*search  // the latest, by checkpoint
 
-	health      map[uint64]*health    // by checkpoint
-	unreachable int                   // saved checkpoints that are neither whole nor lost
-	spare       map[place]bool        // copies that are one too many
-	stale       bool                  // health is out of date
-	committed   map[uint64]*pb.Bundle // the bundles of all checkpoints; nil if they have changed
-	copiesMoved bool                  // since orders were last sent
+	health       map[uint64]*health    // by checkpoint
+	unreachable  int                   // saved checkpoints that are neither whole nor lost
+	spare        map[place]bool        // copies that are one too many
+	stale        bool                  // health is out of date
+	committed    map[uint64]*pb.Bundle // the bundles of all checkpoints; nil if they have changed
+	movedBundles map[uint64]bool       // since orders were last sent
 
 	local       map[uint64]bool // checkpoints whose copies stay on the nodes
 	needed      map[uint64]bool // their bundles
@@ -51,7 +51,6 @@ type holdings struct {
 	inDoubt     bool            // no copy is dropped
 	missingPins []*pb.Gap       // whose copies stay, though they are of no checkpoint here
 	strays      map[string]time.Time
-	strayAt     time.Time // when the next stray run's copies can go
 }
 
 func (c *Coordinator) addCopies(n *node, holdings []*pb.Holding) {
@@ -73,7 +72,7 @@ func (c *Coordinator) addCopies(n *node, holdings []*pb.Holding) {
 
 func (c *Coordinator) noteMoved(bundle uint64) {
 	if c.committed == nil || c.committed[bundle] != nil {
-		c.stale, c.copiesMoved = true, true
+		c.stale, c.movedBundles[bundle] = true, true
 	}
 }
 
@@ -282,5 +281,4 @@ func (c *Coordinator) loseBy(k *pb.Checkpoint, bundle uint64, why string) {
 		c.log(catalog.Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Lose_{Lose: &pb.Upkeep_Lose{Id: k.Record.Id, Bundle: bundle}}}))
 	}
 	c.event(&pb.Event{Kind: "lost", Id: k.Record.Id, Step: k.Record.Step, Detail: why})
-	c.tellAll = true
 }

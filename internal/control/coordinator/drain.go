@@ -2,15 +2,12 @@ package coordinator
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
 	"time"
 
-	"halyard.example/kedge/internal/control/catalog"
-	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/store"
 )
 
 const (
@@ -80,17 +77,8 @@ func (c *Coordinator) resumeDrain(k *pb.Checkpoint) {
 	if c.resuming || !c.storeUsable() {
 		return
 	}
-	dir, record, resumed := k.Dir, k.Record, &pb.Upkeep_Resumed{Id: k.Record.Id}
 	c.resuming = true
-	c.startJob(func(ctx context.Context, st store.Store) (err error) {
-		resumed.Positions, err = ledger.Resume(ctx, st, dir, record)
-		return err
-	}, func(err error) {
-		if c.resuming = false; err == nil && c.cat.Find(record.Id).GetResumable() {
-			c.log(catalog.Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Resumed_{Resumed: resumed}}))
-			c.stale, c.drainMoved = true, c.now
-		}
-	})
+	c.askStore(&storejob.Resume{Dir: k.Dir, Record: k.Record})
 }
 
 // urgentDrain returns the newest checkpoint that a rank or an operator waits for.
@@ -274,16 +262,6 @@ func (c *Coordinator) writeManifest(k *pb.Checkpoint) {
 	if c.writingIndex || !c.storeUsable() {
 		return
 	}
-	dir, record := k.Dir, k.Record
 	c.writingIndex = true
-	c.startJob(func(ctx context.Context, st store.Store) error { return ledger.WriteManifest(ctx, st, dir, record) }, func(err error) {
-		if c.writingIndex = false; err != nil {
-			c.drainError = "the manifest could not be written: " + err.Error()
-		} else if c.cat.Drainable(c.cat.Find(record.Id)) {
-			c.drainError = ""
-			c.lastDrain = c.since(time.UnixMilli(c.cat.Drain.StartedUnixMs))
-			c.log(&pb.Entry{Op: &pb.Entry_Manifest{Manifest: record.Id}})
-			c.setDrain(nil, false)
-		}
-	})
+	c.askStore(&storejob.WriteManifest{Dir: k.Dir, Record: k.Record})
 }

@@ -31,7 +31,6 @@ func (c *Coordinator) learnGaps() {
 	}
 	if gaps = catalog.Unknown(c.cat.Next, gaps); len(gaps) > 0 {
 		c.log(&pb.Entry{Op: &pb.Entry_PassOver_{PassOver: &pb.Entry_PassOver{Gaps: gaps}}})
-		c.tellAll = true
 	}
 }
 
@@ -44,14 +43,13 @@ func (c *Coordinator) witnessGaps() {
 	}
 	c.unwitnessedSince = earliest(c.unwitnessedSince, c.now)
 	if !c.askingNodes && (c.storeError != "" || c.since(c.unwitnessedSince) > 4*c.Pace().Lag) {
-		c.askingNodes, c.tellAll = true, true
+		c.askingNodes = true
 	}
 	keepsAll := func(n *node) bool {
 		return n.live() && !slices.ContainsFunc(c.cat.UnstoredGaps, func(g *pb.Gap) bool { return !catalog.HasGap(n.up.Gaps, g) })
 	}
 	if c.askingNodes && c.mostOfRoster(keepsAll) {
 		c.log(&pb.Entry{Op: &pb.Entry_Witnessed{Witnessed: true}})
-		c.tellAll = true
 	}
 }
 

@@ -55,22 +55,21 @@ func (n *node) run(id string) *pb.RunReport {
 
 // fleet is the nodes, and what follows from which of them are up.
 type fleet struct {
-	nodes         map[string]*node
-	sessions      map[uint64]*node
-	all           []*node // by name
-	live          []*node // by name
-	departed      []*node // down for so long that they are no longer members
-	rollCalled    bool    // since the living have had time to connect
-	domains       int     // with a live node
-	moved         bool    // a node came or went
-	misplaced     bool    // that, or a change in a node's size, since the last placement
-	lastLoss      time.Time
-	wantedVoters  []*pb.Voter
-	placed        time.Time
-	voters        []*pb.Voter // as the driver last saw them, the leader first
-	toldOneDomain bool
-	keep          int
-	recover       bool // the operator vouches that no earlier epoch is running
+	nodes        map[string]*node
+	sessions     map[uint64]*node
+	all          []*node // by name
+	live         []*node // by name
+	departed     []*node // down for so long that they are no longer members
+	rollCalled   bool    // since the living have had time to connect
+	domains      int     // with a live node
+	moved        bool    // a node came or went
+	misplaced    bool    // that, or a change in a node's size, since the last placement
+	lastLoss     time.Time
+	wantedVoters []*pb.Voter
+	placed       time.Time
+	voters       []*pb.Voter // as the driver last saw them, the leader first
+	keep         int
+	recover      bool // the operator vouches that no earlier epoch is running
 }
 
 func (c *Coordinator) node(name string) *node {
@@ -161,10 +160,7 @@ func (c *Coordinator) stepMembers() {
 	if !c.cat.Active && c.blocker() == "" {
 		c.log(&pb.Entry{Op: &pb.Entry_Activate{Activate: true}})
 		c.event(&pb.Event{Kind: "epoch", Node: c.config.Hello.Name, Detail: fmt.Sprint("epoch ", c.cat.Epoch(), " started")})
-		c.started, c.rollCalled, c.tellAll = c.now, false, true
-	}
-	if one := c.oneDomain(); one != c.toldOneDomain {
-		c.toldOneDomain, c.tellAll = one, true
+		c.started, c.rollCalled = c.now, false
 	}
 	c.forgetAbsent()
 	c.place()
@@ -278,7 +274,6 @@ func (c *Coordinator) recall() {
 		for _, record := range n.offered {
 			if c.cat.Adoptable(record) {
 				c.log(&pb.Entry{Op: &pb.Entry_Adopt{Adopt: record}})
-				c.tellAll = true
 			}
 		}
 		n.offered = nil
@@ -293,7 +288,6 @@ func (c *Coordinator) recall() {
 	}
 	if c.cat.Next.Job == "" || !c.anyAbsent() || c.recover || c.since(c.started) > c.restoreWait() {
 		c.log(&pb.Entry{Op: &pb.Entry_Recalled{Recalled: true}})
-		c.tellAll = true
 	}
 }
 

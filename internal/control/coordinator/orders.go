@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -12,61 +13,64 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 )
 
-// sendOrders sends each node its orders if they differ from the last it was sent.
-func (c *Coordinator) sendOrders() {
-	c.survey() // marks the nodes that have a copy to spare
-	var shared *sharedOrders
-	// Sources follow the copies, which any node's report can change.
-	restoring := c.copiesMoved && c.restoring()
-	for _, n := range c.live {
-		due := !n.review.IsZero() && c.now.After(n.review)
-		if !n.dirty && !due && !c.tellAll && !restoring && (!c.copiesMoved || len(n.tasks) == 0) {
-			continue
-		}
-		if shared == nil {
-			shared = c.shareOrders()
-		}
-		n.dirty, n.review = false, time.Time{}
-		if down := c.down(n, shared); !proto.Equal(down, n.sent) {
-			n.sent = down
-			c.out.Downs = append(c.out.Downs, Down{n.session, down})
-		}
-	}
-	c.tellAll, c.copiesMoved = false, false
-}
-
 // sharedOrders is what is the same for every node.
 type sharedOrders struct {
-	voters      []string
-	interval    time.Duration
-	outcomes    []*pb.Outcome
-	settled     uint64
-	lineage     *pb.Lineage
+	down        *pb.Down
+	run         *pb.RunOrders // of the current run, if ranks may hear of it; its choices have no sources
 	dispensable map[call]bool
 }
 
+func (s *sharedOrders) equal(other *sharedOrders) bool {
+	return other != nil && proto.Equal(s.down, other.down) && proto.Equal(s.run, other.run) && maps.Equal(s.dispensable, other.dispensable)
+}
+
 func (c *Coordinator) shareOrders() *sharedOrders {
-	s := &sharedOrders{voters: c.voterAddresses(), interval: c.interval(), dispensable: c.dispensable()}
-	run := c.cat.Running()
-	if run == nil {
+	orders := &pb.Orders{Copies: uint32(c.copiesWanted()), IntervalMs: c.interval().Milliseconds(), Keep: uint32(c.keep)}
+	s := &sharedOrders{down: &pb.Down{Term: c.config.Term, Voters: c.voterAddresses(), Orders: orders}}
+	if !c.cat.Active {
 		return s
 	}
-	s.lineage = &pb.Lineage{Origin: run.Origin, Restored: run.Verdict, SkippedSeq: run.SkippedSeq, Continues: run.Continues}
+	saved := c.savedJob()
+	orders.Job, orders.Size, orders.Undescribed, s.dispensable = saved.Job, saved.Size, saved.Undescribed, c.dispensable()
+	if c.domains > 1 || c.oneDomain() {
+		orders.Domains = uint32(c.domains)
+	}
+	if c.polled != 0 {
+		s.down.Confirm = c.token(c.polled)
+	}
+	if c.cat.Run != nil {
+		s.down.Fence = c.cat.Next.Run
+	}
+	if run := c.cat.Running(); run != nil {
+		if s.run, s.down.Lineage = c.shareRun(run); run.Version > c.confirmed {
+			s.run = nil
+		}
+	}
+	return s
+}
+
+func (c *Coordinator) shareRun(run *pb.Run) (*pb.RunOrders, *pb.Lineage) {
 	unsaved := c.firstUnsavedSeq()
-	s.settled = min(run.SettledSeq, unsaved-1)
+	orders := &pb.RunOrders{Id: run.Id, Number: run.Number, SettledSeq: min(run.SettledSeq, unsaved-1), Stop: run.Stop}
+	lineage := &pb.Lineage{Origin: run.Origin, Restored: run.Verdict, SkippedSeq: run.SkippedSeq, Continues: run.Continues}
 	for _, o := range run.Outcomes {
 		if o.Id != 0 {
 			if o.Seq >= unsaved {
 				continue
 			}
-			s.lineage.SavedSince = o.Seq > catalog.CallsBefore(run.Verdict.GetRound())
+			lineage.SavedSince = o.Seq > catalog.CallsBefore(run.Verdict.GetRound())
 			k := c.cat.Find(o.Id)
 			durable := k.GetDurable() || k == nil && o.Id == c.newestDurable()
 			o = &pb.Outcome{Seq: o.Seq, Step: o.Step, Id: o.Id, Durable: durable, Gone: !durable && (k == nil || c.lost(k) || k.PassedOver)}
 		}
-		s.outcomes = append(s.outcomes, o)
+		orders.Outcomes = append(orders.Outcomes, o)
 	}
-	return s
+	for _, r := range run.Rounds {
+		if r.Version <= c.confirmed && c.cat.JobStored() && !c.cat.Unwitnessed {
+			orders.Choices = append(orders.Choices, r.Choice)
+		}
+	}
+	return orders, lineage
 }
 
 // call is how a node's copies name their checkpoint. A rollback has its source's.
@@ -83,12 +87,17 @@ func (c *Coordinator) dispensable() map[call]bool {
 		soFar, seen := found[of]
 		found[of] = (soFar || !seen) && (k.Durable && !k.Lost || !k.Durable && !c.cat.Pinned(id) && id < c.newestDurable())
 	}
+	maps.DeleteFunc(found, func(_ call, dispensable bool) bool { return !dispensable })
 	return found
 }
 
 func (c *Coordinator) down(n *node, shared *sharedOrders) *pb.Down {
-	orders := &pb.Orders{Copies: uint32(c.copiesWanted()), IntervalMs: shared.interval.Milliseconds(), Keep: uint32(c.keep), DamageSeen: n.damageSeen}
-	down := &pb.Down{Term: c.config.Term, Voters: shared.voters, Orders: orders}
+	all, each := shared.down, shared.down.Orders
+	orders := &pb.Orders{
+		Copies: each.Copies, IntervalMs: each.IntervalMs, Keep: each.Keep, Job: each.Job, Size: each.Size, Undescribed: each.Undescribed, Domains: each.Domains,
+		DamageSeen: n.damageSeen, StoreGranted: n.granted,
+	}
+	down := &pb.Down{Term: all.Term, Voters: all.Voters, Fence: all.Fence, Lineage: all.Lineage, Confirm: all.Confirm, Orders: orders}
 	for _, p := range n.partners {
 		if p.live() {
 			orders.Partners = append(orders.Partners, peer(p))
@@ -97,18 +106,7 @@ func (c *Coordinator) down(n *node, shared *sharedOrders) *pb.Down {
 	if !c.cat.Active {
 		return down
 	}
-	saved := c.savedJob()
-	orders.Job, orders.Size, orders.Undescribed, orders.StoreGranted = saved.Job, saved.Size, saved.Undescribed, n.granted
-	if c.domains > 1 || c.oneDomain() {
-		orders.Domains = uint32(c.domains)
-	}
-	if c.cat.Run != nil {
-		down.Fence, down.Lineage = c.cat.Next.Run, shared.lineage
-	}
 	down.Gaps = c.gapsFor(n)
-	if c.polled != 0 {
-		down.Confirm = c.token(c.polled)
-	}
 	for _, r := range n.up.Report.GetRuns() {
 		if o := c.runOrders(n, r, shared); o != nil {
 			orders.Runs = append(orders.Runs, o)
@@ -140,12 +138,12 @@ func (c *Coordinator) runOrders(n *node, r *pb.RunReport, shared *sharedOrders) 
 	if refusal != nil {
 		return &pb.RunOrders{Id: r.Id, Refused: refusal.Error(), RefusedCode: int32(fault.CodeOf(refusal))}
 	}
-	if run.GetId() != r.Id || run.Version > c.confirmed {
+	if shared.run.GetId() != r.Id {
 		return nil
 	}
-	o := &pb.RunOrders{Id: r.Id, Number: run.Number, Outcomes: shared.outcomes, SettledSeq: shared.settled, Stop: run.Stop}
+	o := &pb.RunOrders{Id: r.Id, Number: run.Number, Outcomes: shared.run.Outcomes, SettledSeq: shared.run.SettledSeq, Stop: run.Stop}
 	for _, round := range r.Rounds {
-		if choice := c.choiceFor(n, round.Round, r.Ranks); choice != nil {
+		if choice := c.choiceFor(n, shared.run.Choices, round.Round, r.Ranks); choice != nil {
 			o.Choices = append(o.Choices, choice)
 		} else if r.Number != 0 && r.Number != run.Number {
 			return nil // the new number must come with the end of the rounds begun under the old one

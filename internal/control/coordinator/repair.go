@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -49,7 +50,7 @@ func (c *Coordinator) newHolder(b *pb.Bundle) *node {
 	for _, h := range holders {
 		for _, n := range h.node.partners {
 			taken := slices.ContainsFunc(holders, func(h held) bool { return h.node.domain() == n.domain() && !c.isDamaged(b.Id, h.node.name()) })
-			if !taken && n.live() && c.since(n.failed) > taskRetry && (best == nil || !roomy(best, b) && roomy(n, b)) {
+			if !taken && n.live() && c.since(n.failed) > timing.TaskRetry && (best == nil || !roomy(best, b) && roomy(n, b)) {
 				best = n
 			}
 		}

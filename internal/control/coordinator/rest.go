@@ -99,7 +99,7 @@ func (c *Coordinator) heir() *pb.Voter {
 	hasRanks := func(name string) bool { return c.nodes[name].run(run.Id).GetConnected() > 0 }
 	self := c.nodes[c.config.Hello.Name]
 	busy := len(c.attempts) > 0 || len(c.requests) > 0 || c.wanted > c.confirmed || c.firstUnsavedSeq() <= run.SettledSeq || c.storeError != "" || run.Stop
-	if self == nil || !hasRanks(self.name()) || busy || !c.VotersHeard() || c.since(c.yielded) < time.Minute {
+	if self == nil || !hasRanks(self.name()) || busy || !c.VotersHeard() || c.since(c.yielded) < timing.Yield {
 		return nil
 	}
 	for _, v := range c.voters {

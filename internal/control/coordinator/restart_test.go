@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -215,8 +216,8 @@ func TestABrokenRunsStuckCheckpointIsAwaitedNoLongerThanItIsWorth(t *testing.T) 
 		}
 		return s.now.Sub(began)
 	}
-	require.Greater(t, wait(time.Minute), handoverWait)
-	require.Less(t, wait(0), wait(time.Minute)-handoverWait/2)
+	require.Greater(t, wait(time.Minute), timing.Handover)
+	require.Less(t, wait(0), wait(time.Minute)-timing.Handover/2)
 }
 
 func TestARunDoesNotWaitForTheDrainOfACheckpointWithNoRecordLeft(t *testing.T) {

@@ -194,7 +194,6 @@ func (c *Coordinator) watchRestore(run *pb.Run, choice *pb.Choice, r *round, t *
 		c.noteResharded(run, verdict)
 		c.log(&pb.Entry{Op: &pb.Entry_Choose{Choose: verdict}})
 		c.event(&pb.Event{Kind: "restore", Id: choice.Id, Step: choice.Step, Detail: verdict.Note, TookMs: c.since(r.asked).Milliseconds(), Tiers: t.tiers})
-		c.tellAll = true
 		return
 	case k == nil || k.Lost:
 		c.fail(choice, fault.New(fault.Lost, "checkpoint %d was lost or collected after the probe; probe again", choice.Id))
@@ -240,7 +239,6 @@ func (c *Coordinator) fail(choice *pb.Choice, err error) {
 	c.log(&pb.Entry{Op: &pb.Entry_Choose{Choose: verdict}})
 	c.needConfirmation()
 	c.event(&pb.Event{Kind: "restore-failed", Id: choice.Id, Step: choice.Step, Detail: verdict.Error})
-	c.tellAll = true
 }
 
 // restoring reports whether ranks may be reading a chosen checkpoint.
@@ -255,13 +253,13 @@ func (c *Coordinator) restoring() bool {
 }
 
 // choiceFor returns a round's choice with the sources of one node's ranks, or
-// nil if it may not be told yet.
-func (c *Coordinator) choiceFor(n *node, number uint64, spans []*pb.Span) *pb.Choice {
-	logged, r := c.cat.Round(number), c.rounds[number]
-	if logged == nil || logged.Version > c.confirmed || !c.cat.JobStored() || c.cat.Unwitnessed {
+// nil if it is not among those that may be told.
+func (c *Coordinator) choiceFor(n *node, told []*pb.Choice, number uint64, spans []*pb.Span) *pb.Choice {
+	i := slices.IndexFunc(told, func(choice *pb.Choice) bool { return choice.Round == number })
+	if i < 0 {
 		return nil
 	}
-	choice := logged.Choice
+	choice, r := told[i], c.rounds[number]
 	k := c.cat.Find(choice.Id)
 	if k == nil || r == nil || choice.Restored || choice.Error != "" {
 		return choice

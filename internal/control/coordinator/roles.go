@@ -19,7 +19,7 @@ func (c *Coordinator) place() {
 	if !c.misplaced || c.since(c.placed) < time.Duration(c.Size())*100*time.Microsecond {
 		return
 	}
-	c.misplaced, c.placed, c.tellAll = false, c.now, true
+	c.misplaced, c.placed = false, c.now
 	c.pair()
 
 	pool := slices.DeleteFunc(slices.Clone(c.live), func(n *node) bool { return n.hello.Diskless })
@@ -80,7 +80,7 @@ func (c *Coordinator) allSized() bool {
 // SetVoters tells the coordinator who votes, the leader first.
 func (c *Coordinator) SetVoters(voters []*pb.Voter) {
 	if !slices.Equal(c.voters, voters) {
-		c.voters, c.wantedVoters, c.tellAll, c.renewed = voters, nil, true, time.Time{}
+		c.voters, c.wantedVoters, c.renewed = voters, nil, time.Time{}
 	}
 }
 

@@ -54,10 +54,16 @@ func (c *Coordinator) callRoll() {
 // Nor are ranks that follow a dead node, which a new leader can tell only once the living have connected.
 func (c *Coordinator) noteDeath() {
 	i := slices.IndexFunc(c.parts, func(p part) bool { return p.Died > 0 })
-	if i < 0 || c.mourned || !c.gathered() {
+	if i < 0 || c.mourned || !c.gathered() || c.Overdue {
 		return
 	}
-	if c.mourned = true; len(c.missingNodes()) > 0 {
+	present := 0
+	for _, p := range c.parts {
+		present += ranks.Count(p.Ranks)
+	}
+	// The dead node may be back already, with no word of its ranks.
+	troubled := max(c.lastLoss.UnixMilli(), c.started.UnixMilli()) > c.cat.Run.StartedUnixMs
+	if c.mourned = true; troubled && present < int(c.cat.Run.Size) {
 		return
 	}
 	for _, e := range slices.Backward(c.cat.Events) {

@@ -8,14 +8,11 @@ import (
 
 	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/atlas"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
 )
-
-// A new run waits for the old one's last checkpoint for up to handoverWait, and twice
-// as long as the one before took to save.
-const handoverWait = 10 * time.Second
 
 // part is one node's share of a run.
 type part struct {
@@ -81,6 +78,7 @@ func (c *Coordinator) stepRuns() {
 // sightRuns finds the parts of the current run, and returns the other active runs.
 func (c *Coordinator) sightRuns() []*sighting {
 	current := c.cat.Running().GetId()
+	before := c.reported
 	c.parts, c.absent, c.reported = c.parts[:0], c.absent[:0], map[string]bool{}
 	var others []*sighting
 	byID := map[string]*sighting{}
@@ -107,6 +105,11 @@ func (c *Coordinator) sightRuns() []*sighting {
 				}
 				s.number, s.active, s.alive = max(s.number, r.Number), earliest(s.active, active), s.alive || r.Connected > 0
 			}
+		}
+	}
+	for id := range before {
+		if !c.reported[id] && !c.cat.Ended(id) && id != current {
+			c.vanished++
 		}
 	}
 	return others
@@ -189,10 +192,10 @@ func (c *Coordinator) handover(began time.Time) time.Duration {
 	last := c.lastSave()
 	took := time.Duration(last.GetTookMs()) * time.Millisecond
 	if !c.failed || last == nil || slices.ContainsFunc(c.attempts, func(a *attempt) bool { return a.pin || a.required }) {
-		return handoverWait + 2*took
+		return timing.Handover + 2*took
 	}
 	atStake := began.Sub(time.UnixMilli(max(last.UnixMs-last.TookMs, c.cat.Run.GetStartedUnixMs())))
-	return min(max(atStake, 4*c.Pace().Lag), handoverWait) + 2*took
+	return min(max(atStake, 4*c.Pace().Lag), timing.Handover) + 2*took
 }
 
 // finishing reports whether the current run is about to save a checkpoint that
@@ -231,7 +234,7 @@ func (c *Coordinator) begin(s *sighting) {
 	c.needConfirmation()
 	c.event(event)
 	c.resetRun()
-	c.active, c.tellAll = s.active, true
+	c.active = s.active
 	for _, n := range c.all {
 		n.late = 0
 	}
@@ -244,7 +247,6 @@ func (c *Coordinator) endRun(id string) {
 		c.active = active
 	}
 	c.log(&pb.Entry{Op: &pb.Entry_EndRun{EndRun: id}})
-	c.tellAll = true
 }
 
 // connectedRanks counts the current run's ranks on live nodes.

@@ -40,7 +40,6 @@ func (c *Coordinator) announceStored() {
 }
 
 func (c *Coordinator) announceSave(k *pb.Checkpoint) {
-	c.tellAll = true
 	if k.Record.Run != 0 {
 		event := &pb.Event{Kind: "saved", Id: k.Record.Id, Step: k.Record.Step}
 		for _, b := range k.Record.Bundles {

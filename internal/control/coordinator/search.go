@@ -1,16 +1,12 @@
 package coordinator
 
 import (
-	"context"
-	"errors"
-	"io/fs"
 	"slices"
 	"time"
 
 	"halyard.example/kedge/internal/control/catalog"
-	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/store"
 )
 
 // search reads again what made a checkpoint unusable, since a file that was missing may be
@@ -62,7 +58,8 @@ func (c *Coordinator) startSearch(k *pb.Checkpoint) *search {
 	}
 	switch {
 	case catalog.Unread(k):
-		c.rereadManifest(s, k)
+		s.running++
+		c.askStore(&storejob.ReadManifest{Entry: &pb.DurableEntry{Id: k.Record.Id, Dir: k.Dir}})
 	case k.Lost && k.LostBundle == 0 && c.healthOf(k).unreachable == 0:
 		c.noteFound(k.Record)
 	}
@@ -70,20 +67,13 @@ func (c *Coordinator) startSearch(k *pb.Checkpoint) *search {
 	return s
 }
 
-func (c *Coordinator) rereadManifest(s *search, k *pb.Checkpoint) {
-	entry := &pb.DurableEntry{Id: k.Record.Id, Dir: k.Dir}
-	var record *pb.Record
-	s.running++
-	c.startJob(func(ctx context.Context, st store.Store) (err error) {
-		if record, err = ledger.ReadManifest(ctx, st, entry); errors.Is(err, fs.ErrNotExist) || errors.Is(err, ledger.ErrDamaged) {
-			return nil
-		}
-		return err
-	}, func(error) {
-		if s.running--; record != nil && c.cat.Find(entry.Id).GetLost() {
-			c.noteFound(record)
-		}
-	})
+func (c *Coordinator) finishReread(job *storejob.ReadManifest) {
+	if s := c.searches[job.Entry.Id]; s != nil {
+		s.running--
+	}
+	if job.Record != nil && c.cat.Find(job.Entry.Id).GetLost() {
+		c.noteFound(job.Record)
+	}
 }
 
 func (c *Coordinator) stepSearches() {
@@ -105,7 +95,7 @@ func (c *Coordinator) noteGood(good check) {
 	bundle := k.Record.Bundles[good.position].Id
 	if dirs := c.rotten[bundle]; len(dirs) > 0 {
 		c.rotten[bundle] = slices.DeleteFunc(dirs, func(dir string) bool { return good.node != nil || dir == k.Dir })
-		c.stale, c.tellAll = true, true
+		c.stale = true
 	}
 	if k.Lost && k.LostBundle == bundle {
 		c.noteFound(k.Record)
@@ -115,5 +105,5 @@ func (c *Coordinator) noteGood(good check) {
 func (c *Coordinator) noteFound(record *pb.Record) {
 	c.log(catalog.Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Found{Found: record}}))
 	c.event(&pb.Event{Kind: "found", Id: record.Id, Step: record.Step})
-	c.committed, c.tellAll, c.again = nil, true, true
+	c.committed, c.again = nil, true
 }

@@ -11,6 +11,7 @@ import (
 
 	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -97,7 +98,7 @@ func (c *Coordinator) refusedRun() string {
 // justReplaced reports whether the ranks of a run that was ended may still be on their way out.
 func (c *Coordinator) justReplaced() bool {
 	return slices.ContainsFunc(c.cat.Events, func(e *pb.Event) bool {
-		return c.since(time.UnixMilli(e.UnixMs)) < handoverWait && slices.Contains([]string{"epoch", "run", "rollback", "reset"}, e.Kind)
+		return c.since(time.UnixMilli(e.UnixMs)) < timing.Handover && slices.Contains([]string{"epoch", "run", "rollback", "reset"}, e.Kind)
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -14,13 +15,13 @@ func TestStatusTellsOfRanksThatGoOnAfterTheirRunHasEnded(t *testing.T) {
 	s.claim("first", "a", "b")
 	run := s.launch("run")
 	s.capture(run)()
-	s.pass(2 * handoverWait)
+	s.pass(2 * timing.Handover)
 	require.Empty(t, s.c.status(true).Refusal)
 
 	s.c.endCurrentRun()
 	s.c.event(&pb.Event{Kind: "rollback"})
 	s.pass(time.Second)
 	require.Empty(t, s.c.status(true).Refusal, "they may be about to exit")
-	s.pass(handoverWait)
+	s.pass(timing.Handover)
 	require.Contains(t, s.c.status(true).Refusal, "launch the job with a new run ID")
 }

@@ -4,15 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
-)
-
-const (
-	// taskRetry is how long a node is left alone after a task has failed on it.
-	taskRetry = time.Second
-	// taskStall is how long a task may make no progress.
-	taskStall = 30 * time.Second
 )
 
 // task is work on one bundle that a node has been ordered to do.
@@ -108,7 +102,7 @@ func (c *Coordinator) watchTask(t *task) {
 	}
 	// The last bytes include a sync, which can take as long as the rest did. Staging
 	// shows progress only by whole shards, and nothing waits for it.
-	if t.kind != pb.Task_STAGE && c.since(t.moved) > taskStall+t.moved.Sub(t.started) {
+	if t.kind != pb.Task_STAGE && c.since(t.moved) > timing.TaskStall+t.moved.Sub(t.started) {
 		c.endTask(t, &pb.TaskReport{Done: true, Error: "it made no progress"})
 	}
 }
@@ -121,7 +115,7 @@ func (c *Coordinator) rested(n *node, kind pb.Task_Kind, most int) bool {
 			count++
 		}
 	}
-	return count < most && c.since(n.failed) > taskRetry
+	return count < most && c.since(n.failed) > timing.TaskRetry
 }
 
 func (c *Coordinator) taskOrder(t *task) *pb.Task {

@@ -1,14 +1,13 @@
 package coordinator
 
 import (
-	"context"
 	"slices"
 	"time"
 
 	"halyard.example/kedge/internal/base/fault"
-	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/control/storejob"
+	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/store"
 )
 
 // check is one copy that `kedge verify` has yet to read.
@@ -67,13 +66,10 @@ func (c *Coordinator) checksOf(k *pb.Checkpoint, position int) (checks []check) 
 
 func (c *Coordinator) newVerification(checkpoints []*pb.Checkpoint) *verification {
 	v := &verification{damaged: map[*pb.Finding]bool{}}
-	stored := c.cat.Stored
-	c.mendFiles(v, 0, func(ctx context.Context, st store.Store) ([]string, error) { return ledger.MendEntry(ctx, st, stored) })
+	c.mendFiles(v, &storejob.Mend{Stored: c.cat.Stored})
 	for _, k := range checkpoints {
-		if dir, record := k.Dir, k.Record; k.Manifest {
-			c.mendFiles(v, record.Id, func(ctx context.Context, st store.Store) ([]string, error) {
-				return ledger.MendManifest(ctx, st, dir, record)
-			})
+		if k.Manifest {
+			c.mendFiles(v, &storejob.Mend{Dir: k.Dir, Record: k.Record})
 		}
 		for position, b := range k.Record.Bundles {
 			checks := c.checksOf(k, position)
@@ -101,23 +97,24 @@ func (c *Coordinator) newStoreVerification(checkpoints []*pb.Checkpoint) *verifi
 }
 
 // mendFiles checks files that the leader can write again from its catalog.
-func (c *Coordinator) mendFiles(v *verification, id uint64, mend func(context.Context, store.Store) ([]string, error)) {
-	var mended []string
+func (c *Coordinator) mendFiles(v *verification, job *storejob.Mend) {
 	v.running++
-	c.startJob(func(ctx context.Context, st store.Store) (err error) {
-		mended, err = mend(ctx, st)
-		return err
-	}, func(err error) {
-		v.running--
-		for _, key := range mended {
-			if id == 0 || c.cat.Find(id) != nil {
-				v.findings = append(v.findings, &pb.Finding{Id: id, Detail: key + " was missing or damaged", Mended: true})
-			}
+	c.mendings[job] = v
+	c.askStore(job)
+}
+
+func (c *Coordinator) finishMend(job *storejob.Mend, err error) {
+	v, id := c.mendings[job], job.Record.GetId()
+	delete(c.mendings, job)
+	v.running--
+	for _, key := range job.Mended {
+		if id == 0 || c.cat.Find(id) != nil {
+			v.findings = append(v.findings, &pb.Finding{Id: id, Detail: key + " was missing or damaged", Mended: true})
 		}
-		if err != nil {
-			v.findings = append(v.findings, &pb.Finding{Id: id, Detail: "it could not be read: " + err.Error()})
-		}
-	})
+	}
+	if err != nil {
+		v.findings = append(v.findings, &pb.Finding{Id: id, Detail: "it could not be read: " + err.Error()})
+	}
 }
 
 // stepVerification reports whether v is over.
@@ -136,7 +133,7 @@ func (c *Coordinator) stepVerification(v *verification) bool {
 		return false
 	}
 	v.quiet = earliest(v.quiet, c.now)
-	return !unmended || !mending && c.since(v.quiet) > 3*taskRetry || c.since(v.quiet) > c.attemptDeadline()
+	return !unmended || !mending && c.since(v.quiet) > 3*timing.TaskRetry || c.since(v.quiet) > c.attemptDeadline()
 }
 
 // startCheck reports whether the check has left the queue.

@@ -74,7 +74,7 @@ func (c *Coordinator) routeViaStore(k *pb.Checkpoint) {
 	if skip != nil {
 		c.announceSkip(k.Record.Step, k.Record.Pin, skip)
 		c.log(&pb.Entry{Op: &pb.Entry_Abandon_{Abandon: &pb.Entry_Abandon{Id: k.Record.Id, Skip: skip.Of(k.Record.Pin)}}})
-		c.tellAll, c.again = true, true
+		c.again = true
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
@@ -173,7 +174,7 @@ func readManifest(ctx context.Context, st store.Store, d *pb.DurableEntry) (*pb.
 
 // briefly bounds a few store operations.
 func briefly(ctx context.Context, work func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timing.StoreWork)
 	defer cancel()
 	return work(ctx)
 }

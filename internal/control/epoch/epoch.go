@@ -21,12 +21,7 @@ import (
 	"halyard.example/kedge/internal/store"
 )
 
-const (
-	readTimeout = 10 * time.Second
-	// A claim is several syncs, each of which can take seconds on a busy store.
-	claimTimeout     = 2 * time.Minute
-	manifestsPerBeat = 8
-)
+const manifestsPerBeat = 8
 
 // Watcher follows the store log and the lease for one agent. It compares no
 // clocks: a lease has lapsed when this agent has seen it stand still for long enough.
@@ -98,7 +93,7 @@ func (w *Watcher) Look(ctx context.Context, now time.Time) (View, error) {
 
 // read refreshes the entry and the lease, and reports whether either has changed.
 func (w *Watcher) read(ctx context.Context) (moved bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timing.StoreRead)
 	defer cancel()
 	if w.location == "" {
 		if w.location, err = w.Store.Location(ctx); err != nil {

@@ -85,3 +85,29 @@ func (p Pace) Lease() time.Duration { return max(3*p.Beat, 12*p.Lag) }
 
 // StrangersLease is Lease for anyone else. The leader does not miss them, and so renews no sooner for them.
 func (p Pace) StrangersLease() time.Duration { return p.Lease() + CalmRenewal }
+
+// Using the store.
+
+const (
+	// StoreWork bounds a few synced writes, each of which can take seconds on a busy store.
+	StoreWork = 2 * time.Minute
+	// StoreRead bounds a look at the store log and the lease.
+	StoreRead = 10 * time.Second
+	// StoreRetry is the rest after a failure, so that a store that is down is not asked in a loop.
+	StoreRetry = Glance
+	// Sweep is the time between sweeps that nothing has asked for. They remove what a cancelled drain wrote late.
+	Sweep = time.Minute
+)
+
+// Waiting for nodes' work.
+
+const (
+	// TaskRetry is how long a node is left alone after a task has failed on it: until its next report.
+	TaskRetry = beat
+	// TaskStall is how long a task may make no progress. A busy disk or store can hold a write for many seconds.
+	TaskStall = 30 * time.Second
+	// Handover is how long a new run waits for the old one's last checkpoint, beyond twice the usual time of a save.
+	Handover = 10 * time.Second
+	// Yield is the least time between two tries to move the leader off a node with ranks. Each makes every node reconnect.
+	Yield = time.Minute
+)

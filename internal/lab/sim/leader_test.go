@@ -148,6 +148,9 @@ func (w *world) stepLeader(l *leader) {
 			l.c.Overdue = slices.ContainsFunc(l.sessions, func(s *session) bool { return s.leaderWaits > patience/5 })
 			l.c.Beat()
 			l.held = new(l.c.Step(w.now))
+			if name, sent, due := l.c.Untold(); name != "" && !l.held.Again {
+				w.violate("%s was left with the orders %v, and not given %v", name, sent, due)
+			}
 		}
 		out := l.held
 		if out.Fenced {

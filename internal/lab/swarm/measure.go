@@ -50,6 +50,8 @@ type Result struct {
 	IdleVoter    float64   `json:"idle_voter_percent_of_a_core"`
 	LeaderPeakMB float64   `json:"leader_peak_mb"`
 	FalseDeaths  int       `json:"false_deaths"`
+
+	struck []string
 }
 
 // WriteText prints the result for people.
@@ -180,6 +182,7 @@ func (s *swarm) failOver(ctx context.Context, voters *local.Cluster, strike func
 		return 0, err
 	}
 	start := time.Now()
+	result.struck = append(result.struck, old.name)
 	if err := strike(old.name); err != nil {
 		return 0, err
 	}
@@ -198,8 +201,7 @@ func leaderStat(ctx context.Context, voters *local.Cluster, result *Result) (lea
 	if err != nil {
 		return leader{}, err
 	}
-	// A leader's death is not an event, since its successor never had its session.
-	result.FalseDeaths = len(slices.DeleteFunc(status.Events, func(e *pb.Event) bool { return e.Kind != "node-down" }))
+	result.FalseDeaths = len(slices.DeleteFunc(status.Events, func(e *pb.Event) bool { return e.Kind != "node-down" || slices.Contains(result.struck, e.Detail) }))
 	index := slices.IndexFunc(voters.Nodes(), func(n local.Node) bool { return n.Name == status.Leader })
 	if index < 0 {
 		return leader{}, fmt.Errorf("emulated agent %s became the leader, and cannot be measured by itself; run the benchmark again", status.Leader)

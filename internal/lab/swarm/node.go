@@ -33,6 +33,7 @@ type node struct {
 	began    time.Time
 	number   uint64
 	seq      uint64
+	step     int64
 	attempt  *pb.AttemptReport
 	round    *pb.RoundReport
 	received bool                  // a copy, since the last report
@@ -140,8 +141,8 @@ func outcome(orders *pb.RunOrders, seq uint64) *pb.Outcome {
 
 func (n *node) call() {
 	n.change(func() {
-		n.seq++
-		n.attempt, n.round = &pb.AttemptReport{Seq: n.seq, Step: int64(n.seq)}, nil
+		n.seq, n.step = n.seq+1, n.step+1
+		n.attempt, n.round = &pb.AttemptReport{Seq: n.seq, Step: n.step}, nil
 	})
 }
 
@@ -150,7 +151,7 @@ func (n *node) seal() {
 		id := rand.Uint64()
 		root := sha256.Sum256(binary.LittleEndian.AppendUint64(nil, id))
 		bundle := &pb.Bundle{Id: id, Root: root[:], Ranks: n.ranks, Bytes: bundleBytes}
-		n.attempt = &pb.AttemptReport{Seq: n.seq, Step: int64(n.seq), Bundle: bundle}
+		n.attempt = &pb.AttemptReport{Seq: n.seq, Step: n.step, Bundle: bundle}
 		n.holdings[id] = &pb.Holding{Bundle: id, Root: root[:], Run: n.run, Seq: n.seq, Synced: true, InMemory: true}
 	})
 }

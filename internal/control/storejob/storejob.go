@@ -1,0 +1,146 @@
+// Package storejob is the work that a leader does on the store. The coordinator
+// only names a job and reads its result. Its driver calls Run, in the background.
+package storejob
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"time"
+
+	"halyard.example/kedge/internal/control/epoch"
+	"halyard.example/kedge/internal/control/timing"
+	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/store"
+)
+
+// Job is one of the types below. Run fills in the fields that are marked as results.
+type Job interface {
+	Run(context.Context, store.Store) error
+}
+
+// Timeout is how long a job may take.
+func Timeout(job Job) time.Duration {
+	if _, sweep := job.(*Sweep); sweep {
+		return timing.Sweep // drains wait for it, and the next goes on where it stopped
+	}
+	return timing.StoreWork
+}
+
+// Append adds an entry to the store log.
+type Append struct{ Entry *pb.Ledger }
+
+// Run implements Job.
+func (j *Append) Run(ctx context.Context, st store.Store) error {
+	return ledger.Append(ctx, st, j.Entry)
+}
+
+// Check shows that no later epoch had claimed the store when the catalog reached Version.
+type Check struct {
+	Stored  *pb.Ledger
+	Version uint64
+}
+
+// Run implements Job.
+func (j *Check) Run(ctx context.Context, st store.Store) error {
+	return ledger.Check(ctx, st, j.Stored)
+}
+
+// Renew rewrites the lease.
+type Renew struct {
+	Stored *pb.Ledger
+	Lease  *pb.Lease
+	Began  time.Time
+}
+
+// Run implements Job.
+func (j *Renew) Run(ctx context.Context, st store.Store) error {
+	return ledger.Renew(ctx, st, j.Stored, j.Lease)
+}
+
+// Sweep deletes what the store log has given up.
+type Sweep struct {
+	Stored     *pb.Ledger
+	LastDrain  uint64
+	InUse      map[string]bool
+	Tombstoned int // how many collected checkpoints that covers
+}
+
+// Run implements Job.
+func (j *Sweep) Run(ctx context.Context, st store.Store) error {
+	return ledger.Sweep(ctx, st, j.Stored, j.LastDrain, j.InUse)
+}
+
+// Reserve sets room aside for the log of a store that fills up.
+type Reserve struct{ Stored *pb.Ledger }
+
+// Run implements Job.
+func (j *Reserve) Run(ctx context.Context, st store.Store) error {
+	_ = ledger.Reserve(ctx, st, j.Stored) // the writes that matter report a store that fails
+	return nil
+}
+
+// Vacate ends the epoch Own, so that the next is later than After.
+type Vacate struct{ Own, After uint64 }
+
+// Run implements Job.
+func (j *Vacate) Run(ctx context.Context, st store.Store) error {
+	return epoch.Vacate(ctx, st, j.Own, j.After)
+}
+
+// Resume finds the bundles that an earlier epoch has already drained.
+type Resume struct {
+	Dir       string
+	Record    *pb.Record
+	Positions []uint32 // the result
+}
+
+// Run implements Job.
+func (j *Resume) Run(ctx context.Context, st store.Store) (err error) {
+	j.Positions, err = ledger.Resume(ctx, st, j.Dir, j.Record)
+	return err
+}
+
+// WriteManifest ends a drain.
+type WriteManifest struct {
+	Dir    string
+	Record *pb.Record
+}
+
+// Run implements Job.
+func (j *WriteManifest) Run(ctx context.Context, st store.Store) error {
+	return ledger.WriteManifest(ctx, st, j.Dir, j.Record)
+}
+
+// ReadManifest looks again for a manifest that was missing or damaged.
+type ReadManifest struct {
+	Entry  *pb.DurableEntry
+	Record *pb.Record // the result; nil if it still is
+}
+
+// Run implements Job.
+func (j *ReadManifest) Run(ctx context.Context, st store.Store) (err error) {
+	if j.Record, err = ledger.ReadManifest(ctx, st, j.Entry); errors.Is(err, fs.ErrNotExist) || errors.Is(err, ledger.ErrDamaged) {
+		return nil
+	}
+	return err
+}
+
+// Mend checks a checkpoint's manifest or, with no Record, the newest log entry, and writes again what is bad.
+type Mend struct {
+	Stored *pb.Ledger
+	Dir    string
+	Record *pb.Record
+	Mended []string // the result: keys
+}
+
+// Run implements Job.
+func (j *Mend) Run(ctx context.Context, st store.Store) (err error) {
+	if j.Record == nil {
+		j.Mended, err = ledger.MendEntry(ctx, st, j.Stored)
+	} else {
+		j.Mended, err = ledger.MendManifest(ctx, st, j.Dir, j.Record)
+	}
+	return err
+}
