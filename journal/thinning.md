@@ -41,8 +41,10 @@ more than the agents' rule explains.
 rollbacks, ten-year jumps and new allocations in each case, against the definition applied to the whole history. It found that one pass of collection is not
 always the last: a second can free more. A leader collects at every step, so the test now does too. The model never disagreed on what to keep.
 
-The first version built each checkpoint's reasons as text at every step. `kedge plan --runs 1 --work 240h`, which calls the
-same code, took 0.94 s against the release's 0.30 on a loaded machine. Reasons are now flags, and become text only for `list`.
+`kedge plan --runs 1 --work 240h`, which calls the same code, took 0.94 s of processor time against the release's 0.27. The first
+guess was the reasons, which were built as text at every step. They became flags, and that gained nothing measurable. A profile showed that
+the plan never swept its tombstones, so each log entry copied a growing list. With the sweep it takes 0.41 s.
 
 For the default machine, `kedge plan` gives 224 TiB with `2` and 969 TiB with `2,6h:4,1d:7`. With `2,3000steps:5 --step 1s`,
-where owed checkpoints take every other drain, the mean durable lag rose from 54 min to 2.5 h and a node's disk from 298 to 671 GiB.
+where owed checkpoints take every other drain, the mean durable lag rises from 54 to 70 min and a node's disk from 298 to 671 GiB.
+The plan first said 2.5 h, because it took an owed checkpoint, drained out of order, for the newest.
