@@ -29,15 +29,16 @@ var secret = cmp.Or(os.Getenv(secretVariable), rand.Text())
 // cluster is a node's agent and, on the first node, the store.
 type cluster struct {
 	*node
-	build        int
-	dir          string
-	agent, store *exec.Cmd
-	log          bytes.Buffer // the agent's
+	build     int
+	dir       string
+	agent     *exec.Cmd
+	stopStore func() error
+	log       bytes.Buffer // the agent's
 }
 
 func (n *node) ownCores() affinity.Cores { return n.cores[n.index%n.nodes] }
 
-func (c *cluster) storeURL() string { return "kedge://" + hostPort(c.hosts[0], c.port) }
+func (c *cluster) storeURL() string { return "kedge://" + c.storeAddress() }
 func (c *cluster) socket() string   { return filepath.Join(c.dir, "socket") }
 
 // env is for ranks and commands.
@@ -56,7 +57,7 @@ func command(ctx context.Context, cores affinity.Cores, env []string, args ...st
 }
 
 func (c *cluster) kedge(ctx context.Context, cores affinity.Cores, args ...string) *exec.Cmd {
-	return command(ctx, cores, c.env(), slices.Concat([]string{filepath.Join(c.prefixes[c.build], "bin", "kedge")}, args)...)
+	return command(ctx, cores, c.env(), slices.Concat([]string{c.kedgeProgram(c.build)}, args)...)
 }
 
 // withCluster calls use while a build's agents run on a new store.
@@ -71,10 +72,11 @@ func (n *node) withCluster(ctx context.Context, build int, args []string, use fu
 	if err == nil {
 		err = n.meet()
 	}
-	for _, cmd := range []*exec.Cmd{c.agent, c.store} {
-		if cmd != nil && cmd.Process != nil {
-			_, _ = cmd.Process.Kill(), cmd.Wait()
-		}
+	if c.agent != nil && c.agent.Process != nil {
+		_, _ = c.agent.Process.Kill(), c.agent.Wait()
+	}
+	if c.stopStore != nil {
+		err = errors.Join(err, c.stopStore())
 	}
 	if log := c.log.Bytes(); err != nil {
 		return fmt.Errorf("%w\nthe log of node %d ends:\n%s", err, n.index, log[max(0, len(log)-2000):])
@@ -84,15 +86,12 @@ func (n *node) withCluster(ctx context.Context, build int, args []string, use fu
 	return errors.Join(err, n.meet())
 }
 
-func (c *cluster) start(ctx context.Context, args []string) error {
+func (c *cluster) start(ctx context.Context, args []string) (err error) {
 	if c.index == 0 {
-		c.store = c.kedge(ctx, nil, "store", "serve", "--dir", filepath.Join(c.dir, "store"), "--listen", hostPort("", c.port),
-			"--rate", fmt.Sprintf("%.0fB/s", c.storeRate()), "--knee", "0")
-		c.store.Stderr = os.Stderr
-		if err := c.store.Start(); err != nil {
+		if c.stopStore, err = c.newStore(ctx, c.build); err != nil {
 			return err
 		}
-		if err := awaitListener(ctx, "tcp", hostPort(c.hosts[0], c.port)); err != nil {
+		if err := awaitListener(ctx, "tcp", c.storeAddress()); err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"time"
+
+	"github.com/prometheus/procfs"
 )
 
 // load is what a step is.
@@ -51,6 +53,10 @@ func (n *node) launch(ctx context.Context, j job) (samples, error) {
 	if err != nil {
 		return nil, err
 	}
+	before, err := machineTimes()
+	if err != nil {
+		return nil, err
+	}
 	if err := cmd.Start(); err != nil {
 		return nil, err
 	}
@@ -70,7 +76,29 @@ func (n *node) launch(ctx context.Context, j job) (samples, error) {
 	if err := cmd.Wait(); err != nil {
 		return nil, fmt.Errorf("the ranks of node %d: %w", n.index, err)
 	}
-	return seen, nil
+	if j.intervals == 0 {
+		return seen, nil
+	}
+	after, err := machineTimes()
+	if err != nil {
+		return nil, err
+	}
+	stolen, err := n.sum((after.Steal - before.Steal) / (after.User + after.System - before.User - before.System))
+	seen["stolen"] = []float64{stolen / float64(n.allNodes())}
+	if n.index == 0 {
+		fmt.Fprintf(os.Stderr, "%s %s, build %d, %.2f%% stolen: intervals %.3f, slowest steps %.3f, taken from cores %.3f, paused %.3f s\n",
+			time.Now().Format(time.TimeOnly), j.saver, j.build, 100*seen.mean("stolen"), seen["interval"], seen["stepping"], seen["taken"], seen["pause"])
+	}
+	return seen, err
+}
+
+func machineTimes() (procfs.CPUStat, error) {
+	fs, err := procfs.NewDefaultFS()
+	if err != nil {
+		return procfs.CPUStat{}, err
+	}
+	stat, err := fs.Stat()
+	return stat.CPUTotal, err
 }
 
 func (s samples) mean(name string) (mean float64) {

@@ -25,6 +25,7 @@ type node struct {
 	tree  []*net.TCPConn // to each child, and then to the parent
 	// The floor's copies go round the nodes, on a connection for each rank of the first node.
 	toNext, fromLast []*net.TCPConn
+	toStore          []*net.TCPConn // one, on the first node, if the store has its own machine
 }
 
 func (n *node) children() int { return min(fanOut, max(0, n.allNodes()-1-n.index*fanOut)) }
@@ -51,12 +52,17 @@ func join(ctx context.Context, o *options, index int) (*node, error) {
 
 	var parent []*net.TCPConn
 	if index > 0 {
-		if parent, err = n.dial(joining, (index-1)/fanOut, 1, true); err != nil {
+		if parent, err = n.dial(joining, hostPort(n.address((index-1)/fanOut)), 1, true); err != nil {
 			return nil, err
 		}
 	}
-	if n.toNext, err = n.dial(joining, (index+1)%o.allNodes(), o.ranksBefore(1), false); err != nil {
+	if n.toNext, err = n.dial(joining, hostPort(n.address((index+1)%o.allNodes())), o.ranksBefore(1), false); err != nil {
 		return nil, err
+	}
+	if index == 0 && o.storeHost != "" {
+		if n.toStore, err = n.dial(joining, hostPort(o.storeHost, o.port+1), 1, false); err != nil {
+			return nil, err
+		}
 	}
 	for range n.children() + len(n.toNext) {
 		var ofTree bool
@@ -78,14 +84,14 @@ func join(ctx context.Context, o *options, index int) (*node, error) {
 	return n, nil
 }
 
-func (n *node) dial(ctx context.Context, to, count int, ofTree bool) (conns []*net.TCPConn, err error) {
+func (n *node) dial(ctx context.Context, to string, count int, ofTree bool) (conns []*net.TCPConn, err error) {
 	for len(conns) < count {
-		conn, err := new(net.Dialer).DialContext(ctx, "tcp", hostPort(n.address(to)))
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", to)
 		if err == nil {
 			conns, err = append(conns, conn.(*net.TCPConn)), binary.Write(conn, binary.BigEndian, ofTree)
 		}
 		if err != nil && ctx.Err() != nil {
-			return nil, fmt.Errorf("node %d cannot reach node %d: %w", n.index, to, err)
+			return nil, fmt.Errorf("node %d cannot reach %s: %w", n.index, to, err)
 		} else if err != nil {
 			time.Sleep(50 * time.Millisecond)
 		}
@@ -95,7 +101,7 @@ func (n *node) dial(ctx context.Context, to, count int, ofTree bool) (conns []*n
 
 // close also ends the waits of the ranks, which share the connections.
 func (n *node) close() {
-	for _, conn := range slices.Concat(n.tree, n.toNext, n.fromLast) {
+	for _, conn := range slices.Concat(n.tree, n.toNext, n.fromLast, n.toStore) {
 		_, _ = conn.CloseWrite(), conn.CloseRead()
 		conn.Close()
 	}

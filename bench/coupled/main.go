@@ -35,6 +35,8 @@ type options struct {
 	prefixes  []string
 	hosts     []string
 	host      int
+	storeHost string
+	onlyStore bool
 	port      int
 	nodes     int // on each host
 	freeCores int
@@ -46,6 +48,7 @@ type options struct {
 	intervals int
 	repeats   int
 	split     bool
+	floor     bool
 	dir       string
 	agentArgs []string
 
@@ -60,7 +63,7 @@ func main() {
 		Short: "Measure what checkpoints cost a job with a rank on every core",
 		Long: "Each rank saves 1 MB for each second of work, and the store takes one uncompressed checkpoint in 6.7.\n" +
 			"With several hosts, start it on each, with the same flags but --host, and the same KEDGE_STORE_SECRET.\n" +
-			"Hosts must have equally many cores. The first serves the store and prints the figures.",
+			"Hosts must have equally many cores. The first prints the figures, and serves the store unless --store-host does.",
 		Example:      "  go run ./bench/coupled --kedge /opt/kedge,/opt/kedge-old --step 20ms,1ms --split",
 		SilenceUsage: true,
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -72,6 +75,8 @@ func main() {
 	flags.StringSliceVar(&o.prefixes, "kedge", nil, "where each build is installed; they take turns")
 	flags.StringSliceVar(&o.hosts, "hosts", []string{"127.0.0.1"}, "every machine")
 	flags.IntVar(&o.host, "host", 0, "this machine's index in --hosts")
+	flags.StringVar(&o.storeHost, "store-host", "", "a further machine that serves the store")
+	flags.BoolVar(&o.onlyStore, "serve-store", false, "this machine is the --store-host")
 	flags.IntVar(&o.port, "port", 7400, "the first of the ports to use, three for each node of a host and one more")
 	flags.IntVar(&o.nodes, "nodes", 4, "nodes on each host, which share its cores out")
 	flags.IntVar(&o.freeCores, "free-cores", 0, "cores of each host that are no node's: for the store, and a network that needs one")
@@ -83,6 +88,7 @@ func main() {
 	flags.IntVar(&o.intervals, "intervals", 9, "intervals in a run; fewer than 7 hold no whole drain")
 	flags.IntVar(&o.repeats, "repeats", 3, "runs of each build")
 	flags.BoolVar(&o.split, "split", false, "also run with idle agents and with no drain, and measure the floors")
+	flags.BoolVar(&o.floor, "floor", false, "measure the floors, which --split does too")
 	flags.StringVar(&o.dir, "dir", "/var/tmp", "a directory on a disk, for the nodes and the store")
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -100,12 +106,13 @@ func (o *options) check() (err error) {
 	if o.interval == 0 {
 		o.interval = time.Duration(float64(o.bytes) / savedPerSecond * float64(time.Second))
 	}
+	o.floor = o.floor || o.split
 	switch {
 	case len(o.prefixes) == 0:
 		return errors.New("--kedge must name where Kedge is installed")
 	case o.host < 0 || o.host >= len(o.hosts):
 		return errors.New("--host must be an index in --hosts, from 0")
-	case len(o.hosts) > 1 && os.Getenv(secretVariable) == "":
+	case (len(o.hosts) > 1 || o.storeHost != "") && os.Getenv(secretVariable) == "":
 		return errors.New("several hosts need the same " + secretVariable)
 	case o.nodes < 1 || o.allNodes() < 2:
 		return errors.New("there must be 2 nodes or more; raise --nodes")
@@ -167,6 +174,9 @@ func run(ctx context.Context, o *options, out io.Writer) (err error) {
 		return err
 	}
 	defer os.RemoveAll(o.dir)
+	if o.onlyStore {
+		return o.serveStores(ctx)
+	}
 	if err := source.Unpack(o.dir); err != nil {
 		return err
 	}
@@ -193,3 +203,7 @@ func run(ctx context.Context, o *options, out io.Writer) (err error) {
 }
 
 func (o *options) program(build int) string { return filepath.Join(o.dir, fmt.Sprint("job", build)) }
+
+func (o *options) kedgeProgram(build int) string {
+	return filepath.Join(o.prefixes[build], "bin", "kedge")
+}

@@ -60,7 +60,7 @@ func (n *node) measure(ctx context.Context, l load) (rounds []round, err error) 
 	base, err := n.launch(ctx, plain)
 	for err == nil && len(rounds) < n.repeats {
 		r := round{before: base, builds: make([]buildRound, len(n.prefixes))}
-		if n.split {
+		if n.floor {
 			r.floor, err = n.measureFloor(ctx, l)
 		}
 		for build := 0; err == nil && build < len(r.builds); build++ {

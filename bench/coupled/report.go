@@ -16,6 +16,9 @@ const (
 	pauseRow     = "- pause"
 	saveRow      = "- save"
 	drainRow     = "- drain"
+	stepsRow     = "Lost to longer steps, not barriers, %"
+	takenRow     = "Taken from the ranks' cores, %"
+	stolenRow    = "Stolen by the hypervisor, %"
 	savedRow     = "Time to saved, ms"
 	skipsRow     = "Skipped checkpoints"
 	restoreRow   = "Restore from own node, ms"
@@ -27,13 +30,19 @@ const (
 )
 
 var rowOrder = []string{
-	lostRow, idleRow, pauseRow, saveRow, drainRow, savedRow, skipsRow, restoreRow, processorRow, undrainedRow, idleCoreRow, memoryRow, storeRow,
+	lostRow, idleRow, pauseRow, saveRow, drainRow, takenRow, stepsRow, stolenRow,
+	savedRow, skipsRow, restoreRow, processorRow, undrainedRow, idleCoreRow, memoryRow, storeRow,
 }
 
 // base is the time of an interval with no agents.
 func (r round) base() float64 { return (r.before.mean("interval") + r.after.mean("interval")) / 2 }
 
 func (r round) lost(run samples) float64 { return 100 * (1 - r.base()/run.mean("interval")) }
+
+// beyondBase is how much more of each interval a figure of the job takes than with no agents, in percent.
+func (r round) beyondBase(run samples, figure string) float64 {
+	return 100 * (run.mean(figure) - (r.before.mean(figure)+r.after.mean(figure))/2) / run.mean("interval")
+}
 
 func pausePercent(run samples) float64 { return 100 * run.mean("pause") / run.mean("interval") }
 
@@ -44,7 +53,10 @@ func (r round) floorFigures() map[string]float64 {
 	}
 	pause := pausePercent(r.floor)
 	save := r.lost(r.floor) - pause
-	return map[string]float64{lostRow: pause + save + save/storeShare, idleRow: 0, pauseRow: pause, saveRow: save, drainRow: save / storeShare}
+	return map[string]float64{
+		lostRow: pause + save + save/storeShare, idleRow: 0, pauseRow: pause, saveRow: save, drainRow: save / storeShare,
+		takenRow: r.beyondBase(r.floor, "taken"), stepsRow: r.beyondBase(r.floor, "stepping"), stolenRow: 100 * r.floor.mean("stolen"),
+	}
 }
 
 func (o *options) buildFigures(r round, b buildRound) map[string]float64 {
@@ -55,6 +67,7 @@ func (o *options) buildFigures(r round, b buildRound) map[string]float64 {
 	}
 	f := map[string]float64{
 		lostRow: r.lost(b.whole), pauseRow: pausePercent(b.whole),
+		takenRow: r.beyondBase(b.whole, "taken"), stepsRow: r.beyondBase(b.whole, "stepping"), stolenRow: 100 * b.whole.mean("stolen"),
 		skipsRow: b.whole.mean("skips"), restoreRow: 1e3 * b.whole.mean("restore"),
 		processorRow: perGiB(b.whole), memoryRow: b.whole.mean("agent_bytes") / state,
 		storeRow: 100 * b.whole.mean("store_bytes") / seconds(b.whole) / o.storeRate(),
@@ -77,16 +90,17 @@ func (o *options) report(w io.Writer, l load, rounds []round) error {
 	for _, prefix := range o.prefixes {
 		head = append(head, filepath.Base(prefix))
 	}
-	if o.split {
+	if o.floor {
 		head = append(head, "floor")
 	}
 	values := make([]samples, len(head)-1) // by column, then row
 	for column := range values {
 		values[column] = samples{}
 	}
-	var bases []float64
+	var bases, taken []float64
 	for _, r := range rounds {
 		bases = append(bases, r.before.mean("interval"), r.after.mean("interval"))
+		taken = append(taken, 100*r.after.mean("taken")/r.after.mean("interval"))
 		for column := range values {
 			figures := r.floorFigures()
 			if column < len(r.builds) {
@@ -109,7 +123,7 @@ func (o *options) report(w io.Writer, l load, rounds []round) error {
 	}
 	fmt.Fprintf(w, "\n%d ranks x %s on %d nodes, %v steps bound by the %s, user %d. Median (lowest-highest) of %d.\n",
 		o.ranks(), o.size, o.allNodes(), l.step, l.work, os.Getuid(), len(rounds))
-	fmt.Fprintf(w, "With no agents, an interval took %.3f s, and runs differed by %.2f%%.\n\n",
-		table.Median(bases), 100*(slices.Max(bases)/slices.Min(bases)-1))
+	fmt.Fprintf(w, "With no agents, an interval took %.3f s, of which %.2f%% was taken from the ranks' cores, and runs differed by %.2f%%.\n\n",
+		table.Median(bases), table.Median(taken), 100*(slices.Max(bases)/slices.Min(bases)-1))
 	return table.Write(w, head, rows)
 }

@@ -1,11 +1,13 @@
 /* One node of a job that fills its cores and meets at a barrier after every step. It prints an "@ name value"
  * line for each figure. BENCH_SAVER says what a checkpoint is: none, copy (a memcpy, the floor) or kedge. */
+#include <fcntl.h>
 #include <kedge.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
 #include <time.h>
+#include <unistd.h>
 
 #include "../ocean/ocean.h"
 #include "team.h"
@@ -104,21 +106,47 @@ static void warm_up(void) {
   }
 }
 
-/* An interval is a checkpoint and then so many steps. */
-static void run_interval(long steps) {
+/* The seconds since the last call in which this machine's kernel ran something else on the rank's core. That leaves
+ * out what a hypervisor takes, and also interrupts, the cache and the memory's bandwidth. */
+static double kept_waiting(void) {
+  static int file;
+  static double before;
+  char text[96] = {0};
+  if (!file) file = open("/proc/thread-self/schedstat", O_RDONLY);
+  require(pread(file, text, sizeof text - 1, 0) > 0, "cannot read /proc/thread-self/schedstat");
+  double total = strtod(strchr(text, ' '), NULL) / 1e9, more = total - before;
+  before = total;
+  return more;
+}
+
+/* Each step loses what its worst rank lost. */
+static void report_waits(const double *waits, long intervals, long steps) {
+  for (long interval = 0; interval < intervals; interval++) {
+    double sum = 0;
+    for (long step = 0; step < steps; step++) sum += team_max(*waits++);
+    report("taken", sum);
+  }
+}
+
+/* An interval is a checkpoint and then so many steps. For each, waits gets the time in which the rank could not work. */
+static void run_interval(long steps, double *waits) {
   kedge_status_t status = {0};
   int64_t taken = (int64_t)progress.step;
   double start = now();
   checkpoint(0);
-  double pause = now() - start, saved = 0;
+  double pause = now() - start, saved = 0, stepping = 0;
+  kept_waiting();
   report("checkpoint", (double)taken);
   for (long step = 0; step < steps; step++) {
+    double began = now();
     advance();
-    pause = team_max(pause);
+    stepping += team_max(now() - began);
+    waits[step] = kept_waiting() + (step ? 0 : pause);
     if (kedge && !saved && kedge_status(kedge, &status) == KEDGE_OK && status.saved.step == taken) saved = now() - start;
   }
   report("interval", now() - start);
-  report("pause", pause);
+  report("pause", team_max(pause));
+  report("stepping", stepping);
   if (saved) report("saved", saved);
 }
 
@@ -136,9 +164,12 @@ int main(void) {
   if (intervals) warm_up();
   for (long step = 0; intervals && step < steps / 5; step++) advance(), team_max(0);
 
+  double *waits = calloc((size_t)(intervals * steps + 1), sizeof *waits);
+  require(waits, "out of memory");
   report("start", start_together());
-  for (long interval = 0; interval < intervals; interval++) run_interval(steps);
+  for (long interval = 0; interval < intervals; interval++) run_interval(steps, waits + interval * steps);
   report("end", now());
+  report_waits(waits, intervals, steps);
 
   for (size_t i = 0; i < count; i++) require(words[i] == expected(i), "the state has wrong words");
   if (kedge) {
