@@ -66,10 +66,12 @@ func Examine(ctx context.Context, c Config) ([]Finding, error) {
 	}
 	disk, store := c.disk(ctx), c.store(ctx)
 	listed := slices.ContainsFunc(store, func(f Finding) bool { return f.Check == rosterCheck })
-	return slices.Concat(
-		[]Finding{copyOnWrite(), hugePages(setting(hugePagesPath)), yama(setting(yamaPath)), c.domain(listed), c.network(), c.judgeMemory(tier.ReadMemory()), c.staging(stagingDir), c.memcpy()},
-		disk, store,
-	), nil
+	staging := cmp.Or(os.Getenv("KEDGE_STAGING"), "/dev/shm")
+	findings := slices.Concat(
+		[]Finding{copyOnWrite(), hugePages(setting(hugePagesPath)), yama(setting(yamaPath)), c.domain(listed), c.network(), c.judgeMemory(tier.ReadMemory(), staging), c.staging(staging)},
+		c.work(ctx), disk, store,
+	)
+	return append(findings, c.planCommand(findings)), nil
 }
 
 // rosterCheck names the finding on the domains that the store lists.

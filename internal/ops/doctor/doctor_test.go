@@ -37,7 +37,7 @@ func TestItMeasuresAndLeavesNothingBehind(t *testing.T) {
 	dir := localtest.Dir(t)
 	c := Config{Dir: filepath.Join(dir, "new", "disk"), Store: filepath.Join(dir, "new", "store"), Domain: "Rack1", Name: "n1"}
 	found := examine(t.Context(), t, dir, c)
-	for _, check := range []string{"memcpy", "disk write", "disk read", "store write", "store read"} {
+	for _, check := range []string{memoryRateCheck, saveRateCheck, packRateCheck, "disk write", "disk read", "store write", "store read"} {
 		require.Equal(t, OK, found[check].Result, found[check].Detail)
 		require.Positive(t, found[check].PerSecond)
 	}
@@ -87,9 +87,11 @@ func TestSettings(t *testing.T) {
 	for c, want := range map[Config]string{
 		{State: 40 * gb}: OK, {State: 40 * gb, Memory: 45 * gb}: Fail, {State: 40 * gb, Memory: 100 * gb}: Warn, {State: 40 * gb, Diskless: true}: Fail,
 	} {
-		require.Equal(t, want, c.judgeMemory(tier.Memory{Limit: 128 * gb}).Result, "%+v", c)
+		require.Equal(t, want, c.judgeMemory(tier.Memory{Limit: 128 * gb}, "/proc").Result, "%+v", c)
 	}
-	confined := Config{State: 40 * gb}.judgeMemory(tier.Memory{Limit: 64 << 30, Source: "cgroup /job1"})
+	files := Config{State: 40 * gb}.judgeMemory(tier.Memory{Limit: 128 * gb}, "/dev/shm")
+	require.Contains(t, files.Fix, "KEDGE_STAGING")
+	confined := Config{State: 40 * gb}.judgeMemory(tier.Memory{Limit: 64 << 30, Source: "cgroup /job1"}, "/proc")
 	require.Equal(t, Fail, confined.Result)
 	require.Contains(t, confined.Detail, "cgroup /job1 allows 64 GiB")
 }

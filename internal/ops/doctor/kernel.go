@@ -77,7 +77,7 @@ func yama(scope string) Finding {
 }
 
 // judgeMemory says whether the job and its agent fit under the node's tightest limit.
-func (c Config) judgeMemory(m tier.Memory) Finding {
+func (c Config) judgeMemory(m tier.Memory, staging string) Finding {
 	const check = "memory"
 	has := fmt.Sprintf("%s allows %v, of which %v is free", m.Source, units.Size(m.Limit), units.Size(m.Free))
 	if c.State == 0 {
@@ -92,26 +92,11 @@ func (c Config) judgeMemory(m tier.Memory) Finding {
 		return fail(check, fmt.Sprintf("%s, but --memory is %v and the agent needs %v", has, units.Size(c.Memory), units.Size(need)), "leave --memory out")
 	case c.State+c.Memory > m.Limit:
 		return warn(check, fmt.Sprintf("%s, so a --memory of %v leaves too little for the job", has, units.Size(c.Memory)), "leave --memory out")
+	case 2*c.State+need > m.Limit && isInMemory(staging):
+		return warn(check, fmt.Sprintf("%s, but a job that checkpoints files needs %v, as they pass through %s", has, units.Size(2*c.State+need), staging),
+			"if this job does, set KEDGE_STAGING to a directory on the node's disk")
 	}
 	return ok(check, "%s; the agent needs %v", has, units.Size(need))
-}
-
-func (c Config) memcpy() Finding {
-	const check = "memcpy"
-	buffer, free, err := tier.Scratch(2 * int(c.Sample))
-	if err != nil {
-		return fail(check, err.Error(), "raise this job's memory limit, or give a smaller --sample")
-	}
-	defer free()
-	for i := 0; i < len(buffer); i += os.Getpagesize() {
-		buffer[i] = 1
-	}
-	var best int64
-	for range 3 {
-		start := time.Now()
-		best = max(best, perSecond(int64(copy(buffer[:c.Sample], buffer[c.Sample:])), start))
-	}
-	return measured(check, best, c.State, "on one core", "a node's state")
 }
 
 func perSecond(bytes int64, start time.Time) int64 {

@@ -29,9 +29,6 @@ const (
 	// 2 kept and 1 on its way.
 	checkpointsInStore = 2 + 1
 
-	// stagingDir is where ranks write the files that they checkpoint.
-	stagingDir = "/dev/shm"
-
 	scratchPrefix = "kedge-doctor-"
 	writeAtMost   = 2 * time.Second
 	tidyWithin    = 30 * time.Second
@@ -113,13 +110,17 @@ func (c Config) store(ctx context.Context) []Finding {
 
 // staging only warns, because a job that protects memory and writes no files needs no room there.
 func (c Config) staging(dir string) Finding {
-	return space("staging", dir, c.State, Warn, "if the job checkpoints files (kedge_write_path, SCR, VeloC, `kedge files`), ask the site for a larger "+dir)
+	return space("staging", dir, c.State, Warn, "if the job checkpoints files (kedge_write_path, SCR, VeloC, `kedge files`, --watch), set KEDGE_STAGING to a directory with more room")
+}
+
+func isInMemory(path string) bool {
+	var kind unix.Statfs_t
+	return unix.Statfs(nearest(path), &kind) == nil && kind.Type == unix.TMPFS_MAGIC
 }
 
 func (c Config) isOnNode(path string) bool {
-	var kind unix.Statfs_t
 	var shared, own unix.Stat_t
-	return unix.Statfs(path, &kind) == nil && kind.Type == unix.TMPFS_MAGIC ||
+	return isInMemory(path) ||
 		!c.Diskless && unix.Stat(path, &shared) == nil && unix.Stat(nearest(cmp.Or(c.Dir, "/var/tmp")), &own) == nil && shared.Dev == own.Dev
 }
 

@@ -1,0 +1,194 @@
+package doctor
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"net"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"halyard.example/kedge/internal/base/mtls"
+	"halyard.example/kedge/internal/base/units"
+	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/format/codec"
+	"halyard.example/kedge/internal/node/tier"
+	"halyard.example/kedge/internal/node/transfer"
+)
+
+// The checks that time a checkpoint's work on bytes.
+const (
+	memoryRateCheck = "memory rate"
+	saveRateCheck   = "save rate"
+	packRateCheck   = "pack rate"
+)
+
+// passes is how often each kind of work goes over the sample. The first only warms up.
+const passes = 4
+
+// chunkWork is what one core does with one chunk of the sample.
+type chunkWork func(ctx context.Context, chunk uint32) error
+
+// sample is state to work on, and as much room for the results.
+type sample struct{ state, room []byte }
+
+// work times what a checkpoint asks of the processors, on all cores at once, as on a node that the job fills.
+func (c Config) work(ctx context.Context) []Finding {
+	// Every core needs a chunk.
+	bytes := max(int(c.Sample), runtime.GOMAXPROCS(0)*bundle.ChunkBytes)
+	buffer, free, err := tier.Scratch(2 * bytes)
+	if err != nil {
+		return []Finding{fail(memoryRateCheck, err.Error(), "raise this job's memory limit, or give a smaller --sample")}
+	}
+	defer free()
+	s := sample{buffer[:bytes], buffer[bytes : 2*bytes]}
+	if _, err = s.pass(ctx, s.fill); err != nil {
+		return []Finding{fail(memoryRateCheck, err.Error(), "give a longer --timeout")}
+	}
+	var found []Finding
+	for _, kind := range []struct {
+		check, how string
+		measure    func(context.Context) (int64, error)
+	}{
+		{memoryRateCheck, "to copy", func(ctx context.Context) (int64, error) { return s.rate(ctx, s.copy) }},
+		{saveRateCheck, "to hash, send, receive and verify", s.saveRate},
+		{packRateCheck, "to compress", func(ctx context.Context) (int64, error) { return s.rate(ctx, s.pack) }},
+	} {
+		rate, err := kind.measure(ctx)
+		if err != nil {
+			return append(found, fail(kind.check, err.Error(), "check that programs may use the loopback interface, or give a longer --timeout"))
+		}
+		found = append(found, measured(kind.check, rate, c.State, fmt.Sprintf("%s, on %d cores", kind.how, runtime.GOMAXPROCS(0)), "a node's state"))
+	}
+	return found
+}
+
+// pass does the work on every chunk, and returns how long that took.
+func (s sample) pass(ctx context.Context, work chunkWork) (time.Duration, error) {
+	var next atomic.Uint32
+	cores, ctx := errgroup.WithContext(ctx)
+	start := time.Now()
+	for range runtime.GOMAXPROCS(0) {
+		cores.Go(func() (err error) {
+			for chunk := next.Add(1) - 1; err == nil && int(chunk) < bundle.Chunks(int64(len(s.state))); chunk = next.Add(1) - 1 {
+				if err = ctx.Err(); err == nil {
+					err = work(ctx, chunk)
+				}
+			}
+			return err
+		})
+	}
+	err := cores.Wait()
+	return time.Since(start), err
+}
+
+// rate is a mean, since a job pays for its slow checkpoints too.
+func (s sample) rate(ctx context.Context, work chunkWork) (int64, error) {
+	var total time.Duration
+	for pass := range passes {
+		took, err := s.pass(ctx, work)
+		if err != nil {
+			return 0, err
+		} else if pass > 0 {
+			total += took
+		}
+	}
+	return int64(float64(len(s.state)) * (passes - 1) / total.Seconds()), nil
+}
+
+// fill writes a field of doubles that is smooth but for its low digits.
+func (s sample) fill(_ context.Context, chunk uint32) error {
+	data := bundle.Slice(s.state, chunk)
+	for at := 0; at+8 <= len(data); at += 8 {
+		binary.LittleEndian.PutUint64(data[at:], math.Float64bits(math.Sin(float64(at)/500)+rand.Float64()/1000))
+	}
+	return nil
+}
+
+func (s sample) copy(_ context.Context, chunk uint32) error {
+	copy(bundle.Slice(s.room, chunk), bundle.Slice(s.state, chunk))
+	return nil
+}
+
+func (s sample) pack(_ context.Context, chunk uint32) error {
+	codec.Encode(bundle.Slice(s.room, chunk)[:0], bundle.Slice(s.state, chunk))
+	return nil
+}
+
+// saveRate has the node be its own partner, so that it does the work of both ends, as every node does.
+func (s sample) saveRate(ctx context.Context) (int64, error) {
+	_, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return 0, err
+	}
+	certificate, err := mtls.Certificate(key)
+	if err != nil {
+		return 0, err
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return 0, err
+	}
+	config, address := mtls.Config(certificate), listener.Addr().String()
+	serving, stop := context.WithCancel(ctx)
+	served := make(chan struct{})
+	go func() {
+		defer close(served)
+		transfer.Encrypted.Serve(serving, listener, transfer.Named(config, address), partner{room: s.room}, time.Minute)
+	}()
+	defer func() { stop(); <-served }() // it writes to the sample
+	client := transfer.NewClient(config, slog.New(slog.DiscardHandler))
+	defer client.Close()
+	push, err := client.Offer(ctx, address, 1, new(atomic.Int64))
+	if err != nil {
+		return 0, err
+	}
+	defer push.Close()
+	return s.rate(ctx, func(ctx context.Context, chunk uint32) error {
+		data := bundle.Slice(s.state, chunk)
+		return push.Send(ctx, transfer.Chunk{Ref: bundle.Ref{Chunk: chunk}, ShardBytes: int64(len(s.state)), Hash: bundle.Sum(data)}, data)
+	})
+}
+
+// partner takes chunks and verifies them. It is asked for nothing else.
+type partner struct {
+	transfer.Holder
+	transfer.Receiver
+	room []byte
+}
+
+func (p partner) Receive(uint64) transfer.Receiver { return p }
+func (partner) Close()                             {}
+
+func (p partner) Put(_ context.Context, c transfer.Chunk, read func(dst []byte) error) error {
+	data := bundle.Slice(p.room, c.Ref.Chunk)
+	if err := read(data); err != nil {
+		return err
+	} else if bundle.Sum(data) != c.Hash {
+		return bundle.ErrCorrupt
+	}
+	return nil
+}
+
+// planCommand gathers the measured rates as flags of `kedge plan`.
+func (c Config) planCommand(findings []Finding) Finding {
+	command := "kedge plan"
+	if c.State > 0 {
+		command += fmt.Sprintf(" --nodes %d --state %d", c.Nodes, c.State)
+	}
+	flags := map[string]string{memoryRateCheck: "memory", saveRateCheck: "save", packRateCheck: "pack", "disk write": "disk"}
+	for _, f := range findings {
+		if flag, taken := flags[f.Check]; taken && f.PerSecond > 0 {
+			command += fmt.Sprintf(" --%s-rate %s", flag, strings.ReplaceAll(units.Rate(f.PerSecond).String(), " ", ""))
+		}
+	}
+	return ok("plan", "%s", command)
+}
