@@ -4,9 +4,10 @@
 #
 #   host.sh store ...      serve one stripe of the store; the rest goes to `kedge store serve`
 #   host.sh agents ...     start this host's agents, other than those that run, and record their memory
-#   host.sh ranks RUN ...  replace the ranks by one recording rank on each agent
+#   host.sh ranks RUN ...  replace the ranks by one recording rank on each agent, coupled if BARRIER lists all
 #   host.sh watch          record the job's events, its checkpoints and the store's counters (needs jq)
-#   host.sh wipe [SINCE]   kill the nodes and empty their disks, as a fault that lasts until `agents`
+#   host.sh kill [SINCE]   kill the nodes, as a fault that lasts until `agents`
+#   host.sh wipe [SINCE]   the same, and empty their disks
 #   host.sh slow SECONDS   let the first agent run for a tenth of the time
 #   host.sh stop [ranks]   end what was started here
 #
@@ -19,7 +20,7 @@ shopt -s nullglob
 : "${KEDGE_STORE_SECRET:?a secret that all hosts share}"
 : "${ADDRESS:=$(hostname)}" "${PORT:=7400}"
 : "${PER_HOST:=1}"
-: "${BYTES:=200MB}" "${MEMORY:=300MB}" "${PACE:=30s}"
+: "${BYTES:=200MB}" "${PACE:=30s}"
 export KEDGE_STORE_SECRET
 mkdir -p "$WORK" "$LOGS/pids"
 
@@ -76,7 +77,7 @@ each_node() {
 
 agent() {
   running "agent-$name" || start "agent-$name" "$KEDGE" agent --name "$name" --domain "$RACK" --nodes "$NODES" \
-    --dir "$WORK/$name" --socket "$WORK/$name.sock" --memory "$MEMORY" \
+    --dir "$WORK/$name" --socket "$WORK/$name.sock" \
     --listen "${LISTEN:-$ADDRESS}:$((PORT + 2 + 2 * slot))" --advertise "$ADDRESS" "$@"
 }
 
@@ -84,7 +85,8 @@ agent() {
 rank() {
   start "rank-$name" taskset -c $((slot % $(nproc))) \
     "$KEDGE" chaos rank --history "$LOGS/history.jsonl" --run "$1" --rank "$node" --size "$NODES" \
-    --node "$name" --domain "$RACK" --socket "$WORK/$name.sock" --bytes "$BYTES" --pace "$PACE" "${@:2}"
+    --node "$name" --domain "$RACK" --socket "$WORK/$name.sock" --bytes "$BYTES" --pace "$PACE" \
+    ${BARRIER:+--barrier "$BARRIER"} "${@:2}"
 }
 
 # fault HARM SINCE records a fault of the node that ends now.
@@ -113,7 +115,8 @@ every() {
   while sleep "$1"; do "${@:2}"; done
 }
 
-empty() { rm -rf "${WORK:?}/$name"; }
+# empty leaves the directory, which may be a link to another disk.
+empty() { [ ! -e "$WORK/$name" ] || find "$WORK/$name/" -mindepth 1 -delete; }
 
 # slow stops and wakes the agent so often that it misses no heartbeat.
 slow() {
@@ -137,10 +140,12 @@ store) start store "$KEDGE" store serve --dir "$WORK/store" --listen "${LISTEN:-
 agents)
   each_node agent "${@:2}"
   running sampler || start sampler every 10 each_node sample
-  if [ -e "$LOGS/wiped" ]; then
-    each_node fault wipe "$(<"$LOGS/wiped")"
-    rm "$LOGS/wiped"
-  fi
+  for harm in kill wipe; do
+    if [ -e "$LOGS/since-$harm" ]; then
+      each_node fault "$harm" "$(<"$LOGS/since-$harm")"
+      rm "$LOGS/since-$harm"
+    fi
+  done
   ;;
 ranks)
   : "${2:?a name for the run}"
@@ -151,12 +156,12 @@ watch)
   running events || start events "$KEDGE" events --follow --timeout 0
   running survey || start survey every 2 survey
   ;;
-wipe)
-  [ -e "$LOGS/wiped" ] || echo "${2:-$(now)}" >"$LOGS/wiped"
+kill | wipe)
+  [ -e "$LOGS/since-$1" ] || echo "${2:-$(now)}" >"$LOGS/since-$1"
   end KILL rank- agent-
-  each_node empty
+  [ "$1" = kill ] || each_node empty
   ;;
 slow) each_node slow "${2:?how many seconds}" ;;
 stop) end TERM "${2:+rank-}" ;;
-*) sed -n '2,13s/^# \{0,1\}//p' "$0" >&2 && exit 2 ;;
+*) sed -n '2,14s/^# \{0,1\}//p' "$0" >&2 && exit 2 ;;
 esac

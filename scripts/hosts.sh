@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs host.sh on every host of a file, and passes its settings on.
 #
-#   hosts.sh HOSTFILE store|agents|ranks|watch|wipe|slow|stop ...
+#   hosts.sh HOSTFILE store|agents|ranks|watch|kill|wipe|slow|stop ...
 #
 # A line of the file is a host's name, its rack, and how many nodes it runs (default 1).
 # ONLY, a regular expression, picks the hosts whose whole name or rack matches.
@@ -9,7 +9,7 @@
 # the secret go over its standard input, so the hosts need only the kedge program.
 set -euo pipefail
 
-hosts=() racks=() counts=() firsts=() nodes=0
+hosts=() racks=() counts=() firsts=() nodes=0 barrier=
 while read -r host rack count _ || [ -n "$host" ]; do
   [[ -n $host ]] || continue
   : "${count:=1}"
@@ -17,6 +17,8 @@ while read -r host rack count _ || [ -n "$host" ]; do
   if [[ $host =~ ^(${ONLY:-.*})$ || $rack =~ ^(${ONLY:-.*})$ ]]; then
     hosts+=("$host") racks+=("$rack") counts+=("$count") firsts+=("$nodes")
   fi
+  # The ranks' ports follow those of the store and the agents.
+  for ((slot = 0; slot < count; slot++)); do barrier+=,$host:$((${PORT:-7400} + 2 + 2 * count + slot)); done
   nodes=$((nodes + count))
 done < <(sed 's/[#\r].*//' "${1:?a file of host names}")
 ((${#hosts[@]})) || { echo "hosts.sh: $1 names no host${ONLY:+ that matches $ONLY}" >&2 && exit 2; }
@@ -26,7 +28,8 @@ pids=()
 for i in "${!hosts[@]}"; do
   {
     printf 'export ADDRESS=%q RACK=%q FIRST=%q PER_HOST=%q NODES=%q\n' "${hosts[i]}" "${racks[i]}" "${firsts[i]}" "${counts[i]}" "$nodes"
-    for setting in KEDGE KEDGE_STORE KEDGE_STORE_SECRET WORK LOGS LISTEN PORT BYTES MEMORY PACE GOMAXPROCS; do
+    printf 'BARRIER=%q\n' "${barrier#,}"
+    for setting in KEDGE KEDGE_STORE KEDGE_STORE_SECRET WORK LOGS LISTEN PORT BYTES PACE; do
       if [ -n "${!setting:-}" ]; then printf 'export %s=%q\n' "$setting" "${!setting}"; fi
     done
     printf 'set --'

@@ -101,5 +101,7 @@ Ranks need no launcher and no shared files. To relaunch, start them all with a n
 	flags.StringVar(&config.Start, "start", chaos.StartRestore, "restore; or blind (no restore), probe (only that) or rewind (restore, then count from step 1)")
 	flags.BoolVar(&config.Replace, "replace", false, "let checkpoints push out work that this run does not continue")
 	flags.DurationVar(&config.Patience, "patience", time.Minute, "how long to wait for the agent, and for the first and last checkpoints")
+	flags.StringSliceVar(&config.Barrier, "barrier", nil, "a HOST:PORT for each rank, in order, at which they meet after every step")
+	flags.DurationVar(&config.BarrierEvery, "barrier-every", 100*time.Millisecond, "how long a rank sleeps between barriers")
 	return rank
 }

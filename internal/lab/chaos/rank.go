@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -32,6 +33,8 @@ type Rank struct {
 	Start        string        // restore; or a user's mistake: blind, probe or rewind
 	Replace      bool          // checkpoints may push out work that the run does not continue
 	Patience     time.Duration // for the agent to appear, and for a checkpoint that is waited for
+	Barrier      []string      // every rank's HOST:PORT, if they meet at barriers
+	BarrierEvery time.Duration
 }
 
 // The ways in which a rank can start.
@@ -63,6 +66,9 @@ func (cfg Rank) Main(ctx context.Context, out io.Writer) (err error) {
 	if !slices.Contains([]string{StartRestore, startBlind, startProbe, startRewind}, cfg.Start) {
 		return fault.New(fault.Invalid, "a rank cannot start by %q; give --start restore, blind, probe or rewind", cfg.Start)
 	}
+	if cfg.Barrier != nil && len(cfg.Barrier) != cfg.Size {
+		return fault.New(fault.Invalid, "--barrier has %d addresses; give one for each of the %d ranks", len(cfg.Barrier), cfg.Size)
+	}
 	r := &recordingRank{Rank: cfg, out: out, reported: map[history.Op]uint64{}}
 	if r.record, err = history.Append(cfg.History); err != nil {
 		return err
@@ -88,6 +94,15 @@ func (r *recordingRank) live() (err error) {
 	if r.Mode == "mixed" {
 		r.Mode = [...]string{"auto", "deferred", "copy"}[r.Rank.Rank%3]
 	}
+	run := r.runByClock
+	if r.Barrier != nil {
+		team, err := r.join()
+		if err != nil {
+			return err
+		}
+		defer team.Close()
+		run = func(first, end int64) error { return r.runCoupled(team, first, end) }
+	}
 	if err := r.open(); err != nil {
 		return fmt.Errorf("open: %w", err)
 	}
@@ -102,18 +117,36 @@ func (r *recordingRank) live() (err error) {
 	r.model.sign(r.Run)
 	r.model.advance(from.Step + 1)
 
-	// Ranks keep together by the clock, from a moment that they share: the end of
-	// the restore, or else the outcome of the first checkpoint.
+	end := from.Step + 1 + r.Steps
+	if r.Steps < 0 {
+		end = math.MaxInt64
+	}
+	if err := run(from.Step+1, end); err != nil {
+		return err
+	}
+	final := r.event(history.Final)
+	final.Step, final.Digest = end, r.model.state()
+	r.record.Note(final)
+	r.say(history.Final, client.Info{Step: end}, final.Digest)
+	return r.kedge.Close()
+}
+
+// runByClock keeps ranks together from a moment that they share: the end of
+// the restore, or else the outcome of the first checkpoint.
+func (r *recordingRank) runByClock(first, end int64) error {
 	due := time.Now()
-	step := from.Step + 1
-	for ; r.Steps < 0 || step <= from.Step+r.Steps; step++ {
+	for step := first; step < end; step++ {
 		due = due.Add(r.Pace)
 		listen := due
-		waits := r.Lockstep || step == 1 || step == from.Step+r.Steps
+		waits := r.Lockstep || step == 1 || step == end-1
 		if waits {
 			listen = time.Now().Add(r.Patience)
 		}
-		if err := r.checkpoint(step, listen); err != nil {
+		err := r.checkpoint(step)
+		if err == nil {
+			err = r.listen(step, max(0, time.Until(listen)))
+		}
+		if err = r.goOn(step, err); err != nil {
 			return err
 		}
 		if now := time.Now(); waits && now.After(due) {
@@ -121,11 +154,7 @@ func (r *recordingRank) live() (err error) {
 		}
 		time.Sleep(time.Until(due))
 	}
-	final := r.event(history.Final)
-	final.Step, final.Digest = step, r.model.state()
-	r.record.Note(final)
-	r.say(history.Final, client.Info{Step: step}, final.Digest)
-	return r.kedge.Close()
+	return nil
 }
 
 func (r *recordingRank) open() (err error) {
@@ -185,9 +214,8 @@ func (r *recordingRank) ask(op history.Op, call func() (client.Info, error)) (cl
 	return info, err
 }
 
-// checkpoint snapshots step, at once overwrites it with the next, and then
-// listens for the outcome until due.
-func (r *recordingRank) checkpoint(step int64, due time.Time) error {
+// checkpoint snapshots step, and at once overwrites it with the next.
+func (r *recordingRank) checkpoint(step int64) error {
 	e := r.event(history.Checkpoint)
 	e.Step, e.Digest, e.Pinned = step, r.model.shard(), r.PinEvery > 0 && step%r.PinEvery == 0
 	if r.WrongStep && step%3 == 0 {
@@ -211,17 +239,24 @@ func (r *recordingRank) checkpoint(step int64, due time.Time) error {
 	}
 	r.model.advance(step + 1)
 	r.record.End(r.result(e, err))
+	return err
+}
 
+// listen waits so long for the outcome of the checkpoint of step.
+func (r *recordingRank) listen(step int64, limit time.Duration) error {
+	info, err := r.kedge.Wait(client.Saved, limit)
 	if err == nil {
-		var info client.Info
-		if info, err = r.kedge.Wait(client.Saved, max(0, time.Until(due))); err == nil {
-			r.report(history.Saved, info)
-		} else if errors.Is(err, client.ErrSkipped) {
-			skip := r.result(r.event(history.Skip), err)
-			skip.Step = e.Step
-			r.record.Note(skip)
-		}
+		r.report(history.Saved, info)
+	} else if errors.Is(err, client.ErrSkipped) {
+		skip := r.result(r.event(history.Skip), err)
+		skip.Step = step
+		r.record.Note(skip)
 	}
+	return err
+}
+
+// goOn records where the checkpoints stand after err, and returns it if it ends the run.
+func (r *recordingRank) goOn(step int64, err error) error {
 	if errors.Is(err, client.ErrSkipped) {
 		r.say(history.Skip, client.Info{Step: step}, err.Error())
 	}
