@@ -63,6 +63,12 @@ func TestTheCoupledModelChangesItsRanks(t *testing.T) {
 	require.FileExists(t, filepath.Join(dir, "surface.png"))
 }
 
+func TestFortranBlocks(t *testing.T) {
+	testenv.Need(t, "libopenmpi-dev", "gfortran")
+	program := testenv.Compile(t, "mpifort", testenv.Path("test/reshard/testdata/blocks.f90"), "-lkedge_fortran")
+	testenv.Output(t, up(t, local.Config{Nodes: 2}).Command(t.Context(), 0, program))
+}
+
 // loseANode wipes node1 for good under 8 ranks that have saved.
 func loseANode(t *testing.T, cluster *local.Cluster, program string) {
 	var log bytes.Buffer

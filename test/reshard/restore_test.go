@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -188,6 +189,17 @@ func TestContradictionsAreRefusedAtTheCheckpoint(t *testing.T) {
 			return errors.Join(err, protect(int64(10*rank)), save(k, int64(step), client.Replace))
 		}))
 	}
+}
+
+func TestAProgramThatNeverWaitsHearsOfAnOverlap(t *testing.T) {
+	allFail(t, launch(up(t, local.Config{Nodes: 2}), 2, func(_ int, k *client.Client) error {
+		err := k.ProtectBlock("u", make([]float64, 10), client.Block{GlobalShape: []int64{20}, Offset: []int64{0}})
+		for step := int64(1); step < 6000 && (err == nil || errors.Is(err, client.ErrSkipped)); step++ {
+			time.Sleep(10 * time.Millisecond)
+			err = k.Checkpoint(step, 0)
+		}
+		return err
+	}), client.ErrInvalid, "overlap")
 }
 
 func TestARunMustTakeAllThatWasSaved(t *testing.T) {

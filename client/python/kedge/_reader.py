@@ -7,14 +7,15 @@ import json
 import math
 import mmap
 import os
+import socket
 import subprocess
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
-from ._errors import DeniedError, InvalidError, LostError, ResourceError
+from ._errors import DeniedError, InvalidError, LostError, NoRoomError, ResourceError, UnsafeError
 
 # By the statuses of `kedge help exit-status`.
-_ERRORS = {2: InvalidError, 7: LostError, 10: DeniedError}
+_ERRORS = {2: InvalidError, 7: LostError, 9: NoRoomError, 10: DeniedError, 11: UnsafeError}
 # A mapping holds a file descriptor, and a program may keep thousands of small slices.
 _LEAST_MAPPED_BYTES = 32 << 20
 
@@ -114,9 +115,10 @@ class Array:
 
         ranges, rest = split(key, self.shape)
         shape, dtype = [len(r) for r in ranges], self.dtype
-        blank = numpy.array(numpy.nan, dtype) if self._uncovered and dtype.kind in "fc" else None
+        blank = numpy.array(numpy.nan, dtype).tobytes() if self._uncovered and dtype.kind in "fc" else b""
         picked = [{"start": r.start, "count": len(r), "step": r.step} for r in ranges]
-        data = self._read({"ranges": picked, "fortran": self._fortran}, math.prod(shape) * dtype.itemsize, blank)
+        request = {"ranges": picked, "fortran": self._fortran, "blank": list(blank)}
+        data = self._read(request, math.prod(shape) * dtype.itemsize)
         return numpy.ndarray(shape, dtype, data, order="F" if self._fortran else "C")[rest]
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> Any:
@@ -130,22 +132,15 @@ class Array:
     def __repr__(self) -> str:
         return f"<kedge.Array {self.name!r} of {self.type}, shape {self.shape}>"
 
-    def _read(self, picked: dict[str, Any], size: int, blank: Any = None) -> Any:
+    def _read(self, picked: dict[str, Any], size: int) -> Any:
         if not size:
             return bytearray()
-        file = os.memfd_create("kedge-slice")
+        ours, theirs = socket.socketpair()
+        with ours, theirs:
+            _ask({**self._request, **picked, "bytes": size}, theirs.fileno())
+            (file,) = socket.recv_fds(ours, 1, 1)[1]
         try:
-            os.ftruncate(file, size)
-            # A private mapping shows the file's pages until they are written to. If the slice
-            # cannot fit in memory it fails now, and not at the last of those pages.
-            memory = mmap.mmap(file, size, access=mmap.ACCESS_COPY)
-            if blank is not None:
-                import numpy
-
-                numpy.frombuffer(mmap.mmap(file, size), blank.dtype)[:] = blank
-            _ask({**self._request, **picked}, file)
-        except OSError as error:
-            raise ResourceError(f"cannot hold {size} bytes of {self.name!r} ({error}); read a smaller slice") from None
+            memory = mmap.mmap(file, size, access=mmap.ACCESS_COPY)  # so that a fork does not share it
         finally:
             os.close(file)
         return memory if size >= _LEAST_MAPPED_BYTES else bytearray(memory)

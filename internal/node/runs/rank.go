@@ -202,7 +202,9 @@ func (k *rank) begin(ctx context.Context, request snapshot.Request) (snapshot.Ca
 		at.Fail("unrestored", "%v", r.unsafe)
 	}
 	if r.misdescribed != nil && at.skip == nil {
-		at.Fail("layout", "%v", r.misdescribed)
+		// Under its first cause, the skip would have the other nodes refuse their next call in turn.
+		at.err, r.misdescribed = r.misdescribed, nil
+		at.Fail("rank", "%v", at.err)
 	}
 	if cause, err := r.checkLimits(); err != nil && at.skip == nil {
 		at.err = err

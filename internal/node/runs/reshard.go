@@ -1,7 +1,9 @@
 package runs
 
 import (
+	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -151,7 +153,8 @@ func (rd *round) sendWishes() {
 		r.blocks = append(r.blocks, w.blocks...)
 	}
 	boxes, err := atlas.Wish(r.blocks)
-	serial := r.sent.GetSerial() + 1
+	// A random start keeps the answer to an earlier agent's wish from passing for this one's.
+	serial := cmp.Or(r.sent.GetSerial(), rand.Uint32N(1<<31)) + 1
 	ctx, cancel := context.WithCancel(host.Life)
 	r.waiting, r.sent, r.stops = nil, &pb.Wish{Serial: serial, Atlas: boxes}, append(r.stops, cancel)
 	host.Notify()
@@ -187,7 +190,10 @@ func (r *resharding) stop() {
 func (rd *round) gather(ctx context.Context, serial uint32, wishes []*wish) error {
 	host := rd.run.host
 	host.Lock()
-	err := host.Await(ctx, func() bool { return rd.choice.GetRoute().GetSerial() >= serial })
+	err := host.Await(ctx, func() bool {
+		answered := rd.choice.GetRoute().GetSerial()
+		return serial <= answered && answered <= rd.resharding.sent.Serial
+	})
 	route := rd.choice.GetRoute()
 	host.Unlock()
 	if err != nil {

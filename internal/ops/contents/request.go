@@ -3,11 +3,14 @@ package contents
 import (
 	"context"
 	"encoding/json"
-	"fmt"
+	"math"
 	"os"
 
 	"golang.org/x/sys/unix"
 
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/units"
+	"halyard.example/kedge/internal/node/tier"
 	"halyard.example/kedge/reader"
 )
 
@@ -19,9 +22,11 @@ type Request struct {
 	Rank  *int   // nil for the global arrays
 	Name  string // empty for a list of them
 	reader.Slice
+	Bytes int64  // of the slice
+	Blank []byte // for each cell that is in no block; zeros if it is empty
 }
 
-// Answer writes a list to out as JSON. For a name, out is a file of the slice's size, and is filled in place.
+// Answer writes a list to out as JSON. For a name, out is a Unix socket, and is sent a file that starts with the slice.
 func (r *Request) Answer(ctx context.Context, out *os.File) error {
 	c, err := r.open(ctx)
 	if err != nil {
@@ -31,19 +36,27 @@ func (r *Request) Answer(ctx context.Context, out *os.File) error {
 	if r.Name == "" {
 		return r.list(ctx, c, out)
 	}
-	info, err := out.Stat()
+	// A pool's buffer is shared memory on huge pages, and is refused if the machine has no room for it.
+	buffer, err := tier.NewPool(math.MaxInt64/2, func() {}).Take(0, r.Bytes)
+	if err == nil {
+		err = buffer.Allocated(ctx)
+	}
+	if err != nil {
+		return fault.New(fault.NoRoom, "cannot hold %v of %q: %w; read a smaller slice", units.Size(r.Bytes), r.Name, err)
+	}
+	memory := buffer.Bytes()[:r.Bytes]
+	for n := copy(memory, r.Blank); n > 0 && n < len(memory); {
+		n += copy(memory[n:], memory[:n])
+	}
+	if r.Rank != nil {
+		err = c.ReadSlice(ctx, *r.Rank, r.Name, r.Slice, memory)
+	} else {
+		err = c.ReadArray(ctx, r.Name, r.Slice, memory)
+	}
 	if err != nil {
 		return err
 	}
-	memory, err := unix.Mmap(int(out.Fd()), 0, int(info.Size()), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-	if err != nil {
-		return fmt.Errorf("map %d bytes for %q: %w; read a smaller slice", info.Size(), r.Name, err)
-	}
-	defer unix.Munmap(memory) //nolint:errcheck // it was mapped
-	if r.Rank != nil {
-		return c.ReadSlice(ctx, *r.Rank, r.Name, r.Slice, memory)
-	}
-	return c.ReadArray(ctx, r.Name, r.Slice, memory)
+	return unix.Sendmsg(int(out.Fd()), []byte{0}, unix.UnixRights(buffer.Fd()), nil, 0)
 }
 
 func (r *Request) open(ctx context.Context) (*reader.Checkpoint, error) {
