@@ -194,8 +194,3 @@ func (c Catalog) replaceRule(command *pb.Command, reach Reach) (*Change, error) 
 	}
 	return change, nil
 }
-
-// Retain is Retained with no terms.
-func (c Catalog) Retain(keep, keepDurable int, whole Whole) Retention {
-	return c.Retained(Limits{Saved: keep, Durable: retention.Rule{Last: keepDurable}}, whole)
-}
