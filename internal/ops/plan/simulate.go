@@ -201,6 +201,7 @@ func (r *run) tend() {
 	for r.cat.Pending != nil {
 		r.cat.Apply(&pb.Entry{Op: &pb.Entry_Stored{}})
 	}
+	r.cat.Apply(catalog.Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Swept_{Swept: &pb.Upkeep_Swept{Dirs: r.cat.Stored.Tombstones}}}))
 }
 
 func (r *run) startDrain(k *pb.Checkpoint) {
@@ -213,7 +214,7 @@ func (r *run) startDrain(k *pb.Checkpoint) {
 func (r *run) finishDrain() {
 	r.cat.Apply(&pb.Entry{Op: &pb.Entry_Manifest{Manifest: r.cat.Drain.Id}})
 	r.cat.Apply(&pb.Entry{Op: &pb.Entry_Stored{}})
-	r.durableTime = r.known[r.cat.Drain.Id].taken
+	r.durableTime = max(r.durableTime, r.known[r.cat.Drain.Id].taken) // an owed checkpoint drains out of order
 	r.durable++
 	r.tend()
 }
