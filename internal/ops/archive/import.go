@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -96,13 +97,15 @@ func commit(p Process, summary Summary, shards map[int][]source, sockets []strin
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
 		return summary, err
 	}
-	clients := map[int]*client.Client{}
-	closeAll := func() (err error) {
-		for _, k := range clients {
-			err = cmp.Or(err, k.Close())
-		}
-		clear(clients)
-		return err
+	var clients []*client.Client
+	closeAll := func() error {
+		defer func() { clients = nil }()
+		return each(len(clients), func(i int) error {
+			if clients[i] == nil {
+				return nil
+			}
+			return clients[i].Close()
+		})
 	}
 	defer func() { _ = closeAll() }() // by then, Wait or another error has said how it went
 	for batch := range slices.Chunk(slices.Sorted(maps.Keys(shards)), int(max(1, min(limit.Cur/descriptorsPerRank, ranks.Max)))) {
@@ -110,32 +113,41 @@ func commit(p Process, summary Summary, shards map[int][]source, sockets []strin
 			return summary, err
 		}
 		// All open first, so that each node makes one bundle of its ranks.
-		for _, rank := range batch {
-			k, err := p.open(summary.Job, sockets[rank*len(sockets)/summary.Ranks], rank, summary.Ranks)
-			if err != nil {
-				return summary, err
-			}
-			clients[rank] = k
+		clients = make([]*client.Client, len(batch))
+		err := each(len(batch), func(i int) (err error) {
+			clients[i], err = p.open(summary.Job, sockets[batch[i]*len(sockets)/summary.Ranks], batch[i], summary.Ranks)
+			return err
+		})
+		if err == nil {
+			err = each(len(batch), func(i int) error { return take(clients[i], shards[batch[i]], summary.Step, flags) })
 		}
-		var group errgroup.Group
-		group.SetLimit(parallel)
-		for rank, k := range clients {
-			group.Go(func() error { return take(k, shards[rank], summary.Step, flags) })
-		}
-		if err := group.Wait(); errors.Is(err, client.ErrNoRoom) && p.Count == 1 {
+		if errors.Is(err, client.ErrNoRoom) && p.Count == 1 {
 			return summary, fmt.Errorf("%w; or spread the import over the nodes, as in: srun kedge import", err)
 		} else if err != nil {
 			return summary, err
 		}
 	}
-	for _, k := range clients {
-		info, err := k.Wait(client.Durable, client.Forever)
-		if err != nil {
-			return summary, err
-		}
-		summary.ID = info.ID
+	var id atomic.Uint64
+	err := each(len(clients), func(i int) error {
+		info, err := clients[i].Wait(client.Durable, client.Forever)
+		id.Store(info.ID)
+		return err
+	})
+	summary.ID = id.Load()
+	return summary, err
+}
+
+// handshakes is how many ranks talk to their agents at once. Each exchange is mostly waiting.
+const handshakes = 64
+
+// each calls do for 0 to n-1, several at a time, and returns the first error.
+func each(n int, do func(i int) error) error {
+	var group errgroup.Group
+	group.SetLimit(handshakes)
+	for i := range n {
+		group.Go(func() error { return do(i) })
 	}
-	return summary, nil
+	return group.Wait()
 }
 
 // socketsHere returns the agents on this machine: all of a local cluster's.
