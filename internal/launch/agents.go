@@ -84,7 +84,7 @@ type agents struct {
 }
 
 type revival struct {
-	at   time.Time
+	at   time.Time // zero while the node is up
 	wait time.Duration
 }
 
@@ -164,6 +164,8 @@ func (a *agents) revive(status *pb.Status, now time.Time) {
 	for host, r := range a.revivals {
 		switch {
 		case nodes[host].GetUp():
+			a.revivals[host] = revival{wait: firstRevival}
+		case r.at.IsZero(): // from now, since the last poll may be long past
 			a.revivals[host] = revival{now.Add(firstRevival), firstRevival}
 		case now.After(r.at) && !busy[host]:
 			a.revivals[host] = revival{now.Add(r.wait), min(2*r.wait, lastRevival)}

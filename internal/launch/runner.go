@@ -80,6 +80,11 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	background.Go(func() { operator.Watch(ctx, r.Store, r.wake) })
+	// Only the agents that it started are known to have Slurm's names.
+	statuses := make(chan *pb.Status)
+	if r.inSlurm() && r.site.agents != nil {
+		background.Go(func() { r.giveUp(ctx, statuses) })
+	}
 	rolledBack := make(chan *exit, 1)
 	for answered := false; ; {
 		// The exit is read first, so that the status is newer than its cause.
@@ -103,6 +108,12 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 			return Result{}, errAgentsEnded
 		}
 		r.site.agents.revive(o.status, o.now)
+		if o.status != nil && s.launches > 0 {
+			select {
+			case statuses <- o.status:
+			default:
+			}
+		}
 
 		d := s.decide(o)
 		for _, e := range d.events {

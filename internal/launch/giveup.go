@@ -1,0 +1,51 @@
+package launch
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/base/tick"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// giveUpEvery spaces the questions to Slurm's controller, which all jobs share.
+const giveUpEvery = 10 * time.Second
+
+// giveUp tells the leader of the nodes that Slurm has taken out of the job, so that no
+// restore waits for them. It asks Slurm only while some other node of the job is down.
+func (r *runner) giveUp(ctx context.Context, statuses <-chan *pb.Status) {
+	var gone []string
+	var told struct {
+		leader string
+		epoch  uint64
+		nodes  int
+	}
+	for {
+		var status *pb.Status
+		select {
+		case <-ctx.Done():
+			return
+		case status = <-statuses:
+		}
+		nodes := byName(status)
+		down := slices.DeleteFunc(slices.Clone(r.site.shape.names), func(name string) bool { return nodes[name].GetUp() })
+		asking := slices.ContainsFunc(down, func(name string) bool { return !slices.Contains(gone, name) })
+		if asking {
+			// No answer, as from a controller that is away, gives up nobody.
+			if hosts, _ := slurmHosts(ctx); len(hosts) > 0 {
+				gone = slices.DeleteFunc(down, func(name string) bool { return slices.Contains(hosts, name) })
+			}
+		}
+		if len(gone) > 0 && (told.leader != status.Leader || told.epoch != status.Epoch || told.nodes != len(gone)) &&
+			r.carryOut(ctx, &pb.Command{Verb: pb.Command_GIVE_UP, AssumeDead: gone}).failure == "" {
+			told.leader, told.epoch, told.nodes = status.Leader, status.Epoch, len(gone)
+		}
+		if asking {
+			select {
+			case <-ctx.Done():
+			case <-tick.After(giveUpEvery):
+			}
+		}
+	}
+}
