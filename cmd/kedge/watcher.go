@@ -2,6 +2,8 @@ package main
 
 import (
 	"os"
+	"runtime"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -13,6 +15,9 @@ func init() {
 	root.AddCommand(&cobra.Command{
 		Use: "watcher NODE", Hidden: true, Args: cobra.ExactArgs(1),
 		Run: func(cmd *cobra.Command, args []string) {
+			// The collector would otherwise wake a thread on every core of the job, every few megabytes.
+			runtime.GOMAXPROCS(4)
+			debug.SetGCPercent(800)
 			watched.Serve(cmd.Context(), args[0], os.Stdin, os.Stdout)
 		},
 	})

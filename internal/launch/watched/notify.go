@@ -14,7 +14,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// recheckAfter is how long an output's length must hold to be believed.
+// recheckAfter is how long an output's length must hold to be believed. It also
+// keeps a burst of writes from waking the watcher for each.
 const recheckAfter = 2 * time.Millisecond
 
 // observer follows what this node's processes do to the program's files. The
@@ -26,6 +27,7 @@ type observer struct {
 	news chan struct{} // there are writes to collect
 
 	mu       sync.Mutex
+	buffer   [16 << 10]byte
 	paths    map[int32][]string // by watch; a directory may go by several names
 	before   map[string]stamp   // restart files that were there at the launch, until they are written
 	writes   []write
@@ -101,17 +103,14 @@ func (o *observer) followOutput(path string) {
 
 func (o *observer) listen() {
 	conn, err := o.file.SyscallConn()
-	for err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
-		var deadline time.Time
-		if !o.catchUp() {
-			deadline = time.Now().Add(recheckAfter)
+	for err == nil {
+		for !o.catchUp() {
+			time.Sleep(recheckAfter)
 		}
-		if err = o.file.SetReadDeadline(deadline); err == nil {
-			err = conn.Read(func(fd uintptr) bool {
-				queued, _ := unix.IoctlGetInt(int(fd), unix.TIOCINQ)
-				return queued > 0
-			})
-		}
+		err = conn.Read(func(fd uintptr) bool {
+			queued, _ := unix.IoctlGetInt(int(fd), unix.TIOCINQ)
+			return queued > 0
+		})
 	}
 }
 
@@ -144,17 +143,19 @@ func (o *observer) catchUp() (known bool) {
 }
 
 func (o *observer) drain() {
-	var buffer [16 << 10]byte
 	for n := 1; n > 0; {
 		n = 0
-		o.control(func(fd int) { n, _ = unix.Read(fd, buffer[:]) }) // it fails when the queue is empty
-		for events := buffer[:max(n, 0)]; len(events) > 0; {
-			var e unix.InotifyEvent
-			_, _ = binary.Decode(events, binary.NativeEndian, &e) // the kernel gives whole events
+		o.control(func(fd int) { n, _ = unix.Read(fd, o.buffer[:]) }) // it fails when the queue is empty
+		for events := o.buffer[:max(n, 0)]; len(events) > 0; {
+			word := func(i int) uint32 { return binary.NativeEndian.Uint32(events[4*i:]) }
+			e := unix.InotifyEvent{Wd: int32(word(0)), Mask: word(1), Len: word(3)}
 			name := bytes.TrimRight(events[unix.SizeofInotifyEvent:][:e.Len], "\x00")
 			events = events[unix.SizeofInotifyEvent+e.Len:]
 			if e.Mask&unix.IN_Q_OVERFLOW != 0 {
 				o.broken = errors.New("the kernel dropped news of the program's files; raise fs.inotify.max_queued_events")
+			}
+			if e.Mask&unix.IN_OPEN != 0 {
+				continue // see echo
 			}
 			for _, path := range o.paths[e.Wd] {
 				o.handle(filepath.Join(path, string(name)), e.Mask)
@@ -173,7 +174,7 @@ func (o *observer) handle(path string, mask uint32) {
 	switch {
 	case mask&(unix.IN_DELETE_SELF|unix.IN_MOVE_SELF) != 0:
 		o.broken = fmt.Errorf("the job removed the directory %s, which is watched; have it leave the directory in place", path)
-	case mask&(unix.IN_ISDIR|unix.IN_IGNORED|unix.IN_OPEN) != 0:
+	case mask&(unix.IN_ISDIR|unix.IN_IGNORED) != 0:
 	case mask&unix.IN_MOVED_FROM != 0:
 		o.moved = path
 	case mask&unix.IN_MODIFY != 0:

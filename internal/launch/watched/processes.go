@@ -18,8 +18,15 @@ const runVariable = "KEDGE_WATCHED"
 // dying one loses its environment before its files are closed.
 func processesOf(run string) (living []string) {
 	mark := []byte(runVariable + "=" + run)
+	var environment bytes.Buffer
 	for _, process := range ownProcesses() {
-		if environment, _ := os.ReadFile(process + "/environ"); bytes.Contains(environment, mark) {
+		f, err := os.Open(process + "/environ")
+		if err != nil {
+			continue
+		}
+		environment.Reset()
+		_, _ = environment.ReadFrom(f)
+		if f.Close(); bytes.Contains(environment.Bytes(), mark) {
 			living = append(living, process)
 		}
 	}
