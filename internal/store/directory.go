@@ -104,7 +104,7 @@ func explain(err error) error {
 	case err == nil:
 		return nil
 	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
-		return fault.New(fault.NoRoom, "the store is full (%w): free space or raise the quota, unpin checkpoints, or lower --keep-durable", err)
+		return fault.New(fault.NoRoom, "the store is full (%w): free space or raise the quota, unpin checkpoints, or shorten the rule with `kedge keep`", err)
 	case errors.Is(err, fs.ErrPermission), errors.Is(err, syscall.EROFS):
 		return fault.New(fault.Denied, "no access to the store (%w): run as its owner, or give --store a directory that you can write", err)
 	case errors.Is(err, syscall.ENOTDIR):
