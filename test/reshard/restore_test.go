@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -115,6 +116,25 @@ func TestAColdRestoreReadsTheStoreOnce(t *testing.T) {
 	counters, err := cluster.StoreCounters(t.Context())
 	require.NoError(t, err)
 	require.InEpsilon(t, stored, counters.BytesRead, 0.01)
+}
+
+// Two ranks leave two nodes idle, which are given bundles to fetch. One of those dies at it.
+func TestAColdRestoreOutlivesANodeThatFetches(t *testing.T) {
+	cluster := up(t, local.Config{Nodes: 4, StoreRate: "1MB/s"})
+	global := []int64{1200, 1000}
+	covered := strips(global, 0, 4).save(t, cluster, 1)
+	forgetNodes(t, cluster)
+	var killer sync.WaitGroup
+	defer killer.Wait()
+	killer.Go(func() {
+		assert.Eventually(t, func() bool {
+			counters, _ := cluster.StoreCounters(t.Context())
+			return counters.BytesRead > 0
+		}, time.Minute, time.Millisecond)
+		assert.NotContains(t, cluster.Placement(2, 0), 3)
+		assert.NoError(t, cluster.Kill("node3"))
+	})
+	strips(global, 1, 2).restore(t, cluster, 1, covered, false)
 }
 
 func TestADamagedCopyIsPassedOver(t *testing.T) {
