@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"halyard.example/kedge/internal/base/fault"
@@ -22,9 +20,6 @@ import (
 // leader needs less to notice that the name's last process is dead.
 const nameWait = 30 * time.Second
 
-// claimNotice is well under the shortest lease.
-const claimNotice = 500 * time.Millisecond
-
 // member is one agent's part in the cluster.
 type member struct {
 	Config
@@ -33,10 +28,11 @@ type member struct {
 	told      atomic.Pointer[timing.Pace] // by the last leader, without its leeway
 	successor atomic.Pointer[rpc.Link]    // to a voter that has named itself the leader
 	leeway    leeway                      // the cluster's, as its leaders have measured it
-	looking   atomic.Pointer[time.Time]   // since when it has been at the store, if it is now
-	rival     atomic.Bool                 // another agent has said that it is writing its claim
-	fence     uint64                      // used by the session alone
-	lineage   atomic.Pointer[pb.Lineage]  // of the run that fence names
+	// claimant is set while it claims an epoch. On a slow store that outlasts a lease, and rivals that went by the lease would fence it for ever.
+	claimant atomic.Bool
+	rival    atomic.Bool                // another agent has said that it is writing its claim
+	fence    uint64                     // used by the session alone
+	lineage  atomic.Pointer[pb.Lineage] // of the run that fence names
 
 	mu        sync.Mutex
 	era       *era
@@ -109,7 +105,8 @@ func (m *member) pace() timing.Pace {
 
 // watchStore looks for an epoch to join or claim, for as long as there is no leader.
 func (m *member) watchStore(ctx context.Context) error {
-	watcher := &epoch.Watcher{Store: m.Store, Hello: m.Hello, Dead: allRefuse, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
+	watcher := &epoch.Watcher{Store: m.Store, Hello: m.Hello, Dead: m.quorumGone, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
+	watcher.Claiming = func() { m.claimant.Store(true) }
 	complaint := ""
 	var seen *pb.Ledger
 	for {
@@ -131,10 +128,11 @@ func (m *member) watchStore(ctx context.Context) error {
 		if m.rival.Swap(false) {
 			watcher.Forget()
 		}
-		now := time.Now()
-		m.looking.Store(&now)
-		view, err := watcher.Look(ctx, now)
-		m.looking.Store(nil)
+		view, err := watcher.Look(ctx, time.Now())
+		if view.Entry != nil {
+			m.join(ctx, view)
+		}
+		m.claimant.Store(false)
 		if code := fault.CodeOf(err); code == fault.Denied || code == fault.Unsafe {
 			return err
 		}
@@ -143,7 +141,6 @@ func (m *member) watchStore(ctx context.Context) error {
 			m.Log.Error("cannot read the cluster's state from the store", "error", err)
 		}
 		if view.Entry != nil {
-			m.join(ctx, view)
 			// Its leader lives, and lists the nodes anew as they join. Thousands must not read every list.
 			if view.Entry.Epoch == seen.GetEpoch() && view.Entry.Number != seen.GetNumber() {
 				rest = m.pace().Answer()
@@ -156,36 +153,6 @@ func (m *member) watchStore(ctx context.Context) error {
 			return nil
 		}
 	}
-}
-
-// claiming reports whether the member has been at the store for longer than reading takes. On a
-// slow store a claim outlasts a lease, and rivals that went by the lease would fence it for ever.
-func (m *member) claiming() bool {
-	since := m.looking.Load()
-	return since != nil && time.Since(*since) > claimNotice
-}
-
-// allRefuse reports whether nothing listens at any of the addresses.
-func allRefuse(ctx context.Context, addresses []string) bool {
-	dialer := net.Dialer{Timeout: 200 * time.Millisecond}
-	return !slices.ContainsFunc(addresses, func(address string) bool {
-		conn, err := dialer.DialContext(ctx, "tcp", address)
-		if err == nil {
-			conn.Close()
-		}
-		return !errors.Is(err, syscall.ECONNREFUSED)
-	})
-}
-
-// died reports whether the process at address, whose connection has just ended, is dead. A
-// dying process closes its sockets one by one, so its port gets a moment to follow.
-func died(ctx context.Context, address string) bool {
-	for wait := time.Millisecond; wait < time.Second && rpc.Sleep(ctx, wait); wait *= 3 {
-		if allRefuse(ctx, []string{address}) {
-			return true
-		}
-	}
-	return false
 }
 
 // join enters the view's epoch, unless the member has been in a later one.

@@ -34,11 +34,8 @@ func (p *pulse) expect(within time.Duration) bool {
 	if !p.due.IsZero() || p.ended {
 		return false
 	}
-	if p.due = time.Now().Add(within); p.timer == nil {
-		p.timer = time.AfterFunc(within+timing.Glance, p.glance)
-	} else {
-		p.timer.Reset(within + timing.Glance)
-	}
+	// A new timer, since Go still wakes at the old time of one that is reset.
+	p.due, p.timer = time.Now().Add(within), time.AfterFunc(within+timing.Glance, p.glance)
 	return true
 }
 

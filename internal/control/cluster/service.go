@@ -77,7 +77,8 @@ func (s *service) session(link *rpc.Link) {
 			return
 		}
 		down := &pb.Down{}
-		if e, _ := s.member.state(); (e == nil || e.number < up.Epoch) && s.member.claiming() {
+		claiming := s.member.claimant.Load() // read first, as it is cleared only once the era is there
+		if e, _ := s.member.state(); claiming && (e == nil || e.number < up.Epoch) {
 			down.Claiming = true
 		} else if l, address, seated := s.awaitLeader(up); l != nil && up.Hello != nil {
 			l.attend(link, up, received)

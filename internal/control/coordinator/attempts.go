@@ -110,7 +110,7 @@ func (c *Coordinator) settleDropped(run *pb.Run) {
 // settleForgotten ends a rank's wait for the drain of a checkpoint that an earlier
 // epoch saved, and of which no node has brought this one a record.
 func (c *Coordinator) settleForgotten(run *pb.Run) {
-	if run.Origin == run.Number || len(c.attempts) > 0 || c.anyAbsent() && c.since(time.UnixMilli(run.StartedUnixMs)) < c.restoreWait() {
+	if run.Origin == run.Number || len(c.attempts) > 0 || c.awaitsNodes() && c.since(time.UnixMilli(run.StartedUnixMs)) < c.restoreWait() {
 		return
 	}
 	for _, p := range c.parts {

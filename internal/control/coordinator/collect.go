@@ -16,7 +16,7 @@ const strayGrace = 5 * time.Second
 
 // collect applies retention, and works out which bundles stay on the nodes.
 func (c *Coordinator) collect() {
-	if c.behindNodes() {
+	if c.behind = c.behindNodes(); c.behind {
 		c.local, c.needed = nil, nil // so that no record or copy is dropped
 		return
 	} else if !c.cat.Recalled {

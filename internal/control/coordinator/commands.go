@@ -51,6 +51,9 @@ func (c *Coordinator) stepRequest(r *request) *pb.Answer {
 	switch verb := r.command.Verb; {
 	case verb == pb.Command_STATUS:
 		return &pb.Answer{Status: c.status(r.command.Brief)}
+	case verb == pb.Command_GIVE_UP:
+		c.giveUpNodes(r.command)
+		return &pb.Answer{}
 	case verb == pb.Command_RECOVER && !c.cat.Recalled:
 		c.recover, c.again = true, true
 		return nil

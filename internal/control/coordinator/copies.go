@@ -48,6 +48,7 @@ type holdings struct {
 	local       map[uint64]bool // checkpoints whose copies stay on the nodes
 	needed      map[uint64]bool // their bundles
 	neededFor   int             // how many bundles those checkpoints had then
+	behind      bool            // nodes have records from this epoch's future
 	inDoubt     bool            // no copy is dropped
 	missingPins []*pb.Gap       // whose copies stay, though they are of no checkpoint here
 	strays      map[string]time.Time
@@ -223,7 +224,7 @@ func (c *Coordinator) noteDamage(at place, detail string) {
 }
 
 func positionOf(k *pb.Checkpoint, bundle uint64) int {
-	return slices.IndexFunc(k.Record.Bundles, func(b *pb.Bundle) bool { return b.Id == bundle })
+	return slices.IndexFunc(k.GetRecord().GetBundles(), func(b *pb.Bundle) bool { return b.Id == bundle })
 }
 
 // findBundle returns the newest checkpoint that has the bundle and is not lost.
@@ -245,8 +246,12 @@ func (c *Coordinator) noteRotten(read *pb.Checkpoint, bundle uint64, began time.
 			return
 		}
 	}
-	if !slices.Contains(c.rotten[bundle], read.GetDir()) {
-		c.rotten[bundle], c.stale = append(c.rotten[bundle], read.GetDir()), true
+	dir := "" // the store's copy is to blame only if the reader was told of it
+	if i := positionOf(read, bundle); i >= 0 && inStore(read, i) {
+		dir = read.Dir
+	}
+	if !slices.Contains(c.rotten[bundle], dir) {
+		c.rotten[bundle], c.stale = append(c.rotten[bundle], dir), true
 	}
 	if c.anyAbsent() {
 		return

@@ -52,7 +52,7 @@ func (c *Coordinator) strandedPins(pins []uint64, asked time.Time) (stranded []u
 			if coming = true; !c.cat.Drainable(k) && c.connectedRanks() == 0 {
 				c.endCurrentRun() // it had fallen back from the pin
 			}
-		case !k.GetLost() && c.anyAbsent() && !c.waitedSince(asked):
+		case !k.GetLost() && c.awaitsNodes() && !c.waitedSince(asked):
 			coming = true
 		default:
 			stranded = append(stranded, id)
@@ -73,7 +73,7 @@ func (c *Coordinator) drainNewest(r *request) poll {
 		switch {
 		case r.draining != 0 && k != nil && c.newestDurable() >= r.draining:
 			return c.describeOne(c.newestDurable())
-		case len(passed) > 0 && c.anyAbsent() && !c.waitedSince(asked):
+		case len(passed) > 0 && c.worthWaiting(passed[0], k, asked):
 			return nil
 		case k == nil && c.cat.Next.Job == "":
 			return failure(fault.New(fault.Invalid, "there is nothing to drain: the job has not saved a checkpoint"))

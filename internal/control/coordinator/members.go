@@ -20,6 +20,7 @@ type node struct {
 	unbroken  bool      // the same process reconnected before it was missed
 	earlier   bool      // it was a member of an earlier allocation
 	downSince time.Time // as the catalog has it; zero unless it is listed as absent
+	prospect  prospect
 	offered   []*pb.Record
 	lineage   *pb.Lineage // as of its first report
 
@@ -96,7 +97,7 @@ func (c *Coordinator) Connect(session uint64, first *pb.Up, now time.Time) {
 		n.damageSeen, n.late, n.up = 0, 0, nil
 	}
 	n.hello, n.session, n.changed, n.joining, n.offered, n.sent = first.Hello, session, now, true, first.Offered, nil
-	c.sessions[session], c.moved, n.lineage = n, true, first.Lineage
+	c.sessions[session], c.moved, n.lineage, n.prospect = n, true, first.Lineage, expected
 	c.addCopies(n, first.Report.GetHoldings())
 	c.takeReport(n, first, now)
 }
@@ -227,7 +228,7 @@ func (c *Coordinator) absentNodes() []*node {
 
 // gathered reports whether the nodes that are running have had time to connect.
 func (c *Coordinator) gathered() bool {
-	return !c.anyAbsent() && len(c.live) >= int(c.settings().Nodes) || c.since(c.started) > c.reconnectTime()
+	return c.since(c.started) > c.reconnectTime() || len(c.all) >= int(c.settings().Nodes) && !c.awaitsNodes()
 }
 
 // forgetAbsent drops members that stay away once nothing waits for their copies.
@@ -281,12 +282,12 @@ func (c *Coordinator) recall() {
 	if c.cat.Recalled {
 		return
 	}
-	expected := int(c.settings().Nodes)
+	size := int(c.settings().Nodes)
 	ownAllocation := c.countOf(c.cat.Members, func(n *node) bool { return n.hello.Incarnation != 0 })
-	if c.cat.NewAllocation && expected > 0 && ownAllocation >= expected {
+	if c.cat.NewAllocation && size > 0 && ownAllocation >= size {
 		c.forget(func(n *node) bool { return n.hello.Incarnation == 0 })
 	}
-	if c.cat.Next.Job == "" || !c.anyAbsent() || c.recover || c.since(c.started) > c.restoreWait() {
+	if c.cat.Next.Job == "" || !c.awaitsNodes() || c.recover || c.since(c.started) > c.restoreWait() {
 		c.log(&pb.Entry{Op: &pb.Entry_Recalled{Recalled: true}})
 	}
 }

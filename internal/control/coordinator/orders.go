@@ -154,11 +154,11 @@ func (c *Coordinator) runOrders(n *node, r *pb.RunReport, shared *sharedOrders) 
 
 // recordOrders has keepers hold the records of the checkpoints that are on the nodes.
 func (c *Coordinator) recordOrders(n *node, down *pb.Down) {
-	if c.local == nil {
+	if c.behind {
 		return
 	}
 	for _, id := range n.up.Records {
-		if k := c.cat.Find(id); k == nil || k.Saved && !c.local[id] {
+		if k := c.cat.Find(id); c.local != nil && (k == nil || k.Saved && !c.local[id]) {
 			down.Forget = append(down.Forget, id)
 		}
 	}

@@ -111,7 +111,7 @@ func (c *Coordinator) choose(run *pb.Run, number uint64, r *round) {
 	if unsaved && c.since(r.asked) < c.restoreWait() || len(c.attempts) > 0 && c.attempts[0].seq <= calls {
 		return
 	}
-	if c.reconsidering(r.asked) {
+	if !c.cat.Recalled || c.reconsidering(r.asked) {
 		return
 	}
 	chosen, passed := c.cat.Choose(c.whole)
@@ -119,7 +119,7 @@ func (c *Coordinator) choose(run *pb.Run, number uint64, r *round) {
 	if number == 0 {
 		probed = earliest(probed, c.active) // it may have waited for the same nodes already, in order to begin
 	}
-	if len(passed) > 0 && (c.anyAbsent() || !c.gathered()) && !c.waitedSince(probed) {
+	if len(passed) > 0 && c.worthWaiting(passed[0], chosen, probed) {
 		return
 	}
 	// A new leader has yet to hear from living holders, and would send their bundles' readers to the store.
@@ -128,7 +128,7 @@ func (c *Coordinator) choose(run *pb.Run, number uint64, r *round) {
 	}
 	// Absent nodes may keep the only records of an earlier epoch's last checkpoints.
 	inherited := c.cat.Next.Job != "" && catalog.EpochOf(chosen.GetRecord().GetId()) < c.cat.Epoch()
-	if inherited && c.anyAbsent() && !c.recover && c.since(c.active) < c.restoreWait() {
+	if inherited && c.awaitsNodes() && !c.recover && min(c.since(c.active), c.since(c.started)) < c.restoreWait() {
 		return
 	}
 	if chosen == nil && c.cat.Next.Job != "" {

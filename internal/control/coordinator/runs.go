@@ -136,7 +136,8 @@ func (c *Coordinator) reusesID(r *pb.RunReport) bool {
 
 // judge reports whether a run may begin now, and ends one that never may.
 func (c *Coordinator) judge(s *sighting) bool {
-	if c.refusal(s.id, s.job, s.size) != nil || !c.cat.Recalled {
+	// A run that has outlived its epoch needs no record that absent nodes may keep, so it saves on without them.
+	if c.refusal(s.id, s.job, s.size) != nil || !c.cat.Recalled && (!s.alive || s.number == 0 || c.behind || !c.gathered()) {
 		return false
 	}
 	if _, known := c.waiting[s.id]; !known {
@@ -153,11 +154,13 @@ func (c *Coordinator) judge(s *sighting) bool {
 		if 2*c.countOf(c.cat.Electorate, func(n *node) bool { return n.live() && n.up.Fence == s.number }) >= len(c.cat.Electorate) {
 			return true
 		}
-		if c.since(c.waiting[s.id]) < c.restoreWait() && c.anyAbsent() {
+		if c.since(c.waiting[s.id]) < c.restoreWait() && c.awaitsNodes() {
 			return false
 		}
 	}
-	c.endRun(s.id)
+	if c.cat.Recalled {
+		c.endRun(s.id)
+	}
 	return false
 }
 

@@ -58,7 +58,7 @@ func (c *Coordinator) status(brief bool) *pb.Status {
 		Run: c.runStatus(), Drain: c.drainStatus(), Totals: proto.CloneOf(c.cat.Totals), Settings: c.settings(), IntervalMs: c.interval().Milliseconds(),
 	}
 	if s.Waiting == "" && !c.cat.Recalled {
-		s.Waiting = "giving " + names(c.absentNodes()) + " time to return with their checkpoints"
+		s.Waiting = "giving " + names(slices.DeleteFunc(c.absentNodes(), func(n *node) bool { return n.prospect != expected })) + " time to return with their checkpoints"
 	}
 	s.Floor, s.EventsAfter, s.Refusal = c.cat.Next.Floor, c.cat.EventsAfter, c.refusedRun()
 	for _, r := range c.requests {

@@ -22,7 +22,7 @@ func (c *Coordinator) oneDomain() bool {
 	if c.domains > 1 || c.since(c.lastLoss) < c.reconnectTime() {
 		return false
 	}
-	if expected := int(c.settings().Nodes); expected > 0 && len(c.all) >= expected {
+	if size := int(c.settings().Nodes); size > 0 && len(c.all) >= size {
 		return c.gathered()
 	}
 	return c.since(c.started) > 2*c.reconnectTime()

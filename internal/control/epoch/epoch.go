@@ -29,8 +29,10 @@ type Watcher struct {
 	Store store.Store
 	Hello *pb.Hello
 	Rand  *rand.Rand
-	// Dead, if set, reports that the processes at the addresses have surely all ended.
-	Dead func(ctx context.Context, addresses []string) bool
+	// Dead, if set, reports that an epoch whose voters were at the addresses can surely have no leader again.
+	Dead func(ctx context.Context, epoch uint64, addresses []string) bool
+	// Claiming, if set, is called before a claim is written.
+	Claiming func()
 	// Leeway is added to the lease's time while the network is slow.
 	Leeway time.Duration
 
@@ -47,9 +49,13 @@ type View struct {
 	Claimed   catalog.Catalog // set if this agent has just started that epoch
 }
 
+func (w *Watcher) pace() timing.Pace {
+	return timing.Of(max(len(w.entry.Roster), int(w.Hello.GetSettings().GetNodes())), w.Hello.GetSettings())
+}
+
 // lasts is how long the lease that was last read may stand still.
 func (w *Watcher) lasts() time.Duration {
-	pace := timing.Of(max(len(w.entry.Roster), int(w.Hello.GetSettings().GetNodes())), w.Hello.GetSettings())
+	pace := w.pace()
 	lasts := pace.StrangersLease()
 	if w.Hello != nil && w.entry.RosterAllocation == w.Hello.Allocation && slices.ContainsFunc(w.entry.Roster, func(m *pb.Member) bool { return m.Name == w.Hello.Name }) {
 		lasts = pace.Lease()
@@ -74,10 +80,13 @@ func (w *Watcher) Look(ctx context.Context, now time.Time) (View, error) {
 	lasts := w.lasts()
 	if moved || w.stillSince.IsZero() {
 		// The jitter lets one claim become visible before the others are tried.
-		w.stillSince = now.Add(time.Duration(w.Rand.Int64N(int64(lasts / 16))))
+		w.stillSince = now.Add(time.Duration(w.Rand.Int64N(int64(w.pace().Lease() / 16))))
 	}
 	switch still := now.Sub(w.stillSince); {
-	case w.entry.Number == 0, w.entry.Vacant && still > 0, still > lasts+w.Leeway, still > 0 && w.Dead != nil && w.Dead(ctx, w.lease.Addresses):
+	case w.entry.Number == 0, w.entry.Vacant && still > 0, still > lasts+w.Leeway, still > 0 && w.Dead != nil && w.Dead(ctx, w.entry.Epoch, w.lease.Addresses):
+		if w.Claiming != nil {
+			w.Claiming()
+		}
 		return w.claim(ctx)
 	case w.entry.Vacant:
 	case here && w.entry.Allocation == w.Hello.Allocation:

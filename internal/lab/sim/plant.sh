@@ -33,7 +33,7 @@ plant() {
 plant no-confirmation control/coordinator/confirm.go 's/{ c.wanted = c.cat.Version }/{ c.confirm(c.cat.Version) }/'
 plant no-wait-for-half control/coordinator/members.go 's/have >= need/have >= 0/'
 plant no-barrier control/coordinator/members.go 's/} else if joining {/} else if false {/'
-plant no-recall control/coordinator/members.go 's/c.cat.Next.Job == "" || !c.anyAbsent()/true || !c.anyAbsent()/'
+plant no-recall control/coordinator/members.go 's/c.cat.Next.Job == "" || !c.awaitsNodes()/true || !c.awaitsNodes()/'
 plant no-restore-wait control/coordinator/restore.go 's/if len(passed) > 0 && /if false \&\& /'
 plant sweep-before-tombstone control/catalog/ledger.go 's/dirs\[dir\] = true/_ = dir/'
 plant manifest-unannounced control/coordinator/drain.go 's/} else if c.cat.Announced(k) {/} else if true {/'
