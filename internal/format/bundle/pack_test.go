@@ -35,3 +35,8 @@ func TestPackStoresOnlyWhatDecodesToTheChunk(t *testing.T) {
 		require.Equal(t, data, p.Stored)
 	}
 }
+
+// Pack is PackInto with a proof of its own.
+func (x *Index) Pack(ref Ref, room, data []byte) (Packed, error) {
+	return x.PackInto(ref, room, nil, data)
+}

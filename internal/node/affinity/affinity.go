@@ -44,20 +44,24 @@ func (c Cores) String() string {
 
 // Confine moves every thread of this process to c. New threads and children follow.
 func (c Cores) Confine() error {
-	var set unix.CPUSet
-	for _, core := range c {
-		set.Set(core)
+	mask := c.Mask()
+	if err := everyOwnThread(func(thread int) error { return unix.SchedSetaffinity(thread, &mask.set) }); err != nil {
+		return fmt.Errorf("move to cores %v: %w", c, err)
 	}
-	// A thread that is not yet moved may start another, so go on until a pass finds none.
-	moved := map[int]bool{}
-	for before := -1; before < len(moved); {
-		before = len(moved)
+	return nil
+}
+
+// everyOwnThread goes on until a pass finds no new thread, since one that is not yet changed may start another.
+func everyOwnThread(change func(thread int) error) error {
+	changed := map[int]bool{}
+	for before := -1; before < len(changed); {
+		before = len(changed)
 		err := eachThread(os.Getpid(), func(thread int) error {
-			moved[thread] = true
-			return unix.SchedSetaffinity(thread, &set)
+			changed[thread] = true
+			return change(thread)
 		})
 		if err != nil {
-			return fmt.Errorf("move to cores %v: %w", c, err)
+			return err
 		}
 	}
 	return nil

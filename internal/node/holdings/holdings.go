@@ -132,3 +132,11 @@ func (set *Set) Favour() {
 	ids = append(ids, set.Tasked()...)
 	set.Pool.Forget(func(id uint64) bool { return !set.Has(id) && !slices.Contains(ids, id) })
 }
+
+// Describe returns a bundle that the node lists, or nil. The caller holds the board's lock.
+func (set *Set) Describe(id uint64) *pb.Bundle {
+	if h := set.all[id]; h != nil {
+		return &pb.Bundle{Id: id, Root: h.root, Bytes: h.Index.Bytes()}
+	}
+	return nil
+}

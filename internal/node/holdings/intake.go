@@ -78,7 +78,7 @@ var (
 
 func (set *Set) NewIntake(id uint64, p Purpose) *Intake {
 	in := &Intake{
-		set: set, id: id, purpose: p, writes: sched.Lane{Limit: diskWrites}, parts: map[uint32]*part{},
+		set: set, id: id, purpose: p, writes: sched.Lane{Limit: func() int { return diskWrites }}, parts: map[uint32]*part{},
 		sealed: make(chan struct{}), settled: make(chan struct{}),
 	}
 	in.ctx, in.abort = context.WithCancel(set.Life)
@@ -295,6 +295,9 @@ func (in *Intake) run() {
 		end()
 	}
 	close(in.settled)
+	if in.purpose != Own {
+		in.set.Ring.Rest()
+	}
 	in.set.Wake.Fire()
 	if h := in.set.Get(in.id); h != nil && h.Intake == in {
 		<-in.ctx.Done()

@@ -73,13 +73,21 @@ func (set *Set) Read(ctx context.Context, id uint64, ref bundle.Ref) ([]byte, fu
 	if err != nil || !x.Has(ref) {
 		return nil, nil, transfer.ErrMissing
 	}
-	data, release, err := set.serving.Take(ctx, x.Len(ref))
-	if err != nil {
+	if err := set.serving.Acquire(ctx, 1); err != nil {
 		return nil, nil, err
+	}
+	room, free, err := set.Scratch.Take()
+	if err != nil {
+		set.serving.Release(1)
+		return nil, nil, err
+	}
+	data, release := room[:x.Len(ref)], func() {
+		free()
+		set.serving.Release(1)
 	}
 	failure := transfer.ErrMissing
 	for _, read := range []func(*bundle.Index, bundle.Ref, []byte) error{set.ReadMemory, set.ReadDisk} {
-		err := read(x, ref, data)
+		err := set.Sched.Do(len(data), func() error { return read(x, ref, data) })
 		if err == nil {
 			return data, release, nil
 		}

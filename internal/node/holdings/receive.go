@@ -36,13 +36,17 @@ func (in *Intake) Put(ctx context.Context, c transfer.Chunk, read func([]byte) e
 		data = p.buffer.Chunk(p.bytes, c.Ref.Chunk)
 	} else {
 		_, length := bundle.Extent(p.bytes, c.Ref.Chunk)
-		if data, done, err = in.set.receiving.Take(ctx, length); err != nil {
+		if data, done, err = in.set.Ring.Take(ctx, length); err != nil {
 			return err
 		}
 	}
-	if err = read(data); err == nil && bundle.Sum(data) != c.Hash {
-		err = fmt.Errorf("%w: %v arrived with the wrong hash", bundle.ErrCorrupt, c.Ref)
-	}
+	err = in.set.Sched.Do(len(data), func() error {
+		err := read(data)
+		if err == nil && bundle.Sum(data) != c.Hash {
+			err = fmt.Errorf("%w: %v arrived with the wrong hash", bundle.ErrCorrupt, c.Ref)
+		}
+		return err
+	})
 	if err != nil {
 		done()
 		return err

@@ -6,17 +6,21 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/board"
+	"halyard.example/kedge/internal/node/sched"
 	"halyard.example/kedge/internal/node/tier"
 )
 
 // Chunks that may be outside the pool at once.
 const (
-	receiveChunks = 10 // on their way from a peer to the disk
-	serveChunks   = 8  // on their way to a peer
+	// On their way to the disk. The most is what a fast disk writes in half a second.
+	leastRingChunks, mostRingChunks = 10, 1024
+	serveChunks                     = 8 // on their way to a peer
 )
 
 // Caps are the limits of a node's tiers.
@@ -36,13 +40,15 @@ type Set struct {
 	Caps        Caps
 	Pool        *tier.Pool
 	Disk        *tier.Disk // nil on a diskless node
+	Scratch     Scratch
+	Ring        *sched.Ring
 	DiskWritten atomic.Int64
 	// Saving and Tasked return the bundles of open attempts and of tasks. The board's lock is held.
 	Saving, Tasked func() []uint64
 
-	online             chan struct{} // closed when the disk is mounted
-	receiving, serving *Reserve
-	background         sync.WaitGroup // goroutines that touch the disk
+	online     chan struct{} // closed when the disk is mounted
+	serving    *semaphore.Weighted
+	background sync.WaitGroup // goroutines that touch the disk
 
 	// The board's lock guards what follows.
 	Newest      []uint64 // the bundles that this node's ranks last saved or restored
@@ -59,12 +65,10 @@ func Open(b *board.Board, caps Caps) (*Set, error) {
 		newPool = tier.NewLeanPool
 	}
 	set.Pool = newPool(caps.Memory, set.Wake.Fire)
-	memory, _, err := tier.Scratch((receiveChunks + serveChunks) * bundle.ChunkBytes)
-	if err != nil {
-		return nil, err
-	}
-	set.receiving = NewReserve(memory[:receiveChunks*bundle.ChunkBytes])
-	set.serving = NewReserve(memory[receiveChunks*bundle.ChunkBytes:])
+	set.serving = semaphore.NewWeighted(serveChunks)
+	go set.trimScratch()
+	set.Ring = b.Sched.NewRing(func() int { return min(mostRingChunks, leastRingChunks+int(set.Pool.Slack()/bundle.ChunkBytes)) })
+	var err error
 	if !caps.Diskless {
 		set.Disk, err = tier.OpenDisk(caps.Dir, caps.Disk, set.Wake.Fire)
 	}

@@ -15,7 +15,6 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/holdings"
 	"halyard.example/kedge/internal/node/sched"
-	"halyard.example/kedge/internal/node/tier"
 )
 
 // stragglerGrace is how long a holder may keep its last chunks after another has run out of work.
@@ -186,7 +185,7 @@ func (r *Reader) pass(ctx context.Context, t *try, o *Order, origins []*origin) 
 func (r *Reader) work(ctx context.Context, t *try, o *Order, q *queue, from *origin) error {
 	var scratch []byte
 	if o.Place == nil {
-		memory, free, err := tier.Scratch(bundle.ChunkBytes)
+		memory, free, err := r.src.held.Scratch.Take()
 		if err != nil {
 			return err
 		}
@@ -202,7 +201,7 @@ func (r *Reader) work(ctx context.Context, t *try, o *Order, q *queue, from *ori
 			r.src.Sched.Turns.GiveWay(ctx)
 		}
 		dst := r.destination(o, ref, scratch)
-		err := from.read(ctx, ref, dst)
+		err := r.src.Sched.Do(len(dst), func() error { return from.read(ctx, ref, dst) })
 		if err == nil {
 			from.served.Add(1)
 			if err := r.got(o, ref, dst, from.tier); err != nil {

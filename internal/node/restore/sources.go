@@ -11,6 +11,7 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/board"
 	"halyard.example/kedge/internal/node/holdings"
+	"halyard.example/kedge/internal/node/sched"
 	"halyard.example/kedge/internal/node/tier"
 	"halyard.example/kedge/internal/node/transfer"
 	"halyard.example/kedge/internal/store"
@@ -35,6 +36,7 @@ type Sources struct {
 
 	held               *holdings.Set
 	staging, streaming *semaphore.Weighted
+	decoding           chan struct{} // a token for each call to a codec, which needs some megabytes
 
 	// The board's lock guards what follows.
 	storeWants int
@@ -46,7 +48,8 @@ func New(held *holdings.Set, shared store.Store, patience time.Duration) *Source
 	return &Sources{
 		Board: held.Board, Store: shared, Patience: patience, held: held,
 		staging: semaphore.NewWeighted(StagingShards), streaming: semaphore.NewWeighted(storeStreams),
-		filling: map[tier.Key]context.CancelCauseFunc{},
+		decoding: make(chan struct{}, sched.LeastCoders),
+		filling:  map[tier.Key]context.CancelCauseFunc{},
 	}
 }
 

@@ -11,9 +11,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/format/bundle"
-	"halyard.example/kedge/internal/node/holdings"
 	"halyard.example/kedge/internal/node/sched"
-	"halyard.example/kedge/internal/node/tier"
 )
 
 // theStore is the store's name among the sources of a try.
@@ -137,24 +135,21 @@ func (r *Reader) storePass(ctx context.Context, t *try, o *Order) error {
 	if err := k.alone(ctx, have, func() { layout = r.loadLayout(ctx, t) }); err != nil || layout == nil {
 		return err
 	}
-	workers := min(r.Workers, sched.CodecWorkers)
-	memory, free, err := tier.Scratch(workers * bundle.ChunkBytes)
-	if err != nil {
-		return err
-	}
-	defer free()
-	scratch := holdings.NewReserve(memory)
+	workers := min(r.Workers, sched.LeastCoders)
 	var mu sync.Mutex
 	var undelivered error
 	arrived := map[bundle.Ref]bool{}
-	err = layout.Stream(r.storeSource(ctx, t.source.StoreKey), o.Refs, workers, func(ref bundle.Ref, unpack bundle.Unpack) error {
-		spare, release, err := scratch.Take(ctx, bundle.ChunkBytes)
+	err := layout.Stream(r.storeSource(ctx, t.source.StoreKey), o.Refs, workers, func(ref bundle.Ref, unpack bundle.Unpack) error {
+		spare, release, err := r.src.held.Scratch.Take()
 		if err != nil {
 			return err
 		}
 		defer release()
 		dst := r.destination(o, ref, spare)
-		if err := r.src.Sched.Code(func() error { return unpack(dst) }); err != nil {
+		r.src.decoding <- struct{}{}
+		err = r.src.Sched.Code(len(dst), func() error { return unpack(dst) })
+		<-r.src.decoding
+		if err != nil {
 			r.noteStore(t, err)
 			// The file may have been written anew, with its chunks in other places.
 			k.mu.Lock()

@@ -16,18 +16,26 @@ func (r *run) keepOffers() {
 	})
 }
 
-// reviewOffers leaves without an offer every rank whose call is likely to be
-// refused. Such a rank asks, and so learns why from the call itself.
 func (r *run) reviewOffers() {
 	admitting := r.admitting()
 	for _, k := range r.ranks {
-		switch {
-		case k.ticket == nil:
-		case !admitting || !k.connected || k.bytes == 0 || k.restoring() || k.waiting != 0 || r.outcome(k.calls+1) != nil:
-			k.withdraw()
-		case k.ticket.Blank() && !k.impostor():
-			r.host.held.Pool.Offer(k.id, k.bytes, k.ticket, func(b *tier.Buffer) { k.ticket.Show(b) })
-		}
+		k.offer(admitting)
+	}
+}
+
+// reviewOffer is for a rank that is about to be answered, and may call at once.
+func (k *rank) reviewOffer() { k.offer(k.run.admitting()) }
+
+// offer leaves without an offer a rank whose call is likely to be refused.
+// Such a rank asks, and so learns why from the call itself.
+func (k *rank) offer(admitting bool) {
+	r := k.run
+	switch {
+	case k.ticket == nil:
+	case !admitting || !k.connected || k.bytes == 0 || k.restoring() || k.waiting != 0 || r.outcome(k.calls+1) != nil:
+		k.withdraw()
+	case k.ticket.Blank() && !k.impostor():
+		r.host.held.Pool.Offer(k.id, k.bytes, k.ticket, func(b *tier.Buffer) { k.ticket.Show(b) })
 	}
 }
 

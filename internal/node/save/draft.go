@@ -21,14 +21,15 @@ import (
 
 // Draft is one bundle of an attempt.
 type Draft struct {
-	saver        *Saver
-	attempt      Attempt
-	intake       *holdings.Intake
-	captures     map[uint32]*capture
-	bundle       *pb.Bundle // once sealed
-	indexBytes   int64      // of the captures
-	sent         int64      // the most that any push has, as of the last look
-	pause, stall time.Duration
+	saver             *Saver
+	attempt           Attempt
+	intake            *holdings.Intake
+	captures          map[uint32]*capture
+	bundle            *pb.Bundle // once sealed
+	total, indexBytes int64      // of the captures
+	sent              int64      // the most that any push has, as of the last look
+	pause, stall      time.Duration
+	slowdown          time.Duration // since the last draft
 
 	mu    sync.Mutex
 	ready []readyChunk  // hashed, in the order in which pushes send them
@@ -44,9 +45,10 @@ type readyChunk struct {
 
 // Open starts a bundle, and its replication.
 func (saver *Saver) Open(at Attempt) *Draft {
+	saver.Sched.Called()
 	saver.held.HurryFlushes()
-	d := &Draft{saver: saver, attempt: at, intake: saver.held.NewIntake(max(1, rand.Uint64()), holdings.Own), captures: map[uint32]*capture{}}
-	go (&replication{saver: saver, draft: d}).run()
+	d := &Draft{saver: saver, slowdown: saver.Sched.Slowdown(), attempt: at, intake: saver.held.NewIntake(max(1, rand.Uint64()), holdings.Own), captures: map[uint32]*capture{}}
+	go d.replicate()
 	return d
 }
 
@@ -84,6 +86,7 @@ func (d *Draft) Admit(rank uint32, seat *sched.Seat, request snapshot.Request) (
 	}
 	c.unhashed.Store(int64(chunks))
 	d.captures[rank] = c
+	d.total += request.Bytes
 	d.indexBytes += request.IndexBytes
 	return c, nil
 }
@@ -131,5 +134,6 @@ func (d *Draft) Close() { d.intake.Close() }
 // Report adds the draft's part to its attempt's.
 func (d *Draft) Report(r *pb.AttemptReport) {
 	r.Bundle, r.PauseUs, r.StallUs = d.bundle, d.pause.Microseconds(), d.stall.Microseconds()
+	r.SlowdownUs = d.slowdown.Microseconds()
 	r.Progress = d.bytes.Load() + d.intake.Written() + d.sent
 }

@@ -3,9 +3,11 @@ package save
 
 import (
 	"cmp"
+	"sync/atomic"
 
 	"halyard.example/kedge/internal/node/board"
 	"halyard.example/kedge/internal/node/holdings"
+	"halyard.example/kedge/internal/node/steer"
 	"halyard.example/kedge/internal/node/transfer"
 )
 
@@ -15,14 +17,15 @@ type Saver struct {
 	Peers      *transfer.Client // set before the first orders
 	IgnoreNaNs bool
 
-	held   *holdings.Set
-	copies int // until the leader says
-	habits habits
+	held    *holdings.Set
+	copies  int // until the leader says
+	habits  *steer.Habits
+	streams atomic.Int64 // of the last push
 }
 
 // New returns the saver of the node that has held.
 func New(held *holdings.Set, copies int) *Saver {
-	return &Saver{Board: held.Board, held: held, copies: copies, habits: newHabits()}
+	return &Saver{Board: held.Board, held: held, copies: copies, habits: steer.NewHabits()}
 }
 
 // Copies returns the number of domains that must hold each bundle.

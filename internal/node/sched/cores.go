@@ -8,6 +8,9 @@ import (
 	"runtime"
 	"slices"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/node/affinity"
 )
@@ -37,11 +40,33 @@ func chooseCores(all affinity.Cores, ranks []affinity.Cores, state int64) affini
 	return all
 }
 
+const (
+	// A node is full once its ranks keep this share of its cores busy.
+	fullShare = 0.9
+	// surveyLife is how long a rank's binding and demand are taken to last.
+	surveyLife = time.Minute
+	// leastDemandSpan is the least time over which a rank's demand is measured.
+	leastDemandSpan = 500 * time.Millisecond
+	// slice lets a thread that wakes take a core from a rank at once, and not at the next tick.
+	slice = 100 * time.Microsecond
+)
+
+func isFull(all, chosen affinity.Cores, ranks int, demand float64) bool {
+	return len(chosen) == len(all) && max(demand, float64(ranks)) >= fullShare*float64(len(all))
+}
+
 // Seat is a rank's place on the node's cores.
 type Seat struct {
 	s    *Scheduler
 	pid  int
 	calm atomic.Int64 // positive if the last snapshots left the rank its cores
+
+	// Only Run uses what follows.
+	allowed  affinity.Cores
+	demand   float64 // the cores that it keeps busy
+	surveyed time.Time
+	used     time.Duration // of processor time, by then
+	looks    int
 }
 
 // Seat returns the seat of a rank that is not computing yet.
@@ -57,9 +82,16 @@ func (seat *Seat) set(bytes int64, computing bool) {
 	s := seat.s
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	before, was := s.computing[seat]
 	if s.computing[seat] = bytes; !computing {
 		delete(s.computing, seat)
 	}
+	if was != computing || before != bytes {
+		s.resurvey()
+	}
+}
+
+func (s *Scheduler) resurvey() {
 	select {
 	case s.changed <- struct{}{}:
 	default:
@@ -73,14 +105,29 @@ func (s *Scheduler) Run(ctx context.Context, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
+	if err := affinity.AskForSlice(slice); err != nil {
+		log.Debug("cannot shorten the time slice", "error", err)
+	}
+	spread := newSpread(all)
 	for current := all; ctx.Err() == nil; {
-		ranks, state := s.survey()
-		if cores := chooseCores(all, ranks, state); !slices.Equal(cores, current) {
-			if err := cores.Confine(); err != nil {
+		ranks, state, demand := s.survey()
+		cores := chooseCores(all, ranks, state)
+		full := isFull(all, cores, len(ranks), demand)
+		if was := s.Full(); full != was {
+			s.meter.note(spread, was)
+		}
+		if !full {
+			s.spread.Store(nil)
+		}
+		if !slices.Equal(cores, current) {
+			if err := spread.confine(cores); err != nil {
 				log.Warn("cannot keep off the ranks' cores", "error", err)
 			}
 			runtime.SetDefaultGOMAXPROCS()
 			current = cores
+		}
+		if full {
+			s.spread.Store(spread)
 		}
 		select {
 		case <-s.changed:
@@ -90,14 +137,45 @@ func (s *Scheduler) Run(ctx context.Context, log *slog.Logger) error {
 	return nil
 }
 
-// survey returns the cores that each computing rank may use, and the bytes of all.
-func (s *Scheduler) survey() (ranks []affinity.Cores, state int64) {
+// survey returns the cores that each computing rank may use, and the bytes and the demand of all.
+func (s *Scheduler) survey() (ranks []affinity.Cores, state int64, demand float64) {
 	s.mu.Lock()
 	computing := maps.Clone(s.computing)
 	s.mu.Unlock()
+	bindings := map[int]affinity.Cores{} // by process, since one may have many ranks
 	for seat, bytes := range computing {
-		allowed, _ := affinity.Of(seat.pid) // a rank that has ended takes none
-		ranks, state = append(ranks, allowed), state+bytes
+		seat.survey(bindings)
+		ranks, state, demand = append(ranks, seat.allowed), state+bytes, demand+seat.demand
 	}
-	return ranks, state
+	return ranks, state, demand
+}
+
+// survey looks often at first, while the rank may still be starting and binding its threads.
+func (seat *Seat) survey(bindings map[int]affinity.Cores) {
+	span := time.Since(seat.surveyed)
+	if seat.looks > 0 && span < min(surveyLife, leastDemandSpan<<min(seat.looks-1, 10)) {
+		return
+	}
+	if bindings[seat.pid] == nil {
+		bindings[seat.pid], _ = affinity.Of(seat.pid) // a rank that has ended takes none
+	}
+	seat.allowed = bindings[seat.pid]
+	used := processTime(seat.pid)
+	if seat.looks > 0 {
+		seat.demand = max(0, (used-seat.used).Seconds()/span.Seconds())
+	}
+	seat.surveyed, seat.used = time.Now(), used
+	seat.looks++
+}
+
+// processTime returns the processor time that a process has had, or 0 if it has ended.
+func processTime(pid int) time.Duration {
+	const exact = 2 // CPUCLOCK_SCHED, as in clock_getcpuclockid(3)
+	return clock(int32(^pid<<3 | exact))
+}
+
+func clock(id int32) time.Duration {
+	var t unix.Timespec
+	_ = unix.ClockGettime(id, &t)
+	return time.Duration(t.Nano())
 }

@@ -1,17 +1,30 @@
 // Package sched decides when, and on which cores, an agent works on bytes. It alone
 // knows whether the node has a core to spare.
+//
+// A job that meets at barriers waits for its slowest rank, so work that comes out of ranks' cores
+// costs least if all cores of all nodes do it at once. On a full node, Do spreads it over the
+// cores, and a Ring gathers what a disk would pace into bursts on beats that the nodes share.
 package sched
 
 import (
 	"context"
 	"runtime"
 	"sync"
+	"sync/atomic"
+	"time"
 )
 
 const (
-	hashWorkers = 4
-	// CodecWorkers bounds the calls to a codec, each of which needs some megabytes.
-	CodecWorkers = 3
+	// sharedWorkers hash at once on a node that is not full.
+	sharedWorkers = 4
+	// LeastCoders is the number of calls to a codec at once, where memory is short or cores are spare.
+	LeastCoders = 3
+	// leastSpreadBytes take longer than a move to another core does.
+	leastSpreadBytes = 128 << 10
+	// codecByteTime is about what a byte takes to compress and check.
+	codecByteTime = 3 * time.Nanosecond
+	// batchTime is how long a worker of Start stays on one core.
+	batchTime = time.Millisecond
 )
 
 // Scheduler runs all of an agent's processor work on bytes.
@@ -19,9 +32,11 @@ type Scheduler struct {
 	Turns Turns // of the disk
 
 	pauses  pauses
-	hashing Lane
-	coding  chan struct{}
+	meter   meter
+	started Lane
 	changed chan struct{}
+	spread  atomic.Pointer[spread] // set while the node is full
+	called  atomic.Pointer[time.Time]
 
 	mu        sync.Mutex
 	computing map[*Seat]int64 // the bytes of each rank that is not waiting for the agent
@@ -29,43 +44,95 @@ type Scheduler struct {
 
 // New returns a scheduler for a node with no ranks.
 func New() *Scheduler {
-	return &Scheduler{
-		hashing: Lane{Limit: min(hashWorkers, runtime.GOMAXPROCS(0))},
-		coding:  make(chan struct{}, CodecWorkers), changed: make(chan struct{}, 1), computing: map[*Seat]int64{},
-	}
+	s := &Scheduler{changed: make(chan struct{}, 1), computing: map[*Seat]int64{}}
+	s.started = Lane{Limit: func() int { return s.Width(sharedWorkers) }, Around: s.batch}
+	s.called.Store(new(time.Now()))
+	return s
 }
 
 // Full reports whether the ranks leave the agent no core.
-func (s *Scheduler) Full() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return len(s.computing) >= runtime.NumCPU()
+func (s *Scheduler) Full() bool { return s.spread.Load() != nil }
+
+// thin leaves work at the pace of the disk and the store, spread over the cores but not gathered into bursts.
+// It saves a ring's worth of memory and a write of each drained bundle; see journal/bursts.md for what it costs.
+const thin = false
+
+// Bursts reports whether work should be gathered into bursts.
+func (s *Scheduler) Bursts() bool { return !thin && s.Full() }
+
+// Width returns how many workers a job should have: one for each core of a full node, and otherwise most.
+func (s *Scheduler) Width(most int) int {
+	if sp := s.spread.Load(); sp != nil {
+		return len(sp.cores)
+	}
+	return min(most, runtime.GOMAXPROCS(0))
 }
 
-// Start queues work, and never blocks.
-func (s *Scheduler) Start(work func()) { s.hashing.Add(work) }
+// Start queues short work that does not wait, and never blocks.
+func (s *Scheduler) Start(work func()) { s.started.Add(work) }
 
-// Do runs the work on one chunk, perhaps on another goroutine, and returns its error.
-// The work may wait for the network or a disk, but not for other work.
-func (s *Scheduler) Do(work func() error) error { return work() }
+// batch runs queued work until there is none, with one move to a core for several pieces.
+func (s *Scheduler) batch(next func() (more bool)) {
+	for more := true; more; {
+		_ = s.run(batchTime/4, func() error {
+			for until := time.Now().Add(batchTime); more && time.Now().Before(until); {
+				more = next()
+			}
+			return nil
+		})
+	}
+}
+
+// Do runs the work on so many bytes, on the calling goroutine, and returns its error.
+// The work may wait, and must not call Do.
+func (s *Scheduler) Do(bytes int, work func() error) error {
+	if bytes < leastSpreadBytes {
+		return work()
+	}
+	return s.run(time.Duration(float64(bytes)*usualByteTime), work)
+}
 
 // Code is Do for a call to a codec.
-func (s *Scheduler) Code(work func() error) error {
-	s.coding <- struct{}{}
-	defer func() { <-s.coding }()
-	return s.Do(work)
+func (s *Scheduler) Code(bytes int, work func() error) error {
+	return s.run(time.Duration(bytes)*codecByteTime, work)
+}
+
+// Hop moves the caller to the core whose turn it is, for work on so many bytes that it cannot wrap in Do.
+func (s *Scheduler) Hop(bytes int) {
+	if sp := s.spread.Load(); sp != nil {
+		sp.hop(time.Duration(float64(bytes) * usualByteTime))
+	}
+}
+
+func (s *Scheduler) run(expected time.Duration, work func() error) error {
+	if sp := s.spread.Load(); sp != nil {
+		return sp.run(expected, work)
+	}
+	return work()
+}
+
+// Called notes the start of a checkpoint call, which is a moment that all nodes share.
+func (s *Scheduler) Called() {
+	s.called.Store(new(time.Now()))
+	s.resurvey()
+}
+
+// After is time.After, but up to period sooner so that all nodes wake together.
+func (s *Scheduler) After(period time.Duration) <-chan time.Time {
+	return time.After(s.untilBeat(period))
+}
+
+// untilBeat returns the time to the next multiple of period since that moment.
+func (s *Scheduler) untilBeat(period time.Duration) time.Duration {
+	return period - time.Since(*s.called.Load())%period
 }
 
 // Pause says that the rank is paused while it copies so many bytes.
 func (seat *Seat) Pause(bytes int64) (end func()) {
-	s := seat.s
-	s.mu.Lock()
-	ranks := len(s.computing)
-	s.mu.Unlock()
-	if ranks < runtime.NumCPU()-1 { // with a spare core, the agent's work does not lengthen the pause
+	if !seat.s.Full() { // with a spare core, the agent's work does not lengthen the pause
 		return func() {}
 	}
-	return s.pauses.begin(bytes)
+	return seat.s.pauses.begin(bytes)
 }
 
 // AwaitPauses returns when the agent's work would lengthen no rank's pause.

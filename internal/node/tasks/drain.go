@@ -1,107 +1,111 @@
 package tasks
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"io"
-	"slices"
-	"sync"
 
-	"halyard.example/kedge/internal/format/bundle"
-	"halyard.example/kedge/internal/node/restore"
-	"halyard.example/kedge/internal/node/sched"
+	"golang.org/x/time/rate"
+
+	"halyard.example/kedge/internal/node/holdings"
 )
 
-// rateBurst is the step in which a drain is paced and counted.
-const rateBurst = 256 << 10
+// sliceBytes is the step in which a drain is paced, and moved from core to core.
+const sliceBytes = 256 << 10
 
-// drain writes the bundle to the store. It copies each chunk out of memory
-// before it compresses it, so no rank ever waits for a buffer that a drain reads.
+// drain writes the bundle to the store.
 func (t *task) drain(ctx context.Context, key string) error {
-	r := t.reader
-	r.Workers = sched.CodecWorkers
+	set, r := t.set, t.reader
+	if e := set.takeEarly(r.Bundle.Id); e != nil {
+		unread, err := t.drainEarly(ctx, key, e)
+		if unread == nil || ctx.Err() != nil {
+			return cmp.Or(unread, err)
+		}
+		// That pack had only this node's copy to read from.
+	}
 	if err := r.ReadIndex(ctx); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	body, pipe := io.Pipe()
-	var cause error
-	encoded := make(chan struct{})
-	go func() {
-		cause = t.encode(ctx, &pacedWriter{ctx, t, pipe})
-		close(encoded)
-		pipe.CloseWithError(cause)
-	}()
-	err := t.set.sources.Store.Put(ctx, key, body)
+	for whole := set.Sched.Bursts(); ; whole = false {
+		p, err := set.startPack(ctx, r, whole)
+		if err != nil {
+			return err
+		}
+		unread, err := t.upload(ctx, key, p)
+		p.close()
+		if !whole || !errors.Is(unread, errSpool) {
+			// The store may not keep the meaning of an error in the body.
+			return cmp.Or(unread, err)
+		}
+		set.Log.Warn("compressing a bundle again", "bundle", holdings.Name(r.Bundle.Id), "error", unread)
+	}
+}
+
+func (t *task) drainEarly(ctx context.Context, key string, e *early) (unread, err error) {
+	defer e.close()
 	select {
-	case <-encoded:
-		// The store may not keep the meaning of an error in the body.
-		return cmp.Or(cause, err)
-	default:
-		cancel()
-		body.Close()
-		<-encoded
-		return err
+	case <-e.started:
+	case <-ctx.Done():
+		return context.Cause(ctx), nil
 	}
+	if e.pack == nil || !bytes.Equal(e.pack.root, t.reader.Bundle.Root) {
+		return errSpool, nil
+	}
+	return t.upload(ctx, key, e.pack)
 }
 
-func (t *task) encode(ctx context.Context, w io.Writer) error {
-	x := t.reader.Index
-	out, err := bundle.NewWriter(w, x.ID)
+// upload returns the pack's own failure apart from the store's.
+func (t *task) upload(ctx context.Context, key string, p *pack) (unread, err error) {
+	scratch, free, err := t.set.held.Scratch.Take()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	spare := make(chan []byte, sched.CodecWorkers)
-	for range cap(spare) {
-		spare <- nil
+	defer free()
+	body := &upload{ctx: ctx, task: t, spool: p.spool, scratch: scratch}
+	if err = t.set.sources.Store.Put(ctx, key, body); err == nil {
+		t.stored.Store(body.sent)
 	}
-	var writing sync.Mutex
-	err = t.reader.Read(ctx, &restore.Order{Refs: x.Refs(), Deliver: func(ref bundle.Ref, data []byte) error {
-		t.set.Sched.AwaitPauses(ctx)
-		var packed bundle.Packed
-		room := <-spare
-		err := t.set.Sched.Code(func() (err error) {
-			packed, err = x.Pack(ref, room, data)
-			return err
-		})
-		defer func() { spare <- packed.Stored }()
-		if err != nil {
-			return err
-		}
-		if packed.Fallback != nil {
-			t.set.Log.Error("a chunk did not survive compression and is stored raw; check this node's memory, and report this", "error", packed.Fallback)
-		}
-		writing.Lock()
-		defer writing.Unlock()
-		return out.Put(packed)
-	}})
-	if err != nil {
-		return err
-	}
-	size, err := out.Finish(x)
-	t.stored.Store(size)
-	return err
+	return body.failure, err
 }
 
-// pacedWriter counts a drain's bytes, and holds them to the task's rate.
-type pacedWriter struct {
-	ctx  context.Context
-	task *task
-	w    io.Writer
+// upload is the body of a drain. It counts the bytes, and holds them to the task's rate.
+type upload struct {
+	ctx     context.Context
+	task    *task
+	spool   *spool
+	scratch []byte
+
+	blocks  int    // that have been begun
+	rest    []byte // of the last
+	covered int64  // the bundle's bytes in those blocks, before compression
+	sent    int64
+	failure error
 }
 
-func (p *pacedWriter) Write(b []byte) (written int, err error) {
-	for piece := range slices.Chunk(b, rateBurst) {
-		if err := p.task.limiter.WaitN(p.ctx, len(piece)); err != nil {
-			return written, err
+func (u *upload) Read(b []byte) (n int, err error) {
+	t := u.task
+	t.set.Sched.Hop(sliceBytes)
+	if len(u.rest) == 0 {
+		if u.rest, u.covered, err = u.spool.next(u.ctx, u.blocks, u.scratch); err != nil {
+			if err != io.EOF { //nolint:errorlint // it is never wrapped
+				u.failure = err
+			}
+			return 0, err
 		}
-		n, err := p.w.Write(piece)
-		written += n
-		p.task.set.storeWritten.Add(int64(n))
-		if err != nil {
-			return written, err
+		u.blocks++
+	}
+	n = min(len(b), len(u.rest), sliceBytes)
+	if t.limiter.Limit() != rate.Inf {
+		if err := t.limiter.WaitN(u.ctx, n); err != nil {
+			return 0, err
 		}
 	}
-	return written, nil
+	// The leader sees progress within a block too.
+	t.drained.Add(max(0, u.covered-t.drained.Load()) * int64(n) / int64(len(u.rest)))
+	u.rest = u.rest[copy(b[:n], u.rest):]
+	u.sent += int64(n)
+	t.set.storeWritten.Add(int64(n))
+	return n, nil
 }

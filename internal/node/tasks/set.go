@@ -25,12 +25,13 @@ type Set struct {
 	draining, working *semaphore.Weighted
 	storeWritten      atomic.Int64
 	all               map[uint64]*task
+	early             map[uint64]*early // by bundle
 }
 
 // New returns an empty set.
 func New(held *holdings.Set, sources *restore.Sources) *Set {
 	return &Set{
-		Board: held.Board, held: held, sources: sources, all: map[uint64]*task{},
+		Board: held.Board, held: held, sources: sources, all: map[uint64]*task{}, early: map[uint64]*early{},
 		draining: semaphore.NewWeighted(runningDrains), working: semaphore.NewWeighted(runningTasks),
 	}
 }

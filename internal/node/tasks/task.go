@@ -25,6 +25,7 @@ type task struct {
 	reader  *restore.Reader
 	limiter *rate.Limiter
 	read    restore.Tally
+	drained atomic.Int64 // of the bundle's bytes
 	stored  atomic.Int64
 	done    bool
 	err     error
@@ -33,6 +34,7 @@ type task struct {
 // Obey starts the new tasks, and cancels those no longer listed.
 func (set *Set) Obey() {
 	orders := set.Orders.Tasks
+	set.packEarly(set.Orders.Pack)
 	for id, t := range set.all {
 		if !slices.ContainsFunc(orders, func(o *pb.Task) bool { return o.Id == id }) {
 			t.cancel()
@@ -43,7 +45,7 @@ func (set *Set) Obey() {
 		t := set.all[o.Id]
 		fresh := t == nil
 		if fresh {
-			t = &task{set: set, limiter: rate.NewLimiter(rate.Inf, rateBurst)}
+			t = &task{set: set, limiter: rate.NewLimiter(rate.Inf, sliceBytes)}
 			set.all[o.Id] = t
 		}
 		t.order = o
@@ -110,7 +112,9 @@ func (t *task) perform(ctx context.Context, order *pb.Task) error {
 func (t *task) report() *pb.TaskReport {
 	report := &pb.TaskReport{Id: t.order.Id, Done: t.done, StoredBytes: t.stored.Load()}
 	// A task that verifies two tiers counts both, so that the leader sees it move throughout.
-	report.BytesDone = t.read.Total()
+	if report.BytesDone = t.read.Total(); t.order.Kind == pb.Task_DRAIN {
+		report.BytesDone = t.drained.Load()
+	}
 	if t.err != nil {
 		_, lost := errors.AsType[*restore.LostError](t.err)
 		report.Error, report.Corrupt = board.Text(t.err), lost || errors.Is(t.err, bundle.ErrCorrupt)

@@ -1,8 +1,7 @@
-package save
+package steer
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"time"
 )
@@ -19,28 +18,28 @@ const (
 	hedgeTrial = time.Second
 )
 
-// habits is what a node has learnt from its earlier pushes.
-type habits struct {
+// Habits is what a node has learnt from its earlier pushes.
+type Habits struct {
 	pace  float64 // the usual seconds a byte to a partner; 0 until one is measured
 	grace time.Duration
 }
 
-// newHabits starts out patient: the first push pays for handshakes and for the partner's buffers.
-func newHabits() habits { return habits{grace: 4 * leastGrace} }
+// NewHabits starts out patient: the first push pays for handshakes and for the partner's buffers.
+func NewHabits() *Habits { return &Habits{grace: 4 * leastGrace} }
 
-func (h *habits) notePace(took time.Duration, bytes int64) {
+func (h *Habits) notePace(took time.Duration, bytes int64) {
 	pace := took.Seconds() / float64(max(1, bytes))
 	h.pace = (2*cmp.Or(h.pace, pace) + pace) / 3
 }
 
 // noteAttempt learns from an attempt's pushes, oldest first. A hedge that was no
 // faster shows that this node or the whole network is slow, and more would add to that.
-func (h *habits) noteAttempt(pushes []*push) {
-	first := slices.IndexFunc(pushes, func(p *push) bool { return p.hedged })
+func (h *Habits) noteAttempt(pushes []*Push) {
+	first := slices.IndexFunc(pushes, func(p *Push) bool { return p.hedged })
 	switch {
 	case first < 0:
 		h.grace = max(leastGrace, h.grace*2/3)
-	case pushes[first].whole || !slices.ContainsFunc(pushes[first:], func(p *push) bool { return p.whole && !p.hedged }):
+	case pushes[first].Whole || !slices.ContainsFunc(pushes[first:], func(p *Push) bool { return p.Whole && !p.hedged }):
 		h.grace = min(mostGrace, 3*h.grace)
 	}
 }
@@ -59,44 +58,35 @@ func isSlow(sent, total int64, busy, afresh, grace time.Duration) bool {
 }
 
 // measure marks the pushes that are slow, and reports whether any is under way.
-func (rp *replication) measure(diskDone bool) (sending bool) {
-	saver, d := rp.saver, rp.draft
-	// A longer gap means that this process was kept from running, which is no partner's fault.
-	elapsed := min(time.Since(rp.steered), rp.interval+steerInterval/2)
-	rp.steered = time.Now()
-	ready := d.bytes.Load()
-	if !diskDone && (d.intake.Written() < ready || d.bundle != nil) {
-		if written := saver.held.DiskWritten.Load(); written > rp.diskNow {
-			rp.diskNow, rp.diskWaiting = written, 0
+func (rp *Replication) measure(elapsed time.Duration) (sending bool) {
+	v, total := &rp.view, rp.view.Total
+	if !v.Synced && v.DiskErr == nil && (v.Written < v.Ready || v.Sealed) {
+		if v.NodeWritten > rp.diskNow {
+			rp.diskNow, rp.diskWaiting = v.NodeWritten, 0
 		}
 		rp.diskBusy += elapsed
 		rp.diskWaiting += elapsed
 	}
 
-	var total int64
-	for _, c := range d.captures {
-		total += c.shard.Bytes
-	}
 	// Another partner would take the usual time, and being faster than the disk here gains nothing.
-	pace := saver.habits.pace
+	pace := rp.habits.pace
 	if written := rp.diskNow - rp.diskStart; written > 0 {
 		pace = max(pace, rp.diskBusy.Seconds()/float64(written))
 	}
 	rp.settleRaces(total)
 	afresh := max(rp.leastAfresh, time.Duration(float64(total)*cmp.Or(pace, assumedPace)*float64(time.Second)))
-	grace := saver.habits.grace
+	grace := rp.habits.grace
 	for _, p := range rp.pushes {
-		sent := p.sent.Load()
-		d.sent = max(d.sent, sent)
-		sending = sending || !p.whole
-		if !p.whole && (sent < ready || d.bundle != nil) {
+		sent := p.Sent
+		sending = sending || !p.Whole
+		if !p.Whole && (sent < v.Ready || v.Sealed) {
 			p.busy += elapsed
 			if p.stuck += elapsed; sent > p.seen {
 				p.seen, p.stuck = sent, 0
 			}
 			if !p.slow && (p.stuck > mostStuck || isSlow(sent, total, p.busy, afresh, grace)) {
 				p.slow, p.hedged = true, true
-				saver.Log.Info("a partner is slow", "partner", p.peer.Name, "sent", sent, "of", total, "after", p.busy.String())
+				rp.plan.Slow = append(rp.plan.Slow, p)
 			}
 		}
 		if p.slow {
@@ -115,12 +105,12 @@ func loses(sent, before, now, total int64) bool {
 
 // settleRaces ends a hedge that will lose, or the rival that it has overtaken. If it is this
 // node's link that is slow, the two only take from each other.
-func (rp *replication) settleRaces(total int64) {
+func (rp *Replication) settleRaces(total int64) {
 	for _, hedge := range rp.pushes {
-		sent := hedge.sent.Load()
+		sent := hedge.Sent
 		for rival, before := range hedge.rivals {
-			now := rival.sent.Load()
-			if hedge.busy < hedgeTrial || max(sent, now) == total || hedge.err != nil || rival.err != nil {
+			now := rival.Sent
+			if hedge.busy < hedgeTrial || max(sent, now) == total || hedge.Err != nil || rival.Err != nil {
 				continue
 			}
 			winner, loser := hedge, rival
@@ -129,9 +119,9 @@ func (rp *replication) settleRaces(total int64) {
 			} else if sent <= now {
 				continue
 			}
-			loser.cancel()
-			loser.err, winner.slow = context.Canceled, false
-			rp.leastAfresh = max(rp.leastAfresh, time.Duration(float64(winner.busy)*float64(total)/float64(winner.sent.Load())))
+			rp.cancel(loser)
+			winner.slow = false
+			rp.leastAfresh = max(rp.leastAfresh, time.Duration(float64(winner.busy)*float64(total)/float64(winner.Sent)))
 		}
 	}
 	rp.removeFailed()

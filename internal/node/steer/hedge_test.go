@@ -1,4 +1,4 @@
-package save
+package steer
 
 import (
 	"testing"
@@ -27,15 +27,15 @@ func TestAPushIsSlowOnlyIfAnotherWouldFinishWellBeforeIt(t *testing.T) {
 }
 
 func TestHedgesThatDoNotPayComeLater(t *testing.T) {
-	h := habits{grace: leastGrace}
-	h.noteAttempt([]*push{{hedged: true}, {whole: true}})
+	h := Habits{grace: leastGrace}
+	h.noteAttempt([]*Push{{hedged: true}, {Whole: true}})
 	assert.Equal(t, leastGrace, h.grace)
 	for range 10 {
-		h.noteAttempt([]*push{{hedged: true, whole: true}, {}})
+		h.noteAttempt([]*Push{{hedged: true, Whole: true}, {}})
 	}
 	assert.Equal(t, mostGrace, h.grace)
 	for range 20 {
-		h.noteAttempt([]*push{{whole: true}})
+		h.noteAttempt([]*Push{{Whole: true}})
 	}
 	assert.Equal(t, leastGrace, h.grace)
 }
@@ -54,22 +54,19 @@ func TestOnlyOneOfTwoPushesOnASlowLinkGoesOn(t *testing.T) {
 		"it is never confirmed":     {total, total, 50, 0, []string{"first", "hedge"}},
 		"neither moves":             {20, 20, 0, 0, []string{"first", "hedge"}},
 	} {
-		var cancelled int
-		newPush := func(name string, sent int64) *push {
-			p := &push{peer: &pb.Peer{Name: name}, cancel: func() { cancelled++ }, busy: hedgeTrial}
-			p.sent.Store(sent)
-			return p
+		newPush := func(name string, sent int64) *Push {
+			return &Push{Peer: &pb.Peer{Name: name}, Sent: sent, busy: hedgeTrial}
 		}
 		first, hedge := newPush("first", c.now), newPush("hedge", c.sent)
-		first.slow, first.stuck, hedge.rivals = true, c.stuck, map[*push]int64{first: c.before}
-		rp := &replication{pushes: []*push{first, hedge}}
+		first.slow, first.stuck, hedge.rivals = true, c.stuck, map[*Push]int64{first: c.before}
+		rp := &Replication{pushes: []*Push{first, hedge}}
 		rp.settleRaces(total)
 		var left []string
 		for _, p := range rp.pushes {
-			left = append(left, p.peer.Name)
+			left = append(left, p.Peer.Name)
 		}
 		assert.Equal(t, c.left, left, name)
-		assert.Equal(t, 2-len(left), cancelled, name)
+		assert.Equal(t, 2-len(left), len(rp.plan.Cancel), name)
 		assert.Equal(t, len(left) == 2, rp.pushes[0].slow, name)
 	}
 }

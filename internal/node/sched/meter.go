@@ -1,0 +1,44 @@
+package sched
+
+import (
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// meter estimates how much the agent slows the steps of a job that fills its node. Work that was
+// spread costs its mean over the cores. The rest falls on one core at a time, so all of it counts.
+type meter struct {
+	mu           sync.Mutex
+	used, spread time.Duration // the process's and the spread's totals, at the last reading
+	read         time.Time
+	lost         time.Duration // not yet taken
+}
+
+// note adds what was lost since the last reading, if the node was full meanwhile.
+func (m *meter) note(sp *spread, full bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	used, spread := clock(unix.CLOCK_PROCESS_CPUTIME_ID), sp.ended()
+	if full {
+		m.lost += min(time.Since(m.read), loss(used-m.used, spread-m.spread, len(sp.cores)))
+	}
+	m.used, m.spread, m.read = used, spread, time.Now()
+}
+
+func loss(used, spread time.Duration, cores int) time.Duration {
+	return max(0, used-spread) + spread/time.Duration(cores)
+}
+
+// Slowdown returns about how long the agent has held up the ranks' steps since it was last asked.
+func (s *Scheduler) Slowdown() time.Duration {
+	if sp := s.spread.Load(); sp != nil {
+		s.meter.note(sp, true)
+	}
+	s.meter.mu.Lock()
+	defer s.meter.mu.Unlock()
+	lost := s.meter.lost
+	s.meter.lost = 0
+	return lost
+}

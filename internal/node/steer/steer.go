@@ -1,0 +1,266 @@
+// Package steer decides which partners a bundle is sent to, and hedges those that are slow.
+// It is pure: views go in, and plans come out.
+package steer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/node/tier"
+)
+
+const (
+	steerInterval = 20 * time.Millisecond
+	// retryDelay is the rest that a partner gets after a failure.
+	retryDelay = 200 * time.Millisecond
+	// fullPatience is how long an attempt may look hopeless. Partners are full until they hear of a drop.
+	fullPatience = time.Second
+	// diskStall is how long this node's disk may write nothing before another must sync the bundle.
+	diskStall = time.Second
+	// maxHedges bounds the pushes beyond those needed.
+	maxHedges = 2
+)
+
+// View is what the node knows at one moment.
+type View struct {
+	Now      time.Time
+	Node     string
+	Partners []*pb.Peer // best first
+	Copies   int
+
+	Saved, Skipped, Required bool  // the attempt
+	Total, Ready             int64 // the bytes of the shards so far, and those that can be sent
+	Sealed, Held             bool  // Held ends when the leader drops the bundle
+
+	Diskless, Synced     bool
+	DiskErr              error // why this node's disk will never sync the bundle
+	Written, NodeWritten int64 // to that disk: of this bundle, and ever
+}
+
+// Push is the bundle on its way to one partner. Whoever sends it keeps the exported fields up to date.
+type Push struct {
+	Peer    *pb.Peer
+	Sent    int64
+	Whole   bool  // the partner lists it
+	SyncErr error // why the partner's copy will stay in memory
+	Err     error // why it has ended
+
+	started time.Time
+	busy    time.Duration // with something to send
+	seen    int64         // Sent, as of the last step
+	stuck   time.Duration // busy since that last grew
+	slow    bool
+	hedged  bool            // it has been slow
+	rivals  map[*Push]int64 // the slow pushes at its start, and what each had sent
+}
+
+// Plan is what to do after a step.
+type Plan struct {
+	Start, Cancel []*Push
+	Slow, Failed  []*Push // news, for the log
+	Drop          bool    // this node's own copy
+	Cause, Detail string  // if the attempt should be skipped
+	// Next is when to step again, unless something happens sooner. It is 0 when no step or push is needed any more.
+	Next time.Duration
+}
+
+// Replication decides which partners get one bundle.
+type Replication struct {
+	habits  *Habits
+	view    View
+	plan    Plan
+	pushes  []*Push
+	history []*Push // the first push to each partner
+
+	failures map[string]failure // by partner
+	hopeful  time.Time          // when the attempt last looked as if it could be saved
+
+	leastAfresh        time.Duration // what another partner would take, going by the hedges so far
+	diskStart, diskNow int64         // View.NodeWritten, at the start and when it last grew
+	diskBusy           time.Duration // with chunks to write
+	diskWaiting        time.Duration // since it last wrote one
+}
+
+// New returns a replication with no pushes, which learns from habits and adds to them.
+func New(habits *Habits, v View) *Replication {
+	return &Replication{habits: habits, view: v, failures: map[string]failure{}, hopeful: v.Now, diskStart: v.NodeWritten}
+}
+
+// Delivered notes that a push has sent its last chunk.
+func (rp *Replication) Delivered(p *Push, now time.Time) {
+	rp.habits.notePace(p.busy+now.Sub(rp.view.Now), p.Sent)
+}
+
+// Step takes the latest view.
+func (rp *Replication) Step(v View) Plan {
+	// A longer gap means that this process was kept from running, which is no partner's fault.
+	elapsed := min(v.Now.Sub(rp.view.Now), rp.plan.Next+steerInterval/2)
+	rp.view, rp.plan = v, Plan{}
+	if !rp.steer(elapsed) {
+		rp.plan.Cancel, rp.plan.Next = append(rp.plan.Cancel, rp.pushes...), 0
+		rp.habits.noteAttempt(rp.history)
+	}
+	return rp.plan
+}
+
+// steer starts the pushes that are needed now. It returns false when none ever will be.
+func (rp *Replication) steer(elapsed time.Duration) bool {
+	v := &rp.view
+	never := v.DiskErr != nil
+	broken := never && !v.Diskless
+	if v.Skipped || v.Saved && (v.Synced || v.Diskless || !v.Held) {
+		return false
+	}
+	rp.removeFailed()
+	if rp.plan.Next = retryDelay; rp.measure(elapsed) {
+		rp.plan.Next = steerInterval
+	}
+	if v.Saved && !broken {
+		// The disk may yet fail, and then the copies that are whole count.
+		for _, p := range rp.pushes {
+			if !p.Whole {
+				rp.cancel(p)
+			}
+		}
+		return true
+	}
+
+	want := v.Copies - 1
+	if broken {
+		want++
+	}
+	good, whole := map[string]bool{}, map[string]bool{} // domains
+	willSync := v.Synced || !never && rp.diskWaiting < diskStall
+	for _, p := range rp.pushes {
+		// A partner that the leader no longer names may not be heard by it.
+		named := slices.ContainsFunc(v.Partners, func(q *pb.Peer) bool { return q.Name == p.Peer.Name })
+		if named && (p.Whole || !p.slow) {
+			good[p.Peer.Domain] = true
+			willSync = willSync || !p.Peer.Diskless && p.SyncErr == nil
+			if p.Whole {
+				whole[p.Peer.Domain] = true
+			}
+		}
+	}
+	if v.Saved && len(whole) >= want {
+		// This copy would fill the memory for as long as the checkpoint is kept.
+		rp.plan.Drop = true
+		return false
+	}
+	for len(rp.pushes) < want+maxHedges {
+		var peer *pb.Peer
+		if len(good) < want {
+			peer = rp.pick(func(p *pb.Peer) bool { return !good[p.Domain] })
+		}
+		if peer == nil && !willSync && len(whole) > 0 {
+			peer = rp.pick(func(p *pb.Peer) bool { return !p.Diskless })
+		}
+		if peer == nil {
+			break
+		}
+		rp.start(peer)
+		good[peer.Domain], willSync = true, willSync || !peer.Diskless
+	}
+	cause, detail := rp.hopeless(never && !willSync)
+	if cause == "" {
+		rp.hopeful = v.Now
+	} else if v.Now.Sub(rp.hopeful) > fullPatience {
+		rp.plan.Cause, rp.plan.Detail = cause, detail
+	}
+	return true
+}
+
+func (rp *Replication) start(peer *pb.Peer) {
+	p := &Push{Peer: peer, started: rp.view.Now, rivals: map[*Push]int64{}}
+	for _, rival := range rp.pushes {
+		if rival.slow && !rival.Whole {
+			p.rivals[rival] = rival.Sent
+		}
+	}
+	rp.pushes, rp.plan.Start, rp.plan.Next = append(rp.pushes, p), append(rp.plan.Start, p), steerInterval
+	if rp.failures[peer.Name].count == 0 {
+		rp.history = append(rp.history, p)
+	}
+}
+
+func (rp *Replication) cancel(p *Push) {
+	p.Err, rp.plan.Cancel = context.Canceled, append(rp.plan.Cancel, p)
+}
+
+func (rp *Replication) removeFailed() {
+	rp.pushes = slices.DeleteFunc(rp.pushes, func(p *Push) bool {
+		if p.Err != nil && !errors.Is(p.Err, context.Canceled) {
+			f := failure{rp.failures[p.Peer.Name].count + 1, rp.view.Now, p.Err}
+			if rp.failures[p.Peer.Name] = f; f.count == 1 {
+				rp.plan.Failed = append(rp.plan.Failed, p)
+			}
+		}
+		return p.Err != nil
+	})
+}
+
+type failure struct {
+	count int
+	at    time.Time
+	err   error
+}
+
+// pick returns the best partner that suits, and is neither in use nor resting.
+// What ails one partner often ails its whole domain.
+func (rp *Replication) pick(suits func(*pb.Peer) bool) (best *pb.Peer) {
+	partners := rp.view.Partners
+	troubles := map[string]int{} // by domain
+	for _, peer := range partners {
+		troubles[peer.Domain] += rp.failures[peer.Name].count
+	}
+	for _, p := range rp.pushes {
+		if p.slow && !p.Whole {
+			troubles[p.Peer.Domain]++
+		}
+	}
+	better := func(p, q *pb.Peer) bool {
+		return cmp.Or(rp.failures[p.Name].count-rp.failures[q.Name].count, troubles[p.Domain]-troubles[q.Domain]) < 0
+	}
+	for _, peer := range partners {
+		f := rp.failures[peer.Name]
+		inUse := slices.ContainsFunc(rp.pushes, func(p *Push) bool { return p.Peer.Name == peer.Name })
+		if !inUse && suits(peer) && rp.view.Now.Sub(f.at) > retryDelay && (best == nil || better(peer, best)) {
+			best = peer
+		}
+	}
+	return best
+}
+
+// hopeless says why the attempt cannot be saved as things stand, if it cannot.
+func (rp *Replication) hopeless(nobodySyncs bool) (cause, detail string) {
+	v, partners := &rp.view, rp.view.Partners
+	if nobodySyncs && len(rp.pushes) > 0 && !slices.ContainsFunc(rp.pushes, func(p *Push) bool { return !p.Whole }) {
+		var failed []string
+		if !v.Diskless {
+			failed = append(failed, fmt.Sprintf("%s: %v", v.Node, v.DiskErr))
+		}
+		for _, p := range rp.pushes {
+			if p.SyncErr != nil && !p.Peer.Diskless {
+				failed = append(failed, fmt.Sprintf("%s: %v", p.Peer.Name, p.SyncErr))
+			}
+		}
+		if len(failed) > 0 {
+			return "disk", fmt.Sprintf("no disk can take the copy of node %s (%s); free or mend those disks", v.Node, strings.Join(failed, "; "))
+		}
+	}
+	allFull := len(partners) > 0 &&
+		!slices.ContainsFunc(partners, func(p *pb.Peer) bool { return !errors.Is(rp.failures[p.Name].err, tier.ErrFull) })
+	// A partner that is full says so at once, so a retry that lasts has found room.
+	accepted := slices.ContainsFunc(rp.pushes, func(p *Push) bool { return p.Whole || rp.view.Now.Sub(p.started) > fullPatience/2 })
+	if !allFull || accepted || v.Required {
+		return "", ""
+	}
+	return "partner", fmt.Sprintf("no partner of node %s can take its copy: node %s has %v; make room there, or unpin checkpoints",
+		v.Node, partners[0].Name, rp.failures[partners[0].Name].err)
+}
