@@ -81,7 +81,7 @@ func (k *rank) Prepare(ctx context.Context, bytes int64) ([]snapshot.Buffer, fun
 		host.held.Pool.Stock(bytes, count, replicas)
 	}
 	host.Lock()
-	k.run.reviewOffers() // now, since the rank may call as soon as it is answered
+	k.reviewOffer() // now, since the rank may call as soon as it is answered
 	host.Unlock()
 	var buffers []snapshot.Buffer
 	for _, b := range prepared {

@@ -227,7 +227,7 @@ func (k *rank) Probe(ctx context.Context) (info snapshot.Info, _ []snapshot.Regi
 		k.leaveRound()
 		return snapshot.Info{}, nil, reusedRun(k.run.id)
 	case rd.verdict() == nil && rd.choice.Id == 0:
-		k.run.reviewOffers() // so that the job's first call need not wait for a busy agent
+		k.reviewOffer() // so that the job's first call need not wait for a busy agent
 		return snapshot.Info{Note: rd.choice.Note}, nil, nil
 	case rd.verdict() == nil && rd.otherSize() != 0:
 		return snapshot.Info{ID: rd.choice.Id, Step: rd.choice.Step, Note: rd.choice.Note, OtherSize: rd.otherSize()}, listArrays(rd.choice.Route.Atlas), nil
@@ -266,7 +266,7 @@ func (k *rank) endRestore(ctx context.Context, failure error) error {
 	k.restores++
 	if rd.choice.GetRestored() {
 		k.run.unsafe, k.resharded = nil, rd.choice.Resharded
-		k.run.reviewOffers()
+		k.reviewOffer()
 	}
 	switch {
 	case failure != nil:
