@@ -176,7 +176,7 @@ func bundleCounter(key string, counter *int64) *int64 {
 }
 
 func (s *Server) receive(r *http.Request, key string, count *int64, write func(io.Reader) error) error {
-	body := &transfer{ctx: r.Context(), throttle: &s.throttle, from: r.Body, count: count}
+	body := &transfer{ctx: r.Context(), throttle: &s.throttle, from: r.Body, count: count, writing: true}
 	defer body.end()
 	room := &claim{capacity: s.capacity, from: body}
 	defer func() { s.capacity.settle(key, room.taken) }()

@@ -2,8 +2,10 @@ package standin
 
 import (
 	"context"
+	"errors"
 	"io"
 	"math"
+	"math/bits"
 	"sync"
 	"time"
 
@@ -16,6 +18,10 @@ const (
 	turnBytes = 64 << 10
 	// A turn wakes both ends, which costs more than its bytes. So turns grow while each transfer gets this many a second.
 	turnsPerSecond = 4
+	// A parallel file system takes writes with next to no work on the node. To come near that, writers wake
+	// together, on beats of the clock, and move up to beatBytes ahead of their booking. None ends before it.
+	beatBytes = 2 << 20
+	mostBeat  = time.Second
 	// catchUp is how much unused time running transfers may make up for. Without
 	// it every late timer would be lost bandwidth. An idle store saves up nothing.
 	catchUp = 50 * time.Millisecond
@@ -80,19 +86,38 @@ type transfer struct {
 	throttle *throttle
 	from     io.Reader
 	count    *int64 // in throttle.counters, or nil
-	moved    int64
-	bulk     bool
-	turn     int // bytes, once it is bulk
+	writing  bool
+
+	moved int64
+	until time.Time // of its last booking
+	beat  time.Duration
+	bulk  bool
+	turn  int // bytes, once it is bulk
 }
 
 func (r *transfer) Read(p []byte) (int, error) {
 	n, err := r.from.Read(p[:min(len(p), max(turnBytes, r.turn))])
-	if n == 0 {
-		return 0, err
+	if n > 0 {
+		r.book(n)
 	}
+	until := r.until
+	if err == nil && r.beat > 0 {
+		// The offset keeps the longest beats clear of the agents' reports of their progress.
+		until = until.Add(-(time.Duration(until.UnixNano()) + mostBeat/2) % r.beat)
+	}
+	if err == nil || errors.Is(err, io.EOF) {
+		if err := sleepUntil(r.ctx, until); err != nil {
+			return 0, err
+		}
+	}
+	return n, err
+}
+
+func (r *transfer) book(n int) {
 	r.moved += int64(n)
 	t := r.throttle
 	t.mu.Lock()
+	defer t.mu.Unlock()
 	if !r.bulk && r.moved > turnBytes {
 		r.bulk = true
 		if t.clients++; t.clients == 1 {
@@ -104,18 +129,18 @@ func (r *transfer) Read(p []byte) (int, error) {
 	if r.count != nil {
 		*r.count += int64(n)
 	}
-	if r.bulk {
-		r.turn = store.PieceBytes
-		if t.rate > 0 {
-			r.turn = int(min(store.PieceBytes, t.rate/turnsPerSecond/int64(t.clients)))
+	r.until = t.book(n, !r.bulk)
+	if !r.bulk {
+		return
+	}
+	r.turn = store.PieceBytes
+	if t.rate > 0 {
+		share := max(1, t.rate/int64(t.clients))
+		r.turn = int(min(store.PieceBytes, share/turnsPerSecond))
+		if r.writing {
+			r.beat = mostBeat >> bits.Len64(uint64(mostBeat.Seconds()*float64(share)/beatBytes))
 		}
 	}
-	until := t.book(n, !r.bulk)
-	t.mu.Unlock()
-	if err := sleepUntil(r.ctx, until); err != nil {
-		return 0, err
-	}
-	return n, err
 }
 
 func (r *transfer) end() {

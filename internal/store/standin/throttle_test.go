@@ -64,3 +64,39 @@ func TestOperationsQueue(t *testing.T) {
 		require.Equal(t, 100*time.Millisecond, time.Since(start))
 	})
 }
+
+// watched notes the moments at which it is read.
+type watched struct {
+	io.Reader
+	moments *sync.Map
+}
+
+func (w watched) Read(p []byte) (int, error) {
+	w.moments.Store(time.Now(), true)
+	return w.Reader.Read(p)
+}
+
+func TestWritersWakeTogetherAndEndOnTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writers, seconds = 4, 20
+		budget, start := &throttle{rate: 4 << 20}, time.Now()
+		var moments sync.Map
+		var group sync.WaitGroup
+		for range writers {
+			group.Go(func() {
+				r := &transfer{ctx: t.Context(), throttle: budget, writing: true, from: watched{bytes.NewReader(make([]byte, seconds<<20)), &moments}}
+				defer r.end()
+				_, err := io.Copy(io.Discard, r)
+				assert.NoError(t, err)
+			})
+		}
+		group.Wait()
+		assert.InEpsilon(t, seconds, time.Since(start).Seconds(), 0.01)
+		count := 0
+		for range moments.Range {
+			count++
+		}
+		// Besides the beats, each read of a first turn has its own moment. Unaligned, there would be 10,000.
+		assert.Less(t, count, 10*seconds)
+	})
+}
