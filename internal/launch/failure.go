@@ -36,6 +36,8 @@ func (s *supervisor) blame() {
 		s.out.result = &Result{Outcome: GaveUp, Launches: s.launches, ousted: true,
 			Reason: fmt.Sprintf("another `kedge run` has taken over this store as %s; give each job a store of its own", s.status.Run.Id)}
 	case s.now.Sub(s.since) < blameWait || len(s.layout.down(s.status)) > 0:
+	case s.failed.final:
+		s.end(Result{Outcome: GaveUp, Reason: s.failed.failure})
 	case slices.Contains(s.NoRetry, s.failed.code):
 		s.end(Result{Outcome: GaveUp, Reason: s.failed.failure + ", which --no-retry makes final"})
 	case s.refused():

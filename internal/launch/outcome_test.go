@@ -69,7 +69,7 @@ func TestAnExitOf0IsNotAlwaysAFinish(t *testing.T) {
 
 func TestAFinalExitStatusIsNotRetried(t *testing.T) {
 	w := newWorld(t, 3, Config{NoRetry: []int{1}, Spares: 1})
-	w.step(&exit{"model ended with exit status 1", 1})
+	w.step(&exit{failure: "model ended with exit status 1", code: 1})
 	w.down(0) // so the status was only an echo of that
 	w.pass(time.Second)
 	w.wantOn("n2 n1")

@@ -61,9 +61,9 @@ func (j *job) add(name string, cmd *exec.Cmd, start func() error) error {
 	j.mu.Unlock()
 	j.alive.Go(func() {
 		if err := cmd.Wait(); !cmd.ProcessState.Success() {
-			e := exit{fmt.Sprintf("%s ended with %v", name, err), cmd.ProcessState.ExitCode()}
+			e := exit{failure: fmt.Sprintf("%s ended with %v", name, err), code: cmd.ProcessState.ExitCode()}
 			if code := int(j.task.code.Load()); code != 0 {
-				e = exit{fmt.Sprint("a task of srun ended with exit status ", code), code}
+				e = exit{failure: fmt.Sprint("a task of srun ended with exit status ", code), code: code}
 			}
 			j.finish(e)
 		}

@@ -37,7 +37,8 @@ type observation struct {
 // exit is how a job's processes ended. failure is empty if all succeeded.
 type exit struct {
 	failure string
-	code    int // the exit status of the one that failed, or -1
+	code    int  // the exit status of the one that failed, or -1
+	final   bool // only the user can mend it
 }
 
 // decision is carried out in the order of its fields.

@@ -139,7 +139,7 @@ func (w *world) restart(node int) {
 }
 
 func (w *world) crash() {
-	w.step(&exit{"model ended with exit status 1", 1})
+	w.step(&exit{failure: "model ended with exit status 1", code: 1})
 	w.pass(time.Second)
 }
 
@@ -182,7 +182,7 @@ func TestANodeLostBetweenLaunchesIsNamedOnce(t *testing.T) {
 
 func TestAFailureThatComesBeforeItsNodeIsDownIsNoCrash(t *testing.T) {
 	w := newWorld(t, 4, Config{Spares: 2, MaxFailures: 1})
-	w.step(&exit{"killed", -1})
+	w.step(&exit{failure: "killed", code: -1})
 	w.pass(200 * time.Millisecond)
 	w.down(0)
 	w.pass(time.Second)

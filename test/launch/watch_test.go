@@ -122,9 +122,10 @@ func TestAHaltWaitsForTheNextSet(t *testing.T) {
 	j.wantExit(75)
 	require.EqualValues(t, 3, durableStep(t, s.Store()))
 
-	j = s.run("--watch DIR/r.{step} --max-failures 1", `echo again >r.1; gate never`)
+	j = s.run("--watch DIR/r.{step}", `echo again >r.1; gate never`)
 	j.wantExit(70)
 	require.Contains(t, j.said(), "have its script start from $KEDGE_RESTORED_STEP")
+	require.NotContains(t, j.said(), "launch 2")
 }
 
 func TestAFailureBeforeTheFirstSetStartsAlike(t *testing.T) {

@@ -90,6 +90,14 @@ func (w *watcher) eachSaved(do func(i int, s slice, restored string) error) erro
 	return group.Wait()
 }
 
+// dropRestored gives the program the memory that the restored slices were staged in.
+func (w *watcher) dropRestored() error {
+	if w.saved == nil {
+		return nil
+	}
+	return w.eachSaved(func(_ int, _ slice, restored string) error { return os.Remove(restored) })
+}
+
 // awaitLeavers returns once the last launch has gone from this node, and no process here can write to the program's files.
 func (w *watcher) awaitLeavers() error {
 	for began := time.Now(); ; time.Sleep(20 * time.Millisecond) {
@@ -97,7 +105,7 @@ func (w *watcher) awaitLeavers() error {
 		if open == "" && (time.Since(began) > lingerWait || len(processesOf(w.Run[:strings.LastIndex(w.Run, "-")+1])) == 0) {
 			return nil
 		} else if open != "" && time.Since(began) > leavingWait {
-			return fault.New(fault.Unsafe, "a process outside this launch has %s open for writing; end it, or narrow the patterns, which must not match the job's own log", open)
+			return fault.New(fault.Timeout, "a process outside this launch has %s open for writing; end it, or narrow the patterns, which must not match the job's own log", open)
 		}
 	}
 }

@@ -121,7 +121,7 @@ func (s *Session) hear(a arrival) error {
 	if a.Gone {
 		return errors.New(a.Failed)
 	} else if a.Failed != "" {
-		return fmt.Errorf("on %s: %s", s.Nodes[a.node].Name, a.Failed)
+		return fault.New(a.Code, "on %s: %s", s.Nodes[a.node].Name, a.Failed)
 	}
 	for _, text := range a.Notes {
 		if s.notes++; s.notes <= maxNotes {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/client"
+	"halyard.example/kedge/internal/base/fault"
 )
 
 // gatherFor lets a burst of writes go out as one report.
@@ -75,7 +76,7 @@ func (w *watcher) serve(ctx context.Context, orders <-chan order, send func(repo
 			}
 		}
 		if err != nil {
-			r.Failed = err.Error()
+			r.Failed, r.Code = err.Error(), fault.CodeOf(err)
 		}
 		if r.Answer || r.Failed != "" || len(r.Writes) > 0 {
 			_ = send(r) // if the Session has gone, so will its orders
@@ -96,7 +97,9 @@ func (w *watcher) obey(o order) (r report, err error) {
 	case publish:
 		return r, w.publish(o.Slices)
 	case observe:
-		w.observer, err = newObserver(w.matcher, w.Run)
+		if err = w.dropRestored(); err == nil {
+			w.observer, err = newObserver(w.matcher, w.Run)
+		}
 	case inspect:
 		return w.inspect(o)
 	case stage:

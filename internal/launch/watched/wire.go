@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"halyard.example/kedge/internal/base/fault"
 )
 
 // verb is what an order asks of a watcher. Every watcher answers each, before any gets the next.
@@ -53,8 +55,9 @@ type greeting struct {
 type report struct {
 	Answer bool
 	Writes []write
-	Failed string // the watcher cannot go on
-	Gone   bool   // and it is not known which
+	Failed string     // the watcher cannot go on
+	Code   fault.Code // of that
+	Gone   bool       // some watcher has, and it is not known which
 
 	Sees      []string // fetch: the directories in which it found the first node's mark
 	Saved     *record  // fetch: nil if the job has no checkpoint
