@@ -48,6 +48,7 @@ type layout struct {
 	shunned      map[string]bool   // replaced for being late; used again only as a last resort
 
 	leader, formerLeader string
+	epoch                uint64
 	regroupedBy          time.Time
 	regrouping           bool
 
@@ -143,7 +144,7 @@ func (l *layout) observe(now time.Time, status *pb.Status) {
 	if status == nil {
 		return
 	}
-	if l.leader != "" && l.leader != status.Leader {
+	if l.leader != "" && (l.leader != status.Leader || l.epoch != status.Epoch) {
 		l.formerLeader, l.regroupedBy = l.leader, now.Add(regroupWait)
 	}
 	up := 0
@@ -155,7 +156,7 @@ func (l *layout) observe(now time.Time, status *pb.Status) {
 	if soon := now.Add(stragglerWait); 2*up > len(status.Nodes) && soon.Before(l.regroupedBy) {
 		l.regroupedBy = soon
 	}
-	l.leader, l.regrouping = status.Leader, now.Before(l.regroupedBy)
+	l.leader, l.epoch, l.regrouping = status.Leader, status.Epoch, now.Before(l.regroupedBy)
 }
 
 // down returns the slots' nodes that are not up, whether or not they count as dead yet.

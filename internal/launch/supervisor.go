@@ -99,7 +99,8 @@ type supervisor struct {
 	crashes, failures int        // since the last progress; failures includes lost nodes
 	result            Result     // while settling
 	clean             bool       // the job exited by itself, with success
-	waitingFor        string     // as last reported
+	forgone           forgone
+	waitingFor        string // as last reported
 
 	observation
 	out decision
@@ -121,6 +122,7 @@ func (s *supervisor) decide(o observation) decision {
 	s.last = cmp.Or(o.status, s.last)
 	s.layout.observe(o.now, o.status)
 	s.narrate()
+	s.forgo()
 	if reason := s.stop.update(o, s.run(), s.watch.longest); reason != "" {
 		s.say("halt", "stopping: %s", reason)
 	}

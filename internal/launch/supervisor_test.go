@@ -29,6 +29,7 @@ type world struct {
 	outcome *Result
 	kills   int
 	halts   int
+	forgone []string
 	staged  []string
 	log     []string
 
@@ -72,6 +73,8 @@ func (w *world) step(e *exit) {
 		if c.Verb == pb.Command_HALT {
 			w.halts++
 			w.state.Run.Stop = true
+		} else if c.Verb == pb.Command_GIVE_UP {
+			w.forgone = c.AssumeDead
 		} else {
 			w.staged = append(w.staged, c.Node+":"+ranks.String(c.Ranks))
 		}

@@ -1,0 +1,22 @@
+package launch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOnlyNodesThatTheJobCanDoWithoutAreGivenUp(t *testing.T) {
+	lose := func(spares int, harm func(*world)) []string {
+		w := newWorld(t, 5, Config{Spares: spares})
+		w.save(1)
+		harm(w)
+		w.pass(time.Second)
+		return w.forgone
+	}
+	require.Equal(t, []string{"n1"}, lose(1, func(w *world) { w.down(1) }))
+	require.Equal(t, []string{"n4"}, lose(1, func(w *world) { w.down(4) }), "a spare")
+	require.Empty(t, lose(1, func(w *world) { w.down(1); w.down(2) }), "the job needs one of them back")
+	require.Empty(t, lose(1, func(w *world) { w.restart(0); w.down(1) }), "nodes are coming back")
+}
