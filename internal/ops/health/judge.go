@@ -169,7 +169,7 @@ func (m *Summary) judgePins(s *pb.Status) {
 	}
 	var missed *pb.Event
 	for _, e := range s.Events {
-		if e.Kind == "pin-missed" && s.NowUnixMs-e.UnixMs < missedPinMs {
+		if Missed(e, s.Checkpoints) && s.NowUnixMs-e.UnixMs < missedPinMs {
 			missed, m.PinsMissed = e, m.PinsMissed+1
 		}
 	}
@@ -177,6 +177,13 @@ func (m *Summary) judgePins(s *pb.Status) {
 	m.note(Warning, missed != nil, "%s skipped, the last at step %d: %s", Count(m.PinsMissed, "pinned checkpoint"), missed.GetStep(), missed.GetDetail())
 	m.note(Warning, len(gone) > 0, "%s lost or out of reach: %s", Count(len(gone), "pinned checkpoint"), some(gone))
 	m.note(Warning, len(short) > 0, "%s short of copies, and not yet durable: %s", Count(len(short), "pinned checkpoint"), some(short))
+}
+
+// Missed reports whether an event is of a skipped pin that the job has not made good, as after a relaunch.
+func Missed(e *pb.Event, kept []*pb.CheckpointInfo) bool {
+	return e.Kind == "pin-missed" && !slices.ContainsFunc(kept, func(k *pb.CheckpointInfo) bool {
+		return k.Pinned && k.Step == e.Step && k.State != "lost"
+	})
 }
 
 // some names the first of ids.

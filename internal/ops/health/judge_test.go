@@ -113,3 +113,12 @@ func TestHealthyNodesGetNoBlame(t *testing.T) {
 	skip(s, 2, "partner", "node5")
 	require.Equal(t, []string{"node3"}, blamed(s))
 }
+
+func TestAPinThatWasTakenAgainIsNotMissed(t *testing.T) {
+	s := healthtest.Healthy(8, 4)
+	k := s.Checkpoints[0]
+	healthtest.Log(s, &pb.Event{Kind: "pin-missed", UnixMs: s.NowUnixMs, Step: k.Step})
+	require.Equal(t, 1, health.Summarize(s).PinsMissed)
+	k.Pinned = true
+	require.Zero(t, health.Summarize(s).PinsMissed)
+}
