@@ -35,7 +35,7 @@ plant early-commit unsent internal/control/coordinator/copies.go 's/len(domains)
 plant same-rack-partner each-rack internal/control/coordinator/members.go 's/return n.hello.Domain/return n.hello.Name/'
 plant unsynced-bundle unsynced internal/node/tier/file.go 's/file.Sync(), //; s/err := vfs.Sync(f.disk.dir)/err := error(nil)/'
 plant unsynced-record unsynced "internal/store/directory_write.go internal/base/vfs/sync.go" 's/file.Sync(), //; s/^\treturn f.Sync()/\treturn nil/'
-plant collected-pin operator internal/control/catalog/retain.go 's/because(c.Pinned(id), /because(false, /'
+plant collected-pin operator internal/control/catalog/retain.go 's/pinned: c.Pinned(id)/pinned: false/'
 plant reused-id damage-all "internal/control/catalog/catalog.go internal/control/coordinator/collect.go" 's/newest == c.cat.LastId/newest >= c.cat.LastId/; s/c.LastId++ .. so that every reset.*/c.LastId -= c.LastId % epochSpan/'
 plant unguarded-chunk rival-runs client/c/guard.c 's/{span.address, span.address + span.bytes}, true/{span.address, span.address + span.bytes \/ 8192 * 4096}, true/'
 plant unverified-read damage internal/format/bundle/index.go 's/if Sum(data) != x.Hash(ref)/if false/'
