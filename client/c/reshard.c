@@ -93,14 +93,6 @@ static int take_cells(kedge_t *k, int patches, const struct message *staged, int
   return code;
 }
 
-/* Page faults are most of the copy's cost, and the rank would otherwise be idle while the agent gathers. */
-static void fault_in(const kedge_t *k) {
-  for (const struct item *r = k->regions.at; r < k->regions.at + k->regions.count; r++) {
-    uint64_t start = kdg_up(r->address, kdg_page()), end = kdg_down(r->address + r->bytes, kdg_page());
-    if (start < end) madvise(kdg_pointer(start), end - start, MADV_POPULATE_WRITE);
-  }
-}
-
 /* Fills the regions. If it was the agent that failed, the restore has ended, and the agent expects no RESTORED. */
 int kdg_reshard(kedge_t *k, bool *ended) {
   int wanted = -1, patches = -1, buffer = -1;
@@ -108,7 +100,6 @@ int kdg_reshard(kedge_t *k, bool *ended) {
   int code = list_wanted(k, &wanted);
   if (!code) {
     code = kdg_tell(k, &m, &wanted, 1);
-    if (!code) fault_in(k);
     if (!code) code = kdg_await(k, &m, &patches, NEVER);
     m = (struct message){.kind = STAGE, .arg = {m.arg[0]}};
     if (!code) code = kdg_ask(k, &m, &buffer, NEVER);

@@ -39,6 +39,10 @@ func (r *Reader) readParts(ctx context.Context, reads atlas.Reads, refs []bundle
 	r.src.Lock()
 	holders := r.holders(&try{source: r.latest()})
 	r.src.Unlock()
+	// A holder reads the whole chunk for each part of it, which is dear on a disk.
+	if slices.ContainsFunc(holders, (*pb.Peer).GetInMemory) {
+		holders = slices.DeleteFunc(holders, func(p *pb.Peer) bool { return !p.InMemory })
+	}
 	q := &queue{todo: refs}
 	var workers sync.WaitGroup
 	for _, holder := range holders {
@@ -51,7 +55,7 @@ func (r *Reader) readParts(ctx context.Context, reads atlas.Reads, refs []bundle
 }
 
 func (r *Reader) askForParts(ctx context.Context, holder *pb.Peer, reads atlas.Reads, q *queue) {
-	scratch, free, err := tier.Scratch(bundle.ChunkBytes)
+	scratch, free, err := r.src.held.Scratch.Take()
 	if err != nil {
 		return
 	}
@@ -68,9 +72,12 @@ func (r *Reader) askForParts(ctx context.Context, holder *pb.Peer, reads atlas.R
 			q.leave(ref)
 			continue
 		}
-		if err = r.src.Peers.ReadPart(ctx, holder.DataAddress, r.Bundle.Id, ref, question, scratch[:bytes]); err == nil {
-			err = part.Paste(c.Moves, c.Start, c.End, scratch[:bytes], c.Memory)
-		}
+		err = r.src.Sched.Do(int(bytes), func() error {
+			if err := r.src.Peers.ReadPart(ctx, holder.DataAddress, r.Bundle.Id, ref, question, scratch[:bytes]); err != nil {
+				return err
+			}
+			return part.Paste(c.Moves, c.Start, c.End, scratch[:bytes], c.Memory)
+		})
 		if err != nil {
 			q.leave(ref)
 		} else {
