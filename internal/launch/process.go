@@ -32,6 +32,7 @@ type job struct {
 	once   sync.Once
 	result exit
 	task   firstTaskExit
+	step   ownStep
 
 	scanned time.Time // for a stopped process
 	stopped int

@@ -150,6 +150,9 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 				return Result{}, err
 			}
 		}
+		if d.launch == nil {
+			r.site.unstick(ctx, job, s.run())
+		}
 		pause := pollEvery + time.Duration(len(o.status.GetNodes()))*pollPerNode
 		if s.calm(calmEvery) {
 			pause = tick.Until(calmEvery)

@@ -112,7 +112,7 @@ func (s *site) startLauncher(j *job, p plan, env []string) error {
 	// Open MPI would wait a second between the signals with which it ends its ranks.
 	cmd.Env = slices.Concat([]string{"OMPI_MCA_odls_base_sigkill_timeout=0"}, inherited, env)
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = rewound(s.Stdin), s.Stdout, s.Stderr
-	if len(s.NoRetry) > 0 && s.inSlurm() {
+	if (len(s.NoRetry) > 0 || len(s.parts) > 1) && s.inSlurm() {
 		cmd.Stderr = io.MultiWriter(&j.task, s.Stderr)
 	}
 	return j.add(filepath.Base(s.Command[0]), cmd, cmd.Start)
