@@ -27,7 +27,7 @@ func (l *leader) attend(link *rpc.Link, first *pb.Up, received time.Time) {
 	ctx, stop := context.WithCancelCause(l.ctx)
 	defer stop(nil)
 	id, a := l.serial.Add(1), &attendant{hello: first.Hello, stop: stop, work: make(chan struct{}, 1)}
-	a.pulse = pulse{pace: l.pace, overdue: l.noteOverdue, stop: stop}
+	a.pulse = pulse{pace: l.pace, after: l.era.member.alarms.after, overdue: l.noteOverdue, stop: stop}
 	a.beat.Store(l.heartbeat())
 	if refusal := l.admit(id, a, first, received); refusal != "" {
 		_ = link.Send(&pb.Down{Refused: refusal})
@@ -131,6 +131,10 @@ func (l *leader) beat() {
 		}
 		down := l.heartbeat()
 		down.WantsReport = count%(pace.Report()/pace.Beat) == 0
+		select {
+		case <-l.answered: // too late for the last beat
+		default:
+		}
 		l.unanswered.Store(1) // so that the first answers do not pass for all
 		l.mu.Lock()
 		for _, a := range l.sessions {
@@ -145,12 +149,9 @@ func (l *leader) beat() {
 		}
 		l.mu.Unlock()
 		if l.unanswered.Add(-1) > 0 {
-			limit := time.NewTimer(pace.Lag / 2)
-			select {
-			case <-l.answered:
-			case <-limit.C:
-			}
-			limit.Stop()
+			cancel := l.era.member.alarms.after(pace.Lag/2, func() { signal(l.answered) })
+			<-l.answered
+			cancel()
 		}
 		l.unanswered.Store(0)
 		l.post(func(time.Time) { l.coordinator.Beat() })

@@ -123,7 +123,7 @@ func marshal(m proto.Message) []byte {
 	return data
 }
 
-// must is for coding messages that Kedge made itself, which fails only on a bug.
+// must is for calls that fail only on a bug, such as coding messages that Kedge made itself.
 func must(err error) {
 	if err != nil {
 		panic(err)

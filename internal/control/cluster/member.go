@@ -24,6 +24,7 @@ const nameWait = 30 * time.Second
 type member struct {
 	Config
 	node      Node
+	alarms    *alarms
 	records   *records
 	told      atomic.Pointer[timing.Pace] // by the last leader, without its leeway
 	successor atomic.Pointer[rpc.Link]    // to a voter that has named itself the leader
@@ -53,8 +54,12 @@ func Run(ctx context.Context, config Config, node Node) error {
 	if err := rpc.Expedite(config.Listener); err != nil {
 		return err
 	}
+	alarms, err := processAlarms()
+	if err != nil {
+		return err
+	}
 	m := &member{
-		Config: config, node: node, records: records,
+		Config: config, node: node, records: records, alarms: alarms,
 		wake: make(chan struct{}, 1), lonely: make(chan struct{}, 1),
 	}
 	m.told.Store(new(timing.Of(int(config.Hello.Settings.GetNodes()), config.Hello.Settings)))

@@ -14,13 +14,14 @@ var errSilent = errors.New("it fell silent")
 // wakes. Then it counts its own glances, not the clock, so a process that was frozen or
 // starved does not blame the other end.
 type pulse struct {
-	pace func() timing.Pace
+	pace  func() timing.Pace
+	after func(time.Duration, func()) (cancel func())
 	// overdue is called at each glance at a word that has not come, and with 0 when it has after all.
 	overdue func(by time.Duration)
 	stop    func(error)
 
 	mu      sync.Mutex
-	timer   *time.Timer
+	cancel  func()    // the next glance
 	due     time.Time // zero if no word is expected
 	glances int
 	own     leeway // this connection may be worse than the others
@@ -34,8 +35,7 @@ func (p *pulse) expect(within time.Duration) bool {
 	if !p.due.IsZero() || p.ended {
 		return false
 	}
-	// A new timer, since Go still wakes at the old time of one that is reset.
-	p.due, p.timer = time.Now().Add(within), time.AfterFunc(within+timing.Glance, p.glance)
+	p.due, p.cancel = time.Now().Add(within), p.after(within+timing.Glance, p.glance)
 	return true
 }
 
@@ -51,7 +51,7 @@ func (p *pulse) glance() {
 	if pace.Leeway = max(pace.Leeway, p.own.get()); by >= pace.Patience() {
 		p.stop(errSilent)
 	}
-	p.timer.Reset(timing.Glance)
+	p.cancel = p.after(timing.Glance, p.glance)
 }
 
 // heard takes in a word, and returns whether it was expected, and if so how late it was.
@@ -65,7 +65,7 @@ func (p *pulse) heard() (expected bool, late time.Duration) {
 	if p.glances > 0 {
 		p.overdue(0)
 	}
-	p.timer.Stop()
+	p.cancel()
 	if p.due, p.glances = (time.Time{}), 0; late < leastLate {
 		return true, 0
 	}

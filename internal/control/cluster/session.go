@@ -44,7 +44,7 @@ func (m *member) session(e *era, address, failed string) (served bool, err error
 	ctx, stop := context.WithCancelCause(e.ctx)
 	s := &session{member: m, era: e, news: make(chan struct{}, 1), suspicious: make(chan struct{}, 1)}
 	s.fence.Store(m.fence)
-	s.pulse = pulse{pace: m.pace, overdue: s.overdue, stop: stop}
+	s.pulse = pulse{pace: m.pace, after: m.alarms.after, overdue: s.overdue, stop: stop}
 	s.pulse.expect(0)
 	var parts sync.WaitGroup
 	parts.Go(func() { s.doubt(ctx, stop, address, failed) })
@@ -159,6 +159,7 @@ func (s *session) receive() (served bool, err error) {
 }
 
 func (s *session) obey(down *pb.Down) {
+	rpc.Rouse()
 	s.mu.Lock()
 	if s.member.era == s.era && len(down.Voters) > 0 {
 		// The leader goes last: these are for when it is gone.

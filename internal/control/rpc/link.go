@@ -47,8 +47,12 @@ func Open(ctx context.Context, address string, config *tls.Config, kind Kind) (*
 	}
 	config = config.Clone()
 	config.NextProtos = []string{string(kind)}
-	secure := tls.Client(raw, config)
-	if err := secure.HandshakeContext(ctx); err != nil {
+	conn, err := hush(raw)
+	secure := tls.Client(conn, config)
+	if err == nil {
+		err = secure.HandshakeContext(ctx)
+	}
+	if err != nil {
 		raw.Close()
 		return nil, err
 	}

@@ -22,7 +22,7 @@ const (
 	voterCount = 5
 	// settleTime gives a false death time to show after a change of leader.
 	settleTime = 5 * time.Second
-	// Idle time is measured over idlePauses of the pauses between reports, after as many for the drain to end.
+	// Idle time is measured over idlePauses of the pauses between reports.
 	idlePauses = 10
 )
 
@@ -143,15 +143,17 @@ func (s *swarm) exercise(ctx context.Context, voters *local.Cluster, result *Res
 	return err
 }
 
-// idle measures the agents between checkpoints.
+// idle measures the agents between checkpoints, while a drain of real length goes on.
 func (s *swarm) idle(ctx context.Context, voters *local.Cluster, result *Result) error {
 	leader, err := leaderStat(ctx, voters, result)
 	if err != nil {
 		return err
 	}
 	span := idlePauses * s.config.Pause
-	for _, sign := range []float64{-1, 1} {
-		time.Sleep(span)
+	s.longTasks.Lock()
+	defer s.longTasks.Unlock()
+	for sign, wait := -1.0, 2*s.config.Pause; sign <= 1; sign, wait = sign+2, span {
+		time.Sleep(wait)
 		for i, n := range voters.Nodes() {
 			used, err := runTime(voters.Pid(i))
 			if err != nil {

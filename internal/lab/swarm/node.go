@@ -97,6 +97,8 @@ func (n *node) Obey(orders *pb.Orders) {
 		if n.tasks[t.Id] == nil {
 			n.tasks[t.Id] = &pb.TaskReport{Id: t.Id}
 			time.AfterFunc(taskTime, func() {
+				n.swarm.longTasks.RLock()
+				defer n.swarm.longTasks.RUnlock()
 				n.change(func() { n.tasks[t.Id] = &pb.TaskReport{Id: t.Id, Done: true, BytesDone: bundleBytes} })
 			})
 		}

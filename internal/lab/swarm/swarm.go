@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,6 +35,8 @@ type swarm struct {
 	byName  map[string]*node
 	arrived chan struct{}
 	runs    int
+	// No task ends while longTasks is locked.
+	longTasks sync.RWMutex
 	// lastReport is when a node last began to report a partner's copy.
 	lastReport atomic.Pointer[time.Time]
 }
