@@ -26,7 +26,7 @@ const (
 func EpochOf(id uint64) uint64 { return id / epochSpan }
 
 // Catalog is the replicated state. Only Apply may change it. A Record, Outcome,
-// Choice, Gap, Member or Event in it is replaced, never edited, so it can be shared.
+// Choice, notice, Member or Event in it is replaced, never edited, so it can be shared.
 type Catalog struct{ *pb.Catalog }
 
 // New returns the state in which an epoch starts. manifests holds the records
@@ -124,8 +124,8 @@ func (c Catalog) Apply(entry *pb.Entry) {
 		c.roll(op.Roll)
 	case *pb.Entry_Save:
 		c.save(c.Find(op.Save))
-	case *pb.Entry_PassOver_:
-		c.passOver(op.PassOver.Gaps)
+	case *pb.Entry_Notices:
+		c.takeNotice(op.Notices)
 	case *pb.Entry_Witnessed:
 		c.witnessed()
 	case *pb.Entry_Choose:
@@ -147,7 +147,7 @@ func (c Catalog) Apply(entry *pb.Entry) {
 	case *pb.Entry_Pin:
 		c.pin(op.Pin)
 		if k := c.Find(op.Pin); k != nil && !k.Manifest {
-			c.passOver([]*pb.Gap{pinOf(k.Record)})
+			c.takeNotice(pinOf(k.Record))
 		}
 	case *pb.Entry_Unpin:
 		c.unpin(op.Unpin)

@@ -12,7 +12,7 @@ func (c Catalog) commit(op *pb.Entry_Commit) {
 	c.LastId++
 	k := &pb.Checkpoint{Record: op.Record, Version: c.Version}
 	k.Record.Id = c.LastId
-	k.Record.Gaps = c.gapsFor(k.Record, op.Branches)
+	c.attachNotices(k.Record, op.Branches)
 	if source := c.Find(op.CopyOf); source == nil {
 		c.Run.SettledSeq, c.Run.Branches = k.Record.Seq, false
 	} else {

@@ -16,7 +16,7 @@ func (c Catalog) numberNextLedger() {
 	if !c.Active || !c.NextChanged || c.Pending != nil {
 		return
 	}
-	c.pruneGaps()
+	c.pruneNotices()
 	entry := proto.CloneOf(c.Next)
 	entry.Number, entry.Roster, entry.LastDrain = c.Stored.Number+1, c.Members, c.Serial
 	for _, k := range c.Checkpoints {
@@ -40,7 +40,7 @@ func (c Catalog) numberNextLedger() {
 
 func (c Catalog) markStored() {
 	c.Stored, c.StoredVersion, c.Pending = c.Pending, c.PendingVersion, nil
-	if c.UnstoredGaps = Unknown(c.Stored, c.UnstoredGaps); len(c.UnstoredGaps) == 0 {
+	if c.Unstored = Unknown(c.Stored, c.Unstored); c.Unstored.Len() == 0 {
 		c.witnessed()
 	}
 	for _, d := range c.Stored.Durable {

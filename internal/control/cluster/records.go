@@ -29,11 +29,11 @@ type records struct {
 	changed chan struct{}
 	work    chan struct{}
 
-	mu             sync.Mutex
-	kept           map[uint64]*pb.Record // synced
-	keep           []*pb.Record
-	forget         []uint64
-	gaps, nextGaps *pb.Gaps // the first is synced
+	mu                   sync.Mutex
+	kept                 map[uint64]*pb.Record // synced
+	keep                 []*pb.Record
+	forget               []uint64
+	notices, nextNotices *pb.Notices // the first is synced
 }
 
 func recordKey(id uint64) string { return fmt.Sprint("records/", id, recordSuffix) }
@@ -71,8 +71,8 @@ func openRecords(dir string, log *slog.Logger) (*records, error) {
 			_ = r.disk.Delete(ctx, recordKey(id)) // if it stays, it is only ignored again
 		}
 	}
-	if err := r.readGaps(ctx); err != nil {
-		return nil, fmt.Errorf("%s in %s: %w", gapsKey, dir, err)
+	if err := r.readNotices(ctx); err != nil {
+		return nil, fmt.Errorf("%s in %s: %w", noticesKey, dir, err)
 	}
 	return r, r.disk.Delete(ctx, "records/")
 }
@@ -133,7 +133,7 @@ func (r *records) catchUp(ctx context.Context) error {
 	keep, forget := r.keep, r.forget
 	r.forget = nil
 	r.mu.Unlock()
-	errs := []error{r.writeGaps(ctx)}
+	errs := []error{r.writeNotices(ctx)}
 	for _, id := range forget {
 		if r.disk != nil {
 			errs = append(errs, r.disk.Delete(ctx, recordKey(id)))

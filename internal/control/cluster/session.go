@@ -90,7 +90,7 @@ func (m *member) setConnected(connected bool) {
 // report needs the sending lock, so that reports go out in the order in which they were made.
 func (s *session) report() *pb.Up {
 	s.last = s.node.Report()
-	return &pb.Up{Report: s.last, Records: s.records.ids(), Fence: s.fence.Load(), Confirm: s.confirm.Load(), Gaps: s.records.keptGaps()}
+	return &pb.Up{Report: s.last, Records: s.records.ids(), Fence: s.fence.Load(), Confirm: s.confirm.Load(), Notices: s.records.keptNotices()}
 }
 
 // send tells the leader all news. It ends when the link does, and leaves the reason to receive.
@@ -167,7 +167,7 @@ func (s *session) obey(down *pb.Down) {
 	}
 	s.mu.Unlock()
 	s.records.want(down.Keep, down.Forget)
-	s.records.wantGaps(down.Gaps)
+	s.records.wantNotices(down.Notices)
 	s.node.Obey(down.Orders)
 	s.granted.Store(down.Orders.StoreGranted)
 	if down.Fence >= s.fence.Load() {

@@ -31,9 +31,9 @@ type grounds struct {
 	// For refusals.
 	endedRuns []string
 
-	// For gaps.
-	storedGaps, unstoredGaps int
-	gapsDue                  bool
+	// For notices.
+	storedNotices, unstoredNotices int
+	noticesDue                     bool
 
 	// For dropping copies and records.
 	local                                         map[uint64]bool // of saved checkpoints; nil while nothing is dropped
@@ -46,7 +46,7 @@ type grounds struct {
 func (c *Coordinator) findGrounds() grounds {
 	g := grounds{
 		active: c.cat.Active, placed: c.placed, endedRuns: append([]string(nil), c.cat.EndedRuns...),
-		storedGaps: len(c.cat.Stored.Gaps), unstoredGaps: len(c.cat.UnstoredGaps), gapsDue: !c.cat.Unwitnessed || c.askingNodes,
+		storedNotices: len(c.cat.Stored.Gaps) + len(c.cat.Stored.PinnedCalls), unstoredNotices: c.cat.Unstored.Len(), noticesDue: !c.cat.Unwitnessed || c.askingNodes,
 		inDoubt: c.inDoubt, anyRun: c.cat.Run != nil, released: c.cat.Released, missingPins: len(c.missingPins), vanishedRuns: c.vanished, damaged: len(c.damaged),
 	}
 	g.dirs = map[string]bool{}

@@ -100,7 +100,7 @@ func (c *Coordinator) outOfRoom() bool {
 
 // stays reports whether a copy is of a checkpoint that stays on the nodes.
 func (c *Coordinator) stays(h *pb.Holding) bool {
-	return c.needed[h.Bundle] || slices.ContainsFunc(c.missingPins, func(g *pb.Gap) bool { return g.RunId == h.Run && g.Seq == h.Seq })
+	return c.needed[h.Bundle] || slices.ContainsFunc(c.missingPins, func(p *pb.PinnedCall) bool { return p.RunId == h.Run && p.Seq == h.Seq })
 }
 
 // garbage reports whether a copy is of no checkpoint that stays on the nodes,

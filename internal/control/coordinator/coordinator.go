@@ -62,7 +62,7 @@ type Coordinator struct {
 	holdings
 	runState
 	confirmation
-	gapState
+	noticeState
 	storeState
 	taskState
 	drainState
@@ -100,11 +100,11 @@ func (c *Coordinator) Step(now time.Time) Output {
 	if c.cat.Active {
 		c.recall()
 		c.stepTasks()
-		c.learnGaps()
+		c.learnNotices()
 		c.announceStored()
 		c.stepRuns()
 		c.stepSaves()
-		c.witnessGaps()
+		c.witnessNotices()
 		c.stepRounds()
 		c.collect()
 		c.stepDrain()

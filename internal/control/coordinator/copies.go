@@ -45,12 +45,12 @@ type holdings struct {
 	committed    map[uint64]*pb.Bundle // the bundles of all checkpoints; nil if they have changed
 	movedBundles map[uint64]bool       // since orders were last sent
 
-	local       map[uint64]bool // checkpoints whose copies stay on the nodes
-	needed      map[uint64]bool // their bundles
-	neededFor   int             // how many bundles those checkpoints had then
-	behind      bool            // nodes have records from this epoch's future
-	inDoubt     bool            // no copy is dropped
-	missingPins []*pb.Gap       // whose copies stay, though they are of no checkpoint here
+	local       map[uint64]bool  // checkpoints whose copies stay on the nodes
+	needed      map[uint64]bool  // their bundles
+	neededFor   int              // how many bundles those checkpoints had then
+	behind      bool             // nodes have records from this epoch's future
+	inDoubt     bool             // no copy is dropped
+	missingPins []*pb.PinnedCall // whose copies stay, though they are of no checkpoint here
 	strays      map[string]time.Time
 }
 

@@ -106,7 +106,7 @@ func (c *Coordinator) down(n *node, shared *sharedOrders) *pb.Down {
 	if !c.cat.Active {
 		return down
 	}
-	down.Gaps = c.gapsFor(n)
+	down.Notices = c.noticesFor(n)
 	for _, r := range n.up.Report.GetRuns() {
 		if o := c.runOrders(n, r, shared); o != nil {
 			orders.Runs = append(orders.Runs, o)

@@ -32,13 +32,18 @@ func (c *Coordinator) Beat() { c.beaten = true }
 
 // restless reports whether a decision may fall due before the next heartbeat, with no event to announce it.
 func (c *Coordinator) restless() bool {
+	return !c.cat.Recalled || c.choosing() || c.cat.Unwitnessed || c.misplaced || c.newcomers || len(c.requests) > 0 ||
+		min(c.since(c.started), c.since(c.lastLoss)) < c.reconnectTime()+timing.Glance
+}
+
+// choosing reports whether ranks wait to hear which checkpoint to restore.
+func (c *Coordinator) choosing() bool {
 	for number := range c.rounds {
 		if c.cat.Round(number) == nil {
 			return true
 		}
 	}
-	return !c.cat.Recalled || c.cat.Unwitnessed || c.misplaced || c.newcomers || len(c.requests) > 0 ||
-		min(c.since(c.started), c.since(c.lastLoss)) < c.reconnectTime()+timing.Glance
+	return false
 }
 
 func (c *Coordinator) news() bool {
@@ -85,7 +90,7 @@ func (c *Coordinator) describeWork() []placement.Node {
 // heir returns a voter with no ranks, if this leader has some and this is a good moment for a change.
 func (c *Coordinator) heir() *pb.Voter {
 	run := c.cat.Running()
-	if run == nil || c.headline.connected < run.Size || c.restoring() || c.Overdue || c.since(c.lastLoss) < c.reconnectTime() {
+	if run == nil || c.headline.connected < run.Size || c.choosing() || c.restoring() || c.Overdue || c.since(c.lastLoss) < c.reconnectTime() {
 		c.steady = time.Time{}
 		return nil
 	}

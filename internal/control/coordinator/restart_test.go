@@ -95,10 +95,10 @@ func TestWhatARunPassedOverInAStoreOutageOutlivesTheCluster(t *testing.T) {
 	require.NotZero(t, s.outcomes()[0].Id, "saving goes on without the store")
 	s.destroy(bundle)
 	// Of the three that knew, one is enough.
-	s.ups[0].Records, s.ups[0].Gaps, s.ups[1].Records, s.ups[1].Gaps, s.ups[2].Records = nil, nil, nil, nil, nil
+	s.ups[0].Records, s.ups[0].Notices, s.ups[1].Records, s.ups[1].Notices, s.ups[2].Records = nil, nil, nil, nil, nil
 	s.restart()
 	s.requireStepTwoStaysPassedOver()
-	require.Empty(t, s.ups[2].Gaps, "the store has it now")
+	require.Zero(t, s.ups[2].Notices.Len(), "the store has it now")
 }
 
 func TestASaveIsWithheldUntilItsGapIsWitnessed(t *testing.T) {
@@ -116,7 +116,7 @@ func TestAnAdoptedRecordPassesOverWhatItsEpochNeverTold(t *testing.T) {
 	s, run := fallenBack(t, false)
 	bundle := s.save(run, 0, 1)
 	for _, up := range s.ups {
-		up.Gaps = nil
+		up.Notices = nil
 	}
 	s.restart()
 	s.pass(5 * time.Second)

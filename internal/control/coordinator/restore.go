@@ -128,7 +128,11 @@ func (c *Coordinator) choose(run *pb.Run, number uint64, r *round) {
 	}
 	// Absent nodes may keep the only records of an earlier epoch's last checkpoints.
 	inherited := c.cat.Next.Job != "" && catalog.EpochOf(chosen.GetRecord().GetId()) < c.cat.Epoch()
-	if inherited && c.awaitsNodes() && !c.recover && min(c.since(c.active), c.since(c.started)) < c.restoreWait() {
+	began := c.active
+	if run.Origin != run.Number {
+		began = time.UnixMilli(run.StartedUnixMs) // in this epoch
+	}
+	if inherited && c.awaitsNodes() && !c.recover && c.since(began) < c.restoreWait() {
 		return
 	}
 	if chosen == nil && c.cat.Next.Job != "" {

@@ -23,7 +23,7 @@ type story struct {
 	c         *Coordinator
 	store     store.Store
 	storeDown bool
-	fullDisk  uint64 // the session of a node that can keep no gap
+	fullDisk  uint64 // the session of a node that can keep no notice
 	noRecords uint64 // that of one that can keep no record
 	now       time.Time
 	hello     *pb.Hello
@@ -79,8 +79,8 @@ func (s *story) pass(d time.Duration) {
 		}
 		for _, down := range out.Downs {
 			up := s.ups[down.Session-1]
-			if up.Confirm = down.Message.Confirm; down.Message.Gaps != nil && down.Session != s.fullDisk {
-				up.Gaps = down.Message.Gaps.Gaps
+			if up.Confirm = down.Message.Confirm; down.Message.Notices != nil && down.Session != s.fullDisk {
+				up.Notices = down.Message.Notices
 			}
 			if down.Message.Fence != 0 {
 				up.Fence, up.Lineage = down.Message.Fence, down.Message.Lineage

@@ -163,7 +163,8 @@ func (s *salvage) relist(ctx context.Context, d *pb.DurableEntry) error {
 	}
 	d.PassedOver = catalog.InGap(entry.Gaps, d.Id)
 	i, _ := slices.BinarySearchFunc(entry.Durable, d, byID)
-	entry.Durable, entry.Gaps = slices.Insert(entry.Durable, i, d), append(entry.Gaps, catalog.Unknown(entry, record.Gaps)...)
+	entry.Durable = slices.Insert(entry.Durable, i, d)
+	catalog.AddNotices(entry, record.Notices())
 	entry.Tombstones = slices.DeleteFunc(entry.Tombstones, func(dir string) bool { return dir == d.Dir })
 	entry.Unfinished = slices.DeleteFunc(entry.Unfinished, func(u *pb.Unfinished) bool { return u.Id == d.Id })
 	if record.Pin && !slices.Contains(entry.Unpinned, d.Id) {

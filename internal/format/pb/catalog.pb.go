@@ -47,7 +47,7 @@ type Catalog struct {
 	PendingVersion uint64    `protobuf:"varint,15,opt,name=pending_version,json=pendingVersion,proto3" json:"pending_version,omitempty"`
 	Stored         *Ledger   `protobuf:"bytes,16,opt,name=stored,proto3" json:"stored,omitempty"`
 	StoredVersion  uint64    `protobuf:"varint,17,opt,name=stored_version,json=storedVersion,proto3" json:"stored_version,omitempty"`
-	UnstoredGaps   []*Gap    `protobuf:"bytes,23,rep,name=unstored_gaps,json=unstoredGaps,proto3" json:"unstored_gaps,omitempty"`  // in next, and not in stored
+	Unstored       *Notices  `protobuf:"bytes,23,opt,name=unstored,proto3" json:"unstored,omitempty"`                              // in next, and not in stored
 	Unwitnessed    bool      `protobuf:"varint,24,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`                       // one of those is not on most nodes' disks either
 	WithheldFrom   uint64    `protobuf:"varint,25,opt,name=withheld_from,json=withheldFrom,proto3" json:"withheld_from,omitempty"` // the first checkpoint that waits for that; 0: none
 	HasSaved       bool      `protobuf:"varint,50,opt,name=has_saved,json=hasSaved,proto3" json:"has_saved,omitempty"`             // a run has saved in this epoch
@@ -223,9 +223,9 @@ func (x *Catalog) GetStoredVersion() uint64 {
 	return 0
 }
 
-func (x *Catalog) GetUnstoredGaps() []*Gap {
+func (x *Catalog) GetUnstored() *Notices {
 	if x != nil {
-		return x.UnstoredGaps
+		return x.Unstored
 	}
 	return nil
 }
@@ -865,7 +865,7 @@ type Entry struct {
 	//	*Entry_Collect
 	//	*Entry_ResetJob
 	//	*Entry_Event
-	//	*Entry_PassOver_
+	//	*Entry_Notices
 	//	*Entry_Witnessed
 	//	*Entry_Release
 	//	*Entry_ViaStore_
@@ -1121,10 +1121,10 @@ func (x *Entry) GetEvent() *Event {
 	return nil
 }
 
-func (x *Entry) GetPassOver() *Entry_PassOver {
+func (x *Entry) GetNotices() *Notices {
 	if x != nil {
-		if x, ok := x.Op.(*Entry_PassOver_); ok {
-			return x.PassOver
+		if x, ok := x.Op.(*Entry_Notices); ok {
+			return x.Notices
 		}
 	}
 	return nil
@@ -1280,8 +1280,8 @@ type Entry_Event struct {
 	Event *Event `protobuf:"bytes,23,opt,name=event,proto3,oneof"`
 }
 
-type Entry_PassOver_ struct {
-	PassOver *Entry_PassOver `protobuf:"bytes,24,opt,name=pass_over,json=passOver,proto3,oneof"`
+type Entry_Notices struct {
+	Notices *Notices `protobuf:"bytes,24,opt,name=notices,proto3,oneof"`
 }
 
 type Entry_Witnessed struct {
@@ -1354,7 +1354,7 @@ func (*Entry_ResetJob) isEntry_Op() {}
 
 func (*Entry_Event) isEntry_Op() {}
 
-func (*Entry_PassOver_) isEntry_Op() {}
+func (*Entry_Notices) isEntry_Op() {}
 
 func (*Entry_Witnessed) isEntry_Op() {}
 
@@ -1592,50 +1592,6 @@ func (x *Entry_Drained) GetStoredBytes() int64 {
 	return 0
 }
 
-type Entry_PassOver struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Gaps          []*Gap                 `protobuf:"bytes,1,rep,name=gaps,proto3" json:"gaps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Entry_PassOver) Reset() {
-	*x = Entry_PassOver{}
-	mi := &file_catalog_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Entry_PassOver) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Entry_PassOver) ProtoMessage() {}
-
-func (x *Entry_PassOver) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Entry_PassOver.ProtoReflect.Descriptor instead.
-func (*Entry_PassOver) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{7, 4}
-}
-
-func (x *Entry_PassOver) GetGaps() []*Gap {
-	if x != nil {
-		return x.Gaps
-	}
-	return nil
-}
-
 type Entry_ViaStore struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1647,7 +1603,7 @@ type Entry_ViaStore struct {
 
 func (x *Entry_ViaStore) Reset() {
 	*x = Entry_ViaStore{}
-	mi := &file_catalog_proto_msgTypes[13]
+	mi := &file_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1615,7 @@ func (x *Entry_ViaStore) String() string {
 func (*Entry_ViaStore) ProtoMessage() {}
 
 func (x *Entry_ViaStore) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[13]
+	mi := &file_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1628,7 @@ func (x *Entry_ViaStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry_ViaStore.ProtoReflect.Descriptor instead.
 func (*Entry_ViaStore) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{7, 5}
+	return file_catalog_proto_rawDescGZIP(), []int{7, 4}
 }
 
 func (x *Entry_ViaStore) GetId() uint64 {
@@ -1706,7 +1662,7 @@ type Entry_Abandon struct {
 
 func (x *Entry_Abandon) Reset() {
 	*x = Entry_Abandon{}
-	mi := &file_catalog_proto_msgTypes[14]
+	mi := &file_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1674,7 @@ func (x *Entry_Abandon) String() string {
 func (*Entry_Abandon) ProtoMessage() {}
 
 func (x *Entry_Abandon) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[14]
+	mi := &file_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1687,7 @@ func (x *Entry_Abandon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry_Abandon.ProtoReflect.Descriptor instead.
 func (*Entry_Abandon) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{7, 6}
+	return file_catalog_proto_rawDescGZIP(), []int{7, 5}
 }
 
 func (x *Entry_Abandon) GetId() uint64 {
@@ -1758,7 +1714,7 @@ type Entry_Roll struct {
 
 func (x *Entry_Roll) Reset() {
 	*x = Entry_Roll{}
-	mi := &file_catalog_proto_msgTypes[15]
+	mi := &file_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +1726,7 @@ func (x *Entry_Roll) String() string {
 func (*Entry_Roll) ProtoMessage() {}
 
 func (x *Entry_Roll) ProtoReflect() protoreflect.Message {
-	mi := &file_catalog_proto_msgTypes[15]
+	mi := &file_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +1739,7 @@ func (x *Entry_Roll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry_Roll.ProtoReflect.Descriptor instead.
 func (*Entry_Roll) Descriptor() ([]byte, []int) {
-	return file_catalog_proto_rawDescGZIP(), []int{7, 7}
+	return file_catalog_proto_rawDescGZIP(), []int{7, 6}
 }
 
 func (x *Entry_Roll) GetDown() []*Absence {
@@ -1805,7 +1761,7 @@ var File_catalog_proto protoreflect.FileDescriptor
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\rcatalog.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\fstatus.proto\x1a\rsession.proto\x1a\fupkeep.proto\"\xee\a\n" +
+	"node.proto\x1a\fstatus.proto\x1a\rsession.proto\x1a\fupkeep.proto\"\xe9\a\n" +
 	"\aCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12\x16\n" +
@@ -1828,9 +1784,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\apending\x18\x0e \x01(\v2\r.kedge.LedgerR\apending\x12'\n" +
 	"\x0fpending_version\x18\x0f \x01(\x04R\x0ependingVersion\x12%\n" +
 	"\x06stored\x18\x10 \x01(\v2\r.kedge.LedgerR\x06stored\x12%\n" +
-	"\x0estored_version\x18\x11 \x01(\x04R\rstoredVersion\x12/\n" +
-	"\runstored_gaps\x18\x17 \x03(\v2\n" +
-	".kedge.GapR\funstoredGaps\x12 \n" +
+	"\x0estored_version\x18\x11 \x01(\x04R\rstoredVersion\x12*\n" +
+	"\bunstored\x18\x17 \x01(\v2\x0e.kedge.NoticesR\bunstored\x12 \n" +
 	"\vunwitnessed\x18\x18 \x01(\bR\vunwitnessed\x12#\n" +
 	"\rwithheld_from\x18\x19 \x01(\x04R\fwithheldFrom\x12\x1b\n" +
 	"\thas_saved\x182 \x01(\bR\bhasSaved\x12%\n" +
@@ -1895,7 +1850,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\bpin_turn\x18\x03 \x01(\bR\apinTurn\x12&\n" +
 	"\x0fstarted_unix_ms\x18\x04 \x01(\x03R\rstartedUnixMs\"/\n" +
 	"\x05Batch\x12&\n" +
-	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\xe5\f\n" +
+	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\xaf\f\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\abarrier\x18\x01 \x01(\bH\x00R\abarrier\x120\n" +
 	"\amembers\x18\x02 \x01(\v2\x14.kedge.Entry.MembersH\x00R\amembers\x12\x1c\n" +
@@ -1920,8 +1875,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\x05unpin\x18\x14 \x01(\x04H\x00R\x05unpin\x12\x1a\n" +
 	"\acollect\x18\x15 \x01(\x04H\x00R\acollect\x12\x1d\n" +
 	"\treset_job\x18\x16 \x01(\bH\x00R\bresetJob\x12$\n" +
-	"\x05event\x18\x17 \x01(\v2\f.kedge.EventH\x00R\x05event\x124\n" +
-	"\tpass_over\x18\x18 \x01(\v2\x15.kedge.Entry.PassOverH\x00R\bpassOver\x12\x1e\n" +
+	"\x05event\x18\x17 \x01(\v2\f.kedge.EventH\x00R\x05event\x12*\n" +
+	"\anotices\x18\x18 \x01(\v2\x0e.kedge.NoticesH\x00R\anotices\x12\x1e\n" +
 	"\twitnessed\x18\x19 \x01(\bH\x00R\twitnessed\x12\x1a\n" +
 	"\arelease\x18\x1a \x01(\x04H\x00R\arelease\x124\n" +
 	"\tvia_store\x18\x1b \x01(\v2\x15.kedge.Entry.ViaStoreH\x00R\bviaStore\x120\n" +
@@ -1942,10 +1897,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\aDrained\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\rR\bposition\x12!\n" +
-	"\fstored_bytes\x18\x03 \x01(\x03R\vstoredBytes\x1a*\n" +
-	"\bPassOver\x12\x1e\n" +
-	"\x04gaps\x18\x01 \x03(\v2\n" +
-	".kedge.GapR\x04gaps\x1a@\n" +
+	"\fstored_bytes\x18\x03 \x01(\x03R\vstoredBytes\x1a@\n" +
 	"\bViaStore\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04lone\x18\x02 \x01(\bR\x04lone\x12\x10\n" +
@@ -1970,7 +1922,7 @@ func file_catalog_proto_rawDescGZIP() []byte {
 	return file_catalog_proto_rawDescData
 }
 
-var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_catalog_proto_goTypes = []any{
 	(*Catalog)(nil),        // 0: kedge.Catalog
 	(*Absence)(nil),        // 1: kedge.Absence
@@ -1984,67 +1936,65 @@ var file_catalog_proto_goTypes = []any{
 	(*Entry_Begin)(nil),    // 9: kedge.Entry.Begin
 	(*Entry_Commit)(nil),   // 10: kedge.Entry.Commit
 	(*Entry_Drained)(nil),  // 11: kedge.Entry.Drained
-	(*Entry_PassOver)(nil), // 12: kedge.Entry.PassOver
-	(*Entry_ViaStore)(nil), // 13: kedge.Entry.ViaStore
-	(*Entry_Abandon)(nil),  // 14: kedge.Entry.Abandon
-	(*Entry_Roll)(nil),     // 15: kedge.Entry.Roll
-	(*Member)(nil),         // 16: kedge.Member
-	(*Ledger)(nil),         // 17: kedge.Ledger
-	(*Gap)(nil),            // 18: kedge.Gap
-	(*Totals)(nil),         // 19: kedge.Totals
-	(*Event)(nil),          // 20: kedge.Event
-	(*Record)(nil),         // 21: kedge.Record
-	(*Outcome)(nil),        // 22: kedge.Outcome
-	(*Choice)(nil),         // 23: kedge.Choice
-	(*Upkeep)(nil),         // 24: kedge.Upkeep
-	(*Lineage)(nil),        // 25: kedge.Lineage
-	(*Skip)(nil),           // 26: kedge.Skip
+	(*Entry_ViaStore)(nil), // 12: kedge.Entry.ViaStore
+	(*Entry_Abandon)(nil),  // 13: kedge.Entry.Abandon
+	(*Entry_Roll)(nil),     // 14: kedge.Entry.Roll
+	(*Member)(nil),         // 15: kedge.Member
+	(*Ledger)(nil),         // 16: kedge.Ledger
+	(*Notices)(nil),        // 17: kedge.Notices
+	(*Totals)(nil),         // 18: kedge.Totals
+	(*Event)(nil),          // 19: kedge.Event
+	(*Record)(nil),         // 20: kedge.Record
+	(*Outcome)(nil),        // 21: kedge.Outcome
+	(*Choice)(nil),         // 22: kedge.Choice
+	(*Upkeep)(nil),         // 23: kedge.Upkeep
+	(*Lineage)(nil),        // 24: kedge.Lineage
+	(*Skip)(nil),           // 25: kedge.Skip
 }
 var file_catalog_proto_depIdxs = []int32{
 	2,  // 0: kedge.Catalog.checkpoints:type_name -> kedge.Checkpoint
-	16, // 1: kedge.Catalog.members:type_name -> kedge.Member
+	15, // 1: kedge.Catalog.members:type_name -> kedge.Member
 	1,  // 2: kedge.Catalog.absences:type_name -> kedge.Absence
 	3,  // 3: kedge.Catalog.run:type_name -> kedge.Run
 	5,  // 4: kedge.Catalog.drain:type_name -> kedge.Drain
-	17, // 5: kedge.Catalog.next:type_name -> kedge.Ledger
-	17, // 6: kedge.Catalog.pending:type_name -> kedge.Ledger
-	17, // 7: kedge.Catalog.stored:type_name -> kedge.Ledger
-	18, // 8: kedge.Catalog.unstored_gaps:type_name -> kedge.Gap
-	19, // 9: kedge.Catalog.totals:type_name -> kedge.Totals
-	20, // 10: kedge.Catalog.events:type_name -> kedge.Event
-	16, // 11: kedge.Catalog.electorate:type_name -> kedge.Member
-	21, // 12: kedge.Checkpoint.record:type_name -> kedge.Record
-	22, // 13: kedge.Run.outcomes:type_name -> kedge.Outcome
+	16, // 5: kedge.Catalog.next:type_name -> kedge.Ledger
+	16, // 6: kedge.Catalog.pending:type_name -> kedge.Ledger
+	16, // 7: kedge.Catalog.stored:type_name -> kedge.Ledger
+	17, // 8: kedge.Catalog.unstored:type_name -> kedge.Notices
+	18, // 9: kedge.Catalog.totals:type_name -> kedge.Totals
+	19, // 10: kedge.Catalog.events:type_name -> kedge.Event
+	15, // 11: kedge.Catalog.electorate:type_name -> kedge.Member
+	20, // 12: kedge.Checkpoint.record:type_name -> kedge.Record
+	21, // 13: kedge.Run.outcomes:type_name -> kedge.Outcome
 	4,  // 14: kedge.Run.rounds:type_name -> kedge.Round
-	23, // 15: kedge.Run.verdict:type_name -> kedge.Choice
-	23, // 16: kedge.Round.choice:type_name -> kedge.Choice
+	22, // 15: kedge.Run.verdict:type_name -> kedge.Choice
+	22, // 16: kedge.Round.choice:type_name -> kedge.Choice
 	7,  // 17: kedge.Batch.entries:type_name -> kedge.Entry
 	8,  // 18: kedge.Entry.members:type_name -> kedge.Entry.Members
-	21, // 19: kedge.Entry.adopt:type_name -> kedge.Record
+	20, // 19: kedge.Entry.adopt:type_name -> kedge.Record
 	9,  // 20: kedge.Entry.begin:type_name -> kedge.Entry.Begin
-	22, // 21: kedge.Entry.skip:type_name -> kedge.Outcome
+	21, // 21: kedge.Entry.skip:type_name -> kedge.Outcome
 	10, // 22: kedge.Entry.commit:type_name -> kedge.Entry.Commit
-	23, // 23: kedge.Entry.choose:type_name -> kedge.Choice
+	22, // 23: kedge.Entry.choose:type_name -> kedge.Choice
 	5,  // 24: kedge.Entry.drain:type_name -> kedge.Drain
 	11, // 25: kedge.Entry.drained:type_name -> kedge.Entry.Drained
-	20, // 26: kedge.Entry.event:type_name -> kedge.Event
-	12, // 27: kedge.Entry.pass_over:type_name -> kedge.Entry.PassOver
-	13, // 28: kedge.Entry.via_store:type_name -> kedge.Entry.ViaStore
-	14, // 29: kedge.Entry.abandon:type_name -> kedge.Entry.Abandon
-	15, // 30: kedge.Entry.roll:type_name -> kedge.Entry.Roll
-	24, // 31: kedge.Entry.upkeep:type_name -> kedge.Upkeep
-	16, // 32: kedge.Entry.Members.join:type_name -> kedge.Member
+	19, // 26: kedge.Entry.event:type_name -> kedge.Event
+	17, // 27: kedge.Entry.notices:type_name -> kedge.Notices
+	12, // 28: kedge.Entry.via_store:type_name -> kedge.Entry.ViaStore
+	13, // 29: kedge.Entry.abandon:type_name -> kedge.Entry.Abandon
+	14, // 30: kedge.Entry.roll:type_name -> kedge.Entry.Roll
+	23, // 31: kedge.Entry.upkeep:type_name -> kedge.Upkeep
+	15, // 32: kedge.Entry.Members.join:type_name -> kedge.Member
 	3,  // 33: kedge.Entry.Begin.run:type_name -> kedge.Run
-	25, // 34: kedge.Entry.Begin.resumes:type_name -> kedge.Lineage
-	21, // 35: kedge.Entry.Commit.record:type_name -> kedge.Record
-	18, // 36: kedge.Entry.PassOver.gaps:type_name -> kedge.Gap
-	26, // 37: kedge.Entry.Abandon.skip:type_name -> kedge.Skip
-	1,  // 38: kedge.Entry.Roll.down:type_name -> kedge.Absence
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	24, // 34: kedge.Entry.Begin.resumes:type_name -> kedge.Lineage
+	20, // 35: kedge.Entry.Commit.record:type_name -> kedge.Record
+	25, // 36: kedge.Entry.Abandon.skip:type_name -> kedge.Skip
+	1,  // 37: kedge.Entry.Roll.down:type_name -> kedge.Absence
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -2081,7 +2031,7 @@ func file_catalog_proto_init() {
 		(*Entry_Collect)(nil),
 		(*Entry_ResetJob)(nil),
 		(*Entry_Event)(nil),
-		(*Entry_PassOver_)(nil),
+		(*Entry_Notices)(nil),
 		(*Entry_Witnessed)(nil),
 		(*Entry_Release)(nil),
 		(*Entry_ViaStore_)(nil),
@@ -2095,7 +2045,7 @@ func file_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

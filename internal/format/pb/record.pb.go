@@ -355,12 +355,13 @@ type Record struct {
 	TakenUnixMs   int64                  `protobuf:"varint,9,opt,name=taken_unix_ms,json=takenUnixMs,proto3" json:"taken_unix_ms,omitempty"` // for display only
 	Bundles       []*Bundle              `protobuf:"bytes,10,rep,name=bundles,proto3" json:"bundles,omitempty"`
 	RunId         string                 `protobuf:"bytes,12,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
-	Gaps          []*Gap                 `protobuf:"bytes,11,rep,name=gaps,proto3" json:"gaps,omitempty"`                       // what it and its ancestors passed over, unless the store log had that at the commit
-	Label         string                 `protobuf:"bytes,20,opt,name=label,proto3" json:"label,omitempty"`                     // what the program calls it, if anything
-	Atlas         *Atlas                 `protobuf:"bytes,30,opt,name=atlas,proto3" json:"atlas,omitempty"`                     // absent in a checkpoint of 0.1.0
-	ClockMs       int64                  `protobuf:"varint,33,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"` // since the job's first checkpoint; it never falls below the parent's
-	Floats        []*Floats              `protobuf:"bytes,31,rep,name=floats,proto3" json:"floats,omitempty"`                   // by name
-	BlowUps       []*BlowUp              `protobuf:"bytes,32,rep,name=blow_ups,json=blowUps,proto3" json:"blow_ups,omitempty"`  // in it or its ancestors, and not dismissed at the commit; oldest first
+	Gaps          []*Gap                 `protobuf:"bytes,11,rep,name=gaps,proto3" json:"gaps,omitempty"`                                  // what it and its ancestors passed over, unless the store log had that at the commit
+	PinnedCalls   []*PinnedCall          `protobuf:"bytes,40,rep,name=pinned_calls,json=pinnedCalls,proto3" json:"pinned_calls,omitempty"` // likewise, its own and its ancestors'
+	Label         string                 `protobuf:"bytes,20,opt,name=label,proto3" json:"label,omitempty"`                                // what the program calls it, if anything
+	Atlas         *Atlas                 `protobuf:"bytes,30,opt,name=atlas,proto3" json:"atlas,omitempty"`                                // absent in a checkpoint of 0.1.0
+	ClockMs       int64                  `protobuf:"varint,33,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`            // since the job's first checkpoint; it never falls below the parent's
+	Floats        []*Floats              `protobuf:"bytes,31,rep,name=floats,proto3" json:"floats,omitempty"`                              // by name
+	BlowUps       []*BlowUp              `protobuf:"bytes,32,rep,name=blow_ups,json=blowUps,proto3" json:"blow_ups,omitempty"`             // in it or its ancestors, and not dismissed at the commit; oldest first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -479,6 +480,13 @@ func (x *Record) GetGaps() []*Gap {
 	return nil
 }
 
+func (x *Record) GetPinnedCalls() []*PinnedCall {
+	if x != nil {
+		return x.PinnedCalls
+	}
+	return nil
+}
+
 func (x *Record) GetLabel() string {
 	if x != nil {
 		return x.Label
@@ -574,21 +582,75 @@ func (x *Member) GetEarlier() bool {
 	return false
 }
 
-// Gap is what a later epoch must know even if it finds no record. Either the IDs
-// strictly between after and before were passed over, or the two are one ID, which is pinned.
-type Gap struct {
+// Notices are what a later epoch must know even if it finds no record. A node keeps
+// them on its disk while the store log lacks them.
+type Notices struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
-	Before        uint64                 `protobuf:"varint,2,opt,name=before,proto3" json:"before,omitempty"`
-	RunId         string                 `protobuf:"bytes,3,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"` // of a pin: with seq, how the nodes' copies name it
-	Seq           uint64                 `protobuf:"varint,4,opt,name=seq,proto3" json:"seq,omitempty"`
+	Gaps          []*Gap                 `protobuf:"bytes,1,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	Pins          []*PinnedCall          `protobuf:"bytes,2,rep,name=pins,proto3" json:"pins,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Notices) Reset() {
+	*x = Notices{}
+	mi := &file_record_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Notices) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Notices) ProtoMessage() {}
+
+func (x *Notices) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Notices.ProtoReflect.Descriptor instead.
+func (*Notices) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Notices) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+func (x *Notices) GetPins() []*PinnedCall {
+	if x != nil {
+		return x.Pins
+	}
+	return nil
+}
+
+// Gap says that the IDs strictly between after and before were passed over.
+type Gap struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	After  uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	Before uint64                 `protobuf:"varint,2,opt,name=before,proto3" json:"before,omitempty"`
+	// Only read. Release 0.1.0 stored a PinnedCall here, with its ID as both after and before.
+	OldPinRunId   string `protobuf:"bytes,3,opt,name=old_pin_run_id,json=oldPinRunId,proto3" json:"old_pin_run_id,omitempty"`
+	OldPinSeq     uint64 `protobuf:"varint,4,opt,name=old_pin_seq,json=oldPinSeq,proto3" json:"old_pin_seq,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_record_proto_msgTypes[6]
+	mi := &file_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +662,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[6]
+	mi := &file_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +675,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{6}
+	return file_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Gap) GetAfter() uint64 {
@@ -630,43 +692,45 @@ func (x *Gap) GetBefore() uint64 {
 	return 0
 }
 
-func (x *Gap) GetRunId() string {
+func (x *Gap) GetOldPinRunId() string {
 	if x != nil {
-		return x.RunId
+		return x.OldPinRunId
 	}
 	return ""
 }
 
-func (x *Gap) GetSeq() uint64 {
+func (x *Gap) GetOldPinSeq() uint64 {
 	if x != nil {
-		return x.Seq
+		return x.OldPinSeq
 	}
 	return 0
 }
 
-// Gaps is what a node keeps on its disk while the store log lacks it.
-type Gaps struct {
+// PinnedCall says which of the nodes' copies are of a pinned checkpoint.
+type PinnedCall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Gaps          []*Gap                 `protobuf:"bytes,1,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	RunId         string                 `protobuf:"bytes,2,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	Seq           uint64                 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Gaps) Reset() {
-	*x = Gaps{}
-	mi := &file_record_proto_msgTypes[7]
+func (x *PinnedCall) Reset() {
+	*x = PinnedCall{}
+	mi := &file_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Gaps) String() string {
+func (x *PinnedCall) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Gaps) ProtoMessage() {}
+func (*PinnedCall) ProtoMessage() {}
 
-func (x *Gaps) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[7]
+func (x *PinnedCall) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,16 +741,30 @@ func (x *Gaps) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Gaps.ProtoReflect.Descriptor instead.
-func (*Gaps) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{7}
+// Deprecated: Use PinnedCall.ProtoReflect.Descriptor instead.
+func (*PinnedCall) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *Gaps) GetGaps() []*Gap {
+func (x *PinnedCall) GetId() uint64 {
 	if x != nil {
-		return x.Gaps
+		return x.Id
 	}
-	return nil
+	return 0
+}
+
+func (x *PinnedCall) GetRunId() string {
+	if x != nil {
+		return x.RunId
+	}
+	return ""
+}
+
+func (x *PinnedCall) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
 }
 
 type DurableEntry struct {
@@ -703,7 +781,7 @@ type DurableEntry struct {
 
 func (x *DurableEntry) Reset() {
 	*x = DurableEntry{}
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +793,7 @@ func (x *DurableEntry) String() string {
 func (*DurableEntry) ProtoMessage() {}
 
 func (x *DurableEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +806,7 @@ func (x *DurableEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurableEntry.ProtoReflect.Descriptor instead.
 func (*DurableEntry) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{8}
+	return file_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DurableEntry) GetId() uint64 {
@@ -784,7 +862,7 @@ type Unfinished struct {
 
 func (x *Unfinished) Reset() {
 	*x = Unfinished{}
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +874,7 @@ func (x *Unfinished) String() string {
 func (*Unfinished) ProtoMessage() {}
 
 func (x *Unfinished) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +887,7 @@ func (x *Unfinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfinished.ProtoReflect.Descriptor instead.
 func (*Unfinished) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{9}
+	return file_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Unfinished) GetId() uint64 {
@@ -837,7 +915,7 @@ type PinNote struct {
 
 func (x *PinNote) Reset() {
 	*x = PinNote{}
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +927,7 @@ func (x *PinNote) String() string {
 func (*PinNote) ProtoMessage() {}
 
 func (x *PinNote) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +940,7 @@ func (x *PinNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinNote.ProtoReflect.Descriptor instead.
 func (*PinNote) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{10}
+	return file_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PinNote) GetId() uint64 {
@@ -908,6 +986,7 @@ type Ledger struct {
 	Pins             []uint64               `protobuf:"varint,16,rep,packed,name=pins,proto3" json:"pins,omitempty"`
 	Unpinned         []uint64               `protobuf:"varint,17,rep,packed,name=unpinned,proto3" json:"unpinned,omitempty"` // taken with KEDGE_PIN and unpinned since
 	Gaps             []*Gap                 `protobuf:"bytes,18,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	PinnedCalls      []*PinnedCall          `protobuf:"bytes,40,rep,name=pinned_calls,json=pinnedCalls,proto3" json:"pinned_calls,omitempty"`
 	Unfinished       []*Unfinished          `protobuf:"bytes,20,rep,name=unfinished,proto3" json:"unfinished,omitempty"`
 	LastDrain        uint64                 `protobuf:"varint,21,opt,name=last_drain,json=lastDrain,proto3" json:"last_drain,omitempty"` // no drain with a higher number had a manifest when this entry was written
 	Tombstones       []string               `protobuf:"bytes,22,rep,name=tombstones,proto3" json:"tombstones,omitempty"`                 // directories that may be deleted, until they have been
@@ -923,7 +1002,7 @@ type Ledger struct {
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1014,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1027,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{11}
+	return file_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Ledger) GetNumber() uint64 {
@@ -1077,6 +1156,13 @@ func (x *Ledger) GetGaps() []*Gap {
 	return nil
 }
 
+func (x *Ledger) GetPinnedCalls() []*PinnedCall {
+	if x != nil {
+		return x.PinnedCalls
+	}
+	return nil
+}
+
 func (x *Ledger) GetUnfinished() []*Unfinished {
 	if x != nil {
 		return x.Unfinished
@@ -1153,7 +1239,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1251,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1264,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{12}
+	return file_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Lease) GetTerm() uint64 {
@@ -1240,7 +1326,7 @@ const file_record_proto_rawDesc = "" +
 	"clean_step\x18\x04 \x01(\x03R\tcleanStep\x12\x18\n" +
 	"\aregions\x18\x05 \x03(\tR\aregions\x12\x14\n" +
 	"\x05quiet\x18\x06 \x01(\rR\x05quiet\x12\x1c\n" +
-	"\tretreated\x18\a \x01(\bR\tretreated\"\xca\x03\n" +
+	"\tretreated\x18\a \x01(\bR\tretreated\"\x80\x04\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x16\n" +
@@ -1255,7 +1341,8 @@ const file_record_proto_rawDesc = "" +
 	" \x03(\v2\r.kedge.BundleR\abundles\x12\x15\n" +
 	"\x06run_id\x18\f \x01(\tR\x05runId\x12\x1e\n" +
 	"\x04gaps\x18\v \x03(\v2\n" +
-	".kedge.GapR\x04gaps\x12\x14\n" +
+	".kedge.GapR\x04gaps\x124\n" +
+	"\fpinned_calls\x18( \x03(\v2\x11.kedge.PinnedCallR\vpinnedCalls\x12\x14\n" +
 	"\x05label\x18\x14 \x01(\tR\x05label\x12\"\n" +
 	"\x05atlas\x18\x1e \x01(\v2\f.kedge.AtlasR\x05atlas\x12\x19\n" +
 	"\bclock_ms\x18! \x01(\x03R\aclockMs\x12%\n" +
@@ -1264,15 +1351,21 @@ const file_record_proto_rawDesc = "" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12\x18\n" +
-	"\aearlier\x18\x03 \x01(\bR\aearlier\"\\\n" +
+	"\aearlier\x18\x03 \x01(\bR\aearlier\"P\n" +
+	"\aNotices\x12\x1e\n" +
+	"\x04gaps\x18\x01 \x03(\v2\n" +
+	".kedge.GapR\x04gaps\x12%\n" +
+	"\x04pins\x18\x02 \x03(\v2\x11.kedge.PinnedCallR\x04pins\"x\n" +
 	"\x03Gap\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
-	"\x06before\x18\x02 \x01(\x04R\x06before\x12\x15\n" +
-	"\x06run_id\x18\x03 \x01(\tR\x05runId\x12\x10\n" +
-	"\x03seq\x18\x04 \x01(\x04R\x03seq\"&\n" +
-	"\x04Gaps\x12\x1e\n" +
-	"\x04gaps\x18\x01 \x03(\v2\n" +
-	".kedge.GapR\x04gaps\"\xa9\x01\n" +
+	"\x06before\x18\x02 \x01(\x04R\x06before\x12#\n" +
+	"\x0eold_pin_run_id\x18\x03 \x01(\tR\voldPinRunId\x12\x1e\n" +
+	"\vold_pin_seq\x18\x04 \x01(\x04R\toldPinSeq\"E\n" +
+	"\n" +
+	"PinnedCall\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x15\n" +
+	"\x06run_id\x18\x02 \x01(\tR\x05runId\x12\x10\n" +
+	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\xa9\x01\n" +
 	"\fDurableEntry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\tR\x03dir\x12\x12\n" +
@@ -1289,7 +1382,7 @@ const file_record_proto_rawDesc = "" +
 	"\aPinNote\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x17\n" +
-	"\ablow_up\x18\x03 \x01(\x04R\x06blowUp\"\xab\x06\n" +
+	"\ablow_up\x18\x03 \x01(\x04R\x06blowUp\"\xe1\x06\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -1312,7 +1405,8 @@ const file_record_proto_rawDesc = "" +
 	"\x04pins\x18\x10 \x03(\x04R\x04pins\x12\x1a\n" +
 	"\bunpinned\x18\x11 \x03(\x04R\bunpinned\x12\x1e\n" +
 	"\x04gaps\x18\x12 \x03(\v2\n" +
-	".kedge.GapR\x04gaps\x121\n" +
+	".kedge.GapR\x04gaps\x124\n" +
+	"\fpinned_calls\x18( \x03(\v2\x11.kedge.PinnedCallR\vpinnedCalls\x121\n" +
 	"\n" +
 	"unfinished\x18\x14 \x03(\v2\x11.kedge.UnfinishedR\n" +
 	"unfinished\x12\x1d\n" +
@@ -1346,7 +1440,7 @@ func file_record_proto_rawDescGZIP() []byte {
 	return file_record_proto_rawDescData
 }
 
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_record_proto_goTypes = []any{
 	(*Span)(nil),         // 0: kedge.Span
 	(*Bundle)(nil),       // 1: kedge.Bundle
@@ -1354,34 +1448,38 @@ var file_record_proto_goTypes = []any{
 	(*BlowUp)(nil),       // 3: kedge.BlowUp
 	(*Record)(nil),       // 4: kedge.Record
 	(*Member)(nil),       // 5: kedge.Member
-	(*Gap)(nil),          // 6: kedge.Gap
-	(*Gaps)(nil),         // 7: kedge.Gaps
-	(*DurableEntry)(nil), // 8: kedge.DurableEntry
-	(*Unfinished)(nil),   // 9: kedge.Unfinished
-	(*PinNote)(nil),      // 10: kedge.PinNote
-	(*Ledger)(nil),       // 11: kedge.Ledger
-	(*Lease)(nil),        // 12: kedge.Lease
-	(*Atlas)(nil),        // 13: kedge.Atlas
+	(*Notices)(nil),      // 6: kedge.Notices
+	(*Gap)(nil),          // 7: kedge.Gap
+	(*PinnedCall)(nil),   // 8: kedge.PinnedCall
+	(*DurableEntry)(nil), // 9: kedge.DurableEntry
+	(*Unfinished)(nil),   // 10: kedge.Unfinished
+	(*PinNote)(nil),      // 11: kedge.PinNote
+	(*Ledger)(nil),       // 12: kedge.Ledger
+	(*Lease)(nil),        // 13: kedge.Lease
+	(*Atlas)(nil),        // 14: kedge.Atlas
 }
 var file_record_proto_depIdxs = []int32{
 	0,  // 0: kedge.Bundle.ranks:type_name -> kedge.Span
 	2,  // 1: kedge.Bundle.floats:type_name -> kedge.Floats
 	1,  // 2: kedge.Record.bundles:type_name -> kedge.Bundle
-	6,  // 3: kedge.Record.gaps:type_name -> kedge.Gap
-	13, // 4: kedge.Record.atlas:type_name -> kedge.Atlas
-	2,  // 5: kedge.Record.floats:type_name -> kedge.Floats
-	3,  // 6: kedge.Record.blow_ups:type_name -> kedge.BlowUp
-	6,  // 7: kedge.Gaps.gaps:type_name -> kedge.Gap
-	5,  // 8: kedge.Ledger.roster:type_name -> kedge.Member
-	8,  // 9: kedge.Ledger.durable:type_name -> kedge.DurableEntry
-	6,  // 10: kedge.Ledger.gaps:type_name -> kedge.Gap
-	9,  // 11: kedge.Ledger.unfinished:type_name -> kedge.Unfinished
-	10, // 12: kedge.Ledger.pin_notes:type_name -> kedge.PinNote
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	7,  // 3: kedge.Record.gaps:type_name -> kedge.Gap
+	8,  // 4: kedge.Record.pinned_calls:type_name -> kedge.PinnedCall
+	14, // 5: kedge.Record.atlas:type_name -> kedge.Atlas
+	2,  // 6: kedge.Record.floats:type_name -> kedge.Floats
+	3,  // 7: kedge.Record.blow_ups:type_name -> kedge.BlowUp
+	7,  // 8: kedge.Notices.gaps:type_name -> kedge.Gap
+	8,  // 9: kedge.Notices.pins:type_name -> kedge.PinnedCall
+	5,  // 10: kedge.Ledger.roster:type_name -> kedge.Member
+	9,  // 11: kedge.Ledger.durable:type_name -> kedge.DurableEntry
+	7,  // 12: kedge.Ledger.gaps:type_name -> kedge.Gap
+	8,  // 13: kedge.Ledger.pinned_calls:type_name -> kedge.PinnedCall
+	10, // 14: kedge.Ledger.unfinished:type_name -> kedge.Unfinished
+	11, // 15: kedge.Ledger.pin_notes:type_name -> kedge.PinNote
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -1396,7 +1494,7 @@ func file_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,7 +34,7 @@ type Up struct {
 	Records       []uint64               `protobuf:"varint,6,rep,packed,name=records,proto3" json:"records,omitempty"` // kept here; synced unless the node is diskless
 	Fence         uint64                 `protobuf:"varint,7,opt,name=fence,proto3" json:"fence,omitempty"`            // the highest run number that the node has been told
 	Confirm       uint64                 `protobuf:"fixed64,8,opt,name=confirm,proto3" json:"confirm,omitempty"`       // echoes Down.confirm
-	Gaps          []*Gap                 `protobuf:"bytes,9,rep,name=gaps,proto3" json:"gaps,omitempty"`               // kept here, as records are
+	Notices       *Notices               `protobuf:"bytes,9,opt,name=notices,proto3" json:"notices,omitempty"`         // kept here, as records are
 	Lineage       *Lineage               `protobuf:"bytes,10,opt,name=lineage,proto3" json:"lineage,omitempty"`        // of the run that fence names; only in the first message
 	Answer        bool                   `protobuf:"varint,11,opt,name=answer,proto3" json:"answer,omitempty"`         // to a heartbeat, so its report has no news
 	unknownFields protoimpl.UnknownFields
@@ -127,9 +127,9 @@ func (x *Up) GetConfirm() uint64 {
 	return 0
 }
 
-func (x *Up) GetGaps() []*Gap {
+func (x *Up) GetNotices() *Notices {
 	if x != nil {
-		return x.Gaps
+		return x.Notices
 	}
 	return nil
 }
@@ -166,7 +166,7 @@ type Down struct {
 	Forget        []uint64               `protobuf:"varint,8,rep,packed,name=forget,proto3" json:"forget,omitempty"`
 	Fence         uint64                 `protobuf:"varint,9,opt,name=fence,proto3" json:"fence,omitempty"`
 	Confirm       uint64                 `protobuf:"fixed64,10,opt,name=confirm,proto3" json:"confirm,omitempty"`
-	Gaps          *Gaps                  `protobuf:"bytes,11,opt,name=gaps,proto3" json:"gaps,omitempty"`       // to keep in place of those before; if unset, those stay
+	Notices       *Notices               `protobuf:"bytes,11,opt,name=notices,proto3" json:"notices,omitempty"` // to keep in place of those before; if unset, those stay
 	Lineage       *Lineage               `protobuf:"bytes,12,opt,name=lineage,proto3" json:"lineage,omitempty"` // of the run that fence names
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -307,9 +307,9 @@ func (x *Down) GetConfirm() uint64 {
 	return 0
 }
 
-func (x *Down) GetGaps() *Gaps {
+func (x *Down) GetNotices() *Notices {
 	if x != nil {
-		return x.Gaps
+		return x.Notices
 	}
 	return nil
 }
@@ -653,7 +653,7 @@ var File_session_proto protoreflect.FileDescriptor
 const file_session_proto_rawDesc = "" +
 	"\n" +
 	"\rsession.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\"\xd2\x02\n" +
+	"node.proto\"\xdc\x02\n" +
 	"\x02Up\x12\"\n" +
 	"\x05hello\x18\x01 \x01(\v2\f.kedge.HelloR\x05hello\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12'\n" +
@@ -662,12 +662,11 @@ const file_session_proto_rawDesc = "" +
 	"\x06report\x18\x05 \x01(\v2\r.kedge.ReportR\x06report\x12\x18\n" +
 	"\arecords\x18\x06 \x03(\x04R\arecords\x12\x14\n" +
 	"\x05fence\x18\a \x01(\x04R\x05fence\x12\x18\n" +
-	"\aconfirm\x18\b \x01(\x06R\aconfirm\x12\x1e\n" +
-	"\x04gaps\x18\t \x03(\v2\n" +
-	".kedge.GapR\x04gaps\x12(\n" +
+	"\aconfirm\x18\b \x01(\x06R\aconfirm\x12(\n" +
+	"\anotices\x18\t \x01(\v2\x0e.kedge.NoticesR\anotices\x12(\n" +
 	"\alineage\x18\n" +
 	" \x01(\v2\x0e.kedge.LineageR\alineage\x12\x16\n" +
-	"\x06answer\x18\v \x01(\bR\x06answer\"\xf7\x03\n" +
+	"\x06answer\x18\v \x01(\bR\x06answer\"\x80\x04\n" +
 	"\x04Down\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12!\n" +
 	"\fheartbeat_ms\x18\x02 \x01(\x03R\vheartbeatMs\x12\x15\n" +
@@ -684,8 +683,8 @@ const file_session_proto_rawDesc = "" +
 	"\x06forget\x18\b \x03(\x04R\x06forget\x12\x14\n" +
 	"\x05fence\x18\t \x01(\x04R\x05fence\x12\x18\n" +
 	"\aconfirm\x18\n" +
-	" \x01(\x06R\aconfirm\x12\x1f\n" +
-	"\x04gaps\x18\v \x01(\v2\v.kedge.GapsR\x04gaps\x12(\n" +
+	" \x01(\x06R\aconfirm\x12(\n" +
+	"\anotices\x18\v \x01(\v2\x0e.kedge.NoticesR\anotices\x12(\n" +
 	"\alineage\x18\f \x01(\v2\x0e.kedge.LineageR\alineage\"\xac\x01\n" +
 	"\aLineage\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x04R\x06origin\x12)\n" +
@@ -738,22 +737,21 @@ var file_session_proto_goTypes = []any{
 	(*Hello)(nil),        // 7: kedge.Hello
 	(*Record)(nil),       // 8: kedge.Record
 	(*Report)(nil),       // 9: kedge.Report
-	(*Gap)(nil),          // 10: kedge.Gap
+	(*Notices)(nil),      // 10: kedge.Notices
 	(*Orders)(nil),       // 11: kedge.Orders
-	(*Gaps)(nil),         // 12: kedge.Gaps
-	(*Choice)(nil),       // 13: kedge.Choice
+	(*Choice)(nil),       // 12: kedge.Choice
 }
 var file_session_proto_depIdxs = []int32{
 	7,  // 0: kedge.Up.hello:type_name -> kedge.Hello
 	8,  // 1: kedge.Up.offered:type_name -> kedge.Record
 	9,  // 2: kedge.Up.report:type_name -> kedge.Report
-	10, // 3: kedge.Up.gaps:type_name -> kedge.Gap
+	10, // 3: kedge.Up.notices:type_name -> kedge.Notices
 	2,  // 4: kedge.Up.lineage:type_name -> kedge.Lineage
 	11, // 5: kedge.Down.orders:type_name -> kedge.Orders
 	8,  // 6: kedge.Down.keep:type_name -> kedge.Record
-	12, // 7: kedge.Down.gaps:type_name -> kedge.Gaps
+	10, // 7: kedge.Down.notices:type_name -> kedge.Notices
 	2,  // 8: kedge.Down.lineage:type_name -> kedge.Lineage
-	13, // 9: kedge.Lineage.restored:type_name -> kedge.Choice
+	12, // 9: kedge.Lineage.restored:type_name -> kedge.Choice
 	3,  // 10: kedge.RaftPacket.from:type_name -> kedge.Voter
 	3,  // 11: kedge.RaftPacket.to:type_name -> kedge.Voter
 	3,  // 12: kedge.RaftSnapshot.voters:type_name -> kedge.Voter

@@ -43,8 +43,9 @@ type Status struct {
 	EventsAfter     uint64                 `protobuf:"varint,16,opt,name=events_after,json=eventsAfter,proto3" json:"events_after,omitempty"`               // the serial of the newest event that is no longer kept
 	VerifyBytesDone int64                  `protobuf:"varint,17,opt,name=verify_bytes_done,json=verifyBytesDone,proto3" json:"verify_bytes_done,omitempty"` // over all copies that open VERIFY commands read
 	VerifyBytes     int64                  `protobuf:"varint,18,opt,name=verify_bytes,json=verifyBytes,proto3" json:"verify_bytes,omitempty"`
-	Notice          *Notice                `protobuf:"bytes,19,opt,name=notice,proto3" json:"notice,omitempty"`   // added from the store by the command that asked
-	Refusal         string                 `protobuf:"bytes,20,opt,name=refusal,proto3" json:"refusal,omitempty"` // why a run that has ranks on the nodes may not begin
+	Notice          *Notice                `protobuf:"bytes,19,opt,name=notice,proto3" json:"notice,omitempty"`                                                // added from the store by the command that asked
+	Refusal         string                 `protobuf:"bytes,20,opt,name=refusal,proto3" json:"refusal,omitempty"`                                              // why a run that has ranks on the nodes may not begin
+	StoreFreeBytes  *int64                 `protobuf:"varint,30,opt,name=store_free_bytes,json=storeFreeBytes,proto3,oneof" json:"store_free_bytes,omitempty"` // added by the command that asked; unset if the store cannot tell
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -217,6 +218,13 @@ func (x *Status) GetRefusal() string {
 		return x.Refusal
 	}
 	return ""
+}
+
+func (x *Status) GetStoreFreeBytes() int64 {
+	if x != nil && x.StoreFreeBytes != nil {
+		return *x.StoreFreeBytes
+	}
+	return 0
 }
 
 // Notice is what `kedge run` last said of the job. It is kept in the store, so it outlasts the agents.
@@ -940,7 +948,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\"\xb7\x05\n" +
+	"node.proto\x1a\rlisting.proto\"\xfb\x05\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1e\n" +
@@ -964,7 +972,9 @@ const file_status_proto_rawDesc = "" +
 	"\x11verify_bytes_done\x18\x11 \x01(\x03R\x0fverifyBytesDone\x12!\n" +
 	"\fverify_bytes\x18\x12 \x01(\x03R\vverifyBytes\x12%\n" +
 	"\x06notice\x18\x13 \x01(\v2\r.kedge.NoticeR\x06notice\x12\x18\n" +
-	"\arefusal\x18\x14 \x01(\tR\arefusal\"q\n" +
+	"\arefusal\x18\x14 \x01(\tR\arefusal\x12-\n" +
+	"\x10store_free_bytes\x18\x1e \x01(\x03H\x00R\x0estoreFreeBytes\x88\x01\x01B\x13\n" +
+	"\x11_store_free_bytes\"q\n" +
 	"\x06Notice\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x17\n" +
@@ -1111,6 +1121,7 @@ func file_status_proto_init() {
 	file_record_proto_init()
 	file_node_proto_init()
 	file_listing_proto_init()
+	file_status_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -88,10 +88,8 @@ func (w *world) checkEntry(g *group, entry *pb.Entry) {
 		w.fact(id).logged = true
 		w.wentOnFrom(w.fact(id))
 	}
-	for _, gap := range entry.GetPassOver().GetGaps() {
-		if gap.After < gap.Before {
-			w.wentOnFrom(w.fact(gap.Before))
-		}
+	for _, gap := range entry.GetNotices().GetGaps() {
+		w.wentOnFrom(w.fact(gap.Before))
 	}
 	record := entry.GetCommit().GetRecord()
 	if record == nil {

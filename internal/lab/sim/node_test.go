@@ -25,14 +25,14 @@ type bundleCopy struct {
 type disk struct {
 	copies  map[uint64]bundleCopy
 	records map[uint64]*pb.Record
-	gaps    []*pb.Gap
+	notices *pb.Notices
 }
 
 func newDisk() disk { return disk{map[uint64]bundleCopy{}, map[uint64]*pb.Record{}, nil} }
 
 // afterPowerCut returns what a process would find on the disk.
 func (d disk) afterPowerCut() disk {
-	d = disk{maps.Clone(d.copies), maps.Clone(d.records), d.gaps}
+	d = disk{maps.Clone(d.copies), maps.Clone(d.records), d.notices}
 	maps.DeleteFunc(d.copies, func(_ uint64, c bundleCopy) bool { return !c.synced })
 	return d
 }
@@ -222,13 +222,13 @@ func (w *world) report(n *node) *pb.Up {
 	for _, p := range n.parts {
 		report.Runs = append(report.Runs, p.report())
 	}
-	return &pb.Up{Report: report, Records: slices.Sorted(maps.Keys(n.records)), Fence: n.fence, Confirm: n.confirm, Gaps: n.gaps}
+	return &pb.Up{Report: report, Records: slices.Sorted(maps.Keys(n.records)), Fence: n.fence, Confirm: n.confirm, Notices: n.notices}
 }
 
 // work does a little of everything that the node has been told to, one disk operation at a time.
 func (w *world) work(n *node) {
-	if gaps := n.down.Gaps; gaps != nil && w.rand.IntN(2) == 0 {
-		n.gaps = gaps.Gaps
+	if notices := n.down.Notices; notices != nil && w.rand.IntN(2) == 0 {
+		n.notices = notices
 	}
 	for _, record := range n.down.Keep {
 		if w.rand.IntN(2) == 0 {

@@ -38,20 +38,27 @@ func (w *world) wentOnFrom(by *fact) {
 	}
 }
 
-// checkWitnesses holds a leader's word that most nodes keep its gaps to what they told it.
+// checkWitnesses holds a leader's word that most nodes keep its notices to what they told it.
 func (w *world) checkWitnesses(l *leader) {
 	cat := l.group.cat
 	roster := catalog.Present(cat.Stored.Roster)
-	for _, gap := range cat.UnstoredGaps {
+	w.witnessed = append(w.witnessed, cat.Unstored.GetGaps()...)
+	var notices []*pb.Notices
+	for _, gap := range cat.Unstored.GetGaps() {
+		notices = append(notices, &pb.Notices{Gaps: []*pb.Gap{gap}})
+	}
+	for _, pin := range cat.Unstored.GetPins() {
+		notices = append(notices, &pb.Notices{Pins: []*pb.PinnedCall{pin}})
+	}
+	for _, notice := range notices {
 		count := 0
 		for n, up := range l.heard {
-			if catalog.HasGap(up.Gaps, gap) && slices.ContainsFunc(roster, func(m *pb.Member) bool { return m.Name == n.name }) {
+			if catalog.Lacking(up.Notices, notice).Len() == 0 && slices.ContainsFunc(roster, func(m *pb.Member) bool { return m.Name == n.name }) {
 				count++
 			}
 		}
-		w.witnessed = append(w.witnessed, gap)
 		if 2*count <= len(roster) {
-			w.violate("the gap before %d was left to %d of %d nodes", gap.Before, count, len(roster))
+			w.violate("%v was left to %d of %d nodes", notice, count, len(roster))
 		}
 	}
 }
@@ -85,7 +92,7 @@ func (w *world) checkNotBuried(l *leader, id uint64, what string) {
 	if f == nil || f.buriedBy == nil || !l.group.superseded.IsZero() {
 		return
 	}
-	known := covers(w.ledger().Gaps, id) || w.amnesia.Before(f.buriedBy.call.at) || l.domains(func(up *pb.Up) bool { return covers(up.Gaps, id) }) > 0
+	known := covers(w.ledger().Gaps, id) || w.amnesia.Before(f.buriedBy.call.at) || l.domains(func(up *pb.Up) bool { return covers(up.Notices.GetGaps(), id) }) > 0
 	if known {
 		w.violate("checkpoint %d was %s, though the job had gone on without it and saved %d", id, what, f.buriedBy.id)
 	}

@@ -1,0 +1,131 @@
+package catalog
+
+import (
+	"slices"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// keptNotices is how many gaps, and pins, below the floor are remembered. No restore goes
+// there, but a node may yet return with the record of a pin, which would be drained.
+const keptNotices = 1024
+
+// Lacking returns those of the notices that known lacks, each once.
+func Lacking(known *pb.Notices, notices ...*pb.Notices) *pb.Notices {
+	lacking := &pb.Notices{}
+	for _, n := range notices {
+		for _, g := range n.GetGaps() {
+			if !hasGap(known, g) && !hasGap(lacking, g) {
+				lacking.Gaps = append(lacking.Gaps, g)
+			}
+		}
+		for _, p := range n.GetPins() {
+			if !hasPin(known, p) && !hasPin(lacking, p) {
+				lacking.Pins = append(lacking.Pins, p)
+			}
+		}
+	}
+	return lacking
+}
+
+func hasGap(n *pb.Notices, g *pb.Gap) bool {
+	return slices.ContainsFunc(n.GetGaps(), func(other *pb.Gap) bool { return other.After == g.After && other.Before == g.Before })
+}
+
+func hasPin(n *pb.Notices, p *pb.PinnedCall) bool {
+	return slices.ContainsFunc(n.GetPins(), func(other *pb.PinnedCall) bool { return other.Id == p.Id })
+}
+
+// Unknown returns those of the notices that entry lacks, and that no reset has made moot.
+func Unknown(entry *pb.Ledger, notices ...*pb.Notices) *pb.Notices {
+	unknown := Lacking(nil, notices...)
+	if unknown.Len() > 0 {
+		unknown = Lacking(entry.Notices(), unknown)
+	}
+	unknown.Gaps = slices.DeleteFunc(unknown.Gaps, func(g *pb.Gap) bool { return g.Before <= entry.ResetAt })
+	unknown.Pins = slices.DeleteFunc(unknown.Pins, func(p *pb.PinnedCall) bool { return p.Id <= entry.ResetAt })
+	return unknown
+}
+
+// AddNotices puts in entry those of the notices that it lacks, and returns them.
+func AddNotices(entry *pb.Ledger, notices *pb.Notices) *pb.Notices {
+	added := Unknown(entry, notices)
+	entry.Gaps, entry.PinnedCalls = append(entry.Gaps, added.Gaps...), append(entry.PinnedCalls, added.Pins...)
+	return added
+}
+
+// attachNotices has a new record carry all that the job has passed over or pinned,
+// as far as the store log does not say so yet.
+func (c Catalog) attachNotices(record *pb.Record, branches bool) {
+	all := []*pb.Notices{c.Unstored}
+	for _, k := range c.Checkpoints {
+		if !k.Saved {
+			all = append(all, k.Record.Notices())
+		}
+	}
+	if branches && record.Parent+1 < record.Id {
+		all = append(all, &pb.Notices{Gaps: []*pb.Gap{{After: record.Parent, Before: record.Id}}})
+	}
+	if record.Pin {
+		all = append(all, pinOf(record))
+	}
+	unknown := Unknown(c.Stored, all...)
+	record.Gaps, record.PinnedCalls = unknown.Gaps, unknown.Pins
+}
+
+func pinOf(record *pb.Record) *pb.Notices {
+	return &pb.Notices{Pins: []*pb.PinnedCall{{Id: record.Id, RunId: record.RunId, Seq: record.Seq}}}
+}
+
+// MissingPins returns the pins of earlier epochs of which this one has seen no record.
+func (c Catalog) MissingPins() []*pb.PinnedCall {
+	return slices.DeleteFunc(c.Next.Notices().Pins, func(p *pb.PinnedCall) bool {
+		return p.RunId == "" || EpochOf(p.Id) >= c.Epoch() || c.Find(p.Id) != nil || slices.Contains(c.Collected, p.Id) ||
+			!c.Pinned(p.Id) && slices.Contains(c.Next.Unpinned, p.Id)
+	})
+}
+
+// takeNotice takes in notices for good.
+func (c Catalog) takeNotice(notices *pb.Notices) {
+	added := AddNotices(c.Next, notices)
+	if added.Len() == 0 {
+		return
+	}
+	c.Unstored, c.NextChanged, c.Unwitnessed = Lacking(nil, c.Unstored, added), true, true
+	for _, k := range c.Checkpoints {
+		k.PassedOver = k.PassedOver || InGap(added.Gaps, k.Record.Id)
+	}
+}
+
+// descendFrom takes in the notices of a record that its run is about to hear of.
+func (c Catalog) descendFrom(record *pb.Record) {
+	c.takeNotice(record.Notices())
+	if c.Unwitnessed && c.WithheldFrom == 0 && Unknown(c.Stored, record.Notices()).Len() > 0 {
+		c.WithheldFrom = record.Id
+	}
+}
+
+// Withheld reports whether nobody may hear of checkpoint id yet, because a later
+// epoch could still miss what it has passed over or pinned.
+func (c Catalog) Withheld(id uint64) bool { return c.WithheldFrom != 0 && id >= c.WithheldFrom }
+
+func (c Catalog) witnessed() { c.Unwitnessed, c.WithheldFrom = false, 0 }
+
+// InGap reports whether one of gaps passes over id.
+func InGap(gaps []*pb.Gap, id uint64) bool {
+	return slices.ContainsFunc(gaps, func(g *pb.Gap) bool { return g.After < id && id < g.Before })
+}
+
+// pruneNotices is called as the next store log entry is made. It keeps all that the store has yet to see.
+func (c Catalog) pruneNotices() {
+	all := c.Next.Notices()
+	gaps, pins := len(all.Gaps)-keptNotices, len(all.Pins)-keptNotices // to spare
+	c.Next.Gaps = slices.DeleteFunc(all.Gaps, func(g *pb.Gap) bool {
+		gaps--
+		return g.Before <= c.Next.ResetAt || gaps >= 0 && g.Before <= c.Next.Floor && !hasGap(c.Unstored, g)
+	})
+	c.Next.PinnedCalls = slices.DeleteFunc(all.Pins, func(p *pb.PinnedCall) bool {
+		pins--
+		return p.Id <= c.Next.ResetAt || pins >= 0 && p.Id <= c.Next.Floor && !hasPin(c.Unstored, p)
+	})
+}

@@ -1,0 +1,63 @@
+package coordinator
+
+import (
+	"time"
+
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// A checkpoint that passes others over, or is pinned, is withheld until every later epoch is sure
+// to learn of that: from the store log or, while the store is away, from the disks
+// of more than half of the roster, since that epoch waits for half of it.
+type noticeState struct {
+	unwitnessedSince time.Time
+	askingNodes      bool
+}
+
+// learnNotices takes in what earlier epochs passed over or pinned.
+func (c *Coordinator) learnNotices() {
+	var all []*pb.Notices
+	for _, n := range c.live {
+		if n.up.Notices.Len() > 0 {
+			all = append(all, n.up.Notices)
+		}
+	}
+	// A record alone may be of a commit that was given up, after which the job went on
+	// from what it names as passed over. Once it is whole, it is as good as saved.
+	for _, k := range c.cat.Checkpoints {
+		if k.Saved && !k.Manifest && !k.PassedOver && c.whole(k) {
+			all = append(all, k.Record.Notices())
+		}
+	}
+	if unknown := catalog.Unknown(c.cat.Next, all...); unknown.Len() > 0 {
+		c.log(&pb.Entry{Op: &pb.Entry_Notices{Notices: unknown}})
+	}
+}
+
+// witnessNotices turns to the nodes if the store fails or is slow. The store has a long
+// head start, since it alone outlives their disks and their allocation.
+func (c *Coordinator) witnessNotices() {
+	if !c.cat.Unwitnessed {
+		c.noticeState = noticeState{}
+		return
+	}
+	c.unwitnessedSince = earliest(c.unwitnessedSince, c.now)
+	if !c.askingNodes && (c.storeError != "" || c.since(c.unwitnessedSince) > 4*c.Pace().Lag) {
+		c.askingNodes = true
+	}
+	keepsAll := func(n *node) bool {
+		return n.live() && catalog.Lacking(n.up.Notices, c.cat.Unstored).Len() == 0
+	}
+	if c.askingNodes && c.mostOfRoster(keepsAll) {
+		c.log(&pb.Entry{Op: &pb.Entry_Witnessed{Witnessed: true}})
+	}
+}
+
+// noticesFor returns those that n is to keep, or nil for no change. It gives one up only once the store has it.
+func (c *Coordinator) noticesFor(n *node) *pb.Notices {
+	if c.cat.Unwitnessed && !c.askingNodes {
+		return nil
+	}
+	return catalog.Unknown(c.cat.Stored, n.up.Notices, c.cat.Unstored)
+}
