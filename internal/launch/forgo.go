@@ -32,7 +32,11 @@ func (s *supervisor) forgo() {
 		}
 	}
 	down := l.down(s.status)
-	if f.rebooting || len(dead) == 0 || len(down) > 0 && len(down) > len(l.sparesFor(down[0], nodes, false)) ||
+	if f.rebooting {
+		// They have had their one wait.
+		dead = slices.DeleteFunc(dead, func(name string) bool { return nodes[name].DownForMs < s.status.Settings.GetRestoreWaitMs() })
+	}
+	if len(dead) == 0 || len(down) > 0 && len(down) > len(l.sparesFor(down[0], nodes, false)) ||
 		slices.ContainsFunc(down, func(name string) bool { return !l.dead(nodes[name]) }) {
 		return
 	}

@@ -70,12 +70,13 @@ func (w *world) step(e *exit) {
 		w.log = append(w.log, e.Text)
 	}
 	for _, c := range d.commands {
-		if c.Verb == pb.Command_HALT {
+		switch c.Verb {
+		case pb.Command_HALT:
 			w.halts++
 			w.state.Run.Stop = true
-		} else if c.Verb == pb.Command_GIVE_UP {
+		case pb.Command_GIVE_UP:
 			w.forgone = c.AssumeDead
-		} else {
+		default:
 			w.staged = append(w.staged, c.Node+":"+ranks.String(c.Ranks))
 		}
 	}
