@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"runtime"
+	"runtime/metrics"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -47,6 +48,8 @@ const (
 	surveyLife = time.Minute
 	// leastDemandSpan is the least time over which a rank's demand is measured.
 	leastDemandSpan = 500 * time.Millisecond
+	// diskThreads wait for the disk, and keep their share of GOMAXPROCS until Go's monitor next gets a core.
+	diskThreads = 6
 	// slice lets a thread that wakes take a core from a rank at once, and not at the next tick.
 	slice = 100 * time.Microsecond
 )
@@ -105,29 +108,30 @@ func (s *Scheduler) Run(ctx context.Context, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	if err := affinity.AskForSlice(slice); err != nil {
-		log.Debug("cannot shorten the time slice", "error", err)
-	}
-	spread := newSpread(all)
+	spread, threads := newSpread(all), 0
 	for current := all; ctx.Err() == nil; {
 		ranks, state, demand := s.survey()
 		cores := chooseCores(all, ranks, state)
 		full := isFull(all, cores, len(ranks), demand)
-		if was := s.Full(); full != was {
-			s.meter.note(spread, was)
-		}
-		if !full {
-			s.spread.Store(nil)
-		}
-		if !slices.Equal(cores, current) {
-			if err := spread.confine(cores); err != nil {
-				log.Warn("cannot keep off the ranks' cores", "error", err)
+		if now := countThreads(); now != threads {
+			if threads = now; affinity.AskForSlice(slice) != nil {
+				log.Debug("cannot shorten the time slice")
 			}
-			runtime.SetDefaultGOMAXPROCS()
-			current = cores
 		}
-		if full {
-			s.spread.Store(spread)
+		if was := s.Full(); full != was || !slices.Equal(cores, current) {
+			s.meter.note(spread, was)
+			s.spread.Store(nil)
+			if !slices.Equal(cores, current) {
+				if err := spread.confine(cores); err != nil {
+					log.Warn("cannot keep off the ranks' cores", "error", err)
+				}
+			}
+			if current = cores; full {
+				s.spread.Store(spread)
+				runtime.GOMAXPROCS(len(all) + diskThreads)
+			} else {
+				runtime.SetDefaultGOMAXPROCS()
+			}
 		}
 		select {
 		case <-s.changed:
@@ -135,6 +139,12 @@ func (s *Scheduler) Run(ctx context.Context, log *slog.Logger) error {
 		}
 	}
 	return nil
+}
+
+func countThreads() int {
+	sample := []metrics.Sample{{Name: "/sched/threads/total:threads"}}
+	metrics.Read(sample)
+	return int(sample[0].Value.Uint64())
 }
 
 // survey returns the cores that each computing rank may use, and the bytes and the demand of all.

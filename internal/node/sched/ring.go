@@ -89,7 +89,7 @@ func (r *Ring) ready() bool {
 func (r *Ring) put(chunk []byte) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.s.Bursts() {
+	if !r.s.Full() {
 		r.free = append(r.free, chunk)
 		r.changed.Fire()
 		return

@@ -53,13 +53,6 @@ func New() *Scheduler {
 // Full reports whether the ranks leave the agent no core.
 func (s *Scheduler) Full() bool { return s.spread.Load() != nil }
 
-// thin leaves work at the pace of the disk and the store, spread over the cores but not gathered into bursts.
-// It saves a ring's worth of memory and a write of each drained bundle; see journal/bursts.md for what it costs.
-const thin = false
-
-// Bursts reports whether work should be gathered into bursts.
-func (s *Scheduler) Bursts() bool { return !thin && s.Full() }
-
 // Width returns how many workers a job should have: one for each core of a full node, and otherwise most.
 func (s *Scheduler) Width(most int) int {
 	if sp := s.spread.Load(); sp != nil {

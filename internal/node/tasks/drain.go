@@ -6,10 +6,12 @@ import (
 	"context"
 	"errors"
 	"io"
+	"unsafe"
 
 	"golang.org/x/time/rate"
 
 	"halyard.example/kedge/internal/node/holdings"
+	"halyard.example/kedge/internal/node/tier"
 )
 
 // sliceBytes is the step in which a drain is paced, and moved from core to core.
@@ -28,7 +30,7 @@ func (t *task) drain(ctx context.Context, key string) error {
 	if err := r.ReadIndex(ctx); err != nil {
 		return err
 	}
-	for whole := set.Sched.Bursts(); ; whole = false {
+	for whole := set.Sched.Full(); ; whole = false {
 		p, err := set.startPack(ctx, r, whole)
 		if err != nil {
 			return err
@@ -87,8 +89,13 @@ type upload struct {
 func (u *upload) Read(b []byte) (n int, err error) {
 	t := u.task
 	t.set.Sched.Hop(sliceBytes)
+	most, into, paced := sliceBytes, u.scratch, t.limiter.Limit() != rate.Inf
 	if len(u.rest) == 0 {
-		if u.rest, u.covered, err = u.spool.next(u.ctx, u.blocks, u.scratch); err != nil {
+		// A store that writes whole blocks itself gets them from the disk with no copy.
+		if len(b) >= blockBytes && uintptr(unsafe.Pointer(&b[0]))%tier.Block == 0 && u.spool.file != nil && !paced {
+			most, into = blockBytes, b
+		}
+		if u.rest, u.covered, err = u.spool.next(u.ctx, u.blocks, into); err != nil {
 			if err != io.EOF { //nolint:errorlint // it is never wrapped
 				u.failure = err
 			}
@@ -96,15 +103,18 @@ func (u *upload) Read(b []byte) (n int, err error) {
 		}
 		u.blocks++
 	}
-	n = min(len(b), len(u.rest), sliceBytes)
-	if t.limiter.Limit() != rate.Inf {
+	n = min(len(b), len(u.rest), most)
+	if paced {
 		if err := t.limiter.WaitN(u.ctx, n); err != nil {
 			return 0, err
 		}
 	}
 	// The leader sees progress within a block too.
 	t.drained.Add(max(0, u.covered-t.drained.Load()) * int64(n) / int64(len(u.rest)))
-	u.rest = u.rest[copy(b[:n], u.rest):]
+	if n > 0 && &b[0] != &u.rest[0] {
+		copy(b, u.rest[:n])
+	}
+	u.rest = u.rest[n:]
 	u.sent += int64(n)
 	t.set.storeWritten.Add(int64(n))
 	return n, nil

@@ -154,7 +154,7 @@ func (set *Set) packEarly(ids []uint64) {
 	}
 	for _, id := range ids {
 		// With a core to spare, compressing as the drain goes costs nothing, and spares the disk.
-		if b := set.held.Describe(id); set.early[id] == nil && b != nil && set.Sched.Bursts() && !set.drains(id) {
+		if b := set.held.Describe(id); set.early[id] == nil && b != nil && set.Sched.Full() && !set.drains(id) {
 			ctx, cancel := context.WithCancel(set.Life)
 			e := &early{cancel: cancel, started: make(chan struct{})}
 			set.early[id] = e

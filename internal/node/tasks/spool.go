@@ -130,7 +130,8 @@ func (s *spool) end(failure error) {
 	s.update(func() { s.err = cmp.Or(s.err, failure, io.EOF) })
 }
 
-// next returns the verified block n, after which the earlier ones are gone. A file's is read into scratch.
+// next returns the verified block n, after which the earlier ones are gone. A file's is read into scratch,
+// which is aligned and has room for a whole block.
 func (s *spool) next(ctx context.Context, n int, scratch []byte) (data []byte, covered int64, err error) {
 	s.update(func() { s.taken = n })
 	var b *block
