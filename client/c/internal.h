@@ -286,7 +286,7 @@ int kdg_plan(kedge_t *k, unsigned flags, struct span **spans, size_t *count);
 /* safety.c */
 bool kdg_cow_is_safe(struct range **private_memory, size_t *count, char why[REASON_BYTES]);
 
-/* The functions from here to helper.c need the lock. */
+/* The functions from here to guard.c need the lock. */
 
 /* notice.c */
 bool kdg_take_ticket(kedge_t *k, struct snapshot *s, const struct message *begin, int *table_fd);

@@ -28,7 +28,7 @@ enum kind {
   WAIT,      /* seq, durable, timeout in ns or -1 -> ID, step */
   PROBE,     /* bytes of the first snapshot, if there is no checkpoint -> ID, step, the saved number of ranks */
              /* if that is another; text is a note; {table} */
-  STAGE,     /* bytes wanted -> buffer ID, bytes, bytes verified, {buffer} */
+  FETCH,     /* bytes wanted -> buffer ID, bytes, bytes verified, {buffer} */
   RESTORED,  /* code and text are the rank's failure -> whether any rank was resharded */
   CANCEL,    /* no reply */
   BYE,       /* the agent hangs up */
@@ -45,8 +45,8 @@ enum kind {
   ENDED      /* rank: the table's phase is final */
 };
 
-/* A request between PROBE and STAGE, for other blocks than the rank saved. {A file with each region's
- * size, name and description, each ended by a NUL} -> bytes to stage, {a file of 64-bit words}. For each
+/* A request between PROBE and FETCH, for other blocks than the rank saved. {A file with each region's
+ * size, name and description, each ended by a NUL} -> bytes to fetch, {a file of 64-bit words}. For each
  * region in turn, the words are its offset in the buffer, its uncovered cells and its number of patches. Each
  * patch follows: its offset in the region, its run of bytes, its number of levels, and their counts and spacings. */
 enum { RESHARD = 32 };

@@ -80,12 +80,12 @@ static int copy_regions(kedge_t *k, struct words *w, struct mapping *buffer) {
   return w->malformed ? kdg_fail(k, KEDGE_ESYSTEM, "the agent sent a malformed list of cells; use one version of Kedge for both") : KEDGE_OK;
 }
 
-static int take_cells(kedge_t *k, int patches, const struct message *staged, int buffer_fd) {
+static int take_cells(kedge_t *k, int patches, const struct message *fetched, int buffer_fd) {
   struct stat info;
   const uint64_t *words = fstat(patches, &info) ? MAP_FAILED : mmap(NULL, (size_t)info.st_size, PROT_READ, MAP_SHARED, patches, 0);
   if (words == MAP_FAILED) return kdg_fail_errno(k, "map the list of cells");
   kdg_lock(k);
-  struct mapping *buffer = kdg_map(k, staged, buffer_fd);
+  struct mapping *buffer = kdg_map(k, fetched, buffer_fd);
   int code = buffer ? copy_regions(k, &(struct words){words, words + (size_t)info.st_size / sizeof *words, false}, buffer)
                     : kdg_fail_errno(k, "map the restored blocks");
   kdg_unlock(k);
@@ -101,7 +101,7 @@ int kdg_reshard(kedge_t *k, bool *ended) {
   if (!code) {
     code = kdg_tell(k, &m, &wanted, 1);
     if (!code) code = kdg_await(k, &m, &patches, NEVER);
-    m = (struct message){.kind = STAGE, .arg = {m.arg[0]}};
+    m = (struct message){.kind = FETCH, .arg = {m.arg[0]}};
     if (!code) code = kdg_ask(k, &m, &buffer, NEVER);
     *ended = code;
   }

@@ -100,7 +100,7 @@ static int match_regions(kedge_t *k) {
                   unprotected.count ? ". It has these, which are not protected: " : "", unprotected.text);
 }
 
-/* Restores of one checkpoint add up, so that a program can restore in stages. */
+/* Restores of one checkpoint add up, so that a program can restore in several steps. */
 static int note_unfilled(kedge_t *k) {
   if (k->restored_id == k->saved_info.id) return KEDGE_OK;
   kdg_free_items(&k->unfilled);
@@ -136,7 +136,7 @@ int kdg_check_filled(kedge_t *k) {
 }
 
 /* The shard as far as the agent has verified it. The rank copies that part while the rest arrives. */
-struct staged {
+struct fetched {
   struct message reply;
   int fd;
   uint64_t verified;
@@ -146,17 +146,17 @@ struct staged {
 /* Enough to make the round trip cheap. */
 #define STRIDE (8 * (uint64_t)CHUNK)
 
-static int stage(kedge_t *k, struct staged *s, uint64_t want) {
+static int fetch(kedge_t *k, struct fetched *s, uint64_t want) {
   kdg_close(&s->fd);
-  s->reply = (struct message){.kind = STAGE, .arg = {kdg_min(want, k->saved.table->bytes)}};
+  s->reply = (struct message){.kind = FETCH, .arg = {kdg_min(want, k->saved.table->bytes)}};
   int code = kdg_ask(k, &s->reply, &s->fd, NEVER);
   s->verified = s->reply.arg[2];
   s->ended = code != KEDGE_OK;
-  if (!code && s->reply.arg[1] < k->saved.table->bytes) return kdg_fail(k, KEDGE_ESYSTEM, "the agent staged too few bytes; use one version of Kedge for both");
+  if (!code && s->reply.arg[1] < k->saved.table->bytes) return kdg_fail(k, KEDGE_ESYSTEM, "the agent fetched too few bytes; use one version of Kedge for both");
   return code;
 }
 
-static int unpack_files(kedge_t *k, struct staged *s) {
+static int unpack_files(kedge_t *k, struct fetched *s) {
   kdg_lock(k);
   struct mapping *buffer = kdg_map(k, &s->reply, s->fd);
   int code = buffer ? kdg_restore_files(k, buffer) : kdg_fail_errno(k, "map the restored shard");
@@ -164,10 +164,10 @@ static int unpack_files(kedge_t *k, struct staged *s) {
   return code;
 }
 
-static int unpack_region(kedge_t *k, struct staged *s, const struct item *r, uint64_t offset) {
+static int unpack_region(kedge_t *k, struct fetched *s, const struct item *r, uint64_t offset) {
   int code = KEDGE_OK;
   for (uint64_t at = offset, end = offset + r->bytes; !code && at < end;) {
-    if (s->verified <= at && (code = stage(k, s, at + STRIDE))) break;
+    if (s->verified <= at && (code = fetch(k, s, at + STRIDE))) break;
     uint64_t bytes = kdg_min(end, s->verified) - at;
     kdg_lock(k);
     struct mapping *buffer = kdg_map(k, &s->reply, s->fd);
@@ -184,27 +184,27 @@ static int unpack_region(kedge_t *k, struct staged *s, const struct item *r, uin
 }
 
 /* The files come first, so that one that cannot be written leaves the regions as they were. */
-static int unpack(kedge_t *k, struct staged *s) {
+static int unpack(kedge_t *k, struct fetched *s) {
   uint64_t all = k->saved.table->bytes, first = STRIDE;
   for (size_t i = 0; i < k->saved.table->entries; i++)
     if (k->saved.entries[i].is_file) first = all;
-  int code = stage(k, s, first);
+  int code = fetch(k, s, first);
   if (!code) code = unpack_files(k, s);
   /* In the saved order, which is how the bytes arrive. */
   for (const struct item *saved = k->saved_items.at; !code && saved < k->saved_items.at + k->saved_items.count; saved++) {
     const struct item *region = kdg_find(&k->regions, saved->name);
     if (region) code = unpack_region(k, s, region, saved->offset);
   }
-  return code || s->verified == all ? code : stage(k, s, all);
+  return code || s->verified == all ? code : fetch(k, s, all);
 }
 
 /* Fills the regions from the shard that this rank saved. */
 static int take_own_shard(kedge_t *k, bool *ended) {
-  struct staged staged = {.fd = -1};
+  struct fetched fetched = {.fd = -1};
   int code = match_regions(k);
-  if (!code) code = unpack(k, &staged);
-  kdg_close(&staged.fd);
-  *ended = staged.ended;
+  if (!code) code = unpack(k, &fetched);
+  kdg_close(&fetched.fd);
+  *ended = fetched.ended;
   return code;
 }
 

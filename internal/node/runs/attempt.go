@@ -15,9 +15,6 @@ import (
 	"halyard.example/kedge/internal/node/tier"
 )
 
-// returnGrace is how long an attempt waits for a rank that lost its connection.
-const returnGrace = 2 * time.Second
-
 // attempt is this node's part of the nth checkpoint call of a run.
 type attempt struct {
 	run           *run

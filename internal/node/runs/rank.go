@@ -19,12 +19,6 @@ import (
 )
 
 const (
-	// roomGrace is how long a checkpoint call waits for a buffer or a file that is being let go.
-	roomGrace = 50 * time.Millisecond
-	// allocationGrace is how long it waits for a new buffer's pages. The rest are allocated during the copy.
-	allocationGrace = 50 * time.Millisecond
-	// probeGrace is how long after a rank has protected its regions it is expected to probe.
-	probeGrace = 100 * time.Millisecond
 	// maxOpenAttempts keeps a job that checkpoints faster than it can be saved from queueing without end.
 	maxOpenAttempts = 8
 )

@@ -20,8 +20,6 @@ import (
 )
 
 const (
-	// wishGrace is how long a rank's wish waits for those of the node's other ranks, so that a chunk is read once for all.
-	wishGrace = time.Second
 	// bundlesAtOnce is how many bundles a node takes cells from at a time, and cellWorkers is shared among them.
 	bundlesAtOnce, cellWorkers = 4, 8
 )

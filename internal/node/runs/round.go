@@ -21,9 +21,6 @@ import (
 // roundShift is where a round's number has the rank's checkpoint calls.
 const roundShift = 20
 
-// choiceGrace is the longest that second copies wait for a choice, which takes a few syncs.
-const choiceGrace = 250 * time.Millisecond
-
 // round is one choice of checkpoint, for the ranks here.
 type round struct {
 	run      *run
@@ -39,16 +36,16 @@ type round struct {
 	resharding resharding
 }
 
-// recovery is one rank's part in a round. Its shard is staged in the background from the probe on.
+// recovery is one rank's part in a round. Its shard is prefetched in the background from the probe on.
 type recovery struct {
 	round  *round
-	cancel context.CancelFunc // nil until staging starts
+	cancel context.CancelFunc // nil until the prefetch starts
 	shard  *bundle.Shard      // once the index is read
 	buffer *tier.Buffer       // once there is one, until the rank has copied it
 	front  front
 	err    error
 	wished bool   // for other blocks than the rank saved
-	ended  bool   // the staging has
+	ended  bool   // the prefetch has
 	copied func() // set once the rank has begun to copy; it ends the restore's precedence
 }
 
@@ -71,7 +68,7 @@ func (rs *recovery) release() {
 	}
 }
 
-// stop ends the staging, and lets go of what it holds.
+// stop ends the prefetch, and lets go of what it holds.
 func (rs *recovery) stop() {
 	if rs.cancel != nil {
 		rs.cancel()
@@ -215,7 +212,7 @@ func (k *rank) Probe(ctx context.Context) (info snapshot.Info, _ []snapshot.Regi
 			rd = rs.round
 		}
 		if source := rd.source(k.id); source != nil && rs.cancel == nil && rd.verdict() == nil {
-			k.startStaging(source)
+			k.startPrefetch(source)
 		}
 		return rd.verdict() != nil || rd.choice != nil && rd.choice.Id == 0 || rd.otherSize() != 0 || rs.shard != nil || rs.err != nil
 	})

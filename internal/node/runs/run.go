@@ -17,8 +17,6 @@ import (
 const (
 	// rememberedAttempts is how many outcomes, and skips unknown to the leader, a run keeps.
 	rememberedAttempts = 256
-	// deathNotice is how long a run whose ranks died stays in the report, so that the leader hears of it.
-	deathNotice = 10 * time.Second
 )
 
 // run is this node's part of one launch of the job.

@@ -25,7 +25,7 @@ const (
 	kindSkip
 	kindWait
 	kindProbe
-	kindStage
+	kindFetch
 	kindRestored
 	kindCancel
 	kindBye

@@ -14,10 +14,14 @@ import (
 )
 
 const (
+	// helloTimeout drops a connection that never says which rank it is.
 	helloTimeout = time.Minute
-	heartbeat    = time.Second
+	// heartbeat is well within the 30 s of silence after which a rank gives its agent up.
+	heartbeat = time.Second
 	// A wait of no time is a poll, which should still get the host's answer.
 	leastWait = time.Millisecond
+	// captureGrace is the longest that a checkpoint call waits for the last one's end to be noticed.
+	captureGrace = 20 * time.Millisecond
 )
 
 // session is one rank's connection. One goroutine answers its requests in order.
@@ -32,7 +36,7 @@ type session struct {
 
 	captures []*capture // that may still be undecided
 	layout   *layout    // of the latest
-	unstage  func()
+	letGo    func()
 }
 
 // request is a message, and a context that ends when the rank stops waiting for it.
@@ -45,7 +49,7 @@ func (s *server) converse(ctx context.Context, conn *net.UnixConn) {
 	defer conn.Close()
 	// A close alone is not seen while a child that is being started holds a copy of the socket.
 	defer conn.CloseWrite() //nolint:errcheck // the rank may have gone
-	ss := &session{server: s, alive: ctx, conn: conn, ended: make(chan struct{}, 1), unstage: func() {}}
+	ss := &session{server: s, alive: ctx, conn: conn, ended: make(chan struct{}, 1), letGo: func() {}}
 	// Reads end at once, and writes to a frozen rank too. The rank itself sees
 	// the end only after its captures are decided.
 	defer context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Now()) })()
@@ -131,7 +135,7 @@ func (s *session) run() {
 	disconnect()
 	s.side.Close()
 	<-sideDone
-	s.unstage()
+	s.letGo()
 	for _, c := range s.captures {
 		<-c.decided
 	}
@@ -184,8 +188,8 @@ func (s *session) stayBusy(id uint64) (stop func()) {
 }
 
 func (s *session) answer(connected context.Context, r request) {
-	s.unstage()
-	s.unstage = func() {}
+	s.letGo()
+	s.letGo = func() {}
 	defer s.stayBusy(r.id)()
 	var err error
 	switch r.kind {
@@ -197,8 +201,8 @@ func (s *session) answer(connected context.Context, r request) {
 		err = s.wait(r)
 	case kindProbe:
 		err = s.probe(r)
-	case kindStage:
-		err = s.stage(r)
+	case kindFetch:
+		err = s.fetch(r)
 	case kindRestored:
 		err = s.restored(r)
 	case kindReshard:
@@ -282,7 +286,7 @@ func (s *session) awaitCaptures() {
 		if len(c.files) == 0 {
 			select {
 			case <-c.decided:
-			case <-time.After(20 * time.Millisecond):
+			case <-time.After(captureGrace):
 			}
 		}
 		return isClosed(c.decided)
@@ -339,11 +343,11 @@ func (s *session) probe(r request) error {
 	return nil
 }
 
-// stage holds the shard until the rank's next message, by which it has been copied.
-func (s *session) stage(r request) error {
+// fetch holds the shard until the rank's next message, by which it has been copied.
+func (s *session) fetch(r request) error {
 	buffer, verified, release, err := s.rank.Stage(r.ctx, int64(min(r.arg[0], maxBytes)))
 	if err == nil {
-		s.unstage = release
+		s.letGo = release
 		sendBuffer(s.conn, message{kind: kindReply, id: r.id, arg: [4]uint64{2: uint64(verified)}}, buffer)
 	}
 	return err

@@ -46,7 +46,7 @@ func (f *front) reach(want int64) int64 {
 	return f.bytes()
 }
 
-func (k *rank) startStaging(source *pb.Source) {
+func (k *rank) startPrefetch(source *pb.Source) {
 	host, rs := k.host, k.restore
 	rd := rs.round
 	id := source.Bundle.Id
@@ -71,7 +71,7 @@ func (k *rank) startStaging(source *pb.Source) {
 	go func() {
 		defer end()
 		defer reader.Close()
-		err := k.stage(ctx, rs, reader)
+		err := k.prefetch(ctx, rs, reader)
 		host.Lock()
 		defer host.Unlock()
 		rs.ended = true
@@ -83,7 +83,7 @@ func (k *rank) startStaging(source *pb.Source) {
 	}()
 }
 
-func (k *rank) stage(ctx context.Context, rs *recovery, r *restore.Reader) error {
+func (k *rank) prefetch(ctx context.Context, rs *recovery, r *restore.Reader) error {
 	host := k.host
 	shard, err := r.Shard(ctx, k.id)
 	if err != nil {
@@ -103,7 +103,7 @@ func (k *rank) stage(ctx context.Context, rs *recovery, r *restore.Reader) error
 			return nil
 		},
 		Verified: func(ref bundle.Ref, _ []byte) error {
-			// The last bytes are given only when the staging has ended, which wakes the rank.
+			// The last bytes are given only when the prefetch has ended, which wakes the rank.
 			if int(ref.Chunk)+1 < len(shard.Hashes) && rs.front.add(ref.Chunk) {
 				k.restoreNews.Fire()
 			}
