@@ -23,6 +23,7 @@ type job struct {
 	saver     string
 	intervals int
 	build     int
+	agent     int // its process ID, if the time that it takes from ranks is to be told apart
 	env       []string
 	see       func(name string) error // is told of each figure as it comes
 }
@@ -36,7 +37,7 @@ func (n *node) launch(ctx context.Context, j job) (samples, error) {
 	for name, value := range map[string]any{
 		"NODE": n.index, "CHILDREN": n.children(), "FIRST_RANK": n.ranksBefore(n.index), "SIZE": n.ranks(), "BYTES": n.bytes,
 		"SAVER": j.saver, "STEP_S": j.step.Seconds(), "SLICE": j.slice, "MEMORY_BOUND": map[string]int{"memory": 1}[j.work],
-		"INTERVALS": j.intervals, "INTERVAL_STEPS": int(n.interval / j.step),
+		"AGENT": j.agent, "INTERVALS": j.intervals, "INTERVAL_STEPS": int(n.interval / j.step),
 	} {
 		cmd.Env = append(cmd.Env, fmt.Sprint("BENCH_", name, "=", value))
 	}
@@ -86,8 +87,9 @@ func (n *node) launch(ctx context.Context, j job) (samples, error) {
 	stolen, err := n.sum((after.Steal - before.Steal) / (after.User + after.System - before.User - before.System))
 	seen["stolen"] = []float64{stolen / float64(n.allNodes())}
 	if n.index == 0 {
-		fmt.Fprintf(os.Stderr, "%s %s, build %d, %.2f%% stolen: intervals %.3f, slowest steps %.3f, taken from cores %.3f, paused %.3f s\n",
-			time.Now().Format(time.TimeOnly), j.saver, j.build, 100*seen.mean("stolen"), seen["interval"], seen["stepping"], seen["taken"], seen["pause"])
+		fmt.Fprintf(os.Stderr, "%s %s, build %d, %.2f%% stolen: intervals %.3f, slowest steps %.3f, taken from cores %.3f, by agents %.3f and later %.3f, paused %.3f s\n",
+			time.Now().Format(time.TimeOnly), j.saver, j.build, 100*seen.mean("stolen"), seen["interval"], seen["stepping"], seen["taken"],
+			seen["agent_early"], seen["agent_late"], seen["pause"])
 	}
 	return seen, err
 }

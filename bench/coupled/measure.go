@@ -133,6 +133,7 @@ func (c *cluster) save(ctx context.Context, l load, intervals int) (samples, err
 // watch launches a job, and adds what all agents and the store did while it was timed.
 func (c *cluster) watch(ctx context.Context, j job) (samples, error) {
 	var seconds, peak, written float64
+	j.agent = c.agent.Process.Pid
 	j.see = func(name string) error {
 		sign := map[string]float64{"start": -1, "end": 1}[name]
 		if sign == 0 {

@@ -18,6 +18,8 @@ const (
 	drainRow     = "- drain"
 	stepsRow     = "Lost to longer steps, not barriers, %"
 	takenRow     = "Taken from the ranks' cores, %"
+	agentsRow    = "By pauses and agents, at most, % of the work"
+	lateRow      = "- after an interval's first fifth"
 	stolenRow    = "Stolen by the hypervisor, %"
 	savedRow     = "Time to saved, ms"
 	skipsRow     = "Skipped checkpoints"
@@ -30,7 +32,7 @@ const (
 )
 
 var rowOrder = []string{
-	lostRow, idleRow, pauseRow, saveRow, drainRow, takenRow, stepsRow, stolenRow,
+	lostRow, idleRow, pauseRow, saveRow, drainRow, takenRow, agentsRow, lateRow, stepsRow, stolenRow,
 	savedRow, skipsRow, restoreRow, processorRow, undrainedRow, idleCoreRow, memoryRow, storeRow,
 }
 
@@ -72,6 +74,8 @@ func (o *options) buildFigures(r round, b buildRound) map[string]float64 {
 		processorRow: perGiB(b.whole), memoryRow: b.whole.mean("agent_bytes") / state,
 		storeRow: 100 * b.whole.mean("store_bytes") / seconds(b.whole) / o.storeRate(),
 	}
+	f[lateRow] = 100 * b.whole.mean("agent_late") / o.interval.Seconds()
+	f[agentsRow] = f[lateRow] + 100*b.whole.mean("agent_early")/o.interval.Seconds()
 	if saved := b.whole["saved"]; len(saved) > 0 {
 		f[savedRow] = 1e3 * table.Median(saved)
 	}

@@ -24,6 +24,7 @@ static struct { uint64_t step, rewritten; } progress;
 static size_t slice;
 static double step_s;
 static bool memory_bound;
+static pid_t agent;
 
 static double seconds(clockid_t clock) {
   struct timespec t;
@@ -119,29 +120,53 @@ static double kept_waiting(void) {
   return more;
 }
 
-/* Each step loses what its worst rank lost. */
-static void report_waits(const double *waits, long intervals, long steps) {
+/* The processor time that the node's agent, if there is one, has used since the last call. */
+static double agent_worked(void) {
+  static double before;
+  clockid_t clock;
+  if (!agent) return 0;
+  require(clock_getcpuclockid(agent, &clock) == 0, "the agent has gone");
+  double total = seconds(clock), more = total - before;
+  before = total;
+  return more;
+}
+
+/* The time in a step in which a rank could not work, and the most of it that can be the agent's doing. */
+struct wait { double all, agent; };
+
+static struct wait waited(double pause) {
+  double all = kept_waiting(), worked = agent_worked();
+  return (struct wait){pause + all, pause + (all < worked ? all : worked)};
+}
+
+/* Each step loses what its worst rank lost. The first fifth of an interval holds the save. */
+static void report_waits(const struct wait *waits, long intervals, long steps) {
   for (long interval = 0; interval < intervals; interval++) {
-    double sum = 0;
-    for (long step = 0; step < steps; step++) sum += team_max(*waits++);
-    report("taken", sum);
+    double all = 0, early = 0, late = 0;
+    for (long step = 0; step < steps; step++, waits++) {
+      all += team_max(waits->all);
+      *(step < steps / 5 ? &early : &late) += team_max(waits->agent);
+    }
+    report("taken", all);
+    report("agent_early", early);
+    report("agent_late", late);
   }
 }
 
-/* An interval is a checkpoint and then so many steps. For each, waits gets the time in which the rank could not work. */
-static void run_interval(long steps, double *waits) {
+/* An interval is a checkpoint and then so many steps. */
+static void run_interval(long steps, struct wait *waits) {
   kedge_status_t status = {0};
   int64_t taken = (int64_t)progress.step;
   double start = now();
   checkpoint(0);
   double pause = now() - start, saved = 0, stepping = 0;
-  kept_waiting();
+  waited(0);
   report("checkpoint", (double)taken);
   for (long step = 0; step < steps; step++) {
     double began = now();
     advance();
     stepping += team_max(now() - began);
-    waits[step] = kept_waiting() + (step ? 0 : pause);
+    waits[step] = waited(step ? 0 : pause);
     if (kedge && !saved && kedge_status(kedge, &status) == KEDGE_OK && status.saved.step == taken) saved = now() - start;
   }
   report("interval", now() - start);
@@ -155,6 +180,7 @@ int main(void) {
   me = team_start();
   count = (size_t)(number("BYTES") * uneven_share(me.rank) / 8 / FIELDS) * FIELDS;
   step_s = number("STEP_S"), slice = (size_t)number("SLICE"), memory_bound = number("MEMORY_BOUND");
+  agent = (pid_t)number("AGENT");
   words = allocate();
   for (size_t i = 0; i < count; i++) words[i] = expected(i);
   if (!strcmp(setting("SAVER"), "copy")) copy = allocate();
@@ -164,7 +190,7 @@ int main(void) {
   if (intervals) warm_up();
   for (long step = 0; intervals && step < steps / 5; step++) advance(), team_max(0);
 
-  double *waits = calloc((size_t)(intervals * steps + 1), sizeof *waits);
+  struct wait *waits = calloc((size_t)(intervals * steps + 1), sizeof *waits);
   require(waits, "out of memory");
   report("start", start_together());
   for (long interval = 0; interval < intervals; interval++) run_interval(steps, waits + interval * steps);
