@@ -130,6 +130,13 @@ bool placed_note(uint64_t token, enum placement placement, bool overwrites);
 /* Of token, or with 0 of whichever came last. */
 bool placed_read(uint64_t token, enum placement *placement);
 
+/* opened.c: all but the last are collective. */
+
+/* From now on, notes when d's files are opened at their own paths. */
+void opened_watch(const struct dataset *d);
+bool opened_any(void);
+void opened_forget(void);
+
 /* restart.c: collective. */
 
 /* With publish, the checkpoint is put at its own paths at once. current is SCR_CURRENT, or NULL. */

@@ -20,6 +20,7 @@ static struct {
   struct dataset offered, newest;
   enum condition condition; /* of offered */
   bool declared;            /* the program or its settings say that it reads the own paths */
+  bool watched;             /* offered was loaded before the program could open it */
   int64_t number;           /* of the latest dataset */
   uint64_t token;           /* the same */
 } restart;
@@ -51,7 +52,10 @@ static bool load_newest(void) {
   restart.stage = code == KEDGE_NONE ? OVER : restart.condition == OVERWRITTEN ? REJECTED : OFFERED;
   restart.number = d->number;
   restart_note_newest(d);
-  return restart.stage != OFFERED || restart.condition != EDITED || publish_offered() || fail();
+  if (restart.stage != OFFERED) return true;
+  if (restart.condition == EDITED && !publish_offered()) return fail();
+  opened_watch(d);
+  return true;
 }
 
 /* Only the user vouches for these files. */
@@ -158,17 +162,18 @@ bool restart_from(const char *name) {
   return restart.declared = load_named(name) && restart.stage == OFFERED && (publish_offered() || fail());
 }
 
-/* Whether a program that makes no restart calls can have read the checkpoint by itself. */
-static bool could_read_own_paths(void) {
+/* Whether a program that completes no restart has read the checkpoint by itself. One that SCR_Init
+ * did not load was named by the user, or was written by the first release, and nobody watched it. */
+static bool has_read_own_paths(void) {
   if (restart.declared) return true;
-  return restart.condition != ABSENT && (restart.asked || !restart.offered.asked);
+  return restart.condition != ABSENT && (restart.asked || !restart.offered.asked) && (!restart.watched || opened_any());
 }
 
 const char *restart_refusal(bool checkpointing) {
   /* Output may come before the restart. */
   if (!checkpointing && !restart.refused && (restart.stage == NOT_LOADED || restart.stage == OFFERED)) return NULL;
   restart_load();
-  if (restart.stage == OVER || dropin_may_replace() || (restart.stage == OFFERED && could_read_own_paths())) {
+  if (restart.stage == OVER || dropin_may_replace() || (restart.stage == OFFERED && has_read_own_paths())) {
     restart.stage = OVER;
     return NULL;
   }
@@ -217,7 +222,14 @@ bool restart_open(const char *current, bool publish) {
   if (code == KEDGE_NONE && !current && !dropin_may_replace() && !dropin_everywhere(prefix_is_new())) return false;
   restart.number = info.step;
   /* The program may open its files with no further call, so they must not be half moved. */
-  return publish ? load_usable() : last != PLACING || restart_load();
+  if (publish) return load_usable();
+  restart.watched = last != NOT_PLACED && !current && !dropin_may_replace();
+  if (last == PLACING) return restart_load();
+  if (restart.watched) restart_load(); /* the call that needs the checkpoint reports a failure */
+  return true;
 }
 
-void restart_close(void) { dataset_clear(&restart.offered); }
+void restart_close(void) {
+  opened_forget();
+  dataset_clear(&restart.offered);
+}

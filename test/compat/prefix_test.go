@@ -67,8 +67,10 @@ func TestSCRLosesNoWork(t *testing.T) {
 			j.count(1, "0 fixed")
 		},
 		"a program that opens its restart by itself goes on": func(t *testing.T, j *job) {
-			j.count(0, "2 unasked")
-			require.NotContains(t, j.count(0, "1 unasked"), "failed")
+			j.count(0, "2 fixed direct")
+			require.NotContains(t, j.count(2, "1 fixed direct"), "failed")
+			require.Contains(t, j.count(0, "1 fixed unasked"), "KEDGE_REPLACE=", "but not if it opens nothing")
+			j.count(3, "0 fixed direct")
 		},
 		"a campaign in the prefix is continued or left alone": func(t *testing.T, j *job) {
 			j.write(".scr/index.scr", "")

@@ -7,6 +7,7 @@
  *   unasked  it does not restart                     reject   rank 1 rejects the first offer
  *   tear     it dies inside its last checkpoint      quit     it exits without SCR_Finalize
  *   stall    it dies as its last checkpoint's files move to their own paths
+ *   direct   it opens fixed paths to restart, with no SCR call
  *   output   it ends with output at fixed paths      large    noise follows the step */
 #define _GNU_SOURCE
 #include <fcntl.h>
@@ -65,6 +66,8 @@ static bool move_state(const char *dir, int *step, bool writing) {
 
 static int restart(void) {
   char name[SCR_MAX_FILENAME];
+  int found = 0;
+  if (has("direct")) return move_state("restart", &found, false) ? found : 0;
   for (int offered, tries = 0, step = 0; !has("unasked") && SCR_Have_restart(&offered, name) == SCR_SUCCESS && offered; tries++) {
     SCR_Start_restart(name);
     bool valid = move_state(has("fixed") ? "restart" : name, &step, false) && !(has("reject") && rank == 1 && tries == 0);
