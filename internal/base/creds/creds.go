@@ -62,7 +62,7 @@ func Load(ctx context.Context, s store.Store) (*tls.Config, error) {
 		err = errors.New("not an Ed25519 key")
 	}
 	if err != nil {
-		return nil, fault.New(fault.Invalid, "%s in the store is damaged (%w): stop the agents, delete the file and start them again; durable checkpoints do not depend on it, but ones that are only saved are left behind", Key, err)
+		return nil, fault.New(fault.Invalid, "%s in the store is damaged (%w): stop the agents, delete the file and start them again; no checkpoint depends on it", Key, err)
 	}
 	return mtls.Config(cert), nil
 }
@@ -84,6 +84,9 @@ func encode(cert tls.Certificate) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	file := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert.Certificate[0]})
-	return append(file, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})...), nil
+	return append(encodeCertificate(cert.Certificate[0]), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})...), nil
+}
+
+func encodeCertificate(der []byte) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
 }

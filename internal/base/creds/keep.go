@@ -40,7 +40,7 @@ func Keep(ctx context.Context, s store.Store, config *tls.Config, log *slog.Logg
 				log.Warn("the credentials had been deleted from the store, and are back; exempt the store from purges", "file", Key)
 			}
 		case bytes.Equal(stored, ours) && time.Since(refreshed) > refreshInterval:
-			if s.Put(ctx, Key, bytes.NewReader(ours)) == nil {
+			if refresh(ctx, s, config, ours) == nil {
 				refreshed = time.Now()
 			}
 		}

@@ -1,0 +1,51 @@
+package creds
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"halyard.example/kedge/internal/store"
+)
+
+// identityKey holds the store's first certificate, which is no secret.
+const identityKey = "identity.pem"
+
+// Identity returns bytes that differ for a new store in the same place, and outlast a change of
+// credentials. The nodes keep their copies under a name made from them. config is from Ensure.
+func Identity(ctx context.Context, s store.Store, config *tls.Config) ([]byte, error) {
+	file, err := s.Get(ctx, identityKey)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("read the store's identity: %w", err)
+	}
+	if block, _ := pem.Decode(file); block != nil && signsItself(block.Bytes) {
+		return block.Bytes, nil
+	}
+	// Racing agents all write the same. A full store must still be restored from, and the leader tries again.
+	first := config.Certificates[0].Certificate[0]
+	_ = putIdentity(ctx, s, first)
+	return first, nil
+}
+
+func signsItself(der []byte) bool {
+	cert, err := x509.ParseCertificate(der)
+	return err == nil && cert.CheckSignature(cert.SignatureAlgorithm, cert.RawTBSCertificate, cert.Signature) == nil
+}
+
+func putIdentity(ctx context.Context, s store.Store, der []byte) error {
+	return s.Put(ctx, identityKey, bytes.NewReader(encodeCertificate(der)))
+}
+
+// refresh writes the credentials and the identity anew, so that no purge takes them for old.
+func refresh(ctx context.Context, s store.Store, config *tls.Config, file []byte) error {
+	identity, err := Identity(ctx, s, config)
+	if err != nil {
+		return err
+	}
+	return errors.Join(putIdentity(ctx, s, identity), s.Put(ctx, Key, bytes.NewReader(file)))
+}
