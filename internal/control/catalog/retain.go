@@ -24,9 +24,10 @@ type Retention struct {
 	Collect []uint64        // to forget
 	Local   map[uint64]bool // whose copies stay on the nodes
 
-	limits  Limits
-	reasons []reasons  // of those that stay
-	firsts  [][]uint64 // for each term
+	limits     Limits
+	reasons    []reasons  // of those that stay
+	firsts     [][]uint64 // for each term
+	passedOver []uint64
 }
 
 // reasons says why a checkpoint stays, apart from the terms.
@@ -47,8 +48,10 @@ func (r Retention) Why(id uint64) (all []string) {
 		}
 	}
 	why := r.reasons[i]
-	because(why.lastSaved, fmt.Sprintf("last %d saved", r.limits.Saved))
-	because(why.lastDurable, fmt.Sprintf("last %d durable", r.limits.Durable.Last))
+	left := slices.Contains(r.passedOver, id)
+	because(left && (why.lastSaved || why.lastDurable), "until the job has gone on")
+	because(!left && why.lastSaved, fmt.Sprintf("last %d saved", r.limits.Saved))
+	because(!left && why.lastDurable, fmt.Sprintf("last %d durable", r.limits.Durable.Last))
 	for i, term := range r.limits.Durable.Terms {
 		because(slices.Contains(r.firsts[i], id), term.String())
 	}
@@ -96,6 +99,9 @@ func (c Catalog) Retained(limits Limits, whole Whole) Retention {
 			r.reasons, r.Local[id] = append(r.reasons, why), wanted && ((why.lastSaved || why.draining) && held || why.restoring || !k.Durable)
 		} else {
 			r.Collect = append(r.Collect, id)
+		}
+		if k.PassedOver {
+			r.passedOver = append(r.passedOver, id)
 		}
 		if counts(k) {
 			saved++

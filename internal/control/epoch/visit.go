@@ -18,10 +18,13 @@ const lookEvery = 250 * time.Millisecond
 
 // Visitor carries out a command on the store alone. It claims an epoch for that, as an agent
 // would, so a cluster that is alive after all is fenced and starts again from what the command wrote.
-type Visitor struct{ watcher Watcher }
+type Visitor struct {
+	watcher Watcher
+	skipped time.Time // the watcher's stillSince, for as long as the lease need not be waited out
+}
 
 // NewVisitor returns a Visitor that has not looked at the store yet.
-func NewVisitor(st store.Store) *Visitor { return &Visitor{Watcher{Store: st}} }
+func NewVisitor(st store.Store) *Visitor { return &Visitor{watcher: Watcher{Store: st}} }
 
 // Look reads the lease, and reports whether the epoch is known to have no leader.
 // A look before a search for the leader makes that time count towards the lease's.
@@ -38,6 +41,9 @@ func (v *Visitor) Look(ctx context.Context) (vacant bool, err error) {
 	return w.entry.Vacant, nil
 }
 
+// SkipLease spares the wait for the lease that Look last read, for a caller who knows that its agents have ended.
+func (v *Visitor) SkipLease() { v.skipped = v.watcher.stillSince }
+
 // awaitLapse fails if an agent keeps the lease.
 func (v *Visitor) awaitLapse(ctx context.Context) error {
 	w := &v.watcher
@@ -49,7 +55,7 @@ func (v *Visitor) awaitLapse(ctx context.Context) error {
 			return err
 		case w.entry.Number == 0:
 			return fault.New(fault.NoAgent, "no agent has used this store; check --store")
-		case vacant || time.Since(w.stillSince) > w.lasts():
+		case vacant || w.stillSince.Equal(v.skipped) || time.Since(w.stillSince) > w.lasts():
 			return nil
 		case !first && !w.stillSince.Equal(before):
 			return fault.New(fault.NoAgent, "agents are using the store as %s, but their leader at %v does not answer here; run the command on one of the job's nodes",

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -179,4 +180,31 @@ func TestACopyLosesNothingWheneverItsLogWasTaken(t *testing.T) {
 			require.Equal(t, "ocean", cat.Next.Job)
 		}
 	}
+}
+
+func TestOnlyTheLeaseThatWasSeenIsSkipped(t *testing.T) {
+	j := newJob(t)
+	pin := &pb.Command{Verb: pb.Command_PIN, Id: j.drain(10)}
+	skipping := func() *Visitor {
+		v := NewVisitor(j.store)
+		_, err := v.Look(t.Context())
+		require.NoError(t, err)
+		v.SkipLease()
+		return v
+	}
+	beat := func(n uint64) {
+		require.NoError(t, ledger.Renew(t.Context(), j.store, j.cat.Stored, &pb.Lease{Beat: n}))
+	}
+	synctest.Test(t, func(t *testing.T) {
+		v := skipping()
+		time.Sleep(time.Second)
+		beat(1)
+		time.AfterFunc(time.Second, func() { beat(2) })
+		_, err := v.Do(t.Context(), pin)
+		require.ErrorContains(t, err, "agents are using the store")
+		start := time.Now()
+		_, err = skipping().Do(t.Context(), pin)
+		require.NoError(t, err)
+		require.Zero(t, time.Since(start))
+	})
 }

@@ -17,12 +17,14 @@ import (
 func (c *Console) amend(ctx context.Context, command *pb.Command) (*pb.Answer, error) {
 	ctx, cancel := c.limit(ctx)
 	defer cancel()
-	for {
+	for ended := c.ended; ; ended = false {
 		visitor := epoch.NewVisitor(c.client.Store())
 		glance, stop := context.WithTimeout(ctx, time.Second)
 		vacant, _ := visitor.Look(glance) // a leader can be reached while the store is down
 		stop()
-		if !vacant {
+		if ended {
+			visitor.SkipLease()
+		} else if !vacant {
 			if answer, err := c.client.Do(ctx, command); fault.CodeOf(err) != fault.NoAgent || ctx.Err() != nil {
 				return answer, err
 			}

@@ -19,6 +19,7 @@ import (
 	"halyard.example/kedge/internal/ops/health"
 	"halyard.example/kedge/internal/ops/notice"
 	"halyard.example/kedge/internal/ops/operator"
+	"halyard.example/kedge/internal/store"
 )
 
 const (
@@ -47,6 +48,7 @@ type Options struct {
 type Console struct {
 	Options
 	client *operator.Client
+	ended  bool // when the store was opened, its agents were known to have ended
 }
 
 // Open opens the store. No cluster need be running.
@@ -58,8 +60,13 @@ func Open(ctx context.Context, o Options) (*Console, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Console{o, client}
-	client.Patience = c.patience(ctx)
+	c := &Console{Options: o, client: client}
+	glance, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	client.Patience = c.patience(glance)
+	if c.ended = agentsEnded(glance, client.Store()); c.ended {
+		client.Patience = patienceUnused
+	}
 	if o.Timeout > 0 {
 		client.Patience = min(client.Patience, o.Timeout)
 	}
@@ -71,8 +78,6 @@ func (c *Console) Close() error { return c.client.Close() }
 
 // patience is how long a cluster on this store could be without a leader and still be alive.
 func (c *Console) patience(ctx context.Context) time.Duration {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
 	entry, err := ledger.Read(ctx, c.client.Store())
 	if err != nil {
 		return patienceBase
@@ -103,15 +108,18 @@ func (c *Console) Look(ctx context.Context, events bool) (*pb.Status, error) {
 	return answer.GetStatus(), err
 }
 
-// lookAtJob is Look with the notice of `kedge run`. If there is one and no leader
-// answers, the error is a health.Silence.
+// lookAtJob is Look with the store's room and the notice of `kedge run`. If there is a
+// notice and no leader answers, the error is a health.Silence.
 func (c *Console) lookAtJob(ctx context.Context) (*pb.Status, error) {
 	s, err := c.Look(ctx, true)
+	ctx, cancel := context.WithTimeout(ctx, min(noticeTimeout, cmp.Or(c.Timeout, noticeTimeout)))
+	defer cancel()
+	if err == nil && s.StoreError == "" {
+		s.StoreFreeBytes = c.storeFree(ctx)
+	}
 	if run := s.GetRun(); run.GetConnected() > 0 && !run.Failed && !run.Ended {
 		return s, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, min(noticeTimeout, cmp.Or(c.Timeout, noticeTimeout)))
-	defer cancel()
 	// A store that fails shows in the leader's status, or in the error of the look.
 	told, _ := notice.Read(ctx, c.client.Store())
 	if err == nil {
@@ -120,6 +128,15 @@ func (c *Console) lookAtJob(ctx context.Context) (*pb.Status, error) {
 		err = &health.Silence{Cause: err, Notice: told}
 	}
 	return s, err
+}
+
+func (c *Console) storeFree(ctx context.Context) *int64 {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if free, known := store.Free(ctx, c.client.Store()); known {
+		return &free
+	}
+	return nil
 }
 
 // print writes value as one line of JSON, or else text.

@@ -5,16 +5,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"strings"
 
 	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/control/catalog"
-	"halyard.example/kedge/internal/control/epoch"
-	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/plainjson"
-	"halyard.example/kedge/internal/ops/stored"
 )
 
 // Pin keeps checkpoint id from garbage collection. The note, if any, says why.
@@ -33,6 +29,9 @@ func (c *Console) Pin(ctx context.Context, id uint64, note string) error {
 // Unpin undoes Pin.
 func (c *Console) Unpin(ctx context.Context, id uint64) error {
 	return c.change(ctx, &pb.Command{Verb: pb.Command_UNPIN, Id: id}, func(k *pb.CheckpointInfo) string {
+		if k.State == "deleted" {
+			return fmt.Sprintf("Unpinned checkpoint %d. Nothing else kept it, so it is deleted.", k.Id)
+		}
 		return fmt.Sprintf("Unpinned checkpoint %d.", k.Id)
 	})
 }
@@ -108,37 +107,6 @@ func (c *Console) Halt(ctx context.Context) error {
 		return err
 	}
 	return c.print(done, "The run is advised to take a last checkpoint and exit.\n")
-}
-
-// Recover rebuilds a bad store log, has the cluster serve with the nodes that it has, and lists what they hold.
-func (c *Console) Recover(ctx context.Context) error {
-	limited, cancel := c.limit(ctx)
-	defer cancel()
-	before, _, _ := ledger.LastGood(limited, c.client.Store()) // Salvage deals with a log that cannot be read
-	salvaged, err := epoch.Salvage(limited, c.client.Store(), rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
-	if err != nil {
-		return timedOut(limited, err)
-	}
-	if salvaged {
-		c.remark("the store's log was damaged or did not match its checkpoints, and is rebuilt from their manifests. Nothing was deleted. " +
-			"Pins, unpins and resets in the part that is gone must be given again; unpin what is `found by kedge recover` once you do not need it")
-		if after, err := ledger.Read(limited, c.client.Store()); err == nil && after.Floor < before.GetFloor() {
-			c.remark("checkpoint %d was the newest durable one, but its files are not in the store, so the job may resume from an older one. "+
-				"If they are still being copied, let that finish and run `kedge recover` again", before.Floor)
-		}
-	}
-	answer, err := c.do(ctx, &pb.Command{Verb: pb.Command_RECOVER})
-	if fault.CodeOf(err) == fault.NoAgent && limited.Err() == nil {
-		all, err := stored.List(limited, c.client.Store())
-		if err != nil {
-			return timedOut(limited, err)
-		}
-		c.remark("no agents are running, and the store is ready for them; if they then wait for nodes that are gone, recover again")
-		return c.printList(infos(all).Checkpoints)
-	} else if err != nil {
-		return err
-	}
-	return c.printList(answer.Checkpoints)
 }
 
 // Reset deletes every checkpoint, once it is told yes: by the caller, or by a person at a terminal.

@@ -32,7 +32,7 @@ func (c *Console) List(ctx context.Context, storeOnly bool) error {
 func (c *Console) doOrRead(ctx context.Context, command *pb.Command, storeOnly bool,
 	read func(context.Context, []*stored.Checkpoint) (*pb.Answer, error),
 ) (*pb.Answer, error) {
-	if !storeOnly {
+	if !storeOnly && !c.ended {
 		answer, err := c.doWithProgress(ctx, command)
 		if fault.CodeOf(err) != fault.NoAgent || ctx.Err() != nil {
 			return answer, err

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"halyard.example/kedge/internal/format/floats"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/health"
 	"halyard.example/kedge/internal/ops/health/healthtest"
@@ -140,5 +141,18 @@ func TestEveryFaultIsListedAndARefreshKeepsTheSelection(t *testing.T) {
 		b.await(`document.querySelector("#events tr").textContent`, news)
 		require.Equal(t, text, b.eval("getSelection()"))
 		require.Equal(t, health.Summarize(s).Suspects[0].Name, b.eval(`document.querySelector("#named b").textContent`))
+	}
+}
+
+func TestABlowUpIsNamedOnThePage(t *testing.T) {
+	t.Parallel()
+	s := healthtest.Healthy(8, 4)
+	blowUp := &pb.BlowUp{Id: 119, Step: 11900, Clean: 118, CleanStep: 11800, Regions: []string{"<b>salt</b>"}}
+	s.Checkpoints[len(s.Checkpoints)-1].BlowUps = []*pb.BlowUp{blowUp}
+	healthtest.Log(s, &pb.Event{Kind: "blow-up", UnixMs: healthtest.Now, Step: blowUp.Step, Detail: floats.Explain(blowUp)})
+	b := browse(t, serve(t, s)+"/#"+token)
+	b.await(level, "warning")
+	for _, place := range []string{problems, `document.querySelector("#events tr").textContent`} {
+		require.Regexp(t, `"<b>salt</b>" gained NaNs.*kedge rollback 118`, b.eval(place))
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/format/floats"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/notice"
@@ -66,6 +67,7 @@ func (m *Summary) judge(s *pb.Status, saved, redundant *pb.CheckpointInfo) {
 	m.note(Warning, saved != redundant, "checkpoint %d has %s short of copies, until repair or the next checkpoint",
 		saved.GetId(), Count(saved.GetBundlesShort(), "bundle"))
 	m.judgePins(s)
+	m.judgeRoom(s, saved)
 	m.note(Warning, m.Disk.FullestShare > fullDisk, "the disk of %s is %.0f%% full", m.Disk.Fullest, 100*m.Disk.FullestShare)
 	m.note(Warning, m.State == Idle && s.Notice != nil && s.Run.GetNumber() <= s.Notice.Run && s.NowUnixMs-s.Notice.UnixMs > slowStartMs,
 		"`kedge run` launched the job %s ago, and no rank has restored or saved", Span(s.NowUnixMs-s.Notice.GetUnixMs()))
@@ -151,6 +153,22 @@ func drainStillMs(s *pb.Status, saved *pb.CheckpointInfo) int64 {
 		}
 	}
 	return s.NowUnixMs - since
+}
+
+// judgeRoom notes a store with room for less than two more checkpoints. One is written before an old one goes.
+func (m *Summary) judgeRoom(s *pb.Status, saved *pb.CheckpointInfo) {
+	need := saved.GetBytes()
+	for _, k := range s.Checkpoints {
+		if k.State == "durable" && k.StoredBytes > 0 {
+			need = k.StoredBytes
+		}
+	}
+	var written float64 // of the one that is draining
+	if s.Drain.GetBytes() > 0 {
+		written = float64(s.Drain.BytesDone) / float64(s.Drain.Bytes)
+	}
+	m.note(Warning, s.StoreFreeBytes != nil && float64(*s.StoreFreeBytes) < (2-written)*float64(need),
+		"the store is nearly full: it has %v free, and a checkpoint takes %v", units.Size(s.GetStoreFreeBytes()), units.Size(need))
 }
 
 // judgePins notes pins that were skipped, or that the store lacks and may never get.

@@ -51,7 +51,8 @@ func TestTheVerdictIsTrue(t *testing.T) {
 		"critical: the store fails, so nothing can be saved: first save": func(s *pb.Status) {
 			s.Job, s.Checkpoints, s.StoreError = "", nil, "first save"
 		},
-		"warning: the drain has stood still for 5m00s": func(s *pb.Status) { s.Drain.StillMs = 5 * minute },
+		"warning: the store is nearly full: it has 1.0 KiB free": func(s *pb.Status) { s.StoreFreeBytes = new(int64(1024)) },
+		"warning: the drain has stood still for 5m00s":           func(s *pb.Status) { s.Drain.StillMs = 5 * minute },
 		"warning: the drain has stood still for 3m40s": func(s *pb.Status) {
 			s.Drain, s.NowUnixMs = &pb.DrainStatus{}, s.NowUnixMs+2*minute
 		},

@@ -46,8 +46,8 @@ func Post(ctx context.Context, st store.Store, last *pb.Status, state, reason st
 	return st.Put(ctx, key, bytes.NewReader(ledger.Seal(n)))
 }
 
-// Read returns the store's notice, or nil if it has none or the job has gone on since.
-func Read(ctx context.Context, st store.Store) (*pb.Notice, error) {
+// Last returns the store's notice, however old, or nil if it has none.
+func Last(ctx context.Context, st store.Store) (*pb.Notice, error) {
 	data, err := st.Get(ctx, key)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil //nolint:nilnil // most jobs that `kedge run` did not launch have none
@@ -58,13 +58,22 @@ func Read(ctx context.Context, st store.Store) (*pb.Notice, error) {
 	if err := ledger.Unseal(data, n); err != nil {
 		return nil, fmt.Errorf("the notice of `kedge run`: %w", err)
 	}
+	return n, nil
+}
+
+// Read is Last, or nil if the job has gone on since.
+func Read(ctx context.Context, st store.Store) (*pb.Notice, error) {
+	n, err := Last(ctx, st)
+	if n == nil {
+		return nil, err
+	}
 	entry, err := ledger.Read(ctx, st)
 	if err != nil {
 		return nil, err
 	}
 	// A run number alone proves nothing here: the end of a run takes one too.
 	if entry.ResetAt > n.Id || n.State != Running && entry.Run > n.Run && entry.Floor > n.Id {
-		return nil, nil //nolint:nilnil // as above
+		return nil, nil //nolint:nilnil // as in Last
 	}
 	return n, nil
 }

@@ -1,0 +1,29 @@
+package console
+
+import (
+	"net"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/ops/notice"
+	"halyard.example/kedge/internal/store"
+)
+
+func TestAgentsHaveEndedOnlyIfKedgeRunSaysSoAndNoneListens(t *testing.T) {
+	ctx := t.Context()
+	st, err := store.Open(t.TempDir())
+	require.NoError(t, err)
+	agent, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	require.NoError(t, ledger.Append(ctx, st, &pb.Ledger{Number: 1, Epoch: 1, Claimant: agent.Addr().String()}))
+
+	require.NoError(t, notice.Post(ctx, st, nil, notice.Finished, ""))
+	require.False(t, agentsEnded(ctx, st))
+	require.NoError(t, agent.Close())
+	require.True(t, agentsEnded(ctx, st))
+	require.NoError(t, notice.Post(ctx, st, nil, notice.Waiting, ""))
+	require.False(t, agentsEnded(ctx, st))
+}

@@ -1,0 +1,58 @@
+package console
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+
+	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/control/epoch"
+	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/ops/stored"
+)
+
+// Recover rebuilds a bad store log, has the cluster serve with the nodes that it has, and lists what they hold.
+func (c *Console) Recover(ctx context.Context) error {
+	limited, cancel := c.limit(ctx)
+	defer cancel()
+	before, _, _ := ledger.LastGood(limited, c.client.Store()) // Salvage deals with a log that cannot be read
+	salvaged, err := epoch.Salvage(limited, c.client.Store(), rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	if err != nil {
+		return timedOut(limited, err)
+	}
+	if salvaged {
+		c.remark("the store's log was damaged or did not match its checkpoints, and is rebuilt from their manifests. Nothing was deleted. " +
+			"Any pin, unpin, reset or `kedge keep` in the part that is gone must be given again; unpin what is `found by kedge recover` once you do not need it")
+		if after, err := ledger.Read(limited, c.client.Store()); err == nil && after.Floor < before.GetFloor() {
+			c.remark("checkpoint %d was the newest durable one, but its files are not in the store, so the job may resume from an older one. "+
+				"If they are still being copied, let that finish and run `kedge recover` again", before.Floor)
+		}
+	}
+	answer, err := c.do(ctx, &pb.Command{Verb: pb.Command_RECOVER})
+	if fault.CodeOf(err) == fault.NoAgent && limited.Err() == nil {
+		all, err := stored.List(limited, c.client.Store())
+		if err != nil {
+			return timedOut(limited, err)
+		}
+		c.remark("no agents are running, and the store is ready for them; if they then wait for nodes that are gone, recover again")
+		answer = infos(all)
+	} else if err != nil {
+		return err
+	}
+	c.nameGivenUp(answer.Checkpoints)
+	return c.printList(answer.Checkpoints)
+}
+
+// nameGivenUp names the checkpoints that are newer than any that a restore can take.
+func (c *Console) nameGivenUp(all []*pb.CheckpointInfo) {
+	for _, k := range slices.Backward(all) {
+		switch {
+		case k.PassedOver:
+		case k.State == "lost" || k.BundlesUnreachable > 0:
+			c.remark("%s is not whole, so the job cannot resume from it. If its files or nodes can be brought back, do that and run `kedge verify` before the next launch", named(k))
+		default:
+			return
+		}
+	}
+}
