@@ -18,12 +18,6 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 )
 
-const (
-	firstRevival = 2 * time.Second
-	lastRevival  = time.Minute
-	agentGrace   = 3 * time.Second
-)
-
 // tether is a shell script that runs its arguments, and sends them a signal when
 // its standard input ends. Neither ssh nor srun passes on a signal as it is,
 // but both pass on the end of input, also when this process is killed.

@@ -13,8 +13,6 @@ import (
 	"halyard.example/kedge/internal/ops/operator"
 )
 
-const progressEvery = 30 * time.Second
-
 // drain makes the newest checkpoint and the pins durable, and returns the newest. It
 // takes as long as the store needs, but gives up once no byte has moved for NodeWait.
 func (r *runner) drain(ctx context.Context, clean bool) (*pb.CheckpointInfo, error) {

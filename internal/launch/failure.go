@@ -4,19 +4,13 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/health"
 )
 
-const (
-	// blameWait is how long a failed job waits for the leader to name a dead node,
-	// before the failure counts as the program's own.
-	blameWait = 500 * time.Millisecond
-	// Lost nodes are rarely the job's fault, so they get this many times MaxFailures.
-	nodeFailureFactor = 10
-)
+// Lost nodes are rarely the job's fault, so they get this many times MaxFailures.
+const nodeFailureFactor = 10
 
 // retreat is how far crash loops have driven the job back.
 type retreat struct {

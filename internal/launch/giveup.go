@@ -3,14 +3,10 @@ package launch
 import (
 	"context"
 	"slices"
-	"time"
 
 	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/format/pb"
 )
-
-// giveUpEvery spaces the questions to Slurm's controller, which all jobs share.
-const giveUpEvery = 10 * time.Second
 
 // giveUp tells the leader of the nodes that Slurm has taken out of the job, so that no
 // restore waits for them. It asks Slurm only while some other node of the job is down.

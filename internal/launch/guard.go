@@ -18,12 +18,7 @@ import (
 	"halyard.example/kedge/internal/launch/topology"
 )
 
-const (
-	beatEvery = 2 * time.Second
-	// guardSilence is how long a guard hears no beat before it asks Slurm, and then between questions.
-	guardSilence = 10 * time.Second
-	lastBeat     = "end"
-)
+const lastBeat = "end"
 
 // guard has two other nodes requeue the job if this one dies. With --no-kill,
 // Slurm 22.05 keeps a job whose script has gone with its node, idle, in its allocation.

@@ -13,18 +13,8 @@ import (
 	"halyard.example/kedge/internal/format/ranks"
 )
 
-const (
-	// downGrace lets an agent dial again before its node counts as dead.
-	downGrace = 300 * time.Millisecond
-	// regroupWait lets the agents find a new leader, which at first has met none.
-	// Once most have, the rest get stragglerWait.
-	regroupWait   = 3 * time.Second
-	stragglerWait = 750 * time.Millisecond
-	// joinWait is how long after the last agent joined the job starts without the rest.
-	joinWait = 30 * time.Second
-	// lateLimit is how many checkpoints in a row a node may hold up.
-	lateLimit = 3
-)
+// lateLimit is how many checkpoints in a row a node may hold up.
+const lateLimit = 3
 
 // shape is what a site knows about the job before any node has answered.
 type shape struct {

@@ -10,13 +10,6 @@ import (
 	"halyard.example/kedge/internal/ops/health"
 )
 
-const (
-	// troubleWait keeps out of the log what mends itself: a job that checkpoints often skips some.
-	troubleWait = 5 * time.Second
-	// stillLimit is how long a drain may move no byte before it counts as stopped.
-	stillLimit = time.Minute
-)
-
 // narrator finds what the job's log must say of its checkpoints.
 type narrator struct {
 	blowUp   uint64             // the last that was reported

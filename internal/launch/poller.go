@@ -9,11 +9,6 @@ import (
 	"halyard.example/kedge/internal/ops/operator"
 )
 
-const (
-	askTimeout = 3 * time.Second
-	hedgeEvery = 400 * time.Millisecond
-)
-
 // poller asks for the status. A client takes seconds to give up a frozen leader,
 // so while an answer is late, new clients look for a successor.
 type poller struct {

@@ -9,11 +9,6 @@ import (
 	"halyard.example/kedge/internal/store"
 )
 
-const (
-	postTimeout = 5 * time.Second
-	postRetry   = time.Second
-)
-
 // post is what `kedge status` is to say of the job.
 type post struct {
 	state, reason string

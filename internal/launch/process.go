@@ -18,10 +18,6 @@ import (
 	"halyard.example/kedge/internal/base/fault"
 )
 
-// termGrace is how long a launcher gets to end its ranks. It would wait much
-// longer for those on a dead node, and the next run fences any that survive.
-const termGrace = time.Second
-
 // job is the processes of one launch: a launcher, or one for each rank. A nil
 // job has none.
 type job struct {

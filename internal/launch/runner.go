@@ -18,12 +18,6 @@ import (
 	"halyard.example/kedge/internal/ops/operator"
 )
 
-const (
-	pollEvery   = 50 * time.Millisecond
-	calmEvery   = 5 * time.Second        // each poll interrupts the ranks beside the leader and this process
-	pollPerNode = 100 * time.Microsecond // a large cluster's status costs its leader more
-)
-
 // Slurm signals every step at once when it cancels, preempts or requeues a job.
 var errAgentsEnded = fault.New(fault.NoAgent, "the agents were ended together with the job, so the next run resumes from the newest checkpoint that it can reach; to stop cleanly, signal only kedge run, or use `kedge halt`")
 

@@ -9,14 +9,9 @@ import (
 	"halyard.example/kedge/internal/ops/health"
 )
 
-const (
-	// A job that saves this many checkpoints after the advice to stop, for this
-	// long, does not read the advice. One may have been under way, and one be its last.
-	ignoredSaves = 3
-	ignoredFor   = 5 * time.Second
-	// maxMargin covers the last save, and a scheduler whose clock runs ahead.
-	maxMargin = 2 * time.Minute
-)
+// A job that saves this many checkpoints after the advice to stop, over
+// ignoredFor, does not read the advice. One may have been under way, and one be its last.
+const ignoredSaves = 3
 
 // stopper decides when a job is advised to stop, and when it is made to.
 type stopper struct {

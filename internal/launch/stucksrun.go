@@ -11,9 +11,6 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 )
 
-// stuckAfter is how long srun gets to exit once its step has, and the time between questions to Slurm.
-const stuckAfter = 5 * time.Second
-
 // ownStep follows the step of an srun of several parts. In Slurm 22.05 each part joins
 // the same thread of the PMIx plugin, so that srun may never exit although its tasks have.
 type ownStep struct {

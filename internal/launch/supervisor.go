@@ -12,12 +12,8 @@ import (
 	"halyard.example/kedge/internal/ops/health"
 )
 
-const (
-	// runPrefix starts the ID of every run that a supervisor launches.
-	runPrefix = "launch-"
-	// settleWait bounds the wait for the leader to hear that the ranks have gone.
-	settleWait = 5 * time.Second
-)
+// runPrefix starts the ID of every run that a supervisor launches.
+const runPrefix = "launch-"
 
 // observation is all that the supervisor learns at one moment.
 type observation struct {

@@ -10,8 +10,6 @@ import (
 	"halyard.example/kedge/internal/base/tick"
 )
 
-const limitEvery = time.Minute
-
 // timeLimit follows the end of the Slurm job, which an administrator or a
 // preemption can move. A nil one has no end.
 type timeLimit struct {

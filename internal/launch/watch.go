@@ -13,11 +13,6 @@ const (
 	// after silenceFactor times its longest silence, and minSilence at least.
 	rhythmSaves   = 2
 	silenceFactor = 4
-	minSilence    = 10 * time.Minute
-	// minOrphaned is the least silence allowed to ranks that have outlived a dead one.
-	minOrphaned = 5 * time.Second
-	// maxSuspended is longer than the leader takes to see that a whole node is frozen.
-	maxSuspended = 4 * time.Second
 )
 
 // watch tells a hung job from one in a long step. From outside, a deadlock in

@@ -10,14 +10,6 @@ import (
 	"time"
 )
 
-const (
-	// settleFor is the pause between a write and the next look at the sets. It saves
-	// work, and proves nothing.
-	settleFor = 100 * time.Millisecond
-	// retryEvery is how often a set is looked at while a file of it stays open.
-	retryEvery = time.Second
-)
-
 // savedSet tells whether a set is the same as the last that was saved.
 type savedSet struct {
 	label   string

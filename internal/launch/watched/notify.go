@@ -14,10 +14,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// recheckAfter is how long an output's length must hold to be believed. It also
-// keeps a burst of writes from waking the watcher for each.
-const recheckAfter = 2 * time.Millisecond
-
 // observer follows what this node's processes do to the program's files. The
 // program is never held up, and its single writes wake nobody but for an output.
 type observer struct {

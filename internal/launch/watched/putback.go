@@ -20,9 +20,6 @@ import (
 	"halyard.example/kedge/internal/base/fault"
 )
 
-// How long the last launch's processes may take to die: any, and one that has a file open.
-const lingerWait, leavingWait = 5 * time.Second, 30 * time.Second
-
 // fetch restores this node's part of the checkpoint, and compares it with the directories.
 func (w *watcher) fetch() (r report, err error) {
 	r.Sees = where(w.dirs(), func(dir string) bool { return stampOf(w.mark(dir)) != stamp{} })

@@ -12,9 +12,6 @@ import (
 	"halyard.example/kedge/internal/base/fault"
 )
 
-// gatherFor lets a burst of writes go out as one report.
-const gatherFor = 50 * time.Millisecond
-
 // watcher carries out a Session's orders on one node.
 type watcher struct {
 	greeting
