@@ -6,11 +6,13 @@ import (
 	"slices"
 	"time"
 
+	"halyard.example/kedge/internal/base/creds"
 	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/control/epoch"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/stored"
+	"halyard.example/kedge/internal/store"
 )
 
 // amend has the leader carry out a pin, an unpin, a rollback, a reset or a new rule. With no agents, it does so on the store alone.
@@ -29,6 +31,9 @@ func (c *Console) amend(ctx context.Context, command *pb.Command) (*pb.Answer, e
 				return answer, err
 			}
 		}
+		if err := c.checkWriter(ctx); err != nil {
+			return nil, err
+		}
 		id, err := visitor.Do(ctx, command)
 		if errors.Is(err, ledger.ErrFenced) {
 			continue // agents have just started
@@ -39,6 +44,11 @@ func (c *Console) amend(ctx context.Context, command *pb.Command) (*pb.Answer, e
 		all, err := stored.List(ctx, c.client.Store())
 		return infos(slices.DeleteFunc(all, func(k *stored.Checkpoint) bool { return k.Info.Id != id })), timedOut(ctx, err)
 	}
+}
+
+// checkWriter keeps root from leaving files in a user's store that the user cannot read.
+func (c *Console) checkWriter(ctx context.Context) error {
+	return timedOut(ctx, store.CheckWriter(ctx, c.client.Store(), creds.Key))
 }
 
 func infos(all []*stored.Checkpoint) *pb.Answer {

@@ -16,6 +16,9 @@ import (
 func (c *Console) Recover(ctx context.Context) error {
 	limited, cancel := c.limit(ctx)
 	defer cancel()
+	if err := c.checkWriter(limited); err != nil {
+		return err
+	}
 	before, _, _ := ledger.LastGood(limited, c.client.Store()) // Salvage deals with a log that cannot be read
 	salvaged, err := epoch.Salvage(limited, c.client.Store(), rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	if err != nil {

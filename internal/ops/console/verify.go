@@ -62,7 +62,11 @@ func (c *Console) verifyStore(ctx context.Context, all []*stored.Checkpoint, id 
 		}
 	}
 	if write && len(found) > 0 {
-		if err := epoch.NewVisitor(c.client.Store()).Found(ctx, found); err != nil {
+		err := c.checkWriter(ctx)
+		if err == nil {
+			err = epoch.NewVisitor(c.client.Store()).Found(ctx, found)
+		}
+		if err != nil {
 			c.remark("checkpoints %v are whole again, but stay listed as lost until the next restore: %v", found, err)
 		}
 	}

@@ -1,0 +1,46 @@
+package store
+
+import (
+	"context"
+	"crypto/rand"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"halyard.example/kedge/internal/base/fault"
+)
+
+// CheckWriter fails if a directory's file key belongs to another user, who could not read what this one writes.
+func CheckWriter(ctx context.Context, s Store, key string) error {
+	d, ok := s.(*directory)
+	if !ok {
+		return nil // the server writes for everyone
+	}
+	return d.do(ctx, func() error {
+		info, err := os.Stat(d.path(key))
+		if err != nil {
+			return ignoreMissing(err)
+		}
+		if owner := ownerOf(info); owner != os.Geteuid() && owner != d.writer() {
+			return fault.New(fault.Denied, "the store %s belongs to user %d, whom this would lock out: run the command as that user", d.root, owner)
+		}
+		return nil
+	})
+}
+
+func ownerOf(info fs.FileInfo) int { return int(info.Sys().(*syscall.Stat_t).Uid) }
+
+// writer returns the user who gets this process's new files, or -1. NFS may give root's to another.
+func (d *directory) writer() int {
+	probe, err := d.createFile(filepath.Join(d.root, unfinishedPrefix+rand.Text()))
+	if err != nil {
+		return -1
+	}
+	defer discard(probe)
+	info, err := os.Stat(probe.Name())
+	if err != nil {
+		return -1
+	}
+	return ownerOf(info)
+}
