@@ -107,16 +107,16 @@ func (s *service) awaitLeader(up *pb.Up) (l *leader, address string, seated bool
 			return nil, "", false
 		}
 		address, changed := group.Leader()
-		if address == s.member.Hello.ControlAddress {
-			address = "" // elected, and about to lead
-		}
 		wait := time.Until(deadline)
+		if address == s.member.Hello.ControlAddress {
+			address, wait = "", min(wait, electionWait/20) // elected, and about to lead
+		}
 		if address != "" && address != up.Failed || wait <= 0 {
 			return nil, address, true
 		}
 		select {
 		case <-changed:
-		case <-time.After(min(wait, electionWait/10)):
+		case <-time.After(wait):
 		}
 	}
 }

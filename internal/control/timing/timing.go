@@ -47,15 +47,16 @@ func (p Pace) Election() time.Duration {
 
 // Finding the next leader.
 
-// Stagger is how long a node holds back after losing its leader. Thousands of
-// handshakes at once would delay the very election that they wait for.
+// Stagger is how long a node holds back after its leader's death. Thousands of handshakes
+// at once would overflow the successor's queue, and delay the very election that they wait for.
 func (p Pace) Stagger() time.Duration {
-	spread := (p.Lag - Glance) / 8
-	return spread + rand.N(spread+1)
+	spread := (p.Lag - Glance) / 2
+	return spread/4 + rand.N(spread+1)
 }
 
 // Doubt is how long a heartbeat may be overdue before a node asks the voters for a successor.
-func (p Pace) Doubt() time.Duration { return Glance + p.Election() + p.Stagger() }
+// The nodes' handshakes are spread over the time before the election, and are done when it comes.
+func (p Pace) Doubt() time.Duration { return 2*Glance + rand.N(p.Election()-2*Glance) }
 
 // Answer is how long a voter may take to answer before another is asked too. In a
 // large cluster it is long, or the extra handshakes would make every answer later still.
