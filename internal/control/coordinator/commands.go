@@ -49,6 +49,8 @@ func (c *Coordinator) stepRequests() {
 
 func (c *Coordinator) stepRequest(r *request) *pb.Answer {
 	switch verb := r.command.Verb; {
+	case c.config.Heir && !c.gathered():
+		return nil // a status would show them as down
 	case verb == pb.Command_STATUS:
 		return &pb.Answer{Status: c.status(r.command.Brief)}
 	case verb == pb.Command_GIVE_UP:

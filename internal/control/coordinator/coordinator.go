@@ -22,6 +22,8 @@ type Config struct {
 	Nonce uint64 // random; keeps task IDs and confirmations apart from other leaders'
 	// Stripes is the number of servers that the store deals bundles out to; 0 if it is not known.
 	Stripes int
+	// Heir says that the last leader handed over in good health, so every node is on its way.
+	Heir bool
 }
 
 // Output is the result of one Step.

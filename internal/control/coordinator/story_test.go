@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -30,6 +31,7 @@ type story struct {
 	ups       []*pb.Up              // by session, from 1
 	records   map[uint64]*pb.Record // that any node was given
 	answers   map[uint64]*pb.Answer
+	heir      *pb.Voter
 }
 
 func newStory(t *testing.T) *story {
@@ -72,6 +74,7 @@ func (s *story) pass(d time.Duration) {
 			s.c.Report(uint64(i+1), proto.CloneOf(up), s.now)
 		}
 		out := s.c.Step(s.now)
+		s.heir = cmp.Or(out.Heir, s.heir)
 		for _, job := range out.Jobs {
 			if !s.storeDown {
 				s.c.Finish(job, job.Run(s.Context(), s.store), s.now)

@@ -52,17 +52,18 @@ type Config struct {
 
 // Group is a running seat.
 type Group struct {
-	config  Config
-	node    *raft.RawNode
-	storage *storage
-	inbox   chan func()
-	seats   seats
-	senders map[uint64]*pb.Voter // lets a newcomer answer before it knows the group
-	term    *Term
-	silent  int // ticks since the leader last spoke
-	vouched atomic.Uint64
-	nudge   chan struct{} // what is vouched for or wanted has changed
-	strayed bool          // since this leader's last tick, a seat has stood for election
+	config      Config
+	node        *raft.RawNode
+	storage     *storage
+	inbox       chan func()
+	seats       seats
+	senders     map[uint64]*pb.Voter // lets a newcomer answer before it knows the group
+	term        *Term
+	silent      int // ticks since the leader last spoke
+	vouched     atomic.Uint64
+	nudge       chan struct{} // what is vouched for or wanted has changed
+	yieldedTerm uint64        // whose leader told this seat to take over
+	strayed     bool          // since this leader's last tick, a seat has stood for election
 
 	mu      sync.Mutex
 	leader  string
@@ -124,6 +125,9 @@ func (g *Group) Receive(from *pb.Voter, message []byte) {
 		_ = g.node.Step(m) // refuses only strays, such as a reply from a removed seat
 		if from.Id == g.node.BasicStatus().Lead {
 			g.silent = 0
+		}
+		if m.GetType() == raftpb.MsgTimeoutNow {
+			g.yieldedTerm = m.GetTerm()
 		}
 		g.strayed = g.strayed || m.GetType() == raftpb.MsgPreVote
 	})

@@ -29,6 +29,7 @@ type network struct {
 	sync.Mutex
 	ctx       context.Context
 	processes []*process
+	sent      int
 }
 
 func (p *process) Apply(data []byte) {
@@ -57,6 +58,7 @@ func (p *process) sit(id uint64, start func(context.Context, Config) *Group) {
 		Send: func(to *pb.Voter, message []byte) {
 			n.Lock()
 			defer n.Unlock()
+			n.sent++
 			if target := n.processes[to.Incarnation-1]; !p.cut && !target.cut {
 				if target.group == nil {
 					target.sit(to.Id, Join)

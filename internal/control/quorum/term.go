@@ -12,7 +12,8 @@ import (
 
 // Term is one spell of leadership.
 type Term struct {
-	Number uint64
+	Number  uint64
+	Yielded bool // by the leader before
 
 	group    *Group
 	ctx      context.Context
@@ -28,7 +29,7 @@ type Term struct {
 }
 
 func (g *Group) lead(ctx context.Context, number uint64) {
-	t := &Term{Number: number, group: g, applied: make(chan struct{}, 1)}
+	t := &Term{Number: number, Yielded: number == g.yieldedTerm+1 && g.yieldedTerm != 0, group: g, applied: make(chan struct{}, 1)}
 	t.ctx, t.end = context.WithCancel(ctx)
 	g.term = t
 	g.publishVoters()

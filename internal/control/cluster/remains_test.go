@@ -1,0 +1,63 @@
+package cluster
+
+import (
+	"log/slog"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/internal/base/creds"
+	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/store"
+)
+
+// startLeader runs a cluster of one, and returns once it leads.
+func startLeader(t *testing.T) Config {
+	st, err := store.Open(t.TempDir())
+	require.NoError(t, err)
+	secure, err := creds.Ensure(t.Context(), st)
+	require.NoError(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	hello := &pb.Hello{Name: "a", Domain: "a", ControlAddress: listener.Addr().String(), Settings: &pb.Settings{Copies: 2}}
+	config := Config{Hello: hello, Listener: listener, Store: st, TLS: secure, Log: slog.New(slog.DiscardHandler)}
+	node, ended := idleNode{make(chan struct{}, 1)}, make(chan error)
+	go func() { ended <- Run(t.Context(), config, node) }()
+	t.Cleanup(func() {
+		assert.NoError(t, <-ended)
+		st.Close()
+	})
+	<-node.ordered
+	return config
+}
+
+func TestAQuorumIsGoneOnlyWhenHalfItsVotersSaySo(t *testing.T) {
+	m := &member{Config: startLeader(t)}
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer silent.Close()
+	closed, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	closed.Close()
+	live, frozen, dead := m.Hello.ControlAddress, silent.Addr().String(), closed.Addr().String()
+
+	require.False(t, m.quorumGone(t.Context(), 1, []string{live, frozen, dead}))
+	require.False(t, m.seatGone(t.Context(), 1, live))
+	require.True(t, m.seatGone(t.Context(), 7, live), "it has no seat in that epoch")
+	require.Eventually(t, func() bool { return m.quorumGone(t.Context(), 7, []string{live, frozen, dead}) }, time.Minute, time.Millisecond)
+}
+
+func TestAnAgentWithAnotherWireIsRefused(t *testing.T) {
+	leader := startLeader(t)
+	link, err := rpc.Open(t.Context(), leader.Hello.ControlAddress, leader.TLS, rpc.Session)
+	require.NoError(t, err)
+	defer link.Close()
+	require.NoError(t, link.Send(&pb.Up{Epoch: 1, Hello: &pb.Hello{Name: "b", Domain: "b", PlainWire: true}}))
+	down := &pb.Down{}
+	require.NoError(t, link.Receive(down))
+	require.Equal(t, "this agent has --wire plain and the leader, a, has --wire encrypted; give all agents the same", down.Refused)
+}

@@ -1,0 +1,43 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+func TestTheLeaseIsRenewedOftenOnlyWhileANodeMayLookForALeader(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b", "c")
+	renewals := func() uint64 {
+		s.pass(10 * time.Second)
+		before := s.c.beat
+		s.pass(10 * time.Second)
+		return s.c.beat - before
+	}
+	require.EqualValues(t, 2, renewals())
+	s.c.Overdue = true
+	require.EqualValues(t, 10, renewals())
+	s.c.Overdue = false
+	s.c.Disconnect(3, s.now)
+	require.EqualValues(t, 10, renewals())
+	require.False(t, s.c.Step(s.now).Soon, "nothing else wakes the leader")
+}
+
+func TestTheLeaderLeavesItsRanksBetweenCheckpoints(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b", "c")
+	s.hello.Name = "a"
+	voters := []*pb.Voter{{Name: "a", Incarnation: 1}, {Name: "b", Incarnation: 1}}
+	s.c.SetVoters(voters)
+	replicate := s.capture(s.launch("run1"))
+	s.pass(10 * time.Second)
+	require.Nil(t, s.heir, "a checkpoint is open")
+	replicate()
+	s.pass(10 * time.Second)
+	require.Len(t, s.c.list(), 1)
+	require.Same(t, voters[1], s.heir)
+}

@@ -1,0 +1,53 @@
+package rpc
+
+import (
+	"crypto/ed25519"
+	"crypto/tls"
+	"net"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/internal/base/mtls"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+func newConfig(t *testing.T) *tls.Config {
+	_, key, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	cert, err := mtls.Certificate(key)
+	require.NoError(t, err)
+	return mtls.Config(cert)
+}
+
+func TestALinkCarriesMessagesOfAnyAllowedSizeAndOnlyForItsOwn(t *testing.T) {
+	config := newConfig(t)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := NewServer(config, func(kind Kind, link *Link) {
+		defer link.Close()
+		for up := new(pb.Up); link.Receive(up) == nil; {
+			_ = link.Send(&pb.Down{Redirect: up.Failed, Refused: string(kind)})
+		}
+	})
+	go func() { _ = server.Serve(listener) }()
+	defer server.Stop()
+
+	_, err = Open(t.Context(), listener.Addr().String(), newConfig(t), Session)
+	require.ErrorIs(t, err, mtls.ErrStranger)
+
+	link, err := Open(t.Context(), listener.Addr().String(), config, Session)
+	require.NoError(t, err)
+	defer link.Close()
+	down := &pb.Down{}
+	for _, size := range []int{0, 10, 32 << 20, 10} {
+		text := strings.Repeat("x", size)
+		require.NoError(t, link.Send(&pb.Up{Failed: text}))
+		require.NoError(t, link.Receive(down))
+		require.True(t, down.Redirect == text && down.Refused == string(Session), size)
+	}
+	_, err = link.secure.Write([]byte{0xff, 0xff, 0xff, 0xff})
+	require.NoError(t, err)
+	require.Error(t, link.Receive(down), "the other end hangs up on such a length")
+}
