@@ -20,6 +20,9 @@ func (s *session) doubt(ctx context.Context, stop context.CancelCauseFunc, addre
 		case <-s.suspicious:
 		}
 		heard := s.words.Load()
+		if heard > 0 {
+			rpc.Sleep(ctx, s.pace().Hesitation())
+		}
 		if !s.doubting.Load() {
 			continue // a word has come since
 		}

@@ -33,7 +33,6 @@ type session struct {
 	words      atomic.Uint64 // heard from the leader
 	doubting   atomic.Bool   // the next is so late that there may be a new leader
 	suspicious chan struct{} // doubting has been set
-	doubtTime  time.Duration // drawn once
 
 	sending sync.Mutex
 	last    *pb.Report
@@ -43,7 +42,7 @@ type session struct {
 // Nothing of the session outlives the call, so no old order follows a report to the next leader.
 func (m *member) session(e *era, address, failed string) (served bool, err error) {
 	ctx, stop := context.WithCancelCause(e.ctx)
-	s := &session{member: m, era: e, news: make(chan struct{}, 1), suspicious: make(chan struct{}, 1), doubtTime: m.pace().Doubt()}
+	s := &session{member: m, era: e, news: make(chan struct{}, 1), suspicious: make(chan struct{}, 1)}
 	s.fence.Store(m.fence)
 	s.pulse = pulse{pace: m.pace, after: m.alarms.after, overdue: s.overdue, stop: stop}
 	s.pulse.expect(0)
@@ -70,7 +69,7 @@ func (s *session) overdue(by time.Duration) {
 		return
 	}
 	s.era.vouch(0)
-	limit := s.doubtTime
+	limit := timing.Doubt
 	if s.words.Load() == 0 {
 		limit = s.pace().Answer()
 	}

@@ -54,9 +54,12 @@ func (p Pace) Stagger() time.Duration {
 	return spread/4 + rand.N(spread+1)
 }
 
-// Doubt is how long a heartbeat may be overdue before a node asks the voters for a successor.
-// The nodes' handshakes are spread over the time before the election, and are done when it comes.
-func (p Pace) Doubt() time.Duration { return 2*Glance + rand.N(p.Election()-2*Glance) }
+// Doubt is how long a heartbeat may be overdue before a node thinks of asking the voters for a successor.
+const Doubt = 2 * Glance
+
+// Hesitation is how much longer it then waits. The nodes' handshakes are so spread
+// over the time before the election, and are done when it comes.
+func (p Pace) Hesitation() time.Duration { return rand.N(p.Election() - Doubt) }
 
 // Answer is how long a voter may take to answer before another is asked too. In a
 // large cluster it is long, or the extra handshakes would make every answer later still.
