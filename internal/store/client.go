@@ -21,6 +21,9 @@ import (
 	"halyard.example/kedge/internal/base/mtls"
 )
 
+// idleLife keeps a connection from one lease or log entry to the next, and no longer: a server has thousands of clients.
+const idleLife = time.Minute
+
 // client is the store of one server.
 type client struct {
 	address   string
@@ -35,7 +38,7 @@ func newClient(address string, config *tls.Config) *client {
 		WriteBufferSize:     mtls.RecordBytes,
 		DisableCompression:  true,
 		MaxIdleConnsPerHost: 4,
-		IdleConnTimeout:     time.Minute,
+		IdleConnTimeout:     idleLife,
 	}}
 }
 
@@ -202,7 +205,7 @@ func (c *client) Close() error {
 // dial makes connections that discard unsent data when they are closed, so that
 // a cancelled write stops taking the store's bandwidth.
 func dial(ctx context.Context, address string, config *tls.Config) (net.Conn, error) {
-	raw, err := (&net.Dialer{Timeout: 30 * time.Second}).DialContext(ctx, "tcp", address)
+	raw, err := (&net.Dialer{Timeout: HandshakeTimeout / 2}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
@@ -212,7 +215,7 @@ func dial(ctx context.Context, address string, config *tls.Config) (net.Conn, er
 		return nil, err
 	}
 	mtls.Unpace(tcp)
-	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	ctx, cancel := context.WithTimeout(ctx, HandshakeTimeout)
 	defer cancel()
 	conn := tls.Client(tcp, config)
 	if err := conn.HandshakeContext(ctx); err != nil {
@@ -222,6 +225,6 @@ func dial(ctx context.Context, address string, config *tls.Config) (net.Conn, er
 	if conn.ConnectionState().NegotiatedProtocol != recordsProtocol {
 		return conn, nil
 	}
-	sealed := mtls.Continue(conn)
-	return sealed, sealed.Handshake(ctx)
+	encrypted := mtls.Continue(conn)
+	return encrypted, encrypted.Handshake(ctx)
 }

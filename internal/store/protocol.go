@@ -11,6 +11,8 @@ const (
 	// recordsProtocol is the ALPN name for HTTP over package mtls's records. A server that lacks it speaks
 	// HTTPS, which lets one benchmark drive the clusters of several releases.
 	recordsProtocol = "kedge-records"
+	// HandshakeTimeout is long, since all of a job's agents connect at once.
+	HandshakeTimeout = time.Minute
 	// SocketBuffer is small, so that bytes that a writer has sent are nearly bytes that the store has taken.
 	SocketBuffer = 128 << 10
 )

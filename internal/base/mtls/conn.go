@@ -28,9 +28,9 @@ type record [headerBytes + RecordBytes + tagBytes]byte
 var records = sync.Pool{New: func() any { return new(record) }}
 
 // Conn is a connection for bulk data. TLS authenticates the peers and makes the keys. The bytes then go
-// in larger records than TLS allows, sealed from the writer's memory and opened into the reader's.
+// in larger records than TLS allows, encrypted from the writer's memory and decrypted into the reader's.
 //
-// A record is the length of its text, in 4 bytes, little-endian, and then the sealed text. Each direction has
+// A record is the length of its text, in 4 bytes, little-endian, and then the encrypted text. Each direction has
 // its own key, and its nonce counts records, so none can be dropped, repeated, reordered or reflected. A
 // connection that ends between records gives io.EOF: the protocol above must know where its messages end.
 //
@@ -51,7 +51,7 @@ type Conn struct {
 	header [headerBytes]byte
 	filled int // bytes of the header and the record
 	record *record
-	unread []byte // opened, in record
+	unread []byte // decrypted, in record
 }
 
 // direction is one half of a connection.
@@ -127,16 +127,16 @@ func (c *Conn) Read(b []byte) (int, error) {
 	c.in.Lock()
 	defer c.in.Unlock()
 	if len(c.unread) == 0 {
-		sealed, err := c.readRecord()
+		encrypted, err := c.readRecord()
 		if err != nil {
 			return 0, err
 		}
-		if len(sealed)-tagBytes <= len(b) {
+		if len(encrypted)-tagBytes <= len(b) {
 			defer c.returnRecord()
-			text, err := c.open(b, sealed)
+			text, err := c.decrypt(b, encrypted)
 			return len(text), err
 		}
-		if c.unread, err = c.open(sealed, sealed); err != nil {
+		if c.unread, err = c.decrypt(encrypted, encrypted); err != nil {
 			return 0, err
 		}
 	}
@@ -147,8 +147,8 @@ func (c *Conn) Read(b []byte) (int, error) {
 	return n, nil
 }
 
-func (c *Conn) open(dst, sealed []byte) ([]byte, error) {
-	text, err := c.in.aead.Open(dst[:0], c.in.nextNonce(), sealed, nil)
+func (c *Conn) decrypt(dst, encrypted []byte) ([]byte, error) {
+	text, err := c.in.aead.Open(dst[:0], c.in.nextNonce(), encrypted, nil)
 	if err != nil {
 		c.in.err = errForged
 	}
@@ -160,7 +160,7 @@ func (c *Conn) returnRecord() {
 	c.record, c.unread = nil, nil
 }
 
-// readRecord returns the next sealed text. After an error it can go on where it stopped.
+// readRecord returns the next encrypted text. After an error it can go on where it stopped.
 func (c *Conn) readRecord() ([]byte, error) {
 	if c.in.err != nil {
 		return nil, c.in.err

@@ -48,10 +48,10 @@ func withEachCipher(t *testing.T, test func(*testing.T)) {
 // capture returns the record that carries text from c to peer, and keeps it from arriving.
 func capture(t *testing.T, c, peer *Conn, text string) []byte {
 	go func() { _, _ = io.WriteString(c, text) }()
-	sealed := make([]byte, headerBytes+len(text)+tagBytes)
-	_, err := io.ReadFull(peer.Conn, sealed)
+	encrypted := make([]byte, headerBytes+len(text)+tagBytes)
+	_, err := io.ReadFull(peer.Conn, encrypted)
 	require.NoError(t, err)
-	return sealed
+	return encrypted
 }
 
 func TestBytesArriveInReadsOfAnySize(t *testing.T) {
@@ -110,8 +110,8 @@ func TestOnlyTheNextRecordOpens(t *testing.T) {
 // net/http interrupts reads in this way.
 func TestAReadGoesOnAfterItsDeadline(t *testing.T) {
 	client, server := pair(t)
-	sealed, got := capture(t, client, server, "whole"), make([]byte, 5)
-	for _, piece := range [][]byte{sealed[:2], sealed[2:9]} {
+	encrypted, got := capture(t, client, server, "whole"), make([]byte, 5)
+	for _, piece := range [][]byte{encrypted[:2], encrypted[2:9]} {
 		go func() {
 			_, _ = client.Conn.Write(piece)
 			_ = server.SetReadDeadline(time.Unix(1, 0))
@@ -120,7 +120,7 @@ func TestAReadGoesOnAfterItsDeadline(t *testing.T) {
 		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 		require.NoError(t, server.SetReadDeadline(time.Time{}))
 	}
-	go func() { _, _ = client.Conn.Write(sealed[9:]) }()
+	go func() { _, _ = client.Conn.Write(encrypted[9:]) }()
 	_, err := server.Read(got)
 	require.NoError(t, err)
 	assert.Equal(t, "whole", string(got))
@@ -152,9 +152,9 @@ func TestOCBMatchesTheStandard(t *testing.T) {
 		t.Skip("no libgcrypt: ", err)
 	}
 	nonce, text := decode("BBAA99887766554433221101"), key[:8]
-	sealed := aead.Seal(nil, nonce, text, text)
-	assert.Equal(t, decode("6820B3657B6F615A5725BDA0D3B4EB3A257C9AF1F8F03009"), sealed)
-	opened, err := aead.Open(nil, nonce, sealed, text)
+	encrypted := aead.Seal(nil, nonce, text, text)
+	assert.Equal(t, decode("6820B3657B6F615A5725BDA0D3B4EB3A257C9AF1F8F03009"), encrypted)
+	opened, err := aead.Open(nil, nonce, encrypted, text)
 	require.NoError(t, err)
 	assert.Equal(t, text, opened)
 }

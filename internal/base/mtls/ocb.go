@@ -44,13 +44,13 @@ static void *ocb_open(const uint8_t *key, size_t bytes) {
   return NULL;
 }
 
-static int ocb_run(void *handle, int seal, uint8_t *out, const uint8_t *in, size_t bytes, const uint8_t *nonce,
+static int ocb_run(void *handle, int encrypt, uint8_t *out, const uint8_t *in, size_t bytes, const uint8_t *nonce,
                    const uint8_t *extra, size_t extra_bytes, uint8_t *tag) {
   return !(gcry.cipher_setiv(handle, nonce, 12) ||
            (extra_bytes && gcry.cipher_authenticate(handle, extra, extra_bytes)) ||
            gcry.cipher_ctl(handle, CTL_FINALIZE, NULL, 0) ||
-           (seal ? gcry.cipher_encrypt : gcry.cipher_decrypt)(handle, out, bytes, in, bytes) ||
-           (seal ? gcry.cipher_gettag : gcry.cipher_checktag)(handle, tag, 16));
+           (encrypt ? gcry.cipher_encrypt : gcry.cipher_decrypt)(handle, out, bytes, in, bytes) ||
+           (encrypt ? gcry.cipher_gettag : gcry.cipher_checktag)(handle, tag, 16));
 }
 */
 import "C"
@@ -88,9 +88,9 @@ func start(b []byte) *C.uint8_t { return (*C.uint8_t)(unsafe.SliceData(b)) }
 func (*ocb) NonceSize() int { return nonceBytes }
 func (*ocb) Overhead() int  { return tagBytes }
 
-func (o *ocb) run(seal C.int, out, in, nonce, extra, tag []byte) bool {
+func (o *ocb) run(encrypt C.int, out, in, nonce, extra, tag []byte) bool {
 	defer runtime.KeepAlive(o)
-	return C.ocb_run(o.handle, seal, start(out), start(in), C.size_t(len(in)), start(nonce[:nonceBytes]),
+	return C.ocb_run(o.handle, encrypt, start(out), start(in), C.size_t(len(in)), start(nonce[:nonceBytes]),
 		start(extra), C.size_t(len(extra)), start(tag)) != 0
 }
 
@@ -98,18 +98,18 @@ func (o *ocb) Seal(dst, nonce, text, extra []byte) []byte {
 	from, to := len(dst), len(dst)+len(text)
 	dst = slices.Grow(dst, len(text)+tagBytes)[:to+tagBytes]
 	if !o.run(1, dst[from:to], text, nonce, extra, dst[to:]) {
-		panic("mtls: libgcrypt cannot seal with a key that it took")
+		panic("mtls: libgcrypt cannot encrypt with a key that it took")
 	}
 	return dst
 }
 
-func (o *ocb) Open(dst, nonce, sealed, extra []byte) ([]byte, error) {
-	from, n := len(dst), len(sealed)-tagBytes
+func (o *ocb) Open(dst, nonce, encrypted, extra []byte) ([]byte, error) {
+	from, n := len(dst), len(encrypted)-tagBytes
 	if n < 0 {
 		return nil, errForged
 	}
 	dst = slices.Grow(dst, n)[:from+n]
-	if !o.run(0, dst[from:], sealed[:n], nonce, extra, sealed[n:]) {
+	if !o.run(0, dst[from:], encrypted[:n], nonce, extra, encrypted[n:]) {
 		clear(dst[from:])
 		return nil, errForged
 	}

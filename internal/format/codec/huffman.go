@@ -64,7 +64,7 @@ func (c *codes) assign(lengths *[256]uint8) {
 	}
 }
 
-// write makes one stream, which is read from its end, and returns its size. out needs 8 bytes to spare.
+// write makes one stream, which is read from its end, and returns its size. out needs 8 bytes more than that.
 func (c *codes) write(out, symbols []byte) int {
 	// New codes enter at the top of pending. Their lengths dirty its low byte, which the 51 bits in use do not reach.
 	var pending, used uint64

@@ -20,10 +20,10 @@
 	KMOVB   AX, K1
 
 // ZIGZAG folds signed differences into unsigned ones.
-#define ZIGZAG(Z, spare) \
-	VPSRAQ $63, Z, spare; \
-	VPADDQ Z, Z, Z;       \
-	VPXORQ spare, Z, Z
+#define ZIGZAG(Z, scratch) \
+	VPSRAQ $63, Z, scratch; \
+	VPADDQ Z, Z, Z;         \
+	VPXORQ scratch, Z, Z
 
 DATA lanes<>+0(SB)/8, $0x0706050403020100
 GLOBL lanes<>(SB), RODATA|NOPTR, $8

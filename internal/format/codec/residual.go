@@ -9,7 +9,7 @@ import (
 const negativeZero = 130
 
 // packResiduals appends each residual, less its top bit, to the first `at` bits of out, from the lowest up.
-// It returns the new count. out needs 16 bytes to spare.
+// It returns the new count. out needs 16 bytes more than that.
 func packResiduals(out []byte, at uint, residuals []uint64) uint {
 	pending := uint64(out[at/8]) & (1<<(at%8) - 1)
 	for _, r := range residuals {

@@ -19,7 +19,8 @@ import (
 
 const (
 	// maxLinks bounds the addresses that each peer has to try.
-	maxLinks      = 3
+	maxLinks = 3
+	// lookupTimeout keeps a dead name server from holding up an agent's start.
 	lookupTimeout = 2 * time.Second
 	// A fabric whose driver gives no speed is faster than management Ethernet, and any other port is taken for that.
 	assumedFabricBits = 40e9

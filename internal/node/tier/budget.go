@@ -24,7 +24,7 @@ const (
 	// surplusLife is how long a lean pool keeps extra buffers if no checkpoints come to show that they are needless.
 	surplusLife = 10 * time.Minute
 
-	// measureLife spares a dense node from reading several files for each of its buffers.
+	// measureLife keeps a dense node from reading several files for each of its buffers.
 	measureLife = 100 * time.Millisecond
 	// rankAppetite is the bytes a second at which a rank can touch new memory.
 	rankAppetite          = 2e9
@@ -166,11 +166,11 @@ func (p *Pool) review() (next time.Duration, shortage *Shortage) {
 	p.mu.Lock()
 	// Pages that came or went during the read must not look like the ranks'.
 	b.note(max(allocated, p.allocated()), system)
-	before, spare := p.used(), b.optional()
+	before, kept := p.used(), b.optional()
 	if claimed := p.claimed(); b.lean && (claimed > 0 && b.calm >= 2*claimed || time.Since(b.takenAt) > surplusLife) {
-		spare = min(spare, LeanBytes(claimed))
+		kept = min(kept, LeanBytes(claimed))
 	}
-	p.shed(spare, p.isSurplus)
+	p.shed(kept, p.isSurplus)
 	p.shed(b.critical(), func(*slab) bool { return true })
 	used := p.used()
 	if used > max(0, b.critical()) {

@@ -51,7 +51,7 @@ func TestALeanPoolHoldsTheStateOnce(t *testing.T) {
 		b := snapshot(t, p, id)
 		assert.Equal(t, prepared[0].ID(), b.ID())
 		b.Release()
-		_, err := p.TakeSpare(1, large)
+		_, err := p.TakeOptional(1, large)
 		assert.ErrorIs(t, err, ErrFull)
 	}
 	p.Claim(nil) // the ranks are being relaunched

@@ -55,11 +55,11 @@ type Disk struct {
 
 	trimming    sync.Mutex
 	mu          sync.Mutex
-	used, limit int64 // spares are not in used: they are deleted when their room is needed
+	used, limit int64 // reusable files are not in used: they are deleted when their room is needed
 	space       space
-	spares      []spare
+	reusables   []reusable
 	expecting   bool
-	expiry      *time.Timer // of the spares
+	expiry      *time.Timer // of the reusable files
 }
 
 // OpenDisk checks dir. A limit of 0 is nine tenths of the free space, as that changes.
@@ -110,7 +110,7 @@ type Contents struct {
 }
 
 // Mount opens the directory for the store with the given identity. It makes
-// spares of the unfinished files there, and removes those whose index is corrupt.
+// reusable files of the unfinished files there, and removes those whose index is corrupt.
 func (d *Disk) Mount(identity string) (*Contents, error) {
 	d.home = filepath.Join(d.root, homePrefix+identity)
 	d.dir = filepath.Join(d.home, bundlesName)
@@ -192,7 +192,7 @@ func (d *Disk) free(bytes int64) {
 	d.freed()
 }
 
-// Close deletes the spares, and unlocks the directory.
+// Close deletes the reusable files, and unlocks the directory.
 func (d *Disk) Close() error {
 	d.trim(true)
 	d.mending.Lock()

@@ -39,13 +39,13 @@ type File struct {
 	end      int64            // of the last extent
 	first    uint32           // the rank of the first extent
 	needed   int64            // by the extents
-	reserved int64            // more than needed if the file was a larger spare
+	reserved int64            // more than needed if the file was a larger reusable file
 
 	growing   sync.Mutex // never taken by Reserve, which must not wait for the disk
 	file      *vfs.File
 	stem      string
 	allocated int64
-	failed    atomic.Bool // the file is not fit to be a spare
+	failed    atomic.Bool // the file is not fit to be a reusable file
 }
 
 // Create starts a file, and does no I/O. The disk must be mounted before the first Write.
@@ -264,7 +264,7 @@ func (s *Stored) Read(ref bundle.Ref, dst []byte) error {
 	return err
 }
 
-// Remove makes a spare of the file, or deletes it, and frees its room.
+// Remove makes a reusable file of the file, or deletes it, and frees its room.
 func (s *Stored) Remove() error {
 	part := strings.TrimSuffix(s.path, ".bundle") + ".part"
 	if !s.Damaged.Load() && vfs.Rename(s.path, part) == nil && vfs.Sync(s.disk.dir) == nil {

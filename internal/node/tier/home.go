@@ -16,7 +16,7 @@ import (
 )
 
 // A home is the directory that a Disk has for one store. Its agent holds a lock on the directory
-// itself. No cleaner can remove that lock alone, and systemd-tmpfiles spares all that is under it.
+// itself. No cleaner can remove that lock alone, and systemd-tmpfiles skips all that is under it.
 const (
 	homePrefix  = "store-"
 	bundlesName = "bundles"

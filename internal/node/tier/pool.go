@@ -307,28 +307,28 @@ func (p *Pool) Take(rank uint32, bytes int64) (*Buffer, error) {
 	return b, err
 }
 
-// TakeSpare is Take for a shard that can do without memory. It leaves this
+// TakeOptional is Take for a shard that can do without memory. It leaves this
 // node's ranks room for two snapshots, and evicts nothing of theirs.
-func (p *Pool) TakeSpare(rank uint32, bytes int64) (*Buffer, error) {
+func (p *Pool) TakeOptional(rank uint32, bytes int64) (*Buffer, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.measure()
-	return p.takeSpare(rank, bytes, p.comfort())
+	return p.takeOptional(rank, bytes, p.comfort())
 }
 
-// Borrow is TakeSpare for a shard that a restore here may be about to want. A lean pool
+// Borrow is TakeOptional for a shard that a restore here may be about to want. A lean pool
 // gives it a buffer too, unless the node has ranks and this is not one of them.
 func (p *Pool) Borrow(rank uint32, bytes int64) (*Buffer, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.takeSpare(rank, bytes, p.borrowLimit(rank))
+	return p.takeOptional(rank, bytes, p.borrowLimit(rank))
 }
 
 // CanBorrow reports whether a shard can be pinned and leave the room that Borrow does.
 func (p *Pool) CanBorrow(rank uint32, bytes int64) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.canSpare(bytes, p.borrowLimit(rank))
+	return p.hasRoom(bytes, p.borrowLimit(rank))
 }
 
 func (p *Pool) borrowLimit(rank uint32) int64 {
@@ -339,14 +339,14 @@ func (p *Pool) borrowLimit(rank uint32) int64 {
 	return p.comfort()
 }
 
-func (p *Pool) takeSpare(rank uint32, bytes, limit int64) (*Buffer, error) {
-	if !p.canSpare(bytes, limit) {
+func (p *Pool) takeOptional(rank uint32, bytes, limit int64) (*Buffer, error) {
+	if !p.hasRoom(bytes, limit) {
 		return nil, ErrFull
 	}
 	return p.take(rank, Round(bytes), strayStale, limit)
 }
 
-func (p *Pool) canSpare(bytes, limit int64) bool {
+func (p *Pool) hasRoom(bytes, limit int64) bool {
 	guests := Round(bytes) + p.total(func(s *slab) bool { return s.pins > 0 && !p.isClaimed(s) })
 	// Ranks that have yet to say their size are taken to be as large as the guests.
 	return guests+2*max(p.claimed(), guests) <= limit
@@ -441,4 +441,9 @@ func (p *Pool) fit(s *slab, size int64) (*slab, error) {
 		return nil, err
 	}
 	return s, nil
+}
+
+// TakeSpare is TakeOptional.
+func (p *Pool) TakeSpare(rank uint32, bytes int64) (*Buffer, error) {
+	return p.TakeOptional(rank, bytes)
 }

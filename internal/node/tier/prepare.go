@@ -76,7 +76,7 @@ func (p *Pool) Stock(bytes int64, own, count int) {
 	need := needReplica
 	for range count {
 		guests := size + p.total(func(s *slab) bool { return !p.isClaimed(s) })
-		if p.budget.lean && !p.canSpare(claimed, limit) {
+		if p.budget.lean && !p.hasRoom(claimed, limit) {
 			return
 		}
 		if guests > int64(count)*claimed || max(guests+int64(own)*claimed, p.used()+size) > limit {

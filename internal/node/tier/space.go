@@ -91,7 +91,7 @@ func (d *Disk) survey() space {
 	return s
 }
 
-// eachDispensable visits the spares and the listed bundles of a home, unless an agent is using it.
+// eachDispensable visits the reusable files and the listed bundles of a home, unless an agent is using it.
 func eachDispensable(home string, visit func(path string, bytes int64)) {
 	lock, err := lockDir(home, unix.LOCK_SH)
 	if err != nil {
@@ -112,7 +112,7 @@ func eachDispensable(home string, visit func(path string, bytes int64)) {
 func (d *Disk) reclaim() {
 	d.mu.Lock()
 	lacking := d.used - d.space.room
-	for _, s := range d.spares {
+	for _, s := range d.reusables {
 		lacking += s.bytes
 	}
 	some := d.space.reclaimable > 0

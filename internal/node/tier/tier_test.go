@@ -50,7 +50,7 @@ func TestPoolInvariants(t *testing.T) {
 				pinned := p.total(func(s *slab) bool { return s.pins > 0 })
 				require.Equal(t, pinned+Round(bytes) <= limit, take(t, p.Take, bytes) == nil)
 			},
-			"take spare": func(t *rapid.T) { _ = take(t, p.TakeSpare, size.Draw(t, "bytes")) },
+			"take optional": func(t *rapid.T) { _ = take(t, p.TakeOptional, size.Draw(t, "bytes")) },
 			"release": func(t *rapid.T) {
 				if len(pins) > 0 {
 					i := rapid.IntRange(0, len(pins)-1).Draw(t, "pin")
@@ -96,14 +96,14 @@ func TestARankAlternatesBetweenItsPreparedBuffers(t *testing.T) {
 	}
 }
 
-func TestSpareBuffersLeaveTheApplicationItsMemory(t *testing.T) {
+func TestOptionalBuffersLeaveTheApplicationItsMemory(t *testing.T) {
 	p := NewPool(1<<30, noop)
 	newMachine(p, 1<<30).job.Store(7<<27 - Block/2)
 	p.Claim(map[uint32]int64{0: Block})
 	prepared, release := p.Prepare(0, Block, 2)
 	release()
 	assert.Len(t, prepared, 1)
-	_, err := p.TakeSpare(1, Block)
+	_, err := p.TakeOptional(1, Block)
 	assert.ErrorIs(t, err, ErrFull)
 }
 

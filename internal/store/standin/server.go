@@ -95,22 +95,22 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		_ = json.NewEncoder(w).Encode(s.throttle.snapshot())
 	})
 	// A client that fails its handshake is told so itself.
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: time.Minute, ErrorLog: log.New(io.Discard, "", 0)}
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: store.HandshakeTimeout, ErrorLog: log.New(io.Discard, "", 0)}
 	defer server.Close()
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := server.Serve(sealing{listener, s.tls}); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(encrypting{listener, s.tls}); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
 }
 
-// sealing is a listener of sealed connections.
-type sealing struct {
+// encrypting is a listener of encrypted connections.
+type encrypting struct {
 	net.Listener
 	config *tls.Config
 }
 
-func (l sealing) Accept() (net.Conn, error) {
+func (l encrypting) Accept() (net.Conn, error) {
 	raw, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err

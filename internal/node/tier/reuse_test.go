@@ -60,7 +60,7 @@ func TestSomeFilesAreNotWrittenOver(t *testing.T) {
 	}
 }
 
-func TestSparesGoSoonAfterTheRanks(t *testing.T) {
+func TestReusablesGoSoonAfterTheRanks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d, _ := mount(t, t.TempDir())
 		d.Expect(true)
@@ -68,14 +68,14 @@ func TestSparesGoSoonAfterTheRanks(t *testing.T) {
 		time.Sleep(time.Hour)
 		assert.NotZero(t, dirBytes(d.dir))
 		d.Expect(false)
-		time.Sleep(2 * spareLife)
+		time.Sleep(2 * reusableLife)
 		assert.Zero(t, dirBytes(d.dir))
 	})
 }
 
-// Files of any size come and go. The directory stays under the cap, spares never
+// Files of any size come and go. The directory stays under the cap, reusable files never
 // keep a file out, and a file holds what was written, whatever was there before.
-func TestSparesStayUnderTheCap(t *testing.T) {
+func TestReusablesStayUnderTheCap(t *testing.T) {
 	memory, free, err := Scratch(1 << 20)
 	require.NoError(t, err)
 	defer free()

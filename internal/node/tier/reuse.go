@@ -8,30 +8,30 @@ import (
 )
 
 const (
-	// maxSpares is two checkpoints of three copies: the end of a drain frees two at once.
-	maxSpares = 6
-	// spareLife is how long spares are kept on a node with no ranks. It outlasts a relaunch.
-	spareLife = time.Minute
+	// maxReusables is two checkpoints of three copies: the end of a drain frees two at once.
+	maxReusables = 6
+	// reusableLife is how long reusable files are kept on a node with no ranks. It outlasts a relaunch.
+	reusableLife = time.Minute
 )
 
-// spare is a file whose contents nobody needs. Overwriting it takes the disk about
+// reusable is a file whose contents nobody needs. Overwriting it takes the disk about
 // half as long as deleting it and writing a new one. Its name ends in .part, and
 // that name is synced, so no power cut can bring it back as a bundle.
-type spare struct {
+type reusable struct {
 	path  string
 	bytes int64
 	ranks []uint32 // that it held; their next bundle is likely to be as large
 }
 
-// keep makes a spare of a .part file, or deletes it. Its room must still be reserved.
+// keep makes a reusable file of a .part file, or deletes it. Its room must still be reserved.
 func (d *Disk) keep(path string, ranks []uint32) {
 	info, err := os.Lstat(path)
 	// Another name for the file is somebody's copy of the bundle.
 	usable := err == nil && info.Mode().IsRegular() && info.Sys().(*syscall.Stat_t).Nlink == 1
 	d.mu.Lock()
-	if usable = usable && len(d.spares) < maxSpares; usable {
-		d.spares = append(d.spares, spare{path, info.Size(), ranks})
-		d.watchSpares()
+	if usable = usable && len(d.reusables) < maxReusables; usable {
+		d.reusables = append(d.reusables, reusable{path, info.Size(), ranks})
+		d.watchReusables()
 	}
 	d.mu.Unlock()
 	if !usable {
@@ -39,27 +39,27 @@ func (d *Disk) keep(path string, ranks []uint32) {
 	}
 }
 
-// reuse takes the best spare for a file that has reserved bytes for rank, if
-// there is one, and raises the reservation to the spare's size.
-func (d *Disk) reuse(rank uint32, reserved *int64) (s spare, ok bool) {
+// reuse takes the best reusable file for a file that has reserved bytes for rank, if
+// there is one, and raises the reservation to the reusable file's size.
+func (d *Disk) reuse(rank uint32, reserved *int64) (s reusable, ok bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if len(d.spares) == 0 {
+	if len(d.reusables) == 0 {
 		return s, false
 	}
-	i := max(0, slices.IndexFunc(d.spares, func(s spare) bool { return slices.Contains(s.ranks, rank) }))
-	s = d.spares[i]
+	i := max(0, slices.IndexFunc(d.reusables, func(s reusable) bool { return slices.Contains(s.ranks, rank) }))
+	s = d.reusables[i]
 	more := max(0, s.bytes-*reserved)
 	if more > d.limit-d.used {
 		return s, false
 	}
-	d.spares = slices.Delete(d.spares, i, i+1)
+	d.reusables = slices.Delete(d.reusables, i, i+1)
 	d.used += more
 	*reserved += more
 	return s, true
 }
 
-// trim deletes spares until they fit in what the cap has left, or all of them. It then
+// trim deletes reusable files until they fit in what the cap has left, or all of them. It then
 // makes sure that the file system has the room that the cap promised.
 func (d *Disk) trim(all bool) {
 	// Held throughout, so that nobody grows a file into room that is not free yet.
@@ -68,7 +68,7 @@ func (d *Disk) trim(all bool) {
 	d.mu.Lock()
 	var doomed []string
 	room := d.limit - d.used
-	d.spares = slices.DeleteFunc(d.spares, func(s spare) bool {
+	d.reusables = slices.DeleteFunc(d.reusables, func(s reusable) bool {
 		if all || s.bytes > room {
 			doomed = append(doomed, s.path)
 			return true
@@ -90,10 +90,10 @@ func (d *Disk) Expect(ranks bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.expecting = ranks
-	d.watchSpares()
+	d.watchReusables()
 }
 
-// Shed deletes the spares at once, unless the node has ranks.
+// Shed deletes the reusable files at once, unless the node has ranks.
 func (d *Disk) Shed() {
 	d.mu.Lock()
 	expecting := d.expecting
@@ -101,11 +101,11 @@ func (d *Disk) Shed() {
 	d.trim(!expecting)
 }
 
-func (d *Disk) watchSpares() {
+func (d *Disk) watchReusables() {
 	if d.expiry != nil {
 		d.expiry.Stop()
 	}
-	if !d.expecting && len(d.spares) > 0 {
-		d.expiry = time.AfterFunc(spareLife, func() { d.trim(true) })
+	if !d.expecting && len(d.reusables) > 0 {
+		d.expiry = time.AfterFunc(reusableLife, func() { d.trim(true) })
 	}
 }
