@@ -122,7 +122,11 @@ func identify(ctx context.Context, s store.Store) (*tls.Config, string, error) {
 	if err != nil {
 		return nil, "", err
 	}
+	identity, err := creds.Identity(ctx, s, credentials)
+	if err != nil {
+		return nil, "", err
+	}
 	location, err := s.Location(ctx)
-	sum := sha256.Sum256(append([]byte(location), credentials.Certificates[0].Certificate[0]...))
+	sum := sha256.Sum256(append([]byte(location), identity...))
 	return credentials, fmt.Sprintf("%x", sum[:8]), err
 }
