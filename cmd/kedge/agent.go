@@ -4,7 +4,6 @@ import (
 	"errors"
 	"log/slog"
 	"os/signal"
-	"runtime/debug"
 	"strings"
 	"syscall"
 	"time"
@@ -49,8 +48,6 @@ from --topology, or from Slurm's topology.`,
   kedge agent --store /lustre/me/run42 --topology racks.txt --diskless`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			// The heap is mostly buffers, so collecting it often costs little, and its slack is the ranks' memory.
-			debug.SetGCPercent(25)
 			// Saving goes on if whatever reads the log stalls, or ends.
 			signal.Ignore(syscall.SIGPIPE)
 			log := spool.New(cmd.ErrOrStderr(), func(lines int) { c.Log.Warn("the log's reader fell behind", "lines_lost", lines) })
