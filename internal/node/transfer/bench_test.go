@@ -65,7 +65,7 @@ func (m memory) each(move func(bundle.Ref) error) error {
 }
 
 func (m memory) push(ctx context.Context, c *Client, address string) error {
-	push, err := c.Offer(ctx, address, 1, new(atomic.Int64))
+	push, err := c.Push(ctx, address, 1, new(atomic.Int64))
 	if err != nil {
 		return err
 	}

@@ -12,7 +12,6 @@ import (
 	"runtime"
 	"sync"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -27,7 +26,7 @@ func Streams() int { return min(max(2, runtime.GOMAXPROCS(0)), 8) }
 // maxIdle bounds the connections kept for reuse, over all peers: one for each core, to each of two partners.
 var maxIdle = max(32, 2*runtime.NumCPU())
 
-// maxCalls retires a connection long before its keys have sealed as much as is safe.
+// maxCalls retires a connection long before its keys have encrypted as much as is safe.
 const maxCalls = 1 << 15
 
 // Client calls other agents.
@@ -88,7 +87,7 @@ func (c *Client) keep(conn *conn) {
 type destination struct{ peer, address string }
 
 func (c *Client) dial(ctx context.Context, to destination) (*conn, error) {
-	raw, err := (&net.Dialer{Timeout: stallTimeout, KeepAlive: 15 * time.Second, Control: keepLittleUnsent}).DialContext(ctx, "tcp", to.address)
+	raw, err := (&net.Dialer{Timeout: stallTimeout, KeepAlive: pushPatience, Control: keepLittleUnsent}).DialContext(ctx, "tcp", to.address)
 	if err != nil {
 		return nil, err
 	}
@@ -97,7 +96,7 @@ func (c *Client) dial(ctx context.Context, to destination) (*conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(config.NextProtos) > 0 && conn.sealed.Protocol == "" {
+	if len(config.NextProtos) > 0 && conn.records.Protocol == "" {
 		conn.close()
 		return nil, fmt.Errorf("%s is another agent", to.address)
 	}
@@ -108,7 +107,7 @@ func (c *Client) dial(ctx context.Context, to destination) (*conn, error) {
 // keepLittleUnsent makes the bytes written to a socket a fair measure of those on the wire.
 func keepLittleUnsent(_, _ string, socket syscall.RawConn) (err error) {
 	closed := socket.Control(func(fd uintptr) {
-		err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, mtls.RecordBytes)
+		err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, batchBytes)
 	})
 	return errors.Join(closed, err)
 }
@@ -141,7 +140,7 @@ func Answered(err error) bool {
 }
 
 func (c *conn) exchange(r request) error {
-	way := io.Writer(c.sealed)
+	way := io.Writer(c.records)
 	if r.Kind == opChunk && c.wire == Plain {
 		// The body stays as it is until the reply, so the socket needs no copy of it.
 		pipe, err := newLender(c.socket)
@@ -232,10 +231,10 @@ func (c *Client) Read(ctx context.Context, address string, id uint64, ref bundle
 }
 
 // ReadPart fetches the answer to a question of package part into dst, which has its
-// size. An answer holds its own hash, so it is sealed on any wire.
+// size. An answer holds its own hash, so it is encrypted on any wire.
 func (c *Client) ReadPart(ctx context.Context, address string, id uint64, ref bundle.Ref, question, dst []byte) error {
 	return c.do(ctx, address, request{frame: frame{Kind: opReadPart, ID: id, Ref: ref}, body: question, reply: func(c *conn, f frame) error {
-		return readInto(dst, c.sealed, f, ref)
+		return readInto(dst, c.records, f, ref)
 	}})
 }
 

@@ -39,7 +39,7 @@ type kind uint16
 
 // Requests.
 const (
-	opOffer kind = iota + 1 // starts a push, which lasts as long as this connection
+	opPush  kind = iota + 1 // starts a push, which lasts as long as this connection
 	opChunk                 // on any connection
 	opSeal                  // the index; answered when the copy is whole
 	opSync                  // answered when the copy is synced
@@ -81,42 +81,19 @@ type frame struct {
 	Hash       bundle.Hash
 }
 
-// timed is a socket that fails a read or write which makes no progress.
-type timed struct {
-	net.Conn
-	patience time.Duration // for reads; 0 is for ever
-}
-
-func (t *timed) Read(b []byte) (int, error) {
-	var deadline time.Time
-	if t.patience > 0 {
-		deadline = time.Now().Add(t.patience)
-	}
-	_ = t.SetReadDeadline(deadline)
-	return t.Conn.Read(b)
-}
-
-func (t *timed) Write(b []byte) (int, error) {
-	t.expectWrite()
-	return t.Conn.Write(b)
-}
-
-// expectWrite is patient, since a receiver that waits for its disk reads nothing meanwhile.
-func (t *timed) expectWrite() { _ = t.SetWriteDeadline(time.Now().Add(3 * stallTimeout)) }
-
 type conn struct {
-	socket *timed
-	sealed *mtls.Conn
-	wire   Wire
-	to     destination // of a client's
-	calls  int         // that a client has made
+	socket  *timed
+	records *mtls.Conn
+	wire    Wire
+	to      destination // of a client's
+	calls   int         // that a client has made
 }
 
 func handshake(ctx context.Context, raw net.Conn, side func(net.Conn, *tls.Config) *mtls.Conn, config *tls.Config, wire Wire) (*conn, error) {
 	mtls.Unpace(raw)
-	socket := &timed{Conn: raw, patience: stallTimeout}
-	c := &conn{socket: socket, sealed: side(socket, config), wire: wire}
-	if err := c.sealed.Handshake(ctx); err != nil {
+	socket := &timed{TCPConn: raw.(*net.TCPConn), patience: stallTimeout, batch: 1}
+	c := &conn{socket: socket, records: side(socket, config), wire: wire}
+	if err := c.records.Handshake(ctx); err != nil {
 		return nil, err
 	}
 	return c, nil
@@ -124,20 +101,20 @@ func handshake(ctx context.Context, raw net.Conn, side func(net.Conn, *tls.Confi
 
 func (c *conn) close() { c.socket.Close() }
 
-// chunks is the way that the bytes of chunks take. All else is sealed on any wire.
+// chunks is the way that the bytes of chunks take. All else is encrypted on any wire.
 func (c *conn) chunks() io.ReadWriter {
 	if c.wire == Plain {
 		return c.socket
 	}
-	return c.sealed
+	return c.records
 }
 
-func (c *conn) send(f frame, body []byte) error { return c.sendBy(c.sealed, f, body, nil) }
+func (c *conn) send(f frame, body []byte) error { return c.sendBy(c.records, f, body, nil) }
 
 // sendBy writes the body to way, and tells wrote how much of it has left, if that is not nil.
 func (c *conn) sendBy(way io.Writer, f frame, body []byte, wrote func(bytes int)) error {
 	f.Version, f.Wire, f.Length = version, c.wire, uint32(len(body))
-	if err := binary.Write(c.sealed, binary.LittleEndian, f); err != nil {
+	if err := binary.Write(c.records, binary.LittleEndian, f); err != nil {
 		return err
 	}
 	for done := 0; done < len(body); {
@@ -154,9 +131,10 @@ func (c *conn) sendBy(way io.Writer, f frame, body []byte, wrote func(bytes int)
 
 func (c *conn) receive() (frame, error) {
 	var f frame
-	if err := binary.Read(c.sealed, binary.LittleEndian, &f); err != nil {
+	if err := binary.Read(c.records, binary.LittleEndian, &f); err != nil {
 		return f, err
 	}
+	c.socket.owed = int(f.Length)
 	if f.Version != version {
 		return f, fmt.Errorf("the peer speaks version %d of the chunk protocol, not %d; run one version of kedge on all nodes", f.Version, version)
 	}
@@ -168,6 +146,6 @@ func (c *conn) body(f frame, limit int) ([]byte, error) {
 		return nil, fmt.Errorf("a message of %d bytes is over the limit of %d", f.Length, limit)
 	}
 	b := make([]byte, f.Length)
-	_, err := io.ReadFull(c.sealed, b)
+	_, err := io.ReadFull(c.records, b)
 	return b, err
 }

@@ -26,11 +26,11 @@ type Push struct {
 	moved   atomic.Pointer[time.Time] // when sent last grew
 }
 
-// Offer starts a push, which adds the bytes of its chunks to sent as they leave, each once.
-func (c *Client) Offer(ctx context.Context, address string, id uint64, sent *atomic.Int64) (*Push, error) {
+// Push starts a push, which adds the bytes of its chunks to sent as they leave, each once.
+func (c *Client) Push(ctx context.Context, address string, id uint64, sent *atomic.Int64) (*Push, error) {
 	p := &Push{client: c, address: address, sent: sent}
 	var err error
-	p.conn, err = c.start(ctx, address, request{frame: frame{Kind: opOffer, ID: id}, reply: func(_ *conn, f frame) error {
+	p.conn, err = c.start(ctx, address, request{frame: frame{Kind: opPush, ID: id}, reply: func(_ *conn, f frame) error {
 		p.id = f.ID
 		return nil
 	}})
@@ -81,3 +81,8 @@ func (p *Push) Watch(ctx context.Context) error {
 
 // Close ends the push. The peer discards a copy that was not sealed.
 func (p *Push) Close() { p.conn.close() }
+
+// Offer is Push.
+func (c *Client) Offer(ctx context.Context, address string, id uint64, sent *atomic.Int64) (*Push, error) {
+	return c.Push(ctx, address, id, sent)
+}

@@ -44,7 +44,7 @@ func TestAPeerIsReachedOnItsBestAddressThatWorks(t *testing.T) {
 	settlesOn := func(want net.Listener) {
 		require.Eventually(t, func() bool {
 			c.Close()
-			conn, err := c.start(t.Context(), peer, request{frame: frame{Kind: opOffer}})
+			conn, err := c.start(t.Context(), peer, request{frame: frame{Kind: opPush}})
 			if err != nil {
 				return false
 			}

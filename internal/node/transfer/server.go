@@ -129,7 +129,7 @@ func (s *session) answer(ctx context.Context, f frame) error {
 		return s.part(ctx, f)
 	case f.Length > 0:
 		return errMalformed
-	case f.Kind == opOffer && s.push == nil:
+	case f.Kind == opPush && s.push == nil:
 		s.pushID, s.push = rand.Uint64(), s.holder.Receive(f.ID)
 		s.pushes.Store(s.pushID, s.push)
 		return s.send(frame{Kind: replyOK, ID: s.pushID}, nil)

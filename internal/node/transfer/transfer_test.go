@@ -90,7 +90,7 @@ func TestErrorsKeepTheirMeaning(t *testing.T) {
 	defer c.Close()
 	assert.ErrorIs(t, c.Read(ctx, address, 2, bundle.Ref{}, dst), ErrMissing)
 	assert.ErrorIs(t, c.Read(ctx, address, 1, bundle.Ref{Chunk: 1}, dst), bundle.ErrCorrupt)
-	push, err := c.Offer(ctx, address, 5, new(atomic.Int64))
+	push, err := c.Push(ctx, address, 5, new(atomic.Int64))
 	require.NoError(t, err)
 	defer push.Close()
 	assert.ErrorIs(t, push.Send(ctx, Chunk{Ref: bundle.Ref{Rank: 1}, ShardBytes: int64(len(chunk))}, chunk), tier.ErrFull)
@@ -132,7 +132,7 @@ func TestADeadIdleConnectionIsReplaced(t *testing.T) {
 func TestASlowSyncIsNotAStall(t *testing.T) {
 	config := credentials(t)
 	address, h := serve(t, config)
-	push, err := NewClient(config, quiet).Offer(t.Context(), address, 1, new(atomic.Int64))
+	push, err := NewClient(config, quiet).Push(t.Context(), address, 1, new(atomic.Int64))
 	require.NoError(t, err)
 	require.NoError(t, push.Seal(t.Context(), index))
 	assert.NoError(t, push.Synced(t.Context()))
@@ -173,7 +173,7 @@ func TestAChunkWhoseConnectionStallsGoesAgain(t *testing.T) {
 		}
 	}()
 	var sent atomic.Int64
-	push, err := NewClient(config, quiet).Offer(t.Context(), proxy.Addr().String(), 1, &sent)
+	push, err := NewClient(config, quiet).Push(t.Context(), proxy.Addr().String(), 1, &sent)
 	require.NoError(t, err)
 	defer push.Close()
 	require.NoError(t, push.Send(t.Context(), Chunk{ShardBytes: bundle.ChunkBytes}, make([]byte, bundle.ChunkBytes)))
@@ -191,7 +191,7 @@ func TestAnotherClustersClientIsRefused(t *testing.T) {
 // Whatever one connection is sent, the server goes on serving.
 func FuzzServer(f *testing.F) {
 	var seed bytes.Buffer
-	for _, fr := range []frame{{Kind: opOffer}, {Kind: opRead, ID: 1}, {Kind: opChunk, Length: 1, ShardBytes: 1}, {Kind: opSeal, Length: 1 << 31}} {
+	for _, fr := range []frame{{Kind: opPush}, {Kind: opRead, ID: 1}, {Kind: opChunk, Length: 1, ShardBytes: 1}, {Kind: opSeal, Length: 1 << 31}} {
 		fr.Version = version
 		require.NoError(f, binary.Write(&seed, binary.LittleEndian, fr))
 		seed.Write(make([]byte, fr.Length%2))
@@ -204,10 +204,10 @@ func FuzzServer(f *testing.F) {
 		conn, err := c.dial(t.Context(), destination{address, address})
 		require.NoError(t, err)
 		defer conn.close()
-		_, _ = conn.sealed.Write(b)
-		_ = conn.socket.Conn.(*net.TCPConn).CloseWrite()
+		_, _ = conn.records.Write(b)
+		_ = conn.socket.CloseWrite()
 		defer time.AfterFunc(beatInterval, conn.close).Stop()
-		_, _ = io.Copy(io.Discard, conn.sealed)
+		_, _ = io.Copy(io.Discard, conn.records)
 		_, err = c.Index(t.Context(), address, 1)
 		require.NoError(t, err)
 	})
@@ -217,12 +217,12 @@ func FuzzServer(f *testing.F) {
 func TestAWatchEndsWithItsConnection(t *testing.T) {
 	config := credentials(t)
 	address, h := serve(t, config)
-	push, err := NewClient(config, quiet).Offer(t.Context(), address, 1, new(atomic.Int64))
+	push, err := NewClient(config, quiet).Push(t.Context(), address, 1, new(atomic.Int64))
 	require.NoError(t, err)
 	defer push.Close()
 	require.NoError(t, push.conn.send(frame{Kind: opWatch}, nil))
 	// Beats still get through, so only a read can tell the holder.
-	require.NoError(t, push.conn.socket.Conn.(*net.TCPConn).CloseWrite())
+	require.NoError(t, push.conn.socket.CloseWrite())
 	select {
 	case <-h.closed:
 	case <-time.After(time.Minute):

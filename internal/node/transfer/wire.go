@@ -15,7 +15,7 @@ import (
 type Wire uint8
 
 const (
-	// Encrypted seals every byte.
+	// Encrypted is the default.
 	Encrypted Wire = iota
 	// Plain sends the bytes of chunks in clear, which takes a third less processor time. Peers, requests, indexes
 	// and hashes stay authenticated, so damage is found. But whoever can read the network reads the state, and the
@@ -54,7 +54,7 @@ type lender struct {
 }
 
 func newLender(socket *timed) (*lender, error) {
-	raw, err := socket.Conn.(syscall.Conn).SyscallConn()
+	raw, err := socket.SyscallConn()
 	if err != nil {
 		return nil, err
 	}
