@@ -128,3 +128,16 @@ func TestAMissedPinIsInTheLogAndItsLastLine(t *testing.T) {
 	w.wantSaid(1, "step 26: a pin was missed")
 	w.wantEnd(Finished, "it missed 1 pin")
 }
+
+func TestABlowUpIsSaidOnceAndFallenBackPast(t *testing.T) {
+	w := newWorld(t, 2, Config{FallBack: 1, MaxFailures: 1})
+	for step := range int64(5) {
+		if w.save(10 * step); step >= 2 {
+			w.state.Checkpoints[step].BlowUps = []*pb.BlowUp{{Id: 3, Step: 20, Clean: 2, CleanStep: 10, Regions: []string{"salt"}}}
+		}
+	}
+	w.crash() // after progress
+	w.crash()
+	require.Equal(t, []int64{10}, w.rollbacks)
+	w.wantSaid(1, "salt")
+}
