@@ -275,6 +275,9 @@ func (c *Coordinator) recall() {
 		for _, record := range n.offered {
 			if c.cat.Adoptable(record) {
 				c.log(&pb.Entry{Op: &pb.Entry_Adopt{Adopt: record}})
+			} else if k := c.cat.Find(record.Id); awaitsLedger(k) && !k.Manifest {
+				// It was found in the store first. A node kept its record, so ranks may have heard that it is saved.
+				c.log(&pb.Entry{Op: &pb.Entry_ViaStore_{ViaStore: &pb.Entry_ViaStore{Id: record.Id, Off: true}}})
 			}
 		}
 		n.offered = nil

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -121,4 +122,21 @@ func TestOneSaveThatSatOutAnOutageDoesNotStretchTheInterval(t *testing.T) {
 	}
 	require.Len(t, s.events("saved"), 2)
 	require.Less(t, s.c.interval(), time.Minute)
+}
+
+func TestADrainThatLacksOnlyItsLogEntryIsListedIfANodeKeptItsRecord(t *testing.T) {
+	for kept, listed := range map[bool]int{true: 1, false: 0} {
+		s, _ := slowSaves(t)
+		k := s.c.cat.Checkpoints[0]
+		s.writeBundle(s.c.tasks[0])
+		require.NoError(t, ledger.WriteManifest(t.Context(), s.store, k.Dir, k.Record))
+		s.claim("first", "a", "b")
+		if s.storeDown = true; kept {
+			s.ups[0].Offered = []*pb.Record{k.Record}
+			s.lead(s.c.cat)
+		}
+		s.pass(5 * time.Second)
+		require.Len(t, s.c.cat.Checkpoints, 1)
+		require.Len(t, s.c.list(), listed)
+	}
 }
