@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"halyard.example/kedge/internal/base/fault"
 )
@@ -48,8 +47,7 @@ func (d *directory) checkPrivate(ctx context.Context, key string) error {
 		if err != nil {
 			return err
 		}
-		// NFS may give root's own files to another user.
-		if owner, user := int(info.Sys().(*syscall.Stat_t).Uid), os.Geteuid(); owner != user && user != 0 {
+		if owner := ownerOf(info); owner != os.Geteuid() && owner != d.writer() {
 			return fault.New(fault.Denied, "%s belongs to user %d, who could read and control this job: run as that user, or on a copy of the store (cp -r)", path, owner)
 		}
 		if info.Mode()&0o077 != 0 && reachable(filepath.Dir(path)) {
