@@ -131,47 +131,41 @@ static double agent_worked(void) {
   return more;
 }
 
-/* The time in a step in which a rank could not work, and the most of it that can be the agent's doing. */
-struct wait { double all, agent; };
+/* What each barrier carries: the step's length, the time in which a rank could not work, and the most of that which
+ * can be the agent's doing. A step loses what its worst rank lost. */
+enum { STEPPING, TAKEN, BY_AGENT };
 
-static struct wait waited(double pause) {
+static struct values waited(double pause) {
   double all = kept_waiting(), worked = agent_worked();
-  return (struct wait){pause + all, pause + (all < worked ? all : worked)};
+  return (struct values){{[TAKEN] = pause + all, [BY_AGENT] = pause + (all < worked ? all : worked)}};
 }
 
-/* Each step loses what its worst rank lost. The first fifth of an interval holds the save. */
-static void report_waits(const struct wait *waits, long intervals, long steps) {
-  for (long interval = 0; interval < intervals; interval++) {
-    double all = 0, early = 0, late = 0;
-    for (long step = 0; step < steps; step++, waits++) {
-      all += team_max(waits->all);
-      *(step < steps / 5 ? &early : &late) += team_max(waits->agent);
-    }
-    report("taken", all);
-    report("agent_early", early);
-    report("agent_late", late);
-  }
-}
-
-/* An interval is a checkpoint and then so many steps. */
-static void run_interval(long steps, struct wait *waits) {
+/* An interval is a checkpoint and then so many steps. Its first fifth holds the save. */
+static void run_interval(long steps) {
   kedge_status_t status = {0};
-  int64_t taken = (int64_t)progress.step;
+  int64_t step_taken = (int64_t)progress.step;
   double start = now();
   checkpoint(0);
-  double pause = now() - start, saved = 0, stepping = 0;
+  double pause = now() - start, saved = 0, stepping = 0, taken = 0, early = 0, late = 0;
   waited(0);
-  report("checkpoint", (double)taken);
+  report("checkpoint", (double)step_taken);
+  struct values mine = {0}; /* a step's waits include its barrier's, so they go with the next */
   for (long step = 0; step < steps; step++) {
     double began = now();
     advance();
-    stepping += team_max(now() - began);
-    waits[step] = waited(step ? 0 : pause);
-    if (kedge && !saved && kedge_status(kedge, &status) == KEDGE_OK && status.saved.step == taken) saved = now() - start;
+    mine.at[STEPPING] = now() - began;
+    struct values worst = team_max_each(mine);
+    mine = waited(step ? 0 : pause);
+    stepping += worst.at[STEPPING], taken += worst.at[TAKEN];
+    *(step < steps / 5 ? &early : &late) += worst.at[BY_AGENT];
+    if (kedge && !saved && kedge_status(kedge, &status) == KEDGE_OK && status.saved.step == step_taken) saved = now() - start;
   }
   report("interval", now() - start);
   report("pause", team_max(pause));
   report("stepping", stepping);
+  report("taken", taken);
+  report("agent_early", early);
+  report("agent_late", late);
   if (saved) report("saved", saved);
 }
 
@@ -190,12 +184,9 @@ int main(void) {
   if (intervals) warm_up();
   for (long step = 0; intervals && step < steps / 5; step++) advance(), team_max(0);
 
-  struct wait *waits = calloc((size_t)(intervals * steps + 1), sizeof *waits);
-  require(waits, "out of memory");
   report("start", start_together());
-  for (long interval = 0; interval < intervals; interval++) run_interval(steps, waits + interval * steps);
+  for (long interval = 0; interval < intervals; interval++) run_interval(steps);
   report("end", now());
-  report_waits(waits, intervals, steps);
 
   for (size_t i = 0; i < count; i++) require(words[i] == expected(i), "the state has wrong words");
   if (kedge) {

@@ -19,7 +19,7 @@ enum { FIRST_LINK = 3 };
 /* One cache line for each rank, and one more for the result. */
 static struct slot {
   _Alignas(64) atomic_long round;
-  double value;
+  struct values value;
 } *slots;
 static struct place me;
 static int ranks, children;
@@ -60,12 +60,16 @@ struct place team_start(void) {
   return me;
 }
 
-static double greater(double a, double b) { return a > b ? a : b; }
+static struct values greater(struct values a, struct values b) {
+  for (size_t i = 0; i < sizeof a.at / sizeof *a.at; i++)
+    if (b.at[i] > a.at[i]) a.at[i] = b.at[i];
+  return a;
+}
 
-static void tell(int link, double value) { require(send(link, &value, sizeof value, MSG_NOSIGNAL) == sizeof value, "another node has gone"); }
+static void tell(int link, struct values value) { require(send(link, &value, sizeof value, MSG_NOSIGNAL) == sizeof value, "another node has gone"); }
 
-static double hear(int link) {
-  double value;
+static struct values hear(int link) {
+  struct values value;
   for (size_t got = 0; got < sizeof value;) {
     ssize_t n = recv(link, (char *)&value + got, sizeof value - got, MSG_DONTWAIT);
     require(n > 0 || (n < 0 && errno == EAGAIN), "another node has gone");
@@ -74,17 +78,17 @@ static double hear(int link) {
   return value;
 }
 
-static double await(struct slot *slot, long round) {
+static struct values await(struct slot *slot, long round) {
   while (atomic_load(&slot->round) < round) continue;
   return slot->value;
 }
 
-static void post(struct slot *slot, long round, double value) {
+static void post(struct slot *slot, long round, struct values value) {
   slot->value = value;
   atomic_store(&slot->round, round);
 }
 
-double team_max(double value) {
+struct values team_max_each(struct values value) {
   static long round;
   struct slot *result = &slots[ranks];
   round++;
@@ -102,6 +106,8 @@ double team_max(double value) {
   post(result, round, value);
   return value;
 }
+
+double team_max(double value) { return team_max_each((struct values){{value}}).at[0]; }
 
 void team_end(void) {
   for (int status; me.local == 0 && wait(&status) > 0;) require(status == 0, "another rank failed");

@@ -19,6 +19,10 @@ void require(bool ok, const char *what);
 struct place team_start(void);
 /* A barrier that returns the greatest value. Ranks spin in it, as MPI's do. */
 double team_max(double value);
+
+/* The same for several numbers in one barrier. */
+struct values { double at[3]; };
+struct values team_max_each(struct values value);
 /* Returns once the node's other ranks have ended well. */
 void team_end(void);
 
