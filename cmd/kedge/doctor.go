@@ -32,6 +32,7 @@ what it writes. The exit status is 11 if a check fails; warnings leave it 0.`,
 	f.StringVar(&c.Domain, "domain", "", "this node's failure domain")
 	f.StringVar(&c.Topology, "topology", "", "a file that gives each node's domain")
 	f.StringVar(&c.Network, "network", "", "the agent's interface for copies (default the fastest)")
+	f.StringVar(&c.Peer, "peer", "", "HOST:PORT of another node whose doctor names this one, with the same port, to time copies over the network")
 	f.Var((*units.Size)(&c.Memory), "memory", "the agent's cap on memory (default what the state needs)")
 	f.Var((*units.Size)(&c.State), "state", "the job's state on one node, to check that there is room for it")
 	f.IntVar(&c.Nodes, "nodes", 1, "the job's nodes, to check the store's room")

@@ -19,6 +19,7 @@ import (
 // Config has the agent's settings, and the job's size if it is known.
 type Config struct {
 	Store, Dir, Name, Domain, Topology, Network string
+	Peer                                        string // HOST:PORT of a doctor that names this node in turn
 	Diskless                                    bool
 	Memory                                      int64 // 0: what the state needs
 	State                                       int64 // bytes on one node; 0: unknown

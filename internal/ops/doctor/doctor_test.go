@@ -2,6 +2,7 @@ package doctor
 
 import (
 	"context"
+	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -47,6 +48,17 @@ func TestItMeasuresAndLeavesNothingBehind(t *testing.T) {
 	interrupted, cancel := context.WithCancel(t.Context())
 	cancel()
 	require.Equal(t, Fail, examine(interrupted, t, dir, c)["store write"].Result)
+}
+
+func TestItTimesCopiesToAPeer(t *testing.T) {
+	free, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	require.NoError(t, free.Close())
+	dir := localtest.Dir(t)
+	found := examine(t.Context(), t, dir, Config{Diskless: true, Peer: free.Addr().String()}) // its own peer
+	require.Positive(t, found[networkRateCheck].PerSecond)
+	require.Regexp(t, `^kedge plan --cores \d+ --memory-rate \S+ --pack-rate \S+ --save-rate \S+ --network-rate \S+$`, found["plan"].Detail)
+	require.Equal(t, Fail, examine(t.Context(), t, dir, Config{Diskless: true, Peer: "no-port"})[saveRateCheck].Result)
 }
 
 func TestItFindsWhatWouldStopAJob(t *testing.T) {

@@ -2,13 +2,10 @@ package doctor
 
 import (
 	"context"
-	"crypto/ed25519"
 	"encoding/binary"
 	"fmt"
-	"log/slog"
 	"math"
 	"math/rand/v2"
-	"net"
 	"runtime"
 	"strings"
 	"sync/atomic"
@@ -16,23 +13,24 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"halyard.example/kedge/internal/base/mtls"
 	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/codec"
 	"halyard.example/kedge/internal/node/tier"
-	"halyard.example/kedge/internal/node/transfer"
 )
 
 // The checks that time a checkpoint's work on bytes.
 const (
-	memoryRateCheck = "memory rate"
-	saveRateCheck   = "save rate"
-	packRateCheck   = "pack rate"
+	memoryRateCheck  = "memory rate"
+	saveRateCheck    = "save rate"
+	packRateCheck    = "pack rate"
+	networkRateCheck = "network rate"
 )
 
 // passes is how often each kind of work goes over the sample. The first only warms up.
 const passes = 4
+
+const tooSlow = "give a longer --timeout, or a smaller --sample"
 
 // chunkWork is what one core does with one chunk of the sample.
 type chunkWork func(ctx context.Context, chunk uint32) error
@@ -51,24 +49,21 @@ func (c Config) work(ctx context.Context) []Finding {
 	defer free()
 	s := sample{buffer[:bytes], buffer[bytes : 2*bytes]}
 	if _, err = s.pass(ctx, s.fill); err != nil {
-		return []Finding{fail(memoryRateCheck, err.Error(), "give a longer --timeout")}
+		return []Finding{fail(memoryRateCheck, err.Error(), tooSlow)}
 	}
-	var found []Finding
-	for _, kind := range []struct {
-		check, how string
-		measure    func(context.Context) (int64, error)
-	}{
-		{memoryRateCheck, "to copy", func(ctx context.Context) (int64, error) { return s.rate(ctx, s.copy) }},
-		{saveRateCheck, "to hash, send, receive and verify", s.saveRate},
-		{packRateCheck, "to compress", func(ctx context.Context) (int64, error) { return s.rate(ctx, s.pack) }},
-	} {
-		rate, err := kind.measure(ctx)
+	rate := func(check, how string, work chunkWork) Finding {
+		perSecond, err := s.rate(ctx, work)
 		if err != nil {
-			return append(found, fail(kind.check, err.Error(), "check that programs may use the loopback interface, or give a longer --timeout"))
+			return fail(check, err.Error(), tooSlow)
 		}
-		found = append(found, measured(kind.check, rate, c.State, fmt.Sprintf("%s, on %d cores", kind.how, runtime.GOMAXPROCS(0)), "a node's state"))
+		return c.onAllCores(check, perSecond, how)
 	}
-	return found
+	found := []Finding{rate(memoryRateCheck, "to copy", s.copy), rate(packRateCheck, "to compress", s.pack)}
+	return append(found, c.save(ctx, s)...)
+}
+
+func (c Config) onAllCores(check string, perSecond int64, how string) Finding {
+	return measured(check, perSecond, c.State, fmt.Sprintf("%s, on %d cores", how, runtime.GOMAXPROCS(0)), "a node's state")
 }
 
 // pass does the work on every chunk, and returns how long that took.
@@ -123,68 +118,13 @@ func (s sample) pack(_ context.Context, chunk uint32) error {
 	return nil
 }
 
-// saveRate has the node be its own partner, so that it does the work of both ends, as every node does.
-func (s sample) saveRate(ctx context.Context) (int64, error) {
-	_, key, err := ed25519.GenerateKey(nil)
-	if err != nil {
-		return 0, err
-	}
-	certificate, err := mtls.Certificate(key)
-	if err != nil {
-		return 0, err
-	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return 0, err
-	}
-	config, address := mtls.Config(certificate), listener.Addr().String()
-	serving, stop := context.WithCancel(ctx)
-	served := make(chan struct{})
-	go func() {
-		defer close(served)
-		transfer.Encrypted.Serve(serving, listener, transfer.Named(config, address), partner{room: s.room}, time.Minute)
-	}()
-	defer func() { stop(); <-served }() // it writes to the sample
-	client := transfer.NewClient(config, slog.New(slog.DiscardHandler))
-	defer client.Close()
-	push, err := client.Offer(ctx, address, 1, new(atomic.Int64))
-	if err != nil {
-		return 0, err
-	}
-	defer push.Close()
-	return s.rate(ctx, func(ctx context.Context, chunk uint32) error {
-		data := bundle.Slice(s.state, chunk)
-		return push.Send(ctx, transfer.Chunk{Ref: bundle.Ref{Chunk: chunk}, ShardBytes: int64(len(s.state)), Hash: bundle.Sum(data)}, data)
-	})
-}
-
-// partner takes chunks and verifies them. It is asked for nothing else.
-type partner struct {
-	transfer.Holder
-	transfer.Receiver
-	room []byte
-}
-
-func (p partner) Receive(uint64) transfer.Receiver { return p }
-func (partner) Close()                             {}
-
-func (p partner) Put(_ context.Context, c transfer.Chunk, read func(dst []byte) error) error {
-	data := bundle.Slice(p.room, c.Ref.Chunk)
-	if err := read(data); err != nil {
-		return err
-	} else if bundle.Sum(data) != c.Hash {
-		return bundle.ErrCorrupt
-	}
-	return nil
-}
-
 // planCommand gathers the measured rates as flags of `kedge plan`.
 func (c Config) planCommand(findings []Finding) Finding {
-	command := "kedge plan"
+	command := fmt.Sprint("kedge plan --cores ", runtime.GOMAXPROCS(0))
 	if c.State > 0 {
 		command += fmt.Sprintf(" --nodes %d --state %d", c.Nodes, c.State)
 	}
-	flags := map[string]string{memoryRateCheck: "memory", saveRateCheck: "save", packRateCheck: "pack", "disk write": "disk"}
+	flags := map[string]string{memoryRateCheck: "memory", saveRateCheck: "save", packRateCheck: "pack", networkRateCheck: "network", "disk write": "disk"}
 	for _, f := range findings {
 		if flag, taken := flags[f.Check]; taken && f.PerSecond > 0 {
 			command += fmt.Sprintf(" --%s-rate %s", flag, strings.ReplaceAll(units.Rate(f.PerSecond).String(), " ", ""))

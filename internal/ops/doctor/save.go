@@ -1,0 +1,142 @@
+package doctor
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"halyard.example/kedge/internal/base/mtls"
+	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/node/transfer"
+)
+
+const (
+	saveWork = "to hash, send, receive and verify"
+	redial   = 50 * time.Millisecond
+	// tickSeconds is the unit in which the kernel counts processor time.
+	tickSeconds = 0.01
+)
+
+// save times both ends of a copy, as every node does both. With no peer, the node is its own. With one, the link
+// sets the pace, so the rate comes from the whole machine's processor time, in which the network's driver counts too.
+func (c Config) save(ctx context.Context, s sample) []Finding {
+	if c.Peer == "" {
+		rate, err := s.exchange(ctx, "127.0.0.1:0", "")
+		if err != nil {
+			return []Finding{fail(saveRateCheck, err.Error(), tooSlow)}
+		}
+		return []Finding{c.onAllCores(saveRateCheck, rate, saveWork)}
+	}
+	var rate int64
+	_, port, err := net.SplitHostPort(c.Peer)
+	before, errBefore := busySeconds()
+	if err == nil {
+		rate, err = s.exchange(ctx, ":"+port, c.Peer)
+	}
+	after, errAfter := busySeconds()
+	if err = errors.Join(err, errBefore, errAfter); err != nil {
+		return []Finding{fail(saveRateCheck, err.Error(), "run doctor on both nodes at once, each with the other's HOST:PORT as --peer, the same port and the same --sample")}
+	}
+	perSecond := float64(passes*len(s.state)*runtime.GOMAXPROCS(0)) / max(after-before, tickSeconds)
+	return []Finding{
+		c.onAllCores(saveRateCheck, int64(perSecond), saveWork),
+		measured(networkRateCheck, rate, c.State, "each way with "+c.Peer, "a node's state"),
+	}
+}
+
+func busySeconds() (float64, error) {
+	fs, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, err
+	}
+	stat, err := fs.Stat()
+	t := stat.CPUTotal
+	return t.User + t.Nice + t.System + t.IRQ + t.SoftIRQ, err
+}
+
+// exchange sends the sample to peer, or with none to itself, and returns the rate once the peer's has come too.
+func (s sample) exchange(ctx context.Context, listen, peer string) (int64, error) {
+	// The key is no secret: the sample is made up, and what arrives is thrown away.
+	certificate, err := mtls.Certificate(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+	if err != nil {
+		return 0, err
+	}
+	listener, err := net.Listen("tcp", listen)
+	if err != nil {
+		return 0, err
+	}
+	config, received := mtls.Config(certificate), make(chan struct{})
+	var server sync.WaitGroup
+	defer server.Wait() // it writes to the sample
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	server.Go(func() {
+		transfer.Encrypted.Serve(ctx, listener, config, partner{room: s.room, end: sync.OnceFunc(func() { close(received) })}, time.Hour)
+	})
+	rate, err := s.send(ctx, transfer.NewClient(config, slog.New(slog.DiscardHandler)), cmp.Or(peer, listener.Addr().String()))
+	if err != nil {
+		return 0, err
+	}
+	select {
+	case <-received:
+		return rate, nil
+	case <-ctx.Done():
+		return 0, fmt.Errorf("%s has not sent its sample: %w", peer, ctx.Err())
+	}
+}
+
+func (s sample) send(ctx context.Context, client *transfer.Client, peer string) (int64, error) {
+	defer client.Close()
+	for ; ; time.Sleep(redial) {
+		push, err := client.Offer(ctx, peer, 1, new(atomic.Int64))
+		if err != nil && ctx.Err() != nil {
+			return 0, fmt.Errorf("no doctor answers at %s: %w", peer, err)
+		} else if err != nil {
+			continue
+		}
+		defer push.Close()
+		return s.rate(ctx, func(ctx context.Context, chunk uint32) error {
+			data := bundle.Slice(s.state, chunk)
+			return push.Send(ctx, transfer.Chunk{Ref: bundle.Ref{Chunk: chunk}, ShardBytes: int64(len(s.state)), Hash: bundle.Sum(data)}, data)
+		})
+	}
+}
+
+// partner takes chunks, verifies them, and holds nothing.
+type partner struct {
+	room []byte
+	end  func()
+}
+
+func (p partner) Receive(uint64) transfer.Receiver        { return p }
+func (p partner) Close()                                  { p.end() }
+func (partner) Index(uint64) (*bundle.Index, error)       { return nil, transfer.ErrMissing }
+func (partner) Seal(context.Context, *bundle.Index) error { return errors.ErrUnsupported }
+func (partner) Synced(context.Context) error              { return errors.ErrUnsupported }
+
+func (partner) Read(context.Context, uint64, bundle.Ref) ([]byte, func(), error) {
+	return nil, nil, transfer.ErrMissing
+}
+
+func (p partner) Put(_ context.Context, c transfer.Chunk, read func(dst []byte) error) error {
+	if c.ShardBytes != int64(len(p.room)) {
+		return errors.New("the two doctors' samples differ in size")
+	}
+	data := bundle.Slice(p.room, c.Ref.Chunk)
+	if err := read(data); err != nil {
+		return err
+	} else if bundle.Sum(data) != c.Hash {
+		return bundle.ErrCorrupt
+	}
+	return nil
+}
