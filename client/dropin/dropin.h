@@ -59,6 +59,9 @@ bool dropin_wait(int level);
 
 /* older.c */
 
+/* Ends the label of a checkpoint that lasts only as long as files which Kedge does not hold. */
+#define NOT_HELD " (only at its own paths)"
+
 /* Which kept checkpoints would do. */
 struct wish {
   const char *label; /* NULL: any that the job has not left behind */

@@ -15,7 +15,9 @@ bool older_read_settings(void) {
 static bool would_do(const kedge_kept_t *kept, struct wish wish) {
   if (kept->step < wish.min_step || kept->step > wish.max_step) return false;
   if (!wish.label) return !kept->passed_over;
-  return *kept->label ? !strcmp(kept->label, wish.label) : wish.or_unlabelled;
+  if (!*kept->label) return wish.or_unlabelled;
+  size_t length = strlen(wish.label);
+  return !strncmp(kept->label, wish.label, length) && (!kept->label[length] || !strcmp(kept->label + length, NOT_HELD));
 }
 
 static bool search(struct wish wish, struct older *found) {

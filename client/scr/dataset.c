@@ -95,7 +95,9 @@ bool dataset_commit(const struct dataset *d, bool wait) {
             add_string(&record, "facts %" PRIx64 " %" PRId64 " %d %d %s", d->token, d->count, d->shared, d->asked, d->current) &&
             add_strings(&record, d->keys) && add_strings(&record, d->files) && (!d->held || d->where == IN_KEDGE || hand_to_kedge(d)) &&
             dropin_ok(kedge_protect(dropin.kedge, RECORD, record.argz, record.bytes));
-  ok = ok ? dropin_checkpoint(d->name, d->number, COPY_NOW, wait) : dropin_skip("a rank could not gather its files; see the job's output");
+  char label[SCR_MAX_FILENAME];
+  bool marked = !d->held && snprintf(label, sizeof label, "%s" NOT_HELD, d->name) < (int)sizeof label;
+  ok = ok ? dropin_checkpoint(marked ? label : d->name, d->number, COPY_NOW, wait) : dropin_skip("a rank could not gather its files; see the job's output");
   kedge_unprotect(dropin.kedge, RECORD);
   free(record.argz);
   return ok;

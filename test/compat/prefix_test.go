@@ -133,6 +133,7 @@ func TestSCRLosesNoWork(t *testing.T) {
 		},
 		"a checkpoint that later ones overwrote is not offered": func(t *testing.T, j *job) {
 			j.count(0, "2 fixed shared")
+			require.Equal(t, "day1 (only at its own paths)", j.list()[0].Label)
 			require.Contains(t, j.with("SCR_CURRENT=day1").count(0, "0 fixed shared"), "no longer belongs to day1")
 			j.with("SCR_CURRENT=day2").count(2, "0 fixed shared")
 		},
