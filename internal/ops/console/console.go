@@ -161,10 +161,12 @@ func ParseID(text string) (uint64, error) {
 	return id, nil
 }
 
-// timedOut gives an error from the store its code, if --timeout caused it.
+// timedOut gives an error from the store its code, if the time ran out.
 func timedOut(ctx context.Context, err error) error {
 	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		return fault.New(fault.Timeout, "%w; give a longer --timeout", err)
+	} else if errors.Is(err, context.DeadlineExceeded) {
+		return fault.New(fault.Timeout, "the store does not answer (%w): mend it, and give the command again", err)
 	}
 	return err
 }

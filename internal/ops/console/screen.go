@@ -26,7 +26,13 @@ func screen(s *pb.Status, m *health.Summary) string {
 	w := &sheet{indent: labelWidth}
 	w.section(levelWords[m.Level]).add(1, "%s  job %s, epoch %d, leader %s",
 		time.UnixMilli(s.NowUnixMs).Format(time.TimeOnly), cmp.Or(s.Job, "(not saved yet)"), s.Epoch, s.Leader)
-	w.addSome(len(m.Problems), mostProblems, "kedge status --json", func(i int) { w.add(max(1, 2-i), "%s", m.Problems[i]) })
+	w.addSome(len(m.Problems), mostProblems, "kedge status --json", func(i int) {
+		lines := 1
+		if i == 0 { // the worst gets the room that the others leave
+			lines = 2 + max(0, mostProblems-len(m.Problems))
+		}
+		w.add(lines, "%s", m.Problems[i])
+	})
 
 	w.section("At risk").add(1, "if a rack dies now:  %s", m.Domain.Text)
 	w.add(1, "if every node does:  %s", m.All.Text)

@@ -156,7 +156,7 @@ func (c *Client) connect(ctx context.Context) (*grpc.ClientConn, error) {
 		}
 		if !rpc.Sleep(ctx, retryEvery) {
 			if errors.Is(cause, context.DeadlineExceeded) && c.Patience >= lookTimeout {
-				return nil, fault.New(fault.NoAgent, "the store does not answer, and it says where the leader is: %w. The job may still be saving to its nodes; mend the store", cause)
+				return nil, fault.New(fault.NoAgent, "no leader can be found while the store does not answer (%w): mend the store. The job may still be saving to its nodes", cause)
 			}
 			return nil, fault.New(fault.NoAgent, "no leader answers: %w; check --store, and that the agents are running", cause)
 		}
