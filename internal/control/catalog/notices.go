@@ -119,7 +119,7 @@ func InGap(gaps []*pb.Gap, id uint64) bool {
 // pruneNotices is called as the next store log entry is made. It keeps all that the store has yet to see.
 func (c Catalog) pruneNotices() {
 	all := c.Next.Notices()
-	gaps, pins := len(all.Gaps)-keptNotices, len(all.Pins)-keptNotices // to spare
+	gaps, pins := len(all.Gaps)-keptNotices, len(all.Pins)-keptNotices // too many
 	c.Next.Gaps = slices.DeleteFunc(all.Gaps, func(g *pb.Gap) bool {
 		gaps--
 		return g.Before <= c.Next.ResetAt || gaps >= 0 && g.Before <= c.Next.Floor && !hasGap(c.Unstored, g)

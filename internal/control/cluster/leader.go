@@ -18,9 +18,6 @@ import (
 	"halyard.example/kedge/internal/store"
 )
 
-// soon is the time between two steps of a coordinator that waits for more than events.
-const soon = 50 * time.Millisecond
-
 // An agent collects garbage often, to leave memory to its ranks. A leader of more than
 // largeCluster nodes would spend over a third of its time on that, scanning their sessions' stacks.
 const largeCluster = 1000
@@ -133,7 +130,7 @@ func (l *leader) run() {
 		if !out.Again {
 			var timer <-chan time.Time
 			if out.Soon {
-				timer = time.After(max(soon, 10*busy))
+				timer = time.After(max(timing.Soon, 10*busy))
 			}
 			select {
 			case <-l.ctx.Done():
@@ -142,7 +139,7 @@ func (l *leader) run() {
 			}
 			// A step reads every node, so letting reports gather cuts its share of a core.
 			if busy > time.Millisecond && !out.Awaited {
-				time.Sleep(time.Until(start.Add(busy + min(3*busy, soon))))
+				time.Sleep(time.Until(start.Add(busy + min(3*busy, timing.Soon))))
 			}
 		}
 	}

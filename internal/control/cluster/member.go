@@ -16,10 +16,6 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 )
 
-// nameWait is how long a name may be refused before it counts as taken. A
-// leader needs less to notice that the name's last process is dead.
-const nameWait = 30 * time.Second
-
 // member is one agent's part in the cluster.
 type member struct {
 	Config
@@ -245,7 +241,7 @@ func (m *member) followLeader(ctx context.Context) error {
 			case turned.refused != "" && refusedSince.IsZero():
 				refusedSince = time.Now()
 				m.Log.Warn("the leader refuses this agent for now", "reason", turned.refused)
-			case turned.refused != "" && time.Since(refusedSince) > nameWait:
+			case turned.refused != "" && time.Since(refusedSince) > timing.NameWait:
 				return fault.New(fault.Invalid, "%s", turned.refused)
 			}
 		}

@@ -10,8 +10,7 @@ import (
 )
 
 const (
-	postQueue   = 256
-	postTimeout = 3 * time.Second
+	postQueue = 256
 	// A link outlasts the time between checkpoints, each of which would otherwise pay for a handshake.
 	postIdle = time.Hour
 )
@@ -52,7 +51,7 @@ func (p *post) deliver(to *pb.Voter, queue chan []byte) {
 	}()
 	ctx, cancel := context.WithCancel(p.ctx)
 	defer cancel()
-	limit := postTimeout + p.member.leeway.get()/2
+	limit := p.member.pace().Undelivered()
 	stuck := time.AfterFunc(limit, cancel)
 	defer stuck.Stop()
 	link, err := rpc.Open(ctx, to.Address, p.member.TLS, rpc.Raft)

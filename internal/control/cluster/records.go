@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
@@ -123,7 +124,7 @@ func (r *records) run(ctx context.Context) {
 		}
 		if err := r.catchUp(ctx); err != nil && ctx.Err() == nil {
 			r.log.Warn("cannot keep a commit record on this node's disk", "error", err)
-			retry = time.After(time.Second)
+			retry = time.After(timing.TaskRetry)
 		}
 	}
 }

@@ -8,11 +8,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"halyard.example/kedge/internal/control/rpc"
+	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 )
-
-// electionWait is how long a voter holds a caller while it knows no better leader.
-const electionWait = time.Second
 
 var errNotLeader = status.Error(codes.Unavailable, "this agent is not the leader")
 
@@ -99,7 +97,7 @@ func (s *service) awaitLeader(up *pb.Up) (l *leader, address string, seated bool
 	if e == nil || e.number != up.Epoch {
 		return nil, "", false
 	}
-	for deadline := time.Now().Add(electionWait); ; {
+	for deadline := time.Now().Add(timing.Hold); ; {
 		group, l := e.roles()
 		if l != nil {
 			return l, s.member.Hello.ControlAddress, true
@@ -109,7 +107,7 @@ func (s *service) awaitLeader(up *pb.Up) (l *leader, address string, seated bool
 		address, changed := group.Leader()
 		wait := time.Until(deadline)
 		if address == s.member.Hello.ControlAddress {
-			address, wait = "", min(wait, electionWait/20) // elected, and about to lead
+			address, wait = "", min(wait, timing.Soon) // elected, and about to lead
 		}
 		if address != "" && address != up.Failed || wait <= 0 {
 			return nil, address, true

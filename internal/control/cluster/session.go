@@ -95,9 +95,9 @@ func (s *session) report() *pb.Up {
 
 // send tells the leader all news. It ends when the link does, and leaves the reason to receive.
 func (s *session) send(ctx context.Context, failed string) {
-	offered := s.records.before(s.era.number)
+	inherited := s.records.before(s.era.number)
 	up := s.report()
-	up.Hello, up.Epoch, up.Offered, up.Failed, up.Lineage = s.Hello, s.era.number, offered, failed, s.lineage.Load()
+	up.Hello, up.Epoch, up.Inherited, up.Failed, up.Lineage = s.Hello, s.era.number, inherited, failed, s.lineage.Load()
 	for {
 		err := s.link.Send(up)
 		if s.sending.Unlock(); err != nil {

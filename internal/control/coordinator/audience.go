@@ -72,7 +72,7 @@ func (c *Coordinator) findGrounds() grounds {
 
 // sendOrders sends each node whose orders may have changed its new ones, if they have.
 func (c *Coordinator) sendOrders() {
-	c.survey() // marks the nodes that have a copy to spare
+	c.survey() // marks the nodes that have a surplus copy
 	shared, grounds := c.shareOrders(), c.findGrounds()
 	all := !shared.equal(c.shared) || !reflect.DeepEqual(grounds, c.grounds)
 	for _, n := range c.live {

@@ -3,16 +3,12 @@ package coordinator
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/storejob"
+	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 )
-
-// strayGrace is how long copies from an unknown run are left alone. Their
-// owner's report of the run may still be on its way.
-const strayGrace = 5 * time.Second
 
 // collect applies retention, and works out which bundles stay on the nodes.
 func (c *Coordinator) collect() {
@@ -121,7 +117,7 @@ func (c *Coordinator) garbage(h *pb.Holding) bool {
 	}
 	due, seen := c.strays[h.Run]
 	if !seen {
-		due = c.now.Add(strayGrace)
+		due = c.now.Add(timing.Stray)
 		c.strays[h.Run] = due
 	}
 	return c.now.After(due)

@@ -105,7 +105,7 @@ func (c *Coordinator) start(r *request) (poll, error) {
 	case pb.Command_HALT:
 		return c.halt()
 	case pb.Command_STAGE:
-		return c.stage(command.Node, command.Ranks)
+		return c.prefetch(command.Node, command.Ranks)
 	}
 	return nil, fault.New(fault.Invalid, "the leader does not know command %v; use the same release of kedge everywhere", command.Verb)
 }
@@ -183,8 +183,8 @@ func (c *Coordinator) endCurrentRun() {
 	}
 }
 
-// stage has a spare fetch the shards that it is about to be given.
-func (c *Coordinator) stage(name string, spans []*pb.Span) (poll, error) {
+// prefetch has a spare fetch the shards that it is about to be given.
+func (c *Coordinator) prefetch(name string, spans []*pb.Span) (poll, error) {
 	n := c.nodes[name]
 	if n == nil || !n.live() {
 		return nil, fault.New(fault.Invalid, "node %q is not up", name)

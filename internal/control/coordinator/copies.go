@@ -40,7 +40,7 @@ type holdings struct {
 
 	health       map[uint64]*health    // by checkpoint
 	unreachable  int                   // saved checkpoints that are neither whole nor lost
-	spare        map[place]bool        // copies that are one too many
+	surplusAt    map[place]bool        // copies that are one too many
 	stale        bool                  // health is out of date
 	committed    map[uint64]*pb.Bundle // the bundles of all checkpoints; nil if they have changed
 	movedBundles map[uint64]bool       // since orders were last sent
@@ -145,7 +145,7 @@ func (c *Coordinator) healthOf(k *pb.Checkpoint) *health {
 	return c.health[k.Record.Id]
 }
 
-// survey brings health, spare and committed up to date, if a change has made them stale.
+// survey brings health, surplusAt and committed up to date, if a change has made them stale.
 func (c *Coordinator) survey() {
 	if c.committed == nil {
 		c.committed, c.stale = make(map[uint64]*pb.Bundle, len(c.copies)), true
@@ -159,14 +159,14 @@ func (c *Coordinator) survey() {
 		return
 	}
 	c.stale = false
-	c.health, c.spare, c.unreachable = map[uint64]*health{}, map[place]bool{}, 0
+	c.health, c.surplusAt, c.unreachable = map[uint64]*health{}, map[place]bool{}, 0
 	for _, k := range c.cat.Checkpoints {
 		h := &health{}
 		for i, b := range k.Record.Bundles {
 			h.bytes += b.Bytes
 			for _, copy := range c.copies[b.Id] {
 				if c.surplus(copy.node, c.committed[b.Id]) {
-					c.spare[place{b.Id, copy.node.name()}], copy.node.dirty = true, true
+					c.surplusAt[place{b.Id, copy.node.name()}], copy.node.dirty = true, true
 				}
 			}
 			live := len(c.holders(b)) > 0

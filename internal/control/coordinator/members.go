@@ -21,7 +21,7 @@ type node struct {
 	earlier   bool      // it was a member of an earlier allocation
 	downSince time.Time // as the catalog has it; zero unless it is listed as absent
 	prospect  prospect
-	offered   []*pb.Record
+	inherited []*pb.Record
 	lineage   *pb.Lineage // as of its first report
 
 	up       *pb.Up // its latest, kept while it is down
@@ -96,7 +96,7 @@ func (c *Coordinator) Connect(session uint64, first *pb.Up, now time.Time) {
 	if n.hello.Incarnation != first.Hello.Incarnation {
 		n.damageSeen, n.late, n.up = 0, 0, nil
 	}
-	n.hello, n.session, n.changed, n.joining, n.offered, n.sent = first.Hello, session, now, true, first.Offered, nil
+	n.hello, n.session, n.changed, n.joining, n.inherited, n.sent = first.Hello, session, now, true, first.Inherited, nil
 	c.sessions[session], c.moved, n.lineage, n.prospect = n, true, first.Lineage, expected
 	c.addCopies(n, first.Report.GetHoldings())
 	c.takeReport(n, first, now)
@@ -272,7 +272,7 @@ func (c *Coordinator) forget(gone func(*node) bool) {
 // have returned for the catalog to be trusted.
 func (c *Coordinator) recall() {
 	for _, n := range c.live {
-		for _, record := range n.offered {
+		for _, record := range n.inherited {
 			if c.cat.Adoptable(record) {
 				c.log(&pb.Entry{Op: &pb.Entry_Adopt{Adopt: record}})
 			} else if k := c.cat.Find(record.Id); awaitsLedger(k) && !k.Manifest {
@@ -280,7 +280,7 @@ func (c *Coordinator) recall() {
 				c.log(&pb.Entry{Op: &pb.Entry_ViaStore_{ViaStore: &pb.Entry_ViaStore{Id: record.Id, Off: true}}})
 			}
 		}
-		n.offered = nil
+		n.inherited = nil
 	}
 	if c.cat.Recalled {
 		return

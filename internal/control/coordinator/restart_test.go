@@ -19,9 +19,9 @@ func (s *story) restart() {
 	s.storeDown = false
 	s.claim("first")
 	for _, up := range ups {
-		up.Offered = nil
+		up.Inherited = nil
 		for _, id := range up.Records {
-			up.Offered = append(up.Offered, s.records[id])
+			up.Inherited = append(up.Inherited, s.records[id])
 		}
 	}
 	s.ups = ups

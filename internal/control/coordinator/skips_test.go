@@ -109,7 +109,7 @@ func TestARestoreInANewEpochWaitsForMissingNodesOnce(t *testing.T) {
 	s.finishTasks(drained)
 	newest := s.call(run, 2, 0).Id
 	s.claim("first", "c", "d")
-	s.ups[0].Offered = []*pb.Record{s.records[newest]}
+	s.ups[0].Inherited = []*pb.Record{s.records[newest]}
 	s.lead(s.c.cat)
 	s.launch("run2").Rounds = []*pb.RoundReport{{}}
 	for range 35 {

@@ -224,7 +224,7 @@ func TestWhatIsLeftOfALostCheckpointIsNotRepaired(t *testing.T) {
 	s.claim("first", "a", "b")
 	s.pass(time.Second)
 	s.claim("second", "a", "b")
-	s.ups[0].Offered = []*pb.Record{{Id: 1, Job: "job", Size: 2, Bundles: []*pb.Bundle{{Id: 1}, {Id: 2}}}}
+	s.ups[0].Inherited = []*pb.Record{{Id: 1, Job: "job", Size: 2, Bundles: []*pb.Bundle{{Id: 1}, {Id: 2}}}}
 	s.ups[0].Report.Holdings = []*pb.Holding{{Bundle: 1, Synced: true}}
 	s.lead(s.c.cat)
 	s.pass(10 * time.Second)

@@ -100,7 +100,7 @@ func (c *Coordinator) watchTask(t *task) {
 	if t.node.up.Report.GetWantsStore() && !t.node.granted {
 		t.moved = c.now
 	}
-	// The last bytes include a sync, which can take as long as the rest did. Staging
+	// The last bytes include a sync, which can take as long as the rest did. A prefetch
 	// shows progress only by whole shards, and nothing waits for it.
 	if t.kind != pb.Task_STAGE && c.since(t.moved) > timing.TaskStall+t.moved.Sub(t.started) {
 		c.endTask(t, &pb.TaskReport{Done: true, Error: "it made no progress"})

@@ -132,7 +132,7 @@ func TestADrainThatLacksOnlyItsLogEntryIsListedIfANodeKeptItsRecord(t *testing.T
 		require.NoError(t, ledger.WriteManifest(t.Context(), s.store, k.Dir, k.Record))
 		s.claim("first", "a", "b")
 		if s.storeDown = true; kept {
-			s.ups[0].Offered = []*pb.Record{k.Record}
+			s.ups[0].Inherited = []*pb.Record{k.Record}
 			s.lead(s.c.cat)
 		}
 		s.pass(5 * time.Second)

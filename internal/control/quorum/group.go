@@ -120,7 +120,7 @@ func (g *Group) Receive(from *pb.Voter, message []byte) {
 	if proto.Unmarshal(message, m) != nil || m.GetFrom() != from.GetId() || m.GetTo() != g.config.Self.Id {
 		return
 	}
-	g.offer(func() {
+	g.enqueue(func() {
 		g.senders[from.Id] = from
 		_ = g.node.Step(m) // refuses only strays, such as a reply from a removed seat
 		if from.Id == g.node.BasicStatus().Lead {
@@ -133,7 +133,7 @@ func (g *Group) Receive(from *pb.Voter, message []byte) {
 	})
 }
 
-func (g *Group) offer(work func()) {
+func (g *Group) enqueue(work func()) {
 	select {
 	case g.inbox <- work:
 	default:
@@ -142,7 +142,7 @@ func (g *Group) offer(work func()) {
 
 // Died says that the process at address has ended. If it led, the election need not wait for a timeout.
 func (g *Group) Died(address string) {
-	g.offer(func() {
+	g.enqueue(func() {
 		if dead := g.node.BasicStatus().Lead; dead != raft.None && g.address(dead).GetAddress() == address {
 			g.replace(dead)
 		}
@@ -159,7 +159,7 @@ func (g *Group) replace(leader uint64) {
 		}
 	}
 	time.AfterFunc(time.Duration(turn)*g.tickTime()/2, func() {
-		g.offer(func() {
+		g.enqueue(func() {
 			if status := g.node.BasicStatus(); status.Lead == raft.None && status.RaftState == raft.StateFollower {
 				must(g.node.Campaign())
 			}

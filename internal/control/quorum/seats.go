@@ -51,8 +51,8 @@ func (g *Group) nextChange(wanted []*pb.Voter) (raftpb.ConfChangeType, *pb.Voter
 	var leaving *pb.Voter
 	var least uint64
 	g.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		v, spare := g.seats.find(id), !slices.Contains(voting, id) || len(voting) > len(wanted)
-		if spare && !hasProcess(wanted, v) && id != g.config.Self.Id && (leaving == nil || p.Match < least) {
+		v, dispensable := g.seats.find(id), !slices.Contains(voting, id) || len(voting) > len(wanted)
+		if dispensable && !hasProcess(wanted, v) && id != g.config.Self.Id && (leaving == nil || p.Match < least) {
 			leaving, least = v, p.Match
 		}
 	})

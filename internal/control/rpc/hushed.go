@@ -34,8 +34,10 @@ func (h hushed) Read(p []byte) (int, error) {
 }
 
 func (h hushed) Write(p []byte) (done int, err error) {
-	for n := 0; done < len(p) && err == nil; done += n {
+	for done < len(p) && err == nil {
+		var n int
 		n, err = transfer(h.raw.Write, "write", unix.SYS_WRITE, p[done:])
+		done += n
 	}
 	return done, err
 }

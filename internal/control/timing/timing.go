@@ -41,11 +41,21 @@ func (p Pace) Patience() time.Duration { return 5*p.Lag + p.Leeway }
 // Election is how long the voters bear a leader whose heartbeat is a Glance overdue. They can be stricter than a
 // session, since it takes a majority of them to depose it. The cap leaves time to save again within 5 s.
 func (p Pace) Election() time.Duration {
-	const most = 2500 * time.Millisecond
-	return max(min(min(4*p.Lag, 2*time.Second)+p.Leeway, most), 3*p.Beat-2*beat)
+	const most = 2 * time.Second
+	return max(min(4*p.Lag+p.Leeway, most), 3*p.Beat-2*beat)
 }
 
+// Undelivered is how long a Raft message may go unacknowledged before its link is replaced. By then the election is over.
+func (p Pace) Undelivered() time.Duration { return p.Beat + p.Election() + p.Leeway/2 }
+
+// NameWait is how long a name may be refused before it counts as taken: longer than a leader
+// with the most leeway bears the silence of the name's last process.
+const NameWait = 30 * time.Second
+
 // Finding the next leader.
+
+// Hold is how long a voter keeps a node's question while it knows no better leader: a usual election.
+const Hold = 4 * Glance
 
 // Stagger is how long a node holds back after its leader's death. Thousands of handshakes
 // at once would overflow the successor's queue, and delay the very election that they wait for.
@@ -72,6 +82,12 @@ func (p Pace) Reconnect() time.Duration { return 8*p.Lag + p.Leeway/3 }
 
 // Report is the time between the reports of a node that has a run and no news. Hangs are told from them.
 func (p Pace) Report() time.Duration { return max(p.Beat, (8 * p.Lag).Truncate(p.Beat)) }
+
+// Stray is how long copies from an unknown run are left alone. Their owner's report of the run may still be on its way.
+const Stray = 5 * beat
+
+// Soon is the time between two steps of a leader that waits for more than events. It bounds what that adds to a restore.
+const Soon = Glance / 5
 
 // Keeping the lease, which tells an agent with no leader that there is one.
 

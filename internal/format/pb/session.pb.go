@@ -28,8 +28,8 @@ type Up struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hello         *Hello                 `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"` // this and the next three only in the first message
 	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Offered       []*Record              `protobuf:"bytes,3,rep,name=offered,proto3" json:"offered,omitempty"` // the records kept from earlier epochs
-	Failed        string                 `protobuf:"bytes,4,opt,name=failed,proto3" json:"failed,omitempty"`   // the leader that the node has just lost
+	Inherited     []*Record              `protobuf:"bytes,3,rep,name=inherited,proto3" json:"inherited,omitempty"` // the records kept from earlier epochs
+	Failed        string                 `protobuf:"bytes,4,opt,name=failed,proto3" json:"failed,omitempty"`       // the leader that the node has just lost
 	Report        *Report                `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
 	Records       []uint64               `protobuf:"varint,6,rep,packed,name=records,proto3" json:"records,omitempty"` // kept here; synced unless the node is diskless
 	Fence         uint64                 `protobuf:"varint,7,opt,name=fence,proto3" json:"fence,omitempty"`            // the highest run number that the node has been told
@@ -85,9 +85,9 @@ func (x *Up) GetEpoch() uint64 {
 	return 0
 }
 
-func (x *Up) GetOffered() []*Record {
+func (x *Up) GetInherited() []*Record {
 	if x != nil {
-		return x.Offered
+		return x.Inherited
 	}
 	return nil
 }
@@ -653,11 +653,11 @@ var File_session_proto protoreflect.FileDescriptor
 const file_session_proto_rawDesc = "" +
 	"\n" +
 	"\rsession.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\"\xdc\x02\n" +
+	"node.proto\"\xe0\x02\n" +
 	"\x02Up\x12\"\n" +
 	"\x05hello\x18\x01 \x01(\v2\f.kedge.HelloR\x05hello\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12'\n" +
-	"\aoffered\x18\x03 \x03(\v2\r.kedge.RecordR\aoffered\x12\x16\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12+\n" +
+	"\tinherited\x18\x03 \x03(\v2\r.kedge.RecordR\tinherited\x12\x16\n" +
 	"\x06failed\x18\x04 \x01(\tR\x06failed\x12%\n" +
 	"\x06report\x18\x05 \x01(\v2\r.kedge.ReportR\x06report\x12\x18\n" +
 	"\arecords\x18\x06 \x03(\x04R\arecords\x12\x14\n" +
@@ -743,7 +743,7 @@ var file_session_proto_goTypes = []any{
 }
 var file_session_proto_depIdxs = []int32{
 	7,  // 0: kedge.Up.hello:type_name -> kedge.Hello
-	8,  // 1: kedge.Up.offered:type_name -> kedge.Record
+	8,  // 1: kedge.Up.inherited:type_name -> kedge.Record
 	9,  // 2: kedge.Up.report:type_name -> kedge.Report
 	10, // 3: kedge.Up.notices:type_name -> kedge.Notices
 	2,  // 4: kedge.Up.lineage:type_name -> kedge.Lineage

@@ -157,7 +157,7 @@ func (w *world) seekLeader(n *node) {
 	first.Hello, first.Epoch, first.Lineage = n.hello, n.epoch, n.lineage
 	for _, id := range first.Records {
 		if catalog.EpochOf(id) < n.epoch {
-			first.Offered = append(first.Offered, n.records[id])
+			first.Inherited = append(first.Inherited, n.records[id])
 		}
 	}
 	n.session.ups = []*pb.Up{first}

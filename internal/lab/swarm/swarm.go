@@ -134,9 +134,9 @@ func (s *swarm) restore(ctx context.Context) (time.Duration, error) {
 // save takes a checkpoint, whose three reports from each node come pause apart.
 // It returns the time from the last report until every node has heard "saved".
 func (s *swarm) save(ctx context.Context, pause time.Duration) (time.Duration, error) {
-	for _, stage := range []func(*node){(*node).call, (*node).seal} {
+	for _, phase := range []func(*node){(*node).call, (*node).seal} {
 		for _, n := range s.nodes {
-			stage(n)
+			phase(n)
 		}
 		time.Sleep(pause)
 	}
