@@ -43,6 +43,11 @@ func (c *Client) Push(ctx context.Context, address string, id uint64, sent *atom
 // Send returns once the peer has verified the chunk. It fails with tier.ErrFull if the peer has no room.
 // A chunk whose connection stalls or breaks goes again on another.
 func (p *Push) Send(ctx context.Context, c Chunk, data []byte) error {
+	return p.SendSliced(ctx, c, data, func() {})
+}
+
+// SendSliced is Send, but calls between after each record, on the caller's goroutine.
+func (p *Push) SendSliced(ctx context.Context, c Chunk, data []byte, between func()) error {
 	r := request{frame: frame{Kind: opChunk, ID: p.id, Ref: c.Ref, ShardBytes: c.ShardBytes, Hash: c.Hash}, body: data}
 	counted := 0
 	r.wrote = func(bytes int) {
@@ -51,6 +56,7 @@ func (p *Push) Send(ctx context.Context, c Chunk, data []byte) error {
 			counted = bytes
 			p.moved.Store(new(time.Now()))
 		}
+		between()
 	}
 	p.moved.Store(new(time.Now()))
 	for {

@@ -32,7 +32,7 @@ type Holder interface {
 
 // Receiver is one copy in the making.
 type Receiver interface {
-	// Put takes a chunk, whose bytes read delivers. It may be called from several
+	// Put takes a chunk, whose bytes read delivers, whole or in multiples of mtls.RecordBytes. It may be called from several
 	// goroutines, twice for one chunk, and after Close.
 	Put(ctx context.Context, c Chunk, read func(dst []byte) error) error
 	// Seal returns once the node lists the copy.
