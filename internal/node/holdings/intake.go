@@ -133,7 +133,7 @@ func (in *Intake) admitInto(buffer *tier.Buffer, rank uint32, bytes int64) (*par
 			return nil, ExplainFull(err, "memory", bytes, pool.Usage)
 		}
 	case in.purpose != Mending:
-		p.buffer, _ = pool.TakeSpare(rank, bytes)
+		p.buffer, _ = pool.TakeOptional(rank, bytes)
 	}
 	if toDisk {
 		if err := in.file.Reserve(rank, bytes); err != nil {
@@ -296,7 +296,7 @@ func (in *Intake) run() {
 	}
 	close(in.settled)
 	if in.purpose != Own {
-		in.set.Ring.Rest()
+		in.set.Sched.Scratch.Rest()
 	}
 	in.set.Wake.Fire()
 	if h := in.set.Get(in.id); h != nil && h.Intake == in {

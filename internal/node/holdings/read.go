@@ -76,7 +76,7 @@ func (set *Set) Read(ctx context.Context, id uint64, ref bundle.Ref) ([]byte, fu
 	if err := set.serving.Acquire(ctx, 1); err != nil {
 		return nil, nil, err
 	}
-	room, free, err := set.Scratch.Take()
+	room, free, err := set.Sched.Scratch.Take()
 	if err != nil {
 		set.serving.Release(1)
 		return nil, nil, err

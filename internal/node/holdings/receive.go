@@ -3,7 +3,9 @@ package holdings
 import (
 	"context"
 	"fmt"
+	"slices"
 
+	"halyard.example/kedge/internal/base/mtls"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/node/transfer"
 )
@@ -40,12 +42,17 @@ func (in *Intake) Put(ctx context.Context, c transfer.Chunk, read func([]byte) e
 			return err
 		}
 	}
-	err = in.set.Sched.Do(len(data), func() error {
-		err := read(data)
-		if err == nil && bundle.Sum(data) != c.Hash {
-			err = fmt.Errorf("%w: %v arrived with the wrong hash", bundle.ErrCorrupt, c.Ref)
+	err = in.set.Sched.Stream(len(data), func(moveOn func()) error {
+		for record := range slices.Chunk(data, mtls.RecordBytes) {
+			moveOn()
+			if err := read(record); err != nil {
+				return err
+			}
 		}
-		return err
+		if bundle.Sum(data) != c.Hash {
+			return fmt.Errorf("%w: %v arrived with the wrong hash", bundle.ErrCorrupt, c.Ref)
+		}
+		return nil
 	})
 	if err != nil {
 		done()

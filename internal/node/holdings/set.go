@@ -40,7 +40,6 @@ type Set struct {
 	Caps        Caps
 	Pool        *tier.Pool
 	Disk        *tier.Disk // nil on a diskless node
-	Scratch     Scratch
 	Ring        *sched.Ring
 	DiskWritten atomic.Int64
 	// Saving and Tasked return the bundles of open attempts and of tasks. The board's lock is held.

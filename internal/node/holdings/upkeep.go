@@ -46,3 +46,16 @@ func (set *Set) reportMissing() {
 		}
 	}
 }
+
+// scratchPeriod is longer than the gap between the drains of a job that is small enough for mappings to matter.
+const scratchPeriod = 6 * tick.Chores
+
+func (set *Set) trimScratch() {
+	for set.Life.Err() == nil {
+		select {
+		case <-tick.After(scratchPeriod):
+		case <-set.Life.Done():
+		}
+		set.Sched.Scratch.Trim()
+	}
+}

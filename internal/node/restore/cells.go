@@ -55,7 +55,7 @@ func (r *Reader) readParts(ctx context.Context, reads atlas.Reads, refs []bundle
 }
 
 func (r *Reader) askForParts(ctx context.Context, holder *pb.Peer, reads atlas.Reads, q *queue) {
-	scratch, free, err := r.src.held.Scratch.Take()
+	scratch, free, err := r.src.Sched.Scratch.Take()
 	if err != nil {
 		return
 	}

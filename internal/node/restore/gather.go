@@ -185,7 +185,7 @@ func (r *Reader) pass(ctx context.Context, t *try, o *Order, origins []*origin) 
 func (r *Reader) work(ctx context.Context, t *try, o *Order, q *queue, from *origin) error {
 	var scratch []byte
 	if o.Place == nil {
-		memory, free, err := r.src.held.Scratch.Take()
+		memory, free, err := r.src.Sched.Scratch.Take()
 		if err != nil {
 			return err
 		}

@@ -140,7 +140,7 @@ func (r *Reader) storePass(ctx context.Context, t *try, o *Order) error {
 	var undelivered error
 	arrived := map[bundle.Ref]bool{}
 	err := layout.Stream(r.storeSource(ctx, t.source.StoreKey), o.Refs, workers, func(ref bundle.Ref, unpack bundle.Unpack) error {
-		spare, release, err := r.src.held.Scratch.Take()
+		spare, release, err := r.src.Sched.Scratch.Take()
 		if err != nil {
 			return err
 		}

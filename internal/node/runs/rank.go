@@ -267,7 +267,7 @@ func (k *rank) Wait(ctx context.Context, seq uint64, durable bool) (snapshot.Inf
 	host.Lock()
 	defer host.Unlock()
 	r.called(false)
-	k.seat.Vacate()
+	k.seat.Wait()
 	defer k.compute()
 	if seq > k.calls {
 		r.called(true)
@@ -312,7 +312,7 @@ func (k *rank) Close(clean bool) {
 	host.Lock()
 	defer host.Unlock()
 	k.connected, k.died, k.durableSeq = false, !clean, 0
-	k.seat.Vacate()
+	k.seat.Leave()
 	k.withdraw()
 	r.called(false)
 	if k.died {

@@ -196,7 +196,7 @@ func (k *rank) Probe(ctx context.Context) (info snapshot.Info, _ []snapshot.Regi
 			k.compute()
 		}
 	}()
-	k.seat.Vacate()
+	k.seat.Wait()
 	rs := k.joinRound()
 	rd := rs.round
 	// A probe that times out leaves the rank in the round, where the others still are.

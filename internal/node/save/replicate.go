@@ -119,7 +119,7 @@ func (rp *replication) update(change func()) {
 
 // send returns when the push fails, or the partner goes away after it.
 func (rp *replication) send(ctx context.Context, state *steer.Push, p *push) error {
-	out, err := rp.saver.Peers.Offer(ctx, state.Peer.DataAddress, rp.ID(), &p.sent)
+	out, err := rp.saver.Peers.Push(ctx, state.Peer.DataAddress, rp.ID(), &p.sent)
 	if err != nil {
 		return err
 	}

@@ -76,22 +76,32 @@ type Seat struct {
 func (s *Scheduler) Seat(pid int) *Seat { return &Seat{s: s, pid: pid} }
 
 // Compute says that the rank, which protects so many bytes, needs its cores from now on.
-func (seat *Seat) Compute(bytes int64) { seat.set(bytes, true) }
-
-// Vacate says that the rank waits for the agent, or has left.
-func (seat *Seat) Vacate() { seat.set(0, false) }
-
-func (seat *Seat) set(bytes int64, computing bool) {
+func (seat *Seat) Compute(bytes int64) {
 	s := seat.s
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	before, was := s.computing[seat]
-	if s.computing[seat] = bytes; !computing {
-		delete(s.computing, seat)
-	}
-	if was != computing || before != bytes {
+	if before, was := s.computing[seat]; !was || before != bytes {
+		s.computing[seat] = bytes
+		delete(s.waiting, seat)
 		s.resurvey()
 	}
+}
+
+// Wait says that the rank waits for the agent.
+func (seat *Seat) Wait() { seat.vacate(true) }
+
+// Leave comes last.
+func (seat *Seat) Leave() { seat.vacate(false) }
+
+func (seat *Seat) vacate(waiting bool) {
+	s := seat.s
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.computing, seat)
+	if s.waiting[seat] = true; !waiting {
+		delete(s.waiting, seat)
+	}
+	s.resurvey()
 }
 
 func (s *Scheduler) resurvey() {
@@ -110,9 +120,10 @@ func (s *Scheduler) Run(ctx context.Context, log *slog.Logger) error {
 	}
 	spread, threads := newSpread(all), 0
 	for current := all; ctx.Err() == nil; {
-		ranks, state, demand := s.survey()
+		ranks, state, demand, waiting := s.survey()
 		cores := chooseCores(all, ranks, state)
 		full := isFull(all, cores, len(ranks), demand)
+		s.filled.Store(full || waiting && s.Filled())
 		if now := countThreads(); now != threads {
 			if threads = now; affinity.AskForSlice(slice) != nil {
 				log.Debug("cannot shorten the time slice")
@@ -147,9 +158,11 @@ func countThreads() int {
 	return int(sample[0].Value.Uint64())
 }
 
-// survey returns the cores that each computing rank may use, and the bytes and the demand of all.
-func (s *Scheduler) survey() (ranks []affinity.Cores, state int64, demand float64) {
+// survey returns the cores that each computing rank may use, and the bytes and the demand of all,
+// and whether other ranks are waiting.
+func (s *Scheduler) survey() (ranks []affinity.Cores, state int64, demand float64, waiting bool) {
 	s.mu.Lock()
+	waiting = len(s.waiting) > 0
 	computing := maps.Clone(s.computing)
 	s.mu.Unlock()
 	bindings := map[int]affinity.Cores{} // by process, since one may have many ranks
@@ -157,7 +170,7 @@ func (s *Scheduler) survey() (ranks []affinity.Cores, state int64, demand float6
 		seat.survey(bindings)
 		ranks, state, demand = append(ranks, seat.allowed), state+bytes, demand+seat.demand
 	}
-	return ranks, state, demand
+	return ranks, state, demand, waiting
 }
 
 // survey looks often at first, while the rank may still be starting and binding its threads.

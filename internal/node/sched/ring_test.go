@@ -21,7 +21,6 @@ func bursts(t *testing.T, full bool, perChunk time.Duration) (moments []time.Dur
 		s.spread.Store(newSpread(affinity.Cores{0}))
 	}
 	ring, written := s.NewRing(func() int { return size }), make(chan func(), size)
-	defer func() { ring.unmap() }()
 	go func() {
 		defer close(written)
 		for range chunks {

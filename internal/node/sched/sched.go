@@ -29,22 +29,26 @@ const (
 
 // Scheduler runs all of an agent's processor work on bytes.
 type Scheduler struct {
-	Turns Turns // of the disk
+	Scratch Scratch
+	Turns   Turns // of the disk
 
 	pauses  pauses
 	meter   meter
 	started Lane
 	changed chan struct{}
 	spread  atomic.Pointer[spread] // set while the node is full
+	filled  atomic.Bool
+	cores   int // that the agent was started with
 	called  atomic.Pointer[time.Time]
 
 	mu        sync.Mutex
 	computing map[*Seat]int64 // the bytes of each rank that is not waiting for the agent
+	waiting   map[*Seat]bool  // the others
 }
 
 // New returns a scheduler for a node with no ranks.
 func New() *Scheduler {
-	s := &Scheduler{changed: make(chan struct{}, 1), computing: map[*Seat]int64{}}
+	s := &Scheduler{cores: runtime.NumCPU(), changed: make(chan struct{}, 1), computing: map[*Seat]int64{}, waiting: map[*Seat]bool{}}
 	s.started = Lane{Limit: func() int { return s.Width(sharedWorkers) }, Around: s.batch}
 	s.called.Store(new(time.Now()))
 	return s
@@ -53,10 +57,14 @@ func New() *Scheduler {
 // Full reports whether the ranks leave the agent no core.
 func (s *Scheduler) Full() bool { return s.spread.Load() != nil }
 
-// Width returns how many workers a job should have: one for each core of a full node, and otherwise most.
+// Filled is Full, or else that the node was full and some of its ranks are only waiting.
+// It is for choices that outlast such a wait.
+func (s *Scheduler) Filled() bool { return s.filled.Load() }
+
+// Width returns how many workers a job should have: one for each core of a node that the ranks fill, and otherwise most.
 func (s *Scheduler) Width(most int) int {
-	if sp := s.spread.Load(); sp != nil {
-		return len(sp.cores)
+	if s.Filled() {
+		return s.cores
 	}
 	return min(most, runtime.GOMAXPROCS(0))
 }
@@ -79,10 +87,15 @@ func (s *Scheduler) batch(next func() (more bool)) {
 // Do runs the work on so many bytes, on the calling goroutine, and returns its error.
 // The work may wait, and must not call Do.
 func (s *Scheduler) Do(bytes int, work func() error) error {
-	if bytes < leastSpreadBytes {
-		return work()
+	return s.Stream(bytes, func(func()) error { return work() })
+}
+
+// Stream is Do for work that a link paces. It calls moveOn between slices.
+func (s *Scheduler) Stream(bytes int, work func(moveOn func()) error) error {
+	if sp := s.spread.Load(); sp != nil && bytes >= leastSpreadBytes {
+		return sp.run(time.Duration(float64(bytes)*usualByteTime), work)
 	}
-	return s.run(time.Duration(float64(bytes)*usualByteTime), work)
+	return work(func() {})
 }
 
 // Code is Do for a call to a codec.
@@ -99,7 +112,7 @@ func (s *Scheduler) Hop(bytes int) {
 
 func (s *Scheduler) run(expected time.Duration, work func() error) error {
 	if sp := s.spread.Load(); sp != nil {
-		return sp.run(expected, work)
+		return sp.run(expected, func(func()) error { return work() })
 	}
 	return work()
 }

@@ -25,6 +25,10 @@ type spread struct {
 	total   time.Duration   // of the work that has ended
 }
 
+// longestVisit is several times what a chunk takes. One that takes longer is paced by a link,
+// and few are then under way, so each must share itself out among the cores.
+const longestVisit = 2 * time.Millisecond
+
 // usualByteTime is about what a byte takes to hash and encrypt.
 const usualByteTime = 0.3 * float64(time.Nanosecond)
 
@@ -59,25 +63,50 @@ func (sp *spread) settle(core int, expected, took time.Duration) {
 	sp.total += took
 }
 
-// run moves the calling goroutine to a core for the work. If the kernel refuses
-// the core, as after a change of the job's cpuset, the work runs where it is.
-func (sp *spread) run(expected time.Duration, work func() error) error {
-	core := sp.book(expected)
+// visit is a thread's stay on one core after another, for one piece of work.
+type visit struct {
+	sp       *spread
+	expected time.Duration
+	core     int
+	began    time.Time
+	used     time.Duration // by the thread, then
+}
+
+// If the kernel refuses the core, as after a change of the job's cpuset, the work runs where it is.
+func (v *visit) enter() {
+	v.core, v.used = v.sp.book(v.expected), clock(unix.CLOCK_THREAD_CPUTIME_ID)
+	_ = v.sp.cores[v.core].Enter()
+	v.began = time.Now()
+}
+
+func (v *visit) leave() { v.sp.settle(v.core, v.expected, clock(unix.CLOCK_THREAD_CPUTIME_ID)-v.used) }
+
+// moveOn goes to another core if the work has been on this one for long.
+func (v *visit) moveOn() {
+	if time.Since(v.began) > longestVisit {
+		left := *v
+		v.enter() // while the old core is still booked
+		v.sp.settle(left.core, left.expected, v.used-left.used)
+	}
+}
+
+// run keeps the calling goroutine on the cores that it chooses, until the work ends.
+func (sp *spread) run(expected time.Duration, work func(moveOn func()) error) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	began := clock(unix.CLOCK_THREAD_CPUTIME_ID)
-	_ = sp.cores[core].Enter()
-	err := work()
+	v := &visit{sp: sp, expected: expected}
+	v.enter()
+	defer v.leave()
+	err := work(v.moveOn)
 	sp.moving.RLock()
+	defer sp.moving.RUnlock()
 	_ = sp.home.Enter()
-	sp.moving.RUnlock()
-	sp.settle(core, expected, clock(unix.CLOCK_THREAD_CPUTIME_ID)-began)
 	return err
 }
 
 // hop leaves the calling thread on a core, where the kernel lets it stay until it next waits.
 func (sp *spread) hop(expected time.Duration) {
-	_ = sp.run(expected, func() error { return nil })
+	_ = sp.run(expected, func(func()) error { return nil })
 }
 
 func (sp *spread) ended() time.Duration {

@@ -26,7 +26,7 @@ func TestWorkRunsOnEachCoreInTurnAndLeavesItsThreadFree(t *testing.T) {
 	}
 	sp, before, seen := newSpread(all), allowed(), map[unix.CPUSet]bool{}
 	for range all {
-		require.NoError(t, sp.run(time.Millisecond, func() error {
+		require.NoError(t, sp.run(time.Millisecond, func(func()) error {
 			set := allowed()
 			assert.Equal(t, 1, set.Count())
 			seen[set] = true

@@ -30,7 +30,7 @@ func (t *task) drain(ctx context.Context, key string) error {
 	if err := r.ReadIndex(ctx); err != nil {
 		return err
 	}
-	for whole := set.Sched.Full(); ; whole = false {
+	for whole := set.Sched.Filled(); ; whole = false {
 		p, err := set.startPack(ctx, r, whole)
 		if err != nil {
 			return err
@@ -60,7 +60,7 @@ func (t *task) drainEarly(ctx context.Context, key string, e *early) (unread, er
 
 // upload returns the pack's own failure apart from the store's.
 func (t *task) upload(ctx context.Context, key string, p *pack) (unread, err error) {
-	scratch, free, err := t.set.held.Scratch.Take()
+	scratch, free, err := t.set.Sched.Scratch.Take()
 	if err != nil {
 		return nil, err
 	}

@@ -15,7 +15,7 @@ import (
 
 const (
 	// coderBytes is about the memory that compressing and checking one chunk takes.
-	coderBytes = 12 << 20
+	coderBytes = 8 << 20
 	// packRank stands for a rank in the pool, so that each pack finds the last one's buffer.
 	packRank = math.MaxUint32 - 1
 )
@@ -35,7 +35,7 @@ func (set *Set) startPack(ctx context.Context, r *restore.Reader, whole bool) (*
 	p := &pack{spool: &spool{ctx: ctx}, root: r.Bundle.Root, cancel: cancel, ended: make(chan struct{})}
 	r.Workers = sched.LeastCoders
 	if whole && set.findRoom(p.spool, r.Index) {
-		r.Workers = max(r.Workers, min(set.Sched.Width(r.Workers), r.Workers+int(r.Index.Bytes()/8/coderBytes)))
+		r.Workers = max(r.Workers, min(set.Sched.Width(r.Workers), r.Workers+max(set.held.Ring.Size()*blockBytes, int(r.Index.Bytes()/4))/coderBytes))
 	} else {
 		var err error
 		if p.memory, p.free, err = tier.Scratch(windowBlocks * blockBytes); err != nil {
@@ -46,6 +46,7 @@ func (set *Set) startPack(ctx context.Context, r *restore.Reader, whole bool) (*
 	go func() {
 		defer close(p.ended)
 		p.end(set.encode(ctx, r, p.spool))
+		set.Sched.Scratch.Rest()
 	}()
 	return p, nil
 }
@@ -72,7 +73,7 @@ func (set *Set) findRoom(s *spool, x *bundle.Index) bool {
 	if (kept+3)*checkpoint > set.held.Caps.Memory {
 		return false
 	}
-	buffer, err := set.held.Pool.TakeSpare(packRank, bytes)
+	buffer, err := set.held.Pool.TakeOptional(packRank, bytes)
 	if err != nil {
 		return false
 	}
@@ -100,7 +101,7 @@ func (set *Set) encode(ctx context.Context, r *restore.Reader, s *spool) error {
 	var writing sync.Mutex
 	err = r.Read(ctx, &restore.Order{Refs: x.Refs(), Deliver: func(ref bundle.Ref, data []byte) error {
 		set.Sched.AwaitPauses(ctx)
-		room, release, err := set.held.Scratch.Take()
+		room, release, err := set.Sched.Scratch.Take()
 		if err != nil {
 			return err
 		}
@@ -126,7 +127,7 @@ func (set *Set) encode(ctx context.Context, r *restore.Reader, s *spool) error {
 }
 
 func (set *Set) packChunk(x *bundle.Index, ref bundle.Ref, room, data []byte) (bundle.Packed, error) {
-	proof, release, err := set.held.Scratch.Take()
+	proof, release, err := set.Sched.Scratch.Take()
 	if err != nil {
 		return bundle.Packed{}, err
 	}
@@ -154,7 +155,7 @@ func (set *Set) packEarly(ids []uint64) {
 	}
 	for _, id := range ids {
 		// With a core to spare, compressing as the drain goes costs nothing, and spares the disk.
-		if b := set.held.Describe(id); set.early[id] == nil && b != nil && set.Sched.Full() && !set.drains(id) {
+		if b := set.held.Describe(id); set.early[id] == nil && b != nil && set.Sched.Filled() && !set.drains(id) {
 			ctx, cancel := context.WithCancel(set.Life)
 			e := &early{cancel: cancel, started: make(chan struct{})}
 			set.early[id] = e

@@ -38,7 +38,7 @@ func (t *task) fetch(ctx context.Context) error {
 	}
 	err := r.Read(ctx, &restore.Order{Refs: streamed, Deliver: func(ref bundle.Ref, data []byte) error {
 		return in.Put(ctx, holdings.ChunkOf(x, ref), func(dst []byte) error {
-			copy(dst, data)
+			data = data[copy(dst, data):]
 			return nil
 		})
 	}})

@@ -124,9 +124,6 @@ func (s *spool) end(failure error) {
 		s.flush()
 	}
 	s.writing.Wait()
-	if s.file != nil {
-		s.ring.Rest()
-	}
 	s.update(func() { s.err = cmp.Or(s.err, failure, io.EOF) })
 }
 

@@ -1,10 +1,11 @@
-package holdings
+package sched
 
 import (
 	"slices"
 	"sync"
 
-	"halyard.example/kedge/internal/base/tick"
+	"golang.org/x/sys/unix"
+
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/node/tier"
 )
@@ -42,8 +43,8 @@ func (s *Scratch) Take() (room []byte, release func(), err error) {
 	}, nil
 }
 
-// trim ends a period.
-func (s *Scratch) trim() {
+// Trim ends a period.
+func (s *Scratch) Trim() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, c := range s.free[:s.unused] {
@@ -53,15 +54,14 @@ func (s *Scratch) trim() {
 	s.unused = len(s.free)
 }
 
-// scratchPeriod is longer than the gap between the drains of a job that is small enough for mappings to matter.
-const scratchPeriod = 6 * tick.Chores
+// firmChunks are too little memory to matter to the ranks.
+const firmChunks = 32
 
-func (set *Set) trimScratch() {
-	for set.Life.Err() == nil {
-		select {
-		case <-tick.After(scratchPeriod):
-		case <-set.Life.Done():
-		}
-		set.Scratch.trim()
+// Rest lets the kernel take the pages of free chunks back, should the ranks need them.
+func (s *Scratch) Rest() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, c := range s.free[:max(0, len(s.free)-firmChunks)] {
+		_ = unix.Madvise(c.memory, unix.MADV_FREE) // only a hint
 	}
 }
