@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"halyard.example/kedge/internal/base/creds"
 	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/launch/local"
 )
@@ -70,4 +71,25 @@ func TestAFullStoreIsFreedAndRestoredFrom(t *testing.T) {
 	fill()
 	require.NoError(t, s.Start(t.Context(), "node0", "node1", "node2", "node3"))
 	require.EqualValues(t, 20, s.runTo(25))
+}
+
+func TestRecoverNamesTheCheckpointThatItGivesUp(t *testing.T) {
+	s := up(t, local.Config{PlainStore: true})
+	s.durableAt(10)
+	newest := s.durableAt(20)
+	require.NoError(t, s.Wipe("all"))
+	require.NoError(t, os.RemoveAll(filepath.Join(s.StoreDir(), "log")))
+	require.NoError(t, os.Remove(s.files(s.StoreDir(), "checkpoints", newest.id()+"-*", "*", "*.bundle")[0]))
+	require.Contains(t, s.kedge("recover").exits(0).err.String(), "checkpoint "+newest.id()+" (step 20) is not whole")
+}
+
+func TestNewCredentialsLeaveTheNodesCopiesInReach(t *testing.T) {
+	s := up(t, local.Config{PlainStore: true})
+	s.durableAt(10)
+	require.NoError(t, s.Kill("all"))
+	for _, path := range append(s.files(s.StoreDir(), "checkpoints", "*", "*", "*.bundle"), filepath.Join(s.StoreDir(), creds.Key)) {
+		require.NoError(t, os.Remove(path))
+	}
+	require.NoError(t, s.Start(t.Context(), "all"))
+	require.EqualValues(t, 10, s.runTo(15))
 }
