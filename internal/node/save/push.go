@@ -32,7 +32,8 @@ func (d *Draft) stream(ctx context.Context, out *transfer.Push) error {
 			next++
 			d.mu.Unlock()
 			began := time.Now()
-			if err := d.saver.Sched.Do(len(c.data), func() error { return out.Send(ctx, c.Chunk, c.data) }); err != nil {
+			send := func(moveOn func()) error { return out.SendSliced(ctx, c.Chunk, c.data, moveOn) }
+			if err := d.saver.Sched.Stream(len(c.data), send); err != nil {
 				return err
 			}
 			// The limit follows the cores that the agent has just now.
