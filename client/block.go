@@ -1,6 +1,6 @@
 package client
 
-// #include "c/kedge.h"
+// #include "typed.h"
 import "C"
 
 import (
@@ -63,5 +63,5 @@ func protectBlock(k *C.kedge_t, name *C.char, a array, b *Block) C.int {
 	if b.Fortran {
 		order = C.KEDGE_ORDER_F
 	}
-	return C.kedge_protect_block(k, name, a.start, s.add(a.element), C.int(len(a.shape)), list(a.shape), order, &block)
+	return C.protect_block(k, name, (*C.char)(a.start), s.add(a.element), C.int(len(a.shape)), list(a.shape), order, &block)
 }

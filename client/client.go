@@ -6,7 +6,7 @@ package client
 #cgo CFLAGS: -O2 -Wall -Wextra -Wno-unused-parameter -pthread
 #cgo LDFLAGS: -pthread
 #include <stdlib.h>
-#include "c/kedge.h"
+#include "typed.h"
 */
 import "C"
 
@@ -173,11 +173,11 @@ func (c *Client) protect(name string, data any, block *Block, same bool) error {
 	case block != nil:
 		code = protectBlock(c.k, s.add(name), a, block)
 	case same:
-		code = C.kedge_protect_same(c.k, s.add(name), a.start, s.add(a.element), dimensions, shape, C.KEDGE_ORDER_C)
+		code = C.protect_same(c.k, s.add(name), (*C.char)(a.start), s.add(a.element), dimensions, shape, C.KEDGE_ORDER_C)
 	case a.element == "":
-		code = C.kedge_protect(c.k, s.add(name), a.start, C.size_t(a.bytes))
+		code = C.protect(c.k, s.add(name), (*C.char)(a.start), C.size_t(a.bytes))
 	default:
-		code = C.kedge_protect_array(c.k, s.add(name), a.start, s.add(a.element), dimensions, shape, C.KEDGE_ORDER_C)
+		code = C.protect_array(c.k, s.add(name), (*C.char)(a.start), s.add(a.element), dimensions, shape, C.KEDGE_ORDER_C)
 	}
 	if err := c.result(code); err != nil {
 		pin.Unpin()

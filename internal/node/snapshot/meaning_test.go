@@ -58,6 +58,21 @@ func TestNothingGoesPastAFailedProtect(t *testing.T) {
 	save(t, c, 2)
 }
 
+func TestAFieldBesideAPointerCanBeProtected(t *testing.T) {
+	t.Parallel()
+	c, model := open(t, newHost(t), client.Options{}), &struct {
+		step, time int64
+		plain      [8]byte
+		row        [4]float64
+		elsewhere  []float64
+	}{elsewhere: make([]float64, 1000)}
+	require.NoError(t, c.Protect("step", &model.step))
+	require.NoError(t, c.ProtectSame("time", &model.time))
+	require.NoError(t, c.Protect("plain", model.plain[:]))
+	require.NoError(t, c.ProtectBlock("row", model.row[:], client.Block{GlobalShape: []int64{4}, Offset: []int64{0}}))
+	save(t, c, 1)
+}
+
 func TestAnArrayIsRestoredOnlyIntoItsLike(t *testing.T) {
 	t.Parallel()
 	h := newHost(t)
