@@ -50,3 +50,6 @@ func Launch() string {
 	}
 	return strings.TrimRight(text, "\n")
 }
+
+// LaunchPrefix starts the ID of every run that `kedge run` launches, and the allocation of agents that it starts outside Slurm.
+const LaunchPrefix = "launch-"

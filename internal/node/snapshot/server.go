@@ -20,9 +20,10 @@ const socketCheck = 2 * time.Second
 
 // Config says where and how to serve.
 type Config struct {
-	Store  string       // the job's, as the user gave it
-	Socket string       // SocketFor(Store) if empty
-	Log    *slog.Logger // slog.Default if nil
+	Store      string       // the job's, as the user gave it
+	Allocation string       // the agent's
+	Socket     string       // SocketFor(Store) if empty
+	Log        *slog.Logger // slog.Default if nil
 }
 
 type server struct {
@@ -50,7 +51,7 @@ func serve(ctx context.Context, config Config, host Host, readRank func(int, []b
 	}
 	s := &server{
 		host:     host,
-		store:    ownStore{name: storeName(config.Store)},
+		store:    ownStore{name: storeName(config.Store), allocation: config.Allocation},
 		readRank: readRank,
 		log:      cmp.Or(config.Log, slog.Default()),
 		// One processor stays free for admissions and heartbeats.

@@ -4,12 +4,14 @@ import (
 	"context"
 	"io"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/rankenv"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -17,18 +19,24 @@ const locateTimeout = 10 * time.Second
 
 // ownStore keeps another job's ranks from reading or overwriting this job's checkpoints.
 type ownStore struct {
-	name    string   // from storeName
-	aliases sync.Map // other names that were found to mean this store
+	name       string   // from storeName
+	allocation string   // the agent's
+	aliases    sync.Map // other names that were found to mean this store
 }
 
 // check reads the name of a rank's store, which may be none, and fails if that is
 // another store. It reaches for the stores only if the names differ.
-func (s *ownStore) check(ctx context.Context, named *os.File) error {
+func (s *ownStore) check(ctx context.Context, named *os.File, run string) error {
 	text, err := io.ReadAll(io.NewSectionReader(named, 0, unix.PathMax))
 	if err != nil {
 		return errMalformed
 	}
 	name := string(text)
+	// Such a rank has taken the only agent that it found.
+	if name == "" && strings.HasPrefix(s.allocation, rankenv.LaunchPrefix) && !strings.HasPrefix(run, rankenv.LaunchPrefix) {
+		return fault.New(fault.Mismatch, "this rank names no store, and the agent that it found serves a `kedge run` on %s that did not launch it; "+
+			"start this program with `kedge run --store DIR`, on a store of its own", s.name)
+	}
 	if _, known := s.aliases.Load(name); known || name == s.name || name == "" || s.name == "" {
 		return nil
 	}
