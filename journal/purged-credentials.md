@@ -9,3 +9,14 @@ ones, and neither it nor any command could reach the running job.
   store that has had a leader, waits 8 s before it makes its own.
 
 The leader never overwrites different credentials: the store may have been deleted and made again for another job.
+
+## New credentials orphaned the nodes' copies
+
+A node's directory for a store was named by a hash of the store's place and its certificate, so that a new store in the same
+place starts clean. Credentials that were purged between allocations, or replaced because they were damaged, therefore changed
+the name, and the job resumed from the store with nothing said of the newer copies on the disks.
+
+- An ID in the store log would be as young as the log, but the nodes mount their disks before they read it, and `kedge recover`
+  can start from no log at all.
+- Chosen: `identity.pem`, the first certificate without its key. It gives the same name as before, so no directory moves at the
+  upgrade. Either file can be rebuilt while the other lasts, and the leader rewrites both hourly. If both go, the copies are still orphaned.
