@@ -53,3 +53,28 @@ outside the project has reviewed them.
 - Decrypting in place (646-684 against 611-744), and raw system calls that the Go scheduler does not see (1.09-1.10 s/GiB in agents, against 1.03-1.04).
 - Batched direct I/O. Both disk writes were 4% of the agents' samples, about 50 ms/GiB, so it was not built.
 
+## In the agents
+One 8-core VM, an ordinary user, disks: `coupled --nodes 2 --size 64MB --interval 1s --intervals 8 -- --drain-rate 1kB/s`, three runs of each in turn. "After" also has the
+scheduler's bursts and the quiet control plane. The records, cipher and Reno alone took a slower VM from 2.65 to 1.71 s/GiB, in one run with 2 s intervals.
+
+| | Before | After | Plain |
+|---|---|---|---|
+| Processor, s/GiB | 1.57-1.74 | 0.73-0.90 | 0.50-0.60 |
+| To saved, ms | 270-302 | 93-123 | 98-126 |
+| Processor with the drain, one run of 14 x 2 s | 3.71 | 1.58 | |
+
+Other runs on these VMs, diskless and as root, gave 0.8-1.4 s/GiB encrypted. So the goal of 1.0 is met on a good machine with no drain, and not with one.
+
+**Against SCR it is a miss.** `bench costs --nodes 4 --ranks 8 --size 128MB --spare-cores 0`, on one 8-core VM: copy mode, diskless, no drain, five runs, in ms.
+
+| | Pause + slowdown | To saved | Restore, node lost |
+|---|---|---|---|
+| Before | 496 (480-642) | 305 | 195 |
+| Encrypted | 207 (132-270) | 144 | 136 |
+| Plain | 198 (116-384) | 113 | 125 |
+| SCR XOR, huge pages | 217 (197-259); its pause is 156 | 158 | 359 |
+| SCR XOR | 359 (293-631) | 338 | 608 |
+
+The goals were 0.75 and 0.5 of SCR's cost on huge pages, and half of it without. An earlier series of three gave 174, 149 and 180. The snapshot's copy (30 ms) and `BenchmarkWire`'s cost for these
+bytes come to about 115 ms encrypted and 85 plain, so even a perfect burst would be at the edge of the goals. Of what is left in an encrypted copy, half is the kernel's TCP, a quarter the cipher and an
+eighth the hashes. The next step would be RDMA, for which no hardware was at hand.
