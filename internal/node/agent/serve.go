@@ -43,7 +43,7 @@ func Run(ctx context.Context, config Config) error {
 	defer a.close()
 	group.Go(func() error { return a.Sched.Run(life, a.Log) })
 	group.Go(func() error {
-		return snapshot.Serve(life, snapshot.Config{Socket: config.Socket, Store: config.Store, Log: config.Log}, a.runs)
+		return snapshot.Serve(life, snapshot.Config{Socket: config.Socket, Allocation: config.Allocation, Store: config.Store, Log: config.Log}, a.runs)
 	})
 	group.Go(func() error { return a.serve(cluster.Run) })
 	if err := group.Wait(); ctx.Err() == nil {
