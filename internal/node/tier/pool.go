@@ -442,8 +442,3 @@ func (p *Pool) fit(s *slab, size int64) (*slab, error) {
 	}
 	return s, nil
 }
-
-// TakeSpare is TakeOptional.
-func (p *Pool) TakeSpare(rank uint32, bytes int64) (*Buffer, error) {
-	return p.TakeOptional(rank, bytes)
-}
