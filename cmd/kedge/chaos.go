@@ -14,7 +14,10 @@ import (
 
 func init() {
 	group := &cobra.Command{Use: "chaos", Short: "Break a cluster on purpose, and check the record against the promises"}
-	group.AddCommand(chaosCheck(), chaosRank())
+	group.AddCommand(chaosCheck(), chaosRank(), &cobra.Command{
+		Use: "unchanged HISTORY", Hidden: true, Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, paths []string) error { return chaos.Unchanged(paths[0]) },
+	})
 	group.AddCommand(chaosRun()...)
 	root.AddCommand(group)
 }
@@ -103,5 +106,8 @@ Ranks need no launcher and no shared files. To relaunch, start them all with a n
 	flags.DurationVar(&config.Patience, "patience", time.Minute, "how long to wait for the agent, and for the first and last checkpoints")
 	flags.StringSliceVar(&config.Barrier, "barrier", nil, "a HOST:PORT for each rank, in order, at which they meet after every step")
 	flags.DurationVar(&config.BarrierEvery, "barrier-every", 100*time.Millisecond, "how long a rank sleeps between barriers")
+	flags.Uint64Var(&config.Grid, "grid", 0, "hold blocks of global arrays, in the layout with this number; later runs may change it, and --size")
+	flags.Int64Var(&config.NaNsFrom, "nans-from", 0, "with --grid: gain NaNs at this step")
+	flags.BoolVar(&config.Spin, "spin", false, "bind to one core, and keep it busy")
 	return rank
 }

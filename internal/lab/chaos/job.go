@@ -136,6 +136,9 @@ func (r *runner) launch(flags func(rank int) []string) *job {
 	if len(usable) == 0 {
 		usable = r.nodes
 	}
+	if r.reshards {
+		r.anyLayout()
+	}
 	r.launches++
 	j := &job{run: fmt.Sprint("r", r.launches), changed: make(chan struct{})}
 	r.job, r.jobs = j, append(r.jobs, j)
@@ -143,7 +146,8 @@ func (r *runner) launch(flags func(rank int) []string) *job {
 	for rank := range r.ranks {
 		node := usable[(rank*len(usable)/r.ranks+rotate)%len(usable)]
 		args := []string{"--run", j.run, "--rank", fmt.Sprint(rank), "--size", fmt.Sprint(r.ranks), "--history", historyPath(r.Dir),
-			"--node", local.NodeName(node), "--bytes", fmt.Sprint(r.bytes), "--pace", r.pace.String(), "--mode", rankMode(rank)}
+			"--node", local.NodeName(node), "--bytes", fmt.Sprint(r.bytes), "--pace", r.pace.String(), "--mode", rankMode(rank),
+			"--grid", fmt.Sprint(r.gridLayout), "--nans-from", fmt.Sprint(r.nansFrom), fmt.Sprint("--spin=", r.fullNodes)}
 		if flags != nil {
 			args = append(args, flags(rank)...)
 		}
@@ -253,6 +257,10 @@ func (r *runner) steps(n int) heard {
 // conclude ends the job, and records what a run with no checkpoints and no faults ends with.
 func (r *runner) conclude() {
 	last := r.steps(2).called + 1
+	if r.gridLayout != 0 {
+		r.readArrays() // each restore was judged cell by cell
+		return
+	}
 	var ranks sync.WaitGroup
 	for rank := range r.ranks {
 		m, err := newModel(rank, shardBytes(r.bytes, rank))

@@ -1,12 +1,34 @@
 package chaos
 
 import (
+	"errors"
 	"fmt"
 	"unsafe"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
+
+	"halyard.example/kedge/client"
 )
+
+// state is what a recording rank computes on.
+type state interface {
+	protect(*client.Client) error
+	sign(run string)
+	advance(step int64)
+	shard() string
+	state() string
+}
+
+func (cfg Rank) newState() (state, error) {
+	switch {
+	case cfg.Grid != 0:
+		return newGrid(cfg.Rank, cfg.Size, cfg.Grid, cfg.NaNsFrom), nil
+	case cfg.Even:
+		return newModel(cfg.Rank, cfg.Bytes)
+	}
+	return newModel(cfg.Rank, shardBytes(cfg.Bytes, cfg.Rank))
+}
 
 // model is one rank's state. Each step maps every byte one to one, so a wrong
 // byte in any restore is still wrong at the end.
@@ -38,6 +60,10 @@ func newModel(rank int, bytes int64) (*model, error) {
 }
 
 func (m *model) close() { _ = unix.Munmap(m.mapping) }
+
+func (m *model) protect(k *client.Client) error {
+	return errors.Join(k.Protect("field", m.field), k.Protect("halo", m.halo), k.Protect("stamp", m.stamp))
+}
 
 func (m *model) words() []uint64 {
 	return unsafe.Slice((*uint64)(unsafe.Pointer(&m.field[0])), len(m.field)/8)

@@ -35,6 +35,9 @@ type Rank struct {
 	Patience     time.Duration // for the agent to appear, and for a checkpoint that is waited for
 	Barrier      []string      // every rank's HOST:PORT, if they meet at barriers
 	BarrierEvery time.Duration
+	Grid         uint64 // if not 0, the state is blocks of global arrays, and this picks their layout
+	NaNsFrom     int64  // the step at which those arrays blow up; 0 for never
+	Spin         bool   // keep one core busy
 }
 
 // The ways in which a rank can start.
@@ -53,7 +56,7 @@ type recordingRank struct {
 	out      io.Writer
 	record   *history.Recorder
 	kedge    *client.Client
-	model    *model
+	model    state
 	reported map[history.Op]uint64
 }
 
@@ -84,12 +87,13 @@ func (cfg Rank) Main(ctx context.Context, out io.Writer) (err error) {
 }
 
 func (r *recordingRank) live() (err error) {
-	bytes := r.Bytes
-	if !r.Even {
-		bytes = shardBytes(bytes, r.Rank.Rank)
-	}
-	if r.model, err = newModel(r.Rank.Rank, bytes); err != nil {
+	if r.model, err = r.newState(); err != nil {
 		return err
+	}
+	if r.Spin {
+		if err := spin(r.Rank.Rank); err != nil {
+			return err
+		}
 	}
 	if r.Mode == "mixed" {
 		r.Mode = [...]string{"auto", "deferred", "copy"}[r.Rank.Rank%3]
@@ -106,8 +110,7 @@ func (r *recordingRank) live() (err error) {
 	if err := r.open(); err != nil {
 		return fmt.Errorf("open: %w", err)
 	}
-	err = errors.Join(r.kedge.Protect("field", r.model.field), r.kedge.Protect("halo", r.model.halo), r.kedge.Protect("stamp", r.model.stamp))
-	if err != nil {
+	if err := r.model.protect(r.kedge); err != nil {
 		return err
 	}
 	from, err := r.start()
@@ -286,7 +289,7 @@ func (r *recordingRank) say(what history.Op, info client.Info, remark string) {
 }
 
 func (r *recordingRank) event(op history.Op) history.Event {
-	return history.Event{Op: op, Run: r.Run, Rank: r.Rank.Rank}
+	return history.Event{Op: op, Run: r.Run, Rank: r.Rank.Rank, Global: r.Grid != 0}
 }
 
 func (r *recordingRank) result(e history.Event, err error) history.Event {

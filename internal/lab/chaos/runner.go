@@ -37,6 +37,7 @@ type runner struct {
 	job      *job   // the newest run
 	jobs     []*job // those that may still have ranks
 	launches int
+	nansFrom int64 // the step at which the model blows up
 
 	open     []history.Event // faults that have not ended
 	undo     []func()
@@ -135,6 +136,12 @@ func (r *runner) allocation() local.Config {
 		Customize: func(node *local.Node) {
 			node.Prefix, node.Listen = inNode(node.Index), fmt.Sprint(nodeIP(node.Index), ":", controlPort)
 			node.Env = []string{"GOMAXPROCS=2"}
+			if r.fullNodes {
+				node.Prefix = append(node.Prefix, "taskset", "--cpu-list", r.coresOf(node.Index).String())
+			}
+			if r.ownFiles {
+				node.Prefix = append(node.Prefix, r.withOwnFiles(node.Index)...)
+			}
 		},
 	}
 	if !r.defaultCaps {

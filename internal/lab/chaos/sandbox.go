@@ -67,7 +67,9 @@ func furnish(nodes int, linkRate string) error {
 		unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0),
 		unix.Mount("proc", "/proc", "proc", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, ""),
 		unix.Mount("tmpfs", scratch, "tmpfs", 0, "mode=755"))
-	for setting, value := range map[string]string{"ip_forward": "1", "conf/all/rp_filter": "0", "conf/default/rp_filter": "0"} {
+	// A new network namespace starts with the machine's settings.
+	for setting, value := range map[string]string{"ip_forward": "1", "conf/all/rp_filter": "0", "conf/default/rp_filter": "0",
+		"conf/all/arp_ignore": "0", "conf/default/arp_ignore": "0"} {
 		err = errors.Join(err, os.WriteFile("/proc/sys/net/ipv4/"+setting, []byte(value), 0))
 	}
 	if err != nil {

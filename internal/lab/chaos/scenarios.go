@@ -29,6 +29,10 @@ type scenario struct {
 	pace            time.Duration
 	longOutage      time.Duration
 	linkRate        string // into each node, as tc spells it; by default no limit
+	fullNodes       bool   // a spinning rank is bound to each of a node's cores
+	gridLayout      uint64 // if not 0, ranks hold blocks of global arrays
+	reshards        bool   // in a layout that changes between launches
+	ownFiles        bool   // each node sees a directory of its own at one path
 }
 
 func (s scenario) withDefaults() scenario {
@@ -62,6 +66,7 @@ func scenarios() []scenario {
 		}})
 	}
 	few := tour("kill-leader", "wipe-rack", "power-cut", "cut-rack", "kill-agent", "wipe-node")
+	many := []string{"kill-leader", "wipe-rack", "power-cut", "cut-data", "kill-agent", "spoil-rack", "freeze-node", "kill-store", "wipe-all"}
 	return append(all,
 		scenario{name: "tour", script: tour("kill-leader", "wipe-rack", "cut-rack", "power-cut"), layout: []int{2, 1, 1}, ranks: 4, bytes: 800 << 10, pace: 400 * time.Millisecond, longOutage: time.Second},
 		scenario{name: "two-racks", script: few, layout: []int{2, 2}},
@@ -107,10 +112,21 @@ func scenarios() []scenario {
 		// The largest shard is too big for an agent to keep twice by default, so replicas go straight to the disk.
 		scenario{name: "default-caps-large", script: (*runner).largeOnDefaults, defaultCaps: true, imageBytes: 1 << 30, plainStore: true,
 			layout: []int{1, 1, 1}, ranks: 3, bytes: 20 << 20, pace: time.Second, longOutage: 3 * time.Second},
+		scenario{name: "plain-wire", script: tour(many...), flags: []string{"--wire", "plain"}},
+		scenario{name: "full-nodes", script: onFullNodes(many...), fullNodes: true, defaultCaps: true, layout: []int{1, 1, 1}, ranks: 3 * coresPerNode, bytes: 2 << 20, pace: 500 * time.Millisecond, longOutage: 3 * time.Second},
+		scenario{name: "full-nodes-large", script: onFullNodes(many[:6]...), fullNodes: true, defaultCaps: true, imageBytes: 2 << 30,
+			layout: []int{1, 1, 1}, ranks: 3 * coresPerNode, bytes: 20 << 20, pace: 2 * time.Second, longOutage: 3 * time.Second},
+		scenario{name: "reshard", script: (*runner).reshard, reshards: true, longOutage: 3 * time.Second},
+		scenario{name: "thinning-steps", script: thinning(bySteps), flags: []string{"--keep-durable", "2,10steps:6"}, gridLayout: 1, longOutage: 3 * time.Second},
+		scenario{name: "thinning-time", script: thinning(byTime), flags: []string{"--keep-durable", "2,3s:6"}, gridLayout: 1, longOutage: 3 * time.Second},
+		scenario{name: "blow-ups", script: (*runner).blowUps, gridLayout: 1},
+		scenario{name: "watch", script: (*runner).watched, ownFiles: true},
 		scenario{name: "strangers", script: (*runner).strangers, layout: []int{1, 1}, ranks: 2, bytes: 64 << 10},
 		scenario{name: "soak", script: (*runner).soak, layout: []int{3, 3, 3, 3}, ranks: 12, bytes: 800 << 10, longOutage: 10 * time.Second, long: true},
 		// Copies, commits and restores take most of the time here, so that is where the blows land.
 		scenario{name: "slow-soak", script: (*runner).soak, linkRate: "100mbit", bytes: 1 << 20, pace: 600 * time.Millisecond, longOutage: 6 * time.Second, long: true},
+		scenario{name: "reshard-soak", script: (*runner).soak, reshards: true, longOutage: 6 * time.Second, long: true},
+		scenario{name: "full-soak", script: (*runner).soak, fullNodes: true, defaultCaps: true, layout: []int{1, 1, 1}, ranks: 3 * coresPerNode, pace: 400 * time.Millisecond, longOutage: 6 * time.Second, long: true},
 		scenario{name: "steady", script: (*runner).steady, layout: []int{1, 1, 1}, ranks: 3, bytes: 16 << 10, pace: 25 * time.Millisecond, long: true},
 	)
 }

@@ -125,6 +125,8 @@ func Check(events []Event, options Options) Verdict {
 	c.checkRounds()
 	c.checkChoices()
 	c.checkLists()
+	c.checkRules()
+	c.checkSets()
 	c.checkContinuity()
 	c.checkPinsStored()
 	c.checkPauses()

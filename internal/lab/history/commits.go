@@ -14,19 +14,32 @@ func (c *checker) checkBytes() {
 		step   int64
 		digest string
 	}
+	of := func(e *Event) shard {
+		if e.Global {
+			return shard{-1, e.Step, e.Digest}
+		}
+		return shard{e.Rank, e.Step, e.Digest}
+	}
 	taken := map[shard]*attempt{}
 	for _, e := range c.events[Checkpoint] {
-		taken[shard{e.Rank, e.Step, e.Digest}] = c.runs[e.Run].attempts[e.Step]
+		taken[of(e)] = c.runs[e.Run].attempts[e.Step]
+	}
+	for _, e := range c.events[Arrays] {
+		if a := taken[of(e)]; a != nil {
+			c.bind(c.mention(e.ID, e.Step, e.Return, true), a, e)
+		} else {
+			c.fail(2, e.Return, "the store's arrays of %d are not those of a call for step %d: %s", e.ID, e.Step, e.Digest)
+		}
 	}
 	for _, e := range c.events[Restore] {
 		if !e.succeeded() {
 			continue
 		}
 		c.Restores++
-		if a := taken[shard{e.Rank, e.Step, e.Digest}]; a != nil {
+		if a := taken[of(e)]; a != nil {
 			c.bind(c.commits[e.ID], a, e)
 		} else {
-			c.fail(3, e.Return, "rank %d of run %s restored %d and got bytes that it never held at a call for step %d", e.Rank, e.Run, e.ID, e.Step)
+			c.fail(3, e.Return, "rank %d of run %s restored %d and got bytes that it never held at a call for step %d: %s", e.Rank, e.Run, e.ID, e.Step, e.Digest)
 		}
 	}
 	for _, k := range c.byID {

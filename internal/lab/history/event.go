@@ -26,6 +26,12 @@ const (
 	Exit       Op = "exit"       // the rank's process is gone
 )
 
+// What a rank of a watched program does. It knows steps, and no IDs.
+const (
+	Wrote   Op = "wrote"   // it began its part of the set of Step, which will have the Digest
+	Resumed Op = "resumed" // it was given Step, and its files had the Digest; Error if anything else was amiss
+)
+
 // What an operator does. An operation that failed may still have taken effect.
 const (
 	List     Op = "list"     // Entries
@@ -34,6 +40,8 @@ const (
 	Rollback Op = "rollback" // From the old ID to the new ID
 	Verify   Op = "verify"   // every copy was checked and mended
 	Drain    Op = "drain"    // a drain that is waited for, or a clean
+	Arrays   Op = "arrays"   // the global arrays of ID and Step were read from the store, and had the Digest
+	Rule     Op = "rule"     // the store keeps Size checkpoints, Step steps or else Every apart
 	Reset    Op = "reset"
 	Recover  Op = "recover"
 )
@@ -114,11 +122,13 @@ type Event struct {
 	Error  string `json:"error,omitempty"`
 	Note   string `json:"note,omitempty"`
 
-	Replaces bool    `json:"replaces,omitempty"` // the user allowed the call to push out other work
-	Harm     Harm    `json:"harm,omitempty"`
-	Diskless bool    `json:"diskless,omitempty"`
-	Entries  []Entry `json:"entries,omitempty"`
-	Usage    *Usage  `json:"usage,omitempty"`
+	Replaces bool          `json:"replaces,omitempty"` // the user allowed the call to push out other work
+	Global   bool          `json:"global,omitempty"`   // the Digest is of global arrays, and so the same on every rank
+	Every    time.Duration `json:"every,omitempty"`
+	Harm     Harm          `json:"harm,omitempty"`
+	Diskless bool          `json:"diskless,omitempty"`
+	Entries  []Entry       `json:"entries,omitempty"`
+	Usage    *Usage        `json:"usage,omitempty"`
 
 	Version int    `json:"version,omitempty"`
 	Boot    string `json:"boot,omitempty"`

@@ -1,0 +1,94 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"halyard.example/kedge/internal/lab/history"
+)
+
+func ownFilesOf(node int) string { return fmt.Sprint(ownFiles, "-of-", node) }
+
+// withOwnFiles goes before a command that is to see a node's directory as ownFiles.
+func (r *runner) withOwnFiles(node int) []string {
+	for _, dir := range []string{ownFiles, ownFilesOf(node), sharedFiles} {
+		r.must(os.MkdirAll(dir, 0o700))
+	}
+	// A disk that loses power must be unmounted for every node.
+	r.must(unix.Mount("", "/", "", unix.MS_REC|unix.MS_SHARED, ""))
+	return []string{"unshare", "--mount", "--propagation=slave", "sh", "-c", `mount --bind "$0" ` + ownFiles + ` && exec "$@"`, ownFilesOf(node)}
+}
+
+// watched has kedge run protect an unchanged program, and strikes while that writes its sets.
+func (r *runner) watched() {
+	log, err := os.Create(r.cluster.LogPath("run"))
+	r.must(err)
+	defer log.Close()
+	launcher := exec.CommandContext(r.watching, r.cluster.Binary(), "run", "--dir", r.Dir, "--spares", "2", "--ranks", fmt.Sprint(r.ranks),
+		"--watch", ownFiles+"/part.{step}.{rank}", "--watch", sharedFiles+"/whole.{step}", "--output", track,
+		"--", r.cluster.Binary(), "chaos", "unchanged", historyPath(r.Dir))
+	launcher.Stdout, launcher.Stderr = log, log
+	r.must(launcher.Start())
+
+	loseFiles := func(nodes ...int) {
+		r.wipe(nodes...)
+		for _, node := range nodes {
+			r.must(tool("", "find", ownFilesOf(node), "-mindepth", "1", "-delete"))
+		}
+	}
+	blows := []kind{
+		{name: "wipe-node", owes: relaunches, aim: on((*runner).aNode, func(_ *runner, nodes ...int) { loseFiles(nodes...) })},
+		{name: "wipe-rack", owes: relaunches, aim: on((*runner).aRack, func(_ *runner, nodes ...int) { loseFiles(nodes...) })},
+		kindNamed("kill-node"), kindNamed("kill-leader"), kindNamed("kill-agent"), kindNamed("freeze-node"), kindNamed("cut-rack"), kindNamed("power-cut"),
+	}
+	for _, k := range slices.Repeat(blows, 2) {
+		r.setSaved("a set to be saved", 0)
+		strike := k.aim(r)
+		r.sleep(r.upTo((fields + 2) * pieceGap))
+		struck := r.record.Now()
+		strike()
+		if k.owes == relaunches {
+			r.setSaved(costPrefix+k.name+", watched", struck)
+		}
+		r.heal()
+		r.settle()
+	}
+	r.setSaved("a set to be saved", 0)
+	r.must(launcher.Process.Signal(unix.SIGTERM))
+	r.owed("kedge run to stop", 0, func(ctx context.Context) error {
+		defer context.AfterFunc(ctx, func() { _ = launcher.Process.Kill() })()
+		if err := launcher.Wait(); launcher.ProcessState.ExitCode() != 75 {
+			return fmt.Errorf("it ended with %v: %w", launcher.ProcessState, err)
+		}
+		return nil
+	})
+}
+
+// setSaved waits until a set that is not yet written has been saved.
+func (r *runner) setSaved(what string, since history.Time) {
+	asked := r.record.Now()
+	r.owed(what, since, func(ctx context.Context) error {
+		for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+			var list []history.Entry
+			brief, cancel := context.WithTimeout(ctx, time.Second)
+			_ = r.list(brief, &list) // often there is no leader
+			cancel()
+			events, err := history.Read(historyPath(r.Dir))
+			if err != nil {
+				return err
+			}
+			if len(list) > 0 && slices.ContainsFunc(events, func(e history.Event) bool {
+				return e.Op == history.Wrote && e.Call > asked && e.Step == list[len(list)-1].Step
+			}) {
+				return nil
+			}
+		}
+		return fmt.Errorf("kedge run last said: %s", r.cluster.LogTail("run", 3))
+	})
+}

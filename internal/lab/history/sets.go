@@ -1,0 +1,42 @@
+package history
+
+// checkSets judges what a watched program finds when it starts: every rank has its part
+// of one set (promise 3), and that set is no older than the faults allow (promises 1 and 4).
+func (c *checker) checkSets() {
+	type part struct {
+		rank   int
+		step   int64
+		digest string
+	}
+	type set struct {
+		run  string
+		step int64
+	}
+	writers := map[part]string{}
+	for _, e := range c.events[Wrote] {
+		writers[part{e.Rank, e.Step, e.Digest}] = e.Run
+	}
+	given := map[string]set{} // by run
+	for _, e := range c.events[Resumed] {
+		got := set{writers[part{e.Rank, e.Step, e.Digest}], e.Step}
+		if e.Step > 0 {
+			c.Restores++
+		}
+		first, known := given[e.Run]
+		switch {
+		case e.Error != "":
+			c.fail(3, e.Call, "rank %d of run %s was given step %d, but %s", e.Rank, e.Run, e.Step, e.Error)
+		case e.Step > 0 && got.run == "":
+			c.fail(3, e.Call, "rank %d of run %s was given files of step %d that it never wrote", e.Rank, e.Run, e.Step)
+		case known && got != first:
+			c.fail(3, e.Call, "run %s was given parts of both %v and %v", e.Run, first, got)
+		case !known:
+			given[e.Run] = got
+			if k := c.newest(e, durable); k != nil && k.step > e.Step {
+				c.fail(4, e.Call, "run %s was given step %d, after step %d was durable", e.Run, e.Step, k.step)
+			} else if k := c.newest(e, saved); k != nil && k.step > e.Step && !c.mayHaveMissed(k, e) {
+				c.fail(1, e.Call, "run %s was given step %d, though step %d was saved and no fault since explains its loss", e.Run, e.Step, k.step)
+			}
+		}
+	}
+}
