@@ -52,8 +52,8 @@ func (c Catalog) HoldClean() *Change {
 		}
 		b := k.Record.BlowUps[i]
 		change := &Change{}
-		change.pin(c.Find(b.Clean), &pb.PinNote{BlowUp: b.Id, Text: cmp.Or(PinNote(c.Next, b.Clean), "the last before "+floats.Describe(b))})
-		change.Entries[len(change.Entries)-1] = &pb.Entry{Op: &pb.Entry_Event{Event: &pb.Event{Kind: "blow-up", Id: b.Id, Step: b.Step, Detail: floats.Explain(b)}}}
+		change.pin(c.Find(b.Clean), &pb.PinNote{BlowUp: b.Id, Text: cmp.Or(PinNote(c.Next, b.Clean), "the last before "+floats.Describe(b))},
+			&pb.Event{Kind: "blow-up", Id: b.Id, Step: b.Step, Detail: floats.Explain(b)})
 		return change
 	}
 	return nil

@@ -72,17 +72,20 @@ func (c Catalog) Decide(command *pb.Command, reach Reach) (*Change, error) {
 		return nil, fault.New(fault.Lost, "checkpoint %d is lost; if its files are back, `kedge verify` finds it again, and `kedge list` shows the others", k.Record.Id)
 	default:
 		// The note is written anew, which dismisses a blow-up that it was for.
-		change.pin(k, &pb.PinNote{Text: cmp.Or(command.Note, PinNote(c.Next, k.Record.Id))})
+		change.pin(k, &pb.PinNote{Text: cmp.Or(command.Note, PinNote(c.Next, k.Record.Id))}, nil)
 	}
 	return change, CheckNote(command.Note)
 }
 
-func (ch *Change) pin(k *pb.Checkpoint, note *pb.PinNote) {
+// pin logs the note after the pin. The cluster may end between any two entries, and a blow-up's note says that it is held.
+func (ch *Change) pin(k *pb.Checkpoint, note *pb.PinNote, event *pb.Event) {
 	id := k.Record.Id
+	ch.Entries = append(ch.Entries, &pb.Entry{Op: &pb.Entry_Pin{Pin: id}})
 	if note.Id = id; note.Text != "" {
 		ch.Entries = append(ch.Entries, Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Note{Note: note}}))
 	}
-	ch.add(&pb.Entry{Op: &pb.Entry_Pin{Pin: id}}, &pb.Event{Kind: "pin", Id: id, Step: k.Record.Step, Detail: note.Text})
+	event = cmp.Or(event, &pb.Event{Kind: "pin", Id: id, Step: k.Record.Step, Detail: note.Text})
+	ch.Entries = append(ch.Entries, &pb.Entry{Op: &pb.Entry_Event{Event: event}})
 }
 
 // Named returns the checkpoint that a command names by its ID or its step. Of
@@ -119,7 +122,7 @@ func (c Catalog) rollback(source *pb.Checkpoint, pinNewer bool, reach Reach) (*C
 	change := &Change{EndsRun: true, ID: c.LastId + 1, Source: source}
 	for _, k := range c.Checkpoints {
 		if pinNewer && k.Record.Id > id && !k.PassedOver && !c.Pinned(k.Record.Id) && reach.Visible(k) && reach.Whole(k) {
-			change.pin(k, &pb.PinNote{Text: fmt.Sprint("left by a rollback to step ", source.Record.Step)})
+			change.pin(k, &pb.PinNote{Text: fmt.Sprint("left by a rollback to step ", source.Record.Step)}, nil)
 		}
 	}
 	record := proto.CloneOf(source.Record)
