@@ -12,12 +12,12 @@ import (
 
 // narrator finds what the job's log must say of its checkpoints.
 type narrator struct {
-	blowUp   uint64             // the last that was reported
-	resumed  uint64             // the checkpoint last reported as restored
-	refusal  string             // as last reported
-	missed   map[[2]uint64]bool // pins, by their events' epoch and serial
-	skips    uint64             // in all, when the events were last read
-	read     time.Time          // and that time
+	blowUp   uint64                  // the last that was reported
+	resumed  uint64                  // the checkpoint last reported as restored
+	refusal  string                  // as last reported
+	missed   map[[2]uint64]*pb.Event // pins, by their events' epoch and serial
+	skips    uint64                  // in all, when the events were last read
+	read     time.Time               // and that time
 	saving   trouble
 	draining trouble
 }
@@ -76,11 +76,22 @@ func (s *supervisor) narratePins() {
 		s.narrator.skips, s.narrator.read = countSkips(s.status), s.now
 	}
 	for _, e := range s.status.Events {
-		if key := [2]uint64{s.status.Epoch, e.Serial}; e.Kind == "pin-missed" && s.first != nil && e.UnixMs >= s.first.NowUnixMs && !s.narrator.missed[key] {
-			s.narrator.missed[key] = true
+		if key := [2]uint64{s.status.Epoch, e.Serial}; e.Kind == "pin-missed" && s.first != nil && e.UnixMs >= s.first.NowUnixMs && s.narrator.missed[key] == nil {
+			s.narrator.missed[key] = e
 			s.say("saving", "step %d: %s", e.Step, e.Detail)
 		}
 	}
+}
+
+// missedPins returns the steps whose pins were skipped, and not taken again after a relaunch.
+func (s *supervisor) missedPins() (steps []int64) {
+	for _, e := range s.narrator.missed {
+		if health.Missed(e, s.last.GetCheckpoints()) {
+			steps = append(steps, e.Step)
+		}
+	}
+	slices.Sort(steps)
+	return slices.Compact(steps)
 }
 
 func (s *supervisor) narrateBlowUps() {

@@ -127,6 +127,9 @@ func TestAMissedPinIsInTheLogAndItsLastLine(t *testing.T) {
 	w.step(&exit{})
 	w.wantSaid(1, "step 26: a pin was missed")
 	w.wantEnd(Finished, "it missed 1 pin")
+	require.Equal(t, []int64{26}, w.missedPins())
+	w.last = &pb.Status{Checkpoints: []*pb.CheckpointInfo{{Step: 26, Pinned: true}}}
+	require.Empty(t, w.missedPins(), "once that step is pinned after all")
 }
 
 func TestABlowUpIsSaidOnceAndFallenBackPast(t *testing.T) {

@@ -60,6 +60,9 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 	if !result.ousted && (s.launches > 0 || r.waited) {
 		r.poster.post(lastPost(result, err, r.last))
 	}
+	if missed := s.missedPins(); err == nil && result.Outcome == Finished && len(missed) > 0 {
+		err = fault.New(fault.Unsafe, "the job finished, but the pins of steps %v were skipped; the log says why. To get them, roll back and run again", missed)
+	}
 	return result, err
 }
 

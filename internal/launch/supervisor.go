@@ -8,12 +8,13 @@ import (
 	"strings"
 	"time"
 
+	"halyard.example/kedge/internal/base/rankenv"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/health"
 )
 
 // runPrefix starts the ID of every run that a supervisor launches.
-const runPrefix = "launch-"
+const runPrefix = rankenv.LaunchPrefix
 
 // observation is all that the supervisor learns at one moment.
 type observation struct {
@@ -107,7 +108,7 @@ func newSupervisor(c Config, shape shape, name string, now time.Time) *superviso
 	return &supervisor{
 		Config: c, name: name, since: now,
 		layout:   layout{shape: shape, spares: c.Spares, joined: now, shunned: map[string]bool{}},
-		narrator: narrator{missed: map[[2]uint64]bool{}},
+		narrator: narrator{missed: map[[2]uint64]*pb.Event{}},
 		watch:    watch{hangAfter: c.HangAfter},
 		stop:     stopper{started: now, given: c.Deadline, wait: c.StopWait, watched: c.watching()},
 	}
@@ -320,7 +321,7 @@ func (s *supervisor) settle() {
 		s.result.requeue = false
 		s.result.Reason += "; it saved no checkpoint" + cmp.Or(skips(run), ", so it needs a longer allocation")
 	}
-	if missed := len(s.narrator.missed); missed > 0 {
+	if missed := len(s.missedPins()); missed > 0 {
 		s.result.Reason += "; it missed " + health.Count(missed, "pin")
 	}
 	s.out.result = &s.result
