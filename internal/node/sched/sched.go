@@ -75,6 +75,7 @@ func (s *Scheduler) Start(work func()) { s.started.Add(work) }
 // batch runs queued work until there is none, with one move to a core for several pieces.
 func (s *Scheduler) batch(next func() (more bool)) {
 	for more := true; more; {
+		s.AwaitPauses(context.Background())
 		_ = s.run(batchTime/4, func() error {
 			for until := time.Now().Add(batchTime); more && time.Now().Before(until); {
 				more = next()

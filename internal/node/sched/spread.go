@@ -1,8 +1,8 @@
 package sched
 
 import (
+	"math"
 	"runtime"
-	"slices"
 	"sync"
 	"time"
 
@@ -20,10 +20,16 @@ type spread struct {
 	moving sync.RWMutex
 	home   *affinity.Mask
 
-	mu      sync.Mutex
-	charged []time.Duration // to each core: what it has done, and is expected to
-	total   time.Duration   // of the work that has ended
+	mu     sync.Mutex
+	booked []time.Duration // on each core: the work that is under way, as expected
+	recent []float64       // on each core: the work that has ended, fading
+	faded  time.Time
+	total  time.Duration // of the work that has ended
 }
+
+// halfLife is about a step of a job. What a core did in earlier steps is lost already, and to make
+// up for it would only pile this step's work on the others.
+const halfLife = 20 * time.Millisecond
 
 // longestVisit is several times what a chunk takes. One that takes longer is paced by a link,
 // and few are then under way, so each must share itself out among the cores.
@@ -33,7 +39,7 @@ const longestVisit = 2 * time.Millisecond
 const usualByteTime = 0.3 * float64(time.Nanosecond)
 
 func newSpread(all affinity.Cores) *spread {
-	sp := &spread{home: all.Mask(), charged: make([]time.Duration, len(all))}
+	sp := &spread{home: all.Mask(), booked: make([]time.Duration, len(all)), recent: make([]float64, len(all))}
 	for i := range all {
 		sp.cores = append(sp.cores, all[i:i+1].Mask())
 	}
@@ -47,19 +53,28 @@ func (sp *spread) confine(cores affinity.Cores) error {
 	return cores.Confine()
 }
 
-// book charges the core that has done least, and returns it.
+// book returns the core that has had least to do of late.
 func (sp *spread) book(expected time.Duration) (core int) {
 	sp.mu.Lock()
 	defer sp.mu.Unlock()
-	core = slices.Index(sp.charged, slices.Min(sp.charged))
-	sp.charged[core] += expected
+	// What is left after a long rest still says whose turn it is.
+	left := math.Exp2(-min(float64(time.Since(sp.faded))/float64(halfLife), 10))
+	sp.faded = time.Now()
+	load := func(core int) float64 { return sp.recent[core] + float64(sp.booked[core]) }
+	for i := range sp.recent {
+		if sp.recent[i] *= left; load(i) < load(core) {
+			core = i
+		}
+	}
+	sp.booked[core] += expected
 	return core
 }
 
 func (sp *spread) settle(core int, expected, took time.Duration) {
 	sp.mu.Lock()
 	defer sp.mu.Unlock()
-	sp.charged[core] += took - expected
+	sp.booked[core] -= expected
+	sp.recent[core] += float64(took)
 	sp.total += took
 }
 
@@ -97,16 +112,28 @@ func (sp *spread) run(expected time.Duration, work func(moveOn func()) error) er
 	v := &visit{sp: sp, expected: expected}
 	v.enter()
 	defer v.leave()
-	err := work(v.moveOn)
+	defer sp.goHome()
+	return work(v.moveOn)
+}
+
+// goHome lets the calling thread use any of the agent's cores again.
+func (sp *spread) goHome() {
 	sp.moving.RLock()
 	defer sp.moving.RUnlock()
 	_ = sp.home.Enter()
-	return err
 }
 
 // hop leaves the calling thread on a core, where the kernel lets it stay until it next waits.
 func (sp *spread) hop(expected time.Duration) {
-	_ = sp.run(expected, func(func()) error { return nil })
+	core := sp.book(expected)
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	_ = sp.cores[core].Enter()
+	sp.goHome()
+	sp.mu.Lock()
+	defer sp.mu.Unlock()
+	sp.booked[core] -= expected
+	sp.recent[core] += float64(expected)
 }
 
 func (sp *spread) ended() time.Duration {

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -38,11 +39,30 @@ func TestWorkRunsOnEachCoreInTurnAndLeavesItsThreadFree(t *testing.T) {
 }
 
 func TestUnevenWorkLeavesTheCoresWithinOnePieceOfEachOther(t *testing.T) {
-	sp, random := newSpread(affinity.Cores{0, 1, 2, 3, 4, 5, 6}), rand.New(rand.NewPCG(1, 2))
-	for range 1000 {
-		sp.settle(sp.book(time.Millisecond), time.Millisecond, time.Duration(random.Int64N(int64(5*time.Millisecond))))
-		require.LessOrEqual(t, slices.Max(sp.charged)-slices.Min(sp.charged), 5*time.Millisecond)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		sp, random := newSpread(affinity.Cores{0, 1, 2, 3, 4, 5, 6}), rand.New(rand.NewPCG(1, 2))
+		for range 1000 {
+			sp.settle(sp.book(time.Millisecond), time.Millisecond, time.Duration(random.Int64N(int64(5*time.Millisecond))))
+			require.LessOrEqual(t, slices.Max(sp.recent)-slices.Min(sp.recent), float64(5*time.Millisecond))
+		}
+	})
+}
+
+func TestSlicesGoRoundTheCoresWhateverAnEarlierBurstLeft(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sp := newSpread(affinity.Cores{0, 1, 2, 3})
+		for range 3 {
+			sp.settle(sp.book(0), 0, 15*time.Millisecond)
+		}
+		time.Sleep(time.Second)
+		seen := map[int]bool{}
+		for range 4 {
+			core := sp.book(0)
+			sp.settle(core, 0, 100*time.Microsecond)
+			seen[core] = true
+		}
+		assert.Len(t, seen, 4)
+	})
 }
 
 func TestOneRankWhoseThreadsKeepEveryCoreBusyFillsTheNode(t *testing.T) {
