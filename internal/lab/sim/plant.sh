@@ -47,7 +47,7 @@ plant unsynced-commit control/coordinator/copies.go 's/(synced || !disk)/(synced
 plant surplus-dropped-blindly control/coordinator/surplus.go 's/len(c.copies\[b.GetId()\]) <= copies/b == nil/; s/return countDomains(staying) == copies/return true || countDomains(staying) == copies/'
 plant first-save-unstored control/catalog/ledger.go 's/return c.Stored.Job == c.Next.Job && /return /'
 plant gap-not-awaited control/catalog/notices.go 's/return c.WithheldFrom != 0 && /return false \&\& /'
-plant one-witness control/coordinator/notices.go 's/c.mostOfRoster(keepsAll)/slices.ContainsFunc(c.live, keepsAll)/'
+plant one-witness control/coordinator/notices.go 's/c.mostOfRoster(keepsAll)/c.countOf(c.cat.Members, keepsAll) > 0/'
 plant lineage-forgotten control/catalog/runs.go 's/if op.Resumes.GetSavedSince() {/if op.Resumes != nil {/'
 plant replaced-run-resumes control/coordinator/runs.go 's/case c.cat.Ended(id):/case false:/; s/if s.number == 0 {/if s.number == 0 || s.alive {/'
 plant saved-before-durable control/coordinator/viastore.go 's/return k.GetViaStore() && /return false \&\& /'
