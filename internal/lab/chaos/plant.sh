@@ -44,7 +44,7 @@ plant unbounded-stall freeze-agent client/c/checkpoint.c 's/required ? k->requir
 plant foreign-file-swept tour internal/format/ledger/checkpoints.go 's/\^\[0-9a-f\]{16}(-\\d+)?\\.bundle/\\.bundle/'
 plant drains-outrun-deletion steady internal/control/coordinator/drain.go 's/ || c.unswept > 1//'
 plant hasty-refusal kill-rack internal/control/coordinator/restore.go 's/chosen, passed := c.cat.Choose(c.whole)/&; if c.anyAbsent() \&\& len(c.rounds) > 0 \&\& c.cat.Run.Number%2 == 0 { c.fail(choice, c.nothingToRestore(passed)); return }/'
-plant witnesses-ignored passed-over internal/control/coordinator/gaps.go 's/gaps = append(gaps, n.up.Gaps...)/_ = n/'
+plant witnesses-ignored passed-over internal/control/coordinator/notices.go 's/all = append(all, n.up.Notices)/_ = n/'
 plant no-client-check strangers internal/base/mtls/mtls.go 's/ || !public.Equal(\(.*\)) {/ || !public.Equal(public) {/'
 plant saved-before-durable one-rack internal/control/coordinator/viastore.go 's/return k.GetViaStore() && /return false \&\& /'
 plant unrestored-run-saves unrestored internal/control/coordinator/continues.go 's/case run.Continues || /case true || /'
@@ -56,4 +56,8 @@ plant lost-for-good late-file internal/control/coordinator/search.go 's/c.noteFo
 plant pins-left-behind stranded-pins internal/control/coordinator/drain_command.go 's/} else if len(stranded) == 0 {/} else if len(stranded) >= 0 {/'
 plant pins-not-awaited pins internal/control/coordinator/drain_command.go 's/|| !r.command.Wait {/|| true {/'
 plant command-unlogged no-agents internal/control/epoch/visit.go 's/v.commit(ctx, cat, change.Entries)/v.commit(ctx, cat, change.Entries[:0:0])/; s/change.Source != nil/false/'
+plant halos-ignored reshard internal/format/atlas/window.go 's/Box: b.Extent, /Box: b.Interior, /'
+plant rule-forgotten thinning-steps internal/control/catalog/retain.go 's/return retention.Stored(c.Next.KeepRule)/return retention.Rule{}/'
+plant clock-runs-fast thinning-time internal/control/coordinator/keep.go 's/ClockMs + max(0, elapsed)/ClockMs + max(0, 3*elapsed)/'
+plant closed-is-complete watch internal/launch/watched/sets.go 's/(c.proven || s.usual(c))/(c.proven || s.missing(c) == "")/'
 exit $missed

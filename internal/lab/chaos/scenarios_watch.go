@@ -26,13 +26,14 @@ func (r *runner) withOwnFiles(node int) []string {
 }
 
 // watched has kedge run protect an unchanged program, and strikes while that writes its sets.
-func (r *runner) watched() {
+// Their files have a name, {step} or {slot}.
+func (r *runner) watched(name string) {
 	log, err := os.Create(r.cluster.LogPath("run"))
 	r.must(err)
 	defer log.Close()
 	launcher := exec.CommandContext(r.watching, r.cluster.Binary(), "run", "--dir", r.Dir, "--spares", "2", "--ranks", fmt.Sprint(r.ranks),
-		"--watch", ownFiles+"/part.{step}.{rank}", "--watch", sharedFiles+"/whole.{step}", "--output", track,
-		"--", r.cluster.Binary(), "chaos", "unchanged", historyPath(r.Dir))
+		"--watch", ownFiles+"/part."+name+".{rank}", "--watch", sharedFiles+"/whole."+name, "--output", track,
+		"--", r.cluster.Binary(), "chaos", "unchanged", historyPath(r.Dir), name)
 	launcher.Stdout, launcher.Stderr = log, log
 	r.must(launcher.Start())
 

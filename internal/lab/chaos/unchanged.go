@@ -29,6 +29,7 @@ const (
 type unchanged struct {
 	run        string
 	rank, size int
+	slots      bool // two names take turns, and are overwritten in place
 }
 
 // piece is where some of a rank's bytes lie in a set.
@@ -38,8 +39,8 @@ type piece struct {
 }
 
 // Unchanged is a rank that never calls Kedge. It records which files it is started from, and which it writes.
-func Unchanged(historyFile string) error {
-	var u unchanged
+func Unchanged(historyFile string, slots bool) error {
+	u := unchanged{slots: slots}
 	var from int64
 	started := strings.Join([]string{os.Getenv("KEDGE_LAUNCH"), os.Getenv("KEDGE_RANK"), os.Getenv("KEDGE_SIZE"), os.Getenv("KEDGE_RESTORED_STEP")}, " ")
 	if _, err := fmt.Sscan(started, &u.run, &u.rank, &u.size, &from); err != nil {
@@ -67,6 +68,9 @@ func Unchanged(historyFile string) error {
 }
 
 func (u unchanged) pieces(step int64) (all []piece) {
+	if u.slots {
+		step %= 2
+	}
 	for field := range int64(fields) {
 		all = append(all, piece{fmt.Sprintf("%s/part.%d.%d", ownFiles, step, u.rank), field * pieceBytes})
 	}
@@ -83,7 +87,7 @@ func (u unchanged) read(step int64) (string, error) {
 		return "", fmt.Errorf("the track was %q", got)
 	}
 	for _, p := range u.pieces(step + 1) {
-		if _, err := os.Stat(p.path); err == nil {
+		if _, err := os.Stat(p.path); err == nil && !u.slots {
 			return "", fmt.Errorf("%s was still there", p.path)
 		}
 	}
