@@ -71,7 +71,7 @@ func (x Skip_Shortage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Skip_Shortage.Descriptor instead.
 func (Skip_Shortage) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{6, 0}
+	return file_node_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type Task_Kind int32
@@ -134,7 +134,7 @@ func (x Task_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Task_Kind.Descriptor instead.
 func (Task_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{19, 0}
+	return file_node_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // Hello is what does not change while an agent's process lives.
@@ -396,6 +396,7 @@ type Report struct {
 	Damage        []*Damage              `protobuf:"bytes,4,rep,name=damage,proto3" json:"damage,omitempty"`                            // listed until Orders.damage_seen covers it
 	WantsStore    bool                   `protobuf:"varint,5,opt,name=wants_store,json=wantsStore,proto3" json:"wants_store,omitempty"` // a restore or a task has to read the store; see Orders.store_granted
 	Usage         *Usage                 `protobuf:"bytes,6,opt,name=usage,proto3" json:"usage,omitempty"`
+	Misfit        *Misfit                `protobuf:"bytes,20,opt,name=misfit,proto3" json:"misfit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -472,6 +473,66 @@ func (x *Report) GetUsage() *Usage {
 	return nil
 }
 
+func (x *Report) GetMisfit() *Misfit {
+	if x != nil {
+		return x.Misfit
+	}
+	return nil
+}
+
+// Misfit is the last run that a node turned away, as its job's name or number of ranks is not the store's.
+type Misfit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Misfit) Reset() {
+	*x = Misfit{}
+	mi := &file_node_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Misfit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Misfit) ProtoMessage() {}
+
+func (x *Misfit) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Misfit.ProtoReflect.Descriptor instead.
+func (*Misfit) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Misfit) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *Misfit) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 // RunReport is listed from the run's first kedge_open on this node, until its
 // ranks have gone and none of its attempts is open.
 type RunReport struct {
@@ -500,7 +561,7 @@ type RunReport struct {
 
 func (x *RunReport) Reset() {
 	*x = RunReport{}
-	mi := &file_node_proto_msgTypes[3]
+	mi := &file_node_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +573,7 @@ func (x *RunReport) String() string {
 func (*RunReport) ProtoMessage() {}
 
 func (x *RunReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[3]
+	mi := &file_node_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +586,7 @@ func (x *RunReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunReport.ProtoReflect.Descriptor instead.
 func (*RunReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{3}
+	return file_node_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RunReport) GetId() string {
@@ -658,7 +719,7 @@ type ModeCount struct {
 
 func (x *ModeCount) Reset() {
 	*x = ModeCount{}
-	mi := &file_node_proto_msgTypes[4]
+	mi := &file_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +731,7 @@ func (x *ModeCount) String() string {
 func (*ModeCount) ProtoMessage() {}
 
 func (x *ModeCount) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[4]
+	mi := &file_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +744,7 @@ func (x *ModeCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModeCount.ProtoReflect.Descriptor instead.
 func (*ModeCount) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{4}
+	return file_node_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ModeCount) GetMode() string {
@@ -731,7 +792,7 @@ type AttemptReport struct {
 
 func (x *AttemptReport) Reset() {
 	*x = AttemptReport{}
-	mi := &file_node_proto_msgTypes[5]
+	mi := &file_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +804,7 @@ func (x *AttemptReport) String() string {
 func (*AttemptReport) ProtoMessage() {}
 
 func (x *AttemptReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[5]
+	mi := &file_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +817,7 @@ func (x *AttemptReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptReport.ProtoReflect.Descriptor instead.
 func (*AttemptReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{5}
+	return file_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AttemptReport) GetSeq() uint64 {
@@ -870,7 +931,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_node_proto_msgTypes[6]
+	mi := &file_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +943,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[6]
+	mi := &file_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +956,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{6}
+	return file_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Skip) GetCause() string {
@@ -943,7 +1004,7 @@ type RoundReport struct {
 
 func (x *RoundReport) Reset() {
 	*x = RoundReport{}
-	mi := &file_node_proto_msgTypes[7]
+	mi := &file_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1016,7 @@ func (x *RoundReport) String() string {
 func (*RoundReport) ProtoMessage() {}
 
 func (x *RoundReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[7]
+	mi := &file_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1029,7 @@ func (x *RoundReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundReport.ProtoReflect.Descriptor instead.
 func (*RoundReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{7}
+	return file_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RoundReport) GetRound() uint64 {
@@ -1032,7 +1093,7 @@ type TierBytes struct {
 
 func (x *TierBytes) Reset() {
 	*x = TierBytes{}
-	mi := &file_node_proto_msgTypes[8]
+	mi := &file_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1105,7 @@ func (x *TierBytes) String() string {
 func (*TierBytes) ProtoMessage() {}
 
 func (x *TierBytes) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[8]
+	mi := &file_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1118,7 @@ func (x *TierBytes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TierBytes.ProtoReflect.Descriptor instead.
 func (*TierBytes) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{8}
+	return file_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TierBytes) GetMemory() int64 {
@@ -1104,7 +1165,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_node_proto_msgTypes[9]
+	mi := &file_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1177,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[9]
+	mi := &file_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1190,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{9}
+	return file_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Holding) GetBundle() uint64 {
@@ -1187,7 +1248,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_node_proto_msgTypes[10]
+	mi := &file_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1260,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[10]
+	mi := &file_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1273,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{10}
+	return file_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Damage) GetSerial() uint64 {
@@ -1257,7 +1318,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_node_proto_msgTypes[11]
+	mi := &file_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1330,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[11]
+	mi := &file_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1343,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{11}
+	return file_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Usage) GetMemoryUsed() int64 {
@@ -1352,7 +1413,7 @@ type Orders struct {
 
 func (x *Orders) Reset() {
 	*x = Orders{}
-	mi := &file_node_proto_msgTypes[12]
+	mi := &file_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1425,7 @@ func (x *Orders) String() string {
 func (*Orders) ProtoMessage() {}
 
 func (x *Orders) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[12]
+	mi := &file_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1438,7 @@ func (x *Orders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orders.ProtoReflect.Descriptor instead.
 func (*Orders) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{12}
+	return file_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Orders) GetRuns() []*RunOrders {
@@ -1498,7 +1559,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_node_proto_msgTypes[13]
+	mi := &file_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1571,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[13]
+	mi := &file_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1584,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{13}
+	return file_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Peer) GetName() string {
@@ -1577,7 +1638,7 @@ type RunOrders struct {
 
 func (x *RunOrders) Reset() {
 	*x = RunOrders{}
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1650,7 @@ func (x *RunOrders) String() string {
 func (*RunOrders) ProtoMessage() {}
 
 func (x *RunOrders) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1663,7 @@ func (x *RunOrders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunOrders.ProtoReflect.Descriptor instead.
 func (*RunOrders) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{14}
+	return file_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RunOrders) GetId() string {
@@ -1675,7 +1736,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1687,7 +1748,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1700,7 +1761,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{15}
+	return file_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Outcome) GetSeq() uint64 {
@@ -1763,7 +1824,7 @@ type Choice struct {
 
 func (x *Choice) Reset() {
 	*x = Choice{}
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +1836,7 @@ func (x *Choice) String() string {
 func (*Choice) ProtoMessage() {}
 
 func (x *Choice) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +1849,7 @@ func (x *Choice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Choice.ProtoReflect.Descriptor instead.
 func (*Choice) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{16}
+	return file_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Choice) GetRound() uint64 {
@@ -1875,7 +1936,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +1948,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +1961,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{17}
+	return file_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Route) GetSize() uint32 {
@@ -1950,7 +2011,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1962,7 +2023,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1975,7 +2036,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{18}
+	return file_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Source) GetBundle() *Bundle {
@@ -2013,7 +2074,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2025,7 +2086,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2038,7 +2099,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{19}
+	return file_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Task) GetId() uint64 {
@@ -2097,7 +2158,7 @@ type TaskReport struct {
 
 func (x *TaskReport) Reset() {
 	*x = TaskReport{}
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2170,7 @@ func (x *TaskReport) String() string {
 func (*TaskReport) ProtoMessage() {}
 
 func (x *TaskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2183,7 @@ func (x *TaskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskReport.ProtoReflect.Descriptor instead.
 func (*TaskReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{20}
+	return file_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TaskReport) GetId() uint64 {
@@ -2203,7 +2264,7 @@ const file_node_proto_rawDesc = "" +
 	"\x05nodes\x18\t \x01(\rR\x05nodes\x12!\n" +
 	"\fheartbeat_ms\x18\n" +
 	" \x01(\x03R\vheartbeatMs\x12\x1b\n" +
-	"\tkeep_rule\x18\x1e \x01(\tR\bkeepRule\"\xef\x01\n" +
+	"\tkeep_rule\x18\x1e \x01(\tR\bkeepRule\"\x96\x02\n" +
 	"\x06Report\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunReportR\x04runs\x12*\n" +
 	"\bholdings\x18\x02 \x03(\v2\x0e.kedge.HoldingR\bholdings\x12'\n" +
@@ -2211,7 +2272,11 @@ const file_node_proto_rawDesc = "" +
 	"\x06damage\x18\x04 \x03(\v2\r.kedge.DamageR\x06damage\x12\x1f\n" +
 	"\vwants_store\x18\x05 \x01(\bR\n" +
 	"wantsStore\x12\"\n" +
-	"\x05usage\x18\x06 \x01(\v2\f.kedge.UsageR\x05usage\"\x85\x04\n" +
+	"\x05usage\x18\x06 \x01(\v2\f.kedge.UsageR\x05usage\x12%\n" +
+	"\x06misfit\x18\x14 \x01(\v2\r.kedge.MisfitR\x06misfit\"2\n" +
+	"\x06Misfit\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x85\x04\n" +
 	"\tRunReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\tR\x03job\x12\x12\n" +
@@ -2402,74 +2467,76 @@ func file_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_node_proto_goTypes = []any{
 	(Skip_Shortage)(0),    // 0: kedge.Skip.Shortage
 	(Task_Kind)(0),        // 1: kedge.Task.Kind
 	(*Hello)(nil),         // 2: kedge.Hello
 	(*Settings)(nil),      // 3: kedge.Settings
 	(*Report)(nil),        // 4: kedge.Report
-	(*RunReport)(nil),     // 5: kedge.RunReport
-	(*ModeCount)(nil),     // 6: kedge.ModeCount
-	(*AttemptReport)(nil), // 7: kedge.AttemptReport
-	(*Skip)(nil),          // 8: kedge.Skip
-	(*RoundReport)(nil),   // 9: kedge.RoundReport
-	(*TierBytes)(nil),     // 10: kedge.TierBytes
-	(*Holding)(nil),       // 11: kedge.Holding
-	(*Damage)(nil),        // 12: kedge.Damage
-	(*Usage)(nil),         // 13: kedge.Usage
-	(*Orders)(nil),        // 14: kedge.Orders
-	(*Peer)(nil),          // 15: kedge.Peer
-	(*RunOrders)(nil),     // 16: kedge.RunOrders
-	(*Outcome)(nil),       // 17: kedge.Outcome
-	(*Choice)(nil),        // 18: kedge.Choice
-	(*Route)(nil),         // 19: kedge.Route
-	(*Source)(nil),        // 20: kedge.Source
-	(*Task)(nil),          // 21: kedge.Task
-	(*TaskReport)(nil),    // 22: kedge.TaskReport
-	(*Span)(nil),          // 23: kedge.Span
-	(*Bundle)(nil),        // 24: kedge.Bundle
-	(*Atlas)(nil),         // 25: kedge.Atlas
-	(*Wish)(nil),          // 26: kedge.Wish
+	(*Misfit)(nil),        // 5: kedge.Misfit
+	(*RunReport)(nil),     // 6: kedge.RunReport
+	(*ModeCount)(nil),     // 7: kedge.ModeCount
+	(*AttemptReport)(nil), // 8: kedge.AttemptReport
+	(*Skip)(nil),          // 9: kedge.Skip
+	(*RoundReport)(nil),   // 10: kedge.RoundReport
+	(*TierBytes)(nil),     // 11: kedge.TierBytes
+	(*Holding)(nil),       // 12: kedge.Holding
+	(*Damage)(nil),        // 13: kedge.Damage
+	(*Usage)(nil),         // 14: kedge.Usage
+	(*Orders)(nil),        // 15: kedge.Orders
+	(*Peer)(nil),          // 16: kedge.Peer
+	(*RunOrders)(nil),     // 17: kedge.RunOrders
+	(*Outcome)(nil),       // 18: kedge.Outcome
+	(*Choice)(nil),        // 19: kedge.Choice
+	(*Route)(nil),         // 20: kedge.Route
+	(*Source)(nil),        // 21: kedge.Source
+	(*Task)(nil),          // 22: kedge.Task
+	(*TaskReport)(nil),    // 23: kedge.TaskReport
+	(*Span)(nil),          // 24: kedge.Span
+	(*Bundle)(nil),        // 25: kedge.Bundle
+	(*Atlas)(nil),         // 26: kedge.Atlas
+	(*Wish)(nil),          // 27: kedge.Wish
 }
 var file_node_proto_depIdxs = []int32{
 	3,  // 0: kedge.Hello.settings:type_name -> kedge.Settings
-	5,  // 1: kedge.Report.runs:type_name -> kedge.RunReport
-	11, // 2: kedge.Report.holdings:type_name -> kedge.Holding
-	22, // 3: kedge.Report.tasks:type_name -> kedge.TaskReport
-	12, // 4: kedge.Report.damage:type_name -> kedge.Damage
-	13, // 5: kedge.Report.usage:type_name -> kedge.Usage
-	23, // 6: kedge.RunReport.ranks:type_name -> kedge.Span
-	7,  // 7: kedge.RunReport.attempts:type_name -> kedge.AttemptReport
-	9,  // 8: kedge.RunReport.rounds:type_name -> kedge.RoundReport
-	6,  // 9: kedge.RunReport.modes:type_name -> kedge.ModeCount
-	23, // 10: kedge.RunReport.dead:type_name -> kedge.Span
-	8,  // 11: kedge.AttemptReport.skip:type_name -> kedge.Skip
-	24, // 12: kedge.AttemptReport.bundle:type_name -> kedge.Bundle
-	25, // 13: kedge.AttemptReport.atlas:type_name -> kedge.Atlas
-	0,  // 14: kedge.Skip.shortage:type_name -> kedge.Skip.Shortage
-	10, // 15: kedge.RoundReport.tiers:type_name -> kedge.TierBytes
-	26, // 16: kedge.RoundReport.wish:type_name -> kedge.Wish
-	16, // 17: kedge.Orders.runs:type_name -> kedge.RunOrders
-	15, // 18: kedge.Orders.partners:type_name -> kedge.Peer
-	21, // 19: kedge.Orders.tasks:type_name -> kedge.Task
-	17, // 20: kedge.RunOrders.outcomes:type_name -> kedge.Outcome
-	18, // 21: kedge.RunOrders.choices:type_name -> kedge.Choice
-	8,  // 22: kedge.Outcome.skip:type_name -> kedge.Skip
-	20, // 23: kedge.Choice.sources:type_name -> kedge.Source
-	19, // 24: kedge.Choice.route:type_name -> kedge.Route
-	25, // 25: kedge.Route.atlas:type_name -> kedge.Atlas
-	20, // 26: kedge.Route.sources:type_name -> kedge.Source
-	24, // 27: kedge.Source.bundle:type_name -> kedge.Bundle
-	15, // 28: kedge.Source.holders:type_name -> kedge.Peer
-	1,  // 29: kedge.Task.kind:type_name -> kedge.Task.Kind
-	20, // 30: kedge.Task.source:type_name -> kedge.Source
-	23, // 31: kedge.Task.ranks:type_name -> kedge.Span
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	6,  // 1: kedge.Report.runs:type_name -> kedge.RunReport
+	12, // 2: kedge.Report.holdings:type_name -> kedge.Holding
+	23, // 3: kedge.Report.tasks:type_name -> kedge.TaskReport
+	13, // 4: kedge.Report.damage:type_name -> kedge.Damage
+	14, // 5: kedge.Report.usage:type_name -> kedge.Usage
+	5,  // 6: kedge.Report.misfit:type_name -> kedge.Misfit
+	24, // 7: kedge.RunReport.ranks:type_name -> kedge.Span
+	8,  // 8: kedge.RunReport.attempts:type_name -> kedge.AttemptReport
+	10, // 9: kedge.RunReport.rounds:type_name -> kedge.RoundReport
+	7,  // 10: kedge.RunReport.modes:type_name -> kedge.ModeCount
+	24, // 11: kedge.RunReport.dead:type_name -> kedge.Span
+	9,  // 12: kedge.AttemptReport.skip:type_name -> kedge.Skip
+	25, // 13: kedge.AttemptReport.bundle:type_name -> kedge.Bundle
+	26, // 14: kedge.AttemptReport.atlas:type_name -> kedge.Atlas
+	0,  // 15: kedge.Skip.shortage:type_name -> kedge.Skip.Shortage
+	11, // 16: kedge.RoundReport.tiers:type_name -> kedge.TierBytes
+	27, // 17: kedge.RoundReport.wish:type_name -> kedge.Wish
+	17, // 18: kedge.Orders.runs:type_name -> kedge.RunOrders
+	16, // 19: kedge.Orders.partners:type_name -> kedge.Peer
+	22, // 20: kedge.Orders.tasks:type_name -> kedge.Task
+	18, // 21: kedge.RunOrders.outcomes:type_name -> kedge.Outcome
+	19, // 22: kedge.RunOrders.choices:type_name -> kedge.Choice
+	9,  // 23: kedge.Outcome.skip:type_name -> kedge.Skip
+	21, // 24: kedge.Choice.sources:type_name -> kedge.Source
+	20, // 25: kedge.Choice.route:type_name -> kedge.Route
+	26, // 26: kedge.Route.atlas:type_name -> kedge.Atlas
+	21, // 27: kedge.Route.sources:type_name -> kedge.Source
+	25, // 28: kedge.Source.bundle:type_name -> kedge.Bundle
+	16, // 29: kedge.Source.holders:type_name -> kedge.Peer
+	1,  // 30: kedge.Task.kind:type_name -> kedge.Task.Kind
+	21, // 31: kedge.Task.source:type_name -> kedge.Source
+	24, // 32: kedge.Task.ranks:type_name -> kedge.Span
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -2485,7 +2552,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

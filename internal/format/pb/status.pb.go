@@ -319,6 +319,7 @@ type NodeStatus struct {
 	Late          uint32                 `protobuf:"varint,11,opt,name=late,proto3" json:"late,omitempty"` // attempts in a row that this node held up
 	StateBytes    int64                  `protobuf:"varint,12,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
 	IdleMs        int64                  `protobuf:"varint,13,opt,name=idle_ms,json=idleMs,proto3" json:"idle_ms,omitempty"`
+	Misfit        *Misfit                `protobuf:"bytes,20,opt,name=misfit,proto3" json:"misfit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -442,6 +443,13 @@ func (x *NodeStatus) GetIdleMs() int64 {
 		return x.IdleMs
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetMisfit() *Misfit {
+	if x != nil {
+		return x.Misfit
+	}
+	return nil
 }
 
 type RunStatus struct {
@@ -980,7 +988,7 @@ const file_status_proto_rawDesc = "" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x17\n" +
 	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12\x10\n" +
 	"\x03run\x18\x04 \x01(\x04R\x03run\x12\x0e\n" +
-	"\x02id\x18\x05 \x01(\x04R\x02id\"\x81\x03\n" +
+	"\x02id\x18\x05 \x01(\x04R\x02id\"\xa8\x03\n" +
 	"\n" +
 	"NodeStatus\x12\"\n" +
 	"\x05hello\x18\x01 \x01(\v2\f.kedge.HelloR\x05hello\x12\x0e\n" +
@@ -997,7 +1005,8 @@ const file_status_proto_rawDesc = "" +
 	"\x04late\x18\v \x01(\rR\x04late\x12\x1f\n" +
 	"\vstate_bytes\x18\f \x01(\x03R\n" +
 	"stateBytes\x12\x17\n" +
-	"\aidle_ms\x18\r \x01(\x03R\x06idleMs\"\x8a\x03\n" +
+	"\aidle_ms\x18\r \x01(\x03R\x06idleMs\x12%\n" +
+	"\x06misfit\x18\x14 \x01(\v2\r.kedge.MisfitR\x06misfit\"\x8a\x03\n" +
 	"\tRunStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -1089,7 +1098,8 @@ var file_status_proto_goTypes = []any{
 	(*Usage)(nil),          // 11: kedge.Usage
 	(*Span)(nil),           // 12: kedge.Span
 	(*ModeCount)(nil),      // 13: kedge.ModeCount
-	(*TierBytes)(nil),      // 14: kedge.TierBytes
+	(*Misfit)(nil),         // 14: kedge.Misfit
+	(*TierBytes)(nil),      // 15: kedge.TierBytes
 }
 var file_status_proto_depIdxs = []int32{
 	2,  // 0: kedge.Status.nodes:type_name -> kedge.NodeStatus
@@ -1104,13 +1114,14 @@ var file_status_proto_depIdxs = []int32{
 	11, // 9: kedge.NodeStatus.usage:type_name -> kedge.Usage
 	12, // 10: kedge.NodeStatus.ranks:type_name -> kedge.Span
 	13, // 11: kedge.NodeStatus.modes:type_name -> kedge.ModeCount
-	7,  // 12: kedge.Totals.skips:type_name -> kedge.Totals.SkipsEntry
-	14, // 13: kedge.Event.tiers:type_name -> kedge.TierBytes
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	14, // 12: kedge.NodeStatus.misfit:type_name -> kedge.Misfit
+	7,  // 13: kedge.Totals.skips:type_name -> kedge.Totals.SkipsEntry
+	15, // 14: kedge.Event.tiers:type_name -> kedge.TierBytes
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }
