@@ -46,7 +46,7 @@ int kdg_await(kedge_t *k, struct message *m, int *fd, int64_t deadline) {
     int passed, got = kdg_receive(k->link, m, &passed);
     if (got < 0) return lost(k);
     if (got && m->kind == REPLY && m->id == id) {
-      if (fd && !m->code) *fd = passed;
+      if (fd && (!m->code || m->code == KEDGE_NONE)) *fd = passed;
       else kdg_close(&passed);
       return m->code ? kdg_fail(k, (int)m->code, "%s", m->text) : KEDGE_OK;
     }

@@ -26,6 +26,11 @@ static int probe(kedge_t *k, kedge_info_t *info) {
   struct message m = {.kind = PROBE, .arg = {k->region_bytes}};
   int code = kdg_connect(k, 5 * SECOND, NEVER);
   if (!code) code = kdg_ask(k, &m, &fd, NEVER);
+  if (code == KEDGE_NONE && fd >= 0) { /* the buffer of the first snapshot */
+    kdg_lock(k);
+    kdg_map(k, &m, fd);
+    kdg_unlock(k);
+  }
   if (!code) code = kdg_read_table(k, &k->saved, fd);
   kdg_close(&fd);
   if (!code && (code = index_saved(k))) kdg_free_table(&k->saved);

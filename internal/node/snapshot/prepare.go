@@ -95,15 +95,19 @@ func (s *session) prepare(connected context.Context, p preparation, mapped <-cha
 	}
 }
 
-// awaitFirstBuffer takes the first touch of a new job's buffer, which may cost ten
-// copies, out of its first pause. A restart does not wait: it is paid for at every failure.
-func (s *session) awaitFirstBuffer(ctx context.Context, bytes int64) {
-	if bytes == 0 {
-		return
+// answerNewJob takes the first touch of a new job's buffer, which may cost ten copies, out of its first pause.
+// The buffer goes with the answer, so that the rank can take it at once. A restart does not wait for
+// one: that would be paid for at every failure.
+func (s *session) answerNewJob(r request) {
+	answer := message{kind: kindReply, id: r.id, code: codeNone, text: [2]string{"the job has no checkpoint yet"}}
+	if bytes := int64(min(r.arg[0], maxBytes)); bytes > 0 {
+		buffers, release := s.rank.Prepare(r.ctx, bytes)
+		defer release()
+		// The first checkpoint reports a failure.
+		if len(buffers) > 0 && buffers[0].Allocated(r.ctx) == nil {
+			sendBuffer(s.conn, answer, buffers[0])
+			return
+		}
 	}
-	buffers, release := s.rank.Prepare(ctx, bytes)
-	defer release()
-	if len(buffers) > 0 {
-		_ = buffers[0].Allocated(ctx) // the first checkpoint reports a failure
-	}
+	send(s.conn, answer)
 }

@@ -330,8 +330,7 @@ func (s *session) probe(r request) error {
 		return err
 	}
 	if info.ID == 0 {
-		s.awaitFirstBuffer(r.ctx, int64(min(r.arg[0], maxBytes)))
-		send(s.conn, message{kind: kindReply, id: r.id, code: codeNone, text: [2]string{"the job has no checkpoint yet"}})
+		s.answerNewJob(r)
 		return nil
 	}
 	list, err := listRegions(regions)
