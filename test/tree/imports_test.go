@@ -1,0 +1,43 @@
+// Package tree checks the repository itself: who imports whom, and where its pages link.
+package tree
+
+import (
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const root = "../.."
+
+// Each rule holds for imports at any depth. Tests may import what they like.
+func TestImportsFollowTheLayers(t *testing.T) {
+	rules := []struct{ packages, banned, reason string }{
+		{`^(client|reader|examples|internal/(base|control|format|launch|node|ops|store))\b`, `^internal/lab/`, "the product must not depend on its laboratory"},
+		{`^(reader|internal/format)\b`, `^(google.golang.org/grpc|internal/(node|control)/)`, "reading a checkpoint must need no running service"},
+	}
+	list := exec.Command("go", "list", "-f", `{{.Module.Path}} {{.ImportPath}} {{join .Deps " "}}`, "./...")
+	list.Dir = root
+	out, err := list.Output()
+	require.NoError(t, err)
+	for _, rule := range rules {
+		packages, banned, checked := regexp.MustCompile(rule.packages), regexp.MustCompile(rule.banned), 0
+		for line := range strings.Lines(string(out)) {
+			module, rest, _ := strings.Cut(line, " ")
+			paths := strings.Fields(strings.ReplaceAll(rest, module+"/", ""))
+			if !packages.MatchString(paths[0]) {
+				continue
+			}
+			checked++
+			for _, imported := range paths[1:] {
+				if banned.MatchString(imported) {
+					t.Errorf("%s imports %s, but %s", paths[0], imported, rule.reason)
+					break
+				}
+			}
+		}
+		require.NotZero(t, checked, "no package matches %s", rule.packages)
+	}
+}
