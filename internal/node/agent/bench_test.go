@@ -118,11 +118,11 @@ func BenchmarkRestore(b *testing.B) {
 				owner.Lock()
 				r := owner.sources.NewReader(&restore.Known{}, &restore.Tally{}, func() *pb.Source { return source })
 				owner.Unlock()
-				r.Workers = restore.StagingShards
+				r.Workers = restore.PrefetchShards
 				b.StartTimer()
 				shard, err := r.Shard(b.Context(), 0)
 				require.NoError(b, err)
-				require.NoError(b, r.Stage(b.Context(), shard, restore.Staging{}))
+				require.NoError(b, r.Prefetch(b.Context(), shard, restore.Prefetching{}))
 			}
 		})
 	}

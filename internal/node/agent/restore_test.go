@@ -280,10 +280,10 @@ func TestARestoreOvertakesARepair(t *testing.T) {
 	repair, urgent := reader(frozen(t)), reader(partner.peer)
 	repair.Background = true
 	shard, placed, repaired := repair.Index.Shard(0), make(chan uint64, 100), make(chan error)
-	how := restore.Staging{Placed: func(b *tier.Buffer) error { placed <- b.ID(); return nil }}
-	go func() { repaired <- repair.Stage(timeout(t), shard, how) }()
+	how := restore.Prefetching{Placed: func(b *tier.Buffer) error { placed <- b.ID(); return nil }}
+	go func() { repaired <- repair.Prefetch(timeout(t), shard, how) }()
 	first := <-placed
-	require.NoError(t, urgent.Stage(timeout(t), shard, how))
+	require.NoError(t, urgent.Prefetch(timeout(t), shard, how))
 	require.NoError(t, <-repaired)
 	assert.Equal(t, first, <-placed)
 	assert.EqualValues(t, shardBytes, tiers.Report().Memory)

@@ -186,7 +186,7 @@ func (in *Intake) urgency(inMemory bool) sched.Urgency {
 	case in.purpose == Own:
 		return sched.OwnCopy
 	case inMemory:
-		return sched.SpareCopy
+		return sched.SecondCopy
 	case in.purpose == Guest:
 		return sched.Streamed
 	}
@@ -289,7 +289,7 @@ func (in *Intake) run() {
 	end := in.set.Sched.Turns.Begin(u)
 	in.busy.Wait()
 	in.syncErr = in.commit()
-	if u < sched.SpareCopy && in.syncErr == nil {
+	if u < sched.SecondCopy && in.syncErr == nil {
 		go in.set.rest(time.Since(began)/recordShare, end)
 	} else {
 		end()

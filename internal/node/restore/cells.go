@@ -16,7 +16,7 @@ import (
 // TakeBuffer pins an empty buffer for a rank's blocks, waiting for room if it must. The caller holds the board's lock.
 func (src *Sources) TakeBuffer(ctx context.Context, rank uint32, bytes int64) (*tier.Buffer, error) {
 	ofNoBundle := tier.Key{Bundle: rand.Uint64(), Rank: rank}
-	buffer, _, err := src.bufferFor(ctx, ofNoBundle, bytes, Staging{})
+	buffer, _, err := src.bufferFor(ctx, ofNoBundle, bytes, Prefetching{})
 	return buffer, err
 }
 

@@ -11,9 +11,9 @@ import (
 	"halyard.example/kedge/internal/node/tier"
 )
 
-// Staging says what else to do while a shard is brought into memory. Any field may be nil.
-type Staging struct {
-	// Take gives an empty buffer at once, or fails. Without it, the staging waits for room.
+// Prefetching says what else to do while a shard is brought into memory. Any field may be nil.
+type Prefetching struct {
+	// Take gives an empty buffer at once, or fails. Without it, the prefetching waits for room.
 	Take func(rank uint32, bytes int64) (*tier.Buffer, error)
 	// Placed sees the buffer before any chunk. It must pin it to keep it.
 	Placed func(*tier.Buffer) error
@@ -22,7 +22,7 @@ type Staging struct {
 	Verified func(bundle.Ref, []byte) error
 }
 
-// errOvertaken ends a background staging of a shard that a restore wants. What has arrived stays in the buffer.
+// errOvertaken ends a background prefetching of a shard that a restore wants. What has arrived stays in the buffer.
 var errOvertaken = errors.New("a restore took over the shard")
 
 // fill makes the caller the only one to write a shard's buffer, until it calls
@@ -52,10 +52,10 @@ func (r *Reader) fill(ctx context.Context, key tier.Key) (_ context.Context, don
 	}, nil
 }
 
-// Stage verifies every chunk of a shard into a buffer. What is in memory already is verified where it lies.
-func (r *Reader) Stage(ctx context.Context, s *bundle.Shard, how Staging) error {
+// Prefetch verifies every chunk of a shard into a buffer. What is in memory already is verified where it lies.
+func (r *Reader) Prefetch(ctx context.Context, s *bundle.Shard, how Prefetching) error {
 	for {
-		if err := r.stageOnce(ctx, s, how); !errors.Is(err, errOvertaken) {
+		if err := r.prefetchOnce(ctx, s, how); !errors.Is(err, errOvertaken) {
 			return err
 		}
 		select {
@@ -66,7 +66,7 @@ func (r *Reader) Stage(ctx context.Context, s *bundle.Shard, how Staging) error 
 	}
 }
 
-func (r *Reader) stageOnce(ctx context.Context, s *bundle.Shard, how Staging) error {
+func (r *Reader) prefetchOnce(ctx context.Context, s *bundle.Shard, how Prefetching) error {
 	src := r.src
 	key := holdings.KeyOf(r.Index, s.Rank)
 	src.Lock()
@@ -87,10 +87,10 @@ func (r *Reader) stageOnce(ctx context.Context, s *bundle.Shard, how Staging) er
 			return err
 		}
 	}
-	if err := src.staging.Acquire(ctx, 1); err != nil {
+	if err := src.prefetching.Acquire(ctx, 1); err != nil {
 		return context.Cause(ctx)
 	}
-	defer src.staging.Release(1)
+	defer src.prefetching.Release(1)
 	err = r.Read(ctx, &Order{
 		Refs: s.Refs(), skipMemory: empty, Deliver: how.Verified,
 		Place: func(ref bundle.Ref) []byte { return buffer.Chunk(s.Bytes, ref.Chunk) },
@@ -102,7 +102,7 @@ func (r *Reader) stageOnce(ctx context.Context, s *bundle.Shard, how Staging) er
 }
 
 // bufferFor pins the buffer that holds key, or else an empty one.
-func (src *Sources) bufferFor(ctx context.Context, key tier.Key, bytes int64, how Staging) (buffer *tier.Buffer, empty bool, err error) {
+func (src *Sources) bufferFor(ctx context.Context, key tier.Key, bytes int64, how Prefetching) (buffer *tier.Buffer, empty bool, err error) {
 	take := how.Take
 	if take == nil {
 		take = src.held.Pool.Take

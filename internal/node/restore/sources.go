@@ -18,10 +18,10 @@ import (
 )
 
 const (
-	// StagingShards is the number of shards that are brought into memory at once.
-	StagingShards = 8
-	usualWorkers  = 4
-	storeStreams  = 2
+	// PrefetchShards is the number of shards that are brought into memory at once.
+	PrefetchShards = 8
+	usualWorkers   = 4
+	storeStreams   = 2
 	// retryDelay is the rest between two looks at the sources.
 	retryDelay = 200 * time.Millisecond
 )
@@ -34,9 +34,9 @@ type Sources struct {
 	Patience  time.Duration    // with sources from which nothing comes
 	StoreRead atomic.Int64
 
-	held               *holdings.Set
-	staging, streaming *semaphore.Weighted
-	decoding           chan struct{} // a token for each call to a codec, which needs some megabytes
+	held                   *holdings.Set
+	prefetching, streaming *semaphore.Weighted
+	decoding               chan struct{} // a token for each call to a codec, which needs some megabytes
 
 	// The board's lock guards what follows.
 	storeWants int
@@ -47,7 +47,7 @@ type Sources struct {
 func New(held *holdings.Set, shared store.Store, patience time.Duration) *Sources {
 	return &Sources{
 		Board: held.Board, Store: shared, Patience: patience, held: held,
-		staging: semaphore.NewWeighted(StagingShards), streaming: semaphore.NewWeighted(storeStreams),
+		prefetching: semaphore.NewWeighted(PrefetchShards), streaming: semaphore.NewWeighted(storeStreams),
 		decoding: make(chan struct{}, sched.LeastCoders),
 		filling:  map[tier.Key]context.CancelCauseFunc{},
 	}

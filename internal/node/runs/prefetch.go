@@ -64,7 +64,7 @@ func (k *rank) startPrefetch(source *pb.Source) {
 		}
 		return source
 	})
-	reader.Workers = min(max(2, 2*restore.StagingShards/len(k.run.ranks)), restore.StagingShards)
+	reader.Workers = min(max(2, 2*restore.PrefetchShards/len(k.run.ranks)), restore.PrefetchShards)
 	var ctx context.Context
 	ctx, rs.cancel = context.WithCancel(host.Life)
 	end := host.Sched.Turns.Begin(sched.Awaited)
@@ -93,7 +93,7 @@ func (k *rank) prefetch(ctx context.Context, rs *recovery, r *restore.Reader) er
 	rs.shard = shard
 	host.Unlock()
 	k.restoreNews.Fire()
-	return r.Stage(ctx, shard, restore.Staging{
+	return r.Prefetch(ctx, shard, restore.Prefetching{
 		Placed: func(buffer *tier.Buffer) error {
 			host.Lock()
 			defer host.Unlock()

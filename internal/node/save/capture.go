@@ -28,8 +28,8 @@ type capture struct {
 // Buffer implements snapshot.Capture.
 func (c *capture) Buffer() snapshot.Buffer { return c.buffer }
 
-// Spare implements snapshot.Capture.
-func (c *capture) Spare() bool { return c.seat.Spare(c.shard.Bytes) }
+// HasFreeCore implements snapshot.Capture.
+func (c *capture) HasFreeCore() bool { return c.seat.HasFreeCore(c.shard.Bytes) }
 
 // Ready implements snapshot.Capture.
 func (c *capture) Ready(chunk int) {

@@ -16,9 +16,9 @@ import (
 	"halyard.example/kedge/internal/node/affinity"
 )
 
-// spareCoreBytes is the most state that one spare core is left to save. That takes it some
+// freeCoreBytes is the most state that one free core is left to save. That takes it some
 // seconds, and a longer wait would cost a job more, in failures, than sharing the ranks' cores.
-const spareCoreBytes = 10 << 30
+const freeCoreBytes = 10 << 30
 
 // chooseCores returns the cores that no rank may use, if they are enough. Else it leaves each rank
 // one of its cores, to which the kernel can move it, and if that is not enough either, takes all.
@@ -30,7 +30,7 @@ func chooseCores(all affinity.Cores, ranks []affinity.Cores, state int64) affini
 			left = left.Without(left[i : i+1])
 		}
 	}
-	enough := func(spare affinity.Cores) bool { return int64(len(spare))*spareCoreBytes > state }
+	enough := func(free affinity.Cores) bool { return int64(len(free))*freeCoreBytes > state }
 	switch {
 	case enough(unused):
 		return unused

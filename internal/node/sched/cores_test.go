@@ -18,7 +18,7 @@ func TestChooseCores(t *testing.T) {
 	}{
 		"no ranks":              {nil, 0, all},
 		"bound to cores":        {[]affinity.Cores{{0}, {1}, {2, 3}, {5}}, 1, affinity.Cores{4}},
-		"too much for one core": {[]affinity.Cores{{0}, {1}, {2, 3}, {5}}, 2 * spareCoreBytes, all},
+		"too much for one core": {[]affinity.Cores{{0}, {1}, {2, 3}, {5}}, 2 * freeCoreBytes, all},
 		"bound to sockets":      {[]affinity.Cores{low, high, low, high}, 1, affinity.Cores{2, 5}},
 		"one rank of threads":   {[]affinity.Cores{all}, 1, all},
 		"a rank for every core": {slices.Repeat([]affinity.Cores{all}, 6), 1, all},

@@ -53,7 +53,7 @@ func TestAFullNodeFillsItsRingOnSharedBeatsAndKeepsTheDiskBusy(t *testing.T) {
 	}
 }
 
-func TestWithASpareCoreARingIsFilledAsItEmpties(t *testing.T) {
+func TestWithAFreeCoreARingIsFilledAsItEmpties(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		moments, idle := bursts(t, false, time.Millisecond)
 		assert.Zero(t, idle)

@@ -1,5 +1,5 @@
 // Package sched decides when, and on which cores, an agent works on bytes. It alone
-// knows whether the node has a core to spare.
+// knows whether the node has a free core.
 //
 // A job that meets at barriers waits for its slowest rank, so work that comes out of ranks' cores
 // costs least if all cores of all nodes do it at once. On a full node, Do spreads it over the
@@ -17,7 +17,7 @@ import (
 const (
 	// sharedWorkers hash at once on a node that is not full.
 	sharedWorkers = 4
-	// LeastCoders is the number of calls to a codec at once, where memory is short or cores are spare.
+	// LeastCoders is the number of calls to a codec at once, where memory is short or cores are free.
 	LeastCoders = 3
 	// leastSpreadBytes take longer than a move to another core does.
 	leastSpreadBytes = 128 << 10
@@ -136,7 +136,7 @@ func (s *Scheduler) untilBeat(period time.Duration) time.Duration {
 
 // Pause says that the rank is paused while it copies so many bytes.
 func (seat *Seat) Pause(bytes int64) (end func()) {
-	if !seat.s.Full() { // with a spare core, the agent's work does not lengthen the pause
+	if !seat.s.Full() { // with a free core, the agent's work does not lengthen the pause
 		return func() {}
 	}
 	return seat.s.pauses.begin(bytes)

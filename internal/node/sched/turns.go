@@ -16,9 +16,9 @@ const (
 	// Streamed chunks are not a copy at all until they are synced, and then the owner's need not be.
 	Streamed
 	OwnCopy
-	SpareCopy // a replica that is whole in memory
-	Unranked  // neither waits nor is waited for
-	Awaited   // a restore from any tier; only background work gives way to it
+	SecondCopy // a replica that is whole in memory
+	Unranked   // neither waits nor is waited for
+	Awaited    // a restore from any tier; only background work gives way to it
 )
 
 // Turns lets work give way to more urgent work.
@@ -69,6 +69,6 @@ func (t *Turns) GiveWay(ctx context.Context) {
 	defer cancel()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	_ = t.ended.Await(ctx, &t.mu, func() bool { return t.clear(SpareCopy) && t.pending[Awaited] == 0 || t.credit >= backgroundShare })
+	_ = t.ended.Await(ctx, &t.mu, func() bool { return t.clear(SecondCopy) && t.pending[Awaited] == 0 || t.credit >= backgroundShare })
 	t.credit = 0
 }

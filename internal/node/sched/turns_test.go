@@ -31,9 +31,9 @@ func TestAWriteWaitsOnlyForMoreUrgentOnes(t *testing.T) {
 			return ctx.Err() != nil
 		}
 		end := disk.Begin(OwnCopy)
-		assert.Equal(t, []bool{false, false, true, false}, []bool{waits(Streamed), waits(OwnCopy), waits(SpareCopy), waits(Unranked)})
+		assert.Equal(t, []bool{false, false, true, false}, []bool{waits(Streamed), waits(OwnCopy), waits(SecondCopy), waits(Unranked)})
 		end()
-		assert.False(t, waits(SpareCopy))
+		assert.False(t, waits(SecondCopy))
 	})
 }
 
@@ -45,7 +45,7 @@ func TestBackgroundWorkGetsAShareOfABusyDisk(t *testing.T) {
 			disk.GiveWay(t.Context())
 			return time.Since(start)
 		}
-		defer disk.Begin(SpareCopy)()
+		defer disk.Begin(SecondCopy)()
 		assert.Zero(t, delay())
 		defer disk.Begin(OwnCopy)()
 		assert.Equal(t, backgroundPatience, delay())

@@ -50,7 +50,7 @@ func benchRank(h *fakeHost, regions int, env ...string) *puppet {
 
 // BenchmarkCheckpoint times the pause, and the pause plus the slowdown of the
 // next step ("cost"), for one bound rank of 256 MiB in four fields. A step does `work`
-// multiply-adds on each value. Use taskset to choose how many cores are spare.
+// multiply-adds on each value. Use taskset to choose how many cores are free.
 func BenchmarkCheckpoint(b *testing.B) {
 	for _, pages := range []string{"huge", "small"} {
 		for _, work := range []int{1, 16} {

@@ -85,7 +85,7 @@ func (c *capture) fill(connected context.Context) *Skipped {
 	})
 	startMemory := sync.OnceFunc(func() { workers.Go(func() { c.copyMemory(ctx) }) })
 
-	spare := c.Spare()
+	free := c.HasFreeCore()
 	gone, poll, advanced := connected.Done(), shortestPoll, time.Now()
 	for {
 		select {
@@ -102,15 +102,15 @@ func (c *capture) fill(connected context.Context) *Skipped {
 		if why := c.failure(ctx, phase, gone == nil); why != nil {
 			return why
 		}
-		// Without a spare core, all that the agent does now would lengthen the pause.
-		if phase == phasePending || phase == phaseArmed && !c.lazy && !spare {
+		// Without a free core, all that the agent does now would lengthen the pause.
+		if phase == phasePending || phase == phaseArmed && !c.lazy && !free {
 			continue
 		}
 		startFiles()
 		if left := slices.DeleteFunc(uncopied, c.isCopied); len(left) < len(uncopied) {
 			uncopied, poll, advanced = left, shortestPoll, time.Now()
 		}
-		if phase == phaseArmed && (spare || len(uncopied) == 0 || time.Since(advanced) > headStart) {
+		if phase == phaseArmed && (free || len(uncopied) == 0 || time.Since(advanced) > headStart) {
 			startMemory()
 		}
 		// Hashing and sending would take cores and memory bandwidth from the copy, for which the rank may be waiting.

@@ -363,4 +363,4 @@ func (c *fakeCapture) region(name string) []byte {
 	return c.shard[c.Regions[i].Offset:][:c.Regions[i].Bytes]
 }
 
-func (c *fakeCapture) Spare() bool { return true }
+func (c *fakeCapture) HasFreeCore() bool { return true }

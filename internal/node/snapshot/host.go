@@ -124,8 +124,8 @@ type Rank interface {
 // then Release. Ready may be called from several goroutines.
 type Capture interface {
 	Buffer() Buffer
-	// Spare says whether the agent can work on the snapshot at no cost to the rank.
-	Spare() bool
+	// HasFreeCore says whether the agent can work on the snapshot at no cost to the rank.
+	HasFreeCore() bool
 	// Ready says, once for each chunk and in any order, that the chunk is in the
 	// buffer and will not be written again. It is right only if Seal follows.
 	Ready(chunk int)

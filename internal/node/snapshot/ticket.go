@@ -89,7 +89,7 @@ func (t *Ticket) close() {
 type refused struct{ offer Offer }
 
 func (r refused) Buffer() Buffer        { return r.offer }
-func (refused) Spare() bool             { return false }
+func (refused) HasFreeCore() bool       { return false }
 func (refused) Ready(int)               {}
 func (refused) Seal(_, _ time.Duration) {}
 func (refused) Void(*Skipped)           {}

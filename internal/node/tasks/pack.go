@@ -106,19 +106,17 @@ func (set *Set) encode(ctx context.Context, r *restore.Reader, s *spool) error {
 			return err
 		}
 		defer release()
-		return set.Sched.Code(len(data), func() error {
-			packed, err := set.packChunk(x, ref, room, data)
-			if err != nil {
-				return err
-			}
-			if packed.Fallback != nil {
-				set.Log.Error("a chunk did not survive compression and is stored raw; check this node's memory, and report this", "error", packed.Fallback)
-			}
-			writing.Lock()
-			defer writing.Unlock()
-			s.covered += int64(len(data))
-			return out.Put(packed)
-		})
+		packed, err := set.packChunk(x, ref, room, data)
+		if err != nil {
+			return err
+		}
+		if packed.Fallback != nil {
+			set.Log.Error("a chunk did not survive compression and is stored raw; check this node's memory, and report this", "error", packed.Fallback)
+		}
+		writing.Lock()
+		defer writing.Unlock()
+		s.covered += int64(len(data))
+		return out.Put(packed)
 	}})
 	if err == nil {
 		_, err = out.Finish(x)
@@ -126,13 +124,17 @@ func (set *Set) encode(ctx context.Context, r *restore.Reader, s *spool) error {
 	return err
 }
 
-func (set *Set) packChunk(x *bundle.Index, ref bundle.Ref, room, data []byte) (bundle.Packed, error) {
+func (set *Set) packChunk(x *bundle.Index, ref bundle.Ref, room, data []byte) (packed bundle.Packed, err error) {
 	proof, release, err := set.Sched.Scratch.Take()
 	if err != nil {
-		return bundle.Packed{}, err
+		return packed, err
 	}
 	defer release()
-	return x.PackInto(ref, room, proof, data)
+	err = set.Sched.Code(len(data), func() (err error) {
+		packed, err = x.PackInto(ref, room, proof, data)
+		return err
+	})
+	return packed, err
 }
 
 // early is a pack that the leader has ordered ahead of its drain, so that all nodes compress at once.
@@ -154,7 +156,7 @@ func (set *Set) packEarly(ids []uint64) {
 		}
 	}
 	for _, id := range ids {
-		// With a core to spare, compressing as the drain goes costs nothing, and spares the disk.
+		// With a free core, compressing as the drain goes costs nothing, and spares the disk.
 		if b := set.held.Describe(id); set.early[id] == nil && b != nil && set.Sched.Filled() && !set.drains(id) {
 			ctx, cancel := context.WithCancel(set.Life)
 			e := &early{cancel: cancel, started: make(chan struct{})}

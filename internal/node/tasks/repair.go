@@ -30,7 +30,7 @@ func (t *task) fetch(ctx context.Context) error {
 		s := &x.Shards[i]
 		if why == holdings.Mending {
 			streamed = append(streamed, s.Refs()...)
-		} else if err := t.stageInto(ctx, in, s); errors.Is(err, tier.ErrFull) {
+		} else if err := t.prefetchInto(ctx, in, s); errors.Is(err, tier.ErrFull) {
 			streamed = append(streamed, s.Refs()...)
 		} else if err != nil {
 			return err
@@ -51,10 +51,10 @@ func (t *task) fetch(ctx context.Context) error {
 	return err
 }
 
-// stageInto gives a new copy the buffer that a restore of the shard would use, so a
+// prefetchInto gives a new copy the buffer that a restore of the shard would use, so a
 // node that replaces another fetches and holds the shard once. It fails with tier.ErrFull
 // if that buffer could not be spared until the disk has it.
-func (t *task) stageInto(ctx context.Context, in *holdings.Intake, s *bundle.Shard) error {
+func (t *task) prefetchInto(ctx context.Context, in *holdings.Intake, s *bundle.Shard) error {
 	set, take := t.set, t.set.held.Pool.Take
 	if set.held.Disk != nil {
 		take = set.held.Pool.Borrow
@@ -66,7 +66,7 @@ func (t *task) stageInto(ctx context.Context, in *holdings.Intake, s *bundle.Sha
 		return holdings.ErrGivenUp
 	}
 	defer in.Leave()
-	return t.reader.Stage(ctx, s, restore.Staging{
+	return t.reader.Prefetch(ctx, s, restore.Prefetching{
 		Take: take,
 		Placed: func(buffer *tier.Buffer) error {
 			admitted, err := in.Admit(buffer, s.Rank, s.Bytes)
@@ -87,7 +87,7 @@ func (t *task) mend(ctx context.Context, h *holdings.Holding) (good bool, err er
 	set, r := t.set, t.reader
 	for i := range r.Index.Shards {
 		if s := &r.Index.Shards[i]; set.held.Pool.Has(holdings.KeyOf(r.Index, s.Rank)) {
-			if err := r.Stage(ctx, s, restore.Staging{}); err != nil {
+			if err := r.Prefetch(ctx, s, restore.Prefetching{}); err != nil {
 				return false, err
 			}
 		}

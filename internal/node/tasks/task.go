@@ -89,7 +89,7 @@ func (t *task) perform(ctx context.Context, order *pb.Task) error {
 	var work func(context.Context) error
 	switch order.Kind {
 	case pb.Task_STAGE:
-		return t.stage(ctx, order.Ranks)
+		return t.prefetch(ctx, order.Ranks)
 	case pb.Task_DRAIN:
 		slots = t.set.draining
 		work = func(ctx context.Context) error { return t.drain(ctx, order.StoreKey) }
@@ -122,7 +122,7 @@ func (t *task) report() *pb.TaskReport {
 	return report
 }
 
-func (t *task) stage(ctx context.Context, wanted []*pb.Span) error {
+func (t *task) prefetch(ctx context.Context, wanted []*pb.Span) error {
 	set, r := t.set, t.reader
 	set.Lock()
 	if !slices.Contains(set.held.Newest, r.Bundle.Id) {
@@ -133,10 +133,10 @@ func (t *task) stage(ctx context.Context, wanted []*pb.Span) error {
 	if err := r.ReadIndex(ctx); err != nil {
 		return err
 	}
-	r.Workers = restore.StagingShards
+	r.Workers = restore.PrefetchShards
 	for i := range r.Index.Shards {
 		if s := &r.Index.Shards[i]; ranks.Contains(wanted, s.Rank) {
-			if err := r.Stage(ctx, s, restore.Staging{}); err != nil {
+			if err := r.Prefetch(ctx, s, restore.Prefetching{}); err != nil {
 				return err
 			}
 		}

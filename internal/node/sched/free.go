@@ -18,8 +18,8 @@ const calmSnapshots = 8
 // The client's helper thread waits for its own rank, which shows nothing.
 const helperName = "kedge-helper\n"
 
-// Spare says whether the agent can work on the rank's snapshot at no cost to the rank.
-func (seat *Seat) Spare(bytes int64) bool {
+// HasFreeCore says whether the agent can work on the rank's snapshot at no cost to the rank.
+func (seat *Seat) HasFreeCore(bytes int64) bool {
 	var own, ranks, shared unix.CPUSet
 	if unix.SchedGetaffinity(0, &own) == nil && unix.SchedGetaffinity(seat.pid, &ranks) == nil {
 		for i := range shared {
@@ -35,10 +35,10 @@ func (seat *Seat) Spare(bytes int64) bool {
 // observe returns what earlier snapshots showed, or false at first, and
 // measures how long the rank waits for a core during this one. Counting cores cannot
 // tell, since other jobs may have them.
-func (seat *Seat) observe(bytes int64) (spare bool) {
-	spare = seat.calm.Load() > 0
+func (seat *Seat) observe(bytes int64) (free bool) {
+	free = seat.calm.Load() > 0
 	if bytes < bundle.ChunkBytes {
-		return spare // too little work to show
+		return free // too little work to show
 	}
 	go func() {
 		time.Sleep(time.Millisecond) // the rank's call is about to return
@@ -53,7 +53,7 @@ func (seat *Seat) observe(bytes int64) (spare bool) {
 		}
 		seat.calm.Add(1)
 	}()
-	return spare
+	return free
 }
 
 // timeRunnable returns how long each of a process's threads has waited for a
