@@ -26,6 +26,7 @@ type Host struct {
 	saver   *save.Saver
 	sources *restore.Sources
 	runs    map[string]*run // under the board's lock
+	misfit  *pb.Misfit      // likewise
 }
 
 // New returns a host with no runs.
@@ -51,6 +52,7 @@ func (host *Host) Saving() (ids []uint64) {
 
 // Report adds the runs. The caller holds the board's lock.
 func (host *Host) Report(report *pb.Report) {
+	report.Misfit = host.misfit
 	for _, r := range host.runs {
 		report.Runs = append(report.Runs, r.report())
 	}

@@ -79,6 +79,8 @@ func (host *Host) Open(hello snapshot.Hello, publish func(snapshot.Status)) (sna
 
 func (host *Host) checkHello(h snapshot.Hello) error {
 	if err := atlas.Fits(host.Orders, h.Job, h.Size); err != nil {
+		host.misfit = &pb.Misfit{Run: h.Run, Reason: err.Error()}
+		host.Notify()
 		return err
 	}
 	r := host.runs[h.Run]
