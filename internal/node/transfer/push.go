@@ -87,8 +87,3 @@ func (p *Push) Watch(ctx context.Context) error {
 
 // Close ends the push. The peer discards a copy that was not sealed.
 func (p *Push) Close() { p.conn.close() }
-
-// Offer is Push.
-func (c *Client) Offer(ctx context.Context, address string, id uint64, sent *atomic.Int64) (*Push, error) {
-	return c.Push(ctx, address, id, sent)
-}

@@ -98,7 +98,7 @@ func (s sample) exchange(ctx context.Context, listen, peer string) (int64, error
 func (s sample) send(ctx context.Context, client *transfer.Client, peer string) (int64, error) {
 	defer client.Close()
 	for ; ; time.Sleep(redial) {
-		push, err := client.Offer(ctx, peer, 1, new(atomic.Int64))
+		push, err := client.Push(ctx, peer, 1, new(atomic.Int64))
 		if err != nil && ctx.Err() != nil {
 			return 0, fmt.Errorf("no doctor answers at %s: %w", peer, err)
 		} else if err != nil {
