@@ -12,20 +12,27 @@ import (
 )
 
 func init() {
-	c := plan.Config{State: 40e9, MemoryRate: 40e9, NetworkRate: 5e9, DiskRate: 5e9, StoreRate: 40e9}
+	c := plan.Config{State: 40e9, MemoryRate: 160e9, NetworkRate: 5e9, DiskRate: 5e9, StoreRate: 40e9}
+	node := plan.Node{SaveRate: 100e9, PackRate: 80e9}
 	rule := retention.Rule{Last: 2}
 	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "plan",
 		Short: "Simulate a whole run: runtime lost, the best interval, and what it needs",
 		Long: `Simulate a whole run with Kedge's own placement, drain and retention code. The
-defaults describe 2,048 nodes with 40 GB each for 76 days. Take your own costs from
-kedge bench job and kedge doctor. No cluster is needed.`,
+defaults describe 2,048 nodes with 40 GB each for 76 days. kedge doctor prints this
+command with your own nodes' rates. No cluster is needed.`,
 		Example: `  kedge plan
   kedge plan --nodes 512 --state 96GB --store-rate 20GB/s --allocation-time 12h --compression 2 --json`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			c.KeepDurable, c.KeepTerms = rule.Last, rule.Terms
+			if !cmd.Flags().Changed("slowdown") {
+				c.Node = &node
+			}
+			if !cmd.Flags().Changed("pause") && c.MemoryRate > 0 {
+				c.Pause = time.Duration(float64(c.State) / float64(c.MemoryRate) * float64(time.Second))
+			}
 			report, err := plan.Make(cmd.Context(), c)
 			if err != nil {
 				return err
@@ -43,8 +50,12 @@ kedge bench job and kedge doctor. No cluster is needed.`,
 	flags.DurationVar(&c.Work, "work", 76*24*time.Hour, "the run's length with no checkpoints and no failures")
 	flags.DurationVar(&c.Interval, "interval", 5*time.Minute, "work between checkpoints")
 	flags.DurationVar(&c.Allocation, "allocation-time", 0, "the length of an allocation (default: the run fits in one)")
-	flags.DurationVar(&c.Pause, "pause", 10*time.Millisecond, "the slowest rank's pause")
-	flags.DurationVar(&c.Slowdown, "slowdown", 500*time.Millisecond, "what a checkpoint adds to the steps after it")
+	flags.DurationVar(&c.Pause, "pause", 0, "the slowest rank's pause (default one copy at --memory-rate)")
+	flags.DurationVar(&c.Slowdown, "slowdown", 0, "what a checkpoint adds to the steps after it (default worked out from the cores and rates)")
+	flags.IntVar(&node.Cores, "cores", 128, "a node's cores, all with a rank")
+	flags.DurationVar(&node.Barrier, "barrier", 20*time.Millisecond, "time between the job's barriers")
+	flags.Var((*units.Rate)(&node.SaveRate), "save-rate", "how fast all of a node's cores hash, send, receive and verify")
+	flags.Var((*units.Rate)(&node.PackRate), "pack-rate", "how fast they compress")
 	flags.DurationVar(&c.Relaunch, "relaunch", 15*time.Second, "from a fault until the new ranks call kedge_restore")
 	flags.DurationVar(&c.RestoreWait, "restore-wait", 30*time.Second, "how long a restore waits for dead nodes before it takes an older checkpoint")
 	flags.Var((*units.Rate)(&c.MemoryRate), "memory-rate", "how fast a node's ranks copy their state together")

@@ -23,6 +23,7 @@ type Config struct {
 	Allocation      time.Duration // 0: the run fits in one
 
 	Pause, Slowdown time.Duration // of one checkpoint
+	Node            *Node         // if set, the slowdown is worked out from it instead
 	Relaunch        time.Duration // from a fault until the ranks could restore
 	RestoreWait     time.Duration // for dead nodes to return, before a restore takes an older checkpoint
 
@@ -45,6 +46,8 @@ func (c Config) validate() error {
 		return fault.New(fault.Invalid, "--nodes must fill more than one rack of --rack-size, and be 100,000 at most")
 	case min(c.State, c.MemoryRate, c.NetworkRate, c.DiskRate, c.StoreRate) <= 0 || !(c.Compression >= 1):
 		return fault.New(fault.Invalid, "--state and every rate must be positive, and --compression at least 1")
+	case c.Node != nil && (c.Node.Cores < 1 || c.Node.Cores > 10_000 || min(c.Node.SaveRate, c.Node.PackRate) <= 0 || c.Node.Barrier <= 0):
+		return fault.New(fault.Invalid, "--cores must be 1 to 10,000, and --save-rate, --pack-rate and --barrier positive")
 	case min(c.Work, c.Interval) <= 0 || min(c.Allocation, c.Pause, c.Slowdown, c.Relaunch, c.RestoreWait, c.NodeFailure, c.RackFailure) < 0:
 		return fault.New(fault.Invalid, "--work and --interval must be positive, and no time can be negative")
 	case c.Work.Seconds()/c.Interval.Seconds() > maxEvents:
@@ -60,6 +63,9 @@ func (c Config) validate() error {
 	}
 	return nil
 }
+
+// cost is the seconds that one checkpoint takes from the job.
+func (c Config) cost() float64 { return c.Pause.Seconds() + c.slowdown() }
 
 // saveTime is the seconds from a call until it is saved. Each disk writes its
 // own bundle and its partners' at once.

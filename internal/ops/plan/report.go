@@ -41,6 +41,7 @@ type Report struct {
 	DurableLagMaxS  float64 `json:"durable_lag_max_s"`
 
 	MemoryBytes     int64 `json:"memory_bytes_per_node"`
+	StagingBytes    int64 `json:"staging_bytes_per_node"` // more, for a job that checkpoints files
 	DiskBytes       int64 `json:"disk_bytes_per_node"`
 	StoreBytes      int64 `json:"store_bytes"`
 	DiskBytesPerDay int64 `json:"disk_bytes_written_per_node_per_day"`
@@ -64,7 +65,7 @@ func Make(ctx context.Context, c Config) (*Report, error) {
 			rate += 1 / mean.Seconds()
 		}
 	}
-	young := math.Sqrt(2 * (c.Pause + c.Slowdown).Seconds() / rate)
+	young := math.Sqrt(2 * c.cost() / rate)
 	for _, factor := range []float64{1, 1.4, 2, 2.8} {
 		other := c
 		other.Interval = time.Duration(max(young/1.4, c.saveTime()*1.05) * factor * float64(time.Second))
@@ -101,7 +102,7 @@ func average(ctx context.Context, c Config, l layout) (*Report, error) {
 	length := sum(func(t tally) float64 { return t.real })
 	share := func(field func(tally) float64) float64 { return 100 * sum(field) / length }
 	cost := share(func(t tally) float64 { return t.pause })
-	paused := cost * c.Pause.Seconds() / max((c.Pause+c.Slowdown).Seconds(), 1e-9)
+	paused := cost * c.Pause.Seconds() / max(c.cost(), 1e-9)
 	r := &Report{
 		Lost: Lost{
 			Total: 100 * (1 - c.Work.Seconds()/length), Pauses: paused, Slowdown: cost - paused,
@@ -111,7 +112,7 @@ func average(ctx context.Context, c Config, l layout) (*Report, error) {
 		Saved: sum(func(t tally) float64 { return t.saved }), Skipped: sum(func(t tally) float64 { return t.skipped }),
 		Durable: sum(func(t tally) float64 { return t.durable }), Failures: sum(func(t tally) float64 { return t.failures }),
 		Fallbacks:    sum(func(t tally) float64 { return t.fallbacks }),
-		TimeToSavedS: c.saveTime(), DrainS: c.drainTime(), DurableLagMeanS: sum(func(t tally) float64 { return t.lagArea }) / length,
+		StagingBytes: c.State, TimeToSavedS: c.saveTime(), DrainS: c.drainTime(), DurableLagMeanS: sum(func(t tally) float64 { return t.lagArea }) / length,
 	}
 	var local, stored int
 	for _, t := range tallies {
@@ -148,8 +149,10 @@ Checkpoints     %.0f saved, %.0f skipped, %.0f durable; each saved in %v and dra
 Failures        %.0f, of which %.1f also cost the newest saved checkpoint
 Durable lag     %v on average, %v at most
 Each node       %v of agent memory, %v of disk, %v written a day
+With files      %v more memory, in /dev/shm, unless KEDGE_STAGING is on a disk
 The store       %v
 `, seconds(r.BestIntervalS), r.Saved, r.Skipped, r.Durable, seconds(r.TimeToSavedS), seconds(r.DrainS), r.Failures, r.Fallbacks,
-			seconds(r.DurableLagMeanS), seconds(r.DurableLagMaxS), units.Size(r.MemoryBytes), units.Size(r.DiskBytes), units.Size(r.DiskBytesPerDay), units.Size(r.StoreBytes)))
+			seconds(r.DurableLagMeanS), seconds(r.DurableLagMaxS), units.Size(r.MemoryBytes), units.Size(r.DiskBytes), units.Size(r.DiskBytesPerDay),
+			units.Size(r.StagingBytes), units.Size(r.StoreBytes)))
 	return err
 }

@@ -77,6 +77,7 @@ type run struct {
 	limits catalog.Limits
 	known  map[uint64]*checkpoint
 
+	eachCosts   float64 // of the checkpoints
 	now, work   float64
 	blocked     float64  // the job does not work until then
 	blame       *float64 // for that
@@ -91,7 +92,7 @@ type run struct {
 func simulate(ctx context.Context, c Config, l layout, seed uint64) (tally, error) {
 	r := &run{
 		Config: c, layout: l, random: rand.New(rand.NewPCG(c.Seed, seed)), known: map[uint64]*checkpoint{},
-		cat: catalog.New(&pb.Ledger{Epoch: 1}, nil), savedAt: never, drainedAt: never, repairedAt: never, safe: &checkpoint{},
+		cat: catalog.New(&pb.Ledger{Epoch: 1}, nil), savedAt: never, drainedAt: never, repairedAt: never, safe: &checkpoint{}, eachCosts: c.cost(),
 	}
 	r.cat.Apply(&pb.Entry{Op: &pb.Entry_Activate{}})
 	r.limits = catalog.Limits{Saved: c.Keep, Durable: retention.Rule{Last: c.KeepDurable, Terms: c.KeepTerms}, Owed: catalog.MaxOwed}
@@ -158,7 +159,7 @@ func (r *run) call() {
 		return
 	}
 	r.attempt, r.savedAt = &checkpoint{work: r.work, taken: r.now}, r.now+r.saveTime()
-	r.block((r.Pause + r.Slowdown).Seconds(), &r.pause)
+	r.block(r.eachCosts, &r.pause)
 }
 
 func (r *run) save() {
