@@ -54,7 +54,7 @@ func TestALongListOfHostsIsCutBetweenNodes(t *testing.T) {
 	for _, host := range hostRange("n", 2048) {
 		hosts = append(hosts, slices.Repeat([]string{host}, 192)...)
 	}
-	args, err := placeStep(strings.Fields("-N 2048 -m block --label true -N 1"), []component{{hosts: hostRange("n", 2050)}}, hosts, t.TempDir())
+	args, _, err := placeStep(strings.Fields("-N 2048 -m block --label true -N 1"), []component{{hosts: hostRange("n", 2050)}}, hosts, t.TempDir())
 	require.NoError(t, err)
 	for _, p := range programs(args) {
 		file, _ := p.cut("--nodelist")

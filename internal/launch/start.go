@@ -160,6 +160,9 @@ func (s *site) placeOnHosts(p plan, args, env []string) (_, _ []string, err erro
 		}
 		args = slices.Concat([]string{"-machinefile", hostfile}, args)
 	case s.launcher == srun && s.inSlurm():
+		if len(s.parts) == 1 {
+			env = append(env, stepNodesEnv(s.job, hosts)...)
+		}
 		args, err = placeSrun(s.parts, hosts, len(s.job), s.scratch)
 	case s.inSlurm():
 		var path string

@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -35,18 +36,26 @@ func Step(scratch, srun string, args []string) error {
 	if err != nil {
 		return err
 	}
-	if args, err = placeStep(args, job, strings.Fields(string(text)), scratch); err != nil {
+	args, hosts, err := placeStep(args, job, strings.Fields(string(text)), scratch)
+	if err != nil {
 		return err
 	}
-	return fmt.Errorf("start %s: %w", srun, syscall.Exec(srun, slices.Concat([]string{"srun"}, args), os.Environ()))
+	cmd := exec.Command(srun)
+	// A script may have brought its own file of hosts.
+	if hosts != nil && len(programs(args)) == 1 && os.Getenv("SLURM_HOSTFILE") == filepath.Join(scratch, hostfileName) {
+		cmd.Env = append(os.Environ(), stepNodesEnv(job, hosts)...)
+	}
+	return fmt.Errorf("start %s: %w", srun, syscall.Exec(srun, slices.Concat([]string{"srun"}, args), cmd.Environ()))
 }
 
 // placeStep places an srun that SLURM_HOSTFILE cannot. launched has each rank's host.
-func placeStep(args []string, job []component, launched []string, scratch string) ([]string, error) {
+// It also returns the hosts of the step's ranks, unless the srun chooses its own.
+func placeStep(args []string, job []component, launched []string, scratch string) (placed, hosts []string, err error) {
 	all := programs(args)
-	_, own := placesItself(args)
-	if own || len(all) == 1 && len(job) == 1 && all[0].number(nodeOptions...) == 0 && len(launched) <= maxListed {
-		return args, nil
+	if _, own := placesItself(args); own {
+		return args, nil, nil
+	} else if len(all) == 1 && len(job) == 1 && all[0].number(nodeOptions...) == 0 && len(launched) <= maxListed {
+		return args, launched[:min(len(launched), cmp.Or(rankOption(args), len(launched)))], nil
 	}
 	nodes, in, order := slices.Compact(slices.Clone(launched)), componentOf(job), positions(shapeOf(job, nil).names)
 	for i := range job {
@@ -56,7 +65,7 @@ func placeStep(args []string, job []component, launched []string, scratch string
 	}
 	parts, err := divide(args, job, 0)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if len(parts) > 1 { // see layout.sortParts
 		for _, c := range job {
@@ -64,13 +73,13 @@ func placeStep(args []string, job []component, launched []string, scratch string
 		}
 	}
 	shape := shapeOf(job, parts)
-	var hosts []string
 	for slot, n := range shape.counts {
 		hosts = append(hosts, slices.Repeat(shape.names[slot:slot+1], n)...)
 	}
 	dir, err := os.MkdirTemp(scratch, "step-") // steps may run side by side
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return placeSrun(parts, hosts, len(job), dir)
+	placed, err = placeSrun(parts, hosts, len(job), dir)
+	return placed, hosts, err
 }

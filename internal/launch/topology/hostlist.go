@@ -75,3 +75,24 @@ func expandRanges(ranges string, limit int) (numbers []string, err error) {
 	}
 	return numbers, nil
 }
+
+// Fold is the inverse of Expand. It joins neighbours that count up, so that a long list fits in a variable.
+func Fold(hosts []string) string {
+	var runs []string
+	for len(hosts) > 0 {
+		prefix := strings.TrimRight(hosts[0], "0123456789")
+		from := hosts[0][len(prefix):]
+		first, err := strconv.ParseUint(from, 10, 62)
+		n := 1
+		for err == nil && n < len(hosts) && hosts[n] == fmt.Sprintf("%s%0*d", prefix, len(from), first+uint64(n)) {
+			n++
+		}
+		if n == 1 {
+			runs = append(runs, hosts[0])
+		} else {
+			runs = append(runs, prefix+"["+from+"-"+hosts[n-1][len(prefix):]+"]")
+		}
+		hosts = hosts[n:]
+	}
+	return strings.Join(runs, ",")
+}
