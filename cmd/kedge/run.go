@@ -64,6 +64,7 @@ resume it, 70 if it failed. Any other is an error of Kedge's own.`,
 	f.IntVar(&o.Ranks, "ranks", 0, "number of ranks (default: from the launcher's -n, Slurm or the checkpoints, or one a node)")
 	f.BoolVar(&o.Launcher, "launcher", false, "COMMAND starts the ranks itself, as a script around mpirun does")
 	f.StringArrayVar(&o.Watch.Restart, "watch", nil, "save the restart files that COMMAND writes, such as 'restart.{step}'; give one for each part of a set")
+	f.BoolVar(&o.Regular, "watch-regular", false, "COMMAND writes every set alike, so save each at once, and not when the next begins")
 	f.StringArrayVar(&o.Watch.Output, "output", nil, "with --watch: files that COMMAND appends to, which a restore cuts back")
 	f.StringVar(&o.hosts, "hosts", "", "start agents on these hosts, separated by commas")
 	f.StringVar(&o.hostfile, "hostfile", "", "start agents on the hosts in this file, one a line")

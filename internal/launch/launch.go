@@ -40,6 +40,7 @@ type Config struct {
 	Ranks    int  // 0: from the launcher's arguments, Slurm or the checkpoints, or one a node
 	Spares   int
 	Watch    watched.Patterns // the files of a program that does not call Kedge
+	Regular  bool             // see watched.Config
 
 	Store      string // not needed with LocalDir
 	LocalDir   string
@@ -147,6 +148,8 @@ func (c *Config) complete() (err error) {
 		return fault.New(fault.Invalid, "--hosts needs the command that reaches them, as in --shell ssh")
 	case c.Store == "" && c.LocalDir == "":
 		return fault.New(fault.Invalid, "no store; give --store or set KEDGE_STORE, or give --dir for a local cluster")
+	case c.Regular && !c.watching():
+		return fault.New(fault.Invalid, "--watch-regular goes with --watch")
 	case c.Requeue && !c.inSlurm():
 		return fault.New(fault.Invalid, "--requeue works only in a Slurm batch job")
 	}

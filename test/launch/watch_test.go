@@ -75,7 +75,7 @@ func TestAnUnfinishedSetIsNeverSaved(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newScripted(t)
 			s.gates("saved", "unfinished", "pause")
-			j := s.run("--watch DIR/r.{step}.* --output DIR/log --max-failures 1", `
+			j := s.run("--watch-regular --watch DIR/r.{step}.* --output DIR/log --max-failures 1", `
 				if [ $KEDGE_LAUNCH = 2 ]; then echo $KEDGE_RESTORED_STEP r.* $(cat r.20.a r.20.b log) >seen; exit; fi
 				sleep 1000 & writer=$!
 				for step in 10 20; do echo $step >>log; pause; echo $step$step >r.$step.a; echo $step$step >r.$step.b; pause; done
@@ -95,10 +95,54 @@ func TestAnUnfinishedSetIsNeverSaved(t *testing.T) {
 	}
 }
 
+// Set 40 looks just like those before it, but the program has more to write when it fails.
+func TestASetThatOnlyLooksFinishedIsNotRestored(t *testing.T) {
+	s := newScripted(t)
+	s.gates("stalled", "pause")
+	j := s.run("--watch DIR/r.{step}.*", `
+		if [ $KEDGE_LAUNCH = 2 ]; then echo $KEDGE_RESTORED_STEP r.[34]* >seen; exit; fi
+		for step in 10 20 30 40; do pause; echo $step >r.$step.a; done
+		gate stalled; exit 1`)
+	s.awaitStep(j, 30)
+	time.Sleep(2 * time.Second) // longer than a save takes
+	s.open(j, "stalled")
+	j.wantExit(0)
+	require.Equal(t, "30 r.30.a\n", s.read("seen"))
+}
+
+func TestAProgramThatKeepsOnlyItsLastSet(t *testing.T) {
+	s := newScripted(t)
+	s.gates("pause")
+	j := s.run("--watch DIR/r.{step}", `
+		if [ $KEDGE_LAUNCH = 2 ]; then echo $KEDGE_RESTORED_STEP r.* $(cat r.*) >seen; exit; fi
+		for ((step = 1; ; step++)); do echo $step >r.$step; rm -f r.$((step - 1)); pause; [ ! -e fail ]; done`)
+	j.awaitMessage("later sets are read sooner")
+	j.await("a save", func() bool {
+		answer, _ := s.Do(s.Context(), &pb.Command{Verb: pb.Command_LIST})
+		return len(answer.GetCheckpoints()) > 1
+	})
+	require.NoError(t, os.WriteFile(s.path("fail"), nil, 0o600))
+	j.wantExit(0)
+	step := strings.Fields(s.read("seen"))[0]
+	require.Equal(t, step+" r."+step+" "+step+"\n", s.read("seen"))
+}
+
+func TestAHaltWaitsForProof(t *testing.T) {
+	s := newScripted(t)
+	s.gates("halted", "never")
+	j := s.run("--watch DIR/r.{step}", `echo 1 >r.1; echo 2 >r.2; gate halted; echo 3 >r.3; gate never`)
+	s.awaitStep(j, 1)
+	halt(t, s.Cluster)
+	j.awaitMessage("stopping")
+	s.open(j, "halted")
+	j.wantExit(75)
+	require.EqualValues(t, 2, durableStep(t, s.Store()))
+}
+
 func TestNamesThatTakeTurns(t *testing.T) {
 	s := newScripted(t)
 	s.gates("second", "third")
-	j := s.run("--watch DIR/ckpt{slot}", `
+	j := s.run("--watch-regular --watch DIR/ckpt{slot}", `
 		if [ $KEDGE_LAUNCH = 2 ]; then echo $KEDGE_RESTORED_STEP $KEDGE_RESTORED_SET ckpt* $(cat ckptA) >seen; : <>ckptA; exit; fi
 		echo one >ckptA; echo two >ckptB; gate second; echo 333 1<>ckptA; gate third
 		exec 5<>ckptA 6<>ckptB; echo xx >&5; echo yy >&6; exit 1`)
@@ -114,7 +158,7 @@ func TestNamesThatTakeTurns(t *testing.T) {
 func TestAHaltWaitsForTheNextSet(t *testing.T) {
 	s := newScripted(t)
 	s.gates("halted", "never")
-	j := s.run("--watch DIR/r.{step}", `echo 1 >r.1; echo 2 >r.2; gate halted; echo 3 >r.3; gate never`)
+	j := s.run("--watch-regular --watch DIR/r.{step}", `echo 1 >r.1; echo 2 >r.2; gate halted; echo 3 >r.3; gate never`)
 	s.awaitStep(j, 2)
 	halt(t, s.Cluster)
 	j.awaitMessage("stopping")

@@ -16,6 +16,15 @@ type savedSet struct {
 	digests []uint64
 }
 
+// copied is a version of a set that the watchers have staged, and their reports of that.
+type copied struct {
+	set     *set
+	version int
+	reports []report
+}
+
+func (k *copied) is(c *set) bool { return k != nil && k.set == c && k.version == c.version }
+
 // objection is why a set was not saved.
 type objection struct {
 	why     string
@@ -41,6 +50,9 @@ func (s *Session) Follow(ctx context.Context, finished <-chan struct{}) error {
 		case <-look:
 			heard := s.sets.writes
 			waiting, err := s.saveNewest(ctx, false)
+			if err == nil && waiting == "" {
+				err = s.copyAhead(ctx)
+			}
 			if look = nil; err != nil {
 				return err
 			} else if s.sets.writes != heard {
@@ -104,16 +116,42 @@ func (s *Session) sayOnce(text string) {
 	}
 }
 
+// copyAhead stages a set before its proof, for a program that removes it as soon as the next is written.
+// Other programs are spared that, as the copy takes memory for a whole interval.
+func (s *Session) copyAhead(ctx context.Context) error {
+	if c := s.sets.awaitingProof(); s.fleeting && c != nil && !s.copied.is(c) {
+		return s.stage(ctx, c)
+	}
+	return nil
+}
+
+func (s *Session) stage(ctx context.Context, c *set) (err error) {
+	shares := c.divide(len(s.Nodes), s.isShared)
+	s.copied = &copied{set: c, version: c.version}
+	s.copied.reports, err = s.ask(ctx, func(i int) order { return order{Verb: stage, Slices: shares[i]} })
+	return err
+}
+
 // save copies a set between two inspections, and commits it if nothing has touched it meanwhile.
 func (s *Session) save(ctx context.Context, c *set) (objection, error) {
-	version, shares := c.version, c.divide(len(s.Nodes), s.isShared)
-	if _, against, err := s.inspect(ctx, c, version); err != nil || against.why != "" {
-		return against, err
+	version := c.version
+	if !s.copied.is(c) || s.objections(s.copied.reports).why != "" {
+		if s.copied != nil {
+			s.copied = nil
+			if _, err := s.askAll(ctx, discard); err != nil {
+				return objection{}, err
+			}
+		}
+		if _, against, err := s.inspect(ctx, c, version); err != nil || against.why != "" {
+			return against, err
+		}
+		if err := s.stage(ctx, c); err != nil {
+			return objection{}, err
+		}
 	}
-	staged, err := s.ask(ctx, func(i int) order { return order{Verb: stage, Slices: shares[i]} })
-	if err != nil {
-		return objection{}, err
-	}
+	staged := s.copied.reports
+	s.copied = nil // what follows commits or discards it
+	s.fleeting = s.fleeting || slices.ContainsFunc(staged, func(r report) bool { return r.Removed })
 	inspected, against, err := s.inspect(ctx, c, version)
 	if err != nil {
 		return against, err

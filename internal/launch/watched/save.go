@@ -73,7 +73,8 @@ func (w *watcher) inspect(o order) (r report, err error) {
 	}
 	r.Processes = len(processes)
 	for i, s := range w.staged.slices {
-		if stampOf(s.Path) != w.staged.stamps[i] {
+		// The copy of a file that has since been removed is as good as it was.
+		if now := stampOf(s.Path); now != w.staged.stamps[i] && now != (stamp{}) {
 			return report{Against: s.Path + " changed while it was read", Passing: true}, nil
 		}
 	}
@@ -96,6 +97,10 @@ func (w *watcher) inspect(o order) (r report, err error) {
 // stage copies slices to where the agent takes them from. The program may be
 // writing over them, so they count only after another inspection.
 func (w *watcher) stage(wanted []slice) report {
+	w.discard()
+	if err := checkRoom(wanted); err != nil {
+		return report{Against: err.Error()}
+	}
 	w.staged = staging{slices: wanted, stamps: make([]stamp, len(wanted))}
 	digests := make([]uint64, len(wanted))
 	var copies errgroup.Group
@@ -113,7 +118,10 @@ func (w *watcher) stage(wanted []slice) report {
 			return err
 		})
 	}
-	if err := cmp.Or(copies.Wait(), err); err != nil {
+	err = cmp.Or(copies.Wait(), err)
+	if slices.ContainsFunc(wanted, func(s slice) bool { return err != nil && stampOf(s.Path) == stamp{} }) {
+		return report{Against: "the program removed it before it could be read; later sets are read sooner", Removed: true}
+	} else if err != nil {
 		return report{Against: err.Error()}
 	}
 	return report{Digest: xxh3.HashString(fmt.Sprint(digests))}

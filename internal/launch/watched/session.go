@@ -19,8 +19,12 @@ type Config struct {
 	Store      string
 	Ranks      int  // the program's
 	Relaunched bool // by the same `kedge run`
-	Nodes      []Node
-	Say        func(text string)
+	// Regular is the user's word that every set is written alike, so that a usual one is saved
+	// at once. A failure or a stop then costs one interval less. It is off by default, since a
+	// set that grows looks finished until it does; see journal/watching.md.
+	Regular bool
+	Nodes   []Node
+	Say     func(text string)
 }
 
 // Node is where a watcher runs, as Serve under that name. Nodes may share a Link.
@@ -41,13 +45,15 @@ func NewLink(orders io.Writer, reports io.Reader) *Link { return &Link{sender{w:
 // Session directs the watchers of one launch. Call Restore, start the program, and call Follow.
 type Session struct {
 	Config
-	matcher matcher
-	arrived chan arrival
-	shared  []string // directories
-	sets    *sets
-	last    savedSet
-	said    map[string]bool
-	notes   int
+	matcher  matcher
+	arrived  chan arrival
+	shared   []string // directories
+	sets     *sets
+	last     savedSet
+	copied   *copied // what the watchers have staged
+	fleeting bool    // the program has removed a set before it could be read
+	said     map[string]bool
+	notes    int
 }
 
 // maxNotes keeps thousands of nodes from each telling the log what they have moved.
@@ -167,7 +173,7 @@ func (s *Session) Restore(ctx context.Context) (env []string, err error) {
 		return nil, err
 	}
 	saved := cmp.Or(fetched[0].Saved, &record{Step: -1})
-	s.sets = newSets(s.matcher, s.Ranks, saved.Step)
+	s.sets = newSets(s.matcher, s.Ranks, s.Regular, saved.Step)
 	_, err = s.askAll(ctx, observe)
 	return []string{runVariable + "=" + s.Run, fmt.Sprint("KEDGE_RESTORED_STEP=", max(saved.Step, 0)), "KEDGE_RESTORED_SET=" + saved.Label}, err
 }

@@ -8,11 +8,12 @@ import (
 
 // A closed file need not be a finished one: programs reopen a file for each field,
 // write their parts at different times, and have their files closed for them when
-// they die. So a set counts as complete on one of two kinds of evidence.
+// they die. So a set is saved only when it is proven: the program has gone on to a
+// later set, or has exited with success.
 //
-// It is proven once the program has gone on to a later set. And it is usual if it
-// was written just as the proven ones were: the same files, closed as often on
-// each node, and of the same size unless sizes have been seen to vary.
+// A set is usual if it was written just as the proven ones were: the same files,
+// closed as often on each node, and of the same size unless sizes have been seen to
+// vary. That is no proof, for more may follow. It counts only with Config.Regular.
 
 // place is a part of a set, as one node writes it.
 type place struct {
@@ -42,10 +43,11 @@ type set struct {
 // sets follows what a launch writes. It does no I/O.
 type sets struct {
 	matcher
-	ranks  int
-	saved  int64 // the step of the newest checkpoint, or -1
-	open   []*set
-	writes int // heard of so far
+	ranks   int
+	regular bool  // see Config.Regular
+	saved   int64 // the step of the newest checkpoint, or -1
+	open    []*set
+	writes  int // heard of so far
 
 	turns    map[place]turn // if rolling
 	restored int64          // the step that the launch began at
@@ -62,8 +64,8 @@ type turn struct {
 	number int64
 }
 
-func newSets(m matcher, ranks int, saved int64) *sets {
-	return &sets{matcher: m, ranks: ranks, saved: saved, restored: max(saved, 0), turns: map[place]turn{}, varying: map[string]bool{}}
+func newSets(m matcher, ranks int, regular bool, saved int64) *sets {
+	return &sets{matcher: m, ranks: ranks, regular: regular, saved: saved, restored: max(saved, 0), turns: map[place]turn{}, varying: map[string]bool{}}
 }
 
 func (s *sets) note(node int, w write) {
@@ -217,11 +219,21 @@ func (s *sets) ready() (ready []*set) {
 	s.prove()
 	s.open = slices.DeleteFunc(s.open, func(c *set) bool { return c.step < s.saved && s.model != nil && c.step <= s.model.step })
 	for _, c := range slices.Backward(s.open) {
-		if c.step >= s.saved && c.settled != c.version && (c.proven || s.usual(c)) {
+		if c.step >= s.saved && c.settled != c.version && (c.proven || s.regular && s.usual(c)) {
 			ready = append(ready, c)
 		}
 	}
 	return ready
+}
+
+// awaitingProof returns the oldest set that has every pattern's files and is not proven, or nil.
+func (s *sets) awaitingProof() *set {
+	for _, c := range s.open {
+		if !c.proven && c.step > s.saved && s.missing(c) == "" {
+			return c
+		}
+	}
+	return nil
 }
 
 // overwritten reports whether a later set has taken any of the names of c.

@@ -11,6 +11,7 @@ import (
 
 // In each story, "1:r.10.a=5x2" has node 1 close that file twice and leave it at 5 bytes,
 // "exit" is a successful one, and "?10,20" expects just those steps to count as complete.
+// The sets are declared regular, except "by default".
 func TestWhichSetsAreComplete(t *testing.T) {
 	for name, story := range map[string]string{
 		"a first set needs proof":         `r.{step}.* | 0:r.1.a=5 ? 0:r.1.b=5 ? 0:r.2.a=5 ? 0:r.2.b=1 ?1 0:r.2.b=5x0 ?1,2`,
@@ -22,13 +23,16 @@ func TestWhichSetsAreComplete(t *testing.T) {
 		"sizes that vary":                 `r.{step} | 0:r.1=5 0:r.2=6 ?1 0:r.3=7 ?1,2,3`,
 		"sizes that vary, and reopening":  `r.{step} | 0:r.1=5x2 0:r.2=6x2 0:r.3=7x2 ?1,2 exit ?1,2,3`,
 		"an exit that hides a short file": `r.{step} | 0:r.1=5 0:r.2=3 exit ?1`,
+		"by default, a set that grows":    `r.{step}.* | 0:r.1.a=1 0:r.2.a=1 ?1 0:r.2.b=1 ?1 0:r.3.a=1 ?1 0:r.3.b=1 ?1,2`,
+		"by default, a second go":         `r.{step} | 0:r.1=5 0:r.2=6 0:r.3=7 ?1,2 0:r.3=9 ?1,2 exit ?1,2,3`,
+		"by default, a late small piece":  `r.{step} | 0:r.1=9x2 0:r.2=9x2 ?1 0:r.2=9 ?1 0:r.3=9 ?1,2`,
 		"slots":                           `r.{slot} | 0:r.A=5x2 0:r.B=5x2 ?1,2 0:r.A=5 ?1,2 exit ?1,2`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			patterns, events, _ := strings.Cut(story, "|")
 			m, err := Patterns{Restart: strings.Fields(patterns)}.compile()
 			require.NoError(t, err)
-			s := newSets(m, 2, -1)
+			s := newSets(m, 2, !strings.HasPrefix(name, "by default"), -1)
 			for i, event := range strings.Fields(events) {
 				if want, ok := strings.CutPrefix(event, "?"); ok {
 					var complete []string

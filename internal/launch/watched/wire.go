@@ -68,6 +68,7 @@ type report struct {
 	Processes int              // inspect: the program's, on this node
 	Lengths   map[string]int64 // inspect: of outputs, when the set was written
 	Appended  []string         // inspect: those that this node's processes have written to
+	Removed   bool             // stage: a file of the set is no longer there
 	Digest    uint64           // stage
 	Notes     []string         // for the job's log
 }
