@@ -69,7 +69,7 @@ func (r *runner) watchDrain(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-time.After(time.Second):
+		case <-time.After(lookEvery):
 		}
 		if len(r.signalsSoFar()) > 0 && r.site.agents.gone() {
 			return errAgentsEnded

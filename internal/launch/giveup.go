@@ -40,7 +40,7 @@ func (r *runner) giveUp(ctx context.Context, statuses <-chan *pb.Status) {
 		if asking {
 			select {
 			case <-ctx.Done():
-			case <-tick.After(giveUpEvery):
+			case <-tick.After(slurmEvery):
 			}
 		}
 	}

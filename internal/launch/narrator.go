@@ -61,7 +61,7 @@ func (s *supervisor) narrate() {
 
 // needsEvents reports whether a pin may have been missed. Events make a status much longer.
 func (s *supervisor) needsEvents() bool {
-	return s.phase == settling || countSkips(s.last) != s.narrator.skips && s.now.Sub(s.narrator.read) >= time.Second
+	return s.phase == settling || countSkips(s.last) != s.narrator.skips && s.now.Sub(s.narrator.read) >= lookEvery
 }
 
 func countSkips(status *pb.Status) (sum uint64) {

@@ -1,16 +1,8 @@
 package launch
 
 import (
-	"bytes"
 	"fmt"
-	"io"
-	"maps"
-	"os"
 	"os/exec"
-	"path/filepath"
-	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -75,7 +67,7 @@ func (j *job) add(name string, cmd *exec.Cmd, start func() error) error {
 func (j *job) clear(group int) {
 	if j.gentle && syscall.Kill(-group, syscall.SIGTERM) == nil {
 		for began := time.Now(); time.Since(began) < termGrace && syscall.Kill(-group, 0) == nil; {
-			time.Sleep(10 * time.Millisecond)
+			time.Sleep(termGrace / 100)
 		}
 	}
 	j.mu.Lock()
@@ -139,77 +131,9 @@ func (j *job) signal(s syscall.Signal) {
 	}
 }
 
-// suspended returns a process of the job, or a descendant, that a signal has
-// stopped, or 0. One that a debugger holds does not count.
-func (j *job) suspended() int {
-	if j == nil {
-		return 0
-	}
-	if time.Since(j.scanned) > time.Second {
-		j.mu.Lock()
-		roots := slices.Sorted(maps.Keys(j.groups))
-		j.mu.Unlock()
-		j.scanned, j.stopped = time.Now(), firstStopped(roots)
-	}
-	return j.stopped
-}
-
-// firstStopped skips what it cannot read: that process has just exited.
-func firstStopped(pids []int) int {
-	for i := 0; i < len(pids); i++ {
-		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pids[i]))
-		if bytes.Contains(status, []byte("\nState:\tT")) {
-			return pids[i]
-		}
-		lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pids[i]))
-		for _, list := range lists {
-			children, _ := os.ReadFile(list)
-			for child := range strings.FieldsSeq(string(children)) {
-				pid, _ := strconv.Atoi(child)
-				pids = append(pids, pid)
-			}
-		}
-	}
-	return 0
-}
-
 func findProgram(name string) error {
 	if _, err := exec.LookPath(name); err != nil {
 		return fault.New(fault.Invalid, "cannot run the job: %w; give the program's path, as in ./model", err)
 	}
 	return nil
-}
-
-// rewound returns f at its start if it is a regular file, and else nil: only a
-// file can give every launch the same input.
-func rewound(f *os.File) io.Reader {
-	if info, err := f.Stat(); err != nil || !info.Mode().IsRegular() {
-		return nil
-	}
-	if _, err := f.Seek(0, io.SeekStart); err != nil {
-		return nil
-	}
-	return f
-}
-
-// shared makes w safe for several processes at once.
-func shared(w io.Writer, mu *sync.Mutex) io.Writer {
-	switch w.(type) {
-	case nil:
-		return io.Discard
-	case *os.File:
-		return w
-	}
-	return lockedWriter{w, mu}
-}
-
-type lockedWriter struct {
-	w  io.Writer
-	mu *sync.Mutex
-}
-
-func (l lockedWriter) Write(p []byte) (int, error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.w.Write(p)
 }

@@ -188,7 +188,7 @@ func (r *runner) end(ctx context.Context, job *job, status *pb.Status, backgroun
 		defer close(ended)
 		job.end()
 	})
-	for watching := r.site.launcher > script && status.GetRun().GetConnected() > 0; watching; {
+	for polling := r.site.launcher > script && status.GetRun().GetConnected() > 0; polling; {
 		select {
 		case <-ended:
 			return

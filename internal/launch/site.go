@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -149,7 +148,7 @@ func checkWritable(store string) error {
 
 // peek returns the status of a cluster that already serves the store, or nil.
 func peek(ctx context.Context, store string) *pb.Status {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	ctx, cancel := context.WithTimeout(ctx, peekTimeout)
 	defer cancel()
 	leader, err := operator.Dial(ctx, store)
 	if err != nil {

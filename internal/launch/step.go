@@ -57,6 +57,7 @@ func placeStep(args []string, job []component, launched []string, scratch string
 	} else if len(all) == 1 && len(job) == 1 && all[0].number(nodeOptions...) == 0 && len(launched) <= maxListed {
 		return args, launched[:min(len(launched), cmp.Or(rankOption(args), len(launched)))], nil
 	}
+	job = slices.Clone(job)
 	nodes, in, order := slices.Compact(slices.Clone(launched)), componentOf(job), positions(shapeOf(job, nil).names)
 	for i := range job {
 		c := &job[i]

@@ -10,7 +10,6 @@ import (
 
 	"halyard.example/kedge/internal/base/rankenv"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/ops/health"
 )
 
 // runPrefix starts the ID of every run that a supervisor launches.
@@ -82,7 +81,7 @@ type supervisor struct {
 	phase    phase
 	since    time.Time // of the phase
 	layout   layout
-	watch    watch
+	pulse    pulse
 	stop     stopper
 	narrator narrator
 	retreat  retreat
@@ -109,7 +108,7 @@ func newSupervisor(c Config, shape shape, name string, now time.Time) *superviso
 		Config: c, name: name, since: now,
 		layout:   layout{shape: shape, spares: c.Spares, joined: now, shunned: map[string]bool{}},
 		narrator: narrator{missed: map[[2]uint64]*pb.Event{}},
-		watch:    watch{hangAfter: c.HangAfter},
+		pulse:    pulse{hangAfter: c.HangAfter},
 		stop:     stopper{started: now, given: c.Deadline, wait: c.StopWait, watched: c.watching()},
 	}
 }
@@ -120,7 +119,7 @@ func (s *supervisor) decide(o observation) decision {
 	s.layout.observe(o.now, o.status)
 	s.narrate()
 	s.forgo()
-	if reason := s.stop.update(o, s.run(), s.watch.longest); reason != "" {
+	if reason := s.stop.update(o, s.run(), s.pulse.longest); reason != "" {
 		s.say("halt", "stopping: %s", reason)
 	}
 	// One observation can take the job from a failure to its relaunch.
@@ -157,8 +156,8 @@ func (s *supervisor) run() *pb.RunStatus {
 func (s *supervisor) calm(while time.Duration) bool {
 	run := s.run()
 	return s.phase == running && run != nil && s.status.Waiting == "" && run.Connected == run.Size && len(s.layout.down(s.status)) == 0 &&
-		s.watch.died.IsZero() && s.suspended == 0 && s.stop.reason == "" && !s.stop.due(s.now.Add(while), s.watch.longest) &&
-		(s.HangAfter == 0 || s.now.Add(while).Sub(s.watch.heard) < s.HangAfter)
+		s.pulse.died.IsZero() && s.suspended == 0 && s.stop.reason == "" && !s.stop.due(s.now.Add(while), s.pulse.longest) &&
+		(s.HangAfter == 0 || s.now.Add(while).Sub(s.pulse.heard) < s.HangAfter)
 }
 
 func (s *supervisor) rival(run *pb.RunStatus) bool {
@@ -167,7 +166,7 @@ func (s *supervisor) rival(run *pb.RunStatus) bool {
 
 func (s *supervisor) supervise() {
 	run := s.run()
-	s.watch.update(s.observation, run)
+	s.pulse.update(s.observation, run)
 	s.clean = s.exit != nil && s.exit.failure == ""
 	switch {
 	case s.clean && s.stop.advised && !s.watching():
@@ -187,7 +186,7 @@ func (s *supervisor) supervise() {
 // halt advises the job to stop, and ends it if it cannot or will not.
 func (s *supervisor) halt(run *pb.RunStatus) {
 	why := s.stop.overdue(s.observation)
-	if !s.watch.seen && s.status != nil {
+	if !s.pulse.seen && s.status != nil {
 		why = "it has not called Kedge yet"
 	}
 	if lost := s.layout.lost(s.status); len(lost) > 0 {
@@ -211,7 +210,7 @@ func (s *supervisor) check(run *pb.RunStatus) {
 	} else if s.refused() {
 		s.out.kill = true
 		s.end(refusal(run))
-	} else if hang := s.watch.hang(s.now, run); hang != "" {
+	} else if hang := s.pulse.hang(s.now, run); hang != "" {
 		s.out.kill = true
 		s.fail(hang, true)
 	} else if late := s.layout.shunLate(s.status, run); late != nil {
@@ -235,7 +234,7 @@ func (s *supervisor) place() {
 		s.launch()
 	case s.now.Sub(s.since) > s.NodeWait:
 		s.end(Result{Outcome: Stopped, starved: true, requeue: s.launches > 0, Reason: fmt.Sprintf("waited %v for %s", s.NodeWait, missing)})
-	case missing != s.waitingFor && s.now.Sub(s.since) > time.Second:
+	case missing != s.waitingFor && s.now.Sub(s.since) > quietWait:
 		s.waitingFor = missing
 		if s.silence != nil {
 			missing += ": " + s.silence.Error()
@@ -286,7 +285,7 @@ func (s *supervisor) launch() {
 	p := &plan{run: s.runID(), number: s.launches, counts: s.layout.counts, nodes: s.layout.occupy(s.status)}
 	s.out.launch, s.before, s.waitingFor = p, s.status, ""
 	s.narrator.resumed = 0
-	s.watch.start(s.now)
+	s.pulse.start(s.now)
 	s.enter(running)
 	s.out.events = append(s.out.events, Event{Kind: "launch", Run: p.run, Nodes: slices.Clone(s.layout.slots),
 		Text: fmt.Sprintf("launch %d: %d ranks on %s", s.launches, s.layout.ranks, list(s.layout.slots))})
@@ -297,58 +296,6 @@ func (s *supervisor) launch() {
 
 // runID names the last launch.
 func (s *supervisor) runID() string { return fmt.Sprint(s.name, "-", s.launches) }
-
-func (s *supervisor) end(r Result) {
-	s.result, s.result.Launches = r, s.launches
-	s.enter(settling)
-}
-
-// settle lets a checkpoint that the job took as it left be saved, so that the
-// drain takes that one.
-func (s *supervisor) settle() {
-	run, waited := s.run(), s.now.Sub(s.since)
-	unsure := s.launches > 0 && (s.status == nil || run.GetConnected() > 0)
-	// An attempt that a rank left before its call stays open for a long time.
-	saving := run.GetOpenAttempts() > 0 && s.clean && !s.stop.late(s.observation)
-	if len(s.layout.lost(s.status)) == 0 && (saving && waited < s.NodeWait || unsure && waited < settleWait) {
-		return
-	}
-	if s.result.Outcome == Finished {
-		s.doubtFinish()
-	}
-	// An allocation too short to get anywhere would be requeued for ever.
-	if s.result.requeue && !s.result.starved && s.status != nil && (s.launches == 0 || newest(s.status).GetId() <= newest(s.first).GetId()) {
-		s.result.requeue = false
-		s.result.Reason += "; it saved no checkpoint" + cmp.Or(skips(run), ", so it needs a longer allocation")
-	}
-	if missed := len(s.missedPins()); missed > 0 {
-		s.result.Reason += "; it missed " + health.Count(missed, "pin")
-	}
-	s.out.result = &s.result
-}
-
-// doubtFinish looks for signs that an exit status of 0 was no success. The job is
-// not relaunched: if it did finish, that would write its last output twice.
-func (s *supervisor) doubtFinish() {
-	run := s.run()
-	switch {
-	case s.refused():
-		s.result = refusal(run)
-	case run.GetFailed() && len(s.layout.lost(s.status)) == 0:
-		s.result = Result{Outcome: GaveUp, Reason: "the job exited with status 0, but ranks left without kedge_close, as after an error. " +
-			"Look at its output; if it did finish, have every rank call kedge_close"}
-	case run.GetLastId() == 0 && run.GetSkipped() > 0:
-		s.result = Result{Outcome: GaveUp, Reason: "the job exited with status 0, but saved no checkpoint" + skips(run)}
-	}
-	s.result.Launches = s.launches
-}
-
-func skips(run *pb.RunStatus) string {
-	if run.GetSkipped() == 0 {
-		return ""
-	}
-	return ", as each was skipped: " + run.SkipDetail
-}
 
 func (s *supervisor) enter(p phase) { s.phase, s.since = p, s.now }
 

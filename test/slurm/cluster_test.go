@@ -41,8 +41,6 @@ func inNamespaces(t *testing.T) bool {
 	// The ranks are on different hosts here, so MPIEnv's loopback will not do.
 	cmd.Env = append(os.Environ(), "PATH="+path+os.Getenv("PATH")+":/usr/sbin",
 		"RING="+testenv.Compile(t, "mpicc", "testdata/ring.c"), "UNCHANGED="+testenv.Compile(t, "mpicc", "testdata/unchanged.c"),
-		// As large jobs do, ranks fetch each other's addresses on demand. Slurm gets that wrong past a node that a step leaves out.
-		"OMPI_MCA_pmix_base_async_modex=1", "OMPI_MCA_pmix_base_collect_data=0",
 		"OMPI_MCA_pml=ob1", "OMPI_MCA_btl=self,tcp", "OMPI_MCA_mpi_yield_when_idle=1")
 	t.Log(testenv.Output(t, cmd))
 	return false

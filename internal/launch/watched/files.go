@@ -1,19 +1,13 @@
 package watched
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 
 	"golang.org/x/sys/unix"
-
-	"halyard.example/kedge/internal/base/fault"
-	"halyard.example/kedge/internal/base/vfs"
 )
 
 // parallel bounds the files that a node copies at once.
@@ -54,25 +48,6 @@ func listFiles(dir string) (paths []string, err error) {
 	return paths, err
 }
 
-func byPath(a, b slice) int { return cmp.Compare(a.Path, b.Path) }
-
-// savedName is a slice's name in the checkpoint, and so in an export. Its offset sorts as text.
-func (s slice) savedName() string {
-	name := strings.ReplaceAll(strings.ReplaceAll(s.Path, "%", "%25"), "../", "%2E%2E/")
-	if filepath.IsAbs(name) {
-		name = "%2F" + name[1:]
-	}
-	if s.Length < s.Bytes {
-		name += fmt.Sprintf("@%016d", s.Offset)
-	}
-	return name
-}
-
-// unfinished is where the slice's file is put together.
-func (s slice) unfinished() string {
-	return filepath.Join(filepath.Dir(s.Path), scratchPrefix+filepath.Base(s.Path))
-}
-
 // scratchPrefix starts the names of files that last only while a launch is prepared.
 const scratchPrefix = ".kedge-scratch-"
 
@@ -90,33 +65,4 @@ func copyRange(to io.Writer, path string, offset, length int64) error {
 		return fmt.Errorf("%s has become shorter", path)
 	}
 	return err
-}
-
-// cutBack shortens an output, and returns where it has kept the rest, if there was any.
-// An output that did not exist then is moved there whole.
-func cutBack(path string, bytes int64, existed bool) (kept string, err error) {
-	info, err := os.Stat(path)
-	switch {
-	case err != nil:
-		return "", err
-	case info.Size() < bytes:
-		return "", fault.New(fault.Mismatch, "the output %s has %d bytes, and had %d at the checkpoint; put it back, or move it away to begin a new one", path, info.Size(), bytes)
-	case info.Size() == bytes && (existed || bytes == 0):
-		return "", nil
-	}
-	var tail *os.File
-	for n := 1; tail == nil; n++ {
-		kept = fmt.Sprint(path, ".cut-", n)
-		if tail, err = os.OpenFile(kept, os.O_WRONLY|os.O_CREATE|os.O_EXCL, info.Mode().Perm()); err != nil && !errors.Is(err, fs.ErrExist) {
-			return "", err
-		}
-	}
-	defer tail.Close()
-	if !existed {
-		return kept, os.Rename(path, kept)
-	}
-	if err := cmp.Or(copyRange(tail, path, bytes, info.Size()-bytes), tail.Sync(), vfs.Sync(filepath.Dir(path))); err != nil {
-		return "", errors.Join(err, os.Remove(kept))
-	}
-	return kept, cmp.Or(os.Truncate(path, bytes), vfs.Sync(path))
 }

@@ -117,7 +117,7 @@ func (s *Session) sayOnce(text string) {
 }
 
 // copyAhead stages a set before its proof, for a program that removes it as soon as the next is written.
-// Other programs are spared that, as the copy takes memory for a whole interval.
+// It is not done for others, as the copy takes memory for a whole interval.
 func (s *Session) copyAhead(ctx context.Context) error {
 	if c := s.sets.awaitingProof(); s.fleeting && c != nil && !s.copied.is(c) {
 		return s.stage(ctx, c)

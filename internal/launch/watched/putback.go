@@ -97,7 +97,7 @@ func (w *watcher) dropRestored() error {
 
 // awaitLeavers returns once the last launch has gone from this node, and no process here can write to the program's files.
 func (w *watcher) awaitLeavers() error {
-	for began := time.Now(); ; time.Sleep(20 * time.Millisecond) {
+	for began := time.Now(); ; time.Sleep(leaversEvery) {
 		open := openForWriting(ownProcesses(), w.dirs(), func(path string) bool { return w.isRestart(path) || w.isOutput(path) })
 		if open == "" && (time.Since(began) > lingerWait || len(processesOf(w.Run[:strings.LastIndex(w.Run, "-")+1])) == 0) {
 			return nil

@@ -41,7 +41,7 @@ func Serve(ctx context.Context, node string, orders io.Reader, reports io.Writer
 	<-ctx.Done()
 	select {
 	case <-done:
-	case <-time.After(time.Second): // it is in a call that waits for other ranks
+	case <-time.After(closeWait):
 	}
 }
 
@@ -124,7 +124,7 @@ func (w *watcher) begin(g greeting) (err error) {
 		}
 	}
 	if err == nil {
-		w.k, err = client.Open(client.Options{Run: g.Run, Rank: g.Rank, Size: g.Size, Socket: g.Socket, Snapshot: "copy", MaxStall: time.Minute})
+		w.k, err = client.Open(client.Options{Run: g.Run, Rank: g.Rank, Size: g.Size, Socket: g.Socket, Snapshot: "copy", MaxStall: maxStall})
 	}
 	return err
 }

@@ -18,11 +18,6 @@ import (
 	"halyard.example/kedge/reader"
 )
 
-const (
-	knockWait   = time.Second
-	clusterWait = 15 * time.Second
-)
-
 // OpenDurable opens a checkpoint, 0 for the newest. If a cluster is running and
 // that checkpoint is only saved, it is drained first.
 func OpenDurable(ctx context.Context, location string, id uint64, say func(string)) (*reader.Checkpoint, error) {
@@ -70,7 +65,7 @@ func pinUntilDurable(ctx context.Context, leader *operator.Client, id uint64) er
 		} else if answer.Checkpoints[i].State == "durable" {
 			return nil
 		}
-		time.Sleep(200 * time.Millisecond)
+		time.Sleep(listEvery)
 		answer, err = leader.Do(ctx, &pb.Command{Verb: pb.Command_LIST})
 	}
 	return err

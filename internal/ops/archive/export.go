@@ -31,36 +31,36 @@ func Export(ctx context.Context, c *reader.Checkpoint, ranks []int, dir string) 
 		return summary, fault.New(fault.Invalid, "%w; name a new or empty directory", err)
 	}
 	// Making it is exclusive, so two exports cannot share dir.
-	staging := filepath.Join(dir, ".unfinished")
+	unfinished := filepath.Join(dir, ".unfinished")
 	if entries, err := os.ReadDir(dir); err != nil {
 		return summary, err
 	} else if len(entries) > 0 {
 		return summary, fault.New(fault.Invalid, "%s already holds %s, and nothing is overwritten; name a new or empty directory", dir, entries[0].Name())
-	} else if err := os.Mkdir(staging, 0o700); err != nil {
+	} else if err := os.Mkdir(unfinished, 0o700); err != nil {
 		return summary, err
 	}
-	defer os.RemoveAll(staging)
+	defer os.RemoveAll(unfinished)
 
 	var bytes atomic.Int64
 	group, running := errgroup.WithContext(ctx)
 	group.SetLimit(parallel)
 	for _, rank := range ranks {
-		group.Go(func() error { return exportRank(running, c, rank, filepath.Join(staging, rankDir(rank)), &bytes) })
+		group.Go(func() error { return exportRank(running, c, rank, filepath.Join(unfinished, rankDir(rank)), &bytes) })
 	}
 	if err := group.Wait(); err != nil {
 		return summary, err
 	}
 	summary.Bytes = bytes.Load()
-	return summary, publish(ctx, staging, dir, ranks, summary)
+	return summary, publish(ctx, unfinished, dir, ranks, summary)
 }
 
-// publish syncs the ranks' directories, moves them from staging to dir, and then writes the summary.
-func publish(ctx context.Context, staging, dir string, ranks []int, summary Summary) error {
-	if err := syncTree(staging); err != nil {
+// publish syncs the ranks' directories, moves them from unfinished to dir, and then writes the summary.
+func publish(ctx context.Context, unfinished, dir string, ranks []int, summary Summary) error {
+	if err := syncTree(unfinished); err != nil {
 		return err
 	}
 	for _, rank := range ranks {
-		if err := vfs.Rename(filepath.Join(staging, rankDir(rank)), filepath.Join(dir, rankDir(rank))); err != nil {
+		if err := vfs.Rename(filepath.Join(unfinished, rankDir(rank)), filepath.Join(dir, rankDir(rank))); err != nil {
 			return err
 		}
 	}

@@ -72,7 +72,7 @@ func (p Process) overtaken(ctx context.Context) bool {
 
 // open connects as a rank that has no computation to get back to.
 func (p Process) open(job, socket string, rank, size int) (*client.Client, error) {
-	return client.Open(client.Options{Job: job, Run: p.run, Rank: rank, Size: size, Socket: socket, Snapshot: "copy", MaxStall: time.Minute})
+	return client.Open(client.Options{Job: job, Run: p.run, Rank: rank, Size: size, Socket: socket, Snapshot: "copy", MaxStall: maxStall})
 }
 
 // source is a file to be saved under a name, as a file or as a region.

@@ -15,10 +15,10 @@ const (
 	silenceFactor = 4
 )
 
-// watch tells a hung job from one in a long step. From outside, a deadlock in
+// pulse tells a hung job from one in a long step. From outside, a deadlock in
 // MPI looks like work: both spin. So silence alone is given a long time, and
 // silence after a rank has died or been suspended a short one.
-type watch struct {
+type pulse struct {
 	hangAfter time.Duration
 
 	longest time.Duration // silence that the job ended by itself, or was killed for
@@ -35,15 +35,15 @@ type watch struct {
 	excused time.Time // the last time that the store was in use
 }
 
-func (w *watch) start(now time.Time) { w.seen, w.heard, w.died = false, now, time.Time{} }
+func (p *pulse) start(now time.Time) { p.seen, p.heard, p.died = false, now, time.Time{} }
 
-func (w *watch) update(o observation, run *pb.RunStatus) {
+func (p *pulse) update(o observation, run *pb.RunStatus) {
 	now, status := o.now, o.status
-	if o.suspended != w.suspended {
-		w.suspended, w.suspendedAt = o.suspended, now
+	if o.suspended != p.suspended {
+		p.suspended, p.suspendedAt = o.suspended, now
 	}
 	if status == nil || status.Waiting != "" {
-		w.heard = now // ranks may be waiting for the cluster
+		p.heard = now // ranks may be waiting for the cluster
 		return
 	}
 	idleMs, fetched, died := int64(math.MaxInt64), int64(0), false
@@ -55,49 +55,49 @@ func (w *watch) update(o observation, run *pb.RunStatus) {
 		}
 	}
 	// Ranks may be inside a call, waiting for the store.
-	if fetched != w.fetched || status.Drain.GetId() != 0 {
-		w.fetched, w.excused = fetched, now
+	if fetched != p.fetched || status.Drain.GetId() != 0 {
+		p.fetched, p.excused = fetched, now
 	}
 	if run == nil {
 		return
 	}
-	if run.LastId > w.lastID {
-		w.lastID, w.saves = run.LastId, w.saves+1
+	if run.LastId > p.lastID {
+		p.lastID, p.saves = run.LastId, p.saves+1
 	}
 	if !died {
-		w.died = time.Time{}
-	} else if w.died.IsZero() {
-		w.died = now
+		p.died = time.Time{}
+	} else if p.died.IsZero() {
+		p.died = now
 	}
 	// Once every rank has left, what still runs is a script's own business.
 	if idleMs == math.MaxInt64 {
-		w.heard = now
-	} else if called := now.Add(-time.Duration(idleMs) * time.Millisecond); called.After(w.heard) {
-		if w.seen {
-			w.longest = max(w.longest, called.Sub(w.heard))
+		p.heard = now
+	} else if called := now.Add(-time.Duration(idleMs) * time.Millisecond); called.After(p.heard) {
+		if p.seen {
+			p.longest = max(p.longest, called.Sub(p.heard))
 		}
-		w.heard = called
+		p.heard = called
 	}
-	w.seen = true
+	p.seen = true
 }
 
 // hang describes the hang, if there is one.
-func (w *watch) hang(now time.Time, run *pb.RunStatus) string {
-	silence := now.Sub(w.heard)
-	if w.suspended != 0 && min(silence, now.Sub(w.suspendedAt)) > maxSuspended {
-		return fmt.Sprintf("process %d of the job has been stopped by a signal, and the ranks are silent", w.suspended)
+func (p *pulse) hang(now time.Time, run *pb.RunStatus) string {
+	silence := now.Sub(p.heard)
+	if p.suspended != 0 && min(silence, now.Sub(p.suspendedAt)) > maxSuspended {
+		return fmt.Sprintf("process %d of the job has been stopped by a signal, and the ranks are silent", p.suspended)
 	}
-	if !w.died.IsZero() && min(silence, now.Sub(w.died)) > max(minOrphaned, 2*w.longest) {
+	if !p.died.IsZero() && min(silence, now.Sub(p.died)) > max(minOrphaned, 2*p.longest) {
 		return fmt.Sprintf("a rank left without kedge_close, and the other %d have been silent for %v", run.GetConnected(), silence.Round(time.Second))
 	}
-	limit := w.hangAfter
-	if limit == 0 && w.saves >= rhythmSaves {
-		limit = max(minSilence, silenceFactor*w.longest)
+	limit := p.hangAfter
+	if limit == 0 && p.saves >= rhythmSaves {
+		limit = max(minSilence, silenceFactor*p.longest)
 	}
-	if limit == 0 || min(silence, now.Sub(w.excused)) <= limit {
+	if limit == 0 || min(silence, now.Sub(p.excused)) <= limit {
 		return ""
 	}
 	// If this was only a long step, the next launch gets through it.
-	w.longest = max(w.longest, silence)
+	p.longest = max(p.longest, silence)
 	return fmt.Sprintf("no rank has called Kedge for %v (if a step can take that long, set --hang-after)", silence.Round(time.Second))
 }

@@ -1,0 +1,28 @@
+package node_test
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"halyard.example/kedge/internal/launch/local/localtest"
+	"halyard.example/kedge/test/testenv"
+)
+
+// The program holds 300 of its 512 MiB, so a copy of its large set in memory would get it killed.
+func TestAWatchedSetThatDoesNotFitIsNotStaged(t *testing.T) {
+	t.Parallel()
+	const program = `mkfifo held; dd if=/dev/zero of=held bs=300M count=1 & exec 5<held; head -c 1 <&5 >/dev/null
+		head -c 300M /dev/zero >r.1; echo small >r.2
+		until grep -q "the set 1" log; do sleep 0.1; done; kill $!`
+	dir := localtest.Dir(t)
+	cmd := testenv.Command(t, "sh", "-c", `echo $$ >"$0"; "$@" 2>log; echo "exit status $?"; cat log`, cgroup(t, "512M"),
+		localtest.Binary(t), "run", "--store", "store", "--agent", "--dir "+filepath.Join(dir, "node"), "--watch", "r.{step}", "--", "sh", "-ec", program)
+	cmd.Dir = dir
+	said := testenv.Output(t, cmd)
+	assert.Contains(t, said, "exit status 0")
+	assert.Regexp(t, "the set 1 is not saved: .* cgroup .* set KEDGE_STAGING", said)
+	assert.Contains(t, said, "(step 2) is durable")
+	assert.NotContains(t, said, "launch 2")
+}
