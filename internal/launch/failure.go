@@ -34,11 +34,24 @@ func (s *supervisor) blame() {
 		s.end(Result{Outcome: GaveUp, Reason: s.failed.failure})
 	case slices.Contains(s.NoRetry, s.failed.code):
 		s.end(Result{Outcome: GaveUp, Reason: s.failed.failure + ", which --no-retry makes final"})
+	case s.misfit() != "":
+		s.end(Result{Outcome: GaveUp, Reason: "the job may not begin: " + s.misfit()})
 	case s.refused():
 		s.end(refusal(s.run()))
 	default:
 		s.fail(s.failed.failure, true)
 	}
+}
+
+// misfit returns why a node has turned the last launch away, if one has and no run began.
+func (s *supervisor) misfit() string {
+	before := byName(s.before)
+	for name, n := range byName(s.status) {
+		if n.Misfit != nil && s.run() == nil && n.Misfit.Run != before[name].GetMisfit().GetRun() {
+			return n.Misfit.Reason
+		}
+	}
+	return ""
 }
 
 // refused reports whether the run's checkpoints are refused for a reason that a relaunch would not change.

@@ -97,6 +97,21 @@ func TestAJobThatNeverClosesOrRestoresHasNotFinished(t *testing.T) {
 	require.NotContains(t, j.said(), "launch 2")
 }
 
+func TestAnotherJobsStoreIsFinal(t *testing.T) {
+	t.Parallel()
+	c := localtest.Up(t, local.Config{})
+	start(t, run(c, "--ranks 2"), flawedRank("none")).wantExit(0)
+	for reason, j := range map[string]func() *job{
+		"saved with 2 ranks, not 3": func() *job { return start(t, run(c, "--ranks 3"), flawedRank("none")) },
+		"the store holds job":       func() *job { return start(t, run(c, "--ranks 2"), model(t)) },
+	} {
+		j := j()
+		j.wantExit(70)
+		require.Regexp(t, "gave up: .*"+reason, j.said())
+		require.NotContains(t, j.said(), "launch 2:")
+	}
+}
+
 func TestFallingBackKeepsWhatItLeaves(t *testing.T) {
 	t.Parallel()
 	c := localtest.Up(t, local.Config{})
