@@ -25,6 +25,24 @@ sorts the joined list. 25.05 has the same two lines, and differs in how a node f
 not trusted. The layout now trades nodes until the parts are in Slurm's order: n0,n3,n2 and n5,n4. That moves one
 more node's ranks for each later part, at the same time as the spare's fetch. Both versions pass.
 
+## A spare hung MPI in a step of one part
+LAMMPS hung at its start after a spare, on 22.05 with root's daemons and another user. The first guess was the order of the nodes. Plain srun
+with no Kedge, four ranks in a job of five nodes, and `SLURM_PMIX_DIRECT_CONN=false`:
+
+| Nodes | Result |
+|---|---|
+| n0,n1,n2,n3 and n0,n3,n2,n1 | runs |
+| n0,n4,n2,n3, and n0,n2,n3,n4 in blocks | hangs |
+
+So the gap matters, and the order does not. The step's debug log showed n3 sending to n1, which was not in the step. `pmixp_dmdx_get` takes
+a node's number within the step, and `pmixp_info_job_host` looks it up in the job's list. Only addresses that are fetched on demand go that way.
+With direct connections, Open MPI's `pmix_base_async_modex` hung likewise, and both settings did on 25.05.8 too.
+
+The plugin reads the job's list from the step's `SLURM_JOB_NODELIST`, so Kedge sets that to the step's nodes, in Slurm's order. Both versions
+then ran, and LAMMPS resumed on the spare, as another user on 22.05 with no PMIx setting. A step of two parts ran with or without it. The first version
+listed a script's nodes in rank order, which hung in the same way. Fetching on demand in every Slurm test was dropped: one launch with two ranks on each
+node and no gap failed in `MPI_Init`, which was not traced. The two tests that remain have one rank on each node.
+
 ## Open MPI 5
 5.0.11 joins two `-machinefile` options into one name, which it cannot open. With one file, the second program finds no
 nodes. `--default-hostfile` alone placed the ranks rightly, but srun then got no list of nodes, so it would have waited for a dead one.

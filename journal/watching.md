@@ -31,9 +31,23 @@ simultaneous closes of a tiny file can still make a set late.
 A test script that ran `sleep` just after one set and not after the next also made that set late: the count of processes
 had included the `sleep`. That errs on the safe side, and was left.
 
-What remains open to error: a set that for the first time has more files than the last, a file of varying size that is for
+That left open to error: a set that for the first time has more files than the last, a file of varying size that is for
 the first time written in two goes, or a piece under one block in a shared file, each with a stall at just that point.
-The set is saved again when the rest arrives.
+The set is saved again when the rest arrives, but a failure before then would resume the job from part of a set.
+
+## Early saving became a switch
+No observation closes those holes: a program that is stalled before a new file looks just like one that has finished. Three ways
+out were weighed and not built. A write to an output after the set could be a log line about the set. Processor time is also used by a rank
+that spins in MPI. Saving early and having restores prefer the last proven set gains nothing over not saving early, and pushes
+the proven set out of a retention of two. So the default saves proven sets only, and `--watch-regular` is the user's word that sets
+are alike. The manual's two recipes give it. By arithmetic, the default makes a failure cost 1.5 intervals in place of 0.5, and a stop 1 in place of 0.
+
+Waiting for proof would never save a program that removes its last set as soon as the next is written. After the first such loss,
+each set is staged when it is written, and committed when it is proven. That holds the copy for a whole interval, so it is not done for
+other programs. With the new default, the scenarios `watch` and `watch-slots` had no violation in 34 faults each.
+
+A watcher also refuses to stage a set in memory unless a sixteenth of the tightest limit stays free. The agent gives its own buffers back
+under pressure, but nobody can give back a staged file.
 
 ## The length of an output
 The program is not held up, so the length is read after the fact. It is right if no write to the output lies between the
@@ -51,7 +65,7 @@ Each ran on 4 ranks and a spare, as an ordinary user under a Slurm 25.05 that ra
 
 Diagnostics were off in MITgcm. Its range check on the forcing runs at each start, and refused the stock humidity at day 40,
 so that was off too. The rank that stopped exited with 0 and left the others waiting, hence `srun --wait`. Under 22.05 with
-root's daemons, PMIx refused the user's direct connections, and without them MPI hung at start on a spare. That was not traced.
+root's daemons, PMIx refused the user's direct connections, and without them MPI hung at start on a spare; placing-ranks-under-slurm.md has the cause.
 
 ## Cost
 Processor time of agents, watchers and `kedge run`, on a local cluster of four nodes. Each watcher there sees all four nodes' events.

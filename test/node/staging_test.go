@@ -14,7 +14,7 @@ import (
 func TestAWatchedSetThatDoesNotFitIsNotStaged(t *testing.T) {
 	t.Parallel()
 	const program = `mkfifo held; dd if=/dev/zero of=held bs=300M count=1 & exec 5<held; head -c 1 <&5 >/dev/null
-		head -c 300M /dev/zero >r.1; echo small >r.2
+		head -c 300M /dev/zero >r.1; echo small >r.2; echo small >r.3
 		until grep -q "the set 1" log; do sleep 0.1; done; kill $!`
 	dir := localtest.Dir(t)
 	cmd := testenv.Command(t, "sh", "-c", `echo $$ >"$0"; "$@" 2>log; echo "exit status $?"; cat log`, cgroup(t, "512M"),
@@ -23,6 +23,6 @@ func TestAWatchedSetThatDoesNotFitIsNotStaged(t *testing.T) {
 	said := testenv.Output(t, cmd)
 	assert.Contains(t, said, "exit status 0")
 	assert.Regexp(t, "the set 1 is not saved: .* cgroup .* set KEDGE_STAGING", said)
-	assert.Contains(t, said, "(step 2) is durable")
+	assert.Contains(t, said, "(step 3) is durable")
 	assert.NotContains(t, said, "launch 2")
 }
