@@ -46,7 +46,7 @@ Waiting for proof would never save a program that removes its last set as soon a
 each set is staged when it is written, and committed when it is proven. That holds the copy for a whole interval, so it is not done for
 other programs. With the new default, the scenarios `watch` and `watch-slots` had no violation in 34 faults each.
 
-A watcher also refuses to stage a set in memory unless a sixteenth of the tightest limit stays free. The agent gives its own buffers back
+A watcher also refuses to stage a set in memory unless a sixteenth of the tightest limit, or half of what was free, stays free. The agent gives its own buffers back
 under pressure, but nobody can give back a staged file.
 
 ## The length of an output

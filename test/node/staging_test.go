@@ -14,8 +14,8 @@ import (
 func TestAWatchedSetThatDoesNotFitIsNotStaged(t *testing.T) {
 	t.Parallel()
 	const program = `mkfifo held; dd if=/dev/zero of=held bs=300M count=1 & exec 5<held; head -c 1 <&5 >/dev/null
-		head -c 300M /dev/zero >r.1; echo small >r.2; echo small >r.3
-		until grep -q "the set 1" log; do sleep 0.1; done; kill $!`
+		head -c 300M /dev/zero >r.1; echo small >r.2
+		until grep -q "the set 1" log; do sleep 0.1; done; echo small >r.3; kill $!`
 	dir := localtest.Dir(t)
 	cmd := testenv.Command(t, "sh", "-c", `echo $$ >"$0"; "$@" 2>log; echo "exit status $?"; cat log`, cgroup(t, "512M"),
 		localtest.Binary(t), "run", "--store", "store", "--agent", "--dir "+filepath.Join(dir, "node"), "--watch", "r.{step}", "--", "sh", "-ec", program)

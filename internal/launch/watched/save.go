@@ -17,6 +17,7 @@ import (
 
 	"halyard.example/kedge/client"
 	"halyard.example/kedge/internal/base/vfs"
+	"halyard.example/kedge/internal/node/tier"
 )
 
 const (
@@ -98,7 +99,11 @@ func (w *watcher) inspect(o order) (r report, err error) {
 // writing over them, so they count only after another inspection.
 func (w *watcher) stage(wanted []slice) report {
 	w.discard()
-	if err := checkRoom(wanted); err != nil {
+	var bytes int64
+	for _, s := range wanted {
+		bytes += s.Length
+	}
+	if err := tier.CheckStaging(bytes); err != nil {
 		return report{Against: err.Error()}
 	}
 	w.staged = staging{slices: wanted, stamps: make([]stamp, len(wanted))}

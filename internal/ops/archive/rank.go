@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"halyard.example/kedge/internal/base/fault"
 	"halyard.example/kedge/internal/base/rankenv"
 	"halyard.example/kedge/internal/node/snapshot"
+	"halyard.example/kedge/internal/node/tier"
 )
 
 // Process is this command's place among those that a launcher started. Alone, it is 0 of 1.
@@ -94,6 +96,10 @@ func (s source) unchanged() error {
 
 // take hands sources to the agent as one rank's checkpoint.
 func take(k *client.Client, sources []source, step int64, flags client.Flags) error {
+	files := slices.DeleteFunc(slices.Clone(sources), func(s source) bool { return !s.file })
+	if err := tier.CheckStaging(total(files)); err != nil {
+		return err
+	}
 	var mapped [][]byte
 	defer func() {
 		for _, data := range mapped {
