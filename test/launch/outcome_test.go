@@ -103,7 +103,7 @@ func TestAnotherJobsStoreIsFinal(t *testing.T) {
 	start(t, run(c, "--ranks 2"), flawedRank("none")).wantExit(0)
 	for reason, j := range map[string]func() *job{
 		"saved with 2 ranks, not 3": func() *job { return start(t, run(c, "--ranks 3"), flawedRank("none")) },
-		"the store holds job":       func() *job { return start(t, run(c, "--ranks 2"), model(t)) },
+		"the store holds job":       func() *job { return start(t, run(c, "--ranks 2"), words("env KEDGE_JOB=other"), flawedRank("none")) },
 	} {
 		j := j()
 		j.wantExit(70)
