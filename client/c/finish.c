@@ -1,22 +1,22 @@
-/* Brings an open snapshot to its seal: the chunks that are left, and then the guard. */
+/* Completes an open snapshot: the chunks that are left, and then the guard. */
 #include "internal.h"
 
 static const struct range everything = {0, UINT64_MAX}, nothing = {0, 0};
 
-/* Only the rank seals, and only after every read. That proves to the agent that
+/* Only the rank marks a snapshot complete, and only after every read. That proves to the agent that
  * the process it read was this one, and had not exited or called exec. */
-static void seal(kedge_t *k) {
+static void mark_complete(kedge_t *k) {
   if (kdg_is_open(k) && k->snapshot.mode == COW) kdg_unguard(k);
-  if (kdg_is_open(k)) kdg_end_snapshot(k, SEALED);
+  if (kdg_is_open(k)) kdg_end_snapshot(k, COMPLETE);
 }
 
-/* The helper's work while the application runs: one chunk, or else the seal. */
+/* The helper's work while the application runs: one chunk, or else the mark that all is complete. */
 void kdg_drain_step(kedge_t *k) {
   struct snapshot *s = &k->snapshot;
   while (s->next < s->view.table->chunks)
     if (kdg_copy_if_free(k, s->next++, nothing)) return;
   kdg_secure(k, 0, s->view.table->bytes, nothing);
-  seal(k);
+  mark_complete(k);
 }
 
 /* Ends a snapshot that has no agent. Unlike other voids, it leaves cow usable. */
@@ -29,7 +29,7 @@ void kdg_orphan(kedge_t *k) {
 void kdg_finish(kedge_t *k) {
   if (!kdg_is_open(k)) return;
   kdg_secure(k, 0, k->snapshot.view.table->bytes, everything);
-  seal(k);
+  mark_complete(k);
 }
 
 /* Lets the application change or free a region, or all if region is NULL. The
@@ -49,5 +49,5 @@ void kdg_release(kedge_t *k, const struct item *region) {
     if (s->mode == COW) kdg_lift(k, span.offset, span.bytes);
   }
   k->stall += kdg_now() - start;
-  if (kdg_is_open(k) && kdg_is_secure(s, 0, s->view.table->bytes)) seal(k);
+  if (kdg_is_open(k) && kdg_is_secure(s, 0, s->view.table->bytes)) mark_complete(k);
 }

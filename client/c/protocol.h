@@ -80,18 +80,18 @@ struct status_page {
 };
 
 /* Only the rank changes the phase, and it never writes to the buffer once the
- * phase is SEALED or VOID. It holds a flock on the table until it unmaps it, by
+ * phase is COMPLETE or VOID. It holds a flock on the table until it unmaps it, by
  * which the agent knows that a rank that has gone can write no more. */
-enum phase { PENDING, ARMED, SEALED, VOID };
+enum phase { PENDING, ARMED, COMPLETE, VOID };
 
 /* A chunk goes from FREE to DONE through RANK or AGENT + worker. A rank that
- * cannot wait for a worker copies the chunk to that worker's spare, and sets
- * STOLEN + worker; the worker then takes the spare's bytes, not its own. */
+ * cannot wait for a worker copies the chunk to that worker's side buffer, and sets
+ * STOLEN + worker; the worker then takes those bytes, not its own. */
 enum { FREE, DONE, RANK, AGENT = 0x10, STOLEN = 0x20 };
 
 /* A table is a sealed memfd made for one snapshot: this header, its entries, its
  * spans, a 32-bit state for each chunk, and the names. Its last WORKERS chunks
- * are the spares. A probe's table ends after its names, and has no states. */
+ * are the side buffers. A probe's table ends after its names, and has no states. */
 struct table {
   _Atomic uint32_t phase;
   _Atomic uint32_t hint; /* 1 + the chunk that the rank will want next, or 0 */

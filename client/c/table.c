@@ -48,7 +48,7 @@ int kdg_new_table(kedge_t *k, struct snapshot *s, const struct items *files, con
     header.bytes = item->offset + item->bytes;
   }
   header.chunks = (uint32_t)(kdg_up(header.bytes, CHUNK) / CHUNK);
-  /* The rank's own notes lie before the spares, where no region can cover them. */
+  /* The rank's own notes lie before the side buffers, where no region can cover them. */
   uint64_t notes = kdg_up(shared_bytes(&header), ALIGN), end = notes + count * sizeof *s->first_block;
   for (size_t i = 0; i < count; i++) end += blocks_of(&spans[i]);
   size_t bytes = kdg_up(end, kdg_page()) + (size_t)WORKERS * CHUNK;

@@ -12,7 +12,7 @@ static struct {
     REJECTED, /* the one before is looked for if the program asks again */
     OVER,
     FAILED
-  } stage;
+  } phase;
   bool publish, asked;
   bool refused; /* a checkpoint has been, so the run has shown that it starts afresh */
   char current[SCR_MAX_FILENAME]; /* SCR_CURRENT */
@@ -26,7 +26,7 @@ static struct {
 } restart;
 
 static bool fail(void) {
-  restart.stage = FAILED;
+  restart.phase = FAILED;
   return false;
 }
 
@@ -49,10 +49,10 @@ static bool load_newest(void) {
   struct dataset *d = &restart.offered;
   int code = dataset_restore(d);
   if (code < 0 || (code == KEDGE_OK && !dataset_inspect(d, &restart.condition))) return fail();
-  restart.stage = code == KEDGE_NONE ? OVER : restart.condition == OVERWRITTEN ? REJECTED : OFFERED;
+  restart.phase = code == KEDGE_NONE ? OVER : restart.condition == OVERWRITTEN ? REJECTED : OFFERED;
   restart.number = d->number;
   restart_note_newest(d);
-  if (restart.stage != OFFERED) return true;
+  if (restart.phase != OFFERED) return true;
   if (restart.condition == EDITED && !publish_offered()) return fail();
   opened_watch(d);
   return true;
@@ -65,7 +65,7 @@ static bool offer_own_paths(const char *name) {
   snprintf(restart.offered.name, sizeof restart.offered.name, "%s", name);
   restart.offered.where = IN_PLACE;
   restart.condition = INTACT;
-  restart.stage = OFFERED;
+  restart.phase = OFFERED;
   return true;
 }
 
@@ -74,10 +74,10 @@ static bool load_named(const char *name) {
     struct older older;
     if (!older_find((struct wish){.label = name, .max_step = INT64_MAX}, &older)) return fail();
     if (older.id && !(older_go_back(&older) && load_newest())) return fail();
-  } else if (restart.stage == OVER && !load_newest()) {
+  } else if (restart.phase == OVER && !load_newest()) {
     return false;
   }
-  if (restart.stage == OFFERED && !strcmp(name, restart.offered.name)) return true;
+  if (restart.phase == OFFERED && !strcmp(name, restart.offered.name)) return true;
   if (!*restart.newest.name || dropin_may_replace()) return offer_own_paths(name);
   dropin_tell(
       "%s was asked for, but Kedge has no usable checkpoint of that name; `kedge list` shows the others. If you know that "
@@ -103,18 +103,18 @@ static bool load_one_before(void) {
   return older.id && older_may_stand_in(&older) && older_go_back(&older) ? load_newest() : fail();
 }
 
-bool restart_load(void) { return restart.stage == NOT_LOADED ? load_newest() && apply_current() : restart.stage != FAILED; }
+bool restart_load(void) { return restart.phase == NOT_LOADED ? load_newest() && apply_current() : restart.phase != FAILED; }
 
 static bool load_usable(void) {
   restart_load();
-  while (restart.stage == REJECTED) load_one_before();
-  return restart.stage != FAILED && (restart.stage != OFFERED || !restart.publish || publish_offered() || fail());
+  while (restart.phase == REJECTED) load_one_before();
+  return restart.phase != FAILED && (restart.phase != OFFERED || !restart.publish || publish_offered() || fail());
 }
 
 bool restart_offer(const struct dataset **offered) {
   restart.asked = true;
   bool ok = load_usable();
-  *offered = restart.stage == OFFERED ? &restart.offered : NULL;
+  *offered = restart.phase == OFFERED ? &restart.offered : NULL;
   return ok;
 }
 
@@ -139,7 +139,7 @@ static bool own_paths_would_help(const char *missed) {
 bool restart_complete(bool valid, const char *missed) {
   struct dataset *d = &restart.offered;
   if (dropin_everywhere(valid)) {
-    restart.stage = OVER;
+    restart.phase = OVER;
     return true;
   }
   if (d->where == IN_KEDGE && own_paths_would_help(missed) && publish_offered())
@@ -148,18 +148,18 @@ bool restart_complete(bool valid, const char *missed) {
         "Set SCR_GLOBAL_RESTART=1 to do so from the start",
         d->name);
   dropin_tell("the program could not read %s", d->name);
-  restart.stage = REJECTED;
+  restart.phase = REJECTED;
   if (restart.condition != EDITED || !d->held) return false;
   dropin_tell("mend the files that were changed, or delete them to get Kedge's copies");
   return fail();
 }
 
 bool restart_from(const char *name) {
-  if (restart.stage == OVER && !strcmp(name, restart.offered.name) && restart.newest.token == restart.offered.token) return true;
+  if (restart.phase == OVER && !strcmp(name, restart.offered.name) && restart.newest.token == restart.offered.token) return true;
   restart.current_applied = true;
-  if (restart.stage == NOT_LOADED && !load_newest()) return false;
+  if (restart.phase == NOT_LOADED && !load_newest()) return false;
   /* After this call a program may read the files with no further one. */
-  return restart.declared = load_named(name) && restart.stage == OFFERED && (publish_offered() || fail());
+  return restart.declared = load_named(name) && restart.phase == OFFERED && (publish_offered() || fail());
 }
 
 /* Whether a program that completes no restart has read the checkpoint by itself. One that SCR_Init
@@ -171,14 +171,14 @@ static bool has_read_own_paths(void) {
 
 const char *restart_refusal(bool checkpointing) {
   /* Output may come before the restart. */
-  if (!checkpointing && !restart.refused && (restart.stage == NOT_LOADED || restart.stage == OFFERED)) return NULL;
+  if (!checkpointing && !restart.refused && (restart.phase == NOT_LOADED || restart.phase == OFFERED)) return NULL;
   restart_load();
-  if (restart.stage == OVER || dropin_may_replace() || (restart.stage == OFFERED && has_read_own_paths())) {
-    restart.stage = OVER;
+  if (restart.phase == OVER || dropin_may_replace() || (restart.phase == OFFERED && has_read_own_paths())) {
+    restart.phase = OVER;
     return NULL;
   }
   restart.refused = true;
-  if (restart.stage != OFFERED) return "this run failed to restart";
+  if (restart.phase != OFFERED) return "this run failed to restart";
   return "this run has not restarted (a program that opens its restart files by itself needs SCR_GLOBAL_RESTART=1)";
 }
 
@@ -192,7 +192,7 @@ void restart_describe(struct dataset *d) {
 
 bool restart_publish_newest(void) {
   /* If the first release's files differ from those at their own paths, nothing says which are newer. */
-  if (!restart.newest.held || restart.newest.placed || !restart.newest.token || restart.stage == FAILED || restart.stage == REJECTED)
+  if (!restart.newest.held || restart.newest.placed || !restart.newest.token || restart.phase == FAILED || restart.phase == REJECTED)
     return true;
   return dataset_restore(&restart.offered) == KEDGE_OK && dataset_publish(&restart.offered);
 }

@@ -46,7 +46,7 @@ int VELOC_Route_file(const char *original, char *routed);
 /* Does nothing: the agents remove old checkpoints. */
 int VELOC_Cleanup(const char *name);
 
-/* All of the next three in one call, which spares a copy. */
+/* All of the next three in one call, which saves a copy. */
 int VELOC_Checkpoint(const char *name, int version);
 int VELOC_Checkpoint_begin(const char *name, int version);
 int VELOC_Checkpoint_mem(void);
@@ -60,7 +60,7 @@ int VELOC_Checkpoint_finished(void);
 
 /* The newest kept version of name, up to limit unless that is 0. VELOC_FAILURE if there is none. */
 int VELOC_Restart_test(const char *name, int limit);
-/* All of the next three in one call, which spares a copy. An older version rolls the job back to it. */
+/* All of the next three in one call, which saves a copy. An older version rolls the job back to it. */
 int VELOC_Restart(const char *name, int version);
 int VELOC_Restart_begin(const char *name, int version);
 int VELOC_Recover_mem(void);

@@ -83,7 +83,7 @@ func benchCommand(name, short string, nodes, repeats int, measure func(context.C
 	flags.IntVar(&cfg.Regions, "regions", 4, "regions into which a rank's state is divided")
 	flags.Var((*units.Size)(&cfg.ShardBytes), "size", "the mean state of a rank")
 	flags.StringVar(&cfg.Mode, "mode", "auto", "auto, cow, deferred or copy")
-	flags.IntVar(&cfg.SpareCores, "spare-cores", -1, "pin each node to a core for each rank and this many more; -1 pins nothing")
+	flags.IntVar(&cfg.FreeCores, "spare-cores", -1, "pin each node to a core for each rank and this many more; -1 pins nothing")
 	flags.BoolVar(&cfg.Diskless, "diskless", false, "keep checkpoints in memory and in the store only")
 	flags.Var((*units.Size)(&cfg.Memory), "memory", "each agent's memory cap (default: 4 times its node's state, or 12 if diskless)")
 	flags.Var((*units.Rate)(&cfg.StoreRate), "store-rate", "the store's bandwidth (default: in proportion to the state)")

@@ -22,7 +22,7 @@ func TestCleanMendsTheStoreBeforeItsCopyIsTheLast(t *testing.T) {
 }
 
 // Dropped files are kept for a minute to be written over, and an allocation may end sooner.
-func TestCleanLeavesNoSpareFiles(t *testing.T) {
+func TestCleanLeavesNoReusableFiles(t *testing.T) {
 	s := up(t, local.Config{})
 	s.runTo(10)
 	s.runTo(20)

@@ -75,9 +75,9 @@ func (l *Layout) Stream(src Source, refs []Ref, workers int, visit func(Ref, Unp
 	})
 	group, failed := errgroup.WithContext(context.Background())
 	group.SetLimit(workers)
-	spare := make(chan []byte, workers+1)
-	for range cap(spare) {
-		spare <- nil
+	buffers := make(chan []byte, workers+1)
+	for range cap(buffers) {
+		buffers <- nil
 	}
 	read := func(run []Ref, bytes int64) error {
 		r, err := src(l.Places[run[0]].Offset, bytes)
@@ -90,13 +90,13 @@ func (l *Layout) Stream(src Source, refs []Ref, workers int, visit func(Ref, Unp
 				break
 			}
 			length := int(l.Places[ref].Length)
-			stored := slices.Grow((<-spare)[:0], length)[:length]
+			stored := slices.Grow((<-buffers)[:0], length)[:length]
 			short := fill(r, stored)
 			if short != nil && !errors.Is(short, ErrCorrupt) {
 				return short
 			}
 			group.Go(func() error {
-				defer func() { spare <- stored }()
+				defer func() { buffers <- stored }()
 				return visit(ref, func(dst []byte) error {
 					if short != nil {
 						return short

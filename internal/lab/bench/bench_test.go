@@ -14,7 +14,7 @@ import (
 )
 
 func tiny() bench.Config {
-	return bench.Config{Nodes: 4, RanksPerNode: 2, Regions: 4, ShardBytes: 256 << 10, Mode: "auto", SpareCores: -1,
+	return bench.Config{Nodes: 4, RanksPerNode: 2, Regions: 4, ShardBytes: 256 << 10, Mode: "auto", FreeCores: -1,
 		Step: 100 * time.Millisecond, Repeats: 1, Seed: 1, Schedule: bench.Schedule{Intervals: 10, Failures: 1, Baseline: true}}
 }
 

@@ -43,7 +43,7 @@ type Config struct {
 	ShardBytes   int64         `json:"shard_bytes"` // the mean
 	Regions      int           `json:"regions"`     // of each rank
 	Mode         string        `json:"mode"`
-	SpareCores   int           `json:"spare_cores"` // negative: nothing is pinned
+	FreeCores    int           `json:"spare_cores"` // negative: nothing is pinned
 	Diskless     bool          `json:"diskless"`
 	Memory       int64         `json:"memory_bytes"`
 	StoreRate    int64         `json:"store_bytes_per_s"`
@@ -113,7 +113,7 @@ type bench struct {
 // run gives measure a running cluster, and reports what it measured.
 func run(ctx context.Context, name string, cfg Config, shape func(*local.Config), measure func(*bench, context.Context) error) (*Report, error) {
 	b := &bench{Config: cfg, report: newReport(name, cfg), passes: 1}
-	if wanted := cfg.ranks() + cfg.Nodes*max(0, cfg.SpareCores); wanted > runtime.NumCPU() {
+	if wanted := cfg.ranks() + cfg.Nodes*max(0, cfg.FreeCores); wanted > runtime.NumCPU() {
 		b.report.note("this wants %d cores and has %d, so the times include waits for a core", wanted, runtime.NumCPU())
 	}
 	pin, err := cfg.pinning()
@@ -142,17 +142,17 @@ func run(ctx context.Context, name string, cfg Config, shape func(*local.Config)
 	})
 }
 
-// pinning gives each node a core for each rank, and the spare ones. Nodes share
+// pinning gives each node a core for each rank, and the free ones. Nodes share
 // cores if the machine has too few.
 func (cfg *Config) pinning() (func(*local.Node), error) {
-	if cfg.SpareCores < 0 {
+	if cfg.FreeCores < 0 {
 		return func(*local.Node) {}, nil
 	}
 	cores, err := affinity.Of(os.Getpid())
 	if err != nil {
 		return nil, err
 	}
-	each := min(runtime.NumCPU(), cfg.RanksPerNode+cfg.SpareCores)
+	each := min(runtime.NumCPU(), cfg.RanksPerNode+cfg.FreeCores)
 	return func(node *local.Node) {
 		var own affinity.Cores
 		for i := range each {

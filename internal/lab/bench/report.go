@@ -115,11 +115,11 @@ func (r *Report) Write(out io.Writer, asJSON bool) error {
 	cfg := r.Config
 	fmt.Fprintf(out, "kedge bench %s: %d nodes in %d racks, %d ranks of %v, mode %s, store at %v\n",
 		r.Benchmark, cfg.Nodes, cfg.Racks, cfg.ranks(), units.Size(cfg.ShardBytes), cfg.Mode, units.Rate(cfg.StoreRate))
-	spare := "not pinned"
-	if cfg.SpareCores >= 0 {
-		spare = fmt.Sprint(cfg.SpareCores, " spare a node")
+	pinning := "not pinned"
+	if cfg.FreeCores >= 0 {
+		pinning = fmt.Sprint(cfg.FreeCores, " spare a node")
 	}
-	fmt.Fprintf(out, "%d cores (%s), load %s, root %t, diskless %t, memory cap %v\n\n", r.Cores, spare, r.Load, r.Root, cfg.Diskless, units.Size(cfg.Memory))
+	fmt.Fprintf(out, "%d cores (%s), load %s, root %t, diskless %t, memory cap %v\n\n", r.Cores, pinning, r.Load, r.Root, cfg.Diskless, units.Size(cfg.Memory))
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\tmedian\tmin\tmax\tsamples")
 	for _, f := range r.Figures {

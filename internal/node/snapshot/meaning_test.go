@@ -139,7 +139,7 @@ func TestASavedRegionIsNotDroppedInSilence(t *testing.T) {
 	_, err = c.Restore()
 	requireError(t, err, client.ErrMismatch, `no region "W" for rank 0; protect a new region after the restore. It has these, which are not protected: "w"`)
 
-	// The second stage need not fill u again.
+	// The second phase need not fill u again.
 	require.NoError(t, c.Unprotect("W"))
 	require.NoError(t, c.Unprotect("u"))
 	_, err = c.Restore()

@@ -54,7 +54,7 @@ func Dial(path string) (conn net.Conn, err error) {
 
 // withShortPath gives use a name for path that fits in a sockaddr_un.
 func withShortPath(path string, use func(short string) error) error {
-	// systemd-tmpfiles spares a socket that /proc/net/unix lists by its own path.
+	// systemd-tmpfiles keeps a socket that /proc/net/unix lists by its own path.
 	if len(path) < len(unix.RawSockaddrUnix{}.Path) && filepath.IsAbs(path) {
 		return use(path)
 	}

@@ -28,7 +28,7 @@ static bool starting_mpi;
 static char local_dir[PATH_MAX];
 static const char *store_dir;
 static double store_rate;
-/* The node's spare cores, or all of its cores if none is spare. */
+/* The node's free cores, or all of its cores if none is free. */
 static cpu_set_t helper_cores;
 /* When the store will have served all that it has been asked for. Every rank maps the same word. */
 static _Atomic long long *store_free_ns;
@@ -96,7 +96,7 @@ int MPI_Comm_split_type(MPI_Comm comm, int type, int key, MPI_Info info, MPI_Com
   return MPI_Comm_split(comm, node(), key, result);
 }
 
-/* Kedge's agent finds the spare cores by itself. The other libraries' threads are put there. */
+/* Kedge's agent finds the free cores by itself. The other libraries' threads are put there. */
 int pthread_create(pthread_t *thread, const pthread_attr_t *attributes, void *(*start)(void *), void *argument) {
   int error = NEXT(pthread_create)(thread, attributes, start, argument);
   if (!error && !starting_mpi && !getenv("KEDGE_SOCKET")) pthread_setaffinity_np(*thread, sizeof helper_cores, &helper_cores);
