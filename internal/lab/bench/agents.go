@@ -28,6 +28,9 @@ func (b *bench) noteMemory() {
 	}
 }
 
+// overheadEvery is short next to a save, during which the peak comes.
+const overheadEvery = 50 * time.Millisecond
+
 // watchOverhead samples the agents' memory besides their buffers, which are their only
 // shared memory. The kernel keeps a peak only of the sum, and buffers can shrink.
 func (b *bench) watchOverhead(ctx context.Context) (stop func()) {
@@ -35,7 +38,7 @@ func (b *bench) watchOverhead(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
 	watcher.Go(func() {
-		for awake := true; awake; awake = rpc.Sleep(ctx, 50*time.Millisecond) {
+		for awake := true; awake; awake = rpc.Sleep(ctx, overheadEvery) {
 			for _, agent := range agents {
 				status, _ := agent.NewStatus()
 				b.peakOverhead = max(b.peakOverhead, status.RssAnon+status.RssFile+status.VmPTE)

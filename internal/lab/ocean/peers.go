@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	meetTimeout = time.Minute
+	// meetTimeout is how long a rank waits for its neighbours to start, and it tries them every redialEvery.
+	meetTimeout, redialEvery = time.Minute, 5 * time.Millisecond
 	// maxMessage is one row of the widest grid.
 	maxMessage = 8 * maxSide
 )
@@ -125,7 +126,7 @@ func call(ctx context.Context, book addressBook, rank int, hello greeting) (*lin
 		select {
 		case <-ctx.Done():
 			return nil, notMet(int(hello.Rank), err)
-		case <-time.After(5 * time.Millisecond):
+		case <-time.After(redialEvery):
 		}
 	}
 }

@@ -15,9 +15,6 @@ import (
 	"halyard.example/kedge/internal/base/tick"
 )
 
-// socketCheck is well within the 5 s for which a rank waits for a socket to appear.
-const socketCheck = 2 * time.Second
-
 // Config says where and how to serve.
 type Config struct {
 	Store      string       // the job's, as the user gave it
@@ -77,7 +74,7 @@ func (s *server) accept(ctx context.Context, listener *socket) {
 		}
 		if err != nil {
 			s.log.Warn("cannot accept a rank", "error", err)
-			time.Sleep(100 * time.Millisecond) // for descriptors to come free
+			time.Sleep(acceptPause)
 			continue
 		}
 		s.tasks.Go(func() { s.converse(ctx, conn) })

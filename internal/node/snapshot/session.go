@@ -13,17 +13,6 @@ import (
 	"halyard.example/kedge/internal/base/fault"
 )
 
-const (
-	// helloTimeout drops a connection that never says which rank it is.
-	helloTimeout = time.Minute
-	// heartbeat is well within the 30 s of silence after which a rank gives its agent up.
-	heartbeat = time.Second
-	// A wait of no time is a poll, which should still get the host's answer.
-	leastWait = time.Millisecond
-	// captureGrace is the longest that a checkpoint call waits for the last one's end to be noticed.
-	captureGrace = 20 * time.Millisecond
-)
-
 // session is one rank's connection. One goroutine answers its requests in order.
 type session struct {
 	*server
@@ -143,7 +132,7 @@ func (s *session) run() {
 	s.strand(s.page.ticket.redeem())
 	s.sweepSoon()
 	if !clean {
-		time.AfterFunc(time.Second, s.sweepSoon) // a dying process drops its locks one by one
+		time.AfterFunc(unlockLag, s.sweepSoon)
 	}
 }
 

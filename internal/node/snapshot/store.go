@@ -6,7 +6,6 @@ import (
 	"os"
 	"strings"
 	"sync"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -14,8 +13,6 @@ import (
 	"halyard.example/kedge/internal/base/rankenv"
 	"halyard.example/kedge/internal/store"
 )
-
-const locateTimeout = 10 * time.Second
 
 // ownStore keeps another job's ranks from reading or overwriting this job's checkpoints.
 type ownStore struct {

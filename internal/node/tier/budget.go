@@ -21,14 +21,9 @@ const (
 	// up. Below leanFloor bytes in all, it holds any number.
 	leanDepth = 3
 	leanFloor = 256 << 20
-	// surplusLife is how long a lean pool keeps extra buffers if no checkpoints come to show that they are needless.
-	surplusLife = 10 * time.Minute
 
-	// measureLife keeps a dense node from reading several files for each of its buffers.
-	measureLife = 100 * time.Millisecond
 	// rankAppetite is the bytes a second at which a rank can touch new memory.
-	rankAppetite          = 2e9
-	leastWatch, mostWatch = 10 * time.Millisecond, tick.Chores
+	rankAppetite = 2e9
 )
 
 // LeanBytes is what a lean pool keeps to, for ranks that protect state bytes.

@@ -21,11 +21,6 @@ const (
 	homePrefix  = "store-"
 	bundlesName = "bundles"
 	recordsName = "records"
-
-	// lockPatience outlasts the look that a cleaner or another job's agent takes at a home.
-	lockPatience = time.Second
-	// touchInterval keeps files young for the cleaners that know nothing of locks.
-	touchInterval = time.Hour
 )
 
 func lockDir(dir string, how int) (*os.File, error) {

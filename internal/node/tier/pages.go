@@ -18,9 +18,6 @@ const (
 	// core of the machine, which on a busy one takes longer than a huge page does.
 	pieceBytes   = 8 * hugePage
 	touchWorkers = 8
-	// mappingLull is how long allocation waits after a slab was mapped, for the next. Each mmap
-	// would queue behind the allocations in progress, and hold up the whole pool meanwhile.
-	mappingLull = 10 * time.Millisecond
 )
 
 // touching is the allocation of a slab's pages, which goes on in the background.

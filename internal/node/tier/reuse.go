@@ -7,12 +7,8 @@ import (
 	"time"
 )
 
-const (
-	// maxReusables is two checkpoints of three copies: the end of a drain frees two at once.
-	maxReusables = 6
-	// reusableLife is how long reusable files are kept on a node with no ranks. It outlasts a relaunch.
-	reusableLife = time.Minute
-)
+// maxReusables is two checkpoints of three copies: the end of a drain frees two at once.
+const maxReusables = 6
 
 // reusable is a file whose contents nobody needs. Overwriting it takes the disk about
 // half as long as deleting it and writing a new one. Its name ends in .part, and

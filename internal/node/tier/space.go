@@ -11,13 +11,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// dispensableName lists the bundles of a home that no restore needs, as its leader last said.
-	// A store that cannot be found proves nothing: it may be unmounted, or have been moved.
-	dispensableName = "dispensable"
-	// surveyLife is how long what is known of other stores' homes is believed.
-	surveyLife = time.Minute
-)
+// dispensableName lists the bundles of a home that no restore needs, as its leader last said.
+// A store that cannot be found proves nothing: it may be unmounted, or have been moved.
+const dispensableName = "dispensable"
 
 // space is what a Disk knows of its file system.
 type space struct {

@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"time"
 
 	"halyard.example/kedge/internal/base/mtls"
 	"halyard.example/kedge/internal/format/bundle"
@@ -21,14 +20,7 @@ import (
 )
 
 const (
-	version = 2
-	// stallTimeout ends a request in which no byte moves.
-	stallTimeout = 3 * time.Second
-	// pushPatience ends a push in which nothing moves. On a congested network one connection
-	// often stalls while TCP backs off, and to start again would add to the congestion.
-	pushPatience = 5 * stallTimeout
-	// beatInterval is how often a peer that is working on a reply says so.
-	beatInterval = stallTimeout / 4
+	version      = 2
 	maxTextBytes = 4 << 10
 )
 

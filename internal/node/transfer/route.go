@@ -12,13 +12,6 @@ import (
 // node can reach. The last is the peer's name in the handshake: a private address may lead to another agent.
 const separator = ","
 
-const (
-	// routeGrace is how long a request waits for a faster network, once a slower one has answered.
-	routeGrace = 250 * time.Millisecond
-	// routeLife is how long a slower network is used before the faster ones are tried again.
-	routeLife = time.Minute
-)
-
 // Join makes one address of several, the best first.
 func Join(addresses []string) string { return strings.Join(addresses, separator) }
 

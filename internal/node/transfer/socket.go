@@ -11,11 +11,7 @@ import (
 	"halyard.example/kedge/internal/base/mtls"
 )
 
-const (
-	batchBytes = mtls.RecordBytes
-	// batchWait is how long a read waits for a batch, before it takes the link for slow.
-	batchWait = 100 * time.Millisecond
-)
+const batchBytes = mtls.RecordBytes
 
 // timed is a socket that fails a read or write which makes no progress.
 type timed struct {

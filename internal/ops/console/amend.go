@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"halyard.example/kedge/internal/base/creds"
 	"halyard.example/kedge/internal/base/fault"
@@ -21,7 +20,7 @@ func (c *Console) amend(ctx context.Context, command *pb.Command) (*pb.Answer, e
 	defer cancel()
 	for ended := c.ended; ; ended = false {
 		visitor := epoch.NewVisitor(c.client.Store())
-		glance, stop := context.WithTimeout(ctx, time.Second)
+		glance, stop := context.WithTimeout(ctx, glanceTimeout)
 		vacant, _ := visitor.Look(glance) // a leader can be reached while the store is down
 		stop()
 		if ended {

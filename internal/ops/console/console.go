@@ -22,17 +22,6 @@ import (
 	"halyard.example/kedge/internal/store"
 )
 
-const (
-	// An election, or a lease that lapses and a new epoch, takes up to about 8 s,
-	// and longer in a large cluster, whose lease is longer.
-	patienceBase    = 9 * time.Second
-	patiencePerNode = 6 * time.Millisecond
-	// patienceUnused is for a store with no lease to wait out: its first agent claims it at once.
-	patienceUnused = 2 * time.Second
-	// noticeTimeout, added to dashboard.LookTimeout, stays under Prometheus's 10 s for a scrape.
-	noticeTimeout = 3 * time.Second
-)
-
 // Options are what every command takes.
 type Options struct {
 	Store string
@@ -61,7 +50,7 @@ func Open(ctx context.Context, o Options) (*Console, error) {
 		return nil, err
 	}
 	c := &Console{Options: o, client: client}
-	glance, cancel := context.WithTimeout(ctx, time.Second)
+	glance, cancel := context.WithTimeout(ctx, glanceTimeout)
 	defer cancel()
 	client.Patience = c.patience(glance)
 	if c.ended = agentsEnded(glance, client.Store()); c.ended {
@@ -131,7 +120,7 @@ func (c *Console) lookAtJob(ctx context.Context) (*pb.Status, error) {
 }
 
 func (c *Console) storeFree(ctx context.Context) *int64 {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	ctx, cancel := context.WithTimeout(ctx, glanceTimeout)
 	defer cancel()
 	if free, known := store.Free(ctx, c.client.Store()); known {
 		return &free

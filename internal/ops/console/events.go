@@ -14,9 +14,6 @@ import (
 	"halyard.example/kedge/internal/ops/plainjson"
 )
 
-// Each look costs the leader a status of every node, so a large cluster is asked less often.
-const followEvery, followPerNode = time.Second, time.Millisecond
-
 // cursor is the last event printed. Events are in the commit log, so every
 // leader of an epoch gives an event the same serial.
 type cursor struct{ epoch, serial uint64 }

@@ -15,13 +15,6 @@ import (
 	"halyard.example/kedge/internal/ops/health"
 )
 
-const (
-	redrawEvery = 500 * time.Millisecond
-	// A log's lines start this far apart, and thin out to one a minute.
-	firstLineAfter = 2 * time.Second
-	lineAtLeast    = time.Minute
-)
-
 // progress is how far some work has come. With no total, only its name is known.
 type progress struct {
 	what        string

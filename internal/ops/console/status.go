@@ -16,12 +16,7 @@ import (
 	"halyard.example/kedge/internal/ops/plainjson"
 )
 
-const (
-	clearScreen = "\x1b[H\x1b[2J"
-	watchEvery  = 2 * time.Second
-	// watchLogEvery spares a batch log.
-	watchLogEvery = time.Minute
-)
+const clearScreen = "\x1b[H\x1b[2J"
 
 // Status prints the state of the job on one screen, or with nodes a line for each node.
 func (c *Console) Status(ctx context.Context, nodes bool) error {

@@ -23,6 +23,9 @@ import (
 // LookTimeout lets a scrape report a missing leader within Prometheus's default of 10 s.
 const LookTimeout = 5 * time.Second
 
+// These keep a silent client from holding a connection for ever.
+const headerTimeout, idleTimeout = 10 * time.Second, time.Minute
+
 const policy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; base-uri 'none'; frame-ancestors 'none'"
 
 //go:embed page
@@ -33,7 +36,7 @@ type Look func(context.Context) (*pb.Status, error)
 
 // Serve answers on listener until ctx ends.
 func Serve(ctx context.Context, listener net.Listener, token string, look Look) error {
-	server := &http.Server{Handler: handler(token, look), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute}
+	server := &http.Server{Handler: handler(token, look), ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err

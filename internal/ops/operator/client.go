@@ -25,6 +25,7 @@ import (
 )
 
 const (
+	// retryEvery is the pause between tries to reach a leader: too short for a person to notice.
 	retryEvery = 100 * time.Millisecond
 	// lookTimeout bounds a look at the store, so that a leader that is already
 	// known is still reached during an outage.

@@ -1,0 +1,24 @@
+package transfer
+
+import "time"
+
+// Telling a dead peer from a slow one.
+const (
+	// stallTimeout ends a request in which no byte moves.
+	stallTimeout = 3 * time.Second
+	// pushPatience ends a push in which nothing moves. On a congested network one connection
+	// often stalls while TCP backs off, and to start again would add to the congestion.
+	pushPatience = 5 * stallTimeout
+	// beatInterval is how often a peer that is working on a reply says so.
+	beatInterval = stallTimeout / 4
+	// batchWait is how long a read waits for a batch, before it takes the link for slow.
+	batchWait = 100 * time.Millisecond
+)
+
+// Choosing among a peer's networks.
+const (
+	// routeGrace is how long a request waits for a faster network, once a slower one has answered.
+	routeGrace = 250 * time.Millisecond
+	// routeLife is how long a slower network is used before the faster ones are tried again.
+	routeLife = time.Minute
+)
