@@ -28,7 +28,7 @@ with kedge.Client("job") as k:
     path.write_text("kept\ncut\n")
     k.restore()
 `
-	testenv.Need(t, "libopenmpi-dev", "gfortran", "python3")
+	testenv.Need(t, "libopenmpi-dev", "gfortran", "python3-numpy")
 	for name, program := range map[string][]string{
 		"Fortran": {testenv.Compile(t, "mpifort", testdata("output.f90"), "-lkedge_fortran")},
 		"Python":  append(testenv.Python(t), "-c", python),
