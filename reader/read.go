@@ -141,7 +141,7 @@ func (s *shard) scan(start, length int64, visit func(at int64, data []byte) erro
 	for chunk := start / bundle.ChunkBytes; chunk*bundle.ChunkBytes < start+length; chunk++ {
 		refs = append(refs, bundle.Ref{Rank: s.Rank, Chunk: uint32(chunk)})
 	}
-	var refused error // visit's own error is no fault of the store's
+	var refused error // visit's own error says nothing about the store
 	var once sync.Once
 	err := s.layout.Stream(s.source, refs, min(8, runtime.GOMAXPROCS(0)), func(ref bundle.Ref, unpack bundle.Unpack) error {
 		buffer := chunks.Get().(*[bundle.ChunkBytes]byte)

@@ -4,7 +4,7 @@
 #include <poll.h>
 #include <sys/socket.h>
 
-/* A working agent speaks every second. */
+/* A working agent speaks every second: see heartbeat in internal/node/snapshot. */
 enum { SILENT_SECONDS = 30 };
 
 void kdg_disconnect(kedge_t *k) {
@@ -61,7 +61,7 @@ int kdg_await(kedge_t *k, struct message *m, int *fd, int64_t deadline) {
       return kdg_fail(k, KEDGE_ENOAGENT, "the agent at %s has been silent for %d s; check that it is not frozen", k->socket, SILENT_SECONDS);
     struct timespec nap = {0, (long)kdg_min((uint64_t)(deadline - start), SECOND / 2)};
     ppoll(&(struct pollfd){k->link, POLLIN, 0}, 1, &nap, NULL);
-    /* Time for which this process was stopped too is not the agent's fault. */
+    /* Time for which this process was stopped too does not count against the agent. */
     silence += (int64_t)kdg_min((uint64_t)(kdg_now() - start), SECOND);
   }
 }

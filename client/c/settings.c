@@ -48,7 +48,7 @@ void kedge_new_run(char run[KEDGE_RUN_BYTES]) {
   memset(run, 0, KEDGE_RUN_BYTES);
   if (!kdg_env("KEDGE_RUN")) random_run(run);
   else if (kdg_is_name(kdg_env("KEDGE_RUN"), MAX_NAME)) strcpy(run, kdg_env("KEDGE_RUN"));
-  /* Otherwise it stays empty, and kedge_open finds the fault in the variable. */
+  /* Otherwise it stays empty, and kedge_open reports what is wrong with the variable. */
 }
 
 /* Two launches must never share an ID, so each source has to be this launch's own. */

@@ -1,5 +1,5 @@
 // Package health works out from a leader's status whether a run is safe, what a
-// fault would cost, and which nodes are at fault. The terminal, the dashboard
+// fault would cost, and which nodes are to blame. The terminal, the dashboard
 // and the metrics all show its one Summary.
 package health
 

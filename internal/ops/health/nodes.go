@@ -15,7 +15,7 @@ const (
 	fullDisk       = 0.95
 )
 
-// blameless skips name the node that noticed, while the fault lies elsewhere.
+// blameless skips name the node that noticed, while the cause lies elsewhere.
 var blameless = []string{"partner", "store", "unrestored", "replaced", "layout"}
 
 // Tier is the use of memory or disk on the nodes that are up.
