@@ -38,7 +38,7 @@ type grounds struct {
 	// For dropping copies and records.
 	local                                         map[uint64]bool // of saved checkpoints; nil while nothing is dropped
 	bundles                                       int             // of those
-	inDoubt, anyRun                               bool
+	behind, inDoubt, anyRun, runConfirmed         bool
 	released                                      uint64
 	missingPins, strayRuns, vanishedRuns, damaged int
 }
@@ -47,7 +47,7 @@ func (c *Coordinator) findGrounds() grounds {
 	g := grounds{
 		active: c.cat.Active, placed: c.placed, endedRuns: append([]string(nil), c.cat.EndedRuns...),
 		storedNotices: len(c.cat.Stored.Gaps) + len(c.cat.Stored.PinnedCalls), unstoredNotices: c.cat.Unstored.Len(), noticesDue: !c.cat.Unwitnessed || c.askingNodes,
-		inDoubt: c.inDoubt, anyRun: c.cat.Run != nil, released: c.cat.Released, missingPins: len(c.missingPins), vanishedRuns: c.vanished, damaged: len(c.damaged),
+		behind: c.behind, inDoubt: c.inDoubt, anyRun: c.cat.Run != nil, runConfirmed: c.runConfirmed(), released: c.cat.Released, missingPins: len(c.missingPins), vanishedRuns: c.vanished, damaged: len(c.damaged),
 	}
 	g.dirs = map[string]bool{}
 	for _, k := range c.cat.Checkpoints {

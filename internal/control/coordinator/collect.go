@@ -109,7 +109,7 @@ func (c *Coordinator) garbage(h *pb.Holding) bool {
 		return h.Seq <= run.SettledSeq || c.cat.Outcome(h.Seq) != nil
 	}
 	if c.cat.Ended(h.Run) {
-		return true
+		return c.runConfirmed() // until then, a later epoch may be saving the very run that this one has ended
 	}
 	// Until a run has begun, a late node may yet bring a record that names the copy.
 	if c.cat.Run == nil && c.cat.Released == 0 || c.reported[h.Run] {

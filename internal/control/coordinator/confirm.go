@@ -23,6 +23,9 @@ type confirmation struct {
 // needConfirmation asks for everything logged so far to be confirmed.
 func (c *Coordinator) needConfirmation() { c.wanted = c.cat.Version }
 
+// runConfirmed reports whether the newest run began while this epoch stood.
+func (c *Coordinator) runConfirmed() bool { return c.cat.Run.GetVersion() <= c.confirmed }
+
 func (c *Coordinator) token(version uint64) uint64 { return c.config.Nonce + version }
 
 func (c *Coordinator) stepConfirm() {

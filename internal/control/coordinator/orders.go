@@ -42,7 +42,7 @@ func (c *Coordinator) shareOrders() *sharedOrders {
 		s.down.Fence = c.cat.Next.Run
 	}
 	if run := c.cat.Running(); run != nil {
-		if s.run, s.down.Lineage = c.shareRun(run); run.Version > c.confirmed {
+		if s.run, s.down.Lineage = c.shareRun(run); !c.runConfirmed() {
 			s.run = nil
 		}
 	}
@@ -166,7 +166,8 @@ func (c *Coordinator) recordOrders(n *node, down *pb.Down) {
 		return
 	}
 	for _, k := range c.cat.Checkpoints {
-		wanted := k.Saved && c.local[k.Record.Id] || !k.Saved && k.Version <= c.confirmed
+		stays := c.local[k.Record.Id] || c.local == nil && catalog.EpochOf(k.Record.Id) == c.cat.Epoch() // retention has not begun
+		wanted := k.Saved && stays || !k.Saved && k.Version <= c.confirmed
 		if wanted && !k.Lone && !slices.Contains(n.up.Records, k.Record.Id) {
 			down.Keep = append(down.Keep, k.Record)
 		}

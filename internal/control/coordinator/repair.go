@@ -25,10 +25,16 @@ func (c *Coordinator) stepRepair() {
 	if c.restoring() || c.since(c.started) < c.reconnectTime() || c.since(c.lastLoss) < c.reconnectTime() {
 		return
 	}
+	newest := true
 	for _, k := range slices.Backward(c.cat.Checkpoints) {
 		if !k.Saved || !c.local[k.Record.Id] || c.lost(k) {
 			continue
 		}
+		// An open checkpoint needs the same links, and is about to push the older ones out.
+		if !newest && len(c.attempts) > 0 && !c.cat.Pinned(k.Record.Id) {
+			continue
+		}
+		newest = false
 		for _, position := range c.healthOf(k).short {
 			b := k.Record.Bundles[position]
 			if busy[b.Id] {
