@@ -56,8 +56,25 @@ time spread perfectly would be 222.
 - Cores were balanced over all time. After a pack they differed by 14 ms, so the next slices all went to one core.
 - With short slices, hashing took cores from ranks that were still copying, and the pause grew by a quarter or more.
 - Refilling the store's socket on shared ticks gained a quarter (136 to 104, in a noise of 50), and nothing once the stand-in had beats of its own. Removed.
+- Keeping two coders off one core, and balancing over 3 ms, gained nothing on 32 cores: 104 and 97, and 104 and 99, against 115 and 99.
 - A rank could lend its core, or the agent run several threads on each. Neither was built: the first lengthens the pause, and at 80 MB
   the cost is within a tenth of the even share already.
+
+## Other set-ups
+`bench costs`, a memory-bound MPI job of 8 x 122 MiB on 4 nodes that fill one 8-core VM. Single runs, in ms; SCR's cost is its pause. The diskless
+rows are from before the last three fixes.
+
+| | Pause + slowdown | 3e4d1b8's | Restore | After a lost node |
+|---|---|---|---|---|
+| Diskless, with the drain | 197 | 1,189 | 55 | 135 |
+| Diskless, no drain | 176 | 625 | 56 | 128 |
+| The same, `--wire plain`, on a second VM | 62 | | 44 | 90 |
+| SCR XOR on huge pages, on the first; on plain tmpfs, on the second | 149; 334 | | 65; 49 | 290; 343 |
+| SCR partner on huge pages, on the second | 145 | | 50 | 225 |
+| With a disk: `cow`; `deferred` | 599; 526 | 1,212; 1,188 | 65; 80 | 187; 395 |
+| With a disk and a free core, 6 ranks on 2 nodes: `copy`; `cow` | 148; 219 | 314; 204 | 62; 55 | 206; 261 |
+
+The restore's passes were left as they were. With a disk, a lost node's shards now come from the partner's disk, not its memory.
 
 ## What is left
 32 cores, 4 nodes, 31 ranks x 10 MB, a checkpoint every 10 s, on a busy host without AVX-512: **1.2% at 20 ms steps and 1.4% at 1 ms,
