@@ -57,7 +57,7 @@ plant pins-left-behind stranded-pins internal/control/coordinator/drain_command.
 plant pins-not-awaited pins internal/control/coordinator/drain_command.go 's/|| !r.command.Wait {/|| true {/'
 plant command-unlogged no-agents internal/control/epoch/visit.go 's/v.commit(ctx, cat, change.Entries)/v.commit(ctx, cat, change.Entries[:0:0])/; s/change.Source != nil/false/'
 plant halos-ignored reshard internal/format/atlas/window.go 's/Box: b.Extent, /Box: b.Interior, /'
-plant rule-forgotten thinning-steps internal/control/catalog/retain.go 's/return retention.Stored(c.Next.KeepRule)/return retention.Rule{}/'
+plant rule-forgotten thinning-steps internal/control/coordinator/keep.go 's/c.cat.Rule().Union(c.askedRule)/c.askedRule/'
 plant clock-runs-fast thinning-time internal/control/coordinator/keep.go 's/ClockMs + max(0, elapsed)/ClockMs + max(0, 3*elapsed)/'
-plant closed-is-complete watch internal/launch/watched/sets.go 's/(c.proven || s.usual(c))/(c.proven || s.missing(c) == "")/'
+plant closed-is-complete watch internal/launch/watched/sets.go 's/(c.proven || s.usual(c))/(c.proven || s.model != nil \&\& s.missing(c) == "")/'
 exit $missed
