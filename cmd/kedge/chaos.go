@@ -15,8 +15,8 @@ import (
 func init() {
 	group := &cobra.Command{Use: "chaos", Short: "Break a cluster on purpose, and check the record against the promises"}
 	group.AddCommand(chaosCheck(), chaosRank(), &cobra.Command{
-		Use: "unchanged HISTORY {step}|{slot}", Hidden: true, Args: cobra.ExactArgs(2),
-		RunE: func(_ *cobra.Command, args []string) error { return chaos.Unchanged(args[0], args[1] == "{slot}") },
+		Use: "unchanged HISTORY keeps|deletes|overwrites", Hidden: true, Args: cobra.ExactArgs(2),
+		RunE: func(_ *cobra.Command, args []string) error { return chaos.Unchanged(args[0], args[1]) },
 	})
 	group.AddCommand(chaosRun()...)
 	root.AddCommand(group)

@@ -32,7 +32,7 @@ plant() {
 }
 
 plant early-commit unsent internal/control/coordinator/copies.go 's/len(domains) >= c.copiesWanted()/len(domains) >= 1/'
-plant same-rack-partner each-rack internal/control/coordinator/members.go 's/return n.hello.Domain/return n.hello.Name/'
+plant same-rack-partner unsent-racks internal/control/coordinator/members.go 's/return n.hello.Domain/return n.hello.Name/'
 plant unsynced-bundle unsynced internal/node/tier/file.go 's/file.Sync(), //; s/err := vfs.Sync(f.disk.dir)/err := error(nil)/'
 plant unsynced-record unsynced "internal/store/directory_write.go internal/base/vfs/sync.go" 's/file.Sync(), //; s/^\treturn f.Sync()/\treturn nil/'
 plant collected-pin operator internal/control/catalog/retain.go 's/pinned: c.Pinned(id)/pinned: false/'
@@ -59,5 +59,5 @@ plant command-unlogged no-agents internal/control/epoch/visit.go 's/v.commit(ctx
 plant halos-ignored reshard internal/format/atlas/window.go 's/Box: b.Extent, /Box: b.Interior, /'
 plant rule-forgotten thinning-steps internal/control/coordinator/keep.go 's/c.cat.Rule().Union(c.askedRule)/c.askedRule/'
 plant clock-runs-fast thinning-time internal/control/coordinator/keep.go 's/ClockMs + max(0, elapsed)/ClockMs + max(0, 3*elapsed)/'
-plant closed-is-complete watch internal/launch/watched/sets.go 's/(c.proven || s.usual(c))/(c.proven || s.model != nil \&\& s.missing(c) == "")/'
+plant closed-is-complete watch internal/launch/watched/sets.go 's/(c.proven || s.regular && s.usual(c))/(c.proven || s.model != nil \&\& s.missing(c) == "")/'
 exit $missed

@@ -120,8 +120,11 @@ func scenarios() []scenario {
 		scenario{name: "thinning-steps", script: thinning(bySteps), flags: []string{"--keep-durable", "2,10steps:6"}, gridLayout: 1, longOutage: 3 * time.Second},
 		scenario{name: "thinning-time", script: thinning(byTime), flags: []string{"--keep-durable", "2,3s:6"}, gridLayout: 1, longOutage: 3 * time.Second},
 		scenario{name: "blow-ups", script: (*runner).blowUps, gridLayout: 1},
-		scenario{name: "watch", script: func(r *runner) { r.watched("{step}") }, ownFiles: true},
-		scenario{name: "watch-slots", script: func(r *runner) { r.watched("{slot}") }, ownFiles: true},
+		scenario{name: "watch", script: func(r *runner) { r.watched(keeps, false) }, ownFiles: true},
+		scenario{name: "watch-slots", script: func(r *runner) { r.watched(overwrites, false) }, ownFiles: true},
+		scenario{name: "watch-deletes", script: func(r *runner) { r.watched(deletes, false) }, ownFiles: true},
+		scenario{name: "watch-regular", script: func(r *runner) { r.watched(keeps, true) }, ownFiles: true},
+		scenario{name: "watch-regular-slots", script: func(r *runner) { r.watched(overwrites, true) }, ownFiles: true},
 		scenario{name: "strangers", script: (*runner).strangers, layout: []int{1, 1}, ranks: 2, bytes: 64 << 10},
 		scenario{name: "soak", script: (*runner).soak, layout: []int{3, 3, 3, 3}, ranks: 12, bytes: 800 << 10, longOutage: 10 * time.Second, long: true},
 		// Copies, commits and restores take most of the time here, so that is where the blows land.

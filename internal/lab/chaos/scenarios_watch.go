@@ -26,14 +26,17 @@ func (r *runner) withOwnFiles(node int) []string {
 }
 
 // watched has kedge run protect an unchanged program, and strikes while that writes its sets.
-// Their files have a name, {step} or {slot}.
-func (r *runner) watched(name string) {
+func (r *runner) watched(habit string, regular bool) {
+	name := "{step}"
+	if habit == overwrites {
+		name = "{slot}"
+	}
 	log, err := os.Create(r.cluster.LogPath("run"))
 	r.must(err)
 	defer log.Close()
 	launcher := exec.CommandContext(r.watching, r.cluster.Binary(), "run", "--dir", r.Dir, "--spares", "2", "--ranks", fmt.Sprint(r.ranks),
-		"--watch", ownFiles+"/part."+name+".{rank}", "--watch", sharedFiles+"/whole."+name, "--output", track,
-		"--", r.cluster.Binary(), "chaos", "unchanged", historyPath(r.Dir), name)
+		"--watch", ownFiles+"/part."+name+".{rank}", "--watch", sharedFiles+"/whole."+name, "--output", track, fmt.Sprint("--watch-regular=", regular),
+		"--", r.cluster.Binary(), "chaos", "unchanged", historyPath(r.Dir), habit)
 	launcher.Stdout, launcher.Stderr = log, log
 	r.must(launcher.Start())
 
@@ -48,12 +51,18 @@ func (r *runner) watched(name string) {
 		{name: "wipe-rack", owes: relaunches, aim: on((*runner).aRack, func(_ *runner, nodes ...int) { loseFiles(nodes...) })},
 		kindNamed("kill-node"), kindNamed("kill-leader"), kindNamed("kill-agent"), kindNamed("freeze-node"), kindNamed("cut-rack"), kindNamed("power-cut"),
 	}
-	for _, k := range slices.Repeat(blows, 2) {
+	for i, k := range slices.Repeat(blows, 2) {
 		r.setSaved("a set to be saved", 0)
 		strike := k.aim(r)
 		r.sleep(r.upTo((fields + 2) * pieceGap))
+		hold := holdFile(r.rand.IntN(r.ranks), r.rand.IntN(fields+1))
+		if i < len(blows) { // a set lacks little, and lies idle for longer than a save takes
+			r.must(os.WriteFile(hold, nil, 0o600))
+			r.sleep(2 * time.Second)
+		}
 		struck := r.record.Now()
 		strike()
+		r.must(os.RemoveAll(hold))
 		if k.owes == relaunches {
 			r.setSaved(costPrefix+k.name+", watched", struck)
 		}

@@ -26,10 +26,20 @@ const (
 	pieceGap = 120 * time.Millisecond
 )
 
+// What an unchanged program does with its old sets.
+const (
+	keeps      = "keeps"
+	deletes    = "deletes"    // each one, just before it writes the next
+	overwrites = "overwrites" // two names take turns
+)
+
+// holdFile makes a rank stall before one piece of its next set, for as long as the file exists.
+func holdFile(rank, piece int) string { return fmt.Sprint(scratch, "/hold-", rank, "-", piece) }
+
 type unchanged struct {
 	run        string
 	rank, size int
-	slots      bool // two names take turns, and are overwritten in place
+	habit      string
 }
 
 // piece is where some of a rank's bytes lie in a set.
@@ -39,8 +49,8 @@ type piece struct {
 }
 
 // Unchanged is a rank that never calls Kedge. It records which files it is started from, and which it writes.
-func Unchanged(historyFile string, slots bool) error {
-	u := unchanged{slots: slots}
+func Unchanged(historyFile, habit string) error {
+	u := unchanged{habit: habit}
 	var from int64
 	started := strings.Join([]string{os.Getenv("KEDGE_LAUNCH"), os.Getenv("KEDGE_RANK"), os.Getenv("KEDGE_SIZE"), os.Getenv("KEDGE_RESTORED_STEP")}, " ")
 	if _, err := fmt.Sscan(started, &u.run, &u.rank, &u.size, &from); err != nil {
@@ -68,13 +78,14 @@ func Unchanged(historyFile string, slots bool) error {
 }
 
 func (u unchanged) pieces(step int64) (all []piece) {
-	if u.slots {
+	if u.habit == overwrites {
 		step %= 2
 	}
+	all = []piece{{fmt.Sprintf("%s/whole.%d", sharedFiles, step), int64(u.rank) * pieceBytes}}
 	for field := range int64(fields) {
 		all = append(all, piece{fmt.Sprintf("%s/part.%d.%d", ownFiles, step, u.rank), field * pieceBytes})
 	}
-	return append(all, piece{fmt.Sprintf("%s/whole.%d", sharedFiles, step), int64(u.rank) * pieceBytes})
+	return all
 }
 
 // read returns the digest of the rank's part of a set, and an error if later work is in its way.
@@ -87,7 +98,7 @@ func (u unchanged) read(step int64) (string, error) {
 		return "", fmt.Errorf("the track was %q", got)
 	}
 	for _, p := range u.pieces(step + 1) {
-		if _, err := os.Stat(p.path); err == nil && !u.slots {
+		if _, err := os.Stat(p.path); err == nil && u.habit != overwrites {
 			return "", fmt.Errorf("%s was still there", p.path)
 		}
 	}
@@ -117,8 +128,15 @@ func (u unchanged) write(step int64, data []byte) error {
 			return err
 		}
 	}
+	if u.habit == deletes {
+		for _, p := range u.pieces(step - 1) {
+			_ = os.Remove(p.path) // several pieces and ranks share a file
+		}
+	}
 	for i, p := range u.pieces(step) {
-		time.Sleep(rand.N(pieceGap))
+		for held := error(nil); held == nil; _, held = os.Stat(holdFile(u.rank, i)) {
+			time.Sleep(rand.N(pieceGap))
+		}
 		file, err := os.OpenFile(p.path, os.O_WRONLY|os.O_CREATE, 0o600)
 		if err != nil {
 			return err
