@@ -70,8 +70,8 @@ func (w *world) save(t *testing.T) (o outcome) {
 		for _, p := range plan.Start {
 			require.False(t, slices.ContainsFunc(running, func(q *Push) bool { return q.Peer == p.Peer }), "two pushes to one partner")
 			running, o.pushes = append(running, p), o.pushes+1
+			require.LessOrEqual(t, len(running), w.copies+maxHedges)
 		}
-		require.LessOrEqual(t, len(running), w.copies+maxHedges)
 		if plan.Next == 0 {
 			require.Empty(t, running, "a push outlives its replication")
 			require.True(t, v.Saved || v.Skipped)
@@ -87,7 +87,7 @@ func (w *world) save(t *testing.T) (o outcome) {
 			v.Saved, o.saved = true, age
 		}
 		// A disk that is frozen, or broken with no partner to make up for it, keeps its copy until the leader drops it.
-		v.Held = !v.Saved || age < o.saved+time.Minute
+		v.Held = !v.Saved || age < o.saved+5*time.Second
 	}
 	require.FailNow(t, "neither saved nor skipped")
 	return o
