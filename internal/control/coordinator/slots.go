@@ -11,8 +11,9 @@ const (
 	firstSlots, firstStripeSlots = 9, 3
 	// A higher rung must be this much better to be preferred.
 	slotGain = 1.05
-	// A new stream seems fast while it fills its buffers, so each must move this much before it is judged.
-	slotSample = 8 << 20
+	// A new stream seems fast while it fills its buffers, and Linux lets those of a socket's two
+	// ends grow to 10 MB. So each stream must move several times that before its rung is judged.
+	slotSample = 64 << 20
 	// The samples between two looks at a neighbouring rung double while the looks find nothing.
 	leastRest, mostRest = 2, 16
 )

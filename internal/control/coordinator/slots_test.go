@@ -23,8 +23,8 @@ type storeModel struct {
 
 // share moves one checkpoint under a new leader, and returns the share of the store's rate that it got.
 func (m storeModel) share(seed uint64) float64 {
-	type stream struct{ left, link float64 }
-	const tick = 250 * time.Millisecond
+	type stream struct{ left, link, counted float64 }
+	const tick, socketBytes = 250 * time.Millisecond, 10e6
 	s, random := newSlots(m.stripes, 0), rand.New(rand.NewPCG(seed, 0))
 	queued, running := make([]int, m.stripes), make([][]stream, m.stripes)
 	for position := range m.bundles {
@@ -40,7 +40,7 @@ func (m storeModel) share(seed uint64) float64 {
 				if m.slowEvery > 0 && random.IntN(m.slowEvery) == 0 {
 					link /= 10
 				}
-				streams = append(streams, stream{m.bytes, link})
+				streams = append(streams, stream{m.bytes, link, 0})
 			}
 			slices.SortStableFunc(streams, func(a, b stream) int { return cmp.Compare(a.left, b.left) })
 			for len(streams) > s.limit(i) && m.bytes-streams[len(streams)-1].left < m.bytes/shedBelow {
@@ -50,9 +50,13 @@ func (m storeModel) share(seed uint64) float64 {
 			slices.SortFunc(streams, func(a, b stream) int { return int(a.link - b.link) })
 			budget := m.rate / math.Sqrt(max(1, float64(len(streams))/m.knee))
 			for j := range streams {
-				rate := min(streams[j].link*(1-saving*2/3), budget/float64(len(streams)-j))
+				link := streams[j].link * (1 - saving*2/3)
+				rate := min(link, budget/float64(len(streams)-j))
 				budget, streams[j].left = budget-rate, streams[j].left-rate*tick.Seconds()
-				s.stripes[i].fresh += int64(rate * tick.Seconds() * (0.8 + 0.4*random.Float64()))
+				// A node counts what its socket has taken, which runs ahead of the store.
+				taken := min(m.bytes, m.bytes-streams[j].left+socketBytes, streams[j].counted+link*tick.Seconds())
+				s.stripes[i].fresh += int64((taken - streams[j].counted) * (0.8 + 0.4*random.Float64()))
+				streams[j].counted = taken
 			}
 			running[i] = slices.DeleteFunc(streams, func(s stream) bool { return s.left <= 0 })
 			left -= len(streams) - len(running[i])
