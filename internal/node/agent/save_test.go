@@ -332,3 +332,22 @@ func TestAWaitEndsIfTheLeaderNoLongerKnowsTheCheckpoint(t *testing.T) {
 	_, err := k.Wait(timeout(t), 1, true)
 	assert.Equal(t, fault.Lost, fault.CodeOf(err), "%v", err)
 }
+
+func TestASkipKeepsItsReasonWhicheverRankCallsFirst(t *testing.T) {
+	t.Parallel()
+	for _, first := range []int{0, 1} {
+		n := newSite(t).start("a")
+		saving, skipping := n.open(t, "run", 0, 2), n.open(t, "run", 1, 2)
+		calls := []func(){
+			func() {
+				if c, err := saving.Begin(t.Context(), request(1, 100)); err == nil {
+					fill(c, state(1, 100))
+				}
+			},
+			func() { skipping.Skip(1, 0, &snapshot.Skipped{Cause: "rank", Detail: "no files"}) },
+		}
+		calls[first]()
+		calls[1-first]()
+		assert.Contains(t, n.skip(t).Detail, "no files")
+	}
+}

@@ -120,15 +120,13 @@ func (k *rank) advance(seq uint64) {
 }
 
 // call notes a checkpoint call, and returns its attempt unless that is settled already.
-func (k *rank) call(seq uint64, step int64) *attempt {
+func (k *rank) call(seq uint64) *attempt {
 	r := k.run
 	r.called(true)
 	k.leaveRound()
 	k.advance(seq)
 	k.calls, k.restores = max(k.calls, seq), 0
-	if k.last = r.attempt(seq); k.last != nil {
-		k.last.join(k.id, step)
-	}
+	k.last = r.attempt(seq)
 	k.host.Notify()
 	return k.last
 }
@@ -143,7 +141,10 @@ func (k *rank) impostor() bool {
 func (k *rank) Skip(seq uint64, step int64, why *snapshot.Skipped) {
 	k.host.Lock()
 	defer k.host.Unlock()
-	if at := k.call(seq, step); at != nil {
+	if at := k.call(seq); at != nil {
+		if at.stepFrom == nil { // kedge_skip has no step to compare
+			at.join(k.id, step)
+		}
 		at.pin = at.pin || why.Pin
 		at.Fail(why.Cause, "rank %d on node %s: %s", k.id, k.host.Name, why.Detail)
 	}
@@ -176,7 +177,7 @@ func (k *rank) begin(ctx context.Context, request snapshot.Request) (snapshot.Ca
 	if request.Taken == nil {
 		k.withdraw()
 	}
-	at := k.call(request.Seq, request.Step)
+	at := k.call(request.Seq)
 	if at == nil {
 		if r.refused == nil && (r.outcome(request.Seq).Id != 0 || k.impostor()) {
 			r.refused = reusedRun(r.id)
@@ -184,6 +185,7 @@ func (k *rank) begin(ctx context.Context, request snapshot.Request) (snapshot.Ca
 		}
 		return nil, k.skipped(request.Seq)
 	}
+	at.join(k.id, request.Step)
 	at.pin = at.pin || request.Pin
 	at.required = at.required || request.Required
 	maps.DeleteFunc(k.replaces, func(seq, _ uint64) bool { return r.attempts[seq] == nil })
