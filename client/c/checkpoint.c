@@ -105,7 +105,7 @@ static int begin(kedge_t *k, struct attempt *a) {
     if (k->side < 0) code = kdg_fail(k, KEDGE_ENOAGENT, "the agent at %s has stopped; read its log, and restart it", k->socket);
     else if (!(a->snapshot.buffer = kdg_map(k, &m, a->buffer_fd))) code = kdg_fail_errno(k, "map the snapshot's buffer");
   }
-  /* The agent deletes both once their locks are free, which spares the pause. */
+  /* The agent deletes both once their locks are free, which keeps that work out of the pause. */
   kdg_close(&k->writing.fd);
   kdg_close(&k->reading.fd);
   if (!code) code = take(k, a);
@@ -139,7 +139,7 @@ static int start_call(kedge_t *k, struct attempt *a) {
   kdg_note_void(k);
   bool required = a->flags & KEDGE_REQUIRED;
   a->deadline = kdg_after(required ? k->required_timeout : k->max_stall);
-  int code = kdg_connect(k, required ? (int64_t)kdg_min((uint64_t)k->required_timeout, 5 * SECOND) : 0, a->deadline);
+  int code = kdg_connect(k, required ? (int64_t)kdg_min((uint64_t)k->required_timeout, SOCKET_PATIENCE) : 0, a->deadline);
   k->calls++;
   k->skipped = k->unsafe = k->probed = false;
   k->pinning = a->flags & KEDGE_PIN;
@@ -210,7 +210,7 @@ int kedge_wait(kedge_t *k, int level, double timeout_s, kedge_info_t *info) {
   }
   int64_t deadline = timeout == NEVER ? NEVER : kdg_after(timeout + k->max_stall);
   kdg_note_void(k);
-  if (!k->skipped) code = kdg_connect(k, (int64_t)kdg_min((uint64_t)timeout, 5 * SECOND), deadline);
+  if (!k->skipped) code = kdg_connect(k, (int64_t)kdg_min((uint64_t)timeout, SOCKET_PATIENCE), deadline);
   kdg_note_void(k);
   if (k->skipped) return kdg_fail(k, k->unsafe ? KEDGE_EUNSAFE : KEDGE_SKIPPED, "%s", k->skip_reason);
   struct message m = {.kind = WAIT, .arg = {k->calls, level == KEDGE_DURABLE, timeout == NEVER ? UINT64_MAX : (uint64_t)timeout}};

@@ -50,8 +50,8 @@ static bool is_final(uint32_t state) { return state == DONE || state >= STOLEN; 
 static void steal(kedge_t *k, uint32_t chunk, uint32_t state, struct range trusted) {
   struct view *v = &k->snapshot.view;
   uint32_t worker = (state - AGENT) % WORKERS;
-  char *spare = (char *)v->table + v->bytes - (size_t)(WORKERS - worker) * CHUNK;
-  if (read_chunk(k, chunk, spare, trusted)) atomic_compare_exchange_strong(&v->states[chunk], &state, STOLEN + worker);
+  char *side_buffer = (char *)v->table + v->bytes - (size_t)(WORKERS - worker) * CHUNK;
+  if (read_chunk(k, chunk, side_buffer, trusted)) atomic_compare_exchange_strong(&v->states[chunk], &state, STOLEN + worker);
 }
 
 /* Returns once these bytes of the shard no longer depend on the rank's memory. */
@@ -70,7 +70,7 @@ void kdg_secure(kedge_t *k, uint64_t offset, uint64_t bytes, struct range truste
   }
 }
 
-/* Copies the free chunks that follow a fault, to spare their faults. It stops at
+/* Copies the free chunks that follow a page fault, to save theirs. It stops at
  * a claimed one, since workers that are near will do the rest for nothing. */
 void kdg_read_ahead(kedge_t *k, uint64_t offset, uint64_t end, struct range trusted) {
   uint32_t first = (uint32_t)(kdg_up(offset, CHUNK) / CHUNK);

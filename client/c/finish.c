@@ -11,7 +11,7 @@ static void mark_complete(kedge_t *k) {
 }
 
 /* The helper's work while the application runs: one chunk, or else the mark that all is complete. */
-void kdg_drain_step(kedge_t *k) {
+void kdg_finish_step(kedge_t *k) {
   struct snapshot *s = &k->snapshot;
   while (s->next < s->view.table->chunks)
     if (kdg_copy_if_free(k, s->next++, nothing)) return;

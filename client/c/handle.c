@@ -64,7 +64,7 @@ static int open_handle(kedge_t *k, const kedge_options_t *options) {
   k->mode = k->uffd < 0 ? COPY : COW;
   strcpy(k->mode_reason, k->uffd < 0 ? k->no_cow : "no checkpoint has been taken yet");
   code = kdg_start_helper(k);
-  return code ? code : kdg_connect(k, 5 * SECOND, NEVER);
+  return code ? code : kdg_connect(k, SOCKET_PATIENCE, NEVER);
 }
 
 int kedge_open(kedge_t **handle, const kedge_options_t *options) {

@@ -1,4 +1,4 @@
-/* The one thread that Kedge adds to a rank. It serves write faults and seals
+/* The one thread that Kedge adds to a rank. It serves write faults and completes
  * snapshots. Between them it maps buffers and moves regions to huge pages, so
  * that the next pause need not. Otherwise it sleeps. */
 #include "internal.h"
@@ -22,7 +22,7 @@ static void hear_agent(kedge_t *k, struct chores *c) {
     struct mapping *buffer = m.kind == ALLOCATED ? kdg_mapped(k, m.arg[0]) : NULL;
     if (buffer) buffer->allocated = true, buffer->wanted = (struct range){0, kdg_min(buffer->bytes, c->asked_bytes)};
     if (m.kind == PREPARED) c->prepared = true;
-    if (m.kind == COPIED && k->snapshot.view.table && m.arg[0] == k->snapshot.seq) k->snapshot.draining = true;
+    if (m.kind == COPIED && k->snapshot.view.table && m.arg[0] == k->snapshot.seq) k->snapshot.finishing = true;
     kdg_close(&fd);
   }
   if (got < 0) {
@@ -83,8 +83,8 @@ static void *help(void *handle) {
     bool unsent = kdg_send_notice(k);
     kdg_serve_faults(k);
     hear_agent(k, &chores);
-    bool resting = !k->snapshot.view.table && !k->calling, busy = k->snapshot.draining;
-    if (busy) kdg_drain_step(k);
+    bool resting = !k->snapshot.view.table && !k->calling, busy = k->snapshot.finishing;
+    if (busy) kdg_finish_step(k);
     if (k->ended) k->ended = false, kdg_send(k->side, &(struct message){.kind = ENDED}, NULL, 0);
     if (resting) busy = prepare_step(k, &chores);
     struct pollfd fds[] = {{k->wake, POLLIN, 0}, {k->uffd, POLLIN, 0}, {k->side, POLLIN, 0}, {resting ? k->collapse[0] : -1, POLLIN, 0}};

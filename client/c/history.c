@@ -14,7 +14,7 @@ enum {
 static int ask_history(kedge_t *k, struct message *m, int *fd) {
   m->kind = HISTORY;
   int code = kdg_usable(k);
-  if (!code) code = kdg_connect(k, 5 * SECOND, NEVER);
+  if (!code) code = kdg_connect(k, SOCKET_PATIENCE, NEVER);
   return code ? code : kdg_ask(k, m, fd, NEVER);
 }
 

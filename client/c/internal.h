@@ -32,6 +32,8 @@
 
 #define SECOND INT64_C(1000000000)
 #define MILLISECOND INT64_C(1000000)
+/* How long a call waits for its agent's socket to appear, as it does when an agent starts anew. */
+#define SOCKET_PATIENCE (5 * SECOND)
 #define NEVER INT64_MAX
 /* A block is the memory under one huge page. Protection is lifted by whole
  * blocks, since anything smaller would split the page. */
@@ -100,7 +102,7 @@ struct snapshot {
   uint32_t *first_block; /* for each span, an index into lifted */
   unsigned char *lifted; /* for each block of each span: no longer write-protected */
   uint32_t next;         /* every earlier chunk is claimed */
-  bool draining;         /* the agent has left the rest to the helper */
+  bool finishing;        /* the agent has left the rest to the helper */
 };
 
 /* A directory of the files API, alive while someone holds fd's flock. */
@@ -311,7 +313,7 @@ void kdg_read_ahead(kedge_t *k, uint64_t offset, uint64_t end, struct range trus
 bool kdg_is_secure(const struct snapshot *s, uint64_t offset, uint64_t bytes);
 
 /* finish.c */
-void kdg_drain_step(kedge_t *k);
+void kdg_finish_step(kedge_t *k);
 void kdg_release(kedge_t *k, const struct item *region);
 void kdg_finish(kedge_t *k);
 void kdg_orphan(kedge_t *k);

@@ -24,7 +24,7 @@ static int probe(kedge_t *k, kedge_info_t *info) {
   kdg_free_items(&k->saved_items);
   k->probed = false;
   struct message m = {.kind = PROBE, .arg = {k->region_bytes}};
-  int code = kdg_connect(k, 5 * SECOND, NEVER);
+  int code = kdg_connect(k, SOCKET_PATIENCE, NEVER);
   if (!code) code = kdg_ask(k, &m, &fd, NEVER);
   if (code == KEDGE_NONE && fd >= 0) { /* the buffer of the first snapshot */
     kdg_lock(k);
@@ -214,7 +214,7 @@ static int take_own_shard(kedge_t *k, bool *ended) {
 }
 
 static int restore(kedge_t *k, kedge_info_t *info) {
-  int code = kdg_connect(k, 5 * SECOND, NEVER);
+  int code = kdg_connect(k, SOCKET_PATIENCE, NEVER);
   if (!code && !k->probed) code = probe(k, NULL);
   if (code) return code;
   k->probed = false;

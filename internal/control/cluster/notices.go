@@ -19,7 +19,7 @@ func (r *records) readNotices(ctx context.Context) error {
 	data, err := r.disk.Get(ctx, noticesKey)
 	notices := &pb.Notices{}
 	if err == nil {
-		err = ledger.Unseal(data, notices)
+		err = ledger.Decode(data, notices)
 	}
 	switch {
 	case err == nil:
@@ -60,7 +60,7 @@ func (r *records) writeNotices(ctx context.Context) (err error) {
 	case next.Len() == 0:
 		err = r.disk.Delete(ctx, noticesKey)
 	default:
-		err = r.disk.Put(ctx, noticesKey, bytes.NewReader(ledger.Seal(next)))
+		err = r.disk.Put(ctx, noticesKey, bytes.NewReader(ledger.Encode(next)))
 	}
 	if err == nil {
 		r.mu.Lock()

@@ -63,7 +63,7 @@ func openRecords(dir string, log *slog.Logger) (*records, error) {
 			return nil, err
 		}
 		record := &pb.Record{}
-		if err := ledger.Unseal(data, record); err == nil && record.Id == id {
+		if err := ledger.Decode(data, record); err == nil && record.Id == id {
 			r.kept[id] = record
 		} else if err != nil && !errors.Is(err, ledger.ErrDamaged) {
 			return nil, fmt.Errorf("%s in %s: %w", name, dir, err)
@@ -145,7 +145,7 @@ func (r *records) catchUp(ctx context.Context) error {
 			continue
 		}
 		if r.disk != nil {
-			if err := r.disk.Put(ctx, recordKey(record.Id), bytes.NewReader(ledger.Seal(record))); err != nil {
+			if err := r.disk.Put(ctx, recordKey(record.Id), bytes.NewReader(ledger.Encode(record))); err != nil {
 				return err
 			}
 		}

@@ -46,7 +46,7 @@ func TestRecordsAndNoticesOutliveTheAgentUnlessTheyAreTorn(t *testing.T) {
 	require.EqualValues(t, 9, r.keptNotices().Gaps[0].Before)
 
 	released := &pb.Notices{Gaps: []*pb.Gap{{After: 7, Before: 7, OldPinRunId: "run", OldPinSeq: 2}}}
-	require.NoError(t, os.WriteFile(filepath.Join(dir, noticesKey), ledger.Seal(released), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(dir, noticesKey), ledger.Encode(released), 0o600))
 	require.True(t, proto.Equal(&pb.Notices{Pins: []*pb.PinnedCall{{Id: 7, RunId: "run", Seq: 2}}}, reopen().keptNotices()), "a pin as release 0.1.0 kept it")
 	r.wantNotices(&pb.Notices{})
 	require.NoError(t, r.catchUp(t.Context()))

@@ -91,7 +91,7 @@ func (s *service) session(link *rpc.Link) {
 }
 
 // awaitLeader returns the leader's address, and the leader itself if it is here. Waiting
-// out an election here spares thousands of nodes a handshake for each try.
+// out an election here saves thousands of nodes a handshake for each try.
 func (s *service) awaitLeader(up *pb.Up) (l *leader, address string, seated bool) {
 	e, _ := s.member.state()
 	if e == nil || e.number != up.Epoch {

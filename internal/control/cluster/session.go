@@ -115,7 +115,7 @@ func (s *session) send(ctx context.Context, failed string) {
 	}
 }
 
-// answer replies to a heartbeat in the goroutine that heard it, which spares the node a second wake-up.
+// answer replies to a heartbeat in the goroutine that heard it, which saves the node a second wake-up.
 func (s *session) answer(beat *pb.Down) error {
 	s.sending.Lock()
 	defer s.sending.Unlock()

@@ -41,7 +41,7 @@ func (v *Visitor) Look(ctx context.Context) (vacant bool, err error) {
 	return w.entry.Vacant, nil
 }
 
-// SkipLease spares the wait for the lease that Look last read, for a caller who knows that its agents have ended.
+// SkipLease saves the wait for the lease that Look last read, for a caller who knows that its agents have ended.
 func (v *Visitor) SkipLease() { v.skipped = v.watcher.stillSince }
 
 // awaitLapse fails if an agent keeps the lease.

@@ -15,7 +15,7 @@ import (
 const (
 	// maxMessage fits a Raft snapshot with dozens of 10,000-bundle records.
 	maxMessage = 512 << 20
-	// A fixed window spares each call the ping that sizes a dynamic one.
+	// A fixed window saves each call the ping that sizes a dynamic one.
 	window = 4 << 20
 	// Scheme precedes the address in a gRPC connection's target.
 	Scheme = "passthrough:///"

@@ -40,7 +40,7 @@ func manifestKey(dir string, id uint64) string { return fmt.Sprintf("%s/manifest
 
 // WriteManifest stores record in dir, which already holds its bundles.
 func WriteManifest(ctx context.Context, st store.Store, dir string, record *pb.Record) error {
-	key, data := manifestKey(dir, record.Id), Seal(record)
+	key, data := manifestKey(dir, record.Id), Encode(record)
 	if err := putSmall(ctx, st, key, data); err != nil {
 		return err
 	}

@@ -24,7 +24,7 @@ func Renew(ctx context.Context, st store.Store, stored *pb.Ledger, lease *pb.Lea
 	if err := Check(ctx, st, stored); err != nil {
 		return err
 	}
-	key, data := leaseKey(stored.Epoch), Seal(lease)
+	key, data := leaseKey(stored.Epoch), Encode(lease)
 	err := st.Put(ctx, key, bytes.NewReader(data))
 	if fault.CodeOf(err) == fault.NoRoom {
 		// Beats would soon use up the reserve. It is spent only on saying where the leader is.
@@ -55,7 +55,7 @@ func ReadLease(ctx context.Context, st store.Store, entry *pb.Ledger) (*pb.Lease
 	}
 	data, err := st.Get(ctx, leaseKey(entry.Epoch))
 	if err == nil {
-		err = Unseal(data, lease)
+		err = Decode(data, lease)
 	}
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged) {
 		return &pb.Lease{Addresses: []string{entry.Claimant}}, nil

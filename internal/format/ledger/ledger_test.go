@@ -61,7 +61,7 @@ func TestOneDamagedFileIsSurvivedAndTwoAreNotHidden(t *testing.T) {
 		require.NoError(t, Append(t.Context(), st, &pb.Ledger{Number: n + 1, Floor: n + 10}))
 	}
 	// A valid entry in the wrong place is damage too.
-	require.NoError(t, os.WriteFile(filepath.Join(dir, logKey(2)), Seal(&pb.Ledger{Number: 1}), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(dir, logKey(2)), Encode(&pb.Ledger{Number: 1}), 0o600))
 	entry, err := Read(t.Context(), st)
 	require.NoError(t, err)
 	require.EqualValues(t, 11, entry.Floor)
@@ -94,10 +94,10 @@ func TestSweepDeletesOnlyWhatHasATombstoneOrNoManifest(t *testing.T) {
 
 func FuzzUnseal(f *testing.F) {
 	original := &pb.Record{Id: 7, Job: "ocean", Bundles: []*pb.Bundle{{Id: 1, Root: []byte("root")}}}
-	f.Add(Seal(original))
+	f.Add(Encode(original))
 	f.Add([]byte(magic))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if record := (&pb.Record{}); Unseal(data, record) == nil {
+		if record := (&pb.Record{}); Decode(data, record) == nil {
 			require.True(t, proto.Equal(original, record), "a changed file was accepted")
 		}
 	})

@@ -44,7 +44,7 @@ func TestATornFileIsReadFromItsTwinOrNotAtAll(t *testing.T) {
 			if !twin {
 				require.NoError(t, os.Remove(path+twinSuffix))
 			}
-			for _, torn := range tears(Seal(file.want), Seal(older)) {
+			for _, torn := range tears(Encode(file.want), Encode(older)) {
 				require.NoError(t, os.WriteFile(path, torn, 0o600))
 				if got, err := file.read(); twin {
 					require.NoError(t, err)

@@ -90,7 +90,7 @@ func saveOnce(b *testing.B, owner, partner *node, k snapshot.Rank, seq uint64, d
 		copy(bundle.Slice(c.Buffer().Bytes(), i), bundle.Slice(data, i))
 		c.Ready(int(i))
 	}
-	c.Seal(0, 0)
+	c.Complete(0, 0)
 	c.Release()
 	id := owner.sealed(b, seq).Id
 	partner.until(b, "a copy", holds(id, false))

@@ -142,7 +142,7 @@ func fill(c snapshot.Capture, data []byte) {
 	for i := bundle.Chunks(int64(len(data))) - 1; i >= 0; i-- {
 		c.Ready(i)
 	}
-	c.Seal(time.Millisecond, 0)
+	c.Complete(time.Millisecond, 0)
 	c.Release()
 }
 
@@ -203,7 +203,7 @@ func restoreShard(ctx context.Context, k snapshot.Rank) (snapshot.Info, []byte, 
 	}
 	var data []byte
 	for first := true; first || int64(len(data)) < regions[0].Bytes; first = false {
-		buffer, verified, release, err := k.Stage(ctx, int64(len(data))+1)
+		buffer, verified, release, err := k.Prefetch(ctx, int64(len(data))+1)
 		if err != nil {
 			return info, nil, err
 		}

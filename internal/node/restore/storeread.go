@@ -140,12 +140,12 @@ func (r *Reader) storePass(ctx context.Context, t *try, o *Order) error {
 	var undelivered error
 	arrived := map[bundle.Ref]bool{}
 	err := layout.Stream(r.storeSource(ctx, t.source.StoreKey), o.Refs, workers, func(ref bundle.Ref, unpack bundle.Unpack) error {
-		spare, release, err := r.src.Sched.Scratch.Take()
+		scratch, release, err := r.src.Sched.Scratch.Take()
 		if err != nil {
 			return err
 		}
 		defer release()
-		dst := r.destination(o, ref, spare)
+		dst := r.destination(o, ref, scratch)
 		r.src.decoding <- struct{}{}
 		err = r.src.Sched.Code(len(dst), func() error { return unpack(dst) })
 		<-r.src.decoding

@@ -114,8 +114,8 @@ func (k *rank) prefetch(ctx context.Context, rs *recovery, r *restore.Reader) er
 
 var errNoProbe = fault.New(fault.Invalid, "there is no checkpoint to restore: call kedge_probe first")
 
-// Stage implements snapshot.Rank.
-func (k *rank) Stage(ctx context.Context, want int64) (snapshot.Buffer, int64, func(), error) {
+// Prefetch implements snapshot.Rank.
+func (k *rank) Prefetch(ctx context.Context, want int64) (snapshot.Buffer, int64, func(), error) {
 	k.host.Lock()
 	defer k.host.Unlock()
 	k.run.called(false)

@@ -61,8 +61,8 @@ func (c *capture) hash(chunk uint32) {
 	}
 }
 
-// Seal implements snapshot.Capture.
-func (c *capture) Seal(pause, stall time.Duration) {
+// Complete implements snapshot.Capture.
+func (c *capture) Complete(pause, stall time.Duration) {
 	c.resumed()
 	d := c.draft
 	d.saver.Lock()

@@ -45,7 +45,7 @@ func (c *capture) run(connected context.Context) {
 	if why := c.fill(connected); why != nil {
 		c.Void(why)
 	} else {
-		c.Seal(time.Duration(c.pause.Load()), time.Duration(c.stall.Load()))
+		c.Complete(time.Duration(c.pause.Load()), time.Duration(c.stall.Load()))
 	}
 	// A rank that stalled in its copy may yet wake and go on with it.
 	decide := sync.OnceFunc(func() { close(c.decided) })
@@ -119,9 +119,9 @@ func (c *capture) fill(connected context.Context) *Skipped {
 		}
 		pending = slices.DeleteFunc(pending, c.collect)
 		switch {
-		case phase == phaseSealed && c.unready.Load() == 0:
+		case phase == phaseComplete && c.unready.Load() == 0:
 			return nil
-		case phase == phaseSealed && slices.ContainsFunc(pending, c.isForsaken):
+		case phase == phaseComplete && slices.ContainsFunc(pending, c.isForsaken):
 			return &Skipped{Cause: "rank", Detail: errMalformed.Error()}
 		}
 	}
@@ -136,7 +136,7 @@ func (c *capture) failure(ctx context.Context, phase uint32, departed bool) *Ski
 		return &Skipped{Cause: "stalled", Detail: "the agent stopped during the snapshot"}
 	case ctx.Err() != nil:
 		return &Skipped{Cause: "void", Detail: context.Cause(ctx).Error()}
-	case departed && phase != phaseSealed:
+	case departed && phase != phaseComplete:
 		return &Skipped{Cause: "rank", Detail: fmt.Sprintf("process %d ended during its snapshot; call kedge_close before exiting", c.session.pid)}
 	}
 	return nil
@@ -181,7 +181,7 @@ func (c *capture) collect(chunk int) bool {
 	return true
 }
 
-// isForsaken says that no one will finish a chunk of a sealed snapshot.
+// isForsaken says that no one will finish a chunk of a complete snapshot.
 func (c *capture) isForsaken(chunk int) bool {
 	state := c.states[chunk].Load()
 	return state != chunkDone && state < chunkStolen

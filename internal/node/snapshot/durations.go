@@ -2,7 +2,7 @@ package snapshot
 
 import "time"
 
-// What a rank expects of its agent. The rank's own limits are in client/c/link.c.
+// What a rank expects of its agent. The rank's own limits are SOCKET_PATIENCE and SILENT_SECONDS in client/c.
 const (
 	// socketCheck is well within the 5 s for which a rank waits for a socket to appear.
 	socketCheck = 2 * time.Second

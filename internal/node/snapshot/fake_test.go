@@ -21,7 +21,7 @@ import (
 
 const patience = time.Minute
 
-// fakeHost keeps each rank's latest sealed shard, and checks that the server
+// fakeHost keeps each rank's latest complete shard, and checks that the server
 // keeps the contract. It reuses buffers, and fills them with junk first.
 type fakeHost struct {
 	t      testing.TB
@@ -284,8 +284,8 @@ func (r *fakeRank) Probe(ctx context.Context) (Info, []Region, error) {
 	return Info{}, nil, nil
 }
 
-// Stage gives no more than the rank wants, so a rank that copied further would get zeros.
-func (r *fakeRank) Stage(_ context.Context, want int64) (Buffer, int64, func(), error) {
+// Prefetch gives no more than the rank wants, so a rank that copied further would get zeros.
+func (r *fakeRank) Prefetch(_ context.Context, want int64) (Buffer, int64, func(), error) {
 	c := r.latest()
 	if r.quick {
 		return c.buffer, c.Bytes, func() {}, nil
@@ -323,9 +323,9 @@ func (c *fakeCapture) Ready(chunk int) {
 	}
 }
 
-func (c *fakeCapture) Seal(pause, stall time.Duration) {
+func (c *fakeCapture) Complete(pause, stall time.Duration) {
 	for i := range c.ready {
-		assert.True(c.rank.t, c.ready[i].Load(), "sealed without chunk %d", i)
+		assert.True(c.rank.t, c.ready[i].Load(), "complete without chunk %d", i)
 	}
 	if c.rank.quick {
 		c.shard = c.buffer.bytes[:c.Bytes]
@@ -354,7 +354,7 @@ func (c *fakeCapture) Release() {
 	close(c.released)
 }
 
-// region returns a sealed region's bytes.
+// region returns a complete region's bytes.
 func (c *fakeCapture) region(name string) []byte {
 	c.rank.t.Helper()
 	require.Nil(c.rank.t, c.void)

@@ -109,28 +109,28 @@ type Rank interface {
 	Wait(ctx context.Context, seq uint64, durable bool) (Info, error)
 	// Probe returns the run's checkpoint and this rank's regions in it.
 	Probe(ctx context.Context) (Info, []Region, error)
-	// Stage returns the probed shard once its first want bytes are verified, and how
+	// Prefetch returns the probed shard once its first want bytes are verified, and how
 	// many are. Those do not change until release. The rank calls again for the rest.
-	Stage(ctx context.Context, want int64) (buffer Buffer, verified int64, release func(), err error)
+	Prefetch(ctx context.Context, want int64) (buffer Buffer, verified int64, release func(), err error)
 	// Restored ends the restore of the probed checkpoint, with the rank's own
 	// failure if it had one, and blocks until every rank of the run has its bytes
-	// or one cannot. It is not called after Probe or Stage has failed.
+	// or one cannot. It is not called after Probe or Prefetch has failed.
 	Restored(ctx context.Context, failure error) error
 	// Close comes last. Captures that are complete on the rank's side outlive it.
 	Close(clean bool)
 }
 
-// Capture is an admitted snapshot. Seal or Void is called exactly once, and
+// Capture is an admitted snapshot. Complete or Void is called exactly once, and
 // then Release. Ready may be called from several goroutines.
 type Capture interface {
 	Buffer() Buffer
 	// HasFreeCore says whether the agent can work on the snapshot at no cost to the rank.
 	HasFreeCore() bool
 	// Ready says, once for each chunk and in any order, that the chunk is in the
-	// buffer and will not be written again. It is right only if Seal follows.
+	// buffer and will not be written again. It is right only if Complete follows.
 	Ready(chunk int)
-	// Seal says that every chunk is ready and holds the bytes of the call.
-	Seal(pause, stall time.Duration)
+	// Complete says that every chunk is ready and holds the bytes of the call.
+	Complete(pause, stall time.Duration)
 	Void(why *Skipped)
 	// Release says that no writer, in the rank or here, can touch the buffer again.
 	Release()

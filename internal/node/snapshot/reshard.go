@@ -16,7 +16,7 @@ const kindReshard kind = 32
 // Resharder is a Rank that can be restored with other blocks than it saved.
 type Resharder interface {
 	// Reshard gathers the regions' cells from the probed checkpoint, each at its offset in a buffer of
-	// the given size. Stage then returns that buffer. A failure ends the restore, as one of Stage does.
+	// the given size. Prefetch then returns that buffer. A failure ends the restore, as one of Prefetch does.
 	Reshard(ctx context.Context, regions []Region, bytes int64) ([]Filled, error)
 	// Resharded reports whether the run's last restore did so for any rank.
 	Resharded() bool

@@ -333,7 +333,7 @@ func (s *session) probe(r request) error {
 
 // fetch holds the shard until the rank's next message, by which it has been copied.
 func (s *session) fetch(r request) error {
-	buffer, verified, release, err := s.rank.Stage(r.ctx, int64(min(r.arg[0], maxBytes)))
+	buffer, verified, release, err := s.rank.Prefetch(r.ctx, int64(min(r.arg[0], maxBytes)))
 	if err == nil {
 		s.letGo = release
 		sendBuffer(s.conn, message{kind: kindReply, id: r.id, arg: [4]uint64{2: uint64(verified)}}, buffer)

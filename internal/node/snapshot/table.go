@@ -31,7 +31,7 @@ const (
 const (
 	phasePending = iota
 	phaseArmed
-	phaseSealed
+	phaseComplete
 	phaseVoid
 )
 
@@ -74,8 +74,8 @@ type file struct {
 // whatever is used as a size or an index is copied out and then checked.
 type table struct {
 	*header
-	states []atomic.Uint32
-	spares []byte
+	states      []atomic.Uint32
+	sideBuffers []byte
 
 	*layout
 	spans []span
@@ -115,7 +115,7 @@ type layout struct {
 	files             []file
 }
 
-// parse reads a table without its spares. b must be aligned to 8 bytes. The last layout may be nil.
+// parse reads a table without its side buffers. b must be aligned to 8 bytes. The last layout may be nil.
 func (t *table) parse(b []byte, last *layout) error {
 	headers, ok := cut[header](&b, 1)
 	if !ok {
@@ -248,9 +248,9 @@ func openTable(sent *os.File, last *layout) (*table, error) {
 		return nil, err
 	}
 	if t.mapped, err = unix.Mmap(int(t.lock.Fd()), 0, int(info.Size()), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED); err == nil {
-		sparesAt := len(t.mapped) - maxWorkers*ChunkBytes
-		t.spares = t.mapped[sparesAt:]
-		err = t.parse(t.mapped[:sparesAt], last)
+		sideAt := len(t.mapped) - maxWorkers*ChunkBytes
+		t.sideBuffers = t.mapped[sideAt:]
+		err = t.parse(t.mapped[:sideAt], last)
 	}
 	if err != nil {
 		t.close()
@@ -263,7 +263,7 @@ func (t *table) fits(b Buffer) bool { return t.bytes <= int64(len(b.Bytes())) }
 
 // rankLetGo says that the rank will never write to the buffer again.
 func (t *table) rankLetGo() bool {
-	return t.phase.Load() >= phaseSealed || unix.Flock(int(t.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil
+	return t.phase.Load() >= phaseComplete || unix.Flock(int(t.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil
 }
 
 // voided returns the rank's reason, once the phase is phaseVoid.

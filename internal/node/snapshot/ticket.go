@@ -88,12 +88,12 @@ func (t *Ticket) close() {
 // after the rank had taken its buffer. The copy runs its course, for nothing.
 type refused struct{ offer Offer }
 
-func (r refused) Buffer() Buffer        { return r.offer }
-func (refused) HasFreeCore() bool       { return false }
-func (refused) Ready(int)               {}
-func (refused) Seal(_, _ time.Duration) {}
-func (refused) Void(*Skipped)           {}
-func (refused) Release()                {}
+func (r refused) Buffer() Buffer            { return r.offer }
+func (refused) HasFreeCore() bool           { return false }
+func (refused) Ready(int)                   {}
+func (refused) Complete(_, _ time.Duration) {}
+func (refused) Void(*Skipped)               {}
+func (refused) Release()                    {}
 
 // strand keeps a taken buffer that came without a table. Nothing then tells
 // when the rank stops writing to it, but the end of its process.

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// copyMemory runs the workers, and then leaves the rest and the seal to the rank.
+// copyMemory runs the workers, and then leaves the rest, and the mark that all is complete, to the rank.
 func (c *capture) copyMemory(ctx context.Context) {
 	var workers sync.WaitGroup
 	var cursor atomic.Int64
@@ -71,9 +71,9 @@ func (c *capture) copyChunk(chunk int, worker uint32) bool {
 	}
 	if !c.states[chunk].CompareAndSwap(chunkAgent+worker, next) {
 		// The rank did not wait, so what was just read may be newer than the call.
-		spare := c.spares[worker*ChunkBytes:]
+		side := c.sideBuffers[worker*ChunkBytes:]
 		_ = pieces(c.spans, span.extent, chunk, func(_ span, from, to int64) error { // never fails
-			copy(c.buffer[from:to], spare[from%ChunkBytes:])
+			copy(c.buffer[from:to], side[from%ChunkBytes:])
 			return nil
 		})
 		c.states[chunk].Store(chunkDone)

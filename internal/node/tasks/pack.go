@@ -156,7 +156,7 @@ func (set *Set) packEarly(ids []uint64) {
 		}
 	}
 	for _, id := range ids {
-		// With a free core, compressing as the drain goes costs nothing, and spares the disk.
+		// With a free core, compressing as the drain goes costs nothing, and saves work for the disk.
 		if b := set.held.Describe(id); set.early[id] == nil && b != nil && set.Sched.Filled() && !set.drains(id) {
 			ctx, cancel := context.WithCancel(set.Life)
 			e := &early{cancel: cancel, started: make(chan struct{})}

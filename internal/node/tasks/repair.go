@@ -53,7 +53,7 @@ func (t *task) fetch(ctx context.Context) error {
 
 // prefetchInto gives a new copy the buffer that a restore of the shard would use, so a
 // node that replaces another fetches and holds the shard once. It fails with tier.ErrFull
-// if that buffer could not be spared until the disk has it.
+// if that buffer could not be tied up until the disk has it.
 func (t *task) prefetchInto(ctx context.Context, in *holdings.Intake, s *bundle.Shard) error {
 	set, take := t.set, t.set.held.Pool.Take
 	if set.held.Disk != nil {

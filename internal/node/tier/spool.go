@@ -25,12 +25,12 @@ type Spool struct {
 	reserved int64
 }
 
-// Spool makes one for up to bytes, if that leaves spare under the cap. Otherwise it fails with ErrFull.
-func (d *Disk) Spool(bytes, spare int64) (*Spool, error) {
-	if err := d.reserve(bytes + spare); err != nil {
+// Spool makes one for up to bytes, if that leaves headroom under the cap. Otherwise it fails with ErrFull.
+func (d *Disk) Spool(bytes, headroom int64) (*Spool, error) {
+	if err := d.reserve(bytes + headroom); err != nil {
 		return nil, err
 	}
-	d.free(spare)
+	d.free(headroom)
 	d.trim(false)
 	file, err := os.OpenFile(d.dir, os.O_RDWR|unix.O_TMPFILE|unix.O_DIRECT, 0o600)
 	if err != nil {

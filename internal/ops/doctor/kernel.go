@@ -73,7 +73,7 @@ func yama(scope string) Finding {
 		return ok(check, "the agent may read its user's ranks")
 	}
 	return warn(check, fmt.Sprintf("ptrace_scope is %s: unless the MPI library lets the agent in, each rank copies in a thread of its own; pauses are the same, but the next steps may be slower", scope),
-		"leave each rank a spare hardware thread, or as root: sysctl kernel.yama.ptrace_scope=0 (from 3, that needs a reboot)")
+		"leave each rank a free hardware thread, or as root: sysctl kernel.yama.ptrace_scope=0 (from 3, that needs a reboot)")
 }
 
 // judgeMemory says whether the job and its agent fit under the node's tightest limit.

@@ -43,7 +43,7 @@ func Post(ctx context.Context, st store.Store, last *pb.Status, state, reason st
 	for _, k := range last.GetCheckpoints() {
 		n.Id = max(n.Id, k.Id)
 	}
-	return st.Put(ctx, key, bytes.NewReader(ledger.Seal(n)))
+	return st.Put(ctx, key, bytes.NewReader(ledger.Encode(n)))
 }
 
 // Last returns the store's notice, however old, or nil if it has none.
@@ -55,7 +55,7 @@ func Last(ctx context.Context, st store.Store) (*pb.Notice, error) {
 		return nil, err
 	}
 	n := &pb.Notice{}
-	if err := ledger.Unseal(data, n); err != nil {
+	if err := ledger.Decode(data, n); err != nil {
 		return nil, fmt.Errorf("the notice of `kedge run`: %w", err)
 	}
 	return n, nil

@@ -16,7 +16,7 @@ import (
 	"halyard.example/kedge/internal/store"
 )
 
-// A sealed file is magic, a little-endian uint32 version, one protobuf message,
+// An encoded file is magic, a little-endian uint32 version, one protobuf message,
 // and the SHA-256 of all that.
 const (
 	magic      = "KEDGEMSG"
@@ -28,8 +28,8 @@ const (
 // ErrDamaged marks a file that is present but does not verify.
 var ErrDamaged = errors.New("damaged")
 
-// Seal returns m as a sealed file.
-func Seal(m proto.Message) []byte {
+// Encode returns m as an encoded file.
+func Encode(m proto.Message) []byte {
 	data, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(binary.LittleEndian.AppendUint32([]byte(magic), version), m)
 	if err != nil {
 		panic(err) // only invalid UTF-8, which could not have reached us over gRPC
@@ -38,8 +38,8 @@ func Seal(m proto.Message) []byte {
 	return append(data, sum[:]...)
 }
 
-// Unseal verifies a sealed file and decodes it into m.
-func Unseal(data []byte, m proto.Message) error {
+// Decode verifies an encoded file and decodes it into m.
+func Decode(data []byte, m proto.Message) error {
 	end := len(data) - sha256.Size
 	if end < headerSize || !bytes.HasPrefix(data, []byte(magic)) || sha256.Sum256(data[:end]) != [sha256.Size]byte(data[end:]) {
 		return ErrDamaged
@@ -60,7 +60,7 @@ func readTwins(ctx context.Context, st store.Store, key string, m proto.Message,
 	for _, k := range []string{key, key + twinSuffix} {
 		data, err := st.Get(ctx, k)
 		if err == nil {
-			err = Unseal(data, m)
+			err = Decode(data, m)
 		}
 		switch {
 		case err == nil && belongs():
@@ -80,10 +80,10 @@ func mendTwins(ctx context.Context, st store.Store, key string, m proto.Message)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return mended, err
 		}
-		if found := m.ProtoReflect().New().Interface(); Unseal(data, found) == nil && proto.Equal(found, m) {
+		if found := m.ProtoReflect().New().Interface(); Decode(data, found) == nil && proto.Equal(found, m) {
 			continue
 		}
-		if err := putSmall(ctx, st, k, Seal(m)); err != nil {
+		if err := putSmall(ctx, st, k, Encode(m)); err != nil {
 			return mended, err
 		}
 		mended = append(mended, k)
