@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/atlas"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/pb"
@@ -73,7 +73,7 @@ func (r Region) Array() Array {
 func (c *Checkpoint) ReadArray(ctx context.Context, name string, slice Slice, dst []byte) error {
 	array := atlas.Find(c.atlas, name)
 	if array == nil {
-		return fault.New(fault.Invalid, "array %q %w in checkpoint %d; `kedge show` lists its arrays", name, ErrNotFound, c.ID)
+		return errcode.New(errcode.Invalid, "array %q %w in checkpoint %d; `kedge show` lists its arrays", name, ErrNotFound, c.ID)
 	}
 	target, err := slice.target(array, dst)
 	if err != nil || len(dst) == 0 {
@@ -120,9 +120,9 @@ func (c *Checkpoint) ReadSlice(ctx context.Context, rank int, name string, slice
 
 func (s Slice) target(array *pb.Array, dst []byte) (*atlas.Target, error) {
 	if len(array.Shape) > atlas.MaxDims {
-		return nil, fault.New(fault.Invalid, "%q has over %d dimensions, so it cannot be sliced; `kedge export` gives its bytes", array.Name, atlas.MaxDims)
+		return nil, errcode.New(errcode.Invalid, "%q has over %d dimensions, so it cannot be sliced; `kedge export` gives its bytes", array.Name, atlas.MaxDims)
 	} else if s.Ranges != nil && len(s.Ranges) != len(array.Shape) {
-		return nil, fault.New(fault.Invalid, "%q has %d dimensions, not %d", array.Name, len(array.Shape), len(s.Ranges))
+		return nil, errcode.New(errcode.Invalid, "%q has %d dimensions, not %d", array.Name, len(array.Shape), len(s.Ranges))
 	}
 	w := &atlas.Window{Box: atlas.Box{Dims: len(array.Shape)}, Fortran: s.Fortran}
 	bytes := atlas.ElementBytes(array.Type)
@@ -135,13 +135,13 @@ func (s Slice) target(array *pb.Array, dst []byte) (*atlas.Target, error) {
 			r.Step = 1
 		}
 		if r.Start < 0 || r.Count < 0 || r.Step < 1 || r.Start > extent || r.Count > 0 && (r.Start == extent || r.Count-1 > (extent-1-r.Start)/r.Step) {
-			return nil, fault.New(fault.Invalid, "the range %+v does not fit dimension %d of %q, whose shape is %v", r, d, array.Name, array.Shape)
+			return nil, errcode.New(errcode.Invalid, "the range %+v does not fit dimension %d of %q, whose shape is %v", r, d, array.Name, array.Shape)
 		}
 		w.Box.Lo[d], w.Box.Hi[d], w.Step[d] = r.Start, r.Start+(r.Count-1)*r.Step+1, r.Step
 		bytes *= r.Count
 	}
 	if bytes != int64(len(dst)) {
-		return nil, fault.New(fault.Invalid, "that slice of %q takes %d bytes, not %d", array.Name, bytes, len(dst))
+		return nil, errcode.New(errcode.Invalid, "that slice of %q takes %d bytes, not %d", array.Name, bytes, len(dst))
 	}
 	return &atlas.Target{Array: array.Name, Window: w, Memory: &dst}, nil
 }

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/bundle"
 )
 
@@ -101,11 +101,11 @@ func (c *Checkpoint) locate(ctx context.Context, rank int, name string, offset, 
 	}
 	i := slices.IndexFunc(s.Regions, func(r bundle.Region) bool { return r.Name == name })
 	if i < 0 {
-		return nil, 0, 0, fault.New(fault.Invalid, "region %q %w in rank %d of checkpoint %d, which has %s", name, ErrNotFound, rank, c.ID, names(s.Regions))
+		return nil, 0, 0, errcode.New(errcode.Invalid, "region %q %w in rank %d of checkpoint %d, which has %s", name, ErrNotFound, rank, c.ID, names(s.Regions))
 	}
 	r := s.Regions[i]
 	if offset < 0 || offset > r.Bytes || length > r.Bytes-offset {
-		return nil, 0, 0, fault.New(fault.Invalid, "the range at offset %d does not fit region %q of rank %d, which has %d bytes", offset, name, rank, r.Bytes)
+		return nil, 0, 0, errcode.New(errcode.Invalid, "the range at offset %d does not fit region %q of rank %d, which has %d bytes", offset, name, rank, r.Bytes)
 	}
 	if length < 0 {
 		length = r.Bytes - offset

@@ -16,7 +16,7 @@ import (
 	"sync"
 	"time"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
@@ -88,7 +88,7 @@ func OpenStep(ctx context.Context, location string, step int64) (*Checkpoint, er
 			}
 			steps = append(steps, record.Step)
 		}
-		return nil, fault.New(fault.Invalid, "step %d %w among those of the durable checkpoints, %v; `kedge list` shows them all", step, ErrNotFound, steps)
+		return nil, errcode.New(errcode.Invalid, "step %d %w among those of the durable checkpoints, %v; `kedge list` shows them all", step, ErrNotFound, steps)
 	})
 }
 
@@ -144,9 +144,9 @@ func choose(durable []*pb.DurableEntry, id uint64) (*pb.DurableEntry, error) {
 		ids = append(ids, d.Id)
 	}
 	if id == 0 {
-		return nil, fault.New(fault.Invalid, "durable checkpoint %w; check the store's path, or run `kedge drain --wait` while the cluster is up", ErrNotFound)
+		return nil, errcode.New(errcode.Invalid, "durable checkpoint %w; check the store's path, or run `kedge drain --wait` while the cluster is up", ErrNotFound)
 	}
-	return nil, fault.New(fault.Invalid, "checkpoint %d %w among the durable ones, %v; `kedge list` shows them all, and `kedge pin ID` makes a saved one durable", id, ErrNotFound, ids)
+	return nil, errcode.New(errcode.Invalid, "checkpoint %d %w among the durable ones, %v; `kedge list` shows them all, and `kedge pin ID` makes a saved one durable", id, ErrNotFound, ids)
 }
 
 // Close ends the use of the store.
@@ -175,7 +175,7 @@ type shard struct {
 
 func (c *Checkpoint) shard(ctx context.Context, rank int) (*shard, error) {
 	if rank < 0 || rank >= c.Ranks {
-		return nil, fault.New(fault.Invalid, "rank %d %w: checkpoint %d has ranks 0 to %d", rank, ErrNotFound, c.ID, c.Ranks-1)
+		return nil, errcode.New(errcode.Invalid, "rank %d %w: checkpoint %d has ranks 0 to %d", rank, ErrNotFound, c.ID, c.Ranks-1)
 	}
 	p := &c.bundles[c.owners[rank]]
 	layout, err := c.layout(ctx, p)
@@ -208,9 +208,9 @@ func (c *Checkpoint) layout(ctx context.Context, p *part) (*bundle.Layout, error
 func explain(key string, err error) error {
 	switch {
 	case errors.Is(err, ErrCorrupt):
-		return fault.New(fault.Lost, "%s is %w; `kedge verify` mends it if a node has a copy", key, err)
+		return errcode.New(errcode.Lost, "%s is %w; `kedge verify` mends it if a node has a copy", key, err)
 	case errors.Is(err, fs.ErrNotExist):
-		return fault.New(fault.Lost, "%s is gone; if the job is running, pin a checkpoint before reading it: %w", key, err)
+		return errcode.New(errcode.Lost, "%s is gone; if the job is running, pin a checkpoint before reading it: %w", key, err)
 	}
 	return fmt.Errorf("read %s: %w", key, err)
 }

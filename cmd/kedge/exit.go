@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/launch"
 )
 
@@ -20,21 +20,21 @@ const (
 // exits are the exit statuses. Scripts depend on them: add, never renumber.
 var exits = []struct {
 	status  int
-	code    fault.Code // 0 if no fault.Code leads to it
+	code    errcode.Code // 0 if no errcode.Code leads to it
 	meaning string
 }{
 	{0, 0, "success"},
-	{exitOther, fault.System, "any other error"},
-	{2, fault.Invalid, "a bad argument, setting or request"},
-	{3, fault.NoAgent, "no agent or leader answers"},
-	{4, fault.Mismatch, "the job, its rank count or its regions differ from the saved ones"},
-	{5, fault.Replaced, "a newer run has replaced this one"},
-	{6, fault.Timeout, "the time ran out; the command may still take effect"},
-	{7, fault.Lost, "a checkpoint is lost, or damage was not mended"},
-	{8, fault.Unreachable, "no allowed checkpoint can be read now"},
-	{9, fault.NoRoom, "a cap can never hold the checkpoint"},
-	{10, fault.Denied, "the job or the store is someone else's"},
-	{11, fault.Unsafe, "going on would put checkpoints at risk"},
+	{exitOther, errcode.System, "any other error"},
+	{2, errcode.Invalid, "a bad argument, setting or request"},
+	{3, errcode.NoAgent, "no agent or leader answers"},
+	{4, errcode.Mismatch, "the job, its rank count or its regions differ from the saved ones"},
+	{5, errcode.Replaced, "a newer run has replaced this one"},
+	{6, errcode.Timeout, "the time ran out; the command may still take effect"},
+	{7, errcode.Lost, "a checkpoint is lost, or damage was not mended"},
+	{8, errcode.Unreachable, "no allowed checkpoint can be read now"},
+	{9, errcode.NoRoom, "a cap can never hold the checkpoint"},
+	{10, errcode.Denied, "the job or the store is someone else's"},
+	{11, errcode.Unsafe, "going on would put checkpoints at risk"},
 	{int(launch.GaveUp), 0, "`kedge run`: the job kept failing"},
 	{int(launch.Stopped), 0, "`kedge run`: the job stopped, and the same command resumes it"},
 	{exitInterrupted, 0, "interrupted by SIGINT or SIGTERM"},
@@ -43,8 +43,8 @@ var exits = []struct {
 // exitStatus maps an error to its status. An interrupt makes a wait fail as if
 // nobody had answered in time, which a script must not take for the truth.
 func exitStatus(err error, interrupted bool) int {
-	code := fault.CodeOf(err)
-	if interrupted && (errors.Is(err, context.Canceled) || code == fault.Timeout || code == fault.NoAgent) {
+	code := errcode.CodeOf(err)
+	if interrupted && (errors.Is(err, context.Canceled) || code == errcode.Timeout || code == errcode.NoAgent) {
 		return exitInterrupted
 	}
 	for _, e := range exits {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/ops/archive"
 )
 
@@ -51,16 +51,16 @@ func (o *exportOptions) run(cmd *cobra.Command, args []string) (err error) {
 	var id uint64
 	if len(args) == 2 {
 		if id, err = strconv.ParseUint(args[0], 10, 64); err != nil || id == 0 {
-			return fault.New(fault.Invalid, "%q is not a checkpoint's ID; `kedge list` shows them", args[0])
+			return errcode.New(errcode.Invalid, "%q is not a checkpoint's ID; `kedge list` shows them", args[0])
 		}
 	}
 	out := args[len(args)-1]
 	if _, err := strconv.ParseUint(out, 10, 64); err == nil && id == 0 {
-		return fault.New(fault.Invalid, "name a directory after the ID, or write ./%s if that is the directory", out)
+		return errcode.New(errcode.Invalid, "name a directory after the ID, or write ./%s if that is the directory", out)
 	} else if out == "-" && (len(o.ranks) != 1 || o.region == "" || o.json) {
-		return fault.New(fault.Invalid, "standard output takes one region of one rank; give --rank and --region, and no --json")
+		return errcode.New(errcode.Invalid, "standard output takes one region of one rank; give --rank and --region, and no --json")
 	} else if out != "-" && (o.region != "" || o.offset != 0 || o.length != -1) {
-		return fault.New(fault.Invalid, "--region, --offset and --length write to standard output; put - in place of %s", out)
+		return errcode.New(errcode.Invalid, "--region, --offset and --length write to standard output; put - in place of %s", out)
 	}
 	c, err := archive.OpenDurable(cmd.Context(), o.store, id, func(note string) { fmt.Fprintln(os.Stderr, "kedge:", note) })
 	if err != nil {

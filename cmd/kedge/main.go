@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"halyard.example/kedge/internal/base/config"
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/ops/console"
 )
 
@@ -73,8 +73,8 @@ func execute(ctx context.Context) error {
 		}
 	})
 	cmd, err := root.ExecuteContextC(ctx)
-	if err != nil && !started && fault.CodeOf(err) == fault.System {
-		return fault.New(fault.Invalid, "%s\nSee `%s --help`.", strings.TrimSpace(err.Error()), cmd.CommandPath())
+	if err != nil && !started && errcode.CodeOf(err) == errcode.System {
+		return errcode.New(errcode.Invalid, "%s\nSee `%s --help`.", strings.TrimSpace(err.Error()), cmd.CommandPath())
 	}
 	return err
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 func read(t *testing.T, path string) string {
@@ -38,12 +38,12 @@ func TestExitStatusesAreDistinctAndDocumented(t *testing.T) {
 		seen[e.status] = true
 		require.Contains(t, strings.ToLower(manual), strings.ToLower(fmt.Sprintf("| %d | %s |", e.status, e.meaning)))
 	}
-	for code := fault.Invalid; code > fault.System; code-- {
-		require.Equal(t, int(1-code), exitStatus(fmt.Errorf("wrapped: %w", fault.New(code, "x")), false))
+	for code := errcode.Invalid; code > errcode.System; code-- {
+		require.Equal(t, int(1-code), exitStatus(fmt.Errorf("wrapped: %w", errcode.New(code, "x")), false))
 	}
 	require.Equal(t, 1, exitStatus(errors.New("x"), false))
 	require.Equal(t, 130, exitStatus(context.Canceled, true))
-	require.Equal(t, 7, exitStatus(fault.New(fault.Lost, "x"), true))
+	require.Equal(t, 7, exitStatus(errcode.New(errcode.Lost, "x"), true))
 }
 
 func TestTheReleaseIsTheMakefiles(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 	"github.com/kballard/go-shellquote"
 	"github.com/spf13/cobra"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/spool"
 	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/launch"
@@ -91,7 +91,7 @@ func (o *runOptions) run(ctx context.Context, command []string) error {
 	if o.agentLog != "" {
 		log, err := os.OpenFile(o.agentLog, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 		if err != nil {
-			return fault.New(fault.Invalid, "--agent-log: %w", err)
+			return errcode.New(errcode.Invalid, "--agent-log: %w", err)
 		}
 		defer log.Close()
 		o.AgentLog = log
@@ -131,7 +131,7 @@ func (o *runOptions) parse() (err error) {
 	if o.hostfile != "" {
 		text, err := os.ReadFile(o.hostfile)
 		if err != nil {
-			return fault.New(fault.Invalid, "--hostfile: %w", err)
+			return errcode.New(errcode.Invalid, "--hostfile: %w", err)
 		}
 		o.hosts = topology.Text(text) + "\n" + o.hosts
 	}
@@ -141,10 +141,10 @@ func (o *runOptions) parse() (err error) {
 		return err
 	}
 	if o.Shell, err = shellquote.Split(o.shell); err != nil {
-		return fault.New(fault.Invalid, "--shell: %w", err)
+		return errcode.New(errcode.Invalid, "--shell: %w", err)
 	}
 	if o.AgentFlags, err = shellquote.Split(strings.Join(o.agentFlags, " ")); err != nil {
-		return fault.New(fault.Invalid, "--agent: %w", err)
+		return errcode.New(errcode.Invalid, "--agent: %w", err)
 	}
 	if o.network != "" {
 		o.AgentFlags = append(o.AgentFlags, "--network", o.network)

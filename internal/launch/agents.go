@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -73,7 +73,7 @@ func (a *agents) start(hosts []string) error {
 		t.Stdout, t.Stderr, t.WaitDelay = logged, logged, termGrace
 		t.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 		if err := t.Start(); err != nil {
-			return fault.New(fault.Invalid, "start the agents: %w", err)
+			return errcode.New(errcode.Invalid, "start the agents: %w", err)
 		}
 		a.running[t.Cmd] = t
 		a.ended.Go(func() { a.relay(log) })
@@ -164,7 +164,7 @@ func (a *agents) gone() bool { return a != nil && !a.starting() }
 // explain gives the next step after err, the failure to find a cluster.
 func (a *agents) explain(err error) error {
 	if a != nil {
-		return fault.New(fault.NoAgent, "every agent has exited; their messages are above, and --agent passes them flags")
+		return errcode.New(errcode.NoAgent, "every agent has exited; their messages are above, and --agent passes them flags")
 	}
 	return fmt.Errorf("%w; to have kedge run start agents, run it in a Slurm job or give --hosts", err)
 }

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"time"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 // ParseDeadline reads a time from now, such as 11h30m, or a moment in local time
@@ -23,9 +23,9 @@ func ParseDeadline(text string, now time.Time) (time.Time, error) {
 	switch {
 	case at.IsZero():
 		// 11:30 is refused: Slurm's users mean a length by it, and others a time of day.
-		return at, fault.New(fault.Invalid, "the deadline %q is neither a length, such as 11h30m, nor a date and time, such as %s", text, now.Format("2006-01-02T15:04"))
+		return at, errcode.New(errcode.Invalid, "the deadline %q is neither a length, such as 11h30m, nor a date and time, such as %s", text, now.Format("2006-01-02T15:04"))
 	case !at.After(now):
-		return at, fault.New(fault.Invalid, "the deadline %q has passed", text)
+		return at, errcode.New(errcode.Invalid, "the deadline %q has passed", text)
 	}
 	return at, nil
 }

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/operator"
@@ -52,7 +52,7 @@ func (r *runner) drain(ctx context.Context, clean bool) (*pb.CheckpointInfo, err
 	switch stranded := pins(r.last, "saved"); {
 	case err == nil:
 		return durable, nil
-	case len(stranded) > 0 && fault.CodeOf(err) != fault.Lost: // which names them itself
+	case len(stranded) > 0 && errcode.CodeOf(err) != errcode.Lost: // which names them itself
 		err = fmt.Errorf("the store lacks the pins of %s; run again on the same nodes before their disks are wiped: %w", describe(stranded...), err)
 	}
 	if durable == nil && newest(r.last).GetState() != "durable" {

@@ -4,7 +4,7 @@ import (
 	"regexp"
 	"strings"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/launch/topology"
 )
 
@@ -33,7 +33,7 @@ func ParseHosts(text string) ([]string, error) {
 				host, _, _ = strings.Cut(host, ":")
 			}
 			if !hostName.MatchString(host) || number.MatchString(host) {
-				return nil, fault.New(fault.Invalid, "%q is not a host's name; list hosts or ranges such as n[01-32], separated by commas or lines", host)
+				return nil, errcode.New(errcode.Invalid, "%q is not a host's name; list hosts or ranges such as n[01-32], separated by commas or lines", host)
 			}
 			if !seen[host] {
 				seen[host], hosts = true, append(hosts, host)
@@ -41,7 +41,7 @@ func ParseHosts(text string) ([]string, error) {
 		}
 	}
 	if len(hosts) == 0 {
-		return nil, fault.New(fault.Invalid, "the list of hosts is empty; separate them by commas or lines")
+		return nil, errcode.New(errcode.Invalid, "the list of hosts is empty; separate them by commas or lines")
 	}
 	return hosts, nil
 }

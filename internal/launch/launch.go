@@ -18,7 +18,7 @@ import (
 	"sync"
 	"time"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
 	"halyard.example/kedge/internal/launch/watched"
@@ -135,23 +135,23 @@ func Run(ctx context.Context, c Config) (Result, error) {
 func (c *Config) complete() (err error) {
 	switch {
 	case len(c.Command) == 0:
-		return fault.New(fault.Invalid, "no command to run; put it after --, as in: kedge run -- mpirun -n 8 ./model")
+		return errcode.New(errcode.Invalid, "no command to run; put it after --, as in: kedge run -- mpirun -n 8 ./model")
 	case c.Ranks < 0 || c.Ranks > ranks.Max:
-		return fault.New(fault.Invalid, "--ranks must be between 1 and %d", ranks.Max)
+		return errcode.New(errcode.Invalid, "--ranks must be between 1 and %d", ranks.Max)
 	case min(c.Spares, c.MaxFailures, c.FallBack) < 0 || min(c.NodeWait, c.HangAfter, c.StopWait) < 0:
-		return fault.New(fault.Invalid, "--spares, --max-failures, --fall-back, --node-wait, --hang-after and --stop-wait cannot be negative")
+		return errcode.New(errcode.Invalid, "--spares, --max-failures, --fall-back, --node-wait, --hang-after and --stop-wait cannot be negative")
 	case slices.ContainsFunc(c.NoRetry, func(code int) bool { return code < 1 || code > 255 }):
-		return fault.New(fault.Invalid, "--no-retry takes exit statuses from 1 to 255")
+		return errcode.New(errcode.Invalid, "--no-retry takes exit statuses from 1 to 255")
 	case c.LocalDir != "" && len(c.Hosts) > 0:
-		return fault.New(fault.Invalid, "a local cluster has its own nodes; give either --dir or --hosts")
+		return errcode.New(errcode.Invalid, "a local cluster has its own nodes; give either --dir or --hosts")
 	case len(c.Hosts) > 0 && len(c.Shell) == 0:
-		return fault.New(fault.Invalid, "--hosts needs the command that reaches them, as in --shell ssh")
+		return errcode.New(errcode.Invalid, "--hosts needs the command that reaches them, as in --shell ssh")
 	case c.Store == "" && c.LocalDir == "":
-		return fault.New(fault.Invalid, "no store; give --store or set KEDGE_STORE, or give --dir for a local cluster")
+		return errcode.New(errcode.Invalid, "no store; give --store or set KEDGE_STORE, or give --dir for a local cluster")
 	case c.Regular && !c.watching():
-		return fault.New(fault.Invalid, "--watch-regular goes with --watch")
+		return errcode.New(errcode.Invalid, "--watch-regular goes with --watch")
 	case c.Requeue && !c.inSlurm():
-		return fault.New(fault.Invalid, "--requeue works only in a Slurm batch job")
+		return errcode.New(errcode.Invalid, "--requeue works only in a Slurm batch job")
 	}
 	if err := cmp.Or(c.Watch.Check(), findProgram(c.Command[0])); err != nil {
 		return err

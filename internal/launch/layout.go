@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/placement"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
@@ -106,7 +106,7 @@ func (l *layout) choose(status *pb.Status) error {
 }
 
 func tooManySpares(spares, nodes int) error {
-	return fault.New(fault.Invalid, "%d spares leave none of the %d nodes for the job; lower --spares or add nodes", spares, nodes)
+	return errcode.New(errcode.Invalid, "%d spares leave none of the %d nodes for the job; lower --spares or add nodes", spares, nodes)
 }
 
 // spread returns how many ranks each node has, when they fill the nodes in blocks.

@@ -9,14 +9,14 @@ import (
 	"strconv"
 	"strings"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 // checkCounts refuses several programs unless each has its number of ranks, which its placement needs.
 func checkCounts(launcher string, args []string) error {
 	all := programs(args)
 	if len(all) > 1 && slices.ContainsFunc(all, func(p program) bool { return p.number(rankOptions...) == 0 }) {
-		return fault.New(fault.Invalid, "give each program its number of ranks, as in: %s -n 3 ./ocean : -n 1 ./ice", launcher)
+		return errcode.New(errcode.Invalid, "give each program its number of ranks, as in: %s -n 3 ./ocean : -n 1 ./ice", launcher)
 	}
 	return nil
 }

@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"time"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 // job is the processes of one launch: a launcher, or one for each rank. A nil
@@ -133,7 +133,7 @@ func (j *job) signal(s syscall.Signal) {
 
 func findProgram(name string) error {
 	if _, err := exec.LookPath(name); err != nil {
-		return fault.New(fault.Invalid, "cannot run the job: %w; give the program's path, as in ./model", err)
+		return errcode.New(errcode.Invalid, "cannot run the job: %w; give the program's path, as in ./model", err)
 	}
 	return nil
 }

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/notice"
@@ -19,7 +19,7 @@ import (
 )
 
 // Slurm signals every step at once when it cancels, preempts or requeues a job.
-var errAgentsEnded = fault.New(fault.NoAgent, "the agents were ended together with the job, so the next run resumes from the newest checkpoint that it can reach; to stop cleanly, signal only kedge run, or use `kedge halt`")
+var errAgentsEnded = errcode.New(errcode.NoAgent, "the agents were ended together with the job, so the next run resumes from the newest checkpoint that it can reach; to stop cleanly, signal only kedge run, or use `kedge halt`")
 
 // runner is the impure half of Run.
 type runner struct {
@@ -61,7 +61,7 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 		r.poster.post(lastPost(result, err, r.last))
 	}
 	if missed := s.missedPins(); err == nil && result.Outcome == Finished && len(missed) > 0 {
-		err = fault.New(fault.Unsafe, "the job finished, but the pins of steps %v were skipped; the log says why. To get them, roll back and run again", missed)
+		err = errcode.New(errcode.Unsafe, "the job finished, but the pins of steps %v were skipped; the log says why. To get them, roll back and run again", missed)
 	}
 	return result, err
 }

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/local"
 	"halyard.example/kedge/internal/ops/operator"
@@ -40,7 +40,7 @@ func openSite(ctx context.Context, c *Config, emit func(Event)) (s *site, err er
 	s = &site{Config: c, launcher: launcherOf(c), shape: shape{ranks: c.Ranks}, unguard: func() {}, emit: emit}
 	if s.launcher > script {
 		if n := rankOption(c.Command[1:]); n != 0 && c.Ranks != 0 && n != c.Ranks {
-			return nil, fault.New(fault.Invalid, "--ranks is %d, but %s is told to start %d; give only one of them", c.Ranks, c.Command[0], n)
+			return nil, errcode.New(errcode.Invalid, "--ranks is %d, but %s is told to start %d; give only one of them", c.Ranks, c.Command[0], n)
 		} else if n != 0 {
 			s.shape.ranks = n
 		}
@@ -48,7 +48,7 @@ func openSite(ctx context.Context, c *Config, emit func(Event)) (s *site, err er
 			return nil, err
 		}
 		if arg, ok := placesItself(c.Command[1:]); ok && c.LocalDir == "" {
-			return nil, fault.New(fault.Invalid, "kedge run chooses the hosts, so that spares can replace dead ones; remove %s from the arguments of %s", arg, c.Command[0])
+			return nil, errcode.New(errcode.Invalid, "kedge run chooses the hosts, so that spares can replace dead ones; remove %s from the arguments of %s", arg, c.Command[0])
 		}
 	}
 	switch {
@@ -124,7 +124,7 @@ func (s *site) checkFree(status *pb.Status) error {
 	allocation := byName(status)[status.GetLeader()].GetHello().GetAllocation()
 	launched := strings.HasPrefix(status.GetRun().GetId(), runPrefix) && status.Run.Connected > 0
 	if strings.HasPrefix(allocation, runPrefix) && allocation != s.allocation || strings.HasPrefix(allocation, "slurm-") && launched {
-		return fault.New(fault.Denied, "another `kedge run` has a job on this store; stop it with `kedge halt`, or give this one a store of its own")
+		return errcode.New(errcode.Denied, "another `kedge run` has a job on this store; stop it with `kedge halt`, or give this one a store of its own")
 	}
 	return nil
 }
@@ -141,7 +141,7 @@ func checkWritable(store string) error {
 		err = unix.Access(dir, unix.W_OK)
 	}
 	if err != nil {
-		return fault.New(fault.Invalid, "the store cannot be written in %s: %w; give --store a directory of your own", dir, err)
+		return errcode.New(errcode.Invalid, "the store cannot be written in %s: %w; give --store a directory of your own", dir, err)
 	}
 	return nil
 }

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strconv"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/launch/topology"
 )
 
@@ -19,7 +19,7 @@ func (c *Config) inSlurm() bool {
 
 func (s *site) openSlurm(ctx context.Context, emit func(Event)) (err error) {
 	if envInt("SLURM_STEP_NUM_TASKS") > 1 {
-		return fault.New(fault.Invalid, "kedge run was started once for each task; put it before srun, as in: kedge run -- srun ./model")
+		return errcode.New(errcode.Invalid, "kedge run was started once for each task; put it before srun, as in: kedge run -- srun ./model")
 	}
 	if s.job, err = allocation(); err != nil {
 		return err
@@ -52,7 +52,7 @@ func allocation() ([]component, error) {
 		if err != nil {
 			return nil, err
 		} else if len(hosts) == 0 {
-			return nil, fault.New(fault.Invalid, "SLURM_JOB_ID is set, but SLURM_JOB_NODELIST%s is not; run this in sbatch or salloc, or unset it", suffix)
+			return nil, errcode.New(errcode.Invalid, "SLURM_JOB_ID is set, but SLURM_JOB_NODELIST%s is not; run this in sbatch or salloc, or unset it", suffix)
 		}
 		job[i] = component{hosts: hosts, tasks: envInt("SLURM_NTASKS" + suffix), perNode: envInt("SLURM_NTASKS_PER_NODE" + suffix)}
 	}

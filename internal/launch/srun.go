@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"strings"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/launch/topology"
 )
 
@@ -80,13 +80,13 @@ func assign(all []program, components int) (parts []part, err error) {
 		groups := []string{"0"}
 		if components > 1 {
 			if groups, err = topology.Expand("[" + strings.Trim(cmp.Or(named, strconv.Itoa(i)), "[]") + "]"); err != nil {
-				return nil, fault.New(fault.Invalid, "srun's --het-group: %w", err)
+				return nil, errcode.New(errcode.Invalid, "srun's --het-group: %w", err)
 			}
 		}
 		for _, group := range groups {
 			c, err := strconv.Atoi(group)
 			if err != nil || c >= components {
-				return nil, fault.New(fault.Invalid, "srun's program %d is for component %s, but the job has %d; choose one with --het-group", i+1, group, components)
+				return nil, errcode.New(errcode.Invalid, "srun's program %d is for component %s, but the job has %d; choose one with --het-group", i+1, group, components)
 			}
 			parts = append(parts, part{program: p, component: c, ranks: p.number(rankOptions...), nodes: p.number(nodeOptions...)})
 		}
@@ -102,7 +102,7 @@ func (c component) divide(parts []*part) error {
 	for _, p := range parts {
 		perNode := cmp.Or(p.number("--ntasks-per-node"), c.perNode)
 		if p.ranks == 0 && p.nodes == 0 && len(parts) > 1 {
-			return fault.New(fault.Invalid, "give each program its number of ranks, as in: srun -n 3 ./ocean : -n 1 ./ice")
+			return errcode.New(errcode.Invalid, "give each program its number of ranks, as in: srun -n 3 ./ocean : -n 1 ./ice")
 		} else if p.ranks == 0 {
 			// The spares' share of the job's tasks is not run.
 			p.nodes = cmp.Or(p.nodes, working)
@@ -117,7 +117,7 @@ func (c component) divide(parts []*part) error {
 		free -= p.nodes
 	}
 	if free < len(open) {
-		return fault.New(fault.Invalid, "srun needs %d nodes, as no two programs share one, but the job has %d besides its spares; ask sbatch for more nodes", working-free+len(open), working)
+		return errcode.New(errcode.Invalid, "srun needs %d nodes, as no two programs share one, but the job has %d besides its spares; ask sbatch for more nodes", working-free+len(open), working)
 	}
 	for i, p := range open {
 		share := (free*p.ranks + unplaced/2) / unplaced

@@ -12,7 +12,7 @@ import (
 
 	"github.com/kballard/go-shellquote"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/local"
 )
@@ -83,7 +83,7 @@ func (s *site) onNode(node *pb.Hello, env []string, script string, argv []string
 	case len(s.Shell) > 0:
 		cmd, err = s.remote(node.Host, script, slices.Concat([]string{"env"}, env, argv))
 	case shortHost(node.Host) != shortHost(here):
-		err = fault.New(fault.Invalid, "%s is on another machine; launch with mpirun or srun, or name a remote shell, as in --shell ssh", node.Name)
+		err = errcode.New(errcode.Invalid, "%s is on another machine; launch with mpirun or srun, or name a remote shell, as in --shell ssh", node.Name)
 	default:
 		cmd = exec.Command(argv[0], argv[1:]...)
 	}

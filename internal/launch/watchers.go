@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/watched"
 )
@@ -51,7 +51,7 @@ func (s *site) launchWatched(p plan, env []string) *job {
 
 func (s *site) runWatched(ctx context.Context, w *watchers, p plan, env []string) exit {
 	failed := func(err error) exit {
-		final := slices.Contains([]fault.Code{fault.Invalid, fault.Mismatch, fault.Unsafe}, fault.CodeOf(err))
+		final := slices.Contains([]errcode.Code{errcode.Invalid, errcode.Mismatch, errcode.Unsafe}, errcode.CodeOf(err))
 		return exit{failure: "--watch: " + err.Error(), code: -1, final: final}
 	}
 	if err := s.startWatchers(w, p, env); err != nil {

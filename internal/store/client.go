@@ -17,7 +17,7 @@ import (
 	"sync"
 	"time"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/mtls"
 )
 
@@ -56,12 +56,12 @@ func (c *client) call(ctx context.Context, method, verb string, query url.Values
 	target := url.URL{Scheme: "https", Host: c.address, Path: "/v1/" + verb, RawQuery: query.Encode()}
 	request, err := http.NewRequestWithContext(ctx, method, target.String(), body)
 	if err != nil {
-		return nil, fault.New(fault.Invalid, "store %s%s: %w", Scheme, c.address, err)
+		return nil, errcode.New(errcode.Invalid, "store %s%s: %w", Scheme, c.address, err)
 	}
 	response, err := c.transport.RoundTrip(request)
 	switch {
 	case errors.Is(err, mtls.ErrStranger):
-		return nil, fault.New(fault.Denied, "store %s%s has another secret: set %s to the server's --secret-file", Scheme, c.address, SecretFileEnv)
+		return nil, errcode.New(errcode.Denied, "store %s%s has another secret: set %s to the server's --secret-file", Scheme, c.address, SecretFileEnv)
 	case err != nil:
 		return nil, c.unreachable(ctx, err)
 	case response.StatusCode == http.StatusOK:
@@ -74,7 +74,7 @@ func (c *client) call(ctx context.Context, method, verb string, query url.Values
 	}
 	text, _ := io.ReadAll(response.Body)
 	kind := map[int]error{http.StatusNotFound: fs.ErrNotExist, http.StatusConflict: fs.ErrExist}[response.StatusCode]
-	return nil, fault.New(fault.Code(code), "%w", serverError{string(text), kind})
+	return nil, errcode.New(errcode.Code(code), "%w", serverError{string(text), kind})
 }
 
 func (c *client) unreachable(ctx context.Context, err error) error {
@@ -82,7 +82,7 @@ func (c *client) unreachable(ctx context.Context, err error) error {
 		return fmt.Errorf("store %s%s: %w", Scheme, c.address, ctx.Err())
 	}
 	// The cause is not wrapped: a connection's io.EOF is not the end of a file.
-	return fault.New(fault.Unreachable, "store %s%s does not answer (%s): check that `kedge store serve` runs there", Scheme, c.address, err.Error())
+	return errcode.New(errcode.Unreachable, "store %s%s does not answer (%s): check that `kedge store serve` runs there", Scheme, c.address, err.Error())
 }
 
 // fetch returns the whole answer to a call on key.

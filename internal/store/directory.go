@@ -14,7 +14,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/vfs"
 )
 
@@ -104,11 +104,11 @@ func explain(err error) error {
 	case err == nil:
 		return nil
 	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
-		return fault.New(fault.NoRoom, "the store is full (%w): free space or raise the quota, unpin checkpoints, or shorten the rule with `kedge keep`", err)
+		return errcode.New(errcode.NoRoom, "the store is full (%w): free space or raise the quota, unpin checkpoints, or shorten the rule with `kedge keep`", err)
 	case errors.Is(err, fs.ErrPermission), errors.Is(err, syscall.EROFS):
-		return fault.New(fault.Denied, "no access to the store (%w): run as its owner, or give --store a directory that you can write", err)
+		return errcode.New(errcode.Denied, "no access to the store (%w): run as its owner, or give --store a directory that you can write", err)
 	case errors.Is(err, syscall.ENOTDIR):
-		return fault.New(fault.Invalid, "%w: check that --store names a directory", err)
+		return errcode.New(errcode.Invalid, "%w: check that --store names a directory", err)
 	}
 	return err
 }
@@ -122,7 +122,7 @@ func (d *directory) checkRoot() error {
 	case !errors.Is(err, fs.ErrNotExist):
 		return err
 	case d.seen.Load():
-		return fault.New(fault.Unreachable, "store %s has vanished: check that its file system is mounted", d.root)
+		return errcode.New(errcode.Unreachable, "store %s has vanished: check that its file system is mounted", d.root)
 	}
 	return nil
 }

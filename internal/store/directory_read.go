@@ -6,7 +6,7 @@ import (
 	"io"
 	"io/fs"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/vfs"
 )
 
@@ -19,7 +19,7 @@ func (d *directory) Read(ctx context.Context, key string, offset, length int64) 
 		return nil, err
 	}
 	if length < 0 {
-		return nil, fault.New(fault.Invalid, "read %s: the length is negative", key)
+		return nil, errcode.New(errcode.Invalid, "read %s: the length is negative", key)
 	}
 	var size int64
 	file, err := d.open(ctx, func() (*vfs.File, error) {

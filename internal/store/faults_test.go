@@ -13,7 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/store"
 	"halyard.example/kedge/internal/store/standin"
 )
@@ -44,8 +44,8 @@ func TestLocationFollowsLinksBeforeTheStoreExists(t *testing.T) {
 }
 
 func TestFileSystemErrorsNameTheNextStep(t *testing.T) {
-	for errno, code := range map[syscall.Errno]fault.Code{syscall.ENOSPC: fault.NoRoom, syscall.EDQUOT: fault.NoRoom, syscall.EROFS: fault.Denied, syscall.EACCES: fault.Denied} {
-		require.Equal(t, code, fault.CodeOf(store.Explain(&fs.PathError{Err: errno})))
+	for errno, code := range map[syscall.Errno]errcode.Code{syscall.ENOSPC: errcode.NoRoom, syscall.EDQUOT: errcode.NoRoom, syscall.EROFS: errcode.Denied, syscall.EACCES: errcode.Denied} {
+		require.Equal(t, code, errcode.CodeOf(store.Explain(&fs.PathError{Err: errno})))
 	}
 	file := t.TempDir() + "/file"
 	require.NoError(t, os.WriteFile(file, nil, 0o600))
@@ -60,7 +60,7 @@ func TestFullStoreRefusesBundlesUntilOneIsDeleted(t *testing.T) {
 	put := func(size int) error { return s.Put(t.Context(), "new.bundle", bytes.NewReader(noise(size))) }
 	for _, size := range []int{2 << 20, 40 << 20} {
 		err := put(size)
-		require.Equal(t, fault.NoRoom, fault.CodeOf(err), err)
+		require.Equal(t, errcode.NoRoom, errcode.CodeOf(err), err)
 		require.ErrorContains(t, err, "--capacity")
 	}
 	require.NoError(t, s.Create(t.Context(), "tombstone", []byte("old")))
@@ -74,8 +74,8 @@ func TestFullStoreRefusesSmallFilesToo(t *testing.T) {
 	address, _ := serve(t, standin.Config{Dir: t.TempDir(), Capacity: 1000})
 	s := dial(t, address)
 	require.NoError(t, s.Create(t.Context(), "filler", noise(1000)))
-	require.Equal(t, fault.NoRoom, fault.CodeOf(s.Create(t.Context(), "log/1", noise(1))))
-	require.Equal(t, fault.NoRoom, fault.CodeOf(s.Put(t.Context(), "filler", bytes.NewReader(noise(1)))))
+	require.Equal(t, errcode.NoRoom, errcode.CodeOf(s.Create(t.Context(), "log/1", noise(1))))
+	require.Equal(t, errcode.NoRoom, errcode.CodeOf(s.Put(t.Context(), "filler", bytes.NewReader(noise(1)))))
 	requireFile(t, s, "filler", noise(1000))
 	require.NoError(t, s.Delete(t.Context(), "filler"))
 	require.NoError(t, s.Create(t.Context(), "log/1", noise(1000)))
@@ -110,7 +110,7 @@ func TestSecrets(t *testing.T) {
 	t.Setenv(store.SecretFileEnv, file)
 	s, err := store.Open(store.Scheme + address)
 	require.NoError(t, err)
-	require.Equal(t, fault.Denied, fault.CodeOf(s.Put(t.Context(), "x", bytes.NewReader(noise(1<<20)))))
+	require.Equal(t, errcode.Denied, errcode.CodeOf(s.Put(t.Context(), "x", bytes.NewReader(noise(1<<20)))))
 
 	require.NoError(t, os.WriteFile(file+"2", []byte(testSecret+"\r\n"), 0o600))
 	s, err = store.Open(store.Scheme + address + "?secret-file=" + file + "2")
@@ -123,7 +123,7 @@ func TestBadLocationsAreRefused(t *testing.T) {
 	t.Setenv(store.SecretEnv, testSecret)
 	for _, location := range []string{"", "s3://bucket", "kedge://", "kedge://host", "kedge://a:1,", "kedge://a:1,a:1", "kedge://a:1/path"} {
 		_, err := store.Open(location)
-		require.Equal(t, fault.Invalid, fault.CodeOf(err), location)
+		require.Equal(t, errcode.Invalid, errcode.CodeOf(err), location)
 	}
 }
 
@@ -137,8 +137,8 @@ func TestServerDeathIsNotTheEndOfAFile(t *testing.T) {
 	defer r.Close()
 	stop()
 	_, err = io.ReadAll(r)
-	require.Equal(t, fault.Unreachable, fault.CodeOf(err))
-	require.Equal(t, fault.Unreachable, fault.CodeOf(s.Put(t.Context(), "g", bytes.NewReader(noise(1<<20)))))
+	require.Equal(t, errcode.Unreachable, errcode.CodeOf(err))
+	require.Equal(t, errcode.Unreachable, errcode.CodeOf(s.Put(t.Context(), "g", bytes.NewReader(noise(1<<20)))))
 }
 
 func TestCountersLeaveOutSmallFiles(t *testing.T) {

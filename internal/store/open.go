@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 // Open returns the store in a directory, or at a URL such as kedge://host:port.
@@ -13,13 +13,13 @@ import (
 func Open(pathOrURL string) (Store, error) {
 	switch {
 	case pathOrURL == "":
-		return nil, fault.New(fault.Invalid, "no store: give --store or set KEDGE_STORE to a directory that all nodes share")
+		return nil, errcode.New(errcode.Invalid, "no store: give --store or set KEDGE_STORE to a directory that all nodes share")
 	case strings.Contains(pathOrURL, "://"):
 		return Dial(pathOrURL, "")
 	}
 	root, err := filepath.Abs(pathOrURL)
 	if err != nil {
-		return nil, fault.New(fault.Invalid, "store %s: %w", pathOrURL, err)
+		return nil, errcode.New(errcode.Invalid, "store %s: %w", pathOrURL, err)
 	}
 	return newDirectory(root), nil
 }
@@ -29,7 +29,7 @@ const unfinishedPrefix = ".kedge-unfinished-"
 
 func checkKey(key string) error {
 	if key == "." || !fs.ValidPath(key) || strings.ContainsRune(key, 0) || strings.Contains(key, unfinishedPrefix) {
-		return fault.New(fault.Invalid, "%q is not a store key: use a relative path without empty, . or .. parts", key)
+		return errcode.New(errcode.Invalid, "%q is not a store key: use a relative path without empty, . or .. parts", key)
 	}
 	return nil
 }

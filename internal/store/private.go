@@ -6,7 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 // CheckPrivate fails if another user owns key or can get at it. A served store's
@@ -16,7 +16,7 @@ func CheckPrivate(ctx context.Context, s Store, key string) error {
 		checkPrivate(ctx context.Context, key string) error
 	})
 	if !ok {
-		return fault.New(fault.Denied, "a store of type %T cannot show who may read %s", s, key)
+		return errcode.New(errcode.Denied, "a store of type %T cannot show who may read %s", s, key)
 	}
 	return checker.checkPrivate(ctx, key)
 }
@@ -48,10 +48,10 @@ func (d *directory) checkPrivate(ctx context.Context, key string) error {
 			return err
 		}
 		if owner := ownerOf(info); owner != os.Geteuid() && owner != d.writer() {
-			return fault.New(fault.Denied, "%s belongs to user %d, who could read and control this job: run as that user, or on a copy of the store (cp -r)", path, owner)
+			return errcode.New(errcode.Denied, "%s belongs to user %d, who could read and control this job: run as that user, or on a copy of the store (cp -r)", path, owner)
 		}
 		if info.Mode()&0o077 != 0 && reachable(filepath.Dir(path)) {
-			return fault.New(fault.Denied, "other users can read %s, which lets them read and control this job: run `chmod 600 %[1]s`", path)
+			return errcode.New(errcode.Denied, "other users can read %s, which lets them read and control this job: run `chmod 600 %[1]s`", path)
 		}
 		return nil
 	})

@@ -6,7 +6,7 @@ import "time"
 const (
 	// Scheme starts the URL of a served store.
 	Scheme = "kedge://"
-	// CodeHeader carries a failure's fault.Code.
+	// CodeHeader carries a failure's errcode.Code.
 	CodeHeader = "Kedge-Fault"
 	// recordsProtocol is the ALPN name for HTTP over package mtls's records. A server that lacks it speaks
 	// HTTPS, which lets one benchmark drive the clusters of several releases.

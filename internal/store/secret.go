@@ -13,7 +13,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/mtls"
 )
 
@@ -33,7 +33,7 @@ func EnsureSecret(ctx context.Context, file string) (string, error) {
 		return os.Getenv(SecretEnv), nil
 	}
 	if file = cmp.Or(file, os.Getenv(SecretFileEnv)); file == "" {
-		return "", fault.New(fault.Invalid, "the server needs a secret: give --secret-file, which is created if absent, or set %s or %s", SecretFileEnv, SecretEnv)
+		return "", errcode.New(errcode.Invalid, "the server needs a secret: give --secret-file, which is created if absent, or set %s or %s", SecretFileEnv, SecretEnv)
 	}
 	if _, err := os.Stat(file); errors.Is(err, fs.ErrNotExist) {
 		dir, err := Open(filepath.Dir(file))
@@ -54,14 +54,14 @@ func findSecret(file string) (string, error) {
 	if file = cmp.Or(file, os.Getenv(SecretFileEnv)); file != "" {
 		return readSecret(file)
 	}
-	return "", fault.New(fault.Invalid, "a kedge:// store needs its secret: set %s to the server's --secret-file, or %s to the text in it", SecretFileEnv, SecretEnv)
+	return "", errcode.New(errcode.Invalid, "a kedge:// store needs its secret: set %s to the server's --secret-file, or %s to the text in it", SecretFileEnv, SecretEnv)
 }
 
 func readSecret(file string) (string, error) {
 	text, err := os.ReadFile(file)
 	if err != nil {
 		// The cause is not wrapped: fs.ErrNotExist would read as a missing key.
-		return "", fault.New(fault.Invalid, "read the store's secret: %s", err.Error())
+		return "", errcode.New(errcode.Invalid, "read the store's secret: %s", err.Error())
 	}
 	return string(text), nil
 }
@@ -70,7 +70,7 @@ func readSecret(file string) (string, error) {
 func SecretConfig(secret string) (*tls.Config, error) {
 	secret = strings.TrimSpace(secret)
 	if len(secret) < minSecretLength {
-		return nil, fault.New(fault.Invalid, "the store's secret is too short: use %d characters or more", minSecretLength)
+		return nil, errcode.New(errcode.Invalid, "the store's secret is too short: use %d characters or more", minSecretLength)
 	}
 	seed := sha256.Sum256([]byte("kedge store v1\x00" + secret))
 	cert, err := mtls.Certificate(ed25519.NewKeyFromSeed(seed[:]))

@@ -19,7 +19,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/store"
 	"halyard.example/kedge/internal/store/standin"
 )
@@ -192,7 +192,7 @@ func TestBadKeysAreRefused(t *testing.T) {
 		for _, key := range []string{"", ".", "/", "../x", "/x", "a//b", "a/../../b", "a\x00", store.UnfinishedPrefix + "x"} {
 			_, getErr := s.Get(t.Context(), key)
 			for _, err := range []error{getErr, s.Put(t.Context(), key, strings.NewReader("x")), s.Delete(t.Context(), key)} {
-				require.Equal(t, fault.Invalid, fault.CodeOf(err), "%q: %v", key, err)
+				require.Equal(t, errcode.Invalid, errcode.CodeOf(err), "%q: %v", key, err)
 			}
 		}
 	})
@@ -206,7 +206,7 @@ func TestVanishedStoreIsUnreachable(t *testing.T) {
 		_, getErr := s.Get(t.Context(), "log/1")
 		_, listErr := s.List(t.Context(), "log")
 		for _, err := range []error{getErr, listErr, s.Create(t.Context(), "log/1", nil), s.Delete(t.Context(), "log/1")} {
-			require.Equal(t, fault.Unreachable, fault.CodeOf(err))
+			require.Equal(t, errcode.Unreachable, errcode.CodeOf(err))
 			require.NotErrorIs(t, err, fs.ErrNotExist)
 		}
 	})

@@ -14,7 +14,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 // Dial is Open for kedge://host:port[,host:port...]. An empty secret is taken
@@ -27,7 +27,7 @@ func Dial(url, secret string) (Store, error) {
 		address = strings.TrimPrefix(strings.TrimSpace(address), Scheme)
 		_, port, _ := net.SplitHostPort(address)
 		if _, err := strconv.ParseUint(port, 10, 16); !ok || err != nil || slices.Contains(addresses, address) {
-			return nil, fault.New(fault.Invalid, "%q is not a store: give a directory, or kedge://host:port with any further servers after commas, each once", url)
+			return nil, errcode.New(errcode.Invalid, "%q is not a store: give a directory, or kedge://host:port with any further servers after commas, each once", url)
 		}
 		addresses = append(addresses, address)
 	}
@@ -61,7 +61,7 @@ func ReadCounters(ctx context.Context, s Store) (total Counters, err error) {
 	case *striped:
 		clients = s.clients
 	default:
-		return total, fault.New(fault.Invalid, "only a kedge:// store has counters")
+		return total, errcode.New(errcode.Invalid, "only a kedge:// store has counters")
 	}
 	for _, c := range clients {
 		var one Counters

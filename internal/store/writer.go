@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 // CheckWriter fails if a directory's file key belongs to another user, who could not read what this one writes.
@@ -23,7 +23,7 @@ func CheckWriter(ctx context.Context, s Store, key string) error {
 			return ignoreMissing(err)
 		}
 		if owner := ownerOf(info); owner != os.Geteuid() && owner != d.writer() {
-			return fault.New(fault.Denied, "the store %s belongs to user %d, whom this would lock out: run the command as that user", d.root, owner)
+			return errcode.New(errcode.Denied, "the store %s belongs to user %d, whom this would lock out: run the command as that user", d.root, owner)
 		}
 		return nil
 	})

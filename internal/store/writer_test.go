@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -22,7 +22,7 @@ func TestRootDoesNotWriteToAnotherUsersStore(t *testing.T) {
 	require.NoError(t, s.Create(t.Context(), "key", nil))
 	require.NoError(t, store.CheckWriter(t.Context(), s, "key"))
 	require.NoError(t, os.Chown(filepath.Join(dir, "key"), 65534, 65534))
-	require.Equal(t, fault.Denied, fault.CodeOf(store.CheckWriter(t.Context(), s, "key")))
+	require.Equal(t, errcode.Denied, errcode.CodeOf(store.CheckWriter(t.Context(), s, "key")))
 	files, err := os.ReadDir(dir)
 	require.NoError(t, err)
 	require.Len(t, files, 1)

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/internal/base/creds"
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/launch/local"
 )
 
@@ -60,7 +60,7 @@ func TestAFullStoreIsFreedAndRestoredFrom(t *testing.T) {
 			for err = nil; err == nil; {
 				err = client.Store().Put(t.Context(), "output/"+time.Now().Format(time.RFC3339Nano), strings.NewReader(strings.Repeat("x", size)))
 			}
-			require.Equal(t, fault.NoRoom, fault.CodeOf(err))
+			require.Equal(t, errcode.NoRoom, errcode.CodeOf(err))
 		}
 	}
 

@@ -17,7 +17,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 const (
@@ -79,7 +79,7 @@ func apply(cmd *cobra.Command, path string) error {
 			s.value = cmp.Or(switchWords[strings.ToLower(s.value)], s.value)
 		}
 		if err := cmd.Flags().Set(flag.Name, s.value); err != nil {
-			return fault.New(fault.Invalid, "%s: %w; see `%s --help`", s.origin, err, cmd.CommandPath())
+			return errcode.New(errcode.Invalid, "%s: %w; see `%s --help`", s.origin, err, cmd.CommandPath())
 		}
 	}
 	return nil

@@ -14,7 +14,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 var (
@@ -28,7 +28,7 @@ var (
 func readFile(path string, root *cobra.Command) (map[key]setting, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, fault.New(fault.Invalid, "read the config file: %w; correct --%s or %s", err, fileFlag, fileVariable)
+		return nil, errcode.New(errcode.Invalid, "read the config file: %w; correct --%s or %s", err, fileFlag, fileVariable)
 	}
 	defer file.Close()
 
@@ -37,11 +37,11 @@ func readFile(path string, root *cobra.Command) (map[key]setting, error) {
 	for number := 1; lines.Scan(); number++ {
 		origin := fmt.Sprintf("%s:%d", path, number)
 		if err := p.line(strings.TrimSpace(lines.Text()), origin); err != nil {
-			return nil, fault.New(fault.Invalid, "%s: %w", origin, err)
+			return nil, errcode.New(errcode.Invalid, "%s: %w", origin, err)
 		}
 	}
 	if err := lines.Err(); err != nil {
-		return nil, fault.New(fault.Invalid, "read the config file %s: %w; give a text file of `key = value` lines", path, err)
+		return nil, errcode.New(errcode.Invalid, "read the config file %s: %w; give a text file of `key = value` lines", path, err)
 	}
 	return p.settings, nil
 }

@@ -12,7 +12,7 @@ import (
 	"fmt"
 	"io/fs"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/mtls"
 	"halyard.example/kedge/internal/store"
 )
@@ -52,7 +52,7 @@ func create(ctx context.Context, s store.Store) (*tls.Config, error) {
 func Load(ctx context.Context, s store.Store) (*tls.Config, error) {
 	file, err := s.Get(ctx, Key)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fault.New(fault.NoAgent, "no agent has used this store: check --store, or start `kedge agent` on it (%w)", err)
+		return nil, errcode.New(errcode.NoAgent, "no agent has used this store: check --store, or start `kedge agent` on it (%w)", err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read credentials: %w", err)
@@ -62,7 +62,7 @@ func Load(ctx context.Context, s store.Store) (*tls.Config, error) {
 		err = errors.New("not an Ed25519 key")
 	}
 	if err != nil {
-		return nil, fault.New(fault.Invalid, "%s in the store is damaged (%w): stop the agents, delete the file and start them again; no checkpoint depends on it", Key, err)
+		return nil, errcode.New(errcode.Invalid, "%s in the store is damaged (%w): stop the agents, delete the file and start them again; no checkpoint depends on it", Key, err)
 	}
 	return mtls.Config(cert), nil
 }

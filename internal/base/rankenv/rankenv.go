@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 // launchers is in order of precedence. Slurm's step variable is used because a
@@ -28,7 +28,7 @@ func Get() (rank, size int, err error) {
 		rank, rankErr := strconv.Atoi(rankText)
 		size, sizeErr := strconv.Atoi(sizeText)
 		if rankErr != nil || sizeErr != nil || rank < 0 || rank >= size {
-			return 0, 0, fault.New(fault.Invalid, "%s=%q and %s=%q are not a rank and a rank count; correct or unset them",
+			return 0, 0, errcode.New(errcode.Invalid, "%s=%q and %s=%q are not a rank and a rank count; correct or unset them",
 				names.rank, rankText, names.size, sizeText)
 		}
 		return rank, size, nil

@@ -8,7 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/retention"
 )
@@ -44,7 +44,7 @@ func Upkeep(change *pb.Upkeep) *pb.Entry { return &pb.Entry{Op: &pb.Entry_Upkeep
 // CheckNote fails if a pin cannot have this note.
 func CheckNote(note string) error {
 	if !utf8.ValidString(note) || utf8.RuneCountInString(note) > longestNote {
-		return fault.New(fault.Invalid, "a pin's note is at most %d characters of UTF-8; shorten or retype it", longestNote)
+		return errcode.New(errcode.Invalid, "a pin's note is at most %d characters of UTF-8; shorten or retype it", longestNote)
 	}
 	return nil
 }
@@ -69,7 +69,7 @@ func (c Catalog) Decide(command *pb.Command, reach Reach) (*Change, error) {
 	case command.Verb == pb.Command_ROLLBACK:
 		return c.rollback(k, command.PinNewer, reach)
 	case reach.Lost(k):
-		return nil, fault.New(fault.Lost, "checkpoint %d is lost; if its files are back, `kedge verify` finds it again, and `kedge list` shows the others", k.Record.Id)
+		return nil, errcode.New(errcode.Lost, "checkpoint %d is lost; if its files are back, `kedge verify` finds it again, and `kedge list` shows the others", k.Record.Id)
 	default:
 		// The note is written anew, which dismisses a blow-up that it was for.
 		change.pin(k, &pb.PinNote{Text: cmp.Or(command.Note, PinNote(c.Next, k.Record.Id))}, nil)
@@ -95,7 +95,7 @@ func (c Catalog) Named(command *pb.Command, reach Reach) (*pb.Checkpoint, error)
 		if k := c.Find(command.Id); k != nil && reach.Visible(k) {
 			return k, nil
 		}
-		return nil, fault.New(fault.Invalid, "there is no checkpoint %d%s; `kedge list` shows those that are kept", command.Id, reach.Where)
+		return nil, errcode.New(errcode.Invalid, "there is no checkpoint %d%s; `kedge list` shows those that are kept", command.Id, reach.Where)
 	}
 	var other *pb.Checkpoint
 	for _, k := range slices.Backward(c.Checkpoints) {
@@ -108,7 +108,7 @@ func (c Catalog) Named(command *pb.Command, reach Reach) (*pb.Checkpoint, error)
 		}
 	}
 	if other == nil {
-		return nil, fault.New(fault.Invalid, "there is no checkpoint of step %d%s; `kedge list` shows those that are kept", *command.Step, reach.Where)
+		return nil, errcode.New(errcode.Invalid, "there is no checkpoint of step %d%s; `kedge list` shows those that are kept", *command.Step, reach.Where)
 	}
 	return other, nil
 }
@@ -117,7 +117,7 @@ func (c Catalog) Named(command *pb.Command, reach Reach) (*pb.Checkpoint, error)
 func (c Catalog) rollback(source *pb.Checkpoint, pinNewer bool, reach Reach) (*Change, error) {
 	id := source.Record.Id
 	if !reach.Whole(source) {
-		return nil, fault.New(fault.Lost, "checkpoint %d is not whole; bring back its nodes or files and run `kedge verify`, or pick another from `kedge list`", id)
+		return nil, errcode.New(errcode.Lost, "checkpoint %d is not whole; bring back its nodes or files and run `kedge verify`, or pick another from `kedge list`", id)
 	}
 	change := &Change{EndsRun: true, ID: c.LastId + 1, Source: source}
 	for _, k := range c.Checkpoints {

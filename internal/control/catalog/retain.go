@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/retention"
 )
@@ -183,7 +183,7 @@ func (c Catalog) replaceRule(command *pb.Command, reach Reach) (*Change, error) 
 	if err != nil {
 		return nil, err
 	} else if !rule.Covers(reach.Asked) {
-		return nil, fault.New(fault.Invalid, "running agents ask for %v, which %v would cut short; start them with --keep-durable %[2]v first, or give this command when they have ended", reach.Asked, rule)
+		return nil, errcode.New(errcode.Invalid, "running agents ask for %v, which %v would cut short; start them with --keep-durable %[2]v first, or give this command when they have ended", reach.Asked, rule)
 	}
 	change := &Change{}
 	change.add(Keeping(int(c.Next.Keep), rule), &pb.Event{Kind: "keep", Detail: "the store's rule is now " + rule.String()})
@@ -196,7 +196,7 @@ func (c Catalog) replaceRule(command *pb.Command, reach Reach) (*Change, error) 
 		}
 	}
 	if len(steps) > 0 && !command.Yes {
-		return nil, fault.New(fault.Invalid, "nothing was changed, since %v would delete the checkpoints of steps %v; pin those that you need, and give --yes", rule, steps)
+		return nil, errcode.New(errcode.Invalid, "nothing was changed, since %v would delete the checkpoints of steps %v; pin those that you need, and give --yes", rule, steps)
 	}
 	return change, nil
 }

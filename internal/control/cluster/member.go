@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/epoch"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/control/timing"
@@ -134,7 +134,7 @@ func (m *member) watchStore(ctx context.Context) error {
 			m.join(ctx, view)
 		}
 		m.claimant.Store(false)
-		if code := fault.CodeOf(err); code == fault.Denied || code == fault.Unsafe {
+		if code := errcode.CodeOf(err); code == errcode.Denied || code == errcode.Unsafe {
 			return err
 		}
 		if err != nil && ctx.Err() == nil && err.Error() != complaint {
@@ -242,7 +242,7 @@ func (m *member) followLeader(ctx context.Context) error {
 				refusedSince = time.Now()
 				m.Log.Warn("the leader refuses this agent for now", "reason", turned.refused)
 			case turned.refused != "" && time.Since(refusedSince) > timing.NameWait:
-				return fault.New(fault.Invalid, "%s", turned.refused)
+				return errcode.New(errcode.Invalid, "%s", turned.refused)
 			}
 		}
 		if redirect == "" && (e == nil || tries >= known) {

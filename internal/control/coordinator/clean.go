@@ -3,7 +3,7 @@ package coordinator
 import (
 	"slices"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -27,7 +27,7 @@ func (c *Coordinator) clean(r *request) poll {
 			if c.since(asked) < c.reconnectTime() {
 				return nil // word of its end may be on its way
 			}
-			return failure(fault.New(fault.Invalid, "a run is going on, and restores from the nodes' copies; end it first, for example with `kedge halt`"))
+			return failure(errcode.New(errcode.Invalid, "a run is going on, and restores from the nodes' copies; end it first, for example with `kedge halt`"))
 		}
 		// It is asked each time, since a whole run may come and go while the pins drain.
 		if drained = drain(); drained == nil || drained.Error != "" {
@@ -36,7 +36,7 @@ func (c *Coordinator) clean(r *request) poll {
 		newest, passed := c.cat.Choose(c.whole)
 		switch {
 		case c.anyAbsent() && (len(passed) > 0 || c.recordsMayBeAway()):
-			return failure(fault.New(fault.Unreachable, "nothing was deleted, since %s may hold part of a newer checkpoint; bring them back, or delete --dir on each node to give that up", names(c.absentNodes())))
+			return failure(errcode.New(errcode.Unreachable, "nothing was deleted, since %s may hold part of a newer checkpoint; bring them back, or delete --dir on each node to give that up", names(c.absentNodes())))
 		case !newest.GetDurable() || c.cat.NextDrain(c.whole) != nil || !c.cat.Flushed(c.cat.Version):
 			return nil
 		}
@@ -52,7 +52,7 @@ func (c *Coordinator) clean(r *request) poll {
 		}
 		for _, f := range r.verification.findings {
 			if !f.Mended {
-				return failure(fault.New(fault.Unsafe, "nothing was deleted, since the store's copy of checkpoint %d did not verify (%s); run `kedge verify`, and then try again", f.Id, f.Detail))
+				return failure(errcode.New(errcode.Unsafe, "nothing was deleted, since the store's copy of checkpoint %d did not verify (%s); run `kedge verify`, and then try again", f.Id, f.Detail))
 			}
 		}
 		c.endCurrentRun()

@@ -3,7 +3,7 @@ package coordinator
 import (
 	"slices"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
@@ -60,7 +60,7 @@ func (c *Coordinator) stepRequest(r *request) *pb.Answer {
 		c.recover, c.again = true, true
 		return nil
 	case !c.cat.Active && c.since(c.started) > c.restoreWait():
-		return failure(fault.New(fault.Unreachable, "the cluster cannot serve yet: %s", c.blocker()))
+		return failure(errcode.New(errcode.Unreachable, "the cluster cannot serve yet: %s", c.blocker()))
 	case !c.cat.Recalled, !c.gathered() && verb != pb.Command_STAGE && verb != pb.Command_HALT:
 		return nil
 	}
@@ -81,7 +81,7 @@ func (c *Coordinator) stepRequest(r *request) *pb.Answer {
 }
 
 func failure(err error) *pb.Answer {
-	return &pb.Answer{Error: err.Error(), ErrorCode: int32(fault.CodeOf(err))}
+	return &pb.Answer{Error: err.Error(), ErrorCode: int32(errcode.CodeOf(err))}
 }
 
 func answer(a *pb.Answer) poll { return func() *pb.Answer { return a } }
@@ -107,7 +107,7 @@ func (c *Coordinator) start(r *request) (poll, error) {
 	case pb.Command_STAGE:
 		return c.prefetch(command.Node, command.Ranks)
 	}
-	return nil, fault.New(fault.Invalid, "the leader does not know command %v; use the same release of kedge everywhere", command.Verb)
+	return nil, errcode.New(errcode.Invalid, "the leader does not know command %v; use the same release of kedge everywhere", command.Verb)
 }
 
 // onceStored answers, with checkpoint id if there is one, when the store log has everything so far.
@@ -170,7 +170,7 @@ func (c *Coordinator) apply(change *catalog.Change) {
 
 func (c *Coordinator) halt() (poll, error) {
 	if c.cat.Running() == nil || c.connectedRanks() == 0 {
-		return nil, fault.New(fault.Invalid, "no run is going on; `kedge drain --wait` makes the newest checkpoint durable")
+		return nil, errcode.New(errcode.Invalid, "no run is going on; `kedge drain --wait` makes the newest checkpoint durable")
 	}
 	c.log(&pb.Entry{Op: &pb.Entry_Halt{Halt: true}})
 	c.event(&pb.Event{Kind: "halt"})
@@ -187,7 +187,7 @@ func (c *Coordinator) endCurrentRun() {
 func (c *Coordinator) prefetch(name string, spans []*pb.Span) (poll, error) {
 	n := c.nodes[name]
 	if n == nil || !n.live() {
-		return nil, fault.New(fault.Invalid, "node %q is not up", name)
+		return nil, errcode.New(errcode.Invalid, "node %q is not up", name)
 	}
 	if k, _ := c.cat.Choose(c.whole); k != nil {
 		owners, _ := ranks.Owners(k.Record.Bundles, k.Record.Size) // checked at the commit

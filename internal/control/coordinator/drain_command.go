@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -28,7 +28,7 @@ func (c *Coordinator) drain(r *request) poll {
 		} else if len(stranded) == 0 {
 			return answer
 		}
-		refusal := failure(fault.New(fault.Lost, "pinned checkpoints %v are not in the store, and no whole copy of them is in reach; "+
+		refusal := failure(errcode.New(errcode.Lost, "pinned checkpoints %v are not in the store, and no whole copy of them is in reach; "+
 			"start agents on the nodes that saved them, or give each up with `kedge unpin ID`", stranded))
 		refusal.Checkpoints = answer.Checkpoints
 		return refusal
@@ -76,7 +76,7 @@ func (c *Coordinator) drainNewest(r *request) poll {
 		case len(passed) > 0 && c.worthWaiting(passed[0], k, asked):
 			return nil
 		case k == nil && c.cat.Next.Job == "":
-			return failure(fault.New(fault.Invalid, "there is nothing to drain: the job has not saved a checkpoint"))
+			return failure(errcode.New(errcode.Invalid, "there is nothing to drain: the job has not saved a checkpoint"))
 		case k == nil:
 			return failure(c.nothingToRestore(passed))
 		case k.Durable:

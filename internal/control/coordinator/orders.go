@@ -8,7 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/pb"
 )
@@ -133,10 +133,10 @@ func (c *Coordinator) runOrders(n *node, r *pb.RunReport, shared *sharedOrders) 
 	if run.GetId() != r.Id {
 		refusal = c.refusal(r.Id, r.Job, r.Size)
 	} else if c.reusesID(r) {
-		refusal = fault.New(fault.Invalid, "run ID %q has saved in an earlier launch: give each launch its own", r.Id)
+		refusal = errcode.New(errcode.Invalid, "run ID %q has saved in an earlier launch: give each launch its own", r.Id)
 	}
 	if refusal != nil {
-		return &pb.RunOrders{Id: r.Id, Refused: refusal.Error(), RefusedCode: int32(fault.CodeOf(refusal))}
+		return &pb.RunOrders{Id: r.Id, Refused: refusal.Error(), RefusedCode: int32(errcode.CodeOf(refusal))}
 	}
 	if shared.run.GetId() != r.Id {
 		return nil

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 )
@@ -379,5 +379,5 @@ func TestWithNothingLeftARestoreEndsInAnErrorThatIsNotRetried(t *testing.T) {
 	s.destroy(s.save(s.launch("run1"), 1, 2))
 	_, choice := s.resume("run2")
 	require.Contains(t, choice.Error, "has saved, but cannot be restored: ")
-	require.Equal(t, fault.Unreachable, fault.Code(choice.ErrorCode))
+	require.Equal(t, errcode.Unreachable, errcode.Code(choice.ErrorCode))
 }

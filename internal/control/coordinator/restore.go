@@ -10,7 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
@@ -56,7 +56,7 @@ func (c *Coordinator) stepRounds() {
 		case choice.GetRestored() || choice.GetError() != "":
 			r.owners = nil
 		case t.stale || overtaken(run, number):
-			c.fail(&pb.Choice{Round: number}, fault.New(fault.Unreachable, "the cluster restarted during this restore; probe again"))
+			c.fail(&pb.Choice{Round: number}, errcode.New(errcode.Unreachable, "the cluster restarted during this restore; probe again"))
 		case choice == nil:
 			c.choose(run, number, r)
 		case choice.Id != 0:
@@ -102,7 +102,7 @@ func (c *Coordinator) tallyRounds(run *pb.Run) map[uint64]*tally {
 func (c *Coordinator) choose(run *pb.Run, number uint64, r *round) {
 	choice := &pb.Choice{Round: number}
 	if len(run.Rounds) > 0 && number < run.Rounds[0].Choice.Round {
-		c.fail(choice, fault.New(fault.Invalid, "this rank is several restores behind the others; every rank must make the same calls"))
+		c.fail(choice, errcode.New(errcode.Invalid, "this rank is several restores behind the others; every rank must make the same calls"))
 		return
 	}
 	// The run's own earlier calls come first, so that it can restore what it has just taken.
@@ -175,22 +175,22 @@ func (c *Coordinator) nothingToRestore(passed []*pb.Checkpoint) error {
 	why = cmp.Or(why, "its checkpoints were lost before one became durable")
 	const next = "go back with `kedge rollback ID` (see `kedge list`), or start over with `kedge reset`"
 	if absent := c.absentNodes(); len(absent) > 0 {
-		return fault.New(fault.Unreachable, "job %q has saved, but cannot be restored now: %s. Bring back %s, %s", c.cat.Next.Job, why, names(absent), next)
+		return errcode.New(errcode.Unreachable, "job %q has saved, but cannot be restored now: %s. Bring back %s, %s", c.cat.Next.Job, why, names(absent), next)
 	}
-	// Not fault.Lost, after which programs try again.
-	return fault.New(fault.Unreachable, "job %q has saved, but cannot be restored: %s. You can %s", c.cat.Next.Job, why, next)
+	// Not errcode.Lost, after which programs try again.
+	return errcode.New(errcode.Unreachable, "job %q has saved, but cannot be restored: %s. You can %s", c.cat.Next.Job, why, next)
 }
 
 func (c *Coordinator) watchRestore(run *pb.Run, choice *pb.Choice, r *round, t *tally) {
 	k := c.cat.Find(choice.Id)
 	switch {
 	case t.failure != nil:
-		code := fault.Code(t.failure.ErrorCode)
+		code := errcode.Code(t.failure.ErrorCode)
 		if t.failure.CorruptBundle != 0 {
 			c.noteRotten(k, t.failure.CorruptBundle, r.chosen)
-			code = fault.Lost
+			code = errcode.Lost
 		}
-		c.fail(choice, fault.New(cmp.Or(code, fault.System), "%s (on %s)", t.failure.Error, t.failedOn.name()))
+		c.fail(choice, errcode.New(cmp.Or(code, errcode.System), "%s (on %s)", t.failure.Error, t.failedOn.name()))
 		return
 	case t.restored >= run.Size:
 		verdict := proto.CloneOf(choice)
@@ -200,13 +200,13 @@ func (c *Coordinator) watchRestore(run *pb.Run, choice *pb.Choice, r *round, t *
 		c.event(&pb.Event{Kind: "restore", Id: choice.Id, Step: choice.Step, Detail: verdict.Note, TookMs: c.since(r.asked).Milliseconds(), Tiers: t.tiers})
 		return
 	case k == nil || k.Lost:
-		c.fail(choice, fault.New(fault.Lost, "checkpoint %d was lost or collected after the probe; probe again", choice.Id))
+		c.fail(choice, errcode.New(errcode.Lost, "checkpoint %d was lost or collected after the probe; probe again", choice.Id))
 		return
 	}
 	if c.whole(k) {
 		r.broken = time.Time{}
 	} else if r.broken = earliest(r.broken, c.now); c.lost(k) || c.since(r.broken) > c.restoreWait() {
-		c.fail(choice, fault.New(fault.Unreachable, "%s any more; probe again", c.explainPassed([]*pb.Checkpoint{k})[0]))
+		c.fail(choice, errcode.New(errcode.Unreachable, "%s any more; probe again", c.explainPassed([]*pb.Checkpoint{k})[0]))
 		return
 	}
 	if t.restored > 0 {
@@ -220,7 +220,7 @@ func (c *Coordinator) watchRestore(run *pb.Run, choice *pb.Choice, r *round, t *
 func (c *Coordinator) missingRanks(run *pb.Run, r *round, t *tally) error {
 	for _, p := range c.parts {
 		if int(p.Connected) < ranks.Count(p.Ranks) {
-			return fault.New(fault.Unreachable, "a rank on %s left before the restore was complete; launch the job again", p.node.name())
+			return errcode.New(errcode.Unreachable, "a rank on %s left before the restore was complete; launch the job again", p.node.name())
 		}
 	}
 	if t.entered >= int(run.Size) {
@@ -232,14 +232,14 @@ func (c *Coordinator) missingRanks(run *pb.Run, r *round, t *tally) error {
 		limit = c.restoreWait()
 	}
 	if r.waiting = earliest(r.waiting, c.now); c.since(r.waiting) > limit {
-		return fault.New(fault.Timeout, "only %d of %d ranks have joined this restore in %v; check that all of them started with the same run ID, and make the same calls", t.entered, run.Size, limit)
+		return errcode.New(errcode.Timeout, "only %d of %d ranks have joined this restore in %v; check that all of them started with the same run ID, and make the same calls", t.entered, run.Size, limit)
 	}
 	return nil
 }
 
 func (c *Coordinator) fail(choice *pb.Choice, err error) {
 	verdict := proto.CloneOf(choice)
-	verdict.Error, verdict.ErrorCode = err.Error(), int32(fault.CodeOf(err))
+	verdict.Error, verdict.ErrorCode = err.Error(), int32(errcode.CodeOf(err))
 	c.log(&pb.Entry{Op: &pb.Entry_Choose{Choose: verdict}})
 	c.needConfirmation()
 	c.event(&pb.Event{Kind: "restore-failed", Id: choice.Id, Step: choice.Step, Detail: verdict.Error})

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/atlas"
@@ -119,9 +119,9 @@ func (c *Coordinator) sightRuns() []*sighting {
 func (c *Coordinator) refusal(id, job string, size uint32) error {
 	switch {
 	case c.cat.Ended(id):
-		return fault.New(fault.Replaced, "run %q was replaced by a newer run, or ended by a command or a restart of the cluster; exit, and launch the job with a new run ID", id)
+		return errcode.New(errcode.Replaced, "run %q was replaced by a newer run, or ended by a command or a restart of the cluster; exit, and launch the job with a new run ID", id)
 	case size == 0 || size > ranks.Max:
-		return fault.New(fault.Invalid, "a job has 1 to %d ranks, not %d", ranks.Max, size)
+		return errcode.New(errcode.Invalid, "a job has 1 to %d ranks, not %d", ranks.Max, size)
 	}
 	return atlas.Fits(c.savedJob(), job, size)
 }

@@ -9,7 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
@@ -87,7 +87,7 @@ func (c *Coordinator) refusedRun() string {
 			if r.Connected == 0 {
 				continue
 			}
-			if err := c.refusal(r.Id, r.Job, r.Size); err != nil && (fault.CodeOf(err) != fault.Replaced || !leaving) {
+			if err := c.refusal(r.Id, r.Job, r.Size); err != nil && (errcode.CodeOf(err) != errcode.Replaced || !leaving) {
 				return err.Error()
 			}
 		}
@@ -190,7 +190,7 @@ func (c *Coordinator) drainStatus() *pb.DrainStatus {
 func (c *Coordinator) planRestore(assumeDead []string) (*pb.RestorePlan, error) {
 	for _, name := range assumeDead {
 		if !slices.ContainsFunc(c.all, func(n *node) bool { return n.name() == name || n.domain() == name }) {
-			return nil, fault.New(fault.Invalid, "no node or domain is called %q; `kedge status` lists them", name)
+			return nil, errcode.New(errcode.Invalid, "no node or domain is called %q; `kedge status` lists them", name)
 		}
 	}
 	dead := func(h held) bool {

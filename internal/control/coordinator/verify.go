@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
@@ -41,7 +41,7 @@ func (c *Coordinator) verify(r *request) (poll, error) {
 			if c.searching(checkpoints, asked) {
 				return nil
 			} else if c.cat.Find(id).GetLost() {
-				return failure(fault.New(fault.Lost, "checkpoint %d is lost; `kedge list` shows the others", id))
+				return failure(errcode.New(errcode.Lost, "checkpoint %d is lost; `kedge list` shows the others", id))
 			}
 			r.verification = c.newVerification(slices.DeleteFunc(checkpoints, (*pb.Checkpoint).GetLost))
 		}

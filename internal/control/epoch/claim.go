@@ -9,7 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/ledger"
@@ -47,7 +47,7 @@ func (w *Watcher) claim(ctx context.Context) (View, error) {
 // nextClaim returns the claim that follows entry, unless entry does not match the store's data.
 func nextClaim(ctx context.Context, st store.Store, entry *pb.Ledger, random *rand.Rand) (*pb.Ledger, error) {
 	err := ledger.Match(ctx, st, entry)
-	if fault.CodeOf(err) == fault.Unsafe {
+	if errcode.CodeOf(err) == errcode.Unsafe {
 		if top, unread := ledger.Top(ctx, st); unread != nil {
 			return nil, unread
 		} else if top != entry.Number {

@@ -13,7 +13,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/ledger"
@@ -67,7 +67,7 @@ func (w *Watcher) lasts() time.Duration {
 func (w *Watcher) Forget() { w.stillSince = time.Time{} }
 
 // Look reads the store, and claims an epoch if the last one's lease has lapsed.
-// An error with the code fault.Denied or fault.Unsafe is final.
+// An error with the code errcode.Denied or errcode.Unsafe is final.
 func (w *Watcher) Look(ctx context.Context, now time.Time) (View, error) {
 	before := w.lease
 	moved, err := w.read(ctx)
@@ -92,9 +92,9 @@ func (w *Watcher) Look(ctx context.Context, now time.Time) (View, error) {
 	case here && w.entry.Allocation == w.Hello.Allocation:
 		return View{Entry: w.entry, Addresses: w.lease.Addresses}, nil
 	case beating && !here:
-		return View{}, fault.New(fault.Denied, "the store is in use as %s, and this agent sees it as %s: mount it at the same path on every node", w.entry.Location, w.location)
+		return View{}, errcode.New(errcode.Denied, "the store is in use as %s, and this agent sees it as %s: mount it at the same path on every node", w.entry.Location, w.location)
 	case beating:
-		return View{}, fault.New(fault.Denied, "the store is in use by allocation %q, and this agent belongs to %q: stop that one first, or use another store",
+		return View{}, errcode.New(errcode.Denied, "the store is in use by allocation %q, and this agent belongs to %q: stop that one first, or use another store",
 			w.entry.Allocation, w.Hello.Allocation)
 	}
 	return View{}, nil

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
@@ -49,7 +49,7 @@ func TestAStoreThatHasLostItsLogIsNotTakenForNew(t *testing.T) {
 	w := watcher(t, t.TempDir(), "a")
 	require.NoError(t, w.Store.Put(t.Context(), ledger.Dir(7, 8)+"/manifest-7", strings.NewReader("data")))
 	_, err := w.Look(t.Context(), start)
-	require.Equal(t, fault.Unsafe, fault.CodeOf(err))
+	require.Equal(t, errcode.Unsafe, errcode.CodeOf(err))
 	require.ErrorContains(t, err, "log/")
 }
 
@@ -60,7 +60,7 @@ func TestASecondAllocationIsRefusedButACopiedStoreIsFree(t *testing.T) {
 	require.Nil(t, look(t, second, 0).Entry)
 	require.NoError(t, ledger.Renew(t.Context(), leader.Store, first.Entry, &pb.Lease{Beat: 1}))
 	_, err := second.Look(t.Context(), start)
-	require.Equal(t, fault.Denied, fault.CodeOf(err))
+	require.Equal(t, errcode.Denied, errcode.CodeOf(err))
 
 	require.NoError(t, os.CopyFS(copied, os.DirFS(dir)))
 	third := watcher(t, copied, "b")
@@ -78,7 +78,7 @@ func TestAStoreInUseIsNotTakenForACopyAtAnotherMountPoint(t *testing.T) {
 	require.Nil(t, look(t, other, 0).Entry)
 	require.NoError(t, ledger.Renew(t.Context(), leader.Store, first.Entry, &pb.Lease{Beat: 1}))
 	_, err := other.Look(t.Context(), start)
-	require.Equal(t, fault.Denied, fault.CodeOf(err))
+	require.Equal(t, errcode.Denied, errcode.CodeOf(err))
 	require.ErrorContains(t, err, "same path")
 }
 

@@ -9,7 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
@@ -63,7 +63,7 @@ func (s *salvage) rebuild(ctx context.Context) error {
 	floorMissing := slices.ContainsFunc(entry.Durable, func(d *pb.DurableEntry) bool { return d.Id == entry.Floor && missing(d) })
 	if s.astray = floorMissing || entry.Number == 0; !s.astray && !s.damaged {
 		err := ledger.Match(ctx, s.st, entry)
-		if s.astray = fault.CodeOf(err) == fault.Unsafe; err != nil && !s.astray {
+		if s.astray = errcode.CodeOf(err) == errcode.Unsafe; err != nil && !s.astray {
 			return err
 		}
 	}

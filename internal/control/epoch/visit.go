@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
@@ -54,11 +54,11 @@ func (v *Visitor) awaitLapse(ctx context.Context) error {
 		case err != nil:
 			return err
 		case w.entry.Number == 0:
-			return fault.New(fault.NoAgent, "no agent has used this store; check --store")
+			return errcode.New(errcode.NoAgent, "no agent has used this store; check --store")
 		case vacant || w.stillSince.Equal(v.skipped) || time.Since(w.stillSince) > w.lasts():
 			return nil
 		case !first && !w.stillSince.Equal(before):
-			return fault.New(fault.NoAgent, "agents are using the store as %s, but their leader at %v does not answer here; run the command on one of the job's nodes",
+			return errcode.New(errcode.NoAgent, "agents are using the store as %s, but their leader at %v does not answer here; run the command on one of the job's nodes",
 				w.entry.Location, w.lease.Addresses)
 		}
 		select {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
@@ -98,7 +98,7 @@ func TestCommandsOnTheStoreAlone(t *testing.T) {
 	top, err := ledger.Top(t.Context(), j.store)
 	require.NoError(t, err)
 	_, err = NewVisitor(j.store).Do(t.Context(), &pb.Command{Verb: pb.Command_PIN, Id: first})
-	require.Equal(t, fault.Invalid, fault.CodeOf(err))
+	require.Equal(t, errcode.Invalid, errcode.CodeOf(err))
 	cat := nextAgents(t, j.dir)
 	require.Equal(t, top+1, cat.Stored.Number, "a command that is refused writes nothing")
 	require.Len(t, cat.Candidates(), 1)
@@ -161,7 +161,7 @@ func TestACopyLosesNothingWheneverItsLogWasTaken(t *testing.T) {
 			if logAt != dataAt && (logAt != 2 || dataAt != 1) { // there, the newest is merely missing
 				_, _ = w.Look(t.Context(), start)
 				_, err := w.Look(t.Context(), start.Add(time.Hour))
-				require.Equal(t, fault.Unsafe, fault.CodeOf(err), "log %d, data %d", logAt, dataAt)
+				require.Equal(t, errcode.Unsafe, errcode.CodeOf(err), "log %d, data %d", logAt, dataAt)
 				require.ErrorContains(t, err, "kedge recover")
 			}
 			for _, needed := range []bool{logAt != dataAt, false} {

@@ -10,7 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/pb"
 )
@@ -42,15 +42,15 @@ func (c *chart) add(array *pb.Array, part owned) (*charted, error) {
 	known := c.arrays[array.Name]
 	switch {
 	case known == nil && len(c.arrays) == MaxArrays:
-		return nil, fault.New(fault.Invalid, "a checkpoint can have %d described arrays at most; give the blocks of one array one array name", MaxArrays)
+		return nil, errcode.New(errcode.Invalid, "a checkpoint can have %d described arrays at most; give the blocks of one array one array name", MaxArrays)
 	case known == nil:
 		known = &charted{Array: proto.CloneOf(array), first: part.owner}
 		c.arrays[array.Name] = known
 	case !alike(known.Array, array):
-		return nil, fault.New(fault.Invalid, "%s describes %q as %s, but %s as %s; describe it alike everywhere",
+		return nil, errcode.New(errcode.Invalid, "%s describes %q as %s, but %s as %s; describe it alike everywhere",
 			c.name(known.first), array.Name, spell(known.Array), c.name(part.owner), spell(array))
 	case known.Sum != array.Sum:
-		return nil, fault.New(fault.Invalid, "%q is declared the same on every rank, but %s and %s hold different bytes; make them equal, padding included, or describe it as blocks",
+		return nil, errcode.New(errcode.Invalid, "%q is declared the same on every rank, but %s and %s hold different bytes; make them equal, padding included, or describe it as blocks",
 			array.Name, c.name(known.first), c.name(part.owner))
 	}
 	known.Fortran = known.Fortran || array.Fortran
@@ -89,7 +89,7 @@ func (a *charted) boxes() (boxes []Box, owners []uint32) {
 
 func (c *chart) checkApart(a *charted, boxes []Box, owners []uint32) error {
 	if i, j, found := overlap(boxes); found {
-		return fault.New(fault.Invalid, "blocks of %q overlap: %s and %s both have the cells %v, counted from 0; check their offsets and halos, since each cell belongs to one block",
+		return errcode.New(errcode.Invalid, "blocks of %q overlap: %s and %s both have the cells %v, counted from 0; check their offsets and halos, since each cell belongs to one block",
 			a.Name, c.name(owners[i]), c.name(owners[j]), boxes[i].Shared(&boxes[j]))
 	}
 	return nil
@@ -129,7 +129,7 @@ func Of(shards []bundle.Shard) (*pb.Atlas, error) {
 			b, err := Parse(r)
 			switch {
 			case err != nil:
-				err = fault.New(fault.Invalid, "on rank %d, %w; protect it again", s.Rank, err)
+				err = errcode.New(errcode.Invalid, "on rank %d, %w; protect it again", s.Rank, err)
 			case b == nil:
 				c.undescribed = cmp.Or(c.undescribed, r.Name)
 			case b.Same:

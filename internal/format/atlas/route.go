@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -18,7 +18,7 @@ func Fits(saved *pb.Orders, job string, size uint32) error {
 	switch {
 	case saved.Job == "":
 	case saved.Job != job:
-		return fault.New(fault.Mismatch, "the store holds job %q, not %q; use that name or another store, or discard its checkpoints with `kedge reset`", saved.Job, job)
+		return errcode.New(errcode.Mismatch, "the store holds job %q, not %q; use that name or another store, or discard its checkpoints with `kedge reset`", saved.Job, job)
 	case saved.Size != size && saved.Size != 0:
 		return SizeError(job, saved.Size, size, saved.Undescribed)
 	}
@@ -31,7 +31,7 @@ func SizeError(job string, saved, size uint32, undescribed string) error {
 	if undescribed != "" {
 		what = fmt.Sprintf("its region or file %q does", undescribed)
 	}
-	return fault.New(fault.Mismatch, "job %q was saved with %d ranks, not %d, and %s not have a place in a global array; launch %d. "+
+	return errcode.New(errcode.Mismatch, "job %q was saved with %d ranks, not %d, and %s not have a place in a global array; launch %d. "+
 		"A checkpoint in which every region is a block, or the same on every rank, resumes on any number", job, saved, size, what, saved)
 }
 
@@ -48,12 +48,12 @@ func Accepts(saved *pb.Atlas, b *Block) error {
 	array := Find(saved, b.Array)
 	switch {
 	case saved.GetUndescribed() != "":
-		return fault.New(fault.Mismatch, "%q lies elsewhere than it did in the checkpoint, whose region or file %q does not say where in a global array it lies; "+
+		return errcode.New(errcode.Mismatch, "%q lies elsewhere than it did in the checkpoint, whose region or file %q does not say where in a global array it lies; "+
 			"restore on the saved layout, describe every region, and save again", b.Array, saved.Undescribed)
 	case array == nil:
-		return fault.New(fault.Mismatch, "the checkpoint has no array %q; protect a new region after the restore, and see `kedge show` for what it has", b.Array)
+		return errcode.New(errcode.Mismatch, "the checkpoint has no array %q; protect a new region after the restore, and see `kedge show` for what it has", b.Array)
 	case !alike(array, b.Describe()):
-		return fault.New(fault.Mismatch, "%q is %s, but was saved as %s; restore into an array like the saved one, and convert that", b.Array, spell(b.Describe()), spell(array))
+		return errcode.New(errcode.Mismatch, "%q is %s, but was saved as %s; restore into an array like the saved one, and convert that", b.Array, spell(b.Describe()), spell(array))
 	}
 	return nil
 }

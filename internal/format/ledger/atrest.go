@@ -3,7 +3,7 @@ package ledger
 import (
 	"context"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
 )
@@ -11,7 +11,7 @@ import (
 // MatchAtRest is Match for one who reads a store that a leader may be writing to.
 func MatchAtRest(ctx context.Context, st store.Store, entry *pb.Ledger) error {
 	err := Match(ctx, st, entry)
-	if fault.CodeOf(err) != fault.Unsafe {
+	if errcode.CodeOf(err) != errcode.Unsafe {
 		return err
 	}
 	if top, unread := Top(ctx, st); unread != nil || top != entry.Number {

@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"strings"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
 )
@@ -118,7 +118,7 @@ func Unlisted(ctx context.Context, st store.Store, entry *pb.Ledger) (unlisted [
 	return unlisted, err
 }
 
-// Match fails with fault.Unsafe if entry is older or newer than the checkpoints
+// Match fails with errcode.Unsafe if entry is older or newer than the checkpoints
 // beside it, as in a backup or in a copy that was made while the job ran. That
 // means nothing unless entry is still the newest afterwards.
 func Match(ctx context.Context, st store.Store, entry *pb.Ledger) error {
@@ -147,5 +147,5 @@ func Match(ctx context.Context, st store.Store, entry *pb.Ledger) error {
 }
 
 func mismatch(what string) error {
-	return fault.New(fault.Unsafe, "%s. Nothing was deleted. If the store is being copied, let that finish; otherwise run `kedge recover`, which rebuilds the log", what)
+	return errcode.New(errcode.Unsafe, "%s. Nothing was deleted. If the store is being copied, let that finish; otherwise run `kedge recover`, which rebuilds the log", what)
 }

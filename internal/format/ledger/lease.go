@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strconv"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
 )
@@ -26,7 +26,7 @@ func Renew(ctx context.Context, st store.Store, stored *pb.Ledger, lease *pb.Lea
 	}
 	key, data := leaseKey(stored.Epoch), Encode(lease)
 	err := st.Put(ctx, key, bytes.NewReader(data))
-	if fault.CodeOf(err) == fault.NoRoom {
+	if errcode.CodeOf(err) == errcode.NoRoom {
 		// Beats would soon use up the reserve. It is spent only on saying where the leader is.
 		if old, unread := ReadLease(ctx, st, stored); unread == nil && !slices.Equal(old.Addresses, lease.Addresses) {
 			return putSmall(ctx, st, key, data)

@@ -10,7 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
 )
@@ -40,11 +40,11 @@ func Reserve(ctx context.Context, st store.Store, entry *pb.Ledger) error {
 // withRoom runs write, and again with more of the reserve given up for as long as the store is full.
 func withRoom(ctx context.Context, st store.Store, write func() error) error {
 	err := write()
-	if fault.CodeOf(err) != fault.NoRoom {
+	if errcode.CodeOf(err) != errcode.NoRoom {
 		return err
 	}
 	names, _ := st.List(ctx, reserveDir) // with none, the store stays full, which err says
-	for i := 0; i < reserveFiles && fault.CodeOf(err) == fault.NoRoom; i++ {
+	for i := 0; i < reserveFiles && errcode.CodeOf(err) == errcode.NoRoom; i++ {
 		if name := reserveName(i); slices.Contains(names, name) && st.Delete(ctx, reserveDir+"/"+name) == nil {
 			err = write()
 		}

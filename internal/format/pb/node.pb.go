@@ -996,7 +996,7 @@ type RoundReport struct {
 	Error         string                 `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`                                        // a rank here cannot be restored
 	CorruptBundle uint64                 `protobuf:"fixed64,4,opt,name=corrupt_bundle,json=corruptBundle,proto3" json:"corrupt_bundle,omitempty"` // with error: every source answered, and none had a good copy of one chunk
 	Tiers         *TierBytes             `protobuf:"bytes,5,opt,name=tiers,proto3" json:"tiers,omitempty"`
-	ErrorCode     int32                  `protobuf:"varint,6,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"` // a fault.Code
+	ErrorCode     int32                  `protobuf:"varint,6,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"` // a errcode.Code
 	Wish          *Wish                  `protobuf:"bytes,30,opt,name=wish,proto3" json:"wish,omitempty"`                            // set once a rank here asks for other blocks than it saved
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1627,7 +1627,7 @@ type RunOrders struct {
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	Refused       string                 `protobuf:"bytes,3,opt,name=refused,proto3" json:"refused,omitempty"`                             // the run was replaced or does not fit the job; every open attempt and round fails
-	RefusedCode   int32                  `protobuf:"varint,4,opt,name=refused_code,json=refusedCode,proto3" json:"refused_code,omitempty"` // a fault.Code
+	RefusedCode   int32                  `protobuf:"varint,4,opt,name=refused_code,json=refusedCode,proto3" json:"refused_code,omitempty"` // a errcode.Code
 	Outcomes      []*Outcome             `protobuf:"bytes,5,rep,name=outcomes,proto3" json:"outcomes,omitempty"`                           // recent attempts, by rising seq
 	SettledSeq    uint64                 `protobuf:"varint,6,opt,name=settled_seq,json=settledSeq,proto3" json:"settled_seq,omitempty"`    // an attempt up to here that outcomes lacks was skipped
 	Choices       []*Choice              `protobuf:"bytes,7,rep,name=choices,proto3" json:"choices,omitempty"`                             // for the rounds in the Report

@@ -11,7 +11,7 @@ import (
 	"time"
 	"unicode"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 // Usage is the help of a flag that takes a Rule.
@@ -92,13 +92,13 @@ func (r Rule) Covers(other Rule) bool {
 func Parse(text string) (Rule, error) {
 	parts := strings.Split(text, ",")
 	if len(parts) > maxTerms+1 {
-		return Rule{}, fault.New(fault.Invalid, "a rule has %d spacings at most; leave some out", maxTerms)
+		return Rule{}, errcode.New(errcode.Invalid, "a rule has %d spacings at most; leave some out", maxTerms)
 	}
 	var rule Rule
 	for _, part := range parts {
 		one, err := parsePart(strings.ToLower(strings.TrimSpace(part)))
 		if err != nil {
-			return Rule{}, fault.New(fault.Invalid, "%q %v; a rule looks like 2,6h:4,1d:7,1000steps:5", part, err)
+			return Rule{}, errcode.New(errcode.Invalid, "%q %v; a rule looks like 2,6h:4,1d:7,1000steps:5", part, err)
 		}
 		rule = rule.Union(one)
 	}

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 func TestRulesAsPeopleTypeThem(t *testing.T) {
@@ -27,7 +27,7 @@ func TestRulesAsPeopleTypeThem(t *testing.T) {
 		"0steps:4", "1.5steps:4", "99999999w:1", "999999d:1", "1,1s:1,2s:1,3s:1,4s:1,5s:1,6s:1,7s:1,8s:1,9s:1",
 	} {
 		_, err := Parse(typed)
-		require.Equal(t, fault.Invalid, fault.CodeOf(err), typed)
+		require.Equal(t, errcode.Invalid, errcode.CodeOf(err), typed)
 	}
 }
 

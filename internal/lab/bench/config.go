@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/lab/ocean"
 	"halyard.example/kedge/internal/launch/local"
 	"halyard.example/kedge/internal/node/affinity"
@@ -68,18 +68,18 @@ func (cfg *Config) complete(drainTime time.Duration) error {
 	}
 	switch {
 	case !slices.Contains([]string{ocean.Auto, ocean.COW, ocean.Deferred, ocean.Copy}, cfg.Mode):
-		return fault.New(fault.Invalid, "there is no mode %q; choose auto, cow, deferred or copy", cfg.Mode)
+		return errcode.New(errcode.Invalid, "there is no mode %q; choose auto, cow, deferred or copy", cfg.Mode)
 	case cfg.Nodes+cfg.holders < 2 || cfg.Nodes > local.MaxNodes || cfg.Racks == 1:
-		return fault.New(fault.Invalid, "a benchmark needs 2 to %d nodes in at least 2 racks; correct --nodes or --racks", local.MaxNodes)
+		return errcode.New(errcode.Invalid, "a benchmark needs 2 to %d nodes in at least 2 racks; correct --nodes or --racks", local.MaxNodes)
 	case cfg.Regions < 1 || cfg.Regions > maxRegions:
-		return fault.New(fault.Invalid, "--regions must be from 1 to %d", maxRegions)
+		return errcode.New(errcode.Invalid, "--regions must be from 1 to %d", maxRegions)
 	case cfg.RanksPerNode < 1 || cfg.RanksPerNode > maxRanksPerNode:
-		return fault.New(fault.Invalid, "--ranks-per-node must be from 1 to %d", maxRanksPerNode)
+		return errcode.New(errcode.Invalid, "--ranks-per-node must be from 1 to %d", maxRanksPerNode)
 	case cfg.ShardBytes < minShardBytes || cfg.Repeats < 1 || cfg.Step <= 0:
-		return fault.New(fault.Invalid, "--size must be at least 4KiB, and --repeats and --step must be positive")
+		return errcode.New(errcode.Invalid, "--size must be at least 4KiB, and --repeats and --step must be positive")
 	// The state, its snapshot and the partner's copy are all in this machine's memory.
 	case 3*float64(cfg.ShardBytes)*float64(cfg.ranks()) > float64(machine.Totalram)*float64(machine.Unit):
-		return fault.New(fault.NoRoom, "this machine's memory cannot hold the state three times; lower --size, --nodes or --ranks-per-node")
+		return errcode.New(errcode.NoRoom, "this machine's memory cannot hold the state three times; lower --size, --nodes or --ranks-per-node")
 	}
 	if cfg.Racks == 0 {
 		cfg.Racks = min(4, cfg.Nodes)

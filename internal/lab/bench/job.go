@@ -9,7 +9,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/lab/figures"
 	"halyard.example/kedge/internal/lab/ocean"
 	"halyard.example/kedge/internal/launch"
@@ -48,9 +48,9 @@ type wholeJob struct {
 // rehearsal before it measures what `kedge plan` needs to know.
 func Job(ctx context.Context, cfg Config) (*Report, error) {
 	if s := cfg.Schedule; s.Intervals < 1 || s.Failures < 0 || s.NodeFailure < 0 {
-		return nil, fault.New(fault.Invalid, "--intervals must be positive, and --failures and --node-failure cannot be negative")
+		return nil, errcode.New(errcode.Invalid, "--intervals must be positive, and --failures and --node-failure cannot be negative")
 	} else if s.NodeFailure > 0 && s.NodeFailure < max(cfg.Step, time.Second) {
-		return nil, fault.New(fault.Invalid, "the job would hardly get anywhere; make --node-failure at least --step, and 1s")
+		return nil, errcode.New(errcode.Invalid, "the job would hardly get anywhere; make --node-failure at least --step, and 1s")
 	} else if s.NodeFailure > 0 {
 		cfg.Schedule.Failures, cfg.Schedule.Baseline = 0, false
 	}

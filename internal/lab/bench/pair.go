@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/launch/local"
 )
 
@@ -15,7 +15,7 @@ const pairDrainTime = 2000 * time.Second
 // its copies. Of all shapes, that leaves most of a machine for the state.
 func Pair(ctx context.Context, cfg Config) (*Report, error) {
 	if cfg.Nodes != 1 {
-		return nil, fault.New(fault.Invalid, "a pair has one node with ranks; leave out --nodes")
+		return nil, errcode.New(errcode.Invalid, "a pair has one node with ranks; leave out --nodes")
 	}
 	cfg.Racks, cfg.holders = 2, 1
 	if err := cfg.complete(pairDrainTime); err != nil {

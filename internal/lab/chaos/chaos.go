@@ -23,7 +23,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/lab/history"
 	"halyard.example/kedge/internal/launch/local"
 )
@@ -50,7 +50,7 @@ func Names() (names []string) {
 func find(name string) (scenario, error) {
 	i := slices.Index(Names(), strings.ToLower(strings.TrimSpace(name)))
 	if i < 0 {
-		return scenario{}, fault.New(fault.Invalid, "there is no scenario %q; choose from %s", name, strings.Join(Names(), ", "))
+		return scenario{}, errcode.New(errcode.Invalid, "there is no scenario %q; choose from %s", name, strings.Join(Names(), ", "))
 	}
 	return scenarios()[i], nil
 }
@@ -171,7 +171,7 @@ func Check(paths []string, options history.Options, out io.Writer) error {
 	if len(verdict.Violations) > 0 {
 		err = errors.New("the history breaks a promise")
 	} else if verdict.Runs == 0 {
-		err = fault.New(fault.Invalid, "no rank ran in this history; name the files that kedge chaos rank wrote")
+		err = errcode.New(errcode.Invalid, "no rank ran in this history; name the files that kedge chaos rank wrote")
 	}
 	return err
 }

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/client"
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/lab/history"
 )
 
@@ -64,13 +64,13 @@ type recordingRank struct {
 // are done, ctx ends or a newer run takes over.
 func (cfg Rank) Main(ctx context.Context, out io.Writer) (err error) {
 	if cfg.Run == "" || cfg.Rank < 0 || cfg.Rank >= cfg.Size {
-		return fault.New(fault.Invalid, "a rank needs --run, and a --rank from 0 to below --size")
+		return errcode.New(errcode.Invalid, "a rank needs --run, and a --rank from 0 to below --size")
 	}
 	if !slices.Contains([]string{StartRestore, startBlind, startProbe, startRewind}, cfg.Start) {
-		return fault.New(fault.Invalid, "a rank cannot start by %q; give --start restore, blind, probe or rewind", cfg.Start)
+		return errcode.New(errcode.Invalid, "a rank cannot start by %q; give --start restore, blind, probe or rewind", cfg.Start)
 	}
 	if cfg.Barrier != nil && len(cfg.Barrier) != cfg.Size {
-		return fault.New(fault.Invalid, "--barrier has %d addresses; give one for each of the %d ranks", len(cfg.Barrier), cfg.Size)
+		return errcode.New(errcode.Invalid, "--barrier has %d addresses; give one for each of the %d ranks", len(cfg.Barrier), cfg.Size)
 	}
 	r := &recordingRank{Rank: cfg, out: out, reported: map[history.Op]uint64{}}
 	if r.record, err = history.Append(cfg.History); err != nil {

@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"halyard.example/kedge/client"
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/lab/history"
 )
@@ -194,7 +194,7 @@ func (r *runner) strandedPins() {
 	for _, verb := range []pb.Command_Verb{pb.Command_DRAIN, pb.Command_CLEAN} {
 		r.owed("a refusal to "+verb.String(), 0, func(ctx context.Context) error {
 			err := r.do(ctx, history.Drain, &pb.Command{Verb: verb, Wait: true})
-			if fault.CodeOf(err) != fault.Lost {
+			if errcode.CodeOf(err) != errcode.Lost {
 				return errors.Join(errors.New("it did not say that pins are lost"), err, r.list(ctx, nil))
 			}
 			return nil

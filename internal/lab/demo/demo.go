@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/lab/figures"
@@ -63,13 +63,13 @@ type demo struct {
 // Run tells the story on out. It fails if Kedge breaks a promise.
 func Run(ctx context.Context, cfg Config, out io.Writer) error {
 	if cfg.Interval < minInterval || cfg.Interval > maxInterval {
-		return fault.New(fault.Invalid, "--interval must be from %v to %v", minInterval, maxInterval)
+		return errcode.New(errcode.Invalid, "--interval must be from %v to %v", minInterval, maxInterval)
 	}
 	if cfg.Bytes < minBytes || cfg.Bytes > maxBytes {
-		return fault.New(fault.Invalid, "--size must be from %v to %v; kedge bench takes larger states", units.Size(minBytes), units.Size(maxBytes))
+		return errcode.New(errcode.Invalid, "--size must be from %v to %v; kedge bench takes larger states", units.Size(minBytes), units.Size(maxBytes))
 	}
 	return local.InTempDir(ctx, cfg.Dir, func(dir string) error {
-		ctx, cancel := context.WithTimeoutCause(ctx, hangLimit, fault.New(fault.Timeout, "the demo is stuck after %v", hangLimit))
+		ctx, cancel := context.WithTimeoutCause(ctx, hangLimit, errcode.New(errcode.Timeout, "the demo is stuck after %v", hangLimit))
 		defer cancel()
 		d := &demo{out: out, Config: cfg, began: time.Now(), model: ocean.Defaults(), toSaved: map[uint64]float64{}, drains: map[uint64]float64{}}
 		d.setup = local.Config{Dir: dir, Binary: cfg.Binary, Nodes: nodes, Racks: racks, Memory: "256MiB", Attached: true,

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 // The ways to checkpoint.
@@ -76,18 +76,18 @@ func (cfg Config) Args() []string {
 func (cfg Config) Check(size int) error {
 	switch {
 	case !slices.Contains([]string{Auto, COW, Deferred, Copy, Files, None}, cfg.Mode):
-		return fault.New(fault.Invalid, "there is no mode %q; choose auto, cow, deferred, copy, files or none", cfg.Mode)
+		return errcode.New(errcode.Invalid, "there is no mode %q; choose auto, cow, deferred, copy, files or none", cfg.Mode)
 	case min(cfg.Width, cfg.Height) < minSide || cfg.Width > maxSide || cfg.Height > maxCells/cfg.Width:
-		return fault.New(fault.Invalid, "a grid of %d by %d cells is out of range; make each side at least %d, --width at most %d and the whole at most %d cells",
+		return errcode.New(errcode.Invalid, "a grid of %d by %d cells is out of range; make each side at least %d, --width at most %d and the whole at most %d cells",
 			cfg.Width, cfg.Height, minSide, maxSide, maxCells)
 	case cfg.Height < size:
-		return fault.New(fault.Invalid, "%d ranks cannot share %d rows; raise --height", size, cfg.Height)
+		return errcode.New(errcode.Invalid, "%d ranks cannot share %d rows; raise --height", size, cfg.Height)
 	case min(cfg.Steps, cfg.Every, cfg.StopAt, int64(cfg.Pace)) < 0:
-		return fault.New(fault.Invalid, "--steps, --every, --stop-at and --pace cannot be negative")
+		return errcode.New(errcode.Invalid, "--steps, --every, --stop-at and --pace cannot be negative")
 	case cfg.Mode == None && cfg.StopAt > 0:
-		return fault.New(fault.Invalid, "--mode none cannot take the last checkpoint that --stop-at needs; leave out one of them")
+		return errcode.New(errcode.Invalid, "--mode none cannot take the last checkpoint that --stop-at needs; leave out one of them")
 	case cfg.Mode == Files && cfg.Every == 0:
-		return fault.New(fault.Invalid, "--mode files has no service to advise it; give --every")
+		return errcode.New(errcode.Invalid, "--mode files has no service to advise it; give --every")
 	}
 	return nil
 }

@@ -10,7 +10,7 @@ import (
 	"os"
 
 	"halyard.example/kedge/client"
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -127,7 +127,7 @@ const newestKey = "rank-files/newest"
 func openFiles(ctx context.Context, fields []Field, peers *peers, rank int) (keeper, error) {
 	location := os.Getenv("KEDGE_STORE")
 	if location == "" {
-		return nil, fault.New(fault.Invalid, "--mode files needs a place to write; set KEDGE_STORE")
+		return nil, errcode.New(errcode.Invalid, "--mode files needs a place to write; set KEDGE_STORE")
 	}
 	shared, err := store.Open(location)
 	return &fileKeeper{ctx: ctx, store: shared, peers: peers, fields: fields, rank: rank}, err

@@ -13,7 +13,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"halyard.example/kedge/client"
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 const (
@@ -113,7 +113,7 @@ func meet(ctx context.Context, book addressBook, rank int, lost func(error)) (*p
 }
 
 func notMet(rank int, err error) error {
-	return fault.New(fault.Timeout, "rank %d did not meet its neighbours: %w; start every rank, and give --hosts if they are on several machines", rank, err)
+	return errcode.New(errcode.Timeout, "rank %d did not meet its neighbours: %w; start every rank, and give --hosts if they are on several machines", rank, err)
 }
 
 func call(ctx context.Context, book addressBook, rank int, hello greeting) (*link, error) {
@@ -171,7 +171,7 @@ func (l *link) receive(into []byte) error {
 		return l.gone()
 	}
 	if len(message) != len(into) {
-		return fault.New(fault.Invalid, "rank %d sent %d bytes where %d were due; give every rank the same flags", l.rank, len(message), len(into))
+		return errcode.New(errcode.Invalid, "rank %d sent %d bytes where %d were due; give every rank the same flags", l.rank, len(message), len(into))
 	}
 	copy(into, message)
 	return nil

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/client"
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/rankenv"
 )
 
@@ -135,7 +135,7 @@ func (r *runner) start() (int64, error) {
 		return 0, err
 	}
 	if info.Step > r.cfg.Steps {
-		return 0, fault.New(fault.Invalid, "the newest checkpoint is at step %d, past the end at %d; raise --steps", info.Step, r.cfg.Steps)
+		return 0, errcode.New(errcode.Invalid, "the newest checkpoint is at step %d, past the end at %d; raise --steps", info.Step, r.cfg.Steps)
 	}
 	r.told = r.keeper.status()
 	seconds, err := r.slowest(began)

@@ -12,7 +12,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/lab/chaos"
 	"halyard.example/kedge/internal/lab/history"
@@ -48,7 +48,7 @@ type bench struct {
 // Run prints each figure as it is measured.
 func Run(ctx context.Context, cfg Config, out io.Writer) error {
 	if cfg.RackSize < 1 || cfg.Nodes < 4*cfg.RackSize || cfg.Bytes < 1 || cfg.Interval <= 0 || cfg.Stripes < 1 {
-		return fault.New(fault.Invalid, "--nodes must fill four racks of --rack-size, and --size, --interval and --stripes must be positive")
+		return errcode.New(errcode.Invalid, "--nodes must fill four racks of --rack-size, and --size, --interval and --stripes must be positive")
 	}
 	return local.InTempDir(ctx, cfg.Dir, func(dir string) (err error) {
 		b := &bench{Config: cfg, ctx: ctx, out: out}

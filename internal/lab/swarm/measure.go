@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
 	"halyard.example/kedge/internal/launch/local"
@@ -73,7 +73,7 @@ false deaths             %d
 // Measure starts a swarm, has it save and restore, kills its leader, and freezes the next.
 func Measure(ctx context.Context, config Config) (*Result, error) {
 	if config.Nodes < 2*rackSize || config.RanksPerNode < 1 || config.Repeats < 1 || config.Nodes > ranks.Max/config.RanksPerNode {
-		return nil, fault.New(fault.Invalid, "a swarm needs at least %d nodes, one repeat, and 1 to %d ranks in all", 2*rackSize, ranks.Max)
+		return nil, errcode.New(errcode.Invalid, "a swarm needs at least %d nodes, one repeat, and 1 to %d ranks in all", 2*rackSize, ranks.Max)
 	}
 	result := &Result{Nodes: config.Nodes, Shards: config.Nodes * config.RanksPerNode}
 	return result, local.InTempDir(ctx, config.Dir, func(dir string) error {

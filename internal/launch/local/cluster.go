@@ -21,7 +21,7 @@ import (
 	"strings"
 	"sync"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/ops/operator"
 )
 
@@ -57,9 +57,9 @@ var errNoCluster = errors.New("no local cluster is up")
 // Open returns the cluster that is up in dir.
 func Open(dir string) (*Cluster, error) {
 	if dir == "" {
-		return nil, fault.New(fault.Invalid, "name the cluster's directory with --dir")
+		return nil, errcode.New(errcode.Invalid, "name the cluster's directory with --dir")
 	}
-	absent := fault.New(fault.NoAgent, "%w in %s; start one with kedge local up", errNoCluster, dir)
+	absent := errcode.New(errcode.NoAgent, "%w in %s; start one with kedge local up", errNoCluster, dir)
 	path := filepath.Join(dir, "run", "cluster.json")
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -69,7 +69,7 @@ func Open(dir string) (*Cluster, error) {
 	}
 	c := &Cluster{}
 	if err := json.Unmarshal(data, &c.layout); err != nil || c.layout.Version != layoutVersion {
-		return nil, fault.New(fault.Invalid, "%s is damaged or from another version of kedge; stop that cluster's processes and remove the file", path)
+		return nil, errcode.New(errcode.Invalid, "%s is damaged or from another version of kedge; stop that cluster's processes and remove the file", path)
 	}
 	// A copy of a running cluster's directory must give no power over the original's processes.
 	if resolved, err := resolve(dir); err != nil {
@@ -183,9 +183,9 @@ func (c *Cluster) selectTargets(targets []string) (selection, error) {
 			}
 		}
 		if last := nodes[len(nodes)-1]; !found && is("store") {
-			return selection{}, fault.New(fault.Invalid, "this cluster's store is a plain directory, with no server; bring it up without --plain-store")
+			return selection{}, errcode.New(errcode.Invalid, "this cluster's store is a plain directory, with no server; bring it up without --plain-store")
 		} else if !found {
-			return selection{}, fault.New(fault.Invalid, "this cluster has no %q; name one of node0 to %s, rack0 to %s, store or all", typed, last.Name, last.Rack)
+			return selection{}, errcode.New(errcode.Invalid, "this cluster has no %q; name one of node0 to %s, rack0 to %s, store or all", typed, last.Name, last.Rack)
 		}
 	}
 	return selection{chosen(nodes, wantNode), chosen(c.layout.Servers, wantServer)}, nil

@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"time"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 // MaxNodes bounds a local cluster, so that a slip of the finger cannot exhaust the machine.
@@ -58,26 +58,26 @@ type Node struct {
 // rackSizes checks the configuration and returns how many working nodes each rack has.
 func (cfg *Config) rackSizes() ([]int, error) {
 	if cfg.Dir == "" {
-		return nil, fault.New(fault.Invalid, "a local cluster needs a directory; give one with --dir")
+		return nil, errcode.New(errcode.Invalid, "a local cluster needs a directory; give one with --dir")
 	}
 	if min(cfg.Racks, cfg.Spares, cfg.Stripes, cfg.Keep, cfg.KeepDurable, cfg.Copies) < 0 || cfg.RestoreWait < 0 {
-		return nil, fault.New(fault.Invalid, "racks, spares, stripes, keep, keep-durable, copies and restore-wait cannot be negative")
+		return nil, errcode.New(errcode.Invalid, "racks, spares, stripes, keep, keep-durable, copies and restore-wait cannot be negative")
 	}
 	if cfg.PlainStore && (cfg.StoreRate != "" || cfg.Stripes > 1) {
-		return nil, fault.New(fault.Invalid, "a plain store has no server to throttle or stripe; leave out --plain-store, or --store-rate and --stripes")
+		return nil, errcode.New(errcode.Invalid, "a plain store has no server to throttle or stripe; leave out --plain-store, or --store-rate and --stripes")
 	}
 	total := cfg.Nodes
 	if len(cfg.RackSizes) > 0 {
 		total = 0
 		for _, size := range cfg.RackSizes {
 			if size < 1 || size > MaxNodes {
-				return nil, fault.New(fault.Invalid, "a rack cannot have %d nodes; give each 1 to %d", size, MaxNodes)
+				return nil, errcode.New(errcode.Invalid, "a rack cannot have %d nodes; give each 1 to %d", size, MaxNodes)
 			}
 			total += size
 		}
 	}
 	if total < 1 || total > MaxNodes-cfg.Spares || cfg.Stripes > MaxNodes {
-		return nil, fault.New(fault.Invalid, "a local cluster has 1 to %d nodes, spares included, and no more stripes; correct --nodes, --spares or --stripes", MaxNodes)
+		return nil, errcode.New(errcode.Invalid, "a local cluster has 1 to %d nodes, spares included, and no more stripes; correct --nodes, --spares or --stripes", MaxNodes)
 	}
 	if len(cfg.RackSizes) > 0 {
 		return cfg.RackSizes, nil
@@ -87,7 +87,7 @@ func (cfg *Config) rackSizes() ([]int, error) {
 		racks = min(4, total)
 	}
 	if racks > total {
-		return nil, fault.New(fault.Invalid, "%d nodes cannot fill %d racks; lower --racks or raise --nodes", total, racks)
+		return nil, errcode.New(errcode.Invalid, "%d nodes cannot fill %d racks; lower --racks or raise --nodes", total, racks)
 	}
 	sizes := make([]int, racks)
 	for node := range total {

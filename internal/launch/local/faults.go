@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 // killTimeout allows for a process that is inside a long fsync.
@@ -115,7 +115,7 @@ func kill(processes []process) error {
 		return err
 	}
 	if !allExited(processes, killTimeout) {
-		return fault.New(fault.Timeout, "a process has survived SIGKILL for %v; look for a hung disk", killTimeout)
+		return errcode.New(errcode.Timeout, "a process has survived SIGKILL for %v; look for a hung disk", killTimeout)
 	}
 	return nil
 }

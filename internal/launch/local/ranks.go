@@ -14,7 +14,7 @@ import (
 	"syscall"
 	"time"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/rankenv"
 )
 
@@ -38,7 +38,7 @@ func (c *Cluster) place(rank, size, rotate int) (int, error) {
 	name := strings.TrimSpace(names[slot(rank, size, rotate, len(names))])
 	node := slices.IndexFunc(c.Nodes(), func(n Node) bool { return n.Name == name })
 	if node < 0 {
-		return 0, fault.New(fault.Invalid, "KEDGE_NODES names %q, which this cluster does not have; correct or unset it", name)
+		return 0, errcode.New(errcode.Invalid, "KEDGE_NODES names %q, which this cluster does not have; correct or unset it", name)
 	}
 	return node, nil
 }
@@ -84,14 +84,14 @@ func (c *Cluster) Exec(rotate int, argv []string) error {
 	}
 	cmd := c.Command(context.Background(), node, argv[0], argv[1:]...)
 	if cmd.Err != nil {
-		return fault.New(fault.Invalid, "%w; give the program's path", cmd.Err)
+		return errcode.New(errcode.Invalid, "%w; give the program's path", cmd.Err)
 	}
 	if size > 0 {
 		if err := c.record(NodeName(node), roleRank, os.Getpid()); err != nil {
 			return err
 		}
 	}
-	return fault.New(fault.Invalid, "run %s: %w", cmd.Path, syscall.Exec(cmd.Path, cmd.Args, cmd.Environ()))
+	return errcode.New(errcode.Invalid, "run %s: %w", cmd.Path, syscall.Exec(cmd.Path, cmd.Args, cmd.Environ()))
 }
 
 // Ranks are the processes of one run.

@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"time"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/node/snapshot"
 )
 
@@ -35,7 +35,7 @@ func (c *Cluster) Start(ctx context.Context, targets ...string) error {
 
 func (c *Cluster) startLimit(ctx context.Context) (context.Context, context.CancelFunc) {
 	return context.WithTimeoutCause(ctx, startTimeout,
-		fault.New(fault.Timeout, "not ready after %v; see the logs in %s/logs", startTimeout, c.Dir()))
+		errcode.New(errcode.Timeout, "not ready after %v; see the logs in %s/logs", startTimeout, c.Dir()))
 }
 
 // start launches the selection and then calls ready, if it is not nil. A process

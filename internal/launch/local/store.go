@@ -12,7 +12,7 @@ import (
 	"slices"
 	"strings"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -21,7 +21,7 @@ func (c *Cluster) planStore() error {
 	cfg := &c.layout.Config
 	// With another number of stripes, the files that are there would not be found.
 	if old := c.stripesOnDisk(); old != 0 && old != max(1, cfg.Stripes) {
-		return fault.New(fault.Invalid, "the store in %s has another layout; give --stripes %d, or choose another --dir", c.StoreDir(), old)
+		return errcode.New(errcode.Invalid, "the store in %s has another layout; give --stripes %d, or choose another --dir", c.StoreDir(), old)
 	}
 	if cfg.PlainStore {
 		return nil

@@ -7,7 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 // TempDir makes a new directory for a cluster under parent. The default is the
@@ -21,7 +21,7 @@ func TempDir(parent string) (string, error) {
 	}
 	dir, err := os.MkdirTemp(parent, "kedge-cluster-")
 	if err != nil {
-		return "", fault.New(fault.Invalid, "%w; choose a --dir that exists and that you can write", err)
+		return "", errcode.New(errcode.Invalid, "%w; choose a --dir that exists and that you can write", err)
 	}
 	return dir, nil
 }

@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 const (
@@ -71,13 +71,13 @@ func (cfg *Config) prepare() (err error) {
 		return err
 	}
 	if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
-		return fault.New(fault.Invalid, "%w; choose a --dir that you can write", err)
+		return errcode.New(errcode.Invalid, "%w; choose a --dir that you can write", err)
 	}
 	if cfg.Dir, err = resolve(cfg.Dir); err != nil {
 		return err
 	}
 	if !cfg.Diskless && inMemory(cfg.Dir) {
-		return fault.New(fault.Unsafe, "%s is in memory (tmpfs), so it cannot hold the nodes' disks; choose a --dir on a disk, such as one under /var/tmp, or add --diskless", cfg.Dir)
+		return errcode.New(errcode.Unsafe, "%s is in memory (tmpfs), so it cannot hold the nodes' disks; choose a --dir on a disk, such as one under /var/tmp, or add --diskless", cfg.Dir)
 	}
 	return nil
 }
@@ -95,7 +95,7 @@ func lockDir(dir string) (unlock func(), err error) {
 	}
 	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		file.Close()
-		return nil, fault.New(fault.Invalid, "another kedge local up is at work in %s (%w); wait for it, or choose another --dir", dir, err)
+		return nil, errcode.New(errcode.Invalid, "another kedge local up is at work in %s (%w); wait for it, or choose another --dir", dir, err)
 	}
 	return func() {
 		// A child that another goroutine has just forked shares the lock until it execs.
@@ -115,7 +115,7 @@ func clearOld(dir string) error {
 	if agents, err := old.recorded(roleServer, selection{nodes: old.Nodes()}.names()...); err != nil {
 		return err
 	} else if len(agents) > 0 {
-		return fault.New(fault.Invalid, "a cluster is already up in %s; stop it with kedge local down, or choose another --dir", dir)
+		return errcode.New(errcode.Invalid, "a cluster is already up in %s; stop it with kedge local down, or choose another --dir", dir)
 	}
 	return old.Down()
 }
@@ -136,7 +136,7 @@ func (c *Cluster) appendNodes(count int, rack string, spare bool) []Node {
 func (c *Cluster) boot(ctx context.Context) error {
 	for _, dir := range []string{c.runPath("sockets"), c.StoreDir(), filepath.Dir(c.LogPath(""))} {
 		if err := os.MkdirAll(dir, 0o700); err != nil {
-			return fault.New(fault.Invalid, "%w; choose a --dir that you can write", err)
+			return errcode.New(errcode.Invalid, "%w; choose a --dir that you can write", err)
 		}
 	}
 	if err := c.planStore(); err != nil {

@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"strings"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 // maxHosts keeps a mistyped range from filling memory.
@@ -19,7 +19,7 @@ func Expand(list string) ([]string, error) {
 	for _, pattern := range field.FindAllString(list, -1) {
 		names, err := expandPattern(pattern, maxHosts-len(hosts))
 		if err != nil {
-			return nil, fault.New(fault.Invalid, "host list %q: %w; write names and ranges as in n[001-032,40],login1", pattern, err)
+			return nil, errcode.New(errcode.Invalid, "host list %q: %w; write names and ranges as in n[001-032,40],login1", pattern, err)
 		}
 		hosts = append(hosts, names...)
 	}

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"strings"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 // Domain returns node's domain: from flagValue, else from topologyFile, else
@@ -23,14 +23,14 @@ func Domain(node, flagValue, topologyFile string) (string, error) {
 	if topologyFile != "" {
 		domain, err := fromFile(node, topologyFile)
 		if err != nil {
-			return "", fault.New(fault.Invalid, "topology file %s: %w", topologyFile, err)
+			return "", errcode.New(errcode.Invalid, "topology file %s: %w", topologyFile, err)
 		}
 		return domain, nil
 	}
 	if domain := fromSlurm(os.Getenv("SLURM_TOPOLOGY_ADDR"), os.Getenv("SLURM_TOPOLOGY_ADDR_PATTERN")); domain != "" {
 		return strings.ToLower(domain), nil
 	}
-	return "", fault.New(fault.Invalid, "the failure domain of %s is unknown: give --domain RACK, or --topology FILE with lines such as `n[001-032] rack1` or Slurm's topology.conf, or run under Slurm with a tree or block topology", node)
+	return "", errcode.New(errcode.Invalid, "the failure domain of %s is unknown: give --domain RACK, or --topology FILE with lines such as `n[001-032] rack1` or Slurm's topology.conf, or run under Slurm with a tree or block topology", node)
 }
 
 // fromSlurm returns the switch or block nearest to the node. The address reads

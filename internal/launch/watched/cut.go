@@ -8,7 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/vfs"
 )
 
@@ -20,7 +20,7 @@ func cutBack(path string, bytes int64, existed bool) (kept string, err error) {
 	case err != nil:
 		return "", err
 	case info.Size() < bytes:
-		return "", fault.New(fault.Mismatch, "the output %s has %d bytes, and had %d at the checkpoint; put it back, or move it away to begin a new one", path, info.Size(), bytes)
+		return "", errcode.New(errcode.Mismatch, "the output %s has %d bytes, and had %d at the checkpoint; put it back, or move it away to begin a new one", path, info.Size(), bytes)
 	case info.Size() == bytes && (existed || bytes == 0):
 		return "", nil
 	}

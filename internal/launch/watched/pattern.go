@@ -14,7 +14,7 @@ import (
 	"strconv"
 	"strings"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 // Patterns name a program's files, as the user wrote them.
@@ -64,14 +64,14 @@ func (p Patterns) Check() error {
 
 func (p Patterns) compile() (m matcher, err error) {
 	if len(p.Restart) == 0 && len(p.Output) > 0 {
-		return m, fault.New(fault.Invalid, "--output goes with --watch; a program that calls Kedge uses kedge_protect_output")
+		return m, errcode.New(errcode.Invalid, "--output goes with --watch; a program that calls Kedge uses kedge_protect_output")
 	}
 	for i, text := range p.Restart {
 		steps, slots := strings.Count(text, stepField), strings.Count(text, slotField)
 		if steps+slots != 1 || strings.Count(text, rankField) > 1 {
-			return m, fault.New(fault.Invalid, "--watch %q needs one {step}, as in 'restart.{step}', or one {slot} for names that take turns, and at most one {rank}", text)
+			return m, errcode.New(errcode.Invalid, "--watch %q needs one {step}, as in 'restart.{step}', or one {slot} for names that take turns, and at most one {rank}", text)
 		} else if i > 0 && m.rolling != (slots == 1) {
-			return m, fault.New(fault.Invalid, "the patterns of --watch are the parts of one set, so give {step} in all, or {slot} in all")
+			return m, errcode.New(errcode.Invalid, "the patterns of --watch are the parts of one set, so give {step} in all, or {slot} in all")
 		}
 		m.rolling = slots == 1
 		if m.restart, err = appendPattern(m.restart, text); err != nil {
@@ -80,7 +80,7 @@ func (p Patterns) compile() (m matcher, err error) {
 	}
 	for _, text := range p.Output {
 		if strings.Contains(text, stepField) || strings.Contains(text, slotField) {
-			return m, fault.New(fault.Invalid, "--output %q names files that are appended to, so it takes no {step} or {slot}; use *", text)
+			return m, errcode.New(errcode.Invalid, "--output %q names files that are appended to, so it takes no {step} or {slot}; use *", text)
 		}
 		if m.output, err = appendPattern(m.output, text); err != nil {
 			return m, err
@@ -93,7 +93,7 @@ func appendPattern(all []pattern, text string) ([]pattern, error) {
 	dir, base := filepath.Split(text)
 	// A node is not told of a directory that another has made, so it could not follow its own writers there.
 	if base == "" || strings.ContainsAny(dir, "*?{}") {
-		return nil, fault.New(fault.Invalid, "in %q, only the file's own name may vary; name a fixed directory, and the files in it", text)
+		return nil, errcode.New(errcode.Invalid, "in %q, only the file's own name may vary; name a fixed directory, and the files in it", text)
 	}
 	expression := ""
 	for _, word := range patternWord.FindAllString(base, -1) {
@@ -109,14 +109,14 @@ func appendPattern(all []pattern, text string) ([]pattern, error) {
 		case word == rankField:
 			expression += "(?P<rank>[0-9]+)"
 		case strings.ContainsAny(word, "{}"):
-			return nil, fault.New(fault.Invalid, "%q has an unknown field; a pattern takes {step}, {slot}, {rank}, * and ?", text)
+			return nil, errcode.New(errcode.Invalid, "%q has an unknown field; a pattern takes {step}, {slot}, {rank}, * and ?", text)
 		default:
 			expression += regexp.QuoteMeta(word)
 		}
 	}
 	compiled, err := regexp.Compile("(?s)^" + expression + "$")
 	if err != nil {
-		return nil, fault.New(fault.Invalid, "%q: %w", text, err)
+		return nil, errcode.New(errcode.Invalid, "%q: %w", text, err)
 	}
 	return append(all, pattern{text, filepath.Clean(dir), compiled, strings.Contains(base, rankField)}), nil
 }

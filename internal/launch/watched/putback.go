@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"halyard.example/kedge/client"
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 // fetch restores this node's part of the checkpoint, and compares it with the directories.
@@ -35,7 +35,7 @@ func (w *watcher) fetch() (r report, err error) {
 	same := make([]bool, len(w.saved.Slices))
 	err = w.eachSaved(func(i int, s slice, restored string) error {
 		if !w.isRestart(s.Path) {
-			return fault.New(fault.Mismatch, "the checkpoint holds %s, which no --watch names; give the patterns that it was saved with", s.Path)
+			return errcode.New(errcode.Mismatch, "the checkpoint holds %s, which no --watch names; give the patterns that it was saved with", s.Path)
 		}
 		ours, theirs := xxh3.New(), xxh3.New()
 		// A file that cannot be read is put back like one that differs.
@@ -57,7 +57,7 @@ func (w *watcher) restore() (*record, error) {
 	}
 	size, err := w.k.SavedSize(recordRegion)
 	if errors.Is(err, client.ErrMismatch) {
-		return nil, fault.New(fault.Mismatch, "the store's checkpoints were not made by --watch; give this job a store of its own")
+		return nil, errcode.New(errcode.Mismatch, "the store's checkpoints were not made by --watch; give this job a store of its own")
 	}
 	text := make([]byte, size)
 	if err = cmp.Or(err, w.k.Protect(recordRegion, text)); err == nil {
@@ -68,7 +68,7 @@ func (w *watcher) restore() (*record, error) {
 	}
 	saved := new(record)
 	if err := json.Unmarshal(text, saved); err != nil || saved.Version != recordVersion {
-		return nil, cmp.Or(err, fault.New(fault.Invalid, "the set was saved in version %d of the format; use a newer kedge", saved.Version))
+		return nil, cmp.Or(err, errcode.New(errcode.Invalid, "the set was saved in version %d of the format; use a newer kedge", saved.Version))
 	}
 	return saved, nil
 }
@@ -102,7 +102,7 @@ func (w *watcher) awaitLeavers() error {
 		if open == "" && (time.Since(began) > lingerWait || len(processesOf(w.Run[:strings.LastIndex(w.Run, "-")+1])) == 0) {
 			return nil
 		} else if open != "" && time.Since(began) > leavingWait {
-			return fault.New(fault.Timeout, "a process outside this launch has %s open for writing; end it, or narrow the patterns, which must not match the job's own log", open)
+			return errcode.New(errcode.Timeout, "a process outside this launch has %s open for writing; end it, or narrow the patterns, which must not match the job's own log", open)
 		}
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 // Config describes one launch of a watched program.
@@ -127,7 +127,7 @@ func (s *Session) hear(a arrival) error {
 	if a.Gone {
 		return errors.New(a.Failed)
 	} else if a.Failed != "" {
-		return fault.New(a.Code, "on %s: %s", s.Nodes[a.node].Name, a.Failed)
+		return errcode.New(a.Code, "on %s: %s", s.Nodes[a.node].Name, a.Failed)
 	}
 	for _, text := range a.Notes {
 		if s.notes++; s.notes <= maxNotes {
@@ -138,7 +138,7 @@ func (s *Session) hear(a arrival) error {
 	}
 	for _, w := range a.Writes {
 		if s.sets.note(a.node, w); s.sets.rewound != "" {
-			return fault.New(fault.Unsafe, "the job resumed from step %d, but wrote %s; have its script start from $KEDGE_RESTORED_STEP", s.sets.restored, s.sets.rewound)
+			return errcode.New(errcode.Unsafe, "the job resumed from step %d, but wrote %s; have its script start from $KEDGE_RESTORED_STEP", s.sets.restored, s.sets.rewound)
 		}
 	}
 	return nil
@@ -189,7 +189,7 @@ func (s *Session) findShared(fetched []report) error {
 		if seeing == len(s.Nodes) {
 			s.shared = append(s.shared, dir)
 		} else if seeing > 1 {
-			return fault.New(fault.Invalid, "%d of the %d nodes share the directory %s; use one that all share, or that each has to itself", seeing, len(s.Nodes), dir)
+			return errcode.New(errcode.Invalid, "%d of the %d nodes share the directory %s; use one that all share, or that each has to itself", seeing, len(s.Nodes), dir)
 		}
 	}
 	return nil
@@ -210,7 +210,7 @@ func (s *Session) putBack(ctx context.Context, fetched []report) error {
 	for i, r := range fetched {
 		for _, piece := range cmp.Or(r.Saved, &record{}).Slices {
 			if piece.Shared != s.isShared(piece.Path) {
-				return fault.New(fault.Mismatch, "%s has moved between the nodes' own storage and a shared file system since it was saved; resume on the kind that it was saved from", filepath.Dir(piece.Path))
+				return errcode.New(errcode.Mismatch, "%s has moved between the nodes' own storage and a shared file system since it was saved; resume on the kind that it was saved from", filepath.Dir(piece.Path))
 			}
 			f := file{s.carer(i, piece.Path), piece.Path}
 			if !differs[f] {

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/client"
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 // watcher carries out a Session's orders on one node.
@@ -73,7 +73,7 @@ func (w *watcher) serve(ctx context.Context, orders <-chan order, send func(repo
 			}
 		}
 		if err != nil {
-			r.Failed, r.Code = err.Error(), fault.CodeOf(err)
+			r.Failed, r.Code = err.Error(), errcode.CodeOf(err)
 		}
 		if r.Answer || r.Failed != "" || len(r.Writes) > 0 {
 			_ = send(r) // if the Session has gone, so will its orders

@@ -12,7 +12,7 @@ import (
 	"strings"
 	"sync"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 // verb is what an order asks of a watcher. Every watcher answers each, before any gets the next.
@@ -55,9 +55,9 @@ type greeting struct {
 type report struct {
 	Answer bool
 	Writes []write
-	Failed string     // the watcher cannot go on
-	Code   fault.Code // of that
-	Gone   bool       // some watcher has, and it is not known which
+	Failed string       // the watcher cannot go on
+	Code   errcode.Code // of that
+	Gone   bool         // some watcher has, and it is not known which
 
 	Sees      []string // fetch: the directories in which it found the first node's mark
 	Saved     *record  // fetch: nil if the job has no checkpoint

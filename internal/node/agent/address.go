@@ -5,7 +5,7 @@ import (
 	"net"
 	"strconv"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/node/fabric"
 )
 
@@ -52,7 +52,7 @@ func (c *Config) dataAddresses(l net.Listener) (addresses []string, err error) {
 	}
 	for _, link := range links {
 		if bound && !address.IP.Equal(link.IP.AsSlice()) {
-			return nil, fault.New(fault.Invalid, "--network %s is %s, but --listen is on %s alone: leave the host out of --listen", c.Network, link.IP, address.IP)
+			return nil, errcode.New(errcode.Invalid, "--network %s is %s, but --listen is on %s alone: leave the host out of --listen", c.Network, link.IP, address.IP)
 		}
 		addresses = append(addresses, net.JoinHostPort(link.IP.String(), strconv.Itoa(address.Port)))
 	}

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/retention"
 	"halyard.example/kedge/internal/launch/topology"
@@ -73,7 +73,7 @@ func (c *Config) complete() error {
 		{c.Diskless && c.Disk != 0, "--disk has no meaning with --diskless: leave one out"},
 	} {
 		if rule.broken {
-			return fault.New(fault.Invalid, "%s", rule.text)
+			return errcode.New(errcode.Invalid, "%s", rule.text)
 		}
 	}
 	hostname, err := os.Hostname()
@@ -107,7 +107,7 @@ func defaultDir() (string, error) {
 	_ = os.Mkdir(dir, 0o700)
 	var stat unix.Stat_t
 	if err := unix.Lstat(dir, &stat); err != nil || int(stat.Uid) != os.Getuid() || stat.Mode&(unix.S_IFMT|0o022) != unix.S_IFDIR {
-		return "", fault.New(fault.Invalid, "%s cannot be made a private directory: give --dir, on this node's own disk", dir)
+		return "", errcode.New(errcode.Invalid, "%s cannot be made a private directory: give --dir, on this node's own disk", dir)
 	}
 	return dir, nil
 }

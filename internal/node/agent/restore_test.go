@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/restore"
@@ -102,7 +102,7 @@ func TestEachChunkComesFromTheFastestGoodTier(t *testing.T) {
 			}
 			if good == len(spoil) {
 				_, report, err := s.a.restore(t, s.source)
-				assert.Equal(t, fault.Lost, fault.CodeOf(err))
+				assert.Equal(t, errcode.Lost, errcode.CodeOf(err))
 				assert.Equal(t, s.id(), report.CorruptBundle)
 			} else {
 				want := [4]int64{shardBytes - bundle.ChunkBytes}
@@ -132,7 +132,7 @@ func TestAnUnreachableCopyIsNotCalledCorrupt(t *testing.T) {
 	s.a.stop()
 	flip(t, s.b.file(t, s.id()), 0)
 	_, report, err := s.start("c", func(c *Config) { c.RestoreWait = 500 * time.Millisecond }).restore(t, s.source)
-	assert.Equal(t, fault.Unreachable, fault.CodeOf(err))
+	assert.Equal(t, errcode.Unreachable, errcode.CodeOf(err))
 	assert.Zero(t, report.CorruptBundle)
 }
 
@@ -143,7 +143,7 @@ func TestAStoreThatCannotBeReadEndsTheRestore(t *testing.T) {
 	c := s.start("c", func(c *Config) { c.RestoreWait = 500 * time.Millisecond })
 	require.NoError(t, os.Rename(c.config.Store, c.config.Store+"-unmounted"))
 	_, _, err := c.restore(t, s.source)
-	assert.Equal(t, fault.Unreachable, fault.CodeOf(err))
+	assert.Equal(t, errcode.Unreachable, errcode.CodeOf(err))
 }
 
 func TestAFrozenHolderIsGoneAround(t *testing.T) {
@@ -173,7 +173,7 @@ func TestAnotherBundleInTheStoreIsRefused(t *testing.T) {
 	s.source.Holders = nil
 	require.NoError(t, os.Rename(newSaved(t).stored, s.stored))
 	_, _, err := s.start("c").restore(t, s.source)
-	assert.Equal(t, fault.Lost, fault.CodeOf(err))
+	assert.Equal(t, errcode.Lost, errcode.CodeOf(err))
 }
 
 func TestAStagedShardIsRestoredFromMemory(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
 	"halyard.example/kedge/internal/node/sched"
@@ -264,7 +264,7 @@ func TestACapThatCanNeverHoldTheState(t *testing.T) {
 	} {
 		a := newSite(t).start("a", change)
 		_, err := a.open(t, "run", 0, 1).Begin(t.Context(), request(1, shardBytes))
-		assert.Equal(t, fault.NoRoom, fault.CodeOf(err))
+		assert.Equal(t, errcode.NoRoom, errcode.CodeOf(err))
 		assert.Regexp(t, want, err)
 	}
 }
@@ -290,18 +290,18 @@ func TestOpenRefuses(t *testing.T) {
 
 func TestWaitTellsTheLeadersWord(t *testing.T) {
 	t.Parallel()
-	for want, orders := range map[fault.Code][]*pb.RunOrders{
-		fault.Unsafe:   outcome("run", &pb.Outcome{Seq: 1, Skip: &pb.Skip{Cause: "unrestored"}}),
-		fault.Lost:     outcome("run", &pb.Outcome{Seq: 1, Step: 10, Id: 7, Gone: true}),
-		fault.Replaced: {{Id: "run", Refused: "replaced"}},
-		fault.Invalid:  outcome("run", &pb.Outcome{Seq: 1, Step: 99, Id: 7, Durable: true}), // of an earlier launch with this ID
+	for want, orders := range map[errcode.Code][]*pb.RunOrders{
+		errcode.Unsafe:   outcome("run", &pb.Outcome{Seq: 1, Skip: &pb.Skip{Cause: "unrestored"}}),
+		errcode.Lost:     outcome("run", &pb.Outcome{Seq: 1, Step: 10, Id: 7, Gone: true}),
+		errcode.Replaced: {{Id: "run", Refused: "replaced"}},
+		errcode.Invalid:  outcome("run", &pb.Outcome{Seq: 1, Step: 99, Id: 7, Durable: true}), // of an earlier launch with this ID
 	} {
 		a := newSite(t).start("a")
 		k := a.open(t, "run", 0, 1)
 		checkpoint(t, k, 1, nil)
 		a.Obey(&pb.Orders{Runs: orders})
 		_, err := k.Wait(timeout(t), 1, true)
-		assert.Equal(t, want, fault.CodeOf(err), "%v", err)
+		assert.Equal(t, want, errcode.CodeOf(err), "%v", err)
 	}
 }
 
@@ -330,7 +330,7 @@ func TestAWaitEndsIfTheLeaderNoLongerKnowsTheCheckpoint(t *testing.T) {
 	a.Obey(&pb.Orders{Runs: outcome("run", &pb.Outcome{Seq: 1, Step: 10, Id: 7})})
 	a.Obey(&pb.Orders{Runs: []*pb.RunOrders{{Id: "run", Number: 2, SettledSeq: 1}}})
 	_, err := k.Wait(timeout(t), 1, true)
-	assert.Equal(t, fault.Lost, fault.CodeOf(err), "%v", err)
+	assert.Equal(t, errcode.Lost, errcode.CodeOf(err), "%v", err)
 }
 
 func TestASkipKeepsItsReasonWhicheverRankCallsFirst(t *testing.T) {

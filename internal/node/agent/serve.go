@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"halyard.example/kedge/internal/base/creds"
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/mtls"
 	"halyard.example/kedge/internal/control/cluster"
 	"halyard.example/kedge/internal/node/snapshot"
@@ -58,7 +58,7 @@ func (a *Agent) serve(join func(context.Context, cluster.Config, cluster.Node) e
 	go a.held.Pool.Watch(a.Life, a.runs.YieldMemory)
 	control, data, err := listen(c.Listen)
 	if err != nil {
-		return fault.New(fault.Invalid, "cannot use --listen %s: %w; give HOST:PORT with PORT and PORT+1 free, or port 0", c.Listen, err)
+		return errcode.New(errcode.Invalid, "cannot use --listen %s: %w; give HOST:PORT with PORT and PORT+1 free, or port 0", c.Listen, err)
 	}
 	defer control.Close()
 	defer data.Close()
@@ -99,7 +99,7 @@ func (a *Agent) connect(ctx context.Context) (*tls.Config, string, error) {
 			records, err := a.held.Mount(identity)
 			return credentials, records, err
 		}
-		if code := fault.CodeOf(err); code == fault.Invalid || code == fault.Denied || code == fault.NoRoom {
+		if code := errcode.CodeOf(err); code == errcode.Invalid || code == errcode.Denied || code == errcode.NoRoom {
 			return nil, "", err
 		}
 		if time.Since(warned) > storeWarnInterval {

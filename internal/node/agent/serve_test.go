@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/node/snapshot"
 )
 
@@ -39,7 +39,7 @@ func TestRunRefusesBadSettings(t *testing.T) {
 		change(&c)
 		err := Run(timeout(t), c)
 		assert.ErrorContains(t, err, want)
-		assert.Equal(t, fault.Invalid, fault.CodeOf(err))
+		assert.Equal(t, errcode.Invalid, errcode.CodeOf(err))
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 	"strings"
 	"time"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 const (
@@ -49,7 +49,7 @@ func Choose(network, host string) ([]Link, error) {
 	links, err := list()
 	switch network = strings.TrimSpace(network); {
 	case network != "" && err != nil:
-		return nil, fault.New(fault.System, "cannot list the interfaces for --network: %w", err)
+		return nil, errcode.New(errcode.System, "cannot list the interfaces for --network: %w", err)
 	case network != "":
 		return named(links, network)
 	case len(links) == 0 || links[0].rank == 0: // as where a sandbox hides them
@@ -92,7 +92,7 @@ func named(links []Link, network string) ([]Link, error) {
 		}
 		have = append(have, l.Name+" "+l.IP.String())
 	}
-	return nil, fault.New(fault.Invalid, "--network %s matches no interface of this node that is up and has an address (%s): give one of those by name, pattern or subnet",
+	return nil, errcode.New(errcode.Invalid, "--network %s matches no interface of this node that is up and has an address (%s): give one of those by name, pattern or subnet",
 		network, strings.Join(have, ", "))
 }
 

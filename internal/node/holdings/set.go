@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/board"
@@ -79,7 +79,7 @@ func (set *Set) Mount(identity string) (records string, err error) {
 	if set.Disk != nil {
 		found, err := set.Disk.Mount(identity)
 		if err != nil {
-			return "", fault.New(fault.Invalid, "cannot use --dir: %w", err)
+			return "", errcode.New(errcode.Invalid, "cannot use --dir: %w", err)
 		}
 		records = found.Records
 		for dir, bytes := range set.Disk.Others() {

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/node/holdings"
 	"halyard.example/kedge/internal/node/tier"
@@ -121,7 +121,7 @@ func (src *Sources) bufferFor(ctx context.Context, key tier.Key, bytes int64, ho
 	case waitErr != nil:
 		return nil, false, waitErr
 	case err != nil && how.Take == nil:
-		return nil, false, fault.New(fault.NoRoom, "node %s cannot restore rank %d: %w; %s",
+		return nil, false, errcode.New(errcode.NoRoom, "node %s cannot restore rank %d: %w; %s",
 			src.Name, key.Rank, holdings.ExplainFull(err, "memory", bytes, src.held.Pool.Usage), holdings.MemoryAdvice(err))
 	}
 	return buffer, empty, err

@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/holdings"
@@ -136,10 +136,10 @@ func (r *Reader) persist(ctx context.Context, look func(*try) (done bool, err er
 		case final:
 			// The second look is for holders and files that were changing during the first.
 			if finals++; finals == 2 {
-				return &LostError{r.Bundle.Id, fault.New(fault.Lost, "no copy of bundle %s verifies (%s)", holdings.Name(r.Bundle.Id), why)}
+				return &LostError{r.Bundle.Id, errcode.New(errcode.Lost, "no copy of bundle %s verifies (%s)", holdings.Name(r.Bundle.Id), why)}
 			}
 		case stuck+time.Since(began) > src.Patience:
-			return fault.New(fault.Unreachable, "node %s has not been able to read bundle %s for %v (%s): bring those back, and try again",
+			return errcode.New(errcode.Unreachable, "node %s has not been able to read bundle %s for %v (%s): bring those back, and try again",
 				src.Name, holdings.Name(r.Bundle.Id), src.Patience, why)
 		default:
 			finals, stuck = 0, stuck+time.Since(began)+retryDelay

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/atlas"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/save"
@@ -120,7 +120,7 @@ func (at *attempt) admit(rank uint32, request snapshot.Request) (snapshot.Captur
 		return nil, err
 	}
 	if !d.Fits(request) {
-		at.err = fault.New(fault.NoRoom, "the names and descriptions of the regions and files on node %s take over 1 GiB; merge some", at.run.host.Name)
+		at.err = errcode.New(errcode.NoRoom, "the names and descriptions of the regions and files on node %s take over 1 GiB; merge some", at.run.host.Name)
 		at.Fail("void", "%v", at.err)
 		return nil, at.err
 	}

@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/snapshot"
 	"halyard.example/kedge/internal/ops/operator"
@@ -35,7 +35,7 @@ func (k *rank) RollBack(ctx context.Context, id uint64) error {
 	return k.host.withLeader(ctx, func(leader *operator.Client, all []*pb.CheckpointInfo) error {
 		at := slices.IndexFunc(all, func(c *pb.CheckpointInfo) bool { return c.Id == id })
 		if at < 0 {
-			return fault.New(fault.Invalid, "checkpoint %d is no longer kept; `kedge list` shows those that are", id)
+			return errcode.New(errcode.Invalid, "checkpoint %d is no longer kept; `kedge list` shows those that are", id)
 		}
 		// The target is pinned too, since it would be collected as the newer ones become durable.
 		var commands []*pb.Command

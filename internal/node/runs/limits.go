@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/holdings"
@@ -25,7 +25,7 @@ func (r *run) checkLimits() (cause string, err error) {
 			subject, advice = "the "+flag+" that the job may use", "give it"
 		}
 		// Rounded up, so that the figure is enough as printed.
-		return flag, fault.New(fault.NoRoom, "%s on node %s is %s, which can never hold %s of its ranks' %s: %s %dMiB or more",
+		return flag, errcode.New(errcode.NoRoom, "%s on node %s is %s, which can never hold %s of its ranks' %s: %s %dMiB or more",
 			subject, host.Name, units.Size(limit), what, units.Size(r.stateBytes()), advice, (need+1<<20-1)>>20)
 	}
 	what := "one snapshot"

@@ -4,7 +4,7 @@ import (
 	"context"
 	"sync"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/restore"
@@ -112,7 +112,7 @@ func (k *rank) prefetch(ctx context.Context, rs *recovery, r *restore.Reader) er
 	})
 }
 
-var errNoProbe = fault.New(fault.Invalid, "there is no checkpoint to restore: call kedge_probe first")
+var errNoProbe = errcode.New(errcode.Invalid, "there is no checkpoint to restore: call kedge_probe first")
 
 // Prefetch implements snapshot.Rank.
 func (k *rank) Prefetch(ctx context.Context, want int64) (snapshot.Buffer, int64, func(), error) {
@@ -133,7 +133,7 @@ func (k *rank) Prefetch(ctx context.Context, want int64) (snapshot.Buffer, int64
 		return rs.round.verdict() != nil || rs.ended || rs.buffer != nil && verified >= max(1, want)
 	})
 	if err != nil {
-		rs.round.fail(fault.New(fault.Timeout, "rank %d stopped waiting for its shard", k.id))
+		rs.round.fail(errcode.New(errcode.Timeout, "rank %d stopped waiting for its shard", k.id))
 		_ = k.endRestore(ctx, nil)
 		return nil, 0, nil, err
 	}

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/holdings"
@@ -246,7 +246,7 @@ func (k *rank) skipped(seq uint64) error {
 	if skip.GetCause() == "layout" {
 		// The program has now been told, and may mend its descriptions.
 		k.run.misdescribed = nil
-		return fault.New(fault.Invalid, "%s", skip.Detail)
+		return errcode.New(errcode.Invalid, "%s", skip.Detail)
 	}
 	if at := k.last; at != nil && at.seq == seq {
 		if at.err != nil {
@@ -258,7 +258,7 @@ func (k *rank) skipped(seq uint64) error {
 		skip = skip.Of(at.pin)
 	}
 	if skip.GetCause() == "unrestored" {
-		return fault.New(fault.Unsafe, "%s", skip.Detail)
+		return errcode.New(errcode.Unsafe, "%s", skip.Detail)
 	}
 	return &snapshot.Skipped{Cause: skip.GetCause(), Detail: skip.GetDetail()}
 }
@@ -303,7 +303,7 @@ func (k *rank) Wait(ctx context.Context, seq uint64, durable bool) (snapshot.Inf
 	case o.GetId() != 0 && (!durable || o.Durable):
 		return snapshot.Info{ID: o.Id, Step: o.Step}, nil
 	case o.GetGone():
-		return snapshot.Info{}, fault.New(fault.Lost, "checkpoint %d was saved, but was lost or deleted before it reached the store: take another and wait for that", o.Id)
+		return snapshot.Info{}, errcode.New(errcode.Lost, "checkpoint %d was saved, but was lost or deleted before it reached the store: take another and wait for that", o.Id)
 	}
 	return snapshot.Info{}, k.skipped(seq)
 }
@@ -324,7 +324,7 @@ func (k *rank) Close(clean bool) {
 			}
 		}
 		if k.restore != nil && k.restore.round.choice.GetId() != 0 {
-			k.restore.round.fail(fault.New(fault.System, "rank %d on node %s died during the restore", k.id, host.Name))
+			k.restore.round.fail(errcode.New(errcode.System, "rank %d on node %s died during the restore", k.id, host.Name))
 		}
 		time.AfterFunc(deathNotice, func() {
 			host.Lock()

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/atlas"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/pb"
@@ -94,7 +94,7 @@ func (k *rank) Reshard(ctx context.Context, regions []snapshot.Region, bytes int
 			}
 		}).Stop()
 		if err = k.awaitRound(ctx, func() bool { return rs.ended || rd.verdict() != nil }); err != nil {
-			err = fault.New(fault.Timeout, "rank %d stopped waiting for its blocks", k.id)
+			err = errcode.New(errcode.Timeout, "rank %d stopped waiting for its blocks", k.id)
 		}
 	}
 	if err != nil {
@@ -118,7 +118,7 @@ func (k *rank) newWish(ctx context.Context, regions []snapshot.Region, bytes int
 	for _, r := range regions {
 		b, err := atlas.Parse(r)
 		if b == nil {
-			return nil, fault.New(fault.Invalid, "region %q of rank %d is no block (%v); protect it again", r.Name, k.id, err)
+			return nil, errcode.New(errcode.Invalid, "region %q of rank %d is no block (%v); protect it again", r.Name, k.id, err)
 		}
 		w.blocks, w.targets = append(w.blocks, b), append(w.targets, b.Target(&w.memory))
 	}
@@ -206,7 +206,7 @@ func (rd *round) gather(ctx context.Context, serial uint32, wishes []*wish) erro
 		}
 		// A page that is written before its allocation stays a small one.
 		if err := w.buffer.Allocated(ctx); err != nil {
-			return fault.New(fault.NoRoom, "node %s cannot restore rank %d: %w; give the job more memory, or more nodes", host.Name, w.rank.id, err)
+			return errcode.New(errcode.NoRoom, "node %s cannot restore rank %d: %w; give the job more memory, or more nodes", host.Name, w.rank.id, err)
 		}
 		targets = append(targets, w.targets...)
 	}

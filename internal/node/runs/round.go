@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
@@ -129,7 +129,7 @@ func (rd *round) obey() {
 		switch {
 		case c.Round != rd.id || rd.decided():
 		case rd.choice != nil && c.Error == "" && c.Id != rd.choice.Id:
-			rd.fail(fault.New(fault.Unreachable, "the choice of checkpoint changed during the restore; probe again"))
+			rd.fail(errcode.New(errcode.Unreachable, "the choice of checkpoint changed during the restore; probe again"))
 		default:
 			rd.choice = c
 			rd.chosen()
@@ -152,7 +152,7 @@ func (rd *round) verdict() error {
 	case rd.run.refused != nil:
 		return rd.run.refused
 	case rd.choice.GetError() != "":
-		return fault.New(codeOr(rd.choice.ErrorCode, fault.System), "%s", rd.choice.Error)
+		return errcode.New(codeOr(rd.choice.ErrorCode, errcode.System), "%s", rd.choice.Error)
 	}
 	return nil
 }
@@ -179,7 +179,7 @@ func (rd *round) source(rank uint32) *pb.Source {
 func (rd *round) report() *pb.RoundReport {
 	report := &pb.RoundReport{Round: rd.id, Restored: rd.restored, Tiers: rd.tiers.Report(), Wish: rd.resharding.sent}
 	if rd.err != nil {
-		report.Error, report.ErrorCode = board.Text(rd.err), int32(fault.CodeOf(rd.err))
+		report.Error, report.ErrorCode = board.Text(rd.err), int32(errcode.CodeOf(rd.err))
 		if lost, ok := errors.AsType[*restore.LostError](rd.err); ok {
 			report.CorruptBundle = lost.Bundle
 		}
@@ -247,7 +247,7 @@ func (k *rank) Restored(ctx context.Context, failure error) error {
 		rd.restored++
 		k.host.Notify()
 	} else {
-		rd.fail(fault.New(fault.CodeOf(failure), "rank %d: %w", k.id, failure))
+		rd.fail(errcode.New(errcode.CodeOf(failure), "rank %d: %w", k.id, failure))
 	}
 	return k.endRestore(ctx, failure)
 }

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/atlas"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
@@ -90,9 +90,9 @@ func (host *Host) checkHello(h snapshot.Hello) error {
 	old := r.ranks[h.Rank]
 	switch {
 	case r.job != h.Job || r.size != h.Size:
-		return fault.New(fault.Mismatch, "rank %d opened job %q with %d ranks, but others in its run opened %q with %d: pass the same on every rank", h.Rank, h.Job, h.Size, r.job, r.size)
+		return errcode.New(errcode.Mismatch, "rank %d opened job %q with %d ranks, but others in its run opened %q with %d: pass the same on every rank", h.Rank, h.Job, h.Size, r.job, r.size)
 	case old != nil && old.connected:
-		return fault.New(fault.Invalid, "rank %d of run %q is already open on this node: give each process its own rank, and each launch its own run ID", h.Rank, h.Run)
+		return errcode.New(errcode.Invalid, "rank %d of run %q is already open on this node: give each process its own rank, and each launch its own run ID", h.Rank, h.Run)
 	case old != nil && h.Calls < old.calls:
 		return reusedRun(h.Run)
 	}
@@ -100,7 +100,7 @@ func (host *Host) checkHello(h snapshot.Hello) error {
 }
 
 func reusedRun(id string) error {
-	return fault.New(fault.Invalid, "run ID %q was used by an earlier launch: give each launch its own, or leave KEDGE_RUN unset", id)
+	return errcode.New(errcode.Invalid, "run ID %q was used by an earlier launch: give each launch its own, or leave KEDGE_RUN unset", id)
 }
 
 // claim tells the tiers the sizes of the connected ranks.
@@ -164,7 +164,7 @@ func (r *run) obey(orders *pb.RunOrders) {
 	}
 	r.mournUnlisted()
 	if orders.Refused != "" && r.refused == nil {
-		r.refused = fault.New(codeOr(orders.RefusedCode, fault.Replaced), "%s", orders.Refused)
+		r.refused = errcode.New(codeOr(orders.RefusedCode, errcode.Replaced), "%s", orders.Refused)
 	}
 	for _, seq := range slices.Sorted(maps.Keys(r.attempts)) {
 		i, listed := slices.BinarySearchFunc(orders.Outcomes, seq, func(o *pb.Outcome, seq uint64) int { return cmp.Compare(o.Seq, seq) })
@@ -185,7 +185,9 @@ func (r *run) obey(orders *pb.RunOrders) {
 	r.retire()
 }
 
-func codeOr(code int32, otherwise fault.Code) fault.Code { return cmp.Or(fault.Code(code), otherwise) }
+func codeOr(code int32, otherwise errcode.Code) errcode.Code {
+	return cmp.Or(errcode.Code(code), otherwise)
+}
 
 // learn records an outcome. Once saved, an attempt stays saved.
 func (r *run) learn(o *pb.Outcome) {
@@ -209,9 +211,9 @@ func (r *run) learn(o *pb.Outcome) {
 		r.status.SkipReason = o.Skip.Detail
 		switch o.Skip.Cause {
 		case "unrestored":
-			r.unsafe = fault.New(fault.Unsafe, "%s", o.Skip.Detail)
+			r.unsafe = errcode.New(errcode.Unsafe, "%s", o.Skip.Detail)
 		case "layout":
-			r.misdescribed = fault.New(fault.Invalid, "%s", o.Skip.Detail)
+			r.misdescribed = errcode.New(errcode.Invalid, "%s", o.Skip.Detail)
 		}
 	}
 }

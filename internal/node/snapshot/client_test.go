@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/client"
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 func open(t testing.TB, h *fakeHost, o client.Options) *client.Client {
@@ -179,7 +179,7 @@ func TestRestoreMatchesByName(t *testing.T) {
 		h.locked(func() {
 			reported := h.failures[len(h.failures)-1]
 			require.ErrorContains(t, reported, want)
-			require.Equal(t, fault.Mismatch, fault.CodeOf(reported))
+			require.Equal(t, errcode.Mismatch, errcode.CodeOf(reported))
 		})
 		require.Equal(t, make([]byte, 70), into)
 		require.NoError(t, c.Unprotect(name))
@@ -223,7 +223,7 @@ func TestSkipsAndRefusals(t *testing.T) {
 			case r.Required:
 				<-ctx.Done()
 			case r.Pin:
-				return fault.New(fault.Replaced, "a newer run")
+				return errcode.New(errcode.Replaced, "a newer run")
 			}
 			return &Skipped{Cause: "memory", Detail: "no room"}
 		}

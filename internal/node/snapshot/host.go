@@ -39,7 +39,7 @@ type Hello struct {
 	Ticket *Ticket
 }
 
-// Host is the agent, as its ranks see it. Errors carry a fault.Code.
+// Host is the agent, as its ranks see it. Errors carry a errcode.Code.
 type Host interface {
 	// Open admits a rank. The host calls publish, which never blocks, whenever
 	// the rank's Status changes.

@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/client"
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 func helloFrom(h *fakeHost, env string) (hello Hello) {
@@ -100,7 +100,7 @@ func TestSocketIsTakenOnlyFromTheDead(t *testing.T) {
 
 	shared := t.TempDir()
 	require.NoError(t, os.Chmod(shared, 0o777))
-	require.Equal(t, fault.Denied, fault.CodeOf(checkPrivate(shared)))
+	require.Equal(t, errcode.Denied, errcode.CodeOf(checkPrivate(shared)))
 }
 
 func refusal(t *testing.T, conn net.Conn, frame []byte) *message {
@@ -155,6 +155,6 @@ func TestAnotherUsersRank(t *testing.T) {
 	conn := <-dialled
 	require.NotNil(t, conn)
 	reply := refusal(t, conn, (&message{kind: kindHello, arg: [4]uint64{0, 1}, text: [2]string{"job", "run"}}).encode())
-	require.EqualValues(t, fault.Denied, reply.code)
+	require.EqualValues(t, errcode.Denied, reply.code)
 	require.Empty(t, h.hellos)
 }

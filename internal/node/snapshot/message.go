@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 // client/c/protocol.h defines the protocol, and documents each kind.
@@ -66,7 +66,7 @@ type message struct {
 	files []*os.File // received with it; close lets go of those not taken
 }
 
-var errVersion = fault.New(fault.Invalid, "this program's libkedge and the agent speak different protocols; use one version of Kedge for both")
+var errVersion = errcode.New(errcode.Invalid, "this program's libkedge and the agent speak different protocols; use one version of Kedge for both")
 
 func (m *message) encode() []byte {
 	b := native.AppendUint32(make([]byte, 0, messageBytes), protocol)
@@ -165,7 +165,7 @@ func sendBuffer(conn *net.UnixConn, m message, b Buffer) {
 
 // failure is the reply that carries err.
 func failure(id uint64, err error) message {
-	m := message{kind: kindReply, id: id, code: int64(fault.CodeOf(err)), text: [2]string{err.Error()}}
+	m := message{kind: kindReply, id: id, code: int64(errcode.CodeOf(err)), text: [2]string{err.Error()}}
 	if skipped, ok := errors.AsType[*Skipped](err); ok {
 		m.code = codeSkipped
 		// No later call can do better, so kedge_wait is an error, as it is for the ranks that called in time.

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 // session is one rank's connection. One goroutine answers its requests in order.
@@ -69,7 +69,7 @@ func (s *session) open(m *message) (*statusPage, error) {
 	}
 	s.pid = int(peer.Pid)
 	if int(peer.Uid) != os.Geteuid() {
-		return nil, fault.New(fault.Denied, "the agent serves user %d, not user %d; run the job and its agents as one user", os.Geteuid(), peer.Uid)
+		return nil, errcode.New(errcode.Denied, "the agent serves user %d, not user %d; run the job and its agents as one user", os.Geteuid(), peer.Uid)
 	}
 	rank, size := m.arg[0], m.arg[1]
 	if m.kind != kindHello || len(m.files) != 2 || rank >= size || size > math.MaxInt32 || m.text[0] == "" || m.text[1] == "" {
@@ -299,8 +299,8 @@ func (s *session) wait(r request) error {
 		defer cancel()
 	}
 	info, err := s.rank.Wait(ctx, r.arg[0], durable)
-	if err != nil && errors.Is(err, ctx.Err()) && fault.CodeOf(err) == fault.System {
-		return fault.New(fault.Timeout, "the checkpoint did not get that far in %v; wait longer, or see `kedge status`", timeout)
+	if err != nil && errors.Is(err, ctx.Err()) && errcode.CodeOf(err) == errcode.System {
+		return errcode.New(errcode.Timeout, "the checkpoint did not get that far in %v; wait longer, or see `kedge status`", timeout)
 	}
 	if err == nil {
 		send(s.conn, infoReply(r.id, info))
@@ -344,7 +344,7 @@ func (s *session) fetch(r request) error {
 func (s *session) restored(r request) error {
 	var own error
 	if r.code != 0 {
-		own = fault.New(fault.Code(r.code), "%s", r.text[0])
+		own = errcode.New(errcode.Code(r.code), "%s", r.text[0])
 	}
 	if err := s.rank.Restored(r.ctx, own); err != nil {
 		return err

@@ -15,7 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 // SocketFor returns where this user's agent for a store listens unless told
@@ -97,14 +97,14 @@ func listen(path string) (*socket, error) {
 	}
 	if info, err := os.Lstat(path); err == nil {
 		if info.Mode().Type() != fs.ModeSocket {
-			return nil, fault.New(fault.Invalid, "%s exists and is not a socket; choose another --socket", path)
+			return nil, errcode.New(errcode.Invalid, "%s exists and is not a socket; choose another --socket", path)
 		}
 		conn, err := Dial(path)
 		if err == nil {
 			conn.Close()
 		}
 		if !errors.Is(err, unix.ECONNREFUSED) {
-			return nil, fault.New(fault.Invalid, "another agent listens on %s; stop it, or choose another --socket", path)
+			return nil, errcode.New(errcode.Invalid, "another agent listens on %s; stop it, or choose another --socket", path)
 		}
 		os.Remove(path)
 	}
@@ -135,7 +135,7 @@ func checkPrivate(dir string) error {
 		return err
 	}
 	if !info.IsDir() || int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() || info.Mode().Perm()&0o077 != 0 {
-		return fault.New(fault.Denied, "%s is not this user's directory with mode 0700; remove it, or choose another --socket", dir)
+		return errcode.New(errcode.Denied, "%s is not this user's directory with mode 0700; remove it, or choose another --socket", dir)
 	}
 	return nil
 }

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/rankenv"
 	"halyard.example/kedge/internal/store"
 )
@@ -31,7 +31,7 @@ func (s *ownStore) check(ctx context.Context, named *os.File, run string) error 
 	name := string(text)
 	// Such a rank has taken the only agent that it found.
 	if name == "" && strings.HasPrefix(s.allocation, rankenv.LaunchPrefix) && !strings.HasPrefix(run, rankenv.LaunchPrefix) {
-		return fault.New(fault.Mismatch, "this rank names no store, and the agent that it found serves a `kedge run` on %s that did not launch it; "+
+		return errcode.New(errcode.Mismatch, "this rank names no store, and the agent that it found serves a `kedge run` on %s that did not launch it; "+
 			"start this program with `kedge run --store DIR`, on a store of its own", s.name)
 	}
 	if _, known := s.aliases.Load(name); known || name == s.name || name == "" || s.name == "" {
@@ -47,10 +47,10 @@ func (s *ownStore) check(ctx context.Context, named *os.File, run string) error 
 			return nil
 		}
 	}
-	refusal := fault.New(fault.Mismatch, "this rank names the store %s, but the agent at its socket serves %s; "+
+	refusal := errcode.New(errcode.Mismatch, "this rank names the store %s, but the agent at its socket serves %s; "+
 		"start an agent for the rank's store, or correct KEDGE_STORE or KEDGE_SOCKET", name, s.name)
 	if err != nil {
-		return fault.New(fault.Mismatch, "%v (they could not be compared: %v)", refusal, err)
+		return errcode.New(errcode.Mismatch, "%v (they could not be compared: %v)", refusal, err)
 	}
 	return refusal
 }

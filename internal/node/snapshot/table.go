@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/bundle"
 )
 
@@ -84,7 +84,7 @@ type table struct {
 	lock   *os.File // the memfd, opened anew, to test the rank's flock
 }
 
-var errMalformed = fault.New(fault.Invalid, "the rank sent a malformed request; use one version of Kedge for the library and the agent")
+var errMalformed = errcode.New(errcode.Invalid, "the rank sent a malformed request; use one version of Kedge for the library and the agent")
 
 // cut takes n values from the front of b, if it holds that many.
 func cut[T any](b *[]byte, n uint32) ([]T, bool) {

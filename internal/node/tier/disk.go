@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/format/bundle"
 )
@@ -81,7 +81,7 @@ func OpenDisk(dir string, limit int64, freed func()) (*Disk, error) {
 }
 
 func unusable(err error) error {
-	return fault.New(fault.Invalid, "cannot use --dir: %w; give a writable directory on this node's own disk, or --diskless", err)
+	return errcode.New(errcode.Invalid, "cannot use --dir: %w; give a writable directory on this node's own disk, or --diskless", err)
 }
 
 // checkRoot makes dir, and describes the name itself if that is a link.
@@ -94,7 +94,7 @@ func checkRoot(dir string) (fs.FileInfo, error) {
 		return nil, unusable(err)
 	}
 	if why, bad := unfit[uint32(stat.Type)]; bad {
-		return nil, fault.New(fault.Unsafe, "--dir %s is %s, so it is no safe place for a node's copies; give a directory on this node's own disk, or --diskless", dir, why)
+		return nil, errcode.New(errcode.Unsafe, "--dir %s is %s, so it is no safe place for a node's copies; give a directory on this node's own disk, or --diskless", dir, why)
 	}
 	if err := unix.Access(dir+"/.", unix.W_OK); err != nil {
 		return nil, unusable(&os.PathError{Op: "write in", Path: dir, Err: err})

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/vfs"
 )
 
@@ -60,7 +60,7 @@ func (d *Disk) occupy() error {
 	}
 	// In a place such as /var/tmp, anyone can take a name that a cleaner has freed.
 	if owner := ownerOf(root); owner != d.owner && owner != os.Geteuid() {
-		return fault.New(fault.Denied, "--dir %s was replaced by a directory of user %d; remove that, or give another --dir", d.root, owner)
+		return errcode.New(errcode.Denied, "--dir %s was replaced by a directory of user %d; remove that, or give another --dir", d.root, owner)
 	}
 	if err := vfs.MakeDir(d.home, 0o700); err != nil {
 		return err

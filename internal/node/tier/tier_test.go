@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 	"pgregory.net/rapid"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/bundle"
 )
 
@@ -200,5 +200,5 @@ func TestOpenDiskRefuses(t *testing.T) {
 	require.NoError(t, err)
 	defer os.RemoveAll(memory)
 	_, err = OpenDisk(memory, 0, noop)
-	assert.Equal(t, fault.Unsafe, fault.CodeOf(err))
+	assert.Equal(t, errcode.Unsafe, errcode.CodeOf(err))
 }

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/store"
 )
@@ -22,7 +22,7 @@ import (
 // always new and gets its symbolic links last, so the name alone decides.
 func inside(dir, name string) (string, error) {
 	if !filepath.IsLocal(name) {
-		return "", fault.New(fault.Unsafe, "the checkpoint's file %q would lie outside the directory", name)
+		return "", errcode.New(errcode.Unsafe, "the checkpoint's file %q would lie outside the directory", name)
 	}
 	return filepath.Join(dir, name), nil
 }
@@ -57,7 +57,7 @@ func copyFile(dst, src string, size int64) error {
 }
 
 func changed(path string) error {
-	return fault.New(fault.Unsafe, "%s changed while it was read; run this only when the program has stopped writing", path)
+	return errcode.New(errcode.Unsafe, "%s changed while it was read; run this only when the program has stopped writing", path)
 }
 
 // startWriteback lets the disk work while later chunks are read. The sync that

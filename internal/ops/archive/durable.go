@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/operator"
@@ -61,7 +61,7 @@ func pinUntilDurable(ctx context.Context, leader *operator.Client, id uint64) er
 	for err == nil {
 		i := slices.IndexFunc(answer.Checkpoints, func(k *pb.CheckpointInfo) bool { return k.Id == id && k.State != "lost" })
 		if i < 0 {
-			return fault.New(fault.Lost, "checkpoint %d was lost or unpinned before it was durable; `kedge list` shows the others", id)
+			return errcode.New(errcode.Lost, "checkpoint %d was lost or unpinned before it was durable; `kedge list` shows the others", id)
 		} else if answer.Checkpoints[i].State == "durable" {
 			return nil
 		}

@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/reader"
 )
@@ -28,14 +28,14 @@ func Export(ctx context.Context, c *reader.Checkpoint, ranks []int, dir string) 
 		}
 	}
 	if err := vfs.MakeDir(dir, 0o700); err != nil {
-		return summary, fault.New(fault.Invalid, "%w; name a new or empty directory", err)
+		return summary, errcode.New(errcode.Invalid, "%w; name a new or empty directory", err)
 	}
 	// Making it is exclusive, so two exports cannot share dir.
 	unfinished := filepath.Join(dir, ".unfinished")
 	if entries, err := os.ReadDir(dir); err != nil {
 		return summary, err
 	} else if len(entries) > 0 {
-		return summary, fault.New(fault.Invalid, "%s already holds %s, and nothing is overwritten; name a new or empty directory", dir, entries[0].Name())
+		return summary, errcode.New(errcode.Invalid, "%s already holds %s, and nothing is overwritten; name a new or empty directory", dir, entries[0].Name())
 	} else if err := os.Mkdir(unfinished, 0o700); err != nil {
 		return summary, err
 	}
@@ -117,15 +117,15 @@ func readSummary(dir string) (summary Summary, err error) {
 	path := filepath.Join(dir, summaryName)
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return summary, fault.New(fault.Invalid, "%s is missing, so this is not a whole export; for restart files of your own, use --region or --file", path)
+		return summary, errcode.New(errcode.Invalid, "%s is missing, so this is not a whole export; for restart files of your own, use --region or --file", path)
 	} else if err != nil {
 		return summary, err
 	}
 	if err := json.Unmarshal(text, &summary); err != nil {
-		return summary, fault.New(fault.Invalid, "%s: %w", path, err)
+		return summary, errcode.New(errcode.Invalid, "%s: %w", path, err)
 	}
 	if summary.Version != formatVersion {
-		return summary, fault.New(fault.Invalid, "%s has version %d, and this kedge reads version %d", path, summary.Version, formatVersion)
+		return summary, errcode.New(errcode.Invalid, "%s has version %d, and this kedge reads version %d", path, summary.Version, formatVersion)
 	}
 	return summary, nil
 }

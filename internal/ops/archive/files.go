@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"halyard.example/kedge/client"
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/vfs"
 )
 
@@ -56,7 +56,7 @@ func savable(dir string, allowEmpty bool) (tree, error) {
 	}
 	t, err := readTree(dir)
 	if err == nil && !allowEmpty && len(t.files(dir, "")) == 0 {
-		err = fault.New(fault.Invalid, "%s holds no files, and saving it would push out a checkpoint that does; check the path, or give --allow-empty if some ranks write none", dir)
+		err = errcode.New(errcode.Invalid, "%s holds no files, and saving it would push out a checkpoint that does; check the path, or give --allow-empty if some ranks write none", dir)
 	}
 	return t, err
 }
@@ -162,7 +162,7 @@ func replaceable(dir string) (string, error) {
 		return "", err
 	}
 	if holds(dir, "/proc/self/cwd") {
-		return "", fault.New(fault.Invalid, "%s is replaced as a whole, which would leave your script in the old one; run this from outside it", dir)
+		return "", errcode.New(errcode.Invalid, "%s is replaced as a whole, which would leave your script in the old one; run this from outside it", dir)
 	}
 	if err := checkOnlyRestartFiles(dir); err != nil {
 		return "", err
@@ -191,7 +191,7 @@ func restore(k *client.Client) (info client.Info, files []client.Entry, describe
 		}
 		defer func() { err = errors.Join(err, k.Unprotect(treeRegion)) }()
 	} else if len(files) == 0 {
-		return info, nil, nil, fault.New(fault.Mismatch, "the newest checkpoint holds memory regions and no files; `kedge export` writes those")
+		return info, nil, nil, errcode.New(errcode.Mismatch, "the newest checkpoint holds memory regions and no files; `kedge export` writes those")
 	}
 	info, err = k.Restore()
 	return info, files, described, err

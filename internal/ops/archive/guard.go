@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 // magics start the files of a store and of a node's disk: bundles, and sealed messages.
@@ -25,7 +25,7 @@ var agentsName = regexp.MustCompile(`^(store-[0-9a-f]{16}|agent-[0-9a-f]{16}\.so
 // locate returns the absolute path of a restart directory, which need not exist.
 func locate(dir string) (string, error) {
 	if dir == "" {
-		return "", fault.New(fault.Invalid, "the directory's name is empty")
+		return "", errcode.New(errcode.Invalid, "the directory's name is empty")
 	}
 	dir, err := filepath.Abs(dir)
 	if err != nil {
@@ -50,7 +50,7 @@ func holds(dir, path string) bool {
 // any job's store or node's disk, the agent's socket, or another file system.
 func checkOnlyRestartFiles(dir string) error {
 	refuse := func(what, path string) error {
-		return fault.New(fault.Unsafe, "%s holds %s (%s), which a restore would take away; name a directory that has only the program's restart files", dir, what, path)
+		return errcode.New(errcode.Unsafe, "%s holds %s (%s), which a restore would take away; name a directory that has only the program's restart files", dir, what, path)
 	}
 	if store := os.Getenv("KEDGE_STORE"); !strings.Contains(store, "://") && holds(dir, store) {
 		return refuse("the store", store)

@@ -18,7 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/client"
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
 )
@@ -59,10 +59,10 @@ func Import(ctx context.Context, p Process, o ImportOptions) (Summary, error) {
 			return Summary{}, err
 		}
 		if name := repeated(shards[rank]); name != "" {
-			return Summary{}, fault.New(fault.Invalid, "two inputs of rank %d are both named %q; name each with NAME=PATH", rank, name)
+			return Summary{}, errcode.New(errcode.Invalid, "two inputs of rank %d are both named %q; name each with NAME=PATH", rank, name)
 		}
 		if len(shards[rank]) == 0 && o.Dir == "" {
-			return Summary{}, fault.New(fault.Invalid, "rank %d has no files to import; check that its directory is whole", rank)
+			return Summary{}, errcode.New(errcode.Invalid, "rank %d has no files to import; check that its directory is whole", rank)
 		}
 		in.Bytes += total(shards[rank])
 	}
@@ -75,10 +75,10 @@ func Import(ctx context.Context, p Process, o ImportOptions) (Summary, error) {
 	}
 	leader.Close()
 	if run := status.Run; run.GetConnected() > 0 && !run.Ended && run.Id != p.run {
-		return Summary{}, fault.New(fault.Unsafe, "the job is running, and an import would replace that run; stop it first, with `kedge halt`")
+		return Summary{}, errcode.New(errcode.Unsafe, "the job is running, and an import would replace that run; stop it first, with `kedge halt`")
 	}
 	if n := len(status.Checkpoints); n > 0 && !o.Force {
-		return Summary{}, fault.New(fault.Unsafe, "the store already has checkpoints, up to step %d, and the job would resume from the import instead; use another store, or --force", status.Checkpoints[n-1].Step)
+		return Summary{}, errcode.New(errcode.Unsafe, "the store already has checkpoints, up to step %d, and the job would resume from the import instead; use another store, or --force", status.Checkpoints[n-1].Step)
 	}
 	sockets := []string{""}
 	if p.Count == 1 {
@@ -179,19 +179,19 @@ func repeated(sources []source) string {
 func (o ImportOptions) input() (in input, err error) {
 	switch patterns := len(o.Regions) + len(o.Files); {
 	case o.Dir != "" && (patterns > 0 || o.Ranks != 0):
-		return in, fault.New(fault.Invalid, "give either the directory of an export, or --region, --file and --ranks; quote a pattern so that it stays one word")
+		return in, errcode.New(errcode.Invalid, "give either the directory of an export, or --region, --file and --ranks; quote a pattern so that it stays one word")
 	case o.Dir != "":
 		in.Summary, err = readSummary(o.Dir)
 		in.sources = func(rank int) ([]source, error) { return exportedSources(filepath.Join(o.Dir, rankDir(rank))) }
 	case patterns == 0:
-		return in, fault.New(fault.Invalid, "nothing to import; give --region NAME=PATH, --file PATH, or the directory of an export")
+		return in, errcode.New(errcode.Invalid, "nothing to import; give --region NAME=PATH, --file PATH, or the directory of an export")
 	case o.Step == nil:
-		return in, fault.New(fault.Invalid, "give --step, the step that the files were written at")
+		return in, errcode.New(errcode.Invalid, "give --step, the step that the files were written at")
 	default:
 		in, err = o.patternInput()
 	}
 	if err == nil && (in.Ranks < 1 || in.Ranks > ranks.Max) {
-		err = fault.New(fault.Invalid, "a job has 1 to %d ranks, not %d", ranks.Max, in.Ranks)
+		err = errcode.New(errcode.Invalid, "a job has 1 to %d ranks, not %d", ranks.Max, in.Ranks)
 	}
 	in.Version, in.ID, in.Bytes = formatVersion, 0, 0
 	in.Job, in.Step = cmp.Or(o.Job, in.Job), *cmp.Or(o.Step, &in.Step)
@@ -231,7 +231,7 @@ func (o ImportOptions) patternInput() (in input, err error) {
 
 func exportedSources(dir string) (all []source, _ error) {
 	if _, err := os.Stat(dir); err != nil {
-		return nil, fault.New(fault.Invalid, "%w; only an export of every rank can be imported", err)
+		return nil, errcode.New(errcode.Invalid, "%w; only an export of every rank can be imported", err)
 	}
 	var descriptions map[string]string
 	text, err := os.ReadFile(filepath.Join(dir, describedName))
@@ -239,7 +239,7 @@ func exportedSources(dir string) (all []source, _ error) {
 		err = json.Unmarshal(text, &descriptions)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fault.New(fault.Invalid, "%s in %s: %w; correct it, or delete it to import plain bytes", describedName, dir, err)
+		return nil, errcode.New(errcode.Invalid, "%s in %s: %w; correct it, or delete it to import plain bytes", describedName, dir, err)
 	}
 	for _, kind := range []string{regionsDir, filesDir} {
 		sources, err := dirSources(filepath.Join(dir, kind), "")
@@ -249,7 +249,7 @@ func exportedSources(dir string) (all []source, _ error) {
 		for _, s := range sources {
 			if s.file = kind == filesDir; !s.file {
 				if s.name, err = url.PathUnescape(s.name); err != nil {
-					return nil, fault.New(fault.Invalid, "%s: %w; write a %% in a region's name as %%25", s.path, err)
+					return nil, errcode.New(errcode.Invalid, "%s: %w; write a %% in a region's name as %%25", s.path, err)
 				}
 				s.description = descriptions[s.name]
 			}

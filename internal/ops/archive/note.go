@@ -13,7 +13,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"halyard.example/kedge/client"
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 // note says where the work in a restart directory began. Each `kedge files` is a
@@ -41,7 +41,7 @@ func readNote(dir string) (n note, err error) {
 		err = json.Unmarshal(text, &n)
 	}
 	if err != nil {
-		return n, fault.New(fault.Invalid, "read %s: %w; delete that file", path, err)
+		return n, errcode.New(errcode.Invalid, "read %s: %w; delete that file", path, err)
 	}
 	return n, nil
 }
@@ -107,5 +107,5 @@ func startAlike(ctx context.Context, dir string, o RestoreOptions) (old string, 
 		}
 		return replace(dir, fresh)
 	}
-	return "", fault.New(fault.Unsafe, "the job has no checkpoint, and %s has changed since it first started, so the ranks may hold different steps; put back what every rank's directory held then, or give --as-is to start from what they hold now", dir)
+	return "", errcode.New(errcode.Unsafe, "the job has no checkpoint, and %s has changed since it first started, so the ranks may hold different steps; put back what every rank's directory held then, or give --as-is to start from what they hold now", dir)
 }

@@ -11,7 +11,7 @@ import (
 	"strconv"
 	"strings"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 // number is the place of a rank in a path, as in printf.
@@ -33,7 +33,7 @@ func parsePattern(text string, file bool) (pattern, error) {
 		return pattern{filepath.Base(text), text, true}, nil
 	}
 	if name = strings.TrimSpace(name); name == "" || path == "" {
-		return pattern{}, fault.New(fault.Invalid, "%q is not NAME=PATH, such as temperature=restart/temp.%%04d", text)
+		return pattern{}, errcode.New(errcode.Invalid, "%q is not NAME=PATH, such as temperature=restart/temp.%%04d", text)
 	}
 	return pattern{name, path, file}, nil
 }
@@ -44,11 +44,11 @@ func (p pattern) sources(n int) ([]source, error) {
 	info, err := os.Stat(path)
 	switch {
 	case err != nil:
-		return nil, fault.New(fault.Invalid, "%w; every rank needs its file", err)
+		return nil, errcode.New(errcode.Invalid, "%w; every rank needs its file", err)
 	case info.IsDir() && p.file:
 		return dirSources(path, name)
 	case !info.Mode().IsRegular():
-		return nil, fault.New(fault.Invalid, "%s is not a plain file", path)
+		return nil, errcode.New(errcode.Invalid, "%s is not a plain file", path)
 	}
 	return []source{{name, path, info.Size(), info.ModTime(), p.file, ""}}, nil
 }
@@ -57,7 +57,7 @@ func (p pattern) sources(n int) ([]source, error) {
 func dirSources(dir, prefix string) ([]source, error) {
 	t, err := readTree(dir)
 	if i := slices.IndexFunc(t.Entries, func(e entry) bool { return e.Target != nil }); i >= 0 {
-		return nil, fault.New(fault.Invalid, "%s in %s is a symbolic link; name it with a --file of its own, or use `kedge files save`", t.Entries[i].Path, dir)
+		return nil, errcode.New(errcode.Invalid, "%s in %s is a symbolic link; name it with a --file of its own, or use `kedge files save`", t.Entries[i].Path, dir)
 	}
 	return t.files(dir, prefix), err
 }
@@ -76,7 +76,7 @@ func (p pattern) count(first int) (int, error) {
 	}
 	exact, err := regexp.Compile("^" + strings.Join(literals, `(\d+)`) + "$")
 	if err != nil {
-		return 0, fault.New(fault.Invalid, "%q: %w; give --ranks", p.path, err)
+		return 0, errcode.New(errcode.Invalid, "%q: %w; give --ranks", p.path, err)
 	}
 	found := map[int]bool{}
 	for _, match := range matches {
@@ -88,14 +88,14 @@ func (p pattern) count(first int) (int, error) {
 	}
 	numbers := slices.Sorted(maps.Keys(found))
 	if len(numbers) == 0 {
-		return 0, fault.New(fault.Invalid, "no file matches %s", p.path)
+		return 0, errcode.New(errcode.Invalid, "no file matches %s", p.path)
 	}
 	for i, n := range numbers {
 		if n < first {
-			return 0, fault.New(fault.Invalid, "%s is numbered below --first %d", expand(p.path, n), first)
+			return 0, errcode.New(errcode.Invalid, "%s is numbered below --first %d", expand(p.path, n), first)
 		} else if n != first+i {
 			hint := map[bool]string{true: fmt.Sprintf("; if rank 0 has number %d, give --first %[1]d", n)}[i == 0]
-			return 0, fault.New(fault.Invalid, "%s is missing%s", expand(p.path, first+i), cmp.Or(hint, ", though later ranks have theirs"))
+			return 0, errcode.New(errcode.Invalid, "%s is missing%s", expand(p.path, first+i), cmp.Or(hint, ", though later ranks have theirs"))
 		}
 	}
 	return len(numbers), nil

@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/client"
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/rankenv"
 	"halyard.example/kedge/internal/node/snapshot"
 	"halyard.example/kedge/internal/node/tier"
@@ -39,7 +39,7 @@ func ThisProcess() (Process, error) {
 	}
 	launch := rankenv.Launch()
 	if launch == "" {
-		return Process{}, fault.New(fault.Invalid, "this launcher gives its ranks no common name; set KEDGE_RUN to one that is new at each launch")
+		return Process{}, errcode.New(errcode.Invalid, "this launcher gives its ranks no common name; set KEDGE_RUN to one that is new at each launch")
 	}
 	name := fmt.Sprintf("command-%.12x", sha256.Sum256([]byte(launch)))
 	tally := fmt.Sprint(cmp.Or(os.Getenv("KEDGE_SOCKET"), snapshot.SocketFor(os.Getenv("KEDGE_STORE"))), ".commands-", index)
@@ -51,7 +51,7 @@ func ThisProcess() (Process, error) {
 	run := fmt.Sprint(name, "-", commands+1)
 	f, err := os.OpenFile(tally, os.O_WRONLY|os.O_TRUNC|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
 	if err != nil {
-		return Process{}, fault.New(fault.NoAgent, "%w; start this node's agent, or set KEDGE_SOCKET to its socket", err)
+		return Process{}, errcode.New(errcode.NoAgent, "%w; start this node's agent, or set KEDGE_SOCKET to its socket", err)
 	}
 	_, err = f.WriteString(run)
 	return Process{index, count, name, run}, errors.Join(err, f.Close())
@@ -185,7 +185,7 @@ func interruptible[T any](ctx context.Context, work func() (T, error)) (T, error
 	select {
 	case err := <-done:
 		if e, ok := errors.AsType[*client.Error](err); ok && e.Code < 0 {
-			err = fault.New(fault.Code(e.Code), "%w", err)
+			err = errcode.New(errcode.Code(e.Code), "%w", err)
 		}
 		return result, err
 	case <-ctx.Done():

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/vfs"
 )
 
@@ -38,7 +38,7 @@ func readTree(dir string) (tree, error) {
 	// The slash makes the walk follow dir itself, if that is a link.
 	err := filepath.WalkDir(dir+"/", func(path string, d fs.DirEntry, err error) error {
 		if err != nil {
-			return fault.New(fault.Invalid, "%w", err)
+			return errcode.New(errcode.Invalid, "%w", err)
 		}
 		info, err := d.Info()
 		if err != nil {
@@ -55,7 +55,7 @@ func readTree(dir string) (tree, error) {
 			target, err = os.Readlink(path)
 			e.Target = []byte(target)
 		default:
-			return fault.New(fault.Invalid, "%s is not a file, a directory or a link, so it cannot be saved; move it elsewhere", path)
+			return errcode.New(errcode.Invalid, "%s is not a file, a directory or a link, so it cannot be saved; move it elsewhere", path)
 		}
 		t.Entries = append(t.Entries, e)
 		return err
@@ -76,7 +76,7 @@ func (t tree) files(dir, prefix string) (sources []source) {
 // apply gives dir, which holds the tree's files, all the rest.
 func (t tree) apply(dir string) error {
 	if t.Version != formatVersion {
-		return fault.New(fault.Invalid, "the directory was saved in version %d of the format; use a newer kedge", t.Version)
+		return errcode.New(errcode.Invalid, "the directory was saved in version %d of the format; use a newer kedge", t.Version)
 	}
 	// A root keeps a later entry from leaving dir through an earlier link.
 	root, err := os.OpenRoot(dir)
@@ -146,5 +146,5 @@ func renameError(dir string, err error) error {
 	if err == nil {
 		return nil
 	}
-	return fault.New(fault.Invalid, "%s cannot be replaced: %w; it must be a directory, and not a mount point", dir, err)
+	return errcode.New(errcode.Invalid, "%s cannot be replaced: %w; it must be a directory, and not a mount point", dir, err)
 }

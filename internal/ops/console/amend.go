@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"halyard.example/kedge/internal/base/creds"
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/epoch"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
@@ -26,7 +26,7 @@ func (c *Console) amend(ctx context.Context, command *pb.Command) (*pb.Answer, e
 		if ended {
 			visitor.SkipLease()
 		} else if !vacant {
-			if answer, err := c.client.Do(ctx, command); fault.CodeOf(err) != fault.NoAgent || ctx.Err() != nil {
+			if answer, err := c.client.Do(ctx, command); errcode.CodeOf(err) != errcode.NoAgent || ctx.Err() != nil {
 				return answer, err
 			}
 		}

@@ -13,7 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/health"
@@ -43,7 +43,7 @@ type Console struct {
 // Open opens the store. No cluster need be running.
 func Open(ctx context.Context, o Options) (*Console, error) {
 	if o.Timeout < 0 {
-		return nil, fault.New(fault.Invalid, "--timeout %v is negative: give a time such as 30s, or 0 for no limit", o.Timeout)
+		return nil, errcode.New(errcode.Invalid, "--timeout %v is negative: give a time such as 30s, or 0 for no limit", o.Timeout)
 	}
 	client, err := operator.Dial(ctx, o.Store)
 	if err != nil {
@@ -145,7 +145,7 @@ func (c *Console) remark(format string, args ...any) {
 func ParseID(text string) (uint64, error) {
 	id, err := strconv.ParseUint(strings.TrimSpace(text), 10, 64)
 	if err != nil || id == 0 {
-		return 0, fault.New(fault.Invalid, "%q is not a checkpoint's ID: give a number from the first column of `kedge list`", text)
+		return 0, errcode.New(errcode.Invalid, "%q is not a checkpoint's ID: give a number from the first column of `kedge list`", text)
 	}
 	return id, nil
 }
@@ -153,9 +153,9 @@ func ParseID(text string) (uint64, error) {
 // timedOut gives an error from the store its code, if the time ran out.
 func timedOut(ctx context.Context, err error) error {
 	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		return fault.New(fault.Timeout, "%w; give a longer --timeout", err)
+		return errcode.New(errcode.Timeout, "%w; give a longer --timeout", err)
 	} else if errors.Is(err, context.DeadlineExceeded) {
-		return fault.New(fault.Timeout, "the store does not answer (%w): mend it, and give the command again", err)
+		return errcode.New(errcode.Timeout, "the store does not answer (%w): mend it, and give the command again", err)
 	}
 	return err
 }

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"strings"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/plainjson"
@@ -50,7 +50,7 @@ func (c *Console) Drain(ctx context.Context, wait bool) error {
 // id, or by its step if that is set. With pinNewer, those that the job leaves behind are pinned.
 func (c *Console) Rollback(ctx context.Context, id uint64, step *int64, pinNewer bool) error {
 	if (id == 0) == (step == nil) {
-		return fault.New(fault.Invalid, "give either a checkpoint's ID or --step; `kedge list` shows both")
+		return errcode.New(errcode.Invalid, "give either a checkpoint's ID or --step; `kedge list` shows both")
 	}
 	return c.change(ctx, &pb.Command{Verb: pb.Command_ROLLBACK, Id: id, Step: step, PinNewer: pinNewer}, func(k *pb.CheckpointInfo) string {
 		return fmt.Sprintf("The next run restores %s, which has the data of checkpoint %d.", named(k), cmp.Or(id, k.Parent))
@@ -112,7 +112,7 @@ func (c *Console) Halt(ctx context.Context) error {
 // Reset deletes every checkpoint, once it is told yes: by the caller, or by a person at a terminal.
 func (c *Console) Reset(ctx context.Context, yes bool) error {
 	if !yes && (!isTerminal(c.In) || !c.confirm(ctx, "This deletes every checkpoint in "+c.Store+", pinned ones too. Type yes to go on: ")) {
-		return fault.New(fault.Invalid, "nothing was deleted; type yes at a terminal, or give --yes, to reset the job")
+		return errcode.New(errcode.Invalid, "nothing was deleted; type yes at a terminal, or give --yes, to reset the job")
 	}
 	if _, err := c.amend(ctx, &pb.Command{Verb: pb.Command_RESET}); err != nil {
 		return err

@@ -7,7 +7,7 @@ import (
 	"net/url"
 	"strings"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/ops/dashboard"
 	"halyard.example/kedge/internal/store"
 )
@@ -20,15 +20,15 @@ func (c *Console) Dashboard(ctx context.Context, listen, tokenFile string) error
 	if tokenFile != "" {
 		text, err := store.EnsureSecret(ctx, tokenFile)
 		if err != nil {
-			return fault.New(fault.Invalid, "--token-file: %w", err)
+			return errcode.New(errcode.Invalid, "--token-file: %w", err)
 		}
 		if token = strings.TrimSpace(text); len(token) < leastToken || url.QueryEscape(token) != token {
-			return fault.New(fault.Invalid, "--token-file %s must hold %d or more letters and digits, on one line; delete it to have one made", tokenFile, leastToken)
+			return errcode.New(errcode.Invalid, "--token-file %s must hold %d or more letters and digits, on one line; delete it to have one made", tokenFile, leastToken)
 		}
 	}
 	listener, err := net.Listen("tcp", listen)
 	if err != nil {
-		return fault.New(fault.Invalid, "%w: choose another HOST:PORT with --listen", err)
+		return errcode.New(errcode.Invalid, "%w: choose another HOST:PORT with --listen", err)
 	}
 	defer listener.Close()
 	if !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {

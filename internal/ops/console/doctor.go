@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/ops/doctor"
 	"halyard.example/kedge/internal/ops/health"
 )
@@ -33,7 +33,7 @@ func Doctor(ctx context.Context, o Options, config doctor.Config) error {
 	}
 	var verdict error
 	if failed > 0 {
-		verdict = fault.New(fault.Unsafe, "%s failed; each has its fix beside it", health.Count(failed, "check"))
+		verdict = errcode.New(errcode.Unsafe, "%s failed; each has its fix beside it", health.Count(failed, "check"))
 	}
 	return cmp.Or(c.print(findings, w.String()), verdict)
 }

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/health"
@@ -26,7 +26,7 @@ func parseCursor(text string) (cursor, error) {
 	epoch, errLeft := strconv.ParseUint(left, 10, 64)
 	serial, errRight := strconv.ParseUint(right, 10, 64)
 	if errLeft != nil || errRight != nil {
-		return cursor{}, fault.New(fault.Invalid, "--after %q: give the epoch and serial of the last event that you have, as in 3:1207", text)
+		return cursor{}, errcode.New(errcode.Invalid, "--after %q: give the epoch and serial of the last event that you have, as in 3:1207", text)
 	}
 	return cursor{epoch, serial}, nil
 }
@@ -68,7 +68,7 @@ func (c *Console) Events(ctx context.Context, after string, follow bool) error {
 	for told := false; ; {
 		s, err := c.Look(ctx, true)
 		if err == nil && s.Epoch < at.epoch {
-			err = fault.New(fault.Invalid, "the leader is in epoch %d, before epoch %d; check --after and --store", s.Epoch, at.epoch)
+			err = errcode.New(errcode.Invalid, "the leader is in epoch %d, before epoch %d; check --after and --store", s.Epoch, at.epoch)
 		}
 		switch {
 		case err == nil:

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/health"
@@ -34,7 +34,7 @@ func (c *Console) doOrRead(ctx context.Context, command *pb.Command, storeOnly b
 ) (*pb.Answer, error) {
 	if !storeOnly && !c.ended {
 		answer, err := c.doWithProgress(ctx, command)
-		if fault.CodeOf(err) != fault.NoAgent || ctx.Err() != nil {
+		if errcode.CodeOf(err) != errcode.NoAgent || ctx.Err() != nil {
 			return answer, err
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/topology"
@@ -29,7 +29,7 @@ func (c *Console) PlanRestore(ctx context.Context, without []string) error {
 	}
 	var verdict error
 	if answer.Plan.Error {
-		verdict = fault.New(fault.Unreachable, "a restore would fail; `kedge list` shows what is kept, and `kedge rollback` goes back to one")
+		verdict = errcode.New(errcode.Unreachable, "a restore would fail; `kedge list` shows what is kept, and `kedge rollback` goes back to one")
 	}
 	return cmp.Or(c.print(plainjson.Object(answer.Plan), planText(answer.Plan)), verdict)
 }
@@ -41,7 +41,7 @@ func (c *Console) resolve(ctx context.Context, lists []string) ([]string, error)
 	}
 	names, err := topology.Expand(strings.Join(lists, ","))
 	if err != nil || len(names) == 0 {
-		return nil, fault.New(fault.Invalid, "--without %q: give nodes or racks, as in rack3,node[10-12]", strings.Join(lists, ","))
+		return nil, errcode.New(errcode.Invalid, "--without %q: give nodes or racks, as in rack3,node[10-12]", strings.Join(lists, ","))
 	}
 	s, err := c.Look(ctx, false)
 	for i, name := range names {

@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/epoch"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
@@ -33,7 +33,7 @@ func (c *Console) Recover(ctx context.Context) error {
 		}
 	}
 	answer, err := c.do(ctx, &pb.Command{Verb: pb.Command_RECOVER})
-	if fault.CodeOf(err) == fault.NoAgent && limited.Err() == nil {
+	if errcode.CodeOf(err) == errcode.NoAgent && limited.Err() == nil {
 		all, err := stored.List(limited, c.client.Store())
 		if err != nil {
 			return timedOut(limited, err)

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/format/pb"
@@ -31,7 +31,7 @@ func (c *Console) Status(ctx context.Context, nodes bool) error {
 // is chosen to suit a terminal or a log.
 func (c *Console) Watch(ctx context.Context, nodes bool, every time.Duration) error {
 	if every < 0 {
-		return fault.New(fault.Invalid, "--every %v is negative: give a time such as 5s", every)
+		return errcode.New(errcode.Invalid, "--every %v is negative: give a time such as 5s", every)
 	}
 	before, usual := "\n", watchLogEvery
 	if isTerminal(c.Out) {

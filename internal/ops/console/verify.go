@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/epoch"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/health"
@@ -36,7 +36,7 @@ func (c *Console) Verify(ctx context.Context, id uint64, storeOnly bool) error {
 func (c *Console) verifyStore(ctx context.Context, all []*stored.Checkpoint, id uint64, write bool) (*pb.Answer, error) {
 	if id != 0 {
 		if all = slices.DeleteFunc(all, func(k *stored.Checkpoint) bool { return k.Info.Id != id }); len(all) == 0 {
-			return nil, fault.New(fault.Invalid, "the store holds no checkpoint %d; `kedge list` shows those that are kept", id)
+			return nil, errcode.New(errcode.Invalid, "the store holds no checkpoint %d; `kedge list` shows those that are kept", id)
 		}
 	}
 	answer, total := &pb.Answer{}, int64(0)
@@ -88,9 +88,9 @@ func judge(answer *pb.Answer) error {
 	const next = "`kedge restore-plan` shows what a restore would use"
 	switch {
 	case lost > 0:
-		return fault.New(fault.Lost, "%s lost; %s", health.Count(lost, "checkpoint"), next)
+		return errcode.New(errcode.Lost, "%s lost; %s", health.Count(lost, "checkpoint"), next)
 	case left > 0:
-		return fault.New(fault.Lost, "%s not mended; with its agents running, a node's good copy can mend another, and %s", health.Count(left, "finding"), next)
+		return errcode.New(errcode.Lost, "%s not mended; with its agents running, a node's good copy can mend another, and %s", health.Count(left, "finding"), next)
 	}
 	return nil
 }

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/node/tier"
 	"halyard.example/kedge/reader"
@@ -42,7 +42,7 @@ func (r *Request) Answer(ctx context.Context, out *os.File) error {
 		err = buffer.Allocated(ctx)
 	}
 	if err != nil {
-		return fault.New(fault.NoRoom, "cannot hold %v of %q: %w; read a smaller slice", units.Size(r.Bytes), r.Name, err)
+		return errcode.New(errcode.NoRoom, "cannot hold %v of %q: %w; read a smaller slice", units.Size(r.Bytes), r.Name, err)
 	}
 	memory := buffer.Bytes()[:r.Bytes]
 	for n := copy(memory, r.Blank); n > 0 && n < len(memory); {

@@ -9,7 +9,7 @@ import (
 	"os"
 	"slices"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/launch/topology"
 	"halyard.example/kedge/internal/node/tier"
@@ -61,9 +61,9 @@ const leastSample, mostSample = 1 << 20, 4 << 30
 // Examine runs every check.
 func Examine(ctx context.Context, c Config) ([]Finding, error) {
 	if c.Nodes < 1 {
-		return nil, fault.New(fault.Invalid, "--nodes must be 1 or more")
+		return nil, errcode.New(errcode.Invalid, "--nodes must be 1 or more")
 	} else if c.Sample < leastSample || c.Sample > mostSample {
-		return nil, fault.New(fault.Invalid, "--sample must be from 1MiB to 4GiB")
+		return nil, errcode.New(errcode.Invalid, "--sample must be from 1MiB to 4GiB")
 	}
 	disk, store := c.disk(ctx), c.store(ctx)
 	listed := slices.ContainsFunc(store, func(f Finding) bool { return f.Check == rosterCheck })

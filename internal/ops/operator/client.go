@@ -17,7 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"halyard.example/kedge/internal/base/creds"
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
@@ -72,8 +72,8 @@ func (c *Client) Close() error {
 }
 
 // Do runs a command, again if the leader changes meanwhile. An error in the
-// answer is returned as an error with its fault.Code. If no leader is found the
-// code is fault.NoAgent; after fault.Timeout the command may still take effect.
+// answer is returned as an error with its errcode.Code. If no leader is found the
+// code is errcode.NoAgent; after errcode.Timeout the command may still take effect.
 func (c *Client) Do(ctx context.Context, command *pb.Command) (*pb.Answer, error) {
 	for sent := false; ; sent = true {
 		conn, err := c.connect(ctx)
@@ -85,7 +85,7 @@ func (c *Client) Do(ctx context.Context, command *pb.Command) (*pb.Answer, error
 		answer, err := call(ctx, conn, command)
 		switch {
 		case err == nil && answer.Error != "":
-			return answer, fault.New(fault.Code(answer.ErrorCode), "%s", answer.Error)
+			return answer, errcode.New(errcode.Code(answer.ErrorCode), "%s", answer.Error)
 		case err == nil:
 			c.learnVoters(answer.Status)
 			return answer, nil
@@ -117,7 +117,7 @@ func (c *Client) learnVoters(s *pb.Status) {
 }
 
 func unfinished(cause error) error {
-	return fault.New(fault.Timeout, "the leader did not finish in time, and may yet do so; `kedge status` shows what it waits for: %w", cause)
+	return errcode.New(errcode.Timeout, "the leader did not finish in time, and may yet do so; `kedge status` shows what it waits for: %w", cause)
 }
 
 // call gives up once the leader stops answering pings.
@@ -157,9 +157,9 @@ func (c *Client) connect(ctx context.Context) (*grpc.ClientConn, error) {
 		}
 		if !rpc.Sleep(ctx, retryEvery) {
 			if errors.Is(cause, context.DeadlineExceeded) && c.Patience >= lookTimeout {
-				return nil, fault.New(fault.NoAgent, "no leader can be found while the store does not answer (%w): mend the store. The job may still be saving to its nodes", cause)
+				return nil, errcode.New(errcode.NoAgent, "no leader can be found while the store does not answer (%w): mend the store. The job may still be saving to its nodes", cause)
 			}
-			return nil, fault.New(fault.NoAgent, "no leader answers: %w; check --store, and that the agents are running", cause)
+			return nil, errcode.New(errcode.NoAgent, "no leader answers: %w; check --store, and that the agents are running", cause)
 		}
 	}
 }

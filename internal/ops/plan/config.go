@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/retention"
 )
 
@@ -43,23 +43,23 @@ type Config struct {
 func (c Config) validate() error {
 	switch {
 	case c.RackSize < 1 || c.Nodes <= c.RackSize || c.Nodes > 100_000:
-		return fault.New(fault.Invalid, "--nodes must fill more than one rack of --rack-size, and be 100,000 at most")
+		return errcode.New(errcode.Invalid, "--nodes must fill more than one rack of --rack-size, and be 100,000 at most")
 	case min(c.State, c.MemoryRate, c.NetworkRate, c.DiskRate, c.StoreRate) <= 0 || !(c.Compression >= 1):
-		return fault.New(fault.Invalid, "--state and every rate must be positive, and --compression at least 1")
+		return errcode.New(errcode.Invalid, "--state and every rate must be positive, and --compression at least 1")
 	case c.Node != nil && (c.Node.Cores < 1 || c.Node.Cores > 10_000 || min(c.Node.SaveRate, c.Node.PackRate) <= 0 || c.Node.Barrier <= 0):
-		return fault.New(fault.Invalid, "--cores must be 1 to 10,000, and --save-rate, --pack-rate and --barrier positive")
+		return errcode.New(errcode.Invalid, "--cores must be 1 to 10,000, and --save-rate, --pack-rate and --barrier positive")
 	case min(c.Work, c.Interval) <= 0 || min(c.Allocation, c.Pause, c.Slowdown, c.Relaunch, c.RestoreWait, c.NodeFailure, c.RackFailure) < 0:
-		return fault.New(fault.Invalid, "--work and --interval must be positive, and no time can be negative")
+		return errcode.New(errcode.Invalid, "--work and --interval must be positive, and no time can be negative")
 	case c.Work.Seconds()/c.Interval.Seconds() > maxEvents:
-		return fault.New(fault.Invalid, "that is over %.0f checkpoints; shorten --work, which hardly changes the shares", maxEvents)
+		return errcode.New(errcode.Invalid, "that is over %.0f checkpoints; shorten --work, which hardly changes the shares", maxEvents)
 	case slices.ContainsFunc([]time.Duration{c.NodeFailure, c.RackFailure}, func(mean time.Duration) bool { return mean > 0 && c.Work/mean > maxEvents }):
-		return fault.New(fault.Invalid, "that is over %.0f failures; check --node-failure and --rack-failure, or shorten --work", maxEvents)
+		return errcode.New(errcode.Invalid, "that is over %.0f failures; check --node-failure and --rack-failure, or shorten --work", maxEvents)
 	case min(c.Keep, c.KeepDurable, c.Runs) < 1 || c.Runs > 1000 || c.Copies < 2 || c.Copies > 3:
-		return fault.New(fault.Invalid, "--keep and --keep-durable must be positive, --runs 1 to 1000, and --copies 2 or 3")
+		return errcode.New(errcode.Invalid, "--keep and --keep-durable must be positive, --runs 1 to 1000, and --copies 2 or 3")
 	case c.Step < 0 || c.Step == 0 && slices.ContainsFunc(c.KeepTerms, func(t retention.Term) bool { return t.Steps != 0 }):
-		return fault.New(fault.Invalid, "--keep-durable counts steps, so give the time that one takes with --step")
+		return errcode.New(errcode.Invalid, "--keep-durable counts steps, so give the time that one takes with --step")
 	case c.Allocation > 0 && c.Allocation.Seconds() < 2*c.drainTime()+c.saveTime()+c.Relaunch.Seconds()+c.Interval.Seconds():
-		return fault.New(fault.Invalid, "an allocation of %v leaves no time to work between a cold read and a last drain of %.0f s each", c.Allocation, c.drainTime())
+		return errcode.New(errcode.Invalid, "an allocation of %v leaves no time to work between a cold read and a last drain of %.0f s each", c.Allocation, c.drainTime())
 	}
 	return nil
 }

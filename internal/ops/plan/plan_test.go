@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/retention"
 )
 
@@ -96,7 +96,7 @@ func TestHopelessInputIsRefused(t *testing.T) {
 		c := large()
 		change(&c)
 		_, err := Make(t.Context(), c)
-		require.Equal(t, fault.Invalid, fault.CodeOf(err), name)
+		require.Equal(t, errcode.Invalid, errcode.CodeOf(err), name)
 	}
 }
 

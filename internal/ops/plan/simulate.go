@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strconv"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/placement"
 	"halyard.example/kedge/internal/format/pb"
@@ -127,7 +127,7 @@ func simulate(ctx context.Context, c Config, l layout, seed uint64) (tally, erro
 			r.changeAllocation()
 		}
 		if r.now > 20*total || r.failures > enoughFailures && r.now > 20*r.work {
-			return r.tally, fault.New(fault.Invalid, "the job would lose over 95%% of its time; failures come faster than it can save and resume")
+			return r.tally, errcode.New(errcode.Invalid, "the job would lose over 95%% of its time; failures come faster than it can save and resume")
 		} else if err := ctx.Err(); err != nil {
 			return r.tally, err
 		}

@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/ledger"
@@ -38,11 +38,11 @@ func newestEntry(ctx context.Context, st store.Store) (*pb.Ledger, error) {
 	entry, err := ledger.Read(ctx, st)
 	switch {
 	case errors.Is(err, ledger.ErrDamaged):
-		return nil, fault.New(fault.Lost, "%w: run `kedge recover` to go on from the entry before", err)
+		return nil, errcode.New(errcode.Lost, "%w: run `kedge recover` to go on from the entry before", err)
 	case err != nil:
 		return nil, err
 	case entry.Number == 0:
-		return nil, fault.New(fault.NoAgent, "no agent has used this store; check --store, and that the agents are running")
+		return nil, errcode.New(errcode.NoAgent, "no agent has used this store; check --store, and that the agents are running")
 	}
 	return entry, nil
 }

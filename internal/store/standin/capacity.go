@@ -8,7 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/store"
 )
@@ -69,7 +69,7 @@ func (r *claim) Read(p []byte) (int, error) {
 	if limit := r.capacity.limit; limit > 0 && n > 0 {
 		r.taken += int64(n)
 		if r.capacity.used.Add(int64(n)) > limit {
-			return 0, fault.New(fault.NoRoom, "the store is full at %s: raise the server's --capacity, unpin checkpoints, or shorten the rule with `kedge keep`", units.Size(limit))
+			return 0, errcode.New(errcode.NoRoom, "the store is full at %s: raise the server's --capacity, unpin checkpoints, or shorten the rule with `kedge keep`", units.Size(limit))
 		}
 	}
 	return n, err

@@ -17,7 +17,7 @@ import (
 	"strings"
 	"time"
 
-	"halyard.example/kedge/internal/base/fault"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/mtls"
 	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/store"
@@ -51,14 +51,14 @@ type Server struct {
 // New creates the directory if it is missing.
 func New(ctx context.Context, config Config) (*Server, error) {
 	if config.Dir == "" || config.Rate < 0 || config.OpCost < 0 || config.Knee < 0 || config.Capacity < 0 {
-		return nil, fault.New(fault.Invalid, "a store server needs --dir, and limits of 0 or more")
+		return nil, errcode.New(errcode.Invalid, "a store server needs --dir, and limits of 0 or more")
 	}
 	tlsConfig, err := store.SecretConfig(config.Secret)
 	if err != nil {
 		return nil, err
 	}
 	if err := vfs.MakeDir(config.Dir, 0o700); err != nil {
-		return nil, fault.New(fault.Invalid, "%w: give --dir a directory that you can write", err)
+		return nil, errcode.New(errcode.Invalid, "%w: give --dir a directory that you can write", err)
 	}
 	s := &Server{tls: tlsConfig, throttle: throttle{rate: config.Rate, opCost: config.OpCost, knee: config.Knee}}
 	if s.dir, err = store.Open(config.Dir); err != nil {
@@ -139,7 +139,7 @@ func (s *Server) operation(run func(w http.ResponseWriter, r *http.Request, key 
 		} else if errors.Is(err, fs.ErrExist) {
 			status = http.StatusConflict
 		}
-		w.Header().Set(store.CodeHeader, strconv.Itoa(int(fault.CodeOf(err))))
+		w.Header().Set(store.CodeHeader, strconv.Itoa(int(errcode.CodeOf(err))))
 		// Closing on a client that still sends would reset the connection and lose
 		// the answer. So send it whole, and read on until the client hangs up.
 		control := http.NewResponseController(w)
@@ -199,7 +199,7 @@ func (s *Server) read(w http.ResponseWriter, r *http.Request, key string) error 
 	offset, badOffset := strconv.ParseInt(r.URL.Query().Get("offset"), 10, 64)
 	length, badLength := strconv.ParseInt(r.URL.Query().Get("length"), 10, 64)
 	if err := errors.Join(badOffset, badLength); err != nil {
-		return fault.New(fault.Invalid, "read %s: %w", key, err)
+		return errcode.New(errcode.Invalid, "read %s: %w", key, err)
 	}
 	file, err := s.dir.Read(r.Context(), key, offset, length)
 	if err != nil {

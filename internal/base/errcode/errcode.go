@@ -1,6 +1,6 @@
-// Package fault classifies errors. The codes are those of kedge.h, so an error
+// Package errcode classifies errors. The codes are those of kedge.h, so an error
 // keeps its meaning from the leader to a rank or an exit status.
-package fault
+package errcode
 
 import (
 	"errors"
