@@ -125,6 +125,7 @@ func TestAProgramThatKeepsOnlyItsLastSet(t *testing.T) {
 	j.wantExit(0)
 	step := strings.Fields(s.read("seen"))[0]
 	require.Equal(t, step+" r."+step+" "+step+"\n", s.read("seen"))
+	require.NotContains(t, j.said(), "is not saved: \n")
 }
 
 func TestAHaltWaitsForProof(t *testing.T) {

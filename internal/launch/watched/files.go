@@ -1,6 +1,7 @@
 package watched
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -26,6 +27,8 @@ func stampOf(path string) stamp {
 	}
 	return stamp{stat.Ino, stat.Size, stat.Mtim.Nano()}
 }
+
+func isAbsent(path string) bool { return errors.Is(unix.Stat(path, new(unix.Stat_t)), unix.ENOENT) }
 
 // hasHole reports whether some block of a file has never been written, if its file system tells.
 func hasHole(path string) bool {
@@ -60,9 +63,13 @@ func copyRange(to io.Writer, path string, offset, length int64) error {
 		return err
 	}
 	defer f.Close()
+	return copyOpened(to, f, offset, length)
+}
+
+func copyOpened(to io.Writer, f *os.File, offset, length int64) error {
 	n, err := io.CopyBuffer(struct{ io.Writer }{to}, io.NewSectionReader(f, offset, length), make([]byte, min(length+1, 1<<20)))
 	if err == nil && n < length {
-		return fmt.Errorf("%s has become shorter", path)
+		return fmt.Errorf("%s has become shorter", f.Name())
 	}
 	return err
 }

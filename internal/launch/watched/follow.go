@@ -82,31 +82,60 @@ func (s *Session) finish(ctx context.Context) error {
 
 // saveNewest saves the newest set that it can, and says if a newer one may yet be saved.
 func (s *Session) saveNewest(ctx context.Context, finished bool) (waiting string, err error) {
-	for _, c := range s.sets.ready() {
-		version, against := c.version, objection{why: c.lacks}
-		if against.why == "" {
-			if against, err = s.save(ctx, c); err != nil {
+	// A copy in hand goes first. A newer set would displace it, and may be removed before it is read.
+	if c := s.inHand(); c != nil && slices.Contains(s.sets.ready(), c) {
+		if _, _, err := s.try(ctx, c, finished); err != nil {
+			return "", err
+		}
+	}
+	ready := s.sets.ready()
+	for i, c := range ready {
+		if c.settled != c.version && (i == 0 || s.fleeting) {
+			if err := s.dropRemoved(ctx, ready[i:]); err != nil {
 				return "", err
 			}
 		}
-		if against.why == "" {
-			c.settled, s.sets.saved = version, c.step
-			return waiting, nil
+		if c.settled == c.version {
+			continue
 		}
-		text := fmt.Sprintf("the set %s is not saved: %s", c.label, against.why)
-		if !against.passing {
-			c.settled = version
-			s.Say(text)
-		} else if waiting = text; c.proven && !finished {
-			s.sayOnce(text)
+		saved, later, err := s.try(ctx, c, finished)
+		if waiting = cmp.Or(later, waiting); saved || err != nil {
+			return waiting, err
 		}
 	}
-	// The oldest would have been proven by now.
+	// The oldest would have been proven by now, unless its successors were heard of only during a save.
 	if open := s.sets.open; len(open) > 2 && !open[len(open)-3].proven {
-		c := open[len(open)-3]
-		s.sayOnce(fmt.Sprintf("the set %s is not saved: %s", c.label, s.sets.missing(c)))
+		if c := open[len(open)-3]; s.sets.missing(c) != "" {
+			s.sayOnce(notSaved(c, s.sets.missing(c)))
+		}
 	}
 	return waiting, nil
+}
+
+// try saves a set, gives it up, or says why it has to wait.
+func (s *Session) try(ctx context.Context, c *set, finished bool) (saved bool, waiting string, err error) {
+	version, against := c.version, objection{why: c.lacks}
+	if against.why == "" {
+		if against, err = s.save(ctx, c); err != nil {
+			return false, "", err
+		}
+	}
+	switch {
+	case against.why == "":
+		c.settled, s.sets.saved = version, c.step
+	case !against.passing:
+		c.settled = version
+		s.Say(notSaved(c, against.why))
+	default:
+		if waiting = notSaved(c, against.why); c.proven && !finished {
+			s.sayOnce(waiting)
+		}
+	}
+	return against.why == "", waiting, nil
+}
+
+func notSaved(c *set, why string) string {
+	return fmt.Sprintf("the set %s is not saved: %s", c.label, why)
 }
 
 func (s *Session) sayOnce(text string) {
@@ -114,15 +143,6 @@ func (s *Session) sayOnce(text string) {
 		s.said[text] = true
 		s.Say(text)
 	}
-}
-
-// copyAhead stages a set before its proof, for a program that removes it as soon as the next is written.
-// It is not done for others, as the copy takes memory for a whole interval.
-func (s *Session) copyAhead(ctx context.Context) error {
-	if c := s.sets.awaitingProof(); s.fleeting && c != nil && !s.copied.is(c) {
-		return s.stage(ctx, c)
-	}
-	return nil
 }
 
 func (s *Session) stage(ctx context.Context, c *set) (err error) {

@@ -18,9 +18,10 @@ import (
 // program is never held up, and its single writes wake nobody but for an output.
 type observer struct {
 	matcher
-	run  string
-	file *os.File      // inotify
-	news chan struct{} // there are writes to collect
+	run      string
+	counting bool          // processes, which delays a report and serves only Config.Regular
+	file     *os.File      // inotify
+	news     chan struct{} // there are writes to collect
 
 	mu       sync.Mutex
 	buffer   [16 << 10]byte
@@ -41,12 +42,12 @@ type observer struct {
 	broken   error
 }
 
-func newObserver(m matcher, run string) (*observer, error) {
+func newObserver(m matcher, run string, counting bool) (*observer, error) {
 	fd, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("watch files: %w; see fs.inotify.max_user_instances", err)
 	}
-	o := &observer{matcher: m, run: run, file: os.NewFile(uintptr(fd), "inotify"), news: make(chan struct{}, 1),
+	o := &observer{matcher: m, run: run, counting: counting, file: os.NewFile(uintptr(fd), "inotify"), news: make(chan struct{}, 1),
 		paths: map[int32][]string{}, pending: map[string]int{}, before: map[string]stamp{},
 		outputs: map[string]*length{}, initial: map[string]int64{}, appended: map[string]bool{}, lengths: map[string]map[string]*length{}}
 	for _, dir := range m.dirs() {
@@ -230,7 +231,7 @@ func (o *observer) collect() ([]write, error) {
 	o.writes = nil
 	clear(o.pending)
 	o.mu.Unlock()
-	if len(writes) > 0 && census == 0 {
+	if o.counting && len(writes) > 0 && census == 0 {
 		census = len(processesOf(o.run))
 		o.mu.Lock()
 		o.census = census

@@ -99,14 +99,22 @@ func (w *watcher) inspect(o order) (r report, err error) {
 // writing over them, so they count only after another inspection.
 func (w *watcher) stage(wanted []slice) report {
 	w.discard()
+	// All are opened before anything slow is done, so that the program may remove them from here on.
+	files, stamps := make([]*os.File, len(wanted)), make([]stamp, len(wanted))
 	var bytes int64
-	for _, s := range wanted {
-		bytes += s.Length
+	for i, s := range wanted {
+		stamps[i] = stampOf(s.Path)
+		f, err := os.OpenFile(s.Path, os.O_RDONLY|unix.O_NONBLOCK, 0) // a pipe must not block
+		if err != nil {
+			return unread(wanted, err)
+		}
+		defer f.Close()
+		files[i], bytes = f, bytes+s.Length
 	}
 	if err := tier.CheckStaging(bytes); err != nil {
 		return report{Against: err.Error()}
 	}
-	w.staged = staging{slices: wanted, stamps: make([]stamp, len(wanted))}
+	w.staged = staging{slices: wanted, stamps: stamps}
 	digests := make([]uint64, len(wanted))
 	var copies errgroup.Group
 	copies.SetLimit(parallel)
@@ -118,23 +126,27 @@ func (w *watcher) stage(wanted []slice) report {
 		}
 		w.staged.copies = append(w.staged.copies, to)
 		copies.Go(func() (err error) {
-			w.staged.stamps[i] = stampOf(wanted[i].Path)
-			digests[i], err = copySlice(to, &wanted[i])
+			digests[i], err = copySlice(to, files[i], &wanted[i])
 			return err
 		})
 	}
-	err = cmp.Or(copies.Wait(), err)
-	if slices.ContainsFunc(wanted, func(s slice) bool { return err != nil && stampOf(s.Path) == stamp{} }) {
-		return report{Against: "the program removed it before it could be read; later sets are read sooner", Removed: true}
-	} else if err != nil {
-		return report{Against: err.Error()}
+	if err = cmp.Or(copies.Wait(), err); err != nil {
+		return unread(wanted, err)
 	}
 	return report{Digest: xxh3.HashString(fmt.Sprint(digests))}
 }
 
+// unread explains a failed copy. On a shared file system even an open file may be lost to a removal.
+func unread(wanted []slice, err error) report {
+	if slices.ContainsFunc(wanted, func(s slice) bool { return isAbsent(s.Path) }) {
+		return report{Against: removedUnread, Removed: true}
+	}
+	return report{Against: err.Error()}
+}
+
 // copySlice also notes the file's mode and time in s.
-func copySlice(to string, s *slice) (digest uint64, err error) {
-	info, err := os.Stat(s.Path)
+func copySlice(to string, from *os.File, s *slice) (digest uint64, err error) {
+	info, err := from.Stat()
 	if err != nil {
 		return 0, err
 	} else if info.Size() != s.Bytes || !info.Mode().IsRegular() {
@@ -146,7 +158,7 @@ func copySlice(to string, s *slice) (digest uint64, err error) {
 		return 0, err
 	}
 	sum := xxh3.New()
-	err = errors.Join(copyRange(io.MultiWriter(f, sum), s.Path, s.Offset, s.Length), f.Close())
+	err = errors.Join(copyOpened(io.MultiWriter(f, sum), from, s.Offset, s.Length), f.Close())
 	if errors.Is(err, unix.ENOSPC) {
 		err = fmt.Errorf("%w; set KEDGE_STAGING to a directory with more room", err)
 	}

@@ -95,8 +95,10 @@ func (w *watcher) obey(o order) (r report, err error) {
 		return r, w.publish(o.Slices)
 	case observe:
 		if err = w.dropRestored(); err == nil {
-			w.observer, err = newObserver(w.matcher, w.Run)
+			w.observer, err = newObserver(w.matcher, w.Run, w.Regular)
 		}
+	case seek:
+		r.Absent = where(o.Paths, isAbsent)
 	case inspect:
 		return w.inspect(o)
 	case stage:

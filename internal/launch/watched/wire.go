@@ -25,6 +25,7 @@ const (
 	fill                // write the slices of the files that are missing
 	publish             // give those files their names
 	observe             // start to watch
+	seek                // say which files are gone
 	inspect             // say what speaks against a set
 	stage               // copy slices of it
 	commit              // save what was staged
@@ -40,15 +41,15 @@ type order struct {
 	Step     int64
 	Proven   bool             // inspect
 	Slices   []slice          // stage: to copy; prepare and publish: one of each file to put back
-	Paths    []string         // sorted. prepare: files that are in place; fill: that are not; inspect: the set's; commit: outputs to sync
+	Paths    []string         // sorted. prepare: files that are in place; fill: that are not; seek: to look for; inspect: the set's; commit: outputs to sync
 	Lengths  map[string]int64 // commit: of the outputs in this node's care
 }
 
 type greeting struct {
 	Patterns
-	Run, Store, Socket string
-	Rank, Size         int
-	Relaunched         bool
+	Run, Store, Socket  string
+	Rank, Size          int
+	Relaunched, Regular bool
 }
 
 // report is a watcher's answer to an order, or else only its news.
@@ -62,6 +63,8 @@ type report struct {
 	Sees      []string // fetch: the directories in which it found the first node's mark
 	Saved     *record  // fetch: nil if the job has no checkpoint
 	Differing []string // fetch: files that are not in place as they were saved
+
+	Absent []string // seek: sorted
 
 	Against   string           // inspect, stage and commit: why the set cannot be saved now
 	Passing   bool             // that may pass with no further write
