@@ -18,6 +18,8 @@ type Node struct {
 const (
 	copyPiece  = bundle.ChunkBytes
 	drainPiece = 256 << 10
+	// longestPiece is when the agent moves a slow piece on to the next core.
+	longestPiece = 2 * time.Millisecond
 )
 
 // slowdown is the seconds that a checkpoint and its share of the drain add to the steps.
@@ -37,10 +39,10 @@ func (c Config) slowdown() float64 {
 // A node deals the pieces out to its cores, and each step waits for the node that got the most.
 func (c Config) paced(bytes, pieceBytes, span float64) float64 {
 	cores := float64(c.Node.Cores)
-	pieceBytes = min(pieceBytes, bytes)
+	byteTime := cores / float64(c.Node.SaveRate) / 2 // the rate is of both ends
+	pieceBytes = min(pieceBytes, bytes, longestPiece.Seconds()/byteTime)
 	steps := max(1, span/c.Node.Barrier.Seconds())
-	pieceTime := pieceBytes * cores / float64(c.Node.SaveRate) / 2 // the rate is of both ends
-	return steps * pieceTime * mostRounds(bytes/pieceBytes/steps, cores, float64(c.Nodes))
+	return steps * pieceBytes * byteTime * mostRounds(bytes/pieceBytes/steps, cores, float64(c.Nodes))
 }
 
 // mostRounds is the expected greatest number of pieces on one core, if each node gets a Poisson number with that mean.
