@@ -7,6 +7,23 @@
 # ONLY, a regular expression, picks the hosts whose whole name or rack matches.
 # REMOTE is the command that runs `bash` on a host (default: ssh). The script and
 # the secret go over its standard input, so the hosts need only the kedge program.
+#
+# A run with faults. Between them, wait until `kedge status` shows a new save.
+#
+#   export KEDGE=/opt/kedge/bin/kedge WORK=/local/kedge LOGS=/var/tmp/kedge-logs BYTES=200MB PACE=36s
+#   export KEDGE_STORE=kedge://s0:7400,s1:7400 KEDGE_STORE_SECRET=$(openssl rand -hex 16)
+#   all() { hosts.sh hosts.txt "$@"; }
+#   launch() { all ranks "$1" --even --mode auto --patience 10m; }
+#   hosts.sh stripes.txt store --rate 26MB/s --knee 4
+#   all agents; ONLY=s0 hosts.sh stripes.txt watch; launch first
+#   ONLY=c017 all slow 110
+#   ONLY=rack4 all wipe; all agents; launch second
+#   all kill; all agents; launch third
+#   all wipe; all agents --allocation two; launch cold
+#   all stop; hosts.sh stripes.txt stop
+#
+# Then copy each host's LOGS to logs/HOST/, for figures.py and for
+# `kedge chaos check --skew 100ms --progress 7m logs/*/*.jsonl`.
 set -euo pipefail
 
 hosts=() racks=() counts=() firsts=() nodes=0 barrier=
