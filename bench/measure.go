@@ -38,10 +38,7 @@ func measureCosts(ctx context.Context, t *site, result figures) error {
 	for _, name := range []string{"first_pause", "pause", "saved"} {
 		result[name] = table.Median(seen[name])
 	}
-	result["cost"] = -slices.Min(seen["base"])
-	for _, interval := range seen["interval"] {
-		result["cost"] += interval / float64(len(seen["interval"]))
-	}
+	result["cost"], result["taken"] = table.Mean(seen["interval"])-table.Median(seen["base"]), table.Mean(seen["taken"])
 	result["max_pause"] = slices.Max(slices.Concat(seen["first_pause"], seen["warm_up_pause"], seen["pause"]))
 	if t.system.floor {
 		return nil

@@ -23,6 +23,7 @@ var columns = map[string][]column{
 		{"first_pause", "First pause, ms", 1e3},
 		{"pause", "Later pauses, ms", 1e3},
 		{"cost", "Pause + slowdown, ms", 1e3},
+		{"taken", "Pause + cores taken, ms", 1e3},
 		{"saved", "To saved, ms", 1e3},
 		{"restore_local", "Restore, ms", 1e3},
 		{"restore_lost", "Restore, node lost, ms", 1e3},

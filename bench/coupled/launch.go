@@ -7,6 +7,8 @@ import (
 	"os"
 	"time"
 
+	"halyard.example/kedge/bench/internal/table"
+
 	"github.com/prometheus/procfs"
 )
 
@@ -103,9 +105,4 @@ func machineTimes() (procfs.CPUStat, error) {
 	return stat.CPUTotal, err
 }
 
-func (s samples) mean(name string) (mean float64) {
-	for _, value := range s[name] {
-		mean += value / float64(len(s[name]))
-	}
-	return mean
-}
+func (s samples) mean(name string) float64 { return table.Mean(s[name]) }

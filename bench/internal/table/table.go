@@ -30,6 +30,14 @@ func Cell(values []float64) string {
 	return fmt.Sprintf("%s (%s-%s)", round(Median(values)), round(slices.Min(values)), round(slices.Max(values)))
 }
 
+// Mean is 0 for no values.
+func Mean(values []float64) (mean float64) {
+	for _, value := range values {
+		mean += value / float64(len(values))
+	}
+	return mean
+}
+
 // Median needs at least one value.
 func Median(values []float64) float64 {
 	sorted := slices.Sorted(slices.Values(values))

@@ -11,6 +11,7 @@
 
 #include "../ocean/ocean.h"
 #include "team.h"
+#include "waits.h"
 
 /* Buffers are allocated during the first few checkpoints, which a real job has thousands of. */
 enum { WARM_UP_CHECKPOINTS = 5, FIELDS = 8 };
@@ -105,19 +106,6 @@ static void warm_up(void) {
     checkpoint(KEDGE_REQUIRED);
     require(kedge_wait(kedge, KEDGE_SAVED, 300, NULL) == KEDGE_OK, kedge_error(kedge));
   }
-}
-
-/* The seconds since the last call in which this machine's kernel ran something else on the rank's core. That leaves
- * out what a hypervisor takes, and also interrupts, the cache and the memory's bandwidth. */
-static double kept_waiting(void) {
-  static int file;
-  static double before;
-  char text[96] = {0};
-  if (!file) file = open("/proc/thread-self/schedstat", O_RDONLY);
-  require(pread(file, text, sizeof text - 1, 0) > 0, "cannot read /proc/thread-self/schedstat");
-  double total = strtod(strchr(text, ' '), NULL) / 1e9, more = total - before;
-  before = total;
-  return more;
 }
 
 /* The processor time that the node's agent, if there is one, has used since the last call. */

@@ -9,6 +9,8 @@
 #include "../ocean/ocean.h"
 #include "bench.h"
 
+#include "../job/waits.h"
+
 /* With BENCH_WORK=memory the state is an ocean. Otherwise a step applies a linear congruential generator
  * this often to each word. The words look random, and their value at any step has a closed form. */
 enum { ROUNDS = 2 };
@@ -107,6 +109,9 @@ static void rewrite(uint64_t *words, size_t count) {
   }
 }
 
+/* The sum, over steps, of the longest that any rank was kept from its core. */
+static double taken;
+
 /* Returns the time per step. */
 static double advance(int steps) {
   double start = MPI_Wtime();
@@ -117,7 +122,7 @@ static double advance(int steps) {
     }
     backend_before_write(FIELDS);
     step++;
-    MPI_Barrier(comm);
+    taken += slowest(kept_waiting());
   }
   return (MPI_Wtime() - start) / steps;
 }
@@ -144,8 +149,8 @@ static void warm_up(void) {
   for (int i = 1; i < warm_up_checkpoints(); i++) time_save("warm_up_pause", "warm_up_saved");
 }
 
-/* The driver takes the fastest "base" for the time of an interval with no checkpoint. A library can slow
- * the steps before its first checkpoint, or long after one, and neither must hide its cost. */
+/* The driver takes the median "base" for the time of an interval with no checkpoint. Most are
+ * timed before the first checkpoint, so that a drain that slows later steps cannot hide its cost. */
 static void report_base(int interval) { report("base", interval * advance(interval / 3 + 1)); }
 
 static void measure_costs(int interval) {
@@ -162,11 +167,13 @@ static void measure_costs(int interval) {
     double start = start_together();
     backend_checkpoint(step, false);
     double pause = MPI_Wtime() - start;
+    kept_waiting(), taken = 0;
     advance(interval);
     /* Work that is still undone would hold up the next checkpoint, so it counts. */
     require(everywhere(backend_wait()), "a checkpoint was not saved");
     report("interval", MPI_Wtime() - start);
     report("pause", slowest(pause));
+    report("taken", slowest(pause) + taken);
   }
   report_base(interval);
   for (int i = 0; i < 3; i++) time_save("pause", "saved");
