@@ -19,7 +19,7 @@ import (
 )
 
 // release is the Makefile's VERSION.
-const release = "0.1.0"
+const release = "0.2.0"
 
 // Each command's file adds its command to root.
 var root = &cobra.Command{
