@@ -38,7 +38,7 @@ func measureCosts(ctx context.Context, t *site, result figures) error {
 	for _, name := range []string{"first_pause", "pause", "saved"} {
 		result[name] = table.Median(seen[name])
 	}
-	result["cost"], result["taken"] = table.Mean(seen["interval"])-table.Median(seen["base"]), table.Mean(seen["taken"])
+	result["cost"], result["taken"] = table.Mean(seen["interval"])-slices.Min(seen["base"]), table.Mean(seen["taken"])
 	result["max_pause"] = slices.Max(slices.Concat(seen["first_pause"], seen["warm_up_pause"], seen["pause"]))
 	if t.system.floor {
 		return nil

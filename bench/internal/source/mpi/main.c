@@ -149,8 +149,8 @@ static void warm_up(void) {
   for (int i = 1; i < warm_up_checkpoints(); i++) time_save("warm_up_pause", "warm_up_saved");
 }
 
-/* The driver takes the median "base" for the time of an interval with no checkpoint. Most are
- * timed before the first checkpoint, so that a drain that slows later steps cannot hide its cost. */
+/* The driver takes the fastest "base" for the time of an interval with no checkpoint. A library can slow
+ * the steps before its first checkpoint, or long after one, and neither must hide its cost. */
 static void report_base(int interval) { report("base", interval * advance(interval / 3 + 1)); }
 
 static void measure_costs(int interval) {
