@@ -1,0 +1,33 @@
+# Measuring a job on full nodes
+
+**Problem.** The first release's headline left two cores in three idle and had no disk. With a rank on every core, a job
+is as slow as its slowest rank, and the target is 0.5% of its runtime: less than a virtual machine's own drift.
+
+## The instrument
+`bench/coupled` has no MPI, so that it starts the same way on one machine or a hundred: one command on each. Its nodes meet
+in a tree over TCP, and ranks spin. Every build in a round gets a new cluster, and the base has no agents at all, before and after.
+
+- **Two kinds of step.** One spins until its thread has had 20 ms of a processor, so unequal machines keep pace. The other
+  sweeps memory. Both rewrite data with a closed form, so every restored word is checked.
+- **The data.** The first try varied the noisy bits to reach zstd's 1.77 on a real ocean file, and nothing moved: 1.675 with 45
+  bits and with 49. zstd gains only from the land. Kedge's codec gives 2.15 on it, and 2.08 on the real file.
+- **The split** comes from runs, not from a model: idle agents; then saves with the drain held to 1 kB/s; then everything.
+  The floor copies with `memcpy`, and sends as many bytes by plain TCP.
+- **Ten seconds, not five minutes.** The ratios are Halyard's, at a thirtieth of the size, so that a run holds two whole drains.
+  That counts each checkpoint's fixed cost thirty times over.
+
+## Wall time cannot see 0.5% here
+Runs with no agents differed by 2 to 40% when the host was busy. So there is a second figure: in each step, the longest that any
+rank waited for its core, from `/proc/thread-self/schedstat`. It leaves out the hypervisor, but also interrupts, caches and memory
+bandwidth. It also counts waits of ranks that had slack. Neither figure is the truth, and the manual gives both.
+
+## The peers
+The MPI benchmark now binds a spinning rank to every core, has a memory-bound step, and lets the peers' nodes talk by TCP, as Kedge's
+do. Their caches are on huge pages, which made SCR's pause a third as long (451 against 1,362 ms). VeloC's ranks yield, or its thread would starve.
+
+**A wrong turn, in Kedge's favour.** A checkpoint's cost is an interval less the fastest of five stretches with no checkpoint. With a
+memory-bound step that put 130 to 200 ms of drift into every cost, even `memcpy`'s. The median of the five centred `memcpy`, and
+gave Kedge with a drain **-269 ms** in three runs (3e4d1b8: 963; no drain: 364; SCR: 501). Kedge slows four of those stretches: two by allocating
+its buffers, and two by draining. The fastest is back. It can only overstate, and the `memcpy` row shows by how much.
+
+**Each at its best interval** is worked out, not run. A job with one failure in 36 intervals of 32 s would take an hour for each sample.
