@@ -1,6 +1,7 @@
 package runs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -265,11 +266,14 @@ func (k *rank) endRestore(ctx context.Context, failure error) error {
 		k.run.unsafe, k.resharded = nil, rd.choice.Resharded
 		k.reviewOffer()
 	}
-	switch {
-	case failure != nil:
-		return failure
-	case err != nil:
-		return err
+	return rd.answer(failure, err)
+}
+
+// answer is what a rank is told, given its own failure and what cut short its wait for the verdict.
+func (rd *round) answer(failure, cut error) error {
+	// Holders that have no copy may have collected it for a newer run. Only the leader can tell that from a loss.
+	if errcode.CodeOf(failure) == errcode.Lost {
+		return cmp.Or(rd.run.refused, cut, failure)
 	}
-	return rd.verdict()
+	return cmp.Or(failure, cut, rd.verdict())
 }
