@@ -56,7 +56,7 @@ func (c *checker) checkUsage() {
 	for _, e := range c.events[Sample] {
 		byNode[e.Node] = append(byNode[e.Node], e)
 		u := e.Usage
-		if !over[e.Node] && (u.MemoryCap > 0 && u.Buffers > u.MemoryCap || u.DiskCap > 0 && u.Disk > u.DiskCap) {
+		if !over[e.Node] && (u.MemoryCap > 0 && u.Snapshots > u.MemoryCap || u.DiskCap > 0 && u.Disk > u.DiskCap) {
 			over[e.Node] = true
 			c.fail(7, e.Call, "%s is over a cap: %+v", e.Node, *u)
 		}
