@@ -30,3 +30,10 @@ blows come after one rank has stalled for two seconds before a piece.
 - The sandbox inherited `arp_ignore` from the machine. Where that is 1, no node could reach the store.
 - `same-rack-partner` was missed by `each-rack` in one run of four, so it moved to `unsent-racks`, which caught it in
   three of three.
+
+## The closing soaks
+Fifteen long runs on a3ab3c3, with 5,775 node failures, had two violations. Neither lost data.
+- A rank of a replaced run, on a node that was cut off, was told `KEDGE_ELOST`. The next run had restored that checkpoint
+  and saved three more, so its holders had rightly dropped it. A node now leaves that verdict to the leader.
+- An agent's shared memory was one page over `--memory`. That flag bounds snapshot buffers, and the check counted the
+  ranks' status pages too. It now counts the buffers' mappings alone, still with no slack.

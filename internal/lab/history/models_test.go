@@ -66,3 +66,11 @@ func TestArraysRulesAndSets(t *testing.T) {
 		require.Equal(t, test.broken, test.s.broken(Defaults), name)
 	}
 }
+
+func TestTheMemoryCapHasNoSlack(t *testing.T) {
+	sampled := func(snapshots int64) []int {
+		return three().add(Event{Op: Sample, Node: "a", Usage: &Usage{Buffers: 2000, Snapshots: snapshots, MemoryCap: 1000}}).broken(Defaults)
+	}
+	require.Empty(t, sampled(1000))
+	require.Equal(t, []int{7}, sampled(1001))
+}
