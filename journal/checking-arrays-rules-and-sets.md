@@ -37,3 +37,8 @@ Fifteen long runs on a3ab3c3, with 5,775 node failures, had two violations. Neit
   and saved three more, so its holders had rightly dropped it. A node now leaves that verdict to the leader.
 - An agent's shared memory was one page over `--memory`. That flag bounds snapshot buffers, and the check counted the
   ranks' status pages too. It now counts the buffers' mappings alone, still with no slack.
+
+That second change read every agent's mappings at each sample, and three scenarios then broke promise 1. The runner wrote
+down a wipe, and then waited for the sampler's lock for 200 ms or more. A checkpoint that was taken and saved in that time
+seemed to have been lost with no fault after it. The checker was left as it is. The runner now takes the lock first, and
+reads the mappings only of an agent whose shared memory is over the cap.

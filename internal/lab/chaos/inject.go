@@ -67,11 +67,12 @@ func (r *runner) revive(nodes []int) {
 // doom records the death of those of nodes that live, and returns them.
 func (r *runner) doom(harm history.Harm, what string, nodes []int) []int {
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node int) bool { return r.dead[node] })
+	// The lock comes first. A checkpoint taken while waiting for it would seem to be from after the blow.
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	r.note(harm, what, nodes...)
 	r.avoid(nodes)
 	r.failures += len(nodes)
-	r.mu.Lock()
-	defer r.mu.Unlock()
 	for _, node := range nodes {
 		r.dead[node] = true
 	}

@@ -74,6 +74,15 @@ var residentLine = regexp.MustCompile(`Rss(Anon|Shmem):\s*(\d+) kB`)
 // snapshotMapping leaves out the ranks' status pages and tables, which --memory does not cover.
 var snapshotMapping = regexp.MustCompile(`(?s) /memfd:kedge \(deleted\)\n.*?\nRss:\s*(\d+) kB`)
 
+func snapshotBytes(pid int) (bytes int64) {
+	smaps, _ := os.ReadFile(fmt.Sprintf("/proc/%d/smaps", pid))
+	for _, match := range snapshotMapping.FindAllSubmatch(smaps, -1) {
+		kB, _ := strconv.ParseInt(string(match[1]), 10, 64)
+		bytes += kB << 10
+	}
+	return bytes
+}
+
 func processUsage(pid int, usage *history.Usage) {
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
 	for _, match := range residentLine.FindAllSubmatch(status, -1) {
@@ -84,13 +93,10 @@ func processUsage(pid int, usage *history.Usage) {
 			usage.Buffers = kB << 10
 		}
 	}
-	smaps, _ := os.ReadFile(fmt.Sprintf("/proc/%d/smaps", pid))
-	for _, match := range snapshotMapping.FindAllSubmatch(smaps, -1) {
-		kB, _ := strconv.ParseInt(string(match[1]), 10, 64)
-		usage.Snapshots += kB << 10
+	// Only an agent that seems over its cap is looked at closely, which is slow and holds up the script.
+	if usage.Snapshots = usage.Buffers; usage.MemoryCap > 0 && usage.Buffers > usage.MemoryCap {
+		usage.Snapshots = min(usage.Buffers, snapshotBytes(pid))
 	}
-	// The mappings are not read at one moment, so one could be counted along with the one that took its room.
-	usage.Snapshots = min(usage.Snapshots, usage.Buffers)
 	descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
 	usage.Descriptors = int64(len(descriptors))
 }

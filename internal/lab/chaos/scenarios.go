@@ -298,9 +298,8 @@ func (r *runner) fullMemory() {
 	r.warmUp()
 	r.cutData(r.nodes...)
 	r.until("a skip for want of memory", 0, func(_ *job, h heard) bool { return strings.Contains(h.skip, "memory") })
-	var used history.Usage
-	processUsage(r.cluster.Pid(r.job.nodes[0]), &used)
-	r.expect(used.Snapshots > 0, "snapshot buffers where the check of the cap looks for them", used)
+	used := snapshotBytes(r.cluster.Pid(r.job.nodes[0]))
+	r.expect(used > 0, "snapshot buffers where the check of the cap looks for them", used)
 	r.awaitStatus("the operator to be told of the skip", func(s *pb.Status) string {
 		if s.GetTotals().GetSkips()["memory"] == 0 {
 			return fmt.Sprint(s.Totals)

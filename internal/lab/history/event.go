@@ -146,7 +146,7 @@ type Entry struct {
 // Usage is what the kernel says of one agent, or of the store if the event names no node.
 type Usage struct {
 	Buffers     int64 `json:"buffers,omitempty"`   // bytes of shared memory
-	Snapshots   int64 `json:"snapshots,omitempty"` // of those, in snapshot buffers
+	Snapshots   int64 `json:"snapshots,omitempty"` // of those, the most that can be in snapshot buffers
 	MemoryCap   int64 `json:"memory_cap,omitempty"`
 	Heap        int64 `json:"heap,omitempty"` // bytes of private memory
 	Descriptors int64 `json:"descriptors,omitempty"`
