@@ -27,6 +27,6 @@ job 40 saved
 
 # The test makes new credentials, and names the nodes' directories after them.
 cp -r "$dir/store" "$out/store"
-rm -rf "$out/store/credentials.pem" "$out/store/reserve"
+rm -rf "$out"/store/{credentials,identity}.pem "$out/store/reserve"
 for node in node0 node1; do cp -r "$dir/$node"/store-* "$out/$node"; done
 find "$out" -name '*.part' -delete
