@@ -32,7 +32,7 @@ func SizeError(job string, saved, size uint32, undescribed string) error {
 		what = fmt.Sprintf("its region or file %q does", undescribed)
 	}
 	return errcode.New(errcode.Mismatch, "job %q was saved with %d ranks, not %d, and %s not have a place in a global array; launch %d. "+
-		"A checkpoint in which every region is a block, or the same on every rank, resumes on any number", job, saved, size, what, saved)
+		"A checkpoint in which every region is a block, or the same on every rank, resumes on any number; to divide this one by hand, use `kedge export` and `kedge import`", job, saved, size, what, saved)
 }
 
 // Find returns the array with this name, or nil.
