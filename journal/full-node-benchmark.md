@@ -31,3 +31,20 @@ gave Kedge with a drain **-269 ms** in three runs (3e4d1b8: 963; no drain: 364; 
 its buffers, and two by draining. The fastest is back. It can only overstate, and the `memcpy` row shows by how much.
 
 **Each at its best interval** is worked out, not run. A job with one failure in 36 intervals of 32 s would take an hour for each sample.
+
+## The result, beside earlier builds
+One 8-core VM, `coupled --nodes 2 --intervals 7`, 20 ms steps, the builds in turn, three rounds. Its runs with no agents differed by 2.4%.
+
+| | 7e58066 | 3e4d1b8 | 5cc89e9 |
+|---|---|---|---|
+| Runtime lost, % | 0.74 (0.45-1.36) | 4.68 (4.27-4.92) | 3.11 (3.04-4.38) |
+| Taken from cores, % | 0.89 (0.80-1.15) | 4.86 (4.26-5.03) | 3.33 (3.33-4.53) |
+| Time to saved, ms | 63 | 110 | 84 |
+| Agents, s a GiB | 2.9 | 9.7 | 6.9 |
+
+So the first release was slower on full nodes than the baseline before it. On another VM `--split` gave 0.98% (0.91-2.47) at 20 ms and
+2.98% (1.08-4.30) at 1 ms, with bases that differed by 3.6 and 6.5%. Its parts and its floors were all inside that noise.
+
+Against the peers, the default's disk is what loses. With 32 MB a rank, time to saved rose from 412 to 665 ms and a lost node's restore
+from 155 to 223, because a replica now counts only once it is synced, and is read back from that disk. That is the price of
+holding 2.8 states in memory for 5.9. Four nodes and the store share the one disk here, as real nodes would not.
