@@ -45,6 +45,7 @@ One 8-core VM, `coupled --nodes 2 --intervals 7`, 20 ms steps, the builds in tur
 So the first release was slower on full nodes than the baseline before it. On another VM `--split` gave 0.98% (0.91-2.47) at 20 ms and
 2.98% (1.08-4.30) at 1 ms, with bases that differed by 3.6 and 6.5%. Its parts and its floors were all inside that noise.
 
-Against the peers, the default's disk is what loses. With 32 MB a rank, time to saved rose from 412 to 665 ms and a lost node's restore
+With its defaults and 32 MB a rank, Kedge costs twice what SCR's partner scheme does. How much of that is the drain, which SCR was
+not asked for, and how much the disk, was not separated. With 32 MB a rank, time to saved rose from 412 to 665 ms and a lost node's restore
 from 155 to 223, because a replica now counts only once it is synced, and is read back from that disk. That is the price of
 holding 2.8 states in memory for 5.9. Four nodes and the store share the one disk here, as real nodes would not.
