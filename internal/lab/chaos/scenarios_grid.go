@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"halyard.example/kedge/client"
@@ -42,23 +43,33 @@ func (r *runner) readArrays() {
 			continue
 		}
 		r.owed("global arrays from the store", 0, func(ctx context.Context) error {
-			c, err := reader.Open(ctx, r.cluster.Store(), k.Id)
-			if err != nil {
-				return err
-			}
-			defer c.Close()
-			ice := wholeArray(iceShape)
-			ice.Fortran = true
-			g := &grid{ocean: newTile[float64](wholeArray(oceanShape)), ice: []*tile[float32]{newTile[float32](ice)}}
-			err = errors.Join(c.ReadAt(ctx, 0, "moment", client.Bytes(g.moment[:]), 0),
-				c.ReadArray(ctx, "ocean", reader.Slice{}, client.Bytes(g.ocean.data)),
-				c.ReadArray(ctx, "ice", reader.Slice{Fortran: true}, client.Bytes(g.ice[0].data)))
-			if err == nil {
-				r.record.Note(history.Event{Op: history.Arrays, ID: int64(c.ID), Step: c.Step, Digest: g.shard(), Global: true})
+			err := r.readArraysOf(ctx, k.Id)
+			// It may have been collected since it was listed. The checker judges whether that was right.
+			var now []history.Entry
+			if err != nil && r.list(ctx, &now) == nil && !slices.ContainsFunc(now, func(x history.Entry) bool { return x.ID == int64(k.Id) }) {
+				return nil
 			}
 			return err
 		})
 	}
+}
+
+func (r *runner) readArraysOf(ctx context.Context, id uint64) error {
+	c, err := reader.Open(ctx, r.cluster.Store(), id)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	ice := wholeArray(iceShape)
+	ice.Fortran = true
+	g := &grid{ocean: newTile[float64](wholeArray(oceanShape)), ice: []*tile[float32]{newTile[float32](ice)}}
+	err = errors.Join(c.ReadAt(ctx, 0, "moment", client.Bytes(g.moment[:]), 0),
+		c.ReadArray(ctx, "ocean", reader.Slice{}, client.Bytes(g.ocean.data)),
+		c.ReadArray(ctx, "ice", reader.Slice{Fortran: true}, client.Bytes(g.ice[0].data)))
+	if err == nil {
+		r.record.Note(history.Event{Op: history.Arrays, ID: int64(c.ID), Step: c.Step, Digest: g.shard(), Global: true})
+	}
+	return err
 }
 
 // thinning tells only the first allocation of a rule, which must outlast leaders, disks and allocations.
