@@ -49,3 +49,7 @@ With its defaults and 32 MB a rank, Kedge costs twice what SCR's partner scheme 
 not asked for, and how much the disk, was not separated. With 32 MB a rank, time to saved rose from 412 to 665 ms and a lost node's restore
 from 155 to 223, because a replica now counts only once it is synced, and is read back from that disk. That is the price of
 holding 2.8 states in memory for 5.9. Four nodes and the store share the one disk here, as real nodes would not.
+
+On a 32-core VM without AVX-512, four of six alternating runs, two of each build, passed their limit of 400 s: the barriers alone made its
+intervals 11 to 21 s long. The two that ended, 7e58066 against 3e4d1b8, took 1.6 and 10.5% from the ranks' cores at 20 ms steps, and 2.6 and 12.5% at 1 ms.
+Their wall times (0.3 and 21%; 0.8 and -48%) had bases that differed by up to 126%.
