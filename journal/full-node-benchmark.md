@@ -53,3 +53,6 @@ holding 2.8 states in memory for 5.9. Four nodes and the store share the one dis
 On a 32-core VM without AVX-512, four of six alternating runs, two of each build, passed their limit of 400 s: the barriers alone made its
 intervals 11 to 21 s long. The two that ended, 7e58066 against 3e4d1b8, took 1.6 and 10.5% from the ranks' cores at 20 ms steps, and 2.6 and 12.5% at 1 ms.
 Their wall times (0.3 and 21%; 0.8 and -48%) had bases that differed by up to 126%.
+
+On a quiet 32-core VM with AVX-512, the final build and 3e4d1b8 took turns at 20 ms steps. They lost 0.27-0.94% and 8.0-8.3% in two rounds, with bases
+that differed by 1%, and took 1.2-1.6% and 8.8-8.9% from the cores. A third round was stopped before its closing base; against its opening one it gave 0.5 and 8.2%.
