@@ -8,14 +8,15 @@ import (
 	"path/filepath"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/medium"
 )
 
 // TempDir makes a new directory for a cluster under parent. The default is the
-// system's temporary directory, or /var/tmp where that is in memory and so
-// cannot hold a node's disk.
+// system's temporary directory, or /var/tmp where that cannot
+// hold a node's disk.
 func TempDir(parent string) (string, error) {
 	if parent == "" {
-		if parent = os.TempDir(); inMemory(parent) {
+		if parent = os.TempDir(); medium.Check(parent) != "" {
 			parent = "/var/tmp"
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/medium"
 )
 
 const (
@@ -76,15 +77,10 @@ func (cfg *Config) prepare() (err error) {
 	if cfg.Dir, err = resolve(cfg.Dir); err != nil {
 		return err
 	}
-	if !cfg.Diskless && inMemory(cfg.Dir) {
-		return errcode.New(errcode.Unsafe, "%s is in memory (tmpfs), so it cannot hold the nodes' disks; choose a --dir on a disk, such as one under /var/tmp, or add --diskless", cfg.Dir)
+	if flaw := medium.Check(cfg.Dir); !cfg.Diskless && flaw != "" {
+		return errcode.New(errcode.Unsafe, "%s is %s, so it cannot hold the nodes' disks; choose a --dir on a disk, such as one under /var/tmp, or add --diskless", cfg.Dir, flaw)
 	}
 	return nil
-}
-
-func inMemory(dir string) bool {
-	var fs unix.Statfs_t
-	return unix.Statfs(dir, &fs) == nil && (fs.Type == unix.TMPFS_MAGIC || fs.Type == unix.RAMFS_MAGIC)
 }
 
 // lockDir keeps two Ups out of one directory.

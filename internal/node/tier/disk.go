@@ -14,27 +14,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/medium"
 	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/format/bundle"
 )
-
-// unfit names the file systems that do not outlive a power cut, or that fail for all nodes at once.
-var unfit = map[uint32]string{
-	unix.TMPFS_MAGIC:      "in memory (tmpfs)",
-	unix.RAMFS_MAGIC:      "in memory (ramfs)",
-	unix.HUGETLBFS_MAGIC:  "in memory (hugetlbfs)",
-	unix.NFS_SUPER_MAGIC:  "shared (NFS)",
-	unix.CEPH_SUPER_MAGIC: "shared (Ceph)",
-	unix.CIFS_SUPER_MAGIC: "shared (CIFS)",
-	unix.SMB2_SUPER_MAGIC: "shared (SMB)",
-	unix.AFS_SUPER_MAGIC:  "shared (AFS)",
-	unix.AFS_FS_MAGIC:     "shared (AFS)",
-	unix.V9FS_MAGIC:       "shared (9P)",
-	0x0bd00bd0:            "shared (Lustre)",
-	0x47504653:            "shared (GPFS)",
-	0x19830326:            "shared (BeeGFS)",
-	0xaad7aaea:            "shared (PanFS)",
-}
 
 // A file's name has its bundle's ID and a random part, so a mended copy can lie beside the one it replaces.
 var fileName = regexp.MustCompile(`^([0-9a-f]{16})-[0-9a-f]{8}\.(bundle|part)$`)
@@ -89,11 +72,7 @@ func checkRoot(dir string) (fs.FileInfo, error) {
 	if err := vfs.MakeDir(dir, 0o700); err != nil {
 		return nil, unusable(err)
 	}
-	var stat unix.Statfs_t
-	if err := unix.Statfs(dir, &stat); err != nil {
-		return nil, unusable(err)
-	}
-	if why, bad := unfit[uint32(stat.Type)]; bad {
+	if why := medium.Check(dir); why != "" {
 		return nil, errcode.New(errcode.Unsafe, "--dir %s is %s, so it is no safe place for a node's copies; give a directory on this node's own disk, or --diskless", dir, why)
 	}
 	if err := unix.Access(dir+"/.", unix.W_OK); err != nil {

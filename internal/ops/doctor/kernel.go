@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"halyard.example/kedge/internal/base/medium"
 	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/node/agent"
 	"halyard.example/kedge/internal/node/tier"
@@ -92,7 +93,7 @@ func (c Config) judgeMemory(m tier.Memory, staging string) Finding {
 		return fail(check, fmt.Sprintf("%s, but --memory is %v and the agent needs %v", has, units.Size(c.Memory), units.Size(need)), "leave --memory out")
 	case c.State+c.Memory > m.Limit:
 		return warn(check, fmt.Sprintf("%s, so a --memory of %v leaves too little for the job", has, units.Size(c.Memory)), "leave --memory out")
-	case 2*c.State+need > m.Limit && isInMemory(staging):
+	case 2*c.State+need > m.Limit && medium.Check(nearest(staging)).InMemory():
 		return warn(check, fmt.Sprintf("%s, but a job that checkpoints files needs %v, as they pass through %s", has, units.Size(2*c.State+need), staging),
 			"if this job does, set KEDGE_STAGING to a directory on the node's disk")
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
+	"halyard.example/kedge/internal/base/medium"
 	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/node/agent"
 	"halyard.example/kedge/internal/node/tier"
@@ -113,14 +114,9 @@ func (c Config) staging(dir string) Finding {
 	return space("staging", dir, c.State, Warn, "if the job checkpoints files (kedge_write_path, SCR, VeloC, `kedge files`, --watch), set KEDGE_STAGING to a directory with more room")
 }
 
-func isInMemory(path string) bool {
-	var kind unix.Statfs_t
-	return unix.Statfs(nearest(path), &kind) == nil && kind.Type == unix.TMPFS_MAGIC
-}
-
 func (c Config) isOnNode(path string) bool {
 	var shared, own unix.Stat_t
-	return isInMemory(path) ||
+	return medium.Check(path).InMemory() ||
 		!c.Diskless && unix.Stat(path, &shared) == nil && unix.Stat(nearest(cmp.Or(c.Dir, "/var/tmp")), &own) == nil && shared.Dev == own.Dev
 }
 

@@ -1,0 +1,148 @@
+// Package medium tells whether a directory's files lie on this node's own disk.
+// It follows overlays, loop devices, partitions and volumes down to what holds the bytes.
+package medium
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+// Flaw says why a directory is no safe place for a node's copies, as in "in memory (tmpfs)".
+// It is empty if nothing speaks against the directory.
+type Flaw string
+
+// InMemory reports whether a power cut would take the directory's files.
+func (f Flaw) InMemory() bool { return strings.HasPrefix(string(f), "in memory") }
+
+// These file systems do not outlive a power cut, or fail for all nodes at once.
+var fileSystems = map[uint32]Flaw{
+	unix.TMPFS_MAGIC:      "in memory (tmpfs)",
+	unix.RAMFS_MAGIC:      "in memory (ramfs)",
+	unix.HUGETLBFS_MAGIC:  "in memory (hugetlbfs)",
+	unix.NFS_SUPER_MAGIC:  "shared (NFS)",
+	unix.CEPH_SUPER_MAGIC: "shared (Ceph)",
+	unix.CIFS_SUPER_MAGIC: "shared (CIFS)",
+	unix.SMB2_SUPER_MAGIC: "shared (SMB)",
+	unix.AFS_SUPER_MAGIC:  "shared (AFS)",
+	unix.AFS_FS_MAGIC:     "shared (AFS)",
+	unix.V9FS_MAGIC:       "shared (9P)",
+	0x0bd00bd0:            "shared (Lustre)",
+	0x47504653:            "shared (GPFS)",
+	0x19830326:            "shared (BeeGFS)",
+	0xaad7aaea:            "shared (PanFS)",
+}
+
+// The block devices of the zram, brd and null_blk drivers.
+var memoryDevice = regexp.MustCompile(`^(zram|ram|nullb)\d+$`)
+
+// maxLayers ends a circle. The kernel names a layer by its path at the time of
+// mounting, which may since have come to mean a place in the mount itself.
+const maxLayers = 8
+
+// Check returns the flaw of dir, which must exist.
+func Check(dir string) Flaw { return ofDir(dir, maxLayers) }
+
+func ofDir(dir string, layers int) Flaw {
+	var fs unix.Statfs_t
+	if layers == 0 || unix.Statfs(dir, &fs) != nil {
+		return ""
+	}
+	if flaw, known := fileSystems[uint32(fs.Type)]; known {
+		return flaw
+	} else if fs.Type == unix.OVERLAYFS_SUPER_MAGIC {
+		return ofOverlay(dir, fs, layers)
+	}
+	var own, source unix.Stat_t
+	if unix.Stat(dir, &own) != nil {
+		return ""
+	}
+	// Btrfs gives its files a device number of its own making.
+	if unix.Major(own.Dev) == 0 && unix.Stat(mountOf(dir).Source, &source) == nil {
+		own.Dev = source.Rdev
+	}
+	return ofDevice(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(own.Dev), unix.Minor(own.Dev)), layers)
+}
+
+// ofOverlay judges the upper layer, which gets all writes. Its path is often out of reach,
+// on a stateless node and in a container alike, but its sizes show through.
+func ofOverlay(dir string, fs unix.Statfs_t, layers int) Flaw {
+	if fs.Blocks == 0 || makesTmpfsDirs(dir) { // ramfs has no size
+		return "in memory (an overlay that writes to tmpfs or ramfs)"
+	}
+	options := mountOf(dir).SuperOptions
+	if _, volatile := options["volatile"]; volatile || options["fsync"] == "volatile" {
+		return "in memory (a volatile overlay, which ignores syncs)"
+	}
+	var upper unix.Statfs_t
+	if path := unescape(options["upperdir"]); unix.Statfs(path, &upper) == nil && upper.Blocks == fs.Blocks {
+		return ofDir(path, layers-1)
+	}
+	return ""
+}
+
+// makesTmpfsDirs knows tmpfs by the size that it makes up for an empty directory: see BOGO_DIRENT_SIZE in Linux's mm/shmem.c.
+func makesTmpfsDirs(dir string) bool {
+	probe, err := os.MkdirTemp(dir, ".kedge-probe-")
+	if err != nil {
+		return false
+	}
+	defer os.Remove(probe)
+	var stat unix.Stat_t
+	return unix.Stat(probe, &stat) == nil && stat.Size == 40 && stat.Blocks == 0
+}
+
+// ofDevice judges a block device by its directory in sysfs. A volume is as bad as its worst part.
+func ofDevice(device string, layers int) (flaw Flaw) {
+	device, err := filepath.EvalSymlinks(device)
+	if err != nil {
+		return ""
+	}
+	if _, err := os.Stat(device + "/partition"); err == nil {
+		device = filepath.Dir(device)
+	}
+	if name := filepath.Base(device); memoryDevice.MatchString(name) {
+		return Flaw("in memory (/dev/" + name + ")")
+	}
+	if file, err := os.ReadFile(device + "/loop/backing_file"); err == nil {
+		if strings.HasPrefix(string(file), "/memfd:") {
+			return "in memory (memfd)"
+		}
+		return ofDir(filepath.Dir(string(file)), layers-1) // the file itself may have been deleted
+	}
+	parts, _ := filepath.Glob(device + "/slaves/*")
+	for _, part := range parts {
+		flaw = cmp.Or(flaw, ofDevice(part, layers))
+	}
+	return flaw
+}
+
+// mountOf returns the mount that holds dir, or an empty one.
+func mountOf(dir string) (found procfs.MountInfo) {
+	dir, _ = filepath.Abs(dir)
+	dir, _ = filepath.EvalSymlinks(dir)
+	mounts, _ := procfs.GetMounts()
+	for _, m := range mounts {
+		if strings.HasPrefix(dir+"/", strings.TrimSuffix(unescape(m.MountPoint), "/")+"/") && len(m.MountPoint) >= len(found.MountPoint) {
+			found = *m
+		}
+	}
+	return found
+}
+
+var octal = regexp.MustCompile(`\\[0-3][0-7]{2}`)
+
+// unescape reads a path as /proc/self/mountinfo writes it.
+func unescape(path string) string {
+	return octal.ReplaceAllStringFunc(path, func(code string) string {
+		b, _ := strconv.ParseUint(code[1:], 8, 8)
+		return string([]byte{byte(b)})
+	})
+}

@@ -1,0 +1,73 @@
+package medium
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestMain(m *testing.M) {
+	if dir := os.Getenv("MEDIUM_CHECK"); dir != "" {
+		fmt.Print(Check(dir))
+		return
+	}
+	os.Exit(m.Run())
+}
+
+// Each script mounts something on "the dir", in a mount namespace that ends with it.
+func TestRealMounts(t *testing.T) {
+	const (
+		memory  = `mount -t tmpfs none under && `
+		overlay = `mkdir under/up under/work && mount -t overlay none -o "lowerdir=$PWD/image,upperdir=$PWD/under/up,workdir=$PWD/under/work$also" "the dir"`
+		loop    = `truncate -s 16M under/file && mkfs.ext4 -q under/file && mount -o loop under/file `
+		hide    = ` && mount -t ramfs none under`
+	)
+	self, err := os.Executable()
+	require.NoError(t, err)
+	for name, c := range map[string]struct{ script, want string }{
+		"a disk":                        {`true`, ""},
+		"tmpfs":                         {`mount -t tmpfs none "the dir"`, "tmpfs"},
+		"an overlay on a disk":          {overlay, ""},
+		"a container's overlay":         {overlay + hide, ""},
+		"an overlay in memory":          {memory + overlay, "overlay"},
+		"a stateless node's overlay":    {memory + overlay + ` && umount -l under`, "overlay"},
+		"a volatile overlay":            {`also=,volatile && ` + overlay, "volatile"},
+		"a loop device on a disk":       {loop + `"the dir"`, ""},
+		"a loop device in memory":       {memory + loop + `"the dir" && rm under/file`, "tmpfs"},
+		"an overlay on one that is too": {memory + loop + `image && mkdir image/up image/work && mount -t overlay none -o "lowerdir=$PWD/under,upperdir=$PWD/image/up,workdir=$PWD/image/work" "the dir"`, "tmpfs"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir, err := os.MkdirTemp("/var/tmp", "kedge-test-")
+			require.NoError(t, err)
+			defer os.RemoveAll(dir)
+			cmd := exec.Command("unshare", "--mount", "sh", "-c", `mkdir image under "the dir" && `+c.script+` && MEDIUM_CHECK="the dir" "$0"`, self)
+			cmd.Dir = dir
+			out, err := cmd.CombinedOutput()
+			if err != nil {
+				t.Skipf("cannot mount here: %s", out)
+			}
+			require.Contains(t, string(out), c.want)
+			require.Equal(t, c.want != "", Flaw(out).InMemory(), string(out))
+		})
+	}
+}
+
+func TestAVolumeWithAPartInMemory(t *testing.T) {
+	for part, want := range map[string]Flaw{"zram0": "in memory (/dev/zram0)", "ram1/ram1p2": "in memory (/dev/ram1)", "nvme0n1/nvme0n1p2": ""} {
+		sys := t.TempDir()
+		for _, dir := range []string{"dm-0/slaves", "sda", part} {
+			require.NoError(t, os.MkdirAll(filepath.Join(sys, dir), 0o700))
+		}
+		if filepath.Dir(part) != "." {
+			require.NoError(t, os.WriteFile(filepath.Join(sys, part, "partition"), []byte("2\n"), 0o600))
+		}
+		for _, slave := range []string{"sda", part} {
+			require.NoError(t, os.Symlink("../../"+slave, filepath.Join(sys, "dm-0/slaves", filepath.Base(slave))))
+		}
+		require.Equal(t, want, ofDevice(sys+"/dm-0", maxLayers))
+	}
+}
