@@ -4,15 +4,17 @@ import (
 	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/fips140"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 )
 
 const (
 	// greeting starts each end's only message under TLS, and names the form of the records. One byte
 	// follows, which is 1 if that end has OCB. It is also the label of the keys.
-	greeting = "EXPERIMENTAL kedge records 1"
+	greeting = "EXPERIMENTAL kedge records 2"
 	keyBytes = 16
 )
 
@@ -22,6 +24,8 @@ var errVersion = errors.New("the peer speaks another protocol: run one version o
 func Cipher() string {
 	if haveOCB() {
 		return "AES-128-OCB (libgcrypt)"
+	} else if fips140.Enabled() {
+		return "AES-128-GCM (FIPS 140 mode)"
 	}
 	return "AES-128-GCM (slower: libgcrypt.so.20 is not at hand)"
 }
@@ -69,16 +73,34 @@ func (c *Conn) agree() error {
 	return err
 }
 
+// gcm draws each nonce at random and sends it with the text, which is the only form that FIPS 140 mode
+// approves. The caller's nonce is authenticated instead, so records still open only in their order.
+type gcm struct{ cipher.AEAD }
+
 func newGCM(key []byte) (cipher.AEAD, error) {
 	block, err := aes.NewCipher(key)
 	if err != nil {
 		return nil, err
 	}
-	return cipher.NewGCM(block)
+	aead, err := cipher.NewGCMWithRandomNonce(block)
+	return gcm{aead}, err
 }
 
-// haveOCB reports whether the system's libgcrypt is there, and allows the mode.
+func (gcm) NonceSize() int { return nonceBytes }
+
+func (g gcm) Seal(dst, nonce, text, extra []byte) []byte {
+	return g.AEAD.Seal(dst, nil, text, slices.Concat(nonce, extra))
+}
+
+func (g gcm) Open(dst, nonce, encrypted, extra []byte) ([]byte, error) {
+	return g.AEAD.Open(dst, nil, encrypted, slices.Concat(nonce, extra))
+}
+
+// haveOCB reports whether the system's libgcrypt is there, and allows the mode. FIPS 140 does not.
 var haveOCB = sync.OnceValue(func() bool {
+	if fips140.Enabled() {
+		return false
+	}
 	_, err := newOCB(make([]byte, keyBytes))
 	return err == nil
 })

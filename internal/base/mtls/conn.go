@@ -22,7 +22,7 @@ const (
 
 var errForged = errors.New("a record was damaged or forged on its way")
 
-type record [headerBytes + RecordBytes + tagBytes]byte
+type record [headerBytes + RecordBytes + tagBytes + nonceBytes]byte
 
 // records are lent for one record at a time, so an idle connection holds none.
 var records = sync.Pool{New: func() any { return new(record) }}
@@ -131,7 +131,7 @@ func (c *Conn) Read(b []byte) (int, error) {
 		if err != nil {
 			return 0, err
 		}
-		if len(encrypted)-tagBytes <= len(b) {
+		if len(encrypted)-c.in.aead.Overhead() <= len(b) {
 			defer c.returnRecord()
 			text, err := c.decrypt(b, encrypted)
 			return len(text), err
@@ -175,7 +175,7 @@ func (c *Conn) readRecord() ([]byte, error) {
 	if c.record == nil {
 		c.record = records.Get().(*record)
 	}
-	whole := c.record[:headerBytes+length+tagBytes]
+	whole := c.record[:headerBytes+int(length)+c.in.aead.Overhead()]
 	if err := c.fill(whole); err != nil {
 		return nil, err
 	}

@@ -3,12 +3,14 @@ package mtls
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/fips140"
 	"crypto/rand"
 	"crypto/tls"
 	"encoding/hex"
 	"io"
 	"net"
 	"os"
+	"os/exec"
 	"slices"
 	"testing"
 	"time"
@@ -48,7 +50,7 @@ func withEachCipher(t *testing.T, test func(*testing.T)) {
 // capture returns the record that carries text from c to peer, and keeps it from arriving.
 func capture(t *testing.T, c, peer *Conn, text string) []byte {
 	go func() { _, _ = io.WriteString(c, text) }()
-	encrypted := make([]byte, headerBytes+len(text)+tagBytes)
+	encrypted := make([]byte, headerBytes+len(text)+c.out.aead.Overhead())
 	_, err := io.ReadFull(peer.Conn, encrypted)
 	require.NoError(t, err)
 	return encrypted
@@ -138,6 +140,19 @@ func TestOneEndWithoutOCBIsEnough(t *testing.T) {
 	_, err := server.Read(got)
 	require.NoError(t, err)
 	assert.Equal(t, []byte{7}, got)
+}
+
+// FIPS 140 mode is chosen as a process starts. With "only", whatever is not approved fails.
+func TestOnlyApprovedCiphersInFIPSMode(t *testing.T) {
+	if fips140.Enabled() {
+		client, _ := pair(t)
+		require.IsType(t, gcm{}, client.out.aead)
+		return
+	}
+	cmd := exec.Command(os.Args[0], "-test.run=InFIPSMode|BytesArrive")
+	cmd.Env = append(os.Environ(), "GODEBUG=fips140=only")
+	out, err := cmd.CombinedOutput()
+	require.NoError(t, err, string(out))
 }
 
 // The values are from appendix A of RFC 7253.

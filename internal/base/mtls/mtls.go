@@ -38,8 +38,8 @@ func Config(cert tls.Certificate) *tls.Config {
 		MinVersion:   tls.VersionTLS13,
 		Certificates: []tls.Certificate{cert},
 		ClientAuth:   tls.RequireAnyClientCert,
-		// The default hybrid exchange costs the leader more for each of thousands of agents.
-		CurvePreferences:       []tls.CurveID{tls.X25519},
+		// The default hybrid exchange costs the leader more for each of thousands of agents. FIPS 140 mode drops X25519.
+		CurvePreferences:       []tls.CurveID{tls.X25519, tls.CurveP256},
 		SessionTicketsDisabled: true,
 		InsecureSkipVerify:     true, // VerifyConnection replaces the check of chain and name.
 		VerifyConnection: func(state tls.ConnectionState) error {
