@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"os/signal"
 	"strings"
@@ -20,13 +21,16 @@ import (
 // intervalFlag is a duration, or auto for 0.
 type intervalFlag time.Duration
 
-func (f *intervalFlag) Type() string   { return "duration" }
+func (f *intervalFlag) Type() string   { return "interval" }
 func (f *intervalFlag) String() string { return time.Duration(*f).String() }
 
 func (f *intervalFlag) Set(text string) error {
-	text = strings.ToLower(strings.TrimSpace(text))
-	d, err := time.ParseDuration(text)
-	if text != "auto" && (err != nil || d < time.Millisecond) {
+	d, err := units.ParseDuration(text)
+	switch {
+	case strings.EqualFold(strings.TrimSpace(text), "auto"):
+	case err != nil:
+		return fmt.Errorf("%w; or give auto", err)
+	case d < time.Millisecond:
 		return errors.New("give a time such as 5m or 30s, or auto")
 	}
 	*f = intervalFlag(d)

@@ -61,7 +61,7 @@ func main() {
 // execute runs the command line. An error from before a command starts is the user's to correct.
 func execute(ctx context.Context) error {
 	group()
-	walk(root, config.Decimal)
+	walk(root, config.AsTyped)
 	started := false
 	walk(root, func(cmd *cobra.Command) {
 		if run := cmd.RunE; run != nil {

@@ -17,7 +17,6 @@ import (
 	"halyard.example/kedge/internal/base/spool"
 	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/launch"
-	"halyard.example/kedge/internal/launch/topology"
 	"halyard.example/kedge/internal/ops/console"
 )
 
@@ -128,16 +127,15 @@ func (o *runOptions) run(ctx context.Context, command []string) error {
 }
 
 func (o *runOptions) parse() (err error) {
+	var file []byte
 	if o.hostfile != "" {
-		text, err := os.ReadFile(o.hostfile)
-		if err != nil {
+		if file, err = os.ReadFile(o.hostfile); err != nil {
 			return errcode.New(errcode.Invalid, "--hostfile: %w", err)
 		}
-		o.hosts = topology.Text(text) + "\n" + o.hosts
 	}
-	if o.hosts == "" {
+	if o.hostfile+o.hosts == "" {
 		o.LocalDir = cmp.Or(o.LocalDir, os.Getenv("KEDGE_LOCAL_DIR"))
-	} else if o.Hosts, err = launch.ParseHosts(o.hosts); err != nil {
+	} else if o.Hosts, err = launch.ParseHosts(string(file), o.hosts); err != nil {
 		return err
 	}
 	if o.Shell, err = shellquote.Split(o.shell); err != nil {

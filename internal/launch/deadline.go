@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/units"
 )
 
 // ParseDeadline reads a time from now, such as 11h30m, or a moment in local time
@@ -12,8 +13,9 @@ import (
 func ParseDeadline(text string, now time.Time) (time.Time, error) {
 	text = strings.TrimSpace(text)
 	var at time.Time
-	if d, err := time.ParseDuration(strings.ToLower(strings.ReplaceAll(text, " ", ""))); err == nil {
-		at = now.Add(d)
+	length, err := units.ParseDuration(text)
+	if err == nil {
+		at = now.Add(length)
 	}
 	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05", "2006-01-02T15:04"} {
 		if t, err := time.ParseInLocation(layout, strings.Replace(strings.ToUpper(text), " ", "T", 1), now.Location()); err == nil {
@@ -22,8 +24,7 @@ func ParseDeadline(text string, now time.Time) (time.Time, error) {
 	}
 	switch {
 	case at.IsZero():
-		// 11:30 is refused: Slurm's users mean a length by it, and others a time of day.
-		return at, errcode.New(errcode.Invalid, "the deadline %q is neither a length, such as 11h30m, nor a date and time, such as %s", text, now.Format("2006-01-02T15:04"))
+		return at, errcode.New(errcode.Invalid, "the deadline is neither a date and time, such as %s, nor a length: %w", now.Format("2006-01-02T15:04"), err)
 	case !at.After(now):
 		return at, errcode.New(errcode.Invalid, "the deadline %q has passed", text)
 	}

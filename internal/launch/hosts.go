@@ -17,14 +17,20 @@ var (
 	number = regexp.MustCompile(`^[0-9]+$`)
 )
 
-// ParseHosts reads a list of hosts, or of ranges such as n[01-32]. It ignores
-// comments and numbers of slots, so an MPI host file will do.
-func ParseHosts(text string) ([]string, error) {
+// ParseHosts reads a host file, and then a list. Both hold hosts, or ranges such as n[01-32]. A line of the
+// file has one, since a second could be its rack. Comments and numbers of slots are ignored, so an MPI host file will do.
+func ParseHosts(file, list string) ([]string, error) {
 	var hosts []string
 	seen := map[string]bool{}
-	for line := range strings.Lines(strings.TrimPrefix(text, "\uFEFF")) {
+	list = strings.TrimSpace(list)
+	lines := strings.Split(topology.Text([]byte(file))+"\n"+list, "\n")
+	for i, line := range lines {
 		line, _, _ = strings.Cut(line, "#")
-		names, err := topology.Expand(slots.ReplaceAllString(strings.TrimSpace(line), ""))
+		line = slots.ReplaceAllString(strings.Trim(strings.ReplaceAll(line, `"`, ""), ",; \t"), "")
+		if columns := topology.Fields(line); len(columns) > 1 && (i < len(lines)-1 || strings.Contains(list, "\n")) {
+			return nil, errcode.New(errcode.Invalid, "line %d of the hosts has %q after %q; give one host or range a line, and racks in the agents' --topology file", i+1, columns[1], columns[0])
+		}
+		names, err := topology.Expand(line)
 		if err != nil {
 			return nil, err
 		}

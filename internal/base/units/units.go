@@ -1,4 +1,4 @@
-// Package units reads and prints sizes and rates as people type them. Its types
+// Package units reads and prints sizes, rates and times as people type them. Its types
 // are flag values: pass (*units.Size)(&bytes) to Flags().Var.
 package units
 
@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"unicode"
 
 	"github.com/dustin/go-humanize"
 )
@@ -25,14 +26,14 @@ func ParseSize(text string) (int64, error) {
 	return n, nil
 }
 
-// ParseRate reads a rate such as 400MB/s. The "/s" is optional.
+// ParseRate reads a rate such as 400MB/s. The "/s" is optional, and the unit is not.
 func ParseRate(text string) (int64, error) {
 	size := strings.TrimSuffix(strings.ToLower(strings.TrimSpace(text)), "/s")
 	n, ok := parse(size)
 	// Gb/s means bits to most people, and reading it as bytes would be 8 times too fast.
-	bits := strings.Contains(text, "b/s") && text != strings.ToLower(text)
-	if !ok || bits {
-		return 0, fmt.Errorf("%q is not a rate in bytes: write a size a second, such as 400MB/s", text)
+	bits := strings.Contains(text, "b") && text != strings.ToLower(text)
+	if bare := n != 0 && !strings.ContainsFunc(size, unicode.IsLetter); !ok || bits || bare {
+		return 0, fmt.Errorf("%q is not a rate in bytes: write a number and a unit, such as 400MB/s or 40GB/s", text)
 	}
 	return n, nil
 }

@@ -3,15 +3,16 @@ package retention
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
-	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
-	"unicode"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/units"
 )
 
 // Usage is the help of a flag that takes a Rule.
@@ -22,8 +23,6 @@ const (
 	maxCount = 1000
 	maxTerms = 8
 )
-
-const day = 24 * time.Hour
 
 // Rule keeps the Last checkpoints, and those that any of its Terms keeps.
 type Rule struct {
@@ -53,13 +52,7 @@ func (t Term) String() string {
 	if t.Steps != 0 {
 		return fmt.Sprintf("%dsteps:%d", t.Steps, t.Count)
 	}
-	size, unit := time.Millisecond, "ms"
-	for name, larger := range map[string]time.Duration{"s": time.Second, "m": time.Minute, "h": time.Hour, "d": day} {
-		if larger > size && t.Every%larger == 0 {
-			size, unit = larger, name
-		}
-	}
-	return fmt.Sprintf("%d%s:%d", t.Every/size, unit, t.Count)
+	return fmt.Sprintf("%s:%d", units.FormatDuration(t.Every), t.Count)
 }
 
 func bySpacing(a, b Term) int {
@@ -96,7 +89,7 @@ func Parse(text string) (Rule, error) {
 	}
 	var rule Rule
 	for _, part := range parts {
-		one, err := parsePart(strings.ToLower(strings.TrimSpace(part)))
+		one, err := parsePart(part)
 		if err != nil {
 			return Rule{}, errcode.New(errcode.Invalid, "%q %v; a rule looks like 2,6h:4,1d:7,1000steps:5", part, err)
 		}
@@ -129,33 +122,19 @@ func parsePart(part string) (Rule, error) {
 	} else if !spaced {
 		return Rule{Last: count}, nil
 	}
-	term, ok := parseSpacing(strings.Join(strings.Fields(spacing), ""))
-	if !ok {
-		return Rule{}, fmt.Errorf("needs a spacing of 1ms or more in s, m, h, d or w, or a whole number of steps")
+	term := Term{Count: count}
+	if steps := stepsText.FindStringSubmatch(spacing); steps != nil {
+		term.Steps, _ = strconv.ParseInt(steps[1], 10, 64)
+	} else if term.Every, err = units.ParseDuration(spacing); err != nil {
+		return Rule{}, fmt.Errorf("has no clear spacing: %w", err)
 	}
-	term.Count = count
+	if term.Every = term.Every.Round(time.Millisecond); term.Every == 0 && term.Steps == 0 {
+		return Rule{}, errors.New("needs a spacing of 1ms or more, or of 1 step or more")
+	}
 	return Rule{Terms: []Term{term}}, nil
 }
 
-func parseSpacing(text string) (t Term, ok bool) {
-	number := strings.TrimRightFunc(text, unicode.IsLetter)
-	var err error
-	switch unit := text[len(number):]; unit {
-	case "step", "steps":
-		t.Steps, err = strconv.ParseInt(number, 10, 64)
-		return t, err == nil && t.Steps > 0
-	case "d", "w":
-		hours := map[string]time.Duration{"d": 24, "w": 7 * 24}[unit]
-		if t.Every, err = time.ParseDuration(number + "h"); t.Every <= 0 || t.Every > math.MaxInt64/hours || strings.ContainsFunc(number, unicode.IsLetter) {
-			return t, false
-		}
-		t.Every *= hours
-	default:
-		t.Every, err = time.ParseDuration(text)
-	}
-	t.Every = t.Every.Round(time.Millisecond)
-	return t, err == nil && t.Every > 0
-}
+var stepsText = regexp.MustCompile(`(?i)^\s*(\d+)\s*steps?\s*$`)
 
 // Set implements pflag.Value.
 func (r *Rule) Set(text string) error {

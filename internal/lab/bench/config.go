@@ -122,7 +122,7 @@ func run(ctx context.Context, name string, cfg Config, shape func(*local.Config)
 	}
 	return b.report, local.InTempDir(ctx, cfg.Dir, func(dir string) (err error) {
 		b.setup = local.Config{Dir: dir, Binary: cfg.Binary, Nodes: cfg.Nodes + cfg.holders, Racks: cfg.Racks, Diskless: cfg.Diskless,
-			Memory: fmt.Sprint(cfg.Memory), StoreRate: fmt.Sprint(cfg.StoreRate), AgentArgs: cfg.AgentArgs, Attached: true, Customize: pin}
+			Memory: fmt.Sprint(cfg.Memory), StoreRate: fmt.Sprint(cfg.StoreRate, "B/s"), AgentArgs: cfg.AgentArgs, Attached: true, Customize: pin}
 		if shape != nil {
 			shape(&b.setup)
 		}

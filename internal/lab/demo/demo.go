@@ -104,7 +104,7 @@ func (d *demo) startCluster(ctx context.Context) (err error) {
 		return err
 	}
 	rate := int64(float64(stored) / (ocean.DrainIntervals * d.Interval.Seconds()))
-	d.setup.StoreRate = fmt.Sprint(rate)
+	d.setup.StoreRate = fmt.Sprint(rate, "B/s")
 	if d.cluster, err = local.Up(ctx, d.setup); err != nil {
 		return err
 	}

@@ -16,7 +16,7 @@ const maxHosts = 1 << 20
 // Expand returns the names in a Slurm host list such as "n[001-032,40],gpu[1-2]a".
 func Expand(list string) ([]string, error) {
 	var hosts []string
-	for _, pattern := range field.FindAllString(list, -1) {
+	for _, pattern := range Fields(list) {
 		names, err := expandPattern(pattern, maxHosts-len(hosts))
 		if err != nil {
 			return nil, errcode.New(errcode.Invalid, "host list %q: %w; write names and ranges as in n[001-032,40],login1", pattern, err)
@@ -25,6 +25,9 @@ func Expand(list string) ([]string, error) {
 	}
 	return hosts, nil
 }
+
+// Fields splits a host list into its names and ranges.
+func Fields(list string) []string { return field.FindAllString(list, -1) }
 
 // field matches up to a comma, semicolon or space that is outside brackets.
 var field = regexp.MustCompile(`(?:\[[^\]]*\]|[^,;\s\pZ])+`)

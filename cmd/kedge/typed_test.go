@@ -13,11 +13,11 @@ import (
 )
 
 func TestEveryNumberIsDecimal(t *testing.T) {
-	walk(root, config.Decimal)
+	walk(root, config.AsTyped)
 	numbers := 0
 	walk(root, func(cmd *cobra.Command) {
 		cmd.LocalFlags().VisitAll(func(flag *pflag.Flag) {
-			if !regexp.MustCompile(`int|float|count`).MatchString(flag.Value.Type()) {
+			if !regexp.MustCompile(`int\d*(Slice)?$|float|count`).MatchString(flag.Value.Type()) {
 				return
 			}
 			numbers++
@@ -31,4 +31,23 @@ func TestEveryNumberIsDecimal(t *testing.T) {
 		})
 	})
 	require.Greater(t, numbers, 50)
+}
+
+func TestEveryTimeTakesDays(t *testing.T) {
+	walk(root, config.AsTyped)
+	times := 0
+	walk(root, func(cmd *cobra.Command) {
+		cmd.LocalFlags().VisitAll(func(flag *pflag.Flag) {
+			if kind := flag.Value.Type(); kind != "duration" && kind != "interval" {
+				return
+			}
+			times++
+			name, before := cmd.CommandPath()+" --"+flag.Name, flag.Value.String()
+			require.ErrorContains(t, flag.Value.Set("1M"), "months", name)
+			require.NoError(t, flag.Value.Set("2-00:00:00"), name)
+			require.Equal(t, "48h0m0s", flag.Value.String(), name)
+			require.NoError(t, flag.Value.Set(before), name)
+		})
+	})
+	require.Greater(t, times, 20)
 }
