@@ -145,15 +145,17 @@ func (c Catalog) firsts(term retention.Term, among, counts func(*pb.Checkpoint) 
 	}
 	periods, left := 0, 0
 	for _, k := range slices.Backward(all) {
+		// The oldest period may have an earlier one that does not count yet, as between its manifest and its log entry.
+		if periods == term.Count && (k.PassedOver || !samePeriod(counted, k)) {
+			continue
+		}
 		if k.PassedOver {
 			if left++; left > term.Count {
 				continue
 			}
 		}
 		if ids = append(ids, k.Record.Id); counts(k) {
-			if periods++; periods == term.Count {
-				break
-			}
+			periods, counted = periods+1, k
 		}
 	}
 	return ids

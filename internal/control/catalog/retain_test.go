@@ -227,3 +227,21 @@ func TestARollbackDeletesNothingUntilTheJobHasGoneOn(t *testing.T) {
 	hours(2)
 	require.Equal(t, []int64{4, 5, 6}, j.steps((*pb.Checkpoint).GetSaved))
 }
+
+func TestAPeriodsFirstStaysBetweenItsManifestAndItsLogEntry(t *testing.T) {
+	j := newJob(retention.Stored("1,10steps:2"))
+	for _, steps := range []int64{10, 3, 7, 1} {
+		j.save(steps, time.Minute)
+	}
+	for _, k := range j.Checkpoints[1:] {
+		j.log(&pb.Entry{Op: &pb.Entry_Manifest{Manifest: k.Record.Id}})
+	}
+	first := j.Checkpoints[0].Record.Id
+	j.Apply(&pb.Entry{Op: &pb.Entry_Manifest{Manifest: first}})
+	require.Empty(t, j.Retained(j.limits, notLost).Collect)
+	j.log()
+	away := func(k *pb.Checkpoint) bool { return k.Record.Id != first }
+	require.Empty(t, j.Retained(j.limits, away).Collect, "nor while it is out of reach")
+	j.collect()
+	require.Equal(t, []int64{10, 20, 21}, j.steps(alive))
+}
