@@ -79,13 +79,13 @@ type call struct {
 	seq uint64
 }
 
-// dispensable returns the checkpoints that the store has, or has a newer one in place of.
+// dispensable returns the checkpoints that the store has. What retention has released is dropped by then.
 func (c *Coordinator) dispensable() map[call]bool {
 	found := map[call]bool{}
 	for _, k := range c.cat.Checkpoints {
-		id, of := k.Record.Id, call{k.Record.RunId, k.Record.Seq}
+		of := call{k.Record.RunId, k.Record.Seq}
 		soFar, seen := found[of]
-		found[of] = (soFar || !seen) && (k.Durable && !k.Lost || !k.Durable && !c.cat.Pinned(id) && id < c.newestDurable())
+		found[of] = (soFar || !seen) && k.Durable && !k.Lost
 	}
 	maps.DeleteFunc(found, func(_ call, dispensable bool) bool { return !dispensable })
 	return found

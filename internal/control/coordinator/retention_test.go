@@ -168,3 +168,18 @@ func TestNodesThatAreAheadOfAStoreFromABackupDropNothing(t *testing.T) {
 	s.claim("second", "a", "b")
 	require.Greater(t, s.c.cat.Epoch(), catalog.EpochOf(ahead))
 }
+
+func TestOnlyCopiesOfWhatIsDurableAreDispensable(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	run := s.launch("run1")
+	s.storeDown = true
+	s.capture(run)()
+	s.capture(run)()
+	s.storeDown = false
+	s.lead(s.c.cat)
+	s.finishTasks(drained)
+	s.finishTasks(drained)
+	require.Equal(t, "saved", s.c.list()[0].State)
+	require.Equal(t, []uint64{run.Attempts[1].Bundle.Id}, s.c.nodes["a"].sent.Orders.Dispensable)
+}

@@ -11,9 +11,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// dispensableName lists the bundles of a home that no restore needs, as its leader last said.
+// dispensableName lists the bundles of a home that are durable, as its leader last said.
+// The list of release 0.2.0 had another name, and is not believed: it also named checkpoints that were only saved.
 // A store that cannot be found proves nothing: it may be unmounted, or have been moved.
-const dispensableName = "dispensable"
+const dispensableName = "durable"
 
 // space is what a Disk knows of its file system.
 type space struct {
