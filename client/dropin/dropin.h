@@ -18,7 +18,7 @@ extern struct dropin {
   MPI_Comm comm;  /* the library's own, or MPI_COMM_NULL for a lone process */
   int rank;
   int64_t found_id; /* of the first checkpoint that a probe found, or 0 */
-  bool restored;    /* since the run began or went back; the library then judges whether it continues that work */
+  bool continues;   /* it has restored or saved since the run began or went back, so the library judges its versions */
 } dropin;
 
 /* Both print a line and return false: the first on this rank, the second on rank 0 only. */

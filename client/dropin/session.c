@@ -81,7 +81,7 @@ bool dropin_reopen(void) {
   MPI_Comm_size(dropin.comm, &options.size);
   kedge_close(dropin.kedge);
   latest = NONE_TAKEN;
-  dropin.restored = false;
+  dropin.continues = false;
   return dropin_everywhere(dropin_ok(kedge_open(&dropin.kedge, &options)));
 }
 
@@ -117,7 +117,7 @@ int dropin_probe(kedge_info_t *info) {
 
 int dropin_restore(void) {
   int code = kedge_restore(dropin.kedge, NULL);
-  dropin.restored |= dropin_ok(code);
+  dropin.continues |= dropin_ok(code);
   return code;
 }
 
@@ -141,6 +141,7 @@ bool dropin_wait(int level) {
   if (latest == NOT_SAVED) return false;
   bool ok = dropin_ok(kedge_wait(dropin.kedge, level, level == KEDGE_SAVED ? SAVE_TIMEOUT_S : -1, NULL));
   latest = ok ? SAVED : NOT_SAVED;
+  dropin.continues |= ok;
   return ok;
 }
 
@@ -155,7 +156,7 @@ bool dropin_checkpoint(const char *label, int64_t step, enum capture capture, bo
   bool behind = !dropin_wait(KEDGE_SAVED);
   /* If the agent does not answer this, the checkpoint fails as well, and says why. */
   if (dropin.rank == 0) kedge_label(dropin.kedge, label);
-  unsigned flags = KEDGE_REQUIRED | (capture == BY_MODE ? 0 : KEDGE_DEFERRED) | (dropin.restored ? KEDGE_REPLACE : 0);
+  unsigned flags = KEDGE_REQUIRED | (capture == BY_MODE ? 0 : KEDGE_DEFERRED) | (dropin.continues ? KEDGE_REPLACE : 0);
   int code = kedge_checkpoint(dropin.kedge, step, flags);
   if (code == KEDGE_OK && capture == COPY_NOW) code = kedge_before_write(dropin.kedge, NULL);
   latest = code == KEDGE_OK ? PENDING : NOT_SAVED;

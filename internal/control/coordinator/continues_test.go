@@ -81,6 +81,16 @@ func TestOnlyARunThatContinuesTheSavedWorkMayPushItOut(t *testing.T) {
 	}
 }
 
+func TestNoSaveOfARunMayGoBackInSteps(t *testing.T) {
+	s, run, saved := relaunched(t)
+	s.answerRound(run, &pb.RoundReport{Restored: 1})
+	require.NotZero(t, s.call(run, 90, 0).Id)
+	require.NotZero(t, s.call(run, 100, 0).Id)
+	require.Contains(t, s.call(run, 95, 0).Skip.GetDetail(), "gone back from step 100 to step 95")
+	require.Zero(t, s.call(run, 95, saved-1).Id)
+	require.NotZero(t, s.call(run, 95, saved).Id, "the word was given before the run saved")
+}
+
 func TestEveryRankMustAllowAReplacement(t *testing.T) {
 	s := newStory(t)
 	s.claim("first", "a", "b")
