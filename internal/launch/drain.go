@@ -63,8 +63,8 @@ func (r *runner) drain(ctx context.Context, clean bool) (*pb.CheckpointInfo, err
 
 // watchDrain reports progress until ctx ends or the drain stalls.
 func (r *runner) watchDrain(ctx context.Context) error {
-	var done int64
-	moved, reported := time.Now(), time.Now()
+	var headway headway
+	began, reported := time.Now(), time.Now()
 	for {
 		select {
 		case <-ctx.Done():
@@ -77,11 +77,7 @@ func (r *runner) watchDrain(ctx context.Context) error {
 		status, err := r.status(ctx)
 		r.site.agents.revive(status, time.Now())
 		d := status.GetDrain()
-		// A clean reads the store back.
-		if now := d.GetBytesDone() + status.GetVerifyBytesDone(); now > 0 && now != done {
-			done, moved = now, time.Now()
-		}
-		if time.Since(moved) > r.NodeWait {
+		if headway.update(time.Now(), status); headway.still(time.Now(), began) > r.NodeWait {
 			if problem := status.GetStoreError() + status.GetWaiting(); problem != "" {
 				err = errors.New(problem)
 			}

@@ -27,8 +27,7 @@ func (s *supervisor) blame() {
 		s.fail(s.failed.failure+", and the cluster does not answer", false)
 	case s.rival(s.status.Run):
 		s.say("failure", "%s", s.failed.failure)
-		s.out.result = &Result{Outcome: GaveUp, Launches: s.launches, ousted: true,
-			Reason: fmt.Sprintf("another `kedge run` has taken over this store as %s; give each job a store of its own", s.status.Run.Id)}
+		s.replaced()
 	case s.now.Sub(s.since) < blameWait || len(s.layout.down(s.status)) > 0:
 	case s.failed.final:
 		s.end(Result{Outcome: GaveUp, Reason: s.failed.failure})
@@ -41,6 +40,22 @@ func (s *supervisor) blame() {
 	default:
 		s.fail(s.failed.failure, true)
 	}
+}
+
+// fenced reports whether the job goes on with a run that has ended. If a command ended it, that may
+// have been the program's own rollback, after which it opens a new run before its next checkpoint.
+func (s *supervisor) fenced() bool {
+	return slices.Contains(s.status.FencedRuns, s.ownRun) && (s.status.Run.GetId() != s.ownRun || s.lastCall().GetOutcome().GetSkip().GetCause() == "replaced")
+}
+
+// replaced acts on a run that can save nothing more. Its program need not have noticed.
+func (s *supervisor) replaced() {
+	if !s.rival(s.status.Run) {
+		s.fail("its run was ended by a command, another run or a restart of the cluster, and could save nothing more", false)
+		return
+	}
+	s.out.result = &Result{Outcome: GaveUp, Launches: s.launches, ousted: true,
+		Reason: fmt.Sprintf("another `kedge run` has taken over this store as %s; give each job a store of its own", s.status.Run.Id)}
 }
 
 // misfit returns why a node has turned the last launch away, if one has and no run began.
@@ -127,6 +142,8 @@ func (s *supervisor) awaitRollback() {
 		s.end(Result{Outcome: GaveUp, Reason: "the job keeps failing, and so did the rollback: " + s.rolledBack.failure})
 	case s.rolledBack != nil || s.stop.reason != "":
 		s.enter(placing)
+	case s.headway.still(s.now, s.since) > s.NodeWait:
+		s.end(Result{Outcome: GaveUp, Reason: fmt.Sprintf("the job keeps failing, and the rollback made no progress for %v", s.NodeWait)})
 	}
 }
 

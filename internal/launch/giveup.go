@@ -34,7 +34,7 @@ func (r *runner) giveUp(ctx context.Context, statuses <-chan *pb.Status) {
 			}
 		}
 		if len(gone) > 0 && (told.leader != status.Leader || told.epoch != status.Epoch || told.nodes != len(gone)) &&
-			r.carryOut(ctx, &pb.Command{Verb: pb.Command_GIVE_UP, AssumeDead: gone}).failure == "" {
+			r.tell(ctx, gone) {
 			told.leader, told.epoch, told.nodes = status.Leader, status.Epoch, len(gone)
 		}
 		if asking {
@@ -44,4 +44,11 @@ func (r *runner) giveUp(ctx context.Context, statuses <-chan *pb.Status) {
 			}
 		}
 	}
+}
+
+// tell reports whether the leader has heard that some nodes are gone.
+func (r *runner) tell(ctx context.Context, gone []string) bool {
+	ctx, cancel := context.WithTimeout(ctx, r.NodeWait)
+	defer cancel()
+	return r.carryOut(ctx, &pb.Command{Verb: pb.Command_GIVE_UP, AssumeDead: gone}).failure == ""
 }

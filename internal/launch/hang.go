@@ -31,8 +31,7 @@ type pulse struct {
 	seen    bool      // the leader has shown a run of this launch
 	heard   time.Time // the last sign of life
 	died    time.Time // when a dead rank was first seen
-	fetched int64
-	excused time.Time // the last time that the store was in use
+	excused time.Time // the last time that the ranks waited for Kedge
 }
 
 func (p *pulse) start(now time.Time) { p.seen, p.heard, p.died = false, now, time.Time{} }
@@ -46,17 +45,15 @@ func (p *pulse) update(o observation, run *pb.RunStatus) {
 		p.heard = now // ranks may be waiting for the cluster
 		return
 	}
-	idleMs, fetched, died := int64(math.MaxInt64), int64(0), false
+	idleMs, died := int64(math.MaxInt64), false
 	for _, n := range status.Nodes {
-		fetched += n.Usage.GetStoreRead()
 		died = died || n.Died > 0
 		if n.Up && n.Connected > 0 {
 			idleMs = min(idleMs, n.IdleMs)
 		}
 	}
-	// Ranks may be inside a call, waiting for the store.
-	if fetched != p.fetched || status.Drain.GetId() != 0 {
-		p.fetched, p.excused = fetched, now
+	if run.GetWaiting() {
+		p.excused = now
 	}
 	if run == nil {
 		return

@@ -89,6 +89,8 @@ type Result struct {
 	requeue  bool               // another allocation would help, and nobody asked for a stop
 	starved  bool               // it ran out of nodes
 	ousted   bool               // another supervisor has the job now
+	last     *pb.Outcome        // of the job's last checkpoint call, if that was saved
+	missed   []int64            // the steps of pins that were skipped
 }
 
 // String is a line for the job's log.

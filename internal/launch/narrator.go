@@ -12,12 +12,10 @@ import (
 
 // narrator finds what the job's log must say of its checkpoints.
 type narrator struct {
-	blowUp   uint64                  // the last that was reported
-	resumed  uint64                  // the checkpoint last reported as restored
-	refusal  string                  // as last reported
-	missed   map[[2]uint64]*pb.Event // pins, by their events' epoch and serial
-	skips    uint64                  // in all, when the events were last read
-	read     time.Time               // and that time
+	blowUp   uint64          // the last that was reported
+	resumed  uint64          // the checkpoint last reported as restored
+	refusal  string          // as last reported
+	missed   map[string]bool // the pins that were reported, by run and call
 	saving   trouble
 	draining trouble
 }
@@ -59,39 +57,13 @@ func (s *supervisor) narrate() {
 	}
 }
 
-// needsEvents reports whether a pin may have been missed. Events make a status much longer.
-func (s *supervisor) needsEvents() bool {
-	return s.phase == settling || countSkips(s.last) != s.narrator.skips && s.now.Sub(s.narrator.read) >= lookEvery
-}
-
-func countSkips(status *pb.Status) (sum uint64) {
-	for _, n := range status.GetTotals().GetSkips() {
-		sum += n
-	}
-	return sum
-}
-
 func (s *supervisor) narratePins() {
-	if len(s.status.Events) > 0 {
-		s.narrator.skips, s.narrator.read = countSkips(s.status), s.now
-	}
-	for _, e := range s.status.Events {
-		if key := [2]uint64{s.status.Epoch, e.Serial}; e.Kind == "pin-missed" && s.first != nil && e.UnixMs >= s.first.NowUnixMs && s.narrator.missed[key] == nil {
-			s.narrator.missed[key] = e
-			s.say("saving", "step %d: %s", e.Step, e.Detail)
+	for _, m := range s.status.MissedPins {
+		if key := fmt.Sprint(m.RunId, " ", m.Seq); !s.narrator.missed[key] {
+			s.narrator.missed[key] = true
+			s.say("saving", "step %d: %s", m.Step, m.Detail)
 		}
 	}
-}
-
-// missedPins returns the steps whose pins were skipped, and not taken again after a relaunch.
-func (s *supervisor) missedPins() (steps []int64) {
-	for _, e := range s.narrator.missed {
-		if health.Missed(e, s.last.GetCheckpoints()) {
-			steps = append(steps, e.Step)
-		}
-	}
-	slices.Sort(steps)
-	return slices.Compact(steps)
 }
 
 func (s *supervisor) narrateBlowUps() {

@@ -2,7 +2,10 @@ package launch
 
 import (
 	"cmp"
+	"slices"
+	"strings"
 
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/health"
 )
@@ -15,11 +18,8 @@ func (s *supervisor) end(r Result) {
 // settle lets a checkpoint that the job took as it left be saved, so that the
 // drain takes that one.
 func (s *supervisor) settle() {
-	run, waited := s.run(), s.now.Sub(s.since)
-	unsure := s.launches > 0 && (s.status == nil || run.GetConnected() > 0)
-	// An attempt that a rank left before its call stays open for a long time.
-	saving := run.GetOpenAttempts() > 0 && s.clean && !s.stop.late(s.observation)
-	if len(s.layout.lost(s.status)) == 0 && (saving && waited < s.NodeWait || unsure && waited < settleWait) {
+	run := s.run()
+	if s.unsettled(run) {
 		return
 	}
 	if s.result.Outcome == Finished {
@@ -30,26 +30,100 @@ func (s *supervisor) settle() {
 		s.result.requeue = false
 		s.result.Reason += "; it saved no checkpoint" + cmp.Or(skips(run), ", so it needs a longer allocation")
 	}
-	if missed := len(s.missedPins()); missed > 0 {
+	for _, m := range s.last.GetMissedPins() {
+		s.result.missed = append(s.result.missed, m.Step)
+	}
+	if missed := len(s.result.missed); missed > 0 {
 		s.result.Reason += "; it missed " + health.Count(missed, "pin")
 	}
 	s.out.result = &s.result
 }
 
-// doubtFinish looks for signs that an exit status of 0 was no success. The job is
-// not relaunched: if it did finish, that would write its last output twice.
-func (s *supervisor) doubtFinish() {
-	run := s.run()
+// unsettled reports whether there is more to hear of the job's end.
+func (s *supervisor) unsettled(run *pb.RunStatus) bool {
+	call, lost := s.lastCall(), len(s.layout.lost(s.status))
+	open := run.GetOpenAttempts() > 0 || call != nil && call.Outcome == nil
+	unheard := lost < len(s.layout.slots) && !s.witnessed()
+	brief := s.now.Sub(s.since) < settleWait
 	switch {
+	case s.launches == 0:
+		return false
+	case !s.clean: // an attempt that a rank left before its call stays open for a long time
+		return lost == 0 && brief && (s.status == nil || run.GetConnected() > 0)
+	case (unheard || open && lost == 0) && !s.stop.late(s.observation) && s.headway.still(s.now, s.since) < s.NodeWait:
+		return true
+	}
+	return brief && (unheard || open && lost > 0 || run.GetConnected() > 0)
+}
+
+// witnessed reports whether some agent has seen the whole of the last launch, and is heard now.
+func (s *supervisor) witnessed() bool {
+	nodes := byName(s.status)
+	return slices.ContainsFunc(s.layout.slots, func(name string) bool {
+		return nodes[name].GetUp() && nodes[name].Hello.Incarnation == s.layout.incarnations[name]
+	})
+}
+
+// lastCall returns the last launch's last checkpoint call, or nil if it made none. It goes by
+// the nodes, since a new cluster knows nothing of a run that it did not take over.
+func (s *supervisor) lastCall() (last *pb.LastCall) {
+	before := byName(s.before)
+	rank := func(c *pb.LastCall) []uint64 {
+		return []uint64{count(c.Run == s.ownRun), c.Seq, c.Outcome.GetId(), count(c.Outcome != nil)}
+	}
+	for _, n := range s.status.GetNodes() {
+		switch c := n.LastCall; {
+		case c == nil || !n.Up:
+		case c.Run == s.before.GetRun().GetId() || c.Run == before[n.Hello.Name].GetLastCall().GetRun():
+		case strings.HasPrefix(c.Run, runPrefix) && !strings.HasPrefix(c.Run+"+", s.runID()+"+"):
+		case last == nil || slices.Compare(rank(c), rank(last)) > 0:
+			last = c
+		}
+	}
+	return last
+}
+
+func count(it bool) uint64 {
+	if it {
+		return 1
+	}
+	return 0
+}
+
+// doubtFinish takes an exit status of 0 for a success only if the last checkpoint is known to be saved. The job
+// is not relaunched: if it did finish, that would write its last output twice.
+func (s *supervisor) doubtFinish() {
+	giveUp := func(why string) {
+		s.result = Result{Outcome: GaveUp, Reason: "the job exited with status 0, but " + why}
+	}
+	switch run, call := s.run(), s.lastCall(); {
 	case s.refused():
 		s.result = refusal(run)
 	case run.GetFailed() && len(s.layout.lost(s.status)) == 0:
-		s.result = Result{Outcome: GaveUp, Reason: "the job exited with status 0, but ranks left without kedge_close, as after an error. " +
-			"Look at its output; if it did finish, have every rank call kedge_close"}
-	case run.GetLastId() == 0 && run.GetSkipped() > 0:
-		s.result = Result{Outcome: GaveUp, Reason: "the job exited with status 0, but saved no checkpoint" + skips(run)}
+		giveUp("ranks left without kedge_close, as after an error. Look at its output; if it did finish, have every rank call kedge_close")
+	case !s.witnessed():
+		giveUp("no agent can say whether its last checkpoint was saved; `kedge list` shows what was")
+	case call == nil:
+	case call.Outcome == nil:
+		giveUp("its last checkpoint is not saved yet; `kedge status` says why")
+	case call.Outcome.Id == 0:
+		giveUp("its last checkpoint was skipped: " + call.Outcome.Skip.GetDetail() + ". With KEDGE_REQUIRED, a call waits for room")
+	default:
+		s.result.last = call.Outcome
 	}
 	s.result.Launches = s.launches
+}
+
+// shortfall returns an error if the store lacks something of a job that has finished and was drained.
+func (r Result) shortfall() error {
+	switch {
+	case r.Durable.GetId() < r.last.GetId():
+		return errcode.New(errcode.Lost, "the job finished, but its last checkpoint, %d (step %d), was lost before it reached the store; run again to redo it", r.last.Id, r.last.Step)
+	case len(r.missed) > 0:
+		return errcode.New(errcode.Unsafe, "the job finished, but the pins of steps %v were skipped; the log says why. "+
+			"To get them, roll back and run again, or give them up with `kedge unpin --missed`", r.missed)
+	}
+	return nil
 }
 
 func skips(run *pb.RunStatus) string {

@@ -56,7 +56,6 @@ func TestTheLogSaysWhenSavingAndDrainingStopAndResume(t *testing.T) {
 func TestAnExitOf0IsNotAlwaysAFinish(t *testing.T) {
 	for reason, status := range map[string]*pb.Status{
 		"without kedge_close": {Run: &pb.RunStatus{Failed: true, LastId: 1}},
-		"skipped: no memory":  {Run: &pb.RunStatus{Skipped: 4, SkipDetail: "no memory"}},
 		"refused: restore":    {Run: &pb.RunStatus{Skipped: 1, SkipDetail: "restore first"}, Totals: &pb.Totals{Skips: map[string]uint64{"unrestored": 1}}},
 	} {
 		w := newWorld(t, 2, Config{})
@@ -114,22 +113,77 @@ func TestTheDeadlineLeavesTimeForThePins(t *testing.T) {
 	w.wantSaid(1, "2 pins to drain first")
 }
 
-func TestAMissedPinIsInTheLogAndItsLastLine(t *testing.T) {
+func TestAMissedPinOfAnyAllocationIsInTheLogAndTheExitStatus(t *testing.T) {
 	w := newWorld(t, 2, Config{})
+	w.state.MissedPins = []*pb.MissedPin{{RunId: "earlier", Step: 26, Detail: "a pin was missed"}}
 	w.pass(time.Second)
-	require.False(t, w.needsEvents())
-	w.state.Totals = &pb.Totals{Skips: map[string]uint64{"memory": 1}}
-	w.pass(time.Second)
-	require.True(t, w.needsEvents())
-	w.state.Events = []*pb.Event{{Serial: 1, Kind: "pin-missed", Step: 3, UnixMs: -1}, {Serial: 2, Kind: "pin-missed", Step: 26, Detail: "a pin was missed"}}
-	w.pass(time.Second)
-	require.False(t, w.needsEvents())
 	w.step(&exit{})
 	w.wantSaid(1, "step 26: a pin was missed")
 	w.wantEnd(Finished, "it missed 1 pin")
-	require.Equal(t, []int64{26}, w.missedPins())
-	w.last = &pb.Status{Checkpoints: []*pb.CheckpointInfo{{Step: 26, Pinned: true}}}
-	require.Empty(t, w.missedPins(), "once that step is pinned after all")
+	require.ErrorContains(t, w.outcome.shortfall(), "steps [26]")
+}
+
+func TestAFinishNeedsWordThatTheLastCheckpointWasSaved(t *testing.T) {
+	call := func(w *world, node int, outcome *pb.Outcome) {
+		w.state.Nodes[node].LastCall = &pb.LastCall{Run: w.runID(), Seq: 2, Outcome: outcome}
+	}
+	skip, saved := &pb.Outcome{Skip: &pb.Skip{Detail: "no memory"}}, &pb.Outcome{Id: 2, Step: 20}
+	for reason, then := range map[string]func(*world){
+		"skipped: no memory": func(w *world) { call(w, 0, skip) },
+		"was skipped":        func(w *world) { call(w, 0, skip); w.state.Run, w.state.Epoch = nil, 2 },
+		"is not saved yet":   func(w *world) { call(w, 0, nil); w.down(1) },
+		"no agent can say":   func(w *world) { w.restart(0); w.restart(1) },
+		"whether its last":   func(w *world) { w.silent = true },
+	} {
+		w := newWorld(t, 2, Config{})
+		w.save(10)
+		w.state.Run.OpenAttempts = 1
+		w.step(&exit{})
+		w.state.Run.OpenAttempts = 0
+		then(w)
+		w.pass(2 * DefaultNodeWait)
+		w.wantEnd(GaveUp, reason)
+	}
+
+	// One node's word is enough, however long the save takes.
+	w := newWorld(t, 2, Config{})
+	call(w, 0, nil)
+	call(w, 1, nil)
+	w.step(&exit{})
+	for range 60 {
+		w.state.Run.Progress++
+		w.pass(time.Minute)
+	}
+	call(w, 0, saved)
+	w.down(1)
+	w.pass(time.Minute)
+	w.wantEnd(Finished, "finished")
+	require.ErrorContains(t, w.outcome.shortfall(), "was lost before it reached the store")
+	w.outcome.Durable = &pb.CheckpointInfo{Id: 2}
+	require.NoError(t, w.outcome.shortfall())
+}
+
+func TestTheSkipsOfAnEarlierLaunchAreNotHeldAgainstTheLast(t *testing.T) {
+	w := newWorld(t, 2, Config{})
+	first := w.runID()
+	w.crash()
+	w.state.Nodes[0].LastCall = &pb.LastCall{Run: first, Seq: 1, Outcome: &pb.Outcome{Skip: &pb.Skip{}}}
+	w.step(&exit{})
+	w.wantEnd(Finished, "finished")
+}
+
+func TestAFencedRunIsRelaunchedUnlessARivalHasTheJob(t *testing.T) {
+	w := newWorld(t, 2, Config{})
+	w.state.FencedRuns = []string{w.runID()}
+	w.pass(time.Minute)
+	require.Zero(t, w.kills, "it may be rolling itself back")
+	w.state.Run = &pb.RunStatus{}
+	w.pass(time.Second)
+	require.Equal(t, 2, w.launches)
+	w.state.FencedRuns, w.state.Run = []string{w.runID()}, &pb.RunStatus{Id: runPrefix + "b-1"}
+	w.pass(time.Second)
+	w.wantEnd(GaveUp, "taken over")
+	require.Equal(t, 2, w.kills)
 }
 
 func TestABlowUpIsSaidOnceAndFallenBackPast(t *testing.T) {

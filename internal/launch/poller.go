@@ -17,9 +17,7 @@ type poller struct {
 	last   *pb.Status       // and that answer
 }
 
-func (p *poller) status(ctx context.Context) (*pb.Status, error) { return p.ask(ctx, false) }
-
-func (p *poller) ask(ctx context.Context, events bool) (*pb.Status, error) {
+func (p *poller) status(ctx context.Context) (*pb.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	type reply struct {
@@ -31,7 +29,7 @@ func (p *poller) ask(ctx context.Context, events bool) (*pb.Status, error) {
 	ask := func(client *operator.Client) {
 		open++
 		go func() {
-			answer, err := client.Do(ctx, &pb.Command{Verb: pb.Command_STATUS, Brief: !events})
+			answer, err := client.Do(ctx, &pb.Command{Verb: pb.Command_STATUS, Brief: true})
 			replies <- reply{client, answer, err}
 		}()
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/notice"
 	"halyard.example/kedge/internal/store"
@@ -70,7 +71,7 @@ func (p *poster) close() {
 // lastPost describes the end of a job.
 func lastPost(r Result, err error, last *pb.Status) post {
 	switch {
-	case err != nil:
+	case err != nil && errcode.CodeOf(err) != errcode.Unsafe: // status tells of missed pins for as long as they stand
 		return post{notice.GaveUp, err.Error(), last}
 	case r.starved:
 		return post{notice.OutOfNodes, r.Reason, last}

@@ -57,11 +57,11 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 	if err == nil && (s.launches > 0 || s.status != nil && s.status.Waiting == "") {
 		result.Durable, err = r.drain(ctx, r.Clean && result.Outcome == Finished)
 	}
+	if err == nil && result.Outcome == Finished {
+		err = result.shortfall()
+	}
 	if !result.ousted && (s.launches > 0 || r.waited) {
 		r.poster.post(lastPost(result, err, r.last))
-	}
-	if missed := s.missedPins(); err == nil && result.Outcome == Finished && len(missed) > 0 {
-		err = errcode.New(errcode.Unsafe, "the job finished, but the pins of steps %v were skipped; the log says why. To get them, roll back and run again", missed)
 	}
 	return result, err
 }
@@ -91,7 +91,7 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 		default:
 		}
 		var err error
-		if o.status, err = r.ask(ctx, o.exit != nil || s.needsEvents()); err != nil && !answered && !r.site.agents.starting() {
+		if o.status, err = r.status(ctx); err != nil && !answered && !r.site.agents.starting() {
 			return Result{}, r.site.agents.explain(err)
 		}
 		answered, o.silence = answered || err == nil, err
@@ -172,8 +172,6 @@ func (r *runner) carryOut(ctx context.Context, command *pb.Command) *exit {
 		return &exit{failure: err.Error()}
 	}
 	defer leader.Close()
-	ctx, cancel := context.WithTimeout(ctx, r.NodeWait)
-	defer cancel()
 	if _, err := leader.Do(ctx, command); err != nil {
 		return &exit{failure: err.Error()}
 	}

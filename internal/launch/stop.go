@@ -111,7 +111,7 @@ func (s *stopper) late(o observation) bool {
 }
 
 // overdue says why a job that was advised to stop cannot be waited for, if so.
-func (s *stopper) overdue(o observation) string {
+func (s *stopper) overdue(o observation, run *pb.RunStatus) string {
 	switch waited := o.now.Sub(s.since); {
 	case len(o.signals) > 1:
 		return "got a second signal"
@@ -121,6 +121,7 @@ func (s *stopper) overdue(o observation) string {
 		return "it has saved its last checkpoint"
 	case s.saves >= ignoredSaves && waited >= ignoredFor:
 		return "it goes on saving checkpoints; to stop cleanly, have it call kedge_advise"
+	case run.GetWaiting() && (run.LastId > 0 || run.OpenAttempts > 0): // as for its last checkpoint to be durable
 	case waited >= s.wait:
 		return fmt.Sprintf("it is still running %v after the advice to stop (--stop-wait)", s.wait)
 	}

@@ -97,6 +97,8 @@ type supervisor struct {
 	clean             bool       // the job exited by itself, with success
 	forgone           forgone
 	waitingFor        string // as last reported
+	ownRun            string // the last of this launch that the leader has shown
+	headway           headway
 
 	observation
 	out decision
@@ -107,7 +109,7 @@ func newSupervisor(c Config, shape shape, name string, now time.Time) *superviso
 	return &supervisor{
 		Config: c, name: name, since: now,
 		layout:   layout{shape: shape, spares: c.Spares, joined: now, shunned: map[string]bool{}},
-		narrator: narrator{missed: map[[2]uint64]*pb.Event{}},
+		narrator: narrator{missed: map[string]bool{}},
 		pulse:    pulse{hangAfter: c.HangAfter},
 		stop:     stopper{started: now, given: c.Deadline, wait: c.StopWait, watched: c.watching()},
 	}
@@ -117,6 +119,8 @@ func (s *supervisor) decide(o observation) decision {
 	s.observation, s.out = o, decision{}
 	s.last = cmp.Or(o.status, s.last)
 	s.layout.observe(o.now, o.status)
+	s.headway.update(o.now, o.status)
+	s.ownRun = cmp.Or(s.run().GetId(), s.ownRun)
 	s.narrate()
 	s.forgo()
 	if reason := s.stop.update(o, s.run(), s.pulse.longest); reason != "" {
@@ -185,7 +189,7 @@ func (s *supervisor) supervise() {
 
 // halt advises the job to stop, and ends it if it cannot or will not.
 func (s *supervisor) halt(run *pb.RunStatus) {
-	why := s.stop.overdue(s.observation)
+	why := s.stop.overdue(s.observation, run)
 	if !s.pulse.seen && s.status != nil {
 		why = "it has not called Kedge yet"
 	}
@@ -210,6 +214,9 @@ func (s *supervisor) check(run *pb.RunStatus) {
 	} else if s.refused() {
 		s.out.kill = true
 		s.end(refusal(run))
+	} else if s.fenced() {
+		s.out.kill = true
+		s.replaced()
 	} else if hang := s.pulse.hang(s.now, run); hang != "" {
 		s.out.kill = true
 		s.fail(hang, true)
@@ -283,7 +290,7 @@ func (s *supervisor) launch() {
 		s.first = s.status
 	}
 	p := &plan{run: s.runID(), number: s.launches, counts: s.layout.counts, nodes: s.layout.occupy(s.status)}
-	s.out.launch, s.before, s.waitingFor = p, s.status, ""
+	s.out.launch, s.before, s.waitingFor, s.ownRun = p, s.status, "", p.run
 	s.narrator.resumed = 0
 	s.pulse.start(s.now)
 	s.enter(running)

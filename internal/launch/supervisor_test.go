@@ -317,15 +317,11 @@ func TestSilence(t *testing.T) {
 		w.pass(3 * minSilence)
 		require.Equal(t, 1, w.kills)
 	})
-	t.Run("a given limit holds, but not in a drain or a cold restore", func(t *testing.T) {
+	t.Run("a given limit holds in a drain, but not while ranks wait for Kedge", func(t *testing.T) {
 		w := rhythm(Config{HangAfter: 3 * time.Second}, 2*time.Second)
-		for i := range int64(10) {
-			w.state.Nodes[0].Usage = &pb.Usage{StoreRead: i + 1}
-			w.pass(time.Second)
-		}
-		w.state.Drain = &pb.DrainStatus{Id: 3}
-		w.pass(time.Minute)
-		w.state.Drain = nil
+		w.state.Drain, w.state.Run.Waiting = &pb.DrainStatus{Id: 3}, true
+		w.pass(time.Hour)
+		w.state.Run.Waiting = false
 		w.pass(time.Second)
 		require.Zero(t, w.kills)
 		w.pass(3 * time.Second)
@@ -392,6 +388,12 @@ func TestStops(t *testing.T) {
 			require.Equal(t, 1, w.launches)
 		})
 	}
+	t.Run("a wait for the last drain outlasts --stop-wait", func(t *testing.T) {
+		w := signalled(syscall.SIGTERM)
+		w.state.Run.Waiting = true
+		w.pass(2000 * time.Second)
+		require.Zero(t, w.kills)
+	})
 	t.Run("kedge halt, first seen after the exit", func(t *testing.T) {
 		w := newWorld(t, 2, Config{})
 		w.state.Run.Stop = true

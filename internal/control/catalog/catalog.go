@@ -197,7 +197,7 @@ func (c Catalog) reset() {
 	next := c.Next
 	c.LastId++ // so that every reset has a mark of its own
 	next.Job, next.Size, next.Floor, next.ResetAt = "", 0, 0, c.LastId
-	next.Pins, next.Unpinned, next.PinNotes, next.Unfinished = nil, nil, nil, nil
+	next.Pins, next.Unpinned, next.PinNotes, next.MissedPins, next.Unfinished = nil, nil, nil, nil, nil
 	c.fenceRuns()
 }
 

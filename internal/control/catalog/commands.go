@@ -60,6 +60,10 @@ func (c Catalog) Decide(command *pb.Command, reach Reach) (*Change, error) {
 	if command.Verb == pb.Command_KEEP {
 		return c.replaceRule(command, reach)
 	}
+	if command.Verb == pb.Command_UNPIN && command.Missed {
+		change.add(Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Waive{Waive: true}}), &pb.Event{Kind: "unpin", Detail: "the missed pins are given up"})
+		return change, nil
+	}
 	k, err := c.Named(command, reach)
 	switch {
 	case command.Verb == pb.Command_UNPIN && (err == nil || c.Pinned(command.Id)):

@@ -24,6 +24,11 @@ func Lacking(known *pb.Notices, notices ...*pb.Notices) *pb.Notices {
 				lacking.Pins = append(lacking.Pins, p)
 			}
 		}
+		for _, m := range n.GetMissed() {
+			if !hasMiss(known, m) && !hasMiss(lacking, m) {
+				lacking.Missed = append(lacking.Missed, m)
+			}
+		}
 	}
 	return lacking
 }
@@ -44,6 +49,7 @@ func Unknown(entry *pb.Ledger, notices ...*pb.Notices) *pb.Notices {
 	}
 	unknown.Gaps = slices.DeleteFunc(unknown.Gaps, func(g *pb.Gap) bool { return g.Before <= entry.ResetAt })
 	unknown.Pins = slices.DeleteFunc(unknown.Pins, func(p *pb.PinnedCall) bool { return p.Id <= entry.ResetAt })
+	unknown.Missed = slices.DeleteFunc(unknown.Missed, func(m *pb.MissedPin) bool { return m.Before <= entry.ResetAt })
 	return unknown
 }
 
@@ -51,10 +57,11 @@ func Unknown(entry *pb.Ledger, notices ...*pb.Notices) *pb.Notices {
 func AddNotices(entry *pb.Ledger, notices *pb.Notices) *pb.Notices {
 	added := Unknown(entry, notices)
 	entry.Gaps, entry.PinnedCalls = append(entry.Gaps, added.Gaps...), append(entry.PinnedCalls, added.Pins...)
+	entry.MissedPins = append(entry.MissedPins, added.Missed...)
 	return added
 }
 
-// attachNotices has a new record carry all that the job has passed over or pinned,
+// attachNotices has a new record carry all that the job has passed over, pinned or failed to pin,
 // as far as the store log does not say so yet.
 func (c Catalog) attachNotices(record *pb.Record, branches bool) {
 	all := []*pb.Notices{c.Unstored}
@@ -70,7 +77,7 @@ func (c Catalog) attachNotices(record *pb.Record, branches bool) {
 		all = append(all, pinOf(record))
 	}
 	unknown := Unknown(c.Stored, all...)
-	record.Gaps, record.PinnedCalls = unknown.Gaps, unknown.Pins
+	record.Gaps, record.PinnedCalls, record.MissedPins = unknown.Gaps, unknown.Pins, unknown.Missed
 }
 
 func pinOf(record *pb.Record) *pb.Notices {
@@ -118,6 +125,7 @@ func InGap(gaps []*pb.Gap, id uint64) bool {
 
 // pruneNotices is called as the next store log entry is made. It keeps all that the store has yet to see.
 func (c Catalog) pruneNotices() {
+	c.pruneMissed()
 	all := c.Next.Notices()
 	gaps, pins := len(all.Gaps)-keptNotices, len(all.Pins)-keptNotices // too many
 	c.Next.Gaps = slices.DeleteFunc(all.Gaps, func(g *pb.Gap) bool {

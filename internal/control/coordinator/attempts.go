@@ -56,7 +56,15 @@ func (c *Coordinator) stepAttempts() {
 	if run == nil {
 		return
 	}
+	c.followStoreSave()
 	c.settleDropped(run)
+	for _, p := range c.parts {
+		for _, o := range p.MissedPins {
+			if o.Seq <= run.SettledSeq || !hasAttempt(p.RunReport, o.Seq) { // or else it is skipped below
+				c.missPin(o)
+			}
+		}
+	}
 	oldest := true
 	attempts := c.gatherAttempts(run)
 	for i, a := range attempts {
@@ -85,12 +93,12 @@ func (c *Coordinator) stepAttempts() {
 }
 
 func (c *Coordinator) skip(a *attempt) {
-	skip := c.blame(a, a.skip)
-	c.log(&pb.Entry{Op: &pb.Entry_Skip{Skip: &pb.Outcome{Seq: a.seq, Step: a.step, Skip: skip.Of(a.pin)}}})
+	outcome := &pb.Outcome{Seq: a.seq, Step: a.step, Skip: c.blame(a, a.skip).Of(a.pin)}
+	c.log(&pb.Entry{Op: &pb.Entry_Skip{Skip: outcome}})
 	// In a backlog, an outcome can be forgotten before its nodes hear it, and is then logged again.
 	if t := c.timelines[a.seq]; !t.skipped {
 		t.skipped = true
-		c.announceSkip(a.step, a.pin, skip)
+		c.announceSkip(outcome, a.pin)
 	}
 }
 
@@ -141,6 +149,7 @@ func (c *Coordinator) gatherAttempts(run *pb.Run) []*attempt {
 			t.called = earliest(t.called, p.node.reported.Add(-time.Duration(r.AgeMs)*time.Millisecond))
 			t.pauseUs, t.slowdownUs = max(t.pauseUs, r.PauseUs+r.StallUs), max(t.slowdownUs, r.SlowdownUs)
 			if r.Progress > t.progress[p.node] {
+				c.saves.add(r.Progress-t.progress[p.node], c.now)
 				t.progress[p.node], t.moved[p.node] = r.Progress, c.now
 			}
 		}

@@ -9,7 +9,7 @@ import (
 )
 
 // drain answers with the newest checkpoint. If the command waits, that is once the store has it, every pin,
-// and what the rule is owed.
+// word of those that were missed, and what the rule is owed.
 func (c *Coordinator) drain(r *request) poll {
 	asked, newest := c.now, c.drainNewest(r)
 	var pins, owed []uint64
@@ -23,7 +23,7 @@ func (c *Coordinator) drain(r *request) poll {
 			pins, owed = append([]uint64{}, c.cat.Next.Pins...), c.cat.Owed(c.whole)
 		}
 		stranded, coming := c.strandedPins(pins, asked)
-		if coming || slices.ContainsFunc(owed, c.onItsWay) {
+		if coming || len(c.cat.Unstored.GetMissed()) > 0 || slices.ContainsFunc(owed, c.onItsWay) {
 			return nil
 		} else if len(stranded) == 0 {
 			return answer
@@ -66,7 +66,7 @@ func (c *Coordinator) strandedPins(pins []uint64, asked time.Time) (stranded []u
 func (c *Coordinator) drainNewest(r *request) poll {
 	asked := c.now
 	return func() *pb.Answer {
-		if r.draining == 0 && c.since(asked) < c.attemptDeadline() && c.finishing(asked) {
+		if r.draining == 0 && c.still(c.saves, asked) < c.attemptDeadline() && c.finishing(asked) {
 			return nil
 		}
 		k, passed := c.cat.Choose(c.whole)

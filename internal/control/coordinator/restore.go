@@ -23,6 +23,7 @@ type round struct {
 	broken  time.Time // since when the chosen checkpoint has not been whole
 	waiting time.Time // since when a restored rank has waited for ranks that have not joined
 	owners  []int32   // rank to bundle, in the chosen checkpoint
+	read    motion
 
 	resharding resharding
 }
@@ -61,6 +62,7 @@ func (c *Coordinator) stepRounds() {
 			c.choose(run, number, r)
 		case choice.Id != 0:
 			c.stepReshard(run, choice, &r.resharding)
+			c.followRestore(r, t)
 			c.watchRestore(run, choice, r, t)
 		}
 	}
@@ -108,7 +110,7 @@ func (c *Coordinator) choose(run *pb.Run, number uint64, r *round) {
 	// The run's own earlier calls come first, so that it can restore what it has just taken.
 	calls := catalog.CallsBefore(number)
 	unsaved := slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool { return !k.Saved })
-	if unsaved && c.since(r.asked) < c.restoreWait() || len(c.attempts) > 0 && c.attempts[0].seq <= calls {
+	if unsaved && c.still(c.saves, r.asked) < c.restoreWait() || len(c.attempts) > 0 && c.attempts[0].seq <= calls {
 		return
 	}
 	if !c.cat.Recalled || c.reconsidering(r.asked) {
@@ -231,7 +233,7 @@ func (c *Coordinator) missingRanks(run *pb.Run, r *round, t *tally) error {
 	if len(c.absent) > 0 {
 		limit = c.restoreWait()
 	}
-	if r.waiting = earliest(r.waiting, c.now); c.since(r.waiting) > limit {
+	if r.waiting = earliest(r.waiting, c.now); c.still(r.read, r.waiting) > limit {
 		return errcode.New(errcode.Timeout, "only %d of %d ranks have joined this restore in %v; check that all of them started with the same run ID, and make the same calls", t.entered, run.Size, limit)
 	}
 	return nil
@@ -248,8 +250,7 @@ func (c *Coordinator) fail(choice *pb.Choice, err error) {
 // restoring reports whether ranks may be reading a chosen checkpoint.
 func (c *Coordinator) restoring() bool {
 	for number, r := range c.rounds {
-		choice := c.cat.Round(number).GetChoice()
-		if choice.GetId() != 0 && !choice.Restored && choice.Error == "" && c.since(r.chosen) < c.attemptDeadline() && c.connectedRanks() > 0 {
+		if c.reading(c.cat.Round(number).GetChoice(), r) && c.connectedRanks() > 0 {
 			return true
 		}
 	}

@@ -47,14 +47,17 @@ type runState struct {
 	mourned   bool // an event has told of a rank's death
 	attempts  []*attempt
 	timelines map[uint64]*timeline // by seq
+	missed    map[uint64]bool      // the seqs of skipped pins
 	rounds    map[uint64]*round
+
+	saves, restores motion
 
 	reported map[string]bool // every run that a live node lists
 	waiting  map[string]time.Time
 }
 
 func (c *Coordinator) resetRun() {
-	c.runState = runState{timelines: map[uint64]*timeline{}, rounds: map[uint64]*round{}, waiting: map[string]time.Time{}, reported: c.reported}
+	c.runState = runState{timelines: map[uint64]*timeline{}, missed: map[uint64]bool{}, rounds: map[uint64]*round{}, waiting: map[string]time.Time{}, reported: c.reported}
 }
 
 func (c *Coordinator) stepRuns() {
@@ -68,7 +71,7 @@ func (c *Coordinator) stepRuns() {
 		}
 	}
 	c.newcomers = slices.ContainsFunc(newcomers, func(s *sighting) bool { return c.refusal(s.id, s.job, s.size) == nil })
-	if newest != nil && (c.since(c.waiting[newest.id]) > c.handover(newest.active) || !c.finishing(newest.active)) {
+	if newest != nil && (c.handedOver(newest) || !c.finishing(newest.active)) {
 		c.begin(newest)
 		c.sightRuns()
 		c.stepAttempts()
@@ -188,17 +191,16 @@ func (c *Coordinator) lineageOf(number uint64) (latest *pb.Lineage) {
 	return latest
 }
 
-// handover is how long a run that began at the given time waits for the current one's
-// last checkpoint. If that run broke off, the checkpoint may well be stuck, and is not
-// worth a longer wait than the work that it would save.
-func (c *Coordinator) handover(began time.Time) time.Duration {
-	last := c.lastSave()
+// handedOver reports whether a new run has waited long enough for the current one's last checkpoint. It waits
+// while that moves. But if the run broke off, the checkpoint is not worth a longer wait than the work that it would save.
+func (c *Coordinator) handedOver(s *sighting) bool {
+	last, since := c.lastSave(), c.waiting[s.id]
 	took := time.Duration(last.GetTookMs()) * time.Millisecond
 	if !c.failed || last == nil || slices.ContainsFunc(c.attempts, func(a *attempt) bool { return a.pin || a.required }) {
-		return timing.Handover + 2*took
+		return c.still(c.saves, since) > timing.Handover+2*took
 	}
-	atStake := began.Sub(time.UnixMilli(max(last.UnixMs-last.TookMs, c.cat.Run.GetStartedUnixMs())))
-	return min(max(atStake, 4*c.Pace().Lag), timing.Handover) + 2*took
+	atStake := s.active.Sub(time.UnixMilli(max(last.UnixMs-last.TookMs, c.cat.Run.GetStartedUnixMs())))
+	return c.since(since) > min(max(atStake, 4*c.Pace().Lag), timing.Handover)+2*took
 }
 
 // finishing reports whether the current run is about to save a checkpoint that
@@ -259,4 +261,16 @@ func (c *Coordinator) connectedRanks() uint32 {
 		count += p.Connected
 	}
 	return count
+}
+
+// fencedRuns returns the runs that have ended, and whose ranks go on.
+func (c *Coordinator) fencedRuns() (ids []string) {
+	for _, n := range c.live {
+		for _, r := range n.up.GetReport().GetRuns() {
+			if r.Connected > 0 && r.Id != c.cat.Running().GetId() && !slices.Contains(ids, r.Id) && c.cat.Ended(r.Id) {
+				ids = append(ids, r.Id)
+			}
+		}
+	}
+	return ids
 }

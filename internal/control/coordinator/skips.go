@@ -93,10 +93,25 @@ func (c *Coordinator) blame(a *attempt, skip *pb.Skip) *pb.Skip {
 }
 
 // announceSkip logs the events of a skip.
-func (c *Coordinator) announceSkip(step int64, pin bool, skip *pb.Skip) {
-	skip = skip.Of(pin)
-	c.event(&pb.Event{Kind: "skipped", Step: step, Node: skip.Node, Cause: skip.Cause, Detail: skip.Detail})
+func (c *Coordinator) announceSkip(o *pb.Outcome, pin bool) {
+	c.event(&pb.Event{Kind: "skipped", Step: o.Step, Node: o.Skip.Node, Cause: o.Skip.Cause, Detail: o.Skip.Detail})
 	if pin {
-		c.event(&pb.Event{Kind: "pin-missed", Step: step, Node: skip.Node, Cause: skip.Cause, Detail: skip.Detail})
+		c.missPin(o)
+	}
+}
+
+// missPin records a skipped pin for the rest of the job. Every later commit carries it until the store log does.
+func (c *Coordinator) missPin(o *pb.Outcome) {
+	if c.missed[o.Seq] {
+		return
+	}
+	c.missed[o.Seq] = true
+	o = &pb.Outcome{Seq: o.Seq, Step: o.Step, Skip: o.Skip.Of(true)}
+	entry, news := c.cat.Miss(o)
+	if entry != nil {
+		c.log(entry)
+	}
+	if news {
+		c.event(&pb.Event{Kind: "pin-missed", Step: o.Step, Node: o.Skip.Node, Cause: o.Skip.Cause, Detail: o.Skip.Detail})
 	}
 }

@@ -18,6 +18,44 @@ func TestASkippedPinSaysSo(t *testing.T) {
 	require.EqualValues(t, 7, s.events("pin-missed")[0].Step)
 }
 
+func TestAMissedPinStandsUntilItsStepIsPinnedOrItIsGivenUp(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	run := s.launch("run1")
+	s.call(run, 1, 0)
+	// The leader has settled these with no word of the flag.
+	run.MissedPins = []*pb.Outcome{{Seq: 7, Step: 7, Skip: &pb.Skip{}}, {Seq: 8, Step: 8, Skip: &pb.Skip{}}}
+	s.pass(3 * time.Second)
+	s.claim("second", "a", "b")
+	require.Len(t, s.c.status(true).MissedPins, 2)
+
+	s.capture(s.launch("run2"), replacing, func(a *pb.AttemptReport) { a.Step, a.Pin = 7, true })()
+	s.pass(time.Minute)
+	s.c.Command(1, &pb.Command{Verb: pb.Command_UNPIN, Id: s.c.cat.LastId})
+	s.pass(5 * time.Second)
+	require.Len(t, s.c.status(true).MissedPins, 1)
+	s.c.Command(2, &pb.Command{Verb: pb.Command_UNPIN, Missed: true})
+	s.pass(5 * time.Second)
+	s.claim("third", "a", "b")
+	require.Empty(t, s.c.status(true).MissedPins)
+}
+
+func TestTheNextRecordCarriesAMissedPinPastAStoreThatIsDown(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	run := s.launch("run1")
+	s.call(run, 1, 0)
+	s.storeDown = true
+	run.Attempts = append(run.Attempts, &pb.AttemptReport{Seq: 2, Step: 2, Pin: true, Skip: &pb.Skip{Cause: "memory"}})
+	id := s.call(run, 3, 0).Id
+	holdings := s.ups[0].Report.Holdings
+	s.claim("first", "a", "b")
+	s.ups[0].Inherited, s.ups[0].Report.Holdings = []*pb.Record{s.records[id]}, holdings
+	s.lead(s.c.cat)
+	s.pass(5 * time.Second)
+	require.Len(t, s.c.status(true).MissedPins, 1)
+}
+
 func TestTheDeadlineSparesASaveThatMovesAndThenFollowsItsTime(t *testing.T) {
 	s := newStory(t)
 	s.claim("first", "a", "b")

@@ -61,6 +61,7 @@ func (c *Coordinator) status(brief bool) *pb.Status {
 		s.Waiting = "giving " + names(slices.DeleteFunc(c.absentNodes(), func(n *node) bool { return n.prospect != expected })) + " time to return with their checkpoints"
 	}
 	s.Floor, s.EventsAfter, s.Refusal = c.cat.Next.Floor, c.cat.EventsAfter, c.refusedRun()
+	s.MissedPins, s.FencedRuns = c.cat.MissedPins(), c.fencedRuns()
 	for _, r := range c.requests {
 		if v := r.verification; v != nil {
 			s.VerifyBytes, s.VerifyBytesDone = s.VerifyBytes+v.bytes, s.VerifyBytesDone+v.bytesDone
@@ -105,6 +106,7 @@ func (c *Coordinator) justReplaced() bool {
 func (c *Coordinator) nodeStatus(n *node) *pb.NodeStatus {
 	s := &pb.NodeStatus{
 		Hello: n.hello, Up: n.live(), Usage: n.up.GetReport().GetUsage(), Late: n.late, Misfit: n.up.GetReport().GetMisfit(),
+		LastCall: n.up.GetReport().GetLastCall(), DiskTrouble: n.up.GetReport().GetDiskTrouble(),
 		Voter: slices.ContainsFunc(c.voters, func(v *pb.Voter) bool { return v.Name == n.name() && v.Incarnation == n.hello.Incarnation }),
 	}
 	if !n.live() {
@@ -128,6 +130,7 @@ func (c *Coordinator) runStatus() *pb.RunStatus {
 	s := &pb.RunStatus{
 		Id: run.Id, Number: run.Number, Size: run.Size, Connected: c.connectedRanks(), Stop: run.Stop, Ended: run.Ended,
 		StartedUnixMs: run.StartedUnixMs, RestoredId: run.Restored, OpenAttempts: uint32(len(c.attempts)), Failed: c.failed,
+		Waiting: c.awaited(), Progress: c.saves.bytes + c.restores.bytes,
 	}
 	for _, e := range slices.Backward(c.cat.Events) {
 		if e.Kind == "saved" || e.Kind == "run" {

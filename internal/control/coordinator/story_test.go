@@ -141,10 +141,10 @@ func slowSaves(t *testing.T) (s *story, replicate func()) {
 	return s, replicate
 }
 
-func (s *story) requireDrainAnswers(step int64) {
+func (s *story) requireDrainAnswersTheSecond() {
 	s.pass(10 * time.Second)
 	require.NotNil(s, s.answers[1])
-	require.Equal(s, step, s.answers[1].Checkpoints[0].Step)
+	require.EqualValues(s, 2, s.answers[1].Checkpoints[0].Step)
 }
 
 func TestDrainWaitsForALastCheckpointThatIsSlowToSync(t *testing.T) {
@@ -152,7 +152,7 @@ func TestDrainWaitsForALastCheckpointThatIsSlowToSync(t *testing.T) {
 	s.c.Command(1, &pb.Command{Verb: pb.Command_DRAIN})
 	s.pass(100 * time.Second)
 	replicate()
-	s.requireDrainAnswers(2)
+	s.requireDrainAnswersTheSecond()
 }
 
 func TestDrainWaitsForALastCheckpointThatIsSlowToHash(t *testing.T) {
@@ -164,7 +164,7 @@ func TestDrainWaitsForALastCheckpointThatIsSlowToHash(t *testing.T) {
 	s.pass(5 * time.Second)
 	attempt.Bundle = bundle
 	replicate()
-	s.requireDrainAnswers(2)
+	s.requireDrainAnswersTheSecond()
 }
 
 func TestDrainWaitsForTheLastLeadersCommit(t *testing.T) {
@@ -173,7 +173,7 @@ func TestDrainWaitsForTheLastLeadersCommit(t *testing.T) {
 	s.pass(time.Second)
 	s.lead(s.c.cat)
 	s.c.Command(1, &pb.Command{Verb: pb.Command_DRAIN})
-	s.requireDrainAnswers(2)
+	s.requireDrainAnswersTheSecond()
 }
 
 func TestANewRunWaitsAboutAsLongAsASaveTakes(t *testing.T) {

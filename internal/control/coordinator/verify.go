@@ -24,7 +24,9 @@ type verification struct {
 	bytes, bytesDone int64
 	findings         []*pb.Finding
 	damaged          map[*pb.Finding]bool // as opposed to unread
-	quiet            time.Time            // since when nothing has been checked or mended
+	quiet            time.Time            // since when nothing has been checked
+	mended           motion
+	furthest         map[*pb.Finding]int64 // that a try at mending each has got
 }
 
 // verify first looks for what was lost, and then reads every copy of the rest.
@@ -65,7 +67,7 @@ func (c *Coordinator) checksOf(k *pb.Checkpoint, position int) (checks []check) 
 }
 
 func (c *Coordinator) newVerification(checkpoints []*pb.Checkpoint) *verification {
-	v := &verification{damaged: map[*pb.Finding]bool{}}
+	v := &verification{damaged: map[*pb.Finding]bool{}, furthest: map[*pb.Finding]int64{}}
 	c.mendFiles(v, &storejob.Mend{Stored: c.cat.Stored})
 	for _, k := range checkpoints {
 		if k.Manifest {
@@ -126,14 +128,21 @@ func (c *Coordinator) stepVerification(v *verification) bool {
 		f.Mended = (k == nil || !k.Lost) && !c.isDamaged(f.Bundle, f.Node)
 		unmended = unmended || !f.Mended && !k.GetLost()
 	}
-	mending := slices.ContainsFunc(c.tasks, func(t *task) bool {
-		return !t.ended && slices.ContainsFunc(v.findings, func(f *pb.Finding) bool { return f.Bundle == t.bundle().Id })
-	})
+	mending := false
+	for _, f := range v.findings {
+		for _, t := range c.tasks {
+			if !t.ended && f.Bundle == t.bundle().Id {
+				mending = true
+				v.mended.add(t.done-v.furthest[f], c.now)
+				v.furthest[f] = max(v.furthest[f], t.done)
+			}
+		}
+	}
 	if len(v.queue) > 0 || v.running > 0 {
 		return false
 	}
 	v.quiet = earliest(v.quiet, c.now)
-	return !unmended || !mending && c.since(v.quiet) > 3*timing.TaskRetry || c.since(v.quiet) > c.attemptDeadline()
+	return !unmended || !mending && c.since(v.quiet) > 3*timing.TaskRetry || c.still(v.mended, v.quiet) > c.attemptDeadline()
 }
 
 // startCheck reports whether the check has left the queue.

@@ -72,7 +72,7 @@ func (c *Coordinator) routeViaStore(k *pb.Checkpoint) {
 		skip = &pb.Skip{Cause: "store", Detail: "a later checkpoint was saved in two domains before this one reached the store"}
 	}
 	if skip != nil {
-		c.announceSkip(k.Record.Step, k.Record.Pin, skip)
+		c.announceSkip(&pb.Outcome{Seq: k.Record.Seq, Step: k.Record.Step, Skip: skip.Of(k.Record.Pin)}, k.Record.Pin)
 		c.log(&pb.Entry{Op: &pb.Entry_Abandon_{Abandon: &pb.Entry_Abandon{Id: k.Record.Id, Skip: skip.Of(k.Record.Pin)}}})
 		c.again = true
 	}

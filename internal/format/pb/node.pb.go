@@ -71,7 +71,7 @@ func (x Skip_Shortage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Skip_Shortage.Descriptor instead.
 func (Skip_Shortage) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{7, 0}
+	return file_node_proto_rawDescGZIP(), []int{8, 0}
 }
 
 type Task_Kind int32
@@ -134,7 +134,7 @@ func (x Task_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Task_Kind.Descriptor instead.
 func (Task_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{20, 0}
+	return file_node_proto_rawDescGZIP(), []int{21, 0}
 }
 
 // Hello is what does not change while an agent's process lives.
@@ -397,6 +397,8 @@ type Report struct {
 	WantsStore    bool                   `protobuf:"varint,5,opt,name=wants_store,json=wantsStore,proto3" json:"wants_store,omitempty"` // a restore or a task has to read the store; see Orders.store_granted
 	Usage         *Usage                 `protobuf:"bytes,6,opt,name=usage,proto3" json:"usage,omitempty"`
 	Misfit        *Misfit                `protobuf:"bytes,20,opt,name=misfit,proto3" json:"misfit,omitempty"`
+	LastCall      *LastCall              `protobuf:"bytes,40,opt,name=last_call,json=lastCall,proto3" json:"last_call,omitempty"`
+	DiskTrouble   string                 `protobuf:"bytes,41,opt,name=disk_trouble,json=diskTrouble,proto3" json:"disk_trouble,omitempty"` // why the node does without its disk; empty while that is healthy
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -480,6 +482,81 @@ func (x *Report) GetMisfit() *Misfit {
 	return nil
 }
 
+func (x *Report) GetLastCall() *LastCall {
+	if x != nil {
+		return x.LastCall
+	}
+	return nil
+}
+
+func (x *Report) GetDiskTrouble() string {
+	if x != nil {
+		return x.DiskTrouble
+	}
+	return ""
+}
+
+// LastCall is the newest checkpoint call that any rank has made on a node. It outlasts its run and every leader.
+type LastCall struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	Outcome       *Outcome               `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"` // unset while it is open
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LastCall) Reset() {
+	*x = LastCall{}
+	mi := &file_node_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LastCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LastCall) ProtoMessage() {}
+
+func (x *LastCall) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LastCall.ProtoReflect.Descriptor instead.
+func (*LastCall) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LastCall) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *LastCall) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *LastCall) GetOutcome() *Outcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return nil
+}
+
 // Misfit is the last run that a node turned away, as its job's name or number of ranks is not the store's.
 type Misfit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -491,7 +568,7 @@ type Misfit struct {
 
 func (x *Misfit) Reset() {
 	*x = Misfit{}
-	mi := &file_node_proto_msgTypes[3]
+	mi := &file_node_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +580,7 @@ func (x *Misfit) String() string {
 func (*Misfit) ProtoMessage() {}
 
 func (x *Misfit) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[3]
+	mi := &file_node_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +593,7 @@ func (x *Misfit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Misfit.ProtoReflect.Descriptor instead.
 func (*Misfit) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{3}
+	return file_node_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Misfit) GetRun() string {
@@ -552,16 +629,18 @@ type RunReport struct {
 	DurableSeq    uint64         `protobuf:"varint,12,opt,name=durable_seq,json=durableSeq,proto3" json:"durable_seq,omitempty"` // a rank waits for this attempt to be durable
 	StateBytes    int64          `protobuf:"varint,13,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"` // protected by the ranks here
 	Modes         []*ModeCount   `protobuf:"bytes,14,rep,name=modes,proto3" json:"modes,omitempty"`
-	Died          uint32         `protobuf:"varint,15,opt,name=died,proto3" json:"died,omitempty"`                   // ranks that left without kedge_close
-	IdleMs        int64          `protobuf:"varint,16,opt,name=idle_ms,json=idleMs,proto3" json:"idle_ms,omitempty"` // since any rank here last called the library, as of this report
-	Dead          []*Span        `protobuf:"bytes,17,rep,name=dead,proto3" json:"dead,omitempty"`                    // the ranks that died counts
+	Died          uint32         `protobuf:"varint,15,opt,name=died,proto3" json:"died,omitempty"`                              // ranks that left without kedge_close
+	IdleMs        int64          `protobuf:"varint,16,opt,name=idle_ms,json=idleMs,proto3" json:"idle_ms,omitempty"`            // since any rank here last called the library, as of this report
+	Dead          []*Span        `protobuf:"bytes,17,rep,name=dead,proto3" json:"dead,omitempty"`                               // the ranks that died counts
+	Waiting       bool           `protobuf:"varint,40,opt,name=waiting,proto3" json:"waiting,omitempty"`                        // a rank here is inside a call that waits for a checkpoint, or for room
+	MissedPins    []*Outcome     `protobuf:"bytes,41,rep,name=missed_pins,json=missedPins,proto3" json:"missed_pins,omitempty"` // the latest calls with KEDGE_PIN that were skipped
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RunReport) Reset() {
 	*x = RunReport{}
-	mi := &file_node_proto_msgTypes[4]
+	mi := &file_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +652,7 @@ func (x *RunReport) String() string {
 func (*RunReport) ProtoMessage() {}
 
 func (x *RunReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[4]
+	mi := &file_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +665,7 @@ func (x *RunReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunReport.ProtoReflect.Descriptor instead.
 func (*RunReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{4}
+	return file_node_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RunReport) GetId() string {
@@ -708,6 +787,20 @@ func (x *RunReport) GetDead() []*Span {
 	return nil
 }
 
+func (x *RunReport) GetWaiting() bool {
+	if x != nil {
+		return x.Waiting
+	}
+	return false
+}
+
+func (x *RunReport) GetMissedPins() []*Outcome {
+	if x != nil {
+		return x.MissedPins
+	}
+	return nil
+}
+
 type ModeCount struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Mode          string                 `protobuf:"bytes,1,opt,name=mode,proto3" json:"mode,omitempty"`
@@ -719,7 +812,7 @@ type ModeCount struct {
 
 func (x *ModeCount) Reset() {
 	*x = ModeCount{}
-	mi := &file_node_proto_msgTypes[5]
+	mi := &file_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +824,7 @@ func (x *ModeCount) String() string {
 func (*ModeCount) ProtoMessage() {}
 
 func (x *ModeCount) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[5]
+	mi := &file_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +837,7 @@ func (x *ModeCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModeCount.ProtoReflect.Descriptor instead.
 func (*ModeCount) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{5}
+	return file_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ModeCount) GetMode() string {
@@ -792,7 +885,7 @@ type AttemptReport struct {
 
 func (x *AttemptReport) Reset() {
 	*x = AttemptReport{}
-	mi := &file_node_proto_msgTypes[6]
+	mi := &file_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +897,7 @@ func (x *AttemptReport) String() string {
 func (*AttemptReport) ProtoMessage() {}
 
 func (x *AttemptReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[6]
+	mi := &file_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +910,7 @@ func (x *AttemptReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptReport.ProtoReflect.Descriptor instead.
 func (*AttemptReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{6}
+	return file_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AttemptReport) GetSeq() uint64 {
@@ -931,7 +1024,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_node_proto_msgTypes[7]
+	mi := &file_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1036,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[7]
+	mi := &file_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1049,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{7}
+	return file_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Skip) GetCause() string {
@@ -1004,7 +1097,7 @@ type RoundReport struct {
 
 func (x *RoundReport) Reset() {
 	*x = RoundReport{}
-	mi := &file_node_proto_msgTypes[8]
+	mi := &file_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1109,7 @@ func (x *RoundReport) String() string {
 func (*RoundReport) ProtoMessage() {}
 
 func (x *RoundReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[8]
+	mi := &file_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1122,7 @@ func (x *RoundReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundReport.ProtoReflect.Descriptor instead.
 func (*RoundReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{8}
+	return file_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RoundReport) GetRound() uint64 {
@@ -1093,7 +1186,7 @@ type TierBytes struct {
 
 func (x *TierBytes) Reset() {
 	*x = TierBytes{}
-	mi := &file_node_proto_msgTypes[9]
+	mi := &file_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1198,7 @@ func (x *TierBytes) String() string {
 func (*TierBytes) ProtoMessage() {}
 
 func (x *TierBytes) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[9]
+	mi := &file_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1211,7 @@ func (x *TierBytes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TierBytes.ProtoReflect.Descriptor instead.
 func (*TierBytes) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{9}
+	return file_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TierBytes) GetMemory() int64 {
@@ -1165,7 +1258,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_node_proto_msgTypes[10]
+	mi := &file_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1270,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[10]
+	mi := &file_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1283,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{10}
+	return file_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Holding) GetBundle() uint64 {
@@ -1248,7 +1341,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_node_proto_msgTypes[11]
+	mi := &file_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1353,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[11]
+	mi := &file_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1366,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{11}
+	return file_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Damage) GetSerial() uint64 {
@@ -1318,7 +1411,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_node_proto_msgTypes[12]
+	mi := &file_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1423,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[12]
+	mi := &file_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1436,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{12}
+	return file_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Usage) GetMemoryUsed() int64 {
@@ -1413,7 +1506,7 @@ type Orders struct {
 
 func (x *Orders) Reset() {
 	*x = Orders{}
-	mi := &file_node_proto_msgTypes[13]
+	mi := &file_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1518,7 @@ func (x *Orders) String() string {
 func (*Orders) ProtoMessage() {}
 
 func (x *Orders) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[13]
+	mi := &file_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1531,7 @@ func (x *Orders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orders.ProtoReflect.Descriptor instead.
 func (*Orders) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{13}
+	return file_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Orders) GetRuns() []*RunOrders {
@@ -1559,7 +1652,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1664,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1677,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{14}
+	return file_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Peer) GetName() string {
@@ -1638,7 +1731,7 @@ type RunOrders struct {
 
 func (x *RunOrders) Reset() {
 	*x = RunOrders{}
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1743,7 @@ func (x *RunOrders) String() string {
 func (*RunOrders) ProtoMessage() {}
 
 func (x *RunOrders) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1756,7 @@ func (x *RunOrders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunOrders.ProtoReflect.Descriptor instead.
 func (*RunOrders) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{15}
+	return file_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RunOrders) GetId() string {
@@ -1736,7 +1829,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +1841,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +1854,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{16}
+	return file_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Outcome) GetSeq() uint64 {
@@ -1824,7 +1917,7 @@ type Choice struct {
 
 func (x *Choice) Reset() {
 	*x = Choice{}
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +1929,7 @@ func (x *Choice) String() string {
 func (*Choice) ProtoMessage() {}
 
 func (x *Choice) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +1942,7 @@ func (x *Choice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Choice.ProtoReflect.Descriptor instead.
 func (*Choice) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{17}
+	return file_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Choice) GetRound() uint64 {
@@ -1936,7 +2029,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1948,7 +2041,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1961,7 +2054,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{18}
+	return file_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Route) GetSize() uint32 {
@@ -2011,7 +2104,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2116,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2129,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{19}
+	return file_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Source) GetBundle() *Bundle {
@@ -2074,7 +2167,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2086,7 +2179,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2099,7 +2192,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{20}
+	return file_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Task) GetId() uint64 {
@@ -2158,7 +2251,7 @@ type TaskReport struct {
 
 func (x *TaskReport) Reset() {
 	*x = TaskReport{}
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2170,7 +2263,7 @@ func (x *TaskReport) String() string {
 func (*TaskReport) ProtoMessage() {}
 
 func (x *TaskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2183,7 +2276,7 @@ func (x *TaskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskReport.ProtoReflect.Descriptor instead.
 func (*TaskReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{21}
+	return file_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TaskReport) GetId() uint64 {
@@ -2264,7 +2357,7 @@ const file_node_proto_rawDesc = "" +
 	"\x05nodes\x18\t \x01(\rR\x05nodes\x12!\n" +
 	"\fheartbeat_ms\x18\n" +
 	" \x01(\x03R\vheartbeatMs\x12\x1b\n" +
-	"\tkeep_rule\x18\x1e \x01(\tR\bkeepRule\"\x96\x02\n" +
+	"\tkeep_rule\x18\x1e \x01(\tR\bkeepRule\"\xe7\x02\n" +
 	"\x06Report\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunReportR\x04runs\x12*\n" +
 	"\bholdings\x18\x02 \x03(\v2\x0e.kedge.HoldingR\bholdings\x12'\n" +
@@ -2273,10 +2366,16 @@ const file_node_proto_rawDesc = "" +
 	"\vwants_store\x18\x05 \x01(\bR\n" +
 	"wantsStore\x12\"\n" +
 	"\x05usage\x18\x06 \x01(\v2\f.kedge.UsageR\x05usage\x12%\n" +
-	"\x06misfit\x18\x14 \x01(\v2\r.kedge.MisfitR\x06misfit\"2\n" +
+	"\x06misfit\x18\x14 \x01(\v2\r.kedge.MisfitR\x06misfit\x12,\n" +
+	"\tlast_call\x18( \x01(\v2\x0f.kedge.LastCallR\blastCall\x12!\n" +
+	"\fdisk_trouble\x18) \x01(\tR\vdiskTrouble\"X\n" +
+	"\bLastCall\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x12\x10\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12(\n" +
+	"\aoutcome\x18\x03 \x01(\v2\x0e.kedge.OutcomeR\aoutcome\"2\n" +
 	"\x06Misfit\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x85\x04\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xd0\x04\n" +
 	"\tRunReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\tR\x03job\x12\x12\n" +
@@ -2297,7 +2396,10 @@ const file_node_proto_rawDesc = "" +
 	"\x05modes\x18\x0e \x03(\v2\x10.kedge.ModeCountR\x05modes\x12\x12\n" +
 	"\x04died\x18\x0f \x01(\rR\x04died\x12\x17\n" +
 	"\aidle_ms\x18\x10 \x01(\x03R\x06idleMs\x12\x1f\n" +
-	"\x04dead\x18\x11 \x03(\v2\v.kedge.SpanR\x04dead\"M\n" +
+	"\x04dead\x18\x11 \x03(\v2\v.kedge.SpanR\x04dead\x12\x18\n" +
+	"\awaiting\x18( \x01(\bR\awaiting\x12/\n" +
+	"\vmissed_pins\x18) \x03(\v2\x0e.kedge.OutcomeR\n" +
+	"missedPins\"M\n" +
 	"\tModeCount\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\tR\x04mode\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x14\n" +
@@ -2467,76 +2569,80 @@ func file_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_node_proto_goTypes = []any{
 	(Skip_Shortage)(0),    // 0: kedge.Skip.Shortage
 	(Task_Kind)(0),        // 1: kedge.Task.Kind
 	(*Hello)(nil),         // 2: kedge.Hello
 	(*Settings)(nil),      // 3: kedge.Settings
 	(*Report)(nil),        // 4: kedge.Report
-	(*Misfit)(nil),        // 5: kedge.Misfit
-	(*RunReport)(nil),     // 6: kedge.RunReport
-	(*ModeCount)(nil),     // 7: kedge.ModeCount
-	(*AttemptReport)(nil), // 8: kedge.AttemptReport
-	(*Skip)(nil),          // 9: kedge.Skip
-	(*RoundReport)(nil),   // 10: kedge.RoundReport
-	(*TierBytes)(nil),     // 11: kedge.TierBytes
-	(*Holding)(nil),       // 12: kedge.Holding
-	(*Damage)(nil),        // 13: kedge.Damage
-	(*Usage)(nil),         // 14: kedge.Usage
-	(*Orders)(nil),        // 15: kedge.Orders
-	(*Peer)(nil),          // 16: kedge.Peer
-	(*RunOrders)(nil),     // 17: kedge.RunOrders
-	(*Outcome)(nil),       // 18: kedge.Outcome
-	(*Choice)(nil),        // 19: kedge.Choice
-	(*Route)(nil),         // 20: kedge.Route
-	(*Source)(nil),        // 21: kedge.Source
-	(*Task)(nil),          // 22: kedge.Task
-	(*TaskReport)(nil),    // 23: kedge.TaskReport
-	(*Span)(nil),          // 24: kedge.Span
-	(*Bundle)(nil),        // 25: kedge.Bundle
-	(*Atlas)(nil),         // 26: kedge.Atlas
-	(*Wish)(nil),          // 27: kedge.Wish
+	(*LastCall)(nil),      // 5: kedge.LastCall
+	(*Misfit)(nil),        // 6: kedge.Misfit
+	(*RunReport)(nil),     // 7: kedge.RunReport
+	(*ModeCount)(nil),     // 8: kedge.ModeCount
+	(*AttemptReport)(nil), // 9: kedge.AttemptReport
+	(*Skip)(nil),          // 10: kedge.Skip
+	(*RoundReport)(nil),   // 11: kedge.RoundReport
+	(*TierBytes)(nil),     // 12: kedge.TierBytes
+	(*Holding)(nil),       // 13: kedge.Holding
+	(*Damage)(nil),        // 14: kedge.Damage
+	(*Usage)(nil),         // 15: kedge.Usage
+	(*Orders)(nil),        // 16: kedge.Orders
+	(*Peer)(nil),          // 17: kedge.Peer
+	(*RunOrders)(nil),     // 18: kedge.RunOrders
+	(*Outcome)(nil),       // 19: kedge.Outcome
+	(*Choice)(nil),        // 20: kedge.Choice
+	(*Route)(nil),         // 21: kedge.Route
+	(*Source)(nil),        // 22: kedge.Source
+	(*Task)(nil),          // 23: kedge.Task
+	(*TaskReport)(nil),    // 24: kedge.TaskReport
+	(*Span)(nil),          // 25: kedge.Span
+	(*Bundle)(nil),        // 26: kedge.Bundle
+	(*Atlas)(nil),         // 27: kedge.Atlas
+	(*Wish)(nil),          // 28: kedge.Wish
 }
 var file_node_proto_depIdxs = []int32{
 	3,  // 0: kedge.Hello.settings:type_name -> kedge.Settings
-	6,  // 1: kedge.Report.runs:type_name -> kedge.RunReport
-	12, // 2: kedge.Report.holdings:type_name -> kedge.Holding
-	23, // 3: kedge.Report.tasks:type_name -> kedge.TaskReport
-	13, // 4: kedge.Report.damage:type_name -> kedge.Damage
-	14, // 5: kedge.Report.usage:type_name -> kedge.Usage
-	5,  // 6: kedge.Report.misfit:type_name -> kedge.Misfit
-	24, // 7: kedge.RunReport.ranks:type_name -> kedge.Span
-	8,  // 8: kedge.RunReport.attempts:type_name -> kedge.AttemptReport
-	10, // 9: kedge.RunReport.rounds:type_name -> kedge.RoundReport
-	7,  // 10: kedge.RunReport.modes:type_name -> kedge.ModeCount
-	24, // 11: kedge.RunReport.dead:type_name -> kedge.Span
-	9,  // 12: kedge.AttemptReport.skip:type_name -> kedge.Skip
-	25, // 13: kedge.AttemptReport.bundle:type_name -> kedge.Bundle
-	26, // 14: kedge.AttemptReport.atlas:type_name -> kedge.Atlas
-	0,  // 15: kedge.Skip.shortage:type_name -> kedge.Skip.Shortage
-	11, // 16: kedge.RoundReport.tiers:type_name -> kedge.TierBytes
-	27, // 17: kedge.RoundReport.wish:type_name -> kedge.Wish
-	17, // 18: kedge.Orders.runs:type_name -> kedge.RunOrders
-	16, // 19: kedge.Orders.partners:type_name -> kedge.Peer
-	22, // 20: kedge.Orders.tasks:type_name -> kedge.Task
-	18, // 21: kedge.RunOrders.outcomes:type_name -> kedge.Outcome
-	19, // 22: kedge.RunOrders.choices:type_name -> kedge.Choice
-	9,  // 23: kedge.Outcome.skip:type_name -> kedge.Skip
-	21, // 24: kedge.Choice.sources:type_name -> kedge.Source
-	20, // 25: kedge.Choice.route:type_name -> kedge.Route
-	26, // 26: kedge.Route.atlas:type_name -> kedge.Atlas
-	21, // 27: kedge.Route.sources:type_name -> kedge.Source
-	25, // 28: kedge.Source.bundle:type_name -> kedge.Bundle
-	16, // 29: kedge.Source.holders:type_name -> kedge.Peer
-	1,  // 30: kedge.Task.kind:type_name -> kedge.Task.Kind
-	21, // 31: kedge.Task.source:type_name -> kedge.Source
-	24, // 32: kedge.Task.ranks:type_name -> kedge.Span
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	7,  // 1: kedge.Report.runs:type_name -> kedge.RunReport
+	13, // 2: kedge.Report.holdings:type_name -> kedge.Holding
+	24, // 3: kedge.Report.tasks:type_name -> kedge.TaskReport
+	14, // 4: kedge.Report.damage:type_name -> kedge.Damage
+	15, // 5: kedge.Report.usage:type_name -> kedge.Usage
+	6,  // 6: kedge.Report.misfit:type_name -> kedge.Misfit
+	5,  // 7: kedge.Report.last_call:type_name -> kedge.LastCall
+	19, // 8: kedge.LastCall.outcome:type_name -> kedge.Outcome
+	25, // 9: kedge.RunReport.ranks:type_name -> kedge.Span
+	9,  // 10: kedge.RunReport.attempts:type_name -> kedge.AttemptReport
+	11, // 11: kedge.RunReport.rounds:type_name -> kedge.RoundReport
+	8,  // 12: kedge.RunReport.modes:type_name -> kedge.ModeCount
+	25, // 13: kedge.RunReport.dead:type_name -> kedge.Span
+	19, // 14: kedge.RunReport.missed_pins:type_name -> kedge.Outcome
+	10, // 15: kedge.AttemptReport.skip:type_name -> kedge.Skip
+	26, // 16: kedge.AttemptReport.bundle:type_name -> kedge.Bundle
+	27, // 17: kedge.AttemptReport.atlas:type_name -> kedge.Atlas
+	0,  // 18: kedge.Skip.shortage:type_name -> kedge.Skip.Shortage
+	12, // 19: kedge.RoundReport.tiers:type_name -> kedge.TierBytes
+	28, // 20: kedge.RoundReport.wish:type_name -> kedge.Wish
+	18, // 21: kedge.Orders.runs:type_name -> kedge.RunOrders
+	17, // 22: kedge.Orders.partners:type_name -> kedge.Peer
+	23, // 23: kedge.Orders.tasks:type_name -> kedge.Task
+	19, // 24: kedge.RunOrders.outcomes:type_name -> kedge.Outcome
+	20, // 25: kedge.RunOrders.choices:type_name -> kedge.Choice
+	10, // 26: kedge.Outcome.skip:type_name -> kedge.Skip
+	22, // 27: kedge.Choice.sources:type_name -> kedge.Source
+	21, // 28: kedge.Choice.route:type_name -> kedge.Route
+	27, // 29: kedge.Route.atlas:type_name -> kedge.Atlas
+	22, // 30: kedge.Route.sources:type_name -> kedge.Source
+	26, // 31: kedge.Source.bundle:type_name -> kedge.Bundle
+	17, // 32: kedge.Source.holders:type_name -> kedge.Peer
+	1,  // 33: kedge.Task.kind:type_name -> kedge.Task.Kind
+	22, // 34: kedge.Task.source:type_name -> kedge.Source
+	25, // 35: kedge.Task.ranks:type_name -> kedge.Span
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -2552,7 +2658,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -125,6 +125,7 @@ type Command struct {
 	PinNewer      bool                   `protobuf:"varint,10,opt,name=pin_newer,json=pinNewer,proto3" json:"pin_newer,omitempty"` // ROLLBACK: pin what it leaves
 	Rule          string                 `protobuf:"bytes,20,opt,name=rule,proto3" json:"rule,omitempty"`                          // KEEP
 	Yes           bool                   `protobuf:"varint,21,opt,name=yes,proto3" json:"yes,omitempty"`                           // KEEP: even if that deletes checkpoints
+	Missed        bool                   `protobuf:"varint,40,opt,name=missed,proto3" json:"missed,omitempty"`                     // UNPIN with no id: give up the pins that were skipped
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -239,6 +240,13 @@ func (x *Command) GetRule() string {
 func (x *Command) GetYes() bool {
 	if x != nil {
 		return x.Yes
+	}
+	return false
+}
+
+func (x *Command) GetMissed() bool {
+	if x != nil {
+		return x.Missed
 	}
 	return false
 }
@@ -492,7 +500,7 @@ var File_operator_proto protoreflect.FileDescriptor
 const file_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x0eoperator.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\x8c\x04\n" +
+	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\xa4\x04\n" +
 	"\aCommand\x12'\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x13.kedge.Command.VerbR\x04verb\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -507,7 +515,8 @@ const file_operator_proto_rawDesc = "" +
 	"\tpin_newer\x18\n" +
 	" \x01(\bR\bpinNewer\x12\x12\n" +
 	"\x04rule\x18\x14 \x01(\tR\x04rule\x12\x10\n" +
-	"\x03yes\x18\x15 \x01(\bR\x03yes\"\xcc\x01\n" +
+	"\x03yes\x18\x15 \x01(\bR\x03yes\x12\x16\n" +
+	"\x06missed\x18( \x01(\bR\x06missed\"\xcc\x01\n" +
 	"\x04Verb\x12\x14\n" +
 	"\x10VERB_UNSPECIFIED\x10\x00\x12\n" +
 	"\n" +

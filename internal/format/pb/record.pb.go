@@ -357,6 +357,7 @@ type Record struct {
 	RunId         string                 `protobuf:"bytes,12,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	Gaps          []*Gap                 `protobuf:"bytes,11,rep,name=gaps,proto3" json:"gaps,omitempty"`                                  // what it and its ancestors passed over, unless the store log had that at the commit
 	PinnedCalls   []*PinnedCall          `protobuf:"bytes,40,rep,name=pinned_calls,json=pinnedCalls,proto3" json:"pinned_calls,omitempty"` // likewise, its own and its ancestors'
+	MissedPins    []*MissedPin           `protobuf:"bytes,50,rep,name=missed_pins,json=missedPins,proto3" json:"missed_pins,omitempty"`    // likewise
 	Label         string                 `protobuf:"bytes,20,opt,name=label,proto3" json:"label,omitempty"`                                // what the program calls it, if anything
 	Atlas         *Atlas                 `protobuf:"bytes,30,opt,name=atlas,proto3" json:"atlas,omitempty"`                                // absent in a checkpoint of 0.1.0
 	ClockMs       int64                  `protobuf:"varint,33,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`            // since the job's first checkpoint; it never falls below the parent's
@@ -487,6 +488,13 @@ func (x *Record) GetPinnedCalls() []*PinnedCall {
 	return nil
 }
 
+func (x *Record) GetMissedPins() []*MissedPin {
+	if x != nil {
+		return x.MissedPins
+	}
+	return nil
+}
+
 func (x *Record) GetLabel() string {
 	if x != nil {
 		return x.Label
@@ -588,6 +596,7 @@ type Notices struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Gaps          []*Gap                 `protobuf:"bytes,1,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	Pins          []*PinnedCall          `protobuf:"bytes,2,rep,name=pins,proto3" json:"pins,omitempty"`
+	Missed        []*MissedPin           `protobuf:"bytes,3,rep,name=missed,proto3" json:"missed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -632,6 +641,13 @@ func (x *Notices) GetGaps() []*Gap {
 func (x *Notices) GetPins() []*PinnedCall {
 	if x != nil {
 		return x.Pins
+	}
+	return nil
+}
+
+func (x *Notices) GetMissed() []*MissedPin {
+	if x != nil {
+		return x.Missed
 	}
 	return nil
 }
@@ -767,6 +783,91 @@ func (x *PinnedCall) GetSeq() uint64 {
 	return 0
 }
 
+// MissedPin is a call with KEDGE_PIN that was skipped.
+type MissedPin struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Before        uint64                 `protobuf:"varint,1,opt,name=before,proto3" json:"before,omitempty"` // the ID that was next at the time
+	RunId         string                 `protobuf:"bytes,2,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	Seq           uint64                 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`
+	Step          int64                  `protobuf:"varint,4,opt,name=step,proto3" json:"step,omitempty"`
+	Detail        string                 `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
+	Closed        bool                   `protobuf:"varint,6,opt,name=closed,proto3" json:"closed,omitempty"` // its step was pinned after all, or a user has given it up
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MissedPin) Reset() {
+	*x = MissedPin{}
+	mi := &file_record_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MissedPin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MissedPin) ProtoMessage() {}
+
+func (x *MissedPin) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MissedPin.ProtoReflect.Descriptor instead.
+func (*MissedPin) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *MissedPin) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
+func (x *MissedPin) GetRunId() string {
+	if x != nil {
+		return x.RunId
+	}
+	return ""
+}
+
+func (x *MissedPin) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *MissedPin) GetStep() int64 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *MissedPin) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
+func (x *MissedPin) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
+}
+
 type DurableEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -781,7 +882,7 @@ type DurableEntry struct {
 
 func (x *DurableEntry) Reset() {
 	*x = DurableEntry{}
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +894,7 @@ func (x *DurableEntry) String() string {
 func (*DurableEntry) ProtoMessage() {}
 
 func (x *DurableEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +907,7 @@ func (x *DurableEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurableEntry.ProtoReflect.Descriptor instead.
 func (*DurableEntry) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{9}
+	return file_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DurableEntry) GetId() uint64 {
@@ -862,7 +963,7 @@ type Unfinished struct {
 
 func (x *Unfinished) Reset() {
 	*x = Unfinished{}
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +975,7 @@ func (x *Unfinished) String() string {
 func (*Unfinished) ProtoMessage() {}
 
 func (x *Unfinished) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +988,7 @@ func (x *Unfinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfinished.ProtoReflect.Descriptor instead.
 func (*Unfinished) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{10}
+	return file_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Unfinished) GetId() uint64 {
@@ -915,7 +1016,7 @@ type PinNote struct {
 
 func (x *PinNote) Reset() {
 	*x = PinNote{}
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1028,7 @@ func (x *PinNote) String() string {
 func (*PinNote) ProtoMessage() {}
 
 func (x *PinNote) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1041,7 @@ func (x *PinNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinNote.ProtoReflect.Descriptor instead.
 func (*PinNote) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{11}
+	return file_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PinNote) GetId() uint64 {
@@ -987,6 +1088,7 @@ type Ledger struct {
 	Unpinned         []uint64               `protobuf:"varint,17,rep,packed,name=unpinned,proto3" json:"unpinned,omitempty"` // taken with KEDGE_PIN and unpinned since
 	Gaps             []*Gap                 `protobuf:"bytes,18,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	PinnedCalls      []*PinnedCall          `protobuf:"bytes,40,rep,name=pinned_calls,json=pinnedCalls,proto3" json:"pinned_calls,omitempty"`
+	MissedPins       []*MissedPin           `protobuf:"bytes,50,rep,name=missed_pins,json=missedPins,proto3" json:"missed_pins,omitempty"`
 	Unfinished       []*Unfinished          `protobuf:"bytes,20,rep,name=unfinished,proto3" json:"unfinished,omitempty"`
 	LastDrain        uint64                 `protobuf:"varint,21,opt,name=last_drain,json=lastDrain,proto3" json:"last_drain,omitempty"` // no drain with a higher number had a manifest when this entry was written
 	Tombstones       []string               `protobuf:"bytes,22,rep,name=tombstones,proto3" json:"tombstones,omitempty"`                 // directories that may be deleted, until they have been
@@ -1002,7 +1104,7 @@ type Ledger struct {
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1116,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1129,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{12}
+	return file_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Ledger) GetNumber() uint64 {
@@ -1163,6 +1265,13 @@ func (x *Ledger) GetPinnedCalls() []*PinnedCall {
 	return nil
 }
 
+func (x *Ledger) GetMissedPins() []*MissedPin {
+	if x != nil {
+		return x.MissedPins
+	}
+	return nil
+}
+
 func (x *Ledger) GetUnfinished() []*Unfinished {
 	if x != nil {
 		return x.Unfinished
@@ -1239,7 +1348,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1360,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1373,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{13}
+	return file_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Lease) GetTerm() uint64 {
@@ -1326,7 +1435,7 @@ const file_record_proto_rawDesc = "" +
 	"clean_step\x18\x04 \x01(\x03R\tcleanStep\x12\x18\n" +
 	"\aregions\x18\x05 \x03(\tR\aregions\x12\x14\n" +
 	"\x05quiet\x18\x06 \x01(\rR\x05quiet\x12\x1c\n" +
-	"\tretreated\x18\a \x01(\bR\tretreated\"\x80\x04\n" +
+	"\tretreated\x18\a \x01(\bR\tretreated\"\xb3\x04\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x16\n" +
@@ -1342,7 +1451,9 @@ const file_record_proto_rawDesc = "" +
 	"\x06run_id\x18\f \x01(\tR\x05runId\x12\x1e\n" +
 	"\x04gaps\x18\v \x03(\v2\n" +
 	".kedge.GapR\x04gaps\x124\n" +
-	"\fpinned_calls\x18( \x03(\v2\x11.kedge.PinnedCallR\vpinnedCalls\x12\x14\n" +
+	"\fpinned_calls\x18( \x03(\v2\x11.kedge.PinnedCallR\vpinnedCalls\x121\n" +
+	"\vmissed_pins\x182 \x03(\v2\x10.kedge.MissedPinR\n" +
+	"missedPins\x12\x14\n" +
 	"\x05label\x18\x14 \x01(\tR\x05label\x12\"\n" +
 	"\x05atlas\x18\x1e \x01(\v2\f.kedge.AtlasR\x05atlas\x12\x19\n" +
 	"\bclock_ms\x18! \x01(\x03R\aclockMs\x12%\n" +
@@ -1351,11 +1462,12 @@ const file_record_proto_rawDesc = "" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12\x18\n" +
-	"\aearlier\x18\x03 \x01(\bR\aearlier\"P\n" +
+	"\aearlier\x18\x03 \x01(\bR\aearlier\"z\n" +
 	"\aNotices\x12\x1e\n" +
 	"\x04gaps\x18\x01 \x03(\v2\n" +
 	".kedge.GapR\x04gaps\x12%\n" +
-	"\x04pins\x18\x02 \x03(\v2\x11.kedge.PinnedCallR\x04pins\"x\n" +
+	"\x04pins\x18\x02 \x03(\v2\x11.kedge.PinnedCallR\x04pins\x12(\n" +
+	"\x06missed\x18\x03 \x03(\v2\x10.kedge.MissedPinR\x06missed\"x\n" +
 	"\x03Gap\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x04R\x06before\x12#\n" +
@@ -1365,7 +1477,14 @@ const file_record_proto_rawDesc = "" +
 	"PinnedCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\tR\x05runId\x12\x10\n" +
-	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\xa9\x01\n" +
+	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\x90\x01\n" +
+	"\tMissedPin\x12\x16\n" +
+	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x15\n" +
+	"\x06run_id\x18\x02 \x01(\tR\x05runId\x12\x10\n" +
+	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12\x12\n" +
+	"\x04step\x18\x04 \x01(\x03R\x04step\x12\x16\n" +
+	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x16\n" +
+	"\x06closed\x18\x06 \x01(\bR\x06closed\"\xa9\x01\n" +
 	"\fDurableEntry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\tR\x03dir\x12\x12\n" +
@@ -1382,7 +1501,7 @@ const file_record_proto_rawDesc = "" +
 	"\aPinNote\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x17\n" +
-	"\ablow_up\x18\x03 \x01(\x04R\x06blowUp\"\xe1\x06\n" +
+	"\ablow_up\x18\x03 \x01(\x04R\x06blowUp\"\x94\a\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -1407,6 +1526,8 @@ const file_record_proto_rawDesc = "" +
 	"\x04gaps\x18\x12 \x03(\v2\n" +
 	".kedge.GapR\x04gaps\x124\n" +
 	"\fpinned_calls\x18( \x03(\v2\x11.kedge.PinnedCallR\vpinnedCalls\x121\n" +
+	"\vmissed_pins\x182 \x03(\v2\x10.kedge.MissedPinR\n" +
+	"missedPins\x121\n" +
 	"\n" +
 	"unfinished\x18\x14 \x03(\v2\x11.kedge.UnfinishedR\n" +
 	"unfinished\x12\x1d\n" +
@@ -1440,7 +1561,7 @@ func file_record_proto_rawDescGZIP() []byte {
 	return file_record_proto_rawDescData
 }
 
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_record_proto_goTypes = []any{
 	(*Span)(nil),         // 0: kedge.Span
 	(*Bundle)(nil),       // 1: kedge.Bundle
@@ -1451,12 +1572,13 @@ var file_record_proto_goTypes = []any{
 	(*Notices)(nil),      // 6: kedge.Notices
 	(*Gap)(nil),          // 7: kedge.Gap
 	(*PinnedCall)(nil),   // 8: kedge.PinnedCall
-	(*DurableEntry)(nil), // 9: kedge.DurableEntry
-	(*Unfinished)(nil),   // 10: kedge.Unfinished
-	(*PinNote)(nil),      // 11: kedge.PinNote
-	(*Ledger)(nil),       // 12: kedge.Ledger
-	(*Lease)(nil),        // 13: kedge.Lease
-	(*Atlas)(nil),        // 14: kedge.Atlas
+	(*MissedPin)(nil),    // 9: kedge.MissedPin
+	(*DurableEntry)(nil), // 10: kedge.DurableEntry
+	(*Unfinished)(nil),   // 11: kedge.Unfinished
+	(*PinNote)(nil),      // 12: kedge.PinNote
+	(*Ledger)(nil),       // 13: kedge.Ledger
+	(*Lease)(nil),        // 14: kedge.Lease
+	(*Atlas)(nil),        // 15: kedge.Atlas
 }
 var file_record_proto_depIdxs = []int32{
 	0,  // 0: kedge.Bundle.ranks:type_name -> kedge.Span
@@ -1464,22 +1586,25 @@ var file_record_proto_depIdxs = []int32{
 	1,  // 2: kedge.Record.bundles:type_name -> kedge.Bundle
 	7,  // 3: kedge.Record.gaps:type_name -> kedge.Gap
 	8,  // 4: kedge.Record.pinned_calls:type_name -> kedge.PinnedCall
-	14, // 5: kedge.Record.atlas:type_name -> kedge.Atlas
-	2,  // 6: kedge.Record.floats:type_name -> kedge.Floats
-	3,  // 7: kedge.Record.blow_ups:type_name -> kedge.BlowUp
-	7,  // 8: kedge.Notices.gaps:type_name -> kedge.Gap
-	8,  // 9: kedge.Notices.pins:type_name -> kedge.PinnedCall
-	5,  // 10: kedge.Ledger.roster:type_name -> kedge.Member
-	9,  // 11: kedge.Ledger.durable:type_name -> kedge.DurableEntry
-	7,  // 12: kedge.Ledger.gaps:type_name -> kedge.Gap
-	8,  // 13: kedge.Ledger.pinned_calls:type_name -> kedge.PinnedCall
-	10, // 14: kedge.Ledger.unfinished:type_name -> kedge.Unfinished
-	11, // 15: kedge.Ledger.pin_notes:type_name -> kedge.PinNote
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	9,  // 5: kedge.Record.missed_pins:type_name -> kedge.MissedPin
+	15, // 6: kedge.Record.atlas:type_name -> kedge.Atlas
+	2,  // 7: kedge.Record.floats:type_name -> kedge.Floats
+	3,  // 8: kedge.Record.blow_ups:type_name -> kedge.BlowUp
+	7,  // 9: kedge.Notices.gaps:type_name -> kedge.Gap
+	8,  // 10: kedge.Notices.pins:type_name -> kedge.PinnedCall
+	9,  // 11: kedge.Notices.missed:type_name -> kedge.MissedPin
+	5,  // 12: kedge.Ledger.roster:type_name -> kedge.Member
+	10, // 13: kedge.Ledger.durable:type_name -> kedge.DurableEntry
+	7,  // 14: kedge.Ledger.gaps:type_name -> kedge.Gap
+	8,  // 15: kedge.Ledger.pinned_calls:type_name -> kedge.PinnedCall
+	9,  // 16: kedge.Ledger.missed_pins:type_name -> kedge.MissedPin
+	11, // 17: kedge.Ledger.unfinished:type_name -> kedge.Unfinished
+	12, // 18: kedge.Ledger.pin_notes:type_name -> kedge.PinNote
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -1494,7 +1619,7 @@ func file_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -45,6 +45,8 @@ type Status struct {
 	VerifyBytes     int64                  `protobuf:"varint,18,opt,name=verify_bytes,json=verifyBytes,proto3" json:"verify_bytes,omitempty"`
 	Notice          *Notice                `protobuf:"bytes,19,opt,name=notice,proto3" json:"notice,omitempty"`                                                // added from the store by the command that asked
 	Refusal         string                 `protobuf:"bytes,20,opt,name=refusal,proto3" json:"refusal,omitempty"`                                              // why a run that has ranks on the nodes may not begin
+	MissedPins      []*MissedPin           `protobuf:"bytes,40,rep,name=missed_pins,json=missedPins,proto3" json:"missed_pins,omitempty"`                      // of the whole job, until their steps are pinned or they are given up
+	FencedRuns      []string               `protobuf:"bytes,41,rep,name=fenced_runs,json=fencedRuns,proto3" json:"fenced_runs,omitempty"`                      // that still have ranks, but can save nothing more
 	StoreFreeBytes  *int64                 `protobuf:"varint,30,opt,name=store_free_bytes,json=storeFreeBytes,proto3,oneof" json:"store_free_bytes,omitempty"` // added by the command that asked; unset if the store cannot tell
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -220,6 +222,20 @@ func (x *Status) GetRefusal() string {
 	return ""
 }
 
+func (x *Status) GetMissedPins() []*MissedPin {
+	if x != nil {
+		return x.MissedPins
+	}
+	return nil
+}
+
+func (x *Status) GetFencedRuns() []string {
+	if x != nil {
+		return x.FencedRuns
+	}
+	return nil
+}
+
 func (x *Status) GetStoreFreeBytes() int64 {
 	if x != nil && x.StoreFreeBytes != nil {
 		return *x.StoreFreeBytes
@@ -320,6 +336,8 @@ type NodeStatus struct {
 	StateBytes    int64                  `protobuf:"varint,12,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
 	IdleMs        int64                  `protobuf:"varint,13,opt,name=idle_ms,json=idleMs,proto3" json:"idle_ms,omitempty"`
 	Misfit        *Misfit                `protobuf:"bytes,20,opt,name=misfit,proto3" json:"misfit,omitempty"`
+	LastCall      *LastCall              `protobuf:"bytes,40,opt,name=last_call,json=lastCall,proto3" json:"last_call,omitempty"`
+	DiskTrouble   string                 `protobuf:"bytes,41,opt,name=disk_trouble,json=diskTrouble,proto3" json:"disk_trouble,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -452,6 +470,20 @@ func (x *NodeStatus) GetMisfit() *Misfit {
 	return nil
 }
 
+func (x *NodeStatus) GetLastCall() *LastCall {
+	if x != nil {
+		return x.LastCall
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetDiskTrouble() string {
+	if x != nil {
+		return x.DiskTrouble
+	}
+	return ""
+}
+
 type RunStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -468,6 +500,8 @@ type RunStatus struct {
 	Failed        bool                   `protobuf:"varint,12,opt,name=failed,proto3" json:"failed,omitempty"`                          // a rank of it, or a node with ranks, died
 	Skipped       uint32                 `protobuf:"varint,13,opt,name=skipped,proto3" json:"skipped,omitempty"`                        // its attempts since its last saved one
 	SkipDetail    string                 `protobuf:"bytes,14,opt,name=skip_detail,json=skipDetail,proto3" json:"skip_detail,omitempty"` // why the newest of those was skipped
+	Waiting       bool                   `protobuf:"varint,40,opt,name=waiting,proto3" json:"waiting,omitempty"`                        // its ranks wait for Kedge, and not for each other
+	Progress      int64                  `protobuf:"varint,41,opt,name=progress,proto3" json:"progress,omitempty"`                      // changes as the bytes of its saves and restores move
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -598,6 +632,20 @@ func (x *RunStatus) GetSkipDetail() string {
 		return x.SkipDetail
 	}
 	return ""
+}
+
+func (x *RunStatus) GetWaiting() bool {
+	if x != nil {
+		return x.Waiting
+	}
+	return false
+}
+
+func (x *RunStatus) GetProgress() int64 {
+	if x != nil {
+		return x.Progress
+	}
+	return 0
 }
 
 type DrainStatus struct {
@@ -956,7 +1004,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\"\xfb\x05\n" +
+	"node.proto\x1a\rlisting.proto\"\xcf\x06\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1e\n" +
@@ -980,7 +1028,11 @@ const file_status_proto_rawDesc = "" +
 	"\x11verify_bytes_done\x18\x11 \x01(\x03R\x0fverifyBytesDone\x12!\n" +
 	"\fverify_bytes\x18\x12 \x01(\x03R\vverifyBytes\x12%\n" +
 	"\x06notice\x18\x13 \x01(\v2\r.kedge.NoticeR\x06notice\x12\x18\n" +
-	"\arefusal\x18\x14 \x01(\tR\arefusal\x12-\n" +
+	"\arefusal\x18\x14 \x01(\tR\arefusal\x121\n" +
+	"\vmissed_pins\x18( \x03(\v2\x10.kedge.MissedPinR\n" +
+	"missedPins\x12\x1f\n" +
+	"\vfenced_runs\x18) \x03(\tR\n" +
+	"fencedRuns\x12-\n" +
 	"\x10store_free_bytes\x18\x1e \x01(\x03H\x00R\x0estoreFreeBytes\x88\x01\x01B\x13\n" +
 	"\x11_store_free_bytes\"q\n" +
 	"\x06Notice\x12\x14\n" +
@@ -988,7 +1040,7 @@ const file_status_proto_rawDesc = "" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x17\n" +
 	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12\x10\n" +
 	"\x03run\x18\x04 \x01(\x04R\x03run\x12\x0e\n" +
-	"\x02id\x18\x05 \x01(\x04R\x02id\"\xa8\x03\n" +
+	"\x02id\x18\x05 \x01(\x04R\x02id\"\xf9\x03\n" +
 	"\n" +
 	"NodeStatus\x12\"\n" +
 	"\x05hello\x18\x01 \x01(\v2\f.kedge.HelloR\x05hello\x12\x0e\n" +
@@ -1006,7 +1058,9 @@ const file_status_proto_rawDesc = "" +
 	"\vstate_bytes\x18\f \x01(\x03R\n" +
 	"stateBytes\x12\x17\n" +
 	"\aidle_ms\x18\r \x01(\x03R\x06idleMs\x12%\n" +
-	"\x06misfit\x18\x14 \x01(\v2\r.kedge.MisfitR\x06misfit\"\x8a\x03\n" +
+	"\x06misfit\x18\x14 \x01(\v2\r.kedge.MisfitR\x06misfit\x12,\n" +
+	"\tlast_call\x18( \x01(\v2\x0f.kedge.LastCallR\blastCall\x12!\n" +
+	"\fdisk_trouble\x18) \x01(\tR\vdiskTrouble\"\xc0\x03\n" +
 	"\tRunStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -1025,7 +1079,9 @@ const file_status_proto_rawDesc = "" +
 	"\x06failed\x18\f \x01(\bR\x06failed\x12\x18\n" +
 	"\askipped\x18\r \x01(\rR\askipped\x12\x1f\n" +
 	"\vskip_detail\x18\x0e \x01(\tR\n" +
-	"skipDetail\"\xe4\x01\n" +
+	"skipDetail\x12\x18\n" +
+	"\awaiting\x18( \x01(\bR\awaiting\x12\x1a\n" +
+	"\bprogress\x18) \x01(\x03R\bprogress\"\xe4\x01\n" +
 	"\vDrainStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1094,12 +1150,14 @@ var file_status_proto_goTypes = []any{
 	nil,                    // 7: kedge.Totals.SkipsEntry
 	(*CheckpointInfo)(nil), // 8: kedge.CheckpointInfo
 	(*Settings)(nil),       // 9: kedge.Settings
-	(*Hello)(nil),          // 10: kedge.Hello
-	(*Usage)(nil),          // 11: kedge.Usage
-	(*Span)(nil),           // 12: kedge.Span
-	(*ModeCount)(nil),      // 13: kedge.ModeCount
-	(*Misfit)(nil),         // 14: kedge.Misfit
-	(*TierBytes)(nil),      // 15: kedge.TierBytes
+	(*MissedPin)(nil),      // 10: kedge.MissedPin
+	(*Hello)(nil),          // 11: kedge.Hello
+	(*Usage)(nil),          // 12: kedge.Usage
+	(*Span)(nil),           // 13: kedge.Span
+	(*ModeCount)(nil),      // 14: kedge.ModeCount
+	(*Misfit)(nil),         // 15: kedge.Misfit
+	(*LastCall)(nil),       // 16: kedge.LastCall
+	(*TierBytes)(nil),      // 17: kedge.TierBytes
 }
 var file_status_proto_depIdxs = []int32{
 	2,  // 0: kedge.Status.nodes:type_name -> kedge.NodeStatus
@@ -1110,18 +1168,20 @@ var file_status_proto_depIdxs = []int32{
 	6,  // 5: kedge.Status.events:type_name -> kedge.Event
 	9,  // 6: kedge.Status.settings:type_name -> kedge.Settings
 	1,  // 7: kedge.Status.notice:type_name -> kedge.Notice
-	10, // 8: kedge.NodeStatus.hello:type_name -> kedge.Hello
-	11, // 9: kedge.NodeStatus.usage:type_name -> kedge.Usage
-	12, // 10: kedge.NodeStatus.ranks:type_name -> kedge.Span
-	13, // 11: kedge.NodeStatus.modes:type_name -> kedge.ModeCount
-	14, // 12: kedge.NodeStatus.misfit:type_name -> kedge.Misfit
-	7,  // 13: kedge.Totals.skips:type_name -> kedge.Totals.SkipsEntry
-	15, // 14: kedge.Event.tiers:type_name -> kedge.TierBytes
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	10, // 8: kedge.Status.missed_pins:type_name -> kedge.MissedPin
+	11, // 9: kedge.NodeStatus.hello:type_name -> kedge.Hello
+	12, // 10: kedge.NodeStatus.usage:type_name -> kedge.Usage
+	13, // 11: kedge.NodeStatus.ranks:type_name -> kedge.Span
+	14, // 12: kedge.NodeStatus.modes:type_name -> kedge.ModeCount
+	15, // 13: kedge.NodeStatus.misfit:type_name -> kedge.Misfit
+	16, // 14: kedge.NodeStatus.last_call:type_name -> kedge.LastCall
+	7,  // 15: kedge.Totals.skips:type_name -> kedge.Totals.SkipsEntry
+	17, // 16: kedge.Event.tiers:type_name -> kedge.TierBytes
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }

@@ -33,6 +33,7 @@ type Upkeep struct {
 	//	*Upkeep_Keep_
 	//	*Upkeep_Note
 	//	*Upkeep_Resumed_
+	//	*Upkeep_Waive
 	Op            isUpkeep_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -129,6 +130,15 @@ func (x *Upkeep) GetResumed() *Upkeep_Resumed {
 	return nil
 }
 
+func (x *Upkeep) GetWaive() bool {
+	if x != nil {
+		if x, ok := x.Op.(*Upkeep_Waive); ok {
+			return x.Waive
+		}
+	}
+	return false
+}
+
 type isUpkeep_Op interface {
 	isUpkeep_Op()
 }
@@ -157,6 +167,10 @@ type Upkeep_Resumed_ struct {
 	Resumed *Upkeep_Resumed `protobuf:"bytes,6,opt,name=resumed,proto3,oneof"`
 }
 
+type Upkeep_Waive struct {
+	Waive bool `protobuf:"varint,7,opt,name=waive,proto3,oneof"` // the missed pins
+}
+
 func (*Upkeep_Lose_) isUpkeep_Op() {}
 
 func (*Upkeep_Found) isUpkeep_Op() {}
@@ -168,6 +182,8 @@ func (*Upkeep_Keep_) isUpkeep_Op() {}
 func (*Upkeep_Note) isUpkeep_Op() {}
 
 func (*Upkeep_Resumed_) isUpkeep_Op() {}
+
+func (*Upkeep_Waive) isUpkeep_Op() {}
 
 type Upkeep_Lose struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -381,14 +397,15 @@ var File_upkeep_proto protoreflect.FileDescriptor
 
 const file_upkeep_proto_rawDesc = "" +
 	"\n" +
-	"\fupkeep.proto\x12\x05kedge\x1a\frecord.proto\"\xe1\x03\n" +
+	"\fupkeep.proto\x12\x05kedge\x1a\frecord.proto\"\xf9\x03\n" +
 	"\x06Upkeep\x12(\n" +
 	"\x04lose\x18\x01 \x01(\v2\x12.kedge.Upkeep.LoseH\x00R\x04lose\x12%\n" +
 	"\x05found\x18\x02 \x01(\v2\r.kedge.RecordH\x00R\x05found\x12+\n" +
 	"\x05swept\x18\x03 \x01(\v2\x13.kedge.Upkeep.SweptH\x00R\x05swept\x12(\n" +
 	"\x04keep\x18\x04 \x01(\v2\x12.kedge.Upkeep.KeepH\x00R\x04keep\x12$\n" +
 	"\x04note\x18\x05 \x01(\v2\x0e.kedge.PinNoteH\x00R\x04note\x121\n" +
-	"\aresumed\x18\x06 \x01(\v2\x15.kedge.Upkeep.ResumedH\x00R\aresumed\x1a.\n" +
+	"\aresumed\x18\x06 \x01(\v2\x15.kedge.Upkeep.ResumedH\x00R\aresumed\x12\x16\n" +
+	"\x05waive\x18\a \x01(\bH\x00R\x05waive\x1a.\n" +
 	"\x04Lose\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06bundle\x18\x02 \x01(\x06R\x06bundle\x1a\x1b\n" +
@@ -452,6 +469,7 @@ func file_upkeep_proto_init() {
 		(*Upkeep_Keep_)(nil),
 		(*Upkeep_Note)(nil),
 		(*Upkeep_Resumed_)(nil),
+		(*Upkeep_Waive)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

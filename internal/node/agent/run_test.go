@@ -86,7 +86,8 @@ func TestARunThatDoesNotContinueIsRefusedUntilItMeansIt(t *testing.T) {
 
 func TestARankHearsThatItsPinWasMissed(t *testing.T) {
 	t.Parallel()
-	k := newSite(t).start("a").open(t, "run", 0, 1)
+	a := newSite(t).start("a")
+	k := a.open(t, "run", 0, 1)
 	pin := request(1, 0)
 	pin.Pin = true
 	c, err := k.Begin(timeout(t), pin)
@@ -95,4 +96,6 @@ func TestARankHearsThatItsPinWasMissed(t *testing.T) {
 	c.Release()
 	_, err = k.Wait(timeout(t), 1, false)
 	require.ErrorContains(t, err, pb.PinMissed+"rank 0")
+	require.Len(t, a.Report().Runs[0].MissedPins, 1)
+	require.Equal(t, "void", a.Report().LastCall.Outcome.Skip.Cause)
 }

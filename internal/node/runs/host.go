@@ -21,12 +21,13 @@ type Config struct {
 // Host is a node's runs. It is a snapshot.Host to their ranks.
 type Host struct {
 	*board.Board
-	config  Config
-	held    *holdings.Set
-	saver   *save.Saver
-	sources *restore.Sources
-	runs    map[string]*run // under the board's lock
-	misfit  *pb.Misfit      // likewise
+	config   Config
+	held     *holdings.Set
+	saver    *save.Saver
+	sources  *restore.Sources
+	runs     map[string]*run // under the board's lock
+	misfit   *pb.Misfit      // likewise
+	lastCall *pb.LastCall    // likewise
 }
 
 // New returns a host with no runs.
@@ -54,8 +55,10 @@ func (host *Host) Saving() (ids []uint64) {
 func (host *Host) Report(report *pb.Report) {
 	report.Misfit = host.misfit
 	for _, r := range host.runs {
+		r.settleLastCall()
 		report.Runs = append(report.Runs, r.report())
 	}
+	report.LastCall = host.lastCall
 }
 
 // Obey follows the board's orders. The caller holds its lock.

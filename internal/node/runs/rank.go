@@ -41,6 +41,7 @@ type rank struct {
 	calls           uint64 // its highest seq
 	restores        uint64 // and failed probes, since that call
 	waiting         uint64 // the seq for which it is waiting for room
+	awaiting        bool   // it is in kedge_wait
 	durableSeq      uint64
 	replaces        map[uint64]uint64 // by seq, for its open calls with KEDGE_REPLACE
 	last            *attempt          // of that call
@@ -113,6 +114,7 @@ func (k *rank) compute() { k.seat.Compute(k.bytes) }
 func (k *rank) advance(seq uint64) {
 	for missed := max(k.calls+1, seq-min(seq, rememberedAttempts)); missed < seq; missed++ {
 		k.calls, k.restores = missed, 0
+		k.run.noteCall(missed)
 		if k.last = k.run.attempt(missed); k.last != nil {
 			k.last.Fail("stalled", "rank %d gave up waiting for the agent on node %s; check that node's load", k.id, k.host.Name)
 		}
@@ -126,6 +128,7 @@ func (k *rank) call(seq uint64) *attempt {
 	k.leaveRound()
 	k.advance(seq)
 	k.calls, k.restores = max(k.calls, seq), 0
+	r.noteCall(seq)
 	k.last = r.attempt(seq)
 	k.host.Notify()
 	return k.last
@@ -141,6 +144,9 @@ func (k *rank) impostor() bool {
 func (k *rank) Skip(seq uint64, step int64, why *snapshot.Skipped) {
 	k.host.Lock()
 	defer k.host.Unlock()
+	if why.Pin {
+		k.run.notePin(seq, step)
+	}
 	if at := k.call(seq); at != nil {
 		if at.stepFrom == nil { // kedge_skip has no step to compare
 			at.join(k.id, step)
@@ -176,6 +182,9 @@ func (k *rank) begin(ctx context.Context, request snapshot.Request) (snapshot.Ca
 	k.compute()
 	if request.Taken == nil {
 		k.withdraw()
+	}
+	if request.Pin {
+		r.notePin(request.Seq, request.Step)
 	}
 	at := k.call(request.Seq)
 	if at == nil {
@@ -287,6 +296,8 @@ func (k *rank) Wait(ctx context.Context, seq uint64, durable bool) (snapshot.Inf
 		k.durableSeq = seq
 		host.Notify()
 	}
+	k.awaiting = true
+	defer func() { k.awaiting = false }()
 	var o *pb.Outcome
 	err := host.Await(ctx, func() bool {
 		o = k.result(seq)

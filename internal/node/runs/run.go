@@ -35,6 +35,7 @@ type run struct {
 	attempts map[uint64]*attempt
 	rounds   map[uint64]*round
 	outcomes map[uint64]*pb.Outcome
+	pins     map[uint64]int64 // the steps of its latest calls with KEDGE_PIN that are not saved, by seq
 	status   snapshot.Status
 	label    string // the program's name for call labelSeq
 	labelSeq uint64
@@ -53,7 +54,7 @@ func (host *Host) Open(hello snapshot.Hello, publish func(snapshot.Status)) (sna
 	if r == nil {
 		r = &run{
 			host: host, id: hello.Run, job: hello.Job, size: hello.Size, orders: &pb.RunOrders{}, lastCheckpoint: time.Now(),
-			ranks: map[uint32]*rank{}, attempts: map[uint64]*attempt{}, rounds: map[uint64]*round{}, outcomes: map[uint64]*pb.Outcome{},
+			ranks: map[uint32]*rank{}, attempts: map[uint64]*attempt{}, rounds: map[uint64]*round{}, outcomes: map[uint64]*pb.Outcome{}, pins: map[uint64]int64{},
 		}
 		host.runs[r.id] = r
 		go r.keepOffers()
@@ -149,6 +150,7 @@ func (r *run) retire() {
 	if len(r.attempts) > 0 || r.host.runs[r.id] != r || died && time.Since(r.lastCall) < deathNotice {
 		return
 	}
+	r.settleLastCall()
 	delete(r.host.runs, r.id)
 	r.host.Notify()
 }
@@ -199,6 +201,7 @@ func (r *run) learn(o *pb.Outcome) {
 	switch {
 	case o.Id != 0:
 		r.outcomes[o.Seq] = o
+		delete(r.pins, o.Seq)
 		if o.Id > r.status.Saved.ID {
 			r.status.Saved, r.unsafe = info, nil
 		}
@@ -294,7 +297,7 @@ func (r *run) report() *pb.RunReport {
 		Id: r.id, Job: r.job, Size: r.size, Number: r.number,
 		Ranks:  ranks.Spans(slices.Collect(maps.Keys(r.ranks))),
 		Active: !r.activeAt.IsZero(), LowSeq: r.lowSeq(), StateBytes: r.stateBytes(),
-		IdleMs: time.Since(r.lastCall).Milliseconds(),
+		IdleMs: time.Since(r.lastCall).Milliseconds(), MissedPins: r.missedPins(),
 	}
 	if report.Active {
 		report.ActiveForMs = time.Since(r.activeAt).Milliseconds()
@@ -312,6 +315,7 @@ func (r *run) report() *pb.RunReport {
 			modes[k.mode]++
 		}
 		report.DurableSeq = max(report.DurableSeq, k.durableSeq)
+		report.Waiting = report.Waiting || k.awaiting || k.waiting != 0
 	}
 	report.Died, report.Dead = uint32(len(dead)), ranks.Spans(dead)
 	for m, n := range modes {

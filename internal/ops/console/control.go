@@ -36,6 +36,14 @@ func (c *Console) Unpin(ctx context.Context, id uint64) error {
 	})
 }
 
+// GiveUpMissed gives up the pins that were skipped.
+func (c *Console) GiveUpMissed(ctx context.Context) error {
+	if _, err := c.amend(ctx, &pb.Command{Verb: pb.Command_UNPIN, Missed: true}); err != nil {
+		return err
+	}
+	return c.print(done, line("The pins that were skipped are given up."))
+}
+
 // Drain has the newest checkpoint copied to the store next.
 func (c *Console) Drain(ctx context.Context, wait bool) error {
 	return c.change(ctx, &pb.Command{Verb: pb.Command_DRAIN, Wait: wait}, func(k *pb.CheckpointInfo) string {

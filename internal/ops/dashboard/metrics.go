@@ -87,7 +87,7 @@ func (out sink) checkpoints(s *pb.Status, h *health.Summary) {
 	}
 	out.gauge("lost_checkpoints", "Listed checkpoints that are lost.", float64(h.Lost))
 	out.gauge("pins_stranded", "Pinned checkpoints that are lost or out of reach.", float64(h.PinsStranded))
-	out.gauge("pins_missed", "KEDGE_PIN checkpoints that were skipped in the last day.", float64(h.PinsMissed))
+	out.gauge("pins_missed", "KEDGE_PIN checkpoints that were skipped, and not made good.", float64(h.PinsMissed))
 	out.gauge("pins_not_durable", "Pinned checkpoints that only the nodes hold.", float64(h.PinsNotDurable))
 	out.gauge("blow_ups", "Gains of NaNs or infinities, for which the last clean checkpoint is pinned.", float64(h.BlowUps))
 	out.gauge("bundles_short", "Bundles with copies in too few domains.", float64(h.BundlesShort))

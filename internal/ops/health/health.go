@@ -35,7 +35,7 @@ type Summary struct {
 	Lost           int     `json:"lost_checkpoints"`
 	PinsStranded   int     `json:"pins_stranded"`    // lost, or out of reach
 	PinsNotDurable int     `json:"pins_not_durable"` // whole, but only on the nodes
-	PinsMissed     int     `json:"pins_missed"`      // KEDGE_PIN calls that were skipped in the last day
+	PinsMissed     int     `json:"pins_missed"`      // KEDGE_PIN calls that were skipped, and not made good
 	BlowUps        int     `json:"blow_ups"`         // gains of NaNs or infinities that the newest checkpoint comes after
 	DrainLeftMs    int64   `json:"drain_left_ms"`    // 0: idle or unknown
 	ElapsedMs      int64   `json:"elapsed_ms"`

@@ -20,8 +20,6 @@ const (
 	hopelessMs    = int64(time.Hour / time.Millisecond)
 	// slowStartMs is how long a job may take from its launch to its first restore or checkpoint.
 	slowStartMs = int64(15 * time.Minute / time.Millisecond)
-	// missedPinMs is how long a skipped pin is a problem. Nothing mends it, so it lasts until someone has looked.
-	missedPinMs = int64(24 * time.Hour / time.Millisecond)
 	// stuckDrainMs is how long the store may get nothing while a checkpoint waits for it.
 	stuckDrainMs = int64(2 * time.Minute / time.Millisecond)
 )
@@ -185,23 +183,14 @@ func (m *Summary) judgePins(s *pb.Status) {
 			}
 		}
 	}
-	var missed *pb.Event
-	for _, e := range s.Events {
-		if Missed(e, s.Checkpoints) && s.NowUnixMs-e.UnixMs < missedPinMs {
-			missed, m.PinsMissed = e, m.PinsMissed+1
-		}
+	var missed *pb.MissedPin
+	if m.PinsMissed = len(s.MissedPins); m.PinsMissed > 0 {
+		missed = s.MissedPins[m.PinsMissed-1]
 	}
 	m.PinsStranded = len(gone)
-	m.note(Warning, missed != nil, "%s skipped, the last at step %d: %s", Count(m.PinsMissed, "pinned checkpoint"), missed.GetStep(), missed.GetDetail())
+	m.note(Warning, missed != nil, "%s skipped, the last at step %d: %s; `kedge unpin --missed` gives that up", Count(m.PinsMissed, "pinned checkpoint"), missed.GetStep(), missed.GetDetail())
 	m.note(Warning, len(gone) > 0, "%s lost or out of reach: %s", Count(len(gone), "pinned checkpoint"), some(gone))
 	m.note(Warning, len(short) > 0, "%s short of copies, and not yet durable: %s", Count(len(short), "pinned checkpoint"), some(short))
-}
-
-// Missed reports whether an event is of a skipped pin that the job has not made good, as after a relaunch.
-func Missed(e *pb.Event, kept []*pb.CheckpointInfo) bool {
-	return e.Kind == "pin-missed" && !slices.ContainsFunc(kept, func(k *pb.CheckpointInfo) bool {
-		return k.Pinned && k.Step == e.Step && k.State != "lost"
-	})
 }
 
 // some names the first of ids.

@@ -61,7 +61,7 @@ func TestTheVerdictIsTrue(t *testing.T) {
 		},
 		"warning: 1 pinned checkpoint short of copies": func(s *pb.Status) { s.Checkpoints[1].Pinned, s.Checkpoints[1].BundlesShort = true, 1 },
 		"warning: 1 pinned checkpoint skipped, the last at step 70: no room": func(s *pb.Status) {
-			healthtest.Log(s, &pb.Event{Kind: "pin-missed", UnixMs: s.NowUnixMs - 600*minute, Step: 70, Detail: "no room"})
+			s.MissedPins = []*pb.MissedPin{{Step: 70, Detail: "no room"}}
 		},
 		"warning: the disk of node3 is 100% full": func(s *pb.Status) { s.Nodes[3].Usage.DiskCap = s.Nodes[3].Usage.DiskUsed },
 	} {
@@ -113,13 +113,4 @@ func TestHealthyNodesGetNoBlame(t *testing.T) {
 	s.Nodes[3].Up, s.Nodes[0].Died, s.Run.WaitingFor = false, 1, []string{"node1"}
 	skip(s, 2, "partner", "node5")
 	require.Equal(t, []string{"node3"}, blamed(s))
-}
-
-func TestAPinThatWasTakenAgainIsNotMissed(t *testing.T) {
-	s := healthtest.Healthy(8, 4)
-	k := s.Checkpoints[0]
-	healthtest.Log(s, &pb.Event{Kind: "pin-missed", UnixMs: s.NowUnixMs, Step: k.Step})
-	require.Equal(t, 1, health.Summarize(s).PinsMissed)
-	k.Pinned = true
-	require.Zero(t, health.Summarize(s).PinsMissed)
 }

@@ -1,0 +1,58 @@
+package catalog
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// keptMissed bounds the missed pins that stand, and those that are closed. A run that makes
+// good the oldest goes through the steps of all later ones again.
+const keptMissed = 64
+
+func hasMiss(n *pb.Notices, m *pb.MissedPin) bool {
+	return slices.ContainsFunc(n.GetMissed(), func(other *pb.MissedPin) bool { return other.RunId == m.RunId && other.Seq == m.Seq })
+}
+
+// MissedPins returns the pins that the job has missed and not made good, oldest first.
+func (c Catalog) MissedPins() []*pb.MissedPin {
+	return slices.DeleteFunc(slices.Clone(c.Next.MissedPins), c.madeGood)
+}
+
+func (c Catalog) madeGood(m *pb.MissedPin) bool {
+	return m.Closed || slices.ContainsFunc(c.Checkpoints, func(k *pb.Checkpoint) bool {
+		return k.Record.Step == m.Step && alive(k) && c.Pinned(k.Record.Id)
+	})
+}
+
+// Miss returns the entry that records a skipped pin of the current run, or nil if none is needed, and whether the skip is news.
+func (c Catalog) Miss(o *pb.Outcome) (entry *pb.Entry, news bool) {
+	m := &pb.MissedPin{Before: c.LastId + 1, RunId: c.Run.Id, Seq: o.Seq, Step: o.Step, Detail: o.Skip.Detail}
+	if hasMiss(&pb.Notices{Missed: c.Next.MissedPins}, m) {
+		return nil, false
+	} else if len(c.MissedPins()) >= keptMissed {
+		return nil, true
+	}
+	return &pb.Entry{Op: &pb.Entry_Notices{Notices: &pb.Notices{Missed: []*pb.MissedPin{m}}}}, true
+}
+
+// closeMissed closes some missed pins for good. They stay listed for a while, since nodes and records may bring them again.
+func (c Catalog) closeMissed(which func(*pb.MissedPin) bool) {
+	for i, m := range c.Next.MissedPins {
+		if !m.Closed && which(m) {
+			c.Next.MissedPins[i], c.NextChanged = proto.CloneOf(m), true
+			c.Next.MissedPins[i].Closed = true
+		}
+	}
+}
+
+func (c Catalog) pruneMissed() {
+	c.closeMissed(c.madeGood)
+	tooMany := len(c.Next.MissedPins) - 2*keptMissed
+	c.Next.MissedPins = slices.DeleteFunc(c.Next.MissedPins, func(m *pb.MissedPin) bool {
+		tooMany--
+		return m.Before <= c.Next.ResetAt || tooMany >= 0 && m.Closed && !hasMiss(c.Unstored, m)
+	})
+}

@@ -1,0 +1,26 @@
+package launch
+
+import (
+	"time"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// headway tells when the cluster last moved bytes for the job. Every wait for the cluster counts from then.
+type headway struct {
+	counts [3]int64
+	moved  time.Time
+}
+
+func (h *headway) update(now time.Time, status *pb.Status) {
+	for i, count := range [...]int64{status.GetRun().GetProgress(), status.GetDrain().GetBytesDone(), status.GetVerifyBytesDone()} {
+		if count > 0 && count != h.counts[i] {
+			h.counts[i], h.moved = count, now
+		}
+	}
+}
+
+// still returns how long nothing has moved, counting from began at the earliest.
+func (h *headway) still(now, began time.Time) time.Duration {
+	return min(now.Sub(began), now.Sub(h.moved))
+}

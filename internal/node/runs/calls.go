@@ -1,0 +1,48 @@
+package runs
+
+import (
+	"maps"
+	"slices"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// reportedPins is how many pinned calls a run remembers. It reports each that is skipped for as long, since
+// a leader may miss the flag, or end before the store knows.
+const reportedPins = 16
+
+// notePin notes that a rank made call seq with KEDGE_PIN, even if that call is settled already.
+func (r *run) notePin(seq uint64, step int64) {
+	if r.pins[seq] = step; len(r.pins) > reportedPins {
+		delete(r.pins, slices.Min(slices.Collect(maps.Keys(r.pins))))
+	}
+}
+
+func (r *run) missedPins() (missed []*pb.Outcome) {
+	for _, seq := range slices.Sorted(maps.Keys(r.pins)) {
+		if skip := r.outcome(seq).GetSkip(); skip != nil {
+			missed = append(missed, &pb.Outcome{Seq: seq, Step: r.pins[seq], Skip: skip})
+		}
+	}
+	return missed
+}
+
+// noteCall makes the run's call seq the node's last, unless the run has made a later one.
+func (r *run) noteCall(seq uint64) {
+	if last := r.host.lastCall; last.GetRun() != r.id || seq > last.Seq {
+		r.host.lastCall = &pb.LastCall{Run: r.id, Seq: seq}
+	}
+}
+
+// settleLastCall gives the node's last call its outcome, if it is this run's.
+func (r *run) settleLastCall() {
+	last := r.host.lastCall
+	if last.GetRun() != r.id {
+		return
+	}
+	outcome := r.outcome(last.Seq)
+	if outcome == nil && r.refused != nil {
+		outcome = &pb.Outcome{Seq: last.Seq, Skip: &pb.Skip{Cause: "replaced", Detail: r.refused.Error()}}
+	}
+	r.host.lastCall = &pb.LastCall{Run: r.id, Seq: last.Seq, Outcome: outcome}
+}
