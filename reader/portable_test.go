@@ -9,7 +9,7 @@ import (
 )
 
 // People read checkpoints on their laptops.
-func TestBuildsOnMacOSWithoutCgoOrGRPC(t *testing.T) {
+func TestBuildsOnMacOSWithoutCgo(t *testing.T) {
 	run := func(args ...string) string {
 		cmd := exec.CommandContext(t.Context(), "go", args...)
 		cmd.Env = append(os.Environ(), "GOOS=darwin", "GOARCH=arm64", "CGO_ENABLED=0")
@@ -19,6 +19,6 @@ func TestBuildsOnMacOSWithoutCgoOrGRPC(t *testing.T) {
 	}
 	imports := run("list", "-deps", ".")
 	require.Contains(t, imports, "internal/format/bundle")
-	require.NotRegexp(t, `grpc|internal/(node|control|launch|ops|lab)|standin`, imports)
+	require.NotRegexp(t, `internal/(node|control|launch|ops|lab)|standin`, imports)
 	run("build", ".")
 }

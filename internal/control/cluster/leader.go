@@ -12,6 +12,7 @@ import (
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/coordinator"
 	"halyard.example/kedge/internal/control/quorum"
+	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
@@ -95,6 +96,7 @@ func (l *leader) run() {
 	go creds.Keep(l.ctx, l.era.member.Store, l.era.member.TLS, log)
 	roomy := false
 	for l.ctx.Err() == nil {
+		rpc.Rouse()
 		if !roomy && l.coordinator.Size() > largeCluster {
 			roomy = true
 			defer debug.SetGCPercent(debug.SetGCPercent(100))
@@ -181,26 +183,4 @@ func (l *leader) release(out coordinator.Output) {
 			m.Log.Info(e.Kind, "id", e.Id, "step", e.Step, "about", e.Node, "detail", e.Detail, "took_ms", e.TookMs)
 		}
 	}
-}
-
-// do runs an operator's command, and returns nil if the leader or the caller goes first.
-func (l *leader) do(ctx context.Context, command *pb.Command) *pb.Answer {
-	id, answer := l.serial.Add(1), make(chan *pb.Answer, 1)
-	l.mu.Lock()
-	l.requests[id] = answer
-	l.postLocked(func(time.Time) { l.coordinator.Command(id, command) })
-	l.mu.Unlock()
-	defer func() {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		delete(l.requests, id)
-		l.postLocked(func(time.Time) { l.coordinator.Cancel(id) })
-	}()
-	select {
-	case a := <-answer:
-		return a
-	case <-ctx.Done():
-	case <-l.ctx.Done():
-	}
-	return nil
 }

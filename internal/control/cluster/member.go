@@ -61,16 +61,13 @@ func Run(ctx context.Context, config Config, node Node) error {
 	m.told.Store(new(timing.Of(int(config.Hello.Settings.GetNodes()), config.Hello.Settings)))
 	running, stop := context.WithCancelCause(ctx)
 	service := &service{member: m}
-	server := rpc.NewServer(config.TLS, func(kind rpc.Kind, link *rpc.Link) { service.serve(running, kind, link) })
-	rpc.RegisterOperatorServer(server, service)
 
 	var parts sync.WaitGroup
-	parts.Go(func() { stop(server.Serve(config.Listener)) })
+	parts.Go(func() { stop(rpc.Serve(running, config.Listener, config.TLS, service.serve)) })
 	parts.Go(func() { stop(m.watchStore(running)) })
 	parts.Go(func() { stop(m.followLeader(running)) })
 	parts.Go(func() { records.run(running) })
 	<-running.Done()
-	server.Stop()
 	parts.Wait()
 	if link := m.successor.Load(); link != nil {
 		link.Close()

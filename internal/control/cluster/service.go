@@ -1,28 +1,18 @@
 package cluster
 
 import (
-	"context"
 	"time"
-
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 )
 
-var errNotLeader = status.Error(codes.Unavailable, "this agent is not the leader")
-
 // service answers on the control port.
-type service struct {
-	rpc.UnimplementedOperatorServer
-	member *member
-}
+type service struct{ member *member }
 
-// serve answers a link until ctx ends.
-func (s *service) serve(ctx context.Context, kind rpc.Kind, link *rpc.Link) {
-	defer link.CloseWith(ctx)()
+// serve answers a link. Only a leader takes commands and watchers.
+func (s *service) serve(kind rpc.Kind, link *rpc.Link) {
 	switch kind {
 	case rpc.Session:
 		s.session(link)
@@ -31,6 +21,10 @@ func (s *service) serve(ctx context.Context, kind rpc.Kind, link *rpc.Link) {
 	case rpc.News:
 		if l := s.leader(); l != nil {
 			l.inform(link)
+		}
+	case rpc.Commands:
+		if l := s.leader(); l != nil {
+			l.takeCommands(link)
 		}
 	}
 }
@@ -53,18 +47,6 @@ func (s *service) leader() (l *leader) {
 		_, l = e.roles()
 	}
 	return l
-}
-
-// Do answers an empty command at once: clients find and watch the leader with it.
-func (s *service) Do(ctx context.Context, command *pb.Command) (*pb.Answer, error) {
-	if l := s.leader(); l != nil && command.Verb == pb.Command_VERB_UNSPECIFIED {
-		return &pb.Answer{}, nil
-	} else if l != nil {
-		if answer := l.do(ctx, command); answer != nil {
-			return answer, nil
-		}
-	}
-	return nil, errNotLeader
 }
 
 // session says where the leader is, as often as it is asked, and serves the node if it is here.

@@ -22,7 +22,7 @@ func hush(conn net.Conn) (net.Conn, error) {
 	return hushed{conn, raw}, err
 }
 
-// Rouse wakes the scheduler's monitor, without which no goroutine is preempted. Call it when a message on an opened link starts work.
+// Rouse wakes the scheduler's monitor, without which no goroutine is preempted. Call it when a message on a link starts work.
 func Rouse() { _, _, _ = unix.Syscall(unix.SYS_GETPID, 0, 0, 0) }
 
 func (h hushed) Read(p []byte) (int, error) {

@@ -9,34 +9,37 @@ import (
 	"net"
 	"slices"
 
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/protobuf/proto"
 )
 
-// Kind is what a Link is for. The TLS handshake names it, which lets links share a port with gRPC.
+// Kind is what a Link is for. The TLS handshake names it.
 type Kind string
 
 // The messages that each kind carries from the end that opened it, and back.
 const (
-	Session Kind = "kedge-session" // pb.Up; pb.Down
-	Raft    Kind = "kedge-raft"    // pb.RaftPacket; nothing
-	News    Kind = "kedge-news"    // nothing; pb.News
+	Session  Kind = "kedge-session"  // pb.Up; pb.Down
+	Raft     Kind = "kedge-raft"     // pb.RaftPacket; nothing
+	News     Kind = "kedge-news"     // nothing; pb.News
+	Commands Kind = "kedge-commands" // pb.Command; pb.News, up to one with the answer
 )
 
 const (
 	headerSize = 4
+	// maxMessage fits a Raft snapshot with dozens of 10,000-bundle records.
+	maxMessage = 512 << 20
 	// keptBuffer holds a usual report. Larger ones are not kept, for a leader has thousands of links.
 	keptBuffer = 4 << 10
 )
 
 // Link is a TLS connection that carries messages, each after its length. It is for traffic
-// that goes on beside a running job: unlike gRPC it wakes no goroutine but its caller's.
+// that goes on beside a running job: it wakes no goroutine but its caller's.
 // One goroutine may send while another receives.
 type Link struct {
 	Address string // that it was opened to
 
-	raw, secure net.Conn
-	in, out     []byte
+	raw     net.Conn
+	secure  *tls.Conn
+	in, out []byte
 }
 
 // Open connects to an agent's control port. ctx bounds only the opening.
@@ -47,8 +50,17 @@ func Open(ctx context.Context, address string, config *tls.Config, kind Kind) (*
 	}
 	config = config.Clone()
 	config.NextProtos = []string{string(kind)}
+	link, err := newLink(ctx, raw, config, tls.Client)
+	if err == nil {
+		link.Address = address
+	}
+	return link, err
+}
+
+// newLink shakes hands as the client or the server, and closes raw if that fails.
+func newLink(ctx context.Context, raw net.Conn, config *tls.Config, side func(net.Conn, *tls.Config) *tls.Conn) (*Link, error) {
 	conn, err := hush(raw)
-	secure := tls.Client(conn, config)
+	secure := side(conn, config)
 	if err == nil {
 		err = secure.HandshakeContext(ctx)
 	}
@@ -56,19 +68,27 @@ func Open(ctx context.Context, address string, config *tls.Config, kind Kind) (*
 		raw.Close()
 		return nil, err
 	}
-	return &Link{Address: address, raw: raw, secure: secure}, nil
+	return &Link{raw: raw, secure: secure}, nil
+}
+
+// Frame returns a message as a link sends it, in buffer if that has room.
+func Frame(buffer []byte, m proto.Message) ([]byte, error) {
+	frame, err := proto.MarshalOptions{}.MarshalAppend(slices.Grow(buffer, headerSize)[:headerSize], m)
+	if err == nil {
+		binary.BigEndian.PutUint32(frame, uint32(len(frame)-headerSize))
+	}
+	return frame, err
 }
 
 // Send returns once the kernel has the message.
 func (l *Link) Send(m proto.Message) error {
-	frame, err := proto.MarshalOptions{}.MarshalAppend(slices.Grow(l.out, headerSize)[:headerSize], m)
+	frame, err := Frame(l.out, m)
 	if err != nil {
 		return err
 	}
 	if cap(frame) <= keptBuffer {
 		l.out = frame[:0]
 	}
-	binary.BigEndian.PutUint32(frame, uint32(len(frame)-headerSize))
 	_, err = l.secure.Write(frame)
 	return err
 }
@@ -109,30 +129,4 @@ func (l *Link) CloseWith(ctx context.Context) func() {
 		stop()
 		l.Close()
 	}
-}
-
-// switchboard takes links out of a gRPC server's hands once their handshake is done.
-type switchboard struct {
-	credentials.TransportCredentials
-	serve func(Kind, *Link)
-}
-
-func newSwitchboard(config *tls.Config, serve func(Kind, *Link)) switchboard {
-	config = config.Clone()
-	config.NextProtos = []string{string(Session), string(Raft), string(News), grpcProtocol}
-	return switchboard{credentials.NewTLS(config), serve}
-}
-
-const grpcProtocol = "h2"
-
-func (s switchboard) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	secure, info, err := s.TransportCredentials.ServerHandshake(raw)
-	if err != nil {
-		return nil, nil, err
-	}
-	if protocol := info.(credentials.TLSInfo).State.NegotiatedProtocol; protocol != grpcProtocol {
-		go s.serve(Kind(protocol), &Link{raw: raw, secure: secure})
-		return nil, nil, credentials.ErrConnDispatched
-	}
-	return secure, info, nil
 }

@@ -25,14 +25,12 @@ func TestALinkCarriesMessagesOfAnyAllowedSizeAndOnlyForItsOwn(t *testing.T) {
 	config := newConfig(t)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	server := NewServer(config, func(kind Kind, link *Link) {
-		defer link.Close()
+	echo := func(kind Kind, link *Link) {
 		for up := new(pb.Up); link.Receive(up) == nil; {
 			_ = link.Send(&pb.Down{Redirect: up.Failed, Refused: string(kind)})
 		}
-	})
-	go func() { _ = server.Serve(listener) }()
-	defer server.Stop()
+	}
+	go func() { _ = Serve(t.Context(), listener, config, echo) }()
 
 	_, err = Open(t.Context(), listener.Addr().String(), newConfig(t), Session)
 	require.ErrorIs(t, err, mtls.ErrStranger)

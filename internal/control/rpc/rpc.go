@@ -1,39 +1,47 @@
-// Package rpc connects to agents' control ports: by gRPC for commands, and by links for all else.
+// Package rpc carries messages to and from agents' control ports.
 package rpc
-
-//go:generate protoc -I. -I../../format/pb --go-grpc_out=. --go-grpc_opt=paths=source_relative services.proto
 
 import (
 	"context"
 	"crypto/tls"
+	"errors"
+	"net"
 	"time"
-
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
 )
 
 const (
-	// maxMessage fits a Raft snapshot with dozens of 10,000-bundle records.
-	maxMessage = 512 << 20
-	// A fixed window saves each call the ping that sizes a dynamic one.
-	window = 4 << 20
-	// Scheme precedes the address in a gRPC connection's target.
-	Scheme = "passthrough:///"
+	// handshakeTimeout is long, since thousands of nodes may connect at once.
+	handshakeTimeout = 30 * time.Second
+	// acceptPause lets descriptors come free after a failed accept.
+	acceptPause = 100 * time.Millisecond
 )
 
-// Dial returns a connection that is made at its first call.
-func Dial(address string, config *tls.Config) (*grpc.ClientConn, error) {
-	return grpc.NewClient(Scheme+address,
-		grpc.WithTransportCredentials(credentials.NewTLS(config)), grpc.WithContextDialer(dial),
-		grpc.WithStaticStreamWindowSize(window), grpc.WithStaticConnWindowSize(window),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessage)))
-}
-
-// NewServer returns a server for holders of the same credentials. It starts serve for each link, which must close it.
-func NewServer(config *tls.Config, serve func(Kind, *Link)) *grpc.Server {
-	return grpc.NewServer(grpc.Creds(newSwitchboard(config, serve)), grpc.ConnectionTimeout(30*time.Second),
-		grpc.StaticStreamWindowSize(window), grpc.StaticConnWindowSize(window),
-		grpc.MaxRecvMsgSize(maxMessage))
+// Serve accepts links from holders of the same credentials, and calls serve for each in a goroutine
+// of its own. A link is closed when serve returns. When ctx ends, so are all links and the listener.
+func Serve(ctx context.Context, listener net.Listener, config *tls.Config, serve func(Kind, *Link)) error {
+	defer listener.Close()
+	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	config = config.Clone()
+	config.NextProtos = []string{string(Session), string(Raft), string(News), string(Commands)}
+	for {
+		raw, err := listener.Accept()
+		if ctx.Err() != nil && err != nil {
+			return nil
+		} else if errors.Is(err, net.ErrClosed) {
+			return err
+		} else if err != nil {
+			Sleep(ctx, acceptPause)
+			continue
+		}
+		go func() {
+			handshake, cancel := context.WithTimeout(ctx, handshakeTimeout)
+			link, err := newLink(handshake, raw, config, tls.Server)
+			if cancel(); err == nil {
+				defer link.CloseWith(ctx)()
+				serve(Kind(link.secure.ConnectionState().NegotiatedProtocol), link)
+			}
+		}()
+	}
 }
 
 // Sleep waits between tries, and reports false if ctx ended first.

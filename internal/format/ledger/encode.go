@@ -32,7 +32,7 @@ var ErrDamaged = errors.New("damaged")
 func Encode(m proto.Message) []byte {
 	data, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(binary.LittleEndian.AppendUint32([]byte(magic), version), m)
 	if err != nil {
-		panic(err) // only invalid UTF-8, which could not have reached us over gRPC
+		panic(err) // only invalid UTF-8, which could not have reached us in a message
 	}
 	sum := sha256.Sum256(data)
 	return append(data, sum[:]...)

@@ -535,11 +535,12 @@ func (x *RaftPacket) GetMessages() [][]byte {
 	return nil
 }
 
-// News goes to a command that watches the leader, at each change and at each heartbeat.
+// News goes to a command that waits for the leader: at each heartbeat, and with what it waits for.
 type News struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Changed       bool                   `protobuf:"varint,1,opt,name=changed,proto3" json:"changed,omitempty"`
 	HeartbeatMs   int64                  `protobuf:"varint,2,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`
+	Answer        *Answer                `protobuf:"bytes,3,opt,name=answer,proto3" json:"answer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -586,6 +587,13 @@ func (x *News) GetHeartbeatMs() int64 {
 		return x.HeartbeatMs
 	}
 	return 0
+}
+
+func (x *News) GetAnswer() *Answer {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
 }
 
 type RaftSnapshot struct {
@@ -653,7 +661,7 @@ var File_session_proto protoreflect.FileDescriptor
 const file_session_proto_rawDesc = "" +
 	"\n" +
 	"\rsession.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\"\xe0\x02\n" +
+	"node.proto\x1a\x0eoperator.proto\"\xe0\x02\n" +
 	"\x02Up\x12\"\n" +
 	"\x05hello\x18\x01 \x01(\v2\f.kedge.HelloR\x05hello\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12+\n" +
@@ -704,10 +712,11 @@ const file_session_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12 \n" +
 	"\x04from\x18\x02 \x01(\v2\f.kedge.VoterR\x04from\x12\x1c\n" +
 	"\x02to\x18\x03 \x01(\v2\f.kedge.VoterR\x02to\x12\x1a\n" +
-	"\bmessages\x18\x04 \x03(\fR\bmessages\"C\n" +
+	"\bmessages\x18\x04 \x03(\fR\bmessages\"j\n" +
 	"\x04News\x12\x18\n" +
 	"\achanged\x18\x01 \x01(\bR\achanged\x12!\n" +
-	"\fheartbeat_ms\x18\x02 \x01(\x03R\vheartbeatMs\"n\n" +
+	"\fheartbeat_ms\x18\x02 \x01(\x03R\vheartbeatMs\x12%\n" +
+	"\x06answer\x18\x03 \x01(\v2\r.kedge.AnswerR\x06answer\"n\n" +
 	"\fRaftSnapshot\x12$\n" +
 	"\x06voters\x18\x01 \x03(\v2\f.kedge.VoterR\x06voters\x12\"\n" +
 	"\rlast_voter_id\x18\x02 \x01(\x04R\vlastVoterId\x12\x14\n" +
@@ -740,6 +749,7 @@ var file_session_proto_goTypes = []any{
 	(*Notices)(nil),      // 10: kedge.Notices
 	(*Orders)(nil),       // 11: kedge.Orders
 	(*Choice)(nil),       // 12: kedge.Choice
+	(*Answer)(nil),       // 13: kedge.Answer
 }
 var file_session_proto_depIdxs = []int32{
 	7,  // 0: kedge.Up.hello:type_name -> kedge.Hello
@@ -754,12 +764,13 @@ var file_session_proto_depIdxs = []int32{
 	12, // 9: kedge.Lineage.restored:type_name -> kedge.Choice
 	3,  // 10: kedge.RaftPacket.from:type_name -> kedge.Voter
 	3,  // 11: kedge.RaftPacket.to:type_name -> kedge.Voter
-	3,  // 12: kedge.RaftSnapshot.voters:type_name -> kedge.Voter
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	13, // 12: kedge.News.answer:type_name -> kedge.Answer
+	3,  // 13: kedge.RaftSnapshot.voters:type_name -> kedge.Voter
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_session_proto_init() }
@@ -769,6 +780,7 @@ func file_session_proto_init() {
 	}
 	file_record_proto_init()
 	file_node_proto_init()
+	file_operator_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -14,10 +15,6 @@ import (
 	"strings"
 	"syscall"
 	"time"
-
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
 
 	"halyard.example/kedge/internal/base/creds"
 	"halyard.example/kedge/internal/control/rpc"
@@ -36,12 +33,12 @@ func (r *runner) strangers() {
 		"another job's certificate": {InsecureSkipVerify: true, Certificates: r.credentials(filepath.Join(scratch, "other")).Certificates},
 	}
 	leader := fmt.Sprint(nodeIP(r.leader()[0]), ":", controlPort)
-	r.must(r.askStatus(leader, credentials.NewTLS(own))) // or the refusals below would prove nothing
+	r.must(r.askStatus(leader, own)) // or the refusals below would prove nothing
 	for _, node := range r.nodes {
 		control, data := fmt.Sprint(nodeIP(node), ":", controlPort), fmt.Sprint(nodeIP(node), ":", dataPort)
-		r.intrusion("status without TLS at "+control, r.askStatus(control, insecure.NewCredentials()) == nil)
+		r.intrusion("status without TLS at "+control, r.answersInTheClear(control))
 		for who, config := range others {
-			r.intrusion("status with "+who+" at "+control, r.askStatus(control, credentials.NewTLS(config)) == nil)
+			r.intrusion("status with "+who+" at "+control, r.askStatus(control, config) == nil)
 			r.intrusion("a chunk stream with "+who+" at "+data, admitted(data, config))
 		}
 		for range 20 {
@@ -94,14 +91,30 @@ func (r *runner) credentials(dir string) *tls.Config {
 	return config
 }
 
-func (r *runner) askStatus(address string, as credentials.TransportCredentials) error {
-	conn, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(as), grpc.WithNoProxy())
-	r.must(err)
-	defer conn.Close()
+func (r *runner) askStatus(address string, as *tls.Config) error {
 	ctx, cancel := context.WithTimeout(r.ctx, patience)
 	defer cancel()
-	_, err = rpc.NewOperatorClient(conn).Do(ctx, &pb.Command{Verb: pb.Command_STATUS})
-	return err
+	link, err := rpc.Open(ctx, address, as, rpc.Commands)
+	if err != nil {
+		return err
+	}
+	defer link.CloseWith(ctx)()
+	// Any word is an admission, and the leader has one for every command.
+	return cmp.Or(link.Send(&pb.Command{Verb: pb.Command_STATUS}), link.Receive(&pb.News{}))
+}
+
+// answersInTheClear reports whether a command without TLS gets more than the 7 bytes of TLS's alert.
+func (r *runner) answersInTheClear(address string) bool {
+	conn, err := net.Dial("tcp", address)
+	r.must(err)
+	defer conn.Close()
+	_ = conn.SetDeadline(time.Now().Add(5 * time.Second))
+	frame, err := rpc.Frame(nil, &pb.Command{Verb: pb.Command_STATUS})
+	r.must(err)
+	_, err = conn.Write(frame)
+	r.must(err)
+	answer, _ := io.ReadAll(conn)
+	return len(answer) > 7
 }
 
 // admitted reports whether the server waits for a request. In TLS 1.3 a client learns of a refusal only when it reads.

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc/test/bufconn"
 
 	"halyard.example/kedge/internal/base/creds"
 	"halyard.example/kedge/internal/control/cluster"
@@ -59,7 +58,7 @@ func (s *swarm) join(ctx context.Context, members *errgroup.Group, voters *local
 	}
 	for i := range s.config.Nodes {
 		// Only the first node of a rack is ever asked to vote, which halves the descriptors needed.
-		var listener net.Listener = bufconn.Listen(1)
+		var listener net.Listener = newDeaf()
 		if i%rackSize == 0 {
 			if listener, err = net.Listen("tcp", "127.0.0.1:0"); err != nil {
 				return err

@@ -12,10 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"halyard.example/kedge/internal/base/creds"
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/rpc"
@@ -44,9 +40,10 @@ type Client struct {
 
 	mu     sync.Mutex
 	tls    *tls.Config
-	known  []string // addresses from the last lease read
-	voters []string // from the last status, which outdates the lease while the store is down
-	leader *grpc.ClientConn
+	known  []string  // addresses from the last lease read
+	voters []string  // from the last status, which outdates the lease while the store is down
+	leader string    // its address, if it is known
+	idle   *rpc.Link // to it, between commands
 }
 
 // Dial opens the store. The cluster need not be running yet.
@@ -65,10 +62,16 @@ func (c *Client) Store() store.Store { return c.store }
 func (c *Client) Close() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.leader != nil {
-		c.leader.Close()
-	}
+	c.forget()
 	return c.store.Close()
+}
+
+// forget drops the leader. The caller holds the lock.
+func (c *Client) forget() {
+	if c.idle != nil {
+		c.idle.Close()
+	}
+	c.leader, c.idle = "", nil
 }
 
 // Do runs a command, again if the leader changes meanwhile. An error in the
@@ -76,29 +79,28 @@ func (c *Client) Close() error {
 // code is errcode.NoAgent; after errcode.Timeout the command may still take effect.
 func (c *Client) Do(ctx context.Context, command *pb.Command) (*pb.Answer, error) {
 	for sent := false; ; sent = true {
-		conn, err := c.connect(ctx)
+		leader, err := c.connect(ctx)
 		if err != nil && sent && ctx.Err() != nil {
 			return nil, unfinished(ctx.Err())
 		} else if err != nil {
 			return nil, err
 		}
-		answer, err := call(ctx, conn, command)
+		answer, err := c.call(ctx, leader, command)
 		switch {
 		case err == nil && answer.Error != "":
 			return answer, errcode.New(errcode.Code(answer.ErrorCode), "%s", answer.Error)
 		case err == nil:
 			c.learnVoters(answer.Status)
 			return answer, nil
-		case ctx.Err() != nil, status.Code(err) == codes.DeadlineExceeded:
+		case ctx.Err() != nil:
 			c.doubted.Store(true)
-			return nil, unfinished(err)
+			return nil, unfinished(ctx.Err())
 		}
 		c.mu.Lock()
-		if c.leader == conn {
-			c.leader = nil
+		if c.leader == leader {
+			c.forget()
 		}
 		c.mu.Unlock()
-		conn.Close()
 	}
 }
 
@@ -120,27 +122,56 @@ func unfinished(cause error) error {
 	return errcode.New(errcode.Timeout, "the leader did not finish in time, and may yet do so; `kedge status` shows what it waits for: %w", cause)
 }
 
-// call gives up once the leader stops answering pings.
-func call(ctx context.Context, conn *grpc.ClientConn, command *pb.Command) (*pb.Answer, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		defer cancel()
-		for rpc.Sleep(ctx, pingTimeout/2) && ping(ctx, conn) == nil {
+// call runs a command on the idle link, or on a new one if that is in use.
+func (c *Client) call(ctx context.Context, leader string, command *pb.Command) (*pb.Answer, error) {
+	c.mu.Lock()
+	link := c.idle
+	c.idle = nil
+	c.mu.Unlock()
+	if link == nil {
+		var err error
+		if link, err = c.open(ctx, leader, rpc.Commands); err != nil {
+			return nil, err
 		}
-	}()
-	return rpc.NewOperatorClient(conn).Do(ctx, command)
+	}
+	answer, err := exchange(ctx, link, command)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err == nil && c.idle == nil && c.leader == link.Address {
+		c.idle = link
+	} else {
+		link.Close()
+	}
+	return answer, err
 }
 
-// ping succeeds only at a leader.
-func ping(ctx context.Context, conn *grpc.ClientConn) error {
+func (c *Client) open(ctx context.Context, address string, kind rpc.Kind) (*rpc.Link, error) {
 	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 	defer cancel()
-	_, err := rpc.NewOperatorClient(conn).Do(ctx, &pb.Command{})
-	return err
+	return rpc.Open(ctx, address, c.tls, kind)
 }
 
-func (c *Client) connect(ctx context.Context) (*grpc.ClientConn, error) {
+// exchange sends a command and waits for its answer. Only a leader answers, and at once if the command is empty.
+func exchange(ctx context.Context, link *rpc.Link, command *pb.Command) (*pb.Answer, error) {
+	if err := link.Send(command); err != nil {
+		return nil, err
+	}
+	return listen(ctx, link, func(*pb.News) {})
+}
+
+// listen passes on a leader's news until one has an answer. It closes the link if ctx ends, or if a heartbeat is missed.
+func listen(ctx context.Context, link *rpc.Link, hear func(*pb.News)) (*pb.Answer, error) {
+	defer context.AfterFunc(ctx, link.Close)()
+	for news := (&pb.News{}); ; hear(news) {
+		silent := time.AfterFunc(time.Duration(news.HeartbeatMs)*time.Millisecond+pingTimeout, link.Close)
+		err := link.Receive(news)
+		if silent.Stop(); err != nil || news.Answer != nil {
+			return news.Answer, err
+		}
+	}
+}
+
+func (c *Client) connect(ctx context.Context) (leader string, err error) {
 	if c.Patience > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, c.Patience)
@@ -148,78 +179,68 @@ func (c *Client) connect(ctx context.Context) (*grpc.ClientConn, error) {
 	}
 	var cause error
 	for {
-		conn, err := c.find(ctx)
-		if err == nil {
-			return conn, nil
+		if leader, err = c.find(ctx); err == nil {
+			return leader, nil
 		}
 		if cause == nil || ctx.Err() == nil {
 			cause = err
 		}
 		if !rpc.Sleep(ctx, retryEvery) {
 			if errors.Is(cause, context.DeadlineExceeded) && c.Patience >= lookTimeout {
-				return nil, errcode.New(errcode.NoAgent, "no leader can be found while the store does not answer (%w): mend the store. The job may still be saving to its nodes", cause)
+				return "", errcode.New(errcode.NoAgent, "no leader can be found while the store does not answer (%w): mend the store. The job may still be saving to its nodes", cause)
 			}
-			return nil, errcode.New(errcode.NoAgent, "no leader answers: %w; check --store, and that the agents are running", cause)
+			return "", errcode.New(errcode.NoAgent, "no leader answers: %w; check --store, and that the agents are running", cause)
 		}
 	}
 }
 
-// find returns the connection in hand, or looks for the leader.
-func (c *Client) find(ctx context.Context) (*grpc.ClientConn, error) {
+// find returns the address of the leader in hand, or looks for one.
+func (c *Client) find(ctx context.Context) (string, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.leader != nil {
-		if !c.doubted.Swap(false) || ping(ctx, c.leader) == nil {
-			return c.leader, nil
-		}
-		c.leader.Close()
-		c.leader = nil
+	if c.leader != "" && (!c.doubted.Swap(false) || c.ask(ctx, c.leader)) {
+		return c.leader, nil
 	}
 	if len(c.voters) > 0 {
 		// Only the store knows of a newer epoch, but one that is down must not hold up the search.
 		glance, cancel := context.WithTimeout(ctx, lookTimeout/10)
 		defer cancel()
-		if c.look(glance) == nil {
-			c.leader = c.ask(ctx, c.known)
-		}
-		if c.leader == nil {
-			c.leader = c.ask(ctx, c.voters)
-		}
-		if c.leader != nil {
+		if c.look(glance) == nil && c.ask(ctx, c.known...) || c.ask(ctx, c.voters...) {
 			return c.leader, nil
 		}
 	}
 	if err := c.look(ctx); len(c.known) == 0 {
-		return nil, cmp.Or(err, errors.New("no agent has started since the store was last changed"))
+		return "", cmp.Or(err, errors.New("no agent has started since the store was last changed"))
 	}
-	if c.leader = c.ask(ctx, c.known); c.leader == nil {
-		return nil, fmt.Errorf("the store last listed %v", c.known)
+	if !c.ask(ctx, c.known...) {
+		return "", fmt.Errorf("the store last listed %v", c.known)
 	}
 	return c.leader, nil
 }
 
-// ask pings every address at once, and returns a connection to the leader if it is at one.
-func (c *Client) ask(ctx context.Context, addresses []string) (leader *grpc.ClientConn) {
+// ask pings every address at once, and reports whether the leader is at one. The caller holds the lock.
+func (c *Client) ask(ctx context.Context, addresses ...string) bool {
+	c.forget()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var first sync.Once
 	var pings sync.WaitGroup
 	for _, address := range addresses {
-		conn, err := rpc.Dial(address, c.tls)
-		if err != nil {
-			continue
-		}
 		pings.Go(func() {
-			if ping(ctx, conn) == nil {
-				first.Do(func() { leader, conn = conn, nil; cancel() })
+			link, err := c.open(ctx, address, rpc.Commands)
+			if err != nil {
+				return
 			}
-			if conn != nil {
-				conn.Close()
+			if _, err := exchange(ctx, link, &pb.Command{}); err == nil {
+				first.Do(func() { c.leader, c.idle, link = address, link, nil; cancel() })
+			}
+			if link != nil {
+				link.Close()
 			}
 		})
 	}
 	pings.Wait()
-	return leader
+	return c.leader != ""
 }
 
 func (c *Client) look(ctx context.Context) error {

@@ -2,7 +2,6 @@ package operator
 
 import (
 	"context"
-	"strings"
 	"time"
 
 	"halyard.example/kedge/internal/control/rpc"
@@ -47,20 +46,12 @@ func Watch(ctx context.Context, location string, wake chan<- struct{}) {
 
 // follow passes on one leader's news until it is lost. The caller polls meanwhile, and reports any error.
 func (c *Client) follow(ctx context.Context, hear func(*pb.News)) {
-	conn, err := c.connect(ctx)
+	leader, err := c.connect(ctx)
 	if err != nil {
 		return
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	silent := time.AfterFunc(pingTimeout, cancel)
-	defer silent.Stop()
-	link, err := rpc.Open(ctx, strings.TrimPrefix(conn.Target(), rpc.Scheme), c.tls, rpc.News)
-	if err != nil {
-		return
-	}
-	defer link.CloseWith(ctx)()
-	for news := (&pb.News{}); link.Receive(news) == nil; hear(news) {
-		silent.Reset(time.Duration(news.HeartbeatMs)*time.Millisecond + pingTimeout)
+	if link, err := c.open(ctx, leader, rpc.News); err == nil {
+		defer link.Close()
+		_, _ = listen(ctx, link, hear)
 	}
 }
