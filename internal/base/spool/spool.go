@@ -34,7 +34,8 @@ func New(out io.Writer, dropped func(lines int)) *Writer { return &Writer{out: o
 func (w *Writer) Write(line []byte) (int, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.bytes > maxBytes {
+	// A gap lasts until the reader has caught up, so that its notice stands in its place, and has room.
+	if w.bytes > maxBytes || w.lost > 0 {
 		w.lost++
 		return len(line), nil
 	}
@@ -49,9 +50,11 @@ func (w *Writer) Write(line []byte) (int, error) {
 func (w *Writer) pump() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for len(w.queue) > 0 {
-		lines, lost := w.queue, w.lost
-		w.queue, w.bytes, w.lost = nil, 0, 0
+	for len(w.queue) > 0 || w.lost > 0 {
+		lines, lost := w.queue, 0
+		if w.queue, w.bytes = nil, 0; len(lines) == 0 {
+			lost, w.lost = w.lost, 0
+		}
 		w.mu.Unlock()
 		for _, line := range lines {
 			_, _ = w.out.Write(line) // there is nowhere to report it
