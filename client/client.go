@@ -196,7 +196,7 @@ func (c *Client) Describe(name, description string) error {
 	return c.result(C.kedge_describe(c.k, s.add(name), s.add(description)))
 }
 
-// ProtectOutput records the length of an appended file with each checkpoint, and has a
+// ProtectOutput marks the end of an appended file with each checkpoint, and has a
 // restore cut it back. Call it before Restore, on the one rank that writes the file.
 func (c *Client) ProtectOutput(path string) error {
 	var s cStrings
@@ -334,11 +334,13 @@ func (c *Client) ReadPath(name string) (string, error) {
 
 func goInfo(i C.kedge_info_t) Info { return Info{uint64(i.id), int64(i.step)} }
 
-func (c *Client) result(code C.int) error {
+func (c *Client) result(code C.int) error { return errorOf(code, C.kedge_error(c.k)) }
+
+func errorOf(code C.int, message *C.char) error {
 	if code == C.KEDGE_OK {
 		return nil
 	}
-	return &Error{Code(code), C.GoString(C.kedge_error(c.k))}
+	return &Error{Code(code), C.GoString(message)}
 }
 
 // cStrings are the C strings of one call.

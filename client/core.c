@@ -20,6 +20,7 @@
 #include "c/regions.c"
 #include "c/reshard.c"
 #include "c/restore.c"
+#include "c/rewind.c"
 #include "c/safety.c"
 #include "c/settings.c"
 #include "c/snapshot.c"

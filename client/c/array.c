@@ -129,23 +129,6 @@ bool kdg_differ(const struct item *a, const struct item *b, const char *key) {
   return x.bytes != y.bytes || memcmp(x.text, y.text, (size_t)x.bytes);
 }
 
-/* Each step can be undone, so a change to any one word changes the result. */
-static uint64_t mix(uint64_t sum, uint64_t word) {
-  sum = (sum ^ word) * UINT64_C(0x9e3779b97f4a7c15);
-  return sum ^ sum >> 32;
-}
-
-static uint64_t sum_of(const char *data, uint64_t bytes) {
-  uint64_t lanes[8] = {0}, words[8], sum = 0; /* lanes do not wait for each other */
-  for (uint64_t at = 0; at < bytes; at += sizeof words) {
-    if (bytes - at >= sizeof words) memcpy(words, data + at, sizeof words);
-    else memcpy(memset(words, 0, sizeof words), data + at, bytes - at);
-    for (int i = 0; i < 8; i++) lanes[i] = mix(lanes[i], words[i]);
-  }
-  for (int i = 0; i < 8; i++) sum = mix(sum, lanes[i]);
-  return sum;
-}
-
 /* Puts a sum of its bytes in the description of each region that is declared the same on every
  * rank. The agents and the leader then compare ranks by their descriptions alone. */
 void kdg_sum_same(kedge_t *k) {
@@ -153,7 +136,7 @@ void kdg_sum_same(kedge_t *k) {
     struct value same = kdg_value(r->text, "same=");
     if (same.bytes != SUM_DIGITS) continue;
     char digits[SUM_DIGITS + 1];
-    snprintf(digits, sizeof digits, "%016" PRIx64, sum_of(kdg_pointer(r->address), r->bytes));
+    snprintf(digits, sizeof digits, "%016" PRIx64, kdg_sum(kdg_pointer(r->address), r->bytes));
     memcpy(r->text + (same.text - r->text), digits, SUM_DIGITS);
   }
 }

@@ -104,6 +104,7 @@ int kedge_close(kedge_t *k) {
   int code = KEDGE_OK;
   if (!k->forked) {
     shut_down(k);
+    kdg_leave_survey(&k->survey);
     if (k->voided) code = KEDGE_SKIPPED;
     lock_handles();
     kedge_t **link = &handles;

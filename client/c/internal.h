@@ -144,7 +144,8 @@ struct kedge {
   struct items unfilled; /* regions of checkpoint restored_id that no restore has filled */
   int64_t restored_id;
   bool resharded; /* that was on another layout, so other ranks may have taken what is unfilled here */
-  struct items outputs; /* see output.h */
+  struct items outputs;  /* see output.c */
+  struct survey *survey; /* of them, which a call stopped waiting for */
   struct items asked; /* the names given to kedge_write_path */
   bool asked_before;  /* all of those were for a call that failed */
   bool leftovers;     /* writing may hold that call's files */
@@ -208,6 +209,7 @@ int64_t kdg_nanoseconds(double seconds); /* NEVER if negative or huge */
 int64_t kdg_after(int64_t duration);
 uint64_t kdg_random(void);
 uint64_t kdg_hash(uint64_t seed, const char *text);
+uint64_t kdg_sum(const char *data, uint64_t bytes);
 const char *kdg_env(const char *name); /* NULL if unset or empty */
 bool kdg_is_name(const char *name, size_t max_bytes);
 bool kdg_is_mapped(uint64_t address, uint64_t bytes);
@@ -275,6 +277,12 @@ void kdg_note_uncovered(kedge_t *k);
 
 /* restore.c */
 int kdg_check_filled(kedge_t *k);
+
+/* output.c */
+int kdg_mark_outputs(kedge_t *k, int64_t deadline, bool required);
+int kdg_fit_outputs(kedge_t *k, bool to_saved); /* gives their regions the probed checkpoint's size, or again their own */
+int kdg_rewind_outputs(kedge_t *k);
+void kdg_leave_survey(struct survey **survey);
 
 /* table.c */
 int kdg_new_table(kedge_t *k, struct snapshot *s, const struct items *files, const struct span *spans, size_t count, int *fd);

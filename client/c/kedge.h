@@ -105,9 +105,10 @@ int kedge_protect_block(kedge_t *k, const char *name, void *ptr, const char *typ
                         const kedge_block_t *block);
 /* The same for an array whose bytes are equal on every rank that protects it. Each checkpoint checks that. */
 int kedge_protect_same(kedge_t *k, const char *name, void *ptr, const char *type, int dimensions, const int64_t *shape, int order);
-/* Records the length of an appended file with each checkpoint. A restore cuts it back, and keeps what
- * it cut as PATH.cut-N. Call it before kedge_restore, on the one rank that writes the file. Open the
- * file after the restore, and flush it before each checkpoint. kedge_unprotect withdraws it. */
+/* Marks the end of an appended file with each checkpoint. A restore cuts it back, and keeps what it cut
+ * as PATH.cut-N. Call it before kedge_restore, on the one rank that writes the file. Open the file after
+ * the restore, only append to it, and flush it before each checkpoint. NetCDF and HDF5 files are refused.
+ * kedge_unprotect withdraws it. */
 int kedge_protect_output(kedge_t *k, const char *path);
 /* Leaves a name out of later checkpoints on purpose: a region, a saved region that
  * was not restored, or a file whose path was asked for and that is not written. */

@@ -1,122 +1,165 @@
-/* Keeps appended output in step with a restore. */
-#include "output.h"
+/* Keeps appended output in step with a restore. Each output has a region of the same name, which holds its mark. */
+#include "internal.h"
+#include "rewind.h"
 
-#include <inttypes.h>
-#include <sys/sendfile.h>
+#include <poll.h>
+#include <sys/eventfd.h>
 
 /* An item's text, so that it is freed with the item. */
 struct output {
-  int64_t bytes;
+  struct mark mark;
   char path[]; /* absolute, since the program may change its directory */
 };
 
-static int output_error(kedge_t *k, const char *action, const char *path) {
-  return kdg_fail(k, KEDGE_ESYSTEM, "cannot %s the output \"%s\": %s", action, path, strerror(errno));
+/* One call's look at the outputs. A thread of its own takes it, since a file system can hold up any system call for ever. */
+struct survey {
+  atomic_int owners; /* the thread, and the handle */
+  int done;          /* an eventfd, which is readable once the marks are set */
+  int code;
+  char error[KEDGE_ERROR_BYTES];
+  size_t count;
+  struct surveyed {
+    char *path; /* NULL if the output has been withdrawn */
+    struct mark before, now;
+  } at[];
+};
+
+/* Release 0.2.0 saved a length alone. */
+static int protect_mark(kedge_t *k, const struct item *item, bool length_only) {
+  int code = kedge_protect_same(k, item->name, item->text, "i8", !length_only, (int64_t[]){sizeof(struct mark) / sizeof(int64_t)}, KEDGE_ORDER_C);
+  char description[MAX_DESCRIPTION];
+  if (!code) snprintf(description, sizeof description, "%soutput=1\n", kdg_find(&k->regions, item->name)->text);
+  return code ? code : kedge_describe(k, item->name, description);
 }
 
-int kdg_protect_output(kedge_t *k, struct items *outputs, const char *path) {
+int kedge_protect_output(kedge_t *k, const char *path) {
   char directory[PATH_MAX] = "";
   int code = kdg_usable(k);
   if (code) return code;
   if (!kdg_is_name(path, MAX_NAME))
     return kdg_refuse(k, path, kdg_fail(k, KEDGE_EINVAL, "an output's path must be 1 to %d bytes of UTF-8; give a relative one", MAX_NAME));
-  if (*path != '/' && !getcwd(directory, sizeof directory)) return kdg_refuse(k, path, output_error(k, "find", path));
-  struct item *item = kdg_add(outputs, path);
+  if (*path != '/' && !getcwd(directory, sizeof directory)) return kdg_refuse(k, path, kdg_fail_errno(k, "find the current directory"));
+  struct item *item = kdg_add(&k->outputs, path);
   if (item && !item->text && (item->text = calloc(1, sizeof(struct output) + strlen(directory) + strlen(path) + 2)))
     sprintf(((struct output *)item->text)->path, "%s%s%s", directory, *directory ? "/" : "", path);
-  if (!item || !item->text) return kdg_refuse(k, path, output_error(k, "remember", path));
-  return kedge_protect_same(k, path, item->text, "i8", 0, NULL, KEDGE_ORDER_C);
+  if (!item || !item->text) return kdg_refuse(k, path, kdg_fail_errno(k, "remember the output"));
+  char why[KEDGE_ERROR_BYTES];
+  if (kdg_mark_output(((struct output *)item->text)->path, WHOLE_OUTPUT, &(struct mark){0}, why) == KEDGE_EINVAL)
+    return kdg_refuse(k, path, kdg_fail(k, KEDGE_EINVAL, "%s", why));
+  return protect_mark(k, item, false);
 }
 
 /* NULL once the name has been unprotected, or given to other memory. */
-static struct output *protected_output(const kedge_t *k, const struct item *item) {
-  const struct item *region = kdg_find(&k->regions, item->name);
+static struct output *protected_output(const kedge_t *k, size_t index) {
+  const struct item *item = &k->outputs.at[index], *region = kdg_find(&k->regions, item->name);
   return region && item->text && region->address == (uintptr_t)item->text ? (struct output *)item->text : NULL;
 }
 
-static void *sync_output(void *path) {
-  int fd = open(path, O_RDONLY | O_CLOEXEC | O_NONBLOCK);
-  if (fd >= 0) fdatasync(fd), close(fd);
-  free(path);
+void kdg_leave_survey(struct survey **survey) {
+  struct survey *s = *survey;
+  *survey = NULL;
+  if (!s || --s->owners) return;
+  for (size_t i = 0; i < s->count; i++) free(s->at[i].path);
+  kdg_close(&s->done);
+  free(s);
+}
+
+/* A format that rewrites itself is refused now, and not by the restore that needs it. */
+static int survey_output(struct surveyed *o, char *why) {
+  struct mark again;
+  int code = kdg_mark_output(o->path, WHOLE_OUTPUT, &o->now, why);
+  if (code || !o->before.sum || o->now.sum == o->before.sum || o->now.inode != o->before.inode || o->now.bytes < o->before.bytes) return code;
+  if ((code = kdg_mark_output(o->path, o->before.bytes, &again, why)) || again.sum == o->before.sum) return code;
+  snprintf(why, KEDGE_ERROR_BYTES, "the output \"%s\" has been rewritten since the last checkpoint, so no cut could bring it back; "
+           "only append to it, or do not give it as an output", o->path);
+  return KEDGE_EINVAL;
+}
+
+static void *take_survey(void *survey) {
+  struct survey *s = survey;
+  char why[KEDGE_ERROR_BYTES];
+  for (struct surveyed *o = s->at; o < s->at + s->count; o++) {
+    int code = o->path ? survey_output(o, why) : KEDGE_OK;
+    if (code && !s->code) s->code = code, strcpy(s->error, why);
+  }
+  eventfd_write(s->done, 1);
+  /* What the checkpoint counts must not die with this node's page cache. A restore notices if the sync lost the race. */
+  for (const struct surveyed *o = s->at; o < s->at + s->count; o++) {
+    int fd = o->now.bytes > 0 && o->now.sum != o->before.sum ? open(o->path, O_RDONLY | O_CLOEXEC | O_NONBLOCK) : -1;
+    if (fd >= 0) fdatasync(fd), close(fd);
+  }
+  kdg_leave_survey(&s);
   return NULL;
 }
 
-/* What the checkpoint counts must not die with this node's page cache, and the
- * call may not wait for a disk. A restore notices if the sync lost the race. */
-static void sync_in_background(const char *path) {
+static int start_survey(kedge_t *k) {
+  struct survey *s = k->survey = calloc(1, sizeof *s + k->outputs.count * sizeof *s->at);
+  if (!s) return kdg_fail_errno(k, "look at the outputs");
+  s->owners = 2;
+  s->count = k->outputs.count;
+  int failure = (s->done = eventfd(0, EFD_CLOEXEC)) < 0 ? errno : 0;
+  for (size_t i = 0; !failure && i < s->count; i++) {
+    const struct output *o = protected_output(k, i);
+    if (o) s->at[i] = (struct surveyed){.path = strdup(o->path), .before = o->mark};
+    if (o && !s->at[i].path) failure = errno;
+  }
   pthread_t thread;
-  sigset_t all, callers;
-  char *copy = strdup(path);
-  sigfillset(&all);
-  pthread_sigmask(SIG_SETMASK, &all, &callers);
-  if (copy && !pthread_create(&thread, NULL, sync_output, copy)) pthread_detach(thread);
-  else free(copy);
-  pthread_sigmask(SIG_SETMASK, &callers, NULL);
+  kdg_lock(k); /* the thread inherits the blocked signals */
+  if (!failure) failure = pthread_create(&thread, NULL, take_survey, s);
+  kdg_unlock(k);
+  if (!failure) return pthread_detach(thread), KEDGE_OK;
+  s->owners = 1;
+  kdg_leave_survey(&k->survey);
+  return errno = failure, kdg_fail_errno(k, "look at the outputs");
 }
 
-int kdg_measure_outputs(kedge_t *k, const struct items *outputs) {
-  for (size_t i = 0; i < outputs->count; i++) {
-    struct output *o = protected_output(k, &outputs->at[i]);
-    struct stat info = {.st_mode = S_IFREG};
-    if (!o) continue;
-    if (stat(o->path, &info) && errno != ENOENT) return output_error(k, "measure", o->path);
-    if (!S_ISREG(info.st_mode)) return kdg_fail(k, KEDGE_EINVAL, "the output \"%s\" is not a plain file; withdraw it with kedge_unprotect", o->path);
-    if (info.st_size != o->bytes) sync_in_background(o->path);
-    o->bytes = info.st_size;
+static bool await_survey(const struct survey *s, int64_t deadline) {
+  for (;;) {
+    int64_t left = deadline - kdg_now();
+    struct timespec nap = {0, left > 0 ? (long)kdg_min((uint64_t)left, SECOND / 2) : 0};
+    if (ppoll(&(struct pollfd){s->done, POLLIN, 0}, 1, &nap, NULL) > 0) return true;
+    if (left <= 0) return false;
   }
-  return KEDGE_OK;
 }
 
-static bool sync_parent(const char *path) {
-  char parent[PATH_MAX];
-  snprintf(parent, sizeof parent, "%.*s", (int)(strrchr(path, '/') + 1 - path), path);
-  int fd = open(parent, O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  bool synced = fd >= 0 && !fsync(fd);
-  kdg_close(&fd);
-  return synced;
-}
-
-/* Copies what lies past the saved length to the first free PATH.cut-N, and syncs it. */
-static bool keep_tail(int fd, const struct output *o, mode_t mode) {
-  char path[PATH_MAX + MAX_NAME + 32];
-  int kept = -1;
-  for (unsigned n = 1; kept < 0; n++) {
-    snprintf(path, sizeof path, "%s.cut-%u", o->path, n);
-    if ((kept = open(path, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode & 0666)) < 0 && errno != EEXIST) return false;
-  }
-  off_t at = o->bytes;
-  ssize_t sent;
-  do sent = sendfile(kept, fd, &at, 1 << 30);
-  while (sent > 0 || (sent < 0 && errno == EINTR));
-  bool whole = !sent && !fsync(kept) && sync_parent(path);
-  int cause = errno;
-  if (!whole) unlink(path);
-  close(kept);
-  errno = cause;
-  return whole;
-}
-
-static int cut_output(kedge_t *k, const struct output *o) {
-  struct stat info;
-  int code = KEDGE_OK, fd = open(o->path, O_RDWR | O_CLOEXEC | O_NONBLOCK);
-  if (fd < 0 && errno == ENOENT) return KEDGE_OK; /* moved away between runs, as to an archive */
-  if (fd < 0 || fstat(fd, &info)) {
-    code = output_error(k, "open", o->path);
-  } else if (info.st_size < o->bytes) {
-    code = kdg_fail(k, KEDGE_EMISMATCH, "the output \"%s\" has %jd bytes, and had %" PRId64 " at the checkpoint; put it back, or move it away "
-                    "to begin a new one, and open it only after kedge_restore", o->path, (intmax_t)info.st_size, o->bytes);
-  } else if (info.st_size > o->bytes && (!keep_tail(fd, o, info.st_mode) || ftruncate(fd, o->bytes) || fsync(fd))) {
-    code = output_error(k, "cut back", o->path);
-  }
-  kdg_close(&fd);
+int kdg_mark_outputs(kedge_t *k, int64_t deadline, bool required) {
+  bool any = false;
+  for (size_t i = 0; !any && i < k->outputs.count; i++) any = protected_output(k, i);
+  if (!any) return KEDGE_OK;
+  /* While an earlier call's thread is stuck, a new one would be too. */
+  bool answers = !k->survey || await_survey(k->survey, required ? deadline : 0);
+  if (answers) kdg_leave_survey(&k->survey);
+  int code = answers ? start_survey(k) : KEDGE_OK;
+  if (code) return code;
+  if (!answers || !await_survey(k->survey, deadline))
+    return kdg_fail(k, required ? KEDGE_ETIMEOUT : KEDGE_SKIPPED, "the file system of rank %d's outputs did not answer within %s; check it, or raise that",
+                    k->rank, required ? "KEDGE_REQUIRED_TIMEOUT" : "KEDGE_MAX_STALL");
+  for (size_t i = 0; i < k->outputs.count; i++)
+    if (k->survey->at[i].path) protected_output(k, i)->mark = k->survey->at[i].now;
+  if (k->survey->code) code = kdg_fail(k, k->survey->code, "%s", k->survey->error);
+  kdg_leave_survey(&k->survey);
   return code;
 }
 
-int kdg_cut_outputs(kedge_t *k, const struct items *outputs) {
+int kdg_fit_outputs(kedge_t *k, bool to_saved) {
   int code = KEDGE_OK;
-  for (size_t i = 0; !code && i < outputs->count; i++) {
-    const struct output *o = protected_output(k, &outputs->at[i]);
-    if (o) code = cut_output(k, o);
+  for (size_t i = 0; !code && i < k->outputs.count; i++) {
+    const struct item *item = &k->outputs.at[i], *saved = kdg_find(&k->saved_items, item->name);
+    struct output *o = protected_output(k, i);
+    if (!o || !saved || saved->bytes != sizeof o->mark.bytes) continue;
+    o->mark.sum = o->mark.inode = 0;
+    code = protect_mark(k, item, to_saved);
   }
   return code;
+}
+
+int kdg_rewind_outputs(kedge_t *k) {
+  char text[KEDGE_ERROR_BYTES];
+  int code = KEDGE_OK;
+  for (size_t i = 0; !code && i < k->outputs.count; i++) {
+    struct output *o = protected_output(k, i);
+    if (o) code = kdg_rewind_output(o->path, o->mark, text);
+    if (o) o->mark = (struct mark){0}; /* the file may be begun anew */
+  }
+  return code ? kdg_fail(k, code, "%s", text) : KEDGE_OK;
 }

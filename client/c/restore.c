@@ -1,5 +1,5 @@
 /* Probing for a checkpoint, and restoring from it. */
-#include "output.h"
+#include "internal.h"
 
 static int index_saved(kedge_t *k) {
   const struct view *v = &k->saved;
@@ -221,8 +221,10 @@ static int restore(kedge_t *k, kedge_info_t *info) {
   kdg_remove_folder(&k->reading);
   for (size_t i = 0; i < k->regions.count; i++) k->regions.at[i].uncovered = 0;
   bool ended = false;
-  int failure = kdg_check_regions(k, true);
+  int failure = kdg_fit_outputs(k, true);
+  if (!failure) failure = kdg_check_regions(k, true);
   if (!failure) failure = kdg_must_reshard(k) ? kdg_reshard(k, &ended) : take_own_shard(k, &ended);
+  kdg_fit_outputs(k, false); /* a failure stops the next checkpoint */
   if (ended) return failure;
   if (!failure) failure = note_unfilled(k);
   struct message done = {.kind = RESTORED, .code = failure};
@@ -234,13 +236,11 @@ static int restore(kedge_t *k, kedge_info_t *info) {
   if (code) return kdg_remove_folder(&k->reading), code;
   k->resharded = done.arg[0];
   note_filled(k);
-  if ((code = kdg_cut_outputs(k, &k->outputs))) return code;
+  if ((code = kdg_rewind_outputs(k))) return code;
   kdg_note_uncovered(k);
   if (info) *info = k->saved_info;
   return KEDGE_OK;
 }
-
-int kedge_protect_output(kedge_t *k, const char *path) { return k ? kdg_protect_output(k, &k->outputs, path) : KEDGE_EINVAL; }
 
 int kedge_restore(kedge_t *k, kedge_info_t *info) {
   if (info) *info = (kedge_info_t){0};

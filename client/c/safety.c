@@ -24,15 +24,15 @@ static bool unreadable(char why[REASON_BYTES], const char *path) {
   return false;
 }
 
-/* Says so without the name, which costs more to get. */
+static bool is_harmless_socket(int fd) {
+  int domain = 0;
+  getsockopt(fd, SOL_SOCKET, SO_DOMAIN, &domain, &(socklen_t){sizeof domain});
+  return domain == AF_UNIX || domain == AF_INET || domain == AF_INET6 || domain == AF_NETLINK;
+}
+
 static bool is_harmless_kind(int fd) {
   struct stat info;
-  int domain = 0;
   if (fstat(fd, &info)) return errno == EBADF;
-  if (S_ISSOCK(info.st_mode)) {
-    getsockopt(fd, SOL_SOCKET, SO_DOMAIN, &domain, &(socklen_t){sizeof domain});
-    return domain == AF_UNIX || domain == AF_INET || domain == AF_INET6 || domain == AF_NETLINK;
-  }
   unsigned driver = major(info.st_rdev); /* null, zero and random; terminals; pseudo-terminals */
   if (S_ISCHR(info.st_mode)) return driver == 1 || driver == 4 || driver == 5 || (driver >= 136 && driver <= 143);
   return S_ISDIR(info.st_mode) || S_ISFIFO(info.st_mode);
@@ -52,8 +52,10 @@ static bool check_descriptors(char why[REASON_BYTES]) {
   bool safe = true;
   for (struct dirent *e; safe && (e = readdir(fds));) {
     char name[256] = "";
-    if (*e->d_name == '.' || is_harmless_kind(atoi(e->d_name))) continue;
-    if (readlinkat(dirfd(fds), e->d_name, name, sizeof name - 1) > 0 && !is_harmless_name(name)) safe = doubt(why, name);
+    if (*e->d_name == '.' || is_harmless_socket(atoi(e->d_name))) continue;
+    /* The name comes first, since to stat an ordinary file can mean waiting for its server. */
+    if (readlinkat(dirfd(fds), e->d_name, name, sizeof name - 1) > 0 && !is_harmless_name(name) && !is_harmless_kind(atoi(e->d_name)))
+      safe = doubt(why, name);
   }
   closedir(fds);
   return safe;

@@ -28,6 +28,24 @@ uint64_t kdg_hash(uint64_t seed, const char *text) {
   return h;
 }
 
+/* Each step can be undone, so a change to any one word changes the result. */
+static uint64_t mix(uint64_t sum, uint64_t word) {
+  sum = (sum ^ word) * UINT64_C(0x9e3779b97f4a7c15);
+  return sum ^ sum >> 32;
+}
+
+/* It is stored, in the marks of outputs, so it may not change. */
+uint64_t kdg_sum(const char *data, uint64_t bytes) {
+  uint64_t lanes[8] = {0}, words[8], sum = 0; /* lanes do not wait for each other */
+  for (uint64_t at = 0; at < bytes; at += sizeof words) {
+    if (bytes - at >= sizeof words) memcpy(words, data + at, sizeof words);
+    else memcpy(memset(words, 0, sizeof words), data + at, bytes - at);
+    for (int i = 0; i < 8; i++) lanes[i] = mix(lanes[i], words[i]);
+  }
+  for (int i = 0; i < 8; i++) sum = mix(sum, lanes[i]);
+  return sum;
+}
+
 const char *kdg_env(const char *name) {
   const char *value = getenv(name);
   return value && *value ? value : NULL;

@@ -2,8 +2,10 @@ package bindings_test
 
 import (
 	"crypto/rand"
+	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -69,11 +71,89 @@ func TestOutputThatChangedBetweenRuns(t *testing.T) {
 	wantText(t, path+".cut-1", "two\n")
 	wantText(t, path+".cut-2", "three\n")
 
-	_, err = resume("on")
-	require.ErrorIs(t, err, client.ErrMismatch)
-	wantText(t, path, "on")
+	for _, text := range []string{"on", "1\n2\n3\n"} {
+		_, err = resume(text)
+		require.ErrorIs(t, err, client.ErrMismatch)
+		wantText(t, path, text)
+	}
 	_, err = resume("")
 	require.NoError(t, err, "a file that was moved away")
+	_, err = resume("a new one, from a run that died\n")
+	require.NoError(t, err)
+	require.NoFileExists(t, path)
+	wantText(t, path+".cut-3", "a new one, from a run that died\n")
+}
+
+func openWithOutput(t *testing.T, path string) *client.Client {
+	k, err := client.Open(client.Options{Run: rand.Text(), Size: 1, Socket: localtest.Up(t, local.Config{Nodes: 2}).Socket(0)})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, k.Close()) })
+	require.NoError(t, k.ProtectOutput(path))
+	return k
+}
+
+func TestAnOutputThatIsRewrittenIsRefusedAtTheNextCheckpoint(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "frames")
+	k := openWithOutput(t, path)
+	require.NoError(t, os.WriteFile(path, []byte("count=1;a"), 0o600))
+	require.NoError(t, k.Checkpoint(1, client.Required))
+	require.NoError(t, os.WriteFile(path, []byte("count=2;ab"), 0o600))
+	require.ErrorContains(t, k.Checkpoint(2, client.Required), "rewritten")
+}
+
+// strace stands in for a file server that takes 3 s to stat the output, which the program holds open.
+func TestASlowFileSystemCostsACheckpointAndNotTheJob(t *testing.T) {
+	const python = `
+import kedge, numpy, os, sys
+with kedge.Client("job", max_stall_s=0.1) as k:
+    k.protect("u", u := numpy.ones(1 << 19))
+    k.protect_output(sys.argv[1])
+    os.open(sys.argv[1], os.O_CREAT | os.O_WRONLY)
+    for step in 1, 2:
+        assert not k.checkpoint(step) and "did not answer" in k.status().skip_reason and k.status().pause_s < 2, k.status()
+    k.unprotect(sys.argv[1])
+    k.checkpoint(3)  # it looks at every descriptor, if it may write-protect
+    assert k.status().pause_s < 2, k.status()
+`
+	testenv.Need(t, "openmpi-bin", "python3-numpy", "strace")
+	path := filepath.Join(t.TempDir(), "out")
+	slow := []string{"strace", "-f", "-o", os.DevNull, "-P", path, "-e", "inject=%fstat:delay_exit=3000000"}
+	testenv.Output(t, testenv.MPIRun(t, localtest.Up(t, local.Config{Nodes: 2}).Dir(), 1, slices.Concat(slow, testenv.Python(t), []string{"-c", python, path})...))
+}
+
+func TestAMarkOfRelease020IsALength(t *testing.T) {
+	cluster, path := localtest.Up(t, local.Config{Nodes: 2}), filepath.Join(t.TempDir(), "out")
+	require.NoError(t, os.WriteFile(path, []byte("one\ntwo\n"), 0o600))
+	for _, protect := range []func(*client.Client) error{
+		func(k *client.Client) error { length := int64(4); return k.ProtectSame(path, &length) },
+		func(k *client.Client) error { return k.ProtectOutput(path) },
+		func(k *client.Client) error { return k.ProtectOutput(path) },
+	} {
+		k, err := client.Open(client.Options{Run: rand.Text(), Size: 1, Socket: cluster.Socket(0)})
+		require.NoError(t, err)
+		require.NoError(t, protect(k))
+		if _, err = k.Restore(); !errors.Is(err, client.ErrNone) {
+			require.NoError(t, err)
+			wantText(t, path, "one\n")
+		}
+		require.NoError(t, k.Checkpoint(1, client.Required))
+		_, err = k.Wait(client.Saved, client.Forever)
+		require.NoError(t, errors.Join(err, k.Close()))
+	}
+}
+
+// The model dies once, with records past its checkpoint. Both ways in the manual must give each record once.
+func TestNetCDF(t *testing.T) {
+	testenv.Need(t, "openmpi-bin", "python3-netcdf4")
+	for _, way := range [][]string{
+		{"indexed", "NETCDF3_64BIT_OFFSET"}, {"periods", "NETCDF4"}, {"refused", "NETCDF3_CLASSIC"}, {"refused", "NETCDF4"},
+	} {
+		t.Run(way[0]+" "+way[1], func(t *testing.T) {
+			t.Parallel()
+			cluster := localtest.Up(t, local.Config{Nodes: 2})
+			testenv.Output(t, testenv.MPIRun(t, cluster.Dir(), 1, append(testenv.Python(t), testdata("netcdf.py"), t.TempDir(), way[0], way[1])...))
+		})
+	}
 }
 
 func wantText(t *testing.T, path, want string) {

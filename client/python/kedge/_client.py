@@ -163,7 +163,7 @@ class Client:
             self._hold(name, data)
 
     def protect_output(self, path: str | os.PathLike[str]) -> None:
-        """Records the length of an appended file with each checkpoint, and has a restore cut it back.
+        """Marks the end of an appended file with each checkpoint, and has a restore cut it back.
 
         Call it before restore, on the one rank that writes the file, and flush the file before each checkpoint.
         """

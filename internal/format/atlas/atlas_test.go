@@ -175,3 +175,33 @@ func TestContradictionsAreRefused(t *testing.T) {
 		require.ErrorContains(t, err, c.want)
 	}
 }
+
+func TestOutputsAreArraysUntilTheyAreTheRanksOwn(t *testing.T) {
+	for name, c := range map[string]struct {
+		ranks    int
+		path     func(rank int) string
+		portable bool
+	}{
+		"a few":                  {8, func(rank int) string { return fmt.Sprint("out.", rank) }, true},
+		"too many":               {MaxArrays + 9, func(rank int) string { return fmt.Sprint("out.", rank) }, false},
+		"one name on every rank": {8, func(int) string { return "out" }, false},
+	} {
+		for _, perBundle := range []int{1, 3, c.ranks} {
+			saved := &checkpoint{}
+			for rank := range c.ranks {
+				if rank%perBundle == 0 {
+					saved.indexes = append(saved.indexes, &bundle.Index{})
+				}
+				x := saved.indexes[rank/perBundle]
+				x.Shards = append(x.Shards, bundle.Shard{Rank: uint32(rank), Regions: []bundle.Region{
+					{Name: c.path(rank), Bytes: 24, Description: fmt.Sprintf("type=<i8\nshape=3\norder=C\nsame=%x\noutput=1\n", rank)},
+					{Name: "time", Bytes: 8, Description: "type=<f8\nshape=\norder=C\nsame=1\n"},
+				}})
+			}
+			a, err := saved.atlas()
+			require.NoError(t, err, name)
+			require.Equal(t, c.portable, Portable(a), name)
+			require.NotNil(t, Find(a, "time"), name)
+		}
+	}
+}

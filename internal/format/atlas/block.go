@@ -25,6 +25,7 @@ type Block struct {
 	Fortran bool
 	Same    bool   // the region is the whole array, on each rank that has it
 	Sum     uint64 // with Same: of its bytes
+	Output  bool   // with Same: it is the mark of an appended file
 
 	Offset   int64 // of the region, in its shard
 	Element  int64 // bytes
@@ -33,7 +34,7 @@ type Block struct {
 }
 
 // description is the values of the keys that concern arrays.
-type description struct{ kind, shape, order, array, global, offset, halo, same string }
+type description struct{ kind, shape, order, array, global, offset, halo, same, output string }
 
 func split(text string) (d description) {
 	for line := range strings.SplitSeq(text, "\n") {
@@ -54,6 +55,8 @@ func split(text string) (d description) {
 			d.halo = value
 		case "same":
 			d.same = value
+		case "output":
+			d.output = value
 		}
 	}
 	return d
@@ -67,7 +70,7 @@ func Parse(r bundle.Region) (*Block, error) {
 	case d.same != "":
 		sum, err := strconv.ParseUint(d.same, 16, 64)
 		if b = d.alone(r); b != nil && err == nil {
-			b.Same, b.Sum = true, sum
+			b.Same, b.Sum, b.Output = true, sum, d.output != ""
 			return b, nil
 		}
 	case d.global == "":
@@ -169,7 +172,7 @@ func size(element int64, shape []int64) (bytes int64, ok bool) {
 // Describe returns the array that b is a block of.
 func (b *Block) Describe() *pb.Array {
 	bytes, _ := size(ElementBytes(b.Type), b.Shape)
-	return &pb.Array{Name: b.Array, Type: b.Type, Shape: b.Shape, Fortran: b.Fortran, Bytes: bytes, Same: b.Same, Sum: b.Sum}
+	return &pb.Array{Name: b.Array, Type: b.Type, Shape: b.Shape, Fortran: b.Fortran, Bytes: bytes, Same: b.Same, Sum: b.Sum, Output: b.Output}
 }
 
 // alike reports whether two descriptions can be of one array. Each block has its own order,

@@ -22,6 +22,7 @@ const MaxArrays = 4096
 type chart struct {
 	arrays      map[string]*charted
 	undescribed string
+	ownOutputs  bool // see bindOutputs
 	name        func(owner uint32) string
 }
 
@@ -40,7 +41,14 @@ type owned struct {
 
 func (c *chart) add(array *pb.Array, part owned) (*charted, error) {
 	known := c.arrays[array.Name]
+	if known == nil && len(c.arrays) == MaxArrays || known != nil && known.Output && array.Output && known.Sum != array.Sum {
+		c.bindOutputs()
+		known = c.arrays[array.Name]
+	}
 	switch {
+	case array.Output && c.ownOutputs:
+		c.undescribed = cmp.Or(c.undescribed, array.Name)
+		return &charted{}, nil
 	case known == nil && len(c.arrays) == MaxArrays:
 		return nil, errcode.New(errcode.Invalid, "a checkpoint can have %d described arrays at most; give the blocks of one array one array name", MaxArrays)
 	case known == nil:
@@ -56,6 +64,21 @@ func (c *chart) add(array *pb.Array, part owned) (*charted, error) {
 	known.Fortran = known.Fortran || array.Fortran
 	known.parts, known.key = append(known.parts, part), binary.AppendUvarint(known.key, uint64(part.owner))
 	return known, nil
+}
+
+// bindOutputs takes the outputs off the chart. While they are few and each has a name of its own, any
+// rank of any layout can take one over. Otherwise they are the ranks' own, and bind the checkpoint to its layout.
+func (c *chart) bindOutputs() {
+	if c.ownOutputs {
+		return
+	}
+	c.ownOutputs = true
+	for _, name := range slices.Sorted(maps.Keys(c.arrays)) {
+		if c.arrays[name].Output {
+			c.undescribed = cmp.Or(c.undescribed, name)
+			delete(c.arrays, name)
+		}
+	}
 }
 
 // finish lists the arrays. It has tile make a tiling for the first of those that are divided alike.

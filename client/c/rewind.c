@@ -1,0 +1,212 @@
+/* Marks an appended file, and brings it back to a mark. Nothing is ever deleted: what is cut
+ * from NAME goes to NAME.cut-N. The hidden file .NAME.kedge-cuts has a line for each event:
+ *
+ *   cut N OFFSET     NAME.cut-N has what lay from OFFSET on
+ *   away BYTES SUM   the file with this mark was gone, so a run began a new one
+ *
+ * Undoing the cuts, newest first, gives each earlier version of the file. */
+#include "internal.h"
+#include "rewind.h"
+
+#include <inttypes.h>
+#include <stdarg.h>
+
+/* A format that is no plain stream keeps a count in its header, or an index at its end. */
+enum { SAMPLE_BYTES = 16 << 10, UNDONE_CUTS = 64, CUT_PATH_BYTES = PATH_MAX + 32 };
+
+#define NOT_A_STREAM \
+  "is a NetCDF or HDF5 file, which no cut leaves whole; do not give it as an output, and either take each record's index from the step, " \
+  "or write a file for each period: see docs/integrate.md#output"
+
+/* Version 0 is the file as it is. Version i is what it was before its i-th latest cut. */
+struct past {
+  int versions;
+  struct version {
+    int fd; /* has the bytes from `from` on; earlier ones are those of the next newer version */
+    int64_t from;
+  } at[1 + UNDONE_CUTS];
+  bool begun_anew; /* by a run that found the marked file gone */
+};
+
+__attribute__((format(printf, 3, 4))) static int say(char *text, int code, const char *format, ...) {
+  va_list arguments;
+  va_start(arguments, format);
+  vsnprintf(text, KEDGE_ERROR_BYTES, format, arguments);
+  va_end(arguments);
+  return code;
+}
+
+static int output_error(char *text, const char *action, const char *path) {
+  return say(text, KEDGE_ESYSTEM, "cannot %s the output \"%s\": %s", action, path, strerror(errno));
+}
+
+/* Returns 1, or 0 if the version ends too soon, or -1. */
+static int read_version(const struct past *p, int version, char *to, int64_t bytes, int64_t at) {
+  while (bytes) {
+    const struct version *v = &p->at[version];
+    int64_t wanted = bytes;
+    for (; at < v->from; v--) wanted = (int64_t)kdg_min((uint64_t)wanted, (uint64_t)(v->from - at));
+    ssize_t got = v->fd < 0 ? 0 : pread(v->fd, to, (size_t)wanted, at - v->from);
+    if (got <= 0) return (int)got;
+    to += got, at += got, bytes -= got;
+  }
+  return 1;
+}
+
+/* Sums the two ends of a version's first bytes. Returns as read_version. */
+static int sample(const struct past *p, int version, int64_t bytes, uint64_t *sum, bool *stream) {
+  static const char *const magic[] = {"CDF\1", "CDF\2", "CDF\5", "\211HDF\r\n\032\n", "\016\3\023\1"};
+  char ends[2 * SAMPLE_BYTES];
+  int64_t head = (int64_t)kdg_min((uint64_t)bytes, SAMPLE_BYTES), tail = (int64_t)kdg_min((uint64_t)(bytes - head), SAMPLE_BYTES);
+  int got = read_version(p, version, ends, head, 0);
+  if (got > 0) got = read_version(p, version, ends + head, tail, bytes - tail);
+  if (got <= 0) return got;
+  *sum = kdg_sum(ends, (uint64_t)(head + tail)) | 1, *stream = true;
+  for (size_t i = 0; i < sizeof magic / sizeof *magic; i++) *stream &= (size_t)head < strlen(magic[i]) || memcmp(ends, magic[i], strlen(magic[i]));
+  return 1;
+}
+
+/* A missing file gives an fd of -1, and no error. */
+static int open_output(const char *path, int *fd, struct stat *info, char *text) {
+  *text = 0, *info = (struct stat){0};
+  if ((*fd = open(path, O_RDONLY | O_CLOEXEC | O_NONBLOCK)) < 0) return errno == ENOENT ? KEDGE_OK : output_error(text, "open", path);
+  if (fstat(*fd, info)) return output_error(text, "measure", path);
+  return S_ISREG(info->st_mode) ? KEDGE_OK : say(text, KEDGE_EINVAL, "the output \"%s\" is not a plain file; do not give it as an output", path);
+}
+
+int kdg_mark_output(const char *path, int64_t bytes, struct mark *mark, char text[KEDGE_ERROR_BYTES]) {
+  struct past p = {0};
+  struct stat info;
+  *mark = (struct mark){NO_OUTPUT, 0, 0};
+  int code = open_output(path, &p.at[0].fd, &info, text);
+  if (!code && p.at[0].fd >= 0 && bytes != NO_OUTPUT) {
+    bool stream;
+    *mark = (struct mark){bytes < 0 ? info.st_size : bytes, 0, info.st_ino};
+    int got = sample(&p, 0, mark->bytes, &mark->sum, &stream);
+    if (got < 0) code = output_error(text, "read", path);
+    else if (!got) code = say(text, KEDGE_EMISMATCH, "the output \"%s\" has become shorter than %" PRId64 " bytes; only append to it", path, mark->bytes);
+    else if (!stream) code = say(text, KEDGE_EINVAL, "the output \"%s\" " NOT_A_STREAM, path);
+  }
+  kdg_close(&p.at[0].fd);
+  return code;
+}
+
+static int directory_bytes(const char *path) { return strrchr(path, '/') ? (int)(strrchr(path, '/') + 1 - path) : 0; }
+
+static FILE *open_events(const char *path, const char *mode) {
+  char events[CUT_PATH_BYTES];
+  snprintf(events, sizeof events, "%.*s.%.240s.kedge-cuts", directory_bytes(path), path, path + directory_bytes(path));
+  return fopen(events, mode);
+}
+
+/* Adds a line, and syncs it with all else that is new in the directory. */
+static bool add_event(const char *path, const char *kind, int64_t first, uint64_t second) {
+  char directory[CUT_PATH_BYTES];
+  FILE *events = open_events(path, "ae");
+  if (!events) return false;
+  bool synced = fprintf(events, "%s %" PRId64 " %" PRIu64 "\n", kind, first, second) > 0 && !fflush(events) && !fsync(fileno(events));
+  fclose(events);
+  snprintf(directory, sizeof directory, "%.*s.", directory_bytes(path), path);
+  int fd = synced ? open(directory, O_RDONLY | O_DIRECTORY | O_CLOEXEC) : -1;
+  synced = fd >= 0 && !fsync(fd);
+  kdg_close(&fd);
+  return synced;
+}
+
+/* Adds the versions back to where the file was last begun anew, as far as their cuts are still there. */
+static void read_past(const char *path, struct mark mark, struct past *p) {
+  int64_t numbers[UNDONE_CUTS], offsets[UNDONE_CUTS], first;
+  uint64_t second, cuts = 0;
+  char line[128], kept[CUT_PATH_BYTES];
+  FILE *events = open_events(path, "re");
+  while (events && fgets(line, sizeof line, events)) {
+    if (sscanf(line, "away %" SCNd64 " %" SCNu64, &first, &second) == 2) cuts = 0, p->begun_anew = first == mark.bytes && second == mark.sum;
+    else if (sscanf(line, "cut %" SCNd64 " %" SCNu64, &first, &second) == 2 && second <= INT64_MAX)
+      numbers[cuts % UNDONE_CUTS] = first, offsets[cuts++ % UNDONE_CUTS] = (int64_t)second;
+  }
+  if (events) fclose(events);
+  for (; cuts-- && p->versions <= UNDONE_CUTS; p->versions++) {
+    snprintf(kept, sizeof kept, "%s.cut-%" PRId64, path, numbers[cuts % UNDONE_CUTS]);
+    p->at[p->versions] = (struct version){open(kept, O_RDONLY | O_CLOEXEC | O_NONBLOCK), offsets[cuts % UNDONE_CUTS]};
+    if (p->at[p->versions].fd < 0) break;
+  }
+}
+
+/* Writes a version's bytes from `at` up to `end` at the end of a file, and syncs it. */
+static bool append_version(const struct past *p, int version, int64_t at, int64_t end, int fd) {
+  enum { PIECE = 1 << 20 };
+  char *piece = malloc(PIECE);
+  ssize_t wrote = 1;
+  for (; piece && wrote > 0 && at < end; at += wrote) {
+    int64_t bytes = (int64_t)kdg_min((uint64_t)(end - at), PIECE);
+    errno = ENODATA;
+    wrote = read_version(p, version, piece, bytes, at) > 0 ? write(fd, piece, (size_t)bytes) : 0;
+  }
+  bool whole = piece && wrote > 0 && !fsync(fd);
+  free(piece);
+  return whole;
+}
+
+/* Moves what lies from `offset` on to the first free PATH.cut-N, or with NO_OUTPUT the file itself. */
+static int cut(const char *path, const struct past *p, const struct stat *info, int64_t offset, char *text) {
+  char kept[CUT_PATH_BYTES];
+  int fd = -1, number = 0;
+  while (fd < 0) {
+    snprintf(kept, sizeof kept, "%s.cut-%d", path, ++number);
+    if ((fd = open(kept, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, info->st_mode & 0666)) < 0 && errno != EEXIST) return output_error(text, "cut back", path);
+  }
+  bool whole = offset == NO_OUTPUT, copied = whole ? !rename(path, kept) : append_version(p, 0, offset, info->st_size, fd);
+  bool done = copied && add_event(path, "cut", number, whole ? 0 : (uint64_t)offset) && (whole || (!truncate(path, offset) && !fsync(p->at[0].fd)));
+  int code = done ? KEDGE_OK : output_error(text, "cut back", path);
+  if (!copied) unlink(kept);
+  close(fd);
+  if (code) return code;
+  if (whole) return say(text, KEDGE_OK, "moved %s, which was begun after the checkpoint, to %s", path, kept);
+  return say(text, KEDGE_OK, "cut %s back to %" PRId64 " bytes; the rest is in %s", path, offset, kept);
+}
+
+/* Makes the file the first bytes of a version. */
+static int bring_back(const char *path, const struct past *p, const struct stat *info, int version, int64_t bytes, char *text) {
+  int64_t common = bytes;
+  for (int i = 1; i <= version; i++) common = (int64_t)kdg_min((uint64_t)common, (uint64_t)p->at[i].from);
+  if (info->st_size < common) return say(text, KEDGE_EMISMATCH, "the output \"%s\" has been shortened; put it back, or move it away to begin a new one", path);
+  int code = info->st_size > common ? cut(path, p, info, common, text) : KEDGE_OK;
+  if (code || common == bytes) return code;
+  /* From here the versions' bytes past `common` all come from cuts, so the file itself is not read. */
+  int fd = open(path, O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0666);
+  code = fd >= 0 && append_version(p, version, common, bytes, fd) ? KEDGE_OK : output_error(text, "put back", path);
+  kdg_close(&fd);
+  return code ? code : say(text, KEDGE_OK, "put back %" PRId64 " bytes of %s that an earlier restore had cut", bytes - common, path);
+}
+
+static int rewind_to(const char *path, struct mark mark, const struct past *p, const struct stat *info, char *text) {
+  bool missing = p->at[0].fd < 0;
+  if (mark.bytes == NO_OUTPUT) return info->st_size ? cut(path, p, info, NO_OUTPUT, text) : KEDGE_OK;
+  /* A length alone cannot tell one version from another. */
+  for (int version = 0; version < (mark.sum ? p->versions : !p->begun_anew); version++) {
+    struct stat kept;
+    if (missing && (!version || fstat(p->at[version].fd, &kept) || kept.st_ino != mark.inode)) continue;
+    uint64_t sum;
+    bool stream;
+    int got = sample(p, version, mark.bytes, &sum, &stream);
+    if (got < 0) return output_error(text, "read", path);
+    if (!got || (mark.sum && sum != mark.sum)) continue;
+    if (stream || !read_version(p, version, &(char){0}, 1, mark.bytes)) return bring_back(path, p, info, version, mark.bytes, text);
+  }
+  if (missing && mark.bytes && !p->begun_anew && !add_event(path, "away", mark.bytes, mark.sum) && errno != ENOENT) return output_error(text, "note", path);
+  if (missing) return KEDGE_OK;
+  if (p->begun_anew) return info->st_size ? cut(path, p, info, NO_OUTPUT, text) : KEDGE_OK;
+  if (kdg_mark_output(path, WHOLE_OUTPUT, &(struct mark){0}, text) == KEDGE_EINVAL) return KEDGE_EMISMATCH;
+  return say(text, KEDGE_EMISMATCH, "the output \"%s\" has %jd bytes, and does not begin with the %" PRId64 " that it had at the checkpoint; put it back, "
+             "or move it away to begin a new one. Open an output only after the restore, and only append to it", path, (intmax_t)info->st_size, mark.bytes);
+}
+
+int kdg_rewind_output(const char *path, struct mark mark, char text[KEDGE_ERROR_BYTES]) {
+  struct past p = {.versions = 1};
+  struct stat info;
+  int code = open_output(path, &p.at[0].fd, &info, text);
+  if (!code) read_past(path, mark, &p);
+  if (!code) code = rewind_to(path, mark, &p, &info, text);
+  for (int i = 0; i < p.versions; i++) kdg_close(&p.at[i].fd);
+  return code;
+}

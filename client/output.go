@@ -1,0 +1,39 @@
+package client
+
+// #include "c/rewind.h"
+import "C"
+
+// NoOutput is the length of a file that does not exist.
+const NoOutput = C.NO_OUTPUT
+
+// OutputMark is what an appended file held at a checkpoint. It is for tools that keep the outputs
+// of another program. A program's own need only ProtectOutput.
+type OutputMark struct {
+	Bytes int64  `json:"bytes"`
+	Sum   uint64 `json:"sum,omitempty"` // 0 if only the length is known
+	Inode uint64 `json:"inode,omitempty"`
+}
+
+// MarkOutput marks a file's first bytes. ErrInvalid says that the file can never be cut;
+// the mark of a NetCDF or HDF5 file is good even so.
+func MarkOutput(path string, bytes int64) (OutputMark, error) {
+	var s cStrings
+	defer s.free()
+	var mark C.struct_mark
+	var text [C.KEDGE_ERROR_BYTES]C.char
+	code := C.kdg_mark_output(s.add(path), C.int64_t(bytes), &mark, &text[0])
+	return OutputMark{int64(mark.bytes), uint64(mark.sum), uint64(mark.inode)}, errorOf(code, &text[0])
+}
+
+// RewindOutput brings a file back to its mark and says what that took, if anything.
+// Where it cannot prove the result right, it leaves the file as it is and returns ErrMismatch.
+func RewindOutput(path string, mark OutputMark) (note string, err error) {
+	var s cStrings
+	defer s.free()
+	var text [C.KEDGE_ERROR_BYTES]C.char
+	code := C.kdg_rewind_output(s.add(path), C.struct_mark{C.int64_t(mark.Bytes), C.uint64_t(mark.Sum), C.uint64_t(mark.Inode)}, &text[0])
+	if err := errorOf(code, &text[0]); err != nil {
+		return "", err
+	}
+	return C.GoString(&text[0]), nil
+}

@@ -1,0 +1,99 @@
+package client_test
+
+import (
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/client"
+)
+
+type output struct {
+	t    *testing.T
+	path string
+}
+
+func newOutput(t *testing.T) output { return output{t, filepath.Join(t.TempDir(), "log")} }
+
+func (o output) write(text string) { require.NoError(o.t, os.WriteFile(o.path, []byte(text), 0o600)) }
+
+func (o output) text() string {
+	text, err := os.ReadFile(o.path)
+	if !os.IsNotExist(err) {
+		require.NoError(o.t, err)
+	}
+	return string(text)
+}
+
+func (o output) mark() client.OutputMark {
+	mark, err := client.MarkOutput(o.path, int64(len(o.text())))
+	require.NoError(o.t, err)
+	return mark
+}
+
+func (o output) rewind(mark client.OutputMark) error {
+	_, err := client.RewindOutput(o.path, mark)
+	return err
+}
+
+// A job appends random bytes, and restores any of its checkpoints, also ones that an earlier restore went behind.
+func TestAnOutputGoesBackToAnyMark(t *testing.T) {
+	for seed := range 10 {
+		o, source := newOutput(t), rand.NewChaCha8([32]byte{byte(seed)})
+		random := rand.New(source)
+		marks, texts := []client.OutputMark{o.mark()}, []string{""}
+		for range 20 {
+			for range 1 + random.IntN(3) {
+				more := make([]byte, random.IntN(30000))
+				_, _ = source.Read(more) // it never fails
+				o.write(o.text() + string(more))
+				marks, texts = append(marks, o.mark()), append(texts, o.text())
+			}
+			i := random.IntN(len(marks))
+			require.NoError(t, o.rewind(marks[i]))
+			require.True(t, texts[i] == o.text(), "seed %d", seed)
+		}
+	}
+}
+
+func TestAnOutputThatWasMovedAsideComesBackButAnArchivedOneDoesNot(t *testing.T) {
+	o := newOutput(t)
+	none := o.mark()
+	o.write("1\n")
+	first := o.mark()
+	require.NoError(t, o.rewind(none))
+	require.NoFileExists(t, o.path)
+	require.NoError(t, o.rewind(first))
+	require.Equal(t, "1\n", o.text())
+
+	again := o.mark()
+	require.NoError(t, os.Rename(o.path, o.path+".archived"))
+	require.NoError(t, o.rewind(again))
+	require.NoFileExists(t, o.path)
+}
+
+func TestOnlyAStreamIsCut(t *testing.T) {
+	body := strings.Repeat("x", 100_000)
+	for name, c := range map[string]struct{ before, after string }{
+		"a count in the header": {"1" + body, "2" + body + "more"},
+		"an index at the end":   {body + "index", body + "more, index"},
+		"HDF5":                  {"\x89HDF\r\n\x1a\n" + body, "\x89HDF\r\n\x1a\n" + body + "more"},
+	} {
+		for _, lengthOnly := range []bool{false, name == "HDF5"} {
+			o := newOutput(t)
+			o.write(c.before)
+			mark, _ := client.MarkOutput(o.path, int64(len(c.before))) // HDF5 is refused, with a good mark
+			if lengthOnly {
+				mark = client.OutputMark{Bytes: mark.Bytes}
+			}
+			require.NoError(t, o.rewind(mark), "%s, unchanged", name)
+			o.write(c.after)
+			require.ErrorIs(t, o.rewind(mark), client.ErrMismatch, name)
+			require.True(t, c.after == o.text(), name)
+		}
+	}
+}
