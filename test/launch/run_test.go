@@ -234,7 +234,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		"--hosts a,b -- true":                     "--shell ssh",
 		"--hosts a --shell false --spares 1 true": "leave none",
 		"--hosts a,b --shell false -- true":       "every agent has exited",
-		"--deadline 11:30 -- true":                "neither a length",
+		"--deadline 11:30 -- true":                "could be in hours or in minutes",
 		"--requeue -- true":                       "only in a Slurm",
 	} {
 		t.Run(args, func(t *testing.T) {
