@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"halyard.example/kedge/internal/base/spool"
-	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/format/retention"
 	"halyard.example/kedge/internal/node/agent"
@@ -57,7 +56,6 @@ from --topology, or from Slurm's topology.`,
 			log := spool.New(cmd.ErrOrStderr(), func(lines int) { c.Log.Warn("the log's reader fell behind", "lines_lost", lines) })
 			defer log.Close()
 			c.Log = slog.New(slog.NewJSONHandler(log, nil))
-			go tick.Collect(cmd.Context())
 			return agent.Run(cmd.Context(), c)
 		},
 	}

@@ -15,6 +15,7 @@ import (
 
 	"halyard.example/kedge/internal/base/config"
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/ops/console"
 )
 
@@ -46,7 +47,10 @@ var groups = []struct {
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := execute(ctx)
+	err := tick.Start(ctx)
+	if err == nil {
+		err = execute(ctx)
+	}
 	interrupted := ctx.Err() != nil
 	stop()
 	if err == nil {

@@ -15,7 +15,6 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/spool"
-	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/launch"
 	"halyard.example/kedge/internal/ops/console"
 )
@@ -113,7 +112,6 @@ func (o *runOptions) run(ctx context.Context, command []string) error {
 	o.Command, o.Signals, o.Stdin, o.Stdout, o.Stderr = command, signals, os.Stdin, os.Stdout, os.Stderr
 	o.OnEvent = func(e launch.Event) { say(e.Time, e.Text) }
 
-	go tick.Collect(ctx)
 	// A signal starts an orderly stop, so it must not cancel the work.
 	result, err := launch.Run(context.WithoutCancel(ctx), o.Config)
 	if result.Reason != "" {

@@ -1,18 +1,60 @@
-// Package tick times chores so that every node does them in the same instant. A job
-// that meets at barriers waits for whichever node is interrupted, so a thousand
-// nodes that wake together cost it no more than one. Only that saving rests on the
-// nodes' clocks agreeing: no wait is ever longer than its period.
+// Package tick keeps the job's beat, so that every node does its work in the same instant. A job
+// that meets at barriers waits for whichever node is interrupted, so a thousand nodes that wake
+// together cost it no more than one. Only that saving rests on the clocks: nothing but the length
+// of a wait may depend on them, and no wait is much longer than its period.
 package tick
 
-import "time"
+import (
+	"context"
+	"fmt"
+	"os"
+	"runtime"
+	"time"
+)
 
-// Chores is the period of work that only guards against rare accidents.
-const Chores = 10 * time.Second
+const (
+	// Chores is the period of work that only guards against rare accidents.
+	Chores = 10 * time.Second
+	// collectEvery is under the two minutes after which Go collects by itself, at another moment on each node.
+	collectEvery = 10 * Chores
+	// skewVariable, such as 2ms or -50ms, is for tests. The process acts as if its wall clock were that far ahead.
+	skewVariable = "KEDGE_TEST_CLOCK_SKEW"
+)
 
-// Until returns the time to the wall clock's next multiple of period.
-func Until(period time.Duration) time.Duration {
-	return period - time.Duration(time.Now().UnixNano())%period
+// Job is this process's idea of the job's clock.
+var Job Clock
+
+// Until is Job.Until.
+func Until(period time.Duration) time.Duration { return Job.Until(period) }
+
+// After is Job.After.
+func After(period time.Duration) <-chan time.Time { return Job.After(period) }
+
+// Start is for a process that runs beside a job. It makes waits end within microseconds of the beat, where
+// Go's timers are a millisecond out. It also has the garbage collected on all nodes together, until ctx ends.
+func Start(ctx context.Context) error {
+	var skew time.Duration
+	if text := os.Getenv(skewVariable); text != "" {
+		var err error
+		if skew, err = time.ParseDuration(text); err != nil {
+			return fmt.Errorf("%s must be a time such as 2ms: %w", skewVariable, err)
+		}
+	}
+	Job.Reset(skew)
+	a, err := newAlarms()
+	if err != nil {
+		return err
+	}
+	kernel.Store(a)
+	go func() {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-After(collectEvery):
+				runtime.GC()
+			}
+		}
+	}()
+	return nil
 }
-
-// After is time.After for that moment. A period of whole seconds falls on the leader's heartbeats.
-func After(period time.Duration) <-chan time.Time { return time.After(Until(period)) }

@@ -27,7 +27,8 @@ func (l *leader) attend(link *rpc.Link, first *pb.Up, received time.Time) {
 	ctx, stop := context.WithCancelCause(l.ctx)
 	defer stop(nil)
 	id, a := l.serial.Add(1), &attendant{hello: first.Hello, stop: stop, work: make(chan struct{}, 1)}
-	a.pulse = pulse{pace: l.pace, after: l.era.member.alarms.after, overdue: l.noteOverdue, stop: stop}
+	a.pulse = pulse{pace: l.pace, overdue: l.noteOverdue, stop: stop}
+	link.Tell(l.era.member.Clock)
 	a.beat.Store(l.heartbeat())
 	if refusal := l.admit(id, a, first, received); refusal != "" {
 		_ = link.Send(&pb.Down{Refused: refusal})
@@ -127,7 +128,7 @@ func (l *leader) beat() {
 		select {
 		case <-l.ctx.Done():
 			return
-		case <-tick.After(pace.Beat):
+		case <-l.era.member.Clock.After(pace.Beat):
 		}
 		down := l.heartbeat()
 		down.WantsReport = count%(pace.Report()/pace.Beat) == 0
@@ -149,7 +150,7 @@ func (l *leader) beat() {
 		}
 		l.mu.Unlock()
 		if l.unanswered.Add(-1) > 0 {
-			cancel := l.era.member.alarms.after(pace.Lag/2, func() { signal(l.answered) })
+			cancel := tick.AfterFunc(pace.Lag/2, func() { signal(l.answered) })
 			<-l.answered
 			cancel()
 		}

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/control/epoch"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/control/timing"
@@ -20,7 +22,6 @@ import (
 type member struct {
 	Config
 	node      Node
-	alarms    *alarms
 	records   *records
 	told      atomic.Pointer[timing.Pace] // by the last leader, without its leeway
 	successor atomic.Pointer[rpc.Link]    // to a voter that has named itself the leader
@@ -43,6 +44,7 @@ type member struct {
 // store belongs to another live allocation, or its name is taken.
 func Run(ctx context.Context, config Config, node Node) error {
 	config.Hello.Incarnation = rand.Uint64() | 1
+	config.Clock = cmp.Or(config.Clock, &tick.Job)
 	records, err := openRecords(config.Dir, config.Log)
 	if err != nil {
 		return err
@@ -50,12 +52,8 @@ func Run(ctx context.Context, config Config, node Node) error {
 	if err := rpc.Expedite(config.Listener); err != nil {
 		return err
 	}
-	alarms, err := processAlarms()
-	if err != nil {
-		return err
-	}
 	m := &member{
-		Config: config, node: node, records: records, alarms: alarms,
+		Config: config, node: node, records: records,
 		wake: make(chan struct{}, 1), lonely: make(chan struct{}, 1),
 	}
 	m.told.Store(new(timing.Of(int(config.Hello.Settings.GetNodes()), config.Hello.Settings)))

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"crypto/tls"
 	"log/slog"
 	"net"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/internal/base/creds"
+	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
@@ -36,33 +38,51 @@ func (idleNode) Report() *pb.Report       { return &pb.Report{} }
 func (idleNode) Changed() <-chan struct{} { return nil }
 func (n idleNode) Obey(*pb.Orders)        { signal(n.ordered) }
 
-func TestAClusterFormsOnAStoreWhoseSyncsOutlastALease(t *testing.T) {
-	t.Parallel()
+// testCluster runs members, each in a domain of its own, until the test ends.
+type testCluster struct {
+	*testing.T
+	store  store.Store
+	secure *tls.Config
+}
+
+type testMember struct {
+	idleNode
+	clock *tick.Clock
+	stop  func()
+}
+
+func newTestCluster(t *testing.T) *testCluster {
 	st, err := store.Open(t.TempDir())
 	require.NoError(t, err)
-	defer st.Close()
+	t.Cleanup(func() { st.Close() })
 	secure, err := creds.Ensure(t.Context(), st)
 	require.NoError(t, err)
-	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
-	var members sync.WaitGroup
-	defer members.Wait()
-	defer stop()
+	return &testCluster{t, st, secure}
+}
 
-	var nodes []idleNode
-	for _, name := range []string{"a", "b"} {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		hello := &pb.Hello{Name: name, Domain: name, ControlAddress: listener.Addr().String(), Settings: &pb.Settings{Copies: 2}}
-		config := Config{Hello: hello, Listener: listener, Store: slowSyncs{st}, TLS: secure, Log: slog.New(slog.DiscardHandler)}
-		node := idleNode{make(chan struct{}, 1)}
-		nodes = append(nodes, node)
-		members.Go(func() { assert.NoError(t, Run(ctx, config, node)) })
-	}
-	for _, node := range nodes {
+func (c *testCluster) start(name string, clock *tick.Clock) *testMember {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(c, err)
+	hello := &pb.Hello{Name: name, Domain: name, ControlAddress: listener.Addr().String(), Settings: &pb.Settings{Copies: 2}}
+	config := Config{Hello: hello, Listener: listener, Store: c.store, TLS: c.secure, Clock: clock, Log: slog.New(slog.DiscardHandler)}
+	ctx, cancel := context.WithCancel(c.Context())
+	var running sync.WaitGroup
+	m := &testMember{idleNode{make(chan struct{}, 1)}, clock, func() { cancel(); running.Wait() }}
+	running.Go(func() { assert.NoError(c, Run(ctx, config, m)) })
+	c.Cleanup(m.stop)
+	return m
+}
+
+func TestAClusterFormsOnAStoreWhoseSyncsOutlastALease(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	c.store = slowSyncs{c.store}
+	deadline := time.After(time.Minute)
+	for _, m := range []*testMember{c.start("a", new(tick.Clock)), c.start("b", new(tick.Clock))} {
 		select {
-		case <-node.ordered:
-		case <-ctx.Done():
-			entry, _ := ledger.Read(t.Context(), st)
+		case <-m.ordered:
+		case <-deadline:
+			entry, _ := ledger.Read(t.Context(), c.store)
 			t.Fatalf("no cluster has formed after %d claims", entry.GetEpoch())
 		}
 	}

@@ -27,6 +27,11 @@ func (l *leader) watch() (w *watcher, stop func()) {
 func (l *leader) inform(link *rpc.Link) {
 	w, stop := l.watch()
 	defer stop()
+	link.Tell(l.era.member.Clock)
+	go func() {
+		for link.Receive(&pb.News{}) == nil { // its answers serve only its clock
+		}
+	}()
 	for changed := true; link.Send(&pb.News{Changed: changed, HeartbeatMs: l.pace().Beat.Milliseconds()}) == nil; {
 		select {
 		case <-l.ctx.Done():

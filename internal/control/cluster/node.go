@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 
+	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
 )
@@ -31,5 +32,6 @@ type Config struct {
 	Store    store.Store
 	TLS      *tls.Config // for both ends of a connection
 	Dir      string      // where commit records are kept; empty on a diskless node
+	Clock    *tick.Clock // which it keeps with the leader's, and which the others follow while it leads; nil for tick.Job
 	Log      *slog.Logger
 }

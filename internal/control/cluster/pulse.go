@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/control/timing"
 )
 
@@ -14,8 +15,7 @@ var errSilent = errors.New("it fell silent")
 // wakes. Then it counts its own glances, not the clock, so a process that was frozen or
 // starved does not blame the other end.
 type pulse struct {
-	pace  func() timing.Pace
-	after func(time.Duration, func()) (cancel func())
+	pace func() timing.Pace
 	// overdue is called at each glance at a word that has not come, and with 0 when it has after all.
 	overdue func(by time.Duration)
 	stop    func(error)
@@ -35,7 +35,7 @@ func (p *pulse) expect(within time.Duration) bool {
 	if !p.due.IsZero() || p.ended {
 		return false
 	}
-	p.due, p.cancel = time.Now().Add(within), p.after(within+timing.Glance, p.glance)
+	p.due, p.cancel = time.Now().Add(within), tick.AfterFunc(within+timing.Glance, p.glance)
 	return true
 }
 
@@ -51,7 +51,7 @@ func (p *pulse) glance() {
 	if pace.Leeway = max(pace.Leeway, p.own.get()); by >= pace.Patience() {
 		p.stop(errSilent)
 	}
-	p.cancel = p.after(timing.Glance, p.glance)
+	p.cancel = tick.AfterFunc(timing.Glance, p.glance)
 }
 
 // heard takes in a word, and returns whether it was expected, and if so how late it was.

@@ -20,11 +20,7 @@ func borne(t *testing.T, told time.Duration, delays ...time.Duration) (silence t
 		ctx, stop := context.WithCancelCause(t.Context())
 		pace := testPace
 		pace.Leeway = told
-		after := func(d time.Duration, ring func()) func() {
-			timer := time.AfterFunc(d, ring)
-			return func() { timer.Stop() }
-		}
-		p := &pulse{after: after, pace: func() timing.Pace { return pace }, overdue: func(time.Duration) {}, stop: stop}
+		p := &pulse{pace: func() timing.Pace { return pace }, overdue: func(time.Duration) {}, stop: stop}
 		defer p.end()
 		for _, delay := range delays {
 			p.expect(pace.Beat)

@@ -44,12 +44,15 @@ func (m *member) session(e *era, address, failed string) (served bool, err error
 	ctx, stop := context.WithCancelCause(e.ctx)
 	s := &session{member: m, era: e, news: make(chan struct{}, 1), suspicious: make(chan struct{}, 1)}
 	s.fence.Store(m.fence)
-	s.pulse = pulse{pace: m.pace, after: m.alarms.after, overdue: s.overdue, stop: stop}
+	s.pulse = pulse{pace: m.pace, overdue: s.overdue, stop: stop}
 	s.pulse.expect(0)
 	var parts sync.WaitGroup
 	parts.Go(func() { s.doubt(ctx, stop, address, failed) })
 	if s.link, err = m.open(ctx, address); err == nil {
 		defer s.link.CloseWith(ctx)()
+		if address != m.Hello.ControlAddress {
+			s.link.Follow(m.Clock)
+		}
 		s.sending.Lock() // until the hello has gone
 		parts.Go(func() { s.send(ctx, failed) })
 		served, err = s.receive()

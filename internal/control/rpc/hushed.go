@@ -1,10 +1,12 @@
 package rpc
 
 import (
+	"cmp"
 	"io"
 	"net"
 	"os"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -15,45 +17,62 @@ import (
 type hushed struct {
 	net.Conn
 	raw syscall.RawConn
+	// The last write began at left. The kernel had the bytes of the last read at arrived, however long the reader then waited for a core.
+	left, arrived time.Time
 }
 
-func hush(conn net.Conn) (net.Conn, error) {
+func hush(conn net.Conn) (*hushed, error) {
 	raw, err := conn.(*net.TCPConn).SyscallConn()
-	return hushed{conn, raw}, err
+	return &hushed{Conn: conn, raw: raw}, err
 }
 
 // Rouse wakes the scheduler's monitor, without which no goroutine is preempted. Call it when a message on a link starts work.
 func Rouse() { _, _, _ = unix.Syscall(unix.SYS_GETPID, 0, 0, 0) }
 
-func (h hushed) Read(p []byte) (int, error) {
-	n, err := transfer(h.raw.Read, "read", unix.SYS_READ, p)
+func (h *hushed) Read(p []byte) (int, error) {
+	var control struct {
+		unix.Cmsghdr
+		stamp unix.Timespec
+	}
+	vector := unix.Iovec{Base: unsafe.SliceData(p), Len: uint64(len(p))}
+	n, err := transfer(h.raw.Read, "recvmsg", func(fd uintptr) (n uintptr, errno syscall.Errno) {
+		message := unix.Msghdr{Iov: &vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&control)), Controllen: uint64(unsafe.Sizeof(control))}
+		n, _, errno = unix.RawSyscall(unix.SYS_RECVMSG, fd, uintptr(unsafe.Pointer(&message)), 0)
+		return n, errno
+	})
+	if h.arrived = time.Now(); control.Type == unix.SCM_TIMESTAMPNS {
+		// The stamp is of the wall clock, and arrived must be of the monotonic one.
+		h.arrived = h.arrived.Add(time.Duration(control.stamp.Nano() - h.arrived.UnixNano()))
+	}
 	if n == 0 && err == nil && len(p) > 0 {
 		err = io.EOF
 	}
 	return n, err
 }
 
-func (h hushed) Write(p []byte) (done int, err error) {
+func (h *hushed) Write(p []byte) (done int, err error) {
 	for done < len(p) && err == nil {
 		var n int
-		n, err = transfer(h.raw.Write, "write", unix.SYS_WRITE, p[done:])
+		n, err = transfer(h.raw.Write, "write", func(fd uintptr) (n uintptr, errno syscall.Errno) {
+			h.left = time.Now()
+			n, _, errno = unix.RawSyscall(unix.SYS_WRITE, fd, uintptr(unsafe.Pointer(&p[done])), uintptr(len(p)-done))
+			return n, errno
+		})
 		done += n
 	}
 	return done, err
 }
 
 // transfer makes one call that succeeds or fails, and waits in between as the connection would.
-func transfer(wait func(func(fd uintptr) bool) error, name string, call uintptr, p []byte) (int, error) {
+func transfer(wait func(func(fd uintptr) bool) error, name string, call func(fd uintptr) (uintptr, syscall.Errno)) (int, error) {
 	var n uintptr
 	var errno syscall.Errno
 	err := wait(func(fd uintptr) bool {
-		n, _, errno = unix.RawSyscall(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)))
+		n, errno = call(fd)
 		return errno != unix.EAGAIN
 	})
-	if err != nil {
-		return 0, err
-	} else if errno != 0 {
-		return 0, os.NewSyscallError(name, errno)
+	if err != nil || errno != 0 {
+		return 0, cmp.Or(err, os.NewSyscallError(name, errno))
 	}
 	return int(n), nil
 }

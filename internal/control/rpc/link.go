@@ -17,27 +17,29 @@ type Kind string
 
 // The messages that each kind carries from the end that opened it, and back.
 const (
-	Session  Kind = "kedge-session"  // pb.Up; pb.Down
-	Raft     Kind = "kedge-raft"     // pb.RaftPacket; nothing
-	News     Kind = "kedge-news"     // nothing; pb.News
-	Commands Kind = "kedge-commands" // pb.Command; pb.News, up to one with the answer
+	Session  Kind = "kedge-session-2"  // pb.Up; pb.Down
+	Raft     Kind = "kedge-raft-2"     // pb.RaftPacket; nothing
+	News     Kind = "kedge-news-2"     // an empty answer to each; pb.News
+	Commands Kind = "kedge-commands-2" // pb.Command; pb.News, up to one with the answer
 )
 
 const (
-	headerSize = 4
+	lengthSize = 4
+	headerSize = lengthSize + timesSize
 	// maxMessage fits a Raft snapshot with dozens of 10,000-bundle records.
 	maxMessage = 512 << 20
 	// keptBuffer holds a usual report. Larger ones are not kept, for a leader has thousands of links.
 	keptBuffer = 4 << 10
 )
 
-// Link is a TLS connection that carries messages, each after its length. It is for traffic
+// Link is a TLS connection that carries messages, each after its length and some times. It is for traffic
 // that goes on beside a running job: it wakes no goroutine but its caller's.
 // One goroutine may send while another receives.
 type Link struct {
 	Address string // that it was opened to
 
-	raw     net.Conn
+	raw     *hushed
+	times   timekeeper
 	secure  *tls.Conn
 	in, out []byte
 }
@@ -68,7 +70,7 @@ func newLink(ctx context.Context, raw net.Conn, config *tls.Config, side func(ne
 		raw.Close()
 		return nil, err
 	}
-	return &Link{raw: raw, secure: secure}, nil
+	return &Link{raw: conn, secure: secure}, nil
 }
 
 // Frame returns a message as a link sends it, in buffer if that has room.
@@ -76,6 +78,7 @@ func Frame(buffer []byte, m proto.Message) ([]byte, error) {
 	frame, err := proto.MarshalOptions{}.MarshalAppend(slices.Grow(buffer, headerSize)[:headerSize], m)
 	if err == nil {
 		binary.BigEndian.PutUint32(frame, uint32(len(frame)-headerSize))
+		clear(frame[lengthSize:headerSize])
 	}
 	return frame, err
 }
@@ -89,7 +92,10 @@ func (l *Link) Send(m proto.Message) error {
 	if cap(frame) <= keptBuffer {
 		l.out = frame[:0]
 	}
-	_, err = l.secure.Write(frame)
+	l.times.write(frame[lengthSize:headerSize])
+	if _, err = l.secure.Write(frame); err == nil {
+		l.times.noteSent(l.raw.left)
+	}
 	return err
 }
 
@@ -99,7 +105,7 @@ func (l *Link) Receive(m proto.Message) error {
 	if err != nil {
 		return err
 	}
-	size := binary.BigEndian.Uint32(header)
+	size, times := binary.BigEndian.Uint32(header), [timesSize]byte(header[lengthSize:])
 	if size > maxMessage {
 		return fmt.Errorf("a message of %d bytes is longer than any that Kedge sends", size)
 	}
@@ -107,6 +113,7 @@ func (l *Link) Receive(m proto.Message) error {
 	if err != nil {
 		return err
 	}
+	l.times.noteReceived(l.raw.arrived, times[:])
 	return proto.Unmarshal(body, m)
 }
 

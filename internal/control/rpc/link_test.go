@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/tls"
 	"net"
@@ -45,7 +46,7 @@ func TestALinkCarriesMessagesOfAnyAllowedSizeAndOnlyForItsOwn(t *testing.T) {
 		require.NoError(t, link.Receive(down))
 		require.True(t, down.Redirect == text && down.Refused == string(Session), size)
 	}
-	_, err = link.secure.Write([]byte{0xff, 0xff, 0xff, 0xff})
+	_, err = link.secure.Write(bytes.Repeat([]byte{0xff}, headerSize))
 	require.NoError(t, err)
 	require.Error(t, link.Receive(down), "the other end hangs up on such a length")
 }

@@ -13,12 +13,13 @@ import (
 const lowDelay = 0x10
 
 // expedite helps a control connection across a link that copies have filled: its packets
-// go first, and one that is lost is sent again without TCP's doubling wait. A kernel
-// that lacks an option only makes the connection as slow as any other.
+// go first, and one that is lost is sent again without TCP's doubling wait. The kernel notes
+// when each arrives. A kernel that lacks an option only makes the connection as slow as any other.
 func expedite(_, _ string, conn syscall.RawConn) error {
 	return conn.Control(func(fd uintptr) {
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_TOS, lowDelay)
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
+		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
 	})
 }
 
@@ -42,11 +43,7 @@ func Expedite(listener net.Listener) error {
 // Bound has the kernel end the link when bytes that were sent on it go unacknowledged for that long.
 // A new connection is then free of this one's back-off.
 func (l *Link) Bound(limit time.Duration) error {
-	conn, err := l.raw.(*net.TCPConn).SyscallConn()
-	if err != nil {
-		return err
-	}
-	return conn.Control(func(fd uintptr) {
+	return l.raw.raw.Control(func(fd uintptr) {
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(limit.Milliseconds())) // as in expedite
 	})
 }

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"halyard.example/kedge/internal/base/creds"
+	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/control/cluster"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/local"
@@ -74,7 +75,7 @@ func (s *swarm) join(ctx context.Context, members *errgroup.Group, voters *local
 		}
 		s.nodes, s.byName[n.hello.Name] = append(s.nodes, n), n
 		config := cluster.Config{
-			Hello: n.hello, Listener: listener, Store: st, TLS: tls, Log: slog.New(slog.DiscardHandler),
+			Hello: n.hello, Listener: listener, Store: st, TLS: tls, Clock: new(tick.Clock), Log: slog.New(slog.DiscardHandler),
 			Dir: filepath.Join(voters.Dir(), "swarm", n.hello.Name),
 		}
 		members.Go(func() error { return cluster.Run(ctx, config, n) })

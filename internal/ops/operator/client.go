@@ -14,6 +14,7 @@ import (
 
 	"halyard.example/kedge/internal/base/creds"
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
@@ -163,9 +164,9 @@ func exchange(ctx context.Context, link *rpc.Link, command *pb.Command) (*pb.Ans
 func listen(ctx context.Context, link *rpc.Link, hear func(*pb.News)) (*pb.Answer, error) {
 	defer context.AfterFunc(ctx, link.Close)()
 	for news := (&pb.News{}); ; hear(news) {
-		silent := time.AfterFunc(time.Duration(news.HeartbeatMs)*time.Millisecond+pingTimeout, link.Close)
+		heard := tick.AfterFunc(time.Duration(news.HeartbeatMs)*time.Millisecond+pingTimeout, link.Close)
 		err := link.Receive(news)
-		if silent.Stop(); err != nil || news.Answer != nil {
+		if heard(); err != nil || news.Answer != nil {
 			return news.Answer, err
 		}
 	}

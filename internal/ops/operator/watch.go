@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
@@ -11,6 +12,7 @@ import (
 
 // Watch signals wake when the status is worth asking for, until ctx ends: at each event, when nodes or
 // ranks come or go, and all the time while no leader is heard. Polling would cost a coupled job far more.
+// It also keeps this process on the job's beat.
 func Watch(ctx context.Context, location string, wake chan<- struct{}) {
 	signal := func() {
 		select {
@@ -52,6 +54,10 @@ func (c *Client) follow(ctx context.Context, hear func(*pb.News)) {
 	}
 	if link, err := c.open(ctx, leader, rpc.News); err == nil {
 		defer link.Close()
-		_, _ = listen(ctx, link, hear)
+		link.Follow(&tick.Job)
+		_, _ = listen(ctx, link, func(news *pb.News) {
+			_ = link.Send(&pb.News{}) // for the clock; listen fails too
+			hear(news)
+		})
 	}
 }

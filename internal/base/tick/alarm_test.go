@@ -1,4 +1,4 @@
-package cluster
+package tick
 
 import (
 	"testing"
@@ -8,13 +8,13 @@ import (
 )
 
 func TestAnAlarmRingsWhateverIsCancelledAroundIt(t *testing.T) {
-	a, err := processAlarms()
+	a, err := newAlarms()
 	require.NoError(t, err)
 	rung := make(chan string, 3)
-	defer a.after(time.Hour, func() { rung <- "late" })()
-	cancel := a.after(time.Minute, func() { rung <- "cancelled" })
+	defer a.set(time.Now().Add(time.Hour), func() { rung <- "late" })()
+	cancel := a.set(time.Now().Add(time.Minute), func() { rung <- "cancelled" })
 	for range 2 {
-		spent := a.after(time.Millisecond, func() { rung <- "due" })
+		spent := a.set(time.Now().Add(time.Millisecond), func() { rung <- "due" })
 		cancel()
 		require.Equal(t, "due", <-rung)
 		spent()
