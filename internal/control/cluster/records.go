@@ -2,17 +2,18 @@ package cluster
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
 
+	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/ledger"
@@ -31,16 +32,22 @@ type records struct {
 	work    chan struct{}
 
 	mu                   sync.Mutex
-	kept                 map[uint64]*pb.Record // synced
-	keep                 []*pb.Record
+	kept                 map[uint64]*keptRecord
+	sick                 bool // the disk has failed or hung since it last caught up
 	forget               []uint64
 	notices, nextNotices *pb.Notices // the first is synced
+}
+
+// keptRecord is listed once it is synced, or once the disk has kept it waiting for too long.
+type keptRecord struct {
+	*pb.Record
+	listed, synced bool
 }
 
 func recordKey(id uint64) string { return fmt.Sprint("records/", id, recordSuffix) }
 
 func openRecords(dir string, log *slog.Logger) (*records, error) {
-	r := &records{log: log, changed: make(chan struct{}, 1), work: make(chan struct{}, 1), kept: map[uint64]*pb.Record{}}
+	r := &records{log: log, changed: make(chan struct{}, 1), work: make(chan struct{}, 1), kept: map[uint64]*keptRecord{}}
 	if dir == "" {
 		return r, nil
 	}
@@ -64,7 +71,7 @@ func openRecords(dir string, log *slog.Logger) (*records, error) {
 		}
 		record := &pb.Record{}
 		if err := ledger.Decode(data, record); err == nil && record.Id == id {
-			r.kept[id] = record
+			r.kept[id] = &keptRecord{record, true, true}
 		} else if err != nil && !errors.Is(err, ledger.ErrDamaged) {
 			return nil, fmt.Errorf("%s in %s: %w", name, dir, err)
 		} else {
@@ -78,10 +85,17 @@ func openRecords(dir string, log *slog.Logger) (*records, error) {
 	return r, r.disk.Delete(ctx, "records/")
 }
 
-func (r *records) ids() []uint64 {
+// list returns the records that a leader may count, and whether any of them is only in memory.
+func (r *records) list() (ids []uint64, unsynced bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return slices.Sorted(maps.Keys(r.kept))
+	for id, record := range r.kept {
+		if record.listed = record.listed || record.synced || r.sick; record.listed {
+			ids, unsynced = append(ids, id), unsynced || !record.synced
+		}
+	}
+	slices.Sort(ids)
+	return ids, unsynced
 }
 
 // before returns the records made by epochs before the given one.
@@ -91,13 +105,13 @@ func (r *records) before(epoch uint64) []*pb.Record {
 	var old []*pb.Record
 	for id, record := range r.kept {
 		if catalog.EpochOf(id) < epoch {
-			old = append(old, record)
+			old = append(old, record.Record)
 		}
 	}
 	return old
 }
 
-// want replaces the work to do. A record stops being listed at once, so that no
+// want takes on records, and gives others up. A record stops being listed at once, so that no
 // leader counts one that is about to go.
 func (r *records) want(keep []*pb.Record, forget []uint64) {
 	r.mu.Lock()
@@ -108,11 +122,18 @@ func (r *records) want(keep []*pb.Record, forget []uint64) {
 			r.forget = append(r.forget, id)
 		}
 	}
-	if r.keep = keep; len(keep) > 0 || len(r.forget) > 0 {
+	for _, record := range keep {
+		r.kept[record.Id] = cmp.Or(r.kept[record.Id], &keptRecord{Record: record})
+	}
+	if len(keep) > 0 && r.sick {
+		signal(r.changed)
+	}
+	if len(keep) > 0 || len(r.forget) > 0 {
 		signal(r.work)
 	}
 }
 
+// run does all the work on the disk, so that nothing else waits for one that hangs.
 func (r *records) run(ctx context.Context) {
 	var retry <-chan time.Time
 	for {
@@ -122,16 +143,36 @@ func (r *records) run(ctx context.Context) {
 		case <-r.work:
 		case <-retry:
 		}
-		if err := r.catchUp(ctx); err != nil && ctx.Err() == nil {
-			r.log.Warn("cannot keep a commit record on this node's disk", "error", err)
-			retry = time.After(timing.TaskRetry)
+		cancel := tick.AfterFunc(timing.RecordSync, func() { r.setHealth(errors.New("it is slow to answer")) })
+		err := r.catchUp(ctx)
+		if cancel(); ctx.Err() == nil {
+			r.setHealth(err)
+		}
+		if err != nil {
+			retry = tick.After(timing.TaskRetry)
 		}
 	}
 }
 
+func (r *records) setHealth(trouble error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if trouble != nil && !r.sick {
+		r.log.Warn("keeping commit records in memory until this node's disk takes them", "error", trouble)
+		signal(r.changed)
+	}
+	r.sick = trouble != nil
+}
+
 func (r *records) catchUp(ctx context.Context) error {
 	r.mu.Lock()
-	keep, forget := r.keep, r.forget
+	var keep []*keptRecord
+	for _, record := range r.kept {
+		if !record.synced {
+			keep = append(keep, record)
+		}
+	}
+	forget := r.forget
 	r.forget = nil
 	r.mu.Unlock()
 	errs := []error{r.writeNotices(ctx)}
@@ -140,17 +181,15 @@ func (r *records) catchUp(ctx context.Context) error {
 			errs = append(errs, r.disk.Delete(ctx, recordKey(id)))
 		}
 	}
-	for _, record := range slices.Backward(keep) {
-		if slices.Contains(r.ids(), record.Id) {
-			continue
-		}
+	slices.SortFunc(keep, func(a, b *keptRecord) int { return cmp.Compare(b.Id, a.Id) })
+	for _, record := range keep {
 		if r.disk != nil {
-			if err := r.disk.Put(ctx, recordKey(record.Id), bytes.NewReader(ledger.Encode(record))); err != nil {
+			if err := r.disk.Put(ctx, recordKey(record.Id), bytes.NewReader(ledger.Encode(record.Record))); err != nil {
 				return err
 			}
 		}
 		r.mu.Lock()
-		r.kept[record.Id] = record
+		record.synced = true
 		r.mu.Unlock()
 		signal(r.changed)
 	}

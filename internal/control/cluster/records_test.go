@@ -1,17 +1,23 @@
 package cluster
 
 import (
+	"context"
+	"errors"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/store"
 )
 
 func TestRecordsAndNoticesOutliveTheAgentUnlessTheyAreTorn(t *testing.T) {
@@ -35,7 +41,8 @@ func TestRecordsAndNoticesOutliveTheAgentUnlessTheyAreTorn(t *testing.T) {
 			for _, torn := range [][]byte{whole[:n], slices.Concat(whole[:n], make([]byte, len(whole)-n))} {
 				require.NoError(t, os.WriteFile(path, torn, 0o600))
 				r := reopen()
-				require.Len(t, r.ids(), left.records)
+				ids, _ := r.list()
+				require.Len(t, ids, left.records)
 				require.Equal(t, left.notices, r.keptNotices().Len())
 			}
 		}
@@ -51,4 +58,59 @@ func TestRecordsAndNoticesOutliveTheAgentUnlessTheyAreTorn(t *testing.T) {
 	r.wantNotices(&pb.Notices{})
 	require.NoError(t, r.catchUp(t.Context()))
 	require.Zero(t, reopen().keptNotices().Len())
+}
+
+// scriptedDisk ends each write with the next result, and hangs until there is one.
+type scriptedDisk struct {
+	store.Store
+	results chan error
+}
+
+func (d scriptedDisk) Put(ctx context.Context, _ string, _ io.Reader) error { return d.Delete(ctx, "") }
+
+func (d scriptedDisk) Delete(ctx context.Context, _ string) error {
+	select {
+	case err := <-d.results:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func TestASickDisksRecordsAreListedAsUnsyncedAndItsNoticesNotAtAll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, err := openRecords("", slog.New(slog.DiscardHandler))
+		require.NoError(t, err)
+		disk := scriptedDisk{results: make(chan error)}
+		r.disk = disk
+		go r.run(t.Context())
+		expect := func(unsynced bool, ids ...uint64) {
+			t.Helper()
+			synctest.Wait()
+			listed, flagged := r.list()
+			require.Equal(t, ids, listed)
+			require.Equal(t, unsynced, flagged)
+		}
+
+		r.wantNotices(&pb.Notices{Gaps: []*pb.Gap{{After: 3, Before: 9}}})
+		r.want([]*pb.Record{{Id: 1}}, nil)
+		expect(false)
+		time.Sleep(2 * time.Second)
+		expect(true, 1)
+		<-r.changed
+		r.want([]*pb.Record{{Id: 2}}, []uint64{1})
+		<-r.changed
+		expect(true, 2)
+		require.Len(t, r.before(1), 1, "the next epoch hears of it")
+
+		for range 9 {
+			disk.results <- errors.New("input/output error")
+			expect(true, 2)
+			require.Zero(t, r.keptNotices().Len())
+		}
+		close(disk.results)
+		time.Sleep(2 * time.Second)
+		expect(false, 2)
+		require.Equal(t, 1, r.keptNotices().Len())
+	})
 }

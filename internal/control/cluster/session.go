@@ -93,7 +93,8 @@ func (m *member) setConnected(connected bool) {
 // report needs the sending lock, so that reports go out in the order in which they were made.
 func (s *session) report() *pb.Up {
 	s.last = s.node.Report()
-	return &pb.Up{Report: s.last, Records: s.records.ids(), Fence: s.fence.Load(), Confirm: s.confirm.Load(), Notices: s.records.keptNotices()}
+	ids, unsynced := s.records.list()
+	return &pb.Up{Report: s.last, Records: ids, Unsynced: unsynced, Fence: s.fence.Load(), Confirm: s.confirm.Load(), Notices: s.records.keptNotices()}
 }
 
 // send tells the leader all news. It ends when the link does, and leaves the reason to receive.

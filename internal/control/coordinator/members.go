@@ -115,7 +115,7 @@ func (c *Coordinator) takeReport(n *node, up *pb.Up, now time.Time) {
 		c.countStoreUse(n, n.up.Report.GetUsage(), up.Report.GetUsage())
 	}
 	before := c.stateBytes(n)
-	n.up, n.reported = &pb.Up{Report: up.Report, Records: up.Records, Fence: up.Fence, Confirm: up.Confirm, Notices: up.Notices}, now
+	n.up, n.reported = &pb.Up{Report: up.Report, Records: up.Records, Unsynced: up.Unsynced, Fence: up.Fence, Confirm: up.Confirm, Notices: up.Notices}, now
 	if n.keeper || n.sent == nil || !midSave(up.Report) {
 		n.dirty = true
 	} else {

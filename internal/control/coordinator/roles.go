@@ -13,7 +13,7 @@ import (
 // sending it to every holder would cost the square of the node count.
 const maxKeepers = 16
 
-// place gives out partners and keepers again after the fleet has changed.
+// place gives out partners and keepers again after the fleet has changed, or a keeper's disk has held up a save.
 func (c *Coordinator) place() {
 	// It reaches every node, so while thousands are joining it is done only now and then.
 	if !c.misplaced || c.since(c.placed) < time.Duration(c.Size())*100*time.Microsecond {
@@ -22,7 +22,7 @@ func (c *Coordinator) place() {
 	c.misplaced, c.placed = false, c.now
 	c.pair()
 
-	pool := slices.DeleteFunc(slices.Clone(c.live), func(n *node) bool { return n.hello.Diskless })
+	pool := slices.DeleteFunc(slices.Clone(c.live), func(n *node) bool { return !n.syncsRecords() })
 	var current []string
 	if countDomains(pool) < 2 {
 		if len(pool) > 0 {

@@ -18,6 +18,7 @@ func (c *Coordinator) stepSaves() {
 			continue
 		}
 		if k.Version > c.confirmed || !c.recorded(k.Record.Id) {
+			c.misplaced = c.misplaced || slices.ContainsFunc(c.live, func(n *node) bool { return n.keeper && n.up.Unsynced })
 			c.routeViaStore(k)
 			return
 		}
@@ -57,6 +58,9 @@ func (c *Coordinator) announceSave(k *pb.Checkpoint) {
 	}
 }
 
+// syncsRecords reports whether the records that n lists are on its disk.
+func (n *node) syncsRecords() bool { return !n.hello.Diskless && !n.up.Unsynced }
+
 // recorded reports whether a commit record would outlive any one domain, and a
 // power cut unless no node has a disk.
 func (c *Coordinator) recorded(id uint64) bool {
@@ -65,7 +69,7 @@ func (c *Coordinator) recorded(id uint64) bool {
 	for _, n := range c.live {
 		disk = disk || !n.hello.Diskless
 		if slices.Contains(n.up.Records, id) {
-			keepers, synced = append(keepers, n), synced || !n.hello.Diskless
+			keepers, synced = append(keepers, n), synced || n.syncsRecords()
 		}
 	}
 	return countDomains(keepers) >= 2 && (synced || !disk)

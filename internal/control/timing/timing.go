@@ -124,6 +124,8 @@ const (
 const (
 	// TaskRetry is how long a node is left alone after a task has failed on it: until its next report.
 	TaskRetry = beat
+	// RecordSync is how long a keeper waits for its disk, before it offers a commit record from memory.
+	RecordSync = beat
 	// TaskStall is how long a task may make no progress. A busy disk or store can hold a write for many seconds.
 	TaskStall = 30 * time.Second
 	// Handover is how long a new run waits for the old one's last checkpoint, beyond twice the usual time of a save.

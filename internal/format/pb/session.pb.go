@@ -31,7 +31,8 @@ type Up struct {
 	Inherited     []*Record              `protobuf:"bytes,3,rep,name=inherited,proto3" json:"inherited,omitempty"` // the records kept from earlier epochs
 	Failed        string                 `protobuf:"bytes,4,opt,name=failed,proto3" json:"failed,omitempty"`       // the leader that the node has just lost
 	Report        *Report                `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
-	Records       []uint64               `protobuf:"varint,6,rep,packed,name=records,proto3" json:"records,omitempty"` // kept here; synced unless the node is diskless
+	Records       []uint64               `protobuf:"varint,6,rep,packed,name=records,proto3" json:"records,omitempty"` // kept here; synced, unless the node is diskless or says otherwise
+	Unsynced      bool                   `protobuf:"varint,12,opt,name=unsynced,proto3" json:"unsynced,omitempty"`     // some of those are only in memory, as its disk hangs or fails
 	Fence         uint64                 `protobuf:"varint,7,opt,name=fence,proto3" json:"fence,omitempty"`            // the highest run number that the node has been told
 	Confirm       uint64                 `protobuf:"fixed64,8,opt,name=confirm,proto3" json:"confirm,omitempty"`       // echoes Down.confirm
 	Notices       *Notices               `protobuf:"bytes,9,opt,name=notices,proto3" json:"notices,omitempty"`         // kept here, as records are
@@ -111,6 +112,13 @@ func (x *Up) GetRecords() []uint64 {
 		return x.Records
 	}
 	return nil
+}
+
+func (x *Up) GetUnsynced() bool {
+	if x != nil {
+		return x.Unsynced
+	}
+	return false
 }
 
 func (x *Up) GetFence() uint64 {
@@ -661,14 +669,15 @@ var File_session_proto protoreflect.FileDescriptor
 const file_session_proto_rawDesc = "" +
 	"\n" +
 	"\rsession.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\x0eoperator.proto\"\xe0\x02\n" +
+	"node.proto\x1a\x0eoperator.proto\"\xfc\x02\n" +
 	"\x02Up\x12\"\n" +
 	"\x05hello\x18\x01 \x01(\v2\f.kedge.HelloR\x05hello\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12+\n" +
 	"\tinherited\x18\x03 \x03(\v2\r.kedge.RecordR\tinherited\x12\x16\n" +
 	"\x06failed\x18\x04 \x01(\tR\x06failed\x12%\n" +
 	"\x06report\x18\x05 \x01(\v2\r.kedge.ReportR\x06report\x12\x18\n" +
-	"\arecords\x18\x06 \x03(\x04R\arecords\x12\x14\n" +
+	"\arecords\x18\x06 \x03(\x04R\arecords\x12\x1a\n" +
+	"\bunsynced\x18\f \x01(\bR\bunsynced\x12\x14\n" +
 	"\x05fence\x18\a \x01(\x04R\x05fence\x12\x18\n" +
 	"\aconfirm\x18\b \x01(\x06R\aconfirm\x12(\n" +
 	"\anotices\x18\t \x01(\v2\x0e.kedge.NoticesR\anotices\x12(\n" +
