@@ -3,6 +3,8 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +22,7 @@ type attendant struct {
 	beat, orders atomic.Pointer[pb.Down]
 	work         chan struct{}
 	hungUp       atomic.Bool
+	copyPace     atomic.Uint32 // as bits, which sort as the floats do
 }
 
 // attend serves a session until it or the term ends.
@@ -66,6 +69,9 @@ func (l *leader) listen(ctx context.Context, link *rpc.Link, id uint64, a *atten
 				a.stop(err)
 			}
 			return
+		}
+		if up.Answer {
+			a.copyPace.Store(math.Float32bits(up.CopyPace))
 		}
 		if up.Report != nil {
 			// The step at the end of the beat takes in all the answers at once.
@@ -123,6 +129,7 @@ func (l *leader) heartbeat() *pb.Down {
 
 // beat is all that wakes an idle cluster. Every node hears it at the same moment, and answers.
 func (l *leader) beat() {
+	var copyPace float32
 	for count := time.Duration(1); ; count++ {
 		pace := l.pace()
 		select {
@@ -131,7 +138,7 @@ func (l *leader) beat() {
 		case <-l.era.member.Clock.After(pace.Beat):
 		}
 		down := l.heartbeat()
-		down.WantsReport = count%(pace.Report()/pace.Beat) == 0
+		down.CopyPace, down.WantsReport = copyPace, count%(pace.Report()/pace.Beat) == 0
 		select {
 		case <-l.answered: // too late for the last beat
 		default:
@@ -156,5 +163,22 @@ func (l *leader) beat() {
 		}
 		l.unanswered.Store(0)
 		l.post(func(time.Time) { l.coordinator.Beat() })
+		copyPace = l.medianCopyPace()
 	}
+}
+
+// medianCopyPace returns the quicker of two middle ones, and 0 until two nodes have one.
+func (l *leader) medianCopyPace() float32 {
+	var paces []uint32
+	l.mu.Lock()
+	for _, a := range l.sessions {
+		if pace := a.copyPace.Load(); pace != 0 {
+			paces = append(paces, pace)
+		}
+	}
+	l.mu.Unlock()
+	if slices.Sort(paces); len(paces) < 2 {
+		return 0
+	}
+	return math.Float32frombits(paces[(len(paces)-1)/2])
 }

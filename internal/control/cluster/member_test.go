@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -41,8 +42,9 @@ func (n idleNode) Obey(*pb.Orders)        { signal(n.ordered) }
 // testCluster runs members, each in a domain of its own, until the test ends.
 type testCluster struct {
 	*testing.T
-	store  store.Store
-	secure *tls.Config
+	store   store.Store
+	secure  *tls.Config
+	compare func(float64) float64 // for the next member
 }
 
 type testMember struct {
@@ -57,14 +59,14 @@ func newTestCluster(t *testing.T) *testCluster {
 	t.Cleanup(func() { st.Close() })
 	secure, err := creds.Ensure(t.Context(), st)
 	require.NoError(t, err)
-	return &testCluster{t, st, secure}
+	return &testCluster{T: t, store: st, secure: secure}
 }
 
 func (c *testCluster) start(name string, clock *tick.Clock) *testMember {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(c, err)
 	hello := &pb.Hello{Name: name, Domain: name, ControlAddress: listener.Addr().String(), Settings: &pb.Settings{Copies: 2}}
-	config := Config{Hello: hello, Listener: listener, Store: c.store, TLS: c.secure, Clock: clock, Log: slog.New(slog.DiscardHandler)}
+	config := Config{Hello: hello, Listener: listener, Store: c.store, TLS: c.secure, Clock: clock, Compare: c.compare, Log: slog.New(slog.DiscardHandler)}
 	ctx, cancel := context.WithCancel(c.Context())
 	var running sync.WaitGroup
 	m := &testMember{idleNode{make(chan struct{}, 1)}, clock, func() { cancel(); running.Wait() }}
@@ -86,4 +88,20 @@ func TestAClusterFormsOnAStoreWhoseSyncsOutlastALease(t *testing.T) {
 			t.Fatalf("no cluster has formed after %d claims", entry.GetEpoch())
 		}
 	}
+}
+
+func TestNodesHearTheMedianOfTheirPaces(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	var heard atomic.Value
+	for name, pace := range map[string]float64{"spare": 0, "quick": 1, "usual": 2, "slow": 30} {
+		c.compare = func(median float64) float64 {
+			if pace == 0 {
+				heard.Store(median)
+			}
+			return pace
+		}
+		c.start(name, new(tick.Clock))
+	}
+	require.Eventually(t, func() bool { return heard.Load() == 2.0 }, time.Minute, 10*time.Millisecond)
 }

@@ -33,5 +33,8 @@ type Config struct {
 	TLS      *tls.Config // for both ends of a connection
 	Dir      string      // where commit records are kept; empty on a diskless node
 	Clock    *tick.Clock // which it keeps with the leader's, and which the others follow while it leads; nil for tick.Job
-	Log      *slog.Logger
+	// Compare, if set, is called at each heartbeat with the median of what it has returned on all nodes: the
+	// seconds a byte of their copies to partners. Each is 0 if there is none. It must not block.
+	Compare func(median float64) (own float64)
+	Log     *slog.Logger
 }

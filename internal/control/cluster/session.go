@@ -128,7 +128,9 @@ func (s *session) answer(beat *pb.Down) error {
 	if len(s.last.Tasks) > 0 || s.granted.Load() || beat.WantsReport && len(s.last.Runs) > 0 {
 		up = s.report()
 	}
-	up.Answer = true
+	if up.Answer = true; s.Compare != nil {
+		up.CopyPace = float32(s.Compare(float64(beat.CopyPace)))
+	}
 	return s.link.Send(up)
 }
 

@@ -31,13 +31,14 @@ type Up struct {
 	Inherited     []*Record              `protobuf:"bytes,3,rep,name=inherited,proto3" json:"inherited,omitempty"` // the records kept from earlier epochs
 	Failed        string                 `protobuf:"bytes,4,opt,name=failed,proto3" json:"failed,omitempty"`       // the leader that the node has just lost
 	Report        *Report                `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
-	Records       []uint64               `protobuf:"varint,6,rep,packed,name=records,proto3" json:"records,omitempty"` // kept here; synced, unless the node is diskless or says otherwise
-	Unsynced      bool                   `protobuf:"varint,12,opt,name=unsynced,proto3" json:"unsynced,omitempty"`     // some of those are only in memory, as its disk hangs or fails
-	Fence         uint64                 `protobuf:"varint,7,opt,name=fence,proto3" json:"fence,omitempty"`            // the highest run number that the node has been told
-	Confirm       uint64                 `protobuf:"fixed64,8,opt,name=confirm,proto3" json:"confirm,omitempty"`       // echoes Down.confirm
-	Notices       *Notices               `protobuf:"bytes,9,opt,name=notices,proto3" json:"notices,omitempty"`         // kept here, as records are
-	Lineage       *Lineage               `protobuf:"bytes,10,opt,name=lineage,proto3" json:"lineage,omitempty"`        // of the run that fence names; only in the first message
-	Answer        bool                   `protobuf:"varint,11,opt,name=answer,proto3" json:"answer,omitempty"`         // to a heartbeat, so its report has no news
+	Records       []uint64               `protobuf:"varint,6,rep,packed,name=records,proto3" json:"records,omitempty"`              // kept here; synced, unless the node is diskless or says otherwise
+	Unsynced      bool                   `protobuf:"varint,12,opt,name=unsynced,proto3" json:"unsynced,omitempty"`                  // some of those are only in memory, as its disk hangs or fails
+	Fence         uint64                 `protobuf:"varint,7,opt,name=fence,proto3" json:"fence,omitempty"`                         // the highest run number that the node has been told
+	Confirm       uint64                 `protobuf:"fixed64,8,opt,name=confirm,proto3" json:"confirm,omitempty"`                    // echoes Down.confirm
+	Notices       *Notices               `protobuf:"bytes,9,opt,name=notices,proto3" json:"notices,omitempty"`                      // kept here, as records are
+	Lineage       *Lineage               `protobuf:"bytes,10,opt,name=lineage,proto3" json:"lineage,omitempty"`                     // of the run that fence names; only in the first message
+	Answer        bool                   `protobuf:"varint,11,opt,name=answer,proto3" json:"answer,omitempty"`                      // to a heartbeat, so its report has no news
+	CopyPace      float32                `protobuf:"fixed32,13,opt,name=copy_pace,json=copyPace,proto3" json:"copy_pace,omitempty"` // in an answer: the seconds a byte of its latest copy to a partner, so far
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -156,6 +157,13 @@ func (x *Up) GetAnswer() bool {
 	return false
 }
 
+func (x *Up) GetCopyPace() float32 {
+	if x != nil {
+		return x.CopyPace
+	}
+	return 0
+}
+
 // Down without orders is a heartbeat, a redirect or a refusal.
 type Down struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -164,6 +172,7 @@ type Down struct {
 	LagMs         int64                  `protobuf:"varint,21,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`                   // in a heartbeat: the most that a word should take
 	WantsReport   bool                   `protobuf:"varint,22,opt,name=wants_report,json=wantsReport,proto3" json:"wants_report,omitempty"` // in a heartbeat: from every node that has a run
 	LeewayMs      int64                  `protobuf:"varint,20,opt,name=leeway_ms,json=leewayMs,proto3" json:"leeway_ms,omitempty"`          // in a heartbeat: how much longer to bear silence, as the network is slow
+	CopyPace      float32                `protobuf:"fixed32,23,opt,name=copy_pace,json=copyPace,proto3" json:"copy_pace,omitempty"`         // in a heartbeat: the median of the nodes' answers
 	Redirect      string                 `protobuf:"bytes,3,opt,name=redirect,proto3" json:"redirect,omitempty"`
 	Refused       string                 `protobuf:"bytes,4,opt,name=refused,proto3" json:"refused,omitempty"`
 	Claiming      bool                   `protobuf:"varint,13,opt,name=claiming,proto3" json:"claiming,omitempty"` // with no leader: this agent is busy writing its claim to the store
@@ -241,6 +250,13 @@ func (x *Down) GetWantsReport() bool {
 func (x *Down) GetLeewayMs() int64 {
 	if x != nil {
 		return x.LeewayMs
+	}
+	return 0
+}
+
+func (x *Down) GetCopyPace() float32 {
+	if x != nil {
+		return x.CopyPace
 	}
 	return 0
 }
@@ -669,7 +685,7 @@ var File_session_proto protoreflect.FileDescriptor
 const file_session_proto_rawDesc = "" +
 	"\n" +
 	"\rsession.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\x0eoperator.proto\"\xfc\x02\n" +
+	"node.proto\x1a\x0eoperator.proto\"\x99\x03\n" +
 	"\x02Up\x12\"\n" +
 	"\x05hello\x18\x01 \x01(\v2\f.kedge.HelloR\x05hello\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12+\n" +
@@ -683,13 +699,15 @@ const file_session_proto_rawDesc = "" +
 	"\anotices\x18\t \x01(\v2\x0e.kedge.NoticesR\anotices\x12(\n" +
 	"\alineage\x18\n" +
 	" \x01(\v2\x0e.kedge.LineageR\alineage\x12\x16\n" +
-	"\x06answer\x18\v \x01(\bR\x06answer\"\x80\x04\n" +
+	"\x06answer\x18\v \x01(\bR\x06answer\x12\x1b\n" +
+	"\tcopy_pace\x18\r \x01(\x02R\bcopyPace\"\x9d\x04\n" +
 	"\x04Down\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12!\n" +
 	"\fheartbeat_ms\x18\x02 \x01(\x03R\vheartbeatMs\x12\x15\n" +
 	"\x06lag_ms\x18\x15 \x01(\x03R\x05lagMs\x12!\n" +
 	"\fwants_report\x18\x16 \x01(\bR\vwantsReport\x12\x1b\n" +
-	"\tleeway_ms\x18\x14 \x01(\x03R\bleewayMs\x12\x1a\n" +
+	"\tleeway_ms\x18\x14 \x01(\x03R\bleewayMs\x12\x1b\n" +
+	"\tcopy_pace\x18\x17 \x01(\x02R\bcopyPace\x12\x1a\n" +
 	"\bredirect\x18\x03 \x01(\tR\bredirect\x12\x18\n" +
 	"\arefused\x18\x04 \x01(\tR\arefused\x12\x1a\n" +
 	"\bclaiming\x18\r \x01(\bR\bclaiming\x12\x1a\n" +

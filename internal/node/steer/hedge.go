@@ -1,8 +1,7 @@
 package steer
 
 import (
-	"cmp"
-	"slices"
+	"math"
 	"time"
 )
 
@@ -10,39 +9,11 @@ const (
 	// A push may take leastGrace before it is called slow, and up to mostGrace while hedges do not pay.
 	leastGrace = 100 * time.Millisecond
 	mostGrace  = 10 * time.Second
-	// assumedPace stands in for the usual seconds a byte until one is measured.
-	assumedPace = 1 / 250e6
 	// mostStuck is how long a push may deliver nothing before it is slow, whatever the grace.
 	mostStuck = 3 * time.Second
 	// hedgeTrial is how long a hedge runs before it is compared with its rival.
 	hedgeTrial = time.Second
 )
-
-// Habits is what a node has learnt from its earlier pushes.
-type Habits struct {
-	pace  float64 // the usual seconds a byte to a partner; 0 until one is measured
-	grace time.Duration
-}
-
-// NewHabits starts out patient: the first push pays for handshakes and for the partner's buffers.
-func NewHabits() *Habits { return &Habits{grace: 4 * leastGrace} }
-
-func (h *Habits) notePace(took time.Duration, bytes int64) {
-	pace := took.Seconds() / float64(max(1, bytes))
-	h.pace = (2*cmp.Or(h.pace, pace) + pace) / 3
-}
-
-// noteAttempt learns from an attempt's pushes, oldest first. A hedge that was no
-// faster shows that this node or the whole network is slow, and more would add to that.
-func (h *Habits) noteAttempt(pushes []*Push) {
-	first := slices.IndexFunc(pushes, func(p *Push) bool { return p.hedged })
-	switch {
-	case first < 0:
-		h.grace = max(leastGrace, h.grace*2/3)
-	case pushes[first].Whole || !slices.ContainsFunc(pushes[first:], func(p *Push) bool { return p.Whole && !p.hedged }):
-		h.grace = min(mostGrace, 3*h.grace)
-	}
-}
 
 // isSlow judges a push that has sent some of total bytes in busy, where
 // another partner would take afresh for all of them.
@@ -69,12 +40,13 @@ func (rp *Replication) measure(elapsed time.Duration) (sending bool) {
 	}
 
 	// Another partner would take the usual time, and being faster than the disk here gains nothing.
-	pace := rp.habits.pace
+	rp.showPace()
+	pace := rp.habits.usual(v.Now.Sub(rp.began))
 	if written := rp.diskNow - rp.diskStart; written > 0 {
 		pace = max(pace, rp.diskBusy.Seconds()/float64(written))
 	}
 	rp.settleRaces(total)
-	afresh := max(rp.leastAfresh, time.Duration(float64(total)*cmp.Or(pace, assumedPace)*float64(time.Second)))
+	afresh := max(rp.leastAfresh, time.Duration(float64(total)*pace*float64(time.Second)))
 	grace := rp.habits.grace
 	for _, p := range rp.pushes {
 		sent := p.Sent
@@ -95,6 +67,19 @@ func (rp *Replication) measure(elapsed time.Duration) (sending bool) {
 		}
 	}
 	return sending
+}
+
+// showPace lets other nodes know how the quickest push is doing, once that says something.
+func (rp *Replication) showPace() {
+	best := math.Inf(1)
+	for _, p := range rp.pushes {
+		if p.busy >= leastGrace {
+			best = min(best, p.busy.Seconds()/float64(max(1, p.Sent)))
+		}
+	}
+	if !math.IsInf(best, 1) {
+		rp.habits.latest.Store(math.Float64bits(best))
+	}
 }
 
 // loses reports whether a hedge that has sent some of total bytes will finish no sooner than

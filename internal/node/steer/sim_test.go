@@ -39,6 +39,7 @@ type world struct {
 	copies     int
 	link, disk float64
 	diskErr    error
+	others     float64 // the other nodes' rate, which takes two heartbeats to come; 0 for no heartbeats
 }
 
 func newWorld() *world {
@@ -65,6 +66,11 @@ func (w *world) save(t *testing.T) (o outcome) {
 	rp := New(w.habits, v)
 	var running []*Push
 	for age := time.Duration(0); age < 5*time.Minute; age += simTick {
+		if w.others > 0 && age < 2*time.Second {
+			w.habits.Compare(0)
+		} else if w.others > 0 {
+			w.habits.Compare(1 / w.others)
+		}
 		plan := rp.Step(v)
 		running = slices.DeleteFunc(running, func(p *Push) bool { return p.Err != nil || slices.Contains(plan.Cancel, p) })
 		for _, p := range plan.Start {
@@ -130,6 +136,25 @@ func TestAHealthyClusterSendsEachCopyOnce(t *testing.T) {
 			assert.Equal(t, copies-1, o.pushes)
 			assert.InDelta(t, time.Second, o.saved, float64(2*simTick))
 		}
+	}
+}
+
+func TestAFirstSaveIsHedgedOnlyIfItIsSlowBesideTheOthers(t *testing.T) {
+	const others = simRate / 50
+	for rate, pushes := range map[float64]int{others * 2: 1, others: 1, others / 2: 1, others / 10: 2} {
+		w := newWorld()
+		w.others = others
+		for _, p := range w.partners {
+			p.rate = others
+		}
+		w.partners[0].rate = rate
+		o := w.save(t)
+		assert.Equal(t, pushes, o.pushes)
+		if pushes > 1 {
+			assert.Less(t, o.saved.Seconds(), 1.3*simBytes/others)
+			rate = others
+		}
+		assert.InEpsilon(t, 1/rate, w.habits.Compare(0), 0.05, "what it tells the others")
 	}
 }
 

@@ -79,7 +79,8 @@ type Replication struct {
 	history []*Push // the first push to each partner
 
 	failures map[string]failure // by partner
-	hopeful  time.Time          // when the attempt last looked as if it could be saved
+	began    time.Time
+	hopeful  time.Time // when the attempt last looked as if it could be saved
 
 	leastAfresh        time.Duration // what another partner would take, going by the hedges so far
 	diskStart, diskNow int64         // View.NodeWritten, at the start and when it last grew
@@ -89,7 +90,7 @@ type Replication struct {
 
 // New returns a replication with no pushes, which learns from habits and adds to them.
 func New(habits *Habits, v View) *Replication {
-	return &Replication{habits: habits, view: v, failures: map[string]failure{}, hopeful: v.Now, diskStart: v.NodeWritten}
+	return &Replication{habits: habits, view: v, failures: map[string]failure{}, began: v.Now, hopeful: v.Now, diskStart: v.NodeWritten}
 }
 
 // Delivered notes that a push has sent its last chunk.
