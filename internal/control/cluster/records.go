@@ -143,9 +143,13 @@ func (r *records) run(ctx context.Context) {
 		case <-r.work:
 		case <-retry:
 		}
-		cancel := tick.AfterFunc(timing.RecordSync, func() { r.setHealth(errors.New("it is slow to answer")) })
+		slow := make(chan struct{})
+		timer := time.AfterFunc(timing.RecordSync, func() { r.setHealth(errors.New("it is slow to answer")); close(slow) })
 		err := r.catchUp(ctx)
-		if cancel(); ctx.Err() == nil {
+		if !timer.Stop() {
+			<-slow
+		}
+		if ctx.Err() == nil {
 			r.setHealth(err)
 		}
 		if err != nil {
