@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"slices"
 	"strconv"
 	"strings"
@@ -39,7 +38,7 @@ func (s *site) guard(hosts []string) (release func(), err error) {
 		guards.Wait()
 	}
 	for _, host := range others {
-		cmd := exec.CommandContext(ctx, "srun", append(s.stepOptions("kedge-guard", []string{host}), s.Kedge, "guard", first)...)
+		cmd := s.ownSrun(ctx, "kedge-guard", []string{host}, s.Kedge, "guard", first)
 		beats, err := cmd.StdinPipe()
 		if err != nil {
 			return release, err

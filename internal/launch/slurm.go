@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strconv"
 
@@ -87,10 +88,15 @@ func (s *site) divideJob() (err error) {
 // shapeOf gives each part the first free nodes of its component. The rest are spares.
 func shapeOf(job []component, parts []part) shape {
 	s, taken := shape{components: componentOf(job)}, make([]int, len(job))
-	for i, p := range parts {
+	for _, p := range parts {
 		s.names = append(s.names, job[p.component].hosts[taken[p.component]:][:p.nodes]...)
 		s.counts, s.ranks = append(s.counts, p.counts...), s.ranks+p.ranks
-		s.parts = append(s.parts, slices.Repeat([]int{i}, p.nodes)...)
+		for first := len(s.parts); len(s.parts) < len(s.counts); {
+			if inSlurmsOrder(p) {
+				first = len(s.parts) // a part for each node keeps them all in order
+			}
+			s.parts = append(s.parts, first)
+		}
 		taken[p.component] += p.nodes
 	}
 	for i, c := range job {
@@ -117,7 +123,7 @@ func (s *site) slurmAgents(hosts, argv []string) (commands []tethered, err error
 		if len(own) == 0 {
 			continue
 		}
-		cmd := exec.Command("srun", slices.Concat(s.stepOptions("kedge-agent", own), []string{"sh", "-c", named + tether("TERM"), "sh"}, argv)...)
+		cmd := s.ownSrun(context.Background(), "kedge-agent", own, append([]string{"sh", "-c", named + tether("TERM"), "sh"}, argv...)...)
 		rope, err := cmd.StdinPipe()
 		if err != nil {
 			return nil, err
@@ -127,10 +133,15 @@ func (s *site) slurmAgents(hosts, argv []string) (commands []tethered, err error
 	return commands, nil
 }
 
-// stepOptions describe a step with a task on one host, or on all of a component. It
+// taskDefaults matches the variables from which srun would take the shape, binding and streams of the job's own
+// tasks. It refuses some beside the options of Kedge's steps, and the others would confine them or garble their output.
+var taskDefaults = regexp.MustCompile(`^(SLURM|SRUN)_(EXACT|EXCLUSIVE|NTASKS_PER_|CPUS_PER_|TRES_|GPU|GRES|MEM_PER_GPU|MEM_BIND|HINT|THREADS_PER_CORE|` +
+	`DISTRIBUTION|HOSTFILE|LABELIO|STD(IN|OUT|ERR)MODE|INPUT|OUTPUT|ERROR|SRUN_MULTI|BCAST|TIMELIMIT)`)
+
+// ownSrun prepares a step of Kedge's, with a task on one host, or on all of a component. It
 // shares its resources with the job's steps, and outlives them and any node. On
 // Slingshot it takes no virtual network: a node has few, and TCP needs none.
-func (s *site) stepOptions(name string, hosts []string) []string {
+func (s *site) ownSrun(ctx context.Context, name string, hosts []string, args ...string) *exec.Cmd {
 	n := strconv.Itoa(len(hosts))
 	options := []string{"--job-name=" + name, "--overlap", "--whole", "--no-kill", "--kill-on-bad-exit=0", "--wait=0", "--mpi=none", "--network=no_vni",
 		"--cpu-bind=none", "--export=ALL", "--input=all", "--quiet", "--nodes=" + n, "--ntasks=" + n, "--ntasks-per-node=1"}
@@ -140,7 +151,9 @@ func (s *site) stepOptions(name string, hosts []string) []string {
 	if len(s.job) > 1 {
 		options = append(options, fmt.Sprint("--het-group=", componentOf(s.job)[hosts[0]]))
 	}
-	return options
+	cmd := exec.CommandContext(ctx, "srun", append(options, args...)...)
+	cmd.Env = slices.DeleteFunc(os.Environ(), taskDefaults.MatchString)
+	return cmd
 }
 
 // stepEnv sets the defaults of the job's steps.
@@ -151,7 +164,9 @@ func stepEnv(l launcher, hostfile string) []string {
 		env = append(env, "SLURM_KILL_BAD_EXIT=1")
 	}
 	if l == script {
-		env = append(env, "SLURM_HOSTFILE="+hostfile, "SLURM_DISTRIBUTION=arbitrary")
+		if env = append(env, "SLURM_HOSTFILE="+hostfile); (program{}).withinNode() == "" {
+			env = append(env, "SLURM_DISTRIBUTION=arbitrary")
+		}
 	}
 	return env
 }

@@ -3,6 +3,7 @@ package launch
 import (
 	"cmp"
 	"fmt"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,8 +16,9 @@ import (
 const maxListed = 256 << 10
 
 var (
-	nodeOptions  = []string{"-N", "--nodes"}
-	groupOptions = []string{"--het-group", "--pack-group"}
+	nodeOptions         = []string{"-N", "--nodes"}
+	distributionOptions = []string{"-m", "--distribution"}
+	groupOptions        = []string{"--het-group", "--pack-group"}
 )
 
 // component is the nodes of a Slurm job, or of one part of a heterogeneous job.
@@ -33,6 +35,21 @@ type part struct {
 	ranks, nodes int
 	counts       []int // of each node's ranks
 }
+
+// withinNode returns how the user has asked for p's ranks to be dealt to a node's sockets and cores, as in ":block", or "".
+// Slurm takes that only with a distribution of its own, and so with the nodes in its own order.
+func (p program) withinNode() string {
+	asked, _ := p.cut(distributionOptions...)
+	asked, _, _ = strings.Cut(cmp.Or(asked, os.Getenv("SLURM_DISTRIBUTION")), ",")
+	if strings.HasPrefix(strings.ToLower(asked), "plane") {
+		return ":block"
+	} else if i := strings.Index(asked, ":"); i >= 0 {
+		return asked[i:]
+	}
+	return ""
+}
+
+func inSlurmsOrder(p part) bool { return p.withinNode() != "" }
 
 // divide shares the working nodes among srun's programs. It needs ranks only for a sole program with no -n.
 func divide(args []string, job []component, ranks int) ([]part, error) {
@@ -63,6 +80,11 @@ func divide(args []string, job []component, ranks int) ([]part, error) {
 
 // split spreads p's ranks over its nodes, and cuts it between nodes if it has more than srun can list.
 func (p part) split() (pieces []part) {
+	if inSlurmsOrder(p) {
+		p.counts = spread(p.ranks, p.nodes)
+		slices.SortFunc(p.counts, func(a, b int) int { return b - a }) // Slurm gives the first nodes one more
+		return []part{p}
+	}
 	for _, n := range spread(p.ranks, p.nodes) {
 		if len(pieces) == 0 || pieces[len(pieces)-1].ranks+n > maxListed {
 			pieces = append(pieces, part{program: p.program, component: p.component})
@@ -132,15 +154,19 @@ func (c component) divide(parts []*part) error {
 func placeSrun(parts []part, hosts []string, components int, dir string) ([]string, error) {
 	placed := make([]program, len(parts))
 	for i, p := range parts {
-		file, err := writeHosts(dir, fmt.Sprint("hosts.", i), hosts[:p.ranks])
+		listed, how := hosts[:p.ranks], []string{"--distribution=arbitrary"}
+		if inSlurmsOrder(p) {
+			listed, how = slices.Compact(slices.Clone(listed)), []string{"--distribution=block" + p.withinNode() + ",NoPack", fmt.Sprint("--nodes=", p.nodes)}
+		}
+		file, err := writeHosts(dir, fmt.Sprint("hosts.", i), listed)
 		if err != nil {
 			return nil, err
 		}
-		options := []string{fmt.Sprint("--ntasks=", p.ranks), "--nodelist=" + file, "--distribution=arbitrary"}
+		options := append([]string{fmt.Sprint("--ntasks=", p.ranks), "--nodelist=" + file}, how...)
 		if components > 1 {
 			options = append(options, fmt.Sprint("--het-group=", p.component))
 		}
-		_, bare := p.cut(slices.Concat(nodeOptions, rankOptions, []string{"-m", "--distribution"})...)
+		_, bare := p.cut(slices.Concat(nodeOptions, rankOptions, distributionOptions)...)
 		placed[i], hosts = program{append(options, bare.options...), p.command}, hosts[p.ranks:]
 	}
 	return arguments(placed), nil

@@ -89,3 +89,19 @@ func TestPartsKeepSlurmsOrderWhenASpareComes(t *testing.T) {
 	w.wantOn("n2 n1 n4 n3 n6 n5")
 	require.Equal(t, []string{"n2:0", "n4:2", "n6:4"}, w.staged)
 }
+
+func TestADistributionWithinNodesIsKept(t *testing.T) {
+	job, launched := []component{{hosts: hostRange("n", 4)}}, []string{"n0", "n0", "n3", "n3", "n2"}
+	for _, c := range []struct{ env, args, want string }{
+		{"", "-m block:block true", "block:block"},
+		{"block:cyclic", "--distribution=*:*:fcyclic,Pack true", "block:*:fcyclic"},
+		{"cyclic:block", "true", "block:block"},
+		{"", "-mplane=4 true", "block:block"},
+	} {
+		t.Setenv("SLURM_DISTRIBUTION", c.env)
+		args, hosts, err := placeStep(strings.Fields(c.args), job, launched, t.TempDir())
+		require.NoError(t, err)
+		require.Equal(t, []string{"--distribution=" + c.want + ",NoPack", "--nodes=3", "true"}, args[2:])
+		require.Equal(t, []string{"n0", "n0", "n2", "n2", "n3"}, hosts)
+	}
+}

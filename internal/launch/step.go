@@ -54,7 +54,7 @@ func placeStep(args []string, job []component, launched []string, scratch string
 	all := programs(args)
 	if _, own := placesItself(args); own {
 		return args, nil, nil
-	} else if len(all) == 1 && len(job) == 1 && all[0].number(nodeOptions...) == 0 && len(launched) <= maxListed {
+	} else if len(all) == 1 && len(job) == 1 && all[0].number(nodeOptions...) == 0 && len(launched) <= maxListed && all[0].withinNode() == "" {
 		return args, launched[:min(len(launched), cmp.Or(rankOption(args), len(launched)))], nil
 	}
 	job = slices.Clone(job)
@@ -68,7 +68,7 @@ func placeStep(args []string, job []component, launched []string, scratch string
 	if err != nil {
 		return nil, nil, err
 	}
-	if len(parts) > 1 { // see layout.sortParts
+	if len(parts) > 1 || inSlurmsOrder(parts[0]) { // see layout.sortParts
 		for _, c := range job {
 			slices.SortFunc(c.hosts, func(a, b string) int { return order[a] - order[b] })
 		}

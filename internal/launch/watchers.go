@@ -154,8 +154,8 @@ func (s *site) watcherCommand(nodes []*pb.Hello, env []string) (*exec.Cmd, func(
 	for _, node := range nodes {
 		hosts = append(hosts, node.Host)
 	}
-	cmd := exec.Command("srun", append(s.stepOptions("kedge-watcher", hosts), "--kill-on-bad-exit=1", "--nodelist="+strings.Join(hosts, ","),
-		"sh", "-c", `exec "$0" watcher "$SLURMD_NODENAME"`, s.Kedge)...)
+	cmd := s.ownSrun(context.Background(), "kedge-watcher", hosts, "--kill-on-bad-exit=1", "--nodelist="+strings.Join(hosts, ","),
+		"sh", "-c", `exec "$0" watcher "$SLURMD_NODENAME"`, s.Kedge)
 	return cmd, cmd.Start, nil
 }
 
