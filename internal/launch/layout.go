@@ -273,7 +273,7 @@ func (l *layout) occupy(status *pb.Status) []*pb.Hello {
 func pickSpare(nodes map[string]*pb.NodeStatus, gone string, spares []string) string {
 	describe := func(name string) placement.Node {
 		hello := nodes[name].GetHello()
-		return placement.Node{Name: name, Domain: hello.GetDomain(), Diskless: hello.GetDiskless()}
+		return placement.Node{Name: name, Domain: hello.GetDomain(), Diskless: hello.GetDiskless() || nodes[name].GetDiskTrouble() != ""}
 	}
 	var live, idle []placement.Node
 	for name, n := range nodes {

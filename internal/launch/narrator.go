@@ -2,6 +2,7 @@ package launch
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -16,6 +17,7 @@ type narrator struct {
 	resumed  uint64          // the checkpoint last reported as restored
 	refusal  string          // as last reported
 	missed   map[string]bool // the pins that were reported, by run and call
+	disks    map[string]bool // the nodes whose disks were reported
 	saving   trouble
 	draining trouble
 }
@@ -50,6 +52,7 @@ func (s *supervisor) narrate() {
 	s.narrateResume()
 	s.narrateDraining()
 	s.narratePins()
+	s.narrateDisks()
 	s.narrateBlowUps()
 	if refusal := s.status.Refusal; refusal != "" && refusal != s.narrator.refusal && s.launches > 0 {
 		s.narrator.refusal = refusal
@@ -63,6 +66,26 @@ func (s *supervisor) narratePins() {
 			s.narrator.missed[key] = true
 			s.say("saving", "step %d: %s", m.Step, m.Detail)
 		}
+	}
+}
+
+func (s *supervisor) narrateDisks() {
+	var healed []string
+	troubled := map[string][]string{} // by cause
+	for _, n := range s.status.Nodes {
+		switch name := n.Hello.GetName(); {
+		case !n.Up || s.narrator.disks[name] == (n.DiskTrouble != ""):
+		case n.DiskTrouble != "":
+			s.narrator.disks[name], troubled[n.DiskTrouble] = true, append(troubled[n.DiskTrouble], name)
+		default:
+			s.narrator.disks[name], healed = false, append(healed, name)
+		}
+	}
+	for _, cause := range slices.Sorted(maps.Keys(troubled)) {
+		s.say("saving", "going on without the disk of %s: %s", list(troubled[cause]), cause)
+	}
+	if len(healed) > 0 {
+		s.say("saving", "the disk of %s works again", list(healed))
 	}
 }
 

@@ -198,3 +198,16 @@ func TestABlowUpIsSaidOnceAndFallenBackPast(t *testing.T) {
 	require.Equal(t, []int64{10}, w.rollbacks)
 	w.wantSaid(1, "salt")
 }
+
+func TestASickDiskIsNamedOnceAndItsSpareGoesLast(t *testing.T) {
+	w := newWorld(t, 4, Config{Spares: 3})
+	w.state.Nodes[1].DiskTrouble = "a write has hung for 10s"
+	w.pass(time.Minute)
+	w.down(0)
+	w.pass(time.Second)
+	w.wantOn("n2")
+	w.state.Nodes[1].DiskTrouble = ""
+	w.pass(time.Minute)
+	w.wantSaid(1, "without the disk of n1: a write has hung")
+	w.wantSaid(1, "the disk of n1 works again")
+}

@@ -109,7 +109,7 @@ func newSupervisor(c Config, shape shape, name string, now time.Time) *superviso
 	return &supervisor{
 		Config: c, name: name, since: now,
 		layout:   layout{shape: shape, spares: c.Spares, joined: now, shunned: map[string]bool{}},
-		narrator: narrator{missed: map[string]bool{}},
+		narrator: narrator{missed: map[string]bool{}, disks: map[string]bool{}},
 		pulse:    pulse{hangAfter: c.HangAfter},
 		stop:     stopper{started: now, given: c.Deadline, wait: c.StopWait, watched: c.watching()},
 	}

@@ -11,12 +11,6 @@ import (
 	"halyard.example/kedge/internal/format/ranks"
 )
 
-// A node is late if its bundle takes lateFactor times the median, and lateMargin more.
-const (
-	lateFactor = 3
-	lateMargin = 5 * time.Second
-)
-
 // attempt is one checkpoint call of the current run, as the live nodes report it now.
 type attempt struct {
 	seq      uint64
@@ -41,6 +35,8 @@ type timeline struct {
 	pauseUs    int64
 	slowdownUs int64
 	skipped    bool
+	costly     bool      // a later call was skipped while it was open
+	blamed     time.Time // when its laggards were last counted for that
 	ready      map[*node]time.Duration
 	progress   map[*node]int64     // the most that each has reported
 	moved      map[*node]time.Time // when that last rose
@@ -99,6 +95,7 @@ func (c *Coordinator) skip(a *attempt) {
 	if t := c.timelines[a.seq]; !t.skipped {
 		t.skipped = true
 		c.announceSkip(outcome, a.pin)
+		c.noteSkipped(a, outcome.Skip)
 	}
 }
 
@@ -261,15 +258,4 @@ func (c *Coordinator) commit(run *pb.Run, a *attempt, t *timeline, ready func(*p
 	c.log(&pb.Entry{Op: &pb.Entry_Commit_{Commit: &pb.Entry_Commit{Record: record, Branches: run.Branches}}})
 	c.needConfirmation()
 	return true
-}
-
-// noteLate counts the commits in a row that each node has held up.
-func (c *Coordinator) noteLate(t *timeline) {
-	times := slices.Sorted(maps.Values(t.ready))
-	limit := max(lateFactor*times[(len(times)-1)/2], times[(len(times)-1)/2]+lateMargin)
-	for n, took := range t.ready {
-		if n.late++; took <= limit {
-			n.late = 0
-		}
-	}
 }

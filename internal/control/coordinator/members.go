@@ -33,6 +33,7 @@ type node struct {
 	partners   []*node
 	keeper     bool // of commit records
 	late       uint32
+	skipped    time.Time // when a skip of its own was last counted in late
 	tasks      []*task
 	failed     time.Time // when a task last failed here
 	granted    bool      // it may read the store
@@ -43,6 +44,8 @@ type node struct {
 func (n *node) name() string   { return n.hello.Name }
 func (n *node) domain() string { return n.hello.Domain }
 func (n *node) live() bool     { return n.session != 0 }
+
+func (n *node) diskTrouble() bool { return n.up.GetReport().GetDiskTrouble() != "" }
 
 // run returns the node's latest report of a run, or nil.
 func (n *node) run(id string) *pb.RunReport {
@@ -114,14 +117,14 @@ func (c *Coordinator) takeReport(n *node, up *pb.Up, now time.Time) {
 	if n.up != nil {
 		c.countStoreUse(n, n.up.Report.GetUsage(), up.Report.GetUsage())
 	}
-	before := c.stateBytes(n)
+	before, troubled := c.stateBytes(n), n.diskTrouble()
 	n.up, n.reported = &pb.Up{Report: up.Report, Records: up.Records, Unsynced: up.Unsynced, Fence: up.Fence, Confirm: up.Confirm, Notices: up.Notices}, now
 	if n.keeper || n.sent == nil || !midSave(up.Report) {
 		n.dirty = true
 	} else {
 		n.review = earliest(n.review, now.Add(c.Pace().Lag))
 	}
-	if after := c.stateBytes(n); after > 2*before || before > 2*after {
+	if after := c.stateBytes(n); after > 2*before || before > 2*after || troubled != n.diskTrouble() {
 		c.misplaced = true
 	}
 }

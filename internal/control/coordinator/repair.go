@@ -68,7 +68,7 @@ func (c *Coordinator) newHolder(b *pb.Bundle) *node {
 	}
 	// Every domain in reach has a copy, so what is missing is a synced one.
 	for _, h := range holders {
-		if !h.Synced && !h.node.hello.Diskless && c.rested(h.node, pb.Task_FETCH, 1) {
+		if !h.Synced && !h.node.hello.Diskless && !h.node.diskTrouble() && c.rested(h.node, pb.Task_FETCH, 1) {
 			return h.node
 		}
 	}
@@ -78,7 +78,7 @@ func (c *Coordinator) newHolder(b *pb.Bundle) *node {
 // roomy reports whether n could take b, and then its own and its partner's share of the next checkpoint.
 func roomy(n *node, b *pb.Bundle) bool {
 	usage := n.up.GetReport().GetUsage()
-	return usage.GetDiskCap() == 0 || usage.DiskUsed+3*b.Bytes <= usage.DiskCap
+	return !n.diskTrouble() && (usage.GetDiskCap() == 0 || usage.DiskUsed+3*b.Bytes <= usage.DiskCap)
 }
 
 func (c *Coordinator) fetch(n *node, k *pb.Checkpoint, position int) {

@@ -23,7 +23,7 @@ type restState struct {
 // headline is what a launcher must hear of at once.
 type headline struct {
 	event           uint64
-	live            int
+	live, sickDisks int
 	connected, died uint32
 }
 
@@ -51,6 +51,11 @@ func (c *Coordinator) news() bool {
 	c.headline = headline{live: len(c.live), connected: c.connectedRanks()}
 	if n := len(c.cat.Events); n > 0 {
 		c.headline.event = c.cat.Events[n-1].Serial
+	}
+	for _, n := range c.live {
+		if n.diskTrouble() {
+			c.headline.sickDisks++
+		}
 	}
 	for _, p := range c.parts {
 		c.headline.died += p.Died

@@ -54,10 +54,23 @@ func (c *Coordinator) pair() {
 	for _, n := range c.live {
 		former := n.partners[:min(len(n.partners), c.copiesWanted()-1)]
 		n.partners = c.lookup(partners[n.name()])
+		preferHealthy(n.partners, c.copiesWanted()-1)
 		for _, p := range former {
 			if p.live() && p.domain() != n.domain() && !slices.Contains(n.partners, p) {
 				n.partners = append(n.partners, p)
 			}
+		}
+	}
+}
+
+// preferHealthy trades those of the first partners whose disks are in trouble for hedges, and keeps them in distinct domains.
+func preferHealthy(partners []*node, first int) {
+	for i := 0; i < first && first < len(partners); i++ {
+		j := slices.IndexFunc(partners[first:], func(hedge *node) bool {
+			return !hedge.diskTrouble() && !slices.ContainsFunc(partners[:first], func(p *node) bool { return p != partners[i] && p.domain() == hedge.domain() })
+		})
+		if j >= 0 && partners[i].diskTrouble() {
+			partners[i], partners[first+j] = partners[first+j], partners[i]
 		}
 	}
 }
@@ -143,7 +156,7 @@ func (c *Coordinator) stateBytes(n *node) int64 {
 func (c *Coordinator) describe(nodes []*node) []placement.Node {
 	described := make([]placement.Node, len(nodes))
 	for i, n := range nodes {
-		described[i] = placement.Node{Name: n.name(), Domain: n.domain(), Bytes: c.stateBytes(n), Diskless: n.hello.Diskless}
+		described[i] = placement.Node{Name: n.name(), Domain: n.domain(), Bytes: c.stateBytes(n), Diskless: n.hello.Diskless || n.diskTrouble()}
 	}
 	return described
 }

@@ -1,0 +1,117 @@
+package coordinator
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// team is a run with one rank on each of the nodes a, b and c.
+type team struct {
+	*story
+	seq uint64
+}
+
+func newTeam(t *testing.T) *team {
+	s := newStory(t)
+	s.claim("first", "a", "b", "c")
+	for i, up := range s.ups {
+		up.Report.Runs = []*pb.RunReport{{Id: "run", Job: "job", Size: 3, Ranks: []*pb.Span{{First: uint32(i), Count: 1, Stride: 1}}, Connected: 1, Active: true, StateBytes: 1}}
+	}
+	s.pass(5 * time.Second)
+	return &team{story: s}
+}
+
+// call has the nodes in skipping run out of memory, and returns what makes the copies of some nodes' bundles.
+func (t *team) call(skipping ...int) (replicate func(nodes ...int)) {
+	t.seq++
+	var attempts []*pb.AttemptReport
+	for _, up := range t.ups {
+		run := up.Report.Runs[0]
+		attempts = append(attempts, &pb.AttemptReport{Seq: t.seq, Bundle: &pb.Bundle{Id: rand.Uint64(), Ranks: run.Ranks}})
+		run.Attempts = append(run.Attempts, attempts[len(attempts)-1])
+	}
+	for _, i := range skipping {
+		attempts[i].Skip = &pb.Skip{Cause: "memory"}
+	}
+	return func(nodes ...int) {
+		for _, i := range nodes {
+			for _, up := range t.ups[:2] {
+				up.Report.Holdings = append(up.Report.Holdings, &pb.Holding{Bundle: attempts[i].Bundle.Id, Run: "run", Seq: attempts[i].Seq, Synced: true})
+			}
+		}
+	}
+}
+
+func (t *team) late() (late []uint32) {
+	for _, n := range t.c.all {
+		late = append(late, n.late)
+	}
+	return late
+}
+
+func TestSkipsAreCountedAgainstTheirCause(t *testing.T) {
+	// c takes 3 s, which is under the margin, and a is the first to run out of room.
+	slow := func(t *team) {
+		replicate := t.call()
+		replicate(0, 1)
+		t.pass(2 * time.Second)
+		t.call(0)
+		t.pass(time.Second)
+		replicate(2)
+	}
+	for name, c := range map[string]struct {
+		round func(*team)
+		want  []uint32
+	}{
+		"a slow node": {slow, []uint32{0, 0, 3}},
+		"one with more bytes": {func(t *team) {
+			t.ups[2].Report.Runs[0].StateBytes = 10
+			replicate := t.call()
+			t.pass(time.Second)
+			replicate(0, 1)
+			t.pass(10 * time.Second)
+			replicate(2)
+		}, []uint32{0, 0, 0}},
+		"one with no room": {func(t *team) { t.call(1) }, []uint32{0, 3, 0}},
+		"all with no room": {func(t *team) { t.call(0, 1, 2) }, []uint32{0, 0, 0}},
+		"one that stands still": {func(t *team) {
+			if t.seq == 0 {
+				t.call()(0, 1)
+			}
+			t.pass(6 * time.Second)
+			t.call(0)
+		}, []uint32{0, 0, 3}},
+		"a job that calls too often": {func(t *team) {
+			replicate := t.call()
+			t.pass(time.Second)
+			t.call(0)
+			t.pass(10 * time.Second)
+			replicate(0, 1, 2)
+		}, []uint32{0, 0, 0}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			team := newTeam(t)
+			for range 3 {
+				c.round(team)
+				team.pass(3 * time.Second)
+			}
+			require.Equal(t, c.want, team.late())
+		})
+	}
+}
+
+func TestNoNodesFirstPartnerHasASickDisk(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b", "c", "d")
+	s.pass(3 * time.Second)
+	s.ups[1].Report.DiskTrouble = "it is read-only"
+	s.pass(3 * time.Second)
+	for _, n := range s.c.live {
+		require.NotEqual(t, "b", n.sent.Orders.Partners[0].Name)
+	}
+}
