@@ -18,7 +18,7 @@ struct entry {
   char name[ENTRY_BYTES];
   void *ptr;
   size_t bytes;
-  int id; /* of a region */
+  int id; /* of a region; or the last version of a checkpoint's name */
 };
 
 struct entries {

@@ -17,16 +17,19 @@ void lineage_close(void) {
   run = (struct lineage){0};
 }
 
-static bool is_continued(const char *name) {
+static struct entry *find_continued(const char *name) {
   for (size_t i = 0; i < run.continued.count; i++)
-    if (!strcmp(run.continued.at[i].name, name)) return true;
-  return false;
+    if (!strcmp(run.continued.at[i].name, name)) return &run.continued.at[i];
+  return NULL;
 }
 
-static void note_continued(const char *name) {
-  struct entry entry = {0};
+static bool is_continued(const char *name) { return find_continued(name) != NULL; }
+
+static void note_continued(const char *name, int version) {
+  struct entry entry = {.id = version}, *known = find_continued(name);
   strcpy(entry.name, name);
-  if (!is_continued(name)) entries_add(&run.continued, entry);
+  if (known) *known = entry;
+  else entries_add(&run.continued, entry);
 }
 
 /* A question about older versions, from a run that is under way, is no attempt to restart. */
@@ -34,12 +37,12 @@ static void note_not_found(const char *name) {
   if (!*run.failed_name && !is_continued(name)) strcpy(run.failed_name, name);
 }
 
-bool lineage_note_restart(const char *name, bool ok) {
+bool lineage_note_restart(const char *name, int version, bool ok) {
   if (!*run.failed_name || !strcmp(run.failed_name, name)) {
     strcpy(run.failed_name, ok ? "" : name);
     run.rejected = !ok;
   }
-  if (ok) note_continued(name);
+  if (ok) note_continued(name, version);
   run.restarted |= ok;
   return ok;
 }
@@ -105,9 +108,14 @@ static bool follows_saved(const char *name, int version) {
 const char *lineage_refusal(const char *name, int version) {
   static char cause[NAME_BYTES + 64];
   bool failed = *run.failed_name;
-  if (dropin_may_replace() || (!failed && (is_continued(name) || follows_saved(name, version)))) {
+  const struct entry *last = find_continued(name);
+  if (last && version < last->id && !dropin_may_replace()) {
+    snprintf(cause, sizeof cause, "this run has gone back from version %d of %s to %d", last->id, name, version);
+    return cause;
+  }
+  if (dropin_may_replace() || (!failed && (last || follows_saved(name, version)))) {
     *run.failed_name = 0;
-    note_continued(name);
+    note_continued(name, version);
     return NULL;
   }
   snprintf(cause, sizeof cause, "this run %s from %s", failed ? "failed to restart" : "has not restarted", failed ? run.failed_name : name);

@@ -14,7 +14,7 @@ enum origin { NOWHERE, KEDGE, PERSISTENT };
 /* Collective: finds that version, and goes back to it if it is an older one. From KEDGE, regions lists what it has. */
 enum origin lineage_select(const char *name, int version, struct entries *regions);
 /* Returns ok. A failure stands until a restart from the same name succeeds. */
-bool lineage_note_restart(const char *name, bool ok);
+bool lineage_note_restart(const char *name, int version, bool ok);
 /* Why the run may not take this checkpoint, or NULL. */
 const char *lineage_refusal(const char *name, int version);
 

@@ -368,5 +368,5 @@ int VELOC_Restart_end(int success) {
   announce_regions();
   bool ok = success && state.valid;
   state.under_way |= ok;
-  return result(lineage_note_restart(state.name, ok));
+  return result(lineage_note_restart(state.name, state.version, ok));
 }

@@ -21,6 +21,7 @@ func TestVeloC(t *testing.T) {
 		require.Contains(t, j.run("start_afresh_after_asking_for_four"), "kedge rollback")
 		require.Contains(t, j.run("start_afresh_after_one_rank_has_no_room"), "protect at least as many")
 		require.Contains(t, j.run("start_afresh_unasked"), "has not restarted from ocean")
+		require.Contains(t, j.run("go_back_in_versions"), "gone back from version 5 of ocean to 1")
 		j.loseNode()
 		j.run("expect_five")
 

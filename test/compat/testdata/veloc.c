@@ -61,6 +61,14 @@ static void start_afresh_after_asking_for_four(void) {
   FAILS(VELOC_Finalize(0));
 }
 
+static void go_back_in_versions(void) {
+  init();
+  OK(VELOC_Restart("ocean", 5));
+  OK(VELOC_Checkpoint("ocean", 5));
+  FAILS(VELOC_Checkpoint("ocean", 1));
+  FAILS(VELOC_Finalize(0));
+}
+
 static void start_afresh_unasked(void) {
   init();
   FAILS(VELOC_Checkpoint("ocean", 7));
@@ -274,6 +282,7 @@ int main(int argc, char **argv) {
                                         SCENARIO(alone),
                                         SCENARIO(swap_and_overlap),
                                         SCENARIO(start_afresh_unasked),
+                                        SCENARIO(go_back_in_versions),
                                         SCENARIO(leave_files),
                                         SCENARIO(take_one_more_file),
                                         SCENARIO(reject_five),
