@@ -68,26 +68,26 @@ func (s *supervisor) witnessed() bool {
 // the nodes, since a new cluster knows nothing of a run that it did not take over.
 func (s *supervisor) lastCall() (last *pb.LastCall) {
 	before := byName(s.before)
-	rank := func(c *pb.LastCall) []uint64 {
-		return []uint64{count(c.Run == s.ownRun), c.Seq, c.Outcome.GetId(), count(c.Outcome != nil)}
-	}
+	var calls []*pb.LastCall
 	for _, n := range s.status.GetNodes() {
 		switch c := n.LastCall; {
-		case c == nil || !n.Up:
-		case c.Run == s.before.GetRun().GetId() || c.Run == before[n.Hello.Name].GetLastCall().GetRun():
-		case strings.HasPrefix(c.Run, runPrefix) && !strings.HasPrefix(c.Run+"+", s.runID()+"+"):
-		case last == nil || slices.Compare(rank(c), rank(last)) > 0:
+		case c == nil || !n.Up: // a node that is down may have heard more since
+		case c.Run == s.before.GetRun().GetId() || c.Run == before[n.Hello.Name].GetLastCall().GetRun(): // from before the launch
+		case strings.HasPrefix(c.Run, runPrefix) && !strings.HasPrefix(c.Run+"+", s.runID()+"+"): // of another launch; a program that goes back adds +N
+		default:
+			calls = append(calls, c)
+		}
+	}
+	// A script's earlier runs may have used other nodes.
+	if own := slices.DeleteFunc(slices.Clone(calls), func(c *pb.LastCall) bool { return c.Run != s.ownRun }); len(own) > 0 {
+		calls = own
+	}
+	for _, c := range calls {
+		if last == nil || c.Seq > last.Seq || c.Seq == last.Seq && (last.Outcome == nil || c.Outcome.GetId() != 0) {
 			last = c
 		}
 	}
 	return last
-}
-
-func count(it bool) uint64 {
-	if it {
-		return 1
-	}
-	return 0
 }
 
 // doubtFinish takes an exit status of 0 for a success only if the last checkpoint is known to be saved. The job
@@ -107,7 +107,10 @@ func (s *supervisor) doubtFinish() {
 	case call.Outcome == nil:
 		giveUp("its last checkpoint is not saved yet; `kedge status` says why")
 	case call.Outcome.Id == 0:
-		giveUp("its last checkpoint was skipped: " + call.Outcome.Skip.GetDetail() + ". With KEDGE_REQUIRED, a call waits for room")
+		giveUp("its last checkpoint was skipped: " + call.Outcome.Skip.GetDetail())
+		if slices.Contains([]string{"memory", "stalled"}, call.Outcome.Skip.GetCause()) {
+			s.result.Reason += ". With KEDGE_REQUIRED, a call waits for room"
+		}
 	default:
 		s.result.last = call.Outcome
 	}
