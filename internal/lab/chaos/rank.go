@@ -32,6 +32,7 @@ type Rank struct {
 	WrongStep    bool          // every third checkpoint names a step that the other ranks do not
 	Start        string        // restore; or a user's mistake: blind, probe or rewind
 	Replace      bool          // checkpoints may push out work that the run does not continue
+	Heedless     bool          // it waits for no checkpoint, and goes on to exit with 0 whatever they return
 	Patience     time.Duration // for the agent to appear, and for a checkpoint that is waited for
 	Barrier      []string      // every rank's HOST:PORT, if they meet at barriers
 	BarrierEvery time.Duration
@@ -131,7 +132,10 @@ func (r *recordingRank) live() (err error) {
 	final.Step, final.Digest = end, r.model.state()
 	r.record.Note(final)
 	r.say(history.Final, client.Info{Step: end}, final.Digest)
-	return r.kedge.Close()
+	if err := r.kedge.Close(); !r.Heedless {
+		return err
+	}
+	return nil
 }
 
 // runByClock keeps ranks together from a moment that they share: the end of
@@ -141,7 +145,7 @@ func (r *recordingRank) runByClock(first, end int64) error {
 	for step := first; step < end; step++ {
 		due = due.Add(r.Pace)
 		listen := due
-		waits := r.Lockstep || step == 1 || step == end-1
+		waits := (r.Lockstep || step == 1 || step == end-1) && !r.Heedless
 		if waits {
 			listen = time.Now().Add(r.Patience)
 		}
@@ -149,7 +153,7 @@ func (r *recordingRank) runByClock(first, end int64) error {
 		if err == nil {
 			err = r.listen(step, max(0, time.Until(listen)))
 		}
-		if err = r.goOn(step, err); err != nil {
+		if err = r.goOn(step, err); err != nil && !r.Heedless {
 			return err
 		}
 		if now := time.Now(); waits && now.After(due) {

@@ -107,6 +107,11 @@ func scenarios() []scenario {
 		scenario{name: "late-file", script: (*runner).lateFile, plainStore: true},
 		scenario{name: "pins", script: (*runner).pins, flags: slowDrains},
 		scenario{name: "stranded-pins", script: (*runner).strandedPins, flags: slowDrains},
+		scenario{name: "exit-status", script: (*runner).exitStatus, plainStore: true, layout: []int{1, 1, 1, 1, 1}, ranks: 2},
+		scenario{name: "hung-disk", script: (*runner).hungDisk, root: true},
+		scenario{name: "slow-disk", script: backToBack((*runner).slowDisk), root: true, defaultCaps: true},
+		scenario{name: "slow-partner", script: backToBack((*runner).slowLink), defaultCaps: true},
+		scenario{name: "slow-disk-and-partner", script: backToBack((*runner).slowDisk, (*runner).slowLink), root: true, defaultCaps: true},
 		scenario{name: "no-agents", script: (*runner).noAgents, plainStore: true},
 		scenario{name: "default-caps", script: few, defaultCaps: true},
 		// The largest shard is too big for an agent to keep twice by default, so replicas go straight to the disk.

@@ -129,6 +129,7 @@ func Check(events []Event, options Options) Verdict {
 	c.checkSets()
 	c.checkContinuity()
 	c.checkPinsStored()
+	c.checkExitStatus()
 	c.checkPauses()
 	c.checkUsage()
 	c.checkObservations()

@@ -36,7 +36,7 @@ const (
 const (
 	List     Op = "list"     // Entries
 	Pin      Op = "pin"      // ID
-	Unpin    Op = "unpin"    // ID
+	Unpin    Op = "unpin"    // ID, or 0 to give up the pins that were skipped
 	Rollback Op = "rollback" // From the old ID to the new ID
 	Verify   Op = "verify"   // every copy was checked and mended
 	Drain    Op = "drain"    // a drain that is waited for, or a clean
@@ -52,6 +52,7 @@ const (
 	Node      Op = "node"      // Node is in Domain, and may be Diskless
 	Fault     Op = "fault"     // Harm was done to Node, or to the store if there is none, from Call to Return
 	Stop      Op = "stop"      // the launcher begins to kill the ranks of the run that Note names
+	Ended     Op = "ended"     // kedge run, started at Call, exited with Code; the store alone then had the Entries
 	Repaired  Op = "repaired"  // with no fault left, a list showed these Entries with all their copies
 	Whole     Op = "whole"     // each shard of ID is known to have a good copy within reach
 	Sample    Op = "sample"    // the Usage of Node's agent
@@ -74,6 +75,7 @@ const (
 	Freeze   Harm = "freeze"    // the agent or the store stands still
 	Cut      Harm = "cut"       // some of its traffic is dropped
 	Corrupt  Harm = "corrupt"   // bytes that it holds were changed or removed
+	Slow     Harm = "slow"      // its disk or its link is slow, or its disk hangs
 	Full     Harm = "full"      // it has no room
 	StopRank Harm = "stop-rank" // ranks on the node were frozen or killed
 	Clock    Harm = "clock"     // its wall clock jumped

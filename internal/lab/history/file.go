@@ -170,8 +170,8 @@ func skipTorn(line []byte) []byte {
 
 var (
 	knownOps = []Op{Open, Probe, Restore, Checkpoint, Saved, Durable, Skip, Final, Exit, List, Pin, Unpin, Rollback, Verify,
-		Drain, Arrays, Rule, Wrote, Resumed, Reset, Recover, Header, Node, Fault, Stop, Repaired, Whole, Sample, Steady, Reference, Foreign, Spared, Intrusion, Crash, Await}
-	knownHarms = []Harm{Kill, Wipe, Freeze, Cut, Corrupt, Full, StopRank, Clock}
+		Drain, Arrays, Rule, Wrote, Resumed, Reset, Recover, Header, Node, Fault, Stop, Ended, Repaired, Whole, Sample, Steady, Reference, Foreign, Spared, Intrusion, Crash, Await}
+	knownHarms = []Harm{Kill, Wipe, Freeze, Cut, Corrupt, Slow, Full, StopRank, Clock}
 )
 
 // parse is strict, because a misspelt line that was passed over could hide a violation.
