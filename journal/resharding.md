@@ -70,3 +70,14 @@ fetch fails or no node has room, readers go to the store themselves. The price i
   Unequal copies are then just contradictory descriptions. Finding them at the restore would be too late.
 - A refusal is reported once, and then forgotten, so a program can mend its blocks. Reading the first version showed that it could bounce for ever between
   nodes that learn of it at different calls; a node now passes it on under another cause.
+
+## Halos that no interior stands for
+At first only interiors were read, on the view that a halo is a copy of a neighbour. Beyond the array's edge it is not: models keep
+their walls' values there. A trial with Veros had velocities off by 72% after 100 steps, while `kedge_uncovered` said 0.
+
+Giving each outside cell to the block with the nearest inside cell keeps the sources apart, so they could be copied in one pass. But that
+misses halos over land, a neighbour with a wider halo, and a block that has not moved on a rank that gained another. Those need a choice among
+overlapping boxes, so a node now reads the indexes once to choose, and again to copy. They are not kept between, since a transposed layout
+touches every bundle. The atlas has each array's widest halo, so that the leader routes to a bundle whose halo alone is wanted.
+
+A saved halo never fills a new block's interior. It may be stale, and the program is told of those cells instead.

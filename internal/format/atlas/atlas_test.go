@@ -73,7 +73,12 @@ func (c *checkpoint) restore(t *testing.T, random *rand.Rand, saved *pb.Atlas, w
 	wish, err := Wish(blocks)
 	require.NoError(t, err)
 	plan := NewPlan(saved, targets)
-	for _, position := range NewRouter(saved).Route(wish, 0) {
+	positions := NewRouter(saved).Route(wish, 0)
+	for _, position := range positions {
+		require.NoError(t, plan.Survey(c.indexes[position]))
+	}
+	plan.Settle()
+	for _, position := range positions {
 		reads, err := plan.Reads(c.indexes[position])
 		require.NoError(t, err)
 		for _, ref := range reads.Refs() {
@@ -126,6 +131,7 @@ func TestAnyLayoutGetsTheSavedCells(t *testing.T) {
 		for node := range slices.Chunk(atlastest.Divide(random, global, 1+random.IntN(12)), 1+random.IntN(4)) {
 			c.restore(t, random, saved, node)
 		}
+		c.restore(t, random, saved, blocks[random.IntN(len(blocks)):]) // those that have not moved keep their own halos
 	}
 }
 

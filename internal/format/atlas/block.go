@@ -172,7 +172,14 @@ func size(element int64, shape []int64) (bytes int64, ok bool) {
 // Describe returns the array that b is a block of.
 func (b *Block) Describe() *pb.Array {
 	bytes, _ := size(ElementBytes(b.Type), b.Shape)
-	return &pb.Array{Name: b.Array, Type: b.Type, Shape: b.Shape, Fortran: b.Fortran, Bytes: bytes, Same: b.Same, Sum: b.Sum, Output: b.Output}
+	return &pb.Array{Name: b.Array, Type: b.Type, Shape: b.Shape, Fortran: b.Fortran, Bytes: bytes, Same: b.Same, Sum: b.Sum, Output: b.Output, Halo: b.widestHalo()}
+}
+
+func (b *Block) widestHalo() (width int64) {
+	for d := range b.Interior.Dims {
+		width = max(width, b.Interior.Lo[d]-b.Extent.Lo[d], b.Extent.Hi[d]-b.Interior.Hi[d])
+	}
+	return width
 }
 
 // alike reports whether two descriptions can be of one array. Each block has its own order,

@@ -55,6 +55,12 @@ func (b *Box) include(other *Box) {
 	}
 }
 
+func (b *Box) widen(by int64) {
+	for d := range b.Dims {
+		b.Lo[d], b.Hi[d] = b.Lo[d]-by, b.Hi[d]+by
+	}
+}
+
 // String formats b as a slice of NumPy's.
 func (b Box) String() string {
 	ranges := make([]string, b.Dims)

@@ -61,7 +61,7 @@ func (c *chart) add(array *pb.Array, part owned) (*charted, error) {
 		return nil, errcode.New(errcode.Invalid, "%q is declared the same on every rank, but %s and %s hold different bytes; make them equal, padding included, or describe it as blocks",
 			array.Name, c.name(known.first), c.name(part.owner))
 	}
-	known.Fortran = known.Fortran || array.Fortran
+	known.Fortran, known.Halo = known.Fortran || array.Fortran, max(known.Halo, array.Halo)
 	known.parts, known.key = append(known.parts, part), binary.AppendUvarint(known.key, uint64(part.owner))
 	return known, nil
 }

@@ -18,13 +18,20 @@ type Target struct {
 	// Memory is what the window's offset counts in. It may be set after the planning.
 	Memory *[]byte
 
-	sources []Box // the interiors that have cells of it
+	sources []Box // the cells that are filled
+
+	// For a block. See halo.go.
+	interior   Box
+	halo       []Box
+	neighbours []neighbour
+	unmoved    bool // one saved block fills it all
 }
 
 // Plan finds the cells of some targets in the bundles that it is shown.
 type Plan struct {
 	arrays map[string]*wanted
-	mu     sync.Mutex // guards the targets' sources
+	pieces map[place][]piece
+	mu     sync.Mutex // guards the targets
 }
 
 type wanted struct {
@@ -35,7 +42,7 @@ type wanted struct {
 
 // NewPlan takes targets whose arrays the saved atlas has.
 func NewPlan(saved *pb.Atlas, targets []*Target) *Plan {
-	p := &Plan{arrays: map[string]*wanted{}}
+	p := &Plan{arrays: map[string]*wanted{}, pieces: map[place][]piece{}}
 	for _, t := range targets {
 		if p.arrays[t.Array] == nil {
 			p.arrays[t.Array] = &wanted{saved: Find(saved, t.Array)}
@@ -95,36 +102,52 @@ func (r Reads) Add(s *bundle.Shard, m *part.Move, t *Target) {
 // Reads returns what to take from a bundle. Each is shown once, and several may be at a time.
 func (p *Plan) Reads(x *bundle.Index) (Reads, error) {
 	reads := Reads{}
+	return reads, p.eachBlock(x, func(s *bundle.Shard, w *wanted, b *Block) {
+		add := func(t *Target, cells Box) {
+			t.sources = append(t.sources, cells.Shared(&t.Window.Box))
+			reads.Add(s, b.move(&cells, t.Window), t)
+		}
+		if b.Same {
+			w.takeSame(b, func(m *part.Move, t *Target) { reads.Add(s, m, t) })
+			return
+		}
+		w.tree.find(&b.Interior, func(i int) {
+			if t := w.targets[i]; !t.unmoved {
+				add(t, b.Interior)
+			}
+		})
+		if b.Extent.Cells() > 0 { // an empty region shares its place with the next
+			for _, piece := range p.pieces[place{s.Rank, b.Offset}] {
+				add(piece.target, piece.cells)
+			}
+		}
+	})
+}
+
+// eachBlock visits a bundle's blocks of the wanted arrays, under the lock.
+func (p *Plan) eachBlock(x *bundle.Index, visit func(*bundle.Shard, *wanted, *Block)) error {
 	for i := range x.Shards {
 		s := &x.Shards[i]
 		for _, r := range s.Regions {
 			b, err := Parse(r)
 			if err != nil {
-				return nil, err
+				return err
 			} else if b == nil || p.arrays[b.Array] == nil {
 				continue
 			}
 			w := p.arrays[b.Array]
 			if !alike(w.saved, b.Describe()) {
-				return nil, fmt.Errorf("region %q of rank %d is not what the commit record says", r.Name, s.Rank)
+				return fmt.Errorf("region %q of rank %d is not what the commit record says", r.Name, s.Rank)
 			}
-			p.take(w, b, func(m *part.Move, t *Target) { reads.Add(s, m, t) })
+			p.mu.Lock()
+			visit(s, w, b)
+			p.mu.Unlock()
 		}
 	}
-	return reads, nil
+	return nil
 }
 
-func (p *Plan) take(w *wanted, b *Block, add func(*part.Move, *Target)) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if !b.Same {
-		w.tree.find(&b.Interior, func(i int) {
-			t := w.targets[i]
-			t.sources = append(t.sources, b.Interior.Shared(&t.Window.Box))
-			add(b.MoveTo(t.Window), t)
-		})
-		return
-	}
+func (w *wanted) takeSame(b *Block, add func(*part.Move, *Target)) {
 	for _, t := range w.targets {
 		t.sources = []Box{t.Window.Box}
 		if t.Window.Box.Dims == 0 { // all of it, whatever its type
@@ -168,6 +191,9 @@ func (b *Block) Target(memory *[]byte) *Target {
 	t := &Target{Array: b.Array, Window: b.Window(), Memory: memory}
 	if b.Same {
 		t.Window.Box = Box{}
+	} else {
+		t.interior = b.Interior
+		t.halo, _ = without([]Box{b.Extent}, b.Interior)
 	}
 	return t
 }
@@ -180,9 +206,7 @@ func (b *Block) Filled(t *Target) (moves []*part.Move, uncovered int64) {
 		filled, uncovered = merge(slices.Clone(t.sources)), t.lacks(&b.Interior)
 	}
 	for _, box := range filled {
-		piece := *b
-		piece.Interior = box
-		if m := piece.MoveTo(b.Window()); m != nil {
+		if m := b.move(&box, b.Window()); m != nil {
 			moves = append(moves, m)
 		}
 	}

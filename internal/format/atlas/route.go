@@ -67,9 +67,7 @@ func Wish(blocks []*Block) (*pb.Atlas, error) {
 			b = &Block{Array: b.Array, Same: true} // its name is all that matters
 		}
 		cells := b.Interior
-		for d := range cells.Dims {
-			halo = max(halo, cells.Lo[d]-b.Extent.Lo[d], b.Extent.Hi[d]-cells.Hi[d])
-		}
+		halo = max(halo, b.widestHalo())
 		if cells.Cells() == 0 {
 			cells = b.Extent
 		}
@@ -85,10 +83,7 @@ func Wish(blocks []*Block) (*pb.Atlas, error) {
 		boxes, _ := a.boxes()
 		boxes = cover(merge(boxes))
 		for i := range boxes {
-			for d := range boxes[i].Dims {
-				boxes[i].Lo[d] -= halo
-				boxes[i].Hi[d] += halo
-			}
+			boxes[i].widen(halo)
 		}
 		return pack(&pb.Tiling{}, 0, boxes), nil
 	})
@@ -107,19 +102,23 @@ func NewRouter(saved *pb.Atlas) *Router { return &Router{saved, map[uint32]*tree
 // array that is the same on every rank it takes one, by seed unless one is needed anyway.
 func (r *Router) Route(wish *pb.Atlas, seed uint64) []int {
 	needed := map[int]bool{}
-	done := map[[2]uint32]bool{}
+	done := map[[3]int64]bool{}
 	var choices [][]uint32
 	for _, wanted := range wish.GetArrays() {
 		saved := Find(r.saved, wanted.Name)
-		if saved == nil || done[[2]uint32{wanted.Tiling, saved.Tiling}] {
+		pair := [3]int64{int64(wanted.Tiling), int64(saved.GetTiling()), saved.GetHalo() * min(wanted.Halo, 1)}
+		if saved == nil || done[pair] {
 			continue
 		}
-		done[[2]uint32{wanted.Tiling, saved.Tiling}] = true
+		done[pair] = true
 		if saved.Same {
 			choices = append(choices, r.saved.Tilings[saved.Tiling].Owners)
 			continue
 		}
 		for _, box := range unpack(wish.Tilings[wanted.Tiling]) {
+			if wanted.Halo > 0 { // a halo may take cells from a saved one
+				box.widen(saved.Halo)
+			}
 			r.find(saved, &box, needed)
 		}
 	}

@@ -29,7 +29,10 @@ func fastest(n, dims int, fortran bool) int {
 }
 
 // MoveTo returns the copy of the block's interior into a window, or nil if they share no cell.
-func (b *Block) MoveTo(w *Window) *part.Move {
+func (b *Block) MoveTo(w *Window) *part.Move { return b.move(&b.Interior, w) }
+
+// move is MoveTo for any cells that the block holds.
+func (b *Block) move(cells *Box, w *Window) *part.Move {
 	dims := w.Box.Dims
 	var spacing [MaxDims]int64 // in the window
 	for n, bytes := 0, b.Element; n < dims; n++ {
@@ -41,9 +44,9 @@ func (b *Block) MoveTo(w *Window) *part.Move {
 	first := MaxDims
 	for n, bytes := 0, b.Element; n < dims; n++ {
 		d := fastest(n, dims, b.Fortran)
-		skipped := divideUp(max(0, b.Interior.Lo[d]-w.Box.Lo[d]), w.Step[d])
+		skipped := divideUp(max(0, cells.Lo[d]-w.Box.Lo[d]), w.Step[d])
 		start := w.Box.Lo[d] + skipped*w.Step[d]
-		l := part.Level{Count: divideUp(min(b.Interior.Hi[d], w.Box.Hi[d])-start, w.Step[d]), From: bytes * w.Step[d], To: spacing[d]}
+		l := part.Level{Count: divideUp(min(cells.Hi[d], w.Box.Hi[d])-start, w.Step[d]), From: bytes * w.Step[d], To: spacing[d]}
 		m.From += (start - b.Extent.Lo[d]) * bytes
 		m.To += skipped * spacing[d]
 		bytes *= b.Extent.Hi[d] - b.Extent.Lo[d]

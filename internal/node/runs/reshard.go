@@ -211,6 +211,28 @@ func (rd *round) gather(ctx context.Context, serial uint32, wishes []*wish) erro
 		targets = append(targets, w.targets...)
 	}
 	plan := atlas.NewPlan(route.Atlas, targets)
+	if plan.HasHalos() {
+		// The indexes are not kept, since a node may take cells from thousands of bundles.
+		if err := rd.eachSource(ctx, route, func(_ context.Context, r *restore.Reader) error { return plan.Survey(r.Index) }); err != nil {
+			return err
+		}
+		plan.Settle()
+	}
+	err = rd.eachSource(ctx, route, func(ctx context.Context, r *restore.Reader) error {
+		reads, err := plan.Reads(r.Index)
+		if err != nil {
+			return err
+		}
+		return r.ReadCells(ctx, reads)
+	})
+	if err != nil {
+		return err
+	}
+	return plan.Complete()
+}
+
+// eachSource visits a route's bundles, a few at a time, with their indexes read.
+func (rd *round) eachSource(ctx context.Context, route *pb.Route, visit func(context.Context, *restore.Reader) error) error {
 	turns := make(chan struct{}, bundlesAtOnce)
 	workers := cellWorkers / max(1, min(bundlesAtOnce, len(route.Sources)))
 	group, ctx := errgroup.WithContext(ctx)
@@ -223,22 +245,15 @@ func (rd *round) gather(ctx context.Context, serial uint32, wishes []*wish) erro
 			turns <- struct{}{}
 			defer func() { <-turns }()
 			defer reader.Close()
-			defer host.Sched.Turns.Begin(sched.Awaited)()
+			defer rd.run.host.Sched.Turns.Begin(sched.Awaited)()
 			reader.Workers = workers
 			if err := reader.ReadIndex(ctx); err != nil {
 				return err
 			}
-			reads, err := plan.Reads(reader.Index)
-			if err != nil {
-				return err
-			}
-			return reader.ReadCells(ctx, reads)
+			return visit(ctx, reader)
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return plan.Complete()
+	return group.Wait()
 }
 
 // awaitSource returns a reader of a bundle, once no node is fetching that from the store for all.

@@ -69,7 +69,8 @@ def test_another_layout() -> None:
         k.protect("depth", depth, global_shape=12, offset=0)
         with pytest.warns(UserWarning, match='"depth"'):
             k.restore()
-        np.testing.assert_equal(u, np.pad(U[:, 1:6], [(1, 1), (0, 0), (1, 1)], constant_values=-1))
+        with_walls = np.pad(U[:, 1:6], [(1, 1), (0, 0), (0, 0)], constant_values=-7)
+        np.testing.assert_equal(u, np.pad(with_walls, [(0, 0), (0, 0), (1, 1)], constant_values=-1))
         np.testing.assert_equal(depth, np.repeat([1, 9, 1], 4))
         assert (k.uncovered("depth"), k.uncovered("u")) == (4, 0)
 

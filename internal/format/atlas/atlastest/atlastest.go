@@ -3,6 +3,8 @@ package atlastest
 
 import (
 	"fmt"
+	"hash/crc32"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -14,6 +16,8 @@ type Block struct {
 	Before, After            []int64 // the halo
 	Fortran                  bool
 }
+
+const widestHalo = 2
 
 // Divide cuts an array into at most count uneven blocks that need not line up, each with its own halo and order.
 func Divide(random *rand.Rand, global []int64, count int) []Block {
@@ -32,7 +36,7 @@ func Divide(random *rand.Rand, global []int64, count int) []Block {
 	for i := range blocks {
 		b := &blocks[i]
 		for range global {
-			b.Before, b.After = append(b.Before, random.Int64N(3)), append(b.After, random.Int64N(3))
+			b.Before, b.After = append(b.Before, random.Int64N(widestHalo+1)), append(b.After, random.Int64N(widestHalo+1))
 		}
 		b.Fortran = random.IntN(2) == 0
 	}
@@ -53,6 +57,8 @@ func (b Block) Shape() []int64 {
 type Cell struct {
 	Index int64 // in the global array, in C's order; -1 outside it
 	Halo  bool
+	Place int64 // the same, in an array that is wider by any halo
+	Wall  bool  // the nearest cell within the array is one of the block's own
 }
 
 // Cells lists the block's memory in order.
@@ -71,7 +77,11 @@ func (b Block) Cells() []Cell {
 			at[d], rest = rest%shape[d]-b.Before[d], rest/shape[d]
 		}
 		c := &cells[i]
+		c.Wall = true
 		for d := range shape {
+			nearest := min(max(b.Offset[d]+at[d], 0), b.Global[d]-1) - b.Offset[d]
+			c.Wall = c.Wall && nearest >= 0 && nearest < b.Interior[d]
+			c.Place = c.Place*(b.Global[d]+2*widestHalo) + b.Offset[d] + at[d] + widestHalo
 			c.Halo = c.Halo || at[d] < 0 || at[d] >= b.Interior[d]
 			if global := b.Offset[d] + at[d]; c.Index < 0 || global < 0 || global >= b.Global[d] {
 				c.Index = -1
@@ -100,31 +110,55 @@ func (b Block) Description(array string) string {
 		list(b.Shape()), order, array, list(b.Global), list(b.Offset), strings.Join(halo, ","))
 }
 
-// Unset is in the cells that no restore has written, and Stale in the halos that were saved.
-const Unset, Stale = -1, -2
+// Unset is in the cells that no restore has written.
+const Unset = -1
+
+// haloValue is what a saved halo holds. It differs from the cell that it stands for, and a wall's from any other's.
+func haloValue(place int64, wall bool) int64 {
+	if wall {
+		return -2 - 2*place
+	}
+	return -3 - 2*place
+}
+
+// key stands for where the block lies, and is unlike any value.
+func (b Block) key() int64 {
+	return math.MinInt64 + int64(crc32.ChecksumIEEE(fmt.Append(nil, b.Offset, b.Interior, b.Before, b.After)))
+}
 
 // Saved returns the block's memory at a checkpoint, in which each cell of the interior holds its own index.
-func (b Block) Saved(covered map[int64]bool) []int64 {
-	var memory []int64
+// It adds each value to saved, and the block itself.
+func (b Block) Saved(saved map[int64]bool) (memory []int64) {
 	for _, c := range b.Cells() {
+		value := c.Index
 		if c.Halo {
-			memory = append(memory, Stale)
-		} else {
-			memory, covered[c.Index] = append(memory, c.Index), true
+			value = haloValue(c.Place, c.Wall)
 		}
+		memory, saved[value] = append(memory, value), true
 	}
+	saved[b.key()] = true
 	return memory
 }
 
 // Restored returns what the block's memory must be after a restore from another layout,
 // and how many cells of its interior no saved block had.
-func (b Block) Restored(covered map[int64]bool) (memory []int64, uncovered int64) {
+func (b Block) Restored(saved map[int64]bool) (memory []int64, uncovered int64) {
+	if saved[b.key()] {
+		return b.Saved(map[int64]bool{}), 0
+	}
 	for _, c := range b.Cells() {
-		if memory = append(memory, c.Index); !covered[c.Index] {
-			if memory[len(memory)-1] = Unset; !c.Halo {
-				uncovered++
-			}
+		value := int64(Unset)
+		switch {
+		case saved[c.Index]:
+			value = c.Index
+		case !c.Halo:
+			uncovered++
+		case saved[haloValue(c.Place, true)]:
+			value = haloValue(c.Place, true)
+		case saved[haloValue(c.Place, false)]:
+			value = haloValue(c.Place, false)
 		}
+		memory = append(memory, value)
 	}
 	return memory, uncovered
 }
