@@ -170,7 +170,6 @@ func Python(t testing.TB) []string {
 	return []string{
 		"env", "PYTHONDONTWRITEBYTECODE=1", "OMP_NUM_THREADS=1",
 		"PYTHONPATH=" + filepath.Join(Prefix(t), "share", "kedge", "python"),
-		"LD_LIBRARY_PATH=" + filepath.Join(Prefix(t), "lib"),
 		"/usr/bin/python3",
 	}
 }

@@ -17,6 +17,7 @@ from . import _core
 from ._errors import BY_CODE, Error, InvalidError, NoCheckpointError, SkippedError
 from ._place import Halo, Place, integers
 from ._region import Region, UnfitError
+from ._source import Source
 
 
 class Communicator(Protocol):
@@ -95,7 +96,7 @@ class Client:
         self._lib = _core.library()
         self._comm = comm
         self._regions: dict[str, Region] = {}
-        self._sources: dict[str, Callable[[], object]] = {}
+        self._sources: dict[str, Source] = {}
         self._places: dict[str, Place] = {}
         self._handle = ctypes.c_void_p()
         # The finalizer holds the regions, so their memory outlives the core's last copy.
@@ -140,11 +141,14 @@ class Client:
         halo: Halo | None = None,
         array: str | None = None,
         same: bool = False,
+        setter: Callable[[Any], object] | None = None,
     ) -> None:
         """Adds a contiguous, writable buffer to later checkpoints. The same name again replaces it.
 
         data may be a function that returns the buffer, such as `lambda: u`. It is asked again at each checkpoint,
         restore and before_write, so the name follows the variable through `u, v = v, u` and `u = u + du`.
+        It must return the program's own memory, not a copy. For a read-only array, a slice with gaps or a number,
+        also give a setter: a restore calls that with the saved value, as a new NumPy array or scalar.
 
         With global_shape, data is a block of a global array, named array if the rank has several. offset is where
         its first cell after the halo lies. halo is one width, or for each dimension a width or a pair (before, after).
@@ -157,10 +161,12 @@ class Client:
             raise self._refuse(name, str(problem)) from None
         self._sources.pop(name, None)
         if callable(data):
-            self._sources[name] = data
+            self._sources[name] = Source(data, setter)
             self._follow(name)
+        elif setter:
+            raise self._refuse(name, "has a setter, so it needs a function that returns its value, such as `lambda: u`")
         else:
-            self._hold(name, data)
+            self._hold(name, lambda: Region(data))
 
     def protect_output(self, path: str | os.PathLike[str]) -> None:
         """Marks the end of an appended file with each checkpoint, and has a restore cut it back.
@@ -253,12 +259,14 @@ class Client:
 
     def restore(self) -> Info | None:
         """Fills every region in place and brings back the files, or returns None if the job has no checkpoint yet."""
-        self._follow_all()
+        self._follow_all(restoring=True)
         if problem := self._abandoned():
             raise InvalidError(problem)
         info = _core.Info()
         if not self._found(self._lib.kedge_restore(self._handle, info)):
             return None
+        for source in self._sources.values():
+            source.hand_back()
         if any(self._places[name].is_block and self.uncovered(name) for name in self._regions):
             warnings.warn(self._message(), stacklevel=2)
         return Info(info.id, info.step)
@@ -281,13 +289,13 @@ class Client:
         self._check(self._lib.kedge_read_path(self._handle, _text(name), path, len(path)))
         return Path(os.fsdecode(path.value))
 
-    def _hold(self, name: str, data: object) -> None:
+    def _hold(self, name: str, find: Callable[[], Region]) -> None:
         place = self._places[name]
         try:
-            region = Region(data)
+            region = find()
             block = place.block(len(region.shape))
         except UnfitError as problem:
-            raise self._refuse(name, str(problem)) from None
+            raise self._refuse(name, str(problem)) from problem.__cause__
         memory = self._handle, _text(name), region.address
         meaning = _text(region.type or "u1"), len(region.shape), integers(region.shape), ord(region.order)
         if block is not None:
@@ -301,18 +309,17 @@ class Client:
         self._check(code)
         self._regions[name] = region
 
-    def _follow(self, name: str) -> None:
-        try:
-            data = self._sources[name]()
-        except Exception as error:
-            raise self._refuse(name, f"has a function that raised {error!r}") from error
-        self._hold(name, data)
+    def _follow(self, name: str, *, restoring: bool = False) -> None:
+        def release() -> None:
+            self._lib.kedge_before_write(self._handle, _text(name))
 
-    def _follow_all(self) -> None:
+        self._hold(name, lambda: self._sources[name].region(restoring, release))
+
+    def _follow_all(self, *, restoring: bool = False) -> None:
         for name in self._sources:
             # The core remembers a failure, and reports it from a call that keeps this rank in step with the others.
             with contextlib.suppress(InvalidError):
-                self._follow(name)
+                self._follow(name, restoring=restoring)
 
     def _refuse(self, name: str, problem: str) -> Error:
         return BY_CODE[self._lib.kedge_refuse(self._handle, _text(name), _text(problem))](self._message())
@@ -322,7 +329,8 @@ class Client:
             if name not in self._sources and region.abandoned():
                 return (
                     f'the program no longer holds the array of region "{name}": '
-                    "update it in place (a[...] = new), or protect a function that returns it (lambda: a)"
+                    "update it in place (a[...] = new), protect a function that returns it (lambda: a), "
+                    "or if it is a copy, give a function and a setter"
                 )
         return ""
 

@@ -3,6 +3,7 @@
 import ctypes
 import functools
 import os
+import shutil
 from ctypes import POINTER, c_char, c_char_p, c_double, c_int, c_int64, c_size_t, c_uint, c_void_p
 
 from ._errors import ResourceError
@@ -53,11 +54,20 @@ class Status(ctypes.Structure):
     )
 
 
+def _installed() -> str:
+    """The library of the installation that has this package, or else the `kedge` command, or else the loader's."""
+    name = "libkedge.so.0"
+    places = [os.path.realpath(f"{os.path.realpath(__file__)}/../../../../../lib/{name}")]
+    if command := shutil.which("kedge"):
+        places.append(os.path.realpath(f"{os.path.realpath(command)}/../../lib/{name}"))
+    return next(filter(os.path.exists, places), name)
+
+
 @functools.cache
 def library() -> ctypes.CDLL:
     """Loads libkedge at first use, so that importing the package needs nothing."""
     try:
-        lib = ctypes.CDLL(os.environ.get("KEDGE_LIBRARY") or "libkedge.so.0")
+        lib = ctypes.CDLL(os.environ.get("KEDGE_LIBRARY") or _installed())
     except OSError as error:
         raise ResourceError(
             f"{error}; add Kedge's lib directory to LD_LIBRARY_PATH, or set KEDGE_LIBRARY to the path of libkedge.so"

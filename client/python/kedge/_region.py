@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import array
 import ctypes
 import hashlib
 import re
@@ -36,8 +37,8 @@ _release_buffer = ctypes.PYFUNCTYPE(None, POINTER(_Buffer))(("PyBuffer_Release",
 class Region:
     """While this lives, its memory can be neither freed nor moved."""
 
-    def __init__(self, data: Any) -> None:
-        self._view = _view_of(data)
+    def __init__(self, data: Any, *, read_only: bool = False) -> None:
+        self._view = _view_of(data, read_only)
         self._owners = _owners(data)
         buffer = _Buffer()
         _get_buffer(self._view, buffer, _FULL_READ_ONLY)
@@ -62,7 +63,9 @@ _TUPLE_REFERENCES = _most_references((object(),))
 
 
 def _owners(data: Any) -> tuple[object, ...]:
-    """A NumPy array and its bases. Empty if the memory can be reached in ways that hold none of them."""
+    """An array and its bases. Empty if the memory can be reached in ways that hold none of them."""
+    if isinstance(data, (array.array, bytearray)):
+        return (data,)
     numpy = sys.modules.get("numpy")
     chain = []
     while numpy and isinstance(data, numpy.ndarray):
@@ -101,7 +104,7 @@ def _fields(dtype: Any) -> object:
     return (_fields(dtype.base), dtype.shape) if dtype.shape else dtype.str
 
 
-def _view_of(data: Any) -> memoryview:
+def _view_of(data: Any, read_only: bool) -> memoryview:
     masked = sys.modules.get("numpy.ma")
     if masked and isinstance(data, masked.MaskedArray):
         raise UnfitError("is a masked array, whose buffer lacks the mask: protect its .data and .mask as two regions")
@@ -111,10 +114,12 @@ def _view_of(data: Any) -> memoryview:
         raise UnfitError(f"is a {type(data).__name__}, which has no buffer: keep it in a NumPy array") from None
     except (ValueError, BufferError) as error:
         raise UnfitError(f'has no usable buffer ({error}): for dates and durations, protect .view("int64")') from None
-    if view.readonly:
-        raise UnfitError("is read-only, so it could not be restored: keep it in a writable array")
+    if view.readonly and not read_only:
+        raise UnfitError("is read-only, so it could not be restored: give a function that returns it, and a setter")
     if not view.contiguous:
-        raise UnfitError("is not contiguous: protect the whole array that it is a slice of")
+        raise UnfitError(
+            "is not contiguous: protect the whole array that it is a slice of, or give a function and a setter"
+        )
     if "O" in re.sub(":[^:]*:", "", view.format):  # field names stand between colons
         raise UnfitError("holds Python objects, whose addresses mean nothing after a restart: use a numeric dtype")
     return view

@@ -1,7 +1,9 @@
 """These need an agent at KEDGE_SOCKET. `go test ./test/bindings` provides one."""
 
 import array
+import copy
 import ctypes
+import functools
 import gc
 import mmap
 import os
@@ -73,9 +75,10 @@ def test_every_kind_of_buffer_comes_back():
         for name, buffer in restored.items():
             assert np.array_equal(raw(buffer), raw(saved[name])), name
 
-        k.protect("bytearray", bytearray(10))
+        k.protect("bytearray", shorter := bytearray(10))
         with pytest.raises(kedge.MismatchError, match="bytearray"):
             k.restore()
+        assert not any(shorter)
 
 
 RECORD = [("salt", "f4"), ("heat", "f4")]
@@ -134,6 +137,40 @@ def test_a_function_follows_its_variable(k, deferred):
     assert "NoneType" in k.status().skip_reason
     v = np.zeros(1)
     assert k.checkpoint(2, required=True)
+
+
+@pytest.mark.parametrize("u", [np.zeros(8), array.array("d", [0] * 8), bytearray(8)])
+def test_refuses_a_copy(k, u):
+    with pytest.raises(kedge.InvalidError, match="new copy each time"):
+        k.protect("u", lambda: copy.copy(u))
+    k.protect("u", copy.copy(u))
+    with pytest.raises(kedge.InvalidError, match="no longer holds"):
+        k.restore()
+
+
+def test_refuses_a_function_that_has_begun_to_copy(k):
+    u = np.zeros((4, 4))
+    k.protect("u", lambda: np.ascontiguousarray(u))
+    u = np.asfortranarray(u)
+    with pytest.raises(kedge.InvalidError, match="new copy each time"):
+        k.checkpoint(1)
+
+
+@pytest.mark.parametrize("deferred", [False, True])
+def test_a_setter_gets_what_the_getter_gave(k, deferred):
+    u = np.ones((900, 900))
+    state = {"frozen": np.broadcast_to(np.arange(5.0), 5), "steps": 7}
+    k.protect("u", lambda: u[1:-1, 1:-1], setter=lambda saved: np.copyto(u[1:-1, 1:-1], saved))
+    for name in state:
+        k.protect(name, functools.partial(state.get, name), setter=functools.partial(state.__setitem__, name))
+    k.checkpoint(1, deferred=deferred, required=True)
+    k.before_write()
+    u[:] = 2
+    state.update(frozen=np.broadcast_to(0.0, 5), steps=0)
+    k.wait()
+    k.restore()
+    assert (u == np.pad(np.ones((898, 898)), 1, constant_values=2)).all()
+    assert (state["frozen"].tolist(), state["steps"]) == ([0, 1, 2, 3, 4], 7)
 
 
 def test_deferred_saves_the_bytes_at_the_call():
