@@ -108,7 +108,7 @@ func (s *supervisor) doubtFinish() {
 		giveUp("its last checkpoint is not saved yet; `kedge status` says why")
 	case call.Outcome.Id == 0:
 		giveUp("its last checkpoint was skipped: " + call.Outcome.Skip.GetDetail())
-		if slices.Contains([]string{"memory", "stalled"}, call.Outcome.Skip.GetCause()) {
+		if call.Outcome.Skip.ForWantOfRoom() {
 			s.result.Reason += ". With KEDGE_REQUIRED, a call waits for room"
 		}
 	default:

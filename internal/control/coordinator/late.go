@@ -51,7 +51,7 @@ func (c *Coordinator) noteLate(t *timeline) {
 // noteSkipped counts a skip against its cause. While an earlier call is open, any node may run
 // out of room first, so the cause is whoever holds that call up.
 func (c *Coordinator) noteSkipped(a *attempt, skip *pb.Skip) {
-	if !forWantOfRoom(skip) {
+	if !skip.ForWantOfRoom() {
 		return
 	}
 	if len(c.attempts) == 0 {
@@ -75,11 +75,11 @@ func (c *Coordinator) noteSkipped(a *attempt, skip *pb.Skip) {
 func (c *Coordinator) noteLoneSkip(a *attempt, n *node) {
 	others := slices.DeleteFunc(slices.Clone(a.pieces), func(p piece) bool { return p.node == n })
 	shared := slices.ContainsFunc(others, func(p piece) bool { return p.Skip != nil })
-	if n != nil && !shared && (len(others) > 0 || n.diskTrouble()) && c.firstUnsavedSeq() > a.seq && c.since(n.skipped) >= 4*c.Pace().Lag {
+	// A spare would have no more room for ranks that have more bytes.
+	if n == nil || !slices.ContainsFunc(c.parts, func(p part) bool { return p.node != n && p.StateBytes >= c.stateBytes(n) }) {
+		return
+	}
+	if !shared && (len(others) > 0 || n.diskTrouble()) && c.firstUnsavedSeq() > a.seq && c.since(n.skipped) >= 4*c.Pace().Lag {
 		n.late, n.skipped = n.late+1, c.now
 	}
-}
-
-func forWantOfRoom(skip *pb.Skip) bool {
-	return slices.Contains([]string{"memory", "disk", "stalled", "partner"}, skip.Cause)
 }

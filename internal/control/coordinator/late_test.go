@@ -77,8 +77,9 @@ func TestSkipsAreCountedAgainstTheirCause(t *testing.T) {
 			t.pass(10 * time.Second)
 			replicate(2)
 		}, []uint32{0, 0, 0}},
-		"one with no room": {func(t *team) { t.call(1) }, []uint32{0, 3, 0}},
-		"all with no room": {func(t *team) { t.call(0, 1, 2) }, []uint32{0, 0, 0}},
+		"one with no room":     {func(t *team) { t.call(1) }, []uint32{0, 3, 0}},
+		"the largest has none": {func(t *team) { t.ups[1].Report.Runs[0].StateBytes = 2; t.call(1) }, []uint32{0, 0, 0}},
+		"all with no room":     {func(t *team) { t.call(0, 1, 2) }, []uint32{0, 0, 0}},
 		"one that stands still": {func(t *team) {
 			if t.seq == 0 {
 				t.call()(0, 1)

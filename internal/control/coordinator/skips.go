@@ -85,7 +85,7 @@ func (c *Coordinator) waitingFor(a *attempt) []*node {
 // without them, so the healthy nodes run out of room, and would be named for that.
 func (c *Coordinator) blame(a *attempt, skip *pb.Skip) *pb.Skip {
 	missing := c.missingNodes()
-	if len(missing) == 0 || !forWantOfRoom(skip) {
+	if len(missing) == 0 || !skip.ForWantOfRoom() {
 		return skip
 	}
 	return &pb.Skip{Cause: "node", Node: missing[0].name(), Detail: fmt.Sprintf(

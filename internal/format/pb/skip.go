@@ -1,6 +1,9 @@
 package pb
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 // PinMissed starts the reason for the skip of a call with KEDGE_PIN. The next checkpoint
 // makes up for any other skip, but not for this one.
@@ -12,4 +15,9 @@ func (s *Skip) Of(pin bool) *Skip {
 		return s
 	}
 	return &Skip{Cause: s.Cause, Detail: PinMissed + s.Detail, Node: s.Node, Shortage: s.Shortage}
+}
+
+// ForWantOfRoom reports whether the call found no buffer, no room or no partner in time.
+func (s *Skip) ForWantOfRoom() bool {
+	return slices.Contains([]string{"memory", "disk", "stalled", "partner"}, s.GetCause())
 }
