@@ -57,6 +57,12 @@ so dash was not being woken by SIGCHLD. The wrapper now leaves a watcher behind 
 A task that exited with 42 made srun exit with 143, the status of the tasks that it then ended. Accounting may be off, so
 the first failure is read from srun's own message, and only when `--no-retry` is given.
 
+## The user's distribution
+A list of ranks' hosts needs `--distribution=arbitrary`, which deals ranks to sockets in turn, so `block:block` was lost in silence. Slurm's parser
+has no `arbitrary:block`. Working out a `--cpu-bind` mask would mean redoing its affinity plugin. So a job that asks for a distribution within nodes gets
+`block:...` on a plain list of nodes, which Slurm sorts. A spare then moves the ranks of every later node, which costs one copy over the network
+at a failure, where a wrong binding costs every step. This ran on 22.05 with no task plugin, so the option was seen to arrive, and the binding was not looked at.
+
 ## Not run
 `--network=no_vni` was checked against the Slingshot plugin's source only, which has it from 23.02.1. A step of
 393,216 ranks was only parsed by srun; steps of two parts ran with 8 ranks.
