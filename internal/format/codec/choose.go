@@ -1,130 +1,108 @@
 package codec
 
-import (
-	"math"
-	"math/bits"
-	"slices"
-)
+import "math"
 
 const (
-	spotWords   = 4 // neighbours cost a vector no more than one word
-	strideSpots = 48
-	modelSpots  = 12
-	// Between full searches, a block chooses among the few models that did best in the last.
-	searchEvery, finalists = 4, 3
+	pieceUnits = 2
+	// stridePieces judge the strides for a chunk, and modelPieces the models for a block.
+	stridePieces, modelPieces = 4, 2
+	// modelLife is how many blocks a model serves.
+	modelLife = 8
 )
 
-// sample is a few scattered spots of live words, by which to judge models.
-type sample struct {
-	spots     []span
-	words     int // in all
-	residuals [spotWords * strideSpots]uint64
-	symbols   [spotWords * strideSpots]byte
-	scores    [maxStride]uint32 // by distance, from the greatest down
+// chooser picks the model for each block of a chunk, by coding small pieces of it.
+type chooser struct {
+	trial   block
+	room    [blockRoom]byte
+	pieces  []piece
+	search  strideSearch
+	strides [2]int // zero if there is none
+	age     int    // of the model, in blocks
 }
 
-// draw picks up to n spots of words[from:to].
-func (s *sample) draw(words []uint64, from, to, n int) {
-	spots, found := resize(s.spots, n), 0
-	s.words = 0
-	for try := 0; try < 4*n && found < n; try++ {
-		i := from + scatter(try, to-from)
-		if words[i]<<1 != 0 {
-			end := i + 1
-			for end < min(i+spotWords, to) && words[end] != 0 {
-				end++
-			}
-			spots[found] = span{i, end}
-			found, s.words = found+1, s.words+end-i
+// piece is a few units of words, of which the first is live.
+type piece struct {
+	from int
+	base uint64 // of its block
+}
+
+// draw picks up to n pieces of words[from:to].
+func (c *chooser) draw(words []byte, from, to, n int) {
+	l, last := c.trial.layout, to-pieceUnits*unitWords
+	c.pieces = c.pieces[:0]
+	for i := 0; i < n && from <= last; i++ {
+		start := from + (last-from)*(2*i+1)/(2*n)
+		if at := l.nextLive(words, start, min(last, start+blockWords)); l.magnitude(words, at) != l.fill {
+			c.pieces = append(c.pieces, piece{at, l.magnitude(words, l.nextLive(words, at-at%blockWords, at))})
 		}
 	}
-	s.spots = spots[:found]
 }
 
-// cost estimates the bits that m leaves of the sample.
-func (s *sample) cost(words []uint64, m model) (total int) {
-	symbols := s.symbols[:s.words]
-	best.guess(words, s.spots, s.residuals[:], symbols, 0, m, 0)
-	for _, symbol := range symbols {
-		total += int(symbol >> 1)
-	}
-	return total
-}
-
-// unlike counts the bits in which the change to a word differs from that to an earlier one.
-func unlike(change, earlier uint64) uint32 {
-	d := int64(change - earlier)
-	return uint32(bits.Len64(uint64(d<<1^d>>63) | 1))
-}
-
-// scoreStrides adds how unlike the change to the last word of a, and of b, is to that at each distance.
-func scoreStrides(scores *[maxStride]uint32, a, b *[maxStride + 1]uint64) {
-	changeA, changeB := a[maxStride]-a[maxStride-1], b[maxStride]-b[maxStride-1]
-	for j := range maxStride {
-		scores[j] += unlike(changeA, a[j+1]-a[j]) + unlike(changeB, b[j+1]-b[j])
-	}
-}
-
-// findStrides returns two distances at which the words change alike: usually a
-// row and a level, or the size of a structure. Each of its three rounds has fewer distances and more words.
-func (s *sample) findStrides(words []uint64) (strides [2]int) {
-	const firstSpots, group = 12, 32
-	s.draw(words, margin, len(words), strideSpots)
-	scores := &s.scores
-	clear(scores[:])
-	for i := 0; i+2 <= min(firstSpots, len(s.spots)); i += 2 {
-		window := func(spot span) *[maxStride + 1]uint64 { return (*[maxStride + 1]uint64)(words[spot.from-maxStride:]) }
-		best.scoreStrides(scores, window(s.spots[i]), window(s.spots[i+1]))
-	}
-	costs := [2]int{math.MaxInt, math.MaxInt}
-	// Short distances always look good in a smooth field, so each half octave sends its own best.
-	for low := 2; low < maxStride; low *= 2 {
-		for _, part := range []span{{low, low * 3 / 2}, {low * 3 / 2, low * 2}} {
-			stride, least := 0, uint32(math.MaxUint32)
-			for from, width := part.from, max(1, min(group, low/32)); from < part.to; from += width {
-				own := scores[maxStride-from-width : maxStride-from]
-				distance, score := from+width-1-slices.Index(own, slices.Min(own)), uint32(0)
-				for _, spot := range s.spots {
-					i := spot.from
-					score += unlike(words[i]-words[i-1], words[i-distance]-words[i-distance-1])
-				}
-				if score < least {
-					stride, least = distance, score
-				}
+// try finds the best order, up to highest, for a guess. The cost is the share of their bits that the pieces' live words keep.
+func (c *chooser) try(words []byte, m model, highest int) (_ model, cost float64) {
+	t := &c.trial
+	t.model, t.units = m, pieceUnits
+	var sizes [maxOrder + 1]int
+	count := 0
+	for _, p := range c.pieces {
+		t.from, t.base = p.from, p.base
+		t.gather(words)
+		count += t.count
+		for order := 0; order <= highest && !t.exact(); order++ {
+			if order > 0 {
+				t.kernels().difference(t)
 			}
-			cost := min(s.cost(words, model{above, stride}), s.cost(words, model{plane, stride}), s.cost(words, model{curved, stride}))
-			if cost < costs[0] {
-				costs, strides = [2]int{cost, costs[0]}, [2]int{stride, strides[0]}
-			} else if cost < costs[1] {
-				costs[1], strides[1] = cost, stride
+			if sizes[order] += t.pack(c.room[:]) * rowBytes / t.width; t.groups() > 1 {
+				// The first group lacks the residuals before it, so it counts as the second.
+				sizes[order] += groupWords * (int(c.room[1]) - int(c.room[0]))
 			}
 		}
 	}
-	return strides
-}
-
-// ranking holds the bytes that name models, best first, each with its cost in the higher bits.
-type ranking []int
-
-func newRanking() (r ranking) {
-	for code := range 2 * int(predictors) {
-		if predictor(code>>1) >= above || code&1 == 0 {
-			r = append(r, code)
+	for order, size := range sizes[:highest+1] {
+		if size < sizes[m.order] {
+			m.order = order
 		}
 	}
-	return r
+	return m, float64(sizes[m.order]) / float64(max(1, count)*8*t.width)
 }
 
-// chooseModel returns the byte that names the best model for the block words[from:to].
-func (s *sample) chooseModel(words []uint64, from, to int, strides [2]int, r ranking) byte {
-	s.draw(words, from, to, modelSpots)
-	if (from-margin)/blockWords%searchEvery != 0 {
-		r = r[:finalists]
+// start picks a chunk's two best strides: usually a row and a level, or the size of a structure.
+// It returns the share of their bits that the live words are likely to keep.
+func (c *chooser) start(words []byte, l layout) float64 {
+	c.trial.layout, c.strides, c.age = l, [2]int{}, modelLife
+	n := len(words) / l.width
+	limit := min(strideLimit, n/2)
+	if c.draw(words, limit, n, stridePieces); len(c.pieces) == 0 {
+		return 0
 	}
-	for i := range r {
-		code := byte(r[i])
-		r[i] = s.cost(words, modelOf(code, strides))<<8 | int(code)
+	costs := [2]float64{math.Inf(1), math.Inf(1)}
+	for _, stride := range c.search.candidates(words, l, c.pieces[len(c.pieces)/2].from, limit) {
+		if _, cost := c.try(words, model{reach: 1, stride: stride}, 1); cost < costs[0] {
+			costs, c.strides = [2]float64{cost, costs[0]}, [2]int{stride, c.strides[0]}
+		} else if cost < costs[1] {
+			costs[1], c.strides[1] = cost, stride
+		}
 	}
-	slices.Sort(r)
-	return byte(r[0])
+	_, plain := c.try(words, model{}, 2)
+	return min(plain, costs[0])
+}
+
+// choose sets the model of a block, which holds that of the one before.
+func (c *chooser) choose(b *block, words []byte) {
+	// A stride comes into reach only some way into the chunk.
+	if c.age++; c.age < modelLife && b.from > c.strides[0]+blockWords {
+		return
+	}
+	if c.draw(words, b.from, b.from+b.units*unitWords, modelPieces); len(c.pieces) == 0 {
+		return
+	}
+	chosen, least := c.try(words, model{}, maxOrder)
+	for _, stride := range c.strides {
+		for reach := 1; reach <= maxReach && stride > 0 && reach*stride <= b.from; reach++ {
+			if m, cost := c.try(words, model{reach: reach, stride: stride}, maxOrder-1); cost < least {
+				chosen, least = m, cost
+			}
+		}
+	}
+	b.model, c.age = chosen, 0
 }

@@ -5,10 +5,10 @@ package codec
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
-	"github.com/klauspost/compress/huff0"
 	"github.com/klauspost/compress/zstd"
 )
 
@@ -19,25 +19,24 @@ type ID uint8
 const (
 	Raw   ID = 0
 	Zstd  ID = 1
-	Field ID = 2 // arrays of floating-point numbers
+	Field ID = 2 // arrays of numbers, up to release 0.2.0; only decoded
+	Lanes ID = 3 // arrays of numbers
 )
 
 var errDamaged = errors.New("damaged chunk")
 
 // workspace is the memory of one call.
 type workspace struct {
-	encoder *zstd.Encoder
-	decoder *zstd.Decoder
+	block   block
+	spill   [blockRoom]byte // for a block near the end of the caller's bytes
+	chooser chooser
+	survey  survey
 
-	words                      []uint64
-	plan, symbols, front, temp []byte
-	huffman                    huff0.Scratch
-	codes                      codes
-	drawn                      [1 << 13]uint32
-	sample                     sample
-	spans                      []span // of a block
-	marks                      [blockWords / 64]uint64
-	values                     [blockWords]uint64
+	// These take their memory when a chunk first needs them.
+	encoder    *zstd.Encoder
+	decoder    *zstd.Decoder
+	temp       []byte
+	fieldWords []uint64
 }
 
 // idleLife is longer than the usual time between checkpoints.
@@ -82,27 +81,46 @@ func takeWorkspace() *workspace {
 	return &workspace{encoder: encoder, decoder: decoder}
 }
 
-// Encode appends the encoding of src to dst, and names its format. The encoding
-// is never longer than src. The two slices must not overlap.
+// Encode appends the encoding of src to dst, and names its format. The encoding is never longer than src, and
+// Encode may write to that many bytes past the end of dst, which it grows only if it lacks them. The two must not overlap.
 func Encode(dst, src []byte) ([]byte, ID) {
 	w := takeWorkspace()
 	defer w.release()
-	start, id, size := len(dst), Raw, len(src)
-	repeats, live := w.survey(src)
-	if layout, ok := detectLayout(src); ok {
-		if dst = w.encodeField(dst, src, layout, repeats); len(dst)-start < size {
-			id, size = Field, len(dst)-start
+	dst = slices.Grow(dst, len(src))
+	size, id := w.encode(dst[len(dst):][:len(src)], src)
+	return dst[:len(dst)+size], id
+}
+
+const (
+	// smallChunk is a size below which samples say little, and zstd takes no time.
+	smallChunk = 4 << 10
+	// noise is a share of differing bits that only random data and text reach.
+	noise = 0.94
+	// worthCoding is the most that a chunk may keep of its size. A smaller gain costs more time than it saves.
+	worthCoding = 0.85
+)
+
+func (w *workspace) encode(out, src []byte) (size int, id ID) {
+	size, zstdPays := len(src), true
+	if len(src) >= smallChunk {
+		l, differing, changing := detectLayout(src)
+		stride := 0
+		if words, _ := l.split(src); differing*changing < noise && w.chooser.start(words, l)*changing < worthCoding {
+			if n, ok := w.encodeLanes(out, src, l, w.chooser.choose); ok {
+				size, id, stride = n, Lanes, w.chooser.strides[0]*l.width
+			}
 		}
+		zstdPays = w.survey.zstdPays(src, size, changing, stride)
 	}
-	if repeats || w.zstdMayBeat(src, live, size) {
+	if zstdPays {
 		if w.temp = w.encoder.EncodeAll(src, w.temp[:0]); len(w.temp) < size {
-			return append(dst[:start], w.temp...), Zstd
+			return copy(out, w.temp), Zstd
 		}
 	}
 	if id == Raw {
-		return append(dst[:start], src...), Raw
+		copy(out, src)
 	}
-	return dst, id
+	return size, id
 }
 
 // Decode fills dst, which has the size of the original, from its encoding src.
@@ -127,6 +145,8 @@ func Decode(dst, src []byte, id ID) error {
 		return err
 	case Field:
 		return w.decodeField(dst, src)
+	case Lanes:
+		return w.decodeLanes(dst, src)
 	}
 	return fmt.Errorf("unknown codec %d: the chunk is damaged, or needs a newer kedge", id)
 }

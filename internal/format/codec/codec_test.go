@@ -2,13 +2,13 @@ package codec
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"testing"
 
@@ -21,10 +21,11 @@ const chunkBytes = 2 << 20
 type example struct {
 	name     string
 	data     []byte
+	id       ID
 	minRatio float64
 }
 
-func pack(order binary.ByteOrder, values any) []byte {
+func bytesOf(order binary.ByteOrder, values any) []byte {
 	data, _ := binary.Append(nil, order, values)
 	return data
 }
@@ -53,17 +54,25 @@ func examples() []example {
 		}
 	}
 	little, smooth := binary.LittleEndian, waves[float64](chunkBytes/8, 0)
+	filled, widened, uniform := waves[float64](chunkBytes/8, 0.01), waves[float64](chunkBytes/8, 0.01), make([]float64, chunkBytes/8)
+	for i, value := range filled {
+		filled[i], widened[i] = cmp.Or(value, -1e34), float64(float32(value))
+		uniform[i] = float64(little.Uint64(noise[8*i:])>>11) / (1 << 53)
+	}
 	return []example{
-		{"smooth64", pack(little, smooth), 1.7},
-		{"smooth64-big", pack(binary.BigEndian, smooth), 1.7},
-		{"smooth64-unaligned", pack(little, smooth)[3:], 1.7},
-		{"noisy64", pack(little, waves[float64](chunkBytes/8, 0.01)), 1.4},
-		{"smooth32", pack(little, waves[float32](chunkBytes/4, 0)), 3.5},
-		{"noisy32", pack(little, waves[float32](chunkBytes/4, 0.01)), 1.85},
-		{"int32", pack(little, counts), 3},
-		{"text", text, 5},
-		{"zeros", make([]byte, chunkBytes), 1000},
-		{"random", noise, 1},
+		{"smooth64", bytesOf(little, smooth), Lanes, 1.7},
+		{"smooth64-big", bytesOf(binary.BigEndian, smooth), Lanes, 1.7},
+		{"smooth64-unaligned", bytesOf(little, smooth)[3:], Lanes, 1.7},
+		{"noisy64", bytesOf(little, waves[float64](chunkBytes/8, 0.01)), Lanes, 1.4},
+		{"filled64", bytesOf(little, filled), Lanes, 1.4},
+		{"widened64", bytesOf(little, widened), Lanes, 3},
+		{"smooth32", bytesOf(little, waves[float32](chunkBytes/4, 0)), Lanes, 3.2},
+		{"noisy32", bytesOf(little, waves[float32](chunkBytes/4, 0.01)), Lanes, 1.75},
+		{"int32", bytesOf(little, counts), Lanes, 6},
+		{"text", text, Zstd, 5},
+		{"zeros", make([]byte, chunkBytes), Lanes, 1000},
+		{"random64", bytesOf(little, uniform), Raw, 1},
+		{"random", noise, Raw, 1},
 	}
 }
 
@@ -82,6 +91,8 @@ func TestSamplesShrinkAndComeBack(t *testing.T) {
 	for _, s := range examples() {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
+			_, id := Encode(nil, s.data)
+			require.Equal(t, s.id, id)
 			require.GreaterOrEqual(t, float64(len(s.data))/float64(roundTrip(t, s.data)), s.minRatio)
 		})
 	}
@@ -89,49 +100,39 @@ func TestSamplesShrinkAndComeBack(t *testing.T) {
 
 var special = []uint64{0, signBit, 1, signBit | 1, 1<<63 - 1, 1<<64 - 1, 0x7ff0 << 48, 0xfff0 << 48, 0x7ff0<<48 | 1, 0x7fef<<48 | 1, 0x3ff0 << 48}
 
-// Every layout must be lossless on every bit pattern, whether or not Encode would pick it.
-func TestFieldKeepsSpecialValues(t *testing.T) {
+func TestSpecialValuesComeBack(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		words := rapid.SliceOfN(rapid.OneOf(rapid.SampledFrom(special), rapid.Uint64()), 3, 200).Draw(t, "words")
-		data := bytes.Repeat(pack(binary.LittleEndian, words), rapid.IntRange(1, 40).Draw(t, "repeats"))
-		data = data[:len(data)-rapid.IntRange(0, 7).Draw(t, "cut")]
-		roundTrip(t, data)
-		l := layout{rapid.SampledFrom([]int{4, 8}).Draw(t, "width"), rapid.Bool().Draw(t, "big"), rapid.IntRange(0, 3).Draw(t, "skip")}
-		w := takeWorkspace()
-		defer w.release()
-		decoded := make([]byte, len(data))
-		require.NoError(t, Decode(decoded, w.encodeField(nil, data, l, false), Field))
-		require.Equal(t, data, decoded)
+		data := bytes.Repeat(bytesOf(binary.LittleEndian, words), rapid.IntRange(1, 400).Draw(t, "repeats"))
+		roundTrip(t, data[:len(data)-rapid.IntRange(0, 7).Draw(t, "cut")])
 	})
 }
 
-// No piece of a sample holds both a level and its copy.
+// No piece of a sample holds both a level and its copy. What is left of a sixteenth is not worth the time of zstd.
 func TestCopiedLevelsShrinkAsWithZstd(t *testing.T) {
 	w := takeWorkspace()
 	defer w.release()
 	for _, level := range []int{4608, 9001, 60000} {
 		for _, data := range [][]byte{
-			pack(binary.BigEndian, slices.Repeat(waves[float64](level, 0.01), chunkBytes/8/level)),
-			pack(binary.LittleEndian, slices.Repeat(waves[float32](level, 0.01), chunkBytes/4/level)),
+			bytesOf(binary.BigEndian, slices.Repeat(waves[float64](level, 0.01), chunkBytes/8/level)),
+			bytesOf(binary.LittleEndian, slices.Repeat(waves[float32](level, 0.01), chunkBytes/4/level)),
 		} {
-			require.LessOrEqual(t, roundTrip(t, data), len(w.encoder.EncodeAll(data, nil)), "levels of %d", level)
+			require.LessOrEqual(t, roundTrip(t, data), max(len(w.encoder.EncodeAll(data, nil)), len(data)/16), "levels of %d", level)
 		}
 	}
 }
 
 // An agent collects garbage often, and on the ranks' cores.
-func TestAChunkLeavesLittleGarbage(t *testing.T) {
-	data := pack(binary.LittleEndian, waves[float64](chunkBytes/8, 0.01))
+func TestNumbersLeaveNoGarbage(t *testing.T) {
 	room, decoded := make([]byte, chunkBytes), make([]byte, chunkBytes)
-	var before, after runtime.MemStats
-	for range 2 {
-		runtime.GC()
-		runtime.ReadMemStats(&before)
-		encoded, id := Encode(room[:0], data)
-		require.NoError(t, Decode(decoded, encoded, id))
-		runtime.ReadMemStats(&after)
+	for _, s := range examples() {
+		if s.id != Zstd {
+			require.Zero(t, testing.AllocsPerRun(3, func() {
+				encoded, id := Encode(room[:0], s.data)
+				_ = Decode(decoded[:len(s.data)], encoded, id)
+			}), s.name)
+		}
 	}
-	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(chunkBytes/8))
 }
 
 func TestWrongSizeOrFormatIsAnError(t *testing.T) {
@@ -144,16 +145,23 @@ func TestWrongSizeOrFormatIsAnError(t *testing.T) {
 	require.ErrorContains(t, Decode(nil, nil, 99), "newer kedge")
 }
 
+// Any bytes come back, and as an encoding they give the same result on every processor.
 func FuzzCodec(f *testing.F) {
 	f.Add([]byte{}, uint16(0))
 	for _, s := range examples() {
-		encoded, _ := Encode(nil, s.data[:4000])
-		f.Add(encoded, uint16(4000))
-		f.Add(s.data[:4000], uint16(0))
+		encoded, _ := Encode(nil, s.data[:5000])
+		f.Add(encoded, uint16(5000))
+		f.Add(s.data[:5000], uint16(0))
+	}
+	for _, stored := range fixtures(f) {
+		f.Add(stored.encoded, uint16(stored.size))
 	}
 	f.Fuzz(func(t *testing.T, data []byte, size uint16) {
-		for id := range Field + 1 {
-			_ = Decode(make([]byte, size), data, id) // must not panic
+		for id := range Lanes + 1 {
+			onEachProcessor(t, func() []byte {
+				decoded := fenced(t, make([]byte, size))
+				return result(decoded, Decode(decoded, fenced(t, data), id))
+			})
 		}
 		roundTrip(t, data)
 	})

@@ -6,35 +6,52 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-// Stored chunks must decode for ever, on every processor. Each fixture's name
-// ends in the start of its content's SHA-256.
-func TestStoredChunksStillDecode(t *testing.T) {
-	files, _ := filepath.Glob("testdata/f*.*")
-	require.Len(t, files, 2)
+// fixture is a stored chunk. Its name ends in the start of its content's SHA-256.
+type fixture struct {
+	name    string
+	encoded []byte
+	id      ID
+	size    int
+}
+
+func fixtures(t testing.TB) (all []fixture) {
+	files, _ := filepath.Glob("testdata/*.*")
+	require.Len(t, files, 4)
 	for _, file := range files {
 		encoded, err := os.ReadFile(file)
 		require.NoError(t, err)
-		data := make([]byte, 11999)
-		require.NoError(t, Decode(data, encoded, Field))
-		sum := sha256.Sum256(data)
-		require.Equal(t, filepath.Ext(file), fmt.Sprintf(".%x", sum[:8]))
+		stored := fixture{file, encoded, Field, 11999}
+		if strings.HasPrefix(file, "testdata/lanes") {
+			stored.id, stored.size = Lanes, 64999
+		}
+		all = append(all, stored)
+	}
+	return all
+}
+
+// Stored chunks must decode for ever, on every processor.
+func TestStoredChunksStillDecode(t *testing.T) {
+	for _, stored := range fixtures(t) {
+		sum := sha256.Sum256(onEachProcessor(t, func() []byte {
+			data := make([]byte, stored.size)
+			return result(data, Decode(data, stored.encoded, stored.id))
+		}))
+		require.Equal(t, filepath.Ext(stored.name), fmt.Sprintf(".%x", sum[:8]))
 	}
 }
 
-func TestPredictorsMatchTheFormat(t *testing.T) {
-	var words []uint64
-	for _, value := range []float64{2, 3, 5, 11, 23, 47, 97, 199, 1} {
-		words = append(words, math.Float64bits(value))
+func TestFieldPredictorsMatchTheFormat(t *testing.T) {
+	var r fieldReader
+	for _, value := range []float64{2, 3, 5, 11, 23, 47, 97, 199} {
+		r.words = append(r.words, math.Float64bits(value))
 	}
-	for p, want := range []float64{199, 301, 353, 23, 211, 44, 307} {
-		words[8] = math.Float64bits(want)
-		symbols := []byte{1}
-		guessWords(words, []span{{8, 9}}, []uint64{0}, symbols, words[7], model{predictor(p), 4}, 0)
-		require.Zero(t, symbols[0], "predictor %d", p)
+	for predictor, want := range []float64{199, 301, 353, 23, 211, 44, 307} {
+		require.Equal(t, want, math.Float64frombits(r.guess(8, predictor, 4)), "predictor %d", predictor)
 	}
 }

@@ -2,39 +2,83 @@ package codec
 
 import "golang.org/x/sys/cpu"
 
-func init() {
-	if x := &cpu.X86; x.HasAVX512F && x.HasAVX512CD && x.HasAVX512DQ && x.HasAVX512BW && x.HasAVX512VL && x.HasBMI2 {
-		best = kernels{swapAVX512, markLiveAVX512, guessAVX512, buildAVX, packBMI2, unpackAVX512, scoreStridesAVX512, drawPairsAVX512}
+// tables are what the assembly looks up for one width of word.
+type tables struct {
+	// By a bit for each lane: the 32-bit parts that put the lanes whose bits are set first.
+	compress [256][8]uint32
+	// By a bit for each lane: the parts that spread the first lanes over those whose bits are set. These parts have their top bit set.
+	expand  [256][8]uint32
+	lengths [64]length
+	// By byte order: the bytes that make it this processor's.
+	orders [2][rowBytes]byte
+	last   [8]uint32 // the parts of the last lane, in every lane
+}
+
+// length holds the constants for a number of bits.
+type length struct {
+	bits, rest uint64 // rest is what they leave of a word
+	mask, top  uint64 // in each word: all of those bits, and the highest
+}
+
+var narrowTables, wideTables tables
+
+func (t *tables) fill(width int) {
+	parts := width / 4
+	for set := range 1 << (8 / parts) {
+		n := uint32(0)
+		for part := range 8 {
+			if set>>(part/parts)&1 == 1 {
+				t.compress[set][n], t.expand[set][part], n = uint32(part), 1<<31|n, n+1
+			}
+			t.last[part] = uint32(8 - parts + part%parts)
+		}
+	}
+	each := uint64(1<<(8*width) + 1)
+	for n := range uint64(8 * width) {
+		t.lengths[n] = length{n, uint64(8*width) - n, (1<<n - 1) * each, 1 << n >> 1 * each}
+	}
+	for i := range rowBytes {
+		t.orders[0][i], t.orders[1][i] = byte(i%16), byte(i%16^(width-1))
 	}
 }
 
-func unpackAVX512(changes []uint64, symbols, in []byte, at uint, shift uint) uint {
-	done, at := unpackEights(changes[:len(symbols)], symbols, in, at, shift)
-	return unpackResiduals(changes[done:], symbols[done:], in, at, shift)
+// These are compress and expand for the bytes of a word. An index with its top bit set gives zero.
+var compressBytes, expandBytes [256][8]byte
+
+func fillByteTables() {
+	for set := range 256 {
+		for i := range 8 {
+			compressBytes[set][i] = byte(narrowTables.compress[set][i])
+			expandBytes[set][i] = byte(narrowTables.expand[set][i]) | ^byte(set>>i)<<7
+		}
+	}
 }
 
-// unpackEights stops short of the last 64 bytes of in.
-//
-//go:noescape
-func unpackEights(changes []uint64, symbols, in []byte, at uint, shift uint) (done int, next uint)
+func init() {
+	if cpu.X86.HasAVX2 && cpu.X86.HasBMI2 && cpu.X86.HasPOPCNT && cpu.X86.HasPCLMULQDQ {
+		narrowTables.fill(4)
+		wideTables.fill(8)
+		fillByteTables()
+		best = processor{
+			kernels{gather32, scatter32, difference32, accumulate32, pack32, unpack32},
+			kernels{gather64, scatter64, difference64, accumulate64, pack64, unpack64},
+			likestAVX2, writeBitmapAVX2, readBitmapAVX2,
+		}
+	}
+}
 
-//go:noescape
-func swapAVX512(dst, src []uint64)
-
-//go:noescape
-func markLiveAVX512(marks *[blockWords / 64]uint64, words []uint64)
-
-//go:noescape
-func guessAVX512(words []uint64, spans []span, values []uint64, symbols []byte, last uint64, m model, shift uint) uint64
-
-//go:noescape
-func buildAVX(words []uint64, spans []span, values []uint64, symbols []byte, last uint64, m model, shift uint) uint64
-
-//go:noescape
-func packBMI2(out []byte, at uint, residuals []uint64) uint
-
-//go:noescape
-func scoreStridesAVX512(scores *[maxStride]uint32, a, b *[maxStride + 1]uint64)
-
-//go:noescape
-func drawPairsAVX512(offsets *[stretchBytes / 16]uint64, stretch []byte) int
+func gather32(b *block, words []byte) (all uint64)
+func gather64(b *block, words []byte) (all uint64)
+func scatter32(b *block, words []byte)
+func scatter64(b *block, words []byte)
+func difference32(b *block)
+func difference64(b *block)
+func accumulate32(b *block)
+func accumulate64(b *block)
+func pack32(b *block, out []byte) (laneBits int)
+func pack64(b *block, out []byte) (laneBits int)
+func unpack32(b *block, in []byte) (laneBits int)
+func unpack64(b *block, in []byte) (laneBits int)
+func likestAVX2(changes []int32, spots *[strideSpots]int, from, to int) uint32
+func writeBitmapAVX2(out []byte, units []uint64) int
+func readBitmapAVX2(units []uint64, in []byte) int

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"math/rand/v2"
 	"testing"
 
@@ -42,67 +43,94 @@ func rough(random *rand.Rand, n int) []uint64 {
 	return words
 }
 
-func TestEveryProcessorMakesAndReadsTheSameBytes(t *testing.T) {
+// onEachProcessor requires the same bytes from the loops in Go and from this processor's own, and returns them.
+func onEachProcessor(t *testing.T, work func() []byte) []byte {
 	own := best
 	defer func() { best = own }()
+	got := work()
+	best = portable
+	require.True(t, bytes.Equal(work(), got), "the kernels differ")
+	return got
+}
+
+// result is what a call to Decode yields.
+func result(decoded []byte, err error) []byte {
+	if err != nil {
+		return []byte(err.Error())
+	}
+	return bytes.Clone(decoded)
+}
+
+func requireDecodes(t *testing.T, want, encoded []byte, id ID) {
+	got := onEachProcessor(t, func() []byte {
+		decoded := fenced(t, bytes.Repeat([]byte{0xaa}, len(want)))
+		return result(decoded, Decode(decoded, fenced(t, encoded), id))
+	})
+	require.True(t, bytes.Equal(want, got))
+}
+
+func TestEveryProcessorMakesAndReadsTheSameBytes(t *testing.T) {
 	all := examples()
 	for _, extra := range []int{0, 1, 7, 9} {
-		all = append(all, example{name: "rough", data: pack(binary.LittleEndian, rough(rand.New(rand.NewPCG(1, uint64(extra))), 8*margin+extra))})
+		all = append(all, example{name: "rough", data: bytesOf(binary.LittleEndian, rough(rand.New(rand.NewPCG(1, uint64(extra))), 1<<16+extra))})
 	}
 	for _, s := range all {
-		data, decoded := fenced(t, s.data), fenced(t, s.data)
-		best = portable
-		want, id := Encode(nil, data)
-		for _, best = range []kernels{portable, own} {
-			got, _ := Encode(nil, data)
-			require.True(t, bytes.Equal(want, got), s.name)
-			clear(decoded)
-			require.NoError(t, Decode(decoded, fenced(t, want), id))
-			require.True(t, bytes.Equal(data, decoded), s.name)
-		}
+		t.Run(s.name, func(t *testing.T) {
+			encoded := onEachProcessor(t, func() []byte {
+				encoded, id := Encode(fenced(t, s.data)[:0], fenced(t, s.data))
+				return append([]byte{byte(id)}, encoded...)
+			})
+			requireDecodes(t, s.data, encoded[1:], ID(encoded[0]))
+		})
 	}
+}
+
+// forced returns n rough words and a few bytes, and their encoding with a layout and models that are drawn at random.
+func forced(t *testing.T, seed uint64, n int) (data, encoded []byte) {
+	random := rand.New(rand.NewPCG(3, seed))
+	l := layout{width: 4 + 4*random.IntN(2), bigEndian: random.IntN(2) == 1, skip: random.IntN(8)}
+	data = make([]byte, l.skip)
+	unused, zeros := 64-8*l.width, random.IntN(2)*random.IntN(8*l.width)
+	l.fill = special[random.IntN(2)*random.IntN(len(special))] >> unused << (unused + 1) >> unused
+	for _, word := range rough(random, n) {
+		word = word >> unused >> zeros << zeros
+		if l.bigEndian {
+			word = bits.ReverseBytes64(word) >> unused
+		}
+		data = binary.LittleEndian.AppendUint64(data, word)[:len(data)+l.width]
+	}
+	data = append(data, "abc"[:random.IntN(4)]...)
+	return data, onEachProcessor(t, func() []byte {
+		random, out := rand.New(rand.NewPCG(4, seed)), make([]byte, 2*len(data)+100)
+		size, ok := new(workspace).encodeLanes(out, fenced(t, data), l, func(b *block, _ []byte) {
+			b.model = model{stride: minStride + random.IntN(40), order: random.IntN(maxOrder + 1)}
+			b.reach = min(random.IntN(maxReach+1), b.from/b.stride)
+		})
+		require.True(t, ok)
+		return out[:size]
+	})
 }
 
 // An encoder picks only the models that suit its data, so this forces each on data that suits none.
 func TestKernelsAgreeOnEveryModel(t *testing.T) {
-	random, w := rand.New(rand.NewPCG(3, 4)), new(workspace)
-	for round := range 100 * int(predictors) {
-		n, m := 1+random.IntN(blockWords), model{predictor(round) % predictors, 2 + random.IntN(40)}
-		l := layout{width: 4 + 4*random.IntN(2)}
-		words := make([]uint64, margin+n)
-		l.load(words[margin:], pack(binary.LittleEndian, rough(random, n)))
-		w.findSpans(words[margin:], margin)
-		live := 0
-		for _, s := range w.spans {
-			live += s.to - s.from
-		}
-		var outputs [][]byte
-		for _, k := range []kernels{portable, best} {
-			values, symbols, out, at := make([]uint64, live), make([]byte, live), make([]byte, 8*live+32), uint(round%70)
-			last := k.guess(words, w.spans, values, symbols, 0, m, l.shift())
-			end := k.pack(out, at, values)
-			out = out[:(end+7)/8]
-			outputs = append(outputs, append(symbols, out...))
-
-			built := make([]uint64, len(words))
-			require.Equal(t, end, k.unpack(values, symbols, out, at, l.shift()))
-			require.Equal(t, last, k.build(built, w.spans, values, symbols, 0, m, l.shift()))
-			require.Equal(t, words[margin:], built[margin:], m)
-		}
-		require.Equal(t, outputs[0], outputs[1], m)
+	for seed := range 300 {
+		data, encoded := forced(t, uint64(seed), 37*seed)
+		requireDecodes(t, data, encoded, Lanes)
 	}
 }
 
 func TestDamageNeverTakesAKernelOutOfBounds(t *testing.T) {
 	random := rand.New(rand.NewPCG(5, 6))
-	data := pack(binary.LittleEndian, waves[float64](8*margin+3, 0.01))
-	good, id := Encode(nil, data)
-	require.Equal(t, Field, id)
-	decoded, room := fenced(t, data), fenced(t, good)
-	for range 200 {
-		damaged := room[random.IntN(2)*random.IntN(len(good)/2):]
-		copy(damaged, good)
-		damaged[random.IntN(1<<(3+random.IntN(14)))] = byte(random.Uint32())
-		require.NotPanics(t, func() { _ = Decode(decoded, damaged, id) })
+	for seed := range uint64(10) {
+		data, good := forced(t, seed, 3*blockWords)
+		decoded, room := fenced(t, data), fenced(t, good)
+		for range 100 {
+			damaged := room[random.IntN(2)*random.IntN(len(good)/2):]
+			copy(damaged, good)
+			for range 1 + random.IntN(50) {
+				damaged[random.IntN(len(damaged))] = byte(random.Uint32())
+			}
+			onEachProcessor(t, func() []byte { return result(decoded, Decode(decoded, damaged, Lanes)) })
+		}
 	}
 }

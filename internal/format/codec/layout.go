@@ -2,137 +2,143 @@ package codec
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
-	"unsafe"
-
-	"golang.org/x/sys/cpu"
 )
 
-// layout says how a chunk's bytes form words. A 4-byte word is held as the float64
-// with the same sign, exponent field and fraction, so one coder serves both widths.
+// layout says how a chunk's bytes form words.
 type layout struct {
 	width     int // 4 or 8
 	bigEndian bool
 	skip      int // bytes before the first word
+	// fill is twice the magnitude of the words that hold no data, such as land. They are dead, and the others live.
+	fill uint64
 }
 
-// narrowShift is how many more bits of fraction a float64 has than a float32.
-const narrowShift = 29
-
-func (l layout) shift() uint {
-	if l.width == 4 {
-		return narrowShift
-	}
-	return 0
-}
-
-// tail returns the bytes after the last whole word.
-func (l layout) tail(chunk []byte) []byte { return chunk[len(chunk)-(len(chunk)-l.skip)%l.width:] }
-
-// raw returns the word at the start of b, from the top bit down.
-func (l layout) raw(b []byte) (word uint64) {
-	if l.width == 8 {
-		word = binary.LittleEndian.Uint64(b)
-	} else {
-		word = uint64(binary.LittleEndian.Uint32(b))
-	}
+func (l layout) append(out []byte) []byte {
 	if l.bigEndian {
-		return bits.ReverseBytes64(word)
+		return append(out, byte(l.width), 1, byte(l.skip))
 	}
-	return word << ((64 - 8*l.width) & 63)
+	return append(out, byte(l.width), 0, byte(l.skip))
 }
 
-func (l layout) load(words []uint64, src []byte) {
-	src = src[l.skip:]
-	if l.width == 8 {
-		l.move(words, wordsOf[uint64](src)[:len(words)])
-		return
+// parseLayout reads the start of the encoding of a chunk of that size.
+func parseLayout(in []byte, size int) (l layout, ok bool) {
+	if len(in) < layoutBytes {
+		return l, false
 	}
-	for i, narrow := range wordsOf[uint32](src)[:len(words)] {
-		if l.bigEndian != cpu.IsBigEndian {
-			narrow = bits.ReverseBytes32(narrow)
+	l = layout{width: int(in[0]), bigEndian: in[1] == 1, skip: int(in[2])}
+	return l, (l.width == 4 || l.width == 8) && l.skip <= size
+}
+
+func (l layout) kernels() *kernels {
+	if l.width == 4 {
+		return &best.narrow
+	}
+	return &best.wide
+}
+
+// split returns the chunk's whole units of words, and the bytes after them.
+func (l layout) split(chunk []byte) (words, tail []byte) {
+	end := len(chunk) - (len(chunk)-l.skip)%(unitWords*l.width)
+	return chunk[l.skip:end], chunk[end:]
+}
+
+// magnitude returns twice that of a word.
+func (l layout) magnitude(words []byte, i int) uint64 {
+	if l.width == 4 {
+		return uint64(ordered(wordsOf[uint32](words)[i], l.bigEndian) << 1)
+	}
+	return ordered(wordsOf[uint64](words)[i], l.bigEndian) << 1
+}
+
+// nextLive returns the first live word from i on, or else last.
+func (l layout) nextLive(words []byte, i, last int) int {
+	if l.width == 4 {
+		return i + countDead(wordsOf[uint32](words)[i:last], l)
+	}
+	return i + countDead(wordsOf[uint64](words)[i:last], l)
+}
+
+func countDead[W word](words []W, l layout) (n int) {
+	magnitude, fill := ordered(^W(0)>>1, l.bigEndian), ordered(W(l.fill)>>1, l.bigEndian)
+	for ; n+4 <= len(words); n += 4 {
+		if w := (*[4]W)(words[n:]); ((w[0]^fill)|(w[1]^fill)|(w[2]^fill)|(w[3]^fill))&magnitude != 0 {
+			break
 		}
-		// The shift copies the sign into the exponent's unused bits.
-		words[i] = uint64(int64(int32(narrow))) << narrowShift &^ (signBit - 1<<(31+narrowShift))
 	}
-}
-
-func (l layout) store(dst []byte, words []uint64) {
-	dst = dst[l.skip:]
-	if l.width == 8 {
-		l.move(wordsOf[uint64](dst)[:len(words)], words)
-		return
+	for n < len(words) && words[n]&magnitude == fill {
+		n++
 	}
-	out := wordsOf[uint32](dst)[:len(words)]
-	for i, word := range words {
-		narrow := uint32((word&signBit | word<<(32-narrowShift)) >> 32)
-		if l.bigEndian != cpu.IsBigEndian {
-			narrow = bits.ReverseBytes32(narrow)
-		}
-		out[i] = narrow
-	}
-}
-
-// wordsOf views b as whole words of this processor, which need not be aligned.
-func wordsOf[W uint32 | uint64](b []byte) []W {
-	return unsafe.Slice((*W)(unsafe.Pointer(unsafe.SliceData(b))), len(b)/int(unsafe.Sizeof(W(0))))
-}
-
-// move copies 8-byte words from the layout's byte order to this processor's, or back.
-func (l layout) move(dst, src []uint64) {
-	if l.bigEndian == cpu.IsBigEndian {
-		copy(dst, src)
-	} else {
-		best.swap(dst, src)
-	}
-}
-
-// swap copies words to a slice of the same length, with their bytes reversed.
-func swap(dst, src []uint64) {
-	for i, word := range src {
-		dst[i] = bits.ReverseBytes64(word)
-	}
+	return n
 }
 
 // golden is 2^64 over the golden ratio. Its multiples spread evenly.
 const golden = 0x9e3779b97f4a7c15
 
-// scatter returns the i-th of a sequence of positions below n that no row length lines up with.
-func scatter(i, n int) int {
+// spread returns the i-th of a sequence of positions below n that no row length lines up with.
+func spread(i, n int) int {
 	position, _ := bits.Mul64(uint64(i+1)*golden, uint64(n))
 	return int(position)
 }
 
-// detectLayout finds the layout in which neighbouring words share the most leading bits.
-func detectLayout(src []byte) (found layout, ok bool) {
-	const samples, chance = 256, 4 // text and noise share fewer bits than chance
-	if len(src) < 256 {
-		return found, false
-	}
-	spots := make([]int, 0, samples)
-	for i := 0; i < 8*samples && len(spots) < samples; i++ {
-		// Zeros cost nothing in any layout.
-		if at := 8 * scatter(i, len(src)/8-3); binary.LittleEndian.Uint64(src[at+8:]) != 0 {
-			spots = append(spots, at)
+const layoutSpots = 64
+
+// spot is three words' worth of a chunk, so that it holds two neighbours in any layout.
+type spot = *[24]byte
+
+// detectLayout finds the layout in which neighbouring words differ in the fewest bits. It also estimates the
+// share of the words that differ from their neighbours at all, and the share of the bits in which those do.
+func detectLayout(src []byte) (found layout, differing, changing float64) {
+	var room [layoutSpots]spot
+	spots := room[:0]
+	var common spot // by a majority vote among the spots that do not change
+	tries, lead := 0, 0
+	for ; tries < 8*layoutSpots && len(spots) < layoutSpots; tries++ {
+		switch s := spot(src[8*spread(tries, len(src)/8-3):]); {
+		case [16]byte(s[:]) != [16]byte(s[8:]):
+			spots = append(spots, s)
+		case lead == 0 || [8]byte(s[:]) == [8]byte(common[:]):
+			common, lead = s, lead+1
+		default:
+			lead--
 		}
 	}
-	bestScore := 0
-	for _, width := range []int{8, 4} {
+	least := math.MaxInt
+	for _, width := range [...]int{8, 4} {
 		for skip := range width {
-			for _, bigEndian := range []bool{false, true} {
-				l, score := layout{width, bigEndian, skip}, 0
-				for _, at := range spots {
-					a, b := l.raw(src[at+skip:]), l.raw(src[at+skip+width:])
-					// The cap keeps constant low bytes from passing for the high ones.
-					if a != b {
-						score += (min(bits.LeadingZeros64((a^b)<<1), 20) - chance) * 8 / width
-					}
-				}
-				if score > bestScore {
-					found, bestScore = l, score
+			for order, cost := range differingBits(spots, width, skip) {
+				// Data with zero bytes at either end looks much the same when it is turned, but most is aligned.
+				if cost += min(skip, 1) * 2 * len(spots); cost < least {
+					found, least = layout{width: width, bigEndian: order == 1, skip: skip}, cost
 				}
 			}
 		}
 	}
-	return found, bestScore > 0
+	if lead >= 3 {
+		found.fill = found.magnitude(common[found.skip:], 0)
+	}
+	return found, float64(least) / float64(64*max(1, len(spots))), float64(len(spots)) / float64(tries)
+}
+
+// differingBits adds up the bits, of 64, in which each spot's words differ: if little-endian, and if big-endian.
+// Low bits that are zero throughout cost nothing.
+func differingBits(spots []spot, width, skip int) (costs [2]int) {
+	unused := (64 - 8*width) & 63
+	var all uint64
+	for _, s := range spots {
+		all |= binary.LittleEndian.Uint64(s[skip&7:]) | binary.LittleEndian.Uint64(s[(skip+width)&15:])
+	}
+	// The words are held from the top bit down.
+	keep := ^uint64(0) << unused
+	zeros := [2]int{bits.TrailingZeros64(all << unused), bits.TrailingZeros64(bits.ReverseBytes64(all) & keep)}
+	length := func(difference uint64, zeros int) int {
+		return bits.Len64((difference<<1 ^ difference<<2) >> (zeros & 63) >> 1)
+	}
+	for _, s := range spots {
+		a, b := binary.LittleEndian.Uint64(s[skip&7:]), binary.LittleEndian.Uint64(s[(skip+width)&15:])
+		costs[0] += length((a-b)<<unused, zeros[0])
+		costs[1] += length(bits.ReverseBytes64(a)&keep-bits.ReverseBytes64(b)&keep, zeros[1])
+	}
+	return [2]int{costs[0] * 8 / width, costs[1] * 8 / width}
 }
