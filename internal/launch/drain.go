@@ -9,8 +9,8 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/units"
+	"halyard.example/kedge/internal/control/operator"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/ops/operator"
 )
 
 // drain makes the newest checkpoint and the pins durable, and returns the newest. It

@@ -5,8 +5,8 @@ import (
 	"context"
 	"time"
 
+	"halyard.example/kedge/internal/control/operator"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/ops/operator"
 )
 
 // poller asks for the status. A client takes seconds to give up a frozen leader,

@@ -13,9 +13,9 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/tick"
+	"halyard.example/kedge/internal/control/operator"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/notice"
-	"halyard.example/kedge/internal/ops/operator"
 )
 
 // Slurm signals every step at once when it cancels, preempts or requeues a job.

@@ -13,9 +13,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/operator"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/local"
-	"halyard.example/kedge/internal/ops/operator"
 )
 
 // site is where a job runs. It knows how to start processes there.

@@ -17,6 +17,8 @@ func TestImportsFollowTheLayers(t *testing.T) {
 	rules := []struct{ packages, banned, reason string }{
 		{`^(client|reader|examples|internal/(base|control|format|launch|node|ops|store))\b`, `^internal/lab/`, "the product must not depend on its laboratory"},
 		{`^(reader|internal/format)\b`, `^internal/(node|control)/`, "reading a checkpoint must need no running service"},
+		{`^internal/(node|control)\b`, `^internal/ops/`, "an agent must not depend on the commands that operate it"},
+		{`^internal/base\b`, `^(client|reader|internal/(control|format|launch|node|ops|store))\b`, "all else is built on base"},
 	}
 	list := exec.Command("go", "list", "-f", `{{.Module.Path}} {{.ImportPath}} {{join .Deps " "}}`, "./...")
 	list.Dir = root

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"halyard.example/kedge/internal/base/creds"
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/coordinator"
 	"halyard.example/kedge/internal/control/quorum"
@@ -17,6 +16,7 @@ import (
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
+	"halyard.example/kedge/internal/store/creds"
 )
 
 // An agent collects garbage often, to leave memory to its ranks. A leader of more than

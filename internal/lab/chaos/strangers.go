@@ -16,11 +16,11 @@ import (
 	"syscall"
 	"time"
 
-	"halyard.example/kedge/internal/base/creds"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/lab/history"
 	"halyard.example/kedge/internal/store"
+	"halyard.example/kedge/internal/store/creds"
 )
 
 // strangers tries each door of the sandbox's own agents and store, under a running job.

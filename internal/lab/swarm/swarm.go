@@ -15,12 +15,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"halyard.example/kedge/internal/base/creds"
 	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/control/cluster"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/local"
 	"halyard.example/kedge/internal/store"
+	"halyard.example/kedge/internal/store/creds"
 )
 
 const (

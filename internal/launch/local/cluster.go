@@ -22,7 +22,7 @@ import (
 	"sync"
 
 	"halyard.example/kedge/internal/base/errcode"
-	"halyard.example/kedge/internal/ops/operator"
+	"halyard.example/kedge/internal/control/operator"
 )
 
 const layoutVersion = 1

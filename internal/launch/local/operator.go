@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"halyard.example/kedge/internal/control/coordinator"
+	"halyard.example/kedge/internal/control/operator"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/ops/operator"
 )
 
 // Do sends a command to the leader, and retries until ctx ends.

@@ -9,13 +9,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"halyard.example/kedge/internal/base/creds"
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/mtls"
 	"halyard.example/kedge/internal/control/cluster"
 	"halyard.example/kedge/internal/node/snapshot"
 	"halyard.example/kedge/internal/node/transfer"
 	"halyard.example/kedge/internal/store"
+	"halyard.example/kedge/internal/store/creds"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/operator"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/snapshot"
-	"halyard.example/kedge/internal/ops/operator"
 )
 
 // Label implements snapshot.Historian.

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/operator"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/ops/operator"
 	"halyard.example/kedge/internal/store"
 	"halyard.example/kedge/reader"
 )

@@ -5,13 +5,13 @@ import (
 	"errors"
 	"slices"
 
-	"halyard.example/kedge/internal/base/creds"
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/epoch"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/stored"
 	"halyard.example/kedge/internal/store"
+	"halyard.example/kedge/internal/store/creds"
 )
 
 // amend has the leader carry out a pin, an unpin, a rollback, a reset or a new rule. With no agents, it does so on the store alone.

@@ -14,11 +14,11 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/operator"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/health"
 	"halyard.example/kedge/internal/ops/notice"
-	"halyard.example/kedge/internal/ops/operator"
 	"halyard.example/kedge/internal/store"
 )
 

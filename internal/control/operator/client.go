@@ -12,13 +12,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"halyard.example/kedge/internal/base/creds"
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
+	"halyard.example/kedge/internal/store/creds"
 )
 
 const (
