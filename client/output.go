@@ -6,8 +6,9 @@ import "C"
 // NoOutput is the length of a file that does not exist.
 const NoOutput = C.NO_OUTPUT
 
-// OutputMark is what an appended file held at a checkpoint. It is for tools that keep the outputs
-// of another program. A program's own need only ProtectOutput.
+// OutputMark is what an appended file held at a checkpoint. A program needs only ProtectOutput.
+//
+// This type, NoOutput, MarkOutput and RewindOutput serve `kedge run --watch`. They may change in any release.
 type OutputMark struct {
 	Bytes int64  `json:"bytes"`
 	Sum   uint64 `json:"sum,omitempty"` // 0 if only the length is known

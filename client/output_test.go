@@ -97,3 +97,13 @@ func TestOnlyAStreamIsCut(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOutputThatIsALinkStaysOne(t *testing.T) {
+	o, target := newOutput(t), newOutput(t)
+	require.NoError(t, os.Symlink(target.path, o.path))
+	none := o.mark()
+	o.write("1\n")
+	require.NoError(t, o.rewind(none))
+	o.write(o.text() + "again\n")
+	require.Equal(t, "again\n", target.text())
+}

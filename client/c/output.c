@@ -8,6 +8,7 @@
 /* An item's text, so that it is freed with the item. */
 struct output {
   struct mark mark;
+  bool rewritten; /* between the last two checkpoints */
   char path[]; /* absolute, since the program may change its directory */
 };
 
@@ -21,6 +22,7 @@ struct survey {
   struct surveyed {
     char *path; /* NULL if the output has been withdrawn */
     struct mark before, now;
+    bool rewritten;
   } at[];
 };
 
@@ -64,13 +66,18 @@ void kdg_leave_survey(struct survey **survey) {
   free(s);
 }
 
-/* A format that rewrites itself is refused now, and not by the restore that needs it. */
+/* A format that rewrites itself is refused now, and not by the restore that needs it. Once is
+ * not enough to tell: a log that is rotated may be emptied, or get the inode of the one before. */
 static int survey_output(struct surveyed *o, char *why) {
   struct mark again;
+  bool before = o->rewritten;
+  o->rewritten = false;
   int code = kdg_mark_output(o->path, WHOLE_OUTPUT, &o->now, why);
   if (code || !o->before.sum || o->now.sum == o->before.sum || o->now.inode != o->before.inode || o->now.bytes < o->before.bytes) return code;
   if ((code = kdg_mark_output(o->path, o->before.bytes, &again, why)) || again.sum == o->before.sum) return code;
-  snprintf(why, KEDGE_ERROR_BYTES, "the output \"%s\" has been rewritten since the last checkpoint, so no cut could bring it back; "
+  o->rewritten = true;
+  if (!before) return KEDGE_OK;
+  snprintf(why, KEDGE_ERROR_BYTES, "the output \"%s\" is rewritten between checkpoints, so no cut could bring it back; "
            "only append to it, or do not give it as an output", o->path);
   return KEDGE_EINVAL;
 }
@@ -100,7 +107,7 @@ static int start_survey(kedge_t *k) {
   int failure = (s->done = eventfd(0, EFD_CLOEXEC)) < 0 ? errno : 0;
   for (size_t i = 0; !failure && i < s->count; i++) {
     const struct output *o = protected_output(k, i);
-    if (o) s->at[i] = (struct surveyed){.path = strdup(o->path), .before = o->mark};
+    if (o) s->at[i] = (struct surveyed){.path = strdup(o->path), .before = o->mark, .rewritten = o->rewritten};
     if (o && !s->at[i].path) failure = errno;
   }
   pthread_t thread;
@@ -134,8 +141,10 @@ int kdg_mark_outputs(kedge_t *k, int64_t deadline, bool required) {
   if (!answers || !await_survey(k->survey, deadline))
     return kdg_fail(k, required ? KEDGE_ETIMEOUT : KEDGE_SKIPPED, "the file system of rank %d's outputs did not answer within %s; check it, or raise that",
                     k->rank, required ? "KEDGE_REQUIRED_TIMEOUT" : "KEDGE_MAX_STALL");
-  for (size_t i = 0; i < k->outputs.count; i++)
-    if (k->survey->at[i].path) protected_output(k, i)->mark = k->survey->at[i].now;
+  for (size_t i = 0; i < k->outputs.count; i++) {
+    struct output *o = protected_output(k, i);
+    if (o) o->mark = k->survey->at[i].now, o->rewritten = k->survey->at[i].rewritten;
+  }
   if (k->survey->code) code = kdg_fail(k, k->survey->code, "%s", k->survey->error);
   kdg_leave_survey(&k->survey);
   return code;

@@ -151,6 +151,7 @@ static bool append_version(const struct past *p, int version, int64_t at, int64_
 static int cut(const char *path, const struct past *p, const struct stat *info, int64_t offset, char *text) {
   char kept[CUT_PATH_BYTES];
   int fd = -1, number = 0;
+  if (offset == NO_OUTPUT && readlink(path, kept, sizeof kept) > 0) offset = 0; /* the job must go on writing where the link points */
   while (fd < 0) {
     snprintf(kept, sizeof kept, "%s.cut-%d", path, ++number);
     if ((fd = open(kept, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, info->st_mode & 0666)) < 0 && errno != EEXIST) return output_error(text, "cut back", path);

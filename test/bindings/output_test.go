@@ -92,13 +92,17 @@ func openWithOutput(t *testing.T, path string) *client.Client {
 	return k
 }
 
-func TestAnOutputThatIsRewrittenIsRefusedAtTheNextCheckpoint(t *testing.T) {
+func TestAnOutputThatIsRewrittenIsRefusedEarly(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "frames")
 	k := openWithOutput(t, path)
-	require.NoError(t, os.WriteFile(path, []byte("count=1;a"), 0o600))
-	require.NoError(t, k.Checkpoint(1, client.Required))
-	require.NoError(t, os.WriteFile(path, []byte("count=2;ab"), 0o600))
-	require.ErrorContains(t, k.Checkpoint(2, client.Required), "rewritten")
+	for step, text := range []string{"old", "rotated", "rotated, and appended", "count=1; the first frame", "count=2; the first frame, the second"} {
+		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+		if err := k.Checkpoint(int64(step), client.Required); step < 4 {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, "rewritten")
+		}
+	}
 }
 
 // strace stands in for a file server that takes 3 s to stat the output, which the program holds open.
