@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -20,6 +21,8 @@ type era struct {
 	ctx    context.Context
 	end    context.CancelFunc
 	term   uint64 // the highest whose leader the session has obeyed
+
+	outvoted atomic.Bool
 
 	mu      sync.Mutex
 	seat    uint64
@@ -56,8 +59,16 @@ func (e *era) sit(id uint64, state *replica, start func(context.Context, quorum.
 	}
 	patience := func() time.Duration { return e.member.pace().Election() }
 	e.seat, e.vacate = id, vacate
-	e.group = start(ctx, quorum.Config{Self: self, Machine: state, Patience: patience, Send: post.send, Lead: lead})
+	e.group = start(ctx, quorum.Config{Self: self, Machine: state, Patience: patience, Send: post.send, Lead: lead, Outvoted: e.setOutvoted})
 	e.group.Vouch(e.vouched)
+}
+
+func (e *era) setOutvoted(is bool) {
+	if e.outvoted.Store(is); is {
+		e.member.drift(outvoted, 0)
+	} else {
+		e.member.drift(0, outvoted)
+	}
 }
 
 // vouch tells the seat, now or once there is one, of which term the session hears the leader; 0 for none.

@@ -154,6 +154,9 @@ func (l *leader) release(out coordinator.Output) {
 	l.term.Vouch(!l.coordinator.Overdue && l.coordinator.VotersHeard())
 	for _, job := range out.Jobs {
 		go func() {
+			// The lease must not speak for a leader that can commit nothing.
+			for l.era.outvoted.Load() && rpc.Sleep(l.ctx, timing.Soon) {
+			}
 			ctx, cancel := context.WithTimeout(l.ctx, storejob.Timeout(job))
 			defer cancel()
 			err := job.Run(ctx, m.Store)

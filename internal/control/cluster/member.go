@@ -34,11 +34,20 @@ type member struct {
 
 	mu        sync.Mutex
 	era       *era
-	addresses []string // where the leader may be, likeliest first
-	connected bool
+	addresses []string      // where the leader may be, likeliest first
 	wake      chan struct{} // the session has something new to try
-	lonely    chan struct{} // the session has ended
+	lonely    chan struct{} // it is newly adrift
+	drifting  causes
 }
+
+// causes are the reasons to think that the epoch may have no leader.
+type causes uint8
+
+const (
+	disconnected causes = 1 << iota
+	unheard             // the leader's word is long overdue
+	outvoted            // this member leads, and does not hear most voters
+)
 
 // Run keeps node in the cluster until ctx ends, or until it may not join: the
 // store belongs to another live allocation, or its name is taken.
@@ -53,7 +62,7 @@ func Run(ctx context.Context, config Config, node Node) error {
 		return err
 	}
 	m := &member{
-		Config: config, node: node, records: records,
+		Config: config, node: node, drifting: disconnected, records: records,
 		wake: make(chan struct{}, 1), lonely: make(chan struct{}, 1),
 	}
 	m.told.Store(new(timing.Of(int(config.Hello.Settings.GetNodes()), config.Hello.Settings)))
@@ -83,14 +92,24 @@ func signal(c chan struct{}) {
 	}
 }
 
-// state returns the member's epoch, if it has one that stands, and its session's state.
-func (m *member) state() (e *era, connected bool) {
+// state returns the member's epoch, if it has one that stands, and whether that seems to have a leader.
+func (m *member) state() (e *era, led bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.era != nil && m.era.ctx.Err() == nil {
 		e = m.era
 	}
-	return e, m.connected
+	return e, m.drifting == 0
+}
+
+// drift adds some causes and removes others.
+func (m *member) drift(add, remove causes) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.drifting == 0 && add != 0 {
+		signal(m.lonely)
+	}
+	m.drifting = m.drifting&^remove | add
 }
 
 func (m *member) pace() timing.Pace {
@@ -101,13 +120,18 @@ func (m *member) pace() timing.Pace {
 
 // watchStore looks for an epoch to join or claim, for as long as there is no leader.
 func (m *member) watchStore(ctx context.Context) error {
-	watcher := &epoch.Watcher{Store: m.Store, Hello: m.Hello, Dead: m.quorumGone, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
+	watcher := &epoch.Watcher{Store: m.Store, Hello: m.Hello, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
 	watcher.Claiming = func() { m.claimant.Store(true) }
+	var voters fate // as of the last look
+	watcher.Dead = func(ctx context.Context, epoch uint64, addresses []string) bool {
+		voters = m.quorumFate(ctx, epoch, addresses)
+		return voters == gone
+	}
 	complaint := ""
 	var seen *pb.Ledger
 	for {
 		rest := m.pace().Lag
-		if _, connected := m.state(); connected {
+		if _, led := m.state(); led || len(m.lonely) > 0 {
 			select {
 			case <-ctx.Done():
 				return nil
@@ -115,7 +139,7 @@ func (m *member) watchStore(ctx context.Context) error {
 			}
 			watcher.Forget()
 			// The voters usually name the next leader before the store is needed.
-			if !rpc.Sleep(ctx, m.pace().Answer()) {
+			if voters = unknown; !rpc.Sleep(ctx, m.pace().Answer()-timing.Glance) {
 				return nil
 			}
 			continue
@@ -124,7 +148,12 @@ func (m *member) watchStore(ctx context.Context) error {
 		if m.rival.Swap(false) {
 			watcher.Forget()
 		}
-		view, err := watcher.Look(ctx, time.Now())
+		if voters == mute {
+			watcher.Leeway -= timing.Outside
+		}
+		began := time.Now()
+		voters = unknown
+		view, err := watcher.Look(ctx, began)
 		if view.Entry != nil {
 			m.join(ctx, view)
 		}
@@ -145,7 +174,7 @@ func (m *member) watchStore(ctx context.Context) error {
 		} else if err == nil {
 			rest /= 4 // a claim is in the making
 		}
-		if !rpc.Sleep(ctx, rest) {
+		if !rpc.Sleep(ctx, rest-min(time.Since(began), timing.Glance)) {
 			return nil
 		}
 	}

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -28,30 +29,51 @@ func died(ctx context.Context, address string) bool {
 	return false
 }
 
-// quorumGone reports whether so many of an epoch's voters have surely lost their seats that it can have
-// no leader again. The lease then need not be waited out. A voter that is silent may yet be there.
-func (m *member) quorumGone(ctx context.Context, epoch uint64, voters []string) bool {
+// fate is what can be told of a voter from outside.
+type fate int
+
+const (
+	unknown fate = iota // it has its seat, or the network does not lead to it
+	mute                // its host answers and it does not
+	gone                // it has surely lost its seat
+)
+
+// quorumFate returns the worst that is true of half an epoch's voters. If they are gone,
+// it can have no leader again. If they are mute, it is at least not this node that is cut off.
+func (m *member) quorumFate(ctx context.Context, epoch uint64, voters []string) fate {
 	ctx, cancel := context.WithTimeout(ctx, timing.Glance)
 	defer cancel()
-	answers := make(chan bool, len(voters))
+	answers := make(chan fate, len(voters))
 	for _, address := range voters {
-		go func() { answers <- m.seatGone(ctx, epoch, address) }()
+		go func() { answers <- m.seatFate(ctx, epoch, address) }()
 	}
-	gone := 0
-	for i := 0; i < len(voters) && 2*gone < len(voters); i++ {
-		if <-answers {
-			gone++
-		}
+	var count [gone + 1]int
+	for i := 0; i < len(voters) && 2*count[gone] < len(voters); i++ {
+		count[<-answers]++
 	}
-	return 2*gone >= len(voters)
+	switch {
+	case 2*count[gone] >= len(voters):
+		return gone
+	case 2*(count[gone]+count[mute]) >= len(voters):
+		return mute
+	}
+	return unknown
 }
 
-func (m *member) seatGone(ctx context.Context, epoch uint64, address string) bool {
-	link, err := rpc.Open(ctx, address, m.TLS, rpc.Session)
-	if err != nil {
-		return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, mtls.ErrStranger)
-	}
-	defer link.CloseWith(ctx)()
+func (m *member) seatFate(ctx context.Context, epoch uint64, address string) fate {
 	down := &pb.Down{}
-	return link.Send(&pb.Up{Epoch: epoch}) == nil && link.Receive(down) == nil && down.Seatless
+	link, err := rpc.Open(ctx, address, m.TLS, rpc.Session)
+	if err == nil {
+		defer link.CloseWith(ctx)()
+		err = cmp.Or(link.Send(&pb.Up{Epoch: epoch}), link.Receive(down))
+	}
+	var dial *net.OpError
+	switch {
+	case down.Seatless, errors.Is(err, syscall.ECONNREFUSED), errors.Is(err, mtls.ErrStranger):
+		return gone
+	// A voter that has shaken hands may only be waiting for an election's result.
+	case link == nil && ctx.Err() != nil && (!errors.As(err, &dial) || dial.Op != "dial"):
+		return mute
+	}
+	return unknown
 }

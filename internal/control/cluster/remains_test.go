@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"context"
 	"log/slog"
 	"net"
 	"testing"
@@ -45,10 +46,23 @@ func TestAQuorumIsGoneOnlyWhenHalfItsVotersSaySo(t *testing.T) {
 	closed.Close()
 	live, frozen, dead := m.Hello.ControlAddress, silent.Addr().String(), closed.Addr().String()
 
-	require.False(t, m.quorumGone(t.Context(), 1, []string{live, frozen, dead}))
-	require.False(t, m.seatGone(t.Context(), 1, live))
-	require.True(t, m.seatGone(t.Context(), 7, live), "it has no seat in that epoch")
-	require.Eventually(t, func() bool { return m.quorumGone(t.Context(), 7, []string{live, frozen, dead}) }, time.Minute, time.Millisecond)
+	// A busy machine can make a live voter seem mute for a moment.
+	expect := func(want fate, epoch uint64, voters ...string) {
+		t.Helper()
+		require.Eventually(t, func() bool {
+			got := m.quorumFate(t.Context(), epoch, voters)
+			assert.True(t, got != gone || want == gone)
+			return got == want
+		}, time.Minute, time.Millisecond)
+	}
+	expect(unknown, 1, live)
+	expect(unknown, 1, live, live, frozen)
+	expect(mute, 1, live, frozen, dead)
+	expect(gone, 7, live, frozen, dead) // live has no seat in that epoch
+
+	expired, cancel := context.WithTimeout(t.Context(), 0)
+	defer cancel()
+	require.Equal(t, unknown, m.seatFate(expired, 1, frozen), "a connection that is never made")
 }
 
 func TestAnAgentWithAnotherWireIsRefused(t *testing.T) {

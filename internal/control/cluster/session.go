@@ -62,7 +62,7 @@ func (m *member) session(e *era, address, failed string) (served bool, err error
 	parts.Wait()
 	e.vouch(0)
 	m.fence = s.fence.Load()
-	m.setConnected(false)
+	m.drift(disconnected, 0)
 	return served, context.Cause(ctx)
 }
 
@@ -72,6 +72,7 @@ func (s *session) overdue(by time.Duration) {
 		return
 	}
 	s.era.vouch(0)
+	s.drift(unheard, 0)
 	limit := timing.Doubt
 	if s.words.Load() == 0 {
 		limit = s.pace().Answer()
@@ -79,15 +80,6 @@ func (s *session) overdue(by time.Duration) {
 	if by >= limit && !s.doubting.Swap(true) {
 		signal(s.suspicious)
 	}
-}
-
-func (m *member) setConnected(connected bool) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.connected && !connected {
-		signal(m.lonely)
-	}
-	m.connected = connected
 }
 
 // report needs the sending lock, so that reports go out in the order in which they were made.
@@ -153,7 +145,11 @@ func (s *session) receive() (served bool, err error) {
 		s.pulse.heard()
 		s.pulse.expect(s.pace().Beat)
 		s.words.Add(1)
-		s.setConnected(true)
+		if s.link.Address == s.Hello.ControlAddress {
+			s.drift(0, disconnected|unheard)
+		} else {
+			s.drift(0, disconnected|unheard|outvoted) // the new leader may have taken its seat away
+		}
 		s.era.vouch(down.Term)
 		if down.Orders != nil {
 			s.obey(down)

@@ -16,6 +16,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -48,6 +49,9 @@ type Config struct {
 	// Lead is called when this seat wins a term and has applied every earlier
 	// entry. It may read Machine, must not block, and ctx ends with the term.
 	Lead func(ctx context.Context, term *Term)
+	// Outvoted is told when this seat leads and has not heard from a majority for a quarter of its
+	// patience, and again once there is a leader with a majority, or the seat ends. It must not block.
+	Outvoted func(bool)
 }
 
 // Group is a running seat.
@@ -59,7 +63,9 @@ type Group struct {
 	seats       seats
 	senders     map[uint64]*pb.Voter // lets a newcomer answer before it knows the group
 	term        *Term
-	silent      int // ticks since the leader last spoke
+	silent      int            // ticks since the leader last spoke
+	unheard     map[uint64]int // by seat, the ticks since it last spoke to this leader
+	outvoted    bool
 	vouched     atomic.Uint64
 	nudge       chan struct{} // what is vouched for or wanted has changed
 	yieldedTerm uint64        // whose leader told this seat to take over
@@ -92,7 +98,7 @@ func Join(ctx context.Context, config Config) *Group {
 }
 
 func newGroup(config Config) *Group {
-	g := &Group{config: config, inbox: make(chan func(), inboxSize), senders: map[uint64]*pb.Voter{}, changed: make(chan struct{}), nudge: make(chan struct{}, 1)}
+	g := &Group{config: config, inbox: make(chan func(), inboxSize), senders: map[uint64]*pb.Voter{}, unheard: map[uint64]int{}, changed: make(chan struct{}), nudge: make(chan struct{}, 1)}
 	g.storage = &storage{MemoryStorage: raft.NewMemoryStorage(), state: g.snapshot}
 	return g
 }
@@ -122,6 +128,7 @@ func (g *Group) Receive(from *pb.Voter, message []byte) {
 	}
 	g.enqueue(func() {
 		g.senders[from.Id] = from
+		delete(g.unheard, from.Id)
 		_ = g.node.Step(m) // refuses only strays, such as a reply from a removed seat
 		if from.Id == g.node.BasicStatus().Lead {
 			g.silent = 0
@@ -169,13 +176,43 @@ func (g *Group) replace(leader uint64) {
 
 func (g *Group) tickTime() time.Duration { return g.config.Patience() / electionTicks }
 
+func (g *Group) untilTick() time.Duration { return tick.Until(g.tickTime()) }
+
 // tick replaces a silent leader on time. Left to itself, Raft would wait up to twice as long.
 func (g *Group) tick() {
 	g.strayed = false
+	if g.term != nil {
+		for _, id := range g.storage.conf.Voters {
+			g.unheard[id]++
+		}
+	}
 	if status := g.node.BasicStatus(); status.RaftState != raft.StateFollower || status.Lead == raft.None {
 		g.node.Tick()
 	} else if g.silent++; g.silent >= electionTicks {
 		g.replace(status.Lead)
+	}
+}
+
+// countVoices keeps Outvoted up to date. It stays set for a leader that steps down, until that knows of another.
+func (g *Group) countVoices(ticking bool) {
+	if !ticking || g.term == nil {
+		clear(g.unheard)
+	}
+	voters, lost := g.storage.conf.GetVoters(), 0
+	for _, id := range voters {
+		if id != g.config.Self.Id && g.unheard[id] > electionTicks/4 {
+			lost++
+		}
+	}
+	if g.node.BasicStatus().Lead != raft.None {
+		g.setOutvoted(lost > 0 && 2*lost >= len(voters))
+	}
+}
+
+func (g *Group) setOutvoted(is bool) {
+	if g.outvoted != is {
+		g.outvoted = is
+		g.config.Outvoted(is)
 	}
 }
 
@@ -188,8 +225,9 @@ func (g *Group) Leader() (string, <-chan struct{}) {
 }
 
 func (g *Group) run(ctx context.Context) {
-	ticker := time.NewTimer(g.tickTime())
+	ticker := time.NewTimer(g.untilTick())
 	defer ticker.Stop()
+	defer g.setOutvoted(false)
 	for ticking := true; ; {
 		g.reseat()
 		for g.node.HasReady() {
@@ -201,15 +239,16 @@ func (g *Group) run(ctx context.Context) {
 			ticker.Stop()
 			ticking, g.silent = false, 0
 		} else if !resting && !ticking {
-			ticker.Reset(g.tickTime())
+			ticker.Reset(g.untilTick())
 			ticking = true
 		}
+		g.countVoices(ticking)
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 			g.tick()
-			ticker.Reset(g.tickTime())
+			ticker.Reset(g.untilTick())
 		case <-g.nudge:
 		case f := <-g.inbox:
 			f()

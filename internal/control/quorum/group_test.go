@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,13 +17,14 @@ import (
 
 // process is an agent reduced to its seat and a machine that appends bytes.
 type process struct {
-	net   *network
-	self  *pb.Voter
-	group *Group
-	stop  context.CancelFunc
-	cut   bool
-	log   []byte
-	term  *Term
+	net      *network
+	self     *pb.Voter
+	group    *Group
+	stop     context.CancelFunc
+	cut      bool
+	log      []byte
+	term     *Term
+	outvoted atomic.Bool
 }
 
 type network struct {
@@ -54,7 +56,8 @@ func (p *process) sit(id uint64, start func(context.Context, Config) *Group) {
 	ctx, p.stop = context.WithCancel(n.ctx)
 	p.group = start(ctx, Config{
 		Self: self, Machine: p, Patience: func() time.Duration { return 1500 * time.Millisecond },
-		Lead: func(_ context.Context, term *Term) { n.Lock(); defer n.Unlock(); p.term = term },
+		Outvoted: p.outvoted.Store,
+		Lead:     func(_ context.Context, term *Term) { n.Lock(); defer n.Unlock(); p.term = term },
 		Send: func(to *pb.Voter, message []byte) {
 			n.Lock()
 			defer n.Unlock()

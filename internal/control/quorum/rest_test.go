@@ -79,3 +79,28 @@ func TestALeaderYieldsOnlyToAVoterThatAnswers(t *testing.T) {
 		require.True(t, n.leader(t).term.Yielded)
 	})
 }
+
+func TestALeaderKnowsThatItIsOutvotedLongBeforeItStepsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, voters := restingGroup(t)
+		leader := voters[0]
+		leader.term.Vouch(false)
+		voters[1].isolate()
+		require.Same(t, leader, n.leader(t))
+		require.False(t, leader.outvoted.Load())
+
+		voters[2].isolate()
+		time.Sleep(600 * time.Millisecond)
+		require.True(t, leader.outvoted.Load())
+		require.NoError(t, leader.term.ctx.Err())
+		time.Sleep(time.Minute)
+		require.True(t, leader.outvoted.Load())
+
+		n.Lock()
+		voters[2].cut = false
+		n.Unlock()
+		voters[2].group.Vouch(0)
+		n.leader(t)
+		require.False(t, leader.outvoted.Load())
+	})
+}

@@ -103,6 +103,9 @@ const (
 // Large clusters get longer, as their leader can be busy for seconds while everyone connects.
 func (p Pace) Lease() time.Duration { return max(3*p.Beat, 12*p.Lag) }
 
+// Outside is the part of a Lease that is there for voters who elect a leader beyond a cut in the network.
+const Outside = 6 * Glance
+
 // StrangersLease is Lease for anyone else. The leader does not miss them, and so renews no sooner for them.
 func (p Pace) StrangersLease() time.Duration { return p.Lease() + CalmRenewal }
 
