@@ -78,3 +78,16 @@ Other runs on these VMs, diskless and as root, gave 0.8-1.4 s/GiB encrypted. So 
 The goals were 0.75 and 0.5 of SCR's cost on huge pages, and half of it without. An earlier series of three gave 174, 149 and 180. The snapshot's copy (30 ms) and `BenchmarkWire`'s cost for these
 bytes come to about 115 ms encrypted and 85 plain, so even a perfect burst would be at the edge of the goals. Of what is left in an encrypted copy, half is the kernel's TCP, a quarter the cipher and an
 eighth the hashes. The next step would be RDMA, for which no hardware was at hand.
+
+## FIPS mode
+
+Go's FIPS 140 mode drops X25519, which was the only key exchange on offer, so no two agents could meet. P-256 is now offered
+too, and OCB is left out in that mode, since it is not approved.
+
+The strict mode, `fips140=only`, also refuses GCM with a nonce that the caller chooses. Falling back to plain TLS records was
+rejected: TLS reads ahead, and a plain wire needs the socket between records. So GCM now draws its nonce at random and sends it,
+and the counter is authenticated as extra data, which keeps the records in order. That costs 12 bytes and one random draw for
+each 256 KiB; it was not timed. It is the only form of GCM, so that machines without libgcrypt test what FIPS sites run.
+
+Random nonces allow 2^32 records for one key. That is 1.1 PB, and a 40 GB node sends 0.9 PB in 76 days, which is too close to
+ignore. A connection therefore fails at that count, and the next one has new keys.

@@ -44,12 +44,13 @@ func TestRealMounts(t *testing.T) {
 			dir, err := os.MkdirTemp("/var/tmp", "kedge-test-")
 			require.NoError(t, err)
 			defer os.RemoveAll(dir)
-			cmd := exec.Command("unshare", "--mount", "sh", "-c", `mkdir image under "the dir" && `+c.script+` && MEDIUM_CHECK="the dir" "$0"`, self)
+			cmd := exec.Command("unshare", "--mount", "sh", "-c", `mkdir image under "the dir" && `+c.script+` && touch mounted && MEDIUM_CHECK="the dir" "$0"`, self)
 			cmd.Dir = dir
 			out, err := cmd.CombinedOutput()
-			if err != nil {
+			if _, failed := os.Stat(dir + "/mounted"); failed != nil {
 				t.Skipf("cannot mount here: %s", out)
 			}
+			require.NoError(t, err, string(out))
 			require.Contains(t, string(out), c.want)
 			require.Equal(t, c.want != "", Flaw(out).InMemory(), string(out))
 		})

@@ -18,6 +18,8 @@ const (
 	headerBytes = 4
 	tagBytes    = 16
 	nonceBytes  = 12
+	// maxRecords is the most that one key may seal with random nonces, by NIST SP 800-38D.
+	maxRecords = 1 << 32
 )
 
 var errForged = errors.New("a record was damaged or forged on its way")
@@ -113,6 +115,9 @@ func (c *Conn) Write(b []byte) (written int, err error) {
 }
 
 func (c *Conn) writeRecord(text []byte) error {
+	if c.out.count == maxRecords {
+		return errors.New("the connection's key is used up, so it needs a new connection")
+	}
 	r := records.Get().(*record)
 	defer records.Put(r)
 	header := binary.LittleEndian.AppendUint32(r[:0], uint32(len(text)))
