@@ -16,7 +16,8 @@ import (
 	"halyard.example/kedge/internal/store"
 )
 
-// planStore gives each stripe a directory and an address, which it keeps for the cluster's life.
+// planStore gives each stripe a directory and an address, which it keeps for the cluster's life. It takes
+// the last allocation's if that is free, so that commands which follow the job, such as the dashboard, find it again.
 func (c *Cluster) planStore() error {
 	cfg := &c.layout.Config
 	// With another number of stripes, the files that are there would not be found.
@@ -26,9 +27,23 @@ func (c *Cluster) planStore() error {
 	if cfg.PlainStore {
 		return nil
 	}
-	for stripe := range max(1, cfg.Stripes) {
+	last, _ := os.ReadFile(c.runPath("store-addresses")) // there is none at first
+	var addresses []string
+	// A copy of the directory must not answer for the original.
+	if own, found := strings.CutPrefix(string(last), c.Dir()+"\n"); found {
+		addresses = strings.Fields(own)
+	}
+	addresses = append(addresses, make([]string, max(1, cfg.Stripes))...)[:max(1, cfg.Stripes)]
+	for stripe, old := range addresses {
 		// The ports stay taken until all are chosen, so that they differ.
-		listener, err := net.Listen("tcp", net.JoinHostPort(cmp.Or(cfg.StoreHost, c.layout.Host), "0"))
+		fresh := net.JoinHostPort(cmp.Or(cfg.StoreHost, c.layout.Host), "0")
+		if cfg.StoreHost != "" && !strings.HasPrefix(old, net.JoinHostPort(cfg.StoreHost, "")) {
+			old = ""
+		}
+		listener, err := net.Listen("tcp", cmp.Or(old, fresh))
+		if err != nil {
+			listener, err = net.Listen("tcp", fresh)
+		}
 		if err != nil {
 			return fmt.Errorf("find a port for the store: %w", err)
 		}
@@ -37,9 +52,9 @@ func (c *Cluster) planStore() error {
 		if cfg.Stripes > 1 {
 			s.Name, s.Dir = fmt.Sprint("store", stripe), c.stripeDir(stripe)
 		}
-		c.layout.Servers = append(c.layout.Servers, s)
+		c.layout.Servers, addresses[stripe] = append(c.layout.Servers, s), s.Address
 	}
-	return nil
+	return os.WriteFile(c.runPath("store-addresses"), []byte(c.Dir()+"\n"+strings.Join(addresses, " ")), 0o600)
 }
 
 func (c *Cluster) stripeDir(stripe int) string {
