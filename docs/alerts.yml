@@ -76,8 +76,13 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "A node's disk is near its cap. `kedge status` names it."}
-      - alert: KedgePausesCostTooMuch
-        expr: rate(kedge_pause_seconds_total[1h]) > 0.02
+      - alert: KedgeDiskSick
+        expr: kedge_sick_disks > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "A node's disk hangs or fails. `kedge status` names it."}
+      - alert: KedgeCostsTooMuch
+        expr: rate(kedge_pause_seconds_total[1h]) + rate(kedge_slowdown_seconds_total[1h]) > 0.02
         for: 30m
         labels: {severity: warning}
-        annotations: {summary: "Pauses take {{ $value | humanizePercentage }} of the runtime."}
+        annotations: {summary: "Pauses and slowdown take {{ $value | humanizePercentage }} of the runtime."}

@@ -37,3 +37,29 @@ test none of this, so the tests speak the DevTools protocol over Chromium's pipe
 **Alerts.** A real Prometheus scrapes a real cluster through running, out of nodes, no agents, gave up and halted, with
 the shipped rules unchanged; it checks which conditions hold. `promtool` checks the waits, which are minutes long.
 Nothing had watched the dashboard process itself, whose death silenced every rule.
+
+## A verdict that outlives its leader
+
+Trials found six false verdicts. Three had one cause: whether a run was broken was a flag in the leader's memory, set once and
+never cleared. A new leader lost it, so a dead job turned green. It never learnt of ranks that died with the last leader, so a
+frozen leader gave only a warning. And a node that thawed left the flag set while the job saved.
+
+| Option | Outcome |
+|---|---|
+| Work it out from the nodes' reports alone | Not possible. A node forgets a run soon after its ranks have gone, so a finished run and a dead one look alike. |
+| Call a run broken whenever a rank is missing | Not built. Ranks open and close at different times, so each start and end would be critical. |
+| Log the flag | Not enough. Nobody is left to set it when the leader's own node has ranks. |
+| Log a standing: partial, whole or broken | Chosen. It costs two entries in a run with no fault. A new leader that finds the run logged as whole, with ranks missing and a node newly gone, knows that it broke. |
+
+One case stays wrong: a job that ends cleanly in the very seconds in which its leader dies is called broken, unless `kedge run` says that it finished.
+
+Two more were moments between a decision and its entry in the store log. The job had a name before its first checkpoint was
+listed, which read as "nothing can be restored". The floor rose with a manifest before that checkpoint was durable, which hid
+every durable one. Reading for others of the kind found that a new leader called all checkpoints unreachable until the nodes had
+connected, and that a run which saves on in a new epoch was called critical.
+
+**Cost.** A job that started over had restored nothing, so nothing counted as redone. The pauses of skipped checkpoints were not
+counted either. Kedge's own cost is now shown apart from redone work, because the first is what a site holds against its limit.
+
+**The check.** The fault suite now looks at the status four times a second, and the checker holds each verdict against what the
+ranks saw. It allows 5 s for a fault to show. It sees the leader's verdict only, and not the notice of `kedge run`.

@@ -108,6 +108,8 @@ func (c Catalog) Apply(entry *pb.Entry) {
 		c.begin(op.Begin)
 	case *pb.Entry_EndRun:
 		c.endRun(op.EndRun)
+	case *pb.Entry_Standing:
+		c.Run.Standing = op.Standing
 	case *pb.Entry_Halt:
 		c.Run.Stop = true
 	case *pb.Entry_Skip:
@@ -210,22 +212,24 @@ func (c Catalog) note(event *pb.Event) {
 	}
 	c.Events = last(append(c.Events, event), keptEvents)
 	totals := c.Totals
+	totals.PauseUs += event.PauseUs
+	totals.SlowdownUs += event.SlowdownUs
 	switch event.Kind {
 	case "run":
 		totals.SinceUnixMs = cmp.Or(totals.SinceUnixMs, event.UnixMs)
 		if event.Cause == "failure" {
-			totals.Failures++
+			if totals.Failures++; c.Next.Job == "" { // it starts over
+				c.redo(0, event.UnixMs)
+			}
 		}
 	case "saved":
 		totals.Saved++
-		totals.PauseUs += event.PauseUs
-		totals.SlowdownUs += event.SlowdownUs
 	case "durable":
 		totals.Durable++
 	case "restore":
 		totals.Restores++
 		if k := c.Find(event.Id); k != nil {
-			totals.RedoneMs += max(0, event.UnixMs-max(k.Record.TakenUnixMs, c.lastRestoreBefore(event)))
+			c.redo(k.Record.TakenUnixMs, event.UnixMs)
 		}
 	case "skipped":
 		if totals.Skips == nil {
@@ -235,14 +239,11 @@ func (c Catalog) note(event *pb.Event) {
 	}
 }
 
-// lastRestoreBefore returns the time up to which lost work is already counted.
-func (c Catalog) lastRestoreBefore(event *pb.Event) int64 {
-	for _, e := range slices.Backward(c.Events) {
-		if e.Kind == "restore" && e != event {
-			return e.UnixMs
-		}
-	}
-	return c.Totals.SinceUnixMs
+// redo counts a stretch of time as lost, but no part of it twice.
+func (c Catalog) redo(fromMs, untilMs int64) {
+	t := c.Totals
+	t.RedoneMs += max(0, untilMs-max(fromMs, t.SinceUnixMs, t.RedoneUntilUnixMs))
+	t.RedoneUntilUnixMs = untilMs
 }
 
 func last[T any](s []T, n int) []T { return s[max(0, len(s)-n):] }

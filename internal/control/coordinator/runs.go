@@ -43,7 +43,7 @@ type runState struct {
 	parts     []part // on live nodes
 	absent    []part // as last reported by nodes that are down
 	active    time.Time
-	failed    bool // a rank or a node of it died
+	seenWhole bool // by this leader
 	mourned   bool // an event has told of a rank's death
 	attempts  []*attempt
 	timelines map[uint64]*timeline // by seq
@@ -62,6 +62,7 @@ func (c *Coordinator) resetRun() {
 
 func (c *Coordinator) stepRuns() {
 	newcomers := c.sightRuns()
+	c.noteStanding()
 	c.noteDeath()
 	c.stepAttempts()
 	var newest *sighting
@@ -74,6 +75,7 @@ func (c *Coordinator) stepRuns() {
 	if newest != nil && (c.handedOver(newest) || !c.finishing(newest.active)) {
 		c.begin(newest)
 		c.sightRuns()
+		c.noteStanding()
 		c.stepAttempts()
 	}
 }
@@ -88,7 +90,7 @@ func (c *Coordinator) sightRuns() []*sighting {
 	for _, n := range slices.Concat(c.all, c.departed) {
 		for _, r := range n.up.GetReport().GetRuns() {
 			if r.Id == current && !n.live() {
-				c.absent, c.failed = append(c.absent, part{n, r}), c.failed || r.Connected > 0
+				c.absent = append(c.absent, part{n, r})
 			}
 			if !n.live() {
 				continue
@@ -96,7 +98,7 @@ func (c *Coordinator) sightRuns() []*sighting {
 			c.reported[r.Id] = true
 			active := n.reported.Add(-time.Duration(r.ActiveForMs) * time.Millisecond)
 			if r.Id == current {
-				c.parts, c.failed = append(c.parts, part{n, r}), c.failed || r.Died > 0
+				c.parts = append(c.parts, part{n, r})
 				if r.Active {
 					c.active = earliest(c.active, active)
 				}
@@ -148,7 +150,7 @@ func (c *Coordinator) judge(s *sighting) bool {
 	}
 	if s.number == 0 {
 		// A run that was cut off before its first answer must not fence the one that took its place.
-		if s.alive && (c.failed || c.connectedRanks() == 0) || !s.active.Before(c.active) {
+		if s.alive && (c.failed() || c.connectedRanks() == 0) || !s.active.Before(c.active) {
 			return true
 		}
 	} else if catalog.EpochOf(s.number) < c.cat.Epoch() && c.cat.Run == nil && c.cat.Next.Run <= s.number && !c.fencedAbove(s.number) {
@@ -196,7 +198,7 @@ func (c *Coordinator) lineageOf(number uint64) (latest *pb.Lineage) {
 func (c *Coordinator) handedOver(s *sighting) bool {
 	last, since := c.lastSave(), c.waiting[s.id]
 	took := time.Duration(last.GetTookMs()) * time.Millisecond
-	if !c.failed || last == nil || slices.ContainsFunc(c.attempts, func(a *attempt) bool { return a.pin || a.required }) {
+	if !c.failed() || last == nil || slices.ContainsFunc(c.attempts, func(a *attempt) bool { return a.pin || a.required }) {
 		return c.still(c.saves, since) > timing.Handover+2*took
 	}
 	atStake := s.active.Sub(time.UnixMilli(max(last.UnixMs-last.TookMs, c.cat.Run.GetStartedUnixMs())))
@@ -231,7 +233,7 @@ func (c *Coordinator) finishing(before time.Time) bool {
 
 func (c *Coordinator) begin(s *sighting) {
 	event := &pb.Event{Kind: "run", Detail: fmt.Sprintf("run %s began with %d ranks", s.id, s.size)}
-	if c.failed {
+	if c.failed() {
 		event.Cause = "failure"
 	}
 	run := &pb.Run{Id: s.id, Job: s.job, Size: s.size, StartedUnixMs: c.now.UnixMilli()}

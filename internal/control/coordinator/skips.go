@@ -94,7 +94,11 @@ func (c *Coordinator) blame(a *attempt, skip *pb.Skip) *pb.Skip {
 
 // announceSkip logs the events of a skip.
 func (c *Coordinator) announceSkip(o *pb.Outcome, pin bool) {
-	c.event(&pb.Event{Kind: "skipped", Step: o.Step, Node: o.Skip.Node, Cause: o.Skip.Cause, Detail: o.Skip.Detail})
+	event := &pb.Event{Kind: "skipped", Step: o.Step, Node: o.Skip.Node, Cause: o.Skip.Cause, Detail: o.Skip.Detail}
+	if t := c.timelines[o.Seq]; t != nil {
+		event.PauseUs, event.SlowdownUs = t.pauseUs, t.slowdownUs
+	}
+	c.event(event)
 	if pin {
 		c.missPin(o)
 	}

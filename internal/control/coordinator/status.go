@@ -60,7 +60,16 @@ func (c *Coordinator) status(brief bool) *pb.Status {
 	if s.Waiting == "" && !c.cat.Recalled {
 		s.Waiting = "giving " + names(slices.DeleteFunc(c.absentNodes(), func(n *node) bool { return n.prospect != expected })) + " time to return with their checkpoints"
 	}
-	s.Floor, s.EventsAfter, s.Refusal = c.cat.Next.Floor, c.cat.EventsAfter, c.refusedRun()
+	s.Gathering, s.FirstSave = !c.gathered(), s.Job != "" && !c.cat.JobStored()
+	// The floor rises with a manifest, a moment before its checkpoint is durable.
+	s.Floor, s.EventsAfter, s.Refusal = min(c.cat.Next.Floor, c.cat.Stored.Floor), c.cat.EventsAfter, c.refusedRun()
+	for _, n := range c.live {
+		for _, r := range n.up.GetReport().GetRuns() {
+			if r.Active && r.Id != c.cat.Run.GetId() && !c.cat.Ended(r.Id) {
+				s.RanksWaiting += r.Connected
+			}
+		}
+	}
 	s.MissedPins, s.FencedRuns = c.cat.MissedPins(), c.fencedRuns()
 	for _, r := range c.requests {
 		if v := r.verification; v != nil {
@@ -129,7 +138,7 @@ func (c *Coordinator) runStatus() *pb.RunStatus {
 	}
 	s := &pb.RunStatus{
 		Id: run.Id, Number: run.Number, Size: run.Size, Connected: c.connectedRanks(), Stop: run.Stop, Ended: run.Ended,
-		StartedUnixMs: run.StartedUnixMs, RestoredId: run.Restored, OpenAttempts: uint32(len(c.attempts)), Failed: c.failed,
+		StartedUnixMs: run.StartedUnixMs, RestoredId: run.Restored, OpenAttempts: uint32(len(c.attempts)), Failed: c.failed(),
 		Waiting: c.awaited(), Progress: c.saves.bytes + c.restores.bytes,
 	}
 	for _, e := range slices.Backward(c.cat.Events) {

@@ -32,6 +32,7 @@ type story struct {
 	records   map[uint64]*pb.Record // that any node was given
 	answers   map[uint64]*pb.Answer
 	heir      *pb.Voter
+	between   func() // is called after each step, before its jobs are done
 }
 
 func newStory(t *testing.T) *story {
@@ -75,6 +76,9 @@ func (s *story) pass(d time.Duration) {
 		}
 		out := s.c.Step(s.now)
 		s.heir = cmp.Or(out.Heir, s.heir)
+		if s.between != nil {
+			s.between()
+		}
 		for _, job := range out.Jobs {
 			if !s.storeDown {
 				s.c.Finish(job, job.Run(s.Context(), s.store), s.now)

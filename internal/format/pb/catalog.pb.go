@@ -24,6 +24,55 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Run_Standing int32
+
+const (
+	Run_PARTIAL Run_Standing = 0 // some ranks have yet to open, or have closed
+	Run_WHOLE   Run_Standing = 1 // every rank is connected
+	Run_BROKEN  Run_Standing = 2 // a rank has died, or a node with ranks is down
+)
+
+// Enum value maps for Run_Standing.
+var (
+	Run_Standing_name = map[int32]string{
+		0: "PARTIAL",
+		1: "WHOLE",
+		2: "BROKEN",
+	}
+	Run_Standing_value = map[string]int32{
+		"PARTIAL": 0,
+		"WHOLE":   1,
+		"BROKEN":  2,
+	}
+)
+
+func (x Run_Standing) Enum() *Run_Standing {
+	p := new(Run_Standing)
+	*p = x
+	return p
+}
+
+func (x Run_Standing) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Run_Standing) Descriptor() protoreflect.EnumDescriptor {
+	return file_catalog_proto_enumTypes[0].Descriptor()
+}
+
+func (Run_Standing) Type() protoreflect.EnumType {
+	return &file_catalog_proto_enumTypes[0]
+}
+
+func (x Run_Standing) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Run_Standing.Descriptor instead.
+func (Run_Standing) EnumDescriptor() ([]byte, []int) {
+	return file_catalog_proto_rawDescGZIP(), []int{3, 0}
+}
+
 type Catalog struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Version     uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // entries applied
@@ -514,6 +563,7 @@ type Run struct {
 	Verdict       *Choice                `protobuf:"bytes,16,opt,name=verdict,proto3" json:"verdict,omitempty"`                          // that gave it restored
 	SkippedSeq    uint64                 `protobuf:"varint,17,opt,name=skipped_seq,json=skippedSeq,proto3" json:"skipped_seq,omitempty"` // the last that was settled with no commit
 	Continues     bool                   `protobuf:"varint,18,opt,name=continues,proto3" json:"continues,omitempty"`                     // it has saved, or has found that the job had not
+	Standing      Run_Standing           `protobuf:"varint,60,opt,name=standing,proto3,enum=kedge.Run_Standing" json:"standing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -672,6 +722,13 @@ func (x *Run) GetContinues() bool {
 		return x.Continues
 	}
 	return false
+}
+
+func (x *Run) GetStanding() Run_Standing {
+	if x != nil {
+		return x.Standing
+	}
+	return Run_PARTIAL
 }
 
 type Round struct {
@@ -872,6 +929,7 @@ type Entry struct {
 	//	*Entry_Abandon_
 	//	*Entry_Roll_
 	//	*Entry_Upkeep
+	//	*Entry_Standing
 	Op            isEntry_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1184,6 +1242,15 @@ func (x *Entry) GetUpkeep() *Upkeep {
 	return nil
 }
 
+func (x *Entry) GetStanding() Run_Standing {
+	if x != nil {
+		if x, ok := x.Op.(*Entry_Standing); ok {
+			return x.Standing
+		}
+	}
+	return Run_PARTIAL
+}
+
 type isEntry_Op interface {
 	isEntry_Op()
 }
@@ -1308,6 +1375,10 @@ type Entry_Upkeep struct {
 	Upkeep *Upkeep `protobuf:"bytes,50,opt,name=upkeep,proto3,oneof"`
 }
 
+type Entry_Standing struct {
+	Standing Run_Standing `protobuf:"varint,60,opt,name=standing,proto3,enum=kedge.Run_Standing,oneof"` // of the current run
+}
+
 func (*Entry_Barrier) isEntry_Op() {}
 
 func (*Entry_Members_) isEntry_Op() {}
@@ -1367,6 +1438,8 @@ func (*Entry_Abandon_) isEntry_Op() {}
 func (*Entry_Roll_) isEntry_Op() {}
 
 func (*Entry_Upkeep) isEntry_Op() {}
+
+func (*Entry_Standing) isEntry_Op() {}
 
 type Entry_Members struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1818,7 +1891,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\x04lone\x18\r \x01(\bR\x04lone\x12\x1f\n" +
 	"\vlost_bundle\x182 \x01(\x06R\n" +
 	"lostBundle\x12\x1c\n" +
-	"\tresumable\x183 \x01(\bR\tresumable\"\x82\x04\n" +
+	"\tresumable\x183 \x01(\bR\tresumable\"\xe3\x04\n" +
 	"\x03Run\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
@@ -1840,7 +1913,13 @@ const file_catalog_proto_rawDesc = "" +
 	"\averdict\x18\x10 \x01(\v2\r.kedge.ChoiceR\averdict\x12\x1f\n" +
 	"\vskipped_seq\x18\x11 \x01(\x04R\n" +
 	"skippedSeq\x12\x1c\n" +
-	"\tcontinues\x18\x12 \x01(\bR\tcontinues\"H\n" +
+	"\tcontinues\x18\x12 \x01(\bR\tcontinues\x12/\n" +
+	"\bstanding\x18< \x01(\x0e2\x13.kedge.Run.StandingR\bstanding\".\n" +
+	"\bStanding\x12\v\n" +
+	"\aPARTIAL\x10\x00\x12\t\n" +
+	"\x05WHOLE\x10\x01\x12\n" +
+	"\n" +
+	"\x06BROKEN\x10\x02\"H\n" +
 	"\x05Round\x12%\n" +
 	"\x06choice\x18\x01 \x01(\v2\r.kedge.ChoiceR\x06choice\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"p\n" +
@@ -1850,7 +1929,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\bpin_turn\x18\x03 \x01(\bR\apinTurn\x12&\n" +
 	"\x0fstarted_unix_ms\x18\x04 \x01(\x03R\rstartedUnixMs\"/\n" +
 	"\x05Batch\x12&\n" +
-	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\xaf\f\n" +
+	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\xe2\f\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\abarrier\x18\x01 \x01(\bH\x00R\abarrier\x120\n" +
 	"\amembers\x18\x02 \x01(\v2\x14.kedge.Entry.MembersH\x00R\amembers\x12\x1c\n" +
@@ -1882,7 +1961,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\tvia_store\x18\x1b \x01(\v2\x15.kedge.Entry.ViaStoreH\x00R\bviaStore\x120\n" +
 	"\aabandon\x18\x1c \x01(\v2\x14.kedge.Entry.AbandonH\x00R\aabandon\x12'\n" +
 	"\x04roll\x18\x1d \x01(\v2\x11.kedge.Entry.RollH\x00R\x04roll\x12'\n" +
-	"\x06upkeep\x182 \x01(\v2\r.kedge.UpkeepH\x00R\x06upkeep\x1aD\n" +
+	"\x06upkeep\x182 \x01(\v2\r.kedge.UpkeepH\x00R\x06upkeep\x121\n" +
+	"\bstanding\x18< \x01(\x0e2\x13.kedge.Run.StandingH\x00R\bstanding\x1aD\n" +
 	"\aMembers\x12!\n" +
 	"\x04join\x18\x01 \x03(\v2\r.kedge.MemberR\x04join\x12\x16\n" +
 	"\x06forget\x18\x02 \x03(\tR\x06forget\x1aO\n" +
@@ -1922,79 +2002,83 @@ func file_catalog_proto_rawDescGZIP() []byte {
 	return file_catalog_proto_rawDescData
 }
 
+var file_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_catalog_proto_goTypes = []any{
-	(*Catalog)(nil),        // 0: kedge.Catalog
-	(*Absence)(nil),        // 1: kedge.Absence
-	(*Checkpoint)(nil),     // 2: kedge.Checkpoint
-	(*Run)(nil),            // 3: kedge.Run
-	(*Round)(nil),          // 4: kedge.Round
-	(*Drain)(nil),          // 5: kedge.Drain
-	(*Batch)(nil),          // 6: kedge.Batch
-	(*Entry)(nil),          // 7: kedge.Entry
-	(*Entry_Members)(nil),  // 8: kedge.Entry.Members
-	(*Entry_Begin)(nil),    // 9: kedge.Entry.Begin
-	(*Entry_Commit)(nil),   // 10: kedge.Entry.Commit
-	(*Entry_Drained)(nil),  // 11: kedge.Entry.Drained
-	(*Entry_ViaStore)(nil), // 12: kedge.Entry.ViaStore
-	(*Entry_Abandon)(nil),  // 13: kedge.Entry.Abandon
-	(*Entry_Roll)(nil),     // 14: kedge.Entry.Roll
-	(*Member)(nil),         // 15: kedge.Member
-	(*Ledger)(nil),         // 16: kedge.Ledger
-	(*Notices)(nil),        // 17: kedge.Notices
-	(*Totals)(nil),         // 18: kedge.Totals
-	(*Event)(nil),          // 19: kedge.Event
-	(*Record)(nil),         // 20: kedge.Record
-	(*Outcome)(nil),        // 21: kedge.Outcome
-	(*Choice)(nil),         // 22: kedge.Choice
-	(*Upkeep)(nil),         // 23: kedge.Upkeep
-	(*Lineage)(nil),        // 24: kedge.Lineage
-	(*Skip)(nil),           // 25: kedge.Skip
+	(Run_Standing)(0),      // 0: kedge.Run.Standing
+	(*Catalog)(nil),        // 1: kedge.Catalog
+	(*Absence)(nil),        // 2: kedge.Absence
+	(*Checkpoint)(nil),     // 3: kedge.Checkpoint
+	(*Run)(nil),            // 4: kedge.Run
+	(*Round)(nil),          // 5: kedge.Round
+	(*Drain)(nil),          // 6: kedge.Drain
+	(*Batch)(nil),          // 7: kedge.Batch
+	(*Entry)(nil),          // 8: kedge.Entry
+	(*Entry_Members)(nil),  // 9: kedge.Entry.Members
+	(*Entry_Begin)(nil),    // 10: kedge.Entry.Begin
+	(*Entry_Commit)(nil),   // 11: kedge.Entry.Commit
+	(*Entry_Drained)(nil),  // 12: kedge.Entry.Drained
+	(*Entry_ViaStore)(nil), // 13: kedge.Entry.ViaStore
+	(*Entry_Abandon)(nil),  // 14: kedge.Entry.Abandon
+	(*Entry_Roll)(nil),     // 15: kedge.Entry.Roll
+	(*Member)(nil),         // 16: kedge.Member
+	(*Ledger)(nil),         // 17: kedge.Ledger
+	(*Notices)(nil),        // 18: kedge.Notices
+	(*Totals)(nil),         // 19: kedge.Totals
+	(*Event)(nil),          // 20: kedge.Event
+	(*Record)(nil),         // 21: kedge.Record
+	(*Outcome)(nil),        // 22: kedge.Outcome
+	(*Choice)(nil),         // 23: kedge.Choice
+	(*Upkeep)(nil),         // 24: kedge.Upkeep
+	(*Lineage)(nil),        // 25: kedge.Lineage
+	(*Skip)(nil),           // 26: kedge.Skip
 }
 var file_catalog_proto_depIdxs = []int32{
-	2,  // 0: kedge.Catalog.checkpoints:type_name -> kedge.Checkpoint
-	15, // 1: kedge.Catalog.members:type_name -> kedge.Member
-	1,  // 2: kedge.Catalog.absences:type_name -> kedge.Absence
-	3,  // 3: kedge.Catalog.run:type_name -> kedge.Run
-	5,  // 4: kedge.Catalog.drain:type_name -> kedge.Drain
-	16, // 5: kedge.Catalog.next:type_name -> kedge.Ledger
-	16, // 6: kedge.Catalog.pending:type_name -> kedge.Ledger
-	16, // 7: kedge.Catalog.stored:type_name -> kedge.Ledger
-	17, // 8: kedge.Catalog.unstored:type_name -> kedge.Notices
-	18, // 9: kedge.Catalog.totals:type_name -> kedge.Totals
-	19, // 10: kedge.Catalog.events:type_name -> kedge.Event
-	15, // 11: kedge.Catalog.electorate:type_name -> kedge.Member
-	20, // 12: kedge.Checkpoint.record:type_name -> kedge.Record
-	21, // 13: kedge.Run.outcomes:type_name -> kedge.Outcome
-	4,  // 14: kedge.Run.rounds:type_name -> kedge.Round
-	22, // 15: kedge.Run.verdict:type_name -> kedge.Choice
-	22, // 16: kedge.Round.choice:type_name -> kedge.Choice
-	7,  // 17: kedge.Batch.entries:type_name -> kedge.Entry
-	8,  // 18: kedge.Entry.members:type_name -> kedge.Entry.Members
-	20, // 19: kedge.Entry.adopt:type_name -> kedge.Record
-	9,  // 20: kedge.Entry.begin:type_name -> kedge.Entry.Begin
-	21, // 21: kedge.Entry.skip:type_name -> kedge.Outcome
-	10, // 22: kedge.Entry.commit:type_name -> kedge.Entry.Commit
-	22, // 23: kedge.Entry.choose:type_name -> kedge.Choice
-	5,  // 24: kedge.Entry.drain:type_name -> kedge.Drain
-	11, // 25: kedge.Entry.drained:type_name -> kedge.Entry.Drained
-	19, // 26: kedge.Entry.event:type_name -> kedge.Event
-	17, // 27: kedge.Entry.notices:type_name -> kedge.Notices
-	12, // 28: kedge.Entry.via_store:type_name -> kedge.Entry.ViaStore
-	13, // 29: kedge.Entry.abandon:type_name -> kedge.Entry.Abandon
-	14, // 30: kedge.Entry.roll:type_name -> kedge.Entry.Roll
-	23, // 31: kedge.Entry.upkeep:type_name -> kedge.Upkeep
-	15, // 32: kedge.Entry.Members.join:type_name -> kedge.Member
-	3,  // 33: kedge.Entry.Begin.run:type_name -> kedge.Run
-	24, // 34: kedge.Entry.Begin.resumes:type_name -> kedge.Lineage
-	20, // 35: kedge.Entry.Commit.record:type_name -> kedge.Record
-	25, // 36: kedge.Entry.Abandon.skip:type_name -> kedge.Skip
-	1,  // 37: kedge.Entry.Roll.down:type_name -> kedge.Absence
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	3,  // 0: kedge.Catalog.checkpoints:type_name -> kedge.Checkpoint
+	16, // 1: kedge.Catalog.members:type_name -> kedge.Member
+	2,  // 2: kedge.Catalog.absences:type_name -> kedge.Absence
+	4,  // 3: kedge.Catalog.run:type_name -> kedge.Run
+	6,  // 4: kedge.Catalog.drain:type_name -> kedge.Drain
+	17, // 5: kedge.Catalog.next:type_name -> kedge.Ledger
+	17, // 6: kedge.Catalog.pending:type_name -> kedge.Ledger
+	17, // 7: kedge.Catalog.stored:type_name -> kedge.Ledger
+	18, // 8: kedge.Catalog.unstored:type_name -> kedge.Notices
+	19, // 9: kedge.Catalog.totals:type_name -> kedge.Totals
+	20, // 10: kedge.Catalog.events:type_name -> kedge.Event
+	16, // 11: kedge.Catalog.electorate:type_name -> kedge.Member
+	21, // 12: kedge.Checkpoint.record:type_name -> kedge.Record
+	22, // 13: kedge.Run.outcomes:type_name -> kedge.Outcome
+	5,  // 14: kedge.Run.rounds:type_name -> kedge.Round
+	23, // 15: kedge.Run.verdict:type_name -> kedge.Choice
+	0,  // 16: kedge.Run.standing:type_name -> kedge.Run.Standing
+	23, // 17: kedge.Round.choice:type_name -> kedge.Choice
+	8,  // 18: kedge.Batch.entries:type_name -> kedge.Entry
+	9,  // 19: kedge.Entry.members:type_name -> kedge.Entry.Members
+	21, // 20: kedge.Entry.adopt:type_name -> kedge.Record
+	10, // 21: kedge.Entry.begin:type_name -> kedge.Entry.Begin
+	22, // 22: kedge.Entry.skip:type_name -> kedge.Outcome
+	11, // 23: kedge.Entry.commit:type_name -> kedge.Entry.Commit
+	23, // 24: kedge.Entry.choose:type_name -> kedge.Choice
+	6,  // 25: kedge.Entry.drain:type_name -> kedge.Drain
+	12, // 26: kedge.Entry.drained:type_name -> kedge.Entry.Drained
+	20, // 27: kedge.Entry.event:type_name -> kedge.Event
+	18, // 28: kedge.Entry.notices:type_name -> kedge.Notices
+	13, // 29: kedge.Entry.via_store:type_name -> kedge.Entry.ViaStore
+	14, // 30: kedge.Entry.abandon:type_name -> kedge.Entry.Abandon
+	15, // 31: kedge.Entry.roll:type_name -> kedge.Entry.Roll
+	24, // 32: kedge.Entry.upkeep:type_name -> kedge.Upkeep
+	0,  // 33: kedge.Entry.standing:type_name -> kedge.Run.Standing
+	16, // 34: kedge.Entry.Members.join:type_name -> kedge.Member
+	4,  // 35: kedge.Entry.Begin.run:type_name -> kedge.Run
+	25, // 36: kedge.Entry.Begin.resumes:type_name -> kedge.Lineage
+	21, // 37: kedge.Entry.Commit.record:type_name -> kedge.Record
+	26, // 38: kedge.Entry.Abandon.skip:type_name -> kedge.Skip
+	2,  // 39: kedge.Entry.Roll.down:type_name -> kedge.Absence
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_catalog_proto_init() }
@@ -2038,19 +2122,21 @@ func file_catalog_proto_init() {
 		(*Entry_Abandon_)(nil),
 		(*Entry_Roll_)(nil),
 		(*Entry_Upkeep)(nil),
+		(*Entry_Standing)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catalog_proto_rawDesc), len(file_catalog_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_catalog_proto_goTypes,
 		DependencyIndexes: file_catalog_proto_depIdxs,
+		EnumInfos:         file_catalog_proto_enumTypes,
 		MessageInfos:      file_catalog_proto_msgTypes,
 	}.Build()
 	File_catalog_proto = out.File

@@ -39,7 +39,7 @@ type Status struct {
 	Events          []*Event               `protobuf:"bytes,12,rep,name=events,proto3" json:"events,omitempty"` // the most recent of this epoch, oldest first
 	Settings        *Settings              `protobuf:"bytes,13,opt,name=settings,proto3" json:"settings,omitempty"`
 	IntervalMs      int64                  `protobuf:"varint,14,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`                  // as advised
-	Floor           uint64                 `protobuf:"varint,15,opt,name=floor,proto3" json:"floor,omitempty"`                                              // no restore takes an older checkpoint
+	Floor           uint64                 `protobuf:"varint,15,opt,name=floor,proto3" json:"floor,omitempty"`                                              // no restore takes an older checkpoint, even after the loss of all nodes
 	EventsAfter     uint64                 `protobuf:"varint,16,opt,name=events_after,json=eventsAfter,proto3" json:"events_after,omitempty"`               // the serial of the newest event that is no longer kept
 	VerifyBytesDone int64                  `protobuf:"varint,17,opt,name=verify_bytes_done,json=verifyBytesDone,proto3" json:"verify_bytes_done,omitempty"` // over all copies that open VERIFY commands read
 	VerifyBytes     int64                  `protobuf:"varint,18,opt,name=verify_bytes,json=verifyBytes,proto3" json:"verify_bytes,omitempty"`
@@ -47,6 +47,9 @@ type Status struct {
 	Refusal         string                 `protobuf:"bytes,20,opt,name=refusal,proto3" json:"refusal,omitempty"`                                              // why a run that has ranks on the nodes may not begin
 	MissedPins      []*MissedPin           `protobuf:"bytes,40,rep,name=missed_pins,json=missedPins,proto3" json:"missed_pins,omitempty"`                      // of the whole job, until their steps are pinned or they are given up
 	FencedRuns      []string               `protobuf:"bytes,41,rep,name=fenced_runs,json=fencedRuns,proto3" json:"fenced_runs,omitempty"`                      // that still have ranks, but can save nothing more
+	Gathering       bool                   `protobuf:"varint,50,opt,name=gathering,proto3" json:"gathering,omitempty"`                                         // the leader is new, and may not have heard from all nodes that are up
+	FirstSave       bool                   `protobuf:"varint,51,opt,name=first_save,json=firstSave,proto3" json:"first_save,omitempty"`                        // the job's first checkpoint is listed once the store log has heard of it
+	RanksWaiting    uint32                 `protobuf:"varint,52,opt,name=ranks_waiting,json=ranksWaiting,proto3" json:"ranks_waiting,omitempty"`               // connected and active, in runs that have not begun in this epoch
 	StoreFreeBytes  *int64                 `protobuf:"varint,30,opt,name=store_free_bytes,json=storeFreeBytes,proto3,oneof" json:"store_free_bytes,omitempty"` // added by the command that asked; unset if the store cannot tell
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -234,6 +237,27 @@ func (x *Status) GetFencedRuns() []string {
 		return x.FencedRuns
 	}
 	return nil
+}
+
+func (x *Status) GetGathering() bool {
+	if x != nil {
+		return x.Gathering
+	}
+	return false
+}
+
+func (x *Status) GetFirstSave() bool {
+	if x != nil {
+		return x.FirstSave
+	}
+	return false
+}
+
+func (x *Status) GetRanksWaiting() uint32 {
+	if x != nil {
+		return x.RanksWaiting
+	}
+	return 0
 }
 
 func (x *Status) GetStoreFreeBytes() int64 {
@@ -497,7 +521,7 @@ type RunStatus struct {
 	LastId        uint64                 `protobuf:"varint,9,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"` // its newest saved checkpoint
 	OpenAttempts  uint32                 `protobuf:"varint,10,opt,name=open_attempts,json=openAttempts,proto3" json:"open_attempts,omitempty"`
 	WaitingFor    []string               `protobuf:"bytes,11,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"` // nodes that the oldest open attempt lacks, 32 at most
-	Failed        bool                   `protobuf:"varint,12,opt,name=failed,proto3" json:"failed,omitempty"`                          // a rank of it, or a node with ranks, died
+	Failed        bool                   `protobuf:"varint,12,opt,name=failed,proto3" json:"failed,omitempty"`                          // a rank of it has died, or a node with ranks is down
 	Skipped       uint32                 `protobuf:"varint,13,opt,name=skipped,proto3" json:"skipped,omitempty"`                        // its attempts since its last saved one
 	SkipDetail    string                 `protobuf:"bytes,14,opt,name=skip_detail,json=skipDetail,proto3" json:"skip_detail,omitempty"` // why the newest of those was skipped
 	Waiting       bool                   `protobuf:"varint,40,opt,name=waiting,proto3" json:"waiting,omitempty"`                        // its ranks wait for Kedge, and not for each other
@@ -750,18 +774,19 @@ func (x *DrainStatus) GetStillMs() int64 {
 
 // Totals count from the start of the epoch.
 type Totals struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SinceUnixMs   int64                  `protobuf:"varint,1,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"` // the first run's start
-	Saved         uint64                 `protobuf:"varint,2,opt,name=saved,proto3" json:"saved,omitempty"`
-	Durable       uint64                 `protobuf:"varint,3,opt,name=durable,proto3" json:"durable,omitempty"`
-	Restores      uint64                 `protobuf:"varint,4,opt,name=restores,proto3" json:"restores,omitempty"`
-	Skips         map[string]uint64      `protobuf:"bytes,5,rep,name=skips,proto3" json:"skips,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by cause
-	PauseUs       int64                  `protobuf:"varint,6,opt,name=pause_us,json=pauseUs,proto3" json:"pause_us,omitempty"`                                                        // the slowest rank's pause and stalls, summed over checkpoints
-	RedoneMs      int64                  `protobuf:"varint,7,opt,name=redone_ms,json=redoneMs,proto3" json:"redone_ms,omitempty"`                                                     // from each restored checkpoint's call to the end of its restore
-	Failures      uint64                 `protobuf:"varint,8,opt,name=failures,proto3" json:"failures,omitempty"`                                                                     // runs that ended without closing
-	SlowdownUs    int64                  `protobuf:"varint,9,opt,name=slowdown_us,json=slowdownUs,proto3" json:"slowdown_us,omitempty"`                                               // summed over checkpoints, as pause_us is
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	SinceUnixMs       int64                  `protobuf:"varint,1,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"` // the first run's start
+	Saved             uint64                 `protobuf:"varint,2,opt,name=saved,proto3" json:"saved,omitempty"`
+	Durable           uint64                 `protobuf:"varint,3,opt,name=durable,proto3" json:"durable,omitempty"`
+	Restores          uint64                 `protobuf:"varint,4,opt,name=restores,proto3" json:"restores,omitempty"`
+	Skips             map[string]uint64      `protobuf:"bytes,5,rep,name=skips,proto3" json:"skips,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by cause
+	PauseUs           int64                  `protobuf:"varint,6,opt,name=pause_us,json=pauseUs,proto3" json:"pause_us,omitempty"`                                                        // the slowest rank's pause and stalls, summed over checkpoints
+	RedoneMs          int64                  `protobuf:"varint,7,opt,name=redone_ms,json=redoneMs,proto3" json:"redone_ms,omitempty"`                                                     // from each restored checkpoint's call to the end of its restore, and all of a run that saved nothing
+	RedoneUntilUnixMs int64                  `protobuf:"varint,50,opt,name=redone_until_unix_ms,json=redoneUntilUnixMs,proto3" json:"redone_until_unix_ms,omitempty"`                     // what came before is counted in redone_ms, or is not lost
+	Failures          uint64                 `protobuf:"varint,8,opt,name=failures,proto3" json:"failures,omitempty"`                                                                     // runs that ended without closing
+	SlowdownUs        int64                  `protobuf:"varint,9,opt,name=slowdown_us,json=slowdownUs,proto3" json:"slowdown_us,omitempty"`                                               // summed over checkpoints, as pause_us is
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Totals) Reset() {
@@ -839,6 +864,13 @@ func (x *Totals) GetPauseUs() int64 {
 func (x *Totals) GetRedoneMs() int64 {
 	if x != nil {
 		return x.RedoneMs
+	}
+	return 0
+}
+
+func (x *Totals) GetRedoneUntilUnixMs() int64 {
+	if x != nil {
+		return x.RedoneUntilUnixMs
 	}
 	return 0
 }
@@ -1004,7 +1036,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\"\xcf\x06\n" +
+	"node.proto\x1a\rlisting.proto\"\xb1\a\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1e\n" +
@@ -1032,7 +1064,11 @@ const file_status_proto_rawDesc = "" +
 	"\vmissed_pins\x18( \x03(\v2\x10.kedge.MissedPinR\n" +
 	"missedPins\x12\x1f\n" +
 	"\vfenced_runs\x18) \x03(\tR\n" +
-	"fencedRuns\x12-\n" +
+	"fencedRuns\x12\x1c\n" +
+	"\tgathering\x182 \x01(\bR\tgathering\x12\x1d\n" +
+	"\n" +
+	"first_save\x183 \x01(\bR\tfirstSave\x12#\n" +
+	"\rranks_waiting\x184 \x01(\rR\franksWaiting\x12-\n" +
 	"\x10store_free_bytes\x18\x1e \x01(\x03H\x00R\x0estoreFreeBytes\x88\x01\x01B\x13\n" +
 	"\x11_store_free_bytes\"q\n" +
 	"\x06Notice\x12\x14\n" +
@@ -1093,7 +1129,7 @@ const file_status_proto_rawDesc = "" +
 	"slots_busy\x18\x06 \x01(\rR\tslotsBusy\x12 \n" +
 	"\flast_took_ms\x18\a \x01(\x03R\n" +
 	"lastTookMs\x12\x19\n" +
-	"\bstill_ms\x18\b \x01(\x03R\astillMs\"\xd7\x02\n" +
+	"\bstill_ms\x18\b \x01(\x03R\astillMs\"\x88\x03\n" +
 	"\x06Totals\x12\"\n" +
 	"\rsince_unix_ms\x18\x01 \x01(\x03R\vsinceUnixMs\x12\x14\n" +
 	"\x05saved\x18\x02 \x01(\x04R\x05saved\x12\x18\n" +
@@ -1101,7 +1137,8 @@ const file_status_proto_rawDesc = "" +
 	"\brestores\x18\x04 \x01(\x04R\brestores\x12.\n" +
 	"\x05skips\x18\x05 \x03(\v2\x18.kedge.Totals.SkipsEntryR\x05skips\x12\x19\n" +
 	"\bpause_us\x18\x06 \x01(\x03R\apauseUs\x12\x1b\n" +
-	"\tredone_ms\x18\a \x01(\x03R\bredoneMs\x12\x1a\n" +
+	"\tredone_ms\x18\a \x01(\x03R\bredoneMs\x12/\n" +
+	"\x14redone_until_unix_ms\x182 \x01(\x03R\x11redoneUntilUnixMs\x12\x1a\n" +
 	"\bfailures\x18\b \x01(\x04R\bfailures\x12\x1f\n" +
 	"\vslowdown_us\x18\t \x01(\x03R\n" +
 	"slowdownUs\x1a8\n" +

@@ -42,8 +42,9 @@ func screen(s *pb.Status, m *health.Summary) string {
 	w.section("Drain").add(1, "%s", describeDrain(s.Drain))
 	w.section("Run").add(1, "%s", describeRun(s, m))
 	if t := s.Totals; m.ElapsedMs > 0 {
-		w.section("Cost").add(1, "%.2f%% of %s lost: %s in pauses, %s slower, %s redone, %s", 100*m.RuntimeLost, health.Span(m.ElapsedMs),
-			health.Span(t.PauseUs/1000), health.Span(t.SlowdownUs/1000), health.Span(t.RedoneMs), health.Count(t.Failures, "failure"))
+		w.section("Cost").add(1, "%.2f%% of %s was Kedge's own: %s in pauses, %s slower", 100*m.OwnCost, health.Span(m.ElapsedMs),
+			health.Span(t.PauseUs/1000), health.Span(t.SlowdownUs/1000))
+		w.add(1, "%.2f%% was redone: %s, after %s", 100*m.Redone, health.Span(t.RedoneMs), health.Count(t.Failures, "failure"))
 	}
 	w.section("Modes").addSome(len(m.Modes), mostModes, "kedge status --nodes", func(i int) { w.add(max(1, mostModes/len(m.Modes)), "%s", describeMode(m.Modes[i])) })
 	w.section("Nodes").add(1, "%d of %d up, in %s", m.NodesUp, len(s.Nodes), health.Count(m.Domains, "domain"))

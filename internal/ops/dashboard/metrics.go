@@ -115,8 +115,9 @@ func (out sink) totals(t *pb.Totals, h *health.Summary) {
 	out.counter("failures", "Runs that ended without closing.", float64(t.GetFailures()))
 	out.counter("pause_seconds", "The slowest rank's pauses and stalls.", float64(t.GetPauseUs())/1e6)
 	out.counter("slowdown_seconds", "What the agents' work took from the ranks' cores, on the busiest node.", float64(t.GetSlowdownUs())/1e6)
-	out.counter("redone_seconds", "Time from each restored checkpoint to the end of its restore.", seconds(t.GetRedoneMs()))
+	out.counter("redone_seconds", "Time from each restored checkpoint to the end of its restore, and runs that saved nothing.", seconds(t.GetRedoneMs()))
 	out.gauge("runtime_lost_ratio", "Pauses, slowdown and redone work, as a share of the epoch's runtime.", h.RuntimeLost)
+	out.gauge("own_cost_ratio", "The same without the redone work.", h.OwnCost)
 	skips := map[string]uint64{}
 	for _, cause := range skipCauses {
 		skips[cause] = 0
@@ -130,6 +131,7 @@ func (out sink) totals(t *pb.Totals, h *health.Summary) {
 }
 
 func (out sink) nodes(s *pb.Status, h *health.Summary) {
+	out.gauge("sick_disks", "Nodes that do without their hung, failing or read-only disk.", float64(h.SickDisks))
 	out.gauge("domains_up", "Domains with a node that is up.", float64(h.Domains))
 	for name, tier := range map[string]health.Tier{"memory": h.Memory, "disk": h.Disk} {
 		out.gauge("tier_used_bytes", "Use of the tier on all nodes.", float64(tier.Used), "tier", name)

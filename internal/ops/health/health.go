@@ -31,21 +31,26 @@ type Summary struct {
 	Domain Risk `json:"if_a_domain_dies"`
 	All    Risk `json:"if_all_nodes_die"`
 
-	BundlesShort   uint32  `json:"bundles_short"`
-	Lost           int     `json:"lost_checkpoints"`
-	PinsStranded   int     `json:"pins_stranded"`    // lost, or out of reach
-	PinsNotDurable int     `json:"pins_not_durable"` // whole, but only on the nodes
-	PinsMissed     int     `json:"pins_missed"`      // KEDGE_PIN calls that were skipped, and not made good
-	BlowUps        int     `json:"blow_ups"`         // gains of NaNs or infinities that the newest checkpoint comes after
-	DrainLeftMs    int64   `json:"drain_left_ms"`    // 0: idle or unknown
-	ElapsedMs      int64   `json:"elapsed_ms"`
-	RuntimeLost    float64 `json:"runtime_lost"` // pauses, slowdown and redone work, as a share of ElapsedMs
+	BundlesShort   uint32 `json:"bundles_short"`
+	Lost           int    `json:"lost_checkpoints"`
+	PinsStranded   int    `json:"pins_stranded"`    // lost, or out of reach
+	PinsNotDurable int    `json:"pins_not_durable"` // whole, but only on the nodes
+	PinsMissed     int    `json:"pins_missed"`      // KEDGE_PIN calls that were skipped, and not made good
+	BlowUps        int    `json:"blow_ups"`         // gains of NaNs or infinities that the newest checkpoint comes after
+	DrainLeftMs    int64  `json:"drain_left_ms"`    // 0: idle or unknown
 
-	NodesUp int    `json:"nodes_up"`
-	Domains int    `json:"domains_up"`
-	Memory  Tier   `json:"memory"`
-	Disk    Tier   `json:"disk"`
-	Modes   []Mode `json:"modes"` // most ranks first
+	// The cost is counted from the first run of this epoch. The rest are shares of ElapsedMs.
+	ElapsedMs   int64   `json:"elapsed_ms"`
+	OwnCost     float64 `json:"own_cost"`     // Kedge's pauses and slowdown
+	Redone      float64 `json:"redone"`       // work that failures undid, and the time to resume
+	RuntimeLost float64 `json:"runtime_lost"` // both
+
+	NodesUp   int    `json:"nodes_up"`
+	Domains   int    `json:"domains_up"`
+	SickDisks int    `json:"sick_disks"` // hung, failing or read-only, on nodes that are up
+	Memory    Tier   `json:"memory"`
+	Disk      Tier   `json:"disk"`
+	Modes     []Mode `json:"modes"` // most ranks first
 
 	SkipsInARow int       `json:"skips_in_a_row"`
 	Skips       []Skip    `json:"skips"`    // latest first
@@ -161,6 +166,8 @@ func (m *Summary) addRuntime(s *pb.Status) {
 		}
 	}
 	if m.ElapsedMs = max(0, end-t.SinceUnixMs); m.ElapsedMs > 0 {
-		m.RuntimeLost = min(1, (float64(t.PauseUs+t.SlowdownUs)/1000+float64(t.RedoneMs))/float64(m.ElapsedMs))
+		m.OwnCost = min(1, float64(t.PauseUs+t.SlowdownUs)/1000/float64(m.ElapsedMs))
+		m.Redone = min(1-m.OwnCost, float64(t.RedoneMs)/float64(m.ElapsedMs))
+		m.RuntimeLost = m.OwnCost + m.Redone
 	}
 }

@@ -45,18 +45,22 @@ func (m *Summary) note(level string, applies bool, format string, args ...any) {
 
 func (m *Summary) judge(s *pb.Status, saved, redundant *pb.CheckpointInfo) {
 	m.judgeJob(s)
-	serving := s.Waiting == ""
-	m.note(Critical, !serving, "the cluster cannot serve yet: %s", s.Waiting)
-	m.note(Critical, serving && s.Job != "" && saved == nil, "no checkpoint can be restored; `kedge restore-plan` says why")
+	// A run that has outlived its epoch saves on while the cluster waits for other nodes.
+	serving, whole := s.Waiting == "", m.State == notice.Running && s.Run.Connected == s.Run.Size
+	m.note(Critical, !serving && !whole, "the cluster cannot serve yet: %s", s.Waiting)
+	m.note(Critical, serving && !s.Gathering && s.Job != "" && !s.FirstSave && saved == nil, "no checkpoint can be restored; `kedge restore-plan` says why")
 	m.note(Critical, s.Refusal != "", "the job's checkpoints are refused: %s", s.Refusal)
-	m.note(Critical, s.StoreError != "" && (m.Domains < 2 || s.Job == "" && m.Running), "the store fails, so nothing can be saved: %s", s.StoreError)
+	needsStore := m.Domains < 2 && !s.Gathering || (s.Job == "" || s.FirstSave) && m.Running
+	m.note(Critical, s.StoreError != "" && needsStore, "the store fails, so nothing can be saved: %s", s.StoreError)
 	m.judgeSaving(s, saved)
 
+	m.note(Warning, !serving && whole, "the job goes on, but a restore would wait: the cluster is %s", s.Waiting)
+	m.note(Warning, serving && s.Gathering && !whole && s.Run != nil, "the leader is new, and has yet to hear from all nodes")
 	m.BlowUps = len(saved.GetBlowUps())
 	for _, b := range saved.GetBlowUps() {
 		m.note(Warning, true, "%s", floats.Explain(b))
 	}
-	m.note(Warning, s.StoreError != "" && m.Domains >= 2 && (s.Job != "" || !m.Running), "the store fails, so nothing becomes durable: %s", s.StoreError)
+	m.note(Warning, s.StoreError != "" && !needsStore, "the store fails, so nothing becomes durable: %s", s.StoreError)
 	still := drainStillMs(s, saved)
 	m.note(Warning, s.StoreError == "" && still > stuckDrainMs, "the drain has stood still for %s, so nothing becomes durable", Span(still))
 	if newest := len(s.Checkpoints) - 1; saved != nil && s.Checkpoints[newest] != saved && !s.Checkpoints[newest].PassedOver {
@@ -66,7 +70,7 @@ func (m *Summary) judge(s *pb.Status, saved, redundant *pb.CheckpointInfo) {
 		saved.GetId(), Count(saved.GetBundlesShort(), "bundle"))
 	m.judgePins(s)
 	m.judgeRoom(s, saved)
-	m.note(Warning, m.Disk.FullestShare > fullDisk, "the disk of %s is %.0f%% full", m.Disk.Fullest, 100*m.Disk.FullestShare)
+	m.judgeNodes(s)
 	m.note(Warning, m.State == Idle && s.Notice != nil && s.Run.GetNumber() <= s.Notice.Run && s.NowUnixMs-s.Notice.UnixMs > slowStartMs,
 		"`kedge run` launched the job %s ago, and no rank has restored or saved", Span(s.NowUnixMs-s.Notice.GetUnixMs()))
 	m.note(Warning, m.Running && !s.Run.Failed && s.Run.Connected < s.Run.Size, "only %d of %d ranks are connected", s.Run.GetConnected(), s.Run.GetSize())
@@ -167,6 +171,16 @@ func (m *Summary) judgeRoom(s *pb.Status, saved *pb.CheckpointInfo) {
 	}
 	m.note(Warning, s.StoreFreeBytes != nil && float64(*s.StoreFreeBytes) < (2-written)*float64(need),
 		"the store is nearly full: it has %v free, and a checkpoint takes %v", units.Size(s.GetStoreFreeBytes()), units.Size(need))
+}
+
+// judgeNodes notes sick disks, and ranks that no run accounts for, as after a loss of quorum.
+func (m *Summary) judgeNodes(s *pb.Status) {
+	sick := slices.DeleteFunc(slices.Clone(s.Nodes), func(n *pb.NodeStatus) bool { return !n.Up || n.DiskTrouble == "" })
+	if m.SickDisks = len(sick); len(sick) > 0 {
+		m.note(Warning, true, "%s out of use, as on %s: %s", Count(len(sick), "disk"), sick[0].Hello.GetName(), sick[0].DiskTrouble)
+	}
+	m.note(Warning, m.Disk.FullestShare > fullDisk, "the disk of %s is %.0f%% full", m.Disk.Fullest, 100*m.Disk.FullestShare)
+	m.note(Warning, m.State == Idle && s.Run == nil && s.RanksWaiting > 0, "the cluster has not taken up the run of %s that it can see", Count(s.RanksWaiting, "rank"))
 }
 
 // judgePins notes pins that were skipped, or that the store lacks and may never get.

@@ -63,7 +63,11 @@ func TestTheVerdictIsTrue(t *testing.T) {
 		"warning: 1 pinned checkpoint skipped, the last at step 70: no room": func(s *pb.Status) {
 			s.MissedPins = []*pb.MissedPin{{Step: 70, Detail: "no room"}}
 		},
-		"warning: the disk of node3 is 100% full": func(s *pb.Status) { s.Nodes[3].Usage.DiskCap = s.Nodes[3].Usage.DiskUsed },
+		"warning: 1 disk out of use, as on node3: it hangs":        func(s *pb.Status) { s.Nodes[3].DiskTrouble = "it hangs" },
+		"warning: the cluster has not taken up the run of 8 ranks": func(s *pb.Status) { s.Run, s.RanksWaiting = nil, 8 },
+		"warning: the job goes on, but a restore would wait":       func(s *pb.Status) { s.Waiting = "giving node9 time to return" },
+		"warning: the leader is new":                               func(s *pb.Status) { s.Gathering, s.Run.Connected, s.Checkpoints = true, 0, nil },
+		"warning: the disk of node3 is 100% full":                  func(s *pb.Status) { s.Nodes[3].Usage.DiskCap = s.Nodes[3].Usage.DiskUsed },
 	} {
 		s := healthtest.Healthy(8, 4)
 		change(s)

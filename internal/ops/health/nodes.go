@@ -55,6 +55,7 @@ type Suspect struct {
 const (
 	weightDownWithRanks = 1 << 20
 	weightDied          = 1 << 16
+	weightDisk          = 1 << 14
 	weightSkip          = 1 << 8
 	weightLate          = 1 << 6
 	weightOther         = 1
@@ -185,6 +186,7 @@ func suspect(n *pb.NodeStatus, skips []string, attempts int, awaited, diedFirst 
 	note(!n.Up && len(n.Ranks) > 0, weightDownWithRanks, "down for %s, with ranks of this run", Span(n.DownForMs))
 	note(!n.Up && len(n.Ranks) == 0, weightOther, "down for %s", Span(n.DownForMs))
 	note(n.Died > 0 && diedFirst, weightDied, "%s died", Count(n.Died, "rank"))
+	note(n.Up && n.DiskTrouble != "", weightDisk, "%s", n.DiskTrouble)
 	note(len(skips) > 0, weightSkip*len(skips), "skipped %d of the last %d (%s)",
 		len(skips), attempts, strings.Join(slices.Compact(slices.Sorted(slices.Values(skips))), ", "))
 	note(n.Late > 0, weightLate*int(min(n.Late, recentAttempts)), "late for %s in a row", Count(n.Late, "checkpoint"))

@@ -35,13 +35,16 @@ function showCards({ summary: s, drain, totals }) {
     ? [`${Math.floor((100 * drain.bytes_done) / (drain.bytes || 1))}%`, `of ${size(drain.bytes)}` + (s.drain_left_ms ? `, ${span(s.drain_left_ms)} left` : drain.bytes_done ? ", finishing" : "")]
     : ["idle", ""];
   const skips = s.skips.reduce((sum, skip) => sum + skip.count, 0);
+  const percent = (share) => `${(100 * share).toFixed(2)}%`, failures = totals?.failures ?? 0;
+  const period = s.elapsed_ms ? `of ${span(s.elapsed_ms)} since ${new Date(totals.since_unix_ms).toLocaleString([], { dateStyle: "short", timeStyle: "short" })}` : "so far";
   patch(byId("cards"), [
     ["If a rack dies now", ...risk(s.if_a_domain_dies)],
     ["If every node dies", ...risk(s.if_all_nodes_die)],
     ["Newest saved", ...point(s.newest_saved)],
     ["Newest durable", ...point(s.newest_durable)],
     ["Drain", ...draining],
-    ["Runtime lost", `${(100 * s.runtime_lost).toFixed(2)}%`, `${totals?.saved ?? 0} saved, ${skips} skipped`],
+    ["Kedge's own cost", percent(s.own_cost), `${period}: ${totals?.saved ?? 0} saved, ${skips} skipped`],
+    ["Work redone", percent(s.redone), `${period}: ${failures} ${failures === 1 ? "failure" : "failures"}`],
   ].map(([title, value, note]) =>
     html("div", { class: "panel" }, html("span", { class: "quiet" }, title), html("strong", {}, value), html("span", { class: "quiet" }, note))));
 }
