@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"halyard.example/kedge/internal/base/units"
+	"halyard.example/kedge/internal/node/agent"
 	"halyard.example/kedge/internal/ops/console"
 	"halyard.example/kedge/internal/ops/doctor"
 )
@@ -35,6 +36,8 @@ what it writes. The exit status is 11 if a check fails; warnings leave it 0.`,
 	f.StringVar(&c.Peer, "peer", "", "HOST:PORT of another node whose doctor names this one, with the same port, to time copies over the network")
 	f.Var((*units.Size)(&c.Memory), "memory", "the agent's cap on memory (default what the state needs)")
 	f.Var((*units.Size)(&c.State), "state", "the job's state on one node, to check that there is room for it")
+	f.IntVar(&c.Keep, "keep", agent.Defaults().Keep, "saved checkpoints that the agents will keep")
+	f.IntVar(&c.Copies, "copies", agent.Defaults().Copies, "domains that will hold each shard")
 	f.IntVar(&c.Nodes, "nodes", 1, "the job's nodes, to check the store's room")
 	f.Var((*units.Size)(&c.Sample), "sample", "the most to move in one measurement")
 	root.AddCommand(cmd)

@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/launch/local/localtest"
-	"halyard.example/kedge/internal/node/agent"
+	"halyard.example/kedge/internal/node/need"
 	"halyard.example/kedge/test/testenv"
 )
 
@@ -73,7 +73,7 @@ func TestTheDefaultTakesWhatTheStateNeeds(t *testing.T) {
 		require.NoError(t, err)
 		status, err := process.NewStatus()
 		require.NoError(t, err)
-		assert.Less(t, int64(status.VmHWM), agent.MemoryNeed(bytes, false))
+		assert.Less(t, int64(status.VmHWM), need.Of(need.Job{State: bytes}).Memory())
 	}
 	assert.Contains(t, j.run(state, 6, 0), "6 saved", "each call comes as soon as the last is saved")
 }

@@ -125,14 +125,3 @@ func (c *Config) hello(control, data string) *pb.Hello {
 		},
 	}
 }
-
-// workingBytes is about the most that an agent has resident besides its buffers.
-const workingBytes = 112 << 20
-
-// MemoryNeed is what an agent with default settings takes, on a node whose ranks protect state bytes.
-func MemoryNeed(state int64, diskless bool) int64 {
-	if c := Defaults(); diskless {
-		return state*int64((c.Keep+1)*c.Copies) + workingBytes
-	}
-	return tier.LeanBytes(state) + workingBytes
-}

@@ -23,6 +23,10 @@ func Doctor(ctx context.Context, o Options, config doctor.Config) error {
 	}
 	w, failed := &sheet{indent: 21}, 0
 	for _, f := range findings {
+		if f.Check == doctor.PlanCheck { // never wrapped
+			fmt.Fprintf(w, "\nTo plan a run with these rates:\n%s\n", f.Detail)
+			continue
+		}
 		w.section(fmt.Sprintf("%-6s%s", f.Result, f.Check)).add(4, "%s", f.Detail)
 		if f.Fix != "" {
 			w.add(3, "fix: %s", f.Fix)

@@ -7,11 +7,14 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"runtime"
 	"slices"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/launch/topology"
+	"halyard.example/kedge/internal/node/agent"
+	"halyard.example/kedge/internal/node/need"
 	"halyard.example/kedge/internal/node/tier"
 	"halyard.example/kedge/internal/store"
 )
@@ -23,8 +26,19 @@ type Config struct {
 	Diskless                                    bool
 	Memory                                      int64 // 0: what the state needs
 	State                                       int64 // bytes on one node; 0: unknown
-	Nodes                                       int
+	Nodes, Keep, Copies                         int
 	Sample                                      int64 // the most bytes to move in one measurement
+}
+
+// room is what the agent needs with a rank on each core, or nothing if the state is unknown.
+func (c Config) room() need.Room {
+	if c.State == 0 {
+		return need.Room{}
+	}
+	defaults := agent.Defaults()
+	return need.Of(need.Job{
+		State: c.State, Ranks: runtime.GOMAXPROCS(0), Keep: cmp.Or(c.Keep, defaults.Keep), Copies: cmp.Or(c.Copies, defaults.Copies), Diskless: c.Diskless,
+	})
 }
 
 // The results of a check.
@@ -60,8 +74,8 @@ const leastSample, mostSample = 1 << 20, 4 << 30
 
 // Examine runs every check.
 func Examine(ctx context.Context, c Config) ([]Finding, error) {
-	if c.Nodes < 1 {
-		return nil, errcode.New(errcode.Invalid, "--nodes must be 1 or more")
+	if c.Nodes < 1 || c.Keep < 0 || c.Copies < 0 {
+		return nil, errcode.New(errcode.Invalid, "--nodes, --keep and --copies must be 1 or more")
 	} else if c.Sample < leastSample || c.Sample > mostSample {
 		return nil, errcode.New(errcode.Invalid, "--sample must be from 1MiB to 4GiB")
 	}

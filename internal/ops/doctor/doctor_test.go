@@ -57,7 +57,7 @@ func TestItTimesCopiesToAPeer(t *testing.T) {
 	dir := localtest.Dir(t)
 	found := examine(t.Context(), t, dir, Config{Diskless: true, Peer: free.Addr().String()}) // its own peer
 	require.Positive(t, found[networkRateCheck].PerSecond)
-	require.Regexp(t, `^kedge plan --cores \d+ --memory-rate \S+ --pack-rate \S+ --save-rate \S+ --network-rate \S+$`, found["plan"].Detail)
+	require.Regexp(t, `^kedge plan --cores \d+ --nodes 4 --rack-size 2 --diskless --memory-rate \S+ --pack-rate \S+ --save-rate \S+ --network-rate \S+$`, found["plan"].Detail)
 	require.Equal(t, Fail, examine(t.Context(), t, dir, Config{Diskless: true, Peer: "no-port"})[saveRateCheck].Result)
 }
 

@@ -11,7 +11,6 @@ import (
 
 	"halyard.example/kedge/internal/base/medium"
 	"halyard.example/kedge/internal/base/units"
-	"halyard.example/kedge/internal/node/agent"
 	"halyard.example/kedge/internal/node/tier"
 	"halyard.example/kedge/internal/ops/health"
 )
@@ -84,12 +83,13 @@ func (c Config) judgeMemory(m tier.Memory, staging string) Finding {
 	if c.State == 0 {
 		return ok(check, "%s", has)
 	}
-	need := agent.MemoryNeed(c.State, c.Diskless)
+	room := c.room()
+	need := room.Memory()
 	switch {
 	case c.State+need > m.Limit:
 		return fail(check, fmt.Sprintf("%s, but the state and its agent need %v", has, units.Size(c.State+need)),
 			"ask the scheduler for more memory, or spread the job over more nodes")
-	case c.Memory > 0 && c.Memory < need-agent.MemoryNeed(0, c.Diskless):
+	case c.Memory > 0 && c.Memory < room.Buffers:
 		return fail(check, fmt.Sprintf("%s, but --memory is %v and the agent needs %v", has, units.Size(c.Memory), units.Size(need)), "leave --memory out")
 	case c.State+c.Memory > m.Limit:
 		return warn(check, fmt.Sprintf("%s, so a --memory of %v leaves too little for the job", has, units.Size(c.Memory)), "leave --memory out")

@@ -25,8 +25,6 @@ import (
 )
 
 const (
-	// With the default retention: 2 kept and 2 on their way, each with a partner's replica.
-	checkpointsOnNode = 2 * (2 + 2)
 	// 2 kept and 1 on its way.
 	checkpointsInStore = 2 + 1
 
@@ -62,7 +60,7 @@ func (c Config) disk(ctx context.Context) []Finding {
 		return []Finding{fail("disk", cause, fix+", or --diskless")}
 	}
 	defer disk.Close()
-	found := []Finding{space("disk", dir, checkpointsOnNode*c.State*10/9, Fail, "free some space, or give --dir a larger disk")}
+	found := []Finding{space("disk", dir, c.room().Disk*10/9, Fail, "free some space, or give --dir a larger disk")}
 	st, err := store.Open(scratch)
 	if err != nil {
 		return append(found, fail("disk", err.Error(), fix))

@@ -118,11 +118,23 @@ func (s sample) pack(_ context.Context, chunk uint32) error {
 	return nil
 }
 
+// PlanCheck names the finding whose detail is a command to paste.
+const PlanCheck = "plan"
+
 // planCommand gathers the measured rates as flags of `kedge plan`.
 func (c Config) planCommand(findings []Finding) Finding {
 	command := fmt.Sprint("kedge plan --cores ", runtime.GOMAXPROCS(0))
 	if c.State > 0 {
-		command += fmt.Sprintf(" --nodes %d --state %d", c.Nodes, c.State)
+		command += fmt.Sprint(" --state ", c.State)
+	}
+	if c.Nodes > 1 { // the plan needs two racks
+		command += fmt.Sprint(" --nodes ", c.Nodes)
+		if c.Nodes <= 32 {
+			command += fmt.Sprint(" --rack-size ", c.Nodes/2)
+		}
+	}
+	if c.Diskless {
+		command += " --diskless"
 	}
 	flags := map[string]string{memoryRateCheck: "memory", saveRateCheck: "save", packRateCheck: "pack", networkRateCheck: "network", "disk write": "disk"}
 	for _, f := range findings {
@@ -130,5 +142,5 @@ func (c Config) planCommand(findings []Finding) Finding {
 			command += fmt.Sprintf(" --%s-rate %s", flag, strings.ReplaceAll(units.Rate(f.PerSecond).String(), " ", ""))
 		}
 	}
-	return ok("plan", "%s", command)
+	return ok(PlanCheck, "%s", command)
 }

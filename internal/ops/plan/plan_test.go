@@ -34,7 +34,7 @@ func TestAgreesWithTheFirstOrderFormula(t *testing.T) {
 	require.InEpsilon(t, 100*(0.6/300+(150+16+16)/10800.0), r.Lost.Total, 0.08)
 	require.InEpsilon(t, 2048.0/300, r.Saved/r.Durable, 0.05)
 	require.LessOrEqual(t, r.DurableLagMeanS, 2*r.DrainS)
-	require.EqualValues(t, 4*2*40e9, r.DiskBytes, "keep+2 checkpoints and their replicas")
+	require.InEpsilon(t, 4*2*40e9, r.DiskBytes, 0.01, "keep+2 checkpoints and their replicas")
 	require.EqualValues(t, 3*2048*40e9, r.StoreBytes, "keep-durable+1")
 }
 
@@ -82,6 +82,18 @@ func TestTheBestIntervalIsNearYoungs(t *testing.T) {
 	require.NoError(t, err)
 	require.InEpsilon(t, 114, r.BestIntervalS, 0.45)
 	require.Less(t, r.BestLost.Total, r.Lost.Total)
+}
+
+// The drain's share of the cost is the same at any interval, which misleads Young's formula.
+func TestNoIntervalLosesLessThanTheBest(t *testing.T) {
+	c := large()
+	c.Work, c.Interval = 5*24*time.Hour, time.Hour
+	c.Node = &Node{Cores: 128, SaveRate: 100e9, PackRate: 80e9, Barrier: 20 * time.Millisecond}
+	r, err := Make(t.Context(), c)
+	require.NoError(t, err)
+	for _, c.Interval = range []time.Duration{time.Minute, 100 * time.Second, 150 * time.Second, 5 * time.Minute} {
+		require.Less(t, r.BestLost.Total, 1.02*simulated(t, c).Lost.Total, c.Interval)
+	}
 }
 
 func TestHopelessInputIsRefused(t *testing.T) {

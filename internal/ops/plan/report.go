@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"halyard.example/kedge/internal/base/units"
+	"halyard.example/kedge/internal/node/need"
 )
 
 // Lost is runtime lost, in percent of the real time.
@@ -47,7 +49,10 @@ type Report struct {
 	DiskBytesPerDay int64 `json:"disk_bytes_written_per_node_per_day"`
 }
 
-// Make simulates the run at its own interval, and at others to find the best.
+// enoughCheckpoints bounds a run at the best interval, which may be seconds. A shorter run loses the same shares.
+const enoughCheckpoints = 50_000
+
+// Make simulates the run at its own interval, and at the best.
 func Make(ctx context.Context, c Config) (*Report, error) {
 	if err := c.validate(); err != nil {
 		return nil, err
@@ -58,25 +63,35 @@ func Make(ctx context.Context, c Config) (*Report, error) {
 		return nil, err
 	}
 	report.BestIntervalS, report.BestLost = c.Interval.Seconds(), report.Lost
-	// The loss is flat near Young's interval, so a few steps either side of it find the best.
-	rate := 1 / c.Work.Seconds()
-	for _, mean := range []time.Duration{c.NodeFailure, c.RackFailure} {
-		if mean > 0 {
-			rate += 1 / mean.Seconds()
-		}
+	if c.Interval = c.bestInterval(); c.Work/c.Interval > enoughCheckpoints {
+		c.Work = min(c.Work, max(enoughCheckpoints*c.Interval, 10*c.Allocation))
 	}
-	young := math.Sqrt(2 * c.cost() / rate)
-	for _, factor := range []float64{1, 1.4, 2, 2.8} {
-		other := c
-		other.Interval = time.Duration(max(young/1.4, c.saveTime()*1.05) * factor * float64(time.Second))
-		if other.validate() != nil {
-			continue
-		}
-		if r, err := average(ctx, other, l); err == nil && r.Lost.Total < report.BestLost.Total {
-			report.BestIntervalS, report.BestLost = other.Interval.Seconds(), r.Lost
+	if c.validate() == nil {
+		if r, err := average(ctx, c, l); err == nil && r.Lost.Total < report.Lost.Total {
+			report.BestIntervalS, report.BestLost = c.Interval.Seconds(), r.Lost
 		}
 	}
 	return report, ctx.Err()
+}
+
+// bestInterval tries every interval, in steps of 2%, on the two losses that depend on it: the checkpoints' cost, and
+// half an interval for each failure. Young's formula would not do, since part of the cost grows with the interval.
+func (c Config) bestInterval() (best time.Duration) {
+	failures := 0.0 // a second
+	for _, mean := range []time.Duration{c.NodeFailure, c.RackFailure} {
+		if mean > 0 {
+			failures += 1 / mean.Seconds()
+		}
+	}
+	least := math.Inf(1)
+	for interval := max(c.saveTime()*1.05, 1e-3); best == 0 || interval <= cmp.Or(c.Allocation/2, c.Work).Seconds(); interval *= 1.02 {
+		c.Interval = time.Duration(interval * float64(time.Second))
+		period := interval + c.cost()
+		if stretch := period / interval * (1 + failures*period/2); stretch < least {
+			best, least = c.Interval, stretch
+		}
+	}
+	return best
 }
 
 func average(ctx context.Context, c Config, l layout) (*Report, error) {
@@ -122,11 +137,15 @@ func average(ctx context.Context, c Config, l layout) (*Report, error) {
 	for _, bundles := range l.held {
 		busiest = max(busiest, len(bundles))
 	}
-	held := c.State * int64(busiest)
+	job := need.Job{State: c.State, Keep: max(c.Keep, local-need.Passing), Copies: busiest, Diskless: c.Diskless}
+	if c.Node != nil {
+		job.Ranks = c.Node.Cores
+	}
+	room := need.Of(job)
+	r.MemoryBytes, r.DiskBytes = room.Memory(), room.Disk
 	r.StoreBytes = int64(float64(stored) * float64(c.Nodes) * float64(c.State) / c.Compression)
-	if r.MemoryBytes = held * int64(local); !c.Diskless {
-		r.MemoryBytes, r.DiskBytes = c.State*5/4, held*int64(local)
-		r.DiskBytesPerDay = int64(float64(held) * r.Saved / length * (24 * time.Hour).Seconds())
+	if !c.Diskless {
+		r.DiskBytesPerDay = int64(float64(c.State) * float64(busiest) * r.Saved / length * (24 * time.Hour).Seconds())
 	}
 	return r, nil
 }
