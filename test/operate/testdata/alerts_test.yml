@@ -34,6 +34,8 @@ tests:
       - {series: 'kedge_node_late{instance="ailing",node="n1"}', values: 3x600}
       - {series: 'kedge_tier_fullest_ratio{instance="ailing",tier="disk"}', values: 0.99x600}
       - {series: 'kedge_pause_seconds_total{instance="ailing"}', values: 0+3x600}
+      - {series: 'kedge_slowdown_seconds_total{instance="ailing"}', values: 0+3x600}
+      - {series: 'kedge_sick_disks{instance="ailing"}', values: 1x600}
     promql_expr_test:
       - expr: group by (alertname, instance) (ALERTS{alertstate="firing",severity="critical"})
         eval_time: 3m
@@ -52,4 +54,4 @@ tests:
           - {labels: '{instance="no spare"}', value: 1}
           - {labels: '{instance="critical"}', value: 1}
           - {labels: '{instance="blown up"}', value: 1}
-          - {labels: '{instance="ailing"}', value: 11}
+          - {labels: '{instance="ailing"}', value: 12}
