@@ -19,16 +19,23 @@ The Go loop remains for tails and for other processors.
 ## What counts as a gain
 
 "Has NaNs" fails on land masks, so counts are compared with the parent's. They are summed by region name over all ranks.
-Counts for each rank would be sharper, but make the record grow with the job, and mean nothing after a reshard. Past 256
-names all regions count as one, which bounds the reports.
+Counts for each rank would be sharper, but make the record grow with the job, and mean nothing after a reshard. Past 1,024
+names, regions are counted in 1,024 groups by a hash of their names, which bounds the reports. At first they all counted as one past 256,
+and a single mask that shrank then hid a gain in any other.
 
 The counts are in the record and not in the agent or the leader. So the first checkpoint after a restore, in any allocation,
 has something to compare with, and a rollback takes the comparison back with it.
 
 An exact comparison is right for a fixed mask, but a mask that moves, such as sea ice, would pin at every other checkpoint.
-So a region whose count has changed once, or whose size or number of ranks has, gains only by losing half of the fewest finite
-values that it ever had. A moving mask costs one false alarm at most, unless it halves. The price is that a small blow-up in such a
-region is seen late, unless another region shows it.
+The first rule gave up on exactness once a count had changed, and asked that half of the fewest finite values ever seen be gone. That was wrong
+twice. Ten cells that were unset at the first checkpoint disarmed it for the run. And the mark moved up with each checkpoint, so NaNs that
+spread over a twelfth of an array at a time were seen only when 1,100 of 1,200 were gone.
+
+Now any rise is a gain, until the count has fallen eight times, and again once it has lain still for three checkpoints. In between, and across a
+change of size, it must pass the worst gain so far by a quarter. That mark moves only with a gain, so a creep crosses it. The price is up to
+eight false alarms for a mask that moves, and a checkpoint pinned under such a mask may already have a few NaNs. Counts cannot tell those apart.
+
+Releasing a pin as soon as its NaNs have gone was weighed too. A model that turns NaNs into zeros would then lose its only clean checkpoint.
 
 ## One pin
 
@@ -38,9 +45,9 @@ Options, weighed on paper:
 - Pin once until someone looks: a false alarm in the first hour disarms the guard for the run.
 - Keep the first pin and replace the latest: a blow-up that reaches a tracer late would replace the true clean checkpoint with a bad one.
 - **Group gains into blow-ups.** A gain joins the last one, unless that has shrunk, as only masks do, or has lain still for three
-  checkpoints and the region is new to it. Three stand at most, and Kedge never removes a pin.
+  checkpoints and the region is new to it. Three stand at most. The newest that has shrunk gives up its pin to a fourth; before that, three false alarms disarmed the guard.
 
 The pin follows from the records: before it collects, the leader pins for any saved record whose blow-up is newer than the
 store log's `last_blow_up`. Nothing is lost if a leader or a whole epoch ends between the save and the pin, with the store down.
 
-`TestWhichCheckpointsArePinned` has the stories. The halving and the three checkpoints are judgement; no real model's moving mask was measured.
+`TestWhichCheckpointsArePinned` has the stories. The eight falls, the quarter and the three checkpoints are judgement; no real model's moving mask was measured.

@@ -124,7 +124,7 @@ func (s *supervisor) fallBack(loop string) bool {
 		return c.Step < min(left.Step, s.retreat.to) && c.BundlesUnreachable == 0
 	}
 	// No try is spent on a checkpoint that has the same NaNs.
-	cleaner := func(c *pb.CheckpointInfo) bool { return earlier(c) && len(c.BlowUps) < len(left.BlowUps) }
+	cleaner := func(c *pb.CheckpointInfo) bool { return earlier(c) && lastBlowUp(c) < lastBlowUp(left) }
 	to := cmp.Or(newestWith(s.status, cleaner), newestWith(s.status, earlier))
 	if to == nil || s.retreat.times >= s.FallBack {
 		return false
@@ -134,6 +134,14 @@ func (s *supervisor) fallBack(loop string) bool {
 	s.out.rollback = &pb.Command{Verb: pb.Command_ROLLBACK, Id: to.Id, PinNewer: true}
 	s.enter(retreating)
 	return true
+}
+
+// lastBlowUp returns the ID of the newest blow-up that a checkpoint comes after, or 0.
+func lastBlowUp(c *pb.CheckpointInfo) (id uint64) {
+	for _, b := range c.BlowUps {
+		id = max(id, b.Id)
+	}
+	return id
 }
 
 func (s *supervisor) awaitRollback() {

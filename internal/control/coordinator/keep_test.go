@@ -48,6 +48,30 @@ func TestACleanCheckpointThatIsOnlySavedStaysPinnedInTheNextEpoch(t *testing.T) 
 	require.Len(t, all[len(all)-1].BlowUps, 1)
 }
 
+func TestNaNsThatComeAndGoLeaveAPinForTheBlowUp(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	run := s.launch("run1")
+	for _, n := range []int64{0, 9, 0, 9, 0, 9, 0, 9, 0, 1, 2, 3, 4, 5} {
+		s.saveOne(run, withNaNs(n))
+	}
+	require.Equal(t, []int64{1, 3, 9}, s.pinnedSteps())
+}
+
+func TestAFalseAlarmLeavesTheUsersPins(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	run := s.launch("run1")
+	for i, n := range []int64{0, 9, 0, 9, 0, 9, 0, 9, 0, 9, 0, 9} {
+		s.saveOne(run, withNaNs(n), func(a *pb.AttemptReport) { a.Pin = i+1 == 5 })
+		if i+1 == 7 {
+			s.c.Command(1, &pb.Command{Verb: pb.Command_PIN, Id: s.c.cat.LastId})
+			s.pass(4 * time.Second)
+		}
+	}
+	require.Equal(t, []int64{1, 3, 5, 7, 11}, s.pinnedSteps())
+}
+
 func TestTheJobsClockOnlyAdvances(t *testing.T) {
 	s := newStory(t)
 	s.claim("first", "a", "b")

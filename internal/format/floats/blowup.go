@@ -1,8 +1,10 @@
 package floats
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -12,89 +14,115 @@ import (
 const (
 	// maxBlowUps bounds the pins that one line of checkpoints can cause.
 	maxBlowUps = 3
-	// After this many checkpoints in which a blow-up has not spread, a gain in another region is another blow-up.
+	// After this many checkpoints without a change, a mask is fixed and a blow-up has stopped.
 	settledAfter = 3
+	// A mask that has shrunk this often is one that moves.
+	movingAfter = 8
 )
 
 // Follow compares record with its parent, and completes its Floats and BlowUps. standing
 // are those of the parent's blow-ups that nobody has dismissed. Since all that it knows
 // is in the records, a new leader goes on from it, and a rollback takes it back.
 func Follow(record, parent *pb.Record, standing []*pb.BlowUp) {
-	before := parent.Floats
-	if isOne(before) != isOne(record.Floats) {
-		before, record.Floats = asOne(before), asOne(record.Floats)
-	}
+	changes, gained := compare(record, parent)
 	record.BlowUps = nil
 	for _, b := range standing {
 		record.BlowUps = append(record.BlowUps, proto.CloneOf(b))
 	}
 	var last *pb.BlowUp
+	var grows bool
 	if n := len(record.BlowUps); n > 0 {
 		last = record.BlowUps[n-1]
-	}
-	var gained []string
-	var growth int64 // in the regions of last
-	for _, now := range record.Floats {
-		i := slices.IndexFunc(before, func(f *pb.Floats) bool { return f.Name == now.Name })
-		if i < 0 || before[i].Values == 0 {
-			continue // what a new region starts with is its mask
+		grows = slices.ContainsFunc(last.Regions, func(name string) bool { return changes[name] > 0 })
+		// NaNs do not heal, so a region whose count falls has a mask that moves.
+		if rest := slices.DeleteFunc(slices.Clone(last.Regions), func(name string) bool { return changes[name] < 0 }); len(rest) > 0 {
+			last.Regions = rest
+		} else {
+			last.Retreated = true
 		}
-		alike := before[i].Values == now.Values && parent.Size == record.Size
-		if gains(before[i], now, alike) {
-			gained = append(gained, now.Name)
-		}
-		if alike && slices.Contains(last.GetRegions(), now.Name) {
-			growth += now.Nonfinite - before[i].Nonfinite
-		}
-	}
-	if last != nil {
-		last.Retreated = last.Retreated || growth < 0
 	}
 	unknown := slices.DeleteFunc(slices.Clone(gained), func(name string) bool { return slices.Contains(last.GetRegions(), name) })
-	separate := last == nil || last.Retreated || len(unknown) > 0 && last.Quiet >= settledAfter && growth == 0
+	separate := last == nil || last.Retreated || len(unknown) > 0 && last.Quiet >= settledAfter && !grows
 	switch {
-	case len(gained) > 0 && separate && len(standing) < maxBlowUps:
-		record.BlowUps = append(record.BlowUps, &pb.BlowUp{Id: record.Id, Step: record.Step, Clean: parent.Id, CleanStep: parent.Step, Regions: gained})
+	case len(gained) > 0 && separate && begin(record, parent, gained):
 	case last == nil:
-	case len(gained) > 0 || growth > 0:
+	case len(gained) > 0 || grows:
 		last.Regions, last.Quiet = append(last.Regions, unknown...), 0
 	default:
 		last.Quiet = min(last.Quiet+1, settledAfter)
 	}
 }
 
-// gains reports whether a region has gained, and notes in now whether its count varies.
-// A fixed mask gains by a single value. One that varies, or is laid out anew and so is
-// not alike, gains only when half of the fewest finite values that it ever had are gone.
-func gains(before, now *pb.Floats, alike bool) bool {
-	worst := max(before.Worst, share(before))
-	exact := alike || before.Nonfinite == 0
-	if now.Varies = before.Varies || exact && now.Nonfinite != before.Nonfinite; now.Varies {
-		now.Worst = max(worst, share(now))
+// begin adds a blow-up, if there is room or one that has retreated can make some. The oldest,
+// whose checkpoints are the likeliest to be clean, are the last to go.
+func begin(record, parent *pb.Record, regions []string) bool {
+	b := &pb.BlowUp{Id: record.Id, Step: record.Step, Clean: parent.Id, CleanStep: parent.Step, Regions: regions}
+	for i, old := range slices.Backward(record.BlowUps) {
+		if len(record.BlowUps) >= maxBlowUps && old.Retreated {
+			b.Replaces, record.BlowUps = old.Id, slices.Delete(record.BlowUps, i, i+1)
+			break
+		}
 	}
-	if exact && !before.Varies {
-		return now.Nonfinite > before.Nonfinite
+	if len(record.BlowUps) >= maxBlowUps {
+		return false
 	}
-	return 1-share(now) < (1-worst)/2
+	record.BlowUps = append(record.BlowUps, b)
+	return true
+}
+
+// compare returns by how much each region's count has changed, where the two can be compared, and the regions that have gained.
+func compare(record, parent *pb.Record) (changes map[string]int64, gained []string) {
+	earlier := parent.Floats
+	if grouped(earlier) != grouped(record.Floats) {
+		earlier, record.Floats = group(earlier), group(record.Floats)
+	}
+	changes = map[string]int64{}
+	for _, now := range record.Floats {
+		i, found := slices.BinarySearchFunc(earlier, now.Name, func(f *pb.Floats, name string) int { return strings.Compare(f.Name, name) })
+		if !found || earlier[i].Values == 0 {
+			continue // what a new region starts with is its mask
+		}
+		before := earlier[i]
+		exact := before.Values == now.Values && parent.Size == record.Size || before.Nonfinite == 0 || now.Nonfinite == 0
+		if exact {
+			changes[now.Name] = now.Nonfinite - before.Nonfinite
+		}
+		if gains(before, now, exact) {
+			gained = append(gained, now.Name)
+		}
+	}
+	return changes, gained
+}
+
+// gains reports whether a region has gained, and carries its history on to now. A single value is a gain, unless the mask
+// moves all the time or the counts are of different layouts. Then it must pass the worst gain so far by a margin.
+func gains(before, now *pb.Floats, exact bool) (gained bool) {
+	now.Worst, now.Falls = before.Worst, before.Falls
+	switch {
+	case exact && now.Nonfinite < before.Nonfinite:
+		now.Falls = min(now.Falls+1, movingAfter)
+	case exact && now.Nonfinite == before.Nonfinite:
+		now.Still = min(before.Still+1, settledAfter, now.Falls)
+	case exact && before.Rising: // the same gain goes on, and a user may have dismissed it
+		now.Rising, gained = true, 1-share(now) < (1-now.Worst)/2
+	case exact && (before.Falls < movingAfter || before.Still >= settledAfter):
+		gained = true
+	default:
+		now.Worst = cmp.Or(now.Worst, share(before))
+		gained = share(now) > now.Worst+min(now.Worst, 1-now.Worst)/4
+	}
+	if gained {
+		now.Worst, now.Rising = max(now.Worst, share(now)), true
+	}
+	return gained
 }
 
 func share(f *pb.Floats) float64 { return float64(f.Nonfinite) / float64(max(f.Values, 1)) }
 
-func isOne(all []*pb.Floats) bool { return len(all) == 1 && all[0].Name == "" }
-
-func asOne(all []*pb.Floats) []*pb.Floats {
-	if isOne(all) {
-		return all
-	}
-	t := tally{}
-	t.addAll(all)
-	return t.list(true)
-}
-
 // Describe says where and when a blow-up began, in under 120 characters.
 func Describe(b *pb.BlowUp) string {
 	where := "a float region"
-	if b.Regions[0] != "" {
+	if b.Regions[0] != "" && !isGroup(b.Regions[0]) {
 		where = fmt.Sprintf(`region "%.40s"`, b.Regions[0])
 	}
 	if len(b.Regions) > 1 {

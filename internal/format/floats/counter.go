@@ -3,6 +3,8 @@
 package floats
 
 import (
+	"fmt"
+	"hash/crc32"
 	"maps"
 	"slices"
 	"sort"
@@ -13,8 +15,8 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 )
 
-// maxNames bounds every report and record. Past it, all regions are counted as one.
-const maxNames = 256
+// maxNames bounds every report and record. Past it, regions are counted in this many groups, by a hash of their names.
+const maxNames = 1024
 
 // Counter counts in one shard. A nil Counter counts nothing.
 type Counter struct{ regions []*region }
@@ -71,7 +73,7 @@ func Report(counters []*Counter) []*pb.Floats {
 			t.add(r.name, (r.end-r.offset)/r.format.bytes, r.nonfinite.Load())
 		}
 	}
-	return t.list(false)
+	return t.list()
 }
 
 // Sum adds up the reports of a checkpoint's bundles. Where the ranks are placed does not change the result.
@@ -80,7 +82,7 @@ func Sum(bundles []*pb.Bundle) []*pb.Floats {
 	for _, b := range bundles {
 		t.addAll(b.Floats)
 	}
-	return t.list(false)
+	return t.list()
 }
 
 type tally map[string]*pb.Floats
@@ -99,17 +101,31 @@ func (t tally) addAll(all []*pb.Floats) {
 	}
 }
 
-// list returns the counts by name, or as one.
-func (t tally) list(asOne bool) (all []*pb.Floats) {
-	if asOne || len(t) > maxNames || t[""] != nil {
-		one := tally{}
-		for _, f := range t {
-			one.add("", f.Values, f.Nonfinite)
-		}
-		t = one
-	}
-	for _, name := range slices.Sorted(maps.Keys(t)) {
-		all = append(all, t[name])
+// list returns the counts in order, by name or in groups.
+func (t tally) list() []*pb.Floats {
+	all := slices.SortedFunc(maps.Values(t), func(a, b *pb.Floats) int { return strings.Compare(a.Name, b.Name) })
+	if len(all) > maxNames || grouped(all) {
+		return group(all)
 	}
 	return all
+}
+
+// isGroup goes by a character that is in no region's name, and sorts before all that are.
+func isGroup(name string) bool { return strings.HasPrefix(name, "\t") }
+
+func grouped(sorted []*pb.Floats) bool { return len(sorted) > 0 && isGroup(sorted[0].Name) }
+
+func group(sorted []*pb.Floats) []*pb.Floats {
+	if len(sorted) == 0 || isGroup(sorted[len(sorted)-1].Name) {
+		return sorted
+	}
+	t := tally{}
+	for _, f := range sorted {
+		name := f.Name
+		if !isGroup(name) {
+			name = fmt.Sprint("\t", crc32.ChecksumIEEE([]byte(name))%maxNames)
+		}
+		t.add(name, f.Values, f.Nonfinite)
+	}
+	return t.list()
 }

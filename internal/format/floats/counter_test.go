@@ -77,11 +77,14 @@ func TestManyNamesAreSummedAlikeWhereverTheRanksAre(t *testing.T) {
 		return NewCounter(regions)
 	}
 	a, b, c := counter(0, maxNames), counter(maxNames, 1), counter(0, 1)
+	var sums [][]*pb.Floats
 	for _, nodes := range [][2][]*Counter{{{a, b}, {c}}, {{a, c}, {b}}} {
 		sum := Sum([]*pb.Bundle{{Floats: Report(nodes[0])}, {Floats: Report(nodes[1])}})
-		require.True(t, isOne(sum))
-		require.EqualValues(t, maxNames+2, sum[0].Values)
+		require.True(t, grouped(sum))
+		require.LessOrEqual(t, len(sum), maxNames)
+		sums = append(sums, sum)
 	}
+	require.Equal(t, sums[0], sums[1])
 }
 
 // BenchmarkCount gives the cost of counting beside that of hashing, over more than the caches hold.

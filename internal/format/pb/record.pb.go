@@ -172,13 +172,14 @@ func (x *Bundle) GetFloats() []*Floats {
 
 // Floats counts the values of the float regions of one name, over the ranks.
 type Floats struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // empty: all regions together, since their names are too many
-	Values    int64                  `protobuf:"varint,2,opt,name=values,proto3" json:"values,omitempty"`
-	Nonfinite int64                  `protobuf:"varint,3,opt,name=nonfinite,proto3" json:"nonfinite,omitempty"` // NaNs and infinities
-	// In a record only: nonfinite has changed before, so this is no fixed mask.
-	Varies        bool    `protobuf:"varint,4,opt,name=varies,proto3" json:"varies,omitempty"`
-	Worst         float64 `protobuf:"fixed64,5,opt,name=worst,proto3" json:"worst,omitempty"` // with varies: the largest share of the values that it has been
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // past 1,024 names, a tab and the number of a group of regions; empty in release 0.2.0 for all of them
+	Values        int64                  `protobuf:"varint,2,opt,name=values,proto3" json:"values,omitempty"`
+	Nonfinite     int64                  `protobuf:"varint,3,opt,name=nonfinite,proto3" json:"nonfinite,omitempty"` // NaNs and infinities
+	Worst         float64                `protobuf:"fixed64,5,opt,name=worst,proto3" json:"worst,omitempty"`        // the largest share of the values that a gain has reached
+	Falls         uint32                 `protobuf:"varint,6,opt,name=falls,proto3" json:"falls,omitempty"`         // times that nonfinite has fallen, up to a limit
+	Still         uint32                 `protobuf:"varint,7,opt,name=still,proto3" json:"still,omitempty"`         // with falls: checkpoints since it last changed, up to a limit
+	Rising        bool                   `protobuf:"varint,8,opt,name=rising,proto3" json:"rising,omitempty"`       // it has risen at every checkpoint since a gain
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -234,18 +235,32 @@ func (x *Floats) GetNonfinite() int64 {
 	return 0
 }
 
-func (x *Floats) GetVaries() bool {
-	if x != nil {
-		return x.Varies
-	}
-	return false
-}
-
 func (x *Floats) GetWorst() float64 {
 	if x != nil {
 		return x.Worst
 	}
 	return 0
+}
+
+func (x *Floats) GetFalls() uint32 {
+	if x != nil {
+		return x.Falls
+	}
+	return 0
+}
+
+func (x *Floats) GetStill() uint32 {
+	if x != nil {
+		return x.Still
+	}
+	return 0
+}
+
+func (x *Floats) GetRising() bool {
+	if x != nil {
+		return x.Rising
+	}
+	return false
 }
 
 // BlowUp is a gain of NaNs or infinities, which may spread over many checkpoints.
@@ -255,9 +270,10 @@ type BlowUp struct {
 	Step          int64                  `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
 	Clean         uint64                 `protobuf:"varint,3,opt,name=clean,proto3" json:"clean,omitempty"` // the one before, which is pinned for it
 	CleanStep     int64                  `protobuf:"varint,4,opt,name=clean_step,json=cleanStep,proto3" json:"clean_step,omitempty"`
-	Regions       []string               `protobuf:"bytes,5,rep,name=regions,proto3" json:"regions,omitempty"`      // in the order in which they gained
+	Regions       []string               `protobuf:"bytes,5,rep,name=regions,proto3" json:"regions,omitempty"`      // in the order in which they gained, without those that have fallen since
 	Quiet         uint32                 `protobuf:"varint,6,opt,name=quiet,proto3" json:"quiet,omitempty"`         // checkpoints since it last spread
-	Retreated     bool                   `protobuf:"varint,7,opt,name=retreated,proto3" json:"retreated,omitempty"` // it has shrunk, as a moving mask does
+	Retreated     bool                   `protobuf:"varint,7,opt,name=retreated,proto3" json:"retreated,omitempty"` // all its regions have fallen, as a moving mask does
+	Replaces      uint64                 `protobuf:"varint,8,opt,name=replaces,proto3" json:"replaces,omitempty"`   // a retreated one whose pin makes room for this one's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +355,13 @@ func (x *BlowUp) GetRetreated() bool {
 		return x.Retreated
 	}
 	return false
+}
+
+func (x *BlowUp) GetReplaces() uint64 {
+	if x != nil {
+		return x.Replaces
+	}
+	return 0
 }
 
 // Record is a commit record. In the store it is the manifest.
@@ -1010,6 +1033,7 @@ type PinNote struct {
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Text          string                 `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
 	BlowUp        uint64                 `protobuf:"varint,3,opt,name=blow_up,json=blowUp,proto3" json:"blow_up,omitempty"` // the ID of the BlowUp that it was pinned for, until a user pins it too
+	Releasable    bool                   `protobuf:"varint,4,opt,name=releasable,proto3" json:"releasable,omitempty"`       // with blow_up: nothing else had pinned it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1063,6 +1087,13 @@ func (x *PinNote) GetBlowUp() uint64 {
 		return x.BlowUp
 	}
 	return 0
+}
+
+func (x *PinNote) GetReleasable() bool {
+	if x != nil {
+		return x.Releasable
+	}
+	return false
 }
 
 // Ledger is one entry of the store log. Each entry holds the whole state, so
@@ -1420,13 +1451,15 @@ const file_record_proto_rawDesc = "" +
 	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12\x18\n" +
 	"\aholders\x18\x05 \x03(\tR\aholders\x12%\n" +
 	"\x06floats\x18\n" +
-	" \x03(\v2\r.kedge.FloatsR\x06floats\"\x80\x01\n" +
+	" \x03(\v2\r.kedge.FloatsR\x06floats\"\xb2\x01\n" +
 	"\x06Floats\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06values\x18\x02 \x01(\x03R\x06values\x12\x1c\n" +
-	"\tnonfinite\x18\x03 \x01(\x03R\tnonfinite\x12\x16\n" +
-	"\x06varies\x18\x04 \x01(\bR\x06varies\x12\x14\n" +
-	"\x05worst\x18\x05 \x01(\x01R\x05worst\"\xaf\x01\n" +
+	"\tnonfinite\x18\x03 \x01(\x03R\tnonfinite\x12\x14\n" +
+	"\x05worst\x18\x05 \x01(\x01R\x05worst\x12\x14\n" +
+	"\x05falls\x18\x06 \x01(\rR\x05falls\x12\x14\n" +
+	"\x05still\x18\a \x01(\rR\x05still\x12\x16\n" +
+	"\x06rising\x18\b \x01(\bR\x06risingJ\x04\b\x04\x10\x05\"\xcb\x01\n" +
 	"\x06BlowUp\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x14\n" +
@@ -1435,7 +1468,8 @@ const file_record_proto_rawDesc = "" +
 	"clean_step\x18\x04 \x01(\x03R\tcleanStep\x12\x18\n" +
 	"\aregions\x18\x05 \x03(\tR\aregions\x12\x14\n" +
 	"\x05quiet\x18\x06 \x01(\rR\x05quiet\x12\x1c\n" +
-	"\tretreated\x18\a \x01(\bR\tretreated\"\xb3\x04\n" +
+	"\tretreated\x18\a \x01(\bR\tretreated\x12\x1a\n" +
+	"\breplaces\x18\b \x01(\x04R\breplaces\"\xb3\x04\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x16\n" +
@@ -1497,11 +1531,14 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"Unfinished\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
-	"\x03dir\x18\x02 \x01(\tR\x03dir\"F\n" +
+	"\x03dir\x18\x02 \x01(\tR\x03dir\"f\n" +
 	"\aPinNote\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x17\n" +
-	"\ablow_up\x18\x03 \x01(\x04R\x06blowUp\"\x94\a\n" +
+	"\ablow_up\x18\x03 \x01(\x04R\x06blowUp\x12\x1e\n" +
+	"\n" +
+	"releasable\x18\x04 \x01(\bR\n" +
+	"releasable\"\x94\a\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
