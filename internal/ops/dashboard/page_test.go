@@ -39,6 +39,7 @@ func TestThePageDrawsALargeClusterAndKeepsNamesAsText(t *testing.T) {
 
 	require.Contains(t, page, `class="badge warning"`)
 	require.Contains(t, page, "<strong>37 min lost</strong>")
+	require.Regexp(t, `own cost</span><strong>0.10%</strong>.*?of 10 h of runtime.*Work redone</span><strong>0.00%`, page)
 	require.Contains(t, page, "step 11900 in 9 s, 5 GB from peer")
 	require.Equal(t, 2048, strings.Count(page, `<div class="node `))
 	require.Equal(t, 32, strings.Count(page, `<div class="node down"`))

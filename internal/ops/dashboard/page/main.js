@@ -34,17 +34,15 @@ function showCards({ summary: s, drain, totals }) {
   const draining = drain?.id
     ? [`${Math.floor((100 * drain.bytes_done) / (drain.bytes || 1))}%`, `of ${size(drain.bytes)}` + (s.drain_left_ms ? `, ${span(s.drain_left_ms)} left` : drain.bytes_done ? ", finishing" : "")]
     : ["idle", ""];
-  const skips = s.skips.reduce((sum, skip) => sum + skip.count, 0);
   const percent = (share) => `${(100 * share).toFixed(2)}%`, failures = totals?.failures ?? 0;
-  const period = s.elapsed_ms ? `of ${span(s.elapsed_ms)} since ${new Date(totals.since_unix_ms).toLocaleString([], { dateStyle: "short", timeStyle: "short" })}` : "so far";
   patch(byId("cards"), [
     ["If a rack dies now", ...risk(s.if_a_domain_dies)],
     ["If every node dies", ...risk(s.if_all_nodes_die)],
     ["Newest saved", ...point(s.newest_saved)],
     ["Newest durable", ...point(s.newest_durable)],
     ["Drain", ...draining],
-    ["Kedge's own cost", percent(s.own_cost), `${period}: ${totals?.saved ?? 0} saved, ${skips} skipped`],
-    ["Work redone", percent(s.redone), `${period}: ${failures} ${failures === 1 ? "failure" : "failures"}`],
+    ["Kedge's own cost", percent(s.own_cost), `of ${span(s.elapsed_ms)} of runtime`],
+    ["Work redone", percent(s.redone), `of the same; ${failures} ${failures === 1 ? "failure" : "failures"}`],
   ].map(([title, value, note]) =>
     html("div", { class: "panel" }, html("span", { class: "quiet" }, title), html("strong", {}, value), html("span", { class: "quiet" }, note))));
 }
@@ -75,9 +73,10 @@ function showCharts() {
 function show() {
   main.hidden = false;
   write("job", view.job);
-  const { running, state, nodes_up } = view.summary;
+  const { running, state, nodes_up, skips } = view.summary;
+  const counts = `${view.totals?.saved ?? 0} saved, ${skips.reduce((sum, skip) => sum + skip.count, 0)} skipped`;
   const ranks = running ? `${view.run.connected} of ${view.run.size} ranks` : `no run (${state})`;
-  write("where", `${ranks} · ${nodes_up} nodes up · epoch ${view.epoch} · leader ${view.leader} · ${clock(view.now)}`);
+  write("where", `${ranks} · ${nodes_up} nodes up · ${counts} · epoch ${view.epoch} · leader ${view.leader} · ${clock(view.now)}`);
   for (const part of [showCards, showMap, showEvents, showCharts]) part(view);
 }
 
