@@ -13,7 +13,7 @@ And each output was an array in the atlas, so a job with one for each rank saved
   also tells those. A change only in the middle is not seen, and stays in the file.
 
 NetCDF and HDF5 are also known by their first bytes, so that they are refused at the first checkpoint, and under a mark of 0.2.0, which has no checksum. Any other
-format is refused once it has been rewritten between two pairs of checkpoints in a row. The first version refused at one sight, which would have ended a job
+format is refused once it has been rewritten twice in a row. The first version refused at one sight, which would have ended a job
 whose log was rotated. Classic NetCDF could be cut by setting its record count, but that is one more guess about a library's caches. Writing by index needs nothing of Kedge.
 
 ## Undoing a cut

@@ -8,7 +8,7 @@
 /* An item's text, so that it is freed with the item. */
 struct output {
   struct mark mark;
-  bool rewritten; /* between the last two checkpoints */
+  bool rewritten; /* when it last changed */
   char path[]; /* absolute, since the program may change its directory */
 };
 
@@ -70,10 +70,11 @@ void kdg_leave_survey(struct survey **survey) {
  * not enough to tell: a log that is rotated may be emptied, or get the inode of the one before. */
 static int survey_output(struct surveyed *o, char *why) {
   struct mark again;
+  int code = kdg_mark_output(o->path, WHOLE_OUTPUT, &o->now, why);
+  if (code || (o->now.sum == o->before.sum && o->now.bytes == o->before.bytes)) return code;
   bool before = o->rewritten;
   o->rewritten = false;
-  int code = kdg_mark_output(o->path, WHOLE_OUTPUT, &o->now, why);
-  if (code || !o->before.sum || o->now.sum == o->before.sum || o->now.inode != o->before.inode || o->now.bytes < o->before.bytes) return code;
+  if (!o->before.sum || o->now.inode != o->before.inode || o->now.bytes < o->before.bytes) return KEDGE_OK;
   if ((code = kdg_mark_output(o->path, o->before.bytes, &again, why)) || again.sum == o->before.sum) return code;
   o->rewritten = true;
   if (!before) return KEDGE_OK;
@@ -92,7 +93,7 @@ static void *take_survey(void *survey) {
   eventfd_write(s->done, 1);
   /* What the checkpoint counts must not die with this node's page cache. A restore notices if the sync lost the race. */
   for (const struct surveyed *o = s->at; o < s->at + s->count; o++) {
-    int fd = o->now.bytes > 0 && o->now.sum != o->before.sum ? open(o->path, O_RDONLY | O_CLOEXEC | O_NONBLOCK) : -1;
+    int fd = o->now.bytes > 0 && memcmp(&o->now, &o->before, sizeof o->now) ? open(o->path, O_RDONLY | O_CLOEXEC | O_NONBLOCK) : -1;
     if (fd >= 0) fdatasync(fd), close(fd);
   }
   kdg_leave_survey(&s);

@@ -95,9 +95,9 @@ func openWithOutput(t *testing.T, path string) *client.Client {
 func TestAnOutputThatIsRewrittenIsRefusedEarly(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "frames")
 	k := openWithOutput(t, path)
-	for step, text := range []string{"old", "rotated", "rotated, and appended", "count=1; the first frame", "count=2; the first frame, the second"} {
+	for step, text := range []string{"old", "rotated", "rotated, and appended", "count=1; the first frame", "count=1; the first frame", "count=2; the first frame, the second"} {
 		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
-		if err := k.Checkpoint(int64(step), client.Required); step < 4 {
+		if err := k.Checkpoint(int64(step), client.Required); step < 5 {
 			require.NoError(t, err)
 		} else {
 			require.ErrorContains(t, err, "rewritten")
