@@ -42,3 +42,16 @@ collapsed only if `/proc/self/pagemap` shows every page present and exclusive. `
 has read an untouched page, it maps the page of zeros and counts as resident. A 256 MiB array with one page touched in
 each block now stays under 1 MiB. The price: an array that is protected before its first write no longer gets huge pages for
 nothing, so `auto` copies until the first checkpoint's collapse is done.
+
+## Time against the number of regions
+
+One rank with regions of 8 KiB, or of 64 bytes through VeloC, on a local cluster of two nodes. One run each on a loaded machine, in ms:
+
+| | Regions | Protect | First call | Restore |
+|---|---|---|---|---|
+| C | 4,096; 65,536 | 9; 121 | 32; 486 | 38; 726 |
+| C, blocks, restored on another layout | 4,096; 65,536 | 8; 145 | 40; 391 | 81; 1,525 |
+| VeloC, with linear searches | 2,000; 32,000 | 8; 519 | 53; 278 | 36; 8,801 |
+| VeloC, with sorted lists | 2,000; 32,000 | 16; 33 | 59; 280 | 19; 303 |
+
+The core was linear already. VeloC's search began where a name had been last time, which fails once a restart has sorted the list by address.

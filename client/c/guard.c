@@ -75,7 +75,11 @@ static bool set_protection(kedge_t *k, struct range r, bool on) {
  * mapping registered only in part is split, and mremap then refuses to move it. */
 static struct uffdio_range whole_mapping(const struct snapshot *s, const struct span *span) {
   const struct entry *e = s->view.entries;
-  while (e->offset + e->bytes <= span->offset) e++;
+  for (uint32_t count = s->view.table->entries; count > 1;) { /* to the last that starts at or before the span */
+    uint32_t half = count / 2;
+    if (e[half].offset <= span->offset) e += half, count -= half;
+    else count = half;
+  }
   uint64_t before = span->offset - e->offset, after = e->bytes - before - span->bytes, page = kdg_page();
   before = before && before < page ? page : 0;
   after = after && after < page ? page : 0;

@@ -5,7 +5,7 @@
 #include <string.h>
 #include <sys/mman.h>
 
-static struct entries protected;
+static struct entries protected; /* sorted by name */
 
 bool entries_add(struct entries *list, struct entry entry) {
   /* The capacity is the power of two at or above count. */
@@ -35,29 +35,31 @@ struct entry file_entry(const char *name) {
   return entry;
 }
 
-/* Lists seldom change between checkpoints, so the search starts where the name was last time. */
-static const struct entry *find(const struct entries *list, const char *name, size_t hint) {
-  for (size_t i = 0; i < list->count; i++) {
-    const struct entry *entry = &list->at[(hint + i) % list->count];
-    if (!strcmp(entry->name, name)) return entry;
-  }
-  return NULL;
+static int by_name(const void *a, const void *b) { return strcmp(((const struct entry *)a)->name, ((const struct entry *)b)->name); }
+
+static struct entry *find_protected(const struct entry *named) {
+  return protected.count ? bsearch(named, protected.at, protected.count, sizeof *named, by_name) : NULL;
 }
 
-static bool contains(const struct entries *list, const struct entry *entry, size_t hint) {
-  const struct entry *found = find(list, entry->name, hint);
-  return found && found->ptr == entry->ptr && found->bytes == entry->bytes;
+static struct entry *protected_alike(const struct entry *entry) {
+  struct entry *found = find_protected(entry);
+  return found && found->ptr == entry->ptr && found->bytes == entry->bytes ? found : NULL;
 }
 
 int entries_protect(const struct entries *list) {
-  /* Regions that swap places would overlap if they moved one at a time. */
+  /* Regions that swap places would overlap if they moved one at a time. In protected, an id of 1 says that the region stays. */
+  for (size_t i = 0; i < protected.count; i++) protected.at[i].id = 0;
+  for (size_t i = 0; i < list->count; i++) {
+    struct entry *stays = protected_alike(&list->at[i]);
+    if (stays) stays->id = 1;
+  }
   for (size_t i = 0; i < protected.count; i++)
-    if (!contains(list, &protected.at[i], i)) kedge_unprotect(dropin.kedge, protected.at[i].name);
+    if (!protected.at[i].id) kedge_unprotect(dropin.kedge, protected.at[i].name);
   struct entries now = {0};
   int code = KEDGE_OK;
   for (size_t i = 0; i < list->count; i++) {
     struct entry entry = list->at[i];
-    if (!contains(&protected, &entry, i)) {
+    if (!protected_alike(&entry)) {
       if (code) continue;
       /* A name that failed stops checkpoints. It is listed as no memory at all, so that the next call withdraws it. */
       if ((code = kedge_protect(dropin.kedge, entry.name, entry.ptr, entry.bytes))) entry.ptr = MAP_FAILED;
@@ -68,14 +70,18 @@ int entries_protect(const struct entries *list) {
   }
   entries_clear(&protected);
   protected = now;
+  if (now.count) qsort(now.at, now.count, sizeof *now.at, by_name);
   return code;
 }
 
 int entries_restore(void) {
   int code = dropin_restore(), is_file;
   const char *name;
-  for (size_t i = 0; code == KEDGE_OK && kedge_saved_entry(dropin.kedge, i, &name, NULL, &is_file) == KEDGE_OK; i++)
-    if (!is_file && !find(&protected, name, i)) kedge_unprotect(dropin.kedge, name);
+  for (size_t i = 0; code == KEDGE_OK && kedge_saved_entry(dropin.kedge, i, &name, NULL, &is_file) == KEDGE_OK; i++) {
+    struct entry saved;
+    snprintf(saved.name, sizeof saved.name, "%s", name);
+    if (!is_file && !find_protected(&saved)) kedge_unprotect(dropin.kedge, name);
+  }
   return code;
 }
 

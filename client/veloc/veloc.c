@@ -14,7 +14,7 @@ static struct {
   bool sync;
   /* Copy-on-write loses a snapshot whose memory is freed, and VeloC lets a program free it at once. */
   enum capture capture;
-  /* What the program has protected. An entry's name is that of its set, and empty for the default set. */
+  /* What the program has protected, by name and id. An entry's name is that of its set, and empty for the default set. */
   struct entries declared;
 
   enum { IDLE, CHECKPOINTING, RESTARTING } phase;
@@ -59,16 +59,37 @@ static bool valid_list(int mode, const int *ids, int count) {
          dropin_fail("a selection needs a mode of ALL, SOME or REST, and its ids");
 }
 
-static const char *current_set(void) {
-  for (size_t i = 0; i < state.declared.count; i++)
-    if (!strcmp(state.declared.at[i].name, state.name)) return state.name;
-  return "";
+/* Where a region is in state.declared, or would be. */
+static size_t position(const char *set, int id) {
+  size_t low = 0, high = state.declared.count;
+  while (low < high) {
+    size_t middle = (low + high) / 2;
+    int order = strcmp(state.declared.at[middle].name, set);
+    if (order < 0 || (!order && state.declared.at[middle].id < id)) low = middle + 1;
+    else high = middle;
+  }
+  return low;
 }
 
+/* The set's first region with at least this id, or NULL. */
+static struct entry *declared_from(const char *set, int id) {
+  size_t at = position(set, id);
+  return at < state.declared.count && !strcmp(state.declared.at[at].name, set) ? &state.declared.at[at] : NULL;
+}
+
+static const char *current_set(void) { return declared_from(state.name, INT_MIN) ? state.name : ""; }
+
 static struct entry *declared(const char *set, int id) {
-  for (size_t i = 0; i < state.declared.count; i++)
-    if (state.declared.at[i].id == id && !strcmp(state.declared.at[i].name, set)) return &state.declared.at[i];
-  return NULL;
+  struct entry *found = declared_from(set, id);
+  return found && found->id == id ? found : NULL;
+}
+
+static bool declare(struct entry entry) {
+  size_t at = position(entry.name, entry.id);
+  if (!entries_add(&state.declared, entry)) return false;
+  memmove(&state.declared.at[at + 1], &state.declared.at[at], (state.declared.count - 1 - at) * sizeof entry);
+  state.declared.at[at] = entry;
+  return true;
 }
 
 static bool select_regions(struct entries *chosen, int mode, const int *ids, int count) {
@@ -149,7 +170,7 @@ int VELOC_Region_protect(int id, void *ptr, size_t count, size_t element_bytes, 
   strcpy(entry.name, name);
   if (old && (old->ptr != ptr || old->bytes != entry.bytes)) release_regions();
   if (old) *old = entry;
-  if (!old && !entries_add(&state.declared, entry)) return VELOC_FAILURE;
+  if (!old && !declare(entry)) return VELOC_FAILURE;
   /* Each announcement goes through every region, so thousands are left to the first checkpoint. */
   if (!old && !state.under_way && state.phase == IDLE && state.declared.count <= 256) announce_regions();
   return VELOC_SUCCESS;
