@@ -84,3 +84,9 @@ is spare where they can, and the free memory is remembered for 100 ms.
 
 What is left of the first pause is presumably the copy of regions that are not on huge pages yet. One figure got worse: in `BenchmarkCheckpoint`, a first
 `copy` with no spare core costs 16-42 ms with the next step, against 17-23. The cause was not found; the pause itself is the same.
+
+## New pages in a call
+A rank could take a buffer whose pages did not exist yet, and then paid for them in the copy, with no way to give up. It now maps all that the call will write before
+it copies a byte, against the deadline of `max_stall`. Past that it skips, and its helper thread goes on. To skip at once whenever the helper was not done would
+have lost the first checkpoint of every program that calls straight after its protects. Kernels before 5.14 refuse `MADV_POPULATE_READ`, and had left all pages to
+the copy; they now get a read of each page. The table of a call is still new memory, about 100 bytes for each region.

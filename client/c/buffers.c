@@ -45,20 +45,30 @@ struct mapping *kdg_map(kedge_t *k, const struct message *message, int fd) {
   return map(oldest, id, bytes, fd) ? kdg_mapped(k, id) : NULL;
 }
 
+/* A read maps shared memory writable too, and many pages to a fault. Linux 5.14 can be asked for them all. */
+static void read_pages(char *start, uint64_t bytes) {
+  if (!madvise(start, bytes, MADV_POPULATE_READ) || errno != EINVAL) return;
+  for (uint64_t at = 0; at < bytes; at += kdg_page()) (void)((volatile char *)start)[at];
+}
+
 /* Does for one block what the agent has yet to: left to page faults, it would stay on small pages. */
 static void allocate_huge(char *block) {
   unsigned char exists;
   if (mincore(block + BLOCK - kdg_page(), 1, &exists) || exists & 1) return;
-  madvise(block, 1, MADV_POPULATE_READ);
+  read_pages(block, 1);
   madvise(block, BLOCK, MADV_COLLAPSE);
 }
 
-/* A read maps shared memory writable too, and many pages to a fault. */
-void kdg_populate(struct mapping *m, uint64_t offset, uint64_t bytes) {
+/* Returns false if the deadline came first. */
+bool kdg_populate_by(struct mapping *m, uint64_t offset, uint64_t bytes, int64_t deadline) {
   for (uint64_t at = kdg_down(offset, CHUNK); at < offset + bytes; at += CHUNK) {
     if (m->populated[at / CHUNK]) continue;
+    if (kdg_now() >= deadline) return false;
     if (!m->allocated && at + BLOCK <= m->bytes) allocate_huge(m->base + at);
-    madvise(m->base + at, kdg_min(CHUNK, m->bytes - at), MADV_POPULATE_READ);
+    read_pages(m->base + at, kdg_min(CHUNK, m->bytes - at));
     m->populated[at / CHUNK] = 1;
   }
+  return true;
 }
+
+void kdg_populate(struct mapping *m, uint64_t offset, uint64_t bytes) { kdg_populate_by(m, offset, bytes, NEVER); }

@@ -36,22 +36,44 @@ static int describe(kedge_t *k, struct attempt *a) {
   return code;
 }
 
+/* The parts of a region before and after its span, if it has one. *span goes through the spans in order. */
+static void parts_without_span(const struct view *v, const struct item *r, const struct span **span, struct range parts[2]) {
+  parts[0] = (struct range){0, r->bytes}, parts[1] = (struct range){0, 0};
+  if (!r->bytes || *span == v->spans + v->table->spans || (*span)->offset >= r->offset + r->bytes) return;
+  parts[0].end = (*span)->offset - r->offset;
+  parts[1] = (struct range){parts[0].end + (*span)++->bytes, r->bytes};
+}
+
+/* A new page can cost a hundred times its copy. Usually the helper has mapped all that the call will write.
+ * What it has not is done first, as part of the wait for a buffer, so that the call can still give up. Needs the lock. */
+static int map_pages(kedge_t *k, const struct attempt *a) {
+  const struct view *v = &a->snapshot.view;
+  const struct span *span = v->spans;
+  int64_t deadline = a->flags & KEDGE_REQUIRED ? NEVER : a->deadline;
+  bool mapped = true;
+  for (const struct item *r = k->regions.at; mapped && r < k->regions.at + k->regions.count; r++) {
+    struct range parts[2] = {{0, r->bytes}, {0, 0}};
+    if (k->mode != COPY) parts_without_span(v, r, &span, parts);
+    for (int i = 0; mapped && i < 2; i++) {
+      uint64_t bytes = parts[i].end - parts[i].start;
+      /* The ends of a span are a few pages, and not worth a whole chunk. */
+      bool edge = bytes < r->bytes && bytes < CHUNK / 8;
+      if (bytes && !edge) mapped = kdg_populate_by(a->snapshot.buffer, r->offset + parts[i].start, bytes, deadline);
+    }
+  }
+  if (mapped) return KEDGE_OK;
+  kdg_expect(k);
+  return kdg_fail(k, KEDGE_SKIPPED, "the pages of rank %d's buffer were not ready within KEDGE_MAX_STALL; protect the regions earlier, or checkpoint less often", k->rank);
+}
+
 /* Copies all memory that no span covers. */
 static void copy_the_rest(kedge_t *k) {
-  const struct view *v = &k->snapshot.view;
-  const struct span *span = v->spans;
+  const struct span *span = k->snapshot.view.spans;
   for (const struct item *r = k->regions.at; r < k->regions.at + k->regions.count; r++) {
-    struct range parts[2] = {{0, r->bytes}, {0, 0}};
-    if (r->bytes && span < v->spans + v->table->spans && span->offset < r->offset + r->bytes) {
-      parts[0].end = span->offset - r->offset;
-      parts[1] = (struct range){parts[0].end + span->bytes, r->bytes};
-      span++;
-    }
-    for (int i = 0; i < 2; i++) {
-      uint64_t offset = r->offset + parts[i].start, bytes = parts[i].end - parts[i].start;
-      if (bytes >= CHUNK / 8) kdg_populate(k->snapshot.buffer, offset, bytes);
-      if (bytes) kdg_stream(k->snapshot.buffer->base + offset, kdg_pointer(r->address + parts[i].start), bytes);
-    }
+    struct range parts[2];
+    parts_without_span(&k->snapshot.view, r, &span, parts);
+    for (const struct range *p = parts; p < parts + 2; p++)
+      if (p->end > p->start) kdg_stream(k->snapshot.buffer->base + r->offset + p->start, kdg_pointer(r->address + p->start), p->end - p->start);
   }
 }
 
@@ -107,6 +129,7 @@ static int begin(kedge_t *k, struct attempt *a) {
   /* The agent deletes both once their locks are free, which keeps that work out of the pause. */
   kdg_close(&k->writing.fd);
   kdg_close(&k->reading.fd);
+  if (!code) code = map_pages(k, a);
   if (!code) code = take(k, a);
   kdg_unlock(k);
   return code;

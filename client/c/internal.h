@@ -10,6 +10,7 @@
 #include <limits.h>
 #include <pthread.h>
 #include <signal.h>
+#include <stdatomic.h>
 #include <stdbool.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -307,6 +308,7 @@ void kdg_drop_notice(kedge_t *k);
 struct mapping *kdg_mapped(kedge_t *k, uint64_t id);
 struct mapping *kdg_map(kedge_t *k, const struct message *m, int fd);
 void kdg_populate(struct mapping *m, uint64_t offset, uint64_t bytes);
+bool kdg_populate_by(struct mapping *m, uint64_t offset, uint64_t bytes, int64_t deadline);
 void kdg_unmap_all(kedge_t *k);
 
 /* snapshot.c */
