@@ -3,14 +3,6 @@
 
 #include "history.h"
 
-/* One kind of request. Its first argument says which, as in internal/node/snapshot/history.go. */
-enum { HISTORY = 64 };
-enum {
-  LABEL,    /* seq; text is the label */
-  KEPT,     /* -> how many, {an array of kedge_kept_t} */
-  ROLL_BACK /* ID */
-};
-
 static int ask_history(kedge_t *k, struct message *m, int *fd) {
   m->kind = HISTORY;
   int code = kdg_usable(k);

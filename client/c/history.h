@@ -5,7 +5,7 @@
 
 #include "kedge.h"
 
-/* internal/node/snapshot/history.go mirrors it. */
+/* It is part of the protocol: see protocol.h. */
 typedef struct {
   int64_t id, step;
   int32_t durable, passed_over;

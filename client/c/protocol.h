@@ -1,9 +1,8 @@
-/* What a rank and its agent exchange. internal/node/snapshot mirrors it in
- * message.go and table.go. Both ends are on one machine, so integers are native. */
+/* What a rank and its agent exchange. Both ends are on one machine, so integers
+ * are native. After a change, run `go generate ./internal/node/snapshot`. */
 #ifndef KEDGE_PROTOCOL_H
 #define KEDGE_PROTOCOL_H
 
-#include <stdatomic.h>
 #include <stdint.h>
 
 enum {
@@ -51,6 +50,14 @@ enum kind {
  * patch follows: its offset in the region, its run of bytes, its number of levels, and their counts and spacings. */
 enum { RESHARD = 32 };
 
+/* A request of history.h. Its first argument says which. */
+enum { HISTORY = 64 };
+enum {
+  LABEL,    /* seq; text is the label */
+  KEPT,     /* -> how many, {an array of kedge_kept_t} */
+  ROLL_BACK /* ID */
+};
+
 /* A flag of BEGIN, beside those of kedge_checkpoint. */
 enum { TOOK_TICKET = 1 << 16 };
 
@@ -63,20 +70,22 @@ struct message {
   char text[1024];
 };
 
+struct published {
+  uint64_t run_number;
+  int64_t saved_id, saved_step, durable_id, durable_step, skips;
+  int64_t due_ns; /* CLOCK_REALTIME; 0 is never */
+  uint64_t stop;
+  char skip_reason[512];
+};
+
 /* Written by the agent, but for the ticket. */
 struct status_page {
   /* The ID of a buffer that the rank may fill without asking, or 0. Whichever side
    * swaps it for 0 has the buffer. The rank's next request is then a BEGIN for it. */
-  _Atomic uint64_t ticket;
-  _Atomic uint64_t heard;    /* the seq of the latest BEGIN that the status allows for */
-  _Atomic uint64_t sequence; /* odd while `now` is written */
-  struct published {
-    uint64_t run_number;
-    int64_t saved_id, saved_step, durable_id, durable_step, skips;
-    int64_t due_ns; /* CLOCK_REALTIME; 0 is never */
-    uint64_t stop;
-    char skip_reason[512];
-  } now;
+  _Atomic(uint64_t) ticket;
+  _Atomic(uint64_t) heard;    /* the seq of the latest BEGIN that the status allows for */
+  _Atomic(uint64_t) sequence; /* odd while `now` is written */
+  struct published now;
 };
 
 /* Only the rank changes the phase, and it never writes to the buffer once the
@@ -93,9 +102,9 @@ enum { FREE, DONE, RANK, AGENT = 0x10, STOLEN = 0x20 };
  * spans, a 32-bit state for each chunk, and the names. Its last WORKERS chunks
  * are the side buffers. A probe's table ends after its names, and has no states. */
 struct table {
-  _Atomic uint32_t phase;
-  _Atomic uint32_t hint; /* 1 + the chunk that the rank will want next, or 0 */
-  int64_t pause_ns, stall_ns;
+  _Atomic(uint32_t) phase;
+  _Atomic(uint32_t) hint; /* 1 + the chunk that the rank will want next, or 0 */
+  _Atomic(int64_t) pause_ns, stall_ns;
   uint64_t bytes;
   uint32_t entries, spans, chunks, name_bytes;
   char why[464]; /* with VOID: cause NUL detail */

@@ -45,7 +45,7 @@ func (c *capture) run(connected context.Context) {
 	if why := c.fill(connected); why != nil {
 		c.Void(why)
 	} else {
-		c.Complete(time.Duration(c.pause.Load()), time.Duration(c.stall.Load()))
+		c.Complete(time.Duration(c.Pause_ns.Load()), time.Duration(c.Stall_ns.Load()))
 	}
 	// A rank that stalled in its copy may yet wake and go on with it.
 	decide := sync.OnceFunc(func() { close(c.decided) })
@@ -98,7 +98,7 @@ func (c *capture) fill(connected context.Context) *Skipped {
 		case <-ctx.Done():
 		}
 		// Read after gone, the phase is the last that a departed rank set.
-		phase := c.phase.Load()
+		phase := c.Phase.Load()
 		if why := c.failure(ctx, phase, gone == nil); why != nil {
 			return why
 		}

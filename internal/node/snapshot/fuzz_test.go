@@ -27,11 +27,11 @@ func FuzzMessage(f *testing.F) {
 
 // Whatever table is accepted, every copy that it asks for stays inside the shard.
 func FuzzTable(f *testing.F) {
-	h := header{counts: counts{bytes: 3*mib + 5, entries: 2, spans: 1, chunks: 2, nameBytes: 6}}
+	h := header{Bytes: 3*mib + 5, Entries: 2, Spans: 1, Chunks: 2, Name_bytes: 6}
 	seed := slices.Concat(
 		bytesOf(unsafe.Slice(&h, 1)),
-		bytesOf([]entry{{bytes: 3*mib - 1, nameBytes: 1}, {offset: 3 * mib, bytes: 5, nameAt: 2, nameBytes: 3, isFile: 1}}),
-		bytesOf([]span{{address: 4096, offset: 16, bytes: 2 * mib}}),
+		bytesOf([]entry{{Bytes: 3*mib - 1, Name_bytes: 1}, {Offset: 3 * mib, Bytes: 5, Name_at: 2, Name_bytes: 3, Is_file: 1}}),
+		bytesOf([]span{{Address: 4096, Offset: 16, Bytes: 2 * mib}}),
 		make([]byte, 8), []byte("a\x00d/f\x00"))
 	require.NoError(f, new(table).parse(seed, nil))
 	f.Add(seed)
@@ -50,7 +50,7 @@ func FuzzTable(f *testing.F) {
 		}
 		require.Equal(t, parsed.bytes, end)
 		for _, s := range parsed.spans {
-			spanned += int64(s.bytes)
+			spanned += int64(s.Bytes)
 		}
 		for chunk := range parsed.states {
 			require.NoError(t, pieces(parsed.spans, span.extent, chunk, func(_ span, from, to int64) error {

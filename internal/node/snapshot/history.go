@@ -1,21 +1,6 @@
 package snapshot
 
-import (
-	"context"
-	"encoding/binary"
-	"os"
-
-	"golang.org/x/sys/unix"
-)
-
-// client/c/history.c defines this request, and its verbs.
-const kindHistory kind = 64
-
-const (
-	verbLabel = iota
-	verbKept
-	verbRollBack
-)
+import "context"
 
 // Kept is a checkpoint that a run could go back to.
 type Kept struct {
@@ -35,14 +20,6 @@ type Historian interface {
 	Kept(ctx context.Context) ([]Kept, error)
 	// RollBack makes id the newest checkpoint, pins those that it leaves, and ends the run.
 	RollBack(ctx context.Context, id uint64) error
-}
-
-// keptEntry is kedge_kept_t.
-type keptEntry struct {
-	ID                  uint64
-	Step                int64
-	Durable, PassedOver int32
-	Label               [1024]byte
 }
 
 func (s *session) history(r request) error {
@@ -75,24 +52,20 @@ func (s *session) sendKept(id uint64, kept []Kept) error {
 	entries := make([]keptEntry, len(kept))
 	for i, k := range kept {
 		e := &entries[i]
-		e.ID, e.Step = k.ID, k.Step
-		copy(e.Label[:len(e.Label)-1], k.Label)
+		e.Id, e.Step = int64(k.ID), k.Step
+		setText(e.Label[:], k.Label)
 		if k.Durable {
 			e.Durable = 1
 		}
 		if k.PassedOver {
-			e.PassedOver = 1
+			e.Over = 1
 		}
 	}
-	fd, err := unix.MemfdCreate("kedge-kept", unix.MFD_CLOEXEC)
+	list, err := newMemfd("kedge-kept", bytesOf(entries))
 	if err != nil {
 		return err
 	}
-	list := os.NewFile(uintptr(fd), "the list of checkpoints")
 	defer list.Close()
-	if err := binary.Write(list, native, entries); err != nil {
-		return err
-	}
-	send(s.conn, message{kind: kindReply, id: id, arg: [4]uint64{uint64(len(kept))}}, fd)
+	send(s.conn, message{kind: kindReply, id: id, arg: [4]uint64{uint64(len(kept))}}, int(list.Fd()))
 	return nil
 }

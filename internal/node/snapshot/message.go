@@ -2,7 +2,6 @@ package snapshot
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"io"
 	"net"
@@ -14,48 +13,15 @@ import (
 	"halyard.example/kedge/internal/base/errcode"
 )
 
-// client/c/protocol.h defines the protocol, and documents each kind.
-const protocol = 0x4b440003
+// client/c/protocol.h defines the protocol and documents it. protocol_defs.go gives its parts their names here.
+//go:generate sh generate.sh protocol.go
 
 type kind uint32
 
-const (
-	kindHello kind = iota + 1
-	kindBegin
-	kindSkip
-	kindWait
-	kindProbe
-	kindFetch
-	kindRestored
-	kindCancel
-	kindBye
-	kindReply
-	kindBusy
-	kindPrepare
-	kindBuffer
-	kindAllocated
-	kindPrepared
-	kindMapped
-	kindCopied
-	kindEnded
-)
+const maxFiles = 2
 
-// Results that are not errors, and flags, from kedge.h and protocol.h.
-const (
-	codeNone       = 1
-	codeSkipped    = 2
-	flagPin        = 2
-	flagRequired   = 4
-	flagTookTicket = 1 << 16
-)
-
-const (
-	textAt       = 56
-	messageBytes = textAt + 1024
-	maxFiles     = 2
-)
-
-var native = binary.NativeEndian
+// Both sides cut a shard into the same chunks, or this does not compile.
+var _ [rankChunkBytes]struct{} = [ChunkBytes]struct{}{}
 
 type message struct {
 	kind  kind
@@ -69,29 +35,24 @@ type message struct {
 var errVersion = errcode.New(errcode.Invalid, "this program's libkedge and the agent speak different protocols; use one version of Kedge for both")
 
 func (m *message) encode() []byte {
-	b := native.AppendUint32(make([]byte, 0, messageBytes), protocol)
-	b = native.AppendUint32(b, uint32(m.kind))
-	b = native.AppendUint64(b, m.id)
-	b = native.AppendUint64(b, uint64(m.code))
-	for _, arg := range m.arg {
-		b = native.AppendUint64(b, arg)
-	}
-	b = b[:messageBytes]
-	copy(b[textAt:messageBytes-1], m.text[0]+"\x00"+m.text[1])
-	return b
+	f := []frame{{Protocol: protocol, Kind: uint32(m.kind), Id: m.id, Code: m.code, Arg: m.arg}}
+	setText(f[0].Text[:], m.text[0]+"\x00"+m.text[1])
+	return bytesOf(f)
 }
 
 func (m *message) decode(b *[messageBytes]byte) error {
-	m.kind, m.id, m.code = kind(native.Uint32(b[4:])), native.Uint64(b[8:]), int64(native.Uint64(b[16:]))
-	if native.Uint32(b[:]) != protocol {
+	var f [1]frame
+	copy(bytesOf(f[:]), b[:])
+	m.kind, m.id, m.code = kind(f[0].Kind), f[0].Id, f[0].Code
+	if f[0].Protocol != protocol {
 		return errVersion
 	}
-	for i := range m.arg {
-		m.arg[i] = native.Uint64(b[24+8*i:])
-	}
-	m.text = textPair(b[textAt:])
+	m.arg, m.text = f[0].Arg, textPair(f[0].Text[:])
 	return nil
 }
+
+// setText leaves room for a NUL in a zeroed field.
+func setText(field []byte, text string) { copy(field[:len(field)-1], text) }
 
 // textPair splits "first NUL second NUL". The rank may have cut a character in two.
 func textPair(b []byte) (pair [2]string) {
@@ -119,9 +80,9 @@ func (m *message) close() {
 
 // receive returns the message's ID even with errVersion, so that it can be answered.
 func receive(conn *net.UnixConn) (*message, error) {
-	var frame [messageBytes]byte
+	var b [messageBytes]byte
 	control := make([]byte, unix.CmsgSpace(4*maxFiles))
-	n, controlBytes, _, _, err := conn.ReadMsgUnix(frame[:], control)
+	n, controlBytes, _, _, err := conn.ReadMsgUnix(b[:], control)
 	m := new(message)
 	if err != nil {
 		return m, err
@@ -133,8 +94,8 @@ func receive(conn *net.UnixConn) (*message, error) {
 			m.files = append(m.files, os.NewFile(uintptr(fd), "a rank's descriptor"))
 		}
 	}
-	if _, err = io.ReadFull(conn, frame[n:]); err == nil {
-		err = m.decode(&frame)
+	if _, err = io.ReadFull(conn, b[n:]); err == nil {
+		err = m.decode(&b)
 	}
 	if err != nil {
 		m.close()

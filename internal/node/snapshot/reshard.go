@@ -10,9 +10,6 @@ import (
 	"halyard.example/kedge/internal/format/part"
 )
 
-// client/c/protocol.h defines this request.
-const kindReshard kind = 32
-
 // Resharder is a Rank that can be restored with other blocks than it saved.
 type Resharder interface {
 	// Reshard gathers the regions' cells from the probed checkpoint, each at its offset in a buffer of

@@ -219,7 +219,7 @@ func (s *session) skip(r request, why *Skipped) {
 // begin answers only a rank that is waiting for a buffer.
 func (s *session) begin(connected context.Context, r request) error {
 	seq, took := r.arg[0], r.has(flagTookTicket)
-	defer s.page.shared.heard.Store(seq)
+	defer s.page.shared.Heard.Store(seq)
 	c := &capture{session: s, seq: seq, lazy: r.text[0] != "copy", decided: make(chan struct{})}
 	if took {
 		c.taken = s.page.ticket.redeem()
@@ -253,7 +253,7 @@ func (s *session) begin(connected context.Context, r request) error {
 func (s *session) admit(r request, c *capture) (Capture, error) {
 	took := r.has(flagTookTicket)
 	switch {
-	case c.phase.Load() == phaseVoid:
+	case c.Phase.Load() == phaseVoid:
 		why := c.voided()
 		s.skip(r, why)
 		return nil, why

@@ -3,20 +3,10 @@ package snapshot
 import (
 	"os"
 	"sync"
-	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
-
-// statusWords is the size of protocol.h's published.
-const statusWords = 8 + 512/8
-
-// statusLayout mirrors protocol.h's status_page.
-type statusLayout struct {
-	ticket, heard, sequence atomic.Uint64
-	published               [statusWords]atomic.Uint64
-}
 
 // statusPage is memory that a rank reads without asking, under a sequence lock.
 type statusPage struct {
@@ -40,30 +30,30 @@ func newStatusPage() (*statusPage, error) {
 		return nil, err
 	}
 	shared := (*statusLayout)(unsafe.Pointer(&mapped[0]))
-	return &statusPage{file: f, mapped: mapped, shared: shared, ticket: Ticket{word: &shared.ticket}}, nil
+	return &statusPage{file: f, mapped: mapped, shared: shared, ticket: Ticket{word: &shared.Ticket}}, nil
 }
 
 func (p *statusPage) publish(s Status) {
-	next := [statusWords]uint64{s.RunNumber, s.Saved.ID, uint64(s.Saved.Step), s.Durable.ID, uint64(s.Durable.Step), s.Skips}
+	next := published{
+		Run_number: s.RunNumber, Skips: int64(s.Skips),
+		Saved_id: int64(s.Saved.ID), Saved_step: s.Saved.Step, Durable_id: int64(s.Durable.ID), Durable_step: s.Durable.Step,
+	}
 	if !s.Due.IsZero() {
-		next[6] = uint64(max(s.Due.UnixNano(), 1))
+		next.Due_ns = max(s.Due.UnixNano(), 1)
 	}
 	if s.Stop {
-		next[7] = 1
+		next.Stop = 1
 	}
-	reason := bytesOf(next[8:])
-	copy(reason[:len(reason)-1], s.SkipReason)
+	setText(next.Skip_reason[:], s.SkipReason)
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.shared == nil {
 		return
 	}
-	p.shared.sequence.Add(1)
-	for i, word := range next {
-		p.shared.published[i].Store(word)
-	}
-	p.shared.sequence.Add(1)
+	p.shared.Sequence.Add(1)
+	p.shared.Now = next
+	p.shared.Sequence.Add(1)
 }
 
 func (p *statusPage) close() {

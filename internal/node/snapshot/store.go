@@ -67,7 +67,7 @@ func locate(ctx context.Context, name string) (string, error) {
 // forReply returns the name for a rank that named none to give when it
 // reconnects, unless a message would cut it short.
 func (s *ownStore) forReply() string {
-	if len(s.name) >= messageBytes-textAt {
+	if len(s.name) >= len(frame{}.Text) {
 		return ""
 	}
 	return s.name

@@ -18,51 +18,8 @@ import (
 	"halyard.example/kedge/internal/format/bundle"
 )
 
-// These mirror client/c/protocol.h, which gives the rules for phases and states.
-const (
-	regionAlign    = 64
-	maxWorkers     = 4
-	maxEntries     = 65536
-	maxName        = 1023
-	maxDescription = 4096
-	maxBytes       = 1 << 44
-)
-
-const (
-	phasePending = iota
-	phaseArmed
-	phaseComplete
-	phaseVoid
-)
-
-const (
-	chunkFree   = 0
-	chunkDone   = 1
-	chunkAgent  = 0x10
-	chunkStolen = 0x20
-)
-
-type header struct {
-	phase, hint  atomic.Uint32
-	pause, stall atomic.Int64
-	counts
-	why [464]byte
-}
-
-type counts struct {
-	bytes                             uint64
-	entries, spans, chunks, nameBytes uint32
-}
-
-type entry struct {
-	offset, bytes                   uint64
-	mtime                           int64
-	nameAt                          uint32
-	nameBytes, isFile               uint16
-	descriptionAt, descriptionBytes uint32
-}
-
-type span struct{ address, offset, bytes uint64 }
+// maxBytes bounds a shard.
+const maxBytes = 1 << 44
 
 // file is a region that the agent reads from the rank's directory.
 type file struct {
@@ -122,7 +79,10 @@ func (t *table) parse(b []byte, last *layout) error {
 		return errMalformed
 	}
 	t.header = &headers[0]
-	n := t.counts
+	n := struct {
+		bytes                             uint64
+		entries, spans, chunks, nameBytes uint32
+	}{t.Bytes, t.Entries, t.Spans, t.Chunks, t.Name_bytes}
 	if n.bytes > maxBytes || n.entries > maxEntries || n.spans > n.entries || int(n.chunks) != chunksOf(int64(n.bytes)) {
 		return errMalformed
 	}
@@ -161,12 +121,12 @@ func (t *layout) understand() bool {
 	t.regions = make([]Region, 0, len(entries))
 	var end uint64
 	for _, e := range entries {
-		name, ok1 := t.text(e.nameAt, uint32(e.nameBytes), maxName)
-		description, ok2 := t.text(e.descriptionAt, e.descriptionBytes, maxDescription)
-		if !ok1 || !ok2 || e.bytes > maxBytes || e.offset != (end+regionAlign-1)/regionAlign*regionAlign {
+		name, ok1 := t.text(e.Name_at, uint32(e.Name_bytes), maxName)
+		description, ok2 := t.text(e.Description_at, e.Description_bytes, maxDescription)
+		if !ok1 || !ok2 || e.Bytes > maxBytes || e.Offset != (end+regionAlign-1)/regionAlign*regionAlign {
 			return false
 		}
-		r := Region{Name: name, File: e.isFile != 0, Offset: int64(e.offset), Bytes: int64(e.bytes), Description: description}
+		r := Region{Name: name, File: e.Is_file != 0, Offset: int64(e.Offset), Bytes: int64(e.Bytes), Description: description}
 		if r.Name == "" || seen[r.Name] {
 			return false
 		}
@@ -174,11 +134,11 @@ func (t *layout) understand() bool {
 			if !fs.ValidPath(r.Name) || r.Name == "." {
 				return false
 			}
-			t.files = append(t.files, file{r, e.mtime})
+			t.files = append(t.files, file{r, e.Mtime_ns})
 		} else if len(t.files) > 0 {
 			return false // files come last
 		}
-		seen[r.Name], t.regions, end = true, append(t.regions, r), e.offset+e.bytes
+		seen[r.Name], t.regions, end = true, append(t.regions, r), e.Offset+e.Bytes
 	}
 	t.bytes, t.indexBytes = int64(end), bundle.IndexBytes(t.regions, int64(end))
 	return end <= maxBytes
@@ -189,14 +149,14 @@ func (t *table) spansFit() bool {
 	regions := t.regions
 	var end uint64
 	for _, s := range t.spans {
-		if s.offset < end || s.offset > maxBytes || s.bytes == 0 || s.bytes > maxBytes {
+		if s.Offset < end || s.Offset > maxBytes || s.Bytes == 0 || s.Bytes > maxBytes {
 			return false
 		}
-		end = s.offset + s.bytes
+		end = s.Offset + s.Bytes
 		for len(regions) > 0 && regions[0].Offset+regions[0].Bytes < int64(end) {
 			regions = regions[1:]
 		}
-		if len(regions) == 0 || regions[0].File || regions[0].Offset > int64(s.offset) {
+		if len(regions) == 0 || regions[0].File || regions[0].Offset > int64(s.Offset) {
 			return false
 		}
 	}
@@ -223,7 +183,7 @@ func pieces[T any](list []T, extent func(T) (int64, int64), chunk int, visit fun
 	return nil
 }
 
-func (s span) extent() (int64, int64) { return int64(s.offset), int64(s.bytes) }
+func (s span) extent() (int64, int64) { return int64(s.Offset), int64(s.Bytes) }
 func (f file) extent() (int64, int64) { return f.Offset, f.Bytes }
 
 func fdPath(f *os.File) string { return fmt.Sprintf("/proc/self/fd/%d", f.Fd()) }
@@ -263,12 +223,12 @@ func (t *table) fits(b Buffer) bool { return t.bytes <= int64(len(b.Bytes())) }
 
 // rankLetGo says that the rank will never write to the buffer again.
 func (t *table) rankLetGo() bool {
-	return t.phase.Load() >= phaseComplete || unix.Flock(int(t.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil
+	return t.Phase.Load() >= phaseComplete || unix.Flock(int(t.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil
 }
 
 // voided returns the rank's reason, once the phase is phaseVoid.
 func (t *table) voided() *Skipped {
-	why := textPair(t.why[:])
+	why := textPair(t.Why[:])
 	return &Skipped{Cause: why[0], Detail: why[1]}
 }
 
@@ -283,16 +243,16 @@ func listRegions(regions []Region) (*os.File, error) {
 	var names []byte
 	entries := make([]entry, len(regions))
 	for i, r := range regions {
-		entries[i] = entry{offset: uint64(r.Offset), bytes: uint64(r.Bytes), nameAt: uint32(len(names)), nameBytes: uint16(len(r.Name))}
+		entries[i] = entry{Offset: uint64(r.Offset), Bytes: uint64(r.Bytes), Name_at: uint32(len(names)), Name_bytes: uint16(len(r.Name))}
 		if r.File {
-			entries[i].isFile = 1
+			entries[i].Is_file = 1
 		}
 		names = append(append(names, r.Name...), 0)
-		entries[i].descriptionAt, entries[i].descriptionBytes = uint32(len(names)), uint32(len(r.Description))
+		entries[i].Description_at, entries[i].Description_bytes = uint32(len(names)), uint32(len(r.Description))
 		names = append(append(names, r.Description...), 0)
-		h.bytes = max(h.bytes, uint64(r.Offset+r.Bytes))
+		h.Bytes = max(h.Bytes, uint64(r.Offset+r.Bytes))
 	}
-	h.entries, h.nameBytes = uint32(len(entries)), uint32(len(names))
+	h.Entries, h.Name_bytes = uint32(len(entries)), uint32(len(names))
 	return newMemfd("kedge-regions", bytesOf(unsafe.Slice(&h, 1)), bytesOf(entries), names)
 }
 

@@ -17,7 +17,7 @@ func (c *capture) copyMemory(ctx context.Context) {
 	}
 	workers.Wait()
 	offer(c.progress, struct{}{})
-	if c.lazy && c.phase.Load() == phaseArmed {
+	if c.lazy && c.Phase.Load() == phaseArmed {
 		send(c.session.side, message{kind: kindCopied, arg: [4]uint64{c.seq}})
 	}
 }
@@ -47,11 +47,11 @@ func (c *capture) copyAhead(ctx context.Context, worker uint32, cursor *atomic.I
 
 // claim takes the first free chunk from where the rank last had to copy.
 func (c *capture) claim(worker uint32, cursor *atomic.Int64) (int, bool) {
-	if hint := c.hint.Swap(0); hint != 0 {
+	if hint := c.Hint.Swap(0); hint != 0 {
 		cursor.Store(int64(hint - 1))
 	}
 	start := int(cursor.Load())
-	for i := 0; i < len(c.states) && c.phase.Load() == phaseArmed; i++ {
+	for i := 0; i < len(c.states) && c.Phase.Load() == phaseArmed; i++ {
 		chunk := (start + i) % len(c.states)
 		if c.states[chunk].Load() == chunkFree && c.states[chunk].CompareAndSwap(chunkFree, chunkAgent+worker) {
 			cursor.Store(int64(chunk + 1))
@@ -63,7 +63,7 @@ func (c *capture) claim(worker uint32, cursor *atomic.Int64) (int, bool) {
 
 func (c *capture) copyChunk(chunk int, worker uint32) bool {
 	err := pieces(c.spans, span.extent, chunk, func(s span, from, to int64) error {
-		return c.session.readRank(c.session.pid, c.buffer[from:to], uintptr(s.address)+uintptr(from-int64(s.offset)))
+		return c.session.readRank(c.session.pid, c.buffer[from:to], uintptr(s.Address)+uintptr(from-int64(s.Offset)))
 	})
 	next := uint32(chunkDone)
 	if err != nil {
