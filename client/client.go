@@ -142,6 +142,13 @@ func (c *Client) ProtectBlock(name string, data any, block Block) error {
 // ProtectSame is Protect for data whose bytes are equal on every rank that protects it.
 func (c *Client) ProtectSame(name string, data any) error { return c.protect(name, data, nil, true) }
 
+// LayoutChanged reports whether the latest restore was with another number of ranks, or other blocks on any rank.
+func (c *Client) LayoutChanged() bool {
+	var changed C.int
+	C.kedge_layout_changed(c.k, &changed)
+	return changed != 0
+}
+
 // Uncovered counts the cells of a block, without its halo, that no saved block had in a restore on another layout. They keep their values.
 func (c *Client) Uncovered(name string) (int64, error) {
 	var s cStrings

@@ -143,6 +143,9 @@ int kedge_saved_entry(kedge_t *k, size_t index, const char **name, size_t *bytes
  * an error, the regions may hold part of the checkpoint. A saved region that was
  * not protected stops checkpoints until a later restore fills it. */
 int kedge_restore(kedge_t *k, kedge_info_t *info);
+/* Sets *changed to 1 if the latest restore was on another layout: with another number of ranks, or other
+ * blocks on any rank. All ranks get the same answer. It is 0 before a restore. */
+int kedge_layout_changed(kedge_t *k, int *changed);
 /* After a restore on another layout: how many cells of a block, without its halo, no
  * saved block had. They keep their values, and kedge_error names the blocks with any. */
 int kedge_uncovered(kedge_t *k, const char *name, int64_t *cells);

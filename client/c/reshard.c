@@ -120,6 +120,14 @@ void kdg_note_uncovered(kedge_t *k) {
   if (names.count) kdg_fail(k, KEDGE_OK, "no saved block had some cells of %s on rank %d, so they keep their values", names.text, k->rank);
 }
 
+int kedge_layout_changed(kedge_t *k, int *changed) {
+  int code = kdg_usable(k);
+  if (code) return code;
+  if (!changed) return kdg_fail(k, KEDGE_EINVAL, "kedge_layout_changed needs somewhere to put the answer");
+  *changed = k->resharded;
+  return KEDGE_OK;
+}
+
 int kedge_uncovered(kedge_t *k, const char *name, int64_t *cells) {
   int code = kdg_usable(k);
   if (code) return code;

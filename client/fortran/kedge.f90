@@ -8,7 +8,8 @@ module kedge
   private
 
   public :: kedge_info_t, kedge_open, kedge_open_mpi, kedge_close, kedge_error
-  public :: kedge_protect, kedge_protect_block, kedge_protect_same, kedge_protect_output, kedge_uncovered
+  public :: kedge_protect, kedge_protect_block, kedge_protect_same, kedge_protect_output
+  public :: kedge_layout_changed, kedge_uncovered
   public :: kedge_unprotect, kedge_checkpoint, kedge_skip, kedge_before_write, kedge_wait
   public :: kedge_status, kedge_advise, kedge_advise_mpi
   public :: kedge_probe, kedge_saved_size, kedge_saved_entry, kedge_restore, kedge_write_path, kedge_read_path
@@ -279,6 +280,16 @@ contains
     type(kedge_info_t), intent(out) :: info
     integer, intent(out) :: ierr
     ierr = c_restore(k%core, info)
+  end subroutine
+
+  subroutine kedge_layout_changed(k, changed, ierr)
+    type(kedge_t), intent(inout) :: k
+    logical, intent(out) :: changed
+    integer, intent(out) :: ierr
+    integer(c_int) :: answer
+    answer = 0
+    ierr = c_layout_changed(k%core, answer)
+    changed = answer /= 0
   end subroutine
 
   subroutine kedge_uncovered(k, name, cells, ierr)

@@ -57,6 +57,12 @@ module kedge_c
       character(kind=c_char), intent(in) :: name(*)
     end function
 
+    integer(c_int) function c_layout_changed(k, changed) bind(c, name='kedge_layout_changed')
+      import
+      type(c_ptr), value :: k
+      integer(c_int), intent(inout) :: changed
+    end function
+
     integer(c_int) function c_uncovered(k, name, cells) bind(c, name='kedge_uncovered')
       import
       type(c_ptr), value :: k

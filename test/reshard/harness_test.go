@@ -119,6 +119,7 @@ func (l layout) restore(t *testing.T, cluster *local.Cluster, step int64, covere
 		if err != nil || failed != nil {
 			return errors.Join(err, failed)
 		}
+		assert.True(t, k.LayoutChanged())
 		assert.Equal(t, [2]int64{step, step}, [2]int64{from.Step, clock})
 		for i := rank; i < len(l.blocks); i += l.ranks {
 			want, wantUncovered := l.blocks[i].Restored(covered)

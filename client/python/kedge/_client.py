@@ -271,6 +271,12 @@ class Client:
             warnings.warn(self._message(), stacklevel=2)
         return Info(info.id, info.step)
 
+    def layout_changed(self) -> bool:
+        """Whether the latest restore was with another number of ranks, or other blocks on any rank."""
+        changed = ctypes.c_int()
+        self._check(self._lib.kedge_layout_changed(self._handle, changed))
+        return bool(changed.value)
+
     def uncovered(self, name: str) -> int:
         """The cells of a block, without its halo, that no saved block had at the restore. They keep their values."""
         cells = ctypes.c_int64()

@@ -81,6 +81,7 @@ def library() -> ctypes.CDLL:
     lib.kedge_protect_array.argtypes = (handle, c_char_p, c_void_p, c_char_p, c_int, POINTER(c_int64), c_int)
     lib.kedge_protect_same.argtypes = lib.kedge_protect_array.argtypes
     lib.kedge_protect_block.argtypes = (*lib.kedge_protect_array.argtypes, POINTER(Block))
+    lib.kedge_layout_changed.argtypes = (handle, POINTER(c_int))
     lib.kedge_uncovered.argtypes = (handle, c_char_p, POINTER(c_int64))
     lib.kedge_refuse.argtypes = (handle, c_char_p, c_char_p)
     lib.kedge_protect_output.argtypes = (handle, c_char_p)

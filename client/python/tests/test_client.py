@@ -71,6 +71,7 @@ def test_every_kind_of_buffer_comes_back():
         for name, buffer in restored.items():
             k.protect(name, buffer)
         assert k.restore() == info
+        assert not k.layout_changed()
         assert k.read_path("notes/é.txt").read_text() == "calm"
         for name, buffer in restored.items():
             assert np.array_equal(raw(buffer), raw(saved[name])), name

@@ -9,6 +9,7 @@ program blocks
   type(kedge_t) :: k
   type(kedge_info_t) :: from
   integer :: ierr
+  logical :: changed
 
   call kedge_open(k, ierr, run='blocks'); call expect(KEDGE_OK)
   call kedge_protect_block(k, 'west', west, [6], [0, 0], ierr); call expect(KEDGE_EINVAL)
@@ -22,6 +23,8 @@ program blocks
   call kedge_unprotect(k, 'east', ierr)
   call kedge_protect_block(k, 'u', whole, [6, 2], [0, 0], ierr); call expect(KEDGE_OK)
   call kedge_restore(k, from, ierr); call expect(KEDGE_OK)
+  call kedge_layout_changed(k, changed, ierr); call expect(KEDGE_OK)
+  if (.not. changed) error stop 'the layout has changed'
   call kedge_uncovered(k, 'u', cells, ierr); call expect(KEDGE_OK)
   if (cells /= 4 .or. any([whole] /= [1, 2, 0, 0, 5, 6, 7, 8, 0, 0, 11, 12])) error stop 'wrong cells'
   call kedge_checkpoint(k, 2, ierr, KEDGE_REQUIRED); call expect(KEDGE_OK)

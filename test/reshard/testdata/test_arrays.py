@@ -65,6 +65,7 @@ def test_another_layout() -> None:
         k.protect("clock", clock, same=True)
         k.restore()
         assert clock == 2.5
+        assert k.layout_changed()
         k.protect("u", u, global_shape=U.shape, offset=(0, 2, 0), halo=1)
         k.protect("depth", depth, global_shape=12, offset=0)
         with pytest.warns(UserWarning, match='"depth"'):
