@@ -39,6 +39,9 @@ func (c Catalog) BlowUps(record *pb.Record) (standing []*pb.BlowUp) {
 	return standing
 }
 
+// Releasable reports whether only a blow-up pins a checkpoint, so that the pin may go by itself.
+func (c Catalog) Releasable(id uint64) bool { return noteOf(c.Next, id).GetReleasable() }
+
 // unheld reports whether a blow-up's clean checkpoint has yet to be pinned.
 func (c Catalog) unheld(b *pb.BlowUp) bool { return b.Id > c.Next.LastBlowUp && c.Find(b.Clean) != nil }
 

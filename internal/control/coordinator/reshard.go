@@ -178,7 +178,7 @@ func (c *Coordinator) keepsAll(source *pb.Record, next *pb.Atlas, pieces []piece
 		}
 	}
 	// Kedge cannot tell land from blocks that were left out by mistake.
-	if uncovered != "" && !c.cat.Pinned(source.Id) {
+	if uncovered != "" && (!c.cat.Pinned(source.Id) || c.cat.Releasable(source.Id)) {
 		note := fmt.Sprintf("the layout that followed has no block for some cells of %q; unpin this if they are land", uncovered)
 		c.log(&pb.Entry{Op: &pb.Entry_Pin{Pin: source.Id}})
 		c.log(catalog.Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Note{Note: &pb.PinNote{Id: source.Id, Text: note}}}))
