@@ -39,6 +39,7 @@ func TestPurgedCredentials(t *testing.T) {
 		require.NoError(t, err)
 		require.Greater(t, info.ModTime().Unix(), int64(1), "a file that is kept young is not purged")
 
+		synctest.Wait() // the sleep ends on one of the leader's looks
 		other, err := generate()
 		require.NoError(t, err)
 		require.NoError(t, s.Put(t.Context(), Key, bytes.NewReader(other)))
