@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,8 +13,21 @@ import (
 )
 
 func init() {
-	c := plan.Config{State: 40e9, MemoryRate: 160e9, NetworkRate: 5e9, DiskRate: 5e9, StoreRate: 40e9}
-	node := plan.Node{SaveRate: 100e9, PackRate: 80e9}
+	c := plan.Config{State: 40e9, NetworkRate: 5e9, DiskRate: 5e9, StoreRate: 40e9}
+	var node plan.Node
+	// Each default is what doctor measured for one core of the machine in docs/plan.md, on which the model was checked.
+	coreRates := []struct {
+		rate       *int64
+		name, help string
+		aCore      int64
+	}{
+		{&c.MemoryRate, "memory-rate", "how fast a node's ranks copy their state together", 2e9},
+		{&node.PackRate, "pack-rate", "how fast all of its cores compress", 1e9},
+		{&node.SaveRate, "save-rate", "how fast they hash, send, receive and verify", 780e6},
+		{&node.InterruptRate, "interrupt-rate", "how fast they do the kernel's part of that; 0 if it is on other cores", 0},
+		{&node.DiskWorkRate, "disk-work-rate", "how fast they hand bytes to the disk", 10e9},
+		{&node.StoreWorkRate, "store-work-rate", "how fast they verify bytes and hand them to the store", 4e9},
+	}
 	rule := retention.Rule{Last: 2}
 	var asJSON bool
 	cmd := &cobra.Command{
@@ -27,6 +41,11 @@ command with your own nodes' rates. No cluster is needed.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			c.KeepDurable, c.KeepTerms = rule.Last, rule.Terms
+			for _, r := range coreRates {
+				if !cmd.Flags().Changed(r.name) {
+					*r.rate = r.aCore * int64(node.Cores)
+				}
+			}
 			if !cmd.Flags().Changed("slowdown") {
 				c.Node = &node
 			}
@@ -54,15 +73,15 @@ command with your own nodes' rates. No cluster is needed.`,
 	flags.DurationVar(&c.Slowdown, "slowdown", 0, "what a checkpoint adds to the steps after it (default worked out from the cores and rates)")
 	flags.IntVar(&node.Cores, "cores", 128, "a node's cores, all with a rank")
 	flags.DurationVar(&node.Barrier, "barrier", 20*time.Millisecond, "time between the job's barriers")
-	flags.Var((*units.Rate)(&node.SaveRate), "save-rate", "how fast all of a node's cores hash, send, receive and verify")
-	flags.Var((*units.Rate)(&node.PackRate), "pack-rate", "how fast they compress")
+	for _, r := range coreRates {
+		flags.Var((*units.Rate)(r.rate), r.name, fmt.Sprintf("%s (default %v a core)", r.help, units.Rate(r.aCore)))
+	}
 	flags.DurationVar(&c.Relaunch, "relaunch", 15*time.Second, "from a fault until the new ranks call kedge_restore")
 	flags.DurationVar(&c.RestoreWait, "restore-wait", 30*time.Second, "how long a restore waits for dead nodes before it takes an older checkpoint")
-	flags.Var((*units.Rate)(&c.MemoryRate), "memory-rate", "how fast a node's ranks copy their state together")
 	flags.Var((*units.Rate)(&c.NetworkRate), "network-rate", "from one agent to another, with TLS")
 	flags.Var((*units.Rate)(&c.DiskRate), "disk-rate", "one node's disk")
 	flags.Var((*units.Rate)(&c.StoreRate), "store-rate", "the store, for the whole job")
-	flags.Float64Var(&c.Compression, "compression", 1, "how many times smaller the state is in the store")
+	flags.Float64Var(&c.Compression, "compression", 1, "how many times smaller the state is once compressed")
 	flags.BoolVar(&c.Diskless, "diskless", false, "nodes keep their copies in memory")
 	flags.DurationVar(&c.NodeFailure, "node-failure", 3*time.Hour, "mean time between node failures in the whole machine; 0 for never")
 	flags.DurationVar(&c.RackFailure, "rack-failure", 30*24*time.Hour, "mean time between losses of a whole rack; 0 for never")

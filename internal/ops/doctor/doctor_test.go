@@ -38,7 +38,7 @@ func TestItMeasuresAndLeavesNothingBehind(t *testing.T) {
 	dir := localtest.Dir(t)
 	c := Config{Dir: filepath.Join(dir, "new", "disk"), Store: filepath.Join(dir, "new", "store"), Domain: "Rack1", Name: "n1"}
 	found := examine(t.Context(), t, dir, c)
-	for _, check := range []string{memoryRateCheck, saveRateCheck, packRateCheck, "disk write", "disk read", "store write", "store read"} {
+	for _, check := range []string{memoryRateCheck, saveRateCheck, packRateCheck, diskWorkCheck, storeWorkCheck, "disk write", "disk read", "store write", "store read"} {
 		require.Equal(t, OK, found[check].Result, found[check].Detail)
 		require.Positive(t, found[check].PerSecond)
 	}
@@ -57,7 +57,7 @@ func TestItTimesCopiesToAPeer(t *testing.T) {
 	dir := localtest.Dir(t)
 	found := examine(t.Context(), t, dir, Config{Diskless: true, Peer: free.Addr().String()}) // its own peer
 	require.Positive(t, found[networkRateCheck].PerSecond)
-	require.Regexp(t, `^kedge plan --cores \d+ --nodes 4 --rack-size 2 --diskless --memory-rate \S+ --pack-rate \S+ --save-rate \S+ --network-rate \S+$`, found["plan"].Detail)
+	require.Regexp(t, `^kedge plan --cores \d+ --nodes 4 --rack-size 2 --diskless --memory-rate \S+ --pack-rate \S+ --save-rate \S+ --interrupt-rate \S+ --network-rate \S+$`, found["plan"].Detail)
 	require.Equal(t, Fail, examine(t.Context(), t, dir, Config{Diskless: true, Peer: "no-port"})[saveRateCheck].Result)
 }
 
@@ -84,7 +84,7 @@ func TestAStoreWithoutExclusiveCreateFails(t *testing.T) {
 	st, err := store.Open(t.TempDir())
 	require.NoError(t, err)
 	defer st.Close()
-	_, _, err = Config{Sample: 1 << 20}.exercise(t.Context(), overwriting{st})
+	_, _, _, err = Config{Sample: 1 << 20}.exercise(t.Context(), overwriting{st})
 	require.ErrorContains(t, err, "exclusive create")
 }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,7 @@ import (
 
 	"halyard.example/kedge/internal/base/mtls"
 	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/node/affinity"
 	"halyard.example/kedge/internal/node/transfer"
 )
 
@@ -28,7 +30,7 @@ const (
 )
 
 // save times both ends of a copy, as every node does both. With no peer, the node is its own. With one, the link
-// sets the pace, so the rate comes from the whole machine's processor time, in which the network's driver counts too.
+// sets the pace, so the rate comes from all the time that this process's cores were busy, in which the network's driver counts too.
 func (c Config) save(ctx context.Context, s sample) []Finding {
 	if c.Peer == "" {
 		rate, err := s.exchange(ctx, "127.0.0.1:0", "")
@@ -39,29 +41,35 @@ func (c Config) save(ctx context.Context, s sample) []Finding {
 	}
 	var rate int64
 	_, port, err := net.SplitHostPort(c.Peer)
-	before, errBefore := busySeconds()
+	before, interruptsBefore, errBefore := busySeconds()
 	if err == nil {
 		rate, err = s.exchange(ctx, ":"+port, c.Peer)
 	}
-	after, errAfter := busySeconds()
+	after, interrupts, errAfter := busySeconds()
 	if err = errors.Join(err, errBefore, errAfter); err != nil {
 		return []Finding{fail(saveRateCheck, err.Error(), "run doctor on both nodes at once, each with the other's HOST:PORT as --peer, the same port and the same --sample")}
 	}
-	perSecond := float64(passes*len(s.state)*runtime.GOMAXPROCS(0)) / max(after-before, tickSeconds)
+	moved := float64(passes * len(s.state) * runtime.GOMAXPROCS(0))
 	return []Finding{
-		c.onAllCores(saveRateCheck, int64(perSecond), saveWork),
+		c.onAllCores(saveRateCheck, int64(moved/max(after-before, tickSeconds)), saveWork),
+		c.onAllCores(interruptCheck, int64(moved/max(interrupts-interruptsBefore, tickSeconds)), "for the kernel's part of that"),
 		measured(networkRateCheck, rate, c.State, "each way with "+c.Peer, "a node's state"),
 	}
 }
 
-func busySeconds() (float64, error) {
+// busySeconds returns how long this process's cores have worked for anyone, and how much of that was in interrupts.
+func busySeconds() (busy, interrupts float64, err error) {
 	fs, err := procfs.NewDefaultFS()
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	stat, err := fs.Stat()
-	t := stat.CPUTotal
-	return t.User + t.Nice + t.System + t.IRQ + t.SoftIRQ, err
+	cores, errCores := affinity.Of(os.Getpid())
+	for _, core := range cores {
+		t := stat.CPU[int64(core)]
+		busy, interrupts = busy+t.User+t.Nice+t.System, interrupts+t.IRQ+t.SoftIRQ
+	}
+	return busy + interrupts, interrupts, cmp.Or(err, errCores)
 }
 
 // exchange sends the sample to peer, or with none to itself, and returns the rate once the peer's has come too.

@@ -66,7 +66,11 @@ func (c Config) disk(ctx context.Context) []Finding {
 		return append(found, fail("disk", err.Error(), fix))
 	}
 	defer st.Close()
-	write, read, err := c.exercise(ctx, st)
+	write, read, _, err := c.exercise(ctx, st)
+	var work int64
+	if err == nil {
+		work, err = c.diskWork(ctx, scratch)
+	}
 	if err != nil {
 		return append(found, fail("disk write", err.Error(), fix))
 	}
@@ -74,7 +78,7 @@ func (c Config) disk(ctx context.Context) []Finding {
 	if interval := agent.Defaults().Interval; float64(2*c.State) > float64(write)*interval.Seconds() {
 		saving.Result, saving.Fix = Warn, fmt.Sprintf("that is over the default interval of %v: use a faster disk, or a longer --interval", interval)
 	}
-	return append(found, saving, measured("disk read", read, c.State, "", "a node's state"))
+	return append(found, saving, measured("disk read", read, c.State, "", "a node's state"), c.onAllCores(diskWorkCheck, work, "to hand to the disk"))
 }
 
 func (c Config) store(ctx context.Context) []Finding {
@@ -96,11 +100,12 @@ func (c Config) store(ctx context.Context) []Finding {
 		return append(found, fail("store", err.Error(), fix))
 	}
 	defer st.Close()
-	write, read, err := c.exercise(ctx, st)
+	write, read, work, err := c.exercise(ctx, st)
 	if err != nil {
 		return append(found, fail("store write", err.Error(), fix))
 	}
-	found = append(found, measured("store write", write, c.State, "from this node", "its state"), measured("store read", read, c.State, "to this node", "its state"))
+	found = append(found, measured("store write", write, c.State, "from this node", "its state"), measured("store read", read, c.State, "to this node", "its state"),
+		c.onAllCores(storeWorkCheck, work, "to verify and hand to the store"))
 	if location == filepath.Clean(c.Store) || location == c.Store {
 		found = append(found, roster(ctx, st)...)
 	}
@@ -134,8 +139,8 @@ func space(check, path string, need int64, short, fix string) Finding {
 	return f
 }
 
-// exercise does what Kedge relies on a store for, and returns its bandwidths.
-func (c Config) exercise(ctx context.Context, st store.Store) (write, read int64, err error) {
+// exercise does what Kedge relies on a store for, and returns its bandwidths, and that of the processors as they write.
+func (c Config) exercise(ctx context.Context, st store.Store) (write, read, work int64, err error) {
 	dir := scratchPrefix + rand.Text() + "/"
 	claim, file := dir+"claim", dir+"data"
 	defer func() {
@@ -144,33 +149,33 @@ func (c Config) exercise(ctx context.Context, st store.Store) (write, read int64
 		err = cmp.Or(err, st.Delete(ctx, claim), st.Delete(ctx, file), st.Delete(ctx, dir))
 	}()
 	if err := st.Create(ctx, claim, []byte("first")); err != nil {
-		return 0, 0, err
+		return 0, 0, 0, err
 	}
 	if err := st.Create(ctx, claim, []byte("second")); !errors.Is(err, fs.ErrExist) {
-		return 0, 0, cmp.Or(err, errors.New("an exclusive create replaced a file, so two leaders could both write here"))
+		return 0, 0, 0, cmp.Or(err, errors.New("an exclusive create replaced a file, so two leaders could both write here"))
 	}
 
 	block := make([]byte, 8<<20)
 	rand.Read(block)
 	sent, got := xxh3.New(), xxh3.New()
-	start := time.Now()
+	start, rate := time.Now(), stopwatch()
 	body := &noise{block: block, until: start.Add(writeAtMost)}
 	if err := st.Put(ctx, file, io.TeeReader(io.LimitReader(body, c.Sample), sent)); err != nil {
-		return 0, 0, err
+		return 0, 0, 0, err
 	}
-	write, start = perSecond(body.given, start), time.Now()
+	write, work, start = perSecond(body.given, start), rate(body.given), time.Now()
 	stream, err := st.Read(ctx, file, 0, body.given)
 	if err != nil {
-		return 0, 0, err
+		return 0, 0, 0, err
 	}
 	defer stream.Close()
 	if _, err := io.CopyBuffer(got, stream, block); err != nil {
-		return 0, 0, err
+		return 0, 0, 0, err
 	}
 	if !bytes.Equal(sent.Sum(nil), got.Sum(nil)) {
-		return 0, 0, errors.New("a file read back differently from how it was written")
+		return 0, 0, 0, errors.New("a file read back differently from how it was written")
 	}
-	return write, perSecond(body.given, start), nil
+	return write, perSecond(body.given, start), work, nil
 }
 
 // noise repeats a block that does not compress, until a time.

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,7 @@ const (
 	memoryRateCheck  = "memory rate"
 	saveRateCheck    = "save rate"
 	packRateCheck    = "pack rate"
+	interruptCheck   = "interrupts"
 	networkRateCheck = "network rate"
 )
 
@@ -58,7 +60,7 @@ func (c Config) work(ctx context.Context) []Finding {
 		}
 		return c.onAllCores(check, perSecond, how)
 	}
-	found := []Finding{rate(memoryRateCheck, "to copy", s.copy), rate(packRateCheck, "to compress", s.pack)}
+	found := []Finding{rate(memoryRateCheck, "to copy", s.copy), rate(packRateCheck, "to compress and check", s.pack)}
 	return append(found, c.save(ctx, s)...)
 }
 
@@ -113,8 +115,18 @@ func (s sample) copy(_ context.Context, chunk uint32) error {
 	return nil
 }
 
+// trials are where a compressed chunk is decoded again.
+var trials = sync.Pool{New: func() any { return new([bundle.ChunkBytes]byte) }}
+
 func (s sample) pack(_ context.Context, chunk uint32) error {
-	codec.Encode(bundle.Slice(s.room, chunk)[:0], bundle.Slice(s.state, chunk))
+	data, trial := bundle.Slice(s.state, chunk), trials.Get().(*[bundle.ChunkBytes]byte)
+	defer trials.Put(trial)
+	hash := bundle.Sum(data)
+	packed, id := codec.Encode(bundle.Slice(s.room, chunk)[:0], data)
+	bundle.Sum(packed)
+	if err := codec.Decode(trial[:len(data)], packed, id); err != nil || bundle.Sum(trial[:len(data)]) != hash {
+		return bundle.ErrCorrupt
+	}
 	return nil
 }
 
@@ -136,7 +148,10 @@ func (c Config) planCommand(findings []Finding) Finding {
 	if c.Diskless {
 		command += " --diskless"
 	}
-	flags := map[string]string{memoryRateCheck: "memory", saveRateCheck: "save", packRateCheck: "pack", networkRateCheck: "network", "disk write": "disk"}
+	flags := map[string]string{
+		memoryRateCheck: "memory", saveRateCheck: "save", packRateCheck: "pack", interruptCheck: "interrupt",
+		networkRateCheck: "network", "disk write": "disk", diskWorkCheck: "disk-work", storeWorkCheck: "store-work",
+	}
 	for _, f := range findings {
 		if flag, taken := flags[f.Check]; taken && f.PerSecond > 0 {
 			command += fmt.Sprintf(" --%s-rate %s", flag, strings.ReplaceAll(units.Rate(f.PerSecond).String(), " ", ""))

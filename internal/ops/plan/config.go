@@ -46,8 +46,8 @@ func (c Config) validate() error {
 		return errcode.New(errcode.Invalid, "--nodes must fill more than one rack of --rack-size, and be 100,000 at most")
 	case min(c.State, c.MemoryRate, c.NetworkRate, c.DiskRate, c.StoreRate) <= 0 || !(c.Compression >= 1):
 		return errcode.New(errcode.Invalid, "--state and every rate must be positive, and --compression at least 1")
-	case c.Node != nil && (c.Node.Cores < 1 || c.Node.Cores > 10_000 || min(c.Node.SaveRate, c.Node.PackRate) <= 0 || c.Node.Barrier <= 0):
-		return errcode.New(errcode.Invalid, "--cores must be 1 to 10,000, and --save-rate, --pack-rate and --barrier positive")
+	case c.Node != nil && (c.Node.Cores < 1 || c.Node.Cores > 10_000 || min(c.Node.SaveRate, c.Node.PackRate, c.Node.DiskWorkRate, c.Node.StoreWorkRate) <= 0 || c.Node.Barrier <= 0):
+		return errcode.New(errcode.Invalid, "--cores must be 1 to 10,000, and --barrier and the cores' rates positive")
 	case min(c.Work, c.Interval) <= 0 || min(c.Allocation, c.Pause, c.Slowdown, c.Relaunch, c.RestoreWait, c.NodeFailure, c.RackFailure) < 0:
 		return errcode.New(errcode.Invalid, "--work and --interval must be positive, and no time can be negative")
 	case c.Work.Seconds()/c.Interval.Seconds() > maxEvents:
@@ -64,26 +64,26 @@ func (c Config) validate() error {
 	return nil
 }
 
-// cost is the seconds that one checkpoint takes from the job.
-func (c Config) cost() float64 { return c.Pause.Seconds() + c.slowdown() }
-
-// saveTime is the seconds from a call until it is saved. Each disk writes its
-// own bundle and its partners' at once.
-func (c Config) saveTime() float64 {
-	copying := float64(c.State) / float64(c.MemoryRate)
-	sending := float64(c.State) * float64(c.Copies-1) / float64(c.NetworkRate)
+// moveTime is the seconds for a node to send a copy of so many bytes to each partner. Each disk writes its own and its partners' at once.
+func (c Config) moveTime(bytes float64) float64 {
+	sending := bytes * float64(c.Copies-1) / float64(c.NetworkRate)
 	if c.Diskless {
-		return max(copying, sending)
+		return sending
 	}
-	return max(copying, sending, float64(c.State)*float64(c.Copies)/float64(c.DiskRate))
+	return max(sending, bytes*float64(c.Copies)/float64(c.DiskRate))
+}
+
+// saveTime is the seconds from a call until it is saved.
+func (c Config) saveTime() float64 {
+	return max(float64(c.State)/float64(c.MemoryRate), c.moveTime(c.copyBytes()))
 }
 
 // fetchTime is the seconds to bring one bundle from another node.
 func (c Config) fetchTime() float64 {
 	if c.Diskless {
-		return float64(c.State) / float64(c.NetworkRate)
+		return c.copyBytes() / float64(c.NetworkRate)
 	}
-	return float64(c.State) / float64(min(c.NetworkRate, c.DiskRate))
+	return c.copyBytes() / float64(min(c.NetworkRate, c.DiskRate))
 }
 
 // storeTime is the seconds that the store takes over some bundles.

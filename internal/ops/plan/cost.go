@@ -7,55 +7,120 @@ import (
 	"halyard.example/kedge/internal/format/bundle"
 )
 
-// Node is what `kedge doctor` measures of one node's processors. Rates are bytes of state a second, on all cores together.
+// Node is what `kedge doctor` measures of one node's processors. Each rate is the bytes a second
+// that all cores together would get through, if they did nothing but that work.
 type Node struct {
-	Cores              int
-	SaveRate, PackRate int64
-	Barrier            time.Duration // between the job's barriers
+	Cores         int
+	PackRate      int64 // hashing and compressing state, and checking the result
+	SaveRate      int64 // both ends of a copy
+	InterruptRate int64 // the part of that which the kernel does as packets come; 0 for none
+	DiskWorkRate  int64 // handing bytes to the disk
+	StoreWorkRate int64 // verifying bytes, and handing them to the store
+
+	Barrier time.Duration // between the job's barriers
 }
 
-// How much of a copy, and of a drain, one core takes in one go.
+// These are the agent's own: see packages save, transfer, tier and tasks.
 const (
-	copyPiece  = bundle.ChunkBytes
-	drainPiece = 256 << 10
-	// longestPiece is when the agent moves a slow piece on to the next core.
-	longestPiece = 2 * time.Millisecond
+	chunkBytes  = bundle.ChunkBytes
+	recordBytes = 256 << 10
+	packetBytes = 64 << 10 // what the kernel takes in at once
+	socketBytes = 3 << 20  // the most that a stream moves in one beat
+	saveBeat    = 1.0 / 16
+	drainBeat   = 1.0
+	// State that compresses less than this is sent raw.
+	leastCompression = 1.25
 )
 
-// slowdown is the seconds that a checkpoint and its share of the drain add to the steps.
-func (c Config) slowdown() float64 {
-	if c.Node == nil {
-		return c.Slowdown.Seconds()
-	}
-	state := float64(c.State)
-	drained := state * min(1, c.Interval.Seconds()/c.drainTime())
-	copied := state * float64(c.Copies-1)
-	return c.paced(2*copied, copyPiece, copied/float64(c.NetworkRate)) +
-		drained/float64(c.Node.PackRate) + // in one burst on all nodes
-		c.paced(drained/c.Compression, drainPiece, c.Interval.Seconds())
+// Cost is the seconds that one checkpoint takes from the job, by what takes them.
+type Cost struct {
+	Pause float64 `json:"pause"`
+	Pack  float64 `json:"compressing"`
+	Copy  float64 `json:"copying"`
+	Disk  float64 `json:"disk"`
+	Drain float64 `json:"drain"` // until the next checkpoint
+	Given float64 `json:"given"` // --slowdown, in place of the four before
 }
 
-// paced is the seconds lost while each node sends or receives so many bytes, over a span that a link sets.
-// A node deals the pieces out to its cores, and each step waits for the node that got the most.
-func (c Config) paced(bytes, pieceBytes, span float64) float64 {
-	cores := float64(c.Node.Cores)
-	byteTime := cores / float64(c.Node.SaveRate) / 2 // the rate is of both ends
-	pieceBytes = min(pieceBytes, bytes, longestPiece.Seconds()/byteTime)
-	steps := max(1, span/c.Node.Barrier.Seconds())
-	return steps * pieceBytes * byteTime * mostRounds(bytes/pieceBytes/steps, cores, float64(c.Nodes))
+func (k Cost) total() float64 { return k.Pause + k.Pack + k.Copy + k.Disk + k.Drain + k.Given }
+
+// packs reports whether the agent compresses each snapshot at once. It does where that saves memory, or more time than it takes.
+func (c Config) packs() bool {
+	if c.Node == nil || c.Compression < leastCompression {
+		return false
+	}
+	return c.Diskless || c.moveTime(float64(c.State))*(1-1/c.Compression) > float64(c.State)/float64(c.Node.PackRate)
 }
 
-// mostRounds is the expected greatest number of pieces on one core, if each node gets a Poisson number with that mean.
-func mostRounds(mean, cores, nodes float64) (rounds float64) {
-	spread := 10 * (1 + math.Sqrt(mean)) // no node falls outside it
-	least := max(0, math.Floor((mean-spread)/cores))
-	rounds, atMost := least, 0.0
-	for pieces := least * cores; pieces <= mean+spread; pieces++ {
-		logFactorial, _ := math.Lgamma(pieces + 1)
-		atMost += math.Exp(pieces*math.Log(mean) - mean - logFactorial)
-		if math.Mod(pieces, cores) == 0 {
-			rounds += 1 - math.Pow(min(1, atMost), nodes)
-		}
+// copyBytes is the size of one copy of a node's state, on a link, on a disk or in memory.
+func (c Config) copyBytes() float64 {
+	if c.packs() {
+		return float64(c.State) / c.Compression
 	}
-	return rounds
+	return float64(c.State)
+}
+
+// cost follows the agent's work. All nodes do it at the same moments, and a step waits for the busiest core of all.
+func (c Config) cost() Cost {
+	k, n := Cost{Pause: c.Pause.Seconds()}, c.Node
+	if n == nil {
+		k.Given = c.Slowdown.Seconds()
+		return k
+	}
+	span := c.moveTime(c.copyBytes())
+	k.Copy = c.copyCost(c.copyBytes()*float64(c.Copies-1), span)
+	if !c.Diskless {
+		k.Disk = n.onBeats(c.copyBytes()*float64(c.Copies)/chunkBytes, chunkBytes/float64(n.DiskWorkRate), span/saveBeat)
+	}
+	chunk := chunkBytes * c.copyBytes() / float64(c.State) // as the drain reads it
+	eachChunk := chunkBytes / c.Compression / float64(n.StoreWorkRate)
+	if !c.Diskless {
+		eachChunk += chunk / float64(n.DiskWorkRate)
+	}
+	if c.packs() {
+		k.Pack = float64(c.State) / float64(n.PackRate)
+	} else {
+		eachChunk += chunkBytes / float64(n.PackRate)
+	}
+	share := min(1, c.Interval.Seconds()/c.drainTime())
+	k.Drain = share * n.onBeats(float64(c.State)/chunkBytes, eachChunk, c.drainTime()/drainBeat)
+	return k
+}
+
+// onBeats is the seconds lost to pieces of work that are dealt out evenly to the beats, and to the cores.
+// each is what a piece would take if all cores could share it.
+func (n *Node) onBeats(pieces, each, beats float64) float64 {
+	cores := float64(n.Cores)
+	beats = max(1, min(beats, pieces))
+	return beats * math.Ceil(pieces/beats/cores) * each * cores
+}
+
+// copyCost is the seconds lost while each node sends and receives so many bytes. Each core has a stream in each direction, and the
+// link shares itself out among them by chance, up to what a socket holds. The kernel's part keeps no beat, so every step pays for it.
+func (c Config) copyCost(bytes, span float64) float64 {
+	n := c.Node
+	cores, all := float64(n.Cores), float64(n.Cores*c.Nodes)
+	var interrupts float64 // a core's seconds for a byte
+	if n.InterruptRate > 0 {
+		interrupts = cores / float64(n.InterruptRate)
+	}
+	work := max(0, cores/float64(n.SaveRate)-interrupts) / 2 // for each end
+	beats := max(1, span/max(saveBeat, n.Barrier.Seconds()))
+	mean := 2 * bytes / cores / beats
+	busiest := min(recordBytes*greatest(mean/recordBytes, all), max(mean, 2*socketBytes*max(1, n.Barrier.Seconds()/saveBeat)), 2*bytes)
+	steps := max(1, span/n.Barrier.Seconds())
+	return beats*busiest*work + steps*greatest(bytes/cores/steps/packetBytes, all)*packetBytes*interrupts
+}
+
+// greatest is the expected greatest of count numbers, each from a Poisson distribution with that mean.
+func greatest(mean, count float64) float64 {
+	spread := 10 * (1 + math.Sqrt(mean)) // no number falls outside it
+	least := max(0, math.Floor(mean-spread))
+	expected, atMost := least, 0.0
+	for number := least; number <= mean+spread; number++ {
+		logFactorial, _ := math.Lgamma(number + 1)
+		atMost += math.Exp(number*math.Log(mean) - mean - logFactorial)
+		expected += 1 - math.Pow(min(1, atMost), count)
+	}
+	return expected
 }

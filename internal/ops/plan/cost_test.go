@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -9,36 +8,58 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestMostRoundsAgreesWithDealingPiecesOut(t *testing.T) {
+func full() Config {
+	c := large()
+	c.Node = &Node{Cores: 128, PackRate: 80e9, SaveRate: 100e9, DiskWorkRate: 1000e9, StoreWorkRate: 400e9, Barrier: 20 * time.Millisecond}
+	return c
+}
+
+func TestTheGreatestAgreesWithDrawingNumbers(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	for _, c := range []struct{ mean, cores, nodes float64 }{{0.05, 7, 4}, {3, 7, 24}, {95, 128, 50}, {400, 7, 4}} {
-		const steps = 4000
+	for _, c := range []struct{ mean, count float64 }{{0.05, 28}, {3, 24}, {19, 100}, {400, 4}} {
+		const draws = 2000
 		var sum float64
-		for range steps {
+		for range draws {
 			var most float64
-			for range int(c.nodes) {
-				pieces := 0.0
+			for range int(c.count) {
+				number := 0.0
 				for at := random.ExpFloat64(); at < c.mean; at += random.ExpFloat64() {
-					pieces++
+					number++
 				}
-				most = max(most, pieces)
+				most = max(most, number)
 			}
-			sum += math.Ceil(most / c.cores)
+			sum += most
 		}
-		require.InEpsilon(t, sum/steps, mostRounds(c.mean, c.cores, c.nodes), 0.08, "%+v", c)
+		require.InEpsilon(t, sum/draws, greatest(c.mean, c.count), 0.05, "%+v", c)
 	}
 }
 
-func TestSlowdownIsTheEvenShareAtBestAndGrowsWithTheNodes(t *testing.T) {
-	c := large()
-	c.Node = &Node{Cores: 128, SaveRate: 100e9, PackRate: 80e9, Barrier: time.Hour}
-	drained := 40e9 * 300 / 2048
-	even := 40e9/100e9 + drained/80e9 + drained/100e9/2
-	require.InEpsilon(t, even, c.slowdown(), 0.05, "with no barriers, nobody waits for another")
+func TestOnlyWorkOffTheBeatCostsMoreAtShorterSteps(t *testing.T) {
+	c := full()
+	slow := c.cost()
+	require.Greater(t, slow.Copy, 40e9/100e9, "the even share")
+	c.Node.Barrier = time.Millisecond
+	require.Equal(t, slow, c.cost())
+	c.Node.InterruptRate = 400e9
+	require.Greater(t, c.cost().Copy, 1.5*slow.Copy)
+}
 
-	c.Node.Barrier = 20 * time.Millisecond
-	many := c.slowdown()
-	c.Nodes, c.StoreRate = 64, c.StoreRate/32
-	require.Greater(t, many, c.slowdown())
-	require.Greater(t, c.slowdown(), even)
+func TestADrainCostsOneChunksWorkAtEachBeat(t *testing.T) {
+	c := full()
+	c.Compression = 2
+	// A node has 19 chunks of 1 MiB a second, each on a core of its own.
+	require.InEpsilon(t, 300*(1<<20)*128*(1/400e9+1/1000e9), c.cost().Drain, 1e-6)
+}
+
+func TestCompressionIsPaidOnceAndShrinksTheRest(t *testing.T) {
+	c := full()
+	raw, rawTime := c.cost(), c.saveTime()
+	require.Zero(t, raw.Pack)
+	require.Positive(t, raw.Disk)
+	c.Compression = 2
+	require.InDelta(t, 0.5, c.cost().Pack, 1e-9)
+	require.InEpsilon(t, raw.Copy/2, c.cost().Copy, 0.01)
+	require.InEpsilon(t, rawTime/2, c.saveTime(), 0.01)
+	c.Diskless = true
+	require.Zero(t, c.cost().Disk)
 }

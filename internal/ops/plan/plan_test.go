@@ -86,9 +86,8 @@ func TestTheBestIntervalIsNearYoungs(t *testing.T) {
 
 // The drain's share of the cost is the same at any interval, which misleads Young's formula.
 func TestNoIntervalLosesLessThanTheBest(t *testing.T) {
-	c := large()
+	c := full()
 	c.Work, c.Interval = 5*24*time.Hour, time.Hour
-	c.Node = &Node{Cores: 128, SaveRate: 100e9, PackRate: 80e9, Barrier: 20 * time.Millisecond}
 	r, err := Make(t.Context(), c)
 	require.NoError(t, err)
 	for _, c.Interval = range []time.Duration{time.Minute, 100 * time.Second, 150 * time.Second, 5 * time.Minute} {

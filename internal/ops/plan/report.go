@@ -30,6 +30,7 @@ type Report struct {
 	Lost          Lost    `json:"runtime_lost_percent"`
 	BestIntervalS float64 `json:"best_interval_s"`
 	BestLost      Lost    `json:"runtime_lost_percent_at_best"`
+	Cost          Cost    `json:"checkpoint_cost_s"`
 
 	Saved     float64 `json:"saved"`
 	Skipped   float64 `json:"skipped"`
@@ -86,7 +87,7 @@ func (c Config) bestInterval() (best time.Duration) {
 	least := math.Inf(1)
 	for interval := max(c.saveTime()*1.05, 1e-3); best == 0 || interval <= cmp.Or(c.Allocation/2, c.Work).Seconds(); interval *= 1.02 {
 		c.Interval = time.Duration(interval * float64(time.Second))
-		period := interval + c.cost()
+		period := interval + c.cost().total()
 		if stretch := period / interval * (1 + failures*period/2); stretch < least {
 			best, least = c.Interval, stretch
 		}
@@ -117,13 +118,14 @@ func average(ctx context.Context, c Config, l layout) (*Report, error) {
 	length := sum(func(t tally) float64 { return t.real })
 	share := func(field func(tally) float64) float64 { return 100 * sum(field) / length }
 	cost := share(func(t tally) float64 { return t.pause })
-	paused := cost * c.Pause.Seconds() / max(c.cost(), 1e-9)
+	paused := cost * c.Pause.Seconds() / max(c.cost().total(), 1e-9)
 	r := &Report{
 		Lost: Lost{
 			Total: 100 * (1 - c.Work.Seconds()/length), Pauses: paused, Slowdown: cost - paused,
 			Redone: share(func(t tally) float64 { return t.redone }), Resuming: share(func(t tally) float64 { return t.resume }),
 			Allocations: share(func(t tally) float64 { return t.allocation }),
 		},
+		Cost:  c.cost(),
 		Saved: sum(func(t tally) float64 { return t.saved }), Skipped: sum(func(t tally) float64 { return t.skipped }),
 		Durable: sum(func(t tally) float64 { return t.durable }), Failures: sum(func(t tally) float64 { return t.failures }),
 		Fallbacks:    sum(func(t tally) float64 { return t.fallbacks }),
@@ -145,7 +147,7 @@ func average(ctx context.Context, c Config, l layout) (*Report, error) {
 	r.MemoryBytes, r.DiskBytes = room.Memory(), room.Disk
 	r.StoreBytes = int64(float64(stored) * float64(c.Nodes) * float64(c.State) / c.Compression)
 	if !c.Diskless {
-		r.DiskBytesPerDay = int64(float64(c.State) * float64(busiest) * r.Saved / length * (24 * time.Hour).Seconds())
+		r.DiskBytesPerDay = int64(c.copyBytes() * float64(busiest) * r.Saved / length * (24 * time.Hour).Seconds())
 	}
 	return r, nil
 }
@@ -158,19 +160,24 @@ func (r *Report) WriteText(w io.Writer) error {
 	row := func(name string, now, best float64) string {
 		return fmt.Sprintf("%-22s %7.2f%% %9.2f%%\n", name, now, best)
 	}
-	a, b := r.Lost, r.BestLost
+	a, b, k := r.Lost, r.BestLost, r.Cost
+	slower := fmt.Sprintf("%v compressing, %v copying, %v for the disk, %v for the drain", seconds(k.Pack), seconds(k.Copy), seconds(k.Disk), seconds(k.Drain))
+	if k.Copy == 0 {
+		slower = fmt.Sprint(seconds(k.Given), " of slowdown")
+	}
 	_, err := fmt.Fprint(w, fmt.Sprintf("%-22s %8s %10s\n", "", "as given", "best"),
 		row("Runtime lost", a.Total, b.Total), row("  pauses", a.Pauses, b.Pauses), row("  slowdown", a.Slowdown, b.Slowdown),
 		row("  work redone", a.Redone, b.Redone), row("  resuming", a.Resuming, b.Resuming), row("  changing allocation", a.Allocations, b.Allocations),
 		fmt.Sprintf(`
 Best interval   %v
+One checkpoint  %v of pause, %s
 Checkpoints     %.0f saved, %.0f skipped, %.0f durable; each saved in %v and drained in %v
 Failures        %.0f, of which %.1f also cost the newest saved checkpoint
 Durable lag     %v on average, %v at most
 Each node       %v of agent memory, %v of disk, %v written a day
 With files      %v more memory, in /dev/shm, unless KEDGE_STAGING is on a disk
 The store       %v
-`, seconds(r.BestIntervalS), r.Saved, r.Skipped, r.Durable, seconds(r.TimeToSavedS), seconds(r.DrainS), r.Failures, r.Fallbacks,
+`, seconds(r.BestIntervalS), seconds(k.Pause), slower, r.Saved, r.Skipped, r.Durable, seconds(r.TimeToSavedS), seconds(r.DrainS), r.Failures, r.Fallbacks,
 			seconds(r.DurableLagMeanS), seconds(r.DurableLagMaxS), units.Size(r.MemoryBytes), units.Size(r.DiskBytes), units.Size(r.DiskBytesPerDay),
 			units.Size(r.StagingBytes), units.Size(r.StoreBytes)))
 	return err

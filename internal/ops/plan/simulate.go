@@ -92,7 +92,7 @@ type run struct {
 func simulate(ctx context.Context, c Config, l layout, seed uint64) (tally, error) {
 	r := &run{
 		Config: c, layout: l, random: rand.New(rand.NewPCG(c.Seed, seed)), known: map[uint64]*checkpoint{},
-		cat: catalog.New(&pb.Ledger{Epoch: 1}, nil), savedAt: never, drainedAt: never, repairedAt: never, safe: &checkpoint{}, eachCosts: c.cost(),
+		cat: catalog.New(&pb.Ledger{Epoch: 1}, nil), savedAt: never, drainedAt: never, repairedAt: never, safe: &checkpoint{}, eachCosts: c.cost().total(),
 	}
 	r.cat.Apply(&pb.Entry{Op: &pb.Entry_Activate{}})
 	r.limits = catalog.Limits{Saved: c.Keep, Durable: retention.Rule{Last: c.KeepDurable, Terms: c.KeepTerms}, Owed: catalog.MaxOwed}
