@@ -40,7 +40,6 @@ type Config struct {
 	Ranks    int  // 0: from the launcher's arguments, Slurm or the checkpoints, or one a node
 	Spares   int
 	Watch    watched.Patterns // the files of a program that does not call Kedge
-	Regular  bool             // see watched.Config
 
 	Store      string // not needed with LocalDir
 	LocalDir   string
@@ -150,8 +149,6 @@ func (c *Config) complete() (err error) {
 		return errcode.New(errcode.Invalid, "--hosts needs the command that reaches them, as in --shell ssh")
 	case c.Store == "" && c.LocalDir == "":
 		return errcode.New(errcode.Invalid, "no store; give --store or set KEDGE_STORE, or give --dir for a local cluster")
-	case c.Regular && !c.watching():
-		return errcode.New(errcode.Invalid, "--watch-regular goes with --watch")
 	case c.Requeue && !c.inSlurm():
 		return errcode.New(errcode.Invalid, "--requeue works only in a Slurm batch job")
 	}

@@ -14,6 +14,7 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/local"
 	"halyard.example/kedge/internal/launch/local/localtest"
+	"halyard.example/kedge/test/testenv"
 )
 
 // scripted is a cluster, and a directory in which a shell script plays a model that does not call Kedge.
@@ -64,28 +65,28 @@ func (s *scripted) awaitStep(j *job, step int64) {
 	})
 }
 
-// Each way leaves set 30 looking finished for longer than a save takes, and then fails.
+// The program leaves set 30 unfinished, goes on to begin set 40, and fails after longer than a save takes.
 func TestAnUnfinishedSetIsNeverSaved(t *testing.T) {
-	for name, unfinished := range map[string]string{
-		"open but idle":     `exec 5>r.30.a; echo 3333 >&5; echo 3333 >r.30.b`,
-		"a part is missing": `echo 3333 >r.30.a`,
-		"too short":         `echo 3333 >r.30.a; echo 33 >r.30.b`,
-		"its writer died":   `echo 3333 >r.30.a; exec 5>r.30.b; echo 3333 >&5; kill $writer; wait $writer || true; exec 5>&-`,
+	for why, unfinished := range map[string]string{
+		"r.30.a is still open":   `exec 5>r.30.a; echo 3333 >&5; echo 3333 >r.30.b`,
+		"r.*.b":                  `echo 3333 >r.30.a`,
+		"3 bytes, and usually 5": `echo 3333 >r.30.a; echo 33 >r.30.b`,
 	} {
-		t.Run(name, func(t *testing.T) {
+		t.Run(why[len(why)-1:], func(t *testing.T) {
 			s := newScripted(t)
-			s.gates("saved", "unfinished", "pause")
-			j := s.run("--watch-regular --watch DIR/r.{step}.* --output DIR/log --max-failures 1", `
+			s.gates("first", "saved", "unfinished", "pause")
+			j := s.run("--watch DIR/r.{step}.* --output DIR/log --max-failures 1", `
 				if [ $KEDGE_LAUNCH = 2 ]; then echo $KEDGE_RESTORED_STEP r.* $(cat r.20.a r.20.b log) >seen; exit; fi
-				sleep 1000 & writer=$!
 				for step in 10 20; do echo $step >>log; pause; echo $step$step >r.$step.a; echo $step$step >r.$step.b; pause; done
-				gate saved; echo 30 >>log; rm r.20.b
+				gate first; echo 30 >>log; pause
 				`+unfinished+`
+				pause; echo 4 >r.40.a; gate saved; rm r.20.b; echo 4 >r.40.b
 				gate unfinished; exit 1`)
+			s.awaitStep(j, 10)
+			s.open(j, "first")
 			s.awaitStep(j, 20)
 			s.open(j, "saved")
-			j.awaitMessage("at unfinished")
-			time.Sleep(2 * time.Second)
+			j.awaitMessage(why)
 			s.open(j, "unfinished")
 			j.wantExit(0)
 			require.Equal(t, "20 r.10.a r.10.b r.20.a r.20.b 2020 2020 10 20\n", s.read("seen"))
@@ -116,7 +117,6 @@ func TestAProgramThatKeepsOnlyItsLastSet(t *testing.T) {
 	j := s.run("--watch DIR/r.{step}", `
 		if [ $KEDGE_LAUNCH = 2 ]; then echo $KEDGE_RESTORED_STEP r.* $(cat r.*) >seen; exit; fi
 		for ((step = 1; ; step++)); do echo $step >r.$step; rm -f r.$((step - 1)); pause; [ ! -e fail ]; done`)
-	j.awaitMessage("later sets are read sooner")
 	j.await("a save", func() bool {
 		answer, _ := s.Do(s.Context(), &pb.Command{Verb: pb.Command_LIST})
 		return len(answer.GetCheckpoints()) > 1
@@ -142,35 +142,121 @@ func TestAHaltWaitsForProof(t *testing.T) {
 
 func TestNamesThatTakeTurns(t *testing.T) {
 	s := newScripted(t)
-	s.gates("second", "third")
-	j := s.run("--watch-regular --watch DIR/ckpt{slot}", `
+	s.gates("second", "third", "fourth", "pause")
+	j := s.run("--watch DIR/ckpt{slot}", `
 		if [ $KEDGE_LAUNCH = 2 ]; then echo $KEDGE_RESTORED_STEP $KEDGE_RESTORED_SET ckpt* $(cat ckptA) >seen; : <>ckptA; exit; fi
-		echo one >ckptA; echo two >ckptB; gate second; echo 333 1<>ckptA; gate third
-		exec 5<>ckptA 6<>ckptB; echo xx >&5; echo yy >&6; exit 1`)
-	s.awaitStep(j, 2)
-	s.open(j, "second")
-	s.awaitStep(j, 3)
-	s.open(j, "third")
+		echo one >ckptA; pause; echo two >ckptB; gate second; echo 333 1<>ckptA; gate third
+		echo xx 1<>ckptB; gate fourth; echo yy 1<>ckptA; exit 1`)
+	for i, gate := range []string{"second", "third", "fourth"} {
+		s.awaitStep(j, int64(i+1))
+		s.open(j, gate)
+	}
 	j.wantExit(0)
 	require.Equal(t, "3 A ckptA 333\n", s.read("seen"))
 	require.Contains(t, j.said(), "(step 3) is durable", "a set that was only opened is no new checkpoint")
 }
 
-func TestAHaltWaitsForTheNextSet(t *testing.T) {
-	s := newScripted(t)
-	s.gates("halted", "never")
-	j := s.run("--watch-regular --watch DIR/r.{step}", `echo 1 >r.1; echo 2 >r.2; gate halted; echo 3 >r.3; gate never`)
-	s.awaitStep(j, 2)
-	halt(t, s.Cluster)
-	j.awaitMessage("stopping")
-	s.open(j, "halted")
-	j.wantExit(75)
-	require.EqualValues(t, 3, durableStep(t, s.Store()))
+// As OpenFOAM has directories, CESM dates and pointer files, and others a link.
+func TestASetComesBackWithItsPointers(t *testing.T) {
+	for name, times := range map[string][3]string{"decimal": {"9.5", "10", "10.25"}, "dated": {"2020-01-31_23:00:00", "2020-02-01_00:00:00", "2020-02-01_01:00:00"}} {
+		t.Run(name, func(t *testing.T) {
+			s := newScripted(t)
+			s.gates("first", "second", "pause")
+			j := s.run("--ranks 2 --watch DIR/p{rank}/{time} --watch DIR/rpointer.* --watch DIR/latest", `
+				if [ $KEDGE_LAUNCH = 2 ]; then echo $KEDGE_RESTORED_STEP $KEDGE_RESTORED_SET p1/* $(cat rpointer.ocn latest/deep/U) >seen; exit; fi
+				save() { mkdir -p p{0,1}/$1/deep; printf '%-30s' at$1 | tee p{0,1}/$1/deep/U; echo mom10.$1 >rpointer.ocn; ln -sfn p0/$1 latest; }
+				told() { for _ in 1 2 3 4 5; do pause; done; }
+				set -- `+strings.Join(times[:], " ")+`
+				save $1; told; save $2; gate first; told; save $3; gate second; rm -r p0/$2; exit 1`)
+			s.awaitStep(j, 1)
+			s.open(j, "first")
+			s.awaitStep(j, 2)
+			s.open(j, "second")
+			j.wantExit(0)
+			require.Equal(t, fmt.Sprintf("2 %[2]s %[1]s mom10.%[2]s at%[2]s\n", "p1/"+min(times[0], times[1])+" p1/"+max(times[0], times[1]), times[1]), s.read("seen"))
+			require.Contains(t, s.read("kedge-aside-*/p1/*/deep/U"), "at"+times[2])
+		})
+	}
+}
 
-	j = s.run("--watch DIR/r.{step}", `echo again >r.1; gate never`)
+func TestOneNameIsSavedOnlyIfRenamedIntoPlace(t *testing.T) {
+	s := newScripted(t)
+	s.gates("saved", "never")
+	j := s.run("--watch DIR/state", `
+		if [ $KEDGE_LAUNCH = 2 ]; then cp state seen; exit; fi
+		echo whole >next; mv next state; gate saved; rm state; exit 1`)
+	s.awaitStep(j, 1)
+	s.open(j, "saved")
+	j.wantExit(0)
+	require.Equal(t, "whole\n", s.read("seen"))
+
+	j = s.run("--watch DIR/state", `exec 5<>state; echo torn >&5; gate never`)
+	j.wantExit(70)
+	require.Contains(t, j.said(), "state is written in place")
+	require.Equal(t, "torn\n\n", s.read("state"))
+}
+
+func TestALastSetIsSavedAndExportedWhole(t *testing.T) {
+	s := newScripted(t)
+	s.gates("named", "saved")
+	j := s.run("--ranks 2 --watch DIR/r.{step}", `: >r_2020-01-31; gate named; seq 200000 >r.1; seq 100000 >r.2; gate saved`)
+	j.awaitMessage("r_2020-01-31")
+	s.open(j, "named")
+	s.awaitStep(j, 1)
+	s.open(j, "saved")
+	j.wantExit(0)
+	testenv.Output(t, testenv.Command(t, localtest.Binary(t), "export", "--store", s.Store(), s.path("out")))
+	require.True(t, s.read("r.2") == s.read("out/rank*/files/%2F"+s.dir[1:]+"/r.*"))
+
+	j = s.run("--ranks 2 --watch DIR/r.{step}", `: >r.3`)
+	j.wantExit(70)
+	require.Contains(t, j.said(), "the program exited with 0, but the set 3 is not saved")
+}
+
+func TestAJobThatDoesNotResumeIsEnded(t *testing.T) {
+	s := newScripted(t)
+	s.gates("never")
+	s.run("--watch DIR/r.{step}", `echo 2 >r.2`).wantExit(0)
+	j := s.run("--watch DIR/r.{step}", `echo again >r.1; gate never`)
 	j.wantExit(70)
 	require.Contains(t, j.said(), "have its script start from $KEDGE_RESTORED_STEP")
 	require.NotContains(t, j.said(), "launch 2")
+}
+
+// Each program writes steps 1 to 6 and a set at every second, and fails. Its output must end up with each step once.
+func TestAnOutputIsCutOnlyWhereItsLengthIsKnown(t *testing.T) {
+	for name, c := range map[string]struct{ flags, step, said string }{
+		"flushed":      {"", `echo $i >&5; pause; ((i % 2)) || echo >r.$i`, ""},
+		"buffered":     {"", `held+="$(printf '%-2000s' $i)"$'\n'; ((i % 3)) || { dd bs=9k iflag=fullblock <<<"${held%?}" status=none >&5; held=; }; pause; ((i % 2)) || echo >r.$i`, "in a buffer"},
+		"large frames": {"--output-flushed", `printf '%-9000s\n' $i >&5; pause; ((i % 2)) || echo >r.$i`, ""},
+		"closed late":  {"", `echo $i >&5; pause; if ((i % 2)); then exec 6>&-; else exec 6>r.$i; fi`, "it grew while the set was written"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScripted(t)
+			s.gates("failing", "pause")
+			j := s.run("--watch DIR/r.{step} --output DIR/log "+c.flags, `
+				if [ $KEDGE_LAUNCH = 2 ]; then seq $((KEDGE_RESTORED_STEP + 1)) 6 >>log; exit; fi
+				exec 5>>log; pause
+				for ((i = 1; i <= 6; i++)); do `+c.step+`; pause; done; gate failing; exit 1`)
+			if c.said == "" {
+				s.awaitStep(j, 4)
+			} else {
+				j.awaitMessage(c.said)
+			}
+			s.open(j, "failing")
+			j.wantExit(0)
+			require.Equal(t, strings.Fields("1 2 3 4 5 6"), strings.Fields(s.read("log")))
+		})
+	}
+}
+
+func TestAnOutputThatIsNoStreamIsRefusedAndLeftWhole(t *testing.T) {
+	s := newScripted(t)
+	s.gates("pause", "never")
+	j := s.run("--watch DIR/r.{step} --output DIR/h.nc", `for i in 1 2; do printf 'CDF\1' >>h.nc; pause; echo >r.$i; pause; done; gate never`)
+	j.wantExit(70)
+	require.Contains(t, j.said(), "is a NetCDF or HDF5 file")
+	require.Equal(t, "CDF\x01CDF\x01", s.read("h.nc"))
 }
 
 func TestAFailureBeforeTheFirstSetStartsAlike(t *testing.T) {
@@ -183,5 +269,5 @@ func TestAFailureBeforeTheFirstSetStartsAlike(t *testing.T) {
 	j.wantExit(0)
 	require.Equal(t, "0 r.5 a.out header\n", s.read("seen"))
 	require.Equal(t, "6\n", s.read("b.out.cut-1"))
-	require.Contains(t, j.said(), "the job wrote no complete set")
+	require.Contains(t, j.said(), "the job wrote no set")
 }

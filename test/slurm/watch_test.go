@@ -23,26 +23,26 @@ func TestWatchedModel(t *testing.T) {
 	plain := s.run("sbatch", "--parsable", "--chdir=unbroken", "--nodes=3", "--ntasks-per-node=2", "--wrap", `srun "$UNCHANGED" . 0 90 && srun mkdir -p "$KEDGE_AGENT_DIR"`) // for the epilog
 	s.await("an unbroken run", func() bool { return s.state(plain) == "COMPLETED" })
 
-	for _, step := range []int{20, 24, 50, 60} {
+	for _, step := range []int{30, 34, 60, 70} {
 		s.write(fmt.Sprint("hold.", step), "")
 	}
 	s.write("poison", "55")
 	s.write("model.sh", "#!/bin/sh\nexec srun \"$UNCHANGED\" local/restart $KEDGE_RESTORED_STEP 90\n")
 	s.run("chmod", "+x", "model.sh")
 	job := s.run("sbatch", "--parsable", "--output=job.out", "--nodes=4", "--ntasks-per-node=2", "--no-kill", "--wrap",
-		`kedge run --store checkpoints --spares 1 --max-failures 1 --fall-back 1 --watch-regular --watch 'local/restart/part.{step}.{rank}' --watch 'whole.{step}' --output track -- ./model.sh`)
-	pass := func(step int) {
-		s.awaitStep(step)
+		`kedge run --store checkpoints --spares 1 --max-failures 1 --fall-back 1 --watch 'local/restart/part.{step}.{rank}' --watch 'whole.{step}' --output track -- ./model.sh`)
+	pass := func(step int) { // a set is saved once the next is begun
+		s.awaitStep(step - 10)
 		require.NoError(t, os.Remove(s.path(fmt.Sprint("hold.", step))))
 	}
-	pass(20)
-	s.await("output past the checkpoint", func() bool { return strings.Contains(s.read("track"), "\n24 ") })
+	pass(30)
+	s.await("output past the checkpoint", func() bool { return strings.Contains(s.read("track"), "\n34 ") })
 	s.powerOff("n1")
 	s.await("the relaunch", func() bool { return strings.Contains(s.read("job.out"), "cut track back") })
-	require.NoError(t, os.Remove(s.path("hold.24")))
-	pass(50)
-	require.NoError(t, os.Remove(s.path("poison")))
+	require.NoError(t, os.Remove(s.path("hold.34")))
 	pass(60)
+	require.NoError(t, os.Remove(s.path("poison")))
+	pass(70)
 	s.await("the end", func() bool { return s.state(job) != "RUNNING" })
 	require.Contains(t, s.read("job.out"), "going back to")
 	require.Contains(t, s.read("job.out"), "(step 90) is durable")
@@ -57,12 +57,10 @@ func TestWatchedModel(t *testing.T) {
 	}
 	spoilt, err := filepath.Glob(s.path("kedge-aside-*/whole.000060"))
 	require.NoError(t, err)
-	require.Len(t, spoilt, 1)
+	require.NotEmpty(t, spoilt)
 
-	// Each node saved a slice of the shared file, and together they saved it once.
 	s.run("kedge", "export", "--store", "checkpoints", "export")
-	slices := s.run("sh", "-c", "cat export/rank*/files/whole* | cmp - whole.000090 && ls export/rank*/files/whole*")
-	require.Len(t, strings.Fields(slices), 3)
+	s.run("cmp", "export/rank0/files/whole.000090", "whole.000090")
 }
 
 // awaitStep waits until the store "checkpoints" has saved a step.

@@ -59,5 +59,5 @@ plant command-unlogged no-agents internal/control/epoch/visit.go 's/v.commit(ctx
 plant halos-ignored reshard internal/format/atlas/window.go 's/Box: b.Extent, /Box: b.Interior, /'
 plant rule-forgotten thinning-steps internal/control/coordinator/keep.go 's/c.cat.Rule().Union(c.askedRule)/c.askedRule/'
 plant clock-runs-fast thinning-time internal/control/coordinator/keep.go 's/ClockMs + max(0, elapsed)/ClockMs + max(0, 3*elapsed)/'
-plant closed-is-complete watch internal/launch/watched/sets.go 's/(c.proven || s.regular && s.usual(c))/(c.proven || s.model != nil \&\& s.missing(c) == "")/'
+plant closed-is-complete watch internal/launch/watched/sets.go 's/(c.proven || leftBehind)/(leftBehind || s.model.parts != nil)/'
 exit $missed

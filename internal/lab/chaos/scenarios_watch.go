@@ -26,17 +26,22 @@ func (r *runner) withOwnFiles(node int) []string {
 }
 
 // watched has kedge run protect an unchanged program, and strikes while that writes its sets.
-func (r *runner) watched(habit string, regular bool) {
-	name := "{step}"
-	if habit == overwrites {
-		name = "{slot}"
+func (r *runner) watched(habit string) {
+	patterns := map[string][]string{
+		overwrites: {ownFiles + "/part.{slot}.{rank}", sharedFiles + "/whole.{slot}"},
+		nests:      {ownFiles + "/{rank}/{step}", sharedFiles + "/{step}/whole", latest},
+	}[habit]
+	if patterns == nil {
+		patterns = []string{ownFiles + "/part.{step}.{rank}", sharedFiles + "/whole.{step}"}
+	}
+	words := []string{"run", "--dir", r.Dir, "--spares", "2", "--ranks", fmt.Sprint(r.ranks), "--output", track}
+	for _, pattern := range patterns {
+		words = append(words, "--watch", pattern)
 	}
 	log, err := os.Create(r.cluster.LogPath("run"))
 	r.must(err)
 	defer log.Close()
-	launcher := exec.CommandContext(r.watching, r.cluster.Binary(), "run", "--dir", r.Dir, "--spares", "2", "--ranks", fmt.Sprint(r.ranks),
-		"--watch", ownFiles+"/part."+name+".{rank}", "--watch", sharedFiles+"/whole."+name, "--output", track, fmt.Sprint("--watch-regular=", regular),
-		"--", r.cluster.Binary(), "chaos", "unchanged", historyPath(r.Dir), habit)
+	launcher := exec.CommandContext(r.watching, r.cluster.Binary(), append(words, "--", r.cluster.Binary(), "chaos", "unchanged", historyPath(r.Dir), habit)...)
 	launcher.Stdout, launcher.Stderr = log, log
 	r.must(launcher.Start())
 

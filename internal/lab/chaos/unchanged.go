@@ -20,6 +20,7 @@ const (
 	ownFiles    = scratch + "/own"
 	sharedFiles = scratch + "/shared"
 	track       = sharedFiles + "/track"
+	latest      = sharedFiles + "/latest"
 	fields      = 3
 	pieceBytes  = 100_003
 	// pieceGap is the longest wait before a piece, so most of the program's time goes to writing.
@@ -31,6 +32,7 @@ const (
 	keeps      = "keeps"
 	deletes    = "deletes"    // each one, just before it writes the next
 	overwrites = "overwrites" // two names take turns
+	nests      = "nests"      // keeps each in directories of its own, and links latest to it
 )
 
 // holdFile makes a rank stall before one piece of its next set, for as long as the file exists.
@@ -81,9 +83,13 @@ func (u unchanged) pieces(step int64) (all []piece) {
 	if u.habit == overwrites {
 		step %= 2
 	}
-	all = []piece{{fmt.Sprintf("%s/whole.%d", sharedFiles, step), int64(u.rank) * pieceBytes}}
+	whole, part := fmt.Sprintf("%s/whole.%d", sharedFiles, step), fmt.Sprintf("%s/part.%d.%d", ownFiles, step, u.rank)
+	if u.habit == nests {
+		whole, part = fmt.Sprintf("%s/%d/whole", sharedFiles, step), fmt.Sprintf("%s/%d/%d/fields/part", ownFiles, u.rank, step)
+	}
+	all = []piece{{whole, int64(u.rank) * pieceBytes}}
 	for field := range int64(fields) {
-		all = append(all, piece{fmt.Sprintf("%s/part.%d.%d", ownFiles, step, u.rank), field * pieceBytes})
+		all = append(all, piece{part, field * pieceBytes})
 	}
 	return all
 }
@@ -104,6 +110,9 @@ func (u unchanged) read(step int64) (string, error) {
 	}
 	if step == 0 {
 		return "", nil
+	}
+	if target, _ := os.Readlink(latest); u.habit == nests && target != fmt.Sprint(step) {
+		return "", fmt.Errorf("the link led to %q", target)
 	}
 	var data []byte
 	for _, p := range u.pieces(step) {
@@ -137,6 +146,9 @@ func (u unchanged) write(step int64, data []byte) error {
 		for held := error(nil); held == nil; _, held = os.Stat(holdFile(u.rank, i)) {
 			time.Sleep(rand.N(pieceGap))
 		}
+		if err := os.MkdirAll(filepath.Dir(p.path), 0o700); err != nil {
+			return err
+		}
 		file, err := os.OpenFile(p.path, os.O_WRONLY|os.O_CREATE, 0o600)
 		if err != nil {
 			return err
@@ -145,6 +157,9 @@ func (u unchanged) write(step int64, data []byte) error {
 		if err := errors.Join(err, file.Close()); err != nil {
 			return err
 		}
+	}
+	if fresh := latest + "." + u.run; u.habit == nests && u.rank == 0 {
+		return cmp.Or(os.Symlink(fmt.Sprint(step), fresh), os.Rename(fresh, latest))
 	}
 	return nil
 }

@@ -4,17 +4,24 @@ import "time"
 
 // Following the program. These save work, and prove nothing about a set.
 const (
-	// gatherFor lets a burst of writes go out as one report.
+	// gatherFor lets one listing find a burst of writes.
 	gatherFor = 50 * time.Millisecond
+	// A directory is also listed with no news of it, since other nodes' writes bring none.
+	// The wait is a quarter of the time since it last changed, within these bounds.
+	listSoonest, listLatest = 2 * gatherFor, 30 * time.Second
 	// settleFor lets every node's report of one burst arrive before the next look at the sets.
 	settleFor = 2 * gatherFor
-	// retryEvery is how often a set is looked at while a file of it stays open.
+	// retryEvery is how often a set is looked at, at first, while a file of it stays open.
 	retryEvery = time.Second
 	// recheckAfter is how long an output's length must hold to be believed. It also
 	// keeps a burst of writes from waking the watcher for each.
 	recheckAfter = 2 * time.Millisecond
 	// maxStall can be long, since a watcher that waits for its agent holds up no rank.
 	maxStall = time.Minute
+	// patience is how long a job may write sets that can never be saved.
+	patience = time.Minute
+	// straysAfter lets one line of the log name the files that a program writes together.
+	straysAfter = 2 * time.Second
 )
 
 // Ending a launch.

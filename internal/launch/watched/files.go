@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
+	"slices"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 )
 
@@ -28,48 +30,45 @@ func stampOf(path string) stamp {
 	return stamp{stat.Ino, stat.Size, stat.Mtim.Nano()}
 }
 
-func isAbsent(path string) bool { return errors.Is(unix.Stat(path, new(unix.Stat_t)), unix.ENOENT) }
-
-// hasHole reports whether some block of a file has never been written, if its file system tells.
-func hasHole(path string) bool {
-	f, err := os.Open(path)
-	if err != nil {
-		return false
-	}
-	defer f.Close()
-	hole, err := f.Seek(0, unix.SEEK_HOLE)
-	return err == nil && hole < stampOf(path).bytes
-}
-
-func listFiles(dir string) (paths []string, err error) {
+// walk visits what lies in dir, and goes into each entry for which visit returns true.
+// Something that the program removes meanwhile is left out.
+func walk(dir string, visit func(path string, e fs.DirEntry) (enter bool)) error {
 	entries, err := os.ReadDir(dir)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.ESTALE) {
+		return nil
+	}
 	for _, e := range entries {
-		if !e.IsDir() {
-			paths = append(paths, filepath.Join(dir, e.Name()))
+		if path := filepath.Join(dir, e.Name()); err == nil && visit(path, e) {
+			err = walk(path, visit)
 		}
 	}
-	return paths, err
+	return err
 }
 
-// scratchPrefix starts the names of files that last only while a launch is prepared.
+// scratchPrefix starts the names of files that do not outlast a launch.
 const scratchPrefix = ".kedge-scratch-"
 
-func isScratch(path string) bool { return strings.HasPrefix(filepath.Base(path), scratchPrefix) }
+// scratchFor names a file in dir that stands for path.
+func scratchFor(dir, path string) string {
+	return filepath.Join(dir, fmt.Sprintf("%s%x", scratchPrefix, xxh3.HashString128(path).Bytes()))
+}
 
 // copyRange copies length bytes of a file from offset on, and fails if it has fewer.
 func copyRange(to io.Writer, path string, offset, length int64) error {
-	f, err := os.Open(path)
+	f, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0) // a pipe must not block
 	if err != nil {
 		return err
 	}
 	defer f.Close()
-	return copyOpened(to, f, offset, length)
-}
-
-func copyOpened(to io.Writer, f *os.File, offset, length int64) error {
 	n, err := io.CopyBuffer(struct{ io.Writer }{to}, io.NewSectionReader(f, offset, length), make([]byte, min(length+1, 1<<20)))
 	if err == nil && n < length {
-		return fmt.Errorf("%s has become shorter", f.Name())
+		return fmt.Errorf("%s has become shorter", path)
 	}
 	return err
 }
+
+func where(paths []string, test func(string) bool) []string {
+	return slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return !test(path) })
+}
+
+func sorted(paths []string) []string { return slices.Compact(slices.Sorted(slices.Values(paths))) }

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/vfs"
 )
 
@@ -17,49 +18,110 @@ import (
 const firstName = ".kedge-first.json"
 
 type firstNote struct {
-	Store   string           `json:"store"`
-	Output  []string         `json:"output"` // the patterns
-	Restart []string         `json:"restart"`
-	Lengths map[string]int64 `json:"lengths"`
+	Store    string            `json:"store"`
+	Output   []string          `json:"output"`   // the patterns
+	Inputs   map[string]int64  `json:"inputs"`   // when each restart file was written; 0 for directories
+	Pointers map[string][]byte `json:"pointers"` // what each holds
+	Links    []string          `json:"links"`    // those of them that are
+	Marks    map[string]mark   `json:"lengths"`
 }
 
-// firstState says what the directories should hold while the job has no checkpoint.
-func (w *watcher) firstState(own []string) (belongs func(string) bool, lengths map[string]int64, err error) {
-	lengths, inputs := map[string]int64{}, map[string]bool{}
-	for _, dir := range w.dirs() {
-		path := filepath.Join(dir, firstName)
-		if !w.cares(path) {
+// firstState says what dir should hold while the job has no checkpoint, and what is in the way of that.
+func (w *watcher) firstState(dir string) (first *firstNote, stale []string, err error) {
+	path, first := filepath.Join(dir, firstName), new(firstNote)
+	text, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, nil, err
+	}
+	known := json.Unmarshal(text, first) == nil && first.Store == w.Store && slices.Equal(first.Output, w.Output)
+	now, err := w.describeFirst(dir)
+	if err != nil {
+		return nil, nil, err
+	} else if known && w.Relaunched {
+		stale, err = w.staleSinceFirst(first, now)
+		return first, stale, err
+	}
+	// Between two runs the user may have brought restart files to start from, or replaced an output.
+	for output, m := range now.Marks {
+		old, existed := first.Marks[output]
+		if !known || existed && !old.describes(output) || old.Bytes == m.Bytes {
 			continue
-		}
-		here := where(own, func(path string) bool { return filepath.Dir(path) == dir })
-		var first firstNote
-		text, err := os.ReadFile(path)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, nil, err
-		}
-		known := json.Unmarshal(text, &first) == nil && first.Store == w.Store && slices.Equal(first.Output, w.Output)
-		if !known {
-			first = firstNote{Store: w.Store, Output: w.Output, Lengths: map[string]int64{}}
-		}
-		// Between two runs the user may have brought restart files to start from, or shortened an output.
-		for _, output := range where(here, w.isOutput) {
-			if bytes := stampOf(output).bytes; !known || !w.Relaunched && bytes < first.Lengths[output] {
-				first.Lengths[output] = bytes
-			}
-		}
-		if !known || !w.Relaunched {
-			first.Restart = where(here, w.isRestart)
-		}
-		if text, err = json.Marshal(first); err != nil {
-			return nil, nil, err
-		}
-		if err := cmp.Or(os.WriteFile(path, text, 0o666), vfs.Sync(path)); err != nil {
-			return nil, nil, err
-		}
-		maps.Copy(lengths, first.Lengths)
-		for _, input := range first.Restart {
-			inputs[input] = true
+		} else if !first.hasFilesOf(now) {
+			return nil, nil, errcode.New(errcode.Unsafe, "an earlier run saved nothing, and both the restart files and %s have changed since it began, so it is not "+
+				"known where that output should end; delete %s to start from them as they are", output, path)
+		} else if now.Marks[output] = old; !existed {
+			delete(now.Marks, output)
 		}
 	}
-	return func(path string) bool { return inputs[path] }, lengths, nil
+	if text, err = json.Marshal(now); err != nil {
+		return nil, nil, err
+	}
+	return now, nil, cmp.Or(os.WriteFile(path, text, 0o666), vfs.Sync(path))
+}
+
+func (first *firstNote) hasFilesOf(now *firstNote) bool {
+	for path, modified := range now.Inputs {
+		if modified != first.Inputs[path] {
+			return false
+		}
+	}
+	return true
+}
+
+func (w *watcher) describeFirst(dir string) (*firstNote, error) {
+	now := &firstNote{Store: w.Store, Output: w.Output, Inputs: map[string]int64{}, Pointers: map[string][]byte{}, Marks: map[string]mark{}}
+	outputs, err := w.ownOutputs()
+	for path, bytes := range outputs {
+		if err == nil && filepath.Dir(path) == dir {
+			now.Marks[path], _, err = markOf(path, bytes)
+		}
+	}
+	return now, cmp.Or(w.survey(dir, func(path string, n name, isDir bool) bool {
+		if n.pointer && n.whole {
+			pointer, unread := readWhole(path)
+			if now.Pointers[path], err = []byte(pointer.Text), cmp.Or(err, unread); pointer.isLink() {
+				now.Links = append(now.Links, path)
+			}
+		} else if !isDir {
+			now.Inputs[path] = stampOf(path).modifiedNs
+		} else if n.key != "" {
+			now.Inputs[path] = 0
+		}
+		return true
+	}), err)
+}
+
+// staleSinceFirst returns what the failed launches have written.
+func (w *watcher) staleSinceFirst(first, now *firstNote) (stale []string, err error) {
+	for path, text := range now.Pointers {
+		if old, was := first.Pointers[path]; !was || !slices.Equal(old, text) {
+			stale = append(stale, path)
+		}
+	}
+	isNew := func(path string) bool {
+		_, is := now.Inputs[path]
+		_, was := first.Inputs[path]
+		return is && !was
+	}
+	for _, path := range slices.Sorted(maps.Keys(now.Inputs)) {
+		if isNew(path) && !isNew(filepath.Dir(path)) {
+			stale = append(stale, path)
+		} else if !isNew(path) && w.naming.reused() && now.Inputs[path] != first.Inputs[path] {
+			return nil, errcode.New(errcode.Unsafe, "the job wrote over %s, which it started from, and failed before a set was saved; check the restart files, and run again to start from them", path)
+		}
+	}
+	return stale, nil
+}
+
+func (first *firstNote) putPointersBack() (err error) {
+	for path, text := range first.Pointers {
+		if _, absent := os.Lstat(path); absent == nil {
+			continue
+		} else if slices.Contains(first.Links, path) {
+			err = cmp.Or(err, os.Symlink(string(text), path))
+		} else {
+			err = cmp.Or(err, os.WriteFile(path, text, 0o666))
+		}
+	}
+	return err
 }

@@ -4,32 +4,26 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
+
+	"halyard.example/kedge/internal/base/errcode"
 )
-
-// savedSet tells whether a set is the same as the last that was saved.
-type savedSet struct {
-	label   string
-	digests []uint64
-}
-
-// copied is a version of a set that the watchers have staged, and their reports of that.
-type copied struct {
-	set     *set
-	version int
-	reports []report
-}
-
-func (k *copied) is(c *set) bool { return k != nil && k.set == c && k.version == c.version }
 
 // objection is why a set was not saved.
 type objection struct {
 	why     string
-	passing bool
+	passing bool // it may pass with no further write to the set
+	lasting bool // it comes from how the program writes, so later sets may fare no better
 }
+
+const (
+	// keptSets is how many proven sets wait to be saved.
+	keptSets = 8
+	// hopeless is how many sets in a row, with a lasting objection each, end a job that has used up its patience.
+	hopeless = 3
+)
 
 // Follow saves each set that the program completes. Once finished is closed, which
 // says that it exited with success, Follow saves the last one and returns.
@@ -41,6 +35,8 @@ func (s *Session) Follow(ctx context.Context, finished <-chan struct{}) error {
 			return ctx.Err()
 		case <-finished:
 			return s.finish(ctx)
+		case <-s.strays.due:
+			s.sayStrays()
 		case a := <-s.arrived:
 			if err := s.hear(a); err != nil {
 				return err
@@ -49,218 +45,188 @@ func (s *Session) Follow(ctx context.Context, finished <-chan struct{}) error {
 			}
 		case <-look:
 			heard := s.sets.writes
-			waiting, err := s.saveNewest(ctx, false)
-			if err == nil && waiting == "" {
-				err = s.copyAhead(ctx)
-			}
-			if look = nil; err != nil {
+			if err := s.saveNewest(ctx, false); err != nil {
 				return err
-			} else if s.sets.writes != heard {
+			} else if err := s.checkHope(); err != nil {
+				return err
+			} else if look = nil; s.sets.writes != heard {
 				look = time.After(settleFor)
-			} else if waiting != "" {
-				look = time.After(retryEvery)
+			} else if slices.ContainsFunc(s.sets.open, func(c *set) bool { return c.against.passing }) {
+				look = time.After(max(retryEvery, time.Since(s.sets.newest().seen)/4))
 			}
 		}
 	}
 }
 
 func (s *Session) finish(ctx context.Context) error {
-	if _, err := s.askAll(ctx, flush); err != nil {
+	if _, err := s.ask(ctx, func(int) order { return order{Verb: flush, Finished: true} }); err != nil {
 		return err
+	} else if err := s.saveNewest(ctx, true); err != nil {
+		return err
+	} else if c := s.sets.newest(); c != nil {
+		return errcode.New(errcode.Unsafe, "the program exited with 0, but %s", notSaved(c))
 	}
-	s.sets.prove()
-	s.sets.finish()
-	waiting, err := s.saveNewest(ctx, true)
-	if waiting != "" {
-		s.Say(waiting)
+	if s.sayStrays(); s.sets.saved < 0 {
+		s.Say("the job wrote no set of " + strings.Join(s.Restart, ", ") + ", so it has no checkpoint")
 	}
-	if err == nil && s.sets.saved < 0 {
-		s.Say("the job wrote no complete set of " + strings.Join(s.Restart, ", ") + ", so it has no checkpoint")
-	}
-	return err
+	return nil
 }
 
-// saveNewest saves the newest set that it can, and says if a newer one may yet be saved.
-func (s *Session) saveNewest(ctx context.Context, finished bool) (waiting string, err error) {
-	// A copy in hand goes first. A newer set would displace it, and may be removed before it is read.
-	if c := s.inHand(); c != nil && slices.Contains(s.sets.ready(), c) {
-		if _, _, err := s.try(ctx, c, finished); err != nil {
-			return "", err
+// saveNewest saves the newest set that it can.
+func (s *Session) saveNewest(ctx context.Context, finished bool) error {
+	if path := s.sets.inPlace(); path != "" {
+		// The writer's node may be about to tell of a rename.
+		if _, err := s.askAll(ctx, flush); err != nil {
+			return err
+		} else if !s.sets.renamed[path] {
+			return errcode.New(errcode.Invalid, "%s is written in place, so a crash could leave no whole version of it; have the program write "+
+				"another file and rename that, or put a step, a time or a slot in the name", path)
 		}
 	}
-	ready := s.sets.ready()
-	for i, c := range ready {
-		if c.settled != c.version && (i == 0 || s.fleeting) {
-			if err := s.dropRemoved(ctx, ready[i:]); err != nil {
-				return "", err
-			}
-		}
-		if c.settled == c.version {
+	ready, floor := s.sets.ready(finished), s.sets.floor
+	if len(ready) > keptSets {
+		s.sets.drop(ready[keptSets])
+	}
+	for _, c := range ready[:min(len(ready), keptSets)] {
+		if c.tried == c.version && !c.against.passing {
 			continue
 		}
-		saved, later, err := s.try(ctx, c, finished)
-		if waiting = cmp.Or(later, waiting); saved || err != nil {
-			return waiting, err
+		version, before := c.version, c.against
+		against, err := s.save(ctx, c)
+		if err != nil {
+			return err
+		} else if against.why == "" {
+			s.sets.saved, s.hopeful = c.step, time.Time{}
+			s.sets.drop(c)
+			break
+		}
+		if c.tried, c.against = version, against; against.why != before.why && against != changedMeanwhile {
+			s.Say(notSaved(c))
 		}
 	}
-	// The oldest would have been proven by now, unless its successors were heard of only during a save.
-	if open := s.sets.open; len(open) > 2 && !open[len(open)-3].proven {
-		if c := open[len(open)-3]; s.sets.missing(c) != "" {
-			s.sayOnce(notSaved(c, s.sets.missing(c)))
-		}
+	if s.sets.floor == floor {
+		return nil
 	}
-	return waiting, nil
-}
-
-// try saves a set, gives it up, or says why it has to wait.
-func (s *Session) try(ctx context.Context, c *set, finished bool) (saved bool, waiting string, err error) {
-	version, against := c.version, objection{why: c.lacks}
-	if against.why == "" {
-		if against, err = s.save(ctx, c); err != nil {
-			return false, "", err
-		}
-	}
-	switch {
-	case against.why == "":
-		c.settled, s.sets.saved = version, c.step
-	case !against.passing:
-		c.settled = version
-		s.Say(notSaved(c, against.why))
-	default:
-		if waiting = notSaved(c, against.why); c.proven && !finished {
-			s.sayOnce(waiting)
-		}
-	}
-	return against.why == "", waiting, nil
-}
-
-func notSaved(c *set, why string) string {
-	return fmt.Sprintf("the set %s is not saved: %s", c.label, why)
-}
-
-func (s *Session) sayOnce(text string) {
-	if !s.said[text] {
-		s.said[text] = true
-		s.Say(text)
-	}
-}
-
-func (s *Session) stage(ctx context.Context, c *set) (err error) {
-	shares := c.divide(len(s.Nodes), s.isShared)
-	s.copied = &copied{set: c, version: c.version}
-	s.copied.reports, err = s.ask(ctx, func(i int) order { return order{Verb: stage, Slices: shares[i]} })
+	_, err := s.ask(ctx, func(int) order { return order{Verb: release, Key: s.sets.floor} })
 	return err
 }
+
+// checkHope ends a job whose sets can never be saved, while little work is at stake.
+func (s *Session) checkHope() error {
+	var lost []*set
+	for i, c := range s.sets.open {
+		if why := s.sets.missing(c); !c.proven && i+2 < len(s.sets.open) && why != "" && why != c.against.why {
+			// Once a set has been whole, this is more likely a rank that is behind.
+			c.against = objection{why: why, lasting: s.sets.model.parts == nil}
+			s.Say(notSaved(c))
+		}
+		if c.against.lasting {
+			lost = append(lost, c)
+		}
+	}
+	if len(lost) > 0 && s.hopeful.IsZero() {
+		s.hopeful = lost[0].seen.Add(patience)
+	}
+	if len(lost) >= hopeless && time.Now().After(s.hopeful) {
+		return errcode.New(errcode.Unsafe, "the job would run unprotected, as none of its last sets could be saved; %s", notSaved(lost[len(lost)-1]))
+	}
+	return nil
+}
+
+func notSaved(c *set) string {
+	return fmt.Sprintf("the set %s is not saved: %s", cmp.Or(c.label, fmt.Sprint(c.step)), c.against.why)
+}
+
+var changedMeanwhile = objection{why: "it changed while it was read", passing: true}
 
 // save copies a set between two inspections, and commits it if nothing has touched it meanwhile.
 func (s *Session) save(ctx context.Context, c *set) (objection, error) {
+	if why := s.sets.missing(c); why != "" {
+		return objection{why: why}, nil
+	}
 	version := c.version
-	if !s.copied.is(c) || s.objections(s.copied.reports).why != "" {
-		if s.copied != nil {
-			s.copied = nil
-			if _, err := s.askAll(ctx, discard); err != nil {
-				return objection{}, err
-			}
-		}
-		if _, against, err := s.inspect(ctx, c, version); err != nil || against.why != "" {
-			return against, err
-		}
-		if err := s.stage(ctx, c); err != nil {
-			return objection{}, err
+	before, against, err := s.inspect(ctx, c, version, make([]map[string]int64, len(s.Nodes)))
+	if err != nil || against.why != "" {
+		return against, err
+	}
+	lengths, against := s.lengths(before)
+	if against.why != "" {
+		return against, nil
+	}
+	files := make([][]slice, len(before))
+	for i, r := range before {
+		files[i] = slices.Clone(r.Files)
+	}
+	sizes := s.sizes(files)
+	if why := s.sets.model.shortfall(c, sizes, s.sets.open); why != "" {
+		return objection{why: why}, nil
+	}
+	for at, versions := range s.sets.pointers {
+		if pointer := s.matcher.naming.versionFor(versions, c.label); pointer != nil {
+			files[at.node] = append(files[at.node], *pointer)
 		}
 	}
-	staged := s.copied.reports
-	s.copied = nil // what follows commits or discards it
-	s.fleeting = s.fleeting || slices.ContainsFunc(staged, func(r report) bool { return r.Removed })
-	inspected, against, err := s.inspect(ctx, c, version)
+	shares := divide(files, s.isShared)
+	staged, err := s.ask(ctx, func(i int) order { return order{Verb: stage, Slices: shares[i]} })
 	if err != nil {
 		return against, err
 	}
-	lengths, unclear := s.lengths(inspected)
-	now := savedSet{label: c.label}
-	for _, r := range staged {
-		now.digests = append(now.digests, r.Digest)
+	after, against, err := s.inspect(ctx, c, version, lengths)
+	if err != nil {
+		return against, err
 	}
-	unchanged := slices.Equal(now.digests, s.last.digests) && (s.matcher.rolling || now.label == s.last.label)
-	if against = cmp.Or(against, s.objections(staged), unclear); against.why != "" || unchanged {
+	if against.why == "" && !slices.EqualFunc(before, after, func(a, b report) bool { return slices.Equal(a.Files, b.Files) }) {
+		against = changedMeanwhile
+	}
+	if against = cmp.Or(against, s.objections(staged)); against.why != "" {
 		_, err := s.askAll(ctx, discard)
 		return against, err
 	}
-	committed, err := s.ask(ctx, func(i int) order {
-		return order{Verb: commit, Step: c.step, Label: c.label, Lengths: lengths[i], Paths: inspected[i].Appended}
-	})
+	committed, err := s.ask(ctx, func(int) order { return order{Verb: commit, Step: c.step, Label: c.label} })
 	if against = s.objections(committed); against.why == "" {
-		s.last = now
+		s.sets.model.learn(sizes)
 	}
 	return against, err
 }
 
-func (s *Session) inspect(ctx context.Context, c *set, version int) ([]report, objection, error) {
+// sizes has those of each node's files, but for pointers.
+func (s *Session) sizes(files [][]slice) map[place]int64 {
+	sizes := map[place]int64{}
+	for i, own := range files {
+		for _, f := range own {
+			if n, _ := s.matcher.parse(f.Path); !n.pointer {
+				sizes[place{s.carer(i, f.Path), n.part}] = f.Bytes
+			}
+		}
+	}
+	return sizes
+}
+
+func (s *Session) inspect(ctx context.Context, c *set, version int, lengths []map[string]int64) ([]report, objection, error) {
 	paths := make([][]string, len(s.Nodes))
 	for at, f := range c.files {
 		carer := s.carer(at.node, f.path)
 		paths[carer] = append(paths[carer], f.path)
 	}
 	reports, err := s.ask(ctx, func(i int) order {
-		return order{Verb: inspect, Label: c.label, Proven: c.proven, Paths: sorted(paths[i])}
+		return order{Verb: inspect, Key: c.key, Paths: sorted(paths[i]), Lengths: lengths[i]}
 	})
-	against := s.objections(reports)
 	switch {
 	case err != nil:
+		return nil, objection{}, err
 	case s.sets.overwritten(c):
-		against = objection{why: "the program wrote over it before it could be read"}
+		return nil, objection{why: "the program wrote over it before it could be read"}, nil
 	case c.version != version:
-		against = objection{"it changed while it was read", true}
-	case against.why == "" && !c.proven:
-		// A writer that died has closed its file too. The model's writers lived to write another set.
-		for i, r := range reports {
-			if r.Processes < s.sets.model.processes[i] {
-				against = objection{"a process on " + s.Nodes[i].Name + " has gone", true}
-			}
-		}
+		return nil, changedMeanwhile, nil
 	}
-	return reports, against, err
+	return reports, s.objections(reports), nil
 }
 
 func (s *Session) objections(reports []report) objection {
 	for i, r := range reports {
 		if r.Against != "" {
-			return objection{"on " + s.Nodes[i].Name + ", " + r.Against, r.Passing}
+			return objection{why: "on " + s.Nodes[i].Name + ", " + r.Against, passing: r.Passing}
 		}
 	}
 	return objection{}
-}
-
-// lengths returns those of the outputs in each node's care. The node that appends to a file knows best.
-func (s *Session) lengths(inspected []report) (lengths []map[string]int64, against objection) {
-	for _, r := range inspected {
-		own := map[string]int64{}
-		maps.Copy(own, r.Lengths)
-		lengths = append(lengths, own)
-	}
-	told := map[string]bool{}
-	for i, r := range inspected {
-		for _, path := range where(r.Appended, s.isShared) {
-			bytes, existed := r.Lengths[path]
-			delete(lengths[i], path)
-			switch {
-			case told[path] && (bytes == unknown || lengths[0][path] == bytes):
-			case told[path] && lengths[0][path] != unknown:
-				return nil, objection{why: "several nodes append to " + path + ", so its length at that step is not known"}
-			case existed:
-				lengths[0][path] = bytes
-			default:
-				delete(lengths[0], path)
-			}
-			told[path] = true
-		}
-	}
-	for _, own := range lengths {
-		for path, bytes := range own {
-			if bytes == unknown {
-				return nil, objection{why: "the length of " + path + " at that step is not known, as it grew again at once, or its writer's node writes no restart file"}
-			}
-		}
-	}
-	return lengths, objection{}
 }

@@ -14,59 +14,49 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// observer follows what this node's processes do to the program's files. The
-// program is never held up, and its single writes wake nobody but for an output.
+// observer hears what this node's processes do to the program's files. The program
+// is never held up, and its single writes wake nobody but for an output.
 type observer struct {
 	matcher
-	run      string
-	counting bool          // processes, which delays a report and serves only Config.Regular
-	file     *os.File      // inotify
-	news     chan struct{} // there are writes to collect
+	began   time.Time
+	file    *os.File // inotify
+	events  uint32
+	news    chan struct{} // there are writes to collect
+	stirred chan struct{} // a set's file has changed
 
-	mu       sync.Mutex
-	buffer   [16 << 10]byte
-	paths    map[int32][]string // by watch; a directory may go by several names
-	before   map[string]stamp   // restart files that were there at the launch, until they are written
-	writes   []write
-	pending  map[string]int // each file's place in writes
-	label    string         // of the last write
-	census   int            // the program's processes when that label began; 0 until counted
-	echoes   []int          // watches on that label's files
-	moved    string         // by the last event
-	outputs  map[string]*length
-	initial  map[string]int64 // their sizes at the launch
-	appended map[string]bool
-	fresh    []string                      // outputs that may have had writes before they were followed
-	lengths  map[string]map[string]*length // by label: the outputs as they were at its last write
-	labels   []string                      // in lengths, oldest first
-	broken   error
+	mu      sync.Mutex
+	buffer  [64 << 10]byte
+	paths   map[int32][]string // by watch; a directory may go by several names
+	watches map[string]int32   // of directories below the fixed ones
+	floor   string             // the key of the set that the launch began at
+	moved   string             // by the last event
+	writes  []write
+	strays  map[string]bool // the shapes of names that match nothing; nil once one has matched
+	broken  error
+	timeline
 }
 
-func newObserver(m matcher, run string, counting bool) (*observer, error) {
+// maxStrays bounds what a node says of files that match no pattern.
+const maxStrays = 64
+
+func newObserver(m matcher, floor string, news chan struct{}) (*observer, error) {
 	fd, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("watch files: %w; see fs.inotify.max_user_instances", err)
 	}
-	o := &observer{matcher: m, run: run, counting: counting, file: os.NewFile(uintptr(fd), "inotify"), news: make(chan struct{}, 1),
-		paths: map[int32][]string{}, pending: map[string]int{}, before: map[string]stamp{},
-		outputs: map[string]*length{}, initial: map[string]int64{}, appended: map[string]bool{}, lengths: map[string]map[string]*length{}}
+	o := &observer{matcher: m, began: time.Now(), floor: floor, file: os.NewFile(uintptr(fd), "inotify"), news: news, stirred: make(chan struct{}, 1),
+		events: unix.IN_CREATE | unix.IN_CLOSE_WRITE | unix.IN_MOVED_FROM | unix.IN_MOVED_TO,
+		paths:  map[int32][]string{}, watches: map[string]int32{}, strays: map[string]bool{}, timeline: newTimeline()}
+	if len(m.output) > 0 {
+		o.events |= unix.IN_OPEN | unix.IN_CLOSE_NOWRITE
+	}
 	for _, dir := range m.dirs() {
-		o.follow(dir, unix.IN_OPEN|unix.IN_CREATE|unix.IN_CLOSE_WRITE|unix.IN_MOVED_FROM|unix.IN_MOVED_TO|unix.IN_DELETE_SELF|unix.IN_MOVE_SELF)
-		found, err := listFiles(dir)
-		o.broken = errors.Join(o.broken, err)
-		for _, path := range found {
-			if m.isOutput(path) {
-				o.followOutput(path)
-				o.initial[path] = stampOf(path).bytes
-			} else if m.isRestart(path) {
-				if o.before[path] = stampOf(path); m.rolling {
-					o.echo(path)
-				}
-			}
+		if _, err := o.follow(dir, o.events|unix.IN_DELETE_SELF|unix.IN_MOVE_SELF); err != nil {
+			return nil, err
 		}
 	}
 	go o.listen()
-	return o, o.broken
+	return o, nil
 }
 
 func (o *observer) control(do func(fd int)) {
@@ -75,19 +65,49 @@ func (o *observer) control(do func(fd int)) {
 	}
 }
 
-func (o *observer) follow(path string, events uint32) {
+func (o *observer) follow(path string, events uint32) (watch int32, err error) {
 	o.control(func(fd int) {
-		if watch, err := unix.InotifyAddWatch(fd, path, events); err == nil {
-			o.paths[int32(watch)] = append(o.paths[int32(watch)], path)
-		} else if !errors.Is(err, unix.ENOENT) {
-			o.broken = fmt.Errorf("watch %s: %w; see fs.inotify.max_user_watches", path, err)
-		}
+		var added int
+		added, err = unix.InotifyAddWatch(fd, path, events|unix.IN_MASK_ADD)
+		watch = int32(added)
 	})
+	if err != nil {
+		return 0, fmt.Errorf("watch %s: %w; see fs.inotify.max_user_watches", path, err)
+	} else if !slices.Contains(o.paths[watch], path) {
+		o.paths[watch] = append(o.paths[watch], path)
+	}
+	return watch, nil
 }
 
-func (o *observer) followOutput(path string) {
-	o.follow(path, unix.IN_MODIFY)
-	o.outputs[path] = new(length)
+// followDir may fail, since listings find the files there anyway.
+func (o *observer) followDir(path string) {
+	if _, known := o.watches[path]; !known {
+		if watch, err := o.follow(path, o.events); err == nil {
+			o.watches[path] = watch
+		}
+	}
+}
+
+func (o *observer) followListed(path string) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.followDir(path)
+}
+
+// release forgets the sets up to a key.
+func (o *observer) release(floor string) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for path, watch := range o.watches {
+		if n, _ := o.parse(path); n.key != "" && n.key <= floor {
+			o.control(func(fd int) { _, _ = unix.InotifyRmWatch(fd, uint32(watch)) }) // it may have gone with its directory
+		}
+	}
+	for key := range o.spans {
+		if key <= floor {
+			delete(o.spans, key)
+		}
+	}
 }
 
 func (o *observer) listen() {
@@ -108,25 +128,9 @@ func (o *observer) catchUp() (known bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.readEvents()
-	readings := map[*length]int64{}
-	for path, l := range o.outputs {
-		if !l.sure {
-			readings[l] = stampOf(path).bytes
-		}
-	}
-	o.readEvents()
-	known = true
-	for _, l := range o.outputs {
-		if bytes, ok := readings[l]; ok && !l.sure {
-			*l = length{bytes: bytes, read: true, sure: l.read && l.bytes == bytes}
-		}
-		known = known && l.sure
-	}
+	known = o.measure(o.readEvents)
 	if len(o.writes) > 0 || o.broken != nil {
-		select {
-		case o.news <- struct{}{}:
-		default:
-		}
+		nudge(o.news)
 	}
 	return known
 }
@@ -141,111 +145,110 @@ func (o *observer) readEvents() {
 			name := bytes.TrimRight(events[unix.SizeofInotifyEvent:][:e.Len], "\x00")
 			events = events[unix.SizeofInotifyEvent+e.Len:]
 			if e.Mask&unix.IN_Q_OVERFLOW != 0 {
-				o.broken = errors.New("the kernel dropped news of the program's files; raise fs.inotify.max_queued_events")
-			}
-			if e.Mask&unix.IN_OPEN != 0 {
-				continue // see echo
+				o.overflowed()
 			}
 			for _, path := range o.paths[e.Wd] {
 				o.handle(filepath.Join(path, string(name)), e.Mask)
 			}
+			if e.Mask&unix.IN_IGNORED != 0 {
+				delete(o.paths, e.Wd)
+			}
 		}
 	}
-	for _, path := range o.fresh {
-		o.outputs[path], o.appended[path] = new(length), o.appended[path] || stampOf(path).bytes > 0
+	o.caughtUp()
+}
+
+func (o *observer) overflowed() {
+	nudge(o.stirred)
+	if o.lostEvents(); o.naming == byRename {
+		o.broken = errors.New("the kernel dropped news of the program's files; raise fs.inotify.max_queued_events")
 	}
-	o.fresh = nil
 }
 
 func (o *observer) handle(path string, mask uint32) {
 	from := o.moved
-	o.moved = ""
+	if mask&unix.IN_MOVED_FROM != 0 {
+		o.moved = path
+	}
 	switch {
 	case mask&(unix.IN_DELETE_SELF|unix.IN_MOVE_SELF) != 0:
 		o.broken = fmt.Errorf("the job removed the directory %s, which is watched; have it leave the directory in place", path)
-	case mask&(unix.IN_ISDIR|unix.IN_IGNORED) != 0:
+	case mask&unix.IN_IGNORED != 0:
+		delete(o.watches, path)
 	case mask&unix.IN_MOVED_FROM != 0:
-		o.moved = path
 	case mask&unix.IN_MODIFY != 0:
-		o.outputs[path], o.appended[path] = new(length), true
-	case o.isRestart(path):
-		o.wrote(path, from, mask)
-	case mask&unix.IN_CLOSE_WRITE == 0 && o.isOutput(path):
-		o.followOutput(path)
-		o.fresh = append(o.fresh, path)
+		o.wroteOutput(path)
+	case mask&unix.IN_ISDIR == 0 && o.isOutput(path):
+		o.handleOutput(path, mask)
+	case mask&unix.IN_CLOSE_NOWRITE == 0:
+		o.handleOther(path, from, mask)
 	}
 }
 
-func (o *observer) wrote(path, from string, mask uint32) {
-	// Fortran opens a file for writing even to read it.
-	if old, ok := o.before[path]; ok && old == stampOf(path) {
+func (o *observer) handleOutput(path string, mask uint32) {
+	if mask&(unix.IN_CREATE|unix.IN_MOVED_TO) != 0 || o.outputs[path] == nil {
+		if _, err := o.follow(path, unix.IN_MODIFY); err != nil && !errors.Is(err, unix.ENOENT) {
+			o.broken = err
+		}
+		o.metOutput(path)
+	}
+	o.usedOutput(path, mask)
+}
+
+func (o *observer) handleOther(path, from string, mask uint32) {
+	n, ok := o.parse(path)
+	if mask&unix.IN_OPEN != 0 {
+		if ok && n.whole && !n.pointer && mask&unix.IN_ISDIR == 0 {
+			o.openedSet(n.key)
+		}
+		return
+	} else if !ok {
+		o.stray(path, mask)
 		return
 	}
-	delete(o.before, path)
-	n, _ := o.restartFile(path)
-	if n.label != o.label {
-		o.label, o.census = n.label, 0
-		o.forgetEchoes()
-		clear(o.pending) // a rolling name may be in writes already, for an earlier set
+	nudge(o.stirred)
+	if mask&unix.IN_ISDIR != 0 {
+		o.followDir(path)
 	}
-	if _, ok := o.pending[path]; !ok {
-		o.pending[path], o.writes = len(o.writes), append(o.writes, write{Path: path})
-	}
-	w := &o.writes[o.pending[path]]
-	if mask&unix.IN_MOVED_TO != 0 {
-		w.From = from
-	}
-	if mask&unix.IN_CREATE == 0 {
-		w.Closes++
-	} else {
-		o.echo(path)
-	}
-	o.markLengths(n.label)
-}
-
-// The kernel merges an event with an equal one just before it, which would hide closes.
-// The events of opens keep one process's closes apart, and an echo those of several.
-// Without one a set may only be saved later, so errors do not matter.
-func (o *observer) echo(path string) {
-	o.control(func(fd int) {
-		if watch, err := unix.InotifyAddWatch(fd, path, unix.IN_CLOSE_WRITE); err == nil && !o.rolling {
-			o.echoes = append(o.echoes, watch)
+	switch {
+	case n.pointer:
+		return
+	case o.naming == byRename && mask&unix.IN_MOVED_TO != 0:
+		o.strays, o.writes = nil, append(o.writes, write{Path: path, Renamed: true})
+		o.renamedSet(path, from)
+	case n.key != "":
+		if o.strays != nil && !o.naming.reused() && n.key < o.floor {
+			o.writes = append(o.writes, write{Path: path}) // see sets.rewound
+		} else if n.key != o.floor {
+			o.strays = nil
 		}
-	})
+		o.wroteSet(n.key, mask&unix.IN_ISDIR != 0, o.naming.reused())
+	}
 }
 
-func (o *observer) forgetEchoes() {
-	o.control(func(fd int) {
-		for _, watch := range o.echoes {
-			_, _ = unix.InotifyRmWatch(fd, uint32(watch))
-		}
-	})
-	o.echoes = nil
+func (o *observer) stray(path string, mask uint32) {
+	if mask&unix.IN_CREATE != 0 && o.naming == byRename {
+		o.created(path)
+	}
+	if o.strays == nil || len(o.strays) == maxStrays || isOurs(filepath.Base(path)) {
+		return
+	} else if shape := shapeOf(path); !o.strays[shape] {
+		o.strays[shape], o.writes = true, append(o.writes, write{Path: path})
+	}
 }
 
-// collect returns the writes since the last call.
+// shapeOf is the same for names that differ only in their numbers.
+func shapeOf(path string) string { return digits.ReplaceAllString(path, "0") }
+
+// collect returns what has been heard since the last call.
 func (o *observer) collect() ([]write, error) {
 	o.catchUp()
 	o.mu.Lock()
-	writes, census, err := o.writes, o.census, o.broken
+	writes, err := o.writes, o.broken
 	o.writes = nil
-	clear(o.pending)
 	o.mu.Unlock()
-	if o.counting && len(writes) > 0 && census == 0 {
-		census = len(processesOf(o.run))
-		o.mu.Lock()
-		o.census = census
-		o.mu.Unlock()
-	}
-	for i := range writes {
-		writes[i].Bytes, writes[i].Processes = stampOf(writes[i].Path).bytes, census
-	}
-	return writes, err
-}
-
-// changed returns those of paths that are not as they were at the launch.
-func (o *observer) changed(paths []string) []string {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return slices.DeleteFunc(paths, func(path string) bool { return o.before[path] == stampOf(path) })
+	// Fortran opens a file for writing even to read it.
+	return slices.DeleteFunc(writes, func(w write) bool {
+		return !w.Renamed && stampOf(w.Path).modifiedNs < o.began.UnixNano()
+	}), err
 }

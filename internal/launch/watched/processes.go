@@ -55,9 +55,11 @@ func openForWriting(processes, dirs []string, wanted func(path string) bool) str
 	}
 	for _, process := range processes {
 		for _, target := range writable(process) {
-			for _, dir := range spelled[filepath.Dir(target)] {
-				if path := filepath.Join(dir, filepath.Base(target)); wanted(path) {
-					return path
+			for resolved := filepath.Dir(target); len(resolved) > 1; resolved = filepath.Dir(resolved) {
+				for _, dir := range spelled[resolved] {
+					if path := filepath.Join(dir, target[len(resolved):]); wanted(path) {
+						return path
+					}
 				}
 			}
 		}

@@ -6,13 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize/english"
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
@@ -22,7 +23,7 @@ import (
 
 // fetch restores this node's part of the checkpoint, and compares it with the directories.
 func (w *watcher) fetch() (r report, err error) {
-	r.Sees = where(w.dirs(), func(dir string) bool { return stampOf(w.mark(dir)) != stamp{} })
+	r.Sees = where(w.dirs(), func(dir string) bool { return stampOf(w.sign(dir)) != stamp{} })
 	for err = client.ErrLost; errors.Is(err, client.ErrLost); { // each time, one more checkpoint is ruled out
 		w.saved, err = w.restore()
 	}
@@ -36,6 +37,9 @@ func (w *watcher) fetch() (r report, err error) {
 	err = w.eachSaved(func(i int, s slice, restored string) error {
 		if !w.isRestart(s.Path) {
 			return errcode.New(errcode.Mismatch, "the checkpoint holds %s, which no --watch names; give the patterns that it was saved with", s.Path)
+		}
+		if s.isLink() {
+			return nil // it is made again
 		}
 		ours, theirs := xxh3.New(), xxh3.New()
 		// A file that cannot be read is put back like one that differs.
@@ -55,19 +59,19 @@ func (w *watcher) restore() (*record, error) {
 	if _, err := w.k.Probe(); err != nil {
 		return nil, err
 	}
-	size, err := w.k.SavedSize(recordRegion)
+	size, err := w.k.SavedSize(RecordRegion)
 	if errors.Is(err, client.ErrMismatch) {
 		return nil, errcode.New(errcode.Mismatch, "the store's checkpoints were not made by --watch; give this job a store of its own")
 	}
 	text := make([]byte, size)
-	if err = cmp.Or(err, w.k.Protect(recordRegion, text)); err == nil {
+	if err = cmp.Or(err, w.k.Protect(RecordRegion, text)); err == nil {
 		_, err = w.k.Restore()
 	}
 	if err != nil {
 		return nil, err
 	}
 	saved := new(record)
-	if err := json.Unmarshal(text, saved); err != nil || saved.Version != recordVersion {
+	if err := json.Unmarshal(text, saved); err != nil || saved.Version > recordVersion {
 		return nil, cmp.Or(err, errcode.New(errcode.Invalid, "the set was saved in version %d of the format; use a newer kedge", saved.Version))
 	}
 	return saved, nil
@@ -111,65 +115,82 @@ func (w *watcher) awaitLeavers() error {
 // written, but for the files to be put back, which it makes empty under other names.
 func (w *watcher) prepare(o order) (r report, err error) {
 	w.shared = o.Shared
-	for _, dir := range w.dirs() {
-		left, _ := listFiles(dir)
-		for _, path := range where(left, func(path string) bool { return w.cares(path) && isScratch(path) }) {
-			err = errors.Join(err, os.Remove(path))
+	marks, covered := map[string]mark{}, func(string) bool { return true }
+	if w.saved != nil {
+		// A checkpoint that was saved without some --output cannot tell how long its files were.
+		m, _ := w.saved.Patterns.compile() // they were checked when it was saved
+		marks, covered = w.saved.Marks, m.isOutput
+	}
+	stale, first := map[string][]string{}, map[string]*firstNote{}
+	for _, dir := range where(w.dirs(), w.cares) {
+		if w.saved != nil {
+			stale[dir], err = w.staleSince(dir, w.naming.key(w.saved.Label), o.Paths)
+		} else if first[dir], stale[dir], err = w.firstState(dir); err == nil {
+			maps.Copy(marks, first[dir].Marks)
+		}
+		if err != nil {
+			return r, err
 		}
 	}
-	own, unread := w.own()
-	if err = cmp.Or(err, unread); err != nil {
+	// This may refuse, and should do so before a restart file has moved.
+	if r.Notes, err = w.rewind(marks, covered); err != nil {
 		return r, err
 	}
-	var belongs func(path string) bool
-	var lengths map[string]int64
-	if w.saved == nil {
-		belongs, lengths, err = w.firstState(own)
-	} else {
-		lengths, belongs = w.saved.Lengths, func(path string) bool {
-			n, _ := w.restartFile(path)
-			_, inPlace := slices.BinarySearch(o.Paths, path)
-			return inPlace || !w.rolling && n.step < w.saved.Step
+	aside := asidePrefix + time.Now().Format("20060102-150405.000")
+	for dir, paths := range stale {
+		if len(paths) > 0 {
+			r.Notes = append(r.Notes, fmt.Sprintf("moved what the job does not resume from to %s", filepath.Join(dir, aside)))
 		}
-	}
-	if err == nil {
-		r.Notes, err = w.putAside(where(own, func(path string) bool { return w.isRestart(path) && !belongs(path) }))
-	}
-	for _, path := range where(own, w.isOutput) {
-		bytes, existed := lengths[path]
-		// A checkpoint that was saved without this --output cannot tell how long the file was.
-		if err != nil || !existed && w.saved != nil && !w.saved.covers(path) {
-			continue
-		}
-		var kept string
-		if kept, err = cutBack(path, bytes, existed); kept != "" {
-			r.Notes = append(r.Notes, fmt.Sprintf("cut %s back to %d bytes; the rest is in %s", path, bytes, kept))
+		if err = cmp.Or(err, move(dir, paths, aside)); err == nil && first[dir] != nil {
+			err = first[dir].putPointersBack()
 		}
 	}
 	for _, s := range o.Slices {
-		err = cmp.Or(err, os.WriteFile(s.unfinished(), nil, 0o600))
+		err = cmp.Or(err, os.MkdirAll(filepath.Dir(s.Path), 0o777), os.WriteFile(s.unfinished(), nil, 0o600))
 	}
 	return r, err
 }
 
-func (r *record) covers(output string) bool {
-	m, _ := r.Patterns.compile() // they were checked when it was saved
-	return m.isOutput(output)
+// survey visits the sets' files in dir and the directories that lead to them, and deletes what an earlier launch left.
+func (w *watcher) survey(dir string, visit func(path string, n name, isDir bool) (enter bool)) (err error) {
+	return cmp.Or(walk(dir, func(path string, e fs.DirEntry) bool {
+		n, ok := w.parse(path)
+		if strings.HasPrefix(e.Name(), scratchPrefix) {
+			err = errors.Join(err, os.Remove(path))
+		}
+		isDir := e.IsDir() || !n.whole && e.Type() == fs.ModeSymlink
+		return ok && w.restart[n.pattern].dir == dir && (isDir || n.whole) && visit(path, n, isDir) && isDir
+	}), err)
 }
 
-func (w *watcher) putAside(paths []string) (notes []string, err error) {
-	counts, name := map[string]int{}, "kedge-aside-"+time.Now().Format("20060102-150405.000")
-	for _, path := range paths {
-		aside := filepath.Join(filepath.Dir(path), name)
-		if err = cmp.Or(os.MkdirAll(aside, 0o777), os.Rename(path, filepath.Join(aside, filepath.Base(path)))); err != nil {
-			break
+// staleSince returns what is in the way of the set with this key. Earlier sets are not.
+func (w *watcher) staleSince(dir, key string, inPlace []string) (stale []string, err error) {
+	err = w.survey(dir, func(path string, n name, isDir bool) bool {
+		_, kept := slices.BinarySearch(inPlace, path)
+		switch {
+		case kept || !w.naming.reused() && n.key != "" && n.key < key:
+		case isDir && (n.key == "" || n.key == key || w.naming.reused()):
+			return true
+		default:
+			stale = append(stale, path)
 		}
-		counts[aside]++
+		return false
+	})
+	return stale, err
+}
+
+const asidePrefix = "kedge-aside-"
+
+// move puts paths under another directory in dir, where they keep their relative names.
+func move(dir string, paths []string, aside string) error {
+	for _, path := range paths {
+		below, err := filepath.Rel(dir, path)
+		to := filepath.Join(dir, aside, below)
+		if err := cmp.Or(err, os.MkdirAll(filepath.Dir(to), 0o777), os.Rename(path, to)); err != nil {
+			return err
+		}
 	}
-	for aside, n := range counts {
-		notes = append(notes, fmt.Sprintf("moved %s that the job does not resume from to %s", english.Plural(n, "restart file", ""), aside))
-	}
-	return notes, err
+	return nil
 }
 
 // fill writes this node's slices of the named files.
@@ -189,13 +210,20 @@ func (w *watcher) fill(paths []string) error {
 // publish syncs nothing: every launch compares the files with the checkpoint again.
 func (w *watcher) publish(files []slice) error {
 	for _, s := range files {
-		at := s.unfinished()
-		if err := cmp.Or(os.Chmod(at, s.Mode), os.Chtimes(at, time.Time{}, time.Unix(0, s.ModifiedNs))); err != nil {
-			return err
-		}
-		if err := os.Rename(at, s.Path); err != nil {
+		if err := s.publish(); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (s slice) publish() error {
+	at := s.unfinished()
+	if s.isLink() {
+		target, err := os.ReadFile(at)
+		return cmp.Or(err, os.Remove(at), os.Symlink(string(target), s.Path))
+	} else if err := cmp.Or(os.Chmod(at, s.Mode), os.Chtimes(at, time.Time{}, time.Unix(0, s.ModifiedNs))); err != nil {
+		return err
+	}
+	return os.Rename(at, s.Path)
 }

@@ -6,8 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 	"slices"
+	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
 )
@@ -19,12 +19,8 @@ type Config struct {
 	Store      string
 	Ranks      int  // the program's
 	Relaunched bool // by the same `kedge run`
-	// Regular is the user's word that every set is written alike, so that a usual one is saved
-	// at once. A failure or a stop then costs one interval less. It is off by default, since a
-	// set that grows looks finished until it does; see journal/watching.md.
-	Regular bool
-	Nodes   []Node
-	Say     func(text string)
+	Nodes      []Node
+	Say        func(text string)
 }
 
 // Node is where a watcher runs, as Serve under that name. Nodes may share a Link.
@@ -45,15 +41,14 @@ func NewLink(orders io.Writer, reports io.Reader) *Link { return &Link{sender{w:
 // Session directs the watchers of one launch. Call Restore, start the program, and call Follow.
 type Session struct {
 	Config
-	matcher  matcher
-	arrived  chan arrival
-	shared   []string // directories
-	sets     *sets
-	last     savedSet
-	copied   *copied // what the watchers have staged
-	fleeting bool    // the program has removed a set before it could be read
-	said     map[string]bool
-	notes    int
+	matcher matcher
+	arrived chan arrival
+	shared  []string // directories
+	sets    *sets
+	initial []map[string]int64 // the outputs' sizes at the launch, by node
+	strays  strays
+	hopeful time.Time // until then, if sets are being passed over
+	notes   int
 }
 
 // maxNotes keeps thousands of nodes from each telling the log what they have moved.
@@ -70,7 +65,7 @@ func NewSession(ctx context.Context, c Config) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Session{Config: c, matcher: m, arrived: make(chan arrival, len(c.Nodes)), said: map[string]bool{}}
+	s := &Session{Config: c, matcher: m, arrived: make(chan arrival, len(c.Nodes)), strays: strays{shapes: map[string]bool{}}}
 	links, numbers := map[*Link]bool{}, map[string]int{}
 	for i, node := range c.Nodes {
 		links[node.Link], numbers[node.Name] = true, i
@@ -137,14 +132,17 @@ func (s *Session) hear(a arrival) error {
 		}
 	}
 	for _, w := range a.Writes {
-		if s.sets.note(a.node, w); s.sets.rewound != "" {
-			return errcode.New(errcode.Unsafe, "the job resumed from step %d, but wrote %s; have its script start from $KEDGE_RESTORED_STEP", s.sets.restored, s.sets.rewound)
+		n, ok := s.matcher.parse(w.Path)
+		if !ok {
+			s.strays.note(w.Path)
+		} else if s.sets.note(a.node, n, w); s.sets.rewound != "" {
+			return errcode.New(errcode.Unsafe, "the job was given a later set, but wrote %s; have its script start from $KEDGE_RESTORED_STEP or $KEDGE_RESTORED_SET", s.sets.rewound)
 		}
 	}
 	return nil
 }
 
-func (s *Session) isShared(path string) bool { return slices.Contains(s.shared, filepath.Dir(path)) }
+func (s *Session) isShared(path string) bool { return slices.Contains(s.shared, s.matcher.dirOf(path)) }
 
 // carer is the node that answers for a path that node has named.
 func (s *Session) carer(node int, path string) int {
@@ -157,7 +155,7 @@ func (s *Session) carer(node int, path string) int {
 // Restore puts the job's checkpoint in place, and returns the program's environment.
 func (s *Session) Restore(ctx context.Context) (env []string, err error) {
 	_, err = s.ask(ctx, func(i int) order {
-		return order{Verb: begin, Greeting: greeting{s.Patterns, s.Run, s.Store, s.Nodes[i].Socket, i, len(s.Nodes), s.Relaunched, s.Regular}}
+		return order{Verb: begin, Greeting: greeting{s.Patterns, s.Run, s.Store, s.Nodes[i].Socket, i, len(s.Nodes), s.Relaunched}}
 	})
 	if err != nil {
 		return nil, err
@@ -173,8 +171,18 @@ func (s *Session) Restore(ctx context.Context) (env []string, err error) {
 		return nil, err
 	}
 	saved := cmp.Or(fetched[0].Saved, &record{Step: -1})
-	s.sets = newSets(s.matcher, s.Ranks, s.Regular, saved.Step)
-	_, err = s.askAll(ctx, observe)
+	s.sets = newSets(s.matcher, s.Ranks, saved)
+	if saved.Step >= 0 {
+		files := make([][]slice, len(fetched))
+		for i, r := range fetched {
+			files[i] = r.Saved.Slices
+		}
+		s.sets.model.learn(s.sizes(files))
+	}
+	observing, err := s.ask(ctx, func(int) order { return order{Verb: observe, Key: s.sets.floor} })
+	for _, r := range observing {
+		s.initial = append(s.initial, r.Outputs)
+	}
 	return []string{runVariable + "=" + s.Run, fmt.Sprint("KEDGE_RESTORED_STEP=", max(saved.Step, 0)), "KEDGE_RESTORED_SET=" + saved.Label}, err
 }
 
@@ -210,7 +218,7 @@ func (s *Session) putBack(ctx context.Context, fetched []report) error {
 	for i, r := range fetched {
 		for _, piece := range cmp.Or(r.Saved, &record{}).Slices {
 			if piece.Shared != s.isShared(piece.Path) {
-				return errcode.New(errcode.Mismatch, "%s has moved between the nodes' own storage and a shared file system since it was saved; resume on the kind that it was saved from", filepath.Dir(piece.Path))
+				return errcode.New(errcode.Mismatch, "%s has moved between the nodes' own storage and a shared file system since it was saved; resume on the kind that it was saved from", s.matcher.dirOf(piece.Path))
 			}
 			f := file{s.carer(i, piece.Path), piece.Path}
 			if !differs[f] {
@@ -231,5 +239,3 @@ func (s *Session) putBack(ctx context.Context, fetched []report) error {
 	}
 	return err
 }
-
-func sorted(paths []string) []string { return slices.Compact(slices.Sorted(slices.Values(paths))) }

@@ -1,20 +1,20 @@
 package watched
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
+	"time"
 )
 
 // A closed file need not be a finished one: programs reopen a file for each field,
 // write their parts at different times, and have their files closed for them when
 // they die. So a set is saved only when it is proven: the program has gone on to a
-// later set, or has exited with success.
-//
-// A set is usual if it was written just as the proven ones were: the same files,
-// closed as often on each node, and of the same size unless sizes have been seen to
-// vary. That is no proof, for more may follow. It counts only with Config.Regular.
+// later set, has renamed each of its files into place, or has exited with success.
 
-// place is a part of a set, as one node writes it.
+// place is a part of a set, on the node that answers for it.
 type place struct {
 	node int
 	part string
@@ -22,220 +22,201 @@ type place struct {
 
 type written struct {
 	name
-	path   string
-	closes int
-	bytes  int64
+	path string
 }
 
-// set is the restart files of one step.
+// set is the restart files of one moment.
 type set struct {
-	step      int64
-	label     string
-	files     map[place]*written
-	processes map[int]int // of the program on each node, when the set began there
-	version   int         // rises with every write
-	proven    bool
-	lacks     string // why a proven set is not complete
-	settled   int    // the version that was saved, or given up
+	step       int64
+	label, key string
+	seen       time.Time
+	beganNs    int64 // by its first file's clock
+	files      map[place]written
+	version    int // rises with every write
+	proven     bool
+	against    objection // why it was not saved when last tried
+	tried      int       // the version then
 }
 
 // sets follows what a launch writes. It does no I/O.
 type sets struct {
 	matcher
-	ranks   int
-	regular bool  // see Config.Regular
-	saved   int64 // the step of the newest checkpoint, or -1
-	open    []*set
-	writes  int // heard of so far
-
-	turns    map[place]turn // if rolling
-	restored int64          // the step that the launch began at
-	rewound  string         // a file of an earlier step, which shows that the program did not
-
-	model     *set            // the last that was proven
-	varying   map[string]bool // parts whose size has changed between proven sets
-	irregular bool            // their files have, so no set is usual
+	ranks            int
+	saved            int64  // the step of the newest checkpoint, or -1
+	floor            string // the key of the newest set that is of no more interest
+	open             []*set // the later ones, oldest first
+	base             int64  // the step before theirs, if steps are counted
+	writes           int    // heard of so far
+	first            int64  // base, at the launch
+	turns            map[place]turn
+	pointers         map[place][]version
+	rewound          string          // a first file of an earlier set, which shows that the program did not resume
+	changed, renamed map[string]bool // fixed names
+	model            model
 }
 
-// turn counts the sets of rolling names, which have no step of their own.
-type turn struct {
-	label  string
-	number int64
+func newSets(m matcher, ranks int, restored *record) *sets {
+	return &sets{matcher: m, ranks: ranks, saved: restored.Step, base: max(restored.Step, 0), floor: m.naming.key(restored.Label),
+		first: max(restored.Step, 0), turns: map[place]turn{}, pointers: map[place][]version{}, changed: map[string]bool{}, renamed: map[string]bool{}}
 }
 
-func newSets(m matcher, ranks int, regular bool, saved int64) *sets {
-	return &sets{matcher: m, ranks: ranks, regular: regular, saved: saved, restored: max(saved, 0), turns: map[place]turn{}, varying: map[string]bool{}}
-}
-
-func (s *sets) note(node int, w write) {
-	n, ok := s.restartFile(w.Path)
-	if !ok {
-		return
-	}
+func (s *sets) note(node int, n name, w write) {
 	at := place{node, n.part}
-	if s.rolling {
-		if t := s.turns[at]; t.label != n.label {
-			s.turns[at] = turn{n.label, t.number + 1}
-		}
-		n.step = s.restored + s.turns[at].number
-	}
-	i, found := slices.BinarySearchFunc(s.open, n.step, func(c *set, step int64) int { return int(c.step - step) })
-	if !found {
-		if n.step < s.restored && s.writes == 0 {
+	switch {
+	case w.Pointer != nil:
+		all := append(s.pointers[at], version{*w.Pointer, s.newest()})
+		s.pointers[at] = all[max(len(all)-keptVersions, 0):]
+	case s.naming == byRename && !w.Renamed:
+		s.changed[w.Path] = true
+	case !s.naming.reused() && n.key <= s.floor:
+		if n.key < s.floor && s.writes == 0 {
 			s.rewound = w.Path
 		}
-		if n.step <= s.saved {
-			return // as when a program writes again the set that it started from
+		return
+	default:
+		c := s.setFor(at, n, w)
+		if c == nil {
+			return
+		} else if c.files[at], c.version = (written{n, w.Path}), c.version+1; w.Gone {
+			delete(c.files, at)
+		} else if w.Renamed {
+			s.renamed[w.Path] = true
 		}
-		s.open = slices.Insert(s.open, i, &set{step: n.step, label: n.label, files: map[place]*written{}, processes: map[int]int{}})
 	}
-	c := s.open[i]
-	if from, ok := s.restartFile(w.From); ok && from.label == n.label {
-		delete(c.files, place{node, from.part})
-	}
-	if c.files[at] == nil {
-		c.files[at] = &written{name: n, path: w.Path}
-	}
-	c.files[at].closes += w.Closes
-	c.files[at].bytes = w.Bytes
-	c.processes[node] = max(c.processes[node], w.Processes)
-	c.version, s.writes = c.version+1, s.writes+1
+	s.writes++
 }
 
-// prove marks the sets that the program has left behind, and learns from them.
-func (s *sets) prove() {
-	for i, c := range s.open {
-		later := s.open[i+1:]
-		if c.proven || len(later) == 0 || !c.followedBy(later[0]) && len(later) < 2 {
-			continue
-		}
-		// One rank may be whole sets behind the others, and then its part is still to come.
-		if s.missing(c) == "" {
-			s.learn(c)
-		}
+func (s *sets) newest() *set {
+	if len(s.open) == 0 {
+		return nil
 	}
+	return s.open[len(s.open)-1]
 }
 
-func (c *set) followedBy(next *set) bool {
-	for at := range c.files {
-		if next.files[at] == nil {
-			return false
-		}
+// setFor finds or begins the set that a file belongs to. It returns nil for one that is past.
+func (s *sets) setFor(at place, n name, w write) *set {
+	i, found := slices.BinarySearchFunc(s.open, n.key, func(c *set, key string) int { return cmp.Compare(c.key, key) })
+	if s.naming.reused() {
+		i = s.turnOf(at, n, w)
+		found = i < len(s.open)
 	}
-	return true
-}
-
-func (s *sets) learn(c *set) {
-	if c.proven = true; s.model != nil {
-		before, now := s.model.sizes(), c.sizes()
-		for part, bytes := range before {
-			if other, ok := now[part]; !ok {
-				c.lacks = "it has no " + part
-			} else if other != bytes {
-				s.varying[part] = true
+	if i < 0 {
+		return nil
+	} else if !found {
+		s.open = slices.Insert(s.open, i, &set{label: n.label, key: n.key, seen: time.Now(), beganNs: w.ModifiedNs, files: map[place]written{}})
+		for j, c := range s.open[i:] {
+			if c.step = s.base + int64(i+j) + 1; s.naming == byStep {
+				c.step, _ = strconv.ParseInt(c.label, 10, 64) // 18 digits always fit
 			}
 		}
-		s.irregular = s.irregular || c.lacks != "" || len(now) != len(before)
 	}
-	s.model = c
+	return s.open[i]
 }
 
-// sizes has each part's. Of several nodes that write one, the last to close it saw the most.
-func (c *set) sizes() map[string]int64 {
-	sizes := map[string]int64{}
-	for at, f := range c.files {
-		sizes[at.part] = max(sizes[at.part], f.bytes)
-	}
-	return sizes
+// turn is how far a part has come, if names are reused.
+type turn struct {
+	step   int64
+	key    string
+	last   write
+	unsure bool // turns may have passed unseen, so the files' times decide
 }
 
-// missing says what the patterns call for and the set does not have.
-func (s *sets) missing(c *set) string {
-	ranks := make([]map[string]bool, len(s.restart))
-	for _, f := range c.files {
-		if s.rolling && f.label != c.label {
-			return fmt.Sprintf("its files are in the slots %s and %s", c.label, f.label)
-		}
-		if ranks[f.pattern] == nil {
-			ranks[f.pattern] = map[string]bool{}
-		}
-		ranks[f.pattern][f.rank] = true
+// turnOf counts each part's turns, and returns the place in open of the one that it has come to.
+func (s *sets) turnOf(at place, n name, w write) int {
+	t, known := s.turns[at]
+	switch {
+	case !known:
+		t = turn{step: s.base + 1, unsure: s.base > s.first}
+	case w.ModifiedNs < t.last.ModifiedNs && t.key != n.key:
+		return -1 // late news of the turn before
+	case t.key != n.key || w.Renamed:
+		t.step, t.unsure = t.step+1, t.unsure || s.naming == bySlot && w.Listing == t.last.Listing
+	default:
+		t.last = w
+		s.turns[at] = t
+		return int(t.step - s.base - 1)
 	}
-	for i, p := range s.restart {
-		if len(ranks[i]) == 0 {
-			return "it has no " + p.text
-		} else if p.perRank && len(ranks[i]) < s.ranks {
-			return fmt.Sprintf("it has %s from %d of %d ranks", p.text, len(ranks[i]), s.ranks)
-		}
+	i := int(t.step - s.base - 1)
+	if t.unsure {
+		i = max(i, 0)
 	}
-	return ""
+	for i >= 0 && i < len(s.open) && (s.open[i].key != n.key || t.unsure && i+1 < len(s.open) && s.open[i+1].beganNs < w.ModifiedNs) {
+		i++
+	}
+	s.turns[at] = turn{s.base + int64(i) + 1, n.key, w, t.unsure}
+	return i
 }
 
-// unlike says how a set falls short of the model.
-func (s *sets) unlike(c *set, counting bool) string {
-	before, now := s.model.sizes(), c.sizes()
-	for at, usual := range s.model.files {
-		switch f := c.files[at]; {
-		case f == nil:
-			return "it has no " + at.part
-		case counting && f.closes < usual.closes:
-			return fmt.Sprintf("%s was closed %d times, and usually %d", f.path, f.closes, usual.closes)
-		case !s.varying[at.part] && now[at.part] != before[at.part]:
-			return fmt.Sprintf("%s has %d bytes, and usually %d", f.path, now[at.part], before[at.part])
-		}
-	}
-	return ""
-}
-
-func (s *sets) usual(c *set) bool {
-	if s.model == nil || s.irregular || c.step < s.model.step || len(c.files) != len(s.model.files) || s.missing(c) != "" || s.unlike(c, true) != "" {
-		return false
-	}
-	// Only its size tells that a file which is reopened is finished.
-	for at, f := range c.files {
-		if f.closes > 1 && s.varying[at.part] {
-			return false
-		}
-	}
-	return true
-}
-
-// finish proves the last sets of a program that has exited with success.
-func (s *sets) finish() {
-	for _, c := range s.open {
-		if c.proven {
-			continue
-		}
-		// A script may have hidden the program's failure. The size of a file that is overwritten would not show that.
-		if c.proven, c.lacks = true, s.missing(c); c.lacks == "" && s.model != nil && !s.irregular {
-			c.lacks = s.unlike(c, s.rolling)
-		}
-	}
-}
-
-// ready returns the sets that are complete and still to be saved, newest first.
-func (s *sets) ready() (ready []*set) {
-	s.prove()
-	s.open = slices.DeleteFunc(s.open, func(c *set) bool { return c.step < s.saved && s.model != nil && c.step <= s.model.step })
-	for _, c := range slices.Backward(s.open) {
-		if c.step >= s.saved && c.settled != c.version && (c.proven || s.regular && s.usual(c)) {
+// ready returns the proven sets, newest first.
+func (s *sets) ready(finished bool) (ready []*set) {
+	for i, c := range slices.Backward(s.open) {
+		later := s.open[i+1:]
+		leftBehind := len(later) > 1 || len(later) == 1 && c.lacks(later[0]) == "" || s.naming == byRename
+		// One rank may be whole sets behind the others, and then its part is still to come.
+		if c.proven = finished || (c.proven || leftBehind) && s.missing(c) == ""; c.proven {
 			ready = append(ready, c)
 		}
 	}
 	return ready
 }
 
-// awaitingProof returns the oldest set that has every pattern's files and is not proven, or nil.
-func (s *sets) awaitingProof() *set {
-	for _, c := range s.open {
-		if !c.proven && c.step > s.saved && s.missing(c) == "" {
-			return c
+// lacks returns a part of c that other does not have.
+func (c *set) lacks(other *set) string {
+	for at := range c.files {
+		if _, ok := other.files[at]; !ok {
+			return at.part
 		}
 	}
-	return nil
+	return ""
 }
+
+// missing says what the patterns call for and the set does not have.
+func (s *sets) missing(c *set) string {
+	ranks := make([]map[string]bool, len(s.restart))
+	for i := range ranks {
+		ranks[i] = map[string]bool{}
+	}
+	for _, f := range c.files {
+		ranks[f.pattern][f.rank] = true
+	}
+	for at, versions := range s.pointers {
+		if s.naming.versionFor(versions, c.label) == nil {
+			return fmt.Sprintf("%s was not seen to name it", at.part)
+		}
+		n, _ := s.parse(at.part)
+		ranks[n.pattern][n.rank] = true
+	}
+	for i, p := range s.restart {
+		if len(ranks[i]) == 0 {
+			return "it has no " + p.text
+		} else if strings.Contains(p.text, rankField) && len(ranks[i]) < s.ranks {
+			return fmt.Sprintf("it has %s from %d of %d ranks", p.text, len(ranks[i]), s.ranks)
+		}
+	}
+	return ""
+}
+
+// after returns the sets that are newer than c.
+func (s *sets) after(c *set) []*set { return s.open[slices.Index(s.open, c)+1:] }
 
 // overwritten reports whether a later set has taken any of the names of c.
 func (s *sets) overwritten(c *set) bool {
-	return s.rolling && slices.ContainsFunc(s.open, func(later *set) bool { return later.step > c.step && later.label == c.label })
+	return slices.ContainsFunc(s.after(c), func(later *set) bool { return later.key == c.key })
+}
+
+// drop forgets a set and those before it.
+func (s *sets) drop(c *set) {
+	if s.open, s.base = s.after(c), c.step; !s.naming.reused() {
+		s.floor = c.key
+	}
+}
+
+// inPlace returns a fixed name that has changed, though no file was renamed to it.
+func (s *sets) inPlace() string {
+	for path := range s.changed {
+		if !s.renamed[path] {
+			return path
+		}
+	}
+	return ""
 }

@@ -1,39 +1,36 @@
 package watched
 
 import (
-	"cmp"
 	"fmt"
-	"maps"
 	"path/filepath"
-	"slices"
 	"strings"
 )
 
-// divide gives each of n nodes its slices of a set: its own files, and an equal
-// share of the bytes in shared directories.
-func (c *set) divide(n int, isShared func(path string) bool) [][]slice {
-	shares, shared, sizes := make([][]slice, n), map[string]int64{}, c.sizes()
-	total := int64(0)
-	for at, f := range c.files {
-		if !isShared(f.path) {
-			shares[at.node] = append(shares[at.node], slice{Path: f.path, Length: f.bytes, Bytes: f.bytes})
-		} else if _, counted := shared[f.path]; !counted {
-			shared[f.path], total = sizes[at.part], total+sizes[at.part]
+// divide turns the files in each node's care into the slices that it saves: its own
+// files, and an equal share of the bytes in shared directories.
+func divide(files [][]slice, isShared func(path string) bool) [][]slice {
+	n, total := len(files), int64(0)
+	shares := make([][]slice, n)
+	var shared []slice
+	for node, own := range files {
+		for _, f := range own {
+			if f.Shared = isShared(f.Path); f.Shared {
+				shared, total = append(shared, f), total+f.Bytes
+			} else {
+				shares[node] = append(shares[node], f)
+			}
 		}
-	}
-	for _, own := range shares {
-		slices.SortFunc(own, byPath)
 	}
 	share := (total/int64(n)/sliceUnit + 1) * sliceUnit
 	node, room := 0, share
-	for _, path := range slices.Sorted(maps.Keys(shared)) {
-		for offset, bytes, first := int64(0), shared[path], true; first || offset < bytes; first = false {
+	for _, f := range shared {
+		for first := true; first || f.Offset < f.Bytes; first = false {
 			if room <= 0 {
 				node, room = node+1, room+share
 			}
-			length := min(bytes-offset, (room+sliceUnit-1)/sliceUnit*sliceUnit)
-			shares[node] = append(shares[node], slice{Path: path, Offset: offset, Length: length, Bytes: bytes, Shared: true})
-			offset, room = offset+length, room-length
+			f.Length = min(f.Bytes-f.Offset, (room+sliceUnit-1)/sliceUnit*sliceUnit)
+			shares[node] = append(shares[node], f)
+			f.Offset, room = f.Offset+f.Length, room-f.Length
 		}
 	}
 	return shares
@@ -41,8 +38,6 @@ func (c *set) divide(n int, isShared func(path string) bool) [][]slice {
 
 // sliceUnit keeps two nodes that put a file back from writing to one page.
 const sliceUnit = 64 << 10
-
-func byPath(a, b slice) int { return cmp.Compare(a.Path, b.Path) }
 
 // savedName is a slice's name in the checkpoint, and so in an export. Its offset sorts as text.
 func (s slice) savedName() string {
@@ -57,6 +52,4 @@ func (s slice) savedName() string {
 }
 
 // unfinished is where the slice's file is put together.
-func (s slice) unfinished() string {
-	return filepath.Join(filepath.Dir(s.Path), scratchPrefix+filepath.Base(s.Path))
-}
+func (s slice) unfinished() string { return scratchFor(filepath.Dir(s.Path), s.Path) }

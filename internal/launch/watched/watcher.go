@@ -1,11 +1,13 @@
 package watched
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"halyard.example/kedge/client"
@@ -18,9 +20,13 @@ type watcher struct {
 	matcher
 	k        *client.Client
 	shared   []string
-	observer *observer // nil until the program may start
-	saved    *record   // that was restored
+	news     chan struct{} // there are writes to collect
+	observer *observer     // nil until the program may start
+	lister   *lister
+	saved    *record // that was restored
 	staged   staging
+	marks    map[string]mark // of the outputs in this node's care, at the last set
+	marked   map[string]stamp
 }
 
 // Serve is the watcher of a node, until its orders end.
@@ -36,7 +42,7 @@ func Serve(ctx context.Context, node string, orders io.Reader, reports io.Writer
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		new(watcher).serve(ctx, queue, func(r report) error { return out.send(node, r) })
+		(&watcher{news: make(chan struct{}, 1)}).serve(ctx, queue, func(r report) error { return out.send(node, r) })
 	}()
 	<-ctx.Done()
 	select {
@@ -46,31 +52,28 @@ func Serve(ctx context.Context, node string, orders io.Reader, reports io.Writer
 }
 
 func (w *watcher) serve(ctx context.Context, orders <-chan order, send func(report) error) {
-	var news <-chan struct{}
-	var gathered <-chan time.Time
 	for {
 		var r report
 		var err error
 		select {
 		case <-ctx.Done():
+			if w.lister != nil {
+				w.lister.close()
+			}
 			if w.k != nil {
 				_ = w.k.Close() // each checkpoint was waited for
 			}
 			return
-		case <-news:
-			news, gathered = nil, time.After(gatherFor)
-			continue
-		case <-gathered:
-			gathered = nil
+		case <-w.news:
 		case o := <-orders:
-			r, err = w.obey(o)
+			r, err = w.obey(ctx, o)
 			r.Answer = true
 		}
 		// After the order's work, so that the answer has every write that could have disturbed it.
 		if w.observer != nil && err == nil {
-			if r.Writes, err = w.observer.collect(); gathered == nil {
-				news = w.observer.news
-			}
+			heard, deaf := w.observer.collect()
+			listed, unread := w.lister.collect()
+			r.Writes, err = append(heard, listed...), cmp.Or(deaf, unread)
 		}
 		if err != nil {
 			r.Failed, r.Code = err.Error(), errcode.CodeOf(err)
@@ -81,7 +84,7 @@ func (w *watcher) serve(ctx context.Context, orders <-chan order, send func(repo
 	}
 }
 
-func (w *watcher) obey(o order) (r report, err error) {
+func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 	switch o.Verb {
 	case begin:
 		return r, w.begin(o.Greeting)
@@ -94,11 +97,7 @@ func (w *watcher) obey(o order) (r report, err error) {
 	case publish:
 		return r, w.publish(o.Slices)
 	case observe:
-		if err = w.dropRestored(); err == nil {
-			w.observer, err = newObserver(w.matcher, w.Run, w.Regular)
-		}
-	case seek:
-		r.Absent = where(o.Paths, isAbsent)
+		return w.observe(ctx, o.Key)
 	case inspect:
 		return w.inspect(o)
 	case stage:
@@ -107,13 +106,35 @@ func (w *watcher) obey(o order) (r report, err error) {
 		return w.commit(o)
 	case discard:
 		w.discard()
+	case release:
+		w.lister.release(o.Key)
+		w.observer.release(o.Key)
 	case flush:
+		w.lister.list(o.Finished)
 	}
 	return r, err
 }
 
-// mark is a file by which the other nodes tell whether they see the first one's dir.
-func (w *watcher) mark(dir string) string { return filepath.Join(dir, scratchPrefix+w.Run) }
+func (w *watcher) observe(ctx context.Context, floor string) (r report, err error) {
+	if err = w.dropRestored(); err != nil {
+		return r, err
+	} else if w.observer, err = newObserver(w.matcher, floor, w.news); err != nil {
+		return r, err
+	}
+	w.lister = &lister{matcher: w.matcher, own: where(w.dirs(), w.cares), follow: w.observer.followListed, news: w.news, floor: floor,
+		found: map[string]*found{}, inputs: map[string]stamp{}, pointers: map[string]*pointer{}, changed: time.Now()}
+	if w.lister.list(false); len(w.lister.own) > 0 {
+		go w.lister.run(ctx, w.observer.stirred)
+	}
+	r.Outputs, err = w.ownOutputs()
+	return r, err
+}
+
+// cares reports whether this node answers for a fixed directory. The first does for shared ones.
+func (w *watcher) cares(dir string) bool { return w.Rank == 0 || !slices.Contains(w.shared, dir) }
+
+// sign is a file by which the other nodes tell whether they see the first one's dir.
+func (w *watcher) sign(dir string) string { return filepath.Join(dir, scratchPrefix+w.Run) }
 
 func (w *watcher) begin(g greeting) (err error) {
 	w.greeting = g
@@ -122,7 +143,7 @@ func (w *watcher) begin(g greeting) (err error) {
 	}
 	for _, dir := range w.dirs() {
 		if err = errors.Join(err, os.MkdirAll(dir, 0o777)); w.Rank == 0 && err == nil {
-			err = os.WriteFile(w.mark(dir), nil, 0o600)
+			err = os.WriteFile(w.sign(dir), nil, 0o600)
 		}
 	}
 	if err == nil {

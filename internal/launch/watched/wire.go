@@ -25,31 +25,32 @@ const (
 	fill                // write the slices of the files that are missing
 	publish             // give those files their names
 	observe             // start to watch
-	seek                // say which files are gone
 	inspect             // say what speaks against a set
 	stage               // copy slices of it
 	commit              // save what was staged
 	discard             // or drop it
+	release             // forget the sets up to one
 	flush               // report all that has happened
 )
 
 type order struct {
 	Verb     verb
-	Greeting greeting // begin
-	Shared   []string // prepare: the directories that every node sees
-	Label    string   // of the set
-	Step     int64
-	Proven   bool             // inspect
+	Greeting greeting         // begin
+	Shared   []string         // prepare: the directories that every node sees
+	Key      string           // observe, inspect and release: of a set
+	Label    string           // commit
+	Step     int64            // commit
+	Finished bool             // flush: the program has exited
 	Slices   []slice          // stage: to copy; prepare and publish: one of each file to put back
-	Paths    []string         // sorted. prepare: files that are in place; fill: that are not; seek: to look for; inspect: the set's; commit: outputs to sync
-	Lengths  map[string]int64 // commit: of the outputs in this node's care
+	Paths    []string         // sorted. prepare: files that are in place; fill: that are not; inspect: the set's
+	Lengths  map[string]int64 // inspect, the second time: of the outputs in this node's care
 }
 
 type greeting struct {
 	Patterns
-	Run, Store, Socket  string
-	Rank, Size          int
-	Relaunched, Regular bool
+	Run, Store, Socket string
+	Rank, Size         int
+	Relaunched         bool
 }
 
 // report is a watcher's answer to an order, or else only its news.
@@ -59,30 +60,27 @@ type report struct {
 	Failed string       // the watcher cannot go on
 	Code   errcode.Code // of that
 	Gone   bool         // some watcher has, and it is not known which
+	Notes  []string     // for the job's log
 
-	Sees      []string // fetch: the directories in which it found the first node's mark
+	Sees      []string // fetch: the directories in which it found the first node's sign
 	Saved     *record  // fetch: nil if the job has no checkpoint
 	Differing []string // fetch: files that are not in place as they were saved
 
-	Absent []string // seek: sorted
-
-	Against   string           // inspect, stage and commit: why the set cannot be saved now
-	Passing   bool             // that may pass with no further write
-	Processes int              // inspect: the program's, on this node
-	Lengths   map[string]int64 // inspect: of outputs, when the set was written
-	Appended  []string         // inspect: those that this node's processes have written to
-	Removed   bool             // stage: a file of the set is no longer there
-	Digest    uint64           // stage
-	Notes     []string         // for the job's log
+	Against string            // inspect, stage and commit: why the set cannot be saved now
+	Passing bool              // that may pass with no further write
+	Files   []slice           // inspect: those that it was asked about, whole
+	Outputs map[string]int64  // observe and inspect: the sizes of those in its care
+	Extents map[string]extent // inspect: of the outputs that its node has written to
 }
 
-// write says that a node's processes have created or closed a restart file.
+// write says that the program has written a file.
 type write struct {
-	Path      string
-	From      string // the restart file that it was renamed from
-	Closes    int
-	Bytes     int64
-	Processes int // the program's, when the set's first file was seen
+	Path       string
+	Renamed    bool   // into place
+	Gone       bool   // it has another name in its set now
+	Pointer    *slice // its new version
+	ModifiedNs int64
+	Listing    int // in which it was found
 }
 
 // slice is some or all of a file.
@@ -94,6 +92,7 @@ type slice struct {
 	Shared     bool        `json:"shared"`
 	Mode       fs.FileMode `json:"mode"`
 	ModifiedNs int64       `json:"modified_ns"`
+	Text       string      `json:"-"` // all that a pointer or a link holds
 }
 
 // Orders and reports travel on the watchers' standard input and output, which

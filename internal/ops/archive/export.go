@@ -15,6 +15,7 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/vfs"
+	"halyard.example/kedge/internal/launch/watched"
 	"halyard.example/kedge/reader"
 )
 
@@ -49,6 +50,16 @@ func Export(ctx context.Context, c *reader.Checkpoint, ranks []int, dir string) 
 	}
 	if err := group.Wait(); err != nil {
 		return summary, err
+	}
+	if len(ranks) == c.Ranks {
+		var nodes []watched.Exported
+		for _, rank := range ranks {
+			dir := filepath.Join(unfinished, rankDir(rank))
+			nodes = append(nodes, watched.Exported{Record: filepath.Join(dir, regionsDir, regionFile(watched.RecordRegion)), Files: filepath.Join(dir, filesDir)})
+		}
+		if err := watched.Join(nodes); err != nil {
+			return summary, err
+		}
 	}
 	summary.Bytes = bytes.Load()
 	return summary, publish(ctx, unfinished, dir, ranks, summary)

@@ -3,7 +3,7 @@
  * Its restart set is a file for each rank in DIR, reopened for each field, and one
  * file in the working directory that all ranks write. Rank 0 appends to "track".
  * It waits after a set while the file hold.STEP exists. The file "poison" spoils its
- * state at the step written there, and it notices only after the next set. */
+ * state at the step written there, and it notices only after step 70. */
 #include <fcntl.h>
 #include <inttypes.h>
 #include <mpi.h>
@@ -44,7 +44,7 @@ int main(int argc, char **argv) {
 
   for (long step = from + 1; step <= steps; step++) {
     uint64_t mine = 0, all;
-    if (spoilt && step % EVERY == 1) return 3;
+    if (spoilt && step == 7 * EVERY + 1) return 3;
     spoilt |= step == poison;
     for (int i = 0; i < FIELDS * WORDS; i++) mine += state[i / WORDS][i % WORDS] >> 7;
     MPI_Allreduce(&mine, &all, 1, MPI_UINT64_T, MPI_SUM, MPI_COMM_WORLD);

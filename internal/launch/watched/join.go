@@ -1,0 +1,78 @@
+package watched
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// Exported is where an export has one node's part of a checkpoint.
+type Exported struct {
+	Record string // the region RecordRegion
+	Files  string // a directory
+}
+
+// Join makes the files of an exported set whole. Each goes to the node that had its first
+// slice, and the records say so, so that the export can still be imported.
+// A checkpoint of another kind is left as it is.
+func Join(nodes []Exported) error {
+	type head struct {
+		*slice
+		path string
+	}
+	heads, records := map[string]head{}, make([]record, len(nodes))
+	for i, node := range nodes {
+		text, err := os.ReadFile(node.Record)
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		} else if err = cmp.Or(err, json.Unmarshal(text, &records[i])); err != nil {
+			return err
+		}
+		kept := make([]slice, 0, len(records[i].Slices))
+		for _, s := range records[i].Slices {
+			path := filepath.Join(node.Files, s.savedName())
+			if s.Offset == 0 {
+				kept = append(kept, s)
+				heads[s.Path] = head{&kept[len(kept)-1], path}
+				continue
+			}
+			h := heads[s.Path]
+			if h.slice == nil || h.Length != s.Offset || !filepath.IsLocal(s.savedName()) || !filepath.IsLocal(h.savedName()) {
+				return errors.New("the slices of " + s.Path + " do not fit together")
+			} else if err := cmp.Or(appendFile(h.path, path), os.Remove(path)); err != nil {
+				return err
+			}
+			if h.Length += s.Length; h.Length == h.Bytes {
+				if err := os.Rename(h.path, filepath.Join(filepath.Dir(h.path), filepath.Base(h.savedName()))); err != nil {
+					return err
+				}
+			}
+		}
+		records[i].Slices = kept
+	}
+	for i, node := range nodes {
+		text, err := json.Marshal(records[i])
+		if err = cmp.Or(err, os.WriteFile(node.Record, text, 0o600)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func appendFile(to, from string) error {
+	in, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	out, err := os.OpenFile(to, os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(out, in)
+	return errors.Join(err, out.Close())
+}

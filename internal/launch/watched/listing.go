@@ -1,0 +1,196 @@
+package watched
+
+import (
+	"cmp"
+	"context"
+	"io/fs"
+	"os"
+	"slices"
+	"sync"
+	"time"
+)
+
+// lister finds the files that the program has written, in the directories that this node
+// answers for. The kernel's events only say when to look: they miss other nodes' writes
+// and the first in a new directory, and thousands of files overflow their queue.
+type lister struct {
+	matcher
+	own    []string // the directories
+	follow func(dir string)
+	news   chan struct{} // there are writes to collect
+
+	mu       sync.Mutex
+	floor    string // the key of the newest set that is of no more interest
+	round    int    // the first finds what was there at the launch
+	inputs   map[string]stamp
+	found    map[string]*found
+	pointers map[string]*pointer
+	holding  bool // the program has removed a file before its set was saved
+	writes   []write
+	changed  time.Time
+	broken   error
+}
+
+type found struct {
+	stamp
+	key     string
+	round   int // in which it was last listed
+	removed bool
+}
+
+// run lists until ctx ends, and rests at least four times as long as it works.
+func (l *lister) run(ctx context.Context, stirred <-chan struct{}) {
+	for ctx.Err() == nil {
+		start := time.Now()
+		quiet := l.list(false)
+		time.Sleep(max(gatherFor, 4*time.Since(start)))
+		select {
+		case <-ctx.Done():
+		case <-stirred:
+		case <-time.After(min(max(quiet/4, listSoonest), listLatest) - gatherFor):
+		}
+	}
+}
+
+// list returns how long nothing has changed. With last, the program has exited.
+func (l *lister) list(last bool) (quiet time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.round++
+	heard := len(l.writes)
+	for _, dir := range l.own {
+		err := walk(dir, func(path string, e fs.DirEntry) bool {
+			n, ok := l.parse(path)
+			switch {
+			case !ok || l.restart[n.pattern].dir != dir || l.isPast(n.key):
+			case n.whole && n.pointer:
+				l.readPointer(path, last)
+			case n.whole && !e.IsDir():
+				l.see(path, n.key)
+			case e.IsDir() || e.Type() == fs.ModeSymlink:
+				l.follow(path)
+				return true
+			}
+			return false
+		})
+		l.broken = cmp.Or(l.broken, err)
+	}
+	slices.SortStableFunc(l.writes[heard:], func(a, b write) int { return cmp.Compare(a.ModifiedNs, b.ModifiedNs) })
+	if l.naming != byRename {
+		l.noteRemovals()
+	}
+	if len(l.writes) > heard {
+		l.changed = time.Now()
+	}
+	if len(l.writes) > 0 || l.broken != nil {
+		nudge(l.news)
+	}
+	return time.Since(l.changed)
+}
+
+func (l *lister) isPast(key string) bool { return !l.naming.reused() && key != "" && key <= l.floor }
+
+func (l *lister) see(path, key string) {
+	old := l.found[path]
+	if old != nil {
+		if old.round = l.round; !l.naming.reused() && !l.holding {
+			return
+		}
+	}
+	now := stampOf(path)
+	if l.round == 1 {
+		l.inputs[path] = now
+	}
+	if now == (stamp{}) || now == l.inputs[path] {
+		return
+	}
+	l.found[path] = &found{stamp: now, key: key, round: l.round}
+	if l.holding && (old == nil || old.inode != now.inode) {
+		l.hold(path)
+	}
+	if old == nil || l.naming.reused() && old.stamp != now {
+		l.writes = append(l.writes, write{Path: path, ModifiedNs: now.modifiedNs, Listing: l.round})
+	}
+}
+
+// noteRemovals tells a file that has another name in its set, as a temporary one does, from one that is gone.
+func (l *lister) noteRemovals() {
+	type file struct {
+		key   string
+		inode uint64
+	}
+	present := map[file]bool{}
+	for _, f := range l.found {
+		if f.round == l.round {
+			present[file{f.key, f.inode}] = true
+		}
+	}
+	holding := l.holding
+	for path, f := range l.found {
+		if f.round == l.round || f.removed {
+			continue
+		} else if f.removed = true; present[file{f.key, f.inode}] {
+			l.forget(path)
+			l.writes = append(l.writes, write{Path: path, Gone: true, ModifiedNs: f.modifiedNs})
+		} else {
+			l.holding = true
+		}
+	}
+	if l.holding != holding {
+		for path := range l.found {
+			l.hold(path)
+		}
+	}
+}
+
+// Some programs remove a set as soon as the next is written, which is also when it is proven.
+// A second name keeps such a file until then. Others get none, as it costs two calls for each file.
+func (m matcher) held(path string) string { return scratchFor(m.dirOf(path), "held "+path) }
+
+func (l *lister) hold(path string) {
+	// Without the link the set may be lost, and the log then says so.
+	_, _ = os.Remove(l.held(path)), os.Link(path, l.held(path))
+}
+
+func (l *lister) forget(path string) {
+	if delete(l.found, path); l.holding {
+		_ = os.Remove(l.held(path)) // the next launch clears what is left
+	}
+}
+
+// release forgets the sets up to a key.
+func (l *lister) release(floor string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.floor = max(l.floor, floor)
+	for path, f := range l.found {
+		if l.isPast(f.key) {
+			l.forget(path)
+		}
+	}
+}
+
+func (l *lister) close() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.own = nil
+	for path := range l.found {
+		l.forget(path)
+	}
+}
+
+// collect returns the writes since the last call.
+func (l *lister) collect() ([]write, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	writes := l.writes
+	l.writes = nil
+	return writes, l.broken
+}
+
+func nudge(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

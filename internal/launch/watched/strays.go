@@ -1,0 +1,36 @@
+package watched
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+)
+
+// strays are files that match no pattern. The log names one of each shape, until a file matches.
+type strays struct {
+	shapes map[string]bool
+	unsaid []string
+	due    <-chan time.Time
+}
+
+const straysInALine = 12
+
+func (s *strays) note(path string) {
+	if shape := shapeOf(path); !s.shapes[shape] && len(s.shapes) < maxStrays {
+		if s.shapes[shape], s.unsaid = true, append(s.unsaid, fmt.Sprintf("%q", path)); s.due == nil {
+			s.due = time.After(straysAfter)
+		}
+	}
+}
+
+func (s *Session) sayStrays() {
+	names := s.strays.unsaid
+	if s.strays.unsaid, s.strays.due = nil, nil; len(names) == 0 || s.sets.writes > 0 {
+		return
+	} else if more := len(names) - straysInALine; more > 0 {
+		names = append(names[:straysInALine], fmt.Sprint(more, " more"))
+	}
+	s.Say(fmt.Sprintf("no file matches --watch %s yet; the job has written %s", strings.Join(s.Restart, ", "), english.WordSeries(names, "and")))
+}

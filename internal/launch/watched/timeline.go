@@ -1,0 +1,296 @@
+package watched
+
+import (
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// timeline puts one node's writes to outputs and to sets in order, and so tells how long an
+// output was at a set. It gives a length only if the output stood still while the set
+// was written, and its writer was seen to keep nothing back in a buffer.
+type timeline struct {
+	now      int // counts events
+	marked   int // the last event that a span refers to
+	outputs  map[string]*output
+	unsure   map[string]bool  // outputs whose length is still to be read
+	blind    []*output        // whose first writes may have come before they were followed
+	spans    map[string]*span // by key
+	latest   *span
+	entered  []*span        // that have a new directory, whose first files may have been missed
+	births   map[string]int // of files that may be renamed into place
+	deafened bool           // the next span may have lost its first events
+}
+
+// span is when a set was written.
+type span struct {
+	first, opened, last int // opened is the last open that led to a write
+	opening             int
+	firstPath           string
+	lossy               bool
+}
+
+type output struct {
+	states      []state // oldest first
+	opens       int
+	mine, blind bool  // mine: this node has written to it
+	bytes       int64 // at the last reading, or -1
+	trimmed     bool
+	begun       int // the last event at which it was made anew, or found shorter
+}
+
+// state is an output's, from one event on.
+type state struct {
+	since  int
+	open   bool
+	bursts int // of writes so far
+	*length
+}
+
+// length is an output's size between two of its writes. It can be read only after the
+// fact, and the kernel tells of a write only once that is over. So a reading counts
+// when it has been repeated, or a restart file was written after it, with no write between.
+type length struct {
+	bytes, grew int64
+	read, sure  bool
+}
+
+const (
+	// shortWrite is half of the smallest buffer that C, C++, Fortran or Python gives a file.
+	// A file that grows by less was flushed.
+	shortWrite = 2048
+	// keptStates bounds how much may happen to an output before a set is saved.
+	keptStates = 4096
+)
+
+func (l *length) wasFlushed() bool { return l.grew > 0 && l.grew < shortWrite }
+
+func newTimeline() timeline {
+	return timeline{outputs: map[string]*output{}, unsure: map[string]bool{}, spans: map[string]*span{}, births: map[string]int{}}
+}
+
+func (t *timeline) mark() int {
+	t.now++
+	t.marked = t.now
+	for path := range t.unsure {
+		l := t.outputs[path].current().length
+		l.sure = l.sure || l.read
+	}
+	return t.now
+}
+
+func (t *timeline) openedSet(key string) {
+	if s := t.spans[key]; s != nil {
+		s.opening = t.mark()
+	}
+}
+
+func (t *timeline) begin(key string, at int) *span {
+	t.spans[key], t.deafened = &span{first: at, opening: at, lossy: t.deafened}, false
+	return t.spans[key]
+}
+
+func (t *timeline) wroteSet(key string, isDir, reused bool) {
+	s, at := t.spans[key], t.mark()
+	if s == nil || reused && s != t.latest {
+		s = t.begin(key, at)
+	}
+	if s.opened, s.last, t.latest = s.opening, at, s; isDir {
+		t.entered = append(t.entered, s)
+	}
+}
+
+func (t *timeline) created(path string) {
+	if len(t.births) == keptStates {
+		clear(t.births)
+	}
+	t.births[path] = t.mark()
+}
+
+func (t *timeline) renamedSet(path, from string) {
+	s, at := t.spans[""], t.mark()
+	born, known := t.births[from]
+	if delete(t.births, from); !known {
+		born = at
+	}
+	if s == nil || s.firstPath == path {
+		s = t.begin("", born)
+		s.firstPath = path
+	}
+	s.first, s.opened, s.last = min(s.first, born), born, at
+}
+
+func (o *output) current() state { return o.states[len(o.states)-1] }
+
+// change keeps an output's states on both sides of each mark, and its latest.
+func (t *timeline) change(path string, wrote bool) {
+	o, next := t.outputs[path], state{length: new(length)}
+	if len(o.states) > 0 {
+		next = o.current()
+	}
+	if wrote && (next.read || next.since < t.marked) {
+		if next.sure {
+			next.bursts++
+		}
+		next.length = new(length)
+	}
+	t.now++
+	next.since, next.open, t.unsure[path] = t.now, o.opens > 0, true
+	if n := len(o.states); n > 2 && o.states[n-3].since > t.marked {
+		o.states = o.states[:n-1]
+	} else if n == keptStates {
+		o.states, o.trimmed = o.states[1:], true
+	}
+	o.states = append(o.states, next)
+}
+
+func (t *timeline) metOutput(path string) {
+	if t.outputs[path] == nil {
+		t.outputs[path] = new(output)
+	}
+	o := t.outputs[path]
+	o.bytes, o.blind, t.blind = -1, true, append(t.blind, o)
+}
+
+func (t *timeline) usedOutput(path string, mask uint32) {
+	o := t.outputs[path]
+	if mask&unix.IN_OPEN != 0 {
+		o.opens++
+	} else if mask&unix.IN_CLOSE != 0 {
+		o.opens = max(o.opens-1, 0)
+	}
+	if mask&(unix.IN_CREATE|unix.IN_MOVED_TO) != 0 {
+		o.begun = t.now + 1
+	}
+	o.mine = o.mine || mask&(unix.IN_OPEN|unix.IN_CLOSE_NOWRITE) == 0
+	t.change(path, o.blind)
+}
+
+func (t *timeline) wroteOutput(path string) {
+	o := t.outputs[path]
+	o.mine, o.opens = true, max(o.opens, 1)
+	t.change(path, true)
+}
+
+// caughtUp is called when no event is left. Whatever was missed has happened by now.
+func (t *timeline) caughtUp() {
+	if len(t.blind) > 0 {
+		for path, o := range t.outputs {
+			if o.blind && o.opens > 0 {
+				t.change(path, true)
+			}
+			o.blind = false
+		}
+	}
+	for _, s := range t.entered {
+		s.last = t.mark()
+	}
+	t.blind, t.entered = nil, nil
+}
+
+func (t *timeline) lostEvents() {
+	if t.deafened = true; t.latest != nil {
+		t.latest.lossy = true
+	}
+	for path := range t.outputs {
+		t.metOutput(path)
+		t.change(path, true)
+	}
+}
+
+// measure reads the lengths that are not sure, and reports whether all now are.
+func (t *timeline) measure(readEvents func()) bool {
+	type reading struct {
+		since int
+		bytes int64
+	}
+	readings := map[string]reading{}
+	for path := range t.unsure {
+		if now := t.outputs[path].current(); !now.sure {
+			readings[path] = reading{now.since, stampOf(path).bytes}
+		}
+	}
+	readEvents()
+	for path := range t.unsure {
+		o := t.outputs[path]
+		now := o.current()
+		if r, ok := readings[path]; ok && r.since == now.since && !now.sure {
+			if r.bytes < o.bytes {
+				o.begun = now.since
+			} else if o.bytes >= 0 {
+				now.grew += r.bytes - o.bytes
+			}
+			now.sure = now.read && now.bytes == r.bytes
+			now.read, now.bytes, o.bytes = true, r.bytes, r.bytes
+		}
+		if now.sure {
+			delete(t.unsure, path)
+		}
+	}
+	return len(t.unsure) == 0
+}
+
+// doubt is why an output's length at a set is not known.
+type doubt string
+
+const (
+	hurried   doubt = "it grew again within milliseconds"
+	replaced  doubt = "the program has since begun it anew"
+	elsewhere doubt = "its writer's node was not seen to write a restart file; have the rank that writes it write one too"
+	meanwhile doubt = "it grew while the set was written; have the program finish a set before it writes more, or leave out --output"
+	buffered  doubt = "it was open, and its writer may have kept some of it in a buffer; have the program flush or close it before each set, and give --output-flushed if it does"
+)
+
+// extent is what a node knows of an output at a set.
+type extent struct {
+	Untouched bool // since the launch
+	Replaced  bool // since the set
+	Bytes     int64
+	Doubt     doubt
+	live      bool // it was open then, or has been written to since
+}
+
+// extentAt takes the user's word with flushed.
+func (t *timeline) extentAt(path, key string, flushed bool) extent {
+	o, s := t.outputs[path], t.spans[key]
+	if s == nil {
+		return extent{Doubt: elsewhere}
+	}
+	after := func(event int) int {
+		i, _ := slices.BinarySearchFunc(o.states, event, func(s state, event int) int { return s.since - event })
+		return i
+	}
+	first, opened, last := after(s.first), after(s.opened), after(s.last)
+	if s.lossy || first == 0 && o.trimmed {
+		return extent{Doubt: hurried}
+	} else if last == 0 {
+		return extent{Untouched: true, Replaced: o.begun > s.last}
+	}
+	then, burstsBefore := o.states[last-1], -1
+	if first > 0 {
+		burstsBefore = o.states[first-1].bursts
+	}
+	e := extent{Bytes: then.bytes, Replaced: o.begun > s.last, live: then.open || then.length != o.current().length}
+	switch {
+	// Ranks reach a step at slightly different times, so one may write that step's output after another has begun the set.
+	case opened == 0 || o.states[opened-1].length != then.length || then.bursts > burstsBefore+1:
+		e.Doubt = meanwhile
+	case !then.sure:
+		e.Doubt = hurried
+	case then.open && !flushed && !emptied(then, o.states[last:]):
+		e.Doubt = buffered
+	}
+	return e
+}
+
+// emptied reports whether what followed shows that the writer's buffer was empty.
+func emptied(then state, later []state) bool {
+	for _, next := range later {
+		if next.length != then.length {
+			return then.wasFlushed() && next.wasFlushed()
+		} else if !next.open {
+			return true
+		}
+	}
+	return false
+}
