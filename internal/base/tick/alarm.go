@@ -11,6 +11,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// together is less than any two of a node's own alarms are apart, unless both are on the beat.
+const together = 500 * time.Microsecond
+
 // kernel is set by Start. Until then Go keeps the time, which suits a simulated clock.
 var kernel atomic.Pointer[alarms]
 
@@ -30,6 +33,7 @@ type alarms struct {
 
 	mu    sync.Mutex
 	queue alarmQueue
+	armed time.Time
 }
 
 type alarm struct {
@@ -64,7 +68,8 @@ func (a *alarms) set(at time.Time, ring func()) (cancel func()) {
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		if index := next.index; index >= 0 {
-			if heap.Remove(&a.queue, index); index == 0 {
+			// A leader cancels thousands that are due together, first to last. The last of them moves the timer.
+			if heap.Remove(&a.queue, index); len(a.queue) == 0 || a.queue[0].at.Sub(a.armed) > together {
 				a.arm()
 			}
 		}
@@ -74,6 +79,7 @@ func (a *alarms) set(at time.Time, ring func()) (cancel func()) {
 func (a *alarms) arm() {
 	var spec unix.ItimerSpec // zero disarms
 	if len(a.queue) > 0 {
+		a.armed = a.queue[0].at
 		spec.Value = unix.NsecToTimespec(max(1, time.Until(a.queue[0].at).Nanoseconds()))
 	}
 	// A raw call lets Go's monitor thread sleep.
