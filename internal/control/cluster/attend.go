@@ -101,6 +101,7 @@ func (l *leader) admit(id uint64, a *attendant, first *pb.Up, received time.Time
 		old.stop(nil)
 	}
 	l.sessions[id], l.names[a.hello.Name] = a, a
+	l.joined++
 	l.postLocked(func(time.Time) { l.coordinator.Connect(id, first, received) })
 	return ""
 }

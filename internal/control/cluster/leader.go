@@ -23,6 +23,9 @@ import (
 // largeCluster nodes would spend over a third of its time on that, scanning their sessions' stacks.
 const largeCluster = 1000
 
+// Nodes are streaming in while so many join between two looks.
+const streamingIn = 50
+
 // leader drives a coordinator for one term: it feeds it events, commits its
 // entries, and only then lets its orders, answers and store jobs out.
 type leader struct {
@@ -41,6 +44,7 @@ type leader struct {
 
 	mu       sync.Mutex
 	events   []func()
+	joined   int // sessions that have begun among the events
 	sessions map[uint64]*attendant
 	names    map[string]*attendant
 	watchers map[*watcher]bool
@@ -101,13 +105,7 @@ func (l *leader) run() {
 			roomy = true
 			defer debug.SetGCPercent(debug.SetGCPercent(100))
 		}
-		l.mu.Lock()
-		events := l.events
-		l.events = nil
-		l.mu.Unlock()
-		for _, event := range events {
-			event()
-		}
+		l.takeEvents()
 		start := time.Now()
 		l.coordinator.SetVoters(l.term.Voters())
 		l.coordinator.Leeway, l.coordinator.Overdue = l.era.member.leeway.get(), l.overdue.Load() > 0
@@ -143,6 +141,24 @@ func (l *leader) run() {
 			if busy > time.Millisecond && !out.Awaited {
 				time.Sleep(time.Until(start.Add(busy + min(3*busy, timing.Soon))))
 			}
+		}
+	}
+}
+
+// takeEvents feeds the coordinator. While nodes stream in, it goes on for up to a Lag: a step
+// reads every node, and would give them orders that the next step has to change.
+func (l *leader) takeEvents() {
+	for deadline := time.Now().Add(l.pace().Lag); ; {
+		next := time.Now().Add(timing.Soon)
+		l.mu.Lock()
+		events, joined := l.events, l.joined
+		l.events, l.joined = nil, 0
+		l.mu.Unlock()
+		for _, event := range events {
+			event()
+		}
+		if joined < streamingIn || next.After(deadline) || !rpc.Sleep(l.ctx, time.Until(next)) {
+			return
 		}
 	}
 }

@@ -124,7 +124,9 @@ func (m *member) watchStore(ctx context.Context) error {
 	watcher.Claiming = func() { m.claimant.Store(true) }
 	var voters fate // as of the last look
 	watcher.Dead = func(ctx context.Context, epoch uint64, addresses []string) bool {
-		voters = m.quorumFate(ctx, epoch, addresses)
+		if m.pace().Probes() {
+			voters = m.quorumFate(ctx, epoch, addresses)
+		}
 		return voters == gone
 	}
 	complaint := ""

@@ -43,7 +43,7 @@ func (c *Coordinator) stepConfirm() {
 		c.askStore(&storejob.Check{Stored: c.cat.Stored, Version: c.wanted})
 	}
 	// Asking every node costs more the more there are, so the store gets a head start to match.
-	if c.polled <= c.confirmed && (c.storeError != "" || c.since(c.asked) >= c.Pace().Lag/5) {
+	if c.polled <= c.confirmed && (c.storeError != "" || c.since(c.asked) >= c.Pace().HeadStart()) {
 		c.polled = c.wanted
 	}
 }

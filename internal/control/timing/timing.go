@@ -3,6 +3,7 @@
 package timing
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -103,6 +104,10 @@ const (
 // Large clusters get longer, as their leader can be busy for seconds while everyone connects.
 func (p Pace) Lease() time.Duration { return max(3*p.Beat, 12*p.Lag) }
 
+// Probes draws whether a node whose lease stands still asks the voters if they are there. One node's
+// claim serves all, and in a large cluster the handshakes of all would bury a leader that is merely busy.
+func (p Pace) Probes() bool { return math.Sqrt(rand.Float64()) < Glance.Seconds()/p.Lag.Seconds() }
+
 // Outside is the part of a Lease that is there for voters who elect a leader beyond a cut in the network.
 const Outside = 6 * Glance
 
@@ -121,6 +126,10 @@ const (
 	// Sweep is the time between sweeps that nothing has asked for. They remove what a cancelled drain wrote late.
 	Sweep = time.Minute
 )
+
+// HeadStart is how long the store has to confirm a commit before all nodes are asked too.
+// In a large cluster it includes the leader's own step, which comes before the store is asked.
+func (p Pace) HeadStart() time.Duration { return p.Lag/5 + (p.Lag-Glance)/3 }
 
 // Waiting for nodes' work.
 
