@@ -32,7 +32,9 @@ func (m storeModel) share(seed uint64) float64 {
 	}
 	elapsed, phase := time.Duration(0), random.IntN(30)
 	for left := m.bundles; left > 0; elapsed += tick {
-		s.step(time.Unix(1, 0).Add(elapsed), 2*time.Second)
+		if elapsed%time.Second == 0 { // progress is reported on the beat
+			s.step(time.Unix(1, 0).Add(elapsed), 2*time.Second)
+		}
 		saving := float64((int(elapsed.Seconds()) + phase) / 15 % 2)
 		for i, streams := range running {
 			for ; queued[i] > 0 && len(streams) < s.limit(i); queued[i]-- {
@@ -73,6 +75,7 @@ func TestSlotsFindWhatTheStoreLikes(t *testing.T) {
 		{"2 stripes", 2, 64, 31e6, 4, 200e6, 100e6, 0},
 		{"8 stripes", 8, 248, 31e6, 4, 200e6, 100e6, 0},
 		{"40 stripes", 40, 1000, 25e6, 4, 200e6, 100e6, 0},
+		{"1,000 nodes on shared links", 32, 1000, 26e6, 4, 200e6, 20e6, 0},
 		{"a knee of 2", 8, 1000, 31e6, 2, 200e6, 100e6, 0},
 		{"slow links", 32, 992, 31e6, 4, 200e6, 25e6, 0},
 		{"links so slow that each stripe needs many", 8, 1000, 31e6, 32, 200e6, 6e6, 0},
