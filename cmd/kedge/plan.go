@@ -15,7 +15,7 @@ import (
 func init() {
 	c := plan.Config{State: 40e9, NetworkRate: 5e9, DiskRate: 5e9, StoreRate: 40e9}
 	var node plan.Node
-	// Each default is what doctor measured for one core of the machine in docs/plan.md, on which the model was checked.
+	// The defaults are round figures for one core of an AMD EPYC VM.
 	coreRates := []struct {
 		rate       *int64
 		name, help string
@@ -24,7 +24,7 @@ func init() {
 		{&c.MemoryRate, "memory-rate", "how fast a node's ranks copy their state together", 2e9},
 		{&node.PackRate, "pack-rate", "how fast all of its cores compress", 1e9},
 		{&node.SaveRate, "save-rate", "how fast they hash, send, receive and verify", 780e6},
-		{&node.InterruptRate, "interrupt-rate", "how fast they do the kernel's part of that; 0 if it is on other cores", 0},
+		{&node.InterruptRate, "interrupt-rate", "how fast they do the kernel's part of that; 0 if it is on other cores", 1.5e9},
 		{&node.DiskWorkRate, "disk-work-rate", "how fast they hand bytes to the disk", 10e9},
 		{&node.StoreWorkRate, "store-work-rate", "how fast they verify bytes and hand them to the store", 4e9},
 	}

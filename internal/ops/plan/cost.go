@@ -38,8 +38,8 @@ type Cost struct {
 	Pack  float64 `json:"compressing"`
 	Copy  float64 `json:"copying"`
 	Disk  float64 `json:"disk"`
-	Drain float64 `json:"drain"` // until the next checkpoint
-	Given float64 `json:"given"` // --slowdown, in place of the four before
+	Drain float64 `json:"drain"`    // until the next checkpoint
+	Given float64 `json:"slowdown"` // as given, in place of the four before
 }
 
 func (k Cost) total() float64 { return k.Pause + k.Pack + k.Copy + k.Disk + k.Drain + k.Given }
