@@ -13,7 +13,7 @@ const (
 // chooser picks the model for each block of a chunk, by coding small pieces of it.
 type chooser struct {
 	trial   block
-	room    [blockRoom]byte
+	lengths [pieceUnits * unitWords / groupWords]byte
 	pieces  []piece
 	search  strideSearch
 	strides [2]int // zero if there is none
@@ -42,7 +42,7 @@ func (c *chooser) draw(words []byte, from, to, n int) {
 func (c *chooser) try(words []byte, m model, highest int) (_ model, cost float64) {
 	t := &c.trial
 	t.model, t.units = m, pieceUnits
-	var sizes [maxOrder + 1]int
+	var sizes [maxOrder + 1]int // in bytes
 	count := 0
 	for _, p := range c.pieces {
 		t.from, t.base = p.from, p.base
@@ -52,9 +52,9 @@ func (c *chooser) try(words []byte, m model, highest int) (_ model, cost float64
 			if order > 0 {
 				t.kernels().difference(t)
 			}
-			if sizes[order] += t.pack(c.room[:]) * rowBytes / t.width; t.groups() > 1 {
+			if sizes[order] += t.measure(c.lengths[:]); t.groups() > 1 {
 				// The first group lacks the residuals before it, so it counts as the second.
-				sizes[order] += groupWords * (int(c.room[1]) - int(c.room[0]))
+				sizes[order] += int(c.lengths[1]) - int(c.lengths[0])
 			}
 		}
 	}
@@ -63,7 +63,7 @@ func (c *chooser) try(words []byte, m model, highest int) (_ model, cost float64
 			m.order = order
 		}
 	}
-	return m, float64(sizes[m.order]) / float64(max(1, count)*8*t.width)
+	return m, float64(sizes[m.order]) / float64(max(1, count)*t.width)
 }
 
 // start picks a chunk's two best strides: usually a row and a level, or the size of a structure.

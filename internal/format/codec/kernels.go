@@ -15,8 +15,9 @@ type kernels struct {
 	scatter    func(b *block, words []byte)
 	difference func(b *block)
 	accumulate func(b *block)
-	pack       func(b *block, out []byte) (laneBits int)
-	unpack     func(b *block, in []byte) (laneBits int)
+	measure    func(b *block, out []byte) (sum int)
+	pack       func(b *block, out []byte)
+	unpack     func(b *block, in []byte) (sum int)
 }
 
 // processor is every loop that has a twin in assembly.
@@ -28,7 +29,7 @@ type processor struct {
 }
 
 func kernelsOf[W word]() kernels {
-	return kernels{gather[W], scatter[W], difference[W], accumulate[W], pack[W], unpack[W]}
+	return kernels{gather[W], scatter[W], difference[W], accumulate[W], measure[W], pack[W], unpack[W]}
 }
 
 var portable = processor{kernelsOf[uint32](), kernelsOf[uint64](), likest, writeBitmap, readBitmap}
@@ -142,20 +143,27 @@ func accumulate[W word](b *block) {
 	}
 }
 
-// pack writes the groups' lengths and then the rows, and returns how many bits it put in each lane.
-// There is at least one residual, zeros fill the last group, and out has blockRoom bytes.
-func pack[W word](b *block, out []byte) int {
+// measure writes the groups' lengths, and returns their sum. There is at least one residual, and zeros fill the last group.
+func measure[W word](b *block, out []byte) (sum int) {
+	residuals := wordsOf[W](b.residuals[:])
+	for g := range b.groups() {
+		var all W
+		for _, r := range (*[groupWords]W)(residuals[g*groupWords:]) {
+			all |= r ^ r<<1
+		}
+		length := bits.Len64(uint64(all >> (b.shift & 63)))
+		out[g], sum = byte(length), sum+length
+	}
+	return sum
+}
+
+// pack writes the rows after the lengths. out has blockRoom bytes, less the block's head.
+func pack[W word](b *block, out []byte) {
 	size, lanes := bitsOf[W](), 8*rowBytes/bitsOf[W]()
 	residuals, rows := wordsOf[W](b.residuals[:]), wordsOf[W](out[b.groups():])
 	var at uint
-	for g := range b.groups() {
-		group := (*[groupWords]W)(residuals[g*groupWords:])
-		var all W
-		for _, r := range group {
-			all |= r ^ r<<1
-		}
-		length := uint(bits.Len64(uint64(all >> (b.shift & 63))))
-		out[g] = byte(length)
+	for g, stored := range out[:b.groups()] {
+		group, length := (*[groupWords]W)(residuals[g*groupWords:]), uint(stored)
 		for from := uint(0); from < groupWords; from, at = from+lanes, at+length {
 			two, used := rows[at/size*lanes:][:2*lanes], at%size
 			for lane := range lanes {
@@ -165,10 +173,9 @@ func pack[W word](b *block, out []byte) int {
 			}
 		}
 	}
-	return int(at)
 }
 
-// unpack undoes pack. Whatever they hold, it reads no more than blockRoom bytes.
+// unpack undoes pack, and returns the sum of the lengths. Whatever they are, it reads no more than pack could write.
 func unpack[W word](b *block, in []byte) int {
 	size, lanes := bitsOf[W](), 8*rowBytes/bitsOf[W]()
 	residuals, rows := wordsOf[W](b.residuals[:]), wordsOf[W](in[b.groups():])
@@ -184,5 +191,5 @@ func unpack[W word](b *block, in []byte) int {
 			}
 		}
 	}
-	return int(at)
+	return int(at * lanes / groupWords)
 }

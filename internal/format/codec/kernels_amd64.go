@@ -60,8 +60,8 @@ func init() {
 		wideTables.fill(8)
 		fillByteTables()
 		best = processor{
-			kernels{gather32, scatter32, difference32, accumulate32, pack32, unpack32},
-			kernels{gather64, scatter64, difference64, accumulate64, pack64, unpack64},
+			kernels{gather32, scatter32, difference32, accumulate32, measure32, pack32, unpack32},
+			kernels{gather64, scatter64, difference64, accumulate64, measure64, pack64, unpack64},
 			likestAVX2, writeBitmapAVX2, readBitmapAVX2,
 		}
 	}
@@ -75,10 +75,12 @@ func difference32(b *block)
 func difference64(b *block)
 func accumulate32(b *block)
 func accumulate64(b *block)
-func pack32(b *block, out []byte) (laneBits int)
-func pack64(b *block, out []byte) (laneBits int)
-func unpack32(b *block, in []byte) (laneBits int)
-func unpack64(b *block, in []byte) (laneBits int)
+func measure32(b *block, out []byte) (sum int)
+func measure64(b *block, out []byte) (sum int)
+func pack32(b *block, out []byte)
+func pack64(b *block, out []byte)
+func unpack32(b *block, in []byte) (sum int)
+func unpack64(b *block, in []byte) (sum int)
 func likestAVX2(changes []int32, spots *[strideSpots]int, from, to int) uint32
 func writeBitmapAVX2(out []byte, units []uint64) int
 func readBitmapAVX2(units []uint64, in []byte) int

@@ -243,59 +243,76 @@ next:
 	MOVL R8, DX;             \
 	ANDL $(256*WIDTH-32), DX
 
-// WRITE adds a vector to the rows. Y15 has each lane's latest bits, at the top, so a row is never read back.
-#define WRITE(Y) \
+// EDGES sets in Y each bit of the vector at offset o that differs from the one below it.
+#define EDGES(o, Y) \
+	VMOVDQU o(DI), Y3; \
+	ADD     Y3, Y3, Y; \
+	VPXOR   Y3, Y, Y
+
+#define MORE_EDGES \
+	EDGES(32, Y1); \
+	VPOR Y1, Y0, Y0
+
+TEXT MEASURE(SB), NOSPLIT, $0-40
+	BEGIN
+	MOVQ out_base+8(FP), SI
+	GROUPS
+	MOVQ block_shift(BX), CX
+	DECQ CX
+
+next:
+	EDGES(0, Y0)
+	WIDE_ONLY(MORE_EDGES)
+	FOLD(Y0, X0)
+	SHRXQ  CX, AX, AX // leaves one zero below
+	ORQ    $1, AX
+	LZCNTQ AX, AX
+	XORL   $63, AX
+	MOVB   AX, (SI)
+	ADDL   AX, R8
+	ADDQ   $(8*WIDTH), DI
+	INCQ   SI
+	CMPQ   SI, R9
+	JLT    next
+
+	MOVQ R8, sum+32(FP)
+	VZEROUPPER
+	RET
+
+// WRITE adds the vector at offset o to the rows. Y15 has each lane's latest bits, at the top, so a row is never read back.
+#define WRITE(o) \
 	PLACE;                                     \
+	VMOVDQU o(DI), Y0;                         \
+	RIGHT   X14, Y0, Y0;                       \
 	RIGHT   length_rest(R15)(DX*1), Y15, Y2;   \
-	LEFT    length_bits(R15)(DX*1), Y, Y3;     \
+	LEFT    length_bits(R15)(DX*1), Y0, Y3;    \
 	VPOR    Y2, Y3, Y2;                        \
 	VMOVDQU Y2, (R9)(AX*1);                    \
 	RIGHT   length_bits(R15)(R10*1), Y15, Y15; \
-	LEFT    length_rest(R15)(R10*1), Y, Y;     \
-	VPOR    Y, Y15, Y15;                       \
+	LEFT    length_rest(R15)(R10*1), Y0, Y0;   \
+	VPOR    Y0, Y15, Y15;                      \
 	ADDL    R10, R8
 
-// MEASURE loads the vector at offset o into Y, and sets in marks each bit that differs from the one below it.
-#define MEASURE(o, Y, marks) \
-	VMOVDQU o(DI), Y;        \
-	ADD     Y, Y, marks;     \
-	VPXOR   Y, marks, marks; \
-	RIGHT   X14, Y, Y
-
-#define MEASURE_SECOND \
-	MEASURE(32, Y1, Y3); \
-	VPOR Y3, Y2, Y2
-
-TEXT PACK(SB), NOSPLIT, $0-40
+TEXT PACK(SB), NOSPLIT, $0-32
 	BEGIN
 	MOVQ  out_base+8(FP), SI
 	GROUPS
-	MOVQ  block_shift(BX), CX
-	DECQ  CX
 	VPXOR Y15, Y15, Y15
 
 next:
-	MEASURE(0, Y0, Y2)
-	WIDE_ONLY(MEASURE_SECOND)
-	FOLD(Y2, X2)
-	SHRXQ CX, AX, AX // leaves one zero below
-	ORQ   $1, AX
-	LZCNTQ AX, R10
-	XORL  $63, R10
-	MOVB  R10, (SI)
-	SHLL  $5, R10
-	WRITE(Y0)
-	WIDE_ONLY(WRITE(Y1))
-	ADDQ  $(8*WIDTH), DI
-	INCQ  SI
-	CMPQ  SI, R9
-	JLT   next
+	MOVBLZX    (SI), R10
+	SHLL       $5, R10
+	WRITE(0)
+	WIDE_ONLY(WRITE(32))
+	PREFETCHT0 4096(R9)(AX*1)
+	ADDQ       $(8*WIDTH), DI
+	INCQ       SI
+	CMPQ       SI, R9
+	JLT        next
 
 	PLACE
 	RIGHT   length_rest(R15)(DX*1), Y15, Y2
 	VMOVDQU Y2, (R9)(AX*1)
-	SHRL    $5, R8
-	MOVQ    R8, laneBits+32(FP)
 	VZEROUPPER
 	RET
 
@@ -332,7 +349,7 @@ next:
 	CMPQ         SI, R9
 	JLT          next
 
-	SHRL $5, R8
-	MOVQ R8, laneBits+32(FP)
+	SHRL $LOG_BITS, R8 // a group gives each lane WIDTH/4 words
+	MOVQ R8, sum+32(FP)
 	VZEROUPPER
 	RET

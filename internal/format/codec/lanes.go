@@ -47,9 +47,9 @@ type block struct {
 
 func (b *block) groups() int { return (b.count + groupWords - 1) / groupWords }
 
-// packedBytes is the size of the lengths and the rows.
-func (b *block) packedBytes(laneBits int) int {
-	return b.groups() + (laneBits+8*b.width-1)/(8*b.width)*rowBytes
+// packedBytes is the size of the lengths and the rows. A group takes as many bytes as its length.
+func (b *block) packedBytes(sum int) int {
+	return b.groups() + (sum+rowBytes-1)/rowBytes*rowBytes
 }
 
 func (b *block) gather(words []byte) {
@@ -59,9 +59,9 @@ func (b *block) gather(words []byte) {
 // exact reports whether every guess was right.
 func (b *block) exact() bool { return b.shift == uint64(8*b.width) }
 
-func (b *block) pack(out []byte) (laneBits int) {
+func (b *block) measure(out []byte) (sum int) {
 	*(*[8 * groupWords]byte)(b.residuals[b.count*b.width:]) = [8 * groupWords]byte{}
-	return b.kernels().pack(b, out)
+	return b.kernels().measure(b, out)
 }
 
 // encodeLanes writes src to out, and returns the size. It fails if that is not less than out's.
@@ -112,7 +112,10 @@ func (b *block) encode(out, words []byte, choose func(b *block, words []byte)) [
 	for range b.order {
 		b.kernels().difference(b)
 	}
-	return out[:len(out)+b.packedBytes(b.pack(out[len(out):cap(out)]))]
+	room := out[len(out):cap(out)]
+	sum := b.measure(room)
+	b.kernels().pack(b, room)
+	return out[:len(out)+b.packedBytes(sum)]
 }
 
 func (w *workspace) decodeLanes(dst, src []byte) error {

@@ -26,6 +26,7 @@
 #define SCATTER ·scatter32
 #define DIFFERENCE ·difference32
 #define ACCUMULATE ·accumulate32
+#define MEASURE ·measure32
 #define PACK ·pack32
 #define UNPACK ·unpack32
 

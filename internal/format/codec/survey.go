@@ -7,7 +7,8 @@ import (
 
 // survey judges from samples whether zstd is worth its time, which is many times that of all else.
 type survey struct {
-	seen [1 << 13]uint32
+	pairs [2048][2]uint64
+	seen  [1 << 13]uint32
 }
 
 // zstdPays reports whether zstd is likely to make src much smaller than size. changing is the share of
@@ -40,25 +41,28 @@ func entropy(src []byte) float64 {
 func (s *survey) repeats(src []byte, stride int) bool {
 	words := wordsOf[uint64](src)
 	// Among so many, 8 match if each pair stands twice.
-	spots := 4 * int(math.Sqrt(float64(len(words))))
-	step := (len(words) - 1) / spots
+	pairs := s.pairs[:min(len(s.pairs), 4*int(math.Sqrt(float64(len(words)))))]
+	step := (len(words) - 1) / len(pairs)
+	// Evenly spread spots would be at few distances from each other.
+	spot := func(i int) int { return i*step + spread(i*i*i, step) }
+	// In a loop of their own, many loads wait for memory at once.
+	for i := range pairs {
+		pairs[i] = [2]uint64(words[spot(i):])
+	}
 	clear(s.seen[:])
 	drawn, again, distinct := 0, 0, 0
-	for i := range spots {
-		// Evenly spread spots would be at few distances from each other.
-		at := 1 + i*step + spread(i*i*i, step)
-		word, before := words[at], words[at-1]
-		if word == before || word == 0 || before == 0 {
+	for i, pair := range pairs {
+		if min(pair[0], pair[1], pair[0]^pair[1]) == 0 {
 			continue
 		}
-		hash := (word ^ word>>32 + before*golden) * golden
+		hash := (pair[0] ^ pair[0]>>32 + pair[1]*golden) * golden
 		slot, mark := &s.seen[hash>>51], uint32(hash>>19)|1
 		if drawn++; *slot|1 != mark {
 			*slot = mark
-		} else if stride == 0 || 8*at < stride || word != binary.NativeEndian.Uint64(src[8*at-stride:]) {
+		} else if back := 8*spot(i) - stride; stride == 0 || back < 0 || pair[0] != binary.NativeEndian.Uint64(src[back:]) {
 			// The low bit says that the pair has not come again yet.
 			again, distinct, *slot = again+1, distinct+int(*slot&1), mark&^1
 		}
 	}
-	return distinct >= 12 || again > max(drawn/2, spots/8)
+	return distinct >= 12 || again > max(drawn/2, len(pairs)/8)
 }

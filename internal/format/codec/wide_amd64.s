@@ -26,6 +26,7 @@
 #define SCATTER ·scatter64
 #define DIFFERENCE ·difference64
 #define ACCUMULATE ·accumulate64
+#define MEASURE ·measure64
 #define PACK ·pack64
 #define UNPACK ·unpack64
 
