@@ -103,14 +103,13 @@ const (
 func (w *workspace) encode(out, src []byte) (size int, id ID) {
 	size, zstdPays := len(src), true
 	if len(src) >= smallChunk {
-		l, differing, changing := detectLayout(src)
-		stride := 0
-		if words, _ := l.split(src); differing*changing < noise && w.chooser.start(words, l)*changing < worthCoding {
-			if n, ok := w.encodeLanes(out, src, l, w.chooser.choose); ok {
-				size, id, stride = n, Lanes, w.chooser.strides[0]*l.width
+		p, stride := detect(src), 0
+		if words, _ := p.split(src); p.differing*p.live < noise && w.chooser.start(words, p.layout)*p.live < worthCoding {
+			if n, ok := w.encodeLanes(out, src, p.layout, w.chooser.choose); ok {
+				size, id, stride = n, Lanes, w.chooser.strides[0]*p.width
 			}
 		}
-		zstdPays = w.survey.zstdPays(src, size, changing, stride)
+		zstdPays = w.survey.zstdPays(src, size, p.changing, stride)
 	}
 	if zstdPays {
 		if w.temp = w.encoder.EncodeAll(src, w.temp[:0]); len(w.temp) < size {

@@ -55,7 +55,11 @@ func examples() []example {
 	}
 	little, smooth := binary.LittleEndian, waves[float64](chunkBytes/8, 0)
 	filled, widened, uniform := waves[float64](chunkBytes/8, 0.01), waves[float64](chunkBytes/8, 0.01), make([]float64, chunkBytes/8)
+	islands := slices.Clone(filled)
 	for i, value := range filled {
+		if islands[i] = value + 20; i%5 < 2 {
+			islands[i] = math.NaN()
+		}
 		filled[i], widened[i] = cmp.Or(value, -1e34), float64(float32(value))
 		uniform[i] = float64(little.Uint64(noise[8*i:])>>11) / (1 << 53)
 	}
@@ -65,6 +69,7 @@ func examples() []example {
 		{"smooth64-unaligned", bytesOf(little, smooth)[3:], Lanes, 1.7},
 		{"noisy64", bytesOf(little, waves[float64](chunkBytes/8, 0.01)), Lanes, 1.4},
 		{"filled64", bytesOf(little, filled), Lanes, 1.4},
+		{"islands64", bytesOf(little, islands), Lanes, 1.4},
 		{"widened64", bytesOf(little, widened), Lanes, 3},
 		{"smooth32", bytesOf(little, waves[float32](chunkBytes/4, 0)), Lanes, 3.2},
 		{"noisy32", bytesOf(little, waves[float32](chunkBytes/4, 0.01)), Lanes, 1.75},

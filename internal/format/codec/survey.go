@@ -11,8 +11,8 @@ type survey struct {
 	seen  [1 << 13]uint32
 }
 
-// zstdPays reports whether zstd is likely to make src much smaller than size. changing is the share of
-// the words that differ from their neighbours, and stride is the bytes at which Lanes has found copies, or zero.
+// zstdPays reports whether zstd is likely to make src much smaller than size. changing is that of
+// its profile, and stride is the bytes at which Lanes has found copies, or zero.
 func (s *survey) zstdPays(src []byte, size int, changing float64, stride int) bool {
 	kept := float64(size) / float64(len(src))
 	return kept > 1.0/16 && (changing < kept*2/3 || entropy(src) < 0.8*kept || s.repeats(src, stride))
