@@ -16,13 +16,13 @@ import (
 
 // attendant is the leader's end of one session. It keeps only the latest of what it has to send.
 type attendant struct {
-	hello        *pb.Hello
-	stop         context.CancelCauseFunc
-	pulse        pulse
-	beat, orders atomic.Pointer[pb.Down]
-	work         chan struct{}
-	hungUp       atomic.Bool
-	copyPace     atomic.Uint32 // as bits, which sort as the floats do
+	hello             *pb.Hello
+	stop              context.CancelCauseFunc
+	pulse             pulse
+	heartbeat, orders atomic.Pointer[pb.Down]
+	work              chan struct{}
+	hungUp            atomic.Bool
+	copyPace          atomic.Uint32 // as bits, which sort as the floats do
 }
 
 // attend serves a session until it or the term ends.
@@ -32,7 +32,7 @@ func (l *leader) attend(link *rpc.Link, first *pb.Up, received time.Time) {
 	id, a := l.serial.Add(1), &attendant{hello: first.Hello, stop: stop, work: make(chan struct{}, 1)}
 	a.pulse = pulse{pace: l.pace, overdue: l.noteOverdue, stop: stop}
 	link.Tell(l.era.member.Clock)
-	a.beat.Store(l.heartbeat())
+	a.heartbeat.Store(l.heartbeat())
 	if refusal := l.admit(id, a, first, received); refusal != "" {
 		_ = link.Send(&pb.Down{Refused: refusal})
 		return
@@ -45,7 +45,7 @@ func (l *leader) attend(link *rpc.Link, first *pb.Up, received time.Time) {
 		time.AfterFunc(timing.Glance, link.Close)
 	})
 	for ctx.Err() == nil {
-		for _, next := range []*atomic.Pointer[pb.Down]{&a.beat, &a.orders} {
+		for _, next := range []*atomic.Pointer[pb.Down]{&a.heartbeat, &a.orders} {
 			if down := next.Swap(nil); down != nil {
 				_ = link.Send(down) // listen fails too
 			}
@@ -74,7 +74,7 @@ func (l *leader) listen(ctx context.Context, link *rpc.Link, id uint64, a *atten
 			a.copyPace.Store(math.Float32bits(up.CopyPace))
 		}
 		if up.Report != nil {
-			// The step at the end of the beat takes in all the answers at once.
+			// The step that follows the heartbeat takes in all the answers at once.
 			l.queue(func(now time.Time) { l.coordinator.Report(id, up, now) }, !up.Answer || l.unanswered.Load() <= 0)
 		}
 		expected, late := a.pulse.heard()
@@ -125,23 +125,23 @@ func (l *leader) noteOverdue(by time.Duration) {
 
 func (l *leader) heartbeat() *pb.Down {
 	pace := l.pace()
-	return &pb.Down{Term: l.term.Number, HeartbeatMs: pace.Beat.Milliseconds(), LagMs: pace.Lag.Milliseconds(), LeewayMs: pace.Leeway.Milliseconds()}
+	return &pb.Down{Term: l.term.Number, HeartbeatMs: pace.Heartbeat.Milliseconds(), LagMs: pace.Lag.Milliseconds(), LeewayMs: pace.Leeway.Milliseconds()}
 }
 
-// beat is all that wakes an idle cluster. Every node hears it at the same moment, and answers.
-func (l *leader) beat() {
+// sendHeartbeats is all that wakes an idle cluster. Every node hears one on the beat, and answers.
+func (l *leader) sendHeartbeats() {
 	var copyPace float32
 	for count := time.Duration(1); ; count++ {
 		pace := l.pace()
 		select {
 		case <-l.ctx.Done():
 			return
-		case <-l.era.member.Clock.After(pace.Beat):
+		case <-l.era.member.Clock.After(pace.Heartbeat):
 		}
 		down := l.heartbeat()
-		down.CopyPace, down.WantsReport = copyPace, count%(pace.Report()/pace.Beat) == 0
+		down.CopyPace, down.WantsReport = copyPace, count%(pace.Report()/pace.Heartbeat) == 0
 		select {
-		case <-l.answered: // too late for the last beat
+		case <-l.answered: // too late for the last heartbeat
 		default:
 		}
 		l.unanswered.Store(1) // so that the first answers do not pass for all
@@ -150,11 +150,11 @@ func (l *leader) beat() {
 			if a.pulse.expect(0) {
 				l.unanswered.Add(1)
 			}
-			a.beat.Store(down)
+			a.heartbeat.Store(down)
 			signal(a.work)
 		}
 		for w := range l.watchers {
-			signal(w.beat)
+			signal(w.heartbeat)
 		}
 		l.mu.Unlock()
 		if l.unanswered.Add(-1) > 0 {

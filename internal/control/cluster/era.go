@@ -55,7 +55,7 @@ func (e *era) sit(id uint64, state *replica, start func(context.Context, quorum.
 		e.leader = l
 		e.mu.Unlock()
 		go l.run()
-		go l.beat()
+		go l.sendHeartbeats()
 	}
 	patience := func() time.Duration { return e.member.pace().Election() }
 	e.seat, e.vacate = id, vacate

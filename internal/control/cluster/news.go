@@ -9,10 +9,10 @@ import (
 )
 
 // watcher is a command that waits for the leader, and so must hear that it lives.
-type watcher struct{ beat, changed chan struct{} }
+type watcher struct{ heartbeat, changed chan struct{} }
 
 func (l *leader) watch() (w *watcher, stop func()) {
-	w = &watcher{beat: make(chan struct{}, 1), changed: make(chan struct{}, 1)}
+	w = &watcher{heartbeat: make(chan struct{}, 1), changed: make(chan struct{}, 1)}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.watchers[w] = true
@@ -32,11 +32,11 @@ func (l *leader) inform(link *rpc.Link) {
 		for link.Receive(&pb.News{}) == nil { // its answers serve only its clock
 		}
 	}()
-	for changed := true; link.Send(&pb.News{Changed: changed, HeartbeatMs: l.pace().Beat.Milliseconds()}) == nil; {
+	for changed := true; link.Send(&pb.News{Changed: changed, HeartbeatMs: l.pace().Heartbeat.Milliseconds()}) == nil; {
 		select {
 		case <-l.ctx.Done():
 			return
-		case <-w.beat:
+		case <-w.heartbeat:
 			changed = false
 		case <-w.changed:
 			changed = true
@@ -89,13 +89,13 @@ func (l *leader) do(ctx context.Context, link *rpc.Link, command *pb.Command) *p
 		delete(l.requests, id)
 		l.postLocked(func(time.Time) { l.coordinator.Cancel(id) })
 	}()
-	for link.Send(&pb.News{HeartbeatMs: l.pace().Beat.Milliseconds()}) == nil {
+	for link.Send(&pb.News{HeartbeatMs: l.pace().Heartbeat.Milliseconds()}) == nil {
 		select {
 		case a := <-answer:
 			return a
 		case <-ctx.Done():
 			return nil
-		case <-w.beat:
+		case <-w.heartbeat:
 		}
 	}
 	return nil

@@ -23,8 +23,8 @@ func borne(t *testing.T, told time.Duration, delays ...time.Duration) (silence t
 		p := &pulse{pace: func() timing.Pace { return pace }, overdue: func(time.Duration) {}, stop: stop}
 		defer p.end()
 		for _, delay := range delays {
-			p.expect(pace.Beat)
-			time.Sleep(pace.Beat + delay)
+			p.expect(pace.Heartbeat)
+			time.Sleep(pace.Heartbeat + delay)
 			p.heard()
 		}
 		require.NoError(t, ctx.Err())

@@ -112,16 +112,16 @@ func (s *session) send(ctx context.Context, failed string) {
 }
 
 // answer replies to a heartbeat in the goroutine that heard it, which saves the node a second wake-up.
-func (s *session) answer(beat *pb.Down) error {
+func (s *session) answer(heartbeat *pb.Down) error {
 	s.sending.Lock()
 	defer s.sending.Unlock()
 	up := &pb.Up{}
 	// Progress and idle times are not news, but the leader wants them now and then.
-	if len(s.last.Tasks) > 0 || s.granted.Load() || beat.WantsReport && len(s.last.Runs) > 0 {
+	if len(s.last.Tasks) > 0 || s.granted.Load() || heartbeat.WantsReport && len(s.last.Runs) > 0 {
 		up = s.report()
 	}
 	if up.Answer = true; s.Compare != nil {
-		up.CopyPace = float32(s.Compare(float64(beat.CopyPace)))
+		up.CopyPace = float32(s.Compare(float64(heartbeat.CopyPace)))
 	}
 	return s.link.Send(up)
 }
@@ -139,11 +139,11 @@ func (s *session) receive() (served bool, err error) {
 		}
 		s.era.term, served = down.Term, true
 		if down.Orders == nil {
-			s.told.Store(&timing.Pace{Beat: time.Duration(down.HeartbeatMs) * time.Millisecond, Lag: time.Duration(down.LagMs) * time.Millisecond})
+			s.told.Store(&timing.Pace{Heartbeat: time.Duration(down.HeartbeatMs) * time.Millisecond, Lag: time.Duration(down.LagMs) * time.Millisecond})
 			s.leeway.raise(time.Duration(down.LeewayMs) * time.Millisecond)
 		}
 		s.pulse.heard()
-		s.pulse.expect(s.pace().Beat)
+		s.pulse.expect(s.pace().Heartbeat)
 		s.words.Add(1)
 		if s.link.Address == s.Hello.ControlAddress {
 			s.drift(0, disconnected|unheard)

@@ -29,7 +29,7 @@ func (c *Coordinator) grantStore() {
 	// Progress is reported at heartbeats, so a sample must end with one.
 	window := time.Duration(math.MaxInt64)
 	if c.beaten {
-		window = 4*c.Pace().Lag - c.Pace().Beat/2
+		window = 4*c.Pace().Lag - c.Pace().Heartbeat/2
 	}
 	c.slots.step(c.now, window)
 	stripes := c.slots.stripes

@@ -163,7 +163,7 @@ func (c *Coordinator) Pace() timing.Pace {
 }
 
 // Heartbeat is also the time between a task's reports of progress.
-func (c *Coordinator) Heartbeat() time.Duration { return c.Pace().Beat }
+func (c *Coordinator) Heartbeat() time.Duration { return c.Pace().Heartbeat }
 
 // Size returns the number of nodes that the cluster has or expects.
 func (c *Coordinator) Size() int { return max(len(c.all), int(c.settings().Nodes)) }

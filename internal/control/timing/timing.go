@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// beat is as rare as it can be while a job resumes within 4 s of a node's silent death.
+	// heartbeat is as rare as it can be while a job resumes within 4 s of a node's silent death.
 	// Each one interrupts a rank on every node.
-	beat = time.Second
+	heartbeat = time.Second
 	// Glance is the step in which an overdue word is waited for. TCP needs 200 ms to send a lost packet again.
 	Glance = 250 * time.Millisecond
 	// A leader needs lagPerNode for a word with each node, if they all speak at once and its cores are shared.
@@ -23,15 +23,15 @@ const (
 
 // Pace is how quickly a cluster talks.
 type Pace struct {
-	Beat   time.Duration // between heartbeats, which the leader sends and each node answers
-	Lag    time.Duration // the most that a word between the leader and a healthy node should take
-	Leeway time.Duration // how much longer silence is borne, because words have lately come late
+	Heartbeat time.Duration // between heartbeats, which the leader sends and each node answers
+	Lag       time.Duration // the most that a word between the leader and a healthy node should take
+	Leeway    time.Duration // how much longer silence is borne, because words have lately come late
 }
 
 // Of returns the pace of a cluster on a network that has shown no delays.
 func Of(nodes int, settings *pb.Settings) Pace {
 	set := time.Duration(settings.GetHeartbeatMs()) * time.Millisecond
-	return Pace{Beat: max(beat, set), Lag: max(Glance, min(time.Duration(nodes)*lagPerNode, mostLag), set)}
+	return Pace{Heartbeat: max(heartbeat, set), Lag: max(Glance, min(time.Duration(nodes)*lagPerNode, mostLag), set)}
 }
 
 // Finding failures.
@@ -43,11 +43,11 @@ func (p Pace) Patience() time.Duration { return 5*p.Lag + p.Leeway }
 // session, since it takes a majority of them to depose it. The cap leaves time to save again within 5 s.
 func (p Pace) Election() time.Duration {
 	const most = 2 * time.Second
-	return max(min(4*p.Lag+p.Leeway, most), 3*p.Beat-2*beat)
+	return max(min(4*p.Lag+p.Leeway, most), 3*p.Heartbeat-2*heartbeat)
 }
 
 // Undelivered is how long a Raft message may go unacknowledged before its link is replaced. By then the election is over.
-func (p Pace) Undelivered() time.Duration { return p.Beat + p.Election() + p.Leeway/2 }
+func (p Pace) Undelivered() time.Duration { return p.Heartbeat + p.Election() + p.Leeway/2 }
 
 // NameWait is how long a name may be refused before it counts as taken: longer than a leader
 // with the most leeway bears the silence of the name's last process.
@@ -82,10 +82,10 @@ func (p Pace) Reconnect() time.Duration { return 8*p.Lag + p.Leeway/3 }
 // Reporting.
 
 // Report is the time between the reports of a node that has a run and no news. Hangs are told from them.
-func (p Pace) Report() time.Duration { return max(p.Beat, (8 * p.Lag).Truncate(p.Beat)) }
+func (p Pace) Report() time.Duration { return max(p.Heartbeat, (8 * p.Lag).Truncate(p.Heartbeat)) }
 
 // Stray is how long copies from an unknown run are left alone. Their owner's report of the run may still be on its way.
-const Stray = 5 * beat
+const Stray = 5 * heartbeat
 
 // Soon is the time between two steps of a leader that waits for more than events. It bounds what that adds to a restore.
 const Soon = Glance / 5
@@ -94,15 +94,15 @@ const Soon = Glance / 5
 
 const (
 	// Renewal is the least time between two renewals while a node may be looking for the leader.
-	// They are a Beat apart at most.
-	Renewal = beat / 2
+	// They are a Heartbeat apart at most.
+	Renewal = heartbeat / 2
 	// CalmRenewal is the time between them while every node is heard. Each is a synced write.
-	CalmRenewal = 5 * beat
+	CalmRenewal = 5 * heartbeat
 )
 
 // Lease is how long one of the cluster's nodes sees the lease stand still before it claims an epoch.
 // Large clusters get longer, as their leader can be busy for seconds while everyone connects.
-func (p Pace) Lease() time.Duration { return max(3*p.Beat, 12*p.Lag) }
+func (p Pace) Lease() time.Duration { return max(3*p.Heartbeat, 12*p.Lag) }
 
 // Probes draws whether a node whose lease stands still asks the voters if they are there. One node's
 // claim serves all, and in a large cluster the handshakes of all would bury a leader that is merely busy.
@@ -135,9 +135,9 @@ func (p Pace) HeadStart() time.Duration { return p.Lag/5 + (p.Lag-Glance)/3 }
 
 const (
 	// TaskRetry is how long a node is left alone after a task has failed on it: until its next report.
-	TaskRetry = beat
+	TaskRetry = heartbeat
 	// RecordSync is how long a keeper waits for its disk, before it offers a commit record from memory.
-	RecordSync = beat
+	RecordSync = heartbeat
 	// TaskStall is how long a task may make no progress. A busy disk or store can hold a write for many seconds.
 	TaskStall = 30 * time.Second
 	// Handover is how long a new run waits for the old one's last checkpoint, beyond twice the usual time of a save.
