@@ -33,11 +33,16 @@ func Watch(ctx context.Context, location string, wake chan<- struct{}) {
 			continue
 		}
 		for ctx.Err() == nil {
+			inTime := func() {}
 			client.follow(ctx, func(news *pb.News) {
-				if unheard.Reset(time.Duration(news.HeartbeatMs)*time.Millisecond + timing.Glance); news.Changed {
+				inTime()
+				unheard.Stop()
+				inTime = tick.AfterFunc(time.Duration(news.HeartbeatMs)*time.Millisecond+timing.Glance, func() { unheard.Reset(0) })
+				if news.Changed {
 					signal()
 				}
 			})
+			inTime()
 			unheard.Reset(0)
 			client.doubted.Store(true)
 			rpc.Sleep(ctx, retryEvery)
