@@ -57,3 +57,14 @@ ignores sizes until every rank of a run has one, and keeps a former partner at t
 
 Not built: hedging only once the leader sees that most other bundles are done. It cannot feed congestion, but a slow partner would then
 cost twice the normal time, against a target of 1.5.
+
+## The first save
+A new agent has no habit, and assumed 250 MB/s, or its disk's pace. On slower links [all 1,000 hedged](a-thousand-coupled-nodes.md).
+
+- **Never hedge a first save.** A slow partner would cost it tenfold, and the habit would be learnt from that. Not built.
+- **Time the link at the start.** An idle link says little about one that a whole rack is filling. Not built.
+- **Ask the others.** Chosen. Each answer to a heartbeat has the pace of the node's quickest push so far, and the next heartbeat has the median.
+  It is there within 2 s, and an 8 s push is not judged before that anyway. Until then only 1 MB/s counts as slow.
+
+In the model, with links of 20 MB/s, a partner at half of the others' speed is left alone, and one at a tenth is hedged and costs under 1.3 times a usual save.
+A node's own habit still comes first, since nodes with tiny states would report a pace that is all latency.

@@ -58,3 +58,18 @@ and had 43 false deaths. That showed no gain, and we dropped it.
 ## A new allocation
 With the disks of 2 of 8 nodes left, a restore of 101 MB read 48 MB from the store: just the bundles that no node had. The cluster
 served 0.3 s after its start, and the last drain began 10 ms after the last save. `kedge run` ended 20 ms after the drain. We changed nothing there.
+
+## Frozen voters, again
+Of the 7 to 8 s, 1.25 went on the session's patience before anyone looked at the lease, 3 on the lease, and up to 2 more if the leader was among the survivors: it renewed until Raft had it step down.
+
+- **A shorter lease for all.** A healthy majority elects and renews about 1.5 s after a missed heartbeat. A cut-off node that claimed before that would stop the job until the cut healed. Not built.
+- **Tell a freeze from a cut.** Chosen. A frozen voter's host accepts a connection, and no handshake follows. If that is true of half of the voters, this node is not the one that is
+  cut off, and it waits 1.5 s less. Hosts that are wholly silent still cost the whole lease.
+
+The watch also starts when a heartbeat is overdue, and a leader that does not hear most voters leaves the store alone. The parts were built together; by their timeouts they give 1.25 s, 1.5 s, and
+up to 1 s for a leader that survives. With three of five voters stopped by a signal, the next save came after 7.0 to 8.1 s before (4 runs) and 3.6 to 4.6 s after (16 runs, half with the leader frozen).
+
+## A keeper's hung disk
+Records were already written apart from the session, so a node with a hung disk went on voting and leading. But a record had to be synced in two domains, and if the sick node was its domain's only one,
+the checkpoint had to go through the store. The promise needs two domains and one disk, as for a shard. After a second, such a node now lists its records as a diskless one would. Notices stay
+as they were: they need most disks only while the store is down, and memory cannot stand in for those.
