@@ -1,96 +1,132 @@
 package main
 
 import (
-	"context"
-	"os"
+	"encoding/json"
+	"errors"
+	"runtime"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/lab/bench"
 )
 
 func init() {
-	cmd := &cobra.Command{
-		Use:   "bench",
-		Short: "Measure Kedge on a cluster on this machine",
-		Long: `Measure Kedge on a cluster on this machine. Each benchmark uses fresh data and
-uneven shards, checks every restored byte, and measures the hardware's floors and
-blocking file-per-rank writes in the same run. Flags after -- go to the agents.`,
-		Example: `  kedge bench save --nodes 8 --size 256MiB --mode deferred --spare-cores 0
-  kedge bench restore --nodes 2 --ranks-per-node 64 --size 8MiB --json`,
-	}
-	cmd.AddCommand(
-		benchControlCommand(),
-		benchScaleCommand(),
-		benchCommand("save", "Pause, slowdown and time to saved", 8, 5, bench.Save),
-		benchCommand("restore", "Restore from own memory, after a lost node, from own disk and from the store", 8, 3, bench.Restore),
-		benchCommand("drain", "The share of the store's rate that a drain and a cold restore use", 8, 3, bench.Drain),
-		benchCommand("stragglers", "Time to saved and durable with one partner, drainer or disk at a tenth of its speed", 4, 3, bench.Stragglers),
-		benchCommand("pair", "The cost of a GiB, on one node with ranks and its partner", 1, 1, bench.Pair),
-		benchJobCommand(),
-		&cobra.Command{
-			Use:    "rank",
-			Short:  "One rank of a benchmark, which starts it",
-			Hidden: true,
-			RunE: func(cmd *cobra.Command, _ []string) error {
-				return bench.ServeRank(cmd.Context(), cmd.InOrStdin(), cmd.OutOrStdout())
-			},
-		})
+	cmd := &cobra.Command{Use: "bench", Short: "Measure what Kedge costs a job, and how it scales"}
+	cmd.AddCommand(benchJobCommand(), benchReplayCommand(), benchControlCommand(), benchScaleCommand())
 	root.AddCommand(cmd)
 }
 
 func benchJobCommand() *cobra.Command {
-	var schedule bench.Schedule
-	cmd := benchCommand("job", "Runtime lost by the ocean model while nodes die", 8, 1,
-		func(ctx context.Context, cfg bench.Config) (*bench.Report, error) {
-			cfg.Schedule = schedule
-			return bench.Job(ctx, cfg)
-		})
-	cmd.Flags().IntVar(&schedule.Intervals, "intervals", 20, "the job's length, in checkpoint intervals")
-	cmd.Flags().IntVar(&schedule.Failures, "failures", 2, "nodes to kill and wipe, at about even gaps")
-	cmd.Flags().DurationVar(&schedule.NodeFailure, "node-failure", 0, "kill nodes at random instead, with this mean time between them, and compare with kedge plan; there is no baseline")
-	cmd.Flags().BoolVar(&schedule.Baseline, "baseline", true, "also run the job with blocking file-per-rank writes")
+	cfg := bench.Config{Bytes: 64 << 20, Drain: 2e6}
+	cmd := &cobra.Command{
+		Use:   "job [SYSTEM...] [flags] [-- AGENT_FLAGS]",
+		Short: "The runtime that checkpoints cost a job with a rank on every core",
+		Long: `Measure the runtime that checkpoints cost a job with a rank on every core. It needs a C
+compiler. The job steps alone, beside idle agents, and through checkpoints and a drain.
+Then it is restored, and every byte is checked.
+
+Systems take turns. Each is KIND[+VARIATION...][:PREFIX], and the default is: floor kedge
+
+  kedge   this build, or that in PREFIX   +undrained +long-slices +plain +cow +deferred
+  floor   one copy, plain TCP and direct I/O             +undrained +long-slices +planted
+  files   each rank writes a file in the store while the job waits
+  scr, veloc, fti   that library, with Open MPI          +small-pages; scr +xor +undrained
+
+Root can shape links, run the other libraries, and see who took a rank's core. Kedge and
+its job then run as the user nobody.
+
+On several machines, start it on each with the same flags but --host. Then bring their
+--records together for kedge bench replay.`,
+		Example: `  kedge bench job
+  sudo kedge bench job floor kedge kedge:/opt/old --size 312MB --link 39MB/s --drain 15MB/s
+  kedge bench job --hosts a,b,c,d,s --store-hosts 1 --host 2 --nodes 1 --records records`,
+	}
+	report := reportFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if cfg.Systems = args; cmd.ArgsLenAtDash() >= 0 {
+			cfg.Systems, cfg.AgentArgs = args[:cmd.ArgsLenAtDash()], args[cmd.ArgsLenAtDash():]
+		}
+		if len(cfg.Systems) == 0 {
+			cfg.Systems = []string{"floor", "kedge"}
+		}
+		if cfg.Ranks == 0 {
+			cfg.Ranks = max(1, (runtime.NumCPU()-1)/max(1, cfg.Nodes)-cfg.SpareCores)
+		}
+		records, err := bench.Run(cmd.Context(), cfg, cmd.ErrOrStderr())
+		if len(records) == 0 || len(cfg.Hosts) > 1 {
+			return err
+		}
+		return errors.Join(err, report(records))
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.IntVar(&cfg.Repeats, "repeats", 1, "trials of each system")
+	flags.IntVar(&cfg.Nodes, "nodes", min(4, max(2, runtime.NumCPU()-1)), "nodes on this machine")
+	flags.IntVar(&cfg.Ranks, "ranks-per-node", 0, "each has a core (default as many as leave the machine one core)")
+	flags.IntVar(&cfg.SpareCores, "spare-cores", 0, "cores of each node that have no rank")
+	flags.Var((*units.Size)(&cfg.Bytes), "size", "the mean state of a rank; the job that this stands for saves 312MB every 5 minutes")
+	flags.Float64Var(&cfg.Spread, "spread", 0.75, "how far a node's smallest and largest shards are from the mean, as a share of it")
+	flags.StringVar(&cfg.Data, "data", "ocean", "ocean, noise, or a file of big-endian float64 values to repeat")
+	flags.DurationVar(&cfg.Step, "step", time.Millisecond, "work between barriers")
+	flags.BoolVar(&cfg.MemoryBound, "memory-bound", false, "a step rewrites state, instead of spinning on the clock; it cannot be replayed")
+	flags.Var((*units.Rate)(&cfg.Link), "link", "a node's link, for each of its ranks (default unshaped)")
+	flags.BoolVar(&cfg.ReceiveOnRanks, "receive-on-ranks", false, "with --link, the kernel receives on a node's cores, not on those left over")
+	flags.Var((*units.Rate)(&cfg.Drain), "drain", "the store's rate, for each node; keep it low enough for one drain to last the trial")
+	flags.BoolVar(&cfg.Diskless, "diskless", false, "nodes keep checkpoints in memory; other libraries get huge pages")
+	flags.BoolVar(&cfg.WithoutAVX512, "without-avx512", false, "tell Go and glibc not to use it")
+	flags.DurationVar(&cfg.Window, "window", 4*time.Second, "how long the job is watched alone and idle; it is watched twice as long in the drain")
+	flags.IntVar(&cfg.WarmUp, "warm-up", 0, "checkpoints after the first that are not timed")
+	flags.IntVar(&cfg.Checkpoints, "checkpoints", 2, "checkpoints after those that are timed")
+	flags.BoolVar(&cfg.LoseNode, "lose-node", false, "also restore after the loss of a node")
+	flags.StringVar(&cfg.Dir, "dir", "/var/tmp", "a directory on a disk, for the nodes")
+	flags.StringVar(&cfg.Store, "store", "", "a directory in which to make the store (default --dir)")
+	flags.StringVar(&cfg.Records, "records", "", "a directory in which to keep each trial's record")
+	flags.StringSliceVar(&cfg.Hosts, "hosts", nil, "every machine; those of the job need equal --ranks-per-node")
+	flags.IntVar(&cfg.Host, "host", 0, "this machine's index in --hosts")
+	flags.IntVar(&cfg.StoreHosts, "store-hosts", 0, "so many of the last --hosts serve a stand-in for the store, with $KEDGE_STORE_SECRET")
+	flags.IntVar(&cfg.Port, "port", 7400, "the first of the ports to use: one, one for each store host, and two for each rank")
+	flags.StringVar(&cfg.NetworkProcess, "network-process", "", "the name of a process that carries the network's traffic, to be replayed apart")
+	flags.DurationVar(&cfg.ShortestGap, "shortest-gap", 0, "leave shorter gaps out of the records, unless the library took them")
 	return cmd
 }
 
-func benchCommand(name, short string, nodes, repeats int, measure func(context.Context, bench.Config) (*bench.Report, error)) *cobra.Command {
-	cfg := bench.Config{ShardBytes: 64 << 20}
-	var asJSON, progress bool
+func benchReplayCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     name + " [flags] [-- AGENT_FLAGS]",
-		Short:   short,
-		Example: "  kedge bench " + name + " --size 256MiB --mode copy --json",
-		Args:    onlyAfterDash,
-		RunE: func(cmd *cobra.Command, args []string) error {
-			if cfg.AgentArgs = args; progress {
-				cfg.Progress = cmd.ErrOrStderr()
-			}
-			report, err := measure(cmd.Context(), cfg)
-			if err != nil {
-				return err
-			}
-			return report.Write(cmd.OutOrStdout(), asJSON)
-		},
+		Use:     "replay DIR...",
+		Short:   "The figures in the records that kedge bench job left, with barriers of any period",
+		Example: "  kedge bench replay records --barriers 1ms,5ms,20ms",
+		Args:    cobra.MinimumNArgs(1),
 	}
-	flags := cmd.Flags()
-	flags.StringVar(&cfg.Dir, "dir", "", "work in a new directory under this one (default: the temporary directory)")
-	flags.IntVar(&cfg.Nodes, "nodes", nodes, "nodes with ranks")
-	flags.IntVar(&cfg.Racks, "racks", 0, "failure domains (default 4, or one for each node if that is fewer)")
-	flags.IntVar(&cfg.RanksPerNode, "ranks-per-node", 1, "ranks on each node")
-	flags.IntVar(&cfg.Regions, "regions", 4, "regions into which a rank's state is divided")
-	flags.Var((*units.Size)(&cfg.ShardBytes), "size", "the mean state of a rank")
-	flags.StringVar(&cfg.Mode, "mode", "auto", "auto, cow, deferred or copy")
-	flags.IntVar(&cfg.FreeCores, "spare-cores", -1, "pin each node to a core for each rank and this many more; -1 pins nothing")
-	flags.BoolVar(&cfg.Diskless, "diskless", false, "keep checkpoints in memory and in the store only")
-	flags.Var((*units.Size)(&cfg.Memory), "memory", "each agent's memory cap (default: 4 times its node's state, or 12 if diskless)")
-	flags.Var((*units.Rate)(&cfg.StoreRate), "store-rate", "the store's bandwidth (default: in proportion to the state)")
-	flags.DurationVar(&cfg.Step, "step", time.Second, "compute time between checkpoints")
-	flags.IntVar(&cfg.Repeats, "repeats", repeats, "measurements of each figure")
-	flags.Uint64Var(&cfg.Seed, "seed", 1, "decides the data, the shards' sizes and the failures")
-	flags.BoolVar(&progress, "progress", term.IsTerminal(int(os.Stderr.Fd())), "print each measurement to standard error as it is made")
-	flags.BoolVar(&asJSON, "json", false, "print JSON")
+	report := reportFlags(cmd)
+	cmd.RunE = func(_ *cobra.Command, dirs []string) error {
+		records, err := bench.Read(dirs)
+		if err != nil {
+			return err
+		}
+		return report(records)
+	}
 	return cmd
+}
+
+// reportFlags gives a command the flags of a report, and returns the function that prints one.
+func reportFlags(cmd *cobra.Command) func([]*bench.Record) error {
+	periods := cmd.Flags().DurationSlice("barriers", []time.Duration{time.Millisecond, 20 * time.Millisecond}, "periods to replay")
+	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if slices.ContainsFunc(*periods, func(period time.Duration) bool { return period < 10*time.Microsecond }) {
+			return errcode.New(errcode.Invalid, "--barriers must be 10us or longer")
+		}
+		return nil
+	}
+	return func(records []*bench.Record) error {
+		rows := bench.Report(records, *periods)
+		if *asJSON {
+			return json.NewEncoder(cmd.OutOrStdout()).Encode(rows)
+		}
+		return bench.WriteTables(cmd.OutOrStdout(), rows)
+	}
 }

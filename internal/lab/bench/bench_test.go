@@ -1,78 +1,101 @@
-package bench_test
+package bench
 
 import (
-	"context"
 	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
-	"halyard.example/kedge/internal/lab/bench"
-	"halyard.example/kedge/internal/launch/local/localtest"
+	"halyard.example/kedge/test/testenv"
 )
 
-func tiny() bench.Config {
-	return bench.Config{Nodes: 4, RanksPerNode: 2, Regions: 4, ShardBytes: 256 << 10, Mode: "auto", FreeCores: -1,
-		Step: 100 * time.Millisecond, Repeats: 1, Seed: 1, Schedule: bench.Schedule{Intervals: 10, Failures: 1, Baseline: true}}
+// job returns a tiny `kedge bench job`. Ranks check every restored word, so one that succeeds has restored correctly.
+func job(t *testing.T, args string) *exec.Cmd {
+	cmd := kedge(t, "bench job --ranks-per-node 1 --size 2MB --window 200ms --checkpoints 1 --drain 100kB/s --json "+args)
+	cmd.Env = append(os.Environ(), secretEnv+"=a secret for this test")
+	return cmd
 }
 
-func pair(ctx context.Context, cfg bench.Config) (*bench.Report, error) {
-	cfg.Nodes = 1
-	return bench.Pair(ctx, cfg)
+func kedge(t *testing.T, args string) *exec.Cmd {
+	cmd := exec.CommandContext(t.Context(), filepath.Join(testenv.Prefix(t), "bin", "kedge"), strings.Fields(args)...)
+	cmd.Stderr = t.Output()
+	return cmd
 }
 
-// A benchmark fails on any wrong byte, so this also restores from every tier.
-func TestEachBenchmarkReportsItsFigures(t *testing.T) {
-	for name, c := range map[string]struct {
-		measure func(context.Context, bench.Config) (*bench.Report, error)
-		figures []string
-	}{
-		"save":       {bench.Save, []string{"floor: memcpy", "floor: socket", "floor: disk write", "baseline: file per rank, store", "restore, same nodes"}},
-		"restore":    {bench.Restore, []string{"restore, own memory", "restore, node lost", "restore, own disk", "restore, cold"}},
-		"drain":      {bench.Drain, []string{"saved to durable", "restore, bytes read / state"}},
-		"pair":       {pair, []string{"time to saved, per GiB", "restore, node lost, per GiB", "agent peak memory besides its buffers"}},
-		"job":        {bench.Job, []string{"the same steps alone", "real time", "baseline: real time"}},
-		"stragglers": {bench.Stragglers, []string{"to saved, slow partner", "to durable, slow drainer"}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			cfg := tiny()
-			cfg.Binary = localtest.Binary(t)
-			report, err := c.measure(t.Context(), cfg)
-			require.NoError(t, err)
+// figuresOf names them by system, view and figure.
+func figuresOf(t *testing.T, cmd *exec.Cmd) map[string]float64 {
+	out, err := cmd.Output()
+	require.NoError(t, err)
+	var rows []Row
+	require.NoError(t, json.Unmarshal(out, &rows))
+	all := map[string]float64{}
+	for _, row := range rows {
+		for name, values := range row.Figures {
+			all[row.System+"/"+row.View+"/"+name] = values[0]
+		}
+	}
+	return all
+}
 
-			var text, encoded strings.Builder
-			require.NoError(t, report.Write(&text, false))
-			require.NoError(t, report.Write(&encoded, true))
-			var decoded bench.Report
-			require.NoError(t, json.Unmarshal([]byte(encoded.String()), &decoded))
-			for _, figure := range c.figures {
-				require.Positive(t, decoded.Figure(figure).Median, figure)
-				require.Contains(t, text.String(), figure)
-				// It is negative if the machine was busier during the steps alone, so only the arithmetic can be checked.
-				if prefix, ok := strings.CutSuffix(figure, "real time"); ok {
-					want := 100 * (1 - decoded.Figure("the same steps alone").Median/decoded.Figure(figure).Median)
-					require.InDelta(t, want, decoded.Figure(prefix+"runtime lost").Median, 1e-6)
-					require.Contains(t, text.String(), prefix+"runtime lost")
-				}
-			}
-		})
+func TestTheMemoryBoundJobRestoresAfterALostNode(t *testing.T) {
+	sample := filepath.Join(t.TempDir(), "sample")
+	require.NoError(t, os.WriteFile(sample, []byte("any bytes will do, by 8."), 0o600))
+	got := figuresOf(t, job(t, "kedge+deferred files --nodes 2 --memory-bound --lose-node --drain 10MB/s --data "+sample))
+	for _, system := range []string{"kedge+deferred", "files"} {
+		require.Positive(t, got[system+"/measured/"+figureRecovery])
+		require.Contains(t, got, system+"/1ms wall time/"+figureLost)
 	}
 }
 
+func TestAShapedLinkHoldsEverySystem(t *testing.T) {
+	if exec.Command("unshare", "--net", "true").Run() != nil {
+		t.Skip("needs root")
+	}
+	testenv.Need(t, "iproute2")
+	got := figuresOf(t, job(t, "floor kedge --nodes 2 --link 2MB/s --data noise"))
+	for _, system := range []string{"floor", "kedge"} {
+		require.Greater(t, got[system+"/measured/"+figureToSaved], 0.4, "1 MB passes at once, and the other takes 0.5 s")
+		require.Contains(t, got, system+"/20ms replayed, library/"+figureLost)
+	}
+}
+
+func TestRecordsOfSeveralMachinesAreReplayedTogether(t *testing.T) {
+	records := t.TempDir()
+	var machines errgroup.Group
+	for host := range 3 {
+		machines.Go(job(t, fmt.Sprintf("kedge --nodes 1 --hosts 127.0.0.1,127.0.0.1,127.0.0.1 --store-hosts 1 --port 15400 --host %d --records %s/%[1]d", host, records)).Run)
+	}
+	require.NoError(t, machines.Wait())
+	require.Contains(t, figuresOf(t, kedge(t, "bench replay --json --barriers 5ms "+records)), "kedge/5ms replayed, all gaps/"+figureLost)
+	joined, err := Read([]string{records})
+	require.NoError(t, err)
+	require.Len(t, joined[0].Ranks, 2)
+	_, err = Read([]string{records + "/0"})
+	require.ErrorContains(t, err, "from 1 of its 3 machines")
+}
+
 func TestBadSettingsAreRefused(t *testing.T) {
-	for want, change := range map[string]func(*bench.Config){
-		"no mode":          func(c *bench.Config) { c.Mode = "none" },
-		"at least 2 racks": func(c *bench.Config) { c.Racks = 1 },
-		"--ranks-per-node": func(c *bench.Config) { c.RanksPerNode = 0 },
-		"--size":           func(c *bench.Config) { c.ShardBytes = 1 },
-		"cannot hold":      func(c *bench.Config) { c.ShardBytes = 1 << 60 },
+	for want, change := range map[string]func(*Config){
+		"is no system":         func(c *Config) { c.Systems = []string{"none"} },
+		"unknown variation":    func(c *Config) { c.Systems = []string{"floor+xor"} },
+		"where it is":          func(c *Config) { c.Systems = []string{"kedge:/nowhere"} },
+		"needs --memory-bound": func(c *Config) { c.Systems = []string{"kedge+cow"} },
+		"2 nodes or more":      func(c *Config) { c.Nodes = 1 },
+		"--size":               func(c *Config) { c.Bytes = 1 },
+		"--data":               func(c *Config) { c.Data = os.DevNull },
+		"this machine's":       func(c *Config) { c.Ranks = 1 << 62 },
+		"need --records":       func(c *Config) { c.Hosts = []string{"127.0.0.1", "127.0.0.1"} },
 	} {
-		cfg := tiny()
+		cfg := Config{Repeats: 1, Nodes: 2, Ranks: 1, Bytes: 1 << 20, Data: "ocean", Step: ms, Window: time.Second, Dir: t.TempDir()}
 		change(&cfg)
-		_, err := bench.Save(t.Context(), cfg)
+		_, err := Run(t.Context(), cfg, t.Output())
 		require.ErrorContains(t, err, want)
 	}
 }

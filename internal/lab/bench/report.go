@@ -1,132 +1,148 @@
 package bench
 
 import (
-	"encoding/json"
 	"fmt"
 	"io"
-	"os"
-	"runtime"
+	"maps"
+	"math"
 	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
 
-	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/lab/figures"
 )
 
-// Unit is what a figure counts.
-type Unit string
-
-// The units.
+// The figures, which docs/performance.md defines.
 const (
-	Seconds Unit = "s"
-	Bytes   Unit = "bytes"
-	Percent Unit = "%"
-	Ratio   Unit = "x"
-	Count   Unit = "count"
+	figureAlone      = "step alone ms"
+	figureIdle       = "idle %"
+	figureDrain      = "drain %"
+	figureFirst      = "first slowdown ms"
+	figureSave       = "slowdown ms"
+	figureCheckpoint = "checkpoint ms"
+	figureLost       = "runtime lost %"
+
+	figureFirstPause = "first pause ms"
+	figurePause      = "pause ms"
+	figureToSaved    = "to saved s"
+	figureMemory     = "memory in states"
+	figureAgents     = "agents s/GiB"
+	figureIdleCore   = "idle agent % core"
+	figureStoreShare = "store used %"
+	figureRestore    = "restore s"
+	figureRecovery   = "node lost s"
+	figureTransfer   = "its link busy s"
+	figureClockDoubt = "clock doubt ms"
 )
 
-// Figure is one quantity, with every measurement of it.
-type Figure struct {
-	Name    string    `json:"name"`
-	Unit    Unit      `json:"unit"`
-	Median  float64   `json:"median"`
-	Min     float64   `json:"min"`
-	P99     float64   `json:"p99"`
-	Max     float64   `json:"max"`
-	Samples []float64 `json:"samples"`
+var tables = [][]string{
+	{figureFirstPause, figurePause, figureToSaved, figureMemory, figureAgents, figureIdleCore, figureStoreShare,
+		figureRestore, figureRecovery, figureTransfer, figureClockDoubt},
+	{figureAlone, figureIdle, figureDrain, figureFirst, figureSave, figureCheckpoint, figureLost},
 }
 
-// Report is the result of a benchmark.
-type Report struct {
-	Version   int       `json:"version"`
-	Benchmark string    `json:"benchmark"`
-	Began     time.Time `json:"began"`
-	Config    Config    `json:"config"`
-	Cores     int       `json:"cores"`
-	Load      string    `json:"load_average"` // at the start
-	Root      bool      `json:"root"`
-	Figures   []*Figure `json:"figures"`
-	Notes     []string  `json:"notes"`
+// replays are made if the last of their takers had any gap.
+var replays = []struct {
+	name   string
+	takers []Taker
+}{
+	{"all gaps", []Taker{Library, Kernel, Network, Stranger, Unseen}},
+	{"library and kernel threads", []Taker{Library, Kernel}},
+	{"library", []Taker{Library}},
+	{"network process", []Taker{Network}},
 }
 
-func newReport(name string, cfg Config) *Report {
-	loads, _ := os.ReadFile("/proc/loadavg")
-	load, _, _ := strings.Cut(string(loads), " ")
-	return &Report{Version: 1, Benchmark: name, Began: time.Now(), Config: cfg, Cores: runtime.NumCPU(), Load: load, Root: os.Geteuid() == 0, Notes: []string{}}
+// Row is one way to look at one system. Each figure has a value from each trial.
+type Row struct {
+	System  string               `json:"system"`
+	View    string               `json:"view"`
+	Figures map[string][]float64 `json:"figures"`
+	// Seconds has, for each trial and each of its parts, the mean time of a step in each second, in ms.
+	Seconds [][][]float64 `json:"seconds,omitempty"`
 }
 
-// Figure returns the figure with a name, or an empty one if nothing was measured.
-func (r *Report) Figure(name string) *Figure {
-	if i := slices.IndexFunc(r.Figures, func(f *Figure) bool { return f.Name == name }); i >= 0 {
-		return r.Figures[i]
+// Report gives each system's figures, and its costs by wall time and replayed through barriers of these periods.
+func Report(records []*Record, periods []time.Duration) (rows []Row) {
+	for _, r := range records {
+		add := func(view string, values map[string]float64) *Row {
+			at := slices.IndexFunc(rows, func(row Row) bool { return row.System == r.System && row.View == view })
+			if at < 0 {
+				at, rows = len(rows), append(rows, Row{System: r.System, View: view, Figures: map[string][]float64{}})
+			}
+			for name, value := range values {
+				rows[at].Figures[name] = append(rows[at].Figures[name], value)
+			}
+			return &rows[at]
+		}
+		addCosts := func(view string, step stepper) {
+			row := add(view, r.costs(step))
+			row.Seconds = append(row.Seconds, r.seconds(step))
+		}
+		add("measured", r.measured())
+		if r.Step > 0 {
+			addCosts(fmt.Sprint(r.Step, " wall time"), r.wall)
+		}
+		for _, period := range periods {
+			for _, view := range replays {
+				if r.hasGaps(view.takers[len(view.takers)-1]) {
+					addCosts(fmt.Sprint(period, " replayed, ", view.name), replay(r.Ranks, period, view.takers))
+				}
+			}
+		}
 	}
-	return &Figure{Name: name}
+	return rows
 }
 
-func (r *Report) add(name string, unit Unit, sample float64) {
-	if r.Config.Progress != nil {
-		fmt.Fprintf(r.Config.Progress, "%6.1fs  %s: %s\n", time.Since(r.Began).Seconds(), name, unit.format(sample))
-	}
-	f := r.Figure(name)
-	if f.Samples == nil {
-		r.Figures = append(r.Figures, f)
-	}
-	f.Unit, f.Samples = unit, append(f.Samples, sample)
-	f.Median, f.P99 = figures.Median(f.Samples), figures.Quantile(f.Samples, 0.99)
-	f.Min, f.Max = slices.Min(f.Samples), slices.Max(f.Samples)
+func (r *Record) hasGaps(taker Taker) bool {
+	return slices.ContainsFunc(r.Ranks, func(gaps Gaps) bool {
+		return slices.ContainsFunc(gaps, func(g Gap) bool { return g.Taker == taker })
+	})
 }
 
-// compare adds the ratio of two figures' medians, if both were measured.
-func (r *Report) compare(name, over string) {
-	if a, b := r.Figure(name), r.Figure(over); a.Samples != nil && b.Median > 0 {
-		r.add(name+" / "+over, Ratio, a.Median/b.Median)
-	}
+func (r *Record) measured() map[string]float64 {
+	values := map[string]float64{figureFirstPause: 1000 * r.First.Pause.Seconds()}
+	maps.Copy(values, r.Figures)
+	values[figurePause] = 1000 * mean(r.Saves, func(s Save) float64 { return s.Pause.Seconds() })
+	values[figureToSaved] = mean(r.Saves, func(s Save) float64 { return s.ToSaved.Seconds() })
+	values[figureAgents] = mean(r.Saves, func(s Save) float64 { return s.AgentSeconds })
+	maps.DeleteFunc(values, func(name string, value float64) bool { return value == 0 && name != figureStoreShare })
+	return values
 }
 
-func (r *Report) note(format string, args ...any) {
-	if note := fmt.Sprintf(format, args...); !slices.Contains(r.Notes, note) {
-		r.Notes = append(r.Notes, note)
+// WriteTables prints Markdown, with the median of the trials and their range in each cell.
+func WriteTables(w io.Writer, rows []Row) error {
+	out := tabwriter.NewWriter(w, 0, 0, 1, ' ', 0)
+	line := func(cells ...string) { fmt.Fprintf(out, "| %s\t|\n", strings.Join(cells, "\t| ")) }
+	for _, columns := range tables {
+		columns = slices.DeleteFunc(slices.Clone(columns), func(name string) bool {
+			return !slices.ContainsFunc(rows, func(row Row) bool { return row.Figures[name] != nil })
+		})
+		line(append([]string{"system", "view"}, columns...)...)
+		line(slices.Repeat([]string{"---"}, 2+len(columns))...)
+		for _, row := range rows {
+			var cells []string
+			for _, name := range columns {
+				cells = append(cells, cell(row.Figures[name]))
+			}
+			if strings.Join(cells, "") != "" {
+				line(append([]string{row.System, row.View}, cells...)...)
+			}
+		}
+		fmt.Fprintln(out)
 	}
+	return out.Flush()
 }
 
-func (u Unit) format(value float64) string {
-	switch u {
-	case Seconds:
-		return figures.Seconds(value)
-	case Bytes:
-		return units.Size(value).String()
-	case Percent:
-		return fmt.Sprintf("%.1f%%", value)
-	case Ratio:
-		return fmt.Sprintf("%.3gx", value)
+func cell(values []float64) string {
+	round := func(value float64) string {
+		return fmt.Sprintf("%.*f", 2-int(min(2, math.Log10(max(1, math.Abs(value))))), value)
 	}
-	return fmt.Sprint(value)
-}
-
-// Write prints the report as a table or as JSON.
-func (r *Report) Write(out io.Writer, asJSON bool) error {
-	if asJSON {
-		encoder := json.NewEncoder(out)
-		encoder.SetIndent("", "  ")
-		return encoder.Encode(r)
+	switch len(values) {
+	case 0:
+		return ""
+	case 1:
+		return round(values[0])
 	}
-	cfg := r.Config
-	fmt.Fprintf(out, "kedge bench %s: %d nodes in %d racks, %d ranks of %v, mode %s, store at %v\n",
-		r.Benchmark, cfg.Nodes, cfg.Racks, cfg.ranks(), units.Size(cfg.ShardBytes), cfg.Mode, units.Rate(cfg.StoreRate))
-	pinning := "not pinned"
-	if cfg.FreeCores >= 0 {
-		pinning = fmt.Sprint(cfg.FreeCores, " spare a node")
-	}
-	fmt.Fprintf(out, "%d cores (%s), load %s, root %t, diskless %t, memory cap %v\n\n", r.Cores, pinning, r.Load, r.Root, cfg.Diskless, units.Size(cfg.Memory))
-	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "\tmedian\tmin\tmax\tsamples")
-	for _, f := range r.Figures {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\n", f.Name, f.Unit.format(f.Median), f.Unit.format(f.Min), f.Unit.format(f.Max), len(f.Samples))
-	}
-	if len(r.Notes) > 0 {
-		fmt.Fprintf(table, "\n%s\n", strings.Join(r.Notes, "\n"))
-	}
-	return table.Flush()
+	return fmt.Sprintf("%s (%s to %s)", round(figures.Median(values)), round(slices.Min(values)), round(slices.Max(values)))
 }
