@@ -3,6 +3,7 @@ package bench
 import (
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -59,18 +60,19 @@ func TestAShapedLinkHoldsEverySystem(t *testing.T) {
 		t.Skip("needs root")
 	}
 	testenv.Need(t, "iproute2")
-	got := figuresOf(t, job(t, "floor kedge --nodes 2 --link 2MB/s --data noise"))
-	for _, system := range []string{"floor", "kedge"} {
+	got := figuresOf(t, job(t, "floor+undrained kedge --nodes 2 --link 2MB/s --data noise"))
+	for _, system := range []string{"floor+undrained", "kedge"} {
 		require.Greater(t, got[system+"/measured/"+figureToSaved], 0.4, "1 MB passes at once, and the other takes 0.5 s")
 		require.Contains(t, got, system+"/20ms replayed, library/"+figureLost)
 	}
 }
 
 func TestRecordsOfSeveralMachinesAreReplayedTogether(t *testing.T) {
-	records := t.TempDir()
+	// The machines must agree on their ports beforehand. These lie below those that the kernel hands out.
+	records, port := t.TempDir(), 10000+10*rand.IntN(2000)
 	var machines errgroup.Group
 	for host := range 3 {
-		machines.Go(job(t, fmt.Sprintf("kedge --nodes 1 --hosts 127.0.0.1,127.0.0.1,127.0.0.1 --store-hosts 1 --port 15400 --host %d --records %s/%[1]d", host, records)).Run)
+		machines.Go(job(t, fmt.Sprintf("kedge --nodes 1 --hosts 127.0.0.1,127.0.0.1,127.0.0.1 --store-hosts 1 --host %d --records %s/%[1]d --port %[3]d", host, records, port)).Run)
 	}
 	require.NoError(t, machines.Wait())
 	require.Contains(t, figuresOf(t, kedge(t, "bench replay --json --barriers 5ms "+records)), "kedge/5ms replayed, all gaps/"+figureLost)

@@ -44,7 +44,10 @@ func traceSwitches(ctx context.Context, cores affinity.Cores) (*trace, error) {
 			_ = unix.Munmap(ring)
 		}
 	}
-	for _, core := range map[bool]affinity.Cores{true: cores}[os.Geteuid() == 0] {
+	if os.Geteuid() != 0 {
+		cores = nil
+	}
+	for _, core := range cores {
 		ring, err := openRing(core)
 		if err != nil {
 			unmap()

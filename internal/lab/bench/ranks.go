@@ -77,8 +77,7 @@ func (t *trial) launch(run string) (*ranks, error) {
 	} else {
 		for local := range r.cores {
 			n, rank := t.nodes[local/t.Ranks], t.Host*len(r.cores)+local
-			own := []string{"BENCH_BOARD=" + file.Name(), fmt.Sprint("BENCH_RANK=", rank), "KEDGE_SOCKET=" + t.path("socket", n),
-				"BENCH_LISTEN=" + map[bool]string{false: n.address}[t.manyHosts()]}
+			own := []string{"BENCH_BOARD=" + file.Name(), fmt.Sprint("BENCH_RANK=", rank), "KEDGE_SOCKET=" + t.path("socket", n)}
 			started = append(started, t.start(fmt.Sprint("rank ", rank), slices.Concat(env, own), slices.Concat(n.on(), asUser(), []string{t.program})...))
 		}
 	}
@@ -112,11 +111,17 @@ func (r *ranks) settings(run string) []string {
 	env := []string{"KEDGE_RUN=" + run, "KEDGE_SNAPSHOT=" + snapshot}
 	for name, value := range map[string]any{
 		"SIZE": r.allNodes() * r.Ranks, "NODE_RANKS": r.Ranks, "LOCALS": len(r.cores), "CORES": r.cores,
-		"BYTES": r.Bytes, "SPREAD": r.Spread, "DATA": r.Data, "STEP_NS": int64(r.Step), "MEMORY_BOUND": map[bool]int{true: 1}[r.MemoryBound],
+		"BYTES": r.Bytes, "SPREAD": r.Spread, "DATA": r.Data, "STEP_NS": int64(r.Step),
 		"DIR": r.dir, "STORE": r.store, "CACHE": filepath.Join(r.dir, "cache"), "DRAIN_RATE": r.drainRate(),
 		"ADDRESSES": strings.Join(addresses, ","), "PORT": r.jobPort(), "CLOCK_OFFSET": int64(r.clock.ahead),
 	} {
 		env = append(env, fmt.Sprint("BENCH_", name, "=", value))
+	}
+	if r.MemoryBound {
+		env = append(env, "BENCH_MEMORY_BOUND=1")
+	}
+	if !r.manyHosts() && !r.apart() {
+		env = append(env, "BENCH_LISTEN=127.0.0.1")
 	}
 	for _, variation := range r.chosen {
 		env = append(env, "BENCH_"+strings.ToUpper(strings.ReplaceAll(variation, "-", "_"))+"=1")
@@ -158,7 +163,10 @@ func (r *ranks) order(order int64) {
 
 // notice is long enough for an order to reach every machine.
 func (r *ranks) notice() time.Duration {
-	return map[bool]time.Duration{true: 100 * time.Millisecond}[r.manyHosts()]
+	if !r.manyHosts() {
+		return 0
+	}
+	return 100 * time.Millisecond
 }
 
 // most is the greatest of a time over the job's ranks.

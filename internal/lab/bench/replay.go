@@ -6,8 +6,13 @@ import (
 	"time"
 )
 
-// packedShare of Kedge's checkpoints go to the store, which takes an uncompressed one in 6.7, if the data packs to half.
-const packedShare = 0.3
+// packedShare of Kedge's checkpoints go to the store, which takes an uncompressed one in 6.7. An ocean packs to half.
+func packedShare(data string) float64 {
+	if data == "noise" {
+		return 1 / 6.7
+	}
+	return 2 / 6.7
+}
 
 // intervalFor gives Halyard's ratio: 312 MB a rank every 5 minutes.
 func intervalFor(shardBytes int64) time.Duration {

@@ -145,7 +145,10 @@ func (t *trial) layOut() error {
 	args := []string{"sh", "job/network.sh", fmt.Sprint(t.Link * int64(t.Ranks)), fmt.Sprint(t.network.pid, ":", mask(t.freeCores))}
 	for _, n := range t.nodes {
 		n.holder = t.hold(fmt.Sprint("hostname node", n.index, t.mounts(n)))
-		receivers := map[bool]affinity.Cores{true: n.cores}[t.ReceiveOnRanks]
+		var receivers affinity.Cores
+		if t.ReceiveOnRanks {
+			receivers = n.cores
+		}
 		args = append(args, fmt.Sprint(n.holder.pid, ":", mask(receivers)))
 	}
 	return complete(t.ctx, t.Dir, args...)
@@ -156,8 +159,12 @@ func (t *trial) mounts(n *node) string {
 	if !t.mpi {
 		return ""
 	}
-	huge := map[bool]string{false: "always", true: "never"}[t.has("small-pages")]
-	cache := map[bool]string{false: fmt.Sprint("--bind disk", n.index), true: "-t tmpfs -o huge=" + huge + " tmpfs"}[t.Diskless]
+	cache := "-t tmpfs -o huge=always tmpfs"
+	if !t.Diskless {
+		cache = fmt.Sprint("--bind disk", n.index)
+	} else if t.has("small-pages") {
+		cache = "-t tmpfs -o huge=never tmpfs"
+	}
 	return "; mkdir -p shm cache; mount --bind /dev/shm shm; mount -t tmpfs tmpfs /dev/shm; mount " + cache + " cache"
 }
 

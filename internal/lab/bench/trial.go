@@ -57,7 +57,12 @@ func (t *trial) meet() time.Duration {
 }
 
 // drainRate is each node's share of the store's.
-func (t *trial) drainRate() int64 { return map[bool]int64{false: t.Drain}[t.has("undrained")] }
+func (t *trial) drainRate() int64 {
+	if t.has("undrained") {
+		return 0
+	}
+	return t.Drain
+}
 
 func (b *bench) try(ctx context.Context, s system, turn int) (*Record, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, hangLimit, errors.New("the trial hangs"))
@@ -67,7 +72,7 @@ func (b *bench) try(ctx context.Context, s system, turn int) (*Record, error) {
 	t.record = &Record{System: s.name, Turn: turn, Host: b.Host, Hosts: max(1, len(b.Hosts)), Interval: intervalFor(b.Bytes),
 		Figures: map[string]float64{}}
 	if s.isKedge() && t.drainRate() > 0 {
-		t.record.PackedShare = packedShare
+		t.record.PackedShare = packedShare(b.Data)
 	}
 	if b.WithoutAVX512 {
 		t.env = append(t.env, withoutAVX512...)
@@ -105,14 +110,14 @@ func (t *trial) measure() error {
 	if t.backend == "floor" || t.ctx.Err() != nil {
 		return context.Cause(t.ctx)
 	}
-	if err := t.restore(figureRestore, nil); err != nil || !t.LoseNode {
+	if err := t.restore("second", figureRestore, nil); err != nil || !t.LoseNode {
 		return err
 	}
 	var lost []*node
 	if t.Host == t.jobHosts()-1 {
 		lost = t.nodes[t.Nodes-1:]
 	}
-	return t.restore(figureRecovery, lost)
+	return t.restore("third", figureRecovery, lost)
 }
 
 // measureCosts has the job step alone, beside idle agents, through a checkpoint that goes to the store, through its drain,
@@ -198,11 +203,11 @@ func (r *ranks) save() Save {
 }
 
 // restore times a new run from the start of any lost node's replacement until every rank can step, and checks every word.
-func (t *trial) restore(figure string, lost []*node) error {
+func (t *trial) restore(run, figure string, lost []*node) error {
 	for _, n := range lost {
 		t.wipe(n)
 	}
-	r, err := t.launch(map[bool]string{false: "second", true: "third"}[figure == figureRecovery])
+	r, err := t.launch(run)
 	if err != nil {
 		return err
 	}

@@ -58,7 +58,8 @@ static void *drain(void *unused) {
   char *buffer = allocate(bytes);
   int file = open(setting("DIR"), O_TMPFILE | O_RDWR | O_DIRECT, 0600);
   aio_context_t context = 0;
-  require(file >= 0 && syscall(SYS_io_setup, 1, &context) == 0, "direct I/O is not available");
+  require(file >= 0, "the file system of --dir has no direct I/O");
+  require(syscall(SYS_io_setup, 1, &context) == 0, "the machine has no room for asynchronous I/O; see fs.aio-max-nr");
   wake_promptly();
   for (int64_t at = 0;; at += (int64_t)bytes) {
     await_beat(DRAIN_BEAT_NS);
