@@ -62,4 +62,5 @@ Each ran the manual's script on 4 ranks under Slurm 22.05, and one of its two no
 |---|---|
 | GROMACS 2022, SPC/E water, 12,000 steps, with `-reprod` and a checkpoint every 3 s | The last frame, both trajectories and the energies are identical. |
 | OpenFOAM 1912, `icoFoam` cavity of 10,000 cells, `purgeWrite 2` | 48 of 48 files of the last two times are identical. |
+| MITgcm `tutorial_baroclinic_gyre`, 3,000 steps, two slots on the nodes | 160 of 160 diagnostic files and the last two pickups are identical. The slots' names are swapped, as each launch begins with A. |
 | LAMMPS, 10,976 atoms, 8,000 steps | 8 restart files and the trajectory are identical. |

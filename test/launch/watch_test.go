@@ -196,6 +196,15 @@ func TestOneNameIsSavedOnlyIfRenamedIntoPlace(t *testing.T) {
 	require.Equal(t, "torn\n\n", s.read("state"))
 }
 
+func TestASlotThatTakesNoTurnsIsNamed(t *testing.T) {
+	s := newScripted(t)
+	s.gates("pause")
+	j := s.run("--watch DIR/r.{slot}", `until [ -e end ]; do echo state >r.A; pause; pause; done`)
+	j.awaitMessage("no other slot takes a turn")
+	require.NoError(t, os.WriteFile(s.path("end"), nil, 0o600))
+	j.wantExit(0)
+}
+
 func TestALastSetIsSavedAndExportedWhole(t *testing.T) {
 	s := newScripted(t)
 	s.gates("named", "saved")

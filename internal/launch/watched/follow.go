@@ -113,6 +113,15 @@ func (s *Session) saveNewest(ctx context.Context, finished bool) error {
 
 // checkHope ends a job whose sets can never be saved, while little work is at stake.
 func (s *Session) checkHope() error {
+	if path := s.sets.loneSlot(); path != "" {
+		c, why := s.sets.open[0], path+" is written again and again, and no other slot takes a turn; if a file is renamed to it, give --watch that exact name"
+		if c.against.why != why {
+			c.against.why = why
+			s.Say(notSaved(c))
+		} else if time.Since(c.seen) > patience {
+			return unprotected(c)
+		}
+	}
 	var lost []*set
 	for i, c := range s.sets.open {
 		if why := s.sets.missing(c); !c.proven && i+2 < len(s.sets.open) && why != "" && why != c.against.why {
@@ -128,9 +137,13 @@ func (s *Session) checkHope() error {
 		s.hopeful = lost[0].seen.Add(patience)
 	}
 	if len(lost) >= hopeless && time.Now().After(s.hopeful) {
-		return errcode.New(errcode.Unsafe, "the job would run unprotected, as none of its last sets could be saved; %s", notSaved(lost[len(lost)-1]))
+		return unprotected(lost[len(lost)-1])
 	}
 	return nil
+}
+
+func unprotected(c *set) error {
+	return errcode.New(errcode.Unsafe, "the job would run unprotected, since %s", notSaved(c))
 }
 
 func notSaved(c *set) string {

@@ -109,7 +109,8 @@ func (l *lister) see(path, key string) {
 		l.hold(path)
 	}
 	if old == nil || l.naming.reused() && old.stamp != now {
-		l.writes = append(l.writes, write{Path: path, ModifiedNs: now.modifiedNs, Listing: l.round})
+		again := old != nil && (now.inode != old.inode || now.bytes <= old.bytes) && time.Duration(now.modifiedNs-old.modifiedNs) > rewriteGap
+		l.writes = append(l.writes, write{Path: path, ModifiedNs: now.modifiedNs, Listing: l.round, Again: again})
 	}
 }
 

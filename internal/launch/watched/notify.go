@@ -37,7 +37,7 @@ type observer struct {
 }
 
 // maxStrays bounds what a node says of files that match no pattern.
-const maxStrays = 64
+const maxStrays = 256
 
 func newObserver(m matcher, floor string, news chan struct{}) (*observer, error) {
 	fd, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)

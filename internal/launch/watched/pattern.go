@@ -161,7 +161,7 @@ func (p pattern) match(path string) (n name, ok bool) {
 	for i, element := range elements[:min(len(elements), len(p.elements))] {
 		at := p.elements[i].FindStringSubmatchIndex(element)
 		if at == nil {
-			return n, false
+			return name{}, false
 		}
 		for j, field := range slices.Backward(p.elements[i].SubexpNames()) {
 			if text := element[at[2*j]:at[2*j+1]]; field == "rank" {

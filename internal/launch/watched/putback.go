@@ -39,7 +39,10 @@ func (w *watcher) fetch() (r report, err error) {
 			return errcode.New(errcode.Mismatch, "the checkpoint holds %s, which no --watch names; give the patterns that it was saved with", s.Path)
 		}
 		if s.isLink() {
-			return nil // it is made again
+			target, _ := os.Readlink(s.Path)
+			text, err := os.ReadFile(restored)
+			same[i] = target == string(text)
+			return err
 		}
 		ours, theirs := xxh3.New(), xxh3.New()
 		// A file that cannot be read is put back like one that differs.

@@ -118,6 +118,7 @@ type turn struct {
 	step   int64
 	key    string
 	last   write
+	again  int  // how often it has been written over in this turn
 	unsure bool // turns may have passed unseen, so the files' times decide
 }
 
@@ -132,7 +133,9 @@ func (s *sets) turnOf(at place, n name, w write) int {
 	case t.key != n.key || w.Renamed:
 		t.step, t.unsure = t.step+1, t.unsure || s.naming == bySlot && w.Listing == t.last.Listing
 	default:
-		t.last = w
+		if t.last = w; w.Again {
+			t.again++
+		}
 		s.turns[at] = t
 		return int(t.step - s.base - 1)
 	}
@@ -143,7 +146,7 @@ func (s *sets) turnOf(at place, n name, w write) int {
 	for i >= 0 && i < len(s.open) && (s.open[i].key != n.key || t.unsure && i+1 < len(s.open) && s.open[i+1].beganNs < w.ModifiedNs) {
 		i++
 	}
-	s.turns[at] = turn{s.base + int64(i) + 1, n.key, w, t.unsure}
+	s.turns[at] = turn{s.base + int64(i) + 1, n.key, w, 0, t.unsure}
 	return i
 }
 
@@ -209,6 +212,16 @@ func (s *sets) drop(c *set) {
 	if s.open, s.base = s.after(c), c.step; !s.naming.reused() {
 		s.floor = c.key
 	}
+}
+
+// loneSlot returns a file that a job with no checkpoint keeps writing over, with no other slot taking a turn.
+func (s *sets) loneSlot() string {
+	for _, t := range s.turns {
+		if t.again >= hopeless && len(s.open) == 1 && s.saved < 0 {
+			return t.last.Path
+		}
+	}
+	return ""
 }
 
 // inPlace returns a fixed name that has changed, though no file was renamed to it.

@@ -8,7 +8,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 )
 
-// strays are files that match no pattern. The log names one of each shape, until a file matches.
+// strays are files that match no pattern. The log names one of each shape, until the job has a set.
 type strays struct {
 	shapes map[string]bool
 	unsaid []string
@@ -27,7 +27,7 @@ func (s *strays) note(path string) {
 
 func (s *Session) sayStrays() {
 	names := s.strays.unsaid
-	if s.strays.unsaid, s.strays.due = nil, nil; len(names) == 0 || s.sets.writes > 0 {
+	if s.strays.unsaid, s.strays.due = nil, nil; len(names) == 0 || s.sets.saved >= 0 || len(s.sets.open) > 0 {
 		return
 	} else if more := len(names) - straysInALine; more > 0 {
 		names = append(names[:straysInALine], fmt.Sprint(more, " more"))

@@ -141,6 +141,12 @@ func (w *watcher) begin(g greeting) (err error) {
 	if w.matcher, err = g.compile(); err != nil {
 		return err
 	}
+	for _, p := range w.restart {
+		p.dir, _ = filepath.Abs(p.dir)
+		if n, _ := p.match(w.Store); n.whole || n.label != "" {
+			return errcode.New(errcode.Invalid, "--watch %q matches the store %s; narrow the pattern", p.text, w.Store)
+		}
+	}
 	for _, dir := range w.dirs() {
 		if err = errors.Join(err, os.MkdirAll(dir, 0o777)); w.Rank == 0 && err == nil {
 			err = os.WriteFile(w.sign(dir), nil, 0o600)

@@ -77,6 +77,7 @@ type report struct {
 type write struct {
 	Path       string
 	Renamed    bool   // into place
+	Again      bool   // after a pause, and it has not grown
 	Gone       bool   // it has another name in its set now
 	Pointer    *slice // its new version
 	ModifiedNs int64
