@@ -17,6 +17,9 @@ a rename into place, which no listing can tell from a new file, and the order of
 The first plan told new files from inputs by a clock read in the directory. That would have ignored the files of a node whose clock is behind. The first
 listing's stamps need no clock.
 
+The sizes now come from the listing node, and NFS may answer its `stat` from a cache that is a minute old. So a file is opened to be measured, and every node that copies
+a slice checks the size and time again. That follows nfs(5), and has not been run on NFS.
+
 ## Slots
 Listings can miss a turn, so a file first joined the newest set of its slot, which heals itself. The scenario `watch-slots` failed at once:
 a watcher that waits in a commit reports several turns together, each node's first turn joined another's last, and steps ran ahead of the program's.
@@ -50,7 +53,8 @@ Two faults: a buffer that is flushed after the set, and a set that is closed aft
 | After a resume, find the new output in the old tail | It needs a reproducible program, a second relaunch, and a tail that may never have been written. |
 
 What is left is that a full buffer is never small. If the writes on both sides of the set were under 2 KiB, the program flushes. Large frames look just like a
-buffer, and take the user's word. A program that flushes small pieces, but not at its sets, is still not seen.
+buffer, and take the user's word. A program that flushes small pieces, but not at its sets, is still not seen: a gfortran program that called `system` before each line,
+which flushes every unit, lost one step.
 
 An output must also stand still while the set is written. One burst is allowed before the last open, because one rank may begin the set while another writes that
 step's line. A set that fails these tests is passed over. Ending the job at the first would make a late reading fatal, so it takes three in a row and a minute.

@@ -1,5 +1,7 @@
 # A watched program that removes its last set
 
+Hard links have since replaced this; see one-notion-of-a-set.md.
+
 ## The problem
 With the race detector on two loaded cores, a script that wrote a set every 0.3 s and removed the one before was not saved in 130 s.
 Finding that one set was gone took 0.2 to 3 s, as each try began with a look through `/proc`. Every set was tried, newest first, so

@@ -1,5 +1,7 @@
 # Watching a program that writes its own restart files
 
+This is the first design. one-notion-of-a-set.md says what replaced its events, its early saving and its copy ahead.
+
 ## The problem
 Protecting MITgcm took a hand-written watcher that guessed when files were complete. The obvious rule, "every file is
 closed", is wrong for it: `mdsio_write_field.F` opens and closes a pickup for each field, the sea ice is written before the

@@ -72,7 +72,7 @@ func TestAnUnfinishedSetIsNeverSaved(t *testing.T) {
 		"r.*.b":                  `echo 3333 >r.30.a`,
 		"3 bytes, and usually 5": `echo 3333 >r.30.a; echo 33 >r.30.b`,
 	} {
-		t.Run(why[len(why)-1:], func(t *testing.T) {
+		t.Run(strings.NewReplacer("*", "", ",", "").Replace(why), func(t *testing.T) {
 			s := newScripted(t)
 			s.gates("first", "saved", "unfinished", "pause")
 			j := s.run("--watch DIR/r.{step}.* --output DIR/log --max-failures 1", `

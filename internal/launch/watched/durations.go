@@ -20,6 +20,8 @@ const (
 	maxStall = time.Minute
 	// patience is how long a job may write sets that can never be saved.
 	patience = time.Minute
+	// clockTick is how far a file's time may lag behind the clock.
+	clockTick = 20 * time.Millisecond
 	// rewriteGap is the pause after which a change to a file may be a new version.
 	rewriteGap = 500 * time.Millisecond
 	// straysAfter lets one line of the log name the files that a program writes together.

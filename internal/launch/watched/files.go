@@ -53,16 +53,38 @@ func scratchFor(dir, path string) string {
 	return filepath.Join(dir, fmt.Sprintf("%s%x", scratchPrefix, xxh3.HashString128(path).Bytes()))
 }
 
+// refresh has a network file system ask its server about a file, where the kernel can.
+func refresh(path string) {
+	_ = unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_FORCE_SYNC, unix.STATX_BASIC_STATS, new(unix.Statx_t))
+}
+
+// open also describes the file. NFS answers stat from its cache, but asks its server at each open.
+func open(path string) (*os.File, fs.FileInfo, error) {
+	f, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0) // a pipe must not block
+	if err != nil {
+		return nil, nil, err
+	}
+	info, err := f.Stat()
+	if err != nil {
+		return nil, nil, errors.Join(err, f.Close())
+	}
+	return f, info, nil
+}
+
 // copyRange copies length bytes of a file from offset on, and fails if it has fewer.
 func copyRange(to io.Writer, path string, offset, length int64) error {
-	f, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0) // a pipe must not block
+	f, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
+	return copyOpened(to, f, offset, length)
+}
+
+func copyOpened(to io.Writer, f *os.File, offset, length int64) error {
 	n, err := io.CopyBuffer(struct{ io.Writer }{to}, io.NewSectionReader(f, offset, length), make([]byte, min(length+1, 1<<20)))
 	if err == nil && n < length {
-		return fmt.Errorf("%s has become shorter", path)
+		return fmt.Errorf("%s has become shorter", f.Name())
 	}
 	return err
 }

@@ -49,7 +49,9 @@ func (w *watcher) firstState(dir string) (first *firstNote, stale []string, err 
 		} else if !first.hasFilesOf(now) {
 			return nil, nil, errcode.New(errcode.Unsafe, "an earlier run saved nothing, and both the restart files and %s have changed since it began, so it is not "+
 				"known where that output should end; delete %s to start from them as they are", output, path)
-		} else if now.Marks[output] = old; !existed {
+		}
+		now.Marks[output] = old
+		if !existed {
 			delete(now.Marks, output)
 		}
 	}
@@ -79,7 +81,8 @@ func (w *watcher) describeFirst(dir string) (*firstNote, error) {
 	return now, cmp.Or(w.survey(dir, func(path string, n name, isDir bool) bool {
 		if n.pointer && n.whole {
 			pointer, unread := readWhole(path)
-			if now.Pointers[path], err = []byte(pointer.Text), cmp.Or(err, unread); pointer.isLink() {
+			now.Pointers[path], err = []byte(pointer.Text), cmp.Or(err, unread)
+			if pointer.isLink() {
 				now.Links = append(now.Links, path)
 			}
 		} else if !isDir {
@@ -115,7 +118,7 @@ func (w *watcher) staleSinceFirst(first, now *firstNote) (stale []string, err er
 
 func (first *firstNote) putPointersBack() (err error) {
 	for path, text := range first.Pointers {
-		if _, absent := os.Lstat(path); absent == nil {
+		if _, unfound := os.Lstat(path); !errors.Is(unfound, fs.ErrNotExist) {
 			continue
 		} else if slices.Contains(first.Links, path) {
 			err = cmp.Or(err, os.Symlink(string(text), path))

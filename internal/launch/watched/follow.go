@@ -49,7 +49,9 @@ func (s *Session) Follow(ctx context.Context, finished <-chan struct{}) error {
 				return err
 			} else if err := s.checkHope(); err != nil {
 				return err
-			} else if look = nil; s.sets.writes != heard {
+			}
+			look = nil
+			if s.sets.writes != heard {
 				look = time.After(settleFor)
 			} else if slices.ContainsFunc(s.sets.open, func(c *set) bool { return c.against.passing }) {
 				look = time.After(max(retryEvery, time.Since(s.sets.newest().seen)/4))
@@ -78,7 +80,7 @@ func (s *Session) saveNewest(ctx context.Context, finished bool) error {
 		// The writer's node may be about to tell of a rename.
 		if _, err := s.askAll(ctx, flush); err != nil {
 			return err
-		} else if !s.sets.renamed[path] {
+		} else if s.sets.renames[path] < 0 {
 			return errcode.New(errcode.Invalid, "%s is written in place, so a crash could leave no whole version of it; have the program write "+
 				"another file and rename that, or put a step, a time or a slot in the name", path)
 		}
@@ -100,7 +102,8 @@ func (s *Session) saveNewest(ctx context.Context, finished bool) error {
 			s.sets.drop(c)
 			break
 		}
-		if c.tried, c.against = version, against; against.why != before.why && against != changedMeanwhile {
+		c.tried, c.against = version, against
+		if against.why != before.why && against != changedMeanwhile {
 			s.Say(notSaved(c))
 		}
 	}

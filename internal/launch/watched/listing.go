@@ -3,6 +3,7 @@ package watched
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io/fs"
 	"os"
 	"slices"
@@ -93,9 +94,13 @@ func (l *lister) isPast(key string) bool { return !l.naming.reused() && key != "
 func (l *lister) see(path, key string) {
 	old := l.found[path]
 	if old != nil {
-		if old.round = l.round; !l.naming.reused() && !l.holding {
+		old.round = l.round
+		if !l.naming.reused() && !l.holding {
 			return
 		}
+	}
+	if l.naming.reused() {
+		refresh(path)
 	}
 	now := stampOf(path)
 	if l.round == 1 {
@@ -130,7 +135,9 @@ func (l *lister) noteRemovals() {
 	for path, f := range l.found {
 		if f.round == l.round || f.removed {
 			continue
-		} else if f.removed = true; present[file{f.key, f.inode}] {
+		}
+		f.removed = true
+		if present[file{f.key, f.inode}] {
 			l.forget(path)
 			l.writes = append(l.writes, write{Path: path, Gone: true, ModifiedNs: f.modifiedNs})
 		} else {
@@ -147,6 +154,15 @@ func (l *lister) noteRemovals() {
 // Some programs remove a set as soon as the next is written, which is also when it is proven.
 // A second name keeps such a file until then. Others get none, as it costs two calls for each file.
 func (m matcher) held(path string) string { return scratchFor(m.dirOf(path), "held "+path) }
+
+// openOrHeld opens a set's file, under its second name if it has lost the first.
+func (m matcher) openOrHeld(path string) (*os.File, fs.FileInfo, error) {
+	f, info, err := open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return open(m.held(path))
+	}
+	return f, info, err
+}
 
 func (l *lister) hold(path string) {
 	// Without the link the set may be lost, and the log then says so.

@@ -44,7 +44,7 @@ func newObserver(m matcher, floor string, news chan struct{}) (*observer, error)
 	if err != nil {
 		return nil, fmt.Errorf("watch files: %w; see fs.inotify.max_user_instances", err)
 	}
-	o := &observer{matcher: m, began: time.Now(), floor: floor, file: os.NewFile(uintptr(fd), "inotify"), news: news, stirred: make(chan struct{}, 1),
+	o := &observer{matcher: m, began: time.Now().Add(-clockTick), floor: floor, file: os.NewFile(uintptr(fd), "inotify"), news: news, stirred: make(chan struct{}, 1),
 		events: unix.IN_CREATE | unix.IN_CLOSE_WRITE | unix.IN_MOVED_FROM | unix.IN_MOVED_TO,
 		paths:  map[int32][]string{}, watches: map[string]int32{}, strays: map[string]bool{}, timeline: newTimeline()}
 	if len(m.output) > 0 {

@@ -48,6 +48,7 @@ func (w *watcher) ownOutputs() (sizes map[string]int64, err error) {
 		if w.cares(p.dir) {
 			err = cmp.Or(err, walk(p.dir, func(path string, e fs.DirEntry) bool {
 				if !e.IsDir() && w.isOutput(path) {
+					refresh(path)
 					sizes[path] = stampOf(path).bytes
 				}
 				return false
@@ -66,7 +67,7 @@ func (o *observer) written() []string {
 
 func (o *observer) extentsAt(key string, flushed bool) map[string]extent {
 	o.catchUp()
-	paths, extents := o.written(), map[string]extent{}
+	paths, extents := where(o.written(), func(path string) bool { return stampOf(path) != stamp{} }), map[string]extent{}
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, path := range paths {
@@ -92,7 +93,8 @@ func (w *watcher) markOutputs(lengths map[string]int64) (against string, err err
 	marks, stamps := map[string]mark{}, map[string]stamp{}
 	for path, bytes := range lengths {
 		old, known := w.marks[path]
-		if stamps[path] = stampOf(path); known && old.Bytes == bytes && stamps[path] == w.marked[path] {
+		stamps[path] = stampOf(path)
+		if known && old.Bytes == bytes && stamps[path] == w.marked[path] {
 			marks[path] = old
 			continue
 		}
@@ -100,6 +102,8 @@ func (w *watcher) markOutputs(lengths map[string]int64) (against string, err err
 		switch known = known && stamps[path].inode == w.marked[path].inode; {
 		case unread != nil:
 			return unread.Error(), nil //nolint:nilerr // it may have been moved away just now
+		case now.Bytes != bytes:
+			return path + " has gone", nil
 		case known && uncuttable != nil && old.Bytes != bytes:
 			return "", uncuttable
 		case known && old.Bytes <= bytes && !old.describes(path):
@@ -139,6 +143,9 @@ func (s *Session) lengths(inspected []report) (lengths []map[string]int64, again
 		for path, e := range r.Extents {
 			at := place{s.carer(i, path), path}
 			told[at] = append(told[at], e)
+			if _, listed := inspected[at.node].Outputs[path]; !listed {
+				return nil, objection{why: s.Nodes[at.node].Name + " does not see " + path + " yet", passing: true}
+			}
 		}
 	}
 	for i, r := range inspected {

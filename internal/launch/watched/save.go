@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 
@@ -50,8 +51,8 @@ func (w *watcher) inspect(o order) (r report, err error) {
 		n, _ := w.parse(path)
 		return n.whole && !n.pointer && n.key == o.Key
 	}
-	if open := openForWriting(processesOf(w.Run), w.dirs(), inSet); open != "" {
-		return report{Against: open + " is still open", Passing: true}, nil
+	if path := openForWriting(processesOf(w.Run), w.dirs(), inSet); path != "" {
+		return report{Against: path + " is still open", Passing: true}, nil
 	}
 	for _, path := range o.Paths {
 		f, err := w.examine(path)
@@ -70,13 +71,12 @@ func (w *watcher) inspect(o order) (r report, err error) {
 
 // examine describes a file of a set. A link to a file counts as that file, and one to a directory as a link.
 func (w *watcher) examine(path string) (s slice, err error) {
-	info, err := os.Stat(path)
-	if err != nil {
-		info, err = os.Stat(w.held(path))
-	}
+	f, info, err := w.openOrHeld(path)
 	if err != nil {
 		return s, err
-	} else if info.Mode().IsRegular() {
+	}
+	defer f.Close()
+	if info.Mode().IsRegular() {
 		return describe(path, info), nil
 	} else if s, err = readWhole(path); err != nil {
 		return s, fmt.Errorf("%s is neither a file nor a link", path)
@@ -84,11 +84,13 @@ func (w *watcher) examine(path string) (s slice, err error) {
 	return s, nil
 }
 
+var errChanged = errors.New("changed while it was read")
+
 func unread(err error) report {
 	if errors.Is(err, fs.ErrNotExist) {
 		return report{Against: removedUnread}
 	}
-	return report{Against: err.Error()}
+	return report{Against: err.Error(), Passing: errors.Is(err, errChanged)}
 }
 
 // stage copies slices to where the agent takes them from. The program may be
@@ -133,13 +135,26 @@ func (w *watcher) copySlice(to string, s slice) error {
 	}
 	if s.Text != "" {
 		_, err = f.WriteString(s.Text[s.Offset:][:s.Length])
-	} else if err = copyRange(f, s.Path, s.Offset, s.Length); errors.Is(err, fs.ErrNotExist) {
-		err = copyRange(f, w.held(s.Path), s.Offset, s.Length)
+	} else {
+		err = w.copyUnchanged(f, s)
 	}
 	if errors.Is(err, unix.ENOSPC) {
 		err = fmt.Errorf("%w; set KEDGE_STAGING to a directory with more room", err)
 	}
 	return errors.Join(err, f.Close())
+}
+
+// copyUnchanged fails if this node finds another version of the file than the one that was examined.
+func (w *watcher) copyUnchanged(to io.Writer, s slice) error {
+	f, info, err := w.openOrHeld(s.Path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	if info.Size() != s.Bytes || info.ModTime().UnixNano() != s.ModifiedNs {
+		return fmt.Errorf("%s %w", s.Path, errChanged)
+	}
+	return copyOpened(to, f, s.Offset, s.Length)
 }
 
 func (w *watcher) discard() {

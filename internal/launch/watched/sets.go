@@ -41,23 +41,23 @@ type set struct {
 // sets follows what a launch writes. It does no I/O.
 type sets struct {
 	matcher
-	ranks            int
-	saved            int64  // the step of the newest checkpoint, or -1
-	floor            string // the key of the newest set that is of no more interest
-	open             []*set // the later ones, oldest first
-	base             int64  // the step before theirs, if steps are counted
-	writes           int    // heard of so far
-	first            int64  // base, at the launch
-	turns            map[place]turn
-	pointers         map[place][]version
-	rewound          string          // a first file of an earlier set, which shows that the program did not resume
-	changed, renamed map[string]bool // fixed names
-	model            model
+	ranks    int
+	saved    int64  // the step of the newest checkpoint, or -1
+	floor    string // the key of the newest set that is of no more interest
+	open     []*set // the later ones, oldest first
+	base     int64  // the step before theirs, if steps are counted
+	writes   int    // heard of so far
+	first    int64  // base, at the launch
+	turns    map[place]turn
+	pointers map[place][]version
+	rewound  string         // a first file of an earlier set, which shows that the program did not resume
+	renames  map[string]int // to each fixed name, less the changes that were seen in it
+	model    model
 }
 
 func newSets(m matcher, ranks int, restored *record) *sets {
 	return &sets{matcher: m, ranks: ranks, saved: restored.Step, base: max(restored.Step, 0), floor: m.naming.key(restored.Label),
-		first: max(restored.Step, 0), turns: map[place]turn{}, pointers: map[place][]version{}, changed: map[string]bool{}, renamed: map[string]bool{}}
+		first: max(restored.Step, 0), turns: map[place]turn{}, pointers: map[place][]version{}, renames: map[string]int{}}
 }
 
 func (s *sets) note(node int, n name, w write) {
@@ -67,7 +67,7 @@ func (s *sets) note(node int, n name, w write) {
 		all := append(s.pointers[at], version{*w.Pointer, s.newest()})
 		s.pointers[at] = all[max(len(all)-keptVersions, 0):]
 	case s.naming == byRename && !w.Renamed:
-		s.changed[w.Path] = true
+		s.renames[w.Path]--
 	case !s.naming.reused() && n.key <= s.floor:
 		if n.key < s.floor && s.writes == 0 {
 			s.rewound = w.Path
@@ -77,10 +77,12 @@ func (s *sets) note(node int, n name, w write) {
 		c := s.setFor(at, n, w)
 		if c == nil {
 			return
-		} else if c.files[at], c.version = (written{n, w.Path}), c.version+1; w.Gone {
+		}
+		c.files[at], c.version = (written{n, w.Path}), c.version+1
+		if w.Gone {
 			delete(c.files, at)
 		} else if w.Renamed {
-			s.renamed[w.Path] = true
+			s.renames[w.Path]++
 		}
 	}
 	s.writes++
@@ -105,7 +107,8 @@ func (s *sets) setFor(at place, n name, w write) *set {
 	} else if !found {
 		s.open = slices.Insert(s.open, i, &set{label: n.label, key: n.key, seen: time.Now(), beganNs: w.ModifiedNs, files: map[place]written{}})
 		for j, c := range s.open[i:] {
-			if c.step = s.base + int64(i+j) + 1; s.naming == byStep {
+			c.step = s.base + int64(i+j) + 1
+			if s.naming == byStep {
 				c.step, _ = strconv.ParseInt(c.label, 10, 64) // 18 digits always fit
 			}
 		}
@@ -133,7 +136,8 @@ func (s *sets) turnOf(at place, n name, w write) int {
 	case t.key != n.key || w.Renamed:
 		t.step, t.unsure = t.step+1, t.unsure || s.naming == bySlot && w.Listing == t.last.Listing
 	default:
-		if t.last = w; w.Again {
+		t.last = w
+		if w.Again {
 			t.again++
 		}
 		s.turns[at] = t
@@ -209,7 +213,8 @@ func (s *sets) overwritten(c *set) bool {
 
 // drop forgets a set and those before it.
 func (s *sets) drop(c *set) {
-	if s.open, s.base = s.after(c), c.step; !s.naming.reused() {
+	s.open, s.base = s.after(c), c.step
+	if !s.naming.reused() {
 		s.floor = c.key
 	}
 }
@@ -224,10 +229,10 @@ func (s *sets) loneSlot() string {
 	return ""
 }
 
-// inPlace returns a fixed name that has changed, though no file was renamed to it.
+// inPlace returns a fixed name that has changed more often than a file was renamed to it.
 func (s *sets) inPlace() string {
-	for path := range s.changed {
-		if !s.renamed[path] {
+	for path, spare := range s.renames {
+		if spare < 0 {
 			return path
 		}
 	}

@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -52,7 +55,8 @@ func TestWhichSetsAreSaved(t *testing.T) {
 					if event[2] == '+' {
 						w.Listing = s.turns[place{1, "r.*.1"}].last.Listing
 					}
-					if bytes[path], _ = strconv.ParseInt(size, 10, 64); isPointer {
+					bytes[path], _ = strconv.ParseInt(size, 10, 64)
+					if isPointer {
 						w.Pointer = &slice{Text: text}
 					}
 					n, _ := m.parse(path)
@@ -101,6 +105,28 @@ func TestSlicesCoverSharedFilesOnceAndEvenly(t *testing.T) {
 		}
 		require.Equal(t, sizes, covered)
 	}
+}
+
+func TestAWriteInPlaceIsSeenAfterARename(t *testing.T) {
+	m, err := Patterns{Restart: []string{"state"}}.compile()
+	require.NoError(t, err)
+	s := newSets(m, 1, &record{Step: -1})
+	n, _ := m.parse("state")
+	s.note(0, n, write{Path: "state"})
+	s.note(0, n, write{Path: "state", Renamed: true})
+	require.Empty(t, s.inPlace())
+	s.note(0, n, write{Path: "state"})
+	require.Equal(t, "state", s.inPlace())
+}
+
+func TestAFileThatDiffersFromWhatWasExaminedIsNotCopied(t *testing.T) {
+	path, w := filepath.Join(t.TempDir(), "r.1"), new(watcher)
+	require.NoError(t, os.WriteFile(path, []byte("half"), 0o600))
+	examined, err := w.examine(path)
+	require.NoError(t, err)
+	require.NoError(t, w.copyUnchanged(io.Discard, examined))
+	require.NoError(t, os.WriteFile(path, []byte("half and the rest"), 0o600))
+	require.ErrorIs(t, w.copyUnchanged(io.Discard, examined), errChanged)
 }
 
 func TestTheFirstVersionsLengthsAreRead(t *testing.T) {

@@ -19,7 +19,8 @@ const straysInALine = 12
 
 func (s *strays) note(path string) {
 	if shape := shapeOf(path); !s.shapes[shape] && len(s.shapes) < maxStrays {
-		if s.shapes[shape], s.unsaid = true, append(s.unsaid, fmt.Sprintf("%q", path)); s.due == nil {
+		s.shapes[shape], s.unsaid = true, append(s.unsaid, fmt.Sprintf("%q", path))
+		if s.due == nil {
 			s.due = time.After(straysAfter)
 		}
 	}
@@ -27,7 +28,8 @@ func (s *strays) note(path string) {
 
 func (s *Session) sayStrays() {
 	names := s.strays.unsaid
-	if s.strays.unsaid, s.strays.due = nil, nil; len(names) == 0 || s.sets.saved >= 0 || len(s.sets.open) > 0 {
+	s.strays.unsaid, s.strays.due = nil, nil
+	if len(names) == 0 || s.sets.saved >= 0 || len(s.sets.open) > 0 {
 		return
 	} else if more := len(names) - straysInALine; more > 0 {
 		names = append(names[:straysInALine], fmt.Sprint(more, " more"))

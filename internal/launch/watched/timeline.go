@@ -95,7 +95,8 @@ func (t *timeline) wroteSet(key string, isDir, reused bool) {
 	if s == nil || reused && s != t.latest {
 		s = t.begin(key, at)
 	}
-	if s.opened, s.last, t.latest = s.opening, at, s; isDir {
+	s.opened, s.last, t.latest = s.opening, at, s
+	if isDir {
 		t.entered = append(t.entered, s)
 	}
 }
@@ -189,7 +190,8 @@ func (t *timeline) caughtUp() {
 }
 
 func (t *timeline) lostEvents() {
-	if t.deafened = true; t.latest != nil {
+	t.deafened = true
+	if t.latest != nil {
 		t.latest.lossy = true
 	}
 	for path := range t.outputs {
