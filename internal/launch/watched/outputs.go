@@ -65,6 +65,17 @@ func (o *observer) written() []string {
 	return where(slices.Collect(maps.Keys(o.outputs)), func(path string) bool { return o.outputs[path].mine })
 }
 
+// exited closes every output. Counting will not do, as the kernel merges equal events that follow each other.
+func (o *observer) exited() {
+	o.catchUp()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for path, out := range o.outputs {
+		out.opens = 0
+		o.change(path, false)
+	}
+}
+
 func (o *observer) extentsAt(key string, flushed bool) map[string]extent {
 	o.catchUp()
 	paths, extents := where(o.written(), func(path string) bool { return stampOf(path) != stamp{} }), map[string]extent{}

@@ -111,6 +111,9 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 		w.observer.release(o.Key)
 	case flush:
 		w.lister.list(o.Finished)
+		if o.Finished {
+			w.observer.exited()
+		}
 	}
 	return r, err
 }
