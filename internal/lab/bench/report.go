@@ -23,6 +23,7 @@ const (
 	figureCheckpoint = "checkpoint ms"
 	figureLost       = "runtime lost %"
 
+	figureStart      = "busy at start s"
 	figureFirstPause = "first pause ms"
 	figurePause      = "pause ms"
 	figureToSaved    = "to saved s"
@@ -37,7 +38,7 @@ const (
 )
 
 var tables = [][]string{
-	{figureFirstPause, figurePause, figureToSaved, figureMemory, figureAgents, figureIdleCore, figureStoreShare,
+	{figureStart, figureFirstPause, figurePause, figureToSaved, figureMemory, figureAgents, figureIdleCore, figureStoreShare,
 		figureRestore, figureRecovery, figureTransfer, figureClockDoubt},
 	{figureAlone, figureIdle, figureDrain, figureFirst, figureSave, figureCheckpoint, figureLost},
 }

@@ -19,8 +19,9 @@ const (
 	hangLimit = 20 * time.Minute
 	// quietShare of a core is the most that an agent uses when it only drains.
 	quietShare = 0.25
-	// settleLimit, in windows, is for agents that are never quiet.
-	settleLimit = 8
+	// The limits are for agents that are never quiet. Touching new buffers has taken a virtual machine 35 s.
+	startLimit  = 3 * time.Minute
+	saveWindows = 8
 )
 
 // trial is one system's turn, on fresh nodes and an empty store. Every machine goes through the same calls.
@@ -135,7 +136,10 @@ func (r *ranks) measureCosts() error {
 
 	r.startAgents(r.nodes)
 	r.order(orderOpen)
-	r.settle()
+	opened := r.meet()
+	if quiet := r.settle(startLimit); r.isKedge() {
+		figures[figureStart] = max(0, quiet-opened-r.Window/2).Round(time.Second).Seconds()
+	}
 	before := r.agentSeconds()
 	r.record.Idle = r.watch(r.Window)
 	figures[figureIdleCore] = 100 * r.hosts.sum(r.rate(r.record.Idle, before, r.agentSeconds())) / float64(r.allNodes())
@@ -177,9 +181,9 @@ func (*trial) rate(s Span, before, after float64) float64 {
 }
 
 // settle lets the job step until the agents have been quiet for half a window, and returns that time.
-func (t *trial) settle() (at time.Duration) {
+func (t *trial) settle(limit time.Duration) (at time.Duration) {
 	piece := min(time.Second, t.Window/2)
-	for quiet, all := time.Duration(0), time.Duration(0); quiet < t.Window/2 && all < settleLimit*t.Window; all += piece {
+	for quiet, all := time.Duration(0), time.Duration(0); quiet < t.Window/2 && all < limit; all += piece {
 		before := t.agentSeconds()
 		s := t.watch(piece)
 		if at, quiet = s.To, quiet+piece; t.hosts.sum(t.rate(s, before, t.agentSeconds())) > quietShare*float64(t.allNodes()) {
@@ -197,7 +201,7 @@ func (r *ranks) save() Save {
 	s := Save{Pause: r.most(took), Span: Span{From: r.latest(ended)}}
 	r.await(func(s *slot) bool { return s.saved.Load() != 0 })
 	s.ToSaved = r.most(func(s *slot) int64 { return s.saved.Load() - s.began.Load() })
-	s.To = r.settle()
+	s.To = r.settle(saveWindows * r.Window)
 	s.AgentSeconds = r.hosts.sum(r.agentSeconds()-before) / (r.stateBytes() / (1 << 30))
 	return s
 }
