@@ -4,3 +4,7 @@ package vfs
 
 // SetDirect does nothing here, where only the reader runs.
 func (f *File) SetDirect(bool) {}
+
+func (*Request) submit() bool { return false }
+
+func reap() {}
