@@ -19,14 +19,8 @@ type Cores []int
 func Of(pid int) (Cores, error) {
 	var cores Cores
 	err := eachThread(pid, func(thread int) error {
-		var set unix.CPUSet
-		err := unix.SchedGetaffinity(thread, &set)
-		for core, left := 0, set.Count(); left > 0; core++ {
-			if set.IsSet(core) {
-				cores, left = append(cores, core), left-1
-			}
-		}
-		return err
+		cores = append(cores, OfThread(thread)...)
+		return nil
 	})
 	slices.Sort(cores)
 	return slices.Compact(cores), err
