@@ -163,11 +163,11 @@ func resolve(path string) (string, error) {
 }
 
 func (d *directory) Put(ctx context.Context, key string, body io.Reader) error {
-	return d.write(ctx, key, body, vfs.Rename)
+	return d.write(ctx, key, vfs.Rename, func(file *vfs.File) error { return d.copy(ctx, file, body) })
 }
 
 func (d *directory) Create(ctx context.Context, key string, data []byte) error {
-	return d.write(ctx, key, bytes.NewReader(data), link)
+	return d.write(ctx, key, link, func(file *vfs.File) error { return d.copy(ctx, file, bytes.NewReader(data)) })
 }
 
 func (d *directory) Get(ctx context.Context, key string) ([]byte, error) {

@@ -26,9 +26,8 @@ var blocks = sync.Pool{New: func() any {
 	return (*block)(b[-uintptr(unsafe.Pointer(&b[0]))%alignBytes:])
 }}
 
-// write copies body to a temporary file, syncs it, and has publish give it its
-// name. Only the caller's goroutine reads body, so it is free once write returns.
-func (d *directory) write(ctx context.Context, key string, body io.Reader, publish func(from, to string) error) error {
+// write has fill write a temporary file, syncs it, and has publish give it its name.
+func (d *directory) write(ctx context.Context, key string, publish func(from, to string) error, fill func(*vfs.File) error) error {
 	if err := checkKey(key); err != nil {
 		return err
 	}
@@ -39,7 +38,7 @@ func (d *directory) write(ctx context.Context, key string, body io.Reader, publi
 		return err
 	}
 	defer d.release(ctx, file, discard)
-	if err := d.copy(ctx, file, body); err != nil {
+	if err := fill(file); err != nil {
 		return err
 	}
 	return d.do(ctx, func() error {
@@ -88,7 +87,7 @@ func (d *directory) createFile(path string) (file *vfs.File, err error) {
 	return file, err
 }
 
-// copy reads one block while it writes the last.
+// copy reads one block while it writes the last. Only the caller's goroutine reads body, so it is free once copy returns.
 func (d *directory) copy(ctx context.Context, file *vfs.File, body io.Reader) error {
 	var writing <-chan error
 	for first, last := true, false; !last; first = false {

@@ -1,0 +1,147 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"slices"
+	"sync"
+
+	"halyard.example/kedge/internal/base/vfs"
+)
+
+// PieceAlignment divides the address and the offset of each piece of a Sink, and the length of all but the last.
+const PieceAlignment = alignBytes
+
+// Sink takes a large file in pieces, which go to the store in the background. So a writer can hand over
+// a second's bytes and sleep. It may be used from several goroutines.
+type Sink interface {
+	// Add hands over a piece. That must lie outside the Go heap, and have capacity up to the next PieceAlignment.
+	Add(piece []byte, offset int64)
+	// Taken returns how many bytes, from the file's start, the store is done with. It never waits.
+	Taken() (int64, error)
+}
+
+// Pour is Put for a file of at most limit bytes, which fill gives to a sink. Fill returns once all is taken, or it fails.
+// If the store hangs, Pour returns when ctx ends, and fill only later.
+func Pour(ctx context.Context, s Store, key string, limit int64, fill func(Sink) error) error {
+	if d, ok := s.(*directory); ok {
+		return d.write(ctx, key, vfs.Rename, func(file *vfs.File) error {
+			return d.do(ctx, func() error { return pourFile(file, limit, fill) })
+		})
+	}
+	body := &readerSink{}
+	body.changed.L = &body.mu
+	put := make(chan error, 1)
+	go func() {
+		err := s.Put(ctx, key, body)
+		body.end(cmp.Or(err, io.ErrClosedPipe))
+		put <- err
+	}()
+	err := fill(body)
+	body.end(cmp.Or(err, io.EOF))
+	return cmp.Or(err, <-put)
+}
+
+type piece struct {
+	data    []byte
+	offset  int64
+	request *vfs.Request
+}
+
+// pending is the pieces that are not taken yet, in order.
+type pending struct {
+	mu     sync.Mutex
+	pieces []piece
+	taken  int64
+	err    error
+}
+
+func (p *pending) insert(added piece) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	i, _ := slices.BinarySearchFunc(p.pieces, added, func(a, b piece) int { return cmp.Compare(a.offset, b.offset) })
+	p.pieces = slices.Insert(p.pieces, i, added)
+}
+
+func (p *pending) hasNext() bool { return len(p.pieces) > 0 && p.pieces[0].offset == p.taken }
+
+// fileSink writes past the page cache, which a bundle would only flood.
+type fileSink struct {
+	pending
+	file *vfs.File
+}
+
+func pourFile(file *vfs.File, limit int64, fill func(Sink) error) error {
+	sink := &fileSink{file: file}
+	file.SetDirect(true)
+	// Only writes inside a file go on in the background. The hole takes no room.
+	if err := file.Truncate(limit + PieceAlignment); err != nil {
+		return err
+	}
+	if err := fill(sink); err != nil {
+		return err
+	}
+	return file.Truncate(sink.taken)
+}
+
+func (s *fileSink) Add(data []byte, offset int64) {
+	padded := data[:(len(data)+PieceAlignment-1)/PieceAlignment*PieceAlignment]
+	s.insert(piece{data, offset, s.file.StartWrite(padded, offset)})
+}
+
+func (s *fileSink) Taken() (int64, error) {
+	vfs.Reap()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for s.err == nil && s.hasNext() {
+		ended, err := s.pieces[0].request.Result()
+		if s.err = err; !ended || err != nil {
+			break
+		}
+		s.taken, s.pieces = s.taken+int64(len(s.pieces[0].data)), s.pieces[1:]
+	}
+	return s.taken, s.err
+}
+
+// readerSink is the body of a Put.
+type readerSink struct {
+	pending
+	changed sync.Cond
+}
+
+func (s *readerSink) Add(data []byte, offset int64) {
+	s.insert(piece{data: data, offset: offset})
+	s.changed.Broadcast()
+}
+
+func (s *readerSink) Taken() (int64, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.taken, s.err
+}
+
+// end takes back the pieces, and has Read fail with err.
+func (s *readerSink) end(err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.err = cmp.Or(s.err, err)
+	s.changed.Broadcast()
+}
+
+func (s *readerSink) Read(b []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for s.err == nil && !s.hasNext() {
+		s.changed.Wait()
+	}
+	if s.err != nil {
+		return 0, s.err
+	}
+	next := &s.pieces[0]
+	n := copy(b, next.data)
+	if s.taken, next.data, next.offset = s.taken+int64(n), next.data[n:], next.offset+int64(n); len(next.data) == 0 {
+		s.pieces = s.pieces[1:]
+	}
+	return n, nil
+}
