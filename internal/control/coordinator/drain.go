@@ -28,7 +28,6 @@ type drainState struct {
 	ordered      uint64    // the checkpoint that order is for
 	order        []int
 	keepState
-	packState
 }
 
 // stepDrain keeps the store busy with the checkpoint that matters most.
@@ -54,18 +53,16 @@ func (c *Coordinator) stepDrain() {
 		}
 		// Small checkpoints drain faster than they are deleted, and would fill the store.
 		if k == nil || c.unswept > 1 {
-			c.assignPackers(nil)
 			return
 		}
 		c.setDrain(k, k == urgent)
 		c.event(&pb.Event{Kind: "drain", Id: k.Record.Id, Step: k.Record.Step})
 	}
 	if k.Resumable {
-		c.assignPackers(nil)
 		c.resumeDrain(k)
 		return
 	}
-	if c.assignPackers(k); slices.Contains(k.InStore, false) {
+	if slices.Contains(k.InStore, false) {
 		c.drainBundles(k)
 	} else if c.cat.Announced(k) {
 		c.writeManifest(k)
@@ -230,14 +227,14 @@ func (c *Coordinator) drainBundle(k *pb.Checkpoint, position int, rivals []*task
 	c.startTask(t)
 }
 
-// drainer prefers the packer, which has the bundle compressed, and then the least busy holder.
+// drainer prefers the node whose ranks wrote the bundle, so that every node has one to drain, and then the least busy holder.
 func (c *Coordinator) drainer(b *pb.Bundle, rivals []*task) *node {
 	var best *node
 	for _, h := range c.holders(b) {
 		n := h.node
 		if !c.rested(n, pb.Task_DRAIN, drainsPerNode) || len(rivals) > 0 && rivals[0].node == n {
 			continue
-		} else if slices.Contains(c.packs[n], b.Id) && !c.failedLately(n) {
+		} else if len(b.Holders) > 0 && n.name() == b.Holders[0] && !c.failedLately(n) {
 			return n
 		}
 		if best == nil || n.failed.Before(best.failed) || n.failed.Equal(best.failed) && len(n.tasks) < len(best.tasks) {
@@ -245,6 +242,11 @@ func (c *Coordinator) drainer(b *pb.Bundle, rivals []*task) *node {
 		}
 	}
 	return best
+}
+
+// failedLately reports whether a task of n failed or was overtaken within the last few drains.
+func (c *Coordinator) failedLately(n *node) bool {
+	return c.since(n.failed) < max(3*c.lastDrain, c.attemptDeadline())
 }
 
 // shareRateCap splits the job's cap evenly among the drain tasks.

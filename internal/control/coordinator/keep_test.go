@@ -87,27 +87,19 @@ func TestTheJobsClockOnlyAdvances(t *testing.T) {
 	require.Equal(t, []int64{0, 5, 5, 10, 48*3600 + 15}, clocks)
 }
 
-func TestOneHolderPacksABundleUntilItGoesOrTheStoreHasIt(t *testing.T) {
+func TestTheOwnerDrainsABundleUntilItGoes(t *testing.T) {
 	s := newStory(t)
 	s.claim("first", "a", "b")
 	s.saveOne(s.launch("run1"))
-	packers := func() (names []string) {
-		for _, n := range s.c.live {
-			if len(n.sent.Orders.Pack) > 0 {
-				names = append(names, n.name())
-			}
-		}
-		return names
-	}
-	require.Equal(t, []string{"a"}, packers())
 	require.Equal(t, "a", s.c.tasks[0].node.name())
 	s.ups[0].Report.Holdings = nil
-	s.pass(time.Second)
-	require.Equal(t, []string{"b"}, packers())
-	s.finishTasks(succeed)
-	s.pass(10 * time.Second)
+	s.finishTasks(func(t *task) *pb.TaskReport {
+		if t.node.name() == "a" {
+			return &pb.TaskReport{Error: "it is gone"}
+		}
+		return succeed(t)
+	})
 	require.True(t, slices.ContainsFunc(s.c.cat.Checkpoints, (*pb.Checkpoint).GetDurable))
-	require.Empty(t, packers())
 }
 
 func TestAStoreThatLoggedNoRuleKeepsAsManyAsItHad(t *testing.T) {

@@ -122,7 +122,6 @@ func (c *Coordinator) down(n *node, shared *sharedOrders) *pb.Down {
 	for _, t := range n.tasks {
 		orders.Tasks = append(orders.Tasks, c.taskOrder(t))
 	}
-	orders.Pack = c.packOrders(n)
 	c.recordOrders(n, down)
 	return down
 }

@@ -9,15 +9,11 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"halyard.example/kedge/internal/format/codec"
 )
 
 // write returns a file that holds shards as ranks 0, 2, 4..., last chunk first.
 func write(t testing.TB, compress bool, shards ...[]byte) []byte {
-	var file bytes.Buffer
-	w, err := NewWriter(&file, 42)
-	require.NoError(t, err)
+	file, places := Header(42), map[Ref]Place{}
 	x := &Index{ID: 42, Run: "run", Seq: 3, Step: -5}
 	for i, data := range shards {
 		s := Shard{Rank: uint32(2 * i), Bytes: int64(len(data)), Hashes: make([]Hash, Chunks(int64(len(data))))}
@@ -29,18 +25,18 @@ func write(t testing.TB, compress bool, shards ...[]byte) []byte {
 		for _, ref := range slices.Backward(s.Refs()) {
 			chunk := Slice(data, ref.Chunk)
 			s.Hashes[ref.Chunk] = Sum(chunk)
-			p := Packed{ref: ref, Stored: chunk, codec: codec.Raw}
+			p := Raw(chunk)
 			if compress {
-				p, err = x.Pack(ref, nil, chunk)
+				var err error
+				p, err = Pack(chunk, Sum(chunk), nil, nil)
 				require.NoError(t, err)
 			}
-			require.NoError(t, w.Put(p))
+			places[ref], file = Place{int64(len(file)), p.Form}, append(file, p.Data...)
 		}
 	}
-	size, err := w.Finish(x)
+	tail, err := (&Layout{x, places}).Tail()
 	require.NoError(t, err)
-	require.EqualValues(t, file.Len(), size)
-	return file.Bytes()
+	return append(file, tail...)
 }
 
 type shardBuffer []byte

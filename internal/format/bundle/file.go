@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"math"
 
 	"github.com/zeebo/xxh3"
@@ -30,8 +29,7 @@ var ErrVersion = errors.New("unknown bundle version")
 // Place is where and how one file stores a chunk.
 type Place struct {
 	Offset int64
-	Length uint32
-	Codec  codec.ID
+	Form
 }
 
 // Layout describes one file.
@@ -117,41 +115,7 @@ func decodePlaces(refs []Ref, table []byte) (map[Ref]Place, error) {
 		if offset > math.MaxInt64/2 || length > maxStoredBytes || id > math.MaxUint8 {
 			return nil, corrupt("%v has an impossible place", ref)
 		}
-		places[ref] = Place{int64(offset), length, codec.ID(id)}
+		places[ref] = Place{int64(offset), Form{Length: length, Codec: codec.ID(id)}}
 	}
 	return places, nil
-}
-
-// Writer streams a bundle's file. It is not safe for concurrent use.
-type Writer struct {
-	w      io.Writer
-	bytes  int64
-	places map[Ref]Place
-}
-
-// NewWriter writes the header.
-func NewWriter(w io.Writer, id uint64) (*Writer, error) {
-	out := &Writer{w: w, places: map[Ref]Place{}}
-	return out, out.write(Header(id))
-}
-
-func (w *Writer) write(b []byte) error {
-	n, err := w.w.Write(b)
-	w.bytes += int64(n)
-	return err
-}
-
-// Put writes a chunk that Pack returned.
-func (w *Writer) Put(p Packed) error {
-	w.places[p.ref] = Place{w.bytes, uint32(len(p.Stored)), p.codec}
-	return w.write(p.Stored)
-}
-
-// Finish ends the file, and returns its size. Every chunk of x must have been put.
-func (w *Writer) Finish(x *Index) (int64, error) {
-	tail, err := (&Layout{x, w.places}).Tail()
-	if err == nil {
-		err = w.write(tail)
-	}
-	return w.bytes, err
 }

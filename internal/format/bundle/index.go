@@ -174,9 +174,13 @@ func (x *Index) Hash(ref Ref) Hash { return x.Shard(ref.Rank).Hashes[ref.Chunk] 
 // Verify checks the bytes of a chunk that the bundle has.
 func (x *Index) Verify(ref Ref, data []byte) error {
 	if Sum(data) != x.Hash(ref) {
-		return corrupt("%s does not match its hash", x.describe(ref))
+		return x.mismatch(ref)
 	}
 	return nil
+}
+
+func (x *Index) mismatch(ref Ref) error {
+	return corrupt("%s does not match its hash", x.describe(ref))
 }
 
 // describe names a chunk and the regions in it, for an error.

@@ -11,13 +11,9 @@ import (
 
 func TestPackStoresOnlyWhatDecodesToTheChunk(t *testing.T) {
 	data := bytes.Repeat([]byte("ocean"), 1000)
-	x := &Index{Shards: []Shard{{Bytes: int64(len(data)), Hashes: []Hash{Sum(data)}}}}
-	p, err := x.Pack(Ref{}, nil, data)
+	p, err := Pack(data, Sum(data), nil, nil)
 	require.NoError(t, err)
-	require.NoError(t, p.Fallback)
-	require.Less(t, len(p.Stored), len(data))
-	_, err = x.Pack(Ref{}, nil, bytes.ToUpper(data))
-	require.ErrorIs(t, err, ErrCorrupt)
+	require.Less(t, len(p.Data), len(data))
 
 	defer func() { encode = codec.Encode }()
 	for name, faulty := range map[string]func(dst, src []byte) ([]byte, codec.ID){
@@ -28,15 +24,25 @@ func TestPackStoresOnlyWhatDecodesToTheChunk(t *testing.T) {
 		"does not match": func(dst, src []byte) ([]byte, codec.ID) { return codec.Encode(dst, bytes.ToUpper(src)) },
 	} {
 		encode = faulty
-		p, err := x.Pack(Ref{}, nil, data)
-		require.NoError(t, err)
-		require.ErrorContains(t, p.Fallback, name)
-		require.Equal(t, codec.Raw, p.codec)
-		require.Equal(t, data, p.Stored)
+		p, err := Pack(data, Sum(data), nil, nil)
+		require.ErrorContains(t, err, name)
+		require.Equal(t, Raw(data), p)
 	}
 }
 
-// Pack is PackInto with a proof of its own.
-func (x *Index) Pack(ref Ref, room, data []byte) (Packed, error) {
-	return x.PackInto(ref, room, nil, data)
+func TestAProofHoldsOnlyForItsOwnBytesAndChunk(t *testing.T) {
+	data := bytes.Repeat([]byte("ocean"), 1000)
+	x := &Index{Shards: []Shard{{Bytes: int64(len(data)), Hashes: []Hash{Sum(data)}}}}
+	p, err := Pack(data, Sum(data), nil, nil)
+	require.NoError(t, err)
+	require.False(t, p.Matches(Sum(bytes.ToUpper(data))))
+
+	fromFile, trial := Packed{Form: Form{Length: p.Length, Codec: p.Codec}, Data: p.Data}, make([]byte, len(data))
+	require.NoError(t, x.Check(Ref{}, &fromFile, trial))
+	require.Equal(t, p.Form, fromFile.Form)
+
+	p.Data[len(p.Data)/2] ^= 1
+	for _, form := range []Form{p.Form, {Length: p.Length, Codec: p.Codec}} {
+		require.ErrorIs(t, x.Check(Ref{}, &Packed{Form: form, Data: p.Data}, trial), ErrCorrupt)
+	}
 }

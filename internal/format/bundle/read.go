@@ -101,7 +101,7 @@ func (l *Layout) Stream(src Source, refs []Ref, workers int, visit func(Ref, Unp
 					if short != nil {
 						return short
 					}
-					return l.Index.unpack(ref, dst, stored, l.Places[ref].Codec)
+					return l.Index.Unpack(ref, Packed{Form: l.Places[ref].Form, Data: stored}, dst)
 				})
 			})
 		}

@@ -81,14 +81,18 @@ func takeWorkspace() *workspace {
 	return &workspace{encoder: encoder, decoder: decoder}
 }
 
-// Encode appends the encoding of src to dst, and names its format. The encoding is never longer than src, and
-// Encode may write to that many bytes past the end of dst, which it grows only if it lacks them. The two must not overlap.
+// Encode appends the encoding of src to dst, and names its format. If that is Raw it appends nothing, since src is its own
+// encoding. Any other is shorter than src. Encode may write to len(src) bytes past the end of dst, which it grows only
+// if it lacks them. The two must not overlap.
 func Encode(dst, src []byte) ([]byte, ID) {
 	w := takeWorkspace()
 	defer w.release()
-	dst = slices.Grow(dst, len(src))
-	size, id := w.encode(dst[len(dst):][:len(src)], src)
-	return dst[:len(dst)+size], id
+	grown := slices.Grow(dst, len(src))
+	size, id := w.encode(grown[len(dst):][:len(src)], src)
+	if id == Raw {
+		return dst, Raw
+	}
+	return grown[:len(dst)+size], id
 }
 
 const (
@@ -115,9 +119,6 @@ func (w *workspace) encode(out, src []byte) (size int, id ID) {
 		if w.temp = w.encoder.EncodeAll(src, w.temp[:0]); len(w.temp) < size {
 			return copy(out, w.temp), Zstd
 		}
-	}
-	if id == Raw {
-		copy(out, src)
 	}
 	return size, id
 }

@@ -81,11 +81,23 @@ func examples() []example {
 	}
 }
 
+// store returns what a bundle would hold of a chunk.
+func store(room, chunk []byte) ([]byte, ID) {
+	if encoded, id := Encode(room[:0], chunk); id != Raw {
+		return encoded, id
+	}
+	return chunk, Raw
+}
+
 // roundTrip returns the encoded size.
 func roundTrip(t require.TestingT, data []byte) int {
 	encoded, id := Encode([]byte("kept"), data)
 	require.Equal(t, "kept", string(encoded[:4]))
-	require.LessOrEqual(t, len(encoded)-4, len(data))
+	if id == Raw {
+		require.Len(t, encoded, 4)
+		return len(data)
+	}
+	require.Less(t, len(encoded)-4, len(data))
 	decoded := bytes.Repeat([]byte{0xaa}, len(data))
 	require.NoError(t, Decode(decoded, encoded[4:], id))
 	require.True(t, bytes.Equal(data, decoded), "codec %d changed the data", id)
@@ -133,7 +145,7 @@ func TestNumbersLeaveNoGarbage(t *testing.T) {
 	for _, s := range examples() {
 		if s.id != Zstd {
 			require.Zero(t, testing.AllocsPerRun(3, func() {
-				encoded, id := Encode(room[:0], s.data)
+				encoded, id := store(room, s.data)
 				_ = Decode(decoded[:len(s.data)], encoded, id)
 			}), s.name)
 		}
@@ -142,7 +154,7 @@ func TestNumbersLeaveNoGarbage(t *testing.T) {
 
 func TestWrongSizeOrFormatIsAnError(t *testing.T) {
 	for _, s := range examples() {
-		encoded, id := Encode(nil, s.data)
+		encoded, id := store(nil, s.data)
 		require.Error(t, Decode(make([]byte, len(s.data)+8), encoded, id), s.name)
 		require.Error(t, Decode(make([]byte, len(s.data)-8), encoded, id), s.name)
 		require.Error(t, Decode(make([]byte, len(s.data)), encoded[:len(encoded)-1], id), s.name)
@@ -200,8 +212,9 @@ func BenchmarkCodec(b *testing.B) {
 				b.ReportMetric(float64(len(s.data))/float64(len(slices.Concat(encoded...))), "ratio")
 			})
 		}
-		measure("zstd", func(i int) { encoded[i] = w.encoder.EncodeAll(chunks[i], encoded[i][:0]) })
-		measure("encode", func(i int) { encoded[i], ids[i] = Encode(encoded[i][:0], chunks[i]) })
+		rooms := slices.Collect(slices.Chunk(make([]byte, 2*chunkBytes*len(chunks)), 2*chunkBytes))
+		measure("zstd", func(i int) { encoded[i] = w.encoder.EncodeAll(chunks[i], rooms[i][:0]) })
+		measure("encode", func(i int) { encoded[i], ids[i] = store(rooms[i], chunks[i]) })
 		measure("decode", func(i int) { require.NoError(b, Decode(out[:len(chunks[i])], encoded[i], ids[i])) })
 		for _, chunk := range chunks {
 			roundTrip(b, chunk)

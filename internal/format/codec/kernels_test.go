@@ -77,7 +77,7 @@ func TestEveryProcessorMakesAndReadsTheSameBytes(t *testing.T) {
 	for _, s := range all {
 		t.Run(s.name, func(t *testing.T) {
 			encoded := onEachProcessor(t, func() []byte {
-				encoded, id := Encode(fenced(t, s.data)[:0], fenced(t, s.data))
+				encoded, id := store(fenced(t, s.data), fenced(t, s.data))
 				return append([]byte{byte(id)}, encoded...)
 			})
 			requireDecodes(t, s.data, encoded[1:], ID(encoded[0]))

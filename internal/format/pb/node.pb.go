@@ -1499,7 +1499,6 @@ type Orders struct {
 	Undescribed   string   `protobuf:"bytes,30,opt,name=undescribed,proto3" json:"undescribed,omitempty"`          // with size: a region that binds the job to it
 	Domains       uint32   `protobuf:"varint,12,opt,name=domains,proto3" json:"domains,omitempty"`                 // with a live node; 0 while the allocation is still joining
 	Dispensable   []uint64 `protobuf:"fixed64,13,rep,packed,name=dispensable,proto3" json:"dispensable,omitempty"` // holdings that the job can do without, should another job need their room
-	Pack          []uint64 `protobuf:"fixed64,14,rep,packed,name=pack,proto3" json:"pack,omitempty"`               // holdings to compress now, since this node will be asked to drain them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1628,13 +1627,6 @@ func (x *Orders) GetDomains() uint32 {
 func (x *Orders) GetDispensable() []uint64 {
 	if x != nil {
 		return x.Dispensable
-	}
-	return nil
-}
-
-func (x *Orders) GetPack() []uint64 {
-	if x != nil {
-		return x.Pack
 	}
 	return nil
 }
@@ -2467,7 +2459,7 @@ const file_node_proto_rawDesc = "" +
 	"\bdisk_cap\x18\x04 \x01(\x03R\adiskCap\x12\x1d\n" +
 	"\n" +
 	"store_read\x18\x05 \x01(\x03R\tstoreRead\x12#\n" +
-	"\rstore_written\x18\x06 \x01(\x03R\fstoreWritten\"\xb9\x03\n" +
+	"\rstore_written\x18\x06 \x01(\x03R\fstoreWritten\"\xa5\x03\n" +
 	"\x06Orders\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunOrdersR\x04runs\x12'\n" +
 	"\bpartners\x18\x02 \x03(\v2\v.kedge.PeerR\bpartners\x12\x16\n" +
@@ -2485,8 +2477,7 @@ const file_node_proto_rawDesc = "" +
 	"\x04size\x18\v \x01(\rR\x04size\x12 \n" +
 	"\vundescribed\x18\x1e \x01(\tR\vundescribed\x12\x18\n" +
 	"\adomains\x18\f \x01(\rR\adomains\x12 \n" +
-	"\vdispensable\x18\r \x03(\x06R\vdispensable\x12\x12\n" +
-	"\x04pack\x18\x0e \x03(\x06R\x04pack\"\x8e\x01\n" +
+	"\vdispensable\x18\r \x03(\x06R\vdispensable\"\x8e\x01\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12!\n" +

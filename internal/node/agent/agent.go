@@ -41,7 +41,6 @@ func newAgent(life context.Context, c Config, shared store.Store) (*Agent, error
 	a.sources = restore.New(a.held, shared, c.RestoreWait)
 	a.runs = runs.New(runs.Config{Store: c.Store, Keep: c.Keep, Interval: c.Interval}, a.held, a.saver, a.sources)
 	a.tasks = tasks.New(a.held, a.sources)
-	a.held.Saving, a.held.Tasked = a.runs.Saving, a.tasks.Bundles
 	return a, nil
 }
 

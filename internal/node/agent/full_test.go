@@ -23,7 +23,7 @@ func (n *node) crowd(t *testing.T) {
 	n.until(t, "a full node", func(*pb.Report) bool { return n.Sched.Full() })
 }
 
-// fullPair saves a shard that is larger than a ring, and than a drain's window, on two full nodes.
+// fullPair saves a shard that is larger than a disk's queue, and than a drain's window, on two full nodes.
 func fullPair(t *testing.T, changes ...func(*Config)) (owner, partner *node, b *pb.Bundle) {
 	s := newSite(t)
 	owner, partner = s.start("owner", changes...), s.start("partner", changes...)
@@ -35,9 +35,9 @@ func fullPair(t *testing.T, changes ...func(*Config)) (owner, partner *node, b *
 }
 
 // drain returns the report of a drain, once the store's copy has been verified.
-func (n *node) drain(t *testing.T, source *pb.Source, pack ...uint64) *pb.TaskReport {
+func (n *node) drain(t *testing.T, source *pb.Source) *pb.TaskReport {
 	t.Helper()
-	n.Obey(&pb.Orders{Pack: pack, Tasks: []*pb.Task{{Id: 1, Kind: pb.Task_DRAIN, Source: source, StoreKey: "d/bundle"}}})
+	n.Obey(&pb.Orders{Tasks: []*pb.Task{{Id: 1, Kind: pb.Task_DRAIN, Source: source, StoreKey: "d/bundle"}}})
 	report := n.until(t, "a drain", func(r *pb.Report) bool { return r.Tasks[0].Done }).Tasks[0]
 	require.Empty(t, report.Error)
 	require.Empty(t, n.do(t, &pb.Task{Kind: pb.Task_CHECK_STORE, Source: source, StoreKey: "d/bundle"}).Error)
@@ -48,7 +48,7 @@ func TestAFullNodeSavesAndDrains(t *testing.T) {
 	for name, change := range map[string]func(*Config){
 		"lean":          func(c *Config) { c.Memory = 0 },
 		"diskless":      diskless,
-		"a small disk":  func(c *Config) { c.Disk = 225 << 20 },
+		"a small disk":  func(c *Config) { c.Disk = 227 << 20 },
 		"little memory": func(c *Config) { c.Memory = 32 << 20 },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -64,24 +64,12 @@ func TestAFullNodeSavesAndDrains(t *testing.T) {
 	}
 }
 
-func TestAnEarlyPackTakesRoomOnlyWhileItIsOrdered(t *testing.T) {
-	owner, _, b := fullPair(t)
-	before := owner.Report().Usage.DiskUsed
-	for _, end := range []func(){func() { owner.Obey(&pb.Orders{}) }, func() { owner.drain(t, &pb.Source{Bundle: b}, b.Id) }} {
-		owner.Obey(&pb.Orders{Pack: []uint64{b.Id}})
-		owner.until(t, "a spool", func(r *pb.Report) bool { return r.Usage.DiskUsed >= before+b.Bytes })
-		end()
-		owner.until(t, "its end", func(r *pb.Report) bool { return r.Usage.DiskUsed == before })
-	}
-}
-
-func TestADrainMakesUpForAnEarlyPackOfADamagedCopy(t *testing.T) {
+func TestADrainMakesUpForADamagedChunkThatItReadAhead(t *testing.T) {
 	owner, partner, b := fullPair(t)
 	owner.evict(b.Id)
 	flip(t, owner.file(t, b.Id), 9)
-	owner.Obey(&pb.Orders{Pack: []uint64{b.Id}})
-	owner.until(t, "the damage", func(r *pb.Report) bool { return len(r.Damage) > 0 })
-	owner.drain(t, &pb.Source{Bundle: b, Holders: peers(partner)}, b.Id)
+	owner.drain(t, &pb.Source{Bundle: b, Holders: peers(partner)})
+	assert.Equal(t, []string{"owner"}, blamed(owner))
 }
 
 func TestOnlyAFullNodeReportsASlowdown(t *testing.T) {

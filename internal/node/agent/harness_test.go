@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
@@ -132,6 +133,15 @@ func state(seed uint64, bytes int) []byte {
 	return b
 }
 
+// ocean is a shard that shrinks by about half.
+func ocean(seed uint64) []byte {
+	b := state(seed, shardBytes)
+	for at := 0; at < len(b); at += 16 << 10 {
+		clear(b[at:min(len(b), at+8<<10)])
+	}
+	return b
+}
+
 func request(seq uint64, bytes int) snapshot.Request {
 	return snapshot.Request{Seq: seq, Step: int64(10 * seq), Bytes: int64(bytes), Regions: []snapshot.Region{{Name: "u", Bytes: int64(bytes)}}}
 }
@@ -258,13 +268,16 @@ func (n *node) file(t testing.TB, id uint64) (path string) {
 	return path
 }
 
-// flip changes one bit in the middle of a chunk of a file with one raw shard.
+// flip changes one bit of a chunk of a file with one shard, wherever that lies.
 func flip(t testing.TB, path string, chunk int) {
 	b, err := os.ReadFile(path)
 	require.NoError(t, err)
-	b[chunk*bundle.ChunkBytes+8000] ^= 4
+	layout, err := bundle.Open(bundle.At(bytes.NewReader(b), int64(len(b))))
+	require.NoError(t, err)
+	place := layout.Places[bundle.Ref{Chunk: uint32(chunk)}]
+	b[place.Offset+int64(place.Length/2)] ^= 4
 	require.NoError(t, os.WriteFile(path, b, 0o600))
 }
 
 // evict empties the node's memory of a bundle.
-func (n *node) evict(id uint64) { n.held.Pool.Forget(func(other uint64) bool { return other == id }) }
+func (n *node) evict(id uint64) { n.held.Pool.Forget(id) }

@@ -15,7 +15,6 @@ import (
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/node/restore"
 	"halyard.example/kedge/internal/node/tier"
 )
 
@@ -45,7 +44,8 @@ func newSaved(t *testing.T) *saved {
 func (s *saved) id() uint64 { return s.source.Bundle.Id }
 
 func (s *saved) flipMemory(chunk int) {
-	buffer := s.a.held.Pool.Find(tier.Key{Bundle: s.id()})
+	buffer, err := s.a.held.Pool.Stage(tier.Key{Bundle: s.id()}, shardBytes)
+	require.NoError(s.t, err)
 	defer buffer.Release()
 	buffer.Bytes()[chunk*bundle.ChunkBytes] ^= 1
 }
@@ -120,8 +120,12 @@ func TestGoodChunksOfBadCopiesAddUp(t *testing.T) {
 	s := newSaved(t)
 	s.a.evict(s.id())
 	s.source.StoreKey = ""
-	flip(t, s.a.file(t, s.id()), 0)
-	require.NoError(t, os.Truncate(s.b.file(t, s.id()), bundle.ChunkBytes+tier.Block+77))
+	for ref, place := range s.b.held.Get(s.id()).File.Places {
+		if place.Offset == tier.Block {
+			flip(t, s.a.file(t, s.id()), int(ref.Chunk))
+			require.NoError(t, os.Truncate(s.b.file(t, s.id()), tier.Block+tier.Round(int64(place.Length))+77))
+		}
+	}
 	assert.EqualValues(t, shardBytes, s.mustRestore(s.start("c")).Peer)
 }
 
@@ -247,44 +251,24 @@ func TestFetchMakesANewCopy(t *testing.T) {
 	}
 }
 
-func TestARepairAndARestoreShareABuffer(t *testing.T) {
+// The holder has lost its file by the time of the repair.
+func TestASpareMakesItsCopyFromWhatItRestored(t *testing.T) {
 	t.Parallel()
 	for name, change := range map[string]func(*Config){"disk": func(*Config) {}, "diskless": diskless} {
 		t.Run(name, func(t *testing.T) {
-			s, data := newSite(t), state(1, shardBytes)
+			s, data := newSite(t), ocean(1)
 			owner, partner, spare := s.start("owner"), s.start("partner"), s.start("spare", change)
 			source := &pb.Source{Bundle: saveAndEnd(t, data, owner, partner), Holders: peers(partner)}
 			got, _, err := spare.restore(t, source)
 			require.NoError(t, err)
 			require.Equal(t, data, got)
-			before := spare.Report().Usage.MemoryUsed
+			require.NoError(t, os.Remove(partner.file(t, source.Bundle.Id)))
 			require.Empty(t, spare.do(t, &pb.Task{Kind: pb.Task_FETCH, Source: source}).Error)
-			assert.Equal(t, before, spare.Report().Usage.MemoryUsed)
+			spare.evict(source.Bundle.Id)
 			assert.Empty(t, spare.do(t, &pb.Task{Kind: pb.Task_CHECK, Source: source}).Error)
+			got, _, err = spare.restore(t, source)
+			require.NoError(t, err)
+			assert.Equal(t, data, got)
 		})
 	}
-}
-
-// The repair knows only a frozen holder, so the restore would wait for ever behind it.
-func TestARestoreOvertakesARepair(t *testing.T) {
-	t.Parallel()
-	s, data := newSite(t), state(1, shardBytes)
-	owner, partner, spare := s.start("owner"), s.start("partner"), s.start("spare")
-	b := saveAndEnd(t, data, owner, partner)
-	var tiers restore.Tally
-	reader := func(holder *pb.Peer) *restore.Reader {
-		r := spare.sources.NewReader(&restore.Known{}, &tiers, func() *pb.Source { return &pb.Source{Bundle: b, Holders: []*pb.Peer{holder}} })
-		r.Index = owner.held.Get(b.Id).Index
-		return r
-	}
-	repair, urgent := reader(frozen(t)), reader(partner.peer)
-	repair.Background = true
-	shard, placed, repaired := repair.Index.Shard(0), make(chan uint64, 100), make(chan error)
-	how := restore.Prefetching{Placed: func(b *tier.Buffer) error { placed <- b.ID(); return nil }}
-	go func() { repaired <- repair.Prefetch(timeout(t), shard, how) }()
-	first := <-placed
-	require.NoError(t, urgent.Prefetch(timeout(t), shard, how))
-	require.NoError(t, <-repaired)
-	assert.Equal(t, first, <-placed)
-	assert.EqualValues(t, shardBytes, tiers.Report().Memory)
 }

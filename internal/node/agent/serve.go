@@ -76,11 +76,11 @@ func (a *Agent) serve(join func(context.Context, cluster.Config, cluster.Node) e
 	a.saver.Peers, a.sources.Peers = peers, peers
 	hello := c.hello(c.advertised(control), transfer.Join(addresses))
 	a.serving.Go(func() {
-		c.Wire.Serve(a.Life, data, transfer.Named(credentials, hello.DataAddress), a.held, c.AttemptDeadline)
+		c.Wire.Serve(a.Life, data, transfer.Named(credentials, hello.DataAddress), a.held, a.Sched, c.AttemptDeadline)
 	})
 	a.Log.Info("agent started", "domain", c.Domain, "socket", c.Socket, "address", hello.DataAddress, "control", hello.ControlAddress, "dir", c.Dir, "memory", c.Memory,
 		"wire", c.Wire.String(), "cipher", mtls.Cipher())
-	return join(a.Life, cluster.Config{Hello: hello, Listener: control, Store: a.store, TLS: credentials, Dir: records, Log: a.Log}, a)
+	return join(a.Life, cluster.Config{Hello: hello, Listener: control, Store: a.store, TLS: credentials, Compare: a.saver.Habits.Compare, Dir: records, Log: a.Log}, a)
 }
 
 // close is called once the agent's context has ended.

@@ -10,20 +10,21 @@ import (
 	"halyard.example/kedge/internal/node/tier"
 )
 
-// Holding is a whole, verified copy. It has a file, or else an intake that
-// pins all of its shards in memory.
+// Holding is a whole, verified copy. It is in just one of three places. The ranks' buffers may have its shards as well.
 type Holding struct {
-	Index  *bundle.Index
-	root   []byte
-	File   *tier.Stored
-	Intake *Intake
+	Index *bundle.Index
+	root  []byte
+	Own   *Own
+	File  *tier.Stored
+	Kept  *tier.Kept
 }
 
 func KeyOf(x *bundle.Index, rank uint32) tier.Key { return tier.Key{Bundle: x.ID, Rank: rank} }
 
 func Name(id uint64) string { return fmt.Sprintf("%016x", id) }
 
-func (set *Set) InMemory(x *bundle.Index) bool {
+// InBuffers reports whether the ranks' buffers have all of a bundle.
+func (set *Set) InBuffers(x *bundle.Index) bool {
 	return !slices.ContainsFunc(x.Shards, func(s bundle.Shard) bool {
 		return s.Bytes > 0 && !set.Pool.Has(KeyOf(x, s.Rank))
 	})
@@ -32,30 +33,23 @@ func (set *Set) InMemory(x *bundle.Index) bool {
 // Flushing reports whether a whole copy is in memory only until the disk has it.
 func (set *Set) Flushing() bool {
 	for _, h := range set.all {
-		if h.Intake != nil && h.Intake.file != nil && h.Intake.noteDisk(nil) == nil {
+		if h.Own != nil && h.Own.diskErr == nil {
 			return true
 		}
 	}
 	return false
 }
 
-// HurryFlushes stops this node's earlier bundles from giving way to replicas. Under a run of
-// checkpoints they would otherwise never be written, and would each keep a buffer.
-func (set *Set) HurryFlushes() {
-	for _, h := range set.all {
-		if h.Intake != nil && h.Intake.purpose == Own {
-			h.Intake.hurry()
+// hold lists a copy in place of any other of that bundle.
+func (set *Set) hold(h *Holding) {
+	if old := set.all[h.Index.ID]; old != nil {
+		if old.Own != nil {
+			old.Own.moved = h
 		}
-	}
-}
-
-// holdFile lists a synced copy in place of any other of that bundle.
-func (set *Set) holdFile(file *tier.Stored, root []byte) {
-	if old := set.all[file.Index.ID]; old != nil {
 		old.distrust()
 		set.discard(old)
 	}
-	set.all[file.Index.ID] = &Holding{Index: file.Index, root: root, File: file}
+	set.all[h.Index.ID] = h
 	set.Notify()
 }
 
@@ -72,14 +66,17 @@ func (set *Set) Drop(id uint64) {
 		return
 	}
 	delete(set.all, id)
-	set.Pool.Forget(func(other uint64) bool { return other == id })
+	set.Pool.Forget(id)
 	set.discard(h)
 	set.Notify()
 }
 
 func (set *Set) discard(h *Holding) {
-	if h.Intake != nil {
-		h.Intake.abort()
+	if h.Own != nil {
+		h.Own.abort()
+	}
+	if h.Kept != nil {
+		h.Kept.Abort()
 	}
 	if h.File != nil {
 		set.background.Go(func() { set.remove(h.File) })
@@ -123,20 +120,3 @@ func (set *Set) ReportDamage(id uint64, node string, cause error) {
 
 // Has reports whether the node lists a bundle. The caller holds the board's lock.
 func (set *Set) Has(id uint64) bool { return set.all[id] != nil }
-
-// Favour tells the pool which bundles a restore here would ask for, and lets
-// go of shards that were fetched for an earlier one.
-func (set *Set) Favour() {
-	ids := slices.Concat(set.Newest, set.Saving())
-	set.Pool.Favour(slices.Clone(ids))
-	ids = append(ids, set.Tasked()...)
-	set.Pool.Forget(func(id uint64) bool { return !set.Has(id) && !slices.Contains(ids, id) })
-}
-
-// Describe returns a bundle that the node lists, or nil. The caller holds the board's lock.
-func (set *Set) Describe(id uint64) *pb.Bundle {
-	if h := set.all[id]; h != nil {
-		return &pb.Bundle{Id: id, Root: h.root, Bytes: h.Index.Bytes()}
-	}
-	return nil
-}

@@ -8,44 +8,115 @@ import (
 	"syscall"
 
 	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/format/codec"
+	"halyard.example/kedge/internal/node/tier"
 	"halyard.example/kedge/internal/node/transfer"
 )
 
-// ErrAbsent means that a tier here lacks one chunk, and may have others.
-var ErrAbsent = errors.New("not in this tier")
+// Read is the way to get a chunk from one place. What it returns is valid until release, and may still have to be verified.
+type Read func(ctx context.Context, x *bundle.Index, ref bundle.Ref) (p bundle.Packed, release func(), err error)
 
-// ReadMemory reads and verifies a chunk. If dst is the chunk's own place, nothing is copied.
-func (set *Set) ReadMemory(x *bundle.Index, ref bundle.Ref, dst []byte) error {
-	found, whole := set.Pool.Read(KeyOf(x, ref.Rank), dst, int64(ref.Chunk)*bundle.ChunkBytes)
-	if !found {
-		return ErrAbsent
+// IntoRoom makes a Read of a function that needs a chunk's room.
+func IntoRoom(read func(room []byte) (bundle.Packed, error)) (bundle.Packed, func(), error) {
+	room, release, err := tier.Room()
+	if err != nil {
+		return bundle.Packed{}, nil, err
 	}
-	err := x.Verify(ref, dst)
-	switch {
-	case err == nil:
-		return nil
-	case !whole || set.Get(x.ID) == nil:
-		return ErrAbsent
+	p, err := read(room)
+	if err != nil {
+		release()
 	}
-	return fmt.Errorf("in memory: %w", err)
+	return p, release, err
 }
 
-// ReadDisk reads and verifies a chunk.
-func (set *Set) ReadDisk(x *bundle.Index, ref bundle.Ref, dst []byte) error {
+// ReadBuffer returns a Read of the buffers of this node's ranks. Place gives where the caller wants a chunk, if it is not nil.
+// A raw chunk that lies there is not copied.
+func (set *Set) ReadBuffer(place func(bundle.Ref) []byte) Read {
+	return func(_ context.Context, x *bundle.Index, ref bundle.Ref) (bundle.Packed, func(), error) {
+		if !set.Pool.Knows(KeyOf(x, ref.Rank)) {
+			return bundle.Packed{}, nil, tier.ErrAbsent
+		}
+		var wanted []byte
+		if place != nil {
+			wanted = place(ref)
+		}
+		return IntoRoom(func(room []byte) (bundle.Packed, error) {
+			p, err := set.Pool.Read(x, ref, room, wanted)
+			switch {
+			case err == nil:
+				return p, nil
+			case set.Get(x.ID) == nil:
+				return p, tier.ErrAbsent
+			}
+			return p, fmt.Errorf("in memory: %w", err)
+		})
+	}
+}
+
+// ReadHeld is a Read of the holding's own memory, or its file. A disk that hangs keeps the read, but not the caller.
+func (set *Set) ReadHeld(ctx context.Context, x *bundle.Index, ref bundle.Ref) (p bundle.Packed, release func(), err error) {
 	for {
 		h := set.Get(x.ID)
-		if h == nil || h.File == nil {
-			return ErrAbsent
+		switch {
+		case h == nil || h.Own != nil:
+			return p, nil, tier.ErrAbsent
+		case h.File != nil:
+			p, release, err = set.readFile(ctx, h.File, ref)
+		default:
+			p, release, err = IntoRoom(func(room []byte) (bundle.Packed, error) {
+				return h.Kept.Read(ref, room), nil
+			})
 		}
-		err := h.File.Read(ref, dst)
-		if err == nil {
-			err = x.Verify(ref, dst)
-		}
-		// A file that was dropped or mended meanwhile is not damaged.
-		if err == nil || set.Get(x.ID) == h {
-			return DiskError(err)
+		// A copy that was dropped or mended meanwhile may have given other bytes, and is not damaged.
+		if ctx.Err() != nil || set.Get(x.ID) == h {
+			return p, release, err
+		} else if err == nil {
+			release()
 		}
 	}
+}
+
+func (set *Set) readFile(ctx context.Context, file *tier.Stored, ref bundle.Ref) (bundle.Packed, func(), error) {
+	if err := set.reading.Acquire(ctx, 1); err != nil {
+		return bundle.Packed{}, nil, context.Cause(ctx)
+	}
+	type result struct {
+		p       bundle.Packed
+		release func()
+		err     error
+	}
+	results := make(chan result)
+	go func() {
+		defer set.reading.Release(1)
+		var r result
+		r.p, r.release, r.err = IntoRoom(func(room []byte) (bundle.Packed, error) { return file.Read(ref, room) })
+		select {
+		case results <- r:
+		case <-ctx.Done():
+			if r.err == nil {
+				r.release()
+			}
+		}
+	}()
+	select {
+	case r := <-results:
+		return r.p, r.release, DiskError(r.err)
+	case <-ctx.Done():
+		return bundle.Packed{}, nil, context.Cause(ctx)
+	}
+}
+
+// Check is bundle.Index.Check, with room for its trial.
+func Check(x *bundle.Index, ref bundle.Ref, p *bundle.Packed) error {
+	if p.Proven() {
+		return x.Check(ref, p, nil)
+	}
+	trial, release, err := tier.Room()
+	if err != nil {
+		return err
+	}
+	defer release()
+	return x.Check(ref, p, trial)
 }
 
 // DiskError counts a file that is gone or unreadable as corrupt, since asking again will not help.
@@ -68,36 +139,50 @@ func (set *Set) Index(id uint64) (*bundle.Index, error) {
 }
 
 // Read implements transfer.Holder.
-func (set *Set) Read(ctx context.Context, id uint64, ref bundle.Ref) ([]byte, func(), error) {
+func (set *Set) Read(ctx context.Context, id uint64, ref bundle.Ref, raw bool) (p bundle.Packed, release func(), err error) {
 	x, err := set.Index(id)
 	if err != nil || !x.Has(ref) {
-		return nil, nil, transfer.ErrMissing
-	}
-	if err := set.serving.Acquire(ctx, 1); err != nil {
-		return nil, nil, err
-	}
-	room, free, err := set.Sched.Scratch.Take()
-	if err != nil {
-		set.serving.Release(1)
-		return nil, nil, err
-	}
-	data, release := room[:x.Len(ref)], func() {
-		free()
-		set.serving.Release(1)
+		return p, nil, transfer.ErrMissing
 	}
 	failure := transfer.ErrMissing
-	for _, read := range []func(*bundle.Index, bundle.Ref, []byte) error{set.ReadMemory, set.ReadDisk} {
-		err := set.Sched.Do(len(data), func() error { return read(x, ref, data) })
+	for _, read := range []Read{set.ReadBuffer(nil), set.ReadHeld} {
+		err := set.Sched.Do(x.Len(ref), func() (err error) {
+			if p, release, err = read(ctx, x, ref); err != nil {
+				return err
+			}
+			if !raw || p.Codec == codec.Raw {
+				if err = Check(x, ref, &p); err != nil {
+					release()
+				}
+				return err
+			}
+			defer release()
+			packed := p
+			p, release, err = IntoRoom(func(room []byte) (bundle.Packed, error) {
+				return bundle.Raw(room[:x.Len(ref)]), x.Unpack(ref, packed, room[:x.Len(ref)])
+			})
+			return err
+		})
 		if err == nil {
-			return data, release, nil
+			return p, release, nil
 		}
 		if errors.Is(err, bundle.ErrCorrupt) {
 			set.ReportDamage(id, set.Name, err)
 		}
-		if !errors.Is(err, ErrAbsent) {
+		if !errors.Is(err, tier.ErrAbsent) {
 			failure = err
 		}
 	}
-	release()
-	return nil, nil, failure
+	return p, nil, failure
+}
+
+// Pack compresses a chunk whose hash is known, and lends the result to use.
+func (set *Set) Pack(chunk []byte, hash bundle.Hash, use func(bundle.Packed) error) error {
+	return tier.WithRooms(func(room, trial []byte) error {
+		p, fault := bundle.Pack(chunk, hash, room, trial)
+		if fault != nil {
+			set.Log.Error("a chunk did not survive compression and is stored raw; check this node's memory, and report this", "error", fault)
+		}
+		return use(p)
+	})
 }

@@ -2,25 +2,17 @@
 package holdings
 
 import (
+	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
 	"halyard.example/kedge/internal/base/errcode"
-	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/board"
 	"halyard.example/kedge/internal/node/sched"
 	"halyard.example/kedge/internal/node/tier"
-)
-
-// Chunks that may be outside the pool at once.
-const (
-	// On their way to the disk. The most is what a fast disk writes in half a second.
-	leastRingChunks, mostRingChunks = 10, 1024
-	serveChunks                     = 8 // on their way to a peer
 )
 
 // Caps are the limits of a node's tiers.
@@ -31,47 +23,36 @@ type Caps struct {
 	Diskless     bool
 }
 
-// Lean says that memory holds only the snapshots that are being saved, and the newest.
-func (c Caps) Lean() bool { return c.AutoMemory && !c.Diskless }
-
 // Set is every copy on a node. It is a transfer.Holder to the node's peers.
 type Set struct {
 	*board.Board
-	Caps        Caps
-	Pool        *tier.Pool
-	Disk        *tier.Disk // nil on a diskless node
-	Ring        *sched.Ring
-	DiskWritten atomic.Int64
-	// Saving and Tasked return the bundles of open attempts and of tasks. The board's lock is held.
-	Saving, Tasked func() []uint64
+	Caps Caps
+	Pool *tier.Pool
+	Disk *tier.Disk // nil on a diskless node
 
-	online     chan struct{} // closed when the disk is mounted
-	serving    *semaphore.Weighted
-	background sync.WaitGroup // goroutines that touch the disk
+	guests     sched.Gate          // is held by other nodes' copies on their way to the disk
+	reading    *semaphore.Weighted // bounds the threads that a hung disk can hold
+	background sync.WaitGroup      // goroutines that touch the disk
 
 	// The board's lock guards what follows.
-	Newest      []uint64 // the bundles that this node's ranks last saved or restored
 	all         map[uint64]*Holding
 	damage      []*pb.Damage
 	damageCount uint64
 }
 
 // Open returns a set with no copies. Those on the disk come with Mount.
-func Open(b *board.Board, caps Caps) (*Set, error) {
-	set := &Set{Board: b, Caps: caps, online: make(chan struct{}), all: map[uint64]*Holding{}}
-	newPool := tier.NewPool
-	if caps.Lean() {
-		newPool = tier.NewLeanPool
-	}
-	set.Pool = newPool(caps.Memory, set.Wake.Fire)
-	set.serving = semaphore.NewWeighted(serveChunks)
-	go set.trimScratch()
-	set.Ring = b.Sched.NewRing(func() int { return min(mostRingChunks, leastRingChunks+int(set.Pool.Slack()/bundle.ChunkBytes)) })
-	var err error
+func Open(b *board.Board, caps Caps) (_ *Set, err error) {
+	set := &Set{Board: b, Caps: caps, all: map[uint64]*Holding{}, reading: semaphore.NewWeighted(int64(16 + runtime.NumCPU()))}
+	// Memory that the user has not asked for is for copies, if there is no disk, and not for spare buffers.
+	set.Pool = tier.Limits{Bytes: caps.Memory, Lean: caps.AutoMemory}.NewPool(b.Sched, set.Wake.Fire)
+	go set.trimRooms()
 	if !caps.Diskless {
-		set.Disk, err = tier.OpenDisk(caps.Dir, caps.Disk, set.Wake.Fire)
+		if set.Disk, err = tier.OpenDisk(caps.Dir, caps.Disk, set.Wake.Fire); err != nil {
+			return nil, err
+		}
+		set.Disk.Sched = b.Sched
 	}
-	return set, err
+	return set, nil
 }
 
 // Mount takes up the bundles that the disk has for a store, and returns the directory for commit records.
@@ -90,12 +71,11 @@ func (set *Set) Mount(identity string) (records string, err error) {
 		}
 		set.Lock()
 		for _, file := range found.Files {
-			set.holdFile(file, file.Index.Root())
+			set.hold(&Holding{Index: file.Index, root: file.Index.Root(), File: file})
 		}
 		set.Unlock()
 		set.background.Go(set.tendDisk)
 	}
-	close(set.online)
 	return records, nil
 }
 
@@ -114,11 +94,14 @@ func (set *Set) Report(report *pb.Report) {
 	report.Usage.MemoryUsed, report.Usage.MemoryCap = set.Pool.Usage()
 	if set.Disk != nil {
 		report.Usage.DiskUsed, report.Usage.DiskCap = set.Disk.Usage()
+		if err := set.Disk.Trouble(); err != nil {
+			report.DiskTrouble = board.Text(err)
+		}
 	}
 	for _, h := range set.all {
 		report.Holdings = append(report.Holdings, &pb.Holding{
 			Bundle: h.Index.ID, Root: h.root, Run: h.Index.Run, Seq: h.Index.Seq,
-			Synced: h.File != nil, InMemory: set.InMemory(h.Index),
+			Synced: h.File != nil, InMemory: h.File == nil || set.InBuffers(h.Index),
 		})
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"halyard.example/kedge/internal/base/tick"
+	"halyard.example/kedge/internal/node/tier"
 )
 
 // tendDisk follows the free space, undoes the work of cleaners, and leaves word for
@@ -50,12 +51,12 @@ func (set *Set) reportMissing() {
 // scratchPeriod is longer than the gap between the drains of a job that is small enough for mappings to matter.
 const scratchPeriod = 6 * tick.Chores
 
-func (set *Set) trimScratch() {
+func (set *Set) trimRooms() {
 	for set.Life.Err() == nil {
 		select {
 		case <-tick.After(scratchPeriod):
 		case <-set.Life.Done():
 		}
-		set.Sched.Scratch.Trim()
+		tier.TrimRooms()
 	}
 }

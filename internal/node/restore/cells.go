@@ -15,8 +15,10 @@ import (
 
 // TakeBuffer pins an empty buffer for a rank's blocks, waiting for room if it must. The caller holds the board's lock.
 func (src *Sources) TakeBuffer(ctx context.Context, rank uint32, bytes int64) (*tier.Buffer, error) {
-	ofNoBundle := tier.Key{Bundle: rand.Uint64(), Rank: rank}
-	buffer, _, err := src.bufferFor(ctx, ofNoBundle, bytes, Prefetching{})
+	buffer, err := src.bufferFor(ctx, tier.Key{Bundle: rand.Uint64(), Rank: rank}, bytes)
+	if err == nil {
+		buffer.Unlabel()
+	}
 	return buffer, err
 }
 
@@ -55,7 +57,7 @@ func (r *Reader) readParts(ctx context.Context, reads atlas.Reads, refs []bundle
 }
 
 func (r *Reader) askForParts(ctx context.Context, holder *pb.Peer, reads atlas.Reads, q *queue) {
-	scratch, free, err := r.src.Sched.Scratch.Take()
+	scratch, free, err := tier.Room()
 	if err != nil {
 		return
 	}

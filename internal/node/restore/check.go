@@ -12,12 +12,19 @@ import (
 	"halyard.example/kedge/internal/node/holdings"
 )
 
-// CheckFile verifies the index and every chunk of a holding's file.
-func (r *Reader) CheckFile(ctx context.Context, h *holdings.Holding) error {
-	if err := errors.Join(r.checkRoot(h.Index), holdings.DiskError(h.File.CheckIndex())); err != nil {
-		return err
+// CheckHeld verifies a holding's own memory, or its file with the index.
+func (r *Reader) CheckHeld(ctx context.Context, h *holdings.Holding) error {
+	if h.File != nil {
+		if err := errors.Join(r.checkRoot(h.Index), holdings.DiskError(h.File.CheckIndex())); err != nil {
+			return err
+		}
 	}
-	return r.checkTier(ctx, r.disk())
+	return r.checkTier(ctx, r.held(h, r.src.Patience))
+}
+
+// CheckBuffers verifies what the ranks' buffers have of the bundle.
+func (r *Reader) CheckBuffers(ctx context.Context) error {
+	return r.checkTier(ctx, r.buffers(&Order{}))
 }
 
 // checkTier verifies the chunks that one tier here has.
@@ -38,10 +45,8 @@ func (r *Reader) Check(ctx context.Context) error {
 	}
 	r.Index = h.Index
 	var checks errgroup.Group
-	checks.Go(func() error { return r.checkTier(ctx, r.memory()) })
-	if h.File != nil {
-		checks.Go(func() error { return r.CheckFile(ctx, h) })
-	}
+	checks.Go(func() error { return r.CheckBuffers(ctx) })
+	checks.Go(func() error { return r.CheckHeld(ctx, h) })
 	err := checks.Wait()
 	if err != nil && src.held.Get(r.Bundle.Id) == nil {
 		return holdings.ErrGivenUp

@@ -12,100 +12,125 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/format/codec"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/holdings"
-	"halyard.example/kedge/internal/node/sched"
+	"halyard.example/kedge/internal/node/tier"
+	"halyard.example/kedge/internal/node/transfer"
 )
 
-// stragglerGrace is how long a holder may keep its last chunks after another has run out of work.
-const stragglerGrace = 50 * time.Millisecond
+const (
+	// stragglerGrace is how long a holder may keep its last chunks after another has run out of work.
+	stragglerGrace = 50 * time.Millisecond
+	// hedgeDelay is how long this node's disk may take over a chunk before other holders join in.
+	hedgeDelay = 500 * time.Millisecond
+	// diskPatience is how long it may take before it is passed over, if the store has the bundle.
+	diskPatience = 3 * time.Second
+	// backgroundBeat is the beat on which a full node starts the reads that no rank waits for.
+	backgroundBeat = time.Second / 32
+)
 
-// Order is the chunks that a reader still has to get, and where they go.
+// Order is the chunks that a reader still has to get, and where they go. Its functions are called from several goroutines.
 type Order struct {
 	Refs []bundle.Ref
-	// Place gives each chunk's destination, and Deliver is lent each verified chunk.
-	// Either may be nil. Both are called from several goroutines.
+	// Place gives each chunk's destination, and Deliver is lent each verified chunk. Either may be nil.
 	Place   func(bundle.Ref) []byte
 	Deliver func(bundle.Ref, []byte) error
-	// skipMemory is for an empty destination, which is where the memory tier would look.
-	skipMemory bool
+	// Packed, if it is set in place of those two, is lent each verified chunk in the form in which it was found.
+	Packed func(bundle.Ref, bundle.Packed) error
+	// skipBuffers is for an empty destination, which is where the first look would be.
+	skipBuffers bool
 }
 
-// origin is one place to read verified chunks from.
+// origin is one place to read chunks from.
 type origin struct {
 	node   string
 	tier   *atomic.Int64
-	read   func(context.Context, bundle.Ref, []byte) error
-	served atomic.Int64 // chunks
-	failed atomic.Bool  // it will serve no more in this try
+	read   holdings.Read
+	slow   func()          // is called when a read takes long, if it is not nil
+	after  <-chan struct{} // it is not read until this is closed, if it is not nil
+	served atomic.Int64    // chunks
+	failed atomic.Bool     // it will serve no more in this try
 }
 
 // Read gets every chunk of the order.
 func (r *Reader) Read(ctx context.Context, o *Order) error {
-	return r.persist(ctx, func(t *try) (bool, error) {
+	return r.persist(ctx, func(t *try) (done bool, err error) {
+		pass := func(origins ...*origin) {
+			if err == nil && len(o.Refs) > 0 {
+				err = r.pass(ctx, t, o, origins)
+			}
+		}
+		if !o.skipBuffers {
+			pass(r.buffers(o))
+		}
+		o.skipBuffers = false
 		var holders []*origin
 		for _, peer := range r.holders(t) {
 			holders = append(holders, r.peer(peer))
 		}
-		tiers := [][]*origin{{r.memory()}, {r.disk()}, holders}
-		if h := r.src.held.Get(r.Bundle.Id); h == nil || h.File == nil {
-			// Asking would wait for every page of the destination before the first chunk is fetched.
-			tiers[1] = nil
+		h := r.src.held.Get(r.Bundle.Id)
+		if h != nil && t.source.StoreKey != "" {
+			pass(hedged(r.held(h, diskPatience), holders)...)
+		} else if h != nil {
+			pass(hedged(r.held(h, r.src.Patience), holders)...)
 		}
-		if o.skipMemory {
-			tiers[0], o.skipMemory = nil, false
-		}
-		for _, origins := range tiers {
-			if err := r.pass(ctx, t, o, origins); err != nil {
-				return false, err
-			}
-		}
+		pass(holders...)
 		// What one holder lacked, or was slow with, goes to each of the others, the fastest first.
 		slices.SortFunc(holders, func(x, y *origin) int { return cmp.Compare(y.served.Load(), x.served.Load()) })
-		for _, h := range holders {
-			if len(holders) > 1 && !h.failed.Load() {
-				if err := r.pass(ctx, t, o, []*origin{h}); err != nil {
-					return false, err
-				}
+		for _, holder := range holders {
+			if len(holders) > 1 {
+				pass(holder)
 			}
 		}
-		err := r.storePass(ctx, t, o)
+		if err == nil {
+			err = r.storePass(ctx, t, o)
+		}
+		// A slow disk is better than none. It also says whether what it was taken away from is corrupt.
+		if h != nil && !errors.Is(t.answers[theStore], errNotGranted) {
+			if errors.Is(t.answers["node "+r.src.Name], errSlowDisk) {
+				delete(t.answers, "node "+r.src.Name)
+			}
+			pass(r.held(h, r.src.Patience))
+		}
 		return len(o.Refs) == 0, err
 	})
 }
 
-func (r *Reader) memory() *origin { return r.local(&r.tiers.memory, r.src.held.ReadMemory) }
-
-func (r *Reader) disk() *origin {
-	return r.local(&r.tiers.disk, func(x *bundle.Index, ref bundle.Ref, dst []byte) error {
-		if !r.Background {
-			defer r.src.Sched.Turns.Begin(sched.Restoring)()
-		}
-		return r.src.held.ReadDisk(x, ref, dst)
-	})
+// hedged has the holders join a pass of this node's own copy once that is slow.
+func hedged(own *origin, holders []*origin) []*origin {
+	slow := make(chan struct{})
+	own.slow = sync.OnceFunc(func() { close(slow) })
+	for _, h := range holders {
+		h.after = slow
+	}
+	return append([]*origin{own}, holders...)
 }
 
-func (r *Reader) local(tier *atomic.Int64, read func(*bundle.Index, bundle.Ref, []byte) error) *origin {
-	return &origin{node: r.src.Name, tier: tier, read: func(_ context.Context, ref bundle.Ref, dst []byte) error {
-		err := read(r.Index, ref, dst)
-		if errors.Is(err, bundle.ErrCorrupt) {
-			r.blame(r.src.Name, err)
+func (r *Reader) buffers(o *Order) *origin {
+	return &origin{node: r.src.Name, tier: &r.tiers.memory, read: r.src.held.ReadBuffer(o.Place)}
+}
+
+var errSlowDisk = errors.New("its disk does not answer")
+
+func (r *Reader) held(h *holdings.Holding, patience time.Duration) *origin {
+	from := &origin{node: r.src.Name, tier: &r.tiers.memory, read: r.src.held.ReadHeld}
+	if h.Kept == nil {
+		from.tier, from.read = &r.tiers.disk, func(ctx context.Context, x *bundle.Index, ref bundle.Ref) (bundle.Packed, func(), error) {
+			ctx, cancel := context.WithTimeoutCause(ctx, patience, errSlowDisk)
+			defer cancel()
+			if from.slow != nil {
+				defer time.AfterFunc(hedgeDelay, from.slow).Stop()
+			}
+			return r.src.held.ReadHeld(ctx, x, ref)
 		}
-		return err
-	}}
+	}
+	return from
 }
 
 func (r *Reader) peer(p *pb.Peer) *origin {
-	return &origin{node: p.Name, tier: &r.tiers.peer, read: func(ctx context.Context, ref bundle.Ref, dst []byte) error {
-		// A holder reports the damage that it finds itself.
-		if err := r.src.Peers.Read(ctx, p.DataAddress, r.Bundle.Id, ref, dst); err != nil {
-			return err
-		}
-		err := r.Index.Verify(ref, dst)
-		if err != nil {
-			r.blame(p.Name, err)
-		}
-		return err
+	return &origin{node: p.Name, tier: &r.tiers.peer, read: func(ctx context.Context, x *bundle.Index, ref bundle.Ref) (bundle.Packed, func(), error) {
+		return holdings.IntoRoom(func(room []byte) (bundle.Packed, error) { return r.src.Peers.Read(ctx, p.DataAddress, x.ID, ref, room) })
 	}}
 }
 
@@ -117,16 +142,18 @@ func (r *Reader) destination(o *Order, ref bundle.Ref, scratch []byte) []byte {
 	return scratch[:r.Index.Len(ref)]
 }
 
-// got takes a verified chunk.
-func (r *Reader) got(o *Order, ref bundle.Ref, data []byte, tier *atomic.Int64) error {
+// got takes a verified chunk, which is raw unless the order is for packed ones.
+func (r *Reader) got(o *Order, ref bundle.Ref, p bundle.Packed, tier *atomic.Int64) (err error) {
 	r.moved.Store(true)
-	if o.Deliver != nil {
-		if err := o.Deliver(ref, data); err != nil {
-			return err
-		}
+	if o.Packed != nil {
+		err = o.Packed(ref, p)
+	} else if o.Deliver != nil {
+		err = o.Deliver(ref, p.Data)
 	}
-	tier.Add(int64(len(data)))
-	return nil
+	if err == nil {
+		tier.Add(int64(r.Index.Len(ref)))
+	}
+	return err
 }
 
 // queue hands out an order's chunks, and collects those that did not arrive.
@@ -158,7 +185,18 @@ func (r *Reader) pass(ctx context.Context, t *try, o *Order, origins []*origin) 
 	reading, stop := context.WithCancel(passing)
 	defer stop()
 	for _, from := range origins {
+		after := from.after
+		if from.after = nil; from.failed.Load() {
+			continue
+		}
 		all.Go(func() error {
+			if after != nil {
+				select {
+				case <-after:
+				case <-reading.Done():
+					return nil
+				}
+			}
 			var workers errgroup.Group
 			for range min(r.Workers, len(o.Refs)) {
 				workers.Go(func() error {
@@ -170,7 +208,9 @@ func (r *Reader) pass(ctx context.Context, t *try, o *Order, origins []*origin) 
 				})
 			}
 			err := workers.Wait()
-			if len(origins) > 1 && !from.failed.Load() {
+			if from.slow != nil { // the next pass is the holders' own
+				stop()
+			} else if len(origins) > 1 && !from.failed.Load() {
 				time.AfterFunc(stragglerGrace, stop)
 			}
 			return err
@@ -178,44 +218,69 @@ func (r *Reader) pass(ctx context.Context, t *try, o *Order, origins []*origin) 
 	}
 	err := all.Wait()
 	o.Refs = append(q.left, q.todo...)
-	slices.SortFunc(o.Refs, func(x, y bundle.Ref) int { return cmp.Or(cmp.Compare(x.Rank, y.Rank), cmp.Compare(x.Chunk, y.Chunk)) })
+	slices.SortFunc(o.Refs, bundle.Ref.Compare)
 	return cmp.Or(err, context.Cause(ctx))
 }
 
 func (r *Reader) work(ctx context.Context, t *try, o *Order, q *queue, from *origin) error {
-	var scratch []byte
-	if o.Place == nil {
-		memory, free, err := r.src.Sched.Scratch.Take()
-		if err != nil {
-			return err
-		}
-		defer free()
-		scratch = memory
-	}
+	on := r.src.Sched
 	for ctx.Err() == nil && !from.failed.Load() {
 		ref, ok := q.next()
 		if !ok {
 			break
 		}
-		if r.Background {
-			r.src.Sched.Turns.GiveWay(ctx)
-		}
-		dst := r.destination(o, ref, scratch)
-		err := r.src.Sched.Do(len(dst), func() error { return from.read(ctx, ref, dst) })
-		if err == nil {
-			from.served.Add(1)
-			if err := r.got(o, ref, dst, from.tier); err != nil {
-				return err
+		var failure error
+		err := on.Do(r.Index.Len(ref), func() (err error) {
+			if r.Background {
+				if on.Restoring.GiveWay(ctx); on.Full() {
+					on.Sleep(ctx, backgroundBeat)
+				}
 			}
+			failure, err = r.fetch(ctx, o, ref, from)
+			return err
+		})
+		if err != nil {
+			return err
+		} else if failure == nil {
+			from.served.Add(1)
 			continue
 		}
 		q.leave(ref)
-		if !errors.Is(err, holdings.ErrAbsent) && ctx.Err() == nil {
-			t.note("node "+from.node, err)
-			if !errors.Is(err, bundle.ErrCorrupt) {
-				from.failed.Store(true)
-			}
+		if errors.Is(failure, tier.ErrAbsent) || ctx.Err() != nil {
+			continue
+		}
+		t.note("node "+from.node, failure)
+		if !errors.Is(failure, bundle.ErrCorrupt) {
+			from.failed.Store(true)
+		} else if !transfer.Answered(failure) { // a holder reports the damage that it finds itself
+			r.blame(from.node, failure)
 		}
 	}
 	return nil
+}
+
+// fetch returns the origin's failure apart from a failure to deliver.
+func (r *Reader) fetch(ctx context.Context, o *Order, ref bundle.Ref, from *origin) (failure, err error) {
+	p, release, failure := from.read(ctx, r.Index, ref)
+	if failure != nil {
+		return failure, nil
+	}
+	defer release()
+	if o.Packed != nil || o.Place == nil && p.Codec == codec.Raw {
+		failure = holdings.Check(r.Index, ref, &p)
+	} else {
+		var scratch []byte
+		if o.Place == nil {
+			if scratch, release, err = tier.Room(); err != nil {
+				return nil, err
+			}
+			defer release()
+		}
+		dst := r.destination(o, ref, scratch)
+		failure, p = r.Index.Unpack(ref, p, dst), bundle.Raw(dst)
+	}
+	if failure != nil {
+		return failure, nil
+	}
+	return nil, r.got(o, ref, p, from.tier)
 }

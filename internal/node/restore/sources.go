@@ -2,7 +2,7 @@
 package restore
 
 import (
-	"context"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -11,20 +11,20 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/board"
 	"halyard.example/kedge/internal/node/holdings"
-	"halyard.example/kedge/internal/node/sched"
 	"halyard.example/kedge/internal/node/tier"
 	"halyard.example/kedge/internal/node/transfer"
 	"halyard.example/kedge/internal/store"
 )
 
 const (
-	// PrefetchShards is the number of shards that are brought into memory at once.
-	PrefetchShards = 8
-	usualWorkers   = 4
-	storeStreams   = 2
+	usualWorkers = 4
+	storeStreams = 2
 	// retryDelay is the rest between two looks at the sources.
 	retryDelay = 200 * time.Millisecond
 )
+
+// PrefetchShards is the number of shards that are brought into memory at once. Their ranks wait, so all cores may unpack.
+var PrefetchShards = max(8, runtime.NumCPU())
 
 // Sources are the places from which a node can get chunks.
 type Sources struct {
@@ -36,20 +36,18 @@ type Sources struct {
 
 	held                   *holdings.Set
 	prefetching, streaming *semaphore.Weighted
-	decoding               chan struct{} // a token for each call to a codec, which needs some megabytes
 
 	// The board's lock guards what follows.
 	storeWants int
-	filling    map[tier.Key]context.CancelCauseFunc // shards on their way into memory; nil unless a restore may overtake
+	filling    map[tier.Key]bool // shards on their way into memory
 }
 
 // New returns the sources of the node that has held.
 func New(held *holdings.Set, shared store.Store, patience time.Duration) *Sources {
 	return &Sources{
 		Board: held.Board, Store: shared, Patience: patience, held: held,
-		prefetching: semaphore.NewWeighted(PrefetchShards), streaming: semaphore.NewWeighted(storeStreams),
-		decoding: make(chan struct{}, sched.LeastCoders),
-		filling:  map[tier.Key]context.CancelCauseFunc{},
+		prefetching: semaphore.NewWeighted(int64(PrefetchShards)), streaming: semaphore.NewWeighted(storeStreams),
+		filling: map[tier.Key]bool{},
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/format/bundle"
-	"halyard.example/kedge/internal/node/sched"
+	"halyard.example/kedge/internal/node/tier"
 )
 
 // theStore is the store's name among the sources of a try.
@@ -135,20 +135,17 @@ func (r *Reader) storePass(ctx context.Context, t *try, o *Order) error {
 	if err := k.alone(ctx, have, func() { layout = r.loadLayout(ctx, t) }); err != nil || layout == nil {
 		return err
 	}
-	workers := min(r.Workers, sched.LeastCoders)
 	var mu sync.Mutex
 	var undelivered error
 	arrived := map[bundle.Ref]bool{}
-	err := layout.Stream(r.storeSource(ctx, t.source.StoreKey), o.Refs, workers, func(ref bundle.Ref, unpack bundle.Unpack) error {
-		scratch, release, err := r.src.Sched.Scratch.Take()
+	err := layout.Stream(r.storeSource(ctx, t.source.StoreKey), o.Refs, min(r.Workers, usualWorkers), func(ref bundle.Ref, unpack bundle.Unpack) error {
+		scratch, release, err := tier.Room()
 		if err != nil {
 			return err
 		}
 		defer release()
 		dst := r.destination(o, ref, scratch)
-		r.src.decoding <- struct{}{}
-		err = r.src.Sched.Code(len(dst), func() error { return unpack(dst) })
-		<-r.src.decoding
+		err = r.src.Sched.Do(len(dst), func() error { return unpack(dst) })
 		if err != nil {
 			r.noteStore(t, err)
 			// The file may have been written anew, with its chunks in other places.
@@ -157,7 +154,7 @@ func (r *Reader) storePass(ctx context.Context, t *try, o *Order) error {
 			k.layout = nil
 			return nil
 		}
-		err = r.got(o, ref, dst, &r.tiers.store)
+		err = r.got(o, ref, bundle.Raw(dst), &r.tiers.store)
 		granted := r.src.storeGranted()
 		mu.Lock()
 		defer mu.Unlock()

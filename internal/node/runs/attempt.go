@@ -87,7 +87,6 @@ func (at *attempt) end() {
 	for _, d := range at.drafts {
 		d.Close()
 	}
-	at.run.host.held.Favour()
 	at.run.host.Notify()
 }
 
@@ -102,12 +101,6 @@ func (at *attempt) settle(o *pb.Outcome) {
 	}
 	at.outcome, at.skip = o, o.Skip
 	r.learn(o)
-	if o.Id != 0 && o.Id == r.status.Saved.ID {
-		r.host.held.Newest = nil
-		for _, d := range at.drafts {
-			r.host.held.Newest = append(r.host.held.Newest, d.ID())
-		}
-	}
 	at.end()
 }
 
@@ -141,9 +134,8 @@ func (at *attempt) openDraft() (*save.Draft, error) {
 		return nil, errBacklog
 	}
 	host := at.run.host
-	d := host.saver.Open(at)
+	d := host.saver.Open(at, at.run.stateBytes())
 	at.drafts = append(at.drafts, d)
-	host.held.Favour()
 	return d, nil
 }
 

@@ -37,20 +37,6 @@ func New(config Config, held *holdings.Set, saver *save.Saver, sources *restore.
 
 func (host *Host) keep() int64 { return int64(max(host.Orders.Keep, uint32(host.config.Keep))) }
 
-// Saving returns the bundles of the attempts that may yet be saved. The caller holds the board's lock.
-func (host *Host) Saving() (ids []uint64) {
-	for _, r := range host.runs {
-		for _, at := range r.attempts {
-			for _, d := range at.drafts {
-				if at.skip == nil {
-					ids = append(ids, d.ID())
-				}
-			}
-		}
-	}
-	return ids
-}
-
 // Report adds the runs. The caller holds the board's lock.
 func (host *Host) Report(report *pb.Report) {
 	report.Misfit = host.misfit

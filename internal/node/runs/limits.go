@@ -8,35 +8,37 @@ import (
 	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/holdings"
+	"halyard.example/kedge/internal/node/need"
 	"halyard.example/kedge/internal/node/tier"
 )
 
 // checkLimits fails if the node can never hold the checkpoints that it has to.
 func (r *run) checkLimits() (cause string, err error) {
 	host := r.host
-	var memory, disk int64
+	job := need.Job{Ranks: len(r.ranks), Keep: int(host.keep()), Copies: int(host.saver.Copies()), Diskless: host.held.Disk == nil}
 	for _, k := range r.ranks {
-		memory += tier.Round(k.bytes)
-		disk += tier.Footprint(k.bytes)
+		job.State += tier.Round(k.bytes)
 	}
-	tooSmall := func(flag string, given bool, limit, need int64, what string) (string, error) {
+	room := need.Of(job)
+	tooSmall := func(flag string, given bool, limit, wanted int64, what string) (string, error) {
 		subject, advice := "--"+flag, "set it to"
 		if !given {
 			subject, advice = "the "+flag+" that the job may use", "give it"
 		}
 		// Rounded up, so that the figure is enough as printed.
 		return flag, errcode.New(errcode.NoRoom, "%s on node %s is %s, which can never hold %s of its ranks' %s: %s %dMiB or more",
-			subject, host.Name, units.Size(limit), what, units.Size(r.stateBytes()), advice, (need+1<<20-1)>>20)
+			subject, host.Name, units.Size(limit), what, units.Size(r.stateBytes()), advice, (wanted+1<<20-1)>>20)
 	}
-	what := "one snapshot"
-	if host.held.Disk == nil {
-		memory, what = memory*(host.keep()+1)*host.saver.Copies(), fmt.Sprintf("%d checkpoints, with replicas,", host.keep()+1)
+	what, memory := "one snapshot", room.LeastBuffers
+	kept := fmt.Sprintf("%d checkpoints, with replicas,", job.Keep+need.Passing)
+	if job.Diskless {
+		what, memory = kept, room.Buffers
 	}
-	if memory > host.held.Caps.Memory {
+	if room.LeastBuffers > host.held.Caps.Memory {
 		return tooSmall("memory", !host.held.Caps.AutoMemory, host.held.Caps.Memory, memory, what)
 	}
-	if need := disk * (host.keep() + 2) * host.saver.Copies(); host.held.Disk != nil && need > host.held.Disk.Capacity() {
-		return tooSmall("disk", host.held.Caps.Disk != 0, host.held.Disk.Capacity(), need, fmt.Sprintf("%d checkpoints, with replicas,", host.keep()+2))
+	if !job.Diskless && room.Disk > host.held.Disk.Capacity() {
+		return tooSmall("disk", host.held.Caps.Disk != 0, host.held.Disk.Capacity(), room.Disk, kept)
 	}
 	return "", nil
 }
@@ -60,7 +62,7 @@ func (at *attempt) refuse(why error) {
 // shortage says what dropping this cluster's copies would free for an attempt that was skipped for cause.
 func (host *Host) shortage(cause string) pb.Skip_Shortage {
 	switch {
-	case cause == "memory" && !host.held.Caps.Lean():
+	case cause == "memory" && host.held.Disk == nil:
 		return pb.Skip_MEMORY
 	case cause == "disk" || cause == "partner":
 		return pb.Skip_DISK

@@ -8,7 +8,6 @@ import (
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/restore"
-	"halyard.example/kedge/internal/node/sched"
 	"halyard.example/kedge/internal/node/snapshot"
 	"halyard.example/kedge/internal/node/tier"
 )
@@ -52,11 +51,6 @@ func (k *rank) startPrefetch(source *pb.Source) {
 	id := source.Bundle.Id
 	if rd.known[id] == nil {
 		rd.known[id] = &restore.Known{}
-		host.held.Newest = nil
-		for _, s := range rd.choice.Sources {
-			host.held.Newest = append(host.held.Newest, s.Bundle.GetId())
-		}
-		host.held.Favour()
 	}
 	reader := host.sources.NewReader(rd.known[id], &rd.tiers, func() *pb.Source {
 		if newer := rd.source(k.id); newer.GetBundle().GetId() == id {
@@ -67,7 +61,7 @@ func (k *rank) startPrefetch(source *pb.Source) {
 	reader.Workers = min(max(2, 2*restore.PrefetchShards/len(k.run.ranks)), restore.PrefetchShards)
 	var ctx context.Context
 	ctx, rs.cancel = context.WithCancel(host.Life)
-	end := host.Sched.Turns.Begin(sched.Awaited)
+	end := host.Sched.Restoring.Hold()
 	go func() {
 		defer end()
 		defer reader.Close()
@@ -124,7 +118,7 @@ func (k *rank) Prefetch(ctx context.Context, want int64) (snapshot.Buffer, int64
 		return nil, 0, nil, errNoProbe
 	}
 	if rs.copied == nil {
-		rs.copied = k.host.Sched.Turns.Begin(sched.Awaited)
+		rs.copied = k.host.Sched.Restoring.Hold()
 		rs.round.reviewWishes()
 	}
 	var verified int64

@@ -36,6 +36,7 @@ type rank struct {
 	seat      *sched.Seat // it computes from a checkpoint call or the end of a wait, until it waits, restores or leaves
 
 	connected, died bool
+	domain          int // NUMA
 	bytes           int64
 	mode            mode
 	calls           uint64 // its highest seq
@@ -60,20 +61,12 @@ func (k *rank) Prepare(ctx context.Context, bytes int64) ([]snapshot.Buffer, fun
 		// A restore is likely, and allocating pages would slow it down.
 		k.awaitRestores(ctx)
 	}
-	count, replicas := 2, 1 // the newest saved checkpoint and the next, and the partner's newest
-	if host.held.Disk == nil {
-		count = int(host.keep()) + 1
-		// A drain usually keeps one more.
-		if int64(count+1)*host.saver.Copies()*k.run.stateBytes() <= host.held.Caps.Memory {
-			count++
-		}
-		replicas = count
-	}
-	replicas *= int(host.saver.Copies()) - 1
+	// A diskless node's copies are taken to shrink by half.
+	stock := k.run.stateBytes() * ((host.keep()+1)*host.saver.Copies() - 1) / 2
 	host.Unlock()
-	prepared, release := host.held.Pool.Prepare(k.id, bytes, count)
-	if first {
-		host.held.Pool.Stock(bytes, count, replicas)
+	prepared, release := host.held.Pool.Prepare(k.id, bytes)
+	if first && host.held.Disk == nil {
+		host.held.Pool.Stock(stock)
 	}
 	host.Lock()
 	k.reviewOffer() // now, since the rank may call as soon as it is answered
@@ -158,19 +151,30 @@ func (k *rank) Skip(seq uint64, step int64, why *snapshot.Skipped) {
 
 // Begin implements snapshot.Rank.
 func (k *rank) Begin(ctx context.Context, request snapshot.Request) (snapshot.Capture, error) {
+	brief, cancel := context.WithTimeout(ctx, allocationGrace)
+	defer cancel()
 	c, err := k.begin(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	brief, cancel := context.WithTimeout(ctx, allocationGrace)
-	defer cancel()
-	if err := c.Buffer().Allocated(brief); err != nil {
-		skipped := &snapshot.Skipped{Cause: "memory", Detail: err.Error() + "; " + holdings.MemoryAdvice(err)}
-		c.Void(skipped)
-		c.Release()
-		return nil, skipped
+	// A rank that copied into pages that do not exist yet would pause for many times as long as a copy takes.
+	copies := request.Mode == "copy" && slices.ContainsFunc(request.Regions, func(r snapshot.Region) bool { return !r.File && r.Bytes >= snapshot.ChunkBytes })
+	if request.Required {
+		brief = ctx
+	} else if !copies {
+		cancel()
 	}
-	return c, nil
+	var skipped *snapshot.Skipped
+	if err := c.Buffer().Allocated(brief); err != nil {
+		skipped = &snapshot.Skipped{Cause: "memory", Detail: err.Error() + "; " + holdings.MemoryAdvice(err)}
+	} else if copies && !c.Buffer().(*tier.Buffer).Ready() {
+		skipped = &snapshot.Skipped{Cause: "stalled", Detail: "its buffer was not ready, since its last checkpoint was still being saved or its state had grown; the next call will have one"}
+	} else {
+		return c, nil
+	}
+	c.Void(skipped)
+	c.Release()
+	return nil, skipped
 }
 
 func (k *rank) begin(ctx context.Context, request snapshot.Request) (snapshot.Capture, error) {

@@ -14,7 +14,6 @@ import (
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/restore"
-	"halyard.example/kedge/internal/node/sched"
 	"halyard.example/kedge/internal/node/snapshot"
 	"halyard.example/kedge/internal/node/tier"
 )
@@ -245,7 +244,7 @@ func (rd *round) eachSource(ctx context.Context, route *pb.Route, visit func(con
 			turns <- struct{}{}
 			defer func() { <-turns }()
 			defer reader.Close()
-			defer rd.run.host.Sched.Turns.Begin(sched.Awaited)()
+			defer rd.run.host.Sched.Restoring.Hold()()
 			reader.Workers = workers
 			if err := reader.ReadIndex(ctx); err != nil {
 				return err

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
@@ -14,7 +13,6 @@ import (
 	"halyard.example/kedge/internal/format/ranks"
 	"halyard.example/kedge/internal/node/board"
 	"halyard.example/kedge/internal/node/restore"
-	"halyard.example/kedge/internal/node/sched"
 	"halyard.example/kedge/internal/node/snapshot"
 	"halyard.example/kedge/internal/node/tier"
 )
@@ -100,7 +98,7 @@ func (k *rank) joinRound() *recovery {
 		if rd == nil {
 			rd = &round{run: r, id: id, known: map[uint64]*restore.Known{}}
 			r.rounds[id] = rd
-			rd.chosen = sync.OnceFunc(k.host.Sched.Turns.Begin(sched.OwnCopy))
+			rd.chosen = k.host.Sched.Restoring.Hold()
 			time.AfterFunc(choiceGrace, rd.chosen)
 		}
 		rd.members++

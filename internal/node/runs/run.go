@@ -12,6 +12,7 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
 	"halyard.example/kedge/internal/node/snapshot"
+	"halyard.example/kedge/internal/node/tier"
 )
 
 const (
@@ -60,6 +61,7 @@ func (host *Host) Open(hello snapshot.Hello, publish func(snapshot.Status)) (sna
 		go r.keepOffers()
 	}
 	k := &rank{host: host, run: r, id: hello.Rank, connected: true, calls: hello.Calls, publish: publish, ticket: hello.Ticket, seat: host.Sched.Seat(hello.PID), replaces: map[uint64]uint64{}}
+	k.domain = k.seat.Domain()
 	if old := r.ranks[k.id]; old != nil {
 		k.bytes, k.mode, k.replaces = old.bytes, old.mode, old.replaces
 		k.calls = old.calls
@@ -106,17 +108,17 @@ func reusedRun(id string) error {
 
 // claim tells the tiers the sizes of the connected ranks.
 func (host *Host) claim() {
-	sizes := map[uint32]int64{}
+	claims := map[uint32]tier.Claim{}
 	for _, r := range host.runs {
 		for _, k := range r.ranks {
 			if k.connected {
-				sizes[k.id] = max(sizes[k.id], k.bytes)
+				claims[k.id] = tier.Claim{Bytes: max(claims[k.id].Bytes, k.bytes), Domain: k.domain}
 			}
 		}
 	}
-	host.held.Pool.Claim(sizes)
+	host.held.Pool.Claim(claims)
 	if host.held.Disk != nil {
-		host.held.Disk.Expect(len(sizes) > 0)
+		host.held.Disk.Expect(len(claims) > 0)
 	}
 }
 

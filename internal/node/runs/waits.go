@@ -2,19 +2,19 @@ package runs
 
 import "time"
 
-// Waits within a checkpoint call. Together they stay well under the rank's max_stall.
+// Waits within a checkpoint call. They stay under the rank's max_stall.
 const (
 	// roomGrace is how long a checkpoint call waits for a buffer or a file that is being let go.
 	roomGrace = 50 * time.Millisecond
-	// allocationGrace is how long it waits for a new buffer's pages. The rest are allocated during the copy.
-	allocationGrace = 50 * time.Millisecond
+	// allocationGrace is how long it waits in all, if it needs a new buffer's pages. After that it is skipped.
+	allocationGrace = 400 * time.Millisecond
 )
 
 // Waits around a restore. They only order work, so no result depends on them.
 const (
 	// probeGrace is how long after a rank has protected its regions it is expected to probe.
 	probeGrace = 100 * time.Millisecond
-	// choiceGrace is the longest that second copies wait for a choice, which takes a few syncs.
+	// choiceGrace is the longest that other writes give way to a choice, which takes a few syncs.
 	choiceGrace = 250 * time.Millisecond
 	// wishGrace is how long a rank's wish waits for those of the node's other ranks, so that a chunk is read once for all.
 	wishGrace = time.Second

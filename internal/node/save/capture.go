@@ -1,6 +1,7 @@
 package save
 
 import (
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -16,7 +17,9 @@ import (
 type capture struct {
 	draft    *Draft
 	seat     *sched.Seat
+	domain   int // the rank's NUMA domain
 	shard    bundle.Shard
+	forms    []bundle.Form
 	buffer   *tier.Buffer    // the writers' pin
 	sending  *tier.Buffer    // the pushes' pin
 	floats   *floats.Counter // nil counts nothing
@@ -33,32 +36,56 @@ func (c *capture) HasFreeCore() bool { return c.seat.HasFreeCore(c.shard.Bytes) 
 
 // Ready implements snapshot.Capture.
 func (c *capture) Ready(chunk int) {
-	if c.draft.intake.Enter() {
-		c.draft.saver.Sched.Start(func() { c.hash(uint32(chunk)) })
-	}
+	pin := c.buffer.Pin()
+	_, length := bundle.Extent(c.shard.Bytes, uint32(chunk))
+	c.draft.saver.Sched.Start(c.domain, length, func() {
+		defer pin.Release()
+		if !c.draft.own.GivenUp() {
+			c.take(uint32(chunk))
+		}
+	})
 }
 
-func (c *capture) hash(chunk uint32) {
-	d, in := c.draft, c.draft.intake
-	defer in.Leave()
-	if in.GivenUp() {
-		return
-	}
+// take makes all passes over a chunk at once, while it is in the core's cache.
+func (c *capture) take(chunk uint32) {
+	d := c.draft
 	data := bundle.Slice(c.buffer.Bytes()[:c.shard.Bytes], chunk)
-	info := transfer.Chunk{Ref: bundle.Ref{Rank: c.shard.Rank, Chunk: chunk}, ShardBytes: c.shard.Bytes, Hash: bundle.Sum(data)}
-	c.shard.Hashes[chunk] = info.Hash
+	hash := bundle.Sum(data)
 	c.floats.Count(int64(chunk)*bundle.ChunkBytes, data)
-	in.Accept(info, data)
+	p := bundle.Raw(data)
+	if d.packs || d.taken.Add(1)%sampleChunks == 1 {
+		p = d.pack(data, hash)
+	}
+	c.shard.Hashes[chunk], c.forms[chunk] = hash, p.Form
+	info := transfer.Chunk{Ref: bundle.Ref{Rank: c.shard.Rank, Chunk: chunk}, ShardBytes: c.shard.Bytes, Hash: hash, Form: p.Form}
 	d.mu.Lock()
-	d.ready = append(d.ready, readyChunk{info, data})
+	d.ready = append(d.ready, readyChunk{transfer.Outgoing{Chunk: info, Data: p.Data}, c.domain})
+	d.raw, d.stored = d.raw+int64(len(data)), d.stored+int64(p.Length)
 	d.mu.Unlock()
-	d.bytes.Add(int64(len(data)))
 	d.grown.Fire()
 	if c.unhashed.Add(-1) == 0 {
 		d.saver.Lock()
 		defer d.saver.Unlock()
 		d.attempt.Review()
 	}
+}
+
+// pack compresses a chunk where it lies, so that this takes no memory. A chunk of a mere sample stays raw.
+func (d *Draft) pack(data []byte, hash bundle.Hash) bundle.Packed {
+	p := bundle.Raw(data)
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	began := sched.ThreadTime()
+	_ = d.saver.held.Pack(data, hash, func(packed bundle.Packed) error { // with no room, the chunk stays raw
+		if d.packs && int(packed.Length) < len(data) {
+			p.Form, p.Data = packed.Form, data[:copy(data, packed.Data)]
+		}
+		d.trial.raw.Add(int64(len(data)))
+		d.trial.packed.Add(int64(packed.Length))
+		d.trial.took.Add(int64(sched.ThreadTime() - began))
+		return nil
+	})
+	return p
 }
 
 // Complete implements snapshot.Capture.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/format/codec"
 	"halyard.example/kedge/internal/format/floats"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
@@ -21,39 +22,45 @@ import (
 
 // Draft is one bundle of an attempt.
 type Draft struct {
-	saver             *Saver
-	attempt           Attempt
-	intake            *holdings.Intake
-	captures          map[uint32]*capture
-	bundle            *pb.Bundle // once sealed
-	total, indexBytes int64      // of the captures
-	sent              int64      // the most that any push has, as of the last look
-	pause, stall      time.Duration
-	slowdown          time.Duration // since the last draft
+	saver        *Saver
+	attempt      Attempt
+	own          *holdings.Own
+	captures     map[uint32]*capture
+	bundle       *pb.Bundle // once sealed
+	sealedAt     time.Time
+	indexBytes   int64 // of the captures
+	sent         int64 // the most that any push has, as of the last look
+	pause, stall time.Duration
+	slowdown     time.Duration // since the last draft
 
-	mu    sync.Mutex
-	ready []readyChunk  // hashed, in the order in which pushes send them
-	index *bundle.Index // once sealed
-	grown sched.Signal
-	bytes atomic.Int64 // in ready
+	admitted atomic.Int64 // the captures' bytes
+	packs    bool
+	taken    atomic.Int64 // chunks, if it does not pack
+	trial    trial
+
+	mu          sync.Mutex
+	ready       []readyChunk  // in the order in which pushes send them
+	raw, stored int64         // their bytes, before and after compression
+	index       *bundle.Index // once sealed
+	grown       sched.Signal
 }
 
 type readyChunk struct {
-	transfer.Chunk
-	data []byte
+	transfer.Outgoing
+	domain int
 }
 
-// Open starts a bundle, and its replication.
-func (saver *Saver) Open(at Attempt) *Draft {
+// Open starts a bundle of about so many bytes, and its replication.
+func (saver *Saver) Open(at Attempt, bytes int64) *Draft {
 	saver.Sched.Called()
-	saver.held.HurryFlushes()
-	d := &Draft{saver: saver, slowdown: saver.Sched.Slowdown(), attempt: at, intake: saver.held.NewIntake(max(1, rand.Uint64()), holdings.Own), captures: map[uint32]*capture{}}
+	d := &Draft{saver: saver, slowdown: saver.Sched.Slowdown(), attempt: at, captures: map[uint32]*capture{}, packs: saver.choice.packs(saver.shortOfMemory(bytes))}
+	d.own = saver.held.NewOwn(max(1, rand.Uint64()), func() bool { return at.Saved() || at.Skipped() })
 	go d.replicate()
 	return d
 }
 
 // ID is the bundle's.
-func (d *Draft) ID() uint64 { return d.intake.ID() }
+func (d *Draft) ID() uint64 { return d.own.ID() }
 
 // Sealed reports whether the draft has become a holding.
 func (d *Draft) Sealed() bool { return d.bundle != nil }
@@ -69,13 +76,13 @@ func (d *Draft) Fits(request snapshot.Request) bool {
 // Admit reserves the memory and the disk for a rank's shard.
 func (d *Draft) Admit(rank uint32, seat *sched.Seat, request snapshot.Request) (snapshot.Capture, error) {
 	taken, _ := request.Taken.(*tier.Buffer)
-	buffer, err := d.intake.Admit(taken, rank, request.Bytes)
+	buffer, err := d.own.Admit(taken, rank, request.Bytes)
 	if err != nil {
 		return nil, err
 	}
 	chunks := bundle.Chunks(request.Bytes)
 	c := &capture{
-		draft: d, seat: seat, buffer: buffer.Pin(), sending: buffer.Pin(), resumed: func() {},
+		draft: d, seat: seat, domain: seat.Domain(), forms: make([]bundle.Form, chunks), buffer: buffer.Pin(), sending: buffer.Pin(), resumed: func() {},
 		shard: bundle.Shard{Rank: rank, Bytes: request.Bytes, Regions: request.Regions, Hashes: make([]bundle.Hash, chunks)},
 	}
 	if request.Mode == "copy" {
@@ -86,7 +93,7 @@ func (d *Draft) Admit(rank uint32, seat *sched.Seat, request snapshot.Request) (
 	}
 	c.unhashed.Store(int64(chunks))
 	d.captures[rank] = c
-	d.total += request.Bytes
+	d.admitted.Add(request.Bytes)
 	d.indexBytes += request.IndexBytes
 	return c, nil
 }
@@ -112,7 +119,13 @@ func (d *Draft) Shards() (shards []bundle.Shard) {
 // Seal makes a holding of a draft that is hashed.
 func (d *Draft) Seal(run string, seq uint64, step int64) error {
 	x := &bundle.Index{ID: d.ID(), Run: run, Seq: seq, Step: step, Shards: d.Shards()}
-	root, err := d.intake.SealOwn(x)
+	forms := map[uint32][]bundle.Form{}
+	for rank, c := range d.captures {
+		if slices.ContainsFunc(c.forms, func(f bundle.Form) bool { return f.Codec != codec.Raw }) {
+			forms[rank] = c.forms
+		}
+	}
+	root, err := d.own.Seal(x, forms)
 	if err != nil {
 		return err
 	}
@@ -122,18 +135,26 @@ func (d *Draft) Seal(run string, seq uint64, step int64) error {
 	}
 	d.bundle = &pb.Bundle{Id: x.ID, Root: root, Ranks: ranks.Spans(x.Ranks()), Bytes: x.Bytes(), Floats: floats.Report(counters)}
 	d.mu.Lock()
-	d.index = x
+	d.index, d.sealedAt = x, time.Now()
 	d.mu.Unlock()
 	d.grown.Fire()
 	return nil
 }
 
 // Close frees a draft that is not sealed. A sealed one is a holding, which only the leader drops.
-func (d *Draft) Close() { d.intake.Close() }
+func (d *Draft) Close() { d.own.Close() }
 
 // Report adds the draft's part to its attempt's.
 func (d *Draft) Report(r *pb.AttemptReport) {
 	r.Bundle, r.PauseUs, r.StallUs = d.bundle, d.pause.Microseconds(), d.stall.Microseconds()
 	r.SlowdownUs = d.slowdown.Microseconds()
-	r.Progress = d.bytes.Load() + d.intake.Written() + d.sent
+	raw, _ := d.sizes()
+	r.Progress = raw + d.own.Written() + d.sent
+}
+
+// sizes returns the bytes of the chunks that are ready, before and after compression.
+func (d *Draft) sizes() (raw, stored int64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.raw, d.stored
 }

@@ -1,53 +1,63 @@
 package save
 
 import (
-	"context"
-	"sync/atomic"
-	"time"
-
 	"golang.org/x/sync/errgroup"
 
+	"halyard.example/kedge/internal/node/affinity"
+	"halyard.example/kedge/internal/node/sched"
 	"halyard.example/kedge/internal/node/transfer"
 )
 
-// quickChunk is the longest that a chunk may take for its push to gain a stream. When
-// the link is the limit, more streams only fill its queues, and hide the push's progress.
-const quickChunk = 50 * time.Millisecond
+// leastStreams keep a link busy while one of them waits for its core.
+const leastStreams = 2
 
-// stream sends each chunk when it is ready.
-func (d *Draft) stream(ctx context.Context, out *transfer.Push) error {
-	streams, ctx := errgroup.WithContext(ctx)
-	next := 0 // in d.ready, under d.mu
-	var running atomic.Int64
-	var stream func() error
-	stream = func() error {
-		for {
-			d.mu.Lock()
-			err := d.grown.Await(ctx, &d.mu, func() bool { return next < len(d.ready) || d.index != nil })
-			if err != nil || next == len(d.ready) {
-				d.mu.Unlock()
-				return err
-			}
-			c := d.ready[next]
-			next++
-			d.mu.Unlock()
-			began := time.Now()
-			send := func(moveOn func()) error { return out.SendSliced(ctx, c.Chunk, c.data, moveOn) }
-			if err := d.saver.Sched.Stream(len(c.data), send); err != nil {
-				return err
-			}
-			// The limit follows the cores that the agent has just now.
-			if n := running.Load(); time.Since(began) < quickChunk && int(n) < max(2, d.saver.Sched.Width(transfer.Streams())) && running.CompareAndSwap(n, n+1) {
-				streams.Go(stream)
-			}
+// sender hands a draft's chunks to the streams of one push, as they become ready.
+type sender struct {
+	*Draft
+	out     *transfer.Push
+	streams errgroup.Group
+
+	// The draft's lock guards these.
+	queue   sched.Queue[transfer.Outgoing]
+	queued  int // of the draft's ready chunks
+	started int
+}
+
+// stream returns once the partner has every chunk.
+func (d *Draft) stream(out *transfer.Push) error {
+	s := &sender{Draft: d, out: out}
+	d.mu.Lock()
+	s.start(affinity.Anywhere)
+	d.mu.Unlock()
+	return s.streams.Wait()
+}
+
+func (s *sender) start(domain int) {
+	s.started++
+	s.streams.Go(func() error {
+		w := s.saver.Sched.Sending.Join(domain)
+		defer w.Leave()
+		err := s.out.Stream(w, func() (transfer.Outgoing, bool) { return s.next(w.Domain()) })
+		if err != nil {
+			s.out.Fail(err)
 		}
+		return err
+	})
+}
+
+// next starts another stream if there is a chunk and a core for it.
+func (s *sender) next(domain int) (_ transfer.Outgoing, more bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	err := s.grown.Await(s.out.Life, &s.mu, func() bool { return s.queue.Len() > 0 || s.queued < len(s.ready) || s.index != nil })
+	for ; s.queued < len(s.ready); s.queued++ {
+		s.queue.Add(s.ready[s.queued].domain, s.ready[s.queued].Outgoing)
 	}
-	// A second stream hides the round trip. A burst starts at the width that the last one reached.
-	first := max(2, min(d.saver.streams.Load(), int64(d.saver.Sched.Width(2))))
-	running.Store(first)
-	for range first {
-		streams.Go(stream)
+	if err != nil || s.queue.Len() == 0 {
+		return transfer.Outgoing{}, false
 	}
-	defer func() { d.saver.streams.Store(running.Load()) }()
-	return streams.Wait()
+	for s.started < min(len(s.ready), max(leastStreams, s.saver.Sched.Width(s.admitted.Load()))) {
+		s.start(affinity.Anywhere)
+	}
+	return s.queue.Take(domain), true
 }

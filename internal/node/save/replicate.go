@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/node/holdings"
 	"halyard.example/kedge/internal/node/sched"
 	"halyard.example/kedge/internal/node/steer"
@@ -24,13 +25,13 @@ type replication struct {
 
 type push struct {
 	cancel context.CancelFunc
-	sent   atomic.Int64
+	out    atomic.Pointer[transfer.Push] // once the partner has answered
 }
 
 func (d *Draft) replicate() {
 	saver := d.saver
 	saver.Lock()
-	rp := &replication{Draft: d, pushes: map[*steer.Push]*push{}, steering: steer.New(saver.habits, d.view())}
+	rp := &replication{Draft: d, pushes: map[*steer.Push]*push{}, steering: steer.New(saver.Habits, d.view())}
 	for {
 		changed, news := saver.Wake.Wait(), rp.news.Wait()
 		next := rp.step()
@@ -41,7 +42,7 @@ func (d *Draft) replicate() {
 		select {
 		case <-changed:
 		case <-news:
-		case <-saver.Sched.After(next):
+		case <-tick.After(sched.Beat(next + next/2)):
 		}
 		saver.Lock()
 	}
@@ -59,22 +60,32 @@ func (d *Draft) view() steer.View {
 	v := steer.View{
 		Now: time.Now(), Node: saver.Name, Partners: saver.Orders.Partners, Copies: int(saver.Copies()),
 		Saved: at.Saved(), Skipped: at.Skipped() || saver.Life.Err() != nil, Required: at.Required(),
-		Total: d.total, Ready: d.bytes.Load(), Sealed: d.Sealed(), Held: saver.held.Has(d.ID()),
-		Diskless: saver.held.Disk == nil, Written: d.intake.Written(), NodeWritten: saver.held.DiskWritten.Load(),
+		Sealed: d.Sealed(), Held: saver.held.Has(d.ID()), Written: d.own.Written(),
 	}
-	v.Synced, v.DiskErr = d.intake.DiskState()
+	// What is yet to be compressed is taken to shrink as the rest has.
+	raw, stored := d.sizes()
+	v.Ready, v.Total = stored, stored+int64(float64(d.admitted.Load()-raw)*float64(stored+1)/float64(raw+1))
+	v.Synced, v.Diskless, v.DiskErr = d.own.State()
+	if disk := saver.held.Disk; disk != nil {
+		v.NodeWritten = disk.Written()
+	} else {
+		v.Diskless = true
+	}
 	return v
 }
 
 func (rp *replication) step() (next time.Duration) {
 	log := rp.saver.Log
 	for state, p := range rp.pushes {
-		state.Sent = p.sent.Load()
-		rp.sent = max(rp.sent, state.Sent)
+		if out := p.out.Load(); out != nil {
+			state.Sent = out.Sent()
+			rp.sent = max(rp.sent, state.Sent)
+		}
 	}
-	plan := rp.steering.Step(rp.view())
+	view := rp.view()
+	plan := rp.steering.Step(view)
 	for _, state := range plan.Slow {
-		log.Info("a partner is slow", "partner", state.Peer.Name, "sent", state.Sent, "of", rp.total)
+		log.Info("a partner is slow", "partner", state.Peer.Name, "sent", state.Sent, "of", view.Total)
 	}
 	for _, state := range plan.Failed {
 		log.Warn("a partner failed", "partner", state.Peer.Name, "bundle", holdings.Name(rp.ID()), "error", state.Err)
@@ -119,26 +130,28 @@ func (rp *replication) update(change func()) {
 
 // send returns when the push fails, or the partner goes away after it.
 func (rp *replication) send(ctx context.Context, state *steer.Push, p *push) error {
-	out, err := rp.saver.Peers.Push(ctx, state.Peer.DataAddress, rp.ID(), &p.sent)
+	out, err := rp.saver.Peers.Push(ctx, state.Peer.DataAddress, rp.ID())
 	if err != nil {
 		return err
 	}
 	defer out.Close()
-	if err := rp.stream(ctx, out); err != nil {
-		return err
+	p.out.Store(out)
+	if err := rp.stream(out); err != nil || out.Life.Err() != nil {
+		return cmp.Or(context.Cause(out.Life), err)
 	}
 	rp.update(func() {
-		state.Sent = p.sent.Load()
+		state.Sent = out.Sent()
 		rp.steering.Delivered(state, time.Now())
+		raw, stored := rp.sizes()
+		rp.saver.choice.note(&rp.trial, raw, stored, rp.saver.Sched.Width(raw), time.Since(rp.sealedAt))
 	})
-	if err := out.Seal(ctx, rp.index); err != nil {
+	if err := out.Seal(rp.index); err != nil {
 		return err
 	}
-	rp.update(func() { state.Whole = true })
-	if err = out.Synced(ctx); transfer.Answered(err) {
-		rp.update(func() { state.SyncErr = err })
-	} else if err != nil {
+	err = out.Synced()
+	if err != nil && !transfer.Answered(err) {
 		return err
 	}
-	return out.Watch(ctx)
+	rp.update(func() { state.Whole, state.SyncErr = true, err })
+	return out.Watch()
 }

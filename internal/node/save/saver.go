@@ -1,9 +1,8 @@
-// Package save makes a bundle of a node's snapshots: it hashes them, and sends them to the disk and to partners.
+// Package save makes a bundle of a node's snapshots: it hashes and compresses them, and sends them to partners.
 package save
 
 import (
 	"cmp"
-	"sync/atomic"
 
 	"halyard.example/kedge/internal/node/board"
 	"halyard.example/kedge/internal/node/holdings"
@@ -16,20 +15,25 @@ type Saver struct {
 	*board.Board
 	Peers      *transfer.Client // set before the first orders
 	IgnoreNaNs bool
+	Habits     *steer.Habits
 
-	held    *holdings.Set
-	copies  int // until the leader says
-	habits  *steer.Habits
-	streams atomic.Int64 // of the last push
+	held   *holdings.Set
+	copies int // until the leader says
+	choice choice
 }
 
 // New returns the saver of the node that has held.
 func New(held *holdings.Set, copies int) *Saver {
-	return &Saver{Board: held.Board, held: held, copies: copies, habits: steer.NewHabits()}
+	return &Saver{Board: held.Board, held: held, copies: copies, Habits: steer.NewHabits()}
 }
 
 // Copies returns the number of domains that must hold each bundle.
 func (saver *Saver) Copies() int64 { return cmp.Or(int64(saver.Orders.Copies), int64(saver.copies)) }
+
+// shortOfMemory reports whether raw copies of bundles of so many bytes would take much of a diskless node's memory.
+func (saver *Saver) shortOfMemory(bytes int64) bool {
+	return saver.held.Disk == nil && (int64(saver.Orders.Keep)+2)*saver.Copies()*bytes > saver.held.Caps.Memory/2
+}
 
 // Attempt is the checkpoint call that a draft is for. Its methods are called with the board's lock held.
 type Attempt interface {

@@ -20,25 +20,32 @@ import (
 // seconds, and a longer wait would cost a job more, in failures, than sharing the ranks' cores.
 const freeCoreBytes = 10 << 30
 
-// chooseCores returns the cores that no rank may use, if they are enough. Else it leaves each rank
-// one of its cores, to which the kernel can move it, and if that is not enough either, takes all.
-func chooseCores(all affinity.Cores, ranks []affinity.Cores, state int64) affinity.Cores {
-	unused, left := all, all
+// chooseCores returns the cores that the agent keeps to, and whether it slows ranks on those. It takes the physical cores that no rank may use,
+// if they are enough. Else it leaves each rank one of its cores, to which the kernel can move it. If that is not enough either,
+// it takes the idle siblings of the ranks' threads, where it slows them least, or all.
+func chooseCores(machine *affinity.Topology, all affinity.Cores, ranks []affinity.Cores, state int64, demand float64) (_ affinity.Cores, full bool) {
+	var bound affinity.Cores
+	left := all
 	for _, allowed := range ranks {
-		unused = unused.Without(allowed)
+		bound = append(bound, allowed.Without(bound)...)
 		if i := slices.IndexFunc(left, func(core int) bool { return slices.Contains(allowed, core) }); i >= 0 {
-			left = left.Without(left[i : i+1])
+			left = left.Without(machine.WithSiblings(left[i : i+1]))
 		}
 	}
-	enough := func(free affinity.Cores) bool { return int64(len(free))*freeCoreBytes > state }
-	switch {
-	case enough(unused):
-		return unused
-	// Ranks that are few for their cores probably have many threads, or share the machine with other agents.
-	case enough(left) && len(left) > 1 && len(left) <= len(ranks):
-		return left
+	enough := func(free affinity.Cores) bool { return int64(machine.Physical(free))*freeCoreBytes > state }
+	if unused := all.Without(machine.WithSiblings(bound)); enough(unused) {
+		return unused, false
 	}
-	return all
+	// Ranks that are few for their cores probably have many threads, or share the machine with other agents.
+	if spare := machine.Physical(left); enough(left) && spare > 1 && spare <= len(ranks) {
+		return left, false
+	}
+	physical := machine.Physical(all)
+	full = max(demand, float64(len(ranks))) >= fullShare*float64(physical)
+	if idle := all.Without(bound); full && machine.Physical(idle) == physical {
+		return idle, true
+	}
+	return all, full
 }
 
 const (
@@ -48,15 +55,14 @@ const (
 	surveyLife = time.Minute
 	// leastDemandSpan is the least time over which a rank's demand is measured.
 	leastDemandSpan = 500 * time.Millisecond
-	// diskThreads wait for the disk, and keep their share of GOMAXPROCS until Go's monitor next gets a core.
-	diskThreads = 6
+	// A core has a worker of each crew, which keeps its share of GOMAXPROCS while it sleeps.
+	threadsPerCore = 4
 	// slice lets a thread that wakes take a core from a rank at once, and not at the next tick.
 	slice = 100 * time.Microsecond
 )
 
-func isFull(all, chosen affinity.Cores, ranks int, demand float64) bool {
-	return len(chosen) == len(all) && max(demand, float64(ranks)) >= fullShare*float64(len(all))
-}
+// longSlices is for benchmarks. It shows what a kernel before 6.12 does, which ignores the request for a slice. See journal/one-beat.md.
+var longSlices = os.Getenv("KEDGE_TEST_LONG_SLICES") != ""
 
 // Seat is a rank's place on the node's cores.
 type Seat struct {
@@ -74,6 +80,9 @@ type Seat struct {
 
 // Seat returns the seat of a rank that is not computing yet.
 func (s *Scheduler) Seat(pid int) *Seat { return &Seat{s: s, pid: pid} }
+
+// Domain returns the NUMA domain to which the rank's first thread is bound, or affinity.Anywhere.
+func (seat *Seat) Domain() int { return affinity.Machine().Domain(affinity.OfThread(seat.pid)...) }
 
 // Compute says that the rank, which protects so many bytes, needs its cores from now on.
 func (seat *Seat) Compute(bytes int64) {
@@ -118,28 +127,31 @@ func (s *Scheduler) Run(ctx context.Context, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	spread, threads := newSpread(all), 0
+	s.home = all.Mask()
+	machine, threads := affinity.Machine(), 0
 	for current := all; ctx.Err() == nil; {
 		ranks, state, demand, waiting := s.survey()
-		cores := chooseCores(all, ranks, state)
-		full := isFull(all, cores, len(ranks), demand)
-		s.filled.Store(full || waiting && s.Filled())
-		if now := countThreads(); now != threads {
+		cores, full := chooseCores(machine, all, ranks, state, demand)
+		if full {
+			s.filled.Store(int64(len(cores)))
+		} else if !waiting {
+			s.filled.Store(0)
+		}
+		if now := countThreads(); now != threads && !longSlices {
 			if threads = now; affinity.AskForSlice(slice) != nil {
 				log.Debug("cannot shorten the time slice")
 			}
 		}
-		if was := s.Full(); full != was || !slices.Equal(cores, current) {
-			s.meter.note(spread, was)
-			s.spread.Store(nil)
-			if !slices.Equal(cores, current) {
-				if err := spread.confine(cores); err != nil {
+		if moved := !slices.Equal(cores, current); moved || full != s.Full() {
+			s.meter.note(s.spread.Swap(nil))
+			if current = cores; moved {
+				if err := s.confine(cores); err != nil {
 					log.Warn("cannot keep off the ranks' cores", "error", err)
 				}
 			}
-			if current = cores; full {
-				s.spread.Store(spread)
-				runtime.GOMAXPROCS(len(all) + diskThreads)
+			if full {
+				runtime.GOMAXPROCS(threadsPerCore*len(cores) + sharedWorkers)
+				s.spread.Store(describe(machine, cores))
 			} else {
 				runtime.SetDefaultGOMAXPROCS()
 			}
@@ -150,6 +162,21 @@ func (s *Scheduler) Run(ctx context.Context, log *slog.Logger) error {
 		}
 	}
 	return nil
+}
+
+func (s *Scheduler) confine(cores affinity.Cores) error {
+	s.moving.Lock()
+	defer s.moving.Unlock()
+	s.home = cores.Mask()
+	return cores.Confine()
+}
+
+func describe(machine *affinity.Topology, ids affinity.Cores) *[]core {
+	var cores []core
+	for _, id := range ids {
+		cores = append(cores, core{id, machine.Domain(id), affinity.Cores{id}.Mask()})
+	}
+	return &cores
 }
 
 func countThreads() int {
@@ -202,3 +229,6 @@ func clock(id int32) time.Duration {
 	_ = unix.ClockGettime(id, &t)
 	return time.Duration(t.Nano())
 }
+
+// ThreadTime returns the processor time that the calling thread has had.
+func ThreadTime() time.Duration { return clock(unix.CLOCK_THREAD_CPUTIME_ID) }

@@ -6,9 +6,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/node/affinity"
 )
 
 // After a crowded snapshot, this many must be calm before the workers help
@@ -20,14 +19,9 @@ const helperName = "kedge-helper\n"
 
 // HasFreeCore says whether the agent can work on the rank's snapshot at no cost to the rank.
 func (seat *Seat) HasFreeCore(bytes int64) bool {
-	var own, ranks, shared unix.CPUSet
-	if unix.SchedGetaffinity(0, &own) == nil && unix.SchedGetaffinity(seat.pid, &ranks) == nil {
-		for i := range shared {
-			shared[i] = own[i] & ranks[i]
-		}
-		if shared.Count() == 0 {
-			return true
-		}
+	own := affinity.OfThread(0)
+	if ranks := affinity.OfThread(seat.pid); len(ranks) > 0 && len(own.Without(affinity.Machine().WithSiblings(ranks))) == len(own) {
+		return true
 	}
 	return !seat.s.Full() && seat.observe(bytes)
 }

@@ -2,6 +2,7 @@ package sched
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -10,21 +11,23 @@ import (
 // meter estimates how much the agent slows the steps of a job that fills its node. Work that was
 // spread costs its mean over the cores. The rest falls on one core at a time, so all of it counts.
 type meter struct {
-	mu           sync.Mutex
-	used, spread time.Duration // the process's and the spread's totals, at the last reading
-	read         time.Time
-	lost         time.Duration // not yet taken
+	spread atomic.Int64 // the time of the workers that have left their cores
+
+	mu               sync.Mutex
+	used, usedSpread time.Duration // the process's total and that one, at the last reading
+	read             time.Time
+	lost             time.Duration // not yet taken
 }
 
-// note adds what was lost since the last reading, if the node was full meanwhile.
-func (m *meter) note(sp *spread, full bool) {
+// note adds what was lost since the last reading, if the node was full meanwhile, with these cores.
+func (m *meter) note(cores *[]core) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	used, spread := clock(unix.CLOCK_PROCESS_CPUTIME_ID), sp.ended()
-	if full {
-		m.lost += min(time.Since(m.read), loss(used-m.used, spread-m.spread, len(sp.cores)))
+	used, spread := clock(unix.CLOCK_PROCESS_CPUTIME_ID), time.Duration(m.spread.Load())
+	if cores != nil {
+		m.lost += min(time.Since(m.read), loss(used-m.used, spread-m.usedSpread, len(*cores)))
 	}
-	m.used, m.spread, m.read = used, spread, time.Now()
+	m.used, m.usedSpread, m.read = used, spread, time.Now()
 }
 
 func loss(used, spread time.Duration, cores int) time.Duration {
@@ -33,9 +36,7 @@ func loss(used, spread time.Duration, cores int) time.Duration {
 
 // Slowdown returns about how long the agent has held up the ranks' steps since it was last asked.
 func (s *Scheduler) Slowdown() time.Duration {
-	if sp := s.spread.Load(); sp != nil {
-		s.meter.note(sp, true)
-	}
+	s.meter.note(s.spread.Load())
 	s.meter.mu.Lock()
 	defer s.meter.mu.Unlock()
 	lost := s.meter.lost

@@ -1,9 +1,9 @@
 // Package sched decides when, and on which cores, an agent works on bytes. It alone
 // knows whether the node has a free core.
 //
-// A job that meets at barriers waits for its slowest rank, so work that comes out of ranks' cores
-// costs least if all cores of all nodes do it at once. On a full node, Do spreads it over the
-// cores, and a Ring gathers what a disk would pace into bursts on beats that the nodes share.
+// A job that meets at barriers waits for its slowest rank, so work that comes out of ranks' cores costs least if
+// all cores of all nodes do it at once. On a full node a Crew spreads it over the cores. Work that a link, a disk
+// or the store paces does not wait for those: it sleeps until a beat that all nodes share.
 package sched
 
 import (
@@ -12,34 +12,41 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"halyard.example/kedge/internal/node/affinity"
 )
 
 const (
-	// sharedWorkers hash at once on a node that is not full.
-	sharedWorkers = 4
-	// LeastCoders is the number of calls to a codec at once, where memory is short or cores are free.
-	LeastCoders = 3
+	// sharedWorkers is the width of work on a node that is not full.
+	sharedWorkers = 8
+	// Each worker needs some megabytes, so there is one for each workerBytes of state, or else leastWorkers.
+	workerBytes  = 32 << 20
+	leastWorkers = 8
 	// leastSpreadBytes take longer than a move to another core does.
 	leastSpreadBytes = 128 << 10
-	// codecByteTime is about what a byte takes to compress and check.
-	codecByteTime = 3 * time.Nanosecond
-	// batchTime is how long a worker of Start stays on one core.
-	batchTime = time.Millisecond
+	// slowestCopy is the bytes a second below which a paused rank is no longer waited for.
+	slowestCopy = 0.5e9
 )
 
 // Scheduler runs all of an agent's processor work on bytes.
 type Scheduler struct {
-	Scratch Scratch
-	Turns   Turns // of the disk
+	// Each kind of work that lasts has a crew, so that every core gets its share of each.
+	Bursts, Sending, Receiving, Others Crew
+	// Restoring is held while ranks wait for bytes. Work that nobody waits for gives way to it.
+	Restoring Gate
 
-	pauses  pauses
+	pauses  Gate
 	meter   meter
-	started Lane
+	burst   burst
 	changed chan struct{}
-	spread  atomic.Pointer[spread] // set while the node is full
-	filled  atomic.Bool
-	cores   int // that the agent was started with
-	called  atomic.Pointer[time.Time]
+	spread  atomic.Pointer[[]core] // set while the node is full
+	filled  atomic.Int64           // the agent's cores, if it is, or if its ranks only wait
+
+	// moving is held to put a thread back among the agent's cores, and exclusively to change those.
+	moving sync.RWMutex
+	home   *affinity.Mask
 
 	mu        sync.Mutex
 	computing map[*Seat]int64 // the bytes of each rank that is not waiting for the agent
@@ -48,99 +55,67 @@ type Scheduler struct {
 
 // New returns a scheduler for a node with no ranks.
 func New() *Scheduler {
-	s := &Scheduler{cores: runtime.NumCPU(), changed: make(chan struct{}, 1), computing: map[*Seat]int64{}, waiting: map[*Seat]bool{}}
-	s.started = Lane{Limit: func() int { return s.Width(sharedWorkers) }, Around: s.batch}
-	s.called.Store(new(time.Now()))
+	s := &Scheduler{changed: make(chan struct{}, 1), computing: map[*Seat]int64{}, waiting: map[*Seat]bool{}}
+	for _, crew := range []*Crew{&s.Bursts, &s.Sending, &s.Receiving, &s.Others} {
+		crew.s, crew.present = s, map[int]int{}
+	}
 	return s
 }
 
 // Full reports whether the ranks leave the agent no core.
 func (s *Scheduler) Full() bool { return s.spread.Load() != nil }
 
-// Filled is Full, or else that the node was full and some of its ranks are only waiting.
-// It is for choices that outlast such a wait.
-func (s *Scheduler) Filled() bool { return s.filled.Load() }
-
-// Width returns how many workers a job should have: one for each core of a node that the ranks fill, and otherwise most.
-func (s *Scheduler) Width(most int) int {
-	if s.Filled() {
-		return s.cores
+// Width returns how many workers to give a job on so many bytes: at most one for each core.
+func (s *Scheduler) Width(bytes int64) int {
+	cores := int(s.filled.Load())
+	if cores == 0 {
+		cores = min(sharedWorkers, runtime.GOMAXPROCS(0))
 	}
-	return min(most, runtime.GOMAXPROCS(0))
+	return min(cores, leastWorkers+int(bytes/workerBytes))
 }
 
-// Start queues short work that does not wait, and never blocks.
-func (s *Scheduler) Start(work func()) { s.started.Add(work) }
-
-// batch runs queued work until there is none, with one move to a core for several pieces.
-func (s *Scheduler) batch(next func() (more bool)) {
-	for more := true; more; {
-		s.AwaitPauses(context.Background())
-		_ = s.run(batchTime/4, func() error {
-			for until := time.Now().Add(batchTime); more && time.Now().Before(until); {
-				more = next()
-			}
-			return nil
-		})
-	}
-}
-
-// Do runs the work on so many bytes, on the calling goroutine, and returns its error.
-// The work may wait, and must not call Do.
+// Do runs the work on so many bytes, on the calling goroutine, and returns its error. The work must not call Do.
 func (s *Scheduler) Do(bytes int, work func() error) error {
-	return s.Stream(bytes, func(func()) error { return work() })
-}
-
-// Stream is Do for work that a link paces. It calls moveOn between slices.
-func (s *Scheduler) Stream(bytes int, work func(moveOn func()) error) error {
-	if sp := s.spread.Load(); sp != nil && bytes >= leastSpreadBytes {
-		return sp.run(time.Duration(float64(bytes)*usualByteTime), work)
-	}
-	return work(func() {})
-}
-
-// Code is Do for a call to a codec.
-func (s *Scheduler) Code(bytes int, work func() error) error {
-	return s.run(time.Duration(bytes)*codecByteTime, work)
-}
-
-// Hop moves the caller to the core whose turn it is, for work on so many bytes that it cannot wrap in Do.
-func (s *Scheduler) Hop(bytes int) {
-	if sp := s.spread.Load(); sp != nil {
-		sp.hop(time.Duration(float64(bytes) * usualByteTime))
-	}
-}
-
-func (s *Scheduler) run(expected time.Duration, work func() error) error {
-	if sp := s.spread.Load(); sp != nil {
-		return sp.run(expected, func(func()) error { return work() })
+	if bytes >= leastSpreadBytes {
+		defer s.Others.Join(affinity.Anywhere).Leave()
 	}
 	return work()
 }
 
-// Called notes the start of a checkpoint call, which is a moment that all nodes share.
-func (s *Scheduler) Called() {
-	s.called.Store(new(time.Now()))
-	s.resurvey()
+// Each calls work for 0 to count-1, on up to width cores. It returns the first error, after which no call starts.
+func (s *Scheduler) Each(count, width int, work func(i int) error) error {
+	var next atomic.Int64
+	var workers errgroup.Group
+	for range min(count, width) {
+		workers.Go(func() error {
+			defer s.Others.Join(affinity.Anywhere).Leave()
+			for i := int(next.Add(1)) - 1; i < count; i = int(next.Add(1)) - 1 {
+				if err := work(i); err != nil {
+					next.Store(int64(count))
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return workers.Wait()
 }
 
-// After is time.After, but up to period sooner so that all nodes wake together.
-func (s *Scheduler) After(period time.Duration) <-chan time.Time {
-	return time.After(s.untilBeat(period))
-}
-
-// untilBeat returns the time to the next multiple of period since that moment.
-func (s *Scheduler) untilBeat(period time.Duration) time.Duration {
-	return period - time.Since(*s.called.Load())%period
-}
+// Called notes the start of a checkpoint call.
+func (s *Scheduler) Called() { s.resurvey() }
 
 // Pause says that the rank is paused while it copies so many bytes.
 func (seat *Seat) Pause(bytes int64) (end func()) {
 	if !seat.s.Full() { // with a free core, the agent's work does not lengthen the pause
 		return func() {}
 	}
-	return seat.s.pauses.begin(bytes)
+	leave := seat.s.pauses.Hold()
+	limit := time.AfterFunc(time.Duration(float64(bytes)/slowestCopy*float64(time.Second)), leave)
+	return func() {
+		limit.Stop()
+		leave()
+	}
 }
 
 // AwaitPauses returns when the agent's work would lengthen no rank's pause.
-func (s *Scheduler) AwaitPauses(ctx context.Context) { s.pauses.wait(ctx) }
+func (s *Scheduler) AwaitPauses(ctx context.Context) { s.pauses.Wait(ctx) }

@@ -2,101 +2,50 @@ package tasks
 
 import (
 	"context"
-	"errors"
 
 	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/format/codec"
 	"halyard.example/kedge/internal/node/holdings"
 	"halyard.example/kedge/internal/node/restore"
-	"halyard.example/kedge/internal/node/tier"
 )
 
+// fetch ends with a whole, verified copy, which is synced if the node has a disk. A node that has
+// replaced another makes it from the shards that it has just restored, and so fetches them only once.
 func (t *task) fetch(ctx context.Context) error {
-	set, r := t.set, t.reader
+	held, r := t.set.held, t.reader
 	r.Mending = true
 	if err := r.ReadIndex(ctx); err != nil {
 		return err
 	}
-	x, why := r.Index, holdings.Repair
-	if h := set.held.Get(x.ID); h != nil {
-		if good, err := t.mend(ctx, h); good || err != nil {
-			return err
-		}
-		why = holdings.Mending
+	x := r.Index
+	if h := held.Get(x.ID); h != nil && h.Own != nil {
+		h.Own.Wait(ctx)
 	}
-	in := set.held.NewIntake(x.ID, why)
+	if h := held.Get(x.ID); h != nil {
+		if r.CheckBuffers(ctx) != nil {
+			held.Pool.Forget(x.ID)
+		}
+		if (h.File != nil || held.Disk == nil) && r.CheckHeld(ctx, h) == nil {
+			return nil
+		}
+	}
+	in := held.NewIntake(x.ID)
 	defer in.Close()
-	var streamed []bundle.Ref
-	for i := range x.Shards {
-		s := &x.Shards[i]
-		if why == holdings.Mending {
-			streamed = append(streamed, s.Refs()...)
-		} else if err := t.prefetchInto(ctx, in, s); errors.Is(err, tier.ErrFull) {
-			streamed = append(streamed, s.Refs()...)
-		} else if err != nil {
-			return err
+	r.Workers = t.set.Sched.Width(x.Bytes())
+	err := r.Read(ctx, &restore.Order{Refs: x.Refs(), Packed: func(ref bundle.Ref, p bundle.Packed) error {
+		put := func(p bundle.Packed) error {
+			return in.Put(ctx, holdings.ChunkOf(x, ref, p.Form), func(dst []byte) error {
+				copy(dst, p.Data)
+				return nil
+			})
 		}
-	}
-	err := r.Read(ctx, &restore.Order{Refs: streamed, Deliver: func(ref bundle.Ref, data []byte) error {
-		return in.Put(ctx, holdings.ChunkOf(x, ref), func(dst []byte) error {
-			data = data[copy(dst, data):]
-			return nil
-		})
+		if p.Codec == codec.Raw {
+			return held.Pack(p.Data, x.Hash(ref), put)
+		}
+		return put(p)
 	}})
-	if err == nil {
-		err = in.Seal(ctx, x)
+	if err != nil {
+		return err
 	}
-	if err == nil && set.held.Disk != nil {
-		err = in.Synced(ctx)
-	}
-	return err
-}
-
-// prefetchInto gives a new copy the buffer that a restore of the shard would use, so a
-// node that replaces another fetches and holds the shard once. It fails with tier.ErrFull
-// if that buffer could not be tied up until the disk has it.
-func (t *task) prefetchInto(ctx context.Context, in *holdings.Intake, s *bundle.Shard) error {
-	set, take := t.set, t.set.held.Pool.Take
-	if set.held.Disk != nil {
-		take = set.held.Pool.Borrow
-	}
-	if set.held.Disk != nil && !set.held.Pool.CanBorrow(s.Rank, s.Bytes) {
-		return tier.ErrFull
-	}
-	if !in.Enter() {
-		return holdings.ErrGivenUp
-	}
-	defer in.Leave()
-	return t.reader.Prefetch(ctx, s, restore.Prefetching{
-		Take: take,
-		Placed: func(buffer *tier.Buffer) error {
-			admitted, err := in.Admit(buffer, s.Rank, s.Bytes)
-			if err == nil && admitted.ID() != buffer.ID() {
-				return holdings.ErrGivenUp
-			}
-			return err
-		},
-		Verified: func(ref bundle.Ref, data []byte) error {
-			in.Accept(holdings.ChunkOf(t.reader.Index, ref), data)
-			return nil
-		},
-	})
-}
-
-// mend makes good what is in memory, and reports whether the disk needs nothing either.
-func (t *task) mend(ctx context.Context, h *holdings.Holding) (good bool, err error) {
-	set, r := t.set, t.reader
-	for i := range r.Index.Shards {
-		if s := &r.Index.Shards[i]; set.held.Pool.Has(holdings.KeyOf(r.Index, s.Rank)) {
-			if err := r.Prefetch(ctx, s, restore.Prefetching{}); err != nil {
-				return false, err
-			}
-		}
-	}
-	if set.held.Disk == nil {
-		return true, nil
-	}
-	if h.Intake != nil {
-		return h.Intake.Synced(ctx) == nil, ctx.Err()
-	}
-	return r.CheckFile(ctx, h) == nil, ctx.Err()
+	return in.Seal(ctx, x)
 }

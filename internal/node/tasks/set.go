@@ -25,23 +25,14 @@ type Set struct {
 	draining, working *semaphore.Weighted
 	storeWritten      atomic.Int64
 	all               map[uint64]*task
-	early             map[uint64]*early // by bundle
 }
 
 // New returns an empty set.
 func New(held *holdings.Set, sources *restore.Sources) *Set {
 	return &Set{
-		Board: held.Board, held: held, sources: sources, all: map[uint64]*task{}, early: map[uint64]*early{},
+		Board: held.Board, held: held, sources: sources, all: map[uint64]*task{},
 		draining: semaphore.NewWeighted(runningDrains), working: semaphore.NewWeighted(runningTasks),
 	}
-}
-
-// Bundles returns those that the tasks are about.
-func (set *Set) Bundles() (ids []uint64) {
-	for _, t := range set.all {
-		ids = append(ids, t.order.Source.GetBundle().GetId())
-	}
-	return ids
 }
 
 // Report adds the tasks' progress.

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"golang.org/x/time/rate"
-
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
@@ -23,7 +21,7 @@ type task struct {
 	order   *pb.Task // the latest
 	cancel  context.CancelFunc
 	reader  *restore.Reader
-	limiter *rate.Limiter
+	rate    atomic.Int64 // of a drain; 0 is no cap
 	read    restore.Tally
 	drained atomic.Int64 // of the bundle's bytes
 	stored  atomic.Int64
@@ -34,7 +32,6 @@ type task struct {
 // Obey starts the new tasks, and cancels those no longer listed.
 func (set *Set) Obey() {
 	orders := set.Orders.Tasks
-	set.packEarly(set.Orders.Pack)
 	for id, t := range set.all {
 		if !slices.ContainsFunc(orders, func(o *pb.Task) bool { return o.Id == id }) {
 			t.cancel()
@@ -45,15 +42,11 @@ func (set *Set) Obey() {
 		t := set.all[o.Id]
 		fresh := t == nil
 		if fresh {
-			t = &task{set: set, limiter: rate.NewLimiter(rate.Inf, sliceBytes)}
+			t = &task{set: set}
 			set.all[o.Id] = t
 		}
 		t.order = o
-		if o.BytesPerS > 0 {
-			t.limiter.SetLimit(rate.Limit(o.BytesPerS))
-		} else {
-			t.limiter.SetLimit(rate.Inf)
-		}
+		t.rate.Store(o.BytesPerS)
 		if fresh {
 			t.start()
 		}
@@ -122,17 +115,13 @@ func (t *task) report() *pb.TaskReport {
 	return report
 }
 
+// prefetch brings shards into memory as a restore would, so that it keeps the link as busy.
 func (t *task) prefetch(ctx context.Context, wanted []*pb.Span) error {
-	set, r := t.set, t.reader
-	set.Lock()
-	if !slices.Contains(set.held.Newest, r.Bundle.Id) {
-		set.held.Newest = append(set.held.Newest, r.Bundle.Id)
-		set.held.Favour()
-	}
-	set.Unlock()
+	r := t.reader
 	if err := r.ReadIndex(ctx); err != nil {
 		return err
 	}
+	defer t.set.Sched.Restoring.Hold()()
 	r.Workers = restore.PrefetchShards
 	for i := range r.Index.Shards {
 		if s := &r.Index.Shards[i]; ranks.Contains(wanted, s.Rank) {

@@ -10,13 +10,10 @@ import (
 
 	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/base/units"
+	"halyard.example/kedge/internal/node/need"
 )
 
 const (
-	// scratchBytes is about what an agent has in Scratch when it is busy.
-	scratchBytes = 32 << 20
-	// leanSlack lets a lean pool keep a small state twice over, with its replicas.
-	leanSlack = 32 << 20
 	// leanDepth is how many snapshots of a rank a lean pool holds while the disk catches
 	// up. Below leanFloor bytes in all, it holds any number.
 	leanDepth = 3
@@ -26,8 +23,8 @@ const (
 	rankAppetite = 2e9
 )
 
-// LeanBytes is what a lean pool keeps to, for ranks that protect state bytes.
-func LeanBytes(state int64) int64 { return state + state/4 + leanSlack }
+// leanBytes is what a lean pool's buffers keep to, for ranks that protect state bytes.
+func leanBytes(state int64) int64 { return need.Of(need.Job{State: state}).Buffers }
 
 // Shortage is an ErrFull for which the system's limit is to blame, and not the cap.
 type Shortage struct{ Memory }
@@ -68,7 +65,7 @@ func (p *Pool) allocated() (n int64) {
 	for _, s := range p.slabs {
 		n += s.allocated()
 	}
-	return n
+	return n + p.kept + p.idleBytes()
 }
 
 func (p *Pool) measure() {
@@ -95,18 +92,23 @@ func (p *Pool) ceiling() int64 { return min(p.limit, max(p.used(), p.budget.nece
 // affordable is the cap for buffers that the pool could do without.
 func (p *Pool) affordable() int64 { return min(p.limit, max(p.used(), p.budget.optional())) }
 
-// target is the size that the pool keeps to while it has a choice.
+// target is what the buffers keep to while the pool has a choice.
 func (p *Pool) target() int64 {
 	if p.budget.lean {
-		return min(p.affordable(), LeanBytes(p.claimed()))
+		return min(p.affordable(), leanBytes(p.claimed()))
 	}
 	return p.affordable()
 }
 
-// comfort is target, with some of the cap left for scratch.
-func (p *Pool) comfort() int64 { return p.lessScratch(p.target()) }
-
-func (p *Pool) lessScratch(size int64) int64 { return min(size, p.limit-min(scratchBytes, p.limit/8)) }
+// full explains why there is no room under ceiling, where the cap would allow limit.
+func (p *Pool) full(ceiling, limit int64) error {
+	if ceiling >= limit {
+		return ErrFull
+	}
+	p.budget.short = true
+	p.budget.wake()
+	return &Shortage{p.budget.system}
+}
 
 func (p *Pool) inUse(rank uint32) (n int) {
 	for _, s := range p.slabs {
@@ -118,8 +120,10 @@ func (p *Pool) inUse(rank uint32) (n int) {
 }
 
 // noteTaken is called when s starts to take a new shard.
-func (p *Pool) noteTaken(s *slab) {
+func (p *Pool) noteTaken(s *slab, staged bool) {
 	b := &p.budget
+	p.lastTaken++
+	s.taken, s.staged = p.lastTaken, staged
 	if b.takenAt = time.Now(); p.inUse(s.rank) > 1 {
 		b.calm = 0
 	} else if p.isClaimed(s) {
@@ -161,12 +165,19 @@ func (p *Pool) review() (next time.Duration, shortage *Shortage) {
 	p.mu.Lock()
 	// Pages that came or went during the read must not look like the ranks'.
 	b.note(max(allocated, p.allocated()), system)
-	before, kept := p.used(), b.optional()
-	if claimed := p.claimed(); b.lean && (claimed > 0 && b.calm >= 2*claimed || time.Since(b.takenAt) > surplusLife) {
-		kept = min(kept, LeanBytes(claimed))
+	before, claimed, unused := p.used(), p.claimed(), time.Since(b.takenAt) > surplusLife
+	if b.lean && (claimed > 0 && b.calm >= 2*claimed || unused) {
+		p.shedSlabs(p.used()-p.buffered()+leanBytes(claimed), p.isSurplus)
 	}
-	p.shed(kept, p.isSurplus)
-	p.shed(b.critical(), func(*slab) bool { return true })
+	if claimed == 0 && unused {
+		p.shedSegments(0)
+	}
+	if p.used() > b.optional() {
+		shedRooms(func() int { return len(rooms.free) })
+	}
+	p.shedSegments(b.optional())
+	p.shedSlabs(b.optional(), p.isSurplus)
+	p.shedSlabs(b.critical(), func(*slab) bool { return true })
 	used := p.used()
 	if used > max(0, b.critical()) {
 		shortage = &Shortage{system}
@@ -184,19 +195,21 @@ func (p *Pool) review() (next time.Duration, shortage *Shortage) {
 	return next, shortage
 }
 
-// isSurplus is false of the buffers that a restore here would read, and of a rank's only one.
+// isSurplus is false of the buffer that a rank took last, while the rank is here or may come back.
 func (p *Pool) isSurplus(s *slab) bool {
-	return !p.isFavoured(s) &&
-		(!p.isClaimed(s) || slices.ContainsFunc(p.slabs, func(other *slab) bool { return other != s && other.rank == s.rank }))
+	return !p.isClaimed(s) && (len(p.claims) > 0 && !s.staged || s.key == Key{}) ||
+		slices.ContainsFunc(p.slabs, func(other *slab) bool {
+			return other.rank == s.rank && cmp.Or(cmp.Compare(other.taken, s.taken), cmp.Compare(s.id, other.id)) > 0
+		})
 }
 
-// shed closes idle buffers that may go, the least useful first, until the pool is within limit.
-func (p *Pool) shed(limit int64, mayGo func(*slab) bool) {
+// shedSlabs closes idle buffers that may go, the least useful first, until the pool is within limit.
+func (p *Pool) shedSlabs(limit int64, mayGo func(*slab) bool) {
 	excess := p.used() - limit
 	if excess <= 0 {
 		return
 	}
-	for _, s := range slices.SortedStableFunc(slices.Values(p.slabs), func(a, b *slab) int { return cmp.Compare(p.cost(a, a.rank), p.cost(b, b.rank)) }) {
+	for _, s := range slices.SortedStableFunc(slices.Values(p.slabs), byWorth) {
 		if excess <= 0 || !mayGo(s) || !p.withdraw(s) || s.pins > 0 {
 			continue
 		}

@@ -9,6 +9,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/internal/node/affinity"
+	"halyard.example/kedge/internal/node/sched"
 )
 
 // machine is memory that a pool shares with a job, whose use the test sets.
@@ -25,9 +28,9 @@ func newMachine(p *Pool, limit int64) *machine {
 const large = 48 << 20
 
 func leanPool(t *testing.T) (*Pool, *machine) {
-	p := NewLeanPool(1<<30, noop)
+	p := Limits{1 << 30, true}.NewPool(sched.New(), noop)
 	t.Cleanup(p.Close)
-	p.Claim(map[uint32]int64{0: large})
+	p.Claim(map[uint32]Claim{0: {large, affinity.Anywhere}})
 	return p, newMachine(p, 1<<30)
 }
 
@@ -36,23 +39,19 @@ func snapshot(t *testing.T, p *Pool, id uint64) *Buffer {
 	b, err := p.Take(0, large)
 	require.NoError(t, err)
 	require.NoError(t, b.Allocated(t.Context()))
-	b.Label(Key{id, 0}, true)
-	p.Favour([]uint64{id})
+	b.Label(Key{id, 0}, nil)
 	return b
 }
 
 func TestALeanPoolHoldsTheStateOnce(t *testing.T) {
 	p, _ := leanPool(t)
-	prepared, release := p.Prepare(0, large, 2)
+	prepared, release := p.Prepare(0, large)
 	release()
-	p.Stock(large, 2, 1)
 	require.Len(t, prepared, 1)
 	for id := uint64(1); id < 4; id++ {
 		b := snapshot(t, p, id)
 		assert.Equal(t, prepared[0].ID(), b.ID())
 		b.Release()
-		_, err := p.TakeOptional(1, large)
-		assert.ErrorIs(t, err, ErrFull)
 	}
 	p.Claim(nil) // the ranks are being relaunched
 	_, _ = p.review()
@@ -97,7 +96,7 @@ func TestThePoolGivesWayToAGrowingJob(t *testing.T) {
 	assert.Zero(t, p.used())
 	assert.Nil(t, ticket.buffer)
 
-	prepared, release := p.Prepare(0, large, 2)
+	prepared, release := p.Prepare(0, large)
 	release()
 	assert.Empty(t, prepared)
 	_, err := p.Take(0, large)
@@ -136,7 +135,7 @@ func TestABufferLosesItsLabelBeforeItShrinks(t *testing.T) {
 	defer p.Close()
 	b, err := p.Take(0, big)
 	require.NoError(t, err)
-	b.Label(Key{1, 0}, true)
+	b.Label(Key{1, 0}, nil)
 	b.Release()
 	s := b.slab
 	s.mapped.RLock()

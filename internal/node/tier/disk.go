@@ -17,6 +17,7 @@ import (
 	"halyard.example/kedge/internal/base/medium"
 	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/node/sched"
 )
 
 // A file's name has its bundle's ID and a random part, so a mended copy can lie beside the one it replaces.
@@ -25,6 +26,11 @@ var fileName = regexp.MustCompile(`^([0-9a-f]{16})-[0-9a-f]{8}\.(bundle|part)$`)
 // Disk is a node's directory. Each store that it was used with has a home
 // in it, so several jobs can use it at once, and none sees another's bundles.
 type Disk struct {
+	// Sched may be replaced before the first file.
+	Sched *sched.Scheduler
+
+	traffic   traffic
+	mounted   chan struct{}
 	root      string
 	owner     int // of root, at the start
 	capacity  int64
@@ -52,7 +58,7 @@ func OpenDisk(dir string, limit int64, freed func()) (*Disk, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Disk{root: dir, owner: ownerOf(root), freed: freed, capacity: limit, limit: limit, automatic: limit == 0, touched: time.Now()}
+	d := &Disk{Sched: sched.New(), mounted: make(chan struct{}), root: dir, owner: ownerOf(root), freed: freed, capacity: limit, limit: limit, automatic: limit == 0, touched: time.Now()}
 	if d.automatic {
 		var stat unix.Statfs_t
 		if err := unix.Statfs(dir, &stat); err != nil {
@@ -135,6 +141,7 @@ func (d *Disk) Mount(identity string) (*Contents, error) {
 	d.measure()
 	d.trimming.Unlock()
 	d.trim(false)
+	close(d.mounted)
 	return c, nil
 }
 

@@ -8,7 +8,7 @@ import (
 
 // How long what is not in use is kept for the next checkpoint.
 const (
-	// surplusLife is how long a lean pool keeps extra buffers if no checkpoints come to show that they are needless.
+	// surplusLife is how long the pool keeps spare memory if no checkpoints come to show that they are needless.
 	surplusLife = 10 * time.Minute
 	// reusableLife is how long reusable files are kept on a node with no ranks. It outlasts a relaunch.
 	reusableLife = time.Minute
@@ -34,4 +34,14 @@ const (
 	touchInterval = time.Hour
 	// surveyLife is how long what is known of other stores' homes is believed.
 	surveyLife = time.Minute
+)
+
+// Writing to a disk.
+const (
+	// longestDiskBeat is the most that a writer sleeps before it looks whether the disk can take more.
+	longestDiskBeat = time.Second / 16
+	// diskPatience is how long a disk that gets little done may keep a call waiting, before the node does without it.
+	diskPatience = 5 * time.Second
+	// troubleLife is how long such a disk is spared others' copies, if none of the node's own has shown it to be well again.
+	troubleLife = 10 * time.Minute
 )

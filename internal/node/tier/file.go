@@ -1,16 +1,16 @@
 package tier
 
 import (
-	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -28,57 +28,48 @@ func openDirect(path string, flags int) (*vfs.File, error) {
 	return f, err
 }
 
-// File is a bundle on its way to the disk. Each shard has one extent in it.
-// Commit or Abort comes last, when no Write is running.
+// File is a bundle on its way to the disk. Chunks lie in it as they came, each on a Block. They are written in the
+// background, and nobody waits for a single one. Commit or Abort comes last, when no Put or Add is running.
 type File struct {
-	disk *Disk
-	id   uint64
+	disk    *Disk
+	id      uint64
+	written atomic.Int64
 
 	mu       sync.Mutex
-	extents  map[uint32]int64 // by rank
-	end      int64            // of the last extent
-	first    uint32           // the rank of the first extent
-	needed   int64            // by the extents
-	reserved int64            // more than needed if the file was a larger reusable file
+	places   map[bundle.Ref]bundle.Place
+	began    time.Time // with the first chunk
+	end      int64     // of the last
+	first    uint32    // the rank of the first shard
+	needed   int64     // by the shards, should nothing compress
+	reserved int64     // more than needed if the file was a larger reusable file
+	err      error     // the file is fit neither for this bundle nor for another
+
+	writing int // under the lock of the disk's traffic
 
 	growing   sync.Mutex // never taken by Reserve, which must not wait for the disk
 	file      *vfs.File
 	stem      string
 	allocated int64
-	failed    atomic.Bool // the file is not fit to be a reusable file
 }
 
-// Create starts a file, and does no I/O. The disk must be mounted before the first Write.
+// Create starts a file, and does no I/O. Its first chunk waits until the disk is mounted.
 func (d *Disk) Create(id uint64) *File {
-	return &File{disk: d, id: id, extents: map[uint32]int64{}, end: Block}
+	return &File{disk: d, id: id, places: map[bundle.Ref]bundle.Place{}, end: Block}
 }
 
-// Footprint is the room that a shard takes in a file, with its share of the header and tail.
+// Footprint is the most room that a shard takes in a file, with its share of the header and tail.
 func Footprint(shardBytes int64) int64 {
 	return Round(shardBytes) + Round(int64(bundle.Chunks(shardBytes))*32) + 2*Block
-}
-
-// Fits reports whether Reserve would succeed now.
-func (f *File) Fits(shardBytes int64) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	used, limit := f.disk.Usage()
-	return f.needed+Footprint(shardBytes)-f.reserved <= max(0, limit-used)
 }
 
 // Reserve makes room for a shard, or fails with ErrFull. It does no I/O.
 func (f *File) Reserve(rank uint32, shardBytes int64) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if err := f.need(f.needed + Footprint(shardBytes)); err != nil {
-		return err
-	}
-	if len(f.extents) == 0 {
+	if f.needed == 0 {
 		f.first = rank
 	}
-	f.extents[rank] = f.end
-	f.end += Round(shardBytes)
-	return nil
+	return f.need(f.needed + Footprint(shardBytes))
 }
 
 func (f *File) need(bytes int64) error {
@@ -92,7 +83,23 @@ func (f *File) need(bytes int64) error {
 	return nil
 }
 
+// Written returns the bytes that the disk is known to have taken.
+func (f *File) Written() int64 { return f.written.Load() }
+
+// Err returns the first failure of the disk that the file has met.
+func (f *File) Err() error { return f.fail(nil) }
+
+func (f *File) fail(err error) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.err = cmp.Or(f.err, err)
+	return f.err
+}
+
 func (f *File) open() (err error) {
+	if err := f.disk.Mend(); err != nil {
+		return err
+	}
 	f.stem = filepath.Join(f.disk.dir, fmt.Sprintf("%016x-%08x", f.id, rand.Uint32()))
 	f.mu.Lock()
 	s, ok := f.disk.reuse(f.first, &f.reserved)
@@ -104,9 +111,9 @@ func (f *File) open() (err error) {
 	return err
 }
 
-// allocate extends the file over every extent. Writes inside a file run in
-// parallel, and writes past its end do not.
-func (f *File) allocate() (*vfs.File, error) {
+// allocate extends the file past end, and then over all that is reserved, so that it seldom has to.
+// Writes inside a file run in parallel and in the background, and writes past its end do not.
+func (f *File) allocate(end int64) (*vfs.File, error) {
 	f.growing.Lock()
 	defer f.growing.Unlock()
 	if f.file == nil {
@@ -114,10 +121,10 @@ func (f *File) allocate() (*vfs.File, error) {
 			return nil, err
 		}
 	}
-	f.mu.Lock()
-	end := f.end
-	f.mu.Unlock()
 	if end > f.allocated {
+		f.mu.Lock()
+		end = max(end, f.needed)
+		f.mu.Unlock()
 		f.disk.trim(false)
 		err := unix.Fallocate(int(f.file.Fd()), 0, f.allocated, end-f.allocated)
 		if err != nil && !errors.Is(err, unix.EOPNOTSUPP) {
@@ -128,153 +135,169 @@ func (f *File) allocate() (*vfs.File, error) {
 	return f.file, nil
 }
 
-func (f *File) offset(ref bundle.Ref) int64 {
+// await is Disk.await, once the disk is mounted. It fails if the file has.
+func (f *File) await(ctx context.Context, done func() bool) error {
+	select {
+	case <-f.disk.mounted:
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.extents[ref.Rank] + int64(ref.Chunk)*bundle.ChunkBytes
+	f.began = cmp.Or(f.began, time.Now())
+	began := f.began
+	f.mu.Unlock()
+	return f.disk.await(ctx, began, done)
 }
 
-// Write stores a chunk of a reserved shard. The data starts on a Block, and
-// has capacity to the end of its last.
-func (f *File) Write(ref bundle.Ref, data []byte) error {
-	file, err := f.allocate()
+// Put takes a chunk of a reserved shard, whose bytes fill delivers once the disk can take another.
+func (f *File) Put(ctx context.Context, ref bundle.Ref, form bundle.Form, fill func([]byte) error) error {
+	return f.write(ctx, ref, form, func() ([]byte, func(), error) {
+		room, release, err := Room()
+		if err != nil {
+			return nil, nil, err
+		}
+		if err := fill(room[:form.Length]); err != nil {
+			release()
+			return nil, nil, err
+		}
+		clear(room[form.Length:Round(int64(form.Length))])
+		return room, release, nil
+	})
+}
+
+// Add is Put for a chunk that starts on a Block, has capacity to the end of its last, and stays as it is until Commit.
+func (f *File) Add(ctx context.Context, ref bundle.Ref, p bundle.Packed) error {
+	return f.write(ctx, ref, p.Form, func() ([]byte, func(), error) { return p.Data, func() {}, nil })
+}
+
+func (f *File) write(ctx context.Context, ref bundle.Ref, form bundle.Form, get func() (data []byte, release func(), err error)) error {
+	t := &f.disk.traffic
+	f.mu.Lock()
+	most := max(leastWrites, min(leastWrites+int(f.needed/writeBytes), writesPerCore*f.disk.Sched.Width(f.needed)))
+	f.mu.Unlock()
+	err := f.await(ctx, func() bool {
+		if t.admitted >= most {
+			return false
+		}
+		t.admitted++
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	data, release, err := get()
 	if err == nil {
-		_, err = file.WriteAt(data[:Round(int64(len(data)))], f.offset(ref))
+		if err = f.start(ref, form, data, release); err != nil {
+			release()
+		}
 	}
 	if err != nil {
-		f.failed.Store(true)
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.admitted--
 	}
 	return err
 }
 
-// Commit ends a file whose every chunk was written, and syncs it and its name.
-// After a failure, call Abort.
-func (f *File) Commit(index *bundle.Index) (*Stored, error) {
-	f.failed.Store(true) // if Abort follows
-	layout := &bundle.Layout{Index: index, Places: map[bundle.Ref]bundle.Place{}}
-	for _, ref := range index.Refs() {
-		layout.Places[ref] = bundle.Place{Offset: f.offset(ref), Length: uint32(index.Len(ref))}
+func (f *File) start(ref bundle.Ref, form bundle.Form, data []byte, release func()) error {
+	t, bytes := &f.disk.traffic, Round(int64(form.Length))
+	c, end := t.watch()
+	defer end()
+	f.mu.Lock()
+	offset := f.end
+	f.places[ref], f.end = bundle.Place{Offset: offset, Form: form}, offset+bytes
+	f.mu.Unlock()
+	file, err := f.allocate(offset + bytes)
+	if err = f.fail(err); err != nil {
+		return err
 	}
+	request := file.StartWrite(data[:bytes], offset)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	f.writing++
+	c.request, c.bytes, c.ended = request, bytes, func(err error) {
+		release()
+		f.writing--
+		f.written.Add(int64(form.Length))
+		_ = f.fail(err)
+	}
+	return nil
+}
+
+// Commit ends a file that has every chunk, and syncs it and its name. After a failure, call Abort.
+func (f *File) Commit(ctx context.Context, index *bundle.Index) (*Stored, error) {
+	if err := f.await(ctx, func() bool { return f.writing == 0 }); err != nil {
+		return nil, err
+	}
+	_, end := f.disk.traffic.watch()
+	defer end()
+	layout := &bundle.Layout{Index: index, Places: f.places}
+	size, err := int64(0), f.Err()
+	if err == nil {
+		size, err = f.commit(layout)
+	}
+	if err != nil {
+		return nil, f.fail(err)
+	}
+	f.disk.noteResult(f.began, nil)
+	f.disk.free(f.reserved - size)
+	return &Stored{Layout: layout, disk: f.disk, path: f.stem + ".bundle", bytes: size}, nil
+}
+
+func (f *File) commit(layout *bundle.Layout) (size int64, err error) {
 	tail, err := layout.Tail()
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
 	blocks, free, err := Scratch(Block + len(tail))
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
 	defer free()
 	copy(blocks, bundle.Header(f.id))
 	copy(blocks[len(blocks)-len(tail):], tail)
-	size := f.end + int64(len(blocks)) - Block
+	size = f.end + int64(len(blocks)) - Block
 	if err := f.need(size); err != nil {
-		return nil, err
+		return 0, err
 	}
-	file, err := f.allocate()
+	file, err := f.allocate(size)
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
 	f.disk.trim(false)
 	if f.allocated > size {
 		if err := file.Truncate(size); err != nil {
-			return nil, err
+			return 0, err
 		}
 	}
 	if _, err := file.WriteAt(blocks[:Block], 0); err != nil {
-		return nil, err
+		return 0, err
 	}
 	if _, err := file.WriteAt(blocks[Block:], f.end); err != nil {
-		return nil, err
+		return 0, err
 	}
 	if err := errors.Join(file.Sync(), file.Close()); err != nil {
-		return nil, err
+		return 0, err
 	}
 	if err := vfs.Rename(f.stem+".part", f.stem+".bundle"); err != nil {
-		return nil, err
+		return 0, err
 	}
-	if err := vfs.Sync(f.disk.dir); err != nil {
-		return nil, err
-	}
-	f.disk.free(f.reserved - f.needed)
-	return &Stored{Layout: layout, disk: f.disk, path: f.stem + ".bundle", bytes: f.needed}, nil
+	return size, vfs.Sync(f.disk.dir)
 }
 
-// Abort gives the file up, and frees its room.
+// Abort gives the file up, and frees its room. It waits for the writes that are under way, since the file may be used again.
 func (f *File) Abort() {
+	_ = f.disk.await(context.Background(), f.began, func() bool { return f.writing == 0 })
 	if f.file != nil {
 		f.file.Close()
 	}
-	if f.failed.Load() && f.stem != "" {
-		_ = vfs.Remove(f.stem + ".part")
-		_ = vfs.Remove(f.stem + ".bundle")
+	if err := f.Err(); err != nil {
+		if f.disk.noteResult(f.began, err); f.stem != "" {
+			_ = vfs.Remove(f.stem + ".part")
+			_ = vfs.Remove(f.stem + ".bundle")
+		}
 	} else if f.file != nil {
 		f.disk.keep(f.stem+".part", []uint32{f.first})
 	}
 	f.disk.free(f.reserved)
-}
-
-// Stored is a whole, synced bundle file. It is opened by name for each read,
-// so a file that was removed or replaced is seen as such.
-type Stored struct {
-	*bundle.Layout
-	disk  *Disk
-	path  string
-	bytes int64
-	// Damaged keeps the file's blocks from being used for another bundle.
-	Damaged atomic.Bool
-}
-
-func readLayout(path string) (*bundle.Layout, int64, error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return nil, 0, err
-	}
-	defer f.Close()
-	info, err := f.Stat()
-	if err != nil {
-		return nil, 0, err
-	}
-	layout, err := bundle.Open(bundle.At(f, info.Size()))
-	return layout, info.Size(), err
-}
-
-// CheckIndex reads the file's index again.
-func (s *Stored) CheckIndex() error {
-	layout, _, err := readLayout(s.path)
-	if err == nil && !bytes.Equal(layout.Index.Root(), s.Index.Root()) {
-		err = fmt.Errorf("%w: %s holds another bundle", bundle.ErrCorrupt, s.path)
-	}
-	return err
-}
-
-// Read reads a chunk, unverified. The alignment of dst is as for Write.
-func (s *Stored) Read(ref bundle.Ref, dst []byte) error {
-	place := s.Places[ref]
-	f, err := openDirect(s.path, os.O_RDONLY)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	_, err = f.ReadAt(dst[:Round(int64(len(dst)))], place.Offset)
-	// A direct read that starts off a block fails with EINVAL: the file ended
-	// within one, or it was not laid out by Commit.
-	if errors.Is(err, io.EOF) || errors.Is(err, unix.EINVAL) {
-		return fmt.Errorf("%w: %s is too short", bundle.ErrCorrupt, s.path)
-	}
-	return err
-}
-
-// Remove makes a reusable file of the file, or deletes it, and frees its room.
-func (s *Stored) Remove() error {
-	part := strings.TrimSuffix(s.path, ".bundle") + ".part"
-	if !s.Damaged.Load() && vfs.Rename(s.path, part) == nil && vfs.Sync(s.disk.dir) == nil {
-		s.disk.keep(part, s.Index.Ranks())
-	} else {
-		_ = vfs.Remove(part)
-		if err := vfs.Remove(s.path); err != nil && !errors.Is(err, os.ErrNotExist) {
-			return err
-		}
-	}
-	s.disk.free(s.bytes)
-	return nil
 }

@@ -9,33 +9,22 @@ type Ticket interface {
 	Taken() bool
 }
 
-// Offer pins the buffer that rank's next Take would get, if that is allocated
-// or on its way, and passes it to show. The buffer keeps its shard until the
-// rank takes it, and the pool withdraws it when it needs either. So an offer
-// takes no room from anything.
+// Offer pins the buffer that rank's next Take would get, if that has its pages, and passes it to show.
+// The buffer keeps its shard until the rank takes it, and the pool withdraws it when it needs either.
+// So an offer takes no room from anything.
 func (p *Pool) Offer(rank uint32, bytes int64, ticket Ticket, show func(*Buffer)) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	size := Round(bytes)
-	var best *slab
-	for _, s := range p.slabs {
-		if s.rank != rank || s.pins > 0 || s.size() < size || s.touched.failed() {
-			continue
-		}
-		// Take would shrink it, and the other ranks may need what that frees.
-		if s.size() > size+size/16 && p.used()+p.claimed() > p.limit {
-			continue
-		}
-		if best == nil || p.cost(s, rank) < p.cost(best, rank) {
-			best = s
+	for _, s := range p.idleFor(rank) {
+		// Take would shrink one that is too large, and the other ranks may need what that frees.
+		wasteful := s.size() > size+size/16 && p.used()+p.claimed() > p.limit
+		if s.rank == rank && s.size() >= size && s.ready() && !wasteful {
+			s.offer.Store(&ticket)
+			show(p.pin(s))
+			return
 		}
 	}
-	// The newest checkpoint is overwritten only where there is no room for two.
-	if best == nil || p.cost(best, rank) == ownFavoured && 2*p.claimed() <= p.target() {
-		return
-	}
-	best.offer.Store(&ticket)
-	show(p.pin(best))
 }
 
 // Withdraw ends the offer on ticket, unless the rank has taken it.
@@ -84,5 +73,5 @@ func (b *Buffer) Redeem() {
 	defer b.pool.mu.Unlock()
 	b.pool.unlabel(b.slab)
 	b.slab.offer.Store(nil)
-	b.pool.noteTaken(b.slab)
+	b.pool.noteTaken(b.slab, false)
 }

@@ -11,18 +11,20 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"halyard.example/kedge/internal/node/sched"
 )
 
-const (
-	// pieceBytes are allocated at a time. Each collapse waits for work on every
-	// core of the machine, which on a busy one takes longer than a huge page does.
-	pieceBytes   = 8 * hugePage
-	touchWorkers = 8
-)
+// pieceBytes are allocated at a time. Each collapse waits for work on every
+// core of the machine, which on a busy one takes longer than a huge page does.
+const pieceBytes = 8 * hugePage
 
-// touching is the allocation of a slab's pages, which goes on in the background.
+// touching is the allocation of some pages, which goes on in the background.
 type touching struct {
-	slab      *slab
+	size, step int64
+	allocate   func(from, to int64) error
+	allocated  func() // is called at the end, with no lock held
+
 	done      chan struct{}
 	err       error
 	failure   sync.Once
@@ -33,8 +35,8 @@ type touching struct {
 	next, need int // the allocator's
 }
 
-func newTouching(s *slab, size int64) *touching {
-	t := &touching{slab: s, done: make(chan struct{}), pieces: make([]sync.Once, (size+pieceBytes-1)/pieceBytes)}
+func newTouching(size, step int64, allocate func(from, to int64) error, allocated func()) *touching {
+	t := &touching{size: size, step: step, allocate: allocate, allocated: allocated, done: make(chan struct{}), pieces: make([]sync.Once, (size+step-1)/step)}
 	t.left.Store(int64(len(t.pieces)))
 	return t
 }
@@ -58,18 +60,16 @@ func (t *touching) abandon() { t.abandoned.Store(true) }
 // touch returns once piece i has its pages, or cannot have them.
 func (t *touching) touch(i int) {
 	t.pieces[i].Do(func() {
-		s, from := t.slab, int64(i)*pieceBytes
-		s.mapped.RLock()
-		defer s.mapped.RUnlock()
-		if t.abandoned.Load() {
-			t.failure.Do(func() { t.err = errAbandoned })
-		} else if s.touched == t {
-			if err := s.allocate(from, min(s.size(), from+pieceBytes)); err != nil {
-				t.failure.Do(func() { t.err = err })
-			}
+		from, err := int64(i)*t.step, errAbandoned
+		if !t.abandoned.Load() {
+			err = t.allocate(from, min(t.size, from+t.step))
+		}
+		if err != nil {
+			t.failure.Do(func() { t.err = err })
 		}
 		if t.left.Add(-1) == 0 {
 			close(t.done)
+			t.allocated()
 		}
 	})
 }
@@ -93,16 +93,17 @@ func (s *slab) allocate(from, to int64) error {
 	return nil
 }
 
-// When a slab is first used.
+// When pages are first used.
 const (
 	needNow = iota
 	needFirst
-	needReplica // of the first checkpoint, which does not pause for it
 	needLater
 )
 
-// allocator gives slabs their pages, the soonest needed first.
+// allocator gets pages, the soonest needed first. It works on all cores, so a job that fills them is held up once, and briefly.
 type allocator struct {
+	crew *sched.Crew
+
 	mu      sync.Mutex
 	queue   []*touching
 	workers int
@@ -117,7 +118,7 @@ func (a *allocator) makeWay() {
 }
 
 // add queues t, or moves it ahead.
-func (a *allocator) add(t *touching, need int) {
+func (a *allocator) add(t *touching, domain, need int) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	switch {
@@ -129,12 +130,15 @@ func (a *allocator) add(t *touching, need int) {
 		t.need, a.queue = need, append(a.queue, t)
 	}
 	slices.SortStableFunc(a.queue, func(x, y *touching) int { return cmp.Compare(x.need, y.need) })
-	for ; a.workers < min(touchWorkers, runtime.GOMAXPROCS(0)); a.workers++ {
-		go a.work()
+	for more := len(t.pieces); more > 0 && a.workers < runtime.NumCPU(); more-- {
+		a.workers++
+		go a.work(domain)
 	}
 }
 
-func (a *allocator) work() {
+func (a *allocator) work(domain int) {
+	w := a.crew.Join(domain)
+	defer w.Leave()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for len(a.queue) > 0 {
@@ -150,6 +154,7 @@ func (a *allocator) work() {
 			a.queue = slices.Delete(a.queue, 0, 1)
 		}
 		a.mu.Unlock()
+		w.Follow()
 		t.touch(i)
 		a.mu.Lock()
 	}

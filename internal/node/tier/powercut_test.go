@@ -35,7 +35,7 @@ func reboot(dir string, promised map[uint64]bool) error {
 	defer free()
 	missing := maps.Clone(promised)
 	for _, s := range found.Files {
-		if err := s.Read(bundle.Ref{Rank: 3}, memory[:5000]); err != nil {
+		if _, err := s.Read(bundle.Ref{Rank: 3}, memory); err != nil {
 			return err
 		} else if !bytes.Equal(memory[:5000], bytes.Repeat([]byte{byte(s.Index.ID)}, 5000)) {
 			return fmt.Errorf("bundle %d has wrong bytes", s.Index.ID)

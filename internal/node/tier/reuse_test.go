@@ -92,25 +92,26 @@ func TestReusablesStayUnderTheCap(t *testing.T) {
 			size := rapid.Int64Range(1, 600<<10).Draw(r, "size")
 			f := d.Create(id)
 			fits := want+Footprint(size) <= d.limit
-			require.Equal(r, fits, f.Fits(size))
 			require.Equal(r, fits, f.Reserve(0, size) == nil)
 			if !fits {
 				continue
 			}
 			data := bytes.Repeat([]byte{byte(id)}, int(size))
-			require.NoError(r, f.Write(bundle.Ref{}, append(memory[:0], data...)))
+			require.NoError(r, f.Add(t.Context(), bundle.Ref{}, bundle.Raw(append(memory[:0], data...))))
 			require.LessOrEqual(r, dirBytes(d.dir), d.limit)
 			if rapid.Bool().Draw(r, "abort") {
 				f.Abort()
 				continue
 			}
-			s, err := f.Commit(&bundle.Index{ID: id, Shards: []bundle.Shard{{Bytes: size, Hashes: []bundle.Hash{bundle.Sum(data)}}}})
+			s, err := f.Commit(t.Context(), &bundle.Index{ID: id, Shards: []bundle.Shard{{Bytes: size, Hashes: []bundle.Hash{bundle.Sum(data)}}}})
 			require.NoError(r, err)
 			require.NoError(r, s.CheckIndex())
 			clear(memory)
-			require.NoError(r, s.Read(bundle.Ref{}, memory[:size]))
+			_, err = s.Read(bundle.Ref{}, memory)
+			require.NoError(r, err)
 			require.True(r, bytes.Equal(data, memory[:size]))
-			held, want = append(held, s), want+Footprint(size)
+			held, want = append(held, s), want+s.bytes
+			require.LessOrEqual(r, s.bytes, Footprint(size))
 			require.LessOrEqual(r, dirBytes(d.dir), d.limit)
 		}
 		used, _ := d.Usage()

@@ -7,6 +7,9 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/node/affinity"
 )
 
 // Block is the alignment of buffers, and of direct reads and writes.
@@ -17,11 +20,19 @@ func Round(bytes int64) int64 { return max(Block, (bytes+Block-1)/Block*Block) }
 
 const hugePage = 2 << 20
 
+// contents is what a slab holds.
+type contents struct {
+	key   Key  // the zero Key for nothing
+	whole bool // it held all of key when it was labelled
+	// A chunk that was compressed lies at the start of its own place. While a restore unpacks the shard, each is either so or raw.
+	forms []bundle.Form // nil if all are raw
+}
+
 // slab is one memfd. The pool's lock guards all fields.
 type slab struct {
 	fd int
 	// moving is held to read data without a pin, and exclusively to change
-	// data or key.
+	// data or contents.
 	moving sync.RWMutex
 	// mapped is held to allocate pages, and exclusively to change data or touched.
 	// It is not moving, since a label must not wait for the kernel.
@@ -32,11 +43,13 @@ type slab struct {
 	touched *touching
 	offer   atomic.Pointer[Ticket] // through which a rank may take it without asking
 
-	rank  uint32 // the last to use it
-	key   Key    // what it holds; the zero Key for nothing
-	whole bool   // it held all of key when it was labelled
-	pins  int    // while pinned it keeps its contents and address
-	holds int    // while held it is neither shrunk nor closed
+	rank   uint32 // the last to use it
+	domain int    // in which its pages were asked for
+	staged bool   // it was last taken for a restore
+	taken  uint64 // when, by the pool's count
+	contents
+	pins  int // while pinned it keeps its contents and address
+	holds int // while held it is neither shrunk nor closed
 }
 
 func newSlab() (*slab, error) {
@@ -49,17 +62,19 @@ func newSlab() (*slab, error) {
 
 func (s *slab) size() int64 { return int64(len(s.data)) }
 
+func (s *slab) ready() bool { return s.touched.ended() && s.touched.err == nil }
+
 // allocated returns the bytes that have their pages.
 func (s *slab) allocated() int64 {
 	var stat unix.Stat_t
-	if s.touched.ended() && s.touched.err == nil || unix.Fstat(s.fd, &stat) != nil {
+	if s.ready() || unix.Fstat(s.fd, &stat) != nil {
 		return s.size()
 	}
 	return stat.Blocks * 512
 }
 
 // resize keeps the contents. New pages are yet to be allocated.
-func (s *slab) resize(size int64, id uint64) error {
+func (s *slab) resize(size int64, id uint64, domain int, allocated func()) error {
 	s.mapped.Lock()
 	defer s.mapped.Unlock()
 	s.moving.Lock()
@@ -73,33 +88,35 @@ func (s *slab) resize(size int64, id uint64) error {
 		return fmt.Errorf("size a buffer of %d bytes: %w", size, err)
 	}
 	s.unmap()
-	s.data, s.unmap, s.id, s.touched = data, unmap, id, newTouching(s, size)
+	prefer(data, domain)
+	var t *touching
+	t = newTouching(size, pieceBytes, func(from, to int64) error {
+		s.mapped.RLock()
+		defer s.mapped.RUnlock()
+		if s.touched != t {
+			return nil
+		}
+		return s.allocate(from, to)
+	}, allocated)
+	s.data, s.unmap, s.id, s.domain, s.touched = data, unmap, id, domain, t
 	return nil
 }
 
-// mapAligned maps a memfd at an address where huge pages can back it.
-func mapAligned(fd int, size int64) (data []byte, unmap func(), err error) {
-	span, err := unix.Mmap(-1, 0, int(size+hugePage), unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
-	if err != nil {
-		return nil, nil, fmt.Errorf("map a buffer of %d bytes: %w", size, err)
+// prefer asks for a memfd's new pages in a NUMA domain, whichever thread or process touches them. See mbind(2).
+func prefer(data []byte, domain int) {
+	const preferred = 1
+	var domains unix.CPUSet // a mask of the same form
+	if domain != affinity.Anywhere {
+		domains.Set(domain)
+		_, _, _ = unix.Syscall6(unix.SYS_MBIND, uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), preferred,
+			uintptr(unsafe.Pointer(&domains)), 8*unsafe.Sizeof(domains), 0)
 	}
-	unmap = func() { _ = unix.Munmap(span) }
-	data = span[-uintptr(unsafe.Pointer(&span[0]))%hugePage:][:size:size]
-	_, err = unix.MmapPtr(fd, 0, unsafe.Pointer(&data[0]), uintptr(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_FIXED)
-	if err != nil {
-		unmap()
-		return nil, nil, fmt.Errorf("map a buffer of %d bytes: %w", size, err)
-	}
-	return data, unmap, nil
 }
 
-func (s *slab) label(key Key, whole bool) {
-	if s.key == key && s.whole == whole {
-		return
-	}
+func (s *slab) label(c contents) {
 	s.moving.Lock()
 	defer s.moving.Unlock()
-	s.key, s.whole = key, whole
+	s.contents = c
 }
 
 // close frees the pages even though a rank may still have them mapped.
@@ -111,16 +128,5 @@ func (s *slab) close() {
 	s.unmap()
 	_ = unix.Ftruncate(s.fd, 0)
 	_ = unix.Close(s.fd)
-	s.data, s.touched, s.key = nil, nil, Key{}
-}
-
-// Scratch returns aligned memory outside the Go heap and the pool, and the function that frees it.
-func Scratch(bytes int) ([]byte, func(), error) {
-	b, err := unix.Mmap(-1, 0, int(Round(int64(bytes))), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
-	if err != nil {
-		return nil, nil, fmt.Errorf("map %d bytes: %w", bytes, err)
-	}
-	// A direct write from small pages is split into several requests. Only a hint.
-	_ = unix.Madvise(b, unix.MADV_HUGEPAGE)
-	return b, func() { _ = unix.Munmap(b) }, nil
+	s.data, s.touched, s.contents = nil, nil, contents{}
 }

@@ -41,9 +41,9 @@ func TestAJobDeletesOnlyWhatAnEndedJobCalledDispensable(t *testing.T) {
 func TestTheCapFollowsTheFreeSpace(t *testing.T) {
 	d := mountAs(t, t.TempDir(), "x")
 	d.limit = 0 // the disk was full
-	require.False(t, d.Create(1).Fits(Block))
+	require.False(t, d.Create(1).Reserve(0, Block) == nil)
 	require.NoError(t, d.Tend())
-	assert.True(t, d.Create(1).Fits(Block))
+	assert.True(t, d.Create(1).Reserve(0, Block) == nil)
 }
 
 func TestADiskOutlivesCleaners(t *testing.T) {

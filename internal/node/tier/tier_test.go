@@ -2,9 +2,12 @@ package tier
 
 import (
 	"bytes"
+	"context"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -14,9 +17,17 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/node/affinity"
 )
 
 func noop() {}
+
+// read verifies a shard of one byte.
+func read(p *Pool, key Key, want byte) error {
+	x := &bundle.Index{ID: key.Bundle, Shards: []bundle.Shard{{Rank: key.Rank, Bytes: 1, Hashes: []bundle.Hash{bundle.Sum([]byte{want})}}}}
+	_, err := p.Read(x, bundle.Ref{Rank: key.Rank}, make([]byte, 1), nil)
+	return err
+}
 
 // Under any sequence of calls the pool stays within its cap, a pinned buffer
 // keeps its bytes, a label never shows another shard's, and Take fails only
@@ -32,6 +43,7 @@ func TestPoolInvariants(t *testing.T) {
 		}
 		var pins []pin
 		var keys []Key
+		var copies []*Kept
 		rank, size := rapid.Uint32Range(0, 3), rapid.Int64Range(0, 30*Block)
 		take := func(t *rapid.T, take func(uint32, int64) (*Buffer, error), bytes int64) error {
 			key := Key{uint64(len(keys) + 1), rank.Draw(t, "rank")}
@@ -39,7 +51,7 @@ func TestPoolInvariants(t *testing.T) {
 			if err == nil {
 				require.GreaterOrEqual(t, int64(len(b.Bytes())), bytes)
 				b.Bytes()[0] = byte(key.Bundle)
-				b.Label(key, true)
+				b.Label(key, nil)
 				pins, keys = append(pins, pin{b, byte(key.Bundle)}), append(keys, key)
 			}
 			return err
@@ -47,10 +59,26 @@ func TestPoolInvariants(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"take": func(t *rapid.T) {
 				bytes := size.Draw(t, "bytes")
-				pinned := p.total(func(s *slab) bool { return s.pins > 0 })
+				pinned := p.kept + p.promised
+				for _, b := range pins {
+					pinned += b.slab.size()
+				}
 				require.Equal(t, pinned+Round(bytes) <= limit, take(t, p.Take, bytes) == nil)
 			},
-			"take optional": func(t *rapid.T) { _ = take(t, p.TakeOptional, size.Draw(t, "bytes")) },
+			"keep": func(t *rapid.T) {
+				k, bytes := p.Keep(false), 1+size.Draw(t, "bytes")
+				if k.Reserve(0, bytes) == nil {
+					require.NoError(t, k.Add(context.Background(), bundle.Ref{}, bundle.Raw(make([]byte, 1+bytes/2))))
+					k.Finish()
+					copies = append(copies, k)
+				}
+			},
+			"drop": func(*rapid.T) {
+				if len(copies) > 0 {
+					copies[0].Abort()
+					copies = copies[1:]
+				}
+			},
 			"release": func(t *rapid.T) {
 				if len(pins) > 0 {
 					i := rapid.IntRange(0, len(pins)-1).Draw(t, "pin")
@@ -60,20 +88,19 @@ func TestPoolInvariants(t *testing.T) {
 			},
 			"prepare": func(t *rapid.T) {
 				r, bytes := rank.Draw(t, "rank"), size.Draw(t, "bytes")
-				p.Claim(map[uint32]int64{r: bytes})
-				_, release := p.Prepare(r, bytes, 2)
+				p.Claim(map[uint32]Claim{r: {bytes, affinity.Anywhere}})
+				_, release := p.Prepare(r, bytes)
 				release()
 			},
-			"favour": func(*rapid.T) { p.Favour([]uint64{uint64(len(keys))}) },
 			"": func(t *rapid.T) {
 				require.LessOrEqual(t, p.used(), int64(limit))
 				for _, b := range pins {
 					require.Equal(t, b.mark, b.Bytes()[0])
 				}
 				for _, key := range keys {
-					got := []byte{byte(key.Bundle)}
-					p.Read(key, got, 0)
-					require.Equal(t, byte(key.Bundle), got[0])
+					if err := read(p, key, byte(key.Bundle)); err != nil {
+						require.ErrorIs(t, err, ErrAbsent)
+					}
 				}
 			},
 		})
@@ -82,29 +109,31 @@ func TestPoolInvariants(t *testing.T) {
 
 func TestARankAlternatesBetweenItsPreparedBuffers(t *testing.T) {
 	p := NewPool(1<<30, noop)
-	p.Claim(map[uint32]int64{0: Block})
-	prepared, release := p.Prepare(0, Block, 2)
+	p.Claim(map[uint32]Claim{0: {Block, affinity.Anywhere}})
+	prepared, release := p.Prepare(0, Block)
 	release()
+	for _, b := range prepared {
+		require.NoError(t, b.Allocated(t.Context()))
+	}
 	for id := uint64(1); id < 6; id++ {
 		b, err := p.Take(0, Block)
 		require.NoError(t, err)
 		assert.Equal(t, prepared[(id+1)%2].ID(), b.ID())
 		assert.True(t, id == 1 || p.Has(Key{id - 1, 0}))
-		b.Label(Key{id, 0}, true)
+		b.Label(Key{id, 0}, nil)
 		b.Release()
-		p.Favour([]uint64{id})
 	}
 }
 
 func TestOptionalBuffersLeaveTheApplicationItsMemory(t *testing.T) {
 	p := NewPool(1<<30, noop)
 	newMachine(p, 1<<30).job.Store(7<<27 - Block/2)
-	p.Claim(map[uint32]int64{0: Block})
-	prepared, release := p.Prepare(0, Block, 2)
+	p.Claim(map[uint32]Claim{0: {Block, affinity.Anywhere}})
+	prepared, release := p.Prepare(0, Block)
 	release()
 	assert.Len(t, prepared, 1)
-	_, err := p.TakeOptional(1, Block)
-	assert.ErrorIs(t, err, ErrFull)
+	assert.ErrorIs(t, p.Keep(true).Reserve(1, Block), ErrFull)
+	assert.NoError(t, p.Keep(false).Reserve(1, Block))
 }
 
 func mount(t *testing.T, dir string) (*Disk, *Contents) {
@@ -120,17 +149,17 @@ func mount(t *testing.T, dir string) (*Disk, *Contents) {
 func write(t *testing.T, d *Disk, id uint64) (*File, *bundle.Index) {
 	memory, free, err := Scratch(5000)
 	require.NoError(t, err)
-	defer free()
+	t.Cleanup(free)
 	data := append(memory[:0], bytes.Repeat([]byte{byte(id)}, 5000)...)
 	f := d.Create(id)
 	require.NoError(t, f.Reserve(3, 5000))
-	require.NoError(t, f.Write(bundle.Ref{Rank: 3}, data))
+	require.NoError(t, f.Add(t.Context(), bundle.Ref{Rank: 3}, bundle.Raw(data)))
 	return f, &bundle.Index{ID: id, Shards: []bundle.Shard{{Rank: 3, Bytes: 5000, Hashes: []bundle.Hash{bundle.Sum(data)}}}}
 }
 
 func commit(t *testing.T, d *Disk, id uint64) *Stored {
 	f, x := write(t, d, id)
-	s, err := f.Commit(x)
+	s, err := f.Commit(t.Context(), x)
 	require.NoError(t, err)
 	return s
 }
@@ -156,7 +185,8 @@ func TestMountAfterACrash(t *testing.T) {
 	require.NoError(t, err)
 	defer free()
 	for _, s := range found.Files { // swapped, so known by what they hold
-		require.NoError(t, s.Read(bundle.Ref{Rank: 3}, memory[:5000]))
+		_, err := s.Read(bundle.Ref{Rank: 3}, memory)
+		require.NoError(t, err)
 		assert.Equal(t, bytes.Repeat([]byte{byte(s.Index.ID)}, 5000), memory[:5000])
 		require.NoError(t, s.Remove())
 	}
@@ -201,4 +231,21 @@ func TestOpenDiskRefuses(t *testing.T) {
 	defer os.RemoveAll(memory)
 	_, err = OpenDisk(memory, 0, noop)
 	assert.Equal(t, errcode.Unsafe, errcode.CodeOf(err))
+}
+
+func TestARoomIsLentToOneAtATime(t *testing.T) {
+	var users sync.WaitGroup
+	for user := range byte(8) {
+		users.Go(func() {
+			for range 1000 {
+				assert.NoError(t, WithRooms(func(first, second []byte) error {
+					first[0], second[0] = user, ^user
+					runtime.Gosched()
+					assert.Equal(t, []byte{user, ^user}, []byte{first[0], second[0]})
+					return nil
+				}))
+			}
+		})
+	}
+	users.Wait()
 }

@@ -19,7 +19,8 @@ import (
 // memory holds one shard, and verifies it as an agent does.
 type memory struct {
 	holder
-	shard []byte
+	shard    []byte
+	verified *atomic.Int64
 }
 
 func newMemory(t testing.TB, bytes int) memory {
@@ -27,7 +28,7 @@ func newMemory(t testing.TB, bytes int) memory {
 	require.NoError(t, err)
 	t.Cleanup(free)
 	_, _ = rand.Read(shard)
-	return memory{shard: shard}
+	return memory{shard: shard, verified: new(atomic.Int64)}
 }
 
 func (m memory) chunk(ref bundle.Ref) []byte {
@@ -41,12 +42,14 @@ func (m memory) Put(_ context.Context, c Chunk, read func([]byte) error) error {
 	err := read(m.chunk(c.Ref))
 	if err == nil && bundle.Sum(m.chunk(c.Ref)) != c.Hash {
 		return bundle.ErrCorrupt
+	} else if err == nil {
+		m.verified.Add(1)
 	}
 	return err
 }
 
-func (m memory) Read(_ context.Context, _ uint64, ref bundle.Ref) ([]byte, func(), error) {
-	return m.chunk(ref), func() {}, nil
+func (m memory) Read(_ context.Context, _ uint64, ref bundle.Ref, _ bool) (bundle.Packed, func(), error) {
+	return bundle.Raw(m.chunk(ref)), func() {}, nil
 }
 
 // each calls move for every chunk, on all cores.
@@ -65,18 +68,37 @@ func (m memory) each(move func(bundle.Ref) error) error {
 }
 
 func (m memory) push(ctx context.Context, c *Client, address string) error {
-	push, err := c.Push(ctx, address, 1, new(atomic.Int64))
+	push, err := c.Push(ctx, address, 1)
 	if err != nil {
 		return err
 	}
 	defer push.Close()
-	return m.each(func(ref bundle.Ref) error {
-		return push.Send(ctx, Chunk{ref, int64(len(m.shard)), bundle.Sum(m.chunk(ref))}, m.chunk(ref))
-	})
+	var streams errgroup.Group
+	var next atomic.Uint32
+	for range runtime.GOMAXPROCS(0) {
+		streams.Go(func() error {
+			return push.Stream(nil, func() (Outgoing, bool) {
+				if i := next.Add(1); int(i) <= bundle.Chunks(int64(len(m.shard))) {
+					return m.outgoing(i - 1), true
+				}
+				return Outgoing{}, false
+			})
+		})
+	}
+	return streams.Wait()
+}
+
+func (m memory) outgoing(chunk uint32) Outgoing {
+	o := whole(0, m.chunk(bundle.Ref{Chunk: chunk}))
+	o.Ref.Chunk, o.ShardBytes = chunk, int64(len(m.shard))
+	return o
 }
 
 func (m memory) fetch(ctx context.Context, c *Client, address string) error {
-	return m.each(func(ref bundle.Ref) error { return c.Read(ctx, address, 1, ref, m.chunk(ref)) })
+	return m.each(func(ref bundle.Ref) error {
+		_, err := c.Read(ctx, address, 1, ref, m.chunk(ref))
+		return err
+	})
 }
 
 func processorTime() time.Duration {

@@ -11,17 +11,10 @@ import (
 	"os"
 	"runtime"
 	"sync"
-	"syscall"
-
-	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/base/mtls"
 	"halyard.example/kedge/internal/format/bundle"
 )
-
-// Streams returns the number of requests to keep in flight to one peer. Each
-// keeps one core busy, and two hide the round trip.
-func Streams() int { return min(max(2, runtime.GOMAXPROCS(0)), 8) }
 
 // maxIdle bounds the connections kept for reuse, over all peers: one for each core, to each of two partners.
 var maxIdle = max(32, 2*runtime.NumCPU())
@@ -87,7 +80,7 @@ func (c *Client) keep(conn *conn) {
 type destination struct{ peer, address string }
 
 func (c *Client) dial(ctx context.Context, to destination) (*conn, error) {
-	raw, err := (&net.Dialer{Timeout: stallTimeout, KeepAlive: pushPatience, Control: keepLittleUnsent}).DialContext(ctx, "tcp", to.address)
+	raw, err := (&net.Dialer{Timeout: stallTimeout, KeepAlive: pushPatience}).DialContext(ctx, "tcp", to.address)
 	if err != nil {
 		return nil, err
 	}
@@ -104,19 +97,10 @@ func (c *Client) dial(ctx context.Context, to destination) (*conn, error) {
 	return conn, nil
 }
 
-// keepLittleUnsent makes the bytes written to a socket a fair measure of those on the wire.
-func keepLittleUnsent(_, _ string, socket syscall.RawConn) (err error) {
-	closed := socket.Control(func(fd uintptr) {
-		err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, batchBytes)
-	})
-	return errors.Join(closed, err)
-}
-
 // request is a message, and what to do with the body of a good reply.
 type request struct {
 	frame
 	body  []byte
-	wrote func(bytes int) // is told how much of the body has left, if it is not nil
 	reply func(*conn, frame) error
 }
 
@@ -140,19 +124,14 @@ func Answered(err error) bool {
 }
 
 func (c *conn) exchange(r request) error {
-	way := io.Writer(c.records)
-	if r.Kind == opChunk && c.wire == Plain {
-		// The body stays as it is until the reply, so the socket needs no copy of it.
-		pipe, err := newLender(c.socket)
-		if err != nil {
-			return err
-		}
-		defer pipe.close()
-		way = pipe
-	}
-	if err := c.sendBy(way, r.frame, r.body, r.wrote); err != nil {
+	if err := c.send(r.frame, r.body); err != nil {
 		return err
 	}
+	return c.answer(r.reply)
+}
+
+// answer reads the next reply. If that is a good one, reply reads its body, unless it is nil.
+func (c *conn) answer(reply func(*conn, frame) error) error {
 	for {
 		f, err := c.receive()
 		switch {
@@ -160,8 +139,8 @@ func (c *conn) exchange(r request) error {
 			return err
 		case f.Kind == replyBeat && f.Length == 0:
 			continue
-		case f.Kind == replyOK && r.reply != nil:
-			return r.reply(c, f)
+		case f.Kind == replyOK && reply != nil:
+			return reply(c, f)
 		}
 		text, err := c.body(f, maxTextBytes)
 		if err != nil || f.Kind == replyOK {
@@ -223,11 +202,13 @@ func (c *Client) Index(ctx context.Context, address string, id uint64) (*bundle.
 	return bundle.DecodeIndex(encoded)
 }
 
-// Read fetches a chunk into dst, which has its size. The caller verifies it.
-func (c *Client) Read(ctx context.Context, address string, id uint64, ref bundle.Ref, dst []byte) error {
-	return c.do(ctx, address, request{frame: frame{Kind: opRead, ID: id, Ref: ref}, reply: func(c *conn, f frame) error {
-		return readInto(dst, c.chunks(), f, ref)
+// Read fetches a chunk into room, in the form in which the peer has it. The caller verifies it.
+func (c *Client) Read(ctx context.Context, address string, id uint64, ref bundle.Ref, room []byte) (p bundle.Packed, err error) {
+	err = c.do(ctx, address, request{frame: frame{Kind: opRead, ID: id, Ref: ref}, reply: func(c *conn, f frame) error {
+		p = bundle.Packed{Form: f.form(), Data: room[:min(len(room), int(f.Length))]}
+		return readInto(p.Data, c.chunks(), f, ref)
 	}})
+	return p, err
 }
 
 // ReadPart fetches the answer to a question of package part into dst, which has its

@@ -1,7 +1,7 @@
 // Package transfer moves chunks between agents, over the connections of package mtls.
 //
 // A connection carries one request and its reply at a time, and a caller gets
-// speed from several connections. Both start with a frame of fixed size, which
+// speed from several connections. Only a push's chunks get no replies. Both start with a frame of fixed size, which
 // gives the length of the body that follows.
 package transfer
 
@@ -16,11 +16,12 @@ import (
 
 	"halyard.example/kedge/internal/base/mtls"
 	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/format/codec"
 	"halyard.example/kedge/internal/node/tier"
 )
 
 const (
-	version      = 2
+	version      = 3
 	maxTextBytes = 4 << 10
 )
 
@@ -31,11 +32,15 @@ type kind uint16
 
 // Requests.
 const (
-	opPush  kind = iota + 1 // starts a push, which lasts as long as this connection
-	opChunk                 // on any connection
-	opSeal                  // the index; answered when the copy is whole
-	opSync                  // answered when the copy is synced
-	opWatch                 // never answered, but for beats
+	// opPush starts a push, which lasts as long as this connection. The holder sends beats from then on. Its next two replies
+	// say that the copy is whole, which follows opSeal, and that it is synced. The first may come at any time as a failure.
+	opPush kind = iota + 1
+	opSeal      // the index
+	// opStream starts the push's stream with the number in Ref.Chunk, in place of any that had it. The
+	// reply has the number of chunks that those delivered. opChunk then follows, any number of times, and opEnd.
+	opStream
+	opChunk
+	opEnd
 	opIndex
 	opRead
 	opReadPart // the body is a question of package part
@@ -67,10 +72,16 @@ type frame struct {
 	Wire       Wire // of the sender
 	Kind       kind
 	Length     uint32
-	ID         uint64 // of a bundle, or for opChunk of a push
+	ID         uint64 // of a bundle, or for opStream of a push
 	Ref        bundle.Ref
 	ShardBytes int64
 	Hash       bundle.Hash
+	Codec      codec.ID
+	Proof      bundle.Hash
+}
+
+func (f frame) form() bundle.Form {
+	return bundle.Form{Length: f.Length, Codec: f.Codec, Proof: f.Proof}
 }
 
 type conn struct {
@@ -78,12 +89,15 @@ type conn struct {
 	records *mtls.Conn
 	wire    Wire
 	to      destination // of a client's
-	calls   int         // that a client has made
+	calls   int         // and chunks, that a client has sent
 }
 
 func handshake(ctx context.Context, raw net.Conn, side func(net.Conn, *tls.Config) *mtls.Conn, config *tls.Config, wire Wire) (*conn, error) {
 	mtls.Unpace(raw)
-	socket := &timed{TCPConn: raw.(*net.TCPConn), patience: stallTimeout, batch: 1}
+	socket, err := newTimed(raw.(*net.TCPConn))
+	if err != nil {
+		return nil, err
+	}
 	c := &conn{socket: socket, records: side(socket, config), wire: wire}
 	if err := c.records.Handshake(ctx); err != nil {
 		return nil, err
@@ -101,24 +115,19 @@ func (c *conn) chunks() io.ReadWriter {
 	return c.records
 }
 
-func (c *conn) send(f frame, body []byte) error { return c.sendBy(c.records, f, body, nil) }
+func (c *conn) send(f frame, body []byte) error { return c.sendBy(c.records, f, body) }
 
-// sendBy writes the body to way, and tells wrote how much of it has left, if that is not nil.
-func (c *conn) sendBy(way io.Writer, f frame, body []byte, wrote func(bytes int)) error {
+// sendBy writes the body to way.
+func (c *conn) sendBy(way io.Writer, f frame, body []byte) error {
 	f.Version, f.Wire, f.Length = version, c.wire, uint32(len(body))
 	if err := binary.Write(c.records, binary.LittleEndian, f); err != nil {
 		return err
 	}
-	for done := 0; done < len(body); {
-		n, err := way.Write(body[done:min(done+mtls.RecordBytes, len(body))])
-		if err != nil {
-			return err
-		}
-		if done += n; wrote != nil {
-			wrote(done)
-		}
+	if len(body) == 0 {
+		return nil
 	}
-	return nil
+	_, err := way.Write(body)
+	return err
 }
 
 func (c *conn) receive() (frame, error) {

@@ -9,11 +9,16 @@ const (
 	// pushPatience ends a push in which nothing moves. On a congested network one connection
 	// often stalls while TCP backs off, and to start again would add to the congestion.
 	pushPatience = 5 * stallTimeout
+	// writePatience is longer than stallTimeout, since a receiver that waits for its disk reads nothing meanwhile.
+	writePatience = 3 * stallTimeout
 	// beatInterval is how often a peer that is working on a reply says so.
-	beatInterval = stallTimeout / 4
+	beatInterval = time.Second
 	// batchWait is how long a read waits for a batch, before it takes the link for slow.
 	batchWait = 100 * time.Millisecond
 )
+
+// longestBeat is the most that a stream on a full node sleeps. Its sockets' buffers seldom hold more.
+const longestBeat = time.Second / 16
 
 // Choosing among a peer's networks.
 const (

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/internal/node/sched"
 )
 
 var quiet = slog.New(slog.DiscardHandler)
@@ -20,7 +22,7 @@ func listener(t *testing.T) net.Listener {
 }
 
 func serveAs(t *testing.T, l net.Listener, config *tls.Config, peer string) {
-	go Encrypted.Serve(t.Context(), l, Named(config, peer), holder{}, time.Minute)
+	go Encrypted.Serve(t.Context(), l, Named(config, peer), holder{}, sched.New(), time.Minute)
 }
 
 // Each listener stands for one of a peer's networks.

@@ -1,24 +1,20 @@
 package transfer
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
-	"math/rand/v2"
 	"net"
 	"sync"
 	"time"
 
 	"halyard.example/kedge/internal/base/mtls"
+	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/part"
+	"halyard.example/kedge/internal/node/sched"
 )
-
-// maxShardBytes is the largest shard whose hashes fit in an index.
-const maxShardBytes = bundle.MaxIndexBytes / int64(len(bundle.Hash{})) * bundle.ChunkBytes
 
 // Holder is the agent, as its peers see it. Its errors keep their meaning at
 // the peer if they are ErrMissing, bundle.ErrCorrupt or tier.ErrFull.
@@ -26,32 +22,20 @@ type Holder interface {
 	// Receive starts a copy of a bundle.
 	Receive(id uint64) Receiver
 	Index(id uint64) (*bundle.Index, error)
-	// Read returns a verified chunk, which is valid until release.
-	Read(ctx context.Context, id uint64, ref bundle.Ref) (data []byte, release func(), err error)
-}
-
-// Receiver is one copy in the making.
-type Receiver interface {
-	// Put takes a chunk, whose bytes read delivers, whole or in multiples of mtls.RecordBytes. It may be called from several
-	// goroutines, twice for one chunk, and after Close.
-	Put(ctx context.Context, c Chunk, read func(dst []byte) error) error
-	// Seal returns once the node lists the copy.
-	Seal(ctx context.Context, index *bundle.Index) error
-	// Synced returns once the copy is on the disk, or fails if it never will be.
-	Synced(ctx context.Context) error
-	// Close discards the copy, unless it was sealed.
-	Close()
+	// Read returns a verified chunk, packed or raw as asked, which is valid until release.
+	Read(ctx context.Context, id uint64, ref bundle.Ref, raw bool) (p bundle.Packed, release func(), err error)
 }
 
 type server struct {
 	holder   Holder
+	sched    *sched.Scheduler
 	patience time.Duration
-	pushes   sync.Map // of Receiver, by a random ID
+	pushes   sync.Map // of *intake, by a random ID
 }
 
-// Serve answers peers that use the same wire, until ctx ends. It gives up a push that is not sealed within patience.
-func (w Wire) Serve(ctx context.Context, listener net.Listener, config *tls.Config, holder Holder, patience time.Duration) {
-	s := &server{holder: holder, patience: patience}
+// Serve answers peers that use the same wire, until ctx ends. It gives up a push in which no byte has come for patience.
+func (w Wire) Serve(ctx context.Context, listener net.Listener, config *tls.Config, holder Holder, on *sched.Scheduler, patience time.Duration) {
+	s := &server{holder: holder, sched: on, patience: patience}
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -76,8 +60,6 @@ func (w Wire) Serve(ctx context.Context, listener net.Listener, config *tls.Conf
 type session struct {
 	*server
 	*conn
-	pushID uint64
-	push   Receiver
 }
 
 func (s *session) serve(ctx context.Context) {
@@ -86,9 +68,6 @@ func (s *session) serve(ctx context.Context) {
 	context.AfterFunc(ctx, s.close)
 	for {
 		s.socket.patience = 0
-		if s.push != nil {
-			s.socket.patience = s.patience
-		}
 		f, err := s.receive()
 		if err == nil {
 			s.socket.patience = stallTimeout
@@ -97,10 +76,6 @@ func (s *session) serve(ctx context.Context) {
 		if err != nil {
 			break
 		}
-	}
-	if s.push != nil {
-		s.pushes.Delete(s.pushID)
-		s.push.Close()
 	}
 }
 
@@ -113,35 +88,14 @@ func (s *session) answer(ctx context.Context, f frame) error {
 		return s.reply(nil, fmt.Errorf("one agent has --wire %s and another --wire %s; give all agents the same", s.wire, f.Wire))
 	case f.Wire != s.wire:
 		return errMalformed
-	case f.Kind == opChunk:
-		return s.chunk(ctx, f)
-	case f.Kind == opSeal && s.push != nil:
-		encoded, err := s.body(f, bundle.MaxIndexBytes)
-		if err != nil {
-			return err
-		}
-		index, err := bundle.DecodeIndex(encoded)
-		if err == nil {
-			err = s.beating(ctx, func(ctx context.Context) error { return s.push.Seal(ctx, index) })
-		}
-		return s.reply(nil, err)
 	case f.Kind == opReadPart:
 		return s.part(ctx, f)
 	case f.Length > 0:
 		return errMalformed
-	case f.Kind == opPush && s.push == nil:
-		s.pushID, s.push = rand.Uint64(), s.holder.Receive(f.ID)
-		s.pushes.Store(s.pushID, s.push)
-		return s.send(frame{Kind: replyOK, ID: s.pushID}, nil)
-	case f.Kind == opSync && s.push != nil:
-		return s.reply(nil, s.beating(ctx, s.push.Synced))
-	case f.Kind == opWatch:
-		// Nothing follows a watch, so the read returns as soon as the peer closes.
-		s.socket.patience = 0
-		return s.beating(ctx, func(context.Context) error {
-			_, err := s.receive()
-			return cmp.Or(err, errMalformed)
-		})
+	case f.Kind == opPush:
+		return s.push(ctx, f.ID)
+	case f.Kind == opStream:
+		return s.stream(ctx, f)
 	case f.Kind == opIndex:
 		index, err := s.holder.Index(f.ID)
 		if err != nil {
@@ -150,12 +104,12 @@ func (s *session) answer(ctx context.Context, f frame) error {
 		return s.reply(index.Encode(), nil)
 	case f.Kind == opRead:
 		// No beats: a reader is better served by another source than by a stuck disk.
-		data, release, err := s.holder.Read(ctx, f.ID, f.Ref)
+		p, release, err := s.holder.Read(ctx, f.ID, f.Ref, false)
 		if err != nil {
 			return s.reply(nil, err)
 		}
 		defer release()
-		return s.sendBy(s.chunks(), frame{Kind: replyOK}, data, nil)
+		return s.sendBy(s.chunks(), frame{Kind: replyOK, Codec: p.Codec, Proof: p.Proof}, p.Data)
 	}
 	return errMalformed
 }
@@ -165,42 +119,15 @@ func (s *session) part(ctx context.Context, f frame) error {
 	if err != nil {
 		return err
 	}
-	data, release, err := s.holder.Read(ctx, f.ID, f.Ref)
+	p, release, err := s.holder.Read(ctx, f.ID, f.Ref, true)
 	if err != nil {
 		return s.reply(nil, err)
 	}
-	answer, done, err := part.Cut(question, data)
+	answer, done, err := part.Cut(question, p.Data)
 	if release(); err == nil {
 		defer done()
 	}
 	return s.reply(answer, err)
-}
-
-func (s *session) chunk(ctx context.Context, f frame) error {
-	if f.ShardBytes <= 0 || f.ShardBytes > maxShardBytes {
-		return errMalformed
-	}
-	if _, length := bundle.Extent(f.ShardBytes, f.Ref.Chunk); int(f.Ref.Chunk) >= bundle.Chunks(f.ShardBytes) || length != int(f.Length) {
-		return errMalformed
-	}
-	body := &io.LimitedReader{R: s.chunks(), N: int64(f.Length)}
-	var broken error
-	err := errors.New("the peer gave this copy up")
-	if push, ok := s.pushes.Load(f.ID); ok {
-		err = s.beating(ctx, func(ctx context.Context) error {
-			return push.(Receiver).Put(ctx, Chunk{f.Ref, f.ShardBytes, f.Hash}, func(dst []byte) error {
-				_, broken = io.ReadFull(body, dst)
-				return broken
-			})
-		})
-	}
-	if broken == nil {
-		_, broken = io.Copy(io.Discard, body)
-	}
-	if broken != nil {
-		return broken
-	}
-	return s.reply(nil, err)
 }
 
 // beating runs work while telling the peer that this process is alive. It
@@ -212,7 +139,7 @@ func (s *session) beating(ctx context.Context, work func(context.Context) error)
 	var timer *time.Timer
 	done := false
 	mu.Lock()
-	timer = time.AfterFunc(beatInterval, func() {
+	timer = time.AfterFunc(tick.Until(beatInterval), func() {
 		mu.Lock()
 		defer mu.Unlock()
 		if done {
@@ -222,7 +149,7 @@ func (s *session) beating(ctx context.Context, work func(context.Context) error)
 			cancel()
 			return
 		}
-		timer.Reset(beatInterval)
+		timer.Reset(tick.Until(beatInterval))
 	})
 	mu.Unlock()
 	err := work(ctx)

@@ -17,6 +17,7 @@ import (
 
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/part"
+	"halyard.example/kedge/internal/node/sched"
 	"halyard.example/kedge/internal/node/tier"
 	"halyard.example/kedge/internal/store"
 	"halyard.example/kedge/internal/store/creds"
@@ -30,9 +31,10 @@ var (
 	index = &bundle.Index{ID: 1, Shards: []bundle.Shard{{Bytes: int64(len(chunk)), Hashes: []bundle.Hash{bundle.Sum(chunk)}}}}
 )
 
-func (h holder) Receive(uint64) Receiver                   { return h }
-func (h holder) Index(uint64) (*bundle.Index, error)       { return index, nil }
-func (h holder) Seal(context.Context, *bundle.Index) error { return nil }
+func (h holder) Receive(uint64) Receiver             { return h }
+func (h holder) Index(uint64) (*bundle.Index, error) { return index, nil }
+func (h holder) Unsynced() error                     { return nil }
+func (h holder) Failure() error                      { return nil }
 
 func (h holder) Close() {
 	select {
@@ -41,25 +43,24 @@ func (h holder) Close() {
 	}
 }
 
-func (h holder) Read(_ context.Context, id uint64, ref bundle.Ref) ([]byte, func(), error) {
+func (h holder) Read(_ context.Context, id uint64, ref bundle.Ref, _ bool) (bundle.Packed, func(), error) {
 	switch {
 	case id != 1:
-		return nil, nil, ErrMissing
+		return bundle.Packed{}, nil, ErrMissing
 	case ref.Chunk != 0:
-		return nil, nil, fmt.Errorf("on disk: %w", bundle.ErrCorrupt)
+		return bundle.Packed{}, nil, fmt.Errorf("on disk: %w", bundle.ErrCorrupt)
 	}
-	return chunk, func() {}, nil
+	return bundle.Raw(chunk), func() {}, nil
 }
 
 func (h holder) Put(_ context.Context, c Chunk, read func([]byte) error) error {
 	if c.Ref.Rank != 0 {
 		return tier.ErrFull
 	}
-	_, length := bundle.Extent(c.ShardBytes, c.Ref.Chunk)
-	return read(make([]byte, length))
+	return read(make([]byte, c.Length))
 }
 
-func (h holder) Synced(ctx context.Context) error {
+func (h holder) Seal(ctx context.Context, _ *bundle.Index) error {
 	select {
 	case <-time.After(stallTimeout + beatInterval):
 	case <-ctx.Done():
@@ -79,7 +80,7 @@ func serve(t testing.TB, config *tls.Config) (address string, h holder) {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	h = holder{make(chan struct{}, 1)}
-	go Encrypted.Serve(t.Context(), l, config, h, time.Minute)
+	go Encrypted.Serve(t.Context(), l, config, h, sched.New(), time.Minute)
 	return l.Addr().String(), h
 }
 
@@ -88,19 +89,37 @@ func TestErrorsKeepTheirMeaning(t *testing.T) {
 	address, _ := serve(t, config)
 	c, dst := NewClient(config, quiet), make([]byte, len(chunk))
 	defer c.Close()
-	assert.ErrorIs(t, c.Read(ctx, address, 2, bundle.Ref{}, dst), ErrMissing)
-	assert.ErrorIs(t, c.Read(ctx, address, 1, bundle.Ref{Chunk: 1}, dst), bundle.ErrCorrupt)
-	push, err := c.Push(ctx, address, 5, new(atomic.Int64))
-	require.NoError(t, err)
-	defer push.Close()
-	assert.ErrorIs(t, push.Send(ctx, Chunk{Ref: bundle.Ref{Rank: 1}, ShardBytes: int64(len(chunk))}, chunk), tier.ErrFull)
+	_, err := c.Read(ctx, address, 2, bundle.Ref{}, dst)
+	assert.ErrorIs(t, err, ErrMissing)
+	_, err = c.Read(ctx, address, 1, bundle.Ref{Chunk: 1}, dst)
+	assert.ErrorIs(t, err, bundle.ErrCorrupt)
 
-	// The connection that carried the refused chunk is still in step.
+	// The connection that carried the refusals is still in step.
 	require.Len(t, c.idle, 1)
 	used := c.idle[0]
-	require.NoError(t, c.Read(ctx, address, 1, bundle.Ref{}, dst))
-	assert.Equal(t, chunk, dst)
+	p, err := c.Read(ctx, address, 1, bundle.Ref{}, dst)
+	require.NoError(t, err)
+	assert.Equal(t, bundle.Raw(chunk), p)
 	assert.Same(t, used, c.idle[0])
+
+	push, err := c.Push(ctx, address, 5)
+	require.NoError(t, err)
+	defer push.Close()
+	assert.ErrorIs(t, send(push, whole(1, chunk)), tier.ErrFull)
+}
+
+// whole is a shard of one chunk.
+func whole(rank uint32, data []byte) Outgoing {
+	return Outgoing{Chunk{bundle.Ref{Rank: rank}, int64(len(data)), bundle.Sum(data), bundle.Raw(data).Form}, data}
+}
+
+func send(push *Push, chunks ...Outgoing) error {
+	return push.Stream(nil, func() (o Outgoing, more bool) {
+		if more = len(chunks) > 0; more {
+			o, chunks = chunks[0], chunks[1:]
+		}
+		return o, more
+	})
 }
 
 func TestAPartOfAChunkComesWithItsHash(t *testing.T) {
@@ -130,12 +149,13 @@ func TestADeadIdleConnectionIsReplaced(t *testing.T) {
 }
 
 func TestASlowSyncIsNotAStall(t *testing.T) {
+	t.Parallel()
 	config := credentials(t)
 	address, h := serve(t, config)
-	push, err := NewClient(config, quiet).Push(t.Context(), address, 1, new(atomic.Int64))
+	push, err := NewClient(config, quiet).Push(t.Context(), address, 1)
 	require.NoError(t, err)
-	require.NoError(t, push.Seal(t.Context(), index))
-	assert.NoError(t, push.Synced(t.Context()))
+	require.NoError(t, push.Seal(index))
+	assert.NoError(t, push.Synced())
 	push.Close()
 	<-h.closed
 }
@@ -156,9 +176,10 @@ func (s *stalling) Read(b []byte) (int, error) {
 	return n, err
 }
 
-func TestAChunkWhoseConnectionStallsGoesAgain(t *testing.T) {
-	config := credentials(t)
-	address, _ := serve(t, config)
+func TestAStreamWhoseConnectionStallsGoesOnFromTheChunkThatWasCut(t *testing.T) {
+	t.Parallel()
+	config, near, far := credentials(t), newMemory(t, 3*bundle.ChunkBytes), newMemory(t, 3*bundle.ChunkBytes)
+	address := serveOn(t, Encrypted, config, far)
 	proxy, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer proxy.Close()
@@ -167,18 +188,19 @@ func TestAChunkWhoseConnectionStallsGoesAgain(t *testing.T) {
 		for in, err := proxy.Accept(); err == nil; in, err = proxy.Accept() {
 			out, err := net.Dial("tcp", address)
 			if assert.NoError(t, err) {
-				go func() { _, _ = io.Copy(out, &stalling{in, bundle.ChunkBytes / 2, &stalled, t.Context().Done()}) }()
+				go func() { _, _ = io.Copy(out, &stalling{in, 3 * bundle.ChunkBytes / 2, &stalled, t.Context().Done()}) }()
 				go func() { _, _ = io.Copy(in, out) }()
 			}
 		}
 	}()
-	var sent atomic.Int64
-	push, err := NewClient(config, quiet).Push(t.Context(), proxy.Addr().String(), 1, &sent)
+	push, err := NewClient(config, quiet).Push(t.Context(), proxy.Addr().String(), 1)
 	require.NoError(t, err)
 	defer push.Close()
-	require.NoError(t, push.Send(t.Context(), Chunk{ShardBytes: bundle.ChunkBytes}, make([]byte, bundle.ChunkBytes)))
+	require.NoError(t, send(push, near.outgoing(0), near.outgoing(1), near.outgoing(2)))
+	assert.True(t, bytes.Equal(near.shard, far.shard))
+	assert.EqualValues(t, 3, far.verified.Load())
 	assert.True(t, stalled.Load())
-	assert.EqualValues(t, bundle.ChunkBytes, sent.Load())
+	assert.EqualValues(t, 3*bundle.ChunkBytes, push.Sent())
 }
 
 func TestAnotherClustersClientIsRefused(t *testing.T) {
@@ -191,7 +213,7 @@ func TestAnotherClustersClientIsRefused(t *testing.T) {
 // Whatever one connection is sent, the server goes on serving.
 func FuzzServer(f *testing.F) {
 	var seed bytes.Buffer
-	for _, fr := range []frame{{Kind: opPush}, {Kind: opRead, ID: 1}, {Kind: opChunk, Length: 1, ShardBytes: 1}, {Kind: opSeal, Length: 1 << 31}} {
+	for _, fr := range []frame{{Kind: opRead, ID: 1}, {Kind: opStream}, {Kind: opPush}, {Kind: opChunk, Length: 1, ShardBytes: 1}, {Kind: opSeal, Length: 1 << 31}} {
 		fr.Version = version
 		require.NoError(f, binary.Write(&seed, binary.LittleEndian, fr))
 		seed.Write(make([]byte, fr.Length%2))
@@ -217,10 +239,9 @@ func FuzzServer(f *testing.F) {
 func TestAWatchEndsWithItsConnection(t *testing.T) {
 	config := credentials(t)
 	address, h := serve(t, config)
-	push, err := NewClient(config, quiet).Push(t.Context(), address, 1, new(atomic.Int64))
+	push, err := NewClient(config, quiet).Push(t.Context(), address, 1)
 	require.NoError(t, err)
 	defer push.Close()
-	require.NoError(t, push.conn.send(frame{Kind: opWatch}, nil))
 	// Beats still get through, so only a read can tell the holder.
 	require.NoError(t, push.conn.socket.CloseWrite())
 	select {
@@ -228,4 +249,21 @@ func TestAWatchEndsWithItsConnection(t *testing.T) {
 	case <-time.After(time.Minute):
 		t.Fatal("the holder kept the push")
 	}
+}
+
+// The holder's patience is with silence, and not with a copy that takes long.
+func TestAPushLastsAsLongAsItsBytesMove(t *testing.T) {
+	t.Parallel()
+	config, h := credentials(t), holder{make(chan struct{}, 1)}
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	go Encrypted.Serve(t.Context(), l, config, h, sched.New(), 2*beatInterval)
+	push, err := NewClient(config, quiet).Push(t.Context(), l.Addr().String(), 1)
+	require.NoError(t, err)
+	defer push.Close()
+	for range 20 {
+		require.NoError(t, send(push, whole(0, chunk)))
+		time.Sleep(beatInterval / 4)
+	}
+	assert.ErrorContains(t, push.Watch(), "no byte of the copy has come")
 }

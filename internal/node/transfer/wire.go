@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"strings"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -49,16 +48,11 @@ func (w *Wire) Set(text string) error {
 // The peer gets what they hold when it reads them, which is after Write has returned.
 type lender struct {
 	socket *timed
-	raw    syscall.RawConn
 	pipe   [2]int
 }
 
 func newLender(socket *timed) (*lender, error) {
-	raw, err := socket.SyscallConn()
-	if err != nil {
-		return nil, err
-	}
-	l := &lender{socket: socket, raw: raw}
+	l := &lender{socket: socket}
 	if err := unix.Pipe2(l.pipe[:], unix.O_CLOEXEC); err != nil {
 		return nil, os.NewSyscallError("pipe", err)
 	}
@@ -87,20 +81,8 @@ func (l *lender) Write(b []byte) (written int, err error) {
 
 // empty moves the bytes in the pipe to the socket.
 func (l *lender) empty(bytes int) error {
-	l.socket.expectWrite()
-	var failed error
-	err := l.raw.Write(func(fd uintptr) (done bool) {
-		for bytes > 0 && failed == nil {
-			switch n, err := unix.Splice(l.pipe[0], nil, int(fd), nil, bytes, unix.SPLICE_F_NONBLOCK); {
-			case err == nil:
-				bytes -= int(n)
-			case errors.Is(err, unix.EAGAIN):
-				return false
-			case !errors.Is(err, unix.EINTR):
-				failed = os.NewSyscallError("splice", err)
-			}
-		}
-		return true
+	return l.socket.transmit(bytes, func(fd, done int) (int, error) {
+		n, err := unix.Splice(l.pipe[0], nil, fd, nil, bytes-done, unix.SPLICE_F_NONBLOCK)
+		return int(n), err
 	})
-	return errors.Join(err, failed)
 }

@@ -13,12 +13,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/node/sched"
 )
 
 func serveOn(t testing.TB, wire Wire, config *tls.Config, h Holder) string {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	go wire.Serve(t.Context(), l, config, h, time.Minute)
+	go wire.Serve(t.Context(), l, config, h, sched.New(), time.Minute)
 	return l.Addr().String()
 }
 

@@ -11,14 +11,15 @@ import (
 	"os"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
 
 	"halyard.example/kedge/internal/base/mtls"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/node/affinity"
+	"halyard.example/kedge/internal/node/sched"
 	"halyard.example/kedge/internal/node/transfer"
 )
 
@@ -89,7 +90,7 @@ func (s sample) exchange(ctx context.Context, listen, peer string) (int64, error
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	server.Go(func() {
-		transfer.Encrypted.Serve(ctx, listener, config, partner{room: s.room, end: sync.OnceFunc(func() { close(received) })}, time.Hour)
+		transfer.Encrypted.Serve(ctx, listener, config, partner{room: s.room, end: sync.OnceFunc(func() { close(received) })}, sched.New(), time.Hour)
 	})
 	rate, err := s.send(ctx, transfer.NewClient(config, slog.New(slog.DiscardHandler)), cmp.Or(peer, listener.Addr().String()))
 	if err != nil {
@@ -106,18 +107,41 @@ func (s sample) exchange(ctx context.Context, listen, peer string) (int64, error
 func (s sample) send(ctx context.Context, client *transfer.Client, peer string) (int64, error) {
 	defer client.Close()
 	for ; ; time.Sleep(redial) {
-		push, err := client.Push(ctx, peer, 1, new(atomic.Int64))
+		push, err := client.Push(ctx, peer, 1)
 		if err != nil && ctx.Err() != nil {
 			return 0, fmt.Errorf("no doctor answers at %s: %w", peer, err)
 		} else if err != nil {
 			continue
 		}
 		defer push.Close()
-		return s.rate(ctx, func(ctx context.Context, chunk uint32) error {
-			data := bundle.Slice(s.state, chunk)
-			return push.Send(ctx, transfer.Chunk{Ref: bundle.Ref{Chunk: chunk}, ShardBytes: int64(len(s.state)), Hash: bundle.Sum(data)}, data)
+		return s.stream(push)
+	}
+}
+
+// stream sends the sample in each pass, through a stream for each core.
+func (s sample) stream(push *transfer.Push) (int64, error) {
+	chunks := make(chan transfer.Outgoing)
+	streams, ctx := errgroup.WithContext(push.Life)
+	for range runtime.GOMAXPROCS(0) {
+		streams.Go(func() error {
+			return push.Stream(nil, func() (transfer.Outgoing, bool) {
+				chunk, more := <-chunks
+				return chunk, more
+			})
 		})
 	}
+	rate, err := s.rate(ctx, func(ctx context.Context, chunk uint32) error {
+		p := bundle.Raw(bundle.Slice(s.state, chunk))
+		info := transfer.Chunk{Ref: bundle.Ref{Chunk: chunk}, ShardBytes: int64(len(s.state)), Hash: bundle.Sum(p.Data), Form: p.Form}
+		select {
+		case chunks <- transfer.Outgoing{Chunk: info, Data: p.Data}:
+			return nil
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	})
+	close(chunks)
+	return rate, cmp.Or(streams.Wait(), err)
 }
 
 // partner takes chunks, verifies them, and holds nothing.
@@ -130,10 +154,11 @@ func (p partner) Receive(uint64) transfer.Receiver        { return p }
 func (p partner) Close()                                  { p.end() }
 func (partner) Index(uint64) (*bundle.Index, error)       { return nil, transfer.ErrMissing }
 func (partner) Seal(context.Context, *bundle.Index) error { return errors.ErrUnsupported }
-func (partner) Synced(context.Context) error              { return errors.ErrUnsupported }
+func (partner) Unsynced() error                           { return errors.ErrUnsupported }
+func (partner) Failure() error                            { return nil }
 
-func (partner) Read(context.Context, uint64, bundle.Ref) ([]byte, func(), error) {
-	return nil, nil, transfer.ErrMissing
+func (partner) Read(context.Context, uint64, bundle.Ref, bool) (bundle.Packed, func(), error) {
+	return bundle.Packed{}, nil, transfer.ErrMissing
 }
 
 func (p partner) Put(_ context.Context, c transfer.Chunk, read func(dst []byte) error) error {

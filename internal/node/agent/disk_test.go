@@ -1,0 +1,100 @@
+package agent
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"halyard.example/kedge/internal/base/vfs"
+	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/node/snapshot"
+)
+
+// hangDisk keeps every new file on a node's disk waiting, until thaw.
+func (n *node) hangDisk(t *testing.T) (thaw func()) {
+	thawed := make(chan struct{})
+	stop := vfs.Observe(func(op vfs.Op) {
+		if op.Verb == vfs.Created && strings.HasPrefix(op.Path, n.config.Dir+"/") {
+			<-thawed
+		}
+	})
+	thaw = sync.OnceFunc(func() {
+		stop()
+		close(thawed)
+	})
+	t.Cleanup(thaw)
+	return thaw
+}
+
+// Two nodes are each other's only partner.
+func TestANodeDoesWithoutADiskThatHangs(t *testing.T) {
+	s := newSite(t)
+	sick, well := s.start("sick"), s.start("well")
+	partner := map[*node]*node{sick: well, well: sick}
+	thaw := sick.hangDisk(t)
+	ranks := map[*node]snapshot.Rank{sick: sick.open(t, "run", 0, 2), well: well.open(t, "run", 1, 2)}
+	save := func(seq uint64) map[*node]*pb.Bundle {
+		bundles := map[*node]*pb.Bundle{}
+		for n, k := range ranks {
+			n.Obey(&pb.Orders{Partners: peers(partner[n])})
+			checkpoint(t, k, seq, ocean(seq))
+			bundles[n] = n.sealed(t, seq)
+		}
+		for n, b := range bundles {
+			well.until(t, "a synced copy", holds(b.Id, true))
+			sick.until(t, "a copy", holds(b.Id, false))
+			n.Obey(&pb.Orders{Partners: peers(partner[n]), Runs: outcome("run", &pb.Outcome{Seq: seq, Step: 10 * int64(seq), Id: seq})})
+		}
+		sick.until(t, "a free buffer", func(*pb.Report) bool { return sick.held.Get(bundles[sick].Id).Own == nil })
+		return bundles
+	}
+	for seq := uint64(1); seq <= 3; seq++ {
+		b := save(seq)[sick]
+		assert.Contains(t, sick.Report().DiskTrouble, "does not answer")
+		assert.Empty(t, well.Report().DiskTrouble)
+		got, _, err := s.start(fmt.Sprint("reader", seq)).restore(t, &pb.Source{Bundle: b, Holders: peers(sick)})
+		require.NoError(t, err)
+		assert.True(t, bytes.Equal(ocean(seq), got))
+	}
+	thaw()
+	sick.until(t, "the end of the stall", func(*pb.Report) bool { return sick.held.Disk.Stalled() == nil })
+	sick.until(t, "a synced copy", holds(save(4)[sick].Id, true))
+	assert.Empty(t, sick.Report().DiskTrouble)
+}
+
+// To open a pipe that has no writer takes for ever.
+func TestARestoreGoesAroundItsOwnDiskIfThatHangs(t *testing.T) {
+	t.Parallel()
+	for _, from := range []string{"partner", "store"} {
+		t.Run(from, func(t *testing.T) {
+			t.Parallel()
+			s := newSaved(t)
+			if from == "store" {
+				s.source.Holders = peers(s.a)
+			}
+			for chunk := range bundle.Chunks(shardBytes) {
+				s.flipMemory(chunk)
+			}
+			s.a.evict(s.id())
+			path := s.a.file(t, s.id())
+			require.NoError(t, errors.Join(os.Remove(path), unix.Mkfifo(path, 0o600)))
+			t.Cleanup(func() {
+				if f, err := os.OpenFile(path, os.O_RDWR, 0); assert.NoError(t, err) {
+					f.Close()
+				}
+			})
+			tiers := s.mustRestore(s.a)
+			assert.EqualValues(t, shardBytes, map[string]int64{"partner": tiers.Peer, "store": tiers.Store}[from])
+			assert.Empty(t, blamed(s.a))
+		})
+	}
+}

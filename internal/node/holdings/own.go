@@ -1,0 +1,245 @@
+package holdings
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"halyard.example/kedge/internal/base/tick"
+	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/node/tier"
+)
+
+const (
+	// recordShare divides the time that a save has taken, to give the longest that the disk rests for its commit record.
+	recordShare = 3
+	// stallCheck is how often a copy that is being written looks whether it should do without the disk.
+	stallCheck = time.Second / 4
+)
+
+// Own is a bundle in the buffers that this node's ranks have filled. It is a holding from its seal. It then moves
+// to the disk, or else to memory of its own, and so frees the buffers for the next snapshot.
+type Own struct {
+	set     *Set
+	id      uint64
+	ctx     context.Context
+	abort   context.CancelFunc
+	settled func() bool // the attempt is saved or skipped; the board's lock is held
+	began   time.Time
+	toDisk  *Intake // nil on a diskless node
+	ended   chan struct{}
+
+	// The board's lock guards what follows.
+	buffers map[uint32]*tier.Buffer
+	forms   map[uint32][]bundle.Form
+	index   *bundle.Index
+	hurried bool  // the ranks have called again
+	diskErr error // why the disk will never have it
+	moved   *Holding
+}
+
+// NewOwn starts a bundle. Its methods are called with the board's lock held, but for Wait.
+func (set *Set) NewOwn(id uint64, settled func() bool) *Own {
+	for _, h := range set.all {
+		if h.Own != nil {
+			h.Own.hurried = true
+			set.Wake.Fire()
+		}
+	}
+	o := &Own{set: set, id: id, settled: settled, began: time.Now(), buffers: map[uint32]*tier.Buffer{}, ended: make(chan struct{})}
+	o.ctx, o.abort = context.WithCancel(set.Life)
+	if o.diskErr = errDiskless; set.Disk != nil {
+		o.toDisk, o.diskErr = set.newIntake(id, nil), nil
+		context.AfterFunc(o.ctx, o.toDisk.abort)
+	}
+	set.background.Go(o.run)
+	return o
+}
+
+// ID is the bundle's.
+func (o *Own) ID() uint64 { return o.id }
+
+// GivenUp reports whether the bundle is of no more use. It needs no lock.
+func (o *Own) GivenUp() bool { return o.ctx.Err() != nil }
+
+// Admit reserves the memory and the disk for a shard, and returns its buffer, which o pins. If buffer is not nil, the shard is there already.
+func (o *Own) Admit(buffer *tier.Buffer, rank uint32, bytes int64) (_ *tier.Buffer, err error) {
+	set := o.set
+	if o.GivenUp() {
+		return nil, ErrGivenUp
+	}
+	if o.diskErr == nil {
+		o.toDisk.mu.Lock()
+		err = o.toDisk.reserve(rank, bytes, bytes)
+		o.toDisk.mu.Unlock()
+		if err != nil && set.Caps.Disk != 0 {
+			return nil, err
+		} else if err != nil { // one disk that others have filled must not stop the whole job
+			o.diskErr = err
+			o.toDisk.abort()
+		}
+	}
+	if buffer != nil {
+		buffer = buffer.Pin()
+	} else if buffer, err = set.Pool.Take(rank, bytes); err != nil {
+		return nil, ExplainFull(err, "memory", bytes, set.Pool.Usage)
+	}
+	o.buffers[rank] = buffer
+	return buffer, nil
+}
+
+// Seal lists the bundle, whose chunks lie in their buffers in these forms, and returns its root.
+func (o *Own) Seal(x *bundle.Index, forms map[uint32][]bundle.Form) (root []byte, err error) {
+	if o.GivenUp() {
+		return nil, ErrGivenUp
+	}
+	o.index, o.forms = x, forms
+	for rank, buffer := range o.buffers {
+		buffer.Label(KeyOf(x, rank), forms[rank])
+	}
+	h := &Holding{Index: x, root: x.Root(), Own: o}
+	o.set.hold(h)
+	return h.root, nil
+}
+
+// Close gives up a bundle that is not sealed. A sealed one is a holding, which only the leader drops.
+func (o *Own) Close() {
+	if o.index == nil {
+		o.abort()
+	}
+}
+
+// Written returns the bytes that the disk has taken.
+func (o *Own) Written() int64 {
+	if o.toDisk == nil {
+		return 0
+	}
+	return o.toDisk.file.Written()
+}
+
+// State reports whether the bundle has moved to the disk, or to memory, and why the disk will never have it, if that is known.
+func (o *Own) State() (synced, kept bool, diskErr error) {
+	return o.moved != nil && o.moved.File != nil, o.moved != nil && o.moved.Kept != nil, o.diskErr
+}
+
+// Wait returns once the bundle has moved or gone, or ctx ends.
+func (o *Own) Wait(ctx context.Context) {
+	select {
+	case <-o.ended:
+	case <-ctx.Done():
+	}
+}
+
+func (o *Own) run() {
+	set := o.set
+	defer close(o.ended)
+	defer o.abort()
+	set.Lock()
+	defer set.Unlock()
+	defer func() {
+		for _, buffer := range o.buffers {
+			buffer.Release()
+		}
+	}()
+	if set.Await(o.ctx, func() bool { return o.index != nil }) != nil {
+		return
+	}
+	if o.diskErr == nil {
+		o.awaitTurn()
+		if err := o.write(); err != nil && o.moved == nil && !o.GivenUp() {
+			o.diskErr = err
+			set.Log.Error("cannot write a bundle to the disk", "bundle", Name(o.id), "error", o.diskErr)
+			set.Notify()
+		}
+	}
+	// The save may push out an older checkpoint, whose memory this one then gets.
+	for o.moved == nil && set.Await(o.ctx, func() bool { return o.settled() || o.hurried }) == nil && !o.GivenUp() {
+		in := set.newIntake(o.id, o.diskErr)
+		set.Unlock()
+		if o.moveTo(in) != nil {
+			in.abort()
+			select {
+			case <-tick.After(stallCheck):
+			case <-o.ctx.Done():
+			}
+		}
+		set.Lock()
+	}
+}
+
+// awaitTurn lets the disk take other nodes' copies first, and then their commit record. One synced
+// copy saves a checkpoint, and theirs are no copies at all until they are synced.
+func (o *Own) awaitTurn() {
+	set := o.set
+	due := func() bool { return o.settled() || o.hurried }
+	ctx, cancel := context.WithCancel(o.ctx)
+	defer cancel()
+	go func() {
+		set.guests.Wait(ctx)
+		time.AfterFunc(time.Since(o.began)/recordShare, cancel)
+	}()
+	_ = set.Await(ctx, due)
+}
+
+// write moves the bundle to the disk. It gives that up if the disk has stalled, but only once the attempt no longer needs it.
+func (o *Own) write() error {
+	set := o.set
+	set.Unlock()
+	defer set.Lock()
+	defer o.toDisk.abort()
+	ended := make(chan error, 1)
+	start := sync.OnceFunc(func() { go func() { ended <- o.moveTo(o.toDisk) }() })
+	for {
+		stall := set.Disk.Stalled()
+		set.Lock()
+		needless := o.settled()
+		set.Unlock()
+		if stall == nil {
+			start()
+		} else if needless {
+			return stall
+		}
+		select {
+		case err := <-ended:
+			return err
+		case <-o.ctx.Done():
+			return ErrGivenUp
+		case <-tick.After(stallCheck):
+		}
+	}
+}
+
+func (o *Own) moveTo(in *Intake) error {
+	set, x := o.set, o.index
+	for _, s := range x.Shards {
+		var stored int64
+		for _, ref := range s.Refs() {
+			stored += int64(o.chunk(ref).Length)
+		}
+		in.mu.Lock()
+		err := in.reserve(s.Rank, s.Bytes, stored)
+		in.mu.Unlock()
+		if err != nil {
+			return err
+		}
+	}
+	refs := x.Refs()
+	err := set.Sched.Each(len(refs), set.Sched.Width(x.Bytes()), func(i int) error {
+		set.Sched.Restoring.GiveWay(in.ctx)
+		p := o.chunk(refs[i])
+		return in.take(ChunkOf(x, refs[i], p.Form), func() error { return in.backing.Add(in.ctx, refs[i], p) })
+	})
+	if err != nil {
+		return err
+	}
+	return in.seal(o.ctx, x, func(old *Holding) bool { return old != nil && old.Own == o && in.ctx.Err() == nil })
+}
+
+func (o *Own) chunk(ref bundle.Ref) bundle.Packed {
+	offset, length := bundle.Extent(o.index.Shard(ref.Rank).Bytes, ref.Chunk)
+	p := bundle.Raw(o.buffers[ref.Rank].Bytes()[offset:][:length])
+	if forms := o.forms[ref.Rank]; forms != nil {
+		p.Form, p.Data = forms[ref.Chunk], p.Data[:forms[ref.Chunk].Length]
+	}
+	return p
+}

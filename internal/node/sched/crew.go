@@ -1,0 +1,99 @@
+package sched
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"halyard.example/kedge/internal/node/affinity"
+)
+
+// core is one that the agent shares with a rank.
+type core struct {
+	id, domain int
+	mask       *affinity.Mask
+}
+
+// Crew shares workers out evenly among cores that ranks are using. A step of the job then loses
+// the mean of their work over the cores. Left to the kernel, it would lose nearly the sum.
+type Crew struct {
+	s *Scheduler
+
+	mu      sync.Mutex
+	present map[int]int // by core
+	turn    int
+}
+
+// Worker is a goroutine that has joined a crew. While the node is full, it has a thread of its own on one core.
+type Worker struct {
+	crew   *Crew
+	wanted int     // the NUMA domain
+	among  *[]core // nil while the worker runs anywhere
+	core   core
+	used   time.Duration // by its thread, when it came
+}
+
+// Join makes a worker of the calling goroutine, in a NUMA domain if that has a core to spare.
+func (c *Crew) Join(domain int) *Worker {
+	w := &Worker{crew: c, wanted: domain}
+	w.Follow()
+	return w
+}
+
+// book returns the core with the fewest workers, taking turns among equals.
+func (c *Crew) book(cores []core, domain int) core {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	best := (c.turn + 1) % len(cores)
+	for n := range cores {
+		i := (c.turn + 1 + n) % len(cores)
+		if more := c.present[cores[i].id] - c.present[cores[best].id]; more < 0 || more == 0 && cores[i].domain == domain && cores[best].domain != domain {
+			best = i
+		}
+	}
+	c.turn = best
+	c.present[cores[best].id]++
+	return cores[best]
+}
+
+// Follow takes a core if the node has become full, or gives it up if not, and reports whether the worker has one.
+// If the kernel refuses the core, as after a change of the job's cpuset, the work runs where it is.
+func (w *Worker) Follow() bool {
+	if cores := w.crew.s.spread.Load(); cores != w.among {
+		if w.Leave(); cores != nil {
+			runtime.LockOSThread()
+			w.among, w.core, w.used = cores, w.crew.book(*cores, w.wanted), ThreadTime()
+			_ = w.core.mask.Enter()
+		}
+	}
+	return w.among != nil
+}
+
+// Sleep is Scheduler.Sleep.
+func (w *Worker) Sleep(limit time.Duration) { w.crew.s.Sleep(context.Background(), limit) }
+
+// Domain returns the NUMA domain in which the worker runs.
+func (w *Worker) Domain() int {
+	if w.among == nil {
+		return affinity.Anywhere
+	}
+	return w.core.domain
+}
+
+// Leave comes last.
+func (w *Worker) Leave() {
+	if w.among == nil {
+		return
+	}
+	c, s := w.crew, w.crew.s
+	s.meter.spread.Add(int64(ThreadTime() - w.used))
+	c.mu.Lock()
+	c.present[w.core.id]--
+	c.mu.Unlock()
+	s.moving.RLock()
+	_ = s.home.Enter()
+	s.moving.RUnlock()
+	w.among = nil
+	runtime.UnlockOSThread()
+}

@@ -1,0 +1,45 @@
+package sched
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// Gate lets work give way to more urgent work.
+type Gate struct {
+	mu     sync.Mutex
+	holds  int
+	opened Signal
+}
+
+// Hold shuts the gate until end, which may be called again.
+func (g *Gate) Hold() (end func()) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.holds++
+	return sync.OnceFunc(func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		if g.holds--; g.holds == 0 {
+			g.opened.Fire()
+		}
+	})
+}
+
+// Wait returns when nobody holds the gate, or ctx ends.
+func (g *Gate) Wait(ctx context.Context) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	_ = g.opened.Await(ctx, &g.mu, func() bool { return g.holds == 0 })
+}
+
+// wayPatience keeps what gives way moving. To stop it would leave the store idle on all nodes at once.
+const wayPatience = 100 * time.Millisecond
+
+// GiveWay is Wait, for a short time at most.
+func (g *Gate) GiveWay(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, wayPatience)
+	defer cancel()
+	g.Wait(ctx)
+}

@@ -1,0 +1,104 @@
+package tasks
+
+import (
+	"sync"
+
+	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/node/sched"
+	"halyard.example/kedge/internal/node/tier"
+	"halyard.example/kedge/internal/store"
+)
+
+const (
+	blockBytes = bundle.ChunkBytes
+	// cheapPieces are handed to a device in about the time that it takes to wake a worker on another core.
+	cheapPieces = 4
+)
+
+// outflow is the part of a file for the store that has been made, and that the store has not taken yet.
+// Only append is for several goroutines.
+type outflow struct {
+	sink   store.Sink
+	handed int64
+	ended  bool // nothing more will be appended
+
+	mu     sync.Mutex
+	blocks []block
+	start  int64 // of the first
+	end    int64
+}
+
+type block struct {
+	data    []byte
+	release func()
+}
+
+// append adds data, and tells placed where, if that is not nil.
+func (o *outflow) append(data []byte, placed func(offset int64)) error {
+	o.mu.Lock()
+	offset := o.end
+	for o.end += int64(len(data)); o.start+int64(len(o.blocks))*blockBytes < o.end; {
+		room, release, err := tier.Room()
+		if err != nil {
+			o.mu.Unlock()
+			return err
+		}
+		o.blocks = append(o.blocks, block{room, release})
+	}
+	pieces := o.pieces(offset, o.end)
+	o.mu.Unlock()
+	for _, piece := range pieces {
+		data = data[copy(piece.data, data):]
+	}
+	if placed != nil {
+		placed(offset)
+	}
+	return nil
+}
+
+type piece struct {
+	data   []byte
+	offset int64
+}
+
+func (o *outflow) pieces(from, to int64) (pieces []piece) {
+	for from < to {
+		data := o.blocks[(from-o.start)/blockBytes].data[from%blockBytes:]
+		data = data[:min(int64(len(data)), to-from)]
+		pieces = append(pieces, piece{data, from})
+		from += int64(len(data))
+	}
+	return pieces
+}
+
+// hand gives the store up to so many bytes more, and returns how many.
+func (o *outflow) hand(on *sched.Scheduler, bytes int64) int64 {
+	from, to := o.handed, min(o.end, o.handed+bytes)
+	if to < o.end || !o.ended {
+		to -= to % store.PieceAlignment
+	}
+	pieces := o.pieces(from, to)
+	_ = on.Each(len(pieces), 1+len(pieces)/cheapPieces, func(i int) error {
+		o.sink.Add(pieces[i].data, pieces[i].offset)
+		return nil
+	})
+	o.handed = max(from, to)
+	return o.handed - from
+}
+
+// taken is the sink's, and frees the blocks that the store is done with.
+func (o *outflow) taken() (int64, error) {
+	taken, err := o.sink.Taken()
+	for ; o.start+blockBytes <= taken; o.start += blockBytes {
+		o.blocks[0].release()
+		o.blocks = o.blocks[1:]
+	}
+	return taken, err
+}
+
+// close may come while writes are under way, since their file is then given up.
+func (o *outflow) close() {
+	for _, b := range o.blocks {
+		b.release()
+	}
+}

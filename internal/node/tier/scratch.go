@@ -1,0 +1,113 @@
+package tier
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"halyard.example/kedge/internal/format/bundle"
+)
+
+// Scratch returns aligned memory outside the Go heap and the pool, and the function that frees it.
+func Scratch(bytes int) ([]byte, func(), error) {
+	b, unmap, err := mapAligned(-1, Round(int64(bytes)))
+	if err != nil {
+		return nil, nil, err
+	}
+	// A direct write from small pages is split into several requests. Only a hint.
+	_ = unix.Madvise(b, unix.MADV_HUGEPAGE)
+	return b, unmap, nil
+}
+
+// mapAligned maps a memfd, or with -1 private memory, at an address where huge pages can back it.
+func mapAligned(fd int, size int64) (data []byte, unmap func(), err error) {
+	span, err := unix.Mmap(-1, 0, int(size+hugePage), unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
+	if err != nil {
+		return nil, nil, fmt.Errorf("map a buffer of %d bytes: %w", size, err)
+	}
+	unmap = func() { _ = unix.Munmap(span) }
+	data = span[-uintptr(unsafe.Pointer(&span[0]))%hugePage:][:size:size]
+	kind := unix.MAP_SHARED
+	if fd < 0 {
+		kind = unix.MAP_PRIVATE | unix.MAP_ANON
+	}
+	if _, err = unix.MmapPtr(fd, 0, unsafe.Pointer(&data[0]), uintptr(size), unix.PROT_READ|unix.PROT_WRITE, kind|unix.MAP_FIXED); err != nil {
+		unmap()
+		return nil, nil, fmt.Errorf("map a buffer of %d bytes: %w", size, err)
+	}
+	return data, unmap, nil
+}
+
+// rooms are scratch for single chunks. Mapping one afresh costs more than hashing
+// it, so each is kept until a whole period has passed in which it was not needed.
+var rooms struct {
+	sync.Mutex
+	free   []room // the last to come back is last
+	unused int    // the fewest that were free in this period
+}
+
+type room struct {
+	memory []byte
+	unmap  func()
+	core   uint32 // that last took it, and so has it in its cache and its NUMA domain
+}
+
+// Room lends a whole chunk's scratch. Its callers bound how many are out.
+func Room() (memory []byte, release func(), err error) {
+	var r room
+	var core uint32
+	_, _, _ = unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&core)), 0, 0)
+	rooms.Lock()
+	if last := len(rooms.free) - 1; last >= 0 {
+		best := last
+		for best > 0 && rooms.free[best].core != core {
+			best--
+		}
+		r = rooms.free[best]
+		rooms.free = slices.Delete(rooms.free, best, best+1)
+		rooms.unused = min(rooms.unused, last)
+	}
+	rooms.Unlock()
+	if r.core = core; r.memory == nil {
+		if r.memory, r.unmap, err = Scratch(bundle.ChunkBytes); err != nil {
+			return nil, nil, err
+		}
+	}
+	return r.memory, func() {
+		rooms.Lock()
+		defer rooms.Unlock()
+		rooms.free = append(rooms.free, r)
+	}, nil
+}
+
+// WithRooms calls use with two.
+func WithRooms(use func(first, second []byte) error) error {
+	first, releaseFirst, err := Room()
+	if err != nil {
+		return err
+	}
+	defer releaseFirst()
+	second, releaseSecond, err := Room()
+	if err != nil {
+		return err
+	}
+	defer releaseSecond()
+	return use(first, second)
+}
+
+// TrimRooms ends a period.
+func TrimRooms() { shedRooms(func() int { return rooms.unused }) }
+
+func shedRooms(count func() int) {
+	rooms.Lock()
+	defer rooms.Unlock()
+	n := count()
+	for _, r := range rooms.free[:n] {
+		r.unmap()
+	}
+	rooms.free = rooms.free[n:]
+	rooms.unused = len(rooms.free)
+}

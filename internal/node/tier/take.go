@@ -1,0 +1,146 @@
+package tier
+
+import (
+	"cmp"
+	"slices"
+
+	"halyard.example/kedge/internal/node/affinity"
+)
+
+// byWorth puts first the buffer that is least of a loss: an empty one, and else the one that was filled longest ago.
+func byWorth(a, b *slab) int {
+	worth := func(s *slab) uint64 {
+		if s.key == (Key{}) {
+			return 0
+		}
+		return s.taken + 1
+	}
+	return cmp.Compare(worth(a), worth(b))
+}
+
+// Whose an idle buffer is, for a rank that needs one.
+const (
+	ownReady = iota
+	ownUnready
+	stray  // of a rank that has gone
+	others // of a rank that is here, or that it was staged for
+)
+
+func (p *Pool) whose(s *slab, rank uint32) int {
+	switch {
+	case s.rank == rank && s.ready():
+		return ownReady
+	case s.rank == rank:
+		return ownUnready
+	case p.isClaimed(s) || s.staged && s.key != Key{}:
+		return others
+	}
+	return stray
+}
+
+// idleFor returns the buffers that nobody pins, in the order in which rank should get them.
+func (p *Pool) idleFor(rank uint32) []*slab {
+	idle := slices.DeleteFunc(slices.Clone(p.slabs), func(s *slab) bool { return s.pins > 0 })
+	slices.SortStableFunc(idle, func(a, b *slab) int { return cmp.Or(p.whose(a, rank)-p.whose(b, rank), byWorth(a, b)) })
+	return idle
+}
+
+// Take pins an empty buffer for a snapshot of rank, evicting whatever it must. The buffer's pages may be yet to come.
+// Its ErrFull is a *Shortage if the cap had room, and the system has none.
+func (p *Pool) Take(rank uint32, bytes int64) (*Buffer, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.take(rank, bytes, false)
+}
+
+func (p *Pool) take(rank uint32, bytes int64, staged bool) (*Buffer, error) {
+	p.measure()
+	size, limit := Round(bytes), p.limit
+	if p.budget.lean && p.inUse(rank) >= leanDepth && p.buffered()+size > leanFloor {
+		limit = min(limit, p.used())
+	}
+	ceiling := min(limit, p.ceiling())
+	s, found := p.choose(rank, size, ceiling)
+	if !found && p.withdrawAll() {
+		s, found = p.choose(rank, size, ceiling)
+	}
+	if !found {
+		return nil, p.full(ceiling, limit)
+	}
+	if s != nil {
+		// Before it is resized, or a reader would take what is left for the whole shard.
+		p.unlabel(s)
+	}
+	s, err := p.fit(s, rank, size)
+	if err != nil {
+		return nil, err
+	}
+	s.rank = rank
+	p.pages.add(s.touched, s.domain, needNow)
+	b := p.pin(s)
+	p.noteTaken(s, staged)
+	return b, nil
+}
+
+// choose returns the buffer to reuse, or nil for a new one, once it has made room for size bytes. If it cannot, it closes nothing.
+func (p *Pool) choose(rank uint32, size, limit int64) (chosen *slab, found bool) {
+	idle := p.idleFor(rank)
+	room := limit - p.buffered() - p.kept - p.promised
+	if len(idle) > 0 && (p.whose(idle[0], rank) < others || room < size) {
+		chosen, idle = idle[0], idle[1:]
+		size -= chosen.size()
+	}
+	var doomed []*slab
+	for _, s := range idle {
+		if room < size && s.holds == 0 {
+			doomed = append(doomed, s)
+			room += s.size()
+		}
+	}
+	if room < size {
+		return nil, false
+	}
+	for _, s := range doomed {
+		p.remove(s)
+	}
+	p.shedSegments(limit - size)
+	return chosen, true
+}
+
+func (p *Pool) remove(s *slab) {
+	p.unlabel(s)
+	s.close()
+	p.slabs = slices.DeleteFunc(p.slabs, func(other *slab) bool { return other == s })
+}
+
+// fit makes s, or a new slab if s is nil, hold size bytes for rank and not many more.
+// The caller has its pages allocated.
+func (p *Pool) fit(s *slab, rank uint32, size int64) (*slab, error) {
+	if s == nil {
+		var err error
+		if s, err = newSlab(); err != nil {
+			return nil, err
+		}
+		p.slabs = append(p.slabs, s)
+	} else if s.size() >= size && (s.holds > 0 || s.size() <= size+size/16) {
+		if !s.touched.failed() {
+			return s, nil
+		}
+		size = s.size()
+	}
+	domain := affinity.Anywhere
+	if claim, here := p.claims[rank]; here {
+		domain = claim.Domain
+	}
+	p.lastID++
+	p.budget.wake()
+	p.pages.makeWay()
+	defer p.pages.makeWay()
+	if err := s.resize(size, p.lastID, domain, p.freed); err != nil {
+		if s.holds == 0 {
+			p.remove(s)
+		}
+		return nil, err
+	}
+	return s, nil
+}

@@ -1,0 +1,150 @@
+package tier
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"halyard.example/kedge/internal/base/vfs"
+	"halyard.example/kedge/internal/node/sched"
+)
+
+const (
+	// The disk is given leastWrites chunks at once, and one more for each writeBytes of the bundle, up to writesPerCore.
+	leastWrites   = 12
+	writeBytes    = 16 << 20
+	writesPerCore = 3
+	// slowestDisk is the bytes a second below which a disk that keeps a call waiting is in trouble.
+	slowestDisk = 16e6
+)
+
+// traffic is what a disk has been asked to do, and has not done yet.
+type traffic struct {
+	mu       sync.Mutex
+	calls    []*call // oldest first
+	admitted int     // writes that are under way, or whose bytes are still coming
+	written  int64
+	latency  time.Duration // of the latest writes, up to the moment when they were seen to end
+	trouble  error
+	troubled time.Time
+}
+
+type call struct {
+	began   time.Time
+	written int64 // by the disk, then
+
+	request *vfs.Request // of a write that goes on in the background
+	bytes   int64
+	ended   func(error)
+}
+
+// watch times a call that may block.
+func (t *traffic) watch() (*call, func()) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	c := &call{began: time.Now(), written: t.written}
+	t.calls = append(t.calls, c)
+	return c, func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.calls = slices.DeleteFunc(t.calls, func(other *call) bool { return other == c && c.request == nil })
+	}
+}
+
+// reap settles the writes that have ended. The caller holds t.mu.
+func (t *traffic) reap() {
+	vfs.Reap()
+	var latency time.Duration
+	t.calls = slices.DeleteFunc(t.calls, func(c *call) bool {
+		if c.request == nil {
+			return false
+		}
+		ended, err := c.request.Result()
+		if ended {
+			latency = max(latency, time.Since(c.began))
+			t.admitted, t.written, t.latency = t.admitted-1, t.written+c.bytes, latency
+			c.ended(err)
+		}
+		return ended
+	})
+}
+
+// await sleeps from beat to beat until done, which is called with the lock held. The beats
+// are twice as frequent as the disk gets through its queue, so that it does not run dry.
+func (d *Disk) await(ctx context.Context, since time.Time, done func() bool) error {
+	t := &d.traffic
+	for {
+		t.mu.Lock()
+		if t.reap(); done() {
+			t.mu.Unlock()
+			return nil
+		}
+		period := min(t.latency/2, longestDiskBeat)
+		if len(t.calls) > 0 {
+			period = min(max(period, time.Since(t.calls[0].began)/2), longestDiskBeat)
+		}
+		t.mu.Unlock()
+		if !d.Sched.Sleep(ctx, sched.Patience(period, since)) {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// Written returns the bytes that the disk has taken since the agent started.
+func (d *Disk) Written() int64 {
+	t := &d.traffic
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.reap()
+	return t.written
+}
+
+// Stalled returns an error while the disk keeps a call waiting, and is hung or crawls.
+func (d *Disk) Stalled() error {
+	t := &d.traffic
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.reap(); len(t.calls) == 0 {
+		return nil
+	}
+	waited := time.Since(t.calls[0].began)
+	rate := float64(t.written-t.calls[0].written) / waited.Seconds()
+	if waited < diskPatience || rate > slowestDisk {
+		return nil
+	}
+	t.trouble, t.troubled = fmt.Errorf("the disk under %s does not answer", d.root), time.Now()
+	if rate > 0 {
+		t.trouble = fmt.Errorf("the disk under %s writes under %d MB/s", d.root, int(slowestDisk/1e6))
+	}
+	return t.trouble
+}
+
+// Trouble says why the disk is not to be relied on: it has stalled or failed, and has not synced a bundle in good time since.
+func (d *Disk) Trouble() error {
+	_ = d.Stalled()
+	t := &d.traffic
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if time.Since(t.troubled) > troubleLife {
+		return nil
+	}
+	return t.trouble
+}
+
+// noteResult takes in how a file, begun at that time, has ended.
+func (d *Disk) noteResult(began time.Time, err error) {
+	t := &d.traffic
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch {
+	case err == nil && t.troubled.Before(began):
+		t.trouble = nil
+	case err != nil && !errors.Is(err, ErrFull) && !errors.Is(err, unix.ENOSPC) && !errors.Is(err, unix.EDQUOT):
+		t.trouble, t.troubled = fmt.Errorf("the disk under %s fails: %w", d.root, err), time.Now()
+	}
+}
