@@ -222,7 +222,11 @@ func TestADisklessCopyStaysUntilItIsDropped(t *testing.T) {
 	a := newSite(t).start("a", diskless, func(c *Config) { c.Memory = 6 << 20 })
 	k := a.open(t, "run", 0, 1)
 	for seq := range uint64(6) {
-		checkpoint(t, k, seq+1, state(seq, 1<<20))
+		r := request(seq+1, 1<<20)
+		r.Required = true // it waits until the last copy has left the buffer
+		c, err := k.Begin(timeout(t), r)
+		require.NoError(t, err)
+		fill(c, state(seq, 1<<20))
 		a.sealed(t, seq+1)
 		a.Obey(&pb.Orders{Runs: outcome("run", &pb.Outcome{Seq: seq + 1, Step: 10 * int64(seq+1), Id: seq + 1})})
 	}
