@@ -63,3 +63,9 @@ counted either. Kedge's own cost is now shown apart from redone work, because th
 
 **The check.** The fault suite now looks at the status four times a second, and the checker holds each verdict against what the
 ranks saw. It allows 5 s for a fault to show. It sees the leader's verdict only, and not the notice of `kedge run`.
+A run of the whole suite passed it, and it caught a standing that was planted never to clear.
+
+It then failed once, behind a one-way cut: the status was ok after 5 s of skips. That record was not kept, and 22 more runs with one-way cuts did not
+repeat it. Reading them showed two ways to it, and both were closed. A leader whose nodes answer late waits up to 15 s for them, and said ok
+meanwhile; it now warns after 2 s. And when the cut ends, an old checkpoint is saved that the ranks may never hear of, since they are told
+only of the newest. The checker missed such a save if only a list had shown it.

@@ -54,11 +54,12 @@ type Coordinator struct {
 	// Overdue says that a node has not answered its heartbeat in time. The driver sets it.
 	Overdue bool
 
-	config  Config
-	cat     catalog.Catalog
-	now     time.Time
-	started time.Time
-	out     Output
+	config     Config
+	cat        catalog.Catalog
+	now        time.Time
+	started    time.Time
+	unanswered time.Time // since when Overdue has held
+	out        Output
 
 	fleet
 	holdings
@@ -98,6 +99,9 @@ func New(config Config, cat catalog.Catalog, now time.Time) *Coordinator {
 // after each Beat, and ten times a second or more while an Output says Soon.
 func (c *Coordinator) Step(now time.Time) Output {
 	c.now, c.again = now, false
+	if c.unanswered = earliest(c.unanswered, now); !c.Overdue {
+		c.unanswered = time.Time{}
+	}
 	c.stepMembers()
 	if c.cat.Active {
 		c.recall()

@@ -58,6 +58,15 @@ func TestARunIsWholeAgainWhenItsNodeReturns(t *testing.T) {
 	require.Equal(t, levels.OK, s.verdict().Level)
 }
 
+func TestALeaderThatIsNotAnsweredVouchesForNothing(t *testing.T) {
+	s, _ := saving(t)
+	for _, want := range []string{levels.Warning, levels.OK} {
+		s.c.Overdue = want != levels.OK
+		s.pass(4 * time.Second)
+		require.Equal(t, want, s.verdict().Level)
+	}
+}
+
 func TestTheFirstSaveAndADrainsEndAreNoTrouble(t *testing.T) {
 	s := newStory(t)
 	s.claim("first", "a", "b")

@@ -23,8 +23,15 @@ func (c *checker) checkStatus() {
 	runs := slices.SortedFunc(maps.Values(c.runs), func(a, b *run) int { return cmp.Compare(a.began, b.began) })
 	saves := map[*run][]*commit{}
 	for _, k := range c.byID {
-		if k.attempt != nil {
-			saves[k.attempt.run] = append(saves[k.attempt.run], k)
+		known := *k
+		// Ranks hear only of the newest save, so one of a backlog may show in a list alone.
+		for _, r := range runs {
+			if a := r.attempts[k.step]; k.attempt == nil && k.rollback == nil && a != nil && a.refusal == nil && a.first < k.saved {
+				known.attempt = a
+			}
+		}
+		if known.attempt != nil {
+			saves[known.attempt.run] = append(saves[known.attempt.run], &known)
 		}
 	}
 	wasWrong := false

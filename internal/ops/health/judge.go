@@ -20,6 +20,8 @@ const (
 	hopelessMs    = int64(time.Hour / time.Millisecond)
 	// slowStartMs is how long a job may take from its launch to its first restore or checkpoint.
 	slowStartMs = int64(15 * time.Minute / time.Millisecond)
+	// unansweredMs is how long a leader vouches for nodes that owe it an answer. On a slow network it waits far longer for them.
+	unansweredMs = 2000
 	// stuckDrainMs is how long the store may get nothing while a checkpoint waits for it.
 	stuckDrainMs = int64(2 * time.Minute / time.Millisecond)
 )
@@ -56,6 +58,7 @@ func (m *Summary) judge(s *pb.Status, saved, redundant *pb.CheckpointInfo) {
 
 	m.note(Warning, !serving && whole, "the job goes on, but a restore would wait: the cluster is %s", s.Waiting)
 	m.note(Warning, serving && s.Gathering && !whole && s.Run != nil, "the leader is new, and has yet to hear from all nodes")
+	m.note(Warning, s.UnansweredMs > unansweredMs, "some nodes have been late to answer the leader for %s, so this may be out of date", Span(s.UnansweredMs))
 	m.BlowUps = len(saved.GetBlowUps())
 	for _, b := range saved.GetBlowUps() {
 		m.note(Warning, true, "%s", floats.Explain(b))
