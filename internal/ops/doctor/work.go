@@ -16,7 +16,6 @@ import (
 
 	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/format/bundle"
-	"halyard.example/kedge/internal/format/codec"
 	"halyard.example/kedge/internal/node/tier"
 )
 
@@ -121,13 +120,8 @@ var trials = sync.Pool{New: func() any { return new([bundle.ChunkBytes]byte) }}
 func (s sample) pack(_ context.Context, chunk uint32) error {
 	data, trial := bundle.Slice(s.state, chunk), trials.Get().(*[bundle.ChunkBytes]byte)
 	defer trials.Put(trial)
-	hash := bundle.Sum(data)
-	packed, id := codec.Encode(bundle.Slice(s.room, chunk)[:0], data)
-	bundle.Sum(packed)
-	if err := codec.Decode(trial[:len(data)], packed, id); err != nil || bundle.Sum(trial[:len(data)]) != hash {
-		return bundle.ErrCorrupt
-	}
-	return nil
+	_, err := bundle.Pack(data, bundle.Sum(data), bundle.Slice(s.room, chunk), trial[:])
+	return err
 }
 
 // PlanCheck names the finding whose detail is a command to paste.
