@@ -18,6 +18,7 @@
 #include "c/output.c"
 #include "c/plan.c"
 #include "c/regions.c"
+#include "c/rehearsal.c"
 #include "c/reshard.c"
 #include "c/restore.c"
 #include "c/rewind.c"

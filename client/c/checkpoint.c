@@ -172,6 +172,7 @@ static int start_call(kedge_t *k, struct attempt *a) {
 int kedge_checkpoint(kedge_t *k, int64_t step, unsigned flags) {
   int code = kdg_usable(k);
   if (code) return code;
+  flags |= kdg_rehearse(k);
   struct attempt a = {.step = step, .flags = flags, .started = kdg_now(), .table_fd = -1, .buffer_fd = -1};
   k->calling = true;
   code = start_call(k, &a);

@@ -131,6 +131,7 @@ struct kedge {
   enum mode wanted;
   bool huge_pages;
   int64_t max_stall, required_timeout;
+  uint64_t rehearsed; /* how many checkpoint calls a rehearsal keeps, or 0 */
   uint64_t replaces; /* the newest checkpoint that KEDGE_REPLACE lets this run push out, or 0 */
 
   int link; /* the helper sends on it too, but only a notice */
@@ -226,6 +227,10 @@ void kdg_unlock(kedge_t *k);
 
 /* settings.c */
 int kdg_configure(kedge_t *k, const kedge_options_t *options);
+
+/* rehearsal.c */
+bool kdg_rehearsing(const kedge_t *k);
+unsigned kdg_rehearse(kedge_t *k);
 
 /* address.c */
 int kdg_set_address(kedge_t *k, const char *socket, const char *store);

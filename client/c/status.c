@@ -68,6 +68,7 @@ int kedge_advise(kedge_t *k, unsigned *advice) {
   bool current = !k->posted || k->status_page->heard >= k->posted;
   kdg_read_status(k);
   if (k->published.stop) *advice = KEDGE_CHECKPOINT_NOW | KEDGE_STOP_NOW;
+  else if (kdg_rehearsing(k)) *advice = KEDGE_CHECKPOINT_NOW; /* the clock would pick other steps in each run */
   else if (current && k->published.due_ns && k->published.due_ns <= now.tv_sec * SECOND + now.tv_nsec) *advice = KEDGE_CHECKPOINT_NOW;
   return KEDGE_OK;
 }
