@@ -10,6 +10,7 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/launch"
+	"halyard.example/kedge/internal/launch/rehearse"
 )
 
 const (
@@ -35,6 +36,9 @@ var exits = []struct {
 	{9, errcode.NoRoom, "a cap can never hold the checkpoint"},
 	{10, errcode.Denied, "the job or the store is someone else's"},
 	{11, errcode.Unsafe, "going on would put checkpoints at risk"},
+	{int(rehearse.BadRestart), 0, "`kedge rehearse`: the restart is bad"},
+	{int(rehearse.NotReproducible), 0, "`kedge rehearse`: the job is not reproducible by itself"},
+	{int(rehearse.Unproven), 0, "`kedge rehearse`: nothing was proven"},
 	{int(launch.GaveUp), 0, "`kedge run`: the job kept failing"},
 	{int(launch.Stopped), 0, "`kedge run`: the job stopped, and the same command resumes it"},
 	{exitInterrupted, 0, "interrupted by SIGINT or SIGTERM"},

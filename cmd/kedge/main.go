@@ -39,7 +39,7 @@ var groups = []struct {
 	title    string
 	commands []string
 }{
-	{"Run a job:", []string{"run", "agent", "files", "halt", "doctor", "plan"}},
+	{"Run a job:", []string{"run", "rehearse", "agent", "files", "halt", "doctor", "plan"}},
 	{"Watch it:", []string{"status", "restore-plan", "events", "dashboard"}},
 	{"Manage its checkpoints:", []string{"list", "show", "keep", "pin", "unpin", "verify", "drain", "rollback", "import", "export", "recover", "clean", "reset"}},
 	{"Try and measure:", []string{"demo", "local", "ocean", "bench", "chaos", "store"}},
@@ -69,7 +69,13 @@ func execute(ctx context.Context) error {
 	started := false
 	walk(root, func(cmd *cobra.Command) {
 		if run := cmd.RunE; run != nil {
-			cmd.RunE = func(cmd *cobra.Command, args []string) error { started = true; return run(cmd, args) }
+			cmd.RunE = func(cmd *cobra.Command, args []string) error {
+				started = true
+				if err := keepToRehearsal(cmd); err != nil {
+					return err
+				}
+				return run(cmd, args)
+			}
 		} else if !cmd.Runnable() && cmd.HasParent() && cmd.HasSubCommands() {
 			// Otherwise a mistyped subcommand prints the help and succeeds.
 			cmd.Args, cmd.RunE = cobra.NoArgs, func(cmd *cobra.Command, _ []string) error { return cmd.Help() }

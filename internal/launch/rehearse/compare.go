@@ -1,0 +1,138 @@
+package rehearse
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// comparison is how a take differs from the unbroken one.
+type comparison struct {
+	checkpoints, outputs []string // that were compared
+	differences          []difference
+	unnamed              []string // files that differ, and are not outputs
+}
+
+type difference struct {
+	what string
+	at   string // the checkpoint, if it is in one
+	how  string
+}
+
+// differing lists all that differs, each once.
+func (c comparison) differing() (names []string) {
+	seen := map[string]bool{}
+	for _, d := range c.differences {
+		if !seen[d.what] {
+			names, seen[d.what] = append(names, d.what), true
+		}
+	}
+	return names
+}
+
+// String names the first difference, and what else differs.
+func (c comparison) String() string {
+	first, others := c.differences[0], c.differing()[1:]
+	if len(others) == 0 {
+		return first.what + " " + first.how
+	}
+	return fmt.Sprintf("%s %s (also %s)", first.what, first.how, some(others))
+}
+
+func (r *rehearsal) compare(unbroken, other *take) (c comparison, err error) {
+	theirs := map[string]checkpoint{}
+	for _, k := range other.checkpoints {
+		theirs[k.at] = k
+	}
+	for i, k := range unbroken.checkpoints {
+		// Of several checkpoints of one step, the last stands for it.
+		if twin, ok := theirs[k.at]; ok && k.at != "" && len(k.items) > 0 && (i+1 == len(unbroken.checkpoints) || unbroken.checkpoints[i+1].at != k.at) {
+			c.checkpoints, c.differences = append(c.checkpoints, k.at), append(c.differences, k.against(twin)...)
+		}
+	}
+	named := slices.Concat(r.Compare, globs(r.Watch.Output), unbroken.protected)
+	for _, path := range unbroken.written {
+		if matches(r.Ignore, path) {
+			continue
+		}
+		how, compared, err := compareFiles(filepath.Join(unbroken.dir, path), filepath.Join(other.dir, path), unbroken.stopped || other.stopped)
+		switch isOutput := matches(named, path); {
+		case err != nil:
+			return c, err
+		case isOutput && how != "":
+			c.differences = append(c.differences, difference{what: fmt.Sprintf("output %q", path), how: how})
+		case isOutput && compared:
+			c.outputs = append(c.outputs, path)
+		case how != "" && !strings.HasPrefix(filepath.Base(path), "."):
+			c.unnamed = append(c.unnamed, path)
+		}
+	}
+	return c, nil
+}
+
+func (k checkpoint) against(twin checkpoint) (differences []difference) {
+	theirs := map[string]item{}
+	for _, it := range twin.items {
+		theirs[it.what] = it
+	}
+	for _, it := range k.items {
+		if other, ok := theirs[it.what]; !ok {
+			differences = append(differences, difference{it.what, k.at, "is missing at " + k.at})
+		} else if other != it {
+			differences = append(differences, difference{it.what, k.at, "differs at " + k.at})
+		}
+		delete(theirs, it.what)
+	}
+	for _, it := range twin.items {
+		if _, extra := theirs[it.what]; extra {
+			differences = append(differences, difference{it.what, k.at, "is extra at " + k.at})
+		}
+	}
+	return differences
+}
+
+// compareFiles says where b differs from a, or returns "". Runs that were stopped may have got unequally far,
+// so then only what both have counts, and compared says whether that was anything.
+func compareFiles(a, b string, stopped bool) (how string, compared bool, err error) {
+	var readers [2]*bufio.Reader
+	for i, path := range []string{a, b} {
+		f, err := os.Open(path)
+		if errors.Is(err, fs.ErrNotExist) && stopped {
+			return "", false, nil
+		} else if errors.Is(err, fs.ErrNotExist) {
+			return "is missing", true, nil
+		} else if err != nil {
+			return "", false, err
+		}
+		defer f.Close()
+		readers[i] = bufio.NewReaderSize(f, 1<<20)
+	}
+	for offset, line := 0, 1; ; {
+		x, errX := readers[0].Peek(1 << 20)
+		y, errY := readers[1].Peek(1 << 20)
+		for _, err := range []error{errX, errY} {
+			if err != nil && !errors.Is(err, io.EOF) {
+				return "", false, err
+			}
+		}
+		n, same := min(len(x), len(y)), 0
+		for same < n && x[same] == y[same] {
+			same++
+		}
+		offset, line = offset+same, line+bytes.Count(x[:same], []byte("\n"))
+		if same < n || len(x) != len(y) && !stopped {
+			return fmt.Sprintf("differs at byte %d, line %d", offset+1, line), true, nil
+		} else if errX != nil || errY != nil {
+			return "", offset > 0 || !stopped, nil
+		}
+		_, _ = readers[0].Discard(n)
+		_, _ = readers[1].Discard(n)
+	}
+}

@@ -1,0 +1,235 @@
+// Package rehearse tests a job's restart. It runs the job unbroken, then again with a
+// killed node, and compares what the two runs saved and wrote.
+//
+// Each run is a `kedge run` with a store of its own, in a copy of the working directory,
+// and the kernel keeps it from writing elsewhere. The library does the timing: it keeps the
+// first checkpoints of a run, and then waits to be killed (client/c/rehearsal.c).
+package rehearse
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/launch"
+	"halyard.example/kedge/internal/launch/watched"
+	"halyard.example/kedge/internal/ops/health"
+)
+
+const (
+	// usualKept is how many of its first checkpoints a job that runs to its end keeps.
+	usualKept = 10
+	maxKept   = 1000
+	// lateKill is the checkpoint that a job resumes from, if it has enough. No cycle of 2, 3, 4 or 6 intervals ends there.
+	lateKill = 5
+)
+
+// Config has a field for each flag of `kedge rehearse`, whose help describes them.
+type Config struct {
+	Command                         []string
+	Compare, Ignore, AgentFlags     []string
+	Watch                           watched.Patterns
+	Ranks, ResumeRanks, Checkpoints int
+	Spares                          int
+	Launcher, Unconfined            bool
+	Dir                             string
+	Say                             func(text string)
+}
+
+// Verdict is what a rehearsal found. Its value is the command's exit status.
+type Verdict int
+
+const (
+	Exact           Verdict = 0
+	BadRestart      Verdict = 20
+	NotReproducible Verdict = 21
+	Unproven        Verdict = 22
+	JobFails                = Verdict(launch.GaveUp)
+)
+
+// finding ends a rehearsal, as an error does.
+type finding struct {
+	verdict Verdict
+	text    string
+}
+
+func (f *finding) Error() string {
+	return map[Verdict]string{Exact: "EXACT", BadRestart: "BAD RESTART", NotReproducible: "NOT REPRODUCIBLE",
+		Unproven: "NOTHING PROVEN", JobFails: "THE JOB FAILS"}[f.verdict] + ": " + f.text
+}
+
+func found(v Verdict, format string, args ...any) error {
+	return &finding{v, fmt.Sprintf(format, args...)}
+}
+
+type rehearsal struct {
+	Config
+	*stage
+	kedge string
+	slurm bool
+}
+
+// Run rehearses a job. Unless the restart is exact, it leaves the runs' files and logs for the user.
+func Run(ctx context.Context, c Config) (Verdict, error) {
+	r := &rehearsal{Config: c, slurm: os.Getenv("SLURM_JOB_ID") != ""}
+	err := r.complete()
+	if err == nil {
+		r.stage, err = newStage(ctx, c.Dir, slices.Concat(c.Watch.Restart, c.Watch.Output))
+	}
+	if err != nil {
+		return 0, err
+	}
+	var f *finding
+	if err = r.judge(ctx); ctx.Err() != nil {
+		return 0, errors.Join(ctx.Err(), os.RemoveAll(r.dir))
+	} else if !errors.As(err, &f) {
+		return 0, errors.Join(err, r.tidy())
+	}
+	r.Say(f.Error())
+	if f.verdict == Exact {
+		return Exact, os.RemoveAll(r.dir)
+	}
+	r.Say("each run's files and log are in " + r.dir)
+	return f.verdict, r.tidy()
+}
+
+func (r *rehearsal) complete() (err error) {
+	switch {
+	case len(r.Command) == 0:
+		return errcode.New(errcode.Invalid, "no command to rehearse; put it after --, as in: kedge rehearse -- mpirun -n 4 ./model")
+	case min(r.Ranks, r.ResumeRanks, r.Spares) < 0:
+		return errcode.New(errcode.Invalid, "--ranks, --resume-ranks and --spares cannot be negative")
+	case r.Checkpoints != 0 && (r.Checkpoints < 2 || r.Checkpoints > maxKept):
+		return errcode.New(errcode.Invalid, "--checkpoints must be from 2 to %d: one to resume from, and one or more to compare", maxKept)
+	case !r.slurm && filepath.Base(r.Command[0]) == "srun":
+		return errcode.New(errcode.Invalid, "srun needs an allocation here; rehearse in sbatch or salloc")
+	}
+	for _, pattern := range slices.Concat(r.Compare, r.Watch.Restart, r.Watch.Output) {
+		if !filepath.IsLocal(pattern) {
+			return errcode.New(errcode.Invalid, "%q may be one of your real files; a rehearsal takes only relative paths inside the working directory", pattern)
+		}
+	}
+	for _, pattern := range slices.Concat(r.Compare, r.Ignore) {
+		if _, err := filepath.Match(pattern, ""); err != nil {
+			return errcode.New(errcode.Invalid, "%q: %w", pattern, err)
+		}
+	}
+	if _, err := launch.Uncounted(r.Command); err != nil && r.ResumeRanks != 0 {
+		return errcode.New(errcode.Invalid, "--resume-ranks: %w", err)
+	}
+	if !r.Unconfined {
+		if err := CanConfine(); err != nil {
+			return err
+		}
+	}
+	if r.kedge, err = os.Executable(); err != nil {
+		return err
+	}
+	return r.Watch.Check()
+}
+
+// judge always ends with an error, which is a finding if the rehearsal came to one.
+func (r *rehearsal) judge(ctx context.Context) error {
+	whole := leg{kept: cmp.Or(r.Checkpoints, usualKept), held: r.Checkpoints > 0}
+	unbroken, err := r.take(ctx, "unbroken", whole)
+	if err != nil {
+		return err
+	}
+	if err := r.usable(unbroken); err != nil {
+		return err
+	}
+	killed := leg{kept: min((len(unbroken.checkpoints)+1)/2, lateKill), held: true}
+	resumed, err := r.take(ctx, "resumed", killed, leg{kept: whole.kept - killed.kept, held: whole.held, ranks: r.ResumeRanks})
+	if err != nil {
+		return err
+	}
+	c, err := r.compare(unbroken, resumed)
+	if err != nil {
+		return err
+	}
+	if len(c.differences) == 0 {
+		return r.approve(c, resumed)
+	}
+
+	r.Say(c.String() + "; another unbroken run will tell whether the restart is the cause")
+	if err := r.control(ctx, "again", whole, unbroken, c, "two unbroken runs differ, so no restart can be judged",
+		"Make the job reproducible, or leave out what may differ, such as a timer or a file with a date in it, with --ignore"); err != nil {
+		return err
+	}
+	if whole.ranks = r.ResumeRanks; whole.ranks != 0 {
+		if err := r.control(ctx, "other-ranks", whole, unbroken, c, "unbroken runs on the two numbers of ranks differ",
+			"A sum over the ranks is the usual cause. Rehearse without --resume-ranks"); err != nil {
+			return err
+		}
+	}
+	return found(BadRestart, "after a resume from step %d, %s. Unbroken runs agree, so the job depends on something that its checkpoints lack", resumed.from, c)
+}
+
+// usable refuses an unbroken run with which no restart could be compared.
+func (r *rehearsal) usable(t *take) error {
+	switch {
+	case len(t.checkpoints) == 0:
+		return found(Unproven, "the job saved no checkpoint. It must call Kedge, SCR or VeloC, or write the files that --watch names")
+	case len(t.checkpoints) == 1:
+		return found(Unproven, "the job saved only one checkpoint, and a rehearsal kills it between two. Have it checkpoint more often")
+	case r.ResumeRanks != 0 && !t.portable:
+		return found(Unproven, "the job cannot resume on another number of ranks: each region must be a block of a global array, or the same on every rank")
+	}
+	for _, pattern := range r.Compare {
+		if !slices.ContainsFunc(t.written, func(path string) bool { return matches([]string{pattern}, path) }) {
+			return found(Unproven, "the job wrote no file that matches %q. It wrote %s", pattern, some(t.written))
+		}
+	}
+	return nil
+}
+
+// control runs the job unbroken once more, and returns nil if it agrees with unbroken where the resumed run did not.
+func (r *rehearsal) control(ctx context.Context, name string, l leg, unbroken *take, suspect comparison, cause, advice string) error {
+	again, err := r.take(ctx, name, l)
+	if err != nil {
+		return err
+	}
+	c, err := r.compare(unbroken, again)
+	switch first := suspect.differences[0]; {
+	case err != nil:
+		return err
+	case len(c.differences) > 0:
+		noisy := c.differing()
+		if rest := slices.DeleteFunc(suspect.differing(), func(what string) bool { return slices.Contains(noisy, what) }); len(rest) > 0 {
+			r.Say("these differ only in the resumed run, so look at them too: " + some(rest))
+		}
+		return found(NotReproducible, "%s: %s. %s", cause, c, advice)
+	case first.at != "" && !slices.Contains(c.checkpoints, first.at):
+		return found(Unproven, "%s, but the last run has no checkpoint there to settle why. Have the job checkpoint at fixed steps", suspect)
+	}
+	return nil
+}
+
+func (r *rehearsal) approve(c comparison, resumed *take) error {
+	if len(c.unnamed) > 0 {
+		r.Say("these files differ, but are not judged unless --compare names them: " + some(c.unnamed))
+	}
+	if len(c.checkpoints)+len(c.outputs) == 0 {
+		return found(Unproven, "no later checkpoint can be compared, as when a job checkpoints by the clock, or SCR writes only to its own paths. Name the results with --compare")
+	}
+	text := health.Count(len(c.checkpoints), "later checkpoint")
+	if len(c.checkpoints) > 0 {
+		text += ", up to " + c.checkpoints[len(c.checkpoints)-1] + ","
+	}
+	return found(Exact, "after a resume from step %d, the job equals the unbroken run in %s and %s", resumed.from, text, health.Count(len(c.outputs), "output"))
+}
+
+// some lists the first few names.
+func some(names []string) string {
+	const most = 5
+	if len(names) > most {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
+	}
+	return cmp.Or(strings.Join(names, ", "), "none")
+}

@@ -1,0 +1,89 @@
+package rehearse
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+
+	"github.com/kballard/go-shellquote"
+	"golang.org/x/sys/unix"
+
+	"halyard.example/kedge/internal/launch"
+	"halyard.example/kedge/internal/node/snapshot"
+)
+
+// confinedTasks lets MPI work in tasks that are confined one by one. They may not read each other's memory, or write in Slurm's TmpFS.
+var confinedTasks = []string{"OMPI_MCA_btl_vader_single_copy_mechanism=none", "OMPI_MCA_smsc=^cma", "UCX_POSIX_USE_PROC_LINK=n", "SLURM_PMIX_TMPDIR=/dev/shm"}
+
+// inSlurm runs work on this job's nodes. The agents keep off the nodes' disks, where the real job has its copies.
+func (r *rehearsal) inSlurm(work func(venue) error) error {
+	store, socket := filepath.Join(r.dir, "store"), filepath.Join("/dev/shm", filepath.Base(r.dir)+".sock")
+	v := venue{store: store, temporary: filepath.Join(os.TempDir(), filepath.Base(r.dir))}
+	v.flags = []string{"--store", store, "--spares", fmt.Sprint(r.Spares)}
+	for _, flags := range append(r.AgentFlags, shellquote.Join("--store", store, "--socket", socket, "--diskless", "--dir=", "--disk=0")) {
+		v.flags = append(v.flags, "--agent", flags)
+	}
+	v.kill = func(ctx context.Context) error {
+		cmd, err := launch.OnFirstNode(ctx, r.kedge, "rehearsal", "kill", socket)
+		if err != nil {
+			return err
+		} else if out, err := cmd.CombinedOutput(); err != nil {
+			return fmt.Errorf("%w: %s", err, out)
+		}
+		return nil
+	}
+	if !r.Unconfined {
+		// Slurm's tasks are no children of srun, so each has to confine itself.
+		srun, err := exec.LookPath("srun")
+		if err != nil {
+			return err
+		}
+		bin := filepath.Join(r.dir, "bin")
+		text := "#!/bin/sh\nexec " + shellquote.Join(r.kedge, "rehearsal", "srun", r.dir, v.temporary, srun) + " \"$@\"\n"
+		if err := errors.Join(os.MkdirAll(bin, 0o700), os.WriteFile(filepath.Join(bin, "srun"), []byte(text), 0o700)); err != nil {
+			return err
+		}
+		if v.env = append(confinedTasks, "PATH="+bin+":"+r.moved(os.Getenv("PATH"))); filepath.Base(r.Command[0]) == "srun" {
+			r.Command[0] = "srun"
+		}
+	}
+	return errors.Join(work(v), os.RemoveAll(store), os.RemoveAll(v.temporary))
+}
+
+// Srun replaces this process with argv, an srun whose tasks then begin with Confine.
+func Srun(dir, temporary string, argv []string) error {
+	kedge, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	args, err := launch.Prefixed(argv[1:], []string{kedge, "rehearsal", "confine", dir, temporary})
+	if err != nil {
+		return err
+	}
+	return fmt.Errorf("start %s: %w", argv[0], unix.Exec(argv[0], append([]string{"srun"}, args...), os.Environ()))
+}
+
+// KillAgent kills the agent that listens on a socket.
+func KillAgent(path string) error {
+	conn, err := snapshot.Dial(path)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	socket, err := conn.(*net.UnixConn).File()
+	if err != nil {
+		return err
+	}
+	defer socket.Close()
+	agent, err := unix.GetsockoptUcred(int(socket.Fd()), unix.SOL_SOCKET, unix.SO_PEERCRED)
+	if err != nil {
+		return err
+	} else if agent.Pid <= 0 {
+		return errors.New("the agent is in another PID namespace")
+	}
+	return unix.Kill(int(agent.Pid), unix.SIGKILL)
+}

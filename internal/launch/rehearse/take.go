@@ -1,0 +1,236 @@
+package rehearse
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/launch"
+	"halyard.example/kedge/internal/launch/local"
+	"halyard.example/kedge/internal/ops/health"
+)
+
+const (
+	cueEvery  = 20 * time.Millisecond
+	tailLines = 12
+)
+
+// StoreEnv tells the commands in a rehearsal which store is theirs.
+const StoreEnv = "KEDGE_REHEARSAL_STORE"
+
+var denial = regexp.MustCompile(`(?i).{0,200}permission denied.{0,200}`)
+
+// take is one run of the job from its beginning, and what it left.
+type take struct {
+	dir, log    string
+	from        int64 // the step that it resumed from
+	resumed     bool
+	stopped     bool // before the job's end
+	portable    bool
+	checkpoints []checkpoint // after from
+	written     []string
+	protected   []string // outputs that the program has named to Kedge
+}
+
+// leg is one `kedge run` of a take.
+type leg struct {
+	kept  int  // of its first checkpoints
+	held  bool // it is ended at its next checkpoint call
+	ranks int  // 0: the job's own number
+}
+
+// venue is the nodes and the store of one take.
+type venue struct {
+	store, temporary string
+	flags, env       []string                    // of `kedge run`
+	kill             func(context.Context) error // the node that has rank 0
+}
+
+// take runs the job in a new copy of the working directory. A node is killed between its legs.
+func (r *rehearsal) take(ctx context.Context, name string, legs ...leg) (*take, error) {
+	t := &take{dir: filepath.Join(r.dir, name), log: filepath.Join(r.dir, name+".log")}
+	err := r.fresh(ctx)
+	if err != nil {
+		return nil, err
+	}
+	extent := "to its end"
+	if r.Checkpoints > 0 {
+		extent = "for " + health.Count(r.Checkpoints, "checkpoint")
+	}
+	if len(legs) > 1 {
+		extent = fmt.Sprintf("with a node killed just before checkpoint %d", legs[0].kept+1)
+	}
+	r.Say(fmt.Sprintf("running the job %s; its log is %s", extent, t.log))
+	work := func(v venue) error {
+		for i, l := range legs {
+			if err := r.runLeg(ctx, v, t, l, i+1 < len(legs)); err != nil {
+				return err
+			}
+		}
+		return r.read(ctx, v.store, t)
+	}
+	if r.slurm {
+		err = r.inSlurm(work)
+	} else {
+		err = r.onThisMachine(ctx, work)
+	}
+	if err = errors.Join(err, os.Rename(r.work, t.dir)); err == nil {
+		t.written, err = r.written(t.dir)
+	}
+	return t, err
+}
+
+// onThisMachine runs work on a local cluster: one node for the ranks, and two that outlive it.
+func (r *rehearsal) onThisMachine(ctx context.Context, work func(venue) error) error {
+	dir, err := local.TempDir("")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	c, err := local.Up(ctx, local.Config{Dir: dir, Nodes: 3, PlainStore: true, Attached: true})
+	if err != nil {
+		return err
+	}
+	v := venue{store: c.Store(), temporary: c.Dir(), flags: []string{"--dir", c.Dir(), "--spares", "2"}}
+	v.kill = func(context.Context) error { return c.Wipe(local.NodeName(0)) }
+	return errors.Join(work(v), c.Down())
+}
+
+func (r *rehearsal) runLeg(ctx context.Context, v venue, t *take, l leg, kill bool) error {
+	log, err := os.OpenFile(t.log, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cue := fmt.Sprint(t.dir, ".cue-", t.resumed)
+	defer os.Remove(cue)
+	cmd := r.command(v, l, cue)
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, log, log
+	// A child gets its parent-death signal when the thread that started it ends.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	exited := make(chan struct{})
+	go func() {
+		defer close(exited)
+		_ = cmd.Wait() // ProcessState says how
+	}()
+	if t.stopped = awaitCue(ctx, cue, exited); t.stopped || ctx.Err() != nil {
+		// The first signal keeps it from relaunching the job, and the others end it at once. Two of a kind could merge.
+		_ = cmd.Process.Signal(syscall.SIGTERM)
+		if kill && t.stopped {
+			err = v.kill(ctx)
+		}
+		_, _ = cmd.Process.Signal(syscall.SIGINT), cmd.Process.Signal(syscall.SIGUSR1)
+	}
+	<-exited
+	switch status := cmd.ProcessState.ExitCode(); {
+	case err != nil || ctx.Err() != nil:
+		return cmp.Or(ctx.Err(), fmt.Errorf("kill a node: %w", err))
+	case t.stopped && kill:
+		return r.noteResume(ctx, v.store, t)
+	case t.stopped || status == 0 && !kill:
+		return nil
+	case status == 0:
+		return found(Unproven, "the job ended before its checkpoint %d, where it was to be killed. Have one program checkpoint at fixed steps, and link it with this release of Kedge", l.kept+1)
+	case status == int(launch.GaveUp) && t.resumed:
+		r.showTail(t.log)
+		return found(BadRestart, "the job runs unbroken, but fails when it resumes from step %d", t.from)
+	case status == int(launch.GaveUp):
+		if line := denial.FindString(r.showTail(t.log)); line != "" && !r.Unconfined {
+			return found(JobFails, "it said %q. In a rehearsal it can write only inside its working directory and TMPDIR", line)
+		}
+		return found(JobFails, "it fails before any node is killed")
+	case status == int(launch.Stopped):
+		r.showTail(t.log)
+		return found(Unproven, "the job ran out of time or nodes. With --checkpoints, a rehearsal stops sooner")
+	case status == 2:
+		return errcode.New(errcode.Invalid, "%s", strings.TrimPrefix(tail(t.log, 1)[0], "kedge: "))
+	}
+	r.showTail(t.log)
+	return fmt.Errorf("kedge run ended with %v; its log is %s", cmd.ProcessState, t.log)
+}
+
+// awaitCue reports whether a rank came to wait for its end.
+func awaitCue(ctx context.Context, cue string, exited <-chan struct{}) bool {
+	for !exists(cue) {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-exited:
+			return false
+		case <-time.After(cueEvery):
+		}
+	}
+	return true
+}
+
+// inherited are the variables of Kedge's that a rehearsal passes on. The others may lead to the real job.
+var inherited = regexp.MustCompile(`^KEDGE_(JOB|SNAPSHOT|HUGE_PAGES|MAX_STALL|REQUIRED_TIMEOUT|LIBRARY)=`)
+
+func (r *rehearsal) command(v venue, l leg, cue string) *exec.Cmd {
+	job, ranks := r.Command, r.Ranks
+	if l.ranks != 0 {
+		job, _ = launch.Uncounted(job) // it has been tried
+		ranks = l.ranks
+	}
+	// A crash is an answer here, so nothing is tried twice.
+	final := make([]string, 255)
+	for i := range final {
+		final[i] = fmt.Sprint(i + 1)
+	}
+	argv := slices.Concat([]string{r.kedge, "run", "--max-failures=1", "--no-retry=" + strings.Join(final, ","), fmt.Sprint("--ranks=", ranks),
+		fmt.Sprint("--launcher=", r.Launcher), fmt.Sprint("--output-flushed=", r.Watch.Flushed)}, v.flags)
+	for _, pattern := range r.Watch.Restart {
+		argv = append(argv, "--watch="+pattern)
+	}
+	for _, pattern := range r.Watch.Output {
+		argv = append(argv, "--output="+pattern)
+	}
+	argv = append(argv, "--")
+	for _, arg := range job {
+		argv = append(argv, r.moved(arg))
+	}
+	if !r.Unconfined {
+		argv = slices.Concat([]string{r.kedge, "rehearsal", "confine", r.dir, v.temporary}, argv)
+	}
+	cmd := exec.Command(argv[0], argv[1:]...)
+	for _, variable := range os.Environ() {
+		if !strings.HasPrefix(variable, "KEDGE_") || inherited.MatchString(variable) {
+			cmd.Env = append(cmd.Env, r.moved(variable))
+		}
+	}
+	cmd.Env = slices.Concat(cmd.Env, v.env, []string{"PWD=" + r.work, StoreEnv + "=" + v.store, fmt.Sprint("KEDGE_REHEARSAL_CALLS=", l.kept)})
+	if l.held {
+		cmd.Env = append(cmd.Env, "KEDGE_REHEARSAL_CUE="+cue)
+	}
+	cmd.Dir, cmd.SysProcAttr = r.work, &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	return cmd
+}
+
+// showTail shows the end of a log, and returns more of it.
+func (r *rehearsal) showTail(log string) string {
+	for _, line := range tail(log, tailLines) {
+		r.Say("| " + line)
+	}
+	return strings.Join(tail(log, 1000), "\n")
+}
+
+func tail(log string, lines int) []string {
+	text, _ := os.ReadFile(log) // it was written a moment ago
+	all := strings.Split(strings.TrimSpace(string(text)), "\n")
+	return all[max(0, len(all)-lines):]
+}

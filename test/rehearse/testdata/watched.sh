@@ -1,0 +1,11 @@
+#!/bin/sh -e
+# A model that writes its own restart files. With FLAW=counter, they lack a counter.
+step=$KEDGE_RESTORED_STEP state=1 counter=0
+[ "$step" = 0 ] || read -r state counter <"restart.$step"
+[ "$FLAW" != counter ] || counter=0
+while [ "$step" -lt 6 ]; do
+  step=$((step + 1)) counter=$((counter + 1)) state=$(((state * 31 + counter) % 1000003))
+  echo "$state $counter" >"restart.$step"
+  # The next set proves this one whole. Until then the model stays a set ahead of Kedge, however slow the machine.
+  while [ "$step" -gt 1 ] && ! kedge list --json | grep -q "\"step\": *$((step - 1))\b"; do sleep 0.05; done
+done

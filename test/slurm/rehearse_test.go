@@ -1,0 +1,36 @@
+package slurm_test
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/internal/launch/rehearse"
+)
+
+// A sound model resumes on other ranks, a flawed one is caught, and a task cannot write to the real directory.
+func TestRehearsal(t *testing.T) {
+	if err := rehearse.CanConfine(); err != nil {
+		t.Skip(err)
+	}
+	if !inNamespaces(t) {
+		return
+	}
+	s := startSlurm(t)
+	require.NoError(t, os.Mkdir(s.path("work"), 0o700))
+	s.write("precious", "a month's work")
+	s.write("job.sh", `#!/bin/sh
+cd work
+mkdir -p "$KEDGE_AGENT_DIR"
+kedge rehearse --resume-ranks 3 --compare result.txt -- srun -n 4 "$MODEL" 40; echo "sound: $?"
+FLAW=counter kedge rehearse --checkpoints 3 -- sh -c 'srun "$MODEL" 2000000000'; echo "flawed: $?"
+RESULT=$SLURM_SUBMIT_DIR/precious kedge rehearse -- srun "$MODEL" 10; echo "astray: $?"
+`)
+	job := s.run("sbatch", "--parsable", "--output=job.out", "--nodes=3", "--ntasks-per-node=2", "job.sh")
+	s.await("the end", func() bool { return s.state(job) == "COMPLETED" })
+	for _, line := range []string{"sound: 0", `array "u" differs at step 30`, "flawed: 20", "Permission denied", "astray: 70"} {
+		require.Contains(t, s.read("job.out"), line)
+	}
+	require.Equal(t, "a month's work", s.read("precious"))
+}
