@@ -20,7 +20,7 @@ import (
 )
 
 // release is the Makefile's VERSION.
-const release = "0.2.0"
+const release = "0.3.0"
 
 // Each command's file adds its command to root.
 var root = &cobra.Command{
