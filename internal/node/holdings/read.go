@@ -63,9 +63,7 @@ func (set *Set) ReadHeld(ctx context.Context, x *bundle.Index, ref bundle.Ref) (
 		case h.File != nil:
 			p, release, err = set.readFile(ctx, h.File, ref)
 		default:
-			p, release, err = IntoRoom(func(room []byte) (bundle.Packed, error) {
-				return h.Kept.Read(ref, room), nil
-			})
+			p, release = h.Kept.Read(ref)
 		}
 		// A copy that was dropped or mended meanwhile may have given other bytes, and is not damaged.
 		if ctx.Err() != nil || set.Get(x.ID) == h {

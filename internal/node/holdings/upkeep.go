@@ -48,8 +48,8 @@ func (set *Set) reportMissing() {
 	}
 }
 
-// scratchPeriod is longer than the gap between the drains of a job that is small enough for mappings to matter.
-const scratchPeriod = 6 * tick.Chores
+// scratchPeriod is longer than the usual time between checkpoints.
+const scratchPeriod = 60 * tick.Chores
 
 func (set *Set) trimRooms() {
 	for set.Life.Err() == nil {

@@ -62,10 +62,11 @@ func (k *rank) Prepare(ctx context.Context, bytes int64) ([]snapshot.Buffer, fun
 		k.awaitRestores(ctx)
 	}
 	// A diskless node's copies are taken to shrink by half.
-	stock := k.run.stateBytes() * ((host.keep()+1)*host.saver.Copies() - 1) / 2
+	state := k.run.stateBytes()
+	stock := state * ((host.keep()+1)*host.saver.Copies() - 1) / 2
 	host.Unlock()
 	prepared, release := host.held.Pool.Prepare(k.id, bytes)
-	if first && host.held.Disk == nil {
+	if host.held.Pool.StockRooms(state); first && host.held.Disk == nil {
 		host.held.Pool.Stock(stock)
 	}
 	host.Lock()

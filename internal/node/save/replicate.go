@@ -42,7 +42,7 @@ func (d *Draft) replicate() {
 		select {
 		case <-changed:
 		case <-news:
-		case <-tick.After(sched.Beat(next + next/2)):
+		case <-tick.After(sched.Beat(next)):
 		}
 		saver.Lock()
 	}

@@ -2,8 +2,9 @@ package sched
 
 import (
 	"context"
-	"os"
+	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -18,8 +19,6 @@ const (
 	// ageShare keeps beats from making work take more than about a fifth longer.
 	ageShare = 8
 )
-
-var xlong, _ = time.ParseDuration(os.Getenv("KEDGE_X_LONGEST"))
 
 // Beat returns the period of the slowest beat that comes at least once in limit.
 func Beat(limit time.Duration) time.Duration {
@@ -36,37 +35,54 @@ func Patience(period time.Duration, began time.Time) time.Duration {
 	return min(period, time.Since(began)/ageShare)
 }
 
-// Sleep waits for the beat of Beat(limit), and reports whether ctx is still alive.
+// Sleep waits for the beat of Beat(limit), and reports whether ctx is still alive. On a full node, ctx does not cut it short.
 func (s *Scheduler) Sleep(ctx context.Context, limit time.Duration) bool {
-	wait := tick.Until(Beat(limit))
-	if s.Full() && wait < time.Second/8 {
-		// The kernel wakes a worker on its own core. A timer of Go's would go by way of others, and be up to 1 ms late.
-		for left := unix.NsecToTimespec(int64(wait)); unix.Nanosleep(&left, &left) == unix.EINTR; { //nolint:errorlint // it is never wrapped
+	if s.Full() {
+		for left := unix.NsecToTimespec(int64(tick.Until(Beat(limit)))); nanosleep(&left) == unix.EINTR; {
 		}
 		return ctx.Err() == nil
 	}
 	select {
-	case <-time.After(wait):
+	case <-tick.After(Beat(limit)):
 		return true
 	case <-ctx.Done():
 		return false
 	}
 }
 
+// nanosleep has the kernel wake the thread on its own core, where a timer would go by way of others. It tells Go that the
+// call blocks. Otherwise Go's monitor would stay awake to find that out, and take a core from a rank at each of the kernel's ticks.
+//
+//go:nosplit
+//go:norace
+func nanosleep(left *unix.Timespec) syscall.Errno {
+	entersyscallblock()
+	_, _, errno := syscall.RawSyscall6(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(left)), uintptr(unsafe.Pointer(left)), 0, 0, 0, 0)
+	exitsyscall()
+	return errno
+}
+
+// Go keeps these two open to other packages. See go.dev/issue/67401.
+
+//go:linkname entersyscallblock runtime.entersyscallblock
+func entersyscallblock()
+
+//go:linkname exitsyscall runtime.exitsyscall
+func exitsyscall()
+
 // Pace finds the slowest beat that keeps a buffer between the agent and a device from running dry, or over.
 type Pace struct {
 	Longest time.Duration
-	began   time.Time
-	period  time.Duration
+	// Eager is for work whose end does not wait for a long beat, so that its beats need not start short for long.
+	Eager  bool
+	began  time.Time
+	period time.Duration
 }
 
 // Next returns the period until the next beat, from the share of the buffer that the device went through in the last.
 func (p *Pace) Next(used float64) time.Duration {
 	if p.began.IsZero() {
 		p.began = time.Now()
-		if xlong > 0 && p.Longest < time.Second {
-			p.Longest = xlong
-		}
 	}
 	switch {
 	case used > 0.85:
@@ -74,6 +90,9 @@ func (p *Pace) Next(used float64) time.Duration {
 	case used < 0.35:
 		p.period = max(2*p.period, shortestBeat)
 	}
-	p.period = Beat(Patience(min(p.period, p.Longest), p.began))
+	if !p.Eager {
+		p.period = Patience(p.period, p.began)
+	}
+	p.period = Beat(min(p.period, p.Longest))
 	return p.period
 }

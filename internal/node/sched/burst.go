@@ -2,8 +2,6 @@ package sched
 
 import (
 	"context"
-	"os"
-	"strconv"
 	"sync"
 
 	"halyard.example/kedge/internal/node/affinity"
@@ -46,8 +44,6 @@ func (q *Queue[T]) Take(domain int) T {
 	return piece
 }
 
-var depth, _ = strconv.Atoi(os.Getenv("KEDGE_X_DEPTH"))
-
 // burst is the work that only the processor paces, and that all nodes have at the same time.
 type burst struct {
 	mu      sync.Mutex
@@ -62,7 +58,7 @@ func (s *Scheduler) Start(domain int, bytes int, work func()) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.queue.Add(domain, work)
-	if b.bytes += int64(bytes); b.workers < s.Width(b.bytes)*max(1, depth) {
+	if b.bytes += int64(bytes); b.workers < s.Width(b.bytes) {
 		b.workers++
 		go s.work(domain)
 	}

@@ -71,7 +71,9 @@ func (w *Worker) Follow() bool {
 }
 
 // Sleep is Scheduler.Sleep.
-func (w *Worker) Sleep(limit time.Duration) { w.crew.s.Sleep(context.Background(), limit) }
+func (w *Worker) Sleep(limit time.Duration) {
+	w.crew.s.Sleep(context.Background(), limit)
+}
 
 // Domain returns the NUMA domain in which the worker runs.
 func (w *Worker) Domain() int {

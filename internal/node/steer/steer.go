@@ -120,7 +120,8 @@ func (rp *Replication) steer(elapsed time.Duration) bool {
 	}
 	rp.removeFailed()
 	if rp.plan.Next = retryDelay; rp.measure(elapsed) {
-		rp.plan.Next = steerInterval
+		// Each step takes a core from a rank, and a push that has gone well for long is in no hurry to be judged.
+		rp.plan.Next = min(max(steerInterval, v.Now.Sub(rp.began)/8), retryDelay)
 	}
 	if v.Saved && !broken {
 		// The disk may yet fail, and then the copies that are whole count.

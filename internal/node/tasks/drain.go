@@ -17,10 +17,12 @@ import (
 )
 
 const (
-	// The store is handed leastWindow at first. It may come to have that, and one part in windowShare of the bundle.
+	// The store is handed leastWindow at first. It may come to have a sixteenth of a small bundle more, and windowShare of a large one.
 	leastWindow = 4 * bundle.ChunkBytes
-	mostWindow  = 16 * bundle.ChunkBytes
-	windowShare = 32
+	windowShare = 64
+	smallBundle = 640 << 20
+	// lastBeat is the longest that a drain sleeps once all its chunks are read, since others wait for its slot.
+	lastBeat = time.Second / 16
 )
 
 // drain writes the bundle to the store.
@@ -32,24 +34,38 @@ func (t *task) drain(ctx context.Context, key string) error {
 	// A chunk is never stored larger than it is, and its place takes less than its hash.
 	limit := r.Index.Bytes() + 2*int64(len(r.Index.Encode())) + tier.Block
 	return store.Pour(ctx, t.set.sources.Store, key, limit, func(sink store.Sink) error {
-		d := &drain{task: t, x: r.Index, file: &outflow{sink: sink}, todo: r.Index.Refs(), places: map[bundle.Ref]bundle.Place{}}
+		d := &drain{
+			task: t, x: r.Index, file: &outflow{sink: sink}, todo: r.Index.Refs(), places: map[bundle.Ref]bundle.Place{},
+			pace: sched.Pace{Longest: time.Second, Eager: true}, began: time.Now(), last: time.Now(),
+		}
 		defer d.close()
-		return d.run(ctx)
+		if err := d.file.append(bundle.Header(d.x.ID), nil); err != nil {
+			return err
+		}
+		return t.set.Sched.Rounds(ctx, t.set.Sched.Width(d.x.Bytes()), func() (sched.Round, error) { return d.plan(ctx) })
 	})
 }
 
-// drain works on the job's beat, and sleeps in between. At each beat it verifies what the disk has read since the last, hands
-// the store as much as that takes in two beats, and asks the disk for more. Neither device wakes it.
+// drain works on the job's beat, and sleeps in between. At each beat it hands the store as much as that takes in two,
+// verifies what the disk has read since the last, and asks the disk for more. Neither device wakes it.
 type drain struct {
 	*task
-	x     *bundle.Index
-	file  *outflow
-	todo  []bundle.Ref
-	ahead []ahead
+	x       *bundle.Index
+	file    *outflow
+	todo    []bundle.Ref
+	ahead   []*ahead
+	filling []*ahead // in this round
+
+	pace        sched.Pace
+	period      time.Duration
+	began, last time.Time
+	taken       int64   // by the store
+	allowance   float64 // under the task's rate
 
 	mu      sync.Mutex
 	places  map[bundle.Ref]bundle.Place
-	covered int64 // of the bundle's bytes, by those chunks
+	covered int64        // of the bundle's bytes, by those chunks
+	missed  []bundle.Ref // that were not at hand
 }
 
 // ahead is a chunk that is next in turn.
@@ -59,79 +75,80 @@ type ahead struct {
 	release func()
 }
 
-func (d *drain) run(ctx context.Context) error {
-	most := mostWindow + d.x.Bytes()/windowShare
-	pace, last, period := sched.Pace{Longest: time.Second}, time.Now(), time.Duration(0)
-	var taken int64
-	var allowance float64 // under the task's rate
-	if err := d.file.append(bundle.Header(d.x.ID), nil); err != nil {
-		return err
+func (d *drain) plan(ctx context.Context) (round sched.Round, err error) {
+	if err := d.catchUp(ctx); err != nil {
+		return round, err
 	}
-	for {
-		now, err := d.file.taken()
-		if err != nil {
-			return err
-		}
-		moved := now - taken
-		taken = now
-		d.note(moved, taken)
-		if d.file.ended && taken == d.file.end {
-			d.stored.Store(taken)
-			return nil
-		}
-		before := max(period, time.Since(last))
-		period = pace.Next(2 * float64(moved) / float64(most))
-		window := min(most, max(leastWindow, int64(2*float64(moved)*max(1, period.Seconds()/before.Seconds()))))
-		hand := window - (d.file.handed - taken)
-		if rate := float64(d.rate.Load()); rate > 0 {
-			allowance = min(allowance+rate*time.Since(last).Seconds(), rate+store.PieceAlignment)
-			hand, window = min(hand, int64(allowance)), min(window, int64(rate*period.Seconds())+bundle.ChunkBytes)
-		}
-		last = time.Now()
-		if err := d.fill(ctx, d.file.handed+hand); err != nil {
-			return err
-		}
-		allowance = max(0, allowance-float64(d.file.hand(d.set.Sched, hand)))
-		d.readAhead(window)
-		if d.file.ended && d.file.handed == d.file.end {
-			period = min(period, lastBeat) // others wait for the slot
-		}
-		if !d.set.Sched.Sleep(ctx, period) {
-			return context.Cause(ctx)
-		}
-	}
-}
-
-// lastBeat is the longest that a drain sleeps once the store has been handed all.
-const lastBeat = time.Second / 16
-
-// note tells of the bytes that the store has taken: since the last beat, and in all.
-func (d *drain) note(moved, taken int64) {
+	taken, err := d.file.taken()
+	moved := taken - d.taken
+	d.taken = taken
 	d.set.storeWritten.Add(moved)
 	d.drained.Store(max(d.drained.Load(), int64(float64(d.covered)*(float64(taken)/float64(d.file.end)))))
+	if err != nil || d.file.ended && taken == d.file.end {
+		d.stored.Store(taken)
+		return round, err
+	}
+
+	most, elapsed := leastWindow+min(d.x.Bytes(), smallBundle)/16+d.x.Bytes()/windowShare, time.Since(d.last)
+	growth := 1 / max(d.period, elapsed).Seconds()
+	d.period, d.last = d.pace.Next(2*float64(moved)/float64(most)), time.Now()
+	growth *= d.period.Seconds()
+	window := min(most, max(leastWindow, int64(2*float64(moved)*max(1, growth))))
+	// A little more than a beat's worth is made ready, so that the store can show that it would take more.
+	hand, next := window-(d.file.handed-taken), window*3/4
+	if rate := float64(d.rate.Load()); rate > 0 {
+		d.allowance = min(d.allowance+rate*elapsed.Seconds(), 2*rate+store.PieceAlignment)
+		hand, next = min(hand, int64(d.allowance)), min(next, int64(1.25*rate*d.period.Seconds())+store.PieceAlignment)
+	}
+	handed := d.file.handed
+	round.Jobs = d.file.hand(hand)
+	d.allowance = max(0, d.allowance-float64(d.file.handed-handed))
+	round.Jobs = append(round.Jobs, d.fill(ctx, d.file.handed+next)...)
+	round.Jobs = append(round.Jobs, d.readAhead(next)...)
+	if round.Period = d.period; len(d.ahead) == 0 && d.file.end-d.file.handed <= next {
+		round.Period = sched.Beat(sched.Patience(min(d.period, lastBeat), d.began))
+	}
+	return round, nil
+}
+
+// catchUp has the reader get the chunks that the last round lacked, which finds out whose fault that is. After the last chunk it ends the file.
+func (d *drain) catchUp(ctx context.Context) error {
+	d.set.Sched.AwaitPauses(ctx)
+	if order := (&restore.Order{Refs: d.missed, Packed: d.put}); len(d.missed) > 0 {
+		d.missed = nil
+		if err := d.reader.Read(ctx, order); err != nil {
+			return err
+		}
+	}
+	if d.file.ended || len(d.ahead)+len(d.todo) > 0 {
+		return nil
+	}
+	d.file.ended = true
+	tail, err := (&bundle.Layout{Index: d.x, Places: d.places}).Tail()
+	return cmp.Or(err, d.file.append(tail, nil))
 }
 
 // readAhead lines up about so many bytes.
-func (d *drain) readAhead(bytes int64) {
-	held, first := d.set.held, len(d.ahead)
+func (d *drain) readAhead(bytes int64) (jobs []func() error) {
+	held := d.set.held
 	h := held.Get(d.x.ID)
-	for i := 0; bytes > 0 && (i < len(d.ahead) || len(d.todo) > 0); i++ {
-		if i == len(d.ahead) {
-			d.ahead, d.todo = append(d.ahead, ahead{ref: d.todo[0], release: func() {}}), d.todo[1:]
-		}
-		bytes -= d.expected(d.ahead[i].ref)
+	fromDisk := h != nil && h.File != nil && !held.InBuffers(d.x) && held.Disk.Trouble() == nil
+	for _, a := range d.ahead {
+		bytes -= d.expected(a.ref)
 	}
-	if h == nil || h.File == nil || held.InBuffers(d.x) || held.Disk.Trouble() != nil {
-		return
-	}
-	fresh := d.ahead[first:]
-	_ = d.set.Sched.Each(len(fresh), 1+len(fresh)/cheapPieces, func(i int) error {
-		room, release, err := tier.Room()
-		if err == nil {
-			fresh[i].reading, fresh[i].release = h.File.ReadAhead(fresh[i].ref, room), release
+	for ; bytes > 0 && len(d.todo) > 0; d.todo = d.todo[1:] {
+		a := &ahead{ref: d.todo[0], release: func() {}}
+		if d.ahead, bytes = append(d.ahead, a), bytes-d.expected(a.ref); fromDisk {
+			jobs = append(jobs, func() error {
+				room, release, err := tier.Room()
+				if err == nil {
+					a.reading, a.release = h.File.ReadAhead(a.ref, room), sync.OnceFunc(release)
+				}
+				return err
+			})
 		}
-		return err
-	})
+	}
+	return jobs
 }
 
 // expected guesses a chunk's size in the store from those so far.
@@ -141,42 +158,30 @@ func (d *drain) expected(ref bundle.Ref) int64 {
 	return 1 + int64(max(length/bestRatio, length*min(1, float64(d.file.end)/float64(d.covered+1))))
 }
 
-// fill appends the chunks that are at hand, until the file is about so long, and after the last of all its tail.
-func (d *drain) fill(ctx context.Context, end int64) error {
+// fill appends the chunks that are at hand, until the file is about so long.
+func (d *drain) fill(ctx context.Context, end int64) (jobs []func() error) {
 	vfs.Reap()
-	n := 0
-	for lacking := end - d.file.end; lacking > 0 && n < len(d.ahead) && d.ahead[n].isReady(); n++ {
-		lacking -= d.expected(d.ahead[n].ref)
+	d.filling = nil
+	for lacking := end - d.file.end; lacking > 0 && len(d.ahead) > 0 && d.ahead[0].isReady(); d.ahead = d.ahead[1:] {
+		a := d.ahead[0]
+		lacking -= d.expected(a.ref)
+		d.filling = append(d.filling, a)
+		jobs = append(jobs, func() error {
+			defer a.release()
+			if p, release, ok := d.fromHere(ctx, a); ok {
+				defer release()
+				return d.put(a.ref, p)
+			}
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			d.missed = append(d.missed, a.ref)
+			return nil
+		})
 	}
-	due, width := d.ahead[:n], d.set.Sched.Width(d.x.Bytes())
-	d.ahead = d.ahead[n:]
-	d.set.Sched.AwaitPauses(ctx)
-	order := &restore.Order{Packed: d.put}
-	for _, a := range due {
-		defer a.release()
-	}
-	err := d.set.Sched.Each(len(due), width, func(i int) error {
-		if p, release, ok := d.fromHere(ctx, due[i]); ok {
-			defer release()
-			return d.put(due[i].ref, p)
-		}
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		order.Refs = append(order.Refs, due[i].ref)
-		return nil
-	})
-	if err == nil && len(order.Refs) > 0 { // the reader finds out whose fault it is, and where else the chunks are
-		err = d.reader.Read(ctx, order)
-	}
-	if err != nil || d.file.ended || len(d.ahead)+len(d.todo) > 0 {
-		return err
-	}
-	tail, err := (&bundle.Layout{Index: d.x, Places: d.places}).Tail()
-	d.file.ended = true
-	return cmp.Or(err, d.file.append(tail, nil))
+	return jobs
 }
 
-func (a ahead) isReady() bool {
+func (a *ahead) isReady() bool {
 	if a.reading == nil {
 		return true
 	}
@@ -185,7 +190,7 @@ func (a ahead) isReady() bool {
 }
 
 // fromHere returns a verified chunk, if that takes no wait.
-func (d *drain) fromHere(ctx context.Context, a ahead) (_ bundle.Packed, release func(), ok bool) {
+func (d *drain) fromHere(ctx context.Context, a *ahead) (_ bundle.Packed, release func(), ok bool) {
 	held := d.set.held
 	if a.reading != nil {
 		p, _, err := a.reading.Result()
@@ -222,7 +227,7 @@ func (d *drain) put(ref bundle.Ref, p bundle.Packed) error {
 func (d *drain) close() {
 	d.file.close()
 	go func() {
-		for _, a := range d.ahead {
+		for _, a := range append(d.filling, d.ahead...) {
 			for vfs.Reap(); !a.isReady(); vfs.Reap() {
 				time.Sleep(lastBeat)
 			}

@@ -4,16 +4,11 @@ import (
 	"sync"
 
 	"halyard.example/kedge/internal/format/bundle"
-	"halyard.example/kedge/internal/node/sched"
 	"halyard.example/kedge/internal/node/tier"
 	"halyard.example/kedge/internal/store"
 )
 
-const (
-	blockBytes = bundle.ChunkBytes
-	// cheapPieces are handed to a device in about the time that it takes to wake a worker on another core.
-	cheapPieces = 4
-)
+const blockBytes = bundle.ChunkBytes
 
 // outflow is the part of a file for the store that has been made, and that the store has not taken yet.
 // Only append is for several goroutines.
@@ -71,19 +66,20 @@ func (o *outflow) pieces(from, to int64) (pieces []piece) {
 	return pieces
 }
 
-// hand gives the store up to so many bytes more, and returns how many.
-func (o *outflow) hand(on *sched.Scheduler, bytes int64) int64 {
-	from, to := o.handed, min(o.end, o.handed+bytes)
+// hand returns the jobs that give the store up to so many bytes more. No append is running.
+func (o *outflow) hand(bytes int64) (jobs []func() error) {
+	to := min(o.end, o.handed+bytes)
 	if to < o.end || !o.ended {
 		to -= to % store.PieceAlignment
 	}
-	pieces := o.pieces(from, to)
-	_ = on.Each(len(pieces), 1+len(pieces)/cheapPieces, func(i int) error {
-		o.sink.Add(pieces[i].data, pieces[i].offset)
-		return nil
-	})
-	o.handed = max(from, to)
-	return o.handed - from
+	for _, p := range o.pieces(o.handed, to) {
+		o.handed += int64(len(p.data))
+		jobs = append(jobs, func() error {
+			o.sink.Add(p.data, p.offset)
+			return nil
+		})
+	}
+	return jobs
 }
 
 // taken is the sink's, and frees the blocks that the store is done with.

@@ -21,6 +21,8 @@ const (
 
 	// rankAppetite is the bytes a second at which a rank can touch new memory.
 	rankAppetite = 2e9
+	// mostAppetites is about what a node's memory bandwidth allows at once.
+	mostAppetites = 32
 )
 
 // leanBytes is what a lean pool's buffers keep to, for ranks that protect state bytes.
@@ -183,7 +185,7 @@ func (p *Pool) review() (next time.Duration, shortage *Shortage) {
 		shortage = &Shortage{system}
 	}
 	next = mostWatch
-	if seconds := float64(b.reach-used) / 2 / rankAppetite / float64(max(1, b.ranks)); (used > 0 || b.short) && seconds < next.Seconds() {
+	if seconds := float64(b.reach-used) / 2 / rankAppetite / float64(min(max(1, b.ranks), mostAppetites)); (used > 0 || b.short) && seconds < next.Seconds() {
 		next = max(leastWatch, time.Duration(seconds*float64(time.Second)))
 	}
 	room := used < before || b.short

@@ -33,7 +33,9 @@ type Kept struct {
 	pool     *Pool
 	optional bool
 
-	mu       sync.RWMutex
+	mu       sync.Mutex
+	readers  int
+	aborted  bool
 	segments []*segment
 	end      int64 // in the last
 	chunks   map[bundle.Ref]bundle.Packed
@@ -150,21 +152,27 @@ func (k *Kept) Finish() {
 	k.pool.freed()
 }
 
-// Read copies a chunk into room, unverified. It has no bytes once the copy has been given up.
-func (k *Kept) Read(ref bundle.Ref, room []byte) bundle.Packed {
-	k.mu.RLock()
-	defer k.mu.RUnlock()
-	p := k.chunks[ref]
-	p.Data = room[:copy(room, p.Data)]
-	return p
+// Read lends a chunk until release, unverified. It has no bytes once the copy has been given up.
+func (k *Kept) Read(ref bundle.Ref) (p bundle.Packed, release func()) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.readers++
+	return k.chunks[ref], func() { k.free(func() { k.readers-- }) }
 }
 
 // Abort gives the copy up, whole or not, when no Put is running.
-func (k *Kept) Abort() {
+func (k *Kept) Abort() { k.free(func() { k.aborted, k.chunks = true, nil }) }
+
+// free makes a change, and frees the memory if nobody has a use for it after that.
+func (k *Kept) free(change func()) {
 	p := k.pool
 	k.mu.Lock()
+	if change(); !k.aborted || k.readers > 0 {
+		k.mu.Unlock()
+		return
+	}
 	segments := k.segments
-	k.segments, k.chunks = nil, nil
+	k.segments = nil
 	k.mu.Unlock()
 	p.mu.Lock()
 	k.account(-k.placed, -k.promised)

@@ -2,6 +2,7 @@ package tier
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"unsafe"
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/node/affinity"
 )
 
 // Scratch returns aligned memory outside the Go heap and the pool, and the function that frees it.
@@ -46,6 +48,7 @@ func mapAligned(fd int, size int64) (data []byte, unmap func(), err error) {
 var rooms struct {
 	sync.Mutex
 	free   []room // the last to come back is last
+	count  int    // with those that are lent
 	unused int    // the fewest that were free in this period
 }
 
@@ -58,8 +61,7 @@ type room struct {
 // Room lends a whole chunk's scratch. Its callers bound how many are out.
 func Room() (memory []byte, release func(), err error) {
 	var r room
-	var core uint32
-	_, _, _ = unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&core)), 0, 0)
+	core := thisCore()
 	rooms.Lock()
 	if last := len(rooms.free) - 1; last >= 0 {
 		best := last
@@ -75,6 +77,9 @@ func Room() (memory []byte, release func(), err error) {
 		if r.memory, r.unmap, err = Scratch(bundle.ChunkBytes); err != nil {
 			return nil, nil, err
 		}
+		rooms.Lock()
+		rooms.count++
+		rooms.Unlock()
 	}
 	return r.memory, func() {
 		rooms.Lock()
@@ -98,6 +103,36 @@ func WithRooms(use func(first, second []byte) error) error {
 	return use(first, second)
 }
 
+// StockRooms has the rooms ready that saves and drains of so much state will need. A new one can take a core for milliseconds.
+func (p *Pool) StockRooms(state int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	rooms.Lock()
+	defer rooms.Unlock()
+	wanted := min(state/8, int64(32+4*runtime.NumCPU())*bundle.ChunkBytes, p.budget.optional()-p.used()) / bundle.ChunkBytes
+	for ; int64(rooms.count) < wanted; rooms.count++ {
+		p.pages.add(newTouching(1, 1, stockRoom, func() {}), affinity.Anywhere, needLater)
+	}
+}
+
+func stockRoom(_, _ int64) error {
+	memory, unmap, err := Scratch(bundle.ChunkBytes)
+	clear(memory)
+	rooms.Lock()
+	defer rooms.Unlock()
+	if err != nil {
+		rooms.count--
+		return err
+	}
+	rooms.free = append(rooms.free, room{memory, unmap, thisCore()})
+	return nil
+}
+
+func thisCore() (core uint32) {
+	_, _, _ = unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&core)), 0, 0)
+	return core
+}
+
 // TrimRooms ends a period.
 func TrimRooms() { shedRooms(func() int { return rooms.unused }) }
 
@@ -108,6 +143,6 @@ func shedRooms(count func() int) {
 	for _, r := range rooms.free[:n] {
 		r.unmap()
 	}
-	rooms.free = rooms.free[n:]
+	rooms.free, rooms.count = rooms.free[n:], rooms.count-n
 	rooms.unused = len(rooms.free)
 }

@@ -1,0 +1,1 @@
+// This file lets beat.go declare functions of Go's runtime.
