@@ -71,3 +71,11 @@ drain, was built and removed: it cannot improve the worst case, and on separate 
 ## Deletion holds back drains
 With 16 KiB shards and back-to-back checkpoints, 12,968 drains outran the sweep and the store reached 35,000 files. No drain
 starts now while more than one collected checkpoint is unswept.
+
+## On the beat
+With the drain that hands the store a beat's writes at once, `kedge bench scale --stripes 32 --knee 4 --store-only` with 1,000 agents of 1 MiB used 97% of the store over two drains,
+and 248 agents of 4 MiB on 8 stripes 100%. Such small bundles never move the tuner from its first rung. For 200 MB on links of 20 MB/s the model gives 91%.
+Letting the two halves of the stripes take turns on trial did not raise that. It gave slow links 3 points and took 3 from very slow ones, so it was dropped.
+
+Four bundles of 256 MiB reached only 10 of 16 MB/s by the status, and one was ended for making no progress while it was writing at full speed. Its node was a spare. A node reported at
+each heartbeat only if its last report had listed a task, and a node with no ranks has no other reason to report. It now goes by its orders.

@@ -29,7 +29,7 @@ type session struct {
 	confirm    atomic.Uint64
 	fence      atomic.Uint64
 	news       chan struct{}
-	granted    atomic.Bool   // it may read the store
+	working    atomic.Bool   // it has a task, or may read the store
 	words      atomic.Uint64 // heard from the leader
 	doubting   atomic.Bool   // the next is so late that there may be a new leader
 	suspicious chan struct{} // doubting has been set
@@ -117,7 +117,7 @@ func (s *session) answer(heartbeat *pb.Down) error {
 	defer s.sending.Unlock()
 	up := &pb.Up{}
 	// Progress and idle times are not news, but the leader wants them now and then.
-	if len(s.last.Tasks) > 0 || s.granted.Load() || heartbeat.WantsReport && len(s.last.Runs) > 0 {
+	if s.working.Load() || heartbeat.WantsReport && len(s.last.Runs) > 0 {
 		up = s.report()
 	}
 	if up.Answer = true; s.Compare != nil {
@@ -171,7 +171,7 @@ func (s *session) obey(down *pb.Down) {
 	s.records.want(down.Keep, down.Forget)
 	s.records.wantNotices(down.Notices)
 	s.node.Obey(down.Orders)
-	s.granted.Store(down.Orders.StoreGranted)
+	s.working.Store(len(down.Orders.Tasks) > 0 || down.Orders.StoreGranted)
 	if down.Fence >= s.fence.Load() {
 		s.fence.Store(down.Fence)
 		s.lineage.Store(down.Lineage)
