@@ -52,3 +52,27 @@ the store in good order, was adopted again from a node and then pinned, was expe
 Once `kedge clean` has had the copies dropped, rot in the store alone excuses a loss. With the ambush, and an attempt deadline of
 2 minutes in half of the seeds, it found five more faults, which are in [the review](review.md). 10,000 seeds then passed,
 with 37,496 epochs, 325,543 commits and 91,426 shards restored.
+
+## Real agents through hours
+**Problem.** Three faults hid because the nodes here are models, and real agents only ever met small states: a copy of over two minutes
+started again for ever, a drain excused any hang, and a hung disk stopped every save.
+
+| Way to a simulated clock | Why not |
+|---|---|
+| Sockets, disks and chunks behind interfaces, under `testing/synctest` | Its clock stands still while a goroutine waits on a socket or a mutex. The data path works on the kernel's socket options and queues, so a stand-in would replace the code under test. |
+| Shorter deadlines in real time | It tests other constants than those that ship. |
+| **Go's `faketime` runtime** | Chosen. It polls the network before it moves the clock, so agents keep their TCP, TLS, Raft and files. |
+
+With cgo that clock never moved, since the runtime counts cgo's spare thread as running. The test builds with one line of `runtime/proc.go`
+changed, through an overlay, and fails plainly if a release of Go has changed that line.
+
+**What is real** in `internal/lab/hours`: four agents, the leader, Raft, the store log, the supervisor with its polling and its drain, and all default
+deadlines. **What is not:** ranks are goroutines that call the agent, with no C library. A node has 128 ranks of 64 KiB, and every rate is divided by the same
+4,768, so times are those of 40 GB. Links and the store are waits. A healthy disk takes no time, and its writes block in place of
+going on in the background. No processor time passes, and no node is full, so the beat is not exercised. The kernel's part is not seeded, so a run does not replay exactly.
+
+**It can fail.** On the data path of 0.2.0, links that took 200 s over a copy saved nothing.
+
+**Where the model was wrong.** With 256 KiB of socket buffer for each stream, a quarter of a node's state lay in the kernel. The sender saw no progress for the
+last 50 s of a slow copy, and one of two runs had a checkpoint skipped at its deadline. At full size those buffers hold a hundredth of a second. The relay now has 16 KiB.
+Nearly half of the processor time went to reading the machine's memory limits, which are now a constant.

@@ -63,6 +63,9 @@ type Config struct {
 	// at once. The third gives up the drain.
 	Signals <-chan os.Signal
 
+	// Simulate, if set, stands in for the processes of each launch, and is given each rank's node. It returns once ctx ends.
+	Simulate func(ctx context.Context, run string, nodes []*pb.Hello) error
+
 	Env            []string // added to the job's environment
 	Stdin          *os.File // if it is a regular file, each launch reads it from the start
 	Stdout, Stderr io.Writer

@@ -26,10 +26,26 @@ func (s *site) launch(p plan) (*job, error) {
 	if s.launcher != script || !s.inSlurm() {
 		env = append(env, "KEDGE_RUN="+p.run)
 	}
-	if s.watching() {
+	if s.Simulate != nil {
+		return s.simulate(p), nil
+	} else if s.watching() {
 		return s.launchWatched(p, env), nil
 	}
 	return s.startProgram(p, env)
+}
+
+func (s *site) simulate(p plan) *job {
+	j := newJob(false)
+	ctx, cancel := context.WithCancel(context.Background())
+	j.cancel = cancel
+	j.alive.Go(func() {
+		defer cancel()
+		if err := s.Simulate(ctx, p.run, p.byRank()); err != nil {
+			j.finish(exit{failure: err.Error(), code: 1})
+		}
+	})
+	j.started()
+	return j
 }
 
 func (s *site) startProgram(p plan, env []string) (*job, error) {

@@ -1,0 +1,9 @@
+// Package hours runs real agents and the real supervisor through hours of a large job, on a simulated clock.
+//
+// Go's faketime runtime moves the clock on whenever every goroutine waits, so the agents keep their sockets, TLS, Raft,
+// files and every default deadline. Times are those of nodes with 40 GB. Bytes and rates are both divided by scale.
+// The ranks are goroutines, and links, disks and the store are slowed by waits. No processor time passes, and no node is full.
+//
+//	go test ./internal/lab/hours -v -run Hours/ColdRestore
+//	go test ./internal/lab/hours -long
+package hours
