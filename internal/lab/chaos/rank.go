@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"os"
+	"runtime"
 	"slices"
 	"time"
 
@@ -58,6 +60,7 @@ type recordingRank struct {
 	record   *history.Recorder
 	kedge    *client.Client
 	model    state
+	work     time.Duration // see history.Event
 	reported map[history.Op]uint64
 }
 
@@ -88,6 +91,7 @@ func (cfg Rank) Main(ctx context.Context, out io.Writer) (err error) {
 }
 
 func (r *recordingRank) live() (err error) {
+	runtime.LockOSThread() // for starved
 	if r.model, err = r.newState(); err != nil {
 		return err
 	}
@@ -119,7 +123,10 @@ func (r *recordingRank) live() (err error) {
 		return fmt.Errorf("restore: %w", err)
 	}
 	r.model.sign(r.Run)
+	began, before := time.Now(), starved()
 	r.model.advance(from.Step + 1)
+	// A step reads and writes every byte, so it takes no less than a copy. A pause has one of each, and one more read.
+	r.work = 3 * max(0, time.Since(began)-(starved()-before))
 
 	end := from.Step + 1 + r.Steps
 	if r.Steps < 0 {
@@ -240,13 +247,25 @@ func (r *recordingRank) checkpoint(step int64) error {
 	}
 	r.say(calling, client.Info{Step: step}, "")
 	e = r.record.Begin(e)
+	began, before := time.Now(), starved()
 	err := r.kedge.Checkpoint(e.Step, flags)
 	if err == nil && r.Mode == "deferred" {
 		err = r.kedge.BeforeWrite("")
 	}
 	r.model.advance(step + 1)
-	r.record.End(r.result(e, err))
+	// The record's own writes are no part of the pause.
+	e.Starved, e.Work = starved()-before, r.work
+	e.Return = e.Call.Add(time.Since(began))
+	r.record.Write(r.result(e, err))
 	return err
+}
+
+// starved returns how long this thread has waited for a core so far. A kernel that does not count that excuses nothing.
+func starved() (waited time.Duration) {
+	text, _ := os.ReadFile("/proc/thread-self/schedstat")
+	var ran time.Duration
+	_, _ = fmt.Sscan(string(text), &ran, &waited)
+	return waited
 }
 
 // listen waits so long for the outcome of the checkpoint of step.

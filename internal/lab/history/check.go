@@ -13,12 +13,12 @@ type Options struct {
 	Skew        time.Duration // the most by which two machines' clocks differ
 	Keep        int           // saved checkpoints that must survive collection
 	KeepDurable int           // durable ones
-	MaxPause    time.Duration // no pause may be longer; p99 must be under a second
+	MaxPause    time.Duration // beyond a rank's own copy; p99 must be under a second with that
 	Progress    time.Duration // a running job must save this often while there is no fault
 }
 
-// Defaults suit a local cluster with default settings.
-var Defaults = Options{Keep: 2, KeepDurable: 2, MaxPause: 3 * time.Second, Progress: time.Minute}
+// Defaults suit a local cluster with default settings. A pause gets max_stall, and a tenth more for a timer that rings late.
+var Defaults = Options{Keep: 2, KeepDurable: 2, MaxPause: 550 * time.Millisecond, Progress: time.Minute}
 
 // Liveness takes the place of a promise's number when the service crashed, or did not get going again.
 const Liveness = 0

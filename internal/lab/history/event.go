@@ -124,8 +124,11 @@ type Event struct {
 	Error  string `json:"error,omitempty"`
 	Note   string `json:"note,omitempty"`
 
-	Replaces bool          `json:"replaces,omitempty"` // the user allowed the call to push out other work
-	Global   bool          `json:"global,omitempty"`   // the Digest is of global arrays, and so the same on every rank
+	Replaces bool `json:"replaces,omitempty"` // the user allowed the call to push out other work
+	Global   bool `json:"global,omitempty"`   // the Digest is of global arrays, and so the same on every rank
+	// Of a Checkpoint: how long the rank had to wait for a core, and how long a step and a copy of its state take it.
+	Starved  time.Duration `json:"starved,omitempty"`
+	Work     time.Duration `json:"work,omitempty"`
 	Every    time.Duration `json:"every,omitempty"`
 	Harm     Harm          `json:"harm,omitempty"`
 	Diskless bool          `json:"diskless,omitempty"`

@@ -9,6 +9,7 @@ import (
 
 // checkPauses judges promise 6. A pause runs from the call until the rank has
 // rewritten all its bytes, so it includes every stall, and one step's work too.
+// The promise assumes a core for each rank, so a wait for one does not count.
 func (c *checker) checkPauses() {
 	stops := slices.DeleteFunc(slices.Clone(c.events[Fault]), func(f *Event) bool { return f.Harm != StopRank })
 	var pauses []time.Duration
@@ -22,8 +23,8 @@ func (c *checker) checkPauses() {
 		}
 		pause := end.Sub(e.Call)
 		pauses = append(pauses, pause)
-		if pause > c.MaxPause {
-			c.fail(6, e.Call, "rank %d of run %s was held for %v at step %d", e.Rank, e.Run, pause, e.Step)
+		if pause-e.Starved-e.Work > c.MaxPause {
+			c.fail(6, e.Call, "rank %d of run %s was held for %v at step %d, of which %v was for a core and %v may be its own work", e.Rank, e.Run, pause, e.Step, e.Starved, e.Work)
 		}
 	}
 	if len(pauses) == 0 {

@@ -42,7 +42,7 @@ const (
 
 	linkRate  = 5e9
 	storeRate = working * nodeBytes / 2000 // a drain or a cold restore takes 2,000 s
-	stepTime  = 5 * time.Minute // each ends with a checkpoint
+	stepTime  = 5 * time.Minute            // each ends with a checkpoint
 )
 
 // world is an allocation, its store, and what the job has been through.
