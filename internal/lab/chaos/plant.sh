@@ -55,6 +55,8 @@ plant recovered-unpinned old-log internal/control/epoch/salvage.go 's/s.pin(d.Id
 plant lost-for-good late-file internal/control/coordinator/search.go 's/c.noteFound(k.Record)/_ = k/'
 plant pins-left-behind stranded-pins internal/control/coordinator/drain_command.go 's/} else if len(stranded) == 0 {/} else if len(stranded) >= 0 {/'
 plant pins-not-awaited pins internal/control/coordinator/drain_command.go 's/|| !r.command.Wait {/|| true {/'
+plant last-call-ignored exit-status internal/launch/outcome.go 's/case call == nil:/case true:/'
+plant missed-pin-forgotten exit-status internal/control/catalog/catalog.go 's/c.Next.Roster, c.Next.Durable = nil, nil/&; c.Next.MissedPins = nil/'
 plant command-unlogged no-agents internal/control/epoch/visit.go 's/v.commit(ctx, cat, change.Entries)/v.commit(ctx, cat, change.Entries[:0:0])/; s/change.Source != nil/false/'
 plant halos-ignored reshard internal/format/atlas/window.go 's/Box: b.Extent, /Box: b.Interior, /'
 plant rule-forgotten thinning-steps internal/control/coordinator/keep.go 's/c.cat.Rule().Union(c.askedRule)/c.askedRule/'

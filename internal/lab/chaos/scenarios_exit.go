@@ -31,10 +31,10 @@ func (r *runner) exitStatus() {
 			r.heal()
 		})
 		r.settle()
-		// An agent stands still over several calls, and has no buffer for some.
+		// An agent stands still over several calls, and has no buffer for some. It is back before its node counts as lost.
 		r.supervised(calls, func() {
 			r.freezeAgent(0)
-			r.sleep(time.Second + r.upTo(time.Second))
+			r.sleep(5 * r.pace)
 			r.heal()
 		})
 		r.reallocate(func() {})
@@ -51,7 +51,7 @@ func (r *runner) supervised(calls int, strike func()) int {
 	log, err := os.OpenFile(r.cluster.LogPath("run"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	r.must(err)
 	defer log.Close()
-	rank := fmt.Sprintf(`exec "$0" chaos rank --history "$1" --run $KEDGE_RUN --rank $KEDGE_RANK --size $KEDGE_SIZE --node "${KEDGE_SOCKET##*/}" `+
+	rank := fmt.Sprintf(`KEDGE_MAX_STALL=0.05 exec "$0" chaos rank --history "$1" --run $KEDGE_RUN --rank $KEDGE_RANK --size $KEDGE_SIZE --node "${KEDGE_SOCKET##*/}" `+
 		"--bytes 64KiB --mode copy --heedless --pin-every 2 --pace %v --steps %d", r.pace, supervisedSteps)
 	launcher := exec.CommandContext(r.watching, r.cluster.Binary(), "run", "--dir", r.Dir, "--ranks", fmt.Sprint(r.ranks), "--", "sh", "-c", rank, r.cluster.Binary(), historyPath(r.Dir))
 	launcher.Stdout, launcher.Stderr = log, log
