@@ -20,7 +20,8 @@ type keeper interface {
 	restore() (client.Info, error)
 	// checkpoint may return client.ErrSkipped. The last of a run is never
 	// skipped, and is safe when the call returns.
-	checkpoint(step int64, last bool) error
+	// A required checkpoint waits for room, and one that is awaited also until it is safe.
+	checkpoint(step int64, required, awaited bool) error
 	beforeWrite(field string) error
 	advise() client.Advice
 	status() client.Status
@@ -30,12 +31,12 @@ type keeper interface {
 // noKeeper takes no checkpoints.
 type noKeeper struct{}
 
-func (noKeeper) restore() (client.Info, error) { return client.Info{}, client.ErrNone }
-func (noKeeper) checkpoint(int64, bool) error  { return nil }
-func (noKeeper) beforeWrite(string) error      { return nil }
-func (noKeeper) advise() client.Advice         { return client.Advice{} }
-func (noKeeper) status() client.Status         { return client.Status{} }
-func (noKeeper) close() error                  { return nil }
+func (noKeeper) restore() (client.Info, error)      { return client.Info{}, client.ErrNone }
+func (noKeeper) checkpoint(int64, bool, bool) error { return nil }
+func (noKeeper) beforeWrite(string) error           { return nil }
+func (noKeeper) advise() client.Advice              { return client.Advice{} }
+func (noKeeper) status() client.Status              { return client.Status{} }
+func (noKeeper) close() error                       { return nil }
 
 // kedgeKeeper is all that the model needs to use Kedge.
 type kedgeKeeper struct {
@@ -83,9 +84,11 @@ func (k *kedgeKeeper) restore() (client.Info, error) {
 	}
 }
 
-func (k *kedgeKeeper) checkpoint(step int64, last bool) error {
-	if !last {
+func (k *kedgeKeeper) checkpoint(step int64, required, awaited bool) error {
+	if !required {
 		return k.client.Checkpoint(step, k.flags)
+	} else if !awaited {
+		return k.client.Checkpoint(step, k.flags|client.Required)
 	}
 	if err := k.client.Checkpoint(step, client.Required); err != nil {
 		return err
@@ -164,7 +167,7 @@ func (k *fileKeeper) restore() (client.Info, error) {
 	return k.saved, nil
 }
 
-func (k *fileKeeper) checkpoint(step int64, _ bool) error {
+func (k *fileKeeper) checkpoint(step int64, _, _ bool) error {
 	var parts []io.Reader
 	for _, field := range k.fields {
 		parts = append(parts, bytes.NewReader(field.Data))

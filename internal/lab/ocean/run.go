@@ -186,7 +186,8 @@ func (r *runner) decide(step int64) uint64 {
 
 func (r *runner) checkpoint(step int64) error {
 	began := time.Now()
-	if err := r.keeper.checkpoint(step, false); err != nil && !errors.Is(err, client.ErrSkipped) {
+	last := r.cfg.Every > 0 && step+r.cfg.Every >= r.cfg.Steps // kedge run fails a job whose last is skipped
+	if err := r.keeper.checkpoint(step, last, false); err != nil && !errors.Is(err, client.ErrSkipped) {
 		return err
 	}
 	seconds, err := r.slowest(began)
@@ -195,7 +196,7 @@ func (r *runner) checkpoint(step int64) error {
 
 func (r *runner) stop(step int64) (Event, error) {
 	began := time.Now()
-	if err := r.keeper.checkpoint(step, true); err != nil {
+	if err := r.keeper.checkpoint(step, true, true); err != nil {
 		return Event{}, fmt.Errorf("the last checkpoint, of step %d: %w", step, err)
 	}
 	seconds, err := r.slowest(began)

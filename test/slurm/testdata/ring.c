@@ -50,7 +50,7 @@ int main(int argc, char **argv) {
     finish = access("finish", F_OK) == 0;
     MPI_Bcast(&finish, 1, MPI_INT, 0, MPI_COMM_WORLD);
     check(kedge_advise_mpi(k, &advice, MPI_COMM_WORLD));
-    if (advice & KEDGE_STOP_NOW) {
+    if (finish || advice & KEDGE_STOP_NOW) {
       check(kedge_checkpoint(k, step, KEDGE_REQUIRED));
     } else if (step % EVERY == 0) {
       check(kedge_checkpoint(k, step, 0));
