@@ -44,7 +44,7 @@ func TestVerdicts(t *testing.T) {
 		{"a long job that takes Kedge's advice", "advised", "--checkpoints 3", forever, 0, "1 later checkpoint, up to step 3, and 1 output"},
 		{"an unprotected counter", "counter", "--checkpoints 4", forever, 20, `from step 20, array "u" differs at step 30`},
 		{"a counter that only an output shows", "tally", "--compare *.txt", "30", 20, `output "result.txt" differs at byte`},
-		{"an output that nobody named", "tally", "", "20", 0, "not judged unless --compare names them: result.txt"},
+		{"an output that nobody named", "tally", "", "20", 0, `"20 steps" unbroken, and "10 steps" resumed` + "\nkedge rehearse: these files differ, but are not judged unless --compare names them: result.txt"},
 		{"an appended file that is not protected", "uncut", "--compare track.txt --checkpoints 3", forever, 20, `output "track.txt" differs at byte`},
 		{"a crash on resuming", "crash", "", "20", 20, "fails when it resumes from step 10"},
 		{"a random seed", "seed", "", "20", 21, `region "seed" of rank 0 differs at step 10`},

@@ -154,7 +154,7 @@ func (r *rehearsal) judge(ctx context.Context) error {
 		return err
 	}
 	if len(c.differences) == 0 {
-		return r.approve(c, resumed)
+		return r.approve(c, unbroken, resumed)
 	}
 
 	r.Say(c.String() + "; another unbroken run will tell whether the restart is the cause")
@@ -211,7 +211,10 @@ func (r *rehearsal) control(ctx context.Context, name string, l leg, unbroken *t
 	return nil
 }
 
-func (r *rehearsal) approve(c comparison, resumed *take) error {
+func (r *rehearsal) approve(c comparison, unbroken, resumed *take) error {
+	if was, is := lastWords(unbroken.log), lastWords(resumed.log); was != is && !resumed.stopped {
+		r.Say(fmt.Sprintf("what the job prints is not judged, but its last line is %.200q unbroken, and %.200q resumed", was, is))
+	}
 	if len(c.unnamed) > 0 {
 		r.Say("these files differ, but are not judged unless --compare names them: " + some(c.unnamed))
 	}

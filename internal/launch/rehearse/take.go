@@ -229,6 +229,18 @@ func (r *rehearsal) showTail(log string) string {
 	return strings.Join(tail(log, 1000), "\n")
 }
 
+// lastWords returns the job's own last line in a log.
+func lastWords(log string) string {
+	for _, line := range slices.Backward(tail(log, 1000)) {
+		if !launchersLine.MatchString(line) {
+			return line
+		}
+	}
+	return ""
+}
+
+var launchersLine = regexp.MustCompile(`^(kedge|kedge run|agents|srun|slurmstepd\S*): |^$`)
+
 func tail(log string, lines int) []string {
 	text, _ := os.ReadFile(log) // it was written a moment ago
 	all := strings.Split(strings.TrimSpace(string(text)), "\n")

@@ -42,6 +42,7 @@ int main(int argc, char **argv) {
     MUST(result);
     fprintf(result, "%" PRIu64 "\n%" PRId64 " steps\n", u[0], has("tally") ? counter : steps);
     fclose(result);
+    printf("%" PRId64 " steps\n", has("tally") ? counter : steps);
   }
   MPI_Finalize();
 }
