@@ -31,6 +31,9 @@ command line made the resumed run go on to step 3,640.
 Wrong guesses, each found by trying:
 - The SCR drop-in's own record has file times and a random token, so every SCR job was "not reproducible". It is left out, as the watchers' record and
   the marks of outputs are. That left a checkpoint at SCR's own paths with nothing to compare, which must not count as a pass.
+- Only checkpoints of the same step were compared, so a resumed run that ended early or late could pass. The last steps must now be
+  equal, unless they vary between the unbroken runs too, as they do by the clock.
+- A model that checkpointed every 50 ms on a busy machine had its last call skipped in the resumed run, and was called a bad restart. That now proves nothing.
 - A watched program with one fixed name that never read it was "exact": from the beginning, it gets the same answer. It is now caught
   when it writes an earlier set again. A file with a date in it still escapes that.
 

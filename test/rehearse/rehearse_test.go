@@ -46,6 +46,8 @@ func TestVerdicts(t *testing.T) {
 		{"a counter that only an output shows", "tally", "--compare *.txt", "30", 20, `output "result.txt" differs at byte`},
 		{"an output that nobody named", "tally", "", "20", 0, `"20 steps" unbroken, and "10 steps" resumed` + "\nkedge rehearse: these files differ, but are not judged unless --compare names them: result.txt"},
 		{"an appended file that is not protected", "uncut", "--compare track.txt --checkpoints 3", forever, 20, `output "track.txt" differs at byte`},
+		{"a resumed run that goes further", "bound", "--ignore track.txt", "20", 20, "the last checkpoint is at step 30, not step 20"},
+		{"an output of the resumed run alone", "stray", "--compare *", "20", 20, `output "stray.txt" is extra. `},
 		{"a crash on resuming", "crash", "", "20", 20, "fails when it resumes from step 10"},
 		{"a random seed", "seed", "", "20", 21, `region "seed" of rank 0 differs at step 10`},
 		{"a seed that may differ", "seed", "--ignore seed", "20", 0, "EXACT"},

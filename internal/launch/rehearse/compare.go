@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -57,12 +58,16 @@ func (r *rehearsal) compare(unbroken, other *take) (c comparison, err error) {
 			c.checkpoints, c.differences = append(c.checkpoints, k.at), append(c.differences, k.against(twin)...)
 		}
 	}
+	stopped := unbroken.stopped || other.stopped
+	if !stopped && !unbroken.endVaries && unbroken.end() != other.end() {
+		c.differences = append(c.differences, difference{what: "the last checkpoint", how: fmt.Sprintf("is at %s, not %s", other.end(), unbroken.end())})
+	}
 	named := slices.Concat(r.Compare, globs(r.Watch.Output), unbroken.protected)
 	for _, path := range unbroken.written {
 		if matches(r.Ignore, path) {
 			continue
 		}
-		how, compared, err := compareFiles(filepath.Join(unbroken.dir, path), filepath.Join(other.dir, path), unbroken.stopped || other.stopped)
+		how, compared, err := compareFiles(filepath.Join(unbroken.dir, path), filepath.Join(other.dir, path), stopped)
 		switch isOutput := matches(named, path); {
 		case err != nil:
 			return c, err
@@ -74,8 +79,15 @@ func (r *rehearsal) compare(unbroken, other *take) (c comparison, err error) {
 			c.unnamed = append(c.unnamed, path)
 		}
 	}
+	for _, path := range other.written {
+		if !stopped && matches(named, path) && !matches(r.Ignore, path) && !leftByRestore.MatchString(path) && !slices.Contains(unbroken.written, path) {
+			c.differences = append(c.differences, difference{what: fmt.Sprintf("output %q", path), how: "is extra"})
+		}
+	}
 	return c, nil
 }
+
+var leftByRestore = regexp.MustCompile(`\.cut-\d+$|\.kedge-|kedge-aside-`)
 
 func (k checkpoint) against(twin checkpoint) (differences []difference) {
 	theirs := map[string]item{}

@@ -162,6 +162,13 @@ func (r *rehearsal) judge(ctx context.Context) error {
 		"Make the job reproducible, or leave out what may differ, such as a timer or a file with a date in it, with --ignore"); err != nil {
 		return err
 	}
+	if unbroken.endVaries {
+		if c, err = r.compare(unbroken, resumed); err != nil {
+			return err
+		} else if len(c.differences) == 0 {
+			return r.approve(c, unbroken, resumed)
+		}
+	}
 	if whole.ranks = r.ResumeRanks; whole.ranks != 0 {
 		if err := r.control(ctx, "other-ranks", whole, unbroken, c, "unbroken runs on the two numbers of ranks differ",
 			"A sum over the ranks is the usual cause. Rehearse without --resume-ranks"); err != nil {
@@ -195,6 +202,7 @@ func (r *rehearsal) control(ctx context.Context, name string, l leg, unbroken *t
 	if err != nil {
 		return err
 	}
+	unbroken.endVaries = unbroken.endVaries || l.ranks == 0 && again.end() != unbroken.end()
 	c, err := r.compare(unbroken, again)
 	switch first := suspect.differences[0]; {
 	case err != nil:

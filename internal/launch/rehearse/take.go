@@ -38,9 +38,18 @@ type take struct {
 	resumed     bool
 	stopped     bool // before the job's end
 	portable    bool
+	endVaries   bool         // another unbroken run had another last checkpoint, as with ones taken by the clock
 	checkpoints []checkpoint // after from
 	written     []string
 	protected   []string // outputs that the program has named to Kedge
+}
+
+// end says when the take's last checkpoint was.
+func (t *take) end() string {
+	if len(t.checkpoints) == 0 {
+		return "the resume"
+	}
+	return t.checkpoints[len(t.checkpoints)-1].at
 }
 
 // leg is one `kedge run` of a take.
@@ -146,6 +155,8 @@ func (r *rehearsal) runLeg(ctx context.Context, v venue, t *take, l leg, kill bo
 		return nil
 	case status == 0:
 		return found(Unproven, "the job ended before its checkpoint %d, where it was to be killed. Have one program checkpoint at fixed steps, and link it with this release of Kedge", l.kept+1)
+	case status == int(launch.GaveUp) && strings.Contains(tail(t.log, 1)[0], "With KEDGE_REQUIRED"):
+		return found(Unproven, "the job's last checkpoint was skipped for want of room, which says nothing of its restart. Give that call KEDGE_REQUIRED")
 	case status == int(launch.GaveUp) && t.resumed:
 		r.showTail(t.log)
 		return found(BadRestart, "the job runs unbroken, but fails when it resumes from step %d", t.from)

@@ -28,6 +28,8 @@ int main(int argc, char **argv) {
   MUST(kedge_restore(k, &from) >= 0);
   MUST(!(has("crash") && from.step));
   FILE *track = rank == 0 ? fopen("track.txt", from.step ? "a" : "w") : NULL;
+  if (has("bound")) steps += from.step;
+  if (has("stray") && from.step) fclose(fopen("stray.txt", "w"));
   for (int64_t step = from.step + 1; step <= steps; step++) {
     counter++;
     for (int64_t i = 0; i < cells; i++) u[i] = u[i] * 31 + (uint64_t)(offset + i + (has("counter") ? counter : has("ranks") ? size : step));
