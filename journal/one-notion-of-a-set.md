@@ -47,14 +47,13 @@ Two faults: a buffer that is flushed after the set, and a set that is closed aft
 
 | Way | Why not |
 |---|---|
-| Cut only what was closed at the set | It is the only proof, but refuses every program that flushes each line. |
+| A full buffer is never small, so writes under 2 KiB on both sides of the set show that the program flushes | It was built. It shows a flush at some time, and not at the set. Programs that flushed every 7 or 30 steps, or had a buffer of 1 KiB, lost 2, 10 and 20 steps and exited with 0. |
 | The length ends a line, or no block | gfortran and Python empty their buffers at whole records. |
 | Tell the runtime by the descriptor's flags or its libraries | A guess for each runtime. |
 | After a resume, find the new output in the old tail | It needs a reproducible program, a second relaunch, and a tail that may never have been written. |
 
-What is left is that a full buffer is never small. If the writes on both sides of the set were under 2 KiB, the program flushes. Large frames look just like a
-buffer, and take the user's word. A program that flushes small pieces, but not at its sets, is still not seen: a gfortran program that called `system` before each line,
-which flushes every unit, lost one step.
+A close is the only proof. So an output that is open at the set, and grows again before it is closed, takes the user's word. The price is
+that a program that flushes each line needs `--output-flushed` too, and is ended with that advice if it lacks it.
 
 An output must also stand still while the set is written. One burst is allowed before the last open, because one rank may begin the set while another writes that
 step's line. A set that fails these tests is passed over. Ending the job at the first would make a late reading fatal, so it takes three in a row and a minute.

@@ -235,10 +235,10 @@ func TestAJobThatDoesNotResumeIsEnded(t *testing.T) {
 // Each program writes steps 1 to 6 and a set at every second, and fails. Its output must end up with each step once.
 func TestAnOutputIsCutOnlyWhereItsLengthIsKnown(t *testing.T) {
 	for name, c := range map[string]struct{ flags, step, said string }{
-		"flushed":      {"", `echo $i >&5; pause; ((i % 2)) || echo >r.$i`, ""},
-		"buffered":     {"", `held+="$(printf '%-2000s' $i)"$'\n'; ((i % 3)) || { dd bs=9k iflag=fullblock <<<"${held%?}" status=none >&5; held=; }; pause; ((i % 2)) || echo >r.$i`, "in a buffer"},
-		"large frames": {"--output-flushed", `printf '%-9000s\n' $i >&5; pause; ((i % 2)) || echo >r.$i`, ""},
-		"closed late":  {"", `echo $i >&5; pause; if ((i % 2)); then exec 6>&-; else exec 6>r.$i; fi`, "it grew while the set was written"},
+		"flushed":     {"--output-flushed", `echo $i >&5; pause; ((i % 2)) || echo >r.$i`, ""},
+		"buffered":    {"", `held+="$i "; ((i % 3)) || { echo $held >&5; held=; }; pause; ((i % 2)) || echo >r.$i`, "in a buffer"},
+		"reopened":    {"", `exec 5>&-; echo $i >>log; pause; ((i % 2)) || echo >r.$i`, ""},
+		"closed late": {"", `echo $i >&5; pause; if ((i % 2)); then exec 6>&-; else exec 6>r.$i; fi`, "it grew while the set was written"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScripted(t)

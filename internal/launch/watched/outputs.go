@@ -168,7 +168,7 @@ func (s *Session) lengths(inspected []report) (lengths []map[string]int64, again
 			}
 			bytes, why := agree(told[place{i, path}], initial, size)
 			if why != "" {
-				// Only an output's next write can show that it was flushed.
+				// An output's close may yet show that it was flushed.
 				return nil, objection{why: fmt.Sprintf("the length of %s then is not known: %s", path, why), passing: why == buffered || why == elsewhere, lasting: true}
 			} else if bytes != client.NoOutput {
 				lengths[i][path] = bytes

@@ -51,19 +51,12 @@ type state struct {
 // fact, and the kernel tells of a write only once that is over. So a reading counts
 // when it has been repeated, or a restart file was written after it, with no write between.
 type length struct {
-	bytes, grew int64
-	read, sure  bool
+	bytes      int64
+	read, sure bool
 }
 
-const (
-	// shortWrite is half of the smallest buffer that C, C++, Fortran or Python gives a file.
-	// A file that grows by less was flushed.
-	shortWrite = 2048
-	// keptStates bounds how much may happen to an output before a set is saved.
-	keptStates = 4096
-)
-
-func (l *length) wasFlushed() bool { return l.grew > 0 && l.grew < shortWrite }
+// keptStates bounds how much may happen to an output before a set is saved.
+const keptStates = 4096
 
 func newTimeline() timeline {
 	return timeline{outputs: map[string]*output{}, unsure: map[string]bool{}, spans: map[string]*span{}, births: map[string]int{}}
@@ -219,8 +212,6 @@ func (t *timeline) measure(readEvents func()) bool {
 		if r, ok := readings[path]; ok && r.since == now.since && !now.sure {
 			if r.bytes < o.bytes {
 				o.begun = now.since
-			} else if o.bytes >= 0 {
-				now.grew += r.bytes - o.bytes
 			}
 			now.sure = now.read && now.bytes == r.bytes
 			now.read, now.bytes, o.bytes = true, r.bytes, r.bytes
@@ -240,7 +231,7 @@ const (
 	replaced  doubt = "the program has since begun it anew"
 	elsewhere doubt = "its writer's node was not seen to write a restart file; have the rank that writes it write one too"
 	meanwhile doubt = "it grew while the set was written; have the program finish a set before it writes more, or leave out --output"
-	buffered  doubt = "it was open, and its writer may have kept some of it in a buffer; have the program flush or close it before each set, and give --output-flushed if it does"
+	buffered  doubt = "it was open, and its writer may have kept some of it in a buffer; give --output-flushed if the program flushes it before each set, or else have it close the file"
 )
 
 // extent is what a node knows of an output at a set.
@@ -285,14 +276,7 @@ func (t *timeline) extentAt(path, key string, flushed bool) extent {
 	return e
 }
 
-// emptied reports whether what followed shows that the writer's buffer was empty.
+// emptied reports whether the output was closed before it grew again, which alone shows that the writer's buffer was empty.
 func emptied(then state, later []state) bool {
-	for _, next := range later {
-		if next.length != then.length {
-			return then.wasFlushed() && next.wasFlushed()
-		} else if !next.open {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(later, func(next state) bool { return !next.open && next.length == then.length })
 }
