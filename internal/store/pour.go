@@ -20,6 +20,8 @@ type Sink interface {
 	Add(piece []byte, offset int64)
 	// Taken returns how many bytes, from the file's start, the store is done with. It never waits.
 	Taken() (int64, error)
+	// Recall comes last. The pieces' memory is then free, and a file that was not all taken is given up.
+	Recall()
 }
 
 // Pour is Put for a file of at most limit bytes, which fill gives to a sink. Fill returns once all is taken, or it fails.
@@ -62,6 +64,12 @@ func (p *pending) insert(added piece) {
 	defer p.mu.Unlock()
 	i, _ := slices.BinarySearchFunc(p.pieces, added, func(a, b piece) int { return cmp.Compare(a.offset, b.offset) })
 	p.pieces = slices.Insert(p.pieces, i, added)
+}
+
+func (p *pending) Recall() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.pieces = nil
 }
 
 func (p *pending) hasNext() bool { return len(p.pieces) > 0 && p.pieces[0].offset == p.taken }
@@ -121,7 +129,7 @@ func (s *readerSink) Taken() (int64, error) {
 	return s.taken, s.err
 }
 
-// end takes back the pieces, and has Read fail with err.
+// end has Read fail with err.
 func (s *readerSink) end(err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -2459,7 +2459,7 @@ const file_node_proto_rawDesc = "" +
 	"\bdisk_cap\x18\x04 \x01(\x03R\adiskCap\x12\x1d\n" +
 	"\n" +
 	"store_read\x18\x05 \x01(\x03R\tstoreRead\x12#\n" +
-	"\rstore_written\x18\x06 \x01(\x03R\fstoreWritten\"\xa5\x03\n" +
+	"\rstore_written\x18\x06 \x01(\x03R\fstoreWritten\"\xab\x03\n" +
 	"\x06Orders\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunOrdersR\x04runs\x12'\n" +
 	"\bpartners\x18\x02 \x03(\v2\v.kedge.PeerR\bpartners\x12\x16\n" +
@@ -2477,7 +2477,7 @@ const file_node_proto_rawDesc = "" +
 	"\x04size\x18\v \x01(\rR\x04size\x12 \n" +
 	"\vundescribed\x18\x1e \x01(\tR\vundescribed\x12\x18\n" +
 	"\adomains\x18\f \x01(\rR\adomains\x12 \n" +
-	"\vdispensable\x18\r \x03(\x06R\vdispensable\"\x8e\x01\n" +
+	"\vdispensable\x18\r \x03(\x06R\vdispensableJ\x04\b\x0e\x10\x0f\"\x8e\x01\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12!\n" +

@@ -13,6 +13,7 @@ import (
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/holdings"
+	"halyard.example/kedge/internal/node/need"
 	"halyard.example/kedge/internal/node/sched"
 	"halyard.example/kedge/internal/node/snapshot"
 	"halyard.example/kedge/internal/node/tier"
@@ -63,7 +64,7 @@ func (k *rank) Prepare(ctx context.Context, bytes int64) ([]snapshot.Buffer, fun
 	}
 	// A diskless node's copies are taken to shrink by half.
 	state := k.run.stateBytes()
-	stock := state * ((host.keep()+1)*host.saver.Copies() - 1) / 2
+	stock := state * ((host.keep()+need.Passing)*host.saver.Copies() - 1) / 2
 	host.Unlock()
 	prepared, release := host.held.Pool.Prepare(k.id, bytes)
 	if host.held.Pool.StockRooms(state); first && host.held.Disk == nil {

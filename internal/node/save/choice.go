@@ -1,7 +1,6 @@
 package save
 
 import (
-	"os"
 	"sync/atomic"
 	"time"
 )
@@ -9,9 +8,8 @@ import (
 const (
 	// One chunk in sampleChunks is compressed whatever the choice, to show what that costs and gains.
 	sampleChunks = 32
-	// Compression must save a fifth of the bytes, and of the time at least twice what it takes.
+	// Compression must save a fifth of the bytes.
 	worstRatio = 0.8
-	leastGain  = 2
 )
 
 // trial is what compression did for one bundle.
@@ -23,13 +21,10 @@ type trial struct {
 // that go to the store. It pays where the link or the disk is slow, or memory is short. See journal/compress-first.md.
 type choice struct {
 	ratio float64 // of the last trial; 0 before the first
-	fast  bool    // the last copy would have reached its partner soon enough raw
+	fast  bool    // compressing the last copy would have taken longer than it saved on the way to the partner
 }
 
 func (c *choice) packs(shortOfMemory bool) bool {
-	if x := os.Getenv("KEDGE_X_PACK"); x != "" {
-		return x == "1"
-	}
 	return c.ratio < worstRatio && (!c.fast || shortOfMemory)
 }
 
@@ -41,5 +36,5 @@ func (c *choice) note(t *trial, raw, stored int64, workers int, tail time.Durati
 	}
 	packing := float64(t.took.Load()) * float64(raw) / tried / float64(workers)
 	c.ratio = float64(t.packed.Load()) / tried
-	c.fast = float64(tail)*float64(raw)/float64(stored)*(1-c.ratio) < leastGain*packing/2
+	c.fast = float64(tail)*float64(raw)/float64(stored)*(1-c.ratio) < packing
 }

@@ -3,6 +3,7 @@ package tasks
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	leastWindow = 4 * bundle.ChunkBytes
 	windowShare = 64
 	smallBundle = 640 << 20
+	// readPatience is how long the disk may take over a chunk, before the reader looks for it elsewhere too.
+	readPatience = 3 * time.Second
 	// lastBeat is the longest that a drain sleeps once all its chunks are read, since others wait for its slot.
 	lastBeat = time.Second / 16
 )
@@ -50,11 +53,12 @@ func (t *task) drain(ctx context.Context, key string) error {
 // verifies what the disk has read since the last, and asks the disk for more. Neither device wakes it.
 type drain struct {
 	*task
-	x       *bundle.Index
-	file    *outflow
-	todo    []bundle.Ref
-	ahead   []*ahead
-	filling []*ahead // in this round
+	x        *bundle.Index
+	file     *outflow
+	todo     []bundle.Ref
+	ahead    []*ahead
+	filling  []*ahead // in this round
+	forsaken []*ahead // whose reads the disk has kept too long; it is asked for no more
 
 	pace        sched.Pace
 	period      time.Duration
@@ -73,6 +77,7 @@ type ahead struct {
 	ref     bundle.Ref
 	reading *tier.Reading // nil unless it comes from the disk
 	release func()
+	asked   time.Time
 }
 
 func (d *drain) plan(ctx context.Context) (round sched.Round, err error) {
@@ -132,12 +137,12 @@ func (d *drain) catchUp(ctx context.Context) error {
 func (d *drain) readAhead(bytes int64) (jobs []func() error) {
 	held := d.set.held
 	h := held.Get(d.x.ID)
-	fromDisk := h != nil && h.File != nil && !held.InBuffers(d.x) && held.Disk.Trouble() == nil
+	fromDisk := h != nil && h.File != nil && !held.InBuffers(d.x) && held.Disk.Trouble() == nil && len(d.forsaken) == 0
 	for _, a := range d.ahead {
 		bytes -= d.expected(a.ref)
 	}
 	for ; bytes > 0 && len(d.todo) > 0; d.todo = d.todo[1:] {
-		a := &ahead{ref: d.todo[0], release: func() {}}
+		a := &ahead{ref: d.todo[0], release: func() {}, asked: time.Now()}
 		if d.ahead, bytes = append(d.ahead, a), bytes-d.expected(a.ref); fromDisk {
 			jobs = append(jobs, func() error {
 				room, release, err := tier.Room()
@@ -162,9 +167,15 @@ func (d *drain) expected(ref bundle.Ref) int64 {
 func (d *drain) fill(ctx context.Context, end int64) (jobs []func() error) {
 	vfs.Reap()
 	d.filling = nil
-	for lacking := end - d.file.end; lacking > 0 && len(d.ahead) > 0 && d.ahead[0].isReady(); d.ahead = d.ahead[1:] {
+	for lacking := end - d.file.end; lacking > 0 && len(d.ahead) > 0; d.ahead = d.ahead[1:] {
 		a := d.ahead[0]
-		lacking -= d.expected(a.ref)
+		if lacking -= d.expected(a.ref); !a.isReady() {
+			if time.Since(a.asked) < readPatience {
+				break
+			}
+			d.forsaken, d.missed = append(d.forsaken, a), append(d.missed, a.ref)
+			continue
+		}
 		d.filling = append(d.filling, a)
 		jobs = append(jobs, func() error {
 			defer a.release()
@@ -227,7 +238,7 @@ func (d *drain) put(ref bundle.Ref, p bundle.Packed) error {
 func (d *drain) close() {
 	d.file.close()
 	go func() {
-		for _, a := range append(d.filling, d.ahead...) {
+		for _, a := range slices.Concat(d.filling, d.ahead, d.forsaken) {
 			for vfs.Reap(); !a.isReady(); vfs.Reap() {
 				time.Sleep(lastBeat)
 			}

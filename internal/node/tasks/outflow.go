@@ -94,6 +94,7 @@ func (o *outflow) taken() (int64, error) {
 
 // close may come while writes are under way, since their file is then given up.
 func (o *outflow) close() {
+	o.sink.Recall()
 	for _, b := range o.blocks {
 		b.release()
 	}

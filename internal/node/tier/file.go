@@ -44,7 +44,9 @@ type File struct {
 	reserved int64     // more than needed if the file was a larger reusable file
 	err      error     // the file is fit neither for this bundle nor for another
 
-	writing int // under the lock of the disk's traffic
+	// The lock of the disk's traffic guards these. Each file has its own turns, so a sender that freezes holds up no other.
+	admitted int // writes that are under way, or whose bytes are still coming
+	writing  int
 
 	growing   sync.Mutex // never taken by Reserve, which must not wait for the disk
 	file      *vfs.File
@@ -176,10 +178,10 @@ func (f *File) write(ctx context.Context, ref bundle.Ref, form bundle.Form, get 
 	most := max(leastWrites, min(leastWrites+int(f.needed/writeBytes), writesPerCore*f.disk.Sched.Width(f.needed)))
 	f.mu.Unlock()
 	err := f.await(ctx, func() bool {
-		if t.admitted >= most {
+		if f.admitted >= most {
 			return false
 		}
-		t.admitted++
+		f.admitted++
 		return true
 	})
 	if err != nil {
@@ -194,7 +196,7 @@ func (f *File) write(ctx context.Context, ref bundle.Ref, form bundle.Form, get 
 	if err != nil {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		t.admitted--
+		f.admitted--
 	}
 	return err
 }
@@ -217,7 +219,7 @@ func (f *File) start(ref bundle.Ref, form bundle.Form, data []byte, release func
 	f.writing++
 	c.request, c.bytes, c.ended = request, bytes, func(err error) {
 		release()
-		f.writing--
+		f.admitted, f.writing = f.admitted-1, f.writing-1
 		f.written.Add(int64(form.Length))
 		_ = f.fail(err)
 	}

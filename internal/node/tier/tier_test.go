@@ -3,6 +3,7 @@ package tier
 import (
 	"bytes"
 	"context"
+	"io"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -248,4 +249,21 @@ func TestARoomIsLentToOneAtATime(t *testing.T) {
 		})
 	}
 	users.Wait()
+}
+
+func TestASenderThatFreezesHoldsUpNoOtherFile(t *testing.T) {
+	d, _ := mount(t, t.TempDir())
+	frozen, waiting := d.Create(1), make(chan struct{})
+	require.NoError(t, frozen.Reserve(0, Block))
+	for chunk := range uint32(leastWrites) {
+		go func() {
+			_ = frozen.Put(t.Context(), bundle.Ref{Chunk: chunk}, bundle.Form{Length: 1}, func([]byte) error {
+				waiting <- struct{}{}
+				<-t.Context().Done()
+				return io.ErrUnexpectedEOF
+			})
+		}()
+		<-waiting
+	}
+	assert.NoError(t, commit(t, d, 2).CheckIndex())
 }

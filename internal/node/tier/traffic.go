@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// The disk is given leastWrites chunks at once, and one more for each writeBytes of the bundle, up to writesPerCore.
+	// The disk is given leastWrites chunks of a file at once, and one more for each writeBytes of the bundle, up to writesPerCore.
 	leastWrites   = 12
 	writeBytes    = 16 << 20
 	writesPerCore = 3
@@ -27,7 +27,6 @@ const (
 type traffic struct {
 	mu       sync.Mutex
 	calls    []*call // oldest first
-	admitted int     // writes that are under way, or whose bytes are still coming
 	written  int64
 	latency  time.Duration // of the latest writes, up to the moment when they were seen to end
 	trouble  error
@@ -67,7 +66,7 @@ func (t *traffic) reap() {
 		ended, err := c.request.Result()
 		if ended {
 			latency = max(latency, time.Since(c.began))
-			t.admitted, t.written, t.latency = t.admitted-1, t.written+c.bytes, latency
+			t.written, t.latency = t.written+c.bytes, latency
 			c.ended(err)
 		}
 		return ended
