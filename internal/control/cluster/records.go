@@ -23,6 +23,9 @@ import (
 
 const recordSuffix = ".record"
 
+// errSlow is not worth a warning: a save can keep a good disk busy, and the node reports one that hangs.
+var errSlow = errors.New("the disk is slow to answer")
+
 // records is the commit records that this node keeps, from which a later epoch
 // learns what was saved but not yet durable.
 type records struct {
@@ -144,7 +147,7 @@ func (r *records) run(ctx context.Context) {
 		case <-retry:
 		}
 		slow := make(chan struct{})
-		timer := time.AfterFunc(timing.RecordSync, func() { r.setHealth(errors.New("it is slow to answer")); close(slow) })
+		timer := time.AfterFunc(timing.RecordSync, func() { r.setHealth(errSlow); close(slow) })
 		err := r.catchUp(ctx)
 		if !timer.Stop() {
 			<-slow
@@ -162,7 +165,9 @@ func (r *records) setHealth(trouble error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if trouble != nil && !r.sick {
-		r.log.Warn("keeping commit records in memory until this node's disk takes them", "error", trouble)
+		if !errors.Is(trouble, errSlow) {
+			r.log.Warn("keeping commit records in memory until this node's disk takes them", "error", trouble)
+		}
 		signal(r.changed)
 	}
 	r.sick = trouble != nil
