@@ -78,7 +78,7 @@ func (t *trial) launch(run string) (*ranks, error) {
 		for local := range r.cores {
 			n, rank := t.nodes[local/t.Ranks], t.Host*len(r.cores)+local
 			own := []string{"BENCH_BOARD=" + file.Name(), fmt.Sprint("BENCH_RANK=", rank), "KEDGE_SOCKET=" + t.path("socket", n)}
-			started = append(started, t.start(fmt.Sprint("rank ", rank), slices.Concat(env, own), slices.Concat(n.on(), asUser(), []string{t.program})...))
+			started = append(started, t.start(fmt.Sprint("rank ", rank), slices.Concat(env, own), slices.Concat(n.on(), t.asUser(), []string{t.program})...))
 		}
 	}
 	// Ranks are killed, as by a failure, so that no library tidies up for the next run.

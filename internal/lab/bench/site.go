@@ -95,17 +95,20 @@ func (n *node) on() []string {
 	return words
 }
 
+// dropsRoot is false for cow, which few sites grant to other users.
+func (t *trial) dropsRoot() bool { return os.Geteuid() == 0 && !t.has("cow") }
+
 // asUser returns the words that run a command with no privilege.
-func asUser() []string {
-	if os.Geteuid() != 0 {
+func (t *trial) asUser() []string {
+	if !t.dropsRoot() {
 		return nil
 	}
 	return []string{"setpriv", fmt.Sprint("--reuid=", nobody), fmt.Sprint("--regid=", nobody), "--clear-groups", "--pdeathsig=KILL"}
 }
 
 // makeDir makes a directory for the job's user.
-func makeDir(path string) error {
-	if err := os.MkdirAll(path, 0o755); err != nil || os.Geteuid() != 0 {
+func (t *trial) makeDir(path string) error {
+	if err := os.MkdirAll(path, 0o755); err != nil || !t.dropsRoot() {
 		return err
 	}
 	return os.Chown(path, nobody, nobody)
@@ -136,7 +139,7 @@ func (t *trial) layOut() error {
 	for i, cores := range t.nodeCores {
 		index := t.Host*t.Nodes + i
 		t.nodes = append(t.nodes, &node{index: index, cores: cores, address: t.address(index)})
-		t.check(makeDir(t.path("disk", t.nodes[i])))
+		t.check(t.makeDir(t.path("disk", t.nodes[i])))
 	}
 	if !t.apart() {
 		return nil
@@ -197,7 +200,7 @@ func mask(cores affinity.Cores) string {
 func (t *trial) openStore() {
 	if t.StoreHosts == 0 {
 		if t.hosts.first {
-			t.check(makeDir(t.store))
+			t.check(t.makeDir(t.store))
 		}
 		return
 	}
@@ -243,7 +246,7 @@ func (t *trial) startAgents(nodes []*node) {
 		if t.has("plain") {
 			args = append(args, "--wire", "plain")
 		}
-		n.agent = t.start(fmt.Sprint("the agent of node ", n.index), nil, slices.Concat(n.on(), asUser(), args, t.AgentArgs)...)
+		n.agent = t.start(fmt.Sprint("the agent of node ", n.index), nil, slices.Concat(n.on(), t.asUser(), args, t.AgentArgs)...)
 	}
 	for _, n := range nodes {
 		t.reach("unix", t.path("socket", n))

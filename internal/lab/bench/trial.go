@@ -84,7 +84,7 @@ func (b *bench) try(ctx context.Context, s system, turn int) (*Record, error) {
 	t.clock = b.hosts.compareClocks()
 	store := filepath.Join(cmp.Or(b.Store, t.dir), fmt.Sprint("kedge-bench-store-", int64(t.meet())))
 	t.store = store
-	t.check(makeDir(t.dir))
+	t.check(t.makeDir(t.dir))
 	t.check(t.layOut())
 	t.openStore()
 	if t.ctx.Err() == nil {
@@ -273,10 +273,11 @@ func (t *trial) storeWritten() float64 {
 	return 0
 }
 
+// sizeOf leaves out the holes of sparse files.
 func sizeOf(dir string) (bytes float64) {
 	_ = filepath.Walk(dir, func(_ string, info fs.FileInfo, _ error) error {
 		if info != nil { // or it has just been deleted
-			bytes += float64(info.Size())
+			bytes += 512 * float64(info.Sys().(*syscall.Stat_t).Blocks)
 		}
 		return nil
 	})
