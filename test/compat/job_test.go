@@ -91,6 +91,12 @@ func (j *job) list() []*pb.CheckpointInfo {
 	return answer.Checkpoints
 }
 
+// drain returns once the newest checkpoint is durable.
+func (j *job) drain() {
+	_, err := j.Do(j.t.Context(), &pb.Command{Verb: pb.Command_DRAIN, Wait: true})
+	require.NoError(j.t, err)
+}
+
 // newestStep returns 0 if nothing is saved.
 func (j *job) newestStep() int64 {
 	all := j.list()

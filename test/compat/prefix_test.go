@@ -126,6 +126,7 @@ func TestSCRLosesNoWork(t *testing.T) {
 		},
 		"a rejected checkpoint that is durable gives way only by a setting": func(t *testing.T, j *job) {
 			j.count(0, "3")
+			j.drain()
 			require.Contains(t, j.count(0, "0 reject"), "KEDGE_PAST_DURABLE=1")
 			j.with("KEDGE_PAST_DURABLE=1").count(2, "0 reject")
 			require.Equal(t, []int64{3}, j.pinnedSteps())

@@ -46,6 +46,7 @@ func TestVeloC(t *testing.T) {
 		j.run("leave_files")
 		j.write("latest.0", "99")
 		require.Contains(t, j.run("take_one_more_file", "4"), "latest.0 has changed")
+		j.drain()
 		require.Contains(t, j.run("reject_five"), "KEDGE_PAST_DURABLE=1")
 		require.Contains(t, j.with("KEDGE_PAST_DURABLE=1").run("reject_five"), "went back")
 		require.Equal(t, []int64{5}, j.pinnedSteps())

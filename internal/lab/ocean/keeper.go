@@ -18,9 +18,8 @@ import (
 type keeper interface {
 	// restore returns client.ErrNone if there is nothing to restore.
 	restore() (client.Info, error)
-	// checkpoint may return client.ErrSkipped. The last of a run is never
-	// skipped, and is safe when the call returns.
-	// A required checkpoint waits for room, and one that is awaited also until it is safe.
+	// checkpoint may return client.ErrSkipped. A required one waits for room,
+	// and one that is awaited also until it is safe.
 	checkpoint(step int64, required, awaited bool) error
 	beforeWrite(field string) error
 	advise() client.Advice
