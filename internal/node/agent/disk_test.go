@@ -98,3 +98,15 @@ func TestARestoreGoesAroundItsOwnDiskIfThatHangs(t *testing.T) {
 		})
 	}
 }
+
+func TestARestoreDoesNotWaitBehindARepairThatIsStuck(t *testing.T) {
+	s, data := newSite(t), state(1, 20*bundle.ChunkBytes)
+	owner, partner, spare := s.start("owner"), s.start("partner"), s.start("spare")
+	source := &pb.Source{Bundle: saveAndEnd(t, data, owner, partner), Holders: peers(partner)}
+	spare.hangDisk(t)
+	spare.Obey(&pb.Orders{Tasks: []*pb.Task{{Id: 1, Kind: pb.Task_FETCH, Source: source}}})
+	spare.until(t, "a stall", func(r *pb.Report) bool { return r.DiskTrouble != "" })
+	got, _, err := spare.restore(t, source)
+	require.NoError(t, err)
+	assert.True(t, bytes.Equal(data, got))
+}

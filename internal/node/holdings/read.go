@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"syscall"
+	"time"
 
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/codec"
@@ -142,9 +143,30 @@ func (set *Set) Read(ctx context.Context, id uint64, ref bundle.Ref, raw bool) (
 	if err != nil || !x.Has(ref) {
 		return p, nil, transfer.ErrMissing
 	}
+	// The peer gives up by then, and a disk that hangs must not keep the turn.
+	ctx, cancel := context.WithTimeout(ctx, servePatience)
+	defer cancel()
 	failure := transfer.ErrMissing
 	for _, read := range []Read{set.ReadBuffer(nil), set.ReadHeld} {
-		err := set.Sched.Do(x.Len(ref), func() (err error) {
+		if p, release, err = set.serving.Limit(set.verified(read, raw))(ctx, x, ref); err == nil {
+			return p, release, nil
+		}
+		if errors.Is(err, bundle.ErrCorrupt) {
+			set.ReportDamage(id, set.Name, err)
+		}
+		if !errors.Is(err, tier.ErrAbsent) {
+			failure = err
+		}
+	}
+	return p, nil, failure
+}
+
+const servePatience = 10 * time.Second
+
+// verified is read, for chunks that are verified, and unpacked if they must be raw.
+func (set *Set) verified(read Read, raw bool) Read {
+	return func(ctx context.Context, x *bundle.Index, ref bundle.Ref) (p bundle.Packed, release func(), err error) {
+		err = set.Sched.Do(x.Len(ref), func() (err error) {
 			if p, release, err = read(ctx, x, ref); err != nil {
 				return err
 			}
@@ -161,17 +183,8 @@ func (set *Set) Read(ctx context.Context, id uint64, ref bundle.Ref, raw bool) (
 			})
 			return err
 		})
-		if err == nil {
-			return p, release, nil
-		}
-		if errors.Is(err, bundle.ErrCorrupt) {
-			set.ReportDamage(id, set.Name, err)
-		}
-		if !errors.Is(err, tier.ErrAbsent) {
-			failure = err
-		}
+		return p, release, err
 	}
-	return p, nil, failure
 }
 
 // Pack compresses a chunk whose hash is known, and lends the result to use.

@@ -30,6 +30,7 @@ type Set struct {
 	Pool *tier.Pool
 	Disk *tier.Disk // nil on a diskless node
 
+	serving    Turns
 	guests     sched.Gate          // is held by other nodes' copies on their way to the disk
 	reading    *semaphore.Weighted // bounds the threads that a hung disk can hold
 	background sync.WaitGroup      // goroutines that touch the disk
@@ -42,7 +43,7 @@ type Set struct {
 
 // Open returns a set with no copies. Those on the disk come with Mount.
 func Open(b *board.Board, caps Caps) (_ *Set, err error) {
-	set := &Set{Board: b, Caps: caps, all: map[uint64]*Holding{}, reading: semaphore.NewWeighted(int64(16 + runtime.NumCPU()))}
+	set := &Set{Board: b, Caps: caps, serving: NewTurns(), all: map[uint64]*Holding{}, reading: semaphore.NewWeighted(int64(16 + runtime.NumCPU()))}
 	// Memory that the user has not asked for is for copies, if there is no disk, and not for spare buffers.
 	set.Pool = tier.Limits{Bytes: caps.Memory, Lean: caps.AutoMemory}.NewPool(b.Sched, set.Wake.Fire)
 	go set.trimRooms()

@@ -108,13 +108,14 @@ func hedged(own *origin, holders []*origin) []*origin {
 }
 
 func (r *Reader) buffers(o *Order) *origin {
-	return &origin{node: r.src.Name, tier: &r.tiers.memory, read: r.src.held.ReadBuffer(o.Place)}
+	return &origin{node: r.src.Name, tier: &r.tiers.memory, read: r.turns(theBuffers).Limit(r.src.held.ReadBuffer(o.Place))}
 }
 
 var errSlowDisk = errors.New("its disk does not answer")
 
 func (r *Reader) held(h *holdings.Holding, patience time.Duration) *origin {
-	from := &origin{node: r.src.Name, tier: &r.tiers.memory, read: r.src.held.ReadHeld}
+	read := r.turns(r.src.Name).Limit(r.src.held.ReadHeld)
+	from := &origin{node: r.src.Name, tier: &r.tiers.memory, read: read}
 	if h.Kept == nil {
 		from.tier, from.read = &r.tiers.disk, func(ctx context.Context, x *bundle.Index, ref bundle.Ref) (bundle.Packed, func(), error) {
 			ctx, cancel := context.WithTimeoutCause(ctx, patience, errSlowDisk)
@@ -122,16 +123,17 @@ func (r *Reader) held(h *holdings.Holding, patience time.Duration) *origin {
 			if from.slow != nil {
 				defer time.AfterFunc(hedgeDelay, from.slow).Stop()
 			}
-			return r.src.held.ReadHeld(ctx, x, ref)
+			return read(ctx, x, ref)
 		}
 	}
 	return from
 }
 
 func (r *Reader) peer(p *pb.Peer) *origin {
-	return &origin{node: p.Name, tier: &r.tiers.peer, read: func(ctx context.Context, x *bundle.Index, ref bundle.Ref) (bundle.Packed, func(), error) {
+	read := func(ctx context.Context, x *bundle.Index, ref bundle.Ref) (bundle.Packed, func(), error) {
 		return holdings.IntoRoom(func(room []byte) (bundle.Packed, error) { return r.src.Peers.Read(ctx, p.DataAddress, x.ID, ref, room) })
-	}}
+	}
+	return &origin{node: p.Name, tier: &r.tiers.peer, read: r.turns(p.Name).Limit(read)}
 }
 
 // destination returns where to read a chunk. It uses scratch if the order has no place.

@@ -261,3 +261,16 @@ func (r *Reader) Shard(ctx context.Context, rank uint32) (*bundle.Shard, error) 
 func (t *Tally) Total() int64 {
 	return t.memory.Load() + t.disk.Load() + t.peer.Load() + t.store.Load()
 }
+
+// theBuffers is a place that no node is named for.
+const theBuffers = ""
+
+// turns returns those of a place. Background readers have their own, since they keep a turn while they wait for this node's disk.
+func (r *Reader) turns(place string) holdings.Turns {
+	type key struct {
+		place      string
+		background bool
+	}
+	turns, _ := r.src.places.LoadOrStore(key{place, r.Background}, holdings.NewTurns())
+	return turns.(holdings.Turns)
+}

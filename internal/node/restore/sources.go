@@ -3,6 +3,7 @@ package restore
 
 import (
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -36,6 +37,7 @@ type Sources struct {
 
 	held                   *holdings.Set
 	prefetching, streaming *semaphore.Weighted
+	places                 sync.Map // of holdings.Turns, by place
 
 	// The board's lock guards what follows.
 	storeWants int

@@ -16,7 +16,7 @@ import (
 
 const (
 	// The disk is given leastWrites chunks of a file at once, and one more for each writeBytes of the bundle, up to writesPerCore.
-	leastWrites   = 12
+	leastWrites   = 8
 	writeBytes    = 16 << 20
 	writesPerCore = 3
 	// slowestDisk is the bytes a second below which a disk that keeps a call waiting is in trouble.

@@ -1,0 +1,42 @@
+package holdings
+
+import (
+	"context"
+	"runtime"
+
+	"golang.org/x/sync/semaphore"
+
+	"halyard.example/kedge/internal/format/bundle"
+)
+
+const (
+	// A place is asked for leastTurns chunks at once, and for one more for each turnBytes of the bundle, up to two for each core.
+	leastTurns = 6
+	turnBytes  = 32 << 20
+	allTurns   = 1 << 20
+)
+
+// Turns bounds the chunks that are on their way from one place, and so the rooms that they take.
+type Turns struct{ shares *semaphore.Weighted }
+
+// NewTurns returns turns that are all free.
+func NewTurns() Turns { return Turns{semaphore.NewWeighted(allTurns)} }
+
+// Limit has each use of read wait for a turn, which lasts until its release.
+func (t Turns) Limit(read Read) Read {
+	return func(ctx context.Context, x *bundle.Index, ref bundle.Ref) (bundle.Packed, func(), error) {
+		share := allTurns / (leastTurns + min(x.Bytes()/turnBytes, int64(2*runtime.NumCPU())))
+		if t.shares.Acquire(ctx, share) != nil {
+			return bundle.Packed{}, nil, context.Cause(ctx)
+		}
+		p, release, err := read(ctx, x, ref)
+		if err != nil {
+			t.shares.Release(share)
+			return p, nil, err
+		}
+		return p, func() {
+			release()
+			t.shares.Release(share)
+		}, nil
+	}
+}
