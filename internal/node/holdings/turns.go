@@ -3,6 +3,7 @@ package holdings
 import (
 	"context"
 	"runtime"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -14,6 +15,8 @@ const (
 	leastTurns = 6
 	turnBytes  = 32 << 20
 	allTurns   = 1 << 20
+	// longestTurn keeps a frozen peer or a hung disk from holding up the reads that do not need it.
+	longestTurn = time.Second
 )
 
 // Turns bounds the chunks that are on their way from one place, and so the rooms that they take.
@@ -22,21 +25,27 @@ type Turns struct{ shares *semaphore.Weighted }
 // NewTurns returns turns that are all free.
 func NewTurns() Turns { return Turns{semaphore.NewWeighted(allTurns)} }
 
-// Limit has each use of read wait for a turn, which lasts until its release.
+// Limit has each use of read wait for a turn, which lasts until its release, or longestTurn.
 func (t Turns) Limit(read Read) Read {
 	return func(ctx context.Context, x *bundle.Index, ref bundle.Ref) (bundle.Packed, func(), error) {
 		share := allTurns / (leastTurns + min(x.Bytes()/turnBytes, int64(2*runtime.NumCPU())))
 		if t.shares.Acquire(ctx, share) != nil {
 			return bundle.Packed{}, nil, context.Cause(ctx)
 		}
+		overdue := time.AfterFunc(longestTurn, func() { t.shares.Release(share) })
+		end := func() {
+			if overdue.Stop() {
+				t.shares.Release(share)
+			}
+		}
 		p, release, err := read(ctx, x, ref)
 		if err != nil {
-			t.shares.Release(share)
+			end()
 			return p, nil, err
 		}
 		return p, func() {
 			release()
-			t.shares.Release(share)
+			end()
 		}, nil
 	}
 }
