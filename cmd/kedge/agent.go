@@ -66,7 +66,7 @@ from --topology, or from Slurm's topology.`,
 	f.BoolVar(&c.Diskless, "diskless", false, "keep copies in memory only; a power cut to all nodes then goes back to the store")
 	f.StringVar(&c.Domain, "domain", "", "this node's failure domain")
 	f.StringVar(&c.Topology, "topology", "", "a file that gives each node's domain")
-	f.Var((*units.Size)(&c.Memory), "memory", "memory for snapshots, such as 64GiB; more keeps more checkpoints in it (default what the state needs)")
+	f.Var((*units.Size)(&c.Memory), "memory", "the most memory for snapshots and copies, such as 64GiB; each rank gets a second buffer if that fits (default what the state needs)")
 	f.Var((*units.Size)(&c.Disk), "disk", "cap on --dir (default nine tenths of its free space)")
 	f.IntVar(&c.Keep, "keep", c.Keep, "saved checkpoints to keep")
 	f.Var(&c.KeepRule, "keep-durable", retention.Usage)

@@ -1,0 +1,23 @@
+# No call copies into new pages
+
+**Problem.** A call during an unfinished save got a new buffer, and faulted its pages in while it copied. That took 13 to 100 copies, and 8.5 s on 1,000 nodes.
+A diskless job also lost up to 29 s before its first checkpoint, while eight threads touched 8 states.
+
+| Option | Why not |
+|---|---|
+| A second buffer always | Twice the state, for a case that a job with a sensible interval never meets |
+| Skip at once | A program that checkpoints soon after it protects its state, or whose state has grown, would lose a checkpoint that it used to get |
+| **Wait up to 0.4 s for the pages, and otherwise skip** | Chosen. That is within `max_stall`, and the buffer is ready for the next call |
+
+Only buffers that have their pages are offered. A `KEDGE_REQUIRED` call waits for them. In `cow` and `deferred` the agent does the copying, so those calls do not wait.
+
+Pages are touched on every core at once, so the job is held up for one core's share. A diskless node stocks private memory, which gets huge pages
+with no collapse, and half as much, since copies are compressed. With 312 MB a rank on a 32-core VM the start cost 0.3 to 0.4 s where the host had
+the pages at hand, and 6.3 s against 16.8 where it had not. That is the floor: a page must be faulted in once. Left to the saves, it made the third cost 3 s more.
+
+# Siblings and NUMA domains
+
+An idle sibling of a rank's thread is no free core. If every physical core has a rank, the node is full, and the agent keeps the beat on the idle siblings,
+where it slows a rank least. A rank's buffer is bound to its domain with `mbind`, which holds for a memfd whichever process touches it first.
+Workers take their own domain's chunks first, and others' only when those run out, so uneven shards still end together. No machine here has more than one
+domain or shows its siblings: the choice of cores and the queues are tested on made-up topologies, and no gain was measured.
