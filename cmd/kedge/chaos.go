@@ -96,6 +96,7 @@ Ranks need no launcher and no shared files. To relaunch, start them all with a n
 	flags.StringVar(&config.Mode, "mode", "mixed", "cow, auto, deferred or copy; mixed takes the last three by turns")
 	flags.Var((*units.Size)(&config.Bytes), "bytes", "the mean size of a shard; shards range from 1/16 to 11/4 of it")
 	flags.BoolVar(&config.Even, "even", false, "give every shard the mean size")
+	flags.BoolVar(&config.Smooth, "smooth", false, "hold state of which two thirds compress, in place of noise")
 	flags.Int64Var(&config.Steps, "steps", -1, "steps to take in this run; 0 only restores, and -1 never ends")
 	flags.DurationVar(&config.Pace, "pace", time.Second, "time between checkpoints")
 	flags.BoolVar(&config.Lockstep, "lockstep", false, "also wait for each checkpoint's outcome")

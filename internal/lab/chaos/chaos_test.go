@@ -20,18 +20,22 @@ func TestQuickScenarios(t *testing.T) {
 
 // A wrong byte in a restore must show in the final digest, however many steps later.
 func TestModelCarriesAnErrorToTheEnd(t *testing.T) {
-	after := func(spoil func(*model)) string {
-		m, err := newModel(3, 5000)
-		require.NoError(t, err)
-		defer m.close()
-		spoil(m)
-		for step := range int64(1000) {
-			m.advance(step)
+	for _, smooth := range []bool{false, true} {
+		after := func(spoil func(*model)) string {
+			m, err := newModel(3, 5000, smooth)
+			require.NoError(t, err)
+			defer m.close()
+			spoil(m)
+			for step := range int64(1000) {
+				m.advance(step)
+			}
+			return m.state()
 		}
-		return m.state()
+		want := after(func(*model) {})
+		require.Equal(t, want, after(func(m *model) { m.sign("another run") }))
+		for _, at := range []int{0, 1, 7, 4999} {
+			require.NotEqual(t, want, after(func(m *model) { m.field[at] ^= 0x80 }))
+		}
+		require.NotEqual(t, want, after(func(m *model) { m.halo[0] ^= 1 }))
 	}
-	want := after(func(*model) {})
-	require.Equal(t, want, after(func(m *model) { m.sign("another run") }))
-	require.NotEqual(t, want, after(func(m *model) { m.field[len(m.field)-1] ^= 0x80 }))
-	require.NotEqual(t, want, after(func(m *model) { m.halo[0] ^= 1 }))
 }

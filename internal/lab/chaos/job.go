@@ -147,7 +147,7 @@ func (r *runner) launch(flags func(rank int) []string) *job {
 		node := usable[(rank*len(usable)/r.ranks+rotate)%len(usable)]
 		args := []string{"--run", j.run, "--rank", fmt.Sprint(rank), "--size", fmt.Sprint(r.ranks), "--history", historyPath(r.Dir),
 			"--node", local.NodeName(node), "--bytes", fmt.Sprint(r.bytes), "--pace", r.pace.String(), "--mode", rankMode(rank),
-			"--grid", fmt.Sprint(r.gridLayout), "--nans-from", fmt.Sprint(r.nansFrom), fmt.Sprint("--spin=", r.fullNodes)}
+			"--grid", fmt.Sprint(r.gridLayout), "--nans-from", fmt.Sprint(r.nansFrom), fmt.Sprint("--spin=", r.fullNodes), fmt.Sprint("--smooth=", r.smooth)}
 		if flags != nil {
 			args = append(args, flags(rank)...)
 		}
@@ -263,7 +263,7 @@ func (r *runner) conclude() {
 	}
 	var ranks sync.WaitGroup
 	for rank := range r.ranks {
-		m, err := newModel(rank, shardBytes(r.bytes, rank))
+		m, err := newModel(rank, shardBytes(r.bytes, rank), r.smooth)
 		r.must(err)
 		ranks.Go(func() {
 			defer m.close()

@@ -25,9 +25,9 @@ func (cfg Rank) newState() (state, error) {
 	case cfg.Grid != 0:
 		return newGrid(cfg.Rank, cfg.Size, cfg.Grid, cfg.NaNsFrom), nil
 	case cfg.Even:
-		return newModel(cfg.Rank, cfg.Bytes)
+		return newModel(cfg.Rank, cfg.Bytes, cfg.Smooth)
 	}
-	return newModel(cfg.Rank, shardBytes(cfg.Bytes, cfg.Rank))
+	return newModel(cfg.Rank, shardBytes(cfg.Bytes, cfg.Rank), cfg.Smooth)
 }
 
 // model is one rank's state. Each step maps every byte one to one, so a wrong
@@ -37,7 +37,11 @@ type model struct {
 	field   []byte // most of the state; neither end is on a page boundary
 	halo    []byte // small, and of odd length
 	stamp   []byte // names the run, so that two runs' shards of one step differ
+	smooth  int    // the words at the field's start that compress
 }
+
+// roughBits are those of a smooth word that change.
+const roughBits = 1<<16 - 1
 
 // shardBytes makes shards uneven: from a sixteenth of mean to nearly three times it.
 func shardBytes(mean int64, rank int) int64 {
@@ -45,7 +49,8 @@ func shardBytes(mean int64, rank int) int64 {
 	return mean*sixteenths[rank%len(sixteenths)]/16 + int64(rank%97)*8
 }
 
-func newModel(rank int, bytes int64) (*model, error) {
+// newModel makes noise. If smooth, only the last third is noise, so that a shard has chunks of both kinds.
+func newModel(rank int, bytes int64, smooth bool) (*model, error) {
 	const lead = 24
 	bytes = max(8, bytes&^7)
 	mapping, err := unix.Mmap(-1, 0, lead+int(bytes), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
@@ -53,8 +58,13 @@ func newModel(rank int, bytes int64) (*model, error) {
 		return nil, fmt.Errorf("map %d bytes: %w", bytes, err)
 	}
 	m := &model{mapping: mapping, field: mapping[lead:], halo: make([]byte, 1001+2*(rank%50)), stamp: make([]byte, 32)}
+	if smooth {
+		m.smooth = len(m.words()) * 2 / 3
+	}
 	for i, words := 0, m.words(); i < len(words); i++ {
-		words[i] = (uint64(rank)<<40 + uint64(i)) * 0x9e3779b97f4a7c15
+		if words[i] = uint64(rank)<<40 + uint64(i); i >= m.smooth {
+			words[i] *= 0x9e3779b97f4a7c15
+		}
 	}
 	return m, nil
 }
@@ -80,7 +90,11 @@ func (m *model) advance(step int64) {
 			i = len(words) - 1 - i
 		}
 		x := words[i]*0xbf58476d1ce4e5b9 + uint64(step)
-		words[i] = x ^ x>>29
+		if i < m.smooth {
+			words[i] = words[i]&^roughBits | (x+x*x*2)&roughBits
+		} else {
+			words[i] = x ^ x>>29
+		}
 	}
 	for i := range m.halo {
 		m.halo[i] += byte(int(step)+i) | 1

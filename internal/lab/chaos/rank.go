@@ -27,6 +27,7 @@ type Rank struct {
 	Mode         string        // cow, deferred, copy or auto; mixed takes the last three by turns
 	Bytes        int64         // the mean size of a shard
 	Even         bool          // every shard has that size
+	Smooth       bool          // most of the state compresses
 	Steps        int64         // to take in this run; negative for no end
 	Pace         time.Duration // between checkpoints
 	Lockstep     bool          // each checkpoint also waits for the last one's outcome

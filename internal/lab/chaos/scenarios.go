@@ -29,6 +29,7 @@ type scenario struct {
 	pace            time.Duration
 	longOutage      time.Duration
 	linkRate        string // into each node, as tc spells it; by default no limit
+	smooth          bool   // most of the state compresses; otherwise it is noise
 	fullNodes       bool   // a spinning rank is bound to each of a node's cores
 	gridLayout      uint64 // if not 0, ranks hold blocks of global arrays
 	reshards        bool   // in a layout that changes between launches
@@ -55,7 +56,7 @@ var noDrains = []string{"--drain-rate", "10kB/s"}
 var slowDrains = []string{"--drain-rate", "8MB/s"}
 
 func scenarios() []scenario {
-	var all []scenario
+	all := smoothScenarios()
 	for _, k := range kinds {
 		all = append(all, scenario{name: k.name, root: k.root, script: func(r *runner) {
 			r.warmUp()

@@ -1,0 +1,67 @@
+package chaos
+
+import (
+	"bytes"
+	"os"
+	"time"
+
+	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/format/codec"
+)
+
+// smoothScenarios have state that agents compress in its snapshot buffer, and unpack there for a restore.
+// An agent chooses that where its link is slow.
+func smoothScenarios() []scenario {
+	faults := tour("kill-rank", "freeze-rank", "kill-agent", "wipe-rack", "power-cut", "cut-data", "spoil-rack", "wipe-all")
+	all := []scenario{
+		{name: "smooth", script: faults, defaultCaps: true},
+		{name: "smooth-tight", script: faults, layout: []int{1, 1, 1, 1}, memory: 24 << 20},
+		{name: "smooth-diskless", script: tour("kill-rank", "kill-agent", "wipe-rack", "cut-data", "power-cut"), diskless: true, layout: []int{1, 1, 1, 1}, memory: 200 << 20},
+		{name: "smooth-full-nodes", script: onFullNodes("kill-rank", "kill-agent", "wipe-rack", "power-cut"), memory: 64 << 20,
+			fullNodes: true, layout: []int{1, 1, 1}, ranks: 3 * coresPerNode},
+		{name: "smooth-restores", script: (*runner).restoresAmidSaves, defaultCaps: true},
+		{name: "smooth-slow-disk", script: backToBack((*runner).slowDisk), defaultCaps: true, root: true},
+		{name: "smooth-damage", script: (*runner).damageTiers, defaultCaps: true},
+	}
+	for i, s := range all {
+		s.smooth, s.bytes, s.imageBytes, s.pace, s.longOutage = true, 3<<20, 512<<20, 400*time.Millisecond, 3*time.Second
+		s.linkRate = "800mbit"
+		all[i] = s
+		all[i].script = func(r *runner) {
+			s.script(r)
+			r.expect(r.diskless || r.holdsCompressed(), "a compressed chunk on a node's disk", "none")
+		}
+	}
+	return all
+}
+
+// restoresAmidSaves starts each run while the buffers that it restores from are still being sent and written.
+func (r *runner) restoresAmidSaves() {
+	r.warmUp()
+	for range 12 {
+		r.relaunch("--pace", "1ms")
+		r.saving()
+		r.sleep(r.upTo(100 * time.Millisecond))
+	}
+	r.recovered()
+	r.conclude()
+}
+
+// holdsCompressed guards against a scenario that passes because nothing was compressed. The store cannot show that, as a drain always compresses.
+func (r *runner) holdsCompressed() bool {
+	for _, node := range r.nodes {
+		for _, path := range bundleFiles(r.disk(node)) {
+			file, _ := os.ReadFile(path) // it may have been collected just now
+			layout, err := bundle.Open(bundle.At(bytes.NewReader(file), int64(len(file))))
+			if err != nil {
+				continue
+			}
+			for _, place := range layout.Places {
+				if place.Codec != codec.Raw {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
