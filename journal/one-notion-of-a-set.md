@@ -48,11 +48,12 @@ Two faults: a buffer that is flushed after the set, and a set that is closed aft
 | Way | Why not |
 |---|---|
 | A full buffer is never small, so writes under 2 KiB on both sides of the set show that the program flushes | It was built. It shows a flush at some time, and not at the set. Programs that flushed every 7 or 30 steps, or had a buffer of 1 KiB, lost 2, 10 and 20 steps and exited with 0. |
+| A close after the set, with no growth between, shows that the buffer was empty | It was built too. The kernel closes the files of a program that is killed. With a buffer of 1 MB, and a script that outlived the program by 3 s, 400 steps were lost. |
 | The length ends a line, or no block | gfortran and Python empty their buffers at whole records. |
 | Tell the runtime by the descriptor's flags or its libraries | A guess for each runtime. |
 | After a resume, find the new output in the old tail | It needs a reproducible program, a second relaunch, and a tail that may never have been written. |
 
-A close is the only proof. So an output that is open at the set, and grows again before it is closed, takes the user's word. The price is
+So an output that is open at the set takes the user's word, unless the job then exits with 0 and has added nothing to it. The price is
 that a program that flushes each line needs `--output-flushed` too, and is ended with that advice if it lacks it.
 
 An output must also stand still while the set is written. One burst is allowed before the last open, because one rank may begin the set while another writes that

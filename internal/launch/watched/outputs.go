@@ -65,15 +65,10 @@ func (o *observer) written() []string {
 	return where(slices.Collect(maps.Keys(o.outputs)), func(path string) bool { return o.outputs[path].mine })
 }
 
-// exited closes every output. Counting will not do, as the kernel merges equal events that follow each other.
 func (o *observer) exited() {
-	o.catchUp()
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for path, out := range o.outputs {
-		out.opens = 0
-		o.change(path, false)
-	}
+	o.finished = true
 }
 
 func (o *observer) extentsAt(key string, flushed bool) map[string]extent {
@@ -168,7 +163,7 @@ func (s *Session) lengths(inspected []report) (lengths []map[string]int64, again
 			}
 			bytes, why := agree(told[place{i, path}], initial, size)
 			if why != "" {
-				// An output's close may yet show that it was flushed.
+				// The program's exit may yet show that it was flushed.
 				return nil, objection{why: fmt.Sprintf("the length of %s then is not known: %s", path, why), passing: why == buffered || why == elsewhere, lasting: true}
 			} else if bytes != client.NoOutput {
 				lengths[i][path] = bytes

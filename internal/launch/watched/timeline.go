@@ -8,7 +8,7 @@ import (
 
 // timeline puts one node's writes to outputs and to sets in order, and so tells how long an
 // output was at a set. It gives a length only if the output stood still while the set
-// was written, and its writer was seen to keep nothing back in a buffer.
+// was written, and its writer can have kept nothing back in a buffer.
 type timeline struct {
 	now      int // counts events
 	marked   int // the last event that a span refers to
@@ -20,6 +20,7 @@ type timeline struct {
 	entered  []*span        // that have a new directory, whose first files may have been missed
 	births   map[string]int // of files that may be renamed into place
 	deafened bool           // the next span may have lost its first events
+	finished bool           // the program has exited with 0, so its buffers are empty
 }
 
 // span is when a set was written.
@@ -263,20 +264,17 @@ func (t *timeline) extentAt(path, key string, flushed bool) extent {
 	if first > 0 {
 		burstsBefore = o.states[first-1].bursts
 	}
-	e := extent{Bytes: then.bytes, Replaced: o.begun > s.last, live: then.open || then.length != o.current().length}
+	grown := then.length != o.current().length
+	e := extent{Bytes: then.bytes, Replaced: o.begun > s.last, live: then.open || grown}
 	switch {
 	// Ranks reach a step at slightly different times, so one may write that step's output after another has begun the set.
 	case opened == 0 || o.states[opened-1].length != then.length || then.bursts > burstsBefore+1:
 		e.Doubt = meanwhile
 	case !then.sure:
 		e.Doubt = hurried
-	case then.open && !flushed && !emptied(then, o.states[last:]):
+	// A later close proves nothing, since the kernel also closes the files of a program that dies.
+	case then.open && !flushed && (grown || !t.finished):
 		e.Doubt = buffered
 	}
 	return e
-}
-
-// emptied reports whether the output was closed before it grew again, which alone shows that the writer's buffer was empty.
-func emptied(then state, later []state) bool {
-	return slices.ContainsFunc(later, func(next state) bool { return !next.open && next.length == then.length })
 }
