@@ -31,7 +31,7 @@ type Worker struct {
 	wanted int     // the NUMA domain
 	among  *[]core // nil while the worker runs anywhere
 	core   core
-	used   time.Duration // by its thread, when it came
+	used   time.Duration // by its thread, as the meter knows it
 }
 
 // Join makes a worker of the calling goroutine, in a NUMA domain if that has a core to spare.
@@ -71,8 +71,18 @@ func (w *Worker) Follow() bool {
 }
 
 // Sleep is Scheduler.Sleep.
-func (w *Worker) Sleep(limit time.Duration) {
-	w.crew.s.Sleep(context.Background(), limit)
+func (w *Worker) Sleep(ctx context.Context, limit time.Duration) bool {
+	w.account()
+	return w.crew.s.Sleep(ctx, limit)
+}
+
+// account tells the meter of the work that has been spread.
+func (w *Worker) account() {
+	if w.among != nil {
+		before := w.used
+		w.used = ThreadTime()
+		w.crew.s.meter.spread.Add(int64(w.used - before))
+	}
 }
 
 // Domain returns the NUMA domain in which the worker runs.
@@ -89,7 +99,7 @@ func (w *Worker) Leave() {
 		return
 	}
 	c, s := w.crew, w.crew.s
-	s.meter.spread.Add(int64(ThreadTime() - w.used))
+	w.account()
 	c.mu.Lock()
 	c.present[w.core.id]--
 	c.mu.Unlock()

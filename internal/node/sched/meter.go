@@ -11,7 +11,7 @@ import (
 // meter estimates how much the agent slows the steps of a job that fills its node. Work that was
 // spread costs its mean over the cores. The rest falls on one core at a time, so all of it counts.
 type meter struct {
-	spread atomic.Int64 // the time of the workers that have left their cores
+	spread atomic.Int64 // the time that workers have had on cores of their own
 
 	mu               sync.Mutex
 	used, usedSpread time.Duration // the process's total and that one, at the last reading

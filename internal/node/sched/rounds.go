@@ -50,7 +50,7 @@ func (s *Scheduler) Rounds(ctx context.Context, width int, plan func() (Round, e
 					end()
 					return err
 				}
-				if !s.Sleep(ctx, period) {
+				if !w.Sleep(ctx, period) {
 					return r.unfinished(ctx)
 				}
 			}

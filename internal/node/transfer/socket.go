@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"math"
@@ -80,7 +81,7 @@ func (t *timed) Read(b []byte) (n int, err error) {
 		if n, err = t.readNow(b); !errors.Is(err, unix.EAGAIN) {
 			return n, err
 		}
-		t.worker.Sleep(t.pace.Next(float64(t.sinceBeat) / float64(t.room)))
+		t.worker.Sleep(context.Background(), t.pace.Next(float64(t.sinceBeat)/float64(t.room)))
 		t.sinceBeat = 0
 	}
 	// It sleeps until a batch of what is owed has come. Otherwise every packet would wake a thread.
@@ -156,7 +157,7 @@ func (t *timed) transmit(bytes int, write func(fd, done int) (int, error)) error
 		case onBeat:
 			t.leaveUnsent(1)
 			before := t.queued()
-			t.worker.Sleep(t.pace.Next(t.drained))
+			t.worker.Sleep(context.Background(), t.pace.Next(t.drained))
 			t.drained = 1 - float64(t.queued())/float64(max(1, before))
 		}
 	}
