@@ -19,5 +19,6 @@ the pages at hand, and 6.3 s against 16.8 where it had not. That is the floor: a
 
 An idle sibling of a rank's thread is no free core. If every physical core has a rank, the node is full, and the agent keeps the beat on the idle siblings,
 where it slows a rank least. A rank's buffer is bound to its domain with `mbind`, which holds for a memfd whichever process touches it first.
-Workers take their own domain's chunks first, and others' only when those run out, so uneven shards still end together. No machine here has more than one
-domain or shows its siblings: the choice of cores and the queues are tested on made-up topologies, and no gain was measured.
+Workers take their own domain's chunks first, and others' only when those run out, so uneven shards still end together. In an emulated guest with four domains and Linux 6.1, all of
+each buffer's pages were in its rank's domain, against 29% before. No real machine with several domains or with siblings was at hand. So the choice
+of cores and the queues are tested on made-up topologies, and no gain in speed was measured.

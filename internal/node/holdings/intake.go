@@ -244,6 +244,7 @@ func (in *Intake) Close() {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if !in.sealed {
+		in.closed = true
 		in.abort()
 	}
 }
