@@ -100,12 +100,52 @@ That is what a restore of a checkpoint from 0.2.0 gets; its own decoder gave 0.8
 | `tutorial_cfc_offline/input/pickup_ptracers` | 4.52 | 5.72 | 5.43 |
 | `tutorial_global_oce_biogeo/input/pickup_cd` | 2.22 | 2.71 | 2.59 |
 
-## Two misses, both chosen
+## Two misses
 **The ratio is 5-6% lower**, and 9% on float32, where a group's waste is a larger part of a word.
 
-**Lanes is sometimes worse than zstd.** zstd costs 1 to 6 ns a byte, and could never save more than 0.7. So it runs only on text, and where
-a sample shows that most words stand three times or more. It never runs on what lanes has already shrunk 16 times. What loses is data that
-repeats itself in ways that the samples miss, fields with both zeros and another fill, and structures with a noisy member, which sets every group's length.
+**Lanes was sometimes worse than zstd.** zstd costs 1 to 6 ns a byte, and could never save more than 0.7. So at first it ran only on text, and where
+a sample showed that most words stand three times or more. The tables above are of that version. The next section takes the choice back.
+
+## Catching up with zstd
+Release 0.2.0 was never over 1% worse than zstd, and the test of copied levels had been relaxed to let lanes pass. Of the 24 files that lost,
+18 held copies of their own words, 4 were nearly empty and 2 were constant. Each kind now has a sign, and the test is strict again.
+
+| Kind | Sign | Files mended |
+|---|---|---|
+| Copies | The same sample of 2,048 pairs as before, but one match is enough. A pass over the chunk then draws pairs by their value, and so counts copies without bias. Above an eighth, zstd runs. | 18 |
+| Nearly empty | Lanes keeps under 1/64, and a sample of its own output has under 6.4 bits a byte. | 4 |
+| Constant | A chunk that is all fill has no blocks, and takes 11 bytes where it took 1,035. zstd takes 416. | 2 |
+
+What else was tried:
+- **Counting matches in the small sample alone.** Files that lose had 1 to 820, and files that win had up to 8, so no limit parts them. By the share of copies,
+  the losers have 0.156 or more, and 12 of the 15 winning chunks with a match have under 0.11.
+- **zstd over the lanes**, as one more format. It came within 1% of zstd on about half of the files that lost. Packed bits hide copies that start at another place in a block:
+  an atmosphere's humidity kept 0.175 against zstd's 0.036.
+- **zstd on every nearly empty chunk**, as in 0.2.0. It mended the same files, but made an ocean that is 0.6% wet four times slower, and not twice.
+
+The files were chosen again, which gave 155, and the same 24 lost. Times are of the encoder, in the thread's processor time on one pinned core with AVX2. Old and new alternate in one
+process, and each chunk counts with its best of nine or more. The change is the median of five such runs under a load of about 90. Single runs differ by 10%, and one on noise by 46%.
+
+| Data | zstd | Ratio before | After | Over 1% worse than zstd | ns a byte before | Change |
+|---|---|---|---|---|---|---|
+| Ocean, in the cache | 1.69 | 1.97 | 1.97 | | 0.19 | +0.9% |
+| Ocean, from memory | 1.69 | 1.96 | 1.96 | | 0.21 | +2.2% |
+| Sea ice | 3.52 | 3.99 | 3.99 | | 0.14 | -0.5% |
+| The benchmark's ocean | 1.60 | 1.91 | 1.91 | | 0.21 | -1.3% |
+| Random bytes | 1.00 | raw | raw | | 0.06 | +0.7% |
+| Zeros | 5,041 | 2,026 | 190,650 | | 0.05 | -2.4% |
+| The benchmark's ocean, 3% wet | 31.6 | 36.8 | 36.8 | | 0.11 | +15% |
+| The same, 0.6% wet | 155 | 169 | 170 | | 0.07 | +90% |
+| The 155 files, used in tuning | 1.93 | 2.29 | 2.34 | 24, now **0** | 0.40 | +67% |
+| Their 18 restart files | 1.80 | 2.00 | 2.06 | 1, now 0 | 0.22 | +152% |
+| The 155 without their first third, not used in tuning | 1.99 | 2.38 | 2.42 | 27, now **5** | | |
+| The 71 of float32, widened, not used in tuning | 4.19 | 5.83 | 5.87 | 4, now 0 | | |
+
+The price falls on the chunks that go through zstd. Those are in 31 files, and it wins in 28. Among the restart files it runs on two atmospheres, at 3 ns a byte, and wins on one.
+Nearly empty chunks now pay for samples that they used to skip, and are still quicker than full ones.
+
+A sample cannot promise "never". Four of the five that still lose do so by 4 to 7%, and one keeps 0.071 against 0.041. Structures with a noisy member, and fields
+with two fills, have no sign, and were not measured again.
 
 ## Each change, and wrong guesses
 - Bitmaps in Go took 20% of both directions together, and take 5% in assembly.

@@ -107,13 +107,13 @@ const (
 func (w *workspace) encode(out, src []byte) (size int, id ID) {
 	size, zstdPays := len(src), true
 	if len(src) >= smallChunk {
-		p, stride := detect(src), 0
+		p := detect(src)
 		if words, _ := p.split(src); p.differing*p.live < noise && w.chooser.start(words, p.layout)*p.live < worthCoding {
 			if n, ok := w.encodeLanes(out, src, p.layout, w.chooser.choose); ok {
-				size, id, stride = n, Lanes, w.chooser.strides[0]*p.width
+				size, id = n, Lanes
 			}
 		}
-		zstdPays = w.survey.zstdPays(src, size, p.changing, stride)
+		zstdPays = w.survey.zstdPays(src, out[:size], p)
 	}
 	if zstdPays {
 		if w.temp = w.encoder.EncodeAll(src, w.temp[:0]); len(w.temp) < size {

@@ -63,6 +63,11 @@ func examples() []example {
 		filled[i], widened[i] = cmp.Or(value, -1e34), float64(float32(value))
 		uniform[i] = float64(little.Uint64(noise[8*i:])>>11) / (1 << 53)
 	}
+	partly, mask := waves[float64](chunkBytes/8, 0.01), make([]float32, chunkBytes/4)
+	copy(partly[len(partly)*2/3:], partly)
+	for i := 0; i < len(mask); i += 500 + int(noise[i]) {
+		mask[i] = float32(1+noise[i+1]%3) / 3
+	}
 	return []example{
 		{"smooth64", bytesOf(little, smooth), Lanes, 1.7},
 		{"smooth64-big", bytesOf(binary.BigEndian, smooth), Lanes, 1.7},
@@ -74,8 +79,10 @@ func examples() []example {
 		{"smooth32", bytesOf(little, waves[float32](chunkBytes/4, 0)), Lanes, 3.2},
 		{"noisy32", bytesOf(little, waves[float32](chunkBytes/4, 0.01)), Lanes, 1.75},
 		{"int32", bytesOf(little, counts), Lanes, 6},
+		{"partly-copied64", bytesOf(little, partly), Zstd, 1.5},
+		{"nearly-empty32", bytesOf(little, mask), Zstd, 300},
 		{"text", text, Zstd, 5},
-		{"zeros", make([]byte, chunkBytes), Lanes, 1000},
+		{"zeros", make([]byte, chunkBytes), Lanes, 100000},
 		{"random64", bytesOf(little, uniform), Raw, 1},
 		{"random", noise, Raw, 1},
 	}
@@ -110,7 +117,10 @@ func TestSamplesShrinkAndComeBack(t *testing.T) {
 			t.Parallel()
 			_, id := Encode(nil, s.data)
 			require.Equal(t, s.id, id)
-			require.GreaterOrEqual(t, float64(len(s.data))/float64(roundTrip(t, s.data)), s.minRatio)
+			size, w := roundTrip(t, s.data), takeWorkspace()
+			defer w.release()
+			require.GreaterOrEqual(t, float64(len(s.data))/float64(size), s.minRatio)
+			require.LessOrEqual(t, size, len(w.encoder.EncodeAll(s.data, nil)))
 		})
 	}
 }
@@ -125,7 +135,7 @@ func TestSpecialValuesComeBack(t *testing.T) {
 	})
 }
 
-// No piece of a sample holds both a level and its copy. What is left of a sixteenth is not worth the time of zstd.
+// No piece of a sample holds both a level and its copy.
 func TestCopiedLevelsShrinkAsWithZstd(t *testing.T) {
 	w := takeWorkspace()
 	defer w.release()
@@ -134,7 +144,7 @@ func TestCopiedLevelsShrinkAsWithZstd(t *testing.T) {
 			bytesOf(binary.BigEndian, slices.Repeat(waves[float64](level, 0.01), chunkBytes/8/level)),
 			bytesOf(binary.LittleEndian, slices.Repeat(waves[float32](level, 0.01), chunkBytes/4/level)),
 		} {
-			require.LessOrEqual(t, roundTrip(t, data), max(len(w.encoder.EncodeAll(data, nil)), len(data)/16), "levels of %d", level)
+			require.LessOrEqual(t, roundTrip(t, data), len(w.encoder.EncodeAll(data, nil)), "levels of %d", level)
 		}
 	}
 }

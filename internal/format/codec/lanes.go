@@ -19,9 +19,12 @@ const (
 	layoutBytes = 3
 	headBytes   = layoutBytes + 8
 	modelBytes  = 4
+	emptyBytes  = 8 // of a block whose two bitmaps have no edge; any other is longer
 	// blockRoom is more than a block can take, with what a kernel touches past its end.
 	blockRoom = 8*blockWords + 1024
 )
+
+var emptyBlock [emptyBytes]byte
 
 // model says how a block's words become residuals.
 type model struct {
@@ -69,15 +72,18 @@ func (w *workspace) encodeLanes(out, src []byte, l layout, choose func(b *block,
 	words, tail := l.split(src)
 	head := binary.LittleEndian.AppendUint64(l.append(w.spill[:0]), l.fill)
 	size := copy(out, append(append(head, src[:l.skip]...), tail...))
-	b := &w.block
+	b, first, blocks := &w.block, size, 0
 	b.layout, b.model = l, model{order: 1}
-	for from, n := 0, len(words)/l.width; from < n && size < len(out); from += blockWords {
+	for from, n := 0, len(words)/l.width; from < n && size < len(out); from, blocks = from+blockWords, blocks+1 {
 		b.from, b.units = from, min(blockWords, n-from)/unitWords
 		if len(out)-size >= blockRoom {
 			size += len(b.encode(out[size:size:size+blockRoom], words, choose))
 		} else {
 			size += copy(out[size:], b.encode(w.spill[:0], words, choose))
 		}
+	}
+	if size < len(out) && size == first+blocks*emptyBytes {
+		size = first
 	}
 	return size, size < len(out)
 }
@@ -95,7 +101,7 @@ func (b *block) empty(words []byte) bool {
 // encode fills out, which is empty and has blockRoom.
 func (b *block) encode(out, words []byte, choose func(b *block, words []byte)) []byte {
 	if b.empty(words) {
-		return append(out, 0, 0, 0, 0, 0, 0, 0, 0) // two bitmaps with no edge
+		return append(out, emptyBlock[:]...)
 	}
 	b.base = b.magnitude(words, b.nextLive(words, b.from, b.from+b.units*unitWords-1))
 	choose(b, words)
@@ -130,10 +136,13 @@ func (w *workspace) decodeLanes(dst, src []byte) error {
 	l.fill, src = binary.LittleEndian.Uint64(src[layoutBytes:]), src[headBytes:]
 	src = src[copy(dst[:l.skip], src):]
 	src = src[copy(tail, src):]
-	b := &w.block
+	b, allEmpty := &w.block, len(src) == 0
 	b.layout = l
 	for from, n := 0, len(words)/l.width; from < n; from += blockWords {
 		b.from, b.units = from, min(blockWords, n-from)/unitWords
+		if allEmpty {
+			src = emptyBlock[:]
+		}
 		in := src
 		if len(in) < blockRoom {
 			in = w.spill[:]

@@ -5,17 +5,29 @@ import (
 	"math"
 )
 
-// survey judges from samples whether zstd is worth its time, which is many times that of all else.
+// survey judges whether zstd is worth its time, which is many times that of all else.
 type survey struct {
 	pairs [2048][2]uint64
 	seen  [1 << 13]uint32
 }
 
-// zstdPays reports whether zstd is likely to make src much smaller than size. changing is that of
-// its profile, and stride is the bytes at which Lanes has found copies, or zero.
-func (s *survey) zstdPays(src []byte, size int, changing float64, stride int) bool {
-	kept := float64(size) / float64(len(src))
-	return kept > 1.0/16 && (changing < kept*2/3 || entropy(src) < 0.8*kept || s.repeats(src, stride))
+const (
+	// nearlyEmpty is a kept share below which samples of a chunk find too little, and its encoding is judged too.
+	nearlyEmpty = 1.0 / 64
+	// manyCopies is the share of copied words from which zstd can beat Lanes.
+	manyCopies = 1.0 / 8
+)
+
+// zstdPays reports whether zstd may make src smaller than encoded is.
+func (s *survey) zstdPays(src, encoded []byte, p profile) bool {
+	kept := float64(len(encoded)) / float64(len(src))
+	switch {
+	case len(encoded) == headBytes: // all is the fill
+		return false
+	case p.changing < kept*2/3, entropy(src) < 0.8*kept, kept < nearlyEmpty && entropy(encoded) < 0.8:
+		return true
+	}
+	return s.anyCopy(src) && s.copied(src, p.width) > manyCopies
 }
 
 // entropy estimates the share of src that a Huffman code for its bytes would leave.
@@ -36,33 +48,47 @@ func entropy(src []byte) float64 {
 	return sum / (64 * spots)
 }
 
-// repeats reports whether most of src's pairs of words stand three times or more in it, as when levels are copies.
-// It leaves out those that Lanes stores for next to nothing.
-func (s *survey) repeats(src []byte, stride int) bool {
+// again notes a pair of words, and reports whether it was noted before.
+func (s *survey) again(a, b uint64) bool {
+	hash := (a ^ a>>32 + b*golden) * golden
+	slot, mark := &s.seen[hash>>51], uint32(hash>>19)
+	before := *slot
+	*slot = mark
+	return before == mark
+}
+
+// anyCopy reports whether a small sample holds some pair of words twice.
+func (s *survey) anyCopy(src []byte) bool {
 	words := wordsOf[uint64](src)
 	// Among so many, 8 match if each pair stands twice.
 	pairs := s.pairs[:min(len(s.pairs), 4*int(math.Sqrt(float64(len(words)))))]
 	step := (len(words) - 1) / len(pairs)
-	// Evenly spread spots would be at few distances from each other.
-	spot := func(i int) int { return i*step + spread(i*i*i, step) }
 	// In a loop of their own, many loads wait for memory at once.
 	for i := range pairs {
-		pairs[i] = [2]uint64(words[spot(i):])
+		// Evenly spread spots would be at few distances from each other.
+		pairs[i] = [2]uint64(words[i*step+spread(i*i*i, step):])
 	}
 	clear(s.seen[:])
-	drawn, again, distinct := 0, 0, 0
-	for i, pair := range pairs {
-		if min(pair[0], pair[1], pair[0]^pair[1]) == 0 {
-			continue
-		}
-		hash := (pair[0] ^ pair[0]>>32 + pair[1]*golden) * golden
-		slot, mark := &s.seen[hash>>51], uint32(hash>>19)|1
-		if drawn++; *slot|1 != mark {
-			*slot = mark
-		} else if back := 8*spot(i) - stride; stride == 0 || back < 0 || pair[0] != binary.NativeEndian.Uint64(src[back:]) {
-			// The low bit says that the pair has not come again yet.
-			again, distinct, *slot = again+1, distinct+int(*slot&1), mark&^1
+	for _, pair := range pairs {
+		if min(pair[0], pair[1], pair[0]^pair[1]) != 0 && s.again(pair[0], pair[1]) {
+			return true
 		}
 	}
-	return distinct >= 12 || again > max(drawn/2, len(pairs)/8)
+	return false
+}
+
+// copied estimates the share of src's pairs of words that have stood in it before, leaving out zeros and runs.
+// It reads all of src, and draws pairs by their value, so that it has every copy of those that it draws.
+func (s *survey) copied(src []byte, width int) float64 {
+	clear(s.seen[:])
+	limit, drawn, again := math.MaxUint64/uint64(max(1, 2*len(src)/width/len(s.seen))), 0, 0
+	for i := 0; i+16 <= len(src); i += width {
+		pair := (*[16]byte)(src[i:])
+		if a, b := binary.LittleEndian.Uint64(pair[:]), binary.LittleEndian.Uint64(pair[8:]); (a^b>>7)*golden-1 < limit && min(a, b, a^b) != 0 {
+			if drawn++; s.again(a, b) {
+				again++
+			}
+		}
+	}
+	return float64(again) / float64(max(1, drawn))
 }
