@@ -172,6 +172,8 @@ static int start_call(kedge_t *k, struct attempt *a) {
 int kedge_checkpoint(kedge_t *k, int64_t step, unsigned flags) {
   int code = kdg_usable(k);
   if (code) return code;
+  /* A rehearsal waits here, and not after the snapshot, so that the program runs beside that as it usually does. */
+  if (kdg_rehearsing(k) && k->calls) kedge_wait(k, KEDGE_DURABLE, -1, NULL);
   flags |= kdg_rehearse(k);
   struct attempt a = {.step = step, .flags = flags, .started = kdg_now(), .table_fd = -1, .buffer_fd = -1};
   k->calling = true;

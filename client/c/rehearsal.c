@@ -3,11 +3,9 @@
 
 bool kdg_rehearsing(const kedge_t *k) { return k->rehearsed && k->calls <= k->rehearsed; }
 
-/* Begins a checkpoint call, and returns flags to add to it. It waits for the call before, and not
- * after its own snapshot, so that the program runs beside a snapshot as it usually does. */
+/* Begins a checkpoint call, and returns flags to add to it. */
 unsigned kdg_rehearse(kedge_t *k) {
   if (!kdg_rehearsing(k)) return 0;
-  if (k->calls) kedge_wait(k, KEDGE_DURABLE, -1, NULL);
   if (k->calls < k->rehearsed) return KEDGE_REQUIRED | KEDGE_PIN;
   const char *cue = kdg_env("KEDGE_REHEARSAL_CUE");
   if (!cue) return 0;
