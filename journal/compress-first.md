@@ -39,7 +39,10 @@ A diskless node also compresses whenever raw copies would take half of its memor
 ## One synced copy, or two
 The promise needs one, and both holders still write. A node with a disk has one buffer, and the next snapshot overwrites it. If the owner had not
 written its copy by then, the newest checkpoint would be in one domain for the length of every save, and older ones for good. To keep those in memory would take
-1.5 to 2 states more. Compression halves the writes instead. The partner's copy goes first, and the owner's follows the commit.
+1.5 to 2 states more. Compression halves the writes instead. The partner's copy goes first.
+
+At first the owner's copy waited for the commit. That kept the buffer for seconds after "saved": a restore in that time unpacked into new pages, in 1.2 to 2.4 s against
+0.3, and calls a second later waited or took a second buffer. It is now written whenever no write of another node's copy is more than 30 ms old.
 
 ## Memory with no disk
 A node holds its buffer, and compressed copies in segments of 32 MiB. Its own newest copy stays in the buffer until the save has pushed out the

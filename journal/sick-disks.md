@@ -16,6 +16,10 @@ A copy is on the disk, or else in memory of its own. A sick disk makes its node 
   A read that is given up keeps its room until it ends.
 
 Counting the writes in flight for the whole disk was a mistake that review found: a sender that froze within its chunks held every turn. Each file has its own.
+With no bound for the whole disk, the pushes of the first 5 s of a hang then took 800 MiB, so there is that too.
+
+A node with a sick disk, no spare memory and no third domain kept both of its buffers, and so could not restore. It now gives up such a copy once the store has it.
+Until then it skips checkpoints, which is what gets a node replaced.
 
 ## Restoring
 To give up on a slow disk and ask the partner would thrash in a cold restart, when every disk is slow. So the two race. Holders join

@@ -110,3 +110,21 @@ func TestARestoreDoesNotWaitBehindARepairThatIsStuck(t *testing.T) {
 	require.NoError(t, err)
 	assert.True(t, bytes.Equal(data, got))
 }
+
+func TestANodeWithNeitherDiskNorMemoryGivesUpACopyThatTheStoreHas(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	a, b := s.start("a", func(c *Config) { c.Memory = shardBytes * 5 / 4 }), s.start("b")
+	a.breakDisk(t)
+	a.Obey(&pb.Orders{Partners: peers(b)})
+	k := a.open(t, "run", 0, 1)
+	checkpoint(t, k, 1, ocean(1))
+	saved := a.sealed(t, 1)
+	b.until(t, "a synced copy", holds(saved.Id, true))
+	a.Obey(&pb.Orders{Partners: peers(b), Runs: outcome("run", &pb.Outcome{Seq: 1, Step: 10, Id: 7, Durable: true}), Dispensable: []uint64{saved.Id}})
+	k.Close(true)
+	a.until(t, "the withdrawal", func(r *pb.Report) bool { return len(r.Holdings) == 0 })
+	got, _, err := a.restore(t, &pb.Source{Bundle: saved, Holders: peers(b)})
+	require.NoError(t, err)
+	assert.True(t, bytes.Equal(ocean(1), got))
+}

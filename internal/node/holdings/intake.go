@@ -54,9 +54,7 @@ func (set *Set) Receive(id uint64) transfer.Receiver {
 		why = set.Disk.Trouble()
 	}
 	in := set.newIntake(id, why)
-	if in.guest = true; in.file != nil {
-		context.AfterFunc(in.ctx, set.guests.Hold())
-	}
+	in.guest = true
 	return in
 }
 

@@ -2,6 +2,7 @@ package holdings
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -10,12 +11,8 @@ import (
 	"halyard.example/kedge/internal/node/tier"
 )
 
-const (
-	// recordShare divides the time that a save has taken, to give the longest that the disk rests for its commit record.
-	recordShare = 3
-	// stallCheck is how often a copy that is being written looks whether it should do without the disk.
-	stallCheck = time.Second / 4
-)
+// stallCheck is how often a copy that is being written looks whether it should do without the disk.
+const stallCheck = time.Second / 4
 
 // Own is a bundle in the buffers that this node's ranks have filled. It is a holding from its seal. It then moves
 // to the disk, or else to memory of its own, and so frees the buffers for the next snapshot.
@@ -25,8 +22,7 @@ type Own struct {
 	ctx     context.Context
 	abort   context.CancelFunc
 	settled func() bool // the attempt is saved or skipped; the board's lock is held
-	began   time.Time
-	toDisk  *Intake // nil on a diskless node
+	toDisk  *Intake     // nil on a diskless node
 	ended   chan struct{}
 
 	// The board's lock guards what follows.
@@ -46,10 +42,12 @@ func (set *Set) NewOwn(id uint64, settled func() bool) *Own {
 			set.Wake.Fire()
 		}
 	}
-	o := &Own{set: set, id: id, settled: settled, began: time.Now(), buffers: map[uint32]*tier.Buffer{}, ended: make(chan struct{})}
+	o := &Own{set: set, id: id, settled: settled, buffers: map[uint32]*tier.Buffer{}, ended: make(chan struct{})}
 	o.ctx, o.abort = context.WithCancel(set.Life)
 	if o.diskErr = errDiskless; set.Disk != nil {
 		o.toDisk, o.diskErr = set.newIntake(id, nil), nil
+		// One synced copy saves a checkpoint, and other nodes' are no copies at all until they are synced.
+		o.toDisk.file.Yields.Store(true)
 		context.AfterFunc(o.ctx, o.toDisk.abort)
 	}
 	set.background.Go(o.run)
@@ -145,7 +143,6 @@ func (o *Own) run() {
 		return
 	}
 	if o.diskErr == nil {
-		o.awaitTurn()
 		if err := o.write(); err != nil && o.moved == nil && !o.GivenUp() {
 			o.diskErr = err
 			set.Log.Error("cannot write a bundle to the disk", "bundle", Name(o.id), "error", o.diskErr)
@@ -163,22 +160,11 @@ func (o *Own) run() {
 			case <-o.ctx.Done():
 			}
 		}
-		set.Lock()
+		// A node with neither disk nor memory for it must not keep its ranks from their buffers, once the store has the bundle.
+		if set.Lock(); o.moved == nil && set.Disk != nil && slices.Contains(set.Orders.Dispensable, o.id) {
+			set.Drop(o.id)
+		}
 	}
-}
-
-// awaitTurn lets the disk take other nodes' copies first, and then their commit record. One synced
-// copy saves a checkpoint, and theirs are no copies at all until they are synced.
-func (o *Own) awaitTurn() {
-	set := o.set
-	due := func() bool { return o.settled() || o.hurried }
-	ctx, cancel := context.WithCancel(o.ctx)
-	defer cancel()
-	go func() {
-		set.guests.Wait(ctx)
-		time.AfterFunc(time.Since(o.began)/recordShare, cancel)
-	}()
-	_ = set.Await(ctx, due)
 }
 
 // write moves the bundle to the disk. It gives that up if the disk has stalled, but only once the attempt no longer needs it.
@@ -193,6 +179,7 @@ func (o *Own) write() error {
 		stall := set.Disk.Stalled()
 		set.Lock()
 		needless := o.settled()
+		o.toDisk.file.Yields.Store(!needless && !o.hurried)
 		set.Unlock()
 		if stall == nil {
 			start()

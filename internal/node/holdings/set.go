@@ -11,7 +11,6 @@ import (
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/board"
-	"halyard.example/kedge/internal/node/sched"
 	"halyard.example/kedge/internal/node/tier"
 )
 
@@ -31,7 +30,6 @@ type Set struct {
 	Disk *tier.Disk // nil on a diskless node
 
 	serving    Turns
-	guests     sched.Gate          // is held by other nodes' copies on their way to the disk
 	reading    *semaphore.Weighted // bounds the threads that a hung disk can hold
 	background sync.WaitGroup      // goroutines that touch the disk
 

@@ -155,12 +155,15 @@ func (k *rank) Skip(seq uint64, step int64, why *snapshot.Skipped) {
 func (k *rank) Begin(ctx context.Context, request snapshot.Request) (snapshot.Capture, error) {
 	brief, cancel := context.WithTimeout(ctx, allocationGrace)
 	defer cancel()
+	// A rank that copied into pages that do not exist yet would pause for many times as long as a copy takes.
+	copies := request.Mode == "copy" && slices.ContainsFunc(request.Regions, func(r snapshot.Region) bool { return !r.File && r.Bytes >= snapshot.ChunkBytes })
+	if copies && request.Taken == nil {
+		k.awaitBuffer(brief, request.Bytes)
+	}
 	c, err := k.begin(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	// A rank that copied into pages that do not exist yet would pause for many times as long as a copy takes.
-	copies := request.Mode == "copy" && slices.ContainsFunc(request.Regions, func(r snapshot.Region) bool { return !r.File && r.Bytes >= snapshot.ChunkBytes })
 	if request.Required {
 		brief = ctx
 	} else if !copies {
@@ -177,6 +180,24 @@ func (k *rank) Begin(ctx context.Context, request snapshot.Request) (snapshot.Ca
 	c.Void(skipped)
 	c.Release()
 	return nil, skipped
+}
+
+// awaitBuffer is for a rank whose buffer is still in use. It waits for that, or soon for a new one too, whichever is ready first.
+func (k *rank) awaitBuffer(ctx context.Context, bytes int64) {
+	host, pool := k.host, k.host.held.Pool
+	settled := func() bool {
+		ready, busy := pool.Ready(k.id, bytes)
+		return ready || !busy
+	}
+	host.Lock()
+	defer host.Unlock()
+	if _ = host.AwaitFor(ctx, roomGrace, settled); settled() {
+		return
+	}
+	if spare, err := pool.Take(k.id, bytes); err == nil {
+		spare.Release()
+		_ = host.Await(ctx, settled)
+	}
 }
 
 func (k *rank) begin(ctx context.Context, request snapshot.Request) (snapshot.Capture, error) {

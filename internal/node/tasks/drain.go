@@ -99,11 +99,11 @@ func (d *drain) plan(ctx context.Context) (round sched.Round, err error) {
 	d.period, d.last = d.pace.Next(2*float64(moved)/float64(most)), time.Now()
 	growth *= d.period.Seconds()
 	window := min(most, max(leastWindow, int64(2*float64(moved)*max(1, growth))))
-	// A little more than a beat's worth is made ready, so that the store can show that it would take more.
-	hand, next := window-(d.file.handed-taken), window*3/4
+	// More than a beat's worth is made ready, since the next beat may be longer, or the store faster.
+	hand, next := window-(d.file.handed-taken), min(most*3/4, 2*window)
 	if rate := float64(d.rate.Load()); rate > 0 {
 		d.allowance = min(d.allowance+rate*elapsed.Seconds(), 2*rate+store.PieceAlignment)
-		hand, next = min(hand, int64(d.allowance)), min(next, int64(1.25*rate*d.period.Seconds())+store.PieceAlignment)
+		hand, next = min(hand, int64(d.allowance)), min(next, int64(1.25*rate*min(1, 4*d.period.Seconds()))+store.PieceAlignment)
 	}
 	handed := d.file.handed
 	round.Jobs = d.file.hand(hand)

@@ -34,6 +34,8 @@ type File struct {
 	disk    *Disk
 	id      uint64
 	written atomic.Int64
+	// Yields keeps the file to the time that other files leave the disk.
+	Yields atomic.Bool
 
 	mu       sync.Mutex
 	places   map[bundle.Ref]bundle.Place
@@ -145,10 +147,11 @@ func (f *File) await(ctx context.Context, done func() bool) error {
 		return context.Cause(ctx)
 	}
 	f.mu.Lock()
-	f.began = cmp.Or(f.began, time.Now())
-	began := f.began
+	if f.began.IsZero() {
+		f.began = time.Now()
+	}
 	f.mu.Unlock()
-	return f.disk.await(ctx, began, done)
+	return f.disk.await(ctx, f.began, done)
 }
 
 // Put takes a chunk of a reserved shard, whose bytes fill delivers once the disk can take another.
@@ -178,7 +181,7 @@ func (f *File) write(ctx context.Context, ref bundle.Ref, form bundle.Form, get 
 	most := max(leastWrites, min(leastWrites+int(f.needed/writeBytes), writesPerCore*f.disk.Sched.Width(f.needed)))
 	f.mu.Unlock()
 	err := f.await(ctx, func() bool {
-		if f.admitted >= most {
+		if f.admitted >= most || len(t.calls) >= diskFiles*most || f.Yields.Load() && t.behind(f) {
 			return false
 		}
 		f.admitted++
@@ -203,7 +206,7 @@ func (f *File) write(ctx context.Context, ref bundle.Ref, form bundle.Form, get 
 
 func (f *File) start(ref bundle.Ref, form bundle.Form, data []byte, release func()) error {
 	t, bytes := &f.disk.traffic, Round(int64(form.Length))
-	c, end := t.watch()
+	c, end := t.watch(f)
 	defer end()
 	f.mu.Lock()
 	offset := f.end
@@ -231,7 +234,7 @@ func (f *File) Commit(ctx context.Context, index *bundle.Index) (*Stored, error)
 	if err := f.await(ctx, func() bool { return f.writing == 0 }); err != nil {
 		return nil, err
 	}
-	_, end := f.disk.traffic.watch()
+	_, end := f.disk.traffic.watch(f)
 	defer end()
 	layout := &bundle.Layout{Index: index, Places: f.places}
 	size, err := int64(0), f.Err()

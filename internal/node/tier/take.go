@@ -144,3 +144,12 @@ func (p *Pool) fit(s *slab, rank uint32, size int64) (*slab, error) {
 	}
 	return s, nil
 }
+
+// Ready reports whether rank's next Take would get a buffer that has its pages, and whether the rank has one that is in use.
+func (p *Pool) Ready(rank uint32, bytes int64) (ready, busy bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.ContainsFunc(p.slabs, func(s *slab) bool {
+		return s.rank == rank && s.ready() && s.size() >= bytes && (s.pins == 0 || s.offer.Load() != nil)
+	}), p.inUse(rank) > 0
+}

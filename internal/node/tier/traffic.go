@@ -19,6 +19,8 @@ const (
 	leastWrites   = 8
 	writeBytes    = 16 << 20
 	writesPerCore = 3
+	// diskFiles is how many files' worth the disk is given in all, so one that hangs keeps little memory.
+	diskFiles = 2
 	// slowestDisk is the bytes a second below which a disk that keeps a call waiting is in trouble.
 	slowestDisk = 16e6
 )
@@ -34,6 +36,7 @@ type traffic struct {
 }
 
 type call struct {
+	file    *File
 	began   time.Time
 	written int64 // by the disk, then
 
@@ -43,16 +46,22 @@ type call struct {
 }
 
 // watch times a call that may block.
-func (t *traffic) watch() (*call, func()) {
+func (t *traffic) watch(f *File) (*call, func()) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	c := &call{began: time.Now(), written: t.written}
+	c := &call{file: f, began: time.Now(), written: t.written}
 	t.calls = append(t.calls, c)
 	return c, func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		t.calls = slices.DeleteFunc(t.calls, func(other *call) bool { return other == c && c.request == nil })
 	}
+}
+
+// behind reports whether the disk has kept a call waiting that f should give way to. The caller holds t.mu, and has reaped.
+func (t *traffic) behind(f *File) bool {
+	limit := sched.Patience(longestDiskBeat/2, f.began)
+	return slices.ContainsFunc(t.calls, func(c *call) bool { return !c.file.Yields.Load() && time.Since(c.began) > limit })
 }
 
 // reap settles the writes that have ended. The caller holds t.mu.
