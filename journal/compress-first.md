@@ -42,7 +42,9 @@ written its copy by then, the newest checkpoint would be in one domain for the l
 1.5 to 2 states more. Compression halves the writes instead. The partner's copy goes first.
 
 At first the owner's copy waited for the commit. That kept the buffer for seconds after "saved": a restore in that time unpacked into new pages, in 1.2 to 2.4 s against
-0.3, and calls a second later waited or took a second buffer. It is now written whenever no write of another node's copy is more than 30 ms old.
+0.3, and calls a second later waited or took a second buffer. Writing it whenever no write of another node's copy was over 30 ms old mended small states, but at 312 MB a rank on one
+shared disk the second save took 13.8 s against 4.7. That disk is fast only for its first gigabytes, as many drives are, and both copies now spent those.
+So only the first 256 MiB go early. A large state's restore in the first seconds after a save still takes about a second.
 
 ## Memory with no disk
 A node holds its buffer, and compressed copies in segments of 32 MiB. Its own newest copy stays in the buffer until the save has pushed out the

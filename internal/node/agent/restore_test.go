@@ -86,6 +86,7 @@ func TestEachChunkComesFromTheFastestGoodTier(t *testing.T) {
 		t.Run(fmt.Sprintf("%04b", bad), func(t *testing.T) {
 			t.Parallel()
 			s := newSaved(t)
+			s.a.sources.HedgeDelay = patience // however busy the machine's disk is
 			spoil := []func(){
 				func() { s.flipMemory(1) },
 				func() { flip(t, s.a.file(t, s.id()), 1) },

@@ -24,8 +24,8 @@ const (
 	stragglerGrace = 50 * time.Millisecond
 	// hedgeDelay is how long this node's disk may take over a chunk before other holders join in.
 	hedgeDelay = 500 * time.Millisecond
-	// diskPatience is how long it may take before it is passed over, if the store has the bundle.
-	diskPatience = 3 * time.Second
+	// After storeHedges times as long, the disk is passed over if the store has the bundle.
+	storeHedges = 6
 	// backgroundBeat is the beat on which a full node starts the reads that no rank waits for.
 	backgroundBeat = time.Second / 32
 )
@@ -71,7 +71,7 @@ func (r *Reader) Read(ctx context.Context, o *Order) error {
 		}
 		h := r.src.held.Get(r.Bundle.Id)
 		if h != nil && t.source.StoreKey != "" {
-			pass(hedged(r.held(h, diskPatience), holders)...)
+			pass(hedged(r.held(h, storeHedges*r.src.HedgeDelay), holders)...)
 		} else if h != nil {
 			pass(hedged(r.held(h, r.src.Patience), holders)...)
 		}
@@ -121,7 +121,7 @@ func (r *Reader) held(h *holdings.Holding, patience time.Duration) *origin {
 			ctx, cancel := context.WithTimeoutCause(ctx, patience, errSlowDisk)
 			defer cancel()
 			if from.slow != nil {
-				defer time.AfterFunc(hedgeDelay, from.slow).Stop()
+				defer time.AfterFunc(r.src.HedgeDelay, from.slow).Stop()
 			}
 			return read(ctx, x, ref)
 		}

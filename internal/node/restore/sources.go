@@ -30,10 +30,11 @@ var PrefetchShards = max(8, runtime.NumCPU())
 // Sources are the places from which a node can get chunks.
 type Sources struct {
 	*board.Board
-	Store     store.Store
-	Peers     *transfer.Client // set before the first orders
-	Patience  time.Duration    // with sources from which nothing comes
-	StoreRead atomic.Int64
+	Store      store.Store
+	Peers      *transfer.Client // set before the first orders
+	Patience   time.Duration    // with sources from which nothing comes
+	HedgeDelay time.Duration    // with this node's disk
+	StoreRead  atomic.Int64
 
 	held                   *holdings.Set
 	prefetching, streaming *semaphore.Weighted
@@ -47,7 +48,7 @@ type Sources struct {
 // New returns the sources of the node that has held.
 func New(held *holdings.Set, shared store.Store, patience time.Duration) *Sources {
 	return &Sources{
-		Board: held.Board, Store: shared, Patience: patience, held: held,
+		Board: held.Board, Store: shared, Patience: patience, HedgeDelay: hedgeDelay, held: held,
 		prefetching: semaphore.NewWeighted(int64(PrefetchShards)), streaming: semaphore.NewWeighted(storeStreams),
 		filling: map[tier.Key]bool{},
 	}

@@ -19,6 +19,8 @@ const (
 	leastWrites   = 8
 	writeBytes    = 16 << 20
 	writesPerCore = 3
+	// A file that yields may write earlyBytes beside others. More would use up the cache that makes a drive fast at first.
+	earlyBytes = 256 << 20
 	// diskFiles is how many files' worth the disk is given in all, so one that hangs keeps little memory.
 	diskFiles = 2
 	// slowestDisk is the bytes a second below which a disk that keeps a call waiting is in trouble.
@@ -31,6 +33,7 @@ type traffic struct {
 	calls    []*call // oldest first
 	written  int64
 	latency  time.Duration // of the latest writes, up to the moment when they were seen to end
+	pressed  time.Time     // when a file that does not yield last made a call
 	trouble  error
 	troubled time.Time
 }
@@ -50,7 +53,9 @@ func (t *traffic) watch(f *File) (*call, func()) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	c := &call{file: f, began: time.Now(), written: t.written}
-	t.calls = append(t.calls, c)
+	if t.calls = append(t.calls, c); !f.Yields.Load() {
+		t.pressed = c.began
+	}
 	return c, func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
@@ -58,8 +63,11 @@ func (t *traffic) watch(f *File) (*call, func()) {
 	}
 }
 
-// behind reports whether the disk has kept a call waiting that f should give way to. The caller holds t.mu, and has reaped.
+// behind reports whether the disk has work that f should give way to. The caller holds t.mu, and has reaped.
 func (t *traffic) behind(f *File) bool {
+	if f.Written() > earlyBytes && time.Since(t.pressed) < 4*longestDiskBeat {
+		return true
+	}
 	limit := sched.Patience(longestDiskBeat/2, f.began)
 	return slices.ContainsFunc(t.calls, func(c *call) bool { return !c.file.Yields.Load() && time.Since(c.began) > limit })
 }
