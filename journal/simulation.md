@@ -63,8 +63,8 @@ started again for ever, a drain excused any hang, and a hung disk stopped every 
 | Shorter deadlines in real time | It tests other constants than those that ship. |
 | **Go's `faketime` runtime** | Chosen. It polls the network before it moves the clock, so agents keep their TCP, TLS, Raft and files. |
 
-With cgo that clock never moved, since the runtime counts cgo's spare thread as running. The test builds with one line of `runtime/proc.go`
-changed, through an overlay, and fails plainly if a release of Go has changed that line.
+With cgo that clock never moved, since the runtime counts cgo's spare thread as running. The runtime's monitor thread also took half of the processor time. The test builds
+with those two lines of `runtime/proc.go` changed, through an overlay, and fails plainly if a release of Go has changed them. Half an hour then costs about 11 s of a busy core.
 
 **What is real** in `internal/lab/hours`: four agents, the leader, Raft, the store log, the supervisor with its polling and its drain, and all default
 deadlines. **What is not:** ranks are goroutines that call the agent, with no C library. A node has 128 ranks of 64 KiB, and every rate is divided by the same

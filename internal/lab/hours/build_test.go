@@ -3,6 +3,7 @@
 package hours
 
 import (
+	"bytes"
 	"encoding/json"
 	"flag"
 	"os"
@@ -44,15 +45,24 @@ func TestHours(t *testing.T) {
 	}
 }
 
-// overlay changes one line of the runtime. It takes cgo's spare thread for one that runs, and would never move the clock.
+// runtimeEdits are made to a copy of runtime/proc.go.
+var runtimeEdits = map[string]string{
+	// The runtime takes cgo's spare thread for one that runs, and would never move the clock.
+	"if !iscgo && cgoHasExtraM && extraMLength.Load() > 0 {": "if iscgo {",
+	// The monitor thread wakes at each move of the clock, which doubles the cost.
+	`const haveSysmon = GOARCH != "wasm"`: "const haveSysmon = false",
+}
+
 func overlay(t *testing.T, dir string) string {
-	const line = "if !iscgo && cgoHasExtraM && extraMLength.Load() > 0 {"
 	path := filepath.Join(strings.TrimSpace(testenv.Output(t, testenv.Command(t, "go", "env", "GOROOT"))), "src", "runtime", "proc.go")
 	source, err := os.ReadFile(path)
 	require.NoError(t, err)
-	require.True(t, strings.Contains(string(source), line), "checkdead has changed in this release of Go")
+	for old, edited := range runtimeEdits {
+		require.True(t, bytes.Contains(source, []byte(old)), "this release of Go no longer has %q", old)
+		source = bytes.Replace(source, []byte(old), []byte(edited), 1)
+	}
 	changed, list := filepath.Join(dir, "proc.go"), filepath.Join(dir, "overlay.json")
-	require.NoError(t, os.WriteFile(changed, []byte(strings.Replace(string(source), line, "if iscgo {", 1)), 0o600))
+	require.NoError(t, os.WriteFile(changed, source, 0o600))
 	text, err := json.Marshal(map[string]any{"Replace": map[string]string{path: changed}})
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(list, text, 0o600))
