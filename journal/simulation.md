@@ -76,3 +76,7 @@ going on in the background. No processor time passes, and no node is full, so th
 **Where the model was wrong.** With 256 KiB of socket buffer for each stream, a quarter of a node's state lay in the kernel. The sender saw no progress for the
 last 50 s of a slow copy, and one of two runs had a checkpoint skipped at its deadline. At full size those buffers hold a hundredth of a second. The relay now has 16 KiB.
 Nearly half of the processor time went to reading the machine's memory limits, which are now a constant.
+
+**A clock that stands still ends no spin.** Once drains ran in rounds, seven of nine runs never ended. Two waits in `sched` count on time passing while
+they work: a worker spins while another plans, and a round is planned again until a beat that is under 125 µs away has come. Both are 0 in the simulation.
+A drain's short last beats were suspected first, and lengthening them changed nothing.

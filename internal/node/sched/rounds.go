@@ -13,7 +13,10 @@ import (
 )
 
 // planPatience is how long a worker spins while another plans. To be woken would take longer.
-const planPatience = 300 * time.Microsecond
+var planPatience = 300 * time.Microsecond
+
+// earliness is how long before its time a round may be planned, since a worker may wake a little early.
+var earliness = glance / 2
 
 // Round is the work of one beat.
 type Round struct {
@@ -80,7 +83,7 @@ func (r *rounds) work() (period time.Duration, err error) {
 			period = 0
 		case len(r.round.Jobs) > 0:
 			job, r.round.Jobs = r.round.Jobs[0], r.round.Jobs[1:]
-		case r.running == 0 && time.Until(r.due) < glance/2:
+		case r.running == 0 && time.Until(r.due) <= earliness:
 			job = r.next
 			r.planning.Store(true)
 		}
