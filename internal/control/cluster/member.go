@@ -153,9 +153,8 @@ func (m *member) watchStore(ctx context.Context) error {
 		if voters == mute {
 			watcher.Leeway -= timing.Outside
 		}
-		began := time.Now()
 		voters = unknown
-		view, err := watcher.Look(ctx, began)
+		view, err := watcher.Look(ctx, time.Now())
 		if view.Entry != nil {
 			m.join(ctx, view)
 		}
@@ -176,7 +175,10 @@ func (m *member) watchStore(ctx context.Context) error {
 		} else if err == nil {
 			rest /= 4 // a claim is in the making
 		}
-		if !rpc.Sleep(ctx, rest-min(time.Since(began), timing.Glance)) {
+		if voters == mute {
+			rest -= timing.Glance // spent waiting for them
+		}
+		if !rpc.Sleep(ctx, rest) {
 			return nil
 		}
 	}

@@ -72,7 +72,9 @@ func (s *session) overdue(by time.Duration) {
 		return
 	}
 	s.era.vouch(0)
-	s.drift(unheard, 0)
+	if by == timing.Glance && s.pace().Probes() {
+		s.drift(unheard, 0)
+	}
 	limit := timing.Doubt
 	if s.words.Load() == 0 {
 		limit = s.pace().Answer()

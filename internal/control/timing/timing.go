@@ -104,8 +104,8 @@ const (
 // Large clusters get longer, as their leader can be busy for seconds while everyone connects.
 func (p Pace) Lease() time.Duration { return max(3*p.Heartbeat, 12*p.Lag) }
 
-// Probes draws whether a node whose lease stands still asks the voters if they are there. One node's
-// claim serves all, and in a large cluster the handshakes of all would bury a leader that is merely busy.
+// Probes draws whether a node that misses the leader goes to find out why: to the store at once, and to the voters.
+// One node's claim serves all, and in a large cluster the questions of all would bury a leader that is merely busy.
 func (p Pace) Probes() bool { return math.Sqrt(rand.Float64()) < Glance.Seconds()/p.Lag.Seconds() }
 
 // Outside is the part of a Lease that is there for voters who elect a leader beyond a cut in the network.
