@@ -73,7 +73,7 @@ func TestTheDefaultTakesWhatTheStateNeeds(t *testing.T) {
 		require.NoError(t, err)
 		status, err := process.NewStatus()
 		require.NoError(t, err)
-		assert.Less(t, int64(status.VmHWM), need.Of(need.Job{State: bytes}).Memory())
+		assert.Less(t, int64(status.VmHWM), need.Of(need.Job{State: bytes}).Buffers+112<<20) // far less than a fault may take
 	}
 	assert.Contains(t, j.run(state, 6, 0), "6 saved", "each call comes as soon as the last is saved")
 }

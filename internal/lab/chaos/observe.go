@@ -69,7 +69,7 @@ func diskUsage(dir string) *history.Usage {
 	return usage
 }
 
-var residentLine = regexp.MustCompile(`Rss(Anon|Shmem):\s*(\d+) kB`)
+var residentLine = regexp.MustCompile(`(RssAnon|RssShmem|VmHWM):\s*(\d+) kB`)
 
 // snapshotMapping leaves out the ranks' status pages and tables, which --memory does not cover.
 var snapshotMapping = regexp.MustCompile(`(?s) /memfd:kedge \(deleted\)\n.*?\nRss:\s*(\d+) kB`)
@@ -87,10 +87,13 @@ func processUsage(pid int, usage *history.Usage) {
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
 	for _, match := range residentLine.FindAllSubmatch(status, -1) {
 		kB, _ := strconv.ParseInt(string(match[2]), 10, 64)
-		if string(match[1]) == "Anon" {
+		switch string(match[1]) {
+		case "RssAnon":
 			usage.Heap = kB << 10
-		} else {
+		case "RssShmem":
 			usage.Buffers = kB << 10
+		default:
+			usage.Peak = kB << 10
 		}
 	}
 	// Only an agent that seems over its cap is looked at closely, which is slow and holds up the script.

@@ -62,4 +62,6 @@ plant halos-ignored reshard internal/format/atlas/window.go 's/Box: b.Extent, /B
 plant rule-forgotten thinning-steps internal/control/coordinator/keep.go 's/c.cat.Rule().Union(c.askedRule)/c.askedRule/'
 plant clock-runs-fast thinning-time internal/control/coordinator/keep.go 's/ClockMs + max(0, elapsed)/ClockMs + max(0, 3*elapsed)/'
 plant closed-is-complete watch internal/launch/watched/sets.go 's/(c.proven || leftBehind)/(leftBehind || s.model.parts != nil)/'
+plant left-packed smooth-restores internal/format/bundle/pack.go 's/^\traw := p.Codec == codec.Raw/\tif p.Proven() { return nil }\n&/'
+plant rooms-leak smooth-tight internal/node/tier/scratch.go 's/rooms.free = append(rooms.free, r)/_ = r/'
 exit $missed

@@ -29,6 +29,7 @@ type scenario struct {
 	pace            time.Duration
 	longOutage      time.Duration
 	linkRate        string // into each node, as tc spells it; by default no limit
+	even            bool   // every shard has that size; such a job has no final digests
 	smooth          bool   // most of the state compresses; otherwise it is noise
 	fullNodes       bool   // a spinning rank is bound to each of a node's cores
 	gridLayout      uint64 // if not 0, ranks hold blocks of global arrays

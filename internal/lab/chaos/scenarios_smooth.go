@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"bytes"
+	"cmp"
 	"os"
 	"time"
 
@@ -9,8 +10,10 @@ import (
 	"halyard.example/kedge/internal/format/codec"
 )
 
+// slowLinkRate makes it worth an agent's while to compress.
+const slowLinkRate = "800mbit"
+
 // smoothScenarios have state that agents compress in its snapshot buffer, and unpack there for a restore.
-// An agent chooses that where its link is slow.
 func smoothScenarios() []scenario {
 	faults := tour("kill-rank", "freeze-rank", "kill-agent", "wipe-rack", "power-cut", "cut-data", "spoil-rack", "wipe-all")
 	all := []scenario{
@@ -21,15 +24,18 @@ func smoothScenarios() []scenario {
 			fullNodes: true, layout: []int{1, 1, 1}, ranks: 3 * coresPerNode},
 		{name: "smooth-restores", script: (*runner).restoresAmidSaves, defaultCaps: true},
 		{name: "smooth-slow-disk", script: backToBack((*runner).slowDisk), defaultCaps: true, root: true},
+		{name: "smooth-hung-disk", script: hungDiskUnderACap("400ms"), layout: []int{2, 2}, ranks: 4, even: true, memory: 7 << 20, root: true},
+		{name: "smooth-hung-disk-cap", script: hungDiskUnderACap("100ms"), layout: []int{2, 2}, ranks: 4, even: true, diskCap: 26 << 20, root: true},
+		{name: "smooth-hung-disk-busy", script: hungDiskUnderACap("1ms"), layout: []int{2, 2}, ranks: 4, even: true, bytes: 20 << 20, memory: 100 << 20, diskCap: 450 << 20, linkRate: "10gbit", root: true},
 		{name: "smooth-damage", script: (*runner).damageTiers, defaultCaps: true},
 	}
 	for i, s := range all {
-		s.smooth, s.bytes, s.imageBytes, s.pace, s.longOutage = true, 3<<20, 512<<20, 400*time.Millisecond, 3*time.Second
-		s.linkRate = "800mbit"
+		s.smooth, s.bytes, s.imageBytes, s.pace, s.longOutage = true, cmp.Or(s.bytes, 3<<20), 512<<20, 400*time.Millisecond, 3*time.Second
+		s.linkRate = cmp.Or(s.linkRate, slowLinkRate)
 		all[i] = s
 		all[i].script = func(r *runner) {
 			s.script(r)
-			r.expect(r.diskless || r.holdsCompressed(), "a compressed chunk on a node's disk", "none")
+			r.expect(r.diskless || s.linkRate != slowLinkRate || r.holdsCompressed(), "a compressed chunk on a node's disk", "none")
 		}
 	}
 	return all
@@ -45,6 +51,23 @@ func (r *runner) restoresAmidSaves() {
 	}
 	r.recovered()
 	r.conclude()
+}
+
+// hungDiskUnderACap has two racks, so the node with the hung disk has no third to hand its copies to.
+// A job with a short pace offers that disk many files before it is known to hang.
+func hungDiskUnderACap(pace string) func(*runner) {
+	return func(r *runner) {
+		r.relaunch("--pace", pace)
+		r.saving()
+		r.stallDisk(r.job.nodes[0], time.Hour)
+		r.sleep(8 * time.Second)
+		for range 3 {
+			r.relaunch("--pace", pace)
+			r.saving()
+		}
+		r.heal()
+		r.saving()
+	}
 }
 
 // holdsCompressed guards against a scenario that passes because nothing was compressed. The store cannot show that, as a drain always compresses.

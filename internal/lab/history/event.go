@@ -154,6 +154,7 @@ type Usage struct {
 	Snapshots   int64 `json:"snapshots,omitempty"` // of those, the most that can be in snapshot buffers
 	MemoryCap   int64 `json:"memory_cap,omitempty"`
 	Heap        int64 `json:"heap,omitempty"` // bytes of private memory
+	Peak        int64 `json:"peak,omitempty"` // the most bytes that were ever resident, of any kind
 	Descriptors int64 `json:"descriptors,omitempty"`
 	Disk        int64 `json:"disk,omitempty"` // bytes
 	DiskCap     int64 `json:"disk_cap,omitempty"`

@@ -50,6 +50,12 @@ var gauges = []struct {
 	{"files", 16, func(u *Usage) int64 { return u.Files }},
 }
 
+// overMemory leaves out the quarter of the state that promise 7 also allows, since the scenarios' states are small.
+func (u *Usage) overMemory() bool {
+	const working = 384 << 20
+	return u.MemoryCap > 0 && (u.Snapshots > u.MemoryCap || u.Peak > u.MemoryCap+working)
+}
+
 // checkUsage judges the caps (promise 7), and that nothing grows under a steady load.
 func (c *checker) checkUsage() {
 	over := map[string]bool{}
@@ -57,7 +63,7 @@ func (c *checker) checkUsage() {
 	for _, e := range c.events[Sample] {
 		byNode[e.Node] = append(byNode[e.Node], e)
 		u := e.Usage
-		if !over[e.Node] && (u.MemoryCap > 0 && u.Snapshots > u.MemoryCap || u.DiskCap > 0 && u.Disk > u.DiskCap) {
+		if !over[e.Node] && (u.overMemory() || u.DiskCap > 0 && u.Disk > u.DiskCap) {
 			over[e.Node] = true
 			c.fail(7, e.Call, "%s is over a cap: %+v", e.Node, *u)
 		}

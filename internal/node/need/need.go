@@ -2,8 +2,8 @@
 // own limits, `kedge doctor` and `kedge plan` all ask it, so they cannot disagree.
 package need
 
-// Working is about the most that an agent has resident besides its buffers.
-const Working = 112 << 20
+// Working, with a quarter of the state, is the most that an agent has resident besides its buffers. See journal/independent-check.md.
+const Working = 384 << 20
 
 const (
 	// Passing is the checkpoints that a node holds besides those that are kept: one being saved, and one being drained.
