@@ -118,8 +118,8 @@ Release 0.2.0 was never over 1% worse than zstd, and the test of copied levels h
 
 What else was tried:
 - **Counting matches in the small sample alone.** Files that lose had 1 to 820, and files that win had up to 8, so no limit parts them. By the share of copies,
-  the losers have 0.156 or more, and 12 of the 15 winning chunks with a match have under 0.11.
-- **zstd over the lanes**, as one more format. It came within 1% of zstd on about half of the files that lost. Packed bits hide copies that start at another place in a block:
+  the losers have 0.156 or more, and 9 of the 13 winning chunks with a match have under 0.11.
+- **zstd over the lanes**, as one more format. It came within 1% of zstd on 10 of the 24. Packed bits hide copies that start at another place in a block:
   an atmosphere's humidity kept 0.175 against zstd's 0.036.
 - **zstd on every nearly empty chunk**, as in 0.2.0. It mended the same files, but made an ocean that is 0.6% wet four times slower, and not twice.
 
@@ -138,7 +138,7 @@ process, and each chunk counts with its best of nine or more. The change is the 
 | The same, 0.6% wet | 155 | 169 | 170 | | 0.07 | +90% |
 | The 155 files, used in tuning | 1.93 | 2.29 | 2.34 | 24, now **0** | 0.40 | +67% |
 | Their 18 restart files | 1.80 | 2.00 | 2.06 | 1, now 0 | 0.22 | +152% |
-| The 155 without their first third, not used in tuning | 1.99 | 2.38 | 2.42 | 27, now **5** | | |
+| The 155 without their first third, cut so after tuning | 1.99 | 2.38 | 2.42 | 27, now **5** | | |
 | The 71 of float32, widened, not used in tuning | 4.19 | 5.83 | 5.87 | 4, now 0 | | |
 
 The price falls on the chunks that go through zstd. Those are in 31 files, and it wins in 28. Among the restart files it runs on two atmospheres, at 3 ns a byte, and wins on one.
