@@ -56,6 +56,10 @@ Two faults: a buffer that is flushed after the set, and a set that is closed aft
 So an output that is open at the set takes the user's word, unless the job then exits with 0 and has added nothing to it. The price is
 that a program that flushes each line needs `--output-flushed` too, and is ended with that advice if it lacks it.
 
+Whether an output is open cannot be told from the kernel's events alone. An open does not say that it is for writing, so a file that was there
+before the launch seemed unused until its buffer first filled, and a crash before that lost every step. Two opens in a row also merge into one
+event, and one close then seemed to be the last. So each inspection also looks for the output's writers in `/proc`.
+
 An output must also stand still while the set is written. One burst is allowed before the last open, because one rank may begin the set while another writes that
 step's line. A set that fails these tests is passed over. Ending the job at the first would make a late reading fatal, so it takes three in a row and a minute.
 

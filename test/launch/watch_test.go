@@ -260,6 +260,24 @@ func TestAnOutputIsCutOnlyWhereItsLengthIsKnown(t *testing.T) {
 	}
 }
 
+// The program holds all of its steps in a buffer, so the kernel tells of no write.
+func TestAnOpenOutputIsNoticedBeforeItsFirstWrite(t *testing.T) {
+	for name, begin := range map[string]string{
+		"it was there before": `exec 5>>old.log`,
+		"two opens are one":   `exec 5>>new.log 6<new.log 6<&-`, // the kernel merges equal events
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScripted(t)
+			s.gates("pause", "end")
+			require.NoError(t, os.WriteFile(s.path("old.log"), []byte("0\n"), 0o600))
+			j := s.run("--watch DIR/r.{step} --output DIR/*.log", `pause; `+begin+`; for i in 1 2; do pause; echo >r.$i; done; gate end`)
+			j.awaitMessage("in a buffer")
+			s.open(j, "end")
+			j.wantExit(0)
+		})
+	}
+}
+
 func TestAnOutputThatIsNoStreamIsRefusedAndLeftWhole(t *testing.T) {
 	s := newScripted(t)
 	s.gates("pause", "never")

@@ -71,8 +71,29 @@ func (o *observer) exited() {
 	o.finished = true
 }
 
-func (o *observer) extentsAt(key string, flushed bool) map[string]extent {
+// findWriters looks for processes that hold an output open, and may not have written to it yet.
+func (o *observer) findWriters(processes []string) {
+	if len(o.output) == 0 {
+		return
+	}
 	o.catchUp()
+	o.mu.Lock()
+	before := o.now
+	o.mu.Unlock()
+	held := openForWriting(processes, o.dirs(), o.isOutput)
+	o.catchUp()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, path := range held {
+		if out := o.outputs[path]; out != nil && out.current().since <= before {
+			out.isHeld()
+		} else if out != nil {
+			out.mine = true
+		}
+	}
+}
+
+func (o *observer) extentsAt(key string, flushed bool) map[string]extent {
 	paths, extents := where(o.written(), func(path string) bool { return stampOf(path) != stamp{} }), map[string]extent{}
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -184,8 +205,8 @@ func agree(told []extent, initial, size int64) (bytes int64, why doubt) {
 			e.Bytes = initial
 		}
 		switch {
-		case e.Doubt == elsewhere:
-			return 0, elsewhere
+		case e.Doubt == elsewhere || e.Doubt == buffered:
+			return 0, e.Doubt
 		case e.Replaced && e.Bytes != client.NoOutput:
 			return 0, replaced
 		case e.Doubt != "":

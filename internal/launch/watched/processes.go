@@ -44,9 +44,9 @@ func ownProcesses() (own []string) {
 	return own
 }
 
-// openForWriting returns a path that one of the processes could write to without
-// opening it again, if wanted says so of any. Paths are in dirs, as the patterns spell them.
-func openForWriting(processes, dirs []string, wanted func(path string) bool) string {
+// openForWriting returns the wanted paths that one of the processes could write to without
+// opening them again. Paths are in dirs, as the patterns spell them.
+func openForWriting(processes, dirs []string, wanted func(path string) bool) (open []string) {
 	spelled := map[string][]string{}
 	for _, dir := range dirs {
 		absolute, _ := filepath.Abs(dir)
@@ -58,13 +58,13 @@ func openForWriting(processes, dirs []string, wanted func(path string) bool) str
 			for resolved := filepath.Dir(target); len(resolved) > 1; resolved = filepath.Dir(resolved) {
 				for _, dir := range spelled[resolved] {
 					if path := filepath.Join(dir, target[len(resolved):]); wanted(path) {
-						return path
+						open = append(open, path)
 					}
 				}
 			}
 		}
 	}
-	return ""
+	return open
 }
 
 func writable(process string) (paths []string) {

@@ -106,10 +106,10 @@ func (w *watcher) dropRestored() error {
 func (w *watcher) awaitLeavers() error {
 	for began := time.Now(); ; time.Sleep(leaversEvery) {
 		open := openForWriting(ownProcesses(), w.dirs(), func(path string) bool { return w.isRestart(path) || w.isOutput(path) })
-		if open == "" && (time.Since(began) > lingerWait || len(processesOf(w.Run[:strings.LastIndex(w.Run, "-")+1])) == 0) {
+		if len(open) == 0 && (time.Since(began) > lingerWait || len(processesOf(w.Run[:strings.LastIndex(w.Run, "-")+1])) == 0) {
 			return nil
-		} else if open != "" && time.Since(began) > leavingWait {
-			return errcode.New(errcode.Timeout, "a process outside this launch has %s open for writing; end it, or narrow the patterns, which must not match the job's own log", open)
+		} else if len(open) > 0 && time.Since(began) > leavingWait {
+			return errcode.New(errcode.Timeout, "a process outside this launch has %s open for writing; end it, or narrow the patterns, which must not match the job's own log", open[0])
 		}
 	}
 }

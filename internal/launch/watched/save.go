@@ -43,6 +43,8 @@ const removedUnread = "the program removed it before it could be read; later set
 
 func (w *watcher) inspect(o order) (r report, err error) {
 	w.lister.list(false)
+	processes := processesOf(w.Run)
+	w.observer.findWriters(processes)
 	r.Extents = w.observer.extentsAt(o.Key, w.Flushed)
 	if err := checkStreams(r.Extents); err != nil {
 		return r, err
@@ -51,8 +53,8 @@ func (w *watcher) inspect(o order) (r report, err error) {
 		n, _ := w.parse(path)
 		return n.whole && !n.pointer && n.key == o.Key
 	}
-	if path := openForWriting(processesOf(w.Run), w.dirs(), inSet); path != "" {
-		return report{Against: path + " is still open", Passing: true}, nil
+	if open := openForWriting(processes, w.dirs(), inSet); len(open) > 0 {
+		return report{Against: open[0] + " is still open", Passing: true}, nil
 	}
 	for _, path := range o.Paths {
 		f, err := w.examine(path)

@@ -34,7 +34,8 @@ type span struct {
 type output struct {
 	states      []state // oldest first
 	opens       int
-	mine, blind bool  // mine: this node has written to it
+	held        bool  // by a writer, whatever opens says
+	mine, blind bool  // mine: it has had a writer on this node
 	bytes       int64 // at the last reading, or -1
 	trimmed     bool
 	begun       int // the last event at which it was made anew, or found shorter
@@ -117,6 +118,8 @@ func (t *timeline) renamedSet(path, from string) {
 
 func (o *output) current() state { return o.states[len(o.states)-1] }
 
+func (o *output) isOpen() bool { return o.opens > 0 || o.held }
+
 // change keeps an output's states on both sides of each mark, and its latest.
 func (t *timeline) change(path string, wrote bool) {
 	o, next := t.outputs[path], state{length: new(length)}
@@ -130,7 +133,7 @@ func (t *timeline) change(path string, wrote bool) {
 		next.length = new(length)
 	}
 	t.now++
-	next.since, next.open, t.unsure[path] = t.now, o.opens > 0, true
+	next.since, next.open, t.unsure[path] = t.now, o.isOpen(), true
 	if n := len(o.states); n > 2 && o.states[n-3].since > t.marked {
 		o.states = o.states[:n-1]
 	} else if n == keptStates {
@@ -149,29 +152,40 @@ func (t *timeline) metOutput(path string) {
 
 func (t *timeline) usedOutput(path string, mask uint32) {
 	o := t.outputs[path]
+	if mask&unix.IN_CLOSE_WRITE != 0 {
+		o.isHeld()
+		o.held = false
+	}
 	if mask&unix.IN_OPEN != 0 {
 		o.opens++
 	} else if mask&unix.IN_CLOSE != 0 {
 		o.opens = max(o.opens-1, 0)
 	}
 	if mask&(unix.IN_CREATE|unix.IN_MOVED_TO) != 0 {
-		o.begun = t.now + 1
+		o.mine, o.begun = true, t.now+1
 	}
-	o.mine = o.mine || mask&(unix.IN_OPEN|unix.IN_CLOSE_NOWRITE) == 0
 	t.change(path, o.blind)
 }
 
 func (t *timeline) wroteOutput(path string) {
-	o := t.outputs[path]
-	o.mine, o.opens = true, max(o.opens, 1)
+	t.outputs[path].isHeld()
 	t.change(path, true)
+}
+
+// isHeld notes that a writer has had the output open since its last event. Counting can miss that,
+// as an open does not say what it is for, and the kernel merges equal events that follow each other.
+func (o *output) isHeld() {
+	o.mine, o.held = true, true
+	if len(o.states) > 0 {
+		o.states[len(o.states)-1].open = true
+	}
 }
 
 // caughtUp is called when no event is left. Whatever was missed has happened by now.
 func (t *timeline) caughtUp() {
 	if len(t.blind) > 0 {
 		for path, o := range t.outputs {
-			if o.blind && o.opens > 0 {
+			if o.blind && o.isOpen() {
 				t.change(path, true)
 			}
 			o.blind = false
