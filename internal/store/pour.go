@@ -3,7 +3,9 @@ package store
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
+	"os"
 	"slices"
 	"sync"
 
@@ -12,6 +14,10 @@ import (
 
 // PieceAlignment divides the address and the offset of each piece of a Sink, and the length of all but the last.
 const PieceAlignment = alignBytes
+
+// divertVariable is for benchmarks on machines that share no file system. It names a directory that takes each poured
+// file in the store's place, so that a drain costs what it would with a mounted store. Such a drain always fails in the end.
+const divertVariable = "KEDGE_TEST_DIVERT_DRAIN"
 
 // Sink takes a large file in pieces, which go to the store in the background. So a writer can hand over
 // a second's bytes and sleep. It may be used from several goroutines.
@@ -27,10 +33,11 @@ type Sink interface {
 // Pour is Put for a file of at most limit bytes, which fill gives to a sink. Fill returns once all is taken, or it fails.
 // If the store hangs, Pour returns when ctx ends, and fill only later.
 func Pour(ctx context.Context, s Store, key string, limit int64, fill func(Sink) error) error {
+	if dir := os.Getenv(divertVariable); dir != "" {
+		return cmp.Or(newDirectory(dir).pour(ctx, key, limit, fill), fmt.Errorf("%s is not in the store: unset %s", key, divertVariable))
+	}
 	if d, ok := s.(*directory); ok {
-		return d.write(ctx, key, vfs.Rename, func(file *vfs.File) error {
-			return d.do(ctx, func() error { return pourFile(file, limit, fill) })
-		})
+		return d.pour(ctx, key, limit, fill)
 	}
 	body := &readerSink{}
 	body.changed.L = &body.mu
@@ -43,6 +50,12 @@ func Pour(ctx context.Context, s Store, key string, limit int64, fill func(Sink)
 	err := fill(body)
 	body.end(cmp.Or(err, io.EOF))
 	return cmp.Or(err, <-put)
+}
+
+func (d *directory) pour(ctx context.Context, key string, limit int64, fill func(Sink) error) error {
+	return d.write(ctx, key, vfs.Rename, func(file *vfs.File) error {
+		return d.do(ctx, func() error { return pourFile(file, limit, fill) })
+	})
 }
 
 type piece struct {

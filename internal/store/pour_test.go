@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -49,4 +50,15 @@ func TestPour(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(data, got))
 	}
+}
+
+func TestADivertedDrainNeverCountsAsStored(t *testing.T) {
+	elsewhere := t.TempDir()
+	t.Setenv("KEDGE_TEST_DIVERT_DRAIN", elsewhere)
+	s, err := store.Open(t.TempDir())
+	require.NoError(t, err)
+	require.ErrorContains(t, store.Pour(t.Context(), s, "bundle", 1, func(store.Sink) error { return nil }), "not in the store")
+	require.FileExists(t, filepath.Join(elsewhere, "bundle"))
+	_, err = s.Get(t.Context(), "bundle")
+	require.ErrorIs(t, err, fs.ErrNotExist)
 }
