@@ -40,6 +40,7 @@ type timeline struct {
 	ready      map[*node]time.Duration
 	progress   map[*node]int64     // the most that each has reported
 	moved      map[*node]time.Time // when that last rose
+	stirred    time.Time           // the latest of those, or when the first report came
 }
 
 // after is false for an earlier leader's commit, which has no timeline.
@@ -140,14 +141,14 @@ func (c *Coordinator) gatherAttempts(run *pb.Run) []*attempt {
 			a.add(piece{p.node, r})
 			t := c.timelines[r.Seq]
 			if t == nil {
-				t = &timeline{ready: map[*node]time.Duration{}, progress: map[*node]int64{}, moved: map[*node]time.Time{}}
+				t = &timeline{stirred: c.now, ready: map[*node]time.Duration{}, progress: map[*node]int64{}, moved: map[*node]time.Time{}}
 				c.timelines[r.Seq] = t
 			}
 			t.called = earliest(t.called, p.node.reported.Add(-time.Duration(r.AgeMs)*time.Millisecond))
 			t.pauseUs, t.slowdownUs = max(t.pauseUs, r.PauseUs+r.StallUs), max(t.slowdownUs, r.SlowdownUs)
 			if r.Progress > t.progress[p.node] {
 				c.saves.add(r.Progress-t.progress[p.node], c.now)
-				t.progress[p.node], t.moved[p.node] = r.Progress, c.now
+				t.progress[p.node], t.moved[p.node], t.stirred = r.Progress, c.now, c.now
 			}
 		}
 	}

@@ -11,11 +11,14 @@ import (
 )
 
 // stepRepair mends damaged copies, and brings the retained checkpoints, newest
-// first, back to enough domains. It leaves the network to a restore, and gives
-// nodes that have just dropped out a moment to return.
+// first, back to enough domains. It leaves the network to a restore or a save,
+// and gives nodes that have just dropped out a moment to return.
 func (c *Coordinator) stepRepair() {
 	busy := map[uint64]bool{}
 	for _, t := range c.tasks {
+		if t.repairs && t.done < t.bundle().Bytes/5 && c.saveGoesBefore(t.checkpoint) {
+			c.endTask(t, nil)
+		}
 		if !t.ended && (t.kind == pb.Task_FETCH || t.kind == pb.Task_DRAIN && inStore(t.checkpoint, t.position)) {
 			busy[t.bundle().Id] = true
 		}
@@ -25,16 +28,10 @@ func (c *Coordinator) stepRepair() {
 	if c.restoring() || c.since(c.started) < c.reconnectTime() || c.since(c.lastLoss) < c.reconnectTime() {
 		return
 	}
-	newest := true
 	for _, k := range slices.Backward(c.cat.Checkpoints) {
-		if !k.Saved || !c.local[k.Record.Id] || c.lost(k) {
+		if !k.Saved || !c.local[k.Record.Id] || c.lost(k) || c.saveGoesBefore(k) {
 			continue
 		}
-		// An open checkpoint needs the same links, and is about to push the older ones out.
-		if !newest && len(c.attempts) > 0 && !c.cat.Pinned(k.Record.Id) {
-			continue
-		}
-		newest = false
 		for _, position := range c.healthOf(k).short {
 			b := k.Record.Bundles[position]
 			if busy[b.Id] {
@@ -42,10 +39,21 @@ func (c *Coordinator) stepRepair() {
 			}
 			if n := c.newHolder(b); n != nil {
 				busy[b.Id] = true
-				c.fetch(n, k, position)
+				c.fetch(n, k, position).repairs = true
 			}
 		}
 	}
+}
+
+// saveGoesBefore reports whether k's repair should leave the links to an open checkpoint, which then makes the job
+// safe in half of the time that the two would take together. One that stands still, or follows a skip, may never do so.
+func (c *Coordinator) saveGoesBefore(k *pb.Checkpoint) bool {
+	if len(c.attempts) == 0 || c.cat.Pinned(k.Record.Id) {
+		return false
+	}
+	seq := c.attempts[0].seq
+	t := c.timelines[seq]
+	return t != nil && c.since(t.stirred) < c.reconnectTime() && c.cat.Outcome(seq-1).GetSkip() == nil
 }
 
 // newHolder returns a rested partner of a holder, in a domain that lacks b. Going
@@ -81,8 +89,10 @@ func roomy(n *node, b *pb.Bundle) bool {
 	return !n.diskTrouble() && (usage.GetDiskCap() == 0 || usage.DiskUsed+3*b.Bytes <= usage.DiskCap)
 }
 
-func (c *Coordinator) fetch(n *node, k *pb.Checkpoint, position int) {
-	c.startMending(&task{kind: pb.Task_FETCH, node: n, checkpoint: k, position: position}, n.name())
+func (c *Coordinator) fetch(n *node, k *pb.Checkpoint, position int) *task {
+	t := &task{kind: pb.Task_FETCH, node: n, checkpoint: k, position: position}
+	c.startMending(t, n.name())
+	return t
 }
 
 func (c *Coordinator) startMending(t *task, where string) {

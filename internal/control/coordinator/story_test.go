@@ -348,6 +348,36 @@ func TestASkipThatDroppingThemWouldNotPreventFreesNoCopiesInDoubt(t *testing.T) 
 	require.Empty(t, s.c.nodes["a"].sent.Orders.Drop)
 }
 
+func TestRepairGivesWayToASaveThatMoves(t *testing.T) {
+	for name, c := range map[string]struct {
+		done              int64
+		afterSkip, yields bool
+	}{"just begun": {yields: true}, "well on": {done: 50}, "after a skip": {afterSkip: true}} {
+		s := newStory(t)
+		s.claim("first", "a", "b", "c")
+		run := s.launch("run1")
+		s.capture(run)()
+		run.Attempts[0].Bundle.Bytes = 100
+		s.pass(5 * time.Second)
+		s.c.Disconnect(2, s.now)
+		s.pass(5 * time.Second)
+		spare := s.c.nodes["c"]
+		require.Len(t, spare.tasks, 1)
+		s.ups[2].Report.Tasks = []*pb.TaskReport{{Id: spare.tasks[0].id, BytesDone: c.done}}
+		if c.afterSkip {
+			s.capture(run, func(a *pb.AttemptReport) { a.Skip = &pb.Skip{Cause: "stalled"} })
+		}
+		s.capture(run)
+		for range 10 {
+			run.Attempts[len(run.Attempts)-1].Progress++
+			s.pass(time.Second)
+			require.Equal(t, c.yields, len(spare.tasks) == 0, name)
+		}
+		s.pass(5 * time.Second)
+		require.Len(t, spare.tasks, 1, "%s: the save stands still", name)
+	}
+}
+
 func TestRepairPrefersANodeThatKeepsRoomForTheNextCheckpoint(t *testing.T) {
 	for _, full := range []int{2, 3} {
 		s := newStory(t)

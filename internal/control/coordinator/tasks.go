@@ -17,6 +17,7 @@ type task struct {
 	checkpoint *pb.Checkpoint
 	position   int
 	ranks      []*pb.Span
+	repairs    bool // it makes a missing copy
 	// finish gets the final report, or nil if the task was cancelled or its node was lost.
 	finish func(*pb.TaskReport)
 
