@@ -9,7 +9,7 @@ const (
 	// A push may take leastGrace before it is called slow, and up to mostGrace while hedges do not pay.
 	leastGrace = 100 * time.Millisecond
 	mostGrace  = 10 * time.Second
-	// mostStuck is how long a push may deliver nothing before it is slow, whatever the grace.
+	// mostStuck is how long a push that has done little may deliver nothing before it is slow, whatever the grace.
 	mostStuck = 3 * time.Second
 	// hedgeTrial is how long a hedge runs before it is compared with its rival.
 	hedgeTrial = time.Second
@@ -26,6 +26,12 @@ func isSlow(sent, total int64, busy, afresh, grace time.Duration) bool {
 	}
 	remaining := busy.Seconds() * float64(total-sent) / float64(max(sent, 1))
 	return remaining > 3*afresh.Seconds()
+}
+
+// isStuck judges a push that has delivered nothing for a while. On a congested link a stream often stands
+// still while TCP backs off, so the push is waited for by half of the time that it would take to redo its work.
+func isStuck(sent, total int64, stuck, afresh time.Duration) bool {
+	return stuck > mostStuck && stuck.Seconds()*float64(total) >= afresh.Seconds()*float64(sent)/2
 }
 
 // measure marks the pushes that are slow, and reports whether any is under way.
@@ -56,7 +62,7 @@ func (rp *Replication) measure(elapsed time.Duration) (sending bool) {
 			if p.stuck += elapsed; sent > p.seen {
 				p.seen, p.stuck = sent, 0
 			}
-			if !p.slow && (p.stuck > mostStuck || isSlow(sent, total, p.busy, afresh, grace)) {
+			if !p.slow && (isStuck(sent, total, p.stuck, afresh) || isSlow(sent, total, p.busy, afresh, grace)) {
 				p.slow, p.hedged = true, true
 				rp.plan.Slow = append(rp.plan.Slow, p)
 			}

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/stretchr/testify/assert"
 
 	"halyard.example/kedge/internal/format/pb"
@@ -24,6 +26,13 @@ func TestAPushIsSlowOnlyIfAnotherWouldFinishWellBeforeIt(t *testing.T) {
 	} {
 		assert.Equal(t, c.slow, isSlow(c.sent, total, c.busy, afresh, leastGrace), "%+v", c)
 	}
+}
+
+func TestAPushThatIsNearlyDoneMayStandStillForLonger(t *testing.T) {
+	const afresh = 20 * time.Second
+	require.True(t, isStuck(10, 100, 4*time.Second, afresh))
+	require.False(t, isStuck(99, 100, 4*time.Second, afresh))
+	require.True(t, isStuck(99, 100, afresh/2, afresh))
 }
 
 func TestHedgesThatDoNotPayComeLater(t *testing.T) {
