@@ -10,14 +10,14 @@ import (
 	"halyard.example/kedge/test/testenv"
 )
 
-// The program holds 300 of its 512 MiB, so a copy of its large set in memory would get it killed.
+// The program holds 400 of its 768 MiB, so a copy of its large set in memory would get it killed.
 func TestAWatchedSetThatDoesNotFitIsNotStaged(t *testing.T) {
 	t.Parallel()
-	const program = `mkfifo held; dd if=/dev/zero of=held bs=300M count=1 & exec 5<held; head -c 1 <&5 >/dev/null
-		head -c 300M /dev/zero >r.1; echo small >r.2
+	const program = `mkfifo held; dd if=/dev/zero of=held bs=400M count=1 & exec 5<held; head -c 1 <&5 >/dev/null
+		head -c 400M /dev/zero >r.1; echo small >r.2
 		until grep -q "the set 1" log; do sleep 0.1; done; echo small >r.3; kill $!`
 	dir := localtest.Dir(t)
-	cmd := testenv.Command(t, "sh", "-c", `echo $$ >"$0"; "$@" 2>log; echo "exit status $?"; cat log`, cgroup(t, "512M"),
+	cmd := testenv.Command(t, "sh", "-c", `echo $$ >"$0"; "$@" 2>log; echo "exit status $?"; cat log`, cgroup(t, "768M"),
 		localtest.Binary(t), "run", "--store", "store", "--agent", "--dir "+filepath.Join(dir, "node"), "--watch", "r.{step}", "--", "sh", "-ec", program)
 	cmd.Dir = dir
 	said := testenv.Output(t, cmd)
