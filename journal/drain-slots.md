@@ -74,7 +74,7 @@ starts now while more than one collected checkpoint is unswept.
 
 ## On the beat
 With the drain that hands the store a beat's writes at once, `kedge bench scale --stripes 32 --knee 4 --store-only` with 1,000 agents of 1 MiB used 97% of the store over two drains,
-and 248 agents of 4 MiB on 8 stripes 100%. Such small bundles never move the tuner from its first rung. For 200 MB on links of 20 MB/s the model gives 91%.
+and 248 agents of 4 MiB on 8 stripes 100%. Such small bundles never move the tuner from its first rung. Sixteen agents of 200 MB on 2 stripes used 91%. For 1,000 of 200 MB on links of 20 MB/s the model gives 91%.
 Letting the two halves of the stripes take turns on trial did not raise that. It gave slow links 3 points and took 3 from very slow ones, so it was dropped.
 
 Four bundles of 256 MiB reached only 10 of 16 MB/s by the status, and one was ended for making no progress while it was writing at full speed. Its node was a spare. A node reported at

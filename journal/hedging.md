@@ -67,4 +67,5 @@ A new agent has no habit, and assumed 250 MB/s, or its disk's pace. On slower li
   It is there within 2 s, and an 8 s push is not judged before that anyway. Until then only 1 MB/s counts as slow.
 
 In the model, with links of 20 MB/s, a partner at half of the others' speed is left alone, and one at a tenth is hedged and costs under 1.3 times a usual save.
+With 12 real agents of 40 MiB behind one 600 Mbit/s link, the first save had 12 hedges and took 7.2 and 7.9 s before, and had none and took 6.9 s in three runs after.
 A node's own habit still comes first, since nodes with tiny states would report a pace that is all latency.

@@ -73,3 +73,20 @@ up to 1 s for a leader that survives. With three of five voters stopped by a sig
 Records were already written apart from the session, so a node with a hung disk went on voting and leading. But a record had to be synced in two domains, and if the sick node was its domain's only one,
 the checkpoint had to go through the store. The promise needs two domains and one disk, as for a shard. After a second, such a node now lists its records as a diskless one would. Notices stay
 as they were: they need most disks only while the store is down, and memory cannot stand in for those.
+
+## 10,000 emulated nodes, again
+A trace of the new leader's steps showed three kinds of waste. Each step reads every node and took 0.1 to 0.8 s, and three of them ran with only part of the nodes, giving each new partners.
+The store's head start on confirming a commit ran out during the leader's own step, so all 10,000 were asked, and their answers cost another second or more. And nodes that were late each shook hands with five voters.
+The leader now takes in events without stepping while nodes stream in, the head start grows with the cluster, and about 150 nodes probe. The next trace had two steps between the first hundred nodes and the commit, and no poll.
+
+The gain could not be timed, as the 32 cores were shared. Seconds to a save after a killed and a frozen leader:
+
+| Load | Before these changes | After |
+|---|---|---|
+| About 30 | 3.0 and 5.5 | not run |
+| 70 to 165 | 3.1 to 10.9, and 5.7 to 16.0 | 2.3 to 14.2, and 6.7 to 29.9 |
+
+Under that load the emulation's own start can collapse: its one process starves, sessions end, and each member then reads a roster of 10,000 from the store. Starts took up to 72 s before, and up to 114 s after;
+three runs after, and none before, were ended by limits of 95 to 200 s. The early watch of the lease could only add to that, so in a large cluster only the nodes that probe do it now. One of those three runs had that change.
+
+Handshakes are still a third of the new leader's time, and 1.5 s of the 3. Standing links to the successor remain the way to remove them.
