@@ -51,8 +51,8 @@ func (host *Host) Open(hello snapshot.Hello, publish func(snapshot.Status)) (sna
 	if err := host.checkHello(hello); err != nil {
 		return nil, err
 	}
-	r := host.runs[hello.Run]
-	if r == nil {
+	r, known := host.runs[hello.Run]
+	if !known {
 		r = &run{
 			host: host, id: hello.Run, job: hello.Job, size: hello.Size, orders: &pb.RunOrders{}, lastCheckpoint: time.Now(),
 			ranks: map[uint32]*rank{}, attempts: map[uint64]*attempt{}, rounds: map[uint64]*round{}, outcomes: map[uint64]*pb.Outcome{}, pins: map[uint64]int64{},
@@ -73,6 +73,10 @@ func (host *Host) Open(hello snapshot.Hello, publish func(snapshot.Status)) (sna
 	r.ranks[k.id] = k
 	r.number = cmp.Or(r.number, hello.RunNumber)
 	r.called(hello.Calls > 0 || hello.RunNumber > 0)
+	// The run's other ranks here may have come and gone. The leader sends only orders that have changed.
+	if i := slices.IndexFunc(host.Orders.Runs, func(o *pb.RunOrders) bool { return o.Id == r.id }); !known && i >= 0 {
+		r.obey(host.Orders.Runs[i])
+	}
 	host.claim()
 	r.review()
 	r.publish()
