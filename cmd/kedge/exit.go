@@ -39,7 +39,7 @@ var exits = []struct {
 	{int(rehearse.BadRestart), 0, "`kedge rehearse`: the restart is bad"},
 	{int(rehearse.NotReproducible), 0, "`kedge rehearse`: the job is not reproducible by itself"},
 	{int(rehearse.Unproven), 0, "`kedge rehearse`: nothing was proven"},
-	{int(launch.GaveUp), 0, "`kedge run`: the job kept failing"},
+	{int(launch.GaveUp), 0, "`kedge run`: the job kept failing, was taken over, or ended without saving its last checkpoint"},
 	{int(launch.Stopped), 0, "`kedge run`: the job stopped, and the same command resumes it"},
 	{exitInterrupted, 0, "interrupted by SIGINT or SIGTERM"},
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strings"
 	"testing"
 
 	"github.com/spf13/cobra"
@@ -32,11 +31,13 @@ func TestEveryCommandHasAnExample(t *testing.T) {
 }
 
 func TestExitStatusesAreDistinctAndDocumented(t *testing.T) {
-	manual, seen := read(t, "docs/operate.md"), map[int]bool{}
+	topic, _, err := root.Find([]string{"exit-status"})
+	require.NoError(t, err)
+	seen := map[int]bool{}
 	for _, e := range exits {
 		require.False(t, seen[e.status])
 		seen[e.status] = true
-		require.Contains(t, strings.ToLower(manual), strings.ToLower(fmt.Sprintf("| %d | %s |", e.status, e.meaning)))
+		require.Contains(t, topic.Long, fmt.Sprintf("%d  %s\n", e.status, e.meaning))
 	}
 	for code := errcode.Invalid; code > errcode.System; code-- {
 		require.Equal(t, int(1-code), exitStatus(fmt.Errorf("wrapped: %w", errcode.New(code, "x")), false))
