@@ -1,0 +1,65 @@
+# An independent check of the new data path
+
+The data path was rewritten to compress chunks inside the snapshot buffer, to unpack them there for a restore, and to write
+in the background. Someone who wrote none of it then checked it against [the promises](../docs/promises.md).
+
+## Method
+
+The recorder shared no code with Kedge or its fault suite, and is not in the repository. Its ranks were a C program on the
+public header. Every byte was a function of the run, the step and the place, so each restore was compared byte by byte.
+
+- **State:** smooth, noise, nearly all zeros, a mix within one shard, and a kind that changed every third step. Shards had 1 to 256 MiB, and one region changed its size.
+- **Calls:** copy, deferred and cow, paced or back to back. Some runs closed right after a call, and restored at once as a new run.
+- **Nodes:** with a disk or without, full or not, under default or tight caps, with `kedge run` or a launcher of the recorder's own.
+- **Faults:** nodes and racks were killed, wiped and frozen, as were single agents, ranks and the store. Disks hung or crawled.
+- **Checks:** restored bytes, the choice of checkpoint, IDs, pauses, caps, the exit status and pins. Each run ended with `kedge verify`, a wipe of every node, and a restore from the store.
+
+It did not cut power or links, which the fault suite does. All nodes shared one busy machine, so a pause was judged without the
+rank's wait for a core.
+
+## What it found
+
+Over 500 faults and 1,000 restores, of 185 GB in all, gave no wrong byte. No restore took too old a checkpoint, `kedge verify` found no damage,
+and no pause broke promise 6. The faults that it did find were these:
+
+| Fault | Cause | Mended by |
+|---|---|---|
+| Under `--watch`, an output that was flushed every 7 or 30 steps lost 2 or 10 steps, with exit status 0. | Growth in small pieces was taken as proof of an empty buffer. It proves only a flush at some time. | An open output needs `--output-flushed`. |
+| A restore from peers took 397 MiB beside a state of 512. | Readers grew with the cores and the holders. | Turns for each place, by the bundle's size. |
+| A hung disk took an agent with `--memory 100MiB` to 811 MiB. | Each file had write slots of its own, and every push began a new file. | A bound for the whole disk too. |
+| With a hung disk, two racks and a cap of two snapshots, every restore failed for lack of room. | The node's copies had nowhere to go, and kept both buffers. | Such a copy is dropped once it is durable. |
+| With a hung disk and `--disk`, the job never saved again. | A hung disk frees no room, and a full cap skipped the checkpoint. | The node does without a disk that is in trouble. |
+
+The third came from a fix made during the check. Write slots had just been changed from the disk's to the file's, so that a frozen sender
+could not hold them all. Repeating the check after each fix is what caught it. It also showed that the first fixes for outputs went too far:
+they took a closed output for an open one, and the `watch-slots` scenario saved nothing.
+
+Three of the five need a hung disk and a cap together. The suite had each alone, and its small states fitted under any cap.
+Its byte model was also pure noise, so it had never made an agent compress such a shard in place. The `smooth` scenarios close both gaps. A restore
+that leaves a chunk packed, and scratch that is never given back, are now planted bugs that they catch.
+
+## The bound on memory
+
+These are the peaks of an agent's resident memory besides its buffers, in MiB, on 32 cores, after the fixes above. Each is from one run.
+
+| State of a node | Saves and drains | Then restores, a repair, another layout and `verify` |
+|---|---|---|
+| 1 MiB | 48 | 57 |
+| 64 MiB, on 4 or 16 ranks | 103 to 107 | 116 to 132 |
+| 128 MiB, on 4 or 64 ranks | 136 to 187 | 200 to 275 |
+| 512 MiB, on 2 or 16 ranks | 203 to 238 | 256 to 295 |
+| 2 GiB, on 8 ranks, on a slightly earlier build | 380 | 456 |
+| 24 MiB, with calls back to back beside hung disks | 371 | |
+
+The first bound, 112 MiB and a quarter of the state, came from saves alone and failed in most rows. The second added 8 MiB for each
+core, which fitted until the readers no longer grew with the cores. The bound is now 384 MiB and a quarter of the state, and
+the history checker holds the kernel's high-water mark to it.
+
+It is measured, and not enforced by one budget. Nothing limits how many chunks overlapping saves compress at once. In the last row most of the memory
+was Go's heap, with about 15 zstd encoders of 9 MB that the collector doubled. A window of 2 MiB and the library's option for less memory
+make one 3 MB, and took that row to 270 in a trial.
+
+## False alarms
+
+- One run seemed to save nothing for 90 s. Its ranks closed before they heard of each save, and the next restore showed that it had been made.
+- A first scenario for the hung disk passed on the faulty code, because its uneven shards left the sick node room. It has even ones now, and failed before the fix.
