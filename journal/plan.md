@@ -33,3 +33,41 @@ the fixed model on the same inputs. The other runs came after.
   would fit, and the model has no Raft group. Without it the run would have lost about 52%.
 - A first run at 96 MiB was cut off after 200 s with no result: at the default store rate each of its drains takes about 10 s.
 - If one simulated run loses over 95%, the plan refuses to answer. With 1,000 of them, and a failure every 1.5 s, one does.
+
+## The model for one beat
+
+The old model dealt pieces out at random in every step, which the agent no longer does, and it left the disk out. The new one has a term
+for each part of the agent's work. Doctor measures the processor time of each, and no constant is fitted.
+
+| Part | Model |
+|---|---|
+| Compressing | One burst. The agent and a spinning rank take turns of 4 ms, so it costs 1.6 times its work at 1 ms steps, and once at 20 ms. This was added after a first run showed 400 ms between the two. |
+| Copying | On beats of 1/16 s. A core's records in one beat are drawn from a Poisson distribution, up to what its sockets hold, and the busiest core of the job counts. |
+| The kernel's receiving | Off the beat, in packets of 64 KiB, so each step waits for its busiest core. |
+| Disk and drain | Whole chunks, dealt out evenly to beats and cores. |
+
+**The check missed its target of 20%.** Doctor ran on two 8-core VMs of one cluster of four. The runs were on later clusters of such VMs, with 7 ranks
+of 312 MB each, a ratio of 2, and the drain going to a directory. The rates were scaled to 7 cores. Each cell is predicted, then the mean of two replayed runs, at 20 ms.
+
+| Machines | 4 | 24 | 96 |
+|---|---|---|---|
+| Pause, ms | 40; 87 | 40; 173 | 40; 262 |
+| A save's slowdown, ms | 1,348; 1,631 | 1,381; 2,916 | 1,403; 4,302 |
+| Drain, % | 0.11; 0.14 | 0.11; 0.31 | 0.11; 0.63 |
+| Idle agents, % | 0; 0.22 | 0; 0.25 | 0; 0.46 |
+| Time to saved, s | 3.5; 9.6 | 3.5; 11.5 | 3.5; 16.3 |
+| Runtime lost, % | 0.57; 0.94 | 0.58; 1.58 | 0.59; 2.57 |
+
+On 4 machines the slowdown and the drain are about a fifth low, and idle agents are most of the rest. The model hardly grows with the
+machines, and every measured part does, even the pause, which has no network in it. Plain TCP on a beat grew as much, from 1.19 to 2.66%.
+So the likely cause is that the slowest of many unlike VMs sets the pace, which one pair cannot show. That was not separated. A factor
+for it would make this table fit, and would say nothing about a real cluster, so there is none.
+
+Doctor's memory rate was over twice what the pause showed. Its sample is 32 MB a core and is copied four times, so caches may flatter it; that was not
+traced either. Scaled to 128 cores it would be 1 TB/s, so the default comes from the pause on a full 32-core VM instead.
+
+The full-size benchmark on one machine was not checked, since doctor was not run on that machine.
+
+**The best interval** was the edge of a search around Young's formula, which takes the drain for a cost of each checkpoint. Walking downhill by simulation
+found the true one, but took 13 s, and minutes for a small state whose best interval is 10 s. The two losses that depend on the interval are now minimised
+directly, and only the result is simulated.

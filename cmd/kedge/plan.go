@@ -15,18 +15,18 @@ import (
 func init() {
 	c := plan.Config{State: 40e9, NetworkRate: 5e9, DiskRate: 5e9, StoreRate: 40e9}
 	var node plan.Node
-	// The defaults are round figures for one core of an AMD EPYC VM.
+	// docs/plan.md says where each default was measured.
 	coreRates := []struct {
 		rate       *int64
 		name, help string
 		aCore      int64
 	}{
-		{&c.MemoryRate, "memory-rate", "how fast a node's ranks copy their state together", 2e9},
-		{&node.PackRate, "pack-rate", "how fast all of its cores compress", 1e9},
-		{&node.SaveRate, "save-rate", "how fast they hash, send, receive and verify", 780e6},
-		{&node.InterruptRate, "interrupt-rate", "how fast they do the kernel's part of that; 0 if it is on other cores", 1.5e9},
-		{&node.DiskWorkRate, "disk-work-rate", "how fast they hand bytes to the disk", 10e9},
-		{&node.StoreWorkRate, "store-work-rate", "how fast they verify bytes and hand them to the store", 4e9},
+		{&c.MemoryRate, "memory-rate", "how fast a node's ranks copy their state together", 1.5e9},
+		{&node.PackRate, "pack-rate", "how fast all of its cores compress", 1.4e9},
+		{&node.SaveRate, "save-rate", "how fast they hash, send, receive and verify", 170e6},
+		{&node.InterruptRate, "interrupt-rate", "how fast they do the kernel's part of that; 0 if it is on other cores", 1e9},
+		{&node.DiskWorkRate, "disk-work-rate", "how fast they hand bytes to the disk", 21e9},
+		{&node.StoreWorkRate, "store-work-rate", "how fast they verify bytes and hand them to the store", 3.3e9},
 	}
 	rule := retention.Rule{Last: 2}
 	var asJSON bool

@@ -17,8 +17,8 @@ const (
 	batchWait = 100 * time.Millisecond
 )
 
-// longestBeat is the most that a stream on a full node sleeps. Its sockets' buffers seldom hold more.
-const longestBeat = time.Second / 16
+// LongestBeat is the most that a stream on a full node sleeps. Its sockets' buffers seldom hold more.
+const LongestBeat = time.Second / 16
 
 // Choosing among a peer's networks.
 const (

@@ -20,8 +20,8 @@ import (
 
 const (
 	batchBytes = mtls.RecordBytes
-	// beatBytes is what a socket is asked to hold from one beat to the next. It is the most that kernels give by default.
-	beatBytes = 3 << 20
+	// BeatBytes is what a socket is asked to hold from one beat to the next. It is the most that kernels give by default.
+	BeatBytes = 3 << 20
 )
 
 // timed is a socket that fails a read or write which makes no progress.
@@ -53,7 +53,7 @@ func newTimed(conn *net.TCPConn) (*timed, error) {
 }
 
 // attend gives the socket a worker, or with nil takes it away.
-func (t *timed) attend(w *sched.Worker) { t.worker, t.pace = w, sched.Pace{Longest: longestBeat} }
+func (t *timed) attend(w *sched.Worker) { t.worker, t.pace = w, sched.Pace{Longest: LongestBeat} }
 
 func (t *timed) onBeat() bool { return t.worker != nil && t.worker.Follow() }
 
@@ -102,8 +102,8 @@ func (t *timed) Read(b []byte) (n int, err error) {
 }
 
 func (t *timed) readNow(b []byte) (n int, err error) {
-	fresh := t.batch != beatBytes
-	t.wakeAt(beatBytes) // which also makes the buffer that large, with no privilege
+	fresh := t.batch != BeatBytes
+	t.wakeAt(BeatBytes) // which also makes the buffer that large, with no privilege
 	closed := t.raw.Control(func(fd uintptr) {
 		if fresh {
 			t.room, _ = unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT)

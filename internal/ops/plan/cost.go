@@ -4,7 +4,9 @@ import (
 	"math"
 	"time"
 
+	"halyard.example/kedge/internal/base/mtls"
 	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/node/transfer"
 )
 
 // Node is what `kedge doctor` measures of one node's processors. Each rate is the bytes a second
@@ -23,10 +25,10 @@ type Node struct {
 // These are the agent's own: see packages save, transfer, tier and tasks.
 const (
 	chunkBytes  = bundle.ChunkBytes
-	recordBytes = 256 << 10
-	packetBytes = 64 << 10 // what the kernel takes in at once
-	socketBytes = 3 << 20  // the most that a stream moves in one beat
-	saveBeat    = 1.0 / 16
+	recordBytes = mtls.RecordBytes
+	packetBytes = 64 << 10           // what the kernel takes in at once
+	socketBytes = transfer.BeatBytes // the most that a stream moves in one beat
+	saveBeat    = float64(transfer.LongestBeat) / float64(time.Second)
 	drainBeat   = 1.0
 	// State that compresses less than this is sent raw.
 	leastCompression = 1.25
@@ -78,13 +80,22 @@ func (c Config) cost() Cost {
 		eachChunk += chunk / float64(n.DiskWorkRate)
 	}
 	if c.packs() {
-		k.Pack = float64(c.State) / float64(n.PackRate)
+		k.Pack = n.burst(float64(c.State) / float64(n.PackRate))
 	} else {
 		eachChunk += chunkBytes / float64(n.PackRate)
 	}
 	share := min(1, c.Interval.Seconds()/c.drainTime())
 	k.Drain = share * n.onBeats(float64(c.State)/chunkBytes, eachChunk, c.drainTime()/drainBeat)
 	return k
+}
+
+// burst is the seconds lost to work that takes every core so long. The kernel gives the agent and a spinning rank
+// turns, so that lasts twice as long. Cores are not in step, so in each step some rank waits out whole turns.
+func (n *Node) burst(work float64) float64 {
+	const turn = 0.004 // a tick of the usual kernels
+	step := n.Barrier.Seconds()
+	wait := math.Ceil(step/turn) * turn
+	return 2 * work * wait / (step + wait)
 }
 
 // onBeats is the seconds lost to pieces of work that are dealt out evenly to the beats, and to the cores.

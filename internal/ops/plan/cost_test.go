@@ -60,6 +60,8 @@ func TestCompressionIsPaidOnceAndShrinksTheRest(t *testing.T) {
 	require.InDelta(t, 0.5, c.cost().Pack, 1e-9)
 	require.InEpsilon(t, raw.Copy/2, c.cost().Copy, 0.01)
 	require.InEpsilon(t, rawTime/2, c.saveTime(), 0.01)
+	c.Node.Barrier = time.Millisecond
+	require.InDelta(t, 2*0.5*4/5, c.cost().Pack, 1e-9, "each step of 1 ms waits for a turn of 4")
 	c.Diskless = true
 	require.Zero(t, c.cost().Disk)
 }
