@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -43,7 +42,7 @@ func Join(nodes []Exported) error {
 			h := heads[s.Path]
 			if h.slice == nil || h.Length != s.Offset || !filepath.IsLocal(s.savedName()) || !filepath.IsLocal(h.savedName()) {
 				return errors.New("the slices of " + s.Path + " do not fit together")
-			} else if err := cmp.Or(appendFile(h.path, path), os.Remove(path)); err != nil {
+			} else if err := cmp.Or(appendFile(h.path, path, s.Length), os.Remove(path)); err != nil {
 				return err
 			}
 			if h.Length += s.Length; h.Length == h.Bytes {
@@ -63,16 +62,10 @@ func Join(nodes []Exported) error {
 	return nil
 }
 
-func appendFile(to, from string) error {
-	in, err := os.Open(from)
+func appendFile(to, from string, bytes int64) error {
+	f, err := os.OpenFile(to, os.O_WRONLY|os.O_APPEND, 0)
 	if err != nil {
 		return err
 	}
-	defer in.Close()
-	out, err := os.OpenFile(to, os.O_WRONLY|os.O_APPEND, 0)
-	if err != nil {
-		return err
-	}
-	_, err = io.Copy(out, in)
-	return errors.Join(err, out.Close())
+	return errors.Join(copyRange(f, from, 0, bytes), f.Close())
 }

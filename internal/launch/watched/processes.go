@@ -16,21 +16,12 @@ const runVariable = "KEDGE_WATCHED"
 
 // processesOf returns the directories in /proc of the living processes whose run starts so. A
 // dying one loses its environment before its files are closed.
-func processesOf(run string) (living []string) {
+func processesOf(run string) []string {
 	mark := []byte(runVariable + "=" + run)
-	var environment bytes.Buffer
-	for _, process := range ownProcesses() {
-		f, err := os.Open(process + "/environ")
-		if err != nil {
-			continue
-		}
-		environment.Reset()
-		_, _ = environment.ReadFrom(f)
-		if f.Close(); bytes.Contains(environment.Bytes(), mark) {
-			living = append(living, process)
-		}
-	}
-	return living
+	return where(ownProcesses(), func(process string) bool {
+		environment, _ := os.ReadFile(process + "/environ")
+		return bytes.Contains(environment, mark)
+	})
 }
 
 func ownProcesses() (own []string) {

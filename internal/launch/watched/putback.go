@@ -211,15 +211,6 @@ func (w *watcher) fill(paths []string) error {
 }
 
 // publish syncs nothing: every launch compares the files with the checkpoint again.
-func (w *watcher) publish(files []slice) error {
-	for _, s := range files {
-		if err := s.publish(); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func (s slice) publish() error {
 	at := s.unfinished()
 	if s.isLink() {

@@ -95,7 +95,9 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 	case fill:
 		return r, w.fill(o.Paths)
 	case publish:
-		return r, w.publish(o.Slices)
+		for _, s := range o.Slices {
+			err = cmp.Or(err, s.publish())
+		}
 	case observe:
 		return w.observe(ctx, o.Key)
 	case inspect:
