@@ -76,7 +76,8 @@ func takeWorkspace() *workspace {
 	}
 	// The options are constant and valid, so the constructors cannot fail.
 	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-		zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true))
+		zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true),
+		zstd.WithWindowSize(2<<20), zstd.WithLowerEncoderMem(true)) // no chunk is longer; the defaults keep 9 MB
 	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true))
 	return &workspace{encoder: encoder, decoder: decoder}
 }
