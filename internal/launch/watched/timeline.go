@@ -33,10 +33,10 @@ type span struct {
 
 type output struct {
 	states      []state // oldest first
-	opens       int
-	held        bool  // by a writer, whatever opens says
-	mine, blind bool  // mine: it has had a writer on this node
-	bytes       int64 // at the last reading, or -1
+	opened      bool    // and nobody has closed it since
+	held        bool    // by a writer, as far as is known
+	mine, blind bool    // mine: it has had a writer on this node
+	bytes       int64   // at the last reading, or -1
 	trimmed     bool
 	begun       int // the last event at which it was made anew, or found shorter
 }
@@ -118,7 +118,7 @@ func (t *timeline) renamedSet(path, from string) {
 
 func (o *output) current() state { return o.states[len(o.states)-1] }
 
-func (o *output) isOpen() bool { return o.opens > 0 || o.held }
+func (o *output) isOpen() bool { return o.opened || o.held }
 
 // change keeps an output's states on both sides of each mark, and its latest.
 func (t *timeline) change(path string, wrote bool) {
@@ -156,10 +156,8 @@ func (t *timeline) usedOutput(path string, mask uint32) {
 		o.isHeld()
 		o.held = false
 	}
-	if mask&unix.IN_OPEN != 0 {
-		o.opens++
-	} else if mask&unix.IN_CLOSE != 0 {
-		o.opens = max(o.opens-1, 0)
+	if mask&(unix.IN_OPEN|unix.IN_CLOSE) != 0 {
+		o.opened = mask&unix.IN_OPEN != 0
 	}
 	if mask&(unix.IN_CREATE|unix.IN_MOVED_TO) != 0 {
 		o.mine, o.begun = true, t.now+1
@@ -172,13 +170,16 @@ func (t *timeline) wroteOutput(path string) {
 	t.change(path, true)
 }
 
-// isHeld notes that a writer has had the output open since its last event. Counting can miss that,
-// as an open does not say what it is for, and the kernel merges equal events that follow each other.
+// isHeld notes that a writer has had the output open since its last event. If that was a close, it
+// was another process's, and the writer may have been there since the last write. Opens cannot be
+// counted: they do not say what they are for, and the kernel merges equal events that follow each other.
 func (o *output) isHeld() {
-	o.mine, o.held = true, true
-	if len(o.states) > 0 {
-		o.states[len(o.states)-1].open = true
+	for i := len(o.states) - 1; i >= 0 && o.states[i].length == o.current().length; i-- {
+		if o.states[i].open = true; o.isOpen() {
+			break
+		}
 	}
+	o.mine, o.held = true, true
 }
 
 // caughtUp is called when no event is left. Whatever was missed has happened by now.
