@@ -99,7 +99,8 @@ func (s *supervisor) doubtFinish() {
 	switch run, call := s.run(), s.lastCall(); {
 	case s.refused():
 		s.result = refusal(run)
-	case run.GetFailed() && len(s.layout.lost(s.status)) == 0:
+	// A watched job's ranks are its watchers. They have saved its last set, and a busy node may cut their leaving short.
+	case run.GetFailed() && len(s.layout.lost(s.status)) == 0 && !s.watching():
 		giveUp("ranks left without kedge_close, as after an error. Look at its output; if it did finish, have every rank call kedge_close")
 	case !s.witnessed():
 		giveUp("no agent can say whether its last checkpoint was saved; `kedge list` shows what was")
