@@ -8,7 +8,7 @@ cd "$LOCAL/$SLURM_PROCID"
 ln -sf "$run"/input/* .
 if [ -n "$KEDGE_RESTORED_SET" ]; then
   slot=ckpt$KEDGE_RESTORED_SET
-  step=$(awk '/timeStepNumber/ { print $4; exit }' pickup.$slot.*.meta)
+  step=$(awk '/timeStepNumber/ { print $4; exit }' pickup."$slot".*.meta)
   sed -i "s/^ nIter0=.*/ nIter0=$step, pickupSuff='$slot',/" data
 fi
 "$run/mitgcmuv"
