@@ -43,3 +43,37 @@ A sample was 8 MB a stream. Every earlier run had capped the send buffers at 256
 | 64 MiB, kept | 93-100% | 7 slots; done in 65.6 s, 94% |
 
 No whole drain of 1,000 nodes has run with it. A store that moves few bytes now stays longer on its first rung.
+
+## The second run, with a core for each rank
+
+125 VMs of 8 Zen 5 cores held 8 nodes each, in 31 racks, beside 4 spare VMs and the same 32 stripes. Five had Linux 6.18 and the rest 7.3. The state is noise, and does not compress.
+There was one run of 14 minutes, with a call every 50 s. Three nodes of each eight were on the disk that drops unsynced writes.
+
+### What two rehearsals found
+They had 24 and 32 nodes, and cost a fortieth of the run.
+- **The save after a rack's loss still took 25 s against 12.** Repair held back the older checkpoints, but not the newest, whose copies need the same links. If the two share them, the job is safe only when both end. If the save goes first, it is safe in half of that time.
+  So repair now gives way, and a fetch that has done under a fifth is cancelled. A save that stands still, or follows a skip, may never commit, and gets no such favour.
+  Delaying repair for some seconds after a restore would have passed this test too, but would not help a call that comes later. The second rehearsal took 20.2 s against 19.4 and 20.3.
+- **Four pushes of 32 were hedged with 99% of their bytes delivered.** We took that for a last stream that stood still for 3 s while TCP backed off, since 3 s was the limit whatever had been done. The limit is now at least half of the time that the delivered bytes would take again.
+  In the run, 2 of 1,000 were hedged so late in the first save.
+
+### Results
+The history checker passed whole, on 18 saved checkpoints and 4,000 restored shards. Over 24,000 calls, the pause with the rewrite of the state had a median of 0.17 s, a p99 of 0.58 and a most of 0.75. The call alone took 0.32 s at most.
+
+| | |
+|---|---|
+| Saves with no fault | 18.0, 23.2, 19.4, and later 22.9, 19.6, 20.2, 20.1, 22.8 s |
+| With one agent running a tenth of the time; with three disks frozen | 19.4; 17.3 s |
+| Three saves that we had not meant to slow | 41, 31 and 33 s. The first waited for one VM, whose host stole 62% of its time when we looked during the second. The others were not traced. |
+| A call every 10 s | Half were skipped, and the others took 47 to 80 s, as up to three shared the links. The next run waited 35 s for them. |
+| A rack cut off and powered off, about 7 s into a save | 15.9 s from the relaunch, of which the restore was 12.9. Plain TCP on the same links took 19.9 s four minutes before, and 14.4 s ninety seconds after. |
+| The next save | 21.6 s |
+| A power cut to all, during a save | 4.2 s from the relaunch. The guests' caches were dropped, but the hosts' must have served the reads. |
+| Two whole drains | 95.5% and 95.8% of the store's rate |
+
+### What is left
+- **The first save hedged 62 pushes, on 42 VMs,** and later ordinary saves 24 to 47. Nearly all had delivered under 30 MB. Some VMs came up in save after save, so those links were slow, but most had only one or two such pushes of their eight.
+  That looks like streams that lose packets as 64 of them start on one tunnel. We did not measure what these hedges cost or gained.
+- **After the rack's loss, survivors read their disks,** as the open attempt had taken their buffers. 9.4 GB came from peers, where the lost rack needed 6.4.
+- **Calls that come faster than saves make every save late.** The newest saved checkpoint is then older than if the extra calls had been skipped. A save that is open could go before newer ones, as it now goes before repair.
+- One of those calls was skipped with "572 MiB of 31 GiB in use" and the advice to raise `--memory`. The message should name the limit that really applied.

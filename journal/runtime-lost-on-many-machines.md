@@ -51,3 +51,58 @@ The second row was written after the first rounds of 4 and 24, and before any re
 
 For 2,048 nodes of 128 cores it gives 1.24% without failures, of which about 0.8% is one 256 KiB slice of the drain in every step. That term shrinks with the slice, so smaller slices,
 slices on a shared beat, or a drain through spares are the next things to try. It is 17% at 1 ms barriers. No run here can check that: it needs thousands of nodes and a quiet network.
+
+## The same sizes again, on one beat and by replay
+
+This time each rank has 312 MB of ocean data, each machine drains at 15 MB/s, and the figures are [replayed](one-benchmark.md) from the time that agents took from
+ranks' cores. The VMs have 8 Zen 5 cores and Linux 7.3, and the three sizes ran at once. The line is still not flat: it grows 2.7 times from 4 machines to 96, where the target is 1.25.
+
+| % lost, at barriers of 20 ms; of 1 ms | 4 | 24 | 96 |
+|---|---|---|---|
+| Draining to a directory, first run | 0.94; 1.25 | 1.60; 2.41 | 2.63; 4.24 |
+| The second | 0.94; 1.27 | 1.55; 2.31 | 2.51; 4.18 |
+| The floor: a copy, plain TCP and direct I/O of raw bytes | 1.19; 1.32 | 1.71; 2.48 | 2.66; 4.55 |
+| Draining to the stand-in | 4.88; 8.58 | 7.53; 17.4 | 12.1; 32.1 |
+| Release 0.2.0, to the stand-in | 5.22; 13.0 | 7.25; 23.7 | 11.9; 40.4 |
+
+### The stand-in is off the beat
+The first run of 4 machines lost 3% to the drain alone, which was more than 0.2.0 lost. Folding each agent's stays on a core by 125 ms showed why. The stand-in's socket holds 128 KiB,
+and the server reads it on its own clock. So an agent woke 160 times a second, mostly on one core, for 45 ms of each 125. With many stripes those windows fall anywhere, and the drain cost 11% on 96 machines.
+
+A mounted store takes another path, by `io_submit` on the beat, but these machines share no file system. There were two ways on:
+- **Put the stand-in's client on the beat.** It would still encrypt and copy every byte on one core, which a parallel file system's client does not. It would have measured the test gear. Not built.
+- **Divert the drain.** Chosen. `KEDGE_TEST_DIVERT_DRAIN` sends each bundle down the directory's path to the machine's own disk, and `--drain-rate` paces it. The drain then fails, so nothing becomes durable by it.
+
+The drain then cost 0.14, 0.3 and 0.5 to 0.8%. Release 0.2.0 has no such switch, so it can be compared only through the stand-in. There the totals are level at 20 ms: a checkpoint costs 0.3 to 0.4 of what it did, and the drain more.
+
+A store of few stripes would have hidden another effect. The leader gives a stripe three slots, so one stripe for twelve machines has a few of them drain at 60 MB/s. The runs have a stripe for every three.
+
+### Where the time went
+This is the slowdown of one save, in ms at 20 ms barriers, with the drain to a directory. A cell has both runs. The parts are from a second, coarser replay, which agrees with the benchmark's within 5%.
+
+| | 4 | 24 | 96 |
+|---|---|---|---|
+| All machines together | 1,673; 1,696 | 3,046; 2,909 | 4,912; 4,034 |
+| The median machine, replayed alone | 928; 972 | 777; 663 | 748; 697 |
+| The worst machine, alone | 1,064; 1,190 | 1,407; 1,526 | 2,266; 1,766 |
+| The first second, which has the burst | 479; 428 | 565; 613 | 672; 659 |
+| From then until half of the machines are done | 1,188; 1,268 | 1,909; 2,010 | 2,907; 2,600 |
+| After that, for the slow links | 5; not split | 571; 285 | 1,331; 774 |
+| With every stay after the burst cut to 4 ms | 1,451; 1,400 | 2,397; 2,231 | 3,895; 3,089 |
+
+- **An agent does no more work in a larger job.** One machine costs the same at every size. Random sets of 4 from the 96 gave 1,130 to 2,340 ms, and sets of 24 gave 2,540 to 3,940, much like the clusters of those sizes.
+- **Clocks are not the cause.** At a drain's beat, nine in ten of 96 machines began within 0.55 ms of the median, and all within 1.4 ms. That includes the error of the records' own clock, on round trips of 2 ms.
+- **Over half of the growth is in the transfer, where each beat costs its worst machine.** A worker usually needs 1 to 3 ms, but each machine had seven stays of over 4 ms a second, and a few of 15. We think that the tunnel and the hypervisor stretch them:
+  in the same seconds, ranks lost their core to no thread at all for over 4 ms some 15 to 22 times a second on each machine, against 0.2 with no traffic. The records cannot take that time out of an agent's stay, so this is not proven. The floor grows 2.2 times.
+- **The slowest link adds a fifth to a quarter at 96.** A save took 9 to 10 s on 4 machines and 12 to 20 s on 96, and its beats go on until the last machine is done.
+- **Idle agents** took 0.22, 0.2 to 0.3 and 0.4 to 0.5%. The pause, which is the slowest rank's copy, grew from 87 to 260 ms.
+- **The tunnel's own process**, which is in none of these figures, took 0.02 to 0.1, 0.3 to 0.6 and 1.8 s more from each save. Under 0.2.0 it took 4.3, 6.6 and 10.5 s.
+
+Nothing was mended. Fewer and longer beats would draw the worst machine less often, but a socket holds only 3 MiB for an ordinary user. The next measurement needs a network that does not run on the ranks' cores.
+
+### A lost node at full size
+Three pairs of machines each ran `--lose-node` twice. The spare received 1.16 GB for its 2.18 GB of state, and right afterwards `scripts/transfer.py` sent 1.11 GB over the same link in seven streams.
+Recovery took 4.07, 3.99, 4.17 and 5.08 s, and plain TCP 6.29, 3.45, 4.20 and 4.73. The median ratio is 1.03, and the worst 1.16. The third pair had a link of 55 MB/s and took 21.8 and 19.4 s.
+We allowed its plain transfers only 14 s, so they have no time; one had moved 52 MB/s until then.
+
+A restore with no node lost has become slower. It took 0.68 to 0.79 s on 4 to 96 machines, where 0.2.0 took 0.26 to 0.34. That was not traced.
