@@ -66,7 +66,9 @@ for it would make this table fit, and would say nothing about a real cluster, so
 Doctor's memory rate was over twice what the pause showed. Its sample is 32 MB a core and is copied four times, so caches may flatter it; that was not
 traced either. Scaled to 128 cores it would be 1 TB/s, so the default comes from the pause on a full 32-core VM instead.
 
-The full-size benchmark on one machine was not checked, since doctor was not run on that machine.
+The plan is low on one machine too, where unlike machines cannot be the cause. From doctor's rates on two of the four nodes of the full-size benchmark, it gives a save's
+slowdown of 830 and 1,040 ms at 1 ms barriers, and a pause of 62 to 68 ms. The benchmark, on the same host and within the same minutes, replayed 1,250 ms in its better run and
+measured pauses of 160 to 214 ms. There all four nodes share one memory bus.
 
 **The best interval** was the edge of a search around Young's formula, which takes the drain for a cost of each checkpoint. Walking downhill by simulation
 found the true one, but took 13 s, and minutes for a small state whose best interval is 10 s. The two losses that depend on the interval are now minimised
