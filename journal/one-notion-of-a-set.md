@@ -60,6 +60,8 @@ Whether an output is open cannot be told from the kernel's events alone. An open
 before the launch seemed unused until its buffer first filled, and a crash before that lost every step. Two opens in a row also merge into one
 event, and one close then seemed to be the last. So each inspection also looks for the output's writers in `/proc`.
 Opens were counted at first. Two readers' closes merge too, and then a closed output stayed open for good, in one test run of ten under load.
+A writer that `/proc` showed was then taken to have been there since the last write. A helper that appended a line and closed the file so hid the program's own
+descriptor, and 100 to 200 steps were lost. A writer that no open explains now counts as having been there all along.
 
 An output must also stand still while the set is written. One burst is allowed before the last open, because one rank may begin the set while another writes that
 step's line. A set that fails these tests is passed over. Ending the job at the first would make a late reading fatal, so it takes three in a row and a minute.

@@ -238,6 +238,7 @@ func TestAnOutputIsCutOnlyWhereItsLengthIsKnown(t *testing.T) {
 		"flushed":     {"--output-flushed", `echo $i >&5; pause; ((i % 2)) || echo >r.$i`, ""},
 		"buffered":    {"", `held+="$i "; ((i % 3)) || { echo $held >&5; held=; }; pause; ((i % 2)) || echo >r.$i`, "in a buffer"},
 		"dies":        {"", `pause; ((i % 2)) || echo >r.$i; ((i < 6)) || { exec 5>&-; sleep 3; }`, "in a buffer"},
+		"two writers": {"", `echo >>log; pause; ((i % 2)) || echo >r.$i`, "in a buffer"},
 		"reopened":    {"", `exec 5>&-; echo $i >>log; pause; ((i % 2)) || echo >r.$i`, ""},
 		"followed":    {"", `exec 5>&- 6<log; echo $i >>log; pause; ((i % 2)) || echo >r.$i`, ""},
 		"closed late": {"", `echo $i >&5; pause; if ((i % 2)); then exec 6>&-; else exec 6>r.$i; fi`, "it grew while the set was written"},

@@ -171,10 +171,10 @@ func (t *timeline) wroteOutput(path string) {
 }
 
 // isHeld notes that a writer has had the output open since its last event. If that was a close, it
-// was another process's, and the writer may have been there since the last write. Opens cannot be
+// was another process's, and the writer may have been there all along. Opens cannot be
 // counted: they do not say what they are for, and the kernel merges equal events that follow each other.
 func (o *output) isHeld() {
-	for i := len(o.states) - 1; i >= 0 && o.states[i].length == o.current().length; i-- {
+	for i := len(o.states) - 1; i >= 0; i-- {
 		if o.states[i].open = true; o.isOpen() {
 			break
 		}
