@@ -63,3 +63,7 @@ make one 3 MB, and took that row to 270 in a trial.
 
 - One run seemed to save nothing for 90 s. Its ranks closed before they heard of each save, and the next restore showed that it had been made.
 - A first scenario for the hung disk passed on the faulty code, because its uneven shards left the sick node room. It has even ones now, and failed before the fix.
+
+## A pause that was a death
+On an overloaded machine, `tour` once reported a pause of 689 ms. The launcher had killed that rank 43 ms into its call, and the process took the rest to go.
+The old limit of 3 s had hidden this way of counting. A call that never returns is now timed until its rank is sent the signal, against the same limit.

@@ -25,6 +25,7 @@ type job struct {
 	gone  []chan struct{}
 
 	mu      sync.Mutex
+	killed  map[int]history.Time // by rank
 	heard   heard
 	changed chan struct{} // closed and replaced at each change
 }
@@ -104,10 +105,14 @@ func later(a, b client.Info) client.Info {
 }
 
 // kill ends the ranks on the chosen nodes.
-func (j *job) kill(on func(node int) bool) {
+func (j *job) kill(record *history.Recorder, on func(node int) bool) {
 	for rank, process := range j.ranks {
 		if on(j.nodes[rank]) {
-			_ = process.Kill() // it may have ended already
+			j.mu.Lock()
+			if process.Kill() == nil { // it may have ended already
+				j.killed[rank] = record.Now()
+			}
+			j.mu.Unlock()
 		}
 	}
 	for rank, gone := range j.gone {
@@ -124,7 +129,7 @@ func (r *runner) stop() {
 		if slices.ContainsFunc(j.nodes, reachable) {
 			r.record.Note(history.Event{Op: history.Stop, Note: j.run})
 		}
-		j.kill(reachable)
+		j.kill(r.record, reachable)
 	}
 	r.jobs = slices.DeleteFunc(r.jobs, func(j *job) bool { return j.now().exited == len(j.ranks) })
 }
@@ -140,7 +145,7 @@ func (r *runner) launch(flags func(rank int) []string) *job {
 		r.anyLayout()
 	}
 	r.launches++
-	j := &job{run: fmt.Sprint("r", r.launches), changed: make(chan struct{})}
+	j := &job{run: fmt.Sprint("r", r.launches), killed: map[int]history.Time{}, changed: make(chan struct{})}
 	r.job, r.jobs = j, append(r.jobs, j)
 	rotate := r.rand.IntN(2) * r.rand.IntN(len(usable))
 	for rank := range r.ranks {
@@ -191,7 +196,10 @@ func (r *runner) startRank(j *job, rank, node int, args []string) error {
 		if status := cmd.ProcessState.Sys().(syscall.WaitStatus); crash.Len() > 0 || status.Signaled() && status.Signal() != syscall.SIGKILL {
 			r.record.Note(history.Event{Op: history.Crash, Run: j.run, Rank: rank, Error: fmt.Sprintln(cmd.ProcessState) + crash.String()})
 		}
-		r.record.Note(history.Event{Op: history.Exit, Run: j.run, Rank: rank})
+		j.mu.Lock()
+		now := r.record.Now()
+		r.record.Write(history.Event{Op: history.Exit, Run: j.run, Rank: rank, Call: cmp.Or(j.killed[rank], now), Return: now})
+		j.mu.Unlock()
 		j.update(func(h *heard) { h.exited++ })
 	}()
 	return nil

@@ -174,7 +174,7 @@ func (r *runner) finish(failed bool) (err error) {
 		return nil
 	}
 	for _, j := range r.jobs {
-		j.kill(func(int) bool { return true })
+		j.kill(r.record, func(int) bool { return true })
 	}
 	err = r.scanLogs()
 	if failed && r.ctx.Err() == nil {

@@ -63,7 +63,7 @@ type run struct {
 	name     string
 	size     int
 	nodes    map[int]string // by rank
-	exits    map[int]Time
+	exits    map[int]*Event
 	attempts map[int64]*attempt // by step
 	began    Time               // the first probe or checkpoint call
 	fenced   Time               // the first answer to a probe, by when earlier runs are fenced
@@ -151,7 +151,7 @@ func (c *checker) before(a, b Time) bool { return a.Add(c.Skew) < b }
 func (c *checker) follow(e *Event) {
 	r := c.runs[e.Run]
 	if r == nil {
-		r = &run{name: e.Run, nodes: map[int]string{}, exits: map[int]Time{}, attempts: map[int64]*attempt{},
+		r = &run{name: e.Run, nodes: map[int]string{}, exits: map[int]*Event{}, attempts: map[int64]*attempt{},
 			last: map[int]Time{}, began: forever, fenced: forever}
 		c.runs[e.Run] = r
 	}
@@ -160,7 +160,7 @@ func (c *checker) follow(e *Event) {
 	case Open:
 		r.size, r.nodes[e.Rank] = e.Size, e.Node
 	case Exit:
-		r.exits[e.Rank] = cmp.Or(r.exits[e.Rank], e.Call)
+		r.exits[e.Rank] = cmp.Or(r.exits[e.Rank], e)
 	case Probe:
 		r.began = min(r.began, e.Call)
 		if e.Return != 0 && e.Code >= OK {

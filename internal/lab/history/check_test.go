@@ -164,6 +164,7 @@ func TestGoodHistoriesPass(t *testing.T) {
 		"a rollback":                             three().add(Event{Op: Rollback, From: 1, ID: 9, Step: 1}).launch("s").both(Event{Op: Restore, ID: 9, Step: 1, Digest: digest("r", 1)}),
 		"an unpin that may have worked":          three().add(Event{Op: Pin, ID: 2}).add(Event{Op: Unpin, ID: 2, Error: "timeout"}).list(one, two, last),
 		"a stall, and a wait for a core":         three().call(4).edit(func(e *Event) { e.Return += 9e5; e.Starved = 400 * time.Millisecond }),
+		"a killed rank that is slow to go":       three().call(4).lasting().both(Event{Op: Exit}).edit(func(e *Event) { e.Return += 9e6 }),
 		"a frozen rank's long pause":             three().harm(StopRank, "b").lasting().call(4).edit(func(e *Event) { e.Return += 9e6 }),
 		"no saves during a fault":                three().harm(Cut, "a").lasting().wait(time.Hour).call(4),
 		"one domain, and the store":              newStory().inOneDomain().fresh("r").save(1).drain(1).save(2).drain(2).harm(Wipe, "a", "b", "c").resume("s", "r", 2),

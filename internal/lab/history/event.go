@@ -23,7 +23,7 @@ const (
 	Durable    Op = "durable"    // ID and Step were reported durable
 	Skip       Op = "skip"       // kedge_wait said that Step was skipped, and why in Error
 	Final      Op = "final"      // the Digest of the model after its last Step
-	Exit       Op = "exit"       // the rank's process is gone
+	Exit       Op = "exit"       // the rank's process is gone; if its launcher killed it, Call is when
 )
 
 // What a rank of a watched program does. It knows steps, and no IDs.

@@ -15,7 +15,10 @@ func (c *checker) checkPauses() {
 	var pauses []time.Duration
 	for _, e := range c.events[Checkpoint] {
 		r := c.runs[e.Run]
-		end := cmp.Or(e.Return, r.exits[e.Rank])
+		end := e.Return
+		if exit := r.exits[e.Rank]; end == 0 && exit != nil {
+			end = exit.Call
+		}
 		if end == 0 || slices.ContainsFunc(stops, func(f *Event) bool {
 			return f.Node == r.nodes[e.Rank] && !c.before(end, f.Call) && !c.before(f.end(), e.Call)
 		}) {

@@ -61,8 +61,8 @@ func (c *checker) checkStatus() {
 func (c *checker) cannotSave(r *run, saves []*commit, look *Event) string {
 	from := look.Call.Add(-noticeWithin - c.Skew)
 	exited := func(by Time) (count int) {
-		for _, at := range r.exits {
-			if at < by {
+		for _, exit := range r.exits {
+			if exit.Return < by {
 				count++
 			}
 		}
