@@ -79,8 +79,14 @@ under 1; a restore from a node's own copy of 1.2 s, where it had been 0.25; and 
 The store reads 87% in some windows of 4 s and 100% in those of 8, so that may be only where the window cuts the drain's writes.
 
 ## Not settled
-- The other libraries were timed only on a machine whose host took a fifth of its time. SCR with XOR on huge pages paused for 2.2 to 2.8 s
-  there, with 16 ranks, and for 0.4 s on a quiet one with 32, in the old benchmark. So the targets against SCR are not shown, though the ratios meet most of them.
+- The other libraries were first timed on a machine whose host took a fifth of its time. There Kedge lost 3.2 to 3.8% and SCR 4.5 to 4.8%, with a disk and shaped links,
+  and SCR's pause on unshaped links was two to three times Kedge's whole checkpoint. Quiet machines of 8 cores corrected both: 0.6 to 1.0% against 5.3 to 6.6%, and
+  1.8 s for Kedge's checkpoint against 1.3 on unshaped links. The manual has the quiet runs. They have only 6 ranks, and no memory-bound step.
+- Both were held to a checkpoint every 5 minutes. At each one's best interval, with a failure every 3 hours, Young's formula gives about 1.6% for Kedge's 1.4 s and 4.6% for SCR's 11.3 s.
+  The steady costs come on top: 0.3% for Kedge, and 2.4% for SCR's flush.
+- FTI's runs gave no replay, so its figure is its pause alone.
+- A restore with no node lost took 0.15 and 0.17 s at 2 ranks a node, against 0.15 for release 0.2.0. A trace showed every buffer unpacked where it lay. So decompression does not
+  explain the 1 s of the headline's machine, whose one disk takes 20 s for a checkpoint. That leaves new pages (compress-first.md), but no trace was taken there.
 - Release 0.1.0 twice did not end the memory-bound trial with 32 ranks within 100 s, though it does with 8. The cause was not found.
 - `--without-avx512` reaches Go's runtime, `x/sys/cpu` and glibc, but not the hash, which asks the processor itself. The headline's machine has none.
 
