@@ -67,3 +67,7 @@ make one 3 MB, and took that row to 270 in a trial.
 ## A pause that was a death
 On an overloaded machine, `tour` once reported a pause of 689 ms. The launcher had killed that rank 43 ms into its call, and the process took the rest to go.
 The old limit of 3 s had hidden this way of counting. A call that never returns is now timed until its rank is sent the signal, against the same limit.
+
+## A pause that is not explained
+In the recorder's last run, one of 1,189 pauses on two cores took 0.69 s, where promise 6 allows 0.5 s and a copy. It was a `cow` rank's second call, and the rank hardly waited for a core.
+Five scenarios shared the cores, on a machine with a load over 150. Its host may have taken the core, or the starved agent may have held the rank's memory lock. Neither was shown.

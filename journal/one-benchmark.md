@@ -85,8 +85,8 @@ The store reads 87% in some windows of 4 s and 100% in those of 8, so that may b
 - Both were held to a checkpoint every 5 minutes. At each one's best interval, with a failure every 3 hours, Young's formula gives about 1.6% for Kedge's 1.4 s and 4.6% for SCR's 11.3 s.
   The steady costs come on top: 0.3% for Kedge, and 2.4% for SCR's flush.
 - FTI's runs gave no replay, so its figure is its pause alone.
-- A restore with no node lost took 0.15 and 0.17 s at 2 ranks a node, against 0.15 for release 0.2.0. A trace showed every buffer unpacked where it lay. So decompression does not
-  explain the 1 s of the headline's machine, whose one disk takes 20 s for a checkpoint. That leaves new pages (compress-first.md), but no trace was taken there.
+- A restore with no node lost took 0.15 and 0.17 s at 2 ranks a node, against 0.15 for release 0.2.0. A trace showed every buffer unpacked where it lay. With the disk capped at 190 MiB/s, every
+  buffer was still pinned, and the restore took 1.28 s in new pages (compress-first.md). The headline's machine has one such disk for four nodes, but no trace was taken there.
 - Release 0.1.0 twice did not end the memory-bound trial with 32 ranks within 100 s, though it does with 8. The cause was not found.
 - `--without-avx512` reaches Go's runtime, `x/sys/cpu` and glibc, but not the hash, which asks the processor itself. The headline's machine has none.
 
