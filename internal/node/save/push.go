@@ -27,15 +27,15 @@ type sender struct {
 func (d *Draft) stream(out *transfer.Push) error {
 	s := &sender{Draft: d, out: out}
 	d.mu.Lock()
-	s.start(affinity.Anywhere)
+	s.start()
 	d.mu.Unlock()
 	return s.streams.Wait()
 }
 
-func (s *sender) start(domain int) {
+func (s *sender) start() {
 	s.started++
 	s.streams.Go(func() error {
-		w := s.saver.Sched.Sending.Join(domain)
+		w := s.saver.Sched.Sending.Join(affinity.Anywhere)
 		defer w.Leave()
 		err := s.out.Stream(w, func() (transfer.Outgoing, bool) { return s.next(w.Domain()) })
 		if err != nil {
@@ -57,7 +57,7 @@ func (s *sender) next(domain int) (_ transfer.Outgoing, more bool) {
 		return transfer.Outgoing{}, false
 	}
 	for s.started < min(len(s.ready), max(leastStreams, s.saver.Sched.Width(s.admitted.Load()))) {
-		s.start(affinity.Anywhere)
+		s.start()
 	}
 	return s.queue.Take(domain), true
 }

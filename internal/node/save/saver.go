@@ -6,6 +6,7 @@ import (
 
 	"halyard.example/kedge/internal/node/board"
 	"halyard.example/kedge/internal/node/holdings"
+	"halyard.example/kedge/internal/node/need"
 	"halyard.example/kedge/internal/node/steer"
 	"halyard.example/kedge/internal/node/transfer"
 )
@@ -32,7 +33,7 @@ func (saver *Saver) Copies() int64 { return cmp.Or(int64(saver.Orders.Copies), i
 
 // shortOfMemory reports whether raw copies of bundles of so many bytes would take much of a diskless node's memory.
 func (saver *Saver) shortOfMemory(bytes int64) bool {
-	return saver.held.Disk == nil && (int64(saver.Orders.Keep)+2)*saver.Copies()*bytes > saver.held.Caps.Memory/2
+	return saver.held.Disk == nil && (int64(saver.Orders.Keep)+need.Passing)*saver.Copies()*bytes > saver.held.Caps.Memory/2
 }
 
 // Attempt is the checkpoint call that a draft is for. Its methods are called with the board's lock held.

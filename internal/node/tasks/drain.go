@@ -9,7 +9,6 @@ import (
 
 	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/format/bundle"
-	"halyard.example/kedge/internal/format/codec"
 	"halyard.example/kedge/internal/node/holdings"
 	"halyard.example/kedge/internal/node/restore"
 	"halyard.example/kedge/internal/node/sched"
@@ -219,20 +218,16 @@ func (d *drain) fromHere(ctx context.Context, a *ahead) (_ bundle.Packed, releas
 	return p, release, err == nil
 }
 
-// put appends a verified chunk, which it compresses if the save has not.
+// put appends a verified chunk.
 func (d *drain) put(ref bundle.Ref, p bundle.Packed) error {
-	write := func(p bundle.Packed) error {
+	return d.compressed(ref, p, func(p bundle.Packed) error {
 		return d.file.append(p.Data, func(offset int64) {
 			d.mu.Lock()
 			defer d.mu.Unlock()
 			d.places[ref] = bundle.Place{Offset: offset, Form: p.Form}
 			d.covered += int64(d.x.Len(ref))
 		})
-	}
-	if p.Codec == codec.Raw {
-		return d.set.held.Pack(p.Data, d.x.Hash(ref), write)
-	}
-	return write(p)
+	})
 }
 
 func (d *drain) close() {

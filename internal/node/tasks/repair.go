@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"halyard.example/kedge/internal/format/bundle"
-	"halyard.example/kedge/internal/format/codec"
 	"halyard.example/kedge/internal/node/holdings"
 	"halyard.example/kedge/internal/node/restore"
 )
@@ -33,16 +32,12 @@ func (t *task) fetch(ctx context.Context) error {
 	defer in.Close()
 	r.Workers = t.set.Sched.Width(x.Bytes())
 	err := r.Read(ctx, &restore.Order{Refs: x.Refs(), Packed: func(ref bundle.Ref, p bundle.Packed) error {
-		put := func(p bundle.Packed) error {
+		return t.compressed(ref, p, func(p bundle.Packed) error {
 			return in.Put(ctx, holdings.ChunkOf(x, ref, p.Form), func(dst []byte) error {
 				copy(dst, p.Data)
 				return nil
 			})
-		}
-		if p.Codec == codec.Raw {
-			return held.Pack(p.Data, x.Hash(ref), put)
-		}
-		return put(p)
+		})
 	}})
 	if err != nil {
 		return err

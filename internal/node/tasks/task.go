@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/format/codec"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
 	"halyard.example/kedge/internal/node/board"
@@ -113,6 +114,14 @@ func (t *task) report() *pb.TaskReport {
 		report.Error, report.Corrupt = board.Text(t.err), lost || errors.Is(t.err, bundle.ErrCorrupt)
 	}
 	return report
+}
+
+// compressed lends use a verified chunk, which it compresses if the save has not.
+func (t *task) compressed(ref bundle.Ref, p bundle.Packed, use func(bundle.Packed) error) error {
+	if p.Codec == codec.Raw {
+		return t.set.held.Pack(p.Data, t.reader.Index.Hash(ref), use)
+	}
+	return use(p)
 }
 
 // prefetch brings shards into memory as a restore would, so that it keeps the link as busy.
