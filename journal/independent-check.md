@@ -71,3 +71,11 @@ The old limit of 3 s had hidden this way of counting. A call that never returns 
 ## A pause that is not explained
 In the recorder's last run, one of 1,189 pauses on two cores took 0.69 s, where promise 6 allows 0.5 s and a copy. It was a `cow` rank's second call, and the rank hardly waited for a core.
 Five scenarios shared the cores, on a machine with a load over 150. Its host may have taken the core, or the starved agent may have held the rank's memory lock. Neither was shown.
+It came again in `slow-partner`, with 16 scenarios at once on 32 cores: 743 ms, of which 84 were a wait for a core. That rank used `cow` too, so look there first.
+
+## A stop that is not mended
+With ten scenarios at once, `slow-partner` once saved nothing for 60 s. It had passed three runs of the suite, and did not stop in 16 more runs.
+The node whose link took 2 MB/s was the leader. Other nodes kept hedging their pushes, some of them to that node, and were in turn declared down as they lost the leader.
+One node's disk filled, and it stayed at its limit of eight open attempts. The checker found nothing lost or wrong.
+The likely cause is that pushes starve the heartbeats on that link, and each node that is taken for dead brings more pushes. Two ways remain to be tried:
+a leader with a slow link could hand over, and a partner that one attempt has found slow could be avoided by the next.
