@@ -57,5 +57,6 @@ func TestAFinalExitStatus(t *testing.T) {
 	s.await("the end", func() bool { return s.state(job) == "FAILED" })
 	require.Contains(t, s.read("job.out"), "--no-retry makes final")
 	require.NotContains(t, s.read("job.out"), "launch 2")
-	require.NotContains(t, s.read("job.out"), "Killed", "the agents' step did not end by itself")
+	// Slurm may have to kill a rank that it signalled as it started, so only the agents' lines count.
+	require.NotRegexp(t, `(?m)^agents: .*Killed`, s.read("job.out"), "the agents' step did not end by itself")
 }

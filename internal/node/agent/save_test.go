@@ -75,10 +75,12 @@ func TestACopyIsSentAgainIfItsHolderDiesBeforeTheOutcome(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
 	a, b, c := s.start("a"), s.start("b"), s.start("c")
-	a.Obey(&pb.Orders{Partners: peers(b, c)})
+	// With both named from the start, a hedge could make either the holder.
+	a.Obey(&pb.Orders{Partners: peers(b)})
 	checkpoint(t, a.open(t, "run", 0, 1), 1, state(1, shardBytes))
 	id := a.sealed(t, 1).Id
 	b.until(t, "a copy", holds(id, true))
+	a.Obey(&pb.Orders{Partners: peers(b, c)})
 	b.stop()
 	c.until(t, "a second copy", holds(id, true))
 }
