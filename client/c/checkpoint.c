@@ -63,7 +63,7 @@ static int map_pages(kedge_t *k, const struct attempt *a) {
   }
   if (mapped) return KEDGE_OK;
   kdg_expect(k);
-  return kdg_fail(k, KEDGE_SKIPPED, "the pages of rank %d's buffer were not ready within KEDGE_MAX_STALL; protect the regions earlier, or checkpoint less often", k->rank);
+  return kdg_fail(k, KEDGE_SKIPPED, "%s", PAGES_NOT_READY);
 }
 
 /* Copies all memory that no span covers. */
@@ -82,6 +82,7 @@ static int take(kedge_t *k, struct attempt *a) {
   struct snapshot *s = &k->snapshot;
   *s = a->snapshot;
   s->seq = k->calls, s->mode = k->mode;
+  s->patience = a->flags & KEDGE_REQUIRED || a->deadline == NEVER ? NEVER : a->deadline - kdg_now();
   a->snapshot.view.table = NULL;
   copy_the_rest(k);
   if (s->mode == COW && !kdg_guard(k)) {
@@ -228,11 +229,7 @@ int kedge_wait(kedge_t *k, int level, double timeout_s, kedge_info_t *info) {
   if (level != KEDGE_SAVED && level != KEDGE_DURABLE) return kdg_fail(k, KEDGE_EINVAL, "level %d is unknown; use KEDGE_SAVED or KEDGE_DURABLE", level);
   if (!k->calls) return kdg_fail(k, KEDGE_NONE, "this rank has not called kedge_checkpoint yet");
   int64_t timeout = kdg_nanoseconds(timeout_s);
-  if (timeout >= SECOND) { /* not a poll, so the rank has nothing better to do */
-    kdg_lock(k);
-    kdg_finish(k);
-    kdg_unlock(k);
-  }
+  if (timeout >= SECOND) kdg_finish_patiently(k); /* not a poll, so the rank has nothing better to do */
   int64_t deadline = timeout == NEVER ? NEVER : kdg_after(timeout + k->max_stall);
   kdg_note_void(k);
   if (!k->skipped) code = kdg_connect(k, (int64_t)kdg_min((uint64_t)timeout, SOCKET_PATIENCE), deadline);

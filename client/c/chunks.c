@@ -34,13 +34,25 @@ static bool read_chunk(kedge_t *k, uint32_t chunk, char *to, struct range truste
   return true;
 }
 
+/* A call that leaves its copy for later has not waited for the buffer's pages. New ones hold up a write fault
+ * or kedge_before_write as they would have the call, so they count against the same max_stall. */
+static bool map_chunk(kedge_t *k, uint32_t chunk) {
+  struct snapshot *s = &k->snapshot;
+  int64_t start = kdg_now();
+  if (!kdg_populate_by(s->buffer, (uint64_t)chunk * CHUNK, 1, s->patience == NEVER ? NEVER : start + s->patience)) {
+    kdg_forgo(k, PAGES_NOT_READY);
+    return false;
+  }
+  if (s->patience != NEVER) s->patience -= kdg_now() - start;
+  return true;
+}
+
 /* Copies a chunk, unless someone has claimed it. */
 bool kdg_copy_if_free(kedge_t *k, uint32_t chunk, struct range trusted) {
   struct snapshot *s = &k->snapshot;
   uint32_t expected = FREE;
   if (!atomic_compare_exchange_strong(&s->view.states[chunk], &expected, RANK)) return false;
-  kdg_populate(s->buffer, (uint64_t)chunk * CHUNK, 1);
-  if (read_chunk(k, chunk, s->buffer->base + (uint64_t)chunk * CHUNK, trusted)) s->view.states[chunk] = DONE;
+  if (map_chunk(k, chunk) && read_chunk(k, chunk, s->buffer->base + (uint64_t)chunk * CHUNK, trusted)) s->view.states[chunk] = DONE;
   return true;
 }
 

@@ -19,17 +19,27 @@ void kdg_finish_step(kedge_t *k) {
   mark_complete(k);
 }
 
-/* Ends a snapshot that has no agent. Unlike other voids, it leaves cow usable. */
-void kdg_orphan(kedge_t *k) {
+/* Voids a snapshot through no fault of the program's, and so leaves cow usable. */
+void kdg_forgo(kedge_t *k, const char *why) {
   bool guarded = kdg_is_open(k) && k->snapshot.mode == COW;
-  kdg_void(k, "the agent stopped during the snapshot; restart it");
+  kdg_void(k, why);
   if (guarded) kdg_open_guard(k);
 }
+
+void kdg_orphan(kedge_t *k) { kdg_forgo(k, "the agent stopped during the snapshot; restart it"); }
 
 void kdg_finish(kedge_t *k) {
   if (!kdg_is_open(k)) return;
   kdg_secure(k, 0, k->snapshot.view.table->bytes, everything);
   mark_complete(k);
+}
+
+/* For a program that waits or ends, and so is in no pause. It takes the lock. */
+void kdg_finish_patiently(kedge_t *k) {
+  kdg_lock(k);
+  k->snapshot.patience = NEVER;
+  kdg_finish(k);
+  kdg_unlock(k);
 }
 
 /* Lets the application change or free a region, or all if region is NULL. The

@@ -33,6 +33,7 @@ __attribute__((destructor)) static void finish_at_exit(void) {
   lock_handles();
   for (kedge_t *k = handles; k; k = k->next) {
     kdg_lock(k);
+    k->snapshot.patience = NEVER;
     if (k->snapshot.mode == COW) kdg_finish(k);
     kdg_send_notice(k);
     kdg_unlock(k);
@@ -78,9 +79,7 @@ int kedge_open(kedge_t **handle, const kedge_options_t *options) {
 
 /* Leaves nothing but the handle's own memory. */
 static void shut_down(kedge_t *k) {
-  kdg_lock(k);
-  kdg_finish(k);
-  kdg_unlock(k);
+  kdg_finish_patiently(k);
   kdg_stop_helper(k);
   kdg_remove_folder(&k->writing);
   kdg_remove_folder(&k->reading);

@@ -104,6 +104,7 @@ struct snapshot {
   unsigned char *lifted; /* for each block of each span: no longer write-protected */
   uint32_t next;         /* every earlier chunk is claimed */
   bool finishing;        /* the agent has left the rest to the helper */
+  int64_t patience;      /* what is left of max_stall for mapping the buffer's pages, or NEVER */
 };
 
 /* A directory of the files API, alive while someone holds fd's flock. */
@@ -312,6 +313,7 @@ void kdg_drop_notice(kedge_t *k);
 /* buffers.c */
 struct mapping *kdg_mapped(kedge_t *k, uint64_t id);
 struct mapping *kdg_map(kedge_t *k, const struct message *m, int fd);
+#define PAGES_NOT_READY "the pages of its buffer were not ready within KEDGE_MAX_STALL; protect the regions earlier, or checkpoint less often"
 void kdg_populate(struct mapping *m, uint64_t offset, uint64_t bytes);
 bool kdg_populate_by(struct mapping *m, uint64_t offset, uint64_t bytes, int64_t deadline);
 void kdg_unmap_all(kedge_t *k);
@@ -331,6 +333,8 @@ bool kdg_is_secure(const struct snapshot *s, uint64_t offset, uint64_t bytes);
 void kdg_finish_step(kedge_t *k);
 void kdg_release(kedge_t *k, const struct item *region);
 void kdg_finish(kedge_t *k);
+void kdg_finish_patiently(kedge_t *k);
+void kdg_forgo(kedge_t *k, const char *why);
 void kdg_orphan(kedge_t *k);
 
 /* guard.c */

@@ -17,9 +17,7 @@ static bool is_saved_file(const kedge_t *k, const struct item *saved) { return k
 
 static int probe(kedge_t *k, kedge_info_t *info) {
   int fd = -1;
-  kdg_lock(k);
-  kdg_finish(k);
-  kdg_unlock(k);
+  kdg_finish_patiently(k);
   kdg_free_table(&k->saved);
   kdg_free_items(&k->saved_items);
   k->probed = false;

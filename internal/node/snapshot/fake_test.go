@@ -35,6 +35,7 @@ type fakeHost struct {
 	onBegin  func(ctx context.Context, r Request) error
 	onRead   func() error // before a worker's read
 	onProbe  func(ctx context.Context)
+	cold     chan struct{} // if not nil, new buffers lack their pages, and count as allocated once it is closed
 	hellos   []Hello
 	publish  func(Status)
 	free     []*fakeBuffer
@@ -138,7 +139,9 @@ func (h *fakeHost) locked(do func()) {
 }
 
 func (h *fakeHost) take(bytes int64) (b *fakeBuffer) {
+	var cold chan struct{}
 	h.locked(func() {
+		cold = h.cold
 		if i := slices.IndexFunc(h.free, func(b *fakeBuffer) bool { return int64(len(b.bytes)) >= bytes }); i >= 0 {
 			b = h.free[i]
 			h.free = slices.Delete(h.free, i, i+1)
@@ -146,6 +149,9 @@ func (h *fakeHost) take(bytes int64) (b *fakeBuffer) {
 	})
 	if b == nil {
 		b = newFakeBuffer(h.t, max(1, chunksOf(bytes))*ChunkBytes)
+		if b.allocated = cold; cold != nil {
+			assert.NoError(h.t, unix.Fallocate(b.Fd(), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, int64(len(b.bytes))))
+		}
 	}
 	if h.quick {
 		return b

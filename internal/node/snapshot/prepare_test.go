@@ -12,13 +12,11 @@ import (
 	"halyard.example/kedge/client"
 )
 
-// coldHost has one buffer, whose pages come when allocate is called.
+// coldHost has buffers whose pages come when allocate is called.
 func coldHost(t *testing.T) (h *fakeHost, allocate func()) {
-	h = newQuickHost(t)
-	b := h.take(fieldBytes)
-	b.allocated = make(chan struct{})
-	h.put(b)
-	return h, func() { close(b.allocated) }
+	h, cold := newQuickHost(t), make(chan struct{})
+	h.locked(func() { h.cold = cold })
+	return h, func() { close(cold) }
 }
 
 func (h *fakeHost) awaitPrepare(t *testing.T, bytes int64) {
@@ -57,22 +55,48 @@ func TestANewJobStartsOnceItsFirstBufferIsAllocated(t *testing.T) {
 // No machine maps 256 MiB of new pages in 5 ms. The call gives up, and the helper goes on for a later one.
 func TestACallSkipsRatherThanWaitForNewPages(t *testing.T) {
 	t.Parallel()
-	h := newQuickHost(t)
-	b := h.take(256 * mib)
-	require.NoError(t, unix.Fallocate(b.Fd(), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, 256*mib))
-	b.allocated = make(chan struct{})
-	h.put(b)
+	h, allocate := coldHost(t)
 	c := open(t, h, client.Options{Snapshot: "copy", MaxStall: 5 * time.Millisecond})
 	require.NoError(t, c.Protect("a", make([]byte, 256*mib)))
 	h.awaitPrepare(t, 256*mib)
 	waitUntil(t, func() bool {
-		var free bool // or the host would make another, with pages
-		if h.locked(func() { free = slices.Contains(h.free, b) }); !free {
-			return false
-		}
 		require.ErrorIs(t, c.Checkpoint(1, 0), client.ErrSkipped)
 		return strings.Contains(c.Status().SkipReason, "pages")
 	})
-	close(b.allocated)
+	allocate()
 	waitUntil(t, func() bool { return c.Checkpoint(2, 0) == nil })
+}
+
+// These calls return before the copy, so it is the next write that would wait for the pages.
+func TestAWriteAfterTheCallDoesNotWaitForNewPages(t *testing.T) {
+	eachLazyMode(t, func(t *testing.T, setting string, flags client.Flags) {
+		h, allocate := coldHost(t)
+		h.locked(func() { h.onRead = func() error { return unix.EPERM } }) // so the rank copies it all
+		p := startRank(h, "KEDGE_SNAPSHOT="+setting, "KEDGE_MAX_STALL=5ms")
+		p.do("private a", 256*mib)
+		p.do("fill a 1")
+		h.awaitPrepare(t, 256*mib)
+		var seq uint64
+		// next makes a snapshot that a write follows at once. A busy agent may miss some calls.
+		next := func() *fakeCapture {
+			waitUntil(t, func() bool {
+				seq++
+				p.tell("checkpoint -", seq, flags)
+				code, _ := p.answer()
+				return code == 0
+			})
+			if flags != 0 {
+				p.do("before_write")
+			}
+			p.do("fill a 2")
+			p.do("fill a 1")
+			return h.outcome(0, seq)
+		}
+		mode := next().Mode
+		requireVoid(h, seq, "void", "pages")
+		allocate()
+		waitUntil(t, func() bool { return next().void == nil })
+		require.Equal(t, mode, h.outcome(0, seq).Mode)
+		requireSaved(h, seq, "a", generation(1, 256*mib))
+	})
 }
