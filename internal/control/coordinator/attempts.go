@@ -39,7 +39,7 @@ type timeline struct {
 	blamed     time.Time // when its laggards were last counted for that
 	ready      map[*node]time.Duration
 	progress   map[*node]int64     // the most that each has reported
-	moved      map[*node]time.Time // when that last rose
+	moved      map[*node]time.Time // when that, or an earlier attempt's, last rose
 	stirred    time.Time           // the latest of those, or when the first report came
 }
 
@@ -148,11 +148,21 @@ func (c *Coordinator) gatherAttempts(run *pb.Run) []*attempt {
 			t.pauseUs, t.slowdownUs = max(t.pauseUs, r.PauseUs+r.StallUs), max(t.slowdownUs, r.SlowdownUs)
 			if r.Progress > t.progress[p.node] {
 				c.saves.add(r.Progress-t.progress[p.node], c.now)
-				t.progress[p.node], t.moved[p.node], t.stirred = r.Progress, c.now, c.now
+				t.progress[p.node] = r.Progress
+				c.noteProgress(p.node, r.Seq)
 			}
 		}
 	}
 	return slices.SortedFunc(maps.Values(found), bySeq)
+}
+
+// noteProgress counts a node's progress for its later attempts too, since their bundles wait in line behind this one.
+func (c *Coordinator) noteProgress(n *node, seq uint64) {
+	for other, t := range c.timelines {
+		if other >= seq && !t.skipped {
+			t.moved[n], t.stirred = c.now, c.now
+		}
+	}
 }
 
 func (a *attempt) add(p piece) {

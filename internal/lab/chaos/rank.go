@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"os"
 	"runtime"
 	"slices"
 	"time"
@@ -62,6 +61,7 @@ type recordingRank struct {
 	kedge    *client.Client
 	model    state
 	work     time.Duration // see history.Event
+	threads  threads
 	reported map[history.Op]uint64
 }
 
@@ -92,7 +92,7 @@ func (cfg Rank) Main(ctx context.Context, out io.Writer) (err error) {
 }
 
 func (r *recordingRank) live() (err error) {
-	runtime.LockOSThread() // for starved
+	runtime.LockOSThread() // for its wait for a core
 	if r.model, err = r.newState(); err != nil {
 		return err
 	}
@@ -124,10 +124,12 @@ func (r *recordingRank) live() (err error) {
 		return fmt.Errorf("restore: %w", err)
 	}
 	r.model.sign(r.Run)
-	began, before := time.Now(), starved()
+	r.threads = findThreads()
+	clock := r.threads.start()
 	r.model.advance(from.Step + 1)
 	// A step reads and writes every byte, so it takes no less than a copy. A pause has one of each, and one more read.
-	r.work = 3 * max(0, time.Since(began)-(starved()-before))
+	took, starved := clock.stop()
+	r.work = 3 * max(0, took-starved)
 
 	end := from.Step + 1 + r.Steps
 	if r.Steps < 0 {
@@ -248,25 +250,17 @@ func (r *recordingRank) checkpoint(step int64) error {
 	}
 	r.say(calling, client.Info{Step: step}, "")
 	e = r.record.Begin(e)
-	began, before := time.Now(), starved()
+	clock := r.threads.start()
 	err := r.kedge.Checkpoint(e.Step, flags)
 	if err == nil && r.Mode == "deferred" {
 		err = r.kedge.BeforeWrite("")
 	}
 	r.model.advance(step + 1)
 	// The record's own writes are no part of the pause.
-	e.Starved, e.Work = starved()-before, r.work
-	e.Return = e.Call.Add(time.Since(began))
+	took, starved := clock.stop()
+	e.Return, e.Starved, e.Work = e.Call.Add(took), starved, r.work
 	r.record.Write(r.result(e, err))
 	return err
-}
-
-// starved returns how long this thread has waited for a core so far. A kernel that does not count that excuses nothing.
-func starved() (waited time.Duration) {
-	text, _ := os.ReadFile("/proc/thread-self/schedstat")
-	var ran time.Duration
-	_, _ = fmt.Sscan(string(text), &ran, &waited)
-	return waited
 }
 
 // listen waits so long for the outcome of the checkpoint of step.

@@ -113,6 +113,7 @@ func scenarios() []scenario {
 		scenario{name: "hung-disk", script: (*runner).hungDisk, root: true},
 		scenario{name: "slow-disk", script: backToBack((*runner).slowDisk), root: true, defaultCaps: true},
 		scenario{name: "slow-partner", script: backToBack((*runner).slowLink), defaultCaps: true},
+		scenario{name: "slow-leader", script: backToBack((*runner).slowLeader), defaultCaps: true, longOutage: 40 * time.Second},
 		scenario{name: "slow-disk-and-partner", script: backToBack((*runner).slowDisk, (*runner).slowLink), root: true, defaultCaps: true},
 		scenario{name: "no-agents", script: (*runner).noAgents, plainStore: true},
 		scenario{name: "default-caps", script: few, defaultCaps: true},

@@ -97,3 +97,6 @@ func (r *runner) slowLink(node int) {
 	r.must(tool("", "tc", "qdisc", "add", "dev", local.NodeName(node), "root", "tbf", "rate", "16mbit", "burst", "256k", "latency", "100ms"))
 	r.undo = append(r.undo, func() { r.must(tool("", "tc", "qdisc", "del", "dev", local.NodeName(node), "root")) })
 }
+
+// slowLeader has every heartbeat share a slow link with the copies that are sent there.
+func (r *runner) slowLeader(int) { r.slowLink(r.leader()[0]) }

@@ -126,7 +126,7 @@ type Event struct {
 
 	Replaces bool `json:"replaces,omitempty"` // the user allowed the call to push out other work
 	Global   bool `json:"global,omitempty"`   // the Digest is of global arrays, and so the same on every rank
-	// Of a Checkpoint: how long the rank had to wait for a core, and how long a step and a copy of its state take it.
+	// Of a Checkpoint: how long the rank, or the helper that it slept for, had to wait for a core, and how long a step and a copy of its state take it.
 	Starved  time.Duration `json:"starved,omitempty"`
 	Work     time.Duration `json:"work,omitempty"`
 	Every    time.Duration `json:"every,omitempty"`

@@ -55,7 +55,7 @@ func (saver *Saver) Open(at Attempt, bytes int64) *Draft {
 	saver.Sched.Called()
 	d := &Draft{saver: saver, slowdown: saver.Sched.Slowdown(), attempt: at, captures: map[uint32]*capture{}, packs: saver.choice.packs(saver.shortOfMemory(bytes))}
 	d.own = saver.held.NewOwn(max(1, rand.Uint64()), func() bool { return at.Saved() || at.Skipped() })
-	go d.replicate()
+	d.replicate()
 	return d
 }
 

@@ -3,6 +3,7 @@ package save
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,7 +21,8 @@ type replication struct {
 	steering *steer.Replication
 	pushes   map[*steer.Push]*push // that have not ended
 	group    sync.WaitGroup
-	news     sched.Signal // of the pushes
+	news     sched.Signal // of the pushes, and of the bundles ahead
+	busy     bool         // see steer.Plan
 }
 
 type push struct {
@@ -28,10 +30,16 @@ type push struct {
 	out    atomic.Pointer[transfer.Push] // once the partner has answered
 }
 
+// replicate puts the draft at the end of the node's line.
 func (d *Draft) replicate() {
-	saver := d.saver
+	rp := &replication{Draft: d, pushes: map[*steer.Push]*push{}, steering: steer.New(d.saver.Habits, d.view())}
+	d.saver.line = append(d.saver.line, rp)
+	go rp.run()
+}
+
+func (rp *replication) run() {
+	saver := rp.saver
 	saver.Lock()
-	rp := &replication{Draft: d, pushes: map[*steer.Push]*push{}, steering: steer.New(saver.Habits, d.view())}
 	for {
 		changed, news := saver.Wake.Wait(), rp.news.Wait()
 		next := rp.step()
@@ -46,11 +54,12 @@ func (d *Draft) replicate() {
 		}
 		saver.Lock()
 	}
+	saver.line = slices.DeleteFunc(saver.line, func(other *replication) bool { return other == rp })
 	saver.Unlock()
 	rp.group.Wait()
 	saver.Lock()
 	defer saver.Unlock()
-	for _, c := range d.captures {
+	for _, c := range rp.captures {
 		c.sending.Release()
 	}
 }
@@ -82,8 +91,15 @@ func (rp *replication) step() (next time.Duration) {
 			rp.sent = max(rp.sent, state.Sent)
 		}
 	}
-	view := rp.view()
+	view, place := rp.view(), slices.Index(rp.saver.line, rp)
+	view.Behind = slices.ContainsFunc(rp.saver.line[:place], func(ahead *replication) bool { return ahead.busy })
 	plan := rp.steering.Step(view)
+	if rp.busy && !plan.Busy {
+		for _, behind := range rp.saver.line[place+1:] {
+			behind.news.Fire()
+		}
+	}
+	rp.busy = plan.Busy
 	for _, state := range plan.Slow {
 		log.Info("a partner is slow", "partner", state.Peer.Name, "sent", state.Sent, "of", view.Total)
 	}
@@ -130,6 +146,7 @@ func (rp *replication) update(change func()) {
 
 // send returns when the push fails, or the partner goes away after it.
 func (rp *replication) send(ctx context.Context, state *steer.Push, p *push) error {
+	began := time.Now()
 	out, err := rp.saver.Peers.Push(ctx, state.Peer.DataAddress, rp.ID())
 	if err != nil {
 		return err
@@ -143,7 +160,7 @@ func (rp *replication) send(ctx context.Context, state *steer.Push, p *push) err
 		state.Sent = out.Sent()
 		rp.steering.Delivered(state, time.Now())
 		raw, stored := rp.sizes()
-		rp.saver.choice.note(&rp.trial, raw, stored, rp.saver.Sched.Width(raw), time.Since(rp.sealedAt))
+		rp.saver.choice.note(&rp.trial, raw, stored, rp.saver.Sched.Width(raw), min(time.Since(began), time.Since(rp.sealedAt)))
 	})
 	if err := out.Seal(rp.index); err != nil {
 		return err

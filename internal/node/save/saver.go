@@ -21,6 +21,7 @@ type Saver struct {
 	held   *holdings.Set
 	copies int // until the leader says
 	choice choice
+	line   []*replication // oldest first
 }
 
 // New returns the saver of the node that has held.

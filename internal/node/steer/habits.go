@@ -17,17 +17,26 @@ const (
 	assumedPace = 1 / 250e6
 )
 
+// shunFor is how long a partner that a hedge has outrun comes after the others. A job that calls back to back then
+// tries it once in many saves. A longer memory would load the other partner twice for one bad moment of the network.
+const shunFor = time.Minute
+
 // Habits is what a node has learnt from its earlier pushes, and from the other nodes'.
 type Habits struct {
-	pace  float64 // the usual seconds a byte to a partner; 0 until one is measured
-	grace time.Duration
+	pace   float64 // the usual seconds a byte to a partner; 0 until one is measured
+	grace  time.Duration
+	outrun map[string]time.Time // when a hedge last beat each partner
 
 	latest, others atomic.Uint64 // paces, as bits
 	led            atomic.Bool   // a leader gathers them
 }
 
 // NewHabits starts out patient: the first push pays for handshakes and for the partner's buffers.
-func NewHabits() *Habits { return &Habits{grace: 4 * leastGrace} }
+func NewHabits() *Habits { return &Habits{grace: 4 * leastGrace, outrun: map[string]time.Time{}} }
+
+func (h *Habits) shuns(partner string, now time.Time) bool {
+	return now.Sub(h.outrun[partner]) < shunFor
+}
 
 // Compare takes the median of the nodes' latest paces, and returns this node's. Each is 0 if
 // there is none yet. Unlike the rest of this package, it may be called from any goroutine.

@@ -37,6 +37,7 @@ type View struct {
 	Saved, Skipped, Required bool  // the attempt
 	Total, Ready             int64 // the bytes of the shards so far, and those that can be sent
 	Sealed, Held             bool  // Held ends when the leader drops the bundle
+	Behind                   bool  // the plan of an earlier bundle of this node is Busy
 
 	Diskless, Synced     bool
 	DiskErr              error // why this node's disk will never sync the bundle
@@ -51,19 +52,21 @@ type Push struct {
 	SyncErr error // why the partner's copy will stay in memory
 	Err     error // why it has ended
 
-	started time.Time
-	busy    time.Duration // with something to send
-	seen    int64         // Sent, as of the last step
-	stuck   time.Duration // busy since that last grew
-	slow    bool
-	hedged  bool            // it has been slow
-	rivals  map[*Push]int64 // the slow pushes at its start, and what each had sent
+	started   time.Time
+	delivered bool
+	busy      time.Duration // with something to send
+	seen      int64         // Sent, as of the last step
+	stuck     time.Duration // busy since that last grew
+	slow      bool
+	hedged    bool            // it has been slow
+	rivals    map[*Push]int64 // the slow pushes at its start, and what each had sent
 }
 
 // Plan is what to do after a step.
 type Plan struct {
 	Start, Cancel []*Push
 	Slow, Failed  []*Push // news, for the log
+	Busy          bool    // it has bytes to send that the attempt needs, so later bundles should wait
 	Drop          bool    // this node's own copy
 	Cause, Detail string  // if the attempt should be skipped
 	// Next is when to step again, unless something happens sooner. It is 0 when no step or push is needed any more.
@@ -95,7 +98,13 @@ func New(habits *Habits, v View) *Replication {
 
 // Delivered notes that a push has sent its last chunk.
 func (rp *Replication) Delivered(p *Push, now time.Time) {
+	p.delivered = true
 	rp.habits.notePace(p.busy+now.Sub(rp.view.Now), p.Sent)
+	for rival := range p.rivals {
+		if rival.Sent < p.Sent {
+			rp.habits.outrun[rival.Peer.Name] = now
+		}
+	}
 }
 
 // Step takes the latest view.
@@ -117,6 +126,12 @@ func (rp *Replication) steer(elapsed time.Duration) bool {
 	broken := never && !v.Diskless
 	if v.Skipped || v.Saved && (v.Synced || v.Diskless || !v.Held) {
 		return false
+	}
+	// Checkpoints commit in order. Bundles that shared the link would all be late, and each push would look slow.
+	if v.Behind && len(rp.history) == 0 {
+		rp.began, rp.hopeful, rp.diskStart = v.Now, v.Now, v.NodeWritten
+		rp.plan.Busy, rp.plan.Next = true, retryDelay
+		return true
 	}
 	rp.removeFailed()
 	if rp.plan.Next = retryDelay; rp.measure(elapsed) {
@@ -155,6 +170,11 @@ func (rp *Replication) steer(elapsed time.Duration) bool {
 		rp.plan.Drop = true
 		return false
 	}
+	for _, p := range rp.pushes {
+		if p.slow && !p.Whole && len(whole) >= want && willSync {
+			rp.cancel(p) // it has lost, and only loads a link that is slow already
+		}
+	}
 	for len(rp.pushes) < want+maxHedges {
 		var peer *pb.Peer
 		if len(good) < want {
@@ -169,6 +189,7 @@ func (rp *Replication) steer(elapsed time.Duration) bool {
 		rp.start(peer)
 		good[peer.Domain], willSync = true, willSync || !peer.Diskless
 	}
+	rp.plan.Busy = rp.sending(want)
 	cause, detail := rp.hopeless(never && !willSync)
 	if cause == "" {
 		rp.hopeful = v.Now
@@ -176,6 +197,19 @@ func (rp *Replication) steer(elapsed time.Duration) bool {
 		rp.plan.Cause, rp.plan.Detail = cause, detail
 	}
 	return true
+}
+
+// sending reports whether a push has bytes to send, and fewer than want domains have had them all.
+func (rp *Replication) sending(want int) bool {
+	delivered, waiting := map[string]bool{}, false
+	for _, p := range rp.pushes {
+		if p.delivered {
+			delivered[p.Peer.Domain] = true
+		} else if p.Err == nil && (p.Sent < rp.view.Ready || rp.view.Sealed) {
+			waiting = true
+		}
+	}
+	return waiting && len(delivered) < want
 }
 
 func (rp *Replication) start(peer *pb.Peer) {
@@ -221,13 +255,19 @@ func (rp *Replication) pick(suits func(*pb.Peer) bool) (best *pb.Peer) {
 	for _, peer := range partners {
 		troubles[peer.Domain] += rp.failures[peer.Name].count
 	}
+	faults := func(p *pb.Peer) int {
+		if rp.habits.shuns(p.Name, rp.view.Now) {
+			return rp.failures[p.Name].count + 1
+		}
+		return rp.failures[p.Name].count
+	}
 	for _, p := range rp.pushes {
 		if p.slow && !p.Whole {
 			troubles[p.Peer.Domain]++
 		}
 	}
 	better := func(p, q *pb.Peer) bool {
-		return cmp.Or(rp.failures[p.Name].count-rp.failures[q.Name].count, troubles[p.Domain]-troubles[q.Domain]) < 0
+		return cmp.Or(faults(p)-faults(q), troubles[p.Domain]-troubles[q.Domain]) < 0
 	}
 	for _, peer := range partners {
 		f := rp.failures[peer.Name]

@@ -107,6 +107,12 @@ func handshake(ctx context.Context, raw net.Conn, side func(net.Conn, *tls.Confi
 
 func (c *conn) close() { c.socket.Close() }
 
+// abort also discards what is yet to be sent, which the kernel would go on pushing into a slow link.
+func (c *conn) abort() {
+	_ = c.socket.SetLinger(0) // it may be closed already
+	c.close()
+}
+
 // chunks is the way that the bytes of chunks take. All else is encrypted on any wire.
 func (c *conn) chunks() io.ReadWriter {
 	if c.wire == Plain {

@@ -159,7 +159,7 @@ func (s *stream) try(w *sched.Worker, next func() (Outgoing, bool)) error {
 	s.before.Store(before)
 	s.start.Store(c.socket.written.Load())
 	s.socket.Store(c.socket)
-	stop := context.AfterFunc(p.Life, c.close)
+	stop := context.AfterFunc(p.Life, c.abort)
 	c.socket.attend(w)
 	err = s.send(c, delivered, next)
 	c.socket.attend(nil)
@@ -168,7 +168,7 @@ func (s *stream) try(w *sched.Worker, next func() (Outgoing, bool)) error {
 	}
 	s.socket.Store(nil)
 	if !stop() || err != nil {
-		c.close()
+		c.abort()
 		return errors.Join(err, p.Life.Err())
 	}
 	s.before.Store(s.taken.Load())

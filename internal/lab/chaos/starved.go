@@ -1,0 +1,59 @@
+package chaos
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+// threads are the schedstat files of the two threads that hold a rank up if they have no core: its own,
+// and the library's helper, which serves its write faults.
+type threads struct{ own, helper string }
+
+func findThreads() threads {
+	t := threads{own: "/proc/thread-self/schedstat"}
+	tasks, _ := filepath.Glob("/proc/self/task/*")
+	for _, task := range tasks {
+		if name, _ := os.ReadFile(task + "/comm"); string(name) == "kedge-helper\n" {
+			t.helper = task + "/schedstat"
+		}
+	}
+	return t
+}
+
+// coreTime is how long a thread has run, and how long it has waited for a core.
+type coreTime struct{ ran, waited time.Duration }
+
+// since returns what a schedstat file has gained. A kernel that does not keep one excuses nothing.
+func (before coreTime) since(path string) coreTime {
+	var now coreTime
+	text, _ := os.ReadFile(path)
+	_, _ = fmt.Sscan(string(text), &now.ran, &now.waited)
+	return coreTime{now.ran - before.ran, now.waited - before.waited}
+}
+
+// stopwatch times a stretch of the calling thread, which must be locked to its goroutine.
+type stopwatch struct {
+	threads     threads
+	began       time.Time
+	own, helper coreTime
+}
+
+func (t threads) start() stopwatch {
+	helper := coreTime{}.since(t.helper)
+	return stopwatch{threads: t, helper: helper, began: time.Now(), own: coreTime{}.since(t.own)}
+}
+
+// stop returns the time taken, and how much of it the rank was without a core.
+func (s stopwatch) stop() (took, starved time.Duration) {
+	own := s.own.since(s.threads.own)
+	took = time.Since(s.began)
+	return took, starvedOf(took, own, s.helper.since(s.threads.helper))
+}
+
+// starvedOf counts the helper's wait only for as long as the rank slept, since that is when it had a core to give.
+func starvedOf(took time.Duration, own, helper coreTime) time.Duration {
+	slept := max(0, took-own.ran-own.waited)
+	return own.waited + min(slept, helper.waited)
+}

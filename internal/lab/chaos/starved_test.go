@@ -1,0 +1,23 @@
+package chaos
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestOnlyTheLackOfACoreExcusesAPause(t *testing.T) {
+	for name, c := range map[string]struct {
+		own, helper coreTime
+		starved     time.Duration
+	}{
+		"it waits for the agent":            {coreTime{10, 20}, coreTime{}, 20},
+		"its helper works":                  {coreTime{10, 20}, coreTime{900, 0}, 20},
+		"its helper has no core":            {coreTime{10, 20}, coreTime{10, 700}, 720},
+		"it keeps the core from its helper": {coreTime{1000, 0}, coreTime{0, 1000}, 0},
+		"both wait at once":                 {coreTime{400, 500}, coreTime{0, 900}, 600},
+	} {
+		assert.Equal(t, c.starved, starvedOf(1000, c.own, c.helper), name)
+	}
+}
