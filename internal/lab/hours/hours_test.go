@@ -57,6 +57,20 @@ func TestSlowLinks(t *testing.T) {
 	require.Len(t, w.launches, 1)
 }
 
+// A copy takes 500 s, so the second call comes in the middle of the first. It must neither slow that down, nor be skipped for its wait.
+func TestOverlappingSaves(t *testing.T) {
+	w := newWorld(t, 4)
+	for _, n := range w.nodes {
+		n.in.rate.Store(nodeBytes / 500)
+	}
+	w.at(3, func(context.Context) { time.Sleep(2 * stepTime) })
+	w.finish(3, launch.Config{})
+	took, _ := w.savedIn.Load(int64(1))
+	require.Less(t, took, 570*time.Second)
+	_, saved := w.savedIn.Load(int64(2))
+	require.True(t, saved)
+}
+
 // One node takes 1,000 s over a copy.
 func TestSlowPartner(t *testing.T) {
 	w := newWorld(t, 4)

@@ -62,6 +62,7 @@ type world struct {
 	launches []time.Time
 	resumed  []int64  // the step that each launch went on from
 	skipped  sync.Map // why, by step
+	savedIn  sync.Map // the time from the call, by step
 }
 
 type node struct {
@@ -215,8 +216,11 @@ func (w *world) launch(ctx context.Context, run string, hosts []*pb.Hello, last 
 			return err
 		}
 		go func() {
+			called := time.Now()
 			if _, err := ranks[0].Wait(ctx, uint64(step-from), false); errors.As(err, new(*snapshot.Skipped)) {
 				w.skipped.Store(step, err.Error())
+			} else if err == nil {
+				w.savedIn.Store(step, time.Since(called))
 			}
 		}()
 	}

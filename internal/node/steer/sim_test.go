@@ -34,6 +34,7 @@ type partner struct {
 
 // world is one node's link and disk, and its partners. It plays the leader too.
 type world struct {
+	now        time.Time
 	habits     *Habits
 	partners   []*partner
 	copies     int
@@ -43,7 +44,7 @@ type world struct {
 }
 
 func newWorld() *world {
-	w := &world{habits: NewHabits(), copies: 2, link: 4 * simRate, disk: simRate}
+	w := &world{now: time.Unix(1e9, 0), habits: NewHabits(), copies: 2, link: 4 * simRate, disk: simRate}
 	for i := range 6 {
 		peer := &pb.Peer{Name: fmt.Sprint("node", i), Domain: fmt.Sprint("rack", i%3)}
 		w.partners = append(w.partners, &partner{Peer: peer, rate: simRate, life: math.Inf(1)})
@@ -59,7 +60,7 @@ type outcome struct {
 
 // save runs one checkpoint to its end, and checks each plan.
 func (w *world) save(t *testing.T) (o outcome) {
-	v := View{Now: time.Unix(1e9, 0), Copies: w.copies, Total: simBytes, Ready: simBytes, Sealed: true, Held: true, DiskErr: w.diskErr}
+	v := View{Now: w.now, Copies: w.copies, Total: simBytes, Ready: simBytes, Sealed: true, Held: true, DiskErr: w.diskErr}
 	for _, p := range w.partners {
 		v.Partners = append(v.Partners, p.Peer)
 	}
@@ -81,6 +82,7 @@ func (w *world) save(t *testing.T) (o outcome) {
 		if plan.Next == 0 {
 			require.Empty(t, running, "a push outlives its replication")
 			require.True(t, v.Saved || v.Skipped)
+			w.now = v.Now
 			return o
 		}
 		v.Now, v.Skipped, o.cause = v.Now.Add(simTick), plan.Cause != "", plan.Cause
@@ -166,6 +168,56 @@ func TestASlowLinkOfItsOwnTeachesANodeNotToHedge(t *testing.T) {
 		assert.Less(t, w.save(t).saved, 30*time.Second)
 	}
 	assert.Equal(t, 1, w.save(t).pushes)
+}
+
+func TestAPartnerThatWasOutrunComesLastForAWhile(t *testing.T) {
+	w := newWorld()
+	w.save(t)
+	w.partners[0].rate = simRate / 100
+	assert.Equal(t, 2, w.save(t).pushes)
+	for range 10 {
+		o := w.save(t)
+		assert.Equal(t, 1, o.pushes)
+		assert.InDelta(t, time.Second, o.saved, float64(2*simTick))
+	}
+	w.now = w.now.Add(shunFor)
+	assert.Equal(t, 2, w.save(t).pushes, "it is tried again")
+
+	w.partners = w.partners[:1]
+	assert.Positive(t, w.save(t).saved, "a slow partner is better than none")
+}
+
+func TestABundleWaitsInLineAndThenHoldsOthersOnlyWhileItSends(t *testing.T) {
+	v := View{Now: time.Unix(1e9, 0), Partners: []*pb.Peer{{Name: "b"}}, Copies: 2, Total: 100, Ready: 50, Behind: true}
+	rp := New(NewHabits(), v)
+	plan := rp.Step(v)
+	assert.Empty(t, plan.Start)
+	assert.True(t, plan.Busy)
+
+	v.Behind = false
+	plan = rp.Step(v)
+	require.Len(t, plan.Start, 1)
+	assert.True(t, plan.Busy)
+	push := plan.Start[0]
+
+	push.Sent = 50
+	assert.False(t, rp.Step(v).Busy, "the rest is with a rank that may never call")
+	v.Ready, v.Sealed = 100, true
+	assert.True(t, rp.Step(v).Busy)
+	push.Sent = 100
+	rp.Delivered(push, v.Now)
+	assert.False(t, rp.Step(v).Busy, "the partner's sync does not need the link")
+}
+
+func TestASlowPushEndsOnceItsHedgeIsWhole(t *testing.T) {
+	v := View{Now: time.Unix(1e9, 0), Partners: []*pb.Peer{{Name: "b", Domain: "b"}, {Name: "c", Domain: "c"}}, Copies: 2, Total: 100, Ready: 100, Sealed: true}
+	rp := New(NewHabits(), v)
+	first := rp.Step(v).Start[0]
+	first.slow = true
+	hedge := rp.Step(v).Start[0]
+	assert.Empty(t, rp.Step(v).Cancel)
+	hedge.Sent, hedge.Whole = 100, true
+	assert.Equal(t, []*Push{first}, rp.Step(v).Cancel)
 }
 
 func TestAnAttemptThatNobodyCanTakeIsSkippedWithTheCause(t *testing.T) {
