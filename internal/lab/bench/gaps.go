@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
+	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/node/affinity"
 )
 
@@ -60,7 +61,7 @@ func traceSwitches(ctx context.Context, cores affinity.Cores) (*trace, error) {
 	reading.Go(func() {
 		defer unmap()
 		for more := true; more; {
-			more = sleep(ctx, time.Second) == nil
+			more = rpc.Sleep(ctx, time.Second)
 			for i, ring := range rings {
 				turns[i] = readRing(ring, turns[i])
 			}

@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/node/affinity"
 )
 
@@ -45,20 +46,11 @@ type process struct {
 // await polls until done.
 func await(ctx context.Context, done func() bool) error {
 	for !done() {
-		if err := sleep(ctx, poll); err != nil {
-			return err
+		if !rpc.Sleep(ctx, poll) {
+			return context.Cause(ctx)
 		}
 	}
 	return nil
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(d):
-		return nil
-	}
 }
 
 // start runs a command until it is stopped or the trial ends. If it ends by itself, the trial fails.

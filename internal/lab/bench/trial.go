@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"halyard.example/kedge/internal/control/rpc"
 )
 
 const (
@@ -172,7 +174,8 @@ func (r *ranks) measureCosts() error {
 // watch lets the job step undisturbed.
 func (t *trial) watch(d time.Duration) Span {
 	from := t.meet()
-	t.check(sleep(t.ctx, from+d-t.clock.ahead-now()))
+	rpc.Sleep(t.ctx, from+d-t.clock.ahead-now())
+	t.check(context.Cause(t.ctx))
 	return Span{from, from + d}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"halyard.example/kedge/internal/control/coordinator"
 	"halyard.example/kedge/internal/control/operator"
+	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -62,8 +63,8 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 		} else if ctx.Err() == nil {
 			obstacle = err.Error()
 		}
-		if err := sleep(ctx, 5*pollInterval); err != nil {
-			return fmt.Errorf("the cluster did not come up (%s): %w", obstacle, err)
+		if !rpc.Sleep(ctx, 5*pollInterval) {
+			return fmt.Errorf("the cluster did not come up (%s): %w", obstacle, context.Cause(ctx))
 		}
 	}
 }
@@ -107,8 +108,8 @@ func (c *Cluster) AwaitEvent(ctx context.Context, kind string, id uint64) (*pb.E
 				return event, nil
 			}
 		}
-		if err == nil {
-			err = sleep(ctx, 2*pollInterval)
+		if err == nil && !rpc.Sleep(ctx, 2*pollInterval) {
+			err = context.Cause(ctx)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("wait for the %s event of checkpoint %d: %w", kind, id, err)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/node/snapshot"
 )
 
@@ -153,17 +154,8 @@ func awaitListener(ctx context.Context, dial func(string) (net.Conn, error), add
 		if conn, err := dial(address); err == nil {
 			return conn.Close()
 		}
-		if err := sleep(ctx, pollInterval); err != nil {
-			return err
+		if !rpc.Sleep(ctx, pollInterval) {
+			return context.Cause(ctx)
 		}
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(d):
-		return nil
 	}
 }
