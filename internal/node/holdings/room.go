@@ -21,7 +21,7 @@ func (e *NoRoom) Error() string {
 }
 
 func ExplainFull(err error, name string, need int64, usage func() (used, limit int64)) error {
-	if _, system := errors.AsType[*tier.Shortage](err); system || !errors.Is(err, tier.ErrFull) {
+	if _, system := errors.AsType[*tier.Shortage](err); system || errors.Is(err, tier.ErrBacklog) || !errors.Is(err, tier.ErrFull) {
 		return err
 	}
 	used, limit := usage()
@@ -42,6 +42,9 @@ func (set *Set) diskFull(need int64) error {
 }
 
 func MemoryAdvice(why error) string {
+	if errors.Is(why, tier.ErrBacklog) {
+		return "checkpoint less often, or give the agent a --memory that holds more"
+	}
 	if _, system := errors.AsType[*tier.Shortage](why); errors.Is(why, tier.ErrFull) && !system {
 		return "raise the agent's --memory"
 	}

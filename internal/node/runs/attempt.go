@@ -104,7 +104,7 @@ func (at *attempt) settle(o *pb.Outcome) {
 	at.end()
 }
 
-var errBacklog = fmt.Errorf("%w for another attempt", tier.ErrFull)
+var errTooManyOpen = fmt.Errorf("%w for another attempt", tier.ErrFull)
 
 // admit reserves the memory and the disk for a rank's shard.
 func (at *attempt) admit(rank uint32, request snapshot.Request) (snapshot.Capture, error) {
@@ -131,7 +131,7 @@ func (at *attempt) openDraft() (*save.Draft, error) {
 		}
 	}
 	if earlier >= maxOpenAttempts {
-		return nil, errBacklog
+		return nil, errTooManyOpen
 	}
 	host := at.run.host
 	d := host.saver.Open(at, at.run.stateBytes())

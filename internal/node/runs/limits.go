@@ -48,7 +48,7 @@ func (at *attempt) refuse(why error) {
 	host := at.run.host
 	room, capped := errors.AsType[*holdings.NoRoom](why)
 	switch {
-	case errors.Is(why, errBacklog):
+	case errors.Is(why, errTooManyOpen):
 		at.Fail("stalled", "node %s has %d checkpoints that are not saved yet; checkpoint less often, or see what `kedge status` is waiting for", host.Name, maxOpenAttempts)
 	case capped && room.Tier == "memory" && host.held.Flushing():
 		at.Fail("memory", "node %s has %v while its disk is still writing the last checkpoint; checkpoint less often, or raise the agent's --memory", host.Name, room)

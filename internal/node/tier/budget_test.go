@@ -155,3 +155,13 @@ func TestABufferLosesItsLabelBeforeItShrinks(t *testing.T) {
 	s.mapped.RUnlock()
 	taker.Wait()
 }
+
+func TestALeanPoolNamesItsBacklogAndNotItsCap(t *testing.T) {
+	p, _ := leanPool(t)
+	for id := range uint64(leanFloor / large) {
+		defer snapshot(t, p, id+1).Release()
+	}
+	_, err := p.Take(0, large)
+	assert.ErrorIs(t, err, ErrBacklog)
+	assert.ErrorIs(t, err, ErrFull)
+}

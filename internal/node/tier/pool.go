@@ -4,6 +4,7 @@ package tier
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -14,6 +15,9 @@ import (
 
 // ErrFull means that a cap leaves no room now.
 var ErrFull = errors.New("no room")
+
+// ErrBacklog is the ErrFull of a lean pool that has memory, but holds enough of a rank's snapshots.
+var ErrBacklog = fmt.Errorf("%w while %d or more of the rank's snapshots are still being saved or written to the disk", ErrFull, leanDepth)
 
 // Key names a shard of a bundle.
 type Key struct {

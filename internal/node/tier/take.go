@@ -56,7 +56,8 @@ func (p *Pool) Take(rank uint32, bytes int64) (*Buffer, error) {
 func (p *Pool) take(rank uint32, bytes int64, staged bool) (*Buffer, error) {
 	p.measure()
 	size, limit := Round(bytes), p.limit
-	if p.budget.lean && p.inUse(rank) >= leanDepth && p.buffered()+size > leanFloor {
+	deep := p.budget.lean && p.inUse(rank) >= leanDepth && p.buffered()+size > leanFloor
+	if deep {
 		limit = min(limit, p.used())
 	}
 	ceiling := min(limit, p.ceiling())
@@ -64,7 +65,9 @@ func (p *Pool) take(rank uint32, bytes int64, staged bool) (*Buffer, error) {
 	if !found && p.withdrawAll() {
 		s, found = p.choose(rank, size, ceiling)
 	}
-	if !found {
+	if !found && deep {
+		return nil, ErrBacklog
+	} else if !found {
 		return nil, p.full(ceiling, limit)
 	}
 	if s != nil {
