@@ -69,3 +69,34 @@ A new agent has no habit, and assumed 250 MB/s, or its disk's pace. On slower li
 In the model, with links of 20 MB/s, a partner at half of the others' speed is left alone, and one at a tenth is hedged and costs under 1.3 times a usual save.
 With 12 real agents of 40 MiB behind one 600 Mbit/s link, the first save had 12 hedges and took 7.2 and 7.9 s before, and had none and took 6.9 s in three runs after.
 A node's own habit still comes first, since nodes with tiny states would report a pace that is all latency.
+
+## A slow leader, and calls back to back
+**Problem.** `slow-partner` once saved nothing for a minute, and would not do so again. Its log showed that the slow node had been the leader.
+Making that so on purpose, for 40 s, stopped three runs of eight. This is now the scenario `slow-leader`: six nodes with 0.1 to 3.6 MB each call
+without a pause, and the leader's link takes 2 MB/s.
+
+Up to eight open attempts on each node all pushed to their first partner, the leader, and each found out anew that it was slow. The heartbeats'
+answers queued behind those bytes. Nodes were declared down, their attempts were skipped, and new calls opened new pushes.
+
+Three changes were built, and then switched on alone. Each row is eight runs on 8-core VMs, two at a time.
+
+| | Runs that stopped | Saves in about 42 s | Longest time without a save, s | Nodes declared down, in all | Hedges |
+|---|---|---|---|---|---|
+| Before | 3 | 10-394 | 0.8-60 | 9 | 131-415 |
+| Bundles go in order | 3 | 9-454 | 1.0-60 | 21 | 10-184 |
+| A partner that was outrun comes last for a minute | 0 | 52-325 | 1.2-10 | 1 | 57-173 |
+| A push that has lost ends at once, and its sockets are reset | 0 | 203-394 | 1.0-1.4 | 0 | 123-747 |
+| The last two | 0 | 233-382 | 0.7-1.8 | 0 | 152-197 |
+| **All three** | 0 | 421-547 | 0.8-1.2 | 0 | 10-83 |
+
+Our first guess was the number of open pushes, and the second row refutes it. The cause was the pushes that had been given up. A closed socket
+goes on sending what it holds, and a slow push also ran on until its checkpoint was saved, which that very traffic delayed. `SO_LINGER` of 0 drops those bytes.
+
+The order is kept because it nearly doubles the saves, and for large states. Checkpoints commit in order, so bundles that share a link are all late.
+On the simulated clock, with copies of 500 s and a call every 300 s, the first save took 703 s when shared, and takes under 570 s in line.
+That is probably also why calls every 10 s took 47 to 80 s on 1,000 nodes, but that run was not repeated.
+A bundle holds the others up only while it has bytes to send, so a rank that never calls blocks nobody. A waiting bundle makes no progress
+of its own, and the leader at first skipped it as overdue. A node's progress now counts for its later attempts too.
+
+A minute of memory is short on purpose. At 5 minutes between checkpoints it changes nothing, so a hedge that congestion won by chance does not give
+another node two copies to take at the next save. Handing the lead to another node was not built: it would not help a slow node that merely votes or holds copies.

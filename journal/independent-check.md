@@ -68,14 +68,18 @@ make one 3 MB, and took that row to 270 in a trial.
 On an overloaded machine, `tour` once reported a pause of 689 ms. The launcher had killed that rank 43 ms into its call, and the process took the rest to go.
 The old limit of 3 s had hidden this way of counting. A call that never returns is now timed until its rank is sent the signal, against the same limit.
 
-## A pause that is not explained
-In the recorder's last run, one of 1,189 pauses on two cores took 0.69 s, where promise 6 allows 0.5 s and a copy. It was a `cow` rank's second call, and the rank hardly waited for a core.
-Five scenarios shared the cores, on a machine with a load over 150. Its host may have taken the core, or the starved agent may have held the rank's memory lock. Neither was shown.
-It came again in `slow-partner`, with 16 scenarios at once on 32 cores: 743 ms, of which 84 were a wait for a core. That rank used `cow` too, so look there first.
+## Long pauses of `cow` ranks
+On overloaded machines, two pauses took 0.69 and 0.74 s, and the rank had hardly waited for a core. Both ranks used `cow`. We guessed at a starved agent that held
+the rank's memory lock. Six runs of `slow-partner` at once on six busy cores brought it back in 3 runs of 18, and a sampler took both threads' kernel stacks every 120 ms.
 
-## A stop that is not mended
-With ten scenarios at once, `slow-partner` once saved nothing for 60 s. It had passed three runs of the suite, and did not stop in 16 more runs.
-The node whose link took 2 MB/s was the leader. Other nodes kept hedging their pushes, some of them to that node, and were in turn declared down as they lost the leader.
-One node's disk filled, and it stayed at its limit of eight open attempts. The checker found nothing lost or wrong.
-The likely cause is that pushes starve the heartbeats on that link, and each node that is taken for dead brings more pushes. Two ways remain to be tried:
-a leader with a slow link could hand over, and a partner that one attempt has found slow could be avoided by the next.
+The guess was wrong. The rank slept in a write fault, and the library's helper thread, which serves those, was ready to run and had no core. In one pause of 1.2 s
+the helper ran for 10 ms and waited for 1,259. The checker excused only the rank's own wait for a core, although promise 6 assumes that the rank has one, and
+the helper runs there while the rank sleeps. It now excuses the helper's wait too, but for no longer than the rank slept.
+
+The stacks also showed the helper getting new pages, which led to a real fault: [nothing bounded that](ready-buffers.md#after-the-call) once a `cow` or `deferred` call had returned.
+
+A fourth run failed on a call that never returned, because its rank was ended. Such a call has no record of its wait for a core, so on a machine that is
+overloaded tenfold the checker can still raise a false alarm.
+
+## A stop behind a slow leader
+`slow-partner` once saved nothing for 60 s. The cause and the cure are in [hedging.md](hedging.md#a-slow-leader-and-calls-back-to-back).

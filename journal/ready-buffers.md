@@ -15,6 +15,17 @@ Pages are touched on every core at once, so the job is held up for one core's sh
 with no collapse, and half as much, since copies are compressed. With 312 MB a rank on a 32-core VM the start cost 0.3 to 0.4 s where the host had
 the pages at hand, and 6.3 s against 16.8 where it had not. That is the floor: a page must be faulted in once. Left to the saves, it made the third cost 3 s more.
 
+## After the call
+"The agent does the copying" was only half true. A `cow` rank that writes to a chunk before the agent has copied it does that copy itself, and so does `kedge_before_write`.
+With a new buffer, that was the same hundredfold cost as before, moved from the call to the next step.
+
+| Option | Why not |
+|---|---|
+| Wait for the pages in the call, as `copy` does | These modes exist for their pause of under 1 ms. It would also skip checkpoints that cost nothing, where the program only reads its state for a while, or waits, or ends. |
+| **Count the rank's time on new pages against what is left of `max_stall`, and void the snapshot after that** | Chosen. It skips only where the promise would break. |
+
+`kedge_wait` with a real timeout, `kedge_close` and an exit are no pauses, so they finish the copy however long it takes.
+
 # Siblings and NUMA domains
 
 An idle sibling of a rank's thread is no free core. If every physical core has a rank, the node is full, and the agent keeps the beat on the idle siblings,
