@@ -139,7 +139,7 @@ func (f *File) allocate(end int64) (*vfs.File, error) {
 	return f.file, nil
 }
 
-// await is Disk.await, once the disk is mounted. It fails if the file has.
+// await is awaitDisk, once the disk is mounted. It fails if the file has.
 func (f *File) await(ctx context.Context, done func() bool) error {
 	select {
 	case <-f.disk.mounted:
@@ -151,7 +151,7 @@ func (f *File) await(ctx context.Context, done func() bool) error {
 		f.began = time.Now()
 	}
 	f.mu.Unlock()
-	return f.disk.await(ctx, f.began, done)
+	return f.awaitDisk(ctx, done)
 }
 
 // Put takes a chunk of a reserved shard, whose bytes fill delivers once the disk can take another.
@@ -292,7 +292,7 @@ func (f *File) commit(layout *bundle.Layout) (size int64, err error) {
 
 // Abort gives the file up, and frees its room. It waits for the writes that are under way, since the file may be used again.
 func (f *File) Abort() {
-	_ = f.disk.await(context.Background(), f.began, func() bool { return f.writing == 0 })
+	_ = f.awaitDisk(context.Background(), func() bool { return f.writing == 0 })
 	if f.file != nil {
 		f.file.Close()
 	}

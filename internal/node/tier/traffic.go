@@ -63,9 +63,12 @@ func (t *traffic) watch(f *File) (*call, func()) {
 	}
 }
 
+// inDemand reports whether a file that does not yield is being written. The caller holds t.mu.
+func (t *traffic) inDemand() bool { return time.Since(t.pressed) < 4*longestDiskBeat }
+
 // behind reports whether the disk has work that f should give way to. The caller holds t.mu, and has reaped.
 func (t *traffic) behind(f *File) bool {
-	if f.Written() > earlyBytes && time.Since(t.pressed) < 4*longestDiskBeat {
+	if f.Written() > earlyBytes && t.inDemand() {
 		return true
 	}
 	limit := sched.Patience(longestDiskBeat/2, f.began)
@@ -90,10 +93,11 @@ func (t *traffic) reap() {
 	})
 }
 
-// await sleeps from beat to beat until done, which is called with the lock held. The beats
+// awaitDisk sleeps from beat to beat until done, which is called with the lock held. The beats
 // are twice as frequent as the disk gets through its queue, so that it does not run dry.
-func (d *Disk) await(ctx context.Context, since time.Time, done func() bool) error {
-	t := &d.traffic
+// A file that yields to others leaves that to them, and wakes as seldom as they do.
+func (f *File) awaitDisk(ctx context.Context, done func() bool) error {
+	d, t := f.disk, &f.disk.traffic
 	for {
 		t.mu.Lock()
 		if t.reap(); done() {
@@ -101,11 +105,13 @@ func (d *Disk) await(ctx context.Context, since time.Time, done func() bool) err
 			return nil
 		}
 		period := min(t.latency/2, longestDiskBeat)
-		if len(t.calls) > 0 {
+		if f.Yields.Load() && t.inDemand() {
+			period = longestDiskBeat
+		} else if len(t.calls) > 0 {
 			period = min(max(period, time.Since(t.calls[0].began)/2), longestDiskBeat)
 		}
 		t.mu.Unlock()
-		if !d.Sched.Sleep(ctx, sched.Patience(period, since)) {
+		if !d.Sched.Sleep(ctx, sched.Patience(period, f.began)) {
 			return context.Cause(ctx)
 		}
 	}
