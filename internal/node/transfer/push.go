@@ -38,6 +38,7 @@ type Push struct {
 	id      uint64
 	conn    *conn
 	answers chan error
+	pace    sched.SharedPace
 
 	mu      sync.Mutex
 	streams []*stream
@@ -46,7 +47,7 @@ type Push struct {
 
 // Push starts a push, which lasts until ctx ends or it is closed.
 func (c *Client) Push(ctx context.Context, address string, id uint64) (*Push, error) {
-	p := &Push{client: c, address: address, answers: make(chan error, 2)}
+	p := &Push{client: c, address: address, answers: make(chan error, 2), pace: sched.SharedPace{Longest: LongestBeat}}
 	var err error
 	p.conn, err = c.start(ctx, address, request{frame: frame{Kind: opPush, ID: id}, reply: func(_ *conn, f frame) error {
 		p.id = f.ID
@@ -160,9 +161,9 @@ func (s *stream) try(w *sched.Worker, next func() (Outgoing, bool)) error {
 	s.start.Store(c.socket.written.Load())
 	s.socket.Store(c.socket)
 	stop := context.AfterFunc(p.Life, c.abort)
-	c.socket.attend(w)
+	leave := c.socket.attend(w, &p.pace)
 	err = s.send(c, delivered, next)
-	c.socket.attend(nil)
+	leave()
 	if err == nil {
 		err = c.awaitEnd()
 	}
