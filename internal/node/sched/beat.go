@@ -2,7 +2,6 @@ package sched
 
 import (
 	"context"
-	"sync"
 	"syscall"
 	"time"
 	"unsafe"
@@ -96,44 +95,4 @@ func (p *Pace) Next(used float64) time.Duration {
 	}
 	p.period = Beat(min(p.period, p.Longest))
 	return p.period
-}
-
-// settling is how many beats a SharedPace watches before it changes. Its workers report on each only at the next.
-const settling = 3
-
-// SharedPace is one Pace for the workers that share a link. It goes by their mean over some beats, since a stream that runs dry
-// leaves the link to the others. With paces of their own, some worker would always be waking on a quick beat, and every step would wait for it.
-type SharedPace struct {
-	Longest time.Duration
-
-	mu      sync.Mutex
-	pace    Pace
-	workers int
-	used    float64 // buffers, since
-	since   time.Time
-}
-
-// Join counts a worker in, until it leaves.
-func (s *SharedPace) Join() (leave func()) {
-	s.count(1)
-	return func() { s.count(-1) }
-}
-
-func (s *SharedPace) count(more int) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.workers += more
-}
-
-// Next returns the period until the next beat. It takes how many times its buffer's size a worker has moved since its last call.
-func (s *SharedPace) Next(used float64) time.Duration {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.used += used
-	if elapsed := time.Since(s.since); elapsed >= settling*s.pace.period {
-		s.pace.Longest = s.Longest
-		s.pace.Next(s.used / float64(s.workers) * s.pace.period.Seconds() / elapsed.Seconds())
-		s.used, s.since = 0, time.Now()
-	}
-	return s.pace.period
 }

@@ -38,7 +38,6 @@ type Push struct {
 	id      uint64
 	conn    *conn
 	answers chan error
-	pace    sched.SharedPace
 
 	mu      sync.Mutex
 	streams []*stream
@@ -47,7 +46,7 @@ type Push struct {
 
 // Push starts a push, which lasts until ctx ends or it is closed.
 func (c *Client) Push(ctx context.Context, address string, id uint64) (*Push, error) {
-	p := &Push{client: c, address: address, answers: make(chan error, 2), pace: sched.SharedPace{Longest: LongestBeat}}
+	p := &Push{client: c, address: address, answers: make(chan error, 2)}
 	var err error
 	p.conn, err = c.start(ctx, address, request{frame: frame{Kind: opPush, ID: id}, reply: func(_ *conn, f frame) error {
 		p.id = f.ID
@@ -161,9 +160,9 @@ func (s *stream) try(w *sched.Worker, next func() (Outgoing, bool)) error {
 	s.start.Store(c.socket.written.Load())
 	s.socket.Store(c.socket)
 	stop := context.AfterFunc(p.Life, c.abort)
-	leave := c.socket.attend(w, &p.pace)
+	c.socket.attend(w)
 	err = s.send(c, delivered, next)
-	leave()
+	c.socket.attend(nil)
 	if err == nil {
 		err = c.awaitEnd()
 	}

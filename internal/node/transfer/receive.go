@@ -14,7 +14,6 @@ import (
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/codec"
 	"halyard.example/kedge/internal/node/affinity"
-	"halyard.example/kedge/internal/node/sched"
 )
 
 // maxShardBytes is the largest shard whose hashes fit in an index.
@@ -41,7 +40,6 @@ type intake struct {
 	life    context.Context
 	fail    context.CancelCauseFunc
 	heard   atomic.Int64
-	pace    sched.SharedPace
 	streams sync.Map // of *inflow, by number
 }
 
@@ -56,7 +54,7 @@ var errGivenUp = errors.New("the peer gave this copy up")
 
 // push serves a push's own connection, to its end.
 func (s *session) push(ctx context.Context, bundleID uint64) error {
-	in, id := &intake{Receiver: s.holder.Receive(bundleID), pace: sched.SharedPace{Longest: LongestBeat}}, rand.Uint64()
+	in, id := &intake{Receiver: s.holder.Receive(bundleID)}, rand.Uint64()
 	defer in.Close()
 	in.life, in.fail = context.WithCancelCause(ctx)
 	defer in.fail(errGivenUp)
@@ -159,7 +157,8 @@ func (s *session) stream(ctx context.Context, f frame) error {
 func (s *session) takeChunks(ctx context.Context, in *intake, flow *inflow) error {
 	w := s.sched.Receiving.Join(affinity.Anywhere)
 	defer w.Leave()
-	defer s.socket.attend(w, &in.pace)()
+	s.socket.attend(w)
+	defer s.socket.attend(nil)
 	s.socket.patience, s.socket.heard = 0, &in.heard
 	for ; ; flow.delivered++ {
 		f, err := s.receive()

@@ -37,9 +37,10 @@ type timed struct {
 	unsent   int           // the most that a writer may leave waiting
 
 	worker    *sched.Worker
-	pace      *sched.SharedPace
-	sinceBeat int           // the bytes read or written
-	room      int           // for those that are read
+	pace      sched.Pace
+	sinceBeat int           // the bytes read
+	room      int           // for them
+	drained   float64       // the share of what was queued that left during the last sleep
 	written   atomic.Int64  // ever
 	delivered int64         // of those written, at the last look
 	moved     time.Time     // when that last grew
@@ -51,21 +52,8 @@ func newTimed(conn *net.TCPConn) (*timed, error) {
 	return &timed{TCPConn: conn, raw: raw, patience: stallTimeout, batch: 1}, err
 }
 
-// attend gives the socket a worker, which keeps pace with the push's other streams, until it leaves.
-func (t *timed) attend(w *sched.Worker, pace *sched.SharedPace) (leave func()) {
-	t.worker, t.pace, t.sinceBeat = w, pace, 0
-	uncount := pace.Join()
-	return func() {
-		t.worker = nil
-		uncount()
-	}
-}
-
-// rest sleeps until the next beat. The socket holds so many bytes.
-func (t *timed) rest(room int) {
-	t.worker.Sleep(context.Background(), t.pace.Next(float64(t.sinceBeat)/float64(max(1, room))))
-	t.sinceBeat = 0
-}
+// attend gives the socket a worker, or with nil takes it away.
+func (t *timed) attend(w *sched.Worker) { t.worker, t.pace = w, sched.Pace{Longest: LongestBeat} }
 
 func (t *timed) onBeat() bool { return t.worker != nil && t.worker.Follow() }
 
@@ -93,7 +81,8 @@ func (t *timed) Read(b []byte) (n int, err error) {
 		if n, err = t.readNow(b); !errors.Is(err, unix.EAGAIN) {
 			return n, err
 		}
-		t.rest(t.room)
+		t.worker.Sleep(context.Background(), t.pace.Next(float64(t.sinceBeat)/float64(t.room)))
+		t.sinceBeat = 0
 	}
 	// It sleeps until a batch of what is owed has come. Otherwise every packet would wake a thread.
 	if t.wakeAt(max(1, min(t.owed, batchBytes))); t.batch > 1 {
@@ -159,7 +148,7 @@ func (t *timed) transmit(bytes int, write func(fd, done int) (int, error)) error
 		case err != nil && !errors.Is(err, os.ErrDeadlineExceeded):
 			return err
 		case err == nil && failed == nil:
-			done, t.sinceBeat = done+n, t.sinceBeat+n
+			done += n
 			t.written.Add(int64(n))
 		case err == nil && !errors.Is(failed, unix.EAGAIN):
 			return os.NewSyscallError("send", failed)
@@ -167,7 +156,9 @@ func (t *timed) transmit(bytes int, write func(fd, done int) (int, error)) error
 			return os.ErrDeadlineExceeded
 		case onBeat:
 			t.leaveUnsent(1)
-			t.rest(t.queued())
+			before := t.queued()
+			t.worker.Sleep(context.Background(), t.pace.Next(t.drained))
+			t.drained = 1 - float64(t.queued())/float64(max(1, before))
 		}
 	}
 	return nil
