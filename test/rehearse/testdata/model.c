@@ -46,5 +46,7 @@ int main(int argc, char **argv) {
     fclose(result);
     printf("%" PRId64 " steps\n", has("tally") ? counter : steps);
   }
+  /* Open MPI 4.1's mpirun can hang or crash if a rank aborts while another is in MPI_Finalize. */
+  MPI_Barrier(MPI_COMM_WORLD);
   MPI_Finalize();
 }
