@@ -45,6 +45,15 @@ func TestPoolInvariants(t *testing.T) {
 		var pins []pin
 		var keys []Key
 		var copies []*Kept
+		// Shrinking a failure takes thousands of runs, whose mappings would exceed the kernel's limit.
+		defer func() {
+			for _, b := range pins {
+				b.Release()
+			}
+			for _, k := range copies {
+				k.Abort()
+			}
+		}()
 		rank, size := rapid.Uint32Range(0, 3), rapid.Int64Range(0, 30*Block)
 		take := func(t *rapid.T, take func(uint32, int64) (*Buffer, error), bytes int64) error {
 			key := Key{uint64(len(keys) + 1), rank.Draw(t, "rank")}
