@@ -37,9 +37,8 @@ func TestUnderTheRealLeader(t *testing.T) {
 		}
 		require.NoError(t, ranks.Wait())
 	}
-	ctx := timeout(t)
 	restoreLast := func(k snapshot.Rank, rank uint64) error {
-		info, data, err := restoreShard(ctx, k)
+		info, data, err := restoreShard(timeout(t), k)
 		assert.EqualValues(t, 40, info.Step)
 		assert.True(t, bytes.Equal(shard(rank, 4), data), "rank %d", rank)
 		return err
@@ -47,14 +46,14 @@ func TestUnderTheRealLeader(t *testing.T) {
 
 	nodes := startAll("one")
 	launch("first", nodes, func(k snapshot.Rank, rank uint64) error {
-		info, _, err := k.Probe(ctx)
+		info, _, err := k.Probe(timeout(t))
 		assert.Zero(t, info.ID)
 		for seq := uint64(1); seq <= 4 && err == nil; seq++ {
 			var c snapshot.Capture
 			data := shard(rank, seq)
-			if c, err = k.Begin(ctx, request(seq, len(data))); err == nil {
+			if c, err = k.Begin(timeout(t), request(seq, len(data))); err == nil {
 				fill(c, data)
-				_, err = k.Wait(ctx, seq, seq == 4)
+				_, err = k.Wait(timeout(t), seq, seq == 4)
 			}
 		}
 		return err
