@@ -98,9 +98,10 @@ func TestEveryKindOfMemory(t *testing.T) {
 
 func TestRegionOver4GiB(t *testing.T) {
 	t.Parallel()
-	h := newQuickHost(t)
-	p := startRank(h)
 	const size = 4<<30 + 3*mib
+	h := newQuickHost(t)
+	h.put(h.take(size + mib)) // or the host would make several at once, while the rank's call is timed
+	p := startRank(h)
 	marks := []int{0, 1<<31 + 1, 1<<32 - 1, 1 << 32, size - 1}
 	p.do("private big", size)
 	p.do("malloc after 8")
