@@ -2,13 +2,14 @@ package doctor
 
 import (
 	"context"
-	"net"
+	"fmt"
 	"net/netip"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/launch/local/localtest"
 	"halyard.example/kedge/internal/node/fabric"
@@ -50,13 +51,23 @@ func TestItMeasuresAndLeavesNothingBehind(t *testing.T) {
 	require.Equal(t, Fail, examine(interrupted, t, dir, c)["store write"].Result)
 }
 
-func TestItTimesCopiesToAPeer(t *testing.T) {
-	free, err := net.Listen("tcp", "127.0.0.1:0")
+// reservePort returns a port that is free on every address, and that the kernel gives to nobody else.
+// The socket does not listen, so a listener that names the port may share it.
+func reservePort(t *testing.T) int {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	require.NoError(t, err)
-	require.NoError(t, free.Close())
+	t.Cleanup(func() { unix.Close(fd) })
+	require.NoError(t, unix.Bind(fd, &unix.SockaddrInet4{}))
+	require.NoError(t, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1))
+	bound, err := unix.Getsockname(fd)
+	require.NoError(t, err)
+	return bound.(*unix.SockaddrInet4).Port
+}
+
+func TestItTimesCopiesToAPeer(t *testing.T) {
 	dir := localtest.Dir(t)
-	found := examine(t.Context(), t, dir, Config{Diskless: true, Peer: free.Addr().String()}) // its own peer
-	require.Positive(t, found[networkRateCheck].PerSecond)
+	found := examine(t.Context(), t, dir, Config{Diskless: true, Peer: fmt.Sprint("127.0.0.1:", reservePort(t))}) // its own peer
+	require.Positive(t, found[networkRateCheck].PerSecond, found[saveRateCheck].Detail)
 	require.Regexp(t, `^kedge plan --cores \d+ --nodes 4 --rack-size 2 --diskless --memory-rate \S+ --pack-rate \S+ --save-rate \S+ --interrupt-rate \S+ --network-rate \S+$`, found["plan"].Detail)
 	require.Equal(t, Fail, examine(t.Context(), t, dir, Config{Diskless: true, Peer: "no-port"})[saveRateCheck].Result)
 }
