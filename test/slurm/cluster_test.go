@@ -42,7 +42,7 @@ func inNamespaces(t *testing.T) bool {
 	cmd.Env = append(os.Environ(), "PATH="+path+os.Getenv("PATH")+":/usr/sbin",
 		"RING="+testenv.Compile(t, "mpicc", "testdata/ring.c"), "UNCHANGED="+testenv.Compile(t, "mpicc", "testdata/unchanged.c"),
 		"MODEL="+testenv.Compile(t, "mpicc", "../rehearse/testdata/model.c"),
-		"OMPI_MCA_pml=ob1", "OMPI_MCA_btl=self,tcp", "OMPI_MCA_mpi_yield_when_idle=1")
+		"OMPI_MCA_pml=ob1", "OMPI_MCA_btl=self,tcp", "OMPI_MCA_mpi_yield_when_idle=1", testenv.SlowFinalize)
 	t.Log(testenv.Output(t, cmd))
 	return false
 }

@@ -117,6 +117,10 @@ func Command(t testing.TB, name string, args ...string) *exec.Cmd {
 	return cmd
 }
 
+// SlowFinalize keeps mpirun from failing a job whose ranks all exit with 0. MPI_Finalize
+// waits only briefly for mpirun, which on a slow disk then believes that it was never called.
+const SlowFinalize = "OMPI_MCA_orte_allowed_exit_without_sync=1"
+
 // MPIEnv lets Open MPI run as root, with more ranks than cores, and on loopback alone.
 var MPIEnv = []string{
 	"OMPI_ALLOW_RUN_AS_ROOT=1",
@@ -130,6 +134,7 @@ var MPIEnv = []string{
 	"OMPI_MCA_btl_vader_single_copy_mechanism=none",
 	"OMPI_MCA_oob_tcp_if_include=lo",
 	"OMPI_MCA_odls_base_sigkill_timeout=0",
+	SlowFinalize,
 }
 
 // MPIRun returns a command that runs ranks copies of argv on the local cluster in
