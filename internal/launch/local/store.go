@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/store"
@@ -34,6 +35,9 @@ func (c *Cluster) planStore() error {
 		addresses = strings.Fields(own)
 	}
 	addresses = append(addresses, make([]string, max(1, cfg.Stripes))...)[:max(1, cfg.Stripes)]
+	// A child forked meanwhile would keep these listeners until its exec, and be taken for the server.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	for stripe, old := range addresses {
 		// The ports stay taken until all are chosen, so that they differ.
 		fresh := net.JoinHostPort(cmp.Or(cfg.StoreHost, c.layout.Host), "0")
