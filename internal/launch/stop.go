@@ -11,6 +11,7 @@ import (
 
 // A job that saves this many checkpoints after the advice to stop, over
 // ignoredFor, does not read the advice. One may have been under way, and one be its last.
+// Any more that were under way do not count.
 const ignoredSaves = 3
 
 // stopper decides when a job is advised to stop, and when it is made to.
@@ -30,6 +31,7 @@ type stopper struct {
 	runID   string // at that time
 	lastID  uint64
 	saves   int  // since then
+	backlog int  // of those, how many beyond the first were already under way
 	script  bool // one of them was by a watcher or a later run, as of `kedge files save`, which advice does not reach
 }
 
@@ -72,6 +74,7 @@ func (s *stopper) update(o observation, run *pb.RunStatus, step time.Duration) s
 		return ""
 	}
 	s.since, s.runID, s.lastID = o.now, run.GetId(), run.GetLastId()
+	s.backlog = max(0, int(run.GetOpenAttempts())-1)
 	return s.reason
 }
 
@@ -119,7 +122,7 @@ func (s *stopper) overdue(o observation, run *pb.RunStatus) string {
 		return "the last drain has to start now"
 	case s.script:
 		return "it has saved its last checkpoint"
-	case s.saves >= ignoredSaves && waited >= ignoredFor:
+	case s.saves >= ignoredSaves+s.backlog && waited >= ignoredFor:
 		return "it goes on saving checkpoints; to stop cleanly, have it call kedge_advise"
 	case run.GetWaiting() && (run.LastId > 0 || run.OpenAttempts > 0): // as for its last checkpoint to be durable
 	case waited >= s.wait:

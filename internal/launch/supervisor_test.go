@@ -394,6 +394,17 @@ func TestStops(t *testing.T) {
 		w.pass(2000 * time.Second)
 		require.Zero(t, w.kills)
 	})
+	t.Run("saves that were under way do not show that the advice is ignored", func(t *testing.T) {
+		w := newWorld(t, 2, Config{})
+		w.state.Run.OpenAttempts, w.sent = 4, []os.Signal{syscall.SIGTERM}
+		w.pass(ignoredFor + time.Second)
+		for step := range int64(5) { // and its last
+			w.save(step)
+		}
+		require.Zero(t, w.kills, w.log)
+		w.save(5)
+		require.Equal(t, 1, w.kills)
+	})
 	t.Run("kedge halt, first seen after the exit", func(t *testing.T) {
 		w := newWorld(t, 2, Config{})
 		w.state.Run.Stop = true
