@@ -96,6 +96,7 @@ func TestTheAlertsFollowAJobThatRunsOutOfNodes(t *testing.T) {
 	require.Contains(t, s.kedge("status", "--timeout", "1s").exits(3).err.String(), "for want of nodes")
 
 	require.NoError(t, s.Start(t.Context(), "all"))
+	require.NoError(t, s.WaitReady(t.Context()))
 	launch("false").exits(70)
 	m.await(1, "gave-up", "KedgeJobStandsStill")
 
