@@ -19,13 +19,6 @@ void kdg_finish_step(kedge_t *k) {
   mark_complete(k);
 }
 
-/* Voids a snapshot through no fault of the program's, and so leaves cow usable. */
-void kdg_forgo(kedge_t *k, const char *why) {
-  bool guarded = kdg_is_open(k) && k->snapshot.mode == COW;
-  kdg_void(k, why);
-  if (guarded) kdg_open_guard(k);
-}
-
 void kdg_orphan(kedge_t *k) { kdg_forgo(k, "the agent stopped during the snapshot; restart it"); }
 
 void kdg_finish(kedge_t *k) {

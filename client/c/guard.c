@@ -4,28 +4,8 @@
 
 #include <linux/userfaultfd.h>
 #include <sys/ioctl.h>
-#include <sys/syscall.h>
-
-#ifndef USERFAULTFD_IOC_NEW
-#define USERFAULTFD_IOC_NEW _IO(0xAA, 0x00)
-#endif
-#ifndef UFFD_FEATURE_WP_UNPOPULATED
-#define UFFD_FEATURE_WP_UNPOPULATED (1 << 13)
-#endif
 
 static const char remapped[] = "a region was freed, moved or discarded before its copy had finished; call kedge_unprotect first";
-
-/* Never the user-mode-only kind, with which read(2) into a region would fail. */
-void kdg_open_guard(kedge_t *k) {
-  int device = open("/dev/userfaultfd", O_RDWR | O_CLOEXEC), flags = O_CLOEXEC | O_NONBLOCK;
-  k->uffd = device >= 0 ? ioctl(device, USERFAULTFD_IOC_NEW, flags) : (int)syscall(SYS_userfaultfd, flags);
-  kdg_close(&device);
-  struct uffdio_api api = {.api = UFFD_API};
-  api.features = UFFD_FEATURE_PAGEFAULT_FLAG_WP | UFFD_FEATURE_WP_UNPOPULATED | UFFD_FEATURE_EVENT_UNMAP | UFFD_FEATURE_EVENT_REMAP |
-                 UFFD_FEATURE_EVENT_REMOVE;
-  if (k->uffd < 0) kdg_drop_guard(k, "this user may not open /dev/userfaultfd (ask the site to grant it, or use KEDGE_DEFERRED)");
-  else if (ioctl(k->uffd, UFFDIO_API, &api)) kdg_drop_guard(k, "this kernel cannot write-protect untouched pages (Linux 6.4 can)");
-}
 
 static bool is_guarded(const kedge_t *k) { return k->snapshot.view.table && k->snapshot.mode == COW; }
 

@@ -319,9 +319,11 @@ bool kdg_populate_by(struct mapping *m, uint64_t offset, uint64_t bytes, int64_t
 void kdg_unmap_all(kedge_t *k);
 
 /* snapshot.c */
+void kdg_open_guard(kedge_t *k);
 void kdg_drop_guard(kedge_t *k, const char *why);
 void kdg_end_snapshot(kedge_t *k, enum phase phase);
 void kdg_void(kedge_t *k, const char *why);
+void kdg_forgo(kedge_t *k, const char *why);
 
 /* chunks.c. `trusted` is memory that no other thread can be unmapping. */
 bool kdg_copy_if_free(kedge_t *k, uint32_t chunk, struct range trusted);
@@ -334,11 +336,9 @@ void kdg_finish_step(kedge_t *k);
 void kdg_release(kedge_t *k, const struct item *region);
 void kdg_finish(kedge_t *k);
 void kdg_finish_patiently(kedge_t *k);
-void kdg_forgo(kedge_t *k, const char *why);
 void kdg_orphan(kedge_t *k);
 
 /* guard.c */
-void kdg_open_guard(kedge_t *k);
 bool kdg_guard(kedge_t *k);
 void kdg_lift(kedge_t *k, uint64_t offset, uint64_t bytes);
 void kdg_unguard(kedge_t *k);

@@ -1,10 +1,33 @@
-/* The end of a snapshot, whole or void. */
+/* The end of a snapshot, whole or void, and the userfaultfd that a void closes. */
 #include "internal.h"
+
+#include <linux/userfaultfd.h>
+#include <sys/ioctl.h>
+#include <sys/syscall.h>
+
+#ifndef USERFAULTFD_IOC_NEW
+#define USERFAULTFD_IOC_NEW _IO(0xAA, 0x00)
+#endif
+#ifndef UFFD_FEATURE_WP_UNPOPULATED
+#define UFFD_FEATURE_WP_UNPOPULATED (1 << 13)
+#endif
 
 void kdg_drop_guard(kedge_t *k, const char *why) {
   kdg_close(&(int){atomic_exchange(&k->uffd, -1)});
   snprintf(k->no_cow, sizeof k->no_cow, "%s", why);
   kdg_wake(k); /* the helper's poll keeps the descriptor alive */
+}
+
+/* Never the user-mode-only kind, with which read(2) into a region would fail. */
+void kdg_open_guard(kedge_t *k) {
+  int device = open("/dev/userfaultfd", O_RDWR | O_CLOEXEC), flags = O_CLOEXEC | O_NONBLOCK;
+  k->uffd = device >= 0 ? ioctl(device, USERFAULTFD_IOC_NEW, flags) : (int)syscall(SYS_userfaultfd, flags);
+  kdg_close(&device);
+  struct uffdio_api api = {.api = UFFD_API};
+  api.features = UFFD_FEATURE_PAGEFAULT_FLAG_WP | UFFD_FEATURE_WP_UNPOPULATED | UFFD_FEATURE_EVENT_UNMAP | UFFD_FEATURE_EVENT_REMAP |
+                 UFFD_FEATURE_EVENT_REMOVE;
+  if (k->uffd < 0) kdg_drop_guard(k, "this user may not open /dev/userfaultfd (ask the site to grant it, or use KEDGE_DEFERRED)");
+  else if (ioctl(k->uffd, UFFDIO_API, &api)) kdg_drop_guard(k, "this kernel cannot write-protect untouched pages (Linux 6.4 can)");
 }
 
 void kdg_end_snapshot(kedge_t *k, enum phase phase) {
@@ -27,4 +50,11 @@ void kdg_void(kedge_t *k, const char *why) {
   kdg_pair(s->view.table->why, sizeof s->view.table->why, "void", why);
   k->voided = why;
   kdg_end_snapshot(k, VOID);
+}
+
+/* Voids a snapshot through no fault of the program's, and so leaves cow usable. */
+void kdg_forgo(kedge_t *k, const char *why) {
+  bool guarded = kdg_is_open(k) && k->snapshot.mode == COW;
+  kdg_void(k, why);
+  if (guarded) kdg_open_guard(k);
 }
