@@ -111,6 +111,8 @@ func (k *Kept) place(bytes int64) ([]byte, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	k.account(bytes, -min(bytes, k.promised))
+	// Reserve counted on idle pages, and the segment that was taken may have had few of them.
+	p.shedSegments(p.limit)
 	return s.data[k.end-bytes : k.end : k.end], nil
 }
 

@@ -117,6 +117,25 @@ func TestPoolInvariants(t *testing.T) {
 	})
 }
 
+func TestACopyOnNewPagesPushesOutTheIdleOnes(t *testing.T) {
+	const limit = 64 * Block
+	p := NewPool(limit, noop)
+	defer p.Close()
+	keep := func(bytes int64) *Kept {
+		k := p.Keep(false)
+		require.NoError(t, k.Reserve(0, bytes))
+		require.NoError(t, k.Add(t.Context(), bundle.Ref{}, bundle.Raw(make([]byte, bytes))))
+		k.Finish()
+		return k
+	}
+	large, small := keep(40*Block), keep(1)
+	large.Abort()
+	small.Abort() // its segment is the next to be taken
+	defer keep(40 * Block).Abort()
+	used, _ := p.Usage()
+	assert.LessOrEqual(t, used, int64(limit))
+}
+
 func TestARankAlternatesBetweenItsPreparedBuffers(t *testing.T) {
 	p := NewPool(1<<30, noop)
 	p.Claim(map[uint32]Claim{0: {Block, affinity.Anywhere}})
