@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // threads are the schedstat files of the two threads that hold a rank up if they have no core: its own,
@@ -38,22 +40,32 @@ type stopwatch struct {
 	threads     threads
 	began       time.Time
 	own, helper coreTime
+	process     time.Duration
+}
+
+// processTime returns how long all of the rank's threads have run.
+func processTime() time.Duration {
+	var t unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &t) // that clock always exists
+	return time.Duration(t.Nano())
 }
 
 func (t threads) start() stopwatch {
 	helper := coreTime{}.since(t.helper)
-	return stopwatch{threads: t, helper: helper, began: time.Now(), own: coreTime{}.since(t.own)}
+	return stopwatch{threads: t, helper: helper, process: processTime(), began: time.Now(), own: coreTime{}.since(t.own)}
 }
 
 // stop returns the time taken, and how much of it the rank was without a core.
 func (s stopwatch) stop() (took, starved time.Duration) {
 	own := s.own.since(s.threads.own)
 	took = time.Since(s.began)
-	return took, starvedOf(took, own, s.helper.since(s.threads.helper))
+	helper := s.helper.since(s.threads.helper)
+	return took, starvedOf(took, own, helper, max(0, processTime()-s.process-own.ran-helper.ran))
 }
 
 // starvedOf counts the helper's wait only for as long as the rank slept, since that is when it had a core to give.
-func starvedOf(took time.Duration, own, helper coreTime) time.Duration {
+// The time that the rank's other threads ran does not count either, as they may be what the helper waited for.
+func starvedOf(took time.Duration, own, helper coreTime, othersRan time.Duration) time.Duration {
 	slept := max(0, took-own.ran-own.waited)
-	return own.waited + min(slept, helper.waited)
+	return own.waited + min(slept, max(0, helper.waited-othersRan))
 }

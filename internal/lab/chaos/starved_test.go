@@ -18,6 +18,7 @@ func TestOnlyTheLackOfACoreExcusesAPause(t *testing.T) {
 		"it keeps the core from its helper": {coreTime{1000, 0}, coreTime{0, 1000}, 0},
 		"both wait at once":                 {coreTime{400, 500}, coreTime{0, 900}, 600},
 	} {
-		assert.Equal(t, c.starved, starvedOf(1000, c.own, c.helper), name)
+		assert.Equal(t, c.starved, starvedOf(1000, c.own, c.helper, 0), name)
 	}
+	assert.EqualValues(t, 20, starvedOf(1000, coreTime{10, 20}, coreTime{10, 900}, 950), "another of its threads has the core")
 }
