@@ -100,3 +100,6 @@ of its own, and the leader at first skipped it as overdue. A node's progress now
 
 A minute of memory is short on purpose. At 5 minutes between checkpoints it changes nothing, so a hedge that congestion won by chance does not give
 another node two copies to take at the next save. Handing the lead to another node was not built: it would not help a slow node that merely votes or holds copies.
+
+A leader whose slow link is full of copies that are needed still delays every commit. With a hung disk on the owner, a cap of one snapshot, and a leader at 0.5 MB/s that had
+to take the second copy, saves came up to 14 s apart. With another node as the leader they came every 2 s. Saving never stopped.

@@ -75,6 +75,8 @@ the rank's memory lock. Six runs of `slow-partner` at once on six busy cores bro
 The guess was wrong. The rank slept in a write fault, and the library's helper thread, which serves those, was ready to run and had no core. In one pause of 1.2 s
 the helper ran for 10 ms and waited for 1,259. The checker excused only the rank's own wait for a core, although promise 6 assumes that the rank has one, and
 the helper runs there while the rank sleeps. It now excuses the helper's wait too, but for no longer than the rank slept.
+A second helper planted a sleep, a spin and a wait of 0.7 s, and each was caught. A planted helper that never got the core from its rank's own spinning thread was
+mostly excused, so the time that the rank's other threads ran no longer counts.
 
 The stacks also showed the helper getting new pages, which led to a real fault: [nothing bounded that](ready-buffers.md#after-the-call) once a `cow` or `deferred` call had returned.
 

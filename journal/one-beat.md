@@ -57,6 +57,35 @@ In the transfer the workers themselves need about 3 ms of each 62, mostly for th
 - Each agent first asked for 256 slots of asynchronous I/O. 256 agents on one machine used up `fs.aio-max-nr`. It now asks for 16 and two
   for each core, and a request that finds no slot is made at once.
 
+## A copy that polled while it waited
+The agents' processor time explained only half of a save's slowdown. So we drew each rank's gaps from a benchmark's record, at 0.4 ms to a character.
+Between the beats, every core had a steady row of tiny gaps. A node's own copy gives way to its partner's after 256 MiB, and its workers waited for
+that at the pace of the disk's latest writes. Looking more often made those seem quicker still, and on a fast disk each worker woke 4,000 times a second for
+the whole save. A profile showed only `nanosleep` and `futex`, which looked like the price of the beat. A file that yields now sleeps until the longest beat.
+
+| A save's slowdown at 1 ms, in ms, with the two builds in turns | Before | After |
+|---|---|---|
+| 2 nodes of 3 ranks, one trial on each of three 8-core VMs | 1,150-1,631 | 537-698 |
+| 4 nodes of 7 on 32 cores, the first save, three trials | 1,663-1,820 | 1,134-1,446 |
+| The same, the second save, whose shared disk is sometimes slow | 1,539-2,434 | 1,400-2,217 |
+| 4 machines of 7 ranks, two trials | 4,087-4,341 | 1,834-1,887 |
+| 24 machines | 5,227-5,297 | 3,693-3,749 |
+| 96 machines | 6,407-6,640 | 5,633-6,241 |
+
+On many machines the agents' time fell from 2.7 to 1.4 s a GiB. Runtime lost at 20 ms fell from 1.33, 1.81 and 2.60% to 0.80, 1.23 and 1.95%, and the floor lost 0.79, 1.18 and 2.03%.
+
+Four more things were then tried, and none was kept:
+
+| Tried | Result |
+|---|---|
+| One pace for all streams of a push, so that no single stream wakes on a quicker beat | On 32 cores, four trials each: the first save took 1,170-1,185 ms against 1,215-1,266, and the second 1,382-1,456 against 1,210-1,298. With a disk of 190 MiB/s and on loopback it was level. |
+| A longest beat of 1/32 s | 539-959 ms against 533-748, over eight trials on 8-core VMs. The gaps look tidier, and cost the same. |
+| Halving a stream's period only after two dry beats | 478-737 ms in the same trials, which is within their noise. |
+| Three burst workers on each core, with more threads for Go | 631-762 ms against 595-789. These kernels share a core among sessions, and not threads, which probably also explains the earlier try. |
+
+The burst is now 45% of a save's cost on 32 cores. Alone, one core packs 312 MB in 133 to 169 ms, and with 28 at work each takes 303 to 346: 90 for the first hash, 115 to
+encode, 115 to decode, and 15 for the other two hashes. Comparing the decoded bytes in place of hashing them took 60 ms longer, since it reads the chunk again.
+
 ## What is left
 - The drain copies each byte once, to lay chunks end to end. Writing a held copy as it lies would save about half of its cost. It would also
   interleave the ranks in the store's file, and matters only on nodes with very few cores.

@@ -73,3 +73,8 @@ measured pauses of 160 to 214 ms. There all four nodes share one memory bus.
 **The best interval** was the edge of a search around Young's formula, which takes the drain for a cost of each checkpoint. Walking downhill by simulation
 found the true one, but took 13 s, and minutes for a small state whose best interval is 10 s. The two losses that depend on the interval are now minimised
 directly, and only the result is simulated.
+
+## Idle agents
+The plan left them out, although they are a fifth of the loss on one machine. Doctor cannot time them without a cluster, so they are a flag. Its default of 0.2% is from the
+32-core benchmark, which is not among the runs that check the plan. A save also became cheaper [once its own copy stopped polling](one-beat.md#a-copy-that-polled-while-it-waited).
+With both, and the same rates from doctor, the error at 20 ms is -4, -37 and -59% on 4, 24 and 96 machines, and at 1 ms it is -14, -49 and -68%. The growth with the machines is still not modelled.

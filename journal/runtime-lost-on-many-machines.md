@@ -98,7 +98,7 @@ This is the slowdown of one save, in ms at 20 ms barriers, with the drain to a d
 - **Idle agents** took 0.22, 0.2 to 0.3 and 0.4 to 0.5%. The pause, which is the slowest rank's copy, grew from 87 to 260 ms.
 - **The tunnel's own process**, which is in none of these figures, took 0.02 to 0.1, 0.3 to 0.6 and 1.8 s more from each save. Under 0.2.0 it took 4.3, 6.6 and 10.5 s.
 
-Nothing was mended. Fewer and longer beats would draw the worst machine less often, but a socket holds only 3 MiB for an ordinary user. The next measurement needs a network that does not run on the ranks' cores.
+One cause was found later: [a copy that polled](one-beat.md#a-copy-that-polled-while-it-waited). The growth remains. Fewer and longer beats would draw the worst machine less often, but a socket holds only 3 MiB for an ordinary user. The next measurement needs a network that does not run on the ranks' cores.
 
 ### A lost node at full size
 Three pairs of machines each ran `--lose-node` twice. The spare received 1.16 GB for its 2.18 GB of state, and right afterwards `scripts/transfer.py` sent 1.11 GB over the same link in seven streams.

@@ -45,3 +45,11 @@ eight had three causes, and none was a wrong assertion.
 | 2 | `TestLossOfTheFirstNode` | The guard [lost its beats](launch.md#the-guards-requeued-a-healthy-job). It has not failed since the guard was rewritten. |
 | 5 | `TestEachBenchmarkReportsItsFigures/pair` | A drain of 2,000 s over 512 KiB made a store of 262 B/s, from which a restarted node could never read the log. The rate now has a floor, and the wait a limit. |
 | 1 | `TestUnderTheRealLeader` | A leader 40 ms old chose a durable checkpoint before a living holder had reconnected, so a reader went to the store. |
+
+## Tests that failed on a right product
+Two tests failed once in CI after many good runs. One waited for the first partner, although a hedge had given the copy to the second. The other forbade the word "Killed"
+anywhere, and Slurm had killed a rank. Repeating the whole suite found little more. Stressing single packages did: with their processes stopped at random, on 4 cores, and with a disk
+frozen for 1 to 3.5 s. That showed six more faults of tests, and two of the product. `kedge run` took a backlog of saves for a job that ignored the advice to stop,
+and a local cluster took a forked child's inherited listener for its store. A property test that failed now and then was right too: a copy in memory could exceed the cap.
+
+Still open from those runs: `kedge run` waits for an `mpirun` that hangs after its ranks have closed, and once, on a frozen disk, a watched rank outlived its `srun` and the job gave up.

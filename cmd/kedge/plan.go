@@ -73,6 +73,7 @@ command with your own nodes' rates. No cluster is needed.`,
 	flags.DurationVar(&c.Slowdown, "slowdown", 0, "what a checkpoint adds to the steps after it (default worked out from the cores and rates)")
 	flags.IntVar(&node.Cores, "cores", 128, "a node's cores, all with a rank")
 	flags.DurationVar(&node.Barrier, "barrier", 20*time.Millisecond, "time between the job's barriers")
+	flags.Float64Var(&node.IdlePercent, "idle-percent", 0.2, "what idle agents take from the job, as kedge bench job prints it")
 	for _, r := range coreRates {
 		flags.Var((*units.Rate)(r.rate), r.name, fmt.Sprintf("%s (default %v a core)", r.help, units.Rate(r.aCore)))
 	}

@@ -48,6 +48,8 @@ func (c Config) validate() error {
 		return errcode.New(errcode.Invalid, "--state and every rate must be positive, and --compression at least 1")
 	case c.Node != nil && (c.Node.Cores < 1 || c.Node.Cores > 10_000 || min(c.Node.SaveRate, c.Node.PackRate, c.Node.DiskWorkRate, c.Node.StoreWorkRate) <= 0 || c.Node.Barrier <= 0):
 		return errcode.New(errcode.Invalid, "--cores must be 1 to 10,000, and --barrier and the cores' rates positive")
+	case c.Node != nil && !(c.Node.IdlePercent >= 0 && c.Node.IdlePercent <= 100):
+		return errcode.New(errcode.Invalid, "--idle-percent must be 0 to 100")
 	case min(c.Work, c.Interval) <= 0 || min(c.Allocation, c.Pause, c.Slowdown, c.Relaunch, c.RestoreWait, c.NodeFailure, c.RackFailure) < 0:
 		return errcode.New(errcode.Invalid, "--work and --interval must be positive, and no time can be negative")
 	case c.Work.Seconds()/c.Interval.Seconds() > maxEvents:

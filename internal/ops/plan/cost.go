@@ -19,7 +19,8 @@ type Node struct {
 	DiskWorkRate  int64 // handing bytes to the disk
 	StoreWorkRate int64 // verifying bytes, and handing them to the store
 
-	Barrier time.Duration // between the job's barriers
+	Barrier     time.Duration // between the job's barriers
+	IdlePercent float64       // of the job's time, for agents that have nothing to do
 }
 
 // These are the agent's own: see packages save, transfer, tier and tasks.
@@ -41,10 +42,11 @@ type Cost struct {
 	Copy  float64 `json:"copying"`
 	Disk  float64 `json:"disk"`
 	Drain float64 `json:"drain"`    // until the next checkpoint
-	Given float64 `json:"slowdown"` // as given, in place of the four before
+	Idle  float64 `json:"idle"`     // likewise
+	Given float64 `json:"slowdown"` // as given, in place of the five before
 }
 
-func (k Cost) total() float64 { return k.Pause + k.Pack + k.Copy + k.Disk + k.Drain + k.Given }
+func (k Cost) total() float64 { return k.Pause + k.Pack + k.Copy + k.Disk + k.Drain + k.Idle + k.Given }
 
 // packs reports whether the agent compresses each snapshot at once. It does where that saves memory, or more time than it takes.
 func (c Config) packs() bool {
@@ -69,6 +71,7 @@ func (c Config) cost() Cost {
 		k.Given = c.Slowdown.Seconds()
 		return k
 	}
+	k.Idle = n.IdlePercent / 100 * c.Interval.Seconds()
 	span := c.moveTime(c.copyBytes())
 	k.Copy = c.copyCost(c.copyBytes()*float64(c.Copies-1), span)
 	if !c.Diskless {

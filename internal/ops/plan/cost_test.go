@@ -65,3 +65,14 @@ func TestCompressionIsPaidOnceAndShrinksTheRest(t *testing.T) {
 	c.Diskless = true
 	require.Zero(t, c.cost().Disk)
 }
+
+func TestIdleAgentsCostTheirShareAtAnyInterval(t *testing.T) {
+	c := full()
+	c.NodeFailure, c.RackFailure = 0, 0
+	for _, c.Interval = range []time.Duration{5 * time.Minute, time.Hour} {
+		c.Node.IdlePercent = 0
+		without := simulated(t, c).Lost.Total
+		c.Node.IdlePercent = 0.2
+		require.InDelta(t, 0.2, simulated(t, c).Lost.Total-without, 0.01)
+	}
+}

@@ -161,7 +161,8 @@ func (r *Report) WriteText(w io.Writer) error {
 		return fmt.Sprintf("%-22s %7.2f%% %9.2f%%\n", name, now, best)
 	}
 	a, b, k := r.Lost, r.BestLost, r.Cost
-	slower := fmt.Sprintf("%v compressing, %v copying, %v for the disk, %v for the drain", seconds(k.Pack), seconds(k.Copy), seconds(k.Disk), seconds(k.Drain))
+	slower := fmt.Sprintf("%v compressing, %v copying, %v for the disk, %v for the drain, %v for idle agents",
+		seconds(k.Pack), seconds(k.Copy), seconds(k.Disk), seconds(k.Drain), seconds(k.Idle))
 	if k.Copy == 0 {
 		slower = fmt.Sprint(seconds(k.Given), " of slowdown")
 	}
