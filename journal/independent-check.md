@@ -76,7 +76,8 @@ The guess was wrong. The rank slept in a write fault, and the library's helper t
 the helper ran for 10 ms and waited for 1,259. The checker excused only the rank's own wait for a core, although promise 6 assumes that the rank has one, and
 the helper runs there while the rank sleeps. It now excuses the helper's wait too, but for no longer than the rank slept.
 A second helper planted a sleep, a spin and a wait of 0.7 s, and each was caught. A planted helper that never got the core from its rank's own spinning thread was
-mostly excused, so the time that the rank's other threads ran no longer counts.
+mostly excused, so the time that the rank's other threads ran no longer counts. On a busy machine, that plant's six longest pauses then
+still counted for 0.3 to 2.3 s of 0.7 to 6.9, and three were over the limit. The planted sleep counted in full.
 
 The stacks also showed the helper getting new pages, which led to a real fault: [nothing bounded that](ready-buffers.md#after-the-call) once a `cow` or `deferred` call had returned.
 
@@ -85,3 +86,7 @@ overloaded tenfold the checker can still raise a false alarm.
 
 ## A stop behind a slow leader
 `slow-partner` once saved nothing for 60 s. The cause and the cure are in [hedging.md](hedging.md#a-slow-leader-and-calls-back-to-back).
+
+## The recorder, after these fixes
+It checked 227 faults, 3,771 saves and 434 restores, and found no wrong byte. It flagged one restore that failed because another rank had died. The recorder was
+ending that launch after a node's loss, so the error was right, and the next launch was offered the same checkpoint.
