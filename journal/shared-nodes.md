@@ -24,6 +24,11 @@ is treated as that failed write. The hang on a full disk was elsewhere: the comm
 directory, where `tmpfiles.d(5)` says that it also stops aging. For other cleaners the files are touched hourly, and what
 goes missing is made again or reported as damage.
 
+**Damage was told once.** The test of a cleaner failed once on a loaded machine, with no log, and 120 more runs passed, some on a frozen disk. Reading found a fault that would
+explain it. A node dropped its report once the leader had seen it, and went on listing the copy as synced. The leader forgot it with the node's session, and so did a new leader.
+A node now lists the damage of its own copy until a repair ends or the copy is dropped. Damage in the store is still told once, because no node knows when that is mended. The next
+read or `kedge verify` finds it again.
+
 ## The network for copies
 
 **Problem.** Copies went to the host name, which often belongs to a management port of 1 Gb/s.

@@ -35,6 +35,7 @@ func start(t *testing.T, nodes string, prepare ...func(*exec.Cmd)) *job {
 	for _, name := range []string{"a", "b"} {
 		cmd := testenv.Command(t, testenv.Kedge(t), "agent", "--store", filepath.Join(j.dir, "store"), "--dir", filepath.Join(nodes, name),
 			"--name", name, "--domain", name, "--nodes", "2", "--listen", "127.0.0.1:0", "--socket", filepath.Join(j.dir, name))
+		cmd.Stderr = t.Output()
 		for _, change := range prepare {
 			change(cmd)
 		}

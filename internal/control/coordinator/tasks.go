@@ -68,9 +68,12 @@ func (c *Coordinator) endTask(t *task, report *pb.TaskReport) {
 func (c *Coordinator) stepTasks() {
 	for _, n := range c.live {
 		for _, d := range n.up.Report.GetDamage() {
+			// A node lists the damage of its own copy until that is mended, so it may be older than the session or the commit.
+			if d.Serial > n.damageSeen || d.Node == n.name() && c.needed[d.Bundle] {
+				c.noteDamage(place{d.Bundle, d.Node}, d.Detail)
+			}
 			if d.Serial > n.damageSeen {
 				n.damageSeen, n.dirty = d.Serial, true
-				c.noteDamage(place{d.Bundle, d.Node}, d.Detail)
 			}
 		}
 	}

@@ -393,7 +393,7 @@ type Report struct {
 	Runs          []*RunReport           `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
 	Holdings      []*Holding             `protobuf:"bytes,2,rep,name=holdings,proto3" json:"holdings,omitempty"`
 	Tasks         []*TaskReport          `protobuf:"bytes,3,rep,name=tasks,proto3" json:"tasks,omitempty"`                              // one for each task in the last Orders
-	Damage        []*Damage              `protobuf:"bytes,4,rep,name=damage,proto3" json:"damage,omitempty"`                            // listed until Orders.damage_seen covers it
+	Damage        []*Damage              `protobuf:"bytes,4,rep,name=damage,proto3" json:"damage,omitempty"`                            // listed until Orders.damage_seen covers it, and a copy here until it is mended or dropped
 	WantsStore    bool                   `protobuf:"varint,5,opt,name=wants_store,json=wantsStore,proto3" json:"wants_store,omitempty"` // a restore or a task has to read the store; see Orders.store_granted
 	Usage         *Usage                 `protobuf:"bytes,6,opt,name=usage,proto3" json:"usage,omitempty"`
 	Misfit        *Misfit                `protobuf:"bytes,20,opt,name=misfit,proto3" json:"misfit,omitempty"`

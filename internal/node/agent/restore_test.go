@@ -3,6 +3,7 @@ package agent
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -112,6 +113,25 @@ func TestEachChunkComesFromTheFastestGoodTier(t *testing.T) {
 				assert.Equal(t, want, [4]int64{got.Memory, got.Disk, got.Peer, got.Store})
 			}
 			assert.Equal(t, [][]string{nil, {"a"}, {"a"}, {"a", "b"}, {"", "a", "b"}}[good], blamed(s.a, s.b))
+		})
+	}
+}
+
+func TestANodeReportsItsDamagedCopyUntilItIsMended(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range map[string]func(*saved){
+		"memory": func(s *saved) { s.flipMemory(1) },
+		"disk":   func(s *saved) { s.a.evict(s.id()); flip(s.t, s.a.file(s.t, s.id()), 1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSaved(t)
+			spoil(s)
+			require.True(t, s.a.do(t, &pb.Task{Kind: pb.Task_CHECK, Source: s.source}).Corrupt)
+			s.a.Obey(&pb.Orders{DamageSeen: math.MaxUint64})
+			require.Equal(t, []string{"a"}, blamed(s.a))
+			require.Empty(t, s.a.do(t, &pb.Task{Kind: pb.Task_FETCH, Source: s.source}).Error)
+			require.Empty(t, blamed(s.a))
 		})
 	}
 }

@@ -5,8 +5,6 @@ import (
 	"slices"
 
 	"halyard.example/kedge/internal/format/bundle"
-	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/node/board"
 	"halyard.example/kedge/internal/node/tier"
 )
 
@@ -100,22 +98,6 @@ func (set *Set) Get(id uint64) *Holding {
 	set.Lock()
 	defer set.Unlock()
 	return set.all[id]
-}
-
-// ReportDamage tells the leader of a bad copy on a node, or with no name in the store.
-func (set *Set) ReportDamage(id uint64, node string, cause error) {
-	set.Lock()
-	defer set.Unlock()
-	if node == set.Name {
-		set.all[id].distrust()
-	}
-	if slices.ContainsFunc(set.damage, func(d *pb.Damage) bool { return d.Bundle == id && d.Node == node }) {
-		return
-	}
-	set.damageCount++
-	set.damage = append(set.damage, &pb.Damage{Serial: set.damageCount, Bundle: id, Node: node, Detail: board.Text(cause)})
-	set.Log.Warn("found a damaged copy", "bundle", Name(id), "holder", node, "error", cause)
-	set.Notify()
 }
 
 // Has reports whether the node lists a bundle. The caller holds the board's lock.

@@ -107,10 +107,8 @@ func (set *Set) Report(report *pb.Report) {
 
 // Obey follows the board's orders. The caller holds its lock.
 func (set *Set) Obey() {
-	for len(set.damage) > 0 && set.damage[0].Serial <= set.Orders.DamageSeen {
-		set.damage = set.damage[1:]
-	}
 	for _, id := range set.Orders.Drop {
 		set.Drop(id)
 	}
+	set.forgetSeen()
 }

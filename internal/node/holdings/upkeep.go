@@ -42,7 +42,7 @@ func (set *Set) reportMissing() {
 	held := slices.Collect(maps.Values(set.all))
 	set.Unlock()
 	for _, h := range held {
-		if h.File != nil && !h.File.Damaged.Load() && h.File.Missing() && set.Get(h.Index.ID) == h {
+		if h.File != nil && h.File.Missing() && set.Get(h.Index.ID) == h {
 			set.ReportDamage(h.Index.ID, set.Name, DiskError(fs.ErrNotExist))
 		}
 	}

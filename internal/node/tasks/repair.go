@@ -10,8 +10,13 @@ import (
 
 // fetch ends with a whole, verified copy, which is synced if the node has a disk. A node that has
 // replaced another makes it from the shards that it has just restored, and so fetches them only once.
-func (t *task) fetch(ctx context.Context) error {
+func (t *task) fetch(ctx context.Context) (err error) {
 	held, r := t.set.held, t.reader
+	defer func() {
+		if err == nil {
+			held.Mended(r.Bundle.Id)
+		}
+	}()
 	r.Mending = true
 	if err := r.ReadIndex(ctx); err != nil {
 		return err
@@ -31,7 +36,7 @@ func (t *task) fetch(ctx context.Context) error {
 	in := held.NewIntake(x.ID)
 	defer in.Close()
 	r.Workers = t.set.Sched.Width(x.Bytes())
-	err := r.Read(ctx, &restore.Order{Refs: x.Refs(), Packed: func(ref bundle.Ref, p bundle.Packed) error {
+	err = r.Read(ctx, &restore.Order{Refs: x.Refs(), Packed: func(ref bundle.Ref, p bundle.Packed) error {
 		return t.compressed(ref, p, func(p bundle.Packed) error {
 			return in.Put(ctx, holdings.ChunkOf(x, ref, p.Form), func(dst []byte) error {
 				copy(dst, p.Data)
