@@ -40,3 +40,19 @@ The last row is from another instance of the machine, and includes changes to th
 
 **Not tried.** The agent's spare cores could share the rank's copy, with `process_vm_writev`. That would help a node with one large
 rank; with eight nodes on one machine, memory bandwidth is the limit.
+
+## A window in place of unpacking where it lies
+Since snapshots are compressed in their buffer, a restore with no node lost is slower than in 0.2.0. It decodes into the buffer, and the rank then copies. While the node's
+own copy is still being written from that buffer, it needs a second one, with new pages. We built a window to avoid both: the agent decoded into one half of a small
+buffer while the rank copied from the other, and the shard stayed compressed. We expected the bytes to stay in the cache.
+
+These are seconds for 2 nodes on 8-core VMs with AVX-512 off. The builds took turns, twice on each VM.
+
+| | 0.2.0 | In place | Halves of 1 chunk | 2 | 4 or more | 8 |
+|---|---|---|---|---|---|---|
+| 3 ranks of 312 MB a node, two VMs | 0.08-0.12 | 0.13-0.15 | 0.23-0.31 | 0.19-0.22 | 0.21-0.26 | 0.26-0.32 |
+| One rank of 900 MB and two spare cores | 0.12-0.16 | 0.15-0.22 | 0.33-0.53 | 0.26-0.33 | 0.29-0.39 | 0.28-0.30 |
+
+The window lost at every size, and was removed. We did not profile it. The likely causes are a round trip for each half, and that the largest shard no longer gets all cores.
+It may still win while the disk is busy, which is a few seconds in every five minutes. That was not shown: with the disk held to 150 MiB/s and calls seconds apart, both trials in place and four of
+eight with a window ended when a rank failed, probably on a skipped checkpoint. The other four restored in 0.32 to 0.43 s, and in two of them the agents held 8 to 10 states, which was not traced.

@@ -25,10 +25,9 @@ enum kind {
              /* without the ticket -> buffer ID, bytes, {buffer}; if skipped -> whether refused as unsafe */
   SKIP,      /* seq, step, flags; text is cause NUL detail; no reply */
   WAIT,      /* seq, durable, timeout in ns or -1 -> ID, step */
-  PROBE,     /* bytes of the first snapshot, if there is no checkpoint, whether it takes a window -> ID, step, */
-             /* the saved number of ranks if that is another; text is a note; {table} */
-  FETCH,     /* bytes wanted -> buffer ID, bytes, bytes verified, {buffer}. A buffer smaller than the shard is a window: */
-             /* each reply gives the next bytes in one half of it, at their offsets modulo its size */
+  PROBE,     /* bytes of the first snapshot, if there is no checkpoint -> ID, step, the saved number of ranks */
+             /* if that is another; text is a note; {table} */
+  FETCH,     /* bytes wanted -> buffer ID, bytes, bytes verified, {buffer} */
   RESTORED,  /* code and text are the rank's failure -> whether any rank was resharded */
   CANCEL,    /* no reply */
   BYE,       /* the agent hangs up */

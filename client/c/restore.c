@@ -21,7 +21,7 @@ static int probe(kedge_t *k, kedge_info_t *info) {
   kdg_free_table(&k->saved);
   kdg_free_items(&k->saved_items);
   k->probed = false;
-  struct message m = {.kind = PROBE, .arg = {k->region_bytes, true}};
+  struct message m = {.kind = PROBE, .arg = {k->region_bytes}};
   int code = kdg_connect(k, SOCKET_PATIENCE, NEVER);
   if (!code) code = kdg_ask(k, &m, &fd, NEVER);
   if (code == KEDGE_NONE && fd >= 0) { /* the buffer of the first snapshot */
@@ -155,14 +155,8 @@ static int fetch(kedge_t *k, struct fetched *s, uint64_t want) {
   int code = kdg_ask(k, &s->reply, &s->fd, NEVER);
   s->verified = s->reply.arg[2];
   s->ended = code != KEDGE_OK;
+  if (!code && s->reply.arg[1] < k->saved.table->bytes) return kdg_fail(k, KEDGE_ESYSTEM, "the agent fetched too few bytes; use one version of Kedge for both");
   return code;
-}
-
-/* Fails unless the buffer has these bytes in one piece. */
-static int check_fetched(kedge_t *k, const struct fetched *s, uint64_t at, uint64_t bytes) {
-  uint64_t size = s->reply.arg[1], half = size / 2;
-  if (at + bytes <= s->verified && (size >= k->saved.table->bytes || (half && at / half == (s->verified - 1) / half))) return KEDGE_OK;
-  return kdg_fail(k, KEDGE_ESYSTEM, "the agent did not fetch the bytes that were next; restore again, with one version of Kedge for both");
 }
 
 static int unpack_files(kedge_t *k, struct fetched *s) {
@@ -176,14 +170,13 @@ static int unpack_files(kedge_t *k, struct fetched *s) {
 static int unpack_region(kedge_t *k, struct fetched *s, const struct item *r, uint64_t offset) {
   int code = KEDGE_OK;
   for (uint64_t at = offset, end = offset + r->bytes; !code && at < end;) {
-    while (!code && s->verified <= at) code = fetch(k, s, at + STRIDE);
+    if (s->verified <= at && (code = fetch(k, s, at + STRIDE))) break;
     uint64_t bytes = kdg_min(end, s->verified) - at;
-    if (code || (code = check_fetched(k, s, at, bytes))) break;
     kdg_lock(k);
     struct mapping *buffer = kdg_map(k, &s->reply, s->fd);
     if (buffer) {
-      kdg_populate(buffer, at % buffer->bytes, bytes);
-      kdg_stream(kdg_pointer(r->address + (at - offset)), buffer->base + at % buffer->bytes, bytes);
+      kdg_populate(buffer, at, bytes);
+      kdg_stream(kdg_pointer(r->address + (at - offset)), buffer->base + at, bytes);
     } else {
       code = kdg_fail_errno(k, "map the restored shard");
     }
@@ -195,19 +188,17 @@ static int unpack_region(kedge_t *k, struct fetched *s, const struct item *r, ui
 
 /* The files come first, so that one that cannot be written leaves the regions as they were. */
 static int unpack(kedge_t *k, struct fetched *s) {
-  uint64_t all = k->saved.table->bytes;
-  bool files = false;
-  for (size_t i = 0; i < k->saved.table->entries; i++) files |= k->saved.entries[i].is_file;
-  int code = fetch(k, s, files ? all : STRIDE);
-  if (!code && files) code = check_fetched(k, s, 0, all);
+  uint64_t all = k->saved.table->bytes, first = STRIDE;
+  for (size_t i = 0; i < k->saved.table->entries; i++)
+    if (k->saved.entries[i].is_file) first = all;
+  int code = fetch(k, s, first);
   if (!code) code = unpack_files(k, s);
   /* In the saved order, which is how the bytes arrive. */
   for (const struct item *saved = k->saved_items.at; !code && saved < k->saved_items.at + k->saved_items.count; saved++) {
     const struct item *region = kdg_find(&k->regions, saved->name);
     if (region) code = unpack_region(k, s, region, saved->offset);
   }
-  while (!code && s->verified < all) code = fetch(k, s, all);
-  return code;
+  return code || s->verified == all ? code : fetch(k, s, all);
 }
 
 /* Fills the regions from the shard that this rank saved. */

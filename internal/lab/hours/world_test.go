@@ -231,7 +231,7 @@ func (w *world) launch(ctx context.Context, run string, hosts []*pb.Hello, last 
 }
 
 func (w *world) restore(ctx context.Context, rank int, k snapshot.Rank) (int64, error) {
-	info, _, err := k.Probe(ctx, false)
+	info, _, err := k.Probe(ctx)
 	if err != nil || info.ID == 0 {
 		return 0, err
 	}

@@ -46,7 +46,7 @@ func TestUnderTheRealLeader(t *testing.T) {
 
 	nodes := startAll("one")
 	launch("first", nodes, func(k snapshot.Rank, rank uint64) error {
-		info, _, err := k.Probe(timeout(t), true)
+		info, _, err := k.Probe(timeout(t))
 		assert.Zero(t, info.ID)
 		for seq := uint64(1); seq <= 4 && err == nil; seq++ {
 			var c snapshot.Capture

@@ -207,7 +207,7 @@ func saveAndEnd(t testing.TB, data []byte, owner *node, partners ...*node) *pb.B
 
 // restoreShard does a rank's side of a restore.
 func restoreShard(ctx context.Context, k snapshot.Rank) (snapshot.Info, []byte, error) {
-	info, regions, err := k.Probe(ctx, true)
+	info, regions, err := k.Probe(ctx)
 	if err != nil || info.ID == 0 {
 		return info, nil, err
 	}
@@ -217,7 +217,7 @@ func restoreShard(ctx context.Context, k snapshot.Rank) (snapshot.Info, []byte, 
 		if err != nil {
 			return info, nil, err
 		}
-		data = append(data, buffer.Bytes()[len(data)%len(buffer.Bytes()):][:int(verified)-len(data)]...)
+		data = append(data, buffer.Bytes()[len(data):verified]...)
 		release()
 	}
 	return info, data, k.Restored(ctx, nil)

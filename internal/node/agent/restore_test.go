@@ -300,7 +300,7 @@ func TestARankThatOpensAfterTheOthersHaveClosedGetsTheSameAnswer(t *testing.T) {
 	a.Obey(&pb.Orders{Runs: []*pb.RunOrders{{Id: "run", Number: 1, Choices: []*pb.Choice{{}}}}})
 	first.Close(true)
 	a.until(t, "the run's end", func(r *pb.Report) bool { return len(r.Runs) == 0 })
-	info, _, err := a.open(t, "run", 1, 2).Probe(timeout(t), true)
+	info, _, err := a.open(t, "run", 1, 2).Probe(timeout(t))
 	require.NoError(t, err)
 	assert.Zero(t, info.ID)
 }

@@ -13,7 +13,7 @@ import (
 // Prefetching says what else to do while a shard is brought into memory. Either field may be nil.
 type Prefetching struct {
 	// Placed sees the buffer before any chunk. It must pin it to keep it.
-	Placed func(*tier.Buffer)
+	Placed func(*tier.Buffer) error
 	// Verified sees each chunk in its place, from several goroutines. It is not written again.
 	Verified func(bundle.Ref, []byte) error
 }
@@ -42,7 +42,9 @@ func (r *Reader) Prefetch(ctx context.Context, s *bundle.Shard, how Prefetching)
 	}
 	defer buffer.Release()
 	if how.Placed != nil {
-		how.Placed(buffer)
+		if err := how.Placed(buffer); err != nil {
+			return err
+		}
 	}
 	if err := src.prefetching.Acquire(ctx, 1); err != nil {
 		return context.Cause(ctx)

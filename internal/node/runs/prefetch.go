@@ -45,7 +45,7 @@ func (f *front) reach(want int64) int64 {
 	return f.bytes()
 }
 
-func (k *rank) startPrefetch(source *pb.Source, inOrder bool) {
+func (k *rank) startPrefetch(source *pb.Source) {
 	host, rs := k.host, k.restore
 	rd := rs.round
 	id := source.Bundle.Id
@@ -61,27 +61,23 @@ func (k *rank) startPrefetch(source *pb.Source, inOrder bool) {
 	reader.Workers = min(max(2, 2*restore.PrefetchShards/len(k.run.ranks)), restore.PrefetchShards)
 	var ctx context.Context
 	ctx, rs.cancel = context.WithCancel(host.Life)
-	rs.start = func(work func(context.Context, *restore.Reader) error) {
-		rs.ended = false
-		end := host.Sched.Restoring.Hold()
-		go func() {
-			defer end()
-			err := work(ctx, reader)
-			reader.Close()
-			host.Lock()
-			defer host.Unlock()
-			rs.ended = true
-			if k.restore == rs && err != nil {
-				rs.err = err
-				rd.fail(err)
-			}
-			k.restoreNews.Fire()
-		}()
-	}
-	rs.start(func(ctx context.Context, r *restore.Reader) error { return k.prefetch(ctx, rs, r, inOrder) })
+	end := host.Sched.Restoring.Hold()
+	go func() {
+		defer end()
+		defer reader.Close()
+		err := k.prefetch(ctx, rs, reader)
+		host.Lock()
+		defer host.Unlock()
+		rs.ended = true
+		if k.restore == rs && err != nil {
+			rs.err = err
+			rd.fail(err)
+		}
+		k.restoreNews.Fire()
+	}()
 }
 
-func (k *rank) prefetch(ctx context.Context, rs *recovery, r *restore.Reader, inOrder bool) error {
+func (k *rank) prefetch(ctx context.Context, rs *recovery, r *restore.Reader) error {
 	host := k.host
 	shard, err := r.Shard(ctx, k.id)
 	if err != nil {
@@ -91,21 +87,15 @@ func (k *rank) prefetch(ctx context.Context, rs *recovery, r *restore.Reader, in
 	rs.shard = shard
 	host.Unlock()
 	k.restoreNews.Fire()
-	place := func(buffer *tier.Buffer, slides bool) {
-		host.Lock()
-		defer host.Unlock()
-		if k.restore == rs {
-			rs.buffer, rs.slides = buffer.Pin(), slides
-		}
-	}
-	if inOrder {
-		if window := r.Window(shard); window != nil {
-			place(window, true)
-			return rs.slide(window)(ctx, r)
-		}
-	}
 	return r.Prefetch(ctx, shard, restore.Prefetching{
-		Placed: func(buffer *tier.Buffer) { place(buffer, false) },
+		Placed: func(buffer *tier.Buffer) error {
+			host.Lock()
+			defer host.Unlock()
+			if k.restore == rs {
+				rs.buffer = buffer.Pin()
+			}
+			return nil
+		},
 		Verified: func(ref bundle.Ref, _ []byte) error {
 			// The last bytes are given only when the prefetch has ended, which wakes the rank.
 			if int(ref.Chunk)+1 < len(shard.Hashes) && rs.front.add(ref.Chunk) {
@@ -114,15 +104,6 @@ func (k *rank) prefetch(ctx context.Context, rs *recovery, r *restore.Reader, in
 			return nil
 		},
 	})
-}
-
-// slide returns the work that fills the next half of a window, and then ends this pin on it.
-func (rs *recovery) slide(window *tier.Buffer) func(context.Context, *restore.Reader) error {
-	return func(ctx context.Context, r *restore.Reader) (err error) {
-		defer window.Release()
-		rs.slid, err = r.Slide(ctx, rs.shard, window, rs.slid)
-		return err
-	}
 }
 
 var errNoProbe = errcode.New(errcode.Invalid, "there is no checkpoint to restore: call kedge_probe first")
@@ -153,12 +134,7 @@ func (k *rank) Prefetch(ctx context.Context, want int64) (snapshot.Buffer, int64
 	if rs.round.verdict() != nil || rs.err != nil {
 		return nil, 0, nil, k.endRestore(ctx, rs.err)
 	}
-	if rs.slides {
-		// The rank is done with the other half, or it would not have asked.
-		if verified = rs.slid; verified < rs.shard.Bytes {
-			rs.start(rs.slide(rs.buffer.Pin()))
-		}
-	} else if rs.ended {
+	if rs.ended {
 		verified = rs.shard.Bytes
 	}
 	buffer := rs.buffer.Pin()

@@ -46,11 +46,6 @@ type recovery struct {
 	wished bool   // for other blocks than the rank saved
 	ended  bool   // the prefetch has
 	copied func() // set once the rank has begun to copy; it ends the restore's precedence
-
-	// start has the prefetch, which has ended, go on with more work.
-	start  func(work func(context.Context, *restore.Reader) error)
-	slides bool  // the buffer is a window, and the prefetch ends after each half of it
-	slid   int64 // the bytes that have come into it; they are the prefetch's own until that ends
 }
 
 // isBusy reports whether a restore is under way, or may be about to be. A rank
@@ -192,7 +187,7 @@ func (rd *round) report() *pb.RoundReport {
 }
 
 // Probe implements snapshot.Rank.
-func (k *rank) Probe(ctx context.Context, inOrder bool) (info snapshot.Info, _ []snapshot.Region, _ error) {
+func (k *rank) Probe(ctx context.Context) (info snapshot.Info, _ []snapshot.Region, _ error) {
 	k.host.Lock()
 	defer k.host.Unlock()
 	defer func() {
@@ -216,7 +211,7 @@ func (k *rank) Probe(ctx context.Context, inOrder bool) (info snapshot.Info, _ [
 			rd = rs.round
 		}
 		if source := rd.source(k.id); source != nil && rs.cancel == nil && rd.verdict() == nil {
-			k.startPrefetch(source, inOrder)
+			k.startPrefetch(source)
 		}
 		return rd.verdict() != nil || rd.choice != nil && rd.choice.Id == 0 || rd.otherSize() != 0 || rs.shard != nil || rs.err != nil
 	})

@@ -279,7 +279,7 @@ func (r *fakeRank) latest() (c *fakeCapture) {
 	return c
 }
 
-func (r *fakeRank) Probe(ctx context.Context, _ bool) (Info, []Region, error) {
+func (r *fakeRank) Probe(ctx context.Context) (Info, []Region, error) {
 	var hook func(context.Context)
 	if r.locked(func() { hook = r.onProbe }); hook != nil {
 		hook(ctx)

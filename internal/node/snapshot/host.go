@@ -107,12 +107,10 @@ type Rank interface {
 	Skip(seq uint64, step int64, why *Skipped)
 	// Wait blocks until attempt seq is saved, or durable, or fails with *Skipped.
 	Wait(ctx context.Context, seq uint64, durable bool) (Info, error)
-	// Probe returns the run's checkpoint and this rank's regions in it. inOrder says that the rank can copy them through a window.
-	Probe(ctx context.Context, inOrder bool) (Info, []Region, error)
+	// Probe returns the run's checkpoint and this rank's regions in it.
+	Probe(ctx context.Context) (Info, []Region, error)
 	// Prefetch returns the probed shard once its first want bytes are verified, and how
 	// many are. Those do not change until release. The rank calls again for the rest.
-	// A buffer that is smaller than the shard is a window. Each call gives the next bytes in one half of it,
-	// at their offsets modulo its size, even if more are wanted.
 	Prefetch(ctx context.Context, want int64) (buffer Buffer, verified int64, release func(), err error)
 	// Restored ends the restore of the probed checkpoint, with the rank's own
 	// failure if it had one, and blocks until every rank of the run has its bytes

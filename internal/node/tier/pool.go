@@ -132,9 +132,6 @@ func (b *Buffer) Release() {
 	b.pool.mu.Lock()
 	b.slab.pins--
 	idle := b.slab.pins == 0
-	if idle && b.slab.rank == nobody {
-		b.pool.remove(b.slab)
-	}
 	b.pool.mu.Unlock()
 	if idle {
 		b.pool.freed()
