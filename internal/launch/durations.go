@@ -56,7 +56,7 @@ const (
 	// lastRevival is the most between tries, so that a node that returns is soon used.
 	lastRevival = time.Minute
 	// termGrace is how long a launcher gets to end its ranks. It would wait much
-	// longer for those on a dead node, and the next run fences any that survive.
+	// longer for those on a dead node. Slurm is told to kill any that survive, and the next run fences them.
 	termGrace = time.Second
 	// agentGrace lets an agent finish its writes before it is signalled.
 	agentGrace = 3 * time.Second

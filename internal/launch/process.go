@@ -2,7 +2,9 @@ package launch
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
+	"strconv"
 	"sync"
 	"syscall"
 	"time"
@@ -22,15 +24,18 @@ type job struct {
 	task   firstTaskExit
 	step   ownStep
 
+	orphans *orphans // hears of the processes that had no time to end others
+
 	scanned time.Time // for a stopped process
 	stopped int
 
 	mu     sync.Mutex
 	groups map[int]bool // process groups that may have members
+	killed []int        // that orphans has yet to hear of
 }
 
-func newJob(gentle bool) *job {
-	return &job{gentle: gentle, cancel: func() {}, over: make(chan struct{}), groups: map[int]bool{}}
+func (s *site) newJob(gentle bool) *job {
+	return &job{gentle: gentle, orphans: s.orphans, cancel: func() {}, over: make(chan struct{}), groups: map[int]bool{}}
 }
 
 // add starts cmd by calling start. It gets a process group of its own, so that a
@@ -56,7 +61,7 @@ func (j *job) add(name string, cmd *exec.Cmd, start func() error) error {
 			}
 			j.finish(e)
 		}
-		j.clear(pid)
+		j.clear(pid, !cmd.ProcessState.Exited())
 	})
 	return nil
 }
@@ -64,7 +69,7 @@ func (j *job) add(name string, cmd *exec.Cmd, start func() error) error {
 // clear ends what is left of a group whose leader has exited. A launcher inside a
 // script needs a moment to end its ranks. No other group can get the number
 // while this one has members.
-func (j *job) clear(group int) {
+func (j *job) clear(group int, leaderKilled bool) {
 	if j.gentle && syscall.Kill(-group, syscall.SIGTERM) == nil {
 		for began := time.Now(); time.Since(began) < termGrace && syscall.Kill(-group, 0) == nil; {
 			time.Sleep(termGrace / 100)
@@ -72,8 +77,13 @@ func (j *job) clear(group int) {
 	}
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	_ = syscall.Kill(-group, syscall.SIGKILL) // it is usually empty
+	j.signalGroup(group, syscall.SIGKILL) // it is usually empty
 	delete(j.groups, group)
+	if leaderKilled {
+		j.killed = append(j.killed, group)
+	}
+	j.orphans.adopt(j.killed)
+	j.killed = nil
 }
 
 // started is called after the last add.
@@ -126,9 +136,29 @@ func (j *job) end() {
 func (j *job) signal(s syscall.Signal) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	for pid := range j.groups {
-		_ = syscall.Kill(-pid, s) // it may have just exited
+	for group := range j.groups {
+		j.signalGroup(group, s)
 	}
+}
+
+// signalGroup needs j.mu.
+func (j *job) signalGroup(group int, s syscall.Signal) {
+	if s == syscall.SIGKILL && j.orphans != nil && syscall.Kill(-group, 0) == nil {
+		j.killed = append(j.killed, members(group)...)
+	}
+	_ = syscall.Kill(-group, s) // it may have just exited
+}
+
+func members(group int) (pids []int) {
+	entries, _ := os.ReadDir("/proc")
+	for _, e := range entries {
+		if pid, err := strconv.Atoi(e.Name()); err == nil {
+			if its, _ := syscall.Getpgid(pid); its == group {
+				pids = append(pids, pid)
+			}
+		}
+	}
+	return pids
 }
 
 func findProgram(name string) error {

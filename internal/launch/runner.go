@@ -179,14 +179,15 @@ func (r *runner) carryOut(ctx context.Context, command *pb.Command) *exit {
 }
 
 // end ends a job. A launcher that has lost a node lingers long after its other
-// ranks have gone, and the relaunch need not wait for that.
+// ranks have gone, and the relaunch need not wait for that. Of a watched job's
+// ranks the leader knows nothing.
 func (r *runner) end(ctx context.Context, job *job, status *pb.Status, background *sync.WaitGroup) {
 	ended := make(chan struct{})
 	background.Go(func() {
 		defer close(ended)
 		job.end()
 	})
-	for polling := r.site.launcher > script && status.GetRun().GetConnected() > 0; polling; {
+	for polling := r.site.launcher > script && !r.watching() && status.GetRun().GetConnected() > 0; polling; {
 		select {
 		case <-ended:
 			return

@@ -26,6 +26,7 @@ type site struct {
 	local      *local.Cluster // nil on real machines
 	agents     *agents        // nil if others started them
 	limit      *timeLimit     // nil outside Slurm
+	orphans    *orphans       // nil outside Slurm
 	job        []component    // nil outside Slurm
 	parts      []part         // of the command, in Slurm
 	allocation string         // of the agents that it started
@@ -74,6 +75,7 @@ func openSite(ctx context.Context, c *Config, emit func(Event)) (s *site, err er
 func (s *site) close() {
 	s.unguard()
 	s.agents.stop()
+	s.orphans.close()
 	os.RemoveAll(s.scratch)
 }
 

@@ -31,6 +31,9 @@ func (s *site) openSlurm(ctx context.Context, emit func(Event)) (err error) {
 	if s.limit, err = followTimeLimit(ctx); err != nil {
 		return err
 	}
+	s.orphans = newOrphans(func(err error) {
+		emit(Event{Kind: "wait", Text: "waiting for Slurm to end an earlier launch: " + err.Error()})
+	})
 	hosts := s.shape.names
 	if s.Requeue {
 		if s.unguard, err = s.guard(hosts); err != nil {
@@ -190,7 +193,7 @@ func slurmCommand(ctx context.Context, name string, args ...string) (string, err
 	cmd.Env, cmd.Stderr = append(os.Environ(), "SLURM_TIME_FORMAT=%s"), &complaint
 	out, err := cmd.Output()
 	if err != nil {
-		return "", fmt.Errorf("%s: %w: %s", cmd, err, bytes.TrimSpace(complaint.Bytes()))
+		return "", fmt.Errorf("%s: %w: %s", cmd, err, bytes.TrimSpace(append(complaint.Bytes(), out...)))
 	}
 	return string(out), nil
 }

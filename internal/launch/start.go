@@ -35,7 +35,7 @@ func (s *site) launch(p plan) (*job, error) {
 }
 
 func (s *site) simulate(p plan) *job {
-	j := newJob(false)
+	j := s.newJob(false)
 	ctx, cancel := context.WithCancel(context.Background())
 	j.cancel = cancel
 	j.alive.Go(func() {
@@ -49,7 +49,7 @@ func (s *site) simulate(p plan) *job {
 }
 
 func (s *site) startProgram(p plan, env []string) (*job, error) {
-	j := newJob(s.launcher != none)
+	j := s.newJob(s.launcher != none)
 	start := s.startLauncher
 	if s.launcher == none {
 		start = s.startRanks

@@ -16,7 +16,8 @@ func TestAnSrunIsGivenUpOnlyAfterItsStep(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(bin, "squeue"), []byte("#!/bin/sh\nprintf \"$STEPS\"\n"), 0o700))
 	t.Setenv("PATH", bin)
 	model := part{program: program{command: []string{"./model"}}}
-	s, j := &site{Config: &Config{}, launcher: srun, parts: []part{model, model}}, newJob(true)
+	s := &site{Config: &Config{}, launcher: srun, parts: []part{model, model}}
+	j := s.newJob(true)
 	look := func(connected uint32, steps string) *exit {
 		t.Setenv("STEPS", "1.2 kedge-agent\n1.4 model\n1.batch batch\n"+steps)
 		j.step.asked = time.Time{}

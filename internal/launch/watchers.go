@@ -27,7 +27,7 @@ type watchers struct {
 
 // launchWatched returns a job that puts the checkpoint back, runs the program, and saves its sets.
 func (s *site) launchWatched(p plan, env []string) *job {
-	j := newJob(false)
+	j := s.newJob(false)
 	ctx, cancel := context.WithCancel(context.Background())
 	j.cancel = cancel
 	j.alive.Add(1)
@@ -36,7 +36,7 @@ func (s *site) launchWatched(p plan, env []string) *job {
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		defer cancel()
-		w := &watchers{job: newJob(true)}
+		w := &watchers{job: s.newJob(true)}
 		defer w.stop()
 		e := s.runWatched(ctx, w, p, env)
 		// A relaunch need not wait for watchers that only read. With a node lost, they take seconds to end.
@@ -53,6 +53,10 @@ func (s *site) runWatched(ctx context.Context, w *watchers, p plan, env []string
 	failed := func(err error) exit {
 		final := slices.Contains([]errcode.Code{errcode.Invalid, errcode.Mismatch, errcode.Unsafe}, errcode.CodeOf(err))
 		return exit{failure: "--watch: " + err.Error(), code: -1, final: final}
+	}
+	// No fence keeps the last launch's ranks from the files.
+	if !s.orphans.await(ctx, s.NodeWait) {
+		return failed(errcode.New(errcode.Unsafe, "Slurm could not be told to end the last launch, whose ranks may still write; run again in a new allocation"))
 	}
 	if err := s.startWatchers(w, p, env); err != nil {
 		return failed(err)

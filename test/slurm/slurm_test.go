@@ -122,11 +122,7 @@ func TestMPIRun(t *testing.T) {
 // stallGuards stops the sruns that carry the guards' beats.
 func (s *slurm) stallGuards() {
 	s.await("the guards", func() bool { return len(s.processes(`^[^\x00]*kedge\x00guard\x00`)) == 2 })
-	sruns := s.processes(`^srun\x00--job-name=kedge-guard\x00`)
-	require.NotEmpty(s, sruns)
-	for _, pid := range sruns {
-		require.NoError(s, syscall.Kill(pid, syscall.SIGSTOP))
-	}
+	s.signal(syscall.SIGSTOP, `^srun\x00--job-name=kedge-guard\x00`)
 }
 
 // processes returns those whose command line matches. Only this test's are in its /proc.

@@ -1,0 +1,122 @@
+package launch
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+)
+
+// orphans cancels the Slurm steps whose srun was killed. Only srun ends a step's tasks, so
+// those of one that had stalled would run on beside the next launch. A nil one has no Slurm.
+type orphans struct {
+	ctx    context.Context
+	giveUp context.CancelFunc
+	log    func(error)
+
+	mu        sync.Mutex
+	cancelled chan struct{} // closed once Slurm has been told of all so far
+}
+
+func newOrphans(log func(error)) *orphans {
+	o := &orphans{log: log, cancelled: make(chan struct{})}
+	o.ctx, o.giveUp = context.WithCancel(context.Background()) // a job that is aborted leaves some too
+	close(o.cancelled)
+	return o
+}
+
+// adopt has the steps of some killed processes cancelled. It does not wait, as the controller may be away.
+func (o *orphans) adopt(pids []int) {
+	if o == nil || len(pids) == 0 {
+		return
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	earlier, done := o.cancelled, make(chan struct{})
+	o.cancelled = done
+	go func() {
+		defer close(done)
+		<-earlier
+		for first := true; ; first = false {
+			if err := cancelSteps(o.ctx, pids); err == nil || o.ctx.Err() != nil {
+				return
+			} else if first {
+				o.log(err)
+			}
+			select {
+			case <-o.ctx.Done():
+			case <-time.After(slurmEvery):
+			}
+		}
+	}()
+}
+
+// await reports whether Slurm was told in time to kill the steps. Their end
+// cannot be awaited: with a task on a silent node, that takes minutes.
+func (o *orphans) await(ctx context.Context, limit time.Duration) bool {
+	if o == nil {
+		return true
+	}
+	o.mu.Lock()
+	cancelled := o.cancelled
+	o.mu.Unlock()
+	select {
+	case <-cancelled:
+		return true
+	case <-ctx.Done():
+	case <-time.After(limit):
+	}
+	return false
+}
+
+// close waits only briefly, since the steps end with the allocation anyway.
+func (o *orphans) close() {
+	if o != nil {
+		o.await(o.ctx, askTimeout)
+		o.giveUp()
+	}
+}
+
+// stepAndSrun leaves out the +N of a step's parts, which scancel refuses.
+var stepAndSrun = regexp.MustCompile(`(?m)^StepId=(\S+\.\d+)\S* .* SrunHost:Pid=(\S+):(\d+)\b`)
+
+// noSteps is how scontrol fails for a job that has none.
+var noSteps = regexp.MustCompile(`Job step \S+ not found`)
+
+// cancelSteps kills the job's steps that one of these processes of this machine started.
+func cancelSteps(ctx context.Context, pids []int) error {
+	here, err := os.Hostname()
+	if err != nil {
+		return err
+	}
+	for _, job := range componentIDs() {
+		out, err := slurmCommand(ctx, "scontrol", "--oneliner", "show", "step", job)
+		if err != nil && !noSteps.MatchString(err.Error()) {
+			return err
+		}
+		for _, match := range stepAndSrun.FindAllStringSubmatch(out, -1) {
+			if pid, _ := strconv.Atoi(match[3]); shortHost(match[2]) == shortHost(here) && slices.Contains(pids, pid) {
+				// With no signal named, scancel would call the nodes itself, and wait for a dead one.
+				if _, err := slurmCommand(ctx, "scancel", "--quiet", "--signal=KILL", match[1]); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// componentIDs returns the job's ID, or that of each component.
+func componentIDs() (ids []string) {
+	for i := range envInt("SLURM_HET_SIZE") {
+		ids = append(ids, os.Getenv(fmt.Sprint("SLURM_JOB_ID_HET_GROUP_", i)))
+	}
+	if len(ids) < 2 {
+		return []string{os.Getenv("SLURM_JOB_ID")}
+	}
+	return ids
+}
