@@ -34,8 +34,8 @@ const (
 	closeWait = time.Second
 	// lingerWait is how long the last launch's processes may take to die.
 	lingerWait = 5 * time.Second
-	// leavingWait is that for one with a file open, which may be flushing it.
+	// leavingWait is that for a stranger with a file open, which may be a dying rank that has lost its environment.
 	leavingWait = 6 * lingerWait
-	// leaversEvery bounds what looking for them adds to a recovery.
+	// leaversEvery bounds what looking for them adds to a recovery, or a quarter of the wait if that is more.
 	leaversEvery = 20 * time.Millisecond
 )

@@ -103,12 +103,22 @@ func (w *watcher) dropRestored() error {
 }
 
 // awaitLeavers returns once the last launch has gone from this node, and no process here can write to the program's files.
+// A rank that was killed keeps its files for as long as a disk holds it, so it is given the time that a node is.
 func (w *watcher) awaitLeavers() error {
-	for began := time.Now(); ; time.Sleep(leaversEvery) {
-		open := openForWriting(ownProcesses(), w.dirs(), func(path string) bool { return w.isRestart(path) || w.isOutput(path) })
-		if len(open) == 0 && (time.Since(began) > lingerWait || len(processesOf(w.Run[:strings.LastIndex(w.Run, "-")+1])) == 0) {
+	wanted := func(path string) bool { return w.isRestart(path) || w.isOutput(path) }
+	began := time.Now()
+	for excused := began; ; time.Sleep(max(leaversEvery, time.Since(began)/4)) {
+		leavers := processesOf(w.Run[:strings.LastIndex(w.Run, "-")+1])
+		if held := openForWriting(leavers, w.dirs(), wanted); len(held) > 0 {
+			if excused = time.Now(); time.Since(began) > max(w.NodeWait, leavingWait) {
+				return errcode.New(errcode.Timeout, "a process of an earlier launch still has %s open for writing; end it, or look at this node's disks", held[0])
+			}
+			continue
+		}
+		open := openForWriting(ownProcesses(), w.dirs(), wanted)
+		if len(open) == 0 && (len(leavers) == 0 || time.Since(began) > lingerWait) {
 			return nil
-		} else if len(open) > 0 && time.Since(began) > leavingWait {
+		} else if len(open) > 0 && time.Since(excused) > leavingWait {
 			return errcode.New(errcode.Timeout, "a process outside this launch has %s open for writing; end it, or narrow the patterns, which must not match the job's own log", open[0])
 		}
 	}

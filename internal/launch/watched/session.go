@@ -17,8 +17,9 @@ type Config struct {
 	Patterns
 	Run        string // NAME-N, where N counts the launches
 	Store      string
-	Ranks      int  // the program's
-	Relaunched bool // by the same `kedge run`
+	Ranks      int           // the program's
+	Relaunched bool          // by the same `kedge run`
+	NodeWait   time.Duration // for an earlier launch to close the program's files
 	Nodes      []Node
 	Say        func(text string)
 }
@@ -155,7 +156,7 @@ func (s *Session) carer(node int, path string) int {
 // Restore puts the job's checkpoint in place, and returns the program's environment.
 func (s *Session) Restore(ctx context.Context) (env []string, err error) {
 	_, err = s.ask(ctx, func(i int) order {
-		return order{Verb: begin, Greeting: greeting{s.Patterns, s.Run, s.Store, s.Nodes[i].Socket, i, len(s.Nodes), s.Relaunched}}
+		return order{Verb: begin, Greeting: greeting{s.Patterns, s.Run, s.Store, s.Nodes[i].Socket, i, len(s.Nodes), s.Relaunched, s.NodeWait}}
 	})
 	if err != nil {
 		return nil, err

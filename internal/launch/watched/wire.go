@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
 )
@@ -51,6 +52,7 @@ type greeting struct {
 	Run, Store, Socket string
 	Rank, Size         int
 	Relaunched         bool
+	NodeWait           time.Duration
 }
 
 // report is a watcher's answer to an order, or else only its news.
