@@ -36,6 +36,21 @@ relaunch and cannot become a crash loop. `--hang-after` is for those who know th
 "A new checkpoint" was the first test of progress. A program that saves at the top of its loop and then
 crashes passes it for ever, so the step has to change too.
 
+### A launcher that hangs after its ranks
+
+`kedge run` waits for an `mpirun` that hangs after its ranks have closed, until a signal or the deadline. That was left as it is,
+since each rule for ending it also ends a job that is right. The trials were with Open MPI 4.1.4.
+
+| Evidence of a hang | Why it proves nothing |
+|---|---|
+| Every rank has closed, some time ago | The program may write its results for hours after `kedge_close`. |
+| Every rank's process has exited | A rank may be one line of a wrapper script, and a coupled program need not call Kedge at all. |
+| `mpirun` has no child left | It rightly waits for a rank's background process that holds its output. In a trial, that process wrote its result 5 s after the rank had gone. Ranks on other hosts are no children of it either. |
+| No process of the job is left anywhere | `mpirun` may still hold their output. With a stalled reader, killing it lost 54,479 of 120,000 bytes, and waiting lost none. |
+
+Only `mpirun` knows the ranks' exit statuses, so even a true hang could not end with 0. The status would be 70 or 75, for a job that may have finished.
+An `srun` of several programs differs: Slurm says when the step is over, and srun has by then named each task that failed.
+
 ## Slurm
 
 Tried on Slurm 22.05.8, each node with its own network, mount and process namespaces. A node dies by
@@ -64,6 +79,27 @@ losing its link first, so no connection is closed.
   kill them after `KillWait`, 30 s, anyway. A preemption with a grace time signals only the steps, and moves the job's end.
   With the end read once, `kedge run` relaunched and was then killed in mid-run. It now reads the end each minute and after
   each failure. `squeue` hides the end of a job with no time limit, even then.
+
+### Ranks that outlived their srun
+
+srun answers SIGTERM by having Slurm kill its step. If it stalls for the second that it is given, SIGKILL takes it and the helper that
+would have cleaned up after it, and nothing ever ends the step. Stopping srun reproduces that every time. A watched job's next
+launch waited 30 s for the old ranks to close the output, counted that as a crash, and gave up. An old rank with no file open
+is waited for only 5 s, and could then have written among the new launch's sets. Other jobs' ranks are fenced, but hung ones kept their memory.
+
+| Remedy | Verdict |
+|---|---|
+| Give srun longer | Any limit can be missed, and a script must not run on beside its successor. |
+| Wait for the step to end | Nothing was ending it. With a task on a silent node, even a cancelled step stays for minutes. |
+| Have the watchers kill what has `KEDGE_WATCHED` | It helps only watched jobs, and a job that the script submitted inherits the variable. |
+| **Cancel each step whose srun was killed** | Chosen. `scontrol show step` gives the host and pid of each step's srun, so the user's other steps are safe. |
+
+The cancel is repeated in the background until the controller takes it, so it holds up no drain. Only a watched launch waits for it, and
+gives up after `--node-wait` rather than start beside the old ranks. `scancel` refuses the `+N` of a step's parts, and `scontrol` fails for a job with no steps.
+This was tried only on Slurm 22.05.
+
+A killed rank can still be held by a disk. If it has one of the program's files open, its node's watcher now waits
+`--node-wait` for it. A process that is not the job's still gets 30 s.
 
 ### The guards requeued a healthy job
 

@@ -52,4 +52,12 @@ anywhere, and Slurm had killed a rank. Repeating the whole suite found little mo
 frozen for 1 to 3.5 s. That showed six more faults of tests, and two of the product. `kedge run` took a backlog of saves for a job that ignored the advice to stop,
 and a local cluster took a forked child's inherited listener for its store. A property test that failed now and then was right too: a copy in memory could exceed the cap.
 
-Still open from those runs: `kedge run` waits for an `mpirun` that hangs after its ranks have closed, and once, on a frozen disk, a watched rank outlived its `srun` and the job gave up.
+Those runs also showed a watched rank that [outlived its `srun`](launch.md#ranks-that-outlived-their-srun), which is fixed, and an `mpirun` that
+[hung after its ranks](launch.md#a-launcher-that-hangs-after-its-ranks), for which no safe rule was found.
+
+`TestAFinalExitStatus` made two assumptions about time. Stopping the agents or their srun for 2.5 to 7.5 s broke both, and the product was right each time.
+Stalls of 4 s at the agents' start broke neither.
+
+- It forbade a killed agent. But `kedge run` signals agents that have not ended 3 s after the drain, which loses nothing, and it cannot tell a slow one from a dead one.
+  The test now keeps those signals from the agents' srun, and waits for the step to end by itself. It fails if the tether is broken. A unit test checks that the rope is closed before any signal.
+- It forbade a second launch. But a rank that fails while a node is lost, or the cluster is silent, is not blamed. The test now allows one more launch for each such line in the log, and no other.
