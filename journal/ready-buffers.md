@@ -24,7 +24,12 @@ With a new buffer, that was the same hundredfold cost as before, moved from the 
 | Wait for the pages in the call, as `copy` does | These modes exist for their pause of under 1 ms. It would also skip checkpoints that cost nothing, where the program only reads its state for a while, or waits, or ends. |
 | **Count the rank's time on new pages against what is left of `max_stall`, and void the snapshot after that** | Chosen. It skips only where the promise would break. |
 
-`kedge_wait` with a real timeout, `kedge_close` and an exit are no pauses, so they finish the copy however long it takes.
+`kedge_wait` with a real timeout, `kedge_unprotect`, `kedge_close` and an exit are no pauses, so they finish the copy however long it takes.
+
+An independent review showed four faults in the first form of this, each with a test. The helper's background copy used up the limit while nobody was paused, and so did
+`kedge_unprotect`, which skipped a last checkpoint. A call could wait once for the last snapshot's pages and once for its own buffer, and took 1.04 s. And in 3 voids of 30 on a bound
+core, the closed userfaultfd lived on in the helper's `poll`, so the new one was refused and `cow` was off for good. That one snapshot is now a copy, and the next call tries again.
+A call that follows a `KEDGE_REQUIRED` one still finishes that snapshot with no limit.
 
 # Siblings and NUMA domains
 

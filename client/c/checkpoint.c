@@ -156,12 +156,15 @@ static void give_up(kedge_t *k, struct attempt *a, const char *cause) {
  * that all ranks' nth calls stay one attempt. */
 static int start_call(kedge_t *k, struct attempt *a) {
   kdg_lock(k);
+  int64_t before = k->paging;
   kdg_finish(k);
+  int64_t paged = k->paging - before; /* a call has one max_stall for both snapshots */
   kdg_send_notice(k);
   kdg_unlock(k);
   kdg_note_void(k);
   bool required = a->flags & KEDGE_REQUIRED;
   a->deadline = kdg_after(required ? k->required_timeout : k->max_stall);
+  if (!required && a->deadline != NEVER) a->deadline -= paged;
   int code = kdg_connect(k, required ? (int64_t)kdg_min((uint64_t)k->required_timeout, SOCKET_PATIENCE) : 0, a->deadline);
   k->calls++;
   k->skipped = k->unsafe = k->probed = false;

@@ -39,12 +39,12 @@ static bool read_chunk(kedge_t *k, uint32_t chunk, char *to, struct range truste
 static bool map_chunk(kedge_t *k, uint32_t chunk) {
   struct snapshot *s = &k->snapshot;
   int64_t start = kdg_now();
-  if (!kdg_populate_by(s->buffer, (uint64_t)chunk * CHUNK, 1, s->patience == NEVER ? NEVER : start + s->patience)) {
-    kdg_forgo(k, PAGES_NOT_READY);
-    return false;
-  }
-  if (s->patience != NEVER) s->patience -= kdg_now() - start;
-  return true;
+  bool mapped = kdg_populate_by(s->buffer, (uint64_t)chunk * CHUNK, 1, kdg_after(s->patience));
+  int64_t took = kdg_now() - start;
+  k->paging += took;
+  if (s->patience != NEVER) s->patience -= took;
+  if (!mapped) kdg_forgo(k, PAGES_NOT_READY);
+  return mapped;
 }
 
 /* Copies a chunk, unless someone has claimed it. */

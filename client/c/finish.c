@@ -10,13 +10,19 @@ static void mark_complete(kedge_t *k) {
   if (kdg_is_open(k)) kdg_end_snapshot(k, COMPLETE);
 }
 
-/* The helper's work while the application runs: one chunk, or else the mark that all is complete. */
+/* The helper's work while the application runs: one chunk, or else the mark that all is complete.
+ * Nobody waits for it, so it uses up no patience. */
 void kdg_finish_step(kedge_t *k) {
   struct snapshot *s = &k->snapshot;
-  while (s->next < s->view.table->chunks)
-    if (kdg_copy_if_free(k, s->next++, nothing)) return;
-  kdg_secure(k, 0, s->view.table->bytes, nothing);
-  mark_complete(k);
+  int64_t patience = s->patience;
+  s->patience = NEVER;
+  bool copied = false;
+  while (!copied && s->next < s->view.table->chunks) copied = kdg_copy_if_free(k, s->next++, nothing);
+  if (!copied) {
+    kdg_secure(k, 0, s->view.table->bytes, nothing);
+    mark_complete(k);
+  }
+  s->patience = patience;
 }
 
 void kdg_orphan(kedge_t *k) { kdg_forgo(k, "the agent stopped during the snapshot; restart it"); }
@@ -53,4 +59,12 @@ void kdg_release(kedge_t *k, const struct item *region) {
   }
   k->stall += kdg_now() - start;
   if (kdg_is_open(k) && kdg_is_secure(s, 0, s->view.table->bytes)) mark_complete(k);
+}
+
+/* For a region that the program gives up, as it may after its last checkpoint. That is no pause. */
+void kdg_release_patiently(kedge_t *k, const struct item *region) {
+  int64_t patience = k->snapshot.patience;
+  k->snapshot.patience = NEVER;
+  kdg_release(k, region);
+  k->snapshot.patience = patience;
 }

@@ -77,9 +77,13 @@ bool kdg_guard(kedge_t *k) {
     struct span span = s->view.spans[i];
     bool enrolled = enrol(k, whole_mapping(s, &span)) || enrol(k, (struct uffdio_range){span.address, span.bytes});
     if (enrolled && set_protection(k, (struct range){span.address, span.address + span.bytes}, true)) continue;
-    if (k->uffd >= 0) kdg_drop_guard(k, errno == EBUSY ? "another userfaultfd, such as libfabric's, watches a region" : "the kernel refused to write-protect a region");
+    if (k->uffd < 0) return false;
+    bool busy = errno == EBUSY;
+    kdg_drop_guard(k, busy ? "another userfaultfd, such as libfabric's, watches a region" : "the kernel refused to write-protect a region");
+    if (busy && k->reopened) kdg_open_guard(k); /* the other may be our last, so the next call tries again */
     return false;
   }
+  if (is_guarded(k) && s->view.table->spans) k->reopened = false;
   return is_guarded(k);
 }
 

@@ -173,6 +173,7 @@ struct kedge {
   int64_t own_skips, skips_at_own;
   char skip_reason[512];
   _Atomic int64_t stall;
+  int64_t paging; /* all the time that snapshots have spent on mapping pages after their calls; under the lock */
   _Atomic(const char *) voided; /* why the latest snapshot was, after its call */
 
   pthread_t helper;
@@ -190,6 +191,7 @@ struct kedge {
   int side;
   atomic_int uffd;           /* may be compared with -1 without the lock */
   char no_cow[REASON_BYTES]; /* why uffd is -1 */
+  bool reopened;             /* uffd has yet to guard, and the one before may still be in the helper's poll */
   struct snapshot snapshot;
   struct notice notice;
   bool ended; /* the agent has yet to be told that a snapshot has */
@@ -333,6 +335,7 @@ bool kdg_is_secure(const struct snapshot *s, uint64_t offset, uint64_t bytes);
 
 /* finish.c */
 void kdg_finish_step(kedge_t *k);
+void kdg_release_patiently(kedge_t *k, const struct item *region);
 void kdg_release(kedge_t *k, const struct item *region);
 void kdg_finish(kedge_t *k);
 void kdg_finish_patiently(kedge_t *k);

@@ -4,12 +4,12 @@
 #include <sys/uio.h>
 
 /* Finishes the open snapshot's copy of a region, or of all if region is NULL. */
-static void secure_region(kedge_t *k, const struct item *region) {
+static void secure_region(kedge_t *k, const struct item *region, void (*release)(kedge_t *, const struct item *)) {
   int64_t start = kdg_now();
   kdg_lock(k);
   if (k->snapshot.view.table) {
     k->stall += kdg_now() - start;
-    kdg_release(k, region);
+    release(k, region);
   }
   kdg_unlock(k);
 }
@@ -80,7 +80,7 @@ static int move_region(kedge_t *k, struct item *region, const char *name, uint64
                     (size_t)bytes, (void *)kdg_pointer(address));
   if (!region && k->regions.count == MAX_ENTRIES) return kdg_fail(k, KEDGE_EINVAL, "a rank can protect %d regions at most; merge some", MAX_ENTRIES);
   if (!region && !(region = kdg_add(&k->regions, name))) return kdg_fail_errno(k, "remember the region");
-  if (region->placed) secure_region(k, region);
+  if (region->placed) secure_region(k, region, kdg_release);
   bool resized = bytes != region->bytes;
   k->region_bytes += kdg_up(bytes, ALIGN) - kdg_up(region->bytes, ALIGN);
   region->address = address, region->bytes = bytes;
@@ -127,7 +127,7 @@ int kedge_unprotect(kedge_t *k, const char *name) {
   if (code) return code;
   if (!name) name = "";
   const struct item *region = kdg_find(&k->regions, name);
-  if (region && region->placed) secure_region(k, region);
+  if (region && region->placed) secure_region(k, region, kdg_release_patiently);
   if (region) k->region_bytes -= kdg_up(region->bytes, ALIGN);
   int found = kdg_remove(&k->regions, name) + kdg_remove(&k->refused, name) + kdg_remove(&k->unfilled, name) + kdg_forget_path(k, name);
   return found ? KEDGE_OK : no_such_region(k, name);
@@ -138,6 +138,6 @@ int kedge_before_write(kedge_t *k, const char *name) {
   if (code) return code;
   const struct item *region = kdg_find(&k->regions, name);
   if (name && !region) return no_such_region(k, name);
-  secure_region(k, region);
+  secure_region(k, region, kdg_release);
   return KEDGE_OK;
 }

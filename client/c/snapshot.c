@@ -56,5 +56,5 @@ void kdg_void(kedge_t *k, const char *why) {
 void kdg_forgo(kedge_t *k, const char *why) {
   bool guarded = kdg_is_open(k) && k->snapshot.mode == COW;
   kdg_void(k, why);
-  if (guarded) kdg_open_guard(k);
+  if (guarded) k->reopened = true, kdg_open_guard(k);
 }

@@ -3,6 +3,7 @@ package snapshot
 import (
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -67,11 +68,39 @@ func TestACallSkipsRatherThanWaitForNewPages(t *testing.T) {
 	waitUntil(t, func() bool { return c.Checkpoint(2, 0) == nil })
 }
 
+func TestNewPagesCostNoSnapshotWhileNobodyIsPaused(t *testing.T) {
+	for name, then := range map[string][]string{"it goes on": nil, "it gives the region up": {"unprotect a"}} {
+		t.Run(name, func(t *testing.T) {
+			eachLazyMode(t, func(t *testing.T, setting string, flags client.Flags) {
+				h, _ := coldHost(t)
+				h.locked(func() { h.onRead = func() error { return unix.EPERM } }) // so the rank copies it all
+				p := startRank(h, "KEDGE_SNAPSHOT="+setting, "KEDGE_MAX_STALL=5ms")
+				p.do("private a", 256*mib)
+				p.do("fill a 1")
+				h.awaitPrepare(t, 256*mib)
+				var seq uint64
+				waitUntil(t, func() bool { // a busy agent may miss some calls
+					seq++
+					p.tell("checkpoint -", seq, flags)
+					code, _ := p.answer()
+					return code == 0
+				})
+				for _, command := range then {
+					p.do(command)
+				}
+				requireSaved(h, seq, "a", generation(1, 256*mib))
+			})
+		})
+	}
+}
+
 // These calls return before the copy, so it is the next write that would wait for the pages.
 func TestAWriteAfterTheCallDoesNotWaitForNewPages(t *testing.T) {
 	eachLazyMode(t, func(t *testing.T, setting string, flags client.Flags) {
 		h, allocate := coldHost(t)
-		h.locked(func() { h.onRead = func() error { return unix.EPERM } }) // so the rank copies it all
+		_, thaw := h.holdWorkers() // so the rank copies it all
+		thaw = sync.OnceFunc(thaw)
+		defer thaw()
 		p := startRank(h, "KEDGE_SNAPSHOT="+setting, "KEDGE_MAX_STALL=5ms")
 		p.do("private a", 256*mib)
 		p.do("fill a 1")
@@ -90,6 +119,7 @@ func TestAWriteAfterTheCallDoesNotWaitForNewPages(t *testing.T) {
 			}
 			p.do("fill a 2")
 			p.do("fill a 1")
+			thaw()
 			return h.outcome(0, seq)
 		}
 		mode := next().Mode
