@@ -189,7 +189,7 @@ func (rp *Replication) steer(elapsed time.Duration) bool {
 		rp.start(peer)
 		good[peer.Domain], willSync = true, willSync || !peer.Diskless
 	}
-	rp.plan.Busy = rp.sending(want)
+	rp.plan.Busy = !v.Saved && rp.sending(want) // the leader waits for no copy of a saved bundle
 	cause, detail := rp.hopeless(never && !willSync)
 	if cause == "" {
 		rp.hopeful = v.Now
