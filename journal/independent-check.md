@@ -79,6 +79,9 @@ A second helper planted a sleep, a spin and a wait of 0.7 s, and each was caught
 mostly excused, so the time that the rank's other threads ran no longer counts. On a busy machine, that plant's six longest pauses then
 still counted for 0.3 to 2.3 s of 0.7 to 6.9, and three were over the limit. The planted sleep counted in full.
 
+A later review planted the sleep again. It was caught in 42 of 42 pauses on a quiet machine and 19 of 19 on a busy one, but with 32 spinners on 2 cores only in 13 of 19.
+Time in which both threads waited was excused twice. The rank's own running and waiting now come off the helper's wait too.
+
 The stacks also showed the helper getting new pages, which led to a real fault: [nothing bounded that](ready-buffers.md#after-the-call) once a `cow` or `deferred` call had returned.
 
 A fourth run failed on a call that never returned, because its rank was ended. Such a call has no record of its wait for a core, so on a machine that is

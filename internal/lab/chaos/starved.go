@@ -64,8 +64,8 @@ func (s stopwatch) stop() (took, starved time.Duration) {
 }
 
 // starvedOf counts the helper's wait only for as long as the rank slept, since that is when it had a core to give.
-// The time that the rank's other threads ran does not count either, as they may be what the helper waited for.
+// Nor does the time that any of the rank's threads ran, as they may be what the helper waited for, or that both waited.
 func starvedOf(took time.Duration, own, helper coreTime, othersRan time.Duration) time.Duration {
 	slept := max(0, took-own.ran-own.waited)
-	return own.waited + min(slept, max(0, helper.waited-othersRan))
+	return own.waited + min(slept, max(0, helper.waited-othersRan-own.ran-own.waited))
 }
