@@ -93,3 +93,6 @@ overloaded tenfold the checker can still raise a false alarm.
 ## The recorder, after these fixes
 It checked 227 faults, 3,771 saves and 434 restores, and found no wrong byte. It flagged one restore that failed because another rank had died. The recorder was
 ending that launch after a node's loss, so the error was right, and the next launch was offered the same checkpoint.
+
+A second recorder, by another author, ran before and after the last fixes. Its three runs had 807 faults, 4,725 saves and 1,543 restores, and found no violation.
+Of those restores, 123 began while a node's own copy was being written. It caught both faults that were planted for it. It does not check access, deletion, watched files or other layouts.

@@ -61,3 +61,7 @@ Stalls of 4 s at the agents' start broke neither.
 - It forbade a killed agent. But `kedge run` signals agents that have not ended 3 s after the drain, which loses nothing, and it cannot tell a slow one from a dead one.
   The test now keeps those signals from the agents' srun, and waits for the step to end by itself. It fails if the tether is broken. A unit test checks that the rope is closed before any signal.
 - It forbade a second launch. But a rank that fails while a node is lost, or the cluster is silent, is not blamed. The test now allows one more launch for each such line in the log, and no other.
+
+The test of a stalled `srun` failed three times in about 30 runs. Both logs that were kept show a rank of the plain MPI program jumping to a null address as it started, before any fault.
+That resembles Open MPI's issues 11438 and 12495, where a rank crashes in `MPI_Init`, but we got no stack. The test had one rank on a node, and `--max-failures 1` to show that
+the stall counts as no crash. It now has two ranks on a node, like the other test of that program, and asserts that no launch failed to put the checkpoint back. It then passed 42 runs of 42, 14 at a time.

@@ -17,18 +17,18 @@ func TestWatchedRanksDoNotOutliveAStalledSrun(t *testing.T) {
 	}
 	s := startSlurm(t)
 	require.NoError(t, os.Mkdir(s.path("unbroken"), 0o700))
-	plain := s.run("sbatch", "--parsable", "--chdir=unbroken", "--nodes=3", "--wrap", `srun "$UNCHANGED" . 0 40 && srun mkdir -p "$KEDGE_AGENT_DIR"`) // for the epilog
+	plain := s.run("sbatch", "--parsable", "--chdir=unbroken", "--nodes=3", "--ntasks-per-node=2", "--wrap", `srun "$UNCHANGED" . 0 40 && srun mkdir -p "$KEDGE_AGENT_DIR"`) // for the epilog
 	s.await("an unbroken run", func() bool { return s.state(plain) == "COMPLETED" })
 
 	s.write("hold.24", "")
 	// The trap keeps the shell, at whose end the kernel would wake its stopped srun.
 	s.write("model.sh", `trap : TERM; srun "$UNCHANGED" . $KEDGE_RESTORED_STEP 40`)
-	job := s.run("sbatch", "--parsable", "--output=job.out", "--nodes=3", "--wrap",
-		`kedge run --store checkpoints --max-failures 1 --watch 'part.{step}.{rank}' --watch 'whole.{step}' --output track --output-flushed -- sh model.sh`)
+	job := s.run("sbatch", "--parsable", "--output=job.out", "--nodes=3", "--ntasks-per-node=2", "--wrap",
+		`kedge run --store checkpoints --watch 'part.{step}.{rank}' --watch 'whole.{step}' --output track --output-flushed -- sh model.sh`)
 	s.awaitStep(10)
 	s.await("output past the checkpoint", func() bool { return strings.Contains(s.read("track"), "\n24 ") })
 	old := s.processes(`^` + os.Getenv("UNCHANGED"))
-	require.Len(t, old, 3)
+	require.Len(t, old, 6)
 	s.signal(syscall.SIGSTOP, `^srun\x00.*`+os.Getenv("UNCHANGED"))
 	s.signal(syscall.SIGKILL, `^[^\x00]*kedge\x00agent\x00.*\x00n1\x00`)
 	s.await("the restore", func() bool { return strings.Contains(s.read("job.out"), "cut track back") || s.state(job) != "RUNNING" })
@@ -38,6 +38,8 @@ func TestWatchedRanksDoNotOutliveAStalledSrun(t *testing.T) {
 	require.NoError(t, os.Remove(s.path("hold.24")))
 	s.await("the end", func() bool { return !strings.HasSuffix(s.state(job), "ING") })
 	require.Equal(t, "COMPLETED", s.state(job))
+	// Open MPI itself can crash as it starts, so --max-failures 1 would not tell whose failure it was.
+	require.NotContains(t, s.read("job.out"), "--watch: ", "a launch failed to put the checkpoint back")
 	require.Equal(t, s.read("unbroken/track"), s.read("track"))
 	require.True(t, s.read("unbroken/whole.000040") == s.read("whole.000040"))
 }
