@@ -2,13 +2,14 @@ package launch
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"regexp"
 	"slices"
 	"strconv"
 	"sync"
 	"time"
+
+	"halyard.example/kedge/internal/control/rpc"
 )
 
 // orphans cancels the Slurm steps whose srun was killed. Only srun ends a step's tasks, so
@@ -16,14 +17,15 @@ import (
 type orphans struct {
 	ctx    context.Context
 	giveUp context.CancelFunc
+	job    []component
 	log    func(error)
 
 	mu        sync.Mutex
 	cancelled chan struct{} // closed once Slurm has been told of all so far
 }
 
-func newOrphans(log func(error)) *orphans {
-	o := &orphans{log: log, cancelled: make(chan struct{})}
+func newOrphans(job []component, log func(error)) *orphans {
+	o := &orphans{job: job, log: log, cancelled: make(chan struct{})}
 	o.ctx, o.giveUp = context.WithCancel(context.Background()) // a job that is aborted leaves some too
 	close(o.cancelled)
 	return o
@@ -42,15 +44,12 @@ func (o *orphans) adopt(pids []int) {
 		defer close(done)
 		<-earlier
 		for first := true; ; first = false {
-			if err := cancelSteps(o.ctx, pids); err == nil || o.ctx.Err() != nil {
+			if err := cancelSteps(o.ctx, o.job, pids); err == nil || o.ctx.Err() != nil {
 				return
 			} else if first {
 				o.log(err)
 			}
-			select {
-			case <-o.ctx.Done():
-			case <-time.After(slurmEvery):
-			}
+			rpc.Sleep(o.ctx, slurmEvery)
 		}
 	}()
 }
@@ -88,13 +87,13 @@ var stepAndSrun = regexp.MustCompile(`(?m)^StepId=(\S+\.\d+)\S* .* SrunHost:Pid=
 var noSteps = regexp.MustCompile(`Job step \S+ not found`)
 
 // cancelSteps kills the job's steps that one of these processes of this machine started.
-func cancelSteps(ctx context.Context, pids []int) error {
+func cancelSteps(ctx context.Context, job []component, pids []int) error {
 	here, err := os.Hostname()
 	if err != nil {
 		return err
 	}
-	for _, job := range componentIDs() {
-		out, err := slurmCommand(ctx, "scontrol", "--oneliner", "show", "step", job)
+	for _, c := range job {
+		out, err := slurmCommand(ctx, "scontrol", "--oneliner", "show", "step", c.id)
 		if err != nil && !noSteps.MatchString(err.Error()) {
 			return err
 		}
@@ -108,15 +107,4 @@ func cancelSteps(ctx context.Context, pids []int) error {
 		}
 	}
 	return nil
-}
-
-// componentIDs returns the job's ID, or that of each component.
-func componentIDs() (ids []string) {
-	for i := range envInt("SLURM_HET_SIZE") {
-		ids = append(ids, os.Getenv(fmt.Sprint("SLURM_JOB_ID_HET_GROUP_", i)))
-	}
-	if len(ids) < 2 {
-		return []string{os.Getenv("SLURM_JOB_ID")}
-	}
-	return ids
 }

@@ -25,7 +25,7 @@ func TestOnlyTheKilledSrunsStepsAreCancelled(t *testing.T) {
 			t.Setenv("STATUS", status)
 			t.Setenv("STEPS", steps)
 		}
-		o := newOrphans(func(error) {})
+		o := newOrphans([]component{{id: "7"}}, func(error) {})
 		defer o.close()
 		answer("1", "")
 		o.adopt([]int{20})

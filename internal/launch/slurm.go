@@ -31,7 +31,7 @@ func (s *site) openSlurm(ctx context.Context, emit func(Event)) (err error) {
 	if s.limit, err = followTimeLimit(ctx); err != nil {
 		return err
 	}
-	s.orphans = newOrphans(func(err error) {
+	s.orphans = newOrphans(s.job, func(err error) {
 		emit(Event{Kind: "wait", Text: "waiting for Slurm to end an earlier launch: " + err.Error()})
 	})
 	hosts := s.shape.names
@@ -58,7 +58,7 @@ func allocation() ([]component, error) {
 		} else if len(hosts) == 0 {
 			return nil, errcode.New(errcode.Invalid, "SLURM_JOB_ID is set, but SLURM_JOB_NODELIST%s is not; run this in sbatch or salloc, or unset it", suffix)
 		}
-		job[i] = component{hosts: hosts, tasks: envInt("SLURM_NTASKS" + suffix), perNode: envInt("SLURM_NTASKS_PER_NODE" + suffix)}
+		job[i] = component{id: os.Getenv("SLURM_JOB_ID" + suffix), hosts: hosts, tasks: envInt("SLURM_NTASKS" + suffix), perNode: envInt("SLURM_NTASKS_PER_NODE" + suffix)}
 	}
 	return job, nil
 }

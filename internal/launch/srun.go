@@ -23,6 +23,7 @@ var (
 
 // component is the nodes of a Slurm job, or of one part of a heterogeneous job.
 type component struct {
+	id             string // its own job ID
 	hosts          []string
 	tasks, perNode int // as asked of sbatch; 0 if they were not
 	spares         int

@@ -16,9 +16,7 @@ func TestWatchedRanksDoNotOutliveAStalledSrun(t *testing.T) {
 		return
 	}
 	s := startSlurm(t)
-	require.NoError(t, os.Mkdir(s.path("unbroken"), 0o700))
-	plain := s.run("sbatch", "--parsable", "--chdir=unbroken", "--nodes=3", "--ntasks-per-node=2", "--wrap", `srun "$UNCHANGED" . 0 40 && srun mkdir -p "$KEDGE_AGENT_DIR"`) // for the epilog
-	s.await("an unbroken run", func() bool { return s.state(plain) == "COMPLETED" })
+	s.runUnbroken(40)
 
 	s.write("hold.24", "")
 	// The trap keeps the shell, at whose end the kernel would wake its stopped srun.

@@ -19,9 +19,7 @@ func TestWatchedModel(t *testing.T) {
 		return
 	}
 	s := startSlurm(t)
-	require.NoError(t, os.Mkdir(s.path("unbroken"), 0o700))
-	plain := s.run("sbatch", "--parsable", "--chdir=unbroken", "--nodes=3", "--ntasks-per-node=2", "--wrap", `srun "$UNCHANGED" . 0 90 && srun mkdir -p "$KEDGE_AGENT_DIR"`) // for the epilog
-	s.await("an unbroken run", func() bool { return s.state(plain) == "COMPLETED" })
+	s.runUnbroken(90)
 
 	for _, step := range []int{30, 34, 60, 70} {
 		s.write(fmt.Sprint("hold.", step), "")
@@ -61,6 +59,14 @@ func TestWatchedModel(t *testing.T) {
 
 	s.run("kedge", "export", "--store", "checkpoints", "export")
 	s.run("cmp", "export/rank0/files/whole.000090", "whole.000090")
+}
+
+// runUnbroken runs the unchanged model with no Kedge, on six ranks in the directory "unbroken".
+func (s *slurm) runUnbroken(steps int) {
+	require.NoError(s, os.Mkdir(s.path("unbroken"), 0o700))
+	job := s.run("sbatch", "--parsable", "--chdir=unbroken", "--nodes=3", "--ntasks-per-node=2", "--wrap",
+		fmt.Sprintf(`srun "$UNCHANGED" . 0 %d && srun mkdir -p "$KEDGE_AGENT_DIR"`, steps)) // for the epilog
+	s.await("an unbroken run", func() bool { return s.state(job) == "COMPLETED" })
 }
 
 // awaitStep waits until the store "checkpoints" has saved a step.
