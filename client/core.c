@@ -11,6 +11,7 @@
 #include "c/guard.c"
 #include "c/handle.c"
 #include "c/helper.c"
+#include "c/history.c"
 #include "c/items.c"
 #include "c/link.c"
 #include "c/message.c"

@@ -115,8 +115,8 @@ static int begin(kedge_t *k, struct attempt *a) {
   int code = describe(k, a);
   if (!code) code = kdg_take_files(k);
   if (code) return code;
-  struct message m = {.kind = BEGIN, .arg = {k->calls, (uint64_t)a->step, a->flags, replaces(k, a)}};
-  kdg_pair(m.text, sizeof m.text, kdg_mode_name(k->mode), k->mode_reason);
+  struct message m = {.kind = BEGIN, .arg = {k->calls, (uint64_t)a->step, a->flags | k->hold_seq << HOLD_SHIFT, replaces(k, a)}};
+  snprintf(m.text, sizeof m.text, "%s%c%s%c%s", kdg_mode_name(k->mode), 0, k->mode_reason, 0, k->hold);
   kdg_lock(k);
   /* A required checkpoint asks, since it must know that the disk has room too. */
   a->announced = !(a->flags & KEDGE_REQUIRED) && kdg_take_ticket(k, &a->snapshot, &m, &a->table_fd);

@@ -16,6 +16,12 @@ int kedge_label(kedge_t *k, const char *label) {
   return ask_history(k, &m, NULL);
 }
 
+void kedge_hold(kedge_t *k, const char *reason) {
+  if (!k) return;
+  snprintf(k->hold, sizeof k->hold, "%s", reason ? reason : "");
+  k->hold_seq = k->calls + 1;
+}
+
 int kedge_list_kept(kedge_t *k, kedge_kept_t **kept, size_t *count) {
   struct message m = {.arg = {KEPT}};
   *kept = NULL, *count = 0;

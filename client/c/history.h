@@ -14,6 +14,9 @@ typedef struct {
 
 /* Names this rank's next checkpoint call. */
 int kedge_label(kedge_t *k, const char *label);
+/* For a caller that cannot show that its next checkpoint is as good as the last. Whichever of the following calls
+ * is first to be saved also pins the checkpoint before it, with the reason as the pin's note. Any one rank may ask. */
+void kedge_hold(kedge_t *k, const char *reason);
 /* The checkpoints that are kept and not lost, oldest first, for the caller to free. */
 int kedge_list_kept(kedge_t *k, kedge_kept_t **kept, size_t *count);
 /* Pins the newer checkpoints, and does as `kedge rollback` does. That ends the run. */

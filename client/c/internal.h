@@ -134,6 +134,8 @@ struct kedge {
   int64_t max_stall, required_timeout;
   uint64_t rehearsed; /* how many checkpoint calls a rehearsal keeps, or 0 */
   uint64_t replaces; /* the newest checkpoint that KEDGE_REPLACE lets this run push out, or 0 */
+  char hold[256];    /* the reason that kedge_hold was last given, before call hold_seq */
+  uint64_t hold_seq;
 
   int link; /* the helper sends on it too, but only a notice */
   uint64_t last_id, hello_id; /* hello_id is 0 once it is answered */

@@ -21,7 +21,7 @@ enum kind {
   /* Requests. A newer one cancels an older one. */
   HELLO = 1, /* rank, size, calls, run number; text is job NUL run; {side socket, a file with the store's name} */
              /* -> text is the agent's store, if it fits; {status page} */
-  BEGIN,     /* seq, step, flags, the newest ID that it may replace; text is mode NUL reason; {table, files} */
+  BEGIN,     /* seq, step, flags, the newest ID that it may replace; text is mode NUL reason NUL hold; {table, files} */
              /* without the ticket -> buffer ID, bytes, {buffer}; if skipped -> whether refused as unsafe */
   SKIP,      /* seq, step, flags; text is cause NUL detail; no reply */
   WAIT,      /* seq, durable, timeout in ns or -1 -> ID, step */
@@ -58,8 +58,8 @@ enum {
   ROLL_BACK /* ID */
 };
 
-/* A flag of BEGIN, beside those of kedge_checkpoint. */
-enum { TOOK_TICKET = 1 << 16 };
+/* A flag of BEGIN, beside those of kedge_checkpoint. The bits from HOLD_SHIFT up are the seq of the hold's first call. */
+enum { TOOK_TICKET = 1 << 16, HOLD_SHIFT = 24 };
 
 /* Every message has this size, in every version, and is sent in one piece. */
 struct message {

@@ -44,5 +44,5 @@ func (c Catalog) setNote(note *pb.PinNote) {
 	if note.Text != "" {
 		c.Next.PinNotes = append(c.Next.PinNotes, note)
 	}
-	c.Next.LastBlowUp, c.NextChanged = max(c.Next.LastBlowUp, note.BlowUp), true
+	c.Next.LastBlowUp, c.Next.LastHold, c.NextChanged = max(c.Next.LastBlowUp, note.BlowUp), max(c.Next.LastHold, note.HeldBy), true
 }

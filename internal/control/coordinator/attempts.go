@@ -266,6 +266,12 @@ func (c *Coordinator) commit(run *pb.Run, a *attempt, t *timeline, ready func(*p
 		record.Parent = c.cat.Checkpoints[n-1].Record.Id
 	}
 	c.complete(record, t.called)
+	c.cat.InheritHolds(record)
+	for _, p := range a.pieces {
+		if p.HoldSeq != 0 {
+			c.cat.HoldBefore(record, p.HoldSeq, p.Hold)
+		}
+	}
 	c.log(&pb.Entry{Op: &pb.Entry_Commit_{Commit: &pb.Entry_Commit{Record: record, Branches: run.Branches}}})
 	c.needConfirmation()
 	return true

@@ -122,9 +122,12 @@ func (c *Coordinator) complete(record *pb.Record, called time.Time) {
 	c.lastCommit, c.lastCalled = record.Id, called
 }
 
-// holdClean pins the last clean checkpoint before retention can collect it.
+// holdClean pins the last clean checkpoint, and those that records hold, before retention can collect them.
 func (c *Coordinator) holdClean() {
 	for change := c.cat.HoldClean(); change != nil; change = c.cat.HoldClean() {
+		c.apply(change)
+	}
+	for change := c.cat.PinHeld(); change != nil; change = c.cat.PinHeld() {
 		c.apply(change)
 	}
 }

@@ -879,6 +879,8 @@ type AttemptReport struct {
 	SlowdownUs    int64                  `protobuf:"varint,13,opt,name=slowdown_us,json=slowdownUs,proto3" json:"slowdown_us,omitempty"` // what the agent's work has taken from the ranks' cores since the call before
 	Label         string                 `protobuf:"bytes,12,opt,name=label,proto3" json:"label,omitempty"`                              // what the program calls the checkpoint; one node's is enough
 	Atlas         *Atlas                 `protobuf:"bytes,30,opt,name=atlas,proto3" json:"atlas,omitempty"`                              // with bundle: its arrays
+	Hold          string                 `protobuf:"bytes,14,opt,name=hold,proto3" json:"hold,omitempty"`                                // why the last checkpoint before call hold_seq must be pinned; one node's is enough
+	HoldSeq       uint64                 `protobuf:"varint,15,opt,name=hold_seq,json=holdSeq,proto3" json:"hold_seq,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1009,6 +1011,20 @@ func (x *AttemptReport) GetAtlas() *Atlas {
 		return x.Atlas
 	}
 	return nil
+}
+
+func (x *AttemptReport) GetHold() string {
+	if x != nil {
+		return x.Hold
+	}
+	return ""
+}
+
+func (x *AttemptReport) GetHoldSeq() uint64 {
+	if x != nil {
+		return x.HoldSeq
+	}
+	return 0
 }
 
 type Skip struct {
@@ -2395,7 +2411,7 @@ const file_node_proto_rawDesc = "" +
 	"\tModeCount\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\tR\x04mode\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x14\n" +
-	"\x05ranks\x18\x03 \x01(\rR\x05ranks\"\x8b\x03\n" +
+	"\x05ranks\x18\x03 \x01(\rR\x05ranks\"\xba\x03\n" +
 	"\rAttemptReport\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x10\n" +
@@ -2412,7 +2428,9 @@ const file_node_proto_rawDesc = "" +
 	"\vslowdown_us\x18\r \x01(\x03R\n" +
 	"slowdownUs\x12\x14\n" +
 	"\x05label\x18\f \x01(\tR\x05label\x12\"\n" +
-	"\x05atlas\x18\x1e \x01(\v2\f.kedge.AtlasR\x05atlas\"\xa6\x01\n" +
+	"\x05atlas\x18\x1e \x01(\v2\f.kedge.AtlasR\x05atlas\x12\x12\n" +
+	"\x04hold\x18\x0e \x01(\tR\x04hold\x12\x19\n" +
+	"\bhold_seq\x18\x0f \x01(\x04R\aholdSeq\"\xa6\x01\n" +
 	"\x04Skip\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x12\n" +

@@ -364,6 +364,67 @@ func (x *BlowUp) GetReplaces() uint64 {
 	return 0
 }
 
+// Hold pins a checkpoint that a later one was not shown to continue or to be as good as.
+type Hold struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	By            uint64                 `protobuf:"varint,2,opt,name=by,proto3" json:"by,omitempty"` // the later one
+	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hold) Reset() {
+	*x = Hold{}
+	mi := &file_record_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hold) ProtoMessage() {}
+
+func (x *Hold) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hold.ProtoReflect.Descriptor instead.
+func (*Hold) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Hold) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Hold) GetBy() uint64 {
+	if x != nil {
+		return x.By
+	}
+	return 0
+}
+
+func (x *Hold) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 // Record is a commit record. In the store it is the manifest.
 type Record struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -386,13 +447,14 @@ type Record struct {
 	ClockMs       int64                  `protobuf:"varint,33,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`            // since the job's first checkpoint; it never falls below the parent's
 	Floats        []*Floats              `protobuf:"bytes,31,rep,name=floats,proto3" json:"floats,omitempty"`                              // by name
 	BlowUps       []*BlowUp              `protobuf:"bytes,32,rep,name=blow_ups,json=blowUps,proto3" json:"blow_ups,omitempty"`             // in it or its ancestors, and not dismissed at the commit; oldest first
+	Holds         []*Hold                `protobuf:"bytes,34,rep,name=holds,proto3" json:"holds,omitempty"`                                // its own and its ancestors', unless the store log had them at the commit; oldest first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_record_proto_msgTypes[4]
+	mi := &file_record_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -404,7 +466,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[4]
+	mi := &file_record_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -417,7 +479,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{4}
+	return file_record_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Record) GetId() uint64 {
@@ -553,6 +615,13 @@ func (x *Record) GetBlowUps() []*BlowUp {
 	return nil
 }
 
+func (x *Record) GetHolds() []*Hold {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
 type Member struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -564,7 +633,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_record_proto_msgTypes[5]
+	mi := &file_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +645,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[5]
+	mi := &file_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +658,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{5}
+	return file_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Member) GetName() string {
@@ -626,7 +695,7 @@ type Notices struct {
 
 func (x *Notices) Reset() {
 	*x = Notices{}
-	mi := &file_record_proto_msgTypes[6]
+	mi := &file_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +707,7 @@ func (x *Notices) String() string {
 func (*Notices) ProtoMessage() {}
 
 func (x *Notices) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[6]
+	mi := &file_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +720,7 @@ func (x *Notices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notices.ProtoReflect.Descriptor instead.
 func (*Notices) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{6}
+	return file_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Notices) GetGaps() []*Gap {
@@ -689,7 +758,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +770,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +783,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{7}
+	return file_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Gap) GetAfter() uint64 {
@@ -757,7 +826,7 @@ type PinnedCall struct {
 
 func (x *PinnedCall) Reset() {
 	*x = PinnedCall{}
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +838,7 @@ func (x *PinnedCall) String() string {
 func (*PinnedCall) ProtoMessage() {}
 
 func (x *PinnedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +851,7 @@ func (x *PinnedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinnedCall.ProtoReflect.Descriptor instead.
 func (*PinnedCall) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{8}
+	return file_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PinnedCall) GetId() uint64 {
@@ -821,7 +890,7 @@ type MissedPin struct {
 
 func (x *MissedPin) Reset() {
 	*x = MissedPin{}
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +902,7 @@ func (x *MissedPin) String() string {
 func (*MissedPin) ProtoMessage() {}
 
 func (x *MissedPin) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +915,7 @@ func (x *MissedPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissedPin.ProtoReflect.Descriptor instead.
 func (*MissedPin) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{9}
+	return file_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MissedPin) GetBefore() uint64 {
@@ -905,7 +974,7 @@ type DurableEntry struct {
 
 func (x *DurableEntry) Reset() {
 	*x = DurableEntry{}
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +986,7 @@ func (x *DurableEntry) String() string {
 func (*DurableEntry) ProtoMessage() {}
 
 func (x *DurableEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +999,7 @@ func (x *DurableEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurableEntry.ProtoReflect.Descriptor instead.
 func (*DurableEntry) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{10}
+	return file_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DurableEntry) GetId() uint64 {
@@ -986,7 +1055,7 @@ type Unfinished struct {
 
 func (x *Unfinished) Reset() {
 	*x = Unfinished{}
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1067,7 @@ func (x *Unfinished) String() string {
 func (*Unfinished) ProtoMessage() {}
 
 func (x *Unfinished) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1080,7 @@ func (x *Unfinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfinished.ProtoReflect.Descriptor instead.
 func (*Unfinished) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{11}
+	return file_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Unfinished) GetId() uint64 {
@@ -1034,13 +1103,14 @@ type PinNote struct {
 	Text          string                 `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
 	BlowUp        uint64                 `protobuf:"varint,3,opt,name=blow_up,json=blowUp,proto3" json:"blow_up,omitempty"` // the ID of the BlowUp that it was pinned for, until a user pins it too
 	Releasable    bool                   `protobuf:"varint,4,opt,name=releasable,proto3" json:"releasable,omitempty"`       // with blow_up: nothing else had pinned it
+	HeldBy        uint64                 `protobuf:"varint,5,opt,name=held_by,json=heldBy,proto3" json:"held_by,omitempty"` // Hold.by, if it was pinned for one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PinNote) Reset() {
 	*x = PinNote{}
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1122,7 @@ func (x *PinNote) String() string {
 func (*PinNote) ProtoMessage() {}
 
 func (x *PinNote) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1135,7 @@ func (x *PinNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinNote.ProtoReflect.Descriptor instead.
 func (*PinNote) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{12}
+	return file_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PinNote) GetId() uint64 {
@@ -1094,6 +1164,13 @@ func (x *PinNote) GetReleasable() bool {
 		return x.Releasable
 	}
 	return false
+}
+
+func (x *PinNote) GetHeldBy() uint64 {
+	if x != nil {
+		return x.HeldBy
+	}
+	return 0
 }
 
 // Ledger is one entry of the store log. Each entry holds the whole state, so
@@ -1128,6 +1205,7 @@ type Ledger struct {
 	KeepDurable      uint32                 `protobuf:"varint,25,opt,name=keep_durable,json=keepDurable,proto3" json:"keep_durable,omitempty"`
 	KeepRule         string                 `protobuf:"bytes,30,opt,name=keep_rule,json=keepRule,proto3" json:"keep_rule,omitempty"`          // for durable checkpoints; agents add to it, and only `kedge keep` shortens it
 	LastBlowUp       uint64                 `protobuf:"varint,31,opt,name=last_blow_up,json=lastBlowUp,proto3" json:"last_blow_up,omitempty"` // the newest for which a checkpoint was pinned
+	LastHold         uint64                 `protobuf:"varint,32,opt,name=last_hold,json=lastHold,proto3" json:"last_hold,omitempty"`         // the highest Hold.by for which a checkpoint was pinned
 	Vacant           bool                   `protobuf:"varint,26,opt,name=vacant,proto3" json:"vacant,omitempty"`                             // no agent leads this epoch: it was claimed only to fence the last one
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -1135,7 +1213,7 @@ type Ledger struct {
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1225,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1238,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{13}
+	return file_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Ledger) GetNumber() uint64 {
@@ -1359,6 +1437,13 @@ func (x *Ledger) GetLastBlowUp() uint64 {
 	return 0
 }
 
+func (x *Ledger) GetLastHold() uint64 {
+	if x != nil {
+		return x.LastHold
+	}
+	return 0
+}
+
 func (x *Ledger) GetVacant() bool {
 	if x != nil {
 		return x.Vacant
@@ -1379,7 +1464,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1476,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1489,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{14}
+	return file_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Lease) GetTerm() uint64 {
@@ -1469,7 +1554,11 @@ const file_record_proto_rawDesc = "" +
 	"\aregions\x18\x05 \x03(\tR\aregions\x12\x14\n" +
 	"\x05quiet\x18\x06 \x01(\rR\x05quiet\x12\x1c\n" +
 	"\tretreated\x18\a \x01(\bR\tretreated\x12\x1a\n" +
-	"\breplaces\x18\b \x01(\x04R\breplaces\"\xb3\x04\n" +
+	"\breplaces\x18\b \x01(\x04R\breplaces\">\n" +
+	"\x04Hold\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x0e\n" +
+	"\x02by\x18\x02 \x01(\x04R\x02by\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xd6\x04\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x16\n" +
@@ -1492,7 +1581,8 @@ const file_record_proto_rawDesc = "" +
 	"\x05atlas\x18\x1e \x01(\v2\f.kedge.AtlasR\x05atlas\x12\x19\n" +
 	"\bclock_ms\x18! \x01(\x03R\aclockMs\x12%\n" +
 	"\x06floats\x18\x1f \x03(\v2\r.kedge.FloatsR\x06floats\x12(\n" +
-	"\bblow_ups\x18  \x03(\v2\r.kedge.BlowUpR\ablowUps\"N\n" +
+	"\bblow_ups\x18  \x03(\v2\r.kedge.BlowUpR\ablowUps\x12!\n" +
+	"\x05holds\x18\" \x03(\v2\v.kedge.HoldR\x05holds\"N\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12\x18\n" +
@@ -1531,14 +1621,15 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"Unfinished\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
-	"\x03dir\x18\x02 \x01(\tR\x03dir\"f\n" +
+	"\x03dir\x18\x02 \x01(\tR\x03dir\"\x7f\n" +
 	"\aPinNote\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x17\n" +
 	"\ablow_up\x18\x03 \x01(\x04R\x06blowUp\x12\x1e\n" +
 	"\n" +
 	"releasable\x18\x04 \x01(\bR\n" +
-	"releasable\"\x94\a\n" +
+	"releasable\x12\x17\n" +
+	"\aheld_by\x18\x05 \x01(\x04R\x06heldBy\"\xb1\a\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -1578,7 +1669,8 @@ const file_record_proto_rawDesc = "" +
 	"\fkeep_durable\x18\x19 \x01(\rR\vkeepDurable\x12\x1b\n" +
 	"\tkeep_rule\x18\x1e \x01(\tR\bkeepRule\x12 \n" +
 	"\flast_blow_up\x18\x1f \x01(\x04R\n" +
-	"lastBlowUp\x12\x16\n" +
+	"lastBlowUp\x12\x1b\n" +
+	"\tlast_hold\x18  \x01(\x04R\blastHold\x12\x16\n" +
 	"\x06vacant\x18\x1a \x01(\bR\x06vacantJ\x04\b\x13\x10\x14\"h\n" +
 	"\x05Lease\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
@@ -1598,50 +1690,52 @@ func file_record_proto_rawDescGZIP() []byte {
 	return file_record_proto_rawDescData
 }
 
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_record_proto_goTypes = []any{
 	(*Span)(nil),         // 0: kedge.Span
 	(*Bundle)(nil),       // 1: kedge.Bundle
 	(*Floats)(nil),       // 2: kedge.Floats
 	(*BlowUp)(nil),       // 3: kedge.BlowUp
-	(*Record)(nil),       // 4: kedge.Record
-	(*Member)(nil),       // 5: kedge.Member
-	(*Notices)(nil),      // 6: kedge.Notices
-	(*Gap)(nil),          // 7: kedge.Gap
-	(*PinnedCall)(nil),   // 8: kedge.PinnedCall
-	(*MissedPin)(nil),    // 9: kedge.MissedPin
-	(*DurableEntry)(nil), // 10: kedge.DurableEntry
-	(*Unfinished)(nil),   // 11: kedge.Unfinished
-	(*PinNote)(nil),      // 12: kedge.PinNote
-	(*Ledger)(nil),       // 13: kedge.Ledger
-	(*Lease)(nil),        // 14: kedge.Lease
-	(*Atlas)(nil),        // 15: kedge.Atlas
+	(*Hold)(nil),         // 4: kedge.Hold
+	(*Record)(nil),       // 5: kedge.Record
+	(*Member)(nil),       // 6: kedge.Member
+	(*Notices)(nil),      // 7: kedge.Notices
+	(*Gap)(nil),          // 8: kedge.Gap
+	(*PinnedCall)(nil),   // 9: kedge.PinnedCall
+	(*MissedPin)(nil),    // 10: kedge.MissedPin
+	(*DurableEntry)(nil), // 11: kedge.DurableEntry
+	(*Unfinished)(nil),   // 12: kedge.Unfinished
+	(*PinNote)(nil),      // 13: kedge.PinNote
+	(*Ledger)(nil),       // 14: kedge.Ledger
+	(*Lease)(nil),        // 15: kedge.Lease
+	(*Atlas)(nil),        // 16: kedge.Atlas
 }
 var file_record_proto_depIdxs = []int32{
 	0,  // 0: kedge.Bundle.ranks:type_name -> kedge.Span
 	2,  // 1: kedge.Bundle.floats:type_name -> kedge.Floats
 	1,  // 2: kedge.Record.bundles:type_name -> kedge.Bundle
-	7,  // 3: kedge.Record.gaps:type_name -> kedge.Gap
-	8,  // 4: kedge.Record.pinned_calls:type_name -> kedge.PinnedCall
-	9,  // 5: kedge.Record.missed_pins:type_name -> kedge.MissedPin
-	15, // 6: kedge.Record.atlas:type_name -> kedge.Atlas
+	8,  // 3: kedge.Record.gaps:type_name -> kedge.Gap
+	9,  // 4: kedge.Record.pinned_calls:type_name -> kedge.PinnedCall
+	10, // 5: kedge.Record.missed_pins:type_name -> kedge.MissedPin
+	16, // 6: kedge.Record.atlas:type_name -> kedge.Atlas
 	2,  // 7: kedge.Record.floats:type_name -> kedge.Floats
 	3,  // 8: kedge.Record.blow_ups:type_name -> kedge.BlowUp
-	7,  // 9: kedge.Notices.gaps:type_name -> kedge.Gap
-	8,  // 10: kedge.Notices.pins:type_name -> kedge.PinnedCall
-	9,  // 11: kedge.Notices.missed:type_name -> kedge.MissedPin
-	5,  // 12: kedge.Ledger.roster:type_name -> kedge.Member
-	10, // 13: kedge.Ledger.durable:type_name -> kedge.DurableEntry
-	7,  // 14: kedge.Ledger.gaps:type_name -> kedge.Gap
-	8,  // 15: kedge.Ledger.pinned_calls:type_name -> kedge.PinnedCall
-	9,  // 16: kedge.Ledger.missed_pins:type_name -> kedge.MissedPin
-	11, // 17: kedge.Ledger.unfinished:type_name -> kedge.Unfinished
-	12, // 18: kedge.Ledger.pin_notes:type_name -> kedge.PinNote
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	4,  // 9: kedge.Record.holds:type_name -> kedge.Hold
+	8,  // 10: kedge.Notices.gaps:type_name -> kedge.Gap
+	9,  // 11: kedge.Notices.pins:type_name -> kedge.PinnedCall
+	10, // 12: kedge.Notices.missed:type_name -> kedge.MissedPin
+	6,  // 13: kedge.Ledger.roster:type_name -> kedge.Member
+	11, // 14: kedge.Ledger.durable:type_name -> kedge.DurableEntry
+	8,  // 15: kedge.Ledger.gaps:type_name -> kedge.Gap
+	9,  // 16: kedge.Ledger.pinned_calls:type_name -> kedge.PinnedCall
+	10, // 17: kedge.Ledger.missed_pins:type_name -> kedge.MissedPin
+	12, // 18: kedge.Ledger.unfinished:type_name -> kedge.Unfinished
+	13, // 19: kedge.Ledger.pin_notes:type_name -> kedge.PinNote
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -1656,7 +1750,7 @@ func file_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -22,6 +22,8 @@ type attempt struct {
 	step          int64
 	stepFrom      *uint32 // the first rank that gave a step
 	pin, required bool
+	hold          string // as in pb.AttemptReport
+	holdSeq       uint64
 	started       time.Time
 	drafts        []*save.Draft // all but the last are sealed
 	atlases       []*pb.Atlas   // of the sealed drafts
@@ -191,6 +193,7 @@ func (at *attempt) miss(k *rank) {
 func (at *attempt) report() (reports []*pb.AttemptReport) {
 	add := func() *pb.AttemptReport {
 		r := &pb.AttemptReport{Seq: at.seq, Step: at.step, Pin: at.pin, Required: at.required, Skip: at.skip, AgeMs: time.Since(at.started).Milliseconds()}
+		r.Hold, r.HoldSeq = at.hold, at.holdSeq
 		reports = append(reports, r)
 		return r
 	}

@@ -224,6 +224,9 @@ func (k *rank) begin(ctx context.Context, request snapshot.Request) (snapshot.Ca
 	at.join(k.id, request.Step)
 	at.pin = at.pin || request.Pin
 	at.required = at.required || request.Required
+	if request.HoldSeq > at.holdSeq {
+		at.hold, at.holdSeq = request.Hold, request.HoldSeq
+	}
 	maps.DeleteFunc(k.replaces, func(seq, _ uint64) bool { return r.attempts[seq] == nil })
 	if request.Replaces > 0 {
 		k.replaces[request.Seq] = request.Replaces

@@ -11,7 +11,7 @@ import (
 )
 
 func FuzzMessage(f *testing.F) {
-	f.Add((&message{kind: kindHello, id: 1, arg: [4]uint64{1, 2}, text: [2]string{"job", "run"}}).encode())
+	f.Add((&message{kind: kindHello, id: 1, arg: [4]uint64{1, 2}, text: [3]string{"job", "run"}}).encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var frame [messageBytes]byte
 		copy(frame[:], data)

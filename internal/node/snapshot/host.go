@@ -71,7 +71,9 @@ type Request struct {
 	Seq           uint64 // counts every call of the rank, skipped or not, from 1
 	Step          int64
 	Pin, Required bool
-	Replaces      uint64   // the user lets this run push out checkpoints up to this ID, without continuing them
+	Replaces      uint64 // the user lets this run push out checkpoints up to this ID, without continuing them
+	Hold          string // why the last checkpoint before call HoldSeq must be pinned, if that is not 0
+	HoldSeq       uint64
 	Regions       []Region // shared between calls, so not to be changed
 	Bytes         int64
 	IndexBytes    int64  // bundle.IndexBytes of the shard

@@ -154,7 +154,7 @@ func TestAnotherUsersRank(t *testing.T) {
 	}()
 	conn := <-dialled
 	require.NotNil(t, conn)
-	reply := refusal(t, conn, (&message{kind: kindHello, arg: [4]uint64{0, 1}, text: [2]string{"job", "run"}}).encode())
+	reply := refusal(t, conn, (&message{kind: kindHello, arg: [4]uint64{0, 1}, text: [3]string{"job", "run"}}).encode())
 	require.EqualValues(t, errcode.Denied, reply.code)
 	require.Empty(t, h.hellos)
 }

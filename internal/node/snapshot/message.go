@@ -28,7 +28,7 @@ type message struct {
 	id    uint64
 	code  int64
 	arg   [4]uint64
-	text  [2]string
+	text  [3]string
 	files []*os.File // received with it; close lets go of those not taken
 }
 
@@ -47,21 +47,21 @@ func (m *message) decode(b *[messageBytes]byte) error {
 	if f[0].Protocol != protocol {
 		return errVersion
 	}
-	m.arg, m.text = f[0].Arg, textPair(f[0].Text[:])
+	m.arg, m.text = f[0].Arg, texts(f[0].Text[:])
 	return nil
 }
 
 // setText leaves room for a NUL in a zeroed field.
 func setText(field []byte, text string) { copy(field[:len(field)-1], text) }
 
-// textPair splits "first NUL second NUL". The rank may have cut a character in two.
-func textPair(b []byte) (pair [2]string) {
-	for i := range pair {
+// texts splits "first NUL second NUL third NUL". The rank may have cut a character in two.
+func texts(b []byte) (parts [3]string) {
+	for i := range parts {
 		var text []byte
 		text, b, _ = bytes.Cut(b, []byte{0})
-		pair[i] = strings.ToValidUTF8(string(text), "?")
+		parts[i] = strings.ToValidUTF8(string(text), "?")
 	}
-	return pair
+	return parts
 }
 
 // take returns the next received file, or nil.
@@ -126,7 +126,7 @@ func sendBuffer(conn *net.UnixConn, m message, b Buffer) {
 
 // failure is the reply that carries err.
 func failure(id uint64, err error) message {
-	m := message{kind: kindReply, id: id, code: int64(errcode.CodeOf(err)), text: [2]string{err.Error()}}
+	m := message{kind: kindReply, id: id, code: int64(errcode.CodeOf(err)), text: [3]string{err.Error()}}
 	if skipped, ok := errors.AsType[*Skipped](err); ok {
 		m.code = codeSkipped
 		// No later call can do better, so kedge_wait is an error, as it is for the ranks that called in time.

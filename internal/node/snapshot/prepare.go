@@ -99,7 +99,7 @@ func (s *session) prepare(connected context.Context, p preparation, mapped <-cha
 // The buffer goes with the answer, so that the rank can take it at once. A restart does not wait for
 // one: that would be paid for at every failure.
 func (s *session) answerNewJob(r request) {
-	answer := message{kind: kindReply, id: r.id, code: codeNone, text: [2]string{"the job has no checkpoint yet"}}
+	answer := message{kind: kindReply, id: r.id, code: codeNone, text: [3]string{"the job has no checkpoint yet"}}
 	if bytes := int64(min(r.arg[0], maxBytes)); bytes > 0 {
 		buffers, release := s.rank.Prepare(r.ctx, bytes)
 		defer release()

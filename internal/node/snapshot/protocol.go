@@ -97,6 +97,7 @@ const (
 	kindReshard   kind = 0x20
 	kindHistory   kind = 0x40
 
+	holdShift    = 0x18
 	verbLabel    = 0x0
 	verbKept     = 0x1
 	verbRollBack = 0x2

@@ -60,6 +60,7 @@ const (
 	kindReshard   kind = C.RESHARD
 	kindHistory   kind = C.HISTORY
 
+	holdShift    = C.HOLD_SHIFT
 	verbLabel    = C.LABEL
 	verbKept     = C.KEPT
 	verbRollBack = C.ROLL_BACK

@@ -58,7 +58,7 @@ func (s *server) converse(ctx context.Context, conn *net.UnixConn) {
 		return
 	}
 	defer ss.page.close()
-	send(conn, message{kind: kindReply, id: hello.id, text: [2]string{s.store.forReply()}}, int(ss.page.file.Fd()))
+	send(conn, message{kind: kindReply, id: hello.id, text: [3]string{s.store.forReply()}}, int(ss.page.file.Fd()))
 	ss.run()
 }
 
@@ -263,6 +263,7 @@ func (s *session) admit(r request, c *capture) (Capture, error) {
 	}
 	return s.rank.Begin(r.ctx, Request{
 		Seq: c.seq, Step: int64(r.arg[1]), Pin: r.has(flagPin), Required: r.has(flagRequired), Replaces: r.arg[3],
+		Hold: r.text[2], HoldSeq: r.arg[2] >> holdShift,
 		Regions: c.regions, Bytes: c.bytes, IndexBytes: c.indexBytes, Mode: r.text[0], Why: r.text[1], Taken: c.taken,
 	})
 }
@@ -309,7 +310,7 @@ func (s *session) wait(r request) error {
 }
 
 func infoReply(id uint64, info Info) message {
-	return message{kind: kindReply, id: id, arg: [4]uint64{info.ID, uint64(info.Step), uint64(info.OtherSize)}, text: [2]string{info.Note}}
+	return message{kind: kindReply, id: id, arg: [4]uint64{info.ID, uint64(info.Step), uint64(info.OtherSize)}, text: [3]string{info.Note}}
 }
 
 func (s *session) probe(r request) error {

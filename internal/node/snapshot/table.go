@@ -228,7 +228,7 @@ func (t *table) rankLetGo() bool {
 
 // voided returns the rank's reason, once the phase is phaseVoid.
 func (t *table) voided() *Skipped {
-	why := textPair(t.Why[:])
+	why := texts(t.Why[:])
 	return &Skipped{Cause: why[0], Detail: why[1]}
 }
 

@@ -1,0 +1,51 @@
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// InheritHolds gives the record that is committed next those holds of its parent that the store log lacks.
+func (c Catalog) InheritHolds(record *pb.Record) {
+	for _, h := range c.Find(record.Parent).GetRecord().GetHolds() {
+		if h.By > c.Stored.GetLastHold() {
+			record.Holds = append(record.Holds, h)
+		}
+	}
+}
+
+// HoldBefore has the record that is committed next hold the checkpoint that it follows, unless
+// that is from call seq of the same run or later, and so has held the one before it.
+func (c Catalog) HoldBefore(record *pb.Record, seq uint64, reason string) {
+	for _, k := range slices.Backward(c.Checkpoints) {
+		id := k.Record.Id
+		if id > record.Parent || k.Lost || k.PassedOver && id != record.Parent {
+			continue
+		}
+		held := slices.ContainsFunc(record.Holds, func(h *pb.Hold) bool { return h.By == c.LastId+1 && h.Id == id })
+		if !held && (k.Record.Run != record.Run || k.Record.Seq < seq) {
+			record.Holds = append(record.Holds, &pb.Hold{Id: id, By: c.LastId + 1, Reason: cmp.Or(reason, "a later checkpoint is in doubt")})
+		}
+		return
+	}
+}
+
+// PinHeld returns the change that pins what a saved record holds, or nil. Like HoldClean, it goes by the records alone.
+func (c Catalog) PinHeld() *Change {
+	for _, k := range c.Checkpoints {
+		for _, h := range k.Record.Holds {
+			held := c.Find(h.Id)
+			if !k.Saved || h.By <= c.Next.LastHold || held == nil {
+				continue
+			}
+			change := &Change{}
+			note := &pb.PinNote{HeldBy: h.By, BlowUp: noteOf(c.Next, h.Id).GetBlowUp(), Text: fmt.Sprintf("%.*s", longestNote, h.Reason)}
+			change.pin(held, note, nil)
+			return change
+		}
+	}
+	return nil
+}
