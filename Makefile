@@ -24,6 +24,8 @@ WARN   := -Wall -Wextra $(WERROR)
 RACE   ?=
 # Packages tested at once. Most start several clusters, which all share one disk.
 TEST_JOBS ?= $(shell n=$$(nproc); echo $$((n < 4 ? n : 4)))
+# Scripts of test/bugs that run at once. They mostly wait, and start after the other tests have ended.
+BUG_JOBS ?= $(shell echo $$((($$(nproc) + 2) / 3)))
 
 HAVE_MPICC := $(shell $(MPICC) --version >/dev/null 2>&1 && echo yes)
 HAVE_MPIFC := $(shell $(MPIFC) --version >/dev/null 2>&1 && echo $(HAVE_MPICC))
@@ -66,7 +68,8 @@ needs:
 
 # A program with the race detector sleeps for a second as it exits, and the tests start hundreds.
 test: needs all
-	GORACE="atexit_sleep_ms=0 $$GORACE" $(GO) test $(RACE) -p $(TEST_JOBS) -count=1 -timeout 14m ./...
+	GORACE="atexit_sleep_ms=0 $$GORACE" $(GO) test $(RACE) -p $(TEST_JOBS) -count=1 -timeout 14m $$($(GO) list ./... | grep -v '/test/bugs$$')
+	$(GO) test -parallel $(BUG_JOBS) -count=1 -timeout 3h ./test/bugs
 
 lint: $(LINTS)
 
@@ -74,7 +77,8 @@ lint-go:
 	golangci-lint run --allow-parallel-runners ./...
 
 lint-shell:
-	shellcheck .ci/run .ci/missing $$(git ls-files '*.sh' '*.sbatch')
+	shellcheck .ci/run .ci/missing $$(git ls-files '*.sh' '*.sbatch' ':!test/bugs')
+	shellcheck --severity warning test/bugs/*/*.sh
 
 clean:
 	rm -rf bin $(BUILD) dist
