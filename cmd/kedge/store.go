@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"halyard.example/kedge/internal/base/units"
+	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/store"
 	"halyard.example/kedge/internal/store/standin"
 )
@@ -28,7 +29,7 @@ Several servers form one striped store: kedge://a:7400,b:7400.`,
   kedge agent --store kedge://127.0.0.1:7400 --dir /local/kedge --domain rack1`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if config.Secret, err = store.EnsureSecret(cmd.Context(), secretFile); err != nil {
+			if config.Secret, err = store.EnsureSecret(cmd.Context(), secretFile, vfs.Private); err != nil {
 				return err
 			}
 			server, err := standin.New(cmd.Context(), config)

@@ -103,7 +103,7 @@ func explain(err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
+	case vfs.Classify(err) == vfs.Full:
 		return errcode.New(errcode.NoRoom, "the store is full (%w): free space or raise the quota, unpin checkpoints, or shorten the rule with `kedge keep`", err)
 	case errors.Is(err, fs.ErrPermission), errors.Is(err, syscall.EROFS):
 		return errcode.New(errcode.Denied, "no access to the store (%w): run as its owner, or give --store a directory that you can write", err)

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/store"
 	"halyard.example/kedge/internal/store/standin"
 )
@@ -102,9 +103,9 @@ func TestSecrets(t *testing.T) {
 	require.ErrorContains(t, err, store.SecretFileEnv)
 
 	file := t.TempDir() + "/secret"
-	secret, err := store.EnsureSecret(t.Context(), file)
+	secret, err := store.EnsureSecret(t.Context(), file, vfs.Private)
 	require.NoError(t, err)
-	again, err := store.EnsureSecret(t.Context(), file)
+	again, err := store.EnsureSecret(t.Context(), file, vfs.Private)
 	require.NoError(t, err)
 	require.Equal(t, secret, again)
 	t.Setenv(store.SecretFileEnv, file)

@@ -1,16 +1,18 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"os"
 	"path/filepath"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/vfs"
 )
 
-// CheckPrivate fails if another user owns key or can get at it. A served store's
-// secret does not guard its directory, so there the server looks.
+// CheckPrivate fails if another user owns key or can get at it, or could change the rest of the
+// store. A served store's secret does not guard its directory, so there the server looks.
 func CheckPrivate(ctx context.Context, s Store, key string) error {
 	checker, ok := s.(interface {
 		checkPrivate(ctx context.Context, key string) error
@@ -39,28 +41,36 @@ func (d *directory) checkPrivate(ctx context.Context, key string) error {
 		return err
 	}
 	return d.do(ctx, func() error {
-		path, err := filepath.EvalSymlinks(d.path(key))
-		if err != nil {
-			return err
+		err := d.checkOwn(key)
+		if errcode.CodeOf(err) == errcode.Denied {
+			err = d.checkOwn(key, d.writer())
 		}
-		info, err := os.Stat(path)
-		if err != nil {
-			return err
-		}
-		if owner := ownerOf(info); owner != os.Geteuid() && owner != d.writer() {
-			return errcode.New(errcode.Denied, "%s belongs to user %d, who could read and control this job: run as that user, or on a copy of the store (cp -r)", path, owner)
-		}
-		if info.Mode()&0o077 != 0 && reachable(filepath.Dir(path)) {
-			return errcode.New(errcode.Denied, "other users can read %s, which lets them read and control this job: run `chmod 600 %[1]s`", path)
-		}
-		return nil
+		return err
 	})
 }
 
-// reachable reports whether other users may be able to enter dir.
-func reachable(dir string) bool {
-	if info, err := os.Stat(dir); err == nil && info.Mode()&0o011 == 0 {
-		return false
+// topDirs are those that Kedge keeps in a store.
+var topDirs = []string{"log", "lease", "reserve", "checkpoints"}
+
+func (d *directory) checkOwn(key string, aliases ...int) error {
+	path, err := filepath.EvalSymlinks(d.path(key))
+	if err != nil {
+		return err
 	}
-	return dir == filepath.Dir(dir) || reachable(filepath.Dir(dir))
+	if err := cmp.Or(vfs.CheckOwn(path, vfs.Private, aliases...), vfs.CheckOwn(d.root, vfs.Shared, aliases...)); err != nil {
+		return err
+	}
+	root, err := os.Stat(d.root)
+	if err != nil {
+		return err
+	}
+	for _, name := range topDirs {
+		if root.Mode()&0o022 != 0 {
+			_ = os.Mkdir(d.path(name), 0o700) // before another user does; it exists, or nobody can write here
+		}
+		if err := ignoreMissing(vfs.CheckOwn(d.path(name), vfs.Shared, aliases...)); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -15,6 +15,7 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/mtls"
+	"halyard.example/kedge/internal/base/vfs"
 )
 
 // The environment variables that give a served store's secret. The first wins.
@@ -28,7 +29,7 @@ const minSecretLength = 16
 
 // EnsureSecret returns a server's secret: from file if that is set, and else
 // from the environment. It creates a missing file, with mode 0600.
-func EnsureSecret(ctx context.Context, file string) (string, error) {
+func EnsureSecret(ctx context.Context, file string, privacy vfs.Privacy) (string, error) {
 	if file == "" && os.Getenv(SecretEnv) != "" {
 		return os.Getenv(SecretEnv), nil
 	}
@@ -44,7 +45,7 @@ func EnsureSecret(ctx context.Context, file string) (string, error) {
 			return "", err
 		}
 	}
-	return readSecret(file)
+	return readSecret(file, privacy)
 }
 
 func findSecret(file string) (string, error) {
@@ -52,14 +53,23 @@ func findSecret(file string) (string, error) {
 		return secret, nil
 	}
 	if file = cmp.Or(file, os.Getenv(SecretFileEnv)); file != "" {
-		return readSecret(file)
+		return readSecret(file, vfs.Private)
 	}
 	return "", errcode.New(errcode.Invalid, "a kedge:// store needs its secret: set %s to the server's --secret-file, or %s to the text in it", SecretFileEnv, SecretEnv)
 }
 
-func readSecret(file string) (string, error) {
-	text, err := os.ReadFile(file)
-	if err != nil {
+func readSecret(file string, privacy vfs.Privacy) (string, error) {
+	var text []byte
+	real, err := filepath.EvalSymlinks(file)
+	if err == nil {
+		err = cmp.Or(vfs.CheckOwn(real, privacy), vfs.CheckOwn(file, vfs.Shared))
+	}
+	if err == nil {
+		text, err = os.ReadFile(real)
+	}
+	if errcode.CodeOf(err) == errcode.Denied {
+		return "", err
+	} else if err != nil {
 		// The cause is not wrapped: fs.ErrNotExist would read as a missing key.
 		return "", errcode.New(errcode.Invalid, "read the store's secret: %s", err.Error())
 	}

@@ -3,12 +3,11 @@ package store
 import (
 	"context"
 	"crypto/rand"
-	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/vfs"
 )
 
 // CheckWriter fails if a directory's file key belongs to another user, who could not read what this one writes.
@@ -22,14 +21,12 @@ func CheckWriter(ctx context.Context, s Store, key string) error {
 		if err != nil {
 			return ignoreMissing(err)
 		}
-		if owner := ownerOf(info); owner != os.Geteuid() && owner != d.writer() {
+		if owner := vfs.Owner(info); owner != os.Geteuid() && owner != d.writer() {
 			return errcode.New(errcode.Denied, "the store %s belongs to user %d, whom this would lock out: run the command as that user", d.root, owner)
 		}
 		return nil
 	})
 }
-
-func ownerOf(info fs.FileInfo) int { return int(info.Sys().(*syscall.Stat_t).Uid) }
 
 // writer returns the user who gets this process's new files, or -1. NFS may give root's to another.
 func (d *directory) writer() int {
@@ -42,5 +39,5 @@ func (d *directory) writer() int {
 	if err != nil {
 		return -1
 	}
-	return ownerOf(info)
+	return vfs.Owner(info)
 }

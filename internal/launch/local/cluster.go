@@ -11,6 +11,7 @@
 package local
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -22,6 +23,7 @@ import (
 	"sync"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/control/operator"
 )
 
@@ -65,6 +67,10 @@ func Open(dir string) (*Cluster, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, absent
 	} else if err != nil {
+		return nil, err
+	}
+	// It names the programs to run and the processes to end.
+	if err := cmp.Or(vfs.CheckOwn(dir, vfs.Shared), vfs.CheckOwn(filepath.Dir(path), vfs.Shared), vfs.CheckOwn(path, vfs.Private)); err != nil {
 		return nil, err
 	}
 	c := &Cluster{}

@@ -15,6 +15,7 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/medium"
+	"halyard.example/kedge/internal/base/vfs"
 )
 
 const (
@@ -71,7 +72,7 @@ func (cfg *Config) prepare() (err error) {
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
+	if err := vfs.MakeOwnDir(cfg.Dir, vfs.Shared); err != nil {
 		return errcode.New(errcode.Invalid, "%w; choose a --dir that you can write", err)
 	}
 	if cfg.Dir, err = resolve(cfg.Dir); err != nil {
@@ -130,8 +131,8 @@ func (c *Cluster) appendNodes(count int, rack string, spare bool) []Node {
 }
 
 func (c *Cluster) boot(ctx context.Context) error {
-	for _, dir := range []string{c.runPath("sockets"), c.StoreDir(), filepath.Dir(c.LogPath(""))} {
-		if err := os.MkdirAll(dir, 0o700); err != nil {
+	for _, dir := range []string{c.runPath(""), c.runPath("sockets"), c.StoreDir(), filepath.Dir(c.LogPath(""))} {
+		if err := vfs.MakeOwnDir(dir, vfs.Shared); err != nil {
 			return errcode.New(errcode.Invalid, "%w; choose a --dir that you can write", err)
 		}
 	}

@@ -10,8 +10,6 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"golang.org/x/sys/unix"
-
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/retention"
@@ -90,26 +88,12 @@ func (c *Config) complete() error {
 		return err
 	}
 	if c.Dir == "" && !c.Diskless {
-		if c.Dir, err = defaultDir(); err != nil {
-			return err
-		}
+		c.Dir = fmt.Sprintf("/var/tmp/kedge-%d", os.Getuid()) // which lasts through a reboot
 	}
 	if c.Memory == 0 {
 		c.Memory, c.autoMemory = tier.MemoryLimit(), true
 	}
 	return nil
-}
-
-// defaultDir is in /var/tmp, which lasts through a reboot. Anyone can create a
-// name there, so it is used only if it is the user's own.
-func defaultDir() (string, error) {
-	dir := fmt.Sprintf("/var/tmp/kedge-%d", os.Getuid())
-	_ = os.Mkdir(dir, 0o700)
-	var stat unix.Stat_t
-	if err := unix.Lstat(dir, &stat); err != nil || int(stat.Uid) != os.Getuid() || stat.Mode&(unix.S_IFMT|0o022) != unix.S_IFDIR {
-		return "", errcode.New(errcode.Invalid, "%s cannot be made a private directory: give --dir, on this node's own disk", dir)
-	}
-	return dir, nil
 }
 
 func (c *Config) hello(control, data string) *pb.Hello {

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/vfs"
 )
 
 // SocketFor returns where this user's agent for a store listens unless told
@@ -87,13 +88,12 @@ func (s *socket) close() {
 
 // listen takes over the socket of a dead agent, but not of a living one.
 func listen(path string) (*socket, error) {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return nil, err
-	}
+	privacy := vfs.Shared
 	if filepath.Dir(path) == socketHome() {
-		if err := checkPrivate(filepath.Dir(path)); err != nil {
-			return nil, err
-		}
+		privacy = vfs.Private
+	}
+	if err := vfs.MakeOwnDir(filepath.Dir(path), privacy); err != nil {
+		return nil, fmt.Errorf("cannot use --socket: %w", err)
 	}
 	if info, err := os.Lstat(path); err == nil {
 		if info.Mode().Type() != fs.ModeSocket {
@@ -128,14 +128,4 @@ func makePrivate(_, _ string, raw syscall.RawConn) (err error) {
 	return cmp.Or(controlErr, err)
 }
 
-// checkPrivate refuses a directory that another user made or can write to.
-func checkPrivate(dir string) error {
-	info, err := os.Lstat(dir)
-	if err != nil {
-		return err
-	}
-	if !info.IsDir() || int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() || info.Mode().Perm()&0o077 != 0 {
-		return errcode.New(errcode.Denied, "%s is not this user's directory with mode 0700; remove it, or choose another --socket", dir)
-	}
-	return nil
-}
+func checkPrivate(dir string) error { return vfs.CheckOwn(dir, vfs.Private) }

@@ -3,7 +3,6 @@ package tier
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -32,7 +31,6 @@ type Disk struct {
 	traffic   traffic
 	mounted   chan struct{}
 	root      string
-	owner     int // of root, at the start
 	capacity  int64
 	automatic bool // the cap follows the free space
 	freed     func()
@@ -54,11 +52,10 @@ type Disk struct {
 // OpenDisk checks dir. A limit of 0 is nine tenths of the free space, as that changes.
 // The disk calls freed, with no lock held, when there is new room.
 func OpenDisk(dir string, limit int64, freed func()) (*Disk, error) {
-	root, err := checkRoot(dir)
-	if err != nil {
+	if err := checkRoot(dir); err != nil {
 		return nil, err
 	}
-	d := &Disk{Sched: sched.New(), mounted: make(chan struct{}), root: dir, owner: ownerOf(root), freed: freed, capacity: limit, limit: limit, automatic: limit == 0, touched: time.Now()}
+	d := &Disk{Sched: sched.New(), mounted: make(chan struct{}), root: dir, freed: freed, capacity: limit, limit: limit, automatic: limit == 0, touched: time.Now()}
 	if d.automatic {
 		var stat unix.Statfs_t
 		if err := unix.Statfs(dir, &stat); err != nil {
@@ -73,18 +70,18 @@ func unusable(err error) error {
 	return errcode.New(errcode.Invalid, "cannot use --dir: %w; give a writable directory on this node's own disk, or --diskless", err)
 }
 
-// checkRoot makes dir, and describes the name itself if that is a link.
-func checkRoot(dir string) (fs.FileInfo, error) {
-	if err := vfs.MakeDir(dir, 0o700); err != nil {
-		return nil, unusable(err)
+// checkRoot makes dir.
+func checkRoot(dir string) error {
+	if err := vfs.MakeOwnDir(dir, vfs.Shared); err != nil {
+		return unusable(err)
 	}
 	if why := medium.Check(dir); why != "" {
-		return nil, errcode.New(errcode.Unsafe, "--dir %s is %s, so it is no safe place for a node's copies; give a directory on this node's own disk, or --diskless", dir, why)
+		return errcode.New(errcode.Unsafe, "--dir %s is %s, so it is no safe place for a node's copies; give a directory on this node's own disk, or --diskless", dir, why)
 	}
 	if err := unix.Access(dir+"/.", unix.W_OK); err != nil {
-		return nil, unusable(&os.PathError{Op: "write in", Path: dir, Err: err})
+		return unusable(&os.PathError{Op: "write in", Path: dir, Err: err})
 	}
-	return os.Lstat(dir)
+	return nil
 }
 
 // Contents is what Mount found.

@@ -6,12 +6,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/vfs"
 )
 
@@ -54,15 +52,11 @@ func isAt(f *os.File, path string) bool {
 }
 
 func (d *Disk) occupy() error {
-	root, err := checkRoot(d.root)
-	if err != nil {
+	// In a place such as /var/tmp, anyone can take a name first, or one that a cleaner has freed.
+	if err := checkRoot(d.root); err != nil {
 		return err
 	}
-	// In a place such as /var/tmp, anyone can take a name that a cleaner has freed.
-	if owner := ownerOf(root); owner != d.owner && owner != os.Geteuid() {
-		return errcode.New(errcode.Denied, "--dir %s was replaced by a directory of user %d; remove that, or give another --dir", d.root, owner)
-	}
-	if err := vfs.MakeDir(d.home, 0o700); err != nil {
+	if err := vfs.MakeOwnDir(d.home, vfs.Private); err != nil {
 		return err
 	}
 	lock, err := lockDir(d.home, unix.LOCK_EX)
@@ -79,8 +73,6 @@ func (d *Disk) occupy() error {
 	d.lock = lock
 	return nil
 }
-
-func ownerOf(info fs.FileInfo) int { return int(info.Sys().(*syscall.Stat_t).Uid) }
 
 func (d *Disk) unlock() {
 	if d.lock != nil {

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/ops/dashboard"
 	"halyard.example/kedge/internal/store"
 )
@@ -18,7 +19,7 @@ const leastToken = 16
 func (c *Console) Dashboard(ctx context.Context, listen, tokenFile string) error {
 	token := rand.Text()
 	if tokenFile != "" {
-		text, err := store.EnsureSecret(ctx, tokenFile)
+		text, err := store.EnsureSecret(ctx, tokenFile, vfs.Shared) // Prometheus may read it as another user
 		if err != nil {
 			return errcode.New(errcode.Invalid, "--token-file: %w", err)
 		}
