@@ -3,6 +3,8 @@ package client
 // #include "c/rewind.h"
 import "C"
 
+import "os"
+
 // NoOutput is the length of a file that does not exist.
 const NoOutput = C.NO_OUTPUT
 
@@ -28,11 +30,17 @@ func MarkOutput(path string, bytes int64) (OutputMark, error) {
 
 // RewindOutput brings a file back to its mark and says what that took, if anything.
 // Where it cannot prove the result right, it leaves the file as it is and returns ErrMismatch.
+// With KEDGE_RENEW_OUTPUTS=1 it first puts a copy in the file's place, out of the reach of old ranks that have it open.
 func RewindOutput(path string, mark OutputMark) (note string, err error) {
 	var s cStrings
 	defer s.free()
 	var text [C.KEDGE_ERROR_BYTES]C.char
-	code := C.kdg_rewind_output(s.add(path), C.struct_mark{C.int64_t(mark.Bytes), C.uint64_t(mark.Sum), C.uint64_t(mark.Inode)}, &text[0])
+	if os.Getenv("KEDGE_RENEW_OUTPUTS") == "1" {
+		if err := errorOf(C.kdg_renew_output(s.add(path), &text[0]), &text[0]); err != nil {
+			return "", err
+		}
+	}
+	code := C.kdg_rewind_output(s.add(path), C.struct_mark{bytes: C.int64_t(mark.Bytes), sum: C.uint64_t(mark.Sum), inode: C.uint64_t(mark.Inode)}, &text[0])
 	if err := errorOf(code, &text[0]); err != nil {
 		return "", err
 	}

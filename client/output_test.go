@@ -107,3 +107,42 @@ func TestAnOutputThatIsALinkStaysOne(t *testing.T) {
 	o.write(o.text() + "again\n")
 	require.Equal(t, "again\n", target.text())
 }
+
+func TestARenewedOutputIsOutOfAnOldWritersReach(t *testing.T) {
+	t.Setenv("KEDGE_RENEW_OUTPUTS", "1")
+	o, target := newOutput(t), newOutput(t)
+	require.NoError(t, os.Symlink(target.path, o.path))
+	o.write("1\n")
+	mark, held := o.mark(), target.path+".held"
+	require.NoError(t, os.Link(target.path, held)) // as a descriptor of another process would
+	require.NoError(t, o.rewind(mark))
+	output{t, held}.write("1\nstray\n")
+	require.Equal(t, "1\n", o.text())
+	require.Equal(t, "1\n", target.text())
+
+	own, err := os.OpenFile(o.path, os.O_WRONLY|os.O_APPEND, 0)
+	require.NoError(t, err)
+	defer own.Close()
+	require.NoError(t, o.rewind(mark))
+	_, err = own.WriteString("2\n")
+	require.NoError(t, err)
+	require.Equal(t, "1\n2\n", o.text(), "this process had it open")
+}
+
+// The job restores its checkpoints in any order, the one without the file too, and writes nothing.
+func TestAnOutputComesBackAfterAnyRestores(t *testing.T) {
+	for _, renew := range []string{"0", "1"} {
+		t.Setenv("KEDGE_RENEW_OUTPUTS", renew)
+		o, random := newOutput(t), rand.New(rand.NewPCG(1, 2))
+		texts, marks := []string{"", "1\n", "1\n2\n"}, []client.OutputMark{o.mark()}
+		for _, text := range texts[1:] {
+			o.write(text)
+			marks = append(marks, o.mark())
+		}
+		for range 40 {
+			i := random.IntN(len(marks))
+			require.NoError(t, o.rewind(marks[i]))
+			require.Equal(t, texts[i], o.text())
+		}
+	}
+}

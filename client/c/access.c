@@ -9,9 +9,7 @@ int kdg_usable(kedge_t *k) {
 
 void kdg_lock(kedge_t *k) {
   sigset_t blocked, old;
-  sigfillset(&blocked);
-  sigdelset(&blocked, SIGSEGV); /* blocking these would only turn them fatal */
-  sigdelset(&blocked, SIGBUS);
+  kdg_all_signals(&blocked);
   pthread_sigmask(SIG_BLOCK, &blocked, &old);
   k->contended = true;
   pthread_mutex_lock(&k->lock);

@@ -136,7 +136,7 @@ void kdg_sum_same(kedge_t *k) {
     struct value same = kdg_value(r->text, "same=");
     if (same.bytes != SUM_DIGITS) continue;
     char digits[SUM_DIGITS + 1];
-    snprintf(digits, sizeof digits, "%016" PRIx64, kdg_sum(kdg_pointer(r->address), r->bytes));
+    snprintf(digits, sizeof digits, "%016" PRIx64, kdg_sum(0, kdg_pointer(r->address), r->bytes));
     memcpy(r->text + (same.text - r->text), digits, SUM_DIGITS);
   }
 }

@@ -23,7 +23,7 @@ static uint64_t place(struct items *items, uint64_t offset) {
 
 static int describe(kedge_t *k, struct attempt *a) {
   int code = kdg_check_regions(k, false);
-  if (!code) code = kdg_mark_outputs(k, a->deadline, a->flags & KEDGE_REQUIRED);
+  if (!code) code = kdg_mark_outputs(k, a->deadline, a->flags & KEDGE_REQUIRED, &a->snapshot.gate);
   if (!code) code = kdg_list_files(k, &a->files);
   if (code) return code;
   kdg_sum_same(k);

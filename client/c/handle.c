@@ -37,6 +37,7 @@ __attribute__((destructor)) static void finish_at_exit(void) {
     if (k->snapshot.mode == COW) kdg_finish(k);
     kdg_send_notice(k);
     kdg_unlock(k);
+    kdg_settle_outputs(k);
   }
   unlock_handles();
 }
@@ -80,6 +81,7 @@ int kedge_open(kedge_t **handle, const kedge_options_t *options) {
 /* Leaves nothing but the handle's own memory. */
 static void shut_down(kedge_t *k) {
   kdg_finish_patiently(k);
+  kdg_settle_outputs(k);
   kdg_stop_helper(k);
   kdg_remove_folder(&k->writing);
   kdg_remove_folder(&k->reading);
@@ -103,7 +105,7 @@ int kedge_close(kedge_t *k) {
   int code = KEDGE_OK;
   if (!k->forked) {
     shut_down(k);
-    kdg_leave_survey(&k->survey);
+    kdg_leave_outputs(k);
     if (k->voided) code = KEDGE_SKIPPED;
     lock_handles();
     kedge_t **link = &handles;

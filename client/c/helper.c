@@ -1,4 +1,4 @@
-/* The one thread that Kedge adds to a rank. It serves write faults and completes
+/* The thread that Kedge adds to every rank. It serves write faults and completes
  * snapshots. Between them it maps buffers and moves regions to huge pages, so
  * that the next pause need not. Otherwise it sleeps. */
 #include "internal.h"
@@ -104,12 +104,9 @@ static void *help(void *handle) {
 int kdg_start_helper(kedge_t *k) {
   k->wake = timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK);
   if (k->wake < 0 || pipe2(k->collapse, O_CLOEXEC | O_NONBLOCK)) return kdg_fail_errno(k, "make a pipe");
-  kdg_lock(k); /* the thread inherits the blocked signals */
-  int failure = pthread_create(&k->helper, NULL, help, k);
+  int failure = kdg_start_thread(&k->helper, help, k, "kedge-helper");
   k->helper_started = !failure;
-  kdg_unlock(k);
   if (failure) return errno = failure, kdg_fail_errno(k, "start a thread");
-  pthread_setname_np(k->helper, "kedge-helper");
   return KEDGE_OK;
 }
 

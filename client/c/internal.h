@@ -95,11 +95,21 @@ struct mapping {
   int64_t used_at;
 };
 
+/* See gate.c. */
+struct gate {
+  atomic_int state;
+  struct view view;   /* while HANDED_OVER */
+  atomic_bool spoilt; /* a sync has failed since the last restore. Linux says so once, and may have dropped the bytes. */
+  char why[448];
+};
+enum { SYNCED, SYNCING, HANDED_OVER };
+
 struct snapshot {
   struct view view; /* table is NULL unless a snapshot is open */
   uint64_t seq;
   enum mode mode;
   struct mapping *buffer;
+  struct gate *gate;     /* NULL without outputs */
   uint32_t *first_block; /* for each span, an index into lifted */
   unsigned char *lifted; /* for each block of each span: no longer write-protected */
   uint32_t next;         /* every earlier chunk is claimed */
@@ -130,7 +140,7 @@ struct kedge {
   bool searching;       /* socket is only a guess */
   int rank, size;
   enum mode wanted;
-  bool huge_pages;
+  bool huge_pages, renew_outputs;
   int64_t max_stall, required_timeout;
   uint64_t rehearsed; /* how many checkpoint calls a rehearsal keeps, or 0 */
   uint64_t replaces; /* the newest checkpoint that KEDGE_REPLACE lets this run push out, or 0 */
@@ -150,7 +160,7 @@ struct kedge {
   int64_t restored_id;
   bool resharded; /* that was on another layout, so other ranks may have taken what is unfilled here */
   struct items outputs;  /* see output.c */
-  struct survey *survey; /* of them, which a call stopped waiting for */
+  struct survey *survey; /* of them; NULL until there is one */
   struct items asked; /* the names given to kedge_write_path */
   bool asked_before;  /* all of those were for a call that failed */
   bool leftovers;     /* writing may hold that call's files */
@@ -216,7 +226,9 @@ int64_t kdg_nanoseconds(double seconds); /* NEVER if negative or huge */
 int64_t kdg_after(int64_t duration);
 uint64_t kdg_random(void);
 uint64_t kdg_hash(uint64_t seed, const char *text);
-uint64_t kdg_sum(const char *data, uint64_t bytes);
+uint64_t kdg_sum(uint64_t seed, const char *data, uint64_t bytes);
+uint64_t kdg_sample_sum(const char *data, uint64_t bytes);
+void kdg_all_signals(sigset_t *signals);
 const char *kdg_env(const char *name); /* NULL if unset or empty */
 bool kdg_is_name(const char *name, size_t max_bytes);
 bool kdg_is_mapped(uint64_t address, uint64_t bytes);
@@ -290,10 +302,28 @@ void kdg_note_uncovered(kedge_t *k);
 int kdg_check_filled(kedge_t *k);
 
 /* output.c */
-int kdg_mark_outputs(kedge_t *k, int64_t deadline, bool required);
+int kdg_mark_outputs(kedge_t *k, int64_t deadline, bool required, struct gate **gate);
 int kdg_fit_outputs(kedge_t *k, bool to_saved); /* gives their regions the probed checkpoint's size, or again their own */
 int kdg_rewind_outputs(kedge_t *k);
-void kdg_leave_survey(struct survey **survey);
+void kdg_trust_outputs(kedge_t *k);
+void kdg_settle_outputs(kedge_t *k);
+void kdg_leave_outputs(kedge_t *k);
+
+/* gate.c */
+#define NOT_SYNCED "its outputs were not synced within KEDGE_REQUIRED_TIMEOUT; check their file system"
+void kdg_pass_gate(struct gate *gate, struct view *view);
+void kdg_open_gate(struct gate *gate);
+bool kdg_shut_gate(struct gate *gate);
+
+/* clerk.c */
+int kdg_start_thread(pthread_t *thread, void *(*run)(void *), void *argument, const char *name);
+struct clerk *kdg_new_clerk(void);
+bool kdg_await_idle(struct clerk *c, int64_t deadline);
+bool kdg_await_report(struct clerk *c, int64_t deadline);
+void kdg_assign(struct clerk *c, void (*task)(void *), void *argument);
+void kdg_report(struct clerk *c);
+bool kdg_is_wanted(const struct clerk *c);
+void kdg_dismiss(struct clerk *c, void (*task)(void *), void *argument);
 
 /* table.c */
 int kdg_new_table(kedge_t *k, struct snapshot *s, const struct items *files, const struct span *spans, size_t count, int *fd);

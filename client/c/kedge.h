@@ -85,7 +85,7 @@ typedef struct {
 /* Connects to this node's agent. Unless memory ran out, *k is set even on
  * failure, for kedge_error and kedge_close. */
 int kedge_open(kedge_t **k, const kedge_options_t *options);
-/* Finishes the rank's copies and frees the handle. NULL is allowed. */
+/* Finishes the rank's copies and the syncs of its outputs, and frees the handle. NULL is allowed. */
 int kedge_close(kedge_t *k);
 const char *kedge_error(const kedge_t *k);
 
@@ -108,7 +108,7 @@ int kedge_protect_same(kedge_t *k, const char *name, void *ptr, const char *type
 /* Marks the end of an appended file with each checkpoint. A restore cuts it back, and keeps what it cut
  * as PATH.cut-N. Call it before kedge_restore, on the one rank that writes the file. Open the file after
  * the restore, only append to it, and flush it before each checkpoint. NetCDF and HDF5 files are refused.
- * kedge_unprotect withdraws it. */
+ * A checkpoint is saved only once the file is synced. kedge_unprotect withdraws it. */
 int kedge_protect_output(kedge_t *k, const char *path);
 /* Leaves a name out of later checkpoints on purpose: a region, a saved region that
  * was not restored, or a file whose path was asked for and that is not written. */

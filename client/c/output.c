@@ -1,37 +1,35 @@
 /* Keeps appended output in step with a restore. Each output has a region of the same name, which holds its mark. */
 #include "internal.h"
-#include "rewind.h"
-
-#include <poll.h>
-#include <sys/eventfd.h>
+#include "survey.h"
 
 /* An item's text, so that it is freed with the item. */
 struct output {
   struct mark mark;
-  bool rewritten; /* when it last changed */
+  bool renewed;
   char path[]; /* absolute, since the program may change its directory */
 };
 
-/* One call's look at the outputs. A thread of its own takes it, since a file system can hold up any system call for ever. */
-struct survey {
-  atomic_int owners; /* the thread, and the handle */
-  int done;          /* an eventfd, which is readable once the marks are set */
-  int code;
-  char error[KEDGE_ERROR_BYTES];
-  size_t count;
-  struct surveyed {
-    char *path; /* NULL if the output has been withdrawn */
-    struct mark before, now;
-    bool rewritten;
-  } at[];
-};
-
-/* Release 0.2.0 saved a length alone. */
-static int protect_mark(kedge_t *k, const struct item *item, bool length_only) {
-  int code = kedge_protect_same(k, item->name, item->text, "i8", !length_only, (int64_t[]){sizeof(struct mark) / sizeof(int64_t)}, KEDGE_ORDER_C);
+/* Release 0.2.0 saved a mark's first word, and 0.3.0 its first three. */
+static int protect_mark(kedge_t *k, const char *name, struct output *o, uint64_t bytes) {
+  int64_t words = (int64_t)(bytes / sizeof(int64_t));
+  int code = kedge_protect_same(k, name, &o->mark, "i8", words > 1, &words, KEDGE_ORDER_C);
   char description[MAX_DESCRIPTION];
-  if (!code) snprintf(description, sizeof description, "%soutput=1\n", kdg_find(&k->regions, item->name)->text);
-  return code ? code : kedge_describe(k, item->name, description);
+  if (!code) snprintf(description, sizeof description, "%soutput=1\n", kdg_find(&k->regions, name)->text);
+  return code ? code : kedge_describe(k, name, description);
+}
+
+/* NULL once the name has been unprotected, or given to other memory. */
+static struct output *protected_output(const kedge_t *k, const struct item *item) {
+  const struct item *region = kdg_find(&k->regions, item->name);
+  return region && item->text && region->address == (uintptr_t)item->text ? (struct output *)item->text : NULL;
+}
+
+/* Refuses now what a checkpoint would, unless that means waiting for a sync. */
+static int check_output(kedge_t *k, const char *path) {
+  if (!k->survey && !(k->survey = kdg_new_survey())) return kdg_fail_errno(k, "start a thread");
+  struct survey *s = k->survey;
+  if (!kdg_await_idle(s->clerk, kdg_after(k->max_stall))) return KEDGE_OK;
+  return kdg_check_output(s, path) == KEDGE_EINVAL ? kdg_fail(k, KEDGE_EINVAL, "%s", s->error) : KEDGE_OK;
 }
 
 int kedge_protect_output(kedge_t *k, const char *path) {
@@ -42,134 +40,92 @@ int kedge_protect_output(kedge_t *k, const char *path) {
     return kdg_refuse(k, path, kdg_fail(k, KEDGE_EINVAL, "an output's path must be 1 to %d bytes of UTF-8; give a relative one", MAX_NAME));
   if (*path != '/' && !getcwd(directory, sizeof directory)) return kdg_refuse(k, path, kdg_fail_errno(k, "find the current directory"));
   struct item *item = kdg_add(&k->outputs, path);
-  if (item && !item->text && (item->text = calloc(1, sizeof(struct output) + strlen(directory) + strlen(path) + 2)))
-    sprintf(((struct output *)item->text)->path, "%s%s%s", directory, *directory ? "/" : "", path);
-  if (!item || !item->text) return kdg_refuse(k, path, kdg_fail_errno(k, "remember the output"));
-  char why[KEDGE_ERROR_BYTES];
-  if (kdg_mark_output(((struct output *)item->text)->path, WHOLE_OUTPUT, &(struct mark){0}, why) == KEDGE_EINVAL)
-    return kdg_refuse(k, path, kdg_fail(k, KEDGE_EINVAL, "%s", why));
-  return protect_mark(k, item, false);
-}
-
-/* NULL once the name has been unprotected, or given to other memory. */
-static struct output *protected_output(const kedge_t *k, size_t index) {
-  const struct item *item = &k->outputs.at[index], *region = kdg_find(&k->regions, item->name);
-  return region && item->text && region->address == (uintptr_t)item->text ? (struct output *)item->text : NULL;
-}
-
-void kdg_leave_survey(struct survey **survey) {
-  struct survey *s = *survey;
-  *survey = NULL;
-  if (!s || --s->owners) return;
-  for (size_t i = 0; i < s->count; i++) free(s->at[i].path);
-  kdg_close(&s->done);
-  free(s);
-}
-
-/* A format that rewrites itself is refused now, and not by the restore that needs it. Once is
- * not enough to tell: a log that is rotated may be emptied, or get the inode of the one before. */
-static int survey_output(struct surveyed *o, char *why) {
-  struct mark again;
-  int code = kdg_mark_output(o->path, WHOLE_OUTPUT, &o->now, why);
-  if (code || (o->now.sum == o->before.sum && o->now.bytes == o->before.bytes)) return code;
-  bool before = o->rewritten;
-  o->rewritten = false;
-  if (!o->before.sum || o->now.inode != o->before.inode || o->now.bytes < o->before.bytes) return KEDGE_OK;
-  if ((code = kdg_mark_output(o->path, o->before.bytes, &again, why)) || again.sum == o->before.sum) return code;
-  o->rewritten = true;
-  if (!before) return KEDGE_OK;
-  snprintf(why, KEDGE_ERROR_BYTES, "the output \"%s\" is rewritten between checkpoints, so no cut could bring it back; "
-           "only append to it, or do not give it as an output", o->path);
-  return KEDGE_EINVAL;
-}
-
-static void *take_survey(void *survey) {
-  struct survey *s = survey;
-  char why[KEDGE_ERROR_BYTES];
-  for (struct surveyed *o = s->at; o < s->at + s->count; o++) {
-    int code = o->path ? survey_output(o, why) : KEDGE_OK;
-    if (code && !s->code) s->code = code, strcpy(s->error, why);
-  }
-  eventfd_write(s->done, 1);
-  /* What the checkpoint counts must not die with this node's page cache. A restore notices if the sync lost the race. */
-  for (const struct surveyed *o = s->at; o < s->at + s->count; o++) {
-    int fd = o->now.bytes > 0 && memcmp(&o->now, &o->before, sizeof o->now) ? open(o->path, O_RDONLY | O_CLOEXEC | O_NONBLOCK) : -1;
-    if (fd >= 0) fdatasync(fd), close(fd);
-  }
-  kdg_leave_survey(&s);
-  return NULL;
-}
-
-static int start_survey(kedge_t *k) {
-  struct survey *s = k->survey = calloc(1, sizeof *s + k->outputs.count * sizeof *s->at);
-  if (!s) return kdg_fail_errno(k, "look at the outputs");
-  s->owners = 2;
-  s->count = k->outputs.count;
-  int failure = (s->done = eventfd(0, EFD_CLOEXEC)) < 0 ? errno : 0;
-  for (size_t i = 0; !failure && i < s->count; i++) {
-    const struct output *o = protected_output(k, i);
-    if (o) s->at[i] = (struct surveyed){.path = strdup(o->path), .before = o->mark, .rewritten = o->rewritten};
-    if (o && !s->at[i].path) failure = errno;
-  }
-  pthread_t thread;
-  kdg_lock(k); /* the thread inherits the blocked signals */
-  if (!failure) failure = pthread_create(&thread, NULL, take_survey, s);
-  kdg_unlock(k);
-  if (!failure) return pthread_detach(thread), KEDGE_OK;
-  s->owners = 1;
-  kdg_leave_survey(&k->survey);
-  return errno = failure, kdg_fail_errno(k, "look at the outputs");
-}
-
-static bool await_survey(const struct survey *s, int64_t deadline) {
-  for (;;) {
-    int64_t left = deadline - kdg_now();
-    struct timespec nap = {0, left > 0 ? (long)kdg_min((uint64_t)left, SECOND / 2) : 0};
-    if (ppoll(&(struct pollfd){s->done, POLLIN, 0}, 1, &nap, NULL) > 0) return true;
-    if (left <= 0) return false;
-  }
-}
-
-int kdg_mark_outputs(kedge_t *k, int64_t deadline, bool required) {
-  bool any = false;
-  for (size_t i = 0; !any && i < k->outputs.count; i++) any = protected_output(k, i);
-  if (!any) return KEDGE_OK;
-  /* While an earlier call's thread is stuck, a new one would be too. */
-  bool answers = !k->survey || await_survey(k->survey, required ? deadline : 0);
-  if (answers) kdg_leave_survey(&k->survey);
-  int code = answers ? start_survey(k) : KEDGE_OK;
-  if (code) return code;
-  if (!answers || !await_survey(k->survey, deadline))
-    return kdg_fail(k, required ? KEDGE_ETIMEOUT : KEDGE_SKIPPED, "the file system of rank %d's outputs did not answer within %s; check it, or raise that",
-                    k->rank, required ? "KEDGE_REQUIRED_TIMEOUT" : "KEDGE_MAX_STALL");
-  for (size_t i = 0; i < k->outputs.count; i++) {
-    struct output *o = protected_output(k, i);
-    if (o) o->mark = k->survey->at[i].now, o->rewritten = k->survey->at[i].rewritten;
-  }
-  if (k->survey->code) code = kdg_fail(k, k->survey->code, "%s", k->survey->error);
-  kdg_leave_survey(&k->survey);
+  struct output *o = item ? calloc(1, sizeof *o + strlen(directory) + strlen(path) + 2) : NULL;
+  if (!o) return kdg_refuse(k, path, kdg_fail_errno(k, "remember the output"));
+  sprintf(o->path, "%s%s%s", directory, *directory ? "/" : "", path);
+  const struct output *before = protected_output(k, item);
+  o->renewed = before && before->renewed && !strcmp(before->path, o->path);
+  if ((code = check_output(k, o->path))) kdg_refuse(k, path, code);
+  if (!code) code = protect_mark(k, path, o, sizeof o->mark);
+  const struct item *region = kdg_find(&k->regions, path);
+  if (region && region->address == (uintptr_t)o) free(item->text), item->text = (char *)o;
+  else free(o);
   return code;
+}
+
+static size_t count_outputs(const kedge_t *k) {
+  size_t count = 0;
+  for (size_t i = 0; i < k->outputs.count; i++) count += protected_output(k, &k->outputs.at[i]) != NULL;
+  return count;
+}
+
+static int no_answer(kedge_t *k, bool required) {
+  return kdg_fail(k, required ? KEDGE_ETIMEOUT : KEDGE_SKIPPED, "the file system of rank %d's outputs did not answer within %s; check it, or raise that",
+                  k->rank, required ? "KEDGE_REQUIRED_TIMEOUT" : "KEDGE_MAX_STALL");
+}
+
+/* Sets *gate if the snapshot may be completed only once the outputs are synced. */
+int kdg_mark_outputs(kedge_t *k, int64_t deadline, bool required, struct gate **gate) {
+  struct survey *s = k->survey;
+  if (!s) return KEDGE_OK;
+  /* To withdraw the outputs is the way to save while their file system hangs. */
+  bool any = count_outputs(k), idle = kdg_await_idle(s->clerk, any ? deadline : 0);
+  if (s->gate.spoilt) return kdg_fail(k, KEDGE_ESYSTEM, "%s", s->gate.why);
+  if (!any && (!idle || !s->files.count)) return KEDGE_OK;
+  if (!idle) return no_answer(k, required);
+  kdg_unlist_files(s);
+  for (size_t i = 0; i < k->outputs.count; i++) {
+    const struct output *o = protected_output(k, &k->outputs.at[i]);
+    if (o && !kdg_list_file(s, o->path)) return kdg_fail_errno(k, "look at the outputs");
+  }
+  kdg_start_survey(s);
+  if (any && !kdg_await_report(s->clerk, deadline)) return no_answer(k, required);
+  for (size_t i = 0; i < k->outputs.count; i++) {
+    struct output *o = protected_output(k, &k->outputs.at[i]);
+    if (o) o->mark = kdg_surveyed_mark(s, o->path);
+  }
+  *gate = &s->gate;
+  return any && s->code ? kdg_fail(k, s->code, "%s", s->error) : KEDGE_OK;
+}
+
+/* Lets the latest snapshot's outputs be synced, or else voids it. */
+void kdg_settle_outputs(kedge_t *k) {
+  struct survey *s = k->survey;
+  if (!s || s->gate.state != HANDED_OVER) return;
+  if (!kdg_await_idle(s->clerk, kdg_after(k->required_timeout)) && kdg_shut_gate(&s->gate)) k->voided = NOT_SYNCED;
+}
+
+void kdg_leave_outputs(kedge_t *k) {
+  if (k->survey) kdg_end_survey(k->survey, kdg_after(k->max_stall));
+  k->survey = NULL;
 }
 
 int kdg_fit_outputs(kedge_t *k, bool to_saved) {
   int code = KEDGE_OK;
   for (size_t i = 0; !code && i < k->outputs.count; i++) {
     const struct item *item = &k->outputs.at[i], *saved = kdg_find(&k->saved_items, item->name);
-    struct output *o = protected_output(k, i);
-    if (!o || !saved || saved->bytes != sizeof o->mark.bytes) continue;
-    o->mark.sum = o->mark.inode = 0;
-    code = protect_mark(k, item, to_saved);
+    struct output *o = protected_output(k, item);
+    if (!o || !saved || (saved->bytes != offsetof(struct mark, sum) && saved->bytes != offsetof(struct mark, summed))) continue;
+    memset((char *)&o->mark + saved->bytes, 0, sizeof o->mark - saved->bytes);
+    code = protect_mark(k, item->name, o, to_saved ? saved->bytes : sizeof o->mark);
   }
   return code;
 }
 
 int kdg_rewind_outputs(kedge_t *k) {
-  char text[KEDGE_ERROR_BYTES];
-  int code = KEDGE_OK;
-  for (size_t i = 0; !code && i < k->outputs.count; i++) {
-    struct output *o = protected_output(k, i);
-    if (o) code = kdg_rewind_output(o->path, o->mark, text);
-    if (o) o->mark = (struct mark){0}; /* the file may be begun anew */
+  struct survey *s = k->survey;
+  for (size_t i = 0; i < k->outputs.count; i++) {
+    struct output *o = protected_output(k, &k->outputs.at[i]);
+    if (!o) continue;
+    if (!kdg_await_idle(s->clerk, kdg_after(k->required_timeout))) return no_answer(k, true);
+    if (!kdg_list_file(s, o->path)) return kdg_fail_errno(k, "look at the outputs");
+    if (kdg_restore_output(s, o->path, o->mark, k->renew_outputs && !o->renewed)) return kdg_fail(k, s->code, "%s", s->error);
+    o->renewed = true;
   }
-  return code ? kdg_fail(k, code, "%s", text) : KEDGE_OK;
+  return KEDGE_OK;
+}
+
+/* The job has gone back to a time before any sync failed. */
+void kdg_trust_outputs(kedge_t *k) {
+  if (k->survey) k->survey->gate.spoilt = false;
 }

@@ -18,6 +18,7 @@ static bool is_saved_file(const kedge_t *k, const struct item *saved) { return k
 static int probe(kedge_t *k, kedge_info_t *info) {
   int fd = -1;
   kdg_finish_patiently(k);
+  kdg_settle_outputs(k);
   kdg_free_table(&k->saved);
   kdg_free_items(&k->saved_items);
   k->probed = false;
@@ -245,5 +246,6 @@ int kedge_restore(kedge_t *k, kedge_info_t *info) {
   int code = kdg_usable(k);
   if (code) return code;
   code = restore(k, info);
+  if (code >= 0) kdg_trust_outputs(k);
   return note_start(k, code, code >= 0);
 }

@@ -3,16 +3,18 @@
  *
  *   cut N OFFSET     NAME.cut-N has what lay from OFFSET on
  *   away BYTES SUM   the file with this mark was gone, so a run began a new one
+ *   renew OLD NEW    a copy with the inode NEW took the place of the file with the inode OLD
  *
  * Undoing the cuts, newest first, gives each earlier version of the file. */
 #include "internal.h"
 #include "rewind.h"
 
+#include <dirent.h>
 #include <inttypes.h>
 #include <stdarg.h>
 
 /* A format that is no plain stream keeps a count in its header, or an index at its end. */
-enum { SAMPLE_BYTES = 16 << 10, UNDONE_CUTS = 64, CUT_PATH_BYTES = PATH_MAX + 32 };
+enum { SAMPLE_BYTES = 16 << 10, PIECE = 1 << 20, UNDONE_CUTS = 64, CUT_PATH_BYTES = PATH_MAX + 32 };
 
 #define NOT_A_STREAM \
   "is a NetCDF or HDF5 file, which no cut leaves whole; do not give it as an output, and either take each record's index from the step, " \
@@ -24,6 +26,7 @@ struct past {
   struct version {
     int fd; /* has the bytes from `from` on; earlier ones are those of the next newer version */
     int64_t from;
+    uint64_t inode; /* that the marked file had at the time of the cut */
   } at[1 + UNDONE_CUTS];
   bool begun_anew; /* by a run that found the marked file gone */
 };
@@ -61,37 +64,86 @@ static int sample(const struct past *p, int version, int64_t bytes, uint64_t *su
   int got = read_version(p, version, ends, head, 0);
   if (got > 0) got = read_version(p, version, ends + head, tail, bytes - tail);
   if (got <= 0) return got;
-  *sum = kdg_sum(ends, (uint64_t)(head + tail)) | 1, *stream = true;
+  *sum = kdg_sample_sum(ends, (uint64_t)(head + tail)) | 1, *stream = true;
   for (size_t i = 0; i < sizeof magic / sizeof *magic; i++) *stream &= (size_t)head < strlen(magic[i]) || memcmp(ends, magic[i], strlen(magic[i]));
   return 1;
 }
 
-/* A missing file gives an fd of -1, and no error. */
-static int open_output(const char *path, int *fd, struct stat *info, char *text) {
+/* Adds a version's whole blocks before `end` to a mark's chain. Returns as read_version. */
+static int sum_blocks(const struct past *p, int version, struct mark *mark, int64_t end) {
+  if (end - mark->summed < SUMMED_BLOCK) return 1;
+  char *piece = malloc(PIECE);
+  int got = piece ? 1 : -1;
+  while (got > 0 && end - mark->summed >= SUMMED_BLOCK) {
+    int64_t bytes = (int64_t)kdg_down(kdg_min((uint64_t)(end - mark->summed), PIECE), SUMMED_BLOCK);
+    if ((got = read_version(p, version, piece, bytes, mark->summed)) <= 0) break;
+    for (int64_t at = 0; at < bytes; at += SUMMED_BLOCK) mark->chain = kdg_sum(mark->chain, piece + at, SUMMED_BLOCK);
+    mark->summed += bytes;
+  }
+  free(piece);
+  return got;
+}
+
+int64_t kdg_sum_further(int fd, struct mark *mark, int64_t most) {
+  int64_t before = mark->summed;
+  sum_blocks(&(struct past){.at[0].fd = fd}, 0, mark, mark->bytes - before < most ? mark->bytes : before + most);
+  return mark->summed - before;
+}
+
+/* Whether a version begins with the marked bytes. Returns as read_version. */
+static int has_mark(const struct past *p, int version, struct mark mark, bool *stream) {
+  struct mark own = {0};
+  int got = sample(p, version, mark.bytes, &own.sum, stream);
+  if (got <= 0 || (mark.sum && own.sum != mark.sum)) return got < 0 ? got : 0;
+  got = sum_blocks(p, version, &own, mark.summed);
+  return got > 0 ? own.chain == mark.chain : got;
+}
+
+int kdg_open_output(const char *path, int *fd, struct stat *info, char text[KEDGE_ERROR_BYTES]) {
   *text = 0, *info = (struct stat){0};
   if ((*fd = open(path, O_RDONLY | O_CLOEXEC | O_NONBLOCK)) < 0) return errno == ENOENT ? KEDGE_OK : output_error(text, "open", path);
   if (fstat(*fd, info)) return output_error(text, "measure", path);
   return S_ISREG(info->st_mode) ? KEDGE_OK : say(text, KEDGE_EINVAL, "the output \"%s\" is not a plain file; do not give it as an output", path);
 }
 
-int kdg_mark_output(const char *path, int64_t bytes, struct mark *mark, char text[KEDGE_ERROR_BYTES]) {
-  struct past p = {0};
+int kdg_mark_file(const char *path, int fd, int64_t bytes, struct mark *mark, char text[KEDGE_ERROR_BYTES]) {
   struct stat info;
-  *mark = (struct mark){NO_OUTPUT, 0, 0};
-  int code = open_output(path, &p.at[0].fd, &info, text);
-  if (!code && p.at[0].fd >= 0 && bytes != NO_OUTPUT) {
-    bool stream;
-    *mark = (struct mark){bytes < 0 ? info.st_size : bytes, 0, info.st_ino};
-    int got = sample(&p, 0, mark->bytes, &mark->sum, &stream);
-    if (got < 0) code = output_error(text, "read", path);
-    else if (!got) code = say(text, KEDGE_EMISMATCH, "the output \"%s\" has become shorter than %" PRId64 " bytes; only append to it", path, mark->bytes);
-    else if (!stream) code = say(text, KEDGE_EINVAL, "the output \"%s\" " NOT_A_STREAM, path);
-  }
-  kdg_close(&p.at[0].fd);
+  bool stream;
+  *mark = (struct mark){.bytes = NO_OUTPUT};
+  if (fd < 0 || bytes == NO_OUTPUT) return KEDGE_OK;
+  if (fstat(fd, &info)) return output_error(text, "measure", path);
+  *mark = (struct mark){.bytes = bytes < 0 ? info.st_size : bytes, .inode = info.st_ino};
+  int got = sample(&(struct past){.at[0].fd = fd}, 0, mark->bytes, &mark->sum, &stream);
+  if (got < 0) return output_error(text, "read", path);
+  if (!got) return say(text, KEDGE_EMISMATCH, "the output \"%s\" has become shorter than %" PRId64 " bytes; only append to it", path, mark->bytes);
+  return stream ? KEDGE_OK : say(text, KEDGE_EINVAL, "the output \"%s\" " NOT_A_STREAM, path);
+}
+
+int kdg_mark_output(const char *path, int64_t bytes, struct mark *mark, char text[KEDGE_ERROR_BYTES]) {
+  struct stat info;
+  *mark = (struct mark){.bytes = NO_OUTPUT};
+  int fd, code = kdg_open_output(path, &fd, &info, text);
+  if (!code) code = kdg_mark_file(path, fd, bytes, mark, text);
+  kdg_close(&fd);
   return code;
 }
 
 static int directory_bytes(const char *path) { return strrchr(path, '/') ? (int)(strrchr(path, '/') + 1 - path) : 0; }
+
+static bool sync_directory(const char *path) {
+  char directory[CUT_PATH_BYTES];
+  snprintf(directory, sizeof directory, "%.*s.", directory_bytes(path), path);
+  int fd = open(directory, O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  /* A directory may be closed to readers, and some file systems sync none. */
+  bool synced = fd < 0 ? errno == EACCES : !fsync(fd) || errno == EINVAL;
+  kdg_close(&fd);
+  return synced;
+}
+
+bool kdg_sync_name(const char *path) {
+  char real[PATH_MAX];
+  return realpath(path, real) && sync_directory(real);
+}
 
 static FILE *open_events(const char *path, const char *mode) {
   char events[CUT_PATH_BYTES];
@@ -101,40 +153,35 @@ static FILE *open_events(const char *path, const char *mode) {
 
 /* Adds a line, and syncs it with all else that is new in the directory. */
 static bool add_event(const char *path, const char *kind, int64_t first, uint64_t second) {
-  char directory[CUT_PATH_BYTES];
   FILE *events = open_events(path, "ae");
   if (!events) return false;
   bool synced = fprintf(events, "%s %" PRId64 " %" PRIu64 "\n", kind, first, second) > 0 && !fflush(events) && !fsync(fileno(events));
   fclose(events);
-  snprintf(directory, sizeof directory, "%.*s.", directory_bytes(path), path);
-  int fd = synced ? open(directory, O_RDONLY | O_DIRECTORY | O_CLOEXEC) : -1;
-  synced = fd >= 0 && !fsync(fd);
-  kdg_close(&fd);
-  return synced;
+  return synced && sync_directory(path);
 }
 
 /* Adds the versions back to where the file was last begun anew, as far as their cuts are still there. */
 static void read_past(const char *path, struct mark mark, struct past *p) {
   int64_t numbers[UNDONE_CUTS], offsets[UNDONE_CUTS], first;
-  uint64_t second, cuts = 0;
+  uint64_t inodes[UNDONE_CUTS], inode = mark.inode, second, cuts = 0;
   char line[128], kept[CUT_PATH_BYTES];
   FILE *events = open_events(path, "re");
   while (events && fgets(line, sizeof line, events)) {
     if (sscanf(line, "away %" SCNd64 " %" SCNu64, &first, &second) == 2) cuts = 0, p->begun_anew = first == mark.bytes && second == mark.sum;
+    else if (sscanf(line, "renew %" SCNd64 " %" SCNu64, &first, &second) == 2 && ((uint64_t)first == inode || (uint64_t)first == mark.inode)) inode = second;
     else if (sscanf(line, "cut %" SCNd64 " %" SCNu64, &first, &second) == 2 && second <= INT64_MAX)
-      numbers[cuts % UNDONE_CUTS] = first, offsets[cuts++ % UNDONE_CUTS] = (int64_t)second;
+      numbers[cuts % UNDONE_CUTS] = first, inodes[cuts % UNDONE_CUTS] = inode, offsets[cuts++ % UNDONE_CUTS] = (int64_t)second;
   }
   if (events) fclose(events);
   for (; cuts-- && p->versions <= UNDONE_CUTS; p->versions++) {
     snprintf(kept, sizeof kept, "%s.cut-%" PRId64, path, numbers[cuts % UNDONE_CUTS]);
-    p->at[p->versions] = (struct version){open(kept, O_RDONLY | O_CLOEXEC | O_NONBLOCK), offsets[cuts % UNDONE_CUTS]};
+    p->at[p->versions] = (struct version){open(kept, O_RDONLY | O_CLOEXEC | O_NONBLOCK), offsets[cuts % UNDONE_CUTS], inodes[cuts % UNDONE_CUTS]};
     if (p->at[p->versions].fd < 0) break;
   }
 }
 
 /* Writes a version's bytes from `at` up to `end` at the end of a file, and syncs it. */
 static bool append_version(const struct past *p, int version, int64_t at, int64_t end, int fd) {
-  enum { PIECE = 1 << 20 };
   char *piece = malloc(PIECE);
   ssize_t wrote = 1;
   for (; piece && wrote > 0 && at < end; at += wrote) {
@@ -181,17 +228,18 @@ static int bring_back(const char *path, const struct past *p, const struct stat 
 }
 
 static int rewind_to(const char *path, struct mark mark, const struct past *p, const struct stat *info, char *text) {
-  bool missing = p->at[0].fd < 0;
+  bool missing = p->at[0].fd < 0, found = !missing;
   if (mark.bytes == NO_OUTPUT) return info->st_size ? cut(path, p, info, NO_OUTPUT, text) : KEDGE_OK;
   /* A length alone cannot tell one version from another. */
   for (int version = 0; version < (mark.sum ? p->versions : !p->begun_anew); version++) {
     struct stat kept;
-    if (missing && (!version || fstat(p->at[version].fd, &kept) || kept.st_ino != mark.inode)) continue;
-    uint64_t sum;
+    /* A missing file comes back only if it was Kedge that moved it. What was cut from it before is its own too. */
+    found = found || (version && !fstat(p->at[version].fd, &kept) && (kept.st_ino == mark.inode || kept.st_ino == p->at[version].inode));
+    if (!found) continue;
     bool stream;
-    int got = sample(p, version, mark.bytes, &sum, &stream);
+    int got = has_mark(p, version, mark, &stream);
     if (got < 0) return output_error(text, "read", path);
-    if (!got || (mark.sum && sum != mark.sum)) continue;
+    if (!got) continue;
     if (stream || !read_version(p, version, &(char){0}, 1, mark.bytes)) return bring_back(path, p, info, version, mark.bytes, text);
   }
   if (missing && mark.bytes && !p->begun_anew && !add_event(path, "away", mark.bytes, mark.sum) && errno != ENOENT) return output_error(text, "note", path);
@@ -205,9 +253,52 @@ static int rewind_to(const char *path, struct mark mark, const struct past *p, c
 int kdg_rewind_output(const char *path, struct mark mark, char text[KEDGE_ERROR_BYTES]) {
   struct past p = {.versions = 1};
   struct stat info;
-  int code = open_output(path, &p.at[0].fd, &info, text);
+  int code = kdg_open_output(path, &p.at[0].fd, &info, text);
   if (!code) read_past(path, mark, &p);
   if (!code) code = rewind_to(path, mark, &p, &info, text);
   for (int i = 0; i < p.versions; i++) kdg_close(&p.at[i].fd);
+  return code;
+}
+
+/* From the clerk too, these are the program's descriptors. */
+static bool is_open_here(const char *real) {
+  DIR *fds = opendir("/proc/self/fd");
+  bool open = false;
+  for (const struct dirent *e; fds && !open && (e = readdir(fds));) {
+    char name[PATH_MAX];
+    ssize_t bytes = readlinkat(dirfd(fds), e->d_name, name, sizeof name);
+    open = bytes == (ssize_t)strlen(real) && !memcmp(name, real, (size_t)bytes);
+  }
+  if (fds) closedir(fds);
+  return open;
+}
+
+static int replace_by_copy(const char *path, const char *real, const struct past *p, const struct stat *info, char *text) {
+  char copy[CUT_PATH_BYTES];
+  struct stat own;
+  snprintf(copy, sizeof copy, "%.*s.%.240s.kedge-copy", directory_bytes(real), real, real + directory_bytes(real));
+  unlink(copy); /* of a restore that was cut short */
+  int fd = open(copy, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
+  bool same_group = fd >= 0 && !fchown(fd, (uid_t)-1, info->st_gid);
+  bool done = fd >= 0 && !fchmod(fd, info->st_mode & (same_group ? 0777 : 0707)) && append_version(p, 0, 0, info->st_size, fd) && !fstat(fd, &own) &&
+              add_event(path, "renew", (int64_t)info->st_ino, own.st_ino) && !rename(copy, real) && sync_directory(real);
+  int code = done ? KEDGE_OK : say(text, KEDGE_ESYSTEM, "cannot copy the output \"%s\", which ranks of a lost node may still have open: %s; "
+                                   "make room for a copy, or run again once those ranks have ended", path, strerror(errno));
+  if (!done) unlink(copy);
+  kdg_close(&fd);
+  return code;
+}
+
+int kdg_renew_output(const char *path, char text[KEDGE_ERROR_BYTES]) {
+  char real[PATH_MAX];
+  *text = 0;
+  if (!realpath(path, real)) return errno == ENOENT ? KEDGE_OK : output_error(text, "find", path);
+  /* A program that opened it before the restore would write to the old file for ever. */
+  if (is_open_here(real)) return KEDGE_OK;
+  struct past p = {.versions = 1};
+  struct stat info;
+  int code = kdg_open_output(path, &p.at[0].fd, &info, text);
+  if (!code && p.at[0].fd >= 0) code = replace_by_copy(path, real, &p, &info, text);
+  kdg_close(&p.at[0].fd);
   return code;
 }

@@ -33,9 +33,13 @@ void kdg_open_guard(kedge_t *k) {
 void kdg_end_snapshot(kedge_t *k, enum phase phase) {
   struct snapshot *s = &k->snapshot;
   s->view.table->stall_ns = k->stall;
-  s->view.table->phase = phase;
+  if (phase == COMPLETE) {
+    kdg_pass_gate(s->gate, &s->view);
+  } else {
+    s->view.table->phase = phase;
+    kdg_free_table(&s->view);
+  }
   kdg_send_notice(k);
-  kdg_free_table(&s->view);
   *s = (struct snapshot){0};
   k->ended = true;
   k->prepare_at = kdg_now();

@@ -34,9 +34,9 @@ static uint64_t mix(uint64_t sum, uint64_t word) {
   return sum ^ sum >> 32;
 }
 
-/* It is stored, in the marks of outputs, so it may not change. */
-uint64_t kdg_sum(const char *data, uint64_t bytes) {
-  uint64_t lanes[8] = {0}, words[8], sum = 0; /* lanes do not wait for each other */
+/* Lanes do not wait for each other. */
+static uint64_t sum_lanes(uint64_t lanes[8], const char *data, uint64_t bytes) {
+  uint64_t words[8], sum = 0;
   for (uint64_t at = 0; at < bytes; at += sizeof words) {
     if (bytes - at >= sizeof words) memcpy(words, data + at, sizeof words);
     else memcpy(memset(words, 0, sizeof words), data + at, bytes - at);
@@ -44,6 +44,23 @@ uint64_t kdg_sum(const char *data, uint64_t bytes) {
   }
   for (int i = 0; i < 8; i++) sum = mix(sum, lanes[i]);
   return sum;
+}
+
+/* Both sums are stored, in the marks of outputs, so they may not change. Each lane of this one has
+ * a start of its own, so that a value among zeros counts differently in each place. */
+uint64_t kdg_sum(uint64_t seed, const char *data, uint64_t bytes) {
+  uint64_t lanes[8];
+  for (uint64_t i = 0; i < 8; i++) lanes[i] = mix(mix(seed, UINT64_C(0x6a09e667f3bcc908)), (i + 1) * UINT64_C(0xbb67ae8584caa73b));
+  return sum_lanes(lanes, data, bytes);
+}
+
+uint64_t kdg_sample_sum(const char *data, uint64_t bytes) { return sum_lanes((uint64_t[8]){0}, data, bytes); }
+
+/* Those that can be put off. */
+void kdg_all_signals(sigset_t *signals) {
+  sigfillset(signals);
+  sigdelset(signals, SIGSEGV); /* blocking these would only turn them fatal */
+  sigdelset(signals, SIGBUS);
 }
 
 const char *kdg_env(const char *name) {

@@ -1,0 +1,11 @@
+# An output that Kedge had moved aside was not put back
+
+Script: clients/output-not-brought-back. A model that tested the client libraries found it.
+
+**How it showed.** A job went back to step 10, then to a step before the file existed, then forward to step 20. The restore succeeded with no file.
+
+**Cause.** A missing file came back only from a cut with the marked inode. The bytes of steps 11 to 20 were in an earlier cut, which is a copy.
+
+**Fix.** Once one cut has the marked inode, all earlier ones are tried too. A copy made after a lost node changes the inode, so the list of cuts has a `renew` line for that, which the search follows.
+
+**Test.** `TestAnOutputComesBackAfterAnyRestores`, and the script. **Cost.** None; release 0.3.0 skips the new line.
