@@ -20,6 +20,7 @@ const epochSpan = 1_000_000_000
 const (
 	keptEvents   = 1024
 	keptUnpinned = 1024
+	keptResets   = 64
 )
 
 // EpochOf returns the epoch that made an ID or a run number.
@@ -117,7 +118,7 @@ func (c Catalog) Apply(entry *pb.Entry) {
 	case *pb.Entry_Settle:
 		c.Run.SettledSeq, c.Run.SkippedSeq = op.Settle, op.Settle
 	case *pb.Entry_Commit_:
-		c.commit(op.Commit)
+		c.commit(op.Commit, entry.Command)
 	case *pb.Entry_ViaStore_:
 		c.viaStore(op.ViaStore)
 	case *pb.Entry_Abandon_:
@@ -158,7 +159,7 @@ func (c Catalog) Apply(entry *pb.Entry) {
 	case *pb.Entry_Release:
 		c.Released = op.Release
 	case *pb.Entry_ResetJob:
-		c.reset()
+		c.reset(entry.Command)
 	case *pb.Entry_Event:
 		c.note(op.Event)
 	}
@@ -191,7 +192,7 @@ func (c Catalog) changeMembers(change *pb.Entry_Members) {
 	slices.SortFunc(c.Members, byName)
 }
 
-func (c Catalog) reset() {
+func (c Catalog) reset(command uint64) {
 	for len(c.Checkpoints) > 0 {
 		c.collect(c.Checkpoints[0].Record.Id)
 	}
@@ -200,6 +201,9 @@ func (c Catalog) reset() {
 	c.LastId++ // so that every reset has a mark of its own
 	next.Job, next.Size, next.Floor, next.ResetAt = "", 0, 0, c.LastId
 	next.Pins, next.Unpinned, next.PinNotes, next.MissedPins, next.Unfinished = nil, nil, nil, nil, nil
+	if command != 0 {
+		next.Resets = last(append(next.Resets, command), keptResets)
+	}
 	c.fenceRuns()
 }
 

@@ -8,19 +8,20 @@ import (
 )
 
 // commit gives a record the next ID. Nobody is told until it is saved.
-func (c Catalog) commit(op *pb.Entry_Commit) {
+func (c Catalog) commit(op *pb.Entry_Commit, command uint64) {
 	c.LastId++
 	k := &pb.Checkpoint{Record: op.Record, Version: c.Version}
 	k.Record.Id = c.LastId
-	c.attachNotices(k.Record, op.Branches)
-	if source := c.Find(op.CopyOf); source == nil {
-		c.Run.SettledSeq, c.Run.Branches = k.Record.Seq, false
+	gap := &pb.Gap{After: k.Record.Parent, Before: c.LastId, Command: command}
+	if source := c.Find(op.CopyOf); source != nil {
+		c.beginRollback(k, source)
 	} else {
-		c.fenceRuns()
-		if source.Manifest {
-			k.Dir, k.InStore, k.StoredBytes = source.Dir, slices.Clone(source.InStore), source.StoredBytes
+		c.Run.SettledSeq, c.Run.Branches = k.Record.Seq, false
+		if !op.Branches || gap.After+1 == gap.Before {
+			gap = nil
 		}
 	}
+	c.attachNotices(k.Record, gap)
 	c.Checkpoints = append(c.Checkpoints, k)
 }
 
@@ -74,7 +75,12 @@ func (c Catalog) adopt(record *pb.Record) {
 	}
 	k := &pb.Checkpoint{Record: record, Saved: true, PassedOver: InGap(c.Next.Gaps, record.Id)}
 	c.Checkpoints = slices.Insert(c.Checkpoints, i, k)
-	c.inheritDir(k)
+	if source := c.Find(record.Parent); IsRollback(k) && !Unread(source) && source.Manifest && !c.drainedApart(k, source) {
+		c.Next.Unfinished = slices.DeleteFunc(c.Next.Unfinished, func(u *pb.Unfinished) bool { return u.Id == record.Id })
+		c.shareDir(k, source)
+	} else {
+		c.inheritDir(k)
+	}
 	c.nameJob(record)
 	c.attribute(record)
 	if record.Pin && !slices.Contains(c.Next.Unpinned, record.Id) {

@@ -2,11 +2,8 @@ package catalog
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"unicode/utf8"
-
-	"google.golang.org/protobuf/proto"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
@@ -31,7 +28,7 @@ type Change struct {
 	Entries []*pb.Entry
 	EndsRun bool           // the current run must be ended before the entries are applied
 	ID      uint64         // the checkpoint to answer with, if any
-	Source  *pb.Checkpoint // of a rollback
+	Source  *pb.Checkpoint // of a rollback, unless an earlier try has made it
 }
 
 func (ch *Change) add(entry *pb.Entry, event *pb.Event) {
@@ -53,9 +50,14 @@ func CheckNote(note string) error {
 func (c Catalog) Decide(command *pb.Command, reach Reach) (*Change, error) {
 	change := &Change{ID: command.Id}
 	if command.Verb == pb.Command_RESET {
-		change.add(&pb.Entry{Op: &pb.Entry_ResetJob{ResetJob: true}}, &pb.Event{Kind: "reset"})
-		change.EndsRun = true
+		if !slices.Contains(c.Next.Resets, command.Nonce) {
+			change.add(&pb.Entry{Op: &pb.Entry_ResetJob{ResetJob: true}, Command: command.Nonce}, &pb.Event{Kind: "reset"})
+			change.EndsRun = true
+		}
 		return change, nil
+	}
+	if id := c.RollbackOf(command); id != 0 {
+		return &Change{ID: id}, nil
 	}
 	if command.Verb == pb.Command_KEEP {
 		return c.replaceRule(command, reach)
@@ -66,12 +68,12 @@ func (c Catalog) Decide(command *pb.Command, reach Reach) (*Change, error) {
 	}
 	k, err := c.Named(command, reach)
 	switch {
-	case command.Verb == pb.Command_UNPIN && (err == nil || c.Pinned(command.Id)):
+	case command.Verb == pb.Command_UNPIN && (err == nil || c.Pinned(command.Id) || slices.Contains(c.Next.Unpinned, command.Id)):
 		change.add(&pb.Entry{Op: &pb.Entry_Unpin{Unpin: command.Id}}, &pb.Event{Kind: "unpin", Id: command.Id})
 	case err != nil:
 		return nil, err
 	case command.Verb == pb.Command_ROLLBACK:
-		return c.rollback(k, command.PinNewer, reach)
+		return c.rollback(k, command, reach)
 	case reach.Lost(k):
 		return nil, errcode.New(errcode.Lost, "checkpoint %d is lost; if its files are back, `kedge verify` finds it again, and `kedge list` shows the others", k.Record.Id)
 	default:
@@ -115,23 +117,4 @@ func (c Catalog) Named(command *pb.Command, reach Reach) (*pb.Checkpoint, error)
 		return nil, errcode.New(errcode.Invalid, "there is no checkpoint of step %d%s; `kedge list` shows those that are kept", *command.Step, reach.Where)
 	}
 	return other, nil
-}
-
-// rollback commits an old checkpoint's bundles again under a new ID.
-func (c Catalog) rollback(source *pb.Checkpoint, pinNewer bool, reach Reach) (*Change, error) {
-	id := source.Record.Id
-	if !reach.Whole(source) {
-		return nil, errcode.New(errcode.Lost, "checkpoint %d is not whole; bring back its nodes or files and run `kedge verify`, or pick another from `kedge list`", id)
-	}
-	change := &Change{EndsRun: true, ID: c.LastId + 1, Source: source}
-	for _, k := range c.Checkpoints {
-		if pinNewer && k.Record.Id > id && !k.PassedOver && !c.Pinned(k.Record.Id) && reach.Visible(k) && reach.Whole(k) {
-			change.pin(k, &pb.PinNote{Text: fmt.Sprint("left by a rollback to step ", source.Record.Step)}, nil)
-		}
-	}
-	record := proto.CloneOf(source.Record)
-	record.Parent, record.Run, record.Pin = id, 0, false
-	change.add(&pb.Entry{Op: &pb.Entry_Commit_{Commit: &pb.Entry_Commit{Record: record, CopyOf: id, Branches: true}}},
-		&pb.Event{Kind: "rollback", Id: change.ID, Step: record.Step, Detail: fmt.Sprint("to checkpoint ", id)})
-	return change, nil
 }

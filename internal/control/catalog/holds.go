@@ -36,16 +36,28 @@ func (c Catalog) HoldBefore(record *pb.Record, seq uint64, reason string) {
 // PinHeld returns the change that pins what a saved record holds, or nil. Like HoldClean, it goes by the records alone.
 func (c Catalog) PinHeld() *Change {
 	for _, k := range c.Checkpoints {
+		var due []*pb.Hold // of one record
 		for _, h := range k.Record.Holds {
-			held := c.Find(h.Id)
-			if !k.Saved || h.By <= c.Next.LastHold || held == nil {
-				continue
+			if k.Saved && h.By > c.Next.LastHold && c.Find(h.Id) != nil && (due == nil || h.By == due[0].By) {
+				due = append(due, h)
 			}
+		}
+		if due != nil {
 			change := &Change{}
-			note := &pb.PinNote{HeldBy: h.By, BlowUp: noteOf(c.Next, h.Id).GetBlowUp(), Text: fmt.Sprintf("%.*s", longestNote, h.Reason)}
-			change.pin(held, note, nil)
+			c.pinAll(change, due)
 			return change
 		}
 	}
 	return nil
+}
+
+// pinAll pins what one record holds. Only the last note says that this is done, since the cluster may end after any entry.
+func (c Catalog) pinAll(change *Change, holds []*pb.Hold) {
+	for i, h := range holds {
+		note := &pb.PinNote{BlowUp: noteOf(c.Next, h.Id).GetBlowUp(), Text: fmt.Sprintf("%.*s", longestNote, h.Reason)}
+		if i == len(holds)-1 {
+			note.HeldBy = h.By
+		}
+		change.pin(c.Find(h.Id), note, nil)
+	}
 }

@@ -38,6 +38,15 @@ func (c Catalog) Miss(o *pb.Outcome) (entry *pb.Entry, news bool) {
 	return &pb.Entry{Op: &pb.Entry_Notices{Notices: &pb.Notices{Missed: []*pb.MissedPin{m}}}}, true
 }
 
+// MissUnheard returns the entry that records a pin of which no agent heard, or nil if its step is pinned or listed already.
+func (c Catalog) MissUnheard(step int64, detail string) *pb.Entry {
+	m := &pb.MissedPin{Before: c.LastId + 1, RunId: "unheard", Seq: c.Epoch()*epochSpan + c.Version, Step: step, Detail: detail}
+	if c.madeGood(m) || slices.ContainsFunc(c.MissedPins(), func(other *pb.MissedPin) bool { return other.Step == step }) {
+		return nil
+	}
+	return &pb.Entry{Op: &pb.Entry_Notices{Notices: &pb.Notices{Missed: []*pb.MissedPin{m}}}}
+}
+
 // closeMissed closes some missed pins for good. They stay listed for a while, since nodes and records may bring them again.
 func (c Catalog) closeMissed(which func(*pb.MissedPin) bool) {
 	for i, m := range c.Next.MissedPins {

@@ -62,16 +62,16 @@ func AddNotices(entry *pb.Ledger, notices *pb.Notices) *pb.Notices {
 }
 
 // attachNotices has a new record carry all that the job has passed over, pinned or failed to pin,
-// as far as the store log does not say so yet.
-func (c Catalog) attachNotices(record *pb.Record, branches bool) {
+// as far as the store log does not say so yet. gap is the record's own, if it has one.
+func (c Catalog) attachNotices(record *pb.Record, gap *pb.Gap) {
 	all := []*pb.Notices{c.Unstored}
 	for _, k := range c.Checkpoints {
 		if !k.Saved {
 			all = append(all, k.Record.Notices())
 		}
 	}
-	if branches && record.Parent+1 < record.Id {
-		all = append(all, &pb.Notices{Gaps: []*pb.Gap{{After: record.Parent, Before: record.Id}}})
+	if gap != nil {
+		all = append(all, &pb.Notices{Gaps: []*pb.Gap{gap}})
 	}
 	if record.Pin {
 		all = append(all, pinOf(record))
@@ -130,7 +130,8 @@ func (c Catalog) pruneNotices() {
 	gaps, pins := len(all.Gaps)-keptNotices, len(all.Pins)-keptNotices // too many
 	c.Next.Gaps = slices.DeleteFunc(all.Gaps, func(g *pb.Gap) bool {
 		gaps--
-		return g.Before <= c.Next.ResetAt || gaps >= 0 && g.Before <= c.Next.Floor && !hasGap(c.Unstored, g)
+		// A rollback's outlasts a reset, since its command may yet be sent again.
+		return g.Before <= c.Next.ResetAt && g.Command == 0 || gaps >= 0 && g.Before <= max(c.Next.Floor, c.Next.ResetAt) && !hasGap(c.Unstored, g)
 	})
 	c.Next.PinnedCalls = slices.DeleteFunc(all.Pins, func(p *pb.PinnedCall) bool {
 		pins--

@@ -72,7 +72,7 @@ func Keeping(saved int, durable retention.Rule) *pb.Entry {
 
 // Retained keeps the last saved checkpoints, the durable ones that the rule names, and
 // those that are pinned, owed, draining or chosen. One that is not whole is kept but
-// not counted, and so is one that was passed over. Of those that were released,
+// not counted, and so is one that was passed over, and a rollback, which is no new work. Of those that were released,
 // only the store's copies count as the last saved.
 func (c Catalog) Retained(limits Limits, whole Whole) Retention {
 	limits.Saved, limits.Durable.Last = max(1, limits.Saved), max(1, limits.Durable.Last)
@@ -103,7 +103,7 @@ func (c Catalog) Retained(limits Limits, whole Whole) Retention {
 		if k.PassedOver {
 			r.passedOver = append(r.passedOver, id)
 		}
-		if counts(k) {
+		if counts(k) && !IsRollback(k) {
 			saved++
 			if k.Durable {
 				durable++

@@ -55,7 +55,7 @@ func (j *job) collect() {
 }
 
 func (j *job) save(steps int64, elapsed time.Duration) {
-	j.head = &pb.Record{Parent: j.head.Id, Step: j.head.Step + steps, ClockMs: j.head.ClockMs + elapsed.Milliseconds(), Bundles: []*pb.Bundle{{}}}
+	j.head = &pb.Record{Run: 1, Parent: j.head.Id, Step: j.head.Step + steps, ClockMs: j.head.ClockMs + elapsed.Milliseconds(), Bundles: []*pb.Bundle{{}}}
 	j.log(&pb.Entry{Op: &pb.Entry_Commit_{Commit: &pb.Entry_Commit{Record: j.head}}}, &pb.Entry{Op: &pb.Entry_Save{Save: j.LastId + 1}})
 }
 
@@ -106,8 +106,14 @@ func (j *job) steps(test func(*pb.Checkpoint) bool) (steps []int64) {
 // naive returns what a rule keeps of some durable checkpoints, straight from its definition.
 func naive(rule retention.Rule, all map[uint64]*pb.Record) map[uint64]bool {
 	ids, kept := slices.Sorted(maps.Keys(all)), map[uint64]bool{}
-	for _, id := range last(ids, rule.Last) {
-		kept[id] = true
+	newer := 0 // a rollback is no new work
+	for _, id := range slices.Backward(ids) {
+		if newer < rule.Last {
+			kept[id] = true
+		}
+		if all[id].Run != 0 {
+			newer++
+		}
 	}
 	for _, term := range rule.Terms {
 		first := map[int64]uint64{}

@@ -12,9 +12,13 @@ func (c Catalog) viaStore(op *pb.Entry_ViaStore) {
 	k.ViaStore, k.Lone = !op.Off, op.Lone
 }
 
-// abandon takes back a lone commit. Nobody has heard of it, so its call is a skip.
+// abandon takes back a lone commit or a rollback. Nobody has heard of it, so its call is a skip.
 func (c Catalog) abandon(op *pb.Entry_Abandon) {
 	i, _ := c.position(op.Id)
+	if IsRollback(c.Checkpoints[i]) {
+		c.collect(op.Id)
+		return
+	}
 	record := c.Checkpoints[i].Record
 	c.Checkpoints = slices.Delete(c.Checkpoints, i, i+1)
 	run := c.Run

@@ -12,7 +12,8 @@ import (
 
 // collect applies retention, and works out which bundles stay on the nodes.
 func (c *Coordinator) collect() {
-	if c.behind = c.behindNodes(); c.behind {
+	// Until the store log has a reset, a later epoch would go on from what the nodes hold.
+	if c.behind = c.behindNodes(); c.behind || c.cat.Stored.ResetAt != c.cat.Next.ResetAt {
 		c.local, c.needed = nil, nil // so that no record or copy is dropped
 		return
 	} else if !c.cat.Recalled {

@@ -63,6 +63,8 @@ func (c *Coordinator) stepRequest(r *request) *pb.Answer {
 		return failure(errcode.New(errcode.Unreachable, "the cluster cannot serve yet: %s", c.blocker()))
 	case !c.cat.Recalled, !c.gathered() && verb != pb.Command_STAGE && verb != pb.Command_HALT:
 		return nil
+	case r.poll == nil && c.awaitsJudgement(r.command.RunId):
+		return nil
 	}
 	if r.poll == nil {
 		// The barrier proves that this is still the leader, and the confirmation that its epoch stands.
@@ -102,6 +104,8 @@ func (c *Coordinator) start(r *request) (poll, error) {
 		return c.clean(r), nil
 	case pb.Command_VERIFY:
 		return c.verify(r)
+	case pb.Command_MISS_PIN:
+		return c.missUnheardPin(command), nil
 	case pb.Command_HALT:
 		return c.halt()
 	case pb.Command_STAGE:
@@ -134,6 +138,9 @@ func (c *Coordinator) reach() catalog.Reach {
 
 // change carries out a pin, an unpin, a rollback, a reset or a change of the rule.
 func (c *Coordinator) change(command *pb.Command) (poll, error) {
+	if command.RunId != "" && c.cat.Ended(command.RunId) && c.cat.RollbackOf(command) == 0 {
+		return nil, c.refusal(command.RunId, "", 0)
+	}
 	change, err := c.cat.Decide(command, c.reach())
 	if err != nil {
 		return nil, err
@@ -142,20 +149,10 @@ func (c *Coordinator) change(command *pb.Command) (poll, error) {
 		c.endCurrentRun()
 	}
 	c.apply(change)
-	if change.Source == nil {
-		return c.onceStored(change.ID), nil
+	if command.Verb == pb.Command_ROLLBACK {
+		return c.onceRolledBack(change.ID), nil
 	}
-	var stored poll
-	return func() *pb.Answer {
-		// Going back to a durable checkpoint is finished only when it would outlive every node.
-		if k := c.cat.Find(change.ID); k != nil && (!k.Saved || change.Source.Manifest && c.cat.Drainable(k)) {
-			return nil
-		}
-		if stored == nil {
-			stored = c.onceStored(change.ID)
-		}
-		return stored()
-	}, nil
+	return c.onceStored(change.ID), nil
 }
 
 func (c *Coordinator) apply(change *catalog.Change) {

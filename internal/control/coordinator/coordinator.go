@@ -138,6 +138,9 @@ func (c *Coordinator) log(entry *pb.Entry) {
 	}
 	c.cat.Apply(entry)
 	c.out.Entries = append(c.out.Entries, entry)
+	if entry.GetResetJob() {
+		c.local, c.needed = nil, nil // see collect
+	}
 	switch entry.Op.(type) {
 	case *pb.Entry_Commit_, *pb.Entry_Adopt, *pb.Entry_Collect, *pb.Entry_ResetJob, *pb.Entry_Begin_, *pb.Entry_EndRun, *pb.Entry_Abandon_:
 		c.committed = nil

@@ -19,14 +19,14 @@ const (
 )
 
 type drainState struct {
-	drainMoved   time.Time
-	drainError   string
-	lastDrain    time.Duration
-	streamRates  []float64 // bytes a second of the latest drain tasks
-	writingIndex bool      // the manifest is being written
-	resuming     bool      // an inherited directory is being searched
-	ordered      uint64    // the checkpoint that order is for
-	order        []int
+	drainMoved  time.Time
+	drainError  string
+	lastDrain   time.Duration
+	streamRates []float64 // bytes a second of the latest drain tasks
+	manifesting []uint64  // the checkpoints whose manifests are being written
+	resuming    bool      // an inherited directory is being searched
+	ordered     uint64    // the checkpoint that order is for
+	order       []int
 	keepState
 }
 
@@ -35,6 +35,7 @@ func (c *Coordinator) stepDrain() {
 	if !c.cat.Recalled || !c.cat.JobStored() {
 		return
 	}
+	c.stepRollbacks()
 	k := c.cat.Find(c.cat.Drain.Id)
 	urgent := c.urgentDrain()
 	if urgent != nil && urgent == k && !c.cat.Drain.Final {
@@ -99,7 +100,7 @@ func (c *Coordinator) urgentDrain() *pb.Checkpoint {
 // for another, or a job that asks after every checkpoint would never get one.
 func (c *Coordinator) giveUp(k, urgent *pb.Checkpoint) bool {
 	switch {
-	case c.writingIndex:
+	case slices.Contains(c.manifesting, k.Record.Id):
 		return false
 	case !c.cat.Drainable(k):
 		return true
@@ -261,9 +262,9 @@ func (c *Coordinator) shareRateCap() {
 }
 
 func (c *Coordinator) writeManifest(k *pb.Checkpoint) {
-	if c.writingIndex || !c.storeUsable() {
+	if slices.Contains(c.manifesting, k.Record.Id) || !c.storeUsable() {
 		return
 	}
-	c.writingIndex = true
+	c.manifesting = append(c.manifesting, k.Record.Id)
 	c.askStore(&storejob.WriteManifest{Dir: k.Dir, Record: k.Record})
 }

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"halyard.example/kedge/internal/control/catalog"
@@ -55,12 +56,14 @@ func (c *Coordinator) finishResume(job *storejob.Resume, err error) {
 }
 
 func (c *Coordinator) finishManifest(id uint64, err error) {
-	if c.writingIndex = false; err != nil {
+	c.manifesting = slices.DeleteFunc(c.manifesting, func(other uint64) bool { return other == id })
+	if err != nil {
 		c.drainError = "the manifest could not be written: " + err.Error()
 	} else if c.cat.Drainable(c.cat.Find(id)) {
-		c.drainError = ""
-		c.lastDrain = c.since(time.UnixMilli(c.cat.Drain.StartedUnixMs))
 		c.log(&pb.Entry{Op: &pb.Entry_Manifest{Manifest: id}})
-		c.setDrain(nil, false)
+		if c.drainError = ""; id == c.cat.Drain.Id {
+			c.lastDrain = c.since(time.UnixMilli(c.cat.Drain.StartedUnixMs))
+			c.setDrain(nil, false)
+		}
 	}
 }

@@ -38,16 +38,14 @@ func (c *Coordinator) mergeRules() {
 func (c *Coordinator) rule() retention.Rule {
 	rule := c.cat.Rule().Union(c.askedRule)
 	if c.cat.Next.KeepRule == "" {
-		// Release 0.1.0 logged no rule, so what it kept has to tell. One more than the rule may have awaited collection.
+		// Release 0.1.0 logged no rule, so what it kept has to tell. Only the pins before all the rest are surely no part of it.
 		kept := 0
 		for _, d := range c.cat.Stored.Durable {
-			if catalog.EpochOf(d.Id) < c.cat.Epoch() && !d.Lost && !d.PassedOver && !c.cat.Pinned(d.Id) {
+			if catalog.EpochOf(d.Id) < c.cat.Epoch() && (kept > 0 || !c.cat.Pinned(d.Id)) {
 				kept++
 			}
 		}
-		if kept > max(c.keep, rule.Last+1) {
-			rule.Last = kept
-		}
+		rule.Last = max(rule.Last, kept)
 	}
 	return rule
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/atlas"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
@@ -157,20 +156,20 @@ func (c *Coordinator) chart(run *pb.Run, record *pb.Record, pieces []piece) *pb.
 		return &pb.Skip{Cause: "layout", Detail: err.Error()}
 	}
 	if source := c.cat.Find(run.Restored).GetRecord(); source != nil && run.Branches && run.Verdict.Resharded {
-		return c.keepsAll(source, record.Atlas, pieces)
+		return c.keepsAll(source, record, pieces)
 	}
 	return nil
 }
 
 // keepsAll judges the first checkpoint after a restore on another layout, since no rank can tell alone
 // whether the run took all that was saved. It may leave out cells, which are land, but no array.
-func (c *Coordinator) keepsAll(source *pb.Record, next *pb.Atlas, pieces []piece) *pb.Skip {
+func (c *Coordinator) keepsAll(source, next *pb.Record, pieces []piece) *pb.Skip {
 	if !slices.ContainsFunc(pieces, func(p piece) bool { return p.Replaces < source.Id }) {
 		return nil
 	}
 	var uncovered string
 	for _, saved := range source.Atlas.GetArrays() {
-		if array := atlas.Find(next, saved.Name); array == nil {
+		if array := atlas.Find(next.Atlas, saved.Name); array == nil {
 			return &pb.Skip{Cause: "unrestored", Detail: fmt.Sprintf("no rank has the array %q, which checkpoint %d holds; "+
 				"protect it before kedge_restore, or if you mean to drop it, launch with KEDGE_REPLACE=%d", saved.Name, source.Id, source.Id)}
 		} else if array.Uncovered {
@@ -180,8 +179,7 @@ func (c *Coordinator) keepsAll(source *pb.Record, next *pb.Atlas, pieces []piece
 	// Kedge cannot tell land from blocks that were left out by mistake.
 	if uncovered != "" && (!c.cat.Pinned(source.Id) || c.cat.Releasable(source.Id)) {
 		note := fmt.Sprintf("the layout that followed has no block for some cells of %q; unpin this if they are land", uncovered)
-		c.log(&pb.Entry{Op: &pb.Entry_Pin{Pin: source.Id}})
-		c.log(catalog.Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Note{Note: &pb.PinNote{Id: source.Id, Text: note}}}))
+		next.Holds = append(next.Holds, &pb.Hold{Id: source.Id, By: c.cat.LastId + 1, Reason: note})
 	}
 	return nil
 }

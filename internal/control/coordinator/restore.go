@@ -113,7 +113,7 @@ func (c *Coordinator) choose(run *pb.Run, number uint64, r *round) {
 	if unsaved && c.still(c.saves, r.asked) < c.restoreWait() || len(c.attempts) > 0 && c.attempts[0].seq <= calls {
 		return
 	}
-	if !c.cat.Recalled || c.reconsidering(r.asked) {
+	if !c.cat.Recalled || c.cat.RollingBack() || c.reconsidering(r.asked) {
 		return
 	}
 	chosen, passed := c.cat.Choose(c.whole)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
 )
@@ -41,7 +42,7 @@ func (c *Coordinator) held(a *attempt) bool {
 
 // storeBusy reports whether an earlier commit has yet to be saved.
 func (c *Coordinator) storeBusy() bool {
-	return slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool { return !k.Saved || k.ViaStore && !k.Durable })
+	return slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool { return !k.Saved || awaitsLedger(k) && c.whole(k) })
 }
 
 // overtakenInQueue returns a skip if a waits for the store with a later call ready behind it.
@@ -65,7 +66,7 @@ func (c *Coordinator) routeViaStore(k *pb.Checkpoint) {
 	// A domain whose disks are full can keep no record, and so is as good as none.
 	case !k.ViaStore && (c.oneDomain() || k.Version <= c.confirmed && c.since(c.unsavedSince) > 2*c.reconnectTime()):
 		c.log(&pb.Entry{Op: &pb.Entry_ViaStore_{ViaStore: &pb.Entry_ViaStore{Id: k.Record.Id}}})
-	case !k.Lone:
+	case !k.Lone || catalog.IsRollback(k):
 	case !c.whole(k) && c.gathered() && c.since(c.lastLoss) > c.reconnectTime():
 		skip = &pb.Skip{Cause: "store", Detail: "the only copy of a part of the checkpoint was lost before it reached the store"}
 	case next != nil && !k.Record.Pin && c.recorded(next.Record.Id):
@@ -79,4 +80,7 @@ func (c *Coordinator) routeViaStore(k *pb.Checkpoint) {
 }
 
 // awaitsLedger reports whether k was saved by the store, and may not be called saved until the store log lists it.
-func awaitsLedger(k *pb.Checkpoint) bool { return k.GetViaStore() && k.Saved && !k.Durable }
+// One that was passed over on the way is not drained any more, so nothing may wait for that.
+func awaitsLedger(k *pb.Checkpoint) bool {
+	return k.GetViaStore() && k.Saved && !k.Durable && (k.Manifest || !k.PassedOver)
+}

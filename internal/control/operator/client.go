@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -75,10 +76,18 @@ func (c *Client) forget() {
 	c.leader, c.idle = "", nil
 }
 
-// Do runs a command, again if the leader changes meanwhile. An error in the
+// Stamp gives a rollback or a reset its nonce, unless it has one. However often it is then sent, it takes effect once.
+func Stamp(command *pb.Command) {
+	if command.Nonce == 0 && (command.Verb == pb.Command_ROLLBACK || command.Verb == pb.Command_RESET) {
+		command.Nonce = rand.Uint64() | 1
+	}
+}
+
+// Do stamps a command and runs it, again if the leader changes meanwhile. An error in the
 // answer is returned as an error with its errcode.Code. If no leader is found the
 // code is errcode.NoAgent; after errcode.Timeout the command may still take effect.
 func (c *Client) Do(ctx context.Context, command *pb.Command) (*pb.Answer, error) {
+	Stamp(command)
 	for sent := false; ; sent = true {
 		leader, err := c.connect(ctx)
 		if err != nil && sent && ctx.Err() != nil {

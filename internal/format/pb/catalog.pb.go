@@ -931,6 +931,7 @@ type Entry struct {
 	//	*Entry_Upkeep
 	//	*Entry_Standing
 	Op            isEntry_Op `protobuf_oneof:"op"`
+	Command       uint64     `protobuf:"fixed64,61,opt,name=command,proto3" json:"command,omitempty"` // with a reset or a rollback's commit: the command's nonce
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1249,6 +1250,13 @@ func (x *Entry) GetStanding() Run_Standing {
 		}
 	}
 	return Run_PARTIAL
+}
+
+func (x *Entry) GetCommand() uint64 {
+	if x != nil {
+		return x.Command
+	}
+	return 0
 }
 
 type isEntry_Op interface {
@@ -1727,7 +1735,7 @@ func (x *Entry_ViaStore) GetOff() bool {
 
 type Entry_Abandon struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // a lone commit
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // a lone commit, or a rollback that is not saved
 	Skip          *Skip                  `protobuf:"bytes,2,opt,name=skip,proto3" json:"skip,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1929,7 +1937,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\bpin_turn\x18\x03 \x01(\bR\apinTurn\x12&\n" +
 	"\x0fstarted_unix_ms\x18\x04 \x01(\x03R\rstartedUnixMs\"/\n" +
 	"\x05Batch\x12&\n" +
-	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\xe2\f\n" +
+	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\xfc\f\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\abarrier\x18\x01 \x01(\bH\x00R\abarrier\x120\n" +
 	"\amembers\x18\x02 \x01(\v2\x14.kedge.Entry.MembersH\x00R\amembers\x12\x1c\n" +
@@ -1962,7 +1970,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\aabandon\x18\x1c \x01(\v2\x14.kedge.Entry.AbandonH\x00R\aabandon\x12'\n" +
 	"\x04roll\x18\x1d \x01(\v2\x11.kedge.Entry.RollH\x00R\x04roll\x12'\n" +
 	"\x06upkeep\x182 \x01(\v2\r.kedge.UpkeepH\x00R\x06upkeep\x121\n" +
-	"\bstanding\x18< \x01(\x0e2\x13.kedge.Run.StandingH\x00R\bstanding\x1aD\n" +
+	"\bstanding\x18< \x01(\x0e2\x13.kedge.Run.StandingH\x00R\bstanding\x12\x18\n" +
+	"\acommand\x18= \x01(\x06R\acommand\x1aD\n" +
 	"\aMembers\x12!\n" +
 	"\x04join\x18\x01 \x03(\v2\r.kedge.MemberR\x04join\x12\x16\n" +
 	"\x06forget\x18\x02 \x03(\tR\x06forget\x1aO\n" +

@@ -40,6 +40,7 @@ const (
 	Command_PLAN_RESTORE     Command_Verb = 11 // answers plan
 	Command_STAGE            Command_Verb = 12 // node fetches the newest checkpoint's shards of ranks
 	Command_CLEAN            Command_Verb = 13 // DRAIN with wait; then the nodes drop their copies
+	Command_MISS_PIN         Command_Verb = 22 // a rank's call with KEDGE_PIN at step reached no agent; note says why
 	Command_KEEP             Command_Verb = 20 // rule replaces the store's
 	Command_GIVE_UP          Command_Verb = 21 // the scheduler has taken the nodes in assume_dead away for good, so nothing waits for them
 )
@@ -61,6 +62,7 @@ var (
 		11: "PLAN_RESTORE",
 		12: "STAGE",
 		13: "CLEAN",
+		22: "MISS_PIN",
 		20: "KEEP",
 		21: "GIVE_UP",
 	}
@@ -79,6 +81,7 @@ var (
 		"PLAN_RESTORE":     11,
 		"STAGE":            12,
 		"CLEAN":            13,
+		"MISS_PIN":         22,
 		"KEEP":             20,
 		"GIVE_UP":          21,
 	}
@@ -125,6 +128,8 @@ type Command struct {
 	PinNewer      bool                   `protobuf:"varint,10,opt,name=pin_newer,json=pinNewer,proto3" json:"pin_newer,omitempty"` // ROLLBACK: pin what it leaves
 	Rule          string                 `protobuf:"bytes,20,opt,name=rule,proto3" json:"rule,omitempty"`                          // KEEP
 	Yes           bool                   `protobuf:"varint,21,opt,name=yes,proto3" json:"yes,omitempty"`                           // KEEP: even if that deletes checkpoints
+	Nonce         uint64                 `protobuf:"fixed64,60,opt,name=nonce,proto3" json:"nonce,omitempty"`                      // ROLLBACK and RESET: random, and the same in every try, of which only one takes effect
+	RunId         string                 `protobuf:"bytes,61,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`           // ROLLBACK: the run that asks, which must not have been replaced
 	Missed        bool                   `protobuf:"varint,40,opt,name=missed,proto3" json:"missed,omitempty"`                     // UNPIN with no id: give up the pins that were skipped
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -242,6 +247,20 @@ func (x *Command) GetYes() bool {
 		return x.Yes
 	}
 	return false
+}
+
+func (x *Command) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Command) GetRunId() string {
+	if x != nil {
+		return x.RunId
+	}
+	return ""
 }
 
 func (x *Command) GetMissed() bool {
@@ -500,7 +519,7 @@ var File_operator_proto protoreflect.FileDescriptor
 const file_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x0eoperator.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\xa4\x04\n" +
+	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\xdf\x04\n" +
 	"\aCommand\x12'\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x13.kedge.Command.VerbR\x04verb\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -515,8 +534,10 @@ const file_operator_proto_rawDesc = "" +
 	"\tpin_newer\x18\n" +
 	" \x01(\bR\bpinNewer\x12\x12\n" +
 	"\x04rule\x18\x14 \x01(\tR\x04rule\x12\x10\n" +
-	"\x03yes\x18\x15 \x01(\bR\x03yes\x12\x16\n" +
-	"\x06missed\x18( \x01(\bR\x06missed\"\xcc\x01\n" +
+	"\x03yes\x18\x15 \x01(\bR\x03yes\x12\x14\n" +
+	"\x05nonce\x18< \x01(\x06R\x05nonce\x12\x15\n" +
+	"\x06run_id\x18= \x01(\tR\x05runId\x12\x16\n" +
+	"\x06missed\x18( \x01(\bR\x06missed\"\xda\x01\n" +
 	"\x04Verb\x12\x14\n" +
 	"\x10VERB_UNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -534,7 +555,8 @@ const file_operator_proto_rawDesc = "" +
 	"\x12\x10\n" +
 	"\fPLAN_RESTORE\x10\v\x12\t\n" +
 	"\x05STAGE\x10\f\x12\t\n" +
-	"\x05CLEAN\x10\r\x12\b\n" +
+	"\x05CLEAN\x10\r\x12\f\n" +
+	"\bMISS_PIN\x10\x16\x12\b\n" +
 	"\x04KEEP\x10\x14\x12\v\n" +
 	"\aGIVE_UP\x10\x15B\a\n" +
 	"\x05_step\"\xf1\x01\n" +

@@ -752,6 +752,7 @@ type Gap struct {
 	// Only read. Release 0.1.0 stored a PinnedCall here, with its ID as both after and before.
 	OldPinRunId   string `protobuf:"bytes,3,opt,name=old_pin_run_id,json=oldPinRunId,proto3" json:"old_pin_run_id,omitempty"`
 	OldPinSeq     uint64 `protobuf:"varint,4,opt,name=old_pin_seq,json=oldPinSeq,proto3" json:"old_pin_seq,omitempty"`
+	Command       uint64 `protobuf:"fixed64,60,opt,name=command,proto3" json:"command,omitempty"` // the nonce of the command, if before is a rollback; such a gap may be empty
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -810,6 +811,13 @@ func (x *Gap) GetOldPinRunId() string {
 func (x *Gap) GetOldPinSeq() uint64 {
 	if x != nil {
 		return x.OldPinSeq
+	}
+	return 0
+}
+
+func (x *Gap) GetCommand() uint64 {
+	if x != nil {
+		return x.Command
 	}
 	return 0
 }
@@ -1206,6 +1214,8 @@ type Ledger struct {
 	KeepRule         string                 `protobuf:"bytes,30,opt,name=keep_rule,json=keepRule,proto3" json:"keep_rule,omitempty"`          // for durable checkpoints; agents add to it, and only `kedge keep` shortens it
 	LastBlowUp       uint64                 `protobuf:"varint,31,opt,name=last_blow_up,json=lastBlowUp,proto3" json:"last_blow_up,omitempty"` // the newest for which a checkpoint was pinned
 	LastHold         uint64                 `protobuf:"varint,32,opt,name=last_hold,json=lastHold,proto3" json:"last_hold,omitempty"`         // the highest Hold.by for which a checkpoint was pinned
+	Resets           []uint64               `protobuf:"fixed64,60,rep,packed,name=resets,proto3" json:"resets,omitempty"`                     // the nonces of the last few commands that reset the job
+	Identity         []byte                 `protobuf:"bytes,33,opt,name=identity,proto3" json:"identity,omitempty"`                          // the certificate of identity.pem, from which a purged one is put back
 	Vacant           bool                   `protobuf:"varint,26,opt,name=vacant,proto3" json:"vacant,omitempty"`                             // no agent leads this epoch: it was claimed only to fence the last one
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -1444,6 +1454,20 @@ func (x *Ledger) GetLastHold() uint64 {
 	return 0
 }
 
+func (x *Ledger) GetResets() []uint64 {
+	if x != nil {
+		return x.Resets
+	}
+	return nil
+}
+
+func (x *Ledger) GetIdentity() []byte {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
+}
+
 func (x *Ledger) GetVacant() bool {
 	if x != nil {
 		return x.Vacant
@@ -1591,12 +1615,13 @@ const file_record_proto_rawDesc = "" +
 	"\x04gaps\x18\x01 \x03(\v2\n" +
 	".kedge.GapR\x04gaps\x12%\n" +
 	"\x04pins\x18\x02 \x03(\v2\x11.kedge.PinnedCallR\x04pins\x12(\n" +
-	"\x06missed\x18\x03 \x03(\v2\x10.kedge.MissedPinR\x06missed\"x\n" +
+	"\x06missed\x18\x03 \x03(\v2\x10.kedge.MissedPinR\x06missed\"\x92\x01\n" +
 	"\x03Gap\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x04R\x06before\x12#\n" +
 	"\x0eold_pin_run_id\x18\x03 \x01(\tR\voldPinRunId\x12\x1e\n" +
-	"\vold_pin_seq\x18\x04 \x01(\x04R\toldPinSeq\"E\n" +
+	"\vold_pin_seq\x18\x04 \x01(\x04R\toldPinSeq\x12\x18\n" +
+	"\acommand\x18< \x01(\x06R\acommand\"E\n" +
 	"\n" +
 	"PinnedCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x15\n" +
@@ -1629,7 +1654,7 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"releasable\x18\x04 \x01(\bR\n" +
 	"releasable\x12\x17\n" +
-	"\aheld_by\x18\x05 \x01(\x04R\x06heldBy\"\xb1\a\n" +
+	"\aheld_by\x18\x05 \x01(\x04R\x06heldBy\"\xe5\a\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -1671,6 +1696,8 @@ const file_record_proto_rawDesc = "" +
 	"\flast_blow_up\x18\x1f \x01(\x04R\n" +
 	"lastBlowUp\x12\x1b\n" +
 	"\tlast_hold\x18  \x01(\x04R\blastHold\x12\x16\n" +
+	"\x06resets\x18< \x03(\x06R\x06resets\x12\x1a\n" +
+	"\bidentity\x18! \x01(\fR\bidentity\x12\x16\n" +
 	"\x06vacant\x18\x1a \x01(\bR\x06vacantJ\x04\b\x13\x10\x14\"h\n" +
 	"\x05Lease\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +

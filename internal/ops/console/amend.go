@@ -7,6 +7,7 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/epoch"
+	"halyard.example/kedge/internal/control/operator"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/ops/stored"
@@ -18,6 +19,7 @@ import (
 func (c *Console) amend(ctx context.Context, command *pb.Command) (*pb.Answer, error) {
 	ctx, cancel := c.limit(ctx)
 	defer cancel()
+	operator.Stamp(command)
 	for ended := c.ended; ; ended = false {
 		visitor := epoch.NewVisitor(c.client.Store())
 		glance, stop := context.WithTimeout(ctx, glanceTimeout)

@@ -61,6 +61,9 @@ func (c *Console) Rollback(ctx context.Context, id uint64, step *int64, pinNewer
 		return errcode.New(errcode.Invalid, "give either a checkpoint's ID or --step; `kedge list` shows both")
 	}
 	return c.change(ctx, &pb.Command{Verb: pb.Command_ROLLBACK, Id: id, Step: step, PinNewer: pinNewer}, func(k *pb.CheckpointInfo) string {
+		if k.State == "deleted" || k.PassedOver {
+			return "The rollback has taken effect, and the job has changed since; `kedge list` shows its checkpoints."
+		}
 		return fmt.Sprintf("The next run restores %s, which has the data of checkpoint %d.", named(k), cmp.Or(id, k.Parent))
 	})
 }

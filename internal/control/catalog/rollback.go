@@ -1,0 +1,82 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// A rollback commits an old checkpoint's bundles again under a new ID. It takes effect when it is saved, which
+// brings in its gap. That names the command, so whoever knows of the effect can also tell a second try.
+
+// IsRollback reports whether k is a rollback's copy of another checkpoint.
+func IsRollback(k *pb.Checkpoint) bool { return k.Record.Run == 0 && k.Record.Parent != 0 }
+
+// RollingBack reports whether a rollback has yet to take effect. No restore may choose meanwhile.
+func (c Catalog) RollingBack() bool { return slices.ContainsFunc(c.Checkpoints, unsavedRollback) }
+
+func unsavedRollback(k *pb.Checkpoint) bool { return IsRollback(k) && !k.Saved }
+
+// RollbackOf returns the ID of the rollback that an earlier try of a command has made or begun, or 0.
+func (c Catalog) RollbackOf(command *pb.Command) uint64 {
+	gaps := c.Next.Gaps
+	if i := slices.IndexFunc(c.Checkpoints, unsavedRollback); i >= 0 {
+		gaps = slices.Concat(gaps, c.Checkpoints[i].Record.Gaps)
+	}
+	if i := slices.IndexFunc(gaps, func(g *pb.Gap) bool { return g.Command == command.Nonce }); i >= 0 && command.Nonce != 0 {
+		return gaps[i].Before
+	}
+	return 0
+}
+
+// RolledBack reports whether the rollback with this ID has taken effect.
+func (c Catalog) RolledBack(id uint64) bool {
+	return slices.ContainsFunc(c.Next.Gaps, func(g *pb.Gap) bool { return g.Before == id })
+}
+
+func (c Catalog) rollback(source *pb.Checkpoint, command *pb.Command, reach Reach) (*Change, error) {
+	id := source.Record.Id
+	if !reach.Whole(source) {
+		return nil, errcode.New(errcode.Lost, "checkpoint %d is not whole; bring back its nodes or files and run `kedge verify`, or pick another from `kedge list`", id)
+	}
+	change := &Change{EndsRun: true, ID: c.LastId + 1, Source: source}
+	record := proto.CloneOf(source.Record)
+	record.Parent, record.Run, record.Pin, record.Holds = id, 0, false, nil
+	c.InheritHolds(record)
+	var left []*pb.Hold
+	for _, k := range c.Checkpoints {
+		if command.PinNewer && k.Record.Id > id && !k.PassedOver && !c.Pinned(k.Record.Id) && reach.Visible(k) && reach.Whole(k) {
+			left = append(left, &pb.Hold{Id: k.Record.Id, By: change.ID, Reason: fmt.Sprint("left by a rollback to step ", record.Step)})
+		}
+	}
+	c.pinAll(change, left)
+	record.Holds = append(record.Holds, left...)
+	change.add(&pb.Entry{Op: &pb.Entry_Commit_{Commit: &pb.Entry_Commit{Record: record, CopyOf: id, Branches: true}}, Command: command.Nonce},
+		&pb.Event{Kind: "rollback", Id: change.ID, Step: record.Step, Detail: fmt.Sprint("to checkpoint ", id)})
+	return change, nil
+}
+
+// beginRollback replaces any rollback that is not saved yet. If the store has the source, k is saved with its
+// manifest, so that one entry of the store log both passes the floor over and gives it a successor.
+func (c Catalog) beginRollback(k, source *pb.Checkpoint) {
+	c.Checkpoints = slices.DeleteFunc(c.Checkpoints, unsavedRollback)
+	c.fenceRuns()
+	if source.Manifest {
+		c.shareDir(k, source)
+		k.ViaStore, k.Lone = true, true
+	}
+}
+
+// shareDir lets a rollback use its source's files.
+func (c Catalog) shareDir(k, source *pb.Checkpoint) {
+	k.Dir, k.InStore, k.StoredBytes, c.NextChanged = source.Dir, slices.Clone(source.InStore), source.StoredBytes, true
+}
+
+// drainedApart reports whether an earlier epoch began to drain a rollback to a directory of its own.
+func (c Catalog) drainedApart(k, source *pb.Checkpoint) bool {
+	return slices.ContainsFunc(c.Next.Unfinished, func(u *pb.Unfinished) bool { return u.Id == k.Record.Id && u.Dir != source.Dir })
+}
