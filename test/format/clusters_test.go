@@ -55,11 +55,11 @@ func runJob(t *testing.T, cluster *local.Cluster, program string, args ...string
 	}
 }
 
-// testdata/clusters/write.sh wrote each of these, with one format version, and says what they hold.
+// testdata/clusters/write.sh wrote each of these, with one release, and says what they hold.
 func TestClustersOfEveryFormatResume(t *testing.T) {
 	fixtures, err := filepath.Glob("testdata/clusters/v*")
 	require.NoError(t, err)
-	require.Len(t, fixtures, 2)
+	require.Len(t, fixtures, 3)
 	program := testenv.Compile(t, "cc", "testdata/clusters/job.c")
 	for _, fixture := range fixtures {
 		t.Run(filepath.Base(fixture), func(t *testing.T) {
