@@ -92,7 +92,7 @@ func run(t *testing.T, name string, env []string) (status int, output []byte) {
 	require.NoError(t, err)
 	defer log.Close()
 	cmd := exec.Command("timeout", "-k", "10", "300", "bash", testenv.Path("test", "bugs", name+".sh"))
-	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), env...), log, log
+	cmd.Dir, cmd.Env, cmd.Stdout, cmd.Stderr = testenv.Path(), append(os.Environ(), env...), log, log
 	if err := cmd.Run(); !errors.As(err, new(*exec.ExitError)) {
 		require.NoError(t, err)
 	}
