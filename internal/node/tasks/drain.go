@@ -21,6 +21,8 @@ const (
 	leastWindow = 4 * bundle.ChunkBytes
 	windowShare = 64
 	smallBundle = 640 << 20
+	// No chunk counts as smaller than bestRatio allows, since what is read ahead takes a whole chunk's room.
+	bestRatio = 4
 	// readPatience is how long the disk may take over a chunk, before the reader looks for it elsewhere too.
 	readPatience = 3 * time.Second
 	// lastBeat is the longest that a drain sleeps once all its chunks are read, since others wait for its slot.
@@ -87,7 +89,13 @@ func (d *drain) plan(ctx context.Context) (round sched.Round, err error) {
 	moved := taken - d.taken
 	d.taken = taken
 	d.set.storeWritten.Add(moved)
-	d.drained.Store(max(d.drained.Load(), int64(float64(d.covered)*(float64(taken)/float64(d.file.end)))))
+	// Less than a piece is never handed over, though it may stand for gigabytes of a state that hardly varies.
+	done, before := int64(float64(d.covered)*(float64(taken)/float64(d.file.end))), d.drained.Load()
+	if taken == d.file.handed && d.file.end-taken < store.PieceAlignment {
+		done = d.covered
+		moved = max(moved, (done-before)/bestRatio)
+	}
+	d.drained.Store(max(before, done))
 	if err != nil || d.file.ended && taken == d.file.end {
 		d.stored.Store(taken)
 		return round, err
@@ -157,7 +165,6 @@ func (d *drain) readAhead(bytes int64) (jobs []func() error) {
 
 // expected guesses a chunk's size in the store from those so far.
 func (d *drain) expected(ref bundle.Ref) int64 {
-	const bestRatio = 4 // what is read ahead takes a whole chunk's room
 	length := float64(d.x.Len(ref))
 	return 1 + int64(max(length/bestRatio, length*min(1, float64(d.file.end)/float64(d.covered+1))))
 }
