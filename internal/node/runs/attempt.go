@@ -110,6 +110,9 @@ var errTooManyOpen = fmt.Errorf("%w for another attempt", tier.ErrFull)
 
 // admit reserves the memory and the disk for a rank's shard.
 func (at *attempt) admit(rank uint32, request snapshot.Request) (snapshot.Capture, error) {
+	if err := at.leaveRoom(request); err != nil {
+		return nil, err
+	}
 	d, err := at.openDraft()
 	if err != nil {
 		return nil, err

@@ -12,13 +12,19 @@ import (
 	"halyard.example/kedge/internal/node/tier"
 )
 
-// checkLimits fails if the node can never hold the checkpoints that it has to.
-func (r *run) checkLimits() (cause string, err error) {
+// share describes the part of the run that is on this node.
+func (r *run) share() need.Job {
 	host := r.host
 	job := need.Job{Ranks: len(r.ranks), Keep: int(host.keep()), Copies: int(host.saver.Copies()), Diskless: host.held.Disk == nil}
 	for _, k := range r.ranks {
 		job.State += tier.Round(k.bytes)
 	}
+	return job
+}
+
+// checkLimits fails if the node can never hold the checkpoints that it has to.
+func (r *run) checkLimits() (cause string, err error) {
+	host, job := r.host, r.share()
 	room := need.Of(job)
 	tooSmall := func(flag string, given bool, limit, wanted int64, what string) (string, error) {
 		subject, advice := "--"+flag, "set it to"
@@ -50,6 +56,8 @@ func (at *attempt) refuse(why error) {
 	switch {
 	case errors.Is(why, errTooManyOpen):
 		at.Fail("stalled", "node %s has %d checkpoints that are not saved yet; checkpoint less often, or see what `kedge status` is waiting for", host.Name, maxOpenAttempts)
+	case errors.Is(why, errNotItsTurn):
+		at.Fail("stalled", "node %s has %v; see what `kedge status` is waiting for, or raise the agent's --disk", host.Name, why)
 	case capped && room.Tier == "memory" && host.held.Flushing():
 		at.Fail("memory", "node %s has %v while its disk is still writing the last checkpoint; checkpoint less often, or raise the agent's --memory", host.Name, room)
 	case capped:

@@ -45,6 +45,20 @@ func (p *Pool) idleFor(rank uint32) []*slab {
 	return idle
 }
 
+// Obtainable returns the bytes that Take could hand out now, by evicting all that it may.
+func (p *Pool) Obtainable() int64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.measure()
+	room := p.ceiling() - p.kept - p.promised
+	for _, s := range p.slabs {
+		if s.pins > 0 && s.offer.Load() == nil {
+			room -= s.size()
+		}
+	}
+	return room
+}
+
 // Take pins an empty buffer for a snapshot of rank, evicting whatever it must. The buffer's pages may be yet to come.
 // Its ErrFull is a *Shortage if the cap had room, and the system has none.
 func (p *Pool) Take(rank uint32, bytes int64) (*Buffer, error) {
