@@ -28,6 +28,7 @@ type directory struct {
 	// Once the root has been seen, its absence is an outage. Treating it as an
 	// empty store would hide checkpoints and reuse the numbers of log entries.
 	seen atomic.Bool
+	used atomic.Bool // likewise for its landmarks
 }
 
 func newDirectory(root string) *directory {
@@ -113,32 +114,6 @@ func explain(err error) error {
 	return err
 }
 
-// checkRoot fails if the root has vanished.
-func (d *directory) checkRoot() error {
-	_, err := os.Stat(d.root)
-	switch {
-	case err == nil:
-		d.seen.Store(true)
-	case !errors.Is(err, fs.ErrNotExist):
-		return err
-	case d.seen.Load():
-		return errcode.New(errcode.Unreachable, "store %s has vanished: check that its file system is mounted", d.root)
-	}
-	return nil
-}
-
-// found passes on the result of a lookup, unless it failed because the whole store is gone.
-func (d *directory) found(err error) error {
-	if err == nil {
-		d.seen.Store(true)
-	} else if errors.Is(err, fs.ErrNotExist) {
-		if gone := d.checkRoot(); gone != nil {
-			return gone
-		}
-	}
-	return err
-}
-
 func (d *directory) path(key string) string { return filepath.Join(d.root, key) }
 
 func (d *directory) Location(ctx context.Context) (string, error) {
@@ -177,7 +152,7 @@ func (d *directory) Get(ctx context.Context, key string) ([]byte, error) {
 	var data []byte
 	if err := d.do(ctx, func() (err error) {
 		data, err = os.ReadFile(d.path(key))
-		return d.found(err)
+		return d.found(key, err)
 	}); err != nil {
 		return nil, err
 	}
@@ -191,7 +166,7 @@ func (d *directory) List(ctx context.Context, dir string) ([]string, error) {
 	var entries []fs.DirEntry
 	if err := d.do(ctx, func() (err error) {
 		entries, err = os.ReadDir(d.path(dir))
-		return ignoreMissing(d.found(err))
+		return ignoreMissing(d.found(dir, err))
 	}); err != nil {
 		return nil, err
 	}
@@ -219,7 +194,7 @@ func (d *directory) Delete(ctx context.Context, key string) error {
 	return d.do(ctx, func() error {
 		path := d.path(name)
 		if err := remove(path); err != nil {
-			return ignoreMissing(d.found(&fs.PathError{Op: "delete", Path: path, Err: err}))
+			return ignoreMissing(d.found(name, &fs.PathError{Op: "delete", Path: path, Err: err}))
 		}
 		// Lustre makes this durable only with the next new name. A deleted file that
 		// comes back with nothing that followed it is a deletion still to be done.

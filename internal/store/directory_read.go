@@ -24,7 +24,7 @@ func (d *directory) Read(ctx context.Context, key string, offset, length int64) 
 	var size int64
 	file, err := d.open(ctx, func() (*vfs.File, error) {
 		file, err := vfs.Open(d.path(key))
-		if err := d.found(err); err != nil {
+		if err := d.found(key, err); err != nil {
 			return nil, err
 		}
 		if size, err = file.Seek(0, io.SeekEnd); err != nil {

@@ -55,6 +55,7 @@ func (d *directory) write(ctx context.Context, key string, publish func(from, to
 			if err := vfs.SyncName(path, d.root); err != nil {
 				return err
 			}
+			d.saw(key)
 		}
 		return err
 	})

@@ -125,9 +125,16 @@ func ofDevice(device string, layers int) (flaw Flaw) {
 }
 
 // mountOf returns the mount that holds dir, or an empty one.
-func mountOf(dir string) (found procfs.MountInfo) {
+func mountOf(dir string) procfs.MountInfo {
 	dir, _ = filepath.Abs(dir)
 	dir, _ = filepath.EvalSymlinks(dir)
+	return mountAbove(dir)
+}
+
+// MountPoint returns where the file system is mounted that holds path, or would hold it. The path is absolute, and has no links.
+func MountPoint(path string) string { return unescape(mountAbove(path).MountPoint) }
+
+func mountAbove(dir string) (found procfs.MountInfo) {
 	mounts, _ := procfs.GetMounts()
 	for _, m := range mounts {
 		if strings.HasPrefix(dir+"/", strings.TrimSuffix(unescape(m.MountPoint), "/")+"/") && len(m.MountPoint) >= len(found.MountPoint) {

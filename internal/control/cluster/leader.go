@@ -168,6 +168,7 @@ func (l *leader) release(out coordinator.Output) {
 	l.term.Want(l.coordinator.WantedVoters())
 	l.usual.Store(new(l.coordinator.Pace()))
 	l.term.Vouch(!l.coordinator.Overdue && l.coordinator.VotersHeard())
+	stored := l.coordinator.Stored()
 	for _, job := range out.Jobs {
 		go func() {
 			// The lease must not speak for a leader that can commit nothing.
@@ -175,7 +176,7 @@ func (l *leader) release(out coordinator.Output) {
 			}
 			ctx, cancel := context.WithTimeout(l.ctx, storejob.Timeout(job))
 			defer cancel()
-			err := job.Run(ctx, m.Store)
+			err := storejob.Run(ctx, m.Store, stored, job)
 			l.post(func(now time.Time) { l.coordinator.Finish(job, err, now) })
 		}()
 	}

@@ -120,7 +120,7 @@ func (m *member) pace() timing.Pace {
 
 // watchStore looks for an epoch to join or claim, for as long as there is no leader.
 func (m *member) watchStore(ctx context.Context) error {
-	watcher := &epoch.Watcher{Store: m.Store, Hello: m.Hello, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
+	watcher := &epoch.Watcher{Store: m.Store, Hello: m.Hello, Identity: m.Identity, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
 	watcher.Claiming = func() { m.claimant.Store(true) }
 	var voters fate // as of the last look
 	watcher.Dead = func(ctx context.Context, epoch uint64, addresses []string) bool {

@@ -25,6 +25,9 @@ type storeState struct {
 	mendings                      map[*storejob.Mend]*verification // that wait for them
 }
 
+// Stored returns the last entry that the store log is known to have. Nothing changes it.
+func (c *Coordinator) Stored() *pb.Ledger { return c.cat.Stored }
+
 func (c *Coordinator) storeUsable() bool { return c.since(c.storeFailed) >= timing.StoreRetry }
 
 func (c *Coordinator) stepStore() {

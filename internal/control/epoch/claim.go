@@ -24,6 +24,7 @@ func (w *Watcher) claim(ctx context.Context) (View, error) {
 			return err
 		}
 		claim.Claimant, claim.Allocation, claim.Vacant = w.Hello.ControlAddress, w.Hello.Allocation, false
+		claim.Identity = w.Identity
 		if claim.Location != w.location {
 			claim.Location, claim.Roster = w.location, nil
 		}

@@ -4,6 +4,7 @@
 package epoch
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +30,8 @@ type Watcher struct {
 	Store store.Store
 	Hello *pb.Hello
 	Rand  *rand.Rand
+	// Identity, if set, is that of the agent's store. Its claims record it, and it follows no log that has another.
+	Identity []byte
 	// Dead, if set, reports that an epoch whose voters were at the addresses can surely have no leader again.
 	Dead func(ctx context.Context, epoch uint64, addresses []string) bool
 	// Claiming, if set, is called before a claim is written.
@@ -122,6 +125,9 @@ func (w *Watcher) read(ctx context.Context) (moved bool, err error) {
 			return false, fmt.Errorf("%w: run `kedge recover` to go on from the entry before", err)
 		} else if err != nil {
 			return false, err
+		}
+		if len(w.Identity) > 0 && len(entry.Identity) > 0 && !bytes.Equal(w.Identity, entry.Identity) {
+			return false, errcode.New(errcode.Denied, "%s is now another job's store: put this job's store back, or give its new place, and start the agents again", w.location)
 		}
 		w.entry = entry
 	}

@@ -165,3 +165,12 @@ func TestSalvageSucceedsIfAnAgentClaimsRightAfterIt(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, salvaged)
 }
+
+func TestAnAgentFollowsNoOtherJobsLog(t *testing.T) {
+	dir := t.TempDir()
+	young, old := watcher(t, dir, "b"), watcher(t, dir, "a")
+	young.Identity, old.Identity = []byte("young"), []byte("old")
+	require.Equal(t, young.Identity, look(t, young, 0).Entry.Identity)
+	_, err := old.Look(t.Context(), start)
+	require.ErrorContains(t, err, "another job's store")
+}

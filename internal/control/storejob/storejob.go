@@ -1,5 +1,5 @@
 // Package storejob is the work that a leader does on the store. The coordinator
-// only names a job and reads its result. Its driver calls Run, in the background.
+// only names a job and reads its result. Its driver calls the function Run, in the background.
 package storejob
 
 import (
@@ -18,6 +18,18 @@ import (
 // Job is one of the types below. Run fills in the fields that are marked as results.
 type Job interface {
 	Run(context.Context, store.Store) error
+}
+
+// Run runs job, unless the store is no longer the one that holds stored, the leader's own last entry.
+func Run(ctx context.Context, st store.Store, stored *pb.Ledger, job Job) error {
+	switch job.(type) {
+	case *Check, *Renew: // they begin with that
+	default:
+		if err := ledger.Check(ctx, st, stored); err != nil {
+			return err
+		}
+	}
+	return job.Run(ctx, st)
 }
 
 // Timeout is how long a job may take.

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
 )
@@ -132,14 +133,39 @@ func holds(ctx context.Context, st store.Store, number uint64, own *pb.Ledger) (
 	return true, err
 }
 
-// Check fails with ErrFenced if an epoch was claimed after entry. A claim takes
-// the first free number and is never deleted, so it is found by reading on.
+// Check fails unless the store is still that of entry's epoch. It fails with ErrFenced if an epoch was claimed
+// after entry. A claim takes the first free number and is never deleted, so it is found by reading on.
 func Check(ctx context.Context, st store.Store, entry *pb.Ledger) error {
-	for n := entry.Number + 1; ; n++ {
+	last, err := lastOwn(ctx, st, entry)
+	if err != nil {
+		return err
+	}
+	for n := last + 1; ; n++ {
 		if found, err := holds(ctx, st, n, entry); err != nil || !found {
 			return err
 		}
 	}
+}
+
+// lastOwn returns the number of an entry of own's epoch that is no older than own. A store with none is another
+// job's, a backup or an empty mount point. Only an entry that a later epoch could have written fences.
+func lastOwn(ctx context.Context, st store.Store, own *pb.Ledger) (uint64, error) {
+	entry, err := ReadEntry(ctx, st, own.Number)
+	if errors.Is(err, ErrDamaged) {
+		return own.Number, nil // which its writer mends
+	} else if errors.Is(err, fs.ErrNotExist) {
+		entry, _, err = LastGood(ctx, st) // a later leader may have compacted the log
+	}
+	switch {
+	case err != nil:
+		return 0, err
+	case entry.Number >= own.Number && entry.Epoch == own.Epoch && entry.Nonce == own.Nonce:
+		return entry.Number, nil
+	case entry.Number >= own.Number, entry.Epoch > own.Epoch:
+		return 0, ErrFenced
+	}
+	return 0, errcode.New(errcode.Unreachable, "the store's log no longer has entry %d, which these agents wrote, so nothing in the store is changed or called durable: "+
+		"if the store was moved, put it back; if it was replaced, stop the agents and start them again", own.Number)
 }
 
 // compact deletes the entries well before stored, other than claims and the entry

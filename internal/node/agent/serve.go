@@ -2,10 +2,6 @@ package agent
 
 import (
 	"context"
-	"crypto/sha256"
-	"crypto/tls"
-	"fmt"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,14 +11,6 @@ import (
 	"halyard.example/kedge/internal/node/snapshot"
 	"halyard.example/kedge/internal/node/transfer"
 	"halyard.example/kedge/internal/store"
-	"halyard.example/kedge/internal/store/creds"
-)
-
-const (
-	storeRetryDelay = 250 * time.Millisecond
-	storeTryTimeout = 10 * time.Second
-	// storeWarnInterval is the time between warnings that the store is away.
-	storeWarnInterval = 30 * time.Second
 )
 
 // Run is an agent, until ctx ends.
@@ -66,10 +54,11 @@ func (a *Agent) serve(join func(context.Context, cluster.Config, cluster.Node) e
 	if err != nil {
 		return err
 	}
-	credentials, records, err := a.connect(a.Life)
+	known, records, err := a.connect(a.Life)
 	if err != nil {
 		return err
 	}
+	credentials := known.credentials
 	peers := transfer.NewClient(credentials, a.Log)
 	peers.Wire = c.Wire
 	defer peers.Close()
@@ -80,53 +69,11 @@ func (a *Agent) serve(join func(context.Context, cluster.Config, cluster.Node) e
 	})
 	a.Log.Info("agent started", "domain", c.Domain, "socket", c.Socket, "address", hello.DataAddress, "control", hello.ControlAddress, "dir", c.Dir, "memory", c.Memory,
 		"wire", c.Wire.String(), "cipher", mtls.Cipher())
-	return join(a.Life, cluster.Config{Hello: hello, Listener: control, Store: a.store, TLS: credentials, Compare: a.saver.Habits.Compare, Dir: records, Log: a.Log}, a)
+	return join(a.Life, cluster.Config{Hello: hello, Listener: control, Store: a.store, TLS: credentials, Identity: known.identity, Compare: a.saver.Habits.Compare, Dir: records, Log: a.Log}, a)
 }
 
 // close is called once the agent's context has ended.
 func (a *Agent) close() {
 	a.serving.Wait()
 	a.held.Close()
-}
-
-// connect waits for the store, and takes up the bundles that the disk has for
-// it. It returns the credentials, and the directory for commit records.
-func (a *Agent) connect(ctx context.Context) (*tls.Config, string, error) {
-	var warned time.Time
-	for {
-		credentials, identity, err := identify(ctx, a.store)
-		if err == nil {
-			records, err := a.held.Mount(identity)
-			return credentials, records, err
-		}
-		if code := errcode.CodeOf(err); code == errcode.Invalid || code == errcode.Denied || code == errcode.NoRoom {
-			return nil, "", err
-		}
-		if time.Since(warned) > storeWarnInterval {
-			warned = time.Now()
-			a.Log.Warn("waiting for the store", "error", err)
-		}
-		select {
-		case <-time.After(storeRetryDelay):
-		case <-ctx.Done():
-			return nil, "", ctx.Err()
-		}
-	}
-}
-
-// identify returns a name that differs for a copy of the store, and for a new store in the same place.
-func identify(ctx context.Context, s store.Store) (*tls.Config, string, error) {
-	ctx, cancel := context.WithTimeout(ctx, storeTryTimeout)
-	defer cancel()
-	credentials, err := creds.Ensure(ctx, s)
-	if err != nil {
-		return nil, "", err
-	}
-	identity, err := creds.Identity(ctx, s, credentials)
-	if err != nil {
-		return nil, "", err
-	}
-	location, err := s.Location(ctx)
-	sum := sha256.Sum256(append([]byte(location), identity...))
-	return credentials, fmt.Sprintf("%x", sum[:8]), err
 }

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io/fs"
 
+	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -23,13 +24,22 @@ func Identity(ctx context.Context, s store.Store, config *tls.Config) ([]byte, e
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("read the store's identity: %w", err)
 	}
-	if block, _ := pem.Decode(file); block != nil && signsItself(block.Bytes) {
-		return block.Bytes, nil
+	entry, _, err := ledger.LastGood(ctx, s)
+	if err != nil {
+		return nil, fmt.Errorf("read the store's identity: %w", err)
+	}
+	// The log is what the nodes' copies belong to, and no purge takes it while the job writes it.
+	identity := entry.Identity
+	if block, _ := pem.Decode(file); len(identity) == 0 && block != nil && signsItself(block.Bytes) {
+		identity = block.Bytes
+	} else if len(identity) == 0 {
+		identity = config.Certificates[0].Certificate[0]
 	}
 	// Racing agents all write the same. A full store must still be restored from, and the leader tries again.
-	first := config.Certificates[0].Certificate[0]
-	_ = putIdentity(ctx, s, first)
-	return first, nil
+	if !bytes.Equal(file, encodeCertificate(identity)) {
+		_ = putIdentity(ctx, s, identity)
+	}
+	return identity, nil
 }
 
 func signsItself(der []byte) bool {

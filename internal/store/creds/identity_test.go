@@ -5,6 +5,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/internal/format/ledger"
+	"halyard.example/kedge/internal/format/pb"
 )
 
 func TestIdentityOutlastsTheLossOfEitherFile(t *testing.T) {
@@ -34,4 +37,23 @@ func TestIdentityOutlastsTheLossOfEitherFile(t *testing.T) {
 	second, err := Identity(ctx, other, config)
 	require.NoError(t, err)
 	require.NotEqual(t, first, second)
+}
+
+func TestTheLogOutranksTheIdentityFile(t *testing.T) {
+	ctx := t.Context()
+	s, config := fresh(t)
+	first, err := Identity(ctx, s, config)
+	require.NoError(t, err)
+	require.NoError(t, ledger.Append(ctx, s, &pb.Ledger{Number: 1, Identity: first}))
+	require.NoError(t, s.Delete(ctx, identityKey))
+	require.NoError(t, s.Delete(ctx, Key))
+
+	config, err = Ensure(ctx, s)
+	require.NoError(t, err)
+	identity, err := Identity(ctx, s, config)
+	require.NoError(t, err)
+	require.Equal(t, first, identity)
+	file, err := s.Get(ctx, identityKey)
+	require.NoError(t, err)
+	require.Equal(t, encodeCertificate(first), file)
 }
