@@ -76,7 +76,7 @@ func (s *session) open(m *message) (*statusPage, error) {
 		return nil, errMalformed
 	}
 	defer s.stayBusy(m.id)()
-	if err := s.store.check(s.alive, m.files[1], m.text[1]); err != nil {
+	if err := s.store.check(s.alive, m.files[1], m.text[1], s.pid); err != nil {
 		return nil, err
 	}
 	side, err := net.FileConn(m.files[0])

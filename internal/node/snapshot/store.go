@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"os"
 	"strings"
@@ -23,16 +24,21 @@ type ownStore struct {
 
 // check reads the name of a rank's store, which may be none, and fails if that is
 // another store. It reaches for the stores only if the names differ.
-func (s *ownStore) check(ctx context.Context, named *os.File, run string) error {
+func (s *ownStore) check(ctx context.Context, named *os.File, run string, pid int) error {
 	text, err := io.ReadAll(io.NewSectionReader(named, 0, unix.PathMax))
 	if err != nil {
 		return errMalformed
 	}
 	name := string(text)
 	// Such a rank has taken the only agent that it found.
-	if name == "" && strings.HasPrefix(s.allocation, rankenv.LaunchPrefix) && !strings.HasPrefix(run, rankenv.LaunchPrefix) {
-		return errcode.New(errcode.Mismatch, "this rank names no store, and the agent that it found serves a `kedge run` on %s that did not launch it; "+
-			"start this program with `kedge run --store DIR`, on a store of its own", s.name)
+	if name == "" && !strings.HasPrefix(run, rankenv.LaunchPrefix) {
+		const wayOn = "start this program with `kedge run --store DIR`, on a store of its own"
+		if strings.HasPrefix(s.allocation, rankenv.LaunchPrefix) {
+			return errcode.New(errcode.Mismatch, "this rank names no store, and the agent that it found serves a `kedge run` on %s that did not launch it; %s", s.name, wayOn)
+		} else if job, ok := strings.CutPrefix(s.allocation, "slurm-"); ok && !inSlurmJob(pid, job) {
+			return errcode.New(errcode.Mismatch, "this rank names no store, and the agent that it found serves %s for a Slurm job that the rank is no part of; "+
+				"%s, or set KEDGE_STORE if it does belong to that job", s.name, wayOn)
+		}
 	}
 	if _, known := s.aliases.Load(name); known || name == s.name || name == "" || s.name == "" {
 		return nil
@@ -53,6 +59,19 @@ func (s *ownStore) check(ctx context.Context, named *os.File, run string) error 
 		return errcode.New(errcode.Mismatch, "%v (they could not be compared: %v)", refusal, err)
 	}
 	return refusal
+}
+
+// inSlurmJob reports whether a process is known to be of the job JOB.RESTARTS. A component of
+// a heterogeneous job has an ID of its own too, which the agent on its node shares.
+func inSlurmJob(pid int, job string) bool {
+	id, _, _ := strings.Cut(job, ".")
+	environment, _ := os.ReadFile(fmt.Sprintf("/proc/%d/environ", pid)) // what cannot be read proves nothing
+	for variable := range strings.SplitSeq(string(environment), "\x00") {
+		if its, ok := strings.CutPrefix(variable, "SLURM_JOB_ID="); ok && its != "" {
+			return its == id || its == os.Getenv("SLURM_JOB_ID")
+		}
+	}
+	return false
 }
 
 func locate(ctx context.Context, name string) (string, error) {
