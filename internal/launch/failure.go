@@ -83,7 +83,9 @@ func refusal(run *pb.RunStatus) Result {
 func (s *supervisor) fail(cause string, crash bool) {
 	s.say("failure", "%s", cause)
 	s.mourned = s.layout.lost(s.status)
-	if progressed(s.before, s.status) {
+	progress := progressed(s.before, s.status)
+	s.strays = s.out.kill || len(s.mourned) > 0 || s.status == nil || s.strays && !progress
+	if progress {
 		s.crashes, s.failures = 0, 0
 	} else {
 		s.failures++

@@ -67,7 +67,7 @@ type Config struct {
 	Simulate func(ctx context.Context, run string, nodes []*pb.Hello) error
 
 	Env            []string // added to the job's environment
-	Stdin          *os.File // if it is a regular file, each launch reads it from the start
+	Stdin          *os.File // each launch reads it from the start, unless it is a terminal
 	Stdout, Stderr io.Writer
 	Log            io.Writer   // for the agents' errors; it must not block
 	OnEvent        func(Event) // called by one goroutine at a time

@@ -25,6 +25,7 @@ type shape struct {
 	// components are those of a heterogeneous Slurm job, by node. A spare serves only its own.
 	components map[string]int
 	watched    bool  // the job has one rank in each slot, its watcher
+	ordered    bool  // the slots' nodes stay in the order of names
 	parts      []int // each slot's part of an srun; nil outside Slurm
 }
 
@@ -102,6 +103,12 @@ func (l *layout) choose(status *pb.Status) error {
 		l.counts = spread(l.ranks, min(working, l.ranks))
 	}
 	l.slots = slices.Clone(pool[:len(l.counts)])
+	if l.ordered { // a part for each node keeps them all in order
+		l.parts = make([]int, len(l.slots))
+		for slot := range l.parts {
+			l.parts[slot] = slot
+		}
+	}
 	return nil
 }
 
@@ -198,7 +205,7 @@ func (l *layout) replace(status *pb.Status) []move {
 			l.slots[slot] = pickSpare(nodes, name, spares)
 		}
 	}
-	l.sortParts()
+	l.sortParts(l.pool(nodes))
 	var moves []move
 	for slot, name := range before {
 		if name != l.slots[slot] {
@@ -211,8 +218,8 @@ func (l *layout) replace(status *pb.Status) []move {
 // sortParts trades nodes until each part's all come before the next part's, within a
 // component. Slurm's PMIx numbers a step's nodes part by part but lists them sorted,
 // and MPI_Init fails if the two differ. A spare costs one trade for each border that it crosses.
-func (l *layout) sortParts() {
-	order := positions(l.names)
+func (l *layout) sortParts(pool []string) {
+	order := positions(pool)
 	slotsOf := map[int][]int{}
 	for slot := range l.parts {
 		component := l.components[l.slots[slot]]

@@ -50,7 +50,7 @@ func placeOpenMPI(l launcher, args, hosts, env []string, dir string) ([]string, 
 		if err != nil {
 			return nil, err
 		}
-		hosts, all[i].options = hosts[ranks:], slices.Concat(exportOptions(env), p.options)
+		hosts, all[i].options = hosts[ranks:], slices.Concat(exportOptions(slices.Concat(os.Environ(), env)), p.options)
 		if l == openMPI || i == 0 {
 			all[i].options = slices.Concat([]string{"-machinefile", file}, all[i].options)
 		} else if i == 1 {
@@ -58,21 +58,16 @@ func placeOpenMPI(l launcher, args, hosts, env []string, dir string) ([]string, 
 		}
 	}
 	// Otherwise it sorts the hosts, and a spare would move every rank after its own.
-	if _, mapped := findOption(args, "map-by", "N", "npernode", "npersocket", "pernode", "bynode", "rankfile"); !mapped {
+	if !mapsItself(args) {
 		all[0].options = slices.Concat([]string{"--map-by", "seq"}, all[0].options)
 	}
 	return arguments(all), nil
 }
 
-// exportOptions has Open MPI pass Kedge's variables to ranks on other hosts.
-func exportOptions(env []string) (options []string) {
-	for _, v := range slices.Concat(os.Environ(), env) {
-		name, _, _ := strings.Cut(v, "=")
-		if strings.HasPrefix(name, "KEDGE_") && name != "KEDGE_RANK" && name != "KEDGE_SIZE" && !slices.Contains(options, name) {
-			options = append(options, "-x", name)
-		}
-	}
-	return options
+// mapsItself reports whether the user has told Open MPI how to deal the ranks to the hosts.
+func mapsItself(args []string) bool {
+	_, mapped := findOption(args, "map-by", "N", "npernode", "npersocket", "pernode", "bynode", "rankfile")
+	return mapped
 }
 
 // renumber runs its arguments with this node's place in KEDGE_NODES as its number.

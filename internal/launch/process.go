@@ -24,6 +24,8 @@ type job struct {
 	task   firstTaskExit
 	step   ownStep
 
+	sweeper *sweeper // nil if its processes are on other hosts
+	swept   sync.Once
 	orphans *orphans // hears of the processes that had no time to end others
 
 	scanned time.Time // for a stopped process
@@ -52,6 +54,7 @@ func (j *job) add(name string, cmd *exec.Cmd, start func() error) error {
 	pid := cmd.Process.Pid
 	j.mu.Lock()
 	j.groups[pid] = true
+	j.sweeper.tell(pid)
 	j.mu.Unlock()
 	j.alive.Go(func() {
 		if err := cmd.Wait(); !cmd.ProcessState.Success() {
@@ -79,6 +82,7 @@ func (j *job) clear(group int, leaderKilled bool) {
 	defer j.mu.Unlock()
 	j.signalGroup(group, syscall.SIGKILL) // it is usually empty
 	delete(j.groups, group)
+	j.sweeper.tell(-group)
 	if leaderKilled {
 		j.killed = append(j.killed, group)
 	}
@@ -117,11 +121,18 @@ func (j *job) exit() *exit {
 	}
 }
 
-// end returns when every process has gone.
+// loseInput fails a job whose standard input would be cut short.
+func (j *job) loseInput(err error) {
+	j.finish(exit{failure: err.Error(), code: -1, final: true})
+	j.signal(syscall.SIGKILL)
+}
+
+// end returns when every process has gone. Only a job that has succeeded may leave one behind, outside its groups.
 func (j *job) end() {
 	if j == nil {
 		return
 	}
+	succeeded := j.exit() != nil && j.exit().failure == ""
 	j.cancel()
 	grace := time.Duration(0)
 	if j.gentle {
@@ -131,6 +142,12 @@ func (j *job) end() {
 	force := time.AfterFunc(grace, func() { j.signal(syscall.SIGKILL) })
 	defer force.Stop()
 	j.alive.Wait()
+	j.swept.Do(func() {
+		if !succeeded {
+			j.orphans.adopt(j.sweeper.sweep(grace))
+		}
+		j.sweeper.dismiss()
+	})
 }
 
 func (j *job) signal(s syscall.Signal) {

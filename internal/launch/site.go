@@ -33,12 +33,13 @@ type site struct {
 	alone      bool           // the job and its one agent are on this machine
 	unguard    func()
 	emit       func(Event)
+	input      *input
 	scratch    string // holds what a launcher reads at its start
 }
 
 // openSite fills in what c leaves to the site: the store and spares.
 func openSite(ctx context.Context, c *Config, emit func(Event)) (s *site, err error) {
-	s = &site{Config: c, launcher: launcherOf(c), shape: shape{ranks: c.Ranks}, unguard: func() {}, emit: emit}
+	s = &site{Config: c, launcher: launcherOf(c), shape: shape{ranks: c.Ranks}, unguard: func() {}, emit: emit, input: newInput(c.Stdin)}
 	if s.launcher > script {
 		if n := rankOption(c.Command[1:]); n != 0 && c.Ranks != 0 && n != c.Ranks {
 			return nil, errcode.New(errcode.Invalid, "--ranks is %d, but %s is told to start %d; give only one of them", c.Ranks, c.Command[0], n)
@@ -62,6 +63,7 @@ func openSite(ctx context.Context, c *Config, emit func(Event)) (s *site, err er
 	default:
 		err = s.openAlone(ctx, emit)
 	}
+	s.shape.ordered = s.needsOrder()
 	if err == nil && s.launcher != none {
 		s.scratch, err = os.MkdirTemp("", "kedge-run-")
 	}
@@ -70,6 +72,15 @@ func openSite(ctx context.Context, c *Config, emit func(Event)) (s *site, err er
 		return nil, err
 	}
 	return s, nil
+}
+
+// needsOrder reports whether the job may keep files on its nodes, and its launcher may sort the hosts. Its
+// files are put back by slot, so the slots must be in that order too. A script may do anything with its hosts.
+func (s *site) needsOrder() bool {
+	if s.launcher == script {
+		return s.local == nil && (s.watching() || s.inSlurm()) // as with `kedge files`
+	}
+	return s.local == nil && s.watching() && s.launcher >= openMPI && mapsItself(s.Command[1:])
 }
 
 func (s *site) close() {

@@ -26,6 +26,9 @@ func (s *site) launch(p plan) (*job, error) {
 	if s.launcher != script || !s.inSlurm() {
 		env = append(env, "KEDGE_RUN="+p.run)
 	}
+	if p.renew {
+		env = append(env, "KEDGE_RENEW_OUTPUTS=1")
+	}
 	if s.Simulate != nil {
 		return s.simulate(p), nil
 	} else if s.watching() {
@@ -48,8 +51,17 @@ func (s *site) simulate(p plan) *job {
 	return j
 }
 
-func (s *site) startProgram(p plan, env []string) (*job, error) {
-	j := s.newJob(s.launcher != none)
+// overShell reports whether a remote shell starts the processes on the nodes.
+func (s *site) overShell() bool { return s.local == nil && len(s.Shell) > 0 }
+
+func (s *site) startProgram(p plan, env []string) (j *job, err error) {
+	j = s.newJob(s.launcher != none)
+	if s.launcher != none || !s.overShell() {
+		if j.sweeper, err = startSweeper(s.Kedge, p.run); err != nil {
+			return nil, err
+		}
+		env = append(slices.Clip(env), markVariable+"="+p.run)
+	}
 	start := s.startLauncher
 	if s.launcher == none {
 		start = s.startRanks
@@ -63,31 +75,59 @@ func (s *site) startProgram(p plan, env []string) (*job, error) {
 }
 
 func (s *site) startRanks(j *job, p plan, env []string) error {
-	nodes := p.byRank()
+	nodes, argv := p.byRank(), s.Command
+	if s.overShell() {
+		argv = slices.Concat([]string{s.Kedge, "tether"}, argv)
+	}
 	for rank, node := range nodes {
 		env := slices.Concat(env, []string{"KEDGE_SOCKET=" + node.Socket}, local.RankEnv(p.run, rank, len(nodes)))
-		cmd, start, err := s.onNode(node, env, tether("KILL"), s.Command)
+		cmd, start, err := s.onNode(node, env, argv)
 		if err != nil {
 			return err
 		}
-		if s.local == nil && len(s.Shell) > 0 {
-			if _, err := cmd.StdinPipe(); err != nil { // the tether
-				return err
-			}
+		in := s.input
+		if rank > 0 {
+			in = &input{}
 		}
-		if cmd.Stdin == nil && rank == 0 {
-			cmd.Stdin = rewound(s.Stdin)
+		feed := feedHere
+		if s.overShell() {
+			feed = feedTether
 		}
 		cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), env...), s.Stdout, s.Stderr
-		if err := j.add(fmt.Sprintf("rank %d on %s", rank, node.Name), cmd, start); err != nil {
+		if err := j.add(fmt.Sprintf("rank %d on %s", rank, node.Name), cmd, func() error { return feed(j, in, cmd, start) }); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// onNode prepares argv to run on a node. Through a remote shell, script starts it, with env.
-func (s *site) onNode(node *pb.Hello, env []string, script string, argv []string) (cmd *exec.Cmd, start func() error, err error) {
+// feedHere starts a process of j, and gives it its input.
+func feedHere(j *job, in *input, cmd *exec.Cmd, start func() error) error {
+	stdin, started, err := in.open(j.loseInput)
+	if err != nil {
+		return err
+	}
+	defer started()
+	cmd.Stdin = stdin
+	return start()
+}
+
+// feedTether is feedHere for a remote shell that runs a Tether.
+func feedTether(j *job, in *input, cmd *exec.Cmd, start func() error) error {
+	rope, err := cmd.StdinPipe()
+	if err != nil {
+		return err
+	}
+	go func() {
+		if err := sendInput(rope, in.reader()); err != nil {
+			j.loseInput(err)
+		}
+	}()
+	return start()
+}
+
+// onNode prepares argv to run on a node. Through a remote shell, it gets env.
+func (s *site) onNode(node *pb.Hello, env, argv []string) (cmd *exec.Cmd, start func() error, err error) {
 	here, err := os.Hostname()
 	switch {
 	case err != nil:
@@ -97,7 +137,7 @@ func (s *site) onNode(node *pb.Hello, env []string, script string, argv []string
 		cmd = s.local.Command(context.Background(), index, argv[0], argv[1:]...)
 		return cmd, func() error { return s.local.StartRank(index, cmd) }, nil
 	case len(s.Shell) > 0:
-		cmd, err = s.remote(node.Host, script, slices.Concat([]string{"env"}, env, argv))
+		cmd, err = s.remote(node.Host, `exec "$@"`, slices.Concat([]string{"env"}, env, argv))
 	case shortHost(node.Host) != shortHost(here):
 		err = errcode.New(errcode.Invalid, "%s is on another machine; launch with mpirun or srun, or name a remote shell, as in --shell ssh", node.Name)
 	default:
@@ -120,6 +160,11 @@ func (s *site) startLauncher(j *job, p plan, env []string) error {
 	if err != nil {
 		return err
 	}
+	whole := slices.Concat(os.Environ(), env)
+	if s.launcher == srun {
+		args = exporting(args, whole)
+	}
+	env = append(env, exportEnv(whole)...)
 	cmd := exec.Command(s.Command[0], args...)
 	// These would make every rank the same one.
 	inherited := slices.DeleteFunc(os.Environ(), func(v string) bool {
@@ -127,11 +172,11 @@ func (s *site) startLauncher(j *job, p plan, env []string) error {
 	})
 	// Open MPI would wait a second between the signals with which it ends its ranks.
 	cmd.Env = slices.Concat([]string{"OMPI_MCA_odls_base_sigkill_timeout=0"}, inherited, env)
-	cmd.Stdin, cmd.Stdout, cmd.Stderr = rewound(s.Stdin), s.Stdout, s.Stderr
+	cmd.Stdout, cmd.Stderr = s.Stdout, s.Stderr
 	if (len(s.NoRetry) > 0 || len(s.parts) > 1) && s.inSlurm() {
 		cmd.Stderr = io.MultiWriter(&j.task, s.Stderr)
 	}
-	return j.add(filepath.Base(s.Command[0]), cmd, cmd.Start)
+	return j.add(filepath.Base(s.Command[0]), cmd, func() error { return feedHere(j, s.input, cmd, cmd.Start) })
 }
 
 // placeLocally has Open MPI start each rank through `kedge local exec`, which

@@ -14,9 +14,6 @@ import (
 	"github.com/kballard/go-shellquote"
 )
 
-// watchedName is a file in a site's scratch directory. It says that each rank's files are put back on its host, so no rank may move.
-const watchedName = "watched"
-
 // interceptSrun returns a PATH on which a script's srun goes through Step.
 func (s *site) interceptSrun() (string, error) {
 	srun, err := exec.LookPath("srun")
@@ -26,9 +23,6 @@ func (s *site) interceptSrun() (string, error) {
 	bin := filepath.Join(s.scratch, "bin")
 	text := "#!/bin/sh\nexec " + shellquote.Join(s.Kedge, "step", s.scratch, srun) + " \"$@\"\n"
 	err = errors.Join(os.MkdirAll(bin, 0o700), os.WriteFile(filepath.Join(bin, "srun"), []byte(text), 0o700))
-	if s.watching() {
-		err = errors.Join(err, os.WriteFile(filepath.Join(s.scratch, watchedName), nil, 0o600))
-	}
 	return "PATH=" + bin + ":" + os.Getenv("PATH"), err
 }
 
@@ -42,11 +36,7 @@ func Step(scratch, srun string, args []string) error {
 	if err != nil {
 		return err
 	}
-	launched, order := strings.Fields(string(text)), positions(shapeOf(job, nil).names)
-	if _, err := os.Stat(filepath.Join(scratch, watchedName)); err == nil && !slices.IsSortedFunc(launched, func(a, b string) int { return order[a] - order[b] }) {
-		args = undistributed(args)
-	}
-	args, hosts, err := placeStep(args, job, launched, scratch)
+	args, hosts, err := placeStep(exporting(args, os.Environ()), job, strings.Fields(string(text)), scratch)
 	if err != nil {
 		return err
 	}
@@ -56,19 +46,6 @@ func Step(scratch, srun string, args []string) error {
 		cmd.Env = append(os.Environ(), stepNodesEnv(job, hosts)...)
 	}
 	return fmt.Errorf("start %s: %w", srun, syscall.Exec(srun, slices.Concat([]string{"srun"}, args), cmd.Environ()))
-}
-
-// undistributed returns srun's arguments with no distribution within nodes, for which Slurm would move ranks.
-func undistributed(args []string) []string {
-	all := programs(args)
-	for i, p := range all {
-		if p.withinNode() != "" {
-			fmt.Fprintln(os.Stderr, "kedge run: --distribution is left out, so that each rank stays with its restart files after a spare; give it to sbatch to keep it")
-			_, all[i] = p.cut(distributionOptions...)
-			all[i].options = append([]string{"--distribution=arbitrary"}, all[i].options...)
-		}
-	}
-	return arguments(all)
 }
 
 // placeStep places an srun that SLURM_HOSTFILE cannot. launched has each rank's host.

@@ -54,6 +54,7 @@ type plan struct {
 	number int // 1 for the first
 	nodes  []*pb.Hello
 	counts []int // of each node's ranks
+	renew  bool  // ranks of an earlier launch may still have the outputs open
 }
 
 // byRank returns each rank's node.
@@ -95,6 +96,7 @@ type supervisor struct {
 	crashes, failures int        // since the last progress; failures includes lost nodes
 	result            Result     // while settling
 	clean             bool       // the job exited by itself, with success
+	strays            bool       // ranks may have outlived their launch, and no later one is known to have restored
 	forgone           forgone
 	waitingFor        string // as last reported
 	ownRun            string // the last of this launch that the leader has shown
@@ -280,7 +282,7 @@ func (s *supervisor) fill() string {
 func (s *supervisor) mourn() {
 	lost := slices.DeleteFunc(s.layout.lost(s.status), func(name string) bool { return slices.Contains(s.mourned, name) })
 	if s.launches > 0 && len(lost) > 0 {
-		s.mourned = append(s.mourned, lost...)
+		s.mourned, s.strays = append(s.mourned, lost...), true
 		s.say("failure", "%s", describeLoss(lost))
 	}
 }
@@ -289,7 +291,7 @@ func (s *supervisor) launch() {
 	if s.launches++; s.launches == 1 {
 		s.first = s.status
 	}
-	p := &plan{run: s.runID(), number: s.launches, counts: s.layout.counts, nodes: s.layout.occupy(s.status)}
+	p := &plan{run: s.runID(), number: s.launches, counts: s.layout.counts, nodes: s.layout.occupy(s.status), renew: s.strays}
 	s.out.launch, s.before, s.waitingFor, s.ownRun = p, s.status, "", p.run
 	s.narrator.resumed = 0
 	s.pulse.start(s.now)

@@ -152,7 +152,7 @@ func (s *site) watcherName(node *pb.Hello) string {
 
 func (s *site) watcherCommand(nodes []*pb.Hello, env []string) (*exec.Cmd, func() error, error) {
 	if !s.inSlurm() {
-		return s.onNode(nodes[0], env, `exec "$@"`, []string{s.Kedge, "watcher", s.watcherName(nodes[0])})
+		return s.onNode(nodes[0], env, []string{s.Kedge, "watcher", s.watcherName(nodes[0])})
 	}
 	var hosts []string
 	for _, node := range nodes {

@@ -9,7 +9,7 @@ import (
 
 // fetchOnDemand has ranks ask for each other's addresses as they need them, as those of
 // large jobs do, in a launch that leaves out a dead node.
-func fetchOnDemand(t *testing.T, command string) {
+func fetchOnDemand(t *testing.T, command, after string) {
 	if !inNamespaces(t) {
 		return
 	}
@@ -22,10 +22,14 @@ func fetchOnDemand(t *testing.T, command string) {
 	s.await("the first launch", func() bool { return s.read("up") != "" })
 	s.powerOff("n1")
 	s.await("the end", func() bool { return s.read("whole.000010") != "" || s.state(job) != "RUNNING" })
-	require.Contains(t, s.read("job.out"), "4 ranks on n0, n4, n2, n3")
+	require.Contains(t, s.read("job.out"), "4 ranks on "+after)
 	require.Contains(t, s.read("track"), "\n10 ")
 }
 
-func TestAddressesOnDemandAfterASpare(t *testing.T) { fetchOnDemand(t, "srun ./rank") }
+func TestAddressesOnDemandAfterASpare(t *testing.T) {
+	fetchOnDemand(t, "srun ./rank", "n0, n4, n2, n3")
+}
 
-func TestAddressesOnDemandInAScript(t *testing.T) { fetchOnDemand(t, "sh -c 'srun -N 4 ./rank'") }
+func TestAddressesOnDemandInAScript(t *testing.T) {
+	fetchOnDemand(t, "sh -c 'srun -N 4 ./rank'", "n0, n2, n3, n4")
+}

@@ -48,7 +48,7 @@ func TestWatchedModel(t *testing.T) {
 	require.Equal(t, s.read("unbroken/track"), s.read("track"))
 	require.True(t, strings.HasPrefix(s.read("track.cut-1"), "21 "))
 	require.True(t, s.read("unbroken/whole.000090") == s.read("whole.000090"))
-	for rank, node := range []string{"n0", "n0", "n3", "n3", "n2", "n2"} {
+	for rank, node := range []string{"n0", "n0", "n2", "n2", "n3", "n3"} {
 		part := fmt.Sprint("part.000090.", rank)
 		require.NotEmpty(t, s.read("unbroken/"+part))
 		require.True(t, s.read("unbroken/"+part) == s.read("disk-"+node+"/restart/"+part), part)

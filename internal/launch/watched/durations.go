@@ -32,10 +32,8 @@ const (
 const (
 	// closeWait bounds a watcher's last call, which may wait for others that have gone.
 	closeWait = time.Second
-	// lingerWait is how long the last launch's processes may take to die.
-	lingerWait = 5 * time.Second
-	// leavingWait is that for a stranger with a file open, which may be a dying rank that has lost its environment.
-	leavingWait = 6 * lingerWait
+	// leavingWait is how long a stranger may keep a file open, which may be a dying rank that has lost its environment.
+	leavingWait = 30 * time.Second
 	// leaversEvery bounds what looking for them adds to a recovery, or a quarter of the wait if that is more.
 	leaversEvery = 20 * time.Millisecond
 )

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"halyard.example/kedge/internal/launch/leftovers"
 )
 
 // runVariable marks the program's processes, which inherit it.
@@ -22,6 +24,25 @@ func processesOf(run string) []string {
 		environment, _ := os.ReadFile(process + "/environ")
 		return bytes.Contains(environment, mark)
 	})
+}
+
+// endLeftovers kills what earlier launches on this store have left running on the node, by whichever `kedge run`.
+// Their runs have been replaced by now, but nothing else keeps them from the files.
+func (w *watcher) endLeftovers() {
+	inherited := os.Getenv(runVariable) // a job's script may have started this one
+	leftovers.End(func(p leftovers.Process) bool {
+		run := p.Getenv(runVariable)
+		return run != "" && run != w.Run && run != inherited && !p.InOtherJob() && sameStore(p.Getenv("KEDGE_STORE"), w.Store)
+	}, 0)
+}
+
+func sameStore(a, b string) bool {
+	if a == b {
+		return a != ""
+	}
+	first, errFirst := os.Stat(a)
+	second, errSecond := os.Stat(b)
+	return errFirst == nil && errSecond == nil && os.SameFile(first, second)
 }
 
 func ownProcesses() (own []string) {

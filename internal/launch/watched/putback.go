@@ -102,10 +102,11 @@ func (w *watcher) dropRestored() error {
 	return w.eachSaved(func(_ int, _ slice, restored string) error { return os.Remove(restored) })
 }
 
-// awaitLeavers returns once the last launch has gone from this node, and no process here can write to the program's files.
+// awaitLeavers ends what is left of earlier launches on this node, and returns once no process here can write to the program's files.
 // A rank that was killed keeps its files for as long as a disk holds it, so it is given the time that a node is.
 func (w *watcher) awaitLeavers() error {
 	wanted := func(path string) bool { return w.isRestart(path) || w.isOutput(path) }
+	w.endLeftovers()
 	began := time.Now()
 	for excused := began; ; time.Sleep(max(leaversEvery, time.Since(began)/4)) {
 		leavers := processesOf(w.Run[:strings.LastIndex(w.Run, "-")+1])
@@ -116,9 +117,9 @@ func (w *watcher) awaitLeavers() error {
 			continue
 		}
 		open := openForWriting(ownProcesses(), w.dirs(), wanted)
-		if len(open) == 0 && (len(leavers) == 0 || time.Since(began) > lingerWait) {
+		if len(open) == 0 {
 			return nil
-		} else if len(open) > 0 && time.Since(excused) > leavingWait {
+		} else if time.Since(excused) > leavingWait {
 			return errcode.New(errcode.Timeout, "a process outside this launch has %s open for writing; end it, or narrow the patterns, which must not match the job's own log", open[0])
 		}
 	}

@@ -1,0 +1,124 @@
+package launch
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+)
+
+// input gives every launch the same standard input. A file is read again. What comes through a pipe is kept in a
+// temporary file, as fast as a launch takes it: the pipe may never end. A terminal gives nothing.
+type input struct {
+	file, pipe *os.File // at most one is set
+
+	spool *os.File
+	kept  atomic.Int64
+	mu    sync.Mutex // held while the pipe is read, perhaps for a launch that is over
+	end   error      // of the pipe or the spool
+}
+
+func newInput(f *os.File) *input {
+	info, err := f.Stat()
+	switch {
+	case err != nil:
+	case info.Mode().IsRegular():
+		return &input{file: f}
+	case info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) != 0:
+		return &input{pipe: f}
+	}
+	return &input{}
+}
+
+// reader returns the input from its start.
+func (in *input) reader() io.Reader {
+	switch {
+	case in.file != nil:
+		return io.NewSectionReader(in.file, 0, math.MaxInt64)
+	case in.pipe != nil:
+		return &replay{input: in}
+	}
+	return strings.NewReader("")
+}
+
+// open returns the standard input for a process on this machine, and what to call once that has started.
+// If the input cannot be read, failed is called before the process sees it end.
+func (in *input) open(failed func(error)) (stdin io.Reader, started func(), err error) {
+	switch {
+	case in.file != nil:
+		_, err := in.file.Seek(0, io.SeekStart)
+		return in.file, func() {}, err
+	case in.pipe == nil:
+		return nil, func() {}, nil
+	}
+	r, w, err := os.Pipe()
+	if err != nil {
+		return nil, nil, err
+	}
+	go func() {
+		defer w.Close()
+		if _, err := io.Copy(w, in.reader()); errors.Is(err, errInput) { // a process need not read it all
+			failed(err)
+		}
+	}()
+	return r, func() { r.Close() }, nil
+}
+
+var errInput = errors.New("standard input cannot be kept for the job's launches; give it as a file")
+
+// replay is one launch's place in a pipe's input.
+type replay struct {
+	*input
+	at int64
+}
+
+func (r *replay) Read(p []byte) (n int, err error) {
+	for err == nil && r.at == r.kept.Load() {
+		err = r.extend(r.at, p)
+	}
+	if err == nil {
+		n, err = r.spool.ReadAt(p[:min(int64(len(p)), r.kept.Load()-r.at)], r.at)
+		r.at += int64(n)
+	}
+	if err != nil && !errors.Is(err, io.EOF) {
+		err = fmt.Errorf("%w: %w", errInput, err)
+	}
+	return n, err
+}
+
+// extend moves more of the pipe to the spool, unless that has grown past at.
+func (in *input) extend(at int64, buffer []byte) error {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.kept.Load() > at {
+		return nil
+	} else if in.end != nil {
+		return in.end
+	}
+	n, err := in.pipe.Read(buffer)
+	if n > 0 {
+		err = cmp.Or(in.keep(buffer[:n]), err)
+	}
+	in.end = err
+	return nil
+}
+
+func (in *input) keep(piece []byte) (err error) {
+	if in.spool == nil {
+		if in.spool, err = os.CreateTemp("", "kedge-input-"); err != nil {
+			return err
+		} else if err := os.Remove(in.spool.Name()); err != nil {
+			return err
+		}
+	}
+	if _, err = in.spool.Write(piece); err == nil {
+		in.kept.Add(int64(len(piece)))
+	}
+	return err
+}
