@@ -28,6 +28,8 @@ bool dropin_tell(const char *format, ...) __attribute__((format(printf, 1, 2)));
 bool dropin_ok(int code);
 /* Collective: whether ok holds on every rank. */
 bool dropin_everywhere(bool ok);
+/* Collective: gives all ranks the text of the first that has any. Returns whether one has. */
+bool dropin_share_first(char *text, int bytes);
 
 bool dropin_open(MPI_Comm comm);
 bool dropin_is_open(void);
@@ -54,7 +56,7 @@ enum capture {
 bool dropin_checkpoint(const char *label, int64_t step, enum capture capture, bool wait);
 /* Gives up the checkpoint that this rank would have taken, for all ranks. Returns false. */
 bool dropin_skip(const char *why);
-/* Whether the latest checkpoint, if there is one, reaches level. */
+/* Whether the latest checkpoint, if there is one, reaches level. If the run has taken none, that is the one which it restored. */
 bool dropin_wait(int level);
 
 /* older.c */
@@ -65,7 +67,8 @@ bool dropin_wait(int level);
 /* Which kept checkpoints would do. */
 struct wish {
   const char *label; /* NULL: any that the job has not left behind */
-  bool or_unlabelled;
+  /* If set, it decides instead: what counts as the step of a checkpoint for one who wishes for label, or -1. */
+  int64_t (*step_for)(const char *label, const char *kept_label, int64_t kept_step);
   int64_t min_step, max_step;
 };
 struct older {
@@ -78,6 +81,8 @@ bool older_find(struct wish wish, struct older *found);
 bool older_may_stand_in(const struct older *older);
 /* Collective: a rollback that pins what it leaves. The next probe finds that checkpoint, under a new ID. */
 bool older_go_back(const struct older *older);
+/* Waits until a checkpoint, or one that follows it, is durable. */
+bool older_wait_durable(int64_t id);
 bool older_read_settings(void);
 
 /* files.c */
@@ -88,8 +93,13 @@ bool dropin_make_parents(const char *path);
 void dropin_remove_tree(const char *path);
 /* Replaces `to` by a new file. */
 bool dropin_copy(const char *from, const char *to, mode_t mode);
+/* Replaces path durably and all at once. Writers that may meet have different marks. */
+bool dropin_write_file(const char *path, unsigned mark, const char *text, size_t bytes);
 bool dropin_same_bytes(const char *a, const char *b);
+static const int64_t SECOND_NS = 1000000000;
 int64_t dropin_mtime_ns(const struct stat *info);
+bool has_stamp(int64_t bytes, int64_t mtime_ns, const struct stat *info);
+uint64_t hash_of(const char *path);
 /* Syncs a file, or a directory. */
 bool dropin_sync(const char *path);
 

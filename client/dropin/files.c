@@ -80,6 +80,22 @@ bool dropin_copy(const char *from, const char *to, mode_t mode) {
   return sent == 0;
 }
 
+bool dropin_write_file(const char *path, unsigned mark, const char *text, size_t bytes) {
+  char partial[PATH_MAX];
+  if (snprintf(partial, sizeof partial, "%s.%x", path, mark) >= (int)sizeof partial) return dropin_fail("%.200s is too long a path", path);
+  if (!dropin_make_parents(path)) return false;
+  unlink(partial);
+  FILE *file = fopen(partial, "wxe");
+  bool ok = file && fwrite(text, 1, bytes, file) == bytes;
+  if (file && fclose(file) != 0) ok = false;
+  if (!ok) return dropin_fail("write %s: %m", partial);
+  struct parents parents = {0};
+  /* On Lustre a new name is durable only after a sync of the file itself. */
+  ok = dropin_sync(partial) && (renameat(AT_FDCWD, partial, AT_FDCWD, path) == 0 || dropin_fail("write %s: %m", path)) && dropin_sync(path) &&
+       parents_add(&parents, path);
+  return parents_sync(&parents) && ok;
+}
+
 bool dropin_same_bytes(const char *a, const char *b) {
   enum { PIECE = 1 << 20 };
   FILE *x = fopen(a, "re"), *y = fopen(b, "re");
@@ -95,4 +111,17 @@ bool dropin_same_bytes(const char *a, const char *b) {
   return same;
 }
 
-int64_t dropin_mtime_ns(const struct stat *info) { return info->st_mtim.tv_sec * 1000000000LL + info->st_mtim.tv_nsec; }
+int64_t dropin_mtime_ns(const struct stat *info) { return info->st_mtim.tv_sec * SECOND_NS + info->st_mtim.tv_nsec; }
+
+/* Lustre keeps whole seconds. */
+bool has_stamp(int64_t bytes, int64_t mtime_ns, const struct stat *info) {
+  int64_t found_ns = dropin_mtime_ns(info);
+  return info->st_size == bytes && (found_ns == mtime_ns || found_ns == mtime_ns / SECOND_NS * SECOND_NS);
+}
+
+/* FNV-1a. */
+uint64_t hash_of(const char *path) {
+  uint64_t hash = 0xcbf29ce484222325u;
+  for (; *path; path++) hash = (hash ^ (unsigned char)*path) * 0x100000001b3u;
+  return hash;
+}

@@ -1,4 +1,5 @@
-/* Restarting from a checkpoint other than the newest. Rank 0 speaks to the agent for all. */
+/* Restarting from a checkpoint other than the newest. Rank 0 speaks to the agent for all, except in a wait. */
+#include <poll.h>
 #include <stdlib.h>
 #include <string.h>
 
@@ -12,26 +13,43 @@ bool older_read_settings(void) {
   return settings_flag("KEDGE_PAST_DURABLE", &past_durable);
 }
 
-static bool would_do(const kedge_kept_t *kept, struct wish wish) {
-  if (kept->step < wish.min_step || kept->step > wish.max_step) return false;
-  if (!wish.label) return !kept->passed_over;
-  if (!*kept->label) return wish.or_unlabelled;
+/* -1 if the checkpoint will not do. */
+static int64_t step_of(const kedge_kept_t *kept, struct wish wish) {
+  if (wish.step_for) return wish.step_for(wish.label, kept->label, kept->step);
+  if (!wish.label) return kept->passed_over ? -1 : kept->step;
   size_t length = strlen(wish.label);
-  return !strncmp(kept->label, wish.label, length) && (!kept->label[length] || !strcmp(kept->label + length, NOT_HELD));
+  return !strncmp(kept->label, wish.label, length) && (!kept->label[length] || !strcmp(kept->label + length, NOT_HELD)) ? kept->step : -1;
 }
 
 static bool search(struct wish wish, struct older *found) {
   kedge_kept_t *kept;
   size_t count;
   bool ok = dropin_ok(kedge_list_kept(dropin.kedge, &kept, &count));
-  int64_t durable_step = -1;
+  const kedge_kept_t *durable = NULL;
   for (size_t i = count; i-- > 0 && !found->id;) {
-    if (kept[i].durable && !kept[i].passed_over && durable_step < 0) durable_step = kept[i].step;
-    /* Steps decide and not IDs, since an earlier rollback lists one checkpoint twice. */
-    if (would_do(&kept[i], wish)) *found = (struct older){kept[i].id, kept[i].step, durable_step >= 0 && durable_step != kept[i].step};
+    if (kept[i].durable && !kept[i].passed_over && !durable) durable = &kept[i];
+    int64_t step = step_of(&kept[i], wish);
+    if (step < 0 || step < wish.min_step || step > wish.max_step) continue;
+    /* Steps and labels decide and not IDs, since an earlier rollback lists one checkpoint twice. */
+    *found = (struct older){kept[i].id, step, durable && (durable->step != kept[i].step || strcmp(durable->label, kept[i].label))};
   }
   free(kept);
   return ok;
+}
+
+bool older_wait_durable(int64_t id) {
+  /* Every rank asks, since a program may finalize after MPI has. They spread their requests. */
+  poll(NULL, 0, dropin.rank);
+  for (;; poll(NULL, 0, 100 + 4 * dropin.rank)) {
+    kedge_kept_t *kept;
+    size_t count;
+    if (!dropin_ok(kedge_list_kept(dropin.kedge, &kept, &count))) return false;
+    bool listed = false, durable = false;
+    for (size_t i = 0; i < count; i++)
+      if (kept[i].id >= id) listed = true, durable |= kept[i].durable;
+    free(kept);
+    if (durable || !listed) return durable || dropin_tell("checkpoint %lld was lost before it was durable", (long long)id);
+  }
 }
 
 bool older_find(struct wish wish, struct older *found) {

@@ -1,9 +1,10 @@
+#include <limits.h>
 #include <stdarg.h>
+#include <stdio.h>
 #include <stdlib.h>
 
 #include "dropin.h"
 #include "history.h"
-#include "kedge_mpi.h"
 
 /* Attempts have a deadline of their own. This one ends a wait for a cluster that has no leader. */
 static const double SAVE_TIMEOUT_S = 3600;
@@ -11,6 +12,7 @@ static const double SAVE_TIMEOUT_S = 3600;
 struct dropin dropin;
 
 static enum { NONE_TAKEN, PENDING, SAVED, NOT_SAVED } latest;
+static int64_t restored_id; /* or 0 */
 
 static void print(bool name_rank, const char *format, va_list arguments) {
   char text[4096];
@@ -49,40 +51,56 @@ bool dropin_everywhere(bool ok) {
   return all;
 }
 
+bool dropin_share_first(char *text, int bytes) {
+  if (dropin.comm == MPI_COMM_NULL) return *text;
+  int first = *text ? dropin.rank : INT_MAX;
+  MPI_Allreduce(MPI_IN_PLACE, &first, 1, MPI_INT, MPI_MIN, dropin.comm);
+  if (first != INT_MAX) MPI_Bcast(text, bytes, MPI_CHAR, first, dropin.comm);
+  return first != INT_MAX;
+}
+
+/* Begins a run. A process may have several, and they cannot share an ID. `kedge run` knows its runs by how their IDs begin. */
+static bool begin_run(void) {
+  static int earlier;
+  char first[KEDGE_RUN_BYTES], run[KEDGE_RUN_BYTES];
+  kedge_new_run(first);
+  snprintf(run, sizeof run, earlier && *first ? "%.240s+%d" : "%s", first, earlier);
+  earlier++;
+  kedge_options_t options = {.run = run, .rank = dropin.rank};
+  if (dropin.comm != MPI_COMM_NULL) {
+    MPI_Bcast(run, sizeof run, MPI_CHAR, 0, dropin.comm);
+    MPI_Comm_size(dropin.comm, &options.size);
+  } else if (!getenv("KEDGE_RUN")) {
+    options.run = NULL; /* lone processes have only the launcher's ID in common */
+  }
+  latest = NONE_TAKEN;
+  restored_id = 0;
+  dropin.continues = false;
+  char error[KEDGE_ERROR_BYTES] = "";
+  if (kedge_open(&dropin.kedge, &options) != KEDGE_OK) snprintf(error, sizeof error, "rank %d: %.990s", dropin.rank, kedge_error(dropin.kedge));
+  if (!dropin_share_first(error, sizeof error)) return true;
+  kedge_abandon(dropin.kedge, KEDGE_ENOAGENT, error);
+  return dropin_tell("%s", error);
+}
+
 bool dropin_open(MPI_Comm comm) {
   if (dropin.kedge) return dropin_fail("the checkpoint library is already initialized; finalize it first");
   dropin = (struct dropin){.comm = MPI_COMM_NULL};
-  latest = NONE_TAKEN;
-  int code;
-  if (comm == MPI_COMM_NULL) {
-    code = kedge_open(&dropin.kedge, NULL);
-  } else {
+  if (comm != MPI_COMM_NULL) {
     int started;
     MPI_Initialized(&started);
     if (!started) return dropin_fail("call MPI_Init before you initialize the checkpoint library");
     MPI_Comm_dup(comm, &dropin.comm);
     MPI_Comm_rank(comm, &dropin.rank);
-    code = kedge_open_mpi(&dropin.kedge, NULL, dropin.comm);
   }
-  if (code == KEDGE_OK) return true;
-  dropin_tell("%s", kedge_error(dropin.kedge));
+  if (begin_run()) return true;
   dropin_close(KEDGE_SAVED);
   return false;
 }
 
 bool dropin_reopen(void) {
-  static int times;
-  char first[KEDGE_RUN_BYTES], run[KEDGE_RUN_BYTES];
-  kedge_new_run(first);
-  /* `kedge run` knows its runs by how their IDs begin. */
-  snprintf(run, sizeof run, "%.240s+%d", first, ++times);
-  MPI_Bcast(run, sizeof run, MPI_CHAR, 0, dropin.comm);
-  kedge_options_t options = {.run = run, .rank = dropin.rank};
-  MPI_Comm_size(dropin.comm, &options.size);
   kedge_close(dropin.kedge);
-  latest = NONE_TAKEN;
-  dropin.continues = false;
-  return dropin_everywhere(dropin_ok(kedge_open(&dropin.kedge, &options)));
+  return begin_run();
 }
 
 bool dropin_is_open(void) { return dropin.kedge || dropin_fail("the checkpoint library is not initialized"); }
@@ -116,7 +134,9 @@ int dropin_probe(kedge_info_t *info) {
 }
 
 int dropin_restore(void) {
-  int code = kedge_restore(dropin.kedge, NULL);
+  kedge_info_t info;
+  int code = kedge_restore(dropin.kedge, &info);
+  if (code == KEDGE_OK) restored_id = info.id;
   dropin.continues |= dropin_ok(code);
   return code;
 }
@@ -137,6 +157,7 @@ bool dropin_refuse(const char *cause) {
 }
 
 bool dropin_wait(int level) {
+  if (latest == NONE_TAKEN && level == KEDGE_DURABLE && restored_id) return older_wait_durable(restored_id);
   if (latest == NONE_TAKEN || (latest == SAVED && level == KEDGE_SAVED)) return true;
   if (latest == NOT_SAVED) return false;
   bool ok = dropin_ok(kedge_wait(dropin.kedge, level, level == KEDGE_SAVED ? SAVE_TIMEOUT_S : -1, NULL));

@@ -1,6 +1,6 @@
 /* A dataset's routes, and its record in a checkpoint. */
 #define _GNU_SOURCE
-#include "dataset.h"
+#include "own.h"
 
 #include <inttypes.h>
 #include <stdarg.h>
@@ -26,6 +26,9 @@ static bool add_strings(struct strings *list, struct strings more) {
 void dataset_clear(struct dataset *d) {
   free(d->keys.argz);
   free(d->files.argz);
+  free(d->announced.argz);
+  list_clear(&d->paths);
+  list_clear(&d->before);
   *d = (struct dataset){0};
 }
 
@@ -42,10 +45,39 @@ bool dataset_next_file(const struct dataset *d, struct file *f) {
   return true;
 }
 
-static bool has_key(const struct dataset *d, const char *wanted) {
+bool dataset_has_key(const struct dataset *d, const char *wanted) {
   FOR_EACH_STRING(key, d->keys)
     if (!strcmp(key, wanted)) return true;
   return false;
+}
+
+bool is_routed_directory(const struct dataset *d, const struct file *f) { return S_ISDIR(f->mode) && dataset_has_key(d, f->key); }
+
+const char *routed_directory_above(const struct dataset *d, const char *below) {
+  const char *found = NULL;
+  FOR_EACH_STRING(key, d->keys)
+    if (!strncmp(below, key, strlen(key)) && below[strlen(key)] == '/' && (!found || strlen(key) < strlen(found))) found = key;
+  return found;
+}
+
+bool dataset_list_paths(const struct dataset *d, struct list *paths) {
+  struct list mine = {0};
+  const char *last = "";
+  bool ok = true;
+  FOR_EACH_FILE(f, d) {
+    char key[KEY_BYTES], *end = key + snprintf(key, sizeof key, "%s", f.key);
+    /* It stops at a directory that the file before has listed. */
+    for (; end && (strncmp(last, key, end - key) || last[end - key] != '/'); end = strrchr(key, '/')) {
+      *end = 0;
+      ok = ok && list_add(&mine, &(uint64_t){hash_of(key)}, sizeof(uint64_t));
+    }
+    last = f.key;
+  }
+  list_clear(paths);
+  ok = dropin_everywhere(ok) && list_share(&mine, paths, true);
+  list_clear(&mine);
+  list_sort(paths, sizeof(uint64_t));
+  return ok;
 }
 
 bool dataset_written_path(const struct dataset *d, const char *key, char path[SCR_MAX_FILENAME]) {
@@ -56,8 +88,9 @@ bool dataset_written_path(const struct dataset *d, const char *key, char path[SC
 
 bool dataset_route_write(struct dataset *d, const char *name, char path[SCR_MAX_FILENAME]) {
   char key[KEY_BYTES];
-  return key_of(name, key) && (has_key(d, key) || add_string(&d->keys, "%s", key)) && dataset_written_path(d, key, path) &&
-         (d->where == IN_KEDGE || dropin_make_parents(path));
+  if (!key_of(name, key)) return false;
+  if (!dataset_has_key(d, key) && !((d->where != IN_PLACE || output_announce(d, key)) && add_string(&d->keys, "%s", key))) return false;
+  return dataset_written_path(d, key, path) && (d->where == IN_KEDGE || dropin_make_parents(path));
 }
 
 /* Older programs name a file by its last part alone. Returns NULL unless exactly one key ends so. */
@@ -69,15 +102,36 @@ static const char *key_by_last_part(const struct dataset *d, const char *wanted)
   return matches == 1 ? found : NULL;
 }
 
+static bool any_rank_has(const struct dataset *d, const char *key) { return list_find(&d->paths, hash_of(key), sizeof(uint64_t)); }
+
+/* The key that a restart means by a name. */
+static bool find_key(const struct dataset *d, const char *name, char key[KEY_BYTES]) {
+  char other[KEY_BYTES];
+  if (!key_of(name, key) || !root_key_of(name, other)) return false;
+  if (any_rank_has(d, key)) return true;
+  /* Release 0.3.0 did not see through a symbolic link to the prefix. */
+  const char *found = any_rank_has(d, other) ? other : NULL;
+  /* Only a bare name is guessed at, or any in a dataset that the program did not name, which has no way to know its own directory. */
+  if (!found && (!strchr(name, '/') || !strncmp(d->name, UNNAMED, strlen(UNNAMED)))) found = key_by_last_part(d, key);
+  if (found) strcpy(key, found);
+  return true;
+}
+
+/* A program may also route its input. But a file that another dataset wrote, or that is named like one of this, is of another step. */
+static bool may_read_own_path(const struct dataset *d, const char *key, char path[SCR_MAX_FILENAME]) {
+  bool is_other_step = d->paths.bytes && !any_rank_has(d, key) && (writer_of(key).path || key_by_last_part(d, key));
+  return !is_other_step && own_path(key, path) && access(path, R_OK) == 0;
+}
+
 bool dataset_route_read(const struct dataset *d, const char *name, char path[SCR_MAX_FILENAME]) {
-  char named[KEY_BYTES];
-  if (!key_of(name, named)) return false;
-  /* A path with directories may be another rank's file, so only a bare name is guessed at. A dataset
-   * that the program did not name is the exception: it has no way to know its own directory. */
-  bool guess = !has_key(d, named) && (!strchr(name, '/') || !strncmp(d->name, UNNAMED, strlen(UNNAMED)));
-  const char *key = guess && key_by_last_part(d, named) ? key_by_last_part(d, named) : named;
-  if (d->where == IN_PLACE) return own_path(key, path) && access(path, R_OK) == 0;
-  return kedge_read_path(dropin.kedge, key, path, SCR_MAX_FILENAME) == KEDGE_OK;
+  char key[KEY_BYTES];
+  if (!find_key(d, name, key)) return false;
+  return d->where == IN_PLACE ? may_read_own_path(d, key, path) : kedge_read_path(dropin.kedge, key, path, SCR_MAX_FILENAME) == KEDGE_OK;
+}
+
+bool dataset_could_route(const struct dataset *d, const char *name) {
+  char key[KEY_BYTES], path[SCR_MAX_FILENAME];
+  return find_key(d, name, key) && (any_rank_has(d, key) || may_read_own_path(d, key, path));
 }
 
 static bool hand_to_kedge(const struct dataset *d) {
@@ -149,7 +203,7 @@ static int restore_once(struct dataset *d) {
   kedge_info_t info;
   int code = dataset_probe(&info, &record.bytes);
   if (code != KEDGE_OK) return code;
-  d->number = info.step;
+  d->number = info.step, d->id = info.id;
   /* One more zero ends the last string, whatever the region holds. */
   record.argz = calloc(record.bytes + 1, 1);
   bool ok = (record.argz || dropin_fail("out of memory")) && dropin_ok(kedge_protect(dropin.kedge, RECORD, record.argz, record.bytes));

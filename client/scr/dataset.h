@@ -38,9 +38,16 @@ struct strings {
   size_t bytes;
 };
 
+/* Items of one size, which begin with a uint64_t if they are to be sorted or found. */
+struct list {
+  char *at;
+  size_t bytes, room;
+};
+
 struct dataset {
   char name[SCR_MAX_FILENAME];
   int64_t number; /* the step of its checkpoint */
+  int64_t id;     /* of that checkpoint, if it was restored */
   enum where where;
   bool held;                      /* Kedge has the files, or will */
   uint64_t token;                 /* tells it from every other dataset; 0 if the first release wrote it */
@@ -51,6 +58,9 @@ struct dataset {
   struct strings keys;            /* that this rank routed */
   struct strings files;           /* that it answers for; a directory comes before its contents */
   bool placed;                    /* its files were all put at their own paths, and no later ones over them */
+  struct list paths;              /* of a restored one: see dataset_list_paths */
+  struct strings announced;       /* of an output: the keys that this rank was the first to route */
+  struct list before;             /* and a struct writer for each file that was there */
 };
 
 /* A file or directory at, below or beside a routed path. Each routed path has a staging directory,
@@ -66,14 +76,32 @@ struct file {
 
 #define FOR_EACH_STRING(string, list) for (const char *string = NULL; (string = argz_next((list).argz, (list).bytes, string));)
 #define FOR_EACH_FILE(f, dataset) for (struct file f = {0}; dataset_next_file(dataset, &f);)
+#define FOR_EACH(type, item, list) for (type *item = (type *)(list).at; item && (char *)item < (list).at + (list).bytes; item++)
+
+/* list.c */
+
+bool list_add(struct list *list, const void *items, size_t bytes);
+void list_clear(struct list *list);
+void list_sort(struct list *list, size_t item_bytes);
+void *list_find(const struct list *list, uint64_t hash, size_t item_bytes);
+/* Collective: joins the ranks' lists, on rank 0 or on all. */
+bool list_share(const struct list *mine, struct list *all, bool to_every_rank);
 
 /* paths.c */
 
 bool set_prefix(const char *dir);
 const char *prefix(void);
+/* Collective, for path_hash and job_mark. */
+void identify_prefix(void);
 bool key_of(const char *name, char key[KEY_BYTES]);
 bool own_path(const char *key, char path[SCR_MAX_FILENAME]);
-uint64_t hash_of(const char *key);
+/* The key of a name, as if it were not below the prefix. */
+bool root_key_of(const char *name, char key[KEY_BYTES]);
+/* A hash of the key. In a copy of the prefix it differs for a path outside it, which the two then share. */
+uint64_t path_hash(const char *key);
+/* The top bits of each new token, which tell this job's staged files from those of others in the same directory. */
+enum { MARK_SHIFT = 40 };
+unsigned job_mark(void);
 /* The routed path itself, with no stamp yet. */
 struct file routed_file(const char *key);
 /* DIR/.kedge-new/TOKEN/SLOT/NAME, for a file whose own path is DIR/NAME. */
@@ -86,8 +114,16 @@ bool staging_dir(const struct dataset *d, const struct file *f, int up, char pat
 void dataset_clear(struct dataset *d);
 bool dataset_add_file(struct dataset *d, const struct file *f);
 bool dataset_next_file(const struct dataset *d, struct file *f);
+bool dataset_has_key(const struct dataset *d, const char *key);
+bool is_routed_directory(const struct dataset *d, const struct file *f);
+/* The outermost key that this rank routed and that key lies below, or NULL. */
+const char *routed_directory_above(const struct dataset *d, const char *key);
+/* Collective: the sorted hashes of every rank's files, and of the directories above them. */
+bool dataset_list_paths(const struct dataset *d, struct list *paths);
 bool dataset_route_write(struct dataset *d, const char *name, char path[SCR_MAX_FILENAME]);
 bool dataset_route_read(const struct dataset *d, const char *name, char path[SCR_MAX_FILENAME]);
+/* Whether a name that could not be routed would be, were the files at their own paths. */
+bool dataset_could_route(const struct dataset *d, const char *name);
 /* Where the program was told to write a routed path. */
 bool dataset_written_path(const struct dataset *d, const char *key, char path[SCR_MAX_FILENAME]);
 bool dataset_commit(const struct dataset *d, bool wait);
@@ -100,41 +136,15 @@ int dataset_restore(struct dataset *d);
 
 /* Collective: sets d->shared. If every rank is valid, syncs and lists what they wrote. */
 bool dataset_gather(struct dataset *d, bool valid);
-
-/* place.c: all but the last two are collective. */
-
-/* Whether one of the own paths is taken. */
-bool dataset_would_overwrite(const struct dataset *d);
-/* Moves the staged files to their own paths. */
-bool dataset_place(struct dataset *d, bool is_checkpoint);
-/* Copies the restored files to their own paths, except over those that are there since it was placed. */
-bool dataset_publish(struct dataset *d);
-enum condition {
-  ABSENT,     /* some file is only in Kedge, or nowhere */
-  INTACT,     /* all are at their own paths */
-  EDITED,     /* somebody has changed one since */
-  OVERWRITTEN /* a later checkpoint may have, and Kedge has no copy */
-};
-/* Finishes a move that a crash cut short, and compares the restored dataset with its own paths. */
-bool dataset_inspect(struct dataset *d, enum condition *condition);
-void dataset_discard_staged(const struct dataset *d);
-/* Deletes the files at their own paths, if they are still the dataset's. */
-bool dataset_unlink(const struct dataset *d);
-
-/* placed.c: collective. */
-
-#define PLACED_LIST ".kedge-placed"
-enum placement { NOT_PLACED, PLACING, PLACED };
-/* With overwrites, no other checkpoint counts as placed any more. */
-bool placed_note(uint64_t token, enum placement placement, bool overwrites);
-/* Of token, or with 0 of whichever came last. */
-bool placed_read(uint64_t token, enum placement *placement);
+/* Lists what is at or below an own path, if anything is. */
+bool dataset_list_existing(struct dataset *d, const char *key);
 
 /* opened.c: all but the last are collective. */
 
-/* From now on, notes when d's files are opened at their own paths. */
+/* From now on, notes when d's files are read at their own paths. */
 void opened_watch(const struct dataset *d);
-bool opened_any(void);
+enum reading { NOT_READ, PERHAPS_READ, READ };
+enum reading opened_verdict(void);
 void opened_forget(void);
 
 /* restart.c: collective. */
@@ -150,6 +160,10 @@ bool restart_complete(bool valid, const char *missed);
 bool restart_from(const char *name);
 /* Why the run may not push out the job's checkpoints, or NULL. Ends the offer if it is about to take one. */
 const char *restart_refusal(bool checkpointing);
+/* Whether the files of the checkpoint before may be the only copy of work that this run does not continue. */
+bool restart_is_doubtful(void);
+/* An output may have replaced files of the offered checkpoint. */
+void restart_note_output(void);
 /* Gives a new dataset its place in the job's history. */
 void restart_describe(struct dataset *d);
 /* What is known of the checkpoint that a restart would get: no name if nothing. It has no keys or files. */

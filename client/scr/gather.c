@@ -64,23 +64,19 @@ static bool check_routed(const struct dataset *d) {
   return true;
 }
 
-static bool is_at_or_below_a_key(const struct dataset *d, const char *path) {
-  FOR_EACH_STRING(key, d->keys)
-    if (!strncmp(path, key, strlen(key)) && (path[strlen(key)] == '/' || !path[strlen(key)])) return true;
-  return false;
-}
-
-static bool list_entry(struct dataset *d, struct file f, const FTSENT *entry, bool is_routed) {
+static bool list_entry(struct dataset *d, struct file f, const FTSENT *entry, bool is_routed, bool written) {
   if (entry->fts_info == FTS_DP) return true;
+  if (!written && (entry->fts_errno == ENOENT || entry->fts_errno == ENOTDIR)) return true;
   if (entry->fts_errno) return dropin_fail("read %s: %s", entry->fts_path, strerror(entry->fts_errno));
   f.mode = entry->fts_statp->st_mode, f.bytes = entry->fts_statp->st_size, f.mtime_ns = dropin_mtime_ns(entry->fts_statp);
-  if (d->where == IN_KEDGE && S_ISDIR(f.mode) && !is_at_or_below_a_key(d, f.key)) return true; /* Kedge made it */
-  if (d->where != IN_KEDGE && S_ISREG(f.mode) && !is_routed && !dropin_sync(entry->fts_path)) return false;
+  if (d->where == IN_KEDGE && S_ISDIR(f.mode) && !dataset_has_key(d, f.key) && !routed_directory_above(d, f.key))
+    return true; /* Kedge made it */
+  if (written && d->where != IN_KEDGE && S_ISREG(f.mode) && !is_routed && !dropin_sync(entry->fts_path)) return false;
   return dataset_add_file(d, &f);
 }
 
-/* Lists root, whose key is the first `length` bytes of routed's. */
-static bool list_tree(struct dataset *d, char *root, struct file routed, int length) {
+/* Lists root, whose key is the first `length` bytes of routed's. What the program has written is synced. */
+static bool list_tree(struct dataset *d, char *root, struct file routed, int length, bool written) {
   FTS *walk = fts_open((char *[]){root, NULL}, FTS_PHYSICAL | FTS_NOCHDIR, NULL);
   bool ok = walk || dropin_fail("read %s: %m", root);
   for (const FTSENT *entry; ok && (entry = fts_read(walk));) {
@@ -93,21 +89,27 @@ static bool list_tree(struct dataset *d, char *root, struct file routed, int len
     }
     struct file f = d->where == IN_KEDGE ? routed_file(key) : routed;
     f.key = key;
-    ok = list_entry(d, f, entry, !strcmp(key, routed.key));
+    ok = list_entry(d, f, entry, !strcmp(key, routed.key), written);
   }
   if (walk) fts_close(walk);
   return ok;
 }
 
+bool dataset_list_existing(struct dataset *d, const char *key) {
+  char path[SCR_MAX_FILENAME];
+  return own_path(key, path) && list_tree(d, path, routed_file(key), (int)strlen(key), false);
+}
+
 static bool list_files(struct dataset *d, const char *repeats) {
   char path[SCR_MAX_FILENAME];
-  FOR_EACH_STRING(key, d->keys) {
-    if (*repeats++) continue;
+  const struct strings keys = d->where == IN_PLACE ? d->announced : d->keys;
+  FOR_EACH_STRING(key, keys) {
+    if (d->where != IN_PLACE && *repeats++) continue;
     if (!dataset_written_path(d, key, path)) return false;
     struct file routed = routed_file(key);
     int length = d->where == IN_KEDGE ? 0 : d->where == STAGED ? routed.base : (int)strlen(key);
     path[strlen(path) - strlen(key + length) - (length == 0)] = 0;
-    if (!list_tree(d, path, routed, length)) return false;
+    if (!list_tree(d, path, routed, length, true)) return false;
     if (d->where == IN_KEDGE) break; /* one folder has them all */
   }
   return true;

@@ -7,6 +7,7 @@
 #include "dataset.h"
 
 static char prefix_dir[SCR_MAX_FILENAME]; /* empty for the root */
+static uint64_t prefix_hash, job_hash;
 
 static bool too_long(const char *name) {
   return dropin_fail("the full path of %.200s is over %d bytes; shorten it", name, SCR_MAX_FILENAME - 1);
@@ -37,12 +38,28 @@ bool set_prefix(const char *dir) { return absolute(dir, prefix_dir); }
 
 const char *prefix(void) { return prefix_dir; }
 
+/* How many bytes of path name the prefix, or -1. Either may be spelt through a symbolic link. */
+static int prefix_length(char *path) {
+  size_t length = strlen(prefix_dir);
+  if (!strncmp(path, prefix_dir, length) && path[length] == '/') return (int)length;
+  struct stat wanted, found;
+  if (stat(prefix_dir, &wanted) != 0) return -1;
+  for (char *slash = path; *path && (slash = strchr(slash + 1, '/'));) {
+    *slash = 0;
+    bool same = stat(path, &found) == 0 && found.st_dev == wanted.st_dev && found.st_ino == wanted.st_ino;
+    *slash = '/';
+    if (same) return (int)(slash - path);
+  }
+  return -1;
+}
+
+bool root_key_of(const char *name, char key[KEY_BYTES]) { return absolute(name, stpcpy(key, "root")); }
+
 bool key_of(const char *name, char key[KEY_BYTES]) {
   char path[SCR_MAX_FILENAME];
   if (!absolute(name, path)) return false;
-  size_t length = strlen(prefix_dir);
-  bool below = !strncmp(path, prefix_dir, length) && path[length] == '/';
-  snprintf(key, KEY_BYTES, "%s%s", below ? "prefix" : "root", path + (below ? length : 0));
+  int length = prefix_length(path);
+  snprintf(key, KEY_BYTES, "%s%s", length < 0 ? "root" : "prefix", path + (length < 0 ? 0 : length));
   return true;
 }
 
@@ -51,12 +68,18 @@ bool own_path(const char *key, char path[SCR_MAX_FILENAME]) {
   return snprintf(path, SCR_MAX_FILENAME, "%s%s", *key == 'p' ? prefix_dir : "", rest) < SCR_MAX_FILENAME || too_long(rest);
 }
 
-/* FNV-1a. */
-uint64_t hash_of(const char *key) {
-  uint64_t hash = 0xcbf29ce484222325u;
-  for (; *key; key++) hash = (hash ^ (unsigned char)*key) * 0x100000001b3u;
-  return hash;
+void identify_prefix(void) {
+  char real[PATH_MAX];
+  const char *store = getenv("KEDGE_STORE"), *job = getenv("KEDGE_JOB");
+  uint64_t hashes[2] = {hash_of(realpath(prefix_dir, real) ? real : prefix_dir)};
+  hashes[1] = hashes[0] ^ 3 * hash_of(store ? store : "") ^ 5 * hash_of(job ? job : "");
+  MPI_Bcast(hashes, 2, MPI_UINT64_T, 0, dropin.comm);
+  prefix_hash = hashes[0], job_hash = hashes[1];
 }
+
+uint64_t path_hash(const char *key) { return hash_of(key) ^ (*key == 'p' ? 0 : prefix_hash); }
+
+unsigned job_mark(void) { return (unsigned)((job_hash ^ job_hash << MARK_SHIFT) >> MARK_SHIFT); }
 
 struct file routed_file(const char *key) {
   const char *slash = strrchr(key, '/');

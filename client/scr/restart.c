@@ -3,7 +3,8 @@
 #include <stdlib.h>
 #include <unistd.h>
 
-#include "dataset.h"
+#include "history.h"
+#include "own.h"
 
 static struct {
   enum {
@@ -19,8 +20,10 @@ static struct {
   bool current_applied;
   struct dataset offered, newest;
   enum condition condition; /* of offered */
-  bool declared;            /* the program or its settings say that it reads the own paths */
-  bool watched;             /* offered was loaded before the program could open it */
+  bool vouched;             /* the program has said which checkpoint it reads, with SCR_Current */
+  bool disturbed;           /* an output has been written since offered was inspected */
+  bool doubtful;            /* see restart_is_doubtful */
+  int64_t left_id;          /* the checkpoint that the job has gone back from, until another proves usable */
   int64_t number;           /* of the latest dataset */
   uint64_t token;           /* the same */
 } restart;
@@ -33,29 +36,63 @@ static bool fail(void) {
 void restart_note_newest(const struct dataset *d) {
   restart.newest = *d;
   restart.newest.keys = restart.newest.files = (struct strings){0};
+  restart.newest.paths = (struct list){0};
+  if (d != &restart.offered && d->placed) restart.doubtful = false;
 }
 
 const struct dataset *restart_newest(void) { return &restart.newest; }
 
 bool restart_was_asked(void) { return restart.asked; }
 
+bool restart_is_doubtful(void) { return restart.doubtful; }
+
+void restart_note_output(void) { restart.disturbed = true; }
+
 static bool publish_offered(void) {
-  bool ok = dataset_publish(&restart.offered);
-  restart_note_newest(&restart.offered);
-  return ok;
+  struct dataset *d = &restart.offered;
+  if (!d->held || d->where == IN_PLACE) return true;
+  if (!dataset_publish(d, false)) return false;
+  if (restart.condition != EDITED) restart.condition = INTACT;
+  restart_note_newest(d);
+  opened_watch(d); /* a watch follows the file, and the files are new */
+  return true;
+}
+
+static bool inspect_offered(void) {
+  struct dataset *d = &restart.offered;
+  restart.disturbed = false;
+  if (!dataset_inspect(d, &restart.condition)) return fail();
+  restart.phase = restart.condition == OVERWRITTEN ? REJECTED : OFFERED;
+  restart_note_newest(d);
+  if (restart.phase != OFFERED) return true;
+  restart.left_id = 0;
+  if (restart.condition == EDITED && !publish_offered()) return fail();
+  if (restart.condition != ABSENT) opened_watch(d);
+  return true;
 }
 
 static bool load_newest(void) {
-  struct dataset *d = &restart.offered;
-  int code = dataset_restore(d);
-  if (code < 0 || (code == KEDGE_OK && !dataset_inspect(d, &restart.condition))) return fail();
-  restart.phase = code == KEDGE_NONE ? OVER : restart.condition == OVERWRITTEN ? REJECTED : OFFERED;
-  restart.number = d->number;
-  restart_note_newest(d);
-  if (restart.phase != OFFERED) return true;
-  if (restart.condition == EDITED && !publish_offered()) return fail();
-  opened_watch(d);
+  opened_forget();
+  int code = dataset_restore(&restart.offered);
+  if (code < 0) return fail();
+  restart.number = restart.offered.number;
+  if (code == KEDGE_OK) return inspect_offered();
+  restart.phase = OVER;
+  restart_note_newest(&restart.offered);
   return true;
+}
+
+static bool go_back(const struct older *older) {
+  if (!restart.left_id) restart.left_id = restart.offered.id;
+  return older_go_back(older) && load_newest();
+}
+
+/* Only a restore shows whether a checkpoint still has its files. If none that was tried has, the job returns to where it was. */
+static bool fail_and_return(void) {
+  struct older left = {.id = restart.left_id};
+  restart.left_id = 0;
+  if (left.id && restart.phase == REJECTED) older_go_back(&left);
+  return fail();
 }
 
 /* Only the user vouches for these files. */
@@ -65,6 +102,7 @@ static bool offer_own_paths(const char *name) {
   snprintf(restart.offered.name, sizeof restart.offered.name, "%s", name);
   restart.offered.where = IN_PLACE;
   restart.condition = INTACT;
+  restart.left_id = 0;
   restart.phase = OFFERED;
   return true;
 }
@@ -73,7 +111,7 @@ static bool load_named(const char *name) {
   if (strcmp(name, restart.newest.name)) {
     struct older older;
     if (!older_find((struct wish){.label = name, .max_step = INT64_MAX}, &older)) return fail();
-    if (older.id && !(older_go_back(&older) && load_newest())) return fail();
+    if (older.id && !go_back(&older)) return fail();
   } else if (restart.phase == OVER && !load_newest()) {
     return false;
   }
@@ -83,7 +121,7 @@ static bool load_named(const char *name) {
       "%s was asked for, but Kedge has no usable checkpoint of that name; `kedge list` shows the others. If you know that "
       "its files are whole at their own paths, set KEDGE_REPLACE=%lld to go on from them",
       name, (long long)dropin.found_id);
-  return fail();
+  return fail_and_return();
 }
 
 /* SCR_CURRENT stays set when a job is launched again, so the checkpoints that descend from it say so. */
@@ -100,13 +138,14 @@ static bool load_one_before(void) {
   struct older older;
   if (!older_find((struct wish){.max_step = restart.offered.number - 1}, &older)) return fail();
   if (!older.id) dropin_tell("no checkpoint before %s is kept", restart.offered.name);
-  return older.id && older_may_stand_in(&older) && older_go_back(&older) ? load_newest() : fail();
+  return older.id && older_may_stand_in(&older) ? go_back(&older) || fail() : fail_and_return();
 }
 
 bool restart_load(void) { return restart.phase == NOT_LOADED ? load_newest() && apply_current() : restart.phase != FAILED; }
 
 static bool load_usable(void) {
   restart_load();
+  if (restart.phase == OFFERED && restart.disturbed && restart.offered.id) inspect_offered();
   while (restart.phase == REJECTED) load_one_before();
   return restart.phase != FAILED && (restart.phase != OFFERED || !restart.publish || publish_offered() || fail());
 }
@@ -118,31 +157,15 @@ bool restart_offer(const struct dataset **offered) {
   return ok;
 }
 
-/* Whether some rank's missed file would be found if the checkpoint were at its own paths. */
-static bool own_paths_would_help(const char *missed) {
-  char key[KEY_BYTES], own[SCR_MAX_FILENAME];
-  bool has_key = *missed && key_of(missed, key), found = has_key && own_path(key, own) && access(own, R_OK) == 0;
-  int size;
-  MPI_Comm_size(dropin.comm, &size);
-  uint64_t hash = has_key ? hash_of(key) : 0, *hashes = calloc(size, sizeof hash);
-  if (dropin_everywhere(hashes || dropin_fail("out of memory"))) {
-    MPI_Allgather(&hash, 1, MPI_UINT64_T, hashes, 1, MPI_UINT64_T, dropin.comm);
-    FOR_EACH_FILE(f, &restart.offered) {
-      hash = hash_of(f.key);
-      for (int rank = 0; rank < size; rank++) found |= hashes[rank] == hash;
-    }
-  }
-  free(hashes);
-  return !dropin_everywhere(!found);
-}
-
 bool restart_complete(bool valid, const char *missed) {
   struct dataset *d = &restart.offered;
   if (dropin_everywhere(valid)) {
     restart.phase = OVER;
+    opened_forget();
+    writers_forget();
     return true;
   }
-  if (d->where == IN_KEDGE && own_paths_would_help(missed) && publish_offered())
+  if (d->where == IN_KEDGE && on_any_rank(*missed && dataset_could_route(d, missed)) && publish_offered())
     return dropin_tell(
         "a rank looked for a file that it did not write, so %s is now at its own paths and is offered again. "
         "Set SCR_GLOBAL_RESTART=1 to do so from the start",
@@ -159,21 +182,32 @@ bool restart_from(const char *name) {
   restart.current_applied = true;
   if (restart.phase == NOT_LOADED && !load_newest()) return false;
   /* After this call a program may read the files with no further one. */
-  return restart.declared = load_named(name) && restart.phase == OFFERED && (publish_offered() || fail());
+  return restart.vouched = load_named(name) && restart.phase == OFFERED && (publish_offered() || fail());
 }
 
-/* Whether a program that completes no restart has read the checkpoint by itself. One that SCR_Init
- * did not load was named by the user, or was written by the first release, and nobody watched it. */
-static bool has_read_own_paths(void) {
-  if (restart.declared) return true;
-  return restart.condition != ABSENT && (restart.asked || !restart.offered.asked) && (!restart.watched || opened_any());
+/* Whether a program that completes no restart may go on from the offered checkpoint. Only evidence that it has read the files
+ * lets it push that out. A setting or a weaker sign lets it save, and the checkpoint is kept. */
+static bool may_go_on(void) {
+  const struct dataset *d = &restart.offered;
+  if (restart.vouched) return true;
+  if (!d->id) return restart.doubtful = true; /* SCR_CURRENT names files that Kedge does not know */
+  bool opens_by_itself = restart.publish || restart.asked || !d->asked;
+  enum reading reading = restart.condition != ABSENT && opens_by_itself ? opened_verdict() : NOT_READ;
+  if (reading == READ) return true;
+  if (reading == NOT_READ && !restart.publish) return false;
+  restart.doubtful = !d->held || restart.condition != INTACT;
+  if (restart.doubtful && d->placed && !restart.disturbed && !dataset_note_placed(d, true)) return false;
+  kedge_hold(dropin.kedge, "the next run was not seen to read it");
+  dropin_tell("this run was not seen to read all of %s, which will therefore be pinned; see `kedge list` and `kedge unpin`", d->name);
+  return true;
 }
 
 const char *restart_refusal(bool checkpointing) {
   /* Output may come before the restart. */
   if (!checkpointing && !restart.refused && (restart.phase == NOT_LOADED || restart.phase == OFFERED)) return NULL;
   restart_load();
-  if (restart.phase == OVER || dropin_may_replace() || (restart.phase == OFFERED && has_read_own_paths())) {
+  if (restart.phase == OVER || dropin_may_replace() || (restart.phase == OFFERED && may_go_on())) {
+    opened_forget();
     restart.phase = OVER;
     return NULL;
   }
@@ -194,42 +228,51 @@ bool restart_publish_newest(void) {
   /* If the first release's files differ from those at their own paths, nothing says which are newer. */
   if (!restart.newest.held || restart.newest.placed || !restart.newest.token || restart.phase == FAILED || restart.phase == REJECTED)
     return true;
-  return dataset_restore(&restart.offered) == KEDGE_OK && dataset_publish(&restart.offered);
+  return dataset_restore(&restart.offered) == KEDGE_OK && dataset_publish(&restart.offered, true);
 }
 
 /* A job that starts at its first step would write over the restart files of the campaign that is there. */
 static bool prefix_is_new(void) {
-  static const char *const signs[] = {"prefix/.scr/index.scr", "prefix/" PLACED_LIST};
   char path[SCR_MAX_FILENAME];
-  for (size_t i = 0; dropin.rank == 0 && i < sizeof signs / sizeof *signs; i++)
-    if (own_path(signs[i], path) && access(path, F_OK) == 0)
-      return dropin_tell(
-          "%s shows that the prefix has checkpoints, but Kedge's store has none. Check the store. To go on from the prefix, "
-          "set SCR_CURRENT to the name of a checkpoint there; to start afresh over them, remove that file",
-          path);
+  bool placed = writers_have(PLACING) || writers_have(PLACED) || writers_have(DISTURBED);
+  if (dropin.rank != 0 || !own_path(placed ? "prefix/" PLACED_LIST : "prefix/.scr/index.scr", path) || access(path, F_OK) != 0) return true;
+  return dropin_tell(
+      "%s shows that the prefix has checkpoints, but Kedge's store has none. Check the store. To go on from the prefix, "
+      "set SCR_CURRENT to the name of a checkpoint there; to start afresh over them, remove that file",
+      path);
+}
+
+static bool choose_token(void) {
+  if (!dropin_everywhere(getentropy(&restart.token, sizeof restart.token) == 0 || dropin_fail("get random bytes: %m"))) return false;
+  /* One bit is left for the count of datasets to carry into. */
+  restart.token = (uint64_t)job_mark() << MARK_SHIFT | restart.token >> (64 - MARK_SHIFT + 1);
+  MPI_Bcast(&restart.token, 1, MPI_UINT64_T, 0, dropin.comm);
   return true;
 }
 
 bool restart_open(const char *current, bool publish) {
-  restart = (__typeof__(restart)){.publish = publish, .declared = publish};
+  restart = (__typeof__(restart)){.publish = publish};
   snprintf(restart.current, sizeof restart.current, "%s", current ? current : "");
-  if (!dropin_everywhere(getentropy(&restart.token, sizeof restart.token) == 0 || dropin_fail("get random bytes: %m"))) return false;
-  MPI_Bcast(&restart.token, 1, MPI_UINT64_T, 0, dropin.comm);
+  identify_prefix();
   kedge_info_t info;
   int code = dataset_probe(&info, &(size_t){0});
-  enum placement last;
-  if (!dropin_everywhere(code >= 0) || !placed_read(0, &last)) return false;
+  if (!dropin_everywhere(code >= 0) || !choose_token() || !output_abandon() || !writers_load()) return false;
   if (code == KEDGE_NONE && !current && !dropin_may_replace() && !dropin_everywhere(prefix_is_new())) return false;
   restart.number = info.step;
-  /* The program may open its files with no further call, so they must not be half moved. */
+  /* The program may open its files with no further call, so they must be those of one checkpoint. */
   if (publish) return load_usable();
-  restart.watched = last != NOT_PLACED && !current && !dropin_may_replace();
-  if (last == PLACING) return restart_load();
-  if (restart.watched) restart_load(); /* the call that needs the checkpoint reports a failure */
-  return true;
+  bool half_moved = writers_have(PLACING);
+  if (dropin_may_replace()) return !half_moved || restart_load();
+  if (!restart_load()) return !half_moved; /* the call that needs the checkpoint reports the failure */
+  const struct dataset *d = &restart.offered;
+  /* If the first release's files differ from those at their own paths, nothing says which are newer. */
+  if (d->asked || !d->token) return true;
+  if (restart.phase == OFFERED && restart.condition == ABSENT) return publish_offered();
+  return restart.phase != REJECTED || (load_usable() && publish_offered());
 }
 
 void restart_close(void) {
   opened_forget();
+  writers_forget();
   dataset_clear(&restart.offered);
 }

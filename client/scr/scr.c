@@ -4,7 +4,7 @@
 #include <stdlib.h>
 #include <string.h>
 
-#include "dataset.h"
+#include "own.h"
 
 enum { UNSET = -1 };
 
@@ -106,6 +106,7 @@ int SCR_Finalize(void) {
   /* A job that was told to stop has time for one pass through the store, and will resume from Kedge's copy. */
   if (state.flush && !(advice_was_stop() && restart_was_asked())) ok = restart_publish_newest() && ok;
   restart_close();
+  output_close();
   dataset_clear(&state.writing);
   for (struct written *w; (w = state.written); free(w)) {
     state.written = w->next;
@@ -164,8 +165,8 @@ int SCR_Start_output(const char *name, int flags) {
 }
 
 /* The files of a checkpoint that was not saved may not replace those of one that was. */
-static bool place_unless_taken(struct dataset *d) {
-  if (!dataset_would_overwrite(d)) return dataset_place(d, false);
+static bool place_unless_taken(struct dataset *d, bool is_checkpoint) {
+  if (!dataset_would_overwrite(d, is_checkpoint)) return dataset_place_unsaved(d);
   return dropin_tell("%s would replace files at its own paths, so it stays in the .kedge-new directories beside them", d->name);
 }
 
@@ -182,12 +183,20 @@ static bool complete_checkpoint(struct dataset *d, bool valid) {
   if (!valid) return dropin_skip("the checkpoint is not valid on every rank");
   bool staged = d->where == STAGED, saved = dropin_everywhere(dataset_commit(d, state.wait || staged));
   /* The newest durable checkpoint may have no files but those. */
-  bool safe = saved && (!staged || restart_newest()->held || !dataset_would_overwrite(d) || dropin_everywhere(dropin_wait(KEDGE_DURABLE)));
-  if (staged && !safe) place_unless_taken(d);
-  bool ok = safe && (!staged || dataset_place(d, true));
+  bool safe = saved && (!staged || restart_newest()->held || !dataset_would_overwrite(d, true) || dropin_everywhere(dropin_wait(KEDGE_DURABLE)));
+  if (staged && !safe) place_unless_taken(d, true);
+  bool ok = safe && (!staged || dataset_place(d, restart_is_doubtful()));
   if (saved) restart_note_newest(d);
   if (ok) advice_note_checkpoint(MPI_Wtime() - state.started);
   return ok;
+}
+
+static bool complete_output(struct dataset *d, bool valid) {
+  restart_note_output();
+  if (d->where == STAGED) return valid && place_unless_taken(d, false);
+  if (valid && output_finish(d, restart_newest()->token)) return true;
+  output_abandon();
+  return false;
 }
 
 int SCR_Complete_output(int valid) {
@@ -200,10 +209,7 @@ int SCR_Complete_output(int valid) {
     dataset_discard_staged(d);
     MPI_Barrier(dropin.comm); /* before a rank stages the next dataset there */
   }
-  if (is_checkpoint)
-    ok = complete_checkpoint(d, ok);
-  else if (ok && d->where == STAGED)
-    ok = place_unless_taken(d);
+  ok = is_checkpoint ? complete_checkpoint(d, ok) : complete_output(d, ok);
   struct written *w = d->where == IN_PLACE ? malloc(sizeof *w) : NULL;
   if (w) {
     *w = (struct written){*d, is_checkpoint, state.written};

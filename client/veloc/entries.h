@@ -2,9 +2,12 @@
  *
  *   NAME:ID                   a region
  *   NAME:file                 the routed file
- *   NAME:veloc1@VERSION/RANK  one byte, so that a probe finds the version without a restore
+ *   NAME:veloc1@VERSION/RANK/TOKEN
+ *                             one byte, so that a probe finds the version without a restore. The token, which
+ *                             release 0.3.0 did not write, tells it from a checkpoint of that version in another run
  *
- * A restart gets one checkpoint, so each one also carries the latest version of every other name. */
+ * A restart gets one checkpoint, so each one also carries the latest version of every other name.
+ * Its label says which: "ice (with ocean 40, log 3)". */
 #ifndef VELOC_ENTRIES_H
 #define VELOC_ENTRIES_H
 
@@ -12,7 +15,7 @@
 
 #pragma GCC visibility push(hidden)
 
-enum { NAME_BYTES = 128, ENTRY_BYTES = NAME_BYTES + 32 };
+enum { NAME_BYTES = 128, ENTRY_BYTES = NAME_BYTES + 64 };
 
 struct entry {
   char name[ENTRY_BYTES];
@@ -47,9 +50,15 @@ bool saved_open(unsigned id);
 void saved_close(void);
 /* Probes. Returns KEDGE_OK with the version of name and, unless it is NULL, its regions; KEDGE_NONE; or an error. */
 int saved_find(const char *name, int *version, struct entries *regions);
+/* Of the name that saved_find last found, or 0. */
+uint64_t saved_token(void);
+/* A token for the next checkpoint, which is the same on every rank that has MPI. */
+uint64_t saved_next_token(void);
+/* The version of name that a kept checkpoint has, or -1. */
+int64_t saved_version_in(const char *name, const char *label, int64_t step);
 /* Comes before each checkpoint, on every rank: fetches the other names, if it does not hold them already. */
 bool saved_carry_others(const char *name);
-bool saved_commit(const char *name, int version, const struct entries *regions, enum capture capture, bool wait);
+bool saved_commit(const char *name, int version, uint64_t token, const struct entries *regions, enum capture capture, bool wait);
 
 #pragma GCC visibility pop
 #endif

@@ -5,7 +5,6 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <pthread.h>
-#include <stdarg.h>
 #include <stdatomic.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -13,10 +12,15 @@
 #include <time.h>
 #include <unistd.h>
 
+#include "writer.h"
+
+#define PARTIAL ".kedge-new-"
+
 static char directory[PATH_MAX]; /* empty if it is not set */
 static unsigned own_id;
 static double interval_s;
 static time_t last_flush;
+static struct entries understood; /* names whose files this run has read from their original paths, or has written there */
 
 /* The copy runs beside the program, as it does in the real library. */
 static struct {
@@ -25,16 +29,9 @@ static struct {
   pthread_t thread;
   pid_t process; /* which has that thread, unlike its children */
   int source; /* keeps the file, which Kedge takes away */
-  char original[PATH_MAX], partial[PATH_MAX], link[PATH_MAX];
+  struct writer writer;
+  char partial[PATH_MAX], link[PATH_MAX];
 } flush;
-
-__attribute__((format(printf, 2, 3))) static bool print_path(char path[PATH_MAX], const char *format, ...) {
-  va_list arguments;
-  va_start(arguments, format);
-  int length = vsnprintf(path, PATH_MAX, format, arguments);
-  va_end(arguments);
-  return length < PATH_MAX || dropin_fail("the path %.200s is over %d bytes; shorten it", path, PATH_MAX - 1);
-}
 
 static bool absolute(const char *name, char path[PATH_MAX]) {
   char here[PATH_MAX];
@@ -44,6 +41,7 @@ static bool absolute(const char *name, char path[PATH_MAX]) {
 
 bool persistent_open(unsigned id) {
   own_id = id;
+  entries_clear(&understood);
   interval_s = *directory = 0;
   last_flush = time(NULL);
   const char *named = settings_get("VELOC_PERSISTENT"), *interval = settings_get("VELOC_PERSISTENT_INTERVAL");
@@ -51,44 +49,88 @@ bool persistent_open(unsigned id) {
   return settings_number("VELOC_PERSISTENT_INTERVAL", &interval_s) && (!named || absolute(named, directory));
 }
 
-bool persistent_path(const char *name, int version, char path[PATH_MAX]) {
+static bool persistent_path(const char *name, int version, char path[PATH_MAX]) {
   return print_path(path, "%s/%s-%u-%d.dat", directory, name, own_id, version);
 }
 
-static bool link_to(const char *target) {
-  unlink(flush.link);
-  return dropin_make_parents(flush.link) && (symlink(target, flush.link) == 0 || dropin_fail("create %s: %m", flush.link));
+/* Returns whether the name was new to this run. */
+static bool note_understood(const char *name) {
+  for (size_t i = 0; i < understood.count; i++)
+    if (!strcmp(understood.at[i].name, name)) return false;
+  struct entry entry = {0};
+  strcpy(entry.name, name);
+  entries_add(&understood, entry);
+  return true;
 }
 
-/* The version is listed before it replaces a file, which could otherwise pass for an edit of the version before. */
-static bool move_to_original(void) {
+static bool note_flush(enum writer_state state) {
+  flush.writer.state = state;
+  return writer_note(directory, &flush.writer);
+}
+
+/* The run may be about to replace a change that it has not read. */
+static bool keep_unread_change(void) {
+  char kept[PATH_MAX];
+  struct stat info;
+  struct writer last = writer_of(directory, flush.writer.path);
+  if (!note_understood(flush.writer.name) || last.state < PLACED || stat(last.path, &info) != 0 || writer_has_stamp(&last, &info)) return true;
+  if (!print_path(kept, "%s.kedge-kept-%lld", last.path, (long long)dropin_mtime_ns(&info))) return false;
+  if (!dropin_copy(last.path, kept, info.st_mode) || !dropin_sync(kept)) return false;
+  dropin_fail("%s has a change that this run did not read, which is kept as %s", last.path, kept);
+  return true;
+}
+
+static bool move_to_original(enum writer_state state) {
+  const char *original = flush.writer.path;
   struct parents parents = {0};
   flush.moved = true;
-  bool ok = link_to(flush.partial) && (rename(flush.partial, flush.original) == 0 || dropin_fail("write %s: %m", flush.original)) &&
-            link_to(flush.original) && dropin_sync(flush.original) && parents_add(&parents, flush.original) &&
-            parents_add(&parents, flush.link);
-  return parents_sync(&parents) && ok;
+  bool ok = keep_unread_change() && note_flush(PLACING) && (rename(flush.partial, original) == 0 || dropin_fail("write %s: %m", original)) &&
+            (symlink(original, flush.link) == 0 || dropin_fail("create %s: %m", flush.link)) && dropin_sync(original) &&
+            parents_add(&parents, original) && parents_add(&parents, flush.link);
+  return parents_sync(&parents) && ok && note_flush(state);
 }
 
-static void *copy_out(void *unused) {
+static bool write_partial(void) {
   char source[32];
   struct stat info;
   snprintf(source, sizeof source, "/proc/self/fd/%d", flush.source);
-  flush.ok = fstat(flush.source, &info) == 0 && dropin_make_parents(flush.partial) && dropin_copy(source, flush.partial, info.st_mode) &&
-             dropin_sync(flush.partial) && (access(flush.original, F_OK) == 0 || move_to_original());
+  if (fstat(flush.source, &info) != 0) return dropin_fail("look at the routed file: %m");
+  if (!dropin_copy(source, flush.partial, info.st_mode) || !dropin_sync(flush.partial)) return false;
+  if (stat(flush.partial, &info) != 0) return dropin_fail("look at %s: %m", flush.partial);
+  flush.writer.bytes = info.st_size, flush.writer.mtime_ns = dropin_mtime_ns(&info);
+  return true;
+}
+
+static void *copy_out(void *unused) {
+  flush.ok = write_partial() && (access(flush.writer.path, F_OK) == 0 || move_to_original(PLACED));
   close(flush.source);
   flush.busy = false;
   return unused;
 }
 
-bool persistent_flush(const char *name, int version, const char *routed, const char *original) {
+/* An earlier run may have had this version, of other work. If its file has no note, the link is all that tells it from an edit. */
+static bool remove_old_link(void) {
+  struct writer old = writer_behind(directory, flush.link);
+  if (old.state == NOT_NOTED) {
+    old.state = PLACING;
+    strcpy(old.name, flush.writer.name);
+    if (!writer_note(directory, &old)) return false;
+  }
+  return unlink(flush.link) == 0 || errno == ENOENT || dropin_fail("delete %s: %m", flush.link);
+}
+
+bool persistent_flush(const char *name, int version, uint64_t token, const char *routed, const char *original) {
+  char path[PATH_MAX];
   if (!*directory) return true;
-  if (!persistent_path(name, version, flush.link)) return false;
-  unlink(flush.link); /* an earlier run's, of other work */
+  flush.writer = (struct writer){.token = token, .version = version};
+  strcpy(flush.writer.name, name);
+  if (!persistent_path(name, version, flush.link) || !remove_old_link()) return false;
   if (difftime(time(NULL), last_flush) < interval_s) return true;
   last_flush = time(NULL);
   flush.process = getpid();
-  if (!absolute(original, flush.original) || !print_path(flush.partial, "%s.kedge-new-%u", flush.original, own_id)) return false;
+  if (!absolute(original, path) || !dropin_make_parents(path) || !canonical(path, flush.writer.path) ||
+      !print_path(flush.partial, "%s" PARTIAL "%u", flush.writer.path, own_id))
+    return false;
   if ((flush.source = open(routed, O_RDONLY | O_CLOEXEC)) < 0) return dropin_fail("%s was routed, but cannot be read: %m", original);
   flush.moved = false;
   flush.busy = true;
@@ -105,7 +147,7 @@ bool persistent_settle(bool saved) {
   if (!flush.started) return true;
   flush.started = false;
   pthread_join(flush.thread, NULL);
-  bool ok = flush.ok && (flush.moved || !saved || move_to_original());
+  bool ok = flush.ok && (!saved || (flush.moved ? note_flush(SAVED) : move_to_original(SAVED)));
   unlink(flush.partial);
   if (!saved && flush.moved) unlink(flush.link); /* so that nothing restarts from it */
   return ok;
@@ -118,10 +160,35 @@ __attribute__((destructor)) static void finish_flush(void) {
     persistent_settle(kedge_wait(dropin.kedge, KEDGE_SAVED, PATIENCE_S, NULL) == KEDGE_OK);
 }
 
-/* A link is made after its file, so a file that is newer has been written again. */
+/* For a file with no note. Its link was made after it, so a file that is newer has been written again. */
 static bool is_changed_since_linked(const char *path) {
   struct stat link, file;
   return lstat(path, &link) == 0 && S_ISLNK(link.st_mode) && stat(path, &file) == 0 && dropin_mtime_ns(&file) > dropin_mtime_ns(&link);
+}
+
+static bool was_placed_by(const struct writer *w, const char *name, int version) {
+  return w->state >= PLACED && w->version == version && !strcmp(w->name, name);
+}
+
+static bool link_is_whole(const char *link, const char *name, int version) {
+  struct writer w = writer_behind(directory, link);
+  struct stat info;
+  if (access(w.path, R_OK) != 0 || stat(w.path, &info) != 0) return false;
+  if (w.state == NOT_NOTED) return !strstr(basename(w.path), PARTIAL) && !is_changed_since_linked(link);
+  /* Lone processes cannot compare what they have. */
+  return was_placed_by(&w, name, version) && writer_has_stamp(&w, &info) && (w.state == SAVED || dropin.comm != MPI_COMM_NULL);
+}
+
+bool persistent_is_routed(const char *name, int version) {
+  char link[PATH_MAX];
+  struct stat info;
+  return persistent_path(name, version, link) && lstat(link, &info) == 0 && S_ISLNK(info.st_mode);
+}
+
+bool persistent_file(const char *name, int version, char path[PATH_MAX]) {
+  if (!persistent_path(name, version, path)) return false;
+  if (persistent_is_routed(name, version)) strcpy(path, writer_behind(directory, path).path);
+  return true;
 }
 
 /* Fails unless the file is exactly as long as its header says: the real library writes in place. */
@@ -141,7 +208,7 @@ static bool read_version(const char *name, int version, struct entries *copies) 
   char path[PATH_MAX];
   struct stat info;
   if (!persistent_path(name, version, path) || lstat(path, &info) != 0) return false;
-  if (S_ISLNK(info.st_mode)) return access(path, R_OK) == 0 && !is_changed_since_linked(path);
+  if (S_ISLNK(info.st_mode)) return link_is_whole(path, name, version);
   FILE *file = fopen(path, "re");
   struct entries regions = {0};
   bool ok = file && read_header(file, name, &regions) && (!copies || copies_reserve(copies, &regions));
@@ -155,36 +222,70 @@ bool persistent_read(const char *name, int version, struct entries *copies) {
   return read_version(name, version, copies) || dropin_fail("version %d of %s in %s is not whole", version, name, directory);
 }
 
-/* The newest version up to limit of which any process has a file, or -1. */
-static int newest_listed(const char *name, int limit) {
+/* A file is linked before its checkpoint is saved if it replaces nothing, and a crash may come between. */
+static bool may_have_been_saved(const char *entry) {
+  char link[PATH_MAX];
+  if (!print_path(link, "%s/%s", directory, entry)) return true;
+  struct writer w = writer_behind(directory, link);
+  const char *last = strrchr(entry, '-');
+  return w.state == NOT_NOTED || w.state == SAVED || !*w.name || atoi(last + 1) != w.version;
+}
+
+/* The newest version up to limit of which any process has a file, or -1. Sets *saved, unless it is NULL, if one may have been saved. */
+static int newest_listed(const char *name, int limit, bool *saved) {
   int newest = -1, version;
   size_t length = strlen(name);
   DIR *dir = opendir(directory);
-  for (struct dirent *e; dir && (e = readdir(dir));)
-    if (!strncmp(e->d_name, name, length) && sscanf(e->d_name + length, "-%*[0-9agec]-%d.dat", &version) == 1 && version <= limit &&
-        version > newest)
-      newest = version;
+  for (struct dirent *e; dir && (e = readdir(dir));) {
+    if (strncmp(e->d_name, name, length) || sscanf(e->d_name + length, "-%*[0-9agec]-%d.dat", &version) != 1 || version > limit) continue;
+    if (version > newest) newest = version;
+    if (saved && !*saved) *saved = may_have_been_saved(e->d_name);
+  }
   if (dir) closedir(dir);
   return newest;
 }
 
-bool persistent_is_edited(const char *name, int version) {
-  char path[PATH_MAX], original[PATH_MAX];
-  if (!*directory || !persistent_path(name, version, path) || !is_changed_since_linked(path) || !realpath(path, original)) return false;
-  bool edited = newest_listed(name, INT_MAX) == version;
-  dropin_fail("%s has changed since version %d of %s was saved%s", original, version, name,
+/* Release 0.3.0 kept no notes. All must speak for an edit: the file's name, the links, and that no copy was under way. */
+static bool is_edit_without_note(const struct writer *w, const char *name, int version, const char *routed) {
+  char partial[PATH_MAX];
+  return !strcmp(w->path, routed) && newest_listed(name, INT_MAX, NULL) == version &&
+         print_path(partial, "%s" PARTIAL "%u", w->path, own_id) && access(partial, F_OK) != 0;
+}
+
+bool persistent_is_edited(const char *name, int version, uint64_t token, const char *asked, const char *held, char path[PATH_MAX]) {
+  char link[PATH_MAX], routed[PATH_MAX] = "";
+  if (!*directory || !persistent_path(name, version, link) || (asked && !canonical(asked, routed))) return false;
+  struct writer w = writer_behind(directory, link);
+  if (!*w.path && (w = writer_of(directory, routed)).state == NOT_NOTED) return false; /* the version was never copied there */
+  /* The links may be another job's, if two share the directory. A program may also ask under any name. */
+  if (!strcmp(basename(w.path), basename(routed)) && strcmp(w.path, routed) && w.state != NOT_NOTED && access(routed, F_OK) == 0) return false;
+  struct stat info;
+  if (stat(w.path, &info) != 0 || (w.state == NOT_NOTED ? !is_changed_since_linked(link) : writer_has_stamp(&w, &info))) return false;
+  if (dropin_same_bytes(held, w.path)) return false; /* a copy of the directory has the same bytes under other times */
+  bool edited = w.state == NOT_NOTED ? is_edit_without_note(&w, name, version, routed) : w.state >= PLACED && token && w.token == token;
+  dropin_fail("%s has changed since version %d of %s was saved%s", w.path, version, name,
               edited ? ", so the restart reads it" : ", perhaps by a later version; the restart reads Kedge's copy");
+  if (edited) note_understood(name);
+  strcpy(path, w.path);
   return edited;
+}
+
+/* Two runs may each have left the files of some ranks. */
+static bool is_of_one_run(const char *name, int version) {
+  char link[PATH_MAX];
+  uint64_t token = persistent_path(name, version, link) ? writer_behind(directory, link).token : 0, first = token;
+  if (dropin.comm != MPI_COMM_NULL) MPI_Allreduce(MPI_IN_PLACE, &first, 1, MPI_UINT64_T, MPI_MAX, dropin.comm);
+  return dropin_everywhere(token == first || !token);
 }
 
 int persistent_find(const char *name, int limit, bool *any) {
   *any = false;
   for (int version = limit; *directory; version--) {
-    if (dropin.rank == 0) version = newest_listed(name, version);
+    if (dropin.rank == 0) version = newest_listed(name, version, any);
     if (dropin.comm != MPI_COMM_NULL) MPI_Bcast(&version, 1, MPI_INT, 0, dropin.comm);
+    *any = !dropin_everywhere(!*any);
     if (version < 0) break;
-    *any = true;
-    if (dropin_everywhere(read_version(name, version, NULL))) return version;
+    if (dropin_everywhere(read_version(name, version, NULL)) && is_of_one_run(name, version)) return version;
     dropin_tell("version %d of %s in %s is not whole for every rank", version, name, directory);
     if (dropin.comm == MPI_COMM_NULL) break; /* the others would not follow */
   }

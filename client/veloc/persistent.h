@@ -13,16 +13,20 @@
 bool persistent_open(unsigned id);
 
 /* Starts to copy a routed file to its original path, if that is due. A file that is there stays until persistent_settle. */
-bool persistent_flush(const char *name, int version, const char *routed, const char *original);
+bool persistent_flush(const char *name, int version, uint64_t token, const char *routed, const char *original);
 /* Waits for the copy. It replaces a file only if the checkpoint was saved. */
 bool persistent_settle(bool saved);
 bool persistent_is_busy(void);
-/* Whether a user has changed the file at the original path. Any change is reported. */
-bool persistent_is_edited(const char *name, int version);
+/* Whether a user has changed the file of the checkpoint with this token, of which held is Kedge's copy. If so, path is
+ * where it is. Any change is reported. asked is the program's name for the file, or NULL. */
+bool persistent_is_edited(const char *name, int version, uint64_t token, const char *asked, const char *held, char path[PATH_MAX]);
 
-/* Collective: the newest version up to limit that is whole on every rank, or -1. *any tells whether a rank has one at all. */
+/* Collective: the newest version up to limit that is whole on every rank, or -1. *any tells whether a rank has one that may have been saved. */
 int persistent_find(const char *name, int limit, bool *any);
-bool persistent_path(const char *name, int version, char path[PATH_MAX]);
+/* Where a version's file can be read. */
+bool persistent_file(const char *name, int version, char path[PATH_MAX]);
+/* Whether that is a routed file. */
+bool persistent_is_routed(const char *name, int version);
 /* Sets copies to a version's regions. A routed file has none. */
 bool persistent_read(const char *name, int version, struct entries *copies);
 

@@ -1,5 +1,6 @@
 #define _GNU_SOURCE
 #include <fcntl.h>
+#include <inttypes.h>
 #include <limits.h>
 #include <stdio.h>
 #include <string.h>
@@ -8,6 +9,7 @@
 #include "entries.h"
 
 static unsigned own_id;
+static uint64_t found_token, last_token;
 
 /* Every name but carried_for is in carried (a file's id is a descriptor), as the newest checkpoint has it. */
 static struct entries carried, carried_files;
@@ -30,6 +32,8 @@ static bool saved_entry(size_t index, struct entry *entry, int *is_file) {
 
 bool saved_open(unsigned id) {
   own_id = id;
+  if (!dropin_everywhere(getentropy(&last_token, sizeof last_token) == 0 || dropin_fail("get random bytes: %m"))) return false;
+  if (dropin.comm != MPI_COMM_NULL) MPI_Bcast(&last_token, 1, MPI_UINT64_T, 0, dropin.comm);
   int code = dropin_probe(NULL), is_file, names = 0;
   job_is_empty = code == KEDGE_NONE;
   if (code != KEDGE_OK) return job_is_empty;
@@ -62,14 +66,19 @@ int saved_find(const char *name, int *version, struct entries *regions) {
   int code = dropin_probe(NULL), is_file;
   if (code != KEDGE_OK) return code;
   code = KEDGE_NONE;
+  found_token = 0;
   struct entry entry;
   for (size_t i = 0; saved_entry(i, &entry, &is_file); i++) {
     const char *rest = after_name(entry.name, name);
-    if (rest && sscanf(rest, "veloc1@%d", version) == 1) code = KEDGE_OK;
+    if (rest && sscanf(rest, "veloc1@%d/%*u/%" SCNx64, version, &found_token) >= 1) code = KEDGE_OK;
     if (rest && regions && sscanf(rest, "%d", &entry.id) == 1 && !entries_add(regions, entry)) return KEDGE_ESYSTEM;
   }
   return code;
 }
+
+uint64_t saved_token(void) { return found_token; }
+
+uint64_t saved_next_token(void) { return ++last_token; }
 
 /* An open file outlives the checkpoint call that takes the restored ones away. */
 static bool hold_file(struct entry *file) {
@@ -118,10 +127,35 @@ bool saved_carry_others(const char *name) {
   return true;
 }
 
-bool saved_commit(const char *name, int version, const struct entries *regions, enum capture capture, bool wait) {
+/* Names that do not fit are left out, and are then found only under their own labels. */
+static void write_label(const char *name, char *label, size_t room) {
+  size_t first = (size_t)snprintf(label, room, "%s", name), length = first;
+  for (size_t i = 0; i < carried.count && length + ENTRY_BYTES < room; i++) {
+    char other[NAME_BYTES];
+    int version;
+    if (sscanf(carried.at[i].name, "%127[^:]:veloc1@%d", other, &version) == 2)
+      length += (size_t)sprintf(label + length, "%s %s %d", length == first ? " (with" : ",", other, version);
+  }
+  if (length > first) strcpy(label + length, ")");
+}
+
+int64_t saved_version_in(const char *name, const char *label, int64_t step) {
+  size_t length = strcspn(label, " ");
+  /* The first release wrote no labels. */
+  if (!*label || (length == strlen(name) && !strncmp(label, name, length))) return step;
+  char other[NAME_BYTES];
+  int version, used;
+  for (label = strstr(label, "(with"); label && sscanf(label, "%*s %127s %d%n", other, &version, &used) == 2; label += used)
+    if (!strcmp(other, name)) return version;
+  return -1;
+}
+
+bool saved_commit(const char *name, int version, uint64_t token, const struct entries *regions, enum capture capture, bool wait) {
   static char byte;
   struct entry marker = {.ptr = &byte, .bytes = 1};
-  snprintf(marker.name, sizeof marker.name, "%s:veloc1@%d/%u", name, version, own_id);
+  snprintf(marker.name, sizeof marker.name, "%s:veloc1@%d/%u/%" PRIx64, name, version, own_id, token);
+  char label[1000];
+  write_label(name, label, sizeof label);
 
   struct entries all = {0};
   bool ok = true;
@@ -130,6 +164,6 @@ bool saved_commit(const char *name, int version, const struct entries *regions, 
   for (size_t i = 0; ok && i < carried_files.count; i++) ok = carry_file(&carried_files.at[i]);
   ok = ok && entries_add(&all, marker) && dropin_ok(entries_protect(&all));
   entries_clear(&all);
-  return ok ? dropin_checkpoint(name, version, capture, wait)
+  return ok ? dropin_checkpoint(label, version, capture, wait)
             : dropin_skip("a rank could not gather its regions; see the job's output");
 }

@@ -27,6 +27,10 @@ static struct {
   /* The phase's regions. They must be taken at VELOC_Checkpoint_mem, and may be committed only at the vote. */
   struct entries copies;
 
+  /* A checkpoint carries only the saved versions of other names, so it does not make up for one that failed. */
+  char pending[NAME_BYTES]; /* the name of the latest checkpoint, until its fate is known */
+  struct entries unsaved;   /* names whose latest version is not saved; the id is 1 once a wait has reported it */
+
   bool under_way;    /* the run has restarted or taken a checkpoint */
   bool flush_failed; /* and no wait has reported it */
 } state;
@@ -137,16 +141,37 @@ int VELOC_Init(MPI_Comm comm, const char *config) { return result(dropin_open(co
 
 int VELOC_Init_single(unsigned int id, const char *config) { return result(dropin_open(MPI_COMM_NULL) && start(id, config)); }
 
+static struct entry *find_unsaved(const char *name) {
+  for (size_t i = 0; i < state.unsaved.count; i++)
+    if (!strcmp(state.unsaved.at[i].name, name)) return &state.unsaved.at[i];
+  return NULL;
+}
+
+static void note_fate(const char *name, bool saved) {
+  struct entry *known = find_unsaved(name), entry = {0};
+  if (known) *known = state.unsaved.at[--state.unsaved.count];
+  strcpy(entry.name, name);
+  state.flush_failed |= !saved && !entries_add(&state.unsaved, entry);
+}
+
 /* Waits until the latest checkpoint is saved, and its file is at its original path. */
 static bool settle(void) {
   bool saved = dropin_wait(KEDGE_SAVED);
   state.flush_failed |= !persistent_settle(saved);
+  if (*state.pending) note_fate(state.pending, saved);
+  *state.pending = 0;
   return saved;
 }
 
-static bool wait_for_latest(void) {
+/* Fails for a name that is not saved: once, or with again, whether or not that has been reported. */
+static bool wait_for_latest(bool again) {
   bool ok = settle() && !state.flush_failed;
   state.flush_failed = false;
+  for (size_t i = 0; i < state.unsaved.count; i++) {
+    struct entry *e = &state.unsaved.at[i];
+    if (again || !e->id) ok = dropin_tell("the latest version of %s is not saved", e->name);
+    e->id = true;
+  }
   return ok;
 }
 
@@ -156,7 +181,8 @@ int VELOC_Finalize(int drain) {
   entries_clear(&state.declared);
   saved_close();
   lineage_close();
-  bool ok = wait_for_latest();
+  bool ok = wait_for_latest(true);
+  entries_clear(&state.unsaved);
   return result(dropin_close(drain ? KEDGE_DURABLE : KEDGE_SAVED) && ok);
 }
 
@@ -210,19 +236,24 @@ static bool route_write(const char *original) {
 }
 
 /* A rank has one file in a version, whatever the program calls it. */
-static bool route_read(void) {
-  char path[PATH_MAX];
-  if (state.origin == PERSISTENT || persistent_is_edited(state.name, state.version))
-    return persistent_path(state.name, state.version, path) &&
-           (snprintf(state.routed, sizeof state.routed, "%s", path) < VELOC_MAX_NAME || dropin_fail("%s is too long a path", path));
-  return dropin_ok(kedge_read_path(dropin.kedge, file_entry(state.name).name, state.routed, sizeof state.routed));
+static bool route_read(const char *original) {
+  char held[PATH_MAX], own[PATH_MAX];
+  const char *path = own;
+  if (state.origin == PERSISTENT) {
+    if (!persistent_file(state.name, state.version, own)) return false;
+  } else if (!dropin_ok(kedge_read_path(dropin.kedge, file_entry(state.name).name, held, sizeof held))) {
+    return false;
+  } else if (!persistent_is_edited(state.name, state.version, saved_token(), original, held, own)) {
+    path = held;
+  }
+  return snprintf(state.routed, sizeof state.routed, "%s", path) < VELOC_MAX_NAME || dropin_fail("%s is too long a path", path);
 }
 
 int VELOC_Route_file(const char *original, char *routed) {
   if (!dropin_is_open()) return VELOC_FAILURE;
   if (state.phase == IDLE || !routed)
     return result(dropin_fail("VELOC_Route_file needs a buffer, and must be called between a begin and its end"));
-  bool ok = state.phase == CHECKPOINTING ? route_write(original) : route_read();
+  bool ok = state.phase == CHECKPOINTING ? route_write(original) : route_read(original);
   strcpy(routed, ok ? state.routed : "");
   state.has_file = true;
   state.valid &= ok;
@@ -240,7 +271,11 @@ static void begin(unsigned phase, const char *name, int version) {
 int VELOC_Checkpoint_begin(const char *name, int version) {
   if (!in_phase(IDLE, __func__) || !valid_name(name, version)) return VELOC_FAILURE;
   state.refusal = lineage_refusal(name, version);
-  if (!saved_carry_others(name)) return result(dropin_skip("the job's other checkpoint names could not be read"));
+  if (!saved_carry_others(name)) {
+    settle();
+    strcpy(state.pending, name);
+    return result(dropin_skip("the job's other checkpoint names could not be read"));
+  }
   begin(CHECKPOINTING, name, version);
   return VELOC_SUCCESS;
 }
@@ -267,10 +302,14 @@ static bool end_checkpoint(bool valid, const struct entries *regions, enum captu
   state.phase = IDLE;
   state.under_way = true;
   settle();
+  strcpy(state.pending, state.name);
+  uint64_t token = saved_next_token();
   if (state.refusal) return dropin_refuse(state.refusal);
   if (valid) {
-    state.flush_failed |= state.has_file && !persistent_flush(state.name, state.version, state.routed, state.original);
-    return saved_commit(state.name, state.version, regions, capture, state.sync) && (!state.sync || wait_for_latest());
+    state.flush_failed |= state.has_file && !persistent_flush(state.name, state.version, token, state.routed, state.original);
+    /* Two versions of a name are never lost unnoticed. */
+    bool wait = state.sync || find_unsaved(state.name);
+    return saved_commit(state.name, state.version, token, regions, capture, wait) && (!state.sync || wait_for_latest(false));
   }
   dropin_fail("version %d of %s is not valid here, so no rank commits it", state.version, state.name);
   return dropin_skip("the program reported that its checkpoint is not valid");
@@ -296,7 +335,7 @@ int VELOC_Checkpoint(const char *name, int version) {
   return result(ok);
 }
 
-int VELOC_Checkpoint_wait(void) { return result(in_phase(IDLE, __func__) && wait_for_latest()); }
+int VELOC_Checkpoint_wait(void) { return result(in_phase(IDLE, __func__) && wait_for_latest(false)); }
 
 int VELOC_Checkpoint_finished(void) {
   return result(in_phase(IDLE, __func__) && !persistent_is_busy() && kedge_wait(dropin.kedge, KEDGE_SAVED, 0, NULL) != KEDGE_ETIMEOUT);
@@ -356,8 +395,19 @@ int VELOC_Restart(const char *name, int version) {
   return begin_restart(name, version, true) ? VELOC_Restart_end(VELOC_Recover_mem() == VELOC_SUCCESS) : VELOC_FAILURE;
 }
 
+/* Only the routed file of a checkpoint goes to `persistent`, so its regions may be what the program now asks for. */
+static bool lacks_regions(int mode, const int *ids, int id_count) {
+  struct entries wanted = {0};
+  bool lacks = state.origin == PERSISTENT && persistent_is_routed(state.name, state.version) &&
+               (!select_regions(&wanted, mode, ids, id_count) || wanted.count > 0);
+  entries_clear(&wanted);
+  if (lacks) dropin_fail("the `persistent` directory has only the file of %s, and no regions; use the job's own store", state.name);
+  return lacks;
+}
+
 int VELOC_Recover_selective(int mode, int *ids, int id_count) {
   if (!in_phase(RESTARTING, __func__) || !valid_list(mode, ids, id_count)) return VELOC_FAILURE;
+  if (lacks_regions(mode, ids, id_count)) return result(state.valid = false);
   for (size_t i = 0; i < state.copies.count; i++) {
     const struct entry *saved = &state.copies.at[i], *place;
     if (!listed(saved->id, mode, ids, id_count)) continue;
@@ -372,6 +422,8 @@ int VELOC_Recover_mem(void) { return VELOC_Recover_selective(VELOC_RECOVER_ALL, 
 
 int VELOC_Recover_size(int id) {
   if (!in_phase(RESTARTING, __func__)) return VELOC_FAILURE;
+  if (state.origin == PERSISTENT && persistent_is_routed(state.name, state.version))
+    return result(dropin_fail("the `persistent` directory has only the file of %s, so the size of region %d is not known", state.name, id));
   for (size_t i = 0; i < state.copies.count; i++) {
     size_t bytes = state.copies.at[i].bytes;
     if (state.copies.at[i].id == id)
@@ -389,5 +441,6 @@ int VELOC_Restart_end(int success) {
   announce_regions();
   bool ok = success && state.valid;
   state.under_way |= ok;
+  if (ok) note_fate(state.name, true); /* the program has given up any later version */
   return result(lineage_note_restart(state.name, state.version, ok));
 }

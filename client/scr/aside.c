@@ -1,0 +1,84 @@
+/* What is in a checkpoint's way, and is not Kedge's to delete, goes to DIR/.kedge-kept/TIME/NAME. */
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fts.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <time.h>
+#include <unistd.h>
+
+#include "own.h"
+
+static char occasion[48], example[SCR_MAX_FILENAME];
+
+void aside_begin(void) {
+  struct timespec now;
+  clock_gettime(CLOCK_REALTIME, &now);
+  size_t length = strftime(occasion, sizeof occasion, "%Y%m%d-%H%M%S", gmtime_r(&now.tv_sec, &(struct tm){0}));
+  snprintf(occasion + length, sizeof occasion - length, ".%09ld", now.tv_nsec);
+  MPI_Bcast(occasion, sizeof occasion, MPI_CHAR, 0, dropin.comm);
+  *example = 0;
+}
+
+void aside_end(void) {
+  if (dropin_share_first(example, sizeof example))
+    dropin_tell("files that were in a checkpoint's way have been kept, such as %s; delete them when you no longer need them", example);
+}
+
+static bool move_to(const char *folder, const struct dataset *d, const char *key, char kept[SCR_MAX_FILENAME]) {
+  char own[SCR_MAX_FILENAME], kept_key[2 * KEY_BYTES];
+  const char *routed = routed_directory_above(d, key);
+  int base = routed_file(routed ? routed : key).base;
+  snprintf(kept_key, sizeof kept_key, "%.*s/.kedge-kept/%s%s", base, key, folder, key + base);
+  if (!own_path(key, own) || !own_path(kept_key, kept) || !dropin_make_parents(kept)) return false;
+  /* Two ranks may have routed directories of which one is inside the other. */
+  if (rename(own, kept) != 0 && errno != ENOENT) return dropin_fail("move %s to %s: %m", own, kept);
+  struct parents parents = {0};
+  bool ok = parents_add(&parents, kept);
+  return parents_sync(&parents) && ok;
+}
+
+bool set_aside(const struct dataset *d, const char *key) { return move_to(occasion, d, key, example); }
+
+static bool sweep_entry(const struct dataset *d, const char *key, const FTSENT *entry, bool all) {
+  char kept[SCR_MAX_FILENAME];
+  struct writer w = writer_of(key);
+  if (entry->fts_errno) return entry->fts_errno == ENOENT || dropin_fail("read %s: %s", entry->fts_path, strerror(entry->fts_errno));
+  if (entry->fts_info == FTS_D || !(all || w.path)) return true;
+  if (entry->fts_info == FTS_DP) return rmdir(entry->fts_path), true;
+  /* Each checkpoint may drop files of the one before, so those share one folder, where they take no more room than they did. */
+  bool earlier = w.path && w.state != OUTPUT && w.number < d->number && has_stamp(w.bytes, w.mtime_ns, entry->fts_statp);
+  return earlier ? move_to("earlier", d, key, kept) : set_aside(d, key);
+}
+
+static bool is_at_or_above(const char *dir, const char *path) {
+  char real[PATH_MAX];
+  size_t length = strlen(dir);
+  return realpath(path, real) && !strncmp(real, dir, length) && (length == 1 || !real[length] || real[length] == '/');
+}
+
+static bool sweep(const struct dataset *d, const char *routed, const struct list *paths, bool all) {
+  char own[SCR_MAX_FILENAME], root[PATH_MAX];
+  if (!own_path(routed, own)) return false;
+  if (!realpath(own, root)) return errno == ENOENT || dropin_fail("look at %s: %m", own);
+  /* The job's own directory has its input, and much else that no checkpoint replaces. */
+  if (is_at_or_above(root, ".") || is_at_or_above(root, prefix())) return true;
+  FTS *walk = fts_open((char *[]){root, NULL}, FTS_PHYSICAL | FTS_NOCHDIR, NULL);
+  bool ok = walk || dropin_fail("read %s: %m", root);
+  for (FTSENT *entry; ok && (entry = fts_read(walk));) {
+    char key[KEY_BYTES + PATH_MAX];
+    snprintf(key, sizeof key, "%s%s", routed, entry->fts_path + strlen(root));
+    if (!strncmp(entry->fts_name, ".kedge-", strlen(".kedge-"))) fts_set(walk, entry, FTS_SKIP);
+    else if (!list_find(paths, hash_of(key), sizeof(uint64_t))) ok = sweep_entry(d, key, entry, all);
+  }
+  if (walk) fts_close(walk);
+  return ok;
+}
+
+bool sweep_directories(const struct dataset *d, bool all) {
+  struct list paths = {0};
+  bool ok = dataset_list_paths(d, &paths);
+  FOR_EACH_FILE(f, d) ok = ok && (!is_routed_directory(d, &f) || sweep(d, f.key, &paths, all));
+  list_clear(&paths);
+  return dropin_everywhere(ok);
+}

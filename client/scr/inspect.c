@@ -1,0 +1,91 @@
+/* What a checkpoint's own paths hold. A file that differs is the user's edit only if this checkpoint
+ * was the last to write that path, and finished. */
+#include <errno.h>
+
+#include "own.h"
+
+/* A copy of the directory has the same bytes under other times. */
+static bool has_bytes(const struct dataset *d, const struct file *f, const char *own, const struct stat *info) {
+  char held[PATH_MAX];
+  return d->held && info->st_size == f->bytes && kedge_read_path(dropin.kedge, f->key, held, sizeof held) == KEDGE_OK &&
+         dropin_same_bytes(held, own);
+}
+
+static bool was_placed_by(const struct dataset *d, struct writer w) { return d->token && w.token == d->token && w.state == PLACED; }
+
+enum finding examine(const struct dataset *d, const struct file *f) {
+  char own[SCR_MAX_FILENAME];
+  struct stat info;
+  if (!own_path(f->key, own)) return UNREADABLE;
+  if (lstat(own, &info) != 0) {
+    if (errno == ENOENT || errno == ENOTDIR) return MISSING;
+    dropin_fail("look at %s: %m", own);
+    return UNREADABLE;
+  }
+  struct writer w = writer_of(f->key);
+  enum finding output = d->token && w.token == d->token ? RESULT : FOREIGN;
+  if (S_ISDIR(f->mode)) return w.state == OUTPUT && output == RESULT ? RESULT : SAME;
+  bool as_written = has_stamp(f->bytes, f->mtime_ns, &info), as_noted = has_stamp(w.bytes, w.mtime_ns, &info);
+  if (as_noted && w.state == OUTPUT) return output;
+  /* Two checkpoints may have one stamp, and then the table decides. */
+  if (as_noted && (!as_written || (w.token != d->token && w.state != PLACING))) return w.number < d->number ? EARLIER : LATER;
+  if (as_written || has_bytes(d, f, own, &info)) return SAME;
+  return was_placed_by(d, w) ? EDIT : w.state == OUTPUT ? output : FOREIGN;
+}
+
+unsigned on_any_rank(unsigned bits) {
+  MPI_Allreduce(MPI_IN_PLACE, &bits, 1, MPI_UNSIGNED, MPI_BOR, dropin.comm);
+  return bits;
+}
+
+static bool finish_move(struct dataset *d) {
+  bool cut_short = false;
+  FOR_EACH_FILE(f, d) cut_short = cut_short || writer_of(f.key).state == PLACING || is_staged(d, &f);
+  if (!on_any_rank(cut_short)) return true;
+  /* What is staged of a held dataset may be half of a copy. */
+  return (d->held ? dataset_publish(d, false) : dataset_finish_placing(d)) && writers_load();
+}
+
+struct survey {
+  unsigned findings;
+  bool placed, entered;                                   /* by the table, and under each file's own path */
+  char edit[SCR_MAX_FILENAME], foreign[SCR_MAX_FILENAME]; /* the first of each */
+};
+
+static struct survey survey(const struct dataset *d) {
+  struct survey s = {.placed = true, .entered = true};
+  FOR_EACH_FILE(f, d) {
+    struct writer w = writer_of(f.key);
+    s.placed &= was_placed_by(d, w), s.entered &= w.path != 0;
+    enum finding found = examine(d, &f);
+    if (S_ISDIR(f.mode) && (found == SAME || found == RESULT)) continue;
+    /* A program cannot see that a directory lacks a file, or that it has another checkpoint's instead. */
+    if (!d->held && found == MISSING && routed_directory_above(d, f.key)) found = FOREIGN;
+    char *name = found == EDIT ? s.edit : found & (d->held ? FOREIGN : FOREIGN | EARLIER | LATER | RESULT) ? s.foreign : NULL;
+    if (name && !*name) own_path(f.key, name);
+    s.findings |= found;
+  }
+  s.findings = on_any_rank(s.findings);
+  s.placed = dropin_everywhere(s.placed), s.entered = dropin_everywhere(s.entered);
+  dropin_share_first(s.edit, sizeof s.edit);
+  dropin_share_first(s.foreign, sizeof s.foreign);
+  return s;
+}
+
+bool dataset_inspect(struct dataset *d, enum condition *condition) {
+  d->where = d->held ? IN_KEDGE : IN_PLACE;
+  if (!dataset_list_paths(d, &d->paths) || !writers_load() || !finish_move(d)) return false;
+  struct survey s = survey(d);
+  if (s.findings & UNREADABLE) return false;
+  *condition = !(s.findings & ~SAME) ? INTACT : s.findings & EDIT ? EDITED : s.findings == RESULT ? SUPERSEDED : ABSENT;
+  if (*s.foreign && d->held) {
+    dropin_tell("%s differs from the saved %s, and may have been written since; the restart reads Kedge's copy", s.foreign, d->name);
+  } else if (*s.foreign && (*condition != SUPERSEDED || d->asked)) {
+    *condition = OVERWRITTEN;
+    dropin_tell("%s no longer belongs to %s, and Kedge has no copy of it", s.foreign, d->name);
+  }
+  if (*condition == EDITED)
+    dropin_tell("%s has changed since %s was saved, so the restart reads the files at their own paths", s.edit, d->name);
+  d->placed = s.placed || *condition == INTACT;
+  return !d->placed || !d->token || (s.placed && s.entered) || (dataset_note_placed(d, false) && writers_load());
+}

@@ -1,0 +1,101 @@
+/* An output is written in place, since a program may add to its files. Routing is not collective, so the table of
+ * writers cannot be changed then. The first rank to route a path leaves a link to its key in the prefix instead. */
+#define _GNU_SOURCE
+#include <dirent.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <inttypes.h>
+#include <stdio.h>
+#include <unistd.h>
+
+#include "own.h"
+
+#define ANNOUNCED "prefix/.kedge-writing"
+
+static bool announcement_of(const char *key, char path[SCR_MAX_FILENAME]) {
+  char name[64];
+  snprintf(name, sizeof name, ANNOUNCED "/%" PRIx64, hash_of(key));
+  return own_path(name, path);
+}
+
+/* Adds a struct writer for everything at or below key. */
+static bool list_present(const char *key, enum state state, struct list *present) {
+  struct dataset found = {.where = IN_PLACE};
+  bool ok = dataset_list_existing(&found, key);
+  FOR_EACH_FILE(f, &found) {
+    struct writer w = writer_for(&found, &f, state);
+    ok = ok && list_add(present, &w, sizeof w);
+  }
+  dataset_clear(&found);
+  return ok;
+}
+
+bool output_announce(struct dataset *d, const char *key) {
+  char link[SCR_MAX_FILENAME], dir[SCR_MAX_FILENAME];
+  if (!announcement_of(key, link) || !own_path(ANNOUNCED, dir)) return false;
+  if (faccessat(AT_FDCWD, link, F_OK, AT_SYMLINK_NOFOLLOW) == 0) return dropin_sync(dir);
+  /* No rank writes there before the link is made, so the rank that makes it has seen what was there before. */
+  size_t bytes = d->before.bytes;
+  if (!list_present(key, UNKNOWN, &d->before) || !dropin_make_parents(link)) return false;
+  if (symlink(key, link) == 0) {
+    if (argz_add(&d->announced.argz, &d->announced.bytes, key)) return dropin_fail("out of memory");
+  } else if (errno == EEXIST) {
+    d->before.bytes = bytes;
+  } else {
+    return dropin_fail("create %s: %m", link);
+  }
+  static bool named;
+  named = named || dropin_sync(*prefix() ? prefix() : "/");
+  return named && dropin_sync(dir);
+}
+
+bool output_finish(struct dataset *d, uint64_t after) {
+  struct list written = {0};
+  struct dataset added = {0};
+  bool ok = true;
+  list_sort(&d->before, sizeof(struct writer));
+  FOR_EACH_FILE(f, d) {
+    struct writer w = writer_for(d, &f, OUTPUT), *old = list_find(&d->before, w.path, sizeof w);
+    w.token = after;
+    if (!old || old->bytes != f.bytes || old->mtime_ns != f.mtime_ns) ok = ok && list_add(&written, &w, sizeof w);
+    if (!old || dataset_has_key(d, f.key)) ok = ok && dataset_add_file(&added, &f);
+  }
+  struct strings listed = d->files;
+  d->files = added.files, added.files = listed;
+  dataset_clear(&added);
+  list_clear(&d->before);
+  if (!writers_note(&written, ok)) return false;
+  char link[SCR_MAX_FILENAME];
+  FOR_EACH_STRING(key, d->announced) ok = ok && announcement_of(key, link) && (unlink(link) == 0 || dropin_fail("delete %s: %m", link));
+  return dropin_everywhere(ok);
+}
+
+static bool list_announced(const char *path, struct list *paths) {
+  DIR *dir = opendir(path);
+  if (!dir) return errno == ENOENT || dropin_fail("read %s: %m", path);
+  bool ok = true;
+  for (struct dirent *e; ok && (errno = 0, e = readdir(dir));) {
+    char key[KEY_BYTES] = "";
+    if (*e->d_name == '.') continue;
+    ok = readlinkat(dirfd(dir), e->d_name, key, sizeof key - 1) > 0 ? list_present(key, DISTURBED, paths)
+                                                                    : dropin_fail("read %s/%s: %m", path, e->d_name);
+  }
+  ok = ok && (!errno || dropin_fail("read %s: %m", path));
+  closedir(dir);
+  return ok;
+}
+
+bool output_abandon(void) {
+  char dir[SCR_MAX_FILENAME];
+  struct list paths = {0};
+  MPI_Barrier(dropin.comm);
+  bool ok = writers_note(&paths, own_path(ANNOUNCED, dir) && (dropin.rank != 0 || list_announced(dir, &paths)));
+  if (ok && dropin.rank == 0) dropin_remove_tree(dir);
+  MPI_Barrier(dropin.comm);
+  return ok;
+}
+
+void output_close(void) {
+  char dir[SCR_MAX_FILENAME];
+  if (dropin.rank == 0 && own_path(ANNOUNCED, dir)) rmdir(dir);
+}

@@ -1,0 +1,106 @@
+/* A dataset's files at their own paths: who wrote what is there, and how Kedge replaces it. */
+#ifndef SCR_OWN_H
+#define SCR_OWN_H
+
+#include "dataset.h"
+
+#pragma GCC visibility push(hidden)
+
+/* writers.c */
+
+#define PLACED_LIST ".kedge-placed"
+
+enum state {
+  UNKNOWN,
+  PLACING,   /* the checkpoint may have been moved here; number and the stamp are those of the one before */
+  PLACED,    /* and so were all of its files, so any change is the user's */
+  DISTURBED, /* an output may have written some of its paths since */
+  OUTPUT     /* token is that of the checkpoint before the output, or 0 */
+};
+
+struct writer {
+  uint64_t path, token;
+  int64_t number, bytes, mtime_ns;
+  enum state state;
+};
+
+/* Collective: reads the table, for the next three. */
+bool writers_load(void);
+void writers_forget(void);
+struct writer writer_of(const char *key);
+bool writers_have(enum state state);
+struct writer writer_for(const struct dataset *d, const struct file *f, enum state state);
+/* Collective: if ok holds on every rank, enters their lists, which all have one state. It clears the list.
+ * DISTURBED enters nothing, and marks the checkpoints that have those paths. */
+bool writers_note(struct list *mine, bool ok);
+
+/* inspect.c */
+
+/* What is at a file's own path. */
+enum finding {
+  MISSING = 1,
+  SAME = 2,
+  EDIT = 4,        /* the user's change of this checkpoint's file */
+  EARLIER = 8,     /* an earlier checkpoint's file, as it was placed */
+  LATER = 16,      /* a later one's */
+  RESULT = 32,     /* an output that followed this checkpoint */
+  FOREIGN = 64,    /* anything else */
+  UNREADABLE = 128 /* which has been reported */
+};
+/* It goes by the table as it was last loaded. */
+enum finding examine(const struct dataset *d, const struct file *f);
+/* Collective: the bits that any rank has. */
+unsigned on_any_rank(unsigned bits);
+
+enum condition {
+  ABSENT,     /* some file is only in Kedge, or nowhere */
+  INTACT,     /* all are at their own paths */
+  EDITED,     /* the user has changed one since */
+  SUPERSEDED, /* a finished output has replaced them all */
+  OVERWRITTEN /* the job has replaced one, and Kedge has no copy */
+};
+/* Collective: finishes a move that a crash cut short, and compares the restored dataset with its own paths. */
+bool dataset_inspect(struct dataset *d, enum condition *condition);
+
+/* place.c: all but the last three are collective. */
+
+/* Whether one of the own paths is taken. With whole, so is a routed directory that exists. */
+bool dataset_would_overwrite(const struct dataset *d, bool whole);
+/* Moves a saved checkpoint's staged files to their own paths. With careful, what they replace is
+ * set aside, unless it is an earlier checkpoint's. */
+bool dataset_place(struct dataset *d, bool careful);
+/* The same for any other dataset, which must replace nothing. */
+bool dataset_place_unsaved(struct dataset *d);
+/* The same as dataset_place, for a move that may have begun. It does nothing if a file is gone. */
+bool dataset_finish_placing(struct dataset *d);
+/* Copies the restored files to their own paths, except over the user's edits. With spare_results, a later output stays too. */
+bool dataset_publish(struct dataset *d, bool spare_results);
+/* Enters the dataset as placed. With precious, a careful move will set its files aside. */
+bool dataset_note_placed(const struct dataset *d, bool precious);
+bool is_staged(const struct dataset *d, const struct file *f);
+void dataset_discard_staged(const struct dataset *d);
+/* Deletes the files at their own paths, if they are still the dataset's. */
+bool dataset_unlink(const struct dataset *d);
+
+/* aside.c */
+
+/* Collective: they go before and after the next two. The second reports what was set aside. */
+void aside_begin(void);
+void aside_end(void);
+/* Moves what is at key, which d needs, to a .kedge-kept directory. */
+bool set_aside(const struct dataset *d, const char *key);
+/* Collective: sets aside what d's routed directories hold besides its files. Files of no known writer go only with all. */
+bool sweep_directories(const struct dataset *d, bool all);
+
+/* output.c: an output is written in place. */
+
+/* Comes before the program gets a path. */
+bool output_announce(struct dataset *d, const char *key);
+/* Collective: enters what the output wrote, after the checkpoint with that token. Only what it may delete stays in d. */
+bool output_finish(struct dataset *d, uint64_t after);
+/* Collective: enters an output that failed, or that a crash cut short. */
+bool output_abandon(void);
+void output_close(void);
+
+#pragma GCC visibility pop
+#endif

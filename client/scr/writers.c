@@ -1,0 +1,153 @@
+/* The table, in the prefix, of who last wrote each own path. It tells a file that a user has changed from one
+ * that the job has replaced. A path is entered before it is written, and a path that is not there has no known
+ * writer, so a lost line never makes a file pass for an edit. Each line is a struct writer, the latest first:
+ *
+ *   PATH STATE TOKEN NUMBER BYTES MTIME_NS
+ *
+ * Until release 0.3.0 a line was "STATE TOKEN", for all of a checkpoint's paths, the latest last. Only
+ * that one is believed, since the next checkpoint may have had the paths of any other. */
+#include <errno.h>
+#include <inttypes.h>
+#include <stdio.h>
+#include <stdlib.h>
+
+#include "own.h"
+
+/* Checkpoints with ever new paths would fill the table, so lines past both limits go. */
+enum { KEPT_LINES = 1 << 16, KEPT_CHECKPOINTS = 8 };
+
+static const char *const WORDS[] = {[PLACING] = "placing", [PLACED] = "placed", [DISTURBED] = "disturbed", [OUTPUT] = "output"};
+static const struct writer NOBODY = {.bytes = -1};
+
+static struct list table; /* by path; the line of an earlier release has the path 0 */
+
+static struct writer parse(const char *line) {
+  struct writer w = NOBODY;
+  char word[16];
+  if (sscanf(line, "%" SCNx64 " %15s %" SCNx64 " %" SCNd64 " %" SCNd64 " %" SCNd64, &w.path, word, &w.token, &w.number, &w.bytes,
+             &w.mtime_ns) != 6) {
+    w = NOBODY;
+    if (sscanf(line, "%15s %" SCNx64, word, &w.token) != 2) return NOBODY;
+  }
+  for (unsigned state = PLACING; state <= OUTPUT; state++)
+    if (!strcmp(word, WORDS[state])) w.state = state;
+  return w;
+}
+
+static bool read_table(struct list *lines) {
+  char path[SCR_MAX_FILENAME], line[256];
+  if (!own_path("prefix/" PLACED_LIST, path)) return false;
+  FILE *file = fopen(path, "re");
+  if (!file) return errno == ENOENT || dropin_fail("read %s: %m", path);
+  /* Release 0.3.0 emptied the file when it began to move a checkpoint over another. */
+  struct writer whole = {.state = PLACING, .bytes = -1};
+  bool ok = true, is_old = true;
+  while (ok && fgets(line, sizeof line, file)) {
+    struct writer w = parse(line);
+    is_old &= *line != '#';
+    if (w.state && w.path) ok = list_add(lines, &w, sizeof w);
+    else if (w.state) whole = w;
+  }
+  ok = ok && (!ferror(file) || dropin_fail("read %s: %m", path)) && (!is_old || list_add(lines, &whole, sizeof whole));
+  fclose(file);
+  return ok;
+}
+
+static bool write_table(const struct list *lines) {
+  char path[SCR_MAX_FILENAME], *text = NULL;
+  size_t bytes;
+  FILE *out = open_memstream(&text, &bytes);
+  if (!out) return dropin_fail("out of memory");
+  fputs("# Kedge's note of who last wrote each file of this job\n", out);
+  FOR_EACH(struct writer, w, *lines)
+    fprintf(out, "%" PRIx64 " %s %" PRIx64 " %" PRId64 " %" PRId64 " %" PRId64 "\n", w->path, WORDS[w->state], w->token, w->number,
+            w->bytes, w->mtime_ns);
+  bool ok = (fclose(out) == 0 || dropin_fail("out of memory")) && own_path("prefix/" PLACED_LIST, path) &&
+            dropin_write_file(path, job_mark(), text, bytes);
+  free(text);
+  return ok;
+}
+
+bool writers_load(void) {
+  struct list lines = {0};
+  writers_forget();
+  bool ok = dropin_everywhere(dropin.rank != 0 || read_table(&lines)) && list_share(&lines, &table, true);
+  list_clear(&lines);
+  list_sort(&table, sizeof(struct writer));
+  return ok;
+}
+
+void writers_forget(void) { list_clear(&table); }
+
+struct writer writer_of(const char *key) {
+  const struct writer *w = list_find(&table, path_hash(key), sizeof *w);
+  if (!w) w = list_find(&table, 0, sizeof *w);
+  return w ? *w : NOBODY;
+}
+
+bool writers_have(enum state state) {
+  FOR_EACH(struct writer, w, table)
+    if (w->state == state) return true;
+  return false;
+}
+
+struct writer writer_for(const struct dataset *d, const struct file *f, enum state state) {
+  return (struct writer){path_hash(f->key), d->token, d->number, f->bytes, f->mtime_ns, state};
+}
+
+static bool is_of_checkpoint(const struct writer *w) { return w->state != OUTPUT; }
+
+/* An output may also write files that it does not route, so it casts doubt on each checkpoint whose paths it has. */
+static bool disturb(struct list *old, const struct list *news) {
+  struct list tokens = {0};
+  bool ok = true;
+  FOR_EACH(struct writer, w, *old) {
+    const struct writer *next = list_find(news, w->path, sizeof *w);
+    if (next && is_of_checkpoint(w) && (next->state == OUTPUT || next->state == DISTURBED)) ok = ok && list_add(&tokens, &w->token, sizeof w->token);
+  }
+  list_sort(&tokens, sizeof(uint64_t));
+  FOR_EACH(struct writer, w, *old)
+    if (w->state == PLACED && list_find(&tokens, w->token, sizeof w->token)) w->state = DISTURBED;
+  list_clear(&tokens);
+  return ok;
+}
+
+static bool merge(struct list *old, struct list *news, struct list *merged) {
+  const struct writer first = *(struct writer *)news->at;
+  bool ok = disturb(old, news);
+  FOR_EACH(struct writer, w, *old) {
+    struct writer *next = list_find(news, w->path, sizeof *w);
+    if (next && next->state == PLACING && is_of_checkpoint(w)) next->number = w->number, next->bytes = w->bytes, next->mtime_ns = w->mtime_ns;
+  }
+  if (first.state != DISTURBED) ok = ok && list_add(merged, news->at, news->bytes);
+  size_t lines = 0, checkpoints = 0;
+  uint64_t token = 0;
+  FOR_EACH(struct writer, w, *old) {
+    if (!w->path || (first.state != DISTURBED && list_find(news, w->path, sizeof *w))) continue;
+    if (is_of_checkpoint(w)) {
+      checkpoints += w->token != token, token = w->token;
+      if (++lines > KEPT_LINES && checkpoints > KEPT_CHECKPOINTS) continue;
+    } else if (first.state == OUTPUT && first.token && w->token != first.token) {
+      continue; /* it is no longer later than the newest checkpoint */
+    }
+    ok = ok && list_add(merged, w, sizeof *w);
+  }
+  return ok;
+}
+
+static bool update(struct list *news) {
+  struct list old = {0}, merged = {0};
+  list_sort(news, sizeof(struct writer));
+  bool ok = read_table(&old) && merge(&old, news, &merged) && write_table(&merged);
+  list_clear(&old);
+  list_clear(&merged);
+  return ok;
+}
+
+bool writers_note(struct list *mine, bool ok) {
+  struct list all = {0};
+  ok = dropin_everywhere(ok) && list_share(mine, &all, false) && dropin_everywhere(!all.bytes || update(&all));
+  list_clear(&all);
+  list_clear(mine);
+  return ok;
+}

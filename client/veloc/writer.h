@@ -1,0 +1,38 @@
+/* Which checkpoint last wrote an original path. It tells a file that a user has changed from one that the job has
+ * replaced. A path is entered before it is written, in a file of its own in PERSISTENT/.kedge-writers. That holds
+ * "STATE TOKEN VERSION BYTES MTIME_NS NAME", a newline, and the real path that the directory had. */
+#ifndef VELOC_WRITER_H
+#define VELOC_WRITER_H
+
+#include <limits.h>
+
+#include "entries.h"
+
+#pragma GCC visibility push(hidden)
+
+struct writer {
+  enum writer_state {
+    NOT_NOTED, /* the real library or release 0.3.0 wrote the file */
+    PLACING,   /* or the note cannot be read */
+    PLACED,
+    SAVED /* it is placed, and its checkpoint is known to have been saved */
+  } state;
+  uint64_t token;
+  int version;
+  int64_t bytes, mtime_ns;
+  char name[NAME_BYTES];
+  char path[PATH_MAX]; /* as this run has it */
+};
+
+__attribute__((format(printf, 2, 3))) bool print_path(char path[PATH_MAX], const char *format, ...);
+/* The same for every way to spell a file's directory, if that exists. */
+bool canonical(const char *name, char path[PATH_MAX]);
+
+bool writer_note(const char *directory, const struct writer *writer);
+struct writer writer_of(const char *directory, const char *path);
+/* The same for a link's file. In a copy of the job's directory that is the copy's file, though the link leads to the first job's. */
+struct writer writer_behind(const char *directory, const char *link);
+bool writer_has_stamp(const struct writer *writer, const struct stat *info);
+
+#pragma GCC visibility pop
+#endif
