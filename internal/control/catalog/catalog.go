@@ -55,7 +55,7 @@ func New(claim *pb.Ledger, manifests map[uint64]*pb.Record) Catalog {
 		}
 		c.Checkpoints = append(c.Checkpoints, &pb.Checkpoint{
 			Record: record, Saved: true, Lost: d.Lost || !found, LostBundle: d.LostBundle, PassedOver: d.PassedOver, Manifest: true, Durable: true,
-			Dir: d.Dir, InStore: slices.Repeat([]bool{true}, len(record.Bundles)), StoredBytes: d.StoredBytes,
+			Dir: d.Dir, InStore: slices.Repeat([]bool{true}, len(record.Bundles)), StoredBytes: d.StoredBytes, Bad: slices.Clone(d.Bad), NoManifest: !found,
 		})
 	}
 	return c
@@ -98,8 +98,9 @@ func (c Catalog) Apply(entry *pb.Entry) {
 	case *pb.Entry_Members_:
 		c.changeMembers(op.Members)
 	case *pb.Entry_Activate:
-		c.Active, c.NextChanged = true, true
-		c.Next.RosterAllocation = c.Next.Allocation
+		if c.Active, c.NextChanged = true, true; op.Activate {
+			c.Next.RosterAllocation = c.Next.Allocation
+		}
 	case *pb.Entry_Recalled:
 		c.Recalled = true
 		c.giveUpUnfinished()

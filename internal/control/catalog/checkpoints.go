@@ -70,7 +70,7 @@ func Unread(k *pb.Checkpoint) bool { return k == nil || k.Lost && len(k.Record.B
 func (c Catalog) adopt(record *pb.Record) {
 	i, listed := c.position(record.Id)
 	if listed {
-		c.found(record)
+		c.regain(record)
 		return
 	}
 	k := &pb.Checkpoint{Record: record, Saved: true, PassedOver: InGap(c.Next.Gaps, record.Id)}
@@ -113,21 +113,18 @@ func (c Catalog) lose(id, bundle uint64) {
 	k.Lost, k.LostBundle, c.NextChanged = true, bundle, c.NextChanged || k.Manifest
 }
 
-// found undoes lose.
-func (c Catalog) found(record *pb.Record) {
-	k := c.Find(record.Id)
-	if Unread(k) {
-		k.Record, k.InStore = record, slices.Repeat([]bool{true}, len(record.Bundles))
-	}
-	k.Lost, k.LostBundle, c.NextChanged = false, 0, c.NextChanged || k.Manifest
-}
-
 func (c Catalog) upkeep(change *pb.Upkeep) {
 	switch op := change.Op.(type) {
 	case *pb.Upkeep_Lose_:
 		c.lose(op.Lose.Id, op.Lose.Bundle)
 	case *pb.Upkeep_Found:
 		c.found(op.Found)
+	case *pb.Upkeep_Regained:
+		c.regain(op.Regained)
+	case *pb.Upkeep_Flawed:
+		c.markFiles(op.Flawed, true)
+	case *pb.Upkeep_Mended:
+		c.markFiles(op.Mended, false)
 	case *pb.Upkeep_Swept_:
 		c.Next.Tombstones = slices.DeleteFunc(c.Next.Tombstones, func(dir string) bool { return slices.Contains(op.Swept.Dirs, dir) })
 	case *pb.Upkeep_Keep_:

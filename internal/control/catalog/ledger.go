@@ -22,7 +22,7 @@ func (c Catalog) numberNextLedger() {
 	for _, k := range c.Checkpoints {
 		if k.Manifest {
 			entry.Durable = append(entry.Durable, &pb.DurableEntry{
-				Id: k.Record.Id, Dir: k.Dir, Lost: k.Lost, LostBundle: k.LostBundle, PassedOver: k.PassedOver, StoredBytes: k.StoredBytes,
+				Id: k.Record.Id, Dir: k.Dir, Lost: k.Lost || k.NoManifest, LostBundle: k.LostBundle, Bad: slices.Clone(k.Bad), PassedOver: k.PassedOver, StoredBytes: k.StoredBytes,
 			})
 		} else if k.Dir != "" {
 			entry.Unfinished = append(entry.Unfinished, &pb.Unfinished{Id: k.Record.Id, Dir: k.Dir})

@@ -79,7 +79,7 @@ func (c Catalog) Retained(limits Limits, whole Whole) Retention {
 	r := Retention{Local: map[uint64]bool{}, limits: limits, reasons: make([]reasons, 0, len(c.Checkpoints))}
 	counts := func(k *pb.Checkpoint) bool { return alive(k) && whole(k) }
 	for _, term := range limits.Durable.Terms {
-		r.firsts = append(r.firsts, c.firsts(term, (*pb.Checkpoint).GetManifest, func(k *pb.Checkpoint) bool { return k.Durable && counts(k) }))
+		r.firsts = append(r.firsts, c.firsts(term, (*pb.Checkpoint).GetManifest, func(k *pb.Checkpoint) bool { return Secure(k) && counts(k) }))
 	}
 	owed, saved, durable, waiting := c.owedBy(limits.Durable, whole), 0, 0, 0
 	for _, k := range slices.Backward(c.Checkpoints) {
@@ -96,7 +96,7 @@ func (c Catalog) Retained(limits Limits, whole Whole) Retention {
 		// What is missing today may be back tomorrow, and then needs the rest of its copies.
 		wanted := !k.Lost || why.pinned || saved == 0 && !k.PassedOver
 		if stays {
-			r.reasons, r.Local[id] = append(r.reasons, why), wanted && ((why.lastSaved || why.draining) && held || why.restoring || !k.Durable)
+			r.reasons, r.Local[id] = append(r.reasons, why), wanted && ((why.lastSaved || why.draining) && held || why.restoring || !Secure(k))
 		} else {
 			r.Collect = append(r.Collect, id)
 		}
@@ -105,7 +105,7 @@ func (c Catalog) Retained(limits Limits, whole Whole) Retention {
 		}
 		if counts(k) && !IsRollback(k) {
 			saved++
-			if k.Durable {
+			if Secure(k) {
 				durable++
 			}
 		}
@@ -189,12 +189,19 @@ func (c Catalog) replaceRule(command *pb.Command, reach Reach) (*Change, error) 
 	}
 	change := &Change{}
 	change.add(Keeping(int(c.Next.Keep), rule), &pb.Event{Kind: "keep", Detail: "the store's rule is now " + rule.String()})
+	retained := func(saved int, rule retention.Rule) []uint64 {
+		return c.Retained(Limits{Saved: saved, Durable: rule}, func(k *pb.Checkpoint) bool { return k.Durable && reach.Visible(k) && reach.Whole(k) }).Collect
+	}
+	// One that stays only as one of the last saved may go at any moment, since the nodes may have newer ones.
+	now, doomed, anyway := retained(int(c.Next.Keep), rule), retained(1, rule), retained(1, c.Rule())
 	var steps []int64
-	for _, id := range slices.Backward(c.Retained(Limits{Saved: int(c.Next.Keep), Durable: rule}, func(k *pb.Checkpoint) bool {
-		return k.Durable && reach.Visible(k) && reach.Whole(k)
-	}).Collect) {
-		if k := c.Find(id); k.Durable {
-			change.Entries, steps = append(change.Entries, &pb.Entry{Op: &pb.Entry_Collect{Collect: id}}), append(steps, k.Record.Step)
+	for _, k := range c.Checkpoints {
+		id := k.Record.Id
+		if k.Durable && slices.Contains(now, id) {
+			change.Entries = append(change.Entries, &pb.Entry{Op: &pb.Entry_Collect{Collect: id}})
+		}
+		if k.Durable && (slices.Contains(now, id) || slices.Contains(doomed, id) && !slices.Contains(anyway, id)) {
+			steps = append(steps, k.Record.Step)
 		}
 	}
 	if len(steps) > 0 && !command.Yes {

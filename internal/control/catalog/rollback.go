@@ -67,13 +67,14 @@ func (c Catalog) beginRollback(k, source *pb.Checkpoint) {
 	c.fenceRuns()
 	if source.Manifest {
 		c.shareDir(k, source)
-		k.ViaStore, k.Lone = true, true
+		k.ViaStore, k.Lone = len(k.Bad) == 0, len(k.Bad) == 0
 	}
 }
 
 // shareDir lets a rollback use its source's files.
 func (c Catalog) shareDir(k, source *pb.Checkpoint) {
 	k.Dir, k.InStore, k.StoredBytes, c.NextChanged = source.Dir, slices.Clone(source.InStore), source.StoredBytes, true
+	k.Bad = slices.Clone(source.Bad)
 }
 
 // drainedApart reports whether an earlier epoch began to drain a rollback to a directory of its own.

@@ -167,7 +167,7 @@ func (c *Coordinator) noteProgress(n *node, seq uint64) {
 
 func (a *attempt) add(p piece) {
 	a.pieces = append(a.pieces, p)
-	a.pin, a.required = a.pin || p.Pin, a.required || p.Required
+	a.required = a.required || p.Required
 	a.label = cmp.Or(a.label, p.Label)
 	a.captured += ranks.Count(p.Bundle.GetRanks())
 	switch {
@@ -178,6 +178,9 @@ func (a *attempt) add(p piece) {
 		a.skip = &pb.Skip{Cause: "step", Node: p.node.name(), Detail: fmt.Sprintf(
 			"ranks disagree on the step of checkpoint call %d: ranks %s on %s passed %d, and ranks %s on %s passed %d; every rank must make the same calls",
 			a.seq, a.pieces[0].ranks(), a.first.name(), a.step, p.ranks(), p.node.name(), p.Step)}
+	}
+	if p.Pin && !a.pin {
+		a.pin, a.step = true, p.Step // kedge_skip has no step
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -37,7 +38,7 @@ func (c *Coordinator) clean(r *request) poll {
 		switch {
 		case c.anyAbsent() && (len(passed) > 0 || c.recordsMayBeAway()):
 			return failure(errcode.New(errcode.Unreachable, "nothing was deleted, since %s may hold part of a newer checkpoint; bring them back, or delete --dir on each node to give that up", names(c.absentNodes())))
-		case !newest.GetDurable() || c.cat.NextDrain(c.whole) != nil || !c.cat.Flushed(c.cat.Version):
+		case !catalog.Secure(newest) || c.cat.NextDrain(c.whole) != nil || !c.cat.Flushed(c.cat.Version):
 			return nil
 		}
 		// Until the release, damage in the store can be mended from the nodes.

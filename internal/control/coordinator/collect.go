@@ -36,7 +36,7 @@ func (c *Coordinator) collect() {
 	}
 	bundles := 0 // a checkpoint gains them when its manifest is found
 	for _, k := range c.cat.Checkpoints {
-		if bundles += len(k.Record.Bundles); k.Lost && retention.Local[k.Record.Id] && c.outOfRoom() {
+		if bundles += len(k.Record.Bundles); k.Lost && retention.Local[k.Record.Id] && !c.cat.Pinned(k.Record.Id) && c.outOfRoom() {
 			retention.Local[k.Record.Id] = false
 		}
 	}

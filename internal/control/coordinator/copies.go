@@ -33,8 +33,8 @@ type health struct {
 
 // holdings is who has what, from the live nodes' own reports.
 type holdings struct {
-	copies   map[uint64][]held // by bundle, in the order of the nodes' names
-	damaged  map[place]string
+	copies   map[uint64][]held   // by bundle, in the order of the nodes' names
+	damaged  map[place]string    // on nodes; the catalog has the store's
 	rotten   map[uint64][]string // bundles of which no live node has a good copy, with the store's directories that have none
 	searches map[uint64]*search  // the latest, by checkpoint
 
@@ -109,6 +109,11 @@ func (c *Coordinator) holders(b *pb.Bundle) []held {
 }
 
 func (c *Coordinator) isDamaged(bundle uint64, node string) bool {
+	if node == "" {
+		return slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool {
+			return len(k.Bad) > 0 && catalog.IsBad(k, positionOf(k, bundle))
+		})
+	}
 	_, found := c.damaged[place{bundle, node}]
 	return found
 }
@@ -170,7 +175,7 @@ func (c *Coordinator) survey() {
 				}
 			}
 			live := len(c.holders(b)) > 0
-			if !live && !inStore(k, i) || c.isRotten(k, i) {
+			if !live && (!inStore(k, i) || catalog.IsBad(k, i)) || c.isRotten(k, i) {
 				h.unreachable++
 			} else if live && !k.Lost && !c.redundant(b) && (c.domains > 1 || !inStore(k, i)) {
 				h.short = append(h.short, i)
@@ -190,7 +195,7 @@ func (c *Coordinator) whole(k *pb.Checkpoint) bool {
 
 // lost reports whether k is beyond hope: no absent node could make it whole.
 func (c *Coordinator) lost(k *pb.Checkpoint) bool {
-	return k.Lost || !c.whole(k) && !c.anyAbsent() && c.cat.Recalled && c.gathered()
+	return k.Lost || !c.whole(k) && !k.Resumable && !c.anyAbsent() && c.cat.Recalled && c.gathered()
 }
 
 // source says where a bundle of k can be read.
@@ -214,6 +219,15 @@ func peer(n *node) *pb.Peer {
 
 // noteDamage marks a copy for mending.
 func (c *Coordinator) noteDamage(at place, detail string) {
+	if at.node == "" {
+		// A rollback and its source may have a file each, and a report of damage does not say which.
+		for _, k := range c.cat.Checkpoints {
+			if i := positionOf(k, at.bundle); i >= 0 && inStore(k, i) {
+				c.noteFlaws(k, []uint32{uint32(i)}, false, detail)
+			}
+		}
+		return
+	}
 	if _, known := c.damaged[at]; known {
 		return
 	} else if k, _ := c.findBundle(at.bundle); k == nil {

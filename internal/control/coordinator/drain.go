@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/format/pb"
 )
@@ -24,7 +25,6 @@ type drainState struct {
 	lastDrain   time.Duration
 	streamRates []float64 // bytes a second of the latest drain tasks
 	manifesting []uint64  // the checkpoints whose manifests are being written
-	resuming    bool      // an inherited directory is being searched
 	ordered     uint64    // the checkpoint that order is for
 	order       []int
 	keepState
@@ -59,24 +59,13 @@ func (c *Coordinator) stepDrain() {
 		c.setDrain(k, k == urgent)
 		c.event(&pb.Event{Kind: "drain", Id: k.Record.Id, Step: k.Record.Step})
 	}
-	if k.Resumable {
-		c.resumeDrain(k)
-		return
-	}
-	if slices.Contains(k.InStore, false) {
+	switch {
+	case k.Resumable:
+	case slices.Contains(k.InStore, false):
 		c.drainBundles(k)
-	} else if c.cat.Announced(k) {
+	case catalog.Filled(k) && c.cat.Announced(k):
 		c.writeManifest(k)
 	}
-}
-
-// resumeDrain finds the bundles that an earlier epoch has already written.
-func (c *Coordinator) resumeDrain(k *pb.Checkpoint) {
-	if c.resuming || !c.storeUsable() {
-		return
-	}
-	c.resuming = true
-	c.askStore(&storejob.Resume{Dir: k.Dir, Record: k.Record})
 }
 
 // urgentDrain returns the newest checkpoint that a rank or an operator waits for.
@@ -127,6 +116,7 @@ func (c *Coordinator) setDrain(k *pb.Checkpoint, final bool) {
 			drain.StartedUnixMs = c.now.UnixMilli()
 		}
 		c.drainMoved = c.now
+		clear(c.writers)
 	}
 	c.log(&pb.Entry{Op: &pb.Entry_Drain{Drain: drain}})
 }
@@ -212,7 +202,7 @@ func (c *Coordinator) drainBundle(k *pb.Checkpoint, position int, rivals []*task
 			c.drainError = fmt.Sprintf("%s could not write a bundle: %s", n.name(), report.Error)
 		default:
 			c.log(&pb.Entry{Op: &pb.Entry_Drained_{Drained: &pb.Entry_Drained{Id: k.Record.Id, Position: uint32(position), StoredBytes: report.StoredBytes}}})
-			c.drainMoved, c.drainError = c.now, ""
+			c.drainMoved, c.drainError, c.writers[t.bundle().Id] = c.now, "", n
 			rate := float64(t.bundle().Bytes+1) / max(c.since(t.started), time.Millisecond).Seconds()
 			c.streamRates = append(c.streamRates[max(0, len(c.streamRates)-31):], rate)
 			for _, rival := range c.tasks {

@@ -5,34 +5,88 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/pb"
 )
 
-// drain answers with the newest checkpoint. If the command waits, that is once the store has it, every pin,
-// word of those that were missed, and what the rule is owed.
+// drain answers with the newest checkpoint. If the command waits, that is once a look at the store has
+// shown it and every pin there, and the store has word of the pins that were missed, and what the rule is owed.
 func (c *Coordinator) drain(r *request) poll {
-	asked, newest := c.now, c.drainNewest(r)
+	asked, lastID, drainNewest := c.now, c.cat.LastId, c.drainNewest(r)
 	var pins, owed []uint64
 	return func() *pb.Answer {
-		answer := newest()
+		answer := drainNewest()
 		if answer == nil || answer.Error != "" || !r.command.Wait {
 			return answer
 		}
 		// A job that goes on pinning must not keep the command waiting for ever.
 		if pins == nil || c.connectedRanks() == 0 {
-			pins, owed = append([]uint64{}, c.cat.Next.Pins...), c.cat.Owed(c.whole)
+			pins, owed, lastID = append([]uint64{}, c.cat.Next.Pins...), c.cat.Owed(c.whole), c.cat.LastId
+		}
+		newest := c.newestUpTo(lastID)
+		if len(answer.Checkpoints) > 0 {
+			if drained := c.cat.Find(answer.Checkpoints[0].Id); newest == nil || drained.Record.Id > newest.Record.Id || c.whole(newest) {
+				newest = drained
+			}
 		}
 		stranded, coming := c.strandedPins(pins, asked)
-		if coming || len(c.cat.Unstored.GetMissed()) > 0 || slices.ContainsFunc(owed, c.onItsWay) {
+		var err error
+		switch fate := c.fateOf(newest, asked); {
+		case coming || fate == storeAwaits || len(c.cat.Unstored.GetMissed()) > 0 || slices.ContainsFunc(owed, c.onItsWay):
 			return nil
-		} else if len(stranded) == 0 {
+		case len(stranded) > 0:
+			err = errcode.New(errcode.Lost, "pinned checkpoints %v are not in the store, and no whole copy of them is in reach; "+
+				"start agents on the nodes that saved them or put their files back, or give each up with `kedge unpin ID`", stranded)
+		case fate == storeLacks && newest != nil:
+			err = c.newestStranded(newest)
+		default:
 			return answer
 		}
-		refusal := failure(errcode.New(errcode.Lost, "pinned checkpoints %v are not in the store, and no whole copy of them is in reach; "+
-			"start agents on the nodes that saved them, or give each up with `kedge unpin ID`", stranded))
+		refusal := failure(err)
 		refusal.Checkpoints = answer.Checkpoints
 		return refusal
 	}
+}
+
+// newestUpTo returns the last checkpoint up to id that the job has not left, whether or not it is whole.
+func (c *Coordinator) newestUpTo(id uint64) *pb.Checkpoint {
+	for _, k := range slices.Backward(c.cat.Checkpoints) {
+		if k.Record.Id <= id && !k.PassedOver && c.visible(k) {
+			return k
+		}
+	}
+	return nil
+}
+
+func (c *Coordinator) newestStranded(k *pb.Checkpoint) error {
+	holders := "the nodes that saved it"
+	if c.anyAbsent() {
+		holders = names(c.absentNodes())
+	}
+	return errcode.New(errcode.Unreachable, "checkpoint %d (step %d), the newest, is not in the store, and no whole copy of it is in reach; "+
+		"%s may hold the rest, so start agents there, or give it up with `kedge rollback ID` (see `kedge list`)", k.Record.Id, k.Record.Step, holders)
+}
+
+// fate is whether the store has a checkpoint.
+type fate int
+
+const (
+	storeHas fate = iota
+	storeAwaits
+	storeLacks
+)
+
+// fateOf judges k, which may be nil, for a command that was given at the time asked.
+func (c *Coordinator) fateOf(k *pb.Checkpoint, asked time.Time) fate {
+	switch {
+	case catalog.Secure(k) && c.lookedAt(k, asked):
+		return storeHas
+	case k != nil && (c.whole(k) || c.searching([]*pb.Checkpoint{k}, asked) || c.whole(k)):
+		return storeAwaits // the search may have found it at once
+	case !k.GetLost() && c.awaitsNodes() && !c.waitedSince(asked):
+		return storeAwaits
+	}
+	return storeLacks
 }
 
 // onItsWay reports whether an owed checkpoint has yet to become durable, and still can.
@@ -44,18 +98,17 @@ func (c *Coordinator) onItsWay(id uint64) bool {
 // strandedPins returns those of pins that cannot reach the store, and whether any other has yet to.
 func (c *Coordinator) strandedPins(pins []uint64, asked time.Time) (stranded []uint64, coming bool) {
 	for _, id := range pins {
-		switch k := c.cat.Find(id); {
-		case !c.cat.Pinned(id) || k.GetDurable():
-		case k.GetManifest():
-			coming = true
-		case k != nil && c.whole(k):
-			if coming = true; !c.cat.Drainable(k) && c.connectedRanks() == 0 {
+		if !c.cat.Pinned(id) {
+			continue
+		}
+		switch k := c.cat.Find(id); c.fateOf(k, asked) {
+		case storeHas:
+		case storeLacks:
+			stranded = append(stranded, id)
+		case storeAwaits:
+			if coming = true; k != nil && c.whole(k) && !k.Manifest && !c.cat.Drainable(k) && c.connectedRanks() == 0 {
 				c.endCurrentRun() // it had fallen back from the pin
 			}
-		case !k.GetLost() && c.awaitsNodes() && !c.waitedSince(asked):
-			coming = true
-		default:
-			stranded = append(stranded, id)
 		}
 	}
 	slices.Sort(stranded)
@@ -69,11 +122,12 @@ func (c *Coordinator) drainNewest(r *request) poll {
 		if r.draining == 0 && c.still(c.saves, asked) < c.attemptDeadline() && c.finishing(asked) {
 			return nil
 		}
+		reconsidering := c.reconsidering(asked)
 		k, passed := c.cat.Choose(c.whole)
 		switch {
 		case r.draining != 0 && k != nil && c.newestDurable() >= r.draining:
 			return c.describeOne(c.newestDurable())
-		case len(passed) > 0 && c.worthWaiting(passed[0], k, asked):
+		case reconsidering, len(passed) > 0 && c.worthWaiting(passed[0], k, asked):
 			return nil
 		case k == nil && c.cat.Next.Job == "":
 			return failure(errcode.New(errcode.Invalid, "there is nothing to drain: the job has not saved a checkpoint"))

@@ -40,7 +40,9 @@ func (c *Coordinator) Finish(job storejob.Job, err error, now time.Time) {
 	case *storejob.Resume:
 		c.finishResume(job, err)
 	case *storejob.WriteManifest:
-		c.finishManifest(job.Record.Id, err)
+		c.finishManifest(job, err)
+	case *storejob.Look:
+		c.finishLook(job, err)
 	case *storejob.ReadManifest:
 		c.finishReread(job)
 	case *storejob.Mend:
@@ -48,18 +50,24 @@ func (c *Coordinator) Finish(job storejob.Job, err error, now time.Time) {
 	}
 }
 
-func (c *Coordinator) finishResume(job *storejob.Resume, err error) {
-	if c.resuming = false; err == nil && c.cat.Find(job.Record.Id).GetResumable() {
-		c.log(catalog.Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Resumed_{Resumed: &pb.Upkeep_Resumed{Id: job.Record.Id, Positions: job.Positions}}}))
-		c.stale, c.drainMoved = true, c.now
-	}
-}
-
-func (c *Coordinator) finishManifest(id uint64, err error) {
+func (c *Coordinator) finishManifest(job *storejob.WriteManifest, err error) {
+	id := job.Record.Id
 	c.manifesting = slices.DeleteFunc(c.manifesting, func(other uint64) bool { return other == id })
-	if err != nil {
+	switch k := c.cat.Find(id); {
+	case err != nil:
 		c.drainError = "the manifest could not be written: " + err.Error()
-	} else if c.cat.Drainable(c.cat.Find(id)) {
+	case k == nil:
+	case len(job.Missing) > 0:
+		for _, position := range job.Missing {
+			if n := c.writers[k.Record.Bundles[position].Id]; n != nil {
+				n.failed, c.drainError = c.now, n.name()+" wrote a bundle that the store does not have; check its mount of the store"
+			}
+		}
+		c.noteFlaws(k, job.Missing, false, "missing from the store")
+	case k.NoManifest:
+		c.drainError = ""
+		c.log(catalog.Mended(&pb.Upkeep_Files{Id: id, Manifest: true}))
+	case c.cat.Drainable(k):
 		c.log(&pb.Entry{Op: &pb.Entry_Manifest{Manifest: id}})
 		if c.drainError = ""; id == c.cat.Drain.Id {
 			c.lastDrain = c.since(time.UnixMilli(c.cat.Drain.StartedUnixMs))

@@ -162,12 +162,20 @@ func (c *Coordinator) stepMembers() {
 		c.callRoll()
 	}
 	if !c.cat.Active && c.blocker() == "" {
-		c.log(&pb.Entry{Op: &pb.Entry_Activate{Activate: true}})
+		c.log(&pb.Entry{Op: &pb.Entry_Activate{Activate: c.rosterStands()}})
 		c.event(&pb.Event{Kind: "epoch", Node: c.config.Hello.Name, Detail: fmt.Sprint("epoch ", c.cat.Epoch(), " started")})
 		c.started, c.rollCalled = c.now, false
 	}
+	if c.cat.Active && c.cat.Next.RosterAllocation != c.cat.Next.Allocation && c.rosterStands() {
+		c.log(&pb.Entry{Op: &pb.Entry_Activate{Activate: true}})
+	}
 	c.forgetAbsent()
 	c.place()
+}
+
+// rosterStands reports whether a later epoch of this allocation should wait for half of the nodes here. The first few to start may all die.
+func (c *Coordinator) rosterStands() bool {
+	return !c.cat.NewAllocation || 2*len(c.live) > int(c.settings().Nodes)
 }
 
 func (c *Coordinator) admit() {

@@ -60,7 +60,7 @@ func (c *Coordinator) shareRun(run *pb.Run) (*pb.RunOrders, *pb.Lineage) {
 			}
 			lineage.SavedSince = o.Seq > catalog.CallsBefore(run.Verdict.GetRound())
 			k := c.cat.Find(o.Id)
-			durable := k.GetDurable() || k == nil && o.Id == c.newestDurable()
+			durable := catalog.Secure(k) || k == nil && o.Id == c.newestDurable()
 			o = &pb.Outcome{Seq: o.Seq, Step: o.Step, Id: o.Id, Durable: durable, Gone: !durable && (k == nil || c.lost(k) || k.PassedOver)}
 		}
 		orders.Outcomes = append(orders.Outcomes, o)
@@ -85,7 +85,7 @@ func (c *Coordinator) dispensable() map[call]bool {
 	for _, k := range c.cat.Checkpoints {
 		of := call{k.Record.RunId, k.Record.Seq}
 		soFar, seen := found[of]
-		found[of] = (soFar || !seen) && k.Durable && !k.Lost
+		found[of] = (soFar || !seen) && catalog.Secure(k)
 	}
 	maps.DeleteFunc(found, func(_ call, dispensable bool) bool { return !dispensable })
 	return found
@@ -115,7 +115,7 @@ func (c *Coordinator) down(n *node, shared *sharedOrders) *pb.Down {
 	for _, h := range n.up.Report.GetHoldings() {
 		if c.garbage(h) || c.surplusAt[place{h.Bundle, n.name()}] {
 			orders.Drop = append(orders.Drop, h.Bundle)
-		} else if shared.dispensable[call{h.Run, h.Seq}] && !c.isDamaged(h.Bundle, "") {
+		} else if shared.dispensable[call{h.Run, h.Seq}] {
 			orders.Dispensable = append(orders.Dispensable, h.Bundle)
 		}
 	}

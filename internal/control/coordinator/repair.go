@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -91,54 +92,43 @@ func roomy(n *node, b *pb.Bundle) bool {
 
 func (c *Coordinator) fetch(n *node, k *pb.Checkpoint, position int) *task {
 	t := &task{kind: pb.Task_FETCH, node: n, checkpoint: k, position: position}
-	c.startMending(t, n.name())
+	c.startMending(t)
 	return t
 }
 
-func (c *Coordinator) startMending(t *task, where string) {
+// startMending starts a task that replaces a bad or missing copy: its node's own, or for a drain the store's.
+func (c *Coordinator) startMending(t *task) {
 	t.finish = func(report *pb.TaskReport) {
 		switch {
 		case report == nil:
 		case report.Corrupt:
 			t.node.failed = c.now
 			c.noteRotten(t.checkpoint, t.bundle().Id, t.started)
-		case report.Error == "":
-			delete(c.damaged, place{t.bundle().Id, where})
+		case report.Error != "" && t.kind == pb.Task_DRAIN:
+			c.drainError = fmt.Sprintf("%s could not write a bundle again: %s", t.node.name(), report.Error)
+		case report.Error != "":
+		case t.kind == pb.Task_DRAIN:
+			c.drainError, c.writers[t.bundle().Id] = "", t.node
+			c.noteMended(t.checkpoint, t.position)
+		default:
+			delete(c.damaged, place{t.bundle().Id, t.node.name()})
 			c.stale = true
 		}
 	}
 	c.startTask(t)
 }
 
+// mend replaces the nodes' damaged copies.
 func (c *Coordinator) mend(busy map[uint64]bool) {
 	byPlace := func(a, b place) int { return cmp.Or(cmp.Compare(a.bundle, b.bundle), strings.Compare(b.node, a.node)) }
 	for _, at := range slices.SortedFunc(maps.Keys(c.damaged), byPlace) {
 		k, position := c.findBundle(at.bundle)
-		n := c.nodes[at.node]
-		switch {
-		case k == nil, at.node == "" && !inStore(k, position), at.node != "" && (n == nil || !n.live() || !c.needed[at.bundle]):
+		switch n := c.nodes[at.node]; {
+		case k == nil || n == nil || !n.live() || !c.needed[at.bundle]:
 			delete(c.damaged, at)
-		case busy[at.bundle] || c.isRotten(k, position):
-		case at.node == "":
-			if n := c.drainer(k.Record.Bundles[position], nil); n != nil && c.slotFree(position) {
-				busy[at.bundle] = true
-				c.rewrite(n, at.bundle)
-			}
-		case c.rested(n, pb.Task_FETCH, 1):
+		case !busy[at.bundle] && !c.isRotten(k, position) && c.rested(n, pb.Task_FETCH, 1):
 			busy[at.bundle] = true
 			c.fetch(n, k, position)
-		}
-	}
-}
-
-// rewrite replaces each of a bundle's files in the store. A rollback and its
-// source may have one each, and a report of damage does not say which.
-func (c *Coordinator) rewrite(n *node, bundle uint64) {
-	started := map[string]bool{}
-	for _, k := range c.cat.Checkpoints {
-		if i := positionOf(k, bundle); i >= 0 && !k.Lost && inStore(k, i) && !started[k.Dir] {
-			started[k.Dir] = true
-			c.startMending(&task{kind: pb.Task_DRAIN, node: n, checkpoint: k, position: i}, "")
 		}
 	}
 }

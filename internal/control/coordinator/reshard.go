@@ -75,7 +75,7 @@ func (c *Coordinator) fetchFor(reader *node, k *pb.Checkpoint, position int, r *
 		if roomy(holder, b) {
 			r.loads[holder]++
 			r.fetches[position] = &fetch{task: &task{kind: pb.Task_FETCH, node: holder, checkpoint: k, position: position}}
-			c.startMending(r.fetches[position].task, holder.name())
+			c.startMending(r.fetches[position].task)
 		}
 	}
 	if f := r.fetches[position]; f != nil && f.task != nil {

@@ -45,7 +45,7 @@ func (c *Coordinator) stepRollbacks() {
 		case !k.Saved && !c.whole(k) && (k.Lost || !c.worthWaiting(k, k, c.lastLoss)):
 			c.log(&pb.Entry{Op: &pb.Entry_Abandon_{Abandon: &pb.Entry_Abandon{Id: k.Record.Id}}})
 			c.again = true
-		case c.cat.Drainable(k) && c.cat.Announced(k) && !slices.Contains(k.InStore, false):
+		case c.cat.Drainable(k) && c.cat.Announced(k) && catalog.Filled(k):
 			c.writeManifest(k)
 		}
 	}

@@ -44,7 +44,7 @@ func (c *Coordinator) searching(checkpoints []*pb.Checkpoint, since time.Time) (
 			s = c.startSearch(k)
 			c.searches[k.Record.Id] = s
 		}
-		busy = busy || !s.over()
+		busy = busy || !s.over() || k.Resumable && !k.Lost
 	}
 	return busy
 }
@@ -52,7 +52,7 @@ func (c *Coordinator) searching(checkpoints []*pb.Checkpoint, since time.Time) (
 func (c *Coordinator) startSearch(k *pb.Checkpoint) *search {
 	s := &search{verification{damaged: map[*pb.Finding]bool{}}, c.now}
 	for position, b := range k.Record.Bundles {
-		if k.Lost && b.Id == k.LostBundle || c.isRotten(k, position) {
+		if k.Lost && b.Id == k.LostBundle || c.isRotten(k, position) || catalog.IsBad(k, position) && len(c.holders(b)) == 0 {
 			s.queue = append(s.queue, c.checksOf(k, position)...)
 		}
 	}
@@ -72,6 +72,7 @@ func (c *Coordinator) finishReread(job *storejob.ReadManifest) {
 		s.running--
 	}
 	if job.Record != nil && c.cat.Find(job.Entry.Id).GetLost() {
+		c.log(catalog.Mended(&pb.Upkeep_Files{Id: job.Entry.Id, Manifest: true}))
 		c.noteFound(job.Record)
 	}
 }
@@ -100,10 +101,13 @@ func (c *Coordinator) noteGood(good check) {
 	if k.Lost && k.LostBundle == bundle {
 		c.noteFound(k.Record)
 	}
+	if good.node == nil {
+		c.noteMended(k, good.position)
+	}
 }
 
 func (c *Coordinator) noteFound(record *pb.Record) {
-	c.log(catalog.Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Found{Found: record}}))
+	c.log(catalog.Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Regained{Regained: record}}))
 	c.event(&pb.Event{Kind: "found", Id: record.Id, Step: record.Step})
 	c.committed, c.again = nil, true
 }

@@ -44,7 +44,7 @@ func (c *Coordinator) info(k *pb.Checkpoint) *pb.CheckpointInfo {
 	}
 	if c.lost(k) {
 		info.State = "lost"
-	} else if k.Durable {
+	} else if catalog.Secure(k) {
 		info.State = "durable"
 	}
 	c.explain(k, info)

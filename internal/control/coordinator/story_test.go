@@ -13,6 +13,7 @@ import (
 
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/epoch"
+	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
 )
@@ -26,6 +27,7 @@ type story struct {
 	storeDown bool
 	fullDisk  uint64 // the session of a node that can keep no notice
 	noRecords uint64 // that of one that can keep no record
+	unmounted string // the name of one whose drains do not reach the store
 	now       time.Time
 	hello     *pb.Hello
 	ups       []*pb.Up              // by session, from 1
@@ -74,6 +76,7 @@ func (s *story) pass(d time.Duration) {
 		for i, up := range s.ups {
 			s.c.Report(uint64(i+1), proto.CloneOf(up), s.now)
 		}
+		s.writeDrained()
 		out := s.c.Step(s.now)
 		s.heir = cmp.Or(out.Heir, s.heir)
 		if s.between != nil {
@@ -81,7 +84,7 @@ func (s *story) pass(d time.Duration) {
 		}
 		for _, job := range out.Jobs {
 			if !s.storeDown {
-				s.c.Finish(job, job.Run(s.Context(), s.store), s.now)
+				s.c.Finish(job, storejob.Run(s.Context(), s.store, s.c.Stored(), job), s.now)
 			}
 		}
 		for _, down := range out.Downs {
@@ -100,6 +103,16 @@ func (s *story) pass(d time.Duration) {
 		}
 		for id, answer := range out.Answers {
 			s.answers[id] = answer
+		}
+	}
+}
+
+// writeDrained leaves a file in the store for each drain that a node reports as done.
+func (s *story) writeDrained() {
+	for _, t := range s.c.tasks {
+		done := func(r *pb.TaskReport) bool { return r.Id == t.id && r.Done && r.Error == "" }
+		if t.kind == pb.Task_DRAIN && t.node.name() != s.unmounted && slices.ContainsFunc(t.node.up.GetReport().GetTasks(), done) {
+			s.writeBundle(t)
 		}
 	}
 }

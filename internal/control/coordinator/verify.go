@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
@@ -114,6 +115,9 @@ func (c *Coordinator) finishMend(job *storejob.Mend, err error) {
 			v.findings = append(v.findings, &pb.Finding{Id: id, Detail: key + " was missing or damaged", Mended: true})
 		}
 	}
+	if err == nil && c.cat.Find(id).GetNoManifest() {
+		c.log(catalog.Mended(&pb.Upkeep_Files{Id: id, Manifest: true}))
+	}
 	if err != nil {
 		v.findings = append(v.findings, &pb.Finding{Id: id, Detail: "it could not be read: " + err.Error()})
 	}
@@ -171,13 +175,14 @@ func (c *Coordinator) startCheck(v *verification, k check) bool {
 			c.noteGood(k)
 			return
 		case k.checkpoint.Lost:
-			return
+			return // what it was lost for stays marked as bad
 		case report == nil:
 			finding.Detail = "it could not be read: " + t.node.name() + " went down"
 		case report.Corrupt:
 			finding.Detail, v.damaged[finding] = report.Error, true
-			c.noteDamage(place{b.Id, finding.Node}, report.Error)
-			if k.node == nil && len(c.holders(b)) == 0 {
+			if k.node != nil {
+				c.noteDamage(place{b.Id, finding.Node}, report.Error)
+			} else if c.noteFlaws(k.checkpoint, []uint32{uint32(k.position)}, false, report.Error); len(c.holders(b)) == 0 {
 				c.noteRotten(k.checkpoint, b.Id, t.started)
 			}
 		default:

@@ -85,7 +85,7 @@ func (v *Visitor) Do(ctx context.Context, command *pb.Command) (uint64, error) {
 			if err != nil {
 				unread = err
 			}
-			return !k.Lost && !slices.Contains(found, false)
+			return !k.Lost && len(k.Bad) == 0 && !slices.Contains(found, false)
 		},
 		Where: " in the store, and one that only the nodes have needs running agents, as under `kedge run`",
 	})

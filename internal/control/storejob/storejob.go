@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"slices"
 	"time"
 
 	"halyard.example/kedge/internal/control/epoch"
@@ -114,14 +115,35 @@ func (j *Resume) Run(ctx context.Context, st store.Store) (err error) {
 	return err
 }
 
-// WriteManifest ends a drain.
-type WriteManifest struct {
-	Dir    string
-	Record *pb.Record
+// Look lists the files of a checkpoint that should be whole in the store.
+type Look struct {
+	Dir        string
+	Record     *pb.Record
+	Missing    []uint32 // the result: positions
+	NoManifest bool     // the result
 }
 
 // Run implements Job.
-func (j *WriteManifest) Run(ctx context.Context, st store.Store) error {
+func (j *Look) Run(ctx context.Context, st store.Store) error {
+	ids, err := ledger.Manifests(ctx, st, j.Dir)
+	if j.NoManifest = !slices.Contains(ids, j.Record.Id); err == nil {
+		j.Missing, err = ledger.MissingBundles(ctx, st, j.Dir, j.Record)
+	}
+	return err
+}
+
+// WriteManifest ends a drain, unless bundles are missing. A node may have written its own to something else than the store.
+type WriteManifest struct {
+	Dir     string
+	Record  *pb.Record
+	Missing []uint32 // the result: positions
+}
+
+// Run implements Job.
+func (j *WriteManifest) Run(ctx context.Context, st store.Store) (err error) {
+	if j.Missing, err = ledger.MissingBundles(ctx, st, j.Dir, j.Record); err != nil || len(j.Missing) > 0 {
+		return err
+	}
 	return ledger.WriteManifest(ctx, st, j.Dir, j.Record)
 }
 

@@ -70,6 +70,17 @@ func FindBundles(ctx context.Context, st store.Store, dir string, record *pb.Rec
 	return found, nil
 }
 
+// MissingBundles returns the positions of those of record's bundles that dir lacks.
+func MissingBundles(ctx context.Context, st store.Store, dir string, record *pb.Record) (positions []uint32, err error) {
+	found, err := FindBundles(ctx, st, dir, record)
+	for position, there := range found {
+		if !there {
+			positions = append(positions, uint32(position))
+		}
+	}
+	return positions, err
+}
+
 // Resume returns the positions of the bundles that an interrupted drain has left in
 // dir. Their writers may have died before they synced the names, so it does that.
 func Resume(ctx context.Context, st store.Store, dir string, record *pb.Record) (positions []uint32, err error) {

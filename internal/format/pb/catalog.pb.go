@@ -410,7 +410,9 @@ type Checkpoint struct {
 	ViaStore      bool                   `protobuf:"varint,12,opt,name=via_store,json=viaStore,proto3" json:"via_store,omitempty"`        // the store stands in for a second domain, so it drains first and is saved with its manifest
 	Lone          bool                   `protobuf:"varint,13,opt,name=lone,proto3" json:"lone,omitempty"`                                // its copies never were in two domains, and no node keeps its record
 	LostBundle    uint64                 `protobuf:"fixed64,50,opt,name=lost_bundle,json=lostBundle,proto3" json:"lost_bundle,omitempty"` // with lost: the one of which no copy verified, if that was the cause
-	Resumable     bool                   `protobuf:"varint,51,opt,name=resumable,proto3" json:"resumable,omitempty"`                      // dir is an earlier epoch's, and has not been searched for finished bundles
+	Resumable     bool                   `protobuf:"varint,51,opt,name=resumable,proto3" json:"resumable,omitempty"`                      // nothing proves which files dir has, until it has been searched
+	Bad           []uint32               `protobuf:"varint,60,rep,packed,name=bad,proto3" json:"bad,omitempty"`                           // positions that are in_store, but whose files were found missing or damaged; rising
+	NoManifest    bool                   `protobuf:"varint,61,opt,name=no_manifest,json=noManifest,proto3" json:"no_manifest,omitempty"`  // with manifest: its file was found missing or damaged
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -539,6 +541,20 @@ func (x *Checkpoint) GetLostBundle() uint64 {
 func (x *Checkpoint) GetResumable() bool {
 	if x != nil {
 		return x.Resumable
+	}
+	return false
+}
+
+func (x *Checkpoint) GetBad() []uint32 {
+	if x != nil {
+		return x.Bad
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetNoManifest() bool {
+	if x != nil {
+		return x.NoManifest
 	}
 	return false
 }
@@ -1272,7 +1288,7 @@ type Entry_Members_ struct {
 }
 
 type Entry_Activate struct {
-	Activate bool `protobuf:"varint,3,opt,name=activate,proto3,oneof"`
+	Activate bool `protobuf:"varint,3,opt,name=activate,proto3,oneof"` // true: and the roster stands for the allocation
 }
 
 type Entry_Recalled struct {
@@ -1880,7 +1896,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\aAbsence\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12\"\n" +
-	"\rsince_unix_ms\x18\x03 \x01(\x03R\vsinceUnixMs\"\x8e\x03\n" +
+	"\rsince_unix_ms\x18\x03 \x01(\x03R\vsinceUnixMs\"\xc1\x03\n" +
 	"\n" +
 	"Checkpoint\x12%\n" +
 	"\x06record\x18\x01 \x01(\v2\r.kedge.RecordR\x06record\x12\x18\n" +
@@ -1899,7 +1915,10 @@ const file_catalog_proto_rawDesc = "" +
 	"\x04lone\x18\r \x01(\bR\x04lone\x12\x1f\n" +
 	"\vlost_bundle\x182 \x01(\x06R\n" +
 	"lostBundle\x12\x1c\n" +
-	"\tresumable\x183 \x01(\bR\tresumable\"\xe3\x04\n" +
+	"\tresumable\x183 \x01(\bR\tresumable\x12\x10\n" +
+	"\x03bad\x18< \x03(\rR\x03bad\x12\x1f\n" +
+	"\vno_manifest\x18= \x01(\bR\n" +
+	"noManifest\"\xe3\x04\n" +
 	"\x03Run\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +

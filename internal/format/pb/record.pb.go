@@ -976,6 +976,7 @@ type DurableEntry struct {
 	PassedOver    bool                   `protobuf:"varint,4,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
 	StoredBytes   int64                  `protobuf:"varint,5,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	LostBundle    uint64                 `protobuf:"fixed64,6,opt,name=lost_bundle,json=lostBundle,proto3" json:"lost_bundle,omitempty"` // with lost: the one of which no copy verified, if that was the cause
+	Bad           []uint32               `protobuf:"varint,60,rep,packed,name=bad,proto3" json:"bad,omitempty"`                          // the positions of bundles whose files were found missing or damaged, until they are written again
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1050,6 +1051,13 @@ func (x *DurableEntry) GetLostBundle() uint64 {
 		return x.LostBundle
 	}
 	return 0
+}
+
+func (x *DurableEntry) GetBad() []uint32 {
+	if x != nil {
+		return x.Bad
+	}
+	return nil
 }
 
 // Unfinished is a checkpoint on its way into the store. Its manifest is written only once the log names it here.
@@ -1216,6 +1224,7 @@ type Ledger struct {
 	LastHold         uint64                 `protobuf:"varint,32,opt,name=last_hold,json=lastHold,proto3" json:"last_hold,omitempty"`         // the highest Hold.by for which a checkpoint was pinned
 	Resets           []uint64               `protobuf:"fixed64,60,rep,packed,name=resets,proto3" json:"resets,omitempty"`                     // the nonces of the last few commands that reset the job
 	Identity         []byte                 `protobuf:"bytes,33,opt,name=identity,proto3" json:"identity,omitempty"`                          // the certificate of identity.pem, from which a purged one is put back
+	Machine          uint64                 `protobuf:"fixed64,34,opt,name=machine,proto3" json:"machine,omitempty"`                          // tells the claimant's kernel and network from all others, for as long as that kernel runs
 	Vacant           bool                   `protobuf:"varint,26,opt,name=vacant,proto3" json:"vacant,omitempty"`                             // no agent leads this epoch: it was claimed only to fence the last one
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -1468,6 +1477,13 @@ func (x *Ledger) GetIdentity() []byte {
 	return nil
 }
 
+func (x *Ledger) GetMachine() uint64 {
+	if x != nil {
+		return x.Machine
+	}
+	return 0
+}
+
 func (x *Ledger) GetVacant() bool {
 	if x != nil {
 		return x.Vacant
@@ -1633,7 +1649,7 @@ const file_record_proto_rawDesc = "" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04step\x18\x04 \x01(\x03R\x04step\x12\x16\n" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x16\n" +
-	"\x06closed\x18\x06 \x01(\bR\x06closed\"\xa9\x01\n" +
+	"\x06closed\x18\x06 \x01(\bR\x06closed\"\xbb\x01\n" +
 	"\fDurableEntry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\tR\x03dir\x12\x12\n" +
@@ -1642,7 +1658,8 @@ const file_record_proto_rawDesc = "" +
 	"passedOver\x12!\n" +
 	"\fstored_bytes\x18\x05 \x01(\x03R\vstoredBytes\x12\x1f\n" +
 	"\vlost_bundle\x18\x06 \x01(\x06R\n" +
-	"lostBundle\".\n" +
+	"lostBundle\x12\x10\n" +
+	"\x03bad\x18< \x03(\rR\x03bad\".\n" +
 	"\n" +
 	"Unfinished\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
@@ -1654,7 +1671,7 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"releasable\x18\x04 \x01(\bR\n" +
 	"releasable\x12\x17\n" +
-	"\aheld_by\x18\x05 \x01(\x04R\x06heldBy\"\xe5\a\n" +
+	"\aheld_by\x18\x05 \x01(\x04R\x06heldBy\"\xff\a\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -1697,7 +1714,8 @@ const file_record_proto_rawDesc = "" +
 	"lastBlowUp\x12\x1b\n" +
 	"\tlast_hold\x18  \x01(\x04R\blastHold\x12\x16\n" +
 	"\x06resets\x18< \x03(\x06R\x06resets\x12\x1a\n" +
-	"\bidentity\x18! \x01(\fR\bidentity\x12\x16\n" +
+	"\bidentity\x18! \x01(\fR\bidentity\x12\x18\n" +
+	"\amachine\x18\" \x01(\x06R\amachine\x12\x16\n" +
 	"\x06vacant\x18\x1a \x01(\bR\x06vacantJ\x04\b\x13\x10\x14\"h\n" +
 	"\x05Lease\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +

@@ -34,6 +34,9 @@ type Upkeep struct {
 	//	*Upkeep_Note
 	//	*Upkeep_Resumed_
 	//	*Upkeep_Waive
+	//	*Upkeep_Regained
+	//	*Upkeep_Flawed
+	//	*Upkeep_Mended
 	Op            isUpkeep_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -139,6 +142,33 @@ func (x *Upkeep) GetWaive() bool {
 	return false
 }
 
+func (x *Upkeep) GetRegained() *Record {
+	if x != nil {
+		if x, ok := x.Op.(*Upkeep_Regained); ok {
+			return x.Regained
+		}
+	}
+	return nil
+}
+
+func (x *Upkeep) GetFlawed() *Upkeep_Files {
+	if x != nil {
+		if x, ok := x.Op.(*Upkeep_Flawed); ok {
+			return x.Flawed
+		}
+	}
+	return nil
+}
+
+func (x *Upkeep) GetMended() *Upkeep_Files {
+	if x != nil {
+		if x, ok := x.Op.(*Upkeep_Mended); ok {
+			return x.Mended
+		}
+	}
+	return nil
+}
+
 type isUpkeep_Op interface {
 	isUpkeep_Op()
 }
@@ -148,7 +178,7 @@ type Upkeep_Lose_ struct {
 }
 
 type Upkeep_Found struct {
-	Found *Record `protobuf:"bytes,2,opt,name=found,proto3,oneof"` // a lost checkpoint is whole again
+	Found *Record `protobuf:"bytes,2,opt,name=found,proto3,oneof"` // every file of a checkpoint has verified in the store
 }
 
 type Upkeep_Swept_ struct {
@@ -171,6 +201,18 @@ type Upkeep_Waive struct {
 	Waive bool `protobuf:"varint,7,opt,name=waive,proto3,oneof"` // the missed pins
 }
 
+type Upkeep_Regained struct {
+	Regained *Record `protobuf:"bytes,8,opt,name=regained,proto3,oneof"` // a lost checkpoint can be read again, which says nothing of the store
+}
+
+type Upkeep_Flawed struct {
+	Flawed *Upkeep_Files `protobuf:"bytes,9,opt,name=flawed,proto3,oneof"` // these are missing or damaged
+}
+
+type Upkeep_Mended struct {
+	Mended *Upkeep_Files `protobuf:"bytes,10,opt,name=mended,proto3,oneof"` // these have been written again, or have verified
+}
+
 func (*Upkeep_Lose_) isUpkeep_Op() {}
 
 func (*Upkeep_Found) isUpkeep_Op() {}
@@ -184,6 +226,12 @@ func (*Upkeep_Note) isUpkeep_Op() {}
 func (*Upkeep_Resumed_) isUpkeep_Op() {}
 
 func (*Upkeep_Waive) isUpkeep_Op() {}
+
+func (*Upkeep_Regained) isUpkeep_Op() {}
+
+func (*Upkeep_Flawed) isUpkeep_Op() {}
+
+func (*Upkeep_Mended) isUpkeep_Op() {}
 
 type Upkeep_Lose struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -393,11 +441,71 @@ func (x *Upkeep_Resumed) GetPositions() []uint32 {
 	return nil
 }
 
+type Upkeep_Files struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Positions     []uint32               `protobuf:"varint,2,rep,packed,name=positions,proto3" json:"positions,omitempty"` // of bundles in its directory
+	Manifest      bool                   `protobuf:"varint,3,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Upkeep_Files) Reset() {
+	*x = Upkeep_Files{}
+	mi := &file_upkeep_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Upkeep_Files) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Upkeep_Files) ProtoMessage() {}
+
+func (x *Upkeep_Files) ProtoReflect() protoreflect.Message {
+	mi := &file_upkeep_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Upkeep_Files.ProtoReflect.Descriptor instead.
+func (*Upkeep_Files) Descriptor() ([]byte, []int) {
+	return file_upkeep_proto_rawDescGZIP(), []int{0, 4}
+}
+
+func (x *Upkeep_Files) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Upkeep_Files) GetPositions() []uint32 {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+func (x *Upkeep_Files) GetManifest() bool {
+	if x != nil {
+		return x.Manifest
+	}
+	return false
+}
+
 var File_upkeep_proto protoreflect.FileDescriptor
 
 const file_upkeep_proto_rawDesc = "" +
 	"\n" +
-	"\fupkeep.proto\x12\x05kedge\x1a\frecord.proto\"\xf9\x03\n" +
+	"\fupkeep.proto\x12\x05kedge\x1a\frecord.proto\"\xd7\x05\n" +
 	"\x06Upkeep\x12(\n" +
 	"\x04lose\x18\x01 \x01(\v2\x12.kedge.Upkeep.LoseH\x00R\x04lose\x12%\n" +
 	"\x05found\x18\x02 \x01(\v2\r.kedge.RecordH\x00R\x05found\x12+\n" +
@@ -405,7 +513,11 @@ const file_upkeep_proto_rawDesc = "" +
 	"\x04keep\x18\x04 \x01(\v2\x12.kedge.Upkeep.KeepH\x00R\x04keep\x12$\n" +
 	"\x04note\x18\x05 \x01(\v2\x0e.kedge.PinNoteH\x00R\x04note\x121\n" +
 	"\aresumed\x18\x06 \x01(\v2\x15.kedge.Upkeep.ResumedH\x00R\aresumed\x12\x16\n" +
-	"\x05waive\x18\a \x01(\bH\x00R\x05waive\x1a.\n" +
+	"\x05waive\x18\a \x01(\bH\x00R\x05waive\x12+\n" +
+	"\bregained\x18\b \x01(\v2\r.kedge.RecordH\x00R\bregained\x12-\n" +
+	"\x06flawed\x18\t \x01(\v2\x13.kedge.Upkeep.FilesH\x00R\x06flawed\x12-\n" +
+	"\x06mended\x18\n" +
+	" \x01(\v2\x13.kedge.Upkeep.FilesH\x00R\x06mended\x1a.\n" +
 	"\x04Lose\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06bundle\x18\x02 \x01(\x06R\x06bundle\x1a\x1b\n" +
@@ -417,7 +529,11 @@ const file_upkeep_proto_rawDesc = "" +
 	"\x04rule\x18\x03 \x01(\tR\x04rule\x1a7\n" +
 	"\aResumed\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
-	"\tpositions\x18\x02 \x03(\rR\tpositionsB\x04\n" +
+	"\tpositions\x18\x02 \x03(\rR\tpositions\x1aQ\n" +
+	"\x05Files\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
+	"\tpositions\x18\x02 \x03(\rR\tpositions\x12\x1a\n" +
+	"\bmanifest\x18\x03 \x01(\bR\bmanifestB\x04\n" +
 	"\x02opB*Z(halyard.example/kedge/internal/format/pbb\x06proto3"
 
 var (
@@ -432,28 +548,32 @@ func file_upkeep_proto_rawDescGZIP() []byte {
 	return file_upkeep_proto_rawDescData
 }
 
-var file_upkeep_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_upkeep_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_upkeep_proto_goTypes = []any{
 	(*Upkeep)(nil),         // 0: kedge.Upkeep
 	(*Upkeep_Lose)(nil),    // 1: kedge.Upkeep.Lose
 	(*Upkeep_Swept)(nil),   // 2: kedge.Upkeep.Swept
 	(*Upkeep_Keep)(nil),    // 3: kedge.Upkeep.Keep
 	(*Upkeep_Resumed)(nil), // 4: kedge.Upkeep.Resumed
-	(*Record)(nil),         // 5: kedge.Record
-	(*PinNote)(nil),        // 6: kedge.PinNote
+	(*Upkeep_Files)(nil),   // 5: kedge.Upkeep.Files
+	(*Record)(nil),         // 6: kedge.Record
+	(*PinNote)(nil),        // 7: kedge.PinNote
 }
 var file_upkeep_proto_depIdxs = []int32{
 	1, // 0: kedge.Upkeep.lose:type_name -> kedge.Upkeep.Lose
-	5, // 1: kedge.Upkeep.found:type_name -> kedge.Record
+	6, // 1: kedge.Upkeep.found:type_name -> kedge.Record
 	2, // 2: kedge.Upkeep.swept:type_name -> kedge.Upkeep.Swept
 	3, // 3: kedge.Upkeep.keep:type_name -> kedge.Upkeep.Keep
-	6, // 4: kedge.Upkeep.note:type_name -> kedge.PinNote
+	7, // 4: kedge.Upkeep.note:type_name -> kedge.PinNote
 	4, // 5: kedge.Upkeep.resumed:type_name -> kedge.Upkeep.Resumed
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	6, // 6: kedge.Upkeep.regained:type_name -> kedge.Record
+	5, // 7: kedge.Upkeep.flawed:type_name -> kedge.Upkeep.Files
+	5, // 8: kedge.Upkeep.mended:type_name -> kedge.Upkeep.Files
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_upkeep_proto_init() }
@@ -470,6 +590,9 @@ func file_upkeep_proto_init() {
 		(*Upkeep_Note)(nil),
 		(*Upkeep_Resumed_)(nil),
 		(*Upkeep_Waive)(nil),
+		(*Upkeep_Regained)(nil),
+		(*Upkeep_Flawed)(nil),
+		(*Upkeep_Mended)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -477,7 +600,7 @@ func file_upkeep_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_upkeep_proto_rawDesc), len(file_upkeep_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -30,7 +30,7 @@ func (w *world) checkDecision(l *leader, entry *pb.Entry) {
 		w.fact(k.Record.Id).excused = true
 	}
 	for _, g := range w.groups {
-		if entry.GetActivate() && g.cat.Epoch() < cat.Epoch() && g.superseded.IsZero() {
+		if _, activates := entry.Op.(*pb.Entry_Activate); activates && g.cat.Epoch() < cat.Epoch() && g.superseded.IsZero() {
 			g.superseded, g.lastVersion = w.now, g.cat.Version
 		}
 	}

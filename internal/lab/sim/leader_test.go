@@ -7,6 +7,7 @@ import (
 
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/coordinator"
+	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
 )
@@ -219,8 +220,9 @@ func (w *world) release(l *leader, out *coordinator.Output) {
 		}
 	}
 	for _, job := range out.Jobs {
+		stored := l.c.Stored()
 		l.jobs = append(l.jobs, w.spawn(l.node, func(st store.Store) {
-			err := job.Run(context.Background(), st)
+			err := storejob.Run(context.Background(), st, stored, job)
 			l.inbox = append(l.inbox, func() { l.c.Finish(job, err, w.now) })
 		}))
 	}

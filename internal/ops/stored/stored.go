@@ -74,7 +74,7 @@ func List(ctx context.Context, st store.Store) ([]*Checkpoint, error) {
 		} else {
 			manifests[d.Id] = r
 		}
-		if d.Lost || err != nil {
+		if d.Lost || len(d.Bad) > 0 || err != nil {
 			k.Info.State = "lost"
 		}
 		all = append(all, k)

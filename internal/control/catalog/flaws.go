@@ -1,0 +1,75 @@
+package catalog
+
+import (
+	"slices"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// Durable says that the store once had a checkpoint. Evidence against that is kept, and logged,
+// until the files have been written again or have verified. Nothing that a node brings can remove it.
+
+// Secure reports whether the store has all of k, as far as anyone knows. Only then may
+// k be called durable, and the nodes' copies of it be given up.
+func Secure(k *pb.Checkpoint) bool {
+	return k.GetDurable() && !k.Lost && !k.NoManifest && !k.Resumable && len(k.Bad) == 0
+}
+
+// Filled reports whether k's directory has a good file for each bundle, so that a manifest may list them.
+func Filled(k *pb.Checkpoint) bool {
+	return k.Dir != "" && !k.Resumable && len(k.Bad) == 0 && !slices.Contains(k.InStore, false)
+}
+
+// IsBad reports whether the store's file of one of k's bundles was found missing or damaged.
+func IsBad(k *pb.Checkpoint, position int) bool {
+	_, bad := slices.BinarySearch(k.Bad, uint32(position))
+	return bad
+}
+
+// Flawed returns the entry that says that files are missing or damaged.
+func Flawed(files *pb.Upkeep_Files) *pb.Entry {
+	return Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Flawed{Flawed: files}})
+}
+
+// Mended returns the entry that takes that back.
+func Mended(files *pb.Upkeep_Files) *pb.Entry {
+	return Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Mended{Mended: files}})
+}
+
+// markFiles also marks the checkpoints that share the directory, and so the bundles' files.
+func (c Catalog) markFiles(files *pb.Upkeep_Files, bad bool) {
+	marked := c.Find(files.Id)
+	if files.Manifest {
+		marked.NoManifest = bad
+	}
+	for _, k := range c.Checkpoints {
+		if k.Dir != marked.Dir {
+			continue
+		}
+		if k.Bad = slices.DeleteFunc(k.Bad, func(p uint32) bool { return slices.Contains(files.Positions, p) }); bad {
+			k.Bad = append(k.Bad, files.Positions...)
+			slices.Sort(k.Bad)
+		}
+		c.NextChanged = c.NextChanged || k.Manifest
+	}
+}
+
+// regain undoes lose. What the store has of a durable checkpoint must then be looked at.
+func (c Catalog) regain(record *pb.Record) {
+	k := c.Find(record.Id)
+	if Unread(k) {
+		k.Record, k.InStore = record, slices.Repeat([]bool{true}, len(record.Bundles))
+	}
+	if i := slices.IndexFunc(record.Bundles, func(b *pb.Bundle) bool { return b.Id == k.LostBundle }); i >= 0 && k.Dir != "" && k.InStore[i] {
+		c.markFiles(&pb.Upkeep_Files{Id: record.Id, Positions: []uint32{uint32(i)}}, true)
+	}
+	k.Lost, k.LostBundle, k.Resumable, c.NextChanged = false, 0, k.Resumable || k.Manifest, c.NextChanged || k.Manifest
+}
+
+// found takes in that all of a checkpoint has verified in the store.
+func (c Catalog) found(record *pb.Record) {
+	c.regain(record)
+	k := c.Find(record.Id)
+	k.Resumable = false
+	c.markFiles(&pb.Upkeep_Files{Id: record.Id, Positions: slices.Clone(k.Bad), Manifest: true}, false)
+}
