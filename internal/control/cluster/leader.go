@@ -41,6 +41,7 @@ type leader struct {
 	overdue     atomic.Int32  // sessions whose answer is
 	unanswered  atomic.Int32  // sessions that have yet to answer the heartbeat in hand
 	answered    chan struct{} // none is left
+	handover
 
 	mu       sync.Mutex
 	events   []func()
@@ -121,8 +122,11 @@ func (l *leader) run() {
 		}
 		l.release(out)
 		if out.Heir != nil {
-			log.Info("handing over to a node with no ranks", "to", out.Heir.Name)
-			if l.heir.Store(out.Heir); l.term.Yield(out.Heir) != nil {
+			go l.offer(out.Heir)
+		}
+		if heir := l.approved.Swap(nil); heir != nil {
+			log.Info("handing over", "to", heir.Name)
+			if l.heir.Store(heir); l.term.Yield(heir) != nil {
 				return
 			}
 			l.heir.Store(nil)
@@ -170,6 +174,10 @@ func (l *leader) release(out coordinator.Output) {
 	l.term.Vouch(!l.coordinator.Overdue && l.coordinator.VotersHeard())
 	stored := l.coordinator.Stored()
 	for _, job := range out.Jobs {
+		renewal, _ := job.(*storejob.Renew)
+		if renewal != nil {
+			l.watchRenewal(renewal)
+		}
 		go func() {
 			// The lease must not speak for a leader that can commit nothing.
 			for l.era.outvoted.Load() && rpc.Sleep(l.ctx, timing.Soon) {
@@ -177,6 +185,9 @@ func (l *leader) release(out coordinator.Output) {
 			ctx, cancel := context.WithTimeout(l.ctx, storejob.Timeout(job))
 			defer cancel()
 			err := storejob.Run(ctx, m.Store, stored, job)
+			if renewal != nil && err == nil {
+				l.renewed.Store(renewal)
+			}
 			l.post(func(now time.Time) { l.coordinator.Finish(job, err, now) })
 		}()
 	}

@@ -120,7 +120,7 @@ func (m *member) pace() timing.Pace {
 
 // watchStore looks for an epoch to join or claim, for as long as there is no leader.
 func (m *member) watchStore(ctx context.Context) error {
-	watcher := &epoch.Watcher{Store: m.Store, Hello: m.Hello, Identity: m.Identity, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
+	watcher := &epoch.Watcher{Store: m.Store, Hello: m.Hello, Identity: m.Identity, Machine: machine(), Led: m.leaderAnswers, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
 	watcher.Claiming = func() { m.claimant.Store(true) }
 	var voters fate // as of the last look
 	watcher.Dead = func(ctx context.Context, epoch uint64, addresses []string) bool {
@@ -159,7 +159,8 @@ func (m *member) watchStore(ctx context.Context) error {
 			m.join(ctx, view)
 		}
 		m.claimant.Store(false)
-		if code := errcode.CodeOf(err); code == errcode.Denied || code == errcode.Unsafe {
+		// A store that refuses an agent at its start is misconfigured. Later it is down, and the node's copies are still needed.
+		if code := errcode.CodeOf(err); errors.Is(err, epoch.ErrNotOurs) || seen == nil && (code == errcode.Denied || code == errcode.Unsafe) {
 			return err
 		}
 		if err != nil && ctx.Err() == nil && err.Error() != complaint {

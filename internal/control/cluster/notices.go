@@ -17,17 +17,20 @@ const noticesKey = "records/gaps"
 
 func (r *records) readNotices(ctx context.Context) error {
 	data, err := r.disk.Get(ctx, noticesKey)
-	notices := &pb.Notices{}
-	if err == nil {
-		err = ledger.Decode(data, notices)
+	if err != nil {
+		if !errors.Is(err, fs.ErrNotExist) {
+			r.log.Warn("cannot read the list of passed-over and pinned checkpoints; other nodes keep it too", "error", err)
+		}
+		return nil
 	}
-	switch {
+	notices := &pb.Notices{}
+	switch err := ledger.Decode(data, notices); {
 	case err == nil:
 		r.notices = notices.Upgraded()
 	case errors.Is(err, ledger.ErrDamaged):
 		r.log.Warn("dropping a damaged list of passed-over and pinned checkpoints; other nodes keep it too")
 		_ = r.disk.Delete(ctx, noticesKey) // if it stays, it is only ignored again
-	case !errors.Is(err, fs.ErrNotExist):
+	default:
 		return err
 	}
 	return nil

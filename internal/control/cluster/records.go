@@ -69,8 +69,9 @@ func openRecords(dir string, log *slog.Logger) (*records, error) {
 			continue
 		}
 		data, err := r.disk.Get(ctx, recordKey(id))
-		if err != nil {
-			return nil, err
+		if err != nil { // it stays, since the disk may give it back another time
+			log.Warn("cannot read a commit record; other nodes keep it too", "id", id, "error", err)
+			continue
 		}
 		record := &pb.Record{}
 		if err := ledger.Decode(data, record); err == nil && record.Id == id {
@@ -85,7 +86,8 @@ func openRecords(dir string, log *slog.Logger) (*records, error) {
 	if err := r.readNotices(ctx); err != nil {
 		return nil, fmt.Errorf("%s in %s: %w", noticesKey, dir, err)
 	}
-	return r, r.disk.Delete(ctx, "records/")
+	_ = r.disk.Delete(ctx, "records/") // unfinished writes, which are ignored
+	return r, nil
 }
 
 // list returns the records that a leader may count, and whether any of them is only in memory.

@@ -35,7 +35,7 @@ type fate int
 const (
 	unknown fate = iota // it has its seat, or the network does not lead to it
 	mute                // its host answers and it does not
-	gone                // it has surely lost its seat
+	gone                // it has lost its seat, unless a firewall answers for it
 )
 
 // quorumFate returns the worst that is true of half an epoch's voters. If they are gone,
@@ -60,19 +60,44 @@ func (m *member) quorumFate(ctx context.Context, epoch uint64, voters []string) 
 	return unknown
 }
 
-func (m *member) seatFate(ctx context.Context, epoch uint64, address string) fate {
-	down := &pb.Down{}
-	link, err := rpc.Open(ctx, address, m.TLS, rpc.Session)
-	if err == nil {
-		defer link.CloseWith(ctx)()
-		err = cmp.Or(link.Send(&pb.Up{Epoch: epoch}), link.Receive(down))
+// leaderAnswers reports whether one of the voters says that it leads the epoch.
+func (m *member) leaderAnswers(ctx context.Context, epoch uint64, voters []string) bool {
+	ctx, cancel := context.WithTimeout(ctx, timing.Hold+m.pace().Patience())
+	defer cancel()
+	answers := make(chan bool, len(voters))
+	for _, address := range voters {
+		go func() {
+			down, _, _ := m.probe(ctx, epoch, address)
+			answers <- down.Redirect == address
+		}()
 	}
+	for range voters {
+		if <-answers {
+			return true
+		}
+	}
+	return false
+}
+
+// probe asks an agent where the epoch's leader is.
+func (m *member) probe(ctx context.Context, epoch uint64, address string) (down *pb.Down, greeted bool, err error) {
+	down = &pb.Down{}
+	link, err := rpc.Open(ctx, address, m.TLS, rpc.Session)
+	if err != nil {
+		return down, false, err
+	}
+	defer link.CloseWith(ctx)()
+	return down, true, cmp.Or(link.Send(&pb.Up{Epoch: epoch}), link.Receive(down))
+}
+
+func (m *member) seatFate(ctx context.Context, epoch uint64, address string) fate {
+	down, greeted, err := m.probe(ctx, epoch, address)
 	var dial *net.OpError
 	switch {
 	case down.Seatless, errors.Is(err, syscall.ECONNREFUSED), errors.Is(err, mtls.ErrStranger):
 		return gone
 	// A voter that has shaken hands may only be waiting for an election's result.
-	case link == nil && ctx.Err() != nil && (!errors.As(err, &dial) || dial.Op != "dial"):
+	case !greeted && ctx.Err() != nil && (!errors.As(err, &dial) || dial.Op != "dial"):
 		return mute
 	}
 	return unknown

@@ -18,6 +18,8 @@ func (s *service) serve(kind rpc.Kind, link *rpc.Link) {
 		s.session(link)
 	case rpc.Raft:
 		s.raft(link)
+	case rpc.Renewal:
+		s.renew(link)
 	case rpc.News:
 		if l := s.leader(); l != nil {
 			l.inform(link)

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/placement"
 	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/format/pb"
@@ -66,17 +65,6 @@ func (c *Coordinator) news() bool {
 // VotersHeard reports whether every voter has a session.
 func (c *Coordinator) VotersHeard() bool {
 	return !slices.ContainsFunc(c.voters, func(v *pb.Voter) bool { return !c.seated(v) })
-}
-
-// renewalDue is false for long while every node that the store lists has its leader, and so does not read the lease.
-func (c *Coordinator) renewalDue() bool {
-	age := c.since(c.renewed)
-	if age < timing.Renewal {
-		return false
-	}
-	roster := catalog.Present(c.cat.Stored.Roster)
-	calm := c.cat.Active && c.storeError == "" && !c.Overdue && c.countOf(roster, (*node).live) == len(roster)
-	return !calm || age >= timing.CalmRenewal-timing.Renewal
 }
 
 // describeWork is describe for the choice of voters. It shows where the ranks are only

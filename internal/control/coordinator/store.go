@@ -1,28 +1,30 @@
 package coordinator
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/control/timing"
+	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 )
 
 type storeState struct {
-	storeError                    string
-	appendError                   string // stands until an append succeeds, whatever else does
-	vacating, reserving           bool
-	reserved                      time.Time
-	storeFailed                   time.Time
-	appending, renewing, sweeping bool
-	renewed, swept                time.Time
-	renewals                      []time.Duration // how long the last few took
-	beat                          uint64
-	unswept                       int // collected checkpoints whose files may still be in the store
-	sweepDue                      bool
-	mendings                      map[*storejob.Mend]*verification // that wait for them
+	storeError          string
+	appendError         string // stands until an append succeeds, whatever else does
+	vacating, reserving bool
+	reserved            time.Time
+	storeFailed         time.Time
+	appending, sweeping bool
+	swept               time.Time
+	undeleted           []string // as of the last sweep
+	unswept             int      // collected checkpoints whose files may still be in the store
+	sweepDue            bool
+	mendings            map[*storejob.Mend]*verification // that wait for them
+	leaseState
 }
 
 // Stored returns the last entry that the store log is known to have. Nothing changes it.
@@ -39,16 +41,7 @@ func (c *Coordinator) stepStore() {
 		c.askStore(&storejob.Append{Entry: entry})
 	}
 	stored := c.cat.Stored
-	if !c.renewing && c.renewalDue() {
-		c.beat++
-		lease := &pb.Lease{Term: c.config.Term, Beat: c.beat, Addresses: c.voterAddresses()}
-		if len(c.renewals) > 0 {
-			// The quickest, since one that spanned an outage or a freeze says nothing of the store's speed.
-			lease.WriteMs = slices.Min(c.renewals).Milliseconds()
-		}
-		c.renewing, c.renewed = true, c.now
-		c.askStore(&storejob.Renew{Stored: stored, Lease: lease, Began: c.now})
-	}
+	c.stepLease()
 	if c.cat.Active && !c.sweeping && (c.sweepDue || c.since(c.swept) > timing.Sweep) {
 		c.sweeping, c.sweepDue, c.swept = true, false, c.now
 		sweep := &storejob.Sweep{Stored: stored, LastDrain: c.cat.Serial, InUse: c.cat.DirsInUse()}
@@ -71,16 +64,20 @@ func (c *Coordinator) finishAppend(err error) {
 	}
 }
 
-func (c *Coordinator) finishRenewal(job *storejob.Renew, err error) {
-	if c.renewing = false; err == nil {
-		c.storeError, c.renewals = c.appendError, append(c.renewals[max(0, len(c.renewals)-2):], c.since(job.Began))
-	}
-}
-
 func (c *Coordinator) finishSweep(job *storejob.Sweep, err error) {
+	var undeleted []string
+	if some, ok := errors.AsType[*ledger.Undeleted](err); ok {
+		// The rest of the store works, or the next renewal says otherwise.
+		undeleted, err, c.storeError, c.storeFailed = some.Dirs, nil, c.appendError, time.Time{}
+		if !slices.Equal(undeleted, c.undeleted) {
+			c.event(&pb.Event{Kind: "undeleted", Detail: some.Error()})
+		}
+	}
 	// A sweep that fails is tried again, but holds up no drain.
-	c.sweeping, c.sweepDue, c.unswept = false, c.sweepDue || err != nil, c.unswept-job.Tombstoned
-	gone := slices.DeleteFunc(slices.Clone(job.Stored.Tombstones), func(dir string) bool { return !slices.Contains(c.cat.Next.Tombstones, dir) })
+	c.sweeping, c.sweepDue, c.unswept, c.undeleted = false, c.sweepDue || err != nil, c.unswept-job.Tombstoned, undeleted
+	gone := slices.DeleteFunc(slices.Clone(job.Stored.Tombstones), func(dir string) bool {
+		return !slices.Contains(c.cat.Next.Tombstones, dir) || slices.Contains(undeleted, dir)
+	})
 	if err == nil && len(gone) > 0 {
 		c.log(catalog.Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Swept_{Swept: &pb.Upkeep_Swept{Dirs: gone}}}))
 		c.reserved = time.Time{} // before the next drain takes the room

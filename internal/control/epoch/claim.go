@@ -24,9 +24,12 @@ func (w *Watcher) claim(ctx context.Context) (View, error) {
 			return err
 		}
 		claim.Claimant, claim.Allocation, claim.Vacant = w.Hello.ControlAddress, w.Hello.Allocation, false
-		claim.Identity = w.Identity
+		claim.Identity, claim.Machine = w.Identity, w.Machine
 		if claim.Location != w.location {
 			claim.Location, claim.Roster = w.location, nil
+		}
+		if err := ledger.ReserveForEpoch(ctx, w.Store, claim); err != nil {
+			return err
 		}
 		return appendClaim(ctx, w.Store, claim)
 	})

@@ -32,8 +32,12 @@ type Watcher struct {
 	Rand  *rand.Rand
 	// Identity, if set, is that of the agent's store. Its claims record it, and it follows no log that has another.
 	Identity []byte
-	// Dead, if set, reports that an epoch whose voters were at the addresses can surely have no leader again.
+	// Machine, if set, is the same for all agents to which a loopback address means the same.
+	Machine uint64
+	// Dead, if set, reports that most of an epoch's voters refuse connections at the addresses, or have left it.
 	Dead func(ctx context.Context, epoch uint64, addresses []string) bool
+	// Led, if set, reports that the epoch's leader answers at one of the addresses.
+	Led func(ctx context.Context, epoch uint64, addresses []string) bool
 	// Claiming, if set, is called before a claim is written.
 	Claiming func()
 	// Leeway is added to the lease's time while the network is slow.
@@ -63,14 +67,16 @@ func (w *Watcher) lasts() time.Duration {
 	if w.Hello != nil && w.entry.RosterAllocation == w.Hello.Allocation && slices.ContainsFunc(w.entry.Roster, func(m *pb.Member) bool { return m.Name == w.Hello.Name }) {
 		lasts = pace.Lease()
 	}
-	return lasts + 3*time.Duration(w.lease.WriteMs)*time.Millisecond
+	return lasts + w.writeSlack()
 }
 
 // Forget restarts the wait for the lease, after a time of not looking.
 func (w *Watcher) Forget() { w.stillSince = time.Time{} }
 
+// ErrNotOurs is in the error of a Look that has found the store in other hands. No other error is final for an agent that has joined.
+var ErrNotOurs = errors.New("the store is in use")
+
 // Look reads the store, and claims an epoch if the last one's lease has lapsed.
-// An error with the code errcode.Denied or errcode.Unsafe is final.
 func (w *Watcher) Look(ctx context.Context, now time.Time) (View, error) {
 	before := w.lease
 	moved, err := w.read(ctx)
@@ -79,28 +85,50 @@ func (w *Watcher) Look(ctx context.Context, now time.Time) (View, error) {
 		return View{}, err
 	}
 	// Only its lease tells a copy of a store from the store itself at another mount point.
-	here, beating := w.entry.Location == w.location, before != nil && before.Beat != w.lease.Beat
-	lasts := w.lasts()
+	here, alive := w.entry.Location == w.location, before != nil && before.Beat != w.lease.Beat
+	ours := here && w.entry.Allocation == w.Hello.Allocation
 	if moved || w.stillSince.IsZero() {
 		// The jitter lets one claim become visible before the others are tried.
 		w.stillSince = now.Add(time.Duration(w.Rand.Int64N(int64(w.pace().Lease() / 16))))
 	}
-	switch still := now.Sub(w.stillSince); {
-	case w.entry.Number == 0, w.entry.Vacant && still > 0, still > lasts+w.Leeway, still > 0 && w.Dead != nil && w.Dead(ctx, w.entry.Epoch, w.lease.Addresses):
-		if w.Claiming != nil {
-			w.Claiming()
+	if w.lapsed(ctx, now.Sub(w.stillSince), ours) {
+		// The lease of a cluster that is well stands still too, on a store that is full or stalled.
+		if alive = here && !ours && !w.entry.Vacant && w.Led != nil && w.Led(ctx, w.entry.Epoch, w.lease.Addresses); !alive {
+			if w.Claiming != nil {
+				w.Claiming()
+			}
+			return w.claim(ctx)
 		}
-		return w.claim(ctx)
+	}
+	switch {
 	case w.entry.Vacant:
-	case here && w.entry.Allocation == w.Hello.Allocation:
+	case ours:
 		return View{Entry: w.entry, Addresses: w.lease.Addresses}, nil
-	case beating && !here:
-		return View{}, errcode.New(errcode.Denied, "the store is in use as %s, and this agent sees it as %s: mount it at the same path on every node", w.entry.Location, w.location)
-	case beating:
-		return View{}, errcode.New(errcode.Denied, "the store is in use by allocation %q, and this agent belongs to %q: stop that one first, or use another store",
-			w.entry.Allocation, w.Hello.Allocation)
+	case alive && !here:
+		return View{}, errcode.New(errcode.Denied, "%w as %s, and this agent sees it as %s: mount it at the same path on every node", ErrNotOurs, w.entry.Location, w.location)
+	case alive:
+		return View{}, errcode.New(errcode.Denied, "%w by allocation %q, and this agent belongs to %q: stop that one first, or use another store",
+			ErrNotOurs, w.entry.Allocation, w.Hello.Allocation)
 	}
 	return View{}, nil
+}
+
+// lapsed reports whether a lease that has stood still for so long is over. A refused connection proves
+// little: a firewall refuses for a living agent, and another machine's loopback address means this one here.
+func (w *Watcher) lapsed(ctx context.Context, still time.Duration, ours bool) bool {
+	switch {
+	case w.entry.Number == 0, w.entry.Vacant && still > 0, still > w.lasts()+w.Leeway:
+		return true
+	case w.Dead == nil, still <= 0:
+		return false
+	case ours: // a living leader would have missed this node, and renewed the lease for it
+		return still > w.pace().Missed()+w.writeSlack() && w.Dead(ctx, w.entry.Epoch, w.lease.Addresses)
+	}
+	return w.Machine != 0 && w.Machine == w.entry.Machine && w.Dead(ctx, w.entry.Epoch, w.lease.Addresses)
+}
+
+func (w *Watcher) writeSlack() time.Duration {
+	return 3 * time.Duration(w.lease.WriteMs) * time.Millisecond
 }
 
 // read refreshes the entry and the lease, and reports whether either has changed.
@@ -127,7 +155,8 @@ func (w *Watcher) read(ctx context.Context) (moved bool, err error) {
 			return false, err
 		}
 		if len(w.Identity) > 0 && len(entry.Identity) > 0 && !bytes.Equal(w.Identity, entry.Identity) {
-			return false, errcode.New(errcode.Denied, "%s is now another job's store: put this job's store back, or give its new place, and start the agents again", w.location)
+			return false, errcode.New(errcode.Denied, "%w by another job: %s is now another job's store; put this job's back, or give its new place, and start the agents again",
+				ErrNotOurs, w.location)
 		}
 		w.entry = entry
 	}

@@ -21,6 +21,7 @@ const (
 	Raft     Kind = "kedge-raft-2"     // pb.RaftPacket; nothing
 	News     Kind = "kedge-news-2"     // an empty answer to each; pb.News
 	Commands Kind = "kedge-commands-2" // pb.Command; pb.News, up to one with the answer
+	Renewal  Kind = "kedge-renewal-2"  // pb.Renewal; pb.Renewal
 )
 
 const (

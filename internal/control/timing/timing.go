@@ -104,6 +104,12 @@ const (
 // Large clusters get longer, as their leader can be busy for seconds while everyone connects.
 func (p Pace) Lease() time.Duration { return max(3*p.Heartbeat, 12*p.Lag) }
 
+// Missed is how long such a node sees it stand still, if most voters refuse its connections too.
+func (p Pace) Missed() time.Duration { return p.Heartbeat + p.Lag }
+
+// Stranded is how long a leader fails to renew the lease before it asks the other voters to try, and how long each may take.
+const Stranded = 5 * heartbeat
+
 // Probes draws whether a node that misses the leader goes to find out why: to the store at once, and to the voters.
 // One node's claim serves all, and in a large cluster the questions of all would bury a leader that is merely busy.
 func (p Pace) Probes() bool { return math.Sqrt(rand.Float64()) < Glance.Seconds()/p.Lag.Seconds() }

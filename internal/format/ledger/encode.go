@@ -4,6 +4,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -13,6 +14,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/store"
 )
 
@@ -53,10 +55,10 @@ func Decode(data []byte, m proto.Message) error {
 	return nil
 }
 
-// readTwins decodes key into m, or its twin if key is missing, damaged or not
-// what belongs there. Both are small next to the data that depends on them.
+// readTwins decodes key into m, or its twin if key cannot be read or is not what belongs there. Both are
+// small next to the data that depends on them. It calls them missing or damaged only if it knows that of both.
 func readTwins(ctx context.Context, st store.Store, key string, m proto.Message, belongs func() bool) error {
-	result := fs.ErrNotExist
+	var unknown, damaged error
 	for _, k := range []string{key, key + twinSuffix} {
 		data, err := st.Get(ctx, k)
 		if err == nil {
@@ -66,18 +68,18 @@ func readTwins(ctx context.Context, st store.Store, key string, m proto.Message,
 		case err == nil && belongs():
 			return nil
 		case err == nil, errors.Is(err, ErrDamaged):
-			result = ErrDamaged
+			damaged = ErrDamaged
 		case !errors.Is(err, fs.ErrNotExist):
-			return fmt.Errorf("read %s: %w", k, err)
+			unknown = cmp.Or(unknown, err)
 		}
 	}
-	return fmt.Errorf("read %s: %w", key, result)
+	return fmt.Errorf("read %s: %w", key, cmp.Or(unknown, damaged, fs.ErrNotExist))
 }
 
 func mendTwins(ctx context.Context, st store.Store, key string, m proto.Message) (mended []string, err error) {
 	for _, k := range []string{key, key + twinSuffix} {
 		data, err := st.Get(ctx, k)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if fault := vfs.Classify(err); err != nil && fault != vfs.Missing && fault != vfs.Damaged {
 			return mended, err
 		}
 		if found := m.ProtoReflect().New().Interface(); Decode(data, found) == nil && proto.Equal(found, m) {

@@ -5,11 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"strconv"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
 )
@@ -57,7 +57,7 @@ func ReadLease(ctx context.Context, st store.Store, entry *pb.Ledger) (*pb.Lease
 	if err == nil {
 		err = Decode(data, lease)
 	}
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged) {
+	if fault := vfs.Classify(err); fault == vfs.Missing || fault == vfs.Damaged || errors.Is(err, ErrDamaged) {
 		return &pb.Lease{Addresses: []string{entry.Claimant}}, nil
 	}
 	return lease, err

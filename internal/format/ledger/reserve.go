@@ -21,16 +21,31 @@ const (
 	reserveDir    = "reserve"
 	reserveFiles  = 16
 	leastReserved = 16 << 10 // in each file
+	// An epoch leaves entries in the log for ever, so agents start none on fewer files. The rest are for the commands that free room.
+	filesForAnEpoch = 6
 )
 
 func reserveName(i int) string { return fmt.Sprintf("%02d.reserve", i) }
 
 // Reserve writes the reserve's missing files. Each has room for a few entries like entry.
 func Reserve(ctx context.Context, st store.Store, entry *pb.Ledger) error {
+	return reserve(ctx, st, entry, reserveFiles)
+}
+
+// ReserveForEpoch fails if the store is so full that agents should not claim an epoch after entry.
+func ReserveForEpoch(ctx context.Context, st store.Store, entry *pb.Ledger) error {
+	if entry.Job == "" { // there is nothing to free
+		return nil
+	}
+	return reserve(ctx, st, entry, filesForAnEpoch)
+}
+
+func reserve(ctx context.Context, st store.Store, entry *pb.Ledger, files int) error {
 	names, err := st.List(ctx, reserveDir)
 	size := int64(max(leastReserved, 4*proto.Size(entry)))
-	for i := 0; i < reserveFiles && err == nil; i++ {
+	for i := 0; i < reserveFiles && len(names) < files && err == nil; i++ {
 		if name := reserveName(i); !slices.Contains(names, name) {
+			names = append(names, name)
 			err = st.Put(ctx, reserveDir+"/"+name, io.LimitReader(rand.Reader, size)) // zeros might take no room
 		}
 	}

@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -14,29 +16,45 @@ import (
 // a tombstone for them or has reset them, or they have no manifest and so were never committed.
 // Those in use stay, and drains after lastDrain are not the caller's to judge.
 func Sweep(ctx context.Context, st store.Store, stored *pb.Ledger, lastDrain uint64, inUse map[string]bool) error {
-	if err := compact(ctx, st, stored); err != nil {
-		return err
-	}
 	drains, err := Drains(ctx, st)
 	if err != nil {
 		return err
 	}
+	failed := &Undeleted{}
+	failed.note(logDir, compact(ctx, st, stored))
 	for _, d := range drains {
 		if inUse[d.Dir] || d.Number > lastDrain {
 			continue
 		}
 		names, err := st.List(ctx, d.Dir)
-		if err != nil {
-			return err
+		if err == nil && (slices.Contains(stored.Tombstones, d.Dir) || d.ID <= stored.ResetAt || !slices.ContainsFunc(names, manifestName.MatchString)) {
+			err = removeDrain(ctx, st, d.Dir, names)
 		}
-		if slices.Contains(stored.Tombstones, d.Dir) || d.ID <= stored.ResetAt || !slices.ContainsFunc(names, manifestName.MatchString) {
-			if err := removeDrain(ctx, st, d.Dir, names); err != nil {
-				return err
-			}
-		}
+		failed.note(d.Dir, err)
 	}
-	return nil
+	if failed.first == nil || ctx.Err() != nil {
+		return failed.first
+	}
+	return failed
 }
+
+// Undeleted is the error of a sweep that has done all its work, except in Dirs.
+type Undeleted struct {
+	Dirs  []string
+	first error
+}
+
+func (u *Undeleted) note(dir string, err error) {
+	if err != nil {
+		u.Dirs, u.first = append(u.Dirs, dir), cmp.Or(u.first, err)
+	}
+}
+
+func (u *Undeleted) Error() string {
+	return fmt.Sprintf("files that are no longer needed stay in %d of the store's directories, first in %s: %v", len(u.Dirs), u.Dirs[0], u.first)
+}
+
+func (u *Undeleted) Unwrap() error { return u.first }
 
 // removeDrain deletes the manifests among names first, so that none outlives its bundles.
 func removeDrain(ctx context.Context, st store.Store, dir string, names []string) error {

@@ -620,6 +620,59 @@ func (x *News) GetAnswer() *Answer {
 	return nil
 }
 
+// Renewal asks a voter to renew the leader's lease. It answers with an empty one if it has.
+type Renewal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stored        *Ledger                `protobuf:"bytes,1,opt,name=stored,proto3" json:"stored,omitempty"`
+	Lease         *Lease                 `protobuf:"bytes,2,opt,name=lease,proto3" json:"lease,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Renewal) Reset() {
+	*x = Renewal{}
+	mi := &file_session_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Renewal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Renewal) ProtoMessage() {}
+
+func (x *Renewal) ProtoReflect() protoreflect.Message {
+	mi := &file_session_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
+func (*Renewal) Descriptor() ([]byte, []int) {
+	return file_session_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Renewal) GetStored() *Ledger {
+	if x != nil {
+		return x.Stored
+	}
+	return nil
+}
+
+func (x *Renewal) GetLease() *Lease {
+	if x != nil {
+		return x.Lease
+	}
+	return nil
+}
+
 type RaftSnapshot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Voters        []*Voter               `protobuf:"bytes,1,rep,name=voters,proto3" json:"voters,omitempty"`
@@ -631,7 +684,7 @@ type RaftSnapshot struct {
 
 func (x *RaftSnapshot) Reset() {
 	*x = RaftSnapshot{}
-	mi := &file_session_proto_msgTypes[6]
+	mi := &file_session_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +696,7 @@ func (x *RaftSnapshot) String() string {
 func (*RaftSnapshot) ProtoMessage() {}
 
 func (x *RaftSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[6]
+	mi := &file_session_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +709,7 @@ func (x *RaftSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshot.ProtoReflect.Descriptor instead.
 func (*RaftSnapshot) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{6}
+	return file_session_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RaftSnapshot) GetVoters() []*Voter {
@@ -743,7 +796,10 @@ const file_session_proto_rawDesc = "" +
 	"\x04News\x12\x18\n" +
 	"\achanged\x18\x01 \x01(\bR\achanged\x12!\n" +
 	"\fheartbeat_ms\x18\x02 \x01(\x03R\vheartbeatMs\x12%\n" +
-	"\x06answer\x18\x03 \x01(\v2\r.kedge.AnswerR\x06answer\"n\n" +
+	"\x06answer\x18\x03 \x01(\v2\r.kedge.AnswerR\x06answer\"T\n" +
+	"\aRenewal\x12%\n" +
+	"\x06stored\x18\x01 \x01(\v2\r.kedge.LedgerR\x06stored\x12\"\n" +
+	"\x05lease\x18\x02 \x01(\v2\f.kedge.LeaseR\x05lease\"n\n" +
 	"\fRaftSnapshot\x12$\n" +
 	"\x06voters\x18\x01 \x03(\v2\f.kedge.VoterR\x06voters\x12\"\n" +
 	"\rlast_voter_id\x18\x02 \x01(\x04R\vlastVoterId\x12\x14\n" +
@@ -761,7 +817,7 @@ func file_session_proto_rawDescGZIP() []byte {
 	return file_session_proto_rawDescData
 }
 
-var file_session_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_session_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_session_proto_goTypes = []any{
 	(*Up)(nil),           // 0: kedge.Up
 	(*Down)(nil),         // 1: kedge.Down
@@ -769,35 +825,40 @@ var file_session_proto_goTypes = []any{
 	(*Voter)(nil),        // 3: kedge.Voter
 	(*RaftPacket)(nil),   // 4: kedge.RaftPacket
 	(*News)(nil),         // 5: kedge.News
-	(*RaftSnapshot)(nil), // 6: kedge.RaftSnapshot
-	(*Hello)(nil),        // 7: kedge.Hello
-	(*Record)(nil),       // 8: kedge.Record
-	(*Report)(nil),       // 9: kedge.Report
-	(*Notices)(nil),      // 10: kedge.Notices
-	(*Orders)(nil),       // 11: kedge.Orders
-	(*Choice)(nil),       // 12: kedge.Choice
-	(*Answer)(nil),       // 13: kedge.Answer
+	(*Renewal)(nil),      // 6: kedge.Renewal
+	(*RaftSnapshot)(nil), // 7: kedge.RaftSnapshot
+	(*Hello)(nil),        // 8: kedge.Hello
+	(*Record)(nil),       // 9: kedge.Record
+	(*Report)(nil),       // 10: kedge.Report
+	(*Notices)(nil),      // 11: kedge.Notices
+	(*Orders)(nil),       // 12: kedge.Orders
+	(*Choice)(nil),       // 13: kedge.Choice
+	(*Answer)(nil),       // 14: kedge.Answer
+	(*Ledger)(nil),       // 15: kedge.Ledger
+	(*Lease)(nil),        // 16: kedge.Lease
 }
 var file_session_proto_depIdxs = []int32{
-	7,  // 0: kedge.Up.hello:type_name -> kedge.Hello
-	8,  // 1: kedge.Up.inherited:type_name -> kedge.Record
-	9,  // 2: kedge.Up.report:type_name -> kedge.Report
-	10, // 3: kedge.Up.notices:type_name -> kedge.Notices
+	8,  // 0: kedge.Up.hello:type_name -> kedge.Hello
+	9,  // 1: kedge.Up.inherited:type_name -> kedge.Record
+	10, // 2: kedge.Up.report:type_name -> kedge.Report
+	11, // 3: kedge.Up.notices:type_name -> kedge.Notices
 	2,  // 4: kedge.Up.lineage:type_name -> kedge.Lineage
-	11, // 5: kedge.Down.orders:type_name -> kedge.Orders
-	8,  // 6: kedge.Down.keep:type_name -> kedge.Record
-	10, // 7: kedge.Down.notices:type_name -> kedge.Notices
+	12, // 5: kedge.Down.orders:type_name -> kedge.Orders
+	9,  // 6: kedge.Down.keep:type_name -> kedge.Record
+	11, // 7: kedge.Down.notices:type_name -> kedge.Notices
 	2,  // 8: kedge.Down.lineage:type_name -> kedge.Lineage
-	12, // 9: kedge.Lineage.restored:type_name -> kedge.Choice
+	13, // 9: kedge.Lineage.restored:type_name -> kedge.Choice
 	3,  // 10: kedge.RaftPacket.from:type_name -> kedge.Voter
 	3,  // 11: kedge.RaftPacket.to:type_name -> kedge.Voter
-	13, // 12: kedge.News.answer:type_name -> kedge.Answer
-	3,  // 13: kedge.RaftSnapshot.voters:type_name -> kedge.Voter
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	14, // 12: kedge.News.answer:type_name -> kedge.Answer
+	15, // 13: kedge.Renewal.stored:type_name -> kedge.Ledger
+	16, // 14: kedge.Renewal.lease:type_name -> kedge.Lease
+	3,  // 15: kedge.RaftSnapshot.voters:type_name -> kedge.Voter
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_session_proto_init() }
@@ -814,7 +875,7 @@ func file_session_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_session_proto_rawDesc), len(file_session_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"time"
+	"unicode/utf8"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/store/creds"
@@ -67,6 +68,9 @@ func (a *Agent) identify(ctx context.Context) (known knownStore, err error) {
 	defer cancel()
 	if known.location, err = a.store.Location(ctx); err != nil {
 		return known, err
+	}
+	if !utf8.ValidString(known.location) {
+		return known, errcode.New(errcode.Invalid, "the store's path, %q, is not valid UTF-8: rename the directory, or give another --store", known.location)
 	}
 	if _, err := creds.Load(ctx, a.store); errors.Is(err, fs.ErrNotExist) && a.held.Disk != nil {
 		if err := a.held.Disk.CheckNewStore(known.location); err != nil {
