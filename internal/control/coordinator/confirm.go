@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"halyard.example/kedge/internal/control/catalog"
@@ -64,7 +65,8 @@ func (c *Coordinator) confirm(version uint64) {
 		return
 	}
 	c.confirmed, c.asked, c.again = version, time.Time{}, true
+	unsaved := slices.DeleteFunc(slices.Clone(c.cat.Checkpoints), (*pb.Checkpoint).GetSaved)
 	for _, n := range c.live {
-		n.dirty = n.dirty || n.keeper
+		n.dirty = n.dirty || n.keeper || slices.ContainsFunc(unsaved, func(k *pb.Checkpoint) bool { return c.vouches(n, k) })
 	}
 }

@@ -10,11 +10,16 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 )
 
+// Work pauses for a reconnect time after a node's loss, but for the same node only once in so many
+// of those. Or one that keeps coming and going would stop repairs, and saves in one domain, for good.
+const lossesApart = 30
+
 // node is a member of the cluster, or one that is joining.
 type node struct {
 	hello     *pb.Hello
 	session   uint64    // 0 while it is down
 	changed   time.Time // when it last came up or went down
+	awaited   time.Time // when its loss last set lastLoss
 	joining   bool      // it has a session, but no entry has been logged since
 	lost      bool      // it went down since the last Step
 	unbroken  bool      // the same process reconnected before it was missed
@@ -145,7 +150,9 @@ func (c *Coordinator) Disconnect(session uint64, now time.Time) {
 	delete(c.sessions, session)
 	c.removeCopies(n, n.up.Report.GetHoldings())
 	n.session, n.changed, n.lost, n.joining, n.granted, c.moved = 0, now, true, false, false, true
-	c.lastLoss = now
+	if now.Sub(n.awaited) > lossesApart*c.reconnectTime() {
+		c.lastLoss, n.awaited = now, now
+	}
 	for _, t := range n.tasks {
 		t.orphaned = true
 	}

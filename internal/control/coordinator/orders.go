@@ -161,13 +161,10 @@ func (c *Coordinator) recordOrders(n *node, down *pb.Down) {
 			down.Forget = append(down.Forget, id)
 		}
 	}
-	if !n.keeper {
-		return
-	}
 	for _, k := range c.cat.Checkpoints {
 		stays := c.local[k.Record.Id] || c.local == nil && catalog.EpochOf(k.Record.Id) == c.cat.Epoch() // retention has not begun
 		wanted := k.Saved && stays || !k.Saved && k.Version <= c.confirmed
-		if wanted && !k.Lone && !slices.Contains(n.up.Records, k.Record.Id) {
+		if wanted && !k.Lone && !slices.Contains(n.up.Records, k.Record.Id) && (n.keeper || c.vouches(n, k)) {
 			down.Keep = append(down.Keep, k.Record)
 		}
 	}

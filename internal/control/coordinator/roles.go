@@ -13,6 +13,12 @@ import (
 // sending it to every holder would cost the square of the node count.
 const maxKeepers = 16
 
+// vouches reports whether n keeps k's record because it holds k's first bundle. An allocation
+// that has all of a checkpoint's data so has its record too, whichever nodes it lacks.
+func (c *Coordinator) vouches(n *node, k *pb.Checkpoint) bool {
+	return len(k.Record.Bundles) > 0 && slices.ContainsFunc(c.copies[k.Record.Bundles[0].Id], func(h held) bool { return h.node == n })
+}
+
 // place gives out partners and keepers again after the fleet has changed, or a keeper's disk has held up a save.
 func (c *Coordinator) place() {
 	// It reaches every node, so while thousands are joining it is done only now and then.

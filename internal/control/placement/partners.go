@@ -162,9 +162,17 @@ func (m *member) addHedges(ring []*member, want int) {
 	}
 }
 
-// neighbour returns a further node from a holder's domain.
+// neighbour returns a further node from a holder's domain. Each domain gets one before any gets two.
 func (m *member) neighbour() *member {
-	for _, holder := range m.holders {
+	company := func(holder *member) (n int) {
+		for _, other := range m.holders {
+			if other.domain == holder.domain {
+				n++
+			}
+		}
+		return n
+	}
+	for _, holder := range slices.SortedStableFunc(slices.Values(m.holders), func(a, b *member) int { return company(a) - company(b) }) {
 		peers := holder.domain.members
 		for step := 1; step < len(peers); step++ {
 			if peer := peers[(holder.index+step)%len(peers)]; !slices.Contains(m.holders, peer) {

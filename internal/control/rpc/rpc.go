@@ -16,8 +16,8 @@ const (
 	acceptPause = 100 * time.Millisecond
 )
 
-// Serve accepts links from holders of the same credentials, and calls serve for each in a goroutine
-// of its own. A link is closed when serve returns. When ctx ends, so are all links and the listener.
+// Serve accepts links from holders of the same credentials and ServerName, and calls serve for each in a
+// goroutine of its own. A link is closed when serve returns. When ctx ends, so are all links and the listener.
 func Serve(ctx context.Context, listener net.Listener, config *tls.Config, serve func(Kind, *Link)) error {
 	defer listener.Close()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
@@ -36,9 +36,12 @@ func Serve(ctx context.Context, listener net.Listener, config *tls.Config, serve
 		go func() {
 			handshake, cancel := context.WithTimeout(ctx, handshakeTimeout)
 			link, err := newLink(handshake, raw, config, tls.Server)
-			if cancel(); err == nil {
-				defer link.CloseWith(ctx)()
-				serve(Kind(link.secure.ConnectionState().NegotiatedProtocol), link)
+			if cancel(); err != nil {
+				return
+			}
+			defer link.CloseWith(ctx)()
+			if state := link.secure.ConnectionState(); state.ServerName == config.ServerName {
+				serve(Kind(state.NegotiatedProtocol), link)
 			}
 		}()
 	}

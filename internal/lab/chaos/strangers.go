@@ -27,10 +27,10 @@ import (
 func (r *runner) strangers() {
 	r.warmUp()
 	own := r.credentials(r.storeDir())
-	// These trust any server, so that it is the agent that has to refuse.
+	// These trust any server and name the right store, so that the agent has to refuse them for their keys.
 	others := map[string]*tls.Config{
-		"no certificate":            {InsecureSkipVerify: true},
-		"another job's certificate": {InsecureSkipVerify: true, Certificates: r.credentials(filepath.Join(scratch, "other")).Certificates},
+		"no certificate":            {InsecureSkipVerify: true, ServerName: own.ServerName},
+		"another job's certificate": {InsecureSkipVerify: true, ServerName: own.ServerName, Certificates: r.credentials(filepath.Join(scratch, "other")).Certificates},
 	}
 	leader := fmt.Sprint(nodeIP(r.leader()[0]), ":", controlPort)
 	r.must(r.askStatus(leader, own)) // or the refusals below would prove nothing

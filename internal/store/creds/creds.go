@@ -5,6 +5,7 @@ package creds
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -48,6 +49,7 @@ func create(ctx context.Context, s store.Store) (*tls.Config, error) {
 }
 
 // Load returns a configuration for mutual authentication, as client or server.
+// A copy of the store has the same key, so its ServerName tells the two apart.
 // Its error wraps fs.ErrNotExist if no agent has used the store yet.
 func Load(ctx context.Context, s store.Store) (*tls.Config, error) {
 	file, err := s.Get(ctx, Key)
@@ -64,7 +66,13 @@ func Load(ctx context.Context, s store.Store) (*tls.Config, error) {
 	if err != nil {
 		return nil, errcode.New(errcode.Invalid, "%s in the store is damaged (%w): stop the agents, delete the file and start them again; no checkpoint depends on it", Key, err)
 	}
-	return mtls.Config(cert), nil
+	location, err := s.Location(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("read credentials: %w", err)
+	}
+	config, sum := mtls.Config(cert), sha256.Sum256([]byte(location))
+	config.ServerName = fmt.Sprintf("store-%x", sum[:16])
+	return config, nil
 }
 
 func generate() ([]byte, error) {
