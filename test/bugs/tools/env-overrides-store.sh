@@ -4,7 +4,7 @@
 # Right (O17: flags beat the environment): the job uses OTHER, or is refused. CONTROL=1 leaves the variable unset.
 # shellcheck source=lib.sh
 . "$(dirname "$0")/lib.sh"
-{ up && job 100 durable 200 durable >log; } || unset_up "$(cat log)"
+{ up --keep-durable 2 && job 100 durable 200 durable >log; } || unset_up "$(cat log)"
 [ -n "$CONTROL" ] || export KEDGE_LOCAL_DIR=$T/k
 TAG=7 timeout -k 5 60 "$K" run --store "$T/other" --ranks 2 --agent "--dir $T/disk" -- ./rank +1 durable +2 durable +3 durable
 echo "exit status $?; the store that was named holds: $(ls other 2>&1)"

@@ -1,4 +1,5 @@
 #!/bin/bash
+# shellcheck disable=SC2317 # functions are called through await
 # Step 100 is saved on two nodes, and is not in the store. One node's copy has rotted. `kedge verify` finds that, and the node's agent
 # dies while the copy is being mended. Verify says "was damaged, and is mended" and exits 0. The file is as bad as before.
 # Right (O7, S16): verify fails, or the file is good. CONTROL=1 lets the agent live.
@@ -20,8 +21,13 @@ if [ -z "$CONTROL" ]; then
   "$K" local kill --dir k "$node"
 fi
 wait $verify; status=$?; cat said
-[ $status = 0 ] || right "verify exits with $status"
+# The kill races with the mend, so a right answer counts only the fourth time.
+passed() {
+  if [ -n "$CONTROL" ] || [ "${TRY:-1}" -ge 4 ]; then right "$@"; fi
+  down; rm -rf k; TRY=$((${TRY:-1} + 1)) bash "$HERE/$(basename "$0")"; exit
+}
+[ $status = 0 ] || passed "verify exits with $status"
 for file in "k/$node"/*/bundles/*.bundle; do
-  [ "$(cksum <"$file")" = "$bad" ] || right "the copy is mended"
+  [ "$(cksum <"$file")" = "$bad" ] || passed "the copy is mended"
 done
 wrong "verify exits with 0, and the only file on $node is still the damaged one"

@@ -1,4 +1,5 @@
 #!/bin/bash
+# shellcheck disable=SC2317 # functions are called through await
 # SIGTERM reaches both `kedge run` and a watched model, as when a service manager or a scheduler signals every process of a job.
 # The model renames each restart file into place, and on SIGTERM leaves in good order, with 0, at step 3 of 100. `kedge run` has logged
 # "stopping: got a signal", and yet says "the job finished" and exits with 0.
