@@ -20,10 +20,14 @@ const (
 	maxStall = time.Minute
 	// patience is how long a job may write sets that can never be saved.
 	patience = time.Minute
+	// firstSetWait is how long a new job may take to write a set that is like the one that it started from.
+	firstSetWait = time.Hour
 	// clockTick is how far a file's time may lag behind the clock.
 	clockTick = 20 * time.Millisecond
 	// rewriteGap is the pause after which a change to a file may be a new version.
 	rewriteGap = 500 * time.Millisecond
+	// rankSkew is how much later than the first a rank may begin a set, and still be taken to be at the same step.
+	rankSkew = 250 * time.Millisecond
 	// straysAfter lets one line of the log name the files that a program writes together.
 	straysAfter = 2 * time.Second
 )

@@ -34,7 +34,10 @@ func stampOf(path string) stamp {
 // Something that the program removes meanwhile is left out.
 func walk(dir string, visit func(path string, e fs.DirEntry) (enter bool)) error {
 	entries, err := os.ReadDir(dir)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.ESTALE) {
+	if errors.Is(err, unix.ESTALE) {
+		entries, err = os.ReadDir(dir) // a new look at the name tells whether another node has removed it
+	}
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) {
 		return nil
 	}
 	for _, e := range entries {

@@ -15,7 +15,9 @@ import (
 type objection struct {
 	why     string
 	passing bool // it may pass with no further write to the set
-	lasting bool // it comes from how the program writes, so later sets may fare no better
+	lasting bool // later sets may fare no better
+	routine bool // the program writes such sets all the time, so the log names only the first
+	outage  bool // it is Kedge's own trouble
 }
 
 const (
@@ -23,6 +25,8 @@ const (
 	keptSets = 8
 	// hopeless is how many sets in a row, with a lasting objection each, end a job that has used up its patience.
 	hopeless = 3
+	// maxLead is how many sets a rank may begin, with none saved, before the others are not taken to be merely behind.
+	maxLead = 16
 )
 
 // Follow saves each set that the program completes. Once finished is closed, which
@@ -65,8 +69,12 @@ func (s *Session) finish(ctx context.Context) error {
 		return err
 	} else if err := s.saveNewest(ctx, true); err != nil {
 		return err
-	} else if c := s.sets.newest(); c != nil {
+	} else if c := s.sets.unsaved(); c != nil {
 		return errcode.New(errcode.Unsafe, "the program exited with 0, but %s", notSaved(c))
+	} else if behind := s.sets.behind; len(behind) > 0 {
+		return errcode.New(errcode.Unsafe, "the program exited with 0, but %s", behind[len(behind)-1])
+	} else if err := s.settleDoubt(ctx, "the program exited with 0, but its last set may be unfinished"); err != nil {
+		return err
 	}
 	if s.sayStrays(); s.sets.saved < 0 {
 		s.Say("the job wrote no set of " + strings.Join(s.Restart, ", ") + ", so it has no checkpoint")
@@ -85,32 +93,30 @@ func (s *Session) saveNewest(ctx context.Context, finished bool) error {
 				"another file and rename that, or put a step, a time or a slot in the name", path)
 		}
 	}
-	ready, floor := s.sets.ready(finished), s.sets.floor
-	if len(ready) > keptSets {
-		s.sets.drop(ready[keptSets])
-	}
-	for _, c := range ready[:min(len(ready), keptSets)] {
-		if c.tried == c.version && !c.against.passing {
-			continue
+	floor := s.sets.floor
+	err := s.sets.saveNewest(finished, func(c *set) (objection, error) {
+		before := c.against
+		against, err := s.save(ctx, c, finished)
+		if against.why == "" || against.outage {
+			s.hopeful = time.Time{}
 		}
-		version, before := c.version, c.against
-		against, err := s.save(ctx, c)
-		if err != nil {
-			return err
-		} else if against.why == "" {
-			s.sets.saved, s.hopeful = c.step, time.Time{}
-			s.sets.drop(c)
-			break
+		if c.against = against; err == nil && against.why != "" && against.why != before.why && against != changedMeanwhile && against != unpaired {
+			if !against.routine || against.why != s.routine {
+				s.Say(notSaved(c))
+			}
+			if against.routine {
+				s.routine = against.why
+			}
 		}
-		c.tried, c.against = version, against
-		if against.why != before.why && against != changedMeanwhile {
-			s.Say(notSaved(c))
-		}
+		return against, err
+	})
+	if err != nil {
+		return err
 	}
 	if s.sets.floor == floor {
 		return nil
 	}
-	_, err := s.ask(ctx, func(int) order { return order{Verb: release, Key: s.sets.floor} })
+	_, err = s.ask(ctx, func(int) order { return order{Verb: release, Key: s.sets.floor} })
 	return err
 }
 
@@ -125,19 +131,31 @@ func (s *Session) checkHope() error {
 			return unprotected(c)
 		}
 	}
+	if why := s.sets.mispaired(); why != "" {
+		return errcode.New(errcode.Unsafe, "%s", why)
+	}
+	for i, b := range s.sets.behind {
+		if !b.said {
+			s.sets.behind[i].said = true
+			s.Say(b.String())
+		}
+		if i+1 >= hopeless && b.heard.Sub(s.sets.behind[0].heard) > patience {
+			return errcode.New(errcode.Unsafe, "the job would run unprotected, since %s", b)
+		}
+	}
 	var lost []*set
 	for i, c := range s.sets.open {
 		if why := s.sets.missing(c); !c.proven && i+2 < len(s.sets.open) && why != "" && why != c.against.why {
 			// Once a set has been whole, this is more likely a rank that is behind.
-			c.against = objection{why: why, lasting: s.sets.model.parts == nil}
+			c.against = objection{why: why, lasting: s.sets.model.usual == nil}
 			s.Say(notSaved(c))
 		}
-		if c.against.lasting {
+		if c.against.lasting || !c.proven && c.against.why != "" && s.sets.begun > maxLead {
 			lost = append(lost, c)
 		}
 	}
 	if len(lost) > 0 && s.hopeful.IsZero() {
-		s.hopeful = lost[0].seen.Add(patience)
+		s.hopeful = time.Now().Add(patience)
 	}
 	if len(lost) >= hopeless && time.Now().After(s.hopeful) {
 		return unprotected(lost[len(lost)-1])
@@ -150,15 +168,15 @@ func unprotected(c *set) error {
 }
 
 func notSaved(c *set) string {
-	return fmt.Sprintf("the set %s is not saved: %s", cmp.Or(c.label, fmt.Sprint(c.step)), c.against.why)
+	return fmt.Sprintf("the set %s is not saved: %s", c.title(), c.against.why)
 }
 
-var changedMeanwhile = objection{why: "it changed while it was read", passing: true}
+var changedMeanwhile = objection{why: "it changed while it was read", passing: true, lasting: true}
 
 // save copies a set between two inspections, and commits it if nothing has touched it meanwhile.
-func (s *Session) save(ctx context.Context, c *set) (objection, error) {
-	if why := s.sets.missing(c); why != "" {
-		return objection{why: why}, nil
+func (s *Session) save(ctx context.Context, c *set, finished bool) (objection, error) {
+	if against := s.sets.unfit(c, finished, time.Now()); against.why != "" {
+		return against, nil
 	}
 	version := c.version
 	before, against, err := s.inspect(ctx, c, version, make([]map[string]int64, len(s.Nodes)))
@@ -173,12 +191,12 @@ func (s *Session) save(ctx context.Context, c *set) (objection, error) {
 	for i, r := range before {
 		files[i] = slices.Clone(r.Files)
 	}
-	sizes := s.sizes(files)
-	if why := s.sets.model.shortfall(c, sizes, s.sets.open); why != "" {
-		return objection{why: why}, nil
+	v := s.sets.judge(c, s.sizes(files), s.Run)
+	if v.against != "" {
+		return objection{why: v.against}, nil
 	}
 	for at, versions := range s.sets.pointers {
-		if pointer := s.matcher.naming.versionFor(versions, c.label); pointer != nil {
+		if pointer := s.sets.versionFor(versions, c); pointer != nil {
 			files[at.node] = append(files[at.node], *pointer)
 		}
 	}
@@ -198,11 +216,21 @@ func (s *Session) save(ctx context.Context, c *set) (objection, error) {
 		_, err := s.askAll(ctx, discard)
 		return against, err
 	}
-	committed, err := s.ask(ctx, func(int) order { return order{Verb: commit, Step: c.step, Label: c.label} })
-	if against = s.objections(committed); against.why == "" {
-		s.sets.model.learn(sizes)
+	models := v.model.shares(len(s.Nodes))
+	committed, err := s.ask(ctx, func(i int) order {
+		return order{Verb: commit, Step: c.step, Label: c.label, Model: models[i], Hold: v.hold}
+	})
+	if against = s.objections(committed); err != nil || against.why != "" {
+		return against, err
 	}
-	return against, err
+	s.sets.model = v.model
+	for _, f := range slices.Concat(files...) {
+		s.sets.wentOn(f.ModifiedNs)
+	}
+	if v.hold != "" {
+		s.Say(v.hold + "; it is saved, and the checkpoint before it is pinned")
+	}
+	return against, nil
 }
 
 // sizes has those of each node's files, but for pointers.
@@ -231,7 +259,7 @@ func (s *Session) inspect(ctx context.Context, c *set, version int, lengths []ma
 	case err != nil:
 		return nil, objection{}, err
 	case s.sets.overwritten(c):
-		return nil, objection{why: "the program wrote over it before it could be read"}, nil
+		return nil, objection{why: "the program wrote over it before it could be read", lasting: true}, nil
 	case c.version != version:
 		return nil, changedMeanwhile, nil
 	}
@@ -241,7 +269,7 @@ func (s *Session) inspect(ctx context.Context, c *set, version int, lengths []ma
 func (s *Session) objections(reports []report) objection {
 	for i, r := range reports {
 		if r.Against != "" {
-			return objection{why: "on " + s.Nodes[i].Name + ", " + r.Against, passing: r.Passing}
+			return objection{why: "on " + s.Nodes[i].Name + ", " + r.Against, passing: r.Passing, lasting: !r.Outage, outage: r.Outage}
 		}
 	}
 	return objection{}

@@ -4,11 +4,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // lister finds the files that the program has written, in the directories that this node
@@ -25,6 +29,8 @@ type lister struct {
 	round    int    // the first finds what was there at the launch
 	inputs   map[string]stamp
 	found    map[string]*found
+	keys     map[string]int    // of the sets that are there, with the round that last listed each
+	newest   map[uint64]string // the key of the last set that has each inode
 	pointers map[string]*pointer
 	holding  bool // the program has removed a file before its set was saved
 	writes   []write
@@ -63,7 +69,8 @@ func (l *lister) list(last bool) (quiet time.Duration) {
 		err := walk(dir, func(path string, e fs.DirEntry) bool {
 			n, ok := l.parse(path)
 			switch {
-			case !ok || l.restart[n.pattern].dir != dir || l.isPast(n.key):
+			case !ok || l.restart[n.pattern].dir != dir:
+			case l.meet(path, n.key):
 			case n.whole && n.pointer:
 				l.readPointer(path, last)
 			case n.whole && !e.IsDir():
@@ -76,6 +83,7 @@ func (l *lister) list(last bool) (quiet time.Duration) {
 		})
 		l.broken = cmp.Or(l.broken, err)
 	}
+	maps.DeleteFunc(l.keys, func(_ string, round int) bool { return round < l.round })
 	slices.SortStableFunc(l.writes[heard:], func(a, b write) int { return cmp.Compare(a.ModifiedNs, b.ModifiedNs) })
 	if l.naming != byRename {
 		l.noteRemovals()
@@ -90,6 +98,29 @@ func (l *lister) list(last bool) (quiet time.Duration) {
 }
 
 func (l *lister) isPast(key string) bool { return !l.naming.reused() && key != "" && key <= l.floor }
+
+// meet reports whether a path's set is past. The program should begin no such set.
+func (l *lister) meet(path, key string) (isPast bool) {
+	if isPast = l.isPast(key); isPast && l.keys[key] == 0 && l.round > 1 {
+		l.writes = append(l.writes, write{Path: path, Past: newLabel, ModifiedNs: stampOf(path).modifiedNs})
+	}
+	l.keys[key] = l.round
+	return isPast
+}
+
+// start returns the files of the newest set that was there at the launch.
+func (l *lister) start() (paths []string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	newest := ""
+	for key := range l.keys {
+		newest = max(newest, key)
+	}
+	return where(slices.Collect(maps.Keys(l.inputs)), func(path string) bool {
+		n, _ := l.parse(path)
+		return !l.naming.reused() && n.key == newest
+	})
+}
 
 func (l *lister) see(path, key string) {
 	old := l.found[path]
@@ -132,7 +163,9 @@ func (l *lister) noteRemovals() {
 		}
 	}
 	holding := l.holding
+	l.newest = map[uint64]string{}
 	for path, f := range l.found {
+		l.newest[f.inode] = max(l.newest[f.inode], f.key)
 		if f.round == l.round || f.removed {
 			continue
 		}
@@ -162,6 +195,23 @@ func (m matcher) openOrHeld(path string) (*os.File, fs.FileInfo, error) {
 		return open(m.held(path))
 	}
 	return f, info, err
+}
+
+// checkOwn fails if a file has changed while it had another name, as when the program uses it again for a later set.
+func (l *lister) checkOwn(path string) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	own, stat := l.found[path], unix.Stat_t{}
+	if own == nil || l.naming.reused() {
+		return nil
+	}
+	held := unix.Stat(path, &stat) != nil
+	if held && unix.Stat(l.held(path), &stat) != nil || own.stamp == (stamp{stat.Ino, stat.Size, stat.Mtim.Nano()}) || stat.Nlink == 1 {
+		return nil
+	} else if held || l.newest[stat.Ino] > own.key {
+		return fmt.Errorf("the program has used %s again under another name, and written over it; have it write a new file for each set", path)
+	}
+	return nil
 }
 
 func (l *lister) hold(path string) {

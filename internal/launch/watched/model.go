@@ -1,62 +1,200 @@
 package watched
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 )
 
-// model is what the saved sets were like. It tells a set that the program gave up half written,
-// and went on from. Sets may also shrink for good, so it objects only to the first that do.
+// model is what the job's sets are like. It tells a set that the program gave up half written, and went on from.
+// Sets may also shrink for good, and nothing tells the two apart. So the third such set in a row is
+// saved, but the checkpoint before it is held, and a set that lacks much stays in doubt.
 type model struct {
-	parts   map[place]usual
-	doubted []*set // since the last that was saved
+	habits
+	usual   history // of the newest sets that were saved
+	trusted history // of those before a doubt, while it lasts
 }
 
-type usual struct {
-	bytes          int64
-	steady, varies bool // neither, if it has been seen once
+// habits is the part of a model that belongs to no one file. Each checkpoint carries it to the next launch.
+type habits struct {
+	// Start has the parts of the set that the job first started from, and says which of them the program
+	// has written since. That shape is known to restart, so a set that lacks one of those is no restart set.
+	Start map[string]bool `json:"start,omitempty"`
+	Known int             `json:"known,omitempty"` // how many of them it had written when the history began
+	Gap   int             `json:"gap,omitempty"`   // the most sets in a row that lacked one, before a set that did not
+	Holds int             `json:"holds,omitempty"` // for sets that lacked little
+	Doubt string          `json:"doubt,omitempty"` // the note of the pin that holds the last trusted set
 }
 
-// fewBytes less mean nothing, unless they are an eighth of the file: headers hold numbers as text.
-const fewBytes = 64
+// history has each part's sizes in a few sets, oldest first. A part goes back only as far as every set had it.
+type history map[place][]int64
 
-func (m *model) learn(sizes map[place]int64) {
-	parts := map[place]usual{}
+const (
+	// keptSizes is how many sets a history spans.
+	keptSizes = 8
+	// fewBytes less mean nothing, unless they are an eighth of the file: headers hold numbers as text.
+	fewBytes = 64
+	// maxHolds keeps a program whose sets often shrink a little from filling the store with pins.
+	maxHolds = 4
+)
+
+// shortfall is why a set looks unfinished.
+type shortfall struct {
+	why    string
+	passes int  // how many such sets in a row are passed over
+	grave  bool // a program must not be started from it unless the user says so
+	firm   bool // it counts even against the last set of a program that has exited with 0
+}
+
+func (f shortfall) worse(g shortfall) shortfall {
+	if f.why == "" || g.grave && !f.grave || g.grave == f.grave && g.passes > f.passes {
+		f.why = cmp.Or(g.why, f.why)
+	}
+	return shortfall{f.why, max(f.passes, g.passes), f.grave || g.grave, f.firm || g.firm}
+}
+
+func (h history) with(sizes map[place]int64) history {
+	next := history{}
 	for at, bytes := range sizes {
-		old, known := m.parts[at]
-		varies := known && (old.varies || max(old.bytes-bytes, bytes-old.bytes) > min(fewBytes, bytes/8))
-		parts[at] = usual{bytes, known && !varies, varies}
+		old := h[at]
+		next[at] = append(slices.Clone(old[max(len(old)-keptSizes+1, 0):]), bytes)
 	}
-	*m = model{parts: parts}
+	return next
 }
 
-// shortfall says why one of the open sets looks unfinished. Only a finished program's last has none after it.
-func (m *model) shortfall(c *set, sizes map[place]int64, open []*set) string {
-	why, doubts, i := "", 1, slices.Index(open, c)
-	for _, neighbour := range open[max(i-1, 0):min(i+2, len(open))] {
-		if part := neighbour.lacks(c); part != "" && m.parts == nil {
-			why = "it has no " + part
+func (h history) shortfall(c *set, sizes map[place]int64) (worst shortfall) {
+	var gained, lost int64
+	depth, varies := 0, false
+	for at, old := range h {
+		depth, varies = max(depth, len(old)), varies || !isSteady(old)
+		if bytes, ok := sizes[at]; ok {
+			last := old[len(old)-1]
+			gained += max(bytes-last-max(last-old[max(len(old)-2, 0)], 0), 0)
+			lost += max(last-bytes, 0)
 		}
 	}
-	for at, u := range m.parts {
+	// Ranks that hand each other work have files that shrink, while others grow more than they did before.
+	moved := 2*gained > lost
+	for at, old := range h {
 		bytes, ok := sizes[at]
-		shorter := u.bytes-bytes > min(fewBytes, u.bytes/8)
 		if !ok {
-			why, doubts = "it has no "+at.part, 2
-		} else if shorter && (u.steady || bytes == 0) {
-			why, doubts = fmt.Sprintf("%s has %d bytes, and usually %d", c.files[at].path, bytes, u.bytes), 2
-		} else if shorter && !u.varies && i+1 < len(open) && why == "" {
-			why = fmt.Sprintf("%s has %d bytes, and had %d in the last set", c.files[at].path, bytes, u.bytes)
+			worst = worst.worse(shortfall{"it has no " + at.part, 2, len(old) == depth && depth > 1, true})
+		} else if f := shorter(old, bytes, moved, varies); f.passes > 0 {
+			f.why = fmt.Sprintf("%s has %d bytes, and usually %d", c.files[at].path, bytes, slices.Min(old))
+			worst = worst.worse(f)
 		}
 	}
-	for _, earlier := range m.doubted {
-		if earlier.step < c.step {
-			doubts--
+	return worst
+}
+
+func isSteady(sizes []int64) bool {
+	return slices.Max(sizes)-slices.Min(sizes) <= min(fewBytes, slices.Min(sizes)/8)
+}
+
+// shorter judges a file's size by how much its earlier ones differed. Among files that vary, a few sizes may agree by chance.
+func shorter(old []int64, bytes int64, moved, othersVary bool) shortfall {
+	least := slices.Min(old)
+	loss, spread, few := least-bytes, slices.Max(old)-least, min(fewBytes, least/8)
+	switch {
+	case loss <= few:
+	case len(old) == 1 && bytes*8 < least && !moved:
+		return shortfall{passes: 2, grave: true, firm: true}
+	case len(old) == 1:
+		return shortfall{passes: 1}
+	case isSteady(old) && (!othersVary || len(old) >= keptSizes/2):
+		return shortfall{passes: 2, grave: loss > least/8 && !moved, firm: true}
+	case loss > min(max(4*spread, least/8), least/2):
+		return shortfall{passes: 2, grave: loss > least/2 && !moved, firm: !moved}
+	}
+	return shortfall{}
+}
+
+// wrote notes that the program has written a part.
+func (m *model) wrote(part string) {
+	// A program that compresses its sets may start from one that is not.
+	_, same := m.Start[part]
+	if written, plain := m.Start[strings.TrimSuffix(part, ".gz")]; same || plain && !written {
+		m.Start[part] = true
+	}
+}
+
+// required returns the parts that a set needs for the program to start from it.
+func (m *model) required() []string {
+	return where(slices.Sorted(maps.Keys(m.Start)), func(part string) bool { return m.Start[part] })
+}
+
+// judge says what speaks against saving a set, and what the model is once it has been saved all the same.
+// With hold, the checkpoint before it must then be pinned.
+func (m model) judge(c *set, sizes map[place]int64, known shortfall) (f shortfall, next model, hold bool) {
+	if required := len(m.required()); required > m.Known && known.why == "" {
+		// The sets so far lacked what the program needs to start.
+		m.Known, m.usual = required, nil
+	}
+	if m.Doubt != "" && !m.trusted.shortfall(c, sizes).grave && known.why == "" {
+		m.usual, m.trusted, m.Doubt = m.trusted, nil, ""
+	}
+	f = known.worse(m.usual.shortfall(c, sizes))
+	switch {
+	case f.grave && m.usual != nil:
+		if m.trusted == nil {
+			m.trusted = m.usual
+		}
+		m.usual, hold = nil, true
+	case f.passes > 1 && m.usual != nil && m.Holds < maxHolds:
+		m.Holds, hold = m.Holds+1, true
+	}
+	m.usual = m.usual.with(sizes)
+	return f, m, hold
+}
+
+// vouch ends a doubt, on the user's word.
+func (m *model) vouch() { m.habits, m.trusted = habits{Holds: m.Holds}, nil }
+
+// remembered is a node's share of a model, as its record has it. The first node's has the habits.
+type remembered struct {
+	Habits  habits             `json:"habits,omitzero"`
+	Usual   map[string][]int64 `json:"usual,omitempty"`
+	Trusted map[string][]int64 `json:"trusted,omitempty"`
+}
+
+func (m model) shares(nodes int) []remembered {
+	shares := make([]remembered, nodes)
+	for i := range shares {
+		shares[i].Usual, shares[i].Trusted = map[string][]int64{}, map[string][]int64{}
+	}
+	for at, sizes := range m.usual {
+		shares[at.node].Usual[at.part] = sizes
+	}
+	for at, sizes := range m.trusted {
+		shares[at.node].Trusted[at.part] = sizes
+	}
+	shares[0].Habits = m.habits
+	shares[0].Habits.Start = maps.Clone(m.Start) // orders are sent while writes are heard
+	return shares
+}
+
+// recall joins the shares. It also takes the set's sizes, since earlier releases kept no model.
+func recall(shares []remembered, sizes map[place]int64) model {
+	m := model{habits: shares[0].Habits, usual: history{}}
+	if m.Doubt != "" {
+		m.trusted = history{}
+	}
+	for node, share := range shares {
+		for part, old := range share.Usual {
+			if len(old) > 0 {
+				m.usual[place{node, part}] = old
+			}
+		}
+		for part, old := range share.Trusted {
+			if len(old) > 0 && m.trusted != nil {
+				m.trusted[place{node, part}] = old
+			}
 		}
 	}
-	if why == "" || doubts <= 0 {
-		return ""
+	if len(m.usual) == 0 {
+		m.usual = m.usual.with(sizes)
 	}
-	m.doubted = append(m.doubted, c)
-	return why
+	return m
 }

@@ -26,10 +26,12 @@ type observer struct {
 
 	mu      sync.Mutex
 	buffer  [64 << 10]byte
-	paths   map[int32][]string // by watch; a directory may go by several names
-	watches map[string]int32   // of directories below the fixed ones
-	floor   string             // the key of the set that the launch began at
-	moved   string             // by the last event
+	paths   map[int32][]string    // by watch; a directory may go by several names
+	watches map[string]int32      // of directories below the fixed ones
+	floor   string                // the key of the set that the launch began at
+	passed  string                // the key of the newest set that is of no more interest
+	moved   map[uint32]string     // the old names of files, by the rename's cookie
+	links   map[linkTarget]string // the outputs that are links
 	writes  []write
 	strays  map[string]bool // the shapes of names that match nothing; nil once one has matched
 	broken  error
@@ -44,7 +46,7 @@ func newObserver(m matcher, floor string, news chan struct{}) (*observer, error)
 	if err != nil {
 		return nil, fmt.Errorf("watch files: %w; see fs.inotify.max_user_instances", err)
 	}
-	o := &observer{matcher: m, began: time.Now().Add(-clockTick), floor: floor, file: os.NewFile(uintptr(fd), "inotify"), news: news, stirred: make(chan struct{}, 1),
+	o := &observer{matcher: m, began: time.Now().Add(-clockTick), floor: floor, passed: floor, moved: map[uint32]string{}, links: map[linkTarget]string{}, file: os.NewFile(uintptr(fd), "inotify"), news: news, stirred: make(chan struct{}, 1),
 		events: unix.IN_CREATE | unix.IN_CLOSE_WRITE | unix.IN_MOVED_FROM | unix.IN_MOVED_TO,
 		paths:  map[int32][]string{}, watches: map[string]int32{}, strays: map[string]bool{}, timeline: newTimeline()}
 	if len(m.output) > 0 {
@@ -55,6 +57,7 @@ func newObserver(m matcher, floor string, news chan struct{}) (*observer, error)
 			return nil, err
 		}
 	}
+	o.followExisting()
 	go o.listen()
 	return o, nil
 }
@@ -66,6 +69,13 @@ func (o *observer) control(do func(fd int)) {
 }
 
 func (o *observer) follow(path string, events uint32) (watch int32, err error) {
+	if watch, err = o.addWatch(path, events); err == nil && !slices.Contains(o.paths[watch], path) {
+		o.paths[watch] = append(o.paths[watch], path)
+	}
+	return watch, err
+}
+
+func (o *observer) addWatch(path string, events uint32) (watch int32, err error) {
 	o.control(func(fd int) {
 		var added int
 		added, err = unix.InotifyAddWatch(fd, path, events|unix.IN_MASK_ADD)
@@ -73,8 +83,6 @@ func (o *observer) follow(path string, events uint32) (watch int32, err error) {
 	})
 	if err != nil {
 		return 0, fmt.Errorf("watch %s: %w; see fs.inotify.max_user_watches", path, err)
-	} else if !slices.Contains(o.paths[watch], path) {
-		o.paths[watch] = append(o.paths[watch], path)
 	}
 	return watch, nil
 }
@@ -98,6 +106,7 @@ func (o *observer) followListed(path string) {
 func (o *observer) release(floor string) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	o.passed = max(o.passed, floor)
 	for path, watch := range o.watches {
 		if n, _ := o.parse(path); n.key != "" && n.key <= floor {
 			o.control(func(fd int) { _, _ = unix.InotifyRmWatch(fd, uint32(watch)) }) // it may have gone with its directory
@@ -141,14 +150,17 @@ func (o *observer) readEvents() {
 		o.control(func(fd int) { n, _ = unix.Read(fd, o.buffer[:]) }) // it fails when the queue is empty
 		for events := o.buffer[:max(n, 0)]; len(events) > 0; {
 			word := func(i int) uint32 { return binary.NativeEndian.Uint32(events[4*i:]) }
-			e := unix.InotifyEvent{Wd: int32(word(0)), Mask: word(1), Len: word(3)}
+			e := unix.InotifyEvent{Wd: int32(word(0)), Mask: word(1), Cookie: word(2), Len: word(3)}
 			name := bytes.TrimRight(events[unix.SizeofInotifyEvent:][:e.Len], "\x00")
 			events = events[unix.SizeofInotifyEvent+e.Len:]
 			if e.Mask&unix.IN_Q_OVERFLOW != 0 {
 				o.overflowed()
 			}
 			for _, path := range o.paths[e.Wd] {
-				o.handle(filepath.Join(path, string(name)), e.Mask)
+				o.handle(filepath.Join(path, string(name)), e.Mask, e.Cookie)
+			}
+			if link, ok := o.links[linkTarget{e.Wd, string(name)}]; ok {
+				o.handle(link, e.Mask, 0)
 			}
 			if e.Mask&unix.IN_IGNORED != 0 {
 				delete(o.paths, e.Wd)
@@ -165,10 +177,12 @@ func (o *observer) overflowed() {
 	}
 }
 
-func (o *observer) handle(path string, mask uint32) {
-	from := o.moved
+func (o *observer) handle(path string, mask, cookie uint32) {
 	if mask&unix.IN_MOVED_FROM != 0 {
-		o.moved = path
+		if len(o.moved) == keptStates {
+			clear(o.moved)
+		}
+		o.moved[cookie] = path
 	}
 	switch {
 	case mask&(unix.IN_DELETE_SELF|unix.IN_MOVE_SELF) != 0:
@@ -180,8 +194,10 @@ func (o *observer) handle(path string, mask uint32) {
 		o.wroteOutput(path)
 	case mask&unix.IN_ISDIR == 0 && o.isOutput(path):
 		o.handleOutput(path, mask)
-	case mask&unix.IN_CLOSE_NOWRITE == 0:
-		o.handleOther(path, from, mask)
+	case mask&unix.IN_CLOSE_NOWRITE != 0:
+		o.closedSet(path, false)
+	default:
+		o.handleOther(path, o.moved[cookie], mask)
 	}
 }
 
@@ -190,6 +206,7 @@ func (o *observer) handleOutput(path string, mask uint32) {
 		if _, err := o.follow(path, unix.IN_MODIFY); err != nil && !errors.Is(err, unix.ENOENT) {
 			o.broken = err
 		}
+		o.followLink(path)
 		o.metOutput(path)
 	}
 	o.usedOutput(path, mask)
@@ -199,7 +216,7 @@ func (o *observer) handleOther(path, from string, mask uint32) {
 	n, ok := o.parse(path)
 	if mask&unix.IN_OPEN != 0 {
 		if ok && n.whole && !n.pointer && mask&unix.IN_ISDIR == 0 {
-			o.openedSet(n.key)
+			o.openedSet(path)
 		}
 		return
 	} else if !ok {
@@ -210,24 +227,33 @@ func (o *observer) handleOther(path, from string, mask uint32) {
 	if mask&unix.IN_ISDIR != 0 {
 		o.followDir(path)
 	}
+	var begun source
+	if old, _ := o.parse(from); mask&unix.IN_CLOSE_WRITE != 0 {
+		begun.at = o.closedSet(path, true)
+	} else if mask&unix.IN_MOVED_TO != 0 && len(o.output) > 0 && !n.pointer && (old.key == "" || old.key != n.key) {
+		begun = o.origin(path, from)
+	}
 	switch {
 	case n.pointer:
 		return
 	case o.naming == byRename && mask&unix.IN_MOVED_TO != 0:
-		o.strays, o.writes = nil, append(o.writes, write{Path: path, Renamed: true})
-		o.renamedSet(path, from)
+		o.strays, o.writes = nil, append(o.writes, write{Path: path, Renamed: true, heard: time.Now()})
+		o.renamedSet(path, n.rank, begun)
 	case n.key != "":
 		if o.strays != nil && !o.naming.reused() && n.key < o.floor {
 			o.writes = append(o.writes, write{Path: path}) // see sets.rewound
 		} else if n.key != o.floor {
 			o.strays = nil
 		}
-		o.wroteSet(n.key, mask&unix.IN_ISDIR != 0, o.naming.reused())
+		if !o.naming.reused() && n.key < o.passed && mask&unix.IN_CREATE == 0 {
+			o.writes = append(o.writes, write{Path: path, Past: rewritten})
+		}
+		o.wroteSet(n, begun, mask&unix.IN_ISDIR != 0, o.naming.reused())
 	}
 }
 
 func (o *observer) stray(path string, mask uint32) {
-	if mask&unix.IN_CREATE != 0 && o.naming == byRename {
+	if mask&unix.IN_CREATE != 0 && len(o.output) > 0 && !isOurs(filepath.Base(path)) {
 		o.created(path)
 	}
 	if o.strays == nil || len(o.strays) == maxStrays || isOurs(filepath.Base(path)) {
@@ -247,8 +273,13 @@ func (o *observer) collect() ([]write, error) {
 	writes, err := o.writes, o.broken
 	o.writes = nil
 	o.mu.Unlock()
+	for i, w := range writes {
+		if w.Renamed {
+			writes[i].Age = time.Since(w.heard)
+		} else {
+			writes[i].ModifiedNs = stampOf(w.Path).modifiedNs
+		}
+	}
 	// Fortran opens a file for writing even to read it.
-	return slices.DeleteFunc(writes, func(w write) bool {
-		return !w.Renamed && stampOf(w.Path).modifiedNs < o.began.UnixNano()
-	}), err
+	return slices.DeleteFunc(writes, func(w write) bool { return !w.Renamed && w.ModifiedNs < o.began.UnixNano() }), err
 }

@@ -9,6 +9,8 @@ import (
 	"maps"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"halyard.example/kedge/client"
 	"halyard.example/kedge/internal/base/errcode"
 )
@@ -81,13 +83,17 @@ func (o *observer) findWriters(processes []string) {
 	before := o.now
 	o.mu.Unlock()
 	held := openForWriting(processes, o.dirs(), o.isOutput)
+	held = append(held, o.linksOpenForWriting(processes)...)
 	o.catchUp()
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, path := range held {
-		if out := o.outputs[path]; out != nil && out.current().since <= before {
+		if out := o.outputs[path]; out == nil {
+			o.handleOutput(path, unix.IN_OPEN)
+			o.outputs[path].mine = true
+		} else if out.current().since <= before {
 			out.isHeld()
-		} else if out != nil {
+		} else {
 			out.mine = true
 		}
 	}
@@ -171,7 +177,7 @@ func (s *Session) lengths(inspected []report) (lengths []map[string]int64, again
 			at := place{s.carer(i, path), path}
 			told[at] = append(told[at], e)
 			if _, listed := inspected[at.node].Outputs[path]; !listed {
-				return nil, objection{why: s.Nodes[at.node].Name + " does not see " + path + " yet", passing: true}
+				return nil, objection{why: s.Nodes[at.node].Name + " does not see " + path + " yet", passing: true, lasting: true}
 			}
 		}
 	}

@@ -69,6 +69,7 @@ type matcher struct {
 type name struct {
 	pattern int
 	whole   bool   // the path is as long as the pattern, or lies in a directory that is
+	inside  bool   // it lies in such a directory
 	pointer bool   // its pattern has no label, and others do
 	part    string // the path without its label: the same in every set
 	label   string
@@ -157,7 +158,7 @@ func (p pattern) match(path string) (n name, ok bool) {
 	if err != nil || below == "." || elements[0] == ".." || slices.ContainsFunc(elements, isOurs) {
 		return n, false
 	}
-	n.whole = len(elements) >= len(p.elements)
+	n.whole, n.inside = len(elements) >= len(p.elements), len(elements) > len(p.elements)
 	for i, element := range elements[:min(len(elements), len(p.elements))] {
 		at := p.elements[i].FindStringSubmatchIndex(element)
 		if at == nil {

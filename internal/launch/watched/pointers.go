@@ -3,6 +3,7 @@ package watched
 import (
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -76,21 +77,22 @@ type version struct {
 // keptVersions bounds how many sets may pass before one of them is saved.
 const keptVersions = 64
 
-// versionFor returns the one that came to name a set, or nil. Text such as "mom5"
-// would name the set 5 in every version, so what counts is a mention that is new.
-func (n naming) versionFor(versions []version, label string) *slice {
+// versionFor returns the one that came to name a set, or nil. Text such as "mom5" would name the set 5 in every
+// version, so what counts is a mention that is new. Of several, it takes the one that is most like a file's name.
+func (s *sets) versionFor(versions []version, c *set) *slice {
 	var chosen *version
-	before := 0
+	before, best, most := 0, 0, 0
 	for i, v := range versions {
-		count := n.mentions(v.Text, label)
-		switch {
-		case i == 0 && v.during != nil && v.during.label != label && n.mentions(v.Text, v.during.label) > 0:
-		case count > before:
-			chosen = &versions[i]
-		case chosen != nil && chosen.during == v.during && strings.HasPrefix(v.Text, chosen.Text):
+		at := s.mentions(v.Text, c.label)
+		switch like := c.likeness(v.Text, at); {
+		case i == 0 && v.during != nil && v.during.label != c.label && len(s.mentions(v.Text, v.during.label)) > 0:
+			best = like
+		case len(at) > before && like >= best && (len(at) > most || s.naming.reused()), len(at) > 0 && like > best:
+			chosen, best, most = &versions[i], like, len(at)
+		case chosen != nil && chosen.during == v.during && strings.HasPrefix(v.Text, chosen.Text) && len(at) >= before:
 			chosen = &versions[i] // it was written in two goes
 		}
-		before = count
+		before = len(at)
 	}
 	if chosen == nil {
 		return nil
@@ -98,17 +100,60 @@ func (n naming) versionFor(versions []version, label string) *slice {
 	return &chosen.slice
 }
 
-// mentions counts where a label stands in text, and is no piece of a longer number.
-func (n naming) mentions(text, label string) (count int) {
-	isDigit := func(i int) bool { return i >= 0 && i < len(text) && '0' <= text[i] && text[i] <= '9' }
-	for i := range len(text) {
-		if n == byStep {
-			if isDigit(i) && !isDigit(i-1) && n.key(digits.FindString(text[i:])) == n.key(label) {
-				count++
+// mention is where a label stands in a text.
+type mention struct{ from, to int }
+
+// mentions returns those of a label that are no piece of another set's, as 5 is of 4.5.
+func (s *sets) mentions(text, label string) []mention {
+	all := s.naming.mentions(text, label)
+	for _, other := range s.recent {
+		if s.naming == byTime && len(other) > len(label) && strings.Contains(other, label) {
+			for _, o := range s.naming.mentions(text, other) {
+				all = slices.DeleteFunc(all, func(m mention) bool { return o.from <= m.from && m.to <= o.to })
 			}
-		} else if strings.HasPrefix(text[i:], label) && !isDigit(i-1) && !isDigit(i+len(label)) {
-			count++
 		}
 	}
-	return count
+	return all
+}
+
+func isDigit(text string, i int) bool {
+	return i >= 0 && i < len(text) && '0' <= text[i] && text[i] <= '9'
+}
+
+// mentions returns where a label stands in text, and is no piece of a longer run of digits.
+func (n naming) mentions(text, label string) (all []mention) {
+	for i := range len(text) {
+		if isDigit(text, i-1) {
+			continue
+		} else if n == byStep && isDigit(text, i) {
+			if number := digits.FindString(text[i:]); n.key(number) == n.key(label) {
+				all = append(all, mention{i, i + len(number)})
+			}
+		} else if n != byStep && strings.HasPrefix(text[i:], label) && !isDigit(text, i+len(label)) {
+			all = append(all, mention{i, i + len(label)})
+		}
+	}
+	return all
+}
+
+// likeness rises with how much of the name of one of the set's files stands around a mention.
+func (c *set) likeness(text string, mentions []mention) (best int) {
+	for _, m := range mentions {
+		alone := 3 // worth more than a point and a digit
+		if strings.HasSuffix(text[:m.from], ".") && isDigit(text, m.from-2) || strings.HasPrefix(text[m.to:], ".") && isDigit(text, m.to+1) {
+			alone = 0
+		}
+		for at := range c.files {
+			head, tail, _ := strings.Cut(at.part, "*")
+			left, right := 0, 0
+			for left < min(len(head), m.from) && head[len(head)-left-1] == text[m.from-left-1] {
+				left++
+			}
+			for right < min(len(tail), len(text)-m.to) && tail[right] == text[m.to+right] {
+				right++
+			}
+			best = max(best, left+right+alone)
+		}
+	}
+	return best
 }

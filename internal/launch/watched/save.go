@@ -8,11 +8,14 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/client"
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/node/tier"
 )
@@ -31,6 +34,7 @@ type record struct {
 	Label    string          `json:"label"`
 	Slices   []slice         `json:"slices"`
 	Marks    map[string]mark `json:"lengths"`
+	Model    remembered      `json:"model,omitzero"`
 }
 
 // staging is the slices that have been copied, and are not yet saved.
@@ -44,6 +48,7 @@ const removedUnread = "the program removed it before it could be read; later set
 func (w *watcher) inspect(o order) (r report, err error) {
 	w.lister.list(false)
 	processes := processesOf(w.Run)
+	w.observer.followExisting()
 	w.observer.findWriters(processes)
 	r.Extents = w.observer.extentsAt(o.Key, w.Flushed)
 	if err := checkStreams(r.Extents); err != nil {
@@ -58,7 +63,12 @@ func (w *watcher) inspect(o order) (r report, err error) {
 	}
 	for _, path := range o.Paths {
 		f, err := w.examine(path)
-		if err != nil {
+		if err == nil {
+			err = w.lister.checkOwn(path)
+		}
+		if errcode.CodeOf(err) == errcode.Invalid {
+			return r, err
+		} else if err != nil {
 			return unread(err), nil
 		}
 		r.Files = append(r.Files, f)
@@ -83,7 +93,25 @@ func (w *watcher) examine(path string) (s slice, err error) {
 	} else if s, err = readWhole(path); err != nil {
 		return s, fmt.Errorf("%s is neither a file nor a link", path)
 	}
+	target := s.Text
+	if !filepath.IsAbs(target) {
+		target = filepath.Join(filepath.Dir(path), target)
+	}
+	if n, _ := w.parse(path); !n.inside && !w.isInSet(target, n.key) {
+		return s, errcode.New(errcode.Invalid, "%s is a link to the directory %s, whose files would not be saved; "+
+			"add a --watch for those directories, with {step}, {time} or {slot} in their name", path, s.Text)
+	}
 	return s, nil
+}
+
+// isInSet reports whether a path, relative or not, belongs to the set with a key.
+func (m matcher) isInSet(path, key string) bool {
+	path, _ = filepath.Abs(path)
+	return slices.ContainsFunc(m.restart, func(p pattern) bool {
+		p.dir, _ = filepath.Abs(p.dir)
+		n, _ := p.match(path)
+		return n.label != "" && m.naming.key(n.label) == key
+	})
 }
 
 var errChanged = errors.New("changed while it was read")
@@ -169,9 +197,12 @@ func (w *watcher) discard() {
 
 func (w *watcher) commit(o order) (report, error) {
 	defer w.discard()
-	text, err := json.Marshal(record{recordVersion, w.Patterns, o.Step, o.Label, w.staged.slices, w.marks})
+	text, err := json.Marshal(record{recordVersion, w.Patterns, o.Step, o.Label, w.staged.slices, w.marks, o.Model})
 	if err == nil {
 		err = w.k.Protect(RecordRegion, text)
+	}
+	if err == nil && o.Hold != "" {
+		w.k.Hold(o.Hold)
 	}
 	if err == nil {
 		err = w.k.Checkpoint(o.Step, client.Required)
@@ -181,7 +212,7 @@ func (w *watcher) commit(o order) (report, error) {
 	}
 	// The program goes on, as one that called Kedge would.
 	if errors.Is(err, client.ErrSkipped) || errors.Is(err, client.ErrTimeout) {
-		return report{Against: err.Error(), Passing: true}, nil
+		return report{Against: err.Error(), Passing: true, Outage: true}, nil
 	}
 	return report{}, err
 }

@@ -49,6 +49,7 @@ type Session struct {
 	initial []map[string]int64 // the outputs' sizes at the launch, by node
 	strays  strays
 	hopeful time.Time // until then, if sets are being passed over
+	routine string    // the last such objection that the log has
 	notes   int
 }
 
@@ -134,10 +135,12 @@ func (s *Session) hear(a arrival) error {
 	}
 	for _, w := range a.Writes {
 		n, ok := s.matcher.parse(w.Path)
-		if !ok {
+		if w.heard = time.Now(); !ok {
 			s.strays.note(w.Path)
 		} else if s.sets.note(a.node, n, w); s.sets.rewound != "" {
 			return errcode.New(errcode.Unsafe, "the job was given a later set, but wrote %s; have its script start from $KEDGE_RESTORED_STEP or $KEDGE_RESTORED_SET", s.sets.rewound)
+		} else if s.sets.unclear != "" {
+			return errcode.New(errcode.Invalid, "%s", s.sets.unclear)
 		}
 	}
 	return nil
@@ -168,21 +171,28 @@ func (s *Session) Restore(ctx context.Context) (env []string, err error) {
 	if err := s.findShared(fetched); err != nil {
 		return nil, err
 	}
-	if err := s.putBack(ctx, fetched); err != nil {
-		return nil, err
-	}
 	saved := cmp.Or(fetched[0].Saved, &record{Step: -1})
 	s.sets = newSets(s.matcher, s.Ranks, saved)
 	if saved.Step >= 0 {
-		files := make([][]slice, len(fetched))
+		files, shares := make([][]slice, len(fetched)), make([]remembered, len(fetched))
 		for i, r := range fetched {
-			files[i] = r.Saved.Slices
+			files[i], shares[i] = r.Saved.Slices, r.Saved.Model
 		}
-		s.sets.model.learn(s.sizes(files))
+		s.sets.model = recall(shares, s.sizes(files))
+	}
+	if err := s.settleDoubt(ctx, "the job would start from a set that may be unfinished"); err != nil {
+		return nil, err
+	}
+	if err := s.putBack(ctx, fetched); err != nil {
+		return nil, err
 	}
 	observing, err := s.ask(ctx, func(int) order { return order{Verb: observe, Key: s.sets.floor} })
+	var start []string
 	for _, r := range observing {
-		s.initial = append(s.initial, r.Outputs)
+		s.initial, start = append(s.initial, r.Outputs), append(start, r.Start...)
+	}
+	if saved.Step < 0 {
+		s.sets.startFrom(start)
 	}
 	return []string{runVariable + "=" + s.Run, fmt.Sprint("KEDGE_RESTORED_STEP=", max(saved.Step, 0)), "KEDGE_RESTORED_SET=" + saved.Label}, err
 }

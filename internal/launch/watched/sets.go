@@ -20,10 +20,18 @@ type place struct {
 	part string
 }
 
+// writer stands for the processes that write some files of every set, in step with each other.
+type writer struct {
+	node, pattern int
+	rank          string
+}
+
 type written struct {
 	name
 	path string
 }
+
+func (f written) writer(node int) writer { return writer{node, f.pattern, f.rank} }
 
 // set is the restart files of one moment.
 type set struct {
@@ -34,29 +42,41 @@ type set struct {
 	files      map[place]written
 	version    int // rises with every write
 	proven     bool
-	against    objection // why it was not saved when last tried
-	tried      int       // the version then
+	between    bool        // it lacks a required part
+	doubted    bool        // it was passed over, since it looks unfinished
+	number     int         // counts the launch's sets
+	last       bool        // the program has exited with 0 after it
+	renames    []time.Time // of its files into place
+	disputed   bool        // see pairing
+	against    objection   // why it was not saved when last tried
+	tried      int         // the version then
 }
 
 // sets follows what a launch writes. It does no I/O.
 type sets struct {
 	matcher
-	ranks    int
-	saved    int64  // the step of the newest checkpoint, or -1
-	floor    string // the key of the newest set that is of no more interest
-	open     []*set // the later ones, oldest first
-	base     int64  // the step before theirs, if steps are counted
-	writes   int    // heard of so far
-	first    int64  // base, at the launch
-	turns    map[place]turn
-	pointers map[place][]version
-	rewound  string         // a first file of an earlier set, which shows that the program did not resume
-	renames  map[string]int // to each fixed name, less the changes that were seen in it
-	model    model
+	ranks               int
+	saved               int64  // the step of the newest checkpoint, or -1
+	floor               string // the key of the newest set that is of no more interest
+	open                []*set // the later ones, oldest first
+	base                int64  // the step before theirs, if steps are counted
+	writes              int    // heard of so far
+	first               int64  // base, at the launch
+	turns               map[place]turn
+	pointers            map[place][]version
+	rewound             string         // a first file of an earlier set, which shows that the program did not resume
+	renames             map[string]int // to each fixed name, less the changes that were seen in it
+	model               model
+	begun               int // sets since the last save
+	passed              row // of the sets that are no longer open
+	launched            time.Time
+	numbered, lastWhole int // the numbers of the newest set, and of the newest that had all required parts
+	labels
+	pairing
 }
 
 func newSets(m matcher, ranks int, restored *record) *sets {
-	return &sets{matcher: m, ranks: ranks, saved: restored.Step, base: max(restored.Step, 0), floor: m.naming.key(restored.Label),
+	return &sets{launched: time.Now(), labels: newLabels(restored.Label), matcher: m, ranks: ranks, saved: restored.Step, base: max(restored.Step, 0), floor: m.naming.key(restored.Label),
 		first: max(restored.Step, 0), turns: map[place]turn{}, pointers: map[place][]version{}, renames: map[string]int{}}
 }
 
@@ -69,9 +89,13 @@ func (s *sets) note(node int, n name, w write) {
 	case s.naming == byRename && !w.Renamed:
 		s.renames[w.Path]--
 	case !s.naming.reused() && n.key <= s.floor:
-		if n.key < s.floor && s.writes == 0 {
+		if n.key < s.floor && s.writes == 0 && w.Past == notPast {
 			s.rewound = w.Path
+		} else if n.key < s.floor && (w.Past == newLabel || w.Past == rewritten && s.model.usual[at] != nil) {
+			s.wentBack(n.label, w)
 		}
+		return
+	case w.Past != notPast:
 		return
 	default:
 		c := s.setFor(at, n, w)
@@ -81,9 +105,13 @@ func (s *sets) note(node int, n name, w write) {
 		c.files[at], c.version = (written{n, w.Path}), c.version+1
 		if w.Gone {
 			delete(c.files, at)
+			break
 		} else if w.Renamed {
 			s.renames[w.Path]++
+			s.renamed(c, w.heard.Add(-w.Age))
 		}
+		s.model.wrote(n.part)
+		s.wentOn(w.ModifiedNs)
 	}
 	s.writes++
 }
@@ -101,11 +129,16 @@ func (s *sets) setFor(at place, n name, w write) *set {
 	if s.naming.reused() {
 		i = s.turnOf(at, n, w)
 		found = i < len(s.open)
+	} else if !s.inOrder(at.node, n, w) && !found {
+		s.wentBack(n.label, w)
+		return nil
 	}
 	if i < 0 {
 		return nil
 	} else if !found {
-		s.open = slices.Insert(s.open, i, &set{label: n.label, key: n.key, seen: time.Now(), beganNs: w.ModifiedNs, files: map[place]written{}})
+		s.begun, s.numbered = s.begun+1, s.numbered+1
+		s.met(s.matcher, n, w)
+		s.open = slices.Insert(s.open, i, &set{number: s.numbered, label: n.label, key: n.key, seen: time.Now(), beganNs: w.ModifiedNs, files: map[place]written{}})
 		for j, c := range s.open[i:] {
 			c.step = s.base + int64(i+j) + 1
 			if s.naming == byStep {
@@ -121,8 +154,16 @@ type turn struct {
 	step   int64
 	key    string
 	last   write
-	again  int  // how often it has been written over in this turn
-	unsure bool // turns may have passed unseen, so the files' times decide
+	before write // the last of the turn before
+	began  int   // the listing that found this turn
+	again  int   // how often it has been written over in this turn
+	unsure bool  // turns may have passed unseen, so the files' times decide
+}
+
+// isLate reports whether a write is the end of the turn before. A listing can look at one slot just before it
+// is finished, and at the next just after it is begun. Any other write with an earlier time is a clock's doing.
+func (t turn) isLate(w write) bool {
+	return w.Path == t.before.Path && w.Listing <= t.began+1 && t.before.ModifiedNs <= w.ModifiedNs && w.ModifiedNs <= t.last.ModifiedNs
 }
 
 // turnOf counts each part's turns, and returns the place in open of the one that it has come to.
@@ -131,8 +172,8 @@ func (s *sets) turnOf(at place, n name, w write) int {
 	switch {
 	case !known:
 		t = turn{step: s.base + 1, unsure: s.base > s.first}
-	case w.ModifiedNs < t.last.ModifiedNs && t.key != n.key:
-		return -1 // late news of the turn before
+	case t.key != n.key && t.isLate(w):
+		return -1
 	case t.key != n.key || w.Renamed:
 		t.step, t.unsure = t.step+1, t.unsure || s.naming == bySlot && w.Listing == t.last.Listing
 	default:
@@ -150,27 +191,45 @@ func (s *sets) turnOf(at place, n name, w write) int {
 	for i >= 0 && i < len(s.open) && (s.open[i].key != n.key || t.unsure && i+1 < len(s.open) && s.open[i+1].beganNs < w.ModifiedNs) {
 		i++
 	}
-	s.turns[at] = turn{s.base + int64(i) + 1, n.key, w, 0, t.unsure}
+	s.turns[at] = turn{step: s.base + int64(i) + 1, key: n.key, last: w, before: t.last, began: w.Listing, unsure: t.unsure}
 	return i
 }
 
-// ready returns the proven sets, newest first.
+// ready returns the proven sets, newest first. One rank may be whole sets behind the
+// others, so each writer must have left a set behind: it has begun two more, or every file of the next.
 func (s *sets) ready(finished bool) (ready []*set) {
-	for i, c := range slices.Backward(s.open) {
-		later := s.open[i+1:]
-		leftBehind := len(later) > 1 || len(later) == 1 && c.lacks(later[0]) == "" || s.naming == byRename
-		// One rank may be whole sets behind the others, and then its part is still to come.
-		if c.proven = finished || (c.proven || leftBehind) && s.missing(c) == ""; c.proven {
+	later, next := map[writer]int{}, map[writer]*set{}
+	for _, c := range slices.Backward(s.open) {
+		leftBehind := true
+		c.last = finished && c == s.newest()
+		for at, f := range c.files {
+			if by := f.writer(at.node); later[by] == 0 || later[by] == 1 && !next[by].has(at) {
+				leftBehind = false
+			}
+		}
+		if c.proven = finished || (leftBehind || s.naming == byRename) && s.missing(c) == ""; c.proven {
 			ready = append(ready, c)
+		}
+		for at, f := range c.files {
+			if by := f.writer(at.node); next[by] != c {
+				later[by], next[by] = later[by]+1, c
+			}
 		}
 	}
 	return ready
 }
 
+func (c *set) title() string { return cmp.Or(c.label, fmt.Sprint(c.step)) }
+
+func (c *set) has(at place) bool {
+	_, ok := c.files[at]
+	return ok
+}
+
 // lacks returns a part of c that other does not have.
 func (c *set) lacks(other *set) string {
 	for at := range c.files {
-		if _, ok := other.files[at]; !ok {
+		if !other.has(at) {
 			return at.part
 		}
 	}
@@ -187,7 +246,7 @@ func (s *sets) missing(c *set) string {
 		ranks[f.pattern][f.rank] = true
 	}
 	for at, versions := range s.pointers {
-		if s.naming.versionFor(versions, c.label) == nil {
+		if s.versionFor(versions, c) == nil {
 			return fmt.Sprintf("%s was not seen to name it", at.part)
 		}
 		n, _ := s.parse(at.part)
@@ -213,6 +272,7 @@ func (s *sets) overwritten(c *set) bool {
 
 // drop forgets a set and those before it.
 func (s *sets) drop(c *set) {
+	s.passed = s.rowBefore(slices.Index(s.open, c) + 1)
 	s.open, s.base = s.after(c), c.step
 	if !s.naming.reused() {
 		s.floor = c.key

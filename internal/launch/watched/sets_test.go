@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -20,30 +21,35 @@ import (
 // "exit" is a successful one, and "?10" expects that step to be the newest that may be saved.
 func TestWhichSetsAreSaved(t *testing.T) {
 	for name, story := range map[string]string{
-		"a set needs proof":               `r.{step}.* | 0:r.1.a=5 ? 0:r.1.b=5 ? 0:r.2.a=5 ? 0:r.2.b=1 ?1`,
-		"a rank that is sets behind":      `r.{step}.{rank} | 0:r.1.0=1 0:r.2.0=1 0:r.3.0=1 ? 1:r.1.1=1 ?1 1:r.2.1=1 ?1 1:r.3.1=1 ?2`,
-		"a part that is never written":    `a.{step} b.{step} | 0:a.1=1 0:a.2=1 0:a.3=1 exit ?`,
-		"a part that is left out once":    `r.{step}.* | 0:r.1.a=1 0:r.1.b=1 0:r.2.a=1 0:r.3.a=1 0:r.3.b=1 ?1 ?1 0:r.4.a=1 0:r.4.b=1 ?3`,
-		"a first set that is given up":    `r.{step}.* | 0:r.1.a=1 0:r.2.a=1 0:r.2.b=1 ? exit ?2`,
-		"a file that is given up twice":   `r.{step} | 0:r.1=9 0:r.2=9 ?1 0:r.3=4 ?2 0:r.4=9 ?2 0:r.5=4 ?4 0:r.6=4 ?4 0:r.7=9 ?4`,
-		"files that shrink for good":      `r.{step} | 0:r.1=9 0:r.2=9 ?1 0:r.3=4 ?2 0:r.4=4 ?2 0:r.5=4 ?2 0:r.6=4 ?5`,
-		"sizes that vary":                 `r.{step} | 0:r.1=9 0:r.2=7 ?1 0:r.3=5 ?1 0:r.4=3 ?3 0:r.5=2 ?4`,
-		"a header that is a byte shorter": `r.{step} | 0:r.1=9001 0:r.2=9001 ?1 0:r.3=9000 ?2 exit ?3`,
-		"a smaller last set":              `r.{step} | 0:r.1=5 0:r.2=3 ?1 exit ?2`,
-		"an exit that hides a short file": `r.{step} | 0:r.1=5 0:r.2=5 ?1 0:r.3=3 ?2 exit ?2`,
-		"slots":                           `r.{slot} | 0:r.A=5 0:r.A=5 ? 0:r.B=5 ?1 0:r.A=5 ?2 0:r.A=5 0:r.B=5 ?3 exit ?4`,
-		"a slot that is written over":     `r.{slot}.* | 0:r.A.x=5 0:r.A.y=5 0:r.B.x=5 0:r.A.x=5 ? 0:r.B.y=5 0:r.A.y=5 ?2`,
-		"a node that reports late":        `r.{slot}.{rank} | 0:r.A.0=1 0:r.B.0=1 0:r.A.0=1 0:r.B.0=1 ? 1:r.A.1=1 1:r.B.1=1 1:r.A.1=1 1:r.B.1=1 ?3`,
-		"turns that one node misses":      `r.{slot}.{rank} | 0:r.A.0=1 1:r.A.1=1 0:r.B.0=1 0:r.A.0=1 0:r.B.0=1 1:r.B.1=1 0:r.A.0=1 1:+r.A.1=1 0:r.B.0=1 1:r.B.1=1 ?5`,
-		"times are counted in order":      `{time}/U | 0:10/U=1 0:1e-05/U=1 0:-2/U=1 0:9.5/U=1 ?3`,
-		"two names that are renamed":      `a b | 0:>a=1 ? 0:>b=1 ?1 0:>b=1 ?1 0:>a=1 ?2`,
-		"a pointer that falls behind":     `r.{step} p | 0:r.4=1 0:p@mom5.4 0:r.5=1 ?4 0:r.6=1 0:p@mom5.6 ?4 0:r.7=1 ?6`,
+		"a set needs proof":                 `r.{step}.* | 0:r.1.a=5 ? 0:r.1.b=5 ? 0:r.2.a=5 ? 0:r.2.b=1 ?1`,
+		"a rank that is sets behind":        `r.{step}.{rank} | 0:r.1.0=1 0:r.2.0=1 0:r.3.0=1 ? 1:r.1.1=1 ? 1:r.2.1=1 ?1 1:r.3.1=1 ?2`,
+		"a part that is never written":      `a.{step} b.{step} | 0:a.1=1 0:a.2=1 0:a.3=1 exit ?`,
+		"a part that is left out once":      `r.{step}.* | 0:r.1.a=1 0:r.1.b=1 0:r.2.a=1 0:r.3.a=1 0:r.3.b=1 ?1 ?1 0:r.4.a=1 0:r.4.b=1 ?3`,
+		"a first set that is given up":      `r.{step}.* | 0:r.1.a=1 0:r.2.a=1 0:r.2.b=1 ? exit ?2`,
+		"a file that is given up twice":     `r.{step} | 0:r.1=9 0:r.2=9 ?1 0:r.3=4 ?2 0:r.4=9 ?2 0:r.5=4 ?4 0:r.6=4 ?4 0:r.7=9 ?4`,
+		"files that shrink for good":        `r.{step} | 0:r.1=9 0:r.2=9 ?1 0:r.3=4 ?2 0:r.4=4 ?2 0:r.5=4 ?2 0:r.6=4 ?5`,
+		"sizes that vary":                   `r.{step} | 0:r.1=9 0:r.2=7 ?1 0:r.3=5 ?1 0:r.4=3 ?3 0:r.5=2 ?4`,
+		"a header that is a byte shorter":   `r.{step} | 0:r.1=9001 0:r.2=9001 ?1 0:r.3=9000 ?2 exit ?3`,
+		"a smaller last set":                `r.{step} | 0:r.1=5 0:r.2=3 ?1 exit ?2`,
+		"an exit that hides a short file":   `r.{step} | 0:r.1=5 0:r.2=5 ?1 0:r.3=3 ?2 exit ?2`,
+		"slots":                             `r.{slot} | 0:r.A=5 0:r.A=5 ? 0:r.B=5 ?1 0:r.A=5 ?2 0:r.A=5 0:r.B=5 ?3 exit ?4`,
+		"a slot that is written over":       `r.{slot}.* | 0:r.A.x=5 0:r.A.y=5 0:r.B.x=5 0:r.A.x=5 ? 0:r.B.y=5 0:r.A.y=5 ?2`,
+		"a node that reports late":          `r.{slot}.{rank} | 0:r.A.0=1 0:r.B.0=1 0:r.A.0=1 0:r.B.0=1 ? 1:r.A.1=1 1:r.B.1=1 1:r.A.1=1 1:r.B.1=1 ?3`,
+		"turns that one node misses":        `r.{slot}.{rank} | 0:r.A.0=1 1:r.A.1=1 0:r.B.0=1 0:r.A.0=1 0:r.B.0=1 1:r.B.1=1 0:r.A.0=1 1:+r.A.1=1 0:r.B.0=1 1:r.B.1=1 ?5`,
+		"times are counted in order":        `{time}/U | 0:10/U=1 0:+1e-05/U=1 0:+-2/U=1 0:+9.5/U=1 ?3`,
+		"two names that are renamed":        `a b | 0:>a=1 ? 0:>b=1 ?1 0:>b=1 ?1 0:>a=1 ?2`,
+		"a stump among growing files":       `r.{step} | 0:r.1=9000 0:r.2=9100 ?1 0:r.3=9200 ?2 0:r.4=7000 ?3 0:r.5=9400 ?3 0:r.6=1 ?5`,
+		"a stump that is looked at twice":   `r.{step}.* | 0:r.1.a=1 0:r.1.b=1 0:r.1.c=1 0:r.2.a=1 0:r.3.a=1 0:r.4.a=1 ?1 0:r.2.b=1 ?1 0:r.4.b=1 0:r.5.a=1 ?1`,
+		"a stump that comes with the first": `r.{step} | 0:r.1=9000 0:r.2=9 0:r.3=9000 ?1`,
+		"a label that goes down":            `r.{step} | 0:r.9=1 0:r.8=1 ? 0:r.7=1 ?`,
+		"a pointer that falls behind":       `r.{step} p | 0:r.4=1 0:p@mom5.4 0:r.5=1 ?4 0:r.6=1 0:p@mom5.6 ?4 0:r.7=1 ?6`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			patterns, events, _ := strings.Cut(story, "|")
 			m, err := Patterns{Restart: strings.Fields(patterns)}.compile()
 			require.NoError(t, err)
 			s, bytes, finished := newSets(m, 2, &record{Step: -1}), map[string]int64{}, false
+			listings := map[byte]int{}
 			for i, event := range strings.Fields(events) {
 				if want, ok := strings.CutPrefix(event, "?"); ok {
 					saveNewest(s, bytes, finished)
@@ -53,8 +59,9 @@ func TestWhichSetsAreSaved(t *testing.T) {
 					path, text, isPointer := strings.Cut(file, "@")
 					w := write{Path: path, Renamed: event[2] == '>', ModifiedNs: int64(i), Listing: i}
 					if event[2] == '+' {
-						w.Listing = s.turns[place{1, "r.*.1"}].last.Listing
+						w.Listing = listings[event[0]]
 					}
+					listings[event[0]] = w.Listing
 					bytes[path], _ = strconv.ParseInt(size, 10, 64)
 					if isPointer {
 						w.Pointer = &slice{Text: text}
@@ -68,20 +75,26 @@ func TestWhichSetsAreSaved(t *testing.T) {
 }
 
 // saveNewest does as the Session would, with no watchers.
-func saveNewest(s *sets, bytes map[string]int64, finished bool) {
-	for _, c := range s.ready(finished) {
+func saveNewest(s *sets, bytes map[string]int64, finished bool, saved ...func(*set, verdict)) {
+	_ = s.saveNewest(finished, func(c *set) (objection, error) {
+		if against := s.unfit(c, finished, time.Now()); against.why != "" {
+			return against, nil
+		} else if s.overwritten(c) {
+			return objection{why: "overwritten"}, nil
+		}
 		sizes := map[place]int64{}
 		for at, f := range c.files {
 			sizes[at] = bytes[f.path]
 		}
-		if c.tried != c.version && s.missing(c) == "" && !s.overwritten(c) && s.model.shortfall(c, sizes, s.open) == "" {
-			s.saved = c.step
-			s.model.learn(sizes)
-			s.drop(c)
-			return
+		v := s.judge(c, sizes, "run-1")
+		if v.against == "" {
+			s.model = v.model
+			for _, tell := range saved {
+				tell(c, v)
+			}
 		}
-		c.tried = c.version
-	}
+		return objection{why: v.against}, nil
+	})
 }
 
 func TestSlicesCoverSharedFilesOnceAndEvenly(t *testing.T) {

@@ -1,7 +1,9 @@
 package watched
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,18 +19,22 @@ type timeline struct {
 	blind    []*output        // whose first writes may have come before they were followed
 	spans    map[string]*span // by key
 	latest   *span
-	entered  []*span        // that have a new directory, whose first files may have been missed
-	births   map[string]int // of files that may be renamed into place
-	deafened bool           // the next span may have lost its first events
-	finished bool           // the program has exited with 0, so its buffers are empty
+	entered  []*span          // that have a new directory, whose first files may have been missed
+	births   map[string]int   // of files that may be renamed into place
+	opens    map[string][]int // of sets' files that are not yet closed
+	deafened bool             // the next span may have lost its first events
+	finished bool             // the program has exited with 0, so its buffers are empty
 }
 
 // span is when a set was written.
 type span struct {
-	first, opened, last int // opened is the last open that led to a write
-	opening             int
-	firstPath           string
-	lossy               bool
+	first, last int
+	joined      int // when the last rank began it, of those that were in step with the first
+	ranks       map[string]bool
+	began       time.Time
+	bornNs      int64 // of the oldest file that was written out of sight; 0 if none was, and -1 if it is not known
+	firstPath   string
+	lossy       bool
 }
 
 type output struct {
@@ -53,15 +59,15 @@ type state struct {
 // fact, and the kernel tells of a write only once that is over. So a reading counts
 // when it has been repeated, or a restart file was written after it, with no write between.
 type length struct {
-	bytes      int64
-	read, sure bool
+	bytes, modifiedNs int64
+	read, sure        bool
 }
 
 // keptStates bounds how much may happen to an output before a set is saved.
 const keptStates = 4096
 
 func newTimeline() timeline {
-	return timeline{outputs: map[string]*output{}, unsure: map[string]bool{}, spans: map[string]*span{}, births: map[string]int{}}
+	return timeline{outputs: map[string]*output{}, unsure: map[string]bool{}, spans: map[string]*span{}, births: map[string]int{}, opens: map[string][]int{}}
 }
 
 func (t *timeline) mark() int {
@@ -74,24 +80,58 @@ func (t *timeline) mark() int {
 	return t.now
 }
 
-func (t *timeline) openedSet(key string) {
-	if s := t.spans[key]; s != nil {
-		s.opening = t.mark()
+// source says where a file that has just got a set's name was written.
+type source struct {
+	at     int   // the event at which it was begun
+	bornNs int64 // or else its time of birth, as span has it
+}
+
+// An open does not say what it is for, and the kernel merges equal events. So the open that a write began
+// with is taken to be the last that no reader's close explains.
+
+func (t *timeline) openedSet(path string) {
+	if len(t.opens) == keptStates {
+		clear(t.opens)
 	}
+	opens := t.opens[path]
+	t.opens[path] = append(opens[max(len(opens)-keptSets, 0):], t.mark())
+}
+
+// closedSet returns the open that a close belongs to, or 0.
+func (t *timeline) closedSet(path string, wrote bool) (opened int) {
+	opens := t.opens[path]
+	if len(opens) > 0 {
+		opened, t.opens[path] = opens[len(opens)-1], opens[:len(opens)-1]
+	}
+	if wrote || len(opens) < 2 {
+		delete(t.opens, path)
+	}
+	return opened
 }
 
 func (t *timeline) begin(key string, at int) *span {
-	t.spans[key], t.deafened = &span{first: at, opening: at, lossy: t.deafened}, false
+	t.spans[key], t.deafened = &span{first: at, ranks: map[string]bool{}, began: time.Now(), lossy: t.deafened}, false
 	return t.spans[key]
 }
 
-func (t *timeline) wroteSet(key string, isDir, reused bool) {
-	s, at := t.spans[key], t.mark()
-	if s == nil || reused && s != t.latest {
-		s = t.begin(key, at)
+func (s *span) add(rank string, from source, at int) {
+	begun := cmp.Or(from.at, at)
+	s.first, s.last = min(s.first, begun), at
+	if from.bornNs != 0 {
+		s.bornNs = min(cmp.Or(s.bornNs, from.bornNs), from.bornNs)
 	}
-	s.opened, s.last, t.latest = s.opening, at, s
-	if isDir {
+	if rank != "" && !s.ranks[rank] && time.Since(s.began) < rankSkew {
+		s.ranks[rank], s.joined = true, max(s.joined, begun)
+	}
+}
+
+func (t *timeline) wroteSet(n name, from source, isDir, reused bool) {
+	s, at := t.spans[n.key], t.mark()
+	if s == nil || reused && s != t.latest {
+		s = t.begin(n.key, at)
+	}
+	s.add(n.rank, from, at)
+	if t.latest = s; isDir {
 		t.entered = append(t.entered, s)
 	}
 }
@@ -103,17 +143,26 @@ func (t *timeline) created(path string) {
 	t.births[path] = t.mark()
 }
 
-func (t *timeline) renamedSet(path, from string) {
-	s, at := t.spans[""], t.mark()
-	born, known := t.births[from]
-	if delete(t.births, from); !known {
-		born = at
+// origin returns where a file comes from that was renamed to path. Its old name is empty if that is not watched.
+func (t *timeline) origin(path, old string) source {
+	if born, known := t.births[old]; known {
+		delete(t.births, old)
+		return source{at: born}
 	}
+	var stat unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &stat) != nil || stat.Mask&unix.STATX_BTIME == 0 {
+		return source{bornNs: -1}
+	}
+	return source{bornNs: cmp.Or(time.Unix(stat.Btime.Sec, int64(stat.Btime.Nsec)).UnixNano(), -1)}
+}
+
+func (t *timeline) renamedSet(path, rank string, from source) {
+	s, at := t.spans[""], t.mark()
 	if s == nil || s.firstPath == path {
-		s = t.begin("", born)
+		s = t.begin("", at)
 		s.firstPath = path
 	}
-	s.first, s.opened, s.last = min(s.first, born), born, at
+	s.add(rank, from, at)
 }
 
 func (o *output) current() state { return o.states[len(o.states)-1] }
@@ -213,12 +262,12 @@ func (t *timeline) lostEvents() {
 func (t *timeline) measure(readEvents func()) bool {
 	type reading struct {
 		since int
-		bytes int64
+		stamp
 	}
 	readings := map[string]reading{}
 	for path := range t.unsure {
 		if now := t.outputs[path].current(); !now.sure {
-			readings[path] = reading{now.since, stampOf(path).bytes}
+			readings[path] = reading{now.since, stampOf(path)}
 		}
 	}
 	readEvents()
@@ -230,7 +279,7 @@ func (t *timeline) measure(readEvents func()) bool {
 				o.begun = now.since
 			}
 			now.sure = now.read && now.bytes == r.bytes
-			now.read, now.bytes, o.bytes = true, r.bytes, r.bytes
+			now.read, now.bytes, now.modifiedNs, o.bytes = true, r.bytes, r.modifiedNs, r.bytes
 		}
 		if now.sure {
 			delete(t.unsure, path)
@@ -247,6 +296,7 @@ const (
 	replaced  doubt = "the program has since begun it anew"
 	elsewhere doubt = "its writer's node was not seen to write a restart file; have the rank that writes it write one too"
 	meanwhile doubt = "it grew while the set was written; have the program finish a set before it writes more, or leave out --output"
+	unseen    doubt = "it is not known when the set was begun; have the program write its temporary file in the directory that it ends up in"
 	buffered  doubt = "it was open, and its writer may have kept some of it in a buffer; give --output-flushed if the program flushes it before each set, or else have it close the file"
 )
 
@@ -269,7 +319,7 @@ func (t *timeline) extentAt(path, key string, flushed bool) extent {
 		i, _ := slices.BinarySearchFunc(o.states, event, func(s state, event int) int { return s.since - event })
 		return i
 	}
-	first, opened, last := after(s.first), after(s.opened), after(s.last)
+	first, joined, last := after(s.first), after(max(s.first, s.joined)), after(s.last)
 	if s.lossy || first == 0 && o.trimmed {
 		return extent{Doubt: hurried}
 	} else if last == 0 {
@@ -282,11 +332,16 @@ func (t *timeline) extentAt(path, key string, flushed bool) extent {
 	grown := then.length != o.current().length
 	e := extent{Bytes: then.bytes, Replaced: o.begun > s.last, live: then.open || grown}
 	switch {
-	// Ranks reach a step at slightly different times, so one may write that step's output after another has begun the set.
-	case opened == 0 || o.states[opened-1].length != then.length || then.bursts > burstsBefore+1:
+	// Ranks reach a step at slightly different times, so one may write that step's output after another has begun the set,
+	// but before it begins its own file.
+	case joined == 0 || o.states[joined-1].length != then.length || then.bursts > burstsBefore+1:
 		e.Doubt = meanwhile
 	case !then.sure:
 		e.Doubt = hurried
+	case s.bornNs < 0:
+		e.Doubt = unseen
+	case s.bornNs > 0 && then.modifiedNs > s.bornNs:
+		e.Doubt = meanwhile
 	// A later close proves nothing, since the kernel also closes the files of a program that dies.
 	case then.open && !flushed && (grown || !t.finished):
 		e.Doubt = buffered

@@ -127,10 +127,11 @@ func (w *watcher) observe(ctx context.Context, floor string) (r report, err erro
 		return r, err
 	}
 	w.lister = &lister{matcher: w.matcher, own: where(w.dirs(), w.cares), follow: w.observer.followListed, news: w.news, floor: floor,
-		found: map[string]*found{}, inputs: map[string]stamp{}, pointers: map[string]*pointer{}, changed: time.Now()}
+		found: map[string]*found{}, keys: map[string]int{}, inputs: map[string]stamp{}, pointers: map[string]*pointer{}, changed: time.Now()}
 	if w.lister.list(false); len(w.lister.own) > 0 {
 		go w.lister.run(ctx, w.observer.stirred)
 	}
+	r.Start = w.lister.start()
 	r.Outputs, err = w.ownOutputs()
 	return r, err
 }

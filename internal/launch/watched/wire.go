@@ -40,6 +40,8 @@ type order struct {
 	Shared   []string         // prepare: the directories that every node sees
 	Key      string           // observe, inspect and release: of a set
 	Label    string           // commit
+	Model    remembered       // commit
+	Hold     string           // commit: why the checkpoint before it must be pinned
 	Step     int64            // commit
 	Finished bool             // flush: the program has exited
 	Slices   []slice          // stage: to copy; prepare and publish: one of each file to put back
@@ -70,6 +72,8 @@ type report struct {
 
 	Against string            // inspect, stage and commit: why the set cannot be saved now
 	Passing bool              // that may pass with no further write
+	Outage  bool              // it is Kedge's own trouble, and says nothing of later sets
+	Start   []string          // observe: the files of the newest set that is there
 	Files   []slice           // inspect: those that it was asked about, whole
 	Outputs map[string]int64  // observe and inspect: the sizes of those in its care
 	Extents map[string]extent // inspect: of the outputs that its node has written to
@@ -84,7 +88,19 @@ type write struct {
 	Pointer    *slice // its new version
 	ModifiedNs int64
 	Listing    int // in which it was found
+	Past       past
+	Age        time.Duration // of a rename, when it was reported
+	heard      time.Time     // by whoever has it now
 }
+
+// past says how a write concerns a set that is of no more interest.
+type past int
+
+const (
+	notPast  past = iota
+	newLabel      // no such set was there before
+	rewritten
+)
 
 // slice is some or all of a file.
 type slice struct {
