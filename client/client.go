@@ -121,7 +121,7 @@ func (c *Client) Close() error {
 		c.unpin(name)
 	}
 	if code != C.KEDGE_OK {
-		return &Error{Code(code), "the last checkpoint did not reach the agent; call Wait before Close to learn why"}
+		return &Error{Code(code), "the last checkpoint was skipped; call Wait before Close to learn why"}
 	}
 	return nil
 }

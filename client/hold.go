@@ -12,3 +12,10 @@ func (c *Client) Hold(reason string) {
 	defer s.free()
 	C.kedge_hold(c.k, s.add(reason))
 }
+
+// SkipCall is Skip in place of a Checkpoint with this step and these flags, so that a missed pin is remembered.
+func (c *Client) SkipCall(step int64, flags Flags, why string) error {
+	var s cStrings
+	defer s.free()
+	return c.result(C.kedge_skip_call(c.k, C.int64_t(step), C.uint(flags), s.add(why)))
+}

@@ -1,6 +1,8 @@
 /* The checkpoint call, and the wait for its outcome. */
 #include "internal.h"
 
+#include "history.h"
+
 /* All that one call owns until the agent admits its snapshot. */
 struct attempt {
   int64_t step, started, deadline;
@@ -23,8 +25,9 @@ static uint64_t place(struct items *items, uint64_t offset) {
 
 static int describe(kedge_t *k, struct attempt *a) {
   int code = kdg_check_regions(k, false);
+  if (!code) code = kdg_check_records(k);
   if (!code) code = kdg_mark_outputs(k, a->deadline, a->flags & KEDGE_REQUIRED, &a->snapshot.gate);
-  if (!code) code = kdg_list_files(k, &a->files);
+  if (!code) code = kdg_list_files(k, a->step, &a->files);
   if (code) return code;
   kdg_sum_same(k);
   k->file_bytes = place(&a->files, place(&k->regions, 0)) - k->region_bytes;
@@ -45,7 +48,8 @@ static void parts_without_span(const struct view *v, const struct item *r, const
 }
 
 /* A new page can cost a hundred times its copy. Usually the helper has mapped all that the call will write.
- * What it has not is done first, as part of the wait for a buffer, so that the call can still give up. Needs the lock. */
+ * What it has not is done first, as part of the wait for a buffer, so that the call can still give up.
+ * A required call maps all its pages, or the next call might have to, beyond its own patience. Needs the lock. */
 static int map_pages(kedge_t *k, const struct attempt *a) {
   const struct view *v = &a->snapshot.view;
   const struct span *span = v->spans;
@@ -53,7 +57,7 @@ static int map_pages(kedge_t *k, const struct attempt *a) {
   bool mapped = true;
   for (const struct item *r = k->regions.at; mapped && r < k->regions.at + k->regions.count; r++) {
     struct range parts[2] = {{0, r->bytes}, {0, 0}};
-    if (k->mode != COPY) parts_without_span(v, r, &span, parts);
+    if (k->mode != COPY && !(a->flags & KEDGE_REQUIRED)) parts_without_span(v, r, &span, parts);
     for (int i = 0; mapped && i < 2; i++) {
       uint64_t bytes = parts[i].end - parts[i].start;
       /* The ends of a span are a few pages, and not worth a whole chunk. */
@@ -113,7 +117,7 @@ static int ask_for_buffer(kedge_t *k, struct attempt *a, struct message *m) {
 
 static int begin(kedge_t *k, struct attempt *a) {
   int code = describe(k, a);
-  if (!code) code = kdg_take_files(k);
+  if (!code) code = kdg_take_files(k, &a->files);
   if (code) return code;
   struct message m = {.kind = BEGIN, .arg = {k->calls, (uint64_t)a->step, a->flags | k->hold_seq << HOLD_SHIFT, replaces(k, a)}};
   snprintf(m.text, sizeof m.text, "%s%c%s%c%s", kdg_mode_name(k->mode), 0, k->mode_reason, 0, k->hold);
@@ -148,7 +152,9 @@ static void give_up(kedge_t *k, struct attempt *a, const char *cause) {
   kdg_lock(k);
   if (!kdg_send_notice(k)) kdg_send(k->link, &m, NULL, 0);
   kdg_unlock(k);
+  if (k->doubted == k->calls) k->own_skips--, k->doubted = 0; /* it is counted anew, with its reason */
   kdg_note_skip(k, k->error);
+  k->told = k->calls;
   if (k->pinning) kdg_fail(k, KEDGE_SKIPPED, "%s", k->skip_reason);
 }
 
@@ -166,14 +172,28 @@ static int start_call(kedge_t *k, struct attempt *a) {
   a->deadline = kdg_after(required ? k->required_timeout : k->max_stall);
   if (!required && a->deadline != NEVER) a->deadline -= paged;
   int code = kdg_connect(k, required ? (int64_t)kdg_min((uint64_t)k->required_timeout, SOCKET_PATIENCE) : 0, a->deadline);
-  k->calls++;
+  kdg_read_status(k);
+  kdg_review_pins(k, false);
+  k->calls++, k->restores = 0;
   k->skipped = k->unsafe = k->probed = false;
   k->pinning = a->flags & KEDGE_PIN;
+  if (k->pinning) kdg_note_pin(k, a->step);
   k->stall = 0;
   return code;
 }
 
-int kedge_checkpoint(kedge_t *k, int64_t step, unsigned flags) {
+/* Such a block may be a tile that is new, so it is no ground for a refusal. */
+static void hold_for_late_block(kedge_t *k) {
+  const char *name = kdg_late_block(k);
+  char reason[sizeof k->hold];
+  if (!name) return;
+  snprintf(reason, sizeof reason, "rank %d protected the block \"%.60s\" only after its restore on another layout; unpin this if it had no cells of that block", k->rank, name);
+  kedge_hold(k, reason);
+  k->hold_seq = k->restored_after + 1, k->unjudged = false;
+}
+
+/* It has a frame of its own, for kdg_check_frames. */
+__attribute__((noinline)) int kedge_checkpoint(kedge_t *k, int64_t step, unsigned flags) {
   int code = kdg_usable(k);
   if (code) return code;
   /* A rehearsal waits here, and not after the snapshot, so that the program runs beside that as it usually does. */
@@ -191,6 +211,8 @@ int kedge_checkpoint(kedge_t *k, int64_t step, unsigned flags) {
   k->started = !k->unrestored;
   if (replaces(k, &a) >= (uint64_t)k->restored_id) kdg_free_items(&k->unfilled);
   if (!code) code = kdg_check_filled(k);
+  if (!code) code = kdg_check_frames(k, __builtin_frame_address(0));
+  if (!code && replaces(k, &a) < (uint64_t)k->restored_id) hold_for_late_block(k);
   if (!code) code = begin(k, &a);
   bool stalled = code == KEDGE_ETIMEOUT || code == KEDGE_ENOAGENT;
   if (code) give_up(k, &a, stalled ? "stalled" : "rank");
@@ -200,7 +222,7 @@ int kedge_checkpoint(kedge_t *k, int64_t step, unsigned flags) {
     kdg_drop_files(k);
     kdg_remove_folder(&k->reading);
   } else {
-    k->asked_before = k->leftovers = k->writing.fd >= 0;
+    kdg_leave_files(k, step);
   }
   kdg_close(&a.table_fd);
   kdg_close(&a.buffer_fd);
@@ -212,10 +234,12 @@ int kedge_checkpoint(kedge_t *k, int64_t step, unsigned flags) {
   return code;
 }
 
-int kedge_skip(kedge_t *k, const char *why) {
+int kedge_skip(kedge_t *k, const char *why) { return kedge_skip_call(k, 0, 0, why); }
+
+int kedge_skip_call(kedge_t *k, int64_t step, unsigned flags, const char *why) {
   int code = kdg_usable(k);
   if (code) return code;
-  struct attempt a = {0};
+  struct attempt a = {.step = step, .flags = flags & KEDGE_PIN};
   char reason[512];
   snprintf(reason, sizeof reason, "%s", why && *why ? why : "the application gave up the checkpoint");
   start_call(k, &a);
@@ -237,9 +261,11 @@ int kedge_wait(kedge_t *k, int level, double timeout_s, kedge_info_t *info) {
   kdg_note_void(k);
   if (!k->skipped) code = kdg_connect(k, (int64_t)kdg_min((uint64_t)timeout, SOCKET_PATIENCE), deadline);
   kdg_note_void(k);
-  if (k->skipped) return kdg_fail(k, k->unsafe ? KEDGE_EUNSAFE : KEDGE_SKIPPED, "%s", k->skip_reason);
+  if (k->skipped) return k->told = k->calls, kdg_fail(k, k->unsafe ? KEDGE_EUNSAFE : KEDGE_SKIPPED, "%s", k->skip_reason);
   struct message m = {.kind = WAIT, .arg = {k->calls, level == KEDGE_DURABLE, timeout == NEVER ? UINT64_MAX : (uint64_t)timeout}};
   if (!code) code = kdg_ask(k, &m, NULL, deadline);
+  if (!code) kdg_note_saved(k);
+  else if (code != KEDGE_ETIMEOUT) k->told = k->calls;
   if (!code && info) *info = (kedge_info_t){(int64_t)m.arg[0], (int64_t)m.arg[1]};
   return code;
 }

@@ -9,6 +9,8 @@
 #include <sys/syscall.h>
 #include <time.h>
 
+#include "history.h"
+
 #ifndef SYS_close_range
 #define SYS_close_range 436
 #endif
@@ -34,8 +36,8 @@ static int add_tls(struct dl_phdr_info *object, size_t size, void *bytes) {
   return 0;
 }
 
-/* Returns 0 or an errno. The C library takes the program's thread-local data out of each thread's stack. */
-int kdg_start_thread(pthread_t *thread, void *(*run)(void *), void *argument, const char *name) {
+/* The C library takes the program's thread-local data out of each thread's stack. */
+int kedge_start_thread(pthread_t *thread, void *(*run)(void *), void *argument, const char *name) {
   size_t bytes = STACK_BYTES, usual = 0;
   pthread_attr_t attributes;
   dl_iterate_phdr(add_tls, &bytes);
@@ -98,7 +100,7 @@ struct clerk *kdg_new_clerk(void) {
   pthread_cond_init(&c->changed, &monotonic);
   pthread_condattr_destroy(&monotonic);
   pthread_mutex_init(&c->lock, NULL);
-  int failure = kdg_start_thread(&c->thread, serve, c, "kedge-clerk");
+  int failure = kedge_start_thread(&c->thread, serve, c, "kedge-clerk");
   if (!failure) return c;
   free(c);
   return errno = failure, NULL;

@@ -7,6 +7,12 @@
 #include <ftw.h>
 #include <inttypes.h>
 #include <sys/file.h>
+#include <sys/sendfile.h>
+
+/* The time of the files that a failed call has left. Writing a file again changes it. */
+enum { LEFT_OVER = 424242 };
+/* Starts the name of a copy: see hold_still. No file that is saved can have it. */
+#define COPY_PREFIX '\1'
 
 static const char *staging(void) {
   const char *chosen = kdg_env("KEDGE_STAGING");
@@ -17,7 +23,21 @@ static int file_error(kedge_t *k, const char *action, const char *name) {
   return kdg_fail(k, KEDGE_ESYSTEM, "cannot %s \"%s\": %s; check the name, and that %s has room, or set KEDGE_STAGING", action, name, strerror(errno), staging());
 }
 
+/* A lock on a shared file system may be seen only on its own node, so a directory's name says which host and boot that is. */
+static char node_tag[2 * 17];
+
+static void tag_node(void) {
+  char host[HOST_NAME_MAX + 1] = "", boot[64] = "";
+  int fd = open("/proc/sys/kernel/random/boot_id", O_RDONLY | O_CLOEXEC);
+  if (read(fd, boot, sizeof boot - 1) < 0) *boot = 0;
+  kdg_close(&fd);
+  gethostname(host, sizeof host - 1);
+  snprintf(node_tag, sizeof node_tag, "%016" PRIx64 "-%016" PRIx64, kdg_hash(0, host), kdg_hash(0, boot));
+}
+
 static int new_folder(kedge_t *k, struct folder *folder) {
+  static pthread_once_t tagged = PTHREAD_ONCE_INIT;
+  pthread_once(&tagged, tag_node);
   char home[PATH_MAX / 2];
   struct stat info;
   if (*staging() != '/' || (size_t)snprintf(home, sizeof home, "%s/kedge-%u", staging(), (unsigned)geteuid()) >= sizeof home)
@@ -27,7 +47,7 @@ static int new_folder(kedge_t *k, struct folder *folder) {
     return kdg_fail(k, KEDGE_EDENIED, "%s is not this user's directory with mode 0700; have it removed", home);
   /* An agent may delete the new directory before it is locked. */
   for (int tries = 0; tries < 16; tries++) {
-    snprintf(folder->path, sizeof folder->path, "%s/files-%016" PRIx64, home, kdg_random());
+    snprintf(folder->path, sizeof folder->path, "%s/files-%s-%016" PRIx64, home, node_tag, kdg_random());
     if (mkdir(folder->path, 0700)) break;
     folder->fd = open(folder->path, O_RDONLY | O_DIRECTORY | O_CLOEXEC);
     if (folder->fd >= 0 && !flock(folder->fd, LOCK_EX | LOCK_NB) && !access(folder->path, F_OK)) return KEDGE_OK;
@@ -100,6 +120,34 @@ bool kdg_forget_path(kedge_t *k, const char *name) {
   return k->asked.count && !clean_name(k, name, clean) && kdg_remove(&k->asked, clean);
 }
 
+static int remove_leftover(const char *path, const struct stat *info, int type, struct FTW *position) {
+  (void)position;
+  if (type != FTW_D && type != FTW_DNR && type != FTW_NS && info->st_mtime == LEFT_OVER) unlink(path);
+  return 0;
+}
+
+/* Deletes what a failed call has left at or under a name. */
+static void drop_leftovers(kedge_t *k, const char *name) {
+  char path[2 * PATH_MAX];
+  snprintf(path, sizeof path, "%s/%s", k->writing.path, name);
+  if (k->leftovers && k->writing.fd >= 0) nftw(path, remove_leftover, 8, FTW_PHYS | FTW_MOUNT);
+}
+
+static int tag_leftover(const char *path, const struct stat *info, int type, struct FTW *position) {
+  (void)info;
+  if (type == FTW_D || type == FTW_DNR) return 0;
+  if (path[position->base] == COPY_PREFIX || utimensat(AT_FDCWD, path, (struct timespec[]){{0, UTIME_OMIT}, {LEFT_OVER, 0}}, AT_SYMLINK_NOFOLLOW)) unlink(path);
+  return 0;
+}
+
+/* Keeps the files of a call that failed, in case the program mends the fault and calls again with that step. */
+void kdg_leave_files(kedge_t *k, int64_t step) {
+  if (k->leftovers && step != k->left_at) drop_leftovers(k, "");
+  k->asked_before = k->leftovers = k->writing.fd >= 0;
+  k->left_at = step;
+  if (k->leftovers) nftw(k->writing.path, tag_leftover, 8, FTW_PHYS | FTW_MOUNT);
+}
+
 /* Notes that the next checkpoint must have this file. */
 static int expect_file(kedge_t *k, const char *name) {
   if (k->asked_before) kdg_free_items(&k->asked), k->asked_before = false;
@@ -107,7 +155,7 @@ static int expect_file(kedge_t *k, const char *name) {
   int code = k->writing.fd < 0 ? new_folder(k, &k->writing) : KEDGE_OK;
   if (code || kdg_find(&k->asked, name)) return code;
   /* What was written for a call that failed must not pass for this call's. */
-  if (k->leftovers) unlinkat(k->writing.fd, name, 0);
+  drop_leftovers(k, name);
   return kdg_add(&k->asked, name) ? KEDGE_OK : kdg_fail_errno(k, "remember the file");
 }
 
@@ -181,9 +229,10 @@ static int list_directory(kedge_t *k, const char *directory, struct items *files
 
 /* Lists every file, not only those whose paths were asked for: a library may
  * write others beside them. */
-int kdg_list_files(kedge_t *k, struct items *files) {
+int kdg_list_files(kedge_t *k, int64_t step, struct items *files) {
   if (k->files_lost || is_deleted(&k->writing))
     return kdg_fail(k, KEDGE_SKIPPED, "something deleted this checkpoint's files in %s, as logind's RemoveIPC does; the next starts anew", staging());
+  if (step != k->left_at) drop_leftovers(k, "");
   for (size_t i = 0; i < k->asked.count; i++) k->asked.at[i].placed = false;
   int code = k->writing.fd < 0 ? KEDGE_OK : list_directory(k, "", files);
   struct list missing = {0};
@@ -194,9 +243,38 @@ int kdg_list_files(kedge_t *k, struct items *files) {
                   missing.text);
 }
 
+/* The kernel grants a read lease only while no descriptor or mapping can write to the file. If someone
+ * opens it during the lease, the holder gets a signal, so that must be one that is ignored by default. */
+static bool is_closed(int fd) {
+  bool leased = !fcntl(fd, F_SETSIG, SIGURG) && !fcntl(fd, F_SETLEASE, F_RDLCK);
+  if (leased) fcntl(fd, F_SETLEASE, F_UNLCK);
+  return leased;
+}
+
+/* A file that is still open can change without a new time. So the agent takes its bytes from a copy, which is named by its offset. */
+static int hold_still(kedge_t *k, const struct item *file) {
+  int fd = openat(k->writing.fd, file->name, O_RDONLY | O_CLOEXEC | O_NONBLOCK);
+  if (fd < 0) return file_error(k, "read", file->name);
+  if (is_closed(fd)) return close(fd), KEDGE_OK;
+  char name[32];
+  snprintf(name, sizeof name, "%c%" PRIu64, COPY_PREFIX, file->offset);
+  int copy = kdg_fits_file_limit(file->bytes) ? openat(k->writing.fd, name, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600) : -1;
+  uint64_t left = file->bytes;
+  errno = copy < 0 ? errno : ENODATA;
+  for (ssize_t sent; copy >= 0 && left && (sent = sendfile(copy, fd, NULL, left)) > 0;) left -= (uint64_t)sent;
+  int code = left || close(copy) ? file_error(k, "copy the open file", file->name) : KEDGE_OK;
+  if (left) kdg_close(&copy);
+  close(fd);
+  return code;
+}
+
 /* After the rename, a stale path cannot change what the agent is reading. */
-int kdg_take_files(kedge_t *k) {
+int kdg_take_files(kedge_t *k, const struct items *files) {
   if (k->writing.fd < 0) return KEDGE_OK;
+  for (const struct item *file = files->at; file < files->at + files->count; file++) {
+    int code = file->bytes ? hold_still(k, file) : KEDGE_OK;
+    if (code) return code;
+  }
   struct folder taken = k->writing;
   sprintf(strrchr(taken.path, '-'), "-%016" PRIx64, kdg_random());
   if (rename(k->writing.path, taken.path)) return file_error(k, "rename", k->writing.path);
@@ -210,7 +288,7 @@ static int restore_file(kedge_t *k, const char *name, const char *data, uint64_t
   if (!code && k->reading.fd < 0) code = new_folder(k, &k->reading);
   if (!code) code = make_parents(k, &k->reading, clean);
   if (code) return code;
-  int fd = openat(k->reading.fd, clean, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
+  int fd = kdg_fits_file_limit(bytes) ? openat(k->reading.fd, clean, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600) : -1;
   ssize_t wrote = 0;
   while (fd >= 0 && bytes && (wrote = write(fd, data, bytes)) > 0) data += wrote, bytes -= (uint64_t)wrote;
   if (fd < 0 || bytes) code = file_error(k, "restore", name);

@@ -38,6 +38,7 @@ __attribute__((destructor)) static void finish_at_exit(void) {
     kdg_send_notice(k);
     kdg_unlock(k);
     kdg_settle_outputs(k);
+    kdg_await_pins(k);
   }
   unlock_handles();
 }
@@ -85,9 +86,10 @@ static void shut_down(kedge_t *k) {
   kdg_stop_helper(k);
   kdg_remove_folder(&k->writing);
   kdg_remove_folder(&k->reading);
-  /* Waiting for the agent to hang up lets the same rank open again at once. */
+  /* The wait tells of a skip, and lets the same rank open again at once. */
   if (k->link >= 0) kdg_ask(k, &(struct message){.kind = BYE}, NULL, kdg_after((int64_t)kdg_min((uint64_t)k->max_stall, SECOND)));
-  kdg_disconnect(k);
+  kdg_hang_up(k);
+  kdg_note_void(k);
   kdg_free_table(&k->saved);
   close_descriptors(k);
 }
@@ -106,7 +108,8 @@ int kedge_close(kedge_t *k) {
   if (!k->forked) {
     shut_down(k);
     kdg_leave_outputs(k);
-    if (k->voided) code = KEDGE_SKIPPED;
+    kdg_leave_pins(k);
+    if (!k->broken && k->told < k->calls && k->saved_seq < k->calls && k->skipped_seq >= k->calls) code = KEDGE_SKIPPED;
     lock_handles();
     kedge_t **link = &handles;
     while (*link != k) link = &(*link)->next;

@@ -6,6 +6,8 @@
 #include <poll.h>
 #include <sys/timerfd.h>
 
+#include "history.h"
+
 enum { RESEND_MS = 100 };
 
 struct chores {
@@ -104,7 +106,7 @@ static void *help(void *handle) {
 int kdg_start_helper(kedge_t *k) {
   k->wake = timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK);
   if (k->wake < 0 || pipe2(k->collapse, O_CLOEXEC | O_NONBLOCK)) return kdg_fail_errno(k, "make a pipe");
-  int failure = kdg_start_thread(&k->helper, help, k, "kedge-helper");
+  int failure = kedge_start_thread(&k->helper, help, k, "kedge-helper");
   k->helper_started = !failure;
   if (failure) return errno = failure, kdg_fail_errno(k, "start a thread");
   return KEDGE_OK;

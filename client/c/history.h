@@ -3,6 +3,8 @@
 #ifndef KEDGE_HISTORY_H
 #define KEDGE_HISTORY_H
 
+#include <pthread.h>
+
 #include "kedge.h"
 
 /* It is part of the protocol: see protocol.h. */
@@ -17,11 +19,15 @@ int kedge_label(kedge_t *k, const char *label);
 /* For a caller that cannot show that its next checkpoint is as good as the last. Whichever of the following calls
  * is first to be saved also pins the checkpoint before it, with the reason as the pin's note. Any one rank may ask. */
 void kedge_hold(kedge_t *k, const char *reason);
+/* kedge_skip in place of a checkpoint call with this step and these flags, so that a missed pin is remembered. */
+int kedge_skip_call(kedge_t *k, int64_t step, unsigned flags, const char *why);
 /* The checkpoints that are kept and not lost, oldest first, for the caller to free. */
 int kedge_list_kept(kedge_t *k, kedge_kept_t **kept, size_t *count);
 /* Pins the newer checkpoints, and does as `kedge rollback` does. That ends the run. */
 int kedge_roll_back(kedge_t *k, int64_t id);
 /* Deletes the files that a failed checkpoint call has left for a second try. */
 void kedge_discard_files(kedge_t *k);
+/* Starts a thread with no signals, whose stack has room beside the program's thread-local data. Returns 0 or an errno. */
+int kedge_start_thread(pthread_t *thread, void *(*run)(void *), void *argument, const char *name);
 
 #endif

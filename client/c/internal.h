@@ -58,6 +58,7 @@ struct item {
   uint64_t offset; /* in the latest snapshot */
   bool placed;     /* offset is set; for a name that was asked for, the listing has it */
   int64_t uncovered; /* cells that the latest restore had nothing for */
+  uint64_t filled;   /* a hash of the description with which a restore last filled it */
   int collapses;   /* times that it was queued for huge pages */
 };
 
@@ -159,11 +160,14 @@ struct kedge {
   struct items unfilled; /* regions of checkpoint restored_id that no restore has filled */
   int64_t restored_id;
   bool resharded; /* that was on another layout, so other ranks may have taken what is unfilled here */
+  bool unjudged;  /* and no checkpoint since is known to be saved, or to hold that one */
+  uint64_t restored_after; /* so many calls */
   struct items outputs;  /* see output.c */
   struct survey *survey; /* of them; NULL until there is one */
   struct items asked; /* the names given to kedge_write_path */
   bool asked_before;  /* all of those were for a call that failed */
   bool leftovers;     /* writing may hold that call's files */
+  int64_t left_at;    /* that call's step */
   bool files_lost;    /* writing was deleted with some of this checkpoint's files */
   _Atomic uint64_t region_bytes, file_bytes;
   struct folder writing, reading;
@@ -176,6 +180,12 @@ struct kedge {
   bool unrestored; /* before that, a probe or restore failed */
 
   uint64_t calls;
+  uint64_t saved_seq, skipped_seq; /* the run's latest calls that are known to be so */
+  uint64_t doubted;                /* the latest that counts as skipped only because its agent has gone */
+  uint64_t told;                   /* the latest whose skip a checkpoint call or a wait has returned */
+  int64_t restores;                /* that have ended, well or not, since the latest call */
+  int64_t reconnect_at;
+  struct pins *pins; /* see pins.c */
   enum mode mode;
   char mode_reason[REASON_BYTES];
   int64_t pause;
@@ -232,6 +242,8 @@ void kdg_all_signals(sigset_t *signals);
 const char *kdg_env(const char *name); /* NULL if unset or empty */
 bool kdg_is_name(const char *name, size_t max_bytes);
 bool kdg_is_mapped(uint64_t address, uint64_t bytes);
+bool kdg_add_range(struct range **ranges, size_t *count, struct range r);
+bool kdg_fits_file_limit(uint64_t bytes);
 void kdg_pair(char *to, size_t capacity, const char *first, const char *second);
 void kdg_close(int *fd);
 __attribute__((format(printf, 3, 4))) int kdg_fail(kedge_t *k, int code, const char *format, ...);
@@ -262,13 +274,23 @@ int kdg_connect(kedge_t *k, int64_t patience, int64_t deadline);
 int kdg_tell(kedge_t *k, struct message *m, const int *fds, int count);
 int kdg_await(kedge_t *k, struct message *m, int *fd, int64_t deadline);
 int kdg_ask(kedge_t *k, struct message *m, int *fd, int64_t deadline);
+void kdg_hang_up(kedge_t *k);
 void kdg_disconnect(kedge_t *k);
 
 /* status.c */
 void kdg_read_status(kedge_t *k);
 void kdg_note_skip(kedge_t *k, const char *why);
 void kdg_note_void(kedge_t *k);
+bool kdg_is_cut_off(const kedge_t *k);
+void kdg_note_loss(kedge_t *k);
+void kdg_note_saved(kedge_t *k);
 const char *kdg_mode_name(enum mode mode);
+
+/* pins.c */
+void kdg_note_pin(kedge_t *k, int64_t step);
+void kdg_review_pins(kedge_t *k, bool lost);
+void kdg_await_pins(kedge_t *k);
+void kdg_leave_pins(kedge_t *k);
 
 /* items.c */
 struct item *kdg_find(const struct items *items, const char *name);
@@ -281,6 +303,11 @@ void kdg_list(struct list *list, const char *name);
 int kdg_protect(kedge_t *k, const char *name, uint64_t address, uint64_t bytes, const char *description);
 int kdg_refuse(kedge_t *k, const char *name, int code);
 int kdg_check_regions(kedge_t *k, bool writing);
+
+/* lifetime.c */
+int kdg_check_frames(kedge_t *k, const void *call);
+int kdg_check_heap(kedge_t *k);
+int kdg_check_records(kedge_t *k);
 
 /* array.c */
 struct value {
@@ -300,6 +327,7 @@ void kdg_note_uncovered(kedge_t *k);
 
 /* restore.c */
 int kdg_check_filled(kedge_t *k);
+const char *kdg_late_block(const kedge_t *k);
 
 /* output.c */
 int kdg_mark_outputs(kedge_t *k, int64_t deadline, bool required, struct gate **gate);
@@ -316,7 +344,6 @@ void kdg_open_gate(struct gate *gate);
 bool kdg_shut_gate(struct gate *gate);
 
 /* clerk.c */
-int kdg_start_thread(pthread_t *thread, void *(*run)(void *), void *argument, const char *name);
 struct clerk *kdg_new_clerk(void);
 bool kdg_await_idle(struct clerk *c, int64_t deadline);
 bool kdg_await_report(struct clerk *c, int64_t deadline);
@@ -390,8 +417,9 @@ void kdg_expect(kedge_t *k);
 void kdg_want_huge_pages(kedge_t *k, struct item *region);
 
 /* files.c */
-int kdg_list_files(kedge_t *k, struct items *files);
-int kdg_take_files(kedge_t *k);
+int kdg_list_files(kedge_t *k, int64_t step, struct items *files);
+int kdg_take_files(kedge_t *k, const struct items *files);
+void kdg_leave_files(kedge_t *k, int64_t step);
 void kdg_drop_files(kedge_t *k);
 bool kdg_forget_path(kedge_t *k, const char *name);
 int kdg_restore_files(kedge_t *k, struct mapping *buffer);

@@ -85,7 +85,8 @@ typedef struct {
 /* Connects to this node's agent. Unless memory ran out, *k is set even on
  * failure, for kedge_error and kedge_close. */
 int kedge_open(kedge_t **k, const kedge_options_t *options);
-/* Finishes the rank's copies and the syncs of its outputs, and frees the handle. NULL is allowed. */
+/* Finishes the rank's copies and the syncs of its outputs, and frees the handle. NULL is allowed. It gives
+ * KEDGE_SKIPPED if the last checkpoint call seemed to succeed, and has since been skipped or lost its agent. */
 int kedge_close(kedge_t *k);
 const char *kedge_error(const kedge_t *k);
 

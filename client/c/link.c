@@ -7,7 +7,8 @@
 /* A working agent speaks every second: see heartbeat in internal/node/snapshot. */
 enum { SILENT_SECONDS = 30 };
 
-void kdg_disconnect(kedge_t *k) {
+/* For a link that has nothing more to tell. */
+void kdg_hang_up(kedge_t *k) {
   kdg_lock(k);
   kdg_orphan(k);
   kdg_drop_notice(k);
@@ -17,9 +18,15 @@ void kdg_disconnect(kedge_t *k) {
   kdg_wake(k);
   kdg_close(&k->link);
   kdg_read_status(k);
+  kdg_review_pins(k, true);
   if (k->status_page) munmap(k->status_page, sizeof *k->status_page);
-  k->status_page = NULL, k->posted = 0;
+  k->status_page = NULL, k->posted = k->hello_id = 0;
   k->probed = false;
+}
+
+void kdg_disconnect(kedge_t *k) {
+  kdg_hang_up(k);
+  kdg_note_loss(k);
 }
 
 static int lost(kedge_t *k) {
@@ -77,7 +84,7 @@ static int greet(kedge_t *k) {
     kdg_fail_errno(k, "greet the agent");
     return kdg_close(&store), KEDGE_ESYSTEM;
   }
-  struct message m = {.kind = HELLO, .arg = {(uint64_t)k->rank, (uint64_t)k->size, k->calls, k->published.run_number}};
+  struct message m = {.kind = HELLO, .code = k->restores, .arg = {(uint64_t)k->rank, (uint64_t)k->size, k->calls, k->published.run_number}};
   kdg_pair(m.text, sizeof m.text, k->job, k->run);
   int code = kdg_tell(k, &m, (int[]){pair[1], store}, 2);
   close(store);
@@ -106,7 +113,7 @@ static int await_welcome(kedge_t *k, int64_t deadline) {
 /* Makes sure of a connection. It waits for an agent to appear for `patience`,
  * and for its answer until `deadline`. */
 int kdg_connect(kedge_t *k, int64_t patience, int64_t deadline) {
-  if (k->link >= 0 && poll(&(struct pollfd){k->link, POLLRDHUP, 0}, 1, 0) > 0) kdg_disconnect(k);
+  if (k->link >= 0 && kdg_is_cut_off(k)) kdg_disconnect(k);
   int code = KEDGE_OK;
   if (k->link < 0 && !(code = kdg_reach(k, patience))) code = greet(k);
   if (!code && k->hello_id) {

@@ -20,6 +20,7 @@ enum {
 enum kind {
   /* Requests. A newer one cancels an older one. */
   HELLO = 1, /* rank, size, calls, run number; text is job NUL run; {side socket, a file with the store's name} */
+             /* code is how many restores have ended since the last call */
              /* -> text is the agent's store, if it fits; {status page} */
   BEGIN,     /* seq, step, flags, the newest ID that it may replace; text is mode NUL reason NUL hold; {table, files} */
              /* without the ticket -> buffer ID, bytes, {buffer}; if skipped -> whether refused as unsafe */
@@ -30,7 +31,7 @@ enum kind {
   FETCH,     /* bytes wanted -> buffer ID, bytes, bytes verified, {buffer} */
   RESTORED,  /* code and text are the rank's failure -> whether any rank was resharded */
   CANCEL,    /* no reply */
-  BYE,       /* the agent hangs up */
+  BYE,       /* the agent replies once the rank's snapshots are decided, and hangs up */
   /* From the agent, with the request's ID. */
   REPLY,
   BUSY, /* every second until the reply */
@@ -86,6 +87,7 @@ struct status_page {
   _Atomic(uint64_t) heard;    /* the seq of the latest BEGIN that the status allows for */
   _Atomic(uint64_t) sequence; /* odd while `now` is written */
   struct published now;
+  _Atomic(uint64_t) saved_seq, skipped_seq; /* of the run's latest calls that the agent knows to be so */
 };
 
 /* Only the rank changes the phase, and it never writes to the buffer once the

@@ -26,6 +26,35 @@ static int check_access(kedge_t *k, const struct item *region, bool writing) {
   return kdg_fail(k, KEDGE_EINVAL, "region \"%s\" cannot be %s; protect ordinary host memory", region->name, writing ? "written" : "read");
 }
 
+static int by_overlap(const void *a, const void *b) {
+  const struct range *x = a, *y = b;
+  return (x->start >= y->end) - (x->end <= y->start);
+}
+
+/* Finds a region with a page, such as a guard page, that may not be read or written. */
+static int check_permissions(kedge_t *k, bool writing) {
+  bool news = writing;
+  for (size_t i = 0; !news && i < k->regions.count; i++) news = !k->regions.at[i].placed;
+  FILE *maps = news ? fopen("/proc/self/maps", "re") : NULL;
+  if (!maps) return KEDGE_OK;
+  struct range *barred = NULL;
+  size_t count = 0, capacity = 0;
+  char *line = NULL, *at;
+  while (getline(&line, &capacity, maps) > 0) {
+    uint64_t start = strtoull(line, &at, 16), end = strtoull(at + 1, &at, 16);
+    if (at[1] == 'r' && (!writing || at[2] == 'w')) continue;
+    if (!kdg_add_range(&barred, &count, (struct range){start, end})) break;
+  }
+  free(line);
+  fclose(maps);
+  int code = KEDGE_OK;
+  for (const struct item *r = k->regions.at; !code && count && r < k->regions.at + k->regions.count; r++)
+    if (r->bytes && bsearch(&(struct range){r->address, r->address + r->bytes}, barred, count, sizeof *barred, by_overlap))
+      code = kdg_fail(k, KEDGE_EINVAL, "region \"%s\" has pages that cannot be %s; protect only the memory around them", r->name, writing ? "written" : "read");
+  free(barred);
+  return code;
+}
+
 static int by_address(const void *a, const void *b) {
   uint64_t x = (*(const struct item *const *)a)->address, y = (*(const struct item *const *)b)->address;
   return (x > y) - (x < y);
@@ -57,7 +86,7 @@ int kdg_check_regions(kedge_t *k, bool writing) {
                     failed->text ? failed->text : "no memory");
   int code = check_overlap(k);
   for (size_t i = 0; !code && i < k->regions.count; i++) code = check_access(k, &k->regions.at[i], writing);
-  return code;
+  return code ? code : check_permissions(k, writing);
 }
 
 /* Remembers that a protect failed with k->error, so that no checkpoint goes on without the region. Returns code. */

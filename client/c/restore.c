@@ -44,6 +44,7 @@ static int probe(kedge_t *k, kedge_info_t *info) {
 /* A program that overlooks a failed restore begins again at its first step, and
  * its checkpoints would push the real ones out. kedge_checkpoint refuses them. */
 static int note_start(kedge_t *k, int code, bool has_state) {
+  if (code < 0 || (has_state && code != KEDGE_NONE)) k->restores++;
   if (has_state) k->started = true, k->unrestored = false;
   else if (code < 0) k->unrestored = !k->started;
   return code;
@@ -115,9 +116,11 @@ static int note_unfilled(kedge_t *k) {
 }
 
 static void note_filled(kedge_t *k) {
-  for (const struct item *r = k->regions.at; r < k->regions.at + k->regions.count; r++) {
+  k->unjudged = k->resharded, k->restored_after = k->calls;
+  for (struct item *r = k->regions.at; r < k->regions.at + k->regions.count; r++) {
     char array[MAX_NAME + 1];
     kdg_array_name(r, array);
+    r->filled = kdg_hash(0, r->text);
     kdg_remove(&k->unfilled, r->name);
     if (k->saved_ranks) kdg_remove(&k->unfilled, array);
   }
@@ -137,6 +140,19 @@ int kdg_check_filled(kedge_t *k) {
   return kdg_fail(k, KEDGE_EUNSAFE, "rank %d has not restored %s, which checkpoint %lld holds; protect each region before kedge_restore, "
                   "or drop it with kedge_unprotect, or if you mean it, set KEDGE_REPLACE=%lld", k->rank, names.text, (long long)k->restored_id,
                   (long long)k->restored_id);
+}
+
+/* Returns the name of a block that was protected, or moved, only after a restore on another layout. The leader goes
+ * by the next checkpoint's blocks to see that every saved cell was taken, and such a block would mislead it. */
+const char *kdg_late_block(const kedge_t *k) {
+  if (!k->unjudged || k->saved_seq > k->restored_after) return NULL;
+  for (const struct item *r = k->regions.at; r < k->regions.at + k->regions.count; r++) {
+    char array[MAX_NAME + 1];
+    kdg_array_name(r, array);
+    bool new_array = k->saved_ranks && k->saved.table && !kdg_find(&k->saved_items, array);
+    if (kdg_value(r->text, "global=").bytes && r->filled != kdg_hash(0, r->text) && !new_array) return r->name;
+  }
+  return NULL;
 }
 
 /* The shard as far as the agent has verified it. The rank copies that part while the rest arrives. */
@@ -212,15 +228,21 @@ static int take_own_shard(kedge_t *k, bool *ended) {
   return code;
 }
 
-static int restore(kedge_t *k, kedge_info_t *info) {
+static int restore(kedge_t *k, kedge_info_t *info, const void *call) {
+  /* First, since the probe's allocations may take a region that was freed. */
+  int unfit = kdg_check_heap(k);
+  if (!unfit) unfit = kdg_check_frames(k, call);
+  char why[sizeof k->error];
+  strcpy(why, k->error);
   int code = kdg_connect(k, SOCKET_PATIENCE, NEVER);
   if (!code && !k->probed) code = probe(k, NULL);
+  if (code == KEDGE_NONE && unfit) code = kdg_fail(k, unfit, "%s", why);
   if (code) return code;
   k->probed = false;
   kdg_remove_folder(&k->reading);
   for (size_t i = 0; i < k->regions.count; i++) k->regions.at[i].uncovered = 0;
   bool ended = false;
-  int failure = kdg_fit_outputs(k, true);
+  int failure = unfit ? kdg_fail(k, unfit, "%s", why) : kdg_fit_outputs(k, true);
   if (!failure) failure = kdg_check_regions(k, true);
   if (!failure) failure = kdg_must_reshard(k) ? kdg_reshard(k, &ended) : take_own_shard(k, &ended);
   kdg_fit_outputs(k, false); /* a failure stops the next checkpoint */
@@ -241,11 +263,12 @@ static int restore(kedge_t *k, kedge_info_t *info) {
   return KEDGE_OK;
 }
 
-int kedge_restore(kedge_t *k, kedge_info_t *info) {
+/* It has a frame of its own, for kdg_check_frames. */
+__attribute__((noinline)) int kedge_restore(kedge_t *k, kedge_info_t *info) {
   if (info) *info = (kedge_info_t){0};
   int code = kdg_usable(k);
   if (code) return code;
-  code = restore(k, info);
+  code = restore(k, info, __builtin_frame_address(0));
   if (code >= 0) kdg_trust_outputs(k);
   return note_start(k, code, code >= 0);
 }

@@ -194,17 +194,26 @@ static bool append_version(const struct past *p, int version, int64_t at, int64_
   return whole;
 }
 
-/* Moves what lies from `offset` on to the first free PATH.cut-N, or with NO_OUTPUT the file itself. */
-static int cut(const char *path, const struct past *p, const struct stat *info, int64_t offset, char *text) {
+/* Opens for writing the file that was examined, or a new one if there was none. A process that is
+ * frozen from then on cannot change the copy that a later launch puts in the file's place. */
+static int open_examined(const char *path, const struct past *p, const struct stat *info) {
+  struct stat own;
+  int fd = open(path, O_WRONLY | O_APPEND | O_CLOEXEC | O_NONBLOCK | (p->at[0].fd < 0 ? O_CREAT : 0), 0666);
+  if (fd < 0 || (!fstat(fd, &own) && (p->at[0].fd < 0 ? !own.st_size : own.st_ino == info->st_ino))) return fd;
+  close(fd);
+  return errno = ESTALE, -1;
+}
+
+/* Moves what lies from `offset` on to the first free PATH.cut-N, or with NO_OUTPUT the file itself, for which writer may be -1. */
+static int cut(const char *path, const struct past *p, const struct stat *info, int writer, int64_t offset, char *text) {
   char kept[CUT_PATH_BYTES];
   int fd = -1, number = 0;
-  if (offset == NO_OUTPUT && readlink(path, kept, sizeof kept) > 0) offset = 0; /* the job must go on writing where the link points */
   while (fd < 0) {
     snprintf(kept, sizeof kept, "%s.cut-%d", path, ++number);
     if ((fd = open(kept, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, info->st_mode & 0666)) < 0 && errno != EEXIST) return output_error(text, "cut back", path);
   }
   bool whole = offset == NO_OUTPUT, copied = whole ? !rename(path, kept) : append_version(p, 0, offset, info->st_size, fd);
-  bool done = copied && add_event(path, "cut", number, whole ? 0 : (uint64_t)offset) && (whole || (!truncate(path, offset) && !fsync(p->at[0].fd)));
+  bool done = copied && add_event(path, "cut", number, whole ? 0 : (uint64_t)offset) && (whole || (!ftruncate(writer, offset) && !fsync(writer)));
   int code = done ? KEDGE_OK : output_error(text, "cut back", path);
   if (!copied) unlink(kept);
   close(fd);
@@ -218,18 +227,27 @@ static int bring_back(const char *path, const struct past *p, const struct stat 
   int64_t common = bytes;
   for (int i = 1; i <= version; i++) common = (int64_t)kdg_min((uint64_t)common, (uint64_t)p->at[i].from);
   if (info->st_size < common) return say(text, KEDGE_EMISMATCH, "the output \"%s\" has been shortened; put it back, or move it away to begin a new one", path);
-  int code = info->st_size > common ? cut(path, p, info, common, text) : KEDGE_OK;
-  if (code || common == bytes) return code;
+  if (info->st_size == bytes && common == bytes) return KEDGE_OK;
+  int fd = open_examined(path, p, info);
+  if (fd < 0) return output_error(text, "write to", path);
+  int code = info->st_size > common ? cut(path, p, info, fd, common, text) : KEDGE_OK;
+  if (code || common == bytes) return close(fd), code;
   /* From here the versions' bytes past `common` all come from cuts, so the file itself is not read. */
-  int fd = open(path, O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0666);
-  code = fd >= 0 && append_version(p, version, common, bytes, fd) ? KEDGE_OK : output_error(text, "put back", path);
+  code = append_version(p, version, common, bytes, fd) ? KEDGE_OK : output_error(text, "put back", path);
   kdg_close(&fd);
   return code ? code : say(text, KEDGE_OK, "put back %" PRId64 " bytes of %s that an earlier restore had cut", bytes - common, path);
 }
 
+/* For a file that was begun after the checkpoint. */
+static int move_aside(const char *path, const struct past *p, const struct stat *info, char *text) {
+  if (!info->st_size) return KEDGE_OK;
+  /* The job must go on writing where a link points. */
+  return readlink(path, &(char){0}, 1) > 0 ? bring_back(path, p, info, 0, 0, text) : cut(path, p, info, -1, NO_OUTPUT, text);
+}
+
 static int rewind_to(const char *path, struct mark mark, const struct past *p, const struct stat *info, char *text) {
   bool missing = p->at[0].fd < 0, found = !missing;
-  if (mark.bytes == NO_OUTPUT) return info->st_size ? cut(path, p, info, NO_OUTPUT, text) : KEDGE_OK;
+  if (mark.bytes == NO_OUTPUT) return move_aside(path, p, info, text);
   /* A length alone cannot tell one version from another. */
   for (int version = 0; version < (mark.sum ? p->versions : !p->begun_anew); version++) {
     struct stat kept;
@@ -244,7 +262,7 @@ static int rewind_to(const char *path, struct mark mark, const struct past *p, c
   }
   if (missing && mark.bytes && !p->begun_anew && !add_event(path, "away", mark.bytes, mark.sum) && errno != ENOENT) return output_error(text, "note", path);
   if (missing) return KEDGE_OK;
-  if (p->begun_anew) return info->st_size ? cut(path, p, info, NO_OUTPUT, text) : KEDGE_OK;
+  if (p->begun_anew) return move_aside(path, p, info, text);
   if (kdg_mark_output(path, WHOLE_OUTPUT, &(struct mark){0}, text) == KEDGE_EINVAL) return KEDGE_EMISMATCH;
   return say(text, KEDGE_EMISMATCH, "the output \"%s\" has %jd bytes, and does not begin with the %" PRId64 " that it had at the checkpoint; put it back, "
              "or move it away to begin a new one. Open an output only after the restore, and only append to it", path, (intmax_t)info->st_size, mark.bytes);

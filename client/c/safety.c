@@ -70,15 +70,6 @@ static bool check_pins(char why[REASON_BYTES]) {
   return !starts_with(line, "VmPin:") || !atol(line + strlen("VmPin:")) || doubt(why, "pinned memory");
 }
 
-static bool add_range(struct range **ranges, size_t *count, struct range r) {
-  if (*count && (*ranges)[*count - 1].end == r.start) return (*ranges)[*count - 1].end = r.end, true;
-  struct range *grown = *count % 64 ? *ranges : realloc(*ranges, (*count + 64) * sizeof r);
-  if (!grown) return false;
-  *ranges = grown;
-  grown[(*count)++] = r;
-  return true;
-}
-
 /* A line is: start-end permissions offset device inode name. */
 static bool check_mapping(char *line, struct range **ranges, size_t *count, char why[REASON_BYTES]) {
   struct range r;
@@ -92,7 +83,7 @@ static bool check_mapping(char *line, struct range **ranges, size_t *count, char
   if (*name && *name != '[') return is_harmless_name(name) || doubt(why, name);
   bool is_anonymous = !*name || starts_with(name, "[heap]") || starts_with(name, "[anon:");
   bool is_our_stack = (uintptr_t)__builtin_frame_address(0) - r.start < r.end - r.start;
-  return !is_private || !is_anonymous || is_our_stack || add_range(ranges, count, r) || unreadable(why, "/proc/self/maps");
+  return !is_private || !is_anonymous || is_our_stack || kdg_add_range(ranges, count, r) || unreadable(why, "/proc/self/maps");
 }
 
 /* Also lists the private anonymous memory, the only kind that no other process

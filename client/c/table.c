@@ -53,6 +53,7 @@ int kdg_new_table(kedge_t *k, struct snapshot *s, const struct items *files, con
   for (size_t i = 0; i < count; i++) end += blocks_of(&spans[i]);
   size_t bytes = kdg_up(end, kdg_page()) + (size_t)WORKERS * CHUNK;
 
+  if (!kdg_fits_file_limit(bytes)) return kdg_fail(k, KEDGE_ESYSTEM, "a snapshot needs a file of %zu bytes in memory; raise `ulimit -f`", bytes);
   char *base = MAP_FAILED;
   *fd = memfd_create("kedge-table", MFD_CLOEXEC | MFD_ALLOW_SEALING);
   if (*fd >= 0 && !ftruncate(*fd, (off_t)bytes) && !fcntl(*fd, F_ADD_SEALS, F_SEAL_SHRINK) && !flock(*fd, LOCK_EX))

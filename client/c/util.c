@@ -3,6 +3,7 @@
 
 #include <stdarg.h>
 #include <sys/random.h>
+#include <sys/resource.h>
 #include <time.h>
 
 int64_t kdg_now(void) {
@@ -90,6 +91,23 @@ bool kdg_is_name(const char *name, size_t max_bytes) {
 bool kdg_is_mapped(uint64_t address, uint64_t bytes) {
   uint64_t start = kdg_down(address, kdg_page());
   return !bytes || !msync(kdg_pointer(start), address + bytes - start, MS_ASYNC) || errno != ENOMEM;
+}
+
+/* Appends to a list, which the caller frees. */
+bool kdg_add_range(struct range **ranges, size_t *count, struct range r) {
+  if (*count && (*ranges)[*count - 1].end == r.start) return (*ranges)[*count - 1].end = r.end, true;
+  struct range *grown = *count % 64 ? *ranges : realloc(*ranges, (*count + 64) * sizeof r);
+  if (!grown) return false;
+  *ranges = grown;
+  grown[(*count)++] = r;
+  return true;
+}
+
+/* To pass `ulimit -f` would raise SIGXFSZ, even in memory. */
+bool kdg_fits_file_limit(uint64_t bytes) {
+  struct rlimit limit;
+  if (getrlimit(RLIMIT_FSIZE, &limit) || bytes <= limit.rlim_cur) return true;
+  return errno = EFBIG, false;
 }
 
 /* Writes first, a NUL, and as much of second as fits. */

@@ -12,6 +12,7 @@
 #include <time.h>
 #include <unistd.h>
 
+#include "history.h"
 #include "writer.h"
 
 #define PARTIAL ".kedge-new-"
@@ -134,7 +135,7 @@ bool persistent_flush(const char *name, int version, uint64_t token, const char 
   if ((flush.source = open(routed, O_RDONLY | O_CLOEXEC)) < 0) return dropin_fail("%s was routed, but cannot be read: %m", original);
   flush.moved = false;
   flush.busy = true;
-  flush.started = !(errno = pthread_create(&flush.thread, NULL, copy_out, NULL));
+  flush.started = !(errno = kedge_start_thread(&flush.thread, copy_out, NULL, "kedge-flush"));
   if (flush.started) return true;
   dropin_fail("start to copy %s: %m", original);
   close(flush.source);

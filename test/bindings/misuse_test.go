@@ -97,7 +97,7 @@ func TestAnAgentRefusesAnUnwritableStore(t *testing.T) {
 	// Permissions do not bind root, so root runs a copy of kedge as another user.
 	dir := localtest.Dir(t)
 	kedge, store := filepath.Join(dir, "kedge"), filepath.Join(dir, "store")
-	require.NoError(t, os.Chmod(dir, 0o777))
+	require.NoError(t, os.Chmod(dir, os.ModeSticky|0o777))
 	require.NoError(t, os.Mkdir(store, 0o555))
 	testenv.Output(t, testenv.Command(t, "install", testenv.Kedge(t), kedge))
 	agent := testenv.Command(t, kedge, "agent", "--store", store, "--dir", filepath.Join(dir, "disk"),

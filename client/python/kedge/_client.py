@@ -7,6 +7,7 @@ import ctypes
 import enum
 import itertools
 import os
+import sys
 import warnings
 import weakref
 from collections.abc import Callable, Iterable
@@ -15,6 +16,7 @@ from typing import Any, Literal, NamedTuple, Protocol
 
 from . import _core
 from ._errors import BY_CODE, Error, InvalidError, NoCheckpointError, SkippedError
+from ._names import Names
 from ._place import Halo, Place, integers
 from ._region import Region, UnfitError
 from ._source import Source
@@ -98,6 +100,7 @@ class Client:
         self._regions: dict[str, Region] = {}
         self._sources: dict[str, Source] = {}
         self._places: dict[str, Place] = {}
+        self._names = Names({}, self)
         self._handle = ctypes.c_void_p()
         # The finalizer holds the regions, so their memory outlives the core's last copy.
         self._close = weakref.finalize(self, _close, self._lib, self._handle, self._regions)
@@ -129,7 +132,7 @@ class Client:
     def close(self) -> None:
         """Finishes this rank's copies, and lets go of its buffers."""
         if code := self._close():
-            raise BY_CODE[code]("the last checkpoint did not reach the agent; call wait before close to learn why")
+            raise BY_CODE[code]("the last checkpoint was skipped; call wait before close to learn why")
 
     def protect(
         self,
@@ -148,18 +151,19 @@ class Client:
         data may be a function that returns the buffer, such as `lambda: u`. It is asked again at each checkpoint,
         restore and before_write, so the name follows the variable through `u, v = v, u` and `u = u + du`.
         It must return the program's own memory, not a copy. For a read-only array, a slice with gaps or a number,
-        also give a setter: a restore calls that with the saved value, as a new NumPy array or scalar.
+        also give a setter: a restore calls that with the saved value, as a new NumPy array or scalar, or bytes.
 
         With global_shape, data is a block of a global array, named array if the rank has several. offset is where
         its first cell after the halo lies. halo is one width, or for each dimension a width or a pair (before, after).
         same declares that its bytes are equal on every rank that protects it. If every region is described in one
         of these two ways, the checkpoint can be restored on any number of ranks, divided in any way.
         """
+        self._sources.pop(name, None)
+        address = self._names.regions.pop(name, None)
         try:
             self._places[name] = Place(global_shape, offset, halo, array, same)
         except UnfitError as problem:
             raise self._refuse(name, str(problem)) from None
-        self._sources.pop(name, None)
         if callable(data):
             self._sources[name] = Source(data, setter)
             self._follow(name)
@@ -167,6 +171,8 @@ class Client:
             raise self._refuse(name, "has a setter, so it needs a function that returns its value, such as `lambda: u`")
         else:
             self._hold(name, lambda: Region(data))
+            if address and address == self._regions[name].address:  # or else the program follows its arrays itself
+                self._names.regions[name] = address
 
     def protect_output(self, path: str | os.PathLike[str]) -> None:
         """Marks the end of an appended file with each checkpoint, and has a restore cut it back.
@@ -180,6 +186,7 @@ class Client:
         self._check(self._lib.kedge_unprotect(self._handle, _text(name)))
         self._regions.pop(name, None)
         self._places.pop(name, None)
+        self._names.regions.pop(name, None)
         self._sources.pop(name, None)
 
     def checkpoint(
@@ -191,11 +198,15 @@ class Client:
         With replace, it may push out saved work that this run does not continue.
         """
         self._follow_all()
-        problem = self._abandoned() if -(2**63) <= step < 2**63 else f"step {step} does not fit in 64 bits"
-        if problem:
-            self.skip(problem)  # the call still counts, so this rank stays in step with the others
-            raise InvalidError(problem)
         flags = deferred * _core.DEFERRED | pin * _core.PIN | required * _core.REQUIRED | replace * _core.REPLACE
+        problem = self._astray()
+        if not -(2**63) <= step < 2**63:
+            problem, step, flags = f"step {step} does not fit in 64 bits", 0, 0
+        if problem:
+            # The call still counts, so this rank stays in step with the others.
+            if (code := self._lib.kedge_skip_call(self._handle, step, flags, _text(problem))) != SkippedError.code:
+                self._check(code)
+            raise InvalidError(problem)
         code = self._lib.kedge_checkpoint(self._handle, step, flags)
         if code == SkippedError.code and not required:
             return False
@@ -260,13 +271,15 @@ class Client:
     def restore(self) -> Info | None:
         """Fills every region in place and brings back the files, or returns None if the job has no checkpoint yet."""
         self._follow_all(restoring=True)
-        if problem := self._abandoned():
+        if problem := self._astray():
             raise InvalidError(problem)
         info = _core.Info()
         if not self._found(self._lib.kedge_restore(self._handle, info)):
+            self._note_names()
             return None
         for source in self._sources.values():
             source.hand_back()
+        self._note_names()
         if any(self._places[name].is_block and self.uncovered(name) for name in self._regions):
             warnings.warn(self._message(), stacklevel=2)
         return Info(info.id, info.step)
@@ -330,7 +343,17 @@ class Client:
     def _refuse(self, name: str, problem: str) -> Error:
         return BY_CODE[self._lib.kedge_refuse(self._handle, _text(name), _text(problem))](self._message())
 
-    def _abandoned(self) -> str:
+    def _note_names(self) -> None:
+        fixed = {name: r.address for name, r in self._regions.items() if name not in self._sources and r.address}
+        self._names = Names(fixed if "numpy" in sys.modules else {}, self)
+
+    def _astray(self) -> str:
+        """Why a region is no longer the array that the program means, if one is not."""
+        if name := self._names.exchanged():
+            return (
+                f'the array of region "{name}" has traded names with another since the restore, as in `u, v = v, u`, '
+                "so a new launch would get them exchanged: protect a function that returns each (lambda: u)"
+            )
         for name, region in self._regions.items():
             if name not in self._sources and region.abandoned():
                 return (

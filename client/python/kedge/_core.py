@@ -88,6 +88,7 @@ def library() -> ctypes.CDLL:
     lib.kedge_unprotect.argtypes = (handle, c_char_p)
     lib.kedge_checkpoint.argtypes = (handle, c_int64, c_uint)
     lib.kedge_skip.argtypes = (handle, c_char_p)
+    lib.kedge_skip_call.argtypes = (handle, c_int64, c_uint, c_char_p)
     lib.kedge_before_write.argtypes = (handle, c_char_p)
     lib.kedge_wait.argtypes = (handle, c_int, c_double, POINTER(Info))
     lib.kedge_status.argtypes = (handle, POINTER(Status))

@@ -2,7 +2,8 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable
+import sys
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from ._region import Region, UnfitError
@@ -15,6 +16,7 @@ class Source:
         self._getter, self._setter = getter, setter
         self._gathered: Any = None  # is used again, so that a checkpoint touches no new pages
         self._restored: Any = None
+        self._is_bytes = False
 
     def region(self, restoring: bool, release: Callable[[], None]) -> Region:
         """The memory to save, or to restore into. release makes the last one safe to change."""
@@ -28,7 +30,9 @@ class Source:
             return first
         import numpy
 
-        value = self._get(numpy.asanyarray)
+        given = self._get()
+        self._is_bytes = isinstance(given, bytes)
+        value = _array_of(given)
         self._restored = value.copy("C") if restoring else None
         if restoring:
             return Region(self._restored)
@@ -44,10 +48,43 @@ class Source:
         """Gives the program what a restore has filled."""
         if self._setter is not None:
             restored, self._restored = self._restored, None
-            self._setter(restored if restored.ndim else restored[()])
+            if self._is_bytes:  # indexing would drop the zeros at its end
+                self._setter(sys.modules["numpy"].bytes_(restored.tobytes()))
+            else:
+                self._setter(restored if restored.ndim else restored[()])
 
-    def _get(self, convert: Callable[[Any], Any] = lambda value: value) -> Any:
+    def _get(self) -> Any:
         try:
-            return convert(self._getter())
+            return self._getter()
         except Exception as error:
             raise UnfitError(f"has a function that raised {error!r}") from error
+
+
+def _array_of(value: Any) -> Any:
+    import numpy
+
+    if isinstance(value, bytes):
+        return numpy.frombuffer(value, f"S{len(value)}").reshape(()) if value else numpy.empty(0, "u1")
+    try:
+        array = numpy.asanyarray(value)
+    except Exception as error:
+        raise UnfitError(f"has a function whose result is no array: {error!r}") from error
+    if array.dtype.kind in "fcSU" and not _is_exact(value, array):
+        raise UnfitError(
+            f"has a function whose result would change in an array of {array.dtype}: return a NumPy array of a type "
+            "that holds it, such as uint64 for large integers, or uint8 for bytes"
+        )
+    return array
+
+
+def _is_exact(value: Any, array: Any) -> bool:
+    """Whether NumPy's guess at one type for all of a value has kept every part of it."""
+    import numpy
+
+    if isinstance(value, (int, float, complex, str, bytes)):
+        return bool(array.item() == value or value != value)
+    if not hasattr(value, "__array__") and isinstance(value, Sequence) and not isinstance(value, memoryview):
+        floats = array.dtype == float and set(map(type, value)) == {float}
+        return floats or all(_is_exact(part, array[i, ...]) for i, part in enumerate(value))
+    own = numpy.asarray(value)
+    return own.dtype == array.dtype or bool(numpy.all((array.real.astype(own.dtype) == own.real) | (own != own)))

@@ -18,6 +18,14 @@ func (r *run) notePin(seq uint64, step int64) {
 	}
 }
 
+// notePin follows join. A missed pin has the step of a rank that asked for it, since kedge_skip has none.
+func (at *attempt) notePin(pin bool, step int64) {
+	if pin && !at.pin && at.skip != nil {
+		at.step = step
+	}
+	at.pin = at.pin || pin
+}
+
 func (r *run) missedPins() (missed []*pb.Outcome) {
 	for _, seq := range slices.Sorted(maps.Keys(r.pins)) {
 		if skip := r.outcome(seq).GetSkip(); skip != nil {

@@ -42,6 +42,7 @@ type rank struct {
 	mode            mode
 	calls           uint64 // its highest seq
 	restores        uint64 // and failed probes, since that call
+	behind          uint64 // how many more of those it made while it was not connected here
 	waiting         uint64 // the seq for which it is waiting for room
 	awaiting        bool   // it is in kedge_wait
 	durableSeq      uint64
@@ -122,7 +123,7 @@ func (k *rank) call(seq uint64) *attempt {
 	r.called(true)
 	k.leaveRound()
 	k.advance(seq)
-	k.calls, k.restores = max(k.calls, seq), 0
+	k.calls, k.restores, k.behind = max(k.calls, seq), 0, 0
 	r.noteCall(seq)
 	k.last = r.attempt(seq)
 	k.host.Notify()
@@ -146,7 +147,7 @@ func (k *rank) Skip(seq uint64, step int64, why *snapshot.Skipped) {
 		if at.stepFrom == nil { // kedge_skip has no step to compare
 			at.join(k.id, step)
 		}
-		at.pin = at.pin || why.Pin
+		at.notePin(why.Pin, step)
 		at.Fail(why.Cause, "rank %d on node %s: %s", k.id, k.host.Name, why.Detail)
 	}
 }
@@ -222,7 +223,7 @@ func (k *rank) begin(ctx context.Context, request snapshot.Request) (snapshot.Ca
 		return nil, k.skipped(request.Seq)
 	}
 	at.join(k.id, request.Step)
-	at.pin = at.pin || request.Pin
+	at.notePin(request.Pin, request.Step)
 	at.required = at.required || request.Required
 	if request.HoldSeq > at.holdSeq {
 		at.hold, at.holdSeq = request.Hold, request.HoldSeq

@@ -203,12 +203,15 @@ func (k *rank) Probe(ctx context.Context) (info snapshot.Info, _ []snapshot.Regi
 		if k.impostor() {
 			return true
 		}
-		// The rank was restored in this round over an earlier connection.
-		for rd.choice.GetRestored() {
+		// The rank's try at this round has ended already, over an earlier connection or for want of one.
+		for rd.choice.GetRestored() || k.behind > 0 && rd.choice.GetError() != "" {
 			k.leaveRound()
-			k.restores++
+			k.restores, k.behind = k.restores+1, k.behind-min(k.behind, 1)
 			rs = k.joinRound()
 			rd = rs.round
+		}
+		if rd.choice != nil {
+			k.behind = 0 // any other tries were its own, while the rest waited here
 		}
 		if source := rd.source(k.id); source != nil && rs.cancel == nil && rd.verdict() == nil {
 			k.startPrefetch(source)

@@ -70,6 +70,7 @@ func (host *Host) Open(hello snapshot.Hello, publish func(snapshot.Status)) (sna
 		}
 		k.advance(hello.Calls + 1)
 	}
+	k.behind = hello.Restores - min(hello.Restores, k.restores)
 	r.ranks[k.id] = k
 	r.number = cmp.Or(r.number, hello.RunNumber)
 	r.called(hello.Calls > 0 || hello.RunNumber > 0)
@@ -208,6 +209,7 @@ func (r *run) learn(o *pb.Outcome) {
 	case o.Id != 0:
 		r.outcomes[o.Seq] = o
 		delete(r.pins, o.Seq)
+		r.status.SavedSeq = max(r.status.SavedSeq, o.Seq)
 		if o.Id > r.status.Saved.ID {
 			r.status.Saved, r.unsafe = info, nil
 		}
@@ -217,6 +219,7 @@ func (r *run) learn(o *pb.Outcome) {
 	case o.Skip != nil && known == nil:
 		r.outcomes[o.Seq] = o
 		r.status.Skips++
+		r.status.SkippedSeq = max(r.status.SkippedSeq, o.Seq)
 		r.status.SkipReason = o.Skip.Detail
 		switch o.Skip.Cause {
 		case "unrestored":

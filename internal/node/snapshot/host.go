@@ -35,6 +35,8 @@ type Hello struct {
 	// A rank that reconnects after its agent was restarted has made Calls
 	// checkpoint calls, and was last told Status.RunNumber.
 	Calls, RunNumber uint64
+	// Restores is how many of its restores have ended, well or not, since the last of those calls.
+	Restores uint64
 	// Ticket is where the host may offer buffers, until Close withdraws the last.
 	Ticket *Ticket
 }
@@ -48,12 +50,13 @@ type Host interface {
 
 // Status is what a rank can read without asking.
 type Status struct {
-	RunNumber      uint64
-	Saved, Durable Info      // the run's newest
-	Skips          uint64    // of the run's attempts, whichever node caused them
-	SkipReason     string    // the latest
-	Due            time.Time // advice: checkpoint from then on
-	Stop           bool      // advice: take a last checkpoint and exit
+	RunNumber            uint64
+	Saved, Durable       Info      // the run's newest
+	Skips                uint64    // of the run's attempts, whichever node caused them
+	SavedSeq, SkippedSeq uint64    // of the run's latest calls that are known to be so
+	SkipReason           string    // the latest
+	Due                  time.Time // advice: checkpoint from then on
+	Stop                 bool      // advice: take a last checkpoint and exit
 }
 
 // Info names a checkpoint. ID 0 is none.

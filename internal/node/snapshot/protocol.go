@@ -25,10 +25,12 @@ type (
 		Skip_reason  [512]uint8
 	}
 	statusLayout struct {
-		Ticket   atomic.Uint64
-		Heard    atomic.Uint64
-		Sequence atomic.Uint64
-		Now      published
+		Ticket      atomic.Uint64
+		Heard       atomic.Uint64
+		Sequence    atomic.Uint64
+		Now         published
+		Saved_seq   atomic.Uint64
+		Skipped_seq atomic.Uint64
 	}
 	header struct {
 		Phase      atomic.Uint32

@@ -96,7 +96,7 @@ func (s *session) open(m *message) (*statusPage, error) {
 	}
 	s.rank, err = s.host.Open(Hello{
 		Job: m.text[0], Run: m.text[1], Rank: uint32(rank), Size: uint32(size), PID: s.pid, Calls: m.arg[2], RunNumber: m.arg[3],
-		Ticket: &page.ticket,
+		Restores: uint64(max(m.code, 0)), Ticket: &page.ticket,
 	}, page.publish)
 	if err != nil {
 		side.Close()
@@ -114,9 +114,9 @@ func (s *session) run() {
 		defer close(sideDone)
 		s.serveSide(connected)
 	})
-	clean := false
+	clean, lastID := false, uint64(0)
 	for r := range requests {
-		if clean = r.kind == kindBye; !clean {
+		if clean, lastID = r.kind == kindBye, r.id; !clean {
 			s.answer(connected, r)
 		}
 		r.close()
@@ -133,6 +133,8 @@ func (s *session) run() {
 	s.sweepSoon()
 	if !clean {
 		time.AfterFunc(unlockLag, s.sweepSoon)
+	} else if s.alive.Err() == nil {
+		send(s.conn, message{kind: kindReply, id: lastID}) // a hang-up alone could be the agent's death
 	}
 }
 

@@ -54,6 +54,9 @@ func (p *statusPage) publish(s Status) {
 	p.shared.Sequence.Add(1)
 	p.shared.Now = next
 	p.shared.Sequence.Add(1)
+	// A rank that sees a save must see every skip before it.
+	p.shared.Skipped_seq.Store(s.SkippedSeq)
+	p.shared.Saved_seq.Store(s.SavedSeq)
 }
 
 func (p *statusPage) close() {

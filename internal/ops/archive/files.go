@@ -42,7 +42,8 @@ func SaveDir(ctx context.Context, p Process, dir string, o SaveOptions) (Summary
 		}
 		defer k.Close()
 		if unfit != nil {
-			_ = k.Skip("its directory cannot be saved") // so that the other ranks fail now, and not at their deadline
+			// So that the other ranks fail now, and not at their deadline. Without a step, only they can name a missed pin.
+			_ = k.SkipCall(*cmp.Or(o.Step, new(int64)), flagsFor(o.Pin && o.Step != nil, false), "its directory cannot be saved")
 			return Summary{}, unfit
 		}
 		saved, err := save(ctx, k, dir, t, o)

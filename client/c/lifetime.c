@@ -1,0 +1,82 @@
+/* Finds regions that cannot hold the program's state, although their memory is mapped. No check here can find every one. */
+#include "internal.h"
+
+/* glibc maps each larger allocation by itself, so freeing one leaves a hole that kdg_check_regions finds. */
+enum { LARGEST_ON_HEAP = 32 << 20, SEARCHED_BYTES = 64 << 10 };
+
+#define TEMPORARY "unprotect a region before it ends. In Fortran, pass a field of a record through a pointer dummy, since any other may get a copy"
+
+/* Whatever lies on this thread's stack below the call into Kedge belongs to a function that has returned. */
+int kdg_check_frames(kedge_t *k, const void *call) {
+  static _Thread_local uint64_t bottom, top;
+  pthread_attr_t attributes;
+  if (!top && !pthread_getattr_np(pthread_self(), &attributes)) {
+    void *start;
+    size_t bytes;
+    if (!pthread_attr_getstack(&attributes, &start, &bytes)) bottom = (uintptr_t)start, top = bottom + bytes;
+    pthread_attr_destroy(&attributes);
+  }
+  if ((uintptr_t)call < bottom || (uintptr_t)call >= top) return KEDGE_OK; /* a coroutine's */
+  for (const struct item *r = k->regions.at; r < k->regions.at + k->regions.count; r++) {
+    bool below = r->bytes && r->address >= bottom && r->address < (uintptr_t)call;
+    /* Under `ulimit -s unlimited`, the stack's limit reaches over other mappings. There is a gap before those. */
+    if (below && kdg_is_mapped(r->address, (uintptr_t)call - r->address))
+      return kdg_fail(k, KEDGE_EINVAL, "region \"%s\" was a local variable of a function that has returned; " TEMPORARY, r->name);
+  }
+  return KEDGE_OK;
+}
+
+/* If the allocator hands out a region's memory, that memory was free. A request of the same size is the likeliest to get it. */
+int kdg_check_heap(kedge_t *k) {
+  for (const struct item *r = k->regions.at; r < k->regions.at + k->regions.count; r++) {
+    void *volatile probe = r->bytes && r->bytes <= LARGEST_ON_HEAP && r->address < (uintptr_t)sbrk(0) ? malloc(r->bytes) : NULL;
+    uint64_t address = (uintptr_t)probe;
+    free(probe);
+    if (address && address < r->address + r->bytes && r->address < address + r->bytes)
+      return kdg_fail(k, KEDGE_EINVAL, "region \"%s\" has been freed; " TEMPORARY, r->name);
+  }
+  return KEDGE_OK;
+}
+
+/* How gfortran, from version 8, keeps an allocatable or pointer array. Its dimensions follow. */
+struct fortran_array {
+  uint64_t address, offset, element_bytes;
+  int32_t version;
+  uint8_t rank, type;
+  int16_t attribute;
+  uint64_t span;
+};
+struct fortran_dimension {
+  int64_t stride, lower, upper;
+};
+
+/* An address alone could be padding, or a number. A whole descriptor whose fields agree is neither. */
+static bool is_fortran_array(const char *at, uint64_t room) {
+  struct fortran_array a;
+  struct fortran_dimension d;
+  memcpy(&a, at, sizeof a);
+  if (!a.address || !a.element_bytes || a.element_bytes > INT32_MAX || a.version || !a.rank || a.rank > 15 || !a.type) return false;
+  if (room < sizeof a + a.rank * sizeof d) return false;
+  for (int i = 0; i < a.rank; i++) {
+    memcpy(&d, at + sizeof a + i * sizeof d, sizeof d);
+    if (!d.stride || d.upper < d.lower) return false;
+    a.offset += (uint64_t)d.stride * (uint64_t)d.lower;
+  }
+  return !a.offset && a.address < INT64_MAX && a.address >= kdg_page() && kdg_is_mapped(a.address, 1);
+}
+
+/* Looks into the first record of each array of records. The regions must be readable. */
+int kdg_check_records(kedge_t *k) {
+  for (const struct item *r = k->regions.at; r < k->regions.at + k->regions.count; r++) {
+    struct value type = kdg_value(r->text, "type=|V");
+    uint64_t bytes = type.bytes ? kdg_min(strtoull(type.text, NULL, 10), r->bytes) : 0;
+    /* A large record's descriptors mostly lie before or after its fixed arrays. */
+    for (uint64_t at = 0; at + sizeof(struct fortran_array) <= bytes; at += sizeof(uint64_t)) {
+      if (at == SEARCHED_BYTES) at = kdg_max(at, kdg_down(bytes - SEARCHED_BYTES, sizeof(uint64_t)));
+      if (is_fortran_array(kdg_pointer(r->address + at), bytes - at))
+        return kdg_fail(k, KEDGE_EINVAL, "region \"%s\" has an allocatable or pointer component, whose values a checkpoint would lack; "
+                        "unprotect it, and protect its components one by one", r->name);
+    }
+  }
+  return KEDGE_OK;
+}

@@ -1,0 +1,148 @@
+"""Notices that a program has exchanged arrays that it protected as they are, as `u, v = v, u` does.
+
+A new launch gives each array the names that it had at the restore. So a checkpoint that is taken
+while the arrays have each other's names would come back exchanged.
+"""
+
+from __future__ import annotations
+
+import collections
+import inspect
+import itertools
+import sys
+import types
+from collections.abc import Hashable, Iterable, Iterator
+from typing import Any, NamedTuple
+
+# The search runs in the pause, so it is kept short. What it does not reach is not judged.
+_DEPTH, _MOST_PER_OBJECT, _MOST_IN_ALL = 4, 1000, 5000
+_PLAIN = frozenset((bool, int, float, complex, str, bytes, type(None), types.FunctionType, types.BuiltinFunctionType))
+
+Name = tuple[Hashable, ...]  # of a scope or an object, then the variables, attributes and keys that lead on from it
+
+
+class _Memory(NamedTuple):
+    address: int
+    size: int
+
+    def has(self, address: int) -> bool:
+        return self.address <= address < self.address + self.size
+
+
+class Names:
+    """What the calling program's variables, attributes and items name, and which regions that was true of."""
+
+    def __init__(self, regions: dict[str, int], ignored: object) -> None:
+        self.regions = regions  # their addresses
+        self._ignored = id(ignored)
+        self._before = _search(self._ignored) if regions else {}
+
+    def exchanged(self) -> str | None:
+        """A region whose array has traded names with another since this was made."""
+        if not self.regions:
+            return None
+        now = _search(self._ignored)
+        changes: dict[_Memory, set[_Memory]] = collections.defaultdict(set)
+        kept, gained = set[_Memory](), set[_Memory]()
+        for name, memory in now.items():
+            before = self._before.get(name)
+            (kept if before == memory else gained).add(memory)
+            if before and before != memory and before.size == memory.size:
+                changes[before].add(memory)
+        for memory, successors in changes.items():
+            # One name that moves may be a loop's variable. It takes a ring of them, or else all of an
+            # array's names going to one that is not protected, while the array gets another name.
+            replaced = memory in gained and memory not in kept and not any(map(self._region_in, successors))
+            if (replaced or _leads_back(changes, memory)) and (region := self._region_in(memory)):
+                return region
+        return None
+
+    def _region_in(self, memory: _Memory) -> str | None:
+        return next((name for name, address in self.regions.items() if memory.has(address)), None)
+
+
+def _leads_back(changes: dict[_Memory, set[_Memory]], start: _Memory) -> bool:
+    seen, waiting = set(), list(changes[start])
+    while waiting:
+        if (memory := waiting.pop()) not in seen:
+            seen.add(memory)
+            waiting.extend(changes.get(memory, ()))
+    return start in seen
+
+
+def _search(ignored: int) -> dict[Name, _Memory]:
+    """Finds the arrays that the calling frames can reach, nearest first. It keeps no reference to any."""
+    numpy, found, visited = sys.modules["numpy"], {}, {ignored}
+    waiting = collections.deque(([(scope,)], items, 1) for scope, items in _scopes())
+    left = _MOST_IN_ALL
+    while waiting and left > 0:
+        names, items, depth = waiting.popleft()
+        for key, value in items:
+            left -= 1
+            kind = type(value)
+            if kind in _PLAIN:
+                continue
+            own: list[Any] = [(*name, key) for name in names]
+            if issubclass(kind, numpy.ndarray):
+                array = numpy.asarray(value)
+                if array.flags.forc and array.size:
+                    found.update(dict.fromkeys(own, _Memory(array.ctypes.data, array.nbytes)))
+            elif depth < _DEPTH and id(value) not in visited and not issubclass(kind, type):
+                if not issubclass(kind, (dict, list, tuple, collections.deque)):
+                    visited.add(id(value))
+                    own.append((id(value),))  # another function may know the object by another name
+                waiting.append((own, _items(value), depth + 1))
+    return found
+
+
+def _scopes() -> Iterator[tuple[Hashable, Iterable[tuple[Hashable, object]]]]:
+    frame, modules = inspect.currentframe(), set()
+    while frame := frame and frame.f_back:
+        if frame.f_globals.get("__package__") == __package__:
+            continue
+        if frame.f_code.co_flags & inspect.CO_OPTIMIZED:
+            yield (id(frame), frame.f_code), _locals(frame)
+        if id(frame.f_globals) not in modules:
+            modules.add(id(frame.f_globals))
+            yield id(frame.f_globals), _items(frame.f_globals)
+
+
+def _locals(frame: types.FrameType) -> list[tuple[Hashable, object]]:
+    variables, unshared = frame.f_locals, dict[str, object]()
+    items: list[tuple[Hashable, object]] = list(variables.items())
+    # Before Python 3.13 the frame keeps this copy, which would keep alive all that the program lets go of.
+    if isinstance(variables, dict) and sys.getrefcount(variables) == sys.getrefcount(unshared) + 1:
+        code = frame.f_code
+        for name in code.co_varnames + code.co_cellvars + code.co_freevars:
+            variables.pop(name, None)
+    return items
+
+
+def _items(holder: Any) -> Iterator[tuple[Hashable, object]]:
+    """What an object holds, without running any code of the program's."""
+    kind = type(holder)
+    items: Iterable[tuple[Any, object]]
+    try:
+        if issubclass(kind, dict):
+            items = dict.items(holder)
+        elif base := next((base for base in (list, tuple, collections.deque) if issubclass(kind, base)), None):
+            items = enumerate(vars(base)["__iter__"](holder))
+        else:
+            items = _attributes(holder)
+        taken = list(itertools.islice(items, _MOST_PER_OBJECT))
+    except RuntimeError:  # another thread is changing it
+        return
+    yield from ((key, value) for key, value in taken if type(key) in (str, int, tuple))
+
+
+def _attributes(holder: object) -> Iterator[tuple[str, object]]:
+    for kind in type(holder).__mro__:
+        own = vars(kind)
+        if type(own.get("__dict__")) in (types.GetSetDescriptorType, types.MemberDescriptorType):
+            yield from own["__dict__"].__get__(holder).items()
+        for name, slot in own.items() if "__slots__" in own else ():
+            if type(slot) is types.MemberDescriptorType:
+                try:
+                    yield name, slot.__get__(holder)
+                except AttributeError:  # the slot is empty
+                    continue

@@ -1,0 +1,138 @@
+"""What cannot come back as it was is refused, and the idioms that can are not."""
+
+import collections
+import types
+import weakref
+
+import kedge
+import numpy as np
+import pytest
+from test_client import connect
+
+
+@pytest.fixture
+def k():
+    with connect() as client:
+        client.protect("step", step := np.zeros(1))
+        client.checkpoint(0, required=True)
+        client.wait()
+        yield client
+        del step
+
+
+def start(k, **arrays):
+    """Restores a checkpoint that has these arrays."""
+    for name, array in arrays.items():
+        k.protect(name, array)
+    k.checkpoint(0, required=True)
+    k.wait()
+    k.restore()
+
+
+class Slotted:
+    __slots__ = ("u", "unset", "v")
+
+
+def swap_variables(k):
+    u, v = np.zeros(4), np.ones(4)
+    fields = {"u": u, "v": v}
+    start(k, **fields)
+    u, v = v, u
+    k.checkpoint(1)
+
+
+def swap_with_later_scratch(k):
+    u = np.zeros((4, 4))
+    start(k, u=u[1:-1])
+    new = np.empty_like(u)
+    u, new = new, u
+    k.checkpoint(1)
+
+
+def swap_slots(k):
+    model = Slotted()
+    model.u, model.v = np.zeros(4), np.ones(4)
+    start(k, u=model.u, v=model.v)
+    model.u, model.v = model.v, model.u
+    k.checkpoint(1)
+
+
+def swap_states(k):
+    old, new = (types.SimpleNamespace(u=np.zeros(4)) for _ in range(2))
+    start(k, u=old.u, v=new.u)
+    old, new = new, old
+    k.checkpoint(1)
+
+
+def rotate_list(k):
+    levels = [np.zeros(4) for _ in range(3)]
+    start(k, u=levels[0], v=levels[1], w=levels[2])
+    levels = levels[1:] + levels[:1]
+    k.checkpoint(1)
+
+
+def rotate_deque(k):
+    levels = collections.deque(np.zeros((3, 4)))
+    start(k, u=levels[0], v=levels[1], w=levels[2])
+    levels.rotate()
+    k.checkpoint(1)
+
+
+@pytest.mark.parametrize(
+    "program", [swap_variables, swap_with_later_scratch, swap_slots, swap_states, rotate_list, rotate_deque]
+)
+def test_refuses_arrays_that_have_traded_names(k, program):
+    with pytest.raises(kedge.InvalidError, match="traded names"):
+        program(k)
+
+
+def test_accepts_arrays_that_keep_their_names(k):
+    u, v = np.zeros(4), np.ones(4)
+    for name, array in {"u": u, "v": v}.items():
+        k.protect(name, array)
+    start(k)
+    for array in v, u:  # a loop's variable moves
+        array += 1
+    assert k.checkpoint(1, required=True)
+    for _ in range(2):  # an even number of swaps
+        u, v = v, u
+    now, later = (u, v)[::-1]  # names that are worked out after the restore
+    assert k.checkpoint(2, required=True)
+    u, v = now, later
+    k.protect("u", u)
+    k.protect("v", v)
+    assert k.checkpoint(3, required=True)
+
+
+def test_the_search_keeps_nothing_alive(k):
+    u, scratch = np.zeros(4), np.zeros(4)
+    start(k, u=u)
+    k.checkpoint(1, required=True)
+    gone = weakref.ref(scratch)
+    del scratch
+    assert gone() is None
+
+
+def test_the_search_leaves_a_kept_copy_of_the_locals(k):
+    u = np.zeros(4)
+    settings = locals()
+    start(k, u=u)
+    assert "u" in settings
+
+
+@pytest.mark.parametrize(
+    "value", [b"\3\0\5\0\0", b"\0", b"", "text", [0.1, 7], [[1, 2.5], np.ones(2, "f4")], 2**63 + 1]
+)
+def test_a_setter_gets_the_exact_value(k, value):
+    got = []
+    k.protect("value", lambda: value, setter=got.append)
+    start(k)
+    assert bytes(got[0]) == value if isinstance(value, bytes) else np.array_equal(got[0], value)
+
+
+@pytest.mark.parametrize(
+    "value", [[2**63 + 1, 1], (0.5, 2**53 + 1), [b"a\0", b"bc"], "a\0", [1, "a"], [np.uint64(2**63 + 1), np.int64(1)]]
+)
+def test_refuses_a_value_that_an_array_would_change(k, value):
+    with pytest.raises(kedge.InvalidError, match="would change"):
+        k.protect("value", lambda: value, setter=print)

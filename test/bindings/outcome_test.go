@@ -1,0 +1,57 @@
+package bindings_test
+
+import (
+	"crypto/rand"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/client"
+	"halyard.example/kedge/internal/launch/local"
+	"halyard.example/kedge/internal/launch/local/localtest"
+)
+
+func openRank(t *testing.T, cluster *local.Cluster, run string, rank, size int) *client.Client {
+	k, err := client.Open(client.Options{Run: run, Rank: rank, Size: size, Socket: cluster.Socket(0), MaxStall: time.Minute})
+	require.NoError(t, err)
+	require.NoError(t, k.Protect("u", make([]int64, 4)))
+	return k
+}
+
+func TestAPinIsNotedUntilItIsKnownToBeSaved(t *testing.T) {
+	notes := filepath.Join(t.TempDir(), "pins")
+	t.Setenv("KEDGE_UNHEARD_PINS", notes)
+	k := openRank(t, localtest.Up(t, local.Config{Nodes: 2}), rand.Text(), 0, 1)
+	require.ErrorIs(t, k.SkipCall(-1, client.Pin, "it has not converged"), client.ErrSkipped)
+	require.ErrorIs(t, k.SkipCall(2, client.Pin, "it has not converged"), client.ErrSkipped)
+	for _, step := range []int64{2, 3} {
+		require.NoError(t, k.Checkpoint(step, client.Pin|client.Required))
+		_, err := k.Wait(client.Saved, client.Forever)
+		require.NoError(t, err)
+	}
+	require.NoError(t, k.Close())
+	left, err := os.ReadDir(notes)
+	require.NoError(t, err)
+	require.Len(t, left, 1)
+	require.Equal(t, "-1", left[0].Name())
+}
+
+func TestCloseReportsASkipThatNoOtherCallHas(t *testing.T) {
+	cluster, run := localtest.Up(t, local.Config{Nodes: 2}), rand.Text()
+	var ranks []*client.Client
+	for rank := range 3 {
+		ranks = append(ranks, openRank(t, cluster, run, rank, 3))
+	}
+	require.NoError(t, ranks[0].Checkpoint(1, client.Required))
+	require.NoError(t, ranks[1].Checkpoint(1, client.Required))
+	require.ErrorIs(t, ranks[2].Skip("it has not converged"), client.ErrSkipped)
+	_, err := ranks[1].Wait(client.Saved, client.Forever)
+	require.ErrorIs(t, err, client.ErrSkipped)
+
+	require.ErrorIs(t, ranks[0].Close(), client.ErrSkipped)
+	require.NoError(t, ranks[1].Close())
+	require.NoError(t, ranks[2].Close())
+}
