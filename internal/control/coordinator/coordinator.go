@@ -64,6 +64,7 @@ type Coordinator struct {
 	fleet
 	holdings
 	runState
+	clashState
 	confirmation
 	noticeState
 	storeState

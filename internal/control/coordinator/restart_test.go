@@ -340,11 +340,15 @@ func TestTheCopiesOfAPinStayWhileItsRecordMayBeAway(t *testing.T) {
 func TestARankThatMissedAFailedRoundOfTheLastEpochCatchesUp(t *testing.T) {
 	s := newStory(t)
 	s.claim("first", "a", "b")
-	s.save(s.launch("run1"), 0, 1)
+	first := s.launch("run1")
+	first.Size, first.Ranks[0].Count = 2, 2
+	s.save(first, 0, 1)
 	s.ups[0].Report.Runs = nil
 	ahead := s.launch("run2")
+	ahead.Size = 2
 	s.pass(5 * time.Second)
 	behind := proto.CloneOf(ahead)
+	behind.Ranks[0].First = 1
 	ahead.Number, ahead.Rounds, behind.Rounds = s.c.cat.Run.Number, []*pb.RoundReport{{Round: 1}}, []*pb.RoundReport{{}}
 	s.ups[1].Report.Runs = []*pb.RunReport{behind}
 	s.restart()

@@ -116,6 +116,10 @@ func (c *Coordinator) choose(run *pb.Run, number uint64, r *round) {
 	if !c.cat.Recalled || c.cat.RollingBack() || c.reconsidering(r.asked) {
 		return
 	}
+	if run.Branches {
+		c.chooseAgain(run, choice, r)
+		return
+	}
 	chosen, passed := c.cat.Choose(c.whole)
 	probed := r.asked
 	if number == 0 {
@@ -152,6 +156,22 @@ func (c *Coordinator) choose(run *pb.Run, number uint64, r *round) {
 	r.chosen = c.now
 	c.log(&pb.Entry{Op: &pb.Entry_Choose{Choose: choice}})
 	c.needConfirmation()
+}
+
+// chooseAgain answers a run that has restored, and has committed nothing since. A program may
+// restore its state in several steps, so it gets the same checkpoint or none.
+func (c *Coordinator) chooseAgain(run *pb.Run, choice *pb.Choice, r *round) {
+	const next = "another could mix with what this run has restored; launch the job again"
+	switch k := c.cat.Find(run.Restored); {
+	case run.Restored < c.cat.Next.Floor:
+		c.fail(choice, errcode.New(errcode.Unreachable, "a newer checkpoint than %d has come back, but %s", run.Restored, next))
+	case k != nil && c.whole(k):
+		choice.Id, choice.Step, choice.Note, r.chosen = run.Restored, k.Record.Step, run.Verdict.Note, c.now
+		c.log(&pb.Entry{Op: &pb.Entry_Choose{Choose: choice}})
+		c.needConfirmation()
+	case k.GetLost() || c.waitedSince(r.asked):
+		c.fail(choice, errcode.New(errcode.Unreachable, "checkpoint %d can no longer be read, and %s", run.Restored, next))
+	}
 }
 
 // waitedSince reports whether absent nodes have had the restore wait. The time that

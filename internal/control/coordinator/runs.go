@@ -117,12 +117,17 @@ func (c *Coordinator) sightRuns() []*sighting {
 			c.vanished++
 		}
 	}
+	if c.endClash() {
+		c.parts, c.absent = nil, nil
+	}
 	return others
 }
 
 // refusal returns why a run that is not the current one never will be, if that is known.
 func (c *Coordinator) refusal(id, job string, size uint32) error {
 	switch {
+	case id == c.clashed:
+		return c.clash
 	case c.cat.Ended(id):
 		return errcode.New(errcode.Replaced, "run %q was replaced by a newer run, or ended by a command or a restart of the cluster; exit, and launch the job with a new run ID", id)
 	case size == 0 || size > ranks.Max:

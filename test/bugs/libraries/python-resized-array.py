@@ -13,7 +13,7 @@ try:
         found = k.restore()
         if phase == "save":
             if grows:
-                # Since Kedge holds the array, NumPy refuses a plain resize, and its message says to pass refcheck=False.
+                # Since Kedge holds the array, NumPy refuses a plain resize, and says to pass refcheck=False.
                 x.resize(200_000, refcheck=False)
             x[...] = 7
             k.checkpoint(1, required=True)

@@ -36,7 +36,8 @@ for step in range(1, 101):
             if value not in held:
                 lost = True
                 print(
-                    f"lost: process {rank} had {value}, and was told that {saved} is durable, which has {held} of job {checkpoint.job}"
+                    f"lost: process {rank} had {value}, and was told that {saved} is durable, "
+                    f"which has {held} of job {checkpoint.job}"
                 )
     if world.bcast(lost or (not split and step == 25)):
         break
