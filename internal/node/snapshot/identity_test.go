@@ -15,6 +15,7 @@ import (
 
 	"halyard.example/kedge/client"
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/vfs"
 )
 
 func helloFrom(h *fakeHost, env string) (hello Hello) {
@@ -100,7 +101,7 @@ func TestSocketIsTakenOnlyFromTheDead(t *testing.T) {
 
 	shared := t.TempDir()
 	require.NoError(t, os.Chmod(shared, 0o777))
-	require.Equal(t, errcode.Denied, errcode.CodeOf(checkPrivate(shared)))
+	require.Equal(t, errcode.Denied, errcode.CodeOf(vfs.CheckOwn(shared, vfs.Private)))
 }
 
 func refusal(t *testing.T, conn net.Conn, frame []byte) *message {

@@ -127,5 +127,3 @@ func makePrivate(_, _ string, raw syscall.RawConn) (err error) {
 	controlErr := raw.Control(func(fd uintptr) { err = unix.Fchmod(int(fd), 0o600) })
 	return cmp.Or(controlErr, err)
 }
-
-func checkPrivate(dir string) error { return vfs.CheckOwn(dir, vfs.Private) }
