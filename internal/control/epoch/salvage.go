@@ -69,6 +69,17 @@ func (s *salvage) rebuild(ctx context.Context) error {
 	}
 	if s.astray {
 		entry.Tombstones = nil
+		for _, d := range entry.Durable {
+			whole := !d.Lost
+			if err := s.checkListed(ctx, d); err != nil {
+				return err
+			}
+			floorMissing = floorMissing || d.Id == entry.Floor && whole && d.Lost
+		}
+	}
+	// Files from before the last reset were put back to undo it, if the job has saved nothing since.
+	if len(found) > 0 && found[len(found)-1].Id <= entry.ResetAt && entry.Job == "" && !s.damaged {
+		entry.ResetAt, entry.Floor = found[0].Id-1, 0
 	}
 	entry.Durable = slices.DeleteFunc(entry.Durable, func(d *pb.DurableEntry) bool {
 		// A pin's directory may be on its way back, and a search then finds it again.
@@ -127,17 +138,34 @@ func (s *salvage) wanted(d *pb.DurableEntry) bool {
 	entry := s.entry
 	_, listed := slices.BinarySearchFunc(entry.Durable, d, byID)
 	switch {
-	case listed || d.Id <= entry.ResetAt:
+	case listed:
 		return false
 	case s.astray:
 		return true
-	case slices.Contains(entry.Tombstones, d.Dir):
-		return false
+	case d.Id <= entry.ResetAt, slices.Contains(entry.Tombstones, d.Dir):
+		return !s.damaged // a backup has brought it back, unless the leader was cut short before its sweep
 	case s.damaged: // only what the next entry could have made durable
 		return slices.Contains(entry.Pins, d.Id) || d.Id >= entry.Floor && !catalog.InGap(entry.Gaps, d.Id)
 	}
 	// A directory that the log names has the manifest of a rollback's source, or of a drain that the agents will finish.
 	return !slices.Contains(ledger.Dirs(entry), d.Dir)
+}
+
+// checkListed marks a checkpoint of the log as lost if it has a manifest and lacks a bundle.
+func (s *salvage) checkListed(ctx context.Context, d *pb.DurableEntry) error {
+	record, err := readManifest(ctx, s.st, d)
+	if record == nil {
+		return err
+	}
+	return s.checkBundles(ctx, d, record)
+}
+
+func (s *salvage) checkBundles(ctx context.Context, d *pb.DurableEntry, record *pb.Record) error {
+	lacking, err := ledger.MissingBundles(ctx, s.st, d.Dir, record)
+	if err == nil && len(lacking) > 0 {
+		d.Lost, d.LostBundle, d.Bad = true, record.Bundles[lacking[0]].Id, lacking
+	}
+	return err
 }
 
 func (s *salvage) relist(ctx context.Context, d *pb.DurableEntry) error {
@@ -146,22 +174,18 @@ func (s *salvage) relist(ctx context.Context, d *pb.DurableEntry) error {
 	if record == nil {
 		return err
 	}
-	there, err := ledger.FindBundles(ctx, s.st, d.Dir, record)
-	if err != nil {
+	if err := s.checkBundles(ctx, d, record); err != nil {
 		return err
 	}
-	if newest := len(entry.Durable) - 1; d.Id > entry.Floor && (newest < 0 || d.Id > entry.Durable[newest].Id) {
+	if newest := len(entry.Durable) - 1; d.Id > max(entry.Floor, entry.ResetAt) && (newest < 0 || d.Id > entry.Durable[newest].Id) {
 		entry.Job, entry.Size = record.Job, record.Size
 	} else if record.Job != entry.Job {
 		return nil // from before a reset
 	}
-	if position := slices.Index(there, false); position >= 0 {
-		d.Lost, d.LostBundle = true, record.Bundles[position].Id
-	}
 	for _, b := range record.Bundles {
 		d.StoredBytes += b.Bytes // at most
 	}
-	d.PassedOver = catalog.InGap(entry.Gaps, d.Id)
+	d.PassedOver = catalog.InGap(entry.Gaps, d.Id) || d.Id <= entry.ResetAt
 	i, _ := slices.BinarySearchFunc(entry.Durable, d, byID)
 	entry.Durable = slices.Insert(entry.Durable, i, d)
 	catalog.AddNotices(entry, record.Notices())

@@ -153,6 +153,17 @@ func Match(ctx context.Context, st store.Store, entry *pb.Ledger) error {
 		} else if !d.Lost && !slices.Contains(ids, d.Id) {
 			return mismatch("the store's log does not match its data: it lists " + d.Dir + ", which is missing, and not " + unlisted[0].Dir)
 		}
+		// A copy may have got the newest manifest and not its bundles. The log's tombstones are then for the only whole checkpoints.
+		if d.Id != entry.Floor || d.Lost || len(d.Bad) > 0 {
+			continue
+		}
+		if record, _ := ReadManifest(ctx, st, d); record == nil {
+			continue // whoever loads it says why
+		} else if lacking, err := MissingBundles(ctx, st, d.Dir, record); err != nil {
+			return err
+		} else if len(lacking) > 0 {
+			return mismatch("the store's log does not match its data: it lists " + d.Dir + ", which lacks files, and not " + unlisted[0].Dir)
+		}
 	}
 	return nil
 }
