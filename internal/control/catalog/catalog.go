@@ -45,6 +45,9 @@ func New(claim *pb.Ledger, manifests map[uint64]*pb.Record) Catalog {
 		Totals:        &pb.Totals{},
 	}}
 	c.Next.Roster, c.Next.Durable = nil, nil
+	if len(claim.Unpinned) == keptUnpinned && claim.UnpinnedUpTo == 0 {
+		c.Next.UnpinnedUpTo = claim.Unpinned[0] // release 0.3.0 did not say what it had forgotten
+	}
 	for i, m := range c.Members {
 		c.Members[i] = &pb.Member{Name: m.Name, Domain: m.Domain, Earlier: m.Earlier || c.NewAllocation}
 	}
@@ -103,7 +106,6 @@ func (c Catalog) Apply(entry *pb.Entry) {
 		}
 	case *pb.Entry_Recalled:
 		c.Recalled = true
-		c.giveUpUnfinished()
 	case *pb.Entry_Adopt:
 		c.adopt(op.Adopt)
 	case *pb.Entry_Begin_:
@@ -159,6 +161,7 @@ func (c Catalog) Apply(entry *pb.Entry) {
 		c.collect(op.Collect)
 	case *pb.Entry_Release:
 		c.Released = op.Release
+		c.giveUpUnfinished()
 	case *pb.Entry_ResetJob:
 		c.reset(entry.Command)
 	case *pb.Entry_Event:
@@ -190,6 +193,7 @@ func (c Catalog) changeMembers(change *pb.Entry_Members) {
 	}
 	staying := slices.DeleteFunc(slices.Clone(c.Members), func(m *pb.Member) bool { return leaving[m.Name] })
 	c.Members, c.NextChanged = append(staying, change.Join...), true
+	c.Next.Unheard = c.Next.Unheard || len(change.Forget) > 0 && !c.HasSaved && c.Next.Job != ""
 	slices.SortFunc(c.Members, byName)
 }
 
@@ -200,7 +204,7 @@ func (c Catalog) reset(command uint64) {
 	c.Drain = &pb.Drain{}
 	next := c.Next
 	c.LastId++ // so that every reset has a mark of its own
-	next.Job, next.Size, next.Floor, next.ResetAt = "", 0, 0, c.LastId
+	next.Job, next.Size, next.Floor, next.ResetAt, next.Unheard = "", 0, 0, c.LastId, false
 	next.Pins, next.Unpinned, next.PinNotes, next.MissedPins, next.Unfinished = nil, nil, nil, nil, nil
 	if command != 0 {
 		next.Resets = last(append(next.Resets, command), keptResets)

@@ -11,12 +11,13 @@ import (
 func (c Catalog) commit(op *pb.Entry_Commit, command uint64) {
 	c.LastId++
 	k := &pb.Checkpoint{Record: op.Record, Version: c.Version}
-	k.Record.Id = c.LastId
+	k.Record.Id, k.Record.EpochNonce = c.LastId, c.Stored.Nonce
 	gap := &pb.Gap{After: k.Record.Parent, Before: c.LastId, Command: command}
 	if source := c.Find(op.CopyOf); source != nil {
 		c.beginRollback(k, source)
 	} else {
 		c.Run.SettledSeq, c.Run.Branches = k.Record.Seq, false
+		c.giveUpUnfinished()
 		if !op.Branches || gap.After+1 == gap.Before {
 			gap = nil
 		}
@@ -34,7 +35,9 @@ func (c Catalog) fenceRuns() {
 func (c Catalog) save(k *pb.Checkpoint) {
 	k.Saved = true
 	record := k.Record
-	c.HasSaved = c.HasSaved || record.Run != 0
+	if c.HasSaved = c.HasSaved || record.Run != 0; c.HasSaved && c.Next.Unheard {
+		c.Next.Unheard, c.NextChanged = false, true
+	}
 	c.nameJob(record)
 	if c.Next.Size != record.Size {
 		c.Next.Size, c.NextChanged = record.Size, true
@@ -59,6 +62,9 @@ func (c Catalog) nameJob(record *pb.Record) {
 func (c Catalog) Adoptable(record *pb.Record) bool {
 	id, next := record.Id, c.Next
 	fits := next.Job == "" || next.Job == record.Job
+	if Foreign(next, record) {
+		fits = next.Job == record.Job && c.Find(id) == nil
+	}
 	return fits && EpochOf(id) < c.Epoch() && id > next.ResetAt && Unread(c.Find(id)) && !slices.Contains(c.Collected, id)
 }
 
@@ -73,9 +79,10 @@ func (c Catalog) adopt(record *pb.Record) {
 		c.regain(record)
 		return
 	}
-	k := &pb.Checkpoint{Record: record, Saved: true, PassedOver: InGap(c.Next.Gaps, record.Id)}
+	foreign := Foreign(c.Next, record)
+	k := &pb.Checkpoint{Record: record, Saved: true, PassedOver: foreign || InGap(c.Next.Gaps, record.Id)}
 	c.Checkpoints = slices.Insert(c.Checkpoints, i, k)
-	if source := c.Find(record.Parent); IsRollback(k) && !Unread(source) && source.Manifest && !c.drainedApart(k, source) {
+	if source := c.Find(record.Parent); IsRollback(k) && !foreign && !Unread(source) && source.Manifest && !c.drainedApart(k, source) {
 		c.Next.Unfinished = slices.DeleteFunc(c.Next.Unfinished, func(u *pb.Unfinished) bool { return u.Id == record.Id })
 		c.shareDir(k, source)
 	} else {
@@ -83,7 +90,7 @@ func (c Catalog) adopt(record *pb.Record) {
 	}
 	c.nameJob(record)
 	c.attribute(record)
-	if record.Pin && !slices.Contains(c.Next.Unpinned, record.Id) {
+	if record.Pin && !c.wasUnpinned(record.Id) {
 		c.pin(record.Id)
 	}
 }

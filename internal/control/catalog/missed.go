@@ -8,12 +8,13 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 )
 
-// keptMissed bounds the missed pins that stand, and those that are closed. A run that makes
-// good the oldest goes through the steps of all later ones again.
+// keptMissed bounds the missed pins that stand, and those that are closed. One more stands for all that follow.
 const keptMissed = 64
 
 func hasMiss(n *pb.Notices, m *pb.MissedPin) bool {
-	return slices.ContainsFunc(n.GetMissed(), func(other *pb.MissedPin) bool { return other.RunId == m.RunId && other.Seq == m.Seq })
+	return slices.ContainsFunc(n.GetMissed(), func(other *pb.MissedPin) bool {
+		return other.RunId == m.RunId && other.Run == m.Run && other.Seq == m.Seq
+	})
 }
 
 // MissedPins returns the pins that the job has missed and not made good, oldest first.
@@ -22,20 +23,29 @@ func (c Catalog) MissedPins() []*pb.MissedPin {
 }
 
 func (c Catalog) madeGood(m *pb.MissedPin) bool {
-	return m.Closed || slices.ContainsFunc(c.Checkpoints, func(k *pb.Checkpoint) bool {
+	return m.Closed || !m.More && slices.ContainsFunc(c.Checkpoints, func(k *pb.Checkpoint) bool {
 		return k.Record.Step == m.Step && alive(k) && c.Pinned(k.Record.Id)
 	})
 }
 
 // Miss returns the entry that records a skipped pin of the current run, or nil if none is needed, and whether the skip is news.
 func (c Catalog) Miss(o *pb.Outcome) (entry *pb.Entry, news bool) {
-	m := &pb.MissedPin{Before: c.LastId + 1, RunId: c.Run.Id, Seq: o.Seq, Step: o.Step, Detail: o.Skip.Detail}
+	m := &pb.MissedPin{Before: c.LastId + 1, RunId: c.Run.Id, Run: c.Run.Origin, Seq: o.Seq, Step: o.Step, Detail: o.Skip.Detail}
 	if hasMiss(&pb.Notices{Missed: c.Next.MissedPins}, m) {
 		return nil, false
-	} else if len(c.MissedPins()) >= keptMissed {
-		return nil, true
 	}
-	return &pb.Entry{Op: &pb.Entry_Notices{Notices: &pb.Notices{Missed: []*pb.MissedPin{m}}}}, true
+	return c.listMiss(m), true
+}
+
+// listMiss returns the entry that adds m to the list, or nil if one that stands for it is there already.
+func (c Catalog) listMiss(m *pb.MissedPin) *pb.Entry {
+	if standing := c.MissedPins(); len(standing) >= keptMissed {
+		if slices.ContainsFunc(standing, (*pb.MissedPin).GetMore) {
+			return nil
+		}
+		m.More, m.Detail = true, m.Detail+"; any later ones are too many to list, so this stands even if its step is pinned"
+	}
+	return &pb.Entry{Op: &pb.Entry_Notices{Notices: &pb.Notices{Missed: []*pb.MissedPin{m}}}}
 }
 
 // MissUnheard returns the entry that records a pin of which no agent heard, or nil if its step is pinned or listed already.
@@ -44,7 +54,7 @@ func (c Catalog) MissUnheard(step int64, detail string) *pb.Entry {
 	if c.madeGood(m) || slices.ContainsFunc(c.MissedPins(), func(other *pb.MissedPin) bool { return other.Step == step }) {
 		return nil
 	}
-	return &pb.Entry{Op: &pb.Entry_Notices{Notices: &pb.Notices{Missed: []*pb.MissedPin{m}}}}
+	return c.listMiss(m)
 }
 
 // closeMissed closes some missed pins for good. They stay listed for a while, since nodes and records may bring them again.

@@ -88,8 +88,34 @@ func pinOf(record *pb.Record) *pb.Notices {
 func (c Catalog) MissingPins() []*pb.PinnedCall {
 	return slices.DeleteFunc(c.Next.Notices().Pins, func(p *pb.PinnedCall) bool {
 		return p.RunId == "" || EpochOf(p.Id) >= c.Epoch() || c.Find(p.Id) != nil || slices.Contains(c.Collected, p.Id) ||
-			!c.Pinned(p.Id) && slices.Contains(c.Next.Unpinned, p.Id)
+			!c.Pinned(p.Id) && c.wasUnpinned(p.Id)
 	})
+}
+
+// UnlistedPin returns a checkpoint that only a notice says is pinned, or 0.
+func (c Catalog) UnlistedPin() uint64 {
+	for _, p := range c.Next.PinnedCalls {
+		if EpochOf(p.Id) < c.Epoch() && !c.Pinned(p.Id) && !c.wasUnpinned(p.Id) && !slices.Contains(c.Collected, p.Id) {
+			return p.Id
+		}
+	}
+	return 0
+}
+
+// PassOverUnknown returns the entry that gives up what earlier epochs may have saved after the last checkpoint that is known here.
+func (c Catalog) PassOverUnknown() *pb.Entry {
+	gap := &pb.Gap{Before: c.Epoch() * epochSpan}
+	for _, k := range c.Checkpoints {
+		if k.Record.Id < gap.Before && !k.PassedOver {
+			gap.After = k.Record.Id
+		}
+	}
+	return &pb.Entry{Op: &pb.Entry_Notices{Notices: &pb.Notices{Gaps: []*pb.Gap{gap}}}}
+}
+
+// PassedOverUnknown reports whether entry has the gap of PassOverUnknown.
+func PassedOverUnknown(entry *pb.Ledger) bool {
+	return slices.ContainsFunc(entry.Gaps, func(g *pb.Gap) bool { return g.Before == entry.Epoch*epochSpan })
 }
 
 // takeNotice takes in notices for good.

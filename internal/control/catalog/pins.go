@@ -35,8 +35,15 @@ func (c Catalog) unpin(id uint64) {
 	c.setNote(&pb.PinNote{Id: id})
 	// A record or a gap that says it is pinned may turn up later.
 	if !slices.Contains(c.Next.Unpinned, id) {
-		c.Next.Unpinned = last(append(c.Next.Unpinned, id), keptUnpinned)
+		if c.Next.Unpinned = append(c.Next.Unpinned, id); len(c.Next.Unpinned) > keptUnpinned {
+			c.Next.UnpinnedUpTo, c.Next.Unpinned = max(c.Next.UnpinnedUpTo, c.Next.Unpinned[0]), c.Next.Unpinned[1:]
+		}
 	}
+}
+
+// wasUnpinned reports whether only the store log can say that a checkpoint is pinned, and no record or notice.
+func (c Catalog) wasUnpinned(id uint64) bool {
+	return id <= c.Next.UnpinnedUpTo || slices.Contains(c.Next.Unpinned, id)
 }
 
 func (c Catalog) setNote(note *pb.PinNote) {

@@ -33,8 +33,9 @@ func (c Catalog) resume(op *pb.Upkeep_Resumed) {
 	}
 }
 
-// giveUpUnfinished drops the directories whose checkpoints no node has brought.
+// giveUpUnfinished drops the directories whose checkpoints no node has brought, once the job has gone on without them. A pin's stays.
 func (c Catalog) giveUpUnfinished() {
-	c.NextChanged = c.NextChanged || len(c.Next.Unfinished) > 0
-	c.Next.Unfinished = nil
+	before := len(c.Next.Unfinished)
+	c.Next.Unfinished = slices.DeleteFunc(c.Next.Unfinished, func(u *pb.Unfinished) bool { return !c.Pinned(u.Id) })
+	c.NextChanged = c.NextChanged || len(c.Next.Unfinished) < before
 }

@@ -21,6 +21,9 @@ func (c Catalog) abandon(op *pb.Entry_Abandon) {
 	}
 	record := c.Checkpoints[i].Record
 	c.Checkpoints = slices.Delete(c.Checkpoints, i, i+1)
+	if record.Pin {
+		c.unpin(op.Id) // a later commit may carry word of the pin
+	}
 	run := c.Run
 	// If it was the first since a restore, the next commit is.
 	run.Branches = run.Branches || run.Verdict != nil && run.Chosen != 0 && i == len(c.Checkpoints)

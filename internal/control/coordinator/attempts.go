@@ -97,6 +97,7 @@ func (c *Coordinator) skip(a *attempt) {
 		t.skipped = true
 		c.announceSkip(outcome, a.pin)
 		c.noteSkipped(a, outcome.Skip)
+		c.noteShortage(a, outcome.Skip)
 	}
 }
 

@@ -19,7 +19,7 @@ func (c *Coordinator) clean(r *request) poll {
 	released := false
 	return func() *pb.Answer {
 		if released {
-			if c.cat.Running() == nil && !c.inDoubt && slices.ContainsFunc(c.live, c.holdsUnneeded) {
+			if c.cat.Running() == nil && slices.ContainsFunc(c.live, c.holdsUnneeded) {
 				return nil
 			}
 			return drained
@@ -38,6 +38,9 @@ func (c *Coordinator) clean(r *request) poll {
 		switch {
 		case c.anyAbsent() && (len(passed) > 0 || c.recordsMayBeAway()):
 			return failure(errcode.New(errcode.Unreachable, "nothing was deleted, since %s may hold part of a newer checkpoint; bring them back, or delete --dir on each node to give that up", names(c.absentNodes())))
+		case c.recordsMayBeAway() && slices.ContainsFunc(c.live, c.holdsUnknown):
+			return failure(errcode.New(errcode.Unreachable, "nothing was deleted, since the nodes have copies that may be of a newer checkpoint, of which only nodes of an earlier allocation know; "+
+				"bring those back, or delete --dir on each node to give that up"))
 		case !catalog.Secure(newest) || c.cat.NextDrain(c.whole) != nil || !c.cat.Flushed(c.cat.Version):
 			return nil
 		}
@@ -64,5 +67,5 @@ func (c *Coordinator) clean(r *request) poll {
 }
 
 func (c *Coordinator) holdsUnneeded(n *node) bool {
-	return slices.ContainsFunc(n.up.Report.GetHoldings(), func(h *pb.Holding) bool { return !c.stays(h) })
+	return slices.ContainsFunc(n.up.Report.GetHoldings(), func(h *pb.Holding) bool { return !c.stays(h) && (!c.inDoubt || c.accountedFor(h)) })
 }

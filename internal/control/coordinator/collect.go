@@ -28,17 +28,20 @@ func (c *Coordinator) collect() {
 			retention.Local[id] = true // a node that has yet to connect may ask to keep more
 			continue
 		}
-		if c.cat.Find(id).Dir != "" {
+		k := c.cat.Find(id)
+		if !c.cat.HasSaved {
+			c.collected[callOf(k)] = true
+		}
+		if k.Dir != "" {
 			c.sweepDue = true
 			c.unswept++
 		}
 		c.log(&pb.Entry{Op: &pb.Entry_Collect{Collect: id}})
 	}
+	c.makeRoom(retention.Local)
 	bundles := 0 // a checkpoint gains them when its manifest is found
 	for _, k := range c.cat.Checkpoints {
-		if bundles += len(k.Record.Bundles); k.Lost && retention.Local[k.Record.Id] && !c.cat.Pinned(k.Record.Id) && c.outOfRoom() {
-			retention.Local[k.Record.Id] = false
-		}
+		bundles += len(k.Record.Bundles)
 	}
 	if c.local == nil || !maps.Equal(c.local, retention.Local) || bundles != c.neededFor {
 		c.local, c.needed, c.neededFor = retention.Local, map[uint64]bool{}, bundles
@@ -51,9 +54,7 @@ func (c *Coordinator) collect() {
 		}
 		maps.DeleteFunc(c.rotten, func(bundle uint64, _ []string) bool { return c.committedBundle(bundle) == nil })
 	}
-	if c.inDoubt, c.missingPins = c.recordsMayBeAway(), nil; !c.outOfRoom() {
-		c.missingPins = c.cat.MissingPins()
-	}
+	c.inDoubt, c.missingPins = c.recordsMayBeAway(), c.cat.MissingPins()
 }
 
 // behindNodes reports whether a node has a record from what is this epoch's future, as after
@@ -75,24 +76,27 @@ func (c *Coordinator) behindNodes() bool {
 	return true
 }
 
-// recordsMayBeAway reports whether absent nodes may keep the only records of copies
-// here. The copies then stay until this epoch saves, or a whole run cannot for want of room.
+// recordsMayBeAway reports whether nodes that have not spoken may keep the only records of copies
+// here. The copies then stay until this epoch saves, or the store log has given them up for want of room.
 func (c *Coordinator) recordsMayBeAway() bool {
-	return c.cat.Next.Job != "" && !c.cat.HasSaved && c.anyAbsent() && !c.outOfRoom()
+	return c.cat.Next.Job != "" && !c.cat.HasSaved && (c.anyAbsent() || c.cat.Next.Unheard) && !catalog.PassedOverUnknown(c.cat.Stored)
 }
 
-// outOfRoom reports whether a whole run has just skipped for want of room that only older copies can free.
-func (c *Coordinator) outOfRoom() bool {
-	run := c.cat.Running()
-	if len(run.GetOutcomes()) == 0 || c.connectedRanks() != run.Size || len(c.attempts) > 0 || c.firstUnsavedSeq() <= run.SettledSeq {
-		return false
+// accountedFor reports whether a copy is known to be of no checkpoint that this epoch has yet to hear of.
+func (c *Coordinator) accountedFor(h *pb.Holding) bool {
+	if run := c.cat.Run; run != nil && run.Id == h.Run && run.Origin == run.Number {
+		return true
 	}
-	skip := run.Outcomes[len(run.Outcomes)-1].Skip
-	if n := c.nodes[skip.GetNode()]; n != nil && skip.Shortage == pb.Skip_MEMORY {
-		// A synced copy gives up its memory by itself.
-		return slices.ContainsFunc(n.up.GetReport().GetHoldings(), func(h *pb.Holding) bool { return !h.Synced && h.Run != run.Id })
-	}
-	return skip.GetShortage() == pb.Skip_DISK
+	// No restore goes behind a secure checkpoint, and a pin would have left a notice.
+	return c.committedBundle(h.Bundle) != nil || c.collected[call{h.Run, h.Seq}] ||
+		slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool {
+			return k.Record.RunId == h.Run && k.Record.Seq > h.Seq && catalog.Secure(k) && !k.PassedOver
+		})
+}
+
+// holdsUnknown reports whether n has a copy that stays only because its record may be away.
+func (c *Coordinator) holdsUnknown(n *node) bool {
+	return slices.ContainsFunc(n.up.Report.GetHoldings(), func(h *pb.Holding) bool { return !c.stays(h) && !c.accountedFor(h) })
 }
 
 // stays reports whether a copy is of a checkpoint that stays on the nodes.
@@ -103,7 +107,7 @@ func (c *Coordinator) stays(h *pb.Holding) bool {
 // garbage reports whether a copy is of no checkpoint that stays on the nodes,
 // and of no attempt that could still commit.
 func (c *Coordinator) garbage(h *pb.Holding) bool {
-	if c.needed == nil || c.stays(h) || c.inDoubt {
+	if c.needed == nil || c.stays(h) || c.inDoubt && !c.accountedFor(h) {
 		return false
 	}
 	if run := c.cat.Running(); run.GetId() == h.Run {

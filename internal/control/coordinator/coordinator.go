@@ -22,6 +22,8 @@ type Config struct {
 	Nonce uint64 // random; keeps task IDs and confirmations apart from other leaders'
 	// Stripes is the number of servers that the store deals bundles out to; 0 if it is not known.
 	Stripes int
+	// Keepers is how many nodes keep each commit record; 0 means maxKeepers.
+	Keepers int
 	// Heir says that the last leader handed over in good health, so every node is on its way.
 	Heir bool
 }
@@ -85,6 +87,7 @@ func New(config Config, cat catalog.Catalog, now time.Time) *Coordinator {
 	c.nodes, c.sessions = map[string]*node{}, map[uint64]*node{}
 	c.copies, c.damaged, c.rotten, c.strays = map[uint64][]held{}, map[place]string{}, map[uint64][]string{}, map[string]time.Time{}
 	c.movedBundles, c.looks, c.writers = map[uint64]bool{}, map[uint64]*look{}, map[uint64]*node{}
+	c.collected = map[call]bool{}
 	c.resetRun()
 	c.wanted, c.slots = cat.Version, newSlots(config.Stripes, int(config.Hello.Settings.StoreSlots))
 	c.sweepDue, c.mendings = true, map[*storejob.Mend]*verification{}

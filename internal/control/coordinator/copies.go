@@ -49,7 +49,8 @@ type holdings struct {
 	needed      map[uint64]bool  // their bundles
 	neededFor   int              // how many bundles those checkpoints had then
 	behind      bool             // nodes have records from this epoch's future
-	inDoubt     bool             // no copy is dropped
+	inDoubt     bool             // no copy is dropped that is not accounted for
+	collected   map[call]bool    // by this leader, before the epoch had saved
 	missingPins []*pb.PinnedCall // whose copies stay, though they are of no checkpoint here
 	strays      map[string]time.Time
 }
@@ -177,7 +178,7 @@ func (c *Coordinator) survey() {
 			live := len(c.holders(b)) > 0
 			if !live && (!inStore(k, i) || catalog.IsBad(k, i)) || c.isRotten(k, i) {
 				h.unreachable++
-			} else if live && !k.Lost && !c.redundant(b) && (c.domains > 1 || !inStore(k, i)) {
+			} else if live && !k.Lost && !c.redundant(b) && (c.domains > 1 && !c.cramped || !inStore(k, i)) {
 				h.short = append(h.short, i)
 			}
 		}

@@ -34,8 +34,13 @@ func (c *Coordinator) giveUpNodes(command *pb.Command) {
 	c.again = true
 }
 
-// awaitsNodes reports whether a node is down that has not been given up.
-func (c *Coordinator) awaitsNodes() bool { return c.anyAbsentWith(expected) }
+// awaitsNodes reports whether a node is down that has not been given up, or has yet to join.
+func (c *Coordinator) awaitsNodes() bool { return c.anyAbsentWith(expected) || c.awaitsNewcomers() }
+
+// awaitsNewcomers reports whether nodes that --nodes announces may be some that the roster has forgotten, with their copies.
+func (c *Coordinator) awaitsNewcomers() bool {
+	return c.cat.Next.Unheard && len(c.all) < int(c.settings().Nodes) && !c.waitedSince(c.started)
+}
 
 func (c *Coordinator) anyAbsentWith(p prospect) bool {
 	return c.anyAbsent() && slices.ContainsFunc(c.all, func(n *node) bool { return !n.live() && n.prospect == p })

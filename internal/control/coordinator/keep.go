@@ -120,8 +120,14 @@ func (c *Coordinator) complete(record *pb.Record, called time.Time) {
 	c.lastCommit, c.lastCalled = record.Id, called
 }
 
-// holdClean pins the last clean checkpoint, and those that records hold, before retention can collect them.
+// holdClean pins the last clean checkpoint, and those that records hold or notices name, before retention can collect them.
 func (c *Coordinator) holdClean() {
+	for id := c.cat.UnlistedPin(); id != 0; id = c.cat.UnlistedPin() {
+		c.log(&pb.Entry{Op: &pb.Entry_Pin{Pin: id}})
+	}
+	if change := c.cat.PinForeign(c.whole); change != nil {
+		c.apply(change)
+	}
 	for change := c.cat.HoldClean(); change != nil; change = c.cat.HoldClean() {
 		c.apply(change)
 	}

@@ -52,7 +52,7 @@ func (c *Coordinator) shareOrders() *sharedOrders {
 func (c *Coordinator) shareRun(run *pb.Run) (*pb.RunOrders, *pb.Lineage) {
 	unsaved := c.firstUnsavedSeq()
 	orders := &pb.RunOrders{Id: run.Id, Number: run.Number, SettledSeq: min(run.SettledSeq, unsaved-1), Stop: run.Stop}
-	lineage := &pb.Lineage{Origin: run.Origin, Restored: run.Verdict, SkippedSeq: run.SkippedSeq, Continues: run.Continues}
+	lineage := &pb.Lineage{Origin: run.Origin, Restored: run.Verdict, SkippedSeq: run.SkippedSeq, Continues: run.Continues, Stop: run.Stop}
 	for _, o := range run.Outcomes {
 		if o.Id != 0 {
 			if o.Seq >= unsaved {
@@ -79,11 +79,13 @@ type call struct {
 	seq uint64
 }
 
+func callOf(k *pb.Checkpoint) call { return call{k.Record.RunId, k.Record.Seq} }
+
 // dispensable returns the checkpoints that the store has. What retention has released is dropped by then.
 func (c *Coordinator) dispensable() map[call]bool {
 	found := map[call]bool{}
 	for _, k := range c.cat.Checkpoints {
-		of := call{k.Record.RunId, k.Record.Seq}
+		of := callOf(k)
 		soFar, seen := found[of]
 		found[of] = (soFar || !seen) && catalog.Secure(k)
 	}

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -42,13 +43,19 @@ func (c *Coordinator) place() {
 		}
 		n.keeper = false
 	}
-	for _, n := range c.lookup(placement.Spread(c.describe(pool), current, min(len(pool), maxKeepers))) {
+	for _, n := range c.lookup(placement.Spread(c.describe(pool), current, min(len(pool), cmp.Or(c.config.Keepers, maxKeepers)))) {
 		n.keeper = true
 	}
 }
 
 // pair gives out partners. A node sends its copy again if its partner drops out of its list.
 func (c *Coordinator) pair() {
+	if c.cramped {
+		for _, n := range c.live {
+			n.partners = nil
+		}
+		return
+	}
 	nodes := c.describe(c.live)
 	if !c.allSized() {
 		// Each node that learnt its size would change the others' partners.

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/timing"
@@ -51,13 +53,16 @@ type runState struct {
 	rounds    map[uint64]*round
 
 	saves, restores motion
+	roomState
 
 	reported map[string]bool // every run that a live node lists
 	waiting  map[string]time.Time
 }
 
 func (c *Coordinator) resetRun() {
+	c.misplaced = c.misplaced || c.cramped
 	c.runState = runState{timelines: map[uint64]*timeline{}, missed: map[uint64]bool{}, rounds: map[uint64]*round{}, waiting: map[string]time.Time{}, reported: c.reported}
+	c.shed = map[uint64]bool{}
 }
 
 func (c *Coordinator) stepRuns() {
@@ -185,6 +190,7 @@ func (c *Coordinator) fencedAbove(number uint64) bool {
 
 // lineageOf returns the latest that the nodes were told of a run of an earlier epoch, or nil for a new run.
 func (c *Coordinator) lineageOf(number uint64) (latest *pb.Lineage) {
+	stop := false
 	for _, n := range c.live {
 		l := n.lineage
 		if l == nil || n.up.Fence != number {
@@ -194,6 +200,11 @@ func (c *Coordinator) lineageOf(number uint64) (latest *pb.Lineage) {
 		if order := cmp.Or(cmp.Compare(a.GetRound(), b.GetRound()), cmp.Compare(a.GetId(), b.GetId())); latest == nil || order > 0 || order == 0 && (l.SavedSince || l.Continues && !latest.SavedSince) {
 			latest = l
 		}
+		stop = stop || l.Stop
+	}
+	if stop {
+		latest = proto.CloneOf(latest)
+		latest.Stop = true
 	}
 	return latest
 }

@@ -58,7 +58,11 @@ func (c *Coordinator) status(brief bool) *pb.Status {
 		Run: c.runStatus(), Drain: c.drainStatus(), Totals: proto.CloneOf(c.cat.Totals), Settings: c.settings(), IntervalMs: c.interval().Milliseconds(),
 	}
 	if s.Waiting == "" && !c.cat.Recalled {
-		s.Waiting = "giving " + names(slices.DeleteFunc(c.absentNodes(), func(n *node) bool { return n.prospect != expected })) + " time to return with their checkpoints"
+		awaited := "the other nodes"
+		if c.anyAbsentWith(expected) {
+			awaited = names(slices.DeleteFunc(c.absentNodes(), func(n *node) bool { return n.prospect != expected }))
+		}
+		s.Waiting = "giving " + awaited + " time to return with their checkpoints"
 	}
 	s.Gathering, s.FirstSave = !c.gathered(), s.Job != "" && !c.cat.JobStored()
 	s.UnansweredMs = c.since(cmp.Or(c.unanswered, c.now)).Milliseconds()

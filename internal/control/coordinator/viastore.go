@@ -18,8 +18,11 @@ type viaStoreState struct {
 	unannounced   []*pb.Checkpoint // saved with their manifests, and waiting for the store log
 }
 
-// oneDomain reports whether it is clear that no second domain is coming.
+// oneDomain reports whether it is clear that no second domain is coming, or none that has room.
 func (c *Coordinator) oneDomain() bool {
+	if c.cramped {
+		return true
+	}
 	if c.domains > 1 || c.since(c.lastLoss) < c.reconnectTime() {
 		return false
 	}

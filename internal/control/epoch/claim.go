@@ -82,6 +82,7 @@ func successor(ctx context.Context, st store.Store, entry *pb.Ledger, number uin
 		used = max(used, catalog.EpochOf(d.Number))
 	}
 	claim.Epoch = max(claim.Epoch, used+1, catalog.EpochOf(entry.Floor)+1)
+	catalog.ListEpoch(claim)
 	return claim, err
 }
 

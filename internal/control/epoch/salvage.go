@@ -189,6 +189,9 @@ func (s *salvage) relist(ctx context.Context, d *pb.DurableEntry) error {
 	i, _ := slices.BinarySearchFunc(entry.Durable, d, byID)
 	entry.Durable = slices.Insert(entry.Durable, i, d)
 	catalog.AddNotices(entry, record.Notices())
+	if catalog.Foreign(entry, record) { // the data is newer than the log, and so are the nodes
+		entry.Epochs = append(entry.Epochs, &pb.Epoch{Number: catalog.EpochOf(d.Id), Nonce: record.EpochNonce})
+	}
 	entry.Tombstones = slices.DeleteFunc(entry.Tombstones, func(dir string) bool { return dir == d.Dir })
 	entry.Unfinished = slices.DeleteFunc(entry.Unfinished, func(u *pb.Unfinished) bool { return u.Id == d.Id })
 	if record.Pin && !slices.Contains(entry.Unpinned, d.Id) {

@@ -439,6 +439,7 @@ type Record struct {
 	TakenUnixMs   int64                  `protobuf:"varint,9,opt,name=taken_unix_ms,json=takenUnixMs,proto3" json:"taken_unix_ms,omitempty"` // for display only
 	Bundles       []*Bundle              `protobuf:"bytes,10,rep,name=bundles,proto3" json:"bundles,omitempty"`
 	RunId         string                 `protobuf:"bytes,12,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	EpochNonce    uint64                 `protobuf:"fixed64,60,opt,name=epoch_nonce,json=epochNonce,proto3" json:"epoch_nonce,omitempty"`  // of the claim that began its epoch; absent before release 0.4.0
 	Gaps          []*Gap                 `protobuf:"bytes,11,rep,name=gaps,proto3" json:"gaps,omitempty"`                                  // what it and its ancestors passed over, unless the store log had that at the commit
 	PinnedCalls   []*PinnedCall          `protobuf:"bytes,40,rep,name=pinned_calls,json=pinnedCalls,proto3" json:"pinned_calls,omitempty"` // likewise, its own and its ancestors'
 	MissedPins    []*MissedPin           `protobuf:"bytes,50,rep,name=missed_pins,json=missedPins,proto3" json:"missed_pins,omitempty"`    // likewise
@@ -557,6 +558,13 @@ func (x *Record) GetRunId() string {
 		return x.RunId
 	}
 	return ""
+}
+
+func (x *Record) GetEpochNonce() uint64 {
+	if x != nil {
+		return x.EpochNonce
+	}
+	return 0
 }
 
 func (x *Record) GetGaps() []*Gap {
@@ -892,6 +900,8 @@ type MissedPin struct {
 	Step          int64                  `protobuf:"varint,4,opt,name=step,proto3" json:"step,omitempty"`
 	Detail        string                 `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
 	Closed        bool                   `protobuf:"varint,6,opt,name=closed,proto3" json:"closed,omitempty"` // its step was pinned after all, or a user has given it up
+	Run           uint64                 `protobuf:"varint,60,opt,name=run,proto3" json:"run,omitempty"`      // the run's first number, since a run ID may come again
+	More          bool                   `protobuf:"varint,61,opt,name=more,proto3" json:"more,omitempty"`    // it also stands for later ones that did not fit in the list, so only a user can close it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -964,6 +974,20 @@ func (x *MissedPin) GetDetail() string {
 func (x *MissedPin) GetClosed() bool {
 	if x != nil {
 		return x.Closed
+	}
+	return false
+}
+
+func (x *MissedPin) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *MissedPin) GetMore() bool {
+	if x != nil {
+		return x.More
 	}
 	return false
 }
@@ -1189,6 +1213,59 @@ func (x *PinNote) GetHeldBy() uint64 {
 	return 0
 }
 
+// Epoch tells an epoch from one of the same number, which a log has again after it is put back from a backup.
+type Epoch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"` // of its claim
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Epoch) Reset() {
+	*x = Epoch{}
+	mi := &file_record_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Epoch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Epoch) ProtoMessage() {}
+
+func (x *Epoch) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
+func (*Epoch) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Epoch) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Epoch) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
 // Ledger is one entry of the store log. Each entry holds the whole state, so
 // the highest-numbered one is all that a reader needs.
 type Ledger struct {
@@ -1219,20 +1296,23 @@ type Ledger struct {
 	PinNotes         []*PinNote             `protobuf:"bytes,23,rep,name=pin_notes,json=pinNotes,proto3" json:"pin_notes,omitempty"`
 	Keep             uint32                 `protobuf:"varint,24,opt,name=keep,proto3" json:"keep,omitempty"` // the agents' --keep, for commands that run without them
 	KeepDurable      uint32                 `protobuf:"varint,25,opt,name=keep_durable,json=keepDurable,proto3" json:"keep_durable,omitempty"`
-	KeepRule         string                 `protobuf:"bytes,30,opt,name=keep_rule,json=keepRule,proto3" json:"keep_rule,omitempty"`          // for durable checkpoints; agents add to it, and only `kedge keep` shortens it
-	LastBlowUp       uint64                 `protobuf:"varint,31,opt,name=last_blow_up,json=lastBlowUp,proto3" json:"last_blow_up,omitempty"` // the newest for which a checkpoint was pinned
-	LastHold         uint64                 `protobuf:"varint,32,opt,name=last_hold,json=lastHold,proto3" json:"last_hold,omitempty"`         // the highest Hold.by for which a checkpoint was pinned
-	Resets           []uint64               `protobuf:"fixed64,60,rep,packed,name=resets,proto3" json:"resets,omitempty"`                     // the nonces of the last few commands that reset the job
-	Identity         []byte                 `protobuf:"bytes,33,opt,name=identity,proto3" json:"identity,omitempty"`                          // the certificate of identity.pem, from which a purged one is put back
-	Machine          uint64                 `protobuf:"fixed64,34,opt,name=machine,proto3" json:"machine,omitempty"`                          // tells the claimant's kernel and network from all others, for as long as that kernel runs
-	Vacant           bool                   `protobuf:"varint,26,opt,name=vacant,proto3" json:"vacant,omitempty"`                             // no agent leads this epoch: it was claimed only to fence the last one
+	KeepRule         string                 `protobuf:"bytes,30,opt,name=keep_rule,json=keepRule,proto3" json:"keep_rule,omitempty"`                // for durable checkpoints; agents add to it, and only `kedge keep` shortens it
+	LastBlowUp       uint64                 `protobuf:"varint,31,opt,name=last_blow_up,json=lastBlowUp,proto3" json:"last_blow_up,omitempty"`       // the newest for which a checkpoint was pinned
+	LastHold         uint64                 `protobuf:"varint,32,opt,name=last_hold,json=lastHold,proto3" json:"last_hold,omitempty"`               // the highest Hold.by for which a checkpoint was pinned
+	Resets           []uint64               `protobuf:"fixed64,60,rep,packed,name=resets,proto3" json:"resets,omitempty"`                           // the nonces of the last few commands that reset the job
+	Identity         []byte                 `protobuf:"bytes,33,opt,name=identity,proto3" json:"identity,omitempty"`                                // the certificate of identity.pem, from which a purged one is put back
+	Machine          uint64                 `protobuf:"fixed64,34,opt,name=machine,proto3" json:"machine,omitempty"`                                // tells the claimant's kernel and network from all others, for as long as that kernel runs
+	Unheard          bool                   `protobuf:"varint,61,opt,name=unheard,proto3" json:"unheard,omitempty"`                                 // since the last save, nodes have left the roster that may keep records of which the others know nothing
+	UnpinnedUpTo     uint64                 `protobuf:"varint,62,opt,name=unpinned_up_to,json=unpinnedUpTo,proto3" json:"unpinned_up_to,omitempty"` // the highest ID that unpinned has had to forget
+	Epochs           []*Epoch               `protobuf:"bytes,63,rep,name=epochs,proto3" json:"epochs,omitempty"`                                    // the last few that this log has had, oldest first
+	Vacant           bool                   `protobuf:"varint,26,opt,name=vacant,proto3" json:"vacant,omitempty"`                                   // no agent leads this epoch: it was claimed only to fence the last one
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1324,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1337,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{14}
+	return file_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Ledger) GetNumber() uint64 {
@@ -1484,6 +1564,27 @@ func (x *Ledger) GetMachine() uint64 {
 	return 0
 }
 
+func (x *Ledger) GetUnheard() bool {
+	if x != nil {
+		return x.Unheard
+	}
+	return false
+}
+
+func (x *Ledger) GetUnpinnedUpTo() uint64 {
+	if x != nil {
+		return x.UnpinnedUpTo
+	}
+	return 0
+}
+
+func (x *Ledger) GetEpochs() []*Epoch {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
 func (x *Ledger) GetVacant() bool {
 	if x != nil {
 		return x.Vacant
@@ -1504,7 +1605,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1516,7 +1617,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,7 +1630,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{15}
+	return file_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Lease) GetTerm() uint64 {
@@ -1598,7 +1699,7 @@ const file_record_proto_rawDesc = "" +
 	"\x04Hold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\x04R\x02by\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xd6\x04\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xf7\x04\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x16\n" +
@@ -1611,7 +1712,9 @@ const file_record_proto_rawDesc = "" +
 	"\rtaken_unix_ms\x18\t \x01(\x03R\vtakenUnixMs\x12'\n" +
 	"\abundles\x18\n" +
 	" \x03(\v2\r.kedge.BundleR\abundles\x12\x15\n" +
-	"\x06run_id\x18\f \x01(\tR\x05runId\x12\x1e\n" +
+	"\x06run_id\x18\f \x01(\tR\x05runId\x12\x1f\n" +
+	"\vepoch_nonce\x18< \x01(\x06R\n" +
+	"epochNonce\x12\x1e\n" +
 	"\x04gaps\x18\v \x03(\v2\n" +
 	".kedge.GapR\x04gaps\x124\n" +
 	"\fpinned_calls\x18( \x03(\v2\x11.kedge.PinnedCallR\vpinnedCalls\x121\n" +
@@ -1642,14 +1745,16 @@ const file_record_proto_rawDesc = "" +
 	"PinnedCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\tR\x05runId\x12\x10\n" +
-	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\x90\x01\n" +
+	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\xb6\x01\n" +
 	"\tMissedPin\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\tR\x05runId\x12\x10\n" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04step\x18\x04 \x01(\x03R\x04step\x12\x16\n" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x16\n" +
-	"\x06closed\x18\x06 \x01(\bR\x06closed\"\xbb\x01\n" +
+	"\x06closed\x18\x06 \x01(\bR\x06closed\x12\x10\n" +
+	"\x03run\x18< \x01(\x04R\x03run\x12\x12\n" +
+	"\x04more\x18= \x01(\bR\x04more\"\xbb\x01\n" +
 	"\fDurableEntry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\tR\x03dir\x12\x12\n" +
@@ -1671,7 +1776,10 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"releasable\x18\x04 \x01(\bR\n" +
 	"releasable\x12\x17\n" +
-	"\aheld_by\x18\x05 \x01(\x04R\x06heldBy\"\xff\a\n" +
+	"\aheld_by\x18\x05 \x01(\x04R\x06heldBy\"5\n" +
+	"\x05Epoch\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xe5\b\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -1715,7 +1823,10 @@ const file_record_proto_rawDesc = "" +
 	"\tlast_hold\x18  \x01(\x04R\blastHold\x12\x16\n" +
 	"\x06resets\x18< \x03(\x06R\x06resets\x12\x1a\n" +
 	"\bidentity\x18! \x01(\fR\bidentity\x12\x18\n" +
-	"\amachine\x18\" \x01(\x06R\amachine\x12\x16\n" +
+	"\amachine\x18\" \x01(\x06R\amachine\x12\x18\n" +
+	"\aunheard\x18= \x01(\bR\aunheard\x12$\n" +
+	"\x0eunpinned_up_to\x18> \x01(\x04R\funpinnedUpTo\x12$\n" +
+	"\x06epochs\x18? \x03(\v2\f.kedge.EpochR\x06epochs\x12\x16\n" +
 	"\x06vacant\x18\x1a \x01(\bR\x06vacantJ\x04\b\x13\x10\x14\"h\n" +
 	"\x05Lease\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
@@ -1735,7 +1846,7 @@ func file_record_proto_rawDescGZIP() []byte {
 	return file_record_proto_rawDescData
 }
 
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_record_proto_goTypes = []any{
 	(*Span)(nil),         // 0: kedge.Span
 	(*Bundle)(nil),       // 1: kedge.Bundle
@@ -1751,9 +1862,10 @@ var file_record_proto_goTypes = []any{
 	(*DurableEntry)(nil), // 11: kedge.DurableEntry
 	(*Unfinished)(nil),   // 12: kedge.Unfinished
 	(*PinNote)(nil),      // 13: kedge.PinNote
-	(*Ledger)(nil),       // 14: kedge.Ledger
-	(*Lease)(nil),        // 15: kedge.Lease
-	(*Atlas)(nil),        // 16: kedge.Atlas
+	(*Epoch)(nil),        // 14: kedge.Epoch
+	(*Ledger)(nil),       // 15: kedge.Ledger
+	(*Lease)(nil),        // 16: kedge.Lease
+	(*Atlas)(nil),        // 17: kedge.Atlas
 }
 var file_record_proto_depIdxs = []int32{
 	0,  // 0: kedge.Bundle.ranks:type_name -> kedge.Span
@@ -1762,7 +1874,7 @@ var file_record_proto_depIdxs = []int32{
 	8,  // 3: kedge.Record.gaps:type_name -> kedge.Gap
 	9,  // 4: kedge.Record.pinned_calls:type_name -> kedge.PinnedCall
 	10, // 5: kedge.Record.missed_pins:type_name -> kedge.MissedPin
-	16, // 6: kedge.Record.atlas:type_name -> kedge.Atlas
+	17, // 6: kedge.Record.atlas:type_name -> kedge.Atlas
 	2,  // 7: kedge.Record.floats:type_name -> kedge.Floats
 	3,  // 8: kedge.Record.blow_ups:type_name -> kedge.BlowUp
 	4,  // 9: kedge.Record.holds:type_name -> kedge.Hold
@@ -1776,11 +1888,12 @@ var file_record_proto_depIdxs = []int32{
 	10, // 17: kedge.Ledger.missed_pins:type_name -> kedge.MissedPin
 	12, // 18: kedge.Ledger.unfinished:type_name -> kedge.Unfinished
 	13, // 19: kedge.Ledger.pin_notes:type_name -> kedge.PinNote
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	14, // 20: kedge.Ledger.epochs:type_name -> kedge.Epoch
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -1795,7 +1908,7 @@ func file_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -353,6 +353,7 @@ type Lineage struct {
 	SavedSince    bool                   `protobuf:"varint,3,opt,name=saved_since,json=savedSince,proto3" json:"saved_since,omitempty"` // it has heard of a later save
 	SkippedSeq    uint64                 `protobuf:"varint,4,opt,name=skipped_seq,json=skippedSeq,proto3" json:"skipped_seq,omitempty"` // its last attempt that a leader has settled as skipped, and whose copies may be gone
 	Continues     bool                   `protobuf:"varint,5,opt,name=continues,proto3" json:"continues,omitempty"`                     // as in Run
+	Stop          bool                   `protobuf:"varint,6,opt,name=stop,proto3" json:"stop,omitempty"`                               // as in Run
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -418,6 +419,13 @@ func (x *Lineage) GetSkippedSeq() uint64 {
 func (x *Lineage) GetContinues() bool {
 	if x != nil {
 		return x.Continues
+	}
+	return false
+}
+
+func (x *Lineage) GetStop() bool {
+	if x != nil {
+		return x.Stop
 	}
 	return false
 }
@@ -773,7 +781,7 @@ const file_session_proto_rawDesc = "" +
 	"\aconfirm\x18\n" +
 	" \x01(\x06R\aconfirm\x12(\n" +
 	"\anotices\x18\v \x01(\v2\x0e.kedge.NoticesR\anotices\x12(\n" +
-	"\alineage\x18\f \x01(\v2\x0e.kedge.LineageR\alineage\"\xac\x01\n" +
+	"\alineage\x18\f \x01(\v2\x0e.kedge.LineageR\alineage\"\xc0\x01\n" +
 	"\aLineage\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x04R\x06origin\x12)\n" +
 	"\brestored\x18\x02 \x01(\v2\r.kedge.ChoiceR\brestored\x12\x1f\n" +
@@ -781,7 +789,8 @@ const file_session_proto_rawDesc = "" +
 	"savedSince\x12\x1f\n" +
 	"\vskipped_seq\x18\x04 \x01(\x04R\n" +
 	"skippedSeq\x12\x1c\n" +
-	"\tcontinues\x18\x05 \x01(\bR\tcontinues\"g\n" +
+	"\tcontinues\x18\x05 \x01(\bR\tcontinues\x12\x12\n" +
+	"\x04stop\x18\x06 \x01(\bR\x04stop\"g\n" +
 	"\x05Voter\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +

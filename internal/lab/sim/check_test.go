@@ -77,6 +77,7 @@ func (w *world) checkEntry(g *group, entry *pb.Entry) {
 	if e := entry.GetEvent(); e != nil {
 		w.logf("epoch %d: %s %d %s %s", g.cat.Epoch(), e.Kind, e.Id, e.Node, e.Detail)
 	}
+	w.checkOnce(g, entry)
 	if record := entry.GetAdopt(); record != nil {
 		w.fact(record.Id).logged = true
 	}
@@ -323,7 +324,9 @@ func (w *world) checkStore() {
 			w.violate("checkpoint %d became the floor after it was passed over", d.Id)
 		}
 		record, err := ledger.ReadManifest(context.Background(), &storeClient{w: w}, d)
-		if err != nil {
+		if !w.purged[d.Dir].IsZero() {
+			continue
+		} else if err != nil {
 			w.violate("the store log lists %d without its manifest: %v", d.Id, err)
 			continue
 		}

@@ -77,7 +77,7 @@ func (w *world) hasQuorum(g *group, n *node) bool {
 func (w *world) lead(g *group, n *node) {
 	w.resign(n)
 	g.term++
-	config := coordinator.Config{Hello: n.hello, Term: g.term, Nonce: w.rand.Uint64()>>1 + 1}
+	config := coordinator.Config{Hello: n.hello, Term: g.term, Nonce: w.rand.Uint64()>>1 + 1, Keepers: w.keepers}
 	g.leader = &leader{node: n, group: g, term: g.term, c: coordinator.New(config, g.cat.Clone(), w.now), heard: map[*node]*pb.Up{}}
 	n.leader = g.leader
 	g.leader.seat(g.voters)

@@ -30,7 +30,7 @@ type world struct {
 	hash uint64 // of the log
 
 	settings              *pb.Settings
-	size                  int
+	size, keepers         int
 	storeSpeed, taskTicks int
 	allocation, location  string
 	ambushed              bool
@@ -49,6 +49,7 @@ type world struct {
 	answeredAt map[*run]time.Time
 	unpinned   map[uint64]bool
 
+	commands
 	truth
 	violation string
 }
@@ -70,6 +71,7 @@ func newWorld(seed uint64, log func(string)) *world {
 	w := &world{
 		rand: random, now: epochStart, log: log, files: map[string][]byte{"checkpoints/1-1/theirs": {1}, "log/theirs": {1}},
 		storeSpeed: 3 + random.IntN(30), taskTicks: 2 + random.IntN(30), allocation: "first", location: "store",
+		commands:   commands{finished: map[uint64]bool{}, purged: map[string]time.Time{}},
 		answeredAt: map[*run]time.Time{}, unpinned: map[uint64]bool{},
 		truth: truth{
 			made: map[uint64]bundleCopy{}, callOf: map[uint64]*call{}, drained: map[string]bool{}, harmed: map[uint64]bool{},
@@ -87,6 +89,7 @@ func newWorld(seed uint64, log func(string)) *world {
 		}
 		w.nodes = append(w.nodes, &node{name: fmt.Sprint("node", i), domain: fmt.Sprint("rack", domain), disk: newDisk(), diskless: random.IntN(100) < diskless})
 	}
+	w.keepers = 2 + random.IntN(len(w.nodes))
 	w.size = 1 + random.IntN(len(w.nodes))
 	w.settings = &pb.Settings{
 		Keep: 1 + random.Uint32N(3), KeepDurable: 1 + random.Uint32N(2), Copies: 2 + random.Uint32N(4)/3, RestoreWaitMs: 8000,
@@ -181,9 +184,12 @@ func (w *world) step() {
 	}
 	if r := w.request; r.command != nil && (r.leader.node.leader != r.leader || w.now.Sub(r.sent) > 10*time.Second) {
 		r.leader.inbox = append(r.leader.inbox, func() { r.leader.c.Cancel(r.id) })
-		w.request = request{}
+		if w.request = (request{}); r.command.Nonce != 0 && r.leader.node.leader != r.leader {
+			w.unanswered = r.command
+		}
 	}
-	if w.request.command.GetVerb() == pb.Command_RESET {
+	w.sendAgain()
+	if w.request.command.GetVerb() == pb.Command_RESET && !w.finished[w.request.command.Nonce] {
 		w.resetAt = w.now.Add(3 * time.Second)
 	}
 	if w.survey(); w.rand.IntN(10) == 0 {
@@ -229,7 +235,7 @@ func (w *world) leastQuorum() (nodes []*node) {
 
 func (w *world) fault() {
 	victims := w.victims()
-	switch kind := w.rand.IntN(14); kind {
+	switch kind := w.rand.IntN(15); kind {
 	case 0, 1, 2, 3:
 		for _, n := range victims {
 			held := n.copies
@@ -284,6 +290,8 @@ func (w *world) fault() {
 		w.later(func() { w.logf("store is well"); w.storeDown, w.flakiness = false, 0 })
 	case 9:
 		w.corrupt(victims)
+	case 14:
+		w.purge()
 	case 13:
 		w.fallBack()
 	default:
@@ -365,6 +373,7 @@ func (w *world) command(command *pb.Command) {
 		if l := w.nodes[i].leader; l != nil {
 			w.serial++
 			id := w.serial
+			w.stamp(command)
 			w.request = request{id, command, l, w.now}
 			l.inbox = append(l.inbox, func() { l.c.Command(id, command) })
 			w.logf("command %v %d to %s", command.Verb, command.Id, l.node.name)
@@ -375,8 +384,9 @@ func (w *world) command(command *pb.Command) {
 
 func (w *world) answered(answer *pb.Answer) {
 	command := w.request.command
-	w.request = request{}
 	w.logf("answer to %v: %s", command.Verb, answer.Error)
+	w.checkAnswer(w.request, answer)
+	w.request = request{}
 	if command.Verb == pb.Command_ROLLBACK && answer.Error == "" && w.now.Sub(epochStart) < faultTime && w.rand.IntN(2) == 0 {
 		w.destroy(w.fact(command.Id))
 	}

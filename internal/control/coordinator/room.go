@@ -1,0 +1,128 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// When the nodes have no room for a new checkpoint, the leader gives up what costs least, a step for each
+// shortage: copies of what the store has; then copies that no record here accounts for; then the second domain,
+// for which the store stands in. A pin's copies, and those of any other whole checkpoint that the store lacks, always stay.
+type roomState struct {
+	short        bool            // a call has found no room, and nothing has been done about it
+	partnersFull bool            // its owners had room for it
+	easedSeq     uint64          // the newest call that was open when room was last made
+	eased        time.Time       // when that was
+	tooMany      int             // checkpoints with which the nodes have no room for one more; 0 if that is not known
+	shed         map[uint64]bool // the checkpoints whose copies were given up
+	cramped      bool            // checkpoints are saved through the store
+}
+
+// noteShortage takes in a skip. Unless an earlier call is still being saved, only older copies can make room.
+func (c *Coordinator) noteShortage(a *attempt, skip *pb.Skip) {
+	if a.seq > c.easedSeq && len(c.attempts) == 0 && c.firstUnsavedSeq() > a.seq && c.freesRoom(skip) {
+		c.short, c.partnersFull = true, skip.Cause == "partner"
+	}
+}
+
+// freesRoom reports whether dropping older copies would have prevented a skip.
+func (c *Coordinator) freesRoom(skip *pb.Skip) bool {
+	if n := c.nodes[skip.GetNode()]; n != nil && skip.Shortage == pb.Skip_MEMORY {
+		// A synced copy gives up its memory by itself.
+		return slices.ContainsFunc(n.up.GetReport().GetHoldings(), func(h *pb.Holding) bool { return !h.Synced && h.Run != c.cat.Run.Id })
+	}
+	return skip.GetShortage() == pb.Skip_DISK
+}
+
+// outOfRoom reports whether a whole run has just skipped for want of room that only older copies can free.
+func (c *Coordinator) outOfRoom() bool {
+	run := c.cat.Running()
+	if len(run.GetOutcomes()) == 0 || c.connectedRanks() != run.Size || len(c.attempts) > 0 || c.firstUnsavedSeq() <= run.SettledSeq {
+		return false
+	}
+	return c.freesRoom(run.Outcomes[len(run.Outcomes)-1].Skip)
+}
+
+// noteStuck finds a shortage that causes no skip, because a call with KEDGE_REQUIRED waits for room.
+func (c *Coordinator) noteStuck() {
+	if len(c.attempts) == 0 {
+		return
+	}
+	a := c.attempts[0]
+	if wait := c.reconnectTime(); !a.required || len(a.pieces) < len(c.parts) || c.storeBusy() || c.since(c.timelines[a.seq].stirred) < wait || c.since(c.eased) < wait {
+		return
+	}
+	var largest int64
+	for _, p := range c.parts {
+		largest = max(largest, p.StateBytes)
+	}
+	full := func(n *node) bool {
+		usage := n.up.GetReport().GetUsage()
+		return usage.GetDiskCap() > 0 && usage.DiskUsed+largest > usage.DiskCap
+	}
+	if slices.ContainsFunc(c.live, full) && len(c.missingNodes()) == 0 {
+		c.short, c.partnersFull = true, c.held(a)
+	}
+}
+
+// makeRoom takes out of local the checkpoints whose copies have to go, and takes the next step after a shortage.
+func (c *Coordinator) makeRoom(local map[uint64]bool) {
+	c.noteStuck()
+	var held []*pb.Checkpoint
+	for _, k := range c.cat.Checkpoints {
+		if id := k.Record.Id; c.shed[id] && (catalog.Secure(k) || k.Lost && !c.cat.Pinned(id)) {
+			local[id] = false
+		} else if (c.short || c.tooMany > 0) && local[id] && k.Saved && c.anyCopy(k) {
+			held = append(held, k)
+		}
+	}
+	short := c.short
+	if c.short = false; short && len(held) > 0 {
+		c.tooMany = len(held)
+	}
+	count := len(held)
+	giveUp := func(test func(*pb.Checkpoint) bool) bool {
+		before := count
+		for _, k := range held {
+			if id := k.Record.Id; count >= c.tooMany && test(k) && (id != c.cat.Run.GetChosen() || !c.restoring()) {
+				c.shed[id], local[id] = true, false
+				count--
+			}
+		}
+		return count < before
+	}
+	switch {
+	case giveUp(catalog.Secure):
+	case !short || c.cat.Drain.Id != 0:
+		return
+	case giveUp(func(k *pb.Checkpoint) bool { return k.Lost && !c.cat.Pinned(k.Record.Id) }):
+	case c.inDoubt && slices.ContainsFunc(c.live, c.holdsUnknown):
+		c.giveUpUnknown()
+	case len(held) == 0 && c.partnersFull && !c.cramped:
+		c.cramped, c.misplaced, c.stale, c.tooMany = true, true, true, 0
+		c.event(&pb.Event{Kind: "keep", Detail: "the other domains have no room for a checkpoint, so this run's are saved through the store; " +
+			"give the job's domains more equal numbers of nodes, or raise the agents' --disk"})
+	default:
+		return
+	}
+	c.eased, c.again = c.now, true
+	for seq := range c.timelines {
+		c.easedSeq = max(c.easedSeq, seq)
+	}
+}
+
+func (c *Coordinator) anyCopy(k *pb.Checkpoint) bool {
+	return slices.ContainsFunc(k.Record.Bundles, func(b *pb.Bundle) bool { return len(c.copies[b.Id]) > 0 })
+}
+
+// giveUpUnknown passes over what the copies in doubt may be of. They go once the store log says so.
+func (c *Coordinator) giveUpUnknown() {
+	if !catalog.PassedOverUnknown(c.cat.Next) {
+		c.log(c.cat.PassOverUnknown())
+		c.event(&pb.Event{Kind: "lost", Detail: "the job has no room to save, so the nodes drop copies from an earlier allocation that nothing here accounts for; " +
+			"if they are of a newer checkpoint that is not pinned, it is passed over"})
+	}
+}

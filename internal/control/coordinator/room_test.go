@@ -1,0 +1,142 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+func partnersAreFull(a *pb.AttemptReport) {
+	a.Skip = &pb.Skip{Cause: "partner", Shortage: pb.Skip_DISK}
+}
+
+// obeyDrops has the nodes drop what they were told to, and returns what the first has dropped.
+func (s *story) obeyDrops() []uint64 {
+	dropped := s.c.nodes[s.ups[0].Hello.Name].sent.Orders.Drop
+	for _, bundle := range dropped {
+		s.destroy(bundle)
+	}
+	s.pass(time.Second)
+	return dropped
+}
+
+func TestAShortageCostsTheCopiesThatTheStoreHasAndThenTheSecondDomain(t *testing.T) {
+	s, run := threeDrained(t)
+	run.Connected = 1
+	s.obeyDrops()
+	for _, older := range run.Attempts[1:3] {
+		s.capture(run, partnersAreFull)
+		s.pass(2 * time.Second)
+		require.Equal(t, []uint64{older.Bundle.Id}, s.obeyDrops())
+		require.NotEmpty(t, s.c.nodes["a"].sent.Orders.Partners)
+	}
+	require.Equal(t, []int64{2, 3}, s.steps())
+	s.capture(run, partnersAreFull)
+	s.pass(2 * time.Second)
+	require.Empty(t, s.c.nodes["a"].sent.Orders.Partners)
+	s.capture(run)()
+	s.ups[1].Report.Holdings = nil
+	s.finishTasks(succeed)
+	s.pass(5 * time.Second)
+	require.Equal(t, []int64{3, 7}, s.steps())
+}
+
+func TestAShortageCostsNoCopyThatTheStoreLacks(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	run := s.launch("run1")
+	s.saveOne(run)
+	s.saveOne(run)
+	for range 4 {
+		s.capture(run, partnersAreFull)
+		s.pass(2 * time.Second)
+	}
+	require.Empty(t, s.obeyDrops())
+	require.NotEmpty(t, s.c.nodes["a"].sent.Orders.Partners)
+}
+
+func TestRoomIsMadeForARequiredCallThatWaitsForIt(t *testing.T) {
+	s, run := threeDrained(t)
+	s.obeyDrops()
+	run.Connected, run.StateBytes, s.ups[1].Report.Usage = 1, 100, &pb.Usage{DiskUsed: 950, DiskCap: 1000}
+	s.capture(run, func(a *pb.AttemptReport) { a.Required = true })
+	s.pass(s.c.reconnectTime() + time.Second)
+	require.Equal(t, []uint64{run.Attempts[1].Bundle.Id}, s.obeyDrops())
+}
+
+// overlap leaves an allocation whose nodes have the copies of a newer checkpoint, but not its record.
+func overlap(t *testing.T, edits ...func(*pb.AttemptReport)) (s *story, unknown uint64) {
+	s = newStory(t)
+	s.claim("first", "a", "b", "c", "d")
+	run := s.launch("run1")
+	s.saveOne(run)
+	s.finishTasks(succeed)
+	s.saveOne(run, edits...)
+	holdings := s.ups[0].Report.Holdings[1:]
+	for _, allocation := range []string{"second", "third"} {
+		s.claim(allocation, "a", "b")
+		s.hello.Settings.Nodes = 2
+		s.ups[0].Report.Holdings = holdings
+		s.pass(time.Minute)
+	}
+	return s, holdings[0].Bundle
+}
+
+func TestCopiesOfWhichOnlyAnEarlierAllocationKnowsStayUntilTheJobSaves(t *testing.T) {
+	s, unknown := overlap(t)
+	require.Contains(t, s.ask(&pb.Command{Verb: pb.Command_CLEAN}).Error, "nothing was deleted")
+	run, _ := s.resume("run2")
+	s.pass(time.Minute)
+	require.Empty(t, s.obeyDrops())
+	require.Len(t, s.c.cat.Stored.Unfinished, 1)
+	s.saveOne(run)
+	s.pass(10 * time.Second)
+	require.Equal(t, []uint64{unknown}, s.obeyDrops())
+}
+
+func TestUnknownCopiesGoForRoomOnlyOnceTheStoreLogHasPassedThemOver(t *testing.T) {
+	s, unknown := overlap(t)
+	run, _ := s.resume("run2")
+	s.storeDown = true
+	s.capture(run, partnersAreFull)
+	s.pass(time.Minute)
+	require.Empty(t, s.obeyDrops())
+	s.storeDown = false
+	s.lead(s.c.cat)
+	s.pass(time.Minute)
+	require.Equal(t, []uint64{unknown}, s.obeyDrops())
+}
+
+func TestAnUnknownPinsCopiesNeverGoForRoom(t *testing.T) {
+	s, _ := overlap(t, func(a *pb.AttemptReport) { a.Pin = true })
+	run, _ := s.resume("run2")
+	for range 3 {
+		s.capture(run, partnersAreFull)
+		s.pass(10 * time.Second)
+	}
+	require.Empty(t, s.obeyDrops())
+}
+
+func TestARestoreWaitsForAnnouncedNodesThatTheRosterHasForgotten(t *testing.T) {
+	s, _ := overlap(t)
+	s.claim("fourth", "a", "b")
+	s.hello.Settings.Nodes = 4
+	s.launch("run2").Rounds = []*pb.RoundReport{{}}
+	s.pass(20 * time.Second)
+	require.Empty(t, s.c.cat.Run.GetRounds())
+	s.pass(time.Minute)
+	require.EqualValues(t, 1, s.c.cat.Round(0).GetChoice().GetStep())
+}
+
+func TestAPinThatOnlyANoticeNamesIsListedAndCanBeGivenUp(t *testing.T) {
+	s, _ := overlap(t)
+	id := s.c.cat.Checkpoints[0].Record.Id + 1
+	s.ups[0].Notices = &pb.Notices{Pins: []*pb.PinnedCall{{Id: id, RunId: "run1", Seq: 2}}}
+	drain := &pb.Command{Verb: pb.Command_DRAIN, Wait: true}
+	require.Contains(t, s.ask(drain).Error, "kedge unpin")
+	require.Empty(t, s.ask(&pb.Command{Verb: pb.Command_UNPIN, Id: id}).Error)
+	require.Empty(t, s.ask(drain).Error)
+}

@@ -1,0 +1,27 @@
+# Silence is no proof, and room is made in order
+
+Only 16 nodes keep each commit record. An allocation that overlaps the last one elsewhere has copies of a checkpoint, and no word of it.
+In 0.3.0 the question "may somebody else know?" was answered by whether any member was absent, but a new allocation forgets the old members
+as soon as its own have joined.
+
+**The store log remembers the silence.** `Ledger.unheard` is set when members are forgotten before the epoch has saved, and is cleared by
+the next save, which passes over whatever they knew. While it is set, copies that nothing accounts for stay, and so does a half-drained
+directory. `kedge clean` refuses to delete such copies, and a restore waits for the nodes that `--nodes` announces.
+The simpler rule, to keep everything unknown until the first save in every epoch, would have made `kedge clean` fail after each plain restart.
+
+**Room is made one step for each shortage.** A shortage is a skip for want of disk while no earlier call is being saved, or a call with
+`KEDGE_REQUIRED` that stands still while a disk is full.
+
+1. The nodes drop their copies of checkpoints that the store has, oldest first. The leader remembers how many did not fit, so the run does not
+   skip again for the same reason.
+2. Unless a drain is about to free some, they drop what is left of lost checkpoints that are not pinned.
+3. Copies that nothing accounts for are passed over in the store log, and then dropped.
+4. If the nodes hold nothing, and the partners still have no room, the run saves through the store, as in one domain.
+
+A pin's copies never go, and neither do those of a whole checkpoint that the store lacks.
+
+Working out beforehand what fits was tried on paper and dropped. The leader knows raw sizes, and the disks hold compressed ones, so it would
+have thrown away the fast copies of jobs that have room. Learning from a skip costs one checkpoint for each run and leader.
+
+Step 3 can cost a checkpoint that was saved, if its record is on none of the nodes at hand and the job has already restored an older one.
+The alternative is a job that never saves, and its first save would pass that checkpoint over anyway.
