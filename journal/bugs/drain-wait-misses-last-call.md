@@ -1,10 +1,15 @@
-# drain-wait-misses-last-call
+# A late node made the leader overlook a job's last checkpoint
 
-Script: `core/drain-wait-misses-last-call`. A model that tested the core under load and faults found it. **It is open**, and no fix has been tried. These are the finder's notes.
+Scripts: `core/drain-wait-misses-last-call` and `core/new-leader-drops-last-save`. A model that tested the core under load and faults found both.
 
-- Class: wrong (a loss once the script gives up its nodes). Rank: 1 (one short pause).
-- Promise: P13a, O7.
-- For users: if one node's agent is a moment late when the job exits, `kedge drain --wait` reports success at once with the checkpoint before, so the job's last checkpoint, even a pinned one, is not in the store when the allocation ends.
-- How it showed: all four ranks pinned step 20 and closed with KEDGE_OK, while one agent was paused, for less than the leader's patience. Status showed "1 being saved". `drain --wait` said "The store holds ... (step 10): it is durable" and exited with 0. The pin was saved only after the agent woke. (`--heartbeat 3s` only gives the script a margin. No node is down, unlike in history/drain-wait-older, and the leader knows of the pin, unlike in known/pin-reaches-no-agent. I did not try `kedge run`'s own last drain.)
-- Cause: internal/control/coordinator/drain_command.go:69 waits only while `finishing`, and runs.go:227 counts an open attempt only if every rank's bundle is sealed or every rank is reported closed. A node whose report is late satisfies neither. `strandedPins` looks only at committed pins. By reading, a new run uses the same test (runs.go:75), and so ends the old one and throws that checkpoint away (S2).
-- Fix: for a drain, wait for every attempt that was opened before the command and is not skipped, until it is settled or has stood still for the deadline. Fail if one with a pin is then unsaved.
+**How it showed.** All ranks pinned step 20 and closed, while one agent was paused for a moment. `kedge drain --wait` exited with 0 at once, for step 10.
+And when the leader changed while a new run waited for the last one's final save, that save was thrown away.
+
+**Cause.** Both ask whether the run is about to save. The answer was yes only if every node had reported its part, so a node's silence counted as a no.
+
+**Fix.** While no rank is known to have died, an open call also counts if it is a pin, if some node's ranks have closed, or if the leader is new and its nodes are
+still connecting. The waits end as before, once the save has stood still for long enough.
+
+**Tests.** The scripts.
+
+**Cost.** A new run that starts beside a living one, which has a pin open on only some ranks, waits about 10 s for it.

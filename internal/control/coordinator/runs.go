@@ -227,8 +227,9 @@ func (c *Coordinator) finishing(before time.Time) bool {
 	if c.cat.Running() == nil {
 		return false
 	}
+	unheard := !c.gathered() && !c.failed() // a new leader's nodes may have whatever is missing
 	for _, k := range c.cat.Checkpoints {
-		if (!k.Saved || awaitsLedger(k)) && c.whole(k) && !c.timelines[k.Record.Seq].after(before) {
+		if (!k.Saved || awaitsLedger(k)) && (unheard || c.whole(k)) && !c.timelines[k.Record.Seq].after(before) {
 			return true
 		}
 	}
@@ -240,7 +241,9 @@ func (c *Coordinator) finishing(before time.Time) bool {
 		}
 	}
 	for _, a := range c.attempts {
-		if a.skip == nil && max(a.captured, closed) == int(c.cat.Run.Size) && !c.timelines[a.seq].after(before) {
+		// A node's report may be late, so a last call or a pin counts for as long as no rank is known to have died.
+		expected := unheard || !c.failed() && (closed > 0 || a.pin)
+		if a.skip == nil && (expected || max(a.captured, closed) == int(c.cat.Run.Size)) && !c.timelines[a.seq].after(before) {
 			return true
 		}
 	}
