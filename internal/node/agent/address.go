@@ -3,7 +3,9 @@ package agent
 import (
 	"cmp"
 	"net"
+	"os"
 	"strconv"
+	"strings"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/node/fabric"
@@ -32,11 +34,22 @@ func listen(address string) (control, data net.Listener, err error) {
 // traffic always goes there, since a login node may not be on the fabric.
 func (c *Config) advertised(l net.Listener) string {
 	address := l.Addr().(*net.TCPAddr)
-	host := c.Host
+	host := c.networkName()
 	if !address.IP.IsUnspecified() {
 		host = address.IP.String()
 	}
 	return net.JoinHostPort(cmp.Or(c.Advertise, host), strconv.Itoa(address.Port))
+}
+
+// networkName is Host, unless that is a name that only Slurm knows, as one with a NodeHostname may be.
+func (c *Config) networkName() string {
+	own, err := os.Hostname()
+	if err != nil || c.Host != os.Getenv("SLURMD_NODENAME") || strings.HasPrefix(own+".", c.Host+".") {
+		return c.Host
+	} else if _, err := net.LookupHost(c.Host); err != nil { //nolint:noctx // the resolver has a time limit of its own
+		return own
+	}
+	return c.Host
 }
 
 // dataAddresses returns where peers should send copies, the best first.
@@ -46,7 +59,7 @@ func (c *Config) dataAddresses(l net.Listener) (addresses []string, err error) {
 	if c.Network == "" && (bound || c.Advertise != "") {
 		return []string{c.advertised(l)}, nil
 	}
-	links, err := fabric.Choose(c.Network, c.Host)
+	links, err := fabric.Choose(c.Network, c.networkName())
 	if err != nil {
 		return nil, err
 	}
