@@ -6,7 +6,7 @@ import (
 	"halyard.example/kedge/internal/launch"
 )
 
-// `kedge run --requeue` starts this on two other nodes of its Slurm job.
+// `kedge run` starts this on two other nodes of its Slurm job.
 func init() {
 	root.AddCommand(&cobra.Command{
 		Use: "guard NODE", Hidden: true, Args: cobra.ExactArgs(1),

@@ -16,7 +16,9 @@ import (
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/spool"
 	"halyard.example/kedge/internal/launch"
+	"halyard.example/kedge/internal/launch/local"
 	"halyard.example/kedge/internal/ops/console"
+	"halyard.example/kedge/internal/store"
 )
 
 func init() { root.AddCommand(runCommand()) }
@@ -25,6 +27,7 @@ type runOptions struct {
 	launch.Config
 	hosts, hostfile, shell, network, agentLog, deadline string
 	agentFlags                                          []string
+	typedStore, typedDir                                bool // on the command line, and not by a setting
 }
 
 func runCommand() *cobra.Command {
@@ -52,6 +55,11 @@ resume it, 70 if it failed. Any other is an error of Kedge's own.`,
   kedge run --spares 1 --hostfile hosts --shell ssh --agent "--dir /local/kedge --topology racks.txt" -- mpirun -n 64 ./model
   kedge run --spares 1 --watch 'restart.{step}' --output traj.xyz -- ./model.sh
   kedge run --dir /tmp/cluster --spares 1 -- kedge ocean --steps 2000`,
+		// This runs before the settings fill in the other flags.
+		Args: func(cmd *cobra.Command, _ []string) error {
+			o.typedStore, o.typedDir = cmd.Flags().Changed("store"), cmd.Flags().Changed("dir")
+			return nil
+		},
 		RunE: func(cmd *cobra.Command, args []string) error { return o.run(cmd.Context(), args) },
 	}
 	f := cmd.Flags()
@@ -138,6 +146,9 @@ func (o *runOptions) parse() (err error) {
 	} else if o.Hosts, err = launch.ParseHosts(string(file), o.hosts); err != nil {
 		return err
 	}
+	if err := o.chooseStore(); err != nil {
+		return err
+	}
 	if o.Shell, err = shellquote.Split(o.shell); err != nil {
 		return errcode.New(errcode.Invalid, "--shell: %w", err)
 	}
@@ -151,4 +162,23 @@ func (o *runOptions) parse() (err error) {
 		o.Deadline, err = launch.ParseDeadline(o.deadline, time.Now())
 	}
 	return err
+}
+
+// chooseStore settles a store and a local cluster that has another. A flag beats a setting, and nothing else says which job is meant.
+func (o *runOptions) chooseStore() error {
+	if o.Store == "" || o.LocalDir == "" || o.typedDir && !o.typedStore {
+		return nil
+	}
+	cluster, err := local.Open(o.LocalDir)
+	switch {
+	case err == nil && store.SameName(cluster.Store(), o.Store):
+		return nil
+	case o.typedStore && !o.typedDir:
+		o.LocalDir = ""
+		return nil
+	case err != nil:
+		return err
+	}
+	return errcode.New(errcode.Invalid, "the local cluster in %s has the store %s, and not %s; give only one of --dir and --store, "+
+		"or unset KEDGE_LOCAL_DIR or KEDGE_STORE", o.LocalDir, cluster.Store(), o.Store)
 }

@@ -34,9 +34,12 @@ func pins(status *pb.Status, state string) []*pb.CheckpointInfo {
 // progressed reports whether a job got further. One that saves the step it has
 // just restored, and then crashes, did not.
 func progressed(before, after *pb.Status) bool {
-	old, fresh := newest(before), 0
+	old, known, fresh := newest(before), uint64(0), 0
+	for _, c := range before.GetCheckpoints() {
+		known = max(known, c.Id)
+	}
 	for _, c := range after.GetCheckpoints() {
-		if c.Id > old.GetId() && c.State != "lost" {
+		if c.Id > known && c.State != "lost" && !c.PassedOver {
 			fresh++
 		}
 	}

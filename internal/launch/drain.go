@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
@@ -12,6 +13,38 @@ import (
 	"halyard.example/kedge/internal/control/operator"
 	"halyard.example/kedge/internal/format/pb"
 )
+
+// finish drains the job, and completes its result with the pins that only the notes knew of.
+func (r *runner) finish(ctx context.Context, result *Result) (err error) {
+	if result.Outcome != Finished { // a stop has no time to spare, and the next run reports the notes
+		if result.Durable, err = r.drain(ctx, false); result.Outcome == GaveUp && errcode.CodeOf(err) == errcode.Unreachable {
+			result.Reason += ". Nothing could be drained: " + err.Error() // which is likely why it failed
+			return nil
+		}
+		return err
+	}
+	steps, unknown := r.site.notes.steps()
+	if unknown == nil {
+		unknown = r.reportPins(ctx, steps)
+	}
+	if result.Durable, err = r.drain(ctx, r.Clean); err != nil || unknown != nil {
+		return errors.Join(err, unknown)
+	}
+	r.site.notes.forget(steps)
+	if len(steps) > 0 || r.notesSeen.Load() {
+		status, err := r.status(ctx)
+		if err != nil {
+			return fmt.Errorf("it is not known whether every pin was saved: %w", err)
+		}
+		for _, m := range status.MissedPins {
+			if !slices.Contains(result.missed, m.Step) {
+				result.missed = append(result.missed, m.Step)
+				r.emit(Event{Kind: "saving", Text: fmt.Sprintf("step %d: %s", m.Step, m.Detail)})
+			}
+		}
+	}
+	return result.shortfall()
+}
 
 // drain makes the newest checkpoint and the pins durable, and returns the newest. It
 // takes as long as the store needs, but gives up once no byte has moved for NodeWait.

@@ -100,6 +100,8 @@ func (s *supervisor) fail(cause string, crash bool) {
 	since := "and never saved a checkpoint"
 	if c := newest(s.status); c != nil {
 		since = fmt.Sprintf("without getting past step %d (checkpoint %d)", c.Step, c.Id)
+	} else if len(s.status.GetCheckpoints()) > 0 {
+		since = "with no checkpoint that it can restore"
 	}
 	loop := fmt.Sprintf("the job failed %s in a row %s", health.Count(s.failures, "time"), since)
 	if !crash || !s.fallBack(loop) {
@@ -115,7 +117,7 @@ func (s *supervisor) fail(cause string, crash bool) {
 // fallBack goes back to an earlier step than any that has failed, if it may. What
 // it leaves is pinned, since the fault may lie elsewhere.
 func (s *supervisor) fallBack(loop string) bool {
-	left := newest(s.status)
+	left := s.failedOn()
 	if left == nil {
 		return false
 	}
@@ -136,6 +138,16 @@ func (s *supervisor) fallBack(loop string) bool {
 	s.out.rollback = &pb.Command{Verb: pb.Command_ROLLBACK, Id: to.Id, PinNewer: true}
 	s.enter(retreating)
 	return true
+}
+
+// failedOn returns the checkpoint that the job does not get past. That may be a lost one, which no restore may go behind.
+func (s *supervisor) failedOn() *pb.CheckpointInfo {
+	for _, c := range slices.Backward(s.status.GetCheckpoints()) {
+		if !c.PassedOver && (c.State != "lost" || s.run().GetRestoredId() == 0) {
+			return c
+		}
+	}
+	return nil
 }
 
 // lastBlowUp returns the ID of the newest blow-up that a checkpoint comes after, or 0.

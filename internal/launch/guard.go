@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -104,12 +105,24 @@ func guardFor(ctx context.Context, first string, beats io.Reader, silence time.D
 			case err != nil:
 			case !slices.Contains(hosts, os.Getenv("SLURMD_NODENAME")):
 				return nil // Slurm gave this node up, and the job may be healthy without it
-			case !slices.Contains(hosts, first) && requeue(ctx) == nil:
+			case !slices.Contains(hosts, first) && vacate(ctx) == nil:
 				return nil
 			}
 		}
 	}
 }
+
+// vacate does what Slurm does for a job without --no-kill: it requeues the job, or ends one that may not be requeued.
+func vacate(ctx context.Context) error {
+	err := requeue(ctx)
+	if err != nil && unrequeueable.MatchString(err.Error()) {
+		_, err = slurmCommand(ctx, "scancel", slurmJob())
+	}
+	return err
+}
+
+// unrequeueable matches Slurm's ESLURM_DISABLED and ESLURM_BATCH_ONLY.
+var unrequeueable = regexp.MustCompile(`presently disabled|Only batch jobs`)
 
 // slurmHosts returns the nodes that this allocation still has: none once the job has been requeued.
 func slurmHosts(ctx context.Context) ([]string, error) {

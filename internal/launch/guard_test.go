@@ -53,3 +53,17 @@ func TestTheLastBeatReleasesAGuard(t *testing.T) {
 	require.NoError(t, guardFor(ctx, "n0", strings.NewReader("\n\n"+lastBeat+"\n"), time.Hour))
 	require.NoError(t, ctx.Err())
 }
+
+func TestAJobThatMayNotBeRequeuedIsCancelled(t *testing.T) {
+	for complaint, want := range map[string]string{"Requested operation is presently disabled for job 7": "7\n", "Unable to contact slurm controller": ""} {
+		dir := t.TempDir()
+		t.Chdir(dir)
+		require.NoError(t, os.WriteFile("scontrol", []byte("#!/bin/sh\necho "+complaint+" >&2; exit 1\n"), 0o700))
+		require.NoError(t, os.WriteFile("scancel", []byte("#!/bin/sh\necho \"$@\" >>calls\n"), 0o700))
+		t.Setenv("PATH", dir)
+		t.Setenv("SLURM_JOB_ID", "7")
+		require.Equal(t, want != "", vacate(t.Context()) == nil)
+		calls, _ := os.ReadFile("calls")
+		require.Equal(t, want, string(calls))
+	}
+}

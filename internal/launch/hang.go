@@ -20,6 +20,7 @@ const (
 // silence after a rank has died or been suspended a short one.
 type pulse struct {
 	hangAfter time.Duration
+	toTheEnd  bool // silence counts also once every rank has left
 
 	longest time.Duration // silence that the job ended by itself, or was killed for
 	saves   int
@@ -31,13 +32,19 @@ type pulse struct {
 	seen    bool      // the leader has shown a run of this launch
 	heard   time.Time // the last sign of life
 	died    time.Time // when a dead rank was first seen
+	left    bool      // every rank has
 	excused time.Time // the last time that the ranks waited for Kedge
 }
 
-func (p *pulse) start(now time.Time) { p.seen, p.heard, p.died = false, now, time.Time{} }
+func (p *pulse) start(now time.Time) {
+	p.seen, p.left, p.heard, p.died = false, false, now, time.Time{}
+}
 
 func (p *pulse) update(o observation, run *pb.RunStatus) {
 	now, status := o.now, o.status
+	if o.asleep > 0 {
+		p.heard = now
+	}
 	if o.suspended != p.suspended {
 		p.suspended, p.suspendedAt = o.suspended, now
 	}
@@ -68,14 +75,16 @@ func (p *pulse) update(o observation, run *pb.RunStatus) {
 	}
 	// Once every rank has left, what still runs is a script's own business.
 	if idleMs == math.MaxInt64 {
-		p.heard = now
+		if !p.left || !p.toTheEnd {
+			p.heard = now
+		}
 	} else if called := now.Add(-time.Duration(idleMs) * time.Millisecond); called.After(p.heard) {
 		if p.seen {
 			p.longest = max(p.longest, called.Sub(p.heard))
 		}
 		p.heard = called
 	}
-	p.seen = true
+	p.seen, p.left = true, idleMs == math.MaxInt64
 }
 
 // hang describes the hang, if there is one.

@@ -83,8 +83,15 @@ func arguments(all []program) (args []string) {
 // isProgram reports whether args[i] is a program, and not the value of an option
 // that only looks like one, as in --map-by node.
 func isProgram(args []string, i int) bool {
-	wordy := []string{"map-by", "rank-by", "bind-to", "J", "job-name", "mca", "p", "partition", "launcher", "bootstrap"}
-	return (i == 0 || !slices.Contains(wordy, strings.TrimLeft(args[i-1], "-"))) && findProgram(args[i]) == nil
+	wordy := []string{"map-by", "rank-by", "bind-to", "J", "job-name", "p", "partition", "x", "launcher", "launcher-exec", "bootstrap", "bootstrap-exec",
+		"prolog", "epilog", "task-prolog", "task-epilog"}
+	// These take a name and a value, in two words or as NAME=VALUE.
+	paired := []string{"mca", "gmca", "omca", "pmixmca", "prtemca", "env", "genv"}
+	follows := func(words int, options []string) bool {
+		return i >= words && strings.HasPrefix(args[i-words], "-") && slices.Contains(options, strings.TrimLeft(args[i-words], "-"))
+	}
+	value := follows(1, wordy) || follows(1, paired) || follows(2, paired) && !strings.Contains(args[i-1], "=")
+	return !value && findProgram(args[i]) == nil
 }
 
 // cut returns the last value of an option with one of names, and p without that option.

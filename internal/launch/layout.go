@@ -25,6 +25,7 @@ type shape struct {
 	// components are those of a heterogeneous Slurm job, by node. A spare serves only its own.
 	components map[string]int
 	watched    bool  // the job has one rank in each slot, its watcher
+	direct     bool  // the command is a launcher, so it has no work of its own after the ranks'
 	ordered    bool  // the slots' nodes stay in the order of names
 	parts      []int // each slot's part of an srun; nil outside Slurm
 }

@@ -19,14 +19,26 @@ func (s *supervisor) end(r Result) {
 // drain takes that one.
 func (s *supervisor) settle() {
 	run := s.run()
+	if lost := s.layout.lost(s.status); s.result.Outcome == Finished && len(lost) > 0 && !s.watching() && (run == nil || run.Failed) {
+		s.clean = false // a script may have hidden its launcher's status
+		s.fail(describeLoss(lost)+", and not every rank is known to have closed Kedge", false)
+		return
+	}
 	if s.unsettled(run) {
 		return
 	}
-	if s.result.Outcome == Finished {
+	switch {
+	case s.result.Outcome != Finished:
+	case len(s.signals) > 0: // which may have reached the program too
+		s.result = s.stop.result()
+	case s.stop.cutShort && !s.witnessed(): // Slurm has signalled the ranks together with the agents
+		s.result = Result{Outcome: Stopped, Reason: "the job left as it was preempted", requeue: true}
+	default:
 		s.doubtFinish()
 	}
+	s.result.Launches = s.launches
 	// An allocation too short to get anywhere would be requeued for ever.
-	if s.result.requeue && !s.result.starved && s.status != nil && (s.launches == 0 || newest(s.status).GetId() <= newest(s.first).GetId()) {
+	if s.result.requeue && !s.result.starved && !s.stop.cutShort && s.status != nil && (s.launches == 0 || newest(s.status).GetId() <= newest(s.first).GetId()) {
 		s.result.requeue = false
 		s.result.Reason += "; it saved no checkpoint" + cmp.Or(skips(run), ", so it needs a longer allocation")
 	}
@@ -50,10 +62,18 @@ func (s *supervisor) unsettled(run *pb.RunStatus) bool {
 		return false
 	case !s.clean: // an attempt that a rank left before its call stays open for a long time
 		return lost == 0 && brief && (s.status == nil || run.GetConnected() > 0)
-	case (unheard || open && lost == 0) && !s.stop.late(s.observation) && s.headway.still(s.now, s.since) < s.NodeWait:
+	case brief && len(s.layout.down(s.status)) > lost: // it may yet count as lost
+		return true
+	case (unheard || (open || s.unclosed(run)) && lost == 0) && !s.stop.late(s.observation) && s.headway.still(s.now, s.since) < s.NodeWait:
 		return true
 	}
 	return brief && (unheard || open && lost > 0 || run.GetConnected() > 0)
+}
+
+// unclosed reports whether ranks are still connected. A watched job's are its watchers, which
+// have saved its last set, and whose leaving a busy node may cut short.
+func (s *supervisor) unclosed(run *pb.RunStatus) bool {
+	return run.GetConnected() > 0 && !s.watching()
 }
 
 // witnessed reports whether some agent has seen the whole of the last launch, and is heard now.
@@ -99,8 +119,9 @@ func (s *supervisor) doubtFinish() {
 	switch run, call := s.run(), s.lastCall(); {
 	case s.refused():
 		s.result = refusal(run)
-	// A watched job's ranks are its watchers. They have saved its last set, and a busy node may cut their leaving short.
-	case run.GetFailed() && len(s.layout.lost(s.status)) == 0 && !s.watching():
+	case s.unclosed(run):
+		giveUp("some of its ranks are still running; have its script wait for them")
+	case run.GetFailed() && !s.watching():
 		giveUp("ranks left without kedge_close, as after an error. Look at its output; if it did finish, have every rank call kedge_close")
 	case !s.witnessed():
 		giveUp("no agent can say whether its last checkpoint was saved; `kedge list` shows what was")
@@ -115,7 +136,6 @@ func (s *supervisor) doubtFinish() {
 	default:
 		s.result.last = call.Outcome
 	}
-	s.result.Launches = s.launches
 }
 
 // shortfall returns an error if the store lacks something of a job that has finished and was drained.

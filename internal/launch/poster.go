@@ -2,6 +2,7 @@ package launch
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
@@ -66,6 +67,19 @@ func (p *poster) close() {
 	case <-p.done:
 	case <-time.After(postTimeout):
 	}
+}
+
+// leftRunning reports whether the job's last `kedge run` may have left ranks behind, as when its own node died. A store that does not answer cannot deny it.
+func leftRunning(ctx context.Context, location string) bool {
+	st, err := store.Open(location)
+	if err != nil {
+		return true
+	}
+	defer st.Close()
+	ctx, cancel := context.WithTimeout(ctx, peekTimeout)
+	defer cancel()
+	n, err := notice.Last(ctx, st)
+	return err != nil || slices.Contains([]string{notice.Running, notice.Waiting, notice.OutOfNodes}, n.GetState())
 }
 
 // lastPost describes the end of a job.

@@ -59,8 +59,9 @@ func (j *job) add(name string, cmd *exec.Cmd, start func() error) error {
 	j.alive.Go(func() {
 		if err := cmd.Wait(); !cmd.ProcessState.Success() {
 			e := exit{failure: fmt.Sprintf("%s ended with %v", name, err), code: cmd.ProcessState.ExitCode()}
-			if code := int(j.task.code.Load()); code != 0 {
-				e = exit{failure: fmt.Sprint("a task of srun ended with exit status ", code), code: code}
+			// For a signal, srun's own status is the usual 128 and more, unless a later task's is in its place.
+			if first, failed := j.task.exit(); failed && (first.code != bySignal || e.code <= signalled) {
+				e = first
 			}
 			j.finish(e)
 		}

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
@@ -29,6 +30,8 @@ type runner struct {
 	poster *poster
 	waited bool          // status has been told that the job waits
 	wake   chan struct{} // a signal came, or news from the leader
+
+	notesSeen atomic.Bool // a launch has found notes of pins
 
 	emitting sync.Mutex
 
@@ -52,13 +55,11 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 	}
 	defer r.poster.close()
 	s := newSupervisor(r.Config, r.site.shape, runPrefix+strings.ToLower(rand.Text()[:10]), time.Now())
+	s.strays = leftRunning(ctx, r.Store)
 	result, err := r.supervise(ctx, s)
 	// Even with no launch, the nodes may hold what an earlier one could not drain.
 	if err == nil && (s.launches > 0 || s.status != nil && s.status.Waiting == "") {
-		result.Durable, err = r.drain(ctx, r.Clean && result.Outcome == Finished)
-	}
-	if err == nil && result.Outcome == Finished {
-		err = result.shortfall()
+		err = r.finish(ctx, &result)
 	}
 	if !result.ousted && (s.launches > 0 || r.waited) {
 		r.poster.post(lastPost(result, err, r.last))
@@ -83,6 +84,7 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 		background.Go(func() { r.giveUp(ctx, statuses) })
 	}
 	rolledBack := make(chan *exit, 1)
+	due := time.Now() // when the next look should begin
 	for answered := false; ; {
 		// The exit is read first, so that the status is newer than its cause.
 		o := observation{exit: job.exit(), suspended: job.suspended()}
@@ -95,6 +97,11 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 			return Result{}, r.site.agents.explain(err)
 		}
 		answered, o.silence = answered || err == nil, err
+		if o.asleep = time.Since(due); o.asleep < askTimeout+lookEvery {
+			o.asleep = 0
+		} else {
+			r.site.limit.reread(ctx) // Slurm moves the end of a job that it has suspended
+		}
 		if s.launches == 0 {
 			if err := r.site.checkFree(o.status); err != nil {
 				return Result{}, err
@@ -143,6 +150,7 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 			return *cmp.Or(d.result, &Result{}), d.err
 		}
 		if d.launch != nil {
+			go r.reportEarlierPins(ctx) // a store that hangs must hold up neither the launch nor the end
 			if job, err = r.site.launch(*d.launch); err != nil {
 				return Result{}, err
 			}
@@ -154,6 +162,7 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 		if s.calm(calmEvery) {
 			pause = tick.Until(calmEvery)
 		}
+		due = time.Now().Add(pause)
 		select {
 		case <-ctx.Done():
 			return Result{}, ctx.Err()

@@ -34,6 +34,7 @@ type site struct {
 	unguard    func()
 	emit       func(Event)
 	input      *input
+	notes      pinNotes
 	scratch    string // holds what a launcher reads at its start
 }
 
@@ -63,7 +64,10 @@ func openSite(ctx context.Context, c *Config, emit func(Event)) (s *site, err er
 	default:
 		err = s.openAlone(ctx, emit)
 	}
-	s.shape.ordered = s.needsOrder()
+	if err == nil {
+		s.notes, err = s.pinNotes()
+	}
+	s.shape.ordered, s.shape.direct = s.needsOrder(), s.launcher > script
 	if err == nil && s.launcher != none {
 		s.scratch, err = os.MkdirTemp("", "kedge-run-")
 	}

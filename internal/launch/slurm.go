@@ -35,10 +35,8 @@ func (s *site) openSlurm(ctx context.Context, emit func(Event)) (err error) {
 		emit(Event{Kind: "wait", Text: "waiting for Slurm to end an earlier launch: " + err.Error()})
 	})
 	hosts := s.shape.names
-	if s.Requeue {
-		if s.unguard, err = s.guard(hosts); err != nil {
-			return err
-		}
+	if s.unguard, err = s.guard(hosts); err != nil {
+		return err
 	}
 	allocation := fmt.Sprintf("slurm-%s.%d", os.Getenv("SLURM_JOB_ID"), envInt("SLURM_RESTART_COUNT"))
 	return s.openHosts(ctx, hosts, allocation, s.slurmAgents, emit)
@@ -82,6 +80,10 @@ func (s *site) divideJob() (err error) {
 	}
 	if s.parts, err = divide(args, s.job, s.shape.ranks); err != nil {
 		return err
+	}
+	// Files go back to their slots, so a job that may keep some there needs the same counts in every allocation.
+	if p := &s.parts[0]; len(s.parts) == 1 && len(s.job) == 1 && s.launcher > script && !s.watching() && !inSlurmsOrder(*p) {
+		p.counts = fit(p.counts, taskRoom(os.Getenv("SLURM_JOB_CPUS_PER_NODE"), envInt("SLURM_CPUS_PER_TASK")))
 	}
 	s.shape = shapeOf(s.job, s.parts)
 	s.Spares = len(s.shape.names) - len(s.shape.counts)
@@ -187,10 +189,13 @@ func requeue(ctx context.Context) error {
 	return err
 }
 
+// commandDefaults matches the variables with which a user filters or reshapes the answers of Slurm's commands.
+var commandDefaults = regexp.MustCompile(`^(SQUEUE|SCANCEL|SCONTROL)_`)
+
 func slurmCommand(ctx context.Context, name string, args ...string) (string, error) {
 	var complaint bytes.Buffer
 	cmd := exec.CommandContext(ctx, name, args...)
-	cmd.Env, cmd.Stderr = append(os.Environ(), "SLURM_TIME_FORMAT=%s"), &complaint
+	cmd.Env, cmd.Stderr = append(slices.DeleteFunc(os.Environ(), commandDefaults.MatchString), "SLURM_TIME_FORMAT=%s"), &complaint
 	out, err := cmd.Output()
 	if err != nil {
 		return "", fmt.Errorf("%s: %w: %s", cmd, err, bytes.TrimSpace(append(complaint.Bytes(), out...)))

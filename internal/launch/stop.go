@@ -21,6 +21,9 @@ type stopper struct {
 	wait           time.Duration
 	watched        bool // the job hears no advice, and is ended after its next set
 
+	allocationEnd *time.Time // as last seen
+	cutShort      bool       // that has moved earlier, as by a preemption
+
 	drainTakes time.Duration // 0 until one has been measured
 	pins       int           // that have yet to drain
 
@@ -41,6 +44,10 @@ func (s *stopper) update(o observation, run *pb.RunStatus, step time.Duration) s
 	if s.deadline = s.given; s.given.IsZero() || !o.allocationEnd.IsZero() && o.allocationEnd.Before(s.given) {
 		s.deadline = o.allocationEnd
 	}
+	if last, end := s.allocationEnd, o.allocationEnd; last != nil && !end.IsZero() && (last.IsZero() || end.Before(*last)) {
+		s.cutShort = true
+	}
+	s.allocationEnd = new(o.allocationEnd)
 	s.measure(o.status.GetDrain())
 	if o.status != nil {
 		s.pins = len(pins(o.status, "saved"))

@@ -2,7 +2,6 @@ package launch
 
 import (
 	"context"
-	"fmt"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -30,9 +29,11 @@ func (s *site) unstick(ctx context.Context, j *job, run *pb.RunStatus) {
 		return
 	}
 	if step.gone {
-		var e exit
-		if code := int(j.task.code.Load()); code != 0 || run.Failed {
-			e = exit{failure: fmt.Sprint("a task of srun failed, with exit status ", code), code: code}
+		e, failed := j.task.exit()
+		if !failed && run.Failed {
+			e = exit{failure: "a task of srun failed"}
+		} else if !failed {
+			e = exit{}
 		}
 		j.finish(e)
 		return

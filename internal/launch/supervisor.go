@@ -26,6 +26,8 @@ type observation struct {
 	allocationEnd time.Time
 	// suspended is a process of the job on this machine that a signal has stopped, or 0.
 	suspended int
+	// asleep is for how long this process itself could not run, as when Slurm has suspended the whole job.
+	asleep time.Duration
 	// rolledBack is set once, when a rollback has ended. status is newer than that.
 	rolledBack *exit
 }
@@ -112,7 +114,7 @@ func newSupervisor(c Config, shape shape, name string, now time.Time) *superviso
 		Config: c, name: name, since: now,
 		layout:   layout{shape: shape, spares: c.Spares, joined: now, shunned: map[string]bool{}},
 		narrator: narrator{missed: map[string]bool{}, disks: map[string]bool{}},
-		pulse:    pulse{hangAfter: c.HangAfter},
+		pulse:    pulse{hangAfter: c.HangAfter, toTheEnd: shape.direct && c.HangAfter > 0},
 		stop:     stopper{started: now, given: c.Deadline, wait: c.StopWait, watched: c.watching()},
 	}
 }
@@ -120,6 +122,7 @@ func newSupervisor(c Config, shape shape, name string, now time.Time) *superviso
 func (s *supervisor) decide(o observation) decision {
 	s.observation, s.out = o, decision{}
 	s.last = cmp.Or(o.status, s.last)
+	s.excuseSleep()
 	s.layout.observe(o.now, o.status)
 	s.headway.update(o.now, o.status)
 	s.ownRun = cmp.Or(s.run().GetId(), s.ownRun)
@@ -145,6 +148,15 @@ func (s *supervisor) decide(o observation) decision {
 		s.settle()
 	}
 	return s.out
+}
+
+// excuseSleep keeps the time in which nothing could run out of every wait, and lets the agents find each other again.
+func (s *supervisor) excuseSleep() {
+	if s.asleep == 0 {
+		return
+	}
+	s.since, s.stop.since = s.since.Add(s.asleep), s.stop.since.Add(s.asleep)
+	s.layout.formerLeader, s.layout.regroupedBy = "", s.now.Add(regroupWait)
 }
 
 // run returns the leader's run if it began after the last launch. Its ID need
@@ -219,7 +231,10 @@ func (s *supervisor) check(run *pb.RunStatus) {
 	} else if s.fenced() {
 		s.out.kill = true
 		s.replaced()
-	} else if hang := s.pulse.hang(s.now, run); hang != "" {
+	} else if hang := s.pulse.hang(s.now, run); hang != "" && s.pulse.left && s.pulse.toTheEnd && !run.GetFailed() {
+		s.out.kill = true // a relaunch would write its last output twice
+		s.end(Result{Outcome: GaveUp, Reason: fmt.Sprintf("every rank has closed Kedge, but %s was ended, as it had not exited %v later (--hang-after); look at the job's output", s.Command[0], s.HangAfter)})
+	} else if hang != "" {
 		s.out.kill = true
 		s.fail(hang, true)
 	} else if late := s.layout.shunLate(s.status, run); late != nil {
@@ -237,12 +252,16 @@ func (s *supervisor) place() {
 	if s.status != nil {
 		missing = s.fill()
 	}
+	limit := s.NodeWait
+	if s.launches == 0 && s.layout.joining && (s.status == nil || s.status.Waiting != "") {
+		limit = max(limit, joinWait) // new agents first wait out the lease of a cluster that died
+	}
 	switch {
 	case s.out.err != nil:
 	case missing == "":
 		s.launch()
-	case s.now.Sub(s.since) > s.NodeWait:
-		s.end(Result{Outcome: Stopped, starved: true, requeue: s.launches > 0, Reason: fmt.Sprintf("waited %v for %s", s.NodeWait, missing)})
+	case s.now.Sub(s.since) > limit:
+		s.end(Result{Outcome: Stopped, starved: true, requeue: s.launches > 0, Reason: fmt.Sprintf("waited %v for %s", limit, missing)})
 	case missing != s.waitingFor && s.now.Sub(s.since) > quietWait:
 		s.waitingFor = missing
 		if s.silence != nil {

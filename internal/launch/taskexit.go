@@ -2,17 +2,20 @@ package launch
 
 import (
 	"bytes"
+	"fmt"
 	"regexp"
 	"strconv"
 	"sync/atomic"
 )
 
-var taskExit = regexp.MustCompile(`(?m)srun: error: .*: Exited with exit code (\d+)$`)
+var taskExit = regexp.MustCompile(`(?m)srun: error: \S+: tasks? \S+: (?:Exited with exit code (\d+)|.*)$`)
+
+const bySignal = -1
 
 // firstTaskExit reads srun's messages for the status of the first task that failed.
 // srun's own status is the highest, which is that of the tasks that it then ended.
 type firstTaskExit struct {
-	code    atomic.Int64 // 0 until one has
+	code    atomic.Int64 // 0 until one has, and bySignal if it has no status
 	partial []byte
 }
 
@@ -21,9 +24,21 @@ func (f *firstTaskExit) Write(p []byte) (int, error) {
 	text := append(f.partial, p...) //nolint:gocritic // partial is replaced below
 	whole := bytes.LastIndexByte(text, '\n') + 1
 	if match := taskExit.FindSubmatch(text[:whole]); match != nil {
-		code, _ := strconv.ParseInt(string(match[1]), 10, 64)
+		code, err := strconv.ParseInt(string(match[1]), 10, 64)
+		if err != nil {
+			code = bySignal
+		}
 		f.code.CompareAndSwap(0, code)
 	}
 	f.partial = bytes.Clone(text[max(whole, len(text)-longestLine):])
 	return len(p), nil
+}
+
+// exit describes the first task's failure, if there was one.
+func (f *firstTaskExit) exit() (e exit, failed bool) {
+	code := int(f.code.Load())
+	if code == bySignal {
+		return exit{failure: "a task of srun was ended by a signal", code: code}, true
+	}
+	return exit{failure: fmt.Sprint("a task of srun ended with exit status ", code), code: code}, code != 0
 }

@@ -2,6 +2,7 @@ package launch
 
 import (
 	"context"
+	"fmt"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -41,6 +42,9 @@ func (l *timeLimit) read(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if strings.TrimSpace(out) == "" {
+		return fmt.Errorf("squeue does not list job %s, so its time limit is not known", slurmJob())
+	}
 	var first int64
 	for field := range strings.FieldsSeq(out) { // one for each component
 		if unix, _ := strconv.ParseInt(field, 10, 64); first == 0 || 0 < unix && unix < first { // or "NONE"
@@ -56,6 +60,15 @@ func (l *timeLimit) end() time.Time {
 		return time.Time{}
 	}
 	return time.Unix(l.unix.Load(), 0)
+}
+
+// reread waits a little for the end to be read again. The last answer stands if none comes.
+func (l *timeLimit) reread(ctx context.Context) {
+	if l != nil {
+		ctx, cancel := context.WithTimeout(ctx, slurmEvery)
+		defer cancel()
+		_ = l.read(ctx)
+	}
 }
 
 // refresh has the end read again now, without waiting for it.

@@ -1,10 +1,14 @@
-# env-overrides-store
+# A stale `KEDGE_LOCAL_DIR` beat `--store`
 
-Script: `tools/env-overrides-store`. A model that tested the operator's tools found it. **It is open**, and no fix has been tried. These are the finder's notes.
+Script: `test/bugs/tools/env-overrides-store.sh`. A model that tested the operator's tools found it.
 
-- Class: loss. Rank: 1 (plain use).
-- Promise: O17 (flags beat the environment), P12a, P13b.
-- For users: while KEDGE_LOCAL_DIR is set, `kedge run --store X` silently ignores X, resumes from the local cluster's job, pushes that job's checkpoints out, and exits 0 with nothing in X.
-- How it showed: the cluster's job had steps 100 and 200. A new job given `--store other` restored step 200, left steps 202 and 203 in their place, and `other` was never made. `--agent` is dropped as well.
-- Cause: cmd/kedge/run.go:136-137 takes KEDGE_LOCAL_DIR whenever no hosts are given, and internal/launch/site.go `openLocal` overwrites `Store`. `Config.complete` does not refuse `--store` with `--dir` either.
-- Fix: do not take KEDGE_LOCAL_DIR (or KEDGE_RUN_DIR, or `dir` from a file) if `--store` was given as a flag, and refuse a `--store` flag that differs from the store of a `--dir` flag.
+**How it showed.** A new job that was given `--store` resumed from a local cluster's job, pushed that job's checkpoints out, and exited with 0.
+
+**Cause.** `kedge run` took the variable whenever it had no hosts, and a local cluster's store then replaced any other without a word.
+
+**Fix.** If the two name different stores, one that was typed as a flag beats one from a setting. If both were typed, or neither, nothing says which
+job is meant, so the command is refused before it starts anything.
+
+**Test.** The script.
+
+**Cost.** A shell that has both `KEDGE_LOCAL_DIR` and another `KEDGE_STORE` must now drop one, or give a flag.

@@ -1,10 +1,16 @@
-# watched-stop-called-finished
+# A program that left for the stop signal was called finished
 
-Script: `tools/watched-stop-called-finished`. A model that tested the operator's tools found it. **It is open**, and no fix has been tried. These are the finder's notes.
+Script: `test/bugs/tools/watched-stop-called-finished.sh`. A model that tested the operator's tools found it.
 
-- Class: wrong. Rank: 1 (one signal). It was a lead in BUGS.md.
-- Promise: R2, R5.
-- For users: if the stop signal also reaches a watched program, and it exits with 0, `kedge run` says "the job finished" and exits 0, so an unfinished job is not resumed.
-- How it showed: the log has "stopping: got a signal (terminated)", then "the job finished. Checkpoint ... (step 3) is durable", for a job of 100 steps. If the program writes one more set as it leaves, the result depends on a race with that save (I saw 75).
-- Cause: internal/launch/supervisor.go `supervise`: `s.clean && s.stop.advised && !s.watching()` leaves watched jobs out, so the next case calls the exit a finish.
-- Fix: if `kedge run` has had a signal, report a watched job's clean exit as Stopped (75); a job that had really finished loses only one idle relaunch.
+**How it showed.** SIGTERM reached both `kedge run` and a watched model, which exited with 0 at step 3 of 100. So did `kedge run`.
+
+**Cause.** An exit with 0 counted as a stop only if the job had been advised to stop, and a watched job hears no advice. A program that uses
+the library, and handles the signal before the advice reaches it, was misjudged in the same way.
+
+**Fix.** Once `kedge run` has had a signal, no exit is a finish. It decides that as late as it can, since the program's exit may be seen before the signal.
+
+**Tests.** The script, and `TestAnExitOf0AfterASignalIsAStop`.
+
+**Cost.** A job that does finish after a signal gives 75, and its next run finds nothing left to do.
+
+**Not covered.** If a signal reaches only the program, and that exits with 0, Kedge cannot tell it from a finish.

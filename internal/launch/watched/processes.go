@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/launch/leftovers"
+	"halyard.example/kedge/internal/store"
 )
 
 // runVariable marks the program's processes, which inherit it.
@@ -32,17 +33,8 @@ func (w *watcher) endLeftovers() {
 	inherited := os.Getenv(runVariable) // a job's script may have started this one
 	leftovers.End(func(p leftovers.Process) bool {
 		run := p.Getenv(runVariable)
-		return run != "" && run != w.Run && run != inherited && !p.InOtherJob() && sameStore(p.Getenv("KEDGE_STORE"), w.Store)
+		return run != "" && run != w.Run && run != inherited && !p.InOtherJob() && store.SameName(p.Getenv("KEDGE_STORE"), w.Store)
 	}, 0)
-}
-
-func sameStore(a, b string) bool {
-	if a == b {
-		return a != ""
-	}
-	first, errFirst := os.Stat(a)
-	second, errSecond := os.Stat(b)
-	return errFirst == nil && errSecond == nil && os.SameFile(first, second)
 }
 
 func ownProcesses() (own []string) {

@@ -128,6 +128,10 @@ func (w *watcher) awaitLeavers() error {
 // prepare leaves the directories in this node's care as they were when the set was
 // written, but for the files to be put back, which it makes empty under other names.
 func (w *watcher) prepare(o order) (r report, err error) {
+	if err := w.checkCurrent(); err != nil {
+		return r, err
+	}
+	defer w.removeSigns()
 	w.shared = o.Shared
 	marks, covered := map[string]mark{}, func(string) bool { return true }
 	if w.saved != nil {
@@ -146,6 +150,9 @@ func (w *watcher) prepare(o order) (r report, err error) {
 			return r, err
 		}
 	}
+	if err := w.checkCurrent(); err != nil {
+		return r, err
+	}
 	// This may refuse, and should do so before a restart file has moved.
 	if r.Notes, err = w.rewind(marks, covered); err != nil {
 		return r, err
@@ -155,12 +162,14 @@ func (w *watcher) prepare(o order) (r report, err error) {
 		if len(paths) > 0 {
 			r.Notes = append(r.Notes, fmt.Sprintf("moved what the job does not resume from to %s", filepath.Join(dir, aside)))
 		}
-		if err = cmp.Or(err, move(dir, paths, aside)); err == nil && first[dir] != nil {
+		if err = cmp.Or(err, w.move(dir, paths, aside), w.checkCurrent()); err == nil && first[dir] != nil {
 			err = first[dir].putPointersBack()
 		}
 	}
 	for _, s := range o.Slices {
-		err = cmp.Or(err, os.MkdirAll(filepath.Dir(s.Path), 0o777), os.WriteFile(s.unfinished(), nil, 0o600))
+		if err = cmp.Or(err, w.checkCurrent()); err == nil {
+			err = cmp.Or(os.MkdirAll(filepath.Dir(s.Path), 0o777), os.WriteFile(s.unfinished(), nil, 0o600))
+		}
 	}
 	return r, err
 }
@@ -169,8 +178,10 @@ func (w *watcher) prepare(o order) (r report, err error) {
 func (w *watcher) survey(dir string, visit func(path string, n name, isDir bool) (enter bool)) (err error) {
 	return cmp.Or(walk(dir, func(path string, e fs.DirEntry) bool {
 		n, ok := w.parse(path)
-		if strings.HasPrefix(e.Name(), scratchPrefix) {
-			err = errors.Join(err, os.Remove(path))
+		if strings.HasPrefix(e.Name(), scratchPrefix) && e.Name() != filepath.Base(w.sign(dir)) {
+			if err = cmp.Or(err, w.checkCurrent()); err == nil {
+				err = os.Remove(path)
+			}
 		}
 		isDir := e.IsDir() || !n.whole && e.Type() == fs.ModeSymlink
 		return ok && w.restart[n.pattern].dir == dir && (isDir || n.whole) && visit(path, n, isDir) && isDir
@@ -196,8 +207,11 @@ func (w *watcher) staleSince(dir, key string, inPlace []string) (stale []string,
 const asidePrefix = "kedge-aside-"
 
 // move puts paths under another directory in dir, where they keep their relative names.
-func move(dir string, paths []string, aside string) error {
+func (w *watcher) move(dir string, paths []string, aside string) error {
 	for _, path := range paths {
+		if err := w.checkCurrent(); err != nil {
+			return err
+		}
 		below, err := filepath.Rel(dir, path)
 		to := filepath.Join(dir, aside, below)
 		if err := cmp.Or(err, os.MkdirAll(filepath.Dir(to), 0o777), os.Rename(path, to)); err != nil {

@@ -1,0 +1,141 @@
+package launch
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/watched"
+)
+
+// A script hides its launcher's status. Its exit is seen before, with or after the loss of the node.
+func TestAnExitOf0BesideALostNodeIsRelaunched(t *testing.T) {
+	for name, lose := range map[string]func(*world){
+		"in one look":            func(w *world) { w.state.Nodes[1].DownForMs, w.state.Run.Failed = 1000, true },
+		"before it counts":       func(w *world) { w.state.Run.Failed = true },
+		"before any rank opened": func(w *world) { w.state.Nodes[1].DownForMs, w.state.Run.Id = 1000, "" },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 3, Config{Spares: 1})
+			w.down(1)
+			lose(w)
+			w.step(&exit{})
+			w.pass(time.Second)
+			w.wantOn("n0 n2")
+			require.Nil(t, w.outcome)
+		})
+	}
+}
+
+func TestAnExitOf0WithRanksStillRunningIsNoFinish(t *testing.T) {
+	w := newWorld(t, 2, Config{})
+	w.step(nil)
+	w.state.Run.OpenAttempts = 1
+	w.step(&exit{})
+	w.state.Run.OpenAttempts, w.state.Run.Connected = 0, 1
+	w.pass(2 * DefaultNodeWait)
+	w.wantEnd(GaveUp, "still running")
+}
+
+func TestOutputsAreRenewedUntilALaunchAfterALostNodeHasSaved(t *testing.T) {
+	w := newWorld(t, 3, Config{Spares: 1})
+	w.crash()
+	require.False(t, w.plan.renew)
+	w.down(0)
+	w.pass(time.Second)
+	require.True(t, w.plan.renew)
+	w.crash()
+	require.True(t, w.plan.renew, "the last launch may have crashed before its restore")
+	w.save(10)
+	w.crash()
+	require.False(t, w.plan.renew)
+}
+
+func TestOnlyALauncherIsEndedOnceTheRanksHaveClosed(t *testing.T) {
+	for _, launcher := range []bool{false, true} {
+		w := newWorld(t, 2, Config{HangAfter: time.Minute})
+		w.pulse.toTheEnd = launcher
+		w.save(10)
+		w.pass(50 * time.Second)
+		w.leave()
+		w.pass(50 * time.Second)
+		require.Zero(t, w.kills)
+		if w.pass(time.Hour); launcher {
+			w.wantEnd(GaveUp, "--hang-after")
+		} else {
+			require.Zero(t, w.kills)
+		}
+	}
+}
+
+func TestCheckpointsThatARollbackLeftAreNoProgress(t *testing.T) {
+	w := newWorld(t, 2, Config{})
+	w.state.Checkpoints = []*pb.CheckpointInfo{{Id: 1, Step: 10, State: "durable"},
+		{Id: 2, Step: 30, State: "durable", PassedOver: true}, {Id: 3, Step: 40, State: "durable", PassedOver: true}, {Id: 4, Step: 10, State: "lost"}}
+	for range 1 + DefaultMaxFailures {
+		w.crash()
+	}
+	w.wantEnd(GaveUp, "in a row")
+}
+
+func TestTheFirstTaskToFailDecidesTheStatus(t *testing.T) {
+	for text, want := range map[string]int{
+		"n1: task 1: Killed|n0: task 0: Exited with exit code 1":                         bySignal,
+		"n1: tasks 2-3: Exited with exit code 42|n0: task 0: Terminated":                 42,
+		"Unable to reach n3: task launch|n0: tasks 0,2: Exited with exit code 1":         1,
+		"n1: task 1: Segmentation fault (core dumped)|n0: task 0: Exited with exit code": bySignal,
+	} {
+		var first firstTaskExit
+		for line := range strings.SplitSeq(text, "|") {
+			fmt.Fprintln(&first, "srun: error:", line)
+		}
+		e, _ := first.exit()
+		require.Equal(t, want, e.code, text)
+	}
+}
+
+func TestAnOptionsValueIsNoProgram(t *testing.T) {
+	for _, args := range []string{"--mca allow true -n 4 true -n 9", "-genv A true -n 4 true", "-n 4 -genv A=1 true -n 9", "-x env -n 4 true"} {
+		require.Equal(t, 4, rankOption(strings.Fields(args)), args)
+	}
+}
+
+func TestRanksAreFittedToUnevenNodes(t *testing.T) {
+	require.Equal(t, []int{4, 4, 1}, fit([]int{3, 3, 3}, taskRoom("8(x2),2", 2)))
+	require.Equal(t, []int{2, 1, 2}, fit([]int{2, 1, 2}, taskRoom("4(x4)", 0)))
+	require.Equal(t, []int{3, 3}, fit([]int{3, 3}, taskRoom("4,1", 0)))
+	require.Equal(t, []int{3, 3}, fit([]int{3, 3}, nil))
+}
+
+func TestAnExitOf0AfterASignalIsAStop(t *testing.T) {
+	for _, patterns := range [][]string{nil, {"state.cpt"}} {
+		w := newWorld(t, 2, Config{Watch: watched.Patterns{Restart: patterns}})
+		w.save(3)
+		w.sent = []os.Signal{syscall.SIGTERM}
+		w.step(&exit{})
+		w.wantEnd(Stopped, "got a signal")
+	}
+}
+
+func TestFallingBackFromALostCheckpointTriesTheNext(t *testing.T) {
+	w := newWorld(t, 2, Config{FallBack: 1, MaxFailures: 1})
+	w.save(100)
+	w.save(200)
+	w.save(300)
+	w.crash() // after progress
+	w.state.Checkpoints[2].State = "lost"
+	w.crash()
+	require.Equal(t, []int64{200}, w.rollbacks)
+}
+
+func TestAShortNodeWaitLetsNewAgentsFormTheirCluster(t *testing.T) {
+	s := newSupervisor(Config{NodeWait: time.Second}, shape{names: []string{"n0"}, joining: true}, runPrefix+"a", start)
+	require.Nil(t, s.decide(observation{now: start.Add(joinWait / 2)}).result)
+	require.Equal(t, Stopped, s.decide(observation{now: start.Add(2 * joinWait)}).result.Outcome)
+}
