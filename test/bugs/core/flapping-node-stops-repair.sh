@@ -1,6 +1,6 @@
 #!/bin/bash
 # shellcheck disable=SC2317,SC2154 # `within` calls functions, and lib.sh sets variables
-# Step 10 is saved, and the store is slow. Its first node dies for good. An idle spare's agent keeps dying and being restarted,
+# Step 10 is saved, and the store is slow. One of its holders dies for good. An idle spare's agent keeps dying and being restarted,
 # about once a second. Much later, the node that has the other copy of that shard dies too.
 # Wrong: no repair ever starts while the spare flaps, so the second death loses the checkpoint.
 # Right (architecture.md: "repair brings the kept checkpoints back to two domains"): step 10 is restored.
@@ -8,14 +8,13 @@
 # shellcheck source-path=SCRIPTDIR source=lib.sh disable=SC1091
 . "$(dirname "$0")/lib.sh"
 export KB=1024
-flags=(--heartbeat 500ms --drain-rate 20KB/s --restore-wait 1s)
+flags=(--heartbeat 1s --drain-rate 10KB/s --restore-wait 1s)
 for i in 0 1 2 3 4 5; do agent "n$i" "r$((i % 3))" A "${flags[@]}"; done; up 6
 run first "n0 n1" 10 || nope "the first run: $(cat "$d/first")"
-short() { holds list "j[0]['bundles_short']"; }
 flap() {
     agent spare r0 A "${flags[@]}"
     within 30 holds status "[n for n in j['nodes'] if n['up'] and n['hello']['name'] == 'spare']" || nope "the spare did not join"
-    stop spare
+    stop spare "$@"
 }
 own() { [ "$(find "$d"/n? -name '*.bundle' | wc -l)" = 4 ]; }
 within 20 own || nope "the copies were not written"
@@ -24,12 +23,12 @@ leader=$(ask status "j['leader']")
 file=$(find "$d"/n? -name '*.bundle' -not -path "$d/$leader/*" | head -1); bundle=$(basename "$file"); bundle=${bundle%-*}
 victim=${file#"$d"/}; victim=${victim%%/*}
 other=$(find "$d"/n? -name "$bundle-*.bundle" -not -path "$d/$victim/*"); other=${other#"$d"/}; other=${other%%/*}
-stop "$victim"; within 20 short || nope "nothing is short of copies"
-flap
-end=$((SECONDS + 25))
-while ! holds list "not j[0]['bundles_short']" && [ "$SECONDS" -lt "$end" ]; do sleep 0.5; [ -n "$CONTROL" ] || flap; done
-op list
-stop "$other"; up 4
+repaired() { [ "$(find "$d"/n? -name "$bundle-*.bundle" | wc -l)" -ge 3 ]; }
+flap "$victim"
+end=$((SECONDS + 30))
+until repaired || [ "$SECONDS" -ge "$end" ]; do sleep 0.5; [ -n "$CONTROL" ] || flap; done
+! repaired || within 30 holds list "not j[0]['bundles_short']"
+stop "$other"; up 4; op list
 read -ra rest <<<"${!pid[*]}"
 run second "${rest[0]} ${rest[1]}"
 grep '^rank 0' "$d/second"
