@@ -23,11 +23,18 @@ static uint64_t place(struct items *items, uint64_t offset) {
   return offset;
 }
 
+/* The rank's own work on its files is not time for which the agent has kept it waiting. */
+static void extend(struct attempt *a, int64_t since) {
+  if (a->deadline != NEVER) a->deadline += kdg_now() - since;
+}
+
 static int describe(kedge_t *k, struct attempt *a) {
   int code = kdg_check_regions(k, false);
   if (!code) code = kdg_check_records(k);
   if (!code) code = kdg_mark_outputs(k, a->deadline, a->flags & KEDGE_REQUIRED, &a->snapshot.gate);
+  int64_t listing = kdg_now();
   if (!code) code = kdg_list_files(k, a->step, &a->files);
+  extend(a, listing);
   if (code) return code;
   kdg_sum_same(k);
   k->file_bytes = place(&a->files, place(&k->regions, 0)) - k->region_bytes;
@@ -117,7 +124,9 @@ static int ask_for_buffer(kedge_t *k, struct attempt *a, struct message *m) {
 
 static int begin(kedge_t *k, struct attempt *a) {
   int code = describe(k, a);
+  int64_t taking = kdg_now();
   if (!code) code = kdg_take_files(k, &a->files);
+  extend(a, taking);
   if (code) return code;
   struct message m = {.kind = BEGIN, .arg = {k->calls, (uint64_t)a->step, a->flags | k->hold_seq << HOLD_SHIFT, replaces(k, a)}};
   snprintf(m.text, sizeof m.text, "%s%c%s%c%s", kdg_mode_name(k->mode), 0, k->mode_reason, 0, k->hold);
@@ -211,6 +220,7 @@ __attribute__((noinline)) int kedge_checkpoint(kedge_t *k, int64_t step, unsigne
   k->started = !k->unrestored;
   if (replaces(k, &a) >= (uint64_t)k->restored_id) kdg_free_items(&k->unfilled);
   if (!code) code = kdg_check_filled(k);
+  if (!code) code = kdg_check_heap(k, true);
   if (!code) code = kdg_check_frames(k, __builtin_frame_address(0));
   if (!code && replaces(k, &a) < (uint64_t)k->restored_id) hold_for_late_block(k);
   if (!code) code = begin(k, &a);

@@ -156,6 +156,7 @@ struct kedge {
 
   struct items regions;
   bool disjoint;         /* no region has moved since they were found not to overlap */
+  size_t next_probed;    /* see kdg_check_heap */
   struct items refused;  /* names whose latest protect failed */
   struct items unfilled; /* regions of checkpoint restored_id that no restore has filled */
   int64_t restored_id;
@@ -306,7 +307,7 @@ int kdg_check_regions(kedge_t *k, bool writing);
 
 /* lifetime.c */
 int kdg_check_frames(kedge_t *k, const void *call);
-int kdg_check_heap(kedge_t *k);
+int kdg_check_heap(kedge_t *k, bool pausing);
 int kdg_check_records(kedge_t *k);
 
 /* array.c */
@@ -332,7 +333,7 @@ const char *kdg_late_block(const kedge_t *k);
 /* output.c */
 int kdg_mark_outputs(kedge_t *k, int64_t deadline, bool required, struct gate **gate);
 int kdg_fit_outputs(kedge_t *k, bool to_saved); /* gives their regions the probed checkpoint's size, or again their own */
-int kdg_rewind_outputs(kedge_t *k);
+int kdg_rewind_outputs(kedge_t *k, bool trial); /* a trial changes nothing */
 void kdg_trust_outputs(kedge_t *k);
 void kdg_settle_outputs(kedge_t *k);
 void kdg_leave_outputs(kedge_t *k);

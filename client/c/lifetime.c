@@ -2,9 +2,9 @@
 #include "internal.h"
 
 /* glibc maps each larger allocation by itself, so freeing one leaves a hole that kdg_check_regions finds. */
-enum { LARGEST_ON_HEAP = 32 << 20, SEARCHED_BYTES = 64 << 10 };
+enum { LARGEST_ON_HEAP = 32 << 20, PROBES = 4, PROBED_IN_PAUSE = 64, SEARCHED_BYTES = 64 << 10 };
 
-#define TEMPORARY "unprotect a region before it ends. In Fortran, pass a field of a record through a pointer dummy, since any other may get a copy"
+#define TEMPORARY "unprotect a region before it ends. In Fortran, pass it through a pointer dummy, since any other may get a copy"
 
 /* Whatever lies on this thread's stack below the call into Kedge belongs to a function that has returned. */
 int kdg_check_frames(kedge_t *k, const void *call) {
@@ -26,14 +26,41 @@ int kdg_check_frames(kedge_t *k, const void *call) {
   return KEDGE_OK;
 }
 
-/* If the allocator hands out a region's memory, that memory was free. A request of the same size is the likeliest to get it. */
-int kdg_check_heap(kedge_t *k) {
-  for (const struct item *r = k->regions.at; r < k->regions.at + k->regions.count; r++) {
-    void *volatile probe = r->bytes && r->bytes <= LARGEST_ON_HEAP && r->address < (uintptr_t)sbrk(0) ? malloc(r->bytes) : NULL;
-    uint64_t address = (uintptr_t)probe;
-    free(probe);
-    if (address && address < r->address + r->bytes && r->address < address + r->bytes)
-      return kdg_fail(k, KEDGE_EINVAL, "region \"%s\" has been freed; " TEMPORARY, r->name);
+/* Where the heap that grows by brk begins: the 47th field. The second, the program's name, may have spaces. */
+static uint64_t heap_start(void) {
+  static _Atomic uint64_t start;
+  char text[2048] = "";
+  if (start) return start;
+  int fd = open("/proc/self/stat", O_RDONLY | O_CLOEXEC);
+  const char *at = read(fd, text, sizeof text - 1) > 0 ? strrchr(text, ')') : NULL;
+  kdg_close(&fd);
+  for (int field = 2; at && field < 47; field++) at = strchr(at + 1, ' ');
+  return start = at ? strtoull(at, NULL, 10) : UINT64_MAX;
+}
+
+/* If the allocator hands out a region's memory, that memory was free. Requests of the same size are the likeliest to get it. */
+static bool is_free(const struct item *r) {
+  void *volatile probes[PROBES];
+  bool given = false;
+  for (int i = 0; i < PROBES; i++) {
+    uint64_t address = (uintptr_t)(probes[i] = malloc(r->bytes));
+    given |= address && address < r->address + r->bytes && r->address < address + r->bytes;
+  }
+  for (int i = PROBES; i--;) free(probes[i]);
+  return given;
+}
+
+/* A pause has time for only some of the regions, so they take turns. */
+int kdg_check_heap(kedge_t *k, bool pausing) {
+  uint64_t start = heap_start(), end = (uintptr_t)sbrk(0);
+  for (size_t looked = 0, probed = 0; looked < k->regions.count && (!pausing || probed < PROBED_IN_PAUSE); looked++) {
+    const struct item *r = &k->regions.at[k->next_probed++ % k->regions.count];
+    if (!r->bytes || r->bytes > LARGEST_ON_HEAP || r->address < start || r->address >= end) continue;
+    probed++;
+    if (!is_free(r)) continue;
+    k->next_probed--;
+    kdg_fail(k, KEDGE_EINVAL, "region \"%s\" has been freed; protect it again when it moves, as when a Fortran type that holds it is assigned, and " TEMPORARY, r->name);
+    return kdg_refuse(k, r->name, KEDGE_EINVAL); /* a later call may find the memory in other use */
   }
   return KEDGE_OK;
 }

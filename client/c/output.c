@@ -112,12 +112,14 @@ int kdg_fit_outputs(kedge_t *k, bool to_saved) {
   return code;
 }
 
-int kdg_rewind_outputs(kedge_t *k) {
+int kdg_rewind_outputs(kedge_t *k, bool trial) {
   struct survey *s = k->survey;
   for (size_t i = 0; i < k->outputs.count; i++) {
     struct output *o = protected_output(k, &k->outputs.at[i]);
     if (!o) continue;
     if (!kdg_await_idle(s->clerk, kdg_after(k->required_timeout))) return no_answer(k, true);
+    if (trial && kdg_try_restore(s, o->path, o->mark)) return kdg_fail(k, s->code, "%s", s->error);
+    if (trial) continue;
     if (!kdg_list_file(s, o->path)) return kdg_fail_errno(k, "look at the outputs");
     if (kdg_restore_output(s, o->path, o->mark, k->renew_outputs && !o->renewed)) return kdg_fail(k, s->code, "%s", s->error);
     o->renewed = true;

@@ -49,6 +49,8 @@ static struct range guardable(const struct item *region, const struct range *mem
 /* Returns false if cow is unsafe. It may be safe and find nothing to guard. */
 static bool plan_cow(kedge_t *k, struct span *spans, size_t *count) {
   kdg_lock(k);
+  /* A void closes the guard, and auto then goes on with copies. */
+  if (k->uffd < 0 && k->wanted == COW) k->reopened = true, kdg_open_guard(k), kdg_wake(k);
   bool safe = k->uffd >= 0;
   strcpy(k->mode_reason, k->no_cow);
   kdg_unlock(k);

@@ -230,7 +230,7 @@ static int take_own_shard(kedge_t *k, bool *ended) {
 
 static int restore(kedge_t *k, kedge_info_t *info, const void *call) {
   /* First, since the probe's allocations may take a region that was freed. */
-  int unfit = kdg_check_heap(k);
+  int unfit = kdg_check_heap(k, false);
   if (!unfit) unfit = kdg_check_frames(k, call);
   char why[sizeof k->error];
   strcpy(why, k->error);
@@ -247,6 +247,8 @@ static int restore(kedge_t *k, kedge_info_t *info, const void *call) {
   if (!failure) failure = kdg_must_reshard(k) ? kdg_reshard(k, &ended) : take_own_shard(k, &ended);
   kdg_fit_outputs(k, false); /* a failure stops the next checkpoint */
   if (ended) return failure;
+  /* So that all ranks fail together. No file is changed until the leader has answered that this run is current. */
+  if (!failure) failure = kdg_rewind_outputs(k, true);
   if (!failure) failure = note_unfilled(k);
   struct message done = {.kind = RESTORED, .code = failure};
   char own_error[sizeof k->error];
@@ -257,7 +259,7 @@ static int restore(kedge_t *k, kedge_info_t *info, const void *call) {
   if (code) return kdg_remove_folder(&k->reading), code;
   k->resharded = done.arg[0];
   note_filled(k);
-  if ((code = kdg_rewind_outputs(k))) return code;
+  if ((code = kdg_rewind_outputs(k, false))) return code;
   kdg_note_uncovered(k);
   if (info) *info = k->saved_info;
   return KEDGE_OK;

@@ -29,6 +29,7 @@ struct past {
     uint64_t inode; /* that the marked file had at the time of the cut */
   } at[1 + UNDONE_CUTS];
   bool begun_anew; /* by a run that found the marked file gone */
+  bool trial;      /* nothing is to be changed */
 };
 
 __attribute__((format(printf, 3, 4))) static int say(char *text, int code, const char *format, ...) {
@@ -227,7 +228,7 @@ static int bring_back(const char *path, const struct past *p, const struct stat 
   int64_t common = bytes;
   for (int i = 1; i <= version; i++) common = (int64_t)kdg_min((uint64_t)common, (uint64_t)p->at[i].from);
   if (info->st_size < common) return say(text, KEDGE_EMISMATCH, "the output \"%s\" has been shortened; put it back, or move it away to begin a new one", path);
-  if (info->st_size == bytes && common == bytes) return KEDGE_OK;
+  if (p->trial || (info->st_size == bytes && common == bytes)) return KEDGE_OK;
   int fd = open_examined(path, p, info);
   if (fd < 0) return output_error(text, "write to", path);
   int code = info->st_size > common ? cut(path, p, info, fd, common, text) : KEDGE_OK;
@@ -240,7 +241,7 @@ static int bring_back(const char *path, const struct past *p, const struct stat 
 
 /* For a file that was begun after the checkpoint. */
 static int move_aside(const char *path, const struct past *p, const struct stat *info, char *text) {
-  if (!info->st_size) return KEDGE_OK;
+  if (p->trial || !info->st_size) return KEDGE_OK;
   /* The job must go on writing where a link points. */
   return readlink(path, &(char){0}, 1) > 0 ? bring_back(path, p, info, 0, 0, text) : cut(path, p, info, -1, NO_OUTPUT, text);
 }
@@ -260,7 +261,7 @@ static int rewind_to(const char *path, struct mark mark, const struct past *p, c
     if (!got) continue;
     if (stream || !read_version(p, version, &(char){0}, 1, mark.bytes)) return bring_back(path, p, info, version, mark.bytes, text);
   }
-  if (missing && mark.bytes && !p->begun_anew && !add_event(path, "away", mark.bytes, mark.sum) && errno != ENOENT) return output_error(text, "note", path);
+  if (missing && !p->trial && mark.bytes && !p->begun_anew && !add_event(path, "away", mark.bytes, mark.sum) && errno != ENOENT) return output_error(text, "note", path);
   if (missing) return KEDGE_OK;
   if (p->begun_anew) return move_aside(path, p, info, text);
   if (kdg_mark_output(path, WHOLE_OUTPUT, &(struct mark){0}, text) == KEDGE_EINVAL) return KEDGE_EMISMATCH;
@@ -268,8 +269,8 @@ static int rewind_to(const char *path, struct mark mark, const struct past *p, c
              "or move it away to begin a new one. Open an output only after the restore, and only append to it", path, (intmax_t)info->st_size, mark.bytes);
 }
 
-int kdg_rewind_output(const char *path, struct mark mark, char text[KEDGE_ERROR_BYTES]) {
-  struct past p = {.versions = 1};
+static int rewind_or_try(const char *path, struct mark mark, bool trial, char *text) {
+  struct past p = {.versions = 1, .trial = trial};
   struct stat info;
   int code = kdg_open_output(path, &p.at[0].fd, &info, text);
   if (!code) read_past(path, mark, &p);
@@ -277,6 +278,10 @@ int kdg_rewind_output(const char *path, struct mark mark, char text[KEDGE_ERROR_
   for (int i = 0; i < p.versions; i++) kdg_close(&p.at[i].fd);
   return code;
 }
+
+int kdg_rewind_output(const char *path, struct mark mark, char text[KEDGE_ERROR_BYTES]) { return rewind_or_try(path, mark, false, text); }
+
+int kdg_try_rewind(const char *path, struct mark mark, char text[KEDGE_ERROR_BYTES]) { return rewind_or_try(path, mark, true, text); }
 
 /* From the clerk too, these are the program's descriptors. */
 static bool is_open_here(const char *real) {

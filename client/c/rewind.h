@@ -24,6 +24,8 @@ struct mark {
 int kdg_mark_output(const char *path, int64_t bytes, struct mark *mark, char text[KEDGE_ERROR_BYTES]);
 /* Brings a file back to its mark, or leaves it as it is and fails. text says why, or what was done. */
 int kdg_rewind_output(const char *path, struct mark mark, char text[KEDGE_ERROR_BYTES]);
+/* Fails as that would for a file that does not fit its mark, and changes nothing. */
+int kdg_try_rewind(const char *path, struct mark mark, char text[KEDGE_ERROR_BYTES]);
 /* Puts a copy in the file's place, so that a process that still has it open can no longer add to it. */
 int kdg_renew_output(const char *path, char text[KEDGE_ERROR_BYTES]);
 

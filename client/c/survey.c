@@ -149,6 +149,17 @@ int kdg_check_output(struct survey *s, const char *path) {
   return run_task(s, check_task);
 }
 
+static void trial_task(void *survey) {
+  struct survey *s = survey;
+  s->code = kdg_try_rewind(s->path, s->mark, s->error);
+}
+
+/* It leaves out the running sum, since the other ranks' restores would time out while a large file is read. */
+int kdg_try_restore(struct survey *s, const char *path, struct mark mark) {
+  s->path = path, s->mark = (struct mark){.bytes = mark.bytes, .sum = mark.sum, .inode = mark.inode};
+  return run_task(s, trial_task);
+}
+
 static void restore_task(void *survey) {
   struct survey *s = survey;
   struct followed *f = followed(kdg_find(&s->files, s->path));

@@ -28,6 +28,7 @@ bool kdg_list_file(struct survey *s, const char *path);
 /* Has the listed files marked, which the clerk reports, and then synced, which opens the gate. */
 void kdg_start_survey(struct survey *s);
 int kdg_check_output(struct survey *s, const char *path);
+int kdg_try_restore(struct survey *s, const char *path, struct mark mark);
 int kdg_restore_output(struct survey *s, const char *path, struct mark mark, bool renew); /* of a listed file */
 #pragma GCC visibility pop
 

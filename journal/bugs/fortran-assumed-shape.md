@@ -6,7 +6,7 @@ Script: clients/fortran-assumed-shape. A model that tested the client libraries 
 
 **Cause.** gfortran 12.2 passes a copy, although both sides have the `target` attribute.
 
-**What was fixed.** A restore refuses a region that the allocator hands out again, and a restore or checkpoint refuses one in a frame that has returned. Neither check can be wrong about live memory.
+**What was fixed.** A restore or checkpoint refuses a region that the allocator hands out again, and one in a frame that has returned. Neither check can be wrong about live memory.
 They catch the copy of an allocatable array unless its memory has been used again, and the copy made in a set-up routine. The manual now asks for a pointer dummy, which gets the true stride and is refused.
 `TestFortranTemporariesThatHaveEndedAreRefused` shows all three.
 

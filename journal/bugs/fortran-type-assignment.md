@@ -1,10 +1,13 @@
-# fortran-type-assignment
+# Assigning a derived type moved a protected component
 
-Script: `libraries/fortran-type-assignment`. A model that tested the clients and connectors found it. **It is open**, and no fix has been tried. These are the finder's notes.
+Script: libraries/fortran-type-assignment. A model that tested the clients and connectors found it.
 
-- Class: wrong. Rank: 1.
-- Promise: P3a, C21.
-- For users: after `now = next` on a derived type, Kedge saves the freed memory of its protected component, and the restore returns wrong values without an error.
-- How it showed: a program that follows the Fortran section of docs/integrate.md: the component is protected by itself, and never changes shape. The checkpoint was durable, and all 1,000 restored cells were wrong.
-- Cause: assigning a derived type reallocates its allocatable components even at the same shape. The manual lists only "assigning another shape, or move_alloc". client/c/regions.c:19 notices freed memory only if it was unmapped.
-- Fix: say so in the manual, with the recipe of protecting again just before each checkpoint. I see no exact guard in the library. If only the manual changes, the script cannot pass: turn it into a test of that recipe.
+**How it showed.** After `now = next`, Kedge saved the freed memory of `now%u`, and the restore gave that back.
+
+**Cause.** Such an assignment allocates the components anew, even at the same shape. Kedge noticed freed memory only if it was unmapped, and the manual did not list this way to move.
+
+**Fix.** A checkpoint asks `malloc` four times for each heap region's size. If it is given the region's own memory, that was free, and the name is refused until it is protected again.
+The check is never wrong about live memory. It misses memory that the program has used again, or that came from another thread's arena, so the manual also gives the recipe of protecting before each call.
+Replacing `free` would be exact, but would put Kedge in the way of every allocator and MPI library that does the same.
+
+**Test.** The script, which fails on 0.3.0. **Cost.** Up to 256 allocations in the pause; 64 regions take their turn in each call.

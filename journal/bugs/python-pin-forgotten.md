@@ -1,10 +1,11 @@
-# python-pin-forgotten
+# A pin that Python refused was not remembered
 
-Script: `libraries/python-pin-forgotten`. A model that tested the clients and connectors found it. **It is open**, and no fix has been tried. These are the finder's notes.
+Script: libraries/python-pin-forgotten. A model that tested the clients and connectors found it.
 
-- Class: promise. Rank: 3. (The unreported site in CAUSES-edges.md, group 8.)
-- Promise: P13c, R2.
-- For users: a pin that the Python binding refuses is not remembered as missed, so kedge run exits with 0.
-- How it showed: checkpoint(10, pin=True) after `u = u + 1` raised InvalidError, the program mended the region and finished, and the exit status was 0. The same refusal from the C library gives 11.
-- Cause: client/python/kedge/_client.py:196 calls kedge_skip, which has no step and no flags.
-- Fix: report the problem with kedge_refuse, and make the real kedge_checkpoint call with its step and flags.
+**How it showed.** `checkpoint(10, pin=True)` raised for an array that had been rebound, and `kedge run` later exited with 0.
+
+**Cause.** The binding made a plain `kedge_skip`, which has no step and no flags.
+
+**Fix.** It calls `kedge_skip_call`, which has both.
+
+**Test.** The script, which fails on 0.3.0. **Cost.** None.

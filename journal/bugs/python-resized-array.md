@@ -1,10 +1,12 @@
-# python-resized-array
+# A NumPy array that was resized in place was saved from freed memory
 
-Script: `libraries/python-resized-array`. A model that tested the clients and connectors found it. **It is open**, and no fix has been tried. These are the finder's notes.
+Script: libraries/python-resized-array. A model that tested the clients and connectors found it.
 
-- Class: wrong. Rank: 1.
-- Promise: P3a, C22.
-- For users: after a protected NumPy array is resized in place, Kedge saves freed memory, and the restore returns that without an error.
-- How it showed: `k.protect("x", x)`, then `x.resize(n, refcheck=False)`, which NumPy's own error advises because Kedge holds a reference. The checkpoint became durable, and the restore gave 1,000 stale values in place of 200,000.
-- Cause: client/python/kedge/_region.py:37-47 trusts a memoryview to hold the memory in place, but NumPy does not count exports. The address is read once, and abandoned() (:52) looks only at reference counts.
-- Fix: at each checkpoint and restore, compare the address and size of the array and its owners with the recorded ones; protect again or refuse.
+**How it showed.** After `x.resize(n, refcheck=False)`, the checkpoint was durable and held the old, freed cells.
+
+**Cause.** The binding trusted its exported buffer to keep the memory in place. NumPy does not count exports.
+
+**Fix.** A region remembers the address and size of the array that owns its memory. A checkpoint or restore is refused if either has changed, until the array is protected again.
+To follow the array without asking was rejected: the next launch would protect the small array, and fail only at its restore.
+
+**Test.** The script, which fails on 0.3.0. **Cost.** One more look at each array in the call.

@@ -355,6 +355,8 @@ class Client:
                 "so a new launch would get them exchanged: protect a function that returns each (lambda: u)"
             )
         for name, region in self._regions.items():
+            if name not in self._sources and region.resized():
+                return f'the array of region "{name}" has been resized: protect it again, or a function that returns it'
             if name not in self._sources and region.abandoned():
                 return (
                     f'the program no longer holds the array of region "{name}": '

@@ -81,7 +81,8 @@ class Checkpoint(Mapping[str, "Array"]):
 class Array:
     """An array in the store. Indexing reads only the chunks that it needs, and gives a NumPy array.
 
-    Cells that are in no block are NaN, or zero if the type has no NaN.
+    Cells that are in no block are NaN, or zero if the type has no NaN. A record with an array of records that may be
+    padded is read as opaque bytes, for `.view(dtype)`.
     """
 
     def __init__(self, request: dict[str, Any], entry: dict[str, Any]) -> None:
@@ -102,7 +103,8 @@ class Array:
         if not fields.startswith("["):
             return numpy.dtype(kind)
         record: Any = {**_record(ast.literal_eval(fields)), "itemsize": int(kind[2:])}
-        return numpy.dtype(record)
+        dtype = numpy.dtype(record)
+        return dtype if _is_certain(dtype, dtype.itemsize) else numpy.dtype(kind)
 
     def tobytes(self) -> bytes:
         """All of the array, in C's order. It does not need NumPy, and leaves zeros where there is no block."""
@@ -152,6 +154,19 @@ def _record(fields: Any) -> Any:
         names, formats, offsets = zip(*fields)
         return {"names": names, "formats": [_record(field) for field in formats], "offsets": offsets}
     return (_record(fields[0]), fields[1]) if isinstance(fields, tuple) else fields
+
+
+def _is_certain(dtype: Any, room: int) -> bool:
+    """Whether each array of records in a type can have no padding, which its description would not show."""
+    if dtype.shape and dtype.base.names:
+        count = math.prod(dtype.shape)
+        each = room // max(count, 1)
+        return (count < 2 or each == dtype.base.itemsize) and _is_certain(dtype.base, each)
+    offsets = {name: dtype.fields[name][1] for name in dtype.names or ()}
+    return all(
+        _is_certain(dtype[name], min((end for end in offsets.values() if end > start), default=room) - start)
+        for name, start in offsets.items()
+    )
 
 
 def _ask(request: dict[str, Any], out: int = subprocess.PIPE) -> bytes:

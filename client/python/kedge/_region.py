@@ -35,11 +35,12 @@ _release_buffer = ctypes.PYFUNCTYPE(None, POINTER(_Buffer))(("PyBuffer_Release",
 
 
 class Region:
-    """While this lives, its memory can be neither freed nor moved."""
+    """While this lives, its memory can be neither freed nor moved, except by NumPy's resize."""
 
     def __init__(self, data: Any, *, read_only: bool = False) -> None:
         self._view = _view_of(data, read_only)
         self._owners = _owners(data)
+        self._extent = self._owners_extent()
         buffer = _Buffer()
         _get_buffer(self._view, buffer, _FULL_READ_ONLY)
         self.address: int | None = buffer.buf
@@ -48,6 +49,14 @@ class Region:
         self.type = _type_of(data, self._view)
         self.shape = self._view.shape or ()
         self.order = "C" if self._view.c_contiguous else "F"
+
+    def resized(self) -> bool:
+        """Whether NumPy has given the array other memory. It does so on request, even while a buffer is exported."""
+        return self._owners_extent() != self._extent
+
+    def _owners_extent(self) -> tuple[int, int] | None:
+        owner: Any = self._owners[-1] if self._owners else None
+        return (owner.ctypes.data, owner.nbytes) if hasattr(owner, "ctypes") else None
 
     def abandoned(self) -> bool:
         """Whether the program has lost every way to the array, as `u = u + 1` does."""
