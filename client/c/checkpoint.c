@@ -215,7 +215,7 @@ __attribute__((noinline)) int kedge_checkpoint(kedge_t *k, int64_t step, unsigne
     code = kdg_fail(k, KEDGE_EINVAL, "flags %#x are unknown; use KEDGE_DEFERRED, KEDGE_PIN, KEDGE_REQUIRED and KEDGE_REPLACE", flags);
   if (replaces(k, &a)) k->unrestored = false; /* the leader judges whether the ID covers the saved work */
   if (k->unrestored)
-    code = kdg_fail(k, KEDGE_EUNSAFE, "rank %d could not restore, and a checkpoint of its fresh state would push out the saved ones; "
+    code = kdg_fail(k, KEDGE_EUNSAFE, "rank %d could not restore, and a checkpoint of what it holds now would push out the saved ones; "
                     "restore again, or if you mean it, set KEDGE_REPLACE to the newest ID in `kedge list`", k->rank);
   k->started = !k->unrestored;
   if (replaces(k, &a) >= (uint64_t)k->restored_id) kdg_free_items(&k->unfilled);

@@ -178,6 +178,7 @@ struct kedge {
   uint64_t saved_ranks; /* if they are not this run's number, and saved lists the global arrays; else 0 */
   bool probed; /* saved is what a restore would use */
   bool started;    /* it has restored, learnt that there is nothing to restore, or checkpointed */
+  bool torn;       /* the restore that is under way has written to a region */
   bool unrestored; /* before that, a probe or restore failed */
 
   uint64_t calls;

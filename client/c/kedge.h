@@ -141,8 +141,8 @@ int kedge_saved_size(kedge_t *k, const char *name, size_t *bytes);
 int kedge_saved_entry(kedge_t *k, size_t index, const char **name, size_t *bytes, int *is_file);
 /* Fills every protected region, by name, and brings back the saved files. It
  * probes first if needed, and succeeds only once every rank has its bytes. After
- * an error, the regions may hold part of the checkpoint. A saved region that was
- * not protected stops checkpoints until a later restore fills it. */
+ * an error, the regions may hold part of the checkpoint, and checkpoints are then
+ * refused until a restore succeeds. So they are while a saved region is unfilled. */
 int kedge_restore(kedge_t *k, kedge_info_t *info);
 /* Sets *changed to 1 if the latest restore was on another layout: with another number of ranks, or other
  * blocks on any rank. All ranks get the same answer. It is 0 before a restore. */

@@ -75,6 +75,7 @@ static int copy_regions(kedge_t *k, struct words *w, struct mapping *buffer) {
     if ((w->malformed |= r->bytes > buffer->bytes - offset)) break;
     r->uncovered = (int64_t)next_word(w, INT64_MAX);
     kdg_populate(buffer, offset, r->bytes);
+    k->torn = true;
     for (uint64_t patches = next_word(w, INT64_MAX); patches && !w->malformed; patches--) copy_patch(w, r, buffer->base + offset);
   }
   return w->malformed ? kdg_fail(k, KEDGE_ESYSTEM, "the agent sent a malformed list of cells; use one version of Kedge for both") : KEDGE_OK;

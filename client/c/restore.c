@@ -45,6 +45,7 @@ static int probe(kedge_t *k, kedge_info_t *info) {
  * its checkpoints would push the real ones out. kedge_checkpoint refuses them. */
 static int note_start(kedge_t *k, int code, bool has_state) {
   if (code < 0 || (has_state && code != KEDGE_NONE)) k->restores++;
+  if (k->torn) k->started = k->torn = false; /* the regions no longer hold the run's state either */
   if (has_state) k->started = true, k->unrestored = false;
   else if (code < 0) k->unrestored = !k->started;
   return code;
@@ -192,6 +193,7 @@ static int unpack_region(kedge_t *k, struct fetched *s, const struct item *r, ui
     kdg_lock(k);
     struct mapping *buffer = kdg_map(k, &s->reply, s->fd);
     if (buffer) {
+      k->torn = true;
       kdg_populate(buffer, at, bytes);
       kdg_stream(kdg_pointer(r->address + (at - offset)), buffer->base + at, bytes);
     } else {
@@ -272,5 +274,6 @@ __attribute__((noinline)) int kedge_restore(kedge_t *k, kedge_info_t *info) {
   if (code) return code;
   code = restore(k, info, __builtin_frame_address(0));
   if (code >= 0) kdg_trust_outputs(k);
+  if (code == KEDGE_ELOST) kdg_free_table(&k->saved); /* so that kedge_saved_size speaks of the next choice */
   return note_start(k, code, code >= 0);
 }

@@ -9,3 +9,5 @@ Script: libraries/cow-never-again. A model that tested the clients and connector
 **Fix.** With the mode forced, the next call opens a new one.
 
 **Test.** The script, which fails on 0.3.0. **Cost.** None.
+
+`TestChangedMappingsVoidCowAndEndIt` demanded the refusal. As `TestChangedMappingsVoidOneCow`, it now checks the next checkpoint's bytes.

@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"log/slog"
 	"os"
@@ -35,6 +36,7 @@ type fakeHost struct {
 	onBegin  func(ctx context.Context, r Request) error
 	onRead   func() error // before a worker's read
 	onProbe  func(ctx context.Context)
+	verdict  error         // of a restore that went well on this rank
 	cold     chan struct{} // if not nil, new buffers lack their pages, and count as allocated once it is closed
 	hellos   []Hello
 	publish  func(Status)
@@ -302,7 +304,7 @@ func (r *fakeRank) Prefetch(_ context.Context, want int64) (Buffer, int64, func(
 }
 
 func (r *fakeRank) Restored(_ context.Context, failure error) error {
-	r.locked(func() { r.failures = append(r.failures, failure) })
+	r.locked(func() { r.failures, failure = append(r.failures, failure), cmp.Or(failure, r.verdict) })
 	return failure
 }
 

@@ -201,7 +201,7 @@ func TestFreeingARegionVoidsTheSnapshot(t *testing.T) {
 }
 
 // After these the range reads without error, but not as it did at the call.
-func TestChangedMappingsVoidCowAndEndIt(t *testing.T) {
+func TestChangedMappingsVoidOneCow(t *testing.T) {
 	withCow(t, func() {
 		for _, change := range []string{"replace", "mremap", "discard"} {
 			h, p, thaw := frozenSnapshot(t, "cow", 0)
@@ -210,7 +210,9 @@ func TestChangedMappingsVoidCowAndEndIt(t *testing.T) {
 			thaw()
 			requireVoid(h, 1, "void", "freed, moved or discarded")
 			p.do("protect a")
-			require.Contains(t, p.expect(client.ErrUnsafe, "checkpoint"), "freed, moved or discarded")
+			p.do("checkpoint")
+			p.do("fill a 3")
+			requireSaved(h, 2, "a", generation(2, fieldBytes))
 		}
 	})
 }
