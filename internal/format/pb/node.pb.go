@@ -1515,6 +1515,7 @@ type Orders struct {
 	Undescribed   string   `protobuf:"bytes,30,opt,name=undescribed,proto3" json:"undescribed,omitempty"`          // with size: a region that binds the job to it
 	Domains       uint32   `protobuf:"varint,12,opt,name=domains,proto3" json:"domains,omitempty"`                 // with a live node; 0 while the allocation is still joining
 	Dispensable   []uint64 `protobuf:"fixed64,13,rep,packed,name=dispensable,proto3" json:"dispensable,omitempty"` // holdings that the job can do without, should another job need their room
+	Neighbors     []*Peer  `protobuf:"bytes,31,rep,name=neighbors,proto3" json:"neighbors,omitempty"`              // in this node's own domain, best first: holders for what its sick disk cannot take
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1643,6 +1644,13 @@ func (x *Orders) GetDomains() uint32 {
 func (x *Orders) GetDispensable() []uint64 {
 	if x != nil {
 		return x.Dispensable
+	}
+	return nil
+}
+
+func (x *Orders) GetNeighbors() []*Peer {
+	if x != nil {
+		return x.Neighbors
 	}
 	return nil
 }
@@ -2477,7 +2485,7 @@ const file_node_proto_rawDesc = "" +
 	"\bdisk_cap\x18\x04 \x01(\x03R\adiskCap\x12\x1d\n" +
 	"\n" +
 	"store_read\x18\x05 \x01(\x03R\tstoreRead\x12#\n" +
-	"\rstore_written\x18\x06 \x01(\x03R\fstoreWritten\"\xab\x03\n" +
+	"\rstore_written\x18\x06 \x01(\x03R\fstoreWritten\"\xd6\x03\n" +
 	"\x06Orders\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunOrdersR\x04runs\x12'\n" +
 	"\bpartners\x18\x02 \x03(\v2\v.kedge.PeerR\bpartners\x12\x16\n" +
@@ -2495,7 +2503,8 @@ const file_node_proto_rawDesc = "" +
 	"\x04size\x18\v \x01(\rR\x04size\x12 \n" +
 	"\vundescribed\x18\x1e \x01(\tR\vundescribed\x12\x18\n" +
 	"\adomains\x18\f \x01(\rR\adomains\x12 \n" +
-	"\vdispensable\x18\r \x03(\x06R\vdispensableJ\x04\b\x0e\x10\x0f\"\x8e\x01\n" +
+	"\vdispensable\x18\r \x03(\x06R\vdispensable\x12)\n" +
+	"\tneighbors\x18\x1f \x03(\v2\v.kedge.PeerR\tneighborsJ\x04\b\x0e\x10\x0f\"\x8e\x01\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12!\n" +
@@ -2635,23 +2644,24 @@ var file_node_proto_depIdxs = []int32{
 	18, // 21: kedge.Orders.runs:type_name -> kedge.RunOrders
 	17, // 22: kedge.Orders.partners:type_name -> kedge.Peer
 	23, // 23: kedge.Orders.tasks:type_name -> kedge.Task
-	19, // 24: kedge.RunOrders.outcomes:type_name -> kedge.Outcome
-	20, // 25: kedge.RunOrders.choices:type_name -> kedge.Choice
-	10, // 26: kedge.Outcome.skip:type_name -> kedge.Skip
-	22, // 27: kedge.Choice.sources:type_name -> kedge.Source
-	21, // 28: kedge.Choice.route:type_name -> kedge.Route
-	27, // 29: kedge.Route.atlas:type_name -> kedge.Atlas
-	22, // 30: kedge.Route.sources:type_name -> kedge.Source
-	26, // 31: kedge.Source.bundle:type_name -> kedge.Bundle
-	17, // 32: kedge.Source.holders:type_name -> kedge.Peer
-	1,  // 33: kedge.Task.kind:type_name -> kedge.Task.Kind
-	22, // 34: kedge.Task.source:type_name -> kedge.Source
-	25, // 35: kedge.Task.ranks:type_name -> kedge.Span
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	17, // 24: kedge.Orders.neighbors:type_name -> kedge.Peer
+	19, // 25: kedge.RunOrders.outcomes:type_name -> kedge.Outcome
+	20, // 26: kedge.RunOrders.choices:type_name -> kedge.Choice
+	10, // 27: kedge.Outcome.skip:type_name -> kedge.Skip
+	22, // 28: kedge.Choice.sources:type_name -> kedge.Source
+	21, // 29: kedge.Choice.route:type_name -> kedge.Route
+	27, // 30: kedge.Route.atlas:type_name -> kedge.Atlas
+	22, // 31: kedge.Route.sources:type_name -> kedge.Source
+	26, // 32: kedge.Source.bundle:type_name -> kedge.Bundle
+	17, // 33: kedge.Source.holders:type_name -> kedge.Peer
+	1,  // 34: kedge.Task.kind:type_name -> kedge.Task.Kind
+	22, // 35: kedge.Task.source:type_name -> kedge.Source
+	25, // 36: kedge.Task.ranks:type_name -> kedge.Span
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
