@@ -6,8 +6,8 @@ Script: launcher/rank-directories-unheard. A model that tested the launcher foun
 
 **Cause.** Only the node that lists a shared directory followed what it found there.
 
-**Fix.** In a job with `--output`, every node follows the directories that sets will be written in, at the launch and at each inspection.
+**Fix.** In a job with `--output`, every node follows the directories that sets will be written in, at the launch and whenever it has missed a set.
 
 **Test.** The script.
 
-**Cost.** In such a job each node lists the fixed directories twice for each set, and has a watch for each rank's directory.
+**Cost.** In such a job each node lists the fixed directories at the launch, and has a watch for each rank's directory.

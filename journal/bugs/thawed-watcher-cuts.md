@@ -15,4 +15,4 @@ is current was rejected: that agent has just thawed too, and does not know yet. 
 
 **Cost.** A restore opens the signs once for each file that it moves.
 
-**Not covered.** A freeze between one look at the sign and the system call after it can still move that one file. A freeze among several outputs is seen only after the last.
+**Not covered.** A freeze between one look at the sign and the system call after it can still move that one file.

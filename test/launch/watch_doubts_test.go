@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/local/localtest"
 	"halyard.example/kedge/test/testenv"
 )
@@ -83,6 +84,30 @@ func TestAnOutputThatGrowsDuringASetIsNoticed(t *testing.T) {
 			j.wantExit(70)
 			require.Contains(t, j.said(), "the length of "+s.path("log")+" then is not known")
 			require.NotContains(t, j.said(), "is durable")
+		})
+	}
+}
+
+// Nothing in a slot's name shows that the second run has started over.
+func TestARunThatDoesNotReadItsSetCannotPushItOut(t *testing.T) {
+	for name, c := range map[string]struct {
+		begin string
+		pins  []int64
+	}{"it resumes": {`read _ <r.$KEDGE_RESTORED_SET`, nil}, "it starts over": {`true`, []int64{1}}} {
+		t.Run(name, func(t *testing.T) {
+			s := newScripted(t)
+			s.gates("pause")
+			s.run("--watch DIR/r.{slot}", `echo old >r.A`).wantExit(0)
+			s.run("--watch DIR/r.{slot}", c.begin+`; for slot in A B A B; do pause; echo new >r.$slot; done`).wantExit(0)
+			answer, err := s.Do(t.Context(), &pb.Command{Verb: pb.Command_LIST})
+			require.NoError(t, err)
+			var pins []int64
+			for _, k := range answer.Checkpoints {
+				if k.Pinned {
+					pins = append(pins, k.Step)
+				}
+			}
+			require.Equal(t, c.pins, pins)
 		})
 	}
 }

@@ -194,7 +194,7 @@ func (s *sets) judge(c *set, sizes map[place]int64, run string) verdict {
 		v.hold = strings.ToValidUTF8(note[:min(len(note), longestNote)], "")
 	}
 	if hold && f.grave {
-		v.model.Doubt = v.hold
+		v.model.Doubt, v.model.Held = v.hold, s.saved
 	}
 	return v
 }
@@ -228,8 +228,9 @@ func (s *Session) settleDoubt(ctx context.Context, harm string) error {
 	if err != nil {
 		return fmt.Errorf("list the pins: %w", err)
 	}
-	for _, held := range answer.Checkpoints {
-		if held.Pinned && held.PinNote == m.Doubt {
+	for _, held := range slices.Backward(answer.Checkpoints) {
+		// The user may have given the pin another note.
+		if held.Pinned && (held.PinNote == m.Doubt || held.Step == m.Held) {
 			return errcode.New(errcode.Unsafe, "%s, since %s. To go back to step %d, run `kedge rollback %d`; if the smaller sets are whole, run `kedge unpin %[4]d`",
 				harm, m.Doubt, held.Step, held.Id)
 		}

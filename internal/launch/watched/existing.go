@@ -46,6 +46,14 @@ func (o *observer) followExisting() {
 	}
 }
 
+// missed reports whether this node has written an output, and has heard nothing of a set.
+func (o *observer) missed(key string) bool {
+	wrote := len(o.written()) > 0
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return wrote && o.spans[key] == nil
+}
+
 // maxLinks is how many the kernel follows in a row.
 const maxLinks = 40
 

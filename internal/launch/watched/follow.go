@@ -178,6 +178,9 @@ func (s *Session) save(ctx context.Context, c *set, finished bool) (objection, e
 	if against := s.sets.unfit(c, finished, time.Now()); against.why != "" {
 		return against, nil
 	}
+	if err := s.askForReaders(ctx); err != nil {
+		return objection{}, err
+	}
 	version := c.version
 	before, against, err := s.inspect(ctx, c, version, make([]map[string]int64, len(s.Nodes)))
 	if err != nil || against.why != "" {
@@ -216,6 +219,9 @@ func (s *Session) save(ctx context.Context, c *set, finished bool) (objection, e
 		_, err := s.askAll(ctx, discard)
 		return against, err
 	}
+	if v.hold == "" && s.resumed == unreadSet {
+		v.hold = "the job was not seen to read the set that it was given, so its next set may not continue that"
+	}
 	models := v.model.shares(len(s.Nodes))
 	committed, err := s.ask(ctx, func(i int) order {
 		return order{Verb: commit, Step: c.step, Label: c.label, Model: models[i], Hold: v.hold}
@@ -223,7 +229,7 @@ func (s *Session) save(ctx context.Context, c *set, finished bool) (objection, e
 	if against = s.objections(committed); err != nil || against.why != "" {
 		return against, err
 	}
-	s.sets.model = v.model
+	s.sets.model, s.resumed = v.model, evident
 	for _, f := range slices.Concat(files...) {
 		s.sets.wentOn(f.ModifiedNs)
 	}

@@ -25,7 +25,8 @@ type habits struct {
 	Known int             `json:"known,omitempty"` // how many of them it had written when the history began
 	Gap   int             `json:"gap,omitempty"`   // the most sets in a row that lacked one, before a set that did not
 	Holds int             `json:"holds,omitempty"` // for sets that lacked little
-	Doubt string          `json:"doubt,omitempty"` // the note of the pin that holds the last trusted set
+	Held  int64           `json:"held,omitempty"`  // the step of the last trusted set, while there is a doubt
+	Doubt string          `json:"doubt,omitempty"` // the note of the pin that holds that set
 }
 
 // history has each part's sizes in a few sets, oldest first. A part goes back only as far as every set had it.

@@ -24,17 +24,19 @@ type observer struct {
 	news    chan struct{} // there are writes to collect
 	stirred chan struct{} // a set's file has changed
 
-	mu      sync.Mutex
-	buffer  [64 << 10]byte
-	paths   map[int32][]string    // by watch; a directory may go by several names
-	watches map[string]int32      // of directories below the fixed ones
-	floor   string                // the key of the set that the launch began at
-	passed  string                // the key of the newest set that is of no more interest
-	moved   map[uint32]string     // the old names of files, by the rename's cookie
-	links   map[linkTarget]string // the outputs that are links
-	writes  []write
-	strays  map[string]bool // the shapes of names that match nothing; nil once one has matched
-	broken  error
+	mu       sync.Mutex
+	buffer   [64 << 10]byte
+	paths    map[int32][]string // by watch; a directory may go by several names
+	watches  map[string]int32   // of directories below the fixed ones
+	floor    string             // the key of the set that the launch began at
+	passed   string             // the key of the newest set that is of no more interest
+	moved    map[uint32]string  // the old names of files, by the rename's cookie
+	restored map[int32]bool     // the watches of restored files, until one has been read
+	read     bool
+	links    map[linkTarget]string // the outputs that are links
+	writes   []write
+	strays   map[string]bool // the shapes of names that match nothing; nil once one has matched
+	broken   error
 	timeline
 }
 
@@ -158,6 +160,9 @@ func (o *observer) readEvents() {
 			}
 			for _, path := range o.paths[e.Wd] {
 				o.handle(filepath.Join(path, string(name)), e.Mask, e.Cookie)
+			}
+			if o.restored[e.Wd] && e.Mask&signsOfReading != 0 {
+				o.heardReader()
 			}
 			if link, ok := o.links[linkTarget{e.Wd, string(name)}]; ok {
 				o.handle(link, e.Mask, 0)

@@ -158,6 +158,9 @@ func (w *watcher) rewind(marks map[string]mark, covered func(path string) bool) 
 		} else if !known {
 			m.Bytes = client.NoOutput
 		}
+		if err = w.checkCurrent(); err != nil {
+			break
+		}
 		var note string
 		if note, err = client.RewindOutput(path, client.OutputMark(m)); note != "" {
 			notes = append(notes, note)

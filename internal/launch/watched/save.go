@@ -48,7 +48,9 @@ const removedUnread = "the program removed it before it could be read; later set
 func (w *watcher) inspect(o order) (r report, err error) {
 	w.lister.list(false)
 	processes := processesOf(w.Run)
-	w.observer.followExisting()
+	if w.observer.missed(o.Key) {
+		w.observer.followExisting()
+	}
 	w.observer.findWriters(processes)
 	r.Extents = w.observer.extentsAt(o.Key, w.Flushed)
 	if err := checkStreams(r.Extents); err != nil {
@@ -125,21 +127,22 @@ func unread(err error) report {
 
 // stage copies slices to where the agent takes them from. The program may be
 // writing over them, so they count only after another inspection.
-func (w *watcher) stage(wanted []slice) report {
+func (w *watcher) stage(wanted []slice) (report, error) {
 	w.discard()
+	// The output that the checkpoint counts must not die with this node's cache. The kernel
+	// drops what it could not write and says so only once, so the launch must not go on.
+	for _, path := range w.observer.written() {
+		if err := vfs.Sync(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return report{}, fmt.Errorf("some of an output may be lost, so the job must go back to its checkpoint: %w", err)
+		}
+	}
 	var bytes int64
 	for _, s := range wanted {
 		bytes += s.Length
 	}
 	err := tier.CheckStaging(bytes)
-	// The output that the checkpoint counts must not die with this node's cache.
-	for _, path := range w.observer.written() {
-		if unsynced := vfs.Sync(path); !errors.Is(unsynced, fs.ErrNotExist) {
-			err = cmp.Or(err, unsynced)
-		}
-	}
 	if err != nil {
-		return report{Against: err.Error()}
+		return report{Against: err.Error()}, nil //nolint:nilerr // there may be room for a later set
 	}
 	w.staged.slices = wanted
 	var copies errgroup.Group
@@ -153,9 +156,9 @@ func (w *watcher) stage(wanted []slice) report {
 		copies.Go(func() error { return w.copySlice(to, s) })
 	}
 	if err = cmp.Or(copies.Wait(), err); err != nil {
-		return unread(err)
+		return unread(err), nil
 	}
-	return report{}
+	return report{}, nil
 }
 
 func (w *watcher) copySlice(to string, s slice) error {

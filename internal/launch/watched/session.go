@@ -50,6 +50,7 @@ type Session struct {
 	strays  strays
 	hopeful time.Time // until then, if sets are being passed over
 	routine string    // the last such objection that the log has
+	resumed resumed
 	notes   int
 }
 
@@ -186,7 +187,8 @@ func (s *Session) Restore(ctx context.Context) (env []string, err error) {
 	if err := s.putBack(ctx, fetched); err != nil {
 		return nil, err
 	}
-	observing, err := s.ask(ctx, func(int) order { return order{Verb: observe, Key: s.sets.floor} })
+	samples := s.sampleRestored(fetched)
+	observing, err := s.ask(ctx, func(i int) order { return order{Verb: observe, Key: s.sets.floor, Paths: samples[i]} })
 	var start []string
 	for _, r := range observing {
 		s.initial, start = append(s.initial, r.Outputs), append(start, r.Start...)

@@ -99,11 +99,11 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 			err = cmp.Or(err, s.publish())
 		}
 	case observe:
-		return w.observe(ctx, o.Key)
+		return w.observe(ctx, o.Key, o.Paths)
 	case inspect:
 		return w.inspect(o)
 	case stage:
-		return w.stage(o.Slices), nil
+		return w.stage(o.Slices)
 	case commit:
 		return w.commit(o)
 	case discard:
@@ -113,6 +113,7 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 		w.observer.release(o.Key)
 	case flush:
 		w.lister.list(o.Finished)
+		r.Read = w.observer.sawReader()
 		if o.Finished {
 			w.observer.exited()
 		}
@@ -120,12 +121,13 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 	return r, err
 }
 
-func (w *watcher) observe(ctx context.Context, floor string) (r report, err error) {
+func (w *watcher) observe(ctx context.Context, floor string, restored []string) (r report, err error) {
 	if err = w.dropRestored(); err != nil {
 		return r, err
 	} else if w.observer, err = newObserver(w.matcher, floor, w.news); err != nil {
 		return r, err
 	}
+	w.observer.awaitReader(restored)
 	w.lister = &lister{matcher: w.matcher, own: where(w.dirs(), w.cares), follow: w.observer.followListed, news: w.news, floor: floor,
 		found: map[string]*found{}, keys: map[string]int{}, inputs: map[string]stamp{}, pointers: map[string]*pointer{}, changed: time.Now()}
 	if w.lister.list(false); len(w.lister.own) > 0 {

@@ -45,7 +45,7 @@ type order struct {
 	Step     int64            // commit
 	Finished bool             // flush: the program has exited
 	Slices   []slice          // stage: to copy; prepare and publish: one of each file to put back
-	Paths    []string         // sorted. prepare: files that are in place; fill: that are not; inspect: the set's
+	Paths    []string         // sorted. prepare: files that are in place; fill: that are not; observe: restored ones; inspect: the set's
 	Lengths  map[string]int64 // inspect, the second time: of the outputs in this node's care
 }
 
@@ -73,6 +73,7 @@ type report struct {
 	Against string            // inspect, stage and commit: why the set cannot be saved now
 	Passing bool              // that may pass with no further write
 	Outage  bool              // it is Kedge's own trouble, and says nothing of later sets
+	Read    bool              // flush: a restored file has been read on its node
 	Start   []string          // observe: the files of the newest set that is there
 	Files   []slice           // inspect: those that it was asked about, whole
 	Outputs map[string]int64  // observe and inspect: the sizes of those in its care

@@ -1,0 +1,91 @@
+package watched
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// A step or a time shows whether a program has started over. Slots and fixed names do not, and the sets of
+// a program that ignores the one that it was given would push the job's work out of the store. So unless
+// some node saw a restored file read, the launch's first checkpoint holds the one before it.
+
+// resumed is what is known of whether the program continues the checkpoint.
+type resumed int
+
+const (
+	evident resumed = iota // or of no more concern
+	unasked
+	unreadSet
+)
+
+const (
+	// sampled bounds the restored files of each kind, shared or its own, that a node watches.
+	sampled = 128
+	// signsOfReading leaves out opens, since a program that starts over opens a slot too. A mapping shows by its close.
+	signsOfReading = unix.IN_ACCESS | unix.IN_CLOSE_NOWRITE
+)
+
+// sampleRestored returns the files that each node is to watch for readers.
+func (s *Session) sampleRestored(fetched []report) [][]string {
+	samples := make([][]string, len(fetched))
+	if fetched[0].Saved == nil || !s.matcher.naming.reused() {
+		return samples
+	}
+	s.resumed = unasked
+	var shared []string
+	for i, r := range fetched {
+		for _, piece := range r.Saved.Slices {
+			if n, _ := s.matcher.parse(piece.Path); n.pointer || piece.isLink() || piece.Offset > 0 {
+				continue
+			} else if piece.Shared && len(shared) < sampled {
+				shared = append(shared, piece.Path)
+			} else if !piece.Shared && len(samples[i]) < sampled {
+				samples[i] = append(samples[i], piece.Path)
+			}
+		}
+	}
+	for i := range samples {
+		samples[i] = append(samples[i], shared...)
+	}
+	return samples
+}
+
+// askForReaders must come before any watcher reads a set.
+func (s *Session) askForReaders(ctx context.Context) error {
+	if s.resumed != unasked {
+		return nil
+	}
+	reports, err := s.askAll(ctx, flush)
+	if s.resumed = unreadSet; slices.ContainsFunc(reports, func(r report) bool { return r.Read }) {
+		s.resumed = evident
+	}
+	return err
+}
+
+func (o *observer) awaitReader(paths []string) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.restored = map[int32]bool{}
+	for _, path := range paths {
+		// A file that cannot be watched costs at most a pin.
+		if watch, err := o.addWatch(path, signsOfReading); err == nil && len(o.paths[watch]) == 0 {
+			o.restored[watch] = true
+		}
+	}
+}
+
+func (o *observer) heardReader() {
+	for watch := range o.restored {
+		o.control(func(fd int) { _, _ = unix.InotifyRmWatch(fd, uint32(watch)) }) // it may have gone with its file
+	}
+	o.restored, o.read = nil, true
+}
+
+func (o *observer) sawReader() bool {
+	o.catchUp()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.read
+}
