@@ -45,7 +45,7 @@ trajectory), GROMACS (the last frame, trajectory and energies) and icoFoam (bina
 bytes of an unbroken run.
 
 ## A program that does not resume
-A step or a time shows that a program has started over, but a slot or a fixed name does not. So each node watches up to 256 of the restored files
+A step shows that a program has started over, but a slot, a fixed name or the time of day does not. So each node watches up to 256 of the restored files
 for a read, or for the close of a reader, and is asked before any watcher reads a set. If none saw one, the launch's first checkpoint holds the
 one before it. Opens do not count, since a program that starts over opens the slot too. A refusal was rejected, since a reader on a host with no
 watcher cannot be seen. `TestARunThatDoesNotReadItsSetCannotPushItOut` shows it. Such a reader costs a pin for each launch.

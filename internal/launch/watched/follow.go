@@ -219,17 +219,20 @@ func (s *Session) save(ctx context.Context, c *set, finished bool) (objection, e
 		_, err := s.askAll(ctx, discard)
 		return against, err
 	}
-	if v.hold == "" && s.resumed == unreadSet {
+	if v.hold == "" && s.resumed == unreadSet && s.matcher.naming != byStep {
 		v.hold = "the job was not seen to read the set that it was given, so its next set may not continue that"
 	}
 	models := v.model.shares(len(s.Nodes))
+	models[0].Read = s.resumed == readSet
 	committed, err := s.ask(ctx, func(i int) order {
 		return order{Verb: commit, Step: c.step, Label: c.label, Model: models[i], Hold: v.hold}
 	})
 	if against = s.objections(committed); err != nil || against.why != "" {
 		return against, err
 	}
-	s.sets.model, s.resumed = v.model, evident
+	if s.sets.model = v.model; s.resumed == unreadSet {
+		s.resumed = settled
+	}
 	for _, f := range slices.Concat(files...) {
 		s.sets.wentOn(f.ModifiedNs)
 	}

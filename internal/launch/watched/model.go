@@ -153,9 +153,10 @@ func (m model) judge(c *set, sizes map[place]int64, known shortfall) (f shortfal
 // vouch ends a doubt, on the user's word.
 func (m *model) vouch() { m.habits, m.trusted = habits{Holds: m.Holds}, nil }
 
-// remembered is a node's share of a model, as its record has it. The first node's has the habits.
+// remembered is a node's share of a model, as its record has it. Only the first node's has Habits and Read.
 type remembered struct {
 	Habits  habits             `json:"habits,omitzero"`
+	Read    bool               `json:"read,omitempty"` // the launch was seen to read the set that it was given
 	Usual   map[string][]int64 `json:"usual,omitempty"`
 	Trusted map[string][]int64 `json:"trusted,omitempty"`
 }

@@ -7,17 +7,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A step or a time shows whether a program has started over. Slots and fixed names do not, and the sets of
-// a program that ignores the one that it was given would push the job's work out of the store. So unless
+// A step shows whether a program has started over. Slots, fixed names and the time of day do not, and the sets
+// of a program that ignores the one that it was given would push the job's work out of the store. So unless
 // some node saw a restored file read, the launch's first checkpoint holds the one before it.
 
 // resumed is what is known of whether the program continues the checkpoint.
 type resumed int
 
 const (
-	evident resumed = iota // or of no more concern
+	settled resumed = iota // there was none, or it was not read and that has been dealt with
 	unasked
 	unreadSet
+	readSet
 )
 
 const (
@@ -30,7 +31,7 @@ const (
 // sampleRestored returns the files that each node is to watch for readers.
 func (s *Session) sampleRestored(fetched []report) [][]string {
 	samples := make([][]string, len(fetched))
-	if fetched[0].Saved == nil || !s.matcher.naming.reused() {
+	if fetched[0].Saved == nil {
 		return samples
 	}
 	s.resumed = unasked
@@ -59,7 +60,7 @@ func (s *Session) askForReaders(ctx context.Context) error {
 	}
 	reports, err := s.askAll(ctx, flush)
 	if s.resumed = unreadSet; slices.ContainsFunc(reports, func(r report) bool { return r.Read }) {
-		s.resumed = evident
+		s.resumed = readSet
 	}
 	return err
 }
