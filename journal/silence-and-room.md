@@ -10,18 +10,19 @@ directory. `kedge clean` refuses to delete such copies, and a restore waits for 
 The simpler rule, to keep everything unknown until the first save in every epoch, would have made `kedge clean` fail after each plain restart.
 
 **Room is made one step for each shortage.** A shortage is a skip for want of disk while no earlier call is being saved, or a call with
-`KEDGE_REQUIRED` that stands still while a disk is full.
+`KEDGE_REQUIRED` that stands still while a disk is full, or a restore that fails for room.
 
 1. The nodes drop their copies of checkpoints that the store has, oldest first. The leader remembers how many did not fit, so the run does not
    skip again for the same reason.
-2. Unless a drain is about to free some, they drop what is left of lost checkpoints that are not pinned.
-3. Copies that nothing accounts for are passed over in the store log, and then dropped.
-4. If the nodes hold nothing, and the partners still have no room, the run saves through the store, as in one domain.
+2. Copies that nothing accounts for are passed over in the store log, and then dropped.
+3. Unless a drain is about to free some room, the nodes drop checkpoints that are lost or passed over, and are not pinned.
+4. If the store stands still, one checkpoint fewer may wait for it.
+5. If the nodes hold nothing, and the partners still have no room, the run saves through the store, as in one domain.
 
-A pin's copies never go, and neither do those of a whole checkpoint that the store lacks.
+A pin's copies never go, and neither do those of the last saved checkpoints, unless the store has them.
 
 Working out beforehand what fits was tried on paper and dropped. The leader knows raw sizes, and the disks hold compressed ones, so it would
 have thrown away the fast copies of jobs that have room. Learning from a skip costs one checkpoint for each run and leader.
 
-Step 3 can cost a checkpoint that was saved, if its record is on none of the nodes at hand and the job has already restored an older one.
+Step 2 can cost a checkpoint that was saved, if its record is on none of the nodes at hand and the job has already restored an older one.
 The alternative is a job that never saves, and its first save would pass that checkpoint over anyway.

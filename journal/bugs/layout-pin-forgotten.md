@@ -8,7 +8,7 @@ was back, and the only checkpoint with those cells was then deleted.
 **Cause.** The pin was in the leader's memory alone, while the checkpoint that made it necessary was safe on the nodes.
 
 **Fix.** The new checkpoint's record names the one that it holds, and every leader pins from the records. The pins of `kedge
-rollback --pin-newer` had the same weakness, and travel the same way.
+rollback --pin-newer` had the same weakness, and now travel with its gap.
 
 **Tests.** The script.
 

@@ -1,10 +1,15 @@
-# polling-loses-rule
+# A job that asked whether it was durable kept pins out of the store
 
-Script: `core/polling-loses-rule`. A model that tested the core under load and faults found it. **It is open**, and no fix has been tried. These are the finder's notes.
+**Found by** a model that tested the core under load and faults (`core/polling-loses-rule` and `core/polling-starves-pins`).
 
-- Class: loss. Rank: 1 (plain use, no fault).
-- Promise: P8a, O3.
-- For users: a job that asks after its checkpoints whether they are durable keeps the steps that a rule such as `1000steps:5` names out of a busy store, and Kedge then deletes them.
-- How it showed: rule `2,100steps:20`. The job calls `kedge_wait(KEDGE_DURABLE, 0)` after its saves. The store took about 120 checkpoints, ten for each that the rule names, but steps 100 to 400 were deleted, with no event, and `drain --wait` exited with 0. Without the call, the same store kept all twelve.
-- Cause: as in polling-starves-pins. internal/control/coordinator/drain.go:39-51 always prefers `urgentDrain`, so no owed checkpoint gets a turn, and catalog/retain.go:93 collects those past `MaxOwed`. operate.md excuses that only when "the store is slow".
-- Fix: keep the turns (`Drain.PinTurn`) between urgent drains too, and log an event when the rule loses a checkpoint.
+**How it showed.** The job called `kedge_wait` with no timeout to speak of after each save. Pins were never drained, and
+checkpoints that the rule names were deleted while they waited.
+
+**Cause.** What a rank waited for always went first, and there was always something.
+
+**Fix.** After a drain that ranks waited for, a pin or an owed checkpoint gets its turn. A single wait at the end of a job still
+goes first, and so does an operator's, or that of a run that is stopping.
+
+**Tests.** Both scripts.
+
+**Cost.** A job that waits after every checkpoint can wait for one more drain.

@@ -1,10 +1,17 @@
-# undone-rollback-loses-rule
+# Undoing a rollback lost checkpoints that the rule names
 
-Script: `tools/undone-rollback-loses-rule`. A model that tested the operator's tools found it. **It is open**, and no fix has been tried. These are the finder's notes.
+**Found by** a model that tested the operator's tools (`tools/undone-rollback-loses-rule`), and by one that tested the core under
+load and faults (`core/undone-rollback-loses-rule`).
 
-- Class: loss. Rank: 1 (plain use).
-- Promise: P8a, O3, B18.
-- For users: after a rollback is undone by rolling forward again, checkpoints that the rule names stay "passed over" and are deleted early.
-- How it showed: rule `2,100steps:3`, job at step 250; `rollback --step 100`, `rollback --step 250`; the job goes on to 420. The store has 250, 300, 400; without the rollbacks it has 200, 300, 400. Step 200 is an ancestor of the running job. This is not rollback-twice: not counting `Run == 0` records would keep 260 in its place.
-- Cause: a gap is never taken back. internal/control/catalog/commands.go:121-137 (`rollback`) adds a gap after the source, and leaves the source's ancestors inside the earlier gap. retain.go `alive` and `firsts` then treat them as abandoned work. `--fall-back` (launch/checkpoints.go:14) cannot reach them either.
-- Fix: when a rollback's source is passed over, count it and its ancestors for retention again (for example, log the revived range with the rollback). They need not become candidates for a restore.
+**How it showed.** The operator went back by mistake, and then forward again. Checkpoints between the two, from which the job now
+descended, were deleted though the rule's terms named them.
+
+**Cause.** A gap was for ever, and retention treated everything in one as abandoned work.
+
+**Fix.** Retention works out the job's line from the gaps, newest first: a gap is void if the checkpoint that made it lies in a
+later one that stands. The terms count what only void gaps cover. Nothing new is stored, and such checkpoints still are no
+candidates for a restore.
+
+**Tests.** Both scripts. The naive model of retention now has the same notion, and its job branches as a real one does.
+
+**Cost.** None.

@@ -1,10 +1,15 @@
-# verify-says-mended
+# `kedge verify` said "mended" of a copy that was still damaged
 
-Script: `core/verify-says-mended`. A model that tested the core under load and faults found it. **It is open**, and no fix has been tried. These are the finder's notes.
+**Found by** a model that tested the core under load and faults (`core/verify-says-mended`), and by one that tested the operator's
+tools (`tools/verify-mended-node-died`).
 
-- Class: wrong. Rank: 2. (BUGS.md's lead "`kedge verify` may say "mended" if the damaged node dies meanwhile".)
-- Promise: O7, S16, O2.
-- For users: if a node restarts while `kedge verify` waits for its damaged copy to be mended, the command says "mended" and exits with 0, though the file is as damaged as before.
-- How it showed: a chunk was damaged on a node that had no room for the mended file, which only holds the window open. The node restarted. Verify printed "was damaged, and is mended"; the file's checksum was unchanged, and the new agent lists it as good.
-- Cause: internal/control/coordinator/verify.go:128 takes "no longer in `c.damaged`" for mended. copies.go:87 (`removeCopies`) and repair.go:119 delete that entry when the node goes down, or when nothing could mend it.
-- Fix: set `Mended` only from a mending task's success (repair.go:106), or report "gone" if the copy was dropped. Check again a copy whose node has come back.
+**How it showed.** A node died or restarted while its damaged copy was being mended. The command exited with 0.
+
+**Cause.** A finding counted as mended once the leader knew of no damage there, and the leader forgets a node's damage when the
+node goes down.
+
+**Fix.** A node's copy is mended only when a task has replaced it, or when retention has given the copy up.
+
+**Tests.** Both scripts.
+
+**Cost.** None.

@@ -136,8 +136,6 @@ func (c Catalog) Apply(entry *pb.Entry) {
 		c.witnessed()
 	case *pb.Entry_Choose:
 		c.choose(op.Choose)
-	case *pb.Entry_Lose:
-		c.lose(op.Lose, 0)
 	case *pb.Entry_Upkeep:
 		c.upkeep(op.Upkeep)
 	case *pb.Entry_Drain:

@@ -30,7 +30,7 @@ func TestACloneSharesOnlyTheRecords(t *testing.T) {
 	before, clone := proto.CloneOf(c.Catalog), c.Clone()
 	require.True(t, proto.Equal(before, clone.Catalog))
 	require.Same(t, c.Find(1).Record, clone.Find(1).Record)
-	clone.Apply(&pb.Entry{Op: &pb.Entry_Lose{Lose: 1}})
+	clone.Apply(Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Lose_{Lose: &pb.Upkeep_Lose{Id: 1}}}))
 	clone.Apply(&pb.Entry{Op: &pb.Entry_Unpin{Unpin: 2}})
 	require.True(t, proto.Equal(before, c.Catalog))
 }

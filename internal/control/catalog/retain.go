@@ -23,6 +23,8 @@ type Limits struct {
 type Retention struct {
 	Collect []uint64        // to forget
 	Local   map[uint64]bool // whose copies stay on the nodes
+	Waiting int             // how many stay only because they are owed
+	Forgone []uint64        // those to forget that are owed
 
 	limits     Limits
 	reasons    []reasons  // of those that stay
@@ -78,10 +80,11 @@ func (c Catalog) Retained(limits Limits, whole Whole) Retention {
 	limits.Saved, limits.Durable.Last = max(1, limits.Saved), max(1, limits.Durable.Last)
 	r := Retention{Local: map[uint64]bool{}, limits: limits, reasons: make([]reasons, 0, len(c.Checkpoints))}
 	counts := func(k *pb.Checkpoint) bool { return alive(k) && whole(k) }
+	abandoned := c.Abandoned()
 	for _, term := range limits.Durable.Terms {
-		r.firsts = append(r.firsts, c.firsts(term, (*pb.Checkpoint).GetManifest, func(k *pb.Checkpoint) bool { return Secure(k) && counts(k) }))
+		r.firsts = append(r.firsts, c.firsts(term, (*pb.Checkpoint).GetManifest, func(k *pb.Checkpoint) bool { return Secure(k) && !abandoned(k) && whole(k) }, abandoned))
 	}
-	owed, saved, durable, waiting := c.owedBy(limits.Durable, whole), 0, 0, 0
+	owed, saved, durable := c.owedBy(limits.Durable, whole), 0, 0
 	for _, k := range slices.Backward(c.Checkpoints) {
 		id := k.Record.Id
 		held := id > c.Released
@@ -90,13 +93,15 @@ func (c Catalog) Retained(limits Limits, whole Whole) Retention {
 			pinned: c.Pinned(id), draining: id == c.Drain.Id && (held || k.Manifest), restoring: id == c.Run.GetChosen(),
 		}
 		stays := why != reasons{id: id} || slices.ContainsFunc(r.firsts, func(ids []uint64) bool { return slices.Contains(ids, id) })
-		if why.owed = slices.Contains(owed, id); why.owed && !stays && waiting < limits.Owed {
-			stays, waiting = true, waiting+1
+		if why.owed = slices.Contains(owed, id); why.owed && !stays && r.Waiting < limits.Owed {
+			stays, r.Waiting = true, r.Waiting+1
+		} else if why.owed && !stays {
+			r.Forgone = append(r.Forgone, id)
 		}
 		// What is missing today may be back tomorrow, and then needs the rest of its copies.
 		wanted := !k.Lost || why.pinned || saved == 0 && !k.PassedOver
 		if stays {
-			r.reasons, r.Local[id] = append(r.reasons, why), wanted && ((why.lastSaved || why.draining) && held || why.restoring || !Secure(k))
+			r.reasons, r.Local[id] = append(r.reasons, why), wanted && ((why.lastSaved && !k.PassedOver || why.draining) && held || why.restoring || !Secure(k))
 		} else {
 			r.Collect = append(r.Collect, id)
 		}
@@ -123,7 +128,7 @@ func alive(k *pb.Checkpoint) bool { return k.Saved && !k.Lost && !k.PassedOver }
 
 // firsts returns, among some checkpoints, the first of each of a term's last periods, newest first. One that
 // does not count stays beside the one that replaces it, so a rollback deletes nothing until the job has gone on.
-func (c Catalog) firsts(term retention.Term, among, counts func(*pb.Checkpoint) bool) (ids []uint64) {
+func (c Catalog) firsts(term retention.Term, among, counts, abandoned func(*pb.Checkpoint) bool) (ids []uint64) {
 	var all []*pb.Checkpoint
 	var counted, passed *pb.Checkpoint // the last of each so far
 	samePeriod := func(a, b *pb.Checkpoint) bool {
@@ -134,22 +139,22 @@ func (c Catalog) firsts(term retention.Term, among, counts func(*pb.Checkpoint) 
 			continue
 		}
 		// Nothing says which period an unread one is of.
-		if Unread(k) || !samePeriod(counted, k) && (!k.PassedOver || !samePeriod(passed, k)) {
+		if Unread(k) || !samePeriod(counted, k) && (!abandoned(k) || !samePeriod(passed, k)) {
 			all = append(all, k)
 		}
 		if counts(k) {
 			counted = k
-		} else if k.PassedOver {
+		} else if abandoned(k) {
 			passed = k
 		}
 	}
 	periods, left := 0, 0
 	for _, k := range slices.Backward(all) {
 		// The oldest period may have an earlier one that does not count yet, as between its manifest and its log entry.
-		if periods == term.Count && (k.PassedOver || !samePeriod(counted, k)) {
+		if periods == term.Count && (abandoned(k) || !samePeriod(counted, k)) {
 			continue
 		}
-		if k.PassedOver {
+		if abandoned(k) {
 			if left++; left > term.Count {
 				continue
 			}
@@ -170,7 +175,7 @@ func (c Catalog) owedBy(rule retention.Rule, whole Whole) (ids []uint64) {
 		if term.Steps == 0 {
 			continue
 		}
-		for _, id := range c.firsts(term, alive, whole) {
+		for _, id := range c.firsts(term, alive, whole, (*pb.Checkpoint).GetPassedOver) {
 			if !c.Find(id).Manifest {
 				ids = append(ids, id)
 			}
@@ -206,6 +211,8 @@ func (c Catalog) replaceRule(command *pb.Command, reach Reach) (*Change, error) 
 	}
 	if len(steps) > 0 && !command.Yes {
 		return nil, errcode.New(errcode.Invalid, "nothing was changed, since %v would delete the checkpoints of steps %v; pin those that you need, and give --yes", rule, steps)
+	} else if !rule.Covers(c.Rule()) && !command.Yes {
+		return nil, errcode.New(errcode.Invalid, "nothing was changed, since %v is shorter than the store's rule %v; it would delete no checkpoint now, so give --yes if you mean it", rule, c.Rule())
 	}
 	return change, nil
 }

@@ -56,7 +56,7 @@ func (j *job) collect() {
 
 func (j *job) save(steps int64, elapsed time.Duration) {
 	j.head = &pb.Record{Run: 1, Parent: j.head.Id, Step: j.head.Step + steps, ClockMs: j.head.ClockMs + elapsed.Milliseconds(), Bundles: []*pb.Bundle{{}}}
-	j.log(&pb.Entry{Op: &pb.Entry_Commit_{Commit: &pb.Entry_Commit{Record: j.head}}}, &pb.Entry{Op: &pb.Entry_Save{Save: j.LastId + 1}})
+	j.log(&pb.Entry{Op: &pb.Entry_Commit_{Commit: &pb.Entry_Commit{Record: j.head, Branches: true}}}, &pb.Entry{Op: &pb.Entry_Save{Save: j.LastId + 1}})
 }
 
 // drain finishes the drain in hand, and starts the next.
@@ -104,14 +104,14 @@ func (j *job) steps(test func(*pb.Checkpoint) bool) (steps []int64) {
 }
 
 // naive returns what a rule keeps of some durable checkpoints, straight from its definition.
-func naive(rule retention.Rule, all map[uint64]*pb.Record) map[uint64]bool {
+func naive(rule retention.Rule, all map[uint64]*pb.Record, passedOver map[uint64]bool) map[uint64]bool {
 	ids, kept := slices.Sorted(maps.Keys(all)), map[uint64]bool{}
 	newer := 0 // a rollback is no new work
 	for _, id := range slices.Backward(ids) {
-		if newer < rule.Last {
+		if newer < rule.Last && !passedOver[id] {
 			kept[id] = true
 		}
-		if all[id].Run != 0 {
+		if all[id].Run != 0 && !passedOver[id] {
 			newer++
 		}
 	}
@@ -140,11 +140,12 @@ func TestRetentionAgreesWithANaiveModel(t *testing.T) {
 			{Every: time.Hour, Count: count.Draw(t, "hours")}, {Every: 6 * time.Hour, Count: count.Draw(t, "quarters")}, {Steps: 50, Count: count.Draw(t, "fifties")},
 		}}
 		j, known := newJob(rule), map[uint64]*pb.Record{}
+		passedOver := map[uint64]bool{} // but ancestors of the job again, so the terms name them
 		living := func() map[uint64]*pb.Record {
 			all := map[uint64]*pb.Record{}
 			for _, k := range j.Checkpoints {
-				if k.Durable && alive(k) {
-					all[k.Record.Id] = k.Record
+				if k.Durable && !k.Lost && !j.Abandoned()(k) {
+					all[k.Record.Id], passedOver[k.Record.Id] = k.Record, k.PassedOver
 				}
 			}
 			return all
@@ -154,6 +155,7 @@ func TestRetentionAgreesWithANaiveModel(t *testing.T) {
 			if n := len(j.Checkpoints); n > 0 {
 				some = j.Checkpoints[rapid.IntRange(0, n-1).Draw(t, "some")]
 			}
+			gaps := len(j.Next.Gaps)
 			switch action := rapid.IntRange(0, 29).Draw(t, "action"); {
 			case action == 29:
 				j.reallocate()
@@ -161,7 +163,7 @@ func TestRetentionAgreesWithANaiveModel(t *testing.T) {
 				j.rollback(t, some.Record.Id)
 				clear(known)
 			case action == 27 && some != nil:
-				j.log(&pb.Entry{Op: &pb.Entry_Lose{Lose: some.Record.Id}})
+				j.log(Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Lose_{Lose: &pb.Upkeep_Lose{Id: some.Record.Id}}}))
 				clear(known)
 			case action == 26 && some != nil && !some.Lost:
 				j.do(t, &pb.Command{Verb: pb.Command_PIN, Id: some.Record.Id})
@@ -174,14 +176,17 @@ func TestRetentionAgreesWithANaiveModel(t *testing.T) {
 			default:
 				j.drain()
 			}
+			if len(j.Next.Gaps) > gaps && slices.ContainsFunc(j.Checkpoints, (*pb.Checkpoint).GetPassedOver) {
+				clear(known) // the first save of an allocation may have left a rollback
+			}
 			maps.Copy(known, living())
 			j.collect()
-			want, left := naive(rule, known), living()
+			want, left := naive(rule, known, passedOver), living()
 			for id := range want {
 				require.Contains(t, left, id, "it was deleted")
 			}
 			for id := range left {
-				require.True(t, want[id] || j.Pinned(id), "%d is kept for no reason", id)
+				require.True(t, want[id] || j.Pinned(id) || passedOver[id], "%d is kept for no reason", id)
 			}
 			kept := j.Retained(j.limits, notLost)
 			for _, k := range j.Checkpoints {

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -12,6 +13,8 @@ import (
 
 // A rollback commits an old checkpoint's bundles again under a new ID. It takes effect when it is saved, which
 // brings in its gap. That names the command, so whoever knows of the effect can also tell a second try.
+
+const leftNote = "left by a rollback"
 
 // IsRollback reports whether k is a rollback's copy of another checkpoint.
 func IsRollback(k *pb.Checkpoint) bool { return k.Record.Run == 0 && k.Record.Parent != 0 }
@@ -47,17 +50,55 @@ func (c Catalog) rollback(source *pb.Checkpoint, command *pb.Command, reach Reac
 	record := proto.CloneOf(source.Record)
 	record.Parent, record.Run, record.Pin, record.Holds = id, 0, false, nil
 	c.InheritHolds(record)
-	var left []*pb.Hold
 	for _, k := range c.Checkpoints {
-		if command.PinNewer && k.Record.Id > id && !k.PassedOver && !c.Pinned(k.Record.Id) && reach.Visible(k) && reach.Whole(k) {
-			left = append(left, &pb.Hold{Id: k.Record.Id, By: change.ID, Reason: fmt.Sprint("left by a rollback to step ", record.Step)})
+		if command.PinNewer && k.Record.Id > id && !k.PassedOver && !c.Pinned(k.Record.Id) && reach.Visible(k) && !reach.Lost(k) {
+			change.pin(k, &pb.PinNote{Text: fmt.Sprint(leftNote, " to step ", record.Step)}, nil)
 		}
 	}
-	c.pinAll(change, left)
-	record.Holds = append(record.Holds, left...)
-	change.add(&pb.Entry{Op: &pb.Entry_Commit_{Commit: &pb.Entry_Commit{Record: record, CopyOf: id, Branches: true}}, Command: command.Nonce},
+	change.add(&pb.Entry{Op: &pb.Entry_Commit_{Commit: &pb.Entry_Commit{Record: record, CopyOf: id, Branches: true, PinNewer: command.PinNewer}}, Command: command.Nonce},
 		&pb.Event{Kind: "rollback", Id: change.ID, Step: record.Step, Detail: fmt.Sprint("to checkpoint ", id)})
 	return change, nil
+}
+
+// PinLeft returns the change that pins a checkpoint which a rollback was to pin, but did not know of, or nil. It must be
+// whole, since a node may also bring the record of one that was deleted long before.
+func (c Catalog) PinLeft(whole Whole) *Change {
+	for _, k := range c.Checkpoints {
+		id := k.Record.Id
+		if !k.PassedOver || c.Pinned(id) || c.wasUnpinned(id) {
+			continue
+		}
+		var first *pb.Gap // to pass it over
+		for _, g := range c.Next.Gaps {
+			if g.After < id && id < g.Before && (first == nil || g.Before < first.Before) {
+				first = g
+			}
+		}
+		if first.GetPins() && whole(k) {
+			change := &Change{}
+			change.pin(k, &pb.PinNote{Text: leftNote}, nil)
+			return change
+		}
+	}
+	return nil
+}
+
+// Abandoned returns a test for the checkpoints that were passed over, and from which the job does not descend. It
+// does again once it has gone forward to one of them: the gap that a rollback made is void if that rollback was left in turn.
+func (c Catalog) Abandoned() func(*pb.Checkpoint) bool {
+	var standing, void []*pb.Gap
+	if slices.ContainsFunc(c.Checkpoints, (*pb.Checkpoint).GetPassedOver) {
+		for _, g := range slices.SortedFunc(slices.Values(c.Next.Gaps), func(a, b *pb.Gap) int { return cmp.Compare(b.Before, a.Before) }) {
+			if len(standing) > 0 && g.Before > standing[len(standing)-1].After {
+				void = append(void, g)
+			} else {
+				standing = append(standing, g)
+			}
+		}
+	}
+	return func(k *pb.Checkpoint) bool {
+		return k.PassedOver && (InGap(standing, k.Record.Id) || !InGap(void, k.Record.Id))
+	}
 }
 
 // beginRollback replaces any rollback that is not saved yet. If the store has the source, k is saved with its

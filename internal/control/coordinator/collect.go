@@ -22,6 +22,9 @@ func (c *Coordinator) collect() {
 	c.holdClean()
 	c.extendRule()
 	retention := c.retention()
+	if !c.gathered() {
+		retention.Waiting = c.kept.Waiting // some are not whole yet
+	}
 	c.kept = retention
 	for _, id := range retention.Collect {
 		if !c.gathered() {
@@ -31,6 +34,9 @@ func (c *Coordinator) collect() {
 		k := c.cat.Find(id)
 		if !c.cat.HasSaved {
 			c.collected[callOf(k)] = true
+		}
+		if slices.Contains(retention.Forgone, id) {
+			c.event(&pb.Event{Kind: "keep", Id: id, Step: k.Record.Step, Detail: "the rule names this checkpoint, but the store is too slow, and the nodes have no room for it to wait"})
 		}
 		if k.Dir != "" {
 			c.sweepDue = true

@@ -87,7 +87,7 @@ func New(config Config, cat catalog.Catalog, now time.Time) *Coordinator {
 	c.nodes, c.sessions = map[string]*node{}, map[uint64]*node{}
 	c.copies, c.damaged, c.rotten, c.strays = map[uint64][]held{}, map[place]string{}, map[uint64][]string{}, map[string]time.Time{}
 	c.movedBundles, c.looks, c.writers = map[uint64]bool{}, map[uint64]*look{}, map[uint64]*node{}
-	c.collected = map[call]bool{}
+	c.collected, c.kept.Waiting = map[call]bool{}, catalog.MaxOwed
 	c.resetRun()
 	c.wanted, c.slots = cat.Version, newSlots(config.Stripes, int(config.Hello.Settings.StoreSlots))
 	c.sweepDue, c.mendings = true, map[*storejob.Mend]*verification{}
@@ -150,7 +150,7 @@ func (c *Coordinator) log(entry *pb.Entry) {
 	switch entry.Op.(type) {
 	case *pb.Entry_Commit_, *pb.Entry_Adopt, *pb.Entry_Collect, *pb.Entry_ResetJob, *pb.Entry_Begin_, *pb.Entry_EndRun, *pb.Entry_Abandon_:
 		c.committed = nil
-	case *pb.Entry_Lose, *pb.Entry_Save, *pb.Entry_Manifest, *pb.Entry_Drained_, *pb.Entry_Upkeep:
+	case *pb.Entry_Save, *pb.Entry_Manifest, *pb.Entry_Drained_, *pb.Entry_Upkeep:
 		c.stale = c.stale || c.unreachable > 0 || entry.GetDrained() == nil
 	}
 }

@@ -291,14 +291,8 @@ func (c *Coordinator) isRotten(k *pb.Checkpoint, position int) bool {
 	return len(dirs) > 0 && (!inStore(k, position) || slices.Contains(dirs, k.Dir))
 }
 
-func (c *Coordinator) lose(k *pb.Checkpoint, why string) { c.loseBy(k, 0, why) }
-
-// loseBy marks k lost for want of a bundle, where a search will look for it. With 0, no one bundle is the cause.
+// loseBy marks k lost for want of a bundle, where a search will look for it.
 func (c *Coordinator) loseBy(k *pb.Checkpoint, bundle uint64, why string) {
-	if bundle == 0 {
-		c.log(&pb.Entry{Op: &pb.Entry_Lose{Lose: k.Record.Id}})
-	} else {
-		c.log(catalog.Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Lose_{Lose: &pb.Upkeep_Lose{Id: k.Record.Id, Bundle: bundle}}}))
-	}
+	c.log(catalog.Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Lose_{Lose: &pb.Upkeep_Lose{Id: k.Record.Id, Bundle: bundle}}}))
 	c.event(&pb.Event{Kind: "lost", Id: k.Record.Id, Step: k.Record.Step, Detail: why})
 }

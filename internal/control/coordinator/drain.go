@@ -27,6 +27,7 @@ type drainState struct {
 	manifesting []uint64  // the checkpoints whose manifests are being written
 	ordered     uint64    // the checkpoint that order is for
 	order       []int
+	servedWait  bool // somebody waited for the last drain that began
 	keepState
 }
 
@@ -40,14 +41,15 @@ func (c *Coordinator) stepDrain() {
 	urgent := c.urgentDrain()
 	if urgent != nil && urgent == k && !c.cat.Drain.Final {
 		c.setDrain(k, true)
+		c.servedWait = true
 	}
 	if k == nil && c.cat.Drain.Id != 0 || k != nil && c.giveUp(k, urgent) {
 		c.setDrain(nil, false)
 		k = nil
 	}
 	if k == nil {
-		if k = urgent; k == nil {
-			k = c.cat.NextDrain(c.whole)
+		if k = c.cat.NextDrain(c.whole); urgent != nil && !c.takesItsTurn(k, urgent) {
+			k = urgent
 		}
 		if k == nil {
 			c.drainError = ""
@@ -56,7 +58,8 @@ func (c *Coordinator) stepDrain() {
 		if k == nil || c.unswept > 1 {
 			return
 		}
-		c.setDrain(k, k == urgent)
+		c.setDrain(k, urgent != nil)
+		c.servedWait = k == urgent
 		c.event(&pb.Event{Kind: "drain", Id: k.Record.Id, Step: k.Record.Step})
 	}
 	switch {
@@ -66,6 +69,15 @@ func (c *Coordinator) stepDrain() {
 	case catalog.Filled(k) && c.cat.Announced(k):
 		c.writeManifest(k)
 	}
+}
+
+// takesItsTurn reports whether next, being pinned or owed, goes before what ranks wait for. A job that
+// asks after every checkpoint would otherwise never give it a turn. An operator, or a run that is stopping, is not held up.
+func (c *Coordinator) takesItsTurn(next, urgent *pb.Checkpoint) bool {
+	if next == nil || !c.servedWait || c.cat.Run.GetStop() || slices.ContainsFunc(c.requests, func(r *request) bool { return r.draining == urgent.Record.Id }) {
+		return false
+	}
+	return c.cat.Drain.PinTurn && !c.cat.DrainOf(next, c.whole).PinTurn
 }
 
 // urgentDrain returns the newest checkpoint that a rank or an operator waits for.

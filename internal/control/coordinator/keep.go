@@ -61,14 +61,15 @@ func (c *Coordinator) extendRule() {
 	}
 	if !c.toldLonger && !c.askedRule.Covers(rule) {
 		c.toldLonger = true
-		c.event(&pb.Event{Kind: "keep", Detail: fmt.Sprintf("the store's rule %v holds, though the agents ask for %v; `kedge keep %[2]v` shortens it", rule, c.askedRule)})
+		c.event(&pb.Event{Kind: "keep", Detail: fmt.Sprintf("the store's rule %v holds, though the agents ask for %v; `kedge keep %[2]v --yes` shortens it", rule, c.askedRule)})
 	}
 }
 
 func (c *Coordinator) retention() catalog.Retention {
 	limits := catalog.Limits{Saved: c.keep, Durable: c.rule()}
 	if slices.ContainsFunc(limits.Durable.Terms, func(t retention.Term) bool { return t.Steps != 0 }) {
-		limits.Owed = c.roomForOwed()
+		// Those that wait already have found room, whatever the caps now say.
+		limits.Owed = min(max(c.roomForOwed(), c.kept.Waiting), catalog.MaxOwed-c.owedLess)
 	}
 	return c.cat.Retained(limits, func(k *pb.Checkpoint) bool {
 		return c.whole(k) && !c.cat.Withheld(k.Record.Id) && (k.Durable || c.recorded(k.Record.Id))
@@ -78,7 +79,7 @@ func (c *Coordinator) retention() catalog.Retention {
 // roomForOwed returns how many checkpoints can wait for the store without crowding out a new one.
 // It goes by the caps and not by what is in use, which lags behind each drop.
 func (c *Coordinator) roomForOwed() int {
-	if len(c.cat.Checkpoints) == 0 || c.outOfRoom() {
+	if len(c.cat.Checkpoints) == 0 {
 		return 0
 	}
 	others := c.keep + 2 // one is drained, and one is saved
@@ -98,7 +99,7 @@ func (c *Coordinator) roomForOwed() int {
 		if n.hello.Diskless {
 			limit = usage.GetMemoryCap()
 		}
-		if limit > 0 && share > 0 {
+		if limit > 0 && share > 0 && len(n.up.GetReport().GetHoldings()) > 0 {
 			fit = min(fit, limit/share)
 		}
 	}
@@ -124,6 +125,9 @@ func (c *Coordinator) complete(record *pb.Record, called time.Time) {
 func (c *Coordinator) holdClean() {
 	for id := c.cat.UnlistedPin(); id != 0; id = c.cat.UnlistedPin() {
 		c.log(&pb.Entry{Op: &pb.Entry_Pin{Pin: id}})
+	}
+	for change := c.cat.PinLeft(c.whole); change != nil; change = c.cat.PinLeft(c.whole) {
+		c.apply(change)
 	}
 	if change := c.cat.PinForeign(c.whole); change != nil {
 		c.apply(change)

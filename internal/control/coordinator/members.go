@@ -259,7 +259,7 @@ func (c *Coordinator) forgetAbsent() {
 	for _, k := range c.cat.Checkpoints {
 		// No restore waits for an old pin, and it is whole again if its nodes ever return.
 		oldPin := c.cat.Pinned(k.Record.Id) && k.Record.Id < newest.GetRecord().GetId()
-		awaited := k.Saved && !k.Lost && !c.whole(k) && !oldPin
+		awaited := k.Saved && !k.Lost && !k.PassedOver && !c.whole(k) && !oldPin
 		// Once they are forgotten, damage to a copy that has no twin yet would count as a loss.
 		if awaited || c.local[k.Record.Id] && len(c.healthOf(k).short) > 0 {
 			return

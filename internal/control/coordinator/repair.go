@@ -30,7 +30,7 @@ func (c *Coordinator) stepRepair() {
 		return
 	}
 	for _, k := range slices.Backward(c.cat.Checkpoints) {
-		if !k.Saved || !c.local[k.Record.Id] || c.lost(k) || c.saveGoesBefore(k) {
+		if !k.Saved || !c.local[k.Record.Id] || c.lost(k) || c.expendable(k) && !c.whole(k) || c.saveGoesBefore(k) {
 			continue
 		}
 		for _, position := range c.healthOf(k).short {
@@ -111,7 +111,9 @@ func (c *Coordinator) startMending(t *task) {
 			c.drainError, c.writers[t.bundle().Id] = "", t.node
 			c.noteMended(t.checkpoint, t.position)
 		default:
-			delete(c.damaged, place{t.bundle().Id, t.node.name()})
+			at := place{t.bundle().Id, t.node.name()}
+			delete(c.damaged, at)
+			c.creditMend(at)
 			c.stale = true
 		}
 	}

@@ -208,6 +208,7 @@ func (c *Coordinator) watchRestore(run *pb.Run, choice *pb.Choice, r *round, t *
 	switch {
 	case t.failure != nil:
 		code := errcode.Code(t.failure.ErrorCode)
+		c.short = c.short || code == errcode.NoRoom
 		if t.failure.CorruptBundle != 0 {
 			c.noteRotten(k, t.failure.CorruptBundle, r.chosen)
 			code = errcode.Lost

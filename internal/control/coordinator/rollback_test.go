@@ -178,3 +178,28 @@ func TestAPinOfWhichNoAgentHeardIsRecordedOnce(t *testing.T) {
 	s.claim("second", "c", "d")
 	require.Len(t, s.c.cat.MissedPins(), 1)
 }
+
+func TestARollbackPinsWhatItLeavesThoughThatIsOutOfReachOrUnknown(t *testing.T) {
+	for _, unknown := range []bool{false, true} {
+		s := newStory(t)
+		s.claim("first", "a", "b", "c", "d", "e")
+		run := s.launch("run1")
+		s.save(run, 0, 1)
+		s.finishTasks(succeed)
+		s.save(run, 3, 4)
+		left, ups := s.c.cat.LastId, s.ups
+		if unknown {
+			s.claim("second", "f", "g")
+		} else {
+			s.c.Disconnect(4, s.now)
+			s.c.Disconnect(5, s.now)
+		}
+		command := backTo(1)
+		command.PinNewer = true
+		require.Empty(t, s.ask(command).Error)
+		s.ups, ups[0].Report.Runs = ups, nil
+		s.restart()
+		s.pass(2 * time.Minute)
+		require.True(t, s.c.cat.Pinned(left))
+	}
+}

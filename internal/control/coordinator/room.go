@@ -8,9 +8,9 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 )
 
-// When the nodes have no room for a new checkpoint, the leader gives up what costs least, a step for each
-// shortage: copies of what the store has; then copies that no record here accounts for; then the second domain,
-// for which the store stands in. A pin's copies, and those of any other whole checkpoint that the store lacks, always stay.
+// When the nodes have no room for a new checkpoint, the leader gives up what costs least, a step for each shortage: copies of what
+// the store has, and then copies that no record accounts for. Unless a drain is about to free some room, it goes on to what is lost or passed
+// over, to what waits for a store that stands still, and to the second domain. The copies of pins and of the last saved go only if the store has them.
 type roomState struct {
 	short        bool            // a call has found no room, and nothing has been done about it
 	partnersFull bool            // its owners had room for it
@@ -18,6 +18,7 @@ type roomState struct {
 	eased        time.Time       // when that was
 	tooMany      int             // checkpoints with which the nodes have no room for one more; 0 if that is not known
 	shed         map[uint64]bool // the checkpoints whose copies were given up
+	owedLess     int             // by how many fewer than usual may wait for the store
 	cramped      bool            // checkpoints are saved through the store
 }
 
@@ -35,15 +36,6 @@ func (c *Coordinator) freesRoom(skip *pb.Skip) bool {
 		return slices.ContainsFunc(n.up.GetReport().GetHoldings(), func(h *pb.Holding) bool { return !h.Synced && h.Run != c.cat.Run.Id })
 	}
 	return skip.GetShortage() == pb.Skip_DISK
-}
-
-// outOfRoom reports whether a whole run has just skipped for want of room that only older copies can free.
-func (c *Coordinator) outOfRoom() bool {
-	run := c.cat.Running()
-	if len(run.GetOutcomes()) == 0 || c.connectedRanks() != run.Size || len(c.attempts) > 0 || c.firstUnsavedSeq() <= run.SettledSeq {
-		return false
-	}
-	return c.freesRoom(run.Outcomes[len(run.Outcomes)-1].Skip)
 }
 
 // noteStuck finds a shortage that causes no skip, because a call with KEDGE_REQUIRED waits for room.
@@ -73,7 +65,7 @@ func (c *Coordinator) makeRoom(local map[uint64]bool) {
 	c.noteStuck()
 	var held []*pb.Checkpoint
 	for _, k := range c.cat.Checkpoints {
-		if id := k.Record.Id; c.shed[id] && (catalog.Secure(k) || k.Lost && !c.cat.Pinned(id)) {
+		if id := k.Record.Id; c.shed[id] && (catalog.Secure(k) || c.expendable(k)) {
 			local[id] = false
 		} else if (c.short || c.tooMany > 0) && local[id] && k.Saved && c.anyCopy(k) {
 			held = append(held, k)
@@ -96,11 +88,16 @@ func (c *Coordinator) makeRoom(local map[uint64]bool) {
 	}
 	switch {
 	case giveUp(catalog.Secure):
-	case !short || c.cat.Drain.Id != 0:
+	case !short:
 		return
-	case giveUp(func(k *pb.Checkpoint) bool { return k.Lost && !c.cat.Pinned(k.Record.Id) }):
 	case c.inDoubt && slices.ContainsFunc(c.live, c.holdsUnknown):
 		c.giveUpUnknown()
+	case c.cat.Drain.Id != 0 && c.storeError == "" && c.since(c.drainMoved) < c.attemptDeadline():
+		return
+	case giveUp(c.expendable):
+		c.event(&pb.Event{Kind: "lost", Detail: "the job has no room to save, so the nodes drop a checkpoint that was lost or passed over, and is not pinned"})
+	case c.kept.Waiting > 0:
+		c.owedLess = catalog.MaxOwed - c.kept.Waiting + 1
 	case len(held) == 0 && c.partnersFull && !c.cramped:
 		c.cramped, c.misplaced, c.stale, c.tooMany = true, true, true, 0
 		c.event(&pb.Event{Kind: "keep", Detail: "the other domains have no room for a checkpoint, so this run's are saved through the store; " +
@@ -112,6 +109,10 @@ func (c *Coordinator) makeRoom(local map[uint64]bool) {
 	for seq := range c.timelines {
 		c.easedSeq = max(c.easedSeq, seq)
 	}
+}
+
+func (c *Coordinator) expendable(k *pb.Checkpoint) bool {
+	return (k.Lost || k.PassedOver) && !c.cat.Pinned(k.Record.Id)
 }
 
 func (c *Coordinator) anyCopy(k *pb.Checkpoint) bool {

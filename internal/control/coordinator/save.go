@@ -51,11 +51,6 @@ func (c *Coordinator) announceSave(k *pb.Checkpoint) {
 		}
 		c.event(event)
 	}
-	for _, passed := range c.cat.Checkpoints {
-		if len(k.Record.Gaps) > 0 && passed.PassedOver && !passed.Lost && !c.whole(passed) && !c.cat.Pinned(passed.Record.Id) {
-			c.lose(passed, "it was out of reach, and the job went on without it")
-		}
-	}
 }
 
 // syncsRecords reports whether the records that n lists are on its disk.

@@ -123,13 +123,30 @@ func (c *Coordinator) finishMend(job *storejob.Mend, err error) {
 	}
 }
 
+// creditMend tells the open verifications that a node has replaced its copy. That the leader
+// knows of no damage there proves nothing, since it forgets that when the node goes down.
+func (c *Coordinator) creditMend(at place) {
+	for _, r := range c.requests {
+		if r.verification == nil {
+			continue
+		}
+		for f := range r.verification.damaged {
+			f.Mended = f.Mended || at == place{f.Bundle, f.Node}
+		}
+	}
+}
+
 // stepVerification reports whether v is over.
 func (c *Coordinator) stepVerification(v *verification) bool {
 	v.queue = slices.DeleteFunc(v.queue, func(k check) bool { return c.startCheck(v, k) })
 	unmended := false
 	for f := range v.damaged {
 		k := c.cat.Find(f.Id)
-		f.Mended = (k == nil || !k.Lost) && !c.isDamaged(f.Bundle, f.Node)
+		if f.Node == "" {
+			f.Mended = !k.GetLost() && !c.isDamaged(f.Bundle, "")
+		} else if c.needed != nil && !c.needed[f.Bundle] && !k.GetLost() {
+			f.Mended = true // the copy goes anyway
+		}
 		unmended = unmended || !f.Mended && !k.GetLost()
 	}
 	mending := false

@@ -928,7 +928,6 @@ type Entry struct {
 	//	*Entry_Commit_
 	//	*Entry_Save
 	//	*Entry_Choose
-	//	*Entry_Lose
 	//	*Entry_Drain
 	//	*Entry_Drained_
 	//	*Entry_Manifest
@@ -1104,15 +1103,6 @@ func (x *Entry) GetChoose() *Choice {
 		}
 	}
 	return nil
-}
-
-func (x *Entry) GetLose() uint64 {
-	if x != nil {
-		if x, ok := x.Op.(*Entry_Lose); ok {
-			return x.Lose
-		}
-	}
-	return 0
 }
 
 func (x *Entry) GetDrain() *Drain {
@@ -1331,10 +1321,6 @@ type Entry_Choose struct {
 	Choose *Choice `protobuf:"bytes,13,opt,name=choose,proto3,oneof"` // again for the same round: its verdict
 }
 
-type Entry_Lose struct {
-	Lose uint64 `protobuf:"varint,14,opt,name=lose,proto3,oneof"`
-}
-
 type Entry_Drain struct {
 	Drain *Drain `protobuf:"bytes,15,opt,name=drain,proto3,oneof"`
 }
@@ -1428,8 +1414,6 @@ func (*Entry_Commit_) isEntry_Op() {}
 func (*Entry_Save) isEntry_Op() {}
 
 func (*Entry_Choose) isEntry_Op() {}
-
-func (*Entry_Lose) isEntry_Op() {}
 
 func (*Entry_Drain) isEntry_Op() {}
 
@@ -1574,6 +1558,7 @@ type Entry_Commit struct {
 	Record        *Record                `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`                // its id is set when the entry is applied
 	CopyOf        uint64                 `protobuf:"varint,2,opt,name=copy_of,json=copyOf,proto3" json:"copy_of,omitempty"` // a rollback
 	Branches      bool                   `protobuf:"varint,3,opt,name=branches,proto3" json:"branches,omitempty"`
+	PinNewer      bool                   `protobuf:"varint,4,opt,name=pin_newer,json=pinNewer,proto3" json:"pin_newer,omitempty"` // with copy_of
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1625,6 +1610,13 @@ func (x *Entry_Commit) GetCopyOf() uint64 {
 func (x *Entry_Commit) GetBranches() bool {
 	if x != nil {
 		return x.Branches
+	}
+	return false
+}
+
+func (x *Entry_Commit) GetPinNewer() bool {
+	if x != nil {
+		return x.PinNewer
 	}
 	return false
 }
@@ -1956,7 +1948,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\bpin_turn\x18\x03 \x01(\bR\apinTurn\x12&\n" +
 	"\x0fstarted_unix_ms\x18\x04 \x01(\x03R\rstartedUnixMs\"/\n" +
 	"\x05Batch\x12&\n" +
-	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\xfc\f\n" +
+	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\x84\r\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\abarrier\x18\x01 \x01(\bH\x00R\abarrier\x120\n" +
 	"\amembers\x18\x02 \x01(\v2\x14.kedge.Entry.MembersH\x00R\amembers\x12\x1c\n" +
@@ -1971,8 +1963,7 @@ const file_catalog_proto_rawDesc = "" +
 	" \x01(\x04H\x00R\x06settle\x12-\n" +
 	"\x06commit\x18\v \x01(\v2\x13.kedge.Entry.CommitH\x00R\x06commit\x12\x14\n" +
 	"\x04save\x18\f \x01(\x04H\x00R\x04save\x12'\n" +
-	"\x06choose\x18\r \x01(\v2\r.kedge.ChoiceH\x00R\x06choose\x12\x14\n" +
-	"\x04lose\x18\x0e \x01(\x04H\x00R\x04lose\x12$\n" +
+	"\x06choose\x18\r \x01(\v2\r.kedge.ChoiceH\x00R\x06choose\x12$\n" +
 	"\x05drain\x18\x0f \x01(\v2\f.kedge.DrainH\x00R\x05drain\x120\n" +
 	"\adrained\x18\x10 \x01(\v2\x14.kedge.Entry.DrainedH\x00R\adrained\x12\x1c\n" +
 	"\bmanifest\x18\x11 \x01(\x04H\x00R\bmanifest\x12\x18\n" +
@@ -1997,11 +1988,12 @@ const file_catalog_proto_rawDesc = "" +
 	"\x05Begin\x12\x1c\n" +
 	"\x03run\x18\x01 \x01(\v2\n" +
 	".kedge.RunR\x03run\x12(\n" +
-	"\aresumes\x18\x02 \x01(\v2\x0e.kedge.LineageR\aresumes\x1ad\n" +
+	"\aresumes\x18\x02 \x01(\v2\x0e.kedge.LineageR\aresumes\x1a\x81\x01\n" +
 	"\x06Commit\x12%\n" +
 	"\x06record\x18\x01 \x01(\v2\r.kedge.RecordR\x06record\x12\x17\n" +
 	"\acopy_of\x18\x02 \x01(\x04R\x06copyOf\x12\x1a\n" +
-	"\bbranches\x18\x03 \x01(\bR\bbranches\x1aX\n" +
+	"\bbranches\x18\x03 \x01(\bR\bbranches\x12\x1b\n" +
+	"\tpin_newer\x18\x04 \x01(\bR\bpinNewer\x1aX\n" +
 	"\aDrained\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\rR\bposition\x12!\n" +
@@ -2133,7 +2125,6 @@ func file_catalog_proto_init() {
 		(*Entry_Commit_)(nil),
 		(*Entry_Save)(nil),
 		(*Entry_Choose)(nil),
-		(*Entry_Lose)(nil),
 		(*Entry_Drain)(nil),
 		(*Entry_Drained_)(nil),
 		(*Entry_Manifest)(nil),

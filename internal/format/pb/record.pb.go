@@ -761,6 +761,7 @@ type Gap struct {
 	OldPinRunId   string `protobuf:"bytes,3,opt,name=old_pin_run_id,json=oldPinRunId,proto3" json:"old_pin_run_id,omitempty"`
 	OldPinSeq     uint64 `protobuf:"varint,4,opt,name=old_pin_seq,json=oldPinSeq,proto3" json:"old_pin_seq,omitempty"`
 	Command       uint64 `protobuf:"fixed64,60,opt,name=command,proto3" json:"command,omitempty"` // the nonce of the command, if before is a rollback; such a gap may be empty
+	Pins          bool   `protobuf:"varint,61,opt,name=pins,proto3" json:"pins,omitempty"`        // the rollback was to pin what it leaves, also if that turns up later
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -828,6 +829,13 @@ func (x *Gap) GetCommand() uint64 {
 		return x.Command
 	}
 	return 0
+}
+
+func (x *Gap) GetPins() bool {
+	if x != nil {
+		return x.Pins
+	}
+	return false
 }
 
 // PinnedCall says which of the nodes' copies are of a pinned checkpoint.
@@ -1734,13 +1742,14 @@ const file_record_proto_rawDesc = "" +
 	"\x04gaps\x18\x01 \x03(\v2\n" +
 	".kedge.GapR\x04gaps\x12%\n" +
 	"\x04pins\x18\x02 \x03(\v2\x11.kedge.PinnedCallR\x04pins\x12(\n" +
-	"\x06missed\x18\x03 \x03(\v2\x10.kedge.MissedPinR\x06missed\"\x92\x01\n" +
+	"\x06missed\x18\x03 \x03(\v2\x10.kedge.MissedPinR\x06missed\"\xa6\x01\n" +
 	"\x03Gap\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x04R\x06before\x12#\n" +
 	"\x0eold_pin_run_id\x18\x03 \x01(\tR\voldPinRunId\x12\x1e\n" +
 	"\vold_pin_seq\x18\x04 \x01(\x04R\toldPinSeq\x12\x18\n" +
-	"\acommand\x18< \x01(\x06R\acommand\"E\n" +
+	"\acommand\x18< \x01(\x06R\acommand\x12\x12\n" +
+	"\x04pins\x18= \x01(\bR\x04pins\"E\n" +
 	"\n" +
 	"PinnedCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x15\n" +

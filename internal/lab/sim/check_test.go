@@ -316,7 +316,11 @@ func (w *world) checkDelete(key string) {
 // checkStore holds the store log to the durable checkpoints that must survive.
 func (w *world) checkStore() {
 	stored := w.ledger()
-	if err := ledger.Match(context.Background(), &storeClient{w: w}, stored); err != nil {
+	match := func() error { return ledger.Match(context.Background(), &storeClient{w: w}, stored) }
+	if match() != nil {
+		w.undoPurges() // the store looks like an unfinished copy, which needs a person
+	}
+	if err := match(); err != nil {
 		w.violate("agents would refuse a store that only they have written: %v", err)
 	}
 	for _, d := range stored.Durable {

@@ -17,6 +17,7 @@ type commands struct {
 	stamped    []*pb.Command        // every rollback and reset so far
 	finished   map[uint64]bool      // the nonces of those that have succeeded
 	purged     map[string]time.Time // when each directory last lost files
+	taken      map[string][]byte    // those files
 }
 
 func (w *world) stamp(command *pb.Command) {
@@ -111,8 +112,21 @@ func (w *world) purge() {
 	for _, key := range slices.Sorted(maps.Keys(w.files)) {
 		if strings.HasPrefix(key, dir+"/") && strings.HasSuffix(key, ".bundle") && w.rand.IntN(2) == 0 {
 			w.logf("purge %s", key)
+			w.taken[key] = w.files[key]
 			delete(w.files, key)
 			w.purged[dir] = w.now
 		}
 	}
+}
+
+// undoPurges puts back the files that the store log still needs.
+func (w *world) undoPurges() {
+	for _, dir := range ledger.Dirs(w.ledger()) {
+		for key, data := range w.taken {
+			if strings.HasPrefix(key, dir+"/") && w.files[key] == nil {
+				w.files[key] = data
+			}
+		}
+	}
+	clear(w.taken)
 }

@@ -22,7 +22,7 @@ func (w *world) checkDecision(l *leader, entry *pb.Entry) {
 	} else if id != 0 && w.fact(id).lone {
 		w.violate("checkpoint %d was saved without two domains and a synced copy", id)
 	}
-	lost := max(entry.GetLose(), entry.GetUpkeep().GetLose().GetId())
+	lost := entry.GetUpkeep().GetLose().GetId()
 	if k := cat.Find(lost); k != nil && !k.PassedOver && !w.fact(k.Record.Id).excused && w.intactInStore(k) {
 		w.violate("checkpoint %d was given up, though the store has all of it", k.Record.Id)
 	}

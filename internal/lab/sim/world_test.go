@@ -71,7 +71,7 @@ func newWorld(seed uint64, log func(string)) *world {
 	w := &world{
 		rand: random, now: epochStart, log: log, files: map[string][]byte{"checkpoints/1-1/theirs": {1}, "log/theirs": {1}},
 		storeSpeed: 3 + random.IntN(30), taskTicks: 2 + random.IntN(30), allocation: "first", location: "store",
-		commands:   commands{finished: map[uint64]bool{}, purged: map[string]time.Time{}},
+		commands:   commands{finished: map[uint64]bool{}, purged: map[string]time.Time{}, taken: map[string][]byte{}},
 		answeredAt: map[*run]time.Time{}, unpinned: map[uint64]bool{},
 		truth: truth{
 			made: map[uint64]bundleCopy{}, callOf: map[uint64]*call{}, drained: map[string]bool{}, harmed: map[uint64]bool{},
