@@ -138,5 +138,9 @@ int kdg_configure(kedge_t *k, const kedge_options_t *o) {
   if (!code) code = set_mode(k, setting(o->snapshot, "KEDGE_SNAPSHOT"));
   if (!code) code = set_duration(k, &k->max_stall, o->max_stall_s, "KEDGE_MAX_STALL", 0.5);
   if (!code) code = set_duration(k, &k->required_timeout, o->required_timeout_s, "KEDGE_REQUIRED_TIMEOUT", 600);
-  return code ? code : kdg_set_address(k, setting(o->socket, "KEDGE_SOCKET"), kdg_env("KEDGE_STORE"));
+  /* Agents are not confined, so a rehearsed rank always names the rehearsal's store, and other agents refuse it. */
+  const char *store = kdg_env("KEDGE_STORE"), *own = kdg_env("KEDGE_REHEARSAL_STORE");
+  if (!code && own && store && strcmp(own, store))
+    code = kdg_fail(k, KEDGE_EINVAL, "a rehearsal may not use the store %s; have the job's script keep the KEDGE_STORE and KEDGE_SOCKET that it is given", store);
+  return code ? code : kdg_set_address(k, setting(o->socket, "KEDGE_SOCKET"), own ? own : store);
 }
