@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"halyard.example/kedge/client"
 	"halyard.example/kedge/internal/launch/local"
 	"halyard.example/kedge/internal/launch/local/localtest"
+	"halyard.example/kedge/test/testenv"
 )
 
 func openRank(t *testing.T, cluster *local.Cluster, run string, rank, size int) *client.Client {
@@ -54,4 +56,26 @@ func TestCloseReportsASkipThatNoOtherCallHas(t *testing.T) {
 	require.ErrorIs(t, ranks[0].Close(), client.ErrSkipped)
 	require.NoError(t, ranks[1].Close())
 	require.NoError(t, ranks[2].Close())
+}
+
+// A rank that kept its refusal to itself would leave the other to time out.
+func TestARestoreThatPythonRefusesFailsOnAllRanks(t *testing.T) {
+	const python = `
+import kedge, numpy
+from mpi4py import MPI
+with kedge.Client("job", MPI.COMM_WORLD) as k:
+    k.protect("u", u := numpy.zeros(4))
+    k.restore()
+    k.checkpoint(1, required=True)
+    k.wait()
+    if MPI.COMM_WORLD.rank == 1:
+        u = u + 1
+    try:
+        k.restore()
+    except kedge.InvalidError:
+        print("refused")
+`
+	testenv.Need(t, "python3-numpy", "python3-mpi4py")
+	out := testenv.Output(t, testenv.MPIRun(t, localtest.Up(t, local.Config{Nodes: 2}).Dir(), 2, append(testenv.Python(t), "-c", python)...))
+	require.Equal(t, 2, strings.Count(out, "refused"), out)
 }

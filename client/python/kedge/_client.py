@@ -199,7 +199,7 @@ class Client:
         """
         self._follow_all()
         flags = deferred * _core.DEFERRED | pin * _core.PIN | required * _core.REQUIRED | replace * _core.REPLACE
-        problem = self._astray()
+        _, problem = self._astray()
         if not -(2**63) <= step < 2**63:
             problem, step, flags = f"step {step} does not fit in 64 bits", 0, 0
         if problem:
@@ -271,10 +271,14 @@ class Client:
     def restore(self) -> Info | None:
         """Fills every region in place and brings back the files, or returns None if the job has no checkpoint yet."""
         self._follow_all(restoring=True)
-        if problem := self._astray():
-            raise InvalidError(problem)
+        name, problem = self._astray()
+        if problem:  # the core then fails the restore on all ranks, which would otherwise wait for this one
+            self._refuse(name, "is no longer the program's array")
         info = _core.Info()
-        if not self._found(self._lib.kedge_restore(self._handle, info)):
+        code = self._lib.kedge_restore(self._handle, info)
+        if problem:
+            raise InvalidError(problem)
+        if not self._found(code):
             self._note_names()
             return None
         for source in self._sources.values():
@@ -347,23 +351,23 @@ class Client:
         fixed = {name: r.address for name, r in self._regions.items() if name not in self._sources and r.address}
         self._names = Names(fixed if "numpy" in sys.modules else {}, self)
 
-    def _astray(self) -> str:
-        """Why a region is no longer the array that the program means, if one is not."""
+    def _astray(self) -> tuple[str, str]:
+        """A region that is no longer the array that the program means, and why; or two empty texts."""
         if name := self._names.exchanged():
-            return (
+            return name, (
                 f'the array of region "{name}" has traded names with another since the restore, as in `u, v = v, u`, '
                 "so a new launch would get them exchanged: protect a function that returns each (lambda: u)"
             )
         for name, region in self._regions.items():
             if name not in self._sources and region.resized():
-                return f'the array of region "{name}" has been resized: protect it again, or a function that returns it'
+                return name, f'the array of region "{name}" has been resized: protect it again, or use a function'
             if name not in self._sources and region.abandoned():
-                return (
+                return name, (
                     f'the program no longer holds the array of region "{name}": '
                     "update it in place (a[...] = new), protect a function that returns it (lambda: a), "
                     "or if it is a copy, give a function and a setter"
                 )
-        return ""
+        return "", ""
 
     def _found(self, code: int) -> bool:
         if code == NoCheckpointError.code:
