@@ -7,11 +7,13 @@ left out the whole step 20, and the agents deleted it.
 
 **Cause.** Both the check of a log against its data and `recover` looked only for manifests, so they trusted the log's tombstones.
 
-**Fix.** If the store has checkpoints that the log does not list, the newest durable one must have all its bundles, or the store is refused. `recover`
+**Fix.** If a store at a new location has checkpoints that the log does not list, the newest durable one must have all its bundles, or the store is refused. `recover`
 then marks each listed checkpoint that lacks a bundle as lost, drops the tombstones, lowers the floor to the newest whole one, and says so.
 Only the newest is checked at a claim, since its being whole is what makes the older ones dispensable.
 
+The first version checked at any location, and the simulation caught it: a purge of one file, just while an older checkpoint awaited deletion, made agents
+refuse their own store although their nodes could mend it.
+
 **Test.** The script.
 
-**Cost.** Up to 64 listings at a claim, and only while unlisted checkpoints exist. If a purge takes a file of the newest checkpoint just while an older one
-awaits deletion, the next agents wait for `recover` although their nodes could have mended it.
+**Cost.** Up to 64 listings at a copy's first claim. Such a copy that is put back at the original path is not refused. `kedge recover` pins its whole checkpoints, but agents that start first delete them.

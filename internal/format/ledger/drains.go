@@ -147,6 +147,10 @@ func Match(ctx context.Context, st store.Store, entry *pb.Ledger) error {
 			return mismatch("the store's log is older than its data: it does not know of " + d.Dir)
 		}
 	}
+	location, err := st.Location(ctx)
+	if err != nil {
+		return err
+	}
 	for _, d := range entry.Durable {
 		if ids, err := Manifests(ctx, st, d.Dir); err != nil {
 			return err
@@ -154,7 +158,8 @@ func Match(ctx context.Context, st store.Store, entry *pb.Ledger) error {
 			return mismatch("the store's log does not match its data: it lists " + d.Dir + ", which is missing, and not " + unlisted[0].Dir)
 		}
 		// A copy may have got the newest manifest and not its bundles. The log's tombstones are then for the only whole checkpoints.
-		if d.Id != entry.Floor || d.Lost || len(d.Bad) > 0 {
+		// Where the store has not moved, the nodes may have what is missing.
+		if location == entry.Location || d.Id != entry.Floor || d.Lost || len(d.Bad) > 0 {
 			continue
 		}
 		if record, _ := ReadManifest(ctx, st, d); record == nil {
