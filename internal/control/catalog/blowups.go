@@ -20,6 +20,11 @@ func (c Catalog) CompareFloats(record *pb.Record) {
 		return
 	}
 	floats.Follow(record, parent.Record, c.BlowUps(parent.Record))
+	if n := len(record.BlowUps); n > 0 && record.BlowUps[n-1].Id == record.Id {
+		b := record.BlowUps[n-1]
+		calm := c.durableBy(b.Calm).GetRecord()
+		b.Calm, b.CalmStep = calm.GetId(), calm.GetStep()
+	}
 	// A job that is rolled back and blows up again needs no second pin of the same data.
 	for _, k := range c.Checkpoints {
 		same := k.Record.RunId == parent.Record.RunId && k.Record.Seq == parent.Record.Seq
@@ -27,6 +32,42 @@ func (c Catalog) CompareFloats(record *pb.Record) {
 			record.BlowUps[n-1].Clean = k.Record.Id
 		}
 	}
+}
+
+// durableBy returns the newest checkpoint up to id that the store holds, or nil.
+func (c Catalog) durableBy(id uint64) *pb.Checkpoint {
+	for _, k := range slices.Backward(c.Checkpoints) {
+		if k.Record.Id <= id && alive(k) && Secure(k) {
+			return k
+		}
+	}
+	return nil
+}
+
+// calm returns the checkpoints from before moving masks of NaNs rose. They are durable, so they take no room on the nodes.
+func (c Catalog) calm() (ids []uint64) {
+	for _, k := range slices.Backward(c.Checkpoints) {
+		if !k.Saved || Unread(k) {
+			continue
+		}
+		for _, point := range floats.CalmPoints(k.Record) {
+			// One that is out of reach today may be back tomorrow.
+			whole := c.durableBy(point).GetRecord().GetId()
+			for _, kept := range c.Checkpoints {
+				if id := kept.Record.Id; id >= whole && id <= point && kept.Manifest && !kept.PassedOver {
+					ids = append(ids, id)
+				}
+			}
+		}
+		for _, b := range c.BlowUps(k.Record) {
+			ids = append(ids, b.Calm)
+		}
+		// The job may have to go on from any checkpoint since the newest that the store holds.
+		if alive(k) && Secure(k) {
+			break
+		}
+	}
+	return ids
 }
 
 // BlowUps returns those of a record that nobody has dismissed, by pinning or unpinning the clean checkpoint.
@@ -57,7 +98,7 @@ func (c Catalog) HoldClean() *Change {
 		change := &Change{}
 		if i := slices.IndexFunc(c.Next.PinNotes, func(n *pb.PinNote) bool { return n.Releasable && n.BlowUp == b.Replaces }); i >= 0 {
 			id := c.Next.PinNotes[i].Id
-			change.add(&pb.Entry{Op: &pb.Entry_Unpin{Unpin: id}}, &pb.Event{Kind: "unpin", Id: id, Detail: "the NaNs after it went away, and others have come"})
+			change.add(&pb.Entry{Op: &pb.Entry_Unpin{Unpin: id}}, &pb.Event{Kind: "unpin", Id: id, Detail: "the NaNs after it went away or stayed few, and others have come"})
 		}
 		change.pin(c.Find(b.Clean), &pb.PinNote{BlowUp: b.Id, Releasable: !c.Pinned(b.Clean), Text: cmp.Or(PinNote(c.Next, b.Clean), "the last before "+floats.Describe(b))},
 			&pb.Event{Kind: "blow-up", Id: b.Id, Step: b.Step, Detail: floats.Explain(b)})

@@ -34,8 +34,8 @@ type Retention struct {
 
 // reasons says why a checkpoint stays, apart from the terms.
 type reasons struct {
-	id                                                        uint64
-	lastSaved, lastDurable, pinned, owed, draining, restoring bool
+	id                                                              uint64
+	lastSaved, lastDurable, pinned, owed, draining, restoring, calm bool
 }
 
 // Why returns each reason for which a checkpoint stays.
@@ -58,6 +58,7 @@ func (r Retention) Why(id uint64) (all []string) {
 		because(slices.Contains(r.firsts[i], id), term.String())
 	}
 	because(why.pinned, "pinned")
+	because(why.calm, "before a mask of NaNs rose")
 	because(why.owed, "owed to the store")
 	because(why.draining, "draining")
 	because(why.restoring, "restoring")
@@ -85,12 +86,14 @@ func (c Catalog) Retained(limits Limits, whole Whole) Retention {
 		r.firsts = append(r.firsts, c.firsts(term, (*pb.Checkpoint).GetManifest, func(k *pb.Checkpoint) bool { return Secure(k) && !abandoned(k) && whole(k) }, abandoned))
 	}
 	owed, saved, durable := c.owedBy(limits.Durable, whole), 0, 0
+	calm := c.calm()
 	for _, k := range slices.Backward(c.Checkpoints) {
 		id := k.Record.Id
 		held := id > c.Released
 		why := reasons{
 			id: id, lastSaved: saved < limits.Saved && (held || k.Manifest), lastDurable: k.Manifest && durable < limits.Durable.Last,
 			pinned: c.Pinned(id), draining: id == c.Drain.Id && (held || k.Manifest), restoring: id == c.Run.GetChosen(),
+			calm: slices.Contains(calm, id),
 		}
 		stays := why != reasons{id: id} || slices.ContainsFunc(r.firsts, func(ids []uint64) bool { return slices.Contains(ids, id) })
 		if why.owed = slices.Contains(owed, id); why.owed && !stays && r.Waiting < limits.Owed {

@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// maxBlowUps bounds the pins that one line of checkpoints can cause.
-	maxBlowUps = 3
+	// firstBlowUps keep their pins unless they retreat.
+	firstBlowUps = 3
+	// maxBlowUps bounds the pins that one line of checkpoints can cause. It has room for the worst of the later ones, and the newest.
+	maxBlowUps = firstBlowUps + 2
 	// After this many checkpoints without a change, a mask is fixed and a blow-up has stopped.
 	settledAfter = 3
 	// A mask that has shrunk this often is one that moves.
@@ -44,7 +46,8 @@ func Follow(record, parent *pb.Record, standing []*pb.BlowUp) {
 	unknown := slices.DeleteFunc(slices.Clone(gained), func(name string) bool { return slices.Contains(last.GetRegions(), name) })
 	separate := last == nil || last.Retreated || len(unknown) > 0 && last.Quiet >= settledAfter && !grows
 	switch {
-	case len(gained) > 0 && separate && begin(record, parent, gained):
+	case len(gained) > 0 && separate:
+		begin(record, parent, gained)
 	case last == nil:
 	case len(gained) > 0 || grows:
 		last.Regions, last.Quiet = append(last.Regions, unknown...), 0
@@ -53,45 +56,92 @@ func Follow(record, parent *pb.Record, standing []*pb.BlowUp) {
 	}
 }
 
-// begin adds a blow-up, if there is room or one that has retreated can make some. The oldest,
-// whose checkpoints are the likeliest to be clean, are the last to go.
-func begin(record, parent *pb.Record, regions []string) bool {
+// begin adds a blow-up. The newest always gets a place.
+func begin(record, parent *pb.Record, regions []string) {
 	b := &pb.BlowUp{Id: record.Id, Step: record.Step, Clean: parent.Id, CleanStep: parent.Step, Regions: regions}
-	for i, old := range slices.Backward(record.BlowUps) {
-		if len(record.BlowUps) >= maxBlowUps && old.Retreated {
-			b.Replaces, record.BlowUps = old.Id, slices.Delete(record.BlowUps, i, i+1)
-			break
+	for _, name := range regions {
+		if calm := find(record.Floats, name).GetCalm(); calm != 0 && calm < cmp.Or(b.Calm, parent.Id) {
+			b.Calm = calm
 		}
 	}
-	if len(record.BlowUps) >= maxBlowUps {
-		return false
+	if i := yielding(record); i >= 0 {
+		b.Replaces = record.BlowUps[i].Id
+		record.BlowUps = slices.Delete(record.BlowUps, i, i+1)
 	}
 	record.BlowUps = append(record.BlowUps, b)
-	return true
+}
+
+// yielding returns the index of the blow-up that makes room for another, or -1. The oldest, whose checkpoints
+// are the likeliest to be clean, go only if they have retreated. Of the later ones, the worst stays.
+func yielding(record *pb.Record) int {
+	all := record.BlowUps
+	for i, old := range slices.Backward(all) {
+		if len(all) >= firstBlowUps && old.Retreated {
+			return i
+		}
+	}
+	extent := func(b *pb.BlowUp) (most float64) {
+		for _, name := range b.Regions {
+			most = max(most, share(find(record.Floats, name)))
+		}
+		return most
+	}
+	switch last := len(all) - 1; {
+	case len(all) < maxBlowUps:
+		return -1
+	case extent(all[last]) > extent(all[last-1]):
+		return last - 1
+	default:
+		return last
+	}
+}
+
+func find(sorted []*pb.Floats, name string) *pb.Floats {
+	if i, found := slices.BinarySearchFunc(sorted, name, func(f *pb.Floats, name string) int { return strings.Compare(f.Name, name) }); found {
+		return sorted[i]
+	}
+	return nil
 }
 
 // compare returns by how much each region's count has changed, where the two can be compared, and the regions that have gained.
 func compare(record, parent *pb.Record) (changes map[string]int64, gained []string) {
 	earlier := parent.Floats
-	if grouped(earlier) != grouped(record.Floats) {
+	if len(earlier) > 0 && len(record.Floats) > 0 && earlier[0].Regions == 0 && record.Floats[0].Regions > 0 {
+		earlier, gained = upgrade(record, parent)
+	} else if grouped(earlier) != grouped(record.Floats) {
 		earlier, record.Floats = group(earlier), group(record.Floats)
 	}
 	changes = map[string]int64{}
+	calm := calmPoints(earlier)
 	for _, now := range record.Floats {
-		i, found := slices.BinarySearchFunc(earlier, now.Name, func(f *pb.Floats, name string) int { return strings.Compare(f.Name, name) })
-		if !found || earlier[i].Values == 0 {
+		before := find(earlier, now.Name)
+		if before.GetValues() == 0 {
 			continue // what a new region starts with is its mask
 		}
-		before := earlier[i]
-		exact := before.Values == now.Values && parent.Size == record.Size || before.Nonfinite == 0 || now.Nonfinite == 0
+		same := before.Values == now.Values && parent.Size == record.Size
+		exact := same || before.Nonfinite == 0 || now.Nonfinite == 0
 		if exact {
 			changes[now.Name] = now.Nonfinite - before.Nonfinite
 		}
-		if gains(before, now, exact) {
+		if counted, joined := gains(before, now, exact), joins(before, now, same); counted || joined {
 			gained = append(gained, now.Name)
+		}
+		if followMask(before, now, exact) {
+			now.Calm = calm.at(record.Id)
 		}
 	}
 	return changes, gained
+}
+
+// joins reports whether a member of a group has got its first NaN, which the others' shrinking masks may hide from the count.
+func joins(before, now *pb.Floats, same bool) bool {
+	now.Healed = before.Healed
+	if !isGroup(now.Name) || !same || before.Regions != now.Regions {
+		return false
+	} else if now.Affected < before.Affected {
+		now.Healed = min(now.Healed+1, movingAfter)
+	}
+	return now.Affected > before.Affected && now.Healed < movingAfter && (!before.Rising || !now.Rising)
 }
 
 // gains reports whether a region has gained, and carries its history on to now. A single value is a gain, unless the mask
@@ -117,7 +167,7 @@ func gains(before, now *pb.Floats, exact bool) (gained bool) {
 	return gained
 }
 
-func share(f *pb.Floats) float64 { return float64(f.Nonfinite) / float64(max(f.Values, 1)) }
+func share(f *pb.Floats) float64 { return float64(f.GetNonfinite()) / float64(max(f.GetValues(), 1)) }
 
 // Describe says where and when a blow-up began, in under 120 characters.
 func Describe(b *pb.BlowUp) string {
@@ -133,6 +183,11 @@ func Describe(b *pb.BlowUp) string {
 
 // Explain is Describe, with what was done about it and what a user can do.
 func Explain(b *pb.BlowUp) string {
+	if b.Calm != 0 {
+		return fmt.Sprintf("%s; the checkpoint before, of step %d, is pinned, but a moving mask may have hidden the first of them. "+
+			"`kedge rollback %d` goes back to step %d, before their number rose; if nothing is wrong, `kedge unpin %d`",
+			Describe(b), b.CleanStep, b.Calm, b.CalmStep, b.Clean)
+	}
 	return fmt.Sprintf("%s; the checkpoint before, of step %d, is pinned. `kedge rollback %d` goes back to it; if nothing is wrong, `kedge unpin %[3]d`",
 		Describe(b), b.CleanStep, b.Clean)
 }

@@ -83,7 +83,9 @@ func TestRegionsThatGainLongApartPinOnlyAFew(t *testing.T) {
 		parent = record
 	}
 	require.Len(t, parent.BlowUps, maxBlowUps)
-	require.Len(t, parent.BlowUps[maxBlowUps-1].Regions, 18)
+	for i, region := range []string{"00", "01", "02", "03", "19"} {
+		require.Equal(t, []string{region}, parent.BlowUps[i].Regions)
+	}
 }
 
 // The names become too many at the second checkpoint. One mask shrinks by more than another region gains.
@@ -91,10 +93,10 @@ func TestAGainIsSeenAmongAnyNumberOfRegions(t *testing.T) {
 	parent := &pb.Record{}
 	for step, regions := range []int{maxNames, 5 * maxNames, 5 * maxNames, 5 * maxNames} {
 		counts := tally{}
-		counts.add("ice", 1000, int64(900-100*step))
-		counts.add("salt", 1000, int64(step/3))
+		counts.addRegion("ice", 1000, int64(900-100*step))
+		counts.addRegion("salt", 1000, int64(step/3))
 		for region := range regions - 2 {
-			counts.add(fmt.Sprint(region), 1000, 0)
+			counts.addRegion(fmt.Sprint(region), 1000, 0)
 		}
 		record := &pb.Record{Step: int64(step), Floats: counts.list()}
 		Follow(record, parent, parent.BlowUps)

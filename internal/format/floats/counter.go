@@ -3,6 +3,7 @@
 package floats
 
 import (
+	"cmp"
 	"fmt"
 	"hash/crc32"
 	"maps"
@@ -32,8 +33,10 @@ type region struct {
 func NewCounter(regions []bundle.Region) *Counter {
 	var found []*region
 	for _, r := range regions {
-		if f := formatOf(r.Description); f != nil {
-			found = append(found, &region{name: strings.ToValidUTF8(r.Name, "?"), offset: r.Offset, end: r.Offset + r.Bytes - r.Bytes%f.bytes, format: f})
+		if f := formats[strings.TrimSpace(property(r.Description, "type="))]; f != nil {
+			// A block may have another name on each layout, and its array has not.
+			name := cmp.Or(property(r.Description, "array="), r.Name)
+			found = append(found, &region{name: strings.ToValidUTF8(name, "?"), offset: r.Offset, end: r.Offset + r.Bytes - r.Bytes%f.bytes, format: f})
 		}
 	}
 	if len(found) == 0 {
@@ -56,7 +59,8 @@ func (c *Counter) Count(offset int64, piece []byte) {
 		} else if r.offset >= end {
 			break
 		}
-		if n := r.format.count(piece[max(r.offset, offset)-offset : min(r.end, end)-offset]); n > 0 {
+		from := max(r.offset, offset)
+		if n := r.format.countFrom(from-r.offset, piece[from-offset:min(r.end, end)-offset]); n > 0 {
 			r.nonfinite.Add(n)
 		}
 	}
@@ -70,7 +74,7 @@ func Report(counters []*Counter) []*pb.Floats {
 			continue
 		}
 		for _, r := range c.regions {
-			t.add(r.name, (r.end-r.offset)/r.format.bytes, r.nonfinite.Load())
+			t.addRegion(r.name, (r.end-r.offset)/r.format.bytes, r.nonfinite.Load())
 		}
 	}
 	return t.list()
@@ -87,17 +91,23 @@ func Sum(bundles []*pb.Bundle) []*pb.Floats {
 
 type tally map[string]*pb.Floats
 
-func (t tally) add(name string, values, nonfinite int64) {
+func (t tally) addRegion(name string, values, nonfinite int64) {
+	t.add(name, &pb.Floats{Values: values, Nonfinite: nonfinite, Regions: 1, Affected: min(nonfinite, 1)})
+}
+
+func (t tally) add(name string, f *pb.Floats) {
 	if t[name] == nil {
 		t[name] = &pb.Floats{Name: name}
 	}
-	t[name].Values += values
-	t[name].Nonfinite += nonfinite
+	t[name].Values += f.Values
+	t[name].Nonfinite += f.Nonfinite
+	t[name].Regions += f.Regions
+	t[name].Affected += f.Affected
 }
 
 func (t tally) addAll(all []*pb.Floats) {
 	for _, f := range all {
-		t.add(f.Name, f.Values, f.Nonfinite)
+		t.add(f.Name, f)
 	}
 }
 
@@ -125,7 +135,7 @@ func group(sorted []*pb.Floats) []*pb.Floats {
 		if !isGroup(name) {
 			name = fmt.Sprint("\t", crc32.ChecksumIEEE([]byte(name))%maxNames)
 		}
-		t.add(name, f.Values, f.Nonfinite)
+		t.add(name, f)
 	}
 	return t.list()
 }

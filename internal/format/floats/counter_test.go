@@ -52,7 +52,7 @@ func TestCountsAgreeWithDecodingHoweverTheShardIsCut(t *testing.T) {
 			regions = append(regions, bundle.Region{Name: fmt.Sprint(i), Offset: int64(len(shard)), Bytes: int64(len(data)), Description: "shape=1\ntype=" + name + "\n"})
 			shard = slices.Concat(shard, data, make([]byte, -len(data)&63))
 			if f := formats[name]; f != nil {
-				want = append(want, &pb.Floats{Name: fmt.Sprint(i), Values: int64(values), Nonfinite: naive(name, data)})
+				want = append(want, &pb.Floats{Name: fmt.Sprint(i), Values: int64(values), Nonfinite: naive(name, data), Regions: 1, Affected: min(1, naive(name, data))})
 				require.Equal(t, naive(name, data), f.countWords(data))
 			}
 		}

@@ -3,6 +3,7 @@ package floats
 import (
 	"encoding/binary"
 	"math/bits"
+	"runtime"
 	"strings"
 )
 
@@ -14,13 +15,18 @@ type format struct {
 	others   uint64 // 1 in each word that has none of them
 }
 
-// formats goes by NumPy's names. 16-byte floats are left out: the name stands for two layouts.
+// longDouble has its exponent in the second 8 of its 16 bytes. The processor decides where: x87's 80 bits
+// are followed by padding, and arm64 has quadruple precision. It is nil on other processors.
+var longDouble = map[string]*format{"amd64": newFormat(16, 0x7fff), "arm64": newFormat(16, 0x7fff<<48)}[runtime.GOARCH]
+
+// formats goes by NumPy's names.
 var formats = map[string]*format{
 	"<f2": newFormat(2, 0x7c00_7c00_7c00_7c00), ">f2": newFormat(2, 0x007c_007c_007c_007c),
 	"<f4": newFormat(4, 0x7f80_0000_7f80_0000), ">f4": newFormat(4, 0x0000_807f_0000_807f),
 	"<c8": newFormat(4, 0x7f80_0000_7f80_0000), ">c8": newFormat(4, 0x0000_807f_0000_807f),
 	"<f8": newFormat(8, 0x7ff0_0000_0000_0000), ">f8": newFormat(8, 0x0000_0000_0000_f07f),
 	"<c16": newFormat(8, 0x7ff0_0000_0000_0000), ">c16": newFormat(8, 0x0000_0000_0000_f07f),
+	"<f16": longDouble, "<c32": longDouble,
 }
 
 func newFormat(bytes int64, exponent uint64) *format {
@@ -33,14 +39,25 @@ func newFormat(bytes int64, exponent uint64) *format {
 	return f
 }
 
-// formatOf returns the format that a region's description names, or nil.
-func formatOf(description string) *format {
+// property returns what follows key in a region's description, or "".
+func property(description, key string) string {
 	for line := range strings.Lines(description) {
-		if name, found := strings.CutPrefix(line, "type="); found {
-			return formats[strings.TrimSpace(name)]
+		if value, found := strings.CutPrefix(line, key); found {
+			return strings.TrimSuffix(value, "\n")
 		}
 	}
-	return nil
+	return ""
+}
+
+// countFrom is count for the part of a region that starts at offset, a multiple of 8. It may split a long double.
+func (f *format) countFrom(offset int64, data []byte) (n int64) {
+	if f != longDouble {
+		return f.count(data)
+	}
+	for at := int((offset + 8) % 16); at+8 <= len(data); at += 16 {
+		n += f.countIn(binary.LittleEndian.Uint64(data[at:]))
+	}
+	return n
 }
 
 // count returns how many of the values in data are not finite.

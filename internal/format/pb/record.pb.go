@@ -172,14 +172,21 @@ func (x *Bundle) GetFloats() []*Floats {
 
 // Floats counts the values of the float regions of one name, over the ranks.
 type Floats struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // past 1,024 names, a tab and the number of a group of regions; empty in release 0.2.0 for all of them
-	Values        int64                  `protobuf:"varint,2,opt,name=values,proto3" json:"values,omitempty"`
-	Nonfinite     int64                  `protobuf:"varint,3,opt,name=nonfinite,proto3" json:"nonfinite,omitempty"` // NaNs and infinities
-	Worst         float64                `protobuf:"fixed64,5,opt,name=worst,proto3" json:"worst,omitempty"`        // the largest share of the values that a gain has reached
-	Falls         uint32                 `protobuf:"varint,6,opt,name=falls,proto3" json:"falls,omitempty"`         // times that nonfinite has fallen, up to a limit
-	Still         uint32                 `protobuf:"varint,7,opt,name=still,proto3" json:"still,omitempty"`         // with falls: checkpoints since it last changed, up to a limit
-	Rising        bool                   `protobuf:"varint,8,opt,name=rising,proto3" json:"rising,omitempty"`       // it has risen at every checkpoint since a gain
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // past 1,024 names, a tab and the number of a group of regions; empty in release 0.2.0 for all of them
+	Values    int64                  `protobuf:"varint,2,opt,name=values,proto3" json:"values,omitempty"`
+	Nonfinite int64                  `protobuf:"varint,3,opt,name=nonfinite,proto3" json:"nonfinite,omitempty"` // NaNs and infinities
+	Worst     float64                `protobuf:"fixed64,5,opt,name=worst,proto3" json:"worst,omitempty"`        // the largest share of the values that a gain has reached
+	Falls     uint32                 `protobuf:"varint,6,opt,name=falls,proto3" json:"falls,omitempty"`         // times that nonfinite has fallen, up to a limit
+	Still     uint32                 `protobuf:"varint,7,opt,name=still,proto3" json:"still,omitempty"`         // with falls: checkpoints since it last changed, up to a limit
+	Rising    bool                   `protobuf:"varint,8,opt,name=rising,proto3" json:"rising,omitempty"`       // it has risen at every checkpoint since a gain
+	// These two are in reports too, and are 0 up to release 0.3.0, which counted a block under its own name and not its array's.
+	Regions       int64   `protobuf:"varint,9,opt,name=regions,proto3" json:"regions,omitempty"`    // of all ranks
+	Affected      int64   `protobuf:"varint,10,opt,name=affected,proto3" json:"affected,omitempty"` // those of them that have a NaN or an infinity
+	Healed        uint32  `protobuf:"varint,11,opt,name=healed,proto3" json:"healed,omitempty"`     // of a group: times that affected has fallen, up to a limit
+	Low           float64 `protobuf:"fixed64,12,opt,name=low,proto3" json:"low,omitempty"`          // the share of the values after the latest fall
+	Trough        float64 `protobuf:"fixed64,13,opt,name=trough,proto3" json:"trough,omitempty"`    // low, as it was at the latest rise
+	Calm          uint64  `protobuf:"varint,14,opt,name=calm,proto3" json:"calm,omitempty"`         // while the mask moves: the latest checkpoint, or one before it, at which it fell as far as trough
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -263,6 +270,48 @@ func (x *Floats) GetRising() bool {
 	return false
 }
 
+func (x *Floats) GetRegions() int64 {
+	if x != nil {
+		return x.Regions
+	}
+	return 0
+}
+
+func (x *Floats) GetAffected() int64 {
+	if x != nil {
+		return x.Affected
+	}
+	return 0
+}
+
+func (x *Floats) GetHealed() uint32 {
+	if x != nil {
+		return x.Healed
+	}
+	return 0
+}
+
+func (x *Floats) GetLow() float64 {
+	if x != nil {
+		return x.Low
+	}
+	return 0
+}
+
+func (x *Floats) GetTrough() float64 {
+	if x != nil {
+		return x.Trough
+	}
+	return 0
+}
+
+func (x *Floats) GetCalm() uint64 {
+	if x != nil {
+		return x.Calm
+	}
+	return 0
+}
+
 // BlowUp is a gain of NaNs or infinities, which may spread over many checkpoints.
 type BlowUp struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -273,7 +322,9 @@ type BlowUp struct {
 	Regions       []string               `protobuf:"bytes,5,rep,name=regions,proto3" json:"regions,omitempty"`      // in the order in which they gained, without those that have fallen since
 	Quiet         uint32                 `protobuf:"varint,6,opt,name=quiet,proto3" json:"quiet,omitempty"`         // checkpoints since it last spread
 	Retreated     bool                   `protobuf:"varint,7,opt,name=retreated,proto3" json:"retreated,omitempty"` // all its regions have fallen, as a moving mask does
-	Replaces      uint64                 `protobuf:"varint,8,opt,name=replaces,proto3" json:"replaces,omitempty"`   // a retreated one whose pin makes room for this one's
+	Replaces      uint64                 `protobuf:"varint,8,opt,name=replaces,proto3" json:"replaces,omitempty"`   // an earlier one whose pin makes room for this one's
+	Calm          uint64                 `protobuf:"varint,9,opt,name=calm,proto3" json:"calm,omitempty"`           // an earlier one that is kept too, if a moving mask may have hidden the first NaNs
+	CalmStep      int64                  `protobuf:"varint,10,opt,name=calm_step,json=calmStep,proto3" json:"calm_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,6 +411,20 @@ func (x *BlowUp) GetRetreated() bool {
 func (x *BlowUp) GetReplaces() uint64 {
 	if x != nil {
 		return x.Replaces
+	}
+	return 0
+}
+
+func (x *BlowUp) GetCalm() uint64 {
+	if x != nil {
+		return x.Calm
+	}
+	return 0
+}
+
+func (x *BlowUp) GetCalmStep() int64 {
+	if x != nil {
+		return x.CalmStep
 	}
 	return 0
 }
@@ -1685,7 +1750,7 @@ const file_record_proto_rawDesc = "" +
 	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12\x18\n" +
 	"\aholders\x18\x05 \x03(\tR\aholders\x12%\n" +
 	"\x06floats\x18\n" +
-	" \x03(\v2\r.kedge.FloatsR\x06floats\"\xb2\x01\n" +
+	" \x03(\v2\r.kedge.FloatsR\x06floats\"\xbe\x02\n" +
 	"\x06Floats\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06values\x18\x02 \x01(\x03R\x06values\x12\x1c\n" +
@@ -1693,7 +1758,14 @@ const file_record_proto_rawDesc = "" +
 	"\x05worst\x18\x05 \x01(\x01R\x05worst\x12\x14\n" +
 	"\x05falls\x18\x06 \x01(\rR\x05falls\x12\x14\n" +
 	"\x05still\x18\a \x01(\rR\x05still\x12\x16\n" +
-	"\x06rising\x18\b \x01(\bR\x06risingJ\x04\b\x04\x10\x05\"\xcb\x01\n" +
+	"\x06rising\x18\b \x01(\bR\x06rising\x12\x18\n" +
+	"\aregions\x18\t \x01(\x03R\aregions\x12\x1a\n" +
+	"\baffected\x18\n" +
+	" \x01(\x03R\baffected\x12\x16\n" +
+	"\x06healed\x18\v \x01(\rR\x06healed\x12\x10\n" +
+	"\x03low\x18\f \x01(\x01R\x03low\x12\x16\n" +
+	"\x06trough\x18\r \x01(\x01R\x06trough\x12\x12\n" +
+	"\x04calm\x18\x0e \x01(\x04R\x04calmJ\x04\b\x04\x10\x05\"\xfc\x01\n" +
 	"\x06BlowUp\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x14\n" +
@@ -1703,7 +1775,10 @@ const file_record_proto_rawDesc = "" +
 	"\aregions\x18\x05 \x03(\tR\aregions\x12\x14\n" +
 	"\x05quiet\x18\x06 \x01(\rR\x05quiet\x12\x1c\n" +
 	"\tretreated\x18\a \x01(\bR\tretreated\x12\x1a\n" +
-	"\breplaces\x18\b \x01(\x04R\breplaces\">\n" +
+	"\breplaces\x18\b \x01(\x04R\breplaces\x12\x12\n" +
+	"\x04calm\x18\t \x01(\x04R\x04calm\x12\x1b\n" +
+	"\tcalm_step\x18\n" +
+	" \x01(\x03R\bcalmStep\">\n" +
 	"\x04Hold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\x04R\x02by\x12\x16\n" +

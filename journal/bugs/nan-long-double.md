@@ -1,0 +1,13 @@
+# Long doubles were not checked for NaNs
+
+Script: clients/nan-long-double. A model that tested the client libraries found it.
+
+**How it showed.** An array of `numpy.longdouble` turned to NaN, and the last clean checkpoint was deleted.
+
+**Cause.** The type `f16` has another layout on each processor, so it was left out.
+
+**Fix.** The agent runs on the rank's processor, so it takes x87's layout on amd64, and quadruple precision on arm64, for `f16` and `c32`. Only amd64 was run.
+
+**Tests.** `TestLongDoublesAreCountedHoweverTheShardIsCut`, and the script, which fails on 0.3.0. **Cost.** Such arrays are counted without vector instructions.
+
+**What remains.** Fortran's `real(16)` is described as plain 16-byte values, so it is not checked.
