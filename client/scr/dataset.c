@@ -219,5 +219,6 @@ int dataset_restore(struct dataset *d) {
   dropin_wait(KEDGE_SAVED);
   int code;
   while ((code = restore_once(d)) == KEDGE_ELOST) continue;
+  d->sparse = !dropin_everywhere(d->keys.bytes);
   return dropin_everywhere(code >= 0) ? code : KEDGE_ESYSTEM;
 }

@@ -53,6 +53,7 @@ struct dataset {
   uint64_t token;                 /* tells it from every other dataset; 0 if the first release wrote it */
   int64_t count;                  /* of the job's checkpoints, up to this one */
   bool shared;                    /* two ranks routed one path */
+  bool sparse;                    /* some rank routed nothing, so it may use a path that another routed */
   bool asked;                     /* the program that wrote it calls SCR_Have_restart */
   char current[SCR_MAX_FILENAME]; /* the SCR_CURRENT that it descends from */
   struct strings keys;            /* that this rank routed */
@@ -134,7 +135,7 @@ int dataset_restore(struct dataset *d);
 
 /* gather.c */
 
-/* Collective: sets d->shared. If every rank is valid, syncs and lists what they wrote. */
+/* Collective: sets d->shared and d->sparse. If every rank is valid, syncs and lists what they wrote. */
 bool dataset_gather(struct dataset *d, bool valid);
 /* Lists what is at or below an own path, if anything is. */
 bool dataset_list_existing(struct dataset *d, const char *key);
@@ -149,8 +150,9 @@ void opened_forget(void);
 
 /* restart.c: collective. */
 
-/* With publish, the checkpoint is put at its own paths at once. current is SCR_CURRENT, or NULL. */
-bool restart_open(const char *current, bool publish);
+/* With publish, the checkpoint is put at its own paths at once. With may_share, so is a sparse one
+ * when it is offered. current is SCR_CURRENT, or NULL. */
+bool restart_open(const char *current, bool publish, bool may_share);
 void restart_close(void);
 /* Sets *offered to the checkpoint that the program should read, or NULL. */
 bool restart_offer(const struct dataset **offered);

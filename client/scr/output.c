@@ -66,7 +66,7 @@ bool output_finish(struct dataset *d, uint64_t after) {
   list_clear(&d->before);
   if (!writers_note(&written, ok)) return false;
   char link[SCR_MAX_FILENAME];
-  FOR_EACH_STRING(key, d->announced) ok = ok && announcement_of(key, link) && (unlink(link) == 0 || dropin_fail("delete %s: %m", link));
+  FOR_EACH_STRING(key, d->announced) ok = ok && announcement_of(key, link) && (unlink(link) == 0 || errno == ENOENT || dropin_fail("delete %s: %m", link));
   return dropin_everywhere(ok);
 }
 

@@ -43,6 +43,8 @@ static bool move_file(const struct dataset *d, const struct file *f, struct move
   if (S_ISDIR(f->mode)) return make_directory(f, own);
   if (move.moved == STAGED_FILES && !exists(staged)) return true;
   enum finding found = move.careful ? examine(d, f) : MISSING;
+  /* The program has asked to replace a file, but not the user's link to one. */
+  if (!S_ISLNK(f->mode) && readlink(own, (char[1]){0}, 1) > 0) found = FOREIGN;
   if (found == UNREADABLE || (!(found & (MISSING | SAME | EARLIER)) && !set_aside(d, f->key))) return false;
   if (rename(staged, own) != 0) return dropin_fail("move %s to %s: %m", staged, own);
   /* On Lustre a new name is durable only after a sync of the file itself. */

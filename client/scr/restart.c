@@ -14,7 +14,7 @@ static struct {
     OVER,
     FAILED
   } phase;
-  bool publish, asked;
+  bool publish, may_share, asked;
   bool refused; /* a checkpoint has been, so the run has shown that it starts afresh */
   char current[SCR_MAX_FILENAME]; /* SCR_CURRENT */
   bool current_applied;
@@ -147,7 +147,8 @@ static bool load_usable(void) {
   restart_load();
   if (restart.phase == OFFERED && restart.disturbed && restart.offered.id) inspect_offered();
   while (restart.phase == REJECTED) load_one_before();
-  return restart.phase != FAILED && (restart.phase != OFFERED || !restart.publish || publish_offered() || fail());
+  bool publish = restart.publish || (restart.may_share && restart.offered.sparse && restart.offered.token);
+  return restart.phase != FAILED && (restart.phase != OFFERED || !publish || publish_offered() || fail());
 }
 
 bool restart_offer(const struct dataset **offered) {
@@ -250,8 +251,8 @@ static bool choose_token(void) {
   return true;
 }
 
-bool restart_open(const char *current, bool publish) {
-  restart = (__typeof__(restart)){.publish = publish};
+bool restart_open(const char *current, bool publish, bool may_share) {
+  restart = (__typeof__(restart)){.publish = publish, .may_share = may_share};
   snprintf(restart.current, sizeof restart.current, "%s", current ? current : "");
   identify_prefix();
   kedge_info_t info;

@@ -91,7 +91,8 @@ int SCR_Init(void) {
   if (!settings_flag("SCR_ENABLE", &enabled) || !enabled) return SCR_FAILURE;
   if (!dropin.kedge) state = (__typeof__(state)){.init_failed = true};
   if (!dropin_open(MPI_COMM_WORLD)) return SCR_FAILURE;
-  bool publish = false, ok = dropin_everywhere(read_settings(&publish)) && restart_open(settings_get("SCR_CURRENT"), publish);
+  bool publish = false;
+  bool ok = dropin_everywhere(read_settings(&publish)) && restart_open(settings_get("SCR_CURRENT"), publish, state.bypass != 0);
   if (!ok) {
     restart_close();
     dropin_close(KEDGE_SAVED);
@@ -140,7 +141,7 @@ static bool needs_own_paths(const struct dataset *d) {
   const struct dataset *newest = restart_newest();
   bool flush_is_due = state.flush >= 1 && state.flush < 1e18 && d->count % (int64_t)state.flush == 0;
   if (state.bypass == 1 || state.shares_files || newest->shared || flush_is_due || state.flags & SCR_FLAG_OUTPUT) return true;
-  return state.bypass == UNSET && (!newest->held || !restart_was_asked());
+  return state.bypass == UNSET && (!newest->held || newest->sparse || !restart_was_asked());
 }
 
 int SCR_Start_output(const char *name, int flags) {

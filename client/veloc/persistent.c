@@ -69,15 +69,31 @@ static bool note_flush(enum writer_state state) {
   return writer_note(directory, &flush.writer);
 }
 
+static bool kept_path(const char *path, const struct stat *info, char kept[PATH_MAX]) {
+  return print_path(kept, "%s.kedge-kept-%lld", path, (long long)dropin_mtime_ns(info));
+}
+
 /* The run may be about to replace a change that it has not read. */
 static bool keep_unread_change(void) {
   char kept[PATH_MAX];
   struct stat info;
   struct writer last = writer_of(directory, flush.writer.path);
   if (!note_understood(flush.writer.name) || last.state < PLACED || stat(last.path, &info) != 0 || writer_has_stamp(&last, &info)) return true;
-  if (!print_path(kept, "%s.kedge-kept-%lld", last.path, (long long)dropin_mtime_ns(&info))) return false;
+  if (!kept_path(last.path, &info, kept)) return false;
   if (!dropin_copy(last.path, kept, info.st_mode) || !dropin_sync(kept)) return false;
   dropin_fail("%s has a change that this run did not read, which is kept as %s", last.path, kept);
+  return true;
+}
+
+/* The program has asked to replace a file, but not the user's link to one. */
+static bool keep_link(void) {
+  char kept[PATH_MAX];
+  struct stat info;
+  const char *path = flush.writer.path;
+  if (lstat(path, &info) != 0 || !S_ISLNK(info.st_mode)) return true;
+  if (!kept_path(path, &info, kept)) return false;
+  if (rename(path, kept) != 0) return dropin_fail("move %s to %s: %m", path, kept);
+  dropin_fail("%s was a symbolic link, which is kept as %s", path, kept);
   return true;
 }
 
@@ -85,8 +101,9 @@ static bool move_to_original(enum writer_state state) {
   const char *original = flush.writer.path;
   struct parents parents = {0};
   flush.moved = true;
-  bool ok = keep_unread_change() && note_flush(PLACING) && (rename(flush.partial, original) == 0 || dropin_fail("write %s: %m", original)) &&
-            (symlink(original, flush.link) == 0 || dropin_fail("create %s: %m", flush.link)) && dropin_sync(original) &&
+  bool ok = keep_unread_change() && note_flush(PLACING) && keep_link() &&
+            (rename(flush.partial, original) == 0 || dropin_fail("write %s: %m", original)) &&
+            writer_link(directory, &flush.writer, flush.link) && dropin_sync(original) &&
             parents_add(&parents, original) && parents_add(&parents, flush.link);
   return parents_sync(&parents) && ok && note_flush(state);
 }
@@ -117,7 +134,7 @@ static bool remove_old_link(void) {
     strcpy(old.name, flush.writer.name);
     if (!writer_note(directory, &old)) return false;
   }
-  return unlink(flush.link) == 0 || errno == ENOENT || dropin_fail("delete %s: %m", flush.link);
+  return writer_unlink(directory, flush.link);
 }
 
 bool persistent_flush(const char *name, int version, uint64_t token, const char *routed, const char *original) {
@@ -150,7 +167,7 @@ bool persistent_settle(bool saved) {
   pthread_join(flush.thread, NULL);
   bool ok = flush.ok && (!saved || (flush.moved ? note_flush(SAVED) : move_to_original(SAVED)));
   unlink(flush.partial);
-  if (!saved && flush.moved) unlink(flush.link); /* so that nothing restarts from it */
+  if (!saved && flush.moved) writer_unlink(directory, flush.link); /* so that nothing restarts from it */
   return ok;
 }
 
@@ -279,16 +296,34 @@ static bool is_of_one_run(const char *name, int version) {
   return dropin_everywhere(token == first || !token);
 }
 
+/* A file with no note may be no newer than the link of the version before, so a later link to it counts too. */
+static bool is_only_link(const char *name, int version, struct entries *later) {
+  char link[PATH_MAX];
+  if (!persistent_path(name, version, link)) return false;
+  struct writer w = writer_behind(directory, link);
+  if (w.state != NOT_NOTED) return true;
+  struct entry file = {.bytes = hash_of(w.path)};
+  for (size_t i = 0; i < later->count; i++)
+    if (later->at[i].bytes == file.bytes) return false;
+  return entries_add(later, file);
+}
+
 int persistent_find(const char *name, int limit, bool *any) {
+  struct entries later = {0};
+  int found = -1;
   *any = false;
   for (int version = limit; *directory; version--) {
     if (dropin.rank == 0) version = newest_listed(name, version, any);
     if (dropin.comm != MPI_COMM_NULL) MPI_Bcast(&version, 1, MPI_INT, 0, dropin.comm);
     *any = !dropin_everywhere(!*any);
     if (version < 0) break;
-    if (dropin_everywhere(read_version(name, version, NULL)) && is_of_one_run(name, version)) return version;
+    if (dropin_everywhere(is_only_link(name, version, &later) && read_version(name, version, NULL)) && is_of_one_run(name, version)) {
+      found = version;
+      break;
+    }
     dropin_tell("version %d of %s in %s is not whole for every rank", version, name, directory);
     if (dropin.comm == MPI_COMM_NULL) break; /* the others would not follow */
   }
-  return -1;
+  entries_clear(&later);
+  return found;
 }

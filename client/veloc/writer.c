@@ -9,6 +9,8 @@
 #include <string.h>
 #include <unistd.h>
 
+#define NOTES ".kedge-writers"
+
 bool print_path(char path[PATH_MAX], const char *format, ...) {
   va_list arguments;
   va_start(arguments, format);
@@ -25,60 +27,91 @@ bool canonical(const char *name, char path[PATH_MAX]) {
   return print_path(path, "%s/%s", strcmp(real, "/") ? real : "", last);
 }
 
-static bool note_path(const char *directory, const char *original, char path[PATH_MAX]) {
-  return print_path(path, "%s/.kedge-writers/%" PRIx64, directory, hash_of(original));
+/* The relative path from one real directory to a canonical path. */
+static bool way_to(const char *path, const char *from, char way[PATH_MAX]) {
+  char dir[PATH_MAX], up[PATH_MAX] = "";
+  size_t length = strlen(strcpy(dir, strcmp(from, "/") ? from : ""));
+  for (; length && (strncmp(path, dir, length) || path[length] != '/') && strlen(up) < sizeof up - 4; strcat(up, "../"))
+    dir[length = (size_t)(strrchr(dir, '/') - dir)] = 0;
+  return print_path(way, "%s%s", up, path + length + (path[length] == '/'));
+}
+
+static bool follow(const char *from, const char *way, char path[PATH_MAX]) {
+  char dir[PATH_MAX];
+  strcpy(dir, strcmp(from, "/") ? from : "");
+  for (; !strncmp(way, "../", 3); way += 3)
+    if (strrchr(dir, '/')) *strrchr(dir, '/') = 0;
+  return print_path(path, "%s/%s", dir, way);
+}
+
+static bool note_path(const char *home, const char *way, char path[PATH_MAX]) {
+  return print_path(path, "%s/" NOTES "/%" PRIx64, home, hash_of(way));
+}
+
+static bool twin_path(const char *directory, const char *link, char path[PATH_MAX]) {
+  return print_path(path, "%s/" NOTES "/%s", directory, basename(link));
+}
+
+static bool make_home(const char *directory, char home[PATH_MAX]) {
+  return print_path(home, "%s/" NOTES "/", directory) && dropin_make_parents(home) &&
+         (realpath(directory, home) || dropin_fail("look at %s: %m", directory));
 }
 
 bool writer_note(const char *directory, const struct writer *w) {
-  char path[PATH_MAX], home[PATH_MAX], text[2 * PATH_MAX];
-  if (!note_path(directory, w->path, path) || !dropin_make_parents(path)) return false;
-  if (!realpath(directory, home)) return dropin_fail("look at %s: %m", directory);
+  char home[PATH_MAX], way[PATH_MAX], path[PATH_MAX], text[2 * PATH_MAX];
+  if (!make_home(directory, home) || !way_to(w->path, home, way) || !note_path(home, way, path)) return false;
   int bytes = snprintf(text, sizeof text, "%d %" PRIx64 " %d %" PRId64 " %" PRId64 " %s\n%s", w->state, w->token, w->version, w->bytes,
                        w->mtime_ns, w->name, home);
   return dropin_write_file(path, (unsigned)dropin.rank, text, (size_t)bytes);
 }
 
-static struct writer read_note(const char *directory, const char *original, char home[PATH_MAX]) {
+bool writer_link(const char *directory, const struct writer *w, const char *link) {
+  char home[PATH_MAX], way[PATH_MAX], twin[PATH_MAX];
+  return make_home(directory, home) && way_to(w->path, home, way) && twin_path(directory, link, twin) &&
+         ((symlink(way, twin) == 0 && symlink(w->path, link) == 0) || dropin_fail("create %s: %m", link));
+}
+
+bool writer_unlink(const char *directory, const char *link) {
+  char twin[PATH_MAX];
+  return twin_path(directory, link, twin) &&
+         (((unlink(link) == 0 || errno == ENOENT) && (unlink(twin) == 0 || errno == ENOENT)) || dropin_fail("delete %s: %m", link));
+}
+
+/* was is where the directory was when the note was written. */
+static struct writer read_note(const char *home, const char *way, char was[PATH_MAX]) {
   char path[PATH_MAX];
   struct writer w = {.state = PLACING};
-  *home = 0;
-  if (!print_path(w.path, "%s", original) || !note_path(directory, original, path)) return w;
+  *was = 0;
+  if (!follow(home, way, w.path) || !note_path(home, way, path)) return w;
   FILE *file = fopen(path, "re");
   if (!file) return w.state = errno == ENOENT ? NOT_NOTED : PLACING, w;
   int state;
   if (fscanf(file, "%d %" SCNx64 " %d %" SCNd64 " %" SCNd64 " %127s ", &state, &w.token, &w.version, &w.bytes, &w.mtime_ns, w.name) == 6 &&
       (state == PLACED || state == SAVED))
     w.state = state;
-  home[fread(home, 1, PATH_MAX - 1, file)] = 0;
+  was[fread(was, 1, PATH_MAX - 1, file)] = 0;
   fclose(file);
   return w;
 }
 
-struct writer writer_of(const char *directory, const char *path) { return read_note(directory, path, (char[PATH_MAX]){0}); }
-
-/* Where path is now, if it has moved or been copied along with a directory that was at `from` and is at `to`. */
-static bool moved_along(const char *path, char *from, char *to, char moved[PATH_MAX]) {
-  for (char *a, *b;; *a = *b = 0) {
-    size_t length = strlen(from);
-    if (!strncmp(path, from, length) && path[length] == '/') return print_path(moved, "%s%s", to, path + length);
-    if (!(a = strrchr(from, '/')) || !(b = strrchr(to, '/')) || strcmp(a, b)) return false;
-  }
+struct writer writer_of(const char *directory, const char *path) {
+  char home[PATH_MAX], way[PATH_MAX], was[PATH_MAX];
+  if (*path != '/' || !realpath(directory, home) || !way_to(path, home, way)) return (struct writer){.state = NOT_NOTED};
+  return read_note(home, way, was);
 }
 
 struct writer writer_behind(const char *directory, const char *link) {
-  char target[PATH_MAX] = "", path[PATH_MAX], was[PATH_MAX], home[PATH_MAX];
-  if (readlink(link, target, sizeof target - 1) < 0 || !(*target == '/' ? canonical(target, path) : realpath(link, path) != NULL))
+  char target[PATH_MAX] = "", way[PATH_MAX] = "", path[PATH_MAX], twin[PATH_MAX], home[PATH_MAX], was[PATH_MAX], written[PATH_MAX];
+  if (readlink(link, target, sizeof target - 1) < 0 || !(*target == '/' ? canonical(target, path) : realpath(link, path) != NULL) ||
+      !realpath(directory, home) || !twin_path(directory, link, twin))
     return (struct writer){.state = PLACING};
-  struct writer w = read_note(directory, path, was);
-  if (w.state == NOT_NOTED || (realpath(directory, home) && !strcmp(home, was))) return w;
-  if (!realpath(directory, home) || !moved_along(path, was, home, w.path) || access(w.path, F_OK) != 0) {
-    /* Two jobs may share the link's file, and each knows only of its own writes. */
-    strcpy(w.path, path);
-    w.token = 0;
-    return w;
-  }
-  struct writer since = writer_of(directory, w.path);
-  return since.state == NOT_NOTED ? w : since;
+  if (readlink(twin, way, sizeof way - 1) < 0) return writer_of(directory, path);
+  struct writer w = read_note(home, way, was);
+  if (!strcmp(home, was) || (follow(was, way, written) && strcmp(written, w.path) && access(w.path, F_OK) == 0)) return w;
+  /* The directory has moved without the file. Two jobs may now share that, and each knows only of its own writes. */
+  strcpy(w.path, path);
+  w.token = 0;
+  return w;
 }
 
 bool writer_has_stamp(const struct writer *w, const struct stat *info) { return has_stamp(w->bytes, w->mtime_ns, info); }

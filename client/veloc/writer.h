@@ -1,6 +1,9 @@
 /* Which checkpoint last wrote an original path. It tells a file that a user has changed from one that the job has
  * replaced. A path is entered before it is written, in a file of its own in PERSISTENT/.kedge-writers. That holds
- * "STATE TOKEN VERSION BYTES MTIME_NS NAME", a newline, and the real path that the directory had. */
+ * "STATE TOKEN VERSION BYTES MTIME_NS NAME", a newline, and the real path that the directory had.
+ *
+ * A note is named after the way from the directory to the file, so that it is still right in a copy of both. The links
+ * in PERSISTENT are absolute, as the real library's are, so each has a twin in .kedge-writers that holds that way. */
 #ifndef VELOC_WRITER_H
 #define VELOC_WRITER_H
 
@@ -29,6 +32,9 @@ __attribute__((format(printf, 2, 3))) bool print_path(char path[PATH_MAX], const
 bool canonical(const char *name, char path[PATH_MAX]);
 
 bool writer_note(const char *directory, const struct writer *writer);
+/* Makes the link to a writer's file, or removes one, with its twin. */
+bool writer_link(const char *directory, const struct writer *writer, const char *link);
+bool writer_unlink(const char *directory, const char *link);
 struct writer writer_of(const char *directory, const char *path);
 /* The same for a link's file. In a copy of the job's directory that is the copy's file, though the link leads to the first job's. */
 struct writer writer_behind(const char *directory, const char *link);
