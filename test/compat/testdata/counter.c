@@ -8,6 +8,7 @@
  *   tear     it dies inside its last checkpoint      quit     it exits without SCR_Finalize
  *   stall    it dies as its last checkpoint's files move to their own paths
  *   direct   it opens fixed paths to restart, with no SCR call
+ *   root     only rank 0 routes the shared file, and tells the others its path
  *   output   it ends with output at fixed paths      large    noise follows the step */
 #define _GNU_SOURCE
 #include <fcntl.h>
@@ -59,7 +60,12 @@ static bool move_digit(const char *path, int *step, bool writing) {
 static bool move_state(const char *dir, int *step, bool writing) {
   char name[2 * SCR_MAX_FILENAME], path[2 * SCR_MAX_FILENAME];
   snprintf(name, sizeof name, "%s/state%d", dir, has("shared") ? 0 : rank);
-  if (SCR_Route_file(name, path) != SCR_SUCCESS) return false;
+  if ((rank == 0 || !has("root")) && SCR_Route_file(name, path) != SCR_SUCCESS) return false;
+  if (has("root")) {
+    char here[SCR_MAX_FILENAME];
+    MPI_Bcast(path, sizeof path, MPI_CHAR, 0, MPI_COMM_WORLD);
+    if (!getcwd(here, sizeof here) || strncmp(path, here, strlen(here))) return false; /* as on another node */
+  }
   if (has("tree")) mkdir(path, 0700), strcat(path, "/data");
   return move_digit(path, step, writing) && (!has("beside") || move_digit(strcat(path, ".index"), step, writing));
 }

@@ -160,6 +160,26 @@ static void expect_three_names(void) {
   OK(VELOC_Finalize(0));
 }
 
+static void vote_against(const char *name, int version) {
+  OK(VELOC_Checkpoint_begin(name, version));
+  OK(VELOC_Checkpoint_mem());
+  VELOC_Checkpoint_end(rank != size - 1);
+}
+
+static void lose_one_name(void) {
+  init();
+  OK(VELOC_Checkpoint("ocean", 1));
+  vote_against("ocean", 2);
+  OK(VELOC_Checkpoint("ice", 2));
+  FAILS(VELOC_Checkpoint_wait());
+  OK(VELOC_Checkpoint("ocean", 3));
+  OK(VELOC_Checkpoint_wait());
+  vote_against("ocean", 4);
+  OK(VELOC_Checkpoint("ice", 4));
+  FAILS(VELOC_Checkpoint_wait());
+  FAILS(VELOC_Finalize(1));
+}
+
 static void alone(void) {
   OK(VELOC_Init_single(100 + rank, ""));
   OK(VELOC_Mem_protect(0, &small, 1, sizeof small));
@@ -279,6 +299,7 @@ int main(int argc, char **argv) {
                                         SCENARIO(save_three_names),
                                         SCENARIO(save_ice_alone),
                                         SCENARIO(expect_three_names),
+                                        SCENARIO(lose_one_name),
                                         SCENARIO(alone),
                                         SCENARIO(swap_and_overlap),
                                         SCENARIO(start_afresh_unasked),
