@@ -12,14 +12,15 @@ The guess stays, and is made cheap. A shortfall has one of two weights.
 | A missing file | Some of the last eight sets lacked it too, or only one set is known | All had it, or the job started from it |
 | A file of steady size | More than 64 bytes shorter | More than an eighth |
 | A file that varies | Shorter by four times its spread, and an eighth | More than half |
-| A file seen once | More than 64 bytes shorter | More than seven eighths |
+| A file seen once | More than 64 bytes shorter | More than half; seven eighths for the last set |
 
 Either way the third in a row is saved with a hold. After a mild one the job goes on as usual, and only the first four take a pin.
 After a grave one each record carries the doubt and the trusted sizes. A launch, or an exit with 0, then asks the leader whether the
 pin is still there, and stops if so. The pin is the user's switch: `kedge unpin` vouches for the new sets, and `kedge rollback` leaves them.
 
-A loss is mild if the other files have gained half of it, beyond their last growth. Without that, any job whose ranks exchange
-particles or cells would be stopped at its first relaunch.
+A loss is mild if the other files have gained half of it, beyond their own growth. Without that, any job whose ranks exchange
+particles or cells would be stopped at its first relaunch. At first every gain above the last one counted, and 500 files that each grew by 1% hid a stump.
+A gain now counts only if it is a jump, or the file is one that also falls. `model_test.go` has both kinds of job.
 
 ## Not taken
 | Way | Why not |

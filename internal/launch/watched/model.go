@@ -71,9 +71,7 @@ func (h history) shortfall(c *set, sizes map[place]int64) (worst shortfall) {
 	for at, old := range h {
 		depth, varies = max(depth, len(old)), varies || !isSteady(old)
 		if bytes, ok := sizes[at]; ok {
-			last := old[len(old)-1]
-			gained += max(bytes-last-max(last-old[max(len(old)-2, 0)], 0), 0)
-			lost += max(last-bytes, 0)
+			gained, lost = gained+gain(old, bytes), lost+max(old[len(old)-1]-bytes, 0)
 		}
 	}
 	// Ranks that hand each other work have files that shrink, while others grow more than they did before.
@@ -90,6 +88,18 @@ func (h history) shortfall(c *set, sizes map[place]int64) (worst shortfall) {
 	return worst
 }
 
+// gain is what a file may have taken over from others. Its own growth is not, or that of many files would hide a stump.
+func gain(old []int64, bytes int64) int64 {
+	last, falls := old[len(old)-1], false
+	for i := range old[1:] {
+		falls = falls || old[i]-old[i+1] > old[i]/16
+	}
+	if falls || bytes-last > max(last/16, 4*(last-old[max(len(old)-2, 0)])) {
+		return max(bytes-last, 0)
+	}
+	return 0
+}
+
 func isSteady(sizes []int64) bool {
 	return slices.Max(sizes)-slices.Min(sizes) <= min(fewBytes, slices.Min(sizes)/8)
 }
@@ -100,8 +110,8 @@ func shorter(old []int64, bytes int64, moved, othersVary bool) shortfall {
 	loss, spread, few := least-bytes, slices.Max(old)-least, min(fewBytes, least/8)
 	switch {
 	case loss <= few:
-	case len(old) == 1 && bytes*8 < least && !moved:
-		return shortfall{passes: 2, grave: true, firm: true}
+	case len(old) == 1 && loss > least/2 && !moved:
+		return shortfall{passes: 2, grave: true, firm: bytes < least/8}
 	case len(old) == 1:
 		return shortfall{passes: 1}
 	case isSteady(old) && (!othersVary || len(old) >= keptSizes/2):
@@ -137,6 +147,7 @@ func (m model) judge(c *set, sizes map[place]int64, known shortfall) (f shortfal
 		m.usual, m.trusted, m.Doubt = m.trusted, nil, ""
 	}
 	f = known.worse(m.usual.shortfall(c, sizes))
+	f.grave = f.grave && (f.firm || !c.last)
 	switch {
 	case f.grave && m.usual != nil:
 		if m.trusted == nil {

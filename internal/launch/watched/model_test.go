@@ -1,0 +1,56 @@
+package watched
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// doubtAfter has a program write sets of so many files, and returns the model's doubt.
+func doubtAfter(t *testing.T, steps, files int, size func(step, file int) int64) string {
+	s, bytes := setsOf(t, "r.{step}.*"), map[string]int64{}
+	for step := 1; step <= steps+1; step++ {
+		for file := range files {
+			path := fmt.Sprintf("r.%d.%d", step, file)
+			bytes[path] = size(step, file)
+			s.tell(write{Path: path, Listing: step})
+		}
+		saveNewest(s, bytes, false)
+	}
+	require.GreaterOrEqual(t, s.saved, int64(steps-2))
+	return s.model.Doubt
+}
+
+func TestOtherFilesGrowthDoesNotHideAStump(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	require.Contains(t, doubtAfter(t, 8, 500, func(step, file int) int64 {
+		if step > 5 && file == 7 {
+			return 1000
+		}
+		return 1_000_000 + 10_000*int64(step) + random.Int64N(5000)
+	}), "r.8.7 has 1000 bytes")
+}
+
+func TestOneWholeSetIsEnoughToDoubtStumps(t *testing.T) {
+	require.NotEmpty(t, doubtAfter(t, 4, 1, func(step, _ int) int64 { return map[bool]int64{true: 1_000_000, false: 300_000}[step == 1] }))
+}
+
+func TestRanksThatExchangeWorkAreNotDoubted(t *testing.T) {
+	for seed := range uint64(50) {
+		random, sizes := rand.New(rand.NewPCG(seed, 2)), make([]int64, 40)
+		for i := range sizes {
+			sizes[i] = 1_000_000
+		}
+		require.Empty(t, doubtAfter(t, 30, len(sizes), func(_, file int) int64 {
+			for i := 0; file == 0 && i < 1+int(seed); i++ {
+				from, to := random.IntN(len(sizes)), random.IntN(len(sizes))
+				moved := random.Int64N(sizes[from])
+				sizes[from] -= moved
+				sizes[to] += moved
+			}
+			return sizes[file]
+		}), seed)
+	}
+}
