@@ -1,84 +1,154 @@
 package watched
 
 import (
+	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"halyard.example/kedge/internal/base/errcode"
-	"halyard.example/kedge/internal/base/vfs"
+	"halyard.example/kedge/internal/launch/firststart"
+	"halyard.example/kedge/internal/store"
 )
 
-// firstName is a note of what a directory held when the job first started. It stands in for a checkpoint.
-const firstName = ".kedge-first.json"
-
+// firstNote says what a directory held when the job first started. A file's version is when it was written.
 type firstNote struct {
-	Store    string            `json:"store"`
+	firststart.Note
 	Output   []string          `json:"output"`   // the patterns
-	Inputs   map[string]int64  `json:"inputs"`   // when each restart file was written; 0 for directories
 	Pointers map[string][]byte `json:"pointers"` // what each holds
 	Links    []string          `json:"links"`    // those of them that are
 	Marks    map[string]mark   `json:"lengths"`
 }
 
+// firstNotes are those that a watcher keeps alive.
+type firstNotes struct {
+	keepers         []*firststart.Keeper
+	finished, saved bool // the program has exited with 0; this launch has saved a set
+}
+
+// readFirst returns this job's note in dir and its path, or nil and the path for a new one.
+func (w *watcher) readFirst(dir string) (*firstNote, string, error) {
+	paths, err := notesIn(dir)
+	own := filepath.Join(dir, w.firstName())
+	for _, path := range paths {
+		first := new(firstNote)
+		found, unread := firststart.Read(path, first)
+		if found && unread == nil && store.SameName(first.Store, w.Store) {
+			return first, path, nil
+		} else if path == own {
+			err = cmp.Or(err, unread)
+		}
+	}
+	return nil, own, err
+}
+
+// notesIn lists every job's note, since one store may go by several names. Up to 0.3.0, all jobs used .kedge-first.json.
+func notesIn(dir string) (paths []string, err error) {
+	err = walk(dir, func(path string, e fs.DirEntry) bool {
+		if is, _ := filepath.Match(".kedge-first*.json", e.Name()); is {
+			paths = append(paths, path)
+		}
+		return false
+	})
+	return paths, err
+}
+
 // firstState says what dir should hold while the job has no checkpoint, and what is in the way of that.
 func (w *watcher) firstState(dir string) (first *firstNote, stale []string, err error) {
-	path, first := filepath.Join(dir, firstName), new(firstNote)
-	text, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, nil, err
-	}
-	known := json.Unmarshal(text, first) == nil && first.Store == w.Store && slices.Equal(first.Output, w.Output)
-	now, err := w.describeFirst(dir)
+	before, path, err := w.readFirst(dir)
 	if err != nil {
 		return nil, nil, err
-	} else if known && w.Relaunched {
-		stale, err = w.staleSinceFirst(first, now)
-		return first, stale, err
 	}
-	// Between two runs the user may have brought restart files to start from, or replaced an output.
-	for output, m := range now.Marks {
-		old, existed := first.Marks[output]
-		if !known || existed && !old.describes(output) || old.Bytes == m.Bytes {
-			continue
-		} else if !first.hasFilesOf(now) {
-			return nil, nil, errcode.New(errcode.Unsafe, "an earlier run saved nothing, and both the restart files and %s have changed since it began, so it is not "+
-				"known where that output should end; delete %s to start from them as they are", output, path)
+	first, versions, err := w.describeFirst(dir)
+	if err == nil && before != nil {
+		stale, err = w.takeBack(before, first, versions, path)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	first.Note = firststart.Begin(w.Store, firststart.LauncherOf(w.Run), versions)
+	first.BeganNs = time.Now().UnixNano()
+	return first, stale, w.keepFirst(dir, first, path)
+}
+
+// takeBack takes what earlier launches wrote out of now and versions, and returns its paths.
+// Between two runs the user may have brought restart files to start from, or replaced an output.
+func (w *watcher) takeBack(before, now *firstNote, versions map[string]int64, notePath string) (stale []string, err error) {
+	launcher := firststart.LauncherOf(w.Run)
+	refuse := func(format string, args ...any) error {
+		return errcode.New(errcode.Unsafe, "%s; check the restart files and outputs, and delete %s to start from them as they are", fmt.Sprintf(format, args...), notePath)
+	}
+	c := before.Compare(versions, launcher, func(path string) string { n, _ := w.parse(path); return n.key })
+	stale = c.Written
+	maps.DeleteFunc(versions, func(path string, _ int64) bool {
+		for ; path != filepath.Dir(path); path = filepath.Dir(path) {
+			if _, found := slices.BinarySearch(c.Written, path); found {
+				return true
+			}
 		}
-		now.Marks[output] = old
-		if !existed {
+		return false
+	})
+	switch noInput := !slices.ContainsFunc(slices.Collect(maps.Values(versions)), func(v int64) bool { return v != 0 }); {
+	case len(c.Unknown) > 0:
+		return nil, refuse("the job has no checkpoint, and a launch that did not finish may have written %s", c.Unknown[0])
+	case len(c.Overwritten) > 0 && w.naming.reused():
+		return nil, refuse("the job wrote over %s, which it started from, and failed before a set was saved", c.Overwritten[0])
+	case len(c.Gone) > 0 && len(stale) > 0 && noInput:
+		return nil, refuse("the job has no checkpoint, and %s, which it started from, is gone", c.Gone[0])
+	}
+	for path, text := range now.Pointers {
+		if old, was := before.Pointers[path]; (!was || !slices.Equal(old, text)) && before.WriterOf(path, launcher) == firststart.Job {
+			stale = append(stale, path)
+			delete(now.Pointers, path)
+			now.Links = slices.DeleteFunc(now.Links, func(link string) bool { return link == path })
+		}
+	}
+	for path, text := range before.Pointers {
+		// One that is missing was the job's to remove only if nobody else has had a turn.
+		if _, is := now.Pointers[path]; !is && (launcher == before.Launcher || len(stale) > 0) && len(c.Brought) == 0 {
+			if now.Pointers[path] = text; slices.Contains(before.Links, path) {
+				now.Links = append(now.Links, path)
+			}
+		}
+	}
+	if !slices.Equal(before.Output, now.Output) {
+		return stale, nil
+	} else if launcher == before.Launcher {
+		now.Marks = before.Marks
+		return stale, nil
+	}
+	for output, m := range now.Marks {
+		old, existed := before.Marks[output]
+		if existed && !old.describes(output) || old.Bytes == m.Bytes {
+			continue
+		} else if len(c.Brought) > 0 {
+			return nil, refuse("an earlier run saved nothing, and both %s and %s have changed since it began, so it is not known where that output should end", c.Brought[0], output)
+		} else if now.Marks[output] = old; !existed {
 			delete(now.Marks, output)
 		}
 	}
-	if text, err = json.Marshal(now); err != nil {
-		return nil, nil, err
-	}
-	return now, nil, cmp.Or(os.WriteFile(path, text, 0o666), vfs.Sync(path))
+	return stale, nil
 }
 
-func (first *firstNote) hasFilesOf(now *firstNote) bool {
-	for path, modified := range now.Inputs {
-		if modified != first.Inputs[path] {
-			return false
-		}
-	}
-	return true
-}
-
-func (w *watcher) describeFirst(dir string) (*firstNote, error) {
-	now := &firstNote{Store: w.Store, Output: w.Output, Inputs: map[string]int64{}, Pointers: map[string][]byte{}, Marks: map[string]mark{}}
+func (w *watcher) describeFirst(dir string) (now *firstNote, versions map[string]int64, err error) {
+	now, versions = &firstNote{Output: w.Output, Pointers: map[string][]byte{}, Marks: map[string]mark{}}, map[string]int64{}
 	outputs, err := w.ownOutputs()
 	for path, bytes := range outputs {
 		if err == nil && filepath.Dir(path) == dir {
 			now.Marks[path], _, err = markOf(path, bytes)
 		}
 	}
-	return now, cmp.Or(w.survey(dir, func(path string, n name, isDir bool) bool {
+	unlisted := w.survey(dir, func(path string, n name, isDir bool) bool {
 		if n.pointer && n.whole {
 			pointer, unread := readWhole(path)
 			now.Pointers[path], err = []byte(pointer.Text), cmp.Or(err, unread)
@@ -86,45 +156,86 @@ func (w *watcher) describeFirst(dir string) (*firstNote, error) {
 				now.Links = append(now.Links, path)
 			}
 		} else if !isDir {
-			now.Inputs[path] = stampOf(path).modifiedNs
+			versions[path] = stampOf(path).modifiedNs
 		} else if n.key != "" {
-			now.Inputs[path] = 0
+			versions[path] = 0
 		}
 		return true
-	}), err)
+	})
+	return now, versions, cmp.Or(unlisted, err)
 }
 
-// staleSinceFirst returns what the failed launches have written.
-func (w *watcher) staleSinceFirst(first, now *firstNote) (stale []string, err error) {
-	for path, text := range now.Pointers {
-		if old, was := first.Pointers[path]; !was || !slices.Equal(old, text) {
-			stale = append(stale, path)
+// keepFirst writes the note in place of the one at old, and keeps it alive until the launch ends.
+func (w *watcher) keepFirst(dir string, first *firstNote, old string) error {
+	text, err := json.Marshal(first)
+	if err = cmp.Or(err, w.checkCurrent()); err != nil {
+		return err
+	}
+	files, err := store.Open(dir)
+	if err != nil {
+		return err
+	}
+	defer files.Close()
+	name := w.firstName()
+	if err := files.Put(context.Background(), name, bytes.NewReader(text)); err != nil {
+		return err
+	} else if filepath.Base(old) != name {
+		if err := os.Remove(old); err != nil {
+			return err
 		}
 	}
-	isNew := func(path string) bool {
-		_, is := now.Inputs[path]
-		_, was := first.Inputs[path]
-		return is && !was
+	keeper, err := firststart.Keep(filepath.Join(dir, name))
+	if err == nil {
+		w.first.keepers = append(w.first.keepers, keeper)
 	}
-	for _, path := range slices.Sorted(maps.Keys(now.Inputs)) {
-		if isNew(path) && !isNew(filepath.Dir(path)) {
-			stale = append(stale, path)
-		} else if !isNew(path) && w.naming.reused() && now.Inputs[path] != first.Inputs[path] {
-			return nil, errcode.New(errcode.Unsafe, "the job wrote over %s, which it started from, and failed before a set was saved; check the restart files, and run again to start from them", path)
-		}
-	}
-	return stale, nil
+	return err
 }
 
-func (first *firstNote) putPointersBack() (err error) {
+// continueFirst keeps an earlier note alive in a launch that has a checkpoint, which may yet be lost with its nodes.
+func (w *watcher) continueFirst(dir string) error {
+	first, path, err := w.readFirst(dir)
+	if first == nil || first.BeganNs == 0 {
+		return err
+	}
+	first.Launcher, first.Ended = firststart.LauncherOf(w.Run), false
+	return w.keepFirst(dir, first, path)
+}
+
+// retireFirst deletes the notes of a job that has finished or has a durable checkpoint. If that
+// job ever has no checkpoint again, the user has cleared its store, and means to start from the files.
+func (w *watcher) retireFirst() {
+	if complete := w.first.finished && w.first.saved; len(w.first.keepers) == 0 || !complete && w.k.Status().Durable.ID == 0 {
+		return
+	}
+	w.endFirst()
+	for _, dir := range where(w.dirs(), w.cares) {
+		os.Remove(filepath.Join(dir, w.firstName())) // one that stays can only have files moved aside
+	}
+}
+
+func (w *watcher) endFirst() {
+	gone := len(w.first.keepers) > 0 && len(processesOf(w.Run)) == 0
+	for _, keeper := range w.first.keepers {
+		keeper.End(gone)
+	}
+	w.first.keepers = nil
+}
+
+func (w *watcher) firstName() string {
+	return fmt.Sprintf(".kedge-first-%016x.json", xxh3.HashString(w.Store))
+}
+
+func (w *watcher) putPointersBack(first *firstNote) (err error) {
 	for path, text := range first.Pointers {
-		if _, unfound := os.Lstat(path); !errors.Is(unfound, fs.ErrNotExist) {
+		if _, unfound := os.Lstat(path); !errors.Is(unfound, fs.ErrNotExist) || !w.isPlain(path) {
 			continue
-		} else if slices.Contains(first.Links, path) {
-			err = cmp.Or(err, os.Symlink(string(text), path))
-		} else {
-			err = cmp.Or(err, os.WriteFile(path, text, 0o666))
 		}
+		err = cmp.Or(err, w.inTarget(path, func(root *os.Root, name string) error {
+			if slices.Contains(first.Links, path) {
+				return root.Symlink(string(text), name)
+			}
+			return root.WriteFile(name, text, 0o666)
+		}))
 	}
 	return err
 }

@@ -32,11 +32,15 @@ func (w *watcher) fetch() (r report, err error) {
 	} else if err = cmp.Or(err, w.awaitLeavers()); err != nil {
 		return r, err
 	}
+	if err := w.checkNames(w.saved); err != nil {
+		return r, err
+	}
 	r.Saved = w.saved
 	same := make([]bool, len(w.saved.Slices))
 	err = w.eachSaved(func(i int, s slice, restored string) error {
-		if !w.isRestart(s.Path) {
-			return errcode.New(errcode.Mismatch, "the checkpoint holds %s, which no --watch names; give the patterns that it was saved with", s.Path)
+		// Such a link is moved aside, whatever it leads to.
+		if _, linked := w.linkAbove(s.Path, true); linked {
+			return nil
 		}
 		if s.isLink() {
 			target, _ := os.Readlink(s.Path)
@@ -142,7 +146,9 @@ func (w *watcher) prepare(o order) (r report, err error) {
 	stale, first := map[string][]string{}, map[string]*firstNote{}
 	for _, dir := range where(w.dirs(), w.cares) {
 		if w.saved != nil {
-			stale[dir], err = w.staleSince(dir, w.naming.key(w.saved.Label), o.Paths)
+			if stale[dir], err = w.staleSince(dir, w.naming.key(w.saved.Label), o.Paths); err == nil {
+				err = w.continueFirst(dir)
+			}
 		} else if first[dir], stale[dir], err = w.firstState(dir); err == nil {
 			maps.Copy(marks, first[dir].Marks)
 		}
@@ -163,12 +169,14 @@ func (w *watcher) prepare(o order) (r report, err error) {
 			r.Notes = append(r.Notes, fmt.Sprintf("moved what the job does not resume from to %s", filepath.Join(dir, aside)))
 		}
 		if err = cmp.Or(err, w.move(dir, paths, aside), w.checkCurrent()); err == nil && first[dir] != nil {
-			err = first[dir].putPointersBack()
+			err = w.putPointersBack(first[dir])
 		}
 	}
 	for _, s := range o.Slices {
 		if err = cmp.Or(err, w.checkCurrent()); err == nil {
-			err = cmp.Or(os.MkdirAll(filepath.Dir(s.Path), 0o777), os.WriteFile(s.unfinished(), nil, 0o600))
+			err = w.inTarget(s.Path, func(root *os.Root, name string) error {
+				return cmp.Or(root.MkdirAll(filepath.Dir(name), private), root.WriteFile(w.unfinished(name), nil, 0o600))
+			})
 		}
 	}
 	return r, err
@@ -214,7 +222,7 @@ func (w *watcher) move(dir string, paths []string, aside string) error {
 		}
 		below, err := filepath.Rel(dir, path)
 		to := filepath.Join(dir, aside, below)
-		if err := cmp.Or(err, os.MkdirAll(filepath.Dir(to), 0o777), os.Rename(path, to)); err != nil {
+		if err := cmp.Or(err, os.MkdirAll(filepath.Dir(to), private), os.Rename(path, to)); err != nil {
 			return err
 		}
 	}
@@ -227,22 +235,26 @@ func (w *watcher) fill(paths []string) error {
 		if _, wanted := slices.BinarySearch(paths, s.Path); !wanted {
 			return nil
 		}
-		f, err := os.OpenFile(s.unfinished(), os.O_WRONLY, 0)
-		if err != nil {
-			return err
-		}
-		return errors.Join(copyRange(io.NewOffsetWriter(f, s.Offset), restored, 0, s.Length), f.Close())
+		return w.inTarget(s.Path, func(root *os.Root, name string) error {
+			f, err := root.OpenFile(w.unfinished(name), os.O_WRONLY, 0)
+			if err != nil {
+				return err
+			}
+			return errors.Join(copyRange(io.NewOffsetWriter(f, s.Offset), restored, 0, s.Length), f.Close())
+		})
 	})
 }
 
 // publish syncs nothing: every launch compares the files with the checkpoint again.
-func (s slice) publish() error {
-	at := s.unfinished()
-	if s.isLink() {
-		target, err := os.ReadFile(at)
-		return cmp.Or(err, os.Remove(at), os.Symlink(string(target), s.Path))
-	} else if err := cmp.Or(os.Chmod(at, s.Mode), os.Chtimes(at, time.Time{}, time.Unix(0, s.ModifiedNs))); err != nil {
-		return err
-	}
-	return os.Rename(at, s.Path)
+func (w *watcher) publish(s slice) error {
+	return w.inTarget(s.Path, func(root *os.Root, name string) error {
+		at := w.unfinished(name)
+		if s.isLink() {
+			target, err := root.ReadFile(at)
+			return cmp.Or(err, root.Remove(at), root.Symlink(string(target), name))
+		} else if err := cmp.Or(root.Chmod(at, s.Mode.Perm()), root.Chtimes(at, time.Time{}, time.Unix(0, s.ModifiedNs))); err != nil {
+			return err
+		}
+		return root.Rename(at, name)
+	})
 }

@@ -160,7 +160,7 @@ func (s *Session) carer(node int, path string) int {
 // Restore puts the job's checkpoint in place, and returns the program's environment.
 func (s *Session) Restore(ctx context.Context) (env []string, err error) {
 	_, err = s.ask(ctx, func(i int) order {
-		return order{Verb: begin, Greeting: greeting{s.Patterns, s.Run, s.Store, s.Nodes[i].Socket, i, len(s.Nodes), s.Relaunched, s.NodeWait}}
+		return order{Verb: begin, Greeting: greeting{s.Patterns, s.Run, s.Store, s.Nodes[i].Socket, i, len(s.Nodes), s.NodeWait}}
 	})
 	if err != nil {
 		return nil, err

@@ -50,6 +50,3 @@ func (s slice) savedName() string {
 	}
 	return name
 }
-
-// unfinished is where the slice's file is put together.
-func (s slice) unfinished() string { return scratchFor(filepath.Dir(s.Path), s.Path) }

@@ -24,6 +24,7 @@ type watcher struct {
 	observer *observer     // nil until the program may start
 	lister   *lister
 	saved    *record // that was restored
+	first    firstNotes
 	staged   staging
 	marks    map[string]mark // of the outputs in this node's care, at the last set
 	marked   map[string]stamp
@@ -57,6 +58,8 @@ func (w *watcher) serve(ctx context.Context, orders <-chan order, send func(repo
 		var err error
 		select {
 		case <-ctx.Done():
+			w.retireFirst()
+			w.endFirst()
 			if w.lister != nil {
 				w.lister.close()
 			}
@@ -96,7 +99,7 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 		return r, w.fill(o.Paths)
 	case publish:
 		for _, s := range o.Slices {
-			err = cmp.Or(err, s.publish())
+			err = cmp.Or(err, w.publish(s))
 		}
 	case observe:
 		return w.observe(ctx, o.Key, o.Paths)
@@ -105,7 +108,10 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 	case stage:
 		return w.stage(o.Slices)
 	case commit:
-		return w.commit(o)
+		if r, err = w.commit(o); err == nil && r.Against == "" {
+			w.first.saved = true
+			w.retireFirst()
+		}
 	case discard:
 		w.discard()
 	case release:
@@ -116,6 +122,7 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 		r.Read = w.observer.sawReader()
 		if o.Finished {
 			w.observer.exited()
+			w.first.finished = true
 		}
 	}
 	return r, err
@@ -156,7 +163,7 @@ func (w *watcher) begin(g greeting) (err error) {
 		}
 	}
 	for _, dir := range w.dirs() {
-		if err = errors.Join(err, os.MkdirAll(dir, 0o777)); w.Rank == 0 && err == nil {
+		if err = errors.Join(err, os.MkdirAll(dir, private)); w.Rank == 0 && err == nil {
 			err = os.WriteFile(w.sign(dir), nil, 0o600)
 		}
 	}

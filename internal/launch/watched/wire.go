@@ -53,7 +53,6 @@ type greeting struct {
 	Patterns
 	Run, Store, Socket string
 	Rank, Size         int
-	Relaunched         bool
 	NodeWait           time.Duration
 }
 

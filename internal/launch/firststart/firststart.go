@@ -1,0 +1,162 @@
+// Package firststart stands in for a checkpoint while a job of restart files has none. A note says what
+// a directory held when a launch began, so that what an unfinished launch wrote is never taken for input.
+package firststart
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"golang.org/x/sys/unix"
+
+	"halyard.example/kedge/internal/base/errcode"
+)
+
+// straggling is how long a job may go on writing after its note was last touched, if nobody saw it end.
+const straggling = 5 * time.Minute
+
+// Note is the part of a stored note that this package judges by. Its users embed it.
+type Note struct {
+	Store    string           `json:"store,omitempty"`
+	Launcher string           `json:"launcher,omitempty"` // the `kedge run`, if any
+	Inputs   map[string]int64 `json:"inputs,omitempty"`   // the version of each file, by Key; 0 for a directory
+	BeganNs  int64            `json:"began_ns,omitempty"` // 0 unless the launch kept the note alive
+	Ended    bool             `json:"ended,omitempty"`    // the program had gone when the note was last touched
+
+	aliveNs int64
+}
+
+// LauncherOf returns what the launches of one `kedge run` have in common. They are named NAME-N.
+func LauncherOf(launch string) string { return launch[:max(strings.LastIndex(launch, "-"), 0)] }
+
+// Key is a path as JSON can hold it.
+func Key(path string) string {
+	if utf8.ValidString(path) {
+		return path
+	}
+	return strconv.Quote(path)
+}
+
+// Begin returns the note of a launch that starts from these versions of files.
+func Begin(store, launcher string, versions map[string]int64) Note {
+	n := Note{Store: store, Launcher: launcher, Inputs: map[string]int64{}}
+	for path, version := range versions {
+		n.Inputs[Key(path)] = version
+	}
+	return n
+}
+
+func (n *Note) note() *Note { return n }
+
+// Read fills a struct that embeds a Note, and reports whether the file exists.
+func Read(path string, into interface{ note() *Note }) (found bool, err error) {
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	values := json.NewDecoder(bytes.NewReader(text))
+	if err := values.Decode(into); err != nil {
+		return false, errcode.New(errcode.Invalid, "read %s: %w; check the restart files, and delete that file", path, err)
+	}
+	_ = values.Decode(into) // what End has appended, unless that was cut short
+	info, err := os.Stat(path)
+	if err == nil {
+		into.note().aliveNs = info.ModTime().UnixNano()
+	}
+	return true, err
+}
+
+// Writer says who made a change.
+type Writer int
+
+// In order of precedence, where one directory has the changes of several.
+const (
+	Unknown Writer = iota + 1
+	User
+	Job
+)
+
+// WriterOf says who has changed path since the note, for a launch by launcher.
+func (n *Note) WriterOf(path, launcher string) Writer {
+	var stat unix.Stat_t
+	switch {
+	case launcher != "" && launcher == n.Launcher:
+		return Job // between its launches, nobody else has a turn
+	case n.BeganNs == 0 || unix.Lstat(path, &stat) != nil:
+		return Unknown
+	}
+	until := n.aliveNs
+	if !n.Ended {
+		until += int64(straggling)
+	}
+	// The time of modification outlasts a later chmod, or a move to another disk.
+	if stat.Ctim.Nano() <= n.aliveNs || n.BeganNs <= stat.Mtim.Nano() && stat.Mtim.Nano() <= until {
+		return Job
+	}
+	return User
+}
+
+// Changes are the differences between a note and its directory. Each list is sorted.
+type Changes struct {
+	Written     []string // new, and the job's. A new directory stands for all that is in it.
+	Overwritten []string // input that the job has changed
+	Brought     []string // by the user
+	Unknown     []string
+	Gone        []string // input files, by Key
+}
+
+// Compare judges the present versions of a directory's files. New files to which
+// setOf gives the same name, other than "", are all the job's if one is.
+func (n *Note) Compare(now map[string]int64, launcher string, setOf func(path string) string) (c Changes) {
+	isNew := func(path string) bool {
+		_, is := now[path]
+		_, was := n.Inputs[Key(path)]
+		return is && !was
+	}
+	topOf := func(path string) string {
+		for isNew(filepath.Dir(path)) && path != filepath.Dir(path) {
+			path = filepath.Dir(path)
+		}
+		return path
+	}
+	groupOf := func(top string) string {
+		if set := setOf(top); set != "" {
+			return "\x00" + set
+		}
+		return top
+	}
+	paths, writers, present := slices.Sorted(maps.Keys(now)), map[string]Writer{}, map[string]bool{}
+	for _, path := range paths {
+		if present[Key(path)] = true; isNew(path) {
+			group := groupOf(topOf(path))
+			writers[group] = max(writers[group], n.WriterOf(path, launcher))
+		}
+	}
+	for _, path := range paths {
+		writer, jobs := writers[groupOf(path)], &c.Written
+		if !isNew(path) && now[path] != n.Inputs[Key(path)] {
+			writer, jobs = n.WriterOf(path, launcher), &c.Overwritten
+		} else if !isNew(path) || topOf(path) != path {
+			continue
+		}
+		list := map[Writer]*[]string{Job: jobs, User: &c.Brought, Unknown: &c.Unknown}[writer]
+		*list = append(*list, path)
+	}
+	for _, key := range slices.Sorted(maps.Keys(n.Inputs)) {
+		if !present[key] && n.Inputs[key] != 0 {
+			c.Gone = append(c.Gone, key)
+		}
+	}
+	return c
+}

@@ -1,0 +1,24 @@
+# The start note
+
+Until a job of restart files has a checkpoint, nothing says which of its files are input and which a failed launch left. Both
+`--watch` and `kedge files` therefore note what a directory held at the start, and `internal/launch/firststart` judges what has changed.
+
+| Option | Why not |
+|---|---|
+| Trust the note only within one `kedge run` | This was 0.3.0. A stop or a requeue turns a stump into input. |
+| Move aside all that is newer than the note | It takes the input that a user brings after a first try has failed. |
+| Refuse whenever something has changed | A requeued job has nobody to ask. |
+| Save the input as step 0 | A user who corrects the input would get the old one back. |
+
+Chosen: a change belongs to whoever had the turn. Between two launches of one `kedge run`, that is the job. Otherwise the watcher's
+touches of the note say until when the job lived. A file is the job's if its inode changed by then, or if its time of modification lies
+in the launch, which still holds after a `chmod` or a move. If one file of a set is the job's, all are.
+
+A watcher that sees the program gone appends that to the note, and every later change is the user's. If it died, ranks may have written on,
+so the next five minutes count as the job's too. Input that is written in those minutes is moved aside, and the log says so.
+
+`kedge files` has no process that lives as long as the launch, and 0.3.0 never touched its notes. There the writer is unknown, and the
+command stops and names the way on. So it does when the job has changed or removed its own input, which no note can bring back.
+
+The note is kept until a checkpoint is durable or the job has finished, since a saved checkpoint can go with its allocation. After that, a job
+with no checkpoint is one whose store the user has cleared, and its files are input.
