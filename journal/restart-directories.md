@@ -22,6 +22,8 @@ changed, the work is moved aside where that is certainly right: it began with no
 It cannot see a script that empties the directory and starts again on the same nodes with no `restore`, or input that was put on
 the nodes by hand and is missing on a spare before any rank has written.
 
+Later fixes gave the note [a store and a launch](bugs/files-save-earlier-step.md), and [a list of files](start-note.md).
+
 ## What a restore must not replace
 
 `restore --delete job` deleted `job/store`. Comparing with `--store` misses backups and other jobs. Names would refuse the many

@@ -38,6 +38,10 @@ type Checkpoint struct {
 	Job   string
 	Ranks int
 	Taken time.Time
+	// Label is the name that SCR or VeloC gave it, if any.
+	Label string
+	// PassedOver says that the job went back to an earlier checkpoint, and did not go on from this one.
+	PassedOver bool
 
 	store   store.Store
 	atlas   *pb.Atlas
@@ -68,7 +72,7 @@ func Open(ctx context.Context, location string, id uint64) (*Checkpoint, error) 
 	return openWith(location, func(st store.Store) (*Checkpoint, error) { return open(ctx, st, id) })
 }
 
-// OpenStep returns the newest durable checkpoint of a step.
+// OpenStep returns the newest durable checkpoint of a step. It takes one that was passed over only if the step has no other.
 func OpenStep(ctx context.Context, location string, step int64) (*Checkpoint, error) {
 	return openWith(location, func(st store.Store) (*Checkpoint, error) {
 		log, err := ledger.Read(ctx, st)
@@ -76,10 +80,15 @@ func OpenStep(ctx context.Context, location string, step int64) (*Checkpoint, er
 			return nil, err
 		}
 		var steps []int64
+		var own, passed []*pb.DurableEntry
 		for _, d := range slices.Backward(log.Durable) {
-			if d.Lost {
-				continue
+			if d.PassedOver && !d.Lost {
+				passed = append(passed, d)
+			} else if !d.Lost {
+				own = append(own, d)
 			}
+		}
+		for _, d := range append(own, passed...) {
 			record, err := ledger.ReadManifest(ctx, st, d)
 			if err != nil {
 				return nil, err
@@ -126,7 +135,7 @@ func open(ctx context.Context, st store.Store, id uint64) (*Checkpoint, error) {
 
 func newCheckpoint(st store.Store, entry *pb.DurableEntry, record *pb.Record) (c *Checkpoint, err error) {
 	c = &Checkpoint{ID: record.Id, Step: record.Step, Job: record.Job, Ranks: int(record.Size),
-		Taken: time.UnixMilli(record.TakenUnixMs), store: st, atlas: record.Atlas, bundles: make([]part, len(record.Bundles))}
+		Label: record.Label, PassedOver: entry.PassedOver, Taken: time.UnixMilli(record.TakenUnixMs), store: st, atlas: record.Atlas, bundles: make([]part, len(record.Bundles))}
 	for i, b := range record.Bundles {
 		c.bundles[i].key, c.bundles[i].root = ledger.BundleKey(entry.Dir, i, b.Id), b.Root
 	}

@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"os"
-	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -79,7 +78,7 @@ func filesRestoreCommand() *cobra.Command {
 		Short: "Replace a directory with the newest checkpoint's",
 		Long: `Replace a directory, in one step, with the newest checkpoint's. What it held is kept
 beside it, as DIR.replaced-N. If the job has no checkpoint yet, that is no error, and the
-directory stays as the job first found it.`,
+directory is left as the job first found it: what a failed launch has added is moved beside it.`,
 		Example: `  kedge files restore --delete restart
   step=$(kedge files restore --json restart | jq .step)`,
 		Args: cobra.ExactArgs(1),
@@ -88,8 +87,6 @@ directory stays as the job first found it.`,
 			if err != nil {
 				return err
 			}
-			launch, _ := strconv.Atoi(os.Getenv("KEDGE_LAUNCH")) // unset outside `kedge run`
-			o.Relaunched = launch > 1
 			r, err := archive.RestoreDir(cmd.Context(), p, args[0], o)
 			if r.Old != "" {
 				fmt.Fprintln(os.Stderr, "kedge: what the directory held is now in", r.Old)

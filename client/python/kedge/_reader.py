@@ -42,6 +42,7 @@ class Checkpoint(Mapping[str, "Array"]):
         self.step: int = listing["step"]
         self.job: str = listing["job"]
         self.ranks: int = listing["ranks"]
+        self.passed_over: bool = listing["passed_over"]  # a rollback has left it behind
         self._request = {**request, "id": self.id, "step": None}
         self._arrays = {entry["name"]: Array(self._request, entry) for entry in listing["arrays"]}
         if self.ranks == 1 and "rank" not in request:

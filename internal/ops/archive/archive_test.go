@@ -39,7 +39,7 @@ func TestNamesFromACheckpointStayInside(t *testing.T) {
 func TestRanksAreCountedOnlyWithoutGaps(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "run [a]")
 	for _, name := range []string{"r.00", "r.01", "r.02", "r.02.meta", "gap0", "gap2"} {
-		require.NoError(t, create(filepath.Join(dir, name), func(*os.File) error { return nil }))
+		require.NoError(t, create(anywhere{}, filepath.Join(dir, name), func(*os.File) error { return nil }))
 	}
 	n, err := pattern{path: dir + "/./r.%02d"}.count(0)
 	require.NoError(t, err)
@@ -55,5 +55,5 @@ func TestRanksAreCountedOnlyWithoutGaps(t *testing.T) {
 func TestAFileThatGrowsIsNotCopied(t *testing.T) {
 	dir := t.TempDir()
 	require.NoError(t, os.WriteFile(dir+"/a", []byte("longer"), 0o600))
-	require.ErrorContains(t, copyFile(dir+"/b", dir+"/a", 4), "changed while")
+	require.ErrorContains(t, copyFile(anywhere{}, dir+"/b", dir+"/a", 4), "changed while")
 }

@@ -18,8 +18,7 @@ import (
 	"halyard.example/kedge/internal/store"
 )
 
-// inside joins dir and a name from a checkpoint, which may be anything. dir is
-// always new and gets its symbolic links last, so the name alone decides.
+// inside joins dir and a name from a checkpoint, which may be anything.
 func inside(dir, name string) (string, error) {
 	if !filepath.IsLocal(name) {
 		return "", errcode.New(errcode.Unsafe, "the checkpoint's file %q would lie outside the directory", name)
@@ -27,12 +26,38 @@ func inside(dir, name string) (string, error) {
 	return filepath.Join(dir, name), nil
 }
 
+// place is an *os.Root, or anywhere.
+type place interface {
+	MkdirAll(name string, mode fs.FileMode) error
+	OpenFile(name string, flags int, mode fs.FileMode) (*os.File, error)
+}
+
+// anywhere is for paths that no checkpoint has a say in.
+type anywhere struct{}
+
+func (anywhere) MkdirAll(name string, mode fs.FileMode) error { return os.MkdirAll(name, mode) }
+
+func (anywhere) OpenFile(name string, flags int, mode fs.FileMode) (*os.File, error) {
+	return os.OpenFile(name, flags, mode)
+}
+
+// removeAll also removes what lies in read-only directories.
+func removeAll(dir string) error {
+	_ = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() {
+			_ = os.Chmod(path, 0o700) // RemoveAll tells if it mattered
+		}
+		return nil
+	})
+	return os.RemoveAll(dir)
+}
+
 // create makes a new file, and its directories.
-func create(path string, fill func(*os.File) error) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o777); err != nil {
+func create(in place, path string, fill func(*os.File) error) error {
+	if err := in.MkdirAll(filepath.Dir(path), 0o777); err != nil {
 		return err
 	}
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	f, err := in.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
 	if err != nil {
 		return err
 	}
@@ -40,13 +65,13 @@ func create(path string, fill func(*os.File) error) error {
 }
 
 // copyFile copies src to the new file dst, which must come to size bytes.
-func copyFile(dst, src string, size int64) error {
+func copyFile(to place, dst, src string, size int64) error {
 	in, err := os.Open(src)
 	if err != nil {
 		return err
 	}
 	defer in.Close()
-	return create(dst, func(out *os.File) error {
+	return create(to, dst, func(out *os.File) error {
 		// Between file systems the kernel does not copy, and io.Copy's buffer is small.
 		n, err := io.CopyBuffer(struct{ io.Writer }{out}, struct{ io.Reader }{in}, make([]byte, min(size+1, 1<<20)))
 		if err == nil && n != size {

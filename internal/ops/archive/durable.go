@@ -35,7 +35,7 @@ func OpenDurable(ctx context.Context, location string, id uint64, say func(strin
 	}
 	defer leader.Close()
 	whole := slices.DeleteFunc(status.Checkpoints, func(k *pb.CheckpointInfo) bool {
-		return k.State == "lost" || k.PassedOver || id != 0 && k.Id != id
+		return k.State == "lost" || id == 0 && k.PassedOver || id != 0 && k.Id != id
 	})
 	if len(whole) == 0 || unread == nil && whole[len(whole)-1].Id <= c.ID {
 		return c, unread

@@ -22,7 +22,7 @@ import (
 // Export writes the given ranks of c, or all, under dir, which must be new or
 // empty. A file has its name there only once it is whole, verified and synced.
 func Export(ctx context.Context, c *reader.Checkpoint, ranks []int, dir string) (Summary, error) {
-	summary := Summary{Version: formatVersion, ID: c.ID, Step: c.Step, Job: c.Job, Ranks: c.Ranks}
+	summary := Summary{Version: formatVersion, ID: c.ID, Step: c.Step, Job: c.Job, Ranks: c.Ranks, Label: c.Label, Listed: true}
 	if ranks = slices.Compact(slices.Sorted(slices.Values(ranks))); len(ranks) == 0 {
 		for rank := range c.Ranks {
 			ranks = append(ranks, rank)
@@ -61,6 +61,9 @@ func Export(ctx context.Context, c *reader.Checkpoint, ranks []int, dir string) 
 			return summary, err
 		}
 	}
+	if err := each(len(ranks), func(i int) error { return listContents(ctx, filepath.Join(unfinished, rankDir(ranks[i]))) }); err != nil {
+		return summary, err
+	}
 	summary.Bytes = bytes.Load()
 	return summary, publish(ctx, unfinished, dir, ranks, summary)
 }
@@ -90,17 +93,22 @@ func exportRank(ctx context.Context, c *reader.Checkpoint, rank int, dir string,
 	if err := os.Mkdir(dir, 0o700); err != nil {
 		return err
 	}
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
 	paths := make([]string, len(regions))
 	descriptions := map[string]string{}
 	for i, r := range regions {
 		if r.Description != "" {
 			descriptions[r.Name] = r.Description
 		}
-		if paths[i] = filepath.Join(dir, regionsDir, regionFile(r.Name)); r.File {
-			paths[i], err = inside(filepath.Join(dir, filesDir), r.Name)
+		if paths[i] = filepath.Join(regionsDir, regionFile(r.Name)); r.File {
+			paths[i], err = inside(filesDir, r.Name)
 		}
 		if err == nil {
-			err = create(paths[i], func(*os.File) error { return nil })
+			err = create(root, paths[i], func(*os.File) error { return nil })
 		}
 		if err != nil {
 			return fmt.Errorf("rank %d: %w; `kedge export --rank %d --region NAME -` writes it under no name", rank, err, rank)
@@ -114,7 +122,7 @@ func exportRank(ctx context.Context, c *reader.Checkpoint, rank int, dir string,
 	}
 	// A rank may have more files than a process can hold open.
 	return c.Scan(ctx, rank, func(region int, offset int64, data []byte) error {
-		f, err := os.OpenFile(paths[region], os.O_WRONLY, 0)
+		f, err := root.OpenFile(paths[region], os.O_WRONLY, 0)
 		if err != nil {
 			return err
 		}

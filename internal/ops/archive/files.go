@@ -9,8 +9,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/client"
 	"halyard.example/kedge/internal/base/errcode"
@@ -28,12 +31,8 @@ type SaveOptions struct {
 // stands for the process's rank.
 func SaveDir(ctx context.Context, p Process, dir string, o SaveOptions) (Summary, error) {
 	return interruptible(ctx, func() (Summary, error) {
-		dir, err := locate(expand(dir, p.Index))
-		if err != nil {
-			return Summary{}, err
-		}
-		t, unfit := savable(dir, o.AllowEmpty)
-		if unfit != nil && p.Count == 1 {
+		d, unfit := savable(expand(dir, p.Index), o.AllowEmpty)
+		if unfit != nil && p.Count == 1 && !o.Pin {
 			return Summary{}, unfit
 		}
 		k, err := p.open("", "", p.Index, p.Count)
@@ -41,55 +40,67 @@ func SaveDir(ctx context.Context, p Process, dir string, o SaveOptions) (Summary
 			return Summary{}, cmp.Or(unfit, err)
 		}
 		defer k.Close()
-		if unfit != nil {
-			// So that the other ranks fail now, and not at their deadline. Without a step, only they can name a missed pin.
-			_ = k.SkipCall(*cmp.Or(o.Step, new(int64)), flagsFor(o.Pin && o.Step != nil, false), "its directory cannot be saved")
-			return Summary{}, unfit
+		// With a step given, whether to save over checkpoints that cannot be read is the leader's to judge.
+		last, err := k.Probe()
+		if errors.Is(err, client.ErrNone) || o.Step != nil && errors.Is(err, client.ErrUnreachable) {
+			err = nil
 		}
-		saved, err := save(ctx, k, dir, t, o)
-		return Summary{Version: formatVersion, ID: saved.ID, Step: saved.Step, Ranks: p.Count, Bytes: total(t.files(dir, ""))}, err
+		step, pin := *cmp.Or(o.Step, new(last.Step+1)), o.Pin && (err == nil || o.Step != nil)
+		if err = cmp.Or(unfit, err); err == nil {
+			err = k.Protect(treeRegion, d.described)
+		}
+		if err != nil {
+			// So that the other ranks fail now, and not at their deadline, and a missed pin is remembered.
+			_ = k.SkipCall(step, flagsFor(pin, false), "its directory cannot be saved")
+			return Summary{}, err
+		}
+		saved, err := d.save(ctx, k, last, step, o)
+		return Summary{Version: formatVersion, ID: saved.ID, Step: saved.Step, Ranks: p.Count, Bytes: total(d.files)}, err
 	})
 }
 
-func savable(dir string, allowEmpty bool) (tree, error) {
-	if err := checkOnlyRestartFiles(dir); err != nil {
-		return tree{}, err
-	}
-	t, err := readTree(dir)
-	if err == nil && !allowEmpty && len(t.files(dir, "")) == 0 {
-		err = errcode.New(errcode.Invalid, "%s holds no files, and saving it would push out a checkpoint that does; check the path, or give --allow-empty if some ranks write none", dir)
-	}
-	return t, err
+// restartDir is a directory that is fit to be saved.
+type restartDir struct {
+	path      string
+	files     []source
+	described []byte // its tree
+	began     note
 }
 
-func save(ctx context.Context, k *client.Client, dir string, t tree, o SaveOptions) (saved client.Info, err error) {
-	described, err := json.Marshal(t)
+func savable(dir string, allowEmpty bool) (d restartDir, err error) {
+	if d.path, err = locate(dir); err != nil {
+		return d, err
+	} else if err := checkOnlyRestartFiles(d.path); err != nil {
+		return d, err
+	}
+	t, err := readTree(d.path)
 	if err != nil {
-		return saved, err
+		return d, err
+	} else if d.files = t.files(d.path, ""); len(d.files) == 0 && !allowEmpty {
+		return d, errcode.New(errcode.Invalid, "%s holds no files, and saving it would push out a checkpoint that does; check the path, or give --allow-empty if some ranks write none", d.path)
 	}
-	began, err := readNote(dir)
-	if err != nil {
-		return saved, err
+	if d.described, err = json.Marshal(t); err == nil {
+		d.began, err = readNote(d.path)
 	}
-	// With a step given, whether to save over checkpoints that cannot be read is the leader's to judge.
-	last, err := k.Probe()
-	if err != nil && !errors.Is(err, client.ErrNone) && (o.Step == nil || !errors.Is(err, client.ErrUnreachable)) {
-		return saved, err
-	}
+	return d, err
+}
+
+func (d restartDir) save(ctx context.Context, k *client.Client, last client.Info, step int64, o SaveOptions) (saved client.Info, err error) {
 	// This run restores nothing, so the leader refuses it unless it vouches for the directory.
-	continues := last.ID != 0 && began == noteOf(last)
-	if err = k.Protect(treeRegion, described); err == nil {
-		err = take(k, t.files(dir, ""), *cmp.Or(o.Step, new(last.Step+1)), flagsFor(o.Pin, continues))
+	against := d.began.against(k.Store(), last, step)
+	continues := last.ID != 0 && against == ""
+	if doubt := d.began.doubt(o.Step != nil); continues && doubt != "" {
+		k.Hold(doubt)
 	}
-	if err == nil {
+	if err = take(k, d.files, step, flagsFor(o.Pin, continues)); err == nil {
 		saved, err = k.Wait(client.Saved, client.Forever)
 	}
 	if errors.Is(err, client.ErrUnsafe) && last.ID != 0 && !continues {
-		return saved, fmt.Errorf("%s does not go on from the job's newest checkpoint; run `kedge files restore` before the program (%w)", dir, err)
+		return saved, fmt.Errorf("%s does not go on from the job's newest checkpoint; %s (%w)", d.path, against, err)
 	} else if err != nil {
 		return saved, err
 	}
-	if err := noteOf(saved).write(ctx, dir); err != nil || !o.Durable {
+	if err := noteOf(k, saved).write(ctx, d.path); err != nil || !o.Durable {
 		return saved, err
 	}
 	return k.Wait(client.Durable, client.Forever)
@@ -97,9 +108,8 @@ func save(ctx context.Context, k *client.Client, dir string, t tree, o SaveOptio
 
 // RestoreOptions are the settings of RestoreDir.
 type RestoreOptions struct {
-	Delete     bool // what the directory held, instead of keeping it aside
-	AsIs       bool // with no checkpoint, start from whatever the directory holds
-	Relaunched bool // by `kedge run`, after a failure
+	Delete bool // what the directory held, instead of keeping it aside
+	AsIs   bool // with no checkpoint, start from whatever the directory holds
 }
 
 // Restored is the result of RestoreDir. Its ID is 0 if the job has no checkpoint yet.
@@ -113,44 +123,50 @@ type Restored struct {
 func RestoreDir(ctx context.Context, p Process, dir string, o RestoreOptions) (Restored, error) {
 	return interruptible(ctx, func() (Restored, error) {
 		r := Restored{Summary: Summary{Version: formatVersion, Ranks: p.Count}}
-		dir, err := replaceable(expand(dir, p.Index))
-		if err != nil {
-			return r, err
+		dir, unfit := replaceable(expand(dir, p.Index))
+		if unfit != nil && p.Count == 1 {
+			return r, unfit
 		}
 		k, err := p.open("", "", p.Index, p.Count)
 		if err != nil {
-			return r, err
+			return r, cmp.Or(unfit, err)
 		}
 		defer k.Close()
+		var fresh string
+		if _, err = k.Probe(); unfit == nil && (err == nil || errors.Is(err, client.ErrLost)) {
+			fresh, unfit = p.claim(ctx, dir)
+		}
+		defer func() {
+			if fresh != "" && r.Old != fresh {
+				_ = removeAll(fresh) // the next restore moves away what stays
+			}
+		}()
+		// A rank that is unfit still takes part, or the others would wait for it.
 		info, entries, described, err := restore(k)
 		for errors.Is(err, client.ErrLost) { // each time, one more checkpoint is ruled out
 			info, entries, described, err = restore(k)
 		}
-		if errors.Is(err, client.ErrNone) || errors.Is(err, client.ErrReplaced) && p.overtaken(ctx) {
-			if p.Count == 1 {
-				return r, nil
-			}
-			r.Old, err = startAlike(ctx, dir, o)
+		if unfit != nil {
+			return r, unfit
+		} else if errors.Is(err, client.ErrNone) || errors.Is(err, client.ErrReplaced) && p.overtaken(ctx) {
+			r.Old, err = startAlike(ctx, dir, k.Store(), o.AsIs)
 			return r, err
-		} else if err != nil {
-			return r, err
+		} else if err == nil && fresh == "" { // only the first probe failed
+			fresh, err = p.claim(ctx, dir)
 		}
-		fresh, err := makeFresh(dir)
-		if err != nil {
-			return r, err
+		if err == nil {
+			r.Bytes, err = build(k, fresh, entries, described)
 		}
-		if r.Bytes, err = build(k, fresh, entries, described); err == nil {
+		if err == nil {
 			r.Old, err = replace(dir, fresh)
 		}
 		if err != nil {
-			if r.Old != fresh {
-				err = errors.Join(err, os.RemoveAll(fresh))
-			}
 			return r, err
 		}
 		r.ID, r.Step = info.ID, info.Step
-		if err = noteOf(info).write(ctx, dir); err == nil && o.Delete && r.Old != "" {
-			r.Old, err = "", os.RemoveAll(r.Old)
+		// The job can go on beside an old directory that will not go.
+		if err = noteOf(k, info).write(ctx, dir); err == nil && o.Delete && r.Old != "" && removeAll(r.Old) == nil {
+			r.Old = ""
 		}
 		return r, err
 	})
@@ -168,11 +184,34 @@ func replaceable(dir string) (string, error) {
 	if err := checkOnlyRestartFiles(dir); err != nil {
 		return "", err
 	}
-	return dir, vfs.MakeDir(filepath.Dir(dir), 0o777)
+	return dir, vfs.MakeDir(filepath.Dir(dir), 0o700)
 }
 
-func makeFresh(dir string) (string, error) {
-	return os.MkdirTemp(filepath.Dir(dir), "."+filepath.Base(dir)+".restoring-")
+// claim makes the directory that will take dir's place. It moves away that of an earlier run's
+// restore, which may only be frozen, and would put an old step in place when it thawed.
+func (p Process) claim(ctx context.Context, dir string) (fresh string, err error) {
+	parent, prefix := filepath.Dir(dir), "."+filepath.Base(dir)+".restoring-"
+	own := fmt.Sprintf("%s%08x-", prefix, uint32(xxh3.HashString(p.run)))
+	n, unread := readNote(dir)
+	if unread != nil {
+		n = note{} // a restore replaces it
+	}
+	if earlier := filepath.Base(n.Restoring); strings.HasPrefix(earlier, prefix) && !strings.HasPrefix(earlier, own) {
+		// It is kept, since it holds dir's old contents for a moment.
+		old, err := makeReplaced(dir)
+		if err != nil {
+			return "", err
+		} else if err := unix.Rename(filepath.Join(parent, earlier), old); errors.Is(err, unix.ENOENT) {
+			os.Remove(old)
+		} else if err != nil {
+			return "", errors.Join(renameError(earlier, err), os.Remove(old))
+		}
+	}
+	if fresh, err = os.MkdirTemp(parent, own); err != nil {
+		return "", err
+	}
+	n.Restoring = filepath.Base(fresh)
+	return fresh, n.write(ctx, dir)
 }
 
 // restore returns the restored files, and their tree if SaveDir made the checkpoint.
@@ -200,16 +239,21 @@ func restore(k *client.Client) (info client.Info, files []client.Entry, describe
 
 // build fills the new directory dir.
 func build(k *client.Client, dir string, files []client.Entry, described []byte) (bytes int64, err error) {
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return 0, err
+	}
+	defer root.Close()
 	var copies errgroup.Group
 	copies.SetLimit(parallel)
 	for _, f := range files {
 		src, unread := k.ReadPath(f.Name)
-		dst, unsafe := inside(dir, f.Name)
+		dst, unsafe := inside(".", f.Name)
 		if err = errors.Join(unread, unsafe); err != nil {
 			break
 		}
 		bytes += f.Bytes
-		copies.Go(func() error { return copyFile(dst, src, f.Bytes) })
+		copies.Go(func() error { return copyFile(root, dst, src, f.Bytes) })
 	}
 	if err := errors.Join(err, copies.Wait()); err != nil {
 		return 0, err

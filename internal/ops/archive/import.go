@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -34,6 +33,7 @@ type ImportOptions struct {
 	Store          string
 	Pin            bool
 	Force          bool // even if the store has checkpoints
+	Edited         bool // the export need not hold what was exported
 }
 
 // input is what an import commits.
@@ -45,7 +45,7 @@ type input struct {
 // Import commits files as one checkpoint, and waits until it is durable. Each
 // process takes an equal share of the ranks.
 func Import(ctx context.Context, p Process, o ImportOptions) (Summary, error) {
-	in, err := o.input()
+	in, err := o.input(p)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -116,6 +116,9 @@ func commit(p Process, summary Summary, shards map[int][]source, sockets []strin
 		clients = make([]*client.Client, len(batch))
 		err := each(len(batch), func(i int) (err error) {
 			clients[i], err = p.open(summary.Job, sockets[batch[i]*len(sockets)/summary.Ranks], batch[i], summary.Ranks)
+			if err == nil && batch[i] == 0 {
+				err = clients[i].Label(summary.Label)
+			}
 			return err
 		})
 		if err == nil {
@@ -176,13 +179,24 @@ func repeated(sources []source) string {
 	return ""
 }
 
-func (o ImportOptions) input() (in input, err error) {
+func (o ImportOptions) input(p Process) (in input, err error) {
 	switch patterns := len(o.Regions) + len(o.Files); {
 	case o.Dir != "" && (patterns > 0 || o.Ranks != 0):
 		return in, errcode.New(errcode.Invalid, "give either the directory of an export, or --region, --file and --ranks; quote a pattern so that it stays one word")
 	case o.Dir != "":
 		in.Summary, err = readSummary(o.Dir)
-		in.sources = func(rank int) ([]source, error) { return exportedSources(filepath.Join(o.Dir, rankDir(rank))) }
+		if err == nil && !in.Listed && !o.Edited && in.Bytes > 0 && p.Index == 0 {
+			err = checkTotal(o.Dir, in.Summary)
+		}
+		listed := in.Listed
+		in.sources = func(rank int) ([]source, error) {
+			dir := filepath.Join(o.Dir, rankDir(rank))
+			sources, err := exportedSources(dir)
+			if err == nil && listed && !o.Edited {
+				err = checkContents(dir)
+			}
+			return sources, err
+		}
 	case patterns == 0:
 		return in, errcode.New(errcode.Invalid, "nothing to import; give --region NAME=PATH, --file PATH, or the directory of an export")
 	case o.Step == nil:
@@ -193,7 +207,7 @@ func (o ImportOptions) input() (in input, err error) {
 	if err == nil && (in.Ranks < 1 || in.Ranks > ranks.Max) {
 		err = errcode.New(errcode.Invalid, "a job has 1 to %d ranks, not %d", ranks.Max, in.Ranks)
 	}
-	in.Version, in.ID, in.Bytes = formatVersion, 0, 0
+	in.Version, in.ID, in.Bytes, in.Listed = formatVersion, 0, 0, false
 	in.Job, in.Step = cmp.Or(o.Job, in.Job), *cmp.Or(o.Step, &in.Step)
 	return in, err
 }
@@ -248,7 +262,7 @@ func exportedSources(dir string) (all []source, _ error) {
 		}
 		for _, s := range sources {
 			if s.file = kind == filesDir; !s.file {
-				if s.name, err = url.PathUnescape(s.name); err != nil {
+				if s.name, err = regionOf(s.name); err != nil {
 					return nil, errcode.New(errcode.Invalid, "%s: %w; write a %% in a region's name as %%25", s.path, err)
 				}
 				s.description = descriptions[s.name]

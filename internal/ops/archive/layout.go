@@ -6,10 +6,12 @@
 //	rank0/regions/NAME     a region's bytes; in NAME, % and / are written %25 and %2F
 //	rank0/files/PATH       a file, under its own name
 //	rank0/regions.json     the description of each region that has one, by name
+//	rank0/contents.json    the size and checksum of each of those
 package archive
 
 import (
 	"fmt"
+	"net/url"
 	"strings"
 
 	"github.com/dustin/go-humanize/english"
@@ -18,6 +20,7 @@ import (
 const (
 	summaryName   = "checkpoint.json"
 	describedName = "regions.json"
+	contentsName  = "contents.json"
 	formatVersion = 1
 	regionsDir    = "regions"
 	filesDir      = "files"
@@ -32,17 +35,33 @@ type Summary struct {
 	Step    int64  `json:"step"`
 	Job     string `json:"job,omitempty"`
 	Ranks   int    `json:"ranks"`
-	Bytes   int64  `json:"bytes"` // that this process moved
+	Bytes   int64  `json:"bytes"`            // that this process moved
+	Label   string `json:"label,omitempty"`  // by which SCR or VeloC knows it
+	Listed  bool   `json:"listed,omitempty"` // each rank of the export has its contents
 }
 
 func rankDir(rank int) string { return fmt.Sprint("rank", rank) }
 
-// regionFile makes one file name of any region's name. url.PathUnescape undoes it.
+const (
+	maxFileName = 255
+	// continued ends a directory that stands for the start of a name that is too long for one file.
+	continued = "%/"
+)
+
+// regionFile makes a file's name of any region's name. regionOf undoes it.
 func regionFile(name string) string {
 	if name == "." || name == ".." {
 		return strings.ReplaceAll(name, ".", "%2E")
 	}
-	return strings.NewReplacer("%", "%25", "/", "%2F").Replace(name)
+	file, rest := strings.NewReplacer("%", "%25", "/", "%2F").Replace(name), ""
+	for room := maxFileName; len(file) > room; room = maxFileName - 1 {
+		file, rest = file[:len(file)-room], continued+file[len(file)-room:]+rest
+	}
+	return file + rest
+}
+
+func regionOf(file string) (string, error) {
+	return url.PathUnescape(strings.ReplaceAll(file, continued, ""))
 }
 
 func (s Summary) String() string {

@@ -2,48 +2,77 @@ package archive
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 
-	"github.com/zeebo/xxh3"
-
 	"halyard.example/kedge/client"
-	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/rankenv"
+	"halyard.example/kedge/internal/launch/firststart"
+	"halyard.example/kedge/internal/store"
 )
 
 // note says where the work in a restart directory began. Each `kedge files` is a
 // run of its own, so this is all that links a save to the command before it. It
 // lies beside the directory, where the program does not see it.
 type note struct {
-	// The checkpoint that the directory was last restored from or saved as.
-	ID   uint64 `json:"id,omitempty"`
-	Step int64  `json:"step,omitempty"`
-	// Or, while the job has none, the fingerprint of what the directory first held.
+	// Releases up to 0.3.0 set no Store. The Inputs are what the directory first held, while the job has no checkpoint.
+	firststart.Note
+	// The checkpoint that the directory was last restored from or saved as, and in which launch.
+	ID     uint64 `json:"id,omitempty"`
+	Step   int64  `json:"step,omitempty"`
+	Launch string `json:"launch,omitempty"`
+	// In place of Inputs, releases up to 0.3.0 kept one fingerprint.
 	Start string `json:"start,omitempty"`
+	// The directory that a restore is filling, beside this one.
+	Restoring string `json:"restoring,omitempty"`
 }
 
-func noteOf(info client.Info) note { return note{ID: info.ID, Step: info.Step} }
+func noteOf(k *client.Client, info client.Info) note {
+	return note{Note: firststart.Note{Store: k.Store()}, ID: info.ID, Step: info.Step, Launch: thisLaunch()}
+}
+
+// thisLaunch differs between one start of the job's script and the next. It is "" where nothing tells them apart.
+func thisLaunch() string {
+	if launch, job := rankenv.Launched(), os.Getenv("SLURM_JOB_ID"); launch != "" || job == "" {
+		return launch
+	}
+	return fmt.Sprintf("slurm-%s.%s", os.Getenv("SLURM_JOB_ID"), os.Getenv("SLURM_RESTART_COUNT"))
+}
+
+// isOf reports whether the note may be of this store. Every store counts its IDs and steps from the same start.
+func (n note) isOf(location string) bool { return n.Store == "" || store.SameName(n.Store, location) }
+
+// against says why a directory with this note, saved as step, does not continue the checkpoint last. It is "" if it does.
+func (n note) against(location string, last client.Info, step int64) string {
+	switch {
+	case !n.isOf(location):
+		return fmt.Sprintf("it belongs to the store %s; check --store, or run `kedge files restore` before the program", n.Store)
+	case n.ID != last.ID || n.Step != last.Step:
+		return "run `kedge files restore` before the program"
+	case step < last.Step:
+		return fmt.Sprintf("that is of step %d, and this is step %d; have the program start from its restart files", last.Step, step)
+	}
+	return ""
+}
+
+// doubt says why a directory that nothing speaks against may still have begun again.
+func (n note) doubt(stepGiven bool) string {
+	switch {
+	case n.Store == "":
+		return "the next was saved from a directory whose note names no store"
+	case n.Launch != thisLaunch() && !stepGiven:
+		return "the next launch saved its directory with no `kedge files restore`"
+	}
+	return ""
+}
 
 func noteName(dir string) string { return "." + filepath.Base(dir) + ".kedge" }
 
 // readNote returns the empty note, which proves nothing, if dir has none.
 func readNote(dir string) (n note, err error) {
-	path := filepath.Join(filepath.Dir(dir), noteName(dir))
-	text, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return n, nil
-	} else if err == nil {
-		err = json.Unmarshal(text, &n)
-	}
-	if err != nil {
-		return n, errcode.New(errcode.Invalid, "read %s: %w; delete that file", path, err)
-	}
-	return n, nil
+	_, err = firststart.Read(filepath.Join(filepath.Dir(dir), noteName(dir)), &n)
+	return n, err
 }
 
 func (n note) write(ctx context.Context, dir string) error {
@@ -51,61 +80,4 @@ func (n note) write(ctx context.Context, dir string) error {
 		return fmt.Errorf("%w; the next save needs it, so keep the directory where you can write beside it", err)
 	}
 	return nil
-}
-
-// noFiles is the fingerprint of a directory that is missing or has no files.
-const noFiles = "no files"
-
-// fingerprint covers the names and bytes of dir's files. It leaves out their
-// times, so that a script may copy the same input in again.
-func fingerprint(dir string) (string, error) {
-	if _, err := os.Lstat(dir); errors.Is(err, fs.ErrNotExist) {
-		return noFiles, nil
-	}
-	t, err := readTree(dir)
-	sources := t.files(dir, "")
-	if err != nil || len(sources) == 0 {
-		return noFiles, err
-	}
-	sum := xxh3.New()
-	for _, s := range sources {
-		fmt.Fprintf(sum, "%q %d\n", s.name, s.bytes)
-		f, err := os.Open(s.path)
-		if err != nil {
-			return "", err
-		}
-		_, err = io.Copy(sum, f)
-		if err := errors.Join(err, f.Close()); err != nil {
-			return "", err
-		}
-	}
-	return fmt.Sprintf("%x", sum.Sum128().Bytes()), nil
-}
-
-// startAlike is a restore for one of several ranks whose job has no checkpoint.
-// If an earlier launch died before its first save, the ranks that survived hold
-// its work and the others do not, and to go on would mix the two. It returns
-// where such work was moved to. That is never deleted, since no checkpoint has it.
-func startAlike(ctx context.Context, dir string, o RestoreOptions) (old string, err error) {
-	now, err := fingerprint(dir)
-	if err != nil {
-		return "", err
-	}
-	before, err := readNote(dir)
-	switch {
-	case err != nil:
-		return "", err
-	case before.Start == "" || o.AsIs:
-		return "", note{Start: now}.write(ctx, dir)
-	case before.Start == now:
-		return "", nil
-	case before.Start == noFiles && o.Relaunched:
-		// Between two launches of one `kedge run`, only the job itself has written.
-		fresh, err := makeFresh(dir)
-		if err != nil {
-			return "", err
-		}
-		return replace(dir, fresh)
-	}
-	return "", errcode.New(errcode.Unsafe, "the job has no checkpoint, and %s has changed since it first started, so the ranks may hold different steps; put back what every rank's directory held then, or give --as-is to start from what they hold now", dir)
 }

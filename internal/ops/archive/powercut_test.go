@@ -13,7 +13,7 @@ import (
 )
 
 func put(t *testing.T, path, text string) {
-	require.NoError(t, create(path, func(f *os.File) error {
+	require.NoError(t, create(anywhere{}, path, func(f *os.File) error {
 		_, err := f.WriteString(text)
 		return err
 	}))
@@ -58,7 +58,7 @@ func TestARestoredDirectoryOutlivesAPowerCut(t *testing.T) {
 		restored, returned := note{ID: 7}, false
 		disk := powercut.Watch(t, system, func(root string) error {
 			n, err := readNote(root + "/restart")
-			if err != nil || n != restored && !returned {
+			if err != nil || n.ID != restored.ID && !returned {
 				return err
 			}
 			return expectText(root+"/restart/sub/f", "ice")

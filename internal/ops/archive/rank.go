@@ -94,8 +94,14 @@ func (s source) unchanged() error {
 	return err
 }
 
-// take hands sources to the agent as one rank's checkpoint.
-func take(k *client.Client, sources []source, step int64, flags client.Flags) error {
+// take hands sources to the agent as one rank's checkpoint, or else tells the other ranks not to wait for it.
+func take(k *client.Client, sources []source, step int64, flags client.Flags) (err error) {
+	called := false
+	defer func() {
+		if !called {
+			_ = k.SkipCall(step, flags, fmt.Sprint("its files cannot be saved: ", err))
+		}
+	}()
 	files := slices.DeleteFunc(slices.Clone(sources), func(s source) bool { return !s.file })
 	if err := tier.CheckStaging(total(files)); err != nil {
 		return err
@@ -112,7 +118,7 @@ func take(k *client.Client, sources []source, step int64, flags client.Flags) er
 		if s.file {
 			path, err := k.WritePath(s.name)
 			if err == nil {
-				copies.Go(func() error { return copyFile(path, s.path, s.bytes) })
+				copies.Go(func() error { return copyFile(anywhere{}, path, s.path, s.bytes) })
 			}
 			return err
 		}
@@ -139,6 +145,7 @@ func take(k *client.Client, sources []source, step int64, flags client.Flags) er
 			return err
 		}
 	}
+	called = true
 	return k.Checkpoint(step, flags)
 }
 

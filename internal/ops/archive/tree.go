@@ -122,7 +122,7 @@ func swap(dir, fresh string) (old string, err error) {
 	if err = unix.Rename(fresh, dir); !errors.Is(err, unix.ENOTEMPTY) && !errors.Is(err, unix.EEXIST) {
 		return "", renameError(dir, err)
 	}
-	if old, err = os.MkdirTemp(filepath.Dir(dir), filepath.Base(dir)+".replaced-"); err != nil {
+	if old, err = makeReplaced(dir); err != nil {
 		return "", err
 	}
 	err = unix.Renameat2(unix.AT_FDCWD, fresh, unix.AT_FDCWD, dir, unix.RENAME_EXCHANGE)
@@ -131,6 +131,8 @@ func swap(dir, fresh string) (old string, err error) {
 			return fresh, os.Remove(old)
 		}
 		return old, nil
+	} else if errors.Is(err, unix.ENOENT) {
+		return "", errors.Join(renameError(dir, err), os.Remove(old))
 	}
 	// NFS and Lustre cannot exchange. There dir is missing for a moment, but never mixed.
 	if err := unix.Rename(dir, old); err != nil {
@@ -140,6 +142,10 @@ func swap(dir, fresh string) (old string, err error) {
 		return "", fmt.Errorf("%w; its old contents are in %s", renameError(dir, err), old)
 	}
 	return old, nil
+}
+
+func makeReplaced(dir string) (string, error) {
+	return os.MkdirTemp(filepath.Dir(dir), filepath.Base(dir)+".replaced-")
 }
 
 func renameError(dir string, err error) error {

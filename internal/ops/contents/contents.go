@@ -32,6 +32,8 @@ type Contents struct {
 	Ranks   int            `json:"ranks"`
 	Arrays  []reader.Array `json:"arrays"`
 	Regions []*Region      `json:"regions"`
+	// PassedOver says that a rollback has left it behind.
+	PassedOver bool `json:"passed_over"`
 }
 
 // Region stands for the regions or files of one name and type, on any ranks.
@@ -47,7 +49,7 @@ type Region struct {
 
 // Of returns the contents with only the global arrays, which takes no reading.
 func Of(c *reader.Checkpoint) *Contents {
-	return &Contents{c.ID, c.Step, c.Job, c.Ranks, append([]reader.Array{}, c.Arrays()...), []*Region{}}
+	return &Contents{c.ID, c.Step, c.Job, c.Ranks, append([]reader.Array{}, c.Arrays()...), []*Region{}, c.PassedOver}
 }
 
 // AddRegions adds what is no part of a global array.

@@ -1,0 +1,102 @@
+package archive
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/launch/firststart"
+	"halyard.example/kedge/internal/launch/watched"
+)
+
+// content is what an export wrote to one file.
+type content struct {
+	Bytes int64  `json:"bytes"`
+	Sum   string `json:"xxh3"`
+}
+
+// contentsOf reads the files in a rank's directory that an import would, and returns them by name.
+func contentsOf(dir string) (map[string]content, error) {
+	t, err := readTree(dir)
+	if err != nil {
+		return nil, err
+	}
+	all := map[string]content{}
+	for _, s := range t.files(dir, "") {
+		if filepath.Dir(s.name) == "." && s.name != describedName {
+			continue
+		}
+		sum := xxh3.New()
+		if err := readInto(sum, s.path); err != nil {
+			return nil, err
+		}
+		all[firststart.Key(s.name)] = content{s.bytes, fmt.Sprintf("%016x", sum.Sum64())}
+	}
+	return all, nil
+}
+
+func listContents(ctx context.Context, dir string) error {
+	all, err := contentsOf(dir)
+	if err != nil {
+		return err
+	}
+	return putJSON(ctx, dir, contentsName, all)
+}
+
+func notAsExported(format string, args ...any) error {
+	return errcode.New(errcode.Invalid, "%s; copy the export again, or give --edited if you have changed it on purpose", fmt.Sprintf(format, args...))
+}
+
+// checkContents fails unless a rank's directory holds what its export wrote.
+func checkContents(dir string) error {
+	var want map[string]content
+	path := filepath.Join(dir, contentsName)
+	text, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(text, &want)
+	}
+	if err != nil {
+		return notAsExported("%s is missing or damaged: %v", path, err)
+	}
+	got, err := contentsOf(dir)
+	if err != nil {
+		return err
+	}
+	for _, name := range slices.Concat(slices.Sorted(maps.Keys(want)), slices.Sorted(maps.Keys(got))) {
+		switch was, is, path := want[name], got[name], filepath.Join(dir, name); {
+		case was == content{}:
+			return notAsExported("%s is not part of the export", path)
+		case is == content{}:
+			return notAsExported("%s is missing", path)
+		case is.Bytes != was.Bytes:
+			return notAsExported("%s has %d bytes, and was exported with %d", path, is.Bytes, was.Bytes)
+		case is != was:
+			return notAsExported("%s does not hold what was exported", path)
+		}
+	}
+	return nil
+}
+
+// checkTotal is all that can be checked of an export by 0.3.0 or earlier, which listed nothing.
+func checkTotal(dir string, summary Summary) error {
+	var bytes int64
+	for rank := range summary.Ranks {
+		sources, err := exportedSources(filepath.Join(dir, rankDir(rank)))
+		// The export of a watched set rewrote its records after it had counted them. They have each file's size.
+		if err != nil || slices.ContainsFunc(sources, func(s source) bool { return !s.file && s.name == watched.RecordRegion }) {
+			return err
+		}
+		bytes += total(sources)
+	}
+	if bytes != summary.Bytes {
+		return notAsExported("%s holds %d bytes, and was exported with %d", dir, bytes, summary.Bytes)
+	}
+	return nil
+}

@@ -1,0 +1,134 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/rankenv"
+	"halyard.example/kedge/internal/launch/firststart"
+)
+
+// startAlike is the restore of a job that has no checkpoint. A launch that died before its first
+// save has left half a round, or a round on some ranks only, and to go on would mix two steps. It
+// returns where such work was moved to. That is never deleted, since no checkpoint has it.
+func startAlike(ctx context.Context, dir, location string, asIs bool) (old string, err error) {
+	now, err := versionsIn(dir)
+	if err != nil {
+		return "", err
+	}
+	launcher := firststart.LauncherOf(rankenv.Launched())
+	if !asIs {
+		written, err := writtenSinceStart(dir, location, launcher, now)
+		if err == nil && len(written) > 0 {
+			if old, err = moveOut(dir, written); err == nil {
+				now, err = versionsIn(dir)
+			}
+		}
+		if err != nil {
+			return old, err
+		}
+	}
+	return old, note{Note: firststart.Begin(location, launcher, now)}.write(ctx, dir)
+}
+
+// writtenSinceStart returns what the job has added to dir, and fails if taking that away would not give its first state.
+func writtenSinceStart(dir, location, launcher string, now map[string]int64) ([]string, error) {
+	before, err := readNote(dir)
+	if err != nil || before.ID != 0 || !before.isOf(location) || before.Store == "" && before.Start == "" {
+		return nil, err
+	}
+	refusal := errcode.New(errcode.Unsafe, "the job has no checkpoint, and %s has changed since it first started, so its files or the ranks may hold different steps; "+
+		"put back what every rank's directory held then, or give --as-is to start from what they hold now", dir)
+	if before.Start != "" {
+		if sum, err := fingerprint(dir); err != nil || sum != before.Start {
+			return nil, cmp.Or(err, refusal)
+		}
+		return nil, nil
+	}
+	if launcher == "" || launcher != before.Launcher {
+		// An empty directory is no reason to refuse.
+		now = maps.Clone(now)
+		maps.DeleteFunc(now, func(_ string, version int64) bool { return version == 0 })
+	}
+	c := before.Compare(now, launcher, func(string) string { return "" })
+	if len(slices.Concat(c.Overwritten, c.Unknown, c.Gone)) > 0 {
+		return nil, refusal
+	}
+	return c.Written, nil
+}
+
+// versionsIn hashes what dir holds, by name. It leaves out the times, so that a script may copy the same input in again.
+func versionsIn(dir string) (map[string]int64, error) {
+	versions := map[string]int64{}
+	t, err := readTreeIfAny(dir)
+	for _, e := range t.Entries {
+		name, sum := string(e.Path), xxh3.New()
+		if fmt.Fprintf(sum, "%q", e.Target); e.Mode.IsRegular() && err == nil {
+			err = readInto(sum, filepath.Join(dir, name))
+		}
+		if !e.Mode.IsDir() {
+			versions[name] = int64(sum.Sum64() | 1)
+		} else if name != "." {
+			versions[name] = 0
+		}
+	}
+	return versions, err
+}
+
+func readTreeIfAny(dir string) (tree, error) {
+	if _, err := os.Lstat(dir); errors.Is(err, fs.ErrNotExist) {
+		return tree{}, nil
+	}
+	return readTree(dir)
+}
+
+// fingerprint is the Start of a note that 0.3.0 wrote.
+func fingerprint(dir string) (string, error) {
+	t, err := readTreeIfAny(dir)
+	sources := t.files(dir, "")
+	if err != nil || len(sources) == 0 {
+		return "no files", err
+	}
+	sum := xxh3.New()
+	for _, s := range sources {
+		fmt.Fprintf(sum, "%q %d\n", s.name, s.bytes)
+		if err := readInto(sum, s.path); err != nil {
+			return "", err
+		}
+	}
+	return fmt.Sprintf("%x", sum.Sum128().Bytes()), nil
+}
+
+func readInto(w io.Writer, path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	_, err = io.CopyBuffer(w, struct{ io.Reader }{f}, make([]byte, 256<<10))
+	return errors.Join(err, f.Close())
+}
+
+// moveOut moves names from dir to a new directory beside it.
+func moveOut(dir string, names []string) (old string, err error) {
+	if old, err = makeReplaced(dir); err != nil {
+		return "", err
+	}
+	for _, name := range names {
+		to := filepath.Join(old, name)
+		if err := cmp.Or(os.MkdirAll(filepath.Dir(to), 0o700), os.Rename(filepath.Join(dir, name), to)); err != nil {
+			return old, err
+		}
+	}
+	return old, nil
+}

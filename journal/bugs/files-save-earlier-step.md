@@ -1,0 +1,15 @@
+# `kedge files save` vouched for directories that did not continue the job
+
+Scripts: connectors/files-save-earlier-step, connectors/files-save-into-other-store and known/files-start-over. A model that tested the connectors found the first two, and the third was a known issue.
+
+**How it showed.** Step 30 pushed out step 9000. One ensemble member's directory pushed out another's checkpoints. A launch that restored nothing began at day 0, and pushed out a month.
+
+**Cause.** A save passed `KEDGE_REPLACE` whenever its note had the newest checkpoint's ID and step. That switched off the leader's check of steps, every store counts IDs alike, and the note outlived the directory's contents.
+
+**Fix.** The note also names the store and the launch. Another store or an earlier step is refused. A save with no `--step`, in a launch that has not restored, holds the checkpoint before it, and so does the first save after a note of 0.3.0. Refusing those would stop scripts that work today. Outside both `kedge run` and Slurm, nothing tells launches apart, so there only `--step` shows a new start.
+
+A save of an unchanged directory under a later step is still accepted. It stores the same bytes again, and some ranks' directories rightly never change.
+
+**Test.** The three scripts, and `TestTheNotesOfRelease030AreRead`.
+
+**Cost.** One pin after the upgrade, and one for each launch that neither restores nor gives steps. A moved store needs one `kedge files restore`.
