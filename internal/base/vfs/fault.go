@@ -3,6 +3,7 @@ package vfs
 import (
 	"errors"
 	"io/fs"
+	"slices"
 	"syscall"
 )
 
@@ -23,7 +24,7 @@ func Classify(err error) Fault {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return Missing
-	case errors.Is(err, syscall.EIO), errors.Is(err, syscall.EBADMSG):
+	case slices.ContainsFunc(mediumErrors, func(bad error) bool { return errors.Is(err, bad) }):
 		return Damaged
 	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
 		return Full
