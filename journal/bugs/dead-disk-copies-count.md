@@ -1,10 +1,19 @@
 # dead-disk-copies-count
 
-Script: `core/dead-disk-copies-count`. A model that tested the core under load and faults found it. **It is open**, and no fix has been tried. These are the finder's notes.
+Script: `core/dead-disk-copies-count`. A model that tested the core under load and faults found it.
 
-- Class: loss. Rank: 2 (a dead disk, and much later one node).
-- Promise: P1a, S16, S6, O2.
-- For users: when a node's disk dies but the node stays up, the copies that were on it still count as good, so nothing is repaired, and a pin that waits for the store is lost with the next node.
-- How it showed: ext4 under one agent was shut down, so every open gave EIO. The job saved on, and status said "1 disk out of use". After 20 s the pin had one readable copy, yet `kedge list` showed nothing short of copies. The other holder died, and the pin was lost. If the first node dies with its disk, repair takes seconds and the pin survives. The same holds for owed checkpoints, and for the newest one once the job has stopped saving.
-- Cause: internal/node/holdings/set.go:102 reports every file as `Synced` whatever `Disk.Trouble` says. upkeep.go:40 (`reportMissing`) notices only ENOENT. The leader's `redundant` (coordinator/copies.go:118) and `surplus` (surplus.go:31) ignore `diskTrouble`. Only a read finds out, and a pin that waits its turn is not read.
-- Fix: once a disk fails, or has stalled for long, probe each of its files, and report those that cannot be read as damaged. Or have `redundant` leave out files on a disk in lasting trouble, without dropping them.
+**How it showed.** A node's disk died, and the node stayed up. A pin that waited for the store had one copy there, which still counted, so
+nothing was repaired. The pin was lost with its other holder.
+
+**Cause.** The agent's only look at an idle file was an `lstat`, which the kernel answers from its cache, and only "no such file" counted.
+
+**Fix.** Every 10 s the agent reads the first block of each file, past the page cache. A file that is missing or gives a medium error is
+reported as damaged at once, and one with any other error the second time. If a read hangs for 30 s, all files are reported. The leader then
+repairs as for any damage, and a disk that comes back has its copies verified and counted again. Nothing is deleted on this evidence.
+
+Having the leader discount every disk in trouble was the other option. Trouble is only noticed by writes, so it misses a node that has stopped
+saving, and it would copy everything off a disk that is merely full or read-only.
+
+**Tests.** The script, `TestAFileThatKeepsFailingIsReported` and `TestTheFilesOfADiskThatHangsAreReported`.
+
+**Cost.** One 4 KiB read for each file every 10 s. Decay in the rest of a file is still found only when that is read.

@@ -11,8 +11,12 @@ import (
 	"halyard.example/kedge/internal/node/tier"
 )
 
-// stallCheck is how often a copy that is being written looks whether it should do without the disk.
-const stallCheck = time.Second / 4
+const (
+	// stallCheck is how often a copy that is being written looks whether it should do without the disk.
+	stallCheck = time.Second / 4
+	// diskRest is the time between tries of a disk that has failed, for a copy that has nowhere else to go.
+	diskRest = time.Second
+)
 
 // Own is a bundle in the buffers that this node's ranks have filled. It is a holding from its seal. It then moves
 // to the disk, or else to memory of its own, and so frees the buffers for the next snapshot.
@@ -30,8 +34,11 @@ type Own struct {
 	forms   map[uint32][]bundle.Form
 	index   *bundle.Index
 	hurried bool  // the ranks have called again
-	diskErr error // why the disk will never have it
+	diskErr error // why the disk is not to be counted on for it
 	moved   *Holding
+	// Sent is the bytes that the peers have, all together. Whoever sends them keeps it up to date.
+	Sent     int64
+	furthest int64
 }
 
 // NewOwn starts a bundle. Its methods are called with the board's lock held, but for Wait.
@@ -115,7 +122,7 @@ func (o *Own) Written() int64 {
 	return o.toDisk.file.Written()
 }
 
-// State reports whether the bundle has moved to the disk, or to memory, and why the disk will never have it, if that is known.
+// State reports whether the bundle has moved to the disk, or to memory, and why the disk has failed it, if it has.
 func (o *Own) State() (synced, kept bool, diskErr error) {
 	return o.moved != nil && o.moved.File != nil, o.moved != nil && o.moved.Kept != nil, o.diskErr
 }
@@ -143,12 +150,13 @@ func (o *Own) run() {
 		return
 	}
 	if o.diskErr == nil {
-		if err := o.write(); err != nil && o.moved == nil && !o.GivenUp() {
+		if err := o.write(o.settled); err != nil && o.moved == nil && !o.GivenUp() {
 			o.diskErr = err
 			set.Log.Error("cannot write a bundle to the disk", "bundle", Name(o.id), "error", o.diskErr)
 			set.Notify()
 		}
 	}
+	tried := time.Now()
 	// The save may push out an older checkpoint, whose memory this one then gets.
 	for o.moved == nil && set.Await(o.ctx, func() bool { return o.settled() || o.hurried }) == nil && !o.GivenUp() {
 		in := set.newIntake(o.id, o.diskErr)
@@ -160,26 +168,37 @@ func (o *Own) run() {
 			case <-o.ctx.Done():
 			}
 		}
-		// A node with neither disk nor memory for it must not keep its ranks from their buffers, once the store has the bundle.
-		if set.Lock(); o.moved == nil && set.Disk != nil && slices.Contains(set.Orders.Dispensable, o.id) {
-			set.Drop(o.id)
+		if set.Lock(); o.moved != nil || set.Disk == nil {
+			continue
 		}
+		// A node with neither disk nor memory for it must not keep its ranks from their buffers, once the store has the bundle.
+		if slices.Contains(set.Orders.Dispensable, o.id) {
+			set.Drop(o.id)
+		} else if time.Since(tried) > diskRest && !o.GivenUp() {
+			// No later checkpoint would try the disk, since none is admitted without these buffers.
+			o.toDisk = set.newIntake(o.id, nil)
+			_ = o.write(func() bool { return true })
+			tried = time.Now()
+		}
+	}
+	if o.moved != nil && o.moved.File != nil {
+		o.diskErr = nil
 	}
 }
 
-// write moves the bundle to the disk. It gives that up if the disk has stalled, but only once the attempt no longer needs it.
-func (o *Own) write() error {
-	set := o.set
+// write moves the bundle to the disk. It gives that up if the disk has stalled, but only if mayStop, which is called with the lock held.
+func (o *Own) write(mayStop func() bool) error {
+	set, in := o.set, o.toDisk
 	set.Unlock()
 	defer set.Lock()
-	defer o.toDisk.abort()
+	defer in.abort()
 	ended := make(chan error, 1)
-	start := sync.OnceFunc(func() { go func() { ended <- o.moveTo(o.toDisk) }() })
+	start := sync.OnceFunc(func() { go func() { ended <- o.moveTo(in) }() })
 	for {
 		stall := set.Disk.Stalled()
 		set.Lock()
-		needless := o.settled()
-		o.toDisk.file.Yields.Store(!needless && !o.hurried)
+		needless := mayStop()
+		in.file.Yields.Store(!needless && !o.hurried)
 		set.Unlock()
 		if stall == nil {
 			start()
@@ -212,7 +231,9 @@ func (o *Own) moveTo(in *Intake) error {
 	}
 	refs := x.Refs()
 	err := set.Sched.Each(len(refs), set.Sched.Width(x.Bytes()), func(i int) error {
-		set.Sched.Restoring.GiveWay(in.ctx)
+		if set.cramped.Load() == 0 { // or else a restore waits for this
+			set.Sched.Restoring.GiveWay(in.ctx)
+		}
 		p := o.chunk(refs[i])
 		return in.take(ChunkOf(x, refs[i], p.Form), func() error { return in.backing.Add(in.ctx, refs[i], p) })
 	})

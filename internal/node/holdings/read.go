@@ -4,10 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"syscall"
 	"time"
 
+	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/codec"
 	"halyard.example/kedge/internal/node/tier"
@@ -89,6 +88,9 @@ func (set *Set) readFile(ctx context.Context, file *tier.Stored, ref bundle.Ref)
 		defer set.reading.Release(1)
 		var r result
 		r.p, r.release, r.err = IntoRoom(func(room []byte) (bundle.Packed, error) { return file.Read(ref, room) })
+		if r.err == nil {
+			set.delivered.Add(int64(file.Index.Len(ref)))
+		}
 		select {
 		case results <- r:
 		case <-ctx.Done():
@@ -120,10 +122,10 @@ func Check(x *bundle.Index, ref bundle.Ref, p *bundle.Packed) error {
 
 // DiskError counts a file that is gone or unreadable as corrupt, since asking again will not help.
 func DiskError(err error) error {
-	switch {
+	switch fault := vfs.Classify(err); {
 	case err == nil:
 		return nil
-	case errors.Is(err, fs.ErrNotExist), errors.Is(err, syscall.EIO):
+	case fault == vfs.Missing, fault == vfs.Damaged:
 		return fmt.Errorf("on disk: %w: %w", bundle.ErrCorrupt, err)
 	}
 	return fmt.Errorf("on disk: %w", err)
@@ -144,7 +146,7 @@ func (set *Set) Read(ctx context.Context, id uint64, ref bundle.Ref, raw bool) (
 		return p, nil, transfer.ErrMissing
 	}
 	// The peer gives up by then, and a disk that hangs must not keep the turn.
-	ctx, cancel := context.WithTimeout(ctx, servePatience)
+	ctx, cancel := set.WhileDiskDelivers(ctx, 0, servePatience, ErrSlowDisk)
 	defer cancel()
 	failure := transfer.ErrMissing
 	for _, read := range []Read{set.ReadBuffer(nil), set.ReadHeld} {
@@ -162,6 +164,9 @@ func (set *Set) Read(ctx context.Context, id uint64, ref bundle.Ref, raw bool) (
 }
 
 const servePatience = 10 * time.Second
+
+// ErrSlowDisk ends a read of a disk that gives too little.
+var ErrSlowDisk = errors.New("its disk does not answer")
 
 // verified is read, for chunks that are verified, and unpacked if they must be raw.
 func (set *Set) verified(read Read, raw bool) Read {

@@ -5,12 +5,14 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/board"
+	"halyard.example/kedge/internal/node/sched"
 	"halyard.example/kedge/internal/node/tier"
 )
 
@@ -32,18 +34,21 @@ type Set struct {
 	serving    Turns
 	reading    *semaphore.Weighted // bounds the threads that a hung disk can hold
 	background sync.WaitGroup      // goroutines that touch the disk
+	delivered  atomic.Int64
+	cramped    atomic.Int32 // restores that wait for a buffer
 
 	// The board's lock guards what follows.
 	all         map[uint64]*Holding
 	damage      []*pb.Damage
 	damageCount uint64
+	damageNews  sched.Signal
 }
 
 // Open returns a set with no copies. Those on the disk come with Mount.
 func Open(b *board.Board, caps Caps) (_ *Set, err error) {
 	set := &Set{Board: b, Caps: caps, serving: NewTurns(), all: map[uint64]*Holding{}, reading: semaphore.NewWeighted(int64(16 + runtime.NumCPU()))}
 	// Memory that the user has not asked for is for copies, if there is no disk, and not for spare buffers.
-	set.Pool = tier.Limits{Bytes: caps.Memory, Lean: caps.AutoMemory}.NewPool(b.Sched, set.Wake.Fire)
+	set.Pool = tier.Limits{Bytes: caps.Memory, Lean: caps.AutoMemory, Life: b.Life}.NewPool(b.Sched, set.Wake.Fire)
 	go set.trimRooms()
 	if !caps.Diskless {
 		if set.Disk, err = tier.OpenDisk(caps.Dir, caps.Disk, set.Wake.Fire); err != nil {
@@ -65,15 +70,17 @@ func (set *Set) Mount(identity string) (records string, err error) {
 		for dir, bytes := range set.Disk.Others() {
 			set.Log.Warn("--dir also has copies that another store's job may need; delete them if that job is over", "dir", dir, "bytes", bytes)
 		}
-		for id, cause := range found.Damaged {
-			set.ReportDamage(id, set.Name, cause)
-		}
 		set.Lock()
 		for _, file := range found.Files {
 			set.hold(&Holding{Index: file.Index, root: file.Index.Root(), File: file})
 		}
 		set.Unlock()
+		for id, cause := range found.Damaged {
+			set.ReportDamage(id, set.Name, cause)
+		}
 		set.background.Go(set.tendDisk)
+		set.background.Go(set.markFiles)
+		go set.probeFiles()
 	}
 	return records, nil
 }

@@ -1,8 +1,6 @@
 package holdings
 
 import (
-	"io/fs"
-	"maps"
 	"slices"
 
 	"halyard.example/kedge/internal/base/tick"
@@ -20,7 +18,6 @@ func (set *Set) tendDisk() {
 		case <-set.Life.Done():
 		}
 		err := set.Disk.Tend()
-		set.reportMissing()
 		set.Lock()
 		// Until a leader has spoken, the list that the last agent left stands.
 		ids, told := slices.Sorted(slices.Values(set.Orders.Dispensable)), set.Orders.Copies > 0
@@ -33,18 +30,6 @@ func (set *Set) tendDisk() {
 			set.Log.Warn("cannot keep up this node's directory", "error", err)
 		}
 		failing = err != nil
-	}
-}
-
-// reportMissing tells the leader of files that were removed, so that it counts them no more and has them replaced.
-func (set *Set) reportMissing() {
-	set.Lock()
-	held := slices.Collect(maps.Values(set.all))
-	set.Unlock()
-	for _, h := range held {
-		if h.File != nil && h.File.Missing() && set.Get(h.Index.ID) == h {
-			set.ReportDamage(h.Index.ID, set.Name, DiskError(fs.ErrNotExist))
-		}
 	}
 }
 

@@ -19,7 +19,7 @@ func (r *Reader) CheckHeld(ctx context.Context, h *holdings.Holding) error {
 			return err
 		}
 	}
-	return r.checkTier(ctx, r.held(h, r.src.Patience))
+	return r.checkTier(ctx, r.held(h, 0, r.src.Patience))
 }
 
 // CheckBuffers verifies what the ranks' buffers have of the bundle.

@@ -24,7 +24,7 @@ const (
 	stragglerGrace = 50 * time.Millisecond
 	// hedgeDelay is how long this node's disk may take over a chunk before other holders join in.
 	hedgeDelay = 500 * time.Millisecond
-	// After storeHedges times as long, the disk is passed over if the store has the bundle.
+	// After storeHedges times as long, a disk that crawls is passed over if the store has the bundle.
 	storeHedges = 6
 	// backgroundBeat is the beat on which a full node starts the reads that no rank waits for.
 	backgroundBeat = time.Second / 32
@@ -67,13 +67,13 @@ func (r *Reader) Read(ctx context.Context, o *Order) error {
 		o.skipBuffers = false
 		var holders []*origin
 		for _, peer := range r.holders(t) {
-			holders = append(holders, r.peer(peer))
+			holders = append(holders, r.peer(peer, t.source.StoreKey != "" && !r.storeFailed))
 		}
 		h := r.src.held.Get(r.Bundle.Id)
 		if h != nil && t.source.StoreKey != "" {
-			pass(hedged(r.held(h, storeHedges*r.src.HedgeDelay), holders)...)
+			pass(hedged(r.held(h, transfer.CrawlRate, storeHedges*r.src.HedgeDelay), holders)...)
 		} else if h != nil {
-			pass(hedged(r.held(h, r.src.Patience), holders)...)
+			pass(hedged(r.held(h, 0, r.src.Patience), holders)...)
 		}
 		pass(holders...)
 		// What one holder lacked, or was slow with, goes to each of the others, the fastest first.
@@ -85,13 +85,14 @@ func (r *Reader) Read(ctx context.Context, o *Order) error {
 		}
 		if err == nil {
 			err = r.storePass(ctx, t, o)
+			r.storeFailed = t.answers[theStore] != nil && !errors.Is(t.answers[theStore], errNotGranted)
 		}
 		// A slow disk is better than none. It also says whether what it was taken away from is corrupt.
 		if h != nil && !errors.Is(t.answers[theStore], errNotGranted) {
-			if errors.Is(t.answers["node "+r.src.Name], errSlowDisk) {
+			if errors.Is(t.answers["node "+r.src.Name], holdings.ErrSlowDisk) {
 				delete(t.answers, "node "+r.src.Name)
 			}
-			pass(r.held(h, r.src.Patience))
+			pass(r.held(h, 0, r.src.Patience))
 		}
 		return len(o.Refs) == 0, err
 	})
@@ -111,14 +112,13 @@ func (r *Reader) buffers(o *Order) *origin {
 	return &origin{node: r.src.Name, tier: &r.tiers.memory, read: r.turns(theBuffers).Limit(r.src.held.ReadBuffer(o.Place))}
 }
 
-var errSlowDisk = errors.New("its disk does not answer")
-
-func (r *Reader) held(h *holdings.Holding, patience time.Duration) *origin {
+// held gives up on a disk that has delivered no more than rate bytes a second for patience.
+func (r *Reader) held(h *holdings.Holding, rate float64, patience time.Duration) *origin {
 	read := r.turns(r.src.Name).Limit(r.src.held.ReadHeld)
 	from := &origin{node: r.src.Name, tier: &r.tiers.memory, read: read}
 	if h.Kept == nil {
 		from.tier, from.read = &r.tiers.disk, func(ctx context.Context, x *bundle.Index, ref bundle.Ref) (bundle.Packed, func(), error) {
-			ctx, cancel := context.WithTimeoutCause(ctx, patience, errSlowDisk)
+			ctx, cancel := r.src.held.WhileDiskDelivers(ctx, int64(rate*patience.Seconds()), patience, holdings.ErrSlowDisk)
 			defer cancel()
 			if from.slow != nil {
 				defer time.AfterFunc(r.src.HedgeDelay, from.slow).Stop()
@@ -129,9 +129,13 @@ func (r *Reader) held(h *holdings.Holding, patience time.Duration) *origin {
 	return from
 }
 
-func (r *Reader) peer(p *pb.Peer) *origin {
+func (r *Reader) peer(p *pb.Peer, hasty bool) *origin {
+	fetch := r.src.Peers.Read
+	if hasty {
+		fetch = r.src.Peers.ReadHastily
+	}
 	read := func(ctx context.Context, x *bundle.Index, ref bundle.Ref) (bundle.Packed, func(), error) {
-		return holdings.IntoRoom(func(room []byte) (bundle.Packed, error) { return r.src.Peers.Read(ctx, p.DataAddress, x.ID, ref, room) })
+		return holdings.IntoRoom(func(room []byte) (bundle.Packed, error) { return fetch(ctx, p.DataAddress, x.ID, ref, room) })
 	}
 	return &origin{node: p.Name, tier: &r.tiers.peer, read: r.turns(p.Name).Limit(read)}
 }

@@ -49,9 +49,10 @@ type Reader struct {
 	Background bool
 	Mending    bool // the leader knows that the copy here is damaged
 
-	moved      atomic.Bool // since the last try began
-	wantsStore bool
-	blamed     sync.Map // the copies whose damage was reported
+	moved       atomic.Bool // since the last try began
+	wantsStore  bool
+	storeFailed bool     // in the last try
+	blamed      sync.Map // the copies whose damage was reported
 }
 
 // NewReader is called with the board's lock held.

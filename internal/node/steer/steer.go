@@ -29,15 +29,19 @@ const (
 
 // View is what the node knows at one moment.
 type View struct {
-	Now      time.Time
-	Node     string
-	Partners []*pb.Peer // best first
-	Copies   int
+	Now       time.Time
+	Node      string
+	Partners  []*pb.Peer // best first
+	Neighbors []*pb.Peer // in this node's domain
+	Copies    int
 
 	Saved, Skipped, Required bool  // the attempt
 	Total, Ready             int64 // the bytes of the shards so far, and those that can be sent
 	Sealed, Held             bool  // Held ends when the leader drops the bundle
 	Behind                   bool  // the plan of an earlier bundle of this node is Busy
+
+	Squeezed bool // the ranks need the memory that the bundle lies in
+	Stored   bool // the store has it
 
 	Diskless, Synced     bool
 	DiskErr              error // why this node's disk will never sync the bundle
@@ -138,6 +142,11 @@ func (rp *Replication) steer(elapsed time.Duration) bool {
 		// Each step takes a core from a rank, and a push that has gone well for long is in no hurry to be judged.
 		rp.plan.Next = min(max(steerInterval, v.Now.Sub(rp.began)/8), retryDelay)
 	}
+	if v.Saved && v.Squeezed && (v.Stored || slices.ContainsFunc(rp.pushes, rp.isSafe)) {
+		// The kernel would kill a rank before the disk has this copy. The leader has it made again, from another.
+		rp.plan.Drop = true
+		return false
+	}
 	if v.Saved && !broken {
 		// The disk may yet fail, and then the copies that are whole count.
 		for _, p := range rp.pushes {
@@ -155,9 +164,7 @@ func (rp *Replication) steer(elapsed time.Duration) bool {
 	good, whole := map[string]bool{}, map[string]bool{} // domains
 	willSync := v.Synced || !never && rp.diskWaiting < diskStall
 	for _, p := range rp.pushes {
-		// A partner that the leader no longer names may not be heard by it.
-		named := slices.ContainsFunc(v.Partners, func(q *pb.Peer) bool { return q.Name == p.Peer.Name })
-		if named && (p.Whole || !p.slow) {
+		if rp.isNamed(p) && (p.Whole || !p.slow) {
 			good[p.Peer.Domain] = true
 			willSync = willSync || !p.Peer.Diskless && p.SyncErr == nil
 			if p.Whole {
@@ -178,10 +185,14 @@ func (rp *Replication) steer(elapsed time.Duration) bool {
 	for len(rp.pushes) < want+maxHedges {
 		var peer *pb.Peer
 		if len(good) < want {
-			peer = rp.pick(func(p *pb.Peer) bool { return !good[p.Domain] })
+			peer = rp.pick(v.Partners, func(p *pb.Peer) bool { return !good[p.Domain] })
+		}
+		// A neighbor's copy can stand in for this node's, but adds no domain to it, and so does nothing for the save.
+		if peer == nil && len(good) < want && v.Saved {
+			peer = rp.pick(v.Neighbors, func(p *pb.Peer) bool { return !good[p.Domain] })
 		}
 		if peer == nil && !willSync && len(whole) > 0 {
-			peer = rp.pick(func(p *pb.Peer) bool { return !p.Diskless })
+			peer = rp.pick(v.Partners, func(p *pb.Peer) bool { return !p.Diskless })
 		}
 		if peer == nil {
 			break
@@ -197,6 +208,17 @@ func (rp *Replication) steer(elapsed time.Duration) bool {
 		rp.plan.Cause, rp.plan.Detail = cause, detail
 	}
 	return true
+}
+
+// isNamed is false of a peer that the leader no longer names, and so may not hear.
+func (rp *Replication) isNamed(p *Push) bool {
+	same := func(q *pb.Peer) bool { return q.Name == p.Peer.Name }
+	return slices.ContainsFunc(rp.view.Partners, same) || slices.ContainsFunc(rp.view.Neighbors, same)
+}
+
+// isSafe reports whether a peer that still answers has the bundle on its disk.
+func (rp *Replication) isSafe(p *Push) bool {
+	return p.Whole && p.SyncErr == nil && !p.Peer.Diskless && rp.isNamed(p)
 }
 
 // sending reports whether a push has bytes to send, and fewer than want domains have had them all.
@@ -249,8 +271,7 @@ type failure struct {
 
 // pick returns the best partner that suits, and is neither in use nor resting.
 // What ails one partner often ails its whole domain.
-func (rp *Replication) pick(suits func(*pb.Peer) bool) (best *pb.Peer) {
-	partners := rp.view.Partners
+func (rp *Replication) pick(partners []*pb.Peer, suits func(*pb.Peer) bool) (best *pb.Peer) {
 	troubles := map[string]int{} // by domain
 	for _, peer := range partners {
 		troubles[peer.Domain] += rp.failures[peer.Name].count

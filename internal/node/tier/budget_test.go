@@ -28,7 +28,7 @@ func newMachine(p *Pool, limit int64) *machine {
 const large = 48 << 20
 
 func leanPool(t *testing.T) (*Pool, *machine) {
-	p := Limits{1 << 30, true}.NewPool(sched.New(), noop)
+	p := Limits{Bytes: 1 << 30, Lean: true}.NewPool(sched.New(), noop)
 	t.Cleanup(p.Close)
 	p.Claim(map[uint32]Claim{0: {large, affinity.Anywhere}})
 	return p, newMachine(p, 1<<30)

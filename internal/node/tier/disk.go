@@ -3,9 +3,11 @@ package tier
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -45,6 +47,7 @@ type Disk struct {
 	used, limit int64 // reusable files are not in used: they are deleted when their room is needed
 	space       space
 	reusables   []reusable
+	litter      []litter
 	expecting   bool
 	expiry      *time.Timer // of the reusable files
 }
@@ -86,8 +89,8 @@ func checkRoot(dir string) error {
 
 // Contents is what Mount found.
 type Contents struct {
-	Records string // an existing directory for this store's commit records
-	Files   []*Stored
+	Records string           // an existing directory for this store's commit records
+	Files   []*Stored        // one for each bundle
 	Damaged map[uint64]error // by the bundle that a file was named for
 }
 
@@ -108,6 +111,7 @@ func (d *Disk) Mount(identity string) (*Contents, error) {
 	if err != nil {
 		return nil, err
 	}
+	marked, files := d.findMarks(entries), map[uint64][]*Stored{}
 	for _, e := range entries {
 		name := fileName.FindStringSubmatch(e.Name())
 		if name == nil || !e.Type().IsRegular() {
@@ -127,12 +131,19 @@ func (d *Disk) Mount(identity string) (*Contents, error) {
 			id, _ := strconv.ParseUint(name[1], 16, 64)
 			c.Damaged[id] = fmt.Errorf("%s: %w", path, err)
 			if errors.Is(err, bundle.ErrCorrupt) {
-				_ = os.Remove(path)
+				_ = d.discard(path)
 			}
 			continue
 		}
-		c.Files = append(c.Files, &Stored{Layout: layout, disk: d, path: path, bytes: size})
+		id := layout.Index.ID
+		files[id] = append(files[id], &Stored{Layout: layout, disk: d, path: path, bytes: size, marked: marked[e.Name()]})
 		d.adopt(size)
+	}
+	for _, id := range slices.Sorted(maps.Keys(files)) {
+		file, damage := settle(files[id])
+		if c.Files = append(c.Files, file); damage != nil {
+			c.Damaged[id] = damage
+		}
 	}
 	d.trimming.Lock()
 	d.measure()

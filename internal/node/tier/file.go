@@ -19,13 +19,17 @@ import (
 )
 
 // openDirect bypasses the page cache, which would take the ranks' memory and
-// cores, on the file systems that can.
+// cores, on the file systems that can do so for single Blocks.
 func openDirect(path string, flags int) (*vfs.File, error) {
 	f, err := vfs.OpenFile(path, flags, 0o600)
-	if err == nil {
-		f.SetDirect(true)
+	if err != nil {
+		return nil, err
 	}
-	return f, err
+	// A kernel or file system that does not tell its alignment leaves it at 0.
+	var stat unix.Statx_t
+	_ = unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &stat)
+	f.SetDirect(max(stat.Dio_offset_align, stat.Dio_mem_align) <= Block)
+	return f, nil
 }
 
 // File is a bundle on its way to the disk. Chunks lie in it as they came, each on a Block. They are written in the
@@ -110,6 +114,8 @@ func (f *File) open() (err error) {
 	f.mu.Unlock()
 	if ok && vfs.Rename(s.path, f.stem+".part") == nil {
 		f.allocated = s.bytes
+	} else if ok {
+		_ = f.disk.discard(s.path)
 	}
 	f.file, err = openDirect(f.stem+".part", os.O_CREATE|os.O_WRONLY)
 	return err
@@ -298,8 +304,8 @@ func (f *File) Abort() {
 	}
 	if err := f.Err(); err != nil {
 		if f.disk.noteResult(f.began, err); f.stem != "" {
-			_ = vfs.Remove(f.stem + ".part")
-			_ = vfs.Remove(f.stem + ".bundle")
+			_ = f.disk.discard(f.stem + ".part")
+			_ = f.disk.discard(f.stem + ".bundle")
 		}
 	} else if f.file != nil {
 		f.disk.keep(f.stem+".part", []uint32{f.first})

@@ -91,16 +91,10 @@ func (d *Disk) Tend() error {
 		})
 	}
 	d.trimming.Lock()
-	grew := d.measure()
+	swept, grew := d.sweep(), d.measure()
 	d.trimming.Unlock()
-	if grew {
+	if swept || grew {
 		d.freed()
 	}
 	return err
-}
-
-// Missing reports whether somebody has removed the file.
-func (s *Stored) Missing() bool {
-	_, err := os.Lstat(s.path)
-	return errors.Is(err, fs.ErrNotExist)
 }

@@ -2,6 +2,7 @@
 package tier
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,6 +36,7 @@ type Claim struct {
 // Buffers are allocated once and reused. One that nobody pins may be taken for something else at any time.
 type Pool struct {
 	limit int64
+	life  context.Context
 	freed func()
 	pages allocator
 
@@ -59,17 +61,24 @@ type Limits struct {
 	Bytes int64
 	// Lean keeps the buffers to leanBytes. They go beyond that only where a checkpoint would be skipped otherwise.
 	Lean bool
+	// Life is the agent's, if it is not nil. At its end the pins are given up, though the ranks may still be copying.
+	Life context.Context
 }
 
 // NewPool returns an empty pool, whose pages are allocated where s says.
 func (l Limits) NewPool(s *sched.Scheduler, freed func()) *Pool {
 	p := &Pool{
-		limit: l.Bytes, freed: freed, pages: allocator{crew: &s.Others}, byKey: map[Key]*slab{},
+		limit: l.Bytes, life: cmp.Or(l.Life, context.Background()), freed: freed, pages: allocator{crew: &s.Others}, byKey: map[Key]*slab{},
 		budget: budget{lean: l.Lean, read: ReadMemory, changed: make(chan struct{}, 1)},
 	}
 	p.budget.note(0, ReadMemory())
 	return p
 }
+
+var errEnded = errors.New("the agent is stopping")
+
+// ended reports whether a buffer with no pin may yet be in a rank's use, so that none may shrink.
+func (p *Pool) ended() bool { return p.life.Err() != nil }
 
 // Buffer is one pin on a slab.
 type Buffer struct {

@@ -31,7 +31,7 @@ func (d *Disk) keep(path string, ranks []uint32) {
 	}
 	d.mu.Unlock()
 	if !usable {
-		_ = os.Remove(path)
+		_ = d.discard(path)
 	}
 }
 
@@ -61,6 +61,7 @@ func (d *Disk) trim(all bool) {
 	// Held throughout, so that nobody grows a file into room that is not free yet.
 	d.trimming.Lock()
 	defer d.trimming.Unlock()
+	d.sweep()
 	d.mu.Lock()
 	var doomed []string
 	room := d.limit - d.used
@@ -74,7 +75,7 @@ func (d *Disk) trim(all bool) {
 	})
 	d.mu.Unlock()
 	for _, path := range doomed {
-		_ = os.Remove(path)
+		_ = d.discard(path)
 	}
 	if !all {
 		d.reclaim()

@@ -119,14 +119,16 @@ func (s *slab) label(c contents) {
 	s.contents = c
 }
 
-// close frees the pages even though a rank may still have them mapped.
-func (s *slab) close() {
+// close frees the pages once no rank has them mapped. With evict it does so at once, and a rank that then touches them dies.
+func (s *slab) close(evict bool) {
 	s.mapped.Lock()
 	defer s.mapped.Unlock()
 	s.moving.Lock()
 	defer s.moving.Unlock()
 	s.unmap()
-	_ = unix.Ftruncate(s.fd, 0)
+	if evict {
+		_ = unix.Ftruncate(s.fd, 0)
+	}
 	_ = unix.Close(s.fd)
 	s.data, s.touched, s.contents = nil, nil, contents{}
 }

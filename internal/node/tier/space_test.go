@@ -59,9 +59,9 @@ func TestADiskOutlivesCleaners(t *testing.T) {
 	assert.True(t, info.ModTime().After(long.Add(time.Hour)))
 
 	require.NoError(t, os.RemoveAll(dir))
-	assert.True(t, s.Missing())
+	assert.ErrorIs(t, s.Probe(), os.ErrNotExist)
 	require.NoError(t, d.Tend())
-	assert.False(t, commit(t, d, 2).Missing())
+	assert.NoError(t, commit(t, d, 2).Probe())
 	second, err := OpenDisk(dir, 0, noop)
 	require.NoError(t, err)
 	_, err = second.Mount("x")

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
@@ -24,6 +25,10 @@ type Stored struct {
 	bytes int64
 	// Damaged keeps the file's blocks from being used for another bundle.
 	Damaged atomic.Bool
+	twins   []*Stored // other damaged files of the bundle, which go when this one does
+
+	marking         sync.Mutex
+	marked, removed bool
 }
 
 func readLayout(path string) (*bundle.Layout, int64, error) {
@@ -106,17 +111,23 @@ func (r *Reading) Result() (p bundle.Packed, ended bool, err error) {
 	return p, ended, err
 }
 
-// Remove makes a reusable file of the file, or deletes it, and frees its room.
-func (s *Stored) Remove() error {
-	part := strings.TrimSuffix(s.path, ".bundle") + ".part"
-	if !s.Damaged.Load() && vfs.Rename(s.path, part) == nil && vfs.Sync(s.disk.dir) == nil {
-		s.disk.keep(part, s.Index.Ranks())
+// Remove makes a reusable file of the file, or deletes it, and frees its room. If it fails, the disk tries again later.
+func (s *Stored) Remove() (err error) {
+	s.marking.Lock()
+	defer s.marking.Unlock()
+	s.removed = true
+	d, part := s.disk, strings.TrimSuffix(s.path, ".bundle")+".part"
+	if !s.Damaged.Load() && vfs.Rename(s.path, part) == nil && vfs.Sync(d.dir) == nil {
+		d.keep(part, s.Index.Ranks())
 	} else {
-		_ = vfs.Remove(part)
-		if err := vfs.Remove(s.path); err != nil && !errors.Is(err, os.ErrNotExist) {
-			return err
-		}
+		err = errors.Join(d.discard(part), d.discard(s.path), vfs.Sync(d.dir))
 	}
-	s.disk.free(s.bytes)
-	return nil
+	if err == nil { // or else the file may come back, and the mark is left for Mount
+		err = d.discard(s.path + markSuffix)
+	}
+	for _, twin := range s.twins {
+		err = errors.Join(err, twin.Remove())
+	}
+	d.free(s.bytes)
+	return err
 }

@@ -68,6 +68,9 @@ func (p *Pool) Take(rank uint32, bytes int64) (*Buffer, error) {
 }
 
 func (p *Pool) take(rank uint32, bytes int64, staged bool) (*Buffer, error) {
+	if p.ended() {
+		return nil, errEnded
+	}
 	p.measure()
 	size, limit := Round(bytes), p.limit
 	deep := p.budget.lean && p.inUse(rank) >= leanDepth && p.buffered()+size > leanFloor
@@ -126,7 +129,7 @@ func (p *Pool) choose(rank uint32, size, limit int64) (chosen *slab, found bool)
 
 func (p *Pool) remove(s *slab) {
 	p.unlabel(s)
-	s.close()
+	s.close(!p.ended())
 	p.slabs = slices.DeleteFunc(p.slabs, func(other *slab) bool { return other == s })
 }
 

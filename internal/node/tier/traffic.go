@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/node/sched"
 )
@@ -166,7 +164,7 @@ func (d *Disk) noteResult(began time.Time, err error) {
 	switch {
 	case err == nil && t.troubled.Before(began):
 		t.trouble = nil
-	case err != nil && !errors.Is(err, ErrFull) && !errors.Is(err, unix.ENOSPC) && !errors.Is(err, unix.EDQUOT):
+	case err != nil && !errors.Is(err, ErrFull):
 		t.trouble, t.troubled = fmt.Errorf("the disk under %s fails: %w", d.root, err), time.Now()
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"time"
 
 	"halyard.example/kedge/internal/base/mtls"
 	"halyard.example/kedge/internal/format/bundle"
@@ -102,6 +103,7 @@ type request struct {
 	frame
 	body  []byte
 	reply func(*conn, frame) error
+	hasty bool // a read that is given up if the holder's disk crawls
 }
 
 // call fails with a *remoteError if the connection is still good, and closes it otherwise.
@@ -127,20 +129,28 @@ func (c *conn) exchange(r request) error {
 	if err := c.send(r.frame, r.body); err != nil {
 		return err
 	}
-	return c.answer(r.reply)
+	return c.answer(r)
 }
 
-// answer reads the next reply. If that is a good one, reply reads its body, unless it is nil.
-func (c *conn) answer(reply func(*conn, frame) error) error {
-	for {
+// CrawlRate is the bytes a second under which a disk is left for another source.
+const CrawlRate = 8e6
+
+var errCrawls = fmt.Errorf("its disk reads under %d MB/s: %w", int(CrawlRate/1e6), os.ErrDeadlineExceeded)
+
+// answer reads the next reply. If that is a good one, r.reply reads its body, unless it is nil.
+func (c *conn) answer(r request) error {
+	for began := time.Now(); ; {
 		f, err := c.receive()
 		switch {
 		case err != nil:
 			return err
 		case f.Kind == replyBeat && f.Length == 0:
+			if waited := time.Since(began); r.hasty && waited > stallTimeout && float64(f.ID) < CrawlRate*waited.Seconds() {
+				return errCrawls
+			}
 			continue
-		case f.Kind == replyOK && reply != nil:
-			return reply(c, f)
+		case f.Kind == replyOK && r.reply != nil:
+			return r.reply(c, f)
 		}
 		text, err := c.body(f, maxTextBytes)
 		if err != nil || f.Kind == replyOK {
@@ -203,8 +213,17 @@ func (c *Client) Index(ctx context.Context, address string, id uint64) (*bundle.
 }
 
 // Read fetches a chunk into room, in the form in which the peer has it. The caller verifies it.
-func (c *Client) Read(ctx context.Context, address string, id uint64, ref bundle.Ref, room []byte) (p bundle.Packed, err error) {
-	err = c.do(ctx, address, request{frame: frame{Kind: opRead, ID: id, Ref: ref}, reply: func(c *conn, f frame) error {
+func (c *Client) Read(ctx context.Context, address string, id uint64, ref bundle.Ref, room []byte) (bundle.Packed, error) {
+	return c.read(ctx, address, id, ref, room, false)
+}
+
+// ReadHastily is Read for a caller with another source, which is better than a disk under CrawlRate.
+func (c *Client) ReadHastily(ctx context.Context, address string, id uint64, ref bundle.Ref, room []byte) (bundle.Packed, error) {
+	return c.read(ctx, address, id, ref, room, true)
+}
+
+func (c *Client) read(ctx context.Context, address string, id uint64, ref bundle.Ref, room []byte, hasty bool) (p bundle.Packed, err error) {
+	err = c.do(ctx, address, request{frame: frame{Kind: opRead, ID: id, Ref: ref}, hasty: hasty, reply: func(c *conn, f frame) error {
 		p = bundle.Packed{Form: f.form(), Data: room[:min(len(room), int(f.Length))]}
 		return readInto(p.Data, c.chunks(), f, ref)
 	}})
@@ -214,7 +233,7 @@ func (c *Client) Read(ctx context.Context, address string, id uint64, ref bundle
 // ReadPart fetches the answer to a question of package part into dst, which has its
 // size. An answer holds its own hash, so it is encrypted on any wire.
 func (c *Client) ReadPart(ctx context.Context, address string, id uint64, ref bundle.Ref, question, dst []byte) error {
-	return c.do(ctx, address, request{frame: frame{Kind: opReadPart, ID: id, Ref: ref}, body: question, reply: func(c *conn, f frame) error {
+	return c.do(ctx, address, request{frame: frame{Kind: opReadPart, ID: id, Ref: ref}, body: question, hasty: true, reply: func(c *conn, f frame) error {
 		return readInto(dst, c.records, f, ref)
 	}})
 }

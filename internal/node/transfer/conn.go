@@ -48,8 +48,8 @@ const (
 
 // Replies.
 const (
-	replyOK kind = iota + 100
-	replyBeat
+	replyOK   kind = iota + 100
+	replyBeat      // during a read, ID has the bytes that the holder's disk has delivered since that began
 	replyFailed
 	replyMissing
 	replyCorrupt

@@ -63,16 +63,16 @@ func (c *Client) Push(ctx context.Context, address string, id uint64) (*Push, er
 }
 
 func (p *Push) listen() error {
-	if err := p.conn.answer(nil); err != nil {
+	if err := p.conn.answer(request{}); err != nil {
 		return err
 	}
 	p.answers <- nil
-	err := p.conn.answer(nil)
+	err := p.conn.answer(request{})
 	if err != nil && !Answered(err) {
 		return err
 	}
 	p.answers <- err
-	return errors.Join(p.conn.answer(nil), io.ErrUnexpectedEOF)
+	return errors.Join(p.conn.answer(request{}), io.ErrUnexpectedEOF)
 }
 
 func (p *Push) answer() error {
@@ -207,7 +207,7 @@ func (s *stream) send(c *conn, from int, next func() (Outgoing, bool)) error {
 func (c *conn) awaitEnd() error {
 	c.socket.leaveUnsent(1)
 	for {
-		if err := c.answer(nil); !errors.Is(err, os.ErrDeadlineExceeded) || c.socket.stalled() {
+		if err := c.answer(request{}); !errors.Is(err, os.ErrDeadlineExceeded) || c.socket.stalled() {
 			return err
 		}
 	}

@@ -24,6 +24,8 @@ type Holder interface {
 	Index(id uint64) (*bundle.Index, error)
 	// Read returns a verified chunk, packed or raw as asked, which is valid until release.
 	Read(ctx context.Context, id uint64, ref bundle.Ref, raw bool) (p bundle.Packed, release func(), err error)
+	// Delivered returns the bytes of state that the disk has given to any reader so far.
+	Delivered() int64
 }
 
 type server struct {
@@ -103,8 +105,7 @@ func (s *session) answer(ctx context.Context, f frame) error {
 		}
 		return s.reply(index.Encode(), nil)
 	case f.Kind == opRead:
-		// No beats: a reader is better served by another source than by a stuck disk.
-		p, release, err := s.holder.Read(ctx, f.ID, f.Ref, false)
+		p, release, err := s.read(ctx, f, false)
 		if err != nil {
 			return s.reply(nil, err)
 		}
@@ -119,7 +120,7 @@ func (s *session) part(ctx context.Context, f frame) error {
 	if err != nil {
 		return err
 	}
-	p, release, err := s.holder.Read(ctx, f.ID, f.Ref, true)
+	p, release, err := s.read(ctx, f, true)
 	if err != nil {
 		return s.reply(nil, err)
 	}
@@ -130,9 +131,32 @@ func (s *session) part(ctx context.Context, f frame) error {
 	return s.reply(answer, err)
 }
 
-// beating runs work while telling the peer that this process is alive. It
-// cancels work if the peer has gone.
+// read sends beats only while the disk delivers, since a reader is better served by another source than by a stuck disk.
+func (s *session) read(ctx context.Context, f frame, raw bool) (p bundle.Packed, release func(), err error) {
+	first := s.holder.Delivered()
+	told := first
+	beat := func() error {
+		now := s.holder.Delivered()
+		if now == told {
+			return nil
+		}
+		told = now
+		return s.send(frame{Kind: replyBeat, ID: uint64(now - first)}, nil)
+	}
+	err = during(ctx, beat, func(ctx context.Context) (err error) {
+		p, release, err = s.holder.Read(ctx, f.ID, f.Ref, raw)
+		return err
+	})
+	return p, release, err
+}
+
+// beating runs work while telling the peer that this process is alive.
 func (s *session) beating(ctx context.Context, work func(context.Context) error) error {
+	return during(ctx, func() error { return s.send(frame{Kind: replyBeat}, nil) }, work)
+}
+
+// during calls beat at intervals while work runs. It cancels work if that fails, since the peer has gone.
+func during(ctx context.Context, beat func() error, work func(context.Context) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var mu sync.Mutex
@@ -145,7 +169,7 @@ func (s *session) beating(ctx context.Context, work func(context.Context) error)
 		if done {
 			return
 		}
-		if s.send(frame{Kind: replyBeat}, nil) != nil {
+		if beat() != nil {
 			cancel()
 			return
 		}

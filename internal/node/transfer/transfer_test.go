@@ -33,6 +33,7 @@ var (
 
 func (h holder) Receive(uint64) Receiver             { return h }
 func (h holder) Index(uint64) (*bundle.Index, error) { return index, nil }
+func (h holder) Delivered() int64                    { return 0 }
 func (h holder) Unsynced() error                     { return nil }
 func (h holder) Failure() error                      { return nil }
 

@@ -173,3 +173,5 @@ func (p partner) Put(_ context.Context, c transfer.Chunk, read func(dst []byte) 
 	}
 	return nil
 }
+
+func (partner) Delivered() int64 { return 0 }
