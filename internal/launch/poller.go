@@ -29,7 +29,7 @@ func (p *poller) status(ctx context.Context) (*pb.Status, error) {
 	ask := func(client *operator.Client) {
 		open++
 		go func() {
-			answer, err := client.Do(ctx, &pb.Command{Verb: pb.Command_STATUS, Brief: true})
+			answer, err := client.Do(ctx, &pb.Command{Verb: pb.Command_STATUS, Brief: true, Supervising: true})
 			replies <- reply{client, answer, err}
 		}()
 	}

@@ -21,6 +21,7 @@ type stopper struct {
 	wait           time.Duration
 	watched        bool // the job hears no advice, and is ended after its next set
 
+	earlierHalt   *int64     // in the first status, and so meant for another supervisor
 	allocationEnd *time.Time // as last seen
 	cutShort      bool       // that has moved earlier, as by a preemption
 
@@ -52,6 +53,10 @@ func (s *stopper) update(o observation, run *pb.RunStatus, step time.Duration) s
 	if o.status != nil {
 		s.pins = len(pins(o.status, "saved"))
 	}
+	halt := o.status.GetHaltUnixMs()
+	if o.status != nil && s.earlierHalt == nil {
+		s.earlierHalt = &halt
+	}
 	s.advised = s.advised || run.GetStop()
 	if s.watched {
 		s.wait = max(s.wait, 2*step)
@@ -66,7 +71,7 @@ func (s *stopper) update(o observation, run *pb.RunStatus, step time.Duration) s
 	case len(o.signals) > 0:
 		// Schedulers warn of a time limit with SIGUSR1.
 		s.reason, s.requeue = fmt.Sprintf("got a signal (%v)", o.signals[0]), o.signals[0] == syscall.SIGUSR1
-	case run.GetStop():
+	case run.GetStop() || halt != 0 && halt != *s.earlierHalt:
 		s.reason = "asked by `kedge halt`"
 	case s.due(o.now, step):
 		s.reason = fmt.Sprintf("the deadline is in %v", s.deadline.Sub(o.now).Round(time.Second))

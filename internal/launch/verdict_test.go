@@ -139,3 +139,13 @@ func TestAShortNodeWaitLetsNewAgentsFormTheirCluster(t *testing.T) {
 	require.Nil(t, s.decide(observation{now: start.Add(joinWait / 2)}).result)
 	require.Equal(t, Stopped, s.decide(observation{now: start.Add(2 * joinWait)}).result.Outcome)
 }
+
+func TestOnlyAHaltSinceTheStartStopsAJobWithNoRanks(t *testing.T) {
+	s := newSupervisor(Config{NodeWait: time.Hour}, shape{}, runPrefix+"a", start)
+	told := func(haltUnixMs int64) *Result {
+		return s.decide(observation{now: start, status: &pb.Status{Waiting: "a node", HaltUnixMs: haltUnixMs}}).result
+	}
+	require.Nil(t, told(5))
+	require.Nil(t, told(0), "a new leader knows of none")
+	require.Contains(t, told(6).Reason, "kedge halt")
+}

@@ -1,10 +1,16 @@
-# halt-refused-between-saves
+# `kedge halt` could not stop a job between its runs
 
-Script: `tools/halt-refused-between-saves`. A model that tested the operator's tools found it. **It is open**, and no fix has been tried. These are the finder's notes.
+Script: `test/bugs/tools/halt-refused-between-saves.sh`. A model that tested the operator's tools found it.
 
-- Class: promise. Rank: 3.
-- Promise: R5; also O11 (import is "refused while the job runs").
-- For users: `kedge halt` cannot stop a job that uses the manual's `kedge files save` loop; it says that no run is going on, and the job runs to its end.
-- How it showed: halt during a round exits 2, and the job does all its rounds. A signal stops the same job with 75. In the same state `kedge clean` and `kedge import --force` were accepted, and the import made the running job give up with 70.
-- Cause: internal/control/coordinator/commands.go `halt` (and clean.go:26, ops/archive/import.go:76) take "no rank is connected" for "no job". The loop's ranks connect only inside each `kedge files` command. The same holds for any job between launches, or before its `kedge_open`.
-- Fix: let the leader know that a `kedge run` is attached (it has a watch link), keep a halt for it in the status, and refuse import meanwhile unless it comes from that launch.
+**How it showed.** A script that saves with `kedge files` was in a round of its model. `kedge halt` said that no run was going on, and the job ran to its end.
+
+**Cause.** A halt was advice to connected ranks, and such a job has none for most of its time. Nor has any job while it waits for a node.
+
+**Fix.** `kedge run` marks its questions for the status. If one came in the last ten seconds, the leader takes a halt with no ranks too, and shows
+its time in the status. `kedge run` stops for any that it did not find there at its start.
+
+**Tests.** The script, and `TestOnlyAHaltSinceTheStartStopsAJobWithNoRanks`.
+
+**Cost.** Two messages gain a field each, and neither is stored. A halt within ten seconds of a job's end succeeds, and does nothing.
+
+**Not covered.** `kedge clean` and `kedge import --force` are still accepted between a script's runs.

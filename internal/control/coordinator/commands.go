@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"slices"
+	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/catalog"
@@ -52,6 +53,9 @@ func (c *Coordinator) stepRequest(r *request) *pb.Answer {
 	case c.config.Heir && !c.gathered():
 		return nil // a status would show them as down
 	case verb == pb.Command_STATUS:
+		if r.command.Supervising {
+			c.supervised = c.now
+		}
 		return &pb.Answer{Status: c.status(r.command.Brief)}
 	case verb == pb.Command_GIVE_UP:
 		c.giveUpNodes(r.command)
@@ -165,11 +169,18 @@ func (c *Coordinator) apply(change *catalog.Change) {
 	}
 }
 
+// supervisedFor is how long after its last question a `kedge run` counts as there.
+const supervisedFor = 10 * time.Second
+
 func (c *Coordinator) halt() (poll, error) {
-	if c.cat.Running() == nil || c.connectedRanks() == 0 {
+	switch {
+	case c.cat.Running() != nil && c.connectedRanks() > 0:
+		c.log(&pb.Entry{Op: &pb.Entry_Halt{Halt: true}})
+	case c.since(c.supervised) < supervisedFor: // as between the runs of its script
+		c.haltUnixMs = c.now.UnixMilli()
+	default:
 		return nil, errcode.New(errcode.Invalid, "no run is going on; `kedge drain --wait` makes the newest checkpoint durable")
 	}
-	c.log(&pb.Entry{Op: &pb.Entry_Halt{Halt: true}})
 	c.event(&pb.Event{Kind: "halt"})
 	return answer(&pb.Answer{}), nil
 }

@@ -76,7 +76,9 @@ type Coordinator struct {
 	viaStoreState
 	restState
 	audienceState
-	requests []*request
+	requests   []*request
+	supervised time.Time // when a `kedge run` last asked for the status
+	haltUnixMs int64
 
 	again bool
 }

@@ -75,7 +75,7 @@ func (c *Coordinator) status(brief bool) *pb.Status {
 			}
 		}
 	}
-	s.MissedPins, s.FencedRuns = c.cat.MissedPins(), c.fencedRuns()
+	s.MissedPins, s.FencedRuns, s.HaltUnixMs = c.cat.MissedPins(), c.fencedRuns(), c.haltUnixMs
 	for _, r := range c.requests {
 		if v := r.verification; v != nil {
 			s.VerifyBytes, s.VerifyBytesDone = s.VerifyBytes+v.bytes, s.VerifyBytesDone+v.bytesDone

@@ -130,6 +130,7 @@ type Command struct {
 	Yes           bool                   `protobuf:"varint,21,opt,name=yes,proto3" json:"yes,omitempty"`                           // KEEP: even if that deletes checkpoints
 	Nonce         uint64                 `protobuf:"fixed64,60,opt,name=nonce,proto3" json:"nonce,omitempty"`                      // ROLLBACK and RESET: random, and the same in every try, of which only one takes effect
 	RunId         string                 `protobuf:"bytes,61,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`           // ROLLBACK: the run that asks, which must not have been replaced
+	Supervising   bool                   `protobuf:"varint,70,opt,name=supervising,proto3" json:"supervising,omitempty"`           // STATUS: from a `kedge run`, which heeds halt_unix_ms
 	Missed        bool                   `protobuf:"varint,40,opt,name=missed,proto3" json:"missed,omitempty"`                     // UNPIN with no id: give up the pins that were skipped
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -261,6 +262,13 @@ func (x *Command) GetRunId() string {
 		return x.RunId
 	}
 	return ""
+}
+
+func (x *Command) GetSupervising() bool {
+	if x != nil {
+		return x.Supervising
+	}
+	return false
 }
 
 func (x *Command) GetMissed() bool {
@@ -519,7 +527,7 @@ var File_operator_proto protoreflect.FileDescriptor
 const file_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x0eoperator.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\xdf\x04\n" +
+	"node.proto\x1a\rlisting.proto\x1a\fstatus.proto\"\x81\x05\n" +
 	"\aCommand\x12'\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x13.kedge.Command.VerbR\x04verb\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -536,7 +544,8 @@ const file_operator_proto_rawDesc = "" +
 	"\x04rule\x18\x14 \x01(\tR\x04rule\x12\x10\n" +
 	"\x03yes\x18\x15 \x01(\bR\x03yes\x12\x14\n" +
 	"\x05nonce\x18< \x01(\x06R\x05nonce\x12\x15\n" +
-	"\x06run_id\x18= \x01(\tR\x05runId\x12\x16\n" +
+	"\x06run_id\x18= \x01(\tR\x05runId\x12 \n" +
+	"\vsupervising\x18F \x01(\bR\vsupervising\x12\x16\n" +
 	"\x06missed\x18( \x01(\bR\x06missed\"\xda\x01\n" +
 	"\x04Verb\x12\x14\n" +
 	"\x10VERB_UNSPECIFIED\x10\x00\x12\n" +
