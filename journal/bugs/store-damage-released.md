@@ -15,3 +15,6 @@ See [the design](../durable-now.md).
 **Tests.** `TestTheNodesKeepTheirCopiesUntilTheStoresDamageIsMended`, with a new leader and a new epoch, and both scripts.
 
 **Cost.** A damaged checkpoint takes room on the nodes until it is mended.
+
+`kedge verify` on the store alone had the same gap: it printed the damage, and the next agents knew nothing of it. It now logs what it finds,
+which `TestDamageThatIsFoundWithNoAgentsIsLogged` checks.

@@ -113,7 +113,7 @@ func (c Catalog) Apply(entry *pb.Entry) {
 	case *pb.Entry_EndRun:
 		c.endRun(op.EndRun)
 	case *pb.Entry_Standing:
-		c.Run.Standing = op.Standing
+		c.Run.Standing, c.Run.Idle = op.Standing, entry.Idle
 	case *pb.Entry_Halt:
 		c.Run.Stop = true
 	case *pb.Entry_Skip:

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"halyard.example/kedge/internal/control/catalog"
@@ -9,7 +10,7 @@ import (
 
 // A checkpoint that passes others over, or is pinned, is withheld until every later epoch is sure
 // to learn of that: from the store log or, while the store is away, from the disks
-// of more than half of the roster, since that epoch waits for half of it.
+// of more than half of the roster, since that epoch waits for half of it. Only the store will do for a real fall back.
 type noticeState struct {
 	unwitnessedSince time.Time
 	askingNodes      bool
@@ -49,9 +50,19 @@ func (c *Coordinator) witnessNotices() {
 	keepsAll := func(n *node) bool {
 		return n.live() && catalog.Lacking(n.up.Notices, c.cat.Unstored).Len() == 0
 	}
-	if c.askingNodes && c.mostOfRoster(keepsAll) {
+	if c.askingNodes && !c.leavesUnstored() && c.mostOfRoster(keepsAll) {
 		c.log(&pb.Entry{Op: &pb.Entry_Witnessed{Witnessed: true}})
 	}
+}
+
+// leavesUnstored reports whether the job has passed over a checkpoint, known or possible, that the store log does not rule out.
+// The nodes cannot vouch for that: a later allocation may have the holders of that checkpoint, and none of the others.
+func (c *Coordinator) leavesUnstored() bool {
+	gaps := c.cat.Unstored.GetGaps()
+	inherited := slices.ContainsFunc(gaps, func(g *pb.Gap) bool { return catalog.EpochOf(g.After) < c.cat.Epoch() })
+	return inherited && (c.anyAbsent() || c.cat.Stored.Unheard) || slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool {
+		return catalog.InGap(gaps, k.Record.Id) && !catalog.InGap(c.cat.Stored.Gaps, k.Record.Id)
+	})
 }
 
 // noticesFor returns those that n is to keep, or nil for no change. It gives one up only once the store has it.

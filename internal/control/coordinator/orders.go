@@ -97,7 +97,7 @@ func (c *Coordinator) down(n *node, shared *sharedOrders) *pb.Down {
 	all, each := shared.down, shared.down.Orders
 	orders := &pb.Orders{
 		Copies: each.Copies, IntervalMs: each.IntervalMs, Keep: each.Keep, Job: each.Job, Size: each.Size, Undescribed: each.Undescribed, Domains: each.Domains,
-		DamageSeen: n.damageSeen, StoreGranted: n.granted,
+		DamageSeen: n.damageSeen, StoreGranted: n.granted, Neighbors: c.neighbors(n),
 	}
 	down := &pb.Down{Term: all.Term, Voters: all.Voters, Fence: all.Fence, Lineage: all.Lineage, Confirm: all.Confirm, Orders: orders}
 	for _, p := range n.partners {

@@ -92,7 +92,6 @@ func (s *story) requireStepTwoStaysPassedOver() {
 func TestWhatARunPassedOverInAStoreOutageOutlivesTheCluster(t *testing.T) {
 	s, run := fallenBack(t, false)
 	bundle := s.save(run, 0, 1)
-	require.NotZero(t, s.outcomes()[0].Id, "saving goes on without the store")
 	s.destroy(bundle)
 	// Of the three that knew, one is enough.
 	s.ups[0].Records, s.ups[0].Notices, s.ups[1].Records, s.ups[1].Notices, s.ups[2].Records = nil, nil, nil, nil, nil
@@ -101,15 +100,32 @@ func TestWhatARunPassedOverInAStoreOutageOutlivesTheCluster(t *testing.T) {
 	require.Zero(t, s.ups[2].Notices.Len(), "the store has it now")
 }
 
-func TestASaveIsWithheldUntilItsGapIsWitnessed(t *testing.T) {
+func TestASaveAfterAFallBackIsWithheldUntilTheStoreLogHasItsGap(t *testing.T) {
 	s, run := fallenBack(t, false)
-	s.fullDisk = 3
 	s.save(run, 0, 1)
+	s.pass(time.Minute)
 	require.Empty(t, s.outcomes())
 	require.Len(t, s.c.list(), 2)
-	s.fullDisk, s.c.nodes["c"].sent = 0, nil
-	s.pass(3 * time.Second)
+	s.storeDown = false
+	s.lead(s.c.cat)
+	s.pass(5 * time.Second)
 	require.NotZero(t, s.outcomes()[0].Id)
+}
+
+func TestAPinIsWithheldUntilItIsWitnessed(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b", "c")
+	run := s.launch("run1")
+	s.saveOne(run)
+	s.storeDown, s.fullDisk = true, 2
+	s.c.Disconnect(3, s.now)
+	s.saveOne(run, func(a *pb.AttemptReport) { a.Pin = true })
+	s.pass(10 * time.Second)
+	require.Len(t, s.outcomes(), 1)
+	require.Len(t, s.c.list(), 1)
+	s.fullDisk, s.c.nodes["b"].sent = 0, nil
+	s.pass(3 * time.Second)
+	require.NotZero(t, s.outcomes()[1].Id, "saving goes on without the store")
 }
 
 func TestAnAdoptedRecordPassesOverWhatItsEpochNeverTold(t *testing.T) {

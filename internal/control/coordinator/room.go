@@ -112,7 +112,7 @@ func (c *Coordinator) makeRoom(local map[uint64]bool) {
 }
 
 func (c *Coordinator) expendable(k *pb.Checkpoint) bool {
-	return (k.Lost || k.PassedOver) && !c.cat.Pinned(k.Record.Id)
+	return (k.Lost || k.PassedOver && !c.leavesUnstored()) && !c.cat.Pinned(k.Record.Id)
 }
 
 func (c *Coordinator) anyCopy(k *pb.Checkpoint) bool {

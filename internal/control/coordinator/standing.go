@@ -29,10 +29,16 @@ func (c *Coordinator) noteStanding() {
 		standing = pb.Run_PARTIAL
 	}
 	if standing != run.Standing {
-		c.log(&pb.Entry{Op: &pb.Entry_Standing{Standing: standing}})
+		entry := &pb.Entry{Op: &pb.Entry_Standing{Standing: standing}}
+		for _, n := range c.live {
+			if standing == pb.Run_WHOLE && n.run(run.Id).GetConnected() == 0 {
+				entry.Idle = append(entry.Idle, n.name())
+			}
+		}
+		c.log(entry)
 	}
 }
 
 func (c *Coordinator) wentWithLastLeader(n *node) bool {
-	return !n.live() && !n.earlier && (n.downSince.IsZero() || !n.downSince.Before(c.started))
+	return !n.live() && !n.earlier && !slices.Contains(c.cat.Run.Idle, n.name()) && (n.downSince.IsZero() || !n.downSince.Before(c.started))
 }

@@ -152,7 +152,7 @@ func (c *Coordinator) stepVerification(v *verification) bool {
 	mending := false
 	for _, f := range v.findings {
 		for _, t := range c.tasks {
-			if !t.ended && f.Bundle == t.bundle().Id {
+			if !t.ended && f.Bundle == t.bundle().Id && (t.kind == pb.Task_DRAIN && f.Node == "" || t.kind == pb.Task_FETCH && f.Node == t.node.name()) {
 				mending = true
 				v.mended.add(t.done-v.furthest[f], c.now)
 				v.furthest[f] = max(v.furthest[f], t.done)

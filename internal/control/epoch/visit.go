@@ -115,14 +115,19 @@ func (v *Visitor) Do(ctx context.Context, command *pb.Command) (uint64, error) {
 	return change.ID, nil
 }
 
-// Found logs that lost checkpoints have verified.
-func (v *Visitor) Found(ctx context.Context, ids []uint64) error {
+// Verified logs that lost checkpoints have proved whole, and that other bundles have not, so that the next agents mend those.
+func (v *Visitor) Verified(ctx context.Context, found []uint64, damage []*pb.Finding) error {
 	cat, err := v.open(ctx)
 	if err != nil {
 		return err
 	}
 	var entries []*pb.Entry
-	for _, id := range ids {
+	for _, f := range damage {
+		if i := slices.IndexFunc(cat.Find(f.Id).GetRecord().GetBundles(), func(b *pb.Bundle) bool { return b.Id == f.Bundle }); i >= 0 {
+			entries = append(entries, catalog.Flawed(&pb.Upkeep_Files{Id: f.Id, Positions: []uint32{uint32(i)}}))
+		}
+	}
+	for _, id := range found {
 		if k := cat.Find(id); !catalog.Unread(k) {
 			entries = append(entries, catalog.Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Found{Found: k.Record}}))
 		}

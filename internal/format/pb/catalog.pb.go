@@ -580,6 +580,7 @@ type Run struct {
 	SkippedSeq    uint64                 `protobuf:"varint,17,opt,name=skipped_seq,json=skippedSeq,proto3" json:"skipped_seq,omitempty"` // the last that was settled with no commit
 	Continues     bool                   `protobuf:"varint,18,opt,name=continues,proto3" json:"continues,omitempty"`                     // it has saved, or has found that the job had not
 	Standing      Run_Standing           `protobuf:"varint,60,opt,name=standing,proto3,enum=kedge.Run_Standing" json:"standing,omitempty"`
+	Idle          []string               `protobuf:"bytes,61,rep,name=idle,proto3" json:"idle,omitempty"` // nodes that had none of its ranks when it was last found whole
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -745,6 +746,13 @@ func (x *Run) GetStanding() Run_Standing {
 		return x.Standing
 	}
 	return Run_PARTIAL
+}
+
+func (x *Run) GetIdle() []string {
+	if x != nil {
+		return x.Idle
+	}
+	return nil
 }
 
 type Round struct {
@@ -946,6 +954,7 @@ type Entry struct {
 	//	*Entry_Upkeep
 	//	*Entry_Standing
 	Op            isEntry_Op `protobuf_oneof:"op"`
+	Idle          []string   `protobuf:"bytes,62,rep,name=idle,proto3" json:"idle,omitempty"`         // with standing: as in Run
 	Command       uint64     `protobuf:"fixed64,61,opt,name=command,proto3" json:"command,omitempty"` // with a reset or a rollback's commit: the command's nonce
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1256,6 +1265,13 @@ func (x *Entry) GetStanding() Run_Standing {
 		}
 	}
 	return Run_PARTIAL
+}
+
+func (x *Entry) GetIdle() []string {
+	if x != nil {
+		return x.Idle
+	}
+	return nil
 }
 
 func (x *Entry) GetCommand() uint64 {
@@ -1910,7 +1926,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\tresumable\x183 \x01(\bR\tresumable\x12\x10\n" +
 	"\x03bad\x18< \x03(\rR\x03bad\x12\x1f\n" +
 	"\vno_manifest\x18= \x01(\bR\n" +
-	"noManifest\"\xe3\x04\n" +
+	"noManifest\"\xf7\x04\n" +
 	"\x03Run\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
@@ -1933,7 +1949,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\vskipped_seq\x18\x11 \x01(\x04R\n" +
 	"skippedSeq\x12\x1c\n" +
 	"\tcontinues\x18\x12 \x01(\bR\tcontinues\x12/\n" +
-	"\bstanding\x18< \x01(\x0e2\x13.kedge.Run.StandingR\bstanding\".\n" +
+	"\bstanding\x18< \x01(\x0e2\x13.kedge.Run.StandingR\bstanding\x12\x12\n" +
+	"\x04idle\x18= \x03(\tR\x04idle\".\n" +
 	"\bStanding\x12\v\n" +
 	"\aPARTIAL\x10\x00\x12\t\n" +
 	"\x05WHOLE\x10\x01\x12\n" +
@@ -1948,7 +1965,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\bpin_turn\x18\x03 \x01(\bR\apinTurn\x12&\n" +
 	"\x0fstarted_unix_ms\x18\x04 \x01(\x03R\rstartedUnixMs\"/\n" +
 	"\x05Batch\x12&\n" +
-	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\x84\r\n" +
+	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\x98\r\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\abarrier\x18\x01 \x01(\bH\x00R\abarrier\x120\n" +
 	"\amembers\x18\x02 \x01(\v2\x14.kedge.Entry.MembersH\x00R\amembers\x12\x1c\n" +
@@ -1980,7 +1997,8 @@ const file_catalog_proto_rawDesc = "" +
 	"\aabandon\x18\x1c \x01(\v2\x14.kedge.Entry.AbandonH\x00R\aabandon\x12'\n" +
 	"\x04roll\x18\x1d \x01(\v2\x11.kedge.Entry.RollH\x00R\x04roll\x12'\n" +
 	"\x06upkeep\x182 \x01(\v2\r.kedge.UpkeepH\x00R\x06upkeep\x121\n" +
-	"\bstanding\x18< \x01(\x0e2\x13.kedge.Run.StandingH\x00R\bstanding\x12\x18\n" +
+	"\bstanding\x18< \x01(\x0e2\x13.kedge.Run.StandingH\x00R\bstanding\x12\x12\n" +
+	"\x04idle\x18> \x03(\tR\x04idle\x12\x18\n" +
 	"\acommand\x18= \x01(\x06R\acommand\x1aD\n" +
 	"\aMembers\x12!\n" +
 	"\x04join\x18\x01 \x03(\v2\r.kedge.MemberR\x04join\x12\x16\n" +

@@ -170,13 +170,10 @@ func (r *runner) tornWrites() {
 	r.conclude()
 }
 
-// passedOver falls back past a checkpoint while the store is down, and saves. Then the
+// passedOver falls back past a checkpoint while the store is down. Its save must wait for the store. Then the
 // cluster restarts with that checkpoint whole again, and with nothing newer.
 func (r *runner) passedOver() {
-	saveOn := func(avoided []int) (saved heard, holders []int) {
-		before := bundleFiles(r.Dir)
-		r.avoid(avoided)
-		saved = r.steps(1)
+	holdersSince := func(before []string) (holders []int) {
 		r.owed("both holders to flush", 0, func(ctx context.Context) error {
 			for ; len(holders) < 2 && ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
 				holders = slices.DeleteFunc(slices.Clone(r.nodes), func(node int) bool {
@@ -185,7 +182,12 @@ func (r *runner) passedOver() {
 			}
 			return ctx.Err()
 		})
-		return saved, holders
+		return holders
+	}
+	saveOn := func(avoided []int) (heard, []int) {
+		before := bundleFiles(r.Dir)
+		r.avoid(avoided)
+		return r.steps(1), holdersSince(before)
 	}
 	first, firstHolders := saveOn(nil)
 	r.drain()
@@ -193,8 +195,15 @@ func (r *runner) passedOver() {
 	_, away := saveOn(firstHolders)
 	r.kill(away...)
 	kept := bundleFiles(r.Dir)
-	last, holders := saveOn(nil)
-	r.expect(last.from.ID == first.saved.ID, "a restore of the first checkpoint", last.from)
+	third := r.relaunch("--steps", "1", "--pace", "0", "--lockstep")
+	called := r.until("a checkpoint call", 0, func(_ *job, h heard) bool { return h.started == r.ranks && h.called > h.from.Step })
+	r.expect(called.from.ID == first.saved.ID, "a restore of the first checkpoint", called.from)
+	holders := holdersSince(kept)
+	time.Sleep(3 * time.Second) // the nodes alone would have vouched for the save within two
+	r.expect(third.now().saved.ID == 0, "no save while the store does not know what it passes over", third.now().saved)
+	r.undo[len(r.undo)-1]()
+	r.undo = r.undo[:len(r.undo)-1]
+	r.expect(r.ended("the save, with the store back", third).finished == r.ranks, "the run to finish", third.now())
 
 	r.kill(r.nodes...)
 	r.note(history.Corrupt, "the newest checkpoint's files", holders...)

@@ -63,8 +63,8 @@ func (w *world) checkWitnesses(l *leader) {
 	}
 }
 
-// checkHeard requires that what a checkpoint passed over is in the store log, or was
-// left to most nodes, before its leader reports it.
+// checkHeard requires that what a checkpoint passed over is in the store log before its leader reports it. One that
+// the leader cannot know of, or that was never saved, may be left to most nodes.
 func (w *world) checkHeard(l *leader, down *pb.Down) {
 	for _, o := range down.Orders.Runs {
 		for _, outcome := range o.Outcomes {
@@ -73,7 +73,7 @@ func (w *world) checkHeard(l *leader, down *pb.Down) {
 				continue
 			}
 			for _, f := range w.facts {
-				if r := by.call.run; r.base != 0 && r.base < f.id && f.id < by.id && f.call.run != r && !covers(w.witnessed, f.id) && !covers(w.ledger().Gaps, f.id) && w.ledger().ResetAt < f.id {
+				if r := by.call.run; r.base != 0 && r.base < f.id && f.id < by.id && f.call.run != r && (!covers(w.witnessed, f.id) || l.group.cat.Find(f.id) != nil) && !covers(w.ledger().Gaps, f.id) && w.ledger().ResetAt < f.id {
 					w.violate("%s reported %d saved, though a later epoch need not learn that it passed over %d", l.node.name, by.id, f.id)
 				}
 			}

@@ -32,7 +32,7 @@ func (c *Console) Verify(ctx context.Context, id uint64, storeOnly bool) error {
 	}, verifyText(answer)), verdict)
 }
 
-// verifyStore reads the store's copies from here. If it may write, it logs the lost ones that prove whole.
+// verifyStore reads the store's copies from here. If it may write, it logs new damage, and the lost ones that prove whole.
 func (c *Console) verifyStore(ctx context.Context, all []*stored.Checkpoint, id uint64, write bool) (*pb.Answer, error) {
 	if id != 0 {
 		if all = slices.DeleteFunc(all, func(k *stored.Checkpoint) bool { return k.Info.Id != id }); len(all) == 0 {
@@ -51,6 +51,7 @@ func (c *Console) verifyStore(ctx context.Context, all []*stored.Checkpoint, id 
 		return progress{"verifying", n, total, int64(float64(n) / time.Since(started).Seconds())}
 	})()
 	var found []uint64
+	var damage []*pb.Finding
 	for _, k := range all {
 		findings, err := k.Verify(ctx, c.client.Store(), func(bytes int64) { done.Add(bytes) })
 		if err != nil {
@@ -59,15 +60,17 @@ func (c *Console) verifyStore(ctx context.Context, all []*stored.Checkpoint, id 
 		answer.Findings = append(answer.Findings, findings...)
 		if len(findings) == 0 && k.Info.State == "lost" {
 			k.Info.State, found = "durable", append(found, k.Info.Id)
+		} else if k.Info.State != "lost" {
+			damage = append(damage, findings...)
 		}
 	}
-	if write && len(found) > 0 {
+	if write && len(found)+len(damage) > 0 {
 		err := c.checkWriter(ctx)
 		if err == nil {
-			err = epoch.NewVisitor(c.client.Store()).Found(ctx, found)
+			err = epoch.NewVisitor(c.client.Store()).Verified(ctx, found, damage)
 		}
 		if err != nil {
-			c.remark("checkpoints %v are whole again, but stay listed as lost until the next restore: %v", found, err)
+			c.remark("the store log could not be told what this found, so `kedge list` may differ until agents verify or restore: %v", err)
 		}
 	}
 	return answer, nil
