@@ -43,6 +43,9 @@ var fileSystems = map[uint32]Flaw{
 // The block devices of the zram, brd and null_blk drivers.
 var memoryDevice = regexp.MustCompile(`^(zram|ram|nullb)\d+$`)
 
+// TrustEnv is the variable by which a user vouches for a loop device whose file cannot be found.
+const TrustEnv = "KEDGE_LOOP_IS_DISK"
+
 // maxLayers ends a circle. The kernel names a layer by its path at the time of
 // mounting, which may since have come to mean a place in the mount itself.
 const maxLayers = 8
@@ -115,7 +118,12 @@ func ofDevice(device string, layers int) (flaw Flaw) {
 		if strings.HasPrefix(string(file), "/memfd:") {
 			return "in memory (memfd)"
 		}
-		return ofDir(filepath.Dir(string(file)), layers-1) // the file itself may have been deleted
+		path := strings.TrimSuffix(string(file), "\n")
+		flaw = ofDir(filepath.Dir(path), layers-1)
+		if _, err := os.Stat(path); err != nil && flaw == "" && os.Getenv(TrustEnv) != "1" {
+			return Flaw("on a loop device whose file is deleted or out of view, and may be in memory (if it outlasts a power cut, set " + TrustEnv + "=1)")
+		}
+		return flaw
 	}
 	parts, _ := filepath.Glob(device + "/slaves/*")
 	for _, part := range parts {

@@ -38,6 +38,8 @@ func TestRealMounts(t *testing.T) {
 		"a volatile overlay":            {`also=,volatile && ` + overlay, "volatile"},
 		"a loop device on a disk":       {loop + `"the dir"`, ""},
 		"a loop device in memory":       {memory + loop + `"the dir" && rm under/file`, "tmpfs"},
+		"one in hidden memory":          {memory + loop + `"the dir" && umount -l under`, "out of view"},
+		"one that the user vouches for": {loop + `"the dir" && rm under/file && export KEDGE_LOOP_IS_DISK=1`, ""},
 		"an overlay on one that is too": {memory + loop + `image && mkdir image/up image/work && mount -t overlay none -o "lowerdir=$PWD/under,upperdir=$PWD/image/up,workdir=$PWD/image/work" "the dir"`, "tmpfs"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -52,7 +54,8 @@ func TestRealMounts(t *testing.T) {
 			}
 			require.NoError(t, err, string(out))
 			require.Contains(t, string(out), c.want)
-			require.Equal(t, c.want != "", Flaw(out).InMemory(), string(out))
+			require.Equal(t, c.want == "", len(out) == 0, string(out))
+			require.Equal(t, c.want != "" && c.want != "out of view", Flaw(out).InMemory(), string(out))
 		})
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/medium"
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/node/snapshot"
 )
@@ -99,9 +100,12 @@ func (c *Cluster) agentCommand(node Node) *exec.Cmd {
 	return cmd
 }
 
-// serverEnv leaves out the user's KEDGE_ settings, which are meant for a real cluster.
+// serverEnv leaves out the user's KEDGE_ settings, which are meant for a real cluster. It keeps those about this machine's files.
 func serverEnv() []string {
-	return slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "KEDGE_") })
+	return slices.DeleteFunc(os.Environ(), func(variable string) bool {
+		name, _, _ := strings.Cut(variable, "=")
+		return strings.HasPrefix(name, "KEDGE_") && name != "KEDGE_STAGING" && name != medium.TrustEnv
+	})
 }
 
 // launch starts an agent or a store server, unless it runs already. It gets its
