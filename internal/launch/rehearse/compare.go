@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 )
 
 // comparison is how a take differs from the unbroken one.
@@ -19,6 +21,8 @@ type comparison struct {
 	checkpoints, outputs []string // that were compared
 	differences          []difference
 	unnamed              []string // files that differ, and are not outputs
+	due                  []string // outputs that the take must have got to
+	short, unreached     []string // outputs of which a stopped take has less, or nothing
 }
 
 type difference struct {
@@ -48,43 +52,73 @@ func (c comparison) String() string {
 }
 
 func (r *rehearsal) compare(unbroken, other *take) (c comparison, err error) {
+	stopped := unbroken.stopped || other.stopped
+	var reached time.Time // when the unbroken run was at the last checkpoint that both have
+	var lengths []difference
 	theirs := map[string]checkpoint{}
 	for _, k := range other.checkpoints {
 		theirs[k.at] = k
 	}
 	for i, k := range unbroken.checkpoints {
 		// Of several checkpoints of one step, the last stands for it.
-		if twin, ok := theirs[k.at]; ok && k.at != "" && len(k.items) > 0 && (i+1 == len(unbroken.checkpoints) || unbroken.checkpoints[i+1].at != k.at) {
+		twin, ok := theirs[k.at]
+		if !ok || k.at == "" || i+1 < len(unbroken.checkpoints) && unbroken.checkpoints[i+1].at == k.at {
+			continue
+		}
+		if reached = k.taken; len(k.items) > 0 {
 			c.checkpoints, c.differences = append(c.checkpoints, k.at), append(c.differences, k.against(twin)...)
 		}
+		// Runs that were stopped may have got unequally far, so their files' own lengths say nothing.
+		for _, path := range slices.Sorted(maps.Keys(k.lengths)) {
+			if length, marked := twin.lengths[path]; stopped && marked && length != k.lengths[path] && !matches(r.Ignore, path) {
+				lengths = append(lengths, difference{fmt.Sprintf("output %q", path), k.at, fmt.Sprintf("has %d bytes at %s, not %d", max(length, 0), k.at, max(k.lengths[path], 0))})
+			}
+		}
 	}
-	stopped := unbroken.stopped || other.stopped
 	if !stopped && !unbroken.endVaries && unbroken.end() != other.end() {
 		c.differences = append(c.differences, difference{what: "the last checkpoint", how: fmt.Sprintf("is at %s, not %s", other.end(), unbroken.end())})
 	}
 	named := slices.Concat(r.Compare, globs(r.Watch.Output), unbroken.protected)
 	for _, path := range unbroken.written {
-		if matches(r.Ignore, path) {
+		if r.leftOut(path) {
 			continue
 		}
-		how, compared, err := compareFiles(filepath.Join(unbroken.dir, path), filepath.Join(other.dir, path), stopped)
-		switch isOutput := matches(named, path); {
+		how, extent, err := compareFiles(filepath.Join(unbroken.dir, path), filepath.Join(other.dir, path), stopped)
+		isOutput, due := matches(named, path), !stopped || unbroken.changed[path].Before(reached)
+		// A program may remove its older restart files.
+		if extent == absent && due && (!stopped || !r.names.InSet(path)) {
+			how = "is missing"
+		}
+		switch {
 		case err != nil:
 			return c, err
 		case isOutput && how != "":
 			c.differences = append(c.differences, difference{what: fmt.Sprintf("output %q", path), how: how})
-		case isOutput && compared:
-			c.outputs = append(c.outputs, path)
+		case isOutput && extent <= empty:
+			c.unreached = append(c.unreached, path)
+		case isOutput:
+			if c.outputs = append(c.outputs, path); due {
+				c.due = append(c.due, path)
+			}
+			if extent == part {
+				c.short = append(c.short, path)
+			}
 		case how != "" && !strings.HasPrefix(filepath.Base(path), "."):
 			c.unnamed = append(c.unnamed, path)
 		}
 	}
 	for _, path := range other.written {
-		if !stopped && matches(named, path) && !matches(r.Ignore, path) && !leftByRestore.MatchString(path) && !slices.Contains(unbroken.written, path) {
+		if !stopped && matches(named, path) && !r.leftOut(path) && !leftByRestore.MatchString(path) && !slices.Contains(unbroken.written, path) {
 			c.differences = append(c.differences, difference{what: fmt.Sprintf("output %q", path), how: "is extra"})
 		}
 	}
+	c.differences = append(c.differences, lengths...)
 	return c, nil
+}
+
+// leftOut reports whether a file is not compared by its path. A slot is compared as a checkpoint, whatever its name.
+func (r *rehearsal) leftOut(path string) bool {
+	return matches(r.Ignore, path) || r.names.InEveryRun(path) != path
 }
 
 var leftByRestore = regexp.MustCompile(`\.cut-\d+$|\.kedge-|kedge-aside-`)
@@ -110,18 +144,26 @@ func (k checkpoint) against(twin checkpoint) (differences []difference) {
 	return differences
 }
 
+// extent is how much of a file another run has.
+type extent int
+
+const (
+	absent extent = iota
+	empty
+	part
+	entire
+)
+
 // compareFiles says where b differs from a, or returns "". Runs that were stopped may have got unequally far,
-// so then only what both have counts, and compared says whether that was anything.
-func compareFiles(a, b string, stopped bool) (how string, compared bool, err error) {
+// so then only what both have counts.
+func compareFiles(a, b string, stopped bool) (how string, e extent, err error) {
 	var readers [2]*bufio.Reader
 	for i, path := range []string{a, b} {
 		f, err := os.Open(path)
-		if errors.Is(err, fs.ErrNotExist) && stopped {
-			return "", false, nil
-		} else if errors.Is(err, fs.ErrNotExist) {
-			return "is missing", true, nil
+		if errors.Is(err, fs.ErrNotExist) {
+			return "", absent, nil
 		} else if err != nil {
-			return "", false, err
+			return "", absent, err
 		}
 		defer f.Close()
 		readers[i] = bufio.NewReaderSize(f, 1<<20)
@@ -131,7 +173,7 @@ func compareFiles(a, b string, stopped bool) (how string, compared bool, err err
 		y, errY := readers[1].Peek(1 << 20)
 		for _, err := range []error{errX, errY} {
 			if err != nil && !errors.Is(err, io.EOF) {
-				return "", false, err
+				return "", absent, err
 			}
 		}
 		n, same := min(len(x), len(y)), 0
@@ -140,9 +182,13 @@ func compareFiles(a, b string, stopped bool) (how string, compared bool, err err
 		}
 		offset, line = offset+same, line+bytes.Count(x[:same], []byte("\n"))
 		if same < n || len(x) != len(y) && !stopped {
-			return fmt.Sprintf("differs at byte %d, line %d", offset+1, line), true, nil
-		} else if errX != nil || errY != nil {
-			return "", offset > 0 || !stopped, nil
+			return fmt.Sprintf("differs at byte %d, line %d", offset+1, line), part, nil
+		} else if stopped && offset == 0 {
+			return "", empty, nil
+		} else if len(y) < len(x) {
+			return "", part, nil
+		} else if errX != nil {
+			return "", entire, nil
 		}
 		_, _ = readers[0].Discard(n)
 		_, _ = readers[1].Discard(n)

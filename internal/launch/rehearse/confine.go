@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"runtime"
 	"slices"
+	"strings"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -32,10 +33,13 @@ func CanConfine() error {
 }
 
 // Confine replaces this process with argv. It and its children can change files only in dir, in
-// temporary, which becomes their TMPDIR, and where devices, shared memory and Slurm's PMIx have theirs.
+// temporary, which is or holds their TMPDIR, and where devices, shared memory and Slurm's PMIx have theirs.
 func Confine(dir, temporary string, argv []string) error {
 	program, err := exec.LookPath(argv[0])
-	if err = errors.Join(err, CanConfine(), os.MkdirAll(temporary, 0o700), os.Setenv("TMPDIR", temporary)); err != nil {
+	if !strings.HasPrefix(os.Getenv("TMPDIR"), temporary+"/") {
+		err = errors.Join(err, os.Setenv("TMPDIR", temporary))
+	}
+	if err = errors.Join(err, CanConfine(), os.MkdirAll(os.Getenv("TMPDIR"), 0o700)); err != nil {
 		return err
 	}
 	// The rules bind one thread, which is then the one that becomes the program.

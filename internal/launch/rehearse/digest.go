@@ -2,12 +2,14 @@ package rehearse
 
 import (
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"io"
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -27,8 +29,20 @@ var records = []string{watched.RecordRegion, "scr1"}
 
 // checkpoint is what is left of one for a comparison.
 type checkpoint struct {
-	at    string // names the same moment of the job in every run; empty if nothing does
-	items []item
+	at      string // names the same moment of the job in every run; empty if nothing does
+	items   []item
+	taken   time.Time
+	lengths map[string]int64 // of the appended outputs
+}
+
+// watcherRecord is what a rehearsal needs of a watcher's record.
+type watcherRecord struct {
+	Label  string
+	Slices []struct {
+		ModifiedNs int64 `json:"modified_ns"`
+	}
+	Lengths map[string]struct{ Bytes int64 }
+	Model   struct{ Read bool }
 }
 
 // item is a global array, or a rank's region or file.
@@ -61,7 +75,20 @@ func (r *rehearsal) noteResume(ctx context.Context, location string, t *take) er
 	} else if len(all) == 0 || all[len(all)-1].Step == 0 {
 		return found(Unproven, "the job had saved nothing past step 0 when it was killed. Give it more checkpoints")
 	}
-	t.from, t.resumed = all[len(all)-1].Step, true
+	last := all[len(all)-1]
+	k, err := reader.Open(ctx, location, last.Id)
+	if err != nil {
+		return err
+	}
+	defer k.Close()
+	c, err := r.describe(ctx, k, t, false)
+	if err != nil {
+		return err
+	}
+	t.resumed, t.resume = true, resume{from: last.Step, taken: c.taken, notFirst: len(all) > 1}
+	if t.atKill, err = r.written(r.work); err != nil {
+		return err
+	}
 	r.Say(fmt.Sprintf("killed a node; resuming from step %d", t.from))
 	return nil
 }
@@ -82,10 +109,10 @@ func (r *rehearsal) read(ctx context.Context, location string, t *take) error {
 			return err
 		}
 		defer k.Close()
-		c := checkpoint{}
-		if c.at, err = r.moment(ctx, k, i+1 == len(all) && !t.stopped); err != nil {
+		c, err := r.describe(ctx, k, t, i+1 == len(all) && !t.stopped)
+		if err != nil {
 			return err
-		} else if c.items, err = r.digest(ctx, k, t); err != nil {
+		} else if c.items, err = r.digest(ctx, k, t, c.lengths); err != nil {
 			return err
 		}
 		if t.resumed && info.Step < t.from {
@@ -101,27 +128,48 @@ func (r *rehearsal) read(ctx context.Context, location string, t *take) error {
 	return nil
 }
 
+// describe returns all of a checkpoint but its items. A watched set is as old as its files, and is saved later.
+func (r *rehearsal) describe(ctx context.Context, k *reader.Checkpoint, t *take, last bool) (checkpoint, error) {
+	c := checkpoint{taken: k.Taken, lengths: map[string]int64{}}
+	var label string
+	var written int64
+	for rank := 0; rank < k.Ranks && len(r.Watch.Restart) > 0; rank++ {
+		var record watcherRecord
+		text, err := k.Read(ctx, rank, watched.RecordRegion)
+		if err != nil {
+			return c, err
+		} else if err := json.Unmarshal(text, &record); err != nil {
+			return c, err
+		}
+		for _, s := range record.Slices {
+			written = max(written, s.ModifiedNs)
+		}
+		for path, mark := range record.Lengths {
+			c.lengths[path] = mark.Bytes
+		}
+		label, c.taken, t.readSet = record.Label, time.Unix(0, written), t.readSet || record.Model.Read
+	}
+	c.at = r.moment(k.Step, label, last)
+	return c, nil
+}
+
 // moment says when in the job a checkpoint was taken. Kedge numbers watched sets that have no step
 // as it saves them, and may save other ones in each run, so those numbers say nothing.
-func (r *rehearsal) moment(ctx context.Context, k *reader.Checkpoint, last bool) (string, error) {
+func (r *rehearsal) moment(step int64, label string, last bool) string {
 	switch patterns := strings.Join(r.Watch.Restart, " "); {
 	case patterns == "" || strings.Contains(patterns, "{step}"):
-		return fmt.Sprint("step ", k.Step), nil
+		return fmt.Sprint("step ", step)
 	case strings.Contains(patterns, "{time}"):
-		var record struct{ Label string }
-		text, err := k.Read(ctx, 0, watched.RecordRegion)
-		if err == nil {
-			err = json.Unmarshal(text, &record)
-		}
-		return "time " + record.Label, err
+		return "time " + label
 	case last:
-		return "the job's end", nil
+		return "the job's end"
 	}
-	return "", nil
+	return ""
 }
 
 // digest sums all of a checkpoint that the job's state decides, in a way that does not depend on the layout of global arrays.
-func (r *rehearsal) digest(ctx context.Context, k *reader.Checkpoint, t *take) (items []item, err error) {
+// It adds the protected outputs to lengths.
+func (r *rehearsal) digest(ctx context.Context, k *reader.Checkpoint, t *take, lengths map[string]int64) (items []item, err error) {
 	add := func(name, what string, write func(io.Writer) error) {
 		if sum := xxh3.New(); err == nil && !matches(r.Ignore, name) {
 			err = write(sum)
@@ -137,15 +185,27 @@ func (r *rehearsal) digest(ctx context.Context, k *reader.Checkpoint, t *take) (
 		for _, region := range regions {
 			kind := map[bool]string{false: "region", true: "file"}[region.File]
 			if slices.Contains(strings.Split(region.Description, "\n"), "output=1") {
-				marks = append(marks, region.Name)
-				t.protected = append(t.protected, filepath.Clean(strings.TrimPrefix(region.Name, r.work+"/")))
+				mark, err := k.Read(ctx, rank, region.Name)
+				if err != nil {
+					return nil, err
+				}
+				path := filepath.Clean(strings.TrimPrefix(region.Name, r.work+"/"))
+				var length int64 // a mark begins with it
+				if _, err := binary.Decode(mark, binary.NativeEndian, &length); err != nil {
+					return nil, err
+				}
+				marks, t.protected, lengths[path] = append(marks, region.Name), append(t.protected, path), length
 			} else if !region.Global() && !slices.Contains(records, region.Name) {
-				name, whose := region.Name, fmt.Sprint(" of rank ", rank)
+				name, shown, whose := region.Name, region.Name, fmt.Sprint(" of rank ", rank)
 				if len(r.Watch.Restart) > 0 {
 					name, _, _ = strings.Cut(name, "@") // a slice's offset follows
-					whose = ""
+					common := r.names.InEveryRun(name)
+					if common == "" {
+						continue
+					}
+					shown, whose = common+region.Name[len(name):], ""
 				}
-				add(name, fmt.Sprintf("%s %q%s", kind, region.Name, whose), func(w io.Writer) error { return k.Copy(ctx, w, rank, region.Name, 0, -1) })
+				add(name, fmt.Sprintf("%s %q%s", kind, shown, whose), func(w io.Writer) error { return k.Copy(ctx, w, rank, region.Name, 0, -1) })
 			}
 		}
 	}

@@ -71,6 +71,7 @@ func found(v Verdict, format string, args ...any) error {
 type rehearsal struct {
 	Config
 	*stage
+	names watched.Names
 	kedge string
 	slurm bool
 }
@@ -131,7 +132,8 @@ func (r *rehearsal) complete() (err error) {
 	if r.kedge, err = os.Executable(); err != nil {
 		return err
 	}
-	return r.Watch.Check()
+	r.names, err = r.Watch.Names()
+	return err
 }
 
 // judge always ends with an error, which is a finding if the rehearsal came to one.
@@ -226,8 +228,8 @@ func (r *rehearsal) approve(c comparison, unbroken, resumed *take) error {
 	if len(c.unnamed) > 0 {
 		r.Say("these files differ, but are not judged unless --compare names them: " + some(c.unnamed))
 	}
-	if len(c.checkpoints)+len(c.outputs) == 0 {
-		return found(Unproven, "no later checkpoint can be compared, as when a job checkpoints by the clock, or SCR writes only to its own paths. Name the results with --compare")
+	if why := r.lacking(c, resumed); why != "" {
+		return found(Unproven, "%s", why)
 	}
 	text := health.Count(len(c.checkpoints), "later checkpoint")
 	if len(c.checkpoints) > 0 {

@@ -8,10 +8,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 
 	"github.com/kballard/go-shellquote"
 	"golang.org/x/sys/unix"
 
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/launch"
 	"halyard.example/kedge/internal/node/snapshot"
 )
@@ -20,21 +22,18 @@ import (
 var confinedTasks = []string{"OMPI_MCA_btl_vader_single_copy_mechanism=none", "OMPI_MCA_smsc=^cma", "UCX_POSIX_USE_PROC_LINK=n", "SLURM_PMIX_TMPDIR=/dev/shm"}
 
 // inSlurm runs work on this job's nodes. The agents keep off the nodes' disks, where the real job has its copies.
-func (r *rehearsal) inSlurm(work func(venue) error) error {
+func (r *rehearsal) inSlurm(name string, work func(venue) error) error {
 	store, socket := filepath.Join(r.dir, "store"), filepath.Join("/dev/shm", filepath.Base(r.dir)+".sock")
-	v := venue{store: store, temporary: filepath.Join(os.TempDir(), filepath.Base(r.dir))}
+	// The other nodes keep what a take leaves in its TMPDIR, so each take has its own.
+	v := venue{store: store, temporary: filepath.Join(os.TempDir(), filepath.Base(r.dir)+"-"+name)}
+	v.env = []string{"TMPDIR=" + v.temporary}
 	v.flags = []string{"--store", store, "--spares", fmt.Sprint(r.Spares)}
 	for _, flags := range append(r.AgentFlags, shellquote.Join("--store", store, "--socket", socket, "--diskless", "--dir=", "--disk=0")) {
 		v.flags = append(v.flags, "--agent", flags)
 	}
-	v.kill = func(ctx context.Context) error {
-		cmd, err := launch.OnFirstNode(ctx, r.kedge, "rehearsal", "kill", socket)
-		if err != nil {
-			return err
-		} else if out, err := cmd.CombinedOutput(); err != nil {
-			return fmt.Errorf("%w: %s", err, out)
-		}
-		return nil
+	v.kill = func(ctx context.Context) error { return onFirstNode(ctx, r.kedge, "rehearsal", "kill", socket) }
+	v.wipe = func(ctx context.Context) error {
+		return errors.Join(onFirstNode(ctx, "rm", "-rf", "--", v.temporary), os.MkdirAll(v.temporary, 0o700))
 	}
 	if !r.Unconfined {
 		// Slurm's tasks are no children of srun, so each has to confine itself.
@@ -47,11 +46,28 @@ func (r *rehearsal) inSlurm(work func(venue) error) error {
 		if err := errors.Join(os.MkdirAll(bin, 0o700), os.WriteFile(filepath.Join(bin, "srun"), []byte(text), 0o700)); err != nil {
 			return err
 		}
-		if v.env = append(confinedTasks, "PATH="+bin+":"+r.moved(os.Getenv("PATH"))); filepath.Base(r.Command[0]) == "srun" {
+		// A search of PATH would pass over it without a word.
+		if _, err := exec.LookPath(filepath.Join(bin, "srun")); err != nil {
+			return errcode.New(errcode.Invalid, "the guard of your real files cannot be executed in %s, as on a file system that is mounted noexec; choose another --dir", filepath.Dir(r.dir))
+		}
+		if v.env = slices.Concat(v.env, confinedTasks, []string{"PATH=" + bin + ":" + r.moved(os.Getenv("PATH"))}); filepath.Base(r.Command[0]) == "srun" {
 			r.Command[0] = "srun"
 		}
 	}
+	if err := os.MkdirAll(v.temporary, 0o700); err != nil {
+		return err
+	}
 	return errors.Join(work(v), os.RemoveAll(store), os.RemoveAll(v.temporary))
+}
+
+func onFirstNode(ctx context.Context, argv ...string) error {
+	cmd, err := launch.OnFirstNode(ctx, argv...)
+	if err != nil {
+		return err
+	} else if out, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("%w: %s", err, out)
+	}
+	return nil
 }
 
 // Srun replaces this process with argv, an srun whose tasks then begin with Confine.

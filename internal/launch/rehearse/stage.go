@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/units"
@@ -196,19 +197,20 @@ func copyFile(to, from string, info fs.FileInfo) error {
 	return errors.Join(err, out.Close(), os.Chtimes(to, info.ModTime(), info.ModTime()))
 }
 
-// written lists the files that a run has made or changed in dir.
-func (s *stage) written(dir string) (paths []string, err error) {
+// written returns the files that a run has made or changed in dir, and when it last did.
+func (s *stage) written(dir string) (times map[string]time.Time, err error) {
+	times = map[string]time.Time{}
 	err = fs.WalkDir(os.DirFS(dir), ".", func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || !entry.Type().IsRegular() {
 			return err
 		}
 		now, err := entry.Info()
 		if before, absent := os.Lstat(filepath.Join(s.start, path)); err == nil && (absent != nil || !before.ModTime().Equal(now.ModTime())) {
-			paths = append(paths, path)
+			times[path] = now.ModTime()
 		}
 		return err
 	})
-	return paths, err
+	return times, err
 }
 
 var field = regexp.MustCompile(`\{[^{}]*\}`)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -34,14 +35,15 @@ var denial = regexp.MustCompile(`(?i).{0,200}permission denied.{0,200}`)
 // take is one run of the job from its beginning, and what it left.
 type take struct {
 	dir, log    string
-	from        int64 // the step that it resumed from
 	resumed     bool
 	stopped     bool // before the job's end
 	portable    bool
 	endVaries   bool         // another unbroken run had another last checkpoint, as with ones taken by the clock
 	checkpoints []checkpoint // after from
 	written     []string
-	protected   []string // outputs that the program has named to Kedge
+	changed     map[string]time.Time // when each of those last was
+	protected   []string             // outputs that the program has named to Kedge
+	resume
 }
 
 // end says when the take's last checkpoint was.
@@ -64,6 +66,7 @@ type venue struct {
 	store, temporary string
 	flags, env       []string                    // of `kedge run`
 	kill             func(context.Context) error // the node that has rank 0
+	wipe             func(context.Context) error // its TMPDIR, once the job has ended
 }
 
 // take runs the job in a new copy of the working directory. A node is killed between its legs.
@@ -90,12 +93,13 @@ func (r *rehearsal) take(ctx context.Context, name string, legs ...leg) (*take, 
 		return r.read(ctx, v.store, t)
 	}
 	if r.slurm {
-		err = r.inSlurm(work)
+		err = r.inSlurm(name, work)
 	} else {
 		err = r.onThisMachine(ctx, work)
 	}
 	if err = errors.Join(err, os.Rename(r.work, t.dir)); err == nil {
-		t.written, err = r.written(t.dir)
+		t.changed, err = r.written(t.dir)
+		t.written = slices.Sorted(maps.Keys(t.changed))
 	}
 	return t, err
 }
@@ -113,7 +117,13 @@ func (r *rehearsal) onThisMachine(ctx context.Context, work func(venue) error) e
 	}
 	v := venue{store: c.Store(), temporary: c.Dir(), flags: []string{"--dir", c.Dir(), "--spares", "2"}}
 	v.kill = func(context.Context) error { return c.Wipe(local.NodeName(0)) }
-	return errors.Join(work(v), c.Down())
+	scratch := filepath.Join(c.Dir(), "scratch")
+	v.env = []string{"TMPDIR=" + scratch}
+	v.wipe = func(context.Context) error { return errors.Join(os.RemoveAll(scratch), os.Mkdir(scratch, 0o700)) }
+	if err = v.wipe(ctx); err == nil {
+		err = work(v)
+	}
+	return errors.Join(err, c.Down())
 }
 
 func (r *rehearsal) runLeg(ctx context.Context, v venue, t *take, l leg, kill bool) error {
@@ -150,6 +160,9 @@ func (r *rehearsal) runLeg(ctx context.Context, v venue, t *take, l leg, kill bo
 	case err != nil || ctx.Err() != nil:
 		return cmp.Or(ctx.Err(), fmt.Errorf("kill a node: %w", err))
 	case t.stopped && kill:
+		if err := v.wipe(ctx); err != nil {
+			return fmt.Errorf("empty the killed node's TMPDIR: %w", err)
+		}
 		return r.noteResume(ctx, v.store, t)
 	case t.stopped || status == 0 && !kill:
 		return nil

@@ -1,0 +1,72 @@
+package rehearse
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"time"
+)
+
+// Equal files prove a restart only if the resumed job read its checkpoint, and wrote them itself.
+
+// resume is what is known of a take's kill and of its second leg.
+type resume struct {
+	from     int64                // the step that it resumed from
+	taken    time.Time            // when that checkpoint was
+	notFirst bool                 // there was one before it
+	readSet  bool                 // a watcher saw the program read a restored file
+	atKill   map[string]time.Time // the files that the first leg wrote
+}
+
+// wroteItself reports whether the take's last leg wrote a file.
+func (t *take) wroteItself(path string) bool {
+	changed, written := t.changed[path]
+	return written && !changed.Equal(t.atKill[path])
+}
+
+var numbers = regexp.MustCompile(`[0-9]+`)
+
+// leftOver returns those of the outputs that the killed job wrote after its checkpoint, and the resumed one did not.
+// A crash a little earlier would have lost them. A program may write one right after a checkpoint, though, so
+// one from before the next checkpoint is excused if the resumed job wrote others of its series.
+func (r *rehearsal) leftOver(resumed *take, outputs []string) []string {
+	var next time.Time // a watched program runs on past the set at which it is to be killed
+	for path, changed := range resumed.atKill {
+		if r.names.InSet(path) && changed.After(resumed.taken) && (next.IsZero() || changed.Before(next)) {
+			next = changed
+		}
+	}
+	continued := map[string]bool{}
+	for _, path := range resumed.written {
+		if resumed.wroteItself(path) {
+			continued[numbers.ReplaceAllString(path, "0")] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(outputs), func(path string) bool {
+		changed := resumed.atKill[path]
+		return resumed.wroteItself(path) || r.names.InSet(path) || !changed.After(resumed.taken) ||
+			continued[numbers.ReplaceAllString(path, "0")] && (next.IsZero() || !changed.After(next))
+	})
+}
+
+// lacking says what keeps a comparison with no differences from proving the restart, or returns "".
+func (r *rehearsal) lacking(c comparison, resumed *take) string {
+	// `kedge run` refuses a program that writes a set with an earlier step or time, so that needs no witness.
+	if len(r.Watch.Restart) > 0 && !resumed.readSet && (!r.names.Labelled() || !resumed.notFirst) {
+		return "the resumed job was not seen to read its restart files, and one that starts over ends with the right results too. Have it read them"
+	}
+	if left := slices.Concat(r.leftOver(resumed, c.due), slices.DeleteFunc(slices.Clone(c.short), resumed.wroteItself)); len(left) > 0 {
+		return fmt.Sprintf("the resumed job did not write %s, which the job writes after step %d when it is not broken. "+
+			"Check that it keeps up its outputs, or rehearse more checkpoints", some(slices.Compact(slices.Sorted(slices.Values(left)))), resumed.from)
+	}
+	for _, pattern := range r.Compare {
+		named := func(path string) bool { return matches([]string{pattern}, path) }
+		if slices.ContainsFunc(c.unreached, named) && !slices.ContainsFunc(c.outputs, named) {
+			return fmt.Sprintf("the resumed job was stopped before it wrote any of %q. Rehearse more checkpoints", pattern)
+		}
+	}
+	if len(c.checkpoints) == 0 && !slices.ContainsFunc(c.outputs, resumed.wroteItself) {
+		return "no later checkpoint can be compared, as when a job checkpoints by the clock, or SCR writes only to its own paths. Name the results with --compare"
+	}
+	return ""
+}
