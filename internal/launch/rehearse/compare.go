@@ -108,7 +108,7 @@ func (r *rehearsal) compare(unbroken, other *take) (c comparison, err error) {
 		}
 	}
 	for _, path := range other.written {
-		if !stopped && matches(named, path) && !r.leftOut(path) && !leftByRestore.MatchString(path) && !slices.Contains(unbroken.written, path) {
+		if !stopped && matches(named, path) && !r.leftOut(path) && !slices.Contains(unbroken.written, path) {
 			c.differences = append(c.differences, difference{what: fmt.Sprintf("output %q", path), how: "is extra"})
 		}
 	}
@@ -118,10 +118,10 @@ func (r *rehearsal) compare(unbroken, other *take) (c comparison, err error) {
 
 // leftOut reports whether a file is not compared by its path. A slot is compared as a checkpoint, whatever its name.
 func (r *rehearsal) leftOut(path string) bool {
-	return matches(r.Ignore, path) || r.names.InEveryRun(path) != path
+	return matches(r.Ignore, path) || kedgesOwn.MatchString(path) || r.names.InEveryRun(path) != path
 }
 
-var leftByRestore = regexp.MustCompile(`\.cut-\d+$|\.kedge-|kedge-aside-`)
+var kedgesOwn = regexp.MustCompile(`\.cut-\d+$|\.kedge-|kedge-aside-`)
 
 func (k checkpoint) against(twin checkpoint) (differences []difference) {
 	theirs := map[string]item{}

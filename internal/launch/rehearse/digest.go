@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -26,6 +27,9 @@ const slabBytes = 64 << 20
 
 // records are the regions in which the watchers and the SCR drop-in describe files, with their times.
 var records = []string{watched.RecordRegion, "scr1"}
+
+// velocToken matches a VeloC marker's name, whose last part differs in every run.
+var velocToken = regexp.MustCompile(`^([^:]+:veloc1@\d+/\d+)/[0-9a-f]+$`)
 
 // checkpoint is what is left of one for a comparison.
 type checkpoint struct {
@@ -196,7 +200,7 @@ func (r *rehearsal) digest(ctx context.Context, k *reader.Checkpoint, t *take, l
 				}
 				marks, t.protected, lengths[path] = append(marks, region.Name), append(t.protected, path), length
 			} else if !region.Global() && !slices.Contains(records, region.Name) {
-				name, shown, whose := region.Name, region.Name, fmt.Sprint(" of rank ", rank)
+				name, shown, whose := region.Name, velocToken.ReplaceAllString(region.Name, "$1"), fmt.Sprint(" of rank ", rank)
 				if len(r.Watch.Restart) > 0 {
 					name, _, _ = strings.Cut(name, "@") // a slice's offset follows
 					common := r.names.InEveryRun(name)
