@@ -21,6 +21,9 @@ Closing any descriptor of a file drops the process's POSIX locks on it, and a wr
 Keeping descriptors in the rank would cost it one for each output. Locks belong to a table of descriptors, so the thread leaves the program's table
 with `close_range(CLOSE_RANGE_UNSHARE)`, or with `unshare` on older kernels. It then cannot use the rank's sockets, which is one more reason for the polled phase.
 
+In the first version the thread's files got the numbers 3, 4 and so on, which the program also had. ThreadSanitizer reported races on them, and a preloaded I/O library
+would have confused the files in the same way. The thread now fills its table's low numbers with `/dev/null`, and uses the last 256 below the limit, or below 4,096.
+
 ## A sum of the whole file
 A mark now has a chain of sums over blocks of 16 KiB, which can go on from any earlier mark. The call waits for 1 MiB of it, so a small output is covered in full.
 The thread sums the rest after the sync, and stops when the next call wants it. Putting the finished sum into the snapshot afterwards was rejected:

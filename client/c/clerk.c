@@ -6,6 +6,7 @@
 #include <dirent.h>
 #include <link.h>
 #include <sched.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <time.h>
 
@@ -15,7 +16,7 @@
 #define SYS_close_range 436
 #endif
 
-enum { STACK_BYTES = 1 << 20, RANGE_UNSHARE = 2 };
+enum { STACK_BYTES = 1 << 20, RANGE_UNSHARE = 2, HIGH_DESCRIPTOR = 4096, OWN_DESCRIPTORS = 256 };
 
 struct clerk {
   pthread_mutex_t lock; /* never held during a task */
@@ -63,8 +64,11 @@ static void leave_descriptors(void) {
       if (*e->d_name != '.' && atoi(e->d_name) != dirfd(copies)) close(atoi(e->d_name));
     if (copies) closedir(copies);
   }
-  /* No output may get the number to which a library prints its complaints. */
-  for (int i = 0; i <= STDERR_FILENO; i++) open("/dev/null", O_RDWR | O_CLOEXEC);
+  /* Preloaded I/O libraries know a file by its number alone. So the clerk fills the numbers that the program is likely to have, unseen by them. */
+  struct rlimit limit = {0};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  long first = (long)kdg_min(limit.rlim_cur, HIGH_DESCRIPTOR) - OWN_DESCRIPTORS, fd = syscall(SYS_openat, AT_FDCWD, "/dev/null", O_RDWR);
+  while (fd >= 0 && (fd < STDERR_FILENO || fd + 1 < first)) fd = syscall(SYS_dup, fd);
 }
 
 static void *serve(void *clerk) {
