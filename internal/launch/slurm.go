@@ -28,7 +28,7 @@ func (s *site) openSlurm(ctx context.Context, emit func(Event)) (err error) {
 	if err := s.divideJob(); err != nil {
 		return err
 	}
-	if s.limit, err = followTimeLimit(ctx); err != nil {
+	if s.limit, err = followTimeLimit(ctx, emit); err != nil {
 		return err
 	}
 	s.orphans = newOrphans(s.job, func(err error) {

@@ -2,7 +2,7 @@ package launch
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -18,9 +18,13 @@ type timeLimit struct {
 	stale chan struct{}
 }
 
-func followTimeLimit(ctx context.Context) (*timeLimit, error) {
+var errUnlisted = errors.New("squeue does not list this job, so its time limit is not known yet; --deadline can give one")
+
+func followTimeLimit(ctx context.Context, emit func(Event)) (*timeLimit, error) {
 	l := &timeLimit{stale: make(chan struct{}, 1)}
-	if err := l.read(ctx); err != nil {
+	if err := l.read(ctx); errors.Is(err, errUnlisted) {
+		emit(Event{Kind: "halt", Text: err.Error()})
+	} else if err != nil {
 		return nil, err
 	}
 	go func() {
@@ -43,7 +47,7 @@ func (l *timeLimit) read(ctx context.Context) error {
 		return err
 	}
 	if strings.TrimSpace(out) == "" {
-		return fmt.Errorf("squeue does not list job %s, so its time limit is not known", slurmJob())
+		return errUnlisted
 	}
 	var first int64
 	for field := range strings.FieldsSeq(out) { // one for each component

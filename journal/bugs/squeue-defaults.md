@@ -6,7 +6,8 @@ Script: `test/bugs/assumptions/squeue-defaults.sh`. A model that tested Kedge's 
 
 **Cause.** squeue applies such filters beside `--jobs`, and its empty answer was read as "no limit".
 
-**Fix.** Slurm's commands run without the user's `SQUEUE_`, `SCANCEL_` and `SCONTROL_` variables, and an empty answer is an error.
+**Fix.** Slurm's commands run without the user's `SQUEUE_`, `SCANCEL_` and `SCONTROL_` variables, and an empty answer no longer replaces a known limit.
+If the first answer is empty, the log says so and Kedge keeps asking. Refusing to start was tried, but stops a job for want of a time limit that it may not have.
 
 **Test.** The script.
 
