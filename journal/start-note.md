@@ -20,5 +20,5 @@ so the next five minutes count as the job's too. Input that is written in those 
 `kedge files` has no process that lives as long as the launch, and 0.3.0 never touched its notes. There the writer is unknown, and the
 command stops and names the way on. So it does when the job has changed or removed its own input, which no note can bring back.
 
-The note is kept until a checkpoint is durable or the job has finished, since a saved checkpoint can go with its allocation. After that, a job
-with no checkpoint is one whose store the user has cleared, and its files are input.
+The note is deleted once a set is saved. By promise 4, a job that has no checkpoint after that is one whose store the user has cleared,
+so its files are input.

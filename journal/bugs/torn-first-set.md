@@ -10,4 +10,4 @@ Scripts: launcher/torn-first-set, launcher/early-stop-refused and launcher/two-j
 
 **Test.** The three scripts, the tests in internal/launch/firststart, and `TestTheStartNoteOfRelease030IsRead`.
 
-**Cost.** One touch a second for each directory, until a checkpoint is durable. A job that wrote over its input now needs the note deleted before it starts again. The note has a new name and three new fields.
+**Cost.** One touch a second for each directory, until a set is saved. A job that wrote over its input now needs the note deleted before it starts again. The note has a new name and three new fields.

@@ -30,12 +30,6 @@ type firstNote struct {
 	Marks    map[string]mark   `json:"lengths"`
 }
 
-// firstNotes are those that a watcher keeps alive.
-type firstNotes struct {
-	keepers         []*firststart.Keeper
-	finished, saved bool // the program has exited with 0; this launch has saved a set
-}
-
 // readFirst returns this job's note in dir and its path, or nil and the path for a new one.
 func (w *watcher) readFirst(dir string) (*firstNote, string, error) {
 	paths, err := notesIn(dir)
@@ -186,39 +180,28 @@ func (w *watcher) keepFirst(dir string, first *firstNote, old string) error {
 	}
 	keeper, err := firststart.Keep(filepath.Join(dir, name))
 	if err == nil {
-		w.first.keepers = append(w.first.keepers, keeper)
+		w.first = append(w.first, keeper)
 	}
 	return err
 }
 
-// continueFirst keeps an earlier note alive in a launch that has a checkpoint, which may yet be lost with its nodes.
-func (w *watcher) continueFirst(dir string) error {
-	first, path, err := w.readFirst(dir)
-	if first == nil || first.BeganNs == 0 {
-		return err
-	}
-	first.Launcher, first.Ended = firststart.LauncherOf(w.Run), false
-	return w.keepFirst(dir, first, path)
-}
-
-// retireFirst deletes the notes of a job that has finished or has a durable checkpoint. If that
-// job ever has no checkpoint again, the user has cleared its store, and means to start from the files.
+// retireFirst deletes the note of a job that has a checkpoint. If that job ever has
+// none again, the user has cleared its store, and means to start from the files.
 func (w *watcher) retireFirst() {
-	if complete := w.first.finished && w.first.saved; len(w.first.keepers) == 0 || !complete && w.k.Status().Durable.ID == 0 {
-		return
-	}
 	w.endFirst()
 	for _, dir := range where(w.dirs(), w.cares) {
-		os.Remove(filepath.Join(dir, w.firstName())) // one that stays can only have files moved aside
+		if first, path, _ := w.readFirst(dir); first != nil {
+			os.Remove(path) // the next launch tries again
+		}
 	}
 }
 
 func (w *watcher) endFirst() {
-	gone := len(w.first.keepers) > 0 && len(processesOf(w.Run)) == 0
-	for _, keeper := range w.first.keepers {
+	gone := len(w.first) > 0 && len(processesOf(w.Run)) == 0
+	for _, keeper := range w.first {
 		keeper.End(gone)
 	}
-	w.first.keepers = nil
+	w.first = nil
 }
 
 func (w *watcher) firstName() string {

@@ -142,13 +142,12 @@ func (w *watcher) prepare(o order) (r report, err error) {
 		// A checkpoint that was saved without some --output cannot tell how long its files were.
 		m, _ := w.saved.Patterns.compile() // they were checked when it was saved
 		marks, covered = w.saved.Marks, m.isOutput
+		w.retireFirst()
 	}
 	stale, first := map[string][]string{}, map[string]*firstNote{}
 	for _, dir := range where(w.dirs(), w.cares) {
 		if w.saved != nil {
-			if stale[dir], err = w.staleSince(dir, w.naming.key(w.saved.Label), o.Paths); err == nil {
-				err = w.continueFirst(dir)
-			}
+			stale[dir], err = w.staleSince(dir, w.naming.key(w.saved.Label), o.Paths)
 		} else if first[dir], stale[dir], err = w.firstState(dir); err == nil {
 			maps.Copy(marks, first[dir].Marks)
 		}

@@ -12,6 +12,7 @@ import (
 
 	"halyard.example/kedge/client"
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/launch/firststart"
 )
 
 // watcher carries out a Session's orders on one node.
@@ -23,8 +24,8 @@ type watcher struct {
 	news     chan struct{} // there are writes to collect
 	observer *observer     // nil until the program may start
 	lister   *lister
-	saved    *record // that was restored
-	first    firstNotes
+	saved    *record              // that was restored
+	first    []*firststart.Keeper // of the start notes, until a set is saved
 	staged   staging
 	marks    map[string]mark // of the outputs in this node's care, at the last set
 	marked   map[string]stamp
@@ -58,7 +59,6 @@ func (w *watcher) serve(ctx context.Context, orders <-chan order, send func(repo
 		var err error
 		select {
 		case <-ctx.Done():
-			w.retireFirst()
 			w.endFirst()
 			if w.lister != nil {
 				w.lister.close()
@@ -108,8 +108,7 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 	case stage:
 		return w.stage(o.Slices)
 	case commit:
-		if r, err = w.commit(o); err == nil && r.Against == "" {
-			w.first.saved = true
+		if r, err = w.commit(o); err == nil && r.Against == "" && len(w.first) > 0 {
 			w.retireFirst()
 		}
 	case discard:
@@ -122,7 +121,6 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 		r.Read = w.observer.sawReader()
 		if o.Finished {
 			w.observer.exited()
-			w.first.finished = true
 		}
 	}
 	return r, err
