@@ -82,7 +82,10 @@ bool dataset_inspect(struct dataset *d, enum condition *condition) {
     dropin_tell("%s differs from the saved %s, and may have been written since; the restart reads Kedge's copy", s.foreign, d->name);
   } else if (*s.foreign && (*condition != SUPERSEDED || d->asked)) {
     *condition = OVERWRITTEN;
-    dropin_tell("%s no longer belongs to %s, and Kedge has no copy of it", s.foreign, d->name);
+    dropin_tell(
+        "%s no longer belongs to %s, and Kedge has no copy of it. If you know that the files there are whole, "
+        "set SCR_CURRENT to that name and KEDGE_REPLACE=%lld to go on from them",
+        s.foreign, d->name, (long long)d->id);
   }
   if (*condition == EDITED)
     dropin_tell("%s has changed since %s was saved, so the restart reads the files at their own paths", s.edit, d->name);

@@ -13,5 +13,8 @@ way from `persistent` to the file, so a copy looks at its own files. The design 
 
 **Cost.** Each flush writes two small synced files and one more link. The marker region's name gains the token.
 
+**A regression.** The token made `kedge rehearse` call every VeloC program irreproducible, which `TestTheDropIns` showed. The
+comparison now leaves it out.
+
 **An attempt that failed.** Notes were first named after the absolute path. The script passed, but in a copy of a copy the note
 from the first directory outlived the second one's writes. Three of fourteen random histories showed it.

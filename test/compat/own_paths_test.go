@@ -98,6 +98,17 @@ func TestSCRSharesAFileThatOneRankRoutes(t *testing.T) {
 	j.count(3, "0 fixed shared root")
 }
 
+func TestSCRGoesOnFromAnOutputOnlyWhenTold(t *testing.T) {
+	t.Parallel()
+	j := newJob(t, compile(t, "test/compat/testdata/stamped_scr.c", "scr"), "SCR_CACHE_BYPASS=1")
+	j.run("1", "1", "0", "0", "output")
+	output, err := j.command("2", "0", "0", "0").CombinedOutput()
+	require.Error(t, err)
+	replace := fmt.Sprint("KEDGE_REPLACE=", j.list()[0].Id)
+	require.Contains(t, string(output), replace)
+	require.Contains(t, j.with("SCR_CURRENT=1.1", replace).run("3", "1", "0", "0"), "read 1.1+output")
+}
+
 func TestSCRForgetsOnlyOldWriters(t *testing.T) {
 	t.Parallel()
 	j := newJob(t, compile(t, "test/compat/testdata/counter.c", "scr"), "SCR_FLUSH=1")
