@@ -13,3 +13,5 @@ kernel's cookie.
 **Test.** The script and `TestAnOutputThatGrowsDuringASetIsNoticed`.
 
 **Cost.** One `statx` for each file that comes from elsewhere, in jobs with `--output`.
+
+**Not covered.** A file that gets its name by a link, and not by a rename, still counts as written at that moment.

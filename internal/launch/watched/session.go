@@ -15,13 +15,12 @@ import (
 // Config describes one launch of a watched program.
 type Config struct {
 	Patterns
-	Run        string // NAME-N, where N counts the launches
-	Store      string
-	Ranks      int           // the program's
-	Relaunched bool          // by the same `kedge run`
-	NodeWait   time.Duration // for an earlier launch to close the program's files
-	Nodes      []Node
-	Say        func(text string)
+	Run      string // NAME-N, where N counts the launches
+	Store    string
+	Ranks    int           // the program's
+	NodeWait time.Duration // for an earlier launch to close the program's files
+	Nodes    []Node
+	Say      func(text string)
 }
 
 // Node is where a watcher runs, as Serve under that name. Nodes may share a Link.
