@@ -27,3 +27,8 @@ newest and every pin in `kedge drain --wait`. A listing finds a purge or a lost 
 
 Up to 64 listings for each drain, and as many for the newest checkpoint and each pin in `kedge drain --wait`, which therefore waits while
 the store is down. `DurableEntry.bad` is a new field.
+
+## A mistake on the way
+
+A bundle that is bad in the store and on no node makes its checkpoint not whole. At first that could end a restore as unreachable, a moment before
+the reader reported the damage itself, which ends it as lost. Only the second error tells programs to try again, so the leader now waits for the reader.

@@ -23,6 +23,7 @@ A pin's copies never go, and neither do those of the last saved checkpoints, unl
 
 Working out beforehand what fits was tried on paper and dropped. The leader knows raw sizes, and the disks hold compressed ones, so it would
 have thrown away the fast copies of jobs that have room. Learning from a skip costs one checkpoint for each run and leader.
+What was learnt is forgotten when the nodes' caps grow by an eighth, or after 12 hours, since others may have filled the disks only for a while.
 
 Step 2 can cost a checkpoint that was saved, if its record is on none of the nodes at hand and the job has already restored an older one.
 The alternative is a job that never saves, and its first save would pass that checkpoint over anyway.

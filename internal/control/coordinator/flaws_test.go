@@ -143,3 +143,17 @@ func TestABundleThatMissedTheStoreIsDrainedAgainByAnotherHolder(t *testing.T) {
 	require.Equal(t, "durable", s.c.list()[0].State)
 	s.requireInStore(s.c.cat.Checkpoints[0])
 }
+
+func TestARestoreThatMeetsDamageInTheStoreEndsAsLost(t *testing.T) {
+	s, k := drainedOnce(t)
+	bundle := k.Record.Bundles[0].Id
+	s.destroy(bundle)
+	run := s.launch("run2")
+	run.Rounds = []*pb.RoundReport{{}}
+	s.pass(10 * time.Second)
+	s.ups[0].Report.Damage = []*pb.Damage{{Serial: 1, Bundle: bundle}}
+	s.pass(time.Second)
+	run.Rounds = []*pb.RoundReport{{Error: "damaged", CorruptBundle: bundle}}
+	s.pass(time.Second)
+	require.EqualValues(t, errcode.Lost, s.c.cat.Round(0).GetChoice().GetErrorCode())
+}

@@ -226,9 +226,10 @@ func (c *Coordinator) watchRestore(run *pb.Run, choice *pb.Choice, r *round, t *
 		c.fail(choice, errcode.New(errcode.Lost, "checkpoint %d was lost or collected after the probe; probe again", choice.Id))
 		return
 	}
+	// A reader that has found a bad file in the store is about to say so itself, with the error after which programs try again.
 	if c.whole(k) {
 		r.broken = time.Time{}
-	} else if r.broken = earliest(r.broken, c.now); c.lost(k) || c.since(r.broken) > c.restoreWait() {
+	} else if r.broken = earliest(r.broken, c.now); c.lost(k) && len(k.Bad) == 0 || c.since(r.broken) > c.restoreWait() {
 		c.fail(choice, errcode.New(errcode.Unreachable, "%s any more; probe again", c.explainPassed([]*pb.Checkpoint{k})[0]))
 		return
 	}

@@ -16,6 +16,7 @@ type roomState struct {
 	partnersFull bool            // its owners had room for it
 	easedSeq     uint64          // the newest call that was open when room was last made
 	eased        time.Time       // when that was
+	caps         int64           // the sum of the nodes' caps at that time
 	tooMany      int             // checkpoints with which the nodes have no room for one more; 0 if that is not known
 	shed         map[uint64]bool // the checkpoints whose copies were given up
 	owedLess     int             // by how many fewer than usual may wait for the store
@@ -62,6 +63,7 @@ func (c *Coordinator) noteStuck() {
 
 // makeRoom takes out of local the checkpoints whose copies have to go, and takes the next step after a shortage.
 func (c *Coordinator) makeRoom(local map[uint64]bool) {
+	c.forgetShortage()
 	c.noteStuck()
 	var held []*pb.Checkpoint
 	for _, k := range c.cat.Checkpoints {
@@ -73,7 +75,7 @@ func (c *Coordinator) makeRoom(local map[uint64]bool) {
 	}
 	short := c.short
 	if c.short = false; short && len(held) > 0 {
-		c.tooMany = len(held)
+		c.tooMany, c.eased, c.caps = len(held), c.now, c.sumOfCaps()
 	}
 	count := len(held)
 	giveUp := func(test func(*pb.Checkpoint) bool) bool {
@@ -105,10 +107,26 @@ func (c *Coordinator) makeRoom(local map[uint64]bool) {
 	default:
 		return
 	}
-	c.eased, c.again = c.now, true
+	c.eased, c.caps, c.again = c.now, c.sumOfCaps(), true
 	for seq := range c.timelines {
 		c.easedSeq = max(c.easedSeq, seq)
 	}
+}
+
+// forgetShortage tries the usual way again once the nodes may have more room, since others may have filled their disks only for a while.
+func (c *Coordinator) forgetShortage() {
+	const retry = 12 * time.Hour // finding the shortage again costs a few skips
+	if (c.cramped || c.tooMany > 0 || c.owedLess > 0) && (c.since(c.eased) > retry || c.sumOfCaps() > c.caps+c.caps/8) {
+		c.misplaced, c.stale = c.misplaced || c.cramped, true
+		c.cramped, c.tooMany, c.owedLess = false, 0, 0
+	}
+}
+
+func (c *Coordinator) sumOfCaps() (sum int64) {
+	for _, n := range c.live {
+		sum += n.up.GetReport().GetUsage().GetDiskCap()
+	}
+	return sum
 }
 
 func (c *Coordinator) expendable(k *pb.Checkpoint) bool {

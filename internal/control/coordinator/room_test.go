@@ -42,6 +42,9 @@ func TestAShortageCostsTheCopiesThatTheStoreHasAndThenTheSecondDomain(t *testing
 	s.finishTasks(succeed)
 	s.pass(5 * time.Second)
 	require.Equal(t, []int64{3, 7}, s.steps())
+	s.ups[1].Report.Usage = &pb.Usage{DiskCap: 1000}
+	s.pass(2 * time.Second)
+	require.NotEmpty(t, s.c.nodes["a"].sent.Orders.Partners, "a disk has gained room")
 }
 
 func TestAShortageCostsNoCopyThatTheStoreLacks(t *testing.T) {
