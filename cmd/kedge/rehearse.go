@@ -79,7 +79,8 @@ func rehearsalCommand() *cobra.Command {
 			RunE: func(_ *cobra.Command, args []string) error { return run(args) }})
 	}
 	add("confine DIR TMPDIR COMMAND...", 3, func(a []string) error { return rehearse.Confine(a[0], a[1], a[2:]) })
-	add("srun DIR TMPDIR SRUN...", 3, func(a []string) error { return rehearse.Srun(a[0], a[1], a[2:]) })
+	add("confine-mounts DIR TMPDIR COMMAND...", 3, func(a []string) error { return rehearse.ConfineMounts(a[0], a[1], a[2:]) })
+	add("srun GUARD SRUN...", 2, func(a []string) error { return rehearse.Srun(a[0], a[1:]) })
 	add("kill SOCKET", 1, func(a []string) error { return rehearse.KillAgent(a[0]) })
 	return cmd
 }

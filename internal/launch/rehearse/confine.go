@@ -35,6 +35,11 @@ func CanConfine() error {
 // Confine replaces this process with argv. It and its children can change files only in dir, in
 // temporary, which is or holds their TMPDIR, and where devices, shared memory and Slurm's PMIx have theirs.
 func Confine(dir, temporary string, argv []string) error {
+	return confine(dir, temporary, argv, func([]string) error { return nil })
+}
+
+// confine calls first with the writable directories, on the thread that becomes the program.
+func confine(dir, temporary string, argv []string, first func(writable []string) error) error {
 	program, err := exec.LookPath(argv[0])
 	if !strings.HasPrefix(os.Getenv("TMPDIR"), temporary+"/") {
 		err = errors.Join(err, os.Setenv("TMPDIR", temporary))
@@ -44,12 +49,16 @@ func Confine(dir, temporary string, argv []string) error {
 	}
 	// The rules bind one thread, which is then the one that becomes the program.
 	runtime.LockOSThread()
+	writable := slices.DeleteFunc([]string{dir, temporary, "/dev", "/proc", os.Getenv("PMIX_SERVER_TMPDIR")}, func(p string) bool { return p == "" })
+	if err := first(writable); err != nil {
+		return err
+	}
 	handled := unix.LandlockRulesetAttr{Handled_access_fs: writes}
 	rules, _, errno := unix.Syscall(unix.SYS_LANDLOCK_CREATE_RULESET, uintptr(unsafe.Pointer(&handled)), unsafe.Sizeof(handled), 0)
 	if errno != 0 {
 		return os.NewSyscallError("landlock_create_ruleset", errno)
 	}
-	for _, path := range slices.DeleteFunc([]string{dir, temporary, "/dev", "/proc", os.Getenv("PMIX_SERVER_TMPDIR")}, func(p string) bool { return p == "" }) {
+	for _, path := range writable {
 		fd, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
 		if err != nil {
 			return fmt.Errorf("open %s: %w", path, err)

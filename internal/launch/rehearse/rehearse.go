@@ -71,9 +71,10 @@ func found(v Verdict, format string, args ...any) error {
 type rehearsal struct {
 	Config
 	*stage
-	names watched.Names
-	kedge string
-	slurm bool
+	names    watched.Names
+	kedge    string
+	slurm    bool
+	confined []string // the words of the guard
 }
 
 // Run rehearses a job. Unless the restart is exact, it leaves the runs' files and logs for the user.
@@ -85,6 +86,9 @@ func Run(ctx context.Context, c Config) (Verdict, error) {
 	}
 	if err != nil {
 		return 0, err
+	}
+	if !r.Unconfined {
+		r.confined = r.guard(ctx)
 	}
 	var f *finding
 	if err = r.judge(ctx); ctx.Err() != nil {

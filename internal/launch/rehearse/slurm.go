@@ -42,7 +42,8 @@ func (r *rehearsal) inSlurm(name string, work func(venue) error) error {
 			return err
 		}
 		bin := filepath.Join(r.dir, "bin")
-		text := "#!/bin/sh\nexec " + shellquote.Join(r.kedge, "rehearsal", "srun", r.dir, v.temporary, srun) + " \"$@\"\n"
+		guard := shellquote.Join(slices.Concat(r.confined, []string{r.dir, v.temporary})...)
+		text := "#!/bin/sh\nexec " + shellquote.Join(r.kedge, "rehearsal", "srun", guard, srun) + " \"$@\"\n"
 		if err := errors.Join(os.MkdirAll(bin, 0o700), os.WriteFile(filepath.Join(bin, "srun"), []byte(text), 0o700)); err != nil {
 			return err
 		}
@@ -70,13 +71,13 @@ func onFirstNode(ctx context.Context, argv ...string) error {
 	return nil
 }
 
-// Srun replaces this process with argv, an srun whose tasks then begin with Confine.
-func Srun(dir, temporary string, argv []string) error {
-	kedge, err := os.Executable()
+// Srun replaces this process with argv, an srun whose tasks then begin with the guard, a quoted command.
+func Srun(guard string, argv []string) error {
+	prefix, err := shellquote.Split(guard)
 	if err != nil {
 		return err
 	}
-	args, err := launch.Prefixed(argv[1:], []string{kedge, "rehearsal", "confine", dir, temporary})
+	args, err := launch.Prefixed(argv[1:], prefix)
 	if err != nil {
 		return err
 	}

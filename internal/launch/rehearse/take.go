@@ -30,7 +30,7 @@ const (
 // StoreEnv tells the commands in a rehearsal which store is theirs.
 const StoreEnv = "KEDGE_REHEARSAL_STORE"
 
-var denial = regexp.MustCompile(`(?i).{0,200}permission denied.{0,200}`)
+var denial = regexp.MustCompile(`(?i).{0,200}(permission denied|read-only file system).{0,200}`)
 
 // take is one run of the job from its beginning, and what it left.
 type take struct {
@@ -229,7 +229,7 @@ func (r *rehearsal) command(v venue, l leg, cue string) *exec.Cmd {
 		argv = append(argv, r.moved(arg))
 	}
 	if !r.Unconfined {
-		argv = slices.Concat([]string{r.kedge, "rehearsal", "confine", r.dir, v.temporary}, argv)
+		argv = slices.Concat(r.confined, []string{r.dir, v.temporary}, argv)
 	}
 	cmd := exec.Command(argv[0], argv[1:]...)
 	for _, variable := range os.Environ() {
