@@ -8,6 +8,7 @@ Script: launcher/rehearse-missing-output. A model that tested the launcher found
 
 **Fix.** Appended outputs must have equal marks at each common checkpoint. A file that the unbroken run finished before the last common checkpoint must exist.
 A shorter file that the resumed job never wrote to, or a `--compare` pattern with nothing to compare, gives status 22.
+The same leniency hid a resumed job that exited before the step at which the unbroken one was stopped, which is now a difference.
 
 **Tests.** `TestExactNeedsEachFact`, and the script, which fails on 0.3.0. **Cost.** None.
 

@@ -1,6 +1,7 @@
 package floats
 
 import (
+	"cmp"
 	"slices"
 
 	"halyard.example/kedge/internal/format/pb"
@@ -40,5 +41,9 @@ func upgrade(record, parent *pb.Record) (kept []*pb.Floats, gained []string) {
 	if !gains(&before, &now, exact) {
 		gained = nil
 	}
+	// The warning names the first.
+	slices.SortStableFunc(gained, func(a, b string) int {
+		return cmp.Compare(find(record.Floats, b).Nonfinite, find(record.Floats, a).Nonfinite)
+	})
 	return kept, gained
 }

@@ -75,7 +75,7 @@ func (r *rehearsal) compare(unbroken, other *take) (c comparison, err error) {
 			}
 		}
 	}
-	if !stopped && !unbroken.endVaries && unbroken.end() != other.end() {
+	if (!stopped && !unbroken.endVaries || unbroken.outran(other) || other.outran(unbroken)) && unbroken.end() != other.end() {
 		c.differences = append(c.differences, difference{what: "the last checkpoint", how: fmt.Sprintf("is at %s, not %s", other.end(), unbroken.end())})
 	}
 	named := slices.Concat(r.Compare, globs(r.Watch.Output), unbroken.protected)

@@ -98,6 +98,9 @@ func TestExactNeedsEachFact(t *testing.T) {
 			s.remove(s.resumed, "history.33", "history.38")
 			s.notAgain("history.21")
 		}, Unproven, "did not write history.21,"},
+		{"a resumed job that ends before the other is stopped", func(s *story) {
+			s.unbroken.stopped, s.unbroken.checkpoints = true, append(s.unbroken.checkpoints, checkpoint{at: "step 50"})
+		}, BadRestart, "is at step 40, not step 50"},
 		{"a shorter mark", func(s *story) { s.stop(); s.resumed.checkpoints[0].lengths["log"] = 2 }, BadRestart, "has 2 bytes at step 40, not 4"},
 		{"a file that was due", func(s *story) { s.stop(); s.remove(s.resumed, "history.38") }, BadRestart, "is missing"},
 		{"a file that was not yet due", func(s *story) { s.stop(); s.write(s.unbroken, "history.45", "1", 45) }, Exact, ""},

@@ -54,6 +54,12 @@ func (t *take) end() string {
 	return t.checkpoints[len(t.checkpoints)-1].at
 }
 
+// outran reports whether the take was stopped beyond the checkpoint at which the other came to its own end.
+func (t *take) outran(other *take) bool {
+	return t.stopped && !other.stopped && !t.endVaries && !other.endVaries && t.end() != other.end() &&
+		slices.ContainsFunc(t.checkpoints, func(k checkpoint) bool { return k.at != "" && k.at == other.end() })
+}
+
 // leg is one `kedge run` of a take.
 type leg struct {
 	kept  int  // of its first checkpoints
