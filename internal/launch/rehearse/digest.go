@@ -86,10 +86,13 @@ func (r *rehearsal) noteResume(ctx context.Context, location string, t *take) er
 	}
 	defer k.Close()
 	c, err := r.describe(ctx, k, t, false)
+	if err == nil {
+		_, err = r.digest(ctx, k, t, c.lengths)
+	}
 	if err != nil {
 		return err
 	}
-	t.resumed, t.resume = true, resume{from: last.Step, taken: c.taken, notFirst: len(all) > 1}
+	t.resumed, t.resume = true, resume{from: last.Step, taken: c.taken, cutTo: c.lengths, notFirst: len(all) > 1}
 	if t.atKill, err = r.written(r.work); err != nil {
 		return err
 	}

@@ -2,6 +2,8 @@ package rehearse
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"time"
@@ -15,6 +17,7 @@ type resume struct {
 	taken    time.Time            // when that checkpoint was
 	notFirst bool                 // there was one before it
 	readSet  bool                 // a watcher saw the program read a restored file
+	cutTo    map[string]int64     // the lengths that the restore gave the protected outputs
 	atKill   map[string]time.Time // the files that the first leg wrote
 }
 
@@ -22,6 +25,13 @@ type resume struct {
 func (t *take) wroteItself(path string) bool {
 	changed, written := t.changed[path]
 	return written && !changed.Equal(t.atKill[path])
+}
+
+// added is wroteItself, except for an output that only the restore has changed.
+func (t *take) added(path string) bool {
+	length, cut := t.cutTo[path]
+	info, err := os.Stat(filepath.Join(t.dir, path))
+	return t.wroteItself(path) && err == nil && (!cut || info.Size() > length)
 }
 
 var numbers = regexp.MustCompile(`[0-9]+`)
@@ -55,7 +65,7 @@ func (r *rehearsal) lacking(c comparison, resumed *take) string {
 	if len(r.Watch.Restart) > 0 && !resumed.readSet && (!r.names.Labelled() || !resumed.notFirst) {
 		return "the resumed job was not seen to read its restart files, and one that starts over ends with the right results too. Have it read them"
 	}
-	if left := slices.Concat(r.leftOver(resumed, c.due), slices.DeleteFunc(slices.Clone(c.short), resumed.wroteItself)); len(left) > 0 {
+	if left := slices.Concat(r.leftOver(resumed, c.due), slices.DeleteFunc(slices.Clone(c.short), resumed.added)); len(left) > 0 {
 		return fmt.Sprintf("the resumed job did not write %s, which the job writes after step %d when it is not broken. "+
 			"Check that it keeps up its outputs, or rehearse more checkpoints", some(slices.Compact(slices.Sorted(slices.Values(left)))), resumed.from)
 	}
@@ -65,7 +75,7 @@ func (r *rehearsal) lacking(c comparison, resumed *take) string {
 			return fmt.Sprintf("the resumed job was stopped before it wrote any of %q. Rehearse more checkpoints", pattern)
 		}
 	}
-	if len(c.checkpoints) == 0 && !slices.ContainsFunc(c.outputs, resumed.wroteItself) {
+	if len(c.checkpoints) == 0 && !slices.ContainsFunc(c.outputs, resumed.added) {
 		return "no later checkpoint can be compared, as when a job checkpoints by the clock, or SCR writes only to its own paths. Name the results with --compare"
 	}
 	return ""

@@ -111,6 +111,11 @@ func TestExactNeedsEachFact(t *testing.T) {
 		}, Unproven, `any of "result"`},
 		{"an appended file that lags", func(s *story) { s.stop(); s.write(s.unbroken, "log", "123456", 45) }, Exact, ""},
 		{"one that has stopped growing", func(s *story) { s.stop(); s.write(s.unbroken, "log", "123456", 45); s.notAgain("log") }, Unproven, "did not write log,"},
+		{"one that only the restore has changed", func(s *story) {
+			s.stop()
+			s.write(s.unbroken, "log", "123456", 45)
+			s.resumed.cutTo = map[string]int64{"log": 4}
+		}, Unproven, "did not write log,"},
 		{"only an output from before the checkpoint", func(s *story) {
 			s.Compare, s.unbroken.checkpoints[0].items = []string{"history.15"}, nil
 		}, Unproven, "no later checkpoint"},
