@@ -29,7 +29,7 @@ RESULT=$SLURM_SUBMIT_DIR/precious kedge rehearse -- srun "$MODEL" 10; echo "astr
 `)
 	job := s.run("sbatch", "--parsable", "--output=job.out", "--nodes=3", "--ntasks-per-node=2", "job.sh")
 	s.await("the end", func() bool { return s.state(job) == "COMPLETED" })
-	for _, line := range []string{"sound: 0", `array "u" differs at step 30`, "flawed: 20", "Permission denied", "astray: 70"} {
+	for _, line := range []string{"sound: 0", `array "u" differs at step 30`, "flawed: 20", "it can write only inside its working directory", "astray: 70"} {
 		require.Contains(t, s.read("job.out"), line)
 	}
 	require.Equal(t, "a month's work", s.read("precious"))
