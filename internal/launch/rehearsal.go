@@ -2,6 +2,8 @@ package launch
 
 import (
 	"context"
+	"io"
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -44,6 +46,12 @@ func Prefixed(args, prefix []string) ([]string, error) {
 	}
 	return arguments(all), nil
 }
+
+// Input returns a standard input, from its start, and what to call once its process has started. It calls failed if the input cannot be kept.
+type Input func(failed func(error)) (stdin io.Reader, started func(), err error)
+
+// Replayed gives several runs all of f, even if it is a pipe.
+func Replayed(f *os.File) Input { return newInput(f).open }
 
 // OnFirstNode prepares argv to run on the first node of this Slurm job, which has rank 0.
 func OnFirstNode(ctx context.Context, argv ...string) (*exec.Cmd, error) {

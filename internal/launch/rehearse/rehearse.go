@@ -72,6 +72,7 @@ type rehearsal struct {
 	Config
 	*stage
 	names    watched.Names
+	input    launch.Input
 	kedge    string
 	slurm    bool
 	confined []string // the words of the guard
@@ -79,7 +80,7 @@ type rehearsal struct {
 
 // Run rehearses a job. Unless the restart is exact, it leaves the runs' files and logs for the user.
 func Run(ctx context.Context, c Config) (Verdict, error) {
-	r := &rehearsal{Config: c, slurm: os.Getenv("SLURM_JOB_ID") != ""}
+	r := &rehearsal{Config: c, input: launch.Replayed(os.Stdin), slurm: os.Getenv("SLURM_JOB_ID") != ""}
 	err := r.complete()
 	if err == nil {
 		r.stage, err = newStage(ctx, c.Dir, slices.Concat(c.Watch.Restart, c.Watch.Output))

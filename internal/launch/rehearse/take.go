@@ -141,11 +141,18 @@ func (r *rehearsal) runLeg(ctx context.Context, v venue, t *take, l leg, kill bo
 	cue := fmt.Sprint(t.dir, ".cue-", t.resumed)
 	defer os.Remove(cue)
 	cmd := r.command(v, l, cue)
-	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, log, log
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	stdin, started, err := r.input(fail)
+	if err != nil {
+		return err
+	}
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = stdin, log, log
 	// A child gets its parent-death signal when the thread that started it ends.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	if err := cmd.Start(); err != nil {
+	err = cmd.Start()
+	if started(); err != nil {
 		return err
 	}
 	exited := make(chan struct{})
@@ -164,7 +171,7 @@ func (r *rehearsal) runLeg(ctx context.Context, v venue, t *take, l leg, kill bo
 	<-exited
 	switch status := cmd.ProcessState.ExitCode(); {
 	case err != nil || ctx.Err() != nil:
-		return cmp.Or(ctx.Err(), fmt.Errorf("kill a node: %w", err))
+		return cmp.Or(context.Cause(ctx), fmt.Errorf("kill a node: %w", err))
 	case t.stopped && kill:
 		if err := v.wipe(ctx); err != nil {
 			return fmt.Errorf("empty the killed node's TMPDIR: %w", err)
