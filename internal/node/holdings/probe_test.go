@@ -1,6 +1,7 @@
 package holdings
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
@@ -43,6 +44,10 @@ func TestTheFilesOfADiskThatHangsAreReported(t *testing.T) {
 	ended := make(chan []*Holding)
 	go func() { ended <- set.probe(nil, time.Millisecond) }()
 	assert.Eventually(t, reported, time.Minute, time.Millisecond)
+	// The leader then tries to mend them, again and again, and no try may stay behind.
+	ctx, cancel := context.WithCancel(t.Context())
+	time.AfterFunc(time.Millisecond, cancel)
+	assert.ErrorIs(t, set.CheckIndex(ctx, set.Get(index.ID).File), context.Canceled)
 	f, err := os.OpenFile(path, os.O_RDWR, 0)
 	require.NoError(t, err)
 	defer f.Close()

@@ -107,6 +107,24 @@ func (set *Set) readFile(ctx context.Context, file *tier.Stored, ref bundle.Ref)
 	}
 }
 
+// CheckIndex reads a file's index again. A disk that hangs keeps the read, but not the caller.
+func (set *Set) CheckIndex(ctx context.Context, file *tier.Stored) error {
+	if set.reading.Acquire(ctx, 1) != nil {
+		return context.Cause(ctx)
+	}
+	result := make(chan error, 1)
+	go func() {
+		defer set.reading.Release(1)
+		result <- file.CheckIndex()
+	}()
+	select {
+	case err := <-result:
+		return DiskError(err)
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
 // Check is bundle.Index.Check, with room for its trial.
 func Check(x *bundle.Index, ref bundle.Ref, p *bundle.Packed) error {
 	if p.Proven() {

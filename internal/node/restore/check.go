@@ -15,7 +15,7 @@ import (
 // CheckHeld verifies a holding's own memory, or its file with the index.
 func (r *Reader) CheckHeld(ctx context.Context, h *holdings.Holding) error {
 	if h.File != nil {
-		if err := errors.Join(r.checkRoot(h.Index), holdings.DiskError(h.File.CheckIndex())); err != nil {
+		if err := errors.Join(r.checkRoot(h.Index), r.src.held.CheckIndex(ctx, h.File)); err != nil {
 			return err
 		}
 	}
