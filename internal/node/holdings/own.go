@@ -16,6 +16,8 @@ const (
 	stallCheck = time.Second / 4
 	// diskRest is the time between tries of a disk that has failed, for a copy that has nowhere else to go.
 	diskRest = time.Second
+	// smallBundle is the size up to which copies in memory fit in the margin that an agent is allowed.
+	smallBundle = 32 << 20
 )
 
 // Own is a bundle in the buffers that this node's ranks have filled. It is a holding from its seal. It then moves
@@ -30,15 +32,17 @@ type Own struct {
 	ended   chan struct{}
 
 	// The board's lock guards what follows.
-	buffers map[uint32]*tier.Buffer
-	forms   map[uint32][]bundle.Form
-	index   *bundle.Index
-	hurried bool  // the ranks have called again
-	diskErr error // why the disk is not to be counted on for it
-	moved   *Holding
-	// Sent is the bytes that the peers have, all together. Whoever sends them keeps it up to date.
-	Sent     int64
-	furthest int64
+	buffers  map[uint32]*tier.Buffer
+	forms    map[uint32][]bundle.Form
+	index    *bundle.Index
+	hurried  bool  // the ranks have called again
+	diskErr  error // why the disk is not to be counted on for it
+	moved    *Holding
+	furthest int64 // of Written and Sent together
+
+	// Whoever sends the bundle to peers keeps these up to date.
+	Takers bool  // see steer.Plan
+	Sent   int64 // to all of them together
 }
 
 // NewOwn starts a bundle. Its methods are called with the board's lock held, but for Wait.
@@ -159,10 +163,9 @@ func (o *Own) run() {
 	tried := time.Now()
 	// The save may push out an older checkpoint, whose memory this one then gets.
 	for o.moved == nil && set.Await(o.ctx, func() bool { return o.settled() || o.hurried }) == nil && !o.GivenUp() {
-		in := set.newIntake(o.id, o.diskErr)
+		stays := !o.betterAway()
 		set.Unlock()
-		if o.moveTo(in) != nil {
-			in.abort()
+		if !stays || o.keep() != nil {
 			select {
 			case <-tick.After(stallCheck):
 			case <-o.ctx.Done():
@@ -172,7 +175,7 @@ func (o *Own) run() {
 			continue
 		}
 		// A node with neither disk nor memory for it must not keep its ranks from their buffers, once the store has the bundle.
-		if slices.Contains(set.Orders.Dispensable, o.id) {
+		if stays && slices.Contains(set.Orders.Dispensable, o.id) {
 			set.Drop(o.id)
 		} else if time.Since(tried) > diskRest && !o.GivenUp() {
 			// No later checkpoint would try the disk, since none is admitted without these buffers.
@@ -184,6 +187,23 @@ func (o *Own) run() {
 	if o.moved != nil && o.moved.File != nil {
 		o.diskErr = nil
 	}
+}
+
+// betterAway reports whether the bundle should wait to be handed over, though it may fit in memory. Copies there would come to many
+// times the state, and cannot be given back to the job. That is not for memory which the user has set aside, or for small bundles.
+func (o *Own) betterAway() bool {
+	caps := o.set.Caps
+	return o.Takers && o.set.Disk != nil && caps.AutoMemory && caps.Disk == 0 && o.index.Bytes() > smallBundle
+}
+
+// keep moves the bundle to memory of its own.
+func (o *Own) keep() error {
+	in := o.set.newIntake(o.id, o.diskErr)
+	err := o.moveTo(in)
+	if err != nil {
+		in.abort()
+	}
+	return err
 }
 
 // write moves the bundle to the disk. It gives that up if the disk has stalled, but only if mayStop, which is called with the lock held.

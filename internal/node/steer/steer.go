@@ -72,6 +72,7 @@ type Plan struct {
 	Slow, Failed  []*Push // news, for the log
 	Busy          bool    // it has bytes to send that the attempt needs, so later bundles should wait
 	Drop          bool    // this node's own copy
+	Takers        bool    // enough peers are well to hold all of the copies, should this node's disk fail
 	Cause, Detail string  // if the attempt should be skipped
 	// Next is when to step again, unless something happens sooner. It is 0 when no step or push is needed any more.
 	Next time.Duration
@@ -138,6 +139,7 @@ func (rp *Replication) steer(elapsed time.Duration) bool {
 		return true
 	}
 	rp.removeFailed()
+	rp.plan.Takers = rp.wellDomains() >= v.Copies
 	if rp.plan.Next = retryDelay; rp.measure(elapsed) {
 		// Each step takes a core from a rank, and a push that has gone well for long is in no hurry to be judged.
 		rp.plan.Next = min(max(steerInterval, v.Now.Sub(rp.began)/8), retryDelay)
@@ -208,6 +210,18 @@ func (rp *Replication) steer(elapsed time.Duration) bool {
 		rp.plan.Cause, rp.plan.Detail = cause, detail
 	}
 	return true
+}
+
+// wellDomains counts those with a peer that has a disk, and has neither failed this bundle nor been slow with it.
+func (rp *Replication) wellDomains() int {
+	domains := map[string]bool{}
+	for _, peer := range slices.Concat(rp.view.Partners, rp.view.Neighbors) {
+		ailing := func(p *Push) bool { return p.Peer.Name == peer.Name && (p.slow && !p.Whole || p.SyncErr != nil) }
+		if !peer.Diskless && rp.failures[peer.Name].count == 0 && !slices.ContainsFunc(rp.pushes, ailing) {
+			domains[peer.Domain] = true
+		}
+	}
+	return len(domains)
 }
 
 // isNamed is false of a peer that the leader no longer names, and so may not hear.

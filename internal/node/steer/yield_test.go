@@ -49,3 +49,12 @@ func TestOnlyACopyThatIsSafeElsewhereIsGivenUpForMemory(t *testing.T) {
 		assert.Equal(t, name == "safe", rp.Step(v).Drop, name)
 	}
 }
+
+func TestThereAreTakersOnlyWhileThePeersAreWell(t *testing.T) {
+	rp, v, _ := withPartner(t, errors.New("EIO"))
+	v.Saved = true
+	plan := rp.Step(v)
+	require.True(t, plan.Takers)
+	plan.Start[0].Err = errGone
+	assert.False(t, rp.Step(v).Takers)
+}
