@@ -12,5 +12,6 @@ count in them, and cancels a read whose caller has gone. A hung disk sends none,
 store also leaves a disk, its own or a peer's, that gives under 8 MB/s. Without that rule, one chunk a second would hold a restore for hours.
 
 **Tests.** The scripts, `TestAReaderWaitsOnlyForADiskThatDelivers` and `TestAReadWaitsForAsLongAsTheDiskDeliversToOthers`.
+The queue grows with the cores. On four cores, release 0.3.0 fails the scripts only with a slower disk, such as `RATE=9500000 MIB=256`.
 
 **Cost.** A restore stays with a disk that gives 8 MB/s, even if the store would be faster. Release 0.3.0 ignores the count in a beat.
