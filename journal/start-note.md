@@ -11,13 +11,14 @@ Until a job of restart files has a checkpoint, nothing says which of its files a
 | Save the input as step 0 | A user who corrects the input would get the old one back. |
 
 Chosen: a change belongs to whoever had the turn. Between two launches of one `kedge run`, that is the job. Otherwise the watcher's
-touches of the note say until when the job lived. A file is the job's if its inode changed by then, or if its time of modification lies
-in the launch, which still holds after a `chmod` or a move. If one file of a set is the job's, all are.
+touches of the note say until when the job lived. A file is the job's if its inode last changed by then. If one file of a set is the job's, all are.
+If only its time of modification lies in the launch, the writer is unknown: it may be the job's after a `chmod`, or input that was written elsewhere and moved in.
+A note that was made with other patterns may lack input, so by it no file is surely the job's.
 
 A watcher that sees the program gone appends that to the note, and every later change is the user's. If it died, ranks may have written on,
-so the next five minutes count as the job's too. Input that is written in those minutes is moved aside, and the log says so.
+so the next three seconds count as the job's too, and for five minutes the writer is unknown.
 
-`kedge files` has no process that lives as long as the launch, and 0.3.0 never touched its notes. There the writer is unknown, and the
+`kedge files` has no process that lives as long as the launch, and 0.3.0 never touched its notes. There the writer is unknown too. With an unknown writer, the
 command stops and names the way on. So it does when the job has changed or removed its own input, which no note can bring back.
 
 The note is deleted once a set is saved. By promise 4, a job that has no checkpoint after that is one whose store the user has cleared,

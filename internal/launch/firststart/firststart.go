@@ -21,8 +21,11 @@ import (
 	"halyard.example/kedge/internal/base/errcode"
 )
 
-// straggling is how long a job may go on writing after its note was last touched, if nobody saw it end.
-const straggling = 5 * time.Minute
+// If nobody saw a job end, these count from the last touch of its note.
+const (
+	dying      = 3 * touchEvery  // it may have lived on until the next touch was overdue
+	straggling = 5 * time.Minute // its ranks may have written on, and the user may have begun to
+)
 
 // Note is the part of a stored note that this package judges by. Its users embed it.
 type Note struct {
@@ -31,6 +34,9 @@ type Note struct {
 	Inputs   map[string]int64 `json:"inputs,omitempty"`   // the version of each file, by Key; 0 for a directory
 	BeganNs  int64            `json:"began_ns,omitempty"` // 0 unless the launch kept the note alive
 	Ended    bool             `json:"ended,omitempty"`    // the program had gone when the note was last touched
+
+	// Partial is for its reader to set, if the Inputs may lack files that were there, because they were looked for in another way.
+	Partial bool `json:"-"`
 
 	aliveNs int64
 }
@@ -96,13 +102,15 @@ func (n *Note) WriterOf(path, launcher string) Writer {
 	case n.BeganNs == 0 || unix.Lstat(path, &stat) != nil:
 		return Unknown
 	}
-	until := n.aliveNs
+	surely, maybe := n.aliveNs, n.aliveNs
 	if !n.Ended {
-		until += int64(straggling)
+		surely, maybe = surely+int64(dying), maybe+int64(straggling)
 	}
-	// The time of modification outlasts a later chmod, or a move to another disk.
-	if stat.Ctim.Nano() <= n.aliveNs || n.BeganNs <= stat.Mtim.Nano() && stat.Mtim.Nano() <= until {
+	switch modified := stat.Mtim.Nano(); {
+	case stat.Ctim.Nano() <= surely && !n.Partial:
 		return Job
+	case n.BeganNs <= modified && modified <= maybe:
+		return Unknown // the job's after a chmod looks like one that was written elsewhere meanwhile, and moved in
 	}
 	return User
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func TestWhoseAChangeIs(t *testing.T) {
@@ -22,9 +23,11 @@ func TestWhoseAChangeIs(t *testing.T) {
 		"between launches":           {Note{Launcher: "a"}, began - hour, Job},
 		"a note that nobody kept":    {Note{}, began, Unknown},
 		"renamed while it lived":     {Note{BeganNs: began, aliveNs: began + 4*hour}, began - hour, Job},
-		"written then, chmod since":  {Note{BeganNs: began, aliveNs: began + hour, Ended: true}, began + 1, Job},
+		"written then, moved since":  {Note{BeganNs: began, aliveNs: began + hour, Ended: true}, began + 1, Unknown},
+		"there before, and unlisted": {Note{BeganNs: began, aliveNs: began + 4*hour, Partial: true}, began - hour, User},
+		"written then, and unlisted": {Note{BeganNs: began, aliveNs: began + 4*hour, Partial: true}, began + 1, Unknown},
 		"just after its end":         {Note{BeganNs: began, aliveNs: began + hour, Ended: true}, began + hour + 1e9, User},
-		"just after its death":       {Note{BeganNs: began, aliveNs: began + hour}, began + hour + 1e9, Job},
+		"soon after its death":       {Note{BeganNs: began, aliveNs: began + hour}, began + hour + 60e9, Unknown},
 		"long after its death":       {Note{BeganNs: began, aliveNs: began + hour}, began + 2*hour, User},
 		"an old file, brought since": {Note{BeganNs: began, aliveNs: began + hour}, began - hour, User},
 	} {
@@ -33,16 +36,32 @@ func TestWhoseAChangeIs(t *testing.T) {
 	}
 }
 
+func changedAt(t *testing.T, path string) int64 {
+	var stat unix.Stat_t
+	require.NoError(t, unix.Lstat(path, &stat))
+	return stat.Ctim.Nano()
+}
+
+func TestAJobThatDiesMayWriteUntilItsNextTouch(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "f")
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	n := Note{BeganNs: 1, aliveNs: changedAt(t, path) - int64(touchEvery)}
+	require.Equal(t, Job, n.WriterOf(path, "a"))
+	n.Ended = true
+	require.Equal(t, User, n.WriterOf(path, "a"))
+}
+
 func TestASetIsTheJobsIfAnyOfItsFilesIs(t *testing.T) {
 	t.Chdir(t.TempDir())
-	began := time.Now().Add(-time.Hour)
+	require.NoError(t, os.WriteFile("1.early", nil, 0o600))
 	n := Begin("store", "a", map[string]int64{"0.input": 1, "0.\xff": 1, "0.gone": 1})
-	n.BeganNs, n.aliveNs, n.Ended = began.UnixNano(), began.Add(time.Minute).UnixNano(), true
+	n.BeganNs, n.aliveNs, n.Ended = 1, changedAt(t, "1.early"), true
 	now := map[string]int64{"0.input": 1, "0.\xff": 1, "1.early": 2, "1.late": 2, "2.brought": 2}
 	for path := range now {
-		require.NoError(t, os.WriteFile(path, nil, 0o600))
+		for later := path == "1.early"; !later; later = changedAt(t, path) > n.aliveNs {
+			require.NoError(t, os.WriteFile(path, []byte("x"), 0o600))
+		}
 	}
-	require.NoError(t, os.Chtimes("1.early", time.Time{}, began.Add(time.Second)))
 	require.Equal(t, Changes{Written: []string{"1.early", "1.late"}, Brought: []string{"2.brought"}, Gone: []string{"0.gone"}},
 		n.Compare(now, "b", func(path string) string { return path[:1] }))
 }

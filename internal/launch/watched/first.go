@@ -24,7 +24,8 @@ import (
 // firstNote says what a directory held when the job first started. A file's version is when it was written.
 type firstNote struct {
 	firststart.Note
-	Output   []string          `json:"output"`   // the patterns
+	Restart  []string          `json:"restart"`  // the patterns of --watch
+	Output   []string          `json:"output"`   // and of --output
 	Pointers map[string][]byte `json:"pointers"` // what each holds
 	Links    []string          `json:"links"`    // those of them that are
 	Marks    map[string]mark   `json:"lengths"`
@@ -82,8 +83,22 @@ func (w *watcher) takeBack(before, now *firstNote, versions map[string]int64, no
 	refuse := func(format string, args ...any) error {
 		return errcode.New(errcode.Unsafe, "%s; check the restart files and outputs, and delete %s to start from them as they are", fmt.Sprintf(format, args...), notePath)
 	}
+	before.Partial = !slices.Equal(sorted(before.Restart), sorted(now.Restart))
 	c := before.Compare(versions, launcher, func(path string) string { n, _ := w.parse(path); return n.key })
 	stale = c.Written
+	// An input whose name no later set takes stays, whoever has changed it.
+	c.Unknown = slices.DeleteFunc(c.Unknown, func(path string) bool {
+		_, input := before.Inputs[firststart.Key(path)]
+		return input && !w.naming.reused()
+	})
+	pointedBy := map[firststart.Writer][]string{}
+	for path, text := range now.Pointers {
+		if old, was := before.Pointers[path]; !was || !slices.Equal(old, text) {
+			writer := before.WriterOf(path, launcher)
+			pointedBy[writer] = append(pointedBy[writer], path)
+		}
+	}
+	c.Unknown = append(c.Unknown, pointedBy[firststart.Unknown]...)
 	maps.DeleteFunc(versions, func(path string, _ int64) bool {
 		for ; path != filepath.Dir(path); path = filepath.Dir(path) {
 			if _, found := slices.BinarySearch(c.Written, path); found {
@@ -100,12 +115,10 @@ func (w *watcher) takeBack(before, now *firstNote, versions map[string]int64, no
 	case len(c.Gone) > 0 && len(stale) > 0 && noInput:
 		return nil, refuse("the job has no checkpoint, and %s, which it started from, is gone", c.Gone[0])
 	}
-	for path, text := range now.Pointers {
-		if old, was := before.Pointers[path]; (!was || !slices.Equal(old, text)) && before.WriterOf(path, launcher) == firststart.Job {
-			stale = append(stale, path)
-			delete(now.Pointers, path)
-			now.Links = slices.DeleteFunc(now.Links, func(link string) bool { return link == path })
-		}
+	for _, path := range pointedBy[firststart.Job] {
+		stale = append(stale, path)
+		delete(now.Pointers, path)
+		now.Links = slices.DeleteFunc(now.Links, func(link string) bool { return link == path })
 	}
 	for path, text := range before.Pointers {
 		// One that is missing was the job's to remove only if nobody else has had a turn.
@@ -135,7 +148,7 @@ func (w *watcher) takeBack(before, now *firstNote, versions map[string]int64, no
 }
 
 func (w *watcher) describeFirst(dir string) (now *firstNote, versions map[string]int64, err error) {
-	now, versions = &firstNote{Output: w.Output, Pointers: map[string][]byte{}, Marks: map[string]mark{}}, map[string]int64{}
+	now, versions = &firstNote{Restart: w.Restart, Output: w.Output, Pointers: map[string][]byte{}, Marks: map[string]mark{}}, map[string]int64{}
 	outputs, err := w.ownOutputs()
 	for path, bytes := range outputs {
 		if err == nil && filepath.Dir(path) == dir {
