@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -81,12 +82,29 @@ func writable(process string) (paths []string) {
 			paths = append(paths, target)
 		}
 	}
-	mappings, _ := os.ReadFile(process + "/maps")
-	for line := range strings.Lines(string(mappings)) {
-		if fields := strings.Fields(line); len(fields) > 5 && fields[1][1] == 'w' && fields[1][3] == 's' {
-			_, path, _ := strings.Cut(strings.TrimSuffix(line, "\n"), " /")
-			paths = append(paths, "/"+path)
+	for _, m := range mappings(process) {
+		if m.writes {
+			paths = append(paths, m.path)
 		}
 	}
 	return paths
+}
+
+// mapping is a file in a process's memory.
+type mapping struct {
+	path   string
+	inode  uint64
+	writes bool // to the file
+}
+
+func mappings(process string) (all []mapping) {
+	text, _ := os.ReadFile(process + "/maps")
+	for line := range strings.Lines(string(text)) {
+		if fields := strings.Fields(line); len(fields) > 5 {
+			_, path, _ := strings.Cut(strings.TrimSuffix(line, "\n"), " /")
+			inode, _ := strconv.ParseUint(fields[4], 10, 64)
+			all = append(all, mapping{"/" + path, inode, fields[1][1] == 'w' && fields[1][3] == 's'})
+		}
+	}
+	return all
 }

@@ -2,6 +2,7 @@ package watched
 
 import (
 	"context"
+	"path/filepath"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -24,7 +25,7 @@ const (
 const (
 	// sampled bounds the restored files of each kind, shared or its own, that a node watches.
 	sampled = 128
-	// signsOfReading leaves out opens, since a program that starts over opens a slot too. A mapping shows by its close.
+	// signsOfReading leaves out opens, since a program that starts over opens a slot too. A mapping shows only once it has ended.
 	signsOfReading = unix.IN_ACCESS | unix.IN_CLOSE_NOWRITE
 )
 
@@ -89,4 +90,28 @@ func (o *observer) sawReader() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.read
+}
+
+// identity outlasts a file's name. It has the directory in place of the device, which /proc may number differently.
+type identity struct {
+	dir   string
+	inode uint64
+}
+
+func identify(paths []string) map[identity]bool {
+	files := map[identity]bool{}
+	for _, path := range paths {
+		absolute, _ := filepath.Abs(path)
+		if resolved, err := filepath.EvalSymlinks(absolute); err == nil {
+			files[identity{filepath.Dir(resolved), stampOf(resolved).inode}] = true
+		}
+	}
+	return files
+}
+
+// mapsRestored reports whether the program still has a restored file mapped, other than to write it.
+func (w *watcher) mapsRestored() bool {
+	return len(w.given) > 0 && slices.ContainsFunc(processesOf(w.Run), func(process string) bool {
+		return slices.ContainsFunc(mappings(process), func(m mapping) bool { return !m.writes && w.given[identity{filepath.Dir(m.path), m.inode}] })
+	})
 }

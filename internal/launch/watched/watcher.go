@@ -25,6 +25,7 @@ type watcher struct {
 	observer *observer     // nil until the program may start
 	lister   *lister
 	saved    *record              // that was restored
+	given    map[identity]bool    // those of its files that are watched for a reader
 	first    []*firststart.Keeper // of the start notes, until a set is saved
 	staged   staging
 	marks    map[string]mark // of the outputs in this node's care, at the last set
@@ -118,7 +119,8 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 		w.observer.release(o.Key)
 	case flush:
 		w.lister.list(o.Finished)
-		r.Read = w.observer.sawReader()
+		// In this order, a mapping that ends meanwhile is not missed.
+		r.Read = w.mapsRestored() || w.observer.sawReader()
 		if o.Finished {
 			w.observer.exited()
 		}
@@ -132,6 +134,7 @@ func (w *watcher) observe(ctx context.Context, floor string, restored []string) 
 	} else if w.observer, err = newObserver(w.matcher, floor, w.news); err != nil {
 		return r, err
 	}
+	w.given = identify(restored)
 	w.observer.awaitReader(restored)
 	w.lister = &lister{matcher: w.matcher, own: where(w.dirs(), w.cares), follow: w.observer.followListed, news: w.news, floor: floor,
 		found: map[string]*found{}, keys: map[string]int{}, inputs: map[string]stamp{}, pointers: map[string]*pointer{}, changed: time.Now()}
