@@ -13,6 +13,7 @@ import (
 
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/ops/notice"
 )
 
 // pinNotes is a directory in which rank 0 leaves an empty file, named by the step, for each call with KEDGE_PIN
@@ -20,19 +21,17 @@ import (
 // It is empty for a job that keeps no notes.
 type pinNotes string
 
-const pinNotesName = "unheard-pins"
-
 func (s *site) pinNotes() (pinNotes, error) {
 	switch {
 	case os.Getenv("KEDGE_REHEARSAL_STORE") != "" || s.Simulate != nil: // a rehearsal pins what the program did not ask to
 		return "", nil
 	case filepath.IsAbs(s.Store):
-		return pinNotes(filepath.Join(s.Store, pinNotesName)), nil
+		return pinNotes(filepath.Join(s.Store, notice.PinNotes)), nil
 	case s.local != nil:
-		return pinNotes(filepath.Join(s.local.Dir(), pinNotesName)), nil
+		return pinNotes(filepath.Join(s.local.StoreDir(), notice.PinNotes)), nil
 	}
 	// A rank cannot write to a store's server.
-	dir, err := filepath.Abs(fmt.Sprintf(".kedge-%s-%x", pinNotesName, xxh3.HashString(s.Store)))
+	dir, err := filepath.Abs(fmt.Sprintf(".kedge-%s-%x", notice.PinNotes, xxh3.HashString(s.Store)))
 	return pinNotes(dir), err
 }
 

@@ -19,13 +19,17 @@ import (
 // List prints the checkpoints that are kept, oldest first. With storeOnly, or if
 // no cluster runs, those are the durable ones.
 func (c *Console) List(ctx context.Context, storeOnly bool) error {
-	answer, err := c.doOrRead(ctx, &pb.Command{Verb: pb.Command_LIST}, storeOnly, func(_ context.Context, all []*stored.Checkpoint) (*pb.Answer, error) {
-		return infos(all), nil
-	})
+	answer, err := c.list(ctx, storeOnly)
 	if err != nil {
 		return err
 	}
 	return c.printList(answer.Checkpoints)
+}
+
+func (c *Console) list(ctx context.Context, storeOnly bool) (*pb.Answer, error) {
+	return c.doOrRead(ctx, &pb.Command{Verb: pb.Command_LIST}, storeOnly, func(_ context.Context, all []*stored.Checkpoint) (*pb.Answer, error) {
+		return infos(all), nil
+	})
 }
 
 // doOrRead sends a command, or answers it with read if there is no leader to send it to.
