@@ -7,7 +7,7 @@ The rule is that no launch starts while an earlier one on the same store can sti
 | On the machine of `kedge run` | Its process group is killed. If the launch did not succeed, so is every process that inherited `KEDGE_LAUNCHED`, with its descendants. `kedge sweeper` does both if `kedge run` is killed. |
 | Behind `--shell` | `kedge tether` is its subreaper, and kills all its descendants when the rank fails or the connection ends. |
 | In a Slurm step | srun, or `scancel` if srun was killed. |
-| On a watched job's node, after all of those have failed | The next watcher kills the processes that carry another launch's `KEDGE_WATCHED` and the same store. |
+| On a watched job's node, after all of those have failed | The next watcher kills the processes that carry another launch's `KEDGE_WATCHED` and the same store, but not those of a `kedge run` that finished. |
 | On a frozen node | Nothing can. The next launch [gives the outputs new inodes](bugs/thawed-rank-appends.md). |
 
 All of them use `internal/launch/leftovers`, which signals through a pidfd after it has checked the process's start time.

@@ -9,7 +9,8 @@ import (
 	"halyard.example/kedge/internal/ops/health"
 )
 
-// Lost nodes are rarely the job's fault, so they get this many times MaxFailures.
+// Lost nodes are rarely the job's fault, so they get this many times MaxFailures. So do crashes after
+// checkpoints that repeat a step, since a program may give all its checkpoints the same one.
 const nodeFailureFactor = 10
 
 // retreat is how far crash loops have driven the job back.
@@ -84,7 +85,13 @@ func (s *supervisor) fail(cause string, crash bool) {
 	s.say("failure", "%s", cause)
 	s.mourned = s.layout.lost(s.status)
 	progress := progressed(s.before, s.status)
-	s.strays = s.out.kill || len(s.mourned) > 0 || s.status == nil || s.strays && !progress
+	// Ranks can outlive a launcher that was killed.
+	s.strays = s.out.kill || s.unclosed(s.run()) || len(s.mourned) > 0 || s.status == nil || s.strays && !progress
+	if progress && newest(s.status).GetStep() != newest(s.before).GetStep() {
+		s.repeats = 0
+	} else if progress && crash {
+		s.repeats++
+	}
 	if progress {
 		s.crashes, s.failures = 0, 0
 	} else {
@@ -93,7 +100,7 @@ func (s *supervisor) fail(cause string, crash bool) {
 			s.crashes++
 		}
 	}
-	if s.stop.reason != "" || s.crashes < s.MaxFailures && s.failures < nodeFailureFactor*s.MaxFailures {
+	if s.stop.reason != "" || s.crashes < s.MaxFailures && max(s.failures, s.repeats) < nodeFailureFactor*s.MaxFailures {
 		s.enter(placing)
 		return
 	}
@@ -103,7 +110,7 @@ func (s *supervisor) fail(cause string, crash bool) {
 	} else if len(s.status.GetCheckpoints()) > 0 {
 		since = "with no checkpoint that it can restore"
 	}
-	loop := fmt.Sprintf("the job failed %s in a row %s", health.Count(s.failures, "time"), since)
+	loop := fmt.Sprintf("the job failed %s in a row %s", health.Count(max(s.failures, s.repeats), "time"), since)
 	if !crash || !s.fallBack(loop) {
 		advice := "Look at its output"
 		// A launch that the leader never let begin, as with another rank count, did not fail for its checkpoint.
@@ -134,7 +141,7 @@ func (s *supervisor) fallBack(loop string) bool {
 		return false
 	}
 	s.say("rollback", "%s; going back to %s, and pinning the newer ones", loop, describe(to))
-	s.retreat.times, s.retreat.to, s.crashes, s.failures = s.retreat.times+1, to.Step, 0, 0
+	s.retreat.times, s.retreat.to, s.crashes, s.failures, s.repeats = s.retreat.times+1, to.Step, 0, 0, 0
 	s.out.rollback = &pb.Command{Verb: pb.Command_ROLLBACK, Id: to.Id, PinNewer: true}
 	s.enter(retreating)
 	return true

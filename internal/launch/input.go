@@ -17,6 +17,7 @@ import (
 // temporary file, as fast as a launch takes it: the pipe may never end. A terminal gives nothing.
 type input struct {
 	file, pipe *os.File // at most one is set
+	found      int64    // the file's offset, which the caller shares
 
 	spool *os.File
 	kept  atomic.Int64
@@ -29,11 +30,19 @@ func newInput(f *os.File) *input {
 	switch {
 	case err != nil:
 	case info.Mode().IsRegular():
-		return &input{file: f}
+		found, _ := f.Seek(0, io.SeekCurrent) // a regular file has one
+		return &input{file: f, found: found}
 	case info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) != 0:
 		return &input{pipe: f}
 	}
 	return &input{}
+}
+
+// close leaves a file as it was found, since a shell may be reading a list of jobs from it.
+func (in *input) close() {
+	if in.file != nil {
+		_, _ = in.file.Seek(in.found, io.SeekStart)
+	}
 }
 
 // reader returns the input from its start.

@@ -190,7 +190,7 @@ func (l *layout) shunLate(status *pb.Status, run *pb.RunStatus) *pb.NodeStatus {
 }
 
 // replace gives the slots of dead and shunned nodes to spares, as far as they last.
-func (l *layout) replace(status *pb.Status) []move {
+func (l *layout) replace(status *pb.Status, ranksMustStay bool) []move {
 	nodes := byName(status)
 	before := slices.Clone(l.slots)
 	for slot, name := range l.slots {
@@ -206,7 +206,9 @@ func (l *layout) replace(status *pb.Status) []move {
 			l.slots[slot] = pickSpare(nodes, name, spares)
 		}
 	}
-	l.sortParts(l.pool(nodes))
+	if !ranksMustStay {
+		l.sortParts(l.pool(nodes))
+	}
 	var moves []move
 	for slot, name := range before {
 		if name != l.slots[slot] {

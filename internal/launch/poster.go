@@ -69,17 +69,18 @@ func (p *poster) close() {
 	}
 }
 
-// leftRunning reports whether the job's last `kedge run` may have left ranks behind, as when its own node died. A store that does not answer cannot deny it.
-func leftRunning(ctx context.Context, location string) bool {
+// lastRun reports whether the job's last `kedge run` finished, and whether it may have left ranks behind, as when
+// its own node died. A store that does not answer cannot deny that.
+func lastRun(ctx context.Context, location string) (finished, leftRunning bool) {
 	st, err := store.Open(location)
 	if err != nil {
-		return true
+		return false, true
 	}
 	defer st.Close()
 	ctx, cancel := context.WithTimeout(ctx, peekTimeout)
 	defer cancel()
 	n, err := notice.Last(ctx, st)
-	return err != nil || slices.Contains([]string{notice.Running, notice.Waiting, notice.OutOfNodes}, n.GetState())
+	return n.GetState() == notice.Finished, err != nil || slices.Contains([]string{notice.Running, notice.Waiting, notice.OutOfNodes}, n.GetState())
 }
 
 // lastPost describes the end of a job.

@@ -55,7 +55,7 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 	}
 	defer r.poster.close()
 	s := newSupervisor(r.Config, r.site.shape, runPrefix+strings.ToLower(rand.Text()[:10]), time.Now())
-	s.strays = leftRunning(ctx, r.Store)
+	r.site.afterFinish, s.strays = lastRun(ctx, r.Store)
 	result, err := r.supervise(ctx, s)
 	// Even with no launch, the nodes may hold what an earlier one could not drain.
 	if err == nil && (s.launches > 0 || s.status != nil && s.status.Waiting == "") {
@@ -87,7 +87,7 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 	due := time.Now() // when the next look should begin
 	for answered := false; ; {
 		// The exit is read first, so that the status is newer than its cause.
-		o := observation{exit: job.exit(), suspended: job.suspended()}
+		o := observation{exit: job.exit(), suspended: job.suspended(), ranksMustStay: r.site.ranksMustStay()}
 		select {
 		case o.rolledBack = <-rolledBack:
 		default:

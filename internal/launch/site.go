@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -36,6 +37,9 @@ type site struct {
 	input      *input
 	notes      pinNotes
 	scratch    string // holds what a launcher reads at its start
+
+	afterFinish  bool        // the store's last `kedge run` finished
+	localOutputs atomic.Bool // a watched job appends to files on its nodes
 }
 
 // openSite fills in what c leaves to the site: the store and spares.
@@ -89,6 +93,7 @@ func (s *site) needsOrder() bool {
 
 func (s *site) close() {
 	s.unguard()
+	s.input.close()
 	s.agents.stop()
 	s.orphans.close()
 	os.RemoveAll(s.scratch)

@@ -36,7 +36,11 @@ func Step(scratch, srun string, args []string) error {
 	if err != nil {
 		return err
 	}
-	args, hosts, err := placeStep(exporting(args, os.Environ()), job, strings.Fields(string(text)), scratch)
+	launched := strings.Fields(string(text))
+	if err := noteOrder(args, job, launched, scratch); err != nil {
+		return err
+	}
+	args, hosts, err := placeStep(exporting(args, os.Environ()), job, launched, scratch)
 	if err != nil {
 		return err
 	}

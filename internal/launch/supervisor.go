@@ -28,6 +28,8 @@ type observation struct {
 	suspended int
 	// asleep is for how long this process itself could not run, as when Slurm has suspended the whole job.
 	asleep time.Duration
+	// ranksMustStay keeps a spare from moving other nodes' ranks for the sake of shape.ordered.
+	ranksMustStay bool
 	// rolledBack is set once, when a rollback has ended. status is newer than that.
 	rolledBack *exit
 }
@@ -89,6 +91,7 @@ type supervisor struct {
 	narrator narrator
 	retreat  retreat
 	launches int
+	forming  time.Duration // for how long its own agents did not serve, before the first launch
 
 	first             *pb.Status // at the first launch
 	before            *pb.Status // at the last launch
@@ -96,6 +99,7 @@ type supervisor struct {
 	failed            exit       // while blaming
 	mourned           []string   // nodes reported lost since the last launch
 	crashes, failures int        // since the last progress; failures includes lost nodes
+	repeats           int        // crashes since the job last saved another step
 	result            Result     // while settling
 	clean             bool       // the job exited by itself, with success
 	strays            bool       // ranks may have outlived their launch, and no later one is known to have restored
@@ -252,15 +256,18 @@ func (s *supervisor) place() {
 	if s.status != nil {
 		missing = s.fill()
 	}
-	limit := s.NodeWait
+	// New agents first wait out the lease of a cluster that died. The last of them join only after that.
+	limit, waited := s.NodeWait, s.now.Sub(s.since)
 	if s.launches == 0 && s.layout.joining && (s.status == nil || s.status.Waiting != "") {
-		limit = max(limit, joinWait) // new agents first wait out the lease of a cluster that died
+		limit, s.forming = max(limit, joinWait), waited
+	} else if s.launches == 0 {
+		waited -= min(s.forming, joinWait)
 	}
 	switch {
 	case s.out.err != nil:
 	case missing == "":
 		s.launch()
-	case s.now.Sub(s.since) > limit:
+	case waited > limit:
 		s.end(Result{Outcome: Stopped, starved: true, requeue: s.launches > 0, Reason: fmt.Sprintf("waited %v for %s", limit, missing)})
 	case missing != s.waitingFor && s.now.Sub(s.since) > quietWait:
 		s.waitingFor = missing
@@ -285,7 +292,7 @@ func (s *supervisor) fill() string {
 		}
 	}
 	s.mourn()
-	for _, m := range s.layout.replace(s.status) {
+	for _, m := range s.layout.replace(s.status, s.ranksMustStay) {
 		s.say("spare", "%s takes the place of %s", m.to, m.from)
 		if newest(s.status) != nil {
 			s.out.commands = append(s.out.commands, &pb.Command{Verb: pb.Command_STAGE, Node: m.to, Ranks: m.ranks})

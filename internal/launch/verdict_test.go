@@ -149,3 +149,35 @@ func TestOnlyAHaltSinceTheStartStopsAJobWithNoRanks(t *testing.T) {
 	require.Nil(t, told(0), "a new leader knows of none")
 	require.Contains(t, told(6).Reason, "kedge halt")
 }
+
+func TestOutputsAreRenewedIfRanksOutliveTheirLauncher(t *testing.T) {
+	w := newWorld(t, 2, Config{})
+	w.step(&exit{failure: "srun was killed"})
+	w.state.Run.Connected = 1
+	w.pass(time.Second)
+	require.True(t, w.plan.renew)
+}
+
+func TestSavingOneStepAgainAndAgainIsNoProgressForEver(t *testing.T) {
+	w := newWorld(t, 2, Config{})
+	crashAt := func(step int64, times int) {
+		for range times {
+			w.save(step)
+			w.save(step)
+			w.crash()
+		}
+	}
+	crashAt(5, nodeFailureFactor*DefaultMaxFailures)
+	crashAt(6, nodeFailureFactor*DefaultMaxFailures)
+	require.Nil(t, w.outcome)
+	crashAt(6, 1)
+	w.wantEnd(GaveUp, "without getting past step 6")
+}
+
+func TestTheWaitForNodesBeginsOnceTheirClusterServes(t *testing.T) {
+	s := newSupervisor(Config{NodeWait: 10 * time.Second}, shape{names: []string{"n0", "n1"}, joining: true}, runPrefix+"a", start)
+	one := &pb.Status{Nodes: []*pb.NodeStatus{{Hello: &pb.Hello{Name: "n0"}, Up: true}}}
+	require.Nil(t, s.decide(observation{now: start.Add(11 * time.Second)}).result)
+	require.Nil(t, s.decide(observation{now: start.Add(12 * time.Second), status: one}).result)
+	require.Equal(t, Stopped, s.decide(observation{now: start.Add(22 * time.Second), status: one}).result.Outcome)
+}

@@ -2,6 +2,7 @@ package launch
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -58,7 +59,7 @@ func (s *site) runWatched(ctx context.Context, w *watchers, p plan, env []string
 	if !s.orphans.await(ctx, s.NodeWait) {
 		return failed(errcode.New(errcode.Unsafe, "Slurm could not be told to end the last launch, whose ranks may still write; run again in a new allocation"))
 	}
-	if err := s.startWatchers(w, p, env); err != nil {
+	if err := s.startWatchers(w, p, append(slices.Clip(env), fmt.Sprint(watched.AfterFinishVariable, "=", s.afterFinish))); err != nil {
 		return failed(err)
 	}
 	session, err := watched.NewSession(ctx, watched.Config{Patterns: s.Watch, Run: p.run, Store: s.Store, Ranks: len(p.byRank()),
@@ -71,6 +72,7 @@ func (s *site) runWatched(ctx context.Context, w *watchers, p plan, env []string
 		return failed(err)
 	}
 	w.reading = true
+	s.localOutputs.Store(session.HasLocalOutputs())
 	program, err := s.startProgram(p, slices.Concat(env, restored))
 	if err != nil {
 		return failed(err)

@@ -17,4 +17,4 @@ uses `kedge files` had the same fault. The special case is gone, so a script's s
 script's ranks, and now demand the new ones.
 
 **Cost.** For those jobs a spare moves the ranks of every later node, so the restore takes longer, and an appended output on a node's
-own disk stays behind. Ordering every watched job was rejected for that reason: a direct srun or mpirun follows Kedge's list exactly.
+own disk stays behind, [unless Kedge can see that it need not](spare-moves-local-outputs.md). Ordering every watched job was rejected for that reason: a direct srun or mpirun follows Kedge's list exactly.

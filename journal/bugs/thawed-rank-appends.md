@@ -7,7 +7,7 @@ was ended. Later checkpoints counted that step in, and the job ended with status
 
 **Cause.** A replaced run can commit nothing, but nothing fenced a file that it had open.
 
-**Fix.** `kedge run` sets `KEDGE_RENEW_OUTPUTS=1` for a launch that follows a lost node or a launch that it had to kill, and keeps it set
+**Fix.** `kedge run` sets `KEDGE_RENEW_OUTPUTS` for a launch that follows a lost node or a launch that it had to kill, and keeps it set
 until a launch has made progress. It also sets it at the start if the store's notice shows that the last `kedge run` never got to its end, or ran out of nodes. The
 restore then puts a copy in each output's place, so an old descriptor leads to a file with no name. Copying at every restore would need no
 knowledge, but would cost every allocation a copy of all its outputs.
@@ -16,4 +16,4 @@ knowledge, but would cost every allocation a copy of all its outputs.
 
 **Cost.** Such a restore copies each output once, and needs the room.
 
-**Not covered.** A thawed rank that opens the output again by its name reaches the new file. Only the file system could prevent that.
+**Not covered.** A thawed rank that [opens the output again by its name](thawed-rank-reopens.md) reaches the new file. Only the file system could prevent that.

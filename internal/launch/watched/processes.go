@@ -28,15 +28,25 @@ func processesOf(run string) []string {
 	})
 }
 
+// AfterFinishVariable is "true" for a watcher whose store's last `kedge run` finished. What that has left running is the user's business.
+const AfterFinishVariable = "KEDGE_AFTER_FINISH"
+
 // endLeftovers kills what earlier launches on this store have left running on the node, by whichever `kedge run`.
 // Their runs have been replaced by now, but nothing else keeps them from the files.
 func (w *watcher) endLeftovers() {
 	inherited := os.Getenv(runVariable) // a job's script may have started this one
+	prefix := ""
+	if os.Getenv(AfterFinishVariable) == "true" {
+		prefix = w.ownLaunches()
+	}
 	leftovers.End(func(p leftovers.Process) bool {
 		run := p.Getenv(runVariable)
-		return run != "" && run != w.Run && run != inherited && !p.InOtherJob() && store.SameName(p.Getenv("KEDGE_STORE"), w.Store)
+		return run != "" && strings.HasPrefix(run, prefix) && run != w.Run && run != inherited && !p.InOtherJob() && store.SameName(p.Getenv("KEDGE_STORE"), w.Store)
 	}, 0)
 }
+
+// ownLaunches starts the name of each launch of this watcher's `kedge run`.
+func (w *watcher) ownLaunches() string { return w.Run[:strings.LastIndex(w.Run, "-")+1] }
 
 func ownProcesses() (own []string) {
 	entries, _ := os.ReadDir("/proc")

@@ -113,7 +113,7 @@ func (w *watcher) awaitLeavers() error {
 	w.endLeftovers()
 	began := time.Now()
 	for excused := began; ; time.Sleep(max(leaversEvery, time.Since(began)/4)) {
-		leavers := processesOf(w.Run[:strings.LastIndex(w.Run, "-")+1])
+		leavers := processesOf(w.ownLaunches())
 		if held := openForWriting(leavers, w.dirs(), wanted); len(held) > 0 {
 			if excused = time.Now(); time.Since(began) > max(w.NodeWait, leavingWait) {
 				return errcode.New(errcode.Timeout, "a process of an earlier launch still has %s open for writing; end it, or look at this node's disks", held[0])

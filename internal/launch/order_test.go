@@ -1,0 +1,31 @@
+package launch
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRanksStayWithLocalOutputsOnlyWhileEverySrunFollowsTheList(t *testing.T) {
+	job, sorted, spared := []component{{hosts: hostRange("n", 4)}}, []string{"n0", "n1", "n2"}, []string{"n0", "n3", "n2"}
+	for _, sorting := range []string{"-n 2 true : -n 1 true", "-m block:cyclic true", "--nodelist=n1,n2 true"} {
+		s := &site{scratch: t.TempDir()}
+		t.Setenv("SLURM_HOSTFILE", filepath.Join(s.scratch, hostfileName))
+		srun := func(args string, launched []string) error {
+			return noteOrder(strings.Fields(args), job, launched, s.scratch)
+		}
+		s.localOutputs.Store(true)
+		require.NoError(t, srun("-n 1 -w n1 true", sorted))
+		require.False(t, s.ranksMustStay(), "nothing is known of the script's launcher")
+		require.NoError(t, srun("-N 3 true", spared))
+		require.True(t, s.ranksMustStay())
+		s.localOutputs.Store(false)
+		require.False(t, s.ranksMustStay())
+		s.localOutputs.Store(true)
+		require.ErrorContains(t, srun(sorting, spared), "other ranks' restart files")
+		require.False(t, s.ranksMustStay())
+		require.NoError(t, srun(sorting, sorted))
+	}
+}
