@@ -1,7 +1,9 @@
 package slurm_test
 
 import (
+	"fmt"
 	"os"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -38,6 +40,8 @@ func TestWatchedRanksDoNotOutliveAStalledSrun(t *testing.T) {
 	require.Equal(t, "COMPLETED", s.state(job))
 	// Open MPI itself can crash as it starts, so --max-failures 1 would not tell whose failure it was.
 	require.NotContains(t, s.read("job.out"), "--watch: ", "a launch failed to put the checkpoint back")
+	excuses := regexp.MustCompile(`(?m) lost n\d|the cluster does not answer$|its run was ended by|srun: error: .*: Segmentation fault`).FindAllString(s.read("job.out"), -1)
+	require.NotContains(t, s.read("job.out"), fmt.Sprint("launch ", 2+len(excuses), ":"), "a launch failed with no fault to explain it")
 	require.Equal(t, s.read("unbroken/track"), s.read("track"))
 	require.True(t, s.read("unbroken/whole.000040") == s.read("whole.000040"))
 }
