@@ -99,6 +99,8 @@ bool dropin_same_bytes(const char *a, const char *b);
 static const int64_t SECOND_NS = 1000000000;
 int64_t dropin_mtime_ns(const struct stat *info);
 bool has_stamp(int64_t bytes, int64_t mtime_ns, const struct stat *info);
+/* Waits until a write would get another time than this, which takes a while where only whole seconds are kept. */
+void outwait_stamp(int64_t mtime_ns);
 uint64_t hash_of(const char *path);
 /* Syncs a file, or a directory. */
 bool dropin_sync(const char *path);

@@ -3,12 +3,14 @@
 #include <fcntl.h>
 #include <ftw.h>
 #include <limits.h>
+#include <poll.h>
 #include <search.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/sendfile.h>
 #include <sys/stat.h>
+#include <time.h>
 #include <unistd.h>
 
 #include "dropin.h"
@@ -117,6 +119,15 @@ int64_t dropin_mtime_ns(const struct stat *info) { return info->st_mtim.tv_sec *
 bool has_stamp(int64_t bytes, int64_t mtime_ns, const struct stat *info) {
   int64_t found_ns = dropin_mtime_ns(info);
   return info->st_size == bytes && (found_ns == mtime_ns || found_ns == mtime_ns / SECOND_NS * SECOND_NS);
+}
+
+void outwait_stamp(int64_t mtime_ns) {
+  const int64_t MILLISECOND_NS = SECOND_NS / 1000, CLOCK_LAG_NS = 50 * MILLISECOND_NS;
+  for (struct timespec now; mtime_ns % SECOND_NS == 0 && clock_gettime(CLOCK_REALTIME, &now) == 0;) {
+    int64_t left_ns = mtime_ns + SECOND_NS + CLOCK_LAG_NS - (now.tv_sec * SECOND_NS + now.tv_nsec);
+    if (left_ns <= 0 || left_ns > 2 * SECOND_NS) return;
+    poll(NULL, 0, (int)(left_ns / MILLISECOND_NS) + 1);
+  }
 }
 
 /* FNV-1a. */

@@ -1,5 +1,6 @@
 /* What is in a checkpoint's way, and is not Kedge's to delete, goes to DIR/.kedge-kept/TIME/NAME. */
 #define _GNU_SOURCE
+#include <dirent.h>
 #include <errno.h>
 #include <fts.h>
 #include <stdio.h>
@@ -40,6 +41,27 @@ static bool move_to(const char *folder, const struct dataset *d, const char *key
 
 bool set_aside(const struct dataset *d, const char *key) { return move_to(occasion, d, key, example); }
 
+static bool find_in_folders(const char *kept, const struct file *f, const char *rest, char path[SCR_MAX_FILENAME]) {
+  DIR *dir = opendir(kept);
+  bool found = false;
+  struct stat info;
+  for (struct dirent *e; dir && !found && (e = readdir(dir));)
+    found = *e->d_name != '.' && snprintf(path, SCR_MAX_FILENAME, "%s/%s%s", kept, e->d_name, rest) < SCR_MAX_FILENAME &&
+            lstat(path, &info) == 0 && has_stamp(f->bytes, f->mtime_ns, &info);
+  if (dir) closedir(dir);
+  return found;
+}
+
+bool find_aside(const struct file *f, char path[SCR_MAX_FILENAME]) {
+  /* Another rank, or another checkpoint, may have routed any directory above the file. */
+  for (const char *rest = f->key; (rest = strchr(rest + 1, '/'));) {
+    char key[2 * KEY_BYTES], kept[SCR_MAX_FILENAME];
+    snprintf(key, sizeof key, "%.*s/.kedge-kept", (int)(rest - f->key), f->key);
+    if (own_path(key, kept) && find_in_folders(kept, f, rest, path)) return true;
+  }
+  return false;
+}
+
 static bool sweep_entry(const struct dataset *d, const char *key, const FTSENT *entry, bool all) {
   char kept[SCR_MAX_FILENAME];
   struct writer w = writer_of(key);
@@ -58,7 +80,8 @@ static bool is_at_or_above(const char *dir, const char *path) {
 }
 
 static bool sweep(const struct dataset *d, const char *routed, const struct list *paths, bool all) {
-  char own[SCR_MAX_FILENAME], root[PATH_MAX];
+  char own[SCR_MAX_FILENAME], root[PATH_MAX], store[PATH_MAX];
+  if (!getenv("KEDGE_STORE") || !realpath(getenv("KEDGE_STORE"), store)) *store = 0;
   if (!own_path(routed, own)) return false;
   if (!realpath(own, root)) return errno == ENOENT || dropin_fail("look at %s: %m", own);
   /* The job's own directory has its input, and much else that no checkpoint replaces. */
@@ -68,7 +91,7 @@ static bool sweep(const struct dataset *d, const char *routed, const struct list
   for (FTSENT *entry; ok && (entry = fts_read(walk));) {
     char key[KEY_BYTES + PATH_MAX];
     snprintf(key, sizeof key, "%s%s", routed, entry->fts_path + strlen(root));
-    if (!strncmp(entry->fts_name, ".kedge-", strlen(".kedge-"))) fts_set(walk, entry, FTS_SKIP);
+    if (!strncmp(entry->fts_name, ".kedge-", strlen(".kedge-")) || !strcmp(entry->fts_path, store)) fts_set(walk, entry, FTS_SKIP);
     else if (!list_find(paths, hash_of(key), sizeof(uint64_t))) ok = sweep_entry(d, key, entry, all);
   }
   if (walk) fts_close(walk);

@@ -60,6 +60,12 @@ const char *routed_directory_above(const struct dataset *d, const char *below) {
   return found;
 }
 
+void dataset_compare_ranks(struct dataset *d) {
+  int count = (int)argz_count(d->keys.argz, d->keys.bytes), least[2] = {count, -count};
+  MPI_Allreduce(MPI_IN_PLACE, least, 2, MPI_INT, MPI_MIN, dropin.comm);
+  d->sparse = least[0] == 0, d->uneven = least[0] != -least[1];
+}
+
 bool dataset_list_paths(const struct dataset *d, struct list *paths) {
   struct list mine = {0};
   const char *last = "";
@@ -86,10 +92,18 @@ bool dataset_written_path(const struct dataset *d, const char *key, char path[SC
   return d->where == STAGED ? staged_path(d, &routed, path) : own_path(key, path);
 }
 
+/* A file is known by its size and time, so it must not get those of the one that it replaces. */
+static bool prepare_own_path(struct dataset *d, const char *key) {
+  char own[SCR_MAX_FILENAME];
+  struct stat info;
+  if (d->where == STAGED && own_path(key, own) && stat(own, &info) == 0) outwait_stamp(dropin_mtime_ns(&info));
+  return d->where != IN_PLACE || output_announce(d, key);
+}
+
 bool dataset_route_write(struct dataset *d, const char *name, char path[SCR_MAX_FILENAME]) {
   char key[KEY_BYTES];
   if (!key_of(name, key)) return false;
-  if (!dataset_has_key(d, key) && !((d->where != IN_PLACE || output_announce(d, key)) && add_string(&d->keys, "%s", key))) return false;
+  if (!dataset_has_key(d, key) && !(prepare_own_path(d, key) && add_string(&d->keys, "%s", key))) return false;
   return dataset_written_path(d, key, path) && (d->where == IN_KEDGE || dropin_make_parents(path));
 }
 
@@ -117,10 +131,15 @@ static bool find_key(const struct dataset *d, const char *name, char key[KEY_BYT
   return true;
 }
 
-/* A program may also route its input. But a file that another dataset wrote, or that is named like one of this, is of another step. */
+/* A program may also route its input, or an output. But not another checkpoint's file. Keys outside the prefix
+ * do not follow a copy of the job, so a file that is named like one of those may be such a file. */
 static bool may_read_own_path(const struct dataset *d, const char *key, char path[SCR_MAX_FILENAME]) {
-  bool is_other_step = d->paths.bytes && !any_rank_has(d, key) && (writer_of(key).path || key_by_last_part(d, key));
-  return !is_other_step && own_path(key, path) && access(path, R_OK) == 0;
+  if (!own_path(key, path) || access(path, R_OK) != 0) return false;
+  if (!d->paths.bytes || any_rank_has(d, key)) return true;
+  struct writer w = writer_of(key);
+  const char *namesake = key_by_last_part(d, key);
+  bool is_other_step = w.path ? w.state != OUTPUT : namesake && !is_below_prefix(namesake);
+  return !is_other_step || dropin_fail("%s is not part of %s, and may be of another step; if it is an input, open it without routing", path, d->name);
 }
 
 bool dataset_route_read(const struct dataset *d, const char *name, char path[SCR_MAX_FILENAME]) {
@@ -147,7 +166,8 @@ bool dataset_commit(const struct dataset *d, bool wait) {
   struct strings record = {0};
   bool ok = add_string(&record, d->held ? "held" : "in-place") && add_string(&record, "%s", d->name) &&
             add_string(&record, "facts %" PRIx64 " %" PRId64 " %d %d %s", d->token, d->count, d->shared, d->asked, d->current) &&
-            add_strings(&record, d->keys) && add_strings(&record, d->files) && (!d->held || d->where == IN_KEDGE || hand_to_kedge(d)) &&
+            add_string(&record, "home %" PRIx64 " %s", store_hash(), real_prefix()) && add_strings(&record, d->keys) && add_strings(&record, d->files) &&
+            (!d->held || d->where == IN_KEDGE || hand_to_kedge(d)) &&
             dropin_ok(kedge_protect(dropin.kedge, RECORD, record.argz, record.bytes));
   char label[SCR_MAX_FILENAME];
   bool marked = !d->held && snprintf(label, sizeof label, "%s" NOT_HELD, d->name) < (int)sizeof label;
@@ -166,6 +186,7 @@ int dataset_probe(kedge_info_t *info, size_t *record_bytes) {
 
 static bool read_line(struct dataset *d, const char *line) {
   int shared, asked, end;
+  if (sscanf(line, "home %" SCNx64 "%n", &d->store, &end) == 1) return snprintf(d->home, sizeof d->home, "%s", line + end + 1) >= 0;
   if (sscanf(line, "facts %" SCNx64 " %" SCNd64 " %d %d%n", &d->token, &d->count, &shared, &asked, &end) != 4)
     return add_string(strncmp(line, "file ", 5) ? &d->keys : &d->files, "%s", line);
   d->shared = shared, d->asked = asked;
@@ -219,6 +240,6 @@ int dataset_restore(struct dataset *d) {
   dropin_wait(KEDGE_SAVED);
   int code;
   while ((code = restore_once(d)) == KEDGE_ELOST) continue;
-  d->sparse = !dropin_everywhere(d->keys.bytes);
+  dataset_compare_ranks(d);
   return dropin_everywhere(code >= 0) ? code : KEDGE_ESYSTEM;
 }

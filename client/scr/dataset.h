@@ -7,9 +7,10 @@
  *   KEY                                        a path that this rank routed
  *   file MODE BYTES MTIME_NS BASE SLOT KEY     a struct file
  *   facts TOKEN COUNT SHARED ASKED CURRENT     the fields of struct dataset with those names
+ *   home STORE HOME                            the same
  *
  * The checkpoint has the files of a held dataset, under their keys. Those of the other kind are
- * only at their own paths. The first release wrote neither "file" nor "facts". */
+ * only at their own paths. The first release wrote neither "file" nor "facts", and 0.3.0 no "home". */
 #ifndef SCR_DATASET_H
 #define SCR_DATASET_H
 
@@ -54,8 +55,11 @@ struct dataset {
   int64_t count;                  /* of the job's checkpoints, up to this one */
   bool shared;                    /* two ranks routed one path */
   bool sparse;                    /* some rank routed nothing, so it may use a path that another routed */
+  bool uneven;                    /* some rank routed more than another, so it may do so for all */
   bool asked;                     /* the program that wrote it calls SCR_Have_restart */
   char current[SCR_MAX_FILENAME]; /* the SCR_CURRENT that it descends from */
+  uint64_t store;                 /* of a restored one: the store_hash of the run that wrote it */
+  char home[SCR_MAX_FILENAME];    /* and its real_prefix, or nothing */
   struct strings keys;            /* that this rank routed */
   struct strings files;           /* that it answers for; a directory comes before its contents */
   bool placed;                    /* its files were all put at their own paths, and no later ones over them */
@@ -92,8 +96,13 @@ bool list_share(const struct list *mine, struct list *all, bool to_every_rank);
 
 bool set_prefix(const char *dir);
 const char *prefix(void);
-/* Collective, for path_hash and job_mark. */
+/* Collective, for the next three, path_hash and job_mark. */
 void identify_prefix(void);
+const char *real_prefix(void);
+uint64_t store_hash(void);
+/* Whether a restored dataset came with a copy of another job's prefix and store, and that prefix is still there. */
+bool is_of_another_job(const struct dataset *d);
+bool is_below_prefix(const char *key);
 bool key_of(const char *name, char key[KEY_BYTES]);
 bool own_path(const char *key, char path[SCR_MAX_FILENAME]);
 /* The key of a name, as if it were not below the prefix. */
@@ -119,6 +128,8 @@ bool dataset_has_key(const struct dataset *d, const char *key);
 bool is_routed_directory(const struct dataset *d, const struct file *f);
 /* The outermost key that this rank routed and that key lies below, or NULL. */
 const char *routed_directory_above(const struct dataset *d, const char *key);
+/* Collective: sets d->sparse and d->uneven. */
+void dataset_compare_ranks(struct dataset *d);
 /* Collective: the sorted hashes of every rank's files, and of the directories above them. */
 bool dataset_list_paths(const struct dataset *d, struct list *paths);
 bool dataset_route_write(struct dataset *d, const char *name, char path[SCR_MAX_FILENAME]);
@@ -135,7 +146,7 @@ int dataset_restore(struct dataset *d);
 
 /* gather.c */
 
-/* Collective: sets d->shared and d->sparse. If every rank is valid, syncs and lists what they wrote. */
+/* Collective: sets d->shared, and compares the ranks. If every rank is valid, syncs and lists what they wrote. */
 bool dataset_gather(struct dataset *d, bool valid);
 /* Lists what is at or below an own path, if anything is. */
 bool dataset_list_existing(struct dataset *d, const char *key);
@@ -156,8 +167,8 @@ bool restart_open(const char *current, bool publish, bool may_share);
 void restart_close(void);
 /* Sets *offered to the checkpoint that the program should read, or NULL. */
 bool restart_offer(const struct dataset **offered);
-/* missed is the last name that this rank could not route, or empty. */
-bool restart_complete(bool valid, const char *missed);
+/* missed is the last name that this rank could not route, or empty. With may_share, a rank may have been given another's path. */
+bool restart_complete(bool valid, const char *missed, bool may_share);
 /* SCR_Current. */
 bool restart_from(const char *name);
 /* Why the run may not push out the job's checkpoints, or NULL. Ends the offer if it is about to take one. */

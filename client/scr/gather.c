@@ -134,7 +134,7 @@ bool dataset_gather(struct dataset *d, bool valid) {
   char *repeats = find_repeats(d);
   if (!repeats) return false;
   d->shared = !dropin_everywhere(!memchr(repeats, true, argz_count(d->keys.argz, d->keys.bytes)));
-  d->sparse = !dropin_everywhere(d->keys.bytes);
+  dataset_compare_ranks(d);
   bool ok = dropin_everywhere(valid && check_routed(d)) && dropin_everywhere(list_files(d, repeats));
   free(repeats);
   if (!ok || d->where == IN_KEDGE) return ok;

@@ -29,7 +29,8 @@ enum finding examine(const struct dataset *d, const struct file *f) {
   if (as_noted && w.state == OUTPUT) return output;
   /* Two checkpoints may have one stamp, and then the table decides. */
   if (as_noted && (!as_written || (w.token != d->token && w.state != PLACING))) return w.number < d->number ? EARLIER : LATER;
-  if (as_written || has_bytes(d, f, own, &info)) return SAME;
+  /* Unless the table agrees, the stamp may be that of another write in the same second. */
+  if ((as_written && (!d->held || was_placed_by(d, w))) || has_bytes(d, f, own, &info)) return SAME;
   return was_placed_by(d, w) ? EDIT : w.state == OUTPUT ? output : FOREIGN;
 }
 
@@ -39,6 +40,7 @@ unsigned on_any_rank(unsigned bits) {
 }
 
 static bool finish_move(struct dataset *d) {
+  if (!d->held && d->token && !dataset_stage_from_aside(d)) return false;
   bool cut_short = false;
   FOR_EACH_FILE(f, d) cut_short = cut_short || writer_of(f.key).state == PLACING || is_staged(d, &f);
   if (!on_any_rank(cut_short)) return true;

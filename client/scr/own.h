@@ -59,7 +59,8 @@ enum condition {
   SUPERSEDED, /* a finished output has replaced them all */
   OVERWRITTEN /* the job has replaced one, and Kedge has no copy */
 };
-/* Collective: finishes a move that a crash cut short, and compares the restored dataset with its own paths. */
+/* Collective: brings back what was set aside of a dataset that Kedge does not hold, finishes a move that a crash cut short,
+ * and compares the restored dataset with its own paths. */
 bool dataset_inspect(struct dataset *d, enum condition *condition);
 
 /* place.c: all but the last three are collective. */
@@ -73,13 +74,15 @@ bool dataset_place(struct dataset *d, bool careful);
 bool dataset_place_unsaved(struct dataset *d);
 /* The same as dataset_place, for a move that may have begun. It does nothing if a file is gone. */
 bool dataset_finish_placing(struct dataset *d);
+/* Stages the files that were set aside, if the dataset is whole with them. */
+bool dataset_stage_from_aside(const struct dataset *d);
 /* Copies the restored files to their own paths, except over the user's edits. With spare_results, a later output stays too. */
 bool dataset_publish(struct dataset *d, bool spare_results);
 /* Enters the dataset as placed. With precious, a careful move will set its files aside. */
 bool dataset_note_placed(const struct dataset *d, bool precious);
 bool is_staged(const struct dataset *d, const struct file *f);
 void dataset_discard_staged(const struct dataset *d);
-/* Deletes the files at their own paths, if they are still the dataset's. */
+/* Deletes the files at their own paths, or where they were set aside, if they are still the dataset's. */
 bool dataset_unlink(const struct dataset *d);
 
 /* aside.c */
@@ -91,6 +94,8 @@ void aside_end(void);
 bool set_aside(const struct dataset *d, const char *key);
 /* Collective: sets aside what d's routed directories hold besides its files. Files of no known writer go only with all. */
 bool sweep_directories(const struct dataset *d, bool all);
+/* Whether a file has been set aside unchanged, and where. */
+bool find_aside(const struct file *f, char path[SCR_MAX_FILENAME]);
 
 /* output.c: an output is written in place. */
 

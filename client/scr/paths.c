@@ -7,7 +7,8 @@
 #include "dataset.h"
 
 static char prefix_dir[SCR_MAX_FILENAME]; /* empty for the root */
-static uint64_t prefix_hash, job_hash;
+static char real_dir[SCR_MAX_FILENAME];
+static uint64_t prefix_hash, hash_of_store, job_hash;
 
 static bool too_long(const char *name) {
   return dropin_fail("the full path of %.200s is over %d bytes; shorten it", name, SCR_MAX_FILENAME - 1);
@@ -63,21 +64,33 @@ bool key_of(const char *name, char key[KEY_BYTES]) {
   return true;
 }
 
+bool is_below_prefix(const char *key) { return *key == 'p'; }
+
 bool own_path(const char *key, char path[SCR_MAX_FILENAME]) {
   const char *rest = key + strcspn(key, "/");
-  return snprintf(path, SCR_MAX_FILENAME, "%s%s", *key == 'p' ? prefix_dir : "", rest) < SCR_MAX_FILENAME || too_long(rest);
+  return snprintf(path, SCR_MAX_FILENAME, "%s%s", is_below_prefix(key) ? prefix_dir : "", rest) < SCR_MAX_FILENAME || too_long(rest);
 }
 
 void identify_prefix(void) {
   char real[PATH_MAX];
   const char *store = getenv("KEDGE_STORE"), *job = getenv("KEDGE_JOB");
-  uint64_t hashes[2] = {hash_of(realpath(prefix_dir, real) ? real : prefix_dir)};
-  hashes[1] = hashes[0] ^ 3 * hash_of(store ? store : "") ^ 5 * hash_of(job ? job : "");
+  strcpy(real_dir, realpath(prefix_dir, real) && strlen(real) < sizeof real_dir ? real : prefix_dir);
+  uint64_t hashes[2] = {hash_of(store ? store : ""), hash_of(job ? job : "")};
+  MPI_Bcast(real_dir, sizeof real_dir, MPI_CHAR, 0, dropin.comm);
   MPI_Bcast(hashes, 2, MPI_UINT64_T, 0, dropin.comm);
-  prefix_hash = hashes[0], job_hash = hashes[1];
+  prefix_hash = hash_of(real_dir), hash_of_store = hashes[0], job_hash = prefix_hash ^ 3 * hashes[0] ^ 5 * hashes[1];
 }
 
-uint64_t path_hash(const char *key) { return hash_of(key) ^ (*key == 'p' ? 0 : prefix_hash); }
+const char *real_prefix(void) { return real_dir; }
+
+uint64_t store_hash(void) { return hash_of_store; }
+
+bool is_of_another_job(const struct dataset *d) {
+  char real[PATH_MAX];
+  return d->store != hash_of_store && realpath(d->home, real) && strcmp(real, real_dir);
+}
+
+uint64_t path_hash(const char *key) { return hash_of(key) ^ (is_below_prefix(key) ? 0 : prefix_hash); }
 
 unsigned job_mark(void) { return (unsigned)((job_hash ^ job_hash << MARK_SHIFT) >> MARK_SHIFT); }
 

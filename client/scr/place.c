@@ -126,12 +126,24 @@ bool dataset_place_unsaved(struct dataset *d) {
   return true;
 }
 
+static bool is_at_hand(const struct dataset *d, const struct file *f) { return S_ISDIR(f->mode) || is_staged(d, f) || examine(d, f) & (SAME | EDIT); }
+
+bool dataset_stage_from_aside(const struct dataset *d) {
+  char kept[SCR_MAX_FILENAME], staged[SCR_MAX_FILENAME];
+  bool whole = true, ok = true;
+  FOR_EACH_FILE(f, d) whole = whole && (is_at_hand(d, &f) || find_aside(&f, kept));
+  if (!dropin_everywhere(whole)) return true;
+  FOR_EACH_FILE(f, d)
+    if (ok && !is_at_hand(d, &f) && find_aside(&f, kept))
+      ok = staged_path(d, &f, staged) && dropin_make_parents(staged) && (rename(kept, staged) == 0 || dropin_fail("move %s to %s: %m", kept, staged));
+  return dropin_everywhere(ok);
+}
+
 bool dataset_finish_placing(struct dataset *d) {
   bool whole = true, begun = false;
   FOR_EACH_FILE(f, d) {
-    bool staged = is_staged(d, &f);
-    whole = whole && (staged || S_ISDIR(f.mode) || examine(d, &f) & (SAME | EDIT));
-    begun |= staged || writer_of(f.key).token == d->token;
+    whole = whole && is_at_hand(d, &f);
+    begun |= is_staged(d, &f) || writer_of(f.key).token == d->token;
   }
   if (!dropin_everywhere(whole) || !on_any_rank(begun)) return true;
   return place(d, (struct move){STAGED_FILES, EVERY_FILE, true, has_routed_directory(d) ? SWEEP_ALL : NO_SWEEP});
@@ -155,6 +167,15 @@ static bool stage_copy(const struct dataset *d, const struct file *f) {
          dropin_sync(staged);
 }
 
+/* A path outside the prefix is the same in a copy of the job, and the first job would take a write there for an edit. */
+static bool may_write(const struct dataset *d, const struct file *f) {
+  char own[SCR_MAX_FILENAME];
+  if (is_below_prefix(f->key) || !is_of_another_job(d)) return true;
+  return own_path(f->key, own) &&
+         dropin_fail("%s belongs to the job in %s, of which this is a copy, since it is outside SCR_PREFIX; if that job is over, rename its directory",
+                     own, d->home);
+}
+
 static bool has_result(const struct dataset *d) {
   bool found = false;
   FOR_EACH_FILE(f, d) found = found || (writer_of(f.key).state == OUTPUT && examine(d, &f) == RESULT);
@@ -172,7 +193,7 @@ bool dataset_publish(struct dataset *d, bool spare_results) {
     enum finding found = examine(d, &f);
     /* The output may have written more than it routed. */
     bool stays = found & (SAME | EDIT) || (sparing && (!(found & (MISSING | EARLIER)) || routed_directory_above(d, f.key)));
-    ok = ok && found != UNREADABLE && (stays || stage_copy(d, &f));
+    ok = ok && found != UNREADABLE && (stays || (may_write(d, &f) && stage_copy(d, &f)));
     changes |= !stays || writer_of(f.key).state == PLACING;
   }
   if (!dropin_everywhere(ok)) return dataset_discard_staged(d), false;
@@ -200,10 +221,10 @@ bool dataset_unlink(const struct dataset *d) {
   struct stat info;
   FOR_EACH_FILE(f, d) {
     if (!own_path(f.key, path)) return false;
-    if (S_ISDIR(f.mode) || lstat(path, &info) != 0 || !has_stamp(f.bytes, f.mtime_ns, &info)) continue;
+    if (S_ISDIR(f.mode) || !((lstat(path, &info) == 0 && has_stamp(f.bytes, f.mtime_ns, &info)) || find_aside(&f, path))) continue;
     if (unlink(path) != 0) return dropin_fail("delete %s: %m", path);
     do *strrchr(path, '/') = 0;
-    while (*f.key == 'p' && strlen(path) > strlen(prefix()) && rmdir(path) == 0);
+    while (is_below_prefix(f.key) && strlen(path) > strlen(prefix()) && rmdir(path) == 0);
   }
   return true;
 }

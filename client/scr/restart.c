@@ -158,7 +158,7 @@ bool restart_offer(const struct dataset **offered) {
   return ok;
 }
 
-bool restart_complete(bool valid, const char *missed) {
+bool restart_complete(bool valid, const char *missed, bool may_share) {
   struct dataset *d = &restart.offered;
   if (dropin_everywhere(valid)) {
     restart.phase = OVER;
@@ -166,9 +166,9 @@ bool restart_complete(bool valid, const char *missed) {
     writers_forget();
     return true;
   }
-  if (d->where == IN_KEDGE && on_any_rank(*missed && dataset_could_route(d, missed)) && publish_offered())
+  if (d->where == IN_KEDGE && (may_share || on_any_rank(*missed && dataset_could_route(d, missed))) && publish_offered())
     return dropin_tell(
-        "a rank looked for a file that it did not write, so %s is now at its own paths and is offered again. "
+        "a rank may have looked for a file that it did not write, so %s is now at its own paths and is offered again. "
         "Set SCR_GLOBAL_RESTART=1 to do so from the start",
         d->name);
   dropin_tell("the program could not read %s", d->name);

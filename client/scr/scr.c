@@ -171,6 +171,9 @@ static bool place_unless_taken(struct dataset *d, bool is_checkpoint) {
   return dropin_tell("%s would replace files at its own paths, so it stays in the .kedge-new directories beside them", d->name);
 }
 
+/* One rank may have routed a file for all, which the ranks of other nodes then could not open. */
+static bool may_have_shared(const struct dataset *d) { return state.bypass == UNSET && d->where == IN_KEDGE && d->uneven; }
+
 static bool complete_checkpoint(struct dataset *d, bool valid) {
   state.shares_files |= d->shared;
   if (state.refusal) return dropin_refuse(state.refusal);
@@ -180,6 +183,10 @@ static bool complete_checkpoint(struct dataset *d, bool valid) {
         "Unset SCR_CACHE_BYPASS to do so from the start",
         d->name);
     return dropin_skip("several ranks wrote one file; unset SCR_CACHE_BYPASS");
+  }
+  if (!valid && may_have_shared(d)) {
+    state.shares_files = true;
+    dropin_tell("later checkpoints will go to their own paths, in case ranks share a file that only one of them routes");
   }
   if (!valid) return dropin_skip("the checkpoint is not valid on every rank");
   bool staged = d->where == STAGED, saved = dropin_everywhere(dataset_commit(d, state.wait || staged));
@@ -247,7 +254,9 @@ int SCR_Complete_restart(int valid) {
   if (!in_phase(READING, __func__)) return SCR_FAILURE;
   state.phase = IDLE;
   state.misused = false;
-  return result(restart_complete(valid, state.missed));
+  bool may_share = may_have_shared(state.reading), ok = restart_complete(valid, state.missed, may_share);
+  state.shares_files |= may_share && !ok;
+  return result(ok);
 }
 
 int SCR_Current(const char *name) {

@@ -117,6 +117,8 @@ static bool merge(struct list *old, struct list *news, struct list *merged) {
   bool ok = disturb(old, news);
   FOR_EACH(struct writer, w, *old) {
     struct writer *next = list_find(news, w->path, sizeof *w);
+    /* An output that another has begun to replace is no result any more. */
+    if (next && next->state == DISTURBED && !is_of_checkpoint(w) && (next->bytes != w->bytes || next->mtime_ns != w->mtime_ns)) w->token = 0;
     if (next && next->state == PLACING && is_of_checkpoint(w)) next->number = w->number, next->bytes = w->bytes, next->mtime_ns = w->mtime_ns;
   }
   if (first.state != DISTURBED) ok = ok && list_add(merged, news->at, news->bytes);
@@ -137,6 +139,10 @@ static bool merge(struct list *old, struct list *news, struct list *merged) {
 
 static bool update(struct list *news) {
   struct list old = {0}, merged = {0};
+  /* The prefix itself has a line, so that it still shows a campaign when outputs have replaced every file. */
+  struct writer campaign = *(struct writer *)news->at;
+  campaign.path = path_hash("prefix"), campaign.bytes = -1;
+  if (campaign.state == PLACED && !list_add(news, &campaign, sizeof campaign)) return false;
   list_sort(news, sizeof(struct writer));
   bool ok = read_table(&old) && merge(&old, news, &merged) && write_table(&merged);
   list_clear(&old);

@@ -249,15 +249,14 @@ static bool may_have_been_saved(const char *entry) {
   return w.state == NOT_NOTED || w.state == SAVED || !*w.name || atoi(last + 1) != w.version;
 }
 
-/* The newest version up to limit of which any process has a file, or -1. Sets *saved, unless it is NULL, if one may have been saved. */
-static int newest_listed(const char *name, int limit, bool *saved) {
+/* The newest version up to limit of which any process has a file, or -1. With saved, only one that may have been saved counts. */
+static int newest_listed(const char *name, int limit, bool saved) {
   int newest = -1, version;
   size_t length = strlen(name);
   DIR *dir = opendir(directory);
   for (struct dirent *e; dir && (e = readdir(dir));) {
     if (strncmp(e->d_name, name, length) || sscanf(e->d_name + length, "-%*[0-9agec]-%d.dat", &version) != 1 || version > limit) continue;
-    if (version > newest) newest = version;
-    if (saved && !*saved) *saved = may_have_been_saved(e->d_name);
+    if (version > newest && (!saved || may_have_been_saved(e->d_name))) newest = version;
   }
   if (dir) closedir(dir);
   return newest;
@@ -266,7 +265,7 @@ static int newest_listed(const char *name, int limit, bool *saved) {
 /* Release 0.3.0 kept no notes. All must speak for an edit: the file's name, the links, and that no copy was under way. */
 static bool is_edit_without_note(const struct writer *w, const char *name, int version, const char *routed) {
   char partial[PATH_MAX];
-  return !strcmp(w->path, routed) && newest_listed(name, INT_MAX, NULL) == version &&
+  return !strcmp(w->path, routed) && newest_listed(name, INT_MAX, false) == version &&
          print_path(partial, "%s" PARTIAL "%u", w->path, own_id) && access(partial, F_OK) != 0;
 }
 
@@ -311,11 +310,11 @@ static bool is_only_link(const char *name, int version, struct entries *later) {
 int persistent_find(const char *name, int limit, bool *any) {
   struct entries later = {0};
   int found = -1;
-  *any = false;
+  *any = *directory && !dropin_everywhere(dropin.rank != 0 || newest_listed(name, limit, true) < 0);
   for (int version = limit; *directory; version--) {
-    if (dropin.rank == 0) version = newest_listed(name, version, any);
+    /* Lone processes all pass over a version that none of them has seen saved. */
+    if (dropin.rank == 0) version = newest_listed(name, version, dropin.comm == MPI_COMM_NULL);
     if (dropin.comm != MPI_COMM_NULL) MPI_Bcast(&version, 1, MPI_INT, 0, dropin.comm);
-    *any = !dropin_everywhere(!*any);
     if (version < 0) break;
     if (dropin_everywhere(is_only_link(name, version, &later) && read_version(name, version, NULL)) && is_of_one_run(name, version)) {
       found = version;

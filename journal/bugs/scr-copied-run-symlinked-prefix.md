@@ -9,8 +9,7 @@ job's final ones.
 back to whatever lay at the asked path.
 
 **Fix.** A path is below the prefix if one of its directories is the same inode. Absolute keys that release 0.3.0 stored are still
-found. A path that the checkpoint lacks is handed out only if it looks like input: no dataset wrote it, and this rank has no file
-of that name.
+found. A path that the checkpoint lacks is handed out only if it [looks like input](scr-restart-routes-input.md).
 
 **Tests.** The script. A checkpoint that 0.3.0 wrote through a link was also restarted once with the two installs.
 

@@ -14,4 +14,4 @@ there. A link is set aside with a message, for VeloC too.
 
 **Cost.** A program in which only some ranks write now writes to the file system, unless it sets `SCR_CACHE_BYPASS=0`.
 
-**Not covered.** If every rank routes a file of its own as well, the shared one still gets a path that other nodes cannot open.
+If every rank routes a file of its own as well, see [scr-shared-file-beside-own.md](scr-shared-file-beside-own.md).
