@@ -86,6 +86,7 @@ static enum reading judge(void) {
 }
 
 enum reading opened_verdict(void) {
+  MPI_Barrier(dropin.comm); /* a slower rank may not have opened its file yet */
   int best = ranks ? judge() : NOT_READ;
   MPI_Allreduce(MPI_IN_PLACE, &best, 1, MPI_INT, MPI_MAX, dropin.comm);
   return best;

@@ -6,7 +6,8 @@
  *   open PATH                reads with no SCR call
  *   restart PATH,PATH...     reads them all, if there is a checkpoint
  *   delete NAME              tick                 waits until a second begins
- *   quit                     exits without SCR_Finalize */
+ *   quit                     exits without SCR_Finalize
+ *   lag                      all ranks but the first wait a second */
 #define _GNU_SOURCE
 #include <mpi.h>
 #include <stdbool.h>
@@ -94,6 +95,7 @@ int main(int argc, char **argv) {
   for (char **word = argv + 1, *verb; (verb = *word++);) {
     if (!strcmp(verb, "quit")) return MPI_Finalize(), !ok;
     if (!strcmp(verb, "tick")) tick();
+    else if (!strcmp(verb, "lag")) sleep(rank > 0);
     else if (!strcmp(verb, "open")) sprintf(path, "%s.%d", *word++, rank), show(path);
     else if (!strcmp(verb, "restart")) ok &= restart(*word++);
     else if (!strcmp(verb, "delete")) ok &= SCR_Delete(*word++) == SCR_SUCCESS;
