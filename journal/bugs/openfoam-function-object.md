@@ -17,3 +17,5 @@ whole set, ended with the unbroken run's fields.
 **Cost.** A program whose restart directories share no file name with its input has no checkpoint in its first hour. If the starting set has a file
 that the program writes only now and then, only sets with that file are saved.
 A function object that only sometimes writes together with the solver costs up to four pins.
+
+The guess about the first hour was [later](input-has-other-names.md) confined to OpenFOAM.

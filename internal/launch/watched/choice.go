@@ -40,10 +40,11 @@ func (s *sets) lacking(c *set) []string {
 
 // saveNewest offers the proven sets to save, until it has no objection to one.
 func (s *sets) saveNewest(finished bool, save func(*set) (objection, error)) error {
+	s.measurePeriod()
 	ready := s.ready(finished)
 	var whole, lacking []*set // newest first
 	for _, c := range slices.Backward(ready) {
-		if c.between = len(s.lacking(c)) > 0; c.between {
+		if c.between = len(s.lacking(c)) > 0 || s.isUnsealed(c) || s.isPremature(c); c.between {
 			c.doubted, lacking = true, append(lacking, c)
 			continue
 		}
@@ -117,24 +118,26 @@ func (s *sets) rowBefore(end int) row {
 func (s *sets) unfit(c *set, finished bool, now time.Time) objection {
 	if why := s.missing(c); why != "" {
 		return objection{why: why}
-	} else if f := s.shape(c, now); s.passesOver(c, f) {
-		return objection{why: f.why, routine: c.between && s.model.Gap > 0 || s.isForeign(c, now)}
+	} else if f := s.shape(c); s.passesOver(c, f) {
+		return objection{why: f.why, routine: c.between && s.model.Gap > 0 || s.isUnsealed(c) || s.isPremature(c)}
 	}
 	return s.paired(c, finished, now)
 }
 
 // shape says what a set lacks, by its files' names alone.
-func (s *sets) shape(c *set, now time.Time) (f shortfall) {
-	if lacking := s.lacking(c); len(lacking) > 0 && s.model.Doubt != "" {
+func (s *sets) shape(c *set) (f shortfall) {
+	if s.isUnsealed(c) {
+		return shortfall{"it has no " + s.seal + ", so it is no restart set", math.MaxInt, true, true, true}
+	} else if s.isPremature(c) {
+		return shortfall{why: "it seems to hold only a function object's fields", passes: math.MaxInt}
+	} else if lacking := s.lacking(c); len(lacking) > 0 && s.model.Doubt != "" {
 		return shortfall{why: "it has no " + lacking[0]}
 	} else if len(lacking) > 0 {
-		f = shortfall{"it has no " + lacking[0] + ", which the set that the job started from has", 2 + 2*s.model.Gap, true, true}
+		f = shortfall{"it has no " + lacking[0] + ", which the set that the job started from has", 2 + 2*s.model.Gap, true, true, true}
 		if slices.ContainsFunc(s.after(c), func(later *set) bool { return len(s.lacking(later)) < len(lacking) }) {
 			f.passes = math.MaxInt
 		}
 		return f
-	} else if s.isForeign(c, now) {
-		return shortfall{why: "its directory has none of the files that the job started from", passes: math.MaxInt}
 	}
 	i := slices.Index(s.open, c)
 	for _, neighbour := range s.open[max(i-1, 0):min(i+2, len(s.open))] {
@@ -143,17 +146,6 @@ func (s *sets) shape(c *set, now time.Time) (f shortfall) {
 		}
 	}
 	return f
-}
-
-// isForeign reports whether a set comes before the program's first restart set, as far as can be told. The program may
-// instead give its restart files other names than its input has, so that costs it no more than firstSetWait.
-func (s *sets) isForeign(c *set, now time.Time) bool {
-	for _, f := range c.files {
-		if !f.inside {
-			return false
-		}
-	}
-	return s.saved < 0 && len(s.model.Start) > 0 && len(s.model.required()) == 0 && now.Sub(s.launched) < firstSetWait
 }
 
 // passesOver reports whether a shortfall keeps a set from being saved.
@@ -182,11 +174,14 @@ const longestNote = 200
 func (s *sets) judge(c *set, sizes map[place]int64, run string) verdict {
 	var known shortfall
 	if len(s.lacking(c)) > 0 {
-		known = s.shape(c, c.seen)
+		known = s.shape(c)
 	}
 	f, next, hold := s.model.judge(c, sizes, known)
-	if s.passesOver(c, f) {
+	if passed := s.passesOver(c, f); passed && (!c.last || f.final) {
 		return verdict{against: f.why}
+	} else if passed {
+		// No later set can settle it, and a rerun would write the same. So the user must.
+		f, next, hold = s.model.judge(c, sizes, shortfall{why: f.why, grave: true, firm: true})
 	}
 	v := verdict{model: next}
 	if hold {
@@ -204,7 +199,7 @@ func (s *sets) judge(c *set, sizes map[place]int64, run string) verdict {
 func (s *sets) unsaved() *set {
 	required := len(s.model.required())
 	for _, c := range slices.Backward(s.open) {
-		if s.model.Gap == 0 || required == 0 || len(s.lacking(c)) < required || s.saved < 0 {
+		if !s.isUnsealed(c) && (s.model.Gap == 0 || required == 0 || len(s.lacking(c)) < required || s.saved < 0) {
 			return c
 		}
 	}

@@ -20,7 +20,7 @@ const (
 	maxStall = time.Minute
 	// patience is how long a job may write sets that can never be saved.
 	patience = time.Minute
-	// firstSetWait is how long a new job may take to write a set that is like the one that it started from.
+	// firstSetWait is how long a new OpenFOAM job may take to write a set that is like its input.
 	firstSetWait = time.Hour
 	// clockTick is how far a file's time may lag behind the clock.
 	clockTick = 20 * time.Millisecond

@@ -25,8 +25,6 @@ const (
 	keptSets = 8
 	// hopeless is how many sets in a row, with a lasting objection each, end a job that has used up its patience.
 	hopeless = 3
-	// maxLead is how many sets a rank may begin, with none saved, before the others are not taken to be merely behind.
-	maxLead = 16
 )
 
 // Follow saves each set that the program completes. Once finished is closed, which
@@ -143,17 +141,7 @@ func (s *Session) checkHope() error {
 			return errcode.New(errcode.Unsafe, "the job would run unprotected, since %s", b)
 		}
 	}
-	var lost []*set
-	for i, c := range s.sets.open {
-		if why := s.sets.missing(c); !c.proven && i+2 < len(s.sets.open) && why != "" && why != c.against.why {
-			// Once a set has been whole, this is more likely a rank that is behind.
-			c.against = objection{why: why, lasting: s.sets.model.usual == nil}
-			s.Say(notSaved(c))
-		}
-		if c.against.lasting || !c.proven && c.against.why != "" && s.sets.begun > maxLead {
-			lost = append(lost, c)
-		}
-	}
+	lost := s.sets.lost(s.Say)
 	if len(lost) > 0 && s.hopeful.IsZero() {
 		s.hopeful = time.Now().Add(patience)
 	}

@@ -16,6 +16,7 @@ type labels struct {
 	latest  int64         // the newest time of a file of a set that was in order
 	behind  []behind      // since then
 	run     series
+	bursts  bursts
 	unclear string // why a label seems to hold a tile's number
 }
 
@@ -66,10 +67,17 @@ func (l *labels) wentOn(modifiedNs int64) {
 type series struct {
 	head        string
 	first, last int
-	beganNs     int64 // of the last
+	beganNs     int64         // of the last
+	longest     time.Duration // between two of them
 }
 
 var lastNumber = regexp.MustCompile(`^(.*[0-9])([-_:.T])([0-9]{1,9})$`)
+
+// splits reports whether the pattern would also match a path if only the head of its label were the label.
+func (m matcher) splits(path, label, head string) bool {
+	other, _ := m.parse(strings.ReplaceAll(path, label, label[:len(head)+1]+"t"+label[len(head)+1:]))
+	return other.label == head
+}
 
 // met takes the first file of each set. {time} matches all the numbers that follow each other, so it may take in a
 // tile's number, and then each tile would count as a set. No one name shows that, but tiles count up by one.
@@ -82,23 +90,24 @@ func (l *labels) met(m matcher, n name, w write) {
 	}
 	head, separator, before := pieces[1], pieces[2], l.run
 	number, _ := strconv.Atoi(pieces[3]) // nine digits fit
+	pause := time.Duration(w.ModifiedNs - before.beganNs).Abs()
 	follows := head == before.head && number == before.last+1
-	if l.run = (series{head, number, number, w.ModifiedNs}); follows {
-		l.run.first = before.first
+	if l.run = (series{head, number, number, w.ModifiedNs, 0}); follows {
+		l.run.first, l.run.longest = before.first, max(before.longest, pause)
 	}
-	// The pattern would also match if the number were no part of the label.
-	other, _ := m.parse(strings.ReplaceAll(w.Path, n.label, head+separator+"t"+pieces[3]))
-	twoWays := other.label == head
+	twoWays := m.splits(w.Path, n.label, head)
 	var tiles bool
 	if earlier := strings.TrimRight(head, "0123456789"); earlier != "" && earlier != "-" {
 		// A date's own numbers share their separators, but for an hour.
 		tiles = follows && !strings.HasSuffix(earlier, separator) && (len(pieces[3]) > 2 || twoWays && separator == ".")
 	} else if twoWays || separator != "." {
 		// A decimal time comes to a 9 before its whole part changes, and takes a while for each step.
-		atOnce := follows && time.Duration(w.ModifiedNs-before.beganNs).Abs() < settleFor
-		tiles = atOnce || separator == "." && head != before.head && number == before.first && before.last > before.first && before.last%10 != 9
+		// So do hours, days and months, which end elsewhere, but with no longer a pause than the others have.
+		calendar := slices.Contains([]int{12, 23, 28, 30, 31, 360, 365, 366}, before.last) && pause <= 4*before.longest
+		again := separator == "." && head != before.head && number == before.first && before.last > before.first
+		tiles = follows && pause < settleFor || again && before.last%10 != 9 && !calendar
 	}
-	if tiles {
+	if tiles || l.bursts.repeat(m, n.label, w) {
 		l.unclear = fmt.Sprintf("{time} takes %s from %s, whose last number seems to count the tiles of one set; write the pattern so that "+
 			"it leaves that number out, as in 'ocn.{time}.{rank}.nc' or 'ocn.{time}.????.nc', or else spell out the text that follows the time", n.label, w.Path)
 	}

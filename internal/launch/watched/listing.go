@@ -27,6 +27,7 @@ type lister struct {
 	mu       sync.Mutex
 	floor    string // the key of the newest set that is of no more interest
 	round    int    // the first finds what was there at the launch
+	began    time.Time
 	inputs   map[string]stamp
 	found    map[string]*found
 	keys     map[string]int    // of the sets that are there, with the round that last listed each
@@ -63,7 +64,9 @@ func (l *lister) run(ctx context.Context, stirred <-chan struct{}) {
 func (l *lister) list(last bool) (quiet time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.round++
+	if l.round++; l.round == 1 {
+		l.began = time.Now()
+	}
 	heard := len(l.writes)
 	for _, dir := range l.own {
 		err := walk(dir, func(path string, e fs.DirEntry) bool {
@@ -82,6 +85,9 @@ func (l *lister) list(last bool) (quiet time.Duration) {
 			return false
 		})
 		l.broken = cmp.Or(l.broken, err)
+	}
+	if last && !l.naming.reused() {
+		l.findRewritten()
 	}
 	maps.DeleteFunc(l.keys, func(_ string, round int) bool { return round < l.round })
 	slices.SortStableFunc(l.writes[heard:], func(a, b write) int { return cmp.Compare(a.ModifiedNs, b.ModifiedNs) })
@@ -106,6 +112,35 @@ func (l *lister) meet(path, key string) (isPast bool) {
 	}
 	l.keys[key] = l.round
 	return isPast
+}
+
+// sampledOfPast bounds the files of each past set that findRewritten looks at.
+const sampledOfPast = 16
+
+// findRewritten looks for past sets that the program has written after its newest. No event tells of that in
+// a set's own directory, which is no longer followed, or of another node's doing.
+func (l *lister) findRewritten() {
+	since, looked := l.began.UnixNano(), map[string]int{}
+	for _, f := range l.found {
+		since = max(since, f.modifiedNs)
+	}
+	for _, dir := range l.own {
+		err := walk(dir, func(path string, e fs.DirEntry) bool {
+			n, ok := l.parse(path)
+			if !ok || n.pointer || n.key >= l.floor || looked[n.key] == sampledOfPast {
+				return false
+			} else if !n.whole || e.IsDir() {
+				return true
+			}
+			looked[n.key]++
+			// A time far ahead is that of a file from elsewhere.
+			if at := stampOf(path).modifiedNs; at > since && time.Until(time.Unix(0, at)) < patience {
+				l.writes = append(l.writes, write{Path: path, Past: rewritten, ModifiedNs: at})
+			}
+			return false
+		})
+		l.broken = cmp.Or(l.broken, err)
+	}
 }
 
 // start returns the files of the newest set that was there at the launch.

@@ -47,13 +47,14 @@ type shortfall struct {
 	passes int  // how many such sets in a row are passed over
 	grave  bool // a program must not be started from it unless the user says so
 	firm   bool // it counts even against the last set of a program that has exited with 0
+	final  bool // that set is then not saved even in doubt
 }
 
 func (f shortfall) worse(g shortfall) shortfall {
 	if f.why == "" || g.grave && !f.grave || g.grave == f.grave && g.passes > f.passes {
 		f.why = cmp.Or(g.why, f.why)
 	}
-	return shortfall{f.why, max(f.passes, g.passes), f.grave || g.grave, f.firm || g.firm}
+	return shortfall{f.why, max(f.passes, g.passes), f.grave || g.grave, f.firm || g.firm, f.final || g.final}
 }
 
 func (h history) with(sizes map[place]int64) history {
@@ -79,7 +80,7 @@ func (h history) shortfall(c *set, sizes map[place]int64) (worst shortfall) {
 	for at, old := range h {
 		bytes, ok := sizes[at]
 		if !ok {
-			worst = worst.worse(shortfall{"it has no " + at.part, 2, len(old) == depth && depth > 1, true})
+			worst = worst.worse(shortfall{"it has no " + at.part, 2, len(old) == depth && depth > 1, true, true})
 		} else if f := shorter(old, bytes, moved, varies); f.passes > 0 {
 			f.why = fmt.Sprintf("%s has %d bytes, and usually %d", c.files[at].path, bytes, slices.Min(old))
 			worst = worst.worse(f)
@@ -111,13 +112,14 @@ func shorter(old []int64, bytes int64, moved, othersVary bool) shortfall {
 	switch {
 	case loss <= few:
 	case len(old) == 1 && loss > least/2 && !moved:
-		return shortfall{passes: 2, grave: true, firm: bytes < least/8}
+		return shortfall{passes: 2, grave: true, firm: bytes < least/8, final: bytes == 0}
 	case len(old) == 1:
 		return shortfall{passes: 1}
 	case isSteady(old) && (!othersVary || len(old) >= keptSizes/2):
-		return shortfall{passes: 2, grave: loss > least/8 && !moved, firm: true}
+		much := loss > least/8 && !moved
+		return shortfall{passes: 2, grave: much, firm: true, final: much}
 	case loss > min(max(4*spread, least/8), least/2):
-		return shortfall{passes: 2, grave: loss > least/2 && !moved, firm: !moved}
+		return shortfall{passes: 2, grave: loss > least/2 && !moved, firm: !moved, final: bytes == 0}
 	}
 	return shortfall{}
 }

@@ -51,6 +51,7 @@ func newObserver(m matcher, floor string, news chan struct{}) (*observer, error)
 	o := &observer{matcher: m, began: time.Now().Add(-clockTick), floor: floor, passed: floor, moved: map[uint32]string{}, links: map[linkTarget]string{}, file: os.NewFile(uintptr(fd), "inotify"), news: news, stirred: make(chan struct{}, 1),
 		events: unix.IN_CREATE | unix.IN_CLOSE_WRITE | unix.IN_MOVED_FROM | unix.IN_MOVED_TO,
 		paths:  map[int32][]string{}, watches: map[string]int32{}, strays: map[string]bool{}, timeline: newTimeline()}
+	o.newestNs = o.began.UnixNano()
 	if len(m.output) > 0 {
 		o.events |= unix.IN_OPEN | unix.IN_CLOSE_NOWRITE
 	}
@@ -234,9 +235,11 @@ func (o *observer) handleOther(path, from string, mask uint32) {
 	}
 	var begun source
 	if old, _ := o.parse(from); mask&unix.IN_CLOSE_WRITE != 0 {
-		begun.at = o.closedSet(path, true)
+		begun = source{at: o.closedSet(path, true), name: path}
+	} else if mask&unix.IN_CREATE != 0 && len(o.output) > 0 && !n.pointer {
+		begun = creation(path, mask&unix.IN_ISDIR != 0)
 	} else if mask&unix.IN_MOVED_TO != 0 && len(o.output) > 0 && !n.pointer && (old.key == "" || old.key != n.key) {
-		begun = o.origin(path, from)
+		begun = o.origin(path, from, mask&unix.IN_ISDIR != 0)
 	}
 	switch {
 	case n.pointer:
@@ -260,6 +263,8 @@ func (o *observer) handleOther(path, from string, mask uint32) {
 func (o *observer) stray(path string, mask uint32) {
 	if mask&unix.IN_CREATE != 0 && len(o.output) > 0 && !isOurs(filepath.Base(path)) {
 		o.created(path)
+	} else if mask&unix.IN_CLOSE_WRITE != 0 {
+		o.filled(path)
 	}
 	if o.strays == nil || len(o.strays) == maxStrays || isOurs(filepath.Base(path)) {
 		return

@@ -59,6 +59,9 @@ func newProgram(t *testing.T, seed uint64) *program {
 		}
 		p.sets.startFrom(start)
 	}
+	if p.period > 1 && seed%2 == 0 {
+		p.sets.seal = "f1"
+	}
 	return p
 }
 
@@ -105,7 +108,7 @@ func (p *program) look(finished bool) {
 		if p.saved = step; p.isWhole(step) {
 			p.trusted = step
 			require.Empty(p, v.model.Doubt, "a relaunch would refuse the whole set %d", step)
-		} else {
+		} else if p.period == 1 || p.trusted > 0 || p.sets.seal != "" { // only a seal tells a field from a first restart set
 			require.True(p, p.held[p.trusted], "the stump %d has displaced the whole set %d", step, p.trusted)
 			require.NotEmpty(p, v.model.Doubt, "a relaunch would start from the stump %d", step)
 			require.Equal(p, 1, p.period, "the set %d has no restart files", step)

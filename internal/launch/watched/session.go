@@ -173,6 +173,7 @@ func (s *Session) Restore(ctx context.Context) (env []string, err error) {
 	}
 	saved := cmp.Or(fetched[0].Saved, &record{Step: -1})
 	s.sets = newSets(s.matcher, s.Ranks, saved)
+	s.sets.seal = sealOf(s.Restart)
 	if saved.Step >= 0 {
 		files, shares := make([][]slice, len(fetched)), make([]remembered, len(fetched))
 		for i, r := range fetched {

@@ -67,10 +67,12 @@ type sets struct {
 	rewound             string         // a first file of an earlier set, which shows that the program did not resume
 	renames             map[string]int // to each fixed name, less the changes that were seen in it
 	model               model
-	begun               int // sets since the last save
-	passed              row // of the sets that are no longer open
+	begun               int    // sets since the last save
+	passed              row    // of the sets that are no longer open
+	numbered, lastWhole int    // the numbers of the newest set, and of the newest that had all required parts
+	seal                string // the end of the name of a file that each restart set has, if one is known
 	launched            time.Time
-	numbered, lastWhole int // the numbers of the newest set, and of the newest that had all required parts
+	cadence
 	labels
 	pairing
 }

@@ -20,8 +20,9 @@ type timeline struct {
 	spans    map[string]*span // by key
 	latest   *span
 	entered  []*span          // that have a new directory, whose first files may have been missed
-	births   map[string]int   // of files that may be renamed into place
+	births   map[string]birth // of files that may be renamed into place
 	opens    map[string][]int // of sets' files that are not yet closed
+	newestNs int64            // when the launch was, or else the youngest file of a set was born
 	deafened bool             // the next span may have lost its first events
 	finished bool             // the program has exited with 0, so its buffers are empty
 }
@@ -32,7 +33,9 @@ type span struct {
 	joined      int // when the last rank began it, of those that were in step with the first
 	ranks       map[string]bool
 	began       time.Time
-	bornNs      int64 // of the oldest file that was written out of sight; 0 if none was, and -1 if it is not known
+	bornNs      int64            // of the oldest file that was written out of sight; 0 if none was, and -1 if it is not known
+	oldNs       int64            // a file born by then is an input or an earlier set's, and this set has only a link to it
+	linked      map[string]int64 // the births of files that have got their names with no write
 	firstPath   string
 	lossy       bool
 }
@@ -67,7 +70,7 @@ type length struct {
 const keptStates = 4096
 
 func newTimeline() timeline {
-	return timeline{outputs: map[string]*output{}, unsure: map[string]bool{}, spans: map[string]*span{}, births: map[string]int{}, opens: map[string][]int{}}
+	return timeline{outputs: map[string]*output{}, unsure: map[string]bool{}, spans: map[string]*span{}, births: map[string]birth{}, opens: map[string][]int{}}
 }
 
 func (t *timeline) mark() int {
@@ -78,12 +81,6 @@ func (t *timeline) mark() int {
 		l.sure = l.sure || l.read
 	}
 	return t.now
-}
-
-// source says where a file that has just got a set's name was written.
-type source struct {
-	at     int   // the event at which it was begun
-	bornNs int64 // or else its time of birth, as span has it
 }
 
 // An open does not say what it is for, and the kernel merges equal events. So the open that a write began
@@ -110,16 +107,14 @@ func (t *timeline) closedSet(path string, wrote bool) (opened int) {
 }
 
 func (t *timeline) begin(key string, at int) *span {
-	t.spans[key], t.deafened = &span{first: at, ranks: map[string]bool{}, began: time.Now(), lossy: t.deafened}, false
+	t.spans[key], t.deafened = &span{first: at, ranks: map[string]bool{}, began: time.Now(), oldNs: t.newestNs, linked: map[string]int64{}, lossy: t.deafened}, false
 	return t.spans[key]
 }
 
-func (s *span) add(rank string, from source, at int) {
+func (t *timeline) add(s *span, rank string, from source, at int) {
 	begun := cmp.Or(from.at, at)
 	s.first, s.last = min(s.first, begun), at
-	if from.bornNs != 0 {
-		s.bornNs = min(cmp.Or(s.bornNs, from.bornNs), from.bornNs)
-	}
+	t.date(s, from)
 	if rank != "" && !s.ranks[rank] && time.Since(s.began) < rankSkew {
 		s.ranks[rank], s.joined = true, max(s.joined, begun)
 	}
@@ -130,30 +125,10 @@ func (t *timeline) wroteSet(n name, from source, isDir, reused bool) {
 	if s == nil || reused && s != t.latest {
 		s = t.begin(n.key, at)
 	}
-	s.add(n.rank, from, at)
+	t.add(s, n.rank, from, at)
 	if t.latest = s; isDir {
 		t.entered = append(t.entered, s)
 	}
-}
-
-func (t *timeline) created(path string) {
-	if len(t.births) == keptStates {
-		clear(t.births)
-	}
-	t.births[path] = t.mark()
-}
-
-// origin returns where a file comes from that was renamed to path. Its old name is empty if that is not watched.
-func (t *timeline) origin(path, old string) source {
-	if born, known := t.births[old]; known {
-		delete(t.births, old)
-		return source{at: born}
-	}
-	var stat unix.Statx_t
-	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &stat) != nil || stat.Mask&unix.STATX_BTIME == 0 {
-		return source{bornNs: -1}
-	}
-	return source{bornNs: cmp.Or(time.Unix(stat.Btime.Sec, int64(stat.Btime.Nsec)).UnixNano(), -1)}
 }
 
 func (t *timeline) renamedSet(path, rank string, from source) {
@@ -162,7 +137,7 @@ func (t *timeline) renamedSet(path, rank string, from source) {
 		s = t.begin("", at)
 		s.firstPath = path
 	}
-	s.add(rank, from, at)
+	t.add(s, rank, from, at)
 }
 
 func (o *output) current() state { return o.states[len(o.states)-1] }
@@ -340,7 +315,7 @@ func (t *timeline) extentAt(path, key string, flushed bool) extent {
 		e.Doubt = hurried
 	case s.bornNs < 0:
 		e.Doubt = unseen
-	case s.bornNs > 0 && then.modifiedNs > s.bornNs:
+	case s.beganBefore(then.modifiedNs):
 		e.Doubt = meanwhile
 	// A later close proves nothing, since the kernel also closes the files of a program that dies.
 	case then.open && !flushed && (grown || !t.finished):

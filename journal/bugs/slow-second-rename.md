@@ -1,0 +1,9 @@
+# A job that pauses longer between its renames than after them is ended
+
+Script: review/slow-second-rename. A model that checked the fixes to watched sets found it.
+
+**How it shows.** A coupled program renames the ocean's file, computes the slower ice, and renames that. Kedge ends it. Release 0.3.0 paired the files rightly.
+
+**Cause.** Its renames come exactly as those of [a program that renames one file once more](renamed-files-mix.md), whose sets would mix two steps.
+
+**It is open.** Nothing that a watcher sees tells the two apart, and mixed steps are worse than a refusal. The program must label its files.
