@@ -7,7 +7,7 @@ the next agents deleted what had come back.
 
 **Cause.** `recover` left alone whatever the newest entry had a tombstone or a reset for, and an entry keeps its tombstones after the sweep.
 
-**Fix.** `recover` lists and pins those too. If the job has saved nothing since a reset, that undoes the reset. If it has, the old checkpoints are listed as passed over, for
+**Fix.** `recover` lists and pins those too. If the job has saved nothing since a reset, that undoes the reset, [unless the files had never left](recover-undoes-reset.md). If it has, the old checkpoints are listed as passed over, for
 a rollback. A log whose newest entry is damaged keeps the old rule, since that is a crash and not a backup.
 
 **Test.** The script.

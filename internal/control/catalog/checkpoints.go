@@ -134,6 +134,8 @@ func (c Catalog) upkeep(change *pb.Upkeep) {
 		c.markFiles(op.Mended, false)
 	case *pb.Upkeep_Swept_:
 		c.Next.Tombstones = slices.DeleteFunc(c.Next.Tombstones, func(dir string) bool { return slices.Contains(op.Swept.Dirs, dir) })
+		// After a reset, `kedge recover` must be able to tell files that were put back from those that are still to go.
+		c.NextChanged = c.NextChanged || c.Next.Job == "" && c.Next.ResetAt != 0
 	case *pb.Upkeep_Keep_:
 		c.Next.Keep, c.Next.KeepDurable, c.Next.KeepRule, c.NextChanged = op.Keep.Saved, op.Keep.Durable, op.Keep.Rule, true
 	case *pb.Upkeep_Note:

@@ -77,8 +77,9 @@ func (s *salvage) rebuild(ctx context.Context) error {
 			floorMissing = floorMissing || d.Id == entry.Floor && whole && d.Lost
 		}
 	}
-	// Files from before the last reset were put back to undo it, if the job has saved nothing since.
-	if len(found) > 0 && found[len(found)-1].Id <= entry.ResetAt && entry.Job == "" && !s.damaged {
+	// Files that the last reset has deleted were put back to undo it, if the job has saved nothing since. Those with a tombstone never left.
+	putBack := slices.ContainsFunc(found, func(d *pb.DurableEntry) bool { return !slices.Contains(entry.Tombstones, d.Dir) })
+	if putBack && found[len(found)-1].Id <= entry.ResetAt && entry.Job == "" && !s.damaged {
 		entry.ResetAt, entry.Floor = found[0].Id-1, 0
 	}
 	entry.Durable = slices.DeleteFunc(entry.Durable, func(d *pb.DurableEntry) bool {

@@ -111,7 +111,9 @@ func (v *Visitor) Do(ctx context.Context, command *pb.Command) (uint64, error) {
 	if err := ledger.Sweep(ctx, st, cat.Stored, cat.Serial, cat.DirsInUse()); err != nil {
 		return 0, fmt.Errorf("the change is made, but the files that it frees are not all deleted yet, which the next agents will do: %w", err)
 	}
-	_ = ledger.Reserve(ctx, st, cat.Stored) // the store may still be full, and the change stands
+	// The store may still be full, and the change stands.
+	_ = flush(ctx, st, cat, catalog.Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Swept_{Swept: &pb.Upkeep_Swept{Dirs: cat.Stored.Tombstones}}}))
+	_ = ledger.Reserve(ctx, st, cat.Stored)
 	return change.ID, nil
 }
 

@@ -1,0 +1,18 @@
+#!/bin/bash
+# One old checkpoint's directory in the store is write-protected. The operator runs `kedge reset`, which cannot delete that one, and later `kedge recover`.
+# Wrong: `recover` takes the directory for a backup that was put back, and undoes the reset. The new campaign resumes from the old one's step 10.
+# Right (promises.md, 4): after a reset the job starts from the beginning.
+# With CONTROL=1 nothing is write-protected.
+. "$(dirname "$0")/../control/lib.sh"
+chown nobody $d; as=(setpriv --reuid nobody --regid nogroup --clear-groups)
+for i in 0 1; do agent n$i r$i A --nodes 2; done; up 2
+run first n0 p10 durable 20 durable || nope "the first run"
+[ -n "$CONTROL" ] || chmod -R a-w $store/checkpoints/1000000001-*
+op reset --yes || nope "reset"
+swept() { ! compgen -G "$store/checkpoints/1000000002-*" >/dev/null; }
+within 30 swept || nope "nothing was deleted"
+stop n0 n1
+op recover || nope "recover"
+for i in 0 1; do agent m$i r$i B --nodes 2 --restore-wait 1s; done; up 2
+run second m0 1 durable; cat $d/second; op list
+[ "$(restored second)" = 0 ] && grep -q 'durable step 1 ' $d/second || exit 1
