@@ -16,4 +16,4 @@ refuse their own store although their nodes could mend it.
 
 **Test.** The script.
 
-**Cost.** Up to 64 listings at a copy's first claim. Such a copy that is put back at the original path is not refused. `kedge recover` pins its whole checkpoints, but agents that start first delete them.
+**Cost.** Up to 64 listings at a copy's first claim. Such a copy that is put back at the original path is not refused. [The sweep](copy-in-place-loses-whole.md) then keeps its whole checkpoints for `kedge recover`.

@@ -3,10 +3,12 @@ package ledger
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
@@ -21,13 +23,21 @@ func Sweep(ctx context.Context, st store.Store, stored *pb.Ledger, lastDrain uin
 		return err
 	}
 	failed := &Undeleted{}
+	whole := sync.OnceValue(func() uint64 { return newestWhole(ctx, st, stored) })
 	failed.note(logDir, compact(ctx, st, stored))
 	for _, d := range drains {
 		if inUse[d.Dir] || d.Number > lastDrain {
 			continue
 		}
 		names, err := st.List(ctx, d.Dir)
-		if err == nil && (slices.Contains(stored.Tombstones, d.Dir) || d.ID <= stored.ResetAt || !slices.ContainsFunc(names, manifestName.MatchString)) {
+		switch {
+		case err != nil:
+		case d.ID <= stored.ResetAt, !slices.ContainsFunc(names, manifestName.MatchString):
+			err = removeDrain(ctx, st, d.Dir, names)
+		case !slices.Contains(stored.Tombstones, d.Dir):
+		case d.ID < stored.Floor && d.ID > whole():
+			err = errNoSuccessor
+		default:
 			err = removeDrain(ctx, st, d.Dir, names)
 		}
 		failed.note(d.Dir, err)
@@ -36,6 +46,21 @@ func Sweep(ctx context.Context, st store.Store, stored *pb.Ledger, lastDrain uin
 		return failed.first
 	}
 	return failed
+}
+
+// errNoSuccessor keeps a tombstone from taking effect in a copy of the store that lacks the files which it was written for.
+var errNoSuccessor = errors.New("no later checkpoint has all its files in the store; `kedge recover` lists this one again")
+
+// newestWhole returns the ID of the newest of stored's checkpoints whose files can all be found, or 0.
+func newestWhole(ctx context.Context, st store.Store, stored *pb.Ledger) uint64 {
+	for _, d := range slices.Backward(stored.Durable) {
+		if record, err := ReadManifest(ctx, st, d); err != nil {
+			continue
+		} else if lacking, err := MissingBundles(ctx, st, d.Dir, record); err == nil && len(lacking) == 0 {
+			return d.Id
+		}
+	}
+	return 0
 }
 
 // Undeleted is the error of a sweep that has done all its work, except in Dirs.
