@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 
 	"halyard.example/kedge/internal/base/errcode"
@@ -34,8 +35,8 @@ func CheckOwn(path string, privacy Privacy, aliases ...int) error {
 	}
 	own := append([]int{os.Geteuid()}, aliases...)
 	trusted := append([]int{0}, own...)
-	if top, err := os.Stat("/"); err == nil {
-		trusted = append(trusted, Owner(top)) // the administrator, as a user namespace shows them
+	if proc, err := os.Stat("/proc"); err == nil {
+		trusted = append(trusted, Owner(proc)) // the administrator, as a user namespace shows them; a container's / may be the user's
 	}
 	if err := checkWay(path, trusted, maxLinks); err != nil {
 		return err
@@ -69,13 +70,15 @@ func CheckOwn(path string, privacy Privacy, aliases ...int) error {
 // checkWay refuses a path that leads through a name which a stranger has taken in a directory that is open to all.
 // Other directories of other users, such as a project's, were given to them, and the user has chosen to work there.
 func checkWay(path string, trusted []int, links int) error {
-	parent := filepath.Dir(path)
-	if parent == path {
+	// Paths are not cleaned here, since a ".." after a link is the kernel's to resolve.
+	path = strings.TrimRight(path, "/")
+	parent, name := filepath.Split(path)
+	if path == "" {
 		return nil
 	} else if links == 0 {
 		return &fs.PathError{Op: "check", Path: path, Err: syscall.ELOOP}
 	}
-	if err := checkWay(parent, trusted, links); err != nil {
+	if err := checkWay(parent, trusted, links); err != nil || name == "." || name == ".." {
 		return err
 	}
 	above, err := os.Stat(parent)
@@ -92,14 +95,12 @@ func checkWay(path string, trusted []int, links int) error {
 		return nil
 	}
 	target, err := os.Readlink(path)
-	if err == nil && !filepath.IsAbs(target) {
-		parent, err = filepath.EvalSymlinks(parent)
-		target = filepath.Join(parent, target)
-	}
 	if err != nil {
 		return err
+	} else if !filepath.IsAbs(target) {
+		target = parent + target
 	}
-	return checkWay(filepath.Clean(target), trusted, links-1)
+	return checkWay(target, trusted, links-1)
 }
 
 func foreign(path string, info fs.FileInfo) error {

@@ -84,3 +84,13 @@ func TestANameThatAStrangerTookIsRefused(t *testing.T) {
 	denied(t, CheckOwn(project, Shared), project)
 	require.NoError(t, MakeOwnDir(filepath.Join(project, "mine"), Private))
 }
+
+func TestALinkMayLeadUpFromAnotherLink(t *testing.T) {
+	top := open(t)
+	campaign := made(t, 0o700, top, "campaign")
+	made(t, 0o700, campaign, "run")
+	made(t, 0o700, campaign, "store")
+	require.NoError(t, os.Symlink("campaign/run/", filepath.Join(top, "current")))
+	require.NoError(t, os.Symlink("./current/../store", filepath.Join(top, "checkpoints")))
+	require.NoError(t, CheckOwn(filepath.Join(top, "checkpoints"), Shared))
+}
