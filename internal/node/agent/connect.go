@@ -11,11 +11,13 @@ import (
 	"unicode/utf8"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/timing"
 	"halyard.example/kedge/internal/store/creds"
 )
 
 const (
 	storeRetryDelay = 250 * time.Millisecond
+	// storeTryTimeout is doubled after each try that runs out, since thousands of agents that start at once slow the store down.
 	storeTryTimeout = 10 * time.Second
 	// storeWarnInterval is the time between warnings that the store is away.
 	storeWarnInterval = 30 * time.Second
@@ -37,8 +39,13 @@ func (s knownStore) name() string {
 // connect waits for the store, and takes up the bundles that the disk has for it. It also returns the directory for commit records.
 func (a *Agent) connect(ctx context.Context) (knownStore, string, error) {
 	var warned time.Time
-	for {
-		known, err := a.identify(ctx)
+	for patience := storeTryTimeout; ; {
+		try, cancel := context.WithTimeout(ctx, patience)
+		known, err := a.identify(try)
+		if try.Err() != nil {
+			patience = min(2*patience, timing.StoreWork)
+		}
+		cancel()
 		if err == nil {
 			records, err := a.held.Mount(known.name())
 			if err == nil && a.held.Disk != nil {
@@ -64,17 +71,19 @@ func (a *Agent) connect(ctx context.Context) (knownStore, string, error) {
 }
 
 func (a *Agent) identify(ctx context.Context) (known knownStore, err error) {
-	ctx, cancel := context.WithTimeout(ctx, storeTryTimeout)
-	defer cancel()
 	if known.location, err = a.store.Location(ctx); err != nil {
 		return known, err
 	}
 	if !utf8.ValidString(known.location) {
 		return known, errcode.New(errcode.Invalid, "the store's path, %q, is not valid UTF-8: rename the directory, or give another --store", known.location)
 	}
-	if _, err := creds.Load(ctx, a.store); errors.Is(err, fs.ErrNotExist) && a.held.Disk != nil {
-		if err := a.held.Disk.CheckNewStore(known.location); err != nil {
-			return known, err
+	if a.held.Disk != nil {
+		if unmounted := a.held.Disk.CheckNewStore(known.location); unmounted != nil {
+			if _, err := creds.Load(ctx, a.store); errors.Is(err, fs.ErrNotExist) {
+				return known, unmounted
+			} else if err != nil {
+				return known, err
+			}
 		}
 	}
 	if known.credentials, err = creds.Ensure(ctx, a.store); err != nil {

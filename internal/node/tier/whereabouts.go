@@ -26,14 +26,14 @@ func (d *Disk) NoteStore(location string) error {
 	return vfs.SyncName(path, d.home)
 }
 
-// CheckNewStore fails if this node has known a store at location, on a file system that is not mounted now.
-// One that was deleted leaves its file system in place, so the user can start afresh that way.
+// CheckNewStore fails if location is on a file system where this node has known a store, and which is not mounted now. The locations
+// may differ, since links went with the mount. A store that was deleted leaves its file system in place, so the user can start afresh that way.
 func (d *Disk) CheckNewStore(location string) error {
 	now := medium.MountPoint(location)
 	for _, home := range d.otherHomes() {
 		note, _ := os.ReadFile(filepath.Join(home, whereaboutsName))
-		was, mount, _ := strings.Cut(string(note), "\x00")
-		if was == location && len(mount) > len(now) && vfs.CheckOwn(home, vfs.Private) == nil {
+		_, mount, _ := strings.Cut(string(note), "\x00")
+		if len(mount) > len(now) && strings.HasPrefix(location+"/", mount+"/") && vfs.CheckOwn(home, vfs.Private) == nil {
 			return errcode.New(errcode.Invalid, "the store %s is empty, and the file system that it was on is not mounted at %s: "+
 				"mount it; or, to start a new job there, delete this node's copies of the old one in %s", location, mount, home)
 		}

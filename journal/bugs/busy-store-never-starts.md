@@ -1,0 +1,14 @@
+# Agents never started on a busy store
+
+Script: `review/busy-store-never-starts`. A model that reviewed the fixes to the store found it.
+
+**How it showed.** Six agents on a store that took 0.4 s for each file operation logged "waiting for the store" without end. With release 0.3.0 they started in 29 s.
+
+**Cause.** An agent had 10 s to read the credentials and the store's identity, and began again if that was not enough. The checks for an unmounted or replaced store had added reads.
+The store's time grows with the number of agents, so thousands would meet the limit on a much quicker one.
+
+**Fix.** Each try that runs out doubles the next one's time, up to 2 minutes. The credentials are read only once, unless a mount is missing.
+
+**Test.** The script.
+
+**Cost.** After a long outage at the start, a request that hangs is given up later.
