@@ -25,6 +25,8 @@ import (
 const (
 	right = 0
 	wrong = 1
+	// hung is the status of timeout(1), and killed that of a script which it had to kill.
+	hung, killed = 124, -1
 	// tries is for scripts whose set-up, or whose open bug, depends on a race. A fixed bug may never show.
 	tries = 5
 )
@@ -71,7 +73,7 @@ func judge(t *testing.T, name string, env []string) {
 	var output []byte
 	for range tries {
 		status, output = run(t, name, env)
-		if status == wrong || status == right && !open {
+		if status == wrong || !open && (status == right || status == hung || status == killed) {
 			break
 		}
 		t.Logf("exit status %d:\n%s", status, output)
