@@ -33,13 +33,23 @@ func (set *Set) probeFiles() {
 // probe tries every file once, and returns those that failed. An error that proves nothing about a file counts the second time.
 func (set *Set) probe(before []*Holding, patience time.Duration) (failed []*Holding) {
 	for _, h := range set.files() {
+		reported := make(chan struct{})
 		silence := time.AfterFunc(patience, func() {
+			defer close(reported)
+			set.silent.Store(true)
 			for _, h := range set.files() {
 				set.ReportDamage(h.Index.ID, set.Name, errSilentDisk)
 			}
 		})
 		err := DiskError(h.File.Probe())
-		if silence.Stop(); err == nil || set.Get(h.Index.ID) != h {
+		if !silence.Stop() {
+			<-reported
+			set.silent.Store(false)
+			set.Lock()
+			set.Notify()
+			set.Unlock()
+		}
+		if err == nil || set.Get(h.Index.ID) != h {
 			continue
 		}
 		if failed = append(failed, h); errors.Is(err, bundle.ErrCorrupt) || slices.Contains(before, h) {

@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"halyard.example/kedge/internal/format/pb"
 )
 
 // withoutFile returns a set that holds a bundle, and the path that its file had.
@@ -44,6 +46,14 @@ func TestTheFilesOfADiskThatHangsAreReported(t *testing.T) {
 	ended := make(chan []*Holding)
 	go func() { ended <- set.probe(nil, time.Millisecond) }()
 	assert.Eventually(t, reported, time.Minute, time.Millisecond)
+	trouble := func() string {
+		set.Lock()
+		defer set.Unlock()
+		report := &pb.Report{Usage: &pb.Usage{}}
+		set.Report(report)
+		return report.DiskTrouble
+	}
+	assert.Contains(t, trouble(), "no answer")
 	// The leader then tries to mend them, again and again, and no try may stay behind.
 	ctx, cancel := context.WithCancel(t.Context())
 	time.AfterFunc(time.Millisecond, cancel)
@@ -52,4 +62,5 @@ func TestTheFilesOfADiskThatHangsAreReported(t *testing.T) {
 	require.NoError(t, err)
 	defer f.Close()
 	<-ended
+	assert.Empty(t, trouble())
 }

@@ -36,6 +36,7 @@ type Set struct {
 	background sync.WaitGroup      // goroutines that touch the disk
 	delivered  atomic.Int64
 	cramped    atomic.Int32 // restores that wait for a buffer
+	silent     atomic.Bool  // a probe has hung
 
 	// The board's lock guards what follows.
 	all         map[uint64]*Holding
@@ -102,6 +103,8 @@ func (set *Set) Report(report *pb.Report) {
 		report.Usage.DiskUsed, report.Usage.DiskCap = set.Disk.Usage()
 		if err := set.Disk.Trouble(); err != nil {
 			report.DiskTrouble = board.Text(err)
+		} else if set.silent.Load() { // or else the leader would send each repair back to this disk
+			report.DiskTrouble = board.Text(errSilentDisk)
 		}
 	}
 	for _, h := range set.all {
