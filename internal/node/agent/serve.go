@@ -9,7 +9,6 @@ import (
 	"halyard.example/kedge/internal/base/mtls"
 	"halyard.example/kedge/internal/control/cluster"
 	"halyard.example/kedge/internal/node/snapshot"
-	"halyard.example/kedge/internal/node/tier"
 	"halyard.example/kedge/internal/node/transfer"
 	"halyard.example/kedge/internal/store"
 )
@@ -44,10 +43,7 @@ func Run(ctx context.Context, config Config) error {
 // serve answers peers, and has join keep the agent in its cluster.
 func (a *Agent) serve(join func(context.Context, cluster.Config, cluster.Node) error) error {
 	c := &a.config
-	go a.held.Pool.Watch(a.Life, func(why *tier.Shortage) {
-		a.runs.YieldMemory(why)
-		a.saver.YieldMemory()
-	})
+	go a.held.Pool.Watch(a.Life, a.runs.YieldMemory)
 	control, data, err := listen(c.Listen)
 	if err != nil {
 		return errcode.New(errcode.Invalid, "cannot use --listen %s: %w; give HOST:PORT with PORT and PORT+1 free, or port 0", c.Listen, err)

@@ -23,7 +23,6 @@ type replication struct {
 	group    sync.WaitGroup
 	news     sched.Signal // of the pushes, and of the bundles ahead
 	busy     bool         // see steer.Plan
-	squeezed bool         // since the last step
 }
 
 type push struct {
@@ -36,16 +35,6 @@ func (d *Draft) replicate() {
 	rp := &replication{Draft: d, pushes: map[*steer.Push]*push{}, steering: steer.New(d.saver.Habits, d.view())}
 	d.saver.line = append(d.saver.line, rp)
 	go rp.run()
-}
-
-// YieldMemory gives up the saved bundles that are still in the ranks' buffers, if they are safe elsewhere. It takes the board's lock.
-func (saver *Saver) YieldMemory() {
-	saver.Lock()
-	defer saver.Unlock()
-	for _, rp := range saver.line {
-		rp.squeezed = true
-		rp.news.Fire()
-	}
 }
 
 func (rp *replication) run() {
@@ -81,7 +70,7 @@ func (d *Draft) view() steer.View {
 		Now: time.Now(), Node: saver.Name, Partners: saver.Orders.Partners, Neighbors: saver.Orders.Neighbors, Copies: int(saver.Copies()),
 		Saved: at.Saved(), Skipped: at.Skipped() || saver.Life.Err() != nil, Required: at.Required(),
 		Sealed: d.Sealed(), Held: saver.held.Has(d.ID()), Written: d.own.Written(),
-		Stored: slices.Contains(saver.Orders.Dispensable, d.ID()),
+		Stored: slices.Contains(saver.Orders.Dispensable, d.ID()), Squeezed: saver.held.Pool.Squeezed(),
 	}
 	// What is yet to be compressed is taken to shrink as the rest has.
 	raw, stored := d.sizes()
@@ -106,7 +95,6 @@ func (rp *replication) step() (next time.Duration) {
 	}
 	view, place := rp.view(), slices.Index(rp.saver.line, rp)
 	view.Behind = slices.ContainsFunc(rp.saver.line[:place], func(ahead *replication) bool { return ahead.busy })
-	view.Squeezed, rp.squeezed = rp.squeezed, false
 	plan := rp.steering.Step(view)
 	if rp.busy && !plan.Busy {
 		for _, behind := range rp.saver.line[place+1:] {
@@ -130,7 +118,7 @@ func (rp *replication) step() (next time.Duration) {
 		rp.start(state)
 	}
 	if plan.Drop && view.Squeezed {
-		log.Warn("gave the job the memory of a copy that the disk does not have yet; it will be fetched again", "bundle", holdings.Name(rp.ID()))
+		log.Info("gave the job the memory of a copy that others now hold", "bundle", holdings.Name(rp.ID()))
 	}
 	if plan.Drop {
 		rp.saver.held.Drop(rp.ID())

@@ -40,7 +40,7 @@ type View struct {
 	Sealed, Held             bool  // Held ends when the leader drops the bundle
 	Behind                   bool  // the plan of an earlier bundle of this node is Busy
 
-	Squeezed bool // the ranks need the memory that the bundle lies in
+	Squeezed bool // the ranks will soon need the memory that the bundle lies in
 	Stored   bool // the store has it
 
 	Diskless, Synced     bool
@@ -144,12 +144,13 @@ func (rp *Replication) steer(elapsed time.Duration) bool {
 		// Each step takes a core from a rank, and a push that has gone well for long is in no hurry to be judged.
 		rp.plan.Next = min(max(steerInterval, v.Now.Sub(rp.began)/8), retryDelay)
 	}
-	if v.Saved && v.Squeezed && (v.Stored || slices.ContainsFunc(rp.pushes, rp.isSafe)) {
-		// The kernel would kill a rank before the disk has this copy. The leader has it made again, from another.
+	// The kernel may kill a rank before the disk has this copy. Even so it stays until the store or another domain stands in for it.
+	if v.Saved && v.Squeezed && v.Stored {
 		rp.plan.Drop = true
 		return false
 	}
-	if v.Saved && !broken {
+	leaving := broken || v.Saved && v.Squeezed
+	if v.Saved && !leaving {
 		// The disk may yet fail, and then the copies that are whole count.
 		for _, p := range rp.pushes {
 			if !p.Whole {
@@ -160,7 +161,7 @@ func (rp *Replication) steer(elapsed time.Duration) bool {
 	}
 
 	want := v.Copies - 1
-	if broken {
+	if leaving {
 		want++
 	}
 	good, whole := map[string]bool{}, map[string]bool{} // domains
@@ -174,8 +175,8 @@ func (rp *Replication) steer(elapsed time.Duration) bool {
 			}
 		}
 	}
-	if v.Saved && len(whole) >= want {
-		// This copy would fill the memory for as long as the checkpoint is kept.
+	if v.Saved && len(whole) >= want && (broken || slices.ContainsFunc(rp.pushes, rp.isSafe)) {
+		// With a broken disk, this copy would fill the memory for as long as the checkpoint is kept.
 		rp.plan.Drop = true
 		return false
 	}

@@ -34,20 +34,33 @@ func TestANeighborStandsInForASickDisk(t *testing.T) {
 	assert.True(t, rp.Step(v).Drop)
 }
 
-func TestOnlyACopyThatIsSafeElsewhereIsGivenUpForMemory(t *testing.T) {
-	for name, change := range map[string]func(*View, *Push){
-		"safe":                 func(*View, *Push) {},
-		"not squeezed":         func(v *View, _ *Push) { v.Squeezed = false },
-		"not saved":            func(v *View, _ *Push) { v.Saved = false },
-		"partner gone":         func(_ *View, p *Push) { p.Err = errGone },
-		"partner not named":    func(v *View, _ *Push) { v.Partners = nil },
-		"partner did not sync": func(_ *View, p *Push) { p.SyncErr = errGone },
+func TestACopyIsGivenUpForMemoryOnlyOnceAnotherDomainStandsIn(t *testing.T) {
+	for name, change := range map[string]func(v *View, partner, neighbor *Push){
+		"safe":               func(*View, *Push, *Push) {},
+		"not squeezed":       func(v *View, _, _ *Push) { v.Squeezed = false },
+		"not saved":          func(v *View, _, _ *Push) { v.Saved = false },
+		"neighbor not whole": func(_ *View, _, n *Push) { n.Whole = false },
+		"partner gone":       func(_ *View, p, _ *Push) { p.Err = errGone },
+		"partner not named":  func(v *View, _, _ *Push) { v.Partners = nil },
+		"nobody synced":      func(_ *View, p, n *Push) { p.SyncErr, n.SyncErr = errGone, errGone },
 	} {
-		rp, v, p := withPartner(t, nil)
+		rp, v, partner := withPartner(t, nil)
 		v.Saved, v.Squeezed = true, true
-		change(&v, p)
+		plan := rp.Step(v)
+		require.False(t, plan.Drop)
+		require.Len(t, plan.Start, 1)
+		plan.Start[0].Whole = true
+		change(&v, partner, plan.Start[0])
 		assert.Equal(t, name == "safe", rp.Step(v).Drop, name)
 	}
+}
+
+func TestACopyThatNobodyCanTakeOverStaysUntilItIsStored(t *testing.T) {
+	rp, v, _ := withPartner(t, nil)
+	v.Saved, v.Squeezed, v.Neighbors = true, true, nil
+	require.False(t, rp.Step(v).Drop)
+	v.Stored = true
+	assert.True(t, rp.Step(v).Drop)
 }
 
 func TestThereAreTakersOnlyWhileThePeersAreWell(t *testing.T) {

@@ -50,6 +50,9 @@ type budget struct {
 
 	calm    int64 // bytes taken since a rank last needed two buffers at once
 	takenAt time.Time
+
+	left     int64 // to the system, when a buffer was last taken
+	squeezed bool
 }
 
 // The pool leaves the system a margin that depends on how much it wants the memory. It takes
@@ -126,6 +129,7 @@ func (p *Pool) noteTaken(s *slab, staged bool) {
 	b := &p.budget
 	p.lastTaken++
 	s.taken, s.staged = p.lastTaken, staged
+	b.left = b.reach - p.used()
 	if b.takenAt = time.Now(); p.inUse(s.rank) > 1 {
 		b.calm = 0
 	} else if p.isClaimed(s) {
@@ -188,13 +192,22 @@ func (p *Pool) review() (next time.Duration, shortage *Shortage) {
 	if seconds := float64(b.reach-used) / 2 / rankAppetite / float64(min(max(1, b.ranks), mostAppetites)); (used > 0 || b.short) && seconds < next.Seconds() {
 		next = max(leastWatch, time.Duration(seconds*float64(time.Second)))
 	}
-	room := used < before || b.short
-	b.short = false
+	squeezed := shortage != nil || used > max(0, b.optional()) && b.reach-used < b.left/2
+	news := used < before || b.short || squeezed != b.squeezed
+	b.short, b.squeezed = false, squeezed
 	p.mu.Unlock()
-	if room {
+	if news {
 		p.freed()
 	}
 	return next, shortage
+}
+
+// Squeezed reports whether the buffers in use should be emptied by the fastest way. That takes time, so it is
+// true before there is a Shortage: when memory is low, and the job has taken half of what the last snapshot left.
+func (p *Pool) Squeezed() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.budget.squeezed
 }
 
 // isSurplus is false of the buffer that a rank took last, while the rank is here or may come back.

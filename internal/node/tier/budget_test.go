@@ -74,6 +74,20 @@ func TestALeanPoolGrowsRatherThanSkipAndShrinksAgain(t *testing.T) {
 	assert.True(t, p.Has(Key{4, 0}))
 }
 
+func TestOnlyAJobThatGrowsNearItsLimitSqueezesThePool(t *testing.T) {
+	for _, c := range []struct {
+		atSnapshot, later int64 // MiB left
+		want              bool
+	}{{600, 200, false}, {600, 120, true}, {120, 110, false}, {120, 60, true}} {
+		p, m := leanPool(t)
+		m.job.Store(1<<30 - large - c.atSnapshot<<20)
+		snapshot(t, p, 1)
+		m.job.Store(1<<30 - large - c.later<<20)
+		_, _ = p.review()
+		assert.Equal(t, c.want, p.Squeezed(), c)
+	}
+}
+
 func TestThePoolGivesWayToAGrowingJob(t *testing.T) {
 	p, m := leanPool(t)
 	first := snapshot(t, p, 1)
