@@ -53,9 +53,20 @@ class Names:
             # One name that moves may be a loop's variable. It takes a ring of them, or else all of an
             # array's names going to one that is not protected, while the array gets another name.
             replaced = memory in gained and memory not in kept and not any(map(self._region_in, successors))
-            if (replaced or _leads_back(changes, memory)) and (region := self._region_in(memory)):
+            region = self._region_in(memory) if replaced or _leads_back(changes, memory) else None
+            if region and not self._is_anchored(region, now):
                 return region
         return None
+
+    def _is_anchored(self, region: str, now: dict[Name, _Memory]) -> bool:
+        """Whether the names that moved are mere aliases, such as `old` and `new` for arrays that keep their own."""
+        address = self.regions[region]
+        before = {name for name, memory in self._before.items() if memory.has(address) and name in now}
+        after = {name for name, memory in now.items() if memory.has(address)}
+        # Only a name's last word counts, since an attribute stays with its object when objects trade names.
+        lost = {name[-1] for name in before - after}
+        held = {name[-1] for name in after if name in before or name[-1] == region}
+        return region not in lost and bool(held - lost)
 
     def _region_in(self, memory: _Memory) -> str | None:
         return next((name for name, address in self.regions.items() if memory.has(address)), None)

@@ -64,6 +64,20 @@ def swap_states(k):
     k.checkpoint(1)
 
 
+def swap_states_under_other_names(k):
+    old, new = (types.SimpleNamespace(field=np.zeros(4)) for _ in range(2))
+    start(k, u=old.field, v=new.field)
+    old, new = new, old
+    k.checkpoint(1)
+
+
+def swap_the_regions_own_names(k):
+    u, v = both = [np.zeros(4), np.ones(4)]
+    start(k, u=both[0], v=both[1])
+    u, v = v, u
+    k.checkpoint(1)
+
+
 def rotate_list(k):
     levels = [np.zeros(4) for _ in range(3)]
     start(k, u=levels[0], v=levels[1], w=levels[2])
@@ -79,11 +93,66 @@ def rotate_deque(k):
 
 
 @pytest.mark.parametrize(
-    "program", [swap_variables, swap_with_later_scratch, swap_slots, swap_states, rotate_list, rotate_deque]
+    "program",
+    [
+        swap_variables,
+        swap_with_later_scratch,
+        swap_slots,
+        swap_states,
+        swap_states_under_other_names,
+        swap_the_regions_own_names,
+        rotate_list,
+        rotate_deque,
+    ],
 )
 def test_refuses_arrays_that_have_traded_names(k, program):
     with pytest.raises(kedge.InvalidError, match="traded names"):
         program(k)
+
+
+def alias_by_parity(k):
+    old, new = a, b = np.zeros(4), np.ones(4)
+    start(k, u=a, v=b)
+    old, new = new, old
+    return k.checkpoint(1, required=True)
+
+
+def alias_time_levels(k):
+    old, new = levels = np.zeros((2, 4))
+    start(k, u=levels)
+    old, new = new, old
+    return k.checkpoint(1, required=True)
+
+
+def alias_a_work_array(k):
+    source, target = pressure, _work = np.zeros(4), np.ones(4)
+    start(k, u=pressure)
+    source, target = target, source
+    pressure[:] = source
+    return k.checkpoint(1, required=True)
+
+
+def reorder_a_list(k):
+    tracers = {"u": np.zeros(4), "v": np.ones(4)}
+    order = list(tracers.values())
+    start(k, **tracers)
+    order.reverse()
+    return k.checkpoint(1, required=True)
+
+
+def use_a_variable_again(k):
+    start(k, u=(data := np.zeros(4)))
+    model = types.SimpleNamespace(u=data)
+    data = np.ones(4)
+    model.u += data
+    return k.checkpoint(1, required=True)
+
+
+@pytest.mark.parametrize(
+    "program", [alias_by_parity, alias_time_levels, alias_a_work_array, reorder_a_list, use_a_variable_again]
+)
+def test_accepts_aliases_that_move(k, program):
+    assert program(k)
 
 
 def test_accepts_arrays_that_keep_their_names(k):
