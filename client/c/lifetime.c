@@ -6,8 +6,8 @@ enum { LARGEST_ON_HEAP = 32 << 20, PROBES = 4, PROBED_IN_PAUSE = 64, SEARCHED_BY
 
 #define TEMPORARY "unprotect a region before it ends. In Fortran, pass it through a pointer dummy, since any other may get a copy"
 
-/* Whatever lies on this thread's stack below the call into Kedge belongs to a function that has returned. */
-int kdg_check_frames(kedge_t *k, const void *call) {
+/* This thread's stack, or nothing if the call comes from a coroutine's. */
+static struct range stack_of(const void *call) {
   static _Thread_local uint64_t bottom, top;
   pthread_attr_t attributes;
   if (!top && !pthread_getattr_np(pthread_self(), &attributes)) {
@@ -16,9 +16,14 @@ int kdg_check_frames(kedge_t *k, const void *call) {
     if (!pthread_attr_getstack(&attributes, &start, &bytes)) bottom = (uintptr_t)start, top = bottom + bytes;
     pthread_attr_destroy(&attributes);
   }
-  if ((uintptr_t)call < bottom || (uintptr_t)call >= top) return KEDGE_OK; /* a coroutine's */
+  return (uintptr_t)call < bottom || (uintptr_t)call >= top ? (struct range){0, 0} : (struct range){bottom, top};
+}
+
+/* Whatever lies on this thread's stack below the call into Kedge belongs to a function that has returned. */
+int kdg_check_frames(kedge_t *k, const void *call) {
+  struct range stack = stack_of(call);
   for (const struct item *r = k->regions.at; r < k->regions.at + k->regions.count; r++) {
-    bool below = r->bytes && r->address >= bottom && r->address < (uintptr_t)call;
+    bool below = r->bytes && stack.end && r->address >= stack.start && r->address < (uintptr_t)call;
     /* Under `ulimit -s unlimited`, the stack's limit reaches over other mappings. There is a gap before those. */
     if (below && kdg_is_mapped(r->address, (uintptr_t)call - r->address))
       return kdg_fail(k, KEDGE_EINVAL, "region \"%s\" was a local variable of a function that has returned; " TEMPORARY, r->name);
@@ -94,7 +99,11 @@ static bool is_fortran_array(const char *at, uint64_t room) {
 
 /* Looks into the first record of each array of records. The regions must be readable. */
 int kdg_check_records(kedge_t *k) {
+  const void *call = __builtin_frame_address(0);
+  uint64_t top = stack_of(call).end;
   for (const struct item *r = k->regions.at; r < k->regions.at + k->regions.count; r++) {
+    /* The parts of a local record that are not set yet hold the descriptors that earlier calls have left there. */
+    if (r->address >= (uintptr_t)call && r->address < top) continue;
     struct value type = kdg_value(r->text, "type=|V");
     uint64_t bytes = type.bytes ? kdg_min(strtoull(type.text, NULL, 10), r->bytes) : 0;
     /* A large record's descriptors mostly lie before or after its fixed arrays. */

@@ -11,4 +11,4 @@ Refusing any mapped address was rejected, because padding and fields that are no
 
 **Test.** The script, which fails on 0.3.0.
 
-**Cost.** None. Scalar pointers, deferred-length strings, later records and other compilers' descriptors are not seen.
+**Cost.** None. Scalar pointers, deferred-length strings, later records, local records (see fortran-unset-record.md) and other compilers' descriptors are not seen.

@@ -15,3 +15,13 @@ They catch the copy of an allocatable array unless its memory has been used agai
 - The copy's descriptor counts from 0, so the stack could be searched for it. The compiler's dump shows that it equals, field for field, that of a local array `z(0:99)`, which programs may protect.
 - A search for the strided original finds one for any array of equal values.
 - A marker written into the array would be copied back into the model's field.
+
+A second attempt printed every descriptor on the stack from inside the protect call, for this copy, for the copy of a section, and for local arrays that count from 0.
+
+- They were equal at `-O0`, at `-O2` and with `-fopenmp`, and no descriptor of the strided original was on the stack.
+- The main program's frame is no sign of a copy: gfortran keeps the main program's own small arrays there too.
+- No flag that Kedge could pass on moves the copy to the heap. `-fno-inline-arg-packing` leaves it on the stack, and `-fmax-stack-var-size=0` makes it static.
+- Bytes that never change are no sign either, since a local array of constants has those.
+
+So the copy differs from a local array only in what the program does later, and any refusal would hit programs that follow the manual.
+`-Warray-temporaries` does name both kinds of copy when the program is compiled, and the manual now says so.
