@@ -99,6 +99,7 @@ struct mapping {
 /* See gate.c. */
 struct gate {
   atomic_int state;
+  uint64_t seq;       /* of the call whose outputs are synced */
   struct view view;   /* while HANDED_OVER */
   atomic_bool spoilt; /* a sync has failed since the last restore. Linux says so once, and may have dropped the bytes. */
   char why[448];

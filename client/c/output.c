@@ -78,6 +78,7 @@ int kdg_mark_outputs(kedge_t *k, int64_t deadline, bool required, struct gate **
     const struct output *o = protected_output(k, &k->outputs.at[i]);
     if (o && !kdg_list_file(s, o->path)) return kdg_fail_errno(k, "look at the outputs");
   }
+  s->gate.seq = k->calls;
   kdg_start_survey(s);
   if (any && !kdg_await_report(s->clerk, deadline)) return no_answer(k, required);
   for (size_t i = 0; i < k->outputs.count; i++) {
@@ -88,11 +89,20 @@ int kdg_mark_outputs(kedge_t *k, int64_t deadline, bool required, struct gate **
   return any && s->code ? kdg_fail(k, s->code, "%s", s->error) : KEDGE_OK;
 }
 
-/* Lets the latest snapshot's outputs be synced, or else voids it. */
+/* Whether a call has been skipped, or a later one has been saved. */
+static bool is_moot(kedge_t *k, uint64_t seq) {
+  kdg_read_status(k);
+  return k->saved_seq > seq || k->skipped_seq == seq;
+}
+
+/* Lets the outputs of a snapshot that can still be of use be synced, or else voids it. */
 void kdg_settle_outputs(kedge_t *k) {
   struct survey *s = k->survey;
   if (!s || s->gate.state != HANDED_OVER) return;
-  if (!kdg_await_idle(s->clerk, kdg_after(k->required_timeout)) && kdg_shut_gate(&s->gate)) k->voided = NOT_SYNCED;
+  int64_t deadline = kdg_after(k->required_timeout);
+  while (s->gate.state == HANDED_OVER && kdg_now() < deadline && !is_moot(k, s->gate.seq)) kdg_await_idle(s->clerk, kdg_after(SECOND / 20));
+  if (kdg_shut_gate(&s->gate) && s->gate.seq == k->calls && !is_moot(k, s->gate.seq)) k->voided = NOT_SYNCED;
+  if (s->gate.state == SYNCED) kdg_await_idle(s->clerk, deadline); /* the clerk may be about to mark the snapshot complete */
 }
 
 void kdg_leave_outputs(kedge_t *k) {
