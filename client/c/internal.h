@@ -163,6 +163,7 @@ struct kedge {
   int64_t restored_id;
   bool resharded; /* that was on another layout, so other ranks may have taken what is unfilled here */
   bool unjudged;  /* and no checkpoint since is known to be saved, or to hold that one */
+  bool dropped;   /* in the latest restore, some rank lacked a block that it saved */
   uint64_t restored_after; /* so many calls */
   struct items outputs;  /* see output.c */
   struct survey *survey; /* of them; NULL until there is one */
@@ -324,6 +325,7 @@ int kdg_check_meaning(kedge_t *k, const struct item *region, const struct item *
 
 /* reshard.c */
 bool kdg_must_reshard(const kedge_t *k);
+int kdg_list_arrays(kedge_t *k, int *fd);
 int kdg_reshard(kedge_t *k, bool *ended);
 void kdg_array_name(const struct item *region, char name[MAX_NAME + 1]);
 void kdg_note_uncovered(kedge_t *k);

@@ -29,7 +29,7 @@ enum kind {
   PROBE,     /* bytes of the first snapshot, if there is no checkpoint -> ID, step, the saved number of ranks */
              /* if that is another; text is a note; {table} */
   FETCH,     /* bytes wanted -> buffer ID, bytes, bytes verified, {buffer} */
-  RESTORED,  /* code and text are the rank's failure -> whether any rank was resharded */
+  RESTORED,  /* code and text are the rank's failure; {see kdg_list_arrays} -> whether any rank was resharded, whether any dropped a block */
   CANCEL,    /* no reply */
   BYE,       /* the agent replies once the rank's snapshots are decided, and hangs up */
   /* From the agent, with the request's ID. */

@@ -22,6 +22,23 @@ bool kdg_must_reshard(const kedge_t *k) {
   return moved || (added && described);
 }
 
+static bool add_array(int fd, const struct item *block, bool lacked) {
+  char array[MAX_NAME + 1];
+  kdg_array_name(block, array);
+  uint64_t word = kdg_hash(0, array) << 1 | lacked;
+  return write(fd, &word, sizeof word) == sizeof word;
+}
+
+/* Makes a file with a word for each block that the rank has, or saved and now lacks: see RoundReport in node.proto. */
+int kdg_list_arrays(kedge_t *k, int *fd) {
+  bool written = (*fd = memfd_create("kedge-arrays", MFD_CLOEXEC)) >= 0;
+  for (const struct item *r = k->regions.at; written && r < k->regions.at + k->regions.count; r++)
+    if (is_block(r)) written = add_array(*fd, r, false);
+  for (const struct item *saved = k->saved_items.at; written && saved < k->saved_items.at + k->saved_items.count; saved++)
+    if (is_block(saved) && !kdg_find(&k->regions, saved->name)) written = add_array(*fd, saved, true);
+  return written ? KEDGE_OK : kdg_fail_errno(k, "list the arrays");
+}
+
 static int list_wanted(kedge_t *k, int *fd) {
   struct list plain = {0};
   for (const struct item *r = k->regions.at; r < k->regions.at + k->regions.count; r++)
@@ -125,7 +142,7 @@ int kedge_layout_changed(kedge_t *k, int *changed) {
   int code = kdg_usable(k);
   if (code) return code;
   if (!changed) return kdg_fail(k, KEDGE_EINVAL, "kedge_layout_changed needs somewhere to put the answer");
-  *changed = k->resharded;
+  *changed = k->resharded || k->dropped;
   return KEDGE_OK;
 }
 

@@ -252,14 +252,18 @@ static int restore(kedge_t *k, kedge_info_t *info, const void *call) {
   /* So that all ranks fail together. No file is changed until the leader has answered that this run is current. */
   if (!failure) failure = kdg_rewind_outputs(k, true);
   if (!failure) failure = note_unfilled(k);
+  int arrays = -1;
+  if (!failure) failure = kdg_list_arrays(k, &arrays);
   struct message done = {.kind = RESTORED, .code = failure};
   char own_error[sizeof k->error];
   strcpy(own_error, k->error);
   if (failure) strcpy(done.text, own_error);
-  code = kdg_ask(k, &done, NULL, NEVER);
+  code = kdg_tell(k, &done, &arrays, !failure);
+  kdg_close(&arrays);
+  if (!code) code = kdg_await(k, &done, NULL, NEVER);
   if (failure) code = kdg_fail(k, failure, "%s", own_error);
   if (code) return kdg_remove_folder(&k->reading), code;
-  k->resharded = done.arg[0];
+  k->resharded = done.arg[0], k->dropped = done.arg[1];
   note_filled(k);
   if ((code = kdg_rewind_outputs(k, false))) return code;
   kdg_note_uncovered(k);

@@ -79,3 +79,42 @@ with kedge.Client("job", MPI.COMM_WORLD) as k:
 	out := testenv.Output(t, testenv.MPIRun(t, localtest.Up(t, local.Config{Nodes: 2}).Dir(), 2, append(testenv.Python(t), "-c", python)...))
 	require.Equal(t, 2, strings.Count(out, "refused"), out)
 }
+
+// Three ranks on two nodes have saved two tiles each, of two arrays. Each case says which of them the ranks then restore.
+func TestAllRanksLearnThatOneHasDroppedABlock(t *testing.T) {
+	const python = `
+import kedge, numpy
+from mpi4py import MPI
+rank = MPI.COMM_WORLD.rank
+tiles = {array + tile: numpy.zeros(4) for array in "uv" for tile in "01"}
+def protect(k, names):
+    k.protect("time", time, same=True)
+    for name in names:
+        k.protect(name, tiles[name], array=name[0], global_shape=24, offset=8 * rank + 4 * int(name[1]))
+time = numpy.zeros(1)
+with kedge.Client("job", MPI.COMM_WORLD) as k:
+    protect(k, tiles)
+    k.restore()
+    k.checkpoint(1, required=True)
+    k.wait()
+for last, others, changed in (
+    (tiles, tiles, False),
+    (["u0", "v0"], tiles, True),
+    (["u0", "u1"], tiles, True),
+    ([], tiles, True),
+    ([], [], False),
+    (["u0", "u1"], ["u0", "u1"], False),
+):
+    with kedge.Client("job", MPI.COMM_WORLD) as k:
+        protect(k, last if rank == 2 else others)
+        k.restore()
+        assert k.layout_changed() == changed, (rank, last)
+        protect(k, tiles)
+        k.restore()
+        assert not k.layout_changed(), (rank, last)
+    MPI.COMM_WORLD.barrier()
+`
+	testenv.Need(t, "python3-numpy", "python3-mpi4py")
+	program := append(testenv.Python(t), "-m", "mpi4py", "-c", python)
+	testenv.Output(t, testenv.MPIRun(t, localtest.Up(t, local.Config{Nodes: 2}).Dir(), 3, program...))
+}

@@ -217,7 +217,7 @@ func (c *Coordinator) watchRestore(run *pb.Run, choice *pb.Choice, r *round, t *
 		return
 	case t.restored >= run.Size:
 		verdict := proto.CloneOf(choice)
-		verdict.Restored = true
+		verdict.Restored, verdict.Dropped = true, c.droppedBlock(choice.Round)
 		c.noteResharded(run, verdict)
 		c.log(&pb.Entry{Op: &pb.Entry_Choose{Choose: verdict}})
 		c.event(&pb.Event{Kind: "restore", Id: choice.Id, Step: choice.Step, Detail: verdict.Note, TookMs: c.since(r.asked).Milliseconds(), Tiers: t.tiers})
@@ -238,6 +238,25 @@ func (c *Coordinator) watchRestore(run *pb.Run, choice *pb.Choice, r *round, t *
 			c.fail(choice, err)
 		}
 	}
+}
+
+// droppedBlock reports whether a rank lacks a saved block of an array that some rank has restored in this round.
+// An array that no rank has may be left for a later restore.
+func (c *Coordinator) droppedBlock(round uint64) bool {
+	seen := map[uint64]bool{}
+	for _, p := range c.parts {
+		for _, r := range p.Rounds {
+			if r.Round != round {
+				continue
+			}
+			for _, array := range r.Arrays {
+				if seen[array] = true; seen[array^1] {
+					return true
+				}
+			}
+		}
+	}
+	return false
 }
 
 // missingRanks returns an error if the ranks that have their bytes wait in vain.

@@ -1107,6 +1107,9 @@ type RoundReport struct {
 	Tiers         *TierBytes             `protobuf:"bytes,5,opt,name=tiers,proto3" json:"tiers,omitempty"`
 	ErrorCode     int32                  `protobuf:"varint,6,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"` // a errcode.Code
 	Wish          *Wish                  `protobuf:"bytes,30,opt,name=wish,proto3" json:"wish,omitempty"`                            // set once a rank here asks for other blocks than it saved
+	// Hashes of arrays' names, sorted. An even one says that a rank here has restored a block
+	// of the array, and the same one plus 1 that a rank here lacks a block that it saved.
+	Arrays        []uint64 `protobuf:"fixed64,31,rep,packed,name=arrays,proto3" json:"arrays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1186,6 +1189,13 @@ func (x *RoundReport) GetErrorCode() int32 {
 func (x *RoundReport) GetWish() *Wish {
 	if x != nil {
 		return x.Wish
+	}
+	return nil
+}
+
+func (x *RoundReport) GetArrays() []uint64 {
+	if x != nil {
+		return x.Arrays
 	}
 	return nil
 }
@@ -1927,6 +1937,7 @@ type Choice struct {
 	Sources       []*Source              `protobuf:"bytes,8,rep,name=sources,proto3" json:"sources,omitempty"`       // the bundles with this node's ranks; holders change as nodes come and go
 	Route         *Route                 `protobuf:"bytes,30,opt,name=route,proto3" json:"route,omitempty"`          // if the checkpoint has another number of ranks, or the node has a wish
 	Resharded     bool                   `protobuf:"varint,31,opt,name=resharded,proto3" json:"resharded,omitempty"` // with restored: some rank got other blocks than it saved
+	Dropped       bool                   `protobuf:"varint,32,opt,name=dropped,proto3" json:"dropped,omitempty"`     // with restored: some rank lacks a block that it saved, of an array that the run restored
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2027,6 +2038,13 @@ func (x *Choice) GetRoute() *Route {
 func (x *Choice) GetResharded() bool {
 	if x != nil {
 		return x.Resharded
+	}
+	return false
+}
+
+func (x *Choice) GetDropped() bool {
+	if x != nil {
+		return x.Dropped
 	}
 	return false
 }
@@ -2449,7 +2467,7 @@ const file_node_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\n" +
 	"\n" +
 	"\x06MEMORY\x10\x01\x12\b\n" +
-	"\x04DISK\x10\x02\"\xe4\x01\n" +
+	"\x04DISK\x10\x02\"\xfc\x01\n" +
 	"\vRoundReport\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1a\n" +
 	"\brestored\x18\x02 \x01(\rR\brestored\x12\x14\n" +
@@ -2458,7 +2476,8 @@ const file_node_proto_rawDesc = "" +
 	"\x05tiers\x18\x05 \x01(\v2\x10.kedge.TierBytesR\x05tiers\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\x06 \x01(\x05R\terrorCode\x12\x1f\n" +
-	"\x04wish\x18\x1e \x01(\v2\v.kedge.WishR\x04wish\"a\n" +
+	"\x04wish\x18\x1e \x01(\v2\v.kedge.WishR\x04wish\x12\x16\n" +
+	"\x06arrays\x18\x1f \x03(\x06R\x06arrays\"a\n" +
 	"\tTierBytes\x12\x16\n" +
 	"\x06memory\x18\x01 \x01(\x03R\x06memory\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x03R\x04disk\x12\x12\n" +
@@ -2527,7 +2546,7 @@ const file_node_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\x04R\x02id\x12\x18\n" +
 	"\adurable\x18\x04 \x01(\bR\adurable\x12\x1f\n" +
 	"\x04skip\x18\x05 \x01(\v2\v.kedge.SkipR\x04skip\x12\x12\n" +
-	"\x04gone\x18\x06 \x01(\bR\x04gone\"\x92\x02\n" +
+	"\x04gone\x18\x06 \x01(\bR\x04gone\"\xac\x02\n" +
 	"\x06Choice\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -2539,7 +2558,8 @@ const file_node_proto_rawDesc = "" +
 	"\brestored\x18\a \x01(\bR\brestored\x12'\n" +
 	"\asources\x18\b \x03(\v2\r.kedge.SourceR\asources\x12\"\n" +
 	"\x05route\x18\x1e \x01(\v2\f.kedge.RouteR\x05route\x12\x1c\n" +
-	"\tresharded\x18\x1f \x01(\bR\tresharded\"\x9c\x01\n" +
+	"\tresharded\x18\x1f \x01(\bR\tresharded\x12\x18\n" +
+	"\adropped\x18  \x01(\bR\adropped\"\x9c\x01\n" +
 	"\x05Route\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\"\n" +
 	"\x05atlas\x18\x02 \x01(\v2\f.kedge.AtlasR\x05atlas\x12\x16\n" +

@@ -50,6 +50,7 @@ type rank struct {
 	last            *attempt          // of that call
 	restore         *recovery         // while it is in a round
 	resharded       bool              // its run's last restore was on another layout
+	dropped         bool              // in that restore, some rank lacked a block that it saved
 	restoreNews     sched.Signal      // for the rank's waits in a round
 }
 

@@ -21,6 +21,8 @@ import (
 const (
 	// bundlesAtOnce is how many bundles a node takes cells from at a time, and cellWorkers is shared among them.
 	bundlesAtOnce, cellWorkers = 4, 8
+	// reportedHashes bounds a report. It is two for each array of a checkpoint that can be resharded.
+	reportedHashes = 2 * atlas.MaxArrays
 )
 
 // resharding is the part of a round that gives ranks other blocks than they saved.
@@ -62,10 +64,23 @@ func listArrays(saved *pb.Atlas) (regions []snapshot.Region) {
 }
 
 // Resharded implements snapshot.Resharder.
-func (k *rank) Resharded() bool {
+func (k *rank) Resharded() (resharded, dropped bool) {
 	k.host.Lock()
 	defer k.host.Unlock()
-	return k.resharded
+	return k.resharded, k.dropped
+}
+
+// NoteArrays implements snapshot.Resharder.
+func (k *rank) NoteArrays(hashes []uint64) {
+	k.host.Lock()
+	defer k.host.Unlock()
+	if k.restore == nil {
+		return
+	}
+	all := slices.Concat(k.restore.round.arrays, hashes)
+	slices.Sort(all)
+	all = slices.Compact(all)
+	k.restore.round.arrays = all[:min(len(all), reportedHashes)]
 }
 
 // Reshard implements snapshot.Resharder.

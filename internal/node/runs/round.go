@@ -28,7 +28,8 @@ type round struct {
 	choice   *pb.Choice
 	chosen   func() // lets second copies and drains go on
 	restored uint32
-	err      error // the first failure here
+	arrays   []uint64 // see pb.RoundReport; replaced, never changed
+	err      error    // the first failure here
 	tiers    restore.Tally
 	known    map[uint64]*restore.Known
 
@@ -176,7 +177,7 @@ func (rd *round) source(rank uint32) *pb.Source {
 }
 
 func (rd *round) report() *pb.RoundReport {
-	report := &pb.RoundReport{Round: rd.id, Restored: rd.restored, Tiers: rd.tiers.Report(), Wish: rd.resharding.sent}
+	report := &pb.RoundReport{Round: rd.id, Restored: rd.restored, Tiers: rd.tiers.Report(), Wish: rd.resharding.sent, Arrays: rd.arrays}
 	if rd.err != nil {
 		report.Error, report.ErrorCode = board.Text(rd.err), int32(errcode.CodeOf(rd.err))
 		if lost, ok := errors.AsType[*restore.LostError](rd.err); ok {
@@ -264,7 +265,7 @@ func (k *rank) endRestore(ctx context.Context, failure error) error {
 	k.leaveRound()
 	k.restores++
 	if rd.choice.GetRestored() {
-		k.run.unsafe, k.resharded = nil, rd.choice.Resharded
+		k.run.unsafe, k.resharded, k.dropped = nil, rd.choice.Resharded, rd.choice.Dropped
 		k.reviewOffer()
 	}
 	return rd.answer(failure, err)

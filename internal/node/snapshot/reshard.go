@@ -2,8 +2,10 @@ package snapshot
 
 import (
 	"context"
+	"encoding/binary"
 	"io"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -15,14 +17,33 @@ type Resharder interface {
 	// Reshard gathers the regions' cells from the probed checkpoint, each at its offset in a buffer of
 	// the given size. Prefetch then returns that buffer. A failure ends the restore, as one of Prefetch does.
 	Reshard(ctx context.Context, regions []Region, bytes int64) ([]Filled, error)
-	// Resharded reports whether the run's last restore did so for any rank.
-	Resharded() bool
+	// Resharded reports whether the run's last restore did so for any rank, and whether any lacked a block that it saved.
+	Resharded() (resharded, dropped bool)
+	// NoteArrays comes before Restored, with the rank's part of pb.RoundReport.Arrays.
+	NoteArrays(hashes []uint64)
 }
 
 // Filled is what the checkpoint had for one region.
 type Filled struct {
 	Patches   []*part.Move // the bytes in the buffer that were filled
 	Uncovered int64        // cells of its interior that were not
+}
+
+// noteArrays passes on the file that comes with the end of a restore, unless the rank's library is of release 0.3.0 or earlier.
+func noteArrays(rank Resharder, r request) error {
+	if len(r.files) == 0 {
+		return nil
+	}
+	words, err := io.ReadAll(io.NewSectionReader(r.files[0], 0, 2*maxEntries*8))
+	if err != nil || len(words)%8 != 0 {
+		return errMalformed
+	}
+	var hashes []uint64
+	for word := range slices.Chunk(words, 8) {
+		hashes = append(hashes, binary.NativeEndian.Uint64(word))
+	}
+	rank.NoteArrays(hashes)
+	return nil
 }
 
 func (s *session) reshard(r request) error {

@@ -349,12 +349,22 @@ func (s *session) restored(r request) error {
 	if r.code != 0 {
 		own = errcode.New(errcode.Code(r.code), "%s", r.text[0])
 	}
+	resharder, _ := s.rank.(Resharder)
+	if resharder != nil && own == nil {
+		own = noteArrays(resharder, r)
+	}
 	if err := s.rank.Restored(r.ctx, own); err != nil {
 		return err
 	}
 	reply := message{kind: kindReply, id: r.id}
-	if rank, ok := s.rank.(Resharder); ok && rank.Resharded() {
-		reply.arg[0] = 1
+	if resharder != nil {
+		resharded, dropped := resharder.Resharded()
+		if resharded {
+			reply.arg[0] = 1
+		}
+		if dropped {
+			reply.arg[1] = 1
+		}
 	}
 	send(s.conn, reply)
 	return nil
