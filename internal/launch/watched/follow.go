@@ -99,11 +99,11 @@ func (s *Session) saveNewest(ctx context.Context, finished bool) error {
 			s.hopeful = time.Time{}
 		}
 		if c.against = against; err == nil && against.why != "" && against.why != before.why && against != changedMeanwhile && against != unpaired {
-			if !against.routine || against.why != s.routine {
+			if !against.routine || !slices.Contains(s.routine, against.why) {
 				s.Say(notSaved(c))
 			}
-			if against.routine {
-				s.routine = against.why
+			if against.routine && !slices.Contains(s.routine, against.why) {
+				s.routine = append(s.routine, against.why)
 			}
 		}
 		return against, err

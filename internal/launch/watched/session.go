@@ -48,7 +48,7 @@ type Session struct {
 	initial []map[string]int64 // the outputs' sizes at the launch, by node
 	strays  strays
 	hopeful time.Time // until then, if sets are being passed over
-	routine string    // the last such objection that the log has
+	routine []string  // such objections that the log has
 	resumed resumed
 	notes   int
 }
