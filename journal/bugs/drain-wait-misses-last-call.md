@@ -13,3 +13,4 @@ still connecting. The waits end as before, once the save has stood still for lon
 **Tests.** The scripts.
 
 **Cost.** A new run that starts beside a living one, which has a pin open on only some ranks, waits about 10 s for it.
+If a node's ranks close without making a last call that the others made, `kedge drain --wait` waits until `--attempt-deadline` has skipped that call.
