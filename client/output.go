@@ -3,7 +3,10 @@ package client
 // #include "c/rewind.h"
 import "C"
 
-import "os"
+import (
+	"os"
+	"strconv"
+)
 
 // NoOutput is the length of a file that does not exist.
 const NoOutput = C.NO_OUTPUT
@@ -30,12 +33,12 @@ func MarkOutput(path string, bytes int64) (OutputMark, error) {
 
 // RewindOutput brings a file back to its mark and says what that took, if anything.
 // Where it cannot prove the result right, it leaves the file as it is and returns ErrMismatch.
-// With KEDGE_RENEW_OUTPUTS=1 it first puts a copy in the file's place, out of the reach of old ranks that have it open.
+// Once for each positive number in KEDGE_RENEW_OUTPUTS, it first puts a copy in the file's place, out of the reach of old ranks that have it open.
 func RewindOutput(path string, mark OutputMark) (note string, err error) {
 	var s cStrings
 	defer s.free()
 	var text [C.KEDGE_ERROR_BYTES]C.char
-	if os.Getenv("KEDGE_RENEW_OUTPUTS") == "1" {
+	if launch, _ := strconv.Atoi(os.Getenv("KEDGE_RENEW_OUTPUTS")); launch > 0 {
 		if err := errorOf(C.kdg_renew_output(s.add(path), &text[0]), &text[0]); err != nil {
 			return "", err
 		}

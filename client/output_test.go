@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -123,23 +124,42 @@ func TestARenewedOutputIsOutOfAnOldWritersReach(t *testing.T) {
 	own, err := os.OpenFile(o.path, os.O_WRONLY|os.O_APPEND, 0)
 	require.NoError(t, err)
 	defer own.Close()
+	t.Setenv("KEDGE_RENEW_OUTPUTS", "2")
 	require.NoError(t, o.rewind(mark))
 	_, err = own.WriteString("2\n")
 	require.NoError(t, err)
 	require.Equal(t, "1\n2\n", o.text(), "this process had it open")
 }
 
+// Several ranks may protect one file, and the first may have opened it when the last restores.
+func TestALaunchRenewsAnOutputOnce(t *testing.T) {
+	o := newOutput(t)
+	o.write("1\n")
+	mark := o.mark()
+	for i, rank := range []struct {
+		launch string
+		renews bool
+	}{{"7", true}, {"7", false}, {"3", true}, {"3", false}} {
+		t.Setenv("KEDGE_RENEW_OUTPUTS", rank.launch)
+		held := output{t, fmt.Sprint(o.path, ".held", i)}
+		require.NoError(t, os.Link(o.path, held.path))
+		require.NoError(t, o.rewind(mark))
+		held.write("1\n2\n")
+		require.Equal(t, rank.renews, o.text() == "1\n", i)
+	}
+}
+
 // The job restores its checkpoints in any order, the one without the file too, and writes nothing.
 func TestAnOutputComesBackAfterAnyRestores(t *testing.T) {
-	for _, renew := range []string{"0", "1"} {
-		t.Setenv("KEDGE_RENEW_OUTPUTS", renew)
+	for renew := range 2 {
 		o, random := newOutput(t), rand.New(rand.NewPCG(1, 2))
 		texts, marks := []string{"", "1\n", "1\n2\n"}, []client.OutputMark{o.mark()}
 		for _, text := range texts[1:] {
 			o.write(text)
 			marks = append(marks, o.mark())
 		}
-		for range 40 {
+		for launch := range 40 {
+			t.Setenv("KEDGE_RENEW_OUTPUTS", fmt.Sprint(renew*(launch+1)))
 			i := random.IntN(len(marks))
 			require.NoError(t, o.rewind(marks[i]))
 			require.Equal(t, texts[i], o.text())

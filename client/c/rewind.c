@@ -4,6 +4,7 @@
  *   cut N OFFSET     NAME.cut-N has what lay from OFFSET on
  *   away BYTES SUM   the file with this mark was gone, so a run began a new one
  *   renew OLD NEW    a copy with the inode NEW took the place of the file with the inode OLD
+ *   copy LAUNCH DONE the launch with this KEDGE_RENEW_OUTPUTS began (0) or finished (1) such a copy
  *
  * Undoing the cuts, newest first, gives each earlier version of the file. */
 #include "internal.h"
@@ -15,6 +16,8 @@
 
 /* A format that is no plain stream keeps a count in its header, or an index at its end. */
 enum { SAMPLE_BYTES = 16 << 10, PIECE = 1 << 20, UNDONE_CUTS = 64, CUT_PATH_BYTES = PATH_MAX + 32 };
+
+#define COPY_PATIENCE (600 * SECOND)
 
 #define NOT_A_STREAM \
   "is a NetCDF or HDF5 file, which no cut leaves whole; do not give it as an output, and either take each record's index from the step, " \
@@ -296,20 +299,59 @@ static bool is_open_here(const char *real) {
   return open;
 }
 
-static int replace_by_copy(const char *path, const char *real, const struct past *p, const struct stat *info, char *text) {
-  char copy[CUT_PATH_BYTES];
-  struct stat own;
-  snprintf(copy, sizeof copy, "%.*s.%.240s.kedge-copy", directory_bytes(real), real, real + directory_bytes(real));
-  unlink(copy); /* of a restore that was cut short */
+/* Each launch has its own name for the copy, so that a frozen rank cannot rename a later launch's. */
+static void name_copy(char copy[CUT_PATH_BYTES], const char *real, int64_t launch) {
+  snprintf(copy, CUT_PATH_BYTES, "%.*s.kedge-copy.%" PRId64 ".%.220s", directory_bytes(real), real, launch, real + directory_bytes(real));
+}
+
+/* Returns the last launch that began a copy, or 0. */
+static int64_t last_copier(const char *real, bool *finished) {
+  int64_t launch = 0;
+  int done = 0;
+  char line[128];
+  FILE *events = open_events(real, "re");
+  while (events && fgets(line, sizeof line, events)) sscanf(line, "copy %" SCNd64 " %d", &launch, &done);
+  if (events) fclose(events);
+  *finished = done;
+  return launch;
+}
+
+/* Waits for another rank's copy to leave its name, for as long as it grows. */
+static bool await_copy(const char *copy) {
+  struct stat info;
+  int64_t size = -1, deadline = 0;
+  for (useconds_t pause = 1000; !stat(copy, &info); usleep(pause = (useconds_t)kdg_min(2 * pause, 200000))) {
+    if (info.st_size != size) size = info.st_size, deadline = kdg_after(COPY_PATIENCE);
+    if (kdg_now() > deadline) return errno = ETIMEDOUT, false;
+  }
+  return errno == ENOENT || errno == ESTALE;
+}
+
+/* Several ranks may protect one file. The one that creates the copy fills it, and the others wait until it is in place. */
+static bool copy_once(const char *path, const char *real, const struct past *p, const struct stat *info) {
+  const char *number = kdg_env("KEDGE_RENEW_OUTPUTS");
+  int64_t launch = number ? atoll(number) : 0;
+  char copy[CUT_PATH_BYTES], stale[CUT_PATH_BYTES];
+  name_copy(copy, real, launch);
   int fd = open(copy, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
-  bool same_group = fd >= 0 && !fchown(fd, (uid_t)-1, info->st_gid);
-  bool done = fd >= 0 && !fchmod(fd, info->st_mode & (same_group ? 0777 : 0707)) && append_version(p, 0, 0, info->st_size, fd) && !fstat(fd, &own) &&
-              add_event(path, "renew", (int64_t)info->st_ino, own.st_ino) && !rename(copy, real) && sync_directory(real);
-  int code = done ? KEDGE_OK : say(text, KEDGE_ESYSTEM, "cannot copy the output \"%s\", which ranks of a lost node may still have open: %s; "
-                                   "make room for a copy, or run again once those ranks have ended", path, strerror(errno));
-  if (!done) unlink(copy);
+  if (fd < 0 && (errno != EEXIST || !await_copy(copy))) return false;
+  bool finished;
+  int64_t last = last_copier(real, &finished);
+  bool done = last == launch && finished, renamed = false;
+  if (fd < 0) return errno = ECANCELED, done;
+  if (!done) {
+    struct stat own;
+    name_copy(stale, real, last);
+    if (last != launch) unlink(stale); /* of a restore that was cut short */
+    bool same_group = !fchown(fd, (uid_t)-1, info->st_gid);
+    renamed = add_event(real, "copy", launch, 0) && !fchmod(fd, info->st_mode & (same_group ? 0777 : 0707)) && append_version(p, 0, 0, info->st_size, fd) &&
+              !fstat(fd, &own) && add_event(path, "renew", (int64_t)info->st_ino, own.st_ino) && add_event(real, "copy", launch, 1) && !rename(copy, real);
+    done = renamed && sync_directory(real);
+  }
+  int error = errno;
   kdg_close(&fd);
-  return code;
+  if (!renamed) unlink(copy);
+  return errno = error, done;
 }
 
 int kdg_renew_output(const char *path, char text[KEDGE_ERROR_BYTES]) {
@@ -321,7 +363,9 @@ int kdg_renew_output(const char *path, char text[KEDGE_ERROR_BYTES]) {
   struct past p = {.versions = 1};
   struct stat info;
   int code = kdg_open_output(path, &p.at[0].fd, &info, text);
-  if (!code && p.at[0].fd >= 0) code = replace_by_copy(path, real, &p, &info, text);
+  if (!code && p.at[0].fd >= 0 && !copy_once(path, real, &p, &info))
+    code = say(text, KEDGE_ESYSTEM, "cannot copy the output \"%s\", which ranks of a lost node may still have open: %s; "
+               "make room for a copy, or run again once those ranks have ended", path, strerror(errno));
   kdg_close(&p.at[0].fd);
   return code;
 }

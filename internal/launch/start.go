@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -26,8 +28,8 @@ func (s *site) launch(p plan) (*job, error) {
 	if s.launcher != script || !s.inSlurm() {
 		env = append(env, "KEDGE_RUN="+p.run)
 	}
-	if p.renew {
-		env = append(env, "KEDGE_RENEW_OUTPUTS=1")
+	if p.renew { // the ranks that share an output tell by the number that their launch has copied it
+		env = append(env, fmt.Sprint("KEDGE_RENEW_OUTPUTS=", 1+rand.Int32N(math.MaxInt32)))
 	}
 	if s.Simulate != nil {
 		return s.simulate(p), nil
