@@ -16,6 +16,7 @@ type check struct {
 	checkpoint *pb.Checkpoint
 	position   int
 	node       *node // nil: the store
+	second     bool  // one node has failed to read the store's
 }
 
 // verification reads every copy of some checkpoints, then waits for the damage to be mended.
@@ -26,6 +27,7 @@ type verification struct {
 	findings         []*pb.Finding
 	damaged          map[*pb.Finding]bool // as opposed to unread
 	quiet            time.Time            // since when nothing has been checked
+	unable           []*node              // to read the store
 	mended           motion
 	furthest         map[*pb.Finding]int64 // that a try at mending each has got
 }
@@ -59,10 +61,10 @@ func (c *Coordinator) verify(r *request) (poll, error) {
 // checksOf returns a check for each copy of one of k's bundles.
 func (c *Coordinator) checksOf(k *pb.Checkpoint, position int) (checks []check) {
 	for _, h := range c.holders(k.Record.Bundles[position]) {
-		checks = append(checks, check{k, position, h.node})
+		checks = append(checks, check{checkpoint: k, position: position, node: h.node})
 	}
 	if inStore(k, position) {
-		checks = append(checks, check{k, position, nil})
+		checks = append(checks, check{checkpoint: k, position: position})
 	}
 	return checks
 }
@@ -166,6 +168,18 @@ func (c *Coordinator) stepVerification(v *verification) bool {
 	return !unmended || !mending && c.since(v.quiet) > 3*timing.TaskRetry || c.still(v.mended, v.quiet) > c.attemptDeadline()
 }
 
+// storeReader returns the node that reads the store's file at a position for v.
+func (c *Coordinator) storeReader(v *verification, position int) *node {
+	able := c.live
+	if len(v.unable) > 0 {
+		able = slices.DeleteFunc(slices.Clone(c.live), func(n *node) bool { return slices.Contains(v.unable, n) })
+	}
+	if len(able) == 0 {
+		able = c.live
+	}
+	return able[position%len(able)]
+}
+
 // startCheck reports whether the check has left the queue.
 func (c *Coordinator) startCheck(v *verification, k check) bool {
 	b := k.checkpoint.Record.Bundles[k.position]
@@ -176,7 +190,7 @@ func (c *Coordinator) startCheck(v *verification, k check) bool {
 	} else if !c.slotFree(k.position) || len(c.live) == 0 {
 		return false
 	} else {
-		t.kind, t.node = pb.Task_CHECK_STORE, c.live[k.position%len(c.live)]
+		t.kind, t.node = pb.Task_CHECK_STORE, c.storeReader(v, k.position)
 	}
 	if t.node.live() && !c.rested(t.node, t.kind, 1) {
 		return false
@@ -190,6 +204,11 @@ func (c *Coordinator) startCheck(v *verification, k check) bool {
 			return
 		case report != nil && report.Error == "":
 			c.noteGood(k)
+			return
+		case k.node == nil && !k.second && !report.GetCorrupt() && len(c.live) > 1:
+			// The fault may be the node's, as when it has lost its mount.
+			k.second, v.unable = true, append(v.unable, t.node)
+			v.queue, v.bytesDone, c.again = append(v.queue, k), v.bytesDone-b.Bytes, true
 			return
 		case k.checkpoint.Lost:
 			return // what it was lost for stays marked as bad
