@@ -108,7 +108,7 @@ func naive(rule retention.Rule, all map[uint64]*pb.Record, passedOver map[uint64
 	ids, kept := slices.Sorted(maps.Keys(all)), map[uint64]bool{}
 	newer := 0 // a rollback is no new work
 	for _, id := range slices.Backward(ids) {
-		if newer < rule.Last && !passedOver[id] {
+		if newer < rule.Last {
 			kept[id] = true
 		}
 		if all[id].Run != 0 && !passedOver[id] {
@@ -141,10 +141,17 @@ func TestRetentionAgreesWithANaiveModel(t *testing.T) {
 		}}
 		j, known := newJob(rule), map[uint64]*pb.Record{}
 		passedOver := map[uint64]bool{} // but ancestors of the job again, so the terms name them
+		parents, tip := map[uint64]uint64{}, uint64(0)
 		living := func() map[uint64]*pb.Record {
-			all := map[uint64]*pb.Record{}
+			if j.head.Id > tip {
+				parents[j.head.Id], tip = j.head.Parent, j.head.Id
+			}
+			all, ancestors := map[uint64]*pb.Record{}, map[uint64]bool{}
+			for id := tip; id != 0; id = parents[id] {
+				ancestors[id] = true
+			}
 			for _, k := range j.Checkpoints {
-				if k.Durable && !k.Lost && !j.Abandoned()(k) {
+				if k.Durable && !k.Lost && (!k.PassedOver || ancestors[k.Record.Id]) {
 					all[k.Record.Id], passedOver[k.Record.Id] = k.Record, k.PassedOver
 				}
 			}
@@ -186,7 +193,7 @@ func TestRetentionAgreesWithANaiveModel(t *testing.T) {
 				require.Contains(t, left, id, "it was deleted")
 			}
 			for id := range left {
-				require.True(t, want[id] || j.Pinned(id) || passedOver[id], "%d is kept for no reason", id)
+				require.True(t, want[id] || j.Pinned(id), "%d is kept for no reason", id)
 			}
 			kept := j.Retained(j.limits, notLost)
 			for _, k := range j.Checkpoints {

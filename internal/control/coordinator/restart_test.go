@@ -92,6 +92,7 @@ func (s *story) requireStepTwoStaysPassedOver() {
 func TestWhatARunPassedOverInAStoreOutageOutlivesTheCluster(t *testing.T) {
 	s, run := fallenBack(t, false)
 	bundle := s.save(run, 0, 1)
+	require.Empty(t, s.outcomes(), "no rank hears of it without the store")
 	s.destroy(bundle)
 	// Of the three that knew, one is enough.
 	s.ups[0].Records, s.ups[0].Notices, s.ups[1].Records, s.ups[1].Notices, s.ups[2].Records = nil, nil, nil, nil, nil

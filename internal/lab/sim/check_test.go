@@ -317,8 +317,8 @@ func (w *world) checkDelete(key string) {
 func (w *world) checkStore() {
 	stored := w.ledger()
 	match := func() error { return ledger.Match(context.Background(), &storeClient{w: w}, stored) }
-	if match() != nil {
-		w.undoPurges() // the store looks like an unfinished copy, which needs a person
+	if w.location != stored.Location && match() != nil {
+		w.undoPurges() // a store that has moved and lacks files looks like an unfinished copy, which needs a person
 	}
 	if err := match(); err != nil {
 		w.violate("agents would refuse a store that only they have written: %v", err)
@@ -328,14 +328,12 @@ func (w *world) checkStore() {
 			w.violate("checkpoint %d became the floor after it was passed over", d.Id)
 		}
 		record, err := ledger.ReadManifest(context.Background(), &storeClient{w: w}, d)
-		if !w.purged[d.Dir].IsZero() {
-			continue
-		} else if err != nil {
+		if err != nil {
 			w.violate("the store log lists %d without its manifest: %v", d.Id, err)
 			continue
 		}
 		for position, b := range record.Bundles {
-			if w.files[ledger.BundleKey(d.Dir, position, b.Id)] == nil {
+			if key := ledger.BundleKey(d.Dir, position, b.Id); w.files[key] == nil && w.taken[key] == nil {
 				w.violate("the store log lists %d without all its bundles", d.Id)
 			}
 		}
