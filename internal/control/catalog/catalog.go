@@ -106,6 +106,8 @@ func (c Catalog) Apply(entry *pb.Entry) {
 		}
 	case *pb.Entry_Recalled:
 		c.Recalled = true
+	case *pb.Entry_AllHeard:
+		c.AllHeard = true
 	case *pb.Entry_Adopt:
 		c.adopt(op.Adopt)
 	case *pb.Entry_Begin_:

@@ -22,6 +22,13 @@ func Foreign(entry *pb.Ledger, record *pb.Record) bool {
 		!slices.ContainsFunc(entry.Epochs, func(e *pb.Epoch) bool { return e.Nonce == record.EpochNonce })
 }
 
+// PinsAnother reports whether a record's ID is that of a pin of another call, as it can be after a backup was put back.
+func (c Catalog) PinsAnother(record *pb.Record) bool {
+	return c.Pinned(record.Id) && slices.ContainsFunc(c.Next.PinnedCalls, func(p *pb.PinnedCall) bool {
+		return p.Id == record.Id && p.RunId != "" && (p.RunId != record.RunId || p.Seq != record.Seq)
+	})
+}
+
 // PinForeign returns the change that pins the newest whole foreign checkpoint, or nil. It may be the only copy of the user's latest work.
 func (c Catalog) PinForeign(whole Whole) *Change {
 	for _, k := range slices.Backward(c.Checkpoints) {

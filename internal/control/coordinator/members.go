@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -250,9 +251,9 @@ func (c *Coordinator) gathered() bool {
 }
 
 // forgetAbsent drops members that stay away once nothing waits for their copies.
-// Until this epoch has saved, they may hold a newer checkpoint than it knows of.
+// Until the store log knows that this epoch has saved, they may hold a newer checkpoint than it knows of.
 func (c *Coordinator) forgetAbsent() {
-	if !c.cat.HasSaved || !c.anyAbsent() || c.local == nil {
+	if !c.cat.HasSaved || !c.anyAbsent() || c.local == nil || c.leavesUnstored() {
 		return
 	}
 	newest, _ := c.cat.Choose(c.whole)
@@ -289,20 +290,43 @@ func (c *Coordinator) forget(gone func(*node) bool) {
 // recall adopts the records of earlier epochs, and decides when enough nodes
 // have returned for the catalog to be trusted.
 func (c *Coordinator) recall() {
+	// A foreign record may have the ID of one of the log's own, which must come first.
+	foreign := func(record *pb.Record) bool { return catalog.Foreign(c.cat.Next, record) }
+	c.adoptInherited(func(record *pb.Record) bool { return !foreign(record) })
+	if !c.cat.Recalled {
+		c.awaitRoster()
+	}
+	if c.cat.Recalled {
+		c.adoptInherited(foreign)
+	}
+	unheard := func(n *node) bool { return n.hello.Incarnation == 0 || len(n.inherited) > 0 }
+	if !c.cat.AllHeard && c.cat.Recalled && !c.cat.Next.Unheard && !c.cat.Stored.Unheard && !slices.ContainsFunc(c.all, unheard) {
+		c.log(&pb.Entry{Op: &pb.Entry_AllHeard{AllHeard: true}})
+	}
+}
+
+// adoptInherited takes in those of the live nodes' records that pass the test.
+func (c *Coordinator) adoptInherited(test func(*pb.Record) bool) {
 	for _, n := range c.live {
+		var later []*pb.Record
 		for _, record := range n.inherited {
-			if c.cat.Adoptable(record) {
+			switch k := c.cat.Find(record.Id); {
+			case !test(record):
+				later = append(later, record)
+			case c.cat.PinsAnother(record):
+			case c.cat.Adoptable(record):
 				c.log(&pb.Entry{Op: &pb.Entry_Adopt{Adopt: record}})
-			} else if k := c.cat.Find(record.Id); awaitsLedger(k) && !k.Manifest {
+			case awaitsLedger(k) && !k.Manifest && k.Record.EpochNonce == record.EpochNonce:
 				// It was found in the store first. A node kept its record, so ranks may have heard that it is saved.
 				c.log(&pb.Entry{Op: &pb.Entry_ViaStore_{ViaStore: &pb.Entry_ViaStore{Id: record.Id, Off: true}}})
 			}
 		}
-		n.inherited = nil
+		n.inherited = later
 	}
-	if c.cat.Recalled {
-		return
-	}
+}
+
+// awaitRoster logs that the records have been gathered, unless nodes are still worth waiting for.
+func (c *Coordinator) awaitRoster() {
 	size := int(c.settings().Nodes)
 	ownAllocation := c.countOf(c.cat.Members, func(n *node) bool { return n.hello.Incarnation != 0 })
 	if c.cat.NewAllocation && size > 0 && ownAllocation >= size {

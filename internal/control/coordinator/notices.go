@@ -60,7 +60,7 @@ func (c *Coordinator) witnessNotices() {
 func (c *Coordinator) leavesUnstored() bool {
 	gaps := c.cat.Unstored.GetGaps()
 	inherited := slices.ContainsFunc(gaps, func(g *pb.Gap) bool { return catalog.EpochOf(g.After) < c.cat.Epoch() })
-	return inherited && (c.anyAbsent() || c.cat.Stored.Unheard) || slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool {
+	return inherited && !c.cat.AllHeard || slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool {
 		return catalog.InGap(gaps, k.Record.Id) && !catalog.InGap(c.cat.Stored.Gaps, k.Record.Id)
 	})
 }

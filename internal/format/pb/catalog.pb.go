@@ -77,13 +77,14 @@ type Catalog struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Version     uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // entries applied
 	LastId      uint64                 `protobuf:"varint,2,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
-	Serial      uint64                 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`              // the last run or drain number
-	Active      bool                   `protobuf:"varint,4,opt,name=active,proto3" json:"active,omitempty"`              // no earlier epoch can still save
-	Recalled    bool                   `protobuf:"varint,5,opt,name=recalled,proto3" json:"recalled,omitempty"`          // the records on the nodes' disks have been gathered
-	Checkpoints []*Checkpoint          `protobuf:"bytes,6,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`     // by rising ID
-	Collected   []uint64               `protobuf:"varint,7,rep,packed,name=collected,proto3" json:"collected,omitempty"` // IDs of earlier epochs that must not be adopted again
-	Members     []*Member              `protobuf:"bytes,8,rep,name=members,proto3" json:"members,omitempty"`             // by name
-	Absences    []*Absence             `protobuf:"bytes,40,rep,name=absences,proto3" json:"absences,omitempty"`          // of nodes that are down, whether or not they are still members
+	Serial      uint64                 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`                      // the last run or drain number
+	Active      bool                   `protobuf:"varint,4,opt,name=active,proto3" json:"active,omitempty"`                      // no earlier epoch can still save
+	Recalled    bool                   `protobuf:"varint,5,opt,name=recalled,proto3" json:"recalled,omitempty"`                  // the records on the nodes' disks have been gathered
+	AllHeard    bool                   `protobuf:"varint,27,opt,name=all_heard,json=allHeard,proto3" json:"all_heard,omitempty"` // from every node that may have one of an earlier epoch
+	Checkpoints []*Checkpoint          `protobuf:"bytes,6,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`             // by rising ID
+	Collected   []uint64               `protobuf:"varint,7,rep,packed,name=collected,proto3" json:"collected,omitempty"`         // IDs of earlier epochs that must not be adopted again
+	Members     []*Member              `protobuf:"bytes,8,rep,name=members,proto3" json:"members,omitempty"`                     // by name
+	Absences    []*Absence             `protobuf:"bytes,40,rep,name=absences,proto3" json:"absences,omitempty"`                  // of nodes that are down, whether or not they are still members
 	Run         *Run                   `protobuf:"bytes,9,opt,name=run,proto3" json:"run,omitempty"`
 	EndedRuns   []string               `protobuf:"bytes,10,rep,name=ended_runs,json=endedRuns,proto3" json:"ended_runs,omitempty"`
 	Drain       *Drain                 `protobuf:"bytes,11,opt,name=drain,proto3" json:"drain,omitempty"`
@@ -170,6 +171,13 @@ func (x *Catalog) GetActive() bool {
 func (x *Catalog) GetRecalled() bool {
 	if x != nil {
 		return x.Recalled
+	}
+	return false
+}
+
+func (x *Catalog) GetAllHeard() bool {
+	if x != nil {
+		return x.AllHeard
 	}
 	return false
 }
@@ -927,6 +935,7 @@ type Entry struct {
 	//	*Entry_Members_
 	//	*Entry_Activate
 	//	*Entry_Recalled
+	//	*Entry_AllHeard
 	//	*Entry_Adopt
 	//	*Entry_Begin_
 	//	*Entry_EndRun
@@ -1028,6 +1037,15 @@ func (x *Entry) GetRecalled() bool {
 	if x != nil {
 		if x, ok := x.Op.(*Entry_Recalled); ok {
 			return x.Recalled
+		}
+	}
+	return false
+}
+
+func (x *Entry) GetAllHeard() bool {
+	if x != nil {
+		if x, ok := x.Op.(*Entry_AllHeard); ok {
+			return x.AllHeard
 		}
 	}
 	return false
@@ -1301,6 +1319,10 @@ type Entry_Recalled struct {
 	Recalled bool `protobuf:"varint,4,opt,name=recalled,proto3,oneof"`
 }
 
+type Entry_AllHeard struct {
+	AllHeard bool `protobuf:"varint,30,opt,name=all_heard,json=allHeard,proto3,oneof"`
+}
+
 type Entry_Adopt struct {
 	Adopt *Record `protobuf:"bytes,5,opt,name=adopt,proto3,oneof"`
 }
@@ -1412,6 +1434,8 @@ func (*Entry_Members_) isEntry_Op() {}
 func (*Entry_Activate) isEntry_Op() {}
 
 func (*Entry_Recalled) isEntry_Op() {}
+
+func (*Entry_AllHeard) isEntry_Op() {}
 
 func (*Entry_Adopt) isEntry_Op() {}
 
@@ -1866,13 +1890,14 @@ var File_catalog_proto protoreflect.FileDescriptor
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\rcatalog.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\fstatus.proto\x1a\rsession.proto\x1a\fupkeep.proto\"\xe9\a\n" +
+	"node.proto\x1a\fstatus.proto\x1a\rsession.proto\x1a\fupkeep.proto\"\x86\b\n" +
 	"\aCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12\x16\n" +
 	"\x06serial\x18\x03 \x01(\x04R\x06serial\x12\x16\n" +
 	"\x06active\x18\x04 \x01(\bR\x06active\x12\x1a\n" +
-	"\brecalled\x18\x05 \x01(\bR\brecalled\x123\n" +
+	"\brecalled\x18\x05 \x01(\bR\brecalled\x12\x1b\n" +
+	"\tall_heard\x18\x1b \x01(\bR\ballHeard\x123\n" +
 	"\vcheckpoints\x18\x06 \x03(\v2\x11.kedge.CheckpointR\vcheckpoints\x12\x1c\n" +
 	"\tcollected\x18\a \x03(\x04R\tcollected\x12'\n" +
 	"\amembers\x18\b \x03(\v2\r.kedge.MemberR\amembers\x12*\n" +
@@ -1965,12 +1990,13 @@ const file_catalog_proto_rawDesc = "" +
 	"\bpin_turn\x18\x03 \x01(\bR\apinTurn\x12&\n" +
 	"\x0fstarted_unix_ms\x18\x04 \x01(\x03R\rstartedUnixMs\"/\n" +
 	"\x05Batch\x12&\n" +
-	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\x98\r\n" +
+	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\xb7\r\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\abarrier\x18\x01 \x01(\bH\x00R\abarrier\x120\n" +
 	"\amembers\x18\x02 \x01(\v2\x14.kedge.Entry.MembersH\x00R\amembers\x12\x1c\n" +
 	"\bactivate\x18\x03 \x01(\bH\x00R\bactivate\x12\x1c\n" +
-	"\brecalled\x18\x04 \x01(\bH\x00R\brecalled\x12%\n" +
+	"\brecalled\x18\x04 \x01(\bH\x00R\brecalled\x12\x1d\n" +
+	"\tall_heard\x18\x1e \x01(\bH\x00R\ballHeard\x12%\n" +
 	"\x05adopt\x18\x05 \x01(\v2\r.kedge.RecordH\x00R\x05adopt\x12*\n" +
 	"\x05begin\x18\x06 \x01(\v2\x12.kedge.Entry.BeginH\x00R\x05begin\x12\x19\n" +
 	"\aend_run\x18\a \x01(\tH\x00R\x06endRun\x12\x14\n" +
@@ -2134,6 +2160,7 @@ func file_catalog_proto_init() {
 		(*Entry_Members_)(nil),
 		(*Entry_Activate)(nil),
 		(*Entry_Recalled)(nil),
+		(*Entry_AllHeard)(nil),
 		(*Entry_Adopt)(nil),
 		(*Entry_Begin_)(nil),
 		(*Entry_EndRun)(nil),

@@ -1,0 +1,27 @@
+#!/bin/bash
+# shellcheck disable=SC2317,SC2154 # `within` calls functions, and lib.sh sets variables
+# Step 20 is saved on two nodes, which the second allocation waits for in vain. Its job resumes from step 10, and the store goes away.
+# Wrong: after twice --restore-wait the two are forgotten, and step 30 is reported saved, though only this allocation's nodes
+#   know that step 20 is passed over. A third allocation on the two then restores step 20.
+# Right (promises.md, "The store is down"): step 30 is not reported saved until the store is back, or step 20 is never restored.
+# With CONTROL=1 the store stays.
+# shellcheck source-path=SCRIPTDIR source=../core/lib.sh disable=SC1091
+. "$(dirname "$0")/../core/lib.sh"
+export KB=64
+start() { local n; for n in $2; do agent "$n" "r$n" "$1" --restore-wait 2s "${@:3}"; done; up "$(wc -w <<<"$2")"; }
+start A "a0 a1" --nodes 2
+run first a0 10 durable || nope "the first run: $(cat "$d/first")"
+stop a0 a1; start B "a0 a1" --nodes 2 --drain-rate 1KB/s
+run first a0 20 || nope "the second run: $(cat "$d/first")"
+stop a0 a1; start C "b0 b1 b2"
+WAIT=10 launch second b0 "await$d/go" t30
+within 60 said second "restored step 10" || nope "the third run: $(cat "$d/second")"
+op unpin "$(id_of first 10)" >/dev/null || nope "the store log is behind" # returns once the log has all the rest
+[ -n "$CONTROL" ] || mv "$store" "$d/away"
+touch "$d/go"; ended; stop b0 b1 b2
+grep '^rank 0' "$d/second"
+[ -n "$CONTROL" ] || mv "$d/away" "$store"
+start D "a0 a1" --nodes 2
+run third a0; cat "$d/third"
+if said second "saved step 30" && [ "$(restored third)" = 20 ]; then exit 1; fi
+said third restored || nope "the last run restored nothing"
