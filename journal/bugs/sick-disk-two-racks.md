@@ -18,4 +18,4 @@ the bundle is in two domains throughout. A restore waits for that as in [restore
 **Cost.** Such a bundle crosses the network twice, and takes room on the neighbor's disk. Orders have a new field.
 
 **What is left.** On two racks, a sick node that is alone in its rack has nobody to hand its copy to. With no spare memory, saves and restores
-then still wait for its disk or for the drain.
+then still wait for its disk or for the drain. The same holds if its neighbors' `--disk` has [no room to spare](hand-over-fills-neighbor.md).

@@ -13,5 +13,6 @@ store also leaves a disk, its own or a peer's, that gives under 8 MB/s. Without 
 
 **Tests.** The scripts, `TestAReaderWaitsOnlyForADiskThatDelivers` and `TestAReadWaitsForAsLongAsTheDiskDeliversToOthers`.
 The queue grows with the cores. On four cores, release 0.3.0 fails the scripts only with a slower disk, such as `RATE=9500000 MIB=256`.
+`TestAReadOutlastsTheQueueAtASoundDisk` makes the queue on a clock of its own, so it fails on any machine if each read has a time limit.
 
 **Cost.** A restore stays with a disk that gives 8 MB/s, even if the store would be faster. Release 0.3.0 ignores the count in a beat.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/node/need"
 )
 
 const mostNeighbors = 2
@@ -17,9 +18,19 @@ func (c *Coordinator) neighbors(n *node) (peers []*pb.Peer) {
 	}
 	after := slices.Index(c.live, n) + 1
 	for i := 0; i < len(c.live) && len(peers) < mostNeighbors; i++ {
-		if m := c.live[(after+i)%len(c.live)]; m != n && m.live() && m.domain() == n.domain() && !m.hello.Diskless && !m.diskTrouble() {
+		if m := c.live[(after+i)%len(c.live)]; m != n && m.live() && m.domain() == n.domain() && c.canStandIn(m, n) {
 			peers = append(peers, peer(m))
 		}
 	}
 	return peers
+}
+
+// canStandIn reports whether m's disk has room for n's bundles as well as its own share, without which every checkpoint is skipped.
+// It goes by the cap, since the bytes in use grow with the very copy that is being handed over.
+func (c *Coordinator) canStandIn(m, n *node) bool {
+	room := func(of *node, copies int) int64 {
+		return need.Of(need.Job{State: c.stateBytes(of), Keep: c.keep, Copies: copies}).Disk
+	}
+	limit := m.up.GetReport().GetUsage().GetDiskCap()
+	return !m.hello.Diskless && !m.diskTrouble() && (limit == 0 || room(m, c.copiesWanted())+room(n, 1) <= limit)
 }
