@@ -30,8 +30,8 @@ type timeline struct {
 // span is when a set was written.
 type span struct {
 	first, last int
-	joined      int // when the last rank began it, of those that were in step with the first
-	ranks       map[string]bool
+	joined      int            // when the last rank began it, of those that were in step with the first
+	ranks       map[string]int // when each of those began it
 	began       time.Time
 	bornNs      int64            // of the oldest file that was written out of sight; 0 if none was, and -1 if it is not known
 	oldNs       int64            // a file born by then is an input or an earlier set's, and this set has only a link to it
@@ -107,7 +107,7 @@ func (t *timeline) closedSet(path string, wrote bool) (opened int) {
 }
 
 func (t *timeline) begin(key string, at int) *span {
-	t.spans[key], t.deafened = &span{first: at, ranks: map[string]bool{}, began: time.Now(), oldNs: t.newestNs, linked: map[string]int64{}, lossy: t.deafened}, false
+	t.spans[key], t.deafened = &span{first: at, ranks: map[string]int{}, began: time.Now(), oldNs: t.newestNs, linked: map[string]int64{}, lossy: t.deafened}, false
 	return t.spans[key]
 }
 
@@ -115,8 +115,8 @@ func (t *timeline) add(s *span, rank string, from source, at int) {
 	begun := cmp.Or(from.at, at)
 	s.first, s.last = min(s.first, begun), at
 	t.date(s, from)
-	if rank != "" && !s.ranks[rank] && time.Since(s.began) < rankSkew {
-		s.ranks[rank], s.joined = true, max(s.joined, begun)
+	if rank != "" && s.ranks[rank] == 0 && time.Since(s.began) < rankSkew {
+		s.ranks[rank], s.joined = begun, max(s.joined, begun)
 	}
 }
 
@@ -294,7 +294,7 @@ func (t *timeline) extentAt(path, key string, flushed bool) extent {
 		i, _ := slices.BinarySearchFunc(o.states, event, func(s state, event int) int { return s.since - event })
 		return i
 	}
-	first, joined, last := after(s.first), after(max(s.first, s.joined)), after(s.last)
+	first, joined, last := after(s.first), after(max(s.first, t.writerJoined(path, s))), after(s.last)
 	if s.lossy || first == 0 && o.trimmed {
 		return extent{Doubt: hurried}
 	} else if last == 0 {
