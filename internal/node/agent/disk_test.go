@@ -86,7 +86,7 @@ func TestARestoreGoesAroundItsOwnDiskIfThatHangs(t *testing.T) {
 			}
 			s.a.evict(s.id())
 			path := s.a.file(t, s.id())
-			require.NoError(t, errors.Join(os.Remove(path), unix.Mkfifo(path, 0o600)))
+			require.NoError(t, errors.Join(unix.Mkfifo(path+"~", 0o600), os.Rename(path+"~", path)))
 			t.Cleanup(func() {
 				if f, err := os.OpenFile(path, os.O_RDWR, 0); assert.NoError(t, err) {
 					f.Close()

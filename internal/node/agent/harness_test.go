@@ -275,8 +275,13 @@ func flip(t testing.TB, path string, chunk int) {
 	layout, err := bundle.Open(bundle.At(bytes.NewReader(b), int64(len(b))))
 	require.NoError(t, err)
 	place := layout.Places[bundle.Ref{Chunk: uint32(chunk)}]
-	b[place.Offset+int64(place.Length/2)] ^= 4
-	require.NoError(t, os.WriteFile(path, b, 0o600))
+	// In place, since the agent's probe would report a file that is cut short for a moment.
+	f, err := os.OpenFile(path, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer f.Close()
+	at := place.Offset + int64(place.Length/2)
+	_, err = f.WriteAt([]byte{b[at] ^ 4}, at)
+	require.NoError(t, err)
 }
 
 // evict empties the node's memory of a bundle.
