@@ -11,4 +11,4 @@ went on to the checkpoint before.
 
 **Tests.** The scripts.
 
-**Cost.** None. A read error in the store is still not taken for damage, since a network file system gives the same errors while its server is away.
+**Cost.** None. A read error in the store [is taken for damage only by a verify](store-bad-sector.md).

@@ -1,12 +1,14 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
 
+	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/holdings"
@@ -57,17 +59,20 @@ func (r *Reader) Check(ctx context.Context) error {
 	return err
 }
 
-// CheckStore verifies the store's copy.
+// unreadTries is how many looks must meet a medium error, before a file in the store is written again.
+const unreadTries = 3
+
+// CheckStore verifies the store's copy. A file that gives medium errors counts as damaged only while a node can replace it,
+// since a network file system gives the same ones while its server is away, and that must not have a checkpoint taken for lost.
 func (r *Reader) CheckStore(ctx context.Context, key string) error {
-	latest := r.latest
+	latest, held := r.latest, false
 	r.latest = func() *pb.Source {
-		if key == "" {
-			key = latest().StoreKey
-		}
+		source := latest()
+		key, held = cmp.Or(key, source.StoreKey), len(source.Holders) > 0
 		return &pb.Source{Bundle: r.Bundle, StoreKey: key}
 	}
 	var o *Order
-	return r.persist(ctx, func(look *try) (bool, error) {
+	read := func(look *try) (bool, error) {
 		if o == nil {
 			layout := r.loadLayout(ctx, look)
 			if layout == nil {
@@ -77,5 +82,15 @@ func (r *Reader) CheckStore(ctx context.Context, key string) error {
 		}
 		err := r.storePass(ctx, look, o)
 		return len(o.Refs) == 0, err
+	}
+	unread := 0
+	return r.persist(ctx, func(look *try) (bool, error) {
+		done, err := read(look)
+		if why := look.answers[theStore]; !done && err == nil && vfs.Classify(why) == vfs.Damaged {
+			if unread++; held && unread >= unreadTries {
+				err = fmt.Errorf("%w: %w", bundle.ErrCorrupt, why)
+			}
+		}
+		return done, err
 	})
 }
