@@ -52,13 +52,23 @@ func (c *Coordinator) noteStuck() {
 	for _, p := range c.parts {
 		largest = max(largest, p.StateBytes)
 	}
-	full := func(n *node) bool {
-		usage := n.up.GetReport().GetUsage()
-		return usage.GetDiskCap() > 0 && usage.DiskUsed+largest > usage.DiskCap
-	}
-	if slices.ContainsFunc(c.live, full) && len(c.missingNodes()) == 0 {
+	if slices.ContainsFunc(a.pieces, func(p piece) bool { return c.lacksRoom(p, largest) }) && len(c.missingNodes()) == 0 {
 		c.short, c.partnersFull = true, c.held(a)
 	}
+}
+
+// lacksRoom reports whether a piece is not safe yet, and its own node or too many of its partners cannot take so many bytes.
+func (c *Coordinator) lacksRoom(p piece, bytes int64) bool {
+	if p.Bundle != nil && c.redundant(p.Bundle) {
+		return false
+	}
+	full := func(n *node) bool {
+		usage := n.up.GetReport().GetUsage()
+		has := slices.ContainsFunc(c.copies[p.Bundle.GetId()], func(h held) bool { return h.node == n && h.Synced })
+		return !has && usage.GetDiskCap() > 0 && usage.DiskUsed+bytes > usage.DiskCap
+	}
+	partners := slices.DeleteFunc(slices.Clone(p.node.partners), full)
+	return full(p.node) || len(partners) < len(p.node.partners) && 1+countDomains(partners) < c.copiesWanted()
 }
 
 // makeRoom takes out of local the checkpoints whose copies have to go, and takes the next step after a shortage.
