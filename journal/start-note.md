@@ -11,8 +11,9 @@ Until a job of restart files has a checkpoint, nothing says which of its files a
 | Save the input as step 0 | A user who corrects the input would get the old one back. |
 
 Chosen: a change belongs to whoever had the turn. Between two launches of one `kedge run`, that is the job. Otherwise the watcher's
-touches of the note say until when the job lived. A file is the job's if its inode last changed by then. If one file of a set is the job's, all are.
-If only its time of modification lies in the launch, the writer is unknown: it may be the job's after a `chmod`, or input that was written elsewhere and moved in.
+touches of the note say until when the job lived. A file is the job's if its inode, and those of the directories between it and the note, last changed by then.
+If only some of its times lie in the launch, the writer is unknown: it may be the job's after a `chmod`, or input that was written elsewhere and moved in.
+If one file of a set is the job's, all are. Otherwise, if one file's writer is unknown, so is the set's.
 A note that was made with other patterns may lack input, so by it no file is surely the job's.
 
 A watcher that sees the program gone appends that to the note, and every later change is the user's. If it died, ranks may have written on,

@@ -38,6 +38,7 @@ type Note struct {
 	// Partial is for its reader to set, if the Inputs may lack files that were there, because they were looked for in another way.
 	Partial bool `json:"-"`
 
+	dir     string // that holds the note
 	aliveNs int64
 }
 
@@ -78,7 +79,7 @@ func Read(path string, into interface{ note() *Note }) (found bool, err error) {
 	_ = values.Decode(into) // what End has appended, unless that was cut short
 	info, err := os.Stat(path)
 	if err == nil {
-		into.note().aliveNs = info.ModTime().UnixNano()
+		into.note().dir, into.note().aliveNs = filepath.Dir(path), info.ModTime().UnixNano()
 	}
 	return true, err
 }
@@ -88,8 +89,8 @@ type Writer int
 
 // In order of precedence, where one directory has the changes of several.
 const (
-	Unknown Writer = iota + 1
-	User
+	User Writer = iota + 1
+	Unknown
 	Job
 )
 
@@ -106,13 +107,23 @@ func (n *Note) WriterOf(path, launcher string) Writer {
 	if !n.Ended {
 		surely, maybe = surely+int64(dying), maybe+int64(straggling)
 	}
-	switch modified := stat.Mtim.Nano(); {
-	case stat.Ctim.Nano() <= surely && !n.Partial:
+	switch changed, modified := stat.Ctim.Nano(), stat.Mtim.Nano(); {
+	case changed <= surely && !n.Partial && n.settledBy(filepath.Dir(path), surely):
 		return Job
-	case n.BeganNs <= modified && modified <= maybe:
+	case n.BeganNs <= changed && changed <= surely && !n.Partial, n.BeganNs <= modified && modified <= maybe:
 		return Unknown // the job's after a chmod looks like one that was written elsewhere meanwhile, and moved in
 	}
 	return User
+}
+
+// settledBy reports whether dir, and each directory between it and the note's, last changed by then.
+// If not, what is in it may have come later, since moving a directory changes only its own inode.
+func (n *Note) settledBy(dir string, then int64) bool {
+	if below, err := filepath.Rel(n.dir, dir); err != nil || below == "." || !filepath.IsLocal(below) {
+		return true
+	}
+	var stat unix.Stat_t
+	return unix.Lstat(dir, &stat) == nil && stat.Ctim.Nano() <= then && n.settledBy(filepath.Dir(dir), then)
 }
 
 // Changes are the differences between a note and its directory. Each list is sorted.
