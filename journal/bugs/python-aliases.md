@@ -13,4 +13,4 @@ Names are compared by their last word, since `old.u` keeps its array when the ob
 **Test.** `test_accepts_aliases_that_move` in `client/python/tests/test_guards.py`, and the script.
 
 **Cost.** A program that swaps aliases at each step, and does not work them out from the step after a restore, is wrong and is no longer refused if its arrays also keep other names.
-At a checkpoint its variables are just as those of the right program.
+At a checkpoint its variables are just as those of the right program. python-swap-in-function.md narrows which names count.

@@ -7,18 +7,23 @@ while the arrays have each other's names would come back exchanged.
 from __future__ import annotations
 
 import collections
+import dis
+import functools
 import inspect
 import itertools
 import sys
 import types
 from collections.abc import Hashable, Iterable, Iterator
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 # The search runs in the pause, so it is kept short. What it does not reach is not judged.
 _DEPTH, _MOST_PER_OBJECT, _MOST_IN_ALL = 4, 1000, 5000
 _PLAIN = frozenset((bool, int, float, complex, str, bytes, type(None), types.FunctionType, types.BuiltinFunctionType))
+_CONTAINERS = dict, list, tuple, collections.deque
 
 Name = tuple[Hashable, ...]  # of a scope or an object, then the variables, attributes and keys that lead on from it
+_Holders = dict[Name, set[Name]]  # where a scope, an object or one of their variables leads
+_Node = TypeVar("_Node")
 
 
 class _Memory(NamedTuple):
@@ -35,13 +40,13 @@ class Names:
     def __init__(self, regions: dict[str, int], ignored: object) -> None:
         self.regions = regions  # their addresses
         self._ignored = id(ignored)
-        self._before = _search(self._ignored) if regions else {}
+        self._before = _search(self._ignored)[0] if regions else {}
 
     def exchanged(self) -> str | None:
         """A region whose array has traded names with another since this was made."""
         if not self.regions:
             return None
-        now = _search(self._ignored)
+        now, holders = _search(self._ignored)
         changes: dict[_Memory, set[_Memory]] = collections.defaultdict(set)
         kept, gained = set[_Memory](), set[_Memory]()
         for name, memory in now.items():
@@ -53,38 +58,47 @@ class Names:
             # One name that moves may be a loop's variable. It takes a ring of them, or else all of an
             # array's names going to one that is not protected, while the array gets another name.
             replaced = memory in gained and memory not in kept and not any(map(self._region_in, successors))
-            region = self._region_in(memory) if replaced or _leads_back(changes, memory) else None
-            if region and not self._is_anchored(region, now):
+            region = self._region_in(memory) if replaced or memory in _reached(changes, memory) else None
+            if region and not self._is_anchored(region, now, holders):
                 return region
         return None
 
-    def _is_anchored(self, region: str, now: dict[Name, _Memory]) -> bool:
+    def _is_anchored(self, region: str, now: dict[Name, _Memory], holders: _Holders) -> bool:
         """Whether the names that moved are mere aliases, such as `old` and `new` for arrays that keep their own."""
         address = self.regions[region]
         before = {name for name, memory in self._before.items() if memory.has(address) and name in now}
         after = {name for name, memory in now.items() if memory.has(address)}
         # Only a name's last word counts, since an attribute stays with its object when objects trade names.
         lost = {name[-1] for name in before - after}
-        held = {name[-1] for name in after if name in before or name[-1] == region}
-        return region not in lost and bool(held - lost)
+        held = {name for name in after if (name in before or name[-1] == region) and name[-1] not in lost}
+        # Code can work aliases out only from names that it can reach, and its caller's are not among them.
+        anchors = {start for name in held for start in _starts(name)}
+        movers = {name[:1] for name in before - after}
+        return region not in lost and all(anchors & {mover, *_reached(holders, mover)} for mover in movers)
 
     def _region_in(self, memory: _Memory) -> str | None:
         return next((name for name, address in self.regions.items() if memory.has(address)), None)
 
 
-def _leads_back(changes: dict[_Memory, set[_Memory]], start: _Memory) -> bool:
-    seen, waiting = set(), list(changes[start])
+def _starts(name: Name) -> tuple[Name, Name]:
+    """A name's scope or object, and its variable there, which is all that a function reaches of its module."""
+    return name[:1], name[:2]
+
+
+def _reached(edges: dict[_Node, set[_Node]], start: _Node) -> set[_Node]:
+    seen, waiting = set(), list(edges.get(start, ()))
     while waiting:
-        if (memory := waiting.pop()) not in seen:
-            seen.add(memory)
-            waiting.extend(changes.get(memory, ()))
-    return start in seen
+        if (node := waiting.pop()) not in seen:
+            seen.add(node)
+            waiting.extend(edges.get(node, ()))
+    return seen
 
 
-def _search(ignored: int) -> dict[Name, _Memory]:
+def _search(ignored: int) -> tuple[dict[Name, _Memory], _Holders]:
     """Finds the arrays that the calling frames can reach, nearest first. It keeps no reference to any."""
-    numpy, found, visited = sys.modules["numpy"], {}, {ignored}
-    waiting = collections.deque(([(scope,)], items, 1) for scope, items in _scopes())
+    numpy, found, visited = sys.modules["numpy"], {}, {ignored, id(sys.modules)}
+    holders: _Holders = collections.defaultdict(set)
+    waiting = collections.deque(([(scope,)], items, 1) for scope, items in _scopes(holders))
     left = _MOST_IN_ALL
     while waiting and left > 0:
         names, items, depth = waiting.popleft()
@@ -98,24 +112,36 @@ def _search(ignored: int) -> dict[Name, _Memory]:
                 array = numpy.asarray(value)
                 if array.flags.forc and array.size:
                     found.update(dict.fromkeys(own, _Memory(array.ctypes.data, array.nbytes)))
-            elif depth < _DEPTH and id(value) not in visited and not issubclass(kind, type):
-                if not issubclass(kind, (dict, list, tuple, collections.deque)):
+                continue
+            if not issubclass(kind, _CONTAINERS):
+                for start in itertools.chain.from_iterable(map(_starts, own)):
+                    holders[start].add((id(value),))
+            if depth < _DEPTH and id(value) not in visited and not issubclass(kind, type):
+                if not issubclass(kind, _CONTAINERS):
                     visited.add(id(value))
                     own.append((id(value),))  # another function may know the object by another name
                 waiting.append((own, _items(value), depth + 1))
-    return found
+    return found, holders
 
 
-def _scopes() -> Iterator[tuple[Hashable, Iterable[tuple[Hashable, object]]]]:
+def _scopes(holders: _Holders) -> Iterator[tuple[Hashable, Iterable[tuple[Hashable, object]]]]:
     frame, modules = inspect.currentframe(), set()
     while frame := frame and frame.f_back:
         if frame.f_globals.get("__package__") == __package__:
             continue
         if frame.f_code.co_flags & inspect.CO_OPTIMIZED:
-            yield (id(frame), frame.f_code), _locals(frame)
+            scope = id(frame), frame.f_code
+            holders[(scope,)] = {(id(frame.f_globals), name) for name in _globals_used(frame.f_code)}
+            yield scope, _locals(frame)
         if id(frame.f_globals) not in modules:
             modules.add(id(frame.f_globals))
             yield id(frame.f_globals), _items(frame.f_globals)
+
+
+@functools.lru_cache
+def _globals_used(code: types.CodeType) -> frozenset[str]:
+    """The code's co_names will not do, since they include its attributes."""
+    return frozenset(i.argval for i in dis.get_instructions(code) if i.opname == "LOAD_GLOBAL")
 
 
 def _locals(frame: types.FrameType) -> list[tuple[Hashable, object]]:

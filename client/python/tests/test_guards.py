@@ -92,9 +92,52 @@ def rotate_deque(k):
     k.checkpoint(1)
 
 
+FIRST, SECOND = np.zeros(4), np.ones(4)
+
+
+def swap_arguments(k, a, b):
+    start(k, u=a, v=b)
+    a, b = b, a
+    k.checkpoint(1)
+
+
+def swap_the_callers_variables(k):
+    first, second = np.zeros(4), np.ones(4)
+    swap_arguments(k, first, second)
+
+
+def swap_the_callers_attributes(k):
+    model = types.SimpleNamespace(first=np.zeros(4), second=np.ones(4))
+    swap_arguments(k, model.first, model.second)
+
+
+def swap_the_callers_globals(k):
+    swap_arguments(k, FIRST, SECOND)
+
+
+def swap_in_an_object_what_its_maker_names(k):
+    first, second = np.zeros(4), np.ones(4)
+    model = types.SimpleNamespace(a=first, b=second)
+    start(k, u=model.a, v=model.b)
+    model.a, model.b = model.b, model.a
+    k.checkpoint(1)
+
+
+def swap_states_that_a_list_holds(k):
+    old, new = levels = [types.SimpleNamespace(field=np.zeros(4)) for _ in range(2)]
+    start(k, u=levels[0].field, v=levels[1].field)
+    old, new = new, old
+    k.checkpoint(1)
+
+
 @pytest.mark.parametrize(
     "program",
     [
+        swap_the_callers_variables,
+        swap_the_callers_attributes,
+        swap_the_callers_globals,
+        swap_in_an_object_what_its_maker_names,
+        swap_states_that_a_list_holds,
         swap_variables,
         swap_with_later_scratch,
         swap_slots,
@@ -148,8 +191,35 @@ def use_a_variable_again(k):
     return k.checkpoint(1, required=True)
 
 
+def alias_globals(k):
+    old, new = FIRST, SECOND
+    start(k, u=old, v=new)
+    old, new = SECOND, FIRST
+    return k.checkpoint(1, required=True)
+
+
+def alias_attributes(k):
+    def resume(state):
+        start(k, u=state.a, v=state.b)
+
+    model = types.SimpleNamespace(a=np.zeros(4), b=np.ones(4))
+    old, new = model.a, model.b
+    resume(model)
+    old, new = new, old
+    return k.checkpoint(1, required=True)
+
+
 @pytest.mark.parametrize(
-    "program", [alias_by_parity, alias_time_levels, alias_a_work_array, reorder_a_list, use_a_variable_again]
+    "program",
+    [
+        alias_by_parity,
+        alias_time_levels,
+        alias_a_work_array,
+        reorder_a_list,
+        use_a_variable_again,
+        alias_globals,
+        alias_attributes,
+    ],
 )
 def test_accepts_aliases_that_move(k, program):
     assert program(k)
