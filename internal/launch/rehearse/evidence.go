@@ -63,7 +63,8 @@ func (r *rehearsal) leftOver(resumed *take, outputs []string) []string {
 func (r *rehearsal) lacking(c comparison, resumed *take) string {
 	// `kedge run` refuses a program that writes a set with an earlier step or time, so that needs no witness.
 	if len(r.Watch.Restart) > 0 && !resumed.readSet && (!r.names.Labelled() || !resumed.notFirst) {
-		return "the resumed job was not seen to read its restart files, and one that starts over ends with the right results too. Have it read them"
+		return "the resumed job was not seen to read its restart files, and one that starts over ends with the right results too. " +
+			"Have it read them; if it maps them, have it open them for reading only"
 	}
 	if left := slices.Concat(r.leftOver(resumed, c.due), slices.DeleteFunc(slices.Clone(c.short), resumed.added)); len(left) > 0 {
 		return fmt.Sprintf("the resumed job did not write %s, which the job writes after step %d when it is not broken. "+
