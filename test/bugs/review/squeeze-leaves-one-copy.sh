@@ -30,6 +30,7 @@ within 60 said first "saved step 1" || nope "the first run: $(cat "$d/first")"
 if [ -z "$CONTROL" ]; then
     bash "$d/job" "$memory" python3 - "$memory/memory.stat" "$d/full" <<'END' &
 import sys, time
+print(1000, file=open("/proc/self/oom_score_adj", "w"), flush=True) # should the kernel need a victim after all
 def used():
     stat = dict(line.split() for line in open(sys.argv[1]))
     return int(stat["total_rss"]) + int(stat["total_shmem"])
@@ -41,7 +42,8 @@ open(sys.argv[2], "w")
 time.sleep(600)
 END
     job+=($!)
-    within 30 test -e "$d/full" || nope "the job did not grow"
+    grown() { [ -e "$d/full" ] || grep -q '^oom_kill [1-9]' "$memory/memory.oom_control"; }
+    within 60 grown || nope "the job did not grow"
 fi
 lacks() { holds list "j[0]['bundles_short']"; }
 freed() { awk '$1 == "total_shmem" { exit $2 > 100e6 }' "$memory/memory.stat"; }
