@@ -89,10 +89,10 @@ int kdg_mark_outputs(kedge_t *k, int64_t deadline, bool required, struct gate **
   return any && s->code ? kdg_fail(k, s->code, "%s", s->error) : KEDGE_OK;
 }
 
-/* Whether a call has been skipped, or a later one has been saved. */
+/* Whether a call can do without this rank's snapshot. A later skip does not show that, since an earlier call may yet be saved. */
 static bool is_moot(kedge_t *k, uint64_t seq) {
   kdg_read_status(k);
-  return k->saved_seq > seq || k->skipped_seq == seq;
+  return k->saved_seq > seq || k->skipped_seq == seq || (k->status_page && k->status_page->settled_seq >= seq);
 }
 
 /* Lets the outputs of a snapshot that can still be of use be synced, or else voids it. */
@@ -101,7 +101,7 @@ void kdg_settle_outputs(kedge_t *k) {
   if (!s || s->gate.state != HANDED_OVER) return;
   int64_t deadline = kdg_after(k->required_timeout);
   while (s->gate.state == HANDED_OVER && kdg_now() < deadline && !is_moot(k, s->gate.seq)) kdg_await_idle(s->clerk, kdg_after(SECOND / 20));
-  if (kdg_shut_gate(&s->gate) && s->gate.seq == k->calls && !is_moot(k, s->gate.seq)) k->voided = NOT_SYNCED;
+  if (kdg_shut_gate(&s->gate) && s->gate.seq == k->calls && k->skipped_seq < k->calls) k->voided = NOT_SYNCED;
   if (s->gate.state == SYNCED) kdg_await_idle(s->clerk, deadline); /* the clerk may be about to mark the snapshot complete */
 }
 

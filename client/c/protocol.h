@@ -88,6 +88,7 @@ struct status_page {
   _Atomic(uint64_t) sequence; /* odd while `now` is written */
   struct published now;
   _Atomic(uint64_t) saved_seq, skipped_seq; /* of the run's latest calls that the agent knows to be so */
+  _Atomic(uint64_t) settled_seq;            /* no call up to this one still waits for a shard */
 };
 
 /* Only the rank changes the phase, and it never writes to the buffer once the

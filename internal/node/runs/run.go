@@ -289,7 +289,7 @@ func (r *run) stateBytes() (n int64) {
 // publish gives each rank the run's status, if that has changed.
 func (r *run) publish() {
 	s := r.status
-	s.RunNumber, s.Stop = r.number, r.orders.Stop
+	s.RunNumber, s.Stop, s.SettledSeq = r.number, r.orders.Stop, r.orders.SettledSeq
 	if interval := cmp.Or(time.Duration(r.host.Orders.IntervalMs)*time.Millisecond, r.host.config.Interval); interval > 0 {
 		s.Due = r.lastCheckpoint.Add(interval)
 	}

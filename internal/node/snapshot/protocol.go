@@ -31,6 +31,7 @@ type (
 		Now         published
 		Saved_seq   atomic.Uint64
 		Skipped_seq atomic.Uint64
+		Settled_seq atomic.Uint64
 	}
 	header struct {
 		Phase      atomic.Uint32

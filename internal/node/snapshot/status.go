@@ -57,6 +57,7 @@ func (p *statusPage) publish(s Status) {
 	// A rank that sees a save must see every skip before it.
 	p.shared.Skipped_seq.Store(s.SkippedSeq)
 	p.shared.Saved_seq.Store(s.SavedSeq)
+	p.shared.Settled_seq.Store(s.SettledSeq)
 }
 
 func (p *statusPage) close() {
