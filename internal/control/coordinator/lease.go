@@ -49,7 +49,9 @@ func (c *Coordinator) deservesLease() bool {
 		heard, expected = len(c.live), int(c.settings().Nodes)
 	}
 	run := c.cat.Running()
-	if 2*heard >= expected || run != nil && c.connectedRanks() >= run.Size {
+	// Either of two halves can start an epoch, so the one with none of the ranks gives way.
+	idle := len(c.parts) == 0 && slices.ContainsFunc(c.absent, func(p part) bool { return p.Connected > 0 })
+	if 2*heard > expected || 2*heard == expected && !idle || run != nil && c.connectedRanks() >= run.Size {
 		c.mostHeard, c.hopeful = 0, c.now
 	} else if heard > c.mostHeard || c.hopeful.IsZero() {
 		c.mostHeard, c.hopeful = heard, c.now

@@ -69,6 +69,15 @@ func (l *Layout) Tail() ([]byte, error) {
 	return append(b, magic...), nil
 }
 
+// CheckEnd fails if a file was cut short. It reads only the last few bytes.
+func CheckEnd(src Source) error {
+	end, err := readEnd(src, len(magic), len(magic))
+	if err == nil && string(end) != magic {
+		return corrupt("the file does not end as a bundle does")
+	}
+	return err
+}
+
 // Open reads the end of a file. The caller compares Index.Root with the commit record's.
 func Open(src Source) (*Layout, error) {
 	trailer, err := readEnd(src, trailerBytes, trailerBytes)

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 
+	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
 )
@@ -23,7 +24,16 @@ func Sweep(ctx context.Context, st store.Store, stored *pb.Ledger, lastDrain uin
 		return err
 	}
 	failed := &Undeleted{}
-	whole := sync.OnceValue(func() uint64 { return newestWhole(ctx, st, stored) })
+	// Tombstones that came with the epoch's claim may be in a copy that was cut short within a file.
+	claim := sync.OnceValue(func() *pb.Ledger { return readClaim(ctx, st, stored) })
+	named := sync.OnceValue(func() uint64 { return newestWhole(ctx, st, stored, nil) })
+	ended := sync.OnceValue(func() uint64 { return newestWhole(ctx, st, stored, Dirs(claim())) })
+	whole := func(dir string) uint64 {
+		if slices.Contains(claim().GetTombstones(), dir) {
+			return ended()
+		}
+		return named()
+	}
 	failed.note(logDir, compact(ctx, st, stored))
 	for _, d := range drains {
 		if inUse[d.Dir] || d.Number > lastDrain {
@@ -35,7 +45,7 @@ func Sweep(ctx context.Context, st store.Store, stored *pb.Ledger, lastDrain uin
 		case d.ID <= stored.ResetAt, !slices.ContainsFunc(names, manifestName.MatchString):
 			err = removeDrain(ctx, st, d.Dir, names)
 		case !slices.Contains(stored.Tombstones, d.Dir):
-		case d.ID < stored.Floor && d.ID > whole():
+		case d.ID < stored.Floor && d.ID > whole(d.Dir):
 			err = errNoSuccessor
 		default:
 			err = removeDrain(ctx, st, d.Dir, names)
@@ -51,16 +61,35 @@ func Sweep(ctx context.Context, st store.Store, stored *pb.Ledger, lastDrain uin
 // errNoSuccessor keeps a tombstone from taking effect in a copy of the store that lacks the files which it was written for.
 var errNoSuccessor = errors.New("no later checkpoint has all its files in the store; `kedge recover` lists this one again")
 
-// newestWhole returns the ID of the newest of stored's checkpoints whose files can all be found, or 0.
-func newestWhole(ctx context.Context, st store.Store, stored *pb.Ledger) uint64 {
+// readClaim returns the entry that began stored's epoch, or stored itself if that cannot be read.
+func readClaim(ctx context.Context, st store.Store, stored *pb.Ledger) *pb.Ledger {
+	if n := len(stored.Claims); n > 0 {
+		if claim, err := ReadEntry(ctx, st, stored.Claims[n-1]); err == nil {
+			return claim
+		}
+	}
+	return stored
+}
+
+// newestWhole returns the ID of the newest of stored's checkpoints whose files can all be found, or 0. In the doubted directories, none may be cut short.
+func newestWhole(ctx context.Context, st store.Store, stored *pb.Ledger, doubted []string) uint64 {
 	for _, d := range slices.Backward(stored.Durable) {
 		if record, err := ReadManifest(ctx, st, d); err != nil {
 			continue
-		} else if lacking, err := MissingBundles(ctx, st, d.Dir, record); err == nil && len(lacking) == 0 {
+		} else if lacking, err := MissingBundles(ctx, st, d.Dir, record); err == nil && len(lacking) == 0 && (!slices.Contains(doubted, d.Dir) || allEnd(ctx, st, d.Dir, record)) {
 			return d.Id
 		}
 	}
 	return 0
+}
+
+func allEnd(ctx context.Context, st store.Store, dir string, record *pb.Record) bool {
+	for position, b := range record.Bundles {
+		if bundle.CheckEnd(bundle.InStore(ctx, st, BundleKey(dir, position, b.Id))) != nil {
+			return false
+		}
+	}
+	return true
 }
 
 // Undeleted is the error of a sweep that has done all its work, except in Dirs.

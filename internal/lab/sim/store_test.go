@@ -77,6 +77,12 @@ func (s *storeClient) Create(_ context.Context, key string, data []byte) error {
 	})
 }
 
+// Read is asked only for the end of a bundle, and no simulated file is cut short.
+func (s *storeClient) Read(ctx context.Context, key string, _, _ int64) (io.ReadCloser, error) {
+	_, err := s.Get(ctx, key)
+	return io.NopCloser(strings.NewReader("KEDGEBDL")), err
+}
+
 func (s *storeClient) Get(_ context.Context, key string) (data []byte, err error) {
 	err = s.do(func() error {
 		var exists bool

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -28,6 +30,7 @@ type knownStore struct {
 	credentials *tls.Config
 	identity    []byte
 	location    string
+	path        string // as the user gave it, but absolute
 }
 
 // name differs for a copy of the store, and for a new store in the same place.
@@ -49,7 +52,7 @@ func (a *Agent) connect(ctx context.Context) (knownStore, string, error) {
 		if err == nil {
 			records, err := a.held.Mount(known.name())
 			if err == nil && a.held.Disk != nil {
-				if err := a.held.Disk.NoteStore(known.location); err != nil { // a full disk must still be restored from
+				if err := a.held.Disk.NoteStore(known.location, known.path); err != nil { // a full disk must still be restored from
 					a.Log.Warn("cannot note in --dir where the store is", "error", err)
 				}
 			}
@@ -74,11 +77,16 @@ func (a *Agent) identify(ctx context.Context) (known knownStore, err error) {
 	if known.location, err = a.store.Location(ctx); err != nil {
 		return known, err
 	}
+	if known.path = known.location; !strings.Contains(a.config.Store, "://") {
+		if known.path, err = filepath.Abs(a.config.Store); err != nil {
+			return known, err
+		}
+	}
 	if !utf8.ValidString(known.location) {
 		return known, errcode.New(errcode.Invalid, "the store's path, %q, is not valid UTF-8: rename the directory, or give another --store", known.location)
 	}
 	if a.held.Disk != nil {
-		if unmounted := a.held.Disk.CheckNewStore(known.location); unmounted != nil {
+		if unmounted := a.held.Disk.CheckNewStore(known.location, known.path); unmounted != nil {
 			if _, err := creds.Load(ctx, a.store); errors.Is(err, fs.ErrNotExist) {
 				return known, unmounted
 			} else if err != nil {

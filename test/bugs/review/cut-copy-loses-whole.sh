@@ -1,0 +1,26 @@
+#!/bin/bash
+# shellcheck disable=SC2317,SC2154 # `within` calls functions, and lib.sh sets variables
+# As copy-in-place-loses-whole, but the second `cp` into the backup was cut short in the middle of a file: step 30 lacks a bundle, and step 40's last is short.
+# The store and the nodes are lost, the backup is moved to the store's path, and a queued job starts its agents.
+# Wrong: step 40 has all its names, so the agents delete step 20, the only checkpoint that is whole.
+# Right (format.md, "Copies and backups"): nothing whole is deleted, and after `kedge recover` the job can go on from step 20.
+# CONTROL=1: the copy ended just before that file, not in it.
+# shellcheck source-path=SCRIPTDIR source=../core/lib.sh disable=SC1091
+. "$(dirname "$0")/../core/lib.sh"
+for i in 0 1; do agent n$i r$i A --nodes 2; done; up 2
+run first "n0 n1" 20 durable 30 durable || nope "the first run"
+mkdir "$d/backup"; cp -a "$store"/checkpoints/1000000001-* "$d/backup"
+run second "n0 n1" 40 durable || nope "the second run"
+lacks() { ! compgen -G "$store/checkpoints/$1-*" >/dev/null; }
+within 30 lacks 1000000001 || nope "step 20 was not collected"
+stop n0 n1
+mv "$d/backup"/* "$store/checkpoints"
+rm "$store"/checkpoints/1000000002-*/01/*.bundle || nope "the backup"
+last=("$store"/checkpoints/1000000003-*/01/*.bundle)
+if [ -n "$CONTROL" ]; then rm "${last[0]}"; else truncate -c -s 128K "${last[0]}"; fi
+for i in 0 1; do agent m$i r$i B --nodes 2 --restore-wait 1s; done; up 2
+run third "m0 m1"; cat "$d/third"
+within 3 lacks 1000000001 && { op list; echo "the agents deleted step 20"; exit 1; }
+op recover; op rollback 1000000001 || exit 1
+run fourth "m0 m1"; cat "$d/fourth"
+[ "$(restored fourth)" = 20 ] || exit 1
