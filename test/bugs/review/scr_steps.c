@@ -7,7 +7,9 @@
  *   restart PATH,PATH...     reads them all, if there is a checkpoint
  *   delete NAME              tick                 waits until a second begins
  *   quit                     exits without SCR_Finalize
- *   lag                      all ranks but the first wait a second */
+ *   lag                      all ranks but the first wait a second
+ *   header                   from now on rank 0 also writes a file of its own in each dataset
+ *   reject                   rejects the checkpoint that is offered */
 #define _GNU_SOURCE
 #include <mpi.h>
 #include <stdbool.h>
@@ -21,6 +23,7 @@
 #include "scr.h"
 
 static int rank;
+static bool has_header;
 
 static bool route(const char *wanted, char path[SCR_MAX_FILENAME]) {
   char name[SCR_MAX_FILENAME];
@@ -28,7 +31,9 @@ static bool route(const char *wanted, char path[SCR_MAX_FILENAME]) {
   char *below = strstr(name, "//");
   if (below) *below = 0;
   if (SCR_Route_file(name, path) != SCR_SUCCESS) return false;
-  if (below) mkdir(path, 0700), strcat(path, below + 1);
+  char *slash = path + strlen(path);
+  if (below) strcat(path, below + 1);
+  for (; (slash = strchr(slash, '/')); *slash++ = '/') *slash = 0, mkdir(path, 0700);
   return true;
 }
 
@@ -58,6 +63,7 @@ static bool write_dataset(const char *verb, const char *name, const char *wanted
   bool torn = !strcmp(verb, "torn");
   SCR_Start_output(name, strcmp(verb, "checkpoint") ? SCR_FLAG_OUTPUT : SCR_FLAG_CHECKPOINT);
   bool ok = use_shared(wanted, "a");
+  if (has_header && !rank) ok = ok && route("header", path) && fclose(fopen(path, "w")) == 0;
   FILE *file = !(torn && rank) && route(wanted, path) ? fopen(path, "w") : NULL;
   ok = file && fputs(name, file) >= 0 && fclose(file) == 0 && ok;
   if (torn) MPI_Finalize(), exit(0);
@@ -96,6 +102,8 @@ int main(int argc, char **argv) {
     if (!strcmp(verb, "quit")) return MPI_Finalize(), !ok;
     if (!strcmp(verb, "tick")) tick();
     else if (!strcmp(verb, "lag")) sleep(rank > 0);
+    else if (!strcmp(verb, "header")) has_header = true;
+    else if (!strcmp(verb, "reject")) ok &= SCR_Start_restart(path) == SCR_SUCCESS && SCR_Complete_restart(0) != SCR_SUCCESS;
     else if (!strcmp(verb, "open")) sprintf(path, "%s.%d", *word++, rank), show(path);
     else if (!strcmp(verb, "restart")) ok &= restart(*word++);
     else if (!strcmp(verb, "delete")) ok &= SCR_Delete(*word++) == SCR_SUCCESS;
