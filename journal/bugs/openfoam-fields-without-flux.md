@@ -1,7 +1,17 @@
-# OpenFOAM fields without flux
+# OpenFOAM was resumed without its flux, and gave another result
 
 Script: review/openfoam-fields-without-flux. A model that tested the second round of fixes to watched sets found it.
 
-**How it showed.** With writeObjects (U p), OpenFOAM is resumed from a directory without phi, and the job exits with 0 and another result than an unbroken run's.
+**How it showed.** `writeObjects` wrote `U` and `p` more often than the solver wrote its sets. After a crash icoFoam started from such a directory,
+made up `phi`, and exited with 0.
 
-The bug is open.
+**Cause.** Only the input's files could be required, and a hand-made input has no flux.
+
+**Fix.** In an OpenFOAM case, `phi` and `uniform/cumulativeContErr` are required once the program has written them. Until the first save, a directory is
+passed over if it has `U` with neither `phi` nor `rho`, or nothing beyond a hand-made input's fields. Requiring all of the fullest directory was
+considered and rejected: a function object that rarely coincides with the solver would make most whole sets look short.
+
+**Test.** The script and `TestOnlyTheSolversDirectoriesAreSaved`.
+
+**Cost.** A solver whose sets look like that has no checkpoint in its first hour. Such a directory is still saved if it comes more than an hour after the launch
+and before the solver's first, and so is a first one that has `phi` or `rho` too. A script that changes to a solver which writes less is stopped once, until `kedge unpin`.

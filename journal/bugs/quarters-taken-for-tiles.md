@@ -1,7 +1,14 @@
-# Quarters taken for tiles
+# Quarters are taken for tiles
 
 Script: review/quarters-taken-for-tiles. A model that tested the second round of fixes to watched sets found it.
 
-**How it showed.** A job that writes ocn.YEAR.QUARTER.nc under 'ocn.{time}.*' is ended at New Year.
+**How it showed.** A job that wrote `ocn.2030.4.nc` and then `ocn.2031.1.nc` under `ocn.{time}.*` was ended. Release 0.3.0 ran it.
 
-The bug is open.
+**Cause.** Four tiles that are written slowly have the same names and the same pace.
+
+**Fix.** The bug is open for quarters, and for months that count from 0, since 4 and 12 are likely numbers of tiles, and a tile that is saved as a set
+loses the others. The refusal names the way on, which is the pattern `ocn.{time}.nc`. Weeks, and days that count from 0, are now taken for dates.
+
+**Test.** The script, as an expected failure, and `TestPausesTellTilesFromTheCalendar`.
+
+**Cost.** Slow tiles whose last number is 52, 53 or 364 go unnoticed.

@@ -16,6 +16,7 @@ func TestPausesTellTilesFromTheCalendar(t *testing.T) {
 		tiles             bool
 	}{
 		{"o.%d.%02d.nc", 1, 12, 1, time.Minute, time.Minute, false},
+		{"o.%d.%02d.nc", 1, 52, 1, time.Minute, time.Minute, false},
 		{"o.2030%d.%02d.nc", 0, 23, 1, time.Minute, 2 * time.Minute, false},
 		{"o.2030%d.%02d.nc", 0, 23, 1, time.Second, time.Minute, true},
 		{"o.%d-01-01.%04d.nc", 0, 30, 10, time.Millisecond, time.Minute, true},

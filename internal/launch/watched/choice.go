@@ -23,6 +23,9 @@ func (s *sets) startFrom(paths []string) {
 		if n.key > newest {
 			newest, s.model.Start = n.key, map[string]bool{}
 		}
+		if s.seal != "" {
+			n.part = strings.TrimSuffix(n.part, ".gz") // the solver may write it either way
+		}
 		if n.key == newest {
 			s.model.Start[n.part] = false
 		}
@@ -133,7 +136,7 @@ func (s *sets) shape(c *set) (f shortfall) {
 	} else if lacking := s.lacking(c); len(lacking) > 0 && s.model.Doubt != "" {
 		return shortfall{why: "it has no " + lacking[0]}
 	} else if len(lacking) > 0 {
-		f = shortfall{"it has no " + lacking[0] + ", which the set that the job started from has", 2 + 2*s.model.Gap, true, true, true}
+		f = shortfall{"it has no " + lacking[0] + ", which the job's restart sets have", 2 + 2*s.model.Gap, true, true, true}
 		if slices.ContainsFunc(s.after(c), func(later *set) bool { return len(s.lacking(later)) < len(lacking) }) {
 			f.passes = math.MaxInt
 		}
@@ -195,11 +198,12 @@ func (s *sets) judge(c *set, sizes map[place]int64, run string) verdict {
 }
 
 // unsaved returns the newest set that should have been saved and is not, or nil. A program
-// may end with a set that has none of its restart files, if it has written such sets between others.
+// may end with a set that has none of its restart files, or only fields, if it has written such sets between others.
 func (s *sets) unsaved() *set {
 	required := len(s.model.required())
 	for _, c := range slices.Backward(s.open) {
-		if !s.isUnsealed(c) && (s.model.Gap == 0 || required == 0 || len(s.lacking(c)) < required || s.saved < 0) {
+		between := required > 0 && len(s.lacking(c)) == required || s.hasOnlyFields(c)
+		if !s.isUnsealed(c) && (s.model.Gap == 0 || !between || s.saved < 0) {
 			return c
 		}
 	}

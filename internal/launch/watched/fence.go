@@ -6,7 +6,7 @@ import (
 )
 
 // A node that thaws carries on with the order that it had, however old. Only the first watcher changes shared
-// directories, and every launch deletes the signs of earlier ones there before it changes anything else.
+// directories, and every launch deletes the signs of its job's earlier ones there before it changes anything else.
 // So the first watcher looks for its own signs before each change.
 
 // checkCurrent fails if a later launch has taken the directories over. It holds from begin to the end of prepare.

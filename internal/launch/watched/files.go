@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 )
 
@@ -46,14 +45,6 @@ func walk(dir string, visit func(path string, e fs.DirEntry) (enter bool)) error
 		}
 	}
 	return err
-}
-
-// scratchPrefix starts the names of files that do not outlast a launch.
-const scratchPrefix = ".kedge-scratch-"
-
-// scratchFor names a file in dir that stands for path.
-func scratchFor(dir, path string) string {
-	return filepath.Join(dir, fmt.Sprintf("%s%x", scratchPrefix, xxh3.HashString128(path).Bytes()))
 }
 
 // refresh has a network file system ask its server about a file, where the kernel can.

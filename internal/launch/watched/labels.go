@@ -34,6 +34,10 @@ type behind struct {
 }
 
 func (b behind) String() string {
+	if b.Past == rewritten {
+		return fmt.Sprintf("%s is not saved: it was written again after a set with a higher label; if it was only packed anew, do that after "+
+			"kedge run has ended, or under a name that --watch does not match; otherwise have the labels rise, or start a new job with a store of its own", b.Path)
+	}
 	return fmt.Sprintf("%s is not saved: it was written after a set with a higher label; have the labels rise, as steps and year-month-day do, "+
 		"or start a new job with a store of its own", b.Path)
 }
@@ -102,8 +106,8 @@ func (l *labels) met(m matcher, n name, w write) {
 		tiles = follows && !strings.HasSuffix(earlier, separator) && (len(pieces[3]) > 2 || twoWays && separator == ".")
 	} else if twoWays || separator != "." {
 		// A decimal time comes to a 9 before its whole part changes, and takes a while for each step.
-		// So do hours, days and months, which end elsewhere, but with no longer a pause than the others have.
-		calendar := slices.Contains([]int{12, 23, 28, 30, 31, 360, 365, 366}, before.last) && pause <= 4*before.longest
+		// So do hours, days, weeks and months, which end elsewhere, but with no longer a pause than the others have.
+		calendar := slices.Contains([]int{12, 23, 28, 30, 31, 52, 53, 360, 364, 365, 366}, before.last) && pause <= 4*before.longest
 		again := separator == "." && head != before.head && number == before.first && before.last > before.first
 		tiles = follows && pause < settleFor || again && before.last%10 != 9 && !calendar
 	}

@@ -221,7 +221,7 @@ func (l *lister) noteRemovals() {
 
 // Some programs remove a set as soon as the next is written, which is also when it is proven.
 // A second name keeps such a file until then. Others get none, as it costs two calls for each file.
-func (m matcher) held(path string) string { return scratchFor(m.dirOf(path), "held "+path) }
+func (m matcher) held(path string) string { return m.owner.scratchFor(m.dirOf(path), "held "+path) }
 
 // openOrHeld opens a set's file, under its second name if it has lost the first.
 func (m matcher) openOrHeld(path string) (*os.File, fs.FileInfo, error) {

@@ -124,11 +124,14 @@ func shorter(old []int64, bytes int64, moved, othersVary bool) shortfall {
 	return shortfall{}
 }
 
-// wrote notes that the program has written a part.
-func (m *model) wrote(part string) {
+// wrote notes that the program has written a part. One that is needed is required even if the job started without it.
+func (m *model) wrote(part string, needed bool) {
+	if m.Start == nil {
+		m.Start = map[string]bool{}
+	}
 	// A program that compresses its sets may start from one that is not.
 	_, same := m.Start[part]
-	if written, plain := m.Start[strings.TrimSuffix(part, ".gz")]; same || plain && !written {
+	if written, plain := m.Start[strings.TrimSuffix(part, ".gz")]; needed || same || plain && !written {
 		m.Start[part] = true
 	}
 }

@@ -63,6 +63,7 @@ type pattern struct {
 type matcher struct {
 	restart, output []pattern
 	naming          naming
+	owner           owner // of the scratch files, in a watcher
 }
 
 // name is what a path says, if it is a set's file or a directory on the way to one.

@@ -11,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -181,11 +180,11 @@ func (w *watcher) prepare(o order) (r report, err error) {
 	return r, err
 }
 
-// survey visits the sets' files in dir and the directories that lead to them, and deletes what an earlier launch left.
+// survey visits the sets' files in dir and the directories that lead to them, and deletes what an earlier launch of this job left.
 func (w *watcher) survey(dir string, visit func(path string, n name, isDir bool) (enter bool)) (err error) {
 	return cmp.Or(walk(dir, func(path string, e fs.DirEntry) bool {
 		n, ok := w.parse(path)
-		if strings.HasPrefix(e.Name(), scratchPrefix) && e.Name() != filepath.Base(w.sign(dir)) {
+		if w.owner.ownsScratch(e.Name()) && e.Name() != filepath.Base(w.sign(dir)) {
 			if err = cmp.Or(err, w.checkCurrent()); err == nil {
 				err = os.Remove(path)
 			}

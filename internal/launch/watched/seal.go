@@ -1,9 +1,11 @@
 package watched
 
 import (
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 )
@@ -39,25 +41,38 @@ func (s *sets) isUnsealed(c *set) bool {
 	return s.seal != ""
 }
 
-// isPremature tells the directories of writeObjects, which have the seal too, while no restart set is known. They have none
-// of a hand-made input's fields, or only some and no other. A solver that does the same loses no more than firstSetWait.
+// fieldOf is the name of a part's file, which OpenFOAM reads whether or not it is compressed.
+func fieldOf(part string) string { return strings.TrimSuffix(filepath.Base(part), ".gz") }
+
+// isCarried reports whether a part is state that a solver carries from step to step, and silently makes up if it is missing.
+// A hand-made input has none, but once the program has written one, every restart set needs it.
+func (s *sets) isCarried(part string) bool {
+	return s.seal != "" && (fieldOf(part) == "phi" || fieldOf(part) == "cumulativeContErr")
+}
+
+// hasOnlyFields reports whether a set has nothing of what the solver is known to carry.
+func (s *sets) hasOnlyFields(c *set) bool {
+	carried := len(where(s.model.required(), s.isCarried))
+	return carried > 0 && len(where(s.lacking(c), s.isCarried)) == carried
+}
+
+// isPremature tells the directories of writeObjects, which have the seal too, while no restart set is known. They have a velocity
+// without a flux or a density, or none of a hand-made input's fields, or nothing else. A solver that does the same loses no more than firstSetWait.
 func (s *sets) isPremature(c *set) bool {
-	if s.seal == "" || s.saved >= 0 || len(s.model.Start) == 0 || time.Since(s.launched) > firstSetWait {
+	if s.seal == "" || s.saved >= 0 || time.Since(s.launched) > firstSetWait {
 		return false
 	}
-	for part := range s.model.Start {
-		if s.isSeal(part) {
-			return false
-		}
-	}
 	var inputs, others int
+	has := map[string]bool{}
 	for at := range c.files {
-		_, same := s.model.Start[at.part]
-		if _, plain := s.model.Start[strings.TrimSuffix(at.part, ".gz")]; same || plain {
+		has[fieldOf(at.part)] = true
+		if _, input := s.model.Start[strings.TrimSuffix(at.part, ".gz")]; input && !s.isCarried(at.part) {
 			inputs++
 		} else if !s.isSeal(at.part) {
 			others++
 		}
 	}
-	return inputs == 0 || others == 0 && inputs < len(s.model.Start)
+	given := slices.DeleteFunc(slices.Collect(maps.Keys(s.model.Start)), s.isCarried)
+	handMade := len(given) > 0 && !slices.ContainsFunc(given, s.isSeal)
+	return has["U"] && !has["phi"] && !has["rho"] || handMade && (inputs == 0 || others == 0)
 }

@@ -158,8 +158,9 @@ func (s *Session) carer(node int, path string) int {
 
 // Restore puts the job's checkpoint in place, and returns the program's environment.
 func (s *Session) Restore(ctx context.Context) (env []string, err error) {
+	job := ownerOf(s.Store, s.Restart)
 	_, err = s.ask(ctx, func(i int) order {
-		return order{Verb: begin, Greeting: greeting{s.Patterns, s.Run, s.Store, s.Nodes[i].Socket, i, len(s.Nodes), s.NodeWait}}
+		return order{Verb: begin, Greeting: greeting{s.Patterns, s.Run, s.Store, s.Nodes[i].Socket, i, len(s.Nodes), s.NodeWait, job}}
 	})
 	if err != nil {
 		return nil, err
@@ -195,6 +196,8 @@ func (s *Session) Restore(ctx context.Context) (env []string, err error) {
 	}
 	if saved.Step < 0 {
 		s.sets.startFrom(start)
+	} else if m := s.sets.model; len(m.Start) > 0 && len(m.required()) == 0 {
+		s.Say("the set " + saved.Label + " shares no file name with the job's input; if the program cannot start from it, run `kedge reset` to start from the input again")
 	}
 	return []string{runVariable + "=" + s.Run, fmt.Sprint("KEDGE_RESTORED_STEP=", max(saved.Step, 0)), "KEDGE_RESTORED_SET=" + saved.Label}, err
 }

@@ -112,7 +112,7 @@ func (s *sets) note(node int, n name, w write) {
 			s.renames[w.Path]++
 			s.renamed(c, w.heard.Add(-w.Age))
 		}
-		s.model.wrote(n.part)
+		s.model.wrote(n.part, s.isCarried(n.part))
 		s.wentOn(w.ModifiedNs)
 	}
 	s.writes++

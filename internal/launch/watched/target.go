@@ -74,5 +74,5 @@ func (m matcher) inTarget(path string, do func(root *os.Root, name string) error
 // unfinished is where the file with this name in its target is put together. A watcher
 // of an earlier launch that thaws has another name for it.
 func (w *watcher) unfinished(name string) string {
-	return scratchFor(filepath.Dir(name), w.Run+"/"+filepath.Base(name))
+	return w.owner.scratchFor(filepath.Dir(name), w.Run+"/"+filepath.Base(name))
 }

@@ -150,13 +150,14 @@ func (w *watcher) observe(ctx context.Context, floor string, restored []string) 
 func (w *watcher) cares(dir string) bool { return w.Rank == 0 || !slices.Contains(w.shared, dir) }
 
 // sign is a file by which the other nodes tell whether they see the first one's dir.
-func (w *watcher) sign(dir string) string { return filepath.Join(dir, scratchPrefix+w.Run) }
+func (w *watcher) sign(dir string) string { return w.owner.scratch(dir, w.Run) }
 
 func (w *watcher) begin(g greeting) (err error) {
 	w.greeting = g
 	if w.matcher, err = g.compile(); err != nil {
 		return err
 	}
+	w.owner = g.Owner
 	for _, p := range w.restart {
 		p.dir, _ = filepath.Abs(p.dir)
 		if n, _ := p.match(w.Store); n.whole || n.label != "" {

@@ -54,6 +54,7 @@ type greeting struct {
 	Run, Store, Socket string
 	Rank, Size         int
 	NodeWait           time.Duration
+	Owner              owner
 }
 
 // report is a watcher's answer to an order, or else only its news.
