@@ -9,4 +9,4 @@ Script: review/mapped-set-called-unread. A model that checked the fixes of the r
 **Fix.** The watcher also looks for the restored files among the mappings of the program's processes. It goes by directory and inode, since the next set may
 have taken the name by then. A shared writable mapping does not count, because a program that starts over may write a slot through one.
 
-**Test.** The script. **Cost.** A look at `/proc` when the first set of a launch is due.
+**Test.** The script. **Cost.** A look at `/proc` when the first set of a launch is due. At each launch, every node also looks up as many as 128 shared restart files, once each.

@@ -98,12 +98,13 @@ type identity struct {
 	inode uint64
 }
 
+// identify looks each file up only once, since every node does so for the shared ones. None is a link.
 func identify(paths []string) map[identity]bool {
 	files := map[identity]bool{}
 	for _, path := range paths {
 		absolute, _ := filepath.Abs(path)
-		if resolved, err := filepath.EvalSymlinks(absolute); err == nil {
-			files[identity{filepath.Dir(resolved), stampOf(resolved).inode}] = true
+		if dir, err := filepath.EvalSymlinks(filepath.Dir(absolute)); err == nil {
+			files[identity{dir, stampOf(path).inode}] = true
 		}
 	}
 	return files
