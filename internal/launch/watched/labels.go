@@ -34,12 +34,12 @@ type behind struct {
 }
 
 func (b behind) String() string {
-	if b.Past == rewritten {
-		return fmt.Sprintf("%s is not saved: it was written again after a set with a higher label; if it was only packed anew, do that after "+
-			"kedge run has ended, or under a name that --watch does not match; otherwise have the labels rise, or start a new job with a store of its own", b.Path)
-	}
-	return fmt.Sprintf("%s is not saved: it was written after a set with a higher label; have the labels rise, as steps and year-month-day do, "+
+	text := fmt.Sprintf("%s is not saved: it was written after a set with a higher label; have the labels rise, as steps and year-month-day do, "+
 		"or start a new job with a store of its own", b.Path)
+	if b.Past == rewritten {
+		text += "; if the file was only packed anew, do that after kedge run has ended, or under a name that --watch does not match"
+	}
+	return text
 }
 
 func newLabels(restored string) labels {
