@@ -50,9 +50,11 @@ bool persistent_open(unsigned id) {
   return settings_number("VELOC_PERSISTENT_INTERVAL", &interval_s) && (!named || absolute(named, directory));
 }
 
-static bool persistent_path(const char *name, int version, char path[PATH_MAX]) {
-  return print_path(path, "%s/%s-%u-%d.dat", directory, name, own_id, version);
+static bool path_for(unsigned id, const char *name, int version, char path[PATH_MAX]) {
+  return print_path(path, "%s/%s-%u-%d.dat", directory, name, id, version);
 }
+
+static bool persistent_path(const char *name, int version, char path[PATH_MAX]) { return path_for(own_id, name, version, path); }
 
 /* Returns whether the name was new to this run. */
 static bool note_understood(const char *name) {
@@ -307,22 +309,56 @@ static bool is_only_link(const char *name, int version, struct entries *later) {
   return entries_add(later, file);
 }
 
+/* The processes that have a file of any version. */
+static bool list_ids(const char *name, struct entries *ids) {
+  size_t length = strlen(name);
+  DIR *dir = opendir(directory);
+  bool ok = true;
+  for (struct dirent *e; ok && dir && (e = readdir(dir));) {
+    unsigned id;
+    int end = 0;
+    if (!strncmp(e->d_name, name, length)) sscanf(e->d_name + length, "-%u-%*u.dat%n", &id, &end);
+    if (!end || e->d_name[length + end]) continue;
+    size_t i = 0;
+    while (i < ids->count && ids->at[i].id != (int)id) i++;
+    ok = i < ids->count || entries_add(ids, (struct entry){.id = (int)id});
+  }
+  if (dir) closedir(dir);
+  return ok;
+}
+
+/* It goes by the links and notes alone, since another process's file may be on that one's node. */
+static bool is_saved_by_all(const char *name, int version, const struct entries *ids) {
+  for (size_t i = 0; i < ids->count; i++) {
+    char link[PATH_MAX];
+    struct stat info;
+    if (!path_for((unsigned)ids->at[i].id, name, version, link) || lstat(link, &info) != 0) return false;
+    if (!S_ISLNK(info.st_mode)) continue;
+    struct writer w = writer_behind(directory, link);
+    if (w.state != NOT_NOTED && !(w.state == SAVED && was_placed_by(&w, name, version))) return false;
+  }
+  return true;
+}
+
 int persistent_find(const char *name, int limit, bool *any) {
-  struct entries later = {0};
+  struct entries later = {0}, lone = {0};
   int found = -1;
   *any = *directory && !dropin_everywhere(dropin.rank != 0 || newest_listed(name, limit, true) < 0);
-  for (int version = limit; *directory; version--) {
-    /* Lone processes all pass over a version that none of them has seen saved. */
-    if (dropin.rank == 0) version = newest_listed(name, version, dropin.comm == MPI_COMM_NULL);
+  bool ok = *directory && (dropin.comm != MPI_COMM_NULL || list_ids(name, &lone));
+  for (int version = limit; ok; version--) {
+    if (dropin.rank == 0) version = newest_listed(name, version, false);
     if (dropin.comm != MPI_COMM_NULL) MPI_Bcast(&version, 1, MPI_INT, 0, dropin.comm);
     if (version < 0) break;
-    if (dropin_everywhere(is_only_link(name, version, &later) && read_version(name, version, NULL)) && is_of_one_run(name, version)) {
+    /* Lone processes read one directory, so they all pass over the same versions. */
+    bool only_link = is_only_link(name, version, &later), agreed = is_saved_by_all(name, version, &lone);
+    if (agreed && dropin_everywhere(only_link && read_version(name, version, NULL)) && is_of_one_run(name, version)) {
       found = version;
       break;
     }
     dropin_tell("version %d of %s in %s is not whole for every rank", version, name, directory);
-    if (dropin.comm == MPI_COMM_NULL) break; /* the others would not follow */
+    if (agreed && dropin.comm == MPI_COMM_NULL) break; /* the others would not follow */
   }
   entries_clear(&later);
+  entries_clear(&lone);
   return found;
 }
