@@ -79,6 +79,17 @@ static bool is_at_or_above(const char *dir, const char *path) {
   return realpath(path, real) && !strncmp(real, dir, length) && (length == 1 || !real[length] || real[length] == '/');
 }
 
+/* Whether the store's name may lead through a symbolic link. */
+static bool leads_to_store(const char *link) {
+  char real[PATH_MAX], name[PATH_MAX];
+  if (!getenv("KEDGE_STORE") || !realpath(link, real)) return false;
+  for (char *end = name + snprintf(name, sizeof name, "%.*s", PATH_MAX - 1, getenv("KEDGE_STORE")); end; end = strrchr(name, '/')) {
+    *end = 0;
+    if (is_at_or_above(real, name)) return true;
+  }
+  return false;
+}
+
 static bool sweep(const struct dataset *d, const char *routed, const struct list *paths, bool all) {
   char own[SCR_MAX_FILENAME], root[PATH_MAX], store[PATH_MAX];
   if (!getenv("KEDGE_STORE") || !realpath(getenv("KEDGE_STORE"), store)) *store = 0;
@@ -91,7 +102,8 @@ static bool sweep(const struct dataset *d, const char *routed, const struct list
   for (FTSENT *entry; ok && (entry = fts_read(walk));) {
     char key[KEY_BYTES + PATH_MAX];
     snprintf(key, sizeof key, "%s%s", routed, entry->fts_path + strlen(root));
-    if (!strncmp(entry->fts_name, ".kedge-", strlen(".kedge-")) || !strcmp(entry->fts_path, store)) fts_set(walk, entry, FTS_SKIP);
+    bool is_store = entry->fts_info == FTS_SL ? leads_to_store(entry->fts_path) : !strcmp(entry->fts_path, store);
+    if (is_store || !strncmp(entry->fts_name, ".kedge-", strlen(".kedge-"))) fts_set(walk, entry, FTS_SKIP);
     else if (!list_find(paths, hash_of(key), sizeof(uint64_t))) ok = sweep_entry(d, key, entry, all);
   }
   if (walk) fts_close(walk);

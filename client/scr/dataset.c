@@ -6,6 +6,7 @@
 #include <stdarg.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <time.h>
 #include <unistd.h>
 
 static const char RECORD[] = "scr1";
@@ -92,11 +93,23 @@ bool dataset_written_path(const struct dataset *d, const char *key, char path[SC
   return d->where == STAGED ? staged_path(d, &routed, path) : own_path(key, path);
 }
 
+static int64_t last_second_ns; /* no earlier dataset's file has a later second */
+
+void dataset_note_time(void) {
+  struct timespec now;
+  clock_gettime(CLOCK_REALTIME, &now);
+  last_second_ns = now.tv_sec * SECOND_NS;
+}
+
 /* A file is known by its size and time, so it must not get those of the one that it replaces. */
 static bool prepare_own_path(struct dataset *d, const char *key) {
   char own[SCR_MAX_FILENAME];
   struct stat info;
-  if (d->where == STAGED && own_path(key, own) && stat(own, &info) == 0) outwait_stamp(dropin_mtime_ns(&info));
+  if (d->where == STAGED && own_path(key, own) && stat(own, &info) == 0) {
+    outwait_stamp(dropin_mtime_ns(&info));
+    /* A directory's time says nothing of the files below it, and they may be too many for each rank to look at. */
+    if (S_ISDIR(info.st_mode) && !info.st_mtim.tv_nsec) outwait_stamp(last_second_ns);
+  }
   return d->where != IN_PLACE || output_announce(d, key);
 }
 

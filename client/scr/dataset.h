@@ -136,6 +136,8 @@ bool dataset_route_write(struct dataset *d, const char *name, char path[SCR_MAX_
 bool dataset_route_read(const struct dataset *d, const char *name, char path[SCR_MAX_FILENAME]);
 /* Whether a name that could not be routed would be, were the files at their own paths. */
 bool dataset_could_route(const struct dataset *d, const char *name);
+/* Says that every earlier dataset has been written by now. */
+void dataset_note_time(void);
 /* Where the program was told to write a routed path. */
 bool dataset_written_path(const struct dataset *d, const char *key, char path[SCR_MAX_FILENAME]);
 bool dataset_commit(const struct dataset *d, bool wait);

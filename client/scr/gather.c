@@ -132,6 +132,7 @@ static bool can_be_held(const struct dataset *d) {
 
 bool dataset_gather(struct dataset *d, bool valid) {
   char *repeats = find_repeats(d);
+  dataset_note_time();
   if (!repeats) return false;
   d->shared = !dropin_everywhere(!memchr(repeats, true, argz_count(d->keys.argz, d->keys.bytes)));
   dataset_compare_ranks(d);

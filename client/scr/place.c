@@ -126,6 +126,15 @@ bool dataset_place_unsaved(struct dataset *d) {
   return true;
 }
 
+/* A path outside the prefix is the same in a copy of the job, and the first job would take a write there for an edit. */
+static bool may_write(const struct dataset *d, const struct file *f) {
+  char own[SCR_MAX_FILENAME];
+  if (is_below_prefix(f->key) || !is_of_another_job(d)) return true;
+  return own_path(f->key, own) &&
+         dropin_fail("%s belongs to the job in %s, of which this is a copy, since it is outside SCR_PREFIX; if that job is over, rename its directory",
+                     own, d->home);
+}
+
 static bool is_at_hand(const struct dataset *d, const struct file *f) { return S_ISDIR(f->mode) || is_staged(d, f) || examine(d, f) & (SAME | EDIT); }
 
 bool dataset_stage_from_aside(const struct dataset *d) {
@@ -133,6 +142,8 @@ bool dataset_stage_from_aside(const struct dataset *d) {
   bool whole = true, ok = true;
   FOR_EACH_FILE(f, d) whole = whole && (is_at_hand(d, &f) || find_aside(&f, kept));
   if (!dropin_everywhere(whole)) return true;
+  FOR_EACH_FILE(f, d) ok = ok && (is_at_hand(d, &f) || may_write(d, &f));
+  if (!dropin_everywhere(ok)) return false;
   FOR_EACH_FILE(f, d)
     if (ok && !is_at_hand(d, &f) && find_aside(&f, kept))
       ok = staged_path(d, &f, staged) && dropin_make_parents(staged) && (rename(kept, staged) == 0 || dropin_fail("move %s to %s: %m", kept, staged));
@@ -140,12 +151,14 @@ bool dataset_stage_from_aside(const struct dataset *d) {
 }
 
 bool dataset_finish_placing(struct dataset *d) {
-  bool whole = true, begun = false;
+  bool whole = true, begun = false, ok = true;
   FOR_EACH_FILE(f, d) {
     whole = whole && is_at_hand(d, &f);
     begun |= is_staged(d, &f) || writer_of(f.key).token == d->token;
   }
   if (!dropin_everywhere(whole) || !on_any_rank(begun)) return true;
+  FOR_EACH_FILE(f, d) ok = ok && (!(is_staged(d, &f) || is_routed_directory(d, &f)) || may_write(d, &f));
+  if (!dropin_everywhere(ok)) return false;
   return place(d, (struct move){STAGED_FILES, EVERY_FILE, true, has_routed_directory(d) ? SWEEP_ALL : NO_SWEEP});
 }
 
@@ -165,15 +178,6 @@ static bool stage_copy(const struct dataset *d, const struct file *f) {
          dropin_copy(held, staged, f->mode) &&
          (utimensat(AT_FDCWD, staged, (struct timespec[]){{0, UTIME_OMIT}, written}, 0) == 0 || dropin_fail("stamp %s: %m", staged)) &&
          dropin_sync(staged);
-}
-
-/* A path outside the prefix is the same in a copy of the job, and the first job would take a write there for an edit. */
-static bool may_write(const struct dataset *d, const struct file *f) {
-  char own[SCR_MAX_FILENAME];
-  if (is_below_prefix(f->key) || !is_of_another_job(d)) return true;
-  return own_path(f->key, own) &&
-         dropin_fail("%s belongs to the job in %s, of which this is a copy, since it is outside SCR_PREFIX; if that job is over, rename its directory",
-                     own, d->home);
 }
 
 static bool has_result(const struct dataset *d) {

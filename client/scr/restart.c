@@ -255,6 +255,7 @@ bool restart_open(const char *current, bool publish, bool may_share) {
   restart = (__typeof__(restart)){.publish = publish, .may_share = may_share};
   snprintf(restart.current, sizeof restart.current, "%s", current ? current : "");
   identify_prefix();
+  dataset_note_time();
   kedge_info_t info;
   int code = dataset_probe(&info, &(size_t){0});
   if (!dropin_everywhere(code >= 0) || !choose_token() || !output_abandon() || !writers_load()) return false;

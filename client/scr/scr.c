@@ -17,6 +17,7 @@ static struct {
   struct dataset writing;
   const struct dataset *reading;
   char missed[SCR_MAX_FILENAME]; /* the last name that it does not have */
+  bool has_routed;               /* during this restart */
   int flags;
   const char *refusal; /* why what is being written may replace nothing */
   bool valid;          /* no route of what is being written has failed */
@@ -121,6 +122,7 @@ static bool route(const char *name, char *path) {
   if (state.init_failed || state.misused) return dropin_fail("%s gets no path, since an earlier SCR call failed", name);
   if (!dropin.kedge || state.phase == IDLE) return copy_name(path, name);
   if (state.phase == WRITING) return dataset_route_write(&state.writing, name, path);
+  state.has_routed = true;
   if (dataset_route_read(state.reading, name, path)) return true;
   strcpy(state.missed, name);
   return false;
@@ -247,6 +249,7 @@ int SCR_Start_restart(char *name) {
   if (!offered) return result(dropin_tell("there is no checkpoint to restart from; ask SCR_Have_restart first"));
   state.phase = READING;
   *state.missed = 0;
+  state.has_routed = false;
   return SCR_SUCCESS;
 }
 
@@ -254,7 +257,8 @@ int SCR_Complete_restart(int valid) {
   if (!in_phase(READING, __func__)) return SCR_FAILURE;
   state.phase = IDLE;
   state.misused = false;
-  bool may_share = may_have_shared(state.reading), ok = restart_complete(valid, state.missed, may_share);
+  /* A program that asked for no path has not been given one out of reach. */
+  bool may_share = on_any_rank(state.has_routed) && may_have_shared(state.reading), ok = restart_complete(valid, state.missed, may_share);
   state.shares_files |= may_share && !ok;
   return result(ok);
 }
