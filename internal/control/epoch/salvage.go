@@ -180,7 +180,7 @@ func (s *salvage) relist(ctx context.Context, d *pb.DurableEntry) error {
 	}
 	if newest := len(entry.Durable) - 1; d.Id > max(entry.Floor, entry.ResetAt) && (newest < 0 || d.Id > entry.Durable[newest].Id) {
 		entry.Job, entry.Size = record.Job, record.Size
-	} else if record.Job != entry.Job {
+	} else if record.Job != entry.Job && entry.Job != "" {
 		return nil // from before a reset
 	}
 	for _, b := range record.Bundles {
