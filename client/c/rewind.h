@@ -16,6 +16,7 @@ struct mark {
   uint64_t inode; /* which tells a file that Kedge moved aside from a later one with the same bytes */
   int64_t summed; /* how many of the first bytes chain covers, in whole blocks */
   uint64_t chain; /* each block's sum, seeded with that of the block before */
+  int64_t held;   /* 1 if the rank itself was seen to keep the file open for writing */
 };
 
 #pragma GCC visibility push(hidden)
@@ -28,6 +29,12 @@ int kdg_rewind_output(const char *path, struct mark mark, char text[KEDGE_ERROR_
 int kdg_try_rewind(const char *path, struct mark mark, char text[KEDGE_ERROR_BYTES]);
 /* Puts a copy in the file's place, so that a process that still has it open can no longer add to it. */
 int kdg_renew_output(const char *path, char text[KEDGE_ERROR_BYTES]);
+
+/* Returns the last launch that claimed the file, or 0. */
+int64_t kdg_last_claim(const char *path);
+/* Claims a file for a launch with KEDGE_RENEW_OUTPUTS, renews it if asked, and rewinds it.
+ * It fails if another launch has claimed it since kdg_last_claim gave `claim`. */
+int kdg_reclaim_output(const char *path, struct mark mark, bool renews, int64_t claim, char text[KEDGE_ERROR_BYTES]);
 
 /* The steps of kdg_mark_output. A missing file gives an fd of -1, and no error. */
 int kdg_open_output(const char *path, int *fd, struct stat *info, char text[KEDGE_ERROR_BYTES]);

@@ -2,6 +2,7 @@
 #include "internal.h"
 #include "survey.h"
 
+#include <dirent.h>
 #include <sys/resource.h>
 
 /* How much a call waits to have summed. The rest is summed after it, for the next call's marks. */
@@ -17,6 +18,7 @@ struct followed {
   bool restored;  /* since it was last marked, so it may have been begun anew */
   bool unsynced, unnamed; /* its bytes, and its entry in the directory, may not be on the disk */
   int former_fd;          /* the file that had the name before, until it is synced */
+  int64_t claim;          /* as the trial of a restore found it */
 };
 
 static struct followed *followed(const struct item *item) { return (struct followed *)item->text; }
@@ -57,12 +59,39 @@ static int mark_file(const char *path, struct followed *f, int64_t *allowance, c
   if (code) return kdg_close(&fd), code;
   if (f->fd >= 0 && fd >= 0 && is_same_file(f->fd, &info)) kdg_close(&fd);
   else f->former_fd = f->fd, f->fd = fd, f->unnamed |= f->former_fd >= 0 || now.inode != before.inode;
-  f->mark = now;
+  now.held = before.held, f->mark = now;
   code = judge_change(path, f, before, why);
   f->restored = false;
   *allowance -= kdg_sum_further(f->fd, &f->mark, *allowance);
   spare_descriptor(&f->fd);
   return code;
+}
+
+/* Lists the files that the program has open for writing. Even from the clerk, /proc/self has the program's descriptors. */
+static void list_written(struct items *written) {
+  DIR *fds = opendir("/proc/self/fd");
+  for (const struct dirent *e; fds && (e = readdir(fds));) {
+    char name[PATH_MAX];
+    struct stat link;
+    ssize_t bytes = readlinkat(dirfd(fds), e->d_name, name, sizeof name - 1);
+    if (bytes <= 0 || *name != '/' || fstatat(dirfd(fds), e->d_name, &link, AT_SYMLINK_NOFOLLOW) || !(link.st_mode & S_IWUSR)) continue;
+    name[bytes] = 0;
+    kdg_add(written, name);
+  }
+  if (fds) closedir(fds);
+}
+
+static void note_held(const struct items *files) {
+  struct items written = {0};
+  bool looked = false;
+  for (const struct item *i = files->at; i < files->at + files->count; i++) {
+    struct followed *f = followed(i);
+    char real[PATH_MAX];
+    if (!f->listed || f->mark.held || f->mark.bytes == NO_OUTPUT) continue;
+    if (!looked) list_written(&written), looked = true;
+    f->reported.held = f->mark.held = kdg_find(&written, i->name) || (realpath(i->name, real) && kdg_find(&written, real));
+  }
+  kdg_free_items(&written);
 }
 
 /* EINVAL is from a file system that has nothing to sync. */
@@ -95,6 +124,7 @@ static void take_survey(void *survey) {
     if (code && !s->code) s->code = code, strcpy(s->error, why);
     followed(i)->reported = followed(i)->mark;
   }
+  note_held(&s->files);
   kdg_report(s->clerk);
   for (const struct item *i = first; i < end; i++) {
     if (!sync_file(i->name, followed(i)) && !s->gate.spoilt) {
@@ -151,11 +181,13 @@ int kdg_check_output(struct survey *s, const char *path) {
 
 static void trial_task(void *survey) {
   struct survey *s = survey;
+  followed(kdg_find(&s->files, s->path))->claim = kdg_last_claim(s->path);
   s->code = kdg_try_rewind(s->path, s->mark, s->error);
 }
 
 /* It leaves out the running sum, since the other ranks' restores would time out while a large file is read. */
 int kdg_try_restore(struct survey *s, const char *path, struct mark mark) {
+  if (!kdg_list_file(s, path)) return strcpy(s->error, "cannot look at the outputs: out of memory"), s->code = KEDGE_ESYSTEM;
   s->path = path, s->mark = (struct mark){.bytes = mark.bytes, .sum = mark.sum, .inode = mark.inode};
   return run_task(s, trial_task);
 }
@@ -164,10 +196,11 @@ static void restore_task(void *survey) {
   struct survey *s = survey;
   struct followed *f = followed(kdg_find(&s->files, s->path));
   kdg_close(&f->fd);
-  *f = (struct followed){.listed = true, .fd = -1, .former_fd = -1, .restored = true, .unsynced = true, .unnamed = true};
-  s->code = s->renew ? kdg_renew_output(s->path, s->error) : KEDGE_OK;
-  if (!s->code) s->code = kdg_rewind_output(s->path, s->mark, s->error);
+  *f = (struct followed){.claim = f->claim, .listed = true, .fd = -1, .former_fd = -1, .restored = true, .unsynced = true, .unnamed = true};
+  /* A file that the rank did not hold may be written by its script or launcher, which has it open already, and would never write to a copy. */
+  s->code = kdg_reclaim_output(s->path, s->mark, s->renew && s->mark.held, f->claim, s->error);
   if (s->code || kdg_mark_output(s->path, WHOLE_OUTPUT, &f->mark, s->error)) return;
+  f->mark.held = s->mark.held;
   if (f->mark.bytes == s->mark.bytes && f->mark.sum == s->mark.sum) f->mark.summed = s->mark.summed, f->mark.chain = s->mark.chain;
 }
 
