@@ -5,3 +5,9 @@ Script: `test/bugs/review/numbered-outputs-end-job.sh`. A model that tested the 
 **How it showed.** Rank 0 appended to `probe1.txt` and `probe2.txt` after ranks 1 and 2 had begun the set. No set was saved, and the job was given up.
 
 **Cause.** Two names that differed by two ranks' numbers counted as proof that each rank wrote its own.
+
+**Fix.** The number counts as the writer's only if every rank that began the set on that node has such an output.
+
+**Tests.** The script. `rank-ahead-in-output.sh` shows that the rule still holds for a log of each rank.
+
+**Cost.** Where only some ranks keep a log, the writer is unknown again, as in 0.3.0 and in `rank-ahead-in-sole-output.sh`.

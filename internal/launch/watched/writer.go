@@ -6,7 +6,7 @@ import (
 )
 
 // writerJoined returns the latest that an output's writer can have begun a set. Whatever it wrote after that is of a later step.
-// The kernel does not name the writer, but outputs whose names differ only in the ranks' numbers do.
+// The kernel does not name the writer, but names do where every rank has an output, and they differ only in its number.
 func (t *timeline) writerJoined(path string, s *span) int {
 	began := map[int]int{}
 	for rank, at := range s.ranks {
@@ -19,12 +19,15 @@ func (t *timeline) writerJoined(path string, s *span) int {
 		if err != nil || began[own] == 0 {
 			continue
 		}
-		for other := range began {
-			for _, number := range []string{strconv.Itoa(other), fmt.Sprintf("%0*d", at[1]-at[0], other)} {
-				if other != own && t.outputs[path[:at[0]]+number+path[at[1]:]] != nil {
-					return began[own]
-				}
+		exists := func(number string) bool { return t.outputs[path[:at[0]]+number+path[at[1]:]] != nil }
+		each := len(began) > 1
+		for rank := range began {
+			if each = each && (exists(strconv.Itoa(rank)) || exists(fmt.Sprintf("%0*d", at[1]-at[0], rank))); !each {
+				break
 			}
+		}
+		if each {
+			return began[own]
 		}
 	}
 	return s.joined
