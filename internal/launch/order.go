@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,22 +23,31 @@ func hasNote(scratch, name string) bool {
 	return err == nil
 }
 
-// noteOrder leaves the note for one srun. It refuses one that would sort a list that is out of order: the next launch's will not be.
-func noteOrder(args []string, job []component, launched []string, scratch string) error {
+// keepOrder leaves the note for one srun, and returns its arguments. While the list is out of order, the srun must not sort it:
+// a distribution is left out, and one that cannot be made to follow the list is refused.
+func keepOrder(args []string, job []component, launched []string, scratch string) ([]string, error) {
 	all := programs(args)
 	if len(job) > 1 || len(all) == 1 && (rankOption(args) == 1 || all[0].number(nodeOptions...) == 1) { // one node has no order
-		return nil
-	}
-	if _, own := placesItself(args); !own && len(all) == 1 && all[0].withinNode() == "" && len(launched) <= maxListed &&
-		os.Getenv("SLURM_HOSTFILE") == filepath.Join(scratch, hostfileName) {
-		return os.WriteFile(filepath.Join(scratch, listFollowed), nil, 0o600)
-	}
-	if err := os.WriteFile(filepath.Join(scratch, listIgnored), nil, 0o600); err != nil {
-		return err
+		return args, nil
 	}
 	order := positions(job[0].hosts)
-	if !slices.IsSortedFunc(launched, func(a, b string) int { return order[a] - order[b] }) {
-		return errcode.New(errcode.Unsafe, "after a spare, this srun would start ranks beside other ranks' restart files; let the script fail, and its next launch will suit it")
+	sorted := slices.IsSortedFunc(launched, func(a, b string) int { return order[a] - order[b] })
+	_, own := placesItself(args)
+	if own && !sorted { // no order of the list would move its ranks
+		return args, nil
 	}
-	return nil
+	listable := !own && len(all) == 1 && len(launched) <= maxListed && os.Getenv("SLURM_HOSTFILE") == filepath.Join(scratch, hostfileName)
+	if listable && !sorted && all[0].withinNode() != "" {
+		fmt.Fprintln(os.Stderr, "kedge run: --distribution is left out, so that each rank stays with its files after a spare")
+		_, bare := all[0].cut(distributionOptions...)
+		bare.options = append([]string{"--distribution=arbitrary"}, bare.options...)
+		args = arguments([]program{bare})
+	}
+	if listable {
+		return args, os.WriteFile(filepath.Join(scratch, listFollowed), nil, 0o600)
+	}
+	if err := os.WriteFile(filepath.Join(scratch, listIgnored), nil, 0o600); err != nil || sorted {
+		return args, err
+	}
+	return nil, errcode.New(errcode.Unsafe, "after a spare, this srun would start ranks beside other ranks' restart files; give it one program and Kedge's hosts, or run it after kedge run")
 }

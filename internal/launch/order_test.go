@@ -10,11 +10,12 @@ import (
 
 func TestRanksStayWithLocalOutputsOnlyWhileEverySrunFollowsTheList(t *testing.T) {
 	job, sorted, spared := []component{{hosts: hostRange("n", 4)}}, []string{"n0", "n1", "n2"}, []string{"n0", "n3", "n2"}
-	for _, sorting := range []string{"-n 2 true : -n 1 true", "-m block:cyclic true", "--nodelist=n1,n2 true"} {
+	for _, sorting := range []string{"-n 2 true : -n 1 true", "--nodelist=n1,n2 true"} {
 		s := &site{scratch: t.TempDir()}
 		t.Setenv("SLURM_HOSTFILE", filepath.Join(s.scratch, hostfileName))
 		srun := func(args string, launched []string) error {
-			return noteOrder(strings.Fields(args), job, launched, s.scratch)
+			_, err := keepOrder(strings.Fields(args), job, launched, s.scratch)
+			return err
 		}
 		s.localOutputs.Store(true)
 		require.NoError(t, srun("-n 1 -w n1 true", sorted))
@@ -24,8 +25,30 @@ func TestRanksStayWithLocalOutputsOnlyWhileEverySrunFollowsTheList(t *testing.T)
 		s.localOutputs.Store(false)
 		require.False(t, s.ranksMustStay())
 		s.localOutputs.Store(true)
-		require.ErrorContains(t, srun(sorting, spared), "other ranks' restart files")
-		require.False(t, s.ranksMustStay())
+		if strings.Contains(sorting, " : ") {
+			require.ErrorContains(t, srun(sorting, spared), "other ranks' restart files")
+			require.False(t, s.ranksMustStay())
+		} else {
+			require.NoError(t, srun(sorting, spared))
+			require.True(t, s.ranksMustStay())
+		}
 		require.NoError(t, srun(sorting, sorted))
+		require.False(t, s.ranksMustStay())
 	}
+}
+
+func TestADistributionYieldsToAListThatIsOutOfOrder(t *testing.T) {
+	scratch, job, spared := t.TempDir(), []component{{hosts: hostRange("n", 4)}}, []string{"n0", "n3", "n2"}
+	t.Setenv("SLURM_HOSTFILE", filepath.Join(scratch, hostfileName))
+	s := &site{scratch: scratch}
+	s.localOutputs.Store(true)
+	args, err := keepOrder(strings.Fields("-m block:cyclic true"), job, []string{"n0", "n1", "n2"}, scratch)
+	require.NoError(t, err)
+	require.Equal(t, strings.Fields("-m block:cyclic true"), args)
+	require.True(t, s.ranksMustStay())
+	args, err = keepOrder(strings.Fields("-m block:cyclic true"), job, spared, scratch)
+	require.NoError(t, err)
+	_, hosts, err := placeStep(args, job, spared, scratch)
+	require.NoError(t, err)
+	require.Equal(t, spared, hosts)
 }

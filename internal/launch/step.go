@@ -37,7 +37,7 @@ func Step(scratch, srun string, args []string) error {
 		return err
 	}
 	launched := strings.Fields(string(text))
-	if err := noteOrder(args, job, launched, scratch); err != nil {
+	if args, err = keepOrder(args, job, launched, scratch); err != nil {
 		return err
 	}
 	args, hosts, err := placeStep(exporting(args, os.Environ()), job, launched, scratch)
