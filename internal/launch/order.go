@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"halyard.example/kedge/internal/base/errcode"
 )
 
@@ -15,7 +17,20 @@ const listFollowed, listIgnored = "list-followed", "list-ignored"
 // ranksMustStay reports whether a script's order has to yield. Only restart files move with their slots, so outputs on the
 // nodes need their ranks to stay. That is safe once the script has shown that its sruns take the hosts as they are listed.
 func (s *site) ranksMustStay() bool {
-	return s.localOutputs.Load() && hasNote(s.scratch, listFollowed) && !hasNote(s.scratch, listIgnored)
+	shown := s.localOutputs.Load() && hasNote(s.scratch, listFollowed) || s.stayed != 0 && s.stayed == s.scriptID()
+	return shown && !hasNote(s.scratch, listIgnored)
+}
+
+// stayingScript passes ranksMustStay on to the next `kedge run`, if that has the same command and allocation. It is 0 if they need not.
+func (s *site) stayingScript() uint64 {
+	if !s.ranksMustStay() {
+		return 0
+	}
+	return s.scriptID()
+}
+
+func (s *site) scriptID() uint64 {
+	return xxh3.HashString(fmt.Sprintf("%q %q", os.Getenv("SLURM_JOB_ID"), s.Command))
 }
 
 func hasNote(scratch, name string) bool {

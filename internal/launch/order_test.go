@@ -52,3 +52,15 @@ func TestADistributionYieldsToAListThatIsOutOfOrder(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, spared, hosts)
 }
+
+func TestOnlyTheSameScriptInTheSameAllocationInheritsThatRanksStay(t *testing.T) {
+	next := func(job, script string, stayed uint64) *site {
+		t.Setenv("SLURM_JOB_ID", job)
+		return &site{Config: &Config{Command: []string{"sh", script}}, scratch: t.TempDir(), stayed: stayed}
+	}
+	id := next("1", "a", 0).scriptID()
+	require.Zero(t, next("1", "a", 0).stayingScript())
+	require.Equal(t, id, next("1", "a", id).stayingScript())
+	require.False(t, next("2", "a", id).ranksMustStay())
+	require.False(t, next("1", "b", id).ranksMustStay())
+}

@@ -23,7 +23,7 @@ type poster struct {
 	done chan struct{}
 }
 
-func startPoster(ctx context.Context, location string) (*poster, error) {
+func startPoster(ctx context.Context, location string, ranksStay func() uint64) (*poster, error) {
 	st, err := store.Open(location)
 	if err != nil {
 		return nil, err
@@ -43,7 +43,7 @@ func startPoster(ctx context.Context, location string) (*poster, error) {
 				}
 			}
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), postTimeout)
-			if retry = nil; notice.Post(ctx, st, due.last, due.state, due.reason) != nil {
+			if retry = nil; notice.PostStaying(ctx, st, due.last, due.state, due.reason, ranksStay()) != nil {
 				retry = time.After(postRetry)
 			}
 			cancel()
@@ -70,17 +70,17 @@ func (p *poster) close() {
 }
 
 // lastRun reports whether the job's last `kedge run` finished, and whether it may have left ranks behind, as when
-// its own node died. A store that does not answer cannot deny that.
-func lastRun(ctx context.Context, location string) (finished, leftRunning bool) {
+// its own node died. A store that does not answer cannot deny that. ranksStay is what that run's site.stayingScript gave.
+func lastRun(ctx context.Context, location string) (finished, leftRunning bool, ranksStay uint64) {
 	st, err := store.Open(location)
 	if err != nil {
-		return false, true
+		return false, true, 0
 	}
 	defer st.Close()
 	ctx, cancel := context.WithTimeout(ctx, peekTimeout)
 	defer cancel()
 	n, err := notice.Last(ctx, st)
-	return n.GetState() == notice.Finished, err != nil || slices.Contains([]string{notice.Running, notice.Waiting, notice.OutOfNodes}, n.GetState())
+	return n.GetState() == notice.Finished, err != nil || slices.Contains([]string{notice.Running, notice.Waiting, notice.OutOfNodes}, n.GetState()), n.GetRanksStay()
 }
 
 // lastPost describes the end of a job.

@@ -50,12 +50,12 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 	defer func() { r.client.Close() }()
-	if r.poster, err = startPoster(ctx, r.Store); err != nil {
+	if r.poster, err = startPoster(ctx, r.Store, r.site.stayingScript); err != nil {
 		return Result{}, err
 	}
 	defer r.poster.close()
 	s := newSupervisor(r.Config, r.site.shape, runPrefix+strings.ToLower(rand.Text()[:10]), time.Now())
-	r.site.afterFinish, s.strays = lastRun(ctx, r.Store)
+	r.site.afterFinish, s.strays, r.site.stayed = lastRun(ctx, r.Store)
 	result, err := r.supervise(ctx, s)
 	// Even with no launch, the nodes may hold what an earlier one could not drain.
 	if err == nil && (s.launches > 0 || s.status != nil && s.status.Waiting == "") {

@@ -39,6 +39,7 @@ type site struct {
 	scratch    string // holds what a launcher reads at its start
 
 	afterFinish  bool        // the store's last `kedge run` finished
+	stayed       uint64      // what its stayingScript gave
 	localOutputs atomic.Bool // a watched job appends to files on its nodes
 }
 

@@ -289,8 +289,9 @@ type Notice struct {
 	State         string                 `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"` // running, waiting, finished, stopped, out-of-nodes or gave-up
 	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	UnixMs        int64                  `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	Run           uint64                 `protobuf:"varint,4,opt,name=run,proto3" json:"run,omitempty"` // the newest run's number at that time
-	Id            uint64                 `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`   // and the newest checkpoint's ID
+	Run           uint64                 `protobuf:"varint,4,opt,name=run,proto3" json:"run,omitempty"`                               // the newest run's number at that time
+	Id            uint64                 `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`                                 // and the newest checkpoint's ID
+	RanksStay     uint64                 `protobuf:"fixed64,6,opt,name=ranks_stay,json=ranksStay,proto3" json:"ranks_stay,omitempty"` // a hash of the Slurm job and the command, if a spare must move no other node's ranks
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -356,6 +357,13 @@ func (x *Notice) GetRun() uint64 {
 func (x *Notice) GetId() uint64 {
 	if x != nil {
 		return x.Id
+	}
+	return 0
+}
+
+func (x *Notice) GetRanksStay() uint64 {
+	if x != nil {
+		return x.RanksStay
 	}
 	return 0
 }
@@ -1089,13 +1097,15 @@ const file_status_proto_rawDesc = "" +
 	"\rranks_waiting\x184 \x01(\rR\franksWaiting\x12#\n" +
 	"\runanswered_ms\x185 \x01(\x03R\funansweredMs\x12-\n" +
 	"\x10store_free_bytes\x18\x1e \x01(\x03H\x00R\x0estoreFreeBytes\x88\x01\x01B\x13\n" +
-	"\x11_store_free_bytes\"q\n" +
+	"\x11_store_free_bytes\"\x90\x01\n" +
 	"\x06Notice\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x17\n" +
 	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12\x10\n" +
 	"\x03run\x18\x04 \x01(\x04R\x03run\x12\x0e\n" +
-	"\x02id\x18\x05 \x01(\x04R\x02id\"\xf9\x03\n" +
+	"\x02id\x18\x05 \x01(\x04R\x02id\x12\x1d\n" +
+	"\n" +
+	"ranks_stay\x18\x06 \x01(\x06R\tranksStay\"\xf9\x03\n" +
 	"\n" +
 	"NodeStatus\x12\"\n" +
 	"\x05hello\x18\x01 \x01(\v2\f.kedge.HelloR\x05hello\x12\x0e\n" +

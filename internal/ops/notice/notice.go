@@ -32,12 +32,17 @@ const key = "notice"
 
 // Post replaces the store's notice. last is the newest status that the caller has, or nil.
 func Post(ctx context.Context, st store.Store, last *pb.Status, state, reason string) error {
+	return PostStaying(ctx, st, last, state, reason, 0)
+}
+
+// PostStaying is Post for a launcher that has a value for the notice's RanksStay.
+func PostStaying(ctx context.Context, st store.Store, last *pb.Status, state, reason string, ranksStay uint64) error {
 	entry, err := ledger.Read(ctx, st)
 	if err != nil {
 		return err
 	}
 	n := &pb.Notice{
-		State: state, Reason: reason, UnixMs: time.Now().UnixMilli(),
+		State: state, Reason: reason, UnixMs: time.Now().UnixMilli(), RanksStay: ranksStay,
 		Run: max(entry.Run, last.GetRun().GetNumber()), Id: max(entry.Floor, entry.ResetAt),
 	}
 	for _, k := range last.GetCheckpoints() {
