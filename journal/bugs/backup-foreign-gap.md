@@ -7,3 +7,11 @@ made three checkpoints durable. When the old nodes joined again, two of those we
 
 **Cause.** A backup makes epoch numbers, and so IDs, come twice. Records were screened by their epoch's nonce, but the notices that
 a node keeps beside them had none, and were all believed.
+
+**Fix.** The leader marks the notices that it has a node keep with its epoch's number and nonce. Those of an epoch that the log
+never had are not learned, do not count as kept by that node, and are cleared from its disk. Notices of earlier releases have no
+mark, and are trusted as before, like their records.
+
+**Tests.** The script, and `TestNoticesOfAnEpochThatTheLogNeverHadAreNotBelievedOrKept`.
+
+**Cost.** One new field in a node's `records/gaps`. A pin that was missed in the abandoned epoch is no longer listed.

@@ -7,3 +7,10 @@ node joined. The job resumed from step 10 and was told that step 30 was saved. A
 
 **Cause.** When the roster forgot the two nodes, it said so only in the next store log entry, which was never written. The first
 commit cleared that mark, and the leader concluded that all had been heard.
+
+**Fix.** The catalog notes for the whole epoch that the roster forgot a node before the first save. Only a reset clears that. The
+save therefore waits until the store log has its gap, whenever the store stopped taking writes.
+
+**Tests.** The script.
+
+**Cost.** Such a job is told of no save until the store is back, as the manual already said.

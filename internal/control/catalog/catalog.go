@@ -193,7 +193,9 @@ func (c Catalog) changeMembers(change *pb.Entry_Members) {
 	}
 	staying := slices.DeleteFunc(slices.Clone(c.Members), func(m *pb.Member) bool { return leaving[m.Name] })
 	c.Members, c.NextChanged = append(staying, change.Join...), true
-	c.Next.Unheard = c.Next.Unheard || len(change.Forget) > 0 && !c.HasSaved && c.Next.Job != ""
+	if len(change.Forget) > 0 && !c.HasSaved && c.Next.Job != "" {
+		c.Next.Unheard, c.ForgotUnheard = true, true
+	}
 	slices.SortFunc(c.Members, byName)
 }
 
@@ -201,7 +203,7 @@ func (c Catalog) reset(command uint64) {
 	for len(c.Checkpoints) > 0 {
 		c.collect(c.Checkpoints[0].Record.Id)
 	}
-	c.Drain = &pb.Drain{}
+	c.Drain, c.ForgotUnheard = &pb.Drain{}, false
 	next := c.Next
 	c.LastId++ // so that every reset has a mark of its own
 	next.Job, next.Size, next.Floor, next.ResetAt, next.Unheard = "", 0, 0, c.LastId, false

@@ -18,8 +18,20 @@ func ListEpoch(claim *pb.Ledger) {
 // Foreign reports whether a record is of an epoch that entry's log never had, as after the store was put
 // back from a backup. Its ID then says nothing of whether it comes after the log's checkpoints.
 func Foreign(entry *pb.Ledger, record *pb.Record) bool {
-	return record.EpochNonce != 0 && record.EpochNonce != entry.Nonce && len(entry.Epochs) > 0 && EpochOf(record.Id) >= entry.Epochs[0].Number &&
-		!slices.ContainsFunc(entry.Epochs, func(e *pb.Epoch) bool { return e.Nonce == record.EpochNonce })
+	return foreignEpoch(entry, EpochOf(record.Id), record.EpochNonce)
+}
+
+func foreignEpoch(entry *pb.Ledger, number, nonce uint64) bool {
+	return nonce != 0 && nonce != entry.Nonce && len(entry.Epochs) > 0 && number >= entry.Epochs[0].Number &&
+		!slices.ContainsFunc(entry.Epochs, func(e *pb.Epoch) bool { return e.Nonce == nonce })
+}
+
+// Believed returns the notices that a node keeps, or nil if they are a foreign epoch's, whose IDs may name other checkpoints.
+func (c Catalog) Believed(kept *pb.Notices) *pb.Notices {
+	if foreignEpoch(c.Next, kept.GetEpoch().GetNumber(), kept.GetEpoch().GetNonce()) {
+		return nil
+	}
+	return kept
 }
 
 // PinsAnother reports whether a record's ID is that of a pin of another call, as it can be after a backup was put back.

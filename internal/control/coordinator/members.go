@@ -300,7 +300,7 @@ func (c *Coordinator) recall() {
 		c.adoptInherited(foreign)
 	}
 	unheard := func(n *node) bool { return n.hello.Incarnation == 0 || len(n.inherited) > 0 }
-	if !c.cat.AllHeard && c.cat.Recalled && !c.cat.Next.Unheard && !c.cat.Stored.Unheard && !slices.ContainsFunc(c.all, unheard) {
+	if !c.cat.AllHeard && c.cat.Recalled && !c.cat.ForgotUnheard && !c.cat.Stored.Unheard && !slices.ContainsFunc(c.all, unheard) {
 		c.log(&pb.Entry{Op: &pb.Entry_AllHeard{AllHeard: true}})
 	}
 }

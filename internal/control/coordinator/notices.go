@@ -20,8 +20,8 @@ type noticeState struct {
 func (c *Coordinator) learnNotices() {
 	var all []*pb.Notices
 	for _, n := range c.live {
-		if n.up.Notices.Len() > 0 {
-			all = append(all, n.up.Notices)
+		if kept := c.cat.Believed(n.up.Notices); kept.Len() > 0 {
+			all = append(all, kept)
 		}
 	}
 	// A record alone may be of a commit that was given up, after which the job went on
@@ -48,7 +48,7 @@ func (c *Coordinator) witnessNotices() {
 		c.askingNodes = true
 	}
 	keepsAll := func(n *node) bool {
-		return n.live() && catalog.Lacking(n.up.Notices, c.cat.Unstored).Len() == 0
+		return n.live() && catalog.Lacking(c.cat.Believed(n.up.Notices), c.cat.Unstored).Len() == 0
 	}
 	if c.askingNodes && !c.leavesUnstored() && c.mostOfRoster(keepsAll) {
 		c.log(&pb.Entry{Op: &pb.Entry_Witnessed{Witnessed: true}})
@@ -65,10 +65,14 @@ func (c *Coordinator) leavesUnstored() bool {
 	})
 }
 
-// noticesFor returns those that n is to keep, or nil for no change. It gives one up only once the store has it.
+// noticesFor returns those that n is to keep, or nil for no change. It gives one up only once the store has it, or if it is foreign.
 func (c *Coordinator) noticesFor(n *node) *pb.Notices {
 	if c.cat.Unwitnessed && !c.askingNodes {
 		return nil
 	}
-	return catalog.Unknown(c.cat.Stored, n.up.Notices, c.cat.Unstored)
+	notices := catalog.Unknown(c.cat.Stored, c.cat.Believed(n.up.Notices), c.cat.Unstored)
+	if notices.Len() > 0 {
+		notices.Epoch = &pb.Epoch{Number: c.cat.Epoch(), Nonce: c.cat.Stored.Nonce}
+	}
+	return notices
 }

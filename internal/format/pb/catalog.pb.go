@@ -74,21 +74,22 @@ func (Run_Standing) EnumDescriptor() ([]byte, []int) {
 }
 
 type Catalog struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Version     uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // entries applied
-	LastId      uint64                 `protobuf:"varint,2,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
-	Serial      uint64                 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`                      // the last run or drain number
-	Active      bool                   `protobuf:"varint,4,opt,name=active,proto3" json:"active,omitempty"`                      // no earlier epoch can still save
-	Recalled    bool                   `protobuf:"varint,5,opt,name=recalled,proto3" json:"recalled,omitempty"`                  // the records on the nodes' disks have been gathered
-	AllHeard    bool                   `protobuf:"varint,27,opt,name=all_heard,json=allHeard,proto3" json:"all_heard,omitempty"` // from every node that may have one of an earlier epoch
-	Checkpoints []*Checkpoint          `protobuf:"bytes,6,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`             // by rising ID
-	Collected   []uint64               `protobuf:"varint,7,rep,packed,name=collected,proto3" json:"collected,omitempty"`         // IDs of earlier epochs that must not be adopted again
-	Members     []*Member              `protobuf:"bytes,8,rep,name=members,proto3" json:"members,omitempty"`                     // by name
-	Absences    []*Absence             `protobuf:"bytes,40,rep,name=absences,proto3" json:"absences,omitempty"`                  // of nodes that are down, whether or not they are still members
-	Run         *Run                   `protobuf:"bytes,9,opt,name=run,proto3" json:"run,omitempty"`
-	EndedRuns   []string               `protobuf:"bytes,10,rep,name=ended_runs,json=endedRuns,proto3" json:"ended_runs,omitempty"`
-	Drain       *Drain                 `protobuf:"bytes,11,opt,name=drain,proto3" json:"drain,omitempty"`
-	Released    uint64                 `protobuf:"varint,26,opt,name=released,proto3" json:"released,omitempty"` // up to this durable checkpoint, the nodes keep only pins that the store lacks
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // entries applied
+	LastId        uint64                 `protobuf:"varint,2,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
+	Serial        uint64                 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`                                     // the last run or drain number
+	Active        bool                   `protobuf:"varint,4,opt,name=active,proto3" json:"active,omitempty"`                                     // no earlier epoch can still save
+	Recalled      bool                   `protobuf:"varint,5,opt,name=recalled,proto3" json:"recalled,omitempty"`                                 // the records on the nodes' disks have been gathered
+	AllHeard      bool                   `protobuf:"varint,27,opt,name=all_heard,json=allHeard,proto3" json:"all_heard,omitempty"`                // from every node that may have one of an earlier epoch
+	ForgotUnheard bool                   `protobuf:"varint,28,opt,name=forgot_unheard,json=forgotUnheard,proto3" json:"forgot_unheard,omitempty"` // the roster dropped such a node; unlike next.unheard, no save clears this
+	Checkpoints   []*Checkpoint          `protobuf:"bytes,6,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`                            // by rising ID
+	Collected     []uint64               `protobuf:"varint,7,rep,packed,name=collected,proto3" json:"collected,omitempty"`                        // IDs of earlier epochs that must not be adopted again
+	Members       []*Member              `protobuf:"bytes,8,rep,name=members,proto3" json:"members,omitempty"`                                    // by name
+	Absences      []*Absence             `protobuf:"bytes,40,rep,name=absences,proto3" json:"absences,omitempty"`                                 // of nodes that are down, whether or not they are still members
+	Run           *Run                   `protobuf:"bytes,9,opt,name=run,proto3" json:"run,omitempty"`
+	EndedRuns     []string               `protobuf:"bytes,10,rep,name=ended_runs,json=endedRuns,proto3" json:"ended_runs,omitempty"`
+	Drain         *Drain                 `protobuf:"bytes,11,opt,name=drain,proto3" json:"drain,omitempty"`
+	Released      uint64                 `protobuf:"varint,26,opt,name=released,proto3" json:"released,omitempty"` // up to this durable checkpoint, the nodes keep only pins that the store lacks
 	// What the store log should say. Its roster and durable list are filled in
 	// from members and checkpoints when an entry is made.
 	Next           *Ledger   `protobuf:"bytes,12,opt,name=next,proto3" json:"next,omitempty"`
@@ -178,6 +179,13 @@ func (x *Catalog) GetRecalled() bool {
 func (x *Catalog) GetAllHeard() bool {
 	if x != nil {
 		return x.AllHeard
+	}
+	return false
+}
+
+func (x *Catalog) GetForgotUnheard() bool {
+	if x != nil {
+		return x.ForgotUnheard
 	}
 	return false
 }
@@ -1890,14 +1898,15 @@ var File_catalog_proto protoreflect.FileDescriptor
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\rcatalog.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\fstatus.proto\x1a\rsession.proto\x1a\fupkeep.proto\"\x86\b\n" +
+	"node.proto\x1a\fstatus.proto\x1a\rsession.proto\x1a\fupkeep.proto\"\xad\b\n" +
 	"\aCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12\x16\n" +
 	"\x06serial\x18\x03 \x01(\x04R\x06serial\x12\x16\n" +
 	"\x06active\x18\x04 \x01(\bR\x06active\x12\x1a\n" +
 	"\brecalled\x18\x05 \x01(\bR\brecalled\x12\x1b\n" +
-	"\tall_heard\x18\x1b \x01(\bR\ballHeard\x123\n" +
+	"\tall_heard\x18\x1b \x01(\bR\ballHeard\x12%\n" +
+	"\x0eforgot_unheard\x18\x1c \x01(\bR\rforgotUnheard\x123\n" +
 	"\vcheckpoints\x18\x06 \x03(\v2\x11.kedge.CheckpointR\vcheckpoints\x12\x1c\n" +
 	"\tcollected\x18\a \x03(\x04R\tcollected\x12'\n" +
 	"\amembers\x18\b \x03(\v2\r.kedge.MemberR\amembers\x12*\n" +

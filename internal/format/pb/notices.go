@@ -14,7 +14,7 @@ func (x *Ledger) Notices() *Notices {
 
 // Upgraded returns a copy in which the pins that release 0.1.0 stored as gaps are pins.
 func (x *Notices) Upgraded() *Notices {
-	upgraded := &Notices{Missed: slices.Clone(x.GetMissed())}
+	upgraded := &Notices{Missed: slices.Clone(x.GetMissed()), Epoch: x.GetEpoch()}
 	for _, g := range x.GetGaps() {
 		if g.After == g.Before {
 			upgraded.Pins = append(upgraded.Pins, &PinnedCall{Id: g.Before, RunId: g.OldPinRunId, Seq: g.OldPinSeq})

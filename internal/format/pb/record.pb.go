@@ -762,6 +762,7 @@ type Notices struct {
 	Gaps          []*Gap                 `protobuf:"bytes,1,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	Pins          []*PinnedCall          `protobuf:"bytes,2,rep,name=pins,proto3" json:"pins,omitempty"`
 	Missed        []*MissedPin           `protobuf:"bytes,3,rep,name=missed,proto3" json:"missed,omitempty"`
+	Epoch         *Epoch                 `protobuf:"bytes,4,opt,name=epoch,proto3" json:"epoch,omitempty"` // the last that had a node keep them; absent before release 0.4.0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -813,6 +814,13 @@ func (x *Notices) GetPins() []*PinnedCall {
 func (x *Notices) GetMissed() []*MissedPin {
 	if x != nil {
 		return x.Missed
+	}
+	return nil
+}
+
+func (x *Notices) GetEpoch() *Epoch {
+	if x != nil {
+		return x.Epoch
 	}
 	return nil
 }
@@ -1812,12 +1820,13 @@ const file_record_proto_rawDesc = "" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12\x18\n" +
-	"\aearlier\x18\x03 \x01(\bR\aearlier\"z\n" +
+	"\aearlier\x18\x03 \x01(\bR\aearlier\"\x9e\x01\n" +
 	"\aNotices\x12\x1e\n" +
 	"\x04gaps\x18\x01 \x03(\v2\n" +
 	".kedge.GapR\x04gaps\x12%\n" +
 	"\x04pins\x18\x02 \x03(\v2\x11.kedge.PinnedCallR\x04pins\x12(\n" +
-	"\x06missed\x18\x03 \x03(\v2\x10.kedge.MissedPinR\x06missed\"\xa6\x01\n" +
+	"\x06missed\x18\x03 \x03(\v2\x10.kedge.MissedPinR\x06missed\x12\"\n" +
+	"\x05epoch\x18\x04 \x01(\v2\f.kedge.EpochR\x05epoch\"\xa6\x01\n" +
 	"\x03Gap\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x04R\x06before\x12#\n" +
@@ -1965,19 +1974,20 @@ var file_record_proto_depIdxs = []int32{
 	8,  // 10: kedge.Notices.gaps:type_name -> kedge.Gap
 	9,  // 11: kedge.Notices.pins:type_name -> kedge.PinnedCall
 	10, // 12: kedge.Notices.missed:type_name -> kedge.MissedPin
-	6,  // 13: kedge.Ledger.roster:type_name -> kedge.Member
-	11, // 14: kedge.Ledger.durable:type_name -> kedge.DurableEntry
-	8,  // 15: kedge.Ledger.gaps:type_name -> kedge.Gap
-	9,  // 16: kedge.Ledger.pinned_calls:type_name -> kedge.PinnedCall
-	10, // 17: kedge.Ledger.missed_pins:type_name -> kedge.MissedPin
-	12, // 18: kedge.Ledger.unfinished:type_name -> kedge.Unfinished
-	13, // 19: kedge.Ledger.pin_notes:type_name -> kedge.PinNote
-	14, // 20: kedge.Ledger.epochs:type_name -> kedge.Epoch
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	14, // 13: kedge.Notices.epoch:type_name -> kedge.Epoch
+	6,  // 14: kedge.Ledger.roster:type_name -> kedge.Member
+	11, // 15: kedge.Ledger.durable:type_name -> kedge.DurableEntry
+	8,  // 16: kedge.Ledger.gaps:type_name -> kedge.Gap
+	9,  // 17: kedge.Ledger.pinned_calls:type_name -> kedge.PinnedCall
+	10, // 18: kedge.Ledger.missed_pins:type_name -> kedge.MissedPin
+	12, // 19: kedge.Ledger.unfinished:type_name -> kedge.Unfinished
+	13, // 20: kedge.Ledger.pin_notes:type_name -> kedge.PinNote
+	14, // 21: kedge.Ledger.epochs:type_name -> kedge.Epoch
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }

@@ -1,0 +1,34 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+func TestNoticesOfAnEpochThatTheLogNeverHadAreNotBelievedOrKept(t *testing.T) {
+	s, _ := fallenBack(t, false)
+	s.restart()
+	s.pass(5 * time.Second)
+	id := s.c.cat.Checkpoints[0].Record.Id
+	s.ups[0].Notices = &pb.Notices{
+		Gaps:  []*pb.Gap{{After: id - 1, Before: id + 1}},
+		Pins:  []*pb.PinnedCall{{Id: id, RunId: "other", Seq: 1}},
+		Epoch: &pb.Epoch{Number: s.c.cat.Epoch(), Nonce: s.c.cat.Next.Nonce + 1},
+	}
+	s.c.nodes["a"].sent = nil
+	s.pass(5 * time.Second)
+	require.False(t, s.c.cat.Find(id).PassedOver)
+	require.False(t, s.c.cat.Pinned(id))
+	require.Zero(t, s.ups[0].Notices.Len())
+}
+
+func TestNodesKeepNoticesUnderTheirEpoch(t *testing.T) {
+	s, run := fallenBack(t, false)
+	s.save(run, 0, 1)
+	require.NotZero(t, s.ups[0].Notices.Len())
+	require.Equal(t, s.c.cat.Stored.Nonce, s.ups[0].Notices.Upgraded().GetEpoch().GetNonce())
+}
