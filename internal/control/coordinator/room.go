@@ -67,8 +67,8 @@ func (c *Coordinator) lacksRoom(p piece, bytes int64) bool {
 		has := slices.ContainsFunc(c.copies[p.Bundle.GetId()], func(h held) bool { return h.node == n && h.Synced })
 		return !has && usage.GetDiskCap() > 0 && usage.DiskUsed+bytes > usage.DiskCap
 	}
-	partners := slices.DeleteFunc(slices.Clone(p.node.partners), full)
-	return full(p.node) || len(partners) < len(p.node.partners) && 1+countDomains(partners) < c.copiesWanted()
+	partners := slices.DeleteFunc(slices.Clone(p.node.partners), func(n *node) bool { return full(n) || n.diskTrouble() })
+	return full(p.node) || slices.ContainsFunc(p.node.partners, full) && 1+countDomains(partners) < c.copiesWanted()
 }
 
 // makeRoom takes out of local the checkpoints whose copies have to go, and takes the next step after a shortage.
