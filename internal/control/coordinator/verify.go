@@ -168,8 +168,8 @@ func (c *Coordinator) stepVerification(v *verification) bool {
 	return !unmended || !mending && c.since(v.quiet) > 3*timing.TaskRetry || c.still(v.mended, v.quiet) > c.attemptDeadline()
 }
 
-// storeReader returns the node that reads the store's file at a position for v.
-func (c *Coordinator) storeReader(v *verification, position int) *node {
+// storeReader returns the node that reads the store's file for one of v's checks.
+func (c *Coordinator) storeReader(v *verification, k check) *node {
 	able := c.live
 	if len(v.unable) > 0 {
 		able = slices.DeleteFunc(slices.Clone(c.live), func(n *node) bool { return slices.Contains(v.unable, n) })
@@ -177,7 +177,15 @@ func (c *Coordinator) storeReader(v *verification, position int) *node {
 	if len(able) == 0 {
 		able = c.live
 	}
-	return able[position%len(able)]
+	if k.second { // a whole rack may have lost its mount
+		apart := slices.DeleteFunc(slices.Clone(able), func(n *node) bool {
+			return slices.ContainsFunc(v.unable, func(u *node) bool { return u.domain() == n.domain() })
+		})
+		if len(apart) > 0 {
+			able = apart
+		}
+	}
+	return able[k.position%len(able)]
 }
 
 // startCheck reports whether the check has left the queue.
@@ -190,7 +198,7 @@ func (c *Coordinator) startCheck(v *verification, k check) bool {
 	} else if !c.slotFree(k.position) || len(c.live) == 0 {
 		return false
 	} else {
-		t.kind, t.node = pb.Task_CHECK_STORE, c.storeReader(v, k.position)
+		t.kind, t.node = pb.Task_CHECK_STORE, c.storeReader(v, k)
 	}
 	if t.node.live() && !c.rested(t.node, t.kind, 1) {
 		return false
