@@ -19,6 +19,7 @@ submit "kedge run --store store --spares 1 --watch 'local/run/restart.{step}' --
 saved() { kedge list --store store --json 2>/dev/null | grep -Eq '"step": ?"?4\b'; }
 within 100 saved || nope "$(cat job.out)"
 node_off "$D" 1
+within 100 grep -q "launch 2" job.out && scontrol update nodename=n1 state=down reason=dead # spares the wait for n1
 within 150 test -s status || nope "$(cat job.out)"
 grep '^kedge' job.out
 [ "$(cat status)" = 0 ] || wrong "status $(cat status)"
