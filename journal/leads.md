@@ -2,12 +2,6 @@
 
 Models that tested the fixes saw each of these once, or only by reading. None is a confirmed bug yet.
 
-## The fault suite
-
-The scenario `watch` failed once, with seed 1, on a busy machine. After a power cut, node4's disk was mounted again, and the agent's first sync
-gave an I/O error, so it refused `--dir` and exited. The likely cause is in the suite: a killed rank's mount namespace may still hold the file system
-that was shut down, and `mount -o loop` then reuses it. That is not proven. To test it, have `cutPower` wait until the image's loop device is free.
-
 ## The leader
 
 - After `kedge recover` has pinned what a reset left, a job of another name can save. A rollback to a recovered checkpoint then succeeds, but the first job is refused, with advice to reset.

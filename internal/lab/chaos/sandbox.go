@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
@@ -141,16 +142,35 @@ func mountDisk(dir string) error {
 	return errors.Join(err, unix.Unmount(view, unix.MNT_DETACH), os.Setenv(medium.TrustEnv, "1"))
 }
 
-// cutPower drops every write that was not synced to the file systems of dirs, the outermost first.
-func cutPower(dirs ...string) (err error) {
+// shutDown drops every write that was not synced to the file system of dir, and fails all later calls on it.
+func shutDown(dir string) error {
 	const shutdown, noLogFlush = 0x8004587d, 2 // EXT4_IOC_SHUTDOWN, EXT4_GOING_FLAGS_NOLOGFLUSH
-	for _, dir := range slices.Backward(dirs) {
-		file, err := os.Open(dir)
-		if err != nil {
+	file, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(unix.IoctlSetPointerInt(int(file.Fd()), shutdown, noLogFlush), file.Close()); err != nil {
+		return fmt.Errorf("shut down %s: %w", dir, err)
+	}
+	return nil
+}
+
+// awaitRelease waits until no loop device has the image of dir. The mount namespace of a process that has just ended
+// can still hold the file system that was shut down, and mount(8) would then give that one again.
+func awaitRelease(dir string) error {
+	for began := time.Now(); time.Since(began) < patience; time.Sleep(10 * time.Millisecond) {
+		if devices, err := exec.Command("losetup", "--associated", imagePath(dir)).Output(); err != nil || len(devices) == 0 {
 			return err
 		}
-		if err := errors.Join(unix.IoctlSetPointerInt(int(file.Fd()), shutdown, noLogFlush), file.Close(), unix.Unmount(dir, 0)); err != nil {
-			return fmt.Errorf("shut down %s: %w", dir, err)
+	}
+	return fmt.Errorf("something still holds the disk of %s", dir)
+}
+
+// cutPower drops every write that was not synced to the file systems of dirs, the outermost first.
+func cutPower(dirs ...string) (err error) {
+	for _, dir := range slices.Backward(dirs) {
+		if err := errors.Join(shutDown(dir), unix.Unmount(dir, 0), awaitRelease(dir)); err != nil {
+			return fmt.Errorf("cut the power of %s: %w", dir, err)
 		}
 	}
 	for _, dir := range dirs {

@@ -57,7 +57,7 @@ var noDrains = []string{"--drain-rate", "10kB/s"}
 var slowDrains = []string{"--drain-rate", "8MB/s"}
 
 func scenarios() []scenario {
-	all := smoothScenarios()
+	all := append(smoothScenarios(), lastingScenarios()...)
 	for _, k := range kinds {
 		all = append(all, scenario{name: k.name, root: k.root, script: func(r *runner) {
 			r.warmUp()

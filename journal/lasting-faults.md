@@ -1,0 +1,18 @@
+# Faults that never heal
+
+The fault suite healed each fault within 15 s, and asked for a drain only afterwards. So it could not see a leader that never drains, or two sides that take the store
+from each other for ever. Models that tested release 0.3.0 found both by hand.
+
+Each `lasting` scenario strikes once, in a phase that the seed picks, and leaves the fault in place. It then goes round a restore, five saves and a drain at least three
+times, for at least 15 s, and ends the job with the digest of an unbroken run. The cluster may go through at most two new epochs: one for the side that was cut off, and one to take the store back.
+
+Two faults are new. A firewall answers with resets, which look like dead agents where dropped packets do not. A disk gives I/O errors under a live agent. Two layouts are new too: racks of 6 and 2, and 20 nodes, which is more than the 16 that keep commit records.
+
+With the same scenarios built into 0.3.0, `lasting-refused-leader` never saves again and `lasting-leader-without-store` never drains. The other ten pass there too, so they only guard against regressions.
+A disk that turns read-only is left to `datapath/readonly-leaks-disk`, because a remount fails while the agent has a file open for writing.
+
+## A power cut that gave back the dead file system
+
+`watch` once failed because an agent got an I/O error from a disk that had just been mounted again. The fault was the suite's. A mount namespace outlives its last process for a moment,
+and so does the file system that was shut down. `mount -o loop` reuses a loop device that already has the image, and with it that file system.
+A process that holds a private copy of the mount gives the same error every time. The power cut now waits until no loop device has the image.
