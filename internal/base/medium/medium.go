@@ -145,7 +145,7 @@ func MountPoint(path string) string { return unescape(mountAbove(path).MountPoin
 func mountAbove(dir string) (found procfs.MountInfo) {
 	mounts, _ := procfs.GetMounts()
 	for _, m := range mounts {
-		if strings.HasPrefix(dir+"/", strings.TrimSuffix(unescape(m.MountPoint), "/")+"/") && len(m.MountPoint) >= len(found.MountPoint) {
+		if within(dir, unescape(m.MountPoint)) && len(m.MountPoint) >= len(found.MountPoint) {
 			found = *m
 		}
 	}

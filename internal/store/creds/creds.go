@@ -38,6 +38,9 @@ func Ensure(ctx context.Context, s store.Store) (*tls.Config, error) {
 }
 
 func create(ctx context.Context, s store.Store) (*tls.Config, error) {
+	if err := store.CheckMounted(ctx, s); err != nil {
+		return nil, err
+	}
 	file, err := generate()
 	if err == nil {
 		err = s.Create(ctx, Key, file)
