@@ -95,8 +95,10 @@ func answer(a *pb.Answer) poll { return func() *pb.Answer { return a } }
 func (c *Coordinator) start(r *request) (poll, error) {
 	command := r.command
 	switch command.Verb {
-	case pb.Command_LIST, pb.Command_RECOVER:
+	case pb.Command_LIST:
 		return func() *pb.Answer { return &pb.Answer{Checkpoints: c.list()} }, nil
+	case pb.Command_RECOVER:
+		return c.listOnceLookedAt(), nil
 	case pb.Command_PLAN_RESTORE:
 		plan, err := c.planRestore(command.AssumeDead)
 		return answer(&pb.Answer{Plan: plan}), err

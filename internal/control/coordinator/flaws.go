@@ -54,6 +54,23 @@ func (c *Coordinator) lookedAt(k *pb.Checkpoint, since time.Time) bool {
 	return false
 }
 
+// listOnceLookedAt answers with the checkpoints, when the files of those that are durable so far have been looked for.
+func (c *Coordinator) listOnceLookedAt() poll {
+	asked, newest := c.now, c.cat.LastId
+	return func() *pb.Answer {
+		looked := true
+		for _, k := range c.cat.Checkpoints {
+			if k.Record.Id <= newest && catalog.Secure(k) && !c.lookedAt(k, asked) {
+				looked = false
+			}
+		}
+		if !looked && c.storeError == "" {
+			return nil
+		}
+		return &pb.Answer{Checkpoints: c.list()}
+	}
+}
+
 // endLook returns the checkpoint that was looked at, or nil if there is nothing to take in.
 func (c *Coordinator) endLook(id uint64, err error) *pb.Checkpoint {
 	l := c.looks[id]

@@ -34,7 +34,7 @@ func (c *Console) Recover(ctx context.Context) error {
 	}
 	answer, err := c.do(ctx, &pb.Command{Verb: pb.Command_RECOVER})
 	if errcode.CodeOf(err) == errcode.NoAgent && limited.Err() == nil {
-		all, err := stored.List(limited, c.client.Store())
+		all, err := c.listFound(limited)
 		if err != nil {
 			return timedOut(limited, err)
 		}
@@ -45,6 +45,25 @@ func (c *Console) Recover(ctx context.Context) error {
 	}
 	c.nameGivenUp(answer.Checkpoints)
 	return c.printList(answer.Checkpoints)
+}
+
+// listFound lists the store's checkpoints, and those that lack a file as lost.
+func (c *Console) listFound(ctx context.Context) ([]*stored.Checkpoint, error) {
+	all, err := stored.List(ctx, c.client.Store())
+	if err != nil {
+		return nil, err
+	}
+	var damage []*pb.Finding
+	for _, k := range all {
+		missing, err := k.Look(ctx, c.client.Store())
+		if err != nil {
+			return nil, err
+		} else if len(missing) > 0 && k.Info.State != "lost" {
+			k.Info.State, damage = "lost", append(damage, missing...)
+		}
+	}
+	c.logFindings(ctx, nil, damage)
+	return all, nil
 }
 
 // nameGivenUp names the checkpoints that are newer than any that a restore can take.

@@ -64,16 +64,24 @@ func (c *Console) verifyStore(ctx context.Context, all []*stored.Checkpoint, id 
 			damage = append(damage, findings...)
 		}
 	}
-	if write && len(found)+len(damage) > 0 {
-		err := c.checkWriter(ctx)
-		if err == nil {
-			err = epoch.NewVisitor(c.client.Store()).Verified(ctx, found, damage)
-		}
-		if err != nil {
-			c.remark("the store log could not be told what this found, so `kedge list` may differ until agents verify or restore: %v", err)
-		}
+	if write {
+		c.logFindings(ctx, found, damage)
 	}
 	return answer, nil
+}
+
+// logFindings tells the store log of lost checkpoints that have proved whole, and of new damage.
+func (c *Console) logFindings(ctx context.Context, found []uint64, damage []*pb.Finding) {
+	if len(found)+len(damage) == 0 {
+		return
+	}
+	err := c.checkWriter(ctx)
+	if err == nil {
+		err = epoch.NewVisitor(c.client.Store()).Verified(ctx, found, damage)
+	}
+	if err != nil {
+		c.remark("the store log could not be told what this found, so `kedge list` may differ until agents verify or restore: %v", err)
+	}
 }
 
 func judge(answer *pb.Answer) error {

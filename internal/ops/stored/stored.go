@@ -95,6 +95,15 @@ func Rule(ctx context.Context, st store.Store) (string, error) {
 	return entry.GetKeepRule(), err
 }
 
+// Look returns a finding for each of k's bundles whose file is missing. It reads none.
+func (k *Checkpoint) Look(ctx context.Context, st store.Store) (findings []*pb.Finding, err error) {
+	missing, err := ledger.MissingBundles(ctx, st, k.dir, &pb.Record{Bundles: k.bundles})
+	for _, position := range missing {
+		findings = append(findings, &pb.Finding{Id: k.Info.Id, Bundle: k.bundles[position].Id})
+	}
+	return findings, err
+}
+
 func isDamage(err error) bool {
 	return errors.Is(err, ledger.ErrDamaged) || errors.Is(err, bundle.ErrCorrupt) || errors.Is(err, fs.ErrNotExist)
 }
