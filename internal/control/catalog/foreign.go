@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -15,6 +16,17 @@ func ListEpoch(claim *pb.Ledger) {
 	claim.Epochs = last(append(claim.Epochs, &pb.Epoch{Number: claim.Epoch, Nonce: claim.Nonce}), keptEpochs)
 }
 
+// ListOldEpochs notes that entry's log has had every epoch up to its own, if a release that lists none has written it. It is for an
+// entry that is about to be followed.
+func ListOldEpochs(entry *pb.Ledger) {
+	listed := slices.ContainsFunc(entry.Epochs, func(e *pb.Epoch) bool { return e.Nonce == entry.Nonce || coversOld(e, entry.Epoch) })
+	if entry.Number != 0 && !listed {
+		entry.Epochs = append(entry.Epochs, &pb.Epoch{Number: entry.Epoch})
+	}
+}
+
+func coversOld(e *pb.Epoch, number uint64) bool { return e.Nonce == 0 && number <= e.Number }
+
 // Foreign reports whether a record is of an epoch that entry's log never had, as after the store was put
 // back from a backup. Its ID then says nothing of whether it comes after the log's checkpoints.
 func Foreign(entry *pb.Ledger, record *pb.Record) bool {
@@ -22,16 +34,34 @@ func Foreign(entry *pb.Ledger, record *pb.Record) bool {
 }
 
 func foreignEpoch(entry *pb.Ledger, number, nonce uint64) bool {
-	return nonce != 0 && nonce != entry.Nonce && len(entry.Epochs) > 0 && number >= entry.Epochs[0].Number &&
-		!slices.ContainsFunc(entry.Epochs, func(e *pb.Epoch) bool { return e.Nonce == nonce })
+	had := func(e *pb.Epoch) bool { return e.Nonce == nonce }
+	if nonce == 0 {
+		had = func(e *pb.Epoch) bool { return coversOld(e, number) }
+	}
+	return (nonce == 0 || nonce != entry.Nonce) && len(entry.Epochs) > 0 && number >= entry.Epochs[0].Number && !slices.ContainsFunc(entry.Epochs, had)
 }
 
 // Believed returns the notices that a node keeps, or nil if they are a foreign epoch's, whose IDs may name other checkpoints.
 func (c Catalog) Believed(kept *pb.Notices) *pb.Notices {
-	if foreignEpoch(c.Next, kept.GetEpoch().GetNumber(), kept.GetEpoch().GetNonce()) {
+	if epoch := cmp.Or(kept.GetEpoch(), &pb.Epoch{Number: lastEpochIn(kept)}); foreignEpoch(c.Next, epoch.Number, epoch.Nonce) {
 		return nil
 	}
 	return kept
+}
+
+// lastEpochIn is for the notices of release 0.3.0 and earlier, which do not name their epoch.
+func lastEpochIn(notices *pb.Notices) uint64 {
+	var id uint64
+	for _, g := range notices.GetGaps() {
+		id = max(id, g.Before)
+	}
+	for _, p := range notices.GetPins() {
+		id = max(id, p.Id)
+	}
+	for _, m := range notices.GetMissed() {
+		id = max(id, m.Before)
+	}
+	return EpochOf(id)
 }
 
 // PinsAnother reports whether a record's ID is that of a pin of another call, as it can be after a backup was put back.

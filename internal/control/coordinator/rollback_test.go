@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -130,6 +131,10 @@ func TestARollbackThatAnEarlierReleaseLeftOnTheNodesUsesItsSourcesFiles(t *testi
 	s, _ := threeDrained(t)
 	source := s.c.cat.Checkpoints[0].Record
 	id := s.c.cat.LastId + 1
+	old, err := ledger.Read(t.Context(), s.store)
+	require.NoError(t, err)
+	old.Number, old.Epochs = old.Number+1, nil // as that release wrote its log
+	require.NoError(t, ledger.Append(t.Context(), s.store, old))
 	s.claim("second", "a", "b")
 	s.ups[0].Inherited = []*pb.Record{{
 		Id: id, Parent: source.Id, Job: "job", Size: 1, Step: 2, Bundles: source.Bundles, Gaps: []*pb.Gap{{After: source.Id, Before: id}},

@@ -137,7 +137,7 @@ func TestARestoreWaitsForAnnouncedNodesThatTheRosterHasForgotten(t *testing.T) {
 func TestAPinThatOnlyANoticeNamesIsListedAndCanBeGivenUp(t *testing.T) {
 	s, _ := overlap(t)
 	id := s.c.cat.Checkpoints[0].Record.Id + 1
-	s.ups[0].Notices = &pb.Notices{Pins: []*pb.PinnedCall{{Id: id, RunId: "run1", Seq: 2}}}
+	s.ups[0].Notices = &pb.Notices{Pins: []*pb.PinnedCall{{Id: id, RunId: "run1", Seq: 2}}, Epoch: s.c.cat.Next.Epochs[0]}
 	drain := &pb.Command{Verb: pb.Command_DRAIN, Wait: true}
 	require.Contains(t, s.ask(drain).Error, "kedge unpin")
 	require.Empty(t, s.ask(&pb.Command{Verb: pb.Command_UNPIN, Id: id}).Error)

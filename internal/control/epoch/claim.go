@@ -68,6 +68,7 @@ func nextClaim(ctx context.Context, st store.Store, entry *pb.Ledger, random *ra
 // claim as well, and a log that is out of date may not know of every epoch, whose IDs must not come again.
 func successor(ctx context.Context, st store.Store, entry *pb.Ledger, number uint64, random *rand.Rand) (*pb.Ledger, error) {
 	claim := proto.CloneOf(entry)
+	catalog.ListOldEpochs(claim)
 	for n := entry.Number + 1; n <= number; n++ {
 		claim.Claims = append(claim.Claims, n)
 		claim.Epoch++

@@ -190,6 +190,7 @@ func (s *salvage) relist(ctx context.Context, d *pb.DurableEntry) error {
 	i, _ := slices.BinarySearchFunc(entry.Durable, d, byID)
 	entry.Durable = slices.Insert(entry.Durable, i, d)
 	catalog.AddNotices(entry, record.Notices())
+	catalog.ListOldEpochs(entry)
 	if catalog.Foreign(entry, record) { // the data is newer than the log, and so are the nodes
 		entry.Epochs = append(entry.Epochs, &pb.Epoch{Number: catalog.EpochOf(d.Id), Nonce: record.EpochNonce})
 	}
