@@ -17,9 +17,10 @@ import (
 func TestTheLastCheckpointBeforeABlowUpIsPinned(t *testing.T) {
 	testenv.Need(t, "libopenmpi-dev", "gfortran", "python3-numpy")
 	for language, program := range map[string][]string{
-		"C":       {testenv.Compile(t, "mpicc", testdata("blowup.c"))},
-		"Fortran": {testenv.Compile(t, "mpifort", testdata("blowup.f90"), "-lkedge_fortran")},
-		"Python":  append(testenv.Python(t), testdata("blowup.py")),
+		"C":        {testenv.Compile(t, "mpicc", testdata("blowup.c"))},
+		"Fortran":  {testenv.Compile(t, "mpifort", testdata("blowup.f90"), "-lkedge_fortran")},
+		"real(16)": {testenv.Compile(t, "mpifort", testdata("blowup.f90"), "-lkedge_fortran", "-freal-4-real-16")},
+		"Python":   append(testenv.Python(t), testdata("blowup.py")),
 	} {
 		t.Run(language, func(t *testing.T) {
 			t.Parallel()

@@ -262,3 +262,14 @@ func TestARunMustTakeAllThatWasSaved(t *testing.T) {
 	strips(global, 0, 1).blocks[0].Saved(covered)
 	strips(global, 1, 5).restore(t, cluster, 1, covered, true)
 }
+
+// The second node has only a block with no interior, whose halo is all that was saved of the wall.
+func TestTheHaloOfABlockWithNoInteriorIsRestored(t *testing.T) {
+	cluster := up(t, local.Config{Nodes: 2})
+	global, none, one := []int64{8}, []int64{0}, []int64{1}
+	covered := layout{2, []atlastest.Block{
+		{Global: global, Offset: none, Interior: global, Before: none, After: none},
+		{Global: global, Offset: global, Interior: none, Before: one, After: one},
+	}}.save(t, cluster, 1)
+	strips(global, 0, 3).restore(t, cluster, 1, covered, true)
+}

@@ -135,6 +135,26 @@ func TestAnyLayoutGetsTheSavedCells(t *testing.T) {
 	}
 }
 
+func TestBlocksWithNoInteriorGiveTheirHalos(t *testing.T) {
+	for seed := range 400 {
+		random := rand.New(rand.NewPCG(uint64(seed), 2))
+		global := randomShape(random, 1+seed%4)
+		blocks := atlastest.Divide(random, global, 2+random.IntN(12))
+		for i := range blocks[:len(blocks)/2] {
+			b, d := &blocks[i], random.IntN(len(global))
+			b.Offset, b.Interior = slices.Clone(b.Offset), slices.Clone(b.Interior)
+			b.Offset[d] += random.Int64N(b.Interior[d] + 1)
+			b.Interior[d] = 0
+		}
+		c := save(random, blocks, 1+random.IntN(8))
+		saved, err := c.atlas()
+		require.NoError(t, err)
+		for node := range slices.Chunk(atlastest.Divide(random, global, 1+random.IntN(12)), 1+random.IntN(4)) {
+			c.restore(t, random, saved, node)
+		}
+	}
+}
+
 func TestScatteredBlocksAreCoveredRoughlyAndStillFound(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	global := []int64{60, 60}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
@@ -118,16 +119,17 @@ func (c *chart) checkApart(a *charted, boxes []Box, owners []uint32) error {
 	return nil
 }
 
-// addBlock adds one rank's block, with the given cells.
+// addBlock adds one rank's block, with the given cells. Their box may be empty, and then says where a halo is.
 func (c *chart) addBlock(rank uint32, b *Block, cells Box) error {
+	empty := b.Extent.Cells() == 0
 	a, err := c.add(b.Describe(), owned{rank, func() []Box {
-		if cells.Cells() == 0 {
+		if empty {
 			return nil
 		}
 		return []Box{cells}
 	}})
 	if err == nil {
-		a.key = appendBox(a.key, &cells)
+		a.key = strconv.AppendBool(appendBox(a.key, &cells), empty)
 	}
 	return err
 }

@@ -143,7 +143,14 @@ func (r *Router) Holding(array *pb.Array, box Box) []int {
 func (r *Router) find(array *pb.Array, box *Box, needed map[int]bool) {
 	tiling := r.saved.Tilings[array.Tiling]
 	if r.trees[array.Tiling] == nil {
-		r.trees[array.Tiling] = newTree(unpack(tiling))
+		boxes := unpack(tiling)
+		for i := range boxes {
+			// A block with no interior must be found too, since it has a halo.
+			for b, d := &boxes[i], 0; d < b.Dims; d++ {
+				b.Hi[d] = max(b.Hi[d], b.Lo[d]+1)
+			}
+		}
+		r.trees[array.Tiling] = newTree(boxes)
 	}
 	r.trees[array.Tiling].find(box, func(i int) { needed[int(tiling.Owners[i])] = true })
 }
