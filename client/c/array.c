@@ -11,9 +11,11 @@ enum { MAX_DIMENSIONS = 64, MAX_BLOCK_DIMENSIONS = 8, MAX_TYPE = 255, SUM_DIGITS
 static int64_t describe_type(FILE *out, const char *type) {
   if (!kdg_is_name(type, MAX_TYPE)) return -1;
   char order = strchr("<>|=", *type) ? *type++ : '=', kind = *type, *fields;
-  if (!kind || !strchr("biufcSUV", kind) || type[1] < '0' || type[1] > '9') return -1;
+  if (!kind || !strchr("biufcqSUV", kind) || type[1] < '0' || type[1] > '9') return -1;
   int64_t size = strtoll(type + 1, &fields, 10);
   if (size > INT32_MAX || (*fields && *fields != ' ')) return -1;
+  /* NumPy has no name for these, so to a reader or a restore they are plain values. */
+  if (kind == 'q') return size == 16 || size == 32 ? fprintf(out, "type=|V%" PRId64 "\nfloats=binary128\n", size), size : -1;
   if (kind == 'S' || kind == 'V' || (size == 1 && kind != 'U')) order = '|';
   else if (order == '=' || order == '|') order = __BYTE_ORDER__ == __ORDER_LITTLE_ENDIAN__ ? '<' : '>';
   fprintf(out, "type=%c%c%" PRId64 "%s\n", order, kind, size, fields);

@@ -33,11 +33,14 @@ static const char *measure(const CFI_cdesc_t *array, int64_t shape[CFI_MAX_RANK]
   return dense || *bytes == 0 ? NULL : "is not contiguous: protect the whole array that it is a section of";
 }
 
-/* NumPy's letter for a type. Any type that C lacks is V, which is known by its size alone. */
+/* The core's letter for a type. Any type that C lacks is V, which is known by its size alone. */
 static char letter_of(CFI_type_t type) {
   if (type == CFI_type_int8_t || type == CFI_type_int16_t || type == CFI_type_int32_t || type == CFI_type_int64_t) return 'i';
   if (type == CFI_type_float || type == CFI_type_double || type == CFI_type_long_double) return 'f';
   if (type == CFI_type_float_Complex || type == CFI_type_double_Complex || type == CFI_type_long_double_Complex) return 'c';
+#ifdef CFI_type_float128
+  if (type == CFI_type_float128 || type == CFI_type_float128_Complex) return 'q';
+#endif
   return type == CFI_type_Bool ? 'b' : type == CFI_type_char ? 'S' : 'V';
 }
 

@@ -10,4 +10,5 @@ Script: clients/nan-long-double. A model that tested the client libraries found 
 
 **Tests.** `TestLongDoublesAreCountedHoweverTheShardIsCut`, and the script, which fails on 0.3.0. **Cost.** Such arrays are counted without vector instructions.
 
-**What remains.** Fortran's `real(16)` is described as plain 16-byte values, so it is not checked.
+**The same for `real(16)`.** Fortran described it as plain 16-byte values, so a blow-up in it pinned nothing. A new name for the type would have made every older checkpoint a mismatch.
+So the type stays `V16`, and the description gains the key `floats=binary128`, which a restore does not compare. The case `real(16)` of `TestTheLastCheckpointBeforeABlowUpIsPinned` failed before this.

@@ -33,7 +33,7 @@ type region struct {
 func NewCounter(regions []bundle.Region) *Counter {
 	var found []*region
 	for _, r := range regions {
-		if f := formats[strings.TrimSpace(property(r.Description, "type="))]; f != nil {
+		if f := formatOf(r.Description); f != nil {
 			// A block may have another name on each layout, and its array has not.
 			name := cmp.Or(property(r.Description, "array="), r.Name)
 			found = append(found, &region{name: strings.ToValidUTF8(name, "?"), offset: r.Offset, end: r.Offset + r.Bytes - r.Bytes%f.bytes, format: f})

@@ -15,9 +15,12 @@ type format struct {
 	others   uint64 // 1 in each word that has none of them
 }
 
+// quadruple is IEEE's binary128, which is Fortran's real(16).
+var quadruple = newFormat(16, 0x7fff<<48)
+
 // longDouble has its exponent in the second 8 of its 16 bytes. The processor decides where: x87's 80 bits
 // are followed by padding, and arm64 has quadruple precision. It is nil on other processors.
-var longDouble = map[string]*format{"amd64": newFormat(16, 0x7fff), "arm64": newFormat(16, 0x7fff<<48)}[runtime.GOARCH]
+var longDouble = map[string]*format{"amd64": newFormat(16, 0x7fff), "arm64": quadruple}[runtime.GOARCH]
 
 // formats goes by NumPy's names.
 var formats = map[string]*format{
@@ -39,6 +42,14 @@ func newFormat(bytes int64, exponent uint64) *format {
 	return f
 }
 
+// formatOf returns the format of a region's values, or nil if they are not floats.
+func formatOf(description string) *format {
+	if property(description, "floats=") == "binary128" {
+		return quadruple
+	}
+	return formats[strings.TrimSpace(property(description, "type="))]
+}
+
 // property returns what follows key in a region's description, or "".
 func property(description, key string) string {
 	for line := range strings.Lines(description) {
@@ -51,7 +62,7 @@ func property(description, key string) string {
 
 // countFrom is count for the part of a region that starts at offset, a multiple of 8. It may split a long double.
 func (f *format) countFrom(offset int64, data []byte) (n int64) {
-	if f != longDouble {
+	if f.bytes != 16 {
 		return f.count(data)
 	}
 	for at := int((offset + 8) % 16); at+8 <= len(data); at += 16 {
