@@ -36,7 +36,7 @@ plant no-barrier control/coordinator/members.go 's/} else if joining {/} else if
 plant no-recall control/coordinator/members.go 's/c.cat.Next.Job == "" || !c.awaitsNodes()/true || !c.awaitsNodes()/'
 plant no-restore-wait control/coordinator/restore.go 's/if len(passed) > 0 && /if false \&\& /'
 plant sweep-before-tombstone control/catalog/ledger.go 's/dirs\[dir\] = true/_ = dir/'
-plant manifest-unannounced control/coordinator/drain.go 's/} else if c.cat.Announced(k) {/} else if true {/'
+plant manifest-unannounced control/coordinator/drain.go 's/case catalog.Filled(k) && c.cat.Announced(k):/case catalog.Filled(k):/'
 plant passed-pin-is-floor control/catalog/checkpoints.go 's/if !k.PassedOver {/if true {/'
 plant pins-ignored control/catalog/retain.go 's/pinned: c.Pinned(id)/pinned: false/'
 plant floor-ignored control/catalog/policy.go 's/ && k.Record.Id >= c.Next.Floor//'
