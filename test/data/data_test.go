@@ -120,7 +120,7 @@ func TestImportThenExportWithNoCluster(t *testing.T) {
 	other := user{t, localtest.Up(t, local.Config{}), u.home}
 	other.run("kedge run --ranks 3 -- kedge import out")
 	require.NoError(t, other.Wipe("node1"))
-	other.run("kedge export again; diff -r -x checkpoint.json out again")
+	other.run("kedge export again; diff -r -x checkpoint.json -x contents.json out again")
 }
 
 func TestAJobResumesFromAnImportAfterANodeLoss(t *testing.T) {

@@ -22,6 +22,22 @@ type content struct {
 	Sum   string `json:"xxh3"`
 }
 
+// contents is what an export wrote to a rank's directory, and whose it is.
+type contents struct {
+	origin
+	Files map[string]content `json:"files"`
+}
+
+// origin tells a rank of one checkpoint from any other, also of another store with the same IDs.
+type origin struct {
+	ID          uint64 `json:"id"`
+	Step        int64  `json:"step"`
+	TakenUnixMs int64  `json:"taken_unix_ms"`
+	Rank        int    `json:"rank"`
+}
+
+func (s Summary) origin(rank int) origin { return origin{s.ID, s.Step, s.TakenUnixMs, rank} }
+
 // contentsOf reads the files in a rank's directory that an import would, and returns them by name.
 func contentsOf(dir string) (map[string]content, error) {
 	t, err := readTree(dir)
@@ -42,12 +58,12 @@ func contentsOf(dir string) (map[string]content, error) {
 	return all, nil
 }
 
-func listContents(ctx context.Context, dir string) error {
+func listContents(ctx context.Context, dir string, from origin) error {
 	all, err := contentsOf(dir)
 	if err != nil {
 		return err
 	}
-	return putJSON(ctx, dir, contentsName, all)
+	return putJSON(ctx, dir, contentsName, contents{from, all})
 }
 
 func notAsExported(format string, args ...any) error {
@@ -55,16 +71,20 @@ func notAsExported(format string, args ...any) error {
 }
 
 // checkContents fails unless a rank's directory holds what its export wrote.
-func checkContents(dir string) error {
-	var want map[string]content
+func checkContents(dir string, from origin) error {
+	var listed contents
 	path := filepath.Join(dir, contentsName)
 	text, err := os.ReadFile(path)
 	if err == nil {
-		err = json.Unmarshal(text, &want)
+		err = json.Unmarshal(text, &listed)
 	}
 	if err != nil {
 		return notAsExported("%s is missing or damaged: %v", path, err)
 	}
+	if listed.origin != from {
+		return notAsExported("%s is of another export than %s: it has rank %d of checkpoint %d (step %d)", dir, summaryName, listed.Rank, listed.ID, listed.Step)
+	}
+	want := listed.Files
 	got, err := contentsOf(dir)
 	if err != nil {
 		return err

@@ -22,7 +22,7 @@ import (
 // Export writes the given ranks of c, or all, under dir, which must be new or
 // empty. A file has its name there only once it is whole, verified and synced.
 func Export(ctx context.Context, c *reader.Checkpoint, ranks []int, dir string) (Summary, error) {
-	summary := Summary{Version: formatVersion, ID: c.ID, Step: c.Step, Job: c.Job, Ranks: c.Ranks, Label: c.Label, Listed: true}
+	summary := Summary{Version: formatVersion, ID: c.ID, Step: c.Step, Job: c.Job, Ranks: c.Ranks, Label: c.Label, Listed: true, TakenUnixMs: c.Taken.UnixMilli()}
 	if ranks = slices.Compact(slices.Sorted(slices.Values(ranks))); len(ranks) == 0 {
 		for rank := range c.Ranks {
 			ranks = append(ranks, rank)
@@ -61,7 +61,9 @@ func Export(ctx context.Context, c *reader.Checkpoint, ranks []int, dir string) 
 			return summary, err
 		}
 	}
-	if err := each(len(ranks), func(i int) error { return listContents(ctx, filepath.Join(unfinished, rankDir(ranks[i]))) }); err != nil {
+	if err := each(len(ranks), func(i int) error {
+		return listContents(ctx, filepath.Join(unfinished, rankDir(ranks[i])), summary.origin(ranks[i]))
+	}); err != nil {
 		return summary, err
 	}
 	summary.Bytes = bytes.Load()

@@ -188,12 +188,12 @@ func (o ImportOptions) input(p Process) (in input, err error) {
 		if err == nil && !in.Listed && !o.Edited && in.Bytes > 0 && p.Index == 0 {
 			err = checkTotal(o.Dir, in.Summary)
 		}
-		listed := in.Listed
+		exported := in.Summary
 		in.sources = func(rank int) ([]source, error) {
 			dir := filepath.Join(o.Dir, rankDir(rank))
 			sources, err := exportedSources(dir)
-			if err == nil && listed && !o.Edited {
-				err = checkContents(dir)
+			if err == nil && exported.Listed && !o.Edited {
+				err = checkContents(dir, exported.origin(rank))
 			}
 			return sources, err
 		}
@@ -207,7 +207,7 @@ func (o ImportOptions) input(p Process) (in input, err error) {
 	if err == nil && (in.Ranks < 1 || in.Ranks > ranks.Max) {
 		err = errcode.New(errcode.Invalid, "a job has 1 to %d ranks, not %d", ranks.Max, in.Ranks)
 	}
-	in.Version, in.ID, in.Bytes, in.Listed = formatVersion, 0, 0, false
+	in.Version, in.ID, in.Bytes, in.Listed, in.TakenUnixMs = formatVersion, 0, 0, false, 0
 	in.Job, in.Step = cmp.Or(o.Job, in.Job), *cmp.Or(o.Step, &in.Step)
 	return in, err
 }
