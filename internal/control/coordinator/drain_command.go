@@ -12,7 +12,7 @@ import (
 // drain answers with the newest checkpoint. If the command waits, that is once a look at the store has
 // shown it and every pin there, and the store has word of the pins that were missed, and what the rule is owed.
 func (c *Coordinator) drain(r *request) poll {
-	asked, lastID, drainNewest := c.now, c.cat.LastId, c.drainNewest(r)
+	asked, askedID, lastID, drainNewest := c.now, c.cat.LastId, c.cat.LastId, c.drainNewest(r)
 	var pins, owed []uint64
 	return func() *pb.Answer {
 		answer := drainNewest()
@@ -23,10 +23,20 @@ func (c *Coordinator) drain(r *request) poll {
 		if pins == nil || c.connectedRanks() == 0 {
 			pins, owed, lastID = append([]uint64{}, c.cat.Next.Pins...), c.cat.Owed(c.whole), c.cat.LastId
 		}
+		// A commit that waits for the store is neither saved nor skipped, however long the store takes.
+		if slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool {
+			return k.Record.Id <= lastID && k.ViaStore && !c.visible(k) && c.cat.Drainable(k) && c.whole(k) && (k.Record.Id <= askedID || c.connectedRanks() == 0)
+		}) {
+			return nil
+		}
 		newest := c.newestUpTo(lastID)
 		if len(answer.Checkpoints) > 0 {
-			if drained := c.cat.Find(answer.Checkpoints[0].Id); newest == nil || drained.Record.Id > newest.Record.Id || c.whole(newest) {
+			switch drained := c.cat.Find(answer.Checkpoints[0].Id); {
+			case newest == nil, drained.Record.Id >= newest.Record.Id, c.whole(newest) && newest.Record.Id > askedID && c.connectedRanks() > 0:
 				newest = drained
+			case c.whole(newest) && r.draining != 0: // it has come within reach during the drain of an older one
+				r.draining, c.again = 0, true
+				return nil
 			}
 		}
 		stranded, coming := c.strandedPins(pins, asked)

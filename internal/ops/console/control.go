@@ -102,7 +102,27 @@ func (c *Console) change(ctx context.Context, command *pb.Command, say func(*pb.
 	if len(answer.Checkpoints) > 0 {
 		k = answer.Checkpoints[0]
 	}
-	return c.print(plainjson.Object(k), line("%s", say(k)))
+	if err := c.print(plainjson.Object(k), line("%s", say(k))); err != nil || !command.Wait {
+		return err
+	}
+	return c.checkNoPinMissed(ctx)
+}
+
+// checkNoPinMissed ends a command that has waited for the pins. A call that was skipped has left none to wait for.
+func (c *Console) checkNoPinMissed(ctx context.Context) error {
+	answer, err := c.do(ctx, &pb.Command{Verb: pb.Command_STATUS, Brief: true})
+	if err != nil {
+		return fmt.Errorf("it is not known whether every pin was saved: %w", err)
+	}
+	var steps []int64
+	for _, m := range answer.Status.GetMissedPins() {
+		steps = append(steps, m.Step)
+	}
+	if steps == nil {
+		return nil
+	}
+	return errcode.New(errcode.Unsafe, "the store lacks the pins of steps %v, which were skipped; `kedge status` says why. "+
+		"To get them, roll back and run again, or give them up with `kedge unpin --missed`", steps)
 }
 
 // doWithProgress is do, and shows how the slow commands are getting on.
