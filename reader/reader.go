@@ -67,12 +67,12 @@ type Region struct {
 }
 
 // Open returns a durable checkpoint of the store at location, a path or a URL.
-// ID 0 is the newest.
+// ID 0 is the newest. If that one is lost, Open fails, as a restore does.
 func Open(ctx context.Context, location string, id uint64) (*Checkpoint, error) {
 	return openWith(location, func(st store.Store) (*Checkpoint, error) { return open(ctx, st, id) })
 }
 
-// OpenStep returns the newest durable checkpoint of a step. It takes one that was passed over only if the step has no other.
+// OpenStep returns the newest durable checkpoint of a step. It takes one that the job has left behind only if the step has no other.
 func OpenStep(ctx context.Context, location string, step int64) (*Checkpoint, error) {
 	return openWith(location, func(st store.Store) (*Checkpoint, error) {
 		log, err := ledger.Read(ctx, st)
@@ -82,7 +82,7 @@ func OpenStep(ctx context.Context, location string, step int64) (*Checkpoint, er
 		var steps []int64
 		var own, passed []*pb.DurableEntry
 		for _, d := range slices.Backward(log.Durable) {
-			if d.PassedOver && !d.Lost {
+			if leftBehind(log, d) && !d.Lost {
 				passed = append(passed, d)
 			} else if !d.Lost {
 				own = append(own, d)
@@ -93,7 +93,7 @@ func OpenStep(ctx context.Context, location string, step int64) (*Checkpoint, er
 			if err != nil {
 				return nil, err
 			} else if record.Step == step {
-				return newCheckpoint(st, d, record)
+				return newCheckpoint(st, log, d, record)
 			}
 			steps = append(steps, record.Step)
 		}
@@ -119,7 +119,7 @@ func open(ctx context.Context, st store.Store, id uint64) (*Checkpoint, error) {
 		return nil, err
 	}
 	var record *pb.Record
-	entry, err := choose(log.Durable, id)
+	entry, err := choose(log, id)
 	if err == nil {
 		record, err = ledger.ReadManifest(ctx, st, entry)
 	}
@@ -130,12 +130,16 @@ func open(ctx context.Context, st store.Store, id uint64) (*Checkpoint, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newCheckpoint(st, entry, record)
+	return newCheckpoint(st, log, entry, record)
 }
 
-func newCheckpoint(st store.Store, entry *pb.DurableEntry, record *pb.Record) (c *Checkpoint, err error) {
+func leftBehind(log *pb.Ledger, d *pb.DurableEntry) bool {
+	return d.PassedOver && !log.Rejoined()(d.Id)
+}
+
+func newCheckpoint(st store.Store, log *pb.Ledger, entry *pb.DurableEntry, record *pb.Record) (c *Checkpoint, err error) {
 	c = &Checkpoint{ID: record.Id, Step: record.Step, Job: record.Job, Ranks: int(record.Size),
-		Label: record.Label, PassedOver: entry.PassedOver, Taken: time.UnixMilli(record.TakenUnixMs), store: st, atlas: record.Atlas, bundles: make([]part, len(record.Bundles))}
+		Label: record.Label, PassedOver: leftBehind(log, entry), Taken: time.UnixMilli(record.TakenUnixMs), store: st, atlas: record.Atlas, bundles: make([]part, len(record.Bundles))}
 	for i, b := range record.Bundles {
 		c.bundles[i].key, c.bundles[i].root = ledger.BundleKey(entry.Dir, i, b.Id), b.Root
 	}
@@ -144,10 +148,14 @@ func newCheckpoint(st store.Store, entry *pb.DurableEntry, record *pb.Record) (c
 }
 
 // choose allows a lost checkpoint by its ID, since its other ranks may be whole.
-func choose(durable []*pb.DurableEntry, id uint64) (*pb.DurableEntry, error) {
+func choose(log *pb.Ledger, id uint64) (*pb.DurableEntry, error) {
 	var ids []uint64
-	for _, d := range slices.Backward(durable) {
-		if d.Id == id || id == 0 && !d.Lost && !d.PassedOver {
+	for _, d := range slices.Backward(log.Durable) {
+		whole := !d.Lost && !d.PassedOver
+		if id == 0 && whole && d.Id < log.Floor {
+			return nil, errcode.New(errcode.Lost, "a whole copy of the newest checkpoint, %d, is %w in the store; "+
+				"put its files back and run `kedge verify`, or name an older one, such as %d", log.Floor, ErrNotFound, d.Id)
+		} else if d.Id == id || id == 0 && whole {
 			return d, nil
 		}
 		ids = append(ids, d.Id)

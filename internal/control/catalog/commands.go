@@ -104,10 +104,11 @@ func (c Catalog) Named(command *pb.Command, reach Reach) (*pb.Checkpoint, error)
 		return nil, errcode.New(errcode.Invalid, "there is no checkpoint %d%s; `kedge list` shows those that are kept", command.Id, reach.Where)
 	}
 	var other *pb.Checkpoint
+	abandoned := c.Abandoned()
 	for _, k := range slices.Backward(c.Checkpoints) {
 		switch {
 		case Unread(k) || !reach.Visible(k) || k.Record.Step != *command.Step:
-		case !k.PassedOver && !k.Lost:
+		case !abandoned(k) && !k.Lost:
 			return k, nil
 		case other == nil || other.Lost && !k.Lost:
 			other = k

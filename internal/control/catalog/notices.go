@@ -146,7 +146,7 @@ func (c Catalog) witnessed() { c.Unwitnessed, c.WithheldFrom = false, 0 }
 
 // InGap reports whether one of gaps passes over id.
 func InGap(gaps []*pb.Gap, id uint64) bool {
-	return slices.ContainsFunc(gaps, func(g *pb.Gap) bool { return g.After < id && id < g.Before })
+	return slices.ContainsFunc(gaps, func(g *pb.Gap) bool { return g.Holds(id) })
 }
 
 // pruneNotices is called as the next store log entry is made. It keeps all that the store has yet to see.

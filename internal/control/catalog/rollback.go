@@ -1,9 +1,9 @@
 package catalog
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -70,7 +70,7 @@ func (c Catalog) PinLeft(whole Whole) *Change {
 		}
 		var first *pb.Gap // to pass it over
 		for _, g := range c.Next.Gaps {
-			if g.After < id && id < g.Before && (first == nil || g.Before < first.Before) {
+			if g.Holds(id) && (first == nil || g.Before < first.Before) {
 				first = g
 			}
 		}
@@ -83,22 +83,10 @@ func (c Catalog) PinLeft(whole Whole) *Change {
 	return nil
 }
 
-// Abandoned returns a test for the checkpoints that were passed over, and from which the job does not descend. It
-// does again once it has gone forward to one of them: the gap that a rollback made is void if that rollback was left in turn.
+// Abandoned returns a test for the checkpoints that were passed over, and from which the job does not descend.
 func (c Catalog) Abandoned() func(*pb.Checkpoint) bool {
-	var standing, void []*pb.Gap
-	if slices.ContainsFunc(c.Checkpoints, (*pb.Checkpoint).GetPassedOver) {
-		for _, g := range slices.SortedFunc(slices.Values(c.Next.Gaps), func(a, b *pb.Gap) int { return cmp.Compare(b.Before, a.Before) }) {
-			if len(standing) > 0 && g.Before > standing[len(standing)-1].After {
-				void = append(void, g)
-			} else {
-				standing = append(standing, g)
-			}
-		}
-	}
-	return func(k *pb.Checkpoint) bool {
-		return k.PassedOver && (InGap(standing, k.Record.Id) || !InGap(void, k.Record.Id))
-	}
+	rejoined := sync.OnceValue(c.Next.Rejoined)
+	return func(k *pb.Checkpoint) bool { return k.PassedOver && !rejoined()(k.Record.Id) }
 }
 
 // beginRollback replaces any rollback that is not saved yet. If the store has the source, k is saved with its
