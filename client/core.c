@@ -8,6 +8,7 @@
 #include "c/chores.c"
 #include "c/chunks.c"
 #include "c/clerk.c"
+#include "c/fence.c"
 #include "c/files.c"
 #include "c/finish.c"
 #include "c/gate.c"

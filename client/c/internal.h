@@ -337,6 +337,7 @@ const char *kdg_late_block(const kedge_t *k);
 /* output.c */
 int kdg_mark_outputs(kedge_t *k, int64_t deadline, bool required, struct gate **gate);
 int kdg_fit_outputs(kedge_t *k, bool to_saved); /* gives their regions the probed checkpoint's size, or again their own */
+int kdg_claim_outputs(kedge_t *k);
 int kdg_rewind_outputs(kedge_t *k, bool trial); /* a trial changes nothing */
 void kdg_trust_outputs(kedge_t *k);
 void kdg_settle_outputs(kedge_t *k);

@@ -1,5 +1,6 @@
 /* Keeps appended output in step with a restore. Each output has a region of the same name, which holds its mark. */
 #include "internal.h"
+#include "fence.h"
 #include "survey.h"
 
 /* An item's text, so that it is freed with the item. */
@@ -45,11 +46,15 @@ int kedge_protect_output(kedge_t *k, const char *path) {
   sprintf(o->path, "%s%s%s", directory, *directory ? "/" : "", path);
   const struct output *before = protected_output(k, item);
   o->renewed = before && before->renewed && !strcmp(before->path, o->path);
-  if ((code = check_output(k, o->path))) kdg_refuse(k, path, code);
+  code = check_output(k, o->path);
+  if (!code && !kdg_raise_fence(k, o->path)) code = kdg_fail_errno(k, "watch the output's directory");
+  if (code) kdg_refuse(k, path, code);
   if (!code) code = protect_mark(k, path, o, sizeof o->mark);
   const struct item *region = kdg_find(&k->regions, path);
   if (region && region->address == (uintptr_t)o) free(item->text), item->text = (char *)o;
   else free(o);
+  /* No restore may follow, and the program is about to write. */
+  if (!code && k->started && !k->survey->claimed && (code = kdg_claim_outputs(k))) kdg_refuse(k, path, code);
   return code;
 }
 
@@ -64,20 +69,38 @@ static int no_answer(kedge_t *k, bool required) {
                   k->rank, required ? "KEDGE_REQUIRED_TIMEOUT" : "KEDGE_MAX_STALL");
 }
 
+static int list_outputs(kedge_t *k) {
+  for (size_t i = 0; i < k->outputs.count; i++) {
+    const struct output *o = protected_output(k, &k->outputs.at[i]);
+    if (o && !kdg_list_file(k->survey, o->path)) return kdg_fail_errno(k, "look at the outputs");
+  }
+  return KEDGE_OK;
+}
+
+/* Only for a run that the leader has accepted, since the ranks that it shuts out never go on. */
+int kdg_claim_outputs(kedge_t *k) {
+  struct survey *s = k->survey;
+  if (!k->renew_outputs || !count_outputs(k)) return KEDGE_OK;
+  if (!kdg_await_idle(s->clerk, kdg_after(k->required_timeout))) return no_answer(k, true);
+  int code = list_outputs(k);
+  if (!code && kdg_claim_files(s, k->store)) code = kdg_fail(k, s->code, "%s", s->error);
+  s->claimed |= !code;
+  return code;
+}
+
 /* Sets *gate if the snapshot may be completed only once the outputs are synced. */
 int kdg_mark_outputs(kedge_t *k, int64_t deadline, bool required, struct gate **gate) {
   struct survey *s = k->survey;
   if (!s) return KEDGE_OK;
   /* To withdraw the outputs is the way to save while their file system hangs. */
   bool any = count_outputs(k), idle = kdg_await_idle(s->clerk, any ? deadline : 0);
+  if (!any) kdg_lift_fence(k);
   if (s->gate.spoilt) return kdg_fail(k, KEDGE_ESYSTEM, "%s", s->gate.why);
   if (!any && (!idle || !s->files.count)) return KEDGE_OK;
   if (!idle) return no_answer(k, required);
   kdg_unlist_files(s);
-  for (size_t i = 0; i < k->outputs.count; i++) {
-    const struct output *o = protected_output(k, &k->outputs.at[i]);
-    if (o && !kdg_list_file(s, o->path)) return kdg_fail_errno(k, "look at the outputs");
-  }
+  int code = list_outputs(k);
+  if (code) return code;
   s->gate.seq = k->calls;
   kdg_start_survey(s);
   if (any && !kdg_await_report(s->clerk, deadline)) return no_answer(k, required);
@@ -124,6 +147,8 @@ int kdg_fit_outputs(kedge_t *k, bool to_saved) {
 
 int kdg_rewind_outputs(kedge_t *k, bool trial) {
   struct survey *s = k->survey;
+  int code = trial ? kdg_claim_outputs(k) : KEDGE_OK;
+  if (code) return code;
   for (size_t i = 0; i < k->outputs.count; i++) {
     struct output *o = protected_output(k, &k->outputs.at[i]);
     if (!o) continue;

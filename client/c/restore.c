@@ -32,6 +32,8 @@ static int probe(kedge_t *k, kedge_info_t *info) {
   }
   if (!code) code = kdg_read_table(k, &k->saved, fd);
   kdg_close(&fd);
+  int unclaimed = code == KEDGE_NONE ? kdg_claim_outputs(k) : KEDGE_OK; /* the program begins them anew */
+  if (unclaimed) return unclaimed;
   if (!code && (code = index_saved(k))) kdg_free_table(&k->saved);
   if (code) return code;
   k->probed = true;

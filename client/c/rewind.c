@@ -5,7 +5,6 @@
  *   away BYTES SUM   the file with this mark was gone, so a run began a new one
  *   renew OLD NEW    a copy with the inode NEW took the place of the file with the inode OLD
  *   copy LAUNCH DONE the launch with this KEDGE_RENEW_OUTPUTS began (0) or finished (1) such a copy
- *   claim LAUNCH 0   that launch began to restore the file, which no earlier launch may do from then on
  *
  * Undoing the cuts, newest first, gives each earlier version of the file. */
 #include "internal.h"
@@ -16,7 +15,7 @@
 #include <stdarg.h>
 
 /* A format that is no plain stream keeps a count in its header, or an index at its end. */
-enum { SAMPLE_BYTES = 16 << 10, PIECE = 1 << 20, UNDONE_CUTS = 64, CUT_PATH_BYTES = PATH_MAX + 32, ANY_CLAIM = -1 };
+enum { SAMPLE_BYTES = 16 << 10, PIECE = 1 << 20, UNDONE_CUTS = 64, CUT_PATH_BYTES = PATH_MAX + 32 };
 
 #define COPY_PATIENCE (600 * SECOND)
 
@@ -278,36 +277,19 @@ static int64_t own_launch(void) {
   return number ? atoll(number) : 0;
 }
 
-int64_t kdg_last_claim(const char *path) {
-  int64_t launch = 0;
-  char line[128];
-  FILE *events = open_events(path, "re");
-  while (events && fgets(line, sizeof line, events)) sscanf(line, "claim %" SCNd64, &launch);
-  if (events) fclose(events);
-  return launch;
-}
-
-/* Call it with the file open. A launch claims a file before it copies it, so without a new claim the open file is no later launch's copy. */
-static int check_claim(const char *path, int64_t claim, char *text) {
-  int64_t last = claim == ANY_CLAIM ? claim : kdg_last_claim(path);
-  if (last == claim || last == own_launch()) return KEDGE_OK;
-  return say(text, KEDGE_EMISMATCH, "a later launch has taken over the output \"%s\"; let this one end", path);
-}
-
-static int rewind_or_try(const char *path, struct mark mark, bool trial, int64_t claim, char *text) {
+static int rewind_or_try(const char *path, struct mark mark, bool trial, char *text) {
   struct past p = {.versions = 1, .trial = trial};
   struct stat info;
   int code = kdg_open_output(path, &p.at[0].fd, &info, text);
-  if (!code) code = check_claim(path, claim, text);
   if (!code) read_past(path, mark, &p);
   if (!code) code = rewind_to(path, mark, &p, &info, text);
   for (int i = 0; i < p.versions; i++) kdg_close(&p.at[i].fd);
   return code;
 }
 
-int kdg_rewind_output(const char *path, struct mark mark, char text[KEDGE_ERROR_BYTES]) { return rewind_or_try(path, mark, false, ANY_CLAIM, text); }
+int kdg_rewind_output(const char *path, struct mark mark, char text[KEDGE_ERROR_BYTES]) { return rewind_or_try(path, mark, false, text); }
 
-int kdg_try_rewind(const char *path, struct mark mark, char text[KEDGE_ERROR_BYTES]) { return rewind_or_try(path, mark, true, ANY_CLAIM, text); }
+int kdg_try_rewind(const char *path, struct mark mark, char text[KEDGE_ERROR_BYTES]) { return rewind_or_try(path, mark, true, text); }
 
 /* From the clerk too, these are the program's descriptors. */
 static bool is_open_here(const char *real) {
@@ -376,7 +358,7 @@ static bool copy_once(const char *path, const char *real, const struct past *p, 
   return errno = error, done;
 }
 
-static int renew(const char *path, int64_t claim, char *text) {
+int kdg_renew_output(const char *path, char text[KEDGE_ERROR_BYTES]) {
   char real[PATH_MAX];
   *text = 0;
   if (!realpath(path, real)) return errno == ENOENT ? KEDGE_OK : output_error(text, "find", path);
@@ -385,20 +367,9 @@ static int renew(const char *path, int64_t claim, char *text) {
   struct past p = {.versions = 1};
   struct stat info;
   int code = kdg_open_output(path, &p.at[0].fd, &info, text);
-  if (!code) code = check_claim(path, claim, text);
   if (!code && p.at[0].fd >= 0 && !copy_once(path, real, &p, &info))
     code = say(text, KEDGE_ESYSTEM, "cannot copy the output \"%s\", which ranks of a lost node may still have open: %s; "
                "make room for a copy, or run again once those ranks have ended", path, strerror(errno));
   kdg_close(&p.at[0].fd);
   return code;
-}
-
-int kdg_renew_output(const char *path, char text[KEDGE_ERROR_BYTES]) { return renew(path, ANY_CLAIM, text); }
-
-int kdg_reclaim_output(const char *path, struct mark mark, bool renews, int64_t claim, char text[KEDGE_ERROR_BYTES]) {
-  int code = check_claim(path, claim, text);
-  if (!code && own_launch() && kdg_last_claim(path) != own_launch() && !add_event(path, "claim", own_launch(), 0) && errno != ENOENT && errno != EACCES)
-    code = output_error(text, "claim", path);
-  if (!code && renews) code = renew(path, claim, text);
-  return code ? code : rewind_or_try(path, mark, false, claim, text);
 }

@@ -30,12 +30,6 @@ int kdg_try_rewind(const char *path, struct mark mark, char text[KEDGE_ERROR_BYT
 /* Puts a copy in the file's place, so that a process that still has it open can no longer add to it. */
 int kdg_renew_output(const char *path, char text[KEDGE_ERROR_BYTES]);
 
-/* Returns the last launch that claimed the file, or 0. */
-int64_t kdg_last_claim(const char *path);
-/* Claims a file for a launch with KEDGE_RENEW_OUTPUTS, renews it if asked, and rewinds it.
- * It fails if another launch has claimed it since kdg_last_claim gave `claim`. */
-int kdg_reclaim_output(const char *path, struct mark mark, bool renews, int64_t claim, char text[KEDGE_ERROR_BYTES]);
-
 /* The steps of kdg_mark_output. A missing file gives an fd of -1, and no error. */
 int kdg_open_output(const char *path, int *fd, struct stat *info, char text[KEDGE_ERROR_BYTES]);
 int kdg_mark_file(const char *path, int fd, int64_t bytes, struct mark *mark, char text[KEDGE_ERROR_BYTES]);

@@ -1,5 +1,6 @@
 /* Marks a rank's outputs for a checkpoint call, and syncs what the marks count. The clerk does all of it. */
 #include "internal.h"
+#include "fence.h"
 #include "survey.h"
 
 #include <dirent.h>
@@ -18,7 +19,6 @@ struct followed {
   bool restored;  /* since it was last marked, so it may have been begun anew */
   bool unsynced, unnamed; /* its bytes, and its entry in the directory, may not be on the disk */
   int former_fd;          /* the file that had the name before, until it is synced */
-  int64_t claim;          /* as the trial of a restore found it */
 };
 
 static struct followed *followed(const struct item *item) { return (struct followed *)item->text; }
@@ -179,9 +179,33 @@ int kdg_check_output(struct survey *s, const char *path) {
   return run_task(s, check_task);
 }
 
+static void claim_task(void *survey) {
+  struct survey *s = survey;
+  const struct item *first = s->files.at, *end = first + s->files.count;
+  bool waits = false;
+  kdg_heed_fence();
+  s->code = KEDGE_OK;
+  for (const struct item *i = first; i < end; i++) {
+    int claimed = followed(i)->listed ? kdg_claim_directory(s->path, i->name) : 0;
+    waits |= claimed > 0;
+    if (claimed >= 0) continue;
+    s->code = KEDGE_ESYSTEM;
+    snprintf(s->error, sizeof s->error, "cannot write beside the output \"%.200s\" (%s), to shut out the ranks of a lost node; "
+             "make room there, or mend its file system", i->name, strerror(errno));
+    return;
+  }
+  if (waits) kdg_outwait_leases();
+  for (const struct item *i = first; waits && i < end; i++)
+    if (followed(i)->listed) kdg_confirm_claim(s->path, i->name);
+}
+
+int kdg_claim_files(struct survey *s, const char *store) {
+  s->path = store;
+  return run_task(s, claim_task);
+}
+
 static void trial_task(void *survey) {
   struct survey *s = survey;
-  followed(kdg_find(&s->files, s->path))->claim = kdg_last_claim(s->path);
   s->code = kdg_try_rewind(s->path, s->mark, s->error);
 }
 
@@ -195,10 +219,12 @@ int kdg_try_restore(struct survey *s, const char *path, struct mark mark) {
 static void restore_task(void *survey) {
   struct survey *s = survey;
   struct followed *f = followed(kdg_find(&s->files, s->path));
+  kdg_heed_fence();
   kdg_close(&f->fd);
-  *f = (struct followed){.claim = f->claim, .listed = true, .fd = -1, .former_fd = -1, .restored = true, .unsynced = true, .unnamed = true};
+  *f = (struct followed){.listed = true, .fd = -1, .former_fd = -1, .restored = true, .unsynced = true, .unnamed = true};
   /* A file that the rank did not hold may be written by its script or launcher, which has it open already, and would never write to a copy. */
-  s->code = kdg_reclaim_output(s->path, s->mark, s->renew && s->mark.held, f->claim, s->error);
+  s->code = s->renew && s->mark.held ? kdg_renew_output(s->path, s->error) : KEDGE_OK;
+  if (!s->code) s->code = kdg_rewind_output(s->path, s->mark, s->error);
   if (s->code || kdg_mark_output(s->path, WHOLE_OUTPUT, &f->mark, s->error)) return;
   f->mark.held = s->mark.held;
   if (f->mark.bytes == s->mark.bytes && f->mark.sum == s->mark.sum) f->mark.summed = s->mark.summed, f->mark.chain = s->mark.chain;

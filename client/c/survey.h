@@ -14,6 +14,7 @@ struct survey {
   const char *path;
   struct mark mark;
   bool renew;
+  bool claimed; /* the handle has shut out earlier launches */
 };
 
 #pragma GCC visibility push(hidden)
@@ -28,6 +29,8 @@ bool kdg_list_file(struct survey *s, const char *path);
 /* Has the listed files marked, which the clerk reports, and then synced, which opens the gate. */
 void kdg_start_survey(struct survey *s);
 int kdg_check_output(struct survey *s, const char *path);
+/* Returns once no rank of an earlier launch can write to the listed files. */
+int kdg_claim_files(struct survey *s, const char *store);
 int kdg_try_restore(struct survey *s, const char *path, struct mark mark);
 int kdg_restore_output(struct survey *s, const char *path, struct mark mark, bool renew); /* of a listed file */
 #pragma GCC visibility pop

@@ -37,6 +37,7 @@ type site struct {
 	input      *input
 	notes      pinNotes
 	scratch    string // holds what a launcher reads at its start
+	fence      int64  // the last that nextFence gave
 
 	afterFinish  bool        // the store's last `kedge run` finished
 	stayed       uint64      // what its stayingScript gave

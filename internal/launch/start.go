@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kballard/go-shellquote"
 
@@ -31,12 +32,21 @@ func (s *site) launch(p plan) (*job, error) {
 	if p.renew { // the ranks that share an output tell by the number that their launch has copied it
 		env = append(env, fmt.Sprint("KEDGE_RENEW_OUTPUTS=", 1+rand.Int32N(math.MaxInt32)))
 	}
+	env = append(env, fmt.Sprint("KEDGE_FENCE=", s.nextFence()))
 	if s.Simulate != nil {
 		return s.simulate(p), nil
 	} else if s.watching() {
 		return s.launchWatched(p, env), nil
 	}
 	return s.startProgram(p, env)
+}
+
+// nextFence numbers a launch for client/c/fence.c, above all of the store's earlier ones. A job on one machine needs no fence, and gets 0.
+func (s *site) nextFence() int64 {
+	if !s.alone {
+		s.fence = max(s.fence+1, time.Now().UnixNano())
+	}
+	return s.fence
 }
 
 func (s *site) simulate(p plan) *job {

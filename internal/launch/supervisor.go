@@ -320,7 +320,7 @@ func (s *supervisor) launch() {
 	p := &plan{run: s.runID(), number: s.launches, counts: s.layout.counts, nodes: s.layout.occupy(s.status), renew: s.strays}
 	s.out.launch, s.before, s.waitingFor, s.ownRun = p, s.status, "", p.run
 	s.narrator.resumed = 0
-	s.pulse.start(s.now)
+	s.pulse.start(s.now, p.renew)
 	s.enter(running)
 	s.out.events = append(s.out.events, Event{Kind: "launch", Run: p.run, Nodes: slices.Clone(s.layout.slots),
 		Text: fmt.Sprintf("launch %d: %d ranks on %s", s.launches, s.layout.ranks, list(s.layout.slots))})

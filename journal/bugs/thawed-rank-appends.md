@@ -16,4 +16,4 @@ knowledge, but would cost every allocation a copy of all its outputs.
 
 **Cost.** Such a restore copies each output once, and needs the room.
 
-**Not covered.** A thawed rank that [opens the output again by its name](thawed-rank-reopens.md) reaches the new file. Only the file system could prevent that.
+**Not covered.** A thawed rank that [opens the output again by its name](thawed-rank-reopens.md) reaches the new file. [A lease](../fence.md) now holds such a rank.

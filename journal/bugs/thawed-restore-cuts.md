@@ -6,11 +6,11 @@ Script: `test/bugs/review/thawed-restore-cuts.sh`. A model that tested the secon
 
 **Cause.** The leader allows a restore once, and the rank then opens each output by name. The next launch's copy shields only a file that was open at the freeze.
 
-**Fix.** A launch that follows a lost node adds a `claim` line to `.NAME.kedge-cuts` before it touches an output. A rank notes the last claim in its trial, which comes before the leader's answer.
-It reads the claim again once it has opened the file, and fails if another launch has made one. Keeping every output open from the trial on would have needed a descriptor for each, and could not cover a missing file.
+**Fix.** The [lease](../fence.md) that holds a replaced rank also holds the thread that does its restore, wherever that was frozen.
 
-**Test.** The script.
+**A first fix, since removed.** Each launch added a `claim` line to `.NAME.kedge-cuts`, and a rank looked for a newer one once it had opened the file. A rank that froze between that
+check and its cut still cut a file that the next launch [does not renew](piped-output-lost.md). A model found that by reading, and `test/bugs/review/thawed-cut-in-place.sh` shows it.
 
-**Cost.** One small synced write for each output, in such a launch. Earlier releases pass over the line.
+**Tests.** Both scripts.
 
-**Not covered.** A rank that freezes between that check and its cut can still cut a file that the next launch [does not renew](piped-output-lost.md), or move aside one that was begun after the checkpoint.
+**Cost.** That of the lease.

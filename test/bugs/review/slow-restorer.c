@@ -26,10 +26,14 @@ int main(void) {
   if (launch == 2 && writes) touch("returned");
   if (code < 0) return puts(kedge_error(k)), 1;
   while (launch == 2) pause();
-  FILE *out[] = {writes ? fopen("a", "a") : NULL, writes ? fopen("b", "a") : NULL};
+  FILE *out[2] = {0};
   while (step < 6) {
     step++;
-    for (int i = 0; writes && i < 2; i++) fprintf(out[i], "%d\n", step), fflush(out[i]);
+    for (int i = 0; writes && i < 2; i++) {
+      if (!out[i]) out[i] = fopen(i ? "b" : "a", "a");
+      fprintf(out[i], "%d\n", step), fflush(out[i]);
+      if (getenv("REOPEN")) fclose(out[i]), out[i] = NULL;
+    }
     if (writes && step == 4 && launch == 1) return 1;
     if (writes && step == 4) touch("at-4"), await("go-on");
     if (step % 3 == 0 && (kedge_checkpoint(k, step, KEDGE_REQUIRED) || kedge_wait(k, KEDGE_SAVED, 60, NULL))) return puts(kedge_error(k)), 1;

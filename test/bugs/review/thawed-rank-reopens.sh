@@ -11,8 +11,8 @@ within 60 test -e at-3 || nope "$(cat ../log)"
 echo FROZEN > $G/h2/freezer.state
 within 60 test -e restored || nope "$(cat ../log)"
 # The rank alone thaws first, as it may on a node with many cores.
-for pid in $(cat $G/h2/cgroup.procs); do [ "$(readlink /proc/$pid/exe)" != "$T/model" ] || echo $pid > $G/h1/cgroup.procs; done
-within 20 test -e appended || nope "the old rank did not run"
+for pid in $(cat $G/h2/cgroup.procs); do [ "$(readlink /proc/$pid/exe)" != "$T/model" ] || { rank=$pid; echo $pid > $G/h1/cgroup.procs; }; done
+within 20 wrote_or_held appended "$rank" || nope "the old rank did not run"
 echo THAWED > $G/h2/freezer.state
 wait $job; rc=$?; cat ../log
 [ $rc = 124 ] && nope "timed out"

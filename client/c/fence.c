@@ -1,0 +1,286 @@
+/* A rank on a node that was frozen or cut off knows nothing of the launch that has taken its place, and may open an output by
+ * its name. So it runs on a lease, which a thread renews for as long as it finds no later launch's claim beside the outputs.
+ * Each thread has a timer for the lease's end. The kernel delivers its signal before the thread's next instruction, however
+ * long that has stood still, and the handler returns only once the lease is good again. A launch that follows a lost node
+ * makes its claim, and waits a whole lease before it touches an output.
+ *
+ * A held thread may own any lock of the C library or of a preloaded one. So the renewals make only bare system calls. */
+#include "internal.h"
+#include "fence.h"
+
+#include <dirent.h>
+#include <inttypes.h>
+#include <linux/futex.h>
+#include <sys/syscall.h>
+#include <time.h>
+
+/* As fenceLease in internal/launch. */
+#define LEASE (5 * SECOND)
+#define RENEWAL (2 * SECOND)
+/* Covers clocks that run at different rates, and a write that had just begun. */
+#define MARGIN (SECOND / 4)
+#define RETRY (SECOND / 10)
+
+/* It is ignored by default, debuggers pass it on in silence, and programs have to bear it at any time. */
+enum { LAPSE = SIGURG };
+enum { DIRECTORIES = 16, TIMERS = 4096, NEW_THREADS = 16, CLAIM_BYTES = 22, UNREAD = -1 };
+
+struct claim {
+  int64_t launch; /* 0 if there is none */
+  bool confirmed;
+};
+
+struct directory {
+  const kedge_t *owner; /* NULL if it is free */
+  char claim[PATH_MAX]; /* the file's path */
+  int64_t earlier;      /* the launch that had claimed it at the first look, and so is no later one whatever its clock said */
+};
+
+static struct {
+  pthread_mutex_t lock; /* its holder has LAPSE blocked */
+  struct directory directories[DIRECTORIES];
+  unsigned added; /* the newest take the places of the oldest */
+  struct clerk *keeper;
+  int64_t launch;
+  atomic_bool raised;
+  _Atomic int64_t until;
+  atomic_uint renewals, changes; /* futexes, for held threads and for the keeper */
+} fence = {.lock = PTHREAD_MUTEX_INITIALIZER};
+
+static struct sigaction programs_own;
+
+/* This clock also runs while the machine sleeps. */
+static int64_t uptime(void) {
+  struct timespec t;
+  clock_gettime(CLOCK_BOOTTIME, &t);
+  return t.tv_sec * SECOND + t.tv_nsec;
+}
+
+static struct timespec timespec_of(int64_t time) { return (struct timespec){time / SECOND, time % SECOND}; }
+
+static void announce(atomic_uint *futex) {
+  ++*futex;
+  syscall(SYS_futex, futex, FUTEX_WAKE_PRIVATE, INT_MAX, NULL, NULL, 0);
+}
+
+static bool has_lapsed(void) { return fence.raised && uptime() >= fence.until; }
+
+/* None of the program's own handlers runs meanwhile, but a signal that it has none for still ends it. */
+static void hold(sigset_t blocked) {
+  struct sigaction action;
+  for (int number = 1; number < NSIG; number++)
+    if (!sigaction(number, NULL, &action) && action.sa_handler != SIG_DFL) sigaddset(&blocked, number);
+  pthread_sigmask(SIG_SETMASK, &blocked, NULL);
+  for (unsigned seen; seen = fence.renewals, has_lapsed();) syscall(SYS_futex, &fence.renewals, FUTEX_WAIT_PRIVATE, seen, NULL, NULL, 0);
+}
+
+static void on_lapse(int number, siginfo_t *info, void *context) {
+  int error = errno;
+  bool own = info->si_code == SI_TIMER && info->si_value.sival_ptr == &fence;
+  if (own && has_lapsed()) hold(((ucontext_t *)context)->uc_sigmask);
+  errno = error;
+  if (own || programs_own.sa_handler == SIG_DFL || programs_own.sa_handler == SIG_IGN) return;
+  if (programs_own.sa_flags & SA_SIGINFO) programs_own.sa_sigaction(number, info, context);
+  else programs_own.sa_handler(number);
+}
+
+struct timers {
+  int count, at[TIMERS];
+};
+
+/* With no thread, the signal goes to any that is not held yet. */
+static void add_timer(struct timers *t, pid_t thread, int64_t until) {
+  struct sigevent event = {.sigev_notify = thread ? SIGEV_THREAD_ID : SIGEV_SIGNAL, .sigev_signo = LAPSE, .sigev_value.sival_ptr = &fence, ._sigev_un._tid = thread};
+  if (t->count == TIMERS || syscall(SYS_timer_create, CLOCK_BOOTTIME, &event, &t->at[t->count])) return; /* the thread has ended */
+  syscall(SYS_timer_settime, t->at[t->count++], TIMER_ABSTIME, &(struct itimerspec){.it_value = timespec_of(until)}, NULL);
+}
+
+/* The old timers go last, so that no thread is without one at any moment. */
+static void extend_lease(struct timers *timers, int64_t until) {
+  struct timers next = {0};
+  for (int i = 0; i < NEW_THREADS; i++) add_timer(&next, 0, until); /* for those that start before the next renewal */
+  _Alignas(struct dirent64) char entries[4096];
+  long tasks = syscall(SYS_openat, AT_FDCWD, "/proc/self/task", O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  for (long bytes; (bytes = syscall(SYS_getdents64, tasks, entries, sizeof entries)) > 0;)
+    for (const struct dirent64 *e = (void *)entries; (char *)e < entries + bytes; e = (void *)((char *)e + e->d_reclen))
+      if (*e->d_name != '.') add_timer(&next, atoi(e->d_name), until);
+  syscall(SYS_close, tasks);
+  fence.until = until;
+  while (timers->count) syscall(SYS_timer_delete, timers->at[--timers->count]);
+  *timers = next;
+  announce(&fence.renewals);
+}
+
+/* Jobs may share a directory, so each store has a file of its own. */
+static bool name_claim(char path[PATH_MAX], const char *store, const char *output) {
+  return snprintf(path, PATH_MAX, "%.*s/.kedge-launch-%016" PRIx64, (int)(strrchr(output, '/') - output), output, kdg_hash(0, store)) < PATH_MAX;
+}
+
+static bool is_out_of_reach(void) { return errno == ENOENT || errno == ENOTDIR || errno == EACCES || errno == EROFS; }
+
+static bool read_claim(const char *path, struct claim *claim) {
+  char text[PATH_MAX], *end;
+  /* NFS remembers that a file was missing until its directory is opened again. */
+  strrchr(strcpy(text, path), '/')[1] = 0;
+  syscall(SYS_close, syscall(SYS_openat, AT_FDCWD, text, O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  *claim = (struct claim){0};
+  long fd = syscall(SYS_openat, AT_FDCWD, path, O_RDONLY | O_CLOEXEC | O_NONBLOCK);
+  if (fd < 0) return is_out_of_reach();
+  long bytes = syscall(SYS_read, fd, text, CLAIM_BYTES);
+  syscall(SYS_close, fd);
+  if (bytes != CLAIM_BYTES) return bytes >= 0;
+  text[bytes] = 0;
+  claim->launch = strtoll(text, &end, 10), claim->confirmed = !strcmp(end, " 1\n");
+  return true;
+}
+
+enum verdict { CURRENT, UNKNOWN, REPLACED };
+
+static enum verdict look_at(struct directory *d) {
+  pthread_mutex_lock(&fence.lock);
+  struct directory seen = *d;
+  pthread_mutex_unlock(&fence.lock);
+  struct claim claim;
+  if (!seen.owner) return CURRENT;
+  if (!read_claim(seen.claim, &claim)) return UNKNOWN;
+  if (seen.earlier != UNREAD) return claim.launch > fence.launch && claim.launch != seen.earlier ? REPLACED : CURRENT;
+  pthread_mutex_lock(&fence.lock);
+  if (!strcmp(d->claim, seen.claim)) d->earlier = claim.launch;
+  pthread_mutex_unlock(&fence.lock);
+  return CURRENT;
+}
+
+/* All ranks renew at the same moments, so that a job which waits for its slowest is held up once. */
+static int64_t until_renewal(void) {
+  struct timespec t;
+  clock_gettime(CLOCK_REALTIME, &t);
+  return RENEWAL - (t.tv_sec * SECOND + t.tv_nsec) % RENEWAL;
+}
+
+static void keep_lease(void *unused) {
+  (void)unused;
+  struct timers timers = {0};
+  extend_lease(&timers, uptime() + LEASE);
+  kdg_report(fence.keeper);
+  for (int64_t failures = 0;;) {
+    unsigned changes = fence.changes;
+    int64_t began = uptime(), due = began + until_renewal();
+    enum verdict verdict = CURRENT;
+    for (int i = 0; i < DIRECTORIES; i++) {
+      enum verdict its = look_at(&fence.directories[i]);
+      if (its > verdict) verdict = its;
+    }
+    if (verdict == REPLACED) return; /* the lease runs out, for good */
+    /* A file system that goes on failing takes no writes either, and the program should see its errors. */
+    failures = verdict == UNKNOWN ? failures + 1 : 0;
+    bool doubtful = failures && failures <= 2 * LEASE / RETRY;
+    if (doubtful) due = began + RETRY;
+    else extend_lease(&timers, began + LEASE);
+    for (int64_t left; changes == fence.changes && (left = due - uptime()) > 0;)
+      syscall(SYS_futex, &fence.changes, FUTEX_WAIT_PRIVATE, changes, (struct timespec[]){timespec_of(left)}, NULL, 0);
+  }
+}
+
+static int64_t fence_number(void) {
+  const char *number = kdg_env("KEDGE_FENCE");
+  return number ? atoll(number) : 0;
+}
+
+/* A child has neither the keeper nor the timers. */
+static void forget_fence(void) {
+  pthread_mutex_init(&fence.lock, NULL);
+  fence.keeper = NULL, fence.raised = false;
+  for (int i = 0; i < DIRECTORIES; i++) fence.directories[i].owner = NULL;
+}
+
+static void catch_lapses(void) {
+  struct sigaction action = {.sa_sigaction = on_lapse, .sa_flags = SA_SIGINFO | SA_RESTART | SA_ONSTACK}; /* Go needs the last */
+  sigfillset(&action.sa_mask);
+  sigaction(LAPSE, NULL, &programs_own);
+  sigaction(LAPSE, &action, NULL);
+  pthread_atfork(NULL, NULL, forget_fence);
+}
+
+static void lock_fence(sigset_t *old) {
+  sigset_t all;
+  kdg_all_signals(&all);
+  pthread_sigmask(SIG_BLOCK, &all, old);
+  pthread_mutex_lock(&fence.lock);
+}
+
+static void unlock_fence(const sigset_t *old) {
+  pthread_mutex_unlock(&fence.lock);
+  pthread_sigmask(SIG_SETMASK, old, NULL);
+}
+
+bool kdg_raise_fence(const kedge_t *k, const char *output) {
+  static pthread_once_t once = PTHREAD_ONCE_INIT;
+  struct directory added = {.owner = k, .earlier = UNREAD};
+  if (fence_number() <= 0) return true;
+  if (!name_claim(added.claim, k->store, output)) return errno = ENAMETOOLONG, false;
+  pthread_once(&once, catch_lapses);
+  sigset_t old;
+  lock_fence(&old);
+  bool known = false;
+  for (const struct directory *d = fence.directories; d < fence.directories + DIRECTORIES; d++) known |= d->owner == k && !strcmp(d->claim, added.claim);
+  if (!known) fence.directories[fence.added++ % DIRECTORIES] = added;
+  if (!fence.keeper && (fence.keeper = kdg_new_clerk())) {
+    fence.launch = fence_number();
+    kdg_assign(fence.keeper, keep_lease, NULL);
+    kdg_await_report(fence.keeper, NEVER); /* of the first timers */
+  }
+  bool raised = fence.raised = fence.keeper;
+  unlock_fence(&old);
+  if (!known) announce(&fence.changes);
+  return raised;
+}
+
+void kdg_lift_fence(const kedge_t *k) {
+  if (!fence.raised) return;
+  sigset_t old;
+  lock_fence(&old);
+  bool others = false;
+  for (struct directory *d = fence.directories; d < fence.directories + DIRECTORIES; d++) {
+    if (d->owner == k) d->owner = NULL;
+    others |= d->owner != NULL;
+  }
+  fence.raised = others;
+  unlock_fence(&old);
+  if (!others) announce(&fence.renewals);
+}
+
+void kdg_heed_fence(void) {
+  sigset_t lapse;
+  sigemptyset(&lapse);
+  sigaddset(&lapse, LAPSE);
+  if (fence.raised) pthread_sigmask(SIG_UNBLOCK, &lapse, NULL);
+}
+
+/* Every claim has the same length, so one write replaces another whole. */
+static bool write_claim(const char *path, bool confirmed) {
+  int fd = open(path, O_WRONLY | O_CREAT | O_CLOEXEC | O_NONBLOCK, 0666);
+  bool written = fd >= 0 && dprintf(fd, "%019" PRId64 " %d\n", fence_number(), confirmed) == CLAIM_BYTES && !fsync(fd);
+  int error = errno;
+  kdg_close(&fd);
+  return errno = error, written;
+}
+
+int kdg_claim_directory(const char *store, const char *output) {
+  char path[PATH_MAX];
+  struct claim claim;
+  if (fence_number() <= 0 || !name_claim(path, store, output)) return 0;
+  if (!read_claim(path, &claim)) return -1;
+  if (claim.launch == fence_number()) return !claim.confirmed;
+  return write_claim(path, false) ? 1 : is_out_of_reach() ? 0 : -1;
+}
+
+void kdg_outwait_leases(void) {
+  struct timespec end = timespec_of(uptime() + LEASE + MARGIN);
+  while (clock_nanosleep(CLOCK_BOOTTIME, TIMER_ABSTIME, &end, NULL) == EINTR) continue;
+}
+
+void kdg_confirm_claim(const char *store, const char *output) {
+  char path[PATH_MAX];
+  struct claim claim;
+  if (name_claim(path, store, output) && read_claim(path, &claim) && claim.launch == fence_number() && !claim.confirmed) write_claim(path, true);
+}

@@ -1,0 +1,24 @@
+/* Keeps the ranks of a replaced launch from the job's outputs. Without KEDGE_FENCE, none of this does anything. */
+#ifndef KEDGE_FENCE_H
+#define KEDGE_FENCE_H
+
+#include <stdbool.h>
+
+#pragma GCC visibility push(hidden)
+/* From now on, this process runs only while it knows that no later launch has claimed the output's directory.
+ * That outlasts the handle, since a program may write its last lines after kedge_close. Returns false with errno set. */
+bool kdg_raise_fence(const kedge_t *k, const char *output);
+/* For a handle that has no outputs left. */
+void kdg_lift_fence(const kedge_t *k);
+/* Has the fence hold one of Kedge's own threads too. */
+void kdg_heed_fence(void);
+
+/* Claims an output's directory for this launch. Returns 1 if earlier ranks may run for
+ * another kdg_outwait_leases, or 0 if none can, or -1. Both touch the file system. */
+int kdg_claim_directory(const char *store, const char *output);
+void kdg_outwait_leases(void);
+/* Notes that they have run out, so that this launch's later programs need not wait. */
+void kdg_confirm_claim(const char *store, const char *output);
+#pragma GCC visibility pop
+
+#endif
