@@ -10,4 +10,4 @@ Script: `test/bugs/review/numbered-outputs-end-job.sh`. A model that tested the 
 
 **Tests.** The script. `rank-ahead-in-output.sh` shows that the rule still holds for a log of each rank.
 
-**Cost.** Where only some ranks keep a log, the writer is unknown again, as in 0.3.0 and in `rank-ahead-in-sole-output.sh`.
+**Cost.** Where only some ranks keep a log, the names do not show the writer, and [other facts](rank-ahead-in-output.md) must.

@@ -1,18 +1,36 @@
 # The output of a rank that was a step ahead was cut a step too late
 
-Scripts: `test/bugs/review/rank-ahead-in-output.sh`, and `rank-ahead-in-sole-output.sh`, which is open. A model that reviewed the launcher's fixes found it,
-when `test/bugs/launcher/ssh-ranks-write-on.sh` failed once on a busy machine. 0.3.0 has it too.
+Scripts in `test/bugs/review`: `rank-ahead-in-output.sh`, `rank-ahead-in-sole-output.sh`, `holder-ahead-in-output.sh`, and `reopener-always-ahead.sh`, which is open.
+A model that reviewed the launcher's fixes found it, when `test/bugs/launcher/ssh-ranks-write-on.sh` failed once on a busy machine. 0.3.0 has it too.
 
 **How it showed.** After a restore of set 15, one rank's log had step 16 twice, and the job ended with status 0.
 
-**Cause.** An output may grow until the last rank of its node has begun the set, because a late rank writes that step's output first. A rank that
+**Cause.** An output could grow until the last rank of its node had begun the set, because a late rank writes that step's output first. A rank that
 has finished its own file, and logs the next step meanwhile, makes the same events. The kernel does not say who wrote.
 
-**Fix.** Where outputs' names differ only in the ranks' numbers, each may grow only until its own rank has begun the set. Otherwise that set is not saved.
+**Fix.** Growth during a set now needs one of three facts.
 
-**Test.** The first script.
+| Fact | The output may grow until |
+|---|---|
+| Every rank has an output, and the names differ only in the rank | that rank begins the set |
+| `/proc` shows one rank with the output open, by the launcher's variables | that rank begins the set |
+| Neither, but no rank can be ahead before it has written its whole part | the first rank has done so |
 
-**Cost.** Ranks that drift apart lose such sets, as the manual says.
+Otherwise the set is not saved. There is one exception, for [a rank 0 that always logs just after the others have written small files](numbered-outputs-end-job.md).
+If the output stood still once the node's lowest rank had begun, the third such set in a row is saved, and so is the program's last. The limit of 250 ms on a rank's
+lateness remains, but it only refuses sets.
 
-**Still open.** An output with no rank in its name has no known writer. Refusing all growth after the first rank has closed its file would be safe, but would end
-jobs with small restart files whose logging rank is always a little late. A rule from the writes' times would be one more guess. Neither was built.
+**Tests.** The scripts, and `TestAnOutputMayGrowOnlyUntilItsWriterCouldBeAhead`.
+
+**Cost.** A late lowest rank that reopens its output loses the first two sets of each launch. If any other rank is late with such an output, after the lowest has
+finished, that set is lost, and a job in which that always happens is ended. That includes small sets whose ranks all append to one file.
+
+**Still open.** The exception is wrong if another rank reopens the output, and is always ahead. `reopener-always-ahead.sh` makes the same calls in the same order as
+`numbered-outputs-end-job.sh`, from one process, and the two need different lengths. So no rule can save the sets of both, and only ending the common kind of job would protect the rare one.
+
+| Way to name the writer | Why not |
+|---|---|
+| fanotify | Without privileges it gives no other process's ID. |
+| A lease on the output, whose breaker `/proc/locks` names | It holds the program up, fails opens with `O_NONBLOCK`, and needs a local file system. |
+| The write counters in `/proc/PID/io` | Every rank's move when it prints, or sends over TCP. |
+| Keep both lengths, and compare what the resumed program writes with the disputed bytes | A time or a header in the output defeats it. |

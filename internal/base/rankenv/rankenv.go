@@ -19,9 +19,12 @@ var launchers = []struct{ rank, size string }{
 }
 
 // Get returns this process's rank and the number of ranks. Outside a launcher, size is 0.
-func Get() (rank, size int, err error) {
+func Get() (rank, size int, err error) { return From(os.Getenv) }
+
+// From is Get for any environment.
+func From(getenv func(name string) string) (rank, size int, err error) {
 	for _, names := range launchers {
-		rankText, sizeText := os.Getenv(names.rank), os.Getenv(names.size)
+		rankText, sizeText := getenv(names.rank), getenv(names.size)
 		if rankText == "" || sizeText == "" {
 			continue
 		}

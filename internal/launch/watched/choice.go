@@ -96,6 +96,9 @@ func (s *sets) try(c *set, save func(*set) (objection, error)) (saved bool, err 
 	}
 	s.drop(c)
 	s.saved, s.passed, s.begun = c.step, row{}, 0
+	if !c.assumed {
+		s.assumed = 0
+	}
 	return true, nil
 }
 

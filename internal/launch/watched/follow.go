@@ -177,6 +177,8 @@ func (s *Session) save(ctx context.Context, c *set, finished bool) (objection, e
 	lengths, against := s.lengths(before)
 	if against.why != "" {
 		return against, nil
+	} else if isAssumed(before) && !s.sets.mayAssume(c) {
+		return lowestAssumed, nil
 	}
 	files := make([][]slice, len(before))
 	for i, r := range before {

@@ -82,19 +82,22 @@ func (o *observer) findWriters(processes []string) {
 	o.mu.Lock()
 	before := o.now
 	o.mu.Unlock()
-	held := openForWriting(processes, o.dirs(), o.isOutput)
-	held = append(held, o.linksOpenForWriting(processes)...)
+	held := map[int][]string{}
+	for rank, own := range byRank(processes) {
+		held[rank] = append(openForWriting(own, o.dirs(), o.isOutput), o.linksOpenForWriting(own)...)
+	}
 	o.catchUp()
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for _, path := range held {
-		if out := o.outputs[path]; out == nil {
-			o.handleOutput(path, unix.IN_OPEN)
-			o.outputs[path].mine = true
-		} else if out.current().since <= before {
-			out.isHeld()
-		} else {
-			out.mine = true
+	for rank, paths := range held {
+		o.living[rank] = true
+		for _, path := range paths {
+			if out := o.outputs[path]; out == nil {
+				o.handleOutput(path, unix.IN_OPEN)
+			} else if out.current().since <= before {
+				out.isHeld()
+			}
+			o.outputs[path].mine, o.outputs[path].holders[rank] = true, true
 		}
 	}
 }
@@ -201,6 +204,18 @@ func (s *Session) lengths(inspected []report) (lengths []map[string]int64, again
 		}
 	}
 	return lengths, objection{}
+}
+
+// isAssumed reports whether some output's length is only likely.
+func isAssumed(inspected []report) bool {
+	for _, r := range inspected {
+		for _, e := range r.Extents {
+			if e.Assumed && e.Doubt == "" {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // agree joins what the writers' nodes say of an output. Nodes on one machine all hear of the same writes.

@@ -48,6 +48,7 @@ type set struct {
 	last       bool        // the program has exited with 0 after it
 	renames    []time.Time // of its files into place
 	disputed   bool        // see pairing
+	assumed    bool        // an output's length at it is only likely
 	against    objection   // why it was not saved when last tried
 	tried      int         // the version then
 }
@@ -68,6 +69,7 @@ type sets struct {
 	renames             map[string]int // to each fixed name, less the changes that were seen in it
 	model               model
 	begun               int    // sets since the last save
+	assumed             int    // sets with a length that is only likely, since one was saved that had none
 	passed              row    // of the sets that are no longer open
 	numbered, lastWhole int    // the numbers of the newest set, and of the newest that had all required parts
 	seal                string // the end of the name of a file that each restart set has, if one is known

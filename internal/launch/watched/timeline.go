@@ -22,6 +22,7 @@ type timeline struct {
 	entered  []*span          // that have a new directory, whose first files may have been missed
 	births   map[string]birth // of files that may be renamed into place
 	opens    map[string][]int // of sets' files that are not yet closed
+	living   map[int]bool     // the ranks whose processes have been found on the node
 	newestNs int64            // when the launch was, or else the youngest file of a set was born
 	deafened bool             // the next span may have lost its first events
 	finished bool             // the program has exited with 0, so its buffers are empty
@@ -32,6 +33,7 @@ type span struct {
 	first, last int
 	joined      int            // when the last rank began it, of those that were in step with the first
 	ranks       map[string]int // when each of those began it
+	left        map[string]int // and when each rank last wrote to it
 	began       time.Time
 	bornNs      int64            // of the oldest file that was written out of sight; 0 if none was, and -1 if it is not known
 	oldNs       int64            // a file born by then is an input or an earlier set's, and this set has only a link to it
@@ -41,11 +43,12 @@ type span struct {
 }
 
 type output struct {
-	states      []state // oldest first
-	opened      bool    // and nobody has closed it since
-	held        bool    // by a writer, as far as is known
-	mine, blind bool    // mine: it has had a writer on this node
-	bytes       int64   // at the last reading, or -1
+	states      []state      // oldest first
+	opened      bool         // and nobody has closed it since
+	held        bool         // by a writer, as far as is known
+	mine, blind bool         // mine: it has had a writer on this node
+	bytes       int64        // at the last reading, or -1
+	holders     map[int]bool // the ranks that have been found with it open
 	trimmed     bool
 	begun       int // the last event at which it was made anew, or found shorter
 }
@@ -70,7 +73,7 @@ type length struct {
 const keptStates = 4096
 
 func newTimeline() timeline {
-	return timeline{outputs: map[string]*output{}, unsure: map[string]bool{}, spans: map[string]*span{}, births: map[string]birth{}, opens: map[string][]int{}}
+	return timeline{outputs: map[string]*output{}, unsure: map[string]bool{}, spans: map[string]*span{}, births: map[string]birth{}, opens: map[string][]int{}, living: map[int]bool{}}
 }
 
 func (t *timeline) mark() int {
@@ -107,13 +110,13 @@ func (t *timeline) closedSet(path string, wrote bool) (opened int) {
 }
 
 func (t *timeline) begin(key string, at int) *span {
-	t.spans[key], t.deafened = &span{first: at, ranks: map[string]int{}, began: time.Now(), oldNs: t.newestNs, linked: map[string]int64{}, lossy: t.deafened}, false
+	t.spans[key], t.deafened = &span{first: at, ranks: map[string]int{}, left: map[string]int{}, began: time.Now(), oldNs: t.newestNs, linked: map[string]int64{}, lossy: t.deafened}, false
 	return t.spans[key]
 }
 
 func (t *timeline) add(s *span, rank string, from source, at int) {
 	begun := cmp.Or(from.at, at)
-	s.first, s.last = min(s.first, begun), at
+	s.first, s.last, s.left[rank] = min(s.first, begun), at, at
 	t.date(s, from)
 	if rank != "" && s.ranks[rank] == 0 && time.Since(s.began) < rankSkew {
 		s.ranks[rank], s.joined = begun, max(s.joined, begun)
@@ -168,7 +171,7 @@ func (t *timeline) change(path string, wrote bool) {
 
 func (t *timeline) metOutput(path string) {
 	if t.outputs[path] == nil {
-		t.outputs[path] = new(output)
+		t.outputs[path] = &output{holders: map[int]bool{}}
 	}
 	o := t.outputs[path]
 	o.bytes, o.blind, t.blind = -1, true, append(t.blind, o)
@@ -281,6 +284,7 @@ type extent struct {
 	Replaced  bool // since the set
 	Bytes     int64
 	Doubt     doubt
+	Assumed   bool // Bytes is right if the node's lowest rank is the writer
 	live      bool // it was open then, or has been written to since
 }
 
@@ -294,7 +298,8 @@ func (t *timeline) extentAt(path, key string, flushed bool) extent {
 		i, _ := slices.BinarySearchFunc(o.states, event, func(s state, event int) int { return s.since - event })
 		return i
 	}
-	first, joined, last := after(s.first), after(max(s.first, t.writerJoined(path, s))), after(s.last)
+	sure, likely := t.writerJoined(path, s)
+	first, last := after(s.first), after(s.last)
 	if s.lossy || first == 0 && o.trimmed {
 		return extent{Doubt: hurried}
 	} else if last == 0 {
@@ -305,11 +310,13 @@ func (t *timeline) extentAt(path, key string, flushed bool) extent {
 		burstsBefore = o.states[first-1].bursts
 	}
 	grown := then.length != o.current().length
-	e := extent{Bytes: then.bytes, Replaced: o.begun > s.last, live: then.open || grown}
+	stillSince := func(event int) bool {
+		i := after(max(s.first, event))
+		return i > 0 && o.states[i-1].length == then.length
+	}
+	e := extent{Bytes: then.bytes, Replaced: o.begun > s.last, Assumed: !stillSince(sure), live: then.open || grown}
 	switch {
-	// Ranks reach a step at slightly different times, so one may write that step's output after another has begun the set,
-	// but before it begins its own file.
-	case joined == 0 || o.states[joined-1].length != then.length || then.bursts > burstsBefore+1:
+	case !stillSince(likely) || then.bursts > burstsBefore+1:
 		e.Doubt = meanwhile
 	case !then.sure:
 		e.Doubt = hurried

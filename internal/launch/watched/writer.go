@@ -1,19 +1,42 @@
 package watched
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
+	"os"
+	"slices"
 	"strconv"
+	"strings"
+
+	"halyard.example/kedge/internal/base/rankenv"
 )
 
-// writerJoined returns the latest that an output's writer can have begun a set. Whatever it wrote after that is of a later step.
-// The kernel does not name the writer, but names do where every rank has an output, and they differ only in its number.
-func (t *timeline) writerJoined(path string, s *span) int {
+// Ranks reach a step at slightly different times. An output that grows after one rank has begun a set, and before another
+// has, gets that step's lines if the late rank writes it. It gets the next step's if its writer has already finished its part.
+// The kernel's events do not name the writer.
+
+// writerJoined returns the event up to which whatever was written to an output is sure to belong to a set's step.
+// What was written up to likely belongs to it if the node's lowest rank is the writer.
+func (t *timeline) writerJoined(path string, s *span) (sure, likely int) {
 	began := map[int]int{}
 	for rank, at := range s.ranks {
 		if n, err := strconv.Atoi(rank); err == nil {
 			began[n] = at
 		}
 	}
+	if len(began) == 0 {
+		return 0, 0
+	} else if at := cmp.Or(t.namedRankBegan(path, began), t.holderBegan(path, began)); at > 0 {
+		return at, at
+	}
+	// Nobody can be at a later step until some rank has written all of its part.
+	sure = min(s.joined, slices.Min(slices.Collect(maps.Values(s.left))))
+	return sure, max(sure, began[slices.Min(slices.Collect(maps.Keys(began)))])
+}
+
+// namedRankBegan knows the writer where every rank has an output, and their names differ only in its number.
+func (t *timeline) namedRankBegan(path string, began map[int]int) int {
 	for _, at := range digits.FindAllStringIndex(path, -1) {
 		own, err := strconv.Atoi(path[at[0]:at[1]])
 		if err != nil || began[own] == 0 {
@@ -30,5 +53,54 @@ func (t *timeline) writerJoined(path string, s *span) int {
 			return began[own]
 		}
 	}
-	return s.joined
+	return 0
+}
+
+// holderBegan knows the writer if only one rank has been found with the output open, and the set's files are numbered as the ranks are.
+func (t *timeline) holderBegan(path string, began map[int]int) int {
+	holders := slices.Collect(maps.Keys(t.outputs[path].holders))
+	for rank := range began {
+		if !t.living[rank] {
+			return 0
+		}
+	}
+	if len(holders) != 1 {
+		return 0
+	}
+	return began[holders[0]]
+}
+
+// noRank is that of a process which no launcher has given one.
+const noRank = -1
+
+// byRank sorts processes by the rank that their launcher has given them.
+func byRank(processes []string) map[int][]string {
+	ranks := map[int][]string{}
+	for _, process := range processes {
+		environment, _ := os.ReadFile(process + "/environ")
+		rank, size, _ := rankenv.From(func(name string) string {
+			_, value, _ := strings.Cut("\x00"+string(environment), "\x00"+name+"=")
+			value, _, _ = strings.Cut(value, "\x00")
+			return value
+		})
+		if size == 0 {
+			rank = noRank
+		}
+		ranks[rank] = append(ranks[rank], process)
+	}
+	return ranks
+}
+
+// assumedRow is the first of the sets in a row that may be saved with a length that is only likely.
+const assumedRow = 3
+
+var lowestAssumed = objection{why: "an output grew after one rank had written its part of the set, and before the lowest rank had begun", routine: true}
+
+// mayAssume reports whether the lowest rank has been late often enough to be taken for an output's writer. The sets of
+// a program in which it always is would otherwise never be saved. A rank that is ahead now and then costs only those sets.
+func (s *sets) mayAssume(c *set) bool {
+	if !c.assumed {
+		c.assumed, s.assumed = true, s.assumed+1
+	}
+	return s.assumed >= assumedRow || c.last
 }
