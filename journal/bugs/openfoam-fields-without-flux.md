@@ -13,5 +13,5 @@ considered and rejected: a function object that rarely coincides with the solver
 
 **Test.** The script and `TestOnlyTheSolversDirectoriesAreSaved`.
 
-**Cost.** A solver whose sets look like that has no checkpoint in its first hour. Such a directory is still saved if it comes more than an hour after the launch
-and before the solver's first, and so is a first one that has `phi` or `rho` too. A script that changes to a solver which writes less is stopped once, until `kedge unpin`.
+**Cost.** A solver whose sets look like that [may wait for its first checkpoint](openfoam-late-first-set.md). A function object's directory is still saved
+if it comes before the solver's first, and has `phi` or `rho` too. A script that changes to a solver which writes less is stopped once, until `kedge unpin`.

@@ -13,4 +13,4 @@ of a hand-made input's fields, or only some of them and nothing else.
 **Test.** The script.
 
 **Cost.** A solver whose sets look like that has no checkpoint in its first hour. A `writeObjects` that mixes input fields with others still passes
-before the first whole set, as does any that comes after an hour, or in a job that starts from a solver's own directory.
+before the first whole set, as does any in a job that starts from a solver's own directory.

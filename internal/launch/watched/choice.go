@@ -133,13 +133,13 @@ func (s *sets) unfit(c *set, finished bool, now time.Time) objection {
 // shape says what a set lacks, by its files' names alone.
 func (s *sets) shape(c *set) (f shortfall) {
 	if s.isUnsealed(c) {
-		return shortfall{"it has no " + s.seal + ", so it is no restart set", math.MaxInt, true, true, true}
+		return shortfall{why: "it has no " + s.seal + ", so it is no restart set", passes: math.MaxInt, grave: true, firm: true, final: true}
 	} else if s.isPremature(c) {
 		return shortfall{why: "it seems to hold only a function object's fields", passes: math.MaxInt}
-	} else if lacking := s.lacking(c); len(lacking) > 0 && s.model.Doubt != "" {
+	} else if lacking := s.lacking(c); len(lacking) > 0 && s.model.inGraveDoubt() {
 		return shortfall{why: "it has no " + lacking[0]}
 	} else if len(lacking) > 0 {
-		f = shortfall{"it has no " + lacking[0] + ", which the job's restart sets have", 2 + 2*s.model.Gap, true, true, true}
+		f = shortfall{why: "it has no " + lacking[0] + ", which the job's restart sets have", passes: 2 + 2*s.model.Gap, grave: true, firm: true, final: true}
 		if slices.ContainsFunc(s.after(c), func(later *set) bool { return len(s.lacking(later)) < len(lacking) }) {
 			f.passes = math.MaxInt
 		}
@@ -182,20 +182,20 @@ func (s *sets) judge(c *set, sizes map[place]int64, run string) verdict {
 	if len(s.lacking(c)) > 0 {
 		known = s.shape(c)
 	}
-	f, next, hold := s.model.judge(c, sizes, known)
+	note := func(why string) string {
+		text := fmt.Sprintf("the set %s of %s may be unfinished: %s", c.title(), run, why)
+		return strings.ToValidUTF8(text[:min(len(text), longestNote)], "")
+	}
+	f, next, hold := s.model.judge(c, sizes, known, note)
 	if passed := s.passesOver(c, f); passed && (!c.last || f.final) {
 		return verdict{against: f.why}
 	} else if passed {
 		// No later set can settle it, and a rerun would write the same. So the user must.
-		f, next, hold = s.model.judge(c, sizes, shortfall{why: f.why, grave: true, firm: true})
+		f, next, hold = s.model.judge(c, sizes, shortfall{why: f.why, grave: true, firm: true}, note)
 	}
 	v := verdict{model: next}
 	if hold {
-		note := fmt.Sprintf("the set %s of %s may be unfinished: %s", c.title(), run, f.why)
-		v.hold = strings.ToValidUTF8(note[:min(len(note), longestNote)], "")
-	}
-	if hold && f.grave {
-		v.model.Doubt, v.model.Held = v.hold, s.saved
+		v.hold, v.model.Held = note(f.why), s.saved
 	}
 	return v
 }

@@ -71,8 +71,10 @@ func (s *Session) finish(ctx context.Context) error {
 		return errcode.New(errcode.Unsafe, "the program exited with 0, but %s", notSaved(c))
 	} else if behind := s.sets.behind; len(behind) > 0 {
 		return errcode.New(errcode.Unsafe, "the program exited with 0, but %s", behind[len(behind)-1])
-	} else if err := s.settleDoubt(ctx, "the program exited with 0, but its last set may be unfinished"); err != nil {
-		return err
+	} else if s.sets.model.inGraveDoubt() {
+		if err := s.settleDoubt(ctx, "the program exited with 0, but its last set may be unfinished"); err != nil {
+			return err
+		}
 	}
 	if s.sayStrays(); s.sets.saved < 0 {
 		s.Say("the job wrote no set of " + strings.Join(s.Restart, ", ") + ", so it has no checkpoint")
@@ -184,7 +186,10 @@ func (s *Session) save(ctx context.Context, c *set, finished bool) (objection, e
 	for i, r := range before {
 		files[i] = slices.Clone(r.Files)
 	}
-	v := s.sets.judge(c, s.sizes(files), s.Run)
+	if err := s.findEnded(ctx, c, files); err != nil {
+		return objection{}, err
+	}
+	v := s.sets.judge(c, s.sizes(c.key, files), s.Run)
 	if v.against != "" {
 		return objection{why: v.against}, nil
 	}
@@ -226,22 +231,28 @@ func (s *Session) save(ctx context.Context, c *set, finished bool) (objection, e
 	for _, f := range slices.Concat(files...) {
 		s.sets.wentOn(f.ModifiedNs)
 	}
-	if v.hold != "" {
+	if v.hold != "" && v.hold == v.model.Doubt {
+		s.Say(v.hold + "; it is saved, and the checkpoint before it is pinned. If the smaller sets are whole, unpin that, or the next launch stops to ask")
+	} else if v.hold != "" {
 		s.Say(v.hold + "; it is saved, and the checkpoint before it is pinned")
 	}
 	return against, nil
 }
 
-// sizes has those of each node's files, but for pointers.
-func (s *Session) sizes(files [][]slice) map[place]int64 {
-	sizes := map[place]int64{}
+// eachPart visits those of each node's files that are parts of the set with a key.
+func (s *Session) eachPart(key string, files [][]slice, visit func(at place, f slice)) {
 	for i, own := range files {
 		for _, f := range own {
-			if n, _ := s.matcher.parse(f.Path); !n.pointer {
-				sizes[place{s.carer(i, f.Path), n.part}] = f.Bytes
+			if n, _ := s.matcher.parse(f.Path); !n.pointer && n.key == key {
+				visit(place{s.carer(i, f.Path), n.part}, f)
 			}
 		}
 	}
+}
+
+func (s *Session) sizes(key string, files [][]slice) map[place]int64 {
+	sizes := map[place]int64{}
+	s.eachPart(key, files, func(at place, f slice) { sizes[at] = f.Bytes })
 	return sizes
 }
 

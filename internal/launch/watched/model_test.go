@@ -3,6 +3,8 @@ package watched
 import (
 	"fmt"
 	"math/rand/v2"
+	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,6 +37,36 @@ func TestOtherFilesGrowthDoesNotHideAStump(t *testing.T) {
 
 func TestOneWholeSetIsEnoughToDoubtStumps(t *testing.T) {
 	require.NotEmpty(t, doubtAfter(t, 4, 1, func(step, _ int) int64 { return map[bool]int64{true: 1_000_000, false: 300_000}[step == 1] }))
+}
+
+func TestSetsThatLackLittleAreInDoubtUntilWholeOnesCome(t *testing.T) {
+	for story, doubted := range map[string]bool{
+		"99 99 95 95":                                 false,
+		"99 99 95 95 95":                              true,
+		"99 99 95 94 93 93 93 93 93 93":               true,
+		"99 99 95 95 95 99":                           false,
+		"99 99 10 10 10 95 95 95":                     true,
+		"90 94 92 60 60 60":                           true,
+		"99 97 98 96 95 94":                           false,
+		strings.Repeat("99 99 95 95 95 ", maxHolds+2): true,
+	} {
+		sizes := strings.Fields(story + " 0")
+		doubt := doubtAfter(t, len(sizes)-1, 1, func(step, _ int) int64 {
+			thousands, _ := strconv.ParseInt(sizes[step-1], 10, 64)
+			return 1000 * thousands
+		})
+		require.Equal(t, doubted, doubt != "", story)
+	}
+}
+
+func TestOnlyBytesThatComeOnceMarkAnEnd(t *testing.T) {
+	const mark = "the end\n"
+	for _, length := range []int{1, 1<<20 - 9, 1<<20 - 8, 1<<20 - 3, 1 << 20, 2<<20 + 5} {
+		body := strings.Repeat("x", length)
+		for text, once := range map[string]bool{body + mark: true, body + mark + body + mark: false, body + "xxxxxxxx": false} {
+			require.Equal(t, once, endsOnce(strings.NewReader(text), int64(len(text))), length)
+		}
+	}
 }
 
 func TestRanksThatExchangeWorkAreNotDoubted(t *testing.T) {

@@ -1,6 +1,7 @@
 package watched
 
 import (
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -16,16 +17,29 @@ import (
 
 var timeDirectories = regexp.MustCompile(`^(|.*?/)(?:processor[^/]*/)?\{time\}(?:/\*)?$`)
 
-// sealOf returns the file that each restart set has, or nothing if the patterns are not those of an OpenFOAM case.
-func sealOf(patterns []string) string {
+// sealOf returns the file that each restart set has and the directory of the case's settings, or nothing if the patterns are not those of an OpenFOAM case.
+func sealOf(patterns []string) (seal, settings string) {
 	for _, text := range patterns {
 		if pieces := timeDirectories.FindStringSubmatch(filepath.Clean(text)); pieces != nil {
 			if _, err := os.Stat(pieces[1] + "system/controlDict"); err == nil {
-				return "uniform/time"
+				return "uniform/time", pieces[1] + "system"
 			}
 		}
 	}
-	return ""
+	return "", ""
+}
+
+// writingObjects finds that function object under either of its names, or a file from elsewhere that could have it.
+var writingObjects = regexp.MustCompile(`writeObjects|writeRegisteredObject|#s?include\w*\s+"[^"]*/`)
+
+// mayWriteObjects reports whether anything but the solver could write a sealed directory.
+func mayWriteObjects(settings string) (may bool) {
+	err := walk(settings, func(path string, e fs.DirEntry) bool {
+		text, _ := os.ReadFile(path) // the solver could not read it either
+		may = may || writingObjects.Match(text)
+		return !may && e.IsDir()
+	})
+	return may || err != nil
 }
 
 func (s *sets) isSeal(part string) bool {
@@ -56,10 +70,14 @@ func (s *sets) hasOnlyFields(c *set) bool {
 	return carried > 0 && len(where(s.lacking(c), s.isCarried)) == carried
 }
 
+// solversMark is a file that OpenCFD's releases write only at the solver's own times.
+const solversMark = "functionObjectProperties"
+
 // isPremature tells the directories of writeObjects, which have the seal too, while no restart set is known. They have a velocity
-// without a flux or a density, or none of a hand-made input's fields, or nothing else. A solver that does the same loses no more than firstSetWait.
+// without a flux or a density, or none of a hand-made input's fields, or nothing else. A solver that does the same, and leaves no mark,
+// loses no more than firstSetWait unless its case uses writeObjects.
 func (s *sets) isPremature(c *set) bool {
-	if s.seal == "" || s.saved >= 0 || time.Since(s.launched) > firstSetWait {
+	if s.seal == "" || s.saved >= 0 {
 		return false
 	}
 	var inputs, others int
@@ -74,5 +92,6 @@ func (s *sets) isPremature(c *set) bool {
 	}
 	given := slices.DeleteFunc(slices.Collect(maps.Keys(s.model.Start)), s.isCarried)
 	handMade := len(given) > 0 && !slices.ContainsFunc(given, s.isSeal)
-	return has["U"] && !has["phi"] && !has["rho"] || handMade && (inputs == 0 || others == 0)
+	partial := has["U"] && !has["phi"] && !has["rho"] || handMade && (inputs == 0 || others == 0)
+	return partial && !has[solversMark] && (time.Since(s.launched) < firstSetWait || mayWriteObjects(s.settings))
 }

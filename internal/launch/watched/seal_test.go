@@ -2,8 +2,11 @@ package watched
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -19,6 +22,7 @@ func TestOnlyTheSolversDirectoriesAreSaved(t *testing.T) {
 		"a compressed output":                 "U,p U.gz,p.gz *U.gz,p.gz,phi.gz U.gz,p.gz *U.gz,p.gz,phi.gz",
 		"a field comes last":                  "U,p p *U,p,phi p *U,p,phi p",
 		"a solver that writes no flux":        "U,p,T *U,p,T,rho *U,p,T,rho",
+		"a solver that leaves its mark":       "U,p U,p *U,p,uniform/functionObjects/functionObjectProperties",
 		"a solver with no velocity":           "T *T,gradTx *T,gradTx",
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -50,5 +54,23 @@ func TestOnlyTheSolversDirectoriesAreSaved(t *testing.T) {
 			require.Contains(t, saved, want[len(want)-1])
 			require.Nil(t, s.unsaved())
 		})
+	}
+}
+
+func TestFieldsAreNoSetHoweverLateTheSolversFirstComes(t *testing.T) {
+	for text, saved := range map[string]int64{
+		"functions { f { type writeObjects; } }":   -1,
+		`functions { #include "../../functions" }`: -1,
+		"functions { f { type vorticity; } }":      1,
+	} {
+		s, system := setsOf(t, "{time}"), t.TempDir()
+		require.NoError(t, os.WriteFile(filepath.Join(system, "controlDict"), []byte(text), 0o600))
+		s.seal, s.settings, s.launched = "uniform/time", system, time.Now().Add(-2*firstSetWait)
+		s.startFrom([]string{"0/U", "0/p"})
+		for i, path := range strings.Fields("1/U 1/p 1/uniform/time 2/U 2/p 2/uniform/time") {
+			s.tell(write{Path: path, ModifiedNs: int64(i), Listing: i})
+		}
+		saveNewest(s, nil, false)
+		require.Equal(t, saved, s.saved, text)
 	}
 }

@@ -174,13 +174,13 @@ func (s *Session) Restore(ctx context.Context) (env []string, err error) {
 	}
 	saved := cmp.Or(fetched[0].Saved, &record{Step: -1})
 	s.sets = newSets(s.matcher, s.Ranks, saved)
-	s.sets.seal = sealOf(s.Restart)
+	s.sets.seal, s.sets.settings = sealOf(s.Restart)
 	if saved.Step >= 0 {
 		files, shares := make([][]slice, len(fetched)), make([]remembered, len(fetched))
 		for i, r := range fetched {
 			files[i], shares[i] = r.Saved.Slices, r.Saved.Model
 		}
-		s.sets.model = recall(shares, s.sizes(files))
+		s.sets.model = recall(shares, s.sizes(s.sets.floor, files))
 	}
 	if err := s.settleDoubt(ctx, "the job would start from a set that may be unfinished"); err != nil {
 		return nil, err

@@ -40,7 +40,9 @@ type set struct {
 	seen       time.Time
 	beganNs    int64 // by its first file's clock
 	files      map[place]written
-	version    int // rises with every write
+	endings    map[place]ending
+	ended      map[place]bool // files that look short, but were written to their ends
+	version    int            // rises with every write
 	proven     bool
 	between    bool        // it lacks a required part
 	doubted    bool        // it was passed over, since it looks unfinished
@@ -53,7 +55,7 @@ type set struct {
 	tried      int         // the version then
 }
 
-// sets follows what a launch writes. It does no I/O.
+// sets follows what a launch writes. It opens none of those files.
 type sets struct {
 	matcher
 	ranks               int
@@ -73,6 +75,7 @@ type sets struct {
 	passed              row    // of the sets that are no longer open
 	numbered, lastWhole int    // the numbers of the newest set, and of the newest that had all required parts
 	seal                string // the end of the name of a file that each restart set has, if one is known
+	settings            string // the directory of that program's
 	launched            time.Time
 	cadence
 	labels
