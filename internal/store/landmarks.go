@@ -1,7 +1,6 @@
 package store
 
 import (
-	"context"
 	"errors"
 	"io/fs"
 	"os"
@@ -9,7 +8,6 @@ import (
 	"strings"
 
 	"halyard.example/kedge/internal/base/errcode"
-	"halyard.example/kedge/internal/base/medium"
 )
 
 // landmarks are names of which a store never loses all, once an agent has used it. An unmounted
@@ -54,21 +52,4 @@ func (d *directory) found(key string, err error) error {
 		}
 	}
 	return err
-}
-
-// CheckMounted is for a store that is about to be made. It fails if that would lie in the bare mount point of a
-// file system, where the job's real store may be.
-func CheckMounted(ctx context.Context, s Store) error {
-	if _, local := s.(*directory); !local {
-		return nil
-	}
-	location, err := s.Location(ctx)
-	if err != nil {
-		return err
-	}
-	if mount := medium.Unmounted(location); mount != "" {
-		return errcode.New(errcode.Invalid, "the store %s is empty, and the file system that /etc/fstab lists for it is not mounted at %s: "+
-			"mount it, or give a --store outside that directory", location, mount)
-	}
-	return nil
 }

@@ -44,3 +44,9 @@ func checkDir(dir string) error {
 
 // IsUnfinished reports whether a name in a directory store is that of a write which has not ended.
 func IsUnfinished(name string) bool { return strings.HasPrefix(name, unfinishedPrefix) }
+
+// IsDirectory reports whether s is in this machine's file systems, and not behind a server.
+func IsDirectory(s Store) bool {
+	_, is := s.(*directory)
+	return is
+}
