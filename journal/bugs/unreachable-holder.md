@@ -1,9 +1,16 @@
-# A restore does not fall back from a holder that it cannot reach
+# A restore did not fall back from a holder that it could not reach
 
-Script: `history/unreachable-holder`. A model that checked recorded histories found it. **It is open**, and no fix has been tried.
+Script: `history/unreachable-holder`. A model that checked recorded histories found it.
 
 **How it showed.** A checkpoint's owner died, and its partner's data port was cut off while its control link worked. Every restore chose that checkpoint and failed, though an older one was whole in the store.
 
-**Cause.** The leader counts a copy as within reach if its node has a session, and remembers nothing of a round that failed.
+**Cause.** The leader counted a copy as within reach if its node had a session, and remembered nothing of a round that failed.
 
-**What to try.** Let the next choice leave out a bundle that no reader could get for the restore wait. Slow disks no longer fail restores, so this can no longer turn one into a fall back.
+**Fix.** After a restore has failed for want of a source, the next choice starts with a trial. For each bundle that the store lacks, the node that would read it asks for its index. A checkpoint with a bundle that
+does not come within the restore wait is left out, as if its holders were down. All candidates are tried at once, since the same node usually holds the one before. The trials end when one leaves nothing out.
+
+Remembering the bundle that had failed was the first idea. It would give up the newest checkpoint of an operator who mends the link and tries again, which the error tells them to do.
+
+**Tests.** The script, and `TestARestoreFallsBackOnlyFromHoldersThatAreStillOutOfReach`.
+
+**Cost.** The first restore still fails, because its ranks have been told the step and may have some of the bytes. The next waits once more before it falls back. A new leader has to see one fail again.

@@ -73,6 +73,7 @@ type Coordinator struct {
 	taskState
 	drainState
 	flawState
+	reachState
 	viaStoreState
 	restState
 	audienceState

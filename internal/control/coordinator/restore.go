@@ -24,6 +24,7 @@ type round struct {
 	waiting time.Time // since when a restored rank has waited for ranks that have not joined
 	owners  []int32   // rank to bundle, in the chosen checkpoint
 	read    motion
+	trials  trials
 
 	resharding resharding
 }
@@ -120,7 +121,11 @@ func (c *Coordinator) choose(run *pb.Run, number uint64, r *round) {
 		c.chooseAgain(run, choice, r)
 		return
 	}
-	chosen, passed := c.cat.Choose(c.whole)
+	whole := c.inReach(run, r)
+	if whole == nil {
+		return
+	}
+	chosen, passed := c.cat.Choose(whole)
 	probed := r.asked
 	if number == 0 {
 		probed = earliest(probed, c.active) // it may have waited for the same nodes already, in order to begin
@@ -183,7 +188,7 @@ func (c *Coordinator) waitedSince(t time.Time) bool {
 func (c *Coordinator) explainPassed(passed []*pb.Checkpoint) []string {
 	var notes []string
 	for _, k := range passed {
-		notes = append(notes, explainMissing(k, c.healthOf(k).unreachable))
+		notes = append(notes, explainMissing(k, cmp.Or(c.healthOf(k).unreachable, c.cutOff[k.Record.Id])))
 	}
 	return notes
 }
@@ -208,7 +213,7 @@ func (c *Coordinator) watchRestore(run *pb.Run, choice *pb.Choice, r *round, t *
 	switch {
 	case t.failure != nil:
 		code := errcode.Code(t.failure.ErrorCode)
-		c.short = c.short || code == errcode.NoRoom
+		c.short, c.doubtsReach = c.short || code == errcode.NoRoom, c.doubtsReach || code == errcode.Unreachable
 		if t.failure.CorruptBundle != 0 {
 			c.noteRotten(k, t.failure.CorruptBundle, r.chosen)
 			code = errcode.Lost

@@ -1,0 +1,46 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+func TestARestoreFallsBackOnlyFromHoldersThatAreStillOutOfReach(t *testing.T) {
+	for name, c := range map[string]struct {
+		cut  int // of the three checkpoints, newest first
+		step int64
+	}{"mended": {0, 3}, "the newest": {1, 2}, "two": {2, 1}} {
+		s := newStory(t)
+		s.claim("first", "a", "b", "c")
+		s.hello.Settings.Keep = 3
+		s.lead(s.c.cat)
+		run := s.launch("run1")
+		for range 3 {
+			s.save(run, 1, 2)
+		}
+		s.ups[0].Report.Runs = nil
+		run = s.launch("run2")
+		run.Rounds = []*pb.RoundReport{{Error: "nothing comes", ErrorCode: int32(errcode.Unreachable)}}
+		s.pass(5 * time.Second)
+		require.NotEmpty(t, s.c.cat.Round(0).GetChoice().GetError(), name)
+
+		run.Rounds = []*pb.RoundReport{{Round: 1}}
+		s.pass(2 * time.Second)
+		for _, task := range s.c.nodes["a"].tasks {
+			if task.checkpoint.Record.Step <= int64(3-c.cut) {
+				s.ups[0].Report.Tasks = append(s.ups[0].Report.Tasks, &pb.TaskReport{Id: task.id, Done: true})
+			}
+		}
+		s.pass(s.c.restoreWait() / 2)
+		require.Equal(t, c.cut > 0, s.c.cat.Round(1) == nil, name)
+		s.pass(s.c.restoreWait())
+		choice := s.c.cat.Round(1).GetChoice()
+		require.Equal(t, c.step, choice.GetStep(), name)
+		require.Equal(t, c.cut > 0, choice.Note != "", name)
+	}
+}
