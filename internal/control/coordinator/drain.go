@@ -17,6 +17,8 @@ const (
 	hedgeGain = 2
 	// A stream may be shed while it has done less than one part in shedBelow.
 	shedBelow = 5
+	// A run that is told to stop may have one checkpoint waiting, one under way, and one to come. If it makes more, it has not listened.
+	lastCalls = 3
 )
 
 type drainState struct {
@@ -42,6 +44,10 @@ func (c *Coordinator) stepDrain() {
 	if urgent != nil && urgent == k && !c.cat.Drain.Final {
 		c.setDrain(k, true)
 		c.servedWait = true
+	}
+	if k != nil && c.cat.Drain.Final && c.endsTheJob(k, urgent) {
+		c.overtaken++
+		c.setDrain(k, false)
 	}
 	if k == nil && c.cat.Drain.Id != 0 || k != nil && c.giveUp(k, urgent) {
 		c.setDrain(nil, false)
@@ -95,6 +101,18 @@ func (c *Coordinator) urgentDrain() *pb.Checkpoint {
 		return k
 	}
 	return nil
+}
+
+// endsTheJob reports whether urgent may be the job's last checkpoint, and makes the drain of k needless. A deadline allows for one drain, not two.
+func (c *Coordinator) endsTheJob(k, urgent *pb.Checkpoint) bool {
+	id := k.Record.Id
+	if urgent.GetRecord().GetId() <= id || !k.Saved || catalog.Filled(k) || c.cat.Pinned(id) || slices.Contains(c.cat.Owed(c.whole), id) {
+		return false
+	}
+	if c.connectedRanks() > 0 {
+		return c.cat.Run.Stop && c.overtaken < lastCalls
+	}
+	return slices.ContainsFunc(c.requests, func(r *request) bool { return r.draining == urgent.Record.Id && r.command.Wait })
 }
 
 // giveUp reports whether to leave the drain in hand. A final drain is not left

@@ -41,3 +41,41 @@ func TestAStalledStripeKeepsOnlyItsOwnSlots(t *testing.T) {
 		require.Equal(t, position%stripes != 0, stored, position)
 	}
 }
+
+// polled leaves the first of a run's checkpoints in a drain that the run has asked for, and returns what saves and asks for another.
+func polled(t *testing.T) (s *story, run *pb.RunReport, next func() uint64) {
+	s = newStory(t)
+	s.claim("first", "a", "b")
+	run = s.launch("run1")
+	next = func() uint64 {
+		s.save(run, 0, 1)
+		run.DurableSeq++
+		s.pass(2 * time.Second)
+		return s.c.cat.LastId
+	}
+	first := next()
+	next()
+	require.Equal(t, first, s.c.cat.Drain.Id)
+	return s, run, next
+}
+
+func TestTheLastCheckpointOfARunThatHasEndedTakesTheDrainOver(t *testing.T) {
+	s, run, _ := polled(t)
+	run.Connected = 0
+	s.c.Command(1, &pb.Command{Verb: pb.Command_DRAIN, Wait: true})
+	s.pass(3 * time.Second)
+	require.Equal(t, s.c.cat.LastId, s.c.cat.Drain.Id)
+}
+
+func TestARunThatIsToldToStopTakesTheDrainOverOnlyAFewTimes(t *testing.T) {
+	s, _, next := polled(t)
+	s.c.Command(1, &pb.Command{Verb: pb.Command_HALT})
+	s.pass(2 * time.Second)
+	var last uint64
+	for range lastCalls - 1 {
+		last = next()
+		require.Equal(t, last, s.c.cat.Drain.Id)
+	}
+	next()
+	require.Equal(t, last, s.c.cat.Drain.Id)
+}

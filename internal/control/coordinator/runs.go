@@ -47,6 +47,7 @@ type runState struct {
 	active    time.Time
 	seenWhole bool // by this leader
 	mourned   bool // an event has told of a rank's death
+	overtaken int  // final drains that were left for its later checkpoints
 	attempts  []*attempt
 	timelines map[uint64]*timeline // by seq
 	missed    map[uint64]bool      // the seqs of skipped pins
