@@ -14,6 +14,7 @@ import (
 type noticeState struct {
 	unwitnessedSince time.Time
 	askingNodes      bool
+	nodesKnow        bool // most of them keep every notice that the store log lacks
 }
 
 // learnNotices takes in what earlier epochs passed over or pinned.
@@ -50,10 +51,14 @@ func (c *Coordinator) witnessNotices() {
 	keepsAll := func(n *node) bool {
 		return n.live() && catalog.Lacking(c.cat.Believed(n.up.Notices), c.cat.Unstored).Len() == 0
 	}
-	if c.askingNodes && !c.leavesUnstored() && c.mostOfRoster(keepsAll) {
+	if c.nodesKnow = c.askingNodes && c.mostOfRoster(keepsAll); c.nodesKnow && !c.leavesUnstored() {
 		c.log(&pb.Entry{Op: &pb.Entry_Witnessed{Witnessed: true}})
 	}
 }
+
+// noticesKept reports whether the store log or most nodes have every notice. That is enough for a restore, even of a
+// checkpoint that is withheld: nobody has heard that it is saved, so a later allocation that misses it breaks no promise.
+func (c *Coordinator) noticesKept() bool { return !c.cat.Unwitnessed || c.nodesKnow }
 
 // leavesUnstored reports whether the job has passed over a checkpoint, known or possible, that the store log does not rule out.
 // The nodes cannot vouch for that: a later allocation may have the holders of that checkpoint, and none of the others.

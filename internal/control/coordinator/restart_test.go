@@ -402,3 +402,22 @@ func TestWithNothingLeftARestoreEndsInAnErrorThatIsNotRetried(t *testing.T) {
 	require.Contains(t, choice.Error, "has saved, but cannot be restored: ")
 	require.Equal(t, errcode.Unreachable, errcode.Code(choice.ErrorCode))
 }
+
+func TestARestoreDoesNotWaitForTheStoreBehindASaveThatDoes(t *testing.T) {
+	s, run := fallenBack(t, false)
+	s.save(run, 0, 1)
+	s.ups[0].Report.Runs = nil
+	run = s.launch("run3")
+	run.Rounds = []*pb.RoundReport{{}}
+	s.pass(10 * time.Second)
+	told := s.c.nodes["a"].sent.Orders.Runs[0].Choices
+	require.Len(t, told, 1)
+	require.Equal(t, s.c.cat.LastId, told[0].Id)
+
+	run.Rounds[0].Restored = 1
+	s.pass(5 * time.Second)
+	require.True(t, s.c.nodes["a"].sent.Orders.Runs[0].Choices[0].Restored)
+	run.Rounds, run.Number = nil, s.c.cat.Run.Number
+	s.save(run, 0, 1)
+	require.Empty(t, s.outcomes(), "its saves still wait")
+}
