@@ -18,6 +18,7 @@ import (
 type era struct {
 	member *member
 	number uint64
+	nonce  uint64
 	ctx    context.Context
 	end    context.CancelFunc
 	term   uint64 // the highest whose leader the session has obeyed
@@ -33,7 +34,7 @@ type era struct {
 }
 
 func newEra(ctx context.Context, m *member, view epoch.View) *era {
-	e := &era{member: m, number: view.Entry.Epoch}
+	e := &era{member: m, number: view.Entry.Epoch, nonce: view.Entry.Nonce}
 	e.ctx, e.end = context.WithCancel(ctx)
 	if view.Claimed.Catalog != nil {
 		e.sit(1, &replica{view.Claimed}, quorum.Found)

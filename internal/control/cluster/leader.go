@@ -99,6 +99,7 @@ func (l *leader) run() {
 	log.Info("leading", "epoch", l.era.number, "term", l.term.Number)
 	defer log.Info("no longer leading", "epoch", l.era.number, "term", l.term.Number)
 	go creds.Keep(l.ctx, l.era.member.Store, l.era.member.TLS, log)
+	l.era.member.tellReplaced(l.ctx, l.coordinator.Stored())
 	roomy := false
 	for l.ctx.Err() == nil {
 		rpc.Rouse()

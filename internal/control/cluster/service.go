@@ -9,7 +9,10 @@ import (
 )
 
 // service answers on the control port.
-type service struct{ member *member }
+type service struct {
+	member *member
+	stop   func(error) // ends the member
+}
 
 // serve answers a link. Only a leader takes commands and watchers.
 func (s *service) serve(kind rpc.Kind, link *rpc.Link) {
@@ -20,6 +23,8 @@ func (s *service) serve(kind rpc.Kind, link *rpc.Link) {
 		s.raft(link)
 	case rpc.Renewal:
 		s.renew(link)
+	case rpc.Replaced:
+		s.replaced(link)
 	case rpc.News:
 		if l := s.leader(); l != nil {
 			l.inform(link)

@@ -22,6 +22,7 @@ const (
 	News     Kind = "kedge-news-2"     // an empty answer to each; pb.News
 	Commands Kind = "kedge-commands-2" // pb.Command; pb.News, up to one with the answer
 	Renewal  Kind = "kedge-renewal-2"  // pb.Renewal; pb.Renewal
+	Replaced Kind = "kedge-replaced-2" // pb.Replaced; nothing
 )
 
 const (

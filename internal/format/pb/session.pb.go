@@ -681,6 +681,59 @@ func (x *Renewal) GetLease() *Lease {
 	return nil
 }
 
+// Replaced tells a voter of an earlier epoch which allocation has the store now.
+type Replaced struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         *Epoch                 `protobuf:"bytes,1,opt,name=epoch,proto3" json:"epoch,omitempty"` // the earlier one
+	Allocation    string                 `protobuf:"bytes,2,opt,name=allocation,proto3" json:"allocation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Replaced) Reset() {
+	*x = Replaced{}
+	mi := &file_session_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Replaced) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Replaced) ProtoMessage() {}
+
+func (x *Replaced) ProtoReflect() protoreflect.Message {
+	mi := &file_session_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Replaced.ProtoReflect.Descriptor instead.
+func (*Replaced) Descriptor() ([]byte, []int) {
+	return file_session_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Replaced) GetEpoch() *Epoch {
+	if x != nil {
+		return x.Epoch
+	}
+	return nil
+}
+
+func (x *Replaced) GetAllocation() string {
+	if x != nil {
+		return x.Allocation
+	}
+	return ""
+}
+
 type RaftSnapshot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Voters        []*Voter               `protobuf:"bytes,1,rep,name=voters,proto3" json:"voters,omitempty"`
@@ -692,7 +745,7 @@ type RaftSnapshot struct {
 
 func (x *RaftSnapshot) Reset() {
 	*x = RaftSnapshot{}
-	mi := &file_session_proto_msgTypes[7]
+	mi := &file_session_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +757,7 @@ func (x *RaftSnapshot) String() string {
 func (*RaftSnapshot) ProtoMessage() {}
 
 func (x *RaftSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[7]
+	mi := &file_session_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +770,7 @@ func (x *RaftSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshot.ProtoReflect.Descriptor instead.
 func (*RaftSnapshot) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{7}
+	return file_session_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RaftSnapshot) GetVoters() []*Voter {
@@ -808,7 +861,12 @@ const file_session_proto_rawDesc = "" +
 	"\x06answer\x18\x03 \x01(\v2\r.kedge.AnswerR\x06answer\"T\n" +
 	"\aRenewal\x12%\n" +
 	"\x06stored\x18\x01 \x01(\v2\r.kedge.LedgerR\x06stored\x12\"\n" +
-	"\x05lease\x18\x02 \x01(\v2\f.kedge.LeaseR\x05lease\"n\n" +
+	"\x05lease\x18\x02 \x01(\v2\f.kedge.LeaseR\x05lease\"N\n" +
+	"\bReplaced\x12\"\n" +
+	"\x05epoch\x18\x01 \x01(\v2\f.kedge.EpochR\x05epoch\x12\x1e\n" +
+	"\n" +
+	"allocation\x18\x02 \x01(\tR\n" +
+	"allocation\"n\n" +
 	"\fRaftSnapshot\x12$\n" +
 	"\x06voters\x18\x01 \x03(\v2\f.kedge.VoterR\x06voters\x12\"\n" +
 	"\rlast_voter_id\x18\x02 \x01(\x04R\vlastVoterId\x12\x14\n" +
@@ -826,7 +884,7 @@ func file_session_proto_rawDescGZIP() []byte {
 	return file_session_proto_rawDescData
 }
 
-var file_session_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_session_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_session_proto_goTypes = []any{
 	(*Up)(nil),           // 0: kedge.Up
 	(*Down)(nil),         // 1: kedge.Down
@@ -835,39 +893,42 @@ var file_session_proto_goTypes = []any{
 	(*RaftPacket)(nil),   // 4: kedge.RaftPacket
 	(*News)(nil),         // 5: kedge.News
 	(*Renewal)(nil),      // 6: kedge.Renewal
-	(*RaftSnapshot)(nil), // 7: kedge.RaftSnapshot
-	(*Hello)(nil),        // 8: kedge.Hello
-	(*Record)(nil),       // 9: kedge.Record
-	(*Report)(nil),       // 10: kedge.Report
-	(*Notices)(nil),      // 11: kedge.Notices
-	(*Orders)(nil),       // 12: kedge.Orders
-	(*Choice)(nil),       // 13: kedge.Choice
-	(*Answer)(nil),       // 14: kedge.Answer
-	(*Ledger)(nil),       // 15: kedge.Ledger
-	(*Lease)(nil),        // 16: kedge.Lease
+	(*Replaced)(nil),     // 7: kedge.Replaced
+	(*RaftSnapshot)(nil), // 8: kedge.RaftSnapshot
+	(*Hello)(nil),        // 9: kedge.Hello
+	(*Record)(nil),       // 10: kedge.Record
+	(*Report)(nil),       // 11: kedge.Report
+	(*Notices)(nil),      // 12: kedge.Notices
+	(*Orders)(nil),       // 13: kedge.Orders
+	(*Choice)(nil),       // 14: kedge.Choice
+	(*Answer)(nil),       // 15: kedge.Answer
+	(*Ledger)(nil),       // 16: kedge.Ledger
+	(*Lease)(nil),        // 17: kedge.Lease
+	(*Epoch)(nil),        // 18: kedge.Epoch
 }
 var file_session_proto_depIdxs = []int32{
-	8,  // 0: kedge.Up.hello:type_name -> kedge.Hello
-	9,  // 1: kedge.Up.inherited:type_name -> kedge.Record
-	10, // 2: kedge.Up.report:type_name -> kedge.Report
-	11, // 3: kedge.Up.notices:type_name -> kedge.Notices
+	9,  // 0: kedge.Up.hello:type_name -> kedge.Hello
+	10, // 1: kedge.Up.inherited:type_name -> kedge.Record
+	11, // 2: kedge.Up.report:type_name -> kedge.Report
+	12, // 3: kedge.Up.notices:type_name -> kedge.Notices
 	2,  // 4: kedge.Up.lineage:type_name -> kedge.Lineage
-	12, // 5: kedge.Down.orders:type_name -> kedge.Orders
-	9,  // 6: kedge.Down.keep:type_name -> kedge.Record
-	11, // 7: kedge.Down.notices:type_name -> kedge.Notices
+	13, // 5: kedge.Down.orders:type_name -> kedge.Orders
+	10, // 6: kedge.Down.keep:type_name -> kedge.Record
+	12, // 7: kedge.Down.notices:type_name -> kedge.Notices
 	2,  // 8: kedge.Down.lineage:type_name -> kedge.Lineage
-	13, // 9: kedge.Lineage.restored:type_name -> kedge.Choice
+	14, // 9: kedge.Lineage.restored:type_name -> kedge.Choice
 	3,  // 10: kedge.RaftPacket.from:type_name -> kedge.Voter
 	3,  // 11: kedge.RaftPacket.to:type_name -> kedge.Voter
-	14, // 12: kedge.News.answer:type_name -> kedge.Answer
-	15, // 13: kedge.Renewal.stored:type_name -> kedge.Ledger
-	16, // 14: kedge.Renewal.lease:type_name -> kedge.Lease
-	3,  // 15: kedge.RaftSnapshot.voters:type_name -> kedge.Voter
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	15, // 12: kedge.News.answer:type_name -> kedge.Answer
+	16, // 13: kedge.Renewal.stored:type_name -> kedge.Ledger
+	17, // 14: kedge.Renewal.lease:type_name -> kedge.Lease
+	18, // 15: kedge.Replaced.epoch:type_name -> kedge.Epoch
+	3,  // 16: kedge.RaftSnapshot.voters:type_name -> kedge.Voter
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_session_proto_init() }
@@ -884,7 +945,7 @@ func file_session_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_session_proto_rawDesc), len(file_session_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
