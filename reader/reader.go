@@ -82,15 +82,17 @@ func OpenStep(ctx context.Context, location string, step int64) (*Checkpoint, er
 		var steps []int64
 		var own, passed []*pb.DurableEntry
 		for _, d := range slices.Backward(log.Durable) {
-			if leftBehind(log, d) && !d.Lost {
+			if leftBehind(log, d) {
 				passed = append(passed, d)
-			} else if !d.Lost {
+			} else {
 				own = append(own, d)
 			}
 		}
 		for _, d := range append(own, passed...) {
 			record, err := ledger.ReadManifest(ctx, st, d)
-			if err != nil {
+			if d.Lost && (err != nil || record.Step != step || !ledger.Usable(ctx, st, d)) {
+				continue
+			} else if err != nil {
 				return nil, err
 			} else if record.Step == step {
 				return newCheckpoint(st, log, d, record)
@@ -119,7 +121,7 @@ func open(ctx context.Context, st store.Store, id uint64) (*Checkpoint, error) {
 		return nil, err
 	}
 	var record *pb.Record
-	entry, err := choose(log, id)
+	entry, err := choose(ctx, st, log, id)
 	if err == nil {
 		record, err = ledger.ReadManifest(ctx, st, entry)
 	}
@@ -148,14 +150,14 @@ func newCheckpoint(st store.Store, log *pb.Ledger, entry *pb.DurableEntry, recor
 }
 
 // choose allows a lost checkpoint by its ID, since its other ranks may be whole.
-func choose(log *pb.Ledger, id uint64) (*pb.DurableEntry, error) {
+func choose(ctx context.Context, st store.Store, log *pb.Ledger, id uint64) (*pb.DurableEntry, error) {
 	var ids []uint64
 	for _, d := range slices.Backward(log.Durable) {
-		whole := !d.Lost && !d.PassedOver
-		if id == 0 && whole && d.Id < log.Floor {
+		whole := id == 0 && !d.PassedOver && ledger.Usable(ctx, st, d)
+		if whole && d.Id < log.Floor {
 			return nil, errcode.New(errcode.Lost, "a whole copy of the newest checkpoint, %d, is %w in the store; "+
 				"put its files back and run `kedge verify`, or name an older one, such as %d", log.Floor, ErrNotFound, d.Id)
-		} else if d.Id == id || id == 0 && whole {
+		} else if d.Id == id || whole {
 			return d, nil
 		}
 		ids = append(ids, d.Id)

@@ -3,14 +3,12 @@
 package stored
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"runtime"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -120,7 +118,7 @@ func (k *Checkpoint) Verify(ctx context.Context, st store.Store, read func(bytes
 	for i, b := range k.bundles {
 		group.Go(func() error {
 			key := ledger.BundleKey(k.dir, i, b.Id)
-			err := verifyBundle(bundle.InStore(ctx, st, key), b, read)
+			err := ledger.VerifyBundle(bundle.InStore(ctx, st, key), b, max(1, runtime.GOMAXPROCS(0)/bundlesAtOnce), read)
 			if isDamage(err) {
 				findings[i] = &pb.Finding{Id: k.Info.Id, Bundle: b.Id, Detail: err.Error()}
 			} else if err != nil {
@@ -131,27 +129,4 @@ func (k *Checkpoint) Verify(ctx context.Context, st store.Store, read func(bytes
 	}
 	err := group.Wait()
 	return slices.DeleteFunc(findings, func(f *pb.Finding) bool { return f == nil }), err
-}
-
-var buffers = sync.Pool{New: func() any { return new([bundle.ChunkBytes]byte) }}
-
-func verifyBundle(src bundle.Source, b *pb.Bundle, read func(int64)) error {
-	layout, err := bundle.Open(src)
-	if err != nil {
-		return err
-	}
-	if !bytes.Equal(layout.Index.Root(), b.Root) {
-		return fmt.Errorf("%w: the file is not the bundle that the manifest names", bundle.ErrCorrupt)
-	}
-	workers := max(1, runtime.GOMAXPROCS(0)/bundlesAtOnce)
-	return layout.Stream(src, layout.Index.Refs(), workers, func(ref bundle.Ref, unpack bundle.Unpack) error {
-		buffer := buffers.Get().(*[bundle.ChunkBytes]byte)
-		defer buffers.Put(buffer)
-		_, length := bundle.Extent(layout.Index.Shard(ref.Rank).Bytes, ref.Chunk)
-		if err := unpack(buffer[:length]); err != nil {
-			return err
-		}
-		read(int64(length))
-		return nil
-	})
 }
