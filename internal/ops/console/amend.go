@@ -35,6 +35,7 @@ func (c *Console) amend(ctx context.Context, command *pb.Command) (*pb.Answer, e
 		if err := c.checkWriter(ctx); err != nil {
 			return nil, err
 		}
+		onNodes := command.Verb == pb.Command_UNPIN && c.pinnedOnNodes(ctx, command.Id)
 		id, err := visitor.Do(ctx, command)
 		if errors.Is(err, ledger.ErrFenced) {
 			continue // agents have just started
@@ -42,9 +43,18 @@ func (c *Console) amend(ctx context.Context, command *pb.Command) (*pb.Answer, e
 			return nil, timedOut(ctx, err)
 		}
 		c.remark("no agents are running, so this was done on the store; the next ones go on from it")
+		if onNodes {
+			return &pb.Answer{Checkpoints: []*pb.CheckpointInfo{{Id: id, State: "saved"}}}, nil
+		}
 		all, err := stored.List(ctx, c.client.Store())
 		return infos(slices.DeleteFunc(all, func(k *stored.Checkpoint) bool { return k.Info.Id != id })), timedOut(ctx, err)
 	}
+}
+
+// pinnedOnNodes reports whether the store log knows of a pin that it does not have. Only agents can delete that.
+func (c *Console) pinnedOnNodes(ctx context.Context, id uint64) bool {
+	entry, _ := ledger.Read(ctx, c.client.Store()) // the command itself reports a log that cannot be read
+	return slices.Contains(entry.GetPins(), id) && !slices.ContainsFunc(entry.GetDurable(), func(d *pb.DurableEntry) bool { return d.Id == id })
 }
 
 // checkWriter keeps root from leaving files in a user's store that the user cannot read.
