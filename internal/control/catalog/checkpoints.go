@@ -38,9 +38,9 @@ func (c Catalog) save(k *pb.Checkpoint) {
 	if c.HasSaved = c.HasSaved || record.Run != 0; c.HasSaved && c.Next.Unheard {
 		c.Next.Unheard, c.NextChanged = false, true
 	}
-	c.nameJob(record)
-	if c.Next.Size != record.Size {
-		c.Next.Size, c.NextChanged = record.Size, true
+	// A rollback may go to another job's checkpoint, from before a reset.
+	if c.Next.Job != record.Job || c.Next.Size != record.Size {
+		c.Next.Job, c.Next.Size, c.NextChanged = record.Job, record.Size, true
 	}
 	if record.Pin {
 		c.pin(record.Id)
@@ -61,7 +61,7 @@ func (c Catalog) nameJob(record *pb.Record) {
 // Adoptable reports whether a record from a node's disk is news to this epoch.
 func (c Catalog) Adoptable(record *pb.Record) bool {
 	id, next := record.Id, c.Next
-	fits := next.Job == "" || next.Job == record.Job
+	fits := next.Job == "" || next.Job == record.Job || c.Pinned(id)
 	if Foreign(next, record) {
 		fits = next.Job == record.Job && c.Find(id) == nil
 	}

@@ -208,3 +208,11 @@ func TestARollbackPinsWhatItLeavesThoughThatIsOutOfReachOrUnknown(t *testing.T) 
 		require.True(t, s.c.cat.Pinned(left))
 	}
 }
+
+func TestARollbackToAnotherJobsCheckpointLetsThatJobGoOn(t *testing.T) {
+	s, _ := threeDrained(t)
+	s.c.cat.Next.Job, s.c.cat.Stored.Job = "ice", "ice" // as when it has saved after a reset, and `kedge recover` has listed these
+	require.Empty(t, s.ask(&pb.Command{Verb: pb.Command_ROLLBACK, Id: s.c.cat.LastId}).Error)
+	_, choice := s.resume("run2")
+	require.True(t, choice.GetRestored())
+}

@@ -77,8 +77,12 @@ func (s *salvage) rebuild(ctx context.Context) error {
 			floorMissing = floorMissing || d.Id == entry.Floor && whole && d.Lost
 		}
 	}
-	// Files that the last reset has deleted were put back to undo it, if the job has saved nothing since. Those with a tombstone never left.
-	putBack := slices.ContainsFunc(found, func(d *pb.DurableEntry) bool { return !slices.Contains(entry.Tombstones, d.Dir) })
+	// Files that the last reset has deleted were put back to undo it, if the job has saved nothing since. Those with a tombstone may never have left.
+	marked, err := ledger.HasJobMark(ctx, s.st)
+	if err != nil {
+		return err
+	}
+	putBack := slices.ContainsFunc(found, func(d *pb.DurableEntry) bool { return marked || !slices.Contains(entry.Tombstones, d.Dir) })
 	if putBack && found[len(found)-1].Id <= entry.ResetAt && entry.Job == "" && !s.damaged {
 		entry.ResetAt, entry.Floor = found[0].Id-1, 0
 	}
@@ -180,8 +184,8 @@ func (s *salvage) relist(ctx context.Context, d *pb.DurableEntry) error {
 	}
 	if newest := len(entry.Durable) - 1; d.Id > max(entry.Floor, entry.ResetAt) && (newest < 0 || d.Id > entry.Durable[newest].Id) {
 		entry.Job, entry.Size = record.Job, record.Size
-	} else if record.Job != entry.Job && entry.Job != "" {
-		return nil // from before a reset
+	} else if record.Job != entry.Job && entry.Job != "" && d.Id > entry.ResetAt {
+		return nil // from before a reset that the log has lost
 	}
 	for _, b := range record.Bundles {
 		d.StoredBytes += b.Bytes // at most

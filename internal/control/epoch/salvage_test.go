@@ -2,6 +2,7 @@ package epoch
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
@@ -31,4 +32,32 @@ func TestSalvageGoesBehindNoCheckpointThatTheLostEntryMadeDurable(t *testing.T) 
 	require.EqualValues(t, 6, cat.Next.Floor)
 	require.Len(t, cat.Checkpoints, 1)
 	require.True(t, cat.Find(6).Durable && cat.Pinned(6))
+}
+
+func TestSalvageUndoesAResetWhoseFilesRemainOnlyIfABackupHasComeBack(t *testing.T) {
+	for name, c := range map[string]struct {
+		backup bool
+		since  string // the job that has saved since
+		floor  uint64
+	}{"still to be deleted": {}, "put back": {backup: true, floor: 2}, "under another job": {backup: true, since: "ice"}} {
+		dir, backup := t.TempDir(), t.TempDir()
+		w := watcher(t, dir, "a")
+		entry := look(t, w, 0).Entry
+		entry.Number, entry.Job, entry.LastDrain = 2, "ocean", 2
+		require.NoError(t, ledger.Append(t.Context(), w.Store, entry))
+		require.NoError(t, ledger.WriteManifest(t.Context(), w.Store, ledger.Dir(2, 2), &pb.Record{Id: 2, Job: "ocean", Size: 8}))
+		require.NoError(t, os.CopyFS(backup, os.DirFS(dir)))
+		entry.Number, entry.Job, entry.ResetAt, entry.Tombstones = 3, c.since, 3, []string{ledger.Dir(2, 2)}
+		require.NoError(t, ledger.Append(t.Context(), w.Store, entry))
+		if c.backup {
+			require.NoError(t, exec.Command("cp", "-r", backup+"/.", dir).Run())
+		}
+
+		_, err := Salvage(t.Context(), w.Store, w.Rand)
+		require.NoError(t, err)
+		entry, err = ledger.Read(t.Context(), w.Store)
+		require.NoError(t, err)
+		require.Equal(t, c.floor, entry.Floor, name)
+		require.Equal(t, []uint64{2}, entry.Pins, name)
+	}
 }

@@ -104,6 +104,9 @@ func LastGood(ctx context.Context, st store.Store) (entry *pb.Ledger, top uint64
 // Append writes entry under its number, or fails with ErrFenced. Every leader of
 // an epoch gives a number the same contents, so finding the entry there is success.
 func Append(ctx context.Context, st store.Store, entry *pb.Ledger) error {
+	if err := markJob(ctx, st, entry); err != nil {
+		return err
+	}
 	key, data := logKey(entry.Number), Encode(entry)
 	err := withRoom(ctx, st, func() error { return st.Create(ctx, key, data) })
 	if errors.Is(err, fs.ErrExist) {

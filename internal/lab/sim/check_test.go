@@ -303,7 +303,7 @@ func (w *world) checkDrop(n *node, bundle uint64) {
 }
 
 func (w *world) checkDelete(key string) {
-	if !strings.HasPrefix(key, "checkpoints/") && !strings.HasPrefix(key, "log/") && !strings.HasPrefix(key, "lease/") || strings.HasSuffix(key, "theirs") {
+	if !strings.HasPrefix(key, "checkpoints/") && !strings.HasPrefix(key, "log/") && !strings.HasPrefix(key, "lease/") && key != "job" || strings.HasSuffix(key, "theirs") {
 		w.violate("%s was deleted, which Kedge did not write", key)
 	}
 	for _, dir := range ledger.Dirs(w.ledger()) {
