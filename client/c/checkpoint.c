@@ -187,6 +187,7 @@ static int start_call(kedge_t *k, struct attempt *a) {
   k->skipped = k->unsafe = k->probed = false;
   k->pinning = a->flags & KEDGE_PIN;
   if (k->pinning) kdg_note_pin(k, a->step);
+  if (k->spent && a->step != k->left_at) kdg_drop_files(k);
   k->stall = 0;
   return code;
 }
@@ -227,12 +228,13 @@ __attribute__((noinline)) int kedge_checkpoint(kedge_t *k, int64_t step, unsigne
   bool stalled = code == KEDGE_ETIMEOUT || code == KEDGE_ENOAGENT;
   if (code) give_up(k, &a, stalled ? "stalled" : "rank");
   if (stalled && !(flags & KEDGE_REQUIRED)) code = KEDGE_SKIPPED;
-  /* A fault that the caller can mend leaves its files in place for the next call. */
-  if (a.announced || code == KEDGE_SKIPPED) {
-    kdg_drop_files(k);
+  /* A call that fails leaves its files in place for the next, unless the agent has taken them. */
+  if (code == KEDGE_SKIPPED || (a.announced && k->writing.fd < 0)) {
+    kdg_spend_files(k, step);
     kdg_remove_folder(&k->reading);
   } else {
     kdg_leave_files(k, step);
+    k->spent |= a.announced;
   }
   kdg_close(&a.table_fd);
   kdg_close(&a.buffer_fd);
@@ -255,7 +257,7 @@ int kedge_skip_call(kedge_t *k, int64_t step, unsigned flags, const char *why) {
   start_call(k, &a);
   kdg_fail(k, KEDGE_SKIPPED, "%s", reason);
   give_up(k, &a, "rank");
-  kdg_drop_files(k);
+  kdg_spend_files(k, step);
   return KEDGE_SKIPPED;
 }
 

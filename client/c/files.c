@@ -112,7 +112,15 @@ static bool is_deleted(const struct folder *folder) { return folder->fd >= 0 && 
 void kdg_drop_files(kedge_t *k) {
   kdg_remove_folder(&k->writing);
   kdg_free_items(&k->asked);
-  k->asked_before = k->leftovers = k->files_lost = false;
+  k->asked_before = k->leftovers = k->files_lost = k->spent = false;
+}
+
+/* Deletes a call's files, unless the agent has them. Their names stay, so that a second try is not saved without them. */
+void kdg_spend_files(kedge_t *k, int64_t step) {
+  kdg_remove_folder(&k->writing);
+  k->asked_before = k->spent = true;
+  k->leftovers = k->files_lost = false;
+  k->left_at = step;
 }
 
 bool kdg_forget_path(kedge_t *k, const char *name) {
@@ -143,14 +151,15 @@ static int tag_leftover(const char *path, const struct stat *info, int type, str
 /* Keeps the files of a call that failed, in case the program mends the fault and calls again with that step. */
 void kdg_leave_files(kedge_t *k, int64_t step) {
   if (k->leftovers && step != k->left_at) drop_leftovers(k, "");
-  k->asked_before = k->leftovers = k->writing.fd >= 0;
+  k->leftovers = k->writing.fd >= 0;
+  k->asked_before = k->leftovers || k->spent;
   k->left_at = step;
   if (k->leftovers) nftw(k->writing.path, tag_leftover, 8, FTW_PHYS | FTW_MOUNT);
 }
 
 /* Notes that the next checkpoint must have this file. */
 static int expect_file(kedge_t *k, const char *name) {
-  if (k->asked_before) kdg_free_items(&k->asked), k->asked_before = false;
+  if (k->asked_before) kdg_free_items(&k->asked), k->asked_before = k->spent = false;
   if (is_deleted(&k->writing)) kdg_close(&k->writing.fd), k->files_lost |= k->asked.count > 0;
   int code = k->writing.fd < 0 ? new_folder(k, &k->writing) : KEDGE_OK;
   if (code || kdg_find(&k->asked, name)) return code;
@@ -239,6 +248,9 @@ int kdg_list_files(kedge_t *k, int64_t step, struct items *files) {
   for (const struct item *asked = k->asked.at; asked < k->asked.at + k->asked.count; asked++)
     if (!asked->placed) kdg_list(&missing, *asked->name ? asked->name : ".");
   if (code || !missing.count) return code;
+  if (k->spent && !k->leftovers)
+    return kdg_fail(k, KEDGE_EINVAL, "rank %d's last call had this step too, and took its files; write %s again, or withdraw it with kedge_unprotect",
+                    k->rank, missing.text);
   return kdg_fail(k, KEDGE_EINVAL, "rank %d asked for the path of %s, and wrote no file there; write it, or withdraw it with kedge_unprotect", k->rank,
                   missing.text);
 }

@@ -25,7 +25,7 @@ int kedge_skip_call(kedge_t *k, int64_t step, unsigned flags, const char *why);
 int kedge_list_kept(kedge_t *k, kedge_kept_t **kept, size_t *count);
 /* Pins the newer checkpoints, and does as `kedge rollback` does. That ends the run. */
 int kedge_roll_back(kedge_t *k, int64_t id);
-/* Deletes the files that a failed checkpoint call has left for a second try. */
+/* Deletes the files that a checkpoint call has left for a second try, and forgets their names. */
 void kedge_discard_files(kedge_t *k);
 /* Starts a thread with no signals, whose stack has room beside the program's thread-local data. Returns 0 or an errno. */
 int kedge_start_thread(pthread_t *thread, void *(*run)(void *), void *argument, const char *name);

@@ -168,8 +168,9 @@ struct kedge {
   struct items outputs;  /* see output.c */
   struct survey *survey; /* of them; NULL until there is one */
   struct items asked; /* the names given to kedge_write_path */
-  bool asked_before;  /* all of those were for a call that failed */
+  bool asked_before;  /* all of those were for an earlier call */
   bool leftovers;     /* writing may hold that call's files */
+  bool spent;         /* nothing was wrong with that call's files, so only its step needs them */
   int64_t left_at;    /* that call's step */
   bool files_lost;    /* writing was deleted with some of this checkpoint's files */
   _Atomic uint64_t region_bytes, file_bytes;
@@ -426,6 +427,7 @@ void kdg_want_huge_pages(kedge_t *k, struct item *region);
 int kdg_list_files(kedge_t *k, int64_t step, struct items *files);
 int kdg_take_files(kedge_t *k, const struct items *files);
 void kdg_leave_files(kedge_t *k, int64_t step);
+void kdg_spend_files(kedge_t *k, int64_t step);
 void kdg_drop_files(kedge_t *k);
 bool kdg_forget_path(kedge_t *k, const char *name);
 int kdg_restore_files(kedge_t *k, struct mapping *buffer);

@@ -169,6 +169,7 @@ bool dropin_wait(int level) {
 bool dropin_skip(const char *why) {
   dropin_wait(KEDGE_SAVED);
   kedge_skip(dropin.kedge, why);
+  kedge_discard_files(dropin.kedge);
   latest = NOT_SAVED;
   return false;
 }
@@ -181,11 +182,8 @@ bool dropin_checkpoint(const char *label, int64_t step, enum capture capture, bo
   int code = kedge_checkpoint(dropin.kedge, step, flags);
   if (code == KEDGE_OK && capture == COPY_NOW) code = kedge_before_write(dropin.kedge, NULL);
   latest = code == KEDGE_OK ? PENDING : NOT_SAVED;
-  if (code != KEDGE_OK) {
-    dropin_fail("%s", kedge_error(dropin.kedge));
-    /* Kedge keeps the files for a second try, but here the next checkpoint is a different one. */
-    kedge_discard_files(dropin.kedge);
-    return false;
-  }
+  /* Kedge allows for a second try, but here the next checkpoint is a different one, even with the same step. */
+  kedge_discard_files(dropin.kedge);
+  if (code != KEDGE_OK) return dropin_fail("%s", kedge_error(dropin.kedge));
   return !(wait || behind) || dropin_wait(KEDGE_SAVED);
 }
