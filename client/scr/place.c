@@ -200,7 +200,8 @@ bool dataset_publish(struct dataset *d, bool spare_results) {
     ok = ok && found != UNREADABLE && (stays || (may_write(d, &f) && stage_copy(d, &f)));
     changes |= !stays || writer_of(f.key).state == PLACING;
   }
-  if (!dropin_everywhere(ok)) return dataset_discard_staged(d), false;
+  /* The copies take long, and a newer launch may have replaced this one meanwhile. One that does so later deletes them. */
+  if (!dropin_everywhere(ok) || !dropin_everywhere(dropin_probe(NULL) >= 0)) return dataset_discard_staged(d), false;
   struct move move = {STAGED_FILES, sparing ? STAGED_FILES : EVERY_FILE, true, NO_SWEEP};
   if (!sparing && has_routed_directory(d)) move.sweep = on_any_rank(changes) ? SWEEP_ALL : SWEEP_KNOWN;
   return place(d, move);
