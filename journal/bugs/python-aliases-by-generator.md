@@ -1,14 +1,11 @@
-# python-aliases-by-generator
+# Python refused aliases that came from a generator expression
 
-Script: `review/python-aliases-by-generator`. A model that tested the third round of fixes to the libraries found it. **It is open**, and no fix has been tried. These are the finder's notes.
+Script: review/python-aliases-by-generator. A model that tested the third round of fixes to the libraries found it. Release 0.3.0 gave the exact result.
 
-- Class: promise. Rank: 3.
-- Promise: C22, and docs/integrate.md:158 (aliases are accepted if the function reaches names that the arrays keep).
-- For users: Python refuses the checkpoints of a function that works `old` and `new` out from global arrays only inside a generator expression; protect functions instead.
-- In 0.3.0: no
-- How it showed: `old, new = (U[(step + i) % 2] for i in (0, 1))` got "traded names" at step 5. 0.3.0 and CONTROL=1 end with the exact result. By the code, lambdas and (before Python 3.12) comprehensions do the same.
-- Cause: client/python/kedge/_names.py, `_globals_used` (2268610), does not look in nested code objects.
-- Fix: (not tested) make its body
+**How it showed.** `old, new = (U[(step + i) % 2] for i in (0, 1))`, with a global `U`, was refused for traded names.
 
-      own = frozenset(i.argval for i in dis.get_instructions(code) if i.opname == "LOAD_GLOBAL")
-      return own.union(*(_globals_used(c) for c in code.co_consts if isinstance(c, types.CodeType)))
+**Cause.** The guard asked which globals the function loads, and a generator, a lambda or a comprehension is code of its own.
+
+**Fix.** The code inside a function counts as the function's.
+
+**Tests.** The script, and `alias_globals_in_a_generator` in `client/python/tests/test_guards.py`. Both failed before. **Cost.** None.

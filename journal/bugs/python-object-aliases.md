@@ -1,10 +1,18 @@
-# Python refuses aliases of objects that hold arrays (still open)
+# Python refused aliases of objects that hold arrays
 
 Script: review/python-object-aliases. A model that tested the second round of fixes found it.
 
-**How it shows.** A model keeps two objects in a list, and works out from the step which is `old` and which `new`. Its checkpoints of odd steps are refused. Release 0.3.0 gave the exact result.
+**How it showed.** A model keeps two objects in a list, and works out from the step which is `old` and which `new`. Its checkpoints of odd steps were refused. Release 0.3.0 gave the exact result.
 
-**Cause.** The guard compares the last words of names, and `levels[0].u` ends as `old.u` does.
+**Cause.** The guard looked only at what the names point to. At a checkpoint, this model has the same variables as one that does `old, new = new, old` at each step, and would resume exchanged.
 
-**Why it is open.** Comparing whole paths would accept it, but also the model that does `old, new = new, old` at each step and would resume exchanged. At a checkpoint the two have the same variables.
-`swap_states_that_a_list_holds` in `client/python/tests/test_guards.py` is that model, and is refused. No fix was built. A refusal loses nothing, and its message gives the way on: protect `lambda: levels[0].u`.
+**Fix.** The two differ in their code, so before it refuses, the guard follows the frame's bytecode on from the checkpoint call. A variable carries nothing into the next step if no path uses it
+before it is assigned again, and each such assignment reads a name that still leads to the same array. If only such variables have moved, the checkpoint is taken.
+A variable that another function can use never counts, and a test for `None` is no use. This rule only ever accepts, so it refuses no program that worked.
+
+Two simpler rules were dropped. That the variable is dead is not enough, since a generator may do the swap and yield the result. Nor is a lasting name within reach, since the aliases need not come from it.
+
+**Tests.** The script, and the cases `alias_states_*` in `client/python/tests/test_guards.py`, which failed before. Five wrong programs beside them, from `swap_states_in_a_loop` on, are still refused.
+
+**Cost.** The code is read once, and only where a checkpoint would have been refused. It has been run on Python 3.11 only.
+A program that prints `new.u` after its loop is still refused, rightly: a launch that resumes from the last step would print the other array.

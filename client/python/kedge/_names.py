@@ -7,14 +7,14 @@ while the arrays have each other's names would come back exchanged.
 from __future__ import annotations
 
 import collections
-import dis
-import functools
 import inspect
 import itertools
 import sys
 import types
 from collections.abc import Hashable, Iterable, Iterator
 from typing import Any, NamedTuple, TypeVar
+
+from ._code import globals_used, next_sources
 
 # The search runs in the pause, so it is kept short. What it does not reach is not judged.
 _DEPTH, _MOST_PER_OBJECT, _MOST_IN_ALL = 4, 1000, 5000
@@ -40,13 +40,13 @@ class Names:
     def __init__(self, regions: dict[str, int], ignored: object) -> None:
         self.regions = regions  # their addresses
         self._ignored = id(ignored)
-        self._before = _search(self._ignored)[0] if regions else {}
+        self._before, self._objects, _ = _search(self._ignored) if regions else ({}, {}, {})
 
     def exchanged(self) -> str | None:
         """A region whose array has traded names with another since this was made."""
         if not self.regions:
             return None
-        now, holders = _search(self._ignored)
+        now, objects, holders = _search(self._ignored)
         changes: dict[_Memory, set[_Memory]] = collections.defaultdict(set)
         kept, gained = set[_Memory](), set[_Memory]()
         for name, memory in now.items():
@@ -59,9 +59,29 @@ class Names:
             # array's names going to one that is not protected, while the array gets another name.
             replaced = memory in gained and memory not in kept and not any(map(self._region_in, successors))
             region = self._region_in(memory) if replaced or memory in _reached(changes, memory) else None
-            if region and not self._is_anchored(region, now, holders):
+            if not region or self._is_anchored(region, now, holders):
+                continue
+            if not self._is_worked_out(region, {**now, **objects}):
                 return region
         return None
+
+    def _is_worked_out(self, region: str, now: dict[Name, object]) -> bool:
+        """Whether all that has moved is variables that will be assigned from a lasting name before their next use."""
+        address = self.regions[region]
+        before: dict[Name, object] = {name: memory for name, memory in self._before.items() if memory.has(address)}
+        owners = {name[0] for name in before}
+        before.update((name, identity) for name, identity in self._objects.items() if identity in owners)
+        moved = {name[:2] for name in before if name in now and now[name] != before[name]}
+        lasting = {name[:2] for name in before if now.get(name) == before[name]} - moved
+        frames = {_scope(frame): frame for frame in _frames()}
+        for scope, variable in moved:
+            if not (frame := frames.get(scope)):
+                return False
+            anchors = {name for home, name in lasting if home in (scope, id(frame.f_globals))}
+            sources = next_sources(frame.f_code, frame.f_lasti, variable)
+            if not sources or not all(anchors & read for read in sources):
+                return False
+        return True
 
     def _is_anchored(self, region: str, now: dict[Name, _Memory], holders: _Holders) -> bool:
         """Whether the names that moved are mere aliases, such as `old` and `new` for arrays that keep their own."""
@@ -94,9 +114,9 @@ def _reached(edges: dict[_Node, set[_Node]], start: _Node) -> set[_Node]:
     return seen
 
 
-def _search(ignored: int) -> tuple[dict[Name, _Memory], _Holders]:
-    """Finds the arrays that the calling frames can reach, nearest first. It keeps no reference to any."""
-    numpy, found, visited = sys.modules["numpy"], {}, {ignored, id(sys.modules)}
+def _search(ignored: int) -> tuple[dict[Name, _Memory], dict[Name, int], _Holders]:
+    """Finds the arrays and objects that the calling frames can reach, nearest first. It keeps no reference to any."""
+    numpy, found, objects, visited = sys.modules["numpy"], {}, {}, {ignored, id(sys.modules)}
     holders: _Holders = collections.defaultdict(set)
     waiting = collections.deque(([(scope,)], items, 1) for scope, items in _scopes(holders))
     left = _MOST_IN_ALL
@@ -114,6 +134,7 @@ def _search(ignored: int) -> tuple[dict[Name, _Memory], _Holders]:
                     found.update(dict.fromkeys(own, _Memory(array.ctypes.data, array.nbytes)))
                 continue
             if not issubclass(kind, _CONTAINERS):
+                objects.update(dict.fromkeys(own, id(value)))
                 for start in itertools.chain.from_iterable(map(_starts, own)):
                     holders[start].add((id(value),))
             if depth < _DEPTH and id(value) not in visited and not issubclass(kind, type):
@@ -121,27 +142,33 @@ def _search(ignored: int) -> tuple[dict[Name, _Memory], _Holders]:
                     visited.add(id(value))
                     own.append((id(value),))  # another function may know the object by another name
                 waiting.append((own, _items(value), depth + 1))
-    return found, holders
+    return found, objects, holders
+
+
+def _frames() -> Iterator[types.FrameType]:
+    frame = inspect.currentframe()
+    while frame := frame and frame.f_back:
+        if frame.f_globals.get("__package__") != __package__:
+            yield frame
+
+
+def _scope(frame: types.FrameType) -> Hashable:
+    """Where the frame's own variables are. It is None for the body of a class."""
+    if frame.f_code.co_flags & inspect.CO_OPTIMIZED:
+        return id(frame), frame.f_code
+    return id(frame.f_globals) if frame.f_locals is frame.f_globals else None
 
 
 def _scopes(holders: _Holders) -> Iterator[tuple[Hashable, Iterable[tuple[Hashable, object]]]]:
-    frame, modules = inspect.currentframe(), set()
-    while frame := frame and frame.f_back:
-        if frame.f_globals.get("__package__") == __package__:
-            continue
+    modules = set()
+    for frame in _frames():
         if frame.f_code.co_flags & inspect.CO_OPTIMIZED:
-            scope = id(frame), frame.f_code
-            holders[(scope,)] = {(id(frame.f_globals), name) for name in _globals_used(frame.f_code)}
+            scope = _scope(frame)
+            holders[(scope,)] = {(id(frame.f_globals), name) for name in globals_used(frame.f_code)}
             yield scope, _locals(frame)
         if id(frame.f_globals) not in modules:
             modules.add(id(frame.f_globals))
             yield id(frame.f_globals), _items(frame.f_globals)
-
-
-@functools.lru_cache
-def _globals_used(code: types.CodeType) -> frozenset[str]:
-    """The code's co_names will not do, since they include its attributes."""
-    return frozenset(i.argval for i in dis.get_instructions(code) if i.opname == "LOAD_GLOBAL")
 
 
 def _locals(frame: types.FrameType) -> list[tuple[Hashable, object]]:

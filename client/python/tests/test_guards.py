@@ -130,9 +130,75 @@ def swap_states_that_a_list_holds(k):
     k.checkpoint(1)
 
 
+def two_states(k):
+    levels = [types.SimpleNamespace(field=np.zeros(4)) for _ in range(2)]
+    for name, state in zip("uv", levels):
+        k.protect(name, state.field)
+    k.checkpoint(0, required=True)
+    k.wait()
+    return levels
+
+
+def swap_states_in_a_loop(k):
+    old, new = _levels = two_states(k)
+    k.restore()
+    for step in 1, 2:
+        old, new = new, old
+        k.checkpoint(step)
+
+
+def reverse_the_list_that_aliases_come_from(k):
+    old, new = levels = two_states(k)
+    k.restore()
+    for step in 1, 2:
+        levels.reverse()
+        old, new = levels
+        new.field += old.field
+        k.checkpoint(step)
+
+
+def use_aliases_before_they_are_worked_out(k):
+    old, new = levels = two_states(k)
+    k.restore()
+    for step in 1, 2:
+        new.field += old.field
+        old, new = levels[step % 2], levels[1 - step % 2]
+        k.checkpoint(step)
+
+
+def use_aliases_in_a_closure(k):
+    def advance():
+        new.field += old.field
+
+    old, new = levels = two_states(k)
+    k.restore()
+    for step in 1, 2:
+        advance()
+        old, new = levels[step % 2], levels[1 - step % 2]
+        k.checkpoint(step)
+
+
+def swap_in_a_generator(k):
+    def leapfrog(a, b):
+        for step in 1, 2:
+            a, b = b, a
+            yield step, a, b
+
+    old, new = _levels = two_states(k)
+    k.restore()
+    for taken in leapfrog(old, new):
+        step, old, new = taken
+        k.checkpoint(step)
+
+
 @pytest.mark.parametrize(
     "program",
     [
+        swap_states_in_a_loop,
+        reverse_the_list_that_aliases_come_from,
+        use_aliases_before_they_are_worked_out,
+        use_aliases_in_a_closure,
+        swap_in_a_generator,
         swap_the_callers_variables,
         swap_the_callers_attributes,
         swap_the_callers_globals,
@@ -209,9 +275,42 @@ def alias_attributes(k):
     return k.checkpoint(1, required=True)
 
 
+def alias_globals_in_a_generator(k):
+    old, new = ((FIRST, SECOND)[i] for i in (0, 1))
+    start(k, u=old, v=new)
+    old, new = ((FIRST, SECOND)[i] for i in (1, 0))
+    return k.checkpoint(1, required=True)
+
+
+def alias_states_at_each_step(k):
+    old, new = levels = two_states(k)
+    k.restore()
+    for step in 1, 2, 3:
+        old, new = levels[step % 2], levels[1 - step % 2]
+        new.field += old.field
+        k.checkpoint(step, required=True)
+    return True
+
+
+def alias_states_and_save_in_a_helper(k):
+    def save(step):
+        k.checkpoint(step, required=True)
+
+    old, new = levels = two_states(k)
+    k.restore()
+    for step in 1, 2, 3:
+        old, new = levels[:: -1 if step % 2 else 1]
+        new.field += old.field
+        save(step)
+    return True
+
+
 @pytest.mark.parametrize(
     "program",
     [
+        alias_globals_in_a_generator,
+        alias_states_at_each_step,
+        alias_states_and_save_in_a_helper,
         alias_by_parity,
         alias_time_levels,
         alias_a_work_array,
