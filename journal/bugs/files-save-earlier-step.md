@@ -6,10 +6,18 @@ Scripts: connectors/files-save-earlier-step, connectors/files-save-into-other-st
 
 **Cause.** A save passed `KEDGE_REPLACE` whenever its note had the newest checkpoint's ID and step. That switched off the leader's check of steps, every store counts IDs alike, and the note outlived the directory's contents.
 
-**Fix.** The note also names the store and the launch. Another store or an earlier step is refused. A save with no `--step`, in a launch that has not restored, holds the checkpoint before it, and so does the first save after a note of 0.3.0. Refusing those would stop scripts that work today. Outside both `kedge run` and Slurm, nothing tells launches apart, so there only `--step` shows a new start.
+**Fix.** The note also names the store and the launch. Another store or an earlier step is refused. A save with no `--step`, in a launch that has not restored, holds the checkpoint before it, and so does the first save after a note of 0.3.0. Refusing those would stop scripts that work today.
 
 A save of an unchanged directory under a later step is still accepted. It stores the same bytes again, and some ranks' directories rightly never change.
 
 **Test.** The three scripts, and `TestTheNotesOfRelease030AreRead`.
 
 **Cost.** One pin after the upgrade, and one for each launch that neither restores nor gives steps. A moved store needs one `kedge files restore`.
+
+## Outside `kedge run` and Slurm
+
+Script: libraries/files-start-over-by-hand, which failed before this. There nothing named the launch, so all launches passed for one, and a script that began again pushed out the old work.
+The launch is now the process that runs the command, known by its ID and its start time. That errs towards a pin. The session and the process group were considered, but two starts of a script can share either.
+
+**Cost.** There, a save with no `--step` that runs under a wrapper of its own, such as `mpirun` or `timeout`, pins the checkpoint before it each time. `--step` or `kedge run` avoids that.
+A user who types both launches into one shell is still one launch, as is a script that starts over by itself.

@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/prometheus/procfs"
+
 	"halyard.example/kedge/client"
 	"halyard.example/kedge/internal/base/rankenv"
 	"halyard.example/kedge/internal/launch/firststart"
@@ -32,12 +34,19 @@ func noteOf(k *client.Client, info client.Info) note {
 	return note{Note: firststart.Note{Store: k.Store()}, ID: info.ID, Step: info.Step, Launch: thisLaunch()}
 }
 
-// thisLaunch differs between one start of the job's script and the next. It is "" where nothing tells them apart.
+// thisLaunch differs between one start of the job's script and the next.
+// Where nothing names the launch, it is the process that runs this command.
 func thisLaunch() string {
-	if launch, job := rankenv.Launched(), os.Getenv("SLURM_JOB_ID"); launch != "" || job == "" {
+	if launch := rankenv.Launched(); launch != "" {
 		return launch
+	} else if job := os.Getenv("SLURM_JOB_ID"); job != "" {
+		return fmt.Sprintf("slurm-%s.%s", job, os.Getenv("SLURM_RESTART_COUNT"))
 	}
-	return fmt.Sprintf("slurm-%s.%s", os.Getenv("SLURM_JOB_ID"), os.Getenv("SLURM_RESTART_COUNT"))
+	var stat procfs.ProcStat // a process that has gone, or is hidden, is known by its ID alone
+	if parent, err := procfs.NewProc(os.Getppid()); err == nil {
+		stat, _ = parent.Stat()
+	}
+	return fmt.Sprintf("process-%d.%d", os.Getppid(), stat.Starttime)
 }
 
 // isOf reports whether the note may be of this store. Every store counts its IDs and steps from the same start.
@@ -62,7 +71,7 @@ func (n note) doubt(stepGiven bool) string {
 	case n.Store == "":
 		return "the next was saved from a directory whose note names no store"
 	case n.Launch != thisLaunch() && !stepGiven:
-		return "the next launch saved its directory with no `kedge files restore`"
+		return "the next launch saved its directory with no `kedge files restore` and no --step"
 	}
 	return ""
 }
