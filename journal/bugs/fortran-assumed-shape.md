@@ -25,3 +25,30 @@ A second attempt printed every descriptor on the stack from inside the protect c
 
 So the copy differs from a local array only in what the program does later, and any refusal would hit programs that follow the manual.
 `-Warray-temporaries` does name both kinds of copy when the program is compiled, and the manual now says so.
+
+## A third attempt: no fix is possible
+
+These two main programs call the script's `register`. The first is wrong. The second follows the manual of every release, and keeps the first salinity as a reference that never changes.
+
+```fortran
+call register(cells%salt)        ! wrong
+
+real(8), target :: first(0:999)  ! right
+first = cells%salt
+call register(first)
+cells%salt = first
+```
+
+The second spells out what gfortran makes of the first. At `-O2` both have the same two copy loops, with the descriptor at the bottom of the frame and the array 64 bytes above it.
+Both were linked with a stub in place of `kedge_protect`, and run without address randomisation. At `-O0` it got the same address, type, bounds and strides from each, and the bytes were the same later on.
+At `-O2` the address differed by 16 bytes. A pair with a section and a `contiguous` dummy gave the same results.
+
+So nothing that the library can see, at the call or later, tells the two apart, and it has no way to find `cells`. The new ideas all fail on this pair, or on another right program:
+
+| Idea | Why it fails |
+|---|---|
+| Refuse an array on the stack whose bytes never change. | It refuses `first`, and also the sums of a time average that are zero at each checkpoint, which the manual says to protect. The refusal would come in the middle of a run. |
+| Refuse every array on the stack, and ask for `save`. | It ends both bugs, but refuses a small array of the main program that is protected where it is declared, as the manual shows. |
+| Make the bad call fail to compile. | The copy is made at the call of the user's own routine. Inside that, the dummy is a valid target, so only an interface that takes nothing but pointers would reject it, and the manual's examples with it. |
+| Have pkg-config pass `-fmax-stack-var-size=1`. | The copy does go to the heap then, where Kedge finds it freed. But the flag makes the program's local arrays static, which breaks its threads. |
+| Have it pass `-Werror=array-temporaries`. | That fails on every other temporary in the program. |
