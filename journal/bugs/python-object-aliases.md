@@ -14,5 +14,5 @@ Two simpler rules were dropped. That the variable is dead is not enough, since a
 
 **Tests.** The script, and the cases `alias_states_*` in `client/python/tests/test_guards.py`, which failed before. Five wrong programs beside them, from `swap_states_in_a_loop` on, are still refused.
 
-**Cost.** The code is read once, and only where a checkpoint would have been refused. It has been run on Python 3.11 only.
+**Cost.** The code is read once, and only where a checkpoint would have been refused. The tests pass on Python 3.9, 3.11 and 3.13.
 A program that prints `new.u` after its loop is still refused, rightly: a launch that resumes from the last step would print the other array.
