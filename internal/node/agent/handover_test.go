@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/node/tier"
 )
 
 func TestASickNodeHandsALargeCopyOverThoughItHasMemory(t *testing.T) {
@@ -24,4 +25,41 @@ func TestASickNodeHandsALargeCopyOverThoughItHasMemory(t *testing.T) {
 	require.NoError(t, err)
 	assert.True(t, bytes.Equal(data, got))
 	assert.True(t, holds(saved.Id, true)(neighbor.Report()))
+}
+
+// savesBesideAHeldDisk returns once the partner has a large bundle, of which the owner's disk has taken nothing.
+func savesBesideAHeldDisk(t *testing.T, neighbor bool) (owner *node, id uint64, release func()) {
+	s := newSite(t)
+	owner, partner := s.start("owner"), s.start("partner")
+	orders := &pb.Orders{Partners: peers(partner)}
+	if neighbor {
+		orders.Neighbors = peers(s.start("neighbor"))
+	}
+	owner.Obey(orders)
+	release = owner.hangDisk(t)
+	checkpoint(t, owner.open(t, "run", 0, 1), 1, state(1, 40<<20))
+	id = owner.sealed(t, 1).Id
+	partner.until(t, "a synced copy", holds(id, true))
+	return owner, id, release
+}
+
+// Once the leader has counted it, such a copy could not give way to the ranks.
+func TestALargeCopyThatNobodyCanTakeOverCountsOnlyOnTheDisk(t *testing.T) {
+	owner, id, release := savesBesideAHeldDisk(t, false)
+	r := owner.Report()
+	assert.True(t, len(r.Holdings) == 0 || r.DiskTrouble != "", "the copy counts while a sound disk has yet to take it")
+	release()
+	owner.until(t, "a synced copy", holds(id, true))
+}
+
+func TestALargeCopyThatANeighborCanTakeOverCountsAtOnce(t *testing.T) {
+	owner, id, _ := savesBesideAHeldDisk(t, true)
+	assert.True(t, holds(id, false)(owner.Report()))
+}
+
+func TestACopyThatGivesWayIsListedForTheLeaderToDrop(t *testing.T) {
+	owner, id, _ := savesBesideAHeldDisk(t, false)
+	owner.runs.YieldMemory(&tier.Shortage{})
+	assert.Equal(t, "memory", owner.skip(t).Cause)
+	assert.True(t, holds(id, false)(owner.Report()))
 }

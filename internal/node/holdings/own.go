@@ -39,10 +39,11 @@ type Own struct {
 	diskErr  error // why the disk is not to be counted on for it
 	moved    *Holding
 	furthest int64 // of Written and Sent together
+	takers   bool  // see steer.Plan
+	counted  bool
 
-	// Whoever sends the bundle to peers keeps these up to date.
-	Takers bool  // see steer.Plan
-	Sent   int64 // to all of them together
+	// Sent is to all peers together. Whoever sends the bundle keeps it up to date.
+	Sent int64
 }
 
 // NewOwn starts a bundle. Its methods are called with the board's lock held, but for Wait.
@@ -131,6 +132,21 @@ func (o *Own) State() (synced, kept bool, diskErr error) {
 	return o.moved != nil && o.moved.File != nil, o.moved != nil && o.moved.Kept != nil, o.diskErr
 }
 
+// SetTakers says whether peers could take the bundle over; see steer.Plan.
+func (o *Own) SetTakers(takers bool) {
+	if o.takers = takers; o.index != nil && !o.counted && o.counts() {
+		o.set.Notify()
+	}
+}
+
+// counts reports whether the leader may count the copy. A checkpoint that is not saved gives way to ranks that need the memory, and a saved
+// one cannot. So a large bundle counts only once it has left the buffers, unless the disk is no way out, or there is time to hand it over.
+func (o *Own) counts() bool {
+	set, bytes := o.set, o.index.Bytes()
+	o.counted = o.counted || o.settled() || bytes <= smallBundle || o.diskErr != nil || set.Disk.Trouble() != nil || o.takers && set.Pool.Left() >= bytes
+	return o.counted
+}
+
 // Wait returns once the bundle has moved or gone, or ctx ends.
 func (o *Own) Wait(ctx context.Context) {
 	select {
@@ -193,7 +209,7 @@ func (o *Own) run() {
 // times the state, and cannot be given back to the job. That is not for memory which the user has set aside, or for small bundles.
 func (o *Own) betterAway() bool {
 	caps := o.set.Caps
-	return o.Takers && o.set.Disk != nil && caps.AutoMemory && caps.Disk == 0 && o.index.Bytes() > smallBundle
+	return o.takers && o.set.Disk != nil && caps.AutoMemory && caps.Disk == 0 && o.index.Bytes() > smallBundle
 }
 
 // keep moves the bundle to memory of its own.
@@ -219,6 +235,9 @@ func (o *Own) write(mayStop func() bool) error {
 		set.Lock()
 		needless := mayStop()
 		in.file.Yields.Store(!needless && !o.hurried)
+		if !o.counted && o.counts() {
+			set.Notify()
+		}
 		set.Unlock()
 		if stall == nil {
 			start()

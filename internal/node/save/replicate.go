@@ -102,7 +102,7 @@ func (rp *replication) step() (next time.Duration) {
 		}
 	}
 	rp.busy = plan.Busy
-	rp.own.Takers = plan.Takers
+	rp.own.SetTakers(plan.Takers)
 	for _, state := range plan.Slow {
 		log.Info("a partner is slow", "partner", state.Peer.Name, "sent", state.Sent, "of", view.Total)
 	}
