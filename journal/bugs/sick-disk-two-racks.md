@@ -17,5 +17,5 @@ the bundle is in two domains throughout. A restore waits for that as in [restore
 
 **Cost.** Such a bundle crosses the network twice, and takes room on the neighbor's disk. Orders have a new field.
 
-**What is left.** On two racks, a sick node that is alone in its rack has nobody to hand its copy to. With no spare memory, saves and restores
-then still wait for its disk or for the drain. The same holds if its neighbors' `--disk` has [no room to spare](hand-over-fills-neighbor.md).
+**What is left.** On two racks, a sick node that is [alone in its rack](lone-sick-node.md) has nobody to hand its copy to.
+The same holds if its neighbors' `--disk` has [no room to spare](hand-over-fills-neighbor.md).

@@ -2,6 +2,8 @@ package agent
 
 import (
 	"bytes"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -62,4 +64,42 @@ func TestACopyThatGivesWayIsListedForTheLeaderToDrop(t *testing.T) {
 	owner.runs.YieldMemory(&tier.Shortage{})
 	assert.Equal(t, "memory", owner.skip(t).Cause)
 	assert.True(t, holds(id, false)(owner.Report()))
+}
+
+// The copy must stay good for whoever can take it later.
+func TestARestoreUnpacksACopyThatCannotLeaveItsBuffer(t *testing.T) {
+	t.Parallel()
+	for _, later := range []string{"neighbor", "disk"} {
+		t.Run(later, func(t *testing.T) {
+			t.Parallel()
+			s, data := newSite(t), ocean(1)
+			sick, partner := s.start("sick", func(c *Config) { c.Memory = shardBytes * 5 / 4 }), s.start("partner")
+			dirs, _ := filepath.Glob(filepath.Join(sick.config.Dir, "*", "bundles"))
+			sick.breakDisk(t)
+			sick.Obey(&pb.Orders{Partners: peers(partner)})
+			k := sick.open(t, "run", 0, 1)
+			checkpoint(t, k, 1, data)
+			saved := sick.sealed(t, 1)
+			require.Less(t, partner.until(t, "a synced copy", holds(saved.Id, true)).Usage.DiskUsed, int64(shardBytes), "the copy is not compressed")
+			sick.Obey(&pb.Orders{Partners: peers(partner), Runs: outcome("run", &pb.Outcome{Seq: 1, Step: 10, Id: 7})})
+			k.Close(true)
+
+			got, _, err := sick.restore(t, &pb.Source{Bundle: saved})
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(data, got))
+
+			holder := sick
+			if later == "neighbor" {
+				holder = s.start("neighbor")
+				sick.Obey(&pb.Orders{Partners: peers(partner), Neighbors: peers(holder)})
+			} else {
+				require.NoError(t, os.Remove(dirs[0]))
+			}
+			holder.until(t, "a synced copy", holds(saved.Id, true))
+			holder.evict(saved.Id)
+			got, _, err = s.start("reader").restore(t, &pb.Source{Bundle: saved, Holders: peers(holder)})
+			require.NoError(t, err)
+			assert.True(t, bytes.Equal(data, got))
+		})
+	}
 }

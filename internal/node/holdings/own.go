@@ -2,23 +2,15 @@ package holdings
 
 import (
 	"context"
-	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
-	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/node/tier"
 )
 
-const (
-	// stallCheck is how often a copy that is being written looks whether it should do without the disk.
-	stallCheck = time.Second / 4
-	// diskRest is the time between tries of a disk that has failed, for a copy that has nowhere else to go.
-	diskRest = time.Second
-	// smallBundle is the size up to which copies in memory fit in the margin that an agent is allowed.
-	smallBundle = 32 << 20
-)
+// smallBundle is the size up to which copies in memory fit in the margin that an agent is allowed.
+const smallBundle = 32 << 20
 
 // Own is a bundle in the buffers that this node's ranks have filled. It is a holding from its seal. It then moves
 // to the disk, or else to memory of its own, and so frees the buffers for the next snapshot.
@@ -33,7 +25,7 @@ type Own struct {
 
 	// The board's lock guards what follows.
 	buffers  map[uint32]*tier.Buffer
-	forms    map[uint32][]bundle.Form
+	forms    map[uint32][]bundle.Form // replaced, never changed
 	index    *bundle.Index
 	hurried  bool  // the ranks have called again
 	diskErr  error // why the disk is not to be counted on for it
@@ -41,6 +33,9 @@ type Own struct {
 	furthest int64 // of Written and Sent together
 	takers   bool  // see steer.Plan
 	counted  bool
+	writing  bool
+	failed   time.Time    // when the last write ended
+	unpacked atomic.Int64 // bytes; it needs no lock
 
 	// Sent is to all peers together. Whoever sends the bundle keeps it up to date.
 	Sent int64
@@ -104,12 +99,16 @@ func (o *Own) Seal(x *bundle.Index, forms map[uint32][]bundle.Form) (root []byte
 		return nil, ErrGivenUp
 	}
 	o.index, o.forms = x, forms
-	for rank, buffer := range o.buffers {
-		buffer.Label(KeyOf(x, rank), forms[rank])
-	}
+	o.label()
 	h := &Holding{Index: x, root: x.Root(), Own: o}
 	o.set.hold(h)
 	return h.root, nil
+}
+
+func (o *Own) label() {
+	for rank, buffer := range o.buffers {
+		buffer.Label(KeyOf(o.index, rank), o.forms[rank])
+	}
 }
 
 // Close gives up a bundle that is not sealed. A sealed one is a holding, which only the leader drops.
@@ -134,7 +133,12 @@ func (o *Own) State() (synced, kept bool, diskErr error) {
 
 // SetTakers says whether peers could take the bundle over; see steer.Plan.
 func (o *Own) SetTakers(takers bool) {
-	if o.takers = takers; o.index != nil && !o.counted && o.counts() {
+	o.takers = takers
+	o.review()
+}
+
+func (o *Own) review() {
+	if o.index != nil && !o.counted && o.counts() {
 		o.set.Notify()
 	}
 }
@@ -155,137 +159,16 @@ func (o *Own) Wait(ctx context.Context) {
 	}
 }
 
-func (o *Own) run() {
-	set := o.set
-	defer close(o.ended)
-	defer o.abort()
-	set.Lock()
-	defer set.Unlock()
-	defer func() {
-		for _, buffer := range o.buffers {
-			buffer.Release()
-		}
-	}()
-	if set.Await(o.ctx, func() bool { return o.index != nil }) != nil {
-		return
-	}
-	if o.diskErr == nil {
-		if err := o.write(o.settled); err != nil && o.moved == nil && !o.GivenUp() {
-			o.diskErr = err
-			set.Log.Error("cannot write a bundle to the disk", "bundle", Name(o.id), "error", o.diskErr)
-			set.Notify()
-		}
-	}
-	tried := time.Now()
-	// The save may push out an older checkpoint, whose memory this one then gets.
-	for o.moved == nil && set.Await(o.ctx, func() bool { return o.settled() || o.hurried }) == nil && !o.GivenUp() {
-		stays := !o.betterAway()
-		set.Unlock()
-		if !stays || o.keep() != nil {
-			select {
-			case <-tick.After(stallCheck):
-			case <-o.ctx.Done():
-			}
-		}
-		if set.Lock(); o.moved != nil || set.Disk == nil {
-			continue
-		}
-		// A node with neither disk nor memory for it must not keep its ranks from their buffers, once the store has the bundle.
-		if stays && slices.Contains(set.Orders.Dispensable, o.id) {
-			set.Drop(o.id)
-		} else if time.Since(tried) > diskRest && !o.GivenUp() {
-			// No later checkpoint would try the disk, since none is admitted without these buffers.
-			o.toDisk = set.newIntake(o.id, nil)
-			_ = o.write(func() bool { return true })
-			tried = time.Now()
-		}
-	}
-	if o.moved != nil && o.moved.File != nil {
-		o.diskErr = nil
-	}
-}
+// Unpacked reports whether chunks have changed their form since the seal.
+func (o *Own) Unpacked() bool { return o.unpacked.Load() > 0 }
 
-// betterAway reports whether the bundle should wait to be handed over, though it may fit in memory. Copies there would come to many
-// times the state, and cannot be given back to the job. That is not for memory which the user has set aside, or for small bundles.
-func (o *Own) betterAway() bool {
-	caps := o.set.Caps
-	return o.takers && o.set.Disk != nil && caps.AutoMemory && caps.Disk == 0 && o.index.Bytes() > smallBundle
-}
+// Chunk returns a chunk of a sealed bundle where it lies. The caller has a pin on its buffer.
+func (o *Own) Chunk(ref bundle.Ref) bundle.Packed { return o.chunk(o.forms, ref) }
 
-// keep moves the bundle to memory of its own.
-func (o *Own) keep() error {
-	in := o.set.newIntake(o.id, o.diskErr)
-	err := o.moveTo(in)
-	if err != nil {
-		in.abort()
-	}
-	return err
-}
-
-// write moves the bundle to the disk. It gives that up if the disk has stalled, but only if mayStop, which is called with the lock held.
-func (o *Own) write(mayStop func() bool) error {
-	set, in := o.set, o.toDisk
-	set.Unlock()
-	defer set.Lock()
-	defer in.abort()
-	ended := make(chan error, 1)
-	start := sync.OnceFunc(func() { go func() { ended <- o.moveTo(in) }() })
-	for {
-		stall := set.Disk.Stalled()
-		set.Lock()
-		needless := mayStop()
-		in.file.Yields.Store(!needless && !o.hurried)
-		if !o.counted && o.counts() {
-			set.Notify()
-		}
-		set.Unlock()
-		if stall == nil {
-			start()
-		} else if needless {
-			return stall
-		}
-		select {
-		case err := <-ended:
-			return err
-		case <-o.ctx.Done():
-			return ErrGivenUp
-		case <-tick.After(stallCheck):
-		}
-	}
-}
-
-func (o *Own) moveTo(in *Intake) error {
-	set, x := o.set, o.index
-	for _, s := range x.Shards {
-		var stored int64
-		for _, ref := range s.Refs() {
-			stored += int64(o.chunk(ref).Length)
-		}
-		in.mu.Lock()
-		err := in.reserve(s.Rank, s.Bytes, stored)
-		in.mu.Unlock()
-		if err != nil {
-			return err
-		}
-	}
-	refs := x.Refs()
-	err := set.Sched.Each(len(refs), set.Sched.Width(x.Bytes()), func(i int) error {
-		if set.cramped.Load() == 0 { // or else a restore waits for this
-			set.Sched.Restoring.GiveWay(in.ctx)
-		}
-		p := o.chunk(refs[i])
-		return in.take(ChunkOf(x, refs[i], p.Form), func() error { return in.backing.Add(in.ctx, refs[i], p) })
-	})
-	if err != nil {
-		return err
-	}
-	return in.seal(o.ctx, x, func(old *Holding) bool { return old != nil && old.Own == o && in.ctx.Err() == nil })
-}
-
-func (o *Own) chunk(ref bundle.Ref) bundle.Packed {
+func (o *Own) chunk(forms map[uint32][]bundle.Form, ref bundle.Ref) bundle.Packed {
 	offset, length := bundle.Extent(o.index.Shard(ref.Rank).Bytes, ref.Chunk)
 	p := bundle.Raw(o.buffers[ref.Rank].Bytes()[offset:][:length])
-	if forms := o.forms[ref.Rank]; forms != nil {
+	if forms := forms[ref.Rank]; forms != nil {
 		p.Form, p.Data = forms[ref.Chunk], p.Data[:forms[ref.Chunk].Length]
 	}
 	return p

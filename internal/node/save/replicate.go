@@ -130,6 +130,9 @@ func (rp *replication) step() (next time.Duration) {
 }
 
 func (rp *replication) start(state *steer.Push) {
+	if rp.own.Unpacked() {
+		rp.followForms()
+	}
 	ctx, cancel := context.WithCancel(rp.saver.Life)
 	p := &push{cancel: cancel}
 	rp.pushes[state] = p

@@ -237,7 +237,8 @@ func (f *File) start(ref bundle.Ref, form bundle.Form, data []byte, release func
 
 // Commit ends a file that has every chunk, and syncs it and its name. After a failure, call Abort.
 func (f *File) Commit(ctx context.Context, index *bundle.Index) (*Stored, error) {
-	if err := f.await(ctx, func() bool { return f.writing == 0 }); err != nil {
+	// Once ctx has ended, the bytes that were added may have changed under their writes.
+	if err := cmp.Or(f.await(ctx, func() bool { return f.writing == 0 }), context.Cause(ctx)); err != nil {
 		return nil, err
 	}
 	_, end := f.disk.traffic.watch(f)

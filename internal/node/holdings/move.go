@@ -1,0 +1,202 @@
+package holdings
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"halyard.example/kedge/internal/base/tick"
+	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/format/codec"
+	"halyard.example/kedge/internal/node/tier"
+)
+
+const (
+	// stallCheck is how often a copy that is being written looks whether it should do without the disk.
+	stallCheck = time.Second / 4
+	// diskRest is the time between tries of a disk that has failed, for a copy that has nowhere else to go.
+	diskRest = time.Second
+)
+
+// run gets the bundle out of the buffers. Only it changes the bundle's forms.
+func (o *Own) run() {
+	set := o.set
+	defer close(o.ended)
+	defer o.abort()
+	set.Lock()
+	defer set.Unlock()
+	defer func() {
+		if o.toDisk != nil {
+			o.toDisk.abort()
+		}
+		for _, buffer := range o.buffers {
+			buffer.Release()
+		}
+	}()
+	if set.Await(o.ctx, func() bool { return o.index != nil }) != nil {
+		return
+	}
+	if o.failed = time.Now(); o.diskErr == nil {
+		o.startWrite()
+	}
+	// The save may push out an older checkpoint, whose memory this one then gets.
+	for o.moved == nil && set.Await(o.ctx, func() bool { return o.diskErr != nil && (o.settled() || o.hurried) }) == nil && !o.GivenUp() {
+		stays := !o.betterAway()
+		set.Unlock()
+		if !stays || o.keep() != nil {
+			select {
+			case <-tick.After(stallCheck):
+			case <-o.ctx.Done():
+			}
+		}
+		if set.Lock(); o.GivenUp() || set.Disk == nil {
+			continue
+		}
+		switch {
+		// A node with neither disk nor memory for it must not keep its ranks from their buffers, once the store has the bundle.
+		case stays && slices.Contains(set.Orders.Dispensable, o.id):
+			set.Drop(o.id)
+		case !o.takers && set.cramped.Load() > 0 && len(o.forms) > 0 && o.unpack():
+		// No later checkpoint would try the disk, since none is admitted without these buffers.
+		case !o.writing && time.Since(o.failed) > diskRest:
+			o.toDisk = set.newIntake(o.id, nil)
+			o.startWrite()
+		}
+	}
+	if o.moved != nil && o.moved.File != nil {
+		o.diskErr = nil
+	}
+}
+
+// betterAway reports whether the bundle should wait to be handed over, though it may fit in memory. Copies there would come to many
+// times the state, and cannot be given back to the job. That is not for memory which the user has set aside, or for small bundles.
+func (o *Own) betterAway() bool {
+	caps := o.set.Caps
+	return o.takers && o.set.Disk != nil && caps.AutoMemory && caps.Disk == 0 && o.index.Bytes() > smallBundle
+}
+
+// keep moves the bundle to memory of its own.
+func (o *Own) keep() error {
+	in := o.set.newIntake(o.id, o.diskErr)
+	err := o.moveTo(in, o.forms)
+	if err != nil {
+		in.abort()
+	}
+	return err
+}
+
+// startWrite moves the bundle to the disk, in the background. A disk that stalls is no longer counted on,
+// but it keeps the write until the bundle has gone elsewhere, since it may be the only way out.
+func (o *Own) startWrite() {
+	set, in, forms := o.set, o.toDisk, o.forms
+	o.writing = true
+	ended := make(chan error, 1)
+	start := sync.OnceFunc(func() { go func() { ended <- o.moveTo(in, forms) }() })
+	set.background.Go(func() {
+		defer in.abort()
+		for {
+			stall := set.Disk.Stalled()
+			set.Lock()
+			in.file.Yields.Store(!o.settled() && !o.hurried)
+			if o.settled() {
+				o.blameDisk(stall)
+			}
+			o.review()
+			set.Unlock()
+			if stall == nil {
+				start()
+			}
+			select {
+			case err := <-ended:
+				set.Lock()
+				defer set.Unlock()
+				o.writing, o.failed = false, time.Now()
+				o.blameDisk(err)
+				return
+			case <-o.ctx.Done():
+				return
+			case <-tick.After(stallCheck):
+			}
+		}
+	})
+}
+
+func (o *Own) blameDisk(err error) {
+	if err != nil && o.diskErr == nil && !o.GivenUp() {
+		o.diskErr = err
+		o.set.Log.Error("cannot write a bundle to the disk", "bundle", Name(o.id), "error", err)
+		o.set.Notify()
+	}
+}
+
+func (o *Own) moveTo(in *Intake, forms map[uint32][]bundle.Form) error {
+	set, x := o.set, o.index
+	for _, s := range x.Shards {
+		var stored int64
+		for _, ref := range s.Refs() {
+			stored += int64(o.chunk(forms, ref).Length)
+		}
+		in.mu.Lock()
+		err := in.reserve(s.Rank, s.Bytes, stored)
+		in.mu.Unlock()
+		if err != nil {
+			return err
+		}
+	}
+	refs := x.Refs()
+	err := set.Sched.Each(len(refs), set.Sched.Width(x.Bytes()), func(i int) error {
+		if set.cramped.Load() == 0 { // or else a restore waits for this
+			set.Sched.Restoring.GiveWay(in.ctx)
+		}
+		p := o.chunk(forms, refs[i])
+		return in.take(ChunkOf(x, refs[i], p.Form), func() error { return in.backing.Add(in.ctx, refs[i], p) })
+	})
+	if err != nil {
+		return err
+	}
+	return in.seal(o.ctx, x, func(old *Holding) bool { return old != nil && old.Own == o && in.ctx.Err() == nil })
+}
+
+// unpack makes the chunks raw where they lie, so that a restore needs no second buffer, and reports whether all are.
+// It gives up the write that is under way. A peer refuses a chunk that changed on its way, and is sent it again.
+func (o *Own) unpack() bool {
+	set, x, packed, refs := o.set, o.index, o.forms, o.index.Refs()
+	o.toDisk.abort()
+	forms := map[uint32][]bundle.Form{}
+	for rank, f := range packed {
+		forms[rank] = slices.Clone(f)
+	}
+	set.Unlock()
+	err := set.Sched.Each(len(refs), set.Sched.Width(x.Bytes()), func(i int) error {
+		ref, p := refs[i], o.chunk(packed, refs[i])
+		if p.Codec == codec.Raw {
+			return nil
+		}
+		room, release, err := tier.Room()
+		if err != nil {
+			return err
+		}
+		defer release()
+		raw := bundle.Raw(room[:x.Len(ref)])
+		if err := x.Unpack(ref, p, raw.Data); err != nil {
+			return err
+		}
+		o.buffers[ref.Rank].Overwrite(ref.Chunk, raw.Data)
+		forms[ref.Rank][ref.Chunk] = raw.Form
+		o.unpacked.Add(int64(raw.Length))
+		return o.ctx.Err()
+	})
+	if errors.Is(err, bundle.ErrCorrupt) {
+		set.ReportDamage(o.id, set.Name, err)
+	}
+	set.Lock()
+	if o.forms = forms; err == nil {
+		o.forms = nil
+	}
+	if !o.GivenUp() {
+		o.label()
+		set.Wake.Fire()
+	}
+	return err == nil
+}
