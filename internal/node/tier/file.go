@@ -105,7 +105,7 @@ func (f *File) fail(err error) error {
 }
 
 func (f *File) open() (err error) {
-	if err := f.disk.Mend(); err != nil {
+	if err := cmp.Or(f.disk.Mend(), f.disk.checkLitter()); err != nil {
 		return err
 	}
 	f.stem = filepath.Join(f.disk.dir, fmt.Sprintf("%016x-%08x", f.id, rand.Uint32()))

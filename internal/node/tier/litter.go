@@ -4,14 +4,19 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"slices"
 
 	"halyard.example/kedge/internal/base/vfs"
 )
+
+// mostLitter is how many files a disk may fail to delete before it is given no new ones.
+const mostLitter = 64
 
 // litter is a file that could not be deleted, as on a disk that is read-only for a while. It counts against the cap until it is gone.
 type litter struct {
 	path  string
 	bytes int64
+	err   error
 }
 
 // discard deletes a file, now or in a later sweep.
@@ -20,7 +25,7 @@ func (d *Disk) discard(path string) error {
 	if err == nil {
 		return nil
 	}
-	l := litter{path: path}
+	l := litter{path: path, err: err}
 	if info, statErr := os.Lstat(path); statErr == nil {
 		l.bytes = info.Size()
 	} else if errors.Is(statErr, fs.ErrNotExist) {
@@ -32,21 +37,28 @@ func (d *Disk) discard(path string) error {
 	return err
 }
 
+// checkLitter fails while the disk deletes nothing. A dead one cannot say whether a file was made, so each try would add to the litter.
+func (d *Disk) checkLitter() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if len(d.litter) < mostLitter {
+		return nil
+	}
+	return d.litter[len(d.litter)-1].err
+}
+
 // sweep tries again to delete the litter, and reports whether some has gone. The caller holds d.trimming.
 func (d *Disk) sweep() (freed bool) {
 	d.mu.Lock()
-	all := d.litter
-	d.litter = nil
+	all := slices.Clone(d.litter)
 	d.mu.Unlock()
 	for _, l := range all {
-		err := vfs.Remove(l.path)
-		d.mu.Lock()
-		if err == nil || errors.Is(err, fs.ErrNotExist) {
-			d.used, freed = d.used-l.bytes, true
-		} else {
-			d.litter = append(d.litter, l)
+		if err := vfs.Remove(l.path); err == nil || errors.Is(err, fs.ErrNotExist) {
+			d.mu.Lock()
+			i := slices.IndexFunc(d.litter, func(other litter) bool { return other.path == l.path })
+			d.litter, d.used, freed = slices.Delete(d.litter, i, i+1), d.used-l.bytes, true
+			d.mu.Unlock()
 		}
-		d.mu.Unlock()
 	}
 	return freed
 }

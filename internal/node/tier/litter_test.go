@@ -1,0 +1,41 @@
+package tier
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"halyard.example/kedge/internal/format/bundle"
+)
+
+// A dead disk may still show its directories, but can neither make a file, delete one, nor say whether one is there.
+// Nor can a directory whose path leaves no room for a file's name.
+func TestADeadDiskLeavesOnlySoMuchLitter(t *testing.T) {
+	root := t.TempDir()
+	for length := unix.PathMax - len("/"+homePrefix+"a/"+bundlesName) - 10; len(root) < length; {
+		root = filepath.Join(root, strings.Repeat("d", min(200, length-len(root))))
+	}
+	require.NoError(t, os.MkdirAll(root, 0o700))
+	d, err := OpenDisk(root, 1<<30, func() {})
+	require.NoError(t, err)
+	defer d.Close()
+	_, err = d.Mount("a")
+	require.NoError(t, err)
+	try := func() {
+		f := d.Create(1)
+		require.NoError(t, f.Reserve(0, Block))
+		require.Error(t, f.Put(t.Context(), bundle.Ref{}, bundle.Form{Length: Block}, func([]byte) error { return nil }))
+		f.Abort()
+	}
+	for range 200 {
+		try()
+	}
+	assert.NotEmpty(t, d.litter)
+	assert.Less(t, len(d.litter), 100)
+	assert.ErrorIs(t, d.Trouble(), unix.ENAMETOOLONG)
+}
