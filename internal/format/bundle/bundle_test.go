@@ -34,7 +34,11 @@ func write(t testing.TB, compress bool, shards ...[]byte) []byte {
 			places[ref], file = Place{int64(len(file)), p.Form}, append(file, p.Data...)
 		}
 	}
-	tail, err := (&Layout{x, places}).Tail()
+	var buffer bytes.Buffer
+	layout := &Layout{x, places}
+	err := layout.WriteTail(&buffer)
+	tail := buffer.Bytes()
+	require.EqualValues(t, len(tail), layout.TailBytes())
 	require.NoError(t, err)
 	return append(file, tail...)
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 
 	"github.com/zeebo/xxh3"
@@ -43,30 +44,39 @@ func Header(id uint64) []byte {
 	return le.AppendUint64(le.AppendUint32([]byte(magic), version), id)
 }
 
-// Tail returns the last bytes of the file.
-func (l *Layout) Tail() ([]byte, error) {
-	index := l.Index.Encode()
-	if len(index) > MaxIndexBytes {
-		return nil, fmt.Errorf("the index takes %d bytes, over the limit of %d", len(index), MaxIndexBytes)
+// TailBytes is how many bytes WriteTail writes.
+func (l *Layout) TailBytes() int64 {
+	return l.Index.EncodedBytes() + int64(len(l.Index.Refs()))*placeBytes + trailerBytes
+}
+
+// WriteTail writes the last bytes of the file.
+func (l *Layout) WriteTail(w io.Writer) error {
+	indexBytes := l.Index.EncodedBytes()
+	if indexBytes > MaxIndexBytes {
+		return fmt.Errorf("the index takes %d bytes, over the limit of %d", indexBytes, MaxIndexBytes)
 	}
 	var table []byte
 	for _, ref := range l.Index.Refs() {
 		p, ok := l.Places[ref]
 		if !ok {
-			return nil, fmt.Errorf("%v was not written", ref)
+			return fmt.Errorf("%v was not written", ref)
 		}
 		table = le.AppendUint64(table, uint64(p.Offset))
 		table = le.AppendUint32(table, p.Length)
 		table = le.AppendUint32(table, uint32(p.Codec))
 	}
-	root := sha256.Sum256(index)
-	b := append(append(index, table...), root[:]...)
+	root := sha256.New()
+	if err := l.Index.Write(io.MultiWriter(root, w)); err != nil {
+		return err
+	}
+	b := root.Sum(table)
 	b = le.AppendUint64(b, xxh3.Hash(table))
-	b = le.AppendUint32(b, uint32(len(index)))
+	b = le.AppendUint32(b, uint32(indexBytes))
 	b = le.AppendUint32(b, uint32(len(table)))
 	// The version is there twice, so that damage is not mistaken for a later format.
 	b = le.AppendUint32(le.AppendUint32(b, version), ^uint32(version))
-	return append(b, magic...), nil
+	_, err := w.Write(append(b, magic...))
+	return err
 }
 
 // CheckEnd fails if a file was cut short. It reads only the last few bytes.

@@ -4,8 +4,6 @@ package bundle
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -99,8 +97,8 @@ const MaxShardsIndexBytes = MaxIndexBytes - 4096
 type Shard struct {
 	Rank    uint32
 	Bytes   int64
-	Regions []Region
-	Hashes  []Hash // one for each chunk
+	Regions []Region // shared with other indexes, and so never changed
+	Hashes  []Hash   // one for each chunk
 }
 
 // Refs lists the shard's chunks in order.
@@ -200,116 +198,4 @@ func (x *Index) describe(ref Ref) string {
 		return ref.String()
 	}
 	return fmt.Sprintf("%v (in %s)", ref, strings.Join(names, ", "))
-}
-
-// Root is the SHA-256 of the encoded index, which a commit record names.
-func (x *Index) Root() []byte {
-	sum := sha256.Sum256(x.Encode())
-	return sum[:]
-}
-
-var le = binary.LittleEndian
-
-// Encode returns the index's only encoding.
-func (x *Index) Encode() []byte {
-	text := func(b []byte, s string) []byte { return append(le.AppendUint32(b, uint32(len(s))), s...) }
-	b := le.AppendUint64(nil, x.ID)
-	b = le.AppendUint64(b, x.Seq)
-	b = le.AppendUint64(b, uint64(x.Step))
-	b = le.AppendUint32(b, ChunkBytes)
-	b = text(b, x.Run)
-	b = le.AppendUint32(b, uint32(len(x.Shards)))
-	for _, s := range x.Shards {
-		b = le.AppendUint32(b, s.Rank)
-		b = le.AppendUint64(b, uint64(s.Bytes))
-		b = le.AppendUint32(b, uint32(len(s.Regions)))
-		for _, r := range s.Regions {
-			var flags uint32
-			if r.File {
-				flags |= flagFile
-			}
-			if r.Description != "" {
-				flags |= flagDescribed
-			}
-			b = le.AppendUint32(text(b, r.Name), flags)
-			b = le.AppendUint64(b, uint64(r.Offset))
-			b = le.AppendUint64(b, uint64(r.Bytes))
-			if r.Description != "" {
-				b = text(b, r.Description)
-			}
-		}
-		for _, h := range s.Hashes {
-			b = append(b, h[:]...)
-		}
-	}
-	return b
-}
-
-// cursor reads fields until its bytes run out, and zeros after that.
-type cursor struct {
-	rest  []byte
-	short bool
-}
-
-func (c *cursor) take(n int) []byte {
-	if n > len(c.rest) {
-		c.short, c.rest = true, nil
-		return make([]byte, len(Hash{}))
-	}
-	b := c.rest[:n]
-	c.rest = c.rest[n:]
-	return b
-}
-
-func (c *cursor) u32() uint32  { return le.Uint32(c.take(4)) }
-func (c *cursor) u64() uint64  { return le.Uint64(c.take(8)) }
-func (c *cursor) text() string { return string(c.take(int(c.u32()))) }
-
-// DecodeIndex parses what Encode returned. Every error is ErrCorrupt.
-func DecodeIndex(b []byte) (*Index, error) {
-	c := &cursor{rest: b}
-	x := &Index{ID: c.u64(), Seq: c.u64(), Step: int64(c.u64())}
-	if size := c.u32(); size != ChunkBytes {
-		return nil, corrupt("the index has chunks of %d bytes", size)
-	}
-	x.Run = c.text()
-	for n := c.u32(); n > 0 && !c.short; n-- {
-		s, err := c.shard()
-		if err != nil {
-			return nil, err
-		}
-		if len(x.Shards) > 0 && s.Rank <= x.Shards[len(x.Shards)-1].Rank {
-			return nil, corrupt("rank %d is out of order in the index", s.Rank)
-		}
-		x.Shards = append(x.Shards, s)
-	}
-	if c.short || len(c.rest) > 0 {
-		return nil, corrupt("the index has the wrong length")
-	}
-	return x, nil
-}
-
-func (c *cursor) shard() (Shard, error) {
-	s := Shard{Rank: c.u32(), Bytes: int64(c.u64())}
-	if s.Bytes < 0 || s.Bytes/ChunkBytes > int64(len(c.rest)) {
-		return s, corrupt("rank %d has an impossible size", s.Rank)
-	}
-	for n := c.u32(); n > 0 && !c.short; n-- {
-		name, flags := c.text(), c.u32()
-		r := Region{Name: name, File: flags&flagFile != 0, Offset: int64(c.u64()), Bytes: int64(c.u64())}
-		if flags&flagDescribed != 0 {
-			r.Description = c.text()
-		}
-		if flags > flagFile|flagDescribed || flags&flagDescribed != 0 && r.Description == "" {
-			return s, corrupt("region %q of rank %d has impossible flags", name, s.Rank)
-		}
-		if r.Offset < 0 || r.Bytes < 0 || r.Bytes > 0 && r.Bytes > s.Bytes-r.Offset {
-			return s, corrupt("region %q does not fit the shard of rank %d", name, s.Rank)
-		}
-		s.Regions = append(s.Regions, r)
-	}
-	for n := Chunks(s.Bytes); n > 0 && !c.short; n-- {
-		s.Hashes = append(s.Hashes, Hash(c.take(len(Hash{}))))
-	}
-	return s, nil
 }

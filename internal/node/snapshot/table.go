@@ -64,7 +64,7 @@ func chunksOf(bytes int64) int { return int((bytes + ChunkBytes - 1) / ChunkByte
 // layout is a rank's list of regions, as it was sent and as it was understood.
 // Few calls change it, and a node may have 100,000 regions. It is never modified.
 type layout struct {
-	entries []entry
+	entries bundle.Hash // of their bytes
 	names   string
 
 	bytes, indexBytes int64
@@ -94,9 +94,10 @@ func (t *table) parse(b []byte, last *layout) error {
 		return errMalformed
 	}
 	t.layout, t.states, t.spans = last, states, slices.Clone(spans)
-	if last == nil || !slices.Equal(last.entries, entries) || last.names != string(names) {
-		t.layout = &layout{entries: slices.Clone(entries), names: string(names)}
-		if !t.understand() {
+	if last == nil || last.entries != bundle.Sum(bytesOf(entries)) || last.names != string(names) {
+		entries = slices.Clone(entries)
+		t.layout = &layout{entries: bundle.Sum(bytesOf(entries)), names: string(names)}
+		if !t.understand(entries) {
 			return errMalformed
 		}
 	}
@@ -115,8 +116,7 @@ func (t *layout) text(at, bytes, limit uint32) (string, bool) {
 	return text, utf8.ValidString(text) && !strings.Contains(text, "\x00")
 }
 
-func (t *layout) understand() bool {
-	entries := t.entries
+func (t *layout) understand(entries []entry) bool {
 	seen := make(map[string]bool, len(entries))
 	t.regions = make([]Region, 0, len(entries))
 	var end uint64

@@ -1,7 +1,6 @@
 package tasks
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -36,7 +35,7 @@ func (t *task) drain(ctx context.Context, key string) error {
 		return err
 	}
 	// A chunk is never stored larger than it is, and its place takes less than its hash.
-	limit := r.Index.Bytes() + 2*int64(len(r.Index.Encode())) + tier.Block
+	limit := r.Index.Bytes() + 2*r.Index.EncodedBytes() + tier.Block
 	return store.Pour(ctx, t.set.sources.Store, key, limit, func(sink store.Sink) error {
 		d := &drain{
 			task: t, x: r.Index, file: &outflow{sink: sink}, todo: r.Index.Refs(), places: map[bundle.Ref]bundle.Place{},
@@ -136,8 +135,7 @@ func (d *drain) catchUp(ctx context.Context) error {
 		return nil
 	}
 	d.file.ended = true
-	tail, err := (&bundle.Layout{Index: d.x, Places: d.places}).Tail()
-	return cmp.Or(err, d.file.append(tail, nil))
+	return (&bundle.Layout{Index: d.x, Places: d.places}).WriteTail(d.file)
 }
 
 // readAhead lines up about so many bytes.

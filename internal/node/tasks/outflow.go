@@ -51,6 +51,14 @@ func (o *outflow) append(data []byte, placed func(offset int64)) error {
 	return nil
 }
 
+// Write implements io.Writer.
+func (o *outflow) Write(data []byte) (int, error) {
+	if err := o.append(data, nil); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
+
 type piece struct {
 	data   []byte
 	offset int64

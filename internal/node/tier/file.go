@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -257,18 +258,7 @@ func (f *File) Commit(ctx context.Context, index *bundle.Index) (*Stored, error)
 }
 
 func (f *File) commit(layout *bundle.Layout) (size int64, err error) {
-	tail, err := layout.Tail()
-	if err != nil {
-		return 0, err
-	}
-	blocks, free, err := Scratch(Block + len(tail))
-	if err != nil {
-		return 0, err
-	}
-	defer free()
-	copy(blocks, bundle.Header(f.id))
-	copy(blocks[len(blocks)-len(tail):], tail)
-	size = f.end + int64(len(blocks)) - Block
+	size = f.end + Round(layout.TailBytes())
 	if err := f.need(size); err != nil {
 		return 0, err
 	}
@@ -282,10 +272,7 @@ func (f *File) commit(layout *bundle.Layout) (size int64, err error) {
 			return 0, err
 		}
 	}
-	if _, err := file.WriteAt(blocks[:Block], 0); err != nil {
-		return 0, err
-	}
-	if _, err := file.WriteAt(blocks[Block:], f.end); err != nil {
+	if err := f.writeEnds(file, layout); err != nil {
 		return 0, err
 	}
 	if err := errors.Join(file.Sync(), file.Close()); err != nil {
@@ -295,6 +282,50 @@ func (f *File) commit(layout *bundle.Layout) (size int64, err error) {
 		return 0, err
 	}
 	return size, vfs.Sync(f.disk.dir)
+}
+
+// writeEnds writes the header, and the tail so that it ends on a Block.
+func (f *File) writeEnds(file *vfs.File, layout *bundle.Layout) error {
+	tail := layout.TailBytes()
+	blocks, free, err := Scratch(int(min(tail, bundle.ChunkBytes)))
+	if err != nil {
+		return err
+	}
+	defer free()
+	copy(blocks, bundle.Header(f.id))
+	if _, err := file.WriteAt(blocks[:Block], 0); err != nil {
+		return err
+	}
+	clear(blocks[:Block])
+	w := &blockWriter{to: io.NewOffsetWriter(file, f.end), blocks: blocks, filled: int(Round(tail) - tail)}
+	if err := layout.WriteTail(w); err != nil {
+		return err
+	}
+	return w.flush()
+}
+
+// blockWriter is a bufio.Writer that writes only from its own aligned memory.
+type blockWriter struct {
+	to     io.Writer
+	blocks []byte
+	filled int
+}
+
+func (w *blockWriter) Write(b []byte) (written int, err error) {
+	for written < len(b) && err == nil {
+		if w.filled == len(w.blocks) {
+			err = w.flush()
+		}
+		n := copy(w.blocks[w.filled:], b[written:])
+		w.filled, written = w.filled+n, written+n
+	}
+	return written, err
+}
+
+func (w *blockWriter) flush() error {
+	_, err := w.to.Write(w.blocks[:w.filled])
+	w.filled = 0
+	return err
 }
 
 // Abort gives the file up, and frees its room. It waits for the writes that are under way, since the file may be used again.

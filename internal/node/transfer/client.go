@@ -200,16 +200,12 @@ func (c *Client) do(ctx context.Context, address string, r request) error {
 }
 
 // Index fetches a bundle's index. The caller checks its root.
-func (c *Client) Index(ctx context.Context, address string, id uint64) (*bundle.Index, error) {
-	var encoded []byte
-	err := c.do(ctx, address, request{frame: frame{Kind: opIndex, ID: id}, reply: func(c *conn, f frame) (err error) {
-		encoded, err = c.body(f, bundle.MaxIndexBytes)
+func (c *Client) Index(ctx context.Context, address string, id uint64) (x *bundle.Index, err error) {
+	err = c.do(ctx, address, request{frame: frame{Kind: opIndex, ID: id}, reply: func(c *conn, f frame) (err error) {
+		x, err = c.index(f)
 		return err
 	}})
-	if err != nil {
-		return nil, err
-	}
-	return bundle.DecodeIndex(encoded)
+	return x, err
 }
 
 // Read fetches a chunk into room, in the form in which the peer has it. The caller verifies it.

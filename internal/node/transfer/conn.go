@@ -125,15 +125,23 @@ func (c *conn) send(f frame, body []byte) error { return c.sendBy(c.records, f, 
 
 // sendBy writes the body to way.
 func (c *conn) sendBy(way io.Writer, f frame, body []byte) error {
-	f.Version, f.Wire, f.Length = version, c.wire, uint32(len(body))
-	if err := binary.Write(c.records, binary.LittleEndian, f); err != nil {
+	if err := c.sendFrame(f, int64(len(body))); err != nil || len(body) == 0 {
 		return err
-	}
-	if len(body) == 0 {
-		return nil
 	}
 	_, err := way.Write(body)
 	return err
+}
+
+func (c *conn) sendFrame(f frame, bodyBytes int64) error {
+	f.Version, f.Wire, f.Length = version, c.wire, uint32(bodyBytes)
+	return binary.Write(c.records, binary.LittleEndian, f)
+}
+
+func (c *conn) sendIndex(k kind, x *bundle.Index) error {
+	if err := c.sendFrame(frame{Kind: k}, x.EncodedBytes()); err != nil {
+		return err
+	}
+	return x.Write(c.records)
 }
 
 func (c *conn) receive() (frame, error) {
@@ -148,9 +156,23 @@ func (c *conn) receive() (frame, error) {
 	return f, nil
 }
 
-func (c *conn) body(f frame, limit int) ([]byte, error) {
+func (f frame) within(limit int) error {
 	if int(f.Length) > limit {
-		return nil, fmt.Errorf("a message of %d bytes is over the limit of %d", f.Length, limit)
+		return fmt.Errorf("a message of %d bytes is over the limit of %d", f.Length, limit)
+	}
+	return nil
+}
+
+func (c *conn) index(f frame) (*bundle.Index, error) {
+	if err := f.within(bundle.MaxIndexBytes); err != nil {
+		return nil, err
+	}
+	return bundle.ReadIndex(c.records, int(f.Length))
+}
+
+func (c *conn) body(f frame, limit int) ([]byte, error) {
+	if err := f.within(limit); err != nil {
+		return nil, err
 	}
 	b := make([]byte, f.Length)
 	_, err := io.ReadFull(c.records, b)

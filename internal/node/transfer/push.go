@@ -215,7 +215,7 @@ func (c *conn) awaitEnd() error {
 
 // Seal returns once the peer lists a whole copy.
 func (p *Push) Seal(index *bundle.Index) error {
-	if p.conn.send(frame{Kind: opSeal}, index.Encode()) != nil {
+	if p.conn.sendIndex(opSeal, index) != nil {
 		p.Close()
 	}
 	return p.answer()

@@ -91,11 +91,7 @@ func (s *session) readSeal(indexes chan<- *bundle.Index) error {
 	if err != nil || f.Kind != opSeal {
 		return cmp.Or(err, errMalformed)
 	}
-	encoded, err := s.body(f, bundle.MaxIndexBytes)
-	if err != nil {
-		return err
-	}
-	index, err := bundle.DecodeIndex(encoded)
+	index, err := s.index(f)
 	if err != nil {
 		return err
 	}

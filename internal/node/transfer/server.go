@@ -103,7 +103,7 @@ func (s *session) answer(ctx context.Context, f frame) error {
 		if err != nil {
 			return s.reply(nil, err)
 		}
-		return s.reply(index.Encode(), nil)
+		return s.sendIndex(replyOK, index)
 	case f.Kind == opRead:
 		p, release, err := s.read(ctx, f, false)
 		if err != nil {
