@@ -159,7 +159,7 @@ func (d *Draft) followForms() {
 	for i := range d.ready {
 		c := &d.ready[i]
 		p := d.own.Chunk(c.Ref)
-		d.stored += int64(p.Length) - int64(c.Form.Length)
+		d.stored += int64(p.Length) - int64(c.Length)
 		c.Form, c.Data = p.Form, p.Data
 	}
 }
