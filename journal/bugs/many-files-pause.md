@@ -10,3 +10,8 @@ Script: libraries/many-files-pause. A model that tested the clients and connecto
 
 **What remains.** The call takes about 20 microseconds for each file in a directory of its own, which promise 6 does not allow for. The agent cannot take over the listing,
 since the call has to refuse a missing file and copy an open one.
+
+No fix was built in the last round. The size of the buffer and the table both come from the listing, so a call that left it to a thread would need another protocol, and could no longer
+return the error for a missing file that kedge.h promises. Listing files as they are asked for does not help, since any of them may be written again before the call.
+
+**The script** once judged by CPU time, so a fast machine would have passed it. It now traces the calling thread, and fails if that makes as many system calls as there are files. Today it makes about twelve for each.
