@@ -37,3 +37,5 @@ int kedge_list_kept(kedge_t *k, kedge_kept_t **kept, size_t *count) {
 int kedge_roll_back(kedge_t *k, int64_t id) { return ask_history(k, &(struct message){.arg = {ROLL_BACK, (uint64_t)id}}, NULL); }
 
 void kedge_discard_files(kedge_t *k) { kdg_drop_files(k); }
+
+int kedge_run_size(const kedge_t *k) { return k->size; }

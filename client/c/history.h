@@ -27,6 +27,8 @@ int kedge_list_kept(kedge_t *k, kedge_kept_t **kept, size_t *count);
 int kedge_roll_back(kedge_t *k, int64_t id);
 /* Deletes the files that a checkpoint call has left for a second try, and forgets their names. */
 void kedge_discard_files(kedge_t *k);
+/* How many ranks the run has, as its options or its launcher said. */
+int kedge_run_size(const kedge_t *k);
 /* Starts a thread with no signals, whose stack has room beside the program's thread-local data. Returns 0 or an errno. */
 int kedge_start_thread(pthread_t *thread, void *(*run)(void *), void *argument, const char *name);
 

@@ -327,17 +327,20 @@ static bool list_ids(const char *name, struct entries *ids) {
   return ok;
 }
 
-/* It goes by the links and notes alone, since another process's file may be on that one's node. */
+/* It goes by the links and notes alone, since another process's file may be on that one's node.
+ * The job may once have had more processes than now, so it is enough that as many ids as it has now have the version. */
 static bool is_saved_by_all(const char *name, int version, const struct entries *ids) {
+  size_t linked = 0;
   for (size_t i = 0; i < ids->count; i++) {
     char link[PATH_MAX];
     struct stat info;
-    if (!path_for((unsigned)ids->at[i].id, name, version, link) || lstat(link, &info) != 0) return false;
+    if (!path_for((unsigned)ids->at[i].id, name, version, link) || lstat(link, &info) != 0) continue;
+    linked++;
     if (!S_ISLNK(info.st_mode)) continue;
     struct writer w = writer_behind(directory, link);
     if (w.state != NOT_NOTED && !(w.state == SAVED && was_placed_by(&w, name, version))) return false;
   }
-  return true;
+  return linked == ids->count || linked >= (size_t)kedge_run_size(dropin.kedge);
 }
 
 int persistent_find(const char *name, int limit, bool *any) {

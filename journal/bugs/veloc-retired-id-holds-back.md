@@ -1,11 +1,14 @@
-# veloc-retired-id-holds-back
+# Retired VeloC ids held a restart back
 
-Script: `review/veloc-retired-id-holds-back`. A model that tested the third round of fixes to the libraries found it. **It is open**, and no fix has been tried. These are the finder's notes.
+Script: review/veloc-retired-id-holds-back. A model that tested the third round of fixes to the libraries found it. Release 0.3.0 did not have it.
 
-- Class: promise. Rank: 3.
-- Promise: D5 (an empty store restarts from the newest version in `persistent`).
-- For users: After a `VELOC_Init_single` job goes on with fewer processes, a restart from `persistent` goes back to the last version of the retired ids; remove their links first.
-- In 0.3.0: no
-- How it showed: Two processes took versions 1-2, then one took 3-5. With an empty store it restarted from 2, saying that 5, 4 and 3 are not whole. 0.3.0 restarted from 5 (in one of three runs; in at least one other its first run failed, as a late process saw the other's version 1). The journal gives this as a cost, but it has no .open test.
-- Cause: client/veloc/persistent.c, `list_ids` (97f1b24), counts every id that ever had a file.
-- Fix: None built. Ids need not be ranks, so the job's size would have to be noted with each version. Otherwise list it as a known issue.
+**How it showed.** Two `VELOC_Init_single` processes took versions 1 and 2, and then one alone took 3 to 5. With an empty store, it restarted from version 2 in `persistent`.
+
+**Cause.** Since veloc-single-pair-killed.md, a version had to be saved by every id that had ever had a file.
+
+**Fix.** It is also enough that as many ids have saved it as the launch has processes, and that no id has it unsaved. All processes know that number and read one directory, so they still agree.
+The finder suggested noting the job's size with each version, but this needs no new format.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** A job that is killed between two processes' links, and is launched again with fewer processes, may choose a version that one of its ids lacks. That process finds none, and its checkpoints are refused.
