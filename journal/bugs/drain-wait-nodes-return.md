@@ -12,8 +12,9 @@ Scripts: `review/drain-wait-nodes-return`, `review/drain-wait-forgets-lone-pin` 
 A commit that goes through the store is neither saved nor skipped, so after the deadline it was in no list. A missed pin was only waited for until the store log had word of it.
 
 **Fix.** Only a checkpoint that was committed after the command, by a job that is still running, need not be waited for. If another comes within reach, the command chooses again. It also waits for each commit that is on its way through the store.
-After their work, `kedge drain --wait` and `kedge clean` fail while a missed pin stands, as `kedge run` does. That check is in the console and not in the leader, because a run that is stopping uses the same request, and must still be requeued.
+After their work, `kedge drain --wait` and `kedge clean` name each missed pin that stands, and fail if the job has saved nothing since, as then no later call may have told it.
+Failing for every missed pin was tried first, and broke the script of a job that had been told and had gone on (`stress/missed-pins-forgotten`). That check is in the console and not in the leader, because a run that is stopping uses the same request, and must still be requeued.
 
 **Test.** The three scripts. Each failed before the fix.
 
-**Cost.** The command waits for a full store until its `--timeout`. After a missed pin it fails until `kedge unpin --missed`.
+**Cost.** The command waits for a full store until its `--timeout`. If the job's last pin was missed, it fails until the job saves again or the pin is given up.

@@ -105,24 +105,31 @@ func (c *Console) change(ctx context.Context, command *pb.Command, say func(*pb.
 	if err := c.print(plainjson.Object(k), line("%s", say(k))); err != nil || !command.Wait {
 		return err
 	}
-	return c.checkNoPinMissed(ctx)
+	return c.tellOfMissedPins(ctx, k.Id)
 }
 
-// checkNoPinMissed ends a command that has waited for the pins. A call that was skipped has left none to wait for.
-func (c *Console) checkNoPinMissed(ctx context.Context) error {
+// tellOfMissedPins ends a command that has waited for the pins, and for the newest checkpoint. A skipped call has left nothing to wait
+// for. If the job has saved since, a later call has told it of that. Otherwise this may be the first word of it, so the command fails.
+func (c *Console) tellOfMissedPins(ctx context.Context, newest uint64) error {
 	answer, err := c.do(ctx, &pb.Command{Verb: pb.Command_STATUS, Brief: true})
 	if err != nil {
 		return fmt.Errorf("it is not known whether every pin was saved: %w", err)
 	}
 	var steps []int64
+	last := false
 	for _, m := range answer.Status.GetMissedPins() {
-		steps = append(steps, m.Step)
+		steps, last = append(steps, m.Step), last || m.Before > newest
 	}
 	if steps == nil {
 		return nil
 	}
-	return errcode.New(errcode.Unsafe, "the store lacks the pins of steps %v, which were skipped; `kedge status` says why. "+
+	err = errcode.New(errcode.Unsafe, "the store lacks the pins of steps %v, which were skipped; `kedge status` says why. "+
 		"To get them, roll back and run again, or give them up with `kedge unpin --missed`", steps)
+	if last {
+		return err
+	}
+	c.remark("%v", err)
+	return nil
 }
 
 // doWithProgress is do, and shows how the slow commands are getting on.
