@@ -138,6 +138,10 @@ func (c *Coordinator) stepFlaws() {
 	for _, k := range slices.Backward(c.cat.Checkpoints) {
 		switch {
 		case k.Lost:
+			// It may have been found lost on other nodes than these.
+			if k.Manifest && c.needed[k.LostBundle] && len(c.copies[k.LostBundle]) > 0 {
+				c.searching([]*pb.Checkpoint{k}, c.started)
+			}
 		case k.Resumable:
 			c.lookedAt(k, c.now)
 		case len(k.Bad) > 0:
