@@ -18,6 +18,7 @@ type request struct {
 	command      *pb.Command
 	poll         poll
 	version      uint64 // must be confirmed before the answer goes out
+	asked        time.Time
 	draining     uint64
 	verification *verification
 }
@@ -49,6 +50,7 @@ func (c *Coordinator) stepRequests() {
 }
 
 func (c *Coordinator) stepRequest(r *request) *pb.Answer {
+	r.asked = earliest(r.asked, c.now)
 	switch verb := r.command.Verb; {
 	case c.config.Heir && !c.gathered():
 		return nil // a status would show them as down
@@ -67,7 +69,7 @@ func (c *Coordinator) stepRequest(r *request) *pb.Answer {
 		return failure(errcode.New(errcode.Unreachable, "the cluster cannot serve yet: %s", c.blocker()))
 	case !c.cat.Recalled, !c.gathered() && verb != pb.Command_STAGE && verb != pb.Command_HALT:
 		return nil
-	case r.poll == nil && c.awaitsJudgement(r.command.RunId):
+	case r.poll == nil && (c.awaitsJudgement(r.command.RunId) || verb == pb.Command_ROLLBACK && c.savingPin(r.asked)):
 		return nil
 	}
 	if r.poll == nil {
