@@ -213,7 +213,10 @@ func (c *Coordinator) watchRestore(run *pb.Run, choice *pb.Choice, r *round, t *
 	switch {
 	case t.failure != nil:
 		code := errcode.Code(t.failure.ErrorCode)
-		c.short, c.doubtsReach = c.short || code == errcode.NoRoom, c.doubtsReach || code == errcode.Unreachable
+		c.doubtsReach = c.doubtsReach || code == errcode.Unreachable
+		if code == errcode.NoRoom {
+			c.noteFailedRestore(t.failedOn)
+		}
 		if t.failure.CorruptBundle != 0 {
 			c.noteRotten(k, t.failure.CorruptBundle, r.chosen)
 			code = errcode.Lost

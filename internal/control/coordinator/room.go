@@ -39,6 +39,12 @@ func (c *Coordinator) freesRoom(skip *pb.Skip) bool {
 	return skip.GetShortage() == pb.Skip_DISK
 }
 
+// noteFailedRestore takes in that n had no memory for a restore. That is a shortage only if older copies are in the way.
+func (c *Coordinator) noteFailedRestore(n *node) {
+	fits := c.stateBytes(n) <= n.up.GetReport().GetUsage().GetMemoryCap()
+	c.short = c.short || fits && c.freesRoom(&pb.Skip{Node: n.name(), Shortage: pb.Skip_MEMORY})
+}
+
 // noteStuck finds a shortage that causes no skip, because a call with KEDGE_REQUIRED waits for room.
 func (c *Coordinator) noteStuck() {
 	if len(c.attempts) == 0 {
