@@ -138,6 +138,20 @@ func (c Catalog) descendFrom(record *pb.Record) {
 	}
 }
 
+// OfRollback reports whether a rollback made a gap.
+func (c Catalog) OfRollback(g *pb.Gap) bool {
+	k := c.Find(g.Before)
+	return g.Command != 0 || k != nil && IsRollback(k)
+}
+
+// Refuted reports whether k fell back past what has since become the newest durable checkpoint. The store log lacks its gap,
+// so nobody has heard of k, and it is too late for that now. Release 0.3.0, whose records have no nonce, did not wait for the log.
+func (c Catalog) Refuted(k *pb.Checkpoint) bool {
+	return k.Record.EpochNonce != 0 && slices.ContainsFunc(k.Record.Gaps, func(g *pb.Gap) bool {
+		return g.After < c.Next.Floor && c.Next.Floor < g.Before && !c.OfRollback(g) && !hasGap(c.Next.Notices(), g)
+	})
+}
+
 // Withheld reports whether nobody may hear of checkpoint id yet, because a later
 // epoch could still miss what it has passed over or pinned.
 func (c Catalog) Withheld(id uint64) bool { return c.WithheldFrom != 0 && id >= c.WithheldFrom }

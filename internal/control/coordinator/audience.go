@@ -33,7 +33,7 @@ type grounds struct {
 
 	// For notices.
 	storedNotices, unstoredNotices int
-	noticesDue                     bool
+	noticesDue, gapsWait           bool
 
 	// For dropping copies and records.
 	local                                                    map[uint64]bool // of saved checkpoints; nil while nothing is dropped
@@ -46,7 +46,7 @@ type grounds struct {
 func (c *Coordinator) findGrounds() grounds {
 	g := grounds{
 		active: c.cat.Active, placed: c.placed, endedRuns: append([]string(nil), c.cat.EndedRuns...),
-		storedNotices: len(c.cat.Stored.Gaps) + len(c.cat.Stored.PinnedCalls) + len(c.cat.Stored.MissedPins), unstoredNotices: c.cat.Unstored.Len(), noticesDue: !c.cat.Unwitnessed || c.askingNodes,
+		storedNotices: len(c.cat.Stored.Gaps) + len(c.cat.Stored.PinnedCalls) + len(c.cat.Stored.MissedPins), unstoredNotices: c.cat.Unstored.Len(), noticesDue: !c.cat.Unwitnessed || c.askingNodes, gapsWait: c.gapsWait,
 		behind: c.behind, inDoubt: c.inDoubt, anyRun: c.cat.Run != nil, runConfirmed: c.runConfirmed(), released: c.cat.Released, missingPins: len(c.missingPins), vanishedRuns: c.vanished, damaged: len(c.damaged), collected: len(c.collected),
 	}
 	g.dirs = map[string]bool{}

@@ -14,7 +14,8 @@ import (
 type noticeState struct {
 	unwitnessedSince time.Time
 	askingNodes      bool
-	nodesKnow        bool // most of them keep every notice that the store log lacks
+	gapsWait         bool // for the store, as the nodes cannot vouch for them
+	nodesKnow        bool // most of them keep the notices that are due
 }
 
 // learnNotices takes in what earlier epochs passed over or pinned.
@@ -28,7 +29,11 @@ func (c *Coordinator) learnNotices() {
 	// A record alone may be of a commit that was given up, after which the job went on
 	// from what it names as passed over. Once it is whole, it is as good as saved.
 	for _, k := range c.cat.Checkpoints {
-		if k.Saved && !k.Manifest && !k.PassedOver && c.whole(k) {
+		switch id := k.Record.Id; {
+		case !k.Saved || k.Manifest || k.PassedOver:
+		case c.cat.Refuted(k):
+			all = append(all, &pb.Notices{Gaps: []*pb.Gap{{After: id - 1, Before: id + 1}}})
+		case c.whole(k):
 			all = append(all, k.Record.Notices())
 		}
 	}
@@ -48,17 +53,30 @@ func (c *Coordinator) witnessNotices() {
 	if !c.askingNodes && (c.storeError != "" || c.since(c.unwitnessedSince) > 4*c.Pace().Lag) {
 		c.askingNodes = true
 	}
+	c.gapsWait = c.leavesUnstored()
+	due := c.noticesDue()
 	keepsAll := func(n *node) bool {
-		return n.live() && catalog.Lacking(c.cat.Believed(n.up.Notices), c.cat.Unstored).Len() == 0
+		return n.live() && catalog.Lacking(c.cat.Believed(n.up.Notices), due).Len() == 0
 	}
-	if c.nodesKnow = c.askingNodes && c.mostOfRoster(keepsAll); c.nodesKnow && !c.leavesUnstored() {
+	if c.nodesKnow = c.askingNodes && c.mostOfRoster(keepsAll); c.nodesKnow && !c.gapsWait {
 		c.log(&pb.Entry{Op: &pb.Entry_Witnessed{Witnessed: true}})
 	}
 }
 
-// noticesKept reports whether the store log or most nodes have every notice. That is enough for a restore, even of a
-// checkpoint that is withheld: nobody has heard that it is saved, so a later allocation that misses it breaks no promise.
-func (c *Coordinator) noticesKept() bool { return !c.cat.Unwitnessed || c.nodesKnow }
+// noticesDue returns those that the nodes should keep. A gap that waits for the store is of a save that nobody
+// has heard of, and a later epoch that learned of it would give up a checkpoint for nothing.
+func (c *Coordinator) noticesDue() *pb.Notices {
+	if c.gapsWait {
+		return &pb.Notices{Pins: c.cat.Unstored.GetPins(), Missed: c.cat.Unstored.GetMissed()}
+	}
+	return c.cat.Unstored
+}
+
+// restoresGoOn reports whether ranks may hear of choices. One may be of a checkpoint that is withheld: nobody has heard that
+// it is saved, so a later allocation that misses it breaks no promise. Only a rollback holds restores up until the store has it.
+func (c *Coordinator) restoresGoOn() bool {
+	return !c.cat.Unwitnessed || c.nodesKnow && !slices.ContainsFunc(c.cat.Unstored.GetGaps(), c.cat.OfRollback)
+}
 
 // leavesUnstored reports whether the job has passed over a checkpoint, known or possible, that the store log does not rule out.
 // The nodes cannot vouch for that: a later allocation may have the holders of that checkpoint, and none of the others.
@@ -75,7 +93,7 @@ func (c *Coordinator) noticesFor(n *node) *pb.Notices {
 	if c.cat.Unwitnessed && !c.askingNodes {
 		return nil
 	}
-	notices := catalog.Unknown(c.cat.Stored, c.cat.Believed(n.up.Notices), c.cat.Unstored)
+	notices := catalog.Unknown(c.cat.Stored, c.cat.Believed(n.up.Notices), c.noticesDue())
 	if notices.Len() > 0 {
 		notices.Epoch = &pb.Epoch{Number: c.cat.Epoch(), Nonce: c.cat.Stored.Nonce}
 	}

@@ -28,7 +28,8 @@ func TestNoticesOfAnEpochThatTheLogNeverHadAreNotBelievedOrKept(t *testing.T) {
 
 func TestNodesKeepNoticesUnderTheirEpoch(t *testing.T) {
 	s, run := fallenBack(t, false)
-	s.save(run, 0, 1)
+	s.saveOne(run, func(a *pb.AttemptReport) { a.Pin = true })
+	s.pass(5 * time.Second)
 	require.NotZero(t, s.ups[0].Notices.Len())
 	require.Equal(t, s.c.cat.Stored.Nonce, s.ups[0].Notices.Upgraded().GetEpoch().GetNonce())
 }

@@ -89,16 +89,47 @@ func (s *story) requireStepTwoStaysPassedOver() {
 	}
 }
 
-func TestWhatARunPassedOverInAStoreOutageOutlivesTheCluster(t *testing.T) {
+func TestASaveThatNobodyHeardOfAndThatIsGonePassesNothingOver(t *testing.T) {
 	s, run := fallenBack(t, false)
 	bundle := s.save(run, 0, 1)
 	require.Empty(t, s.outcomes(), "no rank hears of it without the store")
 	s.destroy(bundle)
-	// Of the three that knew, one is enough.
-	s.ups[0].Records, s.ups[0].Notices, s.ups[1].Records, s.ups[1].Notices, s.ups[2].Records = nil, nil, nil, nil, nil
 	s.restart()
-	s.requireStepTwoStaysPassedOver()
-	require.Zero(t, s.ups[2].Notices.Len(), "the store has it now")
+	_, choice := s.resume("run3")
+	require.Equal(t, s.c.cat.Checkpoints[1].Record.Id, choice.Id)
+	require.EqualValues(t, 2, choice.Step)
+}
+
+func TestASaveThatNobodyHeardOfDoesNotDisplaceWhatHasBecomeDurableSince(t *testing.T) {
+	s, run := fallenBack(t, false)
+	durable := s.c.cat.LastId
+	s.save(run, 0, 1)
+	all := s.ups
+	s.ups = all[3:]
+	s.restart()
+	s.c.recover = true
+	s.finishTasks(func(*task) *pb.TaskReport { return &pb.TaskReport{} })
+	require.Equal(t, durable, s.c.cat.Stored.Floor)
+	s.ups, all[0].Report.Runs = all, nil
+	s.restart()
+	_, choice := s.resume("run3")
+	require.Equal(t, durable, choice.Id)
+}
+
+func TestARollbackHoldsRestoresUpUntilTheStoreHasIt(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b", "c")
+	run := s.launch("run1")
+	s.save(run, 0, 1)
+	source := s.c.cat.LastId
+	s.save(run, 0, 1)
+	s.storeDown = true
+	s.c.Command(1, &pb.Command{Verb: pb.Command_ROLLBACK, Id: source})
+	s.pass(10 * time.Second)
+	s.ups[0].Report.Runs = nil
+	s.launch("run2").Rounds = []*pb.RoundReport{{}}
+	s.pass(time.Minute)
+	require.Empty(t, s.c.nodes["a"].sent.Orders.Runs[0].Choices)
 }
 
 func TestASaveAfterAFallBackIsWithheldUntilTheStoreLogHasItsGap(t *testing.T) {
