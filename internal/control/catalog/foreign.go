@@ -25,16 +25,31 @@ func ListOldEpochs(entry *pb.Ledger) {
 	}
 }
 
-func coversOld(e *pb.Epoch, number uint64) bool { return e.Nonce == 0 && number <= e.Number }
-
-// Foreign reports whether a record is of an epoch that entry's log never had, as after the store was put
-// back from a backup. Its ID then says nothing of whether it comes after the log's checkpoints.
-func Foreign(entry *pb.Ledger, record *pb.Record) bool {
-	return foreignEpoch(entry, EpochOf(record.Id), record.EpochNonce)
+// EndEpoch notes that entry's epoch has no log entry after last.
+func EndEpoch(entry *pb.Ledger, last uint64) {
+	if i := slices.IndexFunc(entry.Epochs, func(e *pb.Epoch) bool { return e.Nonce == entry.Nonce }); i >= 0 {
+		entry.Epochs[i].LastEntry = last
+	}
 }
 
-func foreignEpoch(entry *pb.Ledger, number, nonce uint64) bool {
-	had := func(e *pb.Epoch) bool { return e.Nonce == nonce }
+// TakeEpochIn lets a log that is behind its own data believe the whole epoch of a manifest, as the nodes are no older than the data.
+func TakeEpochIn(entry *pb.Ledger, record *pb.Record) {
+	ListOldEpochs(entry)
+	if Foreign(entry, record) || len(entry.Epochs) > 0 && record.LogEntry > entry.Number {
+		entry.Epochs = append(entry.Epochs, &pb.Epoch{Number: EpochOf(record.Id), Nonce: record.EpochNonce})
+	}
+}
+
+func coversOld(e *pb.Epoch, number uint64) bool { return e.Nonce == 0 && number <= e.Number }
+
+// Foreign reports whether a record is of an epoch, or a part of one, that entry's log never had, as after the store was put
+// back from a backup. Its ID then says nothing of whether it comes after the log's checkpoints.
+func Foreign(entry *pb.Ledger, record *pb.Record) bool {
+	return foreignEpoch(entry, EpochOf(record.Id), record.EpochNonce, record.LogEntry)
+}
+
+func foreignEpoch(entry *pb.Ledger, number, nonce, logEntry uint64) bool {
+	had := func(e *pb.Epoch) bool { return e.Nonce == nonce && (e.LastEntry == 0 || logEntry <= e.LastEntry) }
 	if nonce == 0 {
 		had = func(e *pb.Epoch) bool { return coversOld(e, number) }
 	}
@@ -43,7 +58,7 @@ func foreignEpoch(entry *pb.Ledger, number, nonce uint64) bool {
 
 // Believed returns the notices that a node keeps, or nil if they are a foreign epoch's, whose IDs may name other checkpoints.
 func (c Catalog) Believed(kept *pb.Notices) *pb.Notices {
-	if epoch := cmp.Or(kept.GetEpoch(), &pb.Epoch{Number: lastEpochIn(kept)}); foreignEpoch(c.Next, epoch.Number, epoch.Nonce) {
+	if epoch := cmp.Or(kept.GetEpoch(), &pb.Epoch{Number: lastEpochIn(kept)}); foreignEpoch(c.Next, epoch.Number, epoch.Nonce, 0) {
 		return nil
 	}
 	return kept

@@ -27,7 +27,7 @@ func (c *Coordinator) stepLease() {
 	case c.renewing || !c.renewalDue():
 	case worthy, !slices.Equal(addresses, c.published), c.storeError != "":
 		c.beat++
-		lease := &pb.Lease{Term: c.config.Term, Beat: c.beat, Addresses: addresses}
+		lease := &pb.Lease{Term: c.config.Term, Beat: c.beat, Addresses: addresses, Idle: c.idleHalf()}
 		if len(c.renewals) > 0 {
 			// The quickest, since one that spanned an outage or a freeze says nothing of the store's speed.
 			lease.WriteMs = slices.Min(c.renewals).Milliseconds()
@@ -38,6 +38,13 @@ func (c *Coordinator) stepLease() {
 		c.checking, c.renewed = true, c.now
 		c.askStore(&storejob.Check{Stored: c.cat.Stored})
 	}
+}
+
+// idleHalf reports whether the other half of the nodes could start an epoch, and would take no job from this one.
+func (c *Coordinator) idleHalf() bool {
+	roster := catalog.Present(c.cat.Stored.Roster)
+	return 2*c.countOf(roster, (*node).live) == len(roster) && c.gathered() &&
+		!slices.ContainsFunc(c.live, func(n *node) bool { return n.up.GetReport().HasRanks() })
 }
 
 // deservesLease is false once the leader has long heard too few nodes to start an epoch, and has no run to

@@ -69,6 +69,7 @@ func nextClaim(ctx context.Context, st store.Store, entry *pb.Ledger, random *ra
 func successor(ctx context.Context, st store.Store, entry *pb.Ledger, number uint64, random *rand.Rand) (*pb.Ledger, error) {
 	claim := proto.CloneOf(entry)
 	catalog.ListOldEpochs(claim)
+	catalog.EndEpoch(claim, number-1)
 	for n := entry.Number + 1; n <= number; n++ {
 		claim.Claims = append(claim.Claims, n)
 		claim.Epoch++

@@ -84,7 +84,7 @@ func (s *salvage) rebuild(ctx context.Context) error {
 	}
 	putBack := slices.ContainsFunc(found, func(d *pb.DurableEntry) bool { return marked || !slices.Contains(entry.Tombstones, d.Dir) })
 	if putBack && found[len(found)-1].Id <= entry.ResetAt && entry.Job == "" && !s.damaged {
-		entry.ResetAt, entry.Floor = found[0].Id-1, 0
+		s.undoReset(found[0].Id, found[len(found)-1].Id)
 	}
 	entry.Durable = slices.DeleteFunc(entry.Durable, func(d *pb.DurableEntry) bool {
 		// A pin's directory may be on its way back, and a search then finds it again.
@@ -116,6 +116,18 @@ func (s *salvage) rebuild(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// undoReset takes the job back to the checkpoints from oldest to newest. What it did after those stays void, rollbacks too.
+func (s *salvage) undoReset(oldest, newest uint64) {
+	entry := s.entry
+	for _, g := range entry.Gaps {
+		if g.Before > newest {
+			g.After = max(g.After, newest) // it stays, so that its command cannot take effect again
+		}
+	}
+	entry.Gaps = append(entry.Gaps, &pb.Gap{After: newest, Before: entry.ResetAt + 1})
+	entry.ResetAt, entry.Floor = oldest-1, 0
 }
 
 func byID(a, b *pb.DurableEntry) int { return cmp.Compare(a.Id, b.Id) }
@@ -194,10 +206,7 @@ func (s *salvage) relist(ctx context.Context, d *pb.DurableEntry) error {
 	i, _ := slices.BinarySearchFunc(entry.Durable, d, byID)
 	entry.Durable = slices.Insert(entry.Durable, i, d)
 	catalog.AddNotices(entry, record.Notices())
-	catalog.ListOldEpochs(entry)
-	if catalog.Foreign(entry, record) { // the data is newer than the log, and so are the nodes
-		entry.Epochs = append(entry.Epochs, &pb.Epoch{Number: catalog.EpochOf(d.Id), Nonce: record.EpochNonce})
-	}
+	catalog.TakeEpochIn(entry, record)
 	entry.Tombstones = slices.DeleteFunc(entry.Tombstones, func(dir string) bool { return dir == d.Dir })
 	entry.Unfinished = slices.DeleteFunc(entry.Unfinished, func(u *pb.Unfinished) bool { return u.Id == d.Id })
 	if record.Pin && !slices.Contains(entry.Unpinned, d.Id) {

@@ -505,6 +505,7 @@ type Record struct {
 	Bundles       []*Bundle              `protobuf:"bytes,10,rep,name=bundles,proto3" json:"bundles,omitempty"`
 	RunId         string                 `protobuf:"bytes,12,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	EpochNonce    uint64                 `protobuf:"fixed64,60,opt,name=epoch_nonce,json=epochNonce,proto3" json:"epoch_nonce,omitempty"`  // of the claim that began its epoch; absent before release 0.4.0
+	LogEntry      uint64                 `protobuf:"varint,61,opt,name=log_entry,json=logEntry,proto3" json:"log_entry,omitempty"`         // the last that the store log was known to have at the commit; likewise
 	Gaps          []*Gap                 `protobuf:"bytes,11,rep,name=gaps,proto3" json:"gaps,omitempty"`                                  // what it and its ancestors passed over, unless the store log had that at the commit
 	PinnedCalls   []*PinnedCall          `protobuf:"bytes,40,rep,name=pinned_calls,json=pinnedCalls,proto3" json:"pinned_calls,omitempty"` // likewise, its own and its ancestors'
 	MissedPins    []*MissedPin           `protobuf:"bytes,50,rep,name=missed_pins,json=missedPins,proto3" json:"missed_pins,omitempty"`    // likewise
@@ -628,6 +629,13 @@ func (x *Record) GetRunId() string {
 func (x *Record) GetEpochNonce() uint64 {
 	if x != nil {
 		return x.EpochNonce
+	}
+	return 0
+}
+
+func (x *Record) GetLogEntry() uint64 {
+	if x != nil {
+		return x.LogEntry
 	}
 	return 0
 }
@@ -1298,7 +1306,8 @@ func (x *PinNote) GetHeldBy() uint64 {
 type Epoch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"` // of its claim; in a log, 0 stands for all epochs up to number whose records have none
+	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`                         // of its claim; in a log, 0 stands for all epochs up to number whose records have none
+	LastEntry     uint64                 `protobuf:"varint,3,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"` // in a log, once the epoch is over: its records that knew of a later one are from after a backup
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1343,6 +1352,13 @@ func (x *Epoch) GetNumber() uint64 {
 func (x *Epoch) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Epoch) GetLastEntry() uint64 {
+	if x != nil {
+		return x.LastEntry
 	}
 	return 0
 }
@@ -1680,6 +1696,7 @@ type Lease struct {
 	Beat          uint64                 `protobuf:"varint,2,opt,name=beat,proto3" json:"beat,omitempty"`
 	Addresses     []string               `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`             // the leader's, then the other voters'
 	WriteMs       int64                  `protobuf:"varint,4,opt,name=write_ms,json=writeMs,proto3" json:"write_ms,omitempty"` // how long a renewal has lately taken
+	Idle          bool                   `protobuf:"varint,5,opt,name=idle,proto3" json:"idle,omitempty"`                      // the leader hears just half of the nodes, and none has a rank, so an agent that has one may claim
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1742,6 +1759,13 @@ func (x *Lease) GetWriteMs() int64 {
 	return 0
 }
 
+func (x *Lease) GetIdle() bool {
+	if x != nil {
+		return x.Idle
+	}
+	return false
+}
+
 var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
@@ -1790,7 +1814,7 @@ const file_record_proto_rawDesc = "" +
 	"\x04Hold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\x04R\x02by\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xf7\x04\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x94\x05\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x16\n" +
@@ -1805,7 +1829,8 @@ const file_record_proto_rawDesc = "" +
 	" \x03(\v2\r.kedge.BundleR\abundles\x12\x15\n" +
 	"\x06run_id\x18\f \x01(\tR\x05runId\x12\x1f\n" +
 	"\vepoch_nonce\x18< \x01(\x06R\n" +
-	"epochNonce\x12\x1e\n" +
+	"epochNonce\x12\x1b\n" +
+	"\tlog_entry\x18= \x01(\x04R\blogEntry\x12\x1e\n" +
 	"\x04gaps\x18\v \x03(\v2\n" +
 	".kedge.GapR\x04gaps\x124\n" +
 	"\fpinned_calls\x18( \x03(\v2\x11.kedge.PinnedCallR\vpinnedCalls\x121\n" +
@@ -1869,10 +1894,12 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"releasable\x18\x04 \x01(\bR\n" +
 	"releasable\x12\x17\n" +
-	"\aheld_by\x18\x05 \x01(\x04R\x06heldBy\"5\n" +
+	"\aheld_by\x18\x05 \x01(\x04R\x06heldBy\"T\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xe5\b\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x1d\n" +
+	"\n" +
+	"last_entry\x18\x03 \x01(\x04R\tlastEntry\"\xe5\b\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -1920,12 +1947,13 @@ const file_record_proto_rawDesc = "" +
 	"\aunheard\x18= \x01(\bR\aunheard\x12$\n" +
 	"\x0eunpinned_up_to\x18> \x01(\x04R\funpinnedUpTo\x12$\n" +
 	"\x06epochs\x18? \x03(\v2\f.kedge.EpochR\x06epochs\x12\x16\n" +
-	"\x06vacant\x18\x1a \x01(\bR\x06vacantJ\x04\b\x13\x10\x14\"h\n" +
+	"\x06vacant\x18\x1a \x01(\bR\x06vacantJ\x04\b\x13\x10\x14\"|\n" +
 	"\x05Lease\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04beat\x18\x02 \x01(\x04R\x04beat\x12\x1c\n" +
 	"\taddresses\x18\x03 \x03(\tR\taddresses\x12\x19\n" +
-	"\bwrite_ms\x18\x04 \x01(\x03R\awriteMsB*Z(halyard.example/kedge/internal/format/pbb\x06proto3"
+	"\bwrite_ms\x18\x04 \x01(\x03R\awriteMs\x12\x12\n" +
+	"\x04idle\x18\x05 \x01(\bR\x04idleB*Z(halyard.example/kedge/internal/format/pbb\x06proto3"
 
 var (
 	file_record_proto_rawDescOnce sync.Once

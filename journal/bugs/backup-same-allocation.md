@@ -1,0 +1,14 @@
+# A backup that was taken under running agents did not hold
+
+Script: `tools/backup-same-allocation`. A model that tested the operator's tools found it.
+
+**How it showed.** The job was reset by mistake and started again, in the allocation in which the backup was taken. With the backup put back, it resumed from the nodes' step 20, and deleted the backup's step 9000.
+
+**Cause.** [Only a whole epoch could be foreign](backup-old-nodes.md). The backup listed its own, so all of that epoch's later records counted as the job's.
+
+**Fix.** A record has the number of the log's last entry at its commit, and a claim notes the last entry of the epoch before. A record that knew of a later entry is foreign: it is passed over, and the newest is pinned.
+If `recover` finds such a manifest, the log is only behind its own data, and the whole epoch is believed as before.
+
+**Test.** The script.
+
+**Cost.** Two new fields. After such a backup is put back, it takes one `kedge rollback` to go on from newer work on the nodes.
