@@ -23,6 +23,9 @@ func (c Catalog) commit(op *pb.Entry_Commit, command uint64) {
 		}
 	}
 	c.attachNotices(k.Record, gap)
+	if n := len(c.Checkpoints); n > 0 {
+		Share(k.Record, c.Checkpoints[n-1].Record)
+	}
 	c.Checkpoints = append(c.Checkpoints, k)
 }
 

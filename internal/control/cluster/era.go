@@ -122,11 +122,12 @@ func (r *replica) Apply(data []byte) {
 	}
 }
 
-func (r *replica) Snapshot() []byte { return marshal(r.Catalog.Catalog) }
+func (r *replica) Snapshot() []byte { return marshal(r.Image()) }
 
 func (r *replica) Restore(snapshot []byte) {
-	r.Catalog.Catalog = &pb.Catalog{}
-	must(proto.Unmarshal(snapshot, r.Catalog.Catalog))
+	image := &pb.Image{}
+	must(proto.Unmarshal(snapshot, image))
+	r.Catalog = catalog.FromImage(image)
 }
 
 func marshal(m proto.Message) []byte {

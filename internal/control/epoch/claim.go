@@ -126,11 +126,13 @@ func newRand() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint
 // load returns the catalog with which claim's epoch starts. It calls beat, if set, after every few manifests.
 func load(ctx context.Context, st store.Store, claim *pb.Ledger, beat func(ctx context.Context, read int) error) (cat catalog.Catalog, err error) {
 	manifests := map[uint64]*pb.Record{}
+	var earlier *pb.Record
 	for i, d := range claim.Durable {
 		if err := briefly(ctx, func(ctx context.Context) error {
 			record, err := readManifest(ctx, st, d)
 			if record != nil {
-				manifests[d.Id] = record
+				catalog.Share(record, earlier)
+				manifests[d.Id], earlier = record, record
 			}
 			if err != nil || beat == nil || (i+1)%manifestsPerBeat != 0 {
 				return err
