@@ -25,7 +25,7 @@ static struct entries understood; /* names whose files this run has read from th
 
 /* The copy runs beside the program, as it does in the real library. */
 static struct {
-  bool started, ok, moved;
+  bool started, ok, moved, has_regions;
   atomic_bool busy;
   pthread_t thread;
   pid_t process; /* which has that thread, unlike its children */
@@ -122,7 +122,7 @@ static bool write_partial(void) {
 }
 
 static void *copy_out(void *unused) {
-  flush.ok = write_partial() && (access(flush.writer.path, F_OK) == 0 || move_to_original(PLACED));
+  flush.ok = write_partial() && (access(flush.writer.path, F_OK) == 0 || move_to_original(flush.has_regions ? PLACED_PART : PLACED));
   close(flush.source);
   flush.busy = false;
   return unused;
@@ -139,7 +139,7 @@ static bool remove_old_link(void) {
   return writer_unlink(directory, flush.link);
 }
 
-bool persistent_flush(const char *name, int version, uint64_t token, const char *routed, const char *original) {
+bool persistent_flush(const char *name, int version, uint64_t token, const char *routed, const char *original, bool has_regions) {
   char path[PATH_MAX];
   if (!*directory) return true;
   flush.writer = (struct writer){.token = token, .version = version};
@@ -152,7 +152,7 @@ bool persistent_flush(const char *name, int version, uint64_t token, const char 
       !print_path(flush.partial, "%s" PARTIAL "%u", flush.writer.path, own_id))
     return false;
   if ((flush.source = open(routed, O_RDONLY | O_CLOEXEC)) < 0) return dropin_fail("%s was routed, but cannot be read: %m", original);
-  flush.moved = false;
+  flush.moved = false, flush.has_regions = has_regions;
   flush.busy = true;
   flush.started = !(errno = kedge_start_thread(&flush.thread, copy_out, NULL, "kedge-flush"));
   if (flush.started) return true;
@@ -196,7 +196,7 @@ static bool link_is_whole(const char *link, const char *name, int version) {
   if (access(w.path, R_OK) != 0 || stat(w.path, &info) != 0) return false;
   if (w.state == NOT_NOTED) return !strstr(basename(w.path), PARTIAL) && !is_changed_since_linked(link);
   /* Lone processes cannot compare what they have. */
-  return was_placed_by(&w, name, version) && writer_has_stamp(&w, &info) && (w.state == SAVED || dropin.comm != MPI_COMM_NULL);
+  return was_placed_by(&w, name, version) && writer_has_stamp(&w, &info) && (w.state == SAVED || (w.state == PLACED && dropin.comm != MPI_COMM_NULL));
 }
 
 bool persistent_is_routed(const char *name, int version) {

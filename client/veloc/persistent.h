@@ -13,7 +13,7 @@
 bool persistent_open(unsigned id);
 
 /* Starts to copy a routed file to its original path, if that is due. A file that is there stays until persistent_settle. */
-bool persistent_flush(const char *name, int version, uint64_t token, const char *routed, const char *original);
+bool persistent_flush(const char *name, int version, uint64_t token, const char *routed, const char *original, bool has_regions);
 /* Waits for the copy. It replaces a file only if the checkpoint was saved. */
 bool persistent_settle(bool saved);
 bool persistent_is_busy(void);

@@ -306,7 +306,7 @@ static bool end_checkpoint(bool valid, const struct entries *regions, enum captu
   uint64_t token = saved_next_token();
   if (state.refusal) return dropin_refuse(state.refusal);
   if (valid) {
-    state.flush_failed |= state.has_file && !persistent_flush(state.name, state.version, token, state.routed, state.original);
+    state.flush_failed |= state.has_file && !persistent_flush(state.name, state.version, token, state.routed, state.original, state.has_regions);
     /* Two versions of a name are never lost unnoticed. */
     bool wait = state.sync || find_unsaved(state.name);
     return saved_commit(state.name, state.version, token, regions, capture, wait) && (!state.sync || wait_for_latest(false));

@@ -87,7 +87,7 @@ static struct writer read_note(const char *home, const char *way, char was[PATH_
   if (!file) return w.state = errno == ENOENT ? NOT_NOTED : PLACING, w;
   int state;
   if (fscanf(file, "%d %" SCNx64 " %d %" SCNd64 " %" SCNd64 " %127s ", &state, &w.token, &w.version, &w.bytes, &w.mtime_ns, w.name) == 6 &&
-      (state == PLACED || state == SAVED))
+      state >= PLACED && state <= PLACED_PART)
     w.state = state;
   was[fread(was, 1, PATH_MAX - 1, file)] = 0;
   fclose(file);

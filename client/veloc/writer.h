@@ -18,7 +18,8 @@ struct writer {
     NOT_NOTED, /* the real library or release 0.3.0 wrote the file */
     PLACING,   /* or the note cannot be read */
     PLACED,
-    SAVED /* it is placed, and its checkpoint is known to have been saved */
+    SAVED,      /* it is placed, and its checkpoint is known to have been saved */
+    PLACED_PART /* like PLACED, but the checkpoint has regions too, so the file cannot stand in for it */
   } state;
   uint64_t token;
   int version;
