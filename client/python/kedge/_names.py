@@ -47,6 +47,11 @@ class Names:
         if not self.regions:
             return None
         now, objects, holders = _search(self._ignored)
+        # The search enters an object under its nearest name only, which may be an alias that is new.
+        for name in self._before.keys() - now.keys():
+            for length in range(2, len(name)):
+                if memory := now.get((objects.get(name[:length]), *name[length:])):
+                    now[name] = memory
         changes: dict[_Memory, set[_Memory]] = collections.defaultdict(set)
         kept, gained = set[_Memory](), set[_Memory]()
         for name, memory in now.items():
@@ -118,10 +123,11 @@ def _search(ignored: int) -> tuple[dict[Name, _Memory], dict[Name, int], _Holder
     """Finds the arrays and objects that the calling frames can reach, nearest first. It keeps no reference to any."""
     numpy, found, objects, visited = sys.modules["numpy"], {}, {}, {ignored, id(sys.modules)}
     holders: _Holders = collections.defaultdict(set)
-    waiting = collections.deque(([(scope,)], items, 1) for scope, items in _scopes(holders))
+    waiting = collections.deque(([(scope,)], items, 1, False) for scope, items in _scopes(holders))
+    later = type(waiting)()  # what modules hold comes last, or NumPy's own objects would use the search up
     left = _MOST_IN_ALL
-    while waiting and left > 0:
-        names, items, depth = waiting.popleft()
+    while (waiting or later) and left > 0:
+        names, items, depth, in_module = (waiting or later).popleft()
         for key, value in items:
             left -= 1
             kind = type(value)
@@ -141,7 +147,8 @@ def _search(ignored: int) -> tuple[dict[Name, _Memory], dict[Name, int], _Holder
                 if not issubclass(kind, _CONTAINERS):
                     visited.add(id(value))
                     own.append((id(value),))  # another function may know the object by another name
-                waiting.append((own, _items(value), depth + 1))
+                inside = in_module or kind is types.ModuleType
+                (later if in_module else waiting).append((own, _items(value), depth + 1, inside))
     return found, objects, holders
 
 
