@@ -7,7 +7,7 @@ Script: review/old-directories-rewritten. A model that checked the fixes to watc
 **Cause.** A set's directory is not followed once the set is past.
 
 **Fix.** When the program has exited with 0, the watchers look at up to 16 files of each past set. One that is newer than the last set, and is a part
-of the saved sets, ends the job with 70.
+of the saved sets, ends the job with 70, unless [it may only have been packed anew](old-sets-repacked.md).
 
 **Test.** The script.
 

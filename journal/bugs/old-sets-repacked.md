@@ -1,14 +1,15 @@
-# Packing old sets anew ends the job with 70
+# Packing old sets anew ended the job with 70
 
 Script: review/old-sets-repacked. A model that tested the second round of fixes to watched sets found it.
 
 **How it showed.** A script compressed its older sets under their own names after the model had finished. Release 0.3.0 exited with 0.
 
-**Cause.** [A second phase that counts from 1 again](old-directories-rewritten.md) makes the same writes, and then the last set is in no checkpoint.
+**Cause.** [A second phase that counts from 1 again](old-directories-rewritten.md) can make the same writes, and then its last set is in no checkpoint.
 
-**Fix.** The bug is open. A new inode or a smaller size would tell the two apart only for some programs, and a wrong guess reports an unsaved result as
-durable. So the refusal stays, and now names the way on: pack after `kedge run` has ended, or under other names.
+**Fix.** Where new files have taken the old names, as `nccopy` and `h5repack` need, the job is no longer ended. The set that was replaced last is saved beside the
+program's last set. So if it was a second phase after all, its result is durable too. A restore moves aside a file that stands in the way of such a set.
 
-**Test.** The script, as an expected failure.
+**Test.** The script and `TestTheLastSetToBeReplacedIsSavedToo`.
 
-**Cost.** Such a script needs that change. Its last set is saved all the same.
+**Cost.** The last checkpoint holds two sets. A second phase that renames its files into place runs unprotected until it ends. Status 70 remains for files that
+are written over in place, for a launch that writes no new set, and for sets in directories on a file system that gives no times of birth.

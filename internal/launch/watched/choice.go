@@ -109,7 +109,7 @@ type row struct{ all, short int }
 func (s *sets) rowBefore(end int) row {
 	r := s.passed
 	for _, c := range s.open[:end] {
-		if !c.doubted && c.proven {
+		if !c.doubted && c.proven && !s.amidSeries(c) {
 			r = row{}
 		} else if c.doubted {
 			if r.all++; !c.between {
@@ -124,6 +124,8 @@ func (s *sets) rowBefore(end int) row {
 func (s *sets) unfit(c *set, finished bool, now time.Time) objection {
 	if why := s.missing(c); why != "" {
 		return objection{why: why}
+	} else if s.amidSeries(c) {
+		return mayBeTile
 	} else if f := s.shape(c); s.passesOver(c, f) {
 		return objection{why: f.why, routine: c.between && s.model.Gap > 0 || s.isUnsealed(c) || s.isPremature(c)}
 	}
@@ -197,6 +199,7 @@ func (s *sets) judge(c *set, sizes map[place]int64, run string) verdict {
 	if hold {
 		v.hold, v.model.Held = note(f.why), s.saved
 	}
+	v.model.Counted = s.isCounted(c)
 	return v
 }
 
@@ -219,18 +222,11 @@ func (s *Session) settleDoubt(ctx context.Context, harm string) error {
 	if m.Doubt == "" {
 		return nil
 	}
-	leader, err := operator.Dial(ctx, s.Store)
+	checkpoints, err := s.checkpoints(ctx)
 	if err != nil {
 		return err
 	}
-	defer leader.Close()
-	ctx, cancel := context.WithTimeout(ctx, maxStall)
-	defer cancel()
-	answer, err := leader.Do(ctx, &pb.Command{Verb: pb.Command_LIST})
-	if err != nil {
-		return fmt.Errorf("list the pins: %w", err)
-	}
-	for _, held := range slices.Backward(answer.Checkpoints) {
+	for _, held := range slices.Backward(checkpoints) {
 		// The user may have given the pin another note.
 		if held.Pinned && (held.PinNote == m.Doubt || held.Step == m.Held) {
 			return errcode.New(errcode.Unsafe, "%s, since %s. To go back to step %d, run `kedge rollback %d`; if the smaller sets are whole, run `kedge unpin %[4]d`",
@@ -239,4 +235,19 @@ func (s *Session) settleDoubt(ctx context.Context, harm string) error {
 	}
 	m.vouch()
 	return nil
+}
+
+func (s *Session) checkpoints(ctx context.Context) ([]*pb.CheckpointInfo, error) {
+	leader, err := operator.Dial(ctx, s.Store)
+	if err != nil {
+		return nil, err
+	}
+	defer leader.Close()
+	ctx, cancel := context.WithTimeout(ctx, maxStall)
+	defer cancel()
+	answer, err := leader.Do(ctx, &pb.Command{Verb: pb.Command_LIST})
+	if err != nil {
+		return nil, fmt.Errorf("list the pins: %w", err)
+	}
+	return answer.Checkpoints, nil
 }

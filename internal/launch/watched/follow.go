@@ -131,15 +131,15 @@ func (s *Session) checkHope() error {
 			return unprotected(c)
 		}
 	}
-	if why := s.sets.mispaired(); why != "" {
-		return errcode.New(errcode.Unsafe, "%s", why)
-	}
+	unsaved := 0
 	for i, b := range s.sets.behind {
-		if !b.said {
+		if !b.said && (b.isUnsaved() || i == 0) {
 			s.sets.behind[i].said = true
-			s.Say(b.String())
+			s.Say(b.note())
 		}
-		if i+1 >= hopeless && b.heard.Sub(s.sets.behind[0].heard) > patience {
+		if !b.isUnsaved() {
+			continue
+		} else if unsaved++; unsaved >= hopeless && b.heard.Sub(s.sets.behind[0].heard) > patience {
 			return errcode.New(errcode.Unsafe, "the job would run unprotected, since %s", b)
 		}
 	}
@@ -217,6 +217,10 @@ func (s *Session) save(ctx context.Context, c *set, finished bool) (objection, e
 	if v.hold == "" && s.resumed == unreadSet && s.matcher.naming != byStep {
 		v.hold = "the job was not seen to read the set that it was given, so its next set may not continue that"
 	}
+	counted := v.model.Counted && !s.sets.model.Counted
+	if counted && v.hold == "" && s.sets.saved >= 0 {
+		v.hold = "the next set's files may not belong together"
+	}
 	models := v.model.shares(len(s.Nodes))
 	models[0].Read = s.resumed == readSet
 	committed, err := s.ask(ctx, func(i int) order {
@@ -228,8 +232,12 @@ func (s *Session) save(ctx context.Context, c *set, finished bool) (objection, e
 	if s.sets.model = v.model; s.resumed == unreadSet {
 		s.resumed = settled
 	}
-	for _, f := range slices.Concat(files...) {
-		s.sets.wentOn(f.ModifiedNs)
+	s.eachPart(c.key, files, func(_ place, f slice) { s.sets.wentOn(f.ModifiedNs) })
+	if c.last && !slices.ContainsFunc(s.sets.behind, behind.isUnsaved) {
+		s.sets.behind = nil
+	}
+	if counted {
+		s.Say(s.sets.mayBeMispaired() + ". The sets are saved, but a launch starts from one only once you have vouched for them with `kedge pin ID --note " + pairedNote + "`")
 	}
 	if v.hold != "" && v.hold == v.model.Doubt {
 		s.Say(v.hold + "; it is saved, and the checkpoint before it is pinned. If the smaller sets are whole, unpin that, or the next launch stops to ask")
@@ -257,13 +265,13 @@ func (s *Session) sizes(key string, files [][]slice) map[place]int64 {
 }
 
 func (s *Session) inspect(ctx context.Context, c *set, version int, lengths []map[string]int64) ([]report, objection, error) {
-	paths := make([][]string, len(s.Nodes))
+	paths, beside := make([][]string, len(s.Nodes)), s.sets.beside(c)
 	for at, f := range c.files {
 		carer := s.carer(at.node, f.path)
 		paths[carer] = append(paths[carer], f.path)
 	}
 	reports, err := s.ask(ctx, func(i int) order {
-		return order{Verb: inspect, Key: c.key, Paths: sorted(paths[i]), Lengths: lengths[i]}
+		return order{Verb: inspect, Key: c.key, Beside: beside, Paths: sorted(paths[i]), Lengths: lengths[i]}
 	})
 	switch {
 	case err != nil:

@@ -36,8 +36,8 @@ type behind struct {
 func (b behind) String() string {
 	text := fmt.Sprintf("%s is not saved: it was written after a set with a higher label; have the labels rise, as steps and year-month-day do, "+
 		"or start a new job with a store of its own", b.Path)
-	if b.Past == rewritten {
-		text += "; if the file was only packed anew, do that after kedge run has ended, or under a name that --watch does not match"
+	if b.Past != newLabel && b.Past != notPast {
+		text += "; if the file was only packed anew, rename the packed file to that name, in the launch that writes the last set"
 	}
 	return text
 }
@@ -56,7 +56,9 @@ func (l *labels) inOrder(node int, n name, w write) bool {
 }
 
 func (l *labels) wentBack(label string, w write) {
-	if w.ModifiedNs >= l.latest && !slices.ContainsFunc(l.behind, func(b behind) bool { return b.label == label }) {
+	if i := slices.IndexFunc(l.behind, func(b behind) bool { return b.label == label }); i >= 0 {
+		l.behind[i].ModifiedNs = max(l.behind[i].ModifiedNs, w.ModifiedNs)
+	} else if w.ModifiedNs >= l.latest {
 		l.behind = append(l.behind, behind{write: w, label: label})
 	}
 }
@@ -73,6 +75,7 @@ type series struct {
 	first, last int
 	beganNs     int64         // of the last
 	longest     time.Duration // between two of them
+	keys        []string
 }
 
 var lastNumber = regexp.MustCompile(`^(.*[0-9])([-_:.T])([0-9]{1,9})$`)
@@ -85,34 +88,45 @@ func (m matcher) splits(path, label, head string) bool {
 
 // met takes the first file of each set. {time} matches all the numbers that follow each other, so it may take in a
 // tile's number, and then each tile would count as a set. No one name shows that, but tiles count up by one.
-func (l *labels) met(m matcher, n name, w write) {
+// It returns the keys of the series so far, and whether the series before could be either tiles or parts of a year.
+func (l *labels) met(m matcher, n name, w write) (earlier []string, either bool) {
 	l.recent = append(l.recent[max(len(l.recent)-2*keptVersions, 0):], n.label)
 	pieces := lastNumber.FindStringSubmatch(n.label)
 	if m.naming != byTime || pieces == nil {
 		l.run = series{}
-		return
+		return nil, false
 	}
 	head, separator, before := pieces[1], pieces[2], l.run
 	number, _ := strconv.Atoi(pieces[3]) // nine digits fit
 	pause := time.Duration(w.ModifiedNs - before.beganNs).Abs()
 	follows := head == before.head && number == before.last+1
-	if l.run = (series{head, number, number, w.ModifiedNs, 0}); follows {
-		l.run.first, l.run.longest = before.first, max(before.longest, pause)
+	if l.run = (series{head, number, number, w.ModifiedNs, 0, nil}); follows {
+		l.run.first, l.run.longest, earlier = before.first, max(before.longest, pause), before.keys
 	}
+	l.run.keys = append(earlier[max(len(earlier)-keptStates, 0):], n.key)
 	twoWays := m.splits(w.Path, n.label, head)
 	var tiles bool
-	if earlier := strings.TrimRight(head, "0123456789"); earlier != "" && earlier != "-" {
+	if date := strings.TrimRight(head, "0123456789"); date != "" && date != "-" {
 		// A date's own numbers share their separators, but for an hour.
-		tiles = follows && !strings.HasSuffix(earlier, separator) && (len(pieces[3]) > 2 || twoWays && separator == ".")
+		tiles = follows && !strings.HasSuffix(date, separator) && (len(pieces[3]) > 2 || twoWays && separator == ".")
 	} else if twoWays || separator != "." {
 		// A decimal time comes to a 9 before its whole part changes, and takes a while for each step.
 		// So do hours, days, weeks and months, which end elsewhere, but with no longer a pause than the others have.
-		calendar := slices.Contains([]int{12, 23, 28, 30, 31, 52, 53, 360, 364, 365, 366}, before.last) && pause <= 4*before.longest
-		again := separator == "." && head != before.head && number == before.first && before.last > before.first
-		tiles = follows && pause < settleFor || again && before.last%10 != 9 && !calendar
+		even := pause <= 4*before.longest
+		calendar := even && slices.Contains([]int{12, 23, 28, 30, 31, 52, 53, 360, 364, 365, 366}, before.last)
+		again := separator == "." && head != before.head && number == before.first && before.last > before.first && before.last%10 != 9 && !calendar
+		either = again && even && isNext(before.head, head)
+		tiles = follows && pause < settleFor || again && !either
 	}
 	if tiles || l.bursts.repeat(m, n.label, w) {
 		l.unclear = fmt.Sprintf("{time} takes %s from %s, whose last number seems to count the tiles of one set; write the pattern so that "+
 			"it leaves that number out, as in 'ocn.{time}.{rank}.nc' or 'ocn.{time}.????.nc', or else spell out the text that follows the time", n.label, w.Path)
 	}
+	return earlier, either
+}
+
+func isNext(before, number string) bool {
+	a, _ := strconv.Atoi(before)
+	b, _ := strconv.Atoi(number)
+	return b == a+1
 }

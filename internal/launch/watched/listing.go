@@ -135,7 +135,11 @@ func (l *lister) findRewritten() {
 			looked[n.key]++
 			// A time far ahead is that of a file from elsewhere.
 			if at := stampOf(path).modifiedNs; at > since && time.Until(time.Unix(0, at)) < patience {
-				l.writes = append(l.writes, write{Path: path, Past: rewritten, ModifiedNs: at})
+				w := write{Path: path, Past: rewritten, ModifiedNs: at}
+				if bornAt(path) >= since {
+					w.Past = repacked
+				}
+				l.writes = append(l.writes, w)
 			}
 			return false
 		})

@@ -22,13 +22,16 @@ type model struct {
 type habits struct {
 	// Start has the parts of the set that the job first started from, and says which of them the program
 	// has written since. That shape is known to restart, so a set that lacks one of those is no restart set.
-	Start  map[string]bool `json:"start,omitempty"`
-	Known  int             `json:"known,omitempty"`  // how many of them it had written when the history began
-	Gap    int             `json:"gap,omitempty"`    // the most sets in a row that lacked one, before a set that did not
-	Holds  int             `json:"holds,omitempty"`  // for sets that lacked little
-	Held   int64           `json:"held,omitempty"`   // the step of the checkpoint that was last held
-	Doubt  string          `json:"doubt,omitempty"`  // the note of the pin that holds that set
-	Slight bool            `json:"slight,omitempty"` // the sets in doubt lack little, so the job may finish with one
+	Start   map[string]bool `json:"start,omitempty"`
+	Known   int             `json:"known,omitempty"`   // how many of them it had written when the history began
+	Gap     int             `json:"gap,omitempty"`     // the most sets in a row that lacked one, before a set that did not
+	Holds   int             `json:"holds,omitempty"`   // for sets that lacked little
+	Held    int64           `json:"held,omitempty"`    // the step of the checkpoint that was last held
+	Doubt   string          `json:"doubt,omitempty"`   // the note of the pin that holds that set
+	Series  bool            `json:"series,omitempty"`  // sets whose labels count up by one may be the tiles of one
+	Counted bool            `json:"counted,omitempty"` // the set's fixed names were paired by counting alone
+	Paired  bool            `json:"paired,omitempty"`  // the user has said that counting pairs them rightly
+	Slight  bool            `json:"slight,omitempty"`  // the sets in doubt lack little, so the job may finish with one
 }
 
 // history has each part's sizes in a few sets, oldest first. A part goes back only as far as every set had it.
@@ -191,7 +194,9 @@ func (m model) judge(c *set, sizes map[place]int64, known shortfall, note func(w
 func (h habits) inGraveDoubt() bool { return h.Doubt != "" && !h.Slight }
 
 // vouch ends a doubt, on the user's word.
-func (m *model) vouch() { m.habits, m.trusted = habits{Holds: max(m.Holds-1, 0)}, nil }
+func (m *model) vouch() {
+	m.habits, m.trusted = habits{Holds: max(m.Holds-1, 0), Series: m.Series, Counted: m.Counted, Paired: m.Paired}, nil
+}
 
 // remembered is a node's share of a model, as its record has it. Only the first node's has Habits and Read.
 type remembered struct {

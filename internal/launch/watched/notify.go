@@ -253,7 +253,9 @@ func (o *observer) handleOther(path, from string, mask uint32) {
 		} else if n.key != o.floor {
 			o.strays = nil
 		}
-		if !o.naming.reused() && n.key < o.passed && mask&unix.IN_CREATE == 0 {
+		if old := !o.naming.reused() && n.key < o.passed; old && mask&unix.IN_MOVED_TO != 0 {
+			o.writes = append(o.writes, write{Path: path, Past: repacked})
+		} else if old && mask&unix.IN_CREATE == 0 {
 			o.writes = append(o.writes, write{Path: path, Past: rewritten})
 		}
 		o.wroteSet(n, begun, mask&unix.IN_ISDIR != 0, o.naming.reused())

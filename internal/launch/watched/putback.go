@@ -147,6 +147,9 @@ func (w *watcher) prepare(o order) (r report, err error) {
 	for _, dir := range where(w.dirs(), w.cares) {
 		if w.saved != nil {
 			stale[dir], err = w.staleSince(dir, w.naming.key(w.saved.Label), o.Paths)
+			if !w.naming.reused() {
+				stale[dir] = append(stale[dir], w.inTheWay(dir, w.naming.key(w.saved.Label), o.Slices)...)
+			}
 		} else if first[dir], stale[dir], err = w.firstState(dir); err == nil {
 			maps.Copy(marks, first[dir].Marks)
 		}

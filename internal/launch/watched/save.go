@@ -58,12 +58,16 @@ func (w *watcher) inspect(o order) (r report, err error) {
 	}
 	inSet := func(path string) bool {
 		n, _ := w.parse(path)
-		return n.whole && !n.pointer && n.key == o.Key
+		return n.whole && !n.pointer && (n.key == o.Key || slices.Contains(o.Beside, n.key))
 	}
 	if open := openForWriting(processes, w.dirs(), inSet); len(open) > 0 {
 		return report{Against: open[0] + " is still open", Passing: true}, nil
 	}
-	for _, path := range o.Paths {
+	beside, err := w.filesOf(o.Beside)
+	if err != nil {
+		return unread(err), nil
+	}
+	for _, path := range slices.Concat(o.Paths, beside) {
 		f, err := w.examine(path)
 		if err == nil {
 			err = w.lister.checkOwn(path)

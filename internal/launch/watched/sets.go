@@ -38,7 +38,8 @@ type set struct {
 	step       int64
 	label, key string
 	seen       time.Time
-	beganNs    int64 // by its first file's clock
+	series     []string // the keys of the sets before it whose labels count up to its own
+	beganNs    int64    // by its first file's clock
 	files      map[place]written
 	endings    map[place]ending
 	ended      map[place]bool // files that look short, but were written to their ends
@@ -49,7 +50,7 @@ type set struct {
 	number     int         // counts the launch's sets
 	last       bool        // the program has exited with 0 after it
 	renames    []time.Time // of its files into place
-	disputed   bool        // see pairing
+	disputes   int         // see pairing
 	assumed    bool        // an output's length at it is only likely
 	against    objection   // why it was not saved when last tried
 	tried      int         // the version then
@@ -98,7 +99,7 @@ func (s *sets) note(node int, n name, w write) {
 	case !s.naming.reused() && n.key <= s.floor:
 		if n.key < s.floor && s.writes == 0 && w.Past == notPast {
 			s.rewound = w.Path
-		} else if n.key < s.floor && (w.Past == newLabel || w.Past == rewritten && s.model.usual[at] != nil) {
+		} else if n.key < s.floor && (w.Past == newLabel || w.Past != notPast && s.model.usual[at] != nil) {
 			s.wentBack(n.label, w)
 		}
 		return
@@ -144,8 +145,9 @@ func (s *sets) setFor(at place, n name, w write) *set {
 		return nil
 	} else if !found {
 		s.begun, s.numbered = s.begun+1, s.numbered+1
-		s.met(s.matcher, n, w)
-		s.open = slices.Insert(s.open, i, &set{number: s.numbered, label: n.label, key: n.key, seen: time.Now(), beganNs: w.ModifiedNs, files: map[place]written{}})
+		series, unclear := s.met(s.matcher, n, w)
+		s.model.Series = s.model.Series || unclear
+		s.open = slices.Insert(s.open, i, &set{number: s.numbered, label: n.label, key: n.key, series: series, seen: time.Now(), beganNs: w.ModifiedNs, files: map[place]written{}})
 		for j, c := range s.open[i:] {
 			c.step = s.base + int64(i+j) + 1
 			if s.naming == byStep {

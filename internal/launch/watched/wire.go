@@ -40,6 +40,7 @@ type order struct {
 	Greeting greeting         // begin
 	Shared   []string         // prepare: the directories that every node sees
 	Key      string           // observe, inspect and release: of a set
+	Beside   []string         // inspect: the keys of earlier sets whose files go with it
 	Label    string           // commit
 	Model    remembered       // commit
 	Hold     string           // commit: why the checkpoint before it must be pinned
@@ -103,6 +104,7 @@ const (
 	notPast  past = iota
 	newLabel      // no such set was there before
 	rewritten
+	repacked // a new file has taken the name
 )
 
 // slice is some or all of a file.
