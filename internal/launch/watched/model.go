@@ -88,7 +88,8 @@ func (h history) shortfall(c *set, sizes map[place]int64) (worst shortfall) {
 		if !ok {
 			worst = worst.worse(shortfall{why: "it has no " + at.part, passes: 2, grave: len(old) == depth && depth > 1, firm: true, final: true})
 		} else if f := shorter(old, bytes, moved, varies); f.passes > 0 && (f.grave || !c.ended[at]) {
-			f.why = fmt.Sprintf("%s has %d bytes, and usually %d", c.files[at].path, bytes, slices.Min(old))
+			least, _ := expect(old)
+			f.why = fmt.Sprintf("%s has %d bytes, and usually %d", c.files[at].path, bytes, least)
 			f.unsure = f.unsure && !mayBeChance(old, bytes, swing)
 			worst = worst.worse(f)
 		}
@@ -118,10 +119,27 @@ func mayBeChance(old []int64, bytes, swing int64) bool {
 	return isSteady(old) && (loss <= 2*swing || len(old) == 2 && loss < bytes/100)
 }
 
+// expect returns the least size that a file's earlier ones lead one to expect, and how much they vary. Regular growth is no variation.
+func expect(old []int64) (least, spread int64) {
+	least, spread = slices.Min(old), slices.Max(old)-slices.Min(old)
+	if isSteady(old) {
+		return least, spread
+	}
+	var fall int64
+	steps := make([]int64, len(old)-1)
+	for i := range steps {
+		steps[i], fall = old[i+1]-old[i], max(fall, slices.Max(old[:i+1])-old[i+1])
+	}
+	if len(old) >= keptSizes/2 {
+		spread = min(spread, max(fall, slices.Max(steps)-slices.Min(steps)))
+	}
+	return max(least, old[len(old)-1]-fall), spread
+}
+
 // shorter judges a file's size by how much its earlier ones differed. Among files that vary, a few sizes may agree by chance.
 func shorter(old []int64, bytes int64, moved, othersVary bool) shortfall {
-	least := slices.Min(old)
-	loss, spread, few := least-bytes, slices.Max(old)-least, min(fewBytes, least/8)
+	least, spread := expect(old)
+	loss, few := least-bytes, min(fewBytes, least/8)
 	switch {
 	case loss <= few:
 	case len(old) == 1 && loss > least/2 && !moved:
