@@ -16,3 +16,8 @@ A disk that turns read-only is left to `datapath/readonly-leaks-disk`, because a
 `watch` once failed because an agent got an I/O error from a disk that had just been mounted again. The fault was the suite's. A mount namespace outlives its last process for a moment,
 and so does the file system that was shut down. `mount -o loop` reuses a loop device that already has the image, and with it that file system.
 A process that holds a private copy of the mount gives the same error every time. The power cut now waits until no loop device has the image.
+
+## The planted bugs had gone stale
+
+After the fixes to 0.3.0, six lines of the two `plant.sh` scripts no longer applied, and one applied by half, so that the bug was not planted at all. With those mended, all but three are caught.
+`drains-outrun-deletion`, `last-call-ignored` and `first-save-unstored` pass unseen. The likely reason for the last two is a second guard that the fixes added, but that was not shown.

@@ -23,7 +23,7 @@ plant() {
   done
   go -C "$scratch/tree" build -trimpath -o ../kedge ./cmd/kedge
   "$scratch/kedge" chaos run --dir "$scratch/runs" --checkpoints 2000 "$2" >"$scratch/out" 2>&1 || true
-  if found=$(grep -m1 -oE 'promise [0-9]+: .{,150}' "$scratch/out"); then
+  if found=$(grep -m1 -oE '(promise [0-9]+|progress): .{,150}' "$scratch/out"); then
     echo "caught $1 in $2: $found"
   else
     echo "MISSED $1 in $2:" && cat "$scratch/out"
@@ -33,7 +33,7 @@ plant() {
 
 plant early-commit unsent internal/control/coordinator/copies.go 's/len(domains) >= c.copiesWanted()/len(domains) >= 1/'
 plant same-rack-partner unsent-racks internal/control/coordinator/members.go 's/return n.hello.Domain/return n.hello.Name/'
-plant unsynced-bundle unsynced internal/node/tier/file.go 's/file.Sync(), //; s/err := vfs.Sync(f.disk.dir)/err := error(nil)/'
+plant unsynced-bundle unsynced internal/node/tier/file.go 's/file.Sync(), //; s/return size, vfs.Sync(f.disk.dir)/return size, nil/'
 plant unsynced-record unsynced "internal/store/directory_write.go internal/base/vfs/sync.go" 's/file.Sync(), //; s/^\treturn f.Sync()/\treturn nil/'
 plant collected-pin operator internal/control/catalog/retain.go 's/pinned: c.Pinned(id)/pinned: false/'
 plant reused-id damage-all "internal/control/catalog/catalog.go internal/control/coordinator/collect.go" 's/newest == c.cat.LastId/newest >= c.cat.LastId/; s/c.LastId++ .. so that every reset.*/c.LastId -= c.LastId % epochSpan/'
@@ -61,7 +61,7 @@ plant command-unlogged no-agents internal/control/epoch/visit.go 's/v.commit(ctx
 plant halos-ignored reshard internal/format/atlas/window.go 's/Box: b.Extent, /Box: b.Interior, /'
 plant rule-forgotten thinning-steps internal/control/coordinator/keep.go 's/c.cat.Rule().Union(c.askedRule)/c.askedRule/'
 plant clock-runs-fast thinning-time internal/control/coordinator/keep.go 's/ClockMs + max(0, elapsed)/ClockMs + max(0, 3*elapsed)/'
-plant closed-is-complete watch internal/launch/watched/sets.go 's/(leftBehind || s.naming == byRename)/(leftBehind || s.model.parts != nil)/'
+plant closed-is-complete watch internal/launch/watched/sets.go 's/(leftBehind || s.naming == byRename)/(leftBehind || s.saved >= 0)/'
 plant left-packed smooth-restores internal/format/bundle/pack.go 's/^\traw := p.Codec == codec.Raw/\tif p.Proven() { return nil }\n&/'
 plant rooms-leak smooth-tight internal/node/tier/scratch.go 's/rooms.free = append(rooms.free, r)/_ = r/'
 exit $missed
