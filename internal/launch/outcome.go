@@ -76,6 +76,15 @@ func (s *supervisor) unclosed(run *pb.RunStatus) bool {
 	return run.GetConnected() > 0 && !s.watching()
 }
 
+// leavesStrays reports whether the next `kedge run` has to shut old ranks out. Only a leader that hears all of their nodes can deny that.
+func (s *supervisor) leavesStrays() bool {
+	if s.launches == 0 {
+		return s.strays
+	}
+	gone := s.status != nil && !s.unclosed(s.run()) && len(s.layout.down(s.status))+len(s.layout.lost(s.status)) == 0
+	return !gone || s.strays && !progressed(s.before, s.status)
+}
+
 // witnessed reports whether some agent has seen the whole of the last launch, and is heard now.
 func (s *supervisor) witnessed() bool {
 	nodes := byName(s.status)

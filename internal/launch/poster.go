@@ -15,6 +15,7 @@ import (
 type post struct {
 	state, reason string
 	last          *pb.Status
+	strays        bool
 }
 
 // poster writes posts to the store in order, and never holds up a relaunch: a newer one replaces one that waits.
@@ -43,7 +44,7 @@ func startPoster(ctx context.Context, location string, ranksStay func() uint64) 
 				}
 			}
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), postTimeout)
-			if retry = nil; notice.PostStaying(ctx, st, due.last, due.state, due.reason, ranksStay()) != nil {
+			if retry = nil; notice.PostStaying(ctx, st, due.last, due.state, due.reason, ranksStay(), due.strays) != nil {
 				retry = time.After(postRetry)
 			}
 			cancel()
@@ -80,16 +81,17 @@ func lastRun(ctx context.Context, location string) (finished, leftRunning bool, 
 	ctx, cancel := context.WithTimeout(ctx, peekTimeout)
 	defer cancel()
 	n, err := notice.Last(ctx, st)
-	return n.GetState() == notice.Finished, err != nil || slices.Contains([]string{notice.Running, notice.Waiting, notice.OutOfNodes}, n.GetState()), n.GetRanksStay()
+	cutShort := slices.Contains([]string{notice.Running, notice.Waiting, notice.OutOfNodes}, n.GetState())
+	return n.GetState() == notice.Finished, err != nil || cutShort || n.GetStrays(), n.GetRanksStay()
 }
 
 // lastPost describes the end of a job.
-func lastPost(r Result, err error, last *pb.Status) post {
+func lastPost(r Result, err error, last *pb.Status, strays bool) post {
 	switch {
 	case err != nil && errcode.CodeOf(err) != errcode.Unsafe: // status tells of missed pins for as long as they stand
-		return post{notice.GaveUp, err.Error(), last}
+		return post{notice.GaveUp, err.Error(), last, strays}
 	case r.starved:
-		return post{notice.OutOfNodes, r.Reason, last}
+		return post{notice.OutOfNodes, r.Reason, last, strays}
 	}
-	return post{map[Outcome]string{Finished: notice.Finished, Stopped: notice.Stopped, GaveUp: notice.GaveUp}[r.Outcome], r.Reason, last}
+	return post{map[Outcome]string{Finished: notice.Finished, Stopped: notice.Stopped, GaveUp: notice.GaveUp}[r.Outcome], r.Reason, last, strays}
 }

@@ -62,7 +62,7 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 		err = r.finish(ctx, &result)
 	}
 	if !result.ousted && (s.launches > 0 || r.waited) {
-		r.poster.post(lastPost(result, err, r.last))
+		r.poster.post(lastPost(result, err, r.last, s.leavesStrays()))
 	}
 	return result, err
 }
@@ -123,10 +123,10 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 		for _, e := range d.events {
 			r.emit(e)
 			if e.Kind == "launch" {
-				r.poster.post(post{notice.Running, e.Text, r.last})
+				r.poster.post(post{state: notice.Running, reason: e.Text, last: r.last})
 			} else if e.Kind == "wait" && answered {
 				r.waited = true
-				r.poster.post(post{notice.Waiting, e.Text, r.last})
+				r.poster.post(post{state: notice.Waiting, reason: e.Text, last: r.last})
 			}
 		}
 		if d.rollback != nil {

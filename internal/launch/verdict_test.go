@@ -57,6 +57,28 @@ func TestOutputsAreRenewedUntilALaunchAfterALostNodeHasSaved(t *testing.T) {
 	require.False(t, w.plan.renew)
 }
 
+func TestAStopPassesStraysOnToTheNextRun(t *testing.T) {
+	for name, c := range map[string]struct {
+		before, during func(*world)
+		strays         bool
+	}{
+		"no fault":                     {func(*world) {}, func(*world) {}, false},
+		"a node is lost in the stop":   {func(*world) {}, func(w *world) { w.down(0) }, true},
+		"one was lost, and no save":    {func(w *world) { w.down(0) }, func(*world) {}, true},
+		"one was lost, and then saves": {func(w *world) { w.down(0) }, func(w *world) { w.save(10) }, false},
+	} {
+		w := newWorld(t, 3, Config{Spares: 1, StopWait: 2 * time.Second})
+		c.before(w)
+		w.pass(time.Second)
+		w.sent = append(w.sent, syscall.SIGINT)
+		w.step(nil)
+		c.during(w)
+		w.pass(time.Minute)
+		require.Equal(t, Stopped, w.outcome.Outcome, name)
+		require.Equal(t, c.strays, w.leavesStrays(), name)
+	}
+}
+
 func TestTheWaitForALostNodesLeaseIsNoHang(t *testing.T) {
 	w := newWorld(t, 3, Config{Spares: 1, HangAfter: 3 * time.Second})
 	w.down(0)

@@ -32,17 +32,17 @@ const key = "notice"
 
 // Post replaces the store's notice. last is the newest status that the caller has, or nil.
 func Post(ctx context.Context, st store.Store, last *pb.Status, state, reason string) error {
-	return PostStaying(ctx, st, last, state, reason, 0)
+	return PostStaying(ctx, st, last, state, reason, 0, false)
 }
 
-// PostStaying is Post for a launcher that has a value for the notice's RanksStay.
-func PostStaying(ctx context.Context, st store.Store, last *pb.Status, state, reason string, ranksStay uint64) error {
+// PostStaying is Post for a launcher that has values for the notice's RanksStay and Strays.
+func PostStaying(ctx context.Context, st store.Store, last *pb.Status, state, reason string, ranksStay uint64, strays bool) error {
 	entry, err := ledger.Read(ctx, st)
 	if err != nil {
 		return err
 	}
 	n := &pb.Notice{
-		State: state, Reason: reason, UnixMs: time.Now().UnixMilli(), RanksStay: ranksStay,
+		State: state, Reason: reason, UnixMs: time.Now().UnixMilli(), RanksStay: ranksStay, Strays: strays,
 		Run: max(entry.Run, last.GetRun().GetNumber()), Id: max(entry.Floor, entry.ResetAt),
 	}
 	for _, k := range last.GetCheckpoints() {
