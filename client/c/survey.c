@@ -209,10 +209,8 @@ static void trial_task(void *survey) {
   s->code = kdg_try_rewind(s->path, s->mark, s->error);
 }
 
-/* It leaves out the running sum, since the other ranks' restores would time out while a large file is read. */
 int kdg_try_restore(struct survey *s, const char *path, struct mark mark) {
-  if (!kdg_list_file(s, path)) return strcpy(s->error, "cannot look at the outputs: out of memory"), s->code = KEDGE_ESYSTEM;
-  s->path = path, s->mark = (struct mark){.bytes = mark.bytes, .sum = mark.sum, .inode = mark.inode};
+  s->path = path, s->mark = mark;
   return run_task(s, trial_task);
 }
 

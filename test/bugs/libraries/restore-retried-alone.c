@@ -1,5 +1,6 @@
 /* Restores with up to three tries, and gives up if all of them fail. Rank 0 has an output. */
 #include <kedge_mpi.h>
+#include <stdlib.h>
 
 int main(int argc, char **argv) {
   MPI_Init(&argc, &argv);
@@ -13,7 +14,7 @@ int main(int argc, char **argv) {
   if (code < 0) return printf("gave up: %s\n", kedge_error(k)), MPI_Abort(MPI_COMM_WORLD, 1);
   if (code == KEDGE_NONE) {
     FILE *energy = rank == 0 ? fopen("energy.txt", "w") : NULL;
-    if (energy) fputs("step 1\n", energy), fclose(energy);
+    if (energy) fprintf(energy, "%*s\n", getenv("LONG_OUTPUT") ? 200000 : 0, "step 1"), fclose(energy);
     if (kedge_checkpoint(k, 1, KEDGE_REQUIRED) || kedge_wait(k, KEDGE_DURABLE, -1, NULL)) return 2;
   }
   MPI_Barrier(MPI_COMM_WORLD);
