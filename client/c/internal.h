@@ -167,6 +167,7 @@ struct kedge {
   uint64_t restored_after; /* so many calls */
   struct items outputs;  /* see output.c */
   struct survey *survey; /* of them; NULL until there is one */
+  bool uncut;            /* the latest restore failed on this rank alone, as it cut one back */
   struct items asked; /* the names given to kedge_write_path */
   bool asked_before;  /* all of those were for an earlier call */
   bool leftovers;     /* writing may hold that call's files */

@@ -262,12 +262,15 @@ static int restore(kedge_t *k, kedge_info_t *info, const void *call) {
   if (failure) strcpy(done.text, own_error);
   code = kdg_tell(k, &done, &arrays, !failure);
   kdg_close(&arrays);
-  if (!code) code = kdg_await(k, &done, NULL, NEVER);
+  /* Other ranks need not come to the retry of a restore that succeeded for them. */
+  if (!code) code = kdg_await(k, &done, NULL, k->uncut ? kdg_after(k->required_timeout) : NEVER);
+  if (code == KEDGE_ETIMEOUT && k->uncut) kdg_fail(k, code, "the last restore could not cut rank %d's outputs back, and not every rank has tried again; run the job again", k->rank);
   if (failure) code = kdg_fail(k, failure, "%s", own_error);
   if (code) return kdg_remove_folder(&k->reading), code;
   k->resharded = done.arg[0], k->dropped = done.arg[1];
   note_filled(k);
-  if ((code = kdg_rewind_outputs(k, false))) return code;
+  code = kdg_rewind_outputs(k, false);
+  if ((k->uncut = code != KEDGE_OK)) return code;
   kdg_note_uncovered(k);
   if (info) *info = k->saved_info;
   return KEDGE_OK;

@@ -1,0 +1,14 @@
+# A retry after a failed cut waited for ever
+
+Script: `test/bugs/libraries/cut-fails-one-rank.sh`. The model that fixed [a like bug](sum-fails-one-rank.md) found it by looking for the same mistake.
+
+**How it showed.** The disk failed as rank 0's output was cut back. Rank 1 had been told OK, and rank 0's second try never returned.
+
+**Cause.** The cut has to come after the ranks agree, so it can fail on one alone. The leader ends a restore that some node never joins, but it counts a node as joined if any of its ranks has.
+
+**Fix.** The rank knows that it failed alone, and waits for the others in its next restore only for `KEDGE_REQUIRED_TIMEOUT`. A limit on every restore was rejected, since one rank may read input for long before it comes.
+So was retrying only the cut, since a program may have all its ranks try again.
+
+**Test.** The script.
+
+**Cost.** None.
