@@ -23,7 +23,7 @@
 
 /* It is ignored by default, debuggers pass it on in silence, and programs have to bear it at any time. */
 enum { LAPSE = SIGURG };
-enum { DIRECTORIES = 16, TIMERS = 4096, NEW_THREADS = 16, CLAIM_BYTES = 22, UNREAD = -1 };
+enum { DIRECTORIES = 16, TIMERS = 4096, SPARE_TIMERS = 16, CLAIM_BYTES = 22, UNREAD = -1 };
 
 struct claim {
   int64_t launch; /* 0 if there is none */
@@ -42,7 +42,7 @@ static struct {
   unsigned added; /* the newest take the places of the oldest */
   struct clerk *keeper;
   int64_t launch;
-  atomic_bool raised;
+  atomic_bool raised, short_of_timers;
   _Atomic int64_t until;
   atomic_uint renewals, changes; /* futexes, for held threads and for the keeper */
 } fence = {.lock = PTHREAD_MUTEX_INITIALIZER};
@@ -85,29 +85,53 @@ static void on_lapse(int number, siginfo_t *info, void *context) {
 }
 
 struct timers {
-  int count, at[TIMERS];
+  int count;
+  struct timer {
+    pid_t thread; /* with 0, the signal goes to any that is not held yet */
+    int id;
+    bool needed;
+  } at[TIMERS];
 };
 
-/* With no thread, the signal goes to any that is not held yet. */
-static void add_timer(struct timers *t, pid_t thread, int64_t until) {
+/* Returns false only for want of timers. The thread may have ended. */
+static bool add_timer(struct timers *t, pid_t thread) {
   struct sigevent event = {.sigev_notify = thread ? SIGEV_THREAD_ID : SIGEV_SIGNAL, .sigev_signo = LAPSE, .sigev_value.sival_ptr = &fence, ._sigev_un._tid = thread};
-  if (t->count == TIMERS || syscall(SYS_timer_create, CLOCK_BOOTTIME, &event, &t->at[t->count])) return; /* the thread has ended */
-  syscall(SYS_timer_settime, t->at[t->count++], TIMER_ABSTIME, &(struct itimerspec){.it_value = timespec_of(until)}, NULL);
+  int id;
+  if (t->count == TIMERS) return false;
+  if (syscall(SYS_timer_create, CLOCK_BOOTTIME, &event, &id)) return thread && errno == EINVAL;
+  t->at[t->count++] = (struct timer){thread, id, true};
+  return true;
 }
 
-/* The old timers go last, so that no thread is without one at any moment. */
-static void extend_lease(struct timers *timers, int64_t until) {
-  struct timers next = {0};
-  for (int i = 0; i < NEW_THREADS; i++) add_timer(&next, 0, until); /* for those that start before the next renewal */
+static bool keep_timer(struct timers *t, pid_t thread) {
+  for (struct timer *own = t->at; own < t->at + t->count; own++)
+    if (own->thread == thread) return own->needed = true;
+  return add_timer(t, thread);
+}
+
+/* Gives each thread a timer, and returns whether there were enough. The spare ones serve threads that have none yet. */
+static bool cover_threads(struct timers *t) {
+  while (t->count < SPARE_TIMERS)
+    if (!add_timer(t, 0)) return false;
   _Alignas(struct dirent64) char entries[4096];
-  long tasks = syscall(SYS_openat, AT_FDCWD, "/proc/self/task", O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  for (long bytes; (bytes = syscall(SYS_getdents64, tasks, entries, sizeof entries)) > 0;)
+  bool enough = true;
+  long bytes, tasks = syscall(SYS_openat, AT_FDCWD, "/proc/self/task", O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  while ((bytes = syscall(SYS_getdents64, tasks, entries, sizeof entries)) > 0)
     for (const struct dirent64 *e = (void *)entries; (char *)e < entries + bytes; e = (void *)((char *)e + e->d_reclen))
-      if (*e->d_name != '.') add_timer(&next, atoi(e->d_name), until);
+      if (*e->d_name != '.') enough &= keep_timer(t, atoi(e->d_name));
   syscall(SYS_close, tasks);
+  for (int i = t->count; !bytes && i-- > SPARE_TIMERS;) {
+    if (t->at[i].needed) t->at[i].needed = false;
+    else syscall(SYS_timer_delete, t->at[i].id), t->at[i] = t->at[--t->count];
+  }
+  return enough;
+}
+
+/* The timers come first, so that a thread which the handler lets go has one. */
+static void extend_lease(struct timers *t, int64_t until) {
+  fence.short_of_timers = !cover_threads(t);
+  for (int i = 0; i < t->count; i++) syscall(SYS_timer_settime, t->at[i].id, TIMER_ABSTIME, &(struct itimerspec){.it_value = timespec_of(until)}, NULL);
   fence.until = until;
-  while (timers->count) syscall(SYS_timer_delete, timers->at[--timers->count]);
-  *timers = next;
   announce(&fence.renewals);
 }
 
@@ -234,6 +258,8 @@ bool kdg_raise_fence(const kedge_t *k, const char *output) {
   if (!known) announce(&fence.changes);
   return raised;
 }
+
+bool kdg_fence_has_gaps(void) { return fence.raised && fence.short_of_timers; }
 
 void kdg_lift_fence(const kedge_t *k) {
   if (!fence.raised) return;

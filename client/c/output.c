@@ -48,6 +48,8 @@ int kedge_protect_output(kedge_t *k, const char *path) {
   o->renewed = before && before->renewed && !strcmp(before->path, o->path);
   code = check_output(k, o->path);
   if (!code && !kdg_raise_fence(k, o->path)) code = kdg_fail_errno(k, "watch the output's directory");
+  if (!code && kdg_fence_has_gaps())
+    code = kdg_fail(k, KEDGE_ESYSTEM, "cannot make a timer for each thread, to keep this rank from its outputs if its node is lost; raise `ulimit -i`");
   if (code) kdg_refuse(k, path, code);
   if (!code) code = protect_mark(k, path, o, sizeof o->mark);
   const struct item *region = kdg_find(&k->regions, path);

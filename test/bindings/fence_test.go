@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -97,4 +98,13 @@ func TestARankThatWasPausedPastItsLeaseGoesOn(t *testing.T) {
 	time.Sleep(6 * time.Second)
 	require.NoError(t, rank.Process.Signal(syscall.SIGCONT))
 	r.await(1, 50)
+}
+
+func TestARankWithNoTimersIsToldSo(t *testing.T) {
+	r := newReopeners(t)
+	cmd := testenv.Command(t, "prlimit", slices.Concat([]string{"--sigpending=8"}, testenv.Python(t), []string{"-c", reopener, r.path})...)
+	cmd.Env = append(cmd.Env, "KEDGE_SOCKET="+r.cluster.Socket(0), "KEDGE_FENCE=1")
+	out, err := cmd.CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(out), "raise `ulimit -i`")
 }
