@@ -39,7 +39,7 @@ func RewindOutput(path string, mark OutputMark) (note string, err error) {
 	defer s.free()
 	var text [C.KEDGE_ERROR_BYTES]C.char
 	if launch, _ := strconv.Atoi(os.Getenv("KEDGE_RENEW_OUTPUTS")); launch > 0 {
-		if err := errorOf(C.kdg_renew_output(s.add(path), &text[0]), &text[0]); err != nil {
+		if err := errorOf(C.kdg_renew_output(s.add(path), C.int64_t(launch), &text[0]), &text[0]); err != nil {
 			return "", err
 		}
 	}

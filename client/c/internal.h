@@ -142,7 +142,8 @@ struct kedge {
   bool searching;       /* socket is only a guess */
   int rank, size;
   enum mode wanted;
-  bool huge_pages, renew_outputs;
+  bool huge_pages;
+  int64_t renew_outputs; /* a number for this launch, if an earlier one's ranks may be left; else 0 */
   int64_t max_stall, required_timeout;
   uint64_t rehearsed; /* how many checkpoint calls a rehearsal keeps, or 0 */
   uint64_t replaces; /* the newest checkpoint that KEDGE_REPLACE lets this run push out, or 0 */

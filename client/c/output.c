@@ -158,7 +158,7 @@ int kdg_rewind_outputs(kedge_t *k, bool trial) {
     if (trial && kdg_try_restore(s, o->path, o->mark)) return kdg_fail(k, s->code, "%s", s->error);
     if (trial) continue;
     if (!kdg_list_file(s, o->path)) return kdg_fail_errno(k, "look at the outputs");
-    if (kdg_restore_output(s, o->path, o->mark, k->renew_outputs && !o->renewed)) return kdg_fail(k, s->code, "%s", s->error);
+    if (kdg_restore_output(s, o->path, o->mark, o->renewed ? 0 : k->renew_outputs)) return kdg_fail(k, s->code, "%s", s->error);
     o->renewed = true;
   }
   return KEDGE_OK;

@@ -4,7 +4,7 @@
  *   cut N OFFSET     NAME.cut-N has what lay from OFFSET on
  *   away BYTES SUM   the file with this mark was gone, so a run began a new one
  *   renew OLD NEW    a copy with the inode NEW took the place of the file with the inode OLD
- *   copy LAUNCH DONE the launch with this KEDGE_RENEW_OUTPUTS began (0) or finished (1) such a copy
+ *   copy LAUNCH DONE the launch with this number began (0) or finished (1) such a copy
  *
  * Undoing the cuts, newest first, gives each earlier version of the file. */
 #include "internal.h"
@@ -272,11 +272,6 @@ static int rewind_to(const char *path, struct mark mark, const struct past *p, c
              "or move it away to begin a new one. Open an output only after the restore, and only append to it", path, (intmax_t)info->st_size, mark.bytes);
 }
 
-static int64_t own_launch(void) {
-  const char *number = kdg_env("KEDGE_RENEW_OUTPUTS");
-  return number ? atoll(number) : 0;
-}
-
 static int rewind_or_try(const char *path, struct mark mark, bool trial, char *text) {
   struct past p = {.versions = 1, .trial = trial};
   struct stat info;
@@ -302,6 +297,14 @@ static bool is_open_here(const char *real) {
   }
   if (fds) closedir(fds);
   return open;
+}
+
+/* See internal/launch/scriptfiles.go. */
+static bool is_scripts(const char *real) {
+  const char *listed = kdg_env("KEDGE_SCRIPT_FILES");
+  char hash[17];
+  snprintf(hash, sizeof hash, "%016" PRIx64, kdg_hash(0, real));
+  return listed && (!strcmp(listed, "all") || strstr(listed, hash));
 }
 
 /* Each launch has its own name for the copy, so that a frozen rank cannot rename a later launch's. */
@@ -333,8 +336,7 @@ static bool await_copy(const char *copy) {
 }
 
 /* Several ranks may protect one file. The one that creates the copy fills it, and the others wait until it is in place. */
-static bool copy_once(const char *path, const char *real, const struct past *p, const struct stat *info) {
-  int64_t launch = own_launch();
+static bool copy_once(const char *path, const char *real, const struct past *p, const struct stat *info, int64_t launch) {
   char copy[CUT_PATH_BYTES], stale[CUT_PATH_BYTES];
   name_copy(copy, real, launch);
   int fd = open(copy, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
@@ -358,16 +360,16 @@ static bool copy_once(const char *path, const char *real, const struct past *p, 
   return errno = error, done;
 }
 
-int kdg_renew_output(const char *path, char text[KEDGE_ERROR_BYTES]) {
+int kdg_renew_output(const char *path, int64_t launch, char text[KEDGE_ERROR_BYTES]) {
   char real[PATH_MAX];
   *text = 0;
   if (!realpath(path, real)) return errno == ENOENT ? KEDGE_OK : output_error(text, "find", path);
-  /* A program that opened it before the restore would write to the old file for ever. */
-  if (is_open_here(real)) return KEDGE_OK;
+  /* A program or script that opened it before the restore would write to the old file for ever. */
+  if (is_open_here(real) || is_scripts(real)) return KEDGE_OK;
   struct past p = {.versions = 1};
   struct stat info;
   int code = kdg_open_output(path, &p.at[0].fd, &info, text);
-  if (!code && p.at[0].fd >= 0 && !copy_once(path, real, &p, &info))
+  if (!code && p.at[0].fd >= 0 && !copy_once(path, real, &p, &info, launch))
     code = say(text, KEDGE_ESYSTEM, "cannot copy the output \"%s\", which ranks of a lost node may still have open: %s; "
                "make room for a copy, or run again once those ranks have ended", path, strerror(errno));
   kdg_close(&p.at[0].fd);

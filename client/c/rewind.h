@@ -27,8 +27,9 @@ int kdg_mark_output(const char *path, int64_t bytes, struct mark *mark, char tex
 int kdg_rewind_output(const char *path, struct mark mark, char text[KEDGE_ERROR_BYTES]);
 /* Fails as that would for a file that does not fit its mark, and changes nothing. */
 int kdg_try_rewind(const char *path, struct mark mark, char text[KEDGE_ERROR_BYTES]);
-/* Puts a copy in the file's place, so that a process that still has it open can no longer add to it. */
-int kdg_renew_output(const char *path, char text[KEDGE_ERROR_BYTES]);
+/* Puts a copy in the file's place, so that a process that still has it open can no longer add to it.
+ * That happens once for each launch's number. */
+int kdg_renew_output(const char *path, int64_t launch, char text[KEDGE_ERROR_BYTES]);
 
 /* The steps of kdg_mark_output. A missing file gives an fd of -1, and no error. */
 int kdg_open_output(const char *path, int *fd, struct stat *info, char text[KEDGE_ERROR_BYTES]);

@@ -4,6 +4,7 @@
 #include "survey.h"
 
 #include <dirent.h>
+#include <glob.h>
 #include <sys/resource.h>
 
 /* How much a call waits to have summed. The rest is summed after it, for the next call's marks. */
@@ -67,9 +68,11 @@ static int mark_file(const char *path, struct followed *f, int64_t *allowance, c
   return code;
 }
 
-/* Lists the files that the program has open for writing. Even from the clerk, /proc/self has the program's descriptors. */
-static void list_written(struct items *written) {
-  DIR *fds = opendir("/proc/self/fd");
+/* Lists the files that a process has open for writing. Even from the clerk, "self" has the program's descriptors. */
+static void list_written(const char *process, struct items *written) {
+  char path[PATH_MAX];
+  snprintf(path, sizeof path, "/proc/%s/fd", process);
+  DIR *fds = opendir(path);
   for (const struct dirent *e; fds && (e = readdir(fds));) {
     char name[PATH_MAX];
     struct stat link;
@@ -88,7 +91,7 @@ static void note_held(const struct items *files) {
     struct followed *f = followed(i);
     char real[PATH_MAX];
     if (!f->listed || f->mark.held || f->mark.bytes == NO_OUTPUT) continue;
-    if (!looked) list_written(&written), looked = true;
+    if (!looked) list_written("self", &written), looked = true;
     f->reported.held = f->mark.held = kdg_find(&written, i->name) || (realpath(i->name, real) && kdg_find(&written, real));
   }
   kdg_free_items(&written);
@@ -214,6 +217,36 @@ int kdg_try_restore(struct survey *s, const char *path, struct mark mark) {
   return run_task(s, trial_task);
 }
 
+static bool has_clerk(const char *process) {
+  char pattern[PATH_MAX], name[32];
+  snprintf(pattern, sizeof pattern, "/proc/%s/task/*/comm", process);
+  glob_t threads = {0};
+  bool found = false;
+  glob(pattern, GLOB_NOSORT, NULL, &threads);
+  for (size_t i = 0; !found && i < threads.gl_pathc; i++) {
+    FILE *file = fopen(threads.gl_pathv[i], "re");
+    found = file && fgets(name, sizeof name, file) && !strcmp(name, "kedge-clerk\n");
+    if (file) fclose(file);
+  }
+  globfree(&threads);
+  return found;
+}
+
+/* Whether a process of this machine that is no rank, such as a wrapper script, has the file open. It would never write to a copy. */
+static bool has_other_writer(const char *path) {
+  char real[PATH_MAX];
+  bool found = false;
+  DIR *all = realpath(path, real) ? opendir("/proc") : NULL;
+  for (const struct dirent *e; all && !found && (e = readdir(all));) {
+    struct items written = {0};
+    if (atoi(e->d_name) > 0) list_written(e->d_name, &written);
+    found = kdg_find(&written, real) && !has_clerk(e->d_name);
+    kdg_free_items(&written);
+  }
+  if (all) closedir(all);
+  return found;
+}
+
 static void restore_task(void *survey) {
   struct survey *s = survey;
   struct followed *f = followed(kdg_find(&s->files, s->path));
@@ -221,14 +254,14 @@ static void restore_task(void *survey) {
   kdg_close(&f->fd);
   *f = (struct followed){.listed = true, .fd = -1, .former_fd = -1, .restored = true, .unsynced = true, .unnamed = true};
   /* A file that the rank did not hold may be written by its script or launcher, which has it open already, and would never write to a copy. */
-  s->code = s->renew && s->mark.held ? kdg_renew_output(s->path, s->error) : KEDGE_OK;
+  s->code = s->renew && s->mark.held && !has_other_writer(s->path) ? kdg_renew_output(s->path, s->renew, s->error) : KEDGE_OK;
   if (!s->code) s->code = kdg_rewind_output(s->path, s->mark, s->error);
   if (s->code || kdg_mark_output(s->path, WHOLE_OUTPUT, &f->mark, s->error)) return;
   f->mark.held = s->mark.held;
   if (f->mark.bytes == s->mark.bytes && f->mark.sum == s->mark.sum) f->mark.summed = s->mark.summed, f->mark.chain = s->mark.chain;
 }
 
-int kdg_restore_output(struct survey *s, const char *path, struct mark mark, bool renew) {
+int kdg_restore_output(struct survey *s, const char *path, struct mark mark, int64_t renew) {
   s->path = path, s->mark = mark, s->renew = renew;
   return run_task(s, restore_task);
 }

@@ -13,7 +13,7 @@ struct survey {
   /* A task's arguments. */
   const char *path;
   struct mark mark;
-  bool renew;
+  int64_t renew; /* the launch's number, or 0 for no copy */
   bool claimed; /* the handle has shut out earlier launches */
 };
 
@@ -32,7 +32,7 @@ int kdg_check_output(struct survey *s, const char *path);
 /* Returns once no rank of an earlier launch can write to the listed files. */
 int kdg_claim_files(struct survey *s, const char *store);
 int kdg_try_restore(struct survey *s, const char *path, struct mark mark);
-int kdg_restore_output(struct survey *s, const char *path, struct mark mark, bool renew); /* of a listed file */
+int kdg_restore_output(struct survey *s, const char *path, struct mark mark, int64_t renew); /* of a listed file */
 #pragma GCC visibility pop
 
 #endif

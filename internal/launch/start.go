@@ -23,6 +23,9 @@ import (
 // hostfileName is the file in a site's scratch directory that has each rank's host.
 const hostfileName = "hosts"
 
+// fenceVariable holds what nextFence gave.
+const fenceVariable = "KEDGE_FENCE"
+
 func (s *site) launch(p plan) (*job, error) {
 	env := slices.Concat([]string{"KEDGE_STORE=" + s.Store, fmt.Sprint("KEDGE_LAUNCH=", p.number), "KEDGE_UNHEARD_PINS=" + string(s.notes)}, s.Env)
 	// A script may have many steps, and each must be a run of its own, as it is by Slurm's IDs.
@@ -30,9 +33,9 @@ func (s *site) launch(p plan) (*job, error) {
 		env = append(env, "KEDGE_RUN="+p.run)
 	}
 	if p.renew { // the ranks that share an output tell by the number that their launch has copied it
-		env = append(env, fmt.Sprint("KEDGE_RENEW_OUTPUTS=", 1+rand.Int32N(math.MaxInt32)))
+		env = append(env, fmt.Sprint("KEDGE_RENEW_OUTPUTS=", 1+rand.Int32N(math.MaxInt32)), s.scriptFiles())
 	}
-	env = append(env, fmt.Sprint("KEDGE_FENCE=", s.nextFence()))
+	env = append(env, fmt.Sprint(fenceVariable, "=", s.nextFence()))
 	if s.Simulate != nil {
 		return s.simulate(p), nil
 	} else if s.watching() {

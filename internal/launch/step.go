@@ -49,6 +49,9 @@ func Step(scratch, srun string, args []string) error {
 	if hosts != nil && len(programs(args)) == 1 && os.Getenv("SLURM_HOSTFILE") == filepath.Join(scratch, hostfileName) {
 		cmd.Env = append(os.Environ(), stepNodesEnv(job, hosts)...)
 	}
+	if os.Getenv(scriptFilesVariable) != "" { // the script has opened its files by now
+		cmd.Env = append(cmd.Environ(), openFiles())
+	}
 	return fmt.Errorf("start %s: %w", srun, syscall.Exec(srun, slices.Concat([]string{"srun"}, args), cmd.Environ()))
 }
 

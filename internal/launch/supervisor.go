@@ -324,7 +324,9 @@ func (s *supervisor) launch() {
 	s.enter(running)
 	s.out.events = append(s.out.events, Event{Kind: "launch", Run: p.run, Nodes: slices.Clone(s.layout.slots),
 		Text: fmt.Sprintf("launch %d: %d ranks on %s", s.launches, s.layout.ranks, list(s.layout.slots))})
-	if s.status.Job == "" {
+	if s.status.Job == "" && s.watching() { // it may have restart files of its own
+		s.say("resume", "the job has no checkpoint yet")
+	} else if s.status.Job == "" {
 		s.say("resume", "the job has no checkpoint yet, so it starts from the beginning")
 	}
 }

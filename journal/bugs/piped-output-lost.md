@@ -14,5 +14,5 @@ Looking for the script's descriptor at the restore was rejected: the script may 
 **Cost.** A mark has a sixth word. A checkpoint call lists the program's descriptors until it has seen each output among them, so at every call for a program that opens its outputs for each write.
 Such a program's outputs are no longer renewed, nor is one whose checkpoint is from 0.3.0.
 
-**Not covered.** A file that both a rank and its script hold open is renewed, and the script's lines are lost. If ranks that do not write a file protect it too,
-their cut can fail the writer's copy, which costs a launch. The manual asks for one writer in both cases.
+**Not covered.** If ranks that do not write a file protect it too,
+their cut can fail the writer's copy, which costs a launch. The manual asks for one writer. A file that both a rank and its script hold open is [a bug of its own](script-shares-output.md).

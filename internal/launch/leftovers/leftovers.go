@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"syscall"
@@ -51,14 +52,13 @@ func identify(pid int) (p Process, alive bool) {
 	return p, fields[0] != "Z" || fields[20-3] != "1" // a process whose first thread has exited may have others
 }
 
-// find returns the processes that match, and their descendants. It leaves out this process.
-func find(match func(Process) bool) (found []Process) {
+// all returns this user's processes.
+func all() (found []Process) {
 	entries, _ := os.ReadDir("/proc")
-	children := map[int][]Process{}
 	for _, e := range entries {
 		var owner unix.Stat_t
 		pid, err := strconv.Atoi(e.Name())
-		if err != nil || pid == os.Getpid() || unix.Stat("/proc/"+e.Name(), &owner) != nil || int(owner.Uid) != os.Geteuid() {
+		if err != nil || unix.Stat("/proc/"+e.Name(), &owner) != nil || int(owner.Uid) != os.Geteuid() {
 			continue
 		}
 		p, alive := identify(pid)
@@ -66,7 +66,36 @@ func find(match func(Process) bool) (found []Process) {
 			continue
 		}
 		environment, _ := os.ReadFile("/proc/" + e.Name() + "/environ")
-		if p.environment = append([]byte{0}, environment...); match(p) {
+		p.environment = append([]byte{0}, environment...)
+		found = append(found, p)
+	}
+	return found
+}
+
+// Written returns the paths that the matching processes have open for writing. It asks none of their file systems.
+func Written(match func(Process) bool) (paths []string) {
+	for _, p := range all() {
+		if !match(p) {
+			continue
+		}
+		links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", p.PID))
+		for _, link := range links {
+			path, _ := os.Readlink(link)
+			if info, err := os.Lstat(link); err == nil && info.Mode()&unix.S_IWUSR != 0 && filepath.IsAbs(path) {
+				paths = append(paths, path)
+			}
+		}
+	}
+	return paths
+}
+
+// find returns the processes that match, and their descendants. It leaves out this process.
+func find(match func(Process) bool) (found []Process) {
+	children := map[int][]Process{}
+	for _, p := range all() {
+		if p.PID == os.Getpid() {
+			continue
+		} else if match(p) {
 			found = append(found, p)
 		} else {
 			children[p.Parent] = append(children[p.Parent], p)
