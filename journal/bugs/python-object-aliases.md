@@ -12,7 +12,10 @@ A variable that another function can use never counts, and a test for `None` is 
 
 Two simpler rules were dropped. That the variable is dead is not enough, since a generator may do the swap and yield the result. Nor is a lasting name within reach, since the aliases need not come from it.
 
-**Tests.** The script, and the cases `alias_states_*` in `client/python/tests/test_guards.py`, which failed before. Five wrong programs beside them, from `swap_states_in_a_loop` on, are still refused.
+A model that tested this rule found a wrong program that passed it, review/python-swap-through-call: `old, new = model.advance(old, new)`, with the checkpoint inside `advance`.
+The variables were dead in the caller, but on their way back through the call. So what the statement that is under way has read counts as used, and an assignment may not read any other variable that has come to hold the array.
+
+**Tests.** The script, and the cases `alias_states_*` in `client/python/tests/test_guards.py`, which failed before. Seven wrong programs beside them, from `swap_states_in_a_loop` on, are still refused.
 
 **Cost.** The code is read once, and only where a checkpoint would have been refused. The tests pass on Python 3.9, 3.11 and 3.13.
 A program that prints `new.u` after its loop is still refused, rightly: a launch that resumes from the last step would print the other array.

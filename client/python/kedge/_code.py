@@ -26,7 +26,10 @@ def next_sources(code: types.CodeType, after: int, variable: Hashable) -> tuple[
         return ()  # another function may use it at any time
     steps = [i for i in dis.get_instructions(code) if i.opname != "EXTENDED_ARG" or i.is_jump_target]
     index = {step.offset: n for n, step in enumerate(steps)}
-    waiting, seen, sources = [sum(step.offset <= after for step in steps)], {len(steps)}, []
+    start = sum(step.offset <= after for step in steps)
+    if variable in _read_for(steps[:start]):
+        return ()  # the call that is under way has it, and may hand it back
+    waiting, seen, sources = [start], {len(steps)}, []
     while waiting:
         if (n := waiting.pop()) in seen:
             continue

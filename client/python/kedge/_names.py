@@ -78,13 +78,16 @@ class Names:
         before.update((name, identity) for name, identity in self._objects.items() if identity in owners)
         moved = {name[:2] for name in before if name in now and now[name] != before[name]}
         lasting = {name[:2] for name in before if now.get(name) == before[name]} - moved
+        places = set(before.values())
+        carriers = {name[:2] for name in now if now[name] in places} - moved - lasting
         frames = {_scope(frame): frame for frame in _frames()}
         for scope, variable in moved:
             if not (frame := frames.get(scope)):
                 return False
-            anchors = {name for home, name in lasting if home in (scope, id(frame.f_globals))}
+            homes = scope, id(frame.f_globals)
+            anchors, stale = ({name for home, name in names if home in homes} for names in (lasting, carriers))
             sources = next_sources(frame.f_code, frame.f_lasti, variable)
-            if not sources or not all(anchors & read for read in sources):
+            if not sources or not all(anchors & read and not stale & read for read in sources):
                 return False
         return True
 

@@ -178,6 +178,27 @@ def use_aliases_in_a_closure(k):
         k.checkpoint(step)
 
 
+def swap_through_the_call_that_saves(k):
+    def advance(levels, a, b):
+        k.checkpoint(1, required=True)
+        return b, a
+
+    old, new = levels = two_states(k)
+    k.restore()
+    for _ in 1, 2:
+        old, new = advance(levels, old, new)
+
+
+def swap_through_another_variable(k):
+    old, new = levels = two_states(k)
+    k.restore()
+    pair = None
+    for step in 1, 2:
+        old, new = pair or levels[::-1]
+        pair = new, old
+        k.checkpoint(step)
+
+
 def swap_in_a_generator(k):
     def leapfrog(a, b):
         for step in 1, 2:
@@ -198,6 +219,8 @@ def swap_in_a_generator(k):
         reverse_the_list_that_aliases_come_from,
         use_aliases_before_they_are_worked_out,
         use_aliases_in_a_closure,
+        swap_through_the_call_that_saves,
+        swap_through_another_variable,
         swap_in_a_generator,
         swap_the_callers_variables,
         swap_the_callers_attributes,
