@@ -231,6 +231,7 @@ func (in *Intake) commit(x *bundle.Index, wanted func(old *Holding) bool) (err e
 	defer set.Unlock()
 	if in.listed = true; wanted(set.all[in.id]) {
 		set.hold(h)
+		set.dropStored()
 	} else {
 		set.discard(h)
 	}

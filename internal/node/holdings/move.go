@@ -72,8 +72,7 @@ func (o *Own) run() {
 // betterAway reports whether the bundle should wait to be handed over, though it may fit in memory. Copies there would come to many
 // times the state, and cannot be given back to the job. That is not for memory which the user has set aside, or for small bundles.
 func (o *Own) betterAway() bool {
-	caps := o.set.Caps
-	return o.takers && o.set.Disk != nil && caps.AutoMemory && caps.Disk == 0 && o.index.Bytes() > smallBundle
+	return o.takers && o.set.Caps.frugal() && o.index.Bytes() > smallBundle
 }
 
 // keep moves the bundle to memory of its own.

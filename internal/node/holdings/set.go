@@ -24,6 +24,9 @@ type Caps struct {
 	Diskless     bool
 }
 
+// frugal reports whether the node has a disk, and the user has neither set memory aside for copies nor limited the disk's.
+func (c Caps) frugal() bool { return !c.Diskless && c.AutoMemory && c.Disk == 0 }
+
 // Set is every copy on a node. It is a transfer.Holder to the node's peers.
 type Set struct {
 	*board.Board
@@ -49,7 +52,7 @@ type Set struct {
 func Open(b *board.Board, caps Caps) (_ *Set, err error) {
 	set := &Set{Board: b, Caps: caps, serving: NewTurns(), all: map[uint64]*Holding{}, reading: semaphore.NewWeighted(int64(16 + runtime.NumCPU()))}
 	// Memory that the user has not asked for is for copies, if there is no disk, and not for spare buffers.
-	set.Pool = tier.Limits{Bytes: caps.Memory, Lean: caps.AutoMemory, Life: b.Life}.NewPool(b.Sched, set.Wake.Fire)
+	set.Pool = tier.Limits{Bytes: caps.Memory, Lean: caps.AutoMemory, Frugal: caps.frugal(), Life: b.Life}.NewPool(b.Sched, set.Wake.Fire)
 	go set.trimRooms()
 	if !caps.Diskless {
 		if set.Disk, err = tier.OpenDisk(caps.Dir, caps.Disk, set.Wake.Fire); err != nil {
@@ -123,5 +126,21 @@ func (set *Set) Obey() {
 	for _, id := range set.Orders.Drop {
 		set.Drop(id)
 	}
+	set.dropStored()
 	set.forgetSeen()
+}
+
+// dropStored frees a frugal node's memory for the next checkpoint. It leaves that to the leader if the copies there are small.
+func (set *Set) dropStored() {
+	var kept int64
+	for _, h := range set.all {
+		if h.Kept != nil {
+			kept += h.Index.Bytes()
+		}
+	}
+	for _, id := range set.Orders.Dispensable {
+		if h := set.all[id]; h != nil && h.Kept != nil && set.Caps.frugal() && kept > smallBundle {
+			set.Drop(id)
+		}
+	}
 }

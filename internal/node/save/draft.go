@@ -32,6 +32,7 @@ type Draft struct {
 	sent         int64 // the most that any push has, as of the last look
 	pause, stall time.Duration
 	slowdown     time.Duration // since the last draft
+	relent       func()        // ends Pool.Insist
 
 	admitted atomic.Int64 // the captures' bytes
 	packs    bool
@@ -75,6 +76,9 @@ func (d *Draft) Fits(request snapshot.Request) bool {
 
 // Admit reserves the memory and the disk for a rank's shard.
 func (d *Draft) Admit(rank uint32, seat *sched.Seat, request snapshot.Request) (snapshot.Capture, error) {
+	if (request.Required || request.Pin) && d.relent == nil {
+		d.relent = sync.OnceFunc(d.saver.held.Pool.Insist())
+	}
 	taken, _ := request.Taken.(*tier.Buffer)
 	buffer, err := d.own.Admit(taken, rank, request.Bytes)
 	if err != nil {
@@ -142,7 +146,11 @@ func (d *Draft) Seal(run string, seq uint64, step int64) error {
 }
 
 // Close frees a draft that is not sealed. A sealed one is a holding, which only the leader drops.
-func (d *Draft) Close() { d.own.Close() }
+func (d *Draft) Close() {
+	if d.own.Close(); d.relent != nil {
+		d.relent()
+	}
+}
 
 // Report adds the draft's part to its attempt's.
 func (d *Draft) Report(r *pb.AttemptReport) {

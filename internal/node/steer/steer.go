@@ -339,6 +339,11 @@ func (rp *Replication) hopeless(nobodySyncs bool) (cause, detail string) {
 	if !allFull || accepted || v.Required {
 		return "", ""
 	}
+	// That ends by itself, so the leader must not take the partners' disks to be too small.
+	if err := rp.failures[partners[0].Name].err; errors.Is(err, tier.ErrSickDisk) {
+		return "memory", fmt.Sprintf("no partner of node %s can take its copy: node %s has %v; mend that disk, or give its agent a --memory that holds more",
+			v.Node, partners[0].Name, err)
+	}
 	return "partner", fmt.Sprintf("no partner of node %s can take its copy: node %s has %v; make room there, or unpin checkpoints",
 		v.Node, partners[0].Name, rp.failures[partners[0].Name].err)
 }
