@@ -11,13 +11,30 @@ import (
 // NoOutput is the length of a file that does not exist.
 const NoOutput = C.NO_OUTPUT
 
+// SummedBlock is the least by which a mark's chain grows.
+const SummedBlock = C.SUMMED_BLOCK
+
 // OutputMark is what an appended file held at a checkpoint. A program needs only ProtectOutput.
 //
-// This type, NoOutput, MarkOutput and RewindOutput serve `kedge run --watch`. They may change in any release.
+// This type, NoOutput, SummedBlock, MarkOutput and RewindOutput serve `kedge run --watch`. They may change in any release.
 type OutputMark struct {
-	Bytes int64  `json:"bytes"`
-	Sum   uint64 `json:"sum,omitempty"` // 0 if only the length is known
-	Inode uint64 `json:"inode,omitempty"`
+	Bytes  int64  `json:"bytes"`
+	Sum    uint64 `json:"sum,omitempty"` // 0 if only the length is known
+	Inode  uint64 `json:"inode,omitempty"`
+	Summed int64  `json:"summed,omitempty"` // how many of the first bytes Chain covers
+	Chain  uint64 `json:"chain,omitempty"`
+}
+
+func (m OutputMark) inC() C.struct_mark {
+	return C.struct_mark{bytes: C.int64_t(m.Bytes), sum: C.uint64_t(m.Sum), inode: C.uint64_t(m.Inode), summed: C.int64_t(m.Summed), chain: C.uint64_t(m.Chain)}
+}
+
+// SumFurther returns the mark with up to most more of its file's bytes in the chain. It stops where the file cannot be read.
+func (m OutputMark) SumFurther(f *os.File, most int64) OutputMark {
+	mark := m.inC()
+	C.kdg_sum_further(C.int(f.Fd()), &mark, C.int64_t(most))
+	m.Summed, m.Chain = int64(mark.summed), uint64(mark.chain)
+	return m
 }
 
 // MarkOutput marks a file's first bytes. ErrInvalid says that the file can never be cut;
@@ -28,7 +45,7 @@ func MarkOutput(path string, bytes int64) (OutputMark, error) {
 	var mark C.struct_mark
 	var text [C.KEDGE_ERROR_BYTES]C.char
 	code := C.kdg_mark_output(s.add(path), C.int64_t(bytes), &mark, &text[0])
-	return OutputMark{int64(mark.bytes), uint64(mark.sum), uint64(mark.inode)}, errorOf(code, &text[0])
+	return OutputMark{Bytes: int64(mark.bytes), Sum: uint64(mark.sum), Inode: uint64(mark.inode)}, errorOf(code, &text[0])
 }
 
 // RewindOutput brings a file back to its mark and says what that took, if anything.
@@ -43,7 +60,7 @@ func RewindOutput(path string, mark OutputMark) (note string, err error) {
 			return "", err
 		}
 	}
-	code := C.kdg_rewind_output(s.add(path), C.struct_mark{bytes: C.int64_t(mark.Bytes), sum: C.uint64_t(mark.Sum), inode: C.uint64_t(mark.Inode)}, &text[0])
+	code := C.kdg_rewind_output(s.add(path), mark.inC(), &text[0])
 	if err := errorOf(code, &text[0]); err != nil {
 		return "", err
 	}

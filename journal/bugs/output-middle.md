@@ -7,7 +7,7 @@ Script: known/output-middle. The documents of 0.3.0 listed it as a limit, and a 
 **Cause.** A mark summed only the first and last 16 KiB.
 
 **Fix.** A mark also has a running sum, which a restore checks; see ../the-clerk.md. It covers all that the call before had marked, if there was time to read it, and 1 MiB more.
-What lies between that and the last 16 KiB is not covered, and the marks of `kedge run --watch` have no running sum.
+What lies between that and the last 16 KiB is not covered.
 
 **Test.** `TestAChangeInTheMiddleOfAnOutputIsNoticed`, and the script. `TestAMarkOfRelease030HasThreeWords` restores the older mark.
 

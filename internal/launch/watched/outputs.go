@@ -144,11 +144,31 @@ func (w *watcher) markOutputs(lengths map[string]int64) (against string, err err
 			return "", uncuttable
 		case known && old.Bytes <= bytes && !old.describes(path):
 			return "", errcode.New(errcode.Invalid, "the program has rewritten earlier bytes of %s, so a restore could not cut it back; leave it out of --output", path)
+		case known && old.Bytes <= bytes:
+			now.Summed, now.Chain = old.Summed, old.Chain
 		}
 		marks[path] = now
 	}
+	sumFurther(marks)
 	w.marks, w.marked = marks, stamps
 	return "", nil
+}
+
+// summedPerSet bounds what a node reads of its outputs for each set, which waits for that.
+const summedPerSet = 1 << 30
+
+// sumFurther lets a restore check more than the two ends of each file.
+func sumFurther(marks map[string]mark) {
+	allowance := int64(summedPerSet)
+	for path, m := range marks {
+		if m.Bytes-m.Summed < client.SummedBlock || allowance < client.SummedBlock {
+			continue
+		} else if f, _, err := open(path); err == nil {
+			marks[path] = mark(client.OutputMark(m).SumFurther(f, allowance))
+			allowance -= marks[path].Summed - m.Summed
+			f.Close()
+		}
+	}
 }
 
 // rewind brings the outputs in this node's care back to their marks. One with none did not exist, if covered says so.

@@ -1,0 +1,14 @@
+# Another experiment's file passed for a watched job's output
+
+Script: review/watched-output-middle. A model that tested the clients found it. 0.3.0 has it too.
+
+**How it showed.** A file with the same first and last 16 KiB had taken the output's name. The restore cut it, and the job appended to it.
+
+**Cause.** [The running sum](output-middle.md) was added to the library's marks, but not to a watcher's.
+
+**Fix.** A watcher extends the same sum at each set, and a restore checks it.
+
+**Test.** The script.
+
+**Cost.** A node reads its outputs back once in each launch, at most 1 GiB for each set, and a restore reads what the sum covers. What it has not reached yet is not checked.
+Marks in records gain `summed` and `chain`.
