@@ -12,7 +12,7 @@ The guess stays, and is made cheap. A shortfall has one of two weights.
 | A missing file | Some of the last eight sets lacked it too, or only one set is known | All had it, or the job started from it |
 | A file of steady size | More than 64 bytes shorter | More than an eighth |
 | A file that varies | Shorter by four times its spread, and an eighth | More than half |
-| A file seen once | More than 64 bytes shorter | More than half; seven eighths for the last set |
+| A file seen once | More than 64 bytes shorter | More than half |
 
 Either way the third in a row is saved with a hold. Only the first four mild ones take a pin.
 Each record then carries the doubt and the trusted sizes, [unless a mild loss is explained](bugs/small-stumps-resumed.md). A launch, or an exit with 0 after a grave one, then asks the leader whether the

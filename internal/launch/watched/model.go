@@ -143,7 +143,7 @@ func shorter(old []int64, bytes int64, moved, othersVary bool) shortfall {
 	switch {
 	case loss <= few:
 	case len(old) == 1 && loss > least/2 && !moved:
-		return shortfall{passes: 2, grave: true, firm: bytes < least/8, final: bytes == 0}
+		return shortfall{passes: 2, grave: true, firm: true, final: bytes == 0}
 	case len(old) == 1:
 		return shortfall{passes: 1}
 	case isSteady(old) && (!othersVary || len(old) >= keptSizes/2):
@@ -187,7 +187,6 @@ func (m model) judge(c *set, sizes map[place]int64, known shortfall, note func(w
 		}
 	}
 	f = known.worse(m.usual.shortfall(c, sizes))
-	f.grave = f.grave && (f.firm || !c.last)
 	switch {
 	case f.grave && m.usual != nil:
 		if m.trusted == nil {

@@ -1,0 +1,13 @@
+# A stump as the second and last set gave status 0
+
+Script: review/second-set-stump-exit-0. A model that tested the clients found it. 0.3.0 has it too.
+
+**How it showed.** A set of 1 MB was followed by one of 200 kB, and the program exited with 0. So did Kedge, and the next run was given the stump.
+
+**Cause.** With only one size known, a last set was excused unless it lacked seven eighths. Any other set was doubted if it lacked half.
+
+**Fix.** That exception is deleted.
+
+**Test.** The script. `TestALastSetIsSavedAndExportedWhole` relied on the exception by chance, and now has a last set of three quarters of the first.
+
+**Cost.** A healthy job with two sets, of which the second is under half of the first, ends with 70 until `kedge unpin`.
