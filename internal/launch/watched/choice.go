@@ -17,6 +17,9 @@ import (
 
 // startFrom takes the files that were there when a job with no checkpoint was launched.
 func (s *sets) startFrom(paths []string) {
+	if s.naming.reused() {
+		return
+	}
 	newest := ""
 	for _, path := range paths {
 		n, _ := s.parse(path)

@@ -147,7 +147,7 @@ func (l *lister) findRewritten() {
 	}
 }
 
-// start returns the files of the newest set that was there at the launch.
+// start returns the files of the newest set that was there at the launch, or all if their names do not say which that is.
 func (l *lister) start() (paths []string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -157,7 +157,7 @@ func (l *lister) start() (paths []string) {
 	}
 	return where(slices.Collect(maps.Keys(l.inputs)), func(path string) bool {
 		n, _ := l.parse(path)
-		return !l.naming.reused() && n.key == newest
+		return l.naming.reused() || n.key == newest
 	})
 }
 

@@ -197,10 +197,13 @@ func (s *Session) Restore(ctx context.Context) (env []string, err error) {
 	for _, r := range observing {
 		s.initial, start = append(s.initial, r.Outputs), append(start, r.Start...)
 	}
+	if saved.Step < 0 && len(start) > 0 {
+		s.Say("the job starts from the restart files that are there, such as " + slices.Max(start) + "; to start over instead, remove those that an earlier run wrote, and its outputs")
+	}
 	if saved.Step < 0 {
 		s.sets.startFrom(start)
 	} else if m := s.sets.model; len(m.Start) > 0 && len(m.required()) == 0 {
-		s.Say("the set " + saved.Label + " shares no file name with the job's input; if the program cannot start from it, run `kedge reset` to start from the input again")
+		s.Say("the set " + saved.Label + " shares no file name with the job's input; if the program cannot start from it, run `kedge reset` and remove the later sets")
 	}
 	return []string{runVariable + "=" + s.Run, fmt.Sprint("KEDGE_RESTORED_STEP=", max(saved.Step, 0)), "KEDGE_RESTORED_SET=" + saved.Label}, err
 }
