@@ -98,7 +98,9 @@ func scenarios() []scenario {
 		scenario{name: "damage", script: (*runner).damageTiers},
 		scenario{name: "damage-all", script: (*runner).damageAll},
 		scenario{name: "torn-writes", script: (*runner).tornWrites},
-		scenario{name: "passed-over", script: (*runner).passedOver, layout: []int{1, 1, 1, 1, 1, 1, 1}, ranks: 1},
+		// Its last save must not drain in the moment before the power cut.
+		scenario{name: "passed-over", script: (*runner).passedOver, layout: []int{1, 1, 1, 1, 1, 1, 1}, ranks: 1,
+			flags: []string{"--drain-rate", "1MB/s"}},
 		scenario{name: "missing-copies", script: (*runner).missingCopies, layout: []int{1, 1}, ranks: 2, bytes: 64 << 10},
 		scenario{name: "operator", script: (*runner).operate},
 		scenario{name: "recover", script: (*runner).recoverMinority, layout: []int{1, 1, 2, 2}},
