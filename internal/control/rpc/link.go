@@ -18,7 +18,7 @@ type Kind string
 // The messages that each kind carries from the end that opened it, and back.
 const (
 	Session  Kind = "kedge-session-2"  // pb.Up; pb.Down
-	Raft     Kind = "kedge-raft-2"     // pb.RaftPacket; nothing
+	Raft     Kind = "kedge-raft-3"     // pb.RaftPacket; nothing
 	News     Kind = "kedge-news-2"     // an empty answer to each; pb.News
 	Commands Kind = "kedge-commands-2" // pb.Command; pb.News, up to one with the answer
 	Renewal  Kind = "kedge-renewal-2"  // pb.Renewal; pb.Renewal
