@@ -15,7 +15,8 @@ func init() {
 		Short: "Delete every checkpoint, so that the job starts over",
 		Long: `Delete every checkpoint, pinned ones too, so that the job starts over.
 
-On a terminal it asks first. Anywhere else it needs --yes. It needs no agents.`,
+On a terminal it asks first. Anywhere else it needs --yes. It needs no agents.
+It leaves a program's own restart files and outputs alone.`,
 		Example: `  kedge reset --store /scratch/job1
   kedge reset --yes`,
 	}, usualTimeout, func(ctx context.Context, c *console.Console, _ uint64) error {

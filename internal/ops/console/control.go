@@ -175,7 +175,7 @@ func (c *Console) Reset(ctx context.Context, yes bool) error {
 		return err
 	}
 	c.forgetPins(ctx, anyStep)
-	return c.print(done, "The job has no checkpoints. Its next run starts from the beginning.\n")
+	return c.print(done, "The job has no checkpoints. Its next run starts from the beginning, or from any restart files of its own that you leave in place.\n")
 }
 
 func (c *Console) confirm(ctx context.Context, question string) bool {
