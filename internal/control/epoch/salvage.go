@@ -21,12 +21,13 @@ const foundNote = "found by kedge recover"
 
 // Salvage rebuilds, from the manifests, a store log that is missing, damaged, or
 // older or newer than the data. It deletes nothing, and reports whether it had to write.
-func Salvage(ctx context.Context, st store.Store, random *rand.Rand) (bool, error) {
+// If files with a tombstone are all that is amiss, it asks led, if set, whether a leader is there to be deleting them.
+func Salvage(ctx context.Context, st store.Store, random *rand.Rand, led func() bool) (bool, error) {
 	good, top, err := ledger.LastGood(ctx, st)
 	if err != nil {
 		return false, err
 	}
-	s := &salvage{st: st, entry: proto.CloneOf(good), damaged: good.Number != top}
+	s := &salvage{st: st, entry: proto.CloneOf(good), damaged: good.Number != top, led: led}
 	if err := s.rebuild(ctx); err != nil || !s.damaged && proto.Equal(s.entry, good) {
 		return false, err
 	}
@@ -36,7 +37,7 @@ func Salvage(ctx context.Context, st store.Store, random *rand.Rand) (bool, erro
 	}
 	claim.LastDrain = max(claim.LastDrain, s.lastDrain)
 	if err = appendClaim(ctx, st, claim); errors.Is(err, ledger.ErrFenced) {
-		again, err := Salvage(ctx, st, random) // another writer came next, and its entry will do if it is good
+		again, err := Salvage(ctx, st, random, led) // another writer came next, and its entry will do if it is good
 		return again || s.damaged, err
 	}
 	return true, err
@@ -49,6 +50,7 @@ type salvage struct {
 	damaged   bool // later entries are unreadable
 	astray    bool // entry is from another time than the data, so its tombstones prove nothing
 	lastDrain uint64
+	led       func() bool
 }
 
 func (s *salvage) rebuild(ctx context.Context) error {
@@ -67,6 +69,11 @@ func (s *salvage) rebuild(ctx context.Context) error {
 			return err
 		}
 	}
+	doomed := func(d *pb.DurableEntry) bool { return slices.Contains(entry.Tombstones, d.Dir) }
+	if !s.astray && s.led != nil && slices.ContainsFunc(found, doomed) && s.led() {
+		spared := ledger.Spared(ctx, s.st, entry)
+		found = slices.DeleteFunc(found, func(d *pb.DurableEntry) bool { return doomed(d) && !spared(d.Id) })
+	}
 	if s.astray {
 		entry.Tombstones = nil
 		for _, d := range entry.Durable {
@@ -82,7 +89,7 @@ func (s *salvage) rebuild(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	putBack := slices.ContainsFunc(found, func(d *pb.DurableEntry) bool { return marked || !slices.Contains(entry.Tombstones, d.Dir) })
+	putBack := slices.ContainsFunc(found, func(d *pb.DurableEntry) bool { return marked || !doomed(d) })
 	if putBack && found[len(found)-1].Id <= entry.ResetAt && entry.Job == "" && !s.damaged {
 		s.undoReset(found[0].Id, found[len(found)-1].Id)
 	}
@@ -194,6 +201,10 @@ func (s *salvage) relist(ctx context.Context, d *pb.DurableEntry) error {
 	if err := s.checkBundles(ctx, d, record); err != nil {
 		return err
 	}
+	pinned := slices.Contains(entry.Pins, d.Id) || record.Pin && !slices.Contains(entry.Unpinned, d.Id)
+	if d.Lost && !pinned && slices.ContainsFunc(entry.Durable, func(later *pb.DurableEntry) bool { return later.Id > d.Id && !later.Lost }) {
+		return nil // a part of an old one, which is listed if the rest comes
+	}
 	if newest := len(entry.Durable) - 1; d.Id > max(entry.Floor, entry.ResetAt) && (newest < 0 || d.Id > entry.Durable[newest].Id) {
 		entry.Job, entry.Size = record.Job, record.Size
 	} else if record.Job != entry.Job && entry.Job != "" && d.Id > entry.ResetAt {
@@ -211,7 +222,7 @@ func (s *salvage) relist(ctx context.Context, d *pb.DurableEntry) error {
 	entry.Unfinished = slices.DeleteFunc(entry.Unfinished, func(u *pb.Unfinished) bool { return u.Id == d.Id })
 	if record.Pin && !slices.Contains(entry.Unpinned, d.Id) {
 		s.pin(d.Id, "")
-	} else if !s.damaged {
+	} else if !s.damaged && !d.Lost {
 		s.pin(d.Id, foundNote)
 	}
 	return nil

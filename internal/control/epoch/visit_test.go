@@ -165,7 +165,7 @@ func TestACopyLosesNothingWheneverItsLogWasTaken(t *testing.T) {
 				require.ErrorContains(t, err, "kedge recover")
 			}
 			for _, needed := range []bool{logAt != dataAt, false} {
-				salvaged, err := Salvage(t.Context(), w.Store, w.Rand)
+				salvaged, err := Salvage(t.Context(), w.Store, w.Rand, nil)
 				require.NoError(t, err)
 				require.Equal(t, needed, salvaged)
 			}

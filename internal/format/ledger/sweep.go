@@ -61,6 +61,12 @@ func Sweep(ctx context.Context, st store.Store, stored *pb.Ledger, lastDrain uin
 // errNoSuccessor keeps a tombstone from taking effect in a copy of the store that lacks the files which it was written for.
 var errNoSuccessor = errors.New("no later checkpoint has all its files in the store; `kedge recover` lists this one again")
 
+// Spared returns a test for the checkpoints that a sweep leaves despite a tombstone, since no later one is whole.
+func Spared(ctx context.Context, st store.Store, stored *pb.Ledger) func(id uint64) bool {
+	whole := newestWhole(ctx, st, stored, Dirs(stored))
+	return func(id uint64) bool { return max(stored.ResetAt, whole) < id && id < stored.Floor }
+}
+
 // readClaim returns the entry that began stored's epoch, or stored itself if that cannot be read.
 func readClaim(ctx context.Context, st store.Store, stored *pb.Ledger) *pb.Ledger {
 	if n := len(stored.Claims); n > 0 {

@@ -20,7 +20,12 @@ func (c *Console) Recover(ctx context.Context) error {
 		return err
 	}
 	before, _, _ := ledger.LastGood(limited, c.client.Store()) // Salvage deals with a log that cannot be read
-	salvaged, err := epoch.Salvage(limited, c.client.Store(), rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	salvaged, err := epoch.Salvage(limited, c.client.Store(), rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), func() bool {
+		ctx, cancel := context.WithTimeout(limited, glanceTimeout)
+		defer cancel()
+		_, err := c.Look(ctx, false)
+		return err == nil
+	})
 	if err != nil {
 		return timedOut(limited, err)
 	}
