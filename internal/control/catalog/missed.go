@@ -24,8 +24,18 @@ func (c Catalog) MissedPins() []*pb.MissedPin {
 
 func (c Catalog) madeGood(m *pb.MissedPin) bool {
 	return m.Closed || !m.More && slices.ContainsFunc(c.Checkpoints, func(k *pb.Checkpoint) bool {
-		return k.Record.Step == m.Step && alive(k) && c.Pinned(k.Record.Id)
+		return c.pinsStep(k, m.Step) && !slices.Contains(m.Unlike, k.Record.Id)
 	})
+}
+
+func (c Catalog) pinsStep(k *pb.Checkpoint, step int64) bool {
+	return k.Record.Step == step && alive(k) && c.Pinned(k.Record.Id)
+}
+
+// ofThisRun reports whether the current run took k, or restored its state.
+func (c Catalog) ofThisRun(k *pb.Checkpoint) bool {
+	restored := c.Find(c.Run.Restored).GetRecord()
+	return k.Record.Run == c.Run.Origin || restored != nil && k.Record.RunId == restored.RunId && k.Record.Seq == restored.Seq
 }
 
 // Miss returns the entry that records a skipped pin of the current run, or nil if none is needed, and whether the skip is news.
@@ -33,6 +43,11 @@ func (c Catalog) Miss(o *pb.Outcome) (entry *pb.Entry, news bool) {
 	m := &pb.MissedPin{Before: c.LastId + 1, RunId: c.Run.Id, Run: c.Run.Origin, Seq: o.Seq, Step: o.Step, Detail: o.Skip.Detail}
 	if hasMiss(&pb.Notices{Missed: c.Next.MissedPins}, m) {
 		return nil, false
+	}
+	for _, k := range c.Checkpoints {
+		if c.pinsStep(k, m.Step) && !c.ofThisRun(k) {
+			m.Unlike = append(m.Unlike, k.Record.Id)
+		}
 	}
 	return c.listMiss(m), true
 }

@@ -50,8 +50,9 @@ func (c Catalog) rollback(source *pb.Checkpoint, command *pb.Command, reach Reac
 	record := proto.CloneOf(source.Record)
 	record.Parent, record.Run, record.Pin, record.Holds = id, 0, false, nil
 	c.InheritHolds(record)
+	abandoned := c.Abandoned()
 	for _, k := range c.Checkpoints {
-		if command.PinNewer && k.Record.Id > id && !k.PassedOver && !c.Pinned(k.Record.Id) && reach.Visible(k) && !reach.Lost(k) {
+		if command.PinNewer && k.Record.Id > id && !abandoned(k) && !c.Pinned(k.Record.Id) && reach.Visible(k) && !reach.Lost(k) {
 			change.pin(k, &pb.PinNote{Text: fmt.Sprint(leftNote, " to step ", record.Step)}, nil)
 		}
 	}

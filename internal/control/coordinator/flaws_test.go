@@ -157,3 +157,11 @@ func TestARestoreThatMeetsDamageInTheStoreEndsAsLost(t *testing.T) {
 	s.pass(time.Second)
 	require.EqualValues(t, errcode.Lost, s.c.cat.Round(0).GetChoice().GetErrorCode())
 }
+
+func TestARestorePlanDoesNotCountOnAFileThatIsKnownToBeBad(t *testing.T) {
+	s, k := drainedOnce(t)
+	s.purge(k, "00/*")
+	s.ask(&pb.Command{Verb: pb.Command_RECOVER})
+	require.Equal(t, k.Record.Id, s.ask(&pb.Command{Verb: pb.Command_PLAN_RESTORE}).Plan.Id)
+	require.True(t, s.ask(&pb.Command{Verb: pb.Command_PLAN_RESTORE, AssumeDead: []string{"a", "b"}}).Plan.Error)
+}

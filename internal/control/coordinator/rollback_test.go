@@ -216,3 +216,22 @@ func TestARollbackToAnotherJobsCheckpointLetsThatJobGoOn(t *testing.T) {
 	_, choice := s.resume("run2")
 	require.True(t, choice.GetRestored())
 }
+
+func TestPinNewerKeepsWhatTheJobHasComeForwardToAgain(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	s.hello.Settings.KeepDurable = 5
+	s.lead(s.c.cat)
+	run := s.launch("run1")
+	var ids []uint64
+	for range 3 {
+		s.saveOne(run)
+		s.finishTasks(s.writeBundle)
+		ids = append(ids, s.c.cat.LastId)
+	}
+	for i, id := range []uint64{ids[0], ids[2], ids[0]} {
+		require.Empty(t, s.ask(&pb.Command{Verb: pb.Command_ROLLBACK, Id: id, Nonce: uint64(i + 1), PinNewer: i == 2}).Error)
+	}
+	require.Subset(t, s.c.cat.Next.Pins, ids[1:])
+	require.NotContains(t, s.c.cat.Next.Pins, ids[2]+1, "the first rollback was left")
+}

@@ -170,3 +170,28 @@ func TestARankThatFollowsTheLeadersRackIsNotBlamed(t *testing.T) {
 	require.Len(t, s.events("node-down"), 1)
 	require.Empty(t, s.events("rank-died"))
 }
+
+func TestOnlyAPinOfTheSameStateMakesAMissedOneGood(t *testing.T) {
+	for name, c := range map[string]struct {
+		later, restores bool
+		missed          int
+	}{"resumed from it": {restores: true}, "started over": {missed: 1}, "started over from a later step": {later: true, restores: true, missed: 1}} {
+		s := newStory(t)
+		s.claim("first", "a", "b")
+		run := s.launch("run1")
+		if s.saveOne(run, func(a *pb.AttemptReport) { a.Pin = true }); c.later {
+			s.saveOne(run)
+		}
+		if c.restores {
+			run, _ = s.resume("run2")
+		} else {
+			s.ups[0].Report.Runs = nil
+			run = s.launch("run2")
+		}
+		run.Attempts = []*pb.AttemptReport{{Seq: 1, Step: 1, Pin: true, Skip: &pb.Skip{Cause: "memory"}}}
+		s.pass(10 * time.Second)
+		require.Len(t, s.c.status(true).MissedPins, c.missed, name)
+		s.saveOne(run, replacing, func(a *pb.AttemptReport) { a.Step, a.Pin = 1, true })
+		require.Empty(t, s.c.status(true).MissedPins, name)
+	}
+}

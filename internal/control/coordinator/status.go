@@ -220,7 +220,7 @@ func (c *Coordinator) planRestore(assumeDead []string) (*pb.RestorePlan, error) 
 			holders := slices.DeleteFunc(slices.Clone(c.holders(b)), dead)
 			own := slices.IndexFunc(holders, func(h held) bool { return h.node.name() == b.Holders[0] })
 			switch {
-			case c.isRotten(k, position) || len(holders) == 0 && !inStore(k, position):
+			case c.isRotten(k, position) || len(holders) == 0 && (!inStore(k, position) || catalog.IsBad(k, position)):
 				missing++
 			case own >= 0 && holders[own].InMemory:
 				tiers.Memory += b.Bytes

@@ -988,9 +988,10 @@ type MissedPin struct {
 	Seq           uint64                 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"`
 	Step          int64                  `protobuf:"varint,4,opt,name=step,proto3" json:"step,omitempty"`
 	Detail        string                 `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
-	Closed        bool                   `protobuf:"varint,6,opt,name=closed,proto3" json:"closed,omitempty"` // its step was pinned after all, or a user has given it up
-	Run           uint64                 `protobuf:"varint,60,opt,name=run,proto3" json:"run,omitempty"`      // the run's first number, since a run ID may come again
-	More          bool                   `protobuf:"varint,61,opt,name=more,proto3" json:"more,omitempty"`    // it also stands for later ones that did not fit in the list, so only a user can close it
+	Closed        bool                   `protobuf:"varint,6,opt,name=closed,proto3" json:"closed,omitempty"`         // its step was pinned after all, or a user has given it up
+	Run           uint64                 `protobuf:"varint,60,opt,name=run,proto3" json:"run,omitempty"`              // the run's first number, since a run ID may come again
+	More          bool                   `protobuf:"varint,61,opt,name=more,proto3" json:"more,omitempty"`            // it also stands for later ones that did not fit in the list, so only a user can close it
+	Unlike        []uint64               `protobuf:"varint,62,rep,packed,name=unlike,proto3" json:"unlike,omitempty"` // pins of its step from another line of work, which do not make it good
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1079,6 +1080,13 @@ func (x *MissedPin) GetMore() bool {
 		return x.More
 	}
 	return false
+}
+
+func (x *MissedPin) GetUnlike() []uint64 {
+	if x != nil {
+		return x.Unlike
+	}
+	return nil
 }
 
 type DurableEntry struct {
@@ -1863,7 +1871,7 @@ const file_record_proto_rawDesc = "" +
 	"PinnedCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\tR\x05runId\x12\x10\n" +
-	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\xb6\x01\n" +
+	"\x03seq\x18\x03 \x01(\x04R\x03seq\"\xce\x01\n" +
 	"\tMissedPin\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\tR\x05runId\x12\x10\n" +
@@ -1872,7 +1880,8 @@ const file_record_proto_rawDesc = "" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x16\n" +
 	"\x06closed\x18\x06 \x01(\bR\x06closed\x12\x10\n" +
 	"\x03run\x18< \x01(\x04R\x03run\x12\x12\n" +
-	"\x04more\x18= \x01(\bR\x04more\"\xbb\x01\n" +
+	"\x04more\x18= \x01(\bR\x04more\x12\x16\n" +
+	"\x06unlike\x18> \x03(\x04R\x06unlike\"\xbb\x01\n" +
 	"\fDurableEntry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\tR\x03dir\x12\x12\n" +
