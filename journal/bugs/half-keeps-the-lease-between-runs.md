@@ -6,9 +6,12 @@ Script: `core/half-keeps-the-lease-between-runs`. A model that tested the core u
 
 **Cause.** A leader that hears just half of the nodes gave way only if it had seen ranks on the others.
 
-**Fix.** Such a leader with no ranks says so in its lease. An agent that has a rank and no leader takes that lease as standing still, and claims.
+**Fix.** Such a leader with no whole run says so in its lease. An agent that has a new run and no leader takes that lease as standing still, and claims.
 Letting the lease lapse would have had two idle halves take turns for as long as the cut lasts, and each claim stays in the log.
 
-**Test.** The script.
+The first version went by any rank. A model that tested it showed, with `core/idle-half-yields-to-dead-run`, that the hung ranks of a dead run then took the store from the half where the job was launched again.
+A run now makes an agent claim only until a leader has taken it up, and only a whole run keeps the lease.
 
-**Cost.** One new field in the lease. Only ranks make an agent claim, so commands on the half without the leader still wait.
+**Tests.** The scripts.
+
+**Cost.** One new field in the lease. Only a new run makes an agent claim, so commands on the half without the leader still wait.

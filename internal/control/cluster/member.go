@@ -122,7 +122,7 @@ func (m *member) pace() timing.Pace {
 func (m *member) watchStore(ctx context.Context) error {
 	watcher := &epoch.Watcher{Store: m.Store, Hello: m.Hello, Identity: m.Identity, Machine: machine(), Led: m.leaderAnswers, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
 	watcher.Claiming = func() { m.claimant.Store(true) }
-	watcher.Needed = func() bool { return m.node.Report().HasRanks() }
+	watcher.Needed = func() bool { return m.node.Report().HasNewRun() }
 	var voters fate // as of the last look
 	watcher.Dead = func(ctx context.Context, epoch uint64, addresses []string) bool {
 		if m.pace().Probes() {

@@ -40,11 +40,21 @@ func (c *Coordinator) stepLease() {
 	}
 }
 
-// idleHalf reports whether the other half of the nodes could start an epoch, and would take no job from this one.
+// idleHalf reports whether the other half of the nodes could start an epoch, and would take no whole run from this one.
 func (c *Coordinator) idleHalf() bool {
 	roster := catalog.Present(c.cat.Stored.Roster)
-	return 2*c.countOf(roster, (*node).live) == len(roster) && c.gathered() &&
-		!slices.ContainsFunc(c.live, func(n *node) bool { return n.up.GetReport().HasRanks() })
+	if 2*c.countOf(roster, (*node).live) != len(roster) || !c.gathered() {
+		return false
+	}
+	connected := map[string]uint32{}
+	for _, n := range c.live {
+		for _, r := range n.up.GetReport().GetRuns() {
+			if connected[r.Id] += r.Connected; connected[r.Id] >= r.Size {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // deservesLease is false once the leader has long heard too few nodes to start an epoch, and has no run to

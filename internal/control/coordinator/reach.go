@@ -9,7 +9,7 @@ import (
 )
 
 // A holder may have its session, and yet be out of its readers' reach. Once a restore has failed for that, later ones first have
-// each reader ask for its bundle's index. The failure itself is no reason to fall back, since the link may have been mended since.
+// each reader get a little of its bundle. The failure itself is no reason to fall back, since the link may have been mended since.
 type reachState struct {
 	doubtsReach bool
 	cutOff      map[uint64]int // by checkpoint: the bundles that failed the latest trial
@@ -64,7 +64,7 @@ func (c *Coordinator) tryBundles(run *pb.Run, k *pb.Checkpoint, r *round) (faile
 		case t == nil:
 			open = open || c.since(r.asked) < c.restoreWait()
 		case t.passed:
-		case t.failed || c.since(t.task.started) > c.restoreWait()+c.reconnectTime():
+		case t.failed || c.since(t.task.moved) > c.restoreWait()+c.reconnectTime():
 			failed++
 		default:
 			open = true

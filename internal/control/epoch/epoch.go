@@ -38,7 +38,7 @@ type Watcher struct {
 	Dead func(ctx context.Context, epoch uint64, addresses []string) bool
 	// Led, if set, reports that the epoch's leader answers at one of the addresses.
 	Led func(ctx context.Context, epoch uint64, addresses []string) bool
-	// Needed, if set, reports that ranks on this node wait for a leader.
+	// Needed, if set, reports that a new run on this node waits for a leader.
 	Needed func() bool
 	// Claiming, if set, is called before a claim is written.
 	Claiming func()
@@ -89,7 +89,7 @@ func (w *Watcher) Look(ctx context.Context, now time.Time) (View, error) {
 	// Only its lease tells a copy of a store from the store itself at another mount point.
 	here, alive := w.entry.Location == w.location, before != nil && before.Beat != w.lease.Beat
 	ours := here && w.entry.Allocation == w.Hello.Allocation
-	// Either of two halves can start an epoch, so the one with no ranks gives way.
+	// Either of two halves can start an epoch, so an idle one gives way.
 	yielded := ours && before.GetIdle() && w.lease.Idle && w.Needed != nil && w.Needed()
 	if moved && !yielded || w.stillSince.IsZero() {
 		// The jitter lets one claim become visible before the others are tried.

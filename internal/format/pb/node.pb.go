@@ -86,7 +86,7 @@ const (
 	Task_CHECK Task_Kind = 3
 	// Verify every chunk of the store's copy.
 	Task_CHECK_STORE Task_Kind = 4
-	// Bring the shards of ranks into memory, for a run that is about to start.
+	// Bring the shards of ranks into memory, for a run that is about to start. With no ranks, only show that a few chunks can be read.
 	Task_STAGE Task_Kind = 5
 )
 

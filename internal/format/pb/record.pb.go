@@ -1704,7 +1704,7 @@ type Lease struct {
 	Beat          uint64                 `protobuf:"varint,2,opt,name=beat,proto3" json:"beat,omitempty"`
 	Addresses     []string               `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`             // the leader's, then the other voters'
 	WriteMs       int64                  `protobuf:"varint,4,opt,name=write_ms,json=writeMs,proto3" json:"write_ms,omitempty"` // how long a renewal has lately taken
-	Idle          bool                   `protobuf:"varint,5,opt,name=idle,proto3" json:"idle,omitempty"`                      // the leader hears just half of the nodes, and none has a rank, so an agent that has one may claim
+	Idle          bool                   `protobuf:"varint,5,opt,name=idle,proto3" json:"idle,omitempty"`                      // the leader hears just half of the nodes, and they have no whole run, so an agent with a new run may claim
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

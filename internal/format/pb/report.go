@@ -2,7 +2,7 @@ package pb
 
 import "slices"
 
-// HasRanks reports whether a rank of any run is connected to the node.
-func (r *Report) HasRanks() bool {
-	return slices.ContainsFunc(r.GetRuns(), func(run *RunReport) bool { return run.Connected > 0 })
+// HasNewRun reports whether a rank on the node waits for a run to begin, which no leader has taken up.
+func (r *Report) HasNewRun() bool {
+	return slices.ContainsFunc(r.GetRuns(), func(run *RunReport) bool { return run.Connected > 0 && run.Active && run.Number == 0 })
 }

@@ -130,6 +130,14 @@ func (t *task) prefetch(ctx context.Context, wanted []*pb.Span) error {
 	if err := r.ReadIndex(ctx); err != nil {
 		return err
 	}
+	if len(wanted) == 0 {
+		const samples = 4 // some may be all zeros, or be here already
+		refs, order := r.Index.Refs(), &restore.Order{}
+		for i := 0; i < len(refs); i += len(refs)/samples + 1 {
+			order.Refs = append(order.Refs, refs[i])
+		}
+		return r.Read(ctx, order)
+	}
 	defer t.set.Sched.Restoring.Hold()()
 	r.Workers = restore.PrefetchShards
 	for i := range r.Index.Shards {
