@@ -312,7 +312,11 @@ func (s *session) wait(r request) error {
 }
 
 func infoReply(id uint64, info Info) message {
-	return message{kind: kindReply, id: id, arg: [4]uint64{info.ID, uint64(info.Step), uint64(info.OtherSize)}, text: [3]string{info.Note}}
+	m := message{kind: kindReply, id: id, arg: [4]uint64{info.ID, uint64(info.Step), uint64(info.OtherSize)}, text: [3]string{info.Note}}
+	if info.Strays {
+		m.arg[3] = 1
+	}
+	return m
 }
 
 func (s *session) probe(r request) error {
