@@ -32,6 +32,7 @@ struct claim {
 
 struct directory {
   const kedge_t *owner; /* NULL if it is free */
+  bool closed;          /* the owner is */
   char claim[PATH_MAX]; /* the file's path */
   int64_t earlier;      /* the launch that had claimed it at the first look, and so is no later one whatever its clock said */
 };
@@ -40,12 +41,14 @@ static struct {
   pthread_mutex_t lock; /* its holder has LAPSE blocked */
   struct directory directories[DIRECTORIES];
   unsigned added; /* the newest take the places of the oldest */
+  pthread_mutex_t life; /* held while the keeper is started or ended */
   struct clerk *keeper;
+  pthread_key_t closer; /* set in the threads that have closed a handle */
   int64_t launch;
-  atomic_bool raised, short_of_timers;
+  atomic_bool raised, short_of_timers, ending;
   _Atomic int64_t until;
   atomic_uint renewals, changes; /* futexes, for held threads and for the keeper */
-} fence = {.lock = PTHREAD_MUTEX_INITIALIZER};
+} fence = {.lock = PTHREAD_MUTEX_INITIALIZER, .life = PTHREAD_MUTEX_INITIALIZER};
 
 static struct sigaction programs_own;
 
@@ -188,6 +191,7 @@ static void keep_lease(void *unused) {
   kdg_report(fence.keeper);
   for (int64_t failures = 0;;) {
     unsigned changes = fence.changes;
+    if (fence.ending) break;
     int64_t began = uptime(), due = began + until_renewal();
     enum verdict verdict = CURRENT;
     for (int i = 0; i < DIRECTORIES; i++) {
@@ -203,6 +207,7 @@ static void keep_lease(void *unused) {
     for (int64_t left; changes == fence.changes && (left = due - uptime()) > 0;)
       syscall(SYS_futex, &fence.changes, FUTEX_WAIT_PRIVATE, changes, (struct timespec[]){timespec_of(left)}, NULL, 0);
   }
+  while (timers.count) syscall(SYS_timer_delete, timers.at[--timers.count].id);
 }
 
 static int64_t fence_number(void) {
@@ -213,16 +218,9 @@ static int64_t fence_number(void) {
 /* A child has neither the keeper nor the timers. */
 static void forget_fence(void) {
   pthread_mutex_init(&fence.lock, NULL);
-  fence.keeper = NULL, fence.raised = false;
+  pthread_mutex_init(&fence.life, NULL);
+  fence.keeper = NULL, fence.raised = fence.ending = false;
   for (int i = 0; i < DIRECTORIES; i++) fence.directories[i].owner = NULL;
-}
-
-static void catch_lapses(void) {
-  struct sigaction action = {.sa_sigaction = on_lapse, .sa_flags = SA_SIGINFO | SA_RESTART | SA_ONSTACK}; /* Go needs the last */
-  sigfillset(&action.sa_mask);
-  sigaction(LAPSE, NULL, &programs_own);
-  sigaction(LAPSE, &action, NULL);
-  pthread_atfork(NULL, NULL, forget_fence);
 }
 
 static void lock_fence(sigset_t *old) {
@@ -237,6 +235,46 @@ static void unlock_fence(const sigset_t *old) {
   pthread_sigmask(SIG_SETMASK, old, NULL);
 }
 
+/* Drops a handle's directories, or with NULL those of closed handles. */
+static void drop_directories(const kedge_t *k) {
+  sigset_t old;
+  lock_fence(&old);
+  bool others = false;
+  for (struct directory *d = fence.directories; d < fence.directories + DIRECTORIES; d++) {
+    if (k ? d->owner == k && !d->closed : d->closed) d->owner = NULL;
+    others |= d->owner != NULL;
+  }
+  fence.raised = others;
+  unlock_fence(&old);
+  if (!others) announce(&fence.renewals);
+}
+
+static void no_task(void *unused) { (void)unused; }
+
+/* A program may end by ending its threads, and the keeper must not be the last: it lacks the descriptors for what exit flushes. */
+static void leave_with_closer(void *unused) {
+  (void)unused;
+  pthread_mutex_lock(&fence.life);
+  drop_directories(NULL);
+  if (fence.keeper && !fence.raised) {
+    fence.ending = true;
+    announce(&fence.changes);
+    kdg_await_idle(fence.keeper, NEVER);
+    kdg_dismiss(fence.keeper, no_task, NULL);
+    fence.keeper = NULL, fence.ending = false;
+  }
+  pthread_mutex_unlock(&fence.life);
+}
+
+static void catch_lapses(void) {
+  struct sigaction action = {.sa_sigaction = on_lapse, .sa_flags = SA_SIGINFO | SA_RESTART | SA_ONSTACK}; /* Go needs the last */
+  sigfillset(&action.sa_mask);
+  sigaction(LAPSE, NULL, &programs_own);
+  sigaction(LAPSE, &action, NULL);
+  pthread_key_create(&fence.closer, leave_with_closer);
+  pthread_atfork(NULL, NULL, forget_fence);
+}
+
 bool kdg_raise_fence(const kedge_t *k, const char *output) {
   static pthread_once_t once = PTHREAD_ONCE_INIT;
   struct directory added = {.owner = k, .earlier = UNREAD};
@@ -244,9 +282,10 @@ bool kdg_raise_fence(const kedge_t *k, const char *output) {
   if (!name_claim(added.claim, k->store, output)) return errno = ENAMETOOLONG, false;
   pthread_once(&once, catch_lapses);
   sigset_t old;
+  pthread_mutex_lock(&fence.life);
   lock_fence(&old);
   bool known = false;
-  for (const struct directory *d = fence.directories; d < fence.directories + DIRECTORIES; d++) known |= d->owner == k && !strcmp(d->claim, added.claim);
+  for (const struct directory *d = fence.directories; d < fence.directories + DIRECTORIES; d++) known |= d->owner == k && !d->closed && !strcmp(d->claim, added.claim);
   if (!known) fence.directories[fence.added++ % DIRECTORIES] = added;
   if (!fence.keeper && (fence.keeper = kdg_new_clerk())) {
     fence.launch = fence_number();
@@ -255,6 +294,7 @@ bool kdg_raise_fence(const kedge_t *k, const char *output) {
   }
   bool raised = fence.raised = fence.keeper;
   unlock_fence(&old);
+  pthread_mutex_unlock(&fence.life);
   if (!known) announce(&fence.changes);
   return raised;
 }
@@ -262,17 +302,15 @@ bool kdg_raise_fence(const kedge_t *k, const char *output) {
 bool kdg_fence_has_gaps(void) { return fence.raised && fence.short_of_timers; }
 
 void kdg_lift_fence(const kedge_t *k) {
-  if (!fence.raised) return;
+  if (fence.raised) drop_directories(k);
+}
+
+void kdg_leave_fence(const kedge_t *k) {
   sigset_t old;
   lock_fence(&old);
-  bool others = false;
-  for (struct directory *d = fence.directories; d < fence.directories + DIRECTORIES; d++) {
-    if (d->owner == k) d->owner = NULL;
-    others |= d->owner != NULL;
-  }
-  fence.raised = others;
+  for (struct directory *d = fence.directories; d < fence.directories + DIRECTORIES; d++) d->closed |= d->owner == k;
   unlock_fence(&old);
-  if (!others) announce(&fence.renewals);
+  if (fence.launch) pthread_setspecific(fence.closer, &fence);
 }
 
 void kdg_heed_fence(void) {

@@ -6,12 +6,14 @@
 
 #pragma GCC visibility push(hidden)
 /* From now on, this process runs only while it knows that no later launch has claimed the output's directory.
- * That outlasts the handle, since a program may write its last lines after kedge_close. Returns false with errno set. */
+ * Returns false with errno set. */
 bool kdg_raise_fence(const kedge_t *k, const char *output);
 /* Whether the kernel refused a thread its timer at the last renewal. */
 bool kdg_fence_has_gaps(void);
 /* For a handle that has no outputs left. */
 void kdg_lift_fence(const kedge_t *k);
+/* For a handle that closes. A program may write its last lines after that, so the fence stays until the calling thread ends. */
+void kdg_leave_fence(const kedge_t *k);
 /* Has the fence hold one of Kedge's own threads too. */
 void kdg_heed_fence(void);
 

@@ -131,7 +131,7 @@ void kdg_settle_outputs(kedge_t *k) {
 }
 
 void kdg_leave_outputs(kedge_t *k) {
-  if (k->survey) kdg_end_survey(k->survey, kdg_after(k->max_stall));
+  if (k->survey) kdg_leave_fence(k), kdg_end_survey(k->survey, kdg_after(k->max_stall));
   k->survey = NULL;
 }
 
