@@ -30,3 +30,6 @@ copy would leave them stopped if the agent died. Waiting for the disk on every n
 
 **What is left.** In the two cases above a rank can still be killed: by any growth into the copy of a sick node that has no taker, and by
 growth of more than the state that outruns the network. The job then resumes from that checkpoint.
+
+The first **is open**, as `known/sick-node-gets-rank-killed`. With the disk hung, the bytes can be only in this node's memory, on the partner or in the store. So the
+agent could free them only by leaving a saved checkpoint in one domain, or by saving nothing until the store has it, and both cost more than the restart.
