@@ -63,7 +63,8 @@ func SaveDir(ctx context.Context, p Process, dir string, o SaveOptions) (Summary
 type restartDir struct {
 	path      string
 	files     []source
-	described []byte // its tree
+	tree      tree
+	described []byte // that tree
 	began     note
 }
 
@@ -79,6 +80,7 @@ func savable(dir string, allowEmpty bool) (d restartDir, err error) {
 	} else if d.files = t.files(d.path, ""); len(d.files) == 0 && !allowEmpty {
 		return d, errcode.New(errcode.Invalid, "%s holds no files, and saving it would push out a checkpoint that does; check the path, or give --allow-empty if some ranks write none", d.path)
 	}
+	d.tree = t
 	if d.described, err = json.Marshal(t); err == nil {
 		d.began, err = readNote(d.path)
 	}
@@ -100,7 +102,7 @@ func (d restartDir) save(ctx context.Context, k *client.Client, last client.Info
 	} else if err != nil {
 		return saved, err
 	}
-	if err := noteOf(k, saved).write(ctx, d.path); err != nil || !o.Durable {
+	if err := noteOf(k, saved, d.tree, d.began.launchOfSave(), false).write(ctx, d.path); err != nil || !o.Durable {
 		return saved, err
 	}
 	return k.Wait(client.Durable, client.Forever)
@@ -164,8 +166,9 @@ func RestoreDir(ctx context.Context, p Process, dir string, o RestoreOptions) (R
 			return r, err
 		}
 		r.ID, r.Step = info.ID, info.Step
+		t, _ := readTree(dir) // if the user may not read all of it, the note goes by the rest
 		// The job can go on beside an old directory that will not go.
-		if err = noteOf(k, info).write(ctx, dir); err == nil && o.Delete && r.Old != "" && removeAll(r.Old) == nil {
+		if err = noteOf(k, info, t, thisLaunch(), true).write(ctx, dir); err == nil && o.Delete && r.Old != "" && removeAll(r.Old) == nil {
 			r.Old = ""
 		}
 		return r, err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/prometheus/procfs"
 
@@ -24,15 +25,27 @@ type note struct {
 	ID     uint64 `json:"id,omitempty"`
 	Step   int64  `json:"step,omitempty"`
 	Launch string `json:"launch,omitempty"`
+	// Whether a restore wrote the note.
+	Restored bool `json:"restored,omitempty"`
+	// When the directory's files had last changed then, by their file system's clock.
+	ChangedNs int64 `json:"changed_ns,omitempty"`
 	// In place of Inputs, releases up to 0.3.0 kept one fingerprint.
 	Start string `json:"start,omitempty"`
 	// The directory that a restore is filling, beside this one.
 	Restoring string `json:"restoring,omitempty"`
 }
 
-func noteOf(k *client.Client, info client.Info) note {
-	return note{Note: firststart.Note{Store: k.Store()}, ID: info.ID, Step: info.Step, Launch: thisLaunch()}
+// noteOf returns the note of a directory that holds t, and has been restored from a checkpoint or saved as one.
+func noteOf(k *client.Client, info client.Info, t tree, launch string, restored bool) note {
+	n := note{Note: firststart.Note{Store: k.Store()}, ID: info.ID, Step: info.Step, Launch: launch, Restored: restored}
+	for _, e := range t.Entries {
+		n.ChangedNs = max(n.ChangedNs, e.changedNs)
+	}
+	return n
 }
+
+// parentLaunch begins the name of a launch that is known only by its process.
+const parentLaunch = "process-"
 
 // thisLaunch differs between one start of the job's script and the next.
 // Where nothing names the launch, it is the process that runs this command.
@@ -46,7 +59,18 @@ func thisLaunch() string {
 	if parent, err := procfs.NewProc(os.Getppid()); err == nil {
 		stat, _ = parent.Stat()
 	}
-	return fmt.Sprintf("process-%d.%d", os.Getppid(), stat.Starttime)
+	return fmt.Sprintf("%s%d.%d", parentLaunch, os.Getppid(), stat.Starttime)
+}
+
+// launchOfSave is thisLaunch for a save that follows the note. It is "" if a restore and the save after it had different
+// parents: each command then has a launcher of its own, and nothing tells launches apart.
+func (n note) launchOfSave() string {
+	now := thisLaunch()
+	wrapped := n.Launch == "" || n.Restored && n.Launch != now && strings.HasPrefix(n.Launch, parentLaunch)
+	if n.Store != "" && wrapped && strings.HasPrefix(now, parentLaunch) {
+		return ""
+	}
+	return now
 }
 
 // isOf reports whether the note may be of this store. Every store counts its IDs and steps from the same start.
@@ -70,7 +94,7 @@ func (n note) doubt(stepGiven bool) string {
 	switch {
 	case n.Store == "":
 		return "the next was saved from a directory whose note names no store"
-	case n.Launch != thisLaunch() && !stepGiven:
+	case n.Launch != thisLaunch() && n.launchOfSave() != "" && !stepGiven:
 		return "the next launch saved its directory with no `kedge files restore` and no --step"
 	}
 	return ""

@@ -39,13 +39,15 @@ func startAlike(ctx context.Context, dir, location string, asIs bool) (old strin
 			return old, err
 		}
 	}
-	return old, note{Note: firststart.Begin(location, launcher, now)}.write(ctx, dir)
+	return old, note{Note: firststart.Begin(location, launcher, now), Launch: thisLaunch(), Restored: true}.write(ctx, dir)
 }
 
 // writtenSinceStart returns what the job has added to dir, and fails if taking that away would not give its first state.
 func writtenSinceStart(dir, location, launcher string, now map[string]int64) ([]string, error) {
 	before, err := readNote(dir)
-	if err != nil || before.ID != 0 || !before.isOf(location) || before.Store == "" && before.Start == "" {
+	if err == nil && !before.isOf(location) {
+		return nil, checkNoLeftovers(dir, before)
+	} else if err != nil || before.ID != 0 || before.Store == "" && before.Start == "" {
 		return nil, err
 	}
 	refusal := errcode.New(errcode.Unsafe, "the job has no checkpoint, and %s has changed since it first started, so its files or the ranks may hold different steps; "+
@@ -66,6 +68,18 @@ func writtenSinceStart(dir, location, launcher string, now map[string]int64) ([]
 		return nil, refusal
 	}
 	return c.Written, nil
+}
+
+// checkNoLeftovers fails if dir still has a file of another store's checkpoint, as an earlier job leaves on a node's disk.
+func checkNoLeftovers(dir string, before note) error {
+	t, err := readTreeIfAny(dir)
+	for _, e := range t.Entries {
+		if e.Mode.IsRegular() && e.changedNs <= before.ChangedNs {
+			return errcode.New(errcode.Unsafe, "the job has no checkpoint, and %s is left from step %d of an earlier job, in the store %s; "+
+				"check --store, or empty the directory, or give --as-is to start from it", filepath.Join(dir, string(e.Path)), before.Step, before.Store)
+		}
+	}
+	return err
 }
 
 // versionsIn hashes what dir holds, by name. It leaves out the times, so that a script may copy the same input in again.

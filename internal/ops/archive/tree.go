@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -31,10 +32,14 @@ type entry struct {
 	Modified int64       `json:"modified_ns"`
 	Bytes    int64       `json:"bytes,omitempty"`
 	Target   []byte      `json:"target,omitempty"`
+	SameAs   []byte      `json:"same_as,omitempty"` // an earlier name of this file
+
+	changedNs int64 // of a file on disk
 }
 
 func readTree(dir string) (tree, error) {
 	t := tree{Version: formatVersion}
+	firstNames := map[[2]uint64][]byte{}
 	// The slash makes the walk follow dir itself, if that is a link.
 	err := filepath.WalkDir(dir+"/", func(path string, d fs.DirEntry, err error) error {
 		if err != nil {
@@ -48,7 +53,13 @@ func readTree(dir string) (tree, error) {
 		e := entry{Path: []byte(name), Mode: info.Mode(), Modified: info.ModTime().UnixNano()}
 		switch info.Mode().Type() {
 		case 0:
-			e.Bytes = info.Size()
+			stat := info.Sys().(*syscall.Stat_t)
+			e.Bytes, e.changedNs = info.Size(), stat.Ctim.Nano()
+			if inode := [2]uint64{stat.Dev, stat.Ino}; stat.Nlink > 1 {
+				if e.SameAs = firstNames[inode]; e.SameAs == nil {
+					firstNames[inode] = e.Path
+				}
+			}
 		case fs.ModeDir:
 		case fs.ModeSymlink:
 			var target string
@@ -89,6 +100,8 @@ func (t tree) apply(dir string) error {
 			err = root.MkdirAll(string(e.Path), 0o700)
 		} else if !e.Mode.IsRegular() {
 			err = root.Symlink(string(e.Target), string(e.Path))
+		} else if e.SameAs != nil {
+			err = errors.Join(root.Remove(string(e.Path)), root.Link(string(e.SameAs), string(e.Path)))
 		}
 		if err != nil {
 			return err

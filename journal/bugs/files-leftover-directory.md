@@ -1,0 +1,14 @@
+# A new job started from an earlier job's directory
+
+Script: libraries/files-leftover-directory. A model that tested the client libraries suspected it from reading the code, and the script then showed it.
+
+**How it showed.** Two jobs with stores of their own ran the manual's loop in one directory, as they do on a node's disk. The second found the first's mark of the end, and exited with 0 and the first's result.
+
+**Cause.** With no checkpoint, `kedge files restore` took any directory that had once been saved for the job's input.
+
+**Fix.** The note beside the directory says when its files had last changed at that save or restore. If the job has no checkpoint, the note names another store, and a file is still that old, the restore stops, and names `--as-is`.
+A directory that was emptied and filled again passes, and so does a copy, since their files are newer. The note alone would not do, since it outlives them. After `kedge reset` the store is the same, and the directory is still taken as the job's input.
+
+**Test.** The script, which failed before the fix.
+
+**Cost.** A job that is meant to go on in a new store needs `--as-is` once. A restore walks the directory once more. The notes of earlier releases lack the time, and files that a job wrote after its last save look like input.
