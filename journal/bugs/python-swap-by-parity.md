@@ -12,3 +12,4 @@ protect `lambda: u` and `lambda: v`, and drop the extra swap. Aliases that move 
 **Looked at again** when the guard learnt to read the calling code (python-object-aliases.md). That does not help here, since both programs carry the names from one step to the next.
 Restoring by name would mend the program that lacks the line, and silently exchange the arrays of the one that has it. Accepting any program that assigns the names between its restore and its loop
 would be a guess, since the assignment need not depend on the step. So the refusal stays, with an upgrade step.
+A leapfrog model has just such an assignment in its first step, `if not info: euler(u, v); u, v = v, u`, and would resume exchanged with no error.
