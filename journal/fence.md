@@ -32,7 +32,7 @@ finds at first, so a launcher whose clock was ahead cannot hold later jobs. A la
 
 ## Cost
 - A job with outputs resumes 5 s later after a lost node or a killed launch. Jobs with none, and jobs on one machine, pay nothing.
-- Each such rank has one more thread, and opens a directory and a file every 2 s for each of its last 16 directories. All do so at the same moment.
+- Each such rank has one more thread, and opens a directory and a file every 2 s for its first directory and its last three. All do so at the same moment.
 - It has a timer for each thread and 16 more, which count against `ulimit -i`. If there are too few, the protect call fails and says so. Threads that start later and get none share the 16.
 - While that file system hangs, the rank is held, even if it would only have computed. A program that has withdrawn its outputs by then goes on.
 - After a pause of more than 3 s, a `sleep` or `poll` may return early.

@@ -23,7 +23,7 @@
 
 /* It is ignored by default, debuggers pass it on in silence, and programs have to bear it at any time. */
 enum { LAPSE = SIGURG };
-enum { DIRECTORIES = 16, TIMERS = 4096, SPARE_TIMERS = 16, CLAIM_BYTES = 22, UNREAD = -1 };
+enum { DIRECTORIES = 4, LINKS = 40, TIMERS = 4096, SPARE_TIMERS = 16, CLAIM_BYTES = 22, UNREAD = -1 };
 
 struct claim {
   int64_t launch; /* 0 if there is none */
@@ -40,7 +40,7 @@ struct directory {
 static struct {
   pthread_mutex_t lock; /* its holder has LAPSE blocked */
   struct directory directories[DIRECTORIES];
-  unsigned added; /* the newest take the places of the oldest */
+  unsigned added; /* the first stays, and the newest take the places of the rest */
   pthread_mutex_t life; /* held while the keeper is started or ended */
   struct clerk *keeper;
   pthread_key_t closer; /* set in the threads that have closed a handle */
@@ -138,12 +138,22 @@ static void extend_lease(struct timers *t, int64_t until) {
   announce(&fence.renewals);
 }
 
+void kdg_follow_links(const char *output, char file[PATH_MAX]) {
+  char target[PATH_MAX];
+  snprintf(file, PATH_MAX, "%s", output);
+  for (ssize_t bytes, links = 0; links < LINKS && (bytes = readlink(file, target, sizeof target)) > 0; links++) {
+    char *name = *target == '/' ? file : strrchr(file, '/') + 1;
+    if (name + bytes >= file + PATH_MAX) return;
+    *(char *)mempcpy(name, target, (size_t)bytes) = 0;
+  }
+}
+
 /* Jobs may share a directory, so each store has a file of its own. */
 static bool name_claim(char path[PATH_MAX], const char *store, const char *output) {
   return snprintf(path, PATH_MAX, "%.*s/.kedge-launch-%016" PRIx64, (int)(strrchr(output, '/') - output), output, kdg_hash(0, store)) < PATH_MAX;
 }
 
-static bool is_out_of_reach(void) { return errno == ENOENT || errno == ENOTDIR || errno == EACCES || errno == EROFS; }
+static bool is_out_of_reach(void) { return errno == ENOENT || errno == ENOTDIR || errno == ELOOP || errno == EACCES || errno == EPERM || errno == EROFS; }
 
 static bool read_claim(const char *path, struct claim *claim) {
   char text[PATH_MAX], *end;
@@ -189,7 +199,7 @@ static void keep_lease(void *unused) {
   struct timers timers = {0};
   extend_lease(&timers, uptime() + LEASE);
   kdg_report(fence.keeper);
-  for (int64_t failures = 0;;) {
+  for (;;) {
     unsigned changes = fence.changes;
     if (fence.ending) break;
     int64_t began = uptime(), due = began + until_renewal();
@@ -199,10 +209,7 @@ static void keep_lease(void *unused) {
       if (its > verdict) verdict = its;
     }
     if (verdict == REPLACED) return; /* the lease runs out, for good */
-    /* A file system that goes on failing takes no writes either, and the program should see its errors. */
-    failures = verdict == UNKNOWN ? failures + 1 : 0;
-    bool doubtful = failures && failures <= 2 * LEASE / RETRY;
-    if (doubtful) due = began + RETRY;
+    if (verdict == UNKNOWN) due = began + RETRY;
     else extend_lease(&timers, began + LEASE);
     for (int64_t left; changes == fence.changes && (left = due - uptime()) > 0;)
       syscall(SYS_futex, &fence.changes, FUTEX_WAIT_PRIVATE, changes, (struct timespec[]){timespec_of(left)}, NULL, 0);
@@ -286,7 +293,7 @@ bool kdg_raise_fence(const kedge_t *k, const char *output) {
   lock_fence(&old);
   bool known = false;
   for (const struct directory *d = fence.directories; d < fence.directories + DIRECTORIES; d++) known |= d->owner == k && !d->closed && !strcmp(d->claim, added.claim);
-  if (!known) fence.directories[fence.added++ % DIRECTORIES] = added;
+  if (!known) fence.directories[fence.directories[0].owner ? 1 + fence.added++ % (DIRECTORIES - 1) : 0] = added;
   if (!fence.keeper && (fence.keeper = kdg_new_clerk())) {
     fence.launch = fence_number();
     kdg_assign(fence.keeper, keep_lease, NULL);
@@ -330,9 +337,11 @@ static bool write_claim(const char *path, bool confirmed) {
 }
 
 int kdg_claim_directory(const char *store, const char *output) {
-  char path[PATH_MAX];
+  char file[PATH_MAX], path[PATH_MAX];
   struct claim claim;
-  if (fence_number() <= 0 || !name_claim(path, store, output)) return 0;
+  if (fence_number() <= 0) return 0;
+  kdg_follow_links(output, file);
+  if (!name_claim(path, store, file)) return 0;
   if (!read_claim(path, &claim)) return -1;
   if (claim.launch == fence_number()) return !claim.confirmed;
   return write_claim(path, false) ? 1 : is_out_of_reach() ? 0 : -1;
@@ -344,7 +353,8 @@ void kdg_outwait_leases(void) {
 }
 
 void kdg_confirm_claim(const char *store, const char *output) {
-  char path[PATH_MAX];
+  char file[PATH_MAX], path[PATH_MAX];
   struct claim claim;
-  if (name_claim(path, store, output) && read_claim(path, &claim) && claim.launch == fence_number() && !claim.confirmed) write_claim(path, true);
+  kdg_follow_links(output, file);
+  if (name_claim(path, store, file) && read_claim(path, &claim) && claim.launch == fence_number() && !claim.confirmed) write_claim(path, true);
 }

@@ -5,6 +5,8 @@
 #include <stdbool.h>
 
 #pragma GCC visibility push(hidden)
+/* Gives the path to which an output's name leads, even if no file is there yet. Each node may have a link of its own. */
+void kdg_follow_links(const char *output, char file[PATH_MAX]);
 /* From now on, this process runs only while it knows that no later launch has claimed the output's directory.
  * Returns false with errno set. */
 bool kdg_raise_fence(const kedge_t *k, const char *output);

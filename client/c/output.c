@@ -25,12 +25,15 @@ static struct output *protected_output(const kedge_t *k, const struct item *item
   return region && item->text && region->address == (uintptr_t)item->text ? (struct output *)item->text : NULL;
 }
 
-/* Refuses now what a checkpoint would, unless that means waiting for a sync. */
-static int check_output(kedge_t *k, const char *path) {
+/* Refuses now what a checkpoint would, unless that means waiting for a sync, and raises the fence. */
+static int admit_output(kedge_t *k, const char *path) {
   if (!k->survey && !(k->survey = kdg_new_survey())) return kdg_fail_errno(k, "start a thread");
   struct survey *s = k->survey;
-  if (!kdg_await_idle(s->clerk, kdg_after(k->max_stall))) return KEDGE_OK;
-  return kdg_check_output(s, path) == KEDGE_EINVAL ? kdg_fail(k, KEDGE_EINVAL, "%s", s->error) : KEDGE_OK;
+  bool idle = kdg_await_idle(s->clerk, kdg_after(k->max_stall));
+  if (idle && kdg_check_output(s, path) == KEDGE_EINVAL) return kdg_fail(k, KEDGE_EINVAL, "%s", s->error);
+  if (!kdg_raise_fence(k, idle ? s->file : path)) return kdg_fail_errno(k, "watch the output's directory");
+  if (!kdg_fence_has_gaps()) return KEDGE_OK;
+  return kdg_fail(k, KEDGE_ESYSTEM, "cannot make a timer for each thread, to keep this rank from its outputs if its node is lost; raise `ulimit -i`");
 }
 
 int kedge_protect_output(kedge_t *k, const char *path) {
@@ -46,11 +49,7 @@ int kedge_protect_output(kedge_t *k, const char *path) {
   sprintf(o->path, "%s%s%s", directory, *directory ? "/" : "", path);
   const struct output *before = protected_output(k, item);
   o->renewed = before && before->renewed && !strcmp(before->path, o->path);
-  code = check_output(k, o->path);
-  if (!code && !kdg_raise_fence(k, o->path)) code = kdg_fail_errno(k, "watch the output's directory");
-  if (!code && kdg_fence_has_gaps())
-    code = kdg_fail(k, KEDGE_ESYSTEM, "cannot make a timer for each thread, to keep this rank from its outputs if its node is lost; raise `ulimit -i`");
-  if (code) kdg_refuse(k, path, code);
+  if ((code = admit_output(k, o->path))) kdg_refuse(k, path, code);
   if (!code) code = protect_mark(k, path, o, sizeof o->mark);
   const struct item *region = kdg_find(&k->regions, path);
   if (region && region->address == (uintptr_t)o) free(item->text), item->text = (char *)o;

@@ -174,6 +174,7 @@ static int run_task(struct survey *s, void (*task)(void *)) {
 
 static void check_task(void *survey) {
   struct survey *s = survey;
+  kdg_follow_links(s->path, s->file);
   s->code = kdg_mark_output(s->path, WHOLE_OUTPUT, &s->mark, s->error);
 }
 

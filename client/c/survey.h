@@ -14,6 +14,7 @@ struct survey {
   const char *path;
   struct mark mark;
   int64_t renew; /* the launch's number, or 0 for no copy */
+  char file[PATH_MAX]; /* to which a checked output leads */
   bool claimed; /* the handle has shut out earlier launches */
 };
 
