@@ -102,7 +102,7 @@ func (d restartDir) save(ctx context.Context, k *client.Client, last client.Info
 	} else if err != nil {
 		return saved, err
 	}
-	if err := noteOf(k, saved, d.tree, d.began.launchOfSave(), false).write(ctx, d.path); err != nil || !o.Durable {
+	if err := d.began.next(k, saved, d.tree, d.began.launchOfSave(), false).write(ctx, d.path); err != nil || !o.Durable {
 		return saved, err
 	}
 	return k.Wait(client.Durable, client.Forever)
@@ -166,9 +166,10 @@ func RestoreDir(ctx context.Context, p Process, dir string, o RestoreOptions) (R
 			return r, err
 		}
 		r.ID, r.Step = info.ID, info.Step
-		t, _ := readTree(dir) // if the user may not read all of it, the note goes by the rest
+		before, _ := readNote(dir) // one that cannot be read is replaced
+		t, _ := readTree(dir)      // if the user may not read all of it, the note goes by the rest
 		// The job can go on beside an old directory that will not go.
-		if err = noteOf(k, info, t, thisLaunch(), true).write(ctx, dir); err == nil && o.Delete && r.Old != "" && removeAll(r.Old) == nil {
+		if err = before.next(k, info, t, thisLaunch(), true).write(ctx, dir); err == nil && o.Delete && r.Old != "" && removeAll(r.Old) == nil {
 			r.Old = ""
 		}
 		return r, err

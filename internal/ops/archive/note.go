@@ -19,7 +19,7 @@ import (
 // run of its own, so this is all that links a save to the command before it. It
 // lies beside the directory, where the program does not see it.
 type note struct {
-	// Releases up to 0.3.0 set no Store. The Inputs are what the directory first held, while the job has no checkpoint.
+	// Releases up to 0.3.0 set no Store. The Inputs are what the directory held before the job had a checkpoint.
 	firststart.Note
 	// The checkpoint that the directory was last restored from or saved as, and in which launch.
 	ID     uint64 `json:"id,omitempty"`
@@ -35,13 +35,13 @@ type note struct {
 	Restoring string `json:"restoring,omitempty"`
 }
 
-// noteOf returns the note of a directory that holds t, and has been restored from a checkpoint or saved as one.
-func noteOf(k *client.Client, info client.Info, t tree, launch string, restored bool) note {
-	n := note{Note: firststart.Note{Store: k.Store()}, ID: info.ID, Step: info.Step, Launch: launch, Restored: restored}
+// next returns the note that follows n, once the directory holds t and has been restored from a checkpoint or saved as one.
+func (n note) next(k *client.Client, info client.Info, t tree, launch string, restored bool) note {
+	next := note{Note: firststart.Note{Store: k.Store(), Inputs: n.Inputs}, ID: info.ID, Step: info.Step, Launch: launch, Restored: restored}
 	for _, e := range t.Entries {
-		n.ChangedNs = max(n.ChangedNs, e.changedNs)
+		next.ChangedNs = max(next.ChangedNs, e.changedNs)
 	}
-	return n
+	return next
 }
 
 // parentLaunch begins the name of a launch that is known only by its process.

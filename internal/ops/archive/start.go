@@ -46,7 +46,7 @@ func startAlike(ctx context.Context, dir, location string, asIs bool) (old strin
 func writtenSinceStart(dir, location, launcher string, now map[string]int64) ([]string, error) {
 	before, err := readNote(dir)
 	if err == nil && !before.isOf(location) {
-		return nil, checkNoLeftovers(dir, before)
+		return nil, checkNoLeftovers(dir, before, now)
 	} else if err != nil || before.ID != 0 || before.Store == "" && before.Start == "" {
 		return nil, err
 	}
@@ -71,12 +71,13 @@ func writtenSinceStart(dir, location, launcher string, now map[string]int64) ([]
 }
 
 // checkNoLeftovers fails if dir still has a file of another store's checkpoint, as an earlier job leaves on a node's disk.
-func checkNoLeftovers(dir string, before note) error {
+// What that job started from is no leftover.
+func checkNoLeftovers(dir string, before note, now map[string]int64) error {
 	t, err := readTreeIfAny(dir)
 	for _, e := range t.Entries {
-		if e.Mode.IsRegular() && e.changedNs <= before.ChangedNs {
+		if name := string(e.Path); e.Mode.IsRegular() && e.changedNs <= before.ChangedNs && now[name] != before.Inputs[firststart.Key(name)] {
 			return errcode.New(errcode.Unsafe, "the job has no checkpoint, and %s is left from step %d of an earlier job, in the store %s; "+
-				"check --store, or empty the directory, or give --as-is to start from it", filepath.Join(dir, string(e.Path)), before.Step, before.Store)
+				"check --store, or empty the directory, or give --as-is to start from it", filepath.Join(dir, name), before.Step, before.Store)
 		}
 	}
 	return err
