@@ -144,11 +144,12 @@ func (c Catalog) OfRollback(g *pb.Gap) bool {
 	return g.Command != 0 || k != nil && IsRollback(k)
 }
 
-// Refuted reports whether k fell back past what has since become the newest durable checkpoint. The store log lacks its gap,
-// so nobody has heard of k, and it is too late for that now. Release 0.3.0, whose records have no nonce, did not wait for the log.
+// Refuted reports whether k goes back behind the newest durable checkpoint, though the store log lacks its gap. Then nobody
+// has heard of k, or the store is a backup from before it. Release 0.3.0, whose records have no nonce, did not wait for the log.
 func (c Catalog) Refuted(k *pb.Checkpoint) bool {
-	return k.Record.EpochNonce != 0 && slices.ContainsFunc(k.Record.Gaps, func(g *pb.Gap) bool {
-		return g.After < c.Next.Floor && c.Next.Floor < g.Before && !c.OfRollback(g) && !hasGap(c.Next.Notices(), g)
+	inStore := IsRollback(k) && k.ViaStore // it lacks only its log entry
+	return k.Record.EpochNonce != 0 && !inStore && slices.ContainsFunc(k.Record.Gaps, func(g *pb.Gap) bool {
+		return g.After < c.Next.Floor && c.Next.Floor < g.Before && !hasGap(c.Next.Notices(), g)
 	})
 }
 
