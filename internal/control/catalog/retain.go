@@ -102,7 +102,7 @@ func (c Catalog) Retained(limits Limits, whole Whole) Retention {
 			r.Forgone = append(r.Forgone, id)
 		}
 		// What is missing today may be back tomorrow, and then needs the rest of its copies.
-		wanted := !k.Lost || k.Manifest || why.pinned || saved == 0 && !k.PassedOver
+		wanted := !k.Lost || k.Manifest && held || why.pinned || saved == 0 && !k.PassedOver
 		if stays {
 			r.reasons, r.Local[id] = append(r.reasons, why), wanted && ((why.lastSaved && !k.PassedOver || why.draining) && held || why.restoring || !Secure(k))
 		} else {

@@ -41,7 +41,7 @@ func (c *Coordinator) clean(r *request) poll {
 		case c.recordsMayBeAway() && slices.ContainsFunc(c.live, c.holdsUnknown):
 			return failure(errcode.New(errcode.Unreachable, "nothing was deleted, since the nodes have copies that may be of a newer checkpoint, of which only nodes of an earlier allocation know; "+
 				"bring those back, or delete --dir on each node to give that up"))
-		case !catalog.Secure(newest) || c.cat.NextDrain(c.whole) != nil || !c.cat.Flushed(c.cat.Version):
+		case !catalog.Secure(newest) || c.cat.NextDrain(c.whole) != nil || !c.cat.Flushed(c.cat.Version) || slices.ContainsFunc(c.cat.Checkpoints, c.regaining):
 			return nil
 		}
 		// Until the release, damage in the store can be mended from the nodes.

@@ -138,10 +138,7 @@ func (c *Coordinator) stepFlaws() {
 	for _, k := range slices.Backward(c.cat.Checkpoints) {
 		switch {
 		case k.Lost:
-			// It may have been found lost on other nodes than these.
-			if k.Manifest && c.needed[k.LostBundle] && len(c.copies[k.LostBundle]) > 0 {
-				c.searching([]*pb.Checkpoint{k}, c.started)
-			}
+			c.regaining(k)
 		case k.Resumable:
 			c.lookedAt(k, c.now)
 		case len(k.Bad) > 0:
@@ -150,6 +147,11 @@ func (c *Coordinator) stepFlaws() {
 			c.writeManifest(k)
 		}
 	}
+}
+
+// regaining has a lost checkpoint searched for if a node here has what it lacks, and reports whether that goes on. Other nodes may have found it lost.
+func (c *Coordinator) regaining(k *pb.Checkpoint) bool {
+	return k.Lost && k.Manifest && c.needed[k.LostBundle] && len(c.copies[k.LostBundle]) > 0 && c.searching([]*pb.Checkpoint{k}, c.started)
 }
 
 // rewrite replaces k's bad files from the nodes' copies. One that no node has is read once more, since it may be back.

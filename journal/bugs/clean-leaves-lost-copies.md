@@ -1,0 +1,13 @@
+# `kedge clean` left the copies of a lost checkpoint
+
+Script: `core/clean-leaves-lost-copies`. A model that tested the fixes to the leader found it. It came with [keeping such copies to mend the store](lost-elsewhere-copies-deleted.md).
+
+**How it showed.** `kedge clean` said that the nodes had dropped their copies, but those of an older checkpoint that was listed as lost stayed.
+
+**Cause.** Retention kept them whether or not they had been released.
+
+**Fix.** A release takes them too. `kedge clean` first lets the search for that checkpoint end, so that it is mended if these nodes have what it lacks.
+
+**Test.** The script.
+
+**Cost.** None.
