@@ -187,7 +187,8 @@ static int start_call(kedge_t *k, struct attempt *a) {
   k->skipped = k->unsafe = k->probed = false;
   k->pinning = a->flags & KEDGE_PIN;
   if (k->pinning) kdg_note_pin(k, a->step);
-  if (k->spent && a->step != k->left_at) kdg_drop_files(k);
+  if (a->step != k->left_at) kdg_free_items(&k->taken);
+  if (a->step != k->left_at && k->spent) kdg_drop_files(k);
   k->stall = 0;
   return code;
 }

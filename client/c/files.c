@@ -112,12 +112,14 @@ static bool is_deleted(const struct folder *folder) { return folder->fd >= 0 && 
 void kdg_drop_files(kedge_t *k) {
   kdg_remove_folder(&k->writing);
   kdg_free_items(&k->asked);
+  kdg_free_items(&k->taken);
   k->asked_before = k->leftovers = k->files_lost = k->spent = false;
 }
 
 /* Deletes a call's files, unless the agent has them. Their names stay, so that a second try is not saved without them. */
 void kdg_spend_files(kedge_t *k, int64_t step) {
   kdg_remove_folder(&k->writing);
+  kdg_free_items(&k->taken);
   k->asked_before = k->spent = true;
   k->leftovers = k->files_lost = false;
   k->left_at = step;
@@ -125,7 +127,7 @@ void kdg_spend_files(kedge_t *k, int64_t step) {
 
 bool kdg_forget_path(kedge_t *k, const char *name) {
   char clean[MAX_FILE_NAME + 1];
-  return k->asked.count && !clean_name(k, name, clean) && kdg_remove(&k->asked, clean);
+  return k->asked.count + k->taken.count && !clean_name(k, name, clean) && kdg_remove(&k->asked, clean) + kdg_remove(&k->taken, clean);
 }
 
 static int remove_leftover(const char *path, const struct stat *info, int type, struct FTW *position) {
@@ -159,6 +161,8 @@ void kdg_leave_files(kedge_t *k, int64_t step) {
 
 /* Notes that the next checkpoint must have this file. */
 static int expect_file(kedge_t *k, const char *name) {
+  if (k->spent && !k->leftovers) k->taken = k->asked, k->asked = (struct items){0};
+  if (!kdg_find(&k->taken, name)) kdg_free_items(&k->taken); /* files under other names are no second try */
   if (k->asked_before) kdg_free_items(&k->asked), k->asked_before = k->spent = false;
   if (is_deleted(&k->writing)) kdg_close(&k->writing.fd), k->files_lost |= k->asked.count > 0;
   int code = k->writing.fd < 0 ? new_folder(k, &k->writing) : KEDGE_OK;
@@ -247,8 +251,11 @@ int kdg_list_files(kedge_t *k, int64_t step, struct items *files) {
   struct list missing = {0};
   for (const struct item *asked = k->asked.at; asked < k->asked.at + k->asked.count; asked++)
     if (!asked->placed) kdg_list(&missing, *asked->name ? asked->name : ".");
+  bool all_written = !missing.count;
+  for (const struct item *taken = k->taken.at; all_written && taken < k->taken.at + k->taken.count; taken++)
+    if (!kdg_find(&k->asked, taken->name) && !kdg_find(files, taken->name)) kdg_list(&missing, *taken->name ? taken->name : ".");
   if (code || !missing.count) return code;
-  if (k->spent && !k->leftovers)
+  if (all_written || (k->spent && !k->leftovers))
     return kdg_fail(k, KEDGE_EINVAL, "rank %d's last call had this step too, and took its files; write %s again, or withdraw it with kedge_unprotect",
                     k->rank, missing.text);
   return kdg_fail(k, KEDGE_EINVAL, "rank %d asked for the path of %s, and wrote no file there; write it, or withdraw it with kedge_unprotect", k->rank,

@@ -170,6 +170,7 @@ struct kedge {
   struct survey *survey; /* of them; NULL until there is one */
   bool uncut;            /* the latest restore failed on this rank alone, as it cut one back */
   struct items asked; /* the names given to kedge_write_path */
+  struct items taken; /* those of the last call, if its files have gone and only such names have been given since */
   bool asked_before;  /* all of those were for an earlier call */
   bool leftovers;     /* writing may hold that call's files */
   bool spent;         /* nothing was wrong with that call's files, so only its step needs them */

@@ -8,9 +8,9 @@ Script: libraries/retry-saves-no-files. A model that tested the client libraries
 ranks that try again for another rank's sake, and a last required checkpoint that repeats the loop's step.
 
 **Fix.** A call that fails keeps its files as long as the rank still holds their directory, so the second try has them. Any other call keeps their names, and a call with the same step
-is refused until a path is asked for again or the names are withdrawn. A call with another step forgets them, since not every checkpoint needs files.
+is refused until each is written again or withdrawn. (At first one was enough, and a model that tested the fix saved a part of the files so.) A new name shows that the call is no second try, and `kedge_skip` has no step to go by. A call with another step forgets them, since not every checkpoint needs files.
 The drop-in libraries forget them at once, because two of their checkpoints may have one step.
 
-**Tests.** The script, and `TestASecondTryIsNotSavedWithoutItsFiles`. Both failed before the fix.
+**Tests.** The script, `TestASecondTryIsNotSavedWithoutItsFiles` and `TestASecondTryIsNotSavedWithSomeOfItsFiles`. Each failed before its fix.
 
 **Cost.** After a timeout the files stay in memory until the next call. A program that means to save one step first with files and then without must withdraw them with `kedge_unprotect`.

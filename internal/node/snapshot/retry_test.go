@@ -32,3 +32,28 @@ func TestASecondTryIsNotSavedWithoutItsFiles(t *testing.T) {
 	save(t, c, 3)
 	save(t, c, 4)
 }
+
+func TestASecondTryIsNotSavedWithSomeOfItsFiles(t *testing.T) {
+	t.Parallel()
+	h := newHost(t)
+	c := open(t, h, client.Options{})
+	write := func(names ...string) {
+		for _, name := range names {
+			writeFile(t, c, name, []byte(name))
+		}
+	}
+	write("ocean", "ice", "land")
+	save(t, c, 1)
+	write("ocean")
+	requireError(t, c.Checkpoint(1, client.Required), client.ErrInvalid, `write "ice", "land" again`)
+	write("ice")
+	requireError(t, c.Checkpoint(1, client.Required), client.ErrInvalid, `write "land" again`)
+	require.NoError(t, c.Unprotect("land"))
+	save(t, c, 1)
+	requireSaved(h, 4, "ocean", []byte("ocean"))
+
+	write("ocean", "ice")
+	save(t, c, 2)
+	write("ocean")
+	save(t, c, 3)
+}
