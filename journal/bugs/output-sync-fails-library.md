@@ -12,3 +12,6 @@ The files stay open between calls, so that the error reaches Kedge even if anoth
 **Test.** `TestNoCheckpointCountsOutputWhoseSyncFailed`, and the script.
 
 **Cost.** One failed sync ends a launch's saving, even if the disk recovers.
+
+**The script's own fault.** It failed once in about 35 runs, when no program could read the output after the remount. The kernel's log showed the file in many extents, so their block probably lay on the part
+of the disk that fails. The script is meant to lose only data, and now reports an unreadable file as a failure to set up, before Kedge runs again.
