@@ -1,5 +1,6 @@
 package client
 
+// #cgo CFLAGS: -DKEDGE_IN_GO
 // #include "c/rewind.h"
 import "C"
 

@@ -2,7 +2,8 @@
  * its name. So it runs on a lease, which a thread renews for as long as it finds no later launch's claim beside the outputs.
  * Each thread has a timer for the lease's end. The kernel delivers its signal before the thread's next instruction, however
  * long that has stood still, and the handler returns only once the lease is good again. A launch that follows a lost node
- * makes its claim, and waits a whole lease before it touches an output.
+ * makes its claim, and waits a whole lease before it touches an output. While that file system gives no answer, the
+ * helper thread asks the leader instead, which accepts a later launch before that makes any claim.
  *
  * A held thread may own any lock of the C library or of a preloaded one. So the renewals make only bare system calls. */
 #include "internal.h"
@@ -20,6 +21,10 @@
 /* Covers clocks that run at different rates, and a write that had just begun. */
 #define MARGIN (SECOND / 4)
 #define RETRY (SECOND / 10)
+/* How long a rank that has stood still waits for the leader's word, before it goes by the files alone. */
+#define LEADER_PATIENCE (10 * SECOND)
+/* With this much of the lease left, a renewal is overdue. */
+#define LOW (LEASE - RENEWAL - SECOND / 2)
 
 /* It is ignored by default, debuggers pass it on in silence, and programs have to bear it at any time. */
 enum { LAPSE = SIGURG };
@@ -34,12 +39,24 @@ struct directory {
   const kedge_t *owner; /* NULL if it is free */
   bool closed;          /* the owner is */
   char claim[PATH_MAX]; /* the file's path */
-  int64_t earlier;      /* the launch that had claimed it at the first look, and so is no later one whatever its clock said */
+  int64_t earlier;      /* a launch that has claimed it, and is no later one whatever its clock said */
+  int64_t later, seen;  /* one that seems to be, and since when */
+};
+
+struct timers {
+  int count;
+  struct timer {
+    pid_t thread; /* with 0, the signal goes to any that is not held yet */
+    int id;
+    bool needed;
+  } at[TIMERS];
 };
 
 static struct {
-  pthread_mutex_t lock; /* its holder has LAPSE blocked */
+  pthread_mutex_t lock; /* over the next four; its holder has LAPSE blocked */
   struct directory directories[DIRECTORIES];
+  struct timers timers;
+  int64_t asked;  /* when the leader last was */
   unsigned added; /* the first stays, and the newest take the places of the rest */
   pthread_mutex_t life; /* held while the keeper is started or ended */
   struct clerk *keeper;
@@ -68,13 +85,17 @@ static void announce(atomic_uint *futex) {
 
 static bool has_lapsed(void) { return fence.raised && uptime() >= fence.until; }
 
+static void await_lease(void) {
+  for (unsigned seen; seen = fence.renewals, has_lapsed();) syscall(SYS_futex, &fence.renewals, FUTEX_WAIT_PRIVATE, seen, NULL, NULL, 0);
+}
+
 /* None of the program's own handlers runs meanwhile, but a signal that it has none for still ends it. */
 static void hold(sigset_t blocked) {
   struct sigaction action;
   for (int number = 1; number < NSIG; number++)
     if (!sigaction(number, NULL, &action) && action.sa_handler != SIG_DFL) sigaddset(&blocked, number);
   pthread_sigmask(SIG_SETMASK, &blocked, NULL);
-  for (unsigned seen; seen = fence.renewals, has_lapsed();) syscall(SYS_futex, &fence.renewals, FUTEX_WAIT_PRIVATE, seen, NULL, NULL, 0);
+  await_lease();
 }
 
 static void on_lapse(int number, siginfo_t *info, void *context) {
@@ -82,19 +103,13 @@ static void on_lapse(int number, siginfo_t *info, void *context) {
   bool own = info->si_code == SI_TIMER && info->si_value.sival_ptr == &fence;
   if (own && has_lapsed()) hold(((ucontext_t *)context)->uc_sigmask);
   errno = error;
-  if (own || programs_own.sa_handler == SIG_DFL || programs_own.sa_handler == SIG_IGN) return;
+#ifndef KEDGE_IN_GO /* Go's own signal may have merged into this one, and it would send the thread no other */
+  if (own) return;
+#endif
+  if (programs_own.sa_handler == SIG_DFL || programs_own.sa_handler == SIG_IGN) return;
   if (programs_own.sa_flags & SA_SIGINFO) programs_own.sa_sigaction(number, info, context);
   else programs_own.sa_handler(number);
 }
-
-struct timers {
-  int count;
-  struct timer {
-    pid_t thread; /* with 0, the signal goes to any that is not held yet */
-    int id;
-    bool needed;
-  } at[TIMERS];
-};
 
 /* Returns false only for want of timers. The thread may have ended. */
 static bool add_timer(struct timers *t, pid_t thread) {
@@ -130,8 +145,10 @@ static bool cover_threads(struct timers *t) {
   return enough;
 }
 
-/* The timers come first, so that a thread which the handler lets go has one. */
-static void extend_lease(struct timers *t, int64_t until) {
+/* Needs the lock. The timers come first, so that a thread which the handler lets go has one. */
+static void extend_lease(int64_t until) {
+  struct timers *t = &fence.timers;
+  if (until <= fence.until) return;
   fence.short_of_timers = !cover_threads(t);
   for (int i = 0; i < t->count; i++) syscall(SYS_timer_settime, t->at[i].id, TIMER_ABSTIME, &(struct itimerspec){.it_value = timespec_of(until)}, NULL);
   fence.until = until;
@@ -175,16 +192,19 @@ enum verdict { CURRENT, UNKNOWN, REPLACED };
 
 static enum verdict look_at(struct directory *d) {
   pthread_mutex_lock(&fence.lock);
-  struct directory seen = *d;
+  struct directory before = *d;
   pthread_mutex_unlock(&fence.lock);
   struct claim claim;
-  if (!seen.owner) return CURRENT;
-  if (!read_claim(seen.claim, &claim)) return UNKNOWN;
-  if (seen.earlier != UNREAD) return claim.launch > fence.launch && claim.launch != seen.earlier ? REPLACED : CURRENT;
+  if (!before.owner) return CURRENT;
+  if (before.later) return REPLACED;
+  if (!read_claim(before.claim, &claim)) return UNKNOWN;
   pthread_mutex_lock(&fence.lock);
-  if (!strcmp(d->claim, seen.claim)) d->earlier = claim.launch;
+  bool same = !strcmp(d->claim, before.claim);
+  if (same && d->earlier == UNREAD) d->earlier = claim.launch;
+  if (same && claim.launch > fence.launch && claim.launch != d->earlier) d->later = claim.launch, d->seen = uptime();
+  enum verdict verdict = !same ? UNKNOWN : d->later ? REPLACED : CURRENT;
   pthread_mutex_unlock(&fence.lock);
-  return CURRENT;
+  return verdict;
 }
 
 /* All ranks renew at the same moments, so that a job which waits for its slowest is held up once. */
@@ -194,27 +214,59 @@ static int64_t until_renewal(void) {
   return RENEWAL - (t.tv_sec * SECOND + t.tv_nsec) % RENEWAL;
 }
 
+/* Needs the lock. The leader answers only for a run that has begun. */
+static bool can_ask_leader(void) {
+  for (const struct directory *d = fence.directories; d < fence.directories + DIRECTORIES; d++)
+    if (d->owner && !d->closed && d->owner->started && d->owner->side >= 0) return true;
+  return false;
+}
+
 static void keep_lease(void *unused) {
   (void)unused;
-  struct timers timers = {0};
-  extend_lease(&timers, uptime() + LEASE);
-  kdg_report(fence.keeper);
-  for (;;) {
-    unsigned changes = fence.changes;
-    if (fence.ending) break;
+  int64_t patient_until = 0;
+  for (unsigned changes; changes = fence.changes, !fence.ending;) {
     int64_t began = uptime(), due = began + until_renewal();
     enum verdict verdict = CURRENT;
     for (int i = 0; i < DIRECTORIES; i++) {
       enum verdict its = look_at(&fence.directories[i]);
       if (its > verdict) verdict = its;
     }
-    if (verdict == REPLACED) return; /* the lease runs out, for good */
+    pthread_mutex_lock(&fence.lock);
+    /* A rank that ran has seen any claim. One that stood still may find it deleted, as by a program that empties the directory. */
+    if (!fence.until || began < fence.until) patient_until = 0;
+    else if (!patient_until) patient_until = began + LEADER_PATIENCE;
+    if (verdict == CURRENT && began < patient_until && can_ask_leader()) verdict = UNKNOWN;
+    if (verdict == CURRENT && (fence.until || changes == fence.changes)) extend_lease(began + LEASE);
+    pthread_mutex_unlock(&fence.lock);
     if (verdict == UNKNOWN) due = began + RETRY;
-    else extend_lease(&timers, began + LEASE);
     for (int64_t left; changes == fence.changes && (left = due - uptime()) > 0;)
       syscall(SYS_futex, &fence.changes, FUTEX_WAIT_PRIVATE, changes, (struct timespec[]){timespec_of(left)}, NULL, 0);
   }
-  while (timers.count) syscall(SYS_timer_delete, timers.at[--timers.count].id);
+  pthread_mutex_lock(&fence.lock);
+  while (fence.timers.count) syscall(SYS_timer_delete, fence.timers.at[--fence.timers.count].id);
+  pthread_mutex_unlock(&fence.lock);
+}
+
+int kdg_ask_for_vouch(const kedge_t *k) {
+  if (!fence.raised) return -1;
+  int64_t now = uptime(), spare = fence.until - LOW - now;
+  if (spare > 0) return (int)(spare / MILLISECOND) + 1;
+  bool owns = false;
+  pthread_mutex_lock(&fence.lock);
+  for (const struct directory *d = fence.directories; d < fence.directories + DIRECTORIES; d++) owns |= d->owner == k && !d->closed;
+  bool due = owns && now >= fence.asked + MARGIN;
+  if (due) fence.asked = now;
+  pthread_mutex_unlock(&fence.lock);
+  if (due && k->side >= 0) kdg_send(k->side, &(struct message){.kind = VOUCH, .arg = {(uint64_t)now}}, NULL, 0);
+  return MARGIN / MILLISECOND;
+}
+
+void kdg_hear_vouch(int64_t asked) {
+  pthread_mutex_lock(&fence.lock);
+  for (struct directory *d = fence.directories; d < fence.directories + DIRECTORIES; d++)
+    if (d->later && d->seen < asked) d->earlier = d->later, d->later = 0;
+  if (fence.raised) extend_lease(asked + LEASE);
+  pthread_mutex_unlock(&fence.lock);
 }
 
 static int64_t fence_number(void) {
@@ -226,7 +278,8 @@ static int64_t fence_number(void) {
 static void forget_fence(void) {
   pthread_mutex_init(&fence.lock, NULL);
   pthread_mutex_init(&fence.life, NULL);
-  fence.keeper = NULL, fence.raised = fence.ending = false;
+  fence.keeper = NULL, fence.timers.count = 0;
+  fence.raised = fence.ending = false;
   for (int i = 0; i < DIRECTORIES; i++) fence.directories[i].owner = NULL;
 }
 
@@ -282,27 +335,27 @@ static void catch_lapses(void) {
   pthread_atfork(NULL, NULL, forget_fence);
 }
 
-bool kdg_raise_fence(const kedge_t *k, const char *output) {
+bool kdg_raise_fence(kedge_t *k, const char *output) {
   static pthread_once_t once = PTHREAD_ONCE_INIT;
-  struct directory added = {.owner = k, .earlier = UNREAD};
+  /* Before its restore, a rank may trust what it finds: the leader will refuse it if it has been replaced. */
+  struct directory added = {.owner = k, .earlier = k->started ? 0 : UNREAD};
   if (fence_number() <= 0) return true;
   if (!name_claim(added.claim, k->store, output)) return errno = ENAMETOOLONG, false;
   pthread_once(&once, catch_lapses);
   sigset_t old;
   pthread_mutex_lock(&fence.life);
+  if (!fence.keeper && (fence.keeper = kdg_new_clerk())) fence.launch = fence_number(), kdg_assign(fence.keeper, keep_lease, NULL);
   lock_fence(&old);
   bool known = false;
   for (const struct directory *d = fence.directories; d < fence.directories + DIRECTORIES; d++) known |= d->owner == k && !d->closed && !strcmp(d->claim, added.claim);
   if (!known) fence.directories[fence.directories[0].owner ? 1 + fence.added++ % (DIRECTORIES - 1) : 0] = added;
-  if (!fence.keeper && (fence.keeper = kdg_new_clerk())) {
-    fence.launch = fence_number();
-    kdg_assign(fence.keeper, keep_lease, NULL);
-    kdg_await_report(fence.keeper, NEVER); /* of the first timers */
-  }
+  if (!fence.raised) fence.until = 0; /* the first lease too has to be earned */
   bool raised = fence.raised = fence.keeper;
+  if (!known) announce(&fence.changes);
   unlock_fence(&old);
   pthread_mutex_unlock(&fence.life);
-  if (!known) announce(&fence.changes);
+  kdg_wake(k);
+  await_lease();
   return raised;
 }
 

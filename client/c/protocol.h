@@ -51,6 +51,9 @@ enum kind {
  * patch follows: its offset in the region, its run of bytes, its number of levels, and their counts and spacings. */
 enum { RESHARD = 32 };
 
+/* On the side socket. Rank: its time. The agent sends that back once the leader has shown that the run is still the current one. */
+enum { VOUCH = 48 };
+
 /* A request of history.h. Its first argument says which. */
 enum { HISTORY = 64 };
 enum {

@@ -120,6 +120,7 @@ func (c *Coordinator) Step(now time.Time) Output {
 		c.stepSaves()
 		c.witnessNotices()
 		c.stepRounds()
+		c.stepVouch()
 		c.collect()
 		c.stepFlaws()
 		c.stepDrain()

@@ -55,6 +55,7 @@ type runState struct {
 
 	saves, restores motion
 	roomState
+	vouching
 
 	reported map[string]bool // every run that a live node lists
 	waiting  map[string]time.Time

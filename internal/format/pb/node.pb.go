@@ -634,6 +634,7 @@ type RunReport struct {
 	Dead          []*Span        `protobuf:"bytes,17,rep,name=dead,proto3" json:"dead,omitempty"`                               // the ranks that died counts
 	Waiting       bool           `protobuf:"varint,40,opt,name=waiting,proto3" json:"waiting,omitempty"`                        // a rank here is inside a call that waits for a checkpoint, or for room
 	MissedPins    []*Outcome     `protobuf:"bytes,41,rep,name=missed_pins,json=missedPins,proto3" json:"missed_pins,omitempty"` // the latest calls with KEDGE_PIN that were skipped
+	Question      uint64         `protobuf:"varint,50,opt,name=question,proto3" json:"question,omitempty"`                      // changes when a rank here asks whether the run is still the current one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -799,6 +800,13 @@ func (x *RunReport) GetMissedPins() []*Outcome {
 		return x.MissedPins
 	}
 	return nil
+}
+
+func (x *RunReport) GetQuestion() uint64 {
+	if x != nil {
+		return x.Question
+	}
+	return 0
 }
 
 type ModeCount struct {
@@ -1751,6 +1759,7 @@ type RunOrders struct {
 	SettledSeq    uint64                 `protobuf:"varint,6,opt,name=settled_seq,json=settledSeq,proto3" json:"settled_seq,omitempty"`    // an attempt up to here that outcomes lacks was skipped
 	Choices       []*Choice              `protobuf:"bytes,7,rep,name=choices,proto3" json:"choices,omitempty"`                             // for the rounds in the Report
 	Stop          bool                   `protobuf:"varint,8,opt,name=stop,proto3" json:"stop,omitempty"`                                  // advice: take a last checkpoint and exit
+	Vouched       uint64                 `protobuf:"varint,20,opt,name=vouched,proto3" json:"vouched,omitempty"`                           // a question of the report, after which the run was shown to be the current one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1839,6 +1848,13 @@ func (x *RunOrders) GetStop() bool {
 		return x.Stop
 	}
 	return false
+}
+
+func (x *RunOrders) GetVouched() uint64 {
+	if x != nil {
+		return x.Vouched
+	}
+	return 0
 }
 
 type Outcome struct {
@@ -2417,7 +2433,7 @@ const file_node_proto_rawDesc = "" +
 	"\aoutcome\x18\x03 \x01(\v2\x0e.kedge.OutcomeR\aoutcome\"2\n" +
 	"\x06Misfit\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xd0\x04\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xec\x04\n" +
 	"\tRunReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\tR\x03job\x12\x12\n" +
@@ -2441,7 +2457,8 @@ const file_node_proto_rawDesc = "" +
 	"\x04dead\x18\x11 \x03(\v2\v.kedge.SpanR\x04dead\x12\x18\n" +
 	"\awaiting\x18( \x01(\bR\awaiting\x12/\n" +
 	"\vmissed_pins\x18) \x03(\v2\x0e.kedge.OutcomeR\n" +
-	"missedPins\"M\n" +
+	"missedPins\x12\x1a\n" +
+	"\bquestion\x182 \x01(\x04R\bquestion\"M\n" +
 	"\tModeCount\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\tR\x04mode\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x14\n" +
@@ -2537,7 +2554,7 @@ const file_node_proto_rawDesc = "" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12!\n" +
 	"\fdata_address\x18\x03 \x01(\tR\vdataAddress\x12\x1a\n" +
 	"\bdiskless\x18\x04 \x01(\bR\bdiskless\x12\x1b\n" +
-	"\tin_memory\x18\x05 \x01(\bR\binMemory\"\xfa\x01\n" +
+	"\tin_memory\x18\x05 \x01(\bR\binMemory\"\x94\x02\n" +
 	"\tRunOrders\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
@@ -2547,7 +2564,8 @@ const file_node_proto_rawDesc = "" +
 	"\vsettled_seq\x18\x06 \x01(\x04R\n" +
 	"settledSeq\x12'\n" +
 	"\achoices\x18\a \x03(\v2\r.kedge.ChoiceR\achoices\x12\x12\n" +
-	"\x04stop\x18\b \x01(\bR\x04stop\"\x8e\x01\n" +
+	"\x04stop\x18\b \x01(\bR\x04stop\x12\x18\n" +
+	"\avouched\x18\x14 \x01(\x04R\avouched\"\x8e\x01\n" +
 	"\aOutcome\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x0e\n" +

@@ -51,7 +51,8 @@ type rank struct {
 	restore         *recovery         // while it is in a round
 	resharded       bool              // its run's last restore was on another layout
 	dropped         bool              // in that restore, some rank lacked a block that it saved
-	restoreNews     sched.Signal      // for the rank's waits in a round
+	question        question
+	restoreNews     sched.Signal // for the rank's waits in a round
 }
 
 // Prepare implements snapshot.Rank.

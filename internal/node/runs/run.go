@@ -40,6 +40,7 @@ type run struct {
 	status   snapshot.Status
 	label    string // the program's name for call labelSeq
 	labelSeq uint64
+	question uint64 // the number of the last that a rank asked
 
 	activeAt, lastCall, lastCheckpoint time.Time
 }
@@ -189,6 +190,7 @@ func (r *run) obey(orders *pb.RunOrders) {
 	for _, rd := range r.rounds {
 		rd.obey()
 	}
+	r.answerQuestions()
 	r.wakeRestores()
 	r.forget()
 	r.retire()
@@ -306,7 +308,7 @@ func (r *run) report() *pb.RunReport {
 		Id: r.id, Job: r.job, Size: r.size, Number: r.number,
 		Ranks:  ranks.Spans(slices.Collect(maps.Keys(r.ranks))),
 		Active: !r.activeAt.IsZero(), LowSeq: r.lowSeq(), StateBytes: r.stateBytes(),
-		IdleMs: time.Since(r.lastCall).Milliseconds(), MissedPins: r.missedPins(),
+		IdleMs: time.Since(r.lastCall).Milliseconds(), MissedPins: r.missedPins(), Question: r.question,
 	}
 	if report.Active {
 		report.ActiveForMs = time.Since(r.activeAt).Milliseconds()

@@ -40,6 +40,8 @@ func (s *session) serveSide(connected context.Context) {
 			return
 		case m.kind == kindEnded:
 			offer(s.ended, struct{}{})
+		case m.kind == kindVouch:
+			s.vouch(m.arg[0])
 		case m.kind == kindMapped:
 			offer(mapped, struct{}{})
 		case m.kind == kindPrepare:

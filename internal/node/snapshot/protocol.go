@@ -99,6 +99,7 @@ const (
 	kindEnded     kind = 0x12
 	kindReshard   kind = 0x20
 	kindHistory   kind = 0x40
+	kindVouch     kind = 0x30
 
 	holdShift    = 0x18
 	verbLabel    = 0x0

@@ -59,6 +59,7 @@ const (
 	kindEnded     kind = C.ENDED
 	kindReshard   kind = C.RESHARD
 	kindHistory   kind = C.HISTORY
+	kindVouch     kind = C.VOUCH
 
 	holdShift    = C.HOLD_SHIFT
 	verbLabel    = C.LABEL

@@ -15,8 +15,13 @@ right() { echo "RIGHT: $*"; exit 0; }
 wrong() { echo "WRONG: $*"; exit 1; }
 nope() { echo "could not be set up: $*"; exit 2; }
 within() { local end=$((SECONDS + $1)); until "${@:2}"; do [ $SECONDS -lt $end ] || return 1; sleep 0.05; done; }
-# wrote_or_held FILE PID: a thawed rank has made FILE, or stands in the library's handler of SIGURG.
-wrote_or_held() { test -e "$1" || ((0x0$(sed -n 's/^SigBlk:\s*//p' "/proc/$2/status") >> 22 & 1)); }
+# wrote_or_held FILE PID: a thawed rank has made FILE, or the library holds it: it has SIGURG blocked, and has not run for half a second.
+wrote_or_held() {
+  local before; before=$(grep -e ^SigBlk -e ctxt_switches "/proc/$2/status"); sleep 0.5
+  test -e "$1" && return
+  [ "$before" = "$(grep -e ^SigBlk -e ctxt_switches "/proc/$2/status")" ] && grep -q '^State:.S' "/proc/$2/status" &&
+    ((0x0$(sed -n 's/^SigBlk:\s*//p' <<<"$before") >> 22 & 1))
+}
 mkdir -p $G/h{1,2,3,4} || nope "no freezer cgroup"
 cat > shell <<'M'
 here=$(dirname "$0")

@@ -1,0 +1,14 @@
+package snapshot
+
+// Voucher is a Rank that can renew the lease of client/c/fence.c.
+type Voucher interface {
+	// Vouch calls yes only if the run is shown to be the current one at some time after this call.
+	Vouch(yes func())
+}
+
+// vouch gives the rank its own time of asking back, so that a late answer buys it nothing.
+func (s *session) vouch(asked uint64) {
+	if rank, ok := s.rank.(Voucher); ok {
+		rank.Vouch(func() { send(s.side, message{kind: kindVouch, arg: [4]uint64{asked}}) })
+	}
+}
