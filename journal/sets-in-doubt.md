@@ -12,10 +12,10 @@ The guess stays, and is made cheap. A shortfall has one of two weights.
 | A missing file | Some of the last eight sets lacked it too, or only one set is known | All had it, or the job started from it |
 | A file of steady size | More than 64 bytes shorter | More than an eighth |
 | A file that varies | Shorter by four times its spread, and an eighth | More than half |
-| A file seen once | More than 64 bytes shorter | More than half |
+| A file seen once | More than 64 bytes shorter | More than half; three quarters for the last set |
 
-Either way the third in a row is saved with a hold. Only the first four mild ones take a pin.
-Each record then carries the doubt and the trusted sizes, [unless a mild loss is explained](bugs/small-stumps-resumed.md). A launch, or an exit with 0 after a grave one, then asks the leader whether the
+Either way the third in a row is saved with a hold. After a mild one the job goes on as usual, and only the first four take a pin.
+After a grave one each record carries the doubt and the trusted sizes. A launch, or an exit with 0, then asks the leader whether the
 pin is still there, and stops if so. The pin is the user's switch: `kedge unpin` vouches for the new sets, and `kedge rollback` leaves them.
 
 A loss is mild if the other files have gained half of it, beyond their own growth. Without that, any job whose ranks exchange
@@ -37,7 +37,7 @@ set was slightly smaller than the trusted ones, and that two random sizes often 
 steady, if others vary.
 
 ## What is left
-Sets that are short from the first on
+[Three stumps in a row that each lack only a little](bugs/small-stumps-resumed.md) are resumed from, though the whole set is pinned. Sets that are short from the first on
 look usual. A field-only set that has some of the starting files passes, until the program has written its first whole set.
 
 ## Real models

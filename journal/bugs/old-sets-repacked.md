@@ -1,6 +1,6 @@
 # Packing old sets anew ended the job with 70
 
-Script: review/old-sets-repacked. A model that tested the second round of fixes to watched sets found it.
+Scripts: review/old-sets-repacked and review/second-phase-ends-at-floor. A model that tested the second round of fixes to watched sets found it.
 
 **How it showed.** A script compressed its older sets under their own names after the model had finished. Release 0.3.0 exited with 0.
 
@@ -9,7 +9,10 @@ Script: review/old-sets-repacked. A model that tested the second round of fixes 
 **Fix.** Where new files have taken the old names, as `nccopy` and `h5repack` need, the job is no longer ended. The set that was replaced last is saved beside the
 program's last set. So if it was a second phase after all, its result is durable too. A restore moves aside a file that stands in the way of such a set.
 
-**Test.** The script and `TestTheLastSetToBeReplacedIsSavedToo`.
+At first only sets before the last saved one were looked at, so a second phase that ended at that label lost its result. A model that tested the fix found that.
+All sets before the newest now count.
+
+**Test.** The scripts and `TestTheLastSetToBeReplacedIsSavedToo`.
 
 **Cost.** The last checkpoint holds two sets. A second phase that renames its files into place runs unprotected until it ends. Status 70 remains for files that
 are written over in place, for a launch that writes no new set, and for sets in directories on a file system that gives no times of birth.

@@ -1,6 +1,6 @@
 # The output of a rank that was a step ahead was cut a step too late
 
-Scripts in `test/bugs/review`: `rank-ahead-in-output.sh`, `rank-ahead-in-sole-output.sh`, `holder-ahead-in-output.sh`, and `reopener-always-ahead.sh`, which is open.
+Scripts in `test/bugs/review`: `rank-ahead-in-output.sh`, `rank-ahead-in-sole-output.sh`, `holder-ahead-in-output.sh`, `last-rank-logs.sh`, `short-launches-never-save.sh`, and `reopener-always-ahead.sh`, which is open.
 A model that reviewed the launcher's fixes found it, when `test/bugs/launcher/ssh-ranks-write-on.sh` failed once on a busy machine. 0.3.0 has it too.
 
 **How it showed.** After a restore of set 15, one rank's log had step 16 twice, and the job ended with status 0.
@@ -16,16 +16,19 @@ has finished its own file, and logs the next step meanwhile, makes the same even
 | `/proc` shows one rank with the output open, by the launcher's variables | that rank begins the set |
 | Neither, but no rank can be ahead before it has written its whole part | the first rank has done so |
 
-Otherwise the set is not saved. There is one exception, for [a rank 0 that always logs just after the others have written small files](numbered-outputs-end-job.md).
-If the output stood still once the node's lowest rank had begun, the third such set in a row is saved, and so is the program's last. The limit of 250 ms on a rank's
+Otherwise the set is not saved. There is one exception, for [a rank that always logs just after the others have written small files](numbered-outputs-end-job.md).
+If the output stood still once the node's last rank had begun, the third such set in a row is saved, and so is the program's last. The limit of 250 ms on a rank's
 lateness remains, but it only refuses sets.
 
 **Tests.** The scripts, and `TestAnOutputMayGrowOnlyUntilItsWriterCouldBeAhead`.
 
-**Cost.** A late lowest rank that reopens its output loses the first two sets of each launch. If any other rank is late with such an output, after the lowest has
-finished, that set is lost, and a job in which that always happens is ended. That includes small sets whose ranks all append to one file.
+**Cost.** A job whose late rank reopens its output loses its first two sets, and up to two in a row later on. Records gain `assumed`.
 
-**Still open.** The exception is wrong if another rank reopens the output, and is always ahead. `reopener-always-ahead.sh` makes the same calls in the same order as
+**A wrong turn.** At first the exception held only if the late rank was the node's lowest. A model that tested the fix showed, in `last-rank-logs.sh`, that this ended
+a job of 0.3.0 whose last rank does the logging. The count of three also began anew in each launch, so a job of short launches never saved. Records now carry it, and a launch
+that follows one which saved none of its sets does not wait for it.
+
+**Still open.** The exception is wrong if the rank that reopens the output is always ahead. `reopener-always-ahead.sh` makes the same calls in the same order as
 `numbered-outputs-end-job.sh`, from one process, and the two need different lengths. So no rule can save the sets of both, and only ending the common kind of job would protect the rare one.
 
 | Way to name the writer | Why not |

@@ -6,8 +6,9 @@ Script: review/second-set-stump-exit-0. A model that tested the clients found it
 
 **Cause.** With only one size known, a last set was excused unless it lacked seven eighths. Any other set was doubted if it lacked half.
 
-**Fix.** That exception is deleted.
+**Fix.** It is now excused only if it has at least a quarter. Deleting the exception was tried, and ended a healthy job of the tests with 70: `TestALastSetIsSavedAndExportedWhole`
+has a second set of 46%. One size says little about what is usual, so the limit is a compromise.
 
-**Test.** The script. `TestALastSetIsSavedAndExportedWhole` relied on the exception by chance, and now has a last set of three quarters of the first.
+**Test.** The script.
 
-**Cost.** A healthy job with two sets, of which the second is under half of the first, ends with 70 until `kedge unpin`.
+**Cost.** A healthy job with two sets, of which the second is under a quarter of the first, ends with 70 until `kedge unpin`. A second and last set that was given up later than that is still accepted.

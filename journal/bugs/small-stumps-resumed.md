@@ -1,27 +1,29 @@
-# Three stumps that each lacked little were resumed from
+# Three stumps that each lack little are resumed from
 
-Script: review/small-stumps-resumed. A model that checked the fixes to watched sets found it.
+Scripts in `test/bugs/review`: small-stumps-resumed, and its variants fifth-doubt-has-no-pin, growing-neighbour-excuses-stumps and unpin-blinds-the-launch, which are all open.
+The variants were written against the fix, so they now fail with `CONTROL=1` too.
+lammps-closing-text-unseen, small-exchange-stops-relaunch and stump-ends-at-section guard against the fix that was tried. Models that checked the fixes to watched sets found them.
 
-**How it showed.** Three sets in a row lacked a twentieth of their only file. The third was saved, and a relaunch started from it.
+**How it shows.** Three sets in a row lack a twentieth of their only file. The third is saved, and a relaunch starts from it. The checkpoint before
+is pinned, for the first four such cases.
 
-**Cause.** By sizes alone, these are the sets of a program that has lost a few particles for good. That program was given the benefit of the doubt.
+**Cause.** By sizes alone, these are the sets of a healthy program. LAMMPS writes them when it has lost a few atoms. GROMACS wrote seventeen files of 38,164 bytes and
+then seven of 37,708, all whole.
 
-**Fix.** The benefit now needs a fact. Without one, the loss leaves [a doubt](../sets-in-doubt.md), and the next launch stops with 70 until the user rolls back or unpins.
-The doubt ends by itself when the sets regain their size. Unlike a grave doubt, it does not keep the job from finishing with 0. These facts count:
+**The fix that was built, and undone.** Any lasting loss left a doubt, which stopped the next launch until the user unpinned. A file was excused if it ended in the same
+eight bytes as the last trusted one, and had them nowhere else. The script passed, but a model that tested the fix found seven faults within half an hour.
 
-- The file ends in the same eight bytes as in the last trusted set, and has them nowhere else. LAMMPS and OpenFOAM close their files with such a text. Such a set is saved at once.
-- Other files have gained what it lost.
-- Its sizes may have agreed by chance: other files vary by half of its loss, or only two sizes are known and it lost under 1%. Without this, 5 or more of the 600 generated programs were stopped.
+| Kind | What happened |
+|---|---|
+| Healthy jobs stopped after one crash | A file that falls back each January, and ranks that exchange 1% of their particles. LAMMPS too, whose files also begin with their closing text. |
+| A new wrong answer | A file that lacked its last section ended as the whole ones did, and was saved at once. |
+| The bug remained | After four pins, after an unpin during the launch, and beside a file that grows. |
 
-After four pins, a new doubt hangs on the last of them, so a program whose sizes swing cannot fill the store.
+Each could be patched. But healthy files that shrink are far commoner than three such stumps, and every one with no closing text would still need its user.
+The closing bytes also spared GROMACS a status of 70 when its last file is one of the shorter. That went with them, since it would accept a file that lacks a small section.
 
-| Not taken | Why |
+| Not built | Why |
 |---|---|
 | Relaunch from the trusted set, and take the same short sizes as proof | A limit on a file's size gives the same stumps again. The trusted set may be weeks old, and promise 4 lets only the user go back. |
 | Never save such sets | A program that has shrunk would run unprotected. |
 | Look for a full disk or quota | It may be free again by then, and programs give sets up for other reasons too. |
-
-**Tests.** The script, `TestSetsThatLackLittleAreInDoubtUntilWholeOnesCome` and `TestSetsThatShrinkALittleAreResumedFromOnlyIfTheyEndAsBefore`.
-
-**Cost.** A healthy program whose files shrink for good, and have no closing text, is stopped at its next launch unless its user has unpinned. Each inspection reads
-eight more bytes of each file, and one node reads a short file through once. Records gain `endings` and `slight`; a release that does not know them ignores them.

@@ -48,45 +48,6 @@ func TestSetsThatShrinkAreNotResumedFromUntilTheUserDecides(t *testing.T) {
 	}
 }
 
-// From step 3 on the sets lack a twentieth. Only a closing text shows that they were written to their ends.
-func TestSetsThatShrinkALittleAreResumedFromOnlyIfTheyEndAsBefore(t *testing.T) {
-	for name, c := range map[string]struct {
-		end    string
-		status int
-	}{"closed": {"the very end", 0}, "plain": {"", 70}} {
-		t.Run(name, func(t *testing.T) {
-			s := newScripted(t)
-			s.gates("one", "two", "next", "three")
-			const flags, report = "--watch DIR/r.{step}", `echo $KEDGE_RESTORED_STEP >seen`
-			j := s.run(flags, `
-				if [ $KEDGE_LAUNCH != 1 ]; then `+report+`; exit; fi
-				put() { { head -c $2 /dev/zero; printf '`+c.end+`'; } >r.$1; }
-				put 1 10000; put 2 10000; gate one; put 3 9500; gate two; put 4 9500; put 5 9500; gate next; put 6 9500; gate three; exit 1`)
-			s.awaitStep(j, 1)
-			s.open(j, "one")
-			s.awaitStep(j, 2)
-			s.open(j, "two")
-			if c.status == 0 {
-				s.awaitStep(j, 4)
-			} else {
-				j.awaitMessage("the set 3 is not saved")
-				j.awaitMessage("the set 4 is not saved")
-			}
-			s.open(j, "next")
-			s.awaitStep(j, 5)
-			s.open(j, "three")
-			if j.wantExit(c.status); c.status != 0 {
-				require.NoFileExists(t, s.path("seen"))
-				advice := regexp.MustCompile("`kedge unpin ([0-9]+)").FindStringSubmatch(j.said())
-				require.NotNil(t, advice, j.said())
-				testenv.Output(t, testenv.Command(t, localtest.Binary(t), "unpin", "--store", s.Store(), advice[1]))
-				s.run(flags, report).wantExit(0)
-			}
-			require.Equal(t, "5\n", s.read("seen"))
-		})
-	}
-}
-
 // As when a second phase begins to count its steps anew, and writes over the first one's files.
 func TestStepsThatBeginAgainAreNotCalledSaved(t *testing.T) {
 	s := newScripted(t)

@@ -208,7 +208,7 @@ func TestASlotThatTakesNoTurnsIsNamed(t *testing.T) {
 func TestALastSetIsSavedAndExportedWhole(t *testing.T) {
 	s := newScripted(t)
 	s.gates("named", "saved")
-	j := s.run("--ranks 2 --watch DIR/r.{step}", `: >r_2020-01-31; gate named; seq 200000 >r.1; seq 150000 >r.2; gate saved`)
+	j := s.run("--ranks 2 --watch DIR/r.{step}", `: >r_2020-01-31; gate named; seq 200000 >r.1; seq 100000 >r.2; gate saved`)
 	j.awaitMessage("r_2020-01-31")
 	s.open(j, "named")
 	s.awaitStep(j, 1)

@@ -99,9 +99,6 @@ func (s *sets) try(c *set, save func(*set) (objection, error)) (saved bool, err 
 	}
 	s.drop(c)
 	s.saved, s.passed, s.begun = c.step, row{}, 0
-	if !c.assumed {
-		s.assumed = 0
-	}
 	return true, nil
 }
 
@@ -129,6 +126,8 @@ func (s *sets) unfit(c *set, finished bool, now time.Time) objection {
 		return objection{why: why}
 	} else if s.amidSeries(c) {
 		return mayBeTile
+	} else if len(c.series)+1 < s.model.Series {
+		return fewTiles
 	} else if f := s.shape(c); s.passesOver(c, f) {
 		return objection{why: f.why, routine: c.between && s.model.Gap > 0 || s.isUnsealed(c) || s.isPremature(c)}
 	}
@@ -141,7 +140,7 @@ func (s *sets) shape(c *set) (f shortfall) {
 		return shortfall{why: "it has no " + s.seal + ", so it is no restart set", passes: math.MaxInt, grave: true, firm: true, final: true}
 	} else if s.isPremature(c) {
 		return shortfall{why: "it seems to hold only a function object's fields", passes: math.MaxInt}
-	} else if lacking := s.lacking(c); len(lacking) > 0 && s.model.inGraveDoubt() {
+	} else if lacking := s.lacking(c); len(lacking) > 0 && s.model.Doubt != "" {
 		return shortfall{why: "it has no " + lacking[0]}
 	} else if len(lacking) > 0 {
 		f = shortfall{why: "it has no " + lacking[0] + ", which the job's restart sets have", passes: 2 + 2*s.model.Gap, grave: true, firm: true, final: true}
@@ -187,22 +186,24 @@ func (s *sets) judge(c *set, sizes map[place]int64, run string) verdict {
 	if len(s.lacking(c)) > 0 {
 		known = s.shape(c)
 	}
-	note := func(why string) string {
-		text := fmt.Sprintf("the set %s of %s may be unfinished: %s", c.title(), run, why)
-		return strings.ToValidUTF8(text[:min(len(text), longestNote)], "")
-	}
-	f, next, hold := s.model.judge(c, sizes, known, note)
+	f, next, hold := s.model.judge(c, sizes, known)
 	if passed := s.passesOver(c, f); passed && (!c.last || f.final) {
 		return verdict{against: f.why}
 	} else if passed {
 		// No later set can settle it, and a rerun would write the same. So the user must.
-		f, next, hold = s.model.judge(c, sizes, shortfall{why: f.why, grave: true, firm: true}, note)
+		f, next, hold = s.model.judge(c, sizes, shortfall{why: f.why, grave: true, firm: true})
 	}
 	v := verdict{model: next}
 	if hold {
-		v.hold, v.model.Held = note(f.why), s.saved
+		note := fmt.Sprintf("the set %s of %s may be unfinished: %s", c.title(), run, f.why)
+		v.hold = strings.ToValidUTF8(note[:min(len(note), longestNote)], "")
 	}
-	v.model.Counted = s.isCounted(c)
+	if hold && f.grave {
+		v.model.Doubt, v.model.Held = v.hold, s.saved
+	}
+	if v.model.Counted = s.isCounted(c); !c.assumed {
+		v.model.Assumed = 0
+	}
 	return v
 }
 

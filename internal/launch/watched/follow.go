@@ -71,10 +71,8 @@ func (s *Session) finish(ctx context.Context) error {
 		return errcode.New(errcode.Unsafe, "the program exited with 0, but %s", notSaved(c))
 	} else if behind := s.sets.behind; len(behind) > 0 {
 		return errcode.New(errcode.Unsafe, "the program exited with 0, but %s", behind[len(behind)-1])
-	} else if s.sets.model.inGraveDoubt() {
-		if err := s.settleDoubt(ctx, "the program exited with 0, but its last set may be unfinished"); err != nil {
-			return err
-		}
+	} else if err := s.settleDoubt(ctx, "the program exited with 0, but its last set may be unfinished"); err != nil {
+		return err
 	}
 	if s.sayStrays(); s.sets.saved < 0 {
 		s.Say("the job wrote no set of " + strings.Join(s.Restart, ", ") + ", so it has no checkpoint")
@@ -180,16 +178,23 @@ func (s *Session) save(ctx context.Context, c *set, finished bool) (objection, e
 	if against.why != "" {
 		return against, nil
 	} else if isAssumed(before) && !s.sets.mayAssume(c) {
-		return lowestAssumed, nil
+		return lateAssumed, nil
 	}
 	files := make([][]slice, len(before))
 	for i, r := range before {
 		files[i] = slices.Clone(r.Files)
 	}
-	if err := s.findEnded(ctx, c, files); err != nil {
-		return objection{}, err
+	sizes := s.sizes(c.key, files)
+	for i, key := range s.sets.tiles(c) {
+		tile := s.sizes(key, files)
+		if len(tile) == 0 {
+			return fewTiles, nil
+		}
+		for at, bytes := range tile {
+			sizes[place{at.node, fmt.Sprint(at.part, ", tile ", i+1)}] = bytes
+		}
 	}
-	v := s.sets.judge(c, s.sizes(c.key, files), s.Run)
+	v := s.sets.judge(c, sizes, s.Run)
 	if v.against != "" {
 		return objection{why: v.against}, nil
 	}
@@ -217,7 +222,8 @@ func (s *Session) save(ctx context.Context, c *set, finished bool) (objection, e
 	if v.hold == "" && s.resumed == unreadSet && s.matcher.naming != byStep {
 		v.hold = "the job was not seen to read the set that it was given, so its next set may not continue that"
 	}
-	counted := v.model.Counted && !s.sets.model.Counted
+	counted := v.model.Counted && !v.model.Asked
+	v.model.Asked = v.model.Asked || counted
 	if counted && v.hold == "" && s.sets.saved >= 0 {
 		v.hold = "the next set's files may not belong together"
 	}
@@ -239,9 +245,7 @@ func (s *Session) save(ctx context.Context, c *set, finished bool) (objection, e
 	if counted {
 		s.Say(s.sets.mayBeMispaired() + ". The sets are saved, but a launch starts from one only once you have vouched for them with `kedge pin ID --note " + pairedNote + "`")
 	}
-	if v.hold != "" && v.hold == v.model.Doubt {
-		s.Say(v.hold + "; it is saved, and the checkpoint before it is pinned. If the smaller sets are whole, unpin that, or the next launch stops to ask")
-	} else if v.hold != "" {
+	if v.hold != "" {
 		s.Say(v.hold + "; it is saved, and the checkpoint before it is pinned")
 	}
 	return against, nil

@@ -88,13 +88,13 @@ func (m matcher) splits(path, label, head string) bool {
 
 // met takes the first file of each set. {time} matches all the numbers that follow each other, so it may take in a
 // tile's number, and then each tile would count as a set. No one name shows that, but tiles count up by one.
-// It returns the keys of the series so far, and whether the series before could be either tiles or parts of a year.
-func (l *labels) met(m matcher, n name, w write) (earlier []string, either bool) {
+// It returns the keys of the series so far, and the length of the series before if that could be either tiles or parts of a year.
+func (l *labels) met(m matcher, n name, w write) (earlier []string, unclear int) {
 	l.recent = append(l.recent[max(len(l.recent)-2*keptVersions, 0):], n.label)
 	pieces := lastNumber.FindStringSubmatch(n.label)
 	if m.naming != byTime || pieces == nil {
 		l.run = series{}
-		return nil, false
+		return nil, 0
 	}
 	head, separator, before := pieces[1], pieces[2], l.run
 	number, _ := strconv.Atoi(pieces[3]) // nine digits fit
@@ -115,14 +115,16 @@ func (l *labels) met(m matcher, n name, w write) (earlier []string, either bool)
 		even := pause <= 4*before.longest
 		calendar := even && slices.Contains([]int{12, 23, 28, 30, 31, 52, 53, 360, 364, 365, 366}, before.last)
 		again := separator == "." && head != before.head && number == before.first && before.last > before.first && before.last%10 != 9 && !calendar
-		either = again && even && isNext(before.head, head)
-		tiles = follows && pause < settleFor || again && !either
+		if again && even && isNext(before.head, head) {
+			unclear = len(before.keys)
+		}
+		tiles = follows && pause < settleFor || again && unclear == 0
 	}
 	if tiles || l.bursts.repeat(m, n.label, w) {
 		l.unclear = fmt.Sprintf("{time} takes %s from %s, whose last number seems to count the tiles of one set; write the pattern so that "+
 			"it leaves that number out, as in 'ocn.{time}.{rank}.nc' or 'ocn.{time}.????.nc', or else spell out the text that follows the time", n.label, w.Path)
 	}
-	return earlier, either
+	return earlier, unclear
 }
 
 func isNext(before, number string) bool {

@@ -117,17 +117,22 @@ func (l *lister) meet(path, key string) (isPast bool) {
 // sampledOfPast bounds the files of each past set that findRewritten looks at.
 const sampledOfPast = 16
 
-// findRewritten looks for past sets that the program has written after its newest. No event tells of that in
+// findRewritten looks for earlier sets that the program has written after its newest. No event tells of that in
 // a set's own directory, which is no longer followed, or of another node's doing.
 func (l *lister) findRewritten() {
-	since, looked := l.began.UnixNano(), map[string]int{}
+	since, newest, looked := l.began.UnixNano(), l.floor, map[string]int{}
 	for _, f := range l.found {
-		since = max(since, f.modifiedNs)
+		newest = max(newest, f.key)
+	}
+	for _, f := range l.found {
+		if f.key == newest {
+			since = max(since, f.modifiedNs)
+		}
 	}
 	for _, dir := range l.own {
 		err := walk(dir, func(path string, e fs.DirEntry) bool {
 			n, ok := l.parse(path)
-			if !ok || n.pointer || n.key >= l.floor || looked[n.key] == sampledOfPast {
+			if !ok || n.pointer || n.key >= newest || looked[n.key] == sampledOfPast {
 				return false
 			} else if !n.whole || e.IsDir() {
 				return true
@@ -136,7 +141,7 @@ func (l *lister) findRewritten() {
 			// A time far ahead is that of a file from elsewhere.
 			if at := stampOf(path).modifiedNs; at > since && time.Until(time.Unix(0, at)) < patience {
 				w := write{Path: path, Past: rewritten, ModifiedNs: at}
-				if bornAt(path) >= since {
+				if n.key >= l.floor || bornAt(path) >= since {
 					w.Past = repacked
 				}
 				l.writes = append(l.writes, w)

@@ -10,12 +10,11 @@ import (
 
 // model is what the job's sets are like. It tells a set that the program gave up half written, and went on from.
 // Sets may also shrink for good, and sizes do not tell the two apart. So the third such set in a row is
-// saved, but the checkpoint before it is held, and no launch starts from it while the doubt lasts.
+// saved, but the checkpoint before it is held, and a set that lacks much stays in doubt.
 type model struct {
 	habits
-	usual   history          // of the newest sets that were saved
-	trusted history          // of those before a doubt, while it lasts
-	endings map[place]ending // of the newest set that was in no doubt
+	usual   history // of the newest sets that were saved
+	trusted history // of those before a doubt, while it lasts
 }
 
 // habits is the part of a model that belongs to no one file. Each checkpoint carries it to the next launch.
@@ -26,12 +25,13 @@ type habits struct {
 	Known   int             `json:"known,omitempty"`   // how many of them it had written when the history began
 	Gap     int             `json:"gap,omitempty"`     // the most sets in a row that lacked one, before a set that did not
 	Holds   int             `json:"holds,omitempty"`   // for sets that lacked little
-	Held    int64           `json:"held,omitempty"`    // the step of the checkpoint that was last held
+	Held    int64           `json:"held,omitempty"`    // the step of the last trusted set, while there is a doubt
 	Doubt   string          `json:"doubt,omitempty"`   // the note of the pin that holds that set
-	Series  bool            `json:"series,omitempty"`  // sets whose labels count up by one may be the tiles of one
+	Assumed int             `json:"assumed,omitempty"` // sets in a row at which an output's length was only likely
+	Series  int             `json:"series,omitempty"`  // this many sets whose labels count up by one may be the tiles of one
 	Counted bool            `json:"counted,omitempty"` // the set's fixed names were paired by counting alone
 	Paired  bool            `json:"paired,omitempty"`  // the user has said that counting pairs them rightly
-	Slight  bool            `json:"slight,omitempty"`  // the sets in doubt lack little, so the job may finish with one
+	Asked   bool            `json:"asked,omitempty"`   // the log has asked about that, and the checkpoint before was held
 }
 
 // history has each part's sizes in a few sets, oldest first. A part goes back only as far as every set had it.
@@ -50,8 +50,7 @@ const (
 type shortfall struct {
 	why    string
 	passes int  // how many such sets in a row are passed over
-	unsure bool // a program must not be started from it unless the user says so
-	grave  bool // nor may the job finish with it
+	grave  bool // a program must not be started from it unless the user says so
 	firm   bool // it counts even against the last set of a program that has exited with 0
 	final  bool // that set is then not saved even in doubt
 }
@@ -60,7 +59,7 @@ func (f shortfall) worse(g shortfall) shortfall {
 	if f.why == "" || g.grave && !f.grave || g.grave == f.grave && g.passes > f.passes {
 		f.why = cmp.Or(g.why, f.why)
 	}
-	return shortfall{f.why, max(f.passes, g.passes), f.unsure || g.unsure, f.grave || g.grave, f.firm || g.firm, f.final || g.final}
+	return shortfall{f.why, max(f.passes, g.passes), f.grave || g.grave, f.firm || g.firm, f.final || g.final}
 }
 
 func (h history) with(sizes map[place]int64) history {
@@ -72,25 +71,24 @@ func (h history) with(sizes map[place]int64) history {
 	return next
 }
 
-func (h history) shortfall(c *set, sizes map[place]int64) (worst shortfall) {
-	var gained, lost, swing int64
+// shortfall lets other files' gains explain a loss only if the history is recent. Over many sets, plain growth would pass for a gain.
+func (h history) shortfall(c *set, sizes map[place]int64, recent bool) (worst shortfall) {
+	var gained, lost int64
 	depth, varies := 0, false
 	for at, old := range h {
-		depth, varies, swing = max(depth, len(old)), varies || !isSteady(old), max(swing, slices.Max(old)-slices.Min(old))
+		depth, varies = max(depth, len(old)), varies || !isSteady(old)
 		if bytes, ok := sizes[at]; ok {
 			gained, lost = gained+gain(old, bytes), lost+max(old[len(old)-1]-bytes, 0)
 		}
 	}
 	// Ranks that hand each other work have files that shrink, while others grow more than they did before.
-	moved := 2*gained > lost
+	moved := recent && 2*gained > lost
 	for at, old := range h {
 		bytes, ok := sizes[at]
 		if !ok {
 			worst = worst.worse(shortfall{why: "it has no " + at.part, passes: 2, grave: len(old) == depth && depth > 1, firm: true, final: true})
-		} else if f := shorter(old, bytes, moved, varies); f.passes > 0 && (f.grave || !c.ended[at]) {
-			least, _ := expect(old)
-			f.why = fmt.Sprintf("%s has %d bytes, and usually %d", c.files[at].path, bytes, least)
-			f.unsure = f.unsure && !mayBeChance(old, bytes, swing)
+		} else if f := shorter(old, bytes, moved, varies); f.passes > 0 {
+			f.why = fmt.Sprintf("%s has %d bytes, and usually %d", cmp.Or(c.files[at].path, at.part), bytes, old[len(old)-1])
 			worst = worst.worse(f)
 		}
 	}
@@ -113,16 +111,10 @@ func isSteady(sizes []int64) bool {
 	return slices.Max(sizes)-slices.Min(sizes) <= min(fewBytes, slices.Min(sizes)/8)
 }
 
-// mayBeChance reports whether a file may only seem steady. Others vary by as much as it has lost, or two sizes are all that speak against a tiny loss.
-func mayBeChance(old []int64, bytes, swing int64) bool {
-	loss := slices.Min(old) - bytes
-	return isSteady(old) && (loss <= 2*swing || len(old) == 2 && loss < bytes/100)
-}
-
 // expect returns the least size that a file's earlier ones lead one to expect, and how much they vary. Regular growth is no variation.
 func expect(old []int64) (least, spread int64) {
 	least, spread = slices.Min(old), slices.Max(old)-slices.Min(old)
-	if isSteady(old) {
+	if len(old) == 1 {
 		return least, spread
 	}
 	var fall int64
@@ -138,21 +130,29 @@ func expect(old []int64) (least, spread int64) {
 
 // shorter judges a file's size by how much its earlier ones differed. Among files that vary, a few sizes may agree by chance.
 func shorter(old []int64, bytes int64, moved, othersVary bool) shortfall {
-	least, spread := expect(old)
-	loss, few := least-bytes, min(fewBytes, least/8)
+	least := slices.Min(old)
+	loss, spread, few := least-bytes, slices.Max(old)-least, min(fewBytes, least/8)
 	switch {
 	case loss <= few:
 	case len(old) == 1 && loss > least/2 && !moved:
-		return shortfall{passes: 2, grave: true, firm: true, final: bytes == 0}
+		return shortfall{passes: 2, grave: true, firm: bytes < least/4, final: bytes == 0}
 	case len(old) == 1:
 		return shortfall{passes: 1}
 	case isSteady(old) && (!othersVary || len(old) >= keptSizes/2):
 		much := loss > least/8 && !moved
-		return shortfall{passes: 2, unsure: !moved, grave: much, firm: true, final: much}
-	case loss > min(max(4*spread, least/8), least/2):
-		return shortfall{passes: 2, unsure: !moved, grave: loss > least/2 && !moved, firm: !moved, final: bytes == 0}
+		return shortfall{passes: 2, grave: much, firm: true, final: much}
+	case isClearLoss(bytes, least, spread):
+		return shortfall{passes: 2, grave: loss > least/2 && !moved, firm: !moved, final: bytes == 0}
+	}
+	// A file may also grow for a model's year and then fall back, so this costs no more than two sets and a pin.
+	if grown, spread := expect(old); isClearLoss(bytes, grown, spread) && !isSteady(old) {
+		return shortfall{passes: 2}
 	}
 	return shortfall{}
+}
+
+func isClearLoss(bytes, usual, spread int64) bool {
+	return usual-bytes > min(max(4*spread, usual/8), usual/2)
 }
 
 // wrote notes that the program has written a part. One that is needed is required even if the job started without it.
@@ -174,45 +174,32 @@ func (m *model) required() []string {
 
 // judge says what speaks against saving a set, and what the model is once it has been saved all the same.
 // With hold, the checkpoint before it must then be pinned.
-func (m model) judge(c *set, sizes map[place]int64, known shortfall, note func(why string) string) (f shortfall, next model, hold bool) {
+func (m model) judge(c *set, sizes map[place]int64, known shortfall) (f shortfall, next model, hold bool) {
 	if required := len(m.required()); required > m.Known && known.why == "" {
 		// The sets so far lacked what the program needs to start.
 		m.Known, m.usual = required, nil
 	}
-	if still := m.trusted.shortfall(c, sizes); m.Doubt != "" && !still.grave && known.why == "" {
-		if !still.unsure {
-			m.usual, m.trusted, m.Doubt, m.Slight = m.trusted, nil, "", false
-		} else if !m.Slight {
-			m.usual, m.Slight = nil, true
-		}
+	if m.Doubt != "" && !m.trusted.shortfall(c, sizes, false).grave && known.why == "" {
+		m.usual, m.trusted, m.Doubt = m.trusted, nil, ""
 	}
-	f = known.worse(m.usual.shortfall(c, sizes))
+	f = known.worse(m.usual.shortfall(c, sizes, true))
+	f.grave = f.grave && (f.firm || !c.last)
 	switch {
 	case f.grave && m.usual != nil:
 		if m.trusted == nil {
 			m.trusted = m.usual
 		}
-		m.usual, m.Doubt, m.Slight, hold = nil, note(f.why), false, true
-	case f.passes > 1 && m.usual != nil && m.Doubt == "":
-		// Past the limit, the last of the earlier pins stands for this doubt too.
-		if hold = m.Holds < maxHolds; hold {
-			m.Holds++
-		}
-		if f.unsure {
-			m.trusted, m.Doubt, m.Slight = m.usual, note(f.why), true
-		}
+		m.usual, hold = nil, true
+	case f.passes > 1 && m.usual != nil && m.Holds < maxHolds:
+		m.Holds, hold = m.Holds+1, true
 	}
-	if m.usual = m.usual.with(sizes); m.Doubt == "" {
-		m.endings = c.endings
-	}
+	m.usual = m.usual.with(sizes)
 	return f, m, hold
 }
 
-func (h habits) inGraveDoubt() bool { return h.Doubt != "" && !h.Slight }
-
 // vouch ends a doubt, on the user's word.
 func (m *model) vouch() {
-	m.habits, m.trusted = habits{Holds: max(m.Holds-1, 0), Series: m.Series, Counted: m.Counted, Paired: m.Paired}, nil
+	m.habits, m.trusted = habits{Holds: m.Holds, Assumed: m.Assumed, Series: m.Series, Asked: m.Asked, Counted: m.Counted, Paired: m.Paired}, nil
 }
 
 // remembered is a node's share of a model, as its record has it. Only the first node's has Habits and Read.
@@ -221,22 +208,18 @@ type remembered struct {
 	Read    bool               `json:"read,omitempty"` // the launch was seen to read the set that it was given
 	Usual   map[string][]int64 `json:"usual,omitempty"`
 	Trusted map[string][]int64 `json:"trusted,omitempty"`
-	Endings map[string]ending  `json:"endings,omitempty"`
 }
 
 func (m model) shares(nodes int) []remembered {
 	shares := make([]remembered, nodes)
 	for i := range shares {
-		shares[i] = remembered{Usual: map[string][]int64{}, Trusted: map[string][]int64{}, Endings: map[string]ending{}}
+		shares[i] = remembered{Usual: map[string][]int64{}, Trusted: map[string][]int64{}}
 	}
 	for at, sizes := range m.usual {
 		shares[at.node].Usual[at.part] = sizes
 	}
 	for at, sizes := range m.trusted {
 		shares[at.node].Trusted[at.part] = sizes
-	}
-	for at, last := range m.endings {
-		shares[at.node].Endings[at.part] = last
 	}
 	shares[0].Habits = m.habits
 	shares[0].Habits.Start = maps.Clone(m.Start) // orders are sent while writes are heard
@@ -245,7 +228,7 @@ func (m model) shares(nodes int) []remembered {
 
 // recall joins the shares. It also takes the set's sizes, since earlier releases kept no model.
 func recall(shares []remembered, sizes map[place]int64) model {
-	m := model{habits: shares[0].Habits, usual: history{}, endings: map[place]ending{}}
+	m := model{habits: shares[0].Habits, usual: history{}}
 	if m.Doubt != "" {
 		m.trusted = history{}
 	}
@@ -254,9 +237,6 @@ func recall(shares []remembered, sizes map[place]int64) model {
 			if len(old) > 0 {
 				m.usual[place{node, part}] = old
 			}
-		}
-		for part, last := range share.Endings {
-			m.endings[place{node, part}] = last
 		}
 		for part, old := range share.Trusted {
 			if len(old) > 0 && m.trusted != nil {

@@ -3,8 +3,6 @@ package watched
 import (
 	"fmt"
 	"math/rand/v2"
-	"strconv"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,38 +37,29 @@ func TestOneWholeSetIsEnoughToDoubtStumps(t *testing.T) {
 	require.NotEmpty(t, doubtAfter(t, 4, 1, func(step, _ int) int64 { return map[bool]int64{true: 1_000_000, false: 300_000}[step == 1] }))
 }
 
-func TestSetsThatLackLittleAreInDoubtUntilWholeOnesCome(t *testing.T) {
-	for story, doubted := range map[string]bool{
-		"99 99 95 95":                                 false,
-		"99 99 95 95 95":                              true,
-		"99 99 95 94 93 93 93 93 93 93":               true,
-		"99 99 95 95 95 99":                           false,
-		"99 99 10 10 10 95 95 95":                     true,
-		"30 40 50 60 70 80 50 50 50":                  true,
-		"30 41 40 62 70 80 30 30 30":                  true,
-		"50 60 70 30 30 30":                           true,
-		"30 40 50 60 70 80 78 76 74":                  false,
-		"40 70 50 80 45 50 42":                        false,
-		"90 94 92 60 60 60":                           true,
-		"99 97 98 96 95 94":                           false,
-		strings.Repeat("99 99 95 95 95 ", maxHolds+2): true,
+func TestAFallFromAGrownSizeIsPassedOverAndStopsNothing(t *testing.T) {
+	for _, c := range []struct {
+		sizes []int64
+		saved int64 // before the program exits
+	}{
+		{[]int64{30, 40, 50, 60, 70, 80, 50}, 6},
+		{[]int64{30, 41, 40, 62, 70, 80, 30}, 6},
+		{[]int64{50, 60, 70, 30}, 3},
+		{[]int64{30, 40, 50, 60, 70, 80, 30, 40, 50}, 9},
+		{[]int64{30, 40, 50, 60, 70, 80, 78}, 7},
+		{[]int64{40, 70, 50, 80, 45}, 5},
 	} {
-		sizes := strings.Fields(story + " 0")
-		doubt := doubtAfter(t, len(sizes)-1, 1, func(step, _ int) int64 {
-			thousands, _ := strconv.ParseInt(sizes[step-1], 10, 64)
-			return 1000 * thousands
-		})
-		require.Equal(t, doubted, doubt != "", story)
-	}
-}
-
-func TestOnlyBytesThatComeOnceMarkAnEnd(t *testing.T) {
-	const mark = "the end\n"
-	for _, length := range []int{1, 1<<20 - 9, 1<<20 - 8, 1<<20 - 3, 1 << 20, 2<<20 + 5} {
-		body := strings.Repeat("x", length)
-		for text, once := range map[string]bool{body + mark: true, body + mark + body + mark: false, body + "xxxxxxxx": false} {
-			require.Equal(t, once, endsOnce(strings.NewReader(text), int64(len(text))), length)
+		s, bytes := setsOf(t, "r.{step}"), map[string]int64{}
+		for i, size := range append(c.sizes, c.sizes[len(c.sizes)-1]) {
+			path := fmt.Sprint("r.", i+1)
+			bytes[path] = 1000 * size
+			s.tell(write{Path: path, Listing: i})
+			saveNewest(s, bytes, false)
 		}
+		require.Equal(t, c.saved, s.saved, c.sizes)
+		saveNewest(s, bytes, true)
+		require.Nil(t, s.unsaved(), c.sizes)
+		require.Empty(t, s.model.Doubt, c.sizes)
 	}
 }
 

@@ -112,6 +112,8 @@ func (p *program) look(finished bool) {
 			require.True(p, p.held[p.trusted], "the stump %d has displaced the whole set %d", step, p.trusted)
 			require.NotEmpty(p, v.model.Doubt, "a relaunch would start from the stump %d", step)
 			require.Equal(p, 1, p.period, "the set %d has no restart files", step)
+		} else {
+			require.Empty(p, v.model.required(), "the set %d lacks what the program is known to write, or a launch from it would not say so", step)
 		}
 	})
 }

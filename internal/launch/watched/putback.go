@@ -167,7 +167,7 @@ func (w *watcher) prepare(o order) (r report, err error) {
 	aside := asidePrefix + time.Now().Format("20060102-150405.000")
 	for dir, paths := range stale {
 		if len(paths) > 0 {
-			r.Notes = append(r.Notes, fmt.Sprintf("moved what the job does not resume from to %s", filepath.Join(dir, aside)))
+			r.Cleared, r.Notes = true, append(r.Notes, fmt.Sprintf("moved what the job does not resume from to %s", filepath.Join(dir, aside)))
 		}
 		if err = cmp.Or(err, w.move(dir, paths, aside), w.checkCurrent()); err == nil && first[dir] != nil {
 			err = w.putPointersBack(first[dir])

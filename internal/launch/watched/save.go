@@ -95,9 +95,7 @@ func (w *watcher) examine(path string) (s slice, err error) {
 	}
 	defer f.Close()
 	if info.Mode().IsRegular() {
-		s = describe(path, info)
-		s.Ending = endingOf(f, s.Bytes)
-		return s, nil
+		return describe(path, info), nil
 	} else if s, err = readWhole(path); err != nil {
 		return s, fmt.Errorf("%s is neither a file nor a link", path)
 	}

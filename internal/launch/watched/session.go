@@ -250,9 +250,13 @@ func (s *Session) putBack(ctx context.Context, fetched []report) error {
 			}
 		}
 	}
-	_, err := s.ask(ctx, func(i int) order {
+	prepared, err := s.ask(ctx, func(i int) order {
 		return order{Verb: prepare, Shared: s.shared, Paths: sorted(inPlace[i]), Slices: toMake[i]}
 	})
+	// No record has counted that launch's sets, and this one may be as short.
+	if s.sets.saved < 0 && slices.ContainsFunc(prepared, func(r report) bool { return r.Cleared }) {
+		s.sets.model.Assumed = assumedRow
+	}
 	if err != nil || len(differs) == 0 {
 		return err
 	}

@@ -41,9 +41,7 @@ type set struct {
 	series     []string // the keys of the sets before it whose labels count up to its own
 	beganNs    int64    // by its first file's clock
 	files      map[place]written
-	endings    map[place]ending
-	ended      map[place]bool // files that look short, but were written to their ends
-	version    int            // rises with every write
+	version    int // rises with every write
 	proven     bool
 	between    bool        // it lacks a required part
 	doubted    bool        // it was passed over, since it looks unfinished
@@ -72,7 +70,6 @@ type sets struct {
 	renames             map[string]int // to each fixed name, less the changes that were seen in it
 	model               model
 	begun               int    // sets since the last save
-	assumed             int    // sets with a length that is only likely, since one was saved that had none
 	passed              row    // of the sets that are no longer open
 	numbered, lastWhole int    // the numbers of the newest set, and of the newest that had all required parts
 	seal                string // the end of the name of a file that each restart set has, if one is known
@@ -96,6 +93,11 @@ func (s *sets) note(node int, n name, w write) {
 		s.pointers[at] = all[max(len(all)-keptVersions, 0):]
 	case s.naming == byRename && !w.Renamed:
 		s.renames[w.Path]--
+	case w.Past == repacked && n.key >= s.floor:
+		if s.newest() != nil && n.key < s.newest().key && s.model.usual[at] != nil {
+			s.wentBack(n.label, w)
+		}
+		return
 	case !s.naming.reused() && n.key <= s.floor:
 		if n.key < s.floor && s.writes == 0 && w.Past == notPast {
 			s.rewound = w.Path
@@ -146,7 +148,7 @@ func (s *sets) setFor(at place, n name, w write) *set {
 	} else if !found {
 		s.begun, s.numbered = s.begun+1, s.numbered+1
 		series, unclear := s.met(s.matcher, n, w)
-		s.model.Series = s.model.Series || unclear
+		s.model.Series = cmp.Or(s.model.Series, unclear)
 		s.open = slices.Insert(s.open, i, &set{number: s.numbered, label: n.label, key: n.key, series: series, seen: time.Now(), beganNs: w.ModifiedNs, files: map[place]written{}})
 		for j, c := range s.open[i:] {
 			c.step = s.base + int64(i+j) + 1

@@ -284,7 +284,7 @@ type extent struct {
 	Replaced  bool // since the set
 	Bytes     int64
 	Doubt     doubt
-	Assumed   bool // Bytes is right if the node's lowest rank is the writer
+	Assumed   bool // Bytes is right if a late rank is the writer
 	live      bool // it was open then, or has been written to since
 }
 

@@ -106,8 +106,6 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 		return w.observe(ctx, o.Key, o.Paths)
 	case inspect:
 		return w.inspect(o)
-	case search:
-		r.Ended = where(o.Paths, w.endsOnce)
 	case stage:
 		return w.stage(o.Slices)
 	case commit:

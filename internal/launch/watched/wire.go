@@ -27,7 +27,6 @@ const (
 	publish             // give those files their names
 	observe             // start to watch
 	inspect             // say what speaks against a set
-	search              // find those of its files whose last bytes come only once
 	stage               // copy slices of it
 	commit              // save what was staged
 	discard             // or drop it
@@ -47,7 +46,7 @@ type order struct {
 	Step     int64            // commit
 	Finished bool             // flush: the program has exited
 	Slices   []slice          // stage: to copy; prepare and publish: one of each file to put back
-	Paths    []string         // sorted. prepare: files that are in place; fill: that are not; observe: restored ones; inspect and search: the set's
+	Paths    []string         // sorted. prepare: files that are in place; fill: that are not; observe: restored ones; inspect: the set's
 	Lengths  map[string]int64 // inspect, the second time: of the outputs in this node's care
 }
 
@@ -72,13 +71,14 @@ type report struct {
 	Saved     *record  // fetch: nil if the job has no checkpoint
 	Differing []string // fetch: files that are not in place as they were saved
 
+	Cleared bool // prepare: an earlier launch's sets were moved aside
+
 	Against string            // inspect, stage and commit: why the set cannot be saved now
 	Passing bool              // that may pass with no further write
 	Outage  bool              // it is Kedge's own trouble, and says nothing of later sets
 	Read    bool              // flush: a restored file has been read on its node
 	Start   []string          // observe: the files of the newest set that is there
 	Files   []slice           // inspect: those that it was asked about, whole
-	Ended   []string          // search
 	Outputs map[string]int64  // observe and inspect: the sizes of those in its care
 	Extents map[string]extent // inspect: of the outputs that its node has written to
 }
@@ -116,7 +116,6 @@ type slice struct {
 	Shared     bool        `json:"shared"`
 	Mode       fs.FileMode `json:"mode"`
 	ModifiedNs int64       `json:"modified_ns"`
-	Ending     ending      `json:"-"` // of the whole file
 	Text       string      `json:"-"` // all that a pointer or a link holds
 }
 

@@ -17,7 +17,7 @@ import (
 // The kernel's events do not name the writer.
 
 // writerJoined returns the event up to which whatever was written to an output is sure to belong to a set's step.
-// What was written up to likely belongs to it if the node's lowest rank is the writer.
+// What was written up to likely belongs to it if a late rank is the writer.
 func (t *timeline) writerJoined(path string, s *span) (sure, likely int) {
 	began := map[int]int{}
 	for rank, at := range s.ranks {
@@ -31,8 +31,7 @@ func (t *timeline) writerJoined(path string, s *span) (sure, likely int) {
 		return at, at
 	}
 	// Nobody can be at a later step until some rank has written all of its part.
-	sure = min(s.joined, slices.Min(slices.Collect(maps.Values(s.left))))
-	return sure, max(sure, began[slices.Min(slices.Collect(maps.Keys(began)))])
+	return min(s.joined, slices.Min(slices.Collect(maps.Values(s.left)))), s.joined
 }
 
 // namedRankBegan knows the writer where every rank has an output, and their names differ only in its number.
@@ -94,13 +93,13 @@ func byRank(processes []string) map[int][]string {
 // assumedRow is the first of the sets in a row that may be saved with a length that is only likely.
 const assumedRow = 3
 
-var lowestAssumed = objection{why: "an output grew after one rank had written its part of the set, and before the lowest rank had begun", routine: true}
+var lateAssumed = objection{why: "an output grew after one rank had written its part of the set, and before another had begun, so it may have the next step", routine: true}
 
-// mayAssume reports whether the lowest rank has been late often enough to be taken for an output's writer. The sets of
-// a program in which it always is would otherwise never be saved. A rank that is ahead now and then costs only those sets.
+// mayAssume reports whether an output has grown so often before the last rank began that a late rank is taken for its writer. The sets of
+// a program whose writer is always late would otherwise never be saved. A rank that is ahead now and then costs only those sets.
 func (s *sets) mayAssume(c *set) bool {
 	if !c.assumed {
-		c.assumed, s.assumed = true, s.assumed+1
+		c.assumed, s.model.Assumed = true, s.model.Assumed+1
 	}
-	return s.assumed >= assumedRow || c.last
+	return s.model.Assumed >= assumedRow || c.last
 }

@@ -17,13 +17,13 @@ func TestAnOutputMayGrowOnlyUntilItsWriterCouldBeAhead(t *testing.T) {
 		"log 0 0 1 1":     {nil, "known"},
 		"0 log 1 0 1":     {nil, "known"},
 		"1 log 0 0 1":     {nil, "known"},
-		"0 0 log 1 1":     {nil, "unknown"},
-		"0 0 2 log 1 1 2": {[]int{0, 1, 2}, "unknown"},
+		"0 0 log 1 1":     {nil, "assumed"},
+		"0 0 2 log 1 1 2": {[]int{0, 1, 2}, "assumed"},
 		"1 1 log 0 0":     {nil, "assumed"},
 		"1 1 log 0 2 0 2": {[]int{0}, "known"},
 		"1 1 log 2 0 0 2": {[]int{1}, "unknown"},
 		"0 0 log 2 2 1 1": {[]int{2}, "known"},
-		"1 1 log 3 3":     {[]int{3}, "unknown"}, // the files are not numbered as the ranks are
+		"1 1 log 3 3":     {[]int{3}, "assumed"}, // the files are not numbered as the ranks are
 		"0 1 log 0 1":     {nil, "unknown"},
 	} {
 		line := newTimeline()

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Of two watched ranks on one node, rank 1 opens a log anew for each line. At every set it has written its file, and logged the next step, just before rank 0 begins.
-# Wrong: from the third set on, Kedge takes rank 0 for the writer, so the next step stays in the log after a restore.
+# Wrong: from the third set on, Kedge takes the late rank 0 for the writer, so the next step stays in the log after a restore.
 # Right (R12, P14c): each step once, or a refusal. With CONTROL=1 rank 1 is ahead at every second set only.
 . "$(dirname "$0")/one-machine.sh"
 cat >model.py <<'M'
