@@ -11,7 +11,8 @@ Letting the lease lapse would have had two idle halves take turns for as long as
 
 The first version went by any rank. A model that tested it showed, with `core/idle-half-yields-to-dead-run`, that the hung ranks of a dead run then took the store from the half where the job was launched again.
 A run now makes an agent claim only until a leader has taken it up, and only a whole run keeps the lease.
+`core/half-keeps-the-lease-later` then showed that the leader soon forgot the other half, and so was no half any more. It now forgets nobody while it is an idle half.
 
 **Tests.** The scripts.
 
-**Cost.** One new field in the lease. Only a new run makes an agent claim, so commands on the half without the leader still wait.
+**Cost.** One new field in the lease. If just half of the nodes die between runs, they count as members until the next run is whole, which may wait `--restore-wait` for them. Only a new run makes an agent claim, so commands on the half without the leader still wait.

@@ -32,11 +32,12 @@ func EndEpoch(entry *pb.Ledger, last uint64) {
 	}
 }
 
-// TakeEpochIn lets a log that is behind its own data believe the whole epoch of a manifest, as the nodes are no older than the data.
+// TakeEpochIn lets a log that is behind its own data believe the epoch of a manifest, as far as that manifest.
 func TakeEpochIn(entry *pb.Ledger, record *pb.Record) {
 	ListOldEpochs(entry)
-	if Foreign(entry, record) || len(entry.Epochs) > 0 && record.LogEntry > entry.Number {
-		entry.Epochs = append(entry.Epochs, &pb.Epoch{Number: EpochOf(record.Id), Nonce: record.EpochNonce})
+	reaches := func(e *pb.Epoch) bool { return e.Nonce == record.EpochNonce && e.LastEntry >= record.LogEntry }
+	if Foreign(entry, record) || len(entry.Epochs) > 0 && record.LogEntry > entry.Number && !slices.ContainsFunc(entry.Epochs, reaches) {
+		entry.Epochs = append(entry.Epochs, &pb.Epoch{Number: EpochOf(record.Id), Nonce: record.EpochNonce, LastEntry: record.LogEntry})
 	}
 }
 

@@ -253,7 +253,7 @@ func (c *Coordinator) gathered() bool {
 // forgetAbsent drops members that stay away once nothing waits for their copies.
 // Until the store log knows that this epoch has saved, they may hold a newer checkpoint than it knows of.
 func (c *Coordinator) forgetAbsent() {
-	if !c.cat.HasSaved || !c.anyAbsent() || c.local == nil || c.leavesUnstored() {
+	if !c.cat.HasSaved || !c.anyAbsent() || c.local == nil || c.leavesUnstored() || c.idleHalf() {
 		return
 	}
 	newest, _ := c.cat.Choose(c.whole)
