@@ -13,6 +13,6 @@ An agent that is still in that very epoch, by its number and nonce, and in anoth
 **Test.** The script.
 
 **What remains, and why.** Nodes that reach neither the store nor their successor see exactly what they would see in an outage of the store, in which they must save. A lease would stop them in both cases, so it was not built.
-The same holds between their waking and the arrival of the word, and if the successor has ended by then. Nothing that they save becomes durable, or is restored.
+The same holds between their waking and the arrival of the word, if the successor has ended by then, and behind a firewall that refuses it as a dead agent would. Nothing that they save becomes durable, or is restored.
 
 **Cost.** One new kind of link. A new leader reads up to eight small files, and opens a connection to each old voter. It knocks on the beat at one whose host stays silent. Agents of earlier releases cannot be told.

@@ -7,10 +7,11 @@ step 11 was restored, or, if only word of it was left, step 20 was passed over a
 
 **Cause.** The save was withheld, but the nodes were still given its gap, and a later epoch believed that gap, and the record's, at any time.
 
-**Fix.** Nodes are not given a gap that waits for the store. A record is passed over itself if it has a gap that the store log lacks, and that covers the newest durable checkpoint.
+**Fix.** Nodes are not given a gap that waits for the store. A record is passed over itself if it has a gap that the store log lacks, and that covers the newest durable checkpoint, or the one that the latest run has restored.
 The records of earlier releases are exempt, since those reported such saves.
 
-**Tests.** The scripts, `TestASaveThatNobodyHeardOfDoesNotDisplaceWhatHasBecomeDurableSince` and `TestASaveThatNobodyHeardOfAndThatIsGonePassesNothingOver`.
+**Tests.** The scripts, `TestASaveThatNobodyHeardOfDoesNotDisplaceWhatARunHasRestoredSince`, `TestASaveThatNobodyHeardOfDoesNotDisplaceWhatHasBecomeDurableSince` and `TestASaveThatNobodyHeardOfAndThatIsGonePassesNothingOver`.
 The last replaces a test from the time when such a save was reported, which demanded that its gap outlive it. `TestNodesKeepNoticesUnderTheirEpoch` now has the nodes keep a pin.
+The simulation checks that no client had heard of a checkpoint that is passed over in this way.
 
 **Cost.** None.

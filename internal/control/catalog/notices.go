@@ -144,12 +144,12 @@ func (c Catalog) OfRollback(g *pb.Gap) bool {
 	return g.Command != 0 || k != nil && IsRollback(k)
 }
 
-// Refuted reports whether k goes back behind the newest durable checkpoint, though the store log lacks its gap. Then nobody
+// Refuted reports whether k goes back behind the newest durable checkpoint or what the run has restored, though the store log lacks its gap. Then nobody
 // has heard of k, or the store is a backup from before it. Release 0.3.0, whose records have no nonce, did not wait for the log.
 func (c Catalog) Refuted(k *pb.Checkpoint) bool {
 	inStore := IsRollback(k) && k.ViaStore // it lacks only its log entry
 	return k.Record.EpochNonce != 0 && !inStore && slices.ContainsFunc(k.Record.Gaps, func(g *pb.Gap) bool {
-		return g.After < c.Next.Floor && c.Next.Floor < g.Before && !hasGap(c.Next.Notices(), g)
+		return (g.Holds(c.Next.Floor) || g.Holds(c.Run.GetRestored())) && !hasGap(c.Next.Notices(), g)
 	})
 }
 

@@ -116,6 +116,26 @@ func TestASaveThatNobodyHeardOfDoesNotDisplaceWhatHasBecomeDurableSince(t *testi
 	require.Equal(t, durable, choice.Id)
 }
 
+func TestASaveThatNobodyHeardOfDoesNotDisplaceWhatARunHasRestoredSince(t *testing.T) {
+	s, run := fallenBack(t, false)
+	restored := s.c.cat.LastId
+	s.save(run, 0, 1)
+	all := s.ups
+	s.ups, all[0].Report.Runs = slices.Clone(all[3:]), nil
+	s.restart()
+	s.c.recover = true
+	_, choice := s.resume("run3")
+	require.Equal(t, restored, choice.Id)
+	for _, up := range all[:3] {
+		up.Inherited = []*pb.Record{s.records[restored+1]}
+		s.ups = append(s.ups, up)
+		s.c.Connect(uint64(len(s.ups)), proto.CloneOf(up), s.now)
+	}
+	s.pass(5 * time.Second)
+	_, choice = s.resume("run4")
+	require.Equal(t, restored, choice.Id)
+}
+
 func TestARollbackHoldsRestoresUpUntilTheStoreHasIt(t *testing.T) {
 	s := newStory(t)
 	s.claim("first", "a", "b", "c")

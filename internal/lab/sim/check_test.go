@@ -90,7 +90,7 @@ func (w *world) checkEntry(g *group, entry *pb.Entry) {
 		w.wentOnFrom(w.fact(id))
 	}
 	for _, gap := range entry.GetNotices().GetGaps() {
-		w.wentOnFrom(w.fact(gap.Before))
+		w.checkGap(gap)
 	}
 	record := entry.GetCommit().GetRecord()
 	if record == nil {

@@ -31,7 +31,7 @@ func (c *Console) Recover(ctx context.Context) error {
 	}
 	if salvaged {
 		c.remark("the store's log was damaged or did not match its checkpoints, and is rebuilt from their manifests. Nothing was deleted. " +
-			"Any pin, unpin, reset or `kedge keep` in the part that is gone must be given again; unpin what is `found by kedge recover` once you do not need it")
+			"Any pin, unpin, rollback, reset or `kedge keep` in the part that is gone must be given again; unpin what is `found by kedge recover` once you do not need it")
 		if after, err := ledger.Read(limited, c.client.Store()); err == nil && after.Floor < before.GetFloor() {
 			c.remark("checkpoint %d was the newest durable one, but its files are not in the store, so the job may resume from an older one. "+
 				"If they are still being copied, let that finish and run `kedge recover` again", before.Floor)
