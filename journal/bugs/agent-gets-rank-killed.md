@@ -11,7 +11,7 @@ buffer is one of the checkpoint's two domains. The mistake was made earlier, whe
 **Fix.** A node does not list a bundle of over 32 MiB until it has left the buffer. Until then the checkpoint is open, and is skipped if the ranks need
 the memory. That needs no other node. The node lists the bundle sooner in two cases:
 
-- Its disk is sick or full, so that waiting would stop all saving.
+- Its disk is sick, full or [too slow](slow-disk-holds-save.md), so that waiting would stop all saving.
 - Peers can [take the copy over](squeeze-leaves-one-copy.md), and the job has at least the bundle's size left. With less, the next snapshot
   would have had to wait for the disk anyway, so the wait costs no checkpoint.
 

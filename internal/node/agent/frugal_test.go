@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -11,16 +13,17 @@ import (
 )
 
 // Two nodes are each other's only partner, and the sick one has no --memory.
-func TestASickNodeKeepsToThreeTimesItsState(t *testing.T) {
-	const bytes = 80 << 20
+func TestASickNodeHoldsOneCheckpointAtATime(t *testing.T) {
+	const bytes = 40 << 20
 	s, data := newSite(t), state(1, bytes)
 	roomy := func(c *Config) { c.Memory = 0 }
 	sick, well := s.start("sick", roomy), s.start("well", roomy)
+	dirs, _ := filepath.Glob(filepath.Join(sick.config.Dir, "*", "bundles"))
 	sick.breakDisk(t)
 	ranks := map[*node]snapshot.Rank{sick: sick.open(t, "run", 0, 2), well: well.open(t, "run", 1, 2)}
-	obey := func(o *pb.Outcome, drop, stored []uint64) {
+	obey := func(o *pb.Outcome, stored []uint64) {
 		for n, partner := range map[*node]*node{sick: well, well: sick} {
-			n.Obey(&pb.Orders{Partners: peers(partner), Runs: outcome("run", o), Drop: drop, Dispensable: stored})
+			n.Obey(&pb.Orders{Partners: peers(partner), Runs: outcome("run", o), Dispensable: stored})
 		}
 	}
 	call := func(seq uint64, required bool) (bundles []uint64) {
@@ -40,24 +43,28 @@ func TestASickNodeKeepsToThreeTimesItsState(t *testing.T) {
 			well.until(t, "a synced copy", holds(id, true))
 			sick.until(t, "a copy", holds(id, false))
 		}
-		obey(&pb.Outcome{Seq: seq, Step: 10 * int64(seq), Id: seq}, nil, nil)
+		obey(&pb.Outcome{Seq: seq, Step: 10 * int64(seq), Id: seq}, nil)
 		return bundles
 	}
-	obey(&pb.Outcome{}, nil, nil)
-	first := save(1, false)
-	sick.until(t, "a free buffer", func(*pb.Report) bool { return sick.held.Get(first[0]).Own == nil })
+	obey(&pb.Outcome{}, nil)
+	save(1, false)
 
-	second := call(2, false)
-	r := well.until(t, "a skip or a copy", func(r *pb.Report) bool {
-		return r.Runs[0].Attempts[0].Skip != nil || holds(second[1], false)(sick.Report())
-	})
-	require.LessOrEqual(t, sick.Report().Usage.MemoryUsed, int64(3.25*bytes))
-	skip := r.Runs[0].Attempts[0].Skip
+	if c, err := ranks[sick].Begin(timeout(t), request(2, bytes)); err == nil {
+		fill(c, data)
+	}
+	skip := sick.skip(t)
 	assert.Contains(t, skip.Detail, "--memory")
 	assert.Equal(t, pb.Skip_NONE, skip.Shortage, "the leader would save through the store for the rest of the run")
+	obey(&pb.Outcome{Seq: 2, Step: 20, Skip: skip}, nil)
 
-	obey(&pb.Outcome{Seq: 2, Step: 20, Skip: skip}, second, first)
-	sick.until(t, "room, once the store has the first", func(r *pb.Report) bool { return len(r.Holdings) == 0 })
-	save(3, false)
-	save(4, true)
+	// The first is never drained, and must not stand in the way once the store has a later one.
+	third := save(3, true)
+	obey(&pb.Outcome{Seq: 3, Step: 30, Id: 3, Durable: true}, third)
+	sick.until(t, "room, once the store has the third", func(r *pb.Report) bool { return !holds(third[0], false)(r) && !holds(third[1], false)(r) })
+	fourth := save(4, false)
+
+	// Nor may the store be waited for once the disk is well.
+	require.NoError(t, os.Remove(dirs[0]))
+	sick.until(t, "a synced copy", holds(fourth[0], true))
+	save(5, false)
 }

@@ -43,8 +43,10 @@ func (o *Own) run() {
 	// The save may push out an older checkpoint, whose memory this one then gets.
 	for o.moved == nil && set.Await(o.ctx, func() bool { return o.diskErr != nil && (o.settled() || o.hurried) }) == nil && !o.GivenUp() {
 		stays := !o.betterAway()
+		// The newest copy needs no memory of its own while later calls are skipped, and from here it goes on trying the disk.
+		waits := !o.Followed && set.LacksDisk(o.index.Bytes())
 		set.Unlock()
-		if !stays || o.keep() != nil {
+		if !stays || waits || o.keep() != nil {
 			select {
 			case <-tick.After(stallCheck):
 			case <-o.ctx.Done():
@@ -94,9 +96,10 @@ func (o *Own) startWrite() {
 	start := sync.OnceFunc(func() { go func() { ended <- o.moveTo(in, forms) }() })
 	set.background.Go(func() {
 		defer in.abort()
-		for {
+		for crawls := set.Disk.Gauge(); ; {
 			stall := set.Disk.Stalled()
 			set.Lock()
+			o.crawls = crawls()
 			in.file.Yields.Store(!o.settled() && !o.hurried)
 			if o.settled() {
 				o.blameDisk(stall)

@@ -32,13 +32,15 @@ type Own struct {
 	moved    *Holding
 	furthest int64 // of Written and Sent together
 	takers   bool  // see steer.Plan
+	crawls   bool  // the disk is too slow to wait for, though no one write stalls
 	counted  bool
 	writing  bool
 	failed   time.Time    // when the last write ended
 	unpacked atomic.Int64 // bytes; it needs no lock
 
-	// Sent is to all peers together. Whoever sends the bundle keeps it up to date.
-	Sent int64
+	// Whoever sends the bundle to peers keeps these up to date.
+	Sent     int64 // to all of them together
+	Followed bool  // by a bundle that is not skipped
 }
 
 // NewOwn starts a bundle. Its methods are called with the board's lock held, but for Wait.
@@ -147,7 +149,7 @@ func (o *Own) review() {
 // one cannot. So a large bundle counts only once it has left the buffers, unless the disk is no way out, or there is time to hand it over.
 func (o *Own) counts() bool {
 	set, bytes := o.set, o.index.Bytes()
-	o.counted = o.counted || o.settled() || bytes <= smallBundle || o.diskErr != nil || set.Disk.Trouble() != nil || o.takers && set.Pool.Left() >= bytes
+	o.counted = o.counted || o.settled() || bytes <= smallBundle || o.diskErr != nil || o.crawls || set.Disk.Trouble() != nil || o.takers && set.Pool.Left() >= bytes
 	return o.counted
 }
 

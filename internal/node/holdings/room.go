@@ -21,16 +21,11 @@ func (e *NoRoom) Error() string {
 }
 
 func ExplainFull(err error, name string, need int64, usage func() (used, limit int64)) error {
-	if _, system := errors.AsType[*tier.Shortage](err); system || byChoice(err) || !errors.Is(err, tier.ErrFull) {
+	if _, system := errors.AsType[*tier.Shortage](err); system || errors.Is(err, tier.ErrBacklog) || !errors.Is(err, tier.ErrFull) {
 		return err
 	}
 	used, limit := usage()
 	return &NoRoom{name, need, used, limit}
-}
-
-// byChoice reports whether a pool has no room only because no --memory was given.
-func byChoice(err error) bool {
-	return errors.Is(err, tier.ErrBacklog) || errors.Is(err, tier.ErrSickDisk)
 }
 
 // diskFull explains why the disk has no room for a shard.
@@ -47,7 +42,7 @@ func (set *Set) diskFull(need int64) error {
 }
 
 func MemoryAdvice(why error) string {
-	if byChoice(why) {
+	if errors.Is(why, tier.ErrBacklog) {
 		return "checkpoint less often, or give the agent a --memory that holds more"
 	}
 	if _, system := errors.AsType[*tier.Shortage](why); errors.Is(why, tier.ErrFull) && !system {

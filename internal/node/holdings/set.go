@@ -52,7 +52,7 @@ type Set struct {
 func Open(b *board.Board, caps Caps) (_ *Set, err error) {
 	set := &Set{Board: b, Caps: caps, serving: NewTurns(), all: map[uint64]*Holding{}, reading: semaphore.NewWeighted(int64(16 + runtime.NumCPU()))}
 	// Memory that the user has not asked for is for copies, if there is no disk, and not for spare buffers.
-	set.Pool = tier.Limits{Bytes: caps.Memory, Lean: caps.AutoMemory, Frugal: caps.frugal(), Life: b.Life}.NewPool(b.Sched, set.Wake.Fire)
+	set.Pool = tier.Limits{Bytes: caps.Memory, Lean: caps.AutoMemory, Life: b.Life}.NewPool(b.Sched, set.Wake.Fire)
 	go set.trimRooms()
 	if !caps.Diskless {
 		if set.Disk, err = tier.OpenDisk(caps.Dir, caps.Disk, set.Wake.Fire); err != nil {
@@ -128,6 +128,21 @@ func (set *Set) Obey() {
 	}
 	set.dropStored()
 	set.forgetSeen()
+}
+
+// LacksDisk reports whether copies of so much state would take memory that the user has not set aside for them.
+func (set *Set) LacksDisk(state int64) bool {
+	return set.Caps.frugal() && state > smallBundle && set.Disk.Trouble() != nil
+}
+
+// Stuck reports whether this node's own copy of a checkpoint is in the buffers until the disk or the store takes it. The caller holds the board's lock.
+func (set *Set) Stuck(run string, seq uint64) bool {
+	for id, h := range set.all {
+		if h.Own != nil && h.Index.Run == run && h.Index.Seq == seq && !slices.Contains(set.Orders.Dispensable, id) {
+			return true
+		}
+	}
+	return false
 }
 
 // dropStored frees a frugal node's memory for the next checkpoint. It leaves that to the leader if the copies there are small.

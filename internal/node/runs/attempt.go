@@ -101,7 +101,9 @@ func (at *attempt) settle(o *pb.Outcome) {
 		at.err = reusedRun(r.id)
 		o = &pb.Outcome{Seq: at.seq, Skip: &pb.Skip{Cause: "replaced", Detail: at.err.Error()}}
 	}
-	at.outcome, at.skip = o, o.Skip
+	if at.outcome, at.skip = o, o.Skip; at.Saved() {
+		r.savedSeq = max(r.savedSeq, at.seq)
+	}
 	r.learn(o)
 	at.end()
 }
@@ -129,18 +131,14 @@ func (at *attempt) openDraft() (*save.Draft, error) {
 	if n := len(at.drafts); n > 0 && !at.drafts[n-1].Sealed() {
 		return at.drafts[n-1], nil
 	}
-	earlier := 0
-	for _, other := range at.run.attempts {
-		if other.skip == nil && other.seq < at.seq {
-			earlier++
-		}
-	}
-	if earlier >= maxOpenAttempts {
+	if at.openBefore() >= maxOpenAttempts {
 		return nil, errTooManyOpen
 	}
 	host := at.run.host
 	d := host.saver.Open(at, at.run.stateBytes())
-	at.drafts = append(at.drafts, d)
+	if at.drafts = append(at.drafts, d); at.skip != nil {
+		d.Close() // before it takes a buffer
+	}
 	return d, nil
 }
 
@@ -211,6 +209,25 @@ func (at *attempt) report() (reports []*pb.AttemptReport) {
 		}
 	}
 	return reports
+}
+
+// Queued implements save.Attempt.
+func (at *attempt) Queued() bool {
+	r := at.run
+	if at.required || at.pin {
+		return false
+	}
+	// Only the newest that is saved is sure to be drained.
+	return at.openBefore() > 0 || r.host.held.Stuck(r.id, r.savedSeq)
+}
+
+func (at *attempt) openBefore() (n int) {
+	for _, other := range at.run.attempts {
+		if other.skip == nil && other.seq < at.seq {
+			n++
+		}
+	}
+	return n
 }
 
 // Saved, Skipped and Required implement save.Attempt.

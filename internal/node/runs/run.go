@@ -40,6 +40,7 @@ type run struct {
 	status   snapshot.Status
 	label    string // the program's name for call labelSeq
 	labelSeq uint64
+	savedSeq uint64 // the newest call that this node has seen saved
 	question uint64 // the number of the last that a rank asked
 
 	activeAt, lastCall, lastCheckpoint time.Time

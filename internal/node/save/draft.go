@@ -16,6 +16,7 @@ import (
 	"halyard.example/kedge/internal/node/holdings"
 	"halyard.example/kedge/internal/node/sched"
 	"halyard.example/kedge/internal/node/snapshot"
+	"halyard.example/kedge/internal/node/steer"
 	"halyard.example/kedge/internal/node/tier"
 	"halyard.example/kedge/internal/node/transfer"
 )
@@ -25,6 +26,7 @@ type Draft struct {
 	saver        *Saver
 	attempt      Attempt
 	own          *holdings.Own
+	state        int64 // of the node's ranks
 	captures     map[uint32]*capture
 	bundle       *pb.Bundle // once sealed
 	sealedAt     time.Time
@@ -32,7 +34,6 @@ type Draft struct {
 	sent         int64 // the most that any push has, as of the last look
 	pause, stall time.Duration
 	slowdown     time.Duration // since the last draft
-	relent       func()        // ends Pool.Insist
 
 	admitted atomic.Int64 // the captures' bytes
 	packs    bool
@@ -54,9 +55,12 @@ type readyChunk struct {
 // Open starts a bundle of about so many bytes, and its replication.
 func (saver *Saver) Open(at Attempt, bytes int64) *Draft {
 	saver.Sched.Called()
-	d := &Draft{saver: saver, slowdown: saver.Sched.Slowdown(), attempt: at, captures: map[uint32]*capture{}, packs: saver.choice.packs(saver.shortOfMemory(bytes))}
+	d := &Draft{saver: saver, slowdown: saver.Sched.Slowdown(), attempt: at, state: bytes, captures: map[uint32]*capture{}, packs: saver.choice.packs(saver.shortOfMemory(bytes))}
 	d.own = saver.held.NewOwn(max(1, rand.Uint64()), func() bool { return at.Saved() || at.Skipped() })
 	d.replicate()
+	if !steer.HasTakers(saver.Orders.Partners, saver.Orders.Neighbors, int(saver.Copies())) {
+		saver.spareMemory(at, bytes)
+	}
 	return d
 }
 
@@ -76,9 +80,6 @@ func (d *Draft) Fits(request snapshot.Request) bool {
 
 // Admit reserves the memory and the disk for a rank's shard.
 func (d *Draft) Admit(rank uint32, seat *sched.Seat, request snapshot.Request) (snapshot.Capture, error) {
-	if (request.Required || request.Pin) && d.relent == nil {
-		d.relent = sync.OnceFunc(d.saver.held.Pool.Insist())
-	}
 	taken, _ := request.Taken.(*tier.Buffer)
 	buffer, err := d.own.Admit(taken, rank, request.Bytes)
 	if err != nil {
@@ -146,11 +147,7 @@ func (d *Draft) Seal(run string, seq uint64, step int64) error {
 }
 
 // Close frees a draft that is not sealed. A sealed one is a holding, which only the leader drops.
-func (d *Draft) Close() {
-	if d.own.Close(); d.relent != nil {
-		d.relent()
-	}
-}
+func (d *Draft) Close() { d.own.Close() }
 
 // Report adds the draft's part to its attempt's.
 func (d *Draft) Report(r *pb.AttemptReport) {

@@ -102,7 +102,11 @@ func (rp *replication) step() (next time.Duration) {
 		}
 	}
 	rp.busy = plan.Busy
+	rp.own.Followed = slices.ContainsFunc(rp.saver.line[place+1:], func(later *replication) bool { return !later.attempt.Skipped() })
 	rp.own.SetTakers(plan.Takers)
+	if !plan.Takers {
+		rp.saver.spareMemory(rp.attempt, rp.state)
+	}
 	for _, state := range plan.Slow {
 		log.Info("a partner is slow", "partner", state.Peer.Name, "sent", state.Sent, "of", view.Total)
 	}

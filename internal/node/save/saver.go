@@ -3,6 +3,7 @@ package save
 
 import (
 	"cmp"
+	"fmt"
 
 	"halyard.example/kedge/internal/node/board"
 	"halyard.example/kedge/internal/node/holdings"
@@ -37,6 +38,15 @@ func (saver *Saver) shortOfMemory(bytes int64) bool {
 	return saver.held.Disk == nil && (int64(saver.Orders.Keep)+need.Passing)*saver.Copies()*bytes > saver.held.Caps.Memory/2
 }
 
+// spareMemory is for a node that has no takers. If it has no disk either, it keeps to one checkpoint at a time, since its copies and its
+// partners' would come to many times the state. A call with nothing ahead of it always goes on, whatever it needs, so a drain ends the skips.
+func (saver *Saver) spareMemory(at Attempt, state int64) {
+	if len(saver.Orders.Partners) > 0 && saver.held.LacksDisk(state) && at.Queued() {
+		at.GiveUp("memory", fmt.Sprintf("node %s does without its disk, and has nobody to hand its copies to, so it takes no checkpoint "+
+			"until that disk or the store has the last; mend the disk, or give its agent a --memory that holds more", saver.Name))
+	}
+}
+
 // Attempt is the checkpoint call that a draft is for. Its methods are called with the board's lock held.
 type Attempt interface {
 	// Review is called when a shard has become whole or hashed.
@@ -47,4 +57,7 @@ type Attempt interface {
 	Saved() bool
 	Skipped() bool
 	Required() bool
+	// Queued reports whether an open call that is neither required nor pinned comes behind
+	// another, or behind a checkpoint whose copy here waits for the disk or the store.
+	Queued() bool
 }

@@ -132,14 +132,14 @@ func (rp *Replication) steer(elapsed time.Duration) bool {
 	if v.Skipped || v.Saved && (v.Synced || v.Diskless || !v.Held) {
 		return false
 	}
+	rp.removeFailed()
+	rp.plan.Takers = rp.wellDomains() >= v.Copies
 	// Checkpoints commit in order. Bundles that shared the link would all be late, and each push would look slow.
 	if v.Behind && len(rp.history) == 0 {
 		rp.began, rp.hopeful, rp.diskStart = v.Now, v.Now, v.NodeWritten
 		rp.plan.Busy, rp.plan.Next = true, retryDelay
 		return true
 	}
-	rp.removeFailed()
-	rp.plan.Takers = rp.wellDomains() >= v.Copies
 	if rp.plan.Next = retryDelay; rp.measure(elapsed) {
 		// Each step takes a core from a rank, and a push that has gone well for long is in no hurry to be judged.
 		rp.plan.Next = min(max(steerInterval, v.Now.Sub(rp.began)/8), retryDelay)
@@ -211,6 +211,12 @@ func (rp *Replication) steer(elapsed time.Duration) bool {
 		rp.plan.Cause, rp.plan.Detail = cause, detail
 	}
 	return true
+}
+
+// HasTakers is Plan.Takers for a bundle that no peer has been sent yet.
+func HasTakers(partners, neighbors []*pb.Peer, copies int) bool {
+	rp := Replication{view: View{Partners: partners, Neighbors: neighbors}}
+	return rp.wellDomains() >= copies
 }
 
 // wellDomains counts those with a peer that has a disk, and has neither failed this bundle nor been slow with it.
@@ -338,11 +344,6 @@ func (rp *Replication) hopeless(nobodySyncs bool) (cause, detail string) {
 	accepted := slices.ContainsFunc(rp.pushes, func(p *Push) bool { return p.Whole || rp.view.Now.Sub(p.started) > fullPatience/2 })
 	if !allFull || accepted || v.Required {
 		return "", ""
-	}
-	// That ends by itself, so the leader must not take the partners' disks to be too small.
-	if err := rp.failures[partners[0].Name].err; errors.Is(err, tier.ErrSickDisk) {
-		return "memory", fmt.Sprintf("no partner of node %s can take its copy: node %s has %v; mend that disk, or give its agent a --memory that holds more",
-			v.Node, partners[0].Name, err)
 	}
 	return "partner", fmt.Sprintf("no partner of node %s can take its copy: node %s has %v; make room there, or unpin checkpoints",
 		v.Node, partners[0].Name, rp.failures[partners[0].Name].err)

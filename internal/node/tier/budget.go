@@ -28,25 +28,6 @@ const (
 // leanBytes is what a lean pool's buffers keep to, for ranks that protect state bytes.
 func leanBytes(state int64) int64 { return need.Of(need.Job{State: state}).Buffers }
 
-// frugalBytes is what a frugal pool keeps to: a snapshot, and both copies of the checkpoint before.
-func frugalBytes(state int64) int64 { return max(leanFloor, leanDepth*state+state/4) }
-
-// isFrugal is false on a node with no ranks, which have no use for the memory, and while some checkpoint must not be skipped.
-func (p *Pool) isFrugal() bool {
-	return p.budget.frugal && len(p.claims) > 0 && p.budget.insisting == 0
-}
-
-// Insist lifts a frugal pool's limit until end is called, once.
-func (p *Pool) Insist() (end func()) {
-	add := func(n int) {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.budget.insisting += n
-	}
-	add(1)
-	return func() { add(-1) }
-}
-
 // Shortage is an ErrFull for which the system's limit is to blame, and not the cap.
 type Shortage struct{ Memory }
 
@@ -58,7 +39,6 @@ func (s *Shortage) Error() string {
 // budget is what the pool knows of the memory that it shares with the ranks. The pool's lock guards it.
 type budget struct {
 	lean    bool
-	frugal  bool
 	read    func() Memory
 	changed chan struct{} // wakes Watch
 
@@ -73,8 +53,6 @@ type budget struct {
 
 	left     int64 // to the system, when a buffer was last taken
 	squeezed bool
-
-	insisting int
 }
 
 // The pool leaves the system a margin that depends on how much it wants the memory. It takes

@@ -59,19 +59,16 @@ func (k *Kept) Reserve(_ uint32, bytes int64) error {
 	if k.optional {
 		ceiling = p.affordable()
 	}
-	// Snapshots that were taken before the disk fell sick may fill a frugal pool, and none is saved without one copy.
-	frugal := ceiling
-	if own := k.placed + k.promised; p.isFrugal() && p.kept+p.promised > own {
-		frugal = min(ceiling, frugalBytes(max(p.claimed(), own+bytes)))
-	}
 	wanted := func() int64 { return p.used() + max(0, p.promised+bytes-max(p.promised, p.idleBytes())) }
-	if excess := wanted() - frugal; excess > 0 {
+	modest := ceiling
+	if k.optional && p.budget.lean { // the copy takes the place of spare buffers
+		modest = min(ceiling, max(leanFloor, leanDepth*p.claimed()))
+	}
+	if excess := wanted() - modest; excess > 0 {
 		p.shedSlabs(p.used()-excess, p.isSurplus)
 	}
 	if wanted() > ceiling {
 		return p.full(ceiling, p.limit)
-	} else if wanted() > frugal {
-		return ErrSickDisk
 	}
 	k.promised += bytes
 	p.promised += bytes

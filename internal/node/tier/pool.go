@@ -20,9 +20,6 @@ var ErrFull = errors.New("no room")
 // ErrBacklog is the ErrFull of a lean pool that has memory, but holds enough of a rank's snapshots.
 var ErrBacklog = fmt.Errorf("%w while %d or more of the rank's snapshots are still being saved or written to the disk", ErrFull, leanDepth)
 
-// ErrSickDisk is the ErrFull of a frugal pool that has memory, but holds enough in place of the disk.
-var ErrSickDisk = fmt.Errorf("%w in memory beyond %d times its state, while it does without its disk", ErrFull, leanDepth)
-
 // Key names a shard of a bundle.
 type Key struct {
 	Bundle uint64
@@ -64,8 +61,6 @@ type Limits struct {
 	Bytes int64
 	// Lean keeps the buffers to leanBytes. They go beyond that only where a checkpoint would be skipped otherwise.
 	Lean bool
-	// Frugal keeps the buffers and the copies together to frugalBytes. It is for copies that only stand in for a sick disk.
-	Frugal bool
 	// Life is the agent's, if it is not nil. At its end the pins are given up, though the ranks may still be copying.
 	Life context.Context
 }
@@ -74,7 +69,7 @@ type Limits struct {
 func (l Limits) NewPool(s *sched.Scheduler, freed func()) *Pool {
 	p := &Pool{
 		limit: l.Bytes, life: cmp.Or(l.Life, context.Background()), freed: freed, pages: allocator{crew: &s.Others}, byKey: map[Key]*slab{},
-		budget: budget{lean: l.Lean, frugal: l.Frugal, read: ReadMemory, changed: make(chan struct{}, 1)},
+		budget: budget{lean: l.Lean, read: ReadMemory, changed: make(chan struct{}, 1)},
 	}
 	p.budget.note(0, ReadMemory())
 	return p

@@ -73,8 +73,8 @@ func (p *Pool) take(rank uint32, bytes int64, staged bool) (*Buffer, error) {
 	}
 	p.measure()
 	size, limit := Round(bytes), p.limit
-	enough := p.enough(rank, size)
-	if enough != nil {
+	deep := p.budget.lean && p.inUse(rank) >= leanDepth && p.buffered()+size > leanFloor
+	if deep {
 		limit = min(limit, p.used())
 	}
 	ceiling := min(limit, p.ceiling())
@@ -82,8 +82,8 @@ func (p *Pool) take(rank uint32, bytes int64, staged bool) (*Buffer, error) {
 	if !found && p.withdrawAll() {
 		s, found = p.choose(rank, size, ceiling)
 	}
-	if !found && enough != nil {
-		return nil, enough
+	if !found && deep {
+		return nil, ErrBacklog
 	} else if !found {
 		return nil, p.full(ceiling, limit)
 	}
@@ -100,20 +100,6 @@ func (p *Pool) take(rank uint32, bytes int64, staged bool) (*Buffer, error) {
 	b := p.pin(s)
 	p.noteTaken(s, staged)
 	return b, nil
-}
-
-// enough says why the pool should not grow by a buffer for rank, though it could.
-func (p *Pool) enough(rank uint32, size int64) error {
-	if p.budget.lean && p.inUse(rank) >= leanDepth && p.buffered()+size > leanFloor {
-		return ErrBacklog
-	}
-	if p.isFrugal() && p.inUse(rank) > 0 {
-		most := frugalBytes(max(p.claimed(), size)) - size
-		if p.shedSegments(most); p.kept+p.promised > 0 && p.used() > most {
-			return ErrSickDisk
-		}
-	}
-	return nil
 }
 
 // choose returns the buffer to reuse, or nil for a new one, once it has made room for size bytes. If it cannot, it closes nothing.

@@ -144,6 +144,18 @@ func (d *Disk) Stalled() error {
 	return t.trouble
 }
 
+// Gauge is for a caller that keeps the disk busy. Its result reports whether that wrote too little in the last whole period.
+func (d *Disk) Gauge() (crawls func() bool) {
+	since, before, slow := time.Now(), d.Written(), false
+	return func() bool {
+		if took := time.Since(since); took >= diskPatience {
+			written := d.Written()
+			since, before, slow = time.Now(), written, float64(written-before) < slowestDisk*took.Seconds()
+		}
+		return slow
+	}
+}
+
 // Trouble says why the disk is not to be relied on: it has stalled or failed, and has not synced a bundle in good time since.
 func (d *Disk) Trouble() error {
 	_ = d.Stalled()

@@ -54,11 +54,10 @@ const (
 	replyMissing
 	replyCorrupt
 	replyFull
-	replySickDisk
 )
 
-// replyErrors are the errors that keep their meaning across a connection. Of two that match, the later one counts.
-var replyErrors = map[kind]error{replyMissing: ErrMissing, replyCorrupt: bundle.ErrCorrupt, replyFull: tier.ErrFull, replySickDisk: tier.ErrSickDisk}
+// replyErrors are the errors that keep their meaning across a connection.
+var replyErrors = map[kind]error{replyMissing: ErrMissing, replyCorrupt: bundle.ErrCorrupt, replyFull: tier.ErrFull}
 
 type remoteError struct {
 	text string

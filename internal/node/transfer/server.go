@@ -191,7 +191,7 @@ func (s *session) reply(body []byte, err error) error {
 	f := frame{Kind: replyFailed}
 	for kind, known := range replyErrors {
 		if errors.Is(err, known) {
-			f.Kind = max(f.Kind, kind)
+			f.Kind = kind
 		}
 	}
 	return s.send(f, fmt.Appendf(nil, "%.1000s", err))
