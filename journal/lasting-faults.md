@@ -19,5 +19,6 @@ A process that holds a private copy of the mount gives the same error every time
 
 ## The planted bugs had gone stale
 
-After the fixes to 0.3.0, six lines of the two `plant.sh` scripts no longer applied, and one applied by half, so that the bug was not planted at all. With those mended, all but three are caught.
+After the fixes to 0.3.0, six lines of the two `plant.sh` scripts no longer applied, and one applied by half, so that the bug was not planted at all. With those mended, the checkers name all but four.
+`closed-is-complete` now trips a guard of the product, so its scenario fails by standing still. Counting every such stall as a catch was tried, and two readers called that weaker. Only a failed expectation counts.
 `drains-outrun-deletion`, `last-call-ignored` and `first-save-unstored` pass unseen. The likely reason for the last two is a second guard that the fixes added, but that was not shown.

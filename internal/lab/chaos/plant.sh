@@ -23,7 +23,7 @@ plant() {
   done
   go -C "$scratch/tree" build -trimpath -o ../kedge ./cmd/kedge
   "$scratch/kedge" chaos run --dir "$scratch/runs" --checkpoints 2000 "$2" >"$scratch/out" 2>&1 || true
-  if found=$(grep -m1 -oE '(promise [0-9]+|progress): .{,150}' "$scratch/out"); then
+  if found=$(grep -m1 -oE '(promise [0-9]+: |progress: await [^:]*: got ).{,150}' "$scratch/out"); then
     echo "caught $1 in $2: $found"
   else
     echo "MISSED $1 in $2:" && cat "$scratch/out"
@@ -43,8 +43,8 @@ plant no-floor damage-all internal/control/catalog/policy.go 's/ && k.Record.Id 
 plant unbounded-stall freeze-agent client/c/checkpoint.c 's/required ? k->required_timeout : k->max_stall/k->required_timeout/'
 plant foreign-file-swept tour internal/format/ledger/checkpoints.go 's/\^\[0-9a-f\]{16}(-\\d+)?\\.bundle/\\.bundle/'
 plant drains-outrun-deletion steady internal/control/coordinator/drain.go 's/ || c.unswept > 1//'
-plant hasty-refusal kill-rack internal/control/coordinator/restore.go 's/chosen, passed := c.cat.Choose(c.whole)/&; if c.anyAbsent() \&\& len(c.rounds) > 0 \&\& c.cat.Run.Number%2 == 0 { c.fail(choice, c.nothingToRestore(passed)); return }/'
-plant nodes-vouch-for-fall-back passed-over internal/control/coordinator/notices.go 's/c.askingNodes && !c.leavesUnstored() && /c.askingNodes \&\& /'
+plant hasty-refusal kill-rack internal/control/coordinator/restore.go 's/chosen, passed := c.cat.Choose(whole)/&; if c.anyAbsent() \&\& len(c.rounds) > 0 \&\& c.cat.Run.Number%2 == 0 { c.fail(choice, c.nothingToRestore(passed)); return }/'
+plant nodes-vouch-for-fall-back passed-over internal/control/coordinator/notices.go 's/c.nodesKnow && !c.gapsWait {/c.nodesKnow {/'
 plant no-client-check strangers internal/base/mtls/mtls.go 's/ || !public.Equal(\(.*\)) {/ || !public.Equal(public) {/'
 plant saved-before-durable one-rack internal/control/coordinator/viastore.go 's/return k.GetViaStore() && /return false \&\& /'
 plant unrestored-run-saves unrestored internal/control/coordinator/continues.go 's/case run.Continues || /case true || /'
