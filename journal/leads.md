@@ -1,31 +1,30 @@
 # Leads with no script
 
-Models that tested the fixes saw each of these once, or only by reading. None is a confirmed bug yet.
+Models that tested Kedge or its fixes saw each of these once, or only by reading. None is a confirmed bug yet.
 
-## The leader
+## The leader and the nodes
 
-- After `kedge recover` has pinned what a reset left, a job of another name can save. A rollback to a recovered checkpoint then succeeds, but the first job is refused, with advice to reset.
-- After an I/O error during `kedge verify`, `kedge list` with no agents called whole checkpoints lost. After a `recover`, it listed one that lacked a bundle as durable.
-- `kedge unpin` with no agents says that an undrained pin was deleted, though nodes may hold it.
-- A second `kedge run` in an allocation with a node down found no leader for two minutes.
-- A dead disk's list of undeleted files may grow without bound.
-
-## The store
-
+- A recorded run stood still twice while a rack lost a third of its packets. That was not diagnosed.
+- A relaunch just after a rollback, on a node with a sick disk, sometimes failed for want of room. It did not after a gap of 3 s.
+- A leader stops telling an old allocation that it is replaced once a firewall refuses the connection.
+- A log that has lost its last entries cannot be told from a backup, so a rollback in them has to be given again.
 - A link that is pointed at a new, empty store is refused if the old target's mount is gone.
 
-## Libraries and launches
+## Launches
 
-- A resharded restore may ignore the halos of saved blocks that have no interior.
-- A mismatch that only an output's running sum finds fails one rank alone, and its retry may hang.
-- A rank that freezes between its check of an output's claim and its cut can still cut the next launch's file.
-- Two SCR jobs that route one directory sweep each other's files, and a replaced launch's `SCR_Finalize` may put old files back.
-- A script that changes from `srun` to `mpirun` between two runs of one allocation may be given other ranks' restart files.
-- A Slurm task prolog that prints would end the manual's loop at once.
+- A signal that reaches only the program, as `scancel --signal=USR1` sends it, counts as a finish if the program then exits with 0.
+- `sbatch` from a script under `kedge run` fails on the `SLURM_HOSTFILE` that it inherits.
+- If Slurm's controller is away for 40 s, a script with several sruns gives up.
+- GROMACS's whole `state.cpt` is at times 456 bytes shorter. If that is a job's last file, `kedge run` ends with 70 until `kedge unpin`.
+- Rolling forward to a watched checkpoint of 0.2.0 refused its output once.
+- `kedge files restore` after `kedge reset` probably goes on from the old files, as `--watch` does.
+
+## Not tried
+
+Heterogeneous Slurm jobs under faults, a halt that races a leader's death, resharding on a sick node, MPICH, Open MPI 5, a real sshd and real NFS.
 
 ## Tests that are less strict than they were
 
 - `programs_test.go` in `internal/launch/watched` allows a set of plots before a program's first whole set. `review/field-before-first-set` shows that bug.
 - `known/pause-after-lazy-required` also passes a call that makes few page faults and sleeps little, however long it computes.
-- `libraries/many-files-pause` is expected to fail by a time limit, so a much faster machine would pass it.
-- The tests of where ranks go after a spare no longer check the placement of an `srun` with its own `--nodelist`.
+- `libraries/many-files-pause` counts system calls, and so no longer bounds the time of the call.
