@@ -8,6 +8,9 @@ Script: `core/clean-leaves-lost-copies`. A model that tested the fixes to the le
 
 **Fix.** A release takes them too. `kedge clean` first lets the search for that checkpoint end, so that it is mended if these nodes have what it lacks.
 
-**Test.** The script.
+That went too far. Another model showed, with `core/clean-dooms-absent-copies`, that nodes which returned after the command then deleted the last good copy of the missing bundle.
+The bundles that the store lacks now stay whatever has been released, unless the job needs their room.
 
-**Cost.** None.
+**Tests.** The scripts.
+
+**Cost.** `kedge clean` leaves a node's copy of a bundle that the store lacks, even a damaged one.

@@ -36,18 +36,18 @@ type grounds struct {
 	noticesDue, gapsWait           bool
 
 	// For dropping copies and records.
-	local                                                    map[uint64]bool // of saved checkpoints; nil while nothing is dropped
-	bundles                                                  int             // of those
-	behind, inDoubt, anyRun, runConfirmed                    bool
-	released                                                 uint64
-	missingPins, strayRuns, vanishedRuns, damaged, collected int
+	local                                                             map[uint64]bool // of saved checkpoints; nil while nothing is dropped
+	bundles                                                           int             // of those
+	behind, inDoubt, anyRun, runConfirmed                             bool
+	released                                                          uint64
+	missingPins, strayRuns, vanishedRuns, damaged, collected, lacking int
 }
 
 func (c *Coordinator) findGrounds() grounds {
 	g := grounds{
 		active: c.cat.Active, placed: c.placed, endedRuns: append([]string(nil), c.cat.EndedRuns...),
 		storedNotices: len(c.cat.Stored.Gaps) + len(c.cat.Stored.PinnedCalls) + len(c.cat.Stored.MissedPins), unstoredNotices: c.cat.Unstored.Len(), noticesDue: !c.cat.Unwitnessed || c.askingNodes, gapsWait: c.gapsWait,
-		behind: c.behind, inDoubt: c.inDoubt, anyRun: c.cat.Run != nil, runConfirmed: c.runConfirmed(), released: c.cat.Released, missingPins: len(c.missingPins), vanishedRuns: c.vanished, damaged: len(c.damaged), collected: len(c.collected),
+		behind: c.behind, inDoubt: c.inDoubt, anyRun: c.cat.Run != nil, runConfirmed: c.runConfirmed(), released: c.cat.Released, missingPins: len(c.missingPins), vanishedRuns: c.vanished, damaged: len(c.damaged), collected: len(c.collected), lacking: len(c.lacking),
 	}
 	g.dirs = map[string]bool{}
 	for _, k := range c.cat.Checkpoints {

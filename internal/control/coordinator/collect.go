@@ -60,7 +60,24 @@ func (c *Coordinator) collect() {
 		}
 		maps.DeleteFunc(c.rotten, func(bundle uint64, _ []string) bool { return c.committedBundle(bundle) == nil })
 	}
-	c.inDoubt, c.missingPins = c.recordsMayBeAway(), c.cat.MissingPins()
+	c.inDoubt, c.missingPins, c.lacking = c.recordsMayBeAway(), c.cat.MissingPins(), c.lackedByStore()
+}
+
+// lackedByStore returns the bundles for want of which durable checkpoints are lost. A release does not cover
+// them, since a node that was away then may bring the last good copy.
+func (c *Coordinator) lackedByStore() map[uint64]bool {
+	lacking := map[uint64]bool{}
+	for _, k := range c.cat.Checkpoints {
+		if !k.Lost || !k.Manifest || c.shed[k.Record.Id] {
+			continue
+		}
+		for position, b := range k.Record.Bundles {
+			if b.Id == k.LostBundle || catalog.IsBad(k, position) {
+				lacking[b.Id] = true
+			}
+		}
+	}
+	return lacking
 }
 
 // behindNodes reports whether a node has a record from what is this epoch's future, as after
@@ -107,7 +124,7 @@ func (c *Coordinator) holdsUnknown(n *node) bool {
 
 // stays reports whether a copy is of a checkpoint that stays on the nodes.
 func (c *Coordinator) stays(h *pb.Holding) bool {
-	return c.needed[h.Bundle] || slices.ContainsFunc(c.missingPins, func(p *pb.PinnedCall) bool { return p.RunId == h.Run && p.Seq == h.Seq })
+	return c.needed[h.Bundle] || c.lacking[h.Bundle] || slices.ContainsFunc(c.missingPins, func(p *pb.PinnedCall) bool { return p.RunId == h.Run && p.Seq == h.Seq })
 }
 
 // garbage reports whether a copy is of no checkpoint that stays on the nodes,

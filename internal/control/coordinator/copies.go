@@ -47,6 +47,7 @@ type holdings struct {
 
 	local       map[uint64]bool  // checkpoints whose copies stay on the nodes
 	needed      map[uint64]bool  // their bundles
+	lacking     map[uint64]bool  // bundles of lost checkpoints that stay even so, to mend the store from
 	neededFor   int              // how many bundles those checkpoints had then
 	behind      bool             // nodes have records from this epoch's future
 	inDoubt     bool             // no copy is dropped that is not accounted for

@@ -151,7 +151,7 @@ func (c *Coordinator) stepFlaws() {
 
 // regaining has a lost checkpoint searched for if a node here has what it lacks, and reports whether that goes on. Other nodes may have found it lost.
 func (c *Coordinator) regaining(k *pb.Checkpoint) bool {
-	return k.Lost && k.Manifest && c.needed[k.LostBundle] && len(c.copies[k.LostBundle]) > 0 && c.searching([]*pb.Checkpoint{k}, c.started)
+	return k.Lost && k.Manifest && c.lacking[k.LostBundle] && len(c.copies[k.LostBundle]) > 0 && c.searching([]*pb.Checkpoint{k}, c.started)
 }
 
 // rewrite replaces k's bad files from the nodes' copies. One that no node has is read once more, since it may be back.
