@@ -1,10 +1,14 @@
-# A repair on a hung disk can stop every drain
+# A repair on a hung disk stopped every drain
 
-A model that tested the leader found it. **It is open**, and no fix has been tried. Its script showed it in only four runs of ten, so it is not among the tests.
+A model that tested the core found it. Its script showed the bug in only 4 runs of 10, so it is not kept.
 
-**How it showed.** Three nodes lay in two racks, and the lone node's disk was frozen. It dropped its copies of a durable checkpoint, and the leader had it fetch them again. The other nodes' files were damaged, so it turned to the store.
-No drain then started on any node until the disk was thawed. That was seen once with no damage as well.
+**How it showed.** One node's disk hung. The drain stood at 0% with no slot busy, until the disk was thawed.
 
-**Cause.** `newHolder` picks a node with disk trouble if there is no other, and a fetch always writes to the disk. A reader that has touched the store wants it until it is closed, and `slotFree` starts no drain while any node does.
+**Cause.** No drain starts while a node reads the store. A repair on the sick node had turned to the store, and counted as a reader for as long as it then waited for
+its disk. The fix for [agent-memory-slow-disk](agent-memory-slow-disk.md) made such repairs common, since the node drops its copies of a durable checkpoint.
 
-**What to try.** Order no repair of a durable checkpoint to a node with disk trouble, and let only restores hold drains back.
+**Fix.** A repair gives up its turn at the store while its disk stalls, and goes on when the disk does.
+
+**Test.** `TestARepairThatWaitsForItsDiskLetsGoOfTheStore`.
+
+**Cost.** Drains still wait for up to 6 s, until the disk counts as stalled. The repair then ends its pass over the store without a slot.

@@ -128,3 +128,16 @@ func TestANodeWithNeitherDiskNorMemoryGivesUpACopyThatTheStoreHas(t *testing.T) 
 	require.NoError(t, err)
 	assert.True(t, bytes.Equal(ocean(1), got))
 }
+
+// No drain starts on any node while one of them reads the store.
+func TestARepairThatWaitsForItsDiskLetsGoOfTheStore(t *testing.T) {
+	s := newSaved(t)
+	spare := s.start("spare")
+	thaw := spare.hangDisk(t)
+	source := &pb.Source{Bundle: s.source.Bundle, StoreKey: s.source.StoreKey}
+	spare.Obey(&pb.Orders{StoreGranted: true, Tasks: []*pb.Task{{Id: 1, Kind: pb.Task_FETCH, Source: source}}})
+	spare.until(t, "a stall", func(r *pb.Report) bool { return r.DiskTrouble != "" })
+	spare.until(t, "the end of its turn", func(r *pb.Report) bool { return !r.WantsStore })
+	thaw()
+	spare.until(t, "a synced copy", holds(s.id(), true))
+}

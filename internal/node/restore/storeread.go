@@ -20,12 +20,12 @@ const theStore = "the store"
 var errNotGranted = errors.New("waiting for a turn to read")
 
 func (r *Reader) wantStore(want bool) {
+	r.src.Lock()
+	defer r.src.Unlock()
 	if r.wantsStore == want {
 		return
 	}
 	r.wantsStore = want
-	r.src.Lock()
-	defer r.src.Unlock()
 	if want {
 		r.src.storeWants++
 	} else {
@@ -33,6 +33,9 @@ func (r *Reader) wantStore(want bool) {
 	}
 	r.src.Notify()
 }
+
+// YieldStore gives up the reader's turn at the store, until its next pass. It may be called during a read.
+func (r *Reader) YieldStore() { r.wantStore(false) }
 
 func (src *Sources) storeGranted() bool {
 	src.Lock()

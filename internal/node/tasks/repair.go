@@ -2,7 +2,9 @@ package tasks
 
 import (
 	"context"
+	"time"
 
+	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/node/holdings"
 	"halyard.example/kedge/internal/node/restore"
@@ -35,6 +37,11 @@ func (t *task) fetch(ctx context.Context) (err error) {
 	}
 	in := held.NewIntake(x.ID)
 	defer in.Close()
+	if held.Disk != nil {
+		watching, stop := context.WithCancel(context.WithoutCancel(ctx))
+		defer stop()
+		go t.yieldWhileStalled(watching)
+	}
 	r.Workers = t.set.Sched.Width(x.Bytes())
 	err = r.Read(ctx, &restore.Order{Refs: x.Refs(), Packed: func(ref bundle.Ref, p bundle.Packed) error {
 		return t.compressed(ref, p, func(p bundle.Packed) error {
@@ -48,4 +55,19 @@ func (t *task) fetch(ctx context.Context) (err error) {
 		return err
 	}
 	return in.Seal(ctx, x)
+}
+
+// yieldWhileStalled keeps a fetch that waits for its disk from counting as a reader of the store, since no drain starts beside one.
+// A disk that hangs keeps the fetch even after it is cancelled.
+func (t *task) yieldWhileStalled(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick.After(time.Second):
+		}
+		if t.set.held.Disk.Stalled() != nil {
+			t.reader.YieldStore()
+		}
+	}
 }
