@@ -28,6 +28,9 @@ lateness remains, but it only refuses sets.
 a job of 0.3.0 whose last rank does the logging. The count of three also began anew in each launch, so a job of short launches never saved. Records now carry it, and a launch
 that follows one which saved none of its sets does not wait for it.
 
+`TestWatchedRanksDoNotOutliveAStalledSrun` then lost a set on a busy machine, and did so every time once rank 0 was delayed by 60 ms. Its nodes share a kernel, so each hears of all ranks' files, but
+sees only its own processes. The holder had counted only if every file's rank was among those, and every node had to know it. Now each of the node's ranks must have a file, and one node's word is enough.
+
 **Still open.** The exception is wrong if the rank that reopens the output is always ahead. `reopener-always-ahead.sh` makes the same calls in the same order as
 `numbered-outputs-end-job.sh`, from one process, and the two need different lengths. So no rule can save the sets of both, and only ending the common kind of job would protect the rare one.
 

@@ -1,7 +1,6 @@
 # Three stumps that each lack little are resumed from
 
-Scripts in `test/bugs/review`: small-stumps-resumed, and its variants fifth-doubt-has-no-pin, growing-neighbour-excuses-stumps and unpin-blinds-the-launch, which are all open.
-The variants were written against the fix, so they now fail with `CONTROL=1` too.
+Script: review/small-stumps-resumed.
 lammps-closing-text-unseen, small-exchange-stops-relaunch and stump-ends-at-section guard against the fix that was tried. Models that checked the fixes to watched sets found them.
 
 **How it shows.** Three sets in a row lack a twentieth of their only file. The third is saved, and a relaunch starts from it. The checkpoint before

@@ -77,20 +77,20 @@ func TestTheLastSetToBeReplacedIsSavedToo(t *testing.T) {
 // The files could be a year's quarters or a set's tiles. Their times are set, so that they come at an even pace.
 func TestFilesThatMayBeTilesAreSavedTogether(t *testing.T) {
 	s := newScripted(t)
-	s.gates("saved", "pause")
+	s.gates("first", "second", "third", "pause")
 	const flags, put = "--watch DIR/o.{time}.* --max-failures 1", `put() { for n; do echo $n >new; touch -d @$((++at)) new; mv new o.$n.nc; pause; done; }; at=$((KEDGE_LAUNCH * 10)); `
 	j := s.run(flags, put+`
 		case $KEDGE_LAUNCH in
-		1) put 7.1 7.2 7.3 8.1; gate saved; exit 1;;
-		2) echo o.* >seen; put 8.1 8.2 8.3 9.1 9.2; gate saved; rm o.*; exit 1;;
+		1) put 7.1 7.2 7.3 8.1; gate first; exit 1;;
+		2) echo o.* >seen; put 8.1 8.2 8.3 9.1; gate second; put 9.2; gate third; rm o.*; exit 1;;
 		3) echo o.* >>seen;;
 		esac`)
 	s.awaitStep(j, 3)
-	s.open(j, "saved")
-	j.awaitMessage("launch 2")
+	s.open(j, "first")
 	s.awaitStep(j, 6)
+	s.open(j, "second")
 	j.awaitMessage("may count the tiles")
-	s.open(j, "saved")
+	s.open(j, "third")
 	j.wantExit(0)
 	require.Equal(t, "o.7.1.nc o.7.2.nc o.7.3.nc\no.8.1.nc o.8.2.nc o.8.3.nc\n", s.read("seen"))
 }

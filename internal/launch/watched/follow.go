@@ -177,7 +177,7 @@ func (s *Session) save(ctx context.Context, c *set, finished bool) (objection, e
 	lengths, against := s.lengths(before)
 	if against.why != "" {
 		return against, nil
-	} else if isAssumed(before) && !s.sets.mayAssume(c) {
+	} else if s.isAssumed(before) && !s.sets.mayAssume(c) {
 		return lateAssumed, nil
 	}
 	files := make([][]slice, len(before))

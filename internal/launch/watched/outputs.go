@@ -226,16 +226,18 @@ func (s *Session) lengths(inspected []report) (lengths []map[string]int64, again
 	return lengths, objection{}
 }
 
-// isAssumed reports whether some output's length is only likely.
-func isAssumed(inspected []report) bool {
-	for _, r := range inspected {
-		for _, e := range r.Extents {
-			if e.Assumed && e.Doubt == "" {
-				return true
+// isAssumed reports whether some output's length is only likely. Of the nodes of one machine, only one may see who holds it.
+func (s *Session) isAssumed(inspected []report) bool {
+	assumed := map[place]bool{}
+	for i, r := range inspected {
+		for path, e := range r.Extents {
+			at := place{s.carer(i, path), path}
+			if soFar, told := assumed[at]; e.Doubt == "" && !e.Untouched {
+				assumed[at] = e.Assumed && (soFar || !told)
 			}
 		}
 	}
-	return false
+	return slices.Contains(slices.Collect(maps.Values(assumed)), true)
 }
 
 // agree joins what the writers' nodes say of an output. Nodes on one machine all hear of the same writes.

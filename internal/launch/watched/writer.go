@@ -27,7 +27,7 @@ func (t *timeline) writerJoined(path string, s *span) (sure, likely int) {
 	}
 	if len(began) == 0 {
 		return 0, 0
-	} else if at := cmp.Or(t.namedRankBegan(path, began), t.holderBegan(path, began)); at > 0 {
+	} else if at := cmp.Or(t.namedRankBegan(path, began), t.holderBegan(path, s, began)); at > 0 {
 		return at, at
 	}
 	// Nobody can be at a later step until some rank has written all of its part.
@@ -55,11 +55,17 @@ func (t *timeline) namedRankBegan(path string, began map[int]int) int {
 	return 0
 }
 
-// holderBegan knows the writer if only one rank has been found with the output open, and the set's files are numbered as the ranks are.
-func (t *timeline) holderBegan(path string, began map[int]int) int {
+// holderBegan knows the writer if only one rank has been found with the output open, and each rank of the node has files with its number.
+func (t *timeline) holderBegan(path string, s *span, began map[int]int) int {
+	numbered := map[int]bool{noRank: true}
+	for rank := range s.left {
+		if n, err := strconv.Atoi(rank); err == nil {
+			numbered[n] = true
+		}
+	}
 	holders := slices.Collect(maps.Keys(t.outputs[path].holders))
-	for rank := range began {
-		if !t.living[rank] {
+	for rank := range t.living {
+		if !numbered[rank] {
 			return 0
 		}
 	}

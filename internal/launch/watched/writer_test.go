@@ -24,10 +24,11 @@ func TestAnOutputMayGrowOnlyUntilItsWriterCouldBeAhead(t *testing.T) {
 		"1 1 log 2 0 0 2": {[]int{1}, "unknown"},
 		"0 0 log 2 2 1 1": {[]int{2}, "known"},
 		"1 1 log 3 3":     {[]int{3}, "assumed"}, // the files are not numbered as the ranks are
+		"3 3 1 1 log 0 0": {[]int{0}, "known"},   // the node also hears of another's files
 		"0 1 log 0 1":     {nil, "unknown"},
 	} {
 		line := newTimeline()
-		line.living = map[int]bool{0: true, 1: true, 2: true}
+		line.living = map[int]bool{noRank: true, 0: true, 1: true}
 		line.metOutput("log")
 		line.caughtUp()
 		for _, rank := range c.holders {
@@ -50,4 +51,12 @@ func TestAnOutputMayGrowOnlyUntilItsWriterCouldBeAhead(t *testing.T) {
 		}
 		require.Equal(t, c.want, got, story)
 	}
+}
+
+func TestOneNodeThatKnowsAnOutputsWriterIsEnough(t *testing.T) {
+	s := &Session{shared: []string{"."}}
+	told := func(e extent) report { return report{Extents: map[string]extent{"log": e}} }
+	guess, sure := told(extent{Assumed: true}), told(extent{})
+	require.False(t, s.isAssumed([]report{guess, sure, guess}))
+	require.True(t, s.isAssumed([]report{guess, told(extent{Untouched: true}), told(extent{Doubt: hurried})}))
 }
