@@ -1,18 +1,18 @@
-# Quarters were taken for tiles
+# Quarters are taken for tiles
 
-Scripts: review/quarters-taken-for-tiles and review/series-lacks-a-tile. A model that tested the second round of fixes to watched sets found it.
+Script: review/quarters-taken-for-tiles. A model that tested the second round of fixes to watched sets found it.
 
 **How it showed.** A job that wrote `ocn.2030.4.nc` and then `ocn.2031.1.nc` under `ocn.{time}.*` was ended. Release 0.3.0 ran it.
 
-**Cause.** Four tiles that are written slowly have the same names and the same pace, and a tile that is saved as a set loses the others.
+**Cause.** Four tiles that are written slowly have the same names and the same pace.
 
-**Fix.** Kedge no longer decides which they are. When the first number rises by one and the last begins again, at an even pace, it saves only the last file
-of each series, with the others beside it. That is a whole set of tiles, and also a quarter to resume from. The checkpoints carry that rule to later launches.
+**Fix.** The bug is open for quarters, and for months that count from 0, since 4 and 12 are likely numbers of tiles, and a tile that is saved as a set
+loses the others. The refusal names the way on, which is the pattern `ocn.{time}.nc`. Weeks, and days that count from 0, are now taken for dates.
 
-At first only the last file was judged, and a model that tested the fix was resumed from two tiles of four. A series must now be as long as the first, and each
-of its files has a history of sizes.
+**Test.** The script, as an expected failure, and `TestPausesTellTilesFromTheCalendar`.
 
-**Test.** The scripts and `TestFilesThatMayBeTilesAreSavedTogether`.
+**Cost.** Slow tiles whose last number is 52, 53 or 364 go unnoticed.
 
-**Cost.** Such a job is saved once a model year, with four files, until its pattern is `ocn.{time}.nc`. If it removes its old files, or finishes in the middle of a year, it still ends with 70 and that advice. Records gain `series`. Slow tiles whose last number is
-that of a calendar, such as 12 or 52, still go unnoticed, and so do any during their first set.
+**A fix that was built, and undone.** Where either could be meant, only the last file of each series was saved, with the others beside it. The script passed, but two models that tested
+it each had a job resumed from two tiles of four: once after a set that was given up (review/series-lacks-a-tile), and once after a slow save (review/slow-save-forgets-tiles). Both could be
+patched, but an early refusal with a simple way on is safer than a rule that kept giving wrong answers.

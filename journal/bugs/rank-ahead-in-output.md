@@ -1,6 +1,6 @@
 # The output of a rank that was a step ahead was cut a step too late
 
-Scripts in `test/bugs/review`: `rank-ahead-in-output.sh`, `rank-ahead-in-sole-output.sh`, `holder-ahead-in-output.sh`, `last-rank-logs.sh`, `short-launches-never-save.sh`, and `reopener-always-ahead.sh`, which is open.
+Scripts in `test/bugs/review`: `rank-ahead-in-output.sh`, `rank-ahead-in-sole-output.sh`, `holder-ahead-in-output.sh`, `holder-announces-set.sh`, `last-rank-logs.sh`, `short-launches-never-save.sh`, and `reopener-always-ahead.sh`, which is open.
 A model that reviewed the launcher's fixes found it, when `test/bugs/launcher/ssh-ranks-write-on.sh` failed once on a busy machine. 0.3.0 has it too.
 
 **How it showed.** After a restore of set 15, one rank's log had step 16 twice, and the job ended with status 0.
@@ -13,7 +13,7 @@ has finished its own file, and logs the next step meanwhile, makes the same even
 | Fact | The output may grow until |
 |---|---|
 | Every rank has an output, and the names differ only in the rank | that rank begins the set |
-| `/proc` shows one rank with the output open, by the launcher's variables | that rank begins the set |
+| `/proc` shows one rank with the output open, by the launcher's variables | that rank begins the set, or as in the next row if that is later |
 | Neither, but no rank can be ahead before it has written its whole part | the first rank has done so |
 
 Otherwise the set is not saved. There is one exception, for [a rank that always logs just after the others have written small files](numbered-outputs-end-job.md).

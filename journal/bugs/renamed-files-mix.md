@@ -7,10 +7,10 @@ Script: leads/renamed-files-mix. A model that followed up other testers' leads f
 **Cause.** Fixed names were paired by counting renames, and nothing checked the count.
 
 **Fix.** The pauses must agree with it. A set is saved only once the pause after it has outlasted the longest within it, and not if the set before it
-failed that test. After two disagreements in a row the sets are [saved in doubt](slow-second-rename.md), and no launch starts from them. Pairing by the pauses alone was rejected, since a program whose second file is slow
+failed that test. Three clear disagreements in a row end the job. Pairing by the pauses alone was rejected, since a program whose second file is slow
 looks the same. Watchers report a rename's age, so no two clocks are compared.
 
 **Test.** The script and `TestRenamedFilesArePairedOnlyIfThePausesAgree`.
 
-**Cost.** A set of several names is saved later, by the time between them. A program that always takes longer between its renames than after them needs
-its user's word.
+**Cost.** A set of several names is saved later, by the time between them. A program that always takes longer between its renames than after them must
+label its files.

@@ -1,6 +1,6 @@
 # Another experiment's file passed for a watched job's output
 
-Script: review/watched-output-middle. A model that tested the clients found it. 0.3.0 has it too.
+Scripts: review/watched-output-middle and review/own-sum-holds-output-open. A model that tested the clients found it. 0.3.0 has it too.
 
 **How it showed.** A file with the same first and last 16 KiB had taken the output's name. The restore cut it, and the job appended to it.
 
@@ -8,7 +8,10 @@ Script: review/watched-output-middle. A model that tested the clients found it. 
 
 **Fix.** A watcher extends the same sum at each set, and a restore checks it.
 
-**Test.** The script.
+At first the watcher took its own long reading for the program's open file, and refused sets that ended meanwhile. A model that tested the fix found that.
+The watcher now opens and closes the file once more before it reads, which ends that state as any reader's close does.
+
+**Test.** The scripts.
 
 **Cost.** A node reads its outputs back once in each launch, at most 1 GiB for each set, and a restore reads what the sum covers. What it has not reached yet is not checked.
 Marks in records gain `summed` and `chain`.

@@ -74,46 +74,6 @@ func TestTheLastSetToBeReplacedIsSavedToo(t *testing.T) {
 	require.Equal(t, "edited", s.read("kedge-aside-*/r.2"))
 }
 
-// The files could be a year's quarters or a set's tiles. Their times are set, so that they come at an even pace.
-func TestFilesThatMayBeTilesAreSavedTogether(t *testing.T) {
-	s := newScripted(t)
-	s.gates("first", "second", "third", "pause")
-	const flags, put = "--watch DIR/o.{time}.* --max-failures 1", `put() { for n; do echo $n >new; touch -d @$((++at)) new; mv new o.$n.nc; pause; done; }; at=$((KEDGE_LAUNCH * 10)); `
-	j := s.run(flags, put+`
-		case $KEDGE_LAUNCH in
-		1) put 7.1 7.2 7.3 8.1; gate first; exit 1;;
-		2) echo o.* >seen; put 8.1 8.2 8.3 9.1; gate second; put 9.2; gate third; rm o.*; exit 1;;
-		3) echo o.* >>seen;;
-		esac`)
-	s.awaitStep(j, 3)
-	s.open(j, "first")
-	s.awaitStep(j, 6)
-	s.open(j, "second")
-	j.awaitMessage("may count the tiles")
-	s.open(j, "third")
-	j.wantExit(0)
-	require.Equal(t, "o.7.1.nc o.7.2.nc o.7.3.nc\no.8.1.nc o.8.2.nc o.8.3.nc\n", s.read("seen"))
-}
-
-func TestFilesThatOnlyTheCountPairsNeedTheUsersWordOnce(t *testing.T) {
-	s := newScripted(t)
-	s.gates("saved", "pause")
-	const flags, put = "--watch DIR/a --watch DIR/b", `put() { echo $2 >new; mv new $1; }; `
-	j := s.run(flags, put+`[ $KEDGE_LAUNCH = 1 ]; put a 1; sleep 2; put b 1; put a 2; sleep 2; put b 2; put a 3; sleep 2; put b 3; gate saved; exit 1`)
-	s.awaitStep(j, 3)
-	s.open(j, "saved")
-	j.wantExit(70)
-	advice := regexp.MustCompile("`kedge pin ([0-9]+) --note paired").FindStringSubmatch(j.said())
-	require.NotNil(t, advice, j.said())
-	testenv.Output(t, testenv.Command(t, localtest.Binary(t), "pin", "--store", s.Store(), advice[1], "--note", "paired"))
-
-	j = s.run(flags, put+`echo $(cat a b) >>seen; [ $KEDGE_LAUNCH = 1 ] || exit 0; put a 4; sleep 2; put b 4; gate saved; exit 1`)
-	s.awaitStep(j, 4)
-	s.open(j, "saved")
-	j.wantExit(0)
-	require.Equal(t, "3 3\n4 4\n", s.read("seen"))
-}
-
 func TestOldSetsMayBeCompressed(t *testing.T) {
 	s := newScripted(t)
 	s.gates("saved", "pause")

@@ -41,28 +41,8 @@ func (w *watcher) inTheWay(dir, key string, missing []slice) (stale []string) {
 	return sorted(stale)
 }
 
-var mayBeTile = objection{routine: true, why: "its last number may count the tiles of one set, so only the last of each series is saved, with the others; " +
-	"if it is part of the time, spell out the text that follows {time}"}
-
-var fewTiles = objection{lasting: true, why: "its last number may count tiles, and some of them are missing; if that number is part of the time, spell out the text that follows {time}"}
-
-// amidSeries reports whether a set may be a tile that others follow.
-func (s *sets) amidSeries(c *set) bool {
-	later := s.after(c)
-	return s.model.Series > 0 && len(later) > 0 && slices.Contains(later[0].series, c.key)
-}
-
-// tiles returns the keys of the sets that may be other tiles of this one.
-func (s *sets) tiles(c *set) []string {
-	if s.model.Series == 0 {
-		return nil
-	}
-	return c.series
-}
-
 // beside returns the keys of what is saved with a set.
-func (s *sets) beside(c *set) []string {
-	keys := slices.Clone(s.tiles(c))
+func (s *sets) beside(c *set) (keys []string) {
 	// A script may pack its old sets anew. So may a second phase seem to, that counts from 1 again, and the set that it wrote last is then the job's result.
 	if c.last && len(s.behind) > 0 && !slices.ContainsFunc(s.behind, behind.isUnsaved) {
 		newest := slices.MaxFunc(s.behind, func(a, b behind) int { return cmp.Compare(a.ModifiedNs, b.ModifiedNs) })

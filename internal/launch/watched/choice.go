@@ -89,7 +89,8 @@ func (s *sets) saveNewest(finished bool, save func(*set) (objection, error)) err
 }
 
 func (s *sets) try(c *set, save func(*set) (objection, error)) (saved bool, err error) {
-	if c.tried == c.version && !c.against.passing || !slices.Contains(s.open, c) {
+	// A renamed set is tried before it is known to be the last.
+	if c.tried == c.version && !c.against.passing && !c.last || !slices.Contains(s.open, c) {
 		return false, nil
 	}
 	version := c.version
@@ -109,7 +110,7 @@ type row struct{ all, short int }
 func (s *sets) rowBefore(end int) row {
 	r := s.passed
 	for _, c := range s.open[:end] {
-		if !c.doubted && c.proven && !s.amidSeries(c) {
+		if !c.doubted && c.proven {
 			r = row{}
 		} else if c.doubted {
 			if r.all++; !c.between {
@@ -124,10 +125,6 @@ func (s *sets) rowBefore(end int) row {
 func (s *sets) unfit(c *set, finished bool, now time.Time) objection {
 	if why := s.missing(c); why != "" {
 		return objection{why: why}
-	} else if s.amidSeries(c) {
-		return mayBeTile
-	} else if len(c.series)+1 < s.model.Series {
-		return fewTiles
 	} else if f := s.shape(c); s.passesOver(c, f) {
 		return objection{why: f.why, routine: c.between && s.model.Gap > 0 || s.isUnsealed(c) || s.isPremature(c)}
 	}
@@ -201,7 +198,7 @@ func (s *sets) judge(c *set, sizes map[place]int64, run string) verdict {
 	if hold && f.grave {
 		v.model.Doubt, v.model.Held = v.hold, s.saved
 	}
-	if v.model.Counted = s.isCounted(c); !c.assumed {
+	if !c.assumed {
 		v.model.Assumed = 0
 	}
 	return v
@@ -226,11 +223,18 @@ func (s *Session) settleDoubt(ctx context.Context, harm string) error {
 	if m.Doubt == "" {
 		return nil
 	}
-	checkpoints, err := s.checkpoints(ctx)
+	leader, err := operator.Dial(ctx, s.Store)
 	if err != nil {
 		return err
 	}
-	for _, held := range slices.Backward(checkpoints) {
+	defer leader.Close()
+	ctx, cancel := context.WithTimeout(ctx, maxStall)
+	defer cancel()
+	answer, err := leader.Do(ctx, &pb.Command{Verb: pb.Command_LIST})
+	if err != nil {
+		return fmt.Errorf("list the pins: %w", err)
+	}
+	for _, held := range slices.Backward(answer.Checkpoints) {
 		// The user may have given the pin another note.
 		if held.Pinned && (held.PinNote == m.Doubt || held.Step == m.Held) {
 			return errcode.New(errcode.Unsafe, "%s, since %s. To go back to step %d, run `kedge rollback %d`; if the smaller sets are whole, run `kedge unpin %[4]d`",
@@ -239,19 +243,4 @@ func (s *Session) settleDoubt(ctx context.Context, harm string) error {
 	}
 	m.vouch()
 	return nil
-}
-
-func (s *Session) checkpoints(ctx context.Context) ([]*pb.CheckpointInfo, error) {
-	leader, err := operator.Dial(ctx, s.Store)
-	if err != nil {
-		return nil, err
-	}
-	defer leader.Close()
-	ctx, cancel := context.WithTimeout(ctx, maxStall)
-	defer cancel()
-	answer, err := leader.Do(ctx, &pb.Command{Verb: pb.Command_LIST})
-	if err != nil {
-		return nil, fmt.Errorf("list the pins: %w", err)
-	}
-	return answer.Checkpoints, nil
 }

@@ -129,6 +129,9 @@ func (s *Session) checkHope() error {
 			return unprotected(c)
 		}
 	}
+	if why := s.sets.mispaired(); why != "" {
+		return errcode.New(errcode.Unsafe, "%s", why)
+	}
 	unsaved := 0
 	for i, b := range s.sets.behind {
 		if !b.said && (b.isUnsaved() || i == 0) {
@@ -184,17 +187,7 @@ func (s *Session) save(ctx context.Context, c *set, finished bool) (objection, e
 	for i, r := range before {
 		files[i] = slices.Clone(r.Files)
 	}
-	sizes := s.sizes(c.key, files)
-	for i, key := range s.sets.tiles(c) {
-		tile := s.sizes(key, files)
-		if len(tile) == 0 {
-			return fewTiles, nil
-		}
-		for at, bytes := range tile {
-			sizes[place{at.node, fmt.Sprint(at.part, ", tile ", i+1)}] = bytes
-		}
-	}
-	v := s.sets.judge(c, sizes, s.Run)
+	v := s.sets.judge(c, s.sizes(c.key, files), s.Run)
 	if v.against != "" {
 		return objection{why: v.against}, nil
 	}
@@ -222,11 +215,6 @@ func (s *Session) save(ctx context.Context, c *set, finished bool) (objection, e
 	if v.hold == "" && s.resumed == unreadSet && s.matcher.naming != byStep {
 		v.hold = "the job was not seen to read the set that it was given, so its next set may not continue that"
 	}
-	counted := v.model.Counted && !v.model.Asked
-	v.model.Asked = v.model.Asked || counted
-	if counted && v.hold == "" && s.sets.saved >= 0 {
-		v.hold = "the next set's files may not belong together"
-	}
 	models := v.model.shares(len(s.Nodes))
 	models[0].Read = s.resumed == readSet
 	committed, err := s.ask(ctx, func(i int) order {
@@ -241,9 +229,6 @@ func (s *Session) save(ctx context.Context, c *set, finished bool) (objection, e
 	s.eachPart(c.key, files, func(_ place, f slice) { s.sets.wentOn(f.ModifiedNs) })
 	if c.last && !slices.ContainsFunc(s.sets.behind, behind.isUnsaved) {
 		s.sets.behind = nil
-	}
-	if counted {
-		s.Say(s.sets.mayBeMispaired() + ". The sets are saved, but a launch starts from one only once you have vouched for them with `kedge pin ID --note " + pairedNote + "`")
 	}
 	if v.hold != "" {
 		s.Say(v.hold + "; it is saved, and the checkpoint before it is pinned")

@@ -75,7 +75,6 @@ type series struct {
 	first, last int
 	beganNs     int64         // of the last
 	longest     time.Duration // between two of them
-	keys        []string
 }
 
 var lastNumber = regexp.MustCompile(`^(.*[0-9])([-_:.T])([0-9]{1,9})$`)
@@ -88,47 +87,34 @@ func (m matcher) splits(path, label, head string) bool {
 
 // met takes the first file of each set. {time} matches all the numbers that follow each other, so it may take in a
 // tile's number, and then each tile would count as a set. No one name shows that, but tiles count up by one.
-// It returns the keys of the series so far, and the length of the series before if that could be either tiles or parts of a year.
-func (l *labels) met(m matcher, n name, w write) (earlier []string, unclear int) {
+func (l *labels) met(m matcher, n name, w write) {
 	l.recent = append(l.recent[max(len(l.recent)-2*keptVersions, 0):], n.label)
 	pieces := lastNumber.FindStringSubmatch(n.label)
 	if m.naming != byTime || pieces == nil {
 		l.run = series{}
-		return nil, 0
+		return
 	}
 	head, separator, before := pieces[1], pieces[2], l.run
 	number, _ := strconv.Atoi(pieces[3]) // nine digits fit
 	pause := time.Duration(w.ModifiedNs - before.beganNs).Abs()
 	follows := head == before.head && number == before.last+1
-	if l.run = (series{head, number, number, w.ModifiedNs, 0, nil}); follows {
-		l.run.first, l.run.longest, earlier = before.first, max(before.longest, pause), before.keys
+	if l.run = (series{head, number, number, w.ModifiedNs, 0}); follows {
+		l.run.first, l.run.longest = before.first, max(before.longest, pause)
 	}
-	l.run.keys = append(earlier[max(len(earlier)-keptStates, 0):], n.key)
 	twoWays := m.splits(w.Path, n.label, head)
 	var tiles bool
-	if date := strings.TrimRight(head, "0123456789"); date != "" && date != "-" {
+	if earlier := strings.TrimRight(head, "0123456789"); earlier != "" && earlier != "-" {
 		// A date's own numbers share their separators, but for an hour.
-		tiles = follows && !strings.HasSuffix(date, separator) && (len(pieces[3]) > 2 || twoWays && separator == ".")
+		tiles = follows && !strings.HasSuffix(earlier, separator) && (len(pieces[3]) > 2 || twoWays && separator == ".")
 	} else if twoWays || separator != "." {
 		// A decimal time comes to a 9 before its whole part changes, and takes a while for each step.
 		// So do hours, days, weeks and months, which end elsewhere, but with no longer a pause than the others have.
-		even := pause <= 4*before.longest
-		calendar := even && slices.Contains([]int{12, 23, 28, 30, 31, 52, 53, 360, 364, 365, 366}, before.last)
-		again := separator == "." && head != before.head && number == before.first && before.last > before.first && before.last%10 != 9 && !calendar
-		if again && even && isNext(before.head, head) {
-			unclear = len(before.keys)
-		}
-		tiles = follows && pause < settleFor || again && unclear == 0
+		calendar := slices.Contains([]int{12, 23, 28, 30, 31, 52, 53, 360, 364, 365, 366}, before.last) && pause <= 4*before.longest
+		again := separator == "." && head != before.head && number == before.first && before.last > before.first
+		tiles = follows && pause < settleFor || again && before.last%10 != 9 && !calendar
 	}
 	if tiles || l.bursts.repeat(m, n.label, w) {
 		l.unclear = fmt.Sprintf("{time} takes %s from %s, whose last number seems to count the tiles of one set; write the pattern so that "+
 			"it leaves that number out, as in 'ocn.{time}.{rank}.nc' or 'ocn.{time}.????.nc', or else spell out the text that follows the time", n.label, w.Path)
 	}
-	return earlier, unclear
-}
-
-func isNext(before, number string) bool {
-	a, _ := strconv.Atoi(before)
-	b, _ := strconv.Atoi(number)
-	return b == a+1
 }

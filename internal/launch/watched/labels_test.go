@@ -80,18 +80,16 @@ func TestAPointerGoesWithTheSetThatItNames(t *testing.T) {
 func TestRenamedFilesArePairedOnlyIfThePausesAgree(t *testing.T) {
 	for name, c := range map[string]struct {
 		extra bool
-		saved int // in no doubt
+		saved int
 	}{"in step": {false, 4}, "one is renamed once more": {true, 0}} {
 		t.Run(name, func(t *testing.T) {
-			s, now, saved, counted := setsOf(t, "ocean", "ice"), time.Unix(1, 0), 0, 0
+			s, now, saved := setsOf(t, "ocean", "ice"), time.Unix(1, 0), 0
 			rename := func(path string, pause time.Duration) {
 				s.tell(write{Path: path, Renamed: true, heard: now})
 				now = now.Add(pause)
 				require.NoError(t, s.saveNewest(false, func(c *set) (objection, error) {
 					against := s.unfit(c, false, now)
-					if against.why == "" && s.judge(c, nil, "run-1").model.Counted {
-						counted++
-					} else if against.why == "" {
+					if against.why == "" {
 						saved++
 					}
 					return against, nil
@@ -105,7 +103,7 @@ func TestRenamedFilesArePairedOnlyIfThePausesAgree(t *testing.T) {
 				rename("ice", time.Minute)
 			}
 			require.Equal(t, c.saved, saved)
-			require.Equal(t, c.extra, counted > 0)
+			require.Equal(t, c.extra, s.mispaired() != "")
 		})
 	}
 }

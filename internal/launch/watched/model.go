@@ -28,10 +28,6 @@ type habits struct {
 	Held    int64           `json:"held,omitempty"`    // the step of the last trusted set, while there is a doubt
 	Doubt   string          `json:"doubt,omitempty"`   // the note of the pin that holds that set
 	Assumed int             `json:"assumed,omitempty"` // sets in a row at which an output's length was only likely
-	Series  int             `json:"series,omitempty"`  // this many sets whose labels count up by one may be the tiles of one
-	Counted bool            `json:"counted,omitempty"` // the set's fixed names were paired by counting alone
-	Paired  bool            `json:"paired,omitempty"`  // the user has said that counting pairs them rightly
-	Asked   bool            `json:"asked,omitempty"`   // the log has asked about that, and the checkpoint before was held
 }
 
 // history has each part's sizes in a few sets, oldest first. A part goes back only as far as every set had it.
@@ -88,7 +84,7 @@ func (h history) shortfall(c *set, sizes map[place]int64, recent bool) (worst sh
 		if !ok {
 			worst = worst.worse(shortfall{why: "it has no " + at.part, passes: 2, grave: len(old) == depth && depth > 1, firm: true, final: true})
 		} else if f := shorter(old, bytes, moved, varies); f.passes > 0 {
-			f.why = fmt.Sprintf("%s has %d bytes, and usually %d", cmp.Or(c.files[at].path, at.part), bytes, old[len(old)-1])
+			f.why = fmt.Sprintf("%s has %d bytes, and usually %d", c.files[at].path, bytes, old[len(old)-1])
 			worst = worst.worse(f)
 		}
 	}
@@ -199,7 +195,7 @@ func (m model) judge(c *set, sizes map[place]int64, known shortfall) (f shortfal
 
 // vouch ends a doubt, on the user's word.
 func (m *model) vouch() {
-	m.habits, m.trusted = habits{Holds: m.Holds, Assumed: m.Assumed, Series: m.Series, Asked: m.Asked, Counted: m.Counted, Paired: m.Paired}, nil
+	m.habits, m.trusted = habits{Holds: m.Holds, Assumed: m.Assumed}, nil
 }
 
 // remembered is a node's share of a model, as its record has it. Only the first node's has Habits and Read.

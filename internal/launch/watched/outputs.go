@@ -164,6 +164,10 @@ func sumFurther(marks map[string]mark) {
 		if m.Bytes-m.Summed < client.SummedBlock || allowance < client.SummedBlock {
 			continue
 		} else if f, _, err := open(path); err == nil {
+			// The observer cannot tell this open from the program's, and a reader's close ends it.
+			if again, _, err := open(path); err == nil {
+				again.Close()
+			}
 			marks[path] = mark(client.OutputMark(m).SumFurther(f, allowance))
 			allowance -= marks[path].Summed - m.Summed
 			f.Close()

@@ -185,9 +185,6 @@ func (s *Session) Restore(ctx context.Context) (env []string, err error) {
 	if err := s.settleDoubt(ctx, "the job would start from a set that may be unfinished"); err != nil {
 		return nil, err
 	}
-	if err := s.settlePairing(ctx); err != nil {
-		return nil, err
-	}
 	if err := s.putBack(ctx, fetched); err != nil {
 		return nil, err
 	}

@@ -38,8 +38,7 @@ type set struct {
 	step       int64
 	label, key string
 	seen       time.Time
-	series     []string // the keys of the sets before it whose labels count up to its own
-	beganNs    int64    // by its first file's clock
+	beganNs    int64 // by its first file's clock
 	files      map[place]written
 	version    int // rises with every write
 	proven     bool
@@ -48,7 +47,7 @@ type set struct {
 	number     int         // counts the launch's sets
 	last       bool        // the program has exited with 0 after it
 	renames    []time.Time // of its files into place
-	disputes   int         // see pairing
+	disputed   bool        // see pairing
 	assumed    bool        // an output's length at it is only likely
 	against    objection   // why it was not saved when last tried
 	tried      int         // the version then
@@ -147,9 +146,8 @@ func (s *sets) setFor(at place, n name, w write) *set {
 		return nil
 	} else if !found {
 		s.begun, s.numbered = s.begun+1, s.numbered+1
-		series, unclear := s.met(s.matcher, n, w)
-		s.model.Series = cmp.Or(s.model.Series, unclear)
-		s.open = slices.Insert(s.open, i, &set{number: s.numbered, label: n.label, key: n.key, series: series, seen: time.Now(), beganNs: w.ModifiedNs, files: map[place]written{}})
+		s.met(s.matcher, n, w)
+		s.open = slices.Insert(s.open, i, &set{number: s.numbered, label: n.label, key: n.key, seen: time.Now(), beganNs: w.ModifiedNs, files: map[place]written{}})
 		for j, c := range s.open[i:] {
 			c.step = s.base + int64(i+j) + 1
 			if s.naming == byStep {

@@ -1,7 +1,6 @@
 package watched
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"os"
@@ -27,11 +26,15 @@ func (t *timeline) writerJoined(path string, s *span) (sure, likely int) {
 	}
 	if len(began) == 0 {
 		return 0, 0
-	} else if at := cmp.Or(t.namedRankBegan(path, began), t.holderBegan(path, s, began)); at > 0 {
+	} else if at := t.namedRankBegan(path, began); at > 0 {
 		return at, at
 	}
 	// Nobody can be at a later step until some rank has written all of its part.
-	return min(s.joined, slices.Min(slices.Collect(maps.Values(s.left)))), s.joined
+	sure = min(s.joined, slices.Min(slices.Collect(maps.Values(s.left))))
+	if at := t.holderBegan(path, s, began); at > 0 {
+		return max(at, sure), max(at, sure)
+	}
+	return sure, s.joined
 }
 
 // namedRankBegan knows the writer where every rank has an output, and their names differ only in its number.

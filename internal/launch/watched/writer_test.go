@@ -16,6 +16,7 @@ func TestAnOutputMayGrowOnlyUntilItsWriterCouldBeAhead(t *testing.T) {
 	}{
 		"log 0 0 1 1":     {nil, "known"},
 		"0 log 1 0 1":     {nil, "known"},
+		"0 log 1 1 0":     {[]int{0}, "known"},
 		"1 log 0 0 1":     {nil, "known"},
 		"0 0 log 1 1":     {nil, "assumed"},
 		"0 0 2 log 1 1 2": {[]int{0, 1, 2}, "assumed"},
