@@ -1,6 +1,5 @@
 package client
 
-// #cgo CFLAGS: -DKEDGE_IN_GO
 // #include "c/rewind.h"
 import "C"
 

@@ -13,7 +13,7 @@ waits 5.25 s, and only then cuts. No two clocks are compared: each side measures
 | `SIGKILL` | It ends a healthy job after a suspension or a breakpoint. |
 | `SIGSTOP` | Another process has to undo it. And `SIGCONT`, which ends many pauses, discards a pending one. |
 | A real-time signal | It is fatal if the program resets its handlers, and a debugger stops for it. |
-| **`SIGURG`, with a handler that waits** | It is ignored by default and passed on by debuggers, which is why Go uses it too. Kedge passes on those that are not its own. |
+| **`SIGURG`, with a handler that waits** | It is ignored by default and passed on by debuggers, which is why Go uses it too. A program that has a handler for it [gets a real-time signal](bugs/lease-eats-go-preemption.md) instead. |
 
 | Who says that a launch is current | Why not |
 |---|---|

@@ -26,8 +26,6 @@
 /* With this much of the lease left, a renewal is overdue. */
 #define LOW (LEASE - RENEWAL - SECOND / 2)
 
-/* It is ignored by default, debuggers pass it on in silence, and programs have to bear it at any time. */
-enum { LAPSE = SIGURG };
 enum { DIRECTORIES = 4, LINKS = 40, TIMERS = 4096, SPARE_TIMERS = 16, CLAIM_BYTES = 22, UNREAD = -1 };
 
 struct claim {
@@ -53,7 +51,7 @@ struct timers {
 };
 
 static struct {
-  pthread_mutex_t lock; /* over the next four; its holder has LAPSE blocked */
+  pthread_mutex_t lock; /* over the next four; its holder has signals blocked */
   struct directory directories[DIRECTORIES];
   struct timers timers;
   int64_t asked;  /* when the leader last was */
@@ -67,7 +65,8 @@ static struct {
   atomic_uint renewals, changes; /* futexes, for held threads and for the keeper */
 } fence = {.lock = PTHREAD_MUTEX_INITIALIZER, .life = PTHREAD_MUTEX_INITIALIZER};
 
-static struct sigaction programs_own;
+static int lapse_signal;
+static struct sigaction programs_own; /* what it did before */
 
 /* This clock also runs while the machine sleeps. */
 static int64_t uptime(void) {
@@ -103,17 +102,14 @@ static void on_lapse(int number, siginfo_t *info, void *context) {
   bool own = info->si_code == SI_TIMER && info->si_value.sival_ptr == &fence;
   if (own && has_lapsed()) hold(((ucontext_t *)context)->uc_sigmask);
   errno = error;
-#ifndef KEDGE_IN_GO /* Go's own signal may have merged into this one, and it would send the thread no other */
-  if (own) return;
-#endif
-  if (programs_own.sa_handler == SIG_DFL || programs_own.sa_handler == SIG_IGN) return;
+  if (own || programs_own.sa_handler == SIG_DFL || programs_own.sa_handler == SIG_IGN) return;
   if (programs_own.sa_flags & SA_SIGINFO) programs_own.sa_sigaction(number, info, context);
   else programs_own.sa_handler(number);
 }
 
 /* Returns false only for want of timers. The thread may have ended. */
 static bool add_timer(struct timers *t, pid_t thread) {
-  struct sigevent event = {.sigev_notify = thread ? SIGEV_THREAD_ID : SIGEV_SIGNAL, .sigev_signo = LAPSE, .sigev_value.sival_ptr = &fence, ._sigev_un._tid = thread};
+  struct sigevent event = {.sigev_notify = thread ? SIGEV_THREAD_ID : SIGEV_SIGNAL, .sigev_signo = lapse_signal, .sigev_value.sival_ptr = &fence, ._sigev_un._tid = thread};
   int id;
   if (t->count == TIMERS) return false;
   if (syscall(SYS_timer_create, CLOCK_BOOTTIME, &event, &id)) return thread && errno == EINVAL;
@@ -329,8 +325,12 @@ static void leave_with_closer(void *unused) {
 static void catch_lapses(void) {
   struct sigaction action = {.sa_sigaction = on_lapse, .sa_flags = SA_SIGINFO | SA_RESTART | SA_ONSTACK}; /* Go needs the last */
   sigfillset(&action.sa_mask);
-  sigaction(LAPSE, NULL, &programs_own);
-  sigaction(LAPSE, &action, NULL);
+  /* SIGURG is ignored by default, and debuggers pass it on in silence. But a program that uses it, as Go does, would lose
+   * one that came while a timer's was pending. Real-time signals are never merged. */
+  sigaction(SIGURG, NULL, &programs_own);
+  lapse_signal = programs_own.sa_handler == SIG_DFL || programs_own.sa_handler == SIG_IGN ? SIGURG : SIGRTMAX - 3;
+  sigaction(lapse_signal, NULL, &programs_own);
+  sigaction(lapse_signal, &action, NULL);
   pthread_key_create(&fence.closer, leave_with_closer);
   pthread_atfork(NULL, NULL, forget_fence);
 }
@@ -375,9 +375,10 @@ void kdg_leave_fence(const kedge_t *k) {
 
 void kdg_heed_fence(void) {
   sigset_t lapse;
+  if (!fence.raised) return;
   sigemptyset(&lapse);
-  sigaddset(&lapse, LAPSE);
-  if (fence.raised) pthread_sigmask(SIG_UNBLOCK, &lapse, NULL);
+  sigaddset(&lapse, lapse_signal);
+  pthread_sigmask(SIG_UNBLOCK, &lapse, NULL);
 }
 
 /* Every claim has the same length, so one write replaces another whole. */

@@ -6,8 +6,8 @@ Script: `test/bugs/review/lease-eats-go-preemption.sh`. A model that tested [the
 
 **Cause.** Go preempts a thread with `SIGURG`. The kernel merged that into the timer's pending one, which Kedge kept to itself, and Go sends no second.
 
-**Fix.** The Go client passes every `SIGURG` on. The C library does not, since a batch system may warn a program with that signal.
+**Fix.** Kedge no longer shares that signal: in a program that has a handler for it, it uses a real-time one, which the kernel never merges. A first fix passed every `SIGURG` on to Go, and still failed now and then. The likely reason is that the kernel drops a pending timer signal when the timer is set again, and Go's went with it.
 
 **Test.** The script.
 
-**Cost.** None.
+**Cost.** In such a program, gdb stops for that signal after a long breakpoint.
