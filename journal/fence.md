@@ -28,7 +28,7 @@ The file alone [broke promise 6](bugs/lease-stretches-pause.md) when its file sy
 and a confirmation, as for a command, and the lease counts from the question. A later launch is accepted before it makes its claim, so its wait covers that lease too.
 
 The file is `.kedge-launch-HASH`, one for each directory and store, and exists only once a node was lost. It has the launch's number, which is the launcher's time. A rank ignores the number that it
-finds before its restore, or that the leader overrules, so a launcher whose clock was ahead cannot hold later jobs. A launch claims only after the leader has answered its probe, so one that is turned away holds nobody.
+finds before its restore, or that lies in the future while the leader vouches for its run, so a launcher whose clock was ahead cannot hold later jobs. A launch claims only after the leader has answered its probe, so one that is turned away holds nobody.
 
 ## Wrong turns
 - Timers for the known threads missed one that had started since the last renewal, which a test showed at once. Sixteen more timers now go to whichever threads are not held yet.

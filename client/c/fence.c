@@ -259,9 +259,15 @@ int kdg_ask_for_vouch(const kedge_t *k) {
 
 void kdg_hear_vouch(int64_t asked) {
   pthread_mutex_lock(&fence.lock);
-  for (struct directory *d = fence.directories; d < fence.directories + DIRECTORIES; d++)
-    if (d->later && d->seen < asked) d->earlier = d->later, d->later = 0;
-  if (fence.raised) extend_lease(asked + LEASE);
+  /* An old allocation's leader may know nothing of a new one. So it overrules only a claim from a clock that is ahead. */
+  struct timespec now;
+  clock_gettime(CLOCK_REALTIME, &now);
+  bool replaced = false;
+  for (struct directory *d = fence.directories; d < fence.directories + DIRECTORIES; d++) {
+    if (d->later > now.tv_sec * SECOND + now.tv_nsec && d->seen < asked) d->earlier = d->later, d->later = 0;
+    replaced |= d->owner && d->later;
+  }
+  if (fence.raised && !replaced) extend_lease(asked + LEASE);
   pthread_mutex_unlock(&fence.lock);
 }
 

@@ -27,7 +27,7 @@ enum kind {
   SKIP,      /* seq, step, flags; text is cause NUL detail; no reply */
   WAIT,      /* seq, durable, timeout in ns or -1 -> ID, step */
   PROBE,     /* bytes of the first snapshot, if there is no checkpoint -> ID, step, the saved number of ranks */
-             /* if that is another, whether ranks of another run may be alive; text is a note; {table} */
+             /* if that is another; text is a note; {table} */
   FETCH,     /* bytes wanted -> buffer ID, bytes, bytes verified, {buffer} */
   RESTORED,  /* code and text are the rank's failure; {see kdg_list_arrays} -> whether any rank was resharded, whether any dropped a block */
   CANCEL,    /* no reply */

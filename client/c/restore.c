@@ -38,8 +38,6 @@ static int probe(kedge_t *k, kedge_info_t *info) {
   if (code) return code;
   k->probed = true;
   k->saved_ranks = m.arg[2];
-  /* `kedge run` knows that better, and says so itself. */
-  if (m.arg[3] && !kdg_env("KEDGE_FENCE")) k->renew_outputs = (int64_t)(kdg_hash(0, k->run) >> 1) | 1;
   k->saved_info = (kedge_info_t){(int64_t)m.arg[0], (int64_t)m.arg[1]};
   if (info) *info = k->saved_info;
   return kdg_fail(k, KEDGE_OK, "%s", m.text); /* what was passed over, if anything */

@@ -6,11 +6,5 @@ Script: `test/bugs/review/own-launch-keeps-stray.sh`. A model that tested the cl
 
 **Cause.** Only `kedge run` told a restore to [replace its outputs by copies](thawed-rank-appends.md).
 
-**Fix.** With its choice of a checkpoint, the leader now says whether another run still has a rank connected, or a node of this allocation has not been heard from. Outside `kedge run`, the restore then makes the copies.
-
-**Test.** The script.
-
-**Cost.** The choice has one more field, and the probe's answer one more argument. Such a restore needs room for the copies.
-
-**Not covered.** A program that is started by hand has no [lease](../fence.md), so an old rank can still reach an output that it opens anew for each write. A lease holds a replaced process for good,
-which is right only where a launcher then ends it: by hand, that process may be a notebook, or the driver of the next run. A new allocation also knows nothing of the last one's ranks.
+**Why it is open.** A fix was built: the leader told a restore that another run's ranks might be alive, and the restore then made the copies. That [lost a script's lines](own-launch-cuts-script-off.md), which 0.3.0 keeps, so it was undone.
+A [lease](../fence.md) holds a replaced process for good, which is right only where a launcher then ends it. By hand, that process may be a notebook, or the driver of the next run.

@@ -158,7 +158,7 @@ func (c *Coordinator) choose(run *pb.Run, number uint64, r *round) {
 		choice.Id, choice.Step = chosen.Record.Id, chosen.Record.Step
 		choice.Note = strings.Join(c.explainPassed(passed), "; ")
 	}
-	r.chosen, choice.Strays = c.now, c.othersMayLive(run)
+	r.chosen = c.now
 	c.log(&pb.Entry{Op: &pb.Entry_Choose{Choose: choice}})
 	c.needConfirmation()
 }

@@ -1954,7 +1954,6 @@ type Choice struct {
 	Route         *Route                 `protobuf:"bytes,30,opt,name=route,proto3" json:"route,omitempty"`          // if the checkpoint has another number of ranks, or the node has a wish
 	Resharded     bool                   `protobuf:"varint,31,opt,name=resharded,proto3" json:"resharded,omitempty"` // with restored: some rank got other blocks than it saved
 	Dropped       bool                   `protobuf:"varint,32,opt,name=dropped,proto3" json:"dropped,omitempty"`     // with restored: some rank lacks a block that it saved, of an array that the run restored
-	Strays        bool                   `protobuf:"varint,33,opt,name=strays,proto3" json:"strays,omitempty"`       // ranks of another run may still be alive
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2062,13 +2061,6 @@ func (x *Choice) GetResharded() bool {
 func (x *Choice) GetDropped() bool {
 	if x != nil {
 		return x.Dropped
-	}
-	return false
-}
-
-func (x *Choice) GetStrays() bool {
-	if x != nil {
-		return x.Strays
 	}
 	return false
 }
@@ -2572,7 +2564,7 @@ const file_node_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\x04R\x02id\x12\x18\n" +
 	"\adurable\x18\x04 \x01(\bR\adurable\x12\x1f\n" +
 	"\x04skip\x18\x05 \x01(\v2\v.kedge.SkipR\x04skip\x12\x12\n" +
-	"\x04gone\x18\x06 \x01(\bR\x04gone\"\xc4\x02\n" +
+	"\x04gone\x18\x06 \x01(\bR\x04gone\"\xac\x02\n" +
 	"\x06Choice\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -2585,8 +2577,7 @@ const file_node_proto_rawDesc = "" +
 	"\asources\x18\b \x03(\v2\r.kedge.SourceR\asources\x12\"\n" +
 	"\x05route\x18\x1e \x01(\v2\f.kedge.RouteR\x05route\x12\x1c\n" +
 	"\tresharded\x18\x1f \x01(\bR\tresharded\x12\x18\n" +
-	"\adropped\x18  \x01(\bR\adropped\x12\x16\n" +
-	"\x06strays\x18! \x01(\bR\x06strays\"\x9c\x01\n" +
+	"\adropped\x18  \x01(\bR\adropped\"\x9c\x01\n" +
 	"\x05Route\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\"\n" +
 	"\x05atlas\x18\x02 \x01(\v2\f.kedge.AtlasR\x05atlas\x12\x16\n" +

@@ -230,11 +230,11 @@ func (k *rank) Probe(ctx context.Context) (info snapshot.Info, _ []snapshot.Regi
 		k.reviewOffer() // so that the job's first call need not wait for a busy agent
 		return snapshot.Info{Note: rd.choice.Note}, nil, nil
 	case rd.verdict() == nil && rd.otherSize() != 0:
-		return snapshot.Info{ID: rd.choice.Id, Step: rd.choice.Step, Note: rd.choice.Note, Strays: rd.choice.Strays, OtherSize: rd.otherSize()}, listArrays(rd.choice.Route.Atlas), nil
+		return snapshot.Info{ID: rd.choice.Id, Step: rd.choice.Step, Note: rd.choice.Note, OtherSize: rd.otherSize()}, listArrays(rd.choice.Route.Atlas), nil
 	case rd.verdict() != nil || rs.shard == nil:
 		return snapshot.Info{}, nil, k.endRestore(ctx, rs.err)
 	}
-	return snapshot.Info{ID: rd.choice.Id, Step: rd.choice.Step, Note: rd.choice.Note, Strays: rd.choice.Strays}, slices.Clone(rs.shard.Regions), nil
+	return snapshot.Info{ID: rd.choice.Id, Step: rd.choice.Step, Note: rd.choice.Note}, slices.Clone(rs.shard.Regions), nil
 }
 
 // Restored implements snapshot.Rank.

@@ -68,7 +68,6 @@ type Info struct {
 	// OtherSize is from a probe too: the number of ranks that saved it, if that is
 	// not the run's. The probe then lists its global arrays, in place of regions.
 	OtherSize uint32
-	Strays    bool // from a probe: ranks of another run may still be alive
 }
 
 // Request is one checkpoint call.

@@ -312,11 +312,7 @@ func (s *session) wait(r request) error {
 }
 
 func infoReply(id uint64, info Info) message {
-	m := message{kind: kindReply, id: id, arg: [4]uint64{info.ID, uint64(info.Step), uint64(info.OtherSize)}, text: [3]string{info.Note}}
-	if info.Strays {
-		m.arg[3] = 1
-	}
-	return m
+	return message{kind: kindReply, id: id, arg: [4]uint64{info.ID, uint64(info.Step), uint64(info.OtherSize)}, text: [3]string{info.Note}}
 }
 
 func (s *session) probe(r request) error {

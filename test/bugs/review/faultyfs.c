@@ -38,6 +38,7 @@ static int new_dir(const char *p, mode_t m) { return result(mkdirat(AT(p), m)); 
 static int drop(const char *p) { return result(unlinkat(AT(p), 0)); }
 static int drop_dir(const char *p) { return result(unlinkat(AT(p), AT_REMOVEDIR)); }
 static int move(const char *a, const char *b, unsigned flags) { return flags ? -EINVAL : result(renameat(AT(a), AT(b))); }
+static int hard(const char *a, const char *b) { return result(linkat(AT(a), AT(b), 0)); }
 static int cut(const char *p, off_t n, struct fuse_file_info *i) { return i ? result(ftruncate(i->fh, n)) : -ENOSYS; }
 static int mode(const char *p, mode_t m, struct fuse_file_info *i) { return result(i ? fchmod(i->fh, m) : fchmodat(AT(p), m, 0)); }
 static int times(const char *p, const struct timespec t[2], struct fuse_file_info *i) { return result(i ? futimens(i->fh, t) : utimensat(AT(p), t, 0)); }
@@ -45,7 +46,7 @@ static int times(const char *p, const struct timespec t[2], struct fuse_file_inf
 int main(int argc, char **argv) {
     static const struct fuse_operations ops = {.init = start, .getattr = get, .create = make, .open = opened, .release = closed, .opendir = opened,
         .releasedir = closed, .readdir = list, .read = in, .write = out, .mkdir = new_dir, .unlink = drop, .rmdir = drop_dir, .rename = move,
-        .truncate = cut, .chmod = mode, .utimens = times};
+        .link = hard, .truncate = cut, .chmod = mode, .utimens = times};
     if (argc != 3 || (root = open(argv[1], O_RDONLY | O_DIRECTORY)) < 0) return 2;
     return fuse_main(3, ((char *[]){argv[0], "-f", argv[2], NULL}), &ops, NULL);
 }

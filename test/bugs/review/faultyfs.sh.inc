@@ -2,6 +2,6 @@
 read -ra fuse < <(pkg-config --cflags --libs fuse3)
 cc -O2 -o "$T/faultyfs" "$HERE/faultyfs.c" "${fuse[@]}" || nope "libfuse3-dev"
 mkdir "$T/view"
-(cd "$T" && exec ./faultyfs job view 2>/dev/null) &
-trap 'rm -f "$T"/{hangs,slow,fails}; umount -l "$T/view"; cleanup' EXIT
+(cd "$T" && exec ./faultyfs job view 2>/dev/null) & fs=$!
+trap 'rm -f "$T"/{hangs,slow,fails}; umount -l "$T/view"; kill $fs; cleanup' EXIT
 within 20 mountpoint -q "$T/view" || nope "FUSE"

@@ -1,0 +1,13 @@
+# Without `kedge run`, a copy cut off a script on another machine
+
+Script: `test/bugs/review/own-launch-cuts-script-off.sh`. A model that tested [a fix for programs that are started by hand](own-launch-keeps-stray.md) found it. It was never released.
+
+**How it showed.** After a lost node, the script's last line was in no file.
+
+**Cause.** The restore replaced the output by a copy, and only `kedge run` can say what a script on another machine has open.
+
+**Fix.** That fix was undone.
+
+**Test.** The script.
+
+**Cost.** The older bug is open again.

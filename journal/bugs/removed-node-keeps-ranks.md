@@ -1,0 +1,9 @@
+# A job was given up on a node that Slurm had removed
+
+Script: `test/bugs/review/removed-node-keeps-ranks.sh`. A model that tested Kedge under Slurm found it. 0.3.0 has it too.
+
+**How it showed.** One node's slurmd hung, and Slurm took the node out of the job. Its agent still answered, so Kedge launched there three times in two seconds and gave up, with a spare idle.
+
+**Cause.** Only a silent agent counted as a lost node, so srun's refusals counted as crashes.
+
+**Why it is open.** A fix was built and passed the script, but too late to pass the Slurm tests and a second tester, so it is not in. It was this. After a failed launch, `kedge run` asks Slurm which nodes the job still has. The others count as dead, whatever their agents say.

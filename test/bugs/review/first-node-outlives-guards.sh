@@ -1,0 +1,25 @@
+#!/bin/bash
+# The spare dies, which costs nothing. Later the first rack dies. Kedge's two guards were on just those nodes, and
+# a lost guard is never replaced, so nobody requeues the job. It holds its last node, empty, until its time limit.
+#
+# Right (R7; run.md: "If that is the first node, Kedge requeues the job"): the job goes back into the queue.
+# CONTROL=1 leaves the spare alive.
+# Needs: slurm-wlm munge iproute2 util-linux procps gcc.
+# shellcheck source=/dev/null
+. "$(dirname "$0")/slurm-job.sh.inc"
+start_slurm "$D" 4 || { echo "Slurm did not start"; exit 2; }
+submit --nodes=4 --wrap 'exec kedge run --spares 1 --requeue -- srun ./stepper 2 4'
+within 60 said 'saved step 2' || { show; exit 2; }
+guarded() { squeue -h -s -o '%j %N' | grep -q '^kedge-guard n2$'; }
+if [ -z "$CONTROL" ]; then
+  node_off "$D" 3
+  scontrol update nodename=n3 state=down reason='Not responding' || exit 2
+  within 15 guarded # time to mend it
+fi
+node_off "$D" 0; node_off "$D" 1
+scontrol update 'nodename=n[0-1]' state=down reason='Not responding' || exit 2
+left() { scontrol show job "$J" | grep -qE 'Restarts=[1-9]|JobState=(PENDING|REQUEUE|COMPLETING)'; }
+within 30 left && { echo "right: the job was requeued"; exit 0; }
+show; squeue
+echo "WRONG: the job is still $(state), with no script and no ranks"
+exit 1

@@ -1,0 +1,35 @@
+#!/bin/bash
+# The first node freezes, Slurm gives it up, and Kedge's guard requeues the job, which goes on on other nodes. Then the
+# node wakes. Its old `kedge run` takes the new allocation's cluster for its own, and as the job's ID is the same, its
+# srun launches the program a second time there. The rightful `kedge run` gives up with 70, and the job leaves the queue as FAILED.
+#
+# Right (P0, P9, R7): a node that returns misleads nobody, and the requeued job finishes.
+# CONTROL=1 leaves the node frozen. Slurm needs about 40 s to start the job again.
+# Needs: slurm-wlm munge iproute2 util-linux procps gcc.
+# shellcheck source=/dev/null
+. "$(dirname "$0")/slurm-job.sh.inc"
+start_slurm "$D" 5 || { echo "Slurm did not start"; exit 2; }
+submit --nodes=4 --wrap 'exec kedge run --spares 1 --requeue --node-wait 1m -- srun ./stepper 2 4'
+within 60 said 'saved step 2' || { show; exit 2; }
+said 'agents on n0,' || exit 2
+durable() { kedge list | grep -qE '^[0-9]+ +2 +durable'; }
+within 30 durable || exit 2
+old=$(pgrep -of '^kedge run ') || exit 2 # only this script's processes are in sight
+mapfile -t n0 < <(pgrep --ns "$old" --nslist pid)
+ip link set n0 down
+kill -STOP "${n0[@]}"
+scontrol update nodename=n0 state=down reason='Not responding' || exit 2
+within 120 said 'from step 2' || { show; echo "the job was not started again"; exit 2; }
+if [ -z "$CONTROL" ]; then
+  echo '--- n0 wakes' >>job.out
+  ip link set n0 up
+  kill -CONT "${n0[@]}"
+  acted() { [ ! -e "/proc/$old" ] || said 'taken over'; }
+  within 20 acted
+fi
+touch go
+within 90 ended
+show
+[ "$(state)" = COMPLETED ] && ! said 'taken over' && { echo "right: the requeued job finished"; exit 0; }
+echo "WRONG: the old kedge run has disturbed the new allocation, and the job is $(state)"
+exit 1
