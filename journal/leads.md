@@ -6,6 +6,7 @@ Models that tested Kedge or its fixes saw each of these once, or only by reading
 
 - A recorded run stood still twice while a rack lost a third of its packets. That was not diagnosed.
 - A relaunch just after a rollback, on a node with a sick disk, sometimes failed for want of room. It did not after a gap of 3 s.
+- The job waits if half of the nodes die between runs and the store then goes down, and if it is launched on a cut-off half after a whole run on the leader's half.
 - A leader stops telling an old allocation that it is replaced once a firewall refuses the connection.
 - A log that has lost its last entries cannot be told from a backup, so a rollback in them has to be given again.
 - A link that is pointed at a new, empty store is refused if the old target's mount is gone.
@@ -15,6 +16,7 @@ Models that tested Kedge or its fixes saw each of these once, or only by reading
 - A signal that reaches only the program, as `scancel --signal=USR1` sends it, counts as a finish if the program then exits with 0.
 - `sbatch` from a script under `kedge run` fails on the `SLURM_HOSTFILE` that it inherits.
 - If Slurm's controller is away for 40 s, a script with several sruns gives up.
+- A thread that calls `sigwait` gets the lease's signals after a suspension.
 - GROMACS's whole `state.cpt` is at times 456 bytes shorter. If that is a job's last file, `kedge run` ends with 70 until `kedge unpin`.
 - Rolling forward to a watched checkpoint of 0.2.0 refused its output once.
 - `kedge files restore` after `kedge reset` probably goes on from the old files, as `--watch` does.
@@ -27,4 +29,7 @@ Heterogeneous Slurm jobs under faults, a halt that races a leader's death, resha
 
 - `programs_test.go` in `internal/launch/watched` allows a set of plots before a program's first whole set. `review/field-before-first-set` shows that bug.
 - `known/pause-after-lazy-required` also passes a call that makes few page faults and sleeps little, however long it computes.
-- `libraries/many-files-pause` counts system calls, and so no longer bounds the time of the call.
+- `libraries/many-files-pause` counts system calls, and so no longer bounds the time of the call or covers a skipped one.
+- `review/squeeze-hands-over` probably passes now by waiting for the disk, and not by a hand-over.
+- `TestNodesKeepNoticesUnderTheirEpoch` checks a pin, and no longer a gap.
+- `review/stopped-run-leaves-stray` accepts a rank that is seen held, as `review/thawed-rank-reopens` does. Only the latter's edit had a second reader.
