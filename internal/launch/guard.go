@@ -3,7 +3,6 @@ package launch
 import (
 	"bufio"
 	"context"
-	"fmt"
 	"io"
 	"os"
 	"regexp"
@@ -15,6 +14,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/tick"
+	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/launch/topology"
 )
 
@@ -22,40 +22,64 @@ const lastBeat = "end"
 
 // guard has two other nodes requeue the job if this one dies. With --no-kill,
 // Slurm 22.05 keeps a job whose script has gone with its node, idle, in its allocation.
-// Each is a step of its own, so that a dead one cannot hold up the other's input.
-func (s *site) guard(hosts []string) (release func(), err error) {
+// Each is a step of its own, so that a dead one cannot hold up the other's input. One that ends is replaced.
+func (s *site) guard(hosts []string) (release func()) {
 	first := os.Getenv("SLURMD_NODENAME")
 	if !slices.Contains(hosts, first) {
-		return func() {}, nil // not a batch job, so Slurm could not start it again
+		return func() {} // not a batch job, so Slurm could not start it again
 	}
-	others := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return host == first })
-	if len(others) > 2 {
-		others = []string{others[len(others)/2-1], others[len(others)-1]}
+	idle := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return host == first || slices.Contains(s.removed, host) })
+	posts := slices.Clone(idle)
+	if len(idle) > 2 {
+		posts = []string{idle[len(idle)/2-1], idle[len(idle)-1]}
+	}
+	idle = slices.DeleteFunc(idle, func(host string) bool { return slices.Contains(posts, host) })
+	var mu sync.Mutex
+	// next trades a host whose guard has gone for the last idle one. It gets another turn after all of those.
+	next := func(host string) string {
+		mu.Lock()
+		defer mu.Unlock()
+		idle = slices.Insert(idle, 0, host)
+		host, idle = idle[len(idle)-1], idle[:len(idle)-1]
+		return host
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var guards sync.WaitGroup
-	release = func() {
+	for _, host := range posts {
+		guards.Go(func() {
+			for pause := time.Duration(0); ctx.Err() == nil; host = next(host) {
+				began := time.Now()
+				_ = s.stand(ctx, host, first) // its node may die like any other
+				if time.Since(began) > lastRevival {
+					pause = 0
+				}
+				rpc.Sleep(ctx, pause)
+				pause = min(2*pause+firstRevival, lastRevival)
+			}
+		})
+	}
+	return func() {
 		cancel()
 		guards.Wait()
 	}
-	for _, host := range others {
-		cmd := s.ownSrun(ctx, "kedge-guard", []string{host}, s.Kedge, "guard", first)
-		beats, err := cmd.StdinPipe()
-		if err != nil {
-			return release, err
-		}
-		cmd.Cancel = func() error {
-			_, err := io.WriteString(beats, lastBeat+"\n")
-			return err
-		}
-		cmd.WaitDelay, cmd.SysProcAttr = termGrace, &syscall.SysProcAttr{Setpgid: true}
-		if err := cmd.Start(); err != nil {
-			return release, fmt.Errorf("start a guard on %s: %w", host, err)
-		}
-		guards.Go(func() { _ = cmd.Wait() }) // its node may die like any other
-		guards.Go(func() { beat(ctx, beats) })
+}
+
+// stand runs one guard, until it is released or has gone.
+func (s *site) stand(ctx context.Context, host, first string) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	cmd := s.ownSrun(ctx, "kedge-guard", []string{host}, s.Kedge, "guard", first)
+	beats, err := cmd.StdinPipe()
+	if err != nil {
+		return err
 	}
-	return release, nil
+	cmd.Cancel = func() error {
+		_, err := io.WriteString(beats, lastBeat+"\n")
+		return err
+	}
+	cmd.WaitDelay, cmd.SysProcAttr = termGrace, &syscall.SysProcAttr{Setpgid: true}
+	go beat(ctx, beats)
+	return cmd.Run()
 }
 
 func beat(ctx context.Context, w io.Writer) {

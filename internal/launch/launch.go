@@ -11,8 +11,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -120,6 +122,8 @@ func Run(ctx context.Context, c Config) (Result, error) {
 	if err := c.complete(); err != nil {
 		return Result{}, err
 	}
+	// The wait for each rank or agent takes a thread, and Go would end a process that has 10,000.
+	debug.SetMaxThreads(math.MaxInt32)
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	r := &runner{Config: c, wake: make(chan struct{}, 1)}

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/placement"
 	"halyard.example/kedge/internal/format/pb"
@@ -37,6 +39,7 @@ type layout struct {
 
 	slots        []string
 	incarnations map[string]uint64 // of the slots' agents, at the last launch
+	removed      []string          // by the scheduler
 	shunned      map[string]bool   // replaced for being late; used again only as a last resort
 
 	leader, formerLeader string
@@ -62,8 +65,21 @@ func byName(status *pb.Status) map[string]*pb.NodeStatus {
 	return nodes
 }
 
+// without returns a status in which some nodes are down, whatever their agents say.
+func without(status *pb.Status, nodes []string) *pb.Status {
+	if status == nil || len(nodes) == 0 {
+		return status
+	}
+	status = proto.CloneOf(status)
+	for _, n := range status.Nodes {
+		n.Up = n.Up && !slices.Contains(nodes, n.Hello.GetName())
+	}
+	return status
+}
+
 func (l *layout) dead(n *pb.NodeStatus) bool {
-	return n == nil || !n.Up && n.DownForMs >= downGrace.Milliseconds() && (!l.regrouping || n.Hello.GetName() == l.formerLeader)
+	return n == nil || slices.Contains(l.removed, n.Hello.GetName()) ||
+		!n.Up && n.DownForMs >= downGrace.Milliseconds() && (!l.regrouping || n.Hello.GetName() == l.formerLeader)
 }
 
 // pool returns every node that may hold ranks.
@@ -88,7 +104,7 @@ func (l *layout) complete(now time.Time, status *pb.Status) bool {
 	if up > l.mostUp {
 		l.mostUp, l.joined = up, now
 	}
-	return !l.joining || up == len(l.names) || now.Sub(l.joined) > joinWait
+	return !l.joining || up >= len(l.names)-len(l.removed) || now.Sub(l.joined) > joinWait
 }
 
 // choose gives the first nodes of the pool a slot each, dead or alive, so that

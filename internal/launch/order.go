@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -38,20 +39,25 @@ func hasNote(scratch, name string) bool {
 	return err == nil
 }
 
+// mpiDaemon matches what an mpirun has srun start. It places the ranks itself, and may sort their hosts.
+var mpiDaemon = regexp.MustCompile(`(^|/)(orted|prted|hydra_\w+_proxy)$`)
+
 // keepOrder leaves the note for one srun, and returns its arguments. While the list is out of order, the srun must not sort it:
 // a distribution is left out, and one that cannot be made to follow the list is refused.
 func keepOrder(args []string, job []component, launched []string, scratch string) ([]string, error) {
 	all := programs(args)
-	if len(job) > 1 || len(all) == 1 && (rankOption(args) == 1 || all[0].number(nodeOptions...) == 1) { // one node has no order
+	mpirun := slices.ContainsFunc(args, mpiDaemon.MatchString)
+	if len(job) > 1 || !mpirun && len(all) == 1 && (rankOption(args) == 1 || all[0].number(nodeOptions...) == 1) { // one node has no order
 		return args, nil
 	}
 	order := positions(job[0].hosts)
 	sorted := slices.IsSortedFunc(launched, func(a, b string) int { return order[a] - order[b] })
 	_, own := placesItself(args)
-	if own && !sorted { // no order of the list would move its ranks
+	// No order of the list would move the ranks of an srun with its own. An mpirun after the model's srun is taken for other work.
+	if !sorted && (own && !mpirun || mpirun && hasNote(scratch, listFollowed)) {
 		return args, nil
 	}
-	listable := !own && len(all) == 1 && len(launched) <= maxListed && os.Getenv("SLURM_HOSTFILE") == filepath.Join(scratch, hostfileName)
+	listable := !own && !mpirun && len(all) == 1 && len(launched) <= maxListed && os.Getenv("SLURM_HOSTFILE") == filepath.Join(scratch, hostfileName)
 	if listable && !sorted && all[0].withinNode() != "" {
 		fmt.Fprintln(os.Stderr, "kedge run: --distribution is left out, so that each rank stays with its files after a spare")
 		_, bare := all[0].cut(distributionOptions...)
@@ -64,5 +70,5 @@ func keepOrder(args []string, job []component, launched []string, scratch string
 	if err := os.WriteFile(filepath.Join(scratch, listIgnored), nil, 0o600); err != nil || sorted {
 		return args, err
 	}
-	return nil, errcode.New(errcode.Unsafe, "after a spare, this srun would start ranks beside other ranks' restart files; give it one program and Kedge's hosts, or run it after kedge run")
+	return nil, errcode.New(errcode.Unsafe, "after a spare, this srun or mpirun would start ranks beside other ranks' restart files; give it one program and Kedge's hosts, or run it after kedge run")
 }

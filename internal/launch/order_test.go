@@ -64,3 +64,40 @@ func TestOnlyTheSameScriptInTheSameAllocationInheritsThatRanksStay(t *testing.T)
 	require.False(t, next("2", "a", id).ranksMustStay())
 	require.False(t, next("1", "b", id).ranksMustStay())
 }
+
+func TestAnSrunWithItsOwnHostsKeepsThemAfterASpare(t *testing.T) {
+	scratch, job := t.TempDir(), []component{{hosts: hostRange("n", 4)}}
+	t.Setenv("SLURM_HOSTFILE", filepath.Join(scratch, hostfileName))
+	for _, launched := range [][]string{{"n0", "n1", "n2"}, {"n0", "n3", "n2"}} {
+		for _, own := range []string{"--nodelist=n0,n2 true", "-n 2 -w n2,n0 true"} {
+			args, err := keepOrder(strings.Fields(own), job, launched, scratch)
+			require.NoError(t, err)
+			args, hosts, err := placeStep(args, job, launched, scratch)
+			require.NoError(t, err)
+			require.Equal(t, strings.Fields(own), args)
+			require.Nil(t, hosts)
+		}
+	}
+}
+
+func TestAnMpirunIsNotTrustedToFollowTheList(t *testing.T) {
+	job, sorted, spared := []component{{hosts: hostRange("n", 4)}}, []string{"n0", "n1", "n2"}, []string{"n0", "n3", "n2"}
+	const plain, mpirun = "true", "--nodes=2 --nodelist=n2,n3 /usr/bin/orted -mca ess slurm"
+	script := func(launched []string, sruns ...string) (stay bool, err error) {
+		s := &site{Config: &Config{}, scratch: t.TempDir()}
+		s.localOutputs.Store(true)
+		t.Setenv("SLURM_HOSTFILE", filepath.Join(s.scratch, hostfileName))
+		for _, args := range sruns {
+			_, err = keepOrder(strings.Fields(args), job, launched, s.scratch)
+		}
+		return s.ranksMustStay(), err
+	}
+	stay, err := script(sorted, plain, mpirun)
+	require.NoError(t, err)
+	require.False(t, stay)
+	_, err = script(spared, mpirun)
+	require.ErrorContains(t, err, "other ranks' restart files")
+	stay, err = script(spared, plain, mpirun)
+	require.NoError(t, err)
+	require.True(t, stay)
+}

@@ -102,6 +102,12 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 		} else {
 			r.site.limit.reread(ctx) // Slurm moves the end of a job that it has suspended
 		}
+		if o.exit != nil && o.exit.failure != "" {
+			r.site.noteRemoved()
+		} else if o.exit != nil && anyDiskless(o.status) {
+			r.site.limit.reread(ctx) // it may have left for a preemption
+		}
+		o.removed = r.site.removed
 		if s.launches == 0 {
 			if err := r.site.checkFree(o.status); err != nil {
 				return Result{}, err

@@ -32,6 +32,7 @@ type site struct {
 	parts      []part         // of the command, in Slurm
 	allocation string         // of the agents that it started
 	alone      bool           // the job and its one agent are on this machine
+	removed    []string       // of the nodes that it began with, those that Slurm has taken out of the job
 	unguard    func()
 	emit       func(Event)
 	input      *input

@@ -35,9 +35,8 @@ func (s *site) openSlurm(ctx context.Context, emit func(Event)) (err error) {
 		emit(Event{Kind: "wait", Text: "waiting for Slurm to end an earlier launch: " + err.Error()})
 	})
 	hosts := s.shape.names
-	if s.unguard, err = s.guard(hosts); err != nil {
-		return err
-	}
+	s.noteRemoved()
+	s.unguard = s.guard(hosts)
 	allocation := fmt.Sprintf("slurm-%s.%d", os.Getenv("SLURM_JOB_ID"), envInt("SLURM_RESTART_COUNT"))
 	return s.openHosts(ctx, hosts, allocation, s.slurmAgents, emit)
 }
@@ -124,11 +123,11 @@ func (s *site) slurmAgents(hosts, argv []string) (commands []tethered, err error
 	named := `set -- "$@" --name "$SLURMD_NODENAME" --host "$SLURMD_NODENAME"; `
 	in := componentOf(s.job)
 	for i := range s.job {
-		own := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return in[host] != i })
+		own := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return in[host] != i || slices.Contains(s.removed, host) })
 		if len(own) == 0 {
 			continue
 		}
-		cmd := s.ownSrun(context.Background(), "kedge-agent", own, append([]string{"sh", "-c", named + agentTether, "sh"}, argv...)...)
+		cmd := s.ownSrun(context.Background(), "kedge-agent", own, append([]string{"sh", "-c", named + slurmTether, "sh"}, argv...)...)
 		rope, err := cmd.StdinPipe()
 		if err != nil {
 			return nil, err
@@ -136,6 +135,20 @@ func (s *site) slurmAgents(hosts, argv []string) (commands []tethered, err error
 		commands = append(commands, tethered{cmd, rope, own})
 	}
 	return commands, nil
+}
+
+// noteRemoved asks Slurm which nodes it has given up. No step can use one, even if its agent answers.
+// No answer, as from a controller that is away, changes nothing.
+func (s *site) noteRemoved() {
+	if s.job == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), askTimeout)
+	defer cancel()
+	if left, _ := slurmHosts(ctx); len(left) > 0 {
+		has := positions(left)
+		s.removed = slices.DeleteFunc(shapeOf(s.job, nil).names, func(host string) bool { _, ok := has[host]; return ok })
+	}
 }
 
 // taskDefaults matches the variables from which srun would take the shape, binding and streams of the job's own

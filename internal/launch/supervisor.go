@@ -30,6 +30,8 @@ type observation struct {
 	asleep time.Duration
 	// ranksMustStay keeps a spare from moving other nodes' ranks for the sake of shape.ordered.
 	ranksMustStay bool
+	// removed are the nodes that the scheduler has taken out of the job.
+	removed []string
 	// rolledBack is set once, when a rollback has ended. status is newer than that.
 	rolledBack *exit
 }
@@ -124,7 +126,8 @@ func newSupervisor(c Config, shape shape, name string, now time.Time) *superviso
 }
 
 func (s *supervisor) decide(o observation) decision {
-	s.observation, s.out = o, decision{}
+	o.status = without(o.status, o.removed)
+	s.observation, s.out, s.layout.removed = o, decision{}, o.removed
 	s.last = cmp.Or(o.status, s.last)
 	s.excuseSleep()
 	s.layout.observe(o.now, o.status)
@@ -268,7 +271,7 @@ func (s *supervisor) place() {
 	case missing == "":
 		s.launch()
 	case waited > limit:
-		s.end(Result{Outcome: Stopped, starved: true, requeue: s.launches > 0, Reason: fmt.Sprintf("waited %v for %s", limit, missing)})
+		s.end(Result{Outcome: Stopped, starved: true, requeue: s.launches > 0 || len(s.removed) > 0, Reason: fmt.Sprintf("waited %v for %s", limit, missing)})
 	case missing != s.waitingFor && s.now.Sub(s.since) > quietWait:
 		s.waitingFor = missing
 		if s.silence != nil {

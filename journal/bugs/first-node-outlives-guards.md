@@ -6,4 +6,8 @@ Script: `test/bugs/review/first-node-outlives-guards.sh`. A model that tested Ke
 
 **Cause.** Two nodes were picked once to requeue the job if the first one died, and both were among the dead.
 
-**Why it is open.** A fix was built and passed the script, but too late to pass the Slurm tests and a second tester, so it is not in. It was this. A guard whose step ends is started again on another node.
+**Fix.** A guard whose step ends is started again on another node.
+
+**Test.** The script.
+
+**Cost.** None. If both guards die with the first node, before Slurm has noticed either, the job still idles.

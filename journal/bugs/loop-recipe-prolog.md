@@ -6,4 +6,8 @@ Script: `test/bugs/review/loop-recipe-prolog.sh`. A model that checked [the loop
 
 **Cause.** The recipe took any output of its `srun` for the mark of the end.
 
-**Why it is open.** A fix was built and passed the script, but too late to pass the Slurm tests and a second tester, so it is not in. It was this. It looks for the mark's name in that output.
+**Fix.** It looks for the mark's name in that output.
+
+**Test.** The script, which takes the loop from the manual.
+
+**Cost.** None.

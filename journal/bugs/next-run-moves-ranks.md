@@ -12,4 +12,4 @@ Script: `test/bugs/review/next-run-moves-ranks.sh`. A model that tested the seco
 
 **Cost.** The notice gains the field `ranks_stay`.
 
-**Not covered.** A second `kedge run` with other arguments after `--` still gives up, and loses nothing. A script that is rewritten between the two to use mpirun is taken for the same one.
+**Not covered.** A second `kedge run` with other arguments after `--` still gives up, and loses nothing. A script that is rewritten between the two to use mpirun is [caught at its launch](script-turns-to-mpirun.md).

@@ -6,4 +6,8 @@ Script: `test/bugs/review/preempted-diskless-loses-saved.sh`. A model that teste
 
 **Cause.** Slurm begins the grace time with `SIGTERM` to every step. The agents exited, and their memory had the only copies.
 
-**Why it is open.** A fix was built and passed the script, but too late to pass the Slurm tests and a second tester, so it is not in. It was this. A diskless agent that `kedge run` has started in Slurm ignores that signal, and its rope now sends `SIGINT`. The agents' death was also how a program that left with 0 for that signal was told from one that had finished. So with such agents, `kedge run` asks Slurm for the job's end before it judges.
+**Fix.** A diskless agent that `kedge run` has started in Slurm ignores that signal, and its rope now sends `SIGINT`. The agents' death was also how a program that left with 0 for that signal was told from one that had finished. So with such agents, `kedge run` asks Slurm for the job's end before it judges.
+
+**Test.** The script.
+
+**Cost.** A diskless job that finishes after its time limit was shortened counts as stopped, and is run once more.

@@ -6,4 +6,8 @@ Script: `test/bugs/review/removed-node-keeps-ranks.sh`. A model that tested Kedg
 
 **Cause.** Only a silent agent counted as a lost node, so srun's refusals counted as crashes.
 
-**Why it is open.** A fix was built and passed the script, but too late to pass the Slurm tests and a second tester, so it is not in. It was this. After a failed launch, `kedge run` asks Slurm which nodes the job still has. The others count as dead, whatever their agents say.
+**Fix.** After a failed launch, `kedge run` asks Slurm which nodes the job still has. The others count as dead, whatever their agents say.
+
+**Test.** The script.
+
+**Cost.** One `squeue` for each failed launch, which may wait 3 s for a controller that is away.

@@ -6,4 +6,6 @@ Script: `test/bugs/review/requeue-asked-once.sh`. A model that tested Kedge unde
 
 **Cause.** `kedge run` asked once.
 
-**Why it is open.** A fix was built and passed the script, but too late to pass the Slurm tests and a second tester, so it is not in. It was this. It asks again for up to `--node-wait`, unless the controller has refused. A first try listed the errors of a controller that is away, and missed the very one that the script gives.
+**Why it is open.** A fix was built and passed the script, but it is not in. It was this. It asks again for up to `--node-wait`, unless the controller has refused. A first try listed the errors of a controller that is away, and missed the very one that the script gives.
+
+The retry is left out for a second reason. It does not check that the job is still in the allocation that asks, so a [first node that returns](returned-first-node-ends-job.md) could requeue its successor.

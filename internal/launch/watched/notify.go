@@ -32,6 +32,7 @@ type observer struct {
 	passed   string             // the key of the newest set that is of no more interest
 	moved    map[uint32]string  // the old names of files, by the rename's cookie
 	restored map[int32]bool     // the watches of restored files, until one has been read
+	reading  uint32             // the events that show that
 	read     bool
 	links    map[linkTarget]string // the outputs that are links
 	writes   []write
@@ -162,7 +163,7 @@ func (o *observer) readEvents() {
 			for _, path := range o.paths[e.Wd] {
 				o.handle(filepath.Join(path, string(name)), e.Mask, e.Cookie)
 			}
-			if o.restored[e.Wd] && e.Mask&signsOfReading != 0 {
+			if o.restored[e.Wd] && e.Mask&o.reading != 0 {
 				o.heardReader()
 			}
 			if link, ok := o.links[linkTarget{e.Wd, string(name)}]; ok {

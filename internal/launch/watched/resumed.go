@@ -66,13 +66,19 @@ func (s *Session) askForReaders(ctx context.Context) error {
 	return err
 }
 
-func (o *observer) awaitReader(paths []string) {
+// onlyRead reports whether a program can have no other reason to open a restored file. One that starts over may write any other name again in place.
+func (w *watcher) onlyRead() bool { return w.naming == byRename }
+
+func (o *observer) awaitReader(paths []string, onlyRead bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.restored = map[int32]bool{}
+	o.restored, o.reading = map[int32]bool{}, signsOfReading
+	if onlyRead {
+		o.reading |= unix.IN_CLOSE_WRITE // as at the end of a writable mapping
+	}
 	for _, path := range paths {
 		// A file that cannot be watched costs at most a pin.
-		if watch, err := o.addWatch(path, signsOfReading); err == nil && len(o.paths[watch]) == 0 {
+		if watch, err := o.addWatch(path, o.reading); err == nil && len(o.paths[watch]) == 0 {
 			o.restored[watch] = true
 		}
 	}
@@ -113,6 +119,8 @@ func identify(paths []string) map[identity]bool {
 // mapsRestored reports whether the program still has a restored file mapped, other than to write it.
 func (w *watcher) mapsRestored() bool {
 	return len(w.given) > 0 && slices.ContainsFunc(processesOf(w.Run), func(process string) bool {
-		return slices.ContainsFunc(mappings(process), func(m mapping) bool { return !m.writes && w.given[identity{filepath.Dir(m.path), m.inode}] })
+		return slices.ContainsFunc(mappings(process), func(m mapping) bool {
+			return (!m.writes || w.onlyRead()) && w.given[identity{filepath.Dir(m.path), m.inode}]
+		})
 	})
 }

@@ -135,7 +135,7 @@ func (w *watcher) observe(ctx context.Context, floor string, restored []string) 
 		return r, err
 	}
 	w.given = identify(restored)
-	w.observer.awaitReader(restored)
+	w.observer.awaitReader(restored, w.onlyRead())
 	w.lister = &lister{matcher: w.matcher, own: where(w.dirs(), w.cares), follow: w.observer.followListed, news: w.news, floor: floor,
 		found: map[string]*found{}, keys: map[string]int{}, inputs: map[string]stamp{}, pointers: map[string]*pointer{}, changed: time.Now()}
 	if w.lister.list(false); len(w.lister.own) > 0 {
