@@ -32,4 +32,4 @@ Heterogeneous Slurm jobs under faults, a halt that races a leader's death, resha
 - `libraries/many-files-pause` counts system calls, and so no longer bounds the time of the call or covers a skipped one.
 - `review/squeeze-hands-over` probably passes now by waiting for the disk, and not by a hand-over.
 - `TestNodesKeepNoticesUnderTheirEpoch` checks a pin, and no longer a gap.
-- `review/stopped-run-leaves-stray` accepts a rank that is seen held, as `review/thawed-rank-reopens` does. Only the latter's edit had a second reader.
+- `review/stopped-run-leaves-stray` accepts a rank that is seen held, as `review/thawed-rank-reopens` does. So it probably no longer shows whether the output was replaced by a copy.

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"os/signal"
 	"strings"
 	"syscall"
@@ -15,7 +14,6 @@ import (
 	"halyard.example/kedge/internal/base/spool"
 	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/format/retention"
-	"halyard.example/kedge/internal/launch"
 	"halyard.example/kedge/internal/node/agent"
 )
 
@@ -55,9 +53,6 @@ from --topology, or from Slurm's topology.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			// Saving goes on if whatever reads the log stalls, or ends.
 			signal.Ignore(syscall.SIGPIPE)
-			if c.Diskless && os.Getenv(launch.OutliveVariable) != "" {
-				signal.Ignore(syscall.SIGTERM)
-			}
 			log := spool.New(cmd.ErrOrStderr(), func(lines int) { c.Log.Warn("the log's reader fell behind", "lines_lost", lines) })
 			defer log.Close()
 			c.Log = slog.New(slog.NewJSONHandler(log, nil))

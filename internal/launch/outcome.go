@@ -31,7 +31,7 @@ func (s *supervisor) settle() {
 	case s.result.Outcome != Finished:
 	case len(s.signals) > 0: // which may have reached the program too
 		s.result = s.stop.result()
-	case s.stop.cutShort && (!s.witnessed() || anyDiskless(s.status)): // Slurm has signalled the ranks together with the agents
+	case s.stop.cutShort && !s.witnessed(): // Slurm has signalled the ranks together with the agents
 		s.result = Result{Outcome: Stopped, Reason: "the job left as it was preempted", requeue: true}
 	default:
 		s.doubtFinish()
@@ -91,11 +91,6 @@ func (s *supervisor) witnessed() bool {
 	return slices.ContainsFunc(s.layout.slots, func(name string) bool {
 		return nodes[name].GetUp() && nodes[name].Hello.Incarnation == s.layout.incarnations[name]
 	})
-}
-
-// anyDiskless reports whether some agent outlives Slurm's signal, so that its death cannot tell of a preemption.
-func anyDiskless(status *pb.Status) bool {
-	return slices.ContainsFunc(status.GetNodes(), func(n *pb.NodeStatus) bool { return n.Hello.GetDiskless() })
 }
 
 // lastCall returns the last launch's last checkpoint call, or nil if it made none. It goes by

@@ -16,13 +16,6 @@ import (
 // The shell does not stay to wait: under Slurm 25.05, dash never wakes when its child exits.
 const agentTether = `exec 3<&0; ({ read _ <&3; kill -TERM $$; } >/dev/null 2>&1 &); exec "$@" </dev/null 3<&-`
 
-// slurmTether is agentTether for a step. A preemption begins with SIGTERM to every step, which
-// the rope has to survive, and so does an agent with no disk. So the rope sends SIGINT.
-const slurmTether = `export ` + OutliveVariable + `=1; exec 3<&0; ({ trap '' TERM; read _ <&3; kill -INT $$; } >/dev/null 2>&1 &); exec "$@" </dev/null 3<&-`
-
-// OutliveVariable tells an agent that `kedge run` will end it, so that it need not give up its only copies for SIGTERM.
-const OutliveVariable = "KEDGE_TETHERED"
-
 // tethered is a command that ends when rope is closed.
 type tethered struct {
 	*exec.Cmd

@@ -104,8 +104,6 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 		}
 		if o.exit != nil && o.exit.failure != "" {
 			r.site.noteRemoved()
-		} else if o.exit != nil && anyDiskless(o.status) {
-			r.site.limit.reread(ctx) // it may have left for a preemption
 		}
 		o.removed = r.site.removed
 		if s.launches == 0 {

@@ -127,7 +127,7 @@ func (s *site) slurmAgents(hosts, argv []string) (commands []tethered, err error
 		if len(own) == 0 {
 			continue
 		}
-		cmd := s.ownSrun(context.Background(), "kedge-agent", own, append([]string{"sh", "-c", named + slurmTether, "sh"}, argv...)...)
+		cmd := s.ownSrun(context.Background(), "kedge-agent", own, append([]string{"sh", "-c", named + agentTether, "sh"}, argv...)...)
 		rope, err := cmd.StdinPipe()
 		if err != nil {
 			return nil, err

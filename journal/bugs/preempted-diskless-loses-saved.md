@@ -6,8 +6,9 @@ Script: `test/bugs/review/preempted-diskless-loses-saved.sh`. A model that teste
 
 **Cause.** Slurm begins the grace time with `SIGTERM` to every step. The agents exited, and their memory had the only copies.
 
-**Fix.** A diskless agent that `kedge run` has started in Slurm ignores that signal, and its rope now sends `SIGINT`. The agents' death was also how a program that left with 0 for that signal was told from one that had finished. So with such agents, `kedge run` asks Slurm for the job's end before it judges.
+**Why it is open.** A fix was built and passed the script, but brought a wrong answer, and was undone. It was this. A diskless agent that `kedge run` has started in Slurm ignores that signal, and its rope now sends `SIGINT`. The agents' death was also how a program that left with 0 for that signal was told from one that had finished. So with such agents, `kedge run` asks Slurm for the job's end before it judges.
 
-**Test.** The script.
+**Why that failed.** A model that tested it wrote `review/diskless-term-called-finished`. Slurm does not move the job's end if less time is left than the grace time, or for `scancel --signal=TERM`. A program that left with 0 for the signal was then
+called finished, at step 3 of 9. That script stays as a test.
 
-**Cost.** A diskless job that finishes after its time limit was shortened counts as stopped, and is run once more.
+**What to try.** Have the agent report the signal that it has outlived, so that `kedge run` need not infer it.

@@ -26,3 +26,5 @@ The closing bytes also spared GROMACS a status of 70 when its last file is one o
 | Relaunch from the trusted set, and take the same short sizes as proof | A limit on a file's size gives the same stumps again. The trusted set may be weeks old, and promise 4 lets only the user go back. |
 | Never save such sets | A program that has shrunk would run unprotected. |
 | Look for a full disk or quota | It may be free again by then, and programs give sets up for other reasons too. |
+
+Three more scripts showed holes in the fix that was undone: `fifth-doubt-has-no-pin`, `growing-neighbour-excuses-stumps` and `unpin-blinds-the-launch`. Without it they are this bug again, and their controls fail too, so they are not kept.
