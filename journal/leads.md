@@ -19,7 +19,6 @@ Models that tested Kedge or its fixes saw each of these once, or only by reading
 - A thread that calls `sigwait` gets the lease's signals after a suspension.
 - GROMACS's whole `state.cpt` is at times 456 bytes shorter. If that is a job's last file, `kedge run` ends with 70 until `kedge unpin`.
 - Rolling forward to a watched checkpoint of 0.2.0 refused its output once.
-- `kedge files restore` after `kedge reset` probably goes on from the old files, as `--watch` does.
 
 ## Not tried
 

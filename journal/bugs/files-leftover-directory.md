@@ -7,11 +7,14 @@ Script: libraries/files-leftover-directory. A model that tested the client libra
 **Cause.** With no checkpoint, `kedge files restore` took any directory that had once been saved for the job's input.
 
 **Fix.** The note beside the directory says when its files had last changed at that save or restore. If the job has no checkpoint, the note names another store, and a file is still that old, the restore stops, and names `--as-is`.
-A directory that was emptied and filled again passes, and so does a copy, since their files are newer. The note alone would not do, since it outlives them. After `kedge reset` the store is the same, and the directory is still taken as the job's input.
+A directory that was emptied and filled again passes, and so does a copy, since their files are newer. The note alone would not do, since it outlives them.
 
 A model that tested this found review/files-kept-input-refused: a directory that was cleaned of all but its input was refused too. So the note keeps the checksums of what the job
 started from, and those files do not count.
 
-**Tests.** The two scripts, each of which failed before its fix.
+A lead said that the same happens after `kedge reset`, and it did: ranks whose nodes had the old files went on from them, and any others began again. A note that names a checkpoint,
+in a job that has none, now gets the same check whatever its store.
 
-**Cost.** A job that is meant to go on in a new store needs `--as-is` once, and so does one that keeps input which the last job copied in only after its restore. A restore walks the directory once more. The notes of earlier releases lack the time, and files that a job wrote after its last save look like input.
+**Tests.** The two scripts and `TestFilesFromBeforeAResetAreNoInput`, each of which failed before its fix.
+
+**Cost.** A job that is meant to go on in a new store or after a reset needs `--as-is` once, and so does one that keeps input which the last job copied in only after its restore. A restore walks the directory once more. The notes of earlier releases lack the time, and files that a job wrote after its last save look like input.

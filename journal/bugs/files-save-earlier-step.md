@@ -20,9 +20,4 @@ Script: libraries/files-start-over-by-hand, which failed before this. There noth
 The launch is now the process that runs the command, known by its ID and its start time. That errs towards a pin. The session and the process group were considered, but two starts of a script can share either.
 
 A model that tested this found review/files-save-pins-every-round. Under `mpirun` each command has a new parent, so the manual's loop pinned every checkpoint, though it had restored.
-Now a restore and the save after it show whether the parent means anything. If theirs differ, the saves that follow have no launch, and pin nothing, as with 0.3.0.
-
-**Cost.** A script that never restores and gives no `--step` still pins at each save under such a launcher. A user who types both launches into one shell is one launch.
-
-**Still open:** libraries/files-start-over-under-launcher. Such a script that loses its restore later cannot be told from one that goes on: both are a row of saves, each with a new parent, below one shell.
-Pinning them all was built, and filled the store of right programs. Skipping launchers by name would be a guess, and a rank on another node has no script above it.
+The next rule gave up telling launches apart under a launcher. [files-start-over-under-launcher.md](files-start-over-under-launcher.md) has the one that replaced it.

@@ -61,3 +61,44 @@ func TestAPinThatCannotBeSavedIsRemembered(t *testing.T) {
 	u.run("echo 3 >d/f; kedge files save --step 3 --durable d")
 	require.Regexp(t, `(?i)pin.*step 2|step 2.*pin`, u.run("kedge status || true"))
 }
+
+// Each command has a launcher of its own here, and timeout gives a script its own process group, as a shell does.
+func TestALaunchThatDidNotRestorePinsTheWorkBeforeIt(t *testing.T) {
+	t.Parallel()
+	const restore, rounds = "timeout 60 kedge files restore --delete d\n", "timeout 60 sh rounds\n"
+	for name, c := range map[string]struct {
+		script string
+		pinned []int64
+	}{
+		"one script":                   {restore + ". ./rounds; . ./rounds", nil},
+		"a script and its parts":       {restore + "sh rounds; sh rounds | cat; timeout 60 kedge files save d", nil},
+		"a launch that only restored":  {"timeout 60 sh restore\n" + rounds, []int64{1}},
+		"a restore by hand, two tries": {restore + rounds + "timeout 60 sh -c 'kedge files save d; kedge files save d'", []int64{1, 4}},
+	} {
+		for _, job := range []string{"", "17"} {
+			t.Run(name+job, func(t *testing.T) {
+				t.Parallel()
+				u := newUser(t, local.Config{})
+				u.run("mkdir d; echo 1 >d/f; kedge files save d; echo 'for i in 1 2 3; do timeout 60 kedge files save d || exit; done' >rounds; echo '" + restore + ":' >restore")
+				u.run("export SLURM_JOB_ID=" + job + "\n" + c.script)
+				var pinned []int64
+				for line := range strings.Lines(u.run("kedge list")) {
+					var id, step int64
+					if n, _ := fmt.Sscan(line, &id, &step); n == 2 && strings.Contains(line, "pinned") {
+						pinned = append(pinned, step)
+					}
+				}
+				require.ElementsMatch(t, c.pinned, pinned)
+			})
+		}
+	}
+}
+
+func TestFilesFromBeforeAResetAreNoInput(t *testing.T) {
+	t.Parallel()
+	u := newUser(t, local.Config{})
+	u.run("mkdir d; echo dt >d/namelist; kedge files restore d; echo 30 >d/restart; kedge files save d; kedge reset --yes")
+	u.fails("kedge files restore d", "is left from step 1")
+	u.run("rm d/restart; kedge files restore d; echo 30 >d/restart; kedge files save d; kedge reset --yes; kedge files restore --as-is d")
+	require.Equal(t, "namelist\nrestart\n", u.run("ls d"))
+}

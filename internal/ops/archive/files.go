@@ -91,9 +91,7 @@ func (d restartDir) save(ctx context.Context, k *client.Client, last client.Info
 	// This run restores nothing, so the leader refuses it unless it vouches for the directory.
 	against := d.began.against(k.Store(), last, step)
 	continues := last.ID != 0 && against == ""
-	if doubt := d.began.doubt(o.Step != nil); continues && doubt != "" {
-		k.Hold(doubt)
-	}
+	now, before := d.began.keepDoubted(ctx, k, continues, o.Step != nil)
 	if err = take(k, d.files, step, flagsFor(o.Pin, continues)); err == nil {
 		saved, err = k.Wait(client.Saved, client.Forever)
 	}
@@ -102,7 +100,9 @@ func (d restartDir) save(ctx context.Context, k *client.Client, last client.Info
 	} else if err != nil {
 		return saved, err
 	}
-	if err := d.began.next(k, saved, d.tree, d.began.launchOfSave(), false).write(ctx, d.path); err != nil || !o.Durable {
+	next := d.began.next(k, saved, d.tree, now)
+	next.Before = before
+	if err := next.write(ctx, d.path); err != nil || !o.Durable {
 		return saved, err
 	}
 	return k.Wait(client.Durable, client.Forever)
@@ -169,7 +169,7 @@ func RestoreDir(ctx context.Context, p Process, dir string, o RestoreOptions) (R
 		before, _ := readNote(dir) // one that cannot be read is replaced
 		t, _ := readTree(dir)      // if the user may not read all of it, the note goes by the rest
 		// The job can go on beside an old directory that will not go.
-		if err = before.next(k, info, t, thisLaunch(), true).write(ctx, dir); err == nil && o.Delete && r.Old != "" && removeAll(r.Old) == nil {
+		if err = before.next(k, info, t, thisLaunch()).write(ctx, dir); err == nil && o.Delete && r.Old != "" && removeAll(r.Old) == nil {
 			r.Old = ""
 		}
 		return r, err

@@ -3,14 +3,12 @@ package archive
 import (
 	"context"
 	"fmt"
-	"os"
 	"path/filepath"
-	"strings"
-
-	"github.com/prometheus/procfs"
+	"slices"
 
 	"halyard.example/kedge/client"
-	"halyard.example/kedge/internal/base/rankenv"
+	"halyard.example/kedge/internal/control/operator"
+	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/launch/firststart"
 	"halyard.example/kedge/internal/store"
 )
@@ -24,9 +22,9 @@ type note struct {
 	// The checkpoint that the directory was last restored from or saved as, and in which launch.
 	ID     uint64 `json:"id,omitempty"`
 	Step   int64  `json:"step,omitempty"`
-	Launch string `json:"launch,omitempty"`
-	// Whether a restore wrote the note.
-	Restored bool `json:"restored,omitempty"`
+	Launch launch `json:"in,omitzero"`
+	// The checkpoint that needs a pin if that save turns out to have begun a launch.
+	Before uint64 `json:"before,omitempty"`
 	// When the directory's files had last changed then, by their file system's clock.
 	ChangedNs int64 `json:"changed_ns,omitempty"`
 	// In place of Inputs, releases up to 0.3.0 kept one fingerprint.
@@ -36,41 +34,12 @@ type note struct {
 }
 
 // next returns the note that follows n, once the directory holds t and has been restored from a checkpoint or saved as one.
-func (n note) next(k *client.Client, info client.Info, t tree, launch string, restored bool) note {
-	next := note{Note: firststart.Note{Store: k.Store(), Inputs: n.Inputs}, ID: info.ID, Step: info.Step, Launch: launch, Restored: restored}
+func (n note) next(k *client.Client, info client.Info, t tree, l launch) note {
+	next := note{Note: firststart.Note{Store: k.Store(), Inputs: n.Inputs}, ID: info.ID, Step: info.Step, Launch: l}
 	for _, e := range t.Entries {
 		next.ChangedNs = max(next.ChangedNs, e.changedNs)
 	}
 	return next
-}
-
-// parentLaunch begins the name of a launch that is known only by its process.
-const parentLaunch = "process-"
-
-// thisLaunch differs between one start of the job's script and the next.
-// Where nothing names the launch, it is the process that runs this command.
-func thisLaunch() string {
-	if launch := rankenv.Launched(); launch != "" {
-		return launch
-	} else if job := os.Getenv("SLURM_JOB_ID"); job != "" {
-		return fmt.Sprintf("slurm-%s.%s", job, os.Getenv("SLURM_RESTART_COUNT"))
-	}
-	var stat procfs.ProcStat // a process that has gone, or is hidden, is known by its ID alone
-	if parent, err := procfs.NewProc(os.Getppid()); err == nil {
-		stat, _ = parent.Stat()
-	}
-	return fmt.Sprintf("%s%d.%d", parentLaunch, os.Getppid(), stat.Starttime)
-}
-
-// launchOfSave is thisLaunch for a save that follows the note. It is "" if a restore and the save after it had different
-// parents: each command then has a launcher of its own, and nothing tells launches apart.
-func (n note) launchOfSave() string {
-	now := thisLaunch()
-	wrapped := n.Launch == "" || n.Restored && n.Launch != now && strings.HasPrefix(n.Launch, parentLaunch)
-	if n.Store != "" && wrapped && strings.HasPrefix(now, parentLaunch) {
-		return ""
-	}
-	return now
 }
 
 // isOf reports whether the note may be of this store. Every store counts its IDs and steps from the same start.
@@ -89,15 +58,41 @@ func (n note) against(location string, last client.Info, step int64) string {
 	return ""
 }
 
-// doubt says why a directory that nothing speaks against may still have begun again.
-func (n note) doubt(stepGiven bool) string {
+// keepDoubted pins the job's work if a save that nothing speaks against may still be of a launch that began again.
+// It returns the Launch and the Before of the next note.
+func (n note) keepDoubted(ctx context.Context, k *client.Client, continues, stepGiven bool) (launch, uint64) {
+	const unrestored = "the next launch saved its directory with no `kedge files restore` and no --step"
+	now, kin := thisLaunch().after(n.Launch)
 	switch {
+	case !continues:
 	case n.Store == "":
-		return "the next was saved from a directory whose note names no store"
-	case n.Launch != thisLaunch() && n.launchOfSave() != "" && !stepGiven:
-		return "the next launch saved its directory with no `kedge files restore` and no --step"
+		k.Hold("the next was saved from a directory whose note names no store")
+	case kin == secondSave && n.Before != 0 && !pinIfKept(ctx, k.Store(), n.Before, unrestored):
+		now.Script = n.Launch.Script // so the next save tries again
+		return now, n.Before
+	case stepGiven:
+	case kin == newLaunch:
+		k.Hold(unrestored)
+	default:
+		return now, n.ID
 	}
-	return ""
+	return now, 0
+}
+
+// pinIfKept reports whether the leader has pinned a checkpoint, or no longer has it.
+func pinIfKept(ctx context.Context, location string, id uint64, why string) bool {
+	ctx, cancel := context.WithTimeout(ctx, clusterWait)
+	defer cancel()
+	leader, err := operator.Dial(ctx, location)
+	if err != nil {
+		return false
+	}
+	defer leader.Close()
+	answer, err := leader.Do(ctx, &pb.Command{Verb: pb.Command_LIST})
+	if slices.ContainsFunc(answer.GetCheckpoints(), func(k *pb.CheckpointInfo) bool { return k.Id == id && !k.Pinned && k.State != "lost" }) {
+		_, err = leader.Do(ctx, &pb.Command{Verb: pb.Command_PIN, Id: id, Note: why})
+	}
+	return err == nil
 }
 
 func noteName(dir string) string { return "." + filepath.Base(dir) + ".kedge" }

@@ -39,15 +39,15 @@ func startAlike(ctx context.Context, dir, location string, asIs bool) (old strin
 			return old, err
 		}
 	}
-	return old, note{Note: firststart.Begin(location, launcher, now), Launch: thisLaunch(), Restored: true}.write(ctx, dir)
+	return old, note{Note: firststart.Begin(location, launcher, now), Launch: thisLaunch()}.write(ctx, dir)
 }
 
 // writtenSinceStart returns what the job has added to dir, and fails if taking that away would not give its first state.
 func writtenSinceStart(dir, location, launcher string, now map[string]int64) ([]string, error) {
 	before, err := readNote(dir)
-	if err == nil && !before.isOf(location) {
+	if err == nil && (before.ID != 0 || !before.isOf(location)) {
 		return nil, checkNoLeftovers(dir, before, now)
-	} else if err != nil || before.ID != 0 || before.Store == "" && before.Start == "" {
+	} else if err != nil || before.Store == "" && before.Start == "" {
 		return nil, err
 	}
 	refusal := errcode.New(errcode.Unsafe, "the job has no checkpoint, and %s has changed since it first started, so its files or the ranks may hold different steps; "+
@@ -70,14 +70,14 @@ func writtenSinceStart(dir, location, launcher string, now map[string]int64) ([]
 	return c.Written, nil
 }
 
-// checkNoLeftovers fails if dir still has a file of another store's checkpoint, as an earlier job leaves on a node's disk.
+// checkNoLeftovers fails if dir still has a file of an earlier job's checkpoint, in another store or from before a reset.
 // What that job started from is no leftover.
 func checkNoLeftovers(dir string, before note, now map[string]int64) error {
 	t, err := readTreeIfAny(dir)
 	for _, e := range t.Entries {
 		if name := string(e.Path); e.Mode.IsRegular() && e.changedNs <= before.ChangedNs && now[name] != before.Inputs[firststart.Key(name)] {
 			return errcode.New(errcode.Unsafe, "the job has no checkpoint, and %s is left from step %d of an earlier job, in the store %s; "+
-				"check --store, or empty the directory, or give --as-is to start from it", filepath.Join(dir, name), before.Step, before.Store)
+				"empty the directory to start over, or give --as-is to start from it, or check --store", filepath.Join(dir, name), before.Step, before.Store)
 		}
 	}
 	return err
