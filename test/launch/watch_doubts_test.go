@@ -48,6 +48,23 @@ func TestSetsThatShrinkAreNotResumedFromUntilTheUserDecides(t *testing.T) {
 	}
 }
 
+func TestAShorterLastSetIsAcceptedOnTheUsersWord(t *testing.T) {
+	s := newScripted(t)
+	s.gates("one", "two")
+	const flags = "--watch DIR/r.{step}"
+	j := s.run(flags, `put() { head -c $2 /dev/zero >r.$1; }; put 1 1000; put 2 1000; gate one; put 3 900; gate two`)
+	s.awaitStep(j, 1)
+	s.open(j, "one")
+	s.awaitStep(j, 2)
+	s.open(j, "two")
+	j.wantExit(70)
+	advice := regexp.MustCompile("`kedge unpin (\\d+)").FindStringSubmatch(j.said())
+	require.NotNil(t, advice, j.said())
+	testenv.Output(t, testenv.Command(t, localtest.Binary(t), "unpin", "--store", s.Store(), advice[1]))
+	s.run(flags, `echo $KEDGE_RESTORED_STEP >seen`).wantExit(0)
+	require.Equal(t, "3\n", s.read("seen"))
+}
+
 // As when a second phase begins to count its steps anew, and writes over the first one's files.
 func TestStepsThatBeginAgainAreNotCalledSaved(t *testing.T) {
 	s := newScripted(t)

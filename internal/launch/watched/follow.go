@@ -187,6 +187,8 @@ func (s *Session) save(ctx context.Context, c *set, finished bool) (objection, e
 	for i, r := range before {
 		files[i] = slices.Clone(r.Files)
 	}
+	c.ended = map[place]bool{}
+	s.eachPart(c.key, files, func(at place, f slice) { c.ended[at] = f.Ended })
 	v := s.sets.judge(c, s.sizes(c.key, files), s.Run)
 	if v.against != "" {
 		return objection{why: v.against}, nil

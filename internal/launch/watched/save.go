@@ -95,7 +95,9 @@ func (w *watcher) examine(path string) (s slice, err error) {
 	}
 	defer f.Close()
 	if info.Mode().IsRegular() {
-		return describe(path, info), nil
+		s = describe(path, info)
+		s.Ended = hasTrailer(f, s.Bytes)
+		return s, nil
 	} else if s, err = readWhole(path); err != nil {
 		return s, fmt.Errorf("%s is neither a file nor a link", path)
 	}

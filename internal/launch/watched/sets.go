@@ -40,7 +40,8 @@ type set struct {
 	seen       time.Time
 	beganNs    int64 // by its first file's clock
 	files      map[place]written
-	version    int // rises with every write
+	ended      map[place]bool // those that had their format's trailer when it was last inspected
+	version    int            // rises with every write
 	proven     bool
 	between    bool        // it lacks a required part
 	doubted    bool        // it was passed over, since it looks unfinished
