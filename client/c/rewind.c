@@ -31,6 +31,7 @@ struct past {
     int64_t from;
     uint64_t inode; /* that the marked file had at the time of the cut */
   } at[1 + UNDONE_CUTS];
+  int uncut;       /* the newest version whose marked bytes nothing has cut yet; it may be out of reach */
   bool begun_anew; /* by a run that found the marked file gone */
   bool trial;      /* nothing is to be changed */
 };
@@ -171,10 +172,13 @@ static void read_past(const char *path, struct mark mark, struct past *p) {
   char line[128], kept[CUT_PATH_BYTES];
   FILE *events = open_events(path, "re");
   while (events && fgets(line, sizeof line, events)) {
-    if (sscanf(line, "away %" SCNd64 " %" SCNu64, &first, &second) == 2) cuts = 0, p->begun_anew = first == mark.bytes && second == mark.sum;
+    if (sscanf(line, "away %" SCNd64 " %" SCNu64, &first, &second) == 2)
+      cuts = 0, p->uncut = mark.bytes > 0 ? 1 + UNDONE_CUTS : 0, p->begun_anew = first == mark.bytes && second == mark.sum;
     else if (sscanf(line, "renew %" SCNd64 " %" SCNu64, &first, &second) == 2 && ((uint64_t)first == inode || (uint64_t)first == mark.inode)) inode = second;
-    else if (sscanf(line, "cut %" SCNd64 " %" SCNu64, &first, &second) == 2 && second <= INT64_MAX)
+    else if (sscanf(line, "cut %" SCNd64 " %" SCNu64, &first, &second) == 2 && second <= INT64_MAX) {
       numbers[cuts % UNDONE_CUTS] = first, inodes[cuts % UNDONE_CUTS] = inode, offsets[cuts++ % UNDONE_CUTS] = (int64_t)second;
+      p->uncut += p->uncut || (int64_t)second < mark.bytes;
+    }
   }
   if (events) fclose(events);
   for (; cuts-- && p->versions <= UNDONE_CUTS; p->versions++) {
@@ -252,8 +256,8 @@ static int move_aside(const char *path, const struct past *p, const struct stat 
 static int rewind_to(const char *path, struct mark mark, const struct past *p, const struct stat *info, char *text) {
   bool missing = p->at[0].fd < 0, found = !missing;
   if (mark.bytes == NO_OUTPUT) return move_aside(path, p, info, text);
-  /* A length alone cannot tell one version from another. */
-  for (int version = 0; version < (mark.sum ? p->versions : !p->begun_anew); version++) {
+  /* A length alone cannot tell one version from another. But only release 0.2.0 saved no sum, so such a mark is older than every event. */
+  for (int version = mark.sum ? 0 : p->uncut; version < p->versions && (mark.sum || version == p->uncut); version++) {
     struct stat kept;
     /* A missing file comes back only if it was Kedge that moved it. What was cut from it before is its own too. */
     found = found || (version && !fstat(p->at[version].fd, &kept) && (kept.st_ino == mark.inode || kept.st_ino == p->at[version].inode));
@@ -268,6 +272,9 @@ static int rewind_to(const char *path, struct mark mark, const struct past *p, c
   if (missing) return KEDGE_OK;
   if (p->begun_anew) return move_aside(path, p, info, text);
   if (kdg_mark_output(path, WHOLE_OUTPUT, &(struct mark){0}, text) == KEDGE_EINVAL) return KEDGE_EMISMATCH;
+  if (!mark.sum && p->uncut >= p->versions)
+    return say(text, KEDGE_EMISMATCH, "the output \"%s\" has been cut or begun anew since the checkpoint, which knows only its length; move it away to begin a new one, "
+               "or put the old one back and delete the .kedge-cuts file beside it", path);
   return say(text, KEDGE_EMISMATCH, "the output \"%s\" has %jd bytes, and does not begin with the %" PRId64 " that it had at the checkpoint; put it back, "
              "or move it away to begin a new one. Open an output only after the restore, and only append to it", path, (intmax_t)info->st_size, mark.bytes);
 }
