@@ -53,6 +53,12 @@ const maxLayers = 8
 // Check returns the flaw of dir, which must exist.
 func Check(dir string) Flaw { return ofDir(dir, maxLayers) }
 
+// Shared reports whether other machines may see dir, as on a network's file system, or one that a program serves through FUSE.
+func Shared(dir string) bool {
+	var fs unix.Statfs_t
+	return unix.Statfs(dir, &fs) == nil && (fs.Type == unix.FUSE_SUPER_MAGIC || strings.HasPrefix(string(fileSystems[uint32(fs.Type)]), "shared"))
+}
+
 func ofDir(dir string, layers int) Flaw {
 	var fs unix.Statfs_t
 	if layers == 0 || unix.Statfs(dir, &fs) != nil {

@@ -14,6 +14,8 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/timing"
+	"halyard.example/kedge/internal/node/whereabouts"
+	"halyard.example/kedge/internal/store"
 	"halyard.example/kedge/internal/store/creds"
 )
 
@@ -29,13 +31,12 @@ const (
 type knownStore struct {
 	credentials *tls.Config
 	identity    []byte
-	location    string
-	path        string // as the user gave it, but absolute
+	whereabouts.Store
 }
 
 // name differs for a copy of the store, and for a new store in the same place.
 func (s knownStore) name() string {
-	sum := sha256.Sum256(append([]byte(s.location), s.identity...))
+	sum := sha256.Sum256(append([]byte(s.Location), s.identity...))
 	return fmt.Sprintf("%x", sum[:8])
 }
 
@@ -51,10 +52,8 @@ func (a *Agent) connect(ctx context.Context) (knownStore, string, error) {
 		cancel()
 		if err == nil {
 			records, err := a.held.Mount(known.name())
-			if err == nil && a.held.Disk != nil {
-				if err := a.held.Disk.NoteStore(known.location, known.path); err != nil { // a full disk must still be restored from
-					a.Log.Warn("cannot note in --dir where the store is", "error", err)
-				}
+			if err == nil {
+				a.noteStore(known.Store)
 			}
 			return known, records, err
 		}
@@ -74,29 +73,53 @@ func (a *Agent) connect(ctx context.Context) (knownStore, string, error) {
 }
 
 func (a *Agent) identify(ctx context.Context) (known knownStore, err error) {
-	if known.location, err = a.store.Location(ctx); err != nil {
+	if known.Location, err = a.store.Location(ctx); err != nil {
 		return known, err
 	}
-	if known.path = known.location; !strings.Contains(a.config.Store, "://") {
-		if known.path, err = filepath.Abs(a.config.Store); err != nil {
+	if known.Path = known.Location; !strings.Contains(a.config.Store, "://") {
+		if known.Path, err = filepath.Abs(a.config.Store); err != nil {
 			return known, err
 		}
 	}
-	if !utf8.ValidString(known.location) {
-		return known, errcode.New(errcode.Invalid, "the store's path, %q, is not valid UTF-8: rename the directory, or give another --store", known.location)
+	if !utf8.ValidString(known.Location) {
+		return known, errcode.New(errcode.Invalid, "the store's path, %q, is not valid UTF-8: rename the directory, or give another --store", known.Location)
 	}
-	if a.held.Disk != nil {
-		if unmounted := a.held.Disk.CheckNewStore(known.location, known.path); unmounted != nil {
-			if _, err := creds.Load(ctx, a.store); errors.Is(err, fs.ErrNotExist) {
-				return known, unmounted
-			} else if err != nil {
-				return known, err
-			}
-		}
+	if _, err = creds.Load(ctx, a.store); errors.Is(err, fs.ErrNotExist) {
+		err = a.checkNewStore(known.Store)
+	}
+	if err != nil {
+		return known, err
 	}
 	if known.credentials, err = creds.Ensure(ctx, a.store); err != nil {
 		return known, err
 	}
 	known.identity, err = creds.Identity(ctx, a.store, known.credentials)
 	return known, err
+}
+
+// noteStore only warns, since a job with a full disk, or with no home, must still be restored.
+func (a *Agent) noteStore(where whereabouts.Store) {
+	if a.held.Disk != nil {
+		if err := a.held.Disk.NoteStore(where); err != nil {
+			a.Log.Warn("cannot note in --dir where the store is", "error", err)
+		}
+	}
+	if store.IsDirectory(a.store) {
+		go func() { // a home can hang
+			if err := where.NoteForUser(); err != nil {
+				a.Log.Warn("cannot note in the home directory where the store is", "error", err)
+			}
+		}()
+	}
+}
+
+// checkNewStore fails if a note shows that an empty store only lacks its file system.
+func (a *Agent) checkNewStore(where whereabouts.Store) (err error) {
+	if a.held.Disk != nil {
+		err = a.held.Disk.CheckNewStore(where)
+	}
+	if err == nil && store.IsDirectory(a.store) {
+		err = where.CheckNewForUser()
+	}
+	return err
 }
