@@ -13,7 +13,6 @@ Models that tested Kedge or its fixes saw each of these once, or only by reading
 
 ## Launches
 
-- A signal that reaches only the program, as `scancel --signal=USR1` sends it, counts as a finish if the program then exits with 0.
 - `sbatch` from a script under `kedge run` fails on the `SLURM_HOSTFILE` that it inherits.
 - If Slurm's controller is away for 40 s, a script with several sruns gives up.
 - A thread that calls `sigwait` gets the lease's signals after a suspension.

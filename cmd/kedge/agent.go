@@ -1,9 +1,12 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
+	"os"
 	"os/signal"
 	"strings"
 	"syscall"
@@ -37,7 +40,7 @@ func (f *intervalFlag) Set(text string) error {
 }
 
 func init() {
-	c := agent.Defaults()
+	c, tethered := agent.Defaults(), false
 	cmd := &cobra.Command{
 		Use:   "agent --store PATH_OR_URL",
 		Short: "Run this node's agent",
@@ -56,7 +59,23 @@ from --topology, or from Slurm's topology.`,
 			log := spool.New(cmd.ErrOrStderr(), func(lines int) { c.Log.Warn("the log's reader fell behind", "lines_lost", lines) })
 			defer log.Close()
 			c.Log = slog.New(slog.NewJSONHandler(log, nil))
-			return agent.Run(cmd.Context(), c)
+			signals := make(chan os.Signal, len(agent.Warnings)+len(agent.Endings))
+			signal.Notify(signals, agent.Warnings...)
+			// Slurm begins a preemption's grace time with SIGTERM to every step, and this memory may have the only copies.
+			if tethered && c.Diskless && strings.HasPrefix(c.Allocation, "slurm-") {
+				signal.Ignore(agent.Endings...) // so that main does not hear them
+				signal.Notify(signals, agent.Endings...)
+			}
+			c.Signals = signals
+			ctx, end := context.WithCancel(cmd.Context())
+			defer end()
+			if tethered {
+				go func() {
+					_, _ = io.Copy(io.Discard, cmd.InOrStdin()) // an error ends the input too
+					end()
+				}()
+			}
+			return agent.Run(ctx, c)
 		},
 	}
 	f := cmd.Flags()
@@ -87,5 +106,7 @@ from --topology, or from Slurm's topology.`,
 	f.StringVar(&c.Advertise, "advertise", "", "the host name or IP address at which other nodes reach this one (default that of --listen, or --host)")
 	f.StringVar(&c.Allocation, "allocation", c.Allocation, "an ID that changes when the job gets new nodes (default from Slurm)")
 	f.IntVar(&c.Nodes, "nodes", 0, "how many nodes the allocation has, if known")
+	f.BoolVar(&tethered, "tethered", false, "end when standard input does, as kedge run's agents do")
+	_ = f.MarkHidden("tethered")
 	root.AddCommand(cmd)
 }

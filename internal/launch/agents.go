@@ -21,7 +21,7 @@ type agentStarter func(hosts, argv []string) ([]tethered, error)
 func (c *Config) shellAgents(hosts, argv []string) ([]tethered, error) {
 	var commands []tethered
 	for _, host := range hosts {
-		cmd, err := c.remote(host, agentTether, slices.Concat(argv, []string{"--name", host, "--host", host}))
+		cmd, err := c.remote(host, `exec "$@"`, slices.Concat(argv, []string{"--name", host, "--host", host}))
 		if err != nil {
 			return nil, err
 		}

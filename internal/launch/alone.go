@@ -44,7 +44,7 @@ func startedByHand(ctx context.Context, location string) (bool, error) {
 }
 
 func ownAgent(hosts, argv []string) ([]tethered, error) {
-	cmd := exec.Command("sh", slices.Concat([]string{"-c", agentTether, "sh"}, argv)...)
+	cmd := exec.Command(argv[0], argv[1:]...)
 	rope, err := cmd.StdinPipe()
 	return []tethered{{cmd, rope, hosts}}, err
 }

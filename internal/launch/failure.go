@@ -30,6 +30,8 @@ func (s *supervisor) blame() {
 		s.say("failure", "%s", s.failed.failure)
 		s.replaced()
 	case s.now.Sub(s.since) < blameWait || len(s.layout.down(s.status)) > 0:
+	case s.signalled.fatal: // as if it had ended the agents too
+		s.fail(s.failed.failure+", after a signal to the job's steps", false)
 	case s.failed.final:
 		s.end(Result{Outcome: GaveUp, Reason: s.failed.failure})
 	case slices.Contains(s.NoRetry, s.failed.code):

@@ -31,6 +31,8 @@ func (s *supervisor) settle() {
 	case s.result.Outcome != Finished:
 	case len(s.signals) > 0: // which may have reached the program too
 		s.result = s.stop.result()
+	case s.signalled.any:
+		s.result = Result{Outcome: Stopped, Reason: "the job exited with status 0 after a signal to its steps, so it may not have finished", requeue: s.stop.reason == "" || s.stop.requeue}
 	case s.stop.cutShort && !s.witnessed(): // Slurm has signalled the ranks together with the agents
 		s.result = Result{Outcome: Stopped, Reason: "the job left as it was preempted", requeue: true}
 	default:
@@ -62,6 +64,8 @@ func (s *supervisor) unsettled(run *pb.RunStatus) bool {
 		return false
 	case !s.clean: // an attempt that a rank left before its call stays open for a long time
 		return lost == 0 && brief && (s.status == nil || run.GetConnected() > 0)
+	case s.layout.scheduled && s.now.Sub(s.since) < blameWait: // a signal may have reached the ranks before the agents
+		return true
 	case brief && len(s.layout.down(s.status)) > lost: // it may yet count as lost
 		return true
 	case (unheard || (open || s.unclosed(run)) && lost == 0) && !s.stop.late(s.observation) && s.headway.still(s.now, s.since) < s.NodeWait:

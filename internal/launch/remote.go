@@ -9,14 +9,8 @@ import (
 	"github.com/kballard/go-shellquote"
 )
 
-// agentTether is a shell script that runs its arguments, and sends them SIGTERM when
-// its standard input ends. Neither ssh nor srun passes on a signal as it is,
-// but both pass on the end of input, also when this process is killed.
-//
-// The shell does not stay to wait: under Slurm 25.05, dash never wakes when its child exits.
-const agentTether = `exec 3<&0; ({ read _ <&3; kill -TERM $$; } >/dev/null 2>&1 &); exec "$@" </dev/null 3<&-`
-
-// tethered is a command that ends when rope is closed.
+// tethered is a command that ends when rope, its standard input, is closed. Neither ssh nor srun
+// passes on a signal as it is, but both pass on the end of input, also when this process is killed.
 type tethered struct {
 	*exec.Cmd
 	rope  io.Closer

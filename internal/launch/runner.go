@@ -84,7 +84,8 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 		background.Go(func() { r.giveUp(ctx, statuses) })
 	}
 	rolledBack := make(chan *exit, 1)
-	due := time.Now() // when the next look should begin
+	due := time.Now()   // when the next look should begin
+	var outlived uint32 // signals, by the agents
 	for answered := false; ; {
 		// The exit is read first, so that the status is newer than its cause.
 		o := observation{exit: job.exit(), suspended: job.suspended(), ranksMustStay: r.site.ranksMustStay()}
@@ -101,6 +102,11 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 			o.asleep = 0
 		} else {
 			r.site.limit.reread(ctx) // Slurm moves the end of a job that it has suspended
+		}
+		if before := outlived; o.status != nil {
+			if outlived = mostSignals(o.status); outlived > before {
+				r.site.limit.reread(ctx) // it may be a preemption's
+			}
 		}
 		if o.exit != nil && o.exit.failure != "" {
 			r.site.noteRemoved()

@@ -74,7 +74,7 @@ func openSite(ctx context.Context, c *Config, emit func(Event)) (s *site, err er
 	if err == nil {
 		s.notes, err = s.pinNotes()
 	}
-	s.shape.ordered, s.shape.direct = s.needsOrder(), s.launcher > script
+	s.shape.ordered, s.shape.direct, s.shape.scheduled = s.needsOrder(), s.launcher > script, s.job != nil
 	if err == nil && s.launcher != none {
 		s.scratch, err = os.MkdirTemp("", "kedge-run-")
 	}
@@ -135,7 +135,7 @@ func (s *site) startAgents(hosts []string, allocation string, start agentStarter
 	}
 	s.shape.names, s.shape.joining, s.allocation = hosts, true, allocation
 	emit(Event{Kind: "agents", Text: "starting agents on " + list(hosts)})
-	argv := slices.Concat([]string{s.Kedge, "agent", "--store", s.Store, "--allocation", allocation, "--nodes", strconv.Itoa(len(hosts))}, s.AgentFlags)
+	argv := slices.Concat([]string{s.Kedge, "agent", "--store", s.Store, "--allocation", allocation, "--nodes", strconv.Itoa(len(hosts)), "--tethered"}, s.AgentFlags)
 	var err error
 	s.agents, err = startAgents(s.Config, hosts, argv, start)
 	return err

@@ -120,14 +120,14 @@ func componentOf(job []component) map[string]int {
 }
 
 func (s *site) slurmAgents(hosts, argv []string) (commands []tethered, err error) {
-	named := `set -- "$@" --name "$SLURMD_NODENAME" --host "$SLURMD_NODENAME"; `
+	const named = `exec "$@" --name "$SLURMD_NODENAME" --host "$SLURMD_NODENAME"`
 	in := componentOf(s.job)
 	for i := range s.job {
 		own := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return in[host] != i || slices.Contains(s.removed, host) })
 		if len(own) == 0 {
 			continue
 		}
-		cmd := s.ownSrun(context.Background(), "kedge-agent", own, append([]string{"sh", "-c", named + agentTether, "sh"}, argv...)...)
+		cmd := s.ownSrun(context.Background(), "kedge-agent", own, append([]string{"sh", "-c", named, "sh"}, argv...)...)
 		rope, err := cmd.StdinPipe()
 		if err != nil {
 			return nil, err

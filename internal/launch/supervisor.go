@@ -105,6 +105,7 @@ type supervisor struct {
 	result            Result     // while settling
 	clean             bool       // the job exited by itself, with success
 	strays            bool       // ranks may have outlived their launch, and no later one is known to have restored
+	signalled         stepSignals
 	forgone           forgone
 	waitingFor        string // as last reported
 	ownRun            string // the last of this launch that the leader has shown
@@ -133,6 +134,7 @@ func (s *supervisor) decide(o observation) decision {
 	s.layout.observe(o.now, o.status)
 	s.headway.update(o.now, o.status)
 	s.ownRun = cmp.Or(s.run().GetId(), s.ownRun)
+	s.hearSignals()
 	s.narrate()
 	s.forgo()
 	if reason := s.stop.update(o, s.run(), s.pulse.longest); reason != "" {
@@ -322,7 +324,7 @@ func (s *supervisor) launch() {
 	}
 	p := &plan{run: s.runID(), number: s.launches, counts: s.layout.counts, nodes: s.layout.occupy(s.status), renew: s.strays}
 	s.out.launch, s.before, s.waitingFor, s.ownRun = p, s.status, "", p.run
-	s.narrator.resumed = 0
+	s.narrator.resumed, s.signalled = 0, stepSignals{}
 	s.pulse.start(s.now, p.renew)
 	s.enter(running)
 	s.out.events = append(s.out.events, Event{Kind: "launch", Run: p.run, Nodes: slices.Clone(s.layout.slots),

@@ -6,9 +6,15 @@ Script: `test/bugs/review/preempted-diskless-loses-saved.sh`. A model that teste
 
 **Cause.** Slurm begins the grace time with `SIGTERM` to every step. The agents exited, and their memory had the only copies.
 
-**Why it is open.** A fix was built and passed the script, but brought a wrong answer, and was undone. It was this. A diskless agent that `kedge run` has started in Slurm ignores that signal, and its rope now sends `SIGINT`. The agents' death was also how a program that left with 0 for that signal was told from one that had finished. So with such agents, `kedge run` asks Slurm for the job's end before it judges.
+**Fix.** A diskless agent that `kedge run` has started in Slurm outlives `SIGTERM`, `SIGINT` and `SIGHUP`, and counts them in its report.
+`kedge run` then reads the job's end again, takes an exit with 0 for [a stop](warned-steps-called-finished.md), and does not count a failure as the program's crash.
+Its agents now end when their standard input does. Before, a shell beside each waited for that and sent `SIGTERM`.
 
-**Why that failed.** A model that tested it wrote `review/diskless-term-called-finished`. Slurm does not move the job's end if less time is left than the grace time, or for `scancel --signal=TERM`. A program that left with 0 for the signal was then
-called finished, at step 3 of 9. That script stays as a test.
+**An attempt that failed.** The first fix ignored the signal, and inferred a preemption from the job's end having moved. Slurm does not move it if less time is left than the grace time,
+or for `scancel --signal=TERM`. A program that left with 0 for the signal was then called finished at step 3 of 9, as `review/diskless-term-called-finished` showed, and the fix was undone.
 
-**What to try.** Have the agent report the signal that it has outlived, so that `kedge run` need not infer it.
+**Tests.** Both scripts, and `TestASignalThatEndsTheRanksIsNoCrashAndCountsForOneLaunch`.
+
+**Cost.** A node's report and status gain the field `signals`. To end such an agent by hand takes `SIGKILL`.
+
+**Not covered.** Agents that the user starts in a step of their own still end at `SIGTERM`, since nothing else would end them.

@@ -13,4 +13,4 @@ the library, and handles the signal before the advice reaches it, was misjudged 
 
 **Cost.** A job that does finish after a signal gives 75, and its next run finds nothing left to do.
 
-**Not covered.** If a signal reaches only the program, and that exits with 0, Kedge cannot tell it from a finish.
+**Not covered.** If a signal reaches only the program, and that exits with 0, Kedge cannot tell it from a finish. One that [reaches the agents too](warned-steps-called-finished.md) is seen.

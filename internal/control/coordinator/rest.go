@@ -24,6 +24,7 @@ type headline struct {
 	event           uint64
 	live, sickDisks int
 	connected, died uint32
+	signals         uint32
 }
 
 // Beat says that the nodes have just answered a heartbeat.
@@ -55,6 +56,7 @@ func (c *Coordinator) news() bool {
 		if n.diskTrouble() {
 			c.headline.sickDisks++
 		}
+		c.headline.signals += n.up.GetReport().GetSignals().GetAll()
 	}
 	for _, p := range c.parts {
 		c.headline.died += p.Died

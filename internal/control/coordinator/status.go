@@ -120,7 +120,7 @@ func (c *Coordinator) justReplaced() bool {
 func (c *Coordinator) nodeStatus(n *node) *pb.NodeStatus {
 	s := &pb.NodeStatus{
 		Hello: n.hello, Up: n.live(), Usage: n.up.GetReport().GetUsage(), Late: n.late, Misfit: n.up.GetReport().GetMisfit(),
-		LastCall: n.up.GetReport().GetLastCall(), DiskTrouble: n.up.GetReport().GetDiskTrouble(),
+		LastCall: n.up.GetReport().GetLastCall(), DiskTrouble: n.up.GetReport().GetDiskTrouble(), Signals: n.up.GetReport().GetSignals(),
 		Voter: slices.ContainsFunc(c.voters, func(v *pb.Voter) bool { return v.Name == n.name() && v.Incarnation == n.hello.Incarnation }),
 	}
 	if !n.live() {

@@ -71,7 +71,7 @@ func (x Skip_Shortage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Skip_Shortage.Descriptor instead.
 func (Skip_Shortage) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{8, 0}
+	return file_node_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type Task_Kind int32
@@ -134,7 +134,7 @@ func (x Task_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Task_Kind.Descriptor instead.
 func (Task_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{21, 0}
+	return file_node_proto_rawDescGZIP(), []int{22, 0}
 }
 
 // Hello is what does not change while an agent's process lives.
@@ -399,6 +399,7 @@ type Report struct {
 	Misfit        *Misfit                `protobuf:"bytes,20,opt,name=misfit,proto3" json:"misfit,omitempty"`
 	LastCall      *LastCall              `protobuf:"bytes,40,opt,name=last_call,json=lastCall,proto3" json:"last_call,omitempty"`
 	DiskTrouble   string                 `protobuf:"bytes,41,opt,name=disk_trouble,json=diskTrouble,proto3" json:"disk_trouble,omitempty"` // why the node does without its disk; empty while that is healthy
+	Signals       *Signals               `protobuf:"bytes,60,opt,name=signals,proto3" json:"signals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -496,6 +497,66 @@ func (x *Report) GetDiskTrouble() string {
 	return ""
 }
 
+func (x *Report) GetSignals() *Signals {
+	if x != nil {
+		return x.Signals
+	}
+	return nil
+}
+
+// Signals counts those that an agent's process has outlived. Slurm sends a signal to all of a job's steps, so its ranks have had them too.
+type Signals struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	All           uint32                 `protobuf:"varint,1,opt,name=all,proto3" json:"all,omitempty"`
+	Fatal         uint32                 `protobuf:"varint,2,opt,name=fatal,proto3" json:"fatal,omitempty"` // those of them that end an agent with a disk
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Signals) Reset() {
+	*x = Signals{}
+	mi := &file_node_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Signals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Signals) ProtoMessage() {}
+
+func (x *Signals) ProtoReflect() protoreflect.Message {
+	mi := &file_node_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Signals.ProtoReflect.Descriptor instead.
+func (*Signals) Descriptor() ([]byte, []int) {
+	return file_node_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Signals) GetAll() uint32 {
+	if x != nil {
+		return x.All
+	}
+	return 0
+}
+
+func (x *Signals) GetFatal() uint32 {
+	if x != nil {
+		return x.Fatal
+	}
+	return 0
+}
+
 // LastCall is the newest checkpoint call that any rank has made on a node. It outlasts its run and every leader.
 type LastCall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -508,7 +569,7 @@ type LastCall struct {
 
 func (x *LastCall) Reset() {
 	*x = LastCall{}
-	mi := &file_node_proto_msgTypes[3]
+	mi := &file_node_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -520,7 +581,7 @@ func (x *LastCall) String() string {
 func (*LastCall) ProtoMessage() {}
 
 func (x *LastCall) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[3]
+	mi := &file_node_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -533,7 +594,7 @@ func (x *LastCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastCall.ProtoReflect.Descriptor instead.
 func (*LastCall) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{3}
+	return file_node_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LastCall) GetRun() string {
@@ -568,7 +629,7 @@ type Misfit struct {
 
 func (x *Misfit) Reset() {
 	*x = Misfit{}
-	mi := &file_node_proto_msgTypes[4]
+	mi := &file_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +641,7 @@ func (x *Misfit) String() string {
 func (*Misfit) ProtoMessage() {}
 
 func (x *Misfit) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[4]
+	mi := &file_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +654,7 @@ func (x *Misfit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Misfit.ProtoReflect.Descriptor instead.
 func (*Misfit) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{4}
+	return file_node_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Misfit) GetRun() string {
@@ -641,7 +702,7 @@ type RunReport struct {
 
 func (x *RunReport) Reset() {
 	*x = RunReport{}
-	mi := &file_node_proto_msgTypes[5]
+	mi := &file_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +714,7 @@ func (x *RunReport) String() string {
 func (*RunReport) ProtoMessage() {}
 
 func (x *RunReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[5]
+	mi := &file_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +727,7 @@ func (x *RunReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunReport.ProtoReflect.Descriptor instead.
 func (*RunReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{5}
+	return file_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RunReport) GetId() string {
@@ -820,7 +881,7 @@ type ModeCount struct {
 
 func (x *ModeCount) Reset() {
 	*x = ModeCount{}
-	mi := &file_node_proto_msgTypes[6]
+	mi := &file_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +893,7 @@ func (x *ModeCount) String() string {
 func (*ModeCount) ProtoMessage() {}
 
 func (x *ModeCount) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[6]
+	mi := &file_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +906,7 @@ func (x *ModeCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModeCount.ProtoReflect.Descriptor instead.
 func (*ModeCount) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{6}
+	return file_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ModeCount) GetMode() string {
@@ -895,7 +956,7 @@ type AttemptReport struct {
 
 func (x *AttemptReport) Reset() {
 	*x = AttemptReport{}
-	mi := &file_node_proto_msgTypes[7]
+	mi := &file_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +968,7 @@ func (x *AttemptReport) String() string {
 func (*AttemptReport) ProtoMessage() {}
 
 func (x *AttemptReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[7]
+	mi := &file_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +981,7 @@ func (x *AttemptReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttemptReport.ProtoReflect.Descriptor instead.
 func (*AttemptReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{7}
+	return file_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AttemptReport) GetSeq() uint64 {
@@ -1048,7 +1109,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_node_proto_msgTypes[8]
+	mi := &file_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1121,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[8]
+	mi := &file_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1134,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{8}
+	return file_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Skip) GetCause() string {
@@ -1124,7 +1185,7 @@ type RoundReport struct {
 
 func (x *RoundReport) Reset() {
 	*x = RoundReport{}
-	mi := &file_node_proto_msgTypes[9]
+	mi := &file_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1197,7 @@ func (x *RoundReport) String() string {
 func (*RoundReport) ProtoMessage() {}
 
 func (x *RoundReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[9]
+	mi := &file_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1210,7 @@ func (x *RoundReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundReport.ProtoReflect.Descriptor instead.
 func (*RoundReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{9}
+	return file_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RoundReport) GetRound() uint64 {
@@ -1220,7 +1281,7 @@ type TierBytes struct {
 
 func (x *TierBytes) Reset() {
 	*x = TierBytes{}
-	mi := &file_node_proto_msgTypes[10]
+	mi := &file_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1293,7 @@ func (x *TierBytes) String() string {
 func (*TierBytes) ProtoMessage() {}
 
 func (x *TierBytes) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[10]
+	mi := &file_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1306,7 @@ func (x *TierBytes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TierBytes.ProtoReflect.Descriptor instead.
 func (*TierBytes) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{10}
+	return file_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TierBytes) GetMemory() int64 {
@@ -1292,7 +1353,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_node_proto_msgTypes[11]
+	mi := &file_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1365,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[11]
+	mi := &file_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1378,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{11}
+	return file_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Holding) GetBundle() uint64 {
@@ -1375,7 +1436,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_node_proto_msgTypes[12]
+	mi := &file_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1448,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[12]
+	mi := &file_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1461,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{12}
+	return file_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Damage) GetSerial() uint64 {
@@ -1445,7 +1506,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_node_proto_msgTypes[13]
+	mi := &file_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1518,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[13]
+	mi := &file_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1531,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{13}
+	return file_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Usage) GetMemoryUsed() int64 {
@@ -1540,7 +1601,7 @@ type Orders struct {
 
 func (x *Orders) Reset() {
 	*x = Orders{}
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1613,7 @@ func (x *Orders) String() string {
 func (*Orders) ProtoMessage() {}
 
 func (x *Orders) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[14]
+	mi := &file_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1626,7 @@ func (x *Orders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Orders.ProtoReflect.Descriptor instead.
 func (*Orders) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{14}
+	return file_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Orders) GetRuns() []*RunOrders {
@@ -1686,7 +1747,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1759,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[15]
+	mi := &file_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1772,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{15}
+	return file_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Peer) GetName() string {
@@ -1766,7 +1827,7 @@ type RunOrders struct {
 
 func (x *RunOrders) Reset() {
 	*x = RunOrders{}
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1839,7 @@ func (x *RunOrders) String() string {
 func (*RunOrders) ProtoMessage() {}
 
 func (x *RunOrders) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[16]
+	mi := &file_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1852,7 @@ func (x *RunOrders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunOrders.ProtoReflect.Descriptor instead.
 func (*RunOrders) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{16}
+	return file_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RunOrders) GetId() string {
@@ -1871,7 +1932,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +1944,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[17]
+	mi := &file_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +1957,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{17}
+	return file_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Outcome) GetSeq() uint64 {
@@ -1960,7 +2021,7 @@ type Choice struct {
 
 func (x *Choice) Reset() {
 	*x = Choice{}
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +2033,7 @@ func (x *Choice) String() string {
 func (*Choice) ProtoMessage() {}
 
 func (x *Choice) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[18]
+	mi := &file_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +2046,7 @@ func (x *Choice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Choice.ProtoReflect.Descriptor instead.
 func (*Choice) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{18}
+	return file_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Choice) GetRound() uint64 {
@@ -2079,7 +2140,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2091,7 +2152,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[19]
+	mi := &file_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2104,7 +2165,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{19}
+	return file_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Route) GetSize() uint32 {
@@ -2154,7 +2215,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2166,7 +2227,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[20]
+	mi := &file_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2179,7 +2240,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{20}
+	return file_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Source) GetBundle() *Bundle {
@@ -2217,7 +2278,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2229,7 +2290,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[21]
+	mi := &file_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2242,7 +2303,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{21}
+	return file_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Task) GetId() uint64 {
@@ -2301,7 +2362,7 @@ type TaskReport struct {
 
 func (x *TaskReport) Reset() {
 	*x = TaskReport{}
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +2374,7 @@ func (x *TaskReport) String() string {
 func (*TaskReport) ProtoMessage() {}
 
 func (x *TaskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_node_proto_msgTypes[22]
+	mi := &file_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2387,7 @@ func (x *TaskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskReport.ProtoReflect.Descriptor instead.
 func (*TaskReport) Descriptor() ([]byte, []int) {
-	return file_node_proto_rawDescGZIP(), []int{22}
+	return file_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TaskReport) GetId() uint64 {
@@ -2407,7 +2468,7 @@ const file_node_proto_rawDesc = "" +
 	"\x05nodes\x18\t \x01(\rR\x05nodes\x12!\n" +
 	"\fheartbeat_ms\x18\n" +
 	" \x01(\x03R\vheartbeatMs\x12\x1b\n" +
-	"\tkeep_rule\x18\x1e \x01(\tR\bkeepRule\"\xe7\x02\n" +
+	"\tkeep_rule\x18\x1e \x01(\tR\bkeepRule\"\x91\x03\n" +
 	"\x06Report\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunReportR\x04runs\x12*\n" +
 	"\bholdings\x18\x02 \x03(\v2\x0e.kedge.HoldingR\bholdings\x12'\n" +
@@ -2418,7 +2479,11 @@ const file_node_proto_rawDesc = "" +
 	"\x05usage\x18\x06 \x01(\v2\f.kedge.UsageR\x05usage\x12%\n" +
 	"\x06misfit\x18\x14 \x01(\v2\r.kedge.MisfitR\x06misfit\x12,\n" +
 	"\tlast_call\x18( \x01(\v2\x0f.kedge.LastCallR\blastCall\x12!\n" +
-	"\fdisk_trouble\x18) \x01(\tR\vdiskTrouble\"X\n" +
+	"\fdisk_trouble\x18) \x01(\tR\vdiskTrouble\x12(\n" +
+	"\asignals\x18< \x01(\v2\x0e.kedge.SignalsR\asignals\"1\n" +
+	"\aSignals\x12\x10\n" +
+	"\x03all\x18\x01 \x01(\rR\x03all\x12\x14\n" +
+	"\x05fatal\x18\x02 \x01(\rR\x05fatal\"X\n" +
 	"\bLastCall\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12(\n" +
@@ -2625,81 +2690,83 @@ func file_node_proto_rawDescGZIP() []byte {
 }
 
 var file_node_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_node_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_node_proto_goTypes = []any{
 	(Skip_Shortage)(0),    // 0: kedge.Skip.Shortage
 	(Task_Kind)(0),        // 1: kedge.Task.Kind
 	(*Hello)(nil),         // 2: kedge.Hello
 	(*Settings)(nil),      // 3: kedge.Settings
 	(*Report)(nil),        // 4: kedge.Report
-	(*LastCall)(nil),      // 5: kedge.LastCall
-	(*Misfit)(nil),        // 6: kedge.Misfit
-	(*RunReport)(nil),     // 7: kedge.RunReport
-	(*ModeCount)(nil),     // 8: kedge.ModeCount
-	(*AttemptReport)(nil), // 9: kedge.AttemptReport
-	(*Skip)(nil),          // 10: kedge.Skip
-	(*RoundReport)(nil),   // 11: kedge.RoundReport
-	(*TierBytes)(nil),     // 12: kedge.TierBytes
-	(*Holding)(nil),       // 13: kedge.Holding
-	(*Damage)(nil),        // 14: kedge.Damage
-	(*Usage)(nil),         // 15: kedge.Usage
-	(*Orders)(nil),        // 16: kedge.Orders
-	(*Peer)(nil),          // 17: kedge.Peer
-	(*RunOrders)(nil),     // 18: kedge.RunOrders
-	(*Outcome)(nil),       // 19: kedge.Outcome
-	(*Choice)(nil),        // 20: kedge.Choice
-	(*Route)(nil),         // 21: kedge.Route
-	(*Source)(nil),        // 22: kedge.Source
-	(*Task)(nil),          // 23: kedge.Task
-	(*TaskReport)(nil),    // 24: kedge.TaskReport
-	(*Span)(nil),          // 25: kedge.Span
-	(*Bundle)(nil),        // 26: kedge.Bundle
-	(*Atlas)(nil),         // 27: kedge.Atlas
-	(*Wish)(nil),          // 28: kedge.Wish
+	(*Signals)(nil),       // 5: kedge.Signals
+	(*LastCall)(nil),      // 6: kedge.LastCall
+	(*Misfit)(nil),        // 7: kedge.Misfit
+	(*RunReport)(nil),     // 8: kedge.RunReport
+	(*ModeCount)(nil),     // 9: kedge.ModeCount
+	(*AttemptReport)(nil), // 10: kedge.AttemptReport
+	(*Skip)(nil),          // 11: kedge.Skip
+	(*RoundReport)(nil),   // 12: kedge.RoundReport
+	(*TierBytes)(nil),     // 13: kedge.TierBytes
+	(*Holding)(nil),       // 14: kedge.Holding
+	(*Damage)(nil),        // 15: kedge.Damage
+	(*Usage)(nil),         // 16: kedge.Usage
+	(*Orders)(nil),        // 17: kedge.Orders
+	(*Peer)(nil),          // 18: kedge.Peer
+	(*RunOrders)(nil),     // 19: kedge.RunOrders
+	(*Outcome)(nil),       // 20: kedge.Outcome
+	(*Choice)(nil),        // 21: kedge.Choice
+	(*Route)(nil),         // 22: kedge.Route
+	(*Source)(nil),        // 23: kedge.Source
+	(*Task)(nil),          // 24: kedge.Task
+	(*TaskReport)(nil),    // 25: kedge.TaskReport
+	(*Span)(nil),          // 26: kedge.Span
+	(*Bundle)(nil),        // 27: kedge.Bundle
+	(*Atlas)(nil),         // 28: kedge.Atlas
+	(*Wish)(nil),          // 29: kedge.Wish
 }
 var file_node_proto_depIdxs = []int32{
 	3,  // 0: kedge.Hello.settings:type_name -> kedge.Settings
-	7,  // 1: kedge.Report.runs:type_name -> kedge.RunReport
-	13, // 2: kedge.Report.holdings:type_name -> kedge.Holding
-	24, // 3: kedge.Report.tasks:type_name -> kedge.TaskReport
-	14, // 4: kedge.Report.damage:type_name -> kedge.Damage
-	15, // 5: kedge.Report.usage:type_name -> kedge.Usage
-	6,  // 6: kedge.Report.misfit:type_name -> kedge.Misfit
-	5,  // 7: kedge.Report.last_call:type_name -> kedge.LastCall
-	19, // 8: kedge.LastCall.outcome:type_name -> kedge.Outcome
-	25, // 9: kedge.RunReport.ranks:type_name -> kedge.Span
-	9,  // 10: kedge.RunReport.attempts:type_name -> kedge.AttemptReport
-	11, // 11: kedge.RunReport.rounds:type_name -> kedge.RoundReport
-	8,  // 12: kedge.RunReport.modes:type_name -> kedge.ModeCount
-	25, // 13: kedge.RunReport.dead:type_name -> kedge.Span
-	19, // 14: kedge.RunReport.missed_pins:type_name -> kedge.Outcome
-	10, // 15: kedge.AttemptReport.skip:type_name -> kedge.Skip
-	26, // 16: kedge.AttemptReport.bundle:type_name -> kedge.Bundle
-	27, // 17: kedge.AttemptReport.atlas:type_name -> kedge.Atlas
-	0,  // 18: kedge.Skip.shortage:type_name -> kedge.Skip.Shortage
-	12, // 19: kedge.RoundReport.tiers:type_name -> kedge.TierBytes
-	28, // 20: kedge.RoundReport.wish:type_name -> kedge.Wish
-	18, // 21: kedge.Orders.runs:type_name -> kedge.RunOrders
-	17, // 22: kedge.Orders.partners:type_name -> kedge.Peer
-	23, // 23: kedge.Orders.tasks:type_name -> kedge.Task
-	17, // 24: kedge.Orders.neighbors:type_name -> kedge.Peer
-	19, // 25: kedge.RunOrders.outcomes:type_name -> kedge.Outcome
-	20, // 26: kedge.RunOrders.choices:type_name -> kedge.Choice
-	10, // 27: kedge.Outcome.skip:type_name -> kedge.Skip
-	22, // 28: kedge.Choice.sources:type_name -> kedge.Source
-	21, // 29: kedge.Choice.route:type_name -> kedge.Route
-	27, // 30: kedge.Route.atlas:type_name -> kedge.Atlas
-	22, // 31: kedge.Route.sources:type_name -> kedge.Source
-	26, // 32: kedge.Source.bundle:type_name -> kedge.Bundle
-	17, // 33: kedge.Source.holders:type_name -> kedge.Peer
-	1,  // 34: kedge.Task.kind:type_name -> kedge.Task.Kind
-	22, // 35: kedge.Task.source:type_name -> kedge.Source
-	25, // 36: kedge.Task.ranks:type_name -> kedge.Span
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	8,  // 1: kedge.Report.runs:type_name -> kedge.RunReport
+	14, // 2: kedge.Report.holdings:type_name -> kedge.Holding
+	25, // 3: kedge.Report.tasks:type_name -> kedge.TaskReport
+	15, // 4: kedge.Report.damage:type_name -> kedge.Damage
+	16, // 5: kedge.Report.usage:type_name -> kedge.Usage
+	7,  // 6: kedge.Report.misfit:type_name -> kedge.Misfit
+	6,  // 7: kedge.Report.last_call:type_name -> kedge.LastCall
+	5,  // 8: kedge.Report.signals:type_name -> kedge.Signals
+	20, // 9: kedge.LastCall.outcome:type_name -> kedge.Outcome
+	26, // 10: kedge.RunReport.ranks:type_name -> kedge.Span
+	10, // 11: kedge.RunReport.attempts:type_name -> kedge.AttemptReport
+	12, // 12: kedge.RunReport.rounds:type_name -> kedge.RoundReport
+	9,  // 13: kedge.RunReport.modes:type_name -> kedge.ModeCount
+	26, // 14: kedge.RunReport.dead:type_name -> kedge.Span
+	20, // 15: kedge.RunReport.missed_pins:type_name -> kedge.Outcome
+	11, // 16: kedge.AttemptReport.skip:type_name -> kedge.Skip
+	27, // 17: kedge.AttemptReport.bundle:type_name -> kedge.Bundle
+	28, // 18: kedge.AttemptReport.atlas:type_name -> kedge.Atlas
+	0,  // 19: kedge.Skip.shortage:type_name -> kedge.Skip.Shortage
+	13, // 20: kedge.RoundReport.tiers:type_name -> kedge.TierBytes
+	29, // 21: kedge.RoundReport.wish:type_name -> kedge.Wish
+	19, // 22: kedge.Orders.runs:type_name -> kedge.RunOrders
+	18, // 23: kedge.Orders.partners:type_name -> kedge.Peer
+	24, // 24: kedge.Orders.tasks:type_name -> kedge.Task
+	18, // 25: kedge.Orders.neighbors:type_name -> kedge.Peer
+	20, // 26: kedge.RunOrders.outcomes:type_name -> kedge.Outcome
+	21, // 27: kedge.RunOrders.choices:type_name -> kedge.Choice
+	11, // 28: kedge.Outcome.skip:type_name -> kedge.Skip
+	23, // 29: kedge.Choice.sources:type_name -> kedge.Source
+	22, // 30: kedge.Choice.route:type_name -> kedge.Route
+	28, // 31: kedge.Route.atlas:type_name -> kedge.Atlas
+	23, // 32: kedge.Route.sources:type_name -> kedge.Source
+	27, // 33: kedge.Source.bundle:type_name -> kedge.Bundle
+	18, // 34: kedge.Source.holders:type_name -> kedge.Peer
+	1,  // 35: kedge.Task.kind:type_name -> kedge.Task.Kind
+	23, // 36: kedge.Task.source:type_name -> kedge.Source
+	26, // 37: kedge.Task.ranks:type_name -> kedge.Span
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }
@@ -2715,7 +2782,7 @@ func file_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_node_proto_rawDesc), len(file_node_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -394,6 +394,7 @@ type NodeStatus struct {
 	Misfit        *Misfit                `protobuf:"bytes,20,opt,name=misfit,proto3" json:"misfit,omitempty"`
 	LastCall      *LastCall              `protobuf:"bytes,40,opt,name=last_call,json=lastCall,proto3" json:"last_call,omitempty"`
 	DiskTrouble   string                 `protobuf:"bytes,41,opt,name=disk_trouble,json=diskTrouble,proto3" json:"disk_trouble,omitempty"`
+	Signals       *Signals               `protobuf:"bytes,60,opt,name=signals,proto3" json:"signals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -538,6 +539,13 @@ func (x *NodeStatus) GetDiskTrouble() string {
 		return x.DiskTrouble
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetSignals() *Signals {
+	if x != nil {
+		return x.Signals
+	}
+	return nil
 }
 
 type RunStatus struct {
@@ -1114,7 +1122,7 @@ const file_status_proto_rawDesc = "" +
 	"\x02id\x18\x05 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
 	"ranks_stay\x18\x06 \x01(\x06R\tranksStay\x12\x16\n" +
-	"\x06strays\x18\a \x01(\bR\x06strays\"\xf9\x03\n" +
+	"\x06strays\x18\a \x01(\bR\x06strays\"\xa3\x04\n" +
 	"\n" +
 	"NodeStatus\x12\"\n" +
 	"\x05hello\x18\x01 \x01(\v2\f.kedge.HelloR\x05hello\x12\x0e\n" +
@@ -1134,7 +1142,8 @@ const file_status_proto_rawDesc = "" +
 	"\aidle_ms\x18\r \x01(\x03R\x06idleMs\x12%\n" +
 	"\x06misfit\x18\x14 \x01(\v2\r.kedge.MisfitR\x06misfit\x12,\n" +
 	"\tlast_call\x18( \x01(\v2\x0f.kedge.LastCallR\blastCall\x12!\n" +
-	"\fdisk_trouble\x18) \x01(\tR\vdiskTrouble\"\xc0\x03\n" +
+	"\fdisk_trouble\x18) \x01(\tR\vdiskTrouble\x12(\n" +
+	"\asignals\x18< \x01(\v2\x0e.kedge.SignalsR\asignals\"\xc0\x03\n" +
 	"\tRunStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -1232,7 +1241,8 @@ var file_status_proto_goTypes = []any{
 	(*ModeCount)(nil),      // 14: kedge.ModeCount
 	(*Misfit)(nil),         // 15: kedge.Misfit
 	(*LastCall)(nil),       // 16: kedge.LastCall
-	(*TierBytes)(nil),      // 17: kedge.TierBytes
+	(*Signals)(nil),        // 17: kedge.Signals
+	(*TierBytes)(nil),      // 18: kedge.TierBytes
 }
 var file_status_proto_depIdxs = []int32{
 	2,  // 0: kedge.Status.nodes:type_name -> kedge.NodeStatus
@@ -1250,13 +1260,14 @@ var file_status_proto_depIdxs = []int32{
 	14, // 12: kedge.NodeStatus.modes:type_name -> kedge.ModeCount
 	15, // 13: kedge.NodeStatus.misfit:type_name -> kedge.Misfit
 	16, // 14: kedge.NodeStatus.last_call:type_name -> kedge.LastCall
-	7,  // 15: kedge.Totals.skips:type_name -> kedge.Totals.SkipsEntry
-	17, // 16: kedge.Event.tiers:type_name -> kedge.TierBytes
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	17, // 15: kedge.NodeStatus.signals:type_name -> kedge.Signals
+	7,  // 16: kedge.Totals.skips:type_name -> kedge.Totals.SkipsEntry
+	18, // 17: kedge.Event.tiers:type_name -> kedge.TierBytes
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }

@@ -27,6 +27,7 @@ type Agent struct {
 	runs    *runs.Host
 	tasks   *tasks.Set
 	serving sync.WaitGroup // the peers
+	signals *pb.Signals    // replaced at each, since reports share it
 }
 
 func newAgent(life context.Context, c Config, shared store.Store) (*Agent, error) {
@@ -48,7 +49,7 @@ func newAgent(life context.Context, c Config, shared store.Store) (*Agent, error
 func (a *Agent) Report() *pb.Report {
 	a.Lock()
 	defer a.Unlock()
-	report := &pb.Report{Usage: &pb.Usage{}}
+	report := &pb.Report{Usage: &pb.Usage{}, Signals: a.signals}
 	a.runs.Report(report)
 	a.held.Report(report)
 	a.sources.Report(report)

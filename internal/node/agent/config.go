@@ -35,6 +35,7 @@ type Config struct {
 	Heartbeat                    time.Duration // 0: by the size of the cluster
 	Interval                     time.Duration // 0: from the measured cost and failure rate
 	Log                          *slog.Logger
+	Signals                      <-chan os.Signal // that the process outlives
 
 	autoMemory bool // Memory was not given
 }

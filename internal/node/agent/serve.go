@@ -29,6 +29,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer a.close()
+	go a.countSignals()
 	group.Go(func() error { return a.Sched.Run(life, a.Log) })
 	group.Go(func() error {
 		return snapshot.Serve(life, snapshot.Config{Socket: config.Socket, Allocation: config.Allocation, Store: config.Store, Log: config.Log}, a.runs)

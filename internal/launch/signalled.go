@@ -1,0 +1,29 @@
+package launch
+
+import "halyard.example/kedge/internal/format/pb"
+
+// Slurm signals a job's steps and not its script, at a preemption and for the --signal of sbatch and scancel.
+// So only the agents can tell that the program has had a signal. One that it does not end reports it.
+
+// stepSignals is what the last launch's ranks have had. It outlasts the nodes that told of it.
+type stepSignals struct{ any, fatal bool }
+
+func (s *supervisor) hearSignals() {
+	before, now := byName(s.before), byName(s.status)
+	for _, name := range s.layout.slots {
+		was, is := before[name], now[name]
+		if was.GetHello().GetIncarnation() != is.GetHello().GetIncarnation() {
+			continue // which makes it a lost node
+		}
+		s.signalled.any = s.signalled.any || is.GetSignals().GetAll() > was.GetSignals().GetAll()
+		s.signalled.fatal = s.signalled.fatal || is.GetSignals().GetFatal() > was.GetSignals().GetFatal()
+	}
+}
+
+// mostSignals returns the most that any agent has outlived.
+func mostSignals(status *pb.Status) (most uint32) {
+	for _, n := range status.GetNodes() {
+		most = max(most, n.Signals.GetAll())
+	}
+	return most
+}
