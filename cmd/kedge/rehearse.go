@@ -80,6 +80,13 @@ func rehearsalCommand() *cobra.Command {
 	}
 	add("confine DIR TMPDIR COMMAND...", 3, func(a []string) error { return rehearse.Confine(a[0], a[1], a[2:]) })
 	add("confine-mounts DIR TMPDIR COMMAND...", 3, func(a []string) error { return rehearse.ConfineMounts(a[0], a[1], a[2:]) })
+	add("supervise DIR TMPDIR COMMAND...", 3, func(a []string) error {
+		status, err := rehearse.Supervise(a[0], a[1], a[2:])
+		if status != 0 {
+			os.Exit(status)
+		}
+		return err
+	})
 	add("srun GUARD SRUN...", 2, func(a []string) error { return rehearse.Srun(a[0], a[1:]) })
 	add("kill SOCKET", 1, func(a []string) error { return rehearse.KillAgent(a[0]) })
 	return cmd

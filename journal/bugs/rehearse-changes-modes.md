@@ -14,5 +14,5 @@ It was run as root and as an ordinary user, on one machine and in Slurm with sru
 
 **Cost.** The job sees other users' files as nobody's. It cannot rename or link between `TMPDIR` and its working directory, as on most clusters.
 
-**What remains.** Where a site allows no such namespace, the rehearsal says so, and modes and times are unguarded. Putting them back afterwards was rejected:
+**What remains.** Where a site allows no such namespace, [a supervisor](rehearse-without-namespace.md) guards modes and times. Putting them back afterwards was rejected:
 it cannot tell the rehearsal's changes from those of the real job, which may be running.

@@ -1,9 +1,23 @@
-# With no user namespace, a rehearsal can change a real file's mode and time
+# With no user namespace, a rehearsal could change a real file's mode and time
 
-Script: `test/bugs/review/rehearse-without-namespace.sh`. It is what [the guard's last fix](rehearse-changes-modes.md) left, and it is open.
+Script: review/rehearse-without-namespace. It is what [the guard's last fix](rehearse-changes-modes.md) left, as the model that made that fix saw.
 
-**How it showed.** Where `unshare` is refused, a job's `chmod` and `touch` on a link to a real input take effect. The rehearsal warns of that, and contents are safe.
+**How it showed.** Where `unshare` is refused, a job's `chmod` and `touch` on a link to a real input took effect. The rehearsal warned of that, and contents were safe.
 
 **Cause.** Landlock has no right that covers modes or times.
 
-**Why it is open.** No fix was built. A seccomp filter cannot see paths, so it would also stop the job from changing its own files. One that asks a supervisor needs a process above each rank. To refuse would stop rehearsals that worked with 0.3.0.
+**Fix.** At such a site, a seccomp filter holds each call that sets a mode, an owner, a time or an attribute. The job's parent looks the file up as the caller would,
+and lets the call go on only inside the writable directories. Otherwise the call fails as on a read-only mount.
+
+| Not taken | Why |
+|---|---|
+| A filter with no supervisor | It cannot see paths, so the job could not change its own files either. |
+| A supervisor beside the job, which would keep its process ID | Yama, as on Ubuntu, lets only an ancestor read a process's memory. |
+| The supervisor at every site | The mounts need no list of calls, and no process in between. |
+| Refuse to rehearse | That would stop rehearsals that worked with 0.3.0. |
+
+**Tests.** The script, as root and as another user. `TestASupervisedJobChangesOnlyItsOwnFiles` has the ways to name a file, and Slurm's `TestRehearsal` has an MPI job under it.
+The kernel that ran them has no Yama.
+
+**Cost.** At those sites each Slurm task has one more process, which passes signals on, so a task may get one twice. The filter does not cover 32-bit programs.
+If the site refuses the supervisor too, or the machine is not x86-64, the rehearsal warns as before.

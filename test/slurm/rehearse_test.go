@@ -26,10 +26,12 @@ mkdir -p "$KEDGE_AGENT_DIR"
 kedge rehearse --resume-ranks 3 --compare result.txt -- srun -n 4 "$MODEL" 40; echo "sound: $?"
 FLAW=counter kedge rehearse --checkpoints 3 -- sh -c 'srun "$MODEL" 2000000000'; echo "flawed: $?"
 RESULT=$SLURM_SUBMIT_DIR/precious kedge rehearse -- srun "$MODEL" 10; echo "astray: $?"
+mkdir ../bin; ln -s /bin/false ../bin/unshare
+PATH=$SLURM_SUBMIT_DIR/bin:$PATH kedge rehearse -- srun -n 4 sh -c 'chmod u+w . && ! chmod 0 "$SLURM_SUBMIT_DIR/precious" && exec "$MODEL" 40'; echo "no namespace: $?"
 `)
 	job := s.run("sbatch", "--parsable", "--output=job.out", "--nodes=3", "--ntasks-per-node=2", "job.sh")
 	s.await("the end", func() bool { return s.state(job) == "COMPLETED" })
-	for _, line := range []string{"sound: 0", `array "u" differs at step 30`, "flawed: 20", "it can write only inside its working directory", "astray: 70"} {
+	for _, line := range []string{"sound: 0", `array "u" differs at step 30`, "flawed: 20", "it can write only inside its working directory", "astray: 70", "no namespace: 0"} {
 		require.Contains(t, s.read("job.out"), line)
 	}
 	require.Equal(t, "a month's work", s.read("precious"))

@@ -38,40 +38,48 @@ func Confine(dir, temporary string, argv []string) error {
 	return confine(dir, temporary, argv, func([]string) error { return nil })
 }
 
-// confine calls first with the writable directories, on the thread that becomes the program.
 func confine(dir, temporary string, argv []string, first func(writable []string) error) error {
-	program, err := exec.LookPath(argv[0])
+	program, err := restrict(dir, temporary, argv[0], first)
+	if err != nil {
+		return err
+	}
+	return fmt.Errorf("start %s: %w", program, unix.Exec(program, argv, os.Environ()))
+}
+
+// restrict binds the calling thread, after it has called first there with the writable directories. It returns the path of a command.
+func restrict(dir, temporary, command string, first func(writable []string) error) (program string, err error) {
+	program, err = exec.LookPath(command)
 	if !strings.HasPrefix(os.Getenv("TMPDIR"), temporary+"/") {
 		err = errors.Join(err, os.Setenv("TMPDIR", temporary))
 	}
 	if err = errors.Join(err, CanConfine(), os.MkdirAll(os.Getenv("TMPDIR"), 0o700)); err != nil {
-		return err
+		return "", err
 	}
-	// The rules bind one thread, which is then the one that becomes the program.
+	// The rules bind one thread, which is then the one that starts the program.
 	runtime.LockOSThread()
 	writable := slices.DeleteFunc([]string{dir, temporary, "/dev", "/proc", os.Getenv("PMIX_SERVER_TMPDIR")}, func(p string) bool { return p == "" })
 	if err := first(writable); err != nil {
-		return err
+		return "", err
 	}
 	handled := unix.LandlockRulesetAttr{Handled_access_fs: writes}
 	rules, _, errno := unix.Syscall(unix.SYS_LANDLOCK_CREATE_RULESET, uintptr(unsafe.Pointer(&handled)), unsafe.Sizeof(handled), 0)
 	if errno != 0 {
-		return os.NewSyscallError("landlock_create_ruleset", errno)
+		return "", os.NewSyscallError("landlock_create_ruleset", errno)
 	}
 	for _, path := range writable {
 		fd, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
 		if err != nil {
-			return fmt.Errorf("open %s: %w", path, err)
+			return "", fmt.Errorf("open %s: %w", path, err)
 		}
 		rule := unix.LandlockPathBeneathAttr{Allowed_access: writes, Parent_fd: int32(fd)}
 		if _, _, errno := unix.Syscall6(unix.SYS_LANDLOCK_ADD_RULE, rules, unix.LANDLOCK_RULE_PATH_BENEATH, uintptr(unsafe.Pointer(&rule)), 0, 0, 0); errno != 0 {
-			return os.NewSyscallError("landlock_add_rule", errno)
+			return "", os.NewSyscallError("landlock_add_rule", errno)
 		}
 	}
 	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
-		return os.NewSyscallError("prctl", err)
+		return "", os.NewSyscallError("prctl", err)
 	} else if _, _, errno := unix.Syscall(unix.SYS_LANDLOCK_RESTRICT_SELF, rules, 0, 0); errno != 0 {
-		return os.NewSyscallError("landlock_restrict_self", errno)
+		return "", os.NewSyscallError("landlock_restrict_self", errno)
 	}
-	return fmt.Errorf("start %s: %w", program, unix.Exec(program, argv, os.Environ()))
+	return program, nil
 }

@@ -5,11 +5,12 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
 
-// Landlock has no right that covers a file's mode, owner or times. Read-only mounts do, but not every site allows a mount namespace.
+// Landlock has no right that covers a file's mode, owner or times. Read-only mounts do, but not every site allows a mount namespace; see Supervise.
 
 // guard returns the words that confine a command, before the arguments of Confine.
 func (r *rehearsal) guard(ctx context.Context) []string {
@@ -19,11 +20,12 @@ func (r *rehearsal) guard(ctx context.Context) []string {
 	if os.Geteuid() != 0 {
 		words = append(words, "--map-current-user", "--keep-caps")
 	}
-	words = append(words, r.kedge, "rehearsal", "confine-mounts")
-	if exec.CommandContext(ctx, unshare, append(words[1:], r.dir, r.dir, "true")...).Run() == nil {
-		return words
+	for _, guard := range [][]string{append(words, r.kedge, "rehearsal", "confine-mounts"), {r.kedge, "rehearsal", "supervise"}} {
+		if exec.CommandContext(ctx, guard[0], slices.Concat(guard[1:], []string{r.dir, r.dir, "chmod", "u+w", r.dir})...).Run() == nil {
+			return guard
+		}
 	}
-	r.Say("this machine allows no mount namespace, so the job could change the modes and times of your real files, though not their contents")
+	r.Say("this machine allows neither a mount namespace nor a supervisor of system calls, so the job could change the modes and times of your real files, though not their contents")
 	return []string{r.kedge, "rehearsal", "confine"}
 }
 

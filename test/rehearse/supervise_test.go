@@ -1,0 +1,29 @@
+package rehearse_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	rehearsal "halyard.example/kedge/internal/launch/rehearse"
+	"halyard.example/kedge/test/testenv"
+)
+
+// The link itself is the job's own, so the two calls that do not follow it are allowed.
+func TestASupervisedJobChangesOnlyItsOwnFiles(t *testing.T) {
+	if err := rehearsal.CanConfine(); err != nil {
+		t.Skip(err)
+	}
+	work := t.TempDir()
+	precious := filepath.Join(t.TempDir(), "precious")
+	require.NoError(t, os.WriteFile(precious, nil, 0o600))
+	require.NoError(t, os.Symlink(precious, filepath.Join(work, "link")))
+	cmd := testenv.Command(t, testenv.Kedge(t), "rehearsal", "supervise", work, work, "sh", "-c",
+		`touch own; for path in ./own ./link "$1"; do python3 "$0" "$path"; done; exit 7`, testenv.Path("test", "rehearse", "testdata", "changes.py"), precious)
+	cmd.Dir = work
+	out, _ := cmd.CombinedOutput()
+	require.Equal(t, "./own refused 0 of 15\n./link refused 13 of 15\n"+precious+" refused 15 of 15\n", string(out))
+	require.Equal(t, 7, cmd.ProcessState.ExitCode())
+}
