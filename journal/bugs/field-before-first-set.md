@@ -4,7 +4,7 @@ Script: review/field-before-first-set. A model that tested the second round of f
 
 **How it showed.** A program wrote a plot into each step's directory, and crashed before its first restart set. Every launch was given the plot to start from.
 
-**Cause.** Before the first whole set, that looks just like [a program whose input has other names](input-has-other-names.md) than its sets.
+**Cause.** 0.3.0 fails in the same way. Before the first whole set, such a program looks just like [a program whose input has other names](input-has-other-names.md) than its sets.
 
 **Fix.** The bug is open. Passing such sets over was tried, and left the other kind of program unprotected. Going back to the input after repeated failures
 would discard a long run of that kind for an unrelated fault. The two programs make the same writes until the crash, so Kedge saves the sets of both or of neither,

@@ -16,3 +16,6 @@ loses the others. The refusal names the way on, which is the pattern `ocn.{time}
 **A fix that was built, and undone.** Where either could be meant, only the last file of each series was saved, with the others beside it. The script passed, but two models that tested
 it each had a job resumed from two tiles of four: once after a set that was given up (review/series-lacks-a-tile), and once after a slow save (review/slow-save-forgets-tiles). Both could be
 patched, but an early refusal with a simple way on is safer than a rule that kept giving wrong answers.
+
+**A later refusal.** The script's writes are the first eight of `series-lacks-a-tile`, which 0.3.0 resumed from two tiles of four. So both jobs could only be let run, and be stopped at their relaunch.
+That was not built: the tiled job would learn of its pattern after a crash, with no whole set in the store.

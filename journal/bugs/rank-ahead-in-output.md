@@ -40,3 +40,6 @@ sees only its own processes. The holder had counted only if every file's rank wa
 | A lease on the output, whose breaker `/proc/locks` names | It holds the program up, fails opens with `O_NONBLOCK`, and needs a local file system. |
 | The write counters in `/proc/PID/io` | Every rank's move when it prints, or sends over TCP. |
 | Keep both lengths, and compare what the resumed program writes with the disputed bytes | A time or a header in the output defeats it. |
+
+Two checks after the restore were also weighed, and not built. A resumed program that appends before its first set may be ahead, or may write a header. One that writes the disputed bytes again
+may have repeated a step, or may log the step that it starts from, as LAMMPS does. Each would refuse programs that follow the manual.
