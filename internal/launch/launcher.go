@@ -136,7 +136,7 @@ func rankOption(args []string) (sum int) {
 // placesItself reports whether a launcher's arguments already name hosts, which
 // would keep a spare from taking a dead one's place.
 func placesItself(args []string) (string, bool) {
-	return findOption(args, "hostfile", "machinefile", "host", "hosts", "H", "nodelist", "nodefile", "w")
+	return findOption(args, "hostfile", "machinefile", "host", "hosts", "H", "nodelist", "nodefile", "w", "F")
 }
 
 // findOption returns the first of a launcher's own options that has one of names.

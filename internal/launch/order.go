@@ -1,19 +1,26 @@
 package launch
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/launch/topology"
 )
 
 // A script's sruns leave these files in the scratch directory, to say whether each rank goes to the host that is listed for it.
 const listFollowed, listIgnored = "list-followed", "list-ignored"
+
+// stepRefused is left there by one that could not be allowed to run.
+const stepRefused = "step-refused"
 
 // ranksMustStay reports whether a script's order has to yield. Only restart files move with their slots, so outputs on the
 // nodes need their ranks to stay. That is safe once the script has shown that its sruns take the hosts as they are listed.
@@ -51,10 +58,13 @@ func keepOrder(args []string, job []component, launched []string, scratch string
 		return args, nil
 	}
 	order := positions(job[0].hosts)
-	sorted := slices.IsSortedFunc(launched, func(a, b string) int { return order[a] - order[b] })
+	inOrder := func(hosts []string) bool {
+		return slices.IsSortedFunc(hosts, func(a, b string) int { return order[a] - order[b] })
+	}
+	sorted := inOrder(launched)
 	_, own := placesItself(args)
-	// No order of the list would move the ranks of an srun with its own. An mpirun after the model's srun is taken for other work.
-	if !sorted && (own && !mpirun || mpirun && hasNote(scratch, listFollowed)) {
+	// An srun with hosts of its own goes where it says, unless Slurm would sort some that have changed places.
+	if !sorted && own && !mpirun && !slices.ContainsFunc(all, func(p program) bool { return !inOrder(p.sortedAmong(launched)) }) {
 		return args, nil
 	}
 	listable := !own && !mpirun && len(all) == 1 && len(launched) <= maxListed && os.Getenv("SLURM_HOSTFILE") == filepath.Join(scratch, hostfileName)
@@ -70,5 +80,30 @@ func keepOrder(args []string, job []component, launched []string, scratch string
 	if err := os.WriteFile(filepath.Join(scratch, listIgnored), nil, 0o600); err != nil || sorted {
 		return args, err
 	}
-	return nil, errcode.New(errcode.Unsafe, "after a spare, this srun or mpirun would start ranks beside other ranks' restart files; give it one program and Kedge's hosts, or run it after kedge run")
+	return nil, errors.Join(errOutOfOrder, os.WriteFile(filepath.Join(scratch, stepRefused), nil, 0o600))
+}
+
+var errOutOfOrder = errcode.New(errcode.Unsafe, "after a spare, an srun or mpirun of the script could have started ranks beside other ranks' files, "+
+	"and was refused; use a plain srun with one program, or run it after kedge run")
+
+// takeRefusal reports, once, that a step was refused. An mpirun hides its srun's messages, and a script may hide its status.
+func (s *site) takeRefusal() bool {
+	return s.scratch != "" && os.Remove(filepath.Join(s.scratch, stepRefused)) == nil
+}
+
+// sortedAmong returns those of hosts that p names, if Slurm would sort them. A list that cannot be read may name any.
+func (p program) sortedAmong(hosts []string) []string {
+	if how, _ := p.cut(distributionOptions...); strings.HasPrefix(cmp.Or(how, os.Getenv("SLURM_DISTRIBUTION")), "arbitrary") {
+		return nil
+	}
+	list, _ := p.cut("-w", "--nodelist", "-F", "--nodefile")
+	if text, err := os.ReadFile(list); err == nil {
+		list = string(text)
+	}
+	named, err := topology.Expand(list)
+	if err != nil || len(named) == 0 {
+		return hosts
+	}
+	has := positions(named)
+	return slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { _, ok := has[host]; return !ok })
 }

@@ -26,7 +26,7 @@ func TestRanksStayWithLocalOutputsOnlyWhileEverySrunFollowsTheList(t *testing.T)
 		require.False(t, s.ranksMustStay())
 		s.localOutputs.Store(true)
 		if strings.Contains(sorting, " : ") {
-			require.ErrorContains(t, srun(sorting, spared), "other ranks' restart files")
+			require.ErrorIs(t, srun(sorting, spared), errOutOfOrder)
 			require.False(t, s.ranksMustStay())
 		} else {
 			require.NoError(t, srun(sorting, spared))
@@ -96,8 +96,22 @@ func TestAnMpirunIsNotTrustedToFollowTheList(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, stay)
 	_, err = script(spared, mpirun)
-	require.ErrorContains(t, err, "other ranks' restart files")
+	require.ErrorIs(t, err, errOutOfOrder)
 	stay, err = script(spared, plain, mpirun)
+	require.ErrorIs(t, err, errOutOfOrder)
+	require.False(t, stay)
+}
+
+func TestAnSrunMayNotSortItsOwnHostsOutOfTheirSlots(t *testing.T) {
+	scratch, job, spared := t.TempDir(), []component{{hosts: hostRange("n", 4)}}, []string{"n0", "n3", "n2"}
+	file, err := writeHosts(scratch, hostfileName, spared)
 	require.NoError(t, err)
-	require.True(t, stay)
+	t.Setenv("SLURM_DISTRIBUTION", "arbitrary")
+	for options, refused := range map[string]bool{
+		"-w " + file: false, "-m block -w n[0,3]": false, "-m block -w " + file: true, "-m cyclic -F " + file: true, "-m block -w n[2-3]": true,
+	} {
+		_, err := keepOrder(strings.Fields(options+" true"), job, spared, scratch)
+		require.Equal(t, refused, err != nil, options)
+		require.Equal(t, refused, (&site{scratch: scratch}).takeRefusal(), options)
+	}
 }

@@ -90,6 +90,9 @@ func (s *site) runWatched(ctx context.Context, w *watchers, p plan, env []string
 		}
 	}()
 	err = session.Follow(ctx, finished)
+	if s.takeRefusal() {
+		return exit{failure: errOutOfOrder.Error(), code: -1}
+	}
 	if e := program.exit(); e != nil && (e.failure != "" || err == nil) {
 		return *e
 	}

@@ -7,7 +7,7 @@ Script: `test/bugs/review/last-srun-refused.sh`. A model that tested the second 
 **Cause.** Any srun that might ignore the list of hosts was refused while the list was out of order, and made all later launches sort their nodes.
 
 **Fix.** While the list is out of order, an srun runs without its `--distribution`, as in 0.3.0, and says so. It therefore counts as one that follows the list.
-An srun with its own `--nodelist` then runs unchanged, since no order of Kedge's places it.
+An srun with its own `--nodelist` then runs unchanged, unless Slurm would [sort hosts that have changed places](mpirun-after-setup-srun.md).
 
 **Tests.** The script, and `TestADistributionYieldsToAListThatIsOutOfOrder`. `TestRanksStayWithLocalOutputsOnlyWhileEverySrunFollowsTheList` demanded both refusals, and now demands that they are gone.
 

@@ -6,7 +6,7 @@ Script: `test/bugs/review/script-turns-to-mpirun.sh`. A model that tested the la
 
 **Cause.** The second run [took over that the ranks may stay out of order](next-run-moves-ranks.md), and mpirun sorted the hosts. A script with an `srun mkdir` before its mpirun would have misled one run in the same way.
 
-**Fix.** In Slurm, mpirun starts its daemons through srun, so Kedge does see it. It now counts as a launcher that sorts. While the hosts are out of order it is refused, unless a plain srun came first, and the next launch has them in order. A hash of the script was rejected: it misses a script's subscripts, and takes any edit for a new launcher.
+**Fix.** In Slurm, mpirun starts its daemons through srun, so Kedge does see it. It now counts as a launcher that sorts. While the hosts are out of order it is refused, [even after a plain srun](mpirun-after-setup-srun.md), and the next launch has them in order. A hash of the script was rejected: it misses a script's subscripts, and takes any edit for a new launcher.
 
 **Test.** The script, and `TestAnMpirunIsNotTrustedToFollowTheList`.
 
