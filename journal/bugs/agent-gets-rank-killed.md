@@ -28,8 +28,4 @@ if both nodes are in one rack, and if it grows as fast as it can, on two nodes o
 **Not tried.** Freeing the chunks that are written gives memory back at the disk's pace, which is the one that is too slow. Stopping the ranks until the disk has the
 copy would leave them stopped if the agent died. Waiting for the disk on every node would close the second case, but let one slow disk among a thousand delay every save.
 
-**What is left.** In the two cases above a rank can still be killed: by any growth into the copy of a sick node that has no taker, and by
-growth of more than the state that outruns the network. The job then resumes from that checkpoint.
-
-The first **is open**, as `known/sick-node-gets-rank-killed`. With the disk hung, the bytes can be only in this node's memory, on the partner or in the store. So the
-agent could free them only by leaving a saved checkpoint in one domain, or by saving nothing until the store has it, and both cost more than the restart.
+**What was left.** In the two cases above a rank could still be killed. [Lent copies](sick-node-gets-rank-killed.md) close both, unless the copy is small beside the job's memory.

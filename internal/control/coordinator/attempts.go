@@ -35,6 +35,7 @@ type timeline struct {
 	pauseUs    int64
 	slowdownUs int64
 	skipped    bool
+	stranded   bool      // it was committed on copies that are lent
 	costly     bool      // a later call was skipped while it was open
 	blamed     time.Time // when its laggards were last counted for that
 	ready      map[*node]time.Duration
@@ -234,9 +235,10 @@ func (c *Coordinator) tryCommit(run *pb.Run, a *attempt) bool {
 			c.noteLate(t)
 		}
 		return committed
-	case c.oneDomain() && c.held(a) && !c.storeBusy():
+	case c.needsStore(a) && c.held(a) && !c.storeBusy():
 		committed := c.commit(run, a, t, func(b *pb.Bundle) bool { return len(c.holders(b)) > 0 })
 		if committed {
+			t.stranded = !c.oneDomain()
 			c.log(&pb.Entry{Op: &pb.Entry_ViaStore_{ViaStore: &pb.Entry_ViaStore{Id: c.cat.LastId, Lone: true}}})
 		}
 		return committed

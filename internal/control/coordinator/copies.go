@@ -64,7 +64,7 @@ func (c *Coordinator) addCopies(n *node, holdings []*pb.Holding) {
 			c.copies[h.Bundle] = slices.Insert(list, i, held{n, h})
 			delete(c.rotten, h.Bundle)
 		}
-		if !found || list[i].Synced != h.Synced || !bytes.Equal(list[i].Root, h.Root) {
+		if !found || list[i].Synced != h.Synced || list[i].Lent != h.Lent || !bytes.Equal(list[i].Root, h.Root) {
 			c.noteMoved(h.Bundle)
 		}
 		if found {
@@ -122,11 +122,14 @@ func (c *Coordinator) isDamaged(bundle uint64, node string) bool {
 
 // redundant reports whether b has good copies in enough domains, one of them
 // synced unless every holder is diskless by its own setting.
-func (c *Coordinator) redundant(b *pb.Bundle) bool {
+func (c *Coordinator) redundant(b *pb.Bundle) bool { return c.redundantWith(b, false) }
+
+// redundantWith is redundant, with or without the copies that are lent.
+func (c *Coordinator) redundantWith(b *pb.Bundle, lent bool) bool {
 	domains := make([]string, 0, 4)
 	synced, disk := false, false
 	for _, h := range c.holders(b) {
-		if c.isDamaged(b.Id, h.node.name()) {
+		if h.Lent && !lent || c.isDamaged(b.Id, h.node.name()) {
 			continue
 		}
 		if !slices.Contains(domains, h.node.domain()) {

@@ -27,9 +27,24 @@ func TestNoticesOfAnEpochThatTheLogNeverHadAreNotBelievedOrKept(t *testing.T) {
 }
 
 func TestNodesKeepNoticesUnderTheirEpoch(t *testing.T) {
-	s, run := fallenBack(t, false)
-	s.saveOne(run, func(a *pb.AttemptReport) { a.Pin = true })
-	s.pass(5 * time.Second)
-	require.NotZero(t, s.ups[0].Notices.Len())
-	require.Equal(t, s.c.cat.Stored.Nonce, s.ups[0].Notices.Upgraded().GetEpoch().GetNonce())
+	t.Run("a pin", func(t *testing.T) {
+		s, run := fallenBack(t, false)
+		s.saveOne(run, func(a *pb.AttemptReport) { a.Pin = true })
+		s.pass(5 * time.Second)
+		require.NotEmpty(t, s.ups[0].Notices.Upgraded().GetPins())
+		require.Equal(t, s.c.cat.Stored.Nonce, s.ups[0].Notices.Upgraded().GetEpoch().GetNonce())
+	})
+	// The nodes keep only a gap that passes over nothing that could come back: here the rest of the epoch before.
+	t.Run("a gap", func(t *testing.T) {
+		s := newStory(t)
+		s.claim("first", "a", "b", "c")
+		s.save(s.launch("run1"), 0, 1)
+		s.restart()
+		run, _ := s.resume("run2")
+		s.storeDown = true
+		s.save(run, 0, 1)
+		s.pass(5 * time.Second)
+		require.NotEmpty(t, s.ups[0].Notices.Upgraded().GetGaps())
+		require.Equal(t, s.c.cat.Stored.Nonce, s.ups[0].Notices.Upgraded().GetEpoch().GetNonce())
+	})
 }

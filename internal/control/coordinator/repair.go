@@ -64,7 +64,9 @@ func (c *Coordinator) newHolder(b *pb.Bundle) *node {
 	var best *node
 	for _, h := range holders {
 		for _, n := range h.node.partners {
-			taken := slices.ContainsFunc(holders, func(h held) bool { return h.node.domain() == n.domain() && !c.isDamaged(b.Id, h.node.name()) })
+			taken := slices.ContainsFunc(holders, func(h held) bool {
+				return h.node.domain() == n.domain() && (h.node == n || !h.Lent) && !c.isDamaged(b.Id, h.node.name())
+			})
 			if !taken && n.live() && c.since(n.failed) > timing.TaskRetry && (best == nil || !roomy(best, b) && roomy(n, b)) {
 				best = n
 			}

@@ -31,9 +31,9 @@ func (c *Coordinator) overdue(a *attempt, t *timeline, ready int) *pb.Skip {
 	if len(waited) > 0 && len(late) == 0 {
 		return nil
 	}
-	if c.oneDomain() && c.held(a) {
+	if c.needsStore(a) && c.held(a) {
 		return &pb.Skip{Cause: "store", Detail: fmt.Sprintf(
-			"with agents in one domain, a checkpoint is saved once it is in the store, which has not taken the one before in %v; `kedge status` says why", limit)}
+			"%s, a checkpoint is saved once it is in the store, which has not taken the one before in %v; `kedge status` says why", c.whyViaStore(), limit)}
 	}
 	skip := &pb.Skip{Cause: "deadline", Detail: fmt.Sprintf(
 		"checkpoint call %d was not saved within %v: %d of %d ranks were ready, and it waited for %s; check or replace those nodes, or raise --attempt-deadline",

@@ -32,6 +32,28 @@ func (c *Coordinator) oneDomain() bool {
 	return c.since(c.started) > 2*c.reconnectTime()
 }
 
+// needsStore reports whether only the store can be a's second domain: there is no other, or some
+// bundle has all of its copies, but one is lent, and its node can find no peer to stand in.
+func (c *Coordinator) needsStore(a *attempt) bool {
+	return c.oneDomain() || slices.ContainsFunc(a.pieces, func(p piece) bool {
+		return p.Stranded && p.Bundle != nil && !c.redundant(p.Bundle) && c.redundantWith(p.Bundle, true)
+	})
+}
+
+func (c *Coordinator) whyViaStore() string {
+	if c.oneDomain() {
+		return "with agents in one domain"
+	}
+	return "with a sick disk that no other node can stand in for"
+}
+
+// rescued reports whether a lone commit that was stranded has since got onto enough disks.
+func (c *Coordinator) rescued(k *pb.Checkpoint) bool {
+	t := c.timelines[k.Record.Seq]
+	return t != nil && t.stranded && k.Record.Run == c.cat.Run.Origin &&
+		!slices.ContainsFunc(k.Record.Bundles, func(b *pb.Bundle) bool { return !c.redundant(b) })
+}
+
 // held reports whether every rank's shard of a is in a bundle that a live node holds.
 func (c *Coordinator) held(a *attempt) bool {
 	count := 0
@@ -50,11 +72,11 @@ func (c *Coordinator) storeBusy() bool {
 
 // overtakenInQueue returns a skip if a waits for the store with a later call ready behind it.
 func (c *Coordinator) overtakenInQueue(a *attempt, later []*attempt) *pb.Skip {
-	if a.pin || a.required || !c.oneDomain() || !c.storeBusy() ||
+	if a.pin || a.required || !c.needsStore(a) || !c.storeBusy() ||
 		!slices.ContainsFunc(later, func(b *attempt) bool { return b.skip == nil && c.held(b) }) {
 		return nil
 	}
-	return &pb.Skip{Cause: "store", Detail: "with agents in one domain, a checkpoint is saved once it is in the store, " +
+	return &pb.Skip{Cause: "store", Detail: c.whyViaStore() + ", a checkpoint is saved once it is in the store, " +
 		"and the store was still taking an earlier one; checkpoint less often"}
 }
 
@@ -70,6 +92,9 @@ func (c *Coordinator) routeViaStore(k *pb.Checkpoint) {
 	case !k.ViaStore && (c.oneDomain() || k.Version <= c.confirmed && c.since(c.unsavedSince) > 2*c.reconnectTime()):
 		c.log(&pb.Entry{Op: &pb.Entry_ViaStore_{ViaStore: &pb.Entry_ViaStore{Id: k.Record.Id}}})
 	case !k.Lone || catalog.IsRollback(k):
+	case c.rescued(k): // its record goes to the keepers after all
+		c.log(&pb.Entry{Op: &pb.Entry_ViaStore_{ViaStore: &pb.Entry_ViaStore{Id: k.Record.Id}}})
+		c.again = true
 	case !c.whole(k) && c.gathered() && c.since(c.lastLoss) > c.reconnectTime():
 		skip = &pb.Skip{Cause: "store", Detail: "the only copy of a part of the checkpoint was lost before it reached the store"}
 	case next != nil && !k.Record.Pin && c.recorded(next.Record.Id):

@@ -140,3 +140,41 @@ func TestADrainThatLacksOnlyItsLogEntryIsListedIfANodeKeptItsRecord(t *testing.T
 		require.Len(t, s.c.list(), listed)
 	}
 }
+
+// lentBeside leaves a call whose bundle is on its partner's disk, and lent on its own node.
+func lentBeside(t *testing.T) (*story, *pb.AttemptReport, *pb.Holding) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	run := s.launch("run1")
+	s.pass(5 * time.Second)
+	run.Number = s.c.cat.Run.Number
+	s.capture(run)()
+	own := s.ups[0].Report.Holdings[0]
+	own.Synced, own.Lent = false, true
+	s.pass(time.Minute)
+	return s, run.Attempts[0], own
+}
+
+func TestALentCopyIsNoDomainAndTheStoreStandsInOnceNoPeerCan(t *testing.T) {
+	s, attempt, _ := lentBeside(t)
+	require.Empty(t, s.c.cat.Checkpoints)
+	attempt.Stranded = true
+	s.pass(time.Minute)
+	require.Empty(t, s.outcomes())
+	require.Empty(t, s.records, "no later epoch may adopt it")
+
+	s.ups[0].Report.Holdings = nil // the job has taken the memory back
+	s.finishTasks(drained)
+	require.True(t, s.outcomes()[0].Durable)
+}
+
+func TestAStrandedCheckpointIsSavedWithoutTheStoreOnceTheDiskHasIt(t *testing.T) {
+	s, attempt, own := lentBeside(t)
+	attempt.Stranded = true
+	s.pass(time.Minute)
+	own.Synced, own.Lent = true, false
+	s.pass(10 * time.Second)
+	require.Len(t, s.outcomes(), 1)
+	require.NotZero(t, s.outcomes()[0].Id)
+	require.False(t, s.outcomes()[0].Durable)
+}

@@ -950,6 +950,7 @@ type AttemptReport struct {
 	Atlas         *Atlas                 `protobuf:"bytes,30,opt,name=atlas,proto3" json:"atlas,omitempty"`                              // with bundle: its arrays
 	Hold          string                 `protobuf:"bytes,14,opt,name=hold,proto3" json:"hold,omitempty"`                                // why the last checkpoint before call hold_seq must be pinned; one node's is enough
 	HoldSeq       uint64                 `protobuf:"varint,15,opt,name=hold_seq,json=holdSeq,proto3" json:"hold_seq,omitempty"`
+	Stranded      bool                   `protobuf:"varint,16,opt,name=stranded,proto3" json:"stranded,omitempty"` // too few peers are well to stand in for the bundle's lent copies
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1094,6 +1095,13 @@ func (x *AttemptReport) GetHoldSeq() uint64 {
 		return x.HoldSeq
 	}
 	return 0
+}
+
+func (x *AttemptReport) GetStranded() bool {
+	if x != nil {
+		return x.Stranded
+	}
+	return false
 }
 
 type Skip struct {
@@ -1347,6 +1355,7 @@ type Holding struct {
 	Seq           uint64                 `protobuf:"varint,4,opt,name=seq,proto3" json:"seq,omitempty"`
 	Synced        bool                   `protobuf:"varint,5,opt,name=synced,proto3" json:"synced,omitempty"` // on this node's disk, data and directory entry
 	InMemory      bool                   `protobuf:"varint,6,opt,name=in_memory,json=inMemory,proto3" json:"in_memory,omitempty"`
+	Lent          bool                   `protobuf:"varint,7,opt,name=lent,proto3" json:"lent,omitempty"` // in memory that the job may take back at any time, so it can be read but counts for no domain
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1419,6 +1428,13 @@ func (x *Holding) GetSynced() bool {
 func (x *Holding) GetInMemory() bool {
 	if x != nil {
 		return x.InMemory
+	}
+	return false
+}
+
+func (x *Holding) GetLent() bool {
+	if x != nil {
+		return x.Lent
 	}
 	return false
 }
@@ -2519,7 +2535,7 @@ const file_node_proto_rawDesc = "" +
 	"\tModeCount\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\tR\x04mode\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x14\n" +
-	"\x05ranks\x18\x03 \x01(\rR\x05ranks\"\xba\x03\n" +
+	"\x05ranks\x18\x03 \x01(\rR\x05ranks\"\xd6\x03\n" +
 	"\rAttemptReport\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x10\n" +
@@ -2538,7 +2554,8 @@ const file_node_proto_rawDesc = "" +
 	"\x05label\x18\f \x01(\tR\x05label\x12\"\n" +
 	"\x05atlas\x18\x1e \x01(\v2\f.kedge.AtlasR\x05atlas\x12\x12\n" +
 	"\x04hold\x18\x0e \x01(\tR\x04hold\x12\x19\n" +
-	"\bhold_seq\x18\x0f \x01(\x04R\aholdSeq\"\xa6\x01\n" +
+	"\bhold_seq\x18\x0f \x01(\x04R\aholdSeq\x12\x1a\n" +
+	"\bstranded\x18\x10 \x01(\bR\bstranded\"\xa6\x01\n" +
 	"\x04Skip\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x12\n" +
@@ -2564,14 +2581,15 @@ const file_node_proto_rawDesc = "" +
 	"\x06memory\x18\x01 \x01(\x03R\x06memory\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x03R\x04disk\x12\x12\n" +
 	"\x04peer\x18\x03 \x01(\x03R\x04peer\x12\x14\n" +
-	"\x05store\x18\x04 \x01(\x03R\x05store\"\x8e\x01\n" +
+	"\x05store\x18\x04 \x01(\x03R\x05store\"\xa2\x01\n" +
 	"\aHolding\x12\x16\n" +
 	"\x06bundle\x18\x01 \x01(\x06R\x06bundle\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\tR\x03run\x12\x10\n" +
 	"\x03seq\x18\x04 \x01(\x04R\x03seq\x12\x16\n" +
 	"\x06synced\x18\x05 \x01(\bR\x06synced\x12\x1b\n" +
-	"\tin_memory\x18\x06 \x01(\bR\binMemory\"d\n" +
+	"\tin_memory\x18\x06 \x01(\bR\binMemory\x12\x12\n" +
+	"\x04lent\x18\a \x01(\bR\x04lent\"d\n" +
 	"\x06Damage\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x16\n" +
 	"\x06bundle\x18\x02 \x01(\x06R\x06bundle\x12\x12\n" +

@@ -33,7 +33,8 @@ type Own struct {
 	furthest int64 // of Written and Sent together
 	takers   bool  // see steer.Plan
 	crawls   bool  // the disk is too slow to wait for, though no one write stalls
-	counted  bool
+	lent     bool  // as its holding is
+	listed   bool
 	writing  bool
 	failed   time.Time    // when the last write ended
 	unpacked atomic.Int64 // bytes; it needs no lock
@@ -104,6 +105,7 @@ func (o *Own) Seal(x *bundle.Index, forms map[uint32][]bundle.Form) (root []byte
 	o.label()
 	h := &Holding{Index: x, root: x.Root(), Own: o}
 	o.set.hold(h)
+	o.lent = h.lent
 	return h.root, nil
 }
 
@@ -140,18 +142,24 @@ func (o *Own) SetTakers(takers bool) {
 }
 
 func (o *Own) review() {
-	if o.index != nil && !o.counted && o.counts() {
+	if o.index != nil && !o.listed && o.isListed() {
 		o.set.Notify()
 	}
 }
 
-// counts reports whether the leader may count the copy. A checkpoint that is not saved gives way to ranks that need the memory, and a saved
-// one cannot. So a large bundle counts only once it has left the buffers, unless the disk is no way out, or there is time to hand it over.
-func (o *Own) counts() bool {
-	set, bytes := o.set, o.index.Bytes()
-	o.counted = o.counted || o.settled() || bytes <= smallBundle || o.diskErr != nil || o.crawls || set.Disk.Trouble() != nil || o.takers && set.Pool.Left() >= bytes
-	return o.counted
+// isListed reports whether the leader hears of the copy. A checkpoint that is not saved gives way to ranks that need the memory, and a saved one cannot.
+// So a large bundle is listed only once it has left the buffers, unless the disk is no way out, or it will count and there is time to hand it over.
+func (o *Own) isListed() bool {
+	bytes := o.index.Bytes()
+	o.listed = o.listed || o.settled() || bytes <= smallBundle || o.Sick() || !o.lent && o.takers && o.set.Pool.Left() >= bytes
+	return o.listed
 }
+
+// Sick reports whether the disk is no way out of the buffers.
+func (o *Own) Sick() bool { return o.diskErr != nil || o.crawls || o.set.Disk.Trouble() != nil }
+
+// Lent reports whether the bundle is so large that a copy counts only on a disk.
+func (o *Own) Lent() bool { return o.lent }
 
 // Wait returns once the bundle has moved or gone, or ctx ends.
 func (o *Own) Wait(ctx context.Context) {

@@ -31,7 +31,8 @@ type Draft struct {
 	bundle       *pb.Bundle // once sealed
 	sealedAt     time.Time
 	indexBytes   int64 // of the captures
-	sent         int64 // the most that any push has, as of the last look
+	sent         int64 // the most that any push has, or all together if the bundle is lent, as of the last look
+	stranded     bool  // see steer.Plan
 	pause, stall time.Duration
 	slowdown     time.Duration // since the last draft
 
@@ -152,7 +153,7 @@ func (d *Draft) Close() { d.own.Close() }
 // Report adds the draft's part to its attempt's.
 func (d *Draft) Report(r *pb.AttemptReport) {
 	r.Bundle, r.PauseUs, r.StallUs = d.bundle, d.pause.Microseconds(), d.stall.Microseconds()
-	r.SlowdownUs = d.slowdown.Microseconds()
+	r.SlowdownUs, r.Stranded = d.slowdown.Microseconds(), d.stranded
 	raw, _ := d.sizes()
 	r.Progress = raw + d.own.Written() + d.sent
 }

@@ -75,6 +75,7 @@ func (d *Draft) view() steer.View {
 	// What is yet to be compressed is taken to shrink as the rest has.
 	raw, stored := d.sizes()
 	v.Ready, v.Total = stored, stored+int64(float64(d.admitted.Load()-raw)*float64(stored+1)/float64(raw+1))
+	v.Lent, v.Sick = d.own.Lent(), d.own.Sick()
 	v.Synced, v.Diskless, v.DiskErr = d.own.State()
 	if disk := saver.held.Disk; disk != nil {
 		v.NodeWritten = disk.Written()
@@ -93,6 +94,9 @@ func (rp *replication) step() (next time.Duration) {
 			rp.sent, rp.own.Sent = max(rp.sent, state.Sent), rp.own.Sent+state.Sent
 		}
 	}
+	if rp.own.Lent() { // the save may wait for a further push
+		rp.sent = max(rp.sent, rp.own.Sent)
+	}
 	view, place := rp.view(), slices.Index(rp.saver.line, rp)
 	view.Behind = slices.ContainsFunc(rp.saver.line[:place], func(ahead *replication) bool { return ahead.busy })
 	plan := rp.steering.Step(view)
@@ -102,6 +106,10 @@ func (rp *replication) step() (next time.Duration) {
 		}
 	}
 	rp.busy = plan.Busy
+	if rp.stranded != plan.Stranded {
+		rp.stranded = plan.Stranded
+		rp.saver.Notify()
+	}
 	rp.own.Followed = slices.ContainsFunc(rp.saver.line[place+1:], func(later *replication) bool { return !later.attempt.Skipped() })
 	rp.own.SetTakers(plan.Takers)
 	if !plan.Takers {

@@ -42,6 +42,8 @@ type View struct {
 
 	Squeezed bool // the ranks will soon need the memory that the bundle lies in
 	Stored   bool // the store has it
+	Lent     bool // it is so large that a copy counts only on a disk, or on a diskless node
+	Sick     bool // this node's disk hangs, crawls, fails or is full
 
 	Diskless, Synced     bool
 	DiskErr              error // why this node's disk will never sync the bundle
@@ -73,6 +75,7 @@ type Plan struct {
 	Busy          bool    // it has bytes to send that the attempt needs, so later bundles should wait
 	Drop          bool    // this node's own copy
 	Takers        bool    // enough peers are well to hold all of the copies, should this node's disk fail
+	Stranded      bool    // too few peers are well to stand in for the copies that stay in memory
 	Cause, Detail string  // if the attempt should be skipped
 	// Next is when to step again, unless something happens sooner. It is 0 when no step or push is needed any more.
 	Next time.Duration
@@ -89,6 +92,8 @@ type Replication struct {
 	failures map[string]failure // by partner
 	began    time.Time
 	hopeful  time.Time // when the attempt last looked as if it could be saved
+	copied   time.Time // when a push first was whole
+	standsIn bool      // see needsStandIn
 
 	leastAfresh        time.Duration // what another partner would take, going by the hedges so far
 	diskStart, diskNow int64         // View.NodeWritten, at the start and when it last grew
@@ -134,6 +139,8 @@ func (rp *Replication) steer(elapsed time.Duration) bool {
 	}
 	rp.removeFailed()
 	rp.plan.Takers = rp.wellDomains() >= v.Copies
+	standsIn := rp.needsStandIn()
+	rp.plan.Stranded = !v.Saved && rp.stranded(standsIn)
 	// Checkpoints commit in order. Bundles that shared the link would all be late, and each push would look slow.
 	if v.Behind && len(rp.history) == 0 {
 		rp.began, rp.hopeful, rp.diskStart = v.Now, v.Now, v.NodeWritten
@@ -149,7 +156,7 @@ func (rp *Replication) steer(elapsed time.Duration) bool {
 		rp.plan.Drop = true
 		return false
 	}
-	leaving := broken || v.Saved && v.Squeezed
+	leaving := broken || v.Saved && v.Squeezed || standsIn
 	if v.Saved && !leaving {
 		// The disk may yet fail, and then the copies that are whole count.
 		for _, p := range rp.pushes {
@@ -167,7 +174,7 @@ func (rp *Replication) steer(elapsed time.Duration) bool {
 	good, whole := map[string]bool{}, map[string]bool{} // domains
 	willSync := v.Synced || !never && rp.diskWaiting < diskStall
 	for _, p := range rp.pushes {
-		if rp.isNamed(p) && (p.Whole || !p.slow) {
+		if rp.isNamed(p) && (p.Whole || !p.slow) && !rp.isLent(p) {
 			good[p.Peer.Domain] = true
 			willSync = willSync || !p.Peer.Diskless && p.SyncErr == nil
 			if p.Whole {
@@ -190,8 +197,8 @@ func (rp *Replication) steer(elapsed time.Duration) bool {
 		if len(good) < want {
 			peer = rp.pick(v.Partners, func(p *pb.Peer) bool { return !good[p.Domain] })
 		}
-		// A neighbor's copy can stand in for this node's, but adds no domain to it, and so does nothing for the save.
-		if peer == nil && len(good) < want && v.Saved {
+		// A neighbor's copy can stand in for this node's, but adds no domain to it, and so does nothing for a save that counts this one.
+		if peer == nil && len(good) < want && (v.Saved || standsIn) {
 			peer = rp.pick(v.Neighbors, func(p *pb.Peer) bool { return !good[p.Domain] })
 		}
 		if peer == nil && !willSync && len(whole) > 0 {

@@ -12,8 +12,8 @@ memory=/sys/fs/cgroup/memory/${d##*/}
 finish() { fsfreeze -u "$d/n0"; end_all; umount -l "$d/n0"; within 10 rmdir "$memory"; rm -rf "$d"; } 2>/dev/null
 { mkdir "$memory" && echo 1G >"$memory/memory.limit_in_bytes"; } || nope "no cgroup v1"
 { mkdir "$d/n0" && truncate -s 4G "$d/image" && mkfs.ext4 -q "$d/image" && mount -o loop "$d/image" "$d/n0"; } || nope "no ext4 image"
-agent n0 r0 A --drain-rate 100KB/s; echo "${pid[n0]}" >"$memory/cgroup.procs" || nope "the cgroup"
-agent n1 r1 A --drain-rate 100KB/s; up 2
+agent n0 r0 A --drain-rate 20MB/s; echo "${pid[n0]}" >"$memory/cgroup.procs" || nope "the cgroup"
+agent n1 r1 A --drain-rate 20MB/s; up 2
 [ -n "$CONTROL" ] || fsfreeze -f "$d/n0" || nope "the disk cannot be frozen"
 (
     export KEDGE_SNAPSHOT=copy KEDGE_STORE=$store KEDGE_RUN=first KEDGE_RANK=0 KEDGE_SIZE=1 KEDGE_SOCKET=$d/n0.sock

@@ -25,7 +25,7 @@ echo $$ >"$1/cgroup.procs" && exec "${@:2}"
 END
 KEDGE_STORE=$store KEDGE_RUN=first KEDGE_RANK=0 KEDGE_SIZE=1 KEDGE_SOCKET=$d/n0.sock \
     bash "$d/job" "$memory" "$d/rank" 1 "await$d/never" >"$d/first" 2>&1 &
-job=($!)
+job=($!); began=$SECONDS
 within 60 said first "saved step 1" || nope "the first run: $(cat "$d/first")"
 if [ -z "$CONTROL" ]; then
     bash "$d/job" "$memory" python3 - "$memory/memory.stat" "$d/full" <<'END' &
@@ -48,7 +48,9 @@ fi
 lacks() { holds list "j[0]['bundles_short']"; }
 freed() { awk '$1 == "total_shmem" { exit $2 > 100e6 }' "$memory/memory.stat"; }
 if [ -n "$NEIGHBOR" ] && [ -z "$CONTROL" ]; then
+    ((SECONDS - began < 13)) || nope "the disk may have had the copy before the job grew"
     within 60 freed || { echo "the agent keeps its buffer"; exit 1; }
+    grep -q "gave the job the memory of a copy" "$d/n0.log" || { echo "the agent waited for its disk, and handed nothing over"; exit 1; }
 else
     within 2 lacks
 fi
