@@ -118,7 +118,7 @@ class Array:
 
         ranges, rest = split(key, self.shape)
         shape, dtype = [len(r) for r in ranges], self.dtype
-        blank = numpy.array(numpy.nan, dtype).tobytes() if self._uncovered and dtype.kind in "fc" else b""
+        blank = _blank(numpy.zeros(1, dtype)).tobytes() if self._uncovered else b""
         picked = [{"start": r.start, "count": len(r), "step": r.step} for r in ranges]
         request = {"ranges": picked, "fortran": self._fortran, "blank": list(blank)}
         data = self._read(request, math.prod(shape) * dtype.itemsize)
@@ -147,6 +147,15 @@ class Array:
         finally:
             os.close(file)
         return memory if size >= _LEAST_MAPPED_BYTES else bytearray(memory)
+
+
+def _blank(cells: Any) -> Any:
+    """Sets every float in a NumPy array to NaN, also in records, and returns the array."""
+    for name in cells.dtype.names or ():
+        _blank(cells[name])
+    if cells.dtype.kind in "fc":
+        cells[...] = math.nan
+    return cells
 
 
 def _record(fields: Any) -> Any:
