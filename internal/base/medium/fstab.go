@@ -21,13 +21,14 @@ func unmounted(table, path, mounted string) string {
 			continue
 		}
 		// Links are not followed, since a look at another file system can hang.
-		if dir := filepath.Clean(unescape(fields[1])); within(path, dir) && mounted != "" && !within(mounted, dir) {
+		if dir := filepath.Clean(unescape(fields[1])); Within(path, dir) && mounted != "" && !Within(mounted, dir) {
 			return dir
 		}
 	}
 	return ""
 }
 
-func within(path, dir string) bool {
+// Within reports whether path is dir, or lies below it.
+func Within(path, dir string) bool {
 	return strings.HasPrefix(path+"/", strings.TrimSuffix(dir, "/")+"/")
 }

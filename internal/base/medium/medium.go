@@ -151,7 +151,7 @@ func MountPoint(path string) string { return unescape(mountAbove(path).MountPoin
 func mountAbove(dir string) (found procfs.MountInfo) {
 	mounts, _ := procfs.GetMounts()
 	for _, m := range mounts {
-		if within(dir, unescape(m.MountPoint)) && len(m.MountPoint) >= len(found.MountPoint) {
+		if Within(dir, unescape(m.MountPoint)) && len(m.MountPoint) >= len(found.MountPoint) {
 			found = *m
 		}
 	}

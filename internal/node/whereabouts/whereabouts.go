@@ -36,7 +36,7 @@ func (s Store) Note(file string) error {
 	return vfs.SyncName(file, filepath.Dir(file))
 }
 
-// Unmounted returns a mount point at which nothing is mounted now, and through which the note in file led to this location or path; or "".
+// Unmounted returns a bare mount point in which the store would lie, and through which the note in file led to this location or path; or "".
 // A store that was deleted leaves its file system in place, so the user can start afresh that way.
 func (s Store) Unmounted(file string) string {
 	note, _ := os.ReadFile(file)
@@ -45,7 +45,7 @@ func (s Store) Unmounted(file string) string {
 		return ""
 	}
 	for _, mount := range fields[2:] {
-		if medium.MountPoint(mount) != mount {
+		if medium.Within(s.Location, mount) && medium.MountPoint(mount) != mount {
 			return mount
 		}
 	}
