@@ -3,6 +3,8 @@ package holdings
 import (
 	"context"
 	"time"
+
+	"halyard.example/kedge/internal/node/tier"
 )
 
 // Delivered implements transfer.Holder.
@@ -33,6 +35,9 @@ func (set *Set) WhileDiskDelivers(ctx context.Context, least int64, patience tim
 func (set *Set) AwaitRoom(ctx context.Context, patience time.Duration, done func() bool) error {
 	if done() {
 		return nil
+	}
+	if set.Flushing() { // a disk that has just hung must first be found sick, before a copy takes another way
+		patience += tier.DiskPatience
 	}
 	set.cramped.Add(1)
 	defer set.cramped.Add(-1)

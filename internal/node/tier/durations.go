@@ -40,8 +40,8 @@ const (
 const (
 	// longestDiskBeat is the most that a writer sleeps before it looks whether the disk can take more.
 	longestDiskBeat = time.Second / 16
-	// diskPatience is how long a disk that gets little done may keep a call waiting, before the node does without it.
-	diskPatience = 5 * time.Second
+	// DiskPatience is how long a disk that gets little done may keep a call waiting, before the node does without it.
+	DiskPatience = 5 * time.Second
 	// troubleLife is how long such a disk is spared others' copies, if none of the node's own has shown it to be well again.
 	troubleLife = 10 * time.Minute
 )

@@ -134,7 +134,7 @@ func (d *Disk) Stalled() error {
 	}
 	waited := time.Since(t.calls[0].began)
 	rate := float64(t.written-t.calls[0].written) / waited.Seconds()
-	if waited < diskPatience || rate > slowestDisk {
+	if waited < DiskPatience || rate > slowestDisk {
 		return nil
 	}
 	t.trouble, t.troubled = fmt.Errorf("the disk under %s does not answer", d.root), time.Now()
@@ -148,7 +148,7 @@ func (d *Disk) Stalled() error {
 func (d *Disk) Gauge() (crawls func() bool) {
 	since, before, slow := time.Now(), d.Written(), false
 	return func() bool {
-		if took := time.Since(since); took >= diskPatience {
+		if took := time.Since(since); took >= DiskPatience {
 			written := d.Written()
 			since, before, slow = time.Now(), written, float64(written-before) < slowestDisk*took.Seconds()
 		}
