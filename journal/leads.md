@@ -5,11 +5,6 @@ Models that tested Kedge or its fixes saw each of these once, or only by reading
 ## The leader and the nodes
 
 - A recorded run stood still twice while a rack lost a third of its packets. That was not diagnosed.
-- A relaunch just after a rollback, on a node with a sick disk, sometimes failed for want of room. It did not after a gap of 3 s.
-- The job waits if half of the nodes die between runs and the store then goes down, and if it is launched on a cut-off half after a whole run on the leader's half.
-- A leader stops telling an old allocation that it is replaced once a firewall refuses the connection.
-- A log that has lost its last entries cannot be told from a backup, so a rollback in them has to be given again.
-- A link that is pointed at a new, empty store is refused if the old target's mount is gone.
 
 ## Launches
 

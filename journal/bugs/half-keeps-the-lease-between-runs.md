@@ -16,3 +16,7 @@ A run now makes an agent claim only until a leader has taken it up, and only a w
 **Tests.** The scripts.
 
 **Cost.** One new field in the lease. If just half of the nodes die between runs, they count as members until the next run is whole, which may wait `--restore-wait` for them. Only a new run makes an agent claim, so commands on the half without the leader still wait.
+
+**Two waits that are right.** If a whole run goes on on the leader's half for longer than `--restore-wait`, the other half is dropped from the roster, and a job that is then launched there waits. Those nodes cannot know
+what the cluster has saved since, so an epoch of theirs could restore an older checkpoint. With a shorter run in between, the job saved within 10 s. And if half of the nodes die and the store then goes down, the leader
+does not hear most nodes, which saving without the store needs.
