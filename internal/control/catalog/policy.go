@@ -45,7 +45,7 @@ func (c Catalog) Drainable(k *pb.Checkpoint) bool {
 }
 
 // NextDrain returns the checkpoint to drain next, or nil: the newest, taking
-// turns with the oldest that is pinned or owed.
+// turns with the oldest that is pinned or owed. The end of a round goes before a checkpoint that needs it.
 func (c Catalog) NextDrain(whole Whole) *pb.Checkpoint {
 	var newest, pinned *pb.Checkpoint
 	owed := c.Owed(whole)
@@ -62,6 +62,11 @@ func (c Catalog) NextDrain(whole Whole) *pb.Checkpoint {
 	}
 	if newest == nil || pinned != nil && c.Drain.PinTurn {
 		return pinned
+	}
+	for _, end := range slices.Backward(c.roundsBefore(newest)) {
+		if c.Drainable(end) && whole(end) {
+			return end
+		}
 	}
 	return newest
 }

@@ -34,8 +34,8 @@ type Retention struct {
 
 // reasons says why a checkpoint stays, apart from the terms.
 type reasons struct {
-	id                                                              uint64
-	lastSaved, lastDurable, pinned, owed, draining, restoring, calm bool
+	id                                                                         uint64
+	lastSaved, lastDurable, pinned, owed, draining, restoring, calm, endsRound bool
 }
 
 // Why returns each reason for which a checkpoint stays.
@@ -59,6 +59,7 @@ func (r Retention) Why(id uint64) (all []string) {
 	}
 	because(why.pinned, "pinned")
 	because(why.calm, "before a mask of NaNs rose")
+	because(why.endsRound, "last version of all names")
 	because(why.owed, "owed to the store")
 	because(why.draining, "draining")
 	because(why.restoring, "restoring")
@@ -74,7 +75,7 @@ func Keeping(saved int, durable retention.Rule) *pb.Entry {
 }
 
 // Retained keeps the last saved checkpoints, the durable ones that the rule names, and
-// those that are pinned, owed, draining or chosen. One that is not whole is kept but
+// those that are pinned, owed, draining or chosen, or that end a round. One that is not whole is kept but
 // not counted, and so is one that was passed over, and a rollback, which is no new work. Of those that were released,
 // only the store's copies count as the last saved.
 func (c Catalog) Retained(limits Limits, whole Whole) Retention {
@@ -86,14 +87,14 @@ func (c Catalog) Retained(limits Limits, whole Whole) Retention {
 		r.firsts = append(r.firsts, c.firsts(term, (*pb.Checkpoint).GetManifest, func(k *pb.Checkpoint) bool { return Secure(k) && !abandoned(k) && whole(k) }, abandoned))
 	}
 	owed, saved, durable := c.owedBy(limits.Durable, whole), 0, 0
-	calm := c.calm()
+	calm, roundEnds := c.calm(), c.roundEnds(whole)
 	for _, k := range slices.Backward(c.Checkpoints) {
 		id := k.Record.Id
 		held := id > c.Released
 		why := reasons{
 			id: id, lastSaved: saved < limits.Saved && (held || k.Manifest), lastDurable: k.Manifest && durable < limits.Durable.Last,
 			pinned: c.Pinned(id), draining: id == c.Drain.Id && (held || k.Manifest), restoring: id == c.Run.GetChosen(),
-			calm: slices.Contains(calm, id),
+			calm: slices.Contains(calm, id), endsRound: slices.Contains(roundEnds, id),
 		}
 		stays := why != reasons{id: id} || slices.ContainsFunc(r.firsts, func(ids []uint64) bool { return slices.Contains(ids, id) })
 		if why.owed = slices.Contains(owed, id); why.owed && !stays && r.Waiting < limits.Owed {
@@ -169,9 +170,12 @@ func (c Catalog) firsts(term retention.Term, among, counts, abandoned func(*pb.C
 	return ids
 }
 
-// Owed returns the checkpoints that the rule names by their steps, and that the store lacks.
+// Owed returns the checkpoints that the store lacks, of those that end a round or that the rule names by their steps.
 // A spacing in time is owed nothing, since the drain always brings the newest.
-func (c Catalog) Owed(whole Whole) []uint64 { return c.owedBy(c.Rule(), whole) }
+func (c Catalog) Owed(whole Whole) []uint64 {
+	ends := slices.DeleteFunc(c.roundEnds(whole), func(id uint64) bool { return c.Find(id).Manifest })
+	return append(ends, c.owedBy(c.Rule(), whole)...)
+}
 
 func (c Catalog) owedBy(rule retention.Rule, whole Whole) (ids []uint64) {
 	for _, term := range rule.Terms {
