@@ -182,6 +182,7 @@ struct kedge {
   struct items saved_items; /* the same, in the same order, by name */
   kedge_info_t saved_info;
   uint64_t saved_ranks; /* if they are not this run's number, and saved lists the global arrays; else 0 */
+  uint64_t saved_after; /* how many calls had been made at that probe */
   bool probed; /* saved is what a restore would use */
   bool started;    /* it has restored, learnt that there is nothing to restore, or checkpointed */
   bool torn;       /* the restore that is under way has written to a region */
@@ -315,7 +316,7 @@ int kdg_check_regions(kedge_t *k, bool writing);
 /* lifetime.c */
 int kdg_check_frames(kedge_t *k, const void *call);
 int kdg_check_heap(kedge_t *k, bool pausing);
-int kdg_check_records(kedge_t *k);
+int kdg_check_records(kedge_t *k, bool pausing);
 
 /* array.c */
 struct value {

@@ -2,7 +2,9 @@
 #include "internal.h"
 
 /* glibc maps each larger allocation by itself, so freeing one leaves a hole that kdg_check_regions finds. */
-enum { LARGEST_ON_HEAP = 32 << 20, PROBES = 4, PROBED_IN_PAUSE = 64, SEARCHED_BYTES = 64 << 10 };
+enum { LARGEST_ON_HEAP = 32 << 20, PROBES = 4, PROBED_IN_PAUSE = 64 };
+/* Records are searched in pieces. A pause has time for a first record's two ends, and a few milliseconds' worth besides. */
+enum { SEARCHED_PIECE = 4 << 10, END_BYTES = 64 << 10, SEARCHED_IN_PAUSE = 8 << 20 };
 
 #define TEMPORARY "unprotect a region before it ends. In Fortran, pass it through a pointer dummy, since any other may get a copy"
 
@@ -87,7 +89,7 @@ static bool is_fortran_array(const char *at, uint64_t room) {
   struct fortran_array a;
   struct fortran_dimension d;
   memcpy(&a, at, sizeof a);
-  if (!a.address || !a.element_bytes || a.element_bytes > INT32_MAX || a.version || !a.rank || a.rank > 15 || !a.type) return false;
+  if (a.version || !a.rank || a.rank > 15 || !a.type || !a.element_bytes || a.element_bytes > INT32_MAX) return false;
   if (room < sizeof a + a.rank * sizeof d) return false;
   for (int i = 0; i < a.rank; i++) {
     memcpy(&d, at + sizeof a + i * sizeof d, sizeof d);
@@ -97,19 +99,34 @@ static bool is_fortran_array(const char *at, uint64_t room) {
   return !a.offset && a.address < INT64_MAX && a.address >= kdg_page() && kdg_is_mapped(a.address, 1);
 }
 
-/* Looks into the first record of each array of records. The regions must be readable. */
-int kdg_check_records(kedge_t *k) {
+/* The size of a region's records, or 0 if it has none that can be searched. */
+static uint64_t record_bytes(const struct item *r, struct range frames) {
+  /* The parts of a local record that are not set yet hold the descriptors that earlier calls have left there. */
+  if (r->address >= frames.start && r->address < frames.end) return 0;
+  struct value type = kdg_value(r->text, "type=|V");
+  uint64_t bytes = type.bytes ? kdg_min(strtoull(type.text, NULL, 10), r->bytes) : 0;
+  return bytes < sizeof(struct fortran_array) + sizeof(struct fortran_dimension) ? 0 : bytes;
+}
+
+static bool piece_has_array(const struct item *r, uint64_t start) {
+  for (uint64_t at = start; at < start + SEARCHED_PIECE && at + sizeof(struct fortran_array) <= r->bytes; at += sizeof(uint64_t))
+    if (is_fortran_array(kdg_pointer(r->address + at), r->bytes - at)) return true;
+  return false;
+}
+
+/* If a pause has no time for all of the records, it takes evenly spaced pieces, and the next call takes others. The regions must be readable. */
+int kdg_check_records(kedge_t *k, bool pausing) {
   const void *call = __builtin_frame_address(0);
-  uint64_t top = stack_of(call).end;
+  struct range frames = {(uintptr_t)call, stack_of(call).end};
+  uint64_t total = 0;
+  for (const struct item *r = k->regions.at; pausing && r < k->regions.at + k->regions.count; r++) total += record_bytes(r, frames) ? r->bytes : 0;
+  uint64_t turns = total / SEARCHED_IN_PAUSE + 1;
   for (const struct item *r = k->regions.at; r < k->regions.at + k->regions.count; r++) {
-    /* The parts of a local record that are not set yet hold the descriptors that earlier calls have left there. */
-    if (r->address >= (uintptr_t)call && r->address < top) continue;
-    struct value type = kdg_value(r->text, "type=|V");
-    uint64_t bytes = type.bytes ? kdg_min(strtoull(type.text, NULL, 10), r->bytes) : 0;
-    /* A large record's descriptors mostly lie before or after its fixed arrays. */
-    for (uint64_t at = 0; at + sizeof(struct fortran_array) <= bytes; at += sizeof(uint64_t)) {
-      if (at == SEARCHED_BYTES) at = kdg_max(at, kdg_down(bytes - SEARCHED_BYTES, sizeof(uint64_t)));
-      if (is_fortran_array(kdg_pointer(r->address + at), bytes - at))
+    uint64_t record = record_bytes(r, frames);
+    for (uint64_t at = 0; record && at < r->bytes; at += SEARCHED_PIECE) {
+      /* A large record's descriptors mostly lie before or after its fixed arrays. */
+      bool at_end = at < record && (at < END_BYTES || at + SEARCHED_PIECE + END_BYTES > record);
+      if ((at_end || (at / SEARCHED_PIECE + k->calls) % turns == 0) && piece_has_array(r, at))
         return kdg_fail(k, KEDGE_EINVAL, "region \"%s\" has an allocatable or pointer component, whose values a checkpoint would lack; "
                         "unprotect it, and protect its components one by one", r->name);
     }

@@ -36,7 +36,7 @@ static int probe(kedge_t *k, kedge_info_t *info) {
   if (unclaimed) return unclaimed;
   if (!code && (code = index_saved(k))) kdg_free_table(&k->saved);
   if (code) return code;
-  k->probed = true;
+  k->probed = true, k->saved_after = k->calls;
   k->saved_ranks = m.arg[2];
   k->saved_info = (kedge_info_t){(int64_t)m.arg[0], (int64_t)m.arg[1]};
   if (info) *info = k->saved_info;
@@ -61,9 +61,10 @@ int kedge_probe(kedge_t *k, kedge_info_t *info) {
   return note_start(k, code, code == KEDGE_NONE);
 }
 
+/* A checkpoint call may have made another the newest. */
 static int have_entries(kedge_t *k) {
   int code = kdg_usable(k);
-  return code || k->saved.table ? code : kedge_probe(k, NULL);
+  return code || (k->saved.table && k->saved_after == k->calls) ? code : kedge_probe(k, NULL);
 }
 
 int kedge_saved_size(kedge_t *k, const char *name, size_t *bytes) {

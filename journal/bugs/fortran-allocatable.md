@@ -11,4 +11,4 @@ Refusing any mapped address was rejected, because padding and fields that are no
 
 **Test.** The script, which fails on 0.3.0.
 
-**Cost.** None. Scalar pointers, deferred-length strings, later records, local records (see fortran-unset-record.md) and other compilers' descriptors are not seen.
+**Cost.** None. Scalar pointers, deferred-length strings, local records (see fortran-unset-record.md) and other compilers' descriptors are not seen. fortran-later-record.md extends the search to later records.
