@@ -6,6 +6,7 @@ while the arrays have each other's names would come back exchanged.
 
 from __future__ import annotations
 
+import bisect
 import collections
 import inspect
 import itertools
@@ -16,8 +17,8 @@ from typing import Any, NamedTuple, TypeVar
 
 from ._code import globals_used, next_sources
 
-# The search runs in the pause, so it is kept short. What it does not reach is not judged.
-_DEPTH, _MOST_PER_OBJECT, _MOST_IN_ALL = 4, 1000, 5000
+# A restore searches widely. A checkpoint goes where that found arrays, and has time for little else.
+_DEPTH, _MOST_PER_CONTAINER, _MOST_IN_RESTORE, _MOST_IN_PAUSE = 4, 1000, 200_000, 5000
 _PLAIN = frozenset((bool, int, float, complex, str, bytes, type(None), types.FunctionType, types.BuiltinFunctionType))
 _CONTAINERS = dict, list, tuple, collections.deque
 
@@ -33,6 +34,9 @@ class _Memory(NamedTuple):
     def has(self, address: int) -> bool:
         return self.address <= address < self.address + self.size
 
+    def has_any(self, ordered: list[int]) -> bool:
+        return bisect.bisect_left(ordered, self.address) < bisect.bisect_left(ordered, self.address + self.size)
+
 
 class Names:
     """What the calling program's variables, attributes and items name, and which regions that was true of."""
@@ -40,13 +44,22 @@ class Names:
     def __init__(self, regions: dict[str, int], ignored: object) -> None:
         self.regions = regions  # their addresses
         self._ignored = id(ignored)
-        self._before, self._objects, _ = _search(self._ignored) if regions else ({}, {}, {})
+        found, objects, _ = _search(self._ignored, set(), _MOST_IN_RESTORE) if regions else ({}, {}, {})
+        # Only an array of the same size can take the place of a protected one.
+        addresses = sorted(regions.values())
+        held = {memory for memory in found.values() if memory.has_any(addresses)}
+        sizes = {memory.size for memory in held}
+        others = (name for name, memory in found.items() if memory.size in sizes and memory not in held)
+        self._before = {name: memory for name, memory in found.items() if memory in held}
+        self._before.update((name, found[name]) for name in itertools.islice(others, _MOST_IN_PAUSE))
+        self._leads = {name[:length] for name in self._before for length in range(1, len(name))}
+        self._objects = {name: identity for name, identity in objects.items() if (identity,) in self._leads}
 
     def exchanged(self) -> str | None:
         """A region whose array has traded names with another since this was made."""
         if not self.regions:
             return None
-        now, objects, holders = _search(self._ignored)
+        now, objects, holders = _search(self._ignored, self._leads, _MOST_IN_PAUSE)
         # The search enters an object under its nearest name only, which may be an alias that is new.
         for name in self._before.keys() - now.keys():
             for length in range(2, len(name)):
@@ -122,17 +135,23 @@ def _reached(edges: dict[_Node, set[_Node]], start: _Node) -> set[_Node]:
     return seen
 
 
-def _search(ignored: int) -> tuple[dict[Name, _Memory], dict[Name, int], _Holders]:
-    """Finds the arrays and objects that the calling frames can reach, nearest first. It keeps no reference to any."""
+def _search(ignored: int, leads: set[Name], left: int) -> tuple[dict[Name, _Memory], dict[Name, int], _Holders]:
+    """Finds the arrays and objects that the calling frames can reach, nearest first. It keeps no reference to any.
+
+    It looks at all of the frames' variables and all that the leads hold, and then at so many other values.
+    """
     numpy, found, objects, visited = sys.modules["numpy"], {}, {}, {ignored, id(sys.modules)}
     holders: _Holders = collections.defaultdict(set)
-    waiting = collections.deque(([(scope,)], items, 1, False) for scope, items in _scopes(holders))
-    later = type(waiting)()  # what modules hold comes last, or NumPy's own objects would use the search up
-    left = _MOST_IN_ALL
-    while (waiting or later) and left > 0:
-        names, items, depth, in_module = (waiting or later).popleft()
+    sure = collections.deque(([(scope,)], items, 1, False) for scope, items in _scopes(holders))
+    waiting = type(sure)()
+    later = type(sure)()  # what modules hold comes last, or NumPy's own objects would use the search up
+    while sure or ((waiting or later) and left > 0):
+        if not sure and not waiting:
+            left = min(left, _MOST_IN_PAUSE)
+        cost = 0 if sure else 1
+        names, items, depth, in_module = (sure or waiting or later).popleft()
         for key, value in items:
-            left -= 1
+            left -= cost
             kind = type(value)
             if kind in _PLAIN:
                 continue
@@ -151,7 +170,8 @@ def _search(ignored: int) -> tuple[dict[Name, _Memory], dict[Name, int], _Holder
                     visited.add(id(value))
                     own.append((id(value),))  # another function may know the object by another name
                 inside = in_module or kind is types.ModuleType
-                (later if in_module else waiting).append((own, _items(value), depth + 1, inside))
+                queue = sure if not leads.isdisjoint(own) else later if in_module else waiting
+                queue.append((own, _items(value), depth + 1, inside))
     return found, objects, holders
 
 
@@ -178,7 +198,7 @@ def _scopes(holders: _Holders) -> Iterator[tuple[Hashable, Iterable[tuple[Hashab
             yield scope, _locals(frame)
         if id(frame.f_globals) not in modules:
             modules.add(id(frame.f_globals))
-            yield id(frame.f_globals), _items(frame.f_globals)
+            yield id(frame.f_globals), list(frame.f_globals.items())
 
 
 def _locals(frame: types.FrameType) -> list[tuple[Hashable, object]]:
@@ -198,12 +218,12 @@ def _items(holder: Any) -> Iterator[tuple[Hashable, object]]:
     items: Iterable[tuple[Any, object]]
     try:
         if issubclass(kind, dict):
-            items = dict.items(holder)
+            items = itertools.islice(dict.items(holder), _MOST_PER_CONTAINER)
         elif base := next((base for base in (list, tuple, collections.deque) if issubclass(kind, base)), None):
-            items = enumerate(vars(base)["__iter__"](holder))
+            items = zip(range(_MOST_PER_CONTAINER), vars(base)["__iter__"](holder))
         else:
             items = _attributes(holder)
-        taken = list(itertools.islice(items, _MOST_PER_OBJECT))
+        taken = list(items)
     except RuntimeError:  # another thread is changing it
         return
     yield from ((key, value) for key, value in taken if type(key) in (str, int, tuple))

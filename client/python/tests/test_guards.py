@@ -130,6 +130,18 @@ def swap_states_that_a_list_holds(k):
     k.checkpoint(1)
 
 
+def swap_behind_diagnostics(k):
+    _read = [[(0.0, 1.0)] * 1000 for _ in range(9)]
+    _written = [[] for _ in range(9)]
+    run = types.SimpleNamespace(**{f"setting{n}": n for n in range(2000)})
+    run.model = types.SimpleNamespace(u=np.zeros(4), v=np.ones(4))
+    start(k, u=run.model.u, v=run.model.v)
+    for series in _written:
+        series.extend(np.arange(1000.0))
+    run.model.u, run.model.v = run.model.v, run.model.u
+    k.checkpoint(1)
+
+
 def two_states(k):
     levels = [types.SimpleNamespace(field=np.zeros(4)) for _ in range(2)]
     for name, state in zip("uv", levels):
@@ -230,6 +242,7 @@ def swap_in_a_generator(k):
         swap_variables,
         swap_with_later_scratch,
         swap_slots,
+        swap_behind_diagnostics,
         swap_states,
         swap_states_under_other_names,
         swap_the_regions_own_names,

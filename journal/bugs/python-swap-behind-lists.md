@@ -1,0 +1,14 @@
+# Lists of numbers hid a swap from Python's guard
+
+Script: libraries/python-swap-behind-lists. A model that tested the clients and connectors found it.
+
+**How it showed.** A model swapped `model.u, model.v`, and kept five lists of 1,000 diagnostics. The checkpoint was accepted, and the arrays came back exchanged.
+
+**Cause.** The search of python-swap.md stopped after 5,000 values, wherever it had spent them, and after 1,000 variables of a module or attributes of an object.
+
+**Fix.** The restore, which no promise limits, looks at 200,000 values, and notes what leads to the protected arrays and to others of their size. A checkpoint always follows those leads, and reads all variables.
+Its budget applies only to the rest. Not counting plain numbers was rejected, since lists of tuples or of NumPy scalars would still use the budget up.
+
+**Tests.** The script, which failed before, and `swap_behind_diagnostics` in `client/python/tests/test_guards.py`.
+
+**Cost.** A restore may take some tenths of a second longer. Items after the first 1,000 of a list or a dictionary are still not seen.
