@@ -5,7 +5,6 @@ import (
 	"context"
 	"io"
 	"os"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -144,9 +143,6 @@ func vacate(ctx context.Context) error {
 	}
 	return err
 }
-
-// unrequeueable matches Slurm's ESLURM_DISABLED and ESLURM_BATCH_ONLY.
-var unrequeueable = regexp.MustCompile(`presently disabled|Only batch jobs`)
 
 // slurmHosts returns the nodes that this allocation still has: none once the job has been requeued.
 func slurmHosts(ctx context.Context) ([]string, error) {

@@ -126,16 +126,18 @@ func Run(ctx context.Context, c Config) (Result, error) {
 	debug.SetMaxThreads(math.MaxInt32)
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
-	r := &runner{Config: c, wake: make(chan struct{}, 1)}
-	go r.countSignals(ctx, abort)
+	r := &runner{Config: c, wake: make(chan struct{}, 1), abort: abort}
+	go r.countSignals(ctx)
 	result, err := r.run(ctx)
-	if ctx.Err() != nil {
+	if errors.Is(context.Cause(ctx), errReplaced) {
+		return Result{Outcome: GaveUp, Reason: errReplaced.Error(), Launches: result.Launches}, nil
+	} else if ctx.Err() != nil {
 		return result, context.Cause(ctx)
 	}
 	if c.Requeue && result.requeue {
 		// Slurm may end this process before the caller can report anything.
 		r.emit(Event{Kind: "requeue", Text: "requeueing the Slurm job: " + result.Reason})
-		err = errors.Join(err, requeue(ctx))
+		err = errors.Join(err, requeueWithin(ctx, c.NodeWait, requeueEvery))
 	}
 	return result, err
 }

@@ -29,7 +29,7 @@ func (s *supervisor) settle() {
 	}
 	switch {
 	case s.result.Outcome != Finished:
-	case len(s.signals) > 0: // which may have reached the program too
+	case s.stop.advised && !s.watching(), len(s.signals) > 0: // either may be heard of only after the exit
 		s.result = s.stop.result()
 	case s.signalled.any:
 		s.result = Result{Outcome: Stopped, Reason: "the job exited with status 0 after a signal to its steps, so it may not have finished", requeue: s.stop.reason == "" || s.stop.requeue}

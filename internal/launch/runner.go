@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"runtime"
@@ -30,6 +31,9 @@ type runner struct {
 	poster *poster
 	waited bool          // status has been told that the job waits
 	wake   chan struct{} // a signal came, or news from the leader
+
+	abort  context.CancelCauseFunc // ends the job with no drain
+	hasLed bool                    // a leader of this allocation has answered
 
 	notesSeen atomic.Bool // a launch has found notes of pins
 
@@ -61,7 +65,7 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 	if err == nil && (s.launches > 0 || s.status != nil && s.status.Waiting == "") {
 		err = r.finish(ctx, &result)
 	}
-	if !result.ousted && (s.launches > 0 || r.waited) {
+	if !result.ousted && !errors.Is(context.Cause(ctx), errReplaced) && (s.launches > 0 || r.waited) {
 		r.poster.post(lastPost(result, err, r.last, s.leavesStrays()))
 	}
 	return result, err
@@ -85,6 +89,7 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 	}
 	rolledBack := make(chan *exit, 1)
 	due := time.Now()   // when the next look should begin
+	askedSlurm := due   // whether it has requeued the job
 	var outlived uint32 // signals, by the agents
 	for answered := false; ; {
 		// The exit is read first, so that the status is newer than its cause.
@@ -107,6 +112,13 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 			if outlived = mostSignals(o.status); outlived > before {
 				r.site.limit.reread(ctx) // it may be a preemption's
 			}
+		}
+		if r.inSlurm() && (o.asleep > 0 || o.status == nil && time.Since(askedSlurm) > slurmEvery) {
+			r.endIfRequeued(ctx)
+			askedSlurm = time.Now()
+		}
+		if ctx.Err() != nil {
+			return Result{}, ctx.Err()
 		}
 		if o.exit != nil && o.exit.failure != "" {
 			r.site.noteRemoved()
@@ -228,14 +240,14 @@ func (r *runner) emit(e Event) {
 	}
 }
 
-func (r *runner) countSignals(ctx context.Context, abort context.CancelCauseFunc) {
+func (r *runner) countSignals(ctx context.Context) {
 	for n := 1; ; n++ {
 		select {
 		case <-ctx.Done():
 			return
 		case s := <-r.Signals:
 			if n == 3 {
-				abort(fmt.Errorf("ended by a third signal (%v); the newest checkpoint may not be durable", s))
+				r.abort(fmt.Errorf("ended by a third signal (%v); the newest checkpoint may not be durable", s))
 			}
 			r.mu.Lock()
 			r.signals = append(r.signals, s)

@@ -30,7 +30,7 @@ type site struct {
 	orphans    *orphans       // nil outside Slurm
 	job        []component    // nil outside Slurm
 	parts      []part         // of the command, in Slurm
-	allocation string         // of the agents that it started
+	allocation string         // of the agents that it started, or would have
 	alone      bool           // the job and its one agent are on this machine
 	removed    []string       // of the nodes that it began with, those that Slurm has taken out of the job
 	unguard    func()
@@ -120,6 +120,7 @@ func (s *site) openLocal() (err error) {
 
 // openHosts uses the agents on hosts if they already serve the store, and else starts them.
 func (s *site) openHosts(ctx context.Context, hosts []string, allocation string, start agentStarter, emit func(Event)) error {
+	s.allocation = allocation
 	if s.shape.names = serving(peek(ctx, s.Store), hosts); s.shape.names != nil {
 		return nil
 	}
@@ -146,7 +147,7 @@ func newAllocation() string { return runPrefix + rand.Text() }
 
 // checkFree refuses a cluster whose agents would end with the supervisor that this one replaced.
 func (s *site) checkFree(status *pb.Status) error {
-	allocation := byName(status)[status.GetLeader()].GetHello().GetAllocation()
+	allocation := leaderOf(status).GetAllocation()
 	launched := strings.HasPrefix(status.GetRun().GetId(), runPrefix) && status.Run.Connected > 0
 	if strings.HasPrefix(allocation, runPrefix) && allocation != s.allocation || strings.HasPrefix(allocation, "slurm-") && launched {
 		return errcode.New(errcode.Denied, "another `kedge run` has a job on this store; stop it with `kedge halt`, or give this one a store of its own")

@@ -197,11 +197,6 @@ func slurmJob() string {
 	return os.Getenv("SLURM_JOB_ID")
 }
 
-func requeue(ctx context.Context) error {
-	_, err := slurmCommand(ctx, "scontrol", "requeue", slurmJob())
-	return err
-}
-
 // commandDefaults matches the variables with which a user filters or reshapes the answers of Slurm's commands.
 var commandDefaults = regexp.MustCompile(`^(SQUEUE|SCANCEL|SCONTROL)_`)
 

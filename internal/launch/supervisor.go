@@ -196,8 +196,6 @@ func (s *supervisor) supervise() {
 	s.pulse.update(s.observation, run)
 	s.clean = s.exit != nil && s.exit.failure == ""
 	switch {
-	case s.clean && s.stop.advised && !s.watching():
-		s.end(s.stop.result())
 	case s.clean:
 		s.end(Result{Outcome: Finished, Reason: "the job finished"})
 	case s.exit != nil:

@@ -213,3 +213,13 @@ func TestTheWaitForNodesBeginsOnceTheirClusterServes(t *testing.T) {
 	require.Nil(t, s.decide(observation{now: start.Add(12 * time.Second), status: one}).result)
 	require.Equal(t, Stopped, s.decide(observation{now: start.Add(22 * time.Second), status: one}).result.Outcome)
 }
+
+func TestAHaltThatIsHeardOfAfterTheExitIsAStop(t *testing.T) {
+	w := newWorld(t, 2, Config{})
+	w.save(1)
+	w.silent = true
+	w.step(&exit{})
+	w.silent, w.state.Run.Stop = false, true
+	w.pass(time.Second)
+	w.wantEnd(Stopped, "kedge halt")
+}

@@ -6,6 +6,11 @@ Script: `test/bugs/review/requeue-asked-once.sh`. A model that tested Kedge unde
 
 **Cause.** `kedge run` asked once.
 
-**Why it is open.** A fix was built and passed the script, but it is not in. It was this. It asks again for up to `--node-wait`, unless the controller has refused. A first try listed the errors of a controller that is away, and missed the very one that the script gives.
+**Fix.** It asks again for up to `--node-wait`, but only three times of a controller that answers. Before each try it reads the job's `RestartCnt`, and stops if that has risen.
+So neither a lost answer nor a [first node that returns](returned-first-node-ends-job.md) requeues the next allocation.
 
-The retry is left out for a second reason. It does not check that the job is still in the allocation that asks, so a [first node that returns](returned-first-node-ends-job.md) could requeue its successor.
+**Attempts that failed.** One listed the errors of a controller that is away, and missed the very one that the script gives. Another retried without reading the count.
+
+**Tests.** The script, and `TestAJobIsRequeuedOnceAndOnlyByItsOwnAllocation`.
+
+**Cost.** The job keeps its nodes while it waits for the controller.

@@ -1,0 +1,55 @@
+package launch
+
+import (
+	"context"
+	"os"
+
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/launch/leftovers"
+)
+
+// errReplaced ends a supervisor that was frozen or cut off while the job went on without it.
+var errReplaced = errcode.New(errcode.Replaced, "the job has gone on in another allocation, and this `kedge run` leaves it alone")
+
+// status asks the leader, which the store may lead to in any allocation. Once this one has led, another
+// can only be its successor. Whatever this process then did would be done to that job, so it ends.
+func (r *runner) status(ctx context.Context) (*pb.Status, error) {
+	status, err := r.poller.status(ctx)
+	switch leader := leaderOf(status); {
+	case leader.GetIncarnation() == 0 || r.site.allocation == "":
+	case leader.Allocation == r.site.allocation:
+		r.hasLed = true
+	case r.hasLed:
+		r.withdraw()
+		return nil, errReplaced
+	}
+	return status, err
+}
+
+// endIfRequeued is for when no leader can tell. Any step that this process started would land in the job's next allocation.
+func (r *runner) endIfRequeued(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	if job, _ := askStanding(ctx); job.requeued { // no answer changes nothing
+		r.withdraw()
+	}
+}
+
+// withdraw ends this supervisor. Slurm numbers a requeued job's steps from 0 again, so an srun that
+// was asked to end would cancel its namesake in the next allocation. All are killed at once instead.
+func (r *runner) withdraw() {
+	if r.inSlurm() {
+		leftovers.End(func(p leftovers.Process) bool { return p.Parent == os.Getpid() }, 0)
+	}
+	r.abort(errReplaced)
+}
+
+func leaderOf(status *pb.Status) *pb.Hello {
+	for _, n := range status.GetNodes() {
+		if n.Hello.GetName() == status.Leader {
+			return n.Hello
+		}
+	}
+	return nil
+}
