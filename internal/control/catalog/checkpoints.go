@@ -17,7 +17,6 @@ func (c Catalog) commit(op *pb.Entry_Commit, command uint64) {
 		c.beginRollback(k, source)
 	} else {
 		c.Run.SettledSeq, c.Run.Branches = k.Record.Seq, false
-		c.giveUpUnfinished()
 		if !op.Branches || gap.After+1 == gap.Before {
 			gap = nil
 		}
@@ -38,9 +37,6 @@ func (c Catalog) fenceRuns() {
 func (c Catalog) save(k *pb.Checkpoint) {
 	k.Saved = true
 	record := k.Record
-	if c.HasSaved = c.HasSaved || record.Run != 0; c.HasSaved && c.Next.Unheard {
-		c.Next.Unheard, c.NextChanged = false, true
-	}
 	// A rollback may go to another job's checkpoint, from before a reset.
 	if c.Next.Job != record.Job || c.Next.Size != record.Size {
 		c.Next.Job, c.Next.Size, c.NextChanged = record.Job, record.Size, true
@@ -49,10 +45,21 @@ func (c Catalog) save(k *pb.Checkpoint) {
 		c.pin(record.Id)
 	}
 	c.descendFrom(record)
+	c.noteWentOn(k)
 	if c.Run != nil && c.Run.Origin == record.Run {
 		c.Run.Chosen = 0
 		c.setOutcome(&pb.Outcome{Seq: record.Seq, Step: record.Step, Id: record.Id})
 	}
+}
+
+// noteWentOn gives up what only earlier epochs knew of, if k is a run's save in this one that the job may hear of.
+// One that is withheld passes nothing over yet, and a later epoch may never learn of it.
+func (c Catalog) noteWentOn(k *pb.Checkpoint) {
+	if id := k.Record.Id; !k.Saved || k.Record.Run == 0 || EpochOf(id) < c.Epoch() || c.Withheld(id) {
+		return
+	}
+	c.HasSaved, c.NextChanged, c.Next.Unheard = true, c.NextChanged || c.Next.Unheard, false
+	c.giveUpUnfinished()
 }
 
 func (c Catalog) nameJob(record *pb.Record) {

@@ -157,7 +157,13 @@ func (c Catalog) Refuted(k *pb.Checkpoint) bool {
 // epoch could still miss what it has passed over or pinned.
 func (c Catalog) Withheld(id uint64) bool { return c.WithheldFrom != 0 && id >= c.WithheldFrom }
 
-func (c Catalog) witnessed() { c.Unwitnessed, c.WithheldFrom = false, 0 }
+func (c Catalog) witnessed() {
+	withheld := slices.DeleteFunc(slices.Clone(c.Checkpoints), func(k *pb.Checkpoint) bool { return !c.Withheld(k.Record.Id) })
+	c.Unwitnessed, c.WithheldFrom = false, 0
+	for _, k := range withheld {
+		c.noteWentOn(k)
+	}
+}
 
 // InGap reports whether one of gaps passes over id.
 func InGap(gaps []*pb.Gap, id uint64) bool {

@@ -9,7 +9,9 @@ import (
 // viaStore lets a commit drain before it is saved.
 func (c Catalog) viaStore(op *pb.Entry_ViaStore) {
 	k := c.Find(op.Id)
-	k.ViaStore, k.Lone = !op.Off, op.Lone
+	if k.ViaStore, k.Lone = !op.Off, op.Lone; k.Lone { // it may need their room to be saved at all
+		c.giveUpUnfinished()
+	}
 }
 
 // abandon takes back a lone commit or a rollback. Nobody has heard of it, so its call is a skip.

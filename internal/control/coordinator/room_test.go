@@ -143,3 +143,17 @@ func TestAPinThatOnlyANoticeNamesIsListedAndCanBeGivenUp(t *testing.T) {
 	require.Empty(t, s.ask(&pb.Command{Verb: pb.Command_UNPIN, Id: id}).Error)
 	require.Empty(t, s.ask(drain).Error)
 }
+
+func TestASaveThatIsWithheldGivesUpNothingOfAnEarlierAllocation(t *testing.T) {
+	s, unknown := overlap(t)
+	run, _ := s.resume("run2")
+	s.storeDown = true
+	s.saveOne(run)
+	s.pass(time.Minute)
+	require.Empty(t, s.obeyDrops())
+	require.Len(t, s.c.cat.Next.Unfinished, 1)
+	s.storeDown = false
+	s.lead(s.c.cat)
+	s.pass(time.Minute)
+	require.Equal(t, []uint64{unknown}, s.obeyDrops())
+}

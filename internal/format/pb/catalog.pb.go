@@ -101,7 +101,7 @@ type Catalog struct {
 	Unstored       *Notices  `protobuf:"bytes,23,opt,name=unstored,proto3" json:"unstored,omitempty"`                              // in next, and not in stored
 	Unwitnessed    bool      `protobuf:"varint,24,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`                       // one of those is not on most nodes' disks either
 	WithheldFrom   uint64    `protobuf:"varint,25,opt,name=withheld_from,json=withheldFrom,proto3" json:"withheld_from,omitempty"` // the first checkpoint that waits for that; 0: none
-	HasSaved       bool      `protobuf:"varint,50,opt,name=has_saved,json=hasSaved,proto3" json:"has_saved,omitempty"`             // a run has saved in this epoch
+	HasSaved       bool      `protobuf:"varint,50,opt,name=has_saved,json=hasSaved,proto3" json:"has_saved,omitempty"`             // a run has saved in this epoch, and that is not withheld
 	Totals         *Totals   `protobuf:"bytes,18,opt,name=totals,proto3" json:"totals,omitempty"`
 	Events         []*Event  `protobuf:"bytes,19,rep,name=events,proto3" json:"events,omitempty"`
 	EventsAfter    uint64    `protobuf:"varint,22,opt,name=events_after,json=eventsAfter,proto3" json:"events_after,omitempty"`

@@ -1,0 +1,17 @@
+# A save that nobody heard of deleted the copies of a saved checkpoint
+
+Script: `core/unheard-save-deletes-saved`. A model that tested the core under load and faults found it.
+
+**How it showed.** An allocation had the only copies of one bundle of step 20, and no record of that checkpoint. It resumed from step 10, and took step 11 while the store was down, so step 11 was withheld.
+It deleted those copies all the same, and a later allocation on all of the old nodes could not restore step 20.
+
+**Cause.** [Copies in doubt](../silence-and-room.md) stay until the epoch has saved, since that save passes their checkpoint over. The leader took that to have happened when it logged the save, and not when the store had its gap.
+It gave up an earlier epoch's half-drained directory sooner still, at the commit.
+
+**Fix.** Both wait until a save of this epoch is no longer withheld.
+
+**Tests.** The script, and `TestASaveThatIsWithheldGivesUpNothingOfAnEarlierAllocation`.
+
+**Cost.** The copies keep their room for as long as the store is down.
+
+**What remains.** A commit that can be saved only through the store still gives a half-drained directory up at once, since it may need that room.
