@@ -7,6 +7,7 @@
 #include "c/checkpoint.c"
 #include "c/chores.c"
 #include "c/chunks.c"
+#include "c/claim.c"
 #include "c/clerk.c"
 #include "c/fence.c"
 #include "c/files.c"

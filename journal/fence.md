@@ -6,7 +6,7 @@ is using, with no call to Kedge. Nothing on its node can end it first, since all
 ## The lease
 Only the kernel is sure to act before a thread's next instruction, and it does so for a pending signal. So a rank with outputs has a timer for each thread, which runs out 5 s
 after the rank last knew that its launch was current. The handler waits until it knows that again. A thread renews the lease every 2 s. The next launch says that it has taken over,
-waits 5.25 s, and only then cuts. No two clocks are compared: each side measures one interval. The code is `client/c/fence.c`.
+waits 5.25 s, and only then cuts. No two clocks are compared: each side measures one interval. The code is `client/c/fence.c` and `claim.c`.
 
 | What happens at the lease's end | Why not |
 |---|---|
@@ -22,13 +22,31 @@ waits 5.25 s, and only then cuts. No two clocks are compared: each side measures
 | `kedge run` | It needs a port that the ranks can reach, and may itself be on the frozen node. |
 | The store | A job has to go on while the store is down. |
 | The scheduler | Slurm takes minutes to give a node up, and cannot reach it either. |
-| **A file beside the outputs** | A rank that can reach an output can reach that file. One that cannot is held, and has written nothing when the network returns. |
+| **A file on the outputs' file system** | A rank that can reach an output can reach that file. One that cannot is held, and has written nothing when the network returns. |
 
 The file alone [broke promise 6](bugs/lease-stretches-pause.md) when its file system hung. So the leader is the second source, asked only when a renewal is overdue. It answers after a barrier
 and a confirmation, as for a command, and the lease counts from the question. A later launch is accepted before it makes its claim, so its wait covers that lease too.
 
-The file is `.kedge-launch-HASH`, one for each directory and store, and exists only once a node was lost. It has the launch's number, which is the launcher's time. A rank ignores the number that it
+The file is `.kedge-launch-HASH`, one for each store, and exists only once a node was lost. It has the launch's number, which is the launcher's time. A rank ignores the number that it
 finds before its restore, or that lies in the future while the leader vouches for its run, so a launcher whose clock was ahead cannot hold later jobs. A launch claims only after the leader has answered its probe, so one that is turned away holds nobody.
+
+## Where the claim lies
+Two launches have to agree on a place without having met. At first that was each output's directory. A launch claimed those that it had at its restore, and a rank watched its first and its last three.
+Both were guesses, and failed for [later directories](bugs/lease-misses-later-directories.md) and [missing ones](bugs/lease-skips-missing-directory.md).
+
+| Place | Why not |
+|---|---|
+| The store | A relaunch would wait while the store is down. And a resumed allocation that cannot reach it [has only its own leader to ask](bugs/lease-overruled-by-old-leader.md). |
+| The launcher's working directory | The next `kedge run` may have another, and it need be neither shared nor writable. |
+| Every output's own directory, claimed as the program comes to it | Each costs a wait of 5 s, and [a look at every renewal](bugs/lease-starves-on-slow-fs.md). |
+| **The highest directory above the output that the user can write, on that file system** | A program can make or delete directories only below it, so it is the same at all times, and for all the outputs of a tree. |
+
+The rule is now the same on both sides. A rank watches the place of each output that it protects, and the protect call returns only after a look there. After a loss, a launch claims the place of each output before it touches that.
+A launch never writes over a later one's claim. Three things are added to that:
+
+- The climb ends below a sticky directory such as `/tmp`, where a stranger could plant a claim. If the user's directory in it is yet to be made, the claim goes in the sticky one. So ranks look there too, and believe only their own user's file.
+- The directories on the way up get the claim as well, for a node that mounts the file system from further down.
+- So does the place of each link on the path, which the program may have made after an old rank had looked.
 
 ## Wrong turns
 - Timers for the known threads missed one that had started since the last renewal, which a test showed at once. Sixteen more timers now go to whichever threads are not held yet.
@@ -36,7 +54,8 @@ finds before its restore, or that lies in the future while the leader vouches fo
 
 ## Cost
 - A job with outputs resumes 5 s later after a lost node or a killed launch. Jobs with none, and jobs on one machine, pay nothing.
-- Each such rank has one more thread, and opens a directory and a file every 2 s for its first directory and its last three. All do so at the same moment.
+- Each such rank has one more thread, and opens a directory and a file every 2 s for each place, which is usually one, and for a sticky directory above it. All do so at the same moment.
+- A lost node leaves a file of 22 bytes in each writable directory above the outputs, which may include the user's home. A first output on another file system waits another 5 s.
 - It has a timer for each thread and 16 more, which count against `ulimit -i`. If there are too few, the protect call fails and says so. Threads that start later and get none share the 16.
 - While that file system hangs or fails, a rank is held if the leader does not answer either, or cannot: before the first restore, and after `kedge_close`.
 - After a pause of more than 3 s, a `sleep` or `poll` may return early.
@@ -44,3 +63,5 @@ finds before its restore, or that lies in the future while the leader vouches fo
 ## What it does not reach
 A watched program, a rank's child processes, and a thread that blocks `SIGURG` have no lease. Nor can it stop bytes that an NFS client had cached before it was cut off,
 a whole allocation that was cut off from the store and the outputs while a new one took over, or a virtual machine whose clock stood still with it. [The copy](bugs/thawed-rank-appends.md) covers all of these for a file that was kept open, so it stays.
+
+A rank also misses the claim if the later launch cannot write as high up as it can itself, as in a container that mounts less or a sandbox that forbids more.

@@ -21,4 +21,3 @@ Heterogeneous Slurm jobs under faults, a halt that races a leader's death, resha
 - `programs_test.go` in `internal/launch/watched` allows a set of plots before a program's first whole set. `review/field-before-first-set` shows that bug.
 - `known/pause-after-lazy-required` also passes a call that makes few page faults and sleeps little, however long it computes.
 - `libraries/many-files-pause` counts system calls, and so no longer bounds the time of the call or covers a skipped one.
-- `review/stopped-run-leaves-stray` accepts a rank that is seen held, as `review/thawed-rank-reopens` does. So it probably no longer shows whether the output was replaced by a copy.

@@ -1,5 +1,5 @@
 /* A rank on a node that was frozen or cut off knows nothing of the launch that has taken its place, and may open an output by
- * its name. So it runs on a lease, which a thread renews for as long as it finds no later launch's claim beside the outputs.
+ * its name. So it runs on a lease, which a thread renews for as long as it finds no later launch's claim to the outputs.
  * Each thread has a timer for the lease's end. The kernel delivers its signal before the thread's next instruction, however
  * long that has stood still, and the handler returns only once the lease is good again. A launch that follows a lost node
  * makes its claim, and waits a whole lease before it touches an output. While that file system gives no answer, the
@@ -7,38 +7,34 @@
  *
  * A held thread may own any lock of the C library or of a preloaded one. So the renewals make only bare system calls. */
 #include "internal.h"
+#include "claim.h"
 #include "fence.h"
 
 #include <dirent.h>
-#include <inttypes.h>
 #include <linux/futex.h>
 #include <sys/syscall.h>
 #include <time.h>
 
-/* As fenceLease in internal/launch. */
-#define LEASE (5 * SECOND)
 #define RENEWAL (2 * SECOND)
-/* Covers clocks that run at different rates, and a write that had just begun. */
-#define MARGIN (SECOND / 4)
 #define RETRY (SECOND / 10)
-/* How long a rank that has stood still waits for the leader's word, before it goes by the files alone. */
+/* How long a rank that has stood still waits for the leader's word, if a claim may have been deleted meanwhile. */
 #define LEADER_PATIENCE (10 * SECOND)
 /* With this much of the lease left, a renewal is overdue. */
 #define LOW (LEASE - RENEWAL - SECOND / 2)
 
-enum { DIRECTORIES = 4, LINKS = 40, TIMERS = 4096, SPARE_TIMERS = 16, CLAIM_BYTES = 22, UNREAD = -1 };
+enum { TIMERS = 4096, SPARE_TIMERS = 16, UNREAD = -1 };
 
-struct claim {
-  int64_t launch; /* 0 if there is none */
-  bool confirmed;
-};
-
-struct directory {
+/* None is ever freed, since the keeper may be on its way through the list. */
+struct lookout {
+  struct lookout *next;
   const kedge_t *owner; /* NULL if it is free */
   bool closed;          /* the owner is */
-  char claim[PATH_MAX]; /* the file's path */
-  int64_t earlier;      /* a launch that has claimed it, and is no later one whatever its clock said */
-  int64_t later, seen;  /* one that seems to be, and since when */
+  bool kept;            /* used by the owner alone */
+  struct place place;
+  int64_t added;       /* when it took that place */
+  int64_t earlier;     /* a launch that has claimed it, and is no later one whatever its clock said */
+  int64_t later, seen; /* one that seems to be, and since when */
+  int64_t changed;     /* as at the last look that could not have missed a claim */
 };
 
 struct timers {
@@ -51,12 +47,11 @@ struct timers {
 };
 
 static struct {
-  pthread_mutex_t lock; /* over the next four; its holder has signals blocked */
-  struct directory directories[DIRECTORIES];
+  pthread_mutex_t lock; /* over the next three; its holder has signals blocked */
+  struct lookout *_Atomic lookouts;
   struct timers timers;
-  int64_t asked;  /* when the leader last was */
-  unsigned added; /* the first stays, and the newest take the places of the rest */
-  pthread_mutex_t life; /* held while the keeper is started or ended */
+  int64_t asked;        /* when the leader last was */
+  pthread_mutex_t life; /* held while the keeper is started or ended, or a lookout is added */
   struct clerk *keeper;
   pthread_key_t closer; /* set in the threads that have closed a handle */
   int64_t launch;
@@ -68,13 +63,6 @@ static struct {
 static int lapse_signal;
 static struct sigaction programs_own; /* what it did before */
 
-/* This clock also runs while the machine sleeps. */
-static int64_t uptime(void) {
-  struct timespec t;
-  clock_gettime(CLOCK_BOOTTIME, &t);
-  return t.tv_sec * SECOND + t.tv_nsec;
-}
-
 static struct timespec timespec_of(int64_t time) { return (struct timespec){time / SECOND, time % SECOND}; }
 
 static void announce(atomic_uint *futex) {
@@ -82,10 +70,12 @@ static void announce(atomic_uint *futex) {
   syscall(SYS_futex, futex, FUTEX_WAKE_PRIVATE, INT_MAX, NULL, NULL, 0);
 }
 
-static bool has_lapsed(void) { return fence.raised && uptime() >= fence.until; }
+static bool has_lapsed(void) { return fence.raised && kdg_uptime() >= fence.until; }
 
-static void await_lease(void) {
-  for (unsigned seen; seen = fence.renewals, has_lapsed();) syscall(SYS_futex, &fence.renewals, FUTEX_WAIT_PRIVATE, seen, NULL, NULL, 0);
+/* Waits for a lease that is still good, and was earned after the time given. */
+static void await_lease(int64_t after) {
+  for (unsigned seen; seen = fence.renewals, has_lapsed() || (fence.raised && fence.until <= after + LEASE);)
+    syscall(SYS_futex, &fence.renewals, FUTEX_WAIT_PRIVATE, seen, NULL, NULL, 0);
 }
 
 /* None of the program's own handlers runs meanwhile, but a signal that it has none for still ends it. */
@@ -94,7 +84,7 @@ static void hold(sigset_t blocked) {
   for (int number = 1; number < NSIG; number++)
     if (!sigaction(number, NULL, &action) && action.sa_handler != SIG_DFL) sigaddset(&blocked, number);
   pthread_sigmask(SIG_SETMASK, &blocked, NULL);
-  await_lease();
+  await_lease(0);
 }
 
 static void on_lapse(int number, siginfo_t *info, void *context) {
@@ -151,54 +141,36 @@ static void extend_lease(int64_t until) {
   announce(&fence.renewals);
 }
 
-void kdg_follow_links(const char *output, char file[PATH_MAX]) {
-  char target[PATH_MAX];
-  snprintf(file, PATH_MAX, "%s", output);
-  for (ssize_t bytes, links = 0; links < LINKS && (bytes = readlink(file, target, sizeof target)) > 0; links++) {
-    char *name = *target == '/' ? file : strrchr(file, '/') + 1;
-    if (name + bytes >= file + PATH_MAX) return;
-    *(char *)mempcpy(name, target, (size_t)bytes) = 0;
-  }
-}
-
-/* Jobs may share a directory, so each store has a file of its own. */
-static bool name_claim(char path[PATH_MAX], const char *store, const char *output) {
-  return snprintf(path, PATH_MAX, "%.*s/.kedge-launch-%016" PRIx64, (int)(strrchr(output, '/') - output), output, kdg_hash(0, store)) < PATH_MAX;
-}
-
-static bool is_out_of_reach(void) { return errno == ENOENT || errno == ENOTDIR || errno == ELOOP || errno == EACCES || errno == EPERM || errno == EROFS; }
-
-static bool read_claim(const char *path, struct claim *claim) {
-  char text[PATH_MAX], *end;
-  /* NFS remembers that a file was missing until its directory is opened again. */
-  strrchr(strcpy(text, path), '/')[1] = 0;
-  syscall(SYS_close, syscall(SYS_openat, AT_FDCWD, text, O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  *claim = (struct claim){0};
-  long fd = syscall(SYS_openat, AT_FDCWD, path, O_RDONLY | O_CLOEXEC | O_NONBLOCK);
-  if (fd < 0) return is_out_of_reach();
-  long bytes = syscall(SYS_read, fd, text, CLAIM_BYTES);
-  syscall(SYS_close, fd);
-  if (bytes != CLAIM_BYTES) return bytes >= 0;
-  text[bytes] = 0;
-  claim->launch = strtoll(text, &end, 10), claim->confirmed = !strcmp(end, " 1\n");
-  return true;
-}
-
+/* In the order in which they outweigh each other. */
 enum verdict { CURRENT, UNKNOWN, REPLACED };
 
-static enum verdict look_at(struct directory *d) {
+/* Needs the lock. The leader answers only for a run that has begun. */
+static bool can_ask_leader(void) {
+  for (const struct lookout *l = fence.lookouts; l; l = l->next)
+    if (l->owner && !l->closed && l->owner->started && l->owner->side >= 0) return true;
+  return false;
+}
+
+/* Needs the lock. A rank that ran has seen any claim. One that stood still has not, if a program emptied the claim's directory. */
+static bool may_have_missed_claim(const struct lookout *l, struct sighting seen) {
+  return fence.until >= l->added + LEASE && kdg_uptime() >= fence.until && (!seen.changed || seen.changed != l->changed);
+}
+
+static enum verdict look_at(struct lookout *l, bool patient) {
   pthread_mutex_lock(&fence.lock);
-  struct directory before = *d;
+  struct lookout before = {.owner = l->owner, .place = l->place, .added = l->added, .later = l->later};
   pthread_mutex_unlock(&fence.lock);
-  struct claim claim;
+  struct sighting seen;
   if (!before.owner) return CURRENT;
   if (before.later) return REPLACED;
-  if (!read_claim(before.claim, &claim)) return UNKNOWN;
+  if (!kdg_look_at_place(&before.place, &seen)) return UNKNOWN;
   pthread_mutex_lock(&fence.lock);
-  bool same = !strcmp(d->claim, before.claim);
-  if (same && d->earlier == UNREAD) d->earlier = claim.launch;
-  if (same && claim.launch > fence.launch && claim.launch != d->earlier) d->later = claim.launch, d->seen = uptime();
-  enum verdict verdict = !same ? UNKNOWN : d->later ? REPLACED : CURRENT;
+  bool same = l->added == before.added;
+  if (same && l->earlier == UNREAD) l->earlier = seen.launch;
+  if (same && seen.launch > fence.launch && seen.launch != l->earlier) l->later = seen.launch, l->seen = kdg_uptime();
+  bool doubtful = !same || (patient && may_have_missed_claim(l, seen) && can_ask_leader());
+  if (!doubtful) l->changed = seen.changed;
+  enum verdict verdict = l->later ? REPLACED : doubtful ? UNKNOWN : CURRENT;
   pthread_mutex_unlock(&fence.lock);
   return verdict;
 }
@@ -210,32 +182,23 @@ static int64_t until_renewal(void) {
   return RENEWAL - (t.tv_sec * SECOND + t.tv_nsec) % RENEWAL;
 }
 
-/* Needs the lock. The leader answers only for a run that has begun. */
-static bool can_ask_leader(void) {
-  for (const struct directory *d = fence.directories; d < fence.directories + DIRECTORIES; d++)
-    if (d->owner && !d->closed && d->owner->started && d->owner->side >= 0) return true;
-  return false;
-}
-
 static void keep_lease(void *unused) {
   (void)unused;
   int64_t patient_until = 0;
   for (unsigned changes; changes = fence.changes, !fence.ending;) {
-    int64_t began = uptime(), due = began + until_renewal();
+    int64_t began = kdg_uptime(), due = began + until_renewal();
+    if (began < fence.until) patient_until = 0;
+    else if (!patient_until) patient_until = began + LEADER_PATIENCE;
     enum verdict verdict = CURRENT;
-    for (int i = 0; i < DIRECTORIES; i++) {
-      enum verdict its = look_at(&fence.directories[i]);
+    for (struct lookout *l = fence.lookouts; l; l = l->next) {
+      enum verdict its = look_at(l, !patient_until || began < patient_until);
       if (its > verdict) verdict = its;
     }
     pthread_mutex_lock(&fence.lock);
-    /* A rank that ran has seen any claim. One that stood still may find it deleted, as by a program that empties the directory. */
-    if (!fence.until || began < fence.until) patient_until = 0;
-    else if (!patient_until) patient_until = began + LEADER_PATIENCE;
-    if (verdict == CURRENT && began < patient_until && can_ask_leader()) verdict = UNKNOWN;
-    if (verdict == CURRENT && (fence.until || changes == fence.changes)) extend_lease(began + LEASE);
+    if (verdict == CURRENT) extend_lease(began + LEASE);
     pthread_mutex_unlock(&fence.lock);
     if (verdict == UNKNOWN) due = began + RETRY;
-    for (int64_t left; changes == fence.changes && (left = due - uptime()) > 0;)
+    for (int64_t left; changes == fence.changes && (left = due - kdg_uptime()) > 0;)
       syscall(SYS_futex, &fence.changes, FUTEX_WAIT_PRIVATE, changes, (struct timespec[]){timespec_of(left)}, NULL, 0);
   }
   pthread_mutex_lock(&fence.lock);
@@ -245,11 +208,11 @@ static void keep_lease(void *unused) {
 
 int kdg_ask_for_vouch(const kedge_t *k) {
   if (!fence.raised) return -1;
-  int64_t now = uptime(), spare = fence.until - LOW - now;
+  int64_t now = kdg_uptime(), spare = fence.until - LOW - now;
   if (spare > 0) return (int)(spare / MILLISECOND) + 1;
   bool owns = false;
   pthread_mutex_lock(&fence.lock);
-  for (const struct directory *d = fence.directories; d < fence.directories + DIRECTORIES; d++) owns |= d->owner == k && !d->closed;
+  for (const struct lookout *l = fence.lookouts; l; l = l->next) owns |= l->owner == k && !l->closed;
   bool due = owns && now >= fence.asked + MARGIN;
   if (due) fence.asked = now;
   pthread_mutex_unlock(&fence.lock);
@@ -263,17 +226,12 @@ void kdg_hear_vouch(int64_t asked) {
   struct timespec now;
   clock_gettime(CLOCK_REALTIME, &now);
   bool replaced = false;
-  for (struct directory *d = fence.directories; d < fence.directories + DIRECTORIES; d++) {
-    if (d->later > now.tv_sec * SECOND + now.tv_nsec && d->seen < asked) d->earlier = d->later, d->later = 0;
-    replaced |= d->owner && d->later;
+  for (struct lookout *l = fence.lookouts; l; l = l->next) {
+    if (l->later > now.tv_sec * SECOND + now.tv_nsec && l->seen < asked) l->earlier = l->later, l->later = 0;
+    replaced |= l->owner && l->later;
   }
   if (fence.raised && !replaced) extend_lease(asked + LEASE);
   pthread_mutex_unlock(&fence.lock);
-}
-
-static int64_t fence_number(void) {
-  const char *number = kdg_env("KEDGE_FENCE");
-  return number ? atoll(number) : 0;
 }
 
 /* A child has neither the keeper nor the timers. */
@@ -282,7 +240,7 @@ static void forget_fence(void) {
   pthread_mutex_init(&fence.life, NULL);
   fence.keeper = NULL, fence.timers.count = 0;
   fence.raised = fence.ending = false;
-  for (int i = 0; i < DIRECTORIES; i++) fence.directories[i].owner = NULL;
+  for (struct lookout *l = fence.lookouts; l; l = l->next) l->owner = NULL;
 }
 
 static void lock_fence(sigset_t *old) {
@@ -297,14 +255,16 @@ static void unlock_fence(const sigset_t *old) {
   pthread_sigmask(SIG_SETMASK, old, NULL);
 }
 
-/* Drops a handle's directories, or with NULL those of closed handles. */
-static void drop_directories(const kedge_t *k) {
+/* Drops a handle's lookouts that were not kept, or with NULL those of closed handles. */
+static void drop_lookouts(const kedge_t *k) {
   sigset_t old;
   lock_fence(&old);
   bool others = false;
-  for (struct directory *d = fence.directories; d < fence.directories + DIRECTORIES; d++) {
-    if (k ? d->owner == k && !d->closed : d->closed) d->owner = NULL;
-    others |= d->owner != NULL;
+  for (struct lookout *l = fence.lookouts; l; l = l->next) {
+    bool own = l->owner == k && !l->closed;
+    if (k ? own && !l->kept : l->closed) l->owner = NULL;
+    if (own) l->kept = false;
+    others |= l->owner != NULL;
   }
   fence.raised = others;
   unlock_fence(&old);
@@ -317,7 +277,7 @@ static void no_task(void *unused) { (void)unused; }
 static void leave_with_closer(void *unused) {
   (void)unused;
   pthread_mutex_lock(&fence.life);
-  drop_directories(NULL);
+  drop_lookouts(NULL);
   if (fence.keeper && !fence.raised) {
     fence.ending = true;
     announce(&fence.changes);
@@ -341,40 +301,69 @@ static void catch_lapses(void) {
   pthread_atfork(NULL, NULL, forget_fence);
 }
 
-bool kdg_raise_fence(kedge_t *k, const char *output) {
-  static pthread_once_t once = PTHREAD_ONCE_INIT;
-  /* Before its restore, a rank may trust what it finds: the leader will refuse it if it has been replaced. */
-  struct directory added = {.owner = k, .earlier = k->started ? 0 : UNREAD};
-  if (fence_number() <= 0) return true;
-  if (!name_claim(added.claim, k->store, output)) return errno = ENAMETOOLONG, false;
-  pthread_once(&once, catch_lapses);
+/* Needs the life lock. Returns NULL if memory ran out. */
+static struct lookout *post_lookout(const kedge_t *k, const struct place *place) {
   sigset_t old;
-  pthread_mutex_lock(&fence.life);
-  if (!fence.keeper && (fence.keeper = kdg_new_clerk())) fence.launch = fence_number(), kdg_assign(fence.keeper, keep_lease, NULL);
+  struct lookout *fresh = calloc(1, sizeof *fresh), *known = NULL, *vacant = NULL;
+  if (!fresh) return NULL;
   lock_fence(&old);
-  bool known = false;
-  for (const struct directory *d = fence.directories; d < fence.directories + DIRECTORIES; d++) known |= d->owner == k && !d->closed && !strcmp(d->claim, added.claim);
-  if (!known) fence.directories[fence.directories[0].owner ? 1 + fence.added++ % (DIRECTORIES - 1) : 0] = added;
-  if (!fence.raised) fence.until = 0; /* the first lease too has to be earned */
-  bool raised = fence.raised = fence.keeper;
-  if (!known) announce(&fence.changes);
+  for (struct lookout *l = fence.lookouts; l; l = l->next) {
+    if (l->owner == k && !l->closed && !strcmp(l->place.top, place->top) && !strcmp(l->place.common, place->common)) known = l;
+    if (!l->owner) vacant = l;
+  }
+  if (!known && !vacant) fresh->next = fence.lookouts, fence.lookouts = vacant = fresh;
+  if (!known) {
+    /* Before its restore, a rank may trust what it finds: the leader will refuse it if it has been replaced. */
+    vacant->earlier = k->started ? 0 : UNREAD;
+    vacant->owner = k, vacant->place = *place, vacant->added = kdg_uptime();
+    vacant->closed = vacant->kept = false, vacant->later = vacant->changed = 0;
+    fence.raised = true;
+    announce(&fence.changes);
+  }
   unlock_fence(&old);
+  if (vacant != fresh) free(fresh);
+  return known ? known : vacant;
+}
+
+bool kdg_raise_fence(kedge_t *k, const char *output, struct lookout **lookout) {
+  static pthread_once_t once = PTHREAD_ONCE_INIT;
+  struct place place;
+  if (!kdg_launch_number()) return true;
+  if (!kdg_find_place(k->store, output, &place)) return false;
+  pthread_once(&once, catch_lapses);
+  pthread_mutex_lock(&fence.life);
+  if (!fence.keeper && (fence.keeper = kdg_new_clerk())) fence.launch = kdg_launch_number(), kdg_assign(fence.keeper, keep_lease, NULL);
+  *lookout = fence.keeper ? post_lookout(k, &place) : NULL;
   pthread_mutex_unlock(&fence.life);
+  if (!*lookout) return false;
   kdg_wake(k);
-  await_lease();
-  return raised;
+  /* An earlier lease says nothing of this place. */
+  await_lease((*lookout)->added);
+  return true;
+}
+
+int64_t kdg_earlier_launch(const struct lookout *lookout) {
+  sigset_t old;
+  lock_fence(&old);
+  int64_t earlier = lookout ? lookout->earlier : 0;
+  unlock_fence(&old);
+  return earlier;
 }
 
 bool kdg_fence_has_gaps(void) { return fence.raised && fence.short_of_timers; }
 
-void kdg_lift_fence(const kedge_t *k) {
-  if (fence.raised) drop_directories(k);
+void kdg_keep_lookout(struct lookout *lookout) {
+  if (lookout) lookout->kept = true;
+}
+
+void kdg_drop_other_lookouts(const kedge_t *k) {
+  if (fence.raised) drop_lookouts(k);
 }
 
 void kdg_leave_fence(const kedge_t *k) {
   sigset_t old;
   lock_fence(&old);
-  for (struct directory *d = fence.directories; d < fence.directories + DIRECTORIES; d++) d->closed |= d->owner == k;
+  for (struct lookout *l = fence.lookouts; l; l = l->next) l->closed |= l->owner == k;
   unlock_fence(&old);
   if (fence.launch) pthread_setspecific(fence.closer, &fence);
 }
@@ -385,36 +374,4 @@ void kdg_heed_fence(void) {
   sigemptyset(&lapse);
   sigaddset(&lapse, lapse_signal);
   pthread_sigmask(SIG_UNBLOCK, &lapse, NULL);
-}
-
-/* Every claim has the same length, so one write replaces another whole. */
-static bool write_claim(const char *path, bool confirmed) {
-  int fd = open(path, O_WRONLY | O_CREAT | O_CLOEXEC | O_NONBLOCK, 0666);
-  bool written = fd >= 0 && dprintf(fd, "%019" PRId64 " %d\n", fence_number(), confirmed) == CLAIM_BYTES && !fsync(fd);
-  int error = errno;
-  kdg_close(&fd);
-  return errno = error, written;
-}
-
-int kdg_claim_directory(const char *store, const char *output) {
-  char file[PATH_MAX], path[PATH_MAX];
-  struct claim claim;
-  if (fence_number() <= 0) return 0;
-  kdg_follow_links(output, file);
-  if (!name_claim(path, store, file)) return 0;
-  if (!read_claim(path, &claim)) return -1;
-  if (claim.launch == fence_number()) return !claim.confirmed;
-  return write_claim(path, false) ? 1 : is_out_of_reach() ? 0 : -1;
-}
-
-void kdg_outwait_leases(void) {
-  struct timespec end = timespec_of(uptime() + LEASE + MARGIN);
-  while (clock_nanosleep(CLOCK_BOOTTIME, TIMER_ABSTIME, &end, NULL) == EINTR) continue;
-}
-
-void kdg_confirm_claim(const char *store, const char *output) {
-  char file[PATH_MAX], path[PATH_MAX];
-  struct claim claim;
-  kdg_follow_links(output, file);
-  if (name_claim(path, store, file) && read_claim(path, &claim) && claim.launch == fence_number() && !claim.confirmed) write_claim(path, true);
 }

@@ -1,5 +1,6 @@
 /* Keeps appended output in step with a restore. Each output has a region of the same name, which holds its mark. */
 #include "internal.h"
+#include "claim.h"
 #include "fence.h"
 #include "survey.h"
 
@@ -7,6 +8,7 @@
 struct output {
   struct mark mark;
   bool renewed;
+  struct lookout *lookout;
   char path[]; /* absolute, since the program may change its directory */
 };
 
@@ -26,15 +28,34 @@ static struct output *protected_output(const kedge_t *k, const struct item *item
 }
 
 /* Refuses now what a checkpoint would, unless that means waiting for a sync, and raises the fence. */
-static int admit_output(kedge_t *k, const char *path) {
+static int admit_output(kedge_t *k, struct output *o) {
   if (!k->survey && !(k->survey = kdg_new_survey())) return kdg_fail_errno(k, "start a thread");
   struct survey *s = k->survey;
   bool idle = kdg_await_idle(s->clerk, kdg_after(k->max_stall));
-  if (idle && kdg_check_output(s, path) == KEDGE_EINVAL) return kdg_fail(k, KEDGE_EINVAL, "%s", s->error);
-  if (!kdg_raise_fence(k, idle ? s->file : path)) return kdg_fail_errno(k, "watch the output's directory");
+  if (idle && kdg_check_output(s, o->path) == KEDGE_EINVAL) return kdg_fail(k, KEDGE_EINVAL, "%s", s->error);
+  if (!kdg_raise_fence(k, o->path, &o->lookout)) return kdg_fail_errno(k, "look at the directories above the output");
   if (!kdg_fence_has_gaps()) return KEDGE_OK;
   return kdg_fail(k, KEDGE_ESYSTEM, "cannot make a timer for each thread, to keep this rank from its outputs if its node is lost; raise `ulimit -i`");
 }
+
+/* Only for a run that the leader has accepted, since the ranks that it shuts out never go on. */
+static int claim_outputs(kedge_t *k, const struct item *items, size_t count) {
+  if (!k->renew_outputs || !kdg_launch_number()) return KEDGE_OK;
+  struct items unconfirmed = {0};
+  int code = KEDGE_OK;
+  kdg_heed_fence();
+  for (size_t i = 0; !code && i < count; i++) {
+    const struct output *o = protected_output(k, &items[i]);
+    if (o && !kdg_claim_place(k->store, o->path, kdg_earlier_launch(o->lookout), &unconfirmed))
+      code = kdg_fail(k, KEDGE_ESYSTEM, "cannot write in the directories above the output \"%.200s\" (%s), to shut out the ranks of a lost node; "
+                      "make room there, or mend its file system", o->path, strerror(errno));
+  }
+  if (!code) kdg_confirm_claims(&unconfirmed);
+  kdg_free_items(&unconfirmed);
+  return code;
+}
+
+int kdg_claim_outputs(kedge_t *k) { return claim_outputs(k, k->outputs.at, k->outputs.count); }
 
 int kedge_protect_output(kedge_t *k, const char *path) {
   char directory[PATH_MAX] = "";
@@ -49,13 +70,13 @@ int kedge_protect_output(kedge_t *k, const char *path) {
   sprintf(o->path, "%s%s%s", directory, *directory ? "/" : "", path);
   const struct output *before = protected_output(k, item);
   o->renewed = before && before->renewed && !strcmp(before->path, o->path);
-  if ((code = admit_output(k, o->path))) kdg_refuse(k, path, code);
+  if ((code = admit_output(k, o))) kdg_refuse(k, path, code);
   if (!code) code = protect_mark(k, path, o, sizeof o->mark);
   const struct item *region = kdg_find(&k->regions, path);
   if (region && region->address == (uintptr_t)o) free(item->text), item->text = (char *)o;
   else free(o);
   /* No restore may follow, and the program is about to write. */
-  if (!code && k->started && !k->survey->claimed && (code = kdg_claim_outputs(k))) kdg_refuse(k, path, code);
+  if (!code && k->started && (code = claim_outputs(k, item, 1))) kdg_refuse(k, path, code);
   return code;
 }
 
@@ -78,15 +99,12 @@ static int list_outputs(kedge_t *k) {
   return KEDGE_OK;
 }
 
-/* Only for a run that the leader has accepted, since the ranks that it shuts out never go on. */
-int kdg_claim_outputs(kedge_t *k) {
-  struct survey *s = k->survey;
-  if (!k->renew_outputs || !count_outputs(k)) return KEDGE_OK;
-  if (!kdg_await_idle(s->clerk, kdg_after(k->required_timeout))) return no_answer(k, true);
-  int code = list_outputs(k);
-  if (!code && kdg_claim_files(s, k->store)) code = kdg_fail(k, s->code, "%s", s->error);
-  s->claimed |= !code;
-  return code;
+static void drop_needless_lookouts(const kedge_t *k) {
+  for (size_t i = 0; i < k->outputs.count; i++) {
+    const struct output *o = protected_output(k, &k->outputs.at[i]);
+    if (o) kdg_keep_lookout(o->lookout);
+  }
+  kdg_drop_other_lookouts(k);
 }
 
 /* Sets *gate if the snapshot may be completed only once the outputs are synced. */
@@ -95,7 +113,7 @@ int kdg_mark_outputs(kedge_t *k, int64_t deadline, bool required, struct gate **
   if (!s) return KEDGE_OK;
   /* To withdraw the outputs is the way to save while their file system hangs. */
   bool any = count_outputs(k), idle = kdg_await_idle(s->clerk, any ? deadline : 0);
-  if (!any) kdg_lift_fence(k);
+  drop_needless_lookouts(k);
   if (s->gate.spoilt) return kdg_fail(k, KEDGE_ESYSTEM, "%s", s->gate.why);
   if (!any && (!idle || !s->files.count)) return KEDGE_OK;
   if (!idle) return no_answer(k, required);

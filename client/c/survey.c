@@ -174,38 +174,12 @@ static int run_task(struct survey *s, void (*task)(void *)) {
 
 static void check_task(void *survey) {
   struct survey *s = survey;
-  kdg_follow_links(s->path, s->file);
   s->code = kdg_mark_output(s->path, WHOLE_OUTPUT, &s->mark, s->error);
 }
 
 int kdg_check_output(struct survey *s, const char *path) {
   s->path = path;
   return run_task(s, check_task);
-}
-
-static void claim_task(void *survey) {
-  struct survey *s = survey;
-  const struct item *first = s->files.at, *end = first + s->files.count;
-  bool waits = false;
-  kdg_heed_fence();
-  s->code = KEDGE_OK;
-  for (const struct item *i = first; i < end; i++) {
-    int claimed = followed(i)->listed ? kdg_claim_directory(s->path, i->name) : 0;
-    waits |= claimed > 0;
-    if (claimed >= 0) continue;
-    s->code = KEDGE_ESYSTEM;
-    snprintf(s->error, sizeof s->error, "cannot write beside the output \"%.200s\" (%s), to shut out the ranks of a lost node; "
-             "make room there, or mend its file system", i->name, strerror(errno));
-    return;
-  }
-  if (waits) kdg_outwait_leases();
-  for (const struct item *i = first; waits && i < end; i++)
-    if (followed(i)->listed) kdg_confirm_claim(s->path, i->name);
-}
-
-int kdg_claim_files(struct survey *s, const char *store) {
-  s->path = store;
-  return run_task(s, claim_task);
 }
 
 static void trial_task(void *survey) {

@@ -14,8 +14,6 @@ struct survey {
   const char *path;
   struct mark mark;
   int64_t renew; /* the launch's number, or 0 for no copy */
-  char file[PATH_MAX]; /* to which a checked output leads */
-  bool claimed; /* the handle has shut out earlier launches */
 };
 
 #pragma GCC visibility push(hidden)
@@ -30,8 +28,6 @@ bool kdg_list_file(struct survey *s, const char *path);
 /* Has the listed files marked, which the clerk reports, and then synced, which opens the gate. */
 void kdg_start_survey(struct survey *s);
 int kdg_check_output(struct survey *s, const char *path);
-/* Returns once no rank of an earlier launch can write to the listed files. */
-int kdg_claim_files(struct survey *s, const char *store);
 int kdg_try_restore(struct survey *s, const char *path, struct mark mark);
 int kdg_restore_output(struct survey *s, const char *path, struct mark mark, int64_t renew); /* of a listed file */
 #pragma GCC visibility pop

@@ -1,9 +1,13 @@
-# The lease misses a rank that is three directories ahead
+# The lease missed a rank that was three directories ahead
 
-Script: `test/bugs/review/lease-misses-later-directories.sh`. A model that tested [the lease](../fence.md) found it. It is open, and 0.3.0 has no lease.
+Script: `test/bugs/review/lease-misses-later-directories.sh`. A model that tested [the lease](../fence.md) found it. 0.3.0 has no lease.
 
 **How it showed.** A program had a directory for each day. A rank that was cut off was never held, and the job ended with 0 and a step twice.
 
-**Cause.** A launch claims only the directories that it has at its restore. The old rank watches its first and its last three, and so no longer the checkpoint's.
+**Cause.** A launch claimed only the directories that it had at its restore. The old rank watched its first and its last three, and so no longer the checkpoint's.
 
-**Why it is open.** No fix was built. A rank should drop no directory until a checkpoint without it is saved, but [each one slows a renewal](lease-starves-on-slow-fs.md).
+**Fix.** Both guesses are gone. [The claim's place](../fence.md#where-the-claim-lies) is the highest writable directory on the output's file system, and every protect call sees to it.
+
+**Tests.** The script. `TestAReplacedRankDoesNotTakeTheClaimBack` guards against a mistake in the first draft, in which such a call could write over a later launch's claim.
+
+**Cost.** After a lost node, there is a small hidden file in each writable directory above the outputs. A protect call looks those directories up, and fails if their file system gives an error.

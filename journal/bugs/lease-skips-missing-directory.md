@@ -1,9 +1,13 @@
-# The lease misses an output whose directory does not exist yet
+# The lease missed an output whose directory did not exist yet
 
-Script: `test/bugs/review/lease-skips-missing-directory.sh`. A model that tested [the lease](../fence.md) found it. It is open, and 0.3.0 has no lease.
+Script: `test/bugs/review/lease-skips-missing-directory.sh`. A model that tested [the lease](../fence.md) found it. 0.3.0 has no lease.
 
 **How it showed.** A program made its output's directory only when it first wrote. A rank that was cut off before that emptied the next launch's file, and the job ended with 0.
 
-**Cause.** A missing directory gets no claim, and the old rank takes that for a sign that it is current.
+**Cause.** A missing directory got no claim, and the old rank took that for a sign that it was current.
 
-**Why it is open.** No fix was built. Both sides should use the nearest directory that exists.
+**Fix.** [The claim's place](../fence.md#where-the-claim-lies) no longer depends on which directories exist. The nearest one that exists would not do, since the two launches look at different times.
+
+**Tests.** The script, and `TestARankIsHeldHoweverTheWayToItsOutputIsMade`.
+
+**Cost.** That of [the other fix](lease-misses-later-directories.md).

@@ -6,7 +6,7 @@ Script: `test/bugs/review/lease-starves-on-slow-fs.sh`. A model that tested [the
 
 **Cause.** One renewal looked into all 16, and so took longer than the lease.
 
-**Fix.** One directory with a claim is enough to hold a rank, so it looks at its first and its last three.
+**Fix.** One directory with a claim is enough to hold a rank, so it looked at its first and its last three. That was a guess, and all of them now share [one place](../fence.md#where-the-claim-lies).
 
 **Test.** The script.
 

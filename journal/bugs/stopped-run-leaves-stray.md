@@ -9,6 +9,6 @@ Script: `test/bugs/review/stopped-run-leaves-stray.sh`. A model that tested the 
 **Fix.** The notice now says whether ranks may be left. They may, unless the leader hears all of the last launch's nodes and no rank is connected. A run that has not saved since it
 inherited that doubt passes it on. The next run then [shuts them out](../fence.md).
 
-**Tests.** The script, which also accepts an old rank that is seen held, and `TestAStopPassesStraysOnToTheNextRun`.
+**Tests.** The script, which accepts an old rank that is seen held, and so also writes to the old file through a hard link to show the copy; and `TestAStopPassesStraysOnToTheNextRun`.
 
 **Cost.** The notice has one more field. A run after `scancel` or another unclean end copies its outputs, and waits 5 s.

@@ -12,6 +12,7 @@ within 60 grep -qsx 12 history || nope "$(cat ../log)"
 echo FROZEN > "$G/h1/freezer.state"
 wait $job; rc=$?; cat ../log
 [ $rc = 75 ] && grep -q 'lost h1' ../log || nope "the first run ended with $rc"
+ln history ../former
 on h2,h3,h4 1 17 second >../log 2>&1 & job=$!
 within 60 grep -qsx 17 history || nope "$(cat ../log)"
 if [ "${CONTROL:-}" != 1 ]; then
@@ -19,6 +20,8 @@ if [ "${CONTROL:-}" != 1 ]; then
   touch first
   for pid in $(<"$G/h1/cgroup.procs"); do [ "$(readlink "/proc/$pid/exe")" != "$T/model" ] || { rank=$pid; echo "$pid" > "$G/h4/cgroup.procs"; }; done
   within 20 wrote_or_held first.written "$rank" || nope "the old rank did not go on"
+  # No lease holds back what a network file system's client had cached for the file. Only the copy keeps that out.
+  echo cached >> ../former
   echo THAWED > "$G/h1/freezer.state"
 fi
 touch second
