@@ -126,12 +126,13 @@ func checkStreams(extents map[string]extent) error {
 
 // markOutputs also refuses a file whose earlier bytes have changed since the last set.
 func (w *watcher) markOutputs(lengths map[string]int64) (against string, err error) {
-	marks, stamps := map[string]mark{}, map[string]stamp{}
+	marks, stamps, recounts := map[string]mark{}, map[string]stamp{}, map[string]recount{}
+	forNew, forOld := int64(summedPerSet), int64(summedPerSet)
 	for path, bytes := range lengths {
 		old, known := w.marks[path]
 		stamps[path] = stampOf(path)
 		if known && old.Bytes == bytes && stamps[path] == w.marked[path] {
-			marks[path] = old
+			marks[path], recounts[path] = old.further(path, &forNew), w.recounts[path]
 			continue
 		}
 		now, uncuttable, unread := markOf(path, bytes)
@@ -143,36 +144,18 @@ func (w *watcher) markOutputs(lengths map[string]int64) (against string, err err
 		case known && uncuttable != nil && old.Bytes != bytes:
 			return "", uncuttable
 		case known && old.Bytes <= bytes && !old.describes(path):
-			return "", errcode.New(errcode.Invalid, "the program has rewritten earlier bytes of %s, so a restore could not cut it back; leave it out of --output", path)
+			return "", errRewritten(path)
 		case known && old.Bytes <= bytes:
-			now.Summed, now.Chain = old.Summed, old.Chain
-		}
-		marks[path] = now
-	}
-	sumFurther(marks)
-	w.marks, w.marked = marks, stamps
-	return "", nil
-}
-
-// summedPerSet bounds what a node reads of its outputs for each set, which waits for that.
-const summedPerSet = 1 << 30
-
-// sumFurther lets a restore check more than the two ends of each file.
-func sumFurther(marks map[string]mark) {
-	allowance := int64(summedPerSet)
-	for path, m := range marks {
-		if m.Bytes-m.Summed < client.SummedBlock || allowance < client.SummedBlock {
-			continue
-		} else if f, _, err := open(path); err == nil {
-			// The observer cannot tell this open from the program's, and a reader's close ends it.
-			if again, _, err := open(path); err == nil {
-				again.Close()
+			r := w.recounts[path]
+			if now.Summed, now.Chain, err = r.carry(path, old, &forOld); err != nil {
+				return "", err
 			}
-			marks[path] = mark(client.OutputMark(m).SumFurther(f, allowance))
-			allowance -= marks[path].Summed - m.Summed
-			f.Close()
+			recounts[path] = r
 		}
+		marks[path] = now.further(path, &forNew)
 	}
+	w.marks, w.marked, w.recounts = marks, stamps, recounts
+	return "", nil
 }
 
 // rewind brings the outputs in this node's care back to their marks. One with none did not exist, if covered says so.

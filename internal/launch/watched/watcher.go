@@ -30,6 +30,7 @@ type watcher struct {
 	staged   staging
 	marks    map[string]mark // of the outputs in this node's care, at the last set
 	marked   map[string]stamp
+	recounts map[string]recount
 }
 
 // Serve is the watcher of a node, until its orders end.
