@@ -3,8 +3,9 @@
  *   NAME:ID                   a region
  *   NAME:file                 the routed file
  *   NAME:veloc1@VERSION/RANK/TOKEN
- *                             one byte, so that a probe finds the version without a restore. The token, which
- *                             release 0.3.0 did not write, tells it from a checkpoint of that version in another run
+ *                             so that a probe finds the version without a restore. The token tells it from a checkpoint
+ *                             of that version in another run. It holds the label that the version was first saved
+ *                             under. Release 0.3.0 wrote one byte, and no token
  *
  * A restart gets one checkpoint, so each one also carries the latest version of every other name.
  * Its label says which: "ice (with ocean 40, log 3)". */
@@ -58,6 +59,8 @@ uint64_t saved_next_token(void);
 int64_t saved_version_in(const char *name, const char *label, int64_t step);
 /* Comes before each checkpoint, on every rank: fetches the other names, if it does not hold them already. */
 bool saved_carry_others(const char *name);
+/* The version that name had, or -1, when a name that is carried was written. False if that is not known. */
+bool saved_version_beside(const char *other, const char *name, int *version);
 bool saved_commit(const char *name, int version, uint64_t token, const struct entries *regions, enum capture capture, bool wait);
 
 #pragma GCC visibility pop

@@ -1,13 +1,16 @@
 #include "lineage.h"
 
+#include <limits.h>
 #include <stdio.h>
 #include <string.h>
 
+#include "history.h"
 #include "persistent.h"
 
 static struct lineage {
-  struct entries continued; /* names that the run has restarted from or checkpointed */
+  struct entries continued; /* names that the run has checkpointed, or with bytes of 1, has only restarted from */
   bool restarted;
+  bool missed_name; /* it has asked for one that the job does not have */
   char failed_name[NAME_BYTES];
   bool rejected; /* that failure was the program's verdict, or a restore's */
 } run;
@@ -25,8 +28,8 @@ static struct entry *find_continued(const char *name) {
 
 static bool is_continued(const char *name) { return find_continued(name) != NULL; }
 
-static void note_continued(const char *name, int version) {
-  struct entry entry = {.id = version}, *known = find_continued(name);
+static void note_continued(const char *name, int version, bool restarted) {
+  struct entry entry = {.id = version, .bytes = restarted}, *known = find_continued(name);
   strcpy(entry.name, name);
   if (known) *known = entry;
   else entries_add(&run.continued, entry);
@@ -42,7 +45,7 @@ bool lineage_note_restart(const char *name, int version, bool ok) {
     strcpy(run.failed_name, ok ? "" : name);
     run.rejected = !ok;
   }
-  if (ok) note_continued(name, version);
+  if (ok) note_continued(name, version, true);
   run.restarted |= ok;
   return ok;
 }
@@ -61,6 +64,7 @@ static int find_persistent(const char *name, int limit) {
   bool any = false;
   int version = dropin_may_replace() ? -1 : persistent_find(name, limit, &any);
   if (version < 0 && any) note_not_found(name);
+  run.missed_name |= version < 0;
   return version;
 }
 
@@ -99,10 +103,26 @@ enum origin lineage_select(const char *name, int version, struct entries *region
   return NOWHERE;
 }
 
+/* Whether a version is one that came after what the run restarted from, and so has to be written again. */
+static bool is_redone(const char *name, int version) {
+  int then, latest = INT_MIN;
+  for (size_t i = 0; i < run.continued.count; i++)
+    if (run.continued.at[i].bytes && saved_version_beside(run.continued.at[i].name, name, &then) && then > latest) latest = then;
+  if (latest == INT_MIN || version < latest) return false;
+  /* A run that has read only its mesh, and begins its state again, looks the same. */
+  if (latest < 0 || version == latest) kedge_hold(dropin.kedge, "the next run wrote an earlier version of a name that it had not restarted from");
+  return true;
+}
+
 /* A program may write a name that it never reads, such as a log. It shows by its version that it goes on. */
 static bool follows_saved(const char *name, int version) {
   int newest, code = saved_find(name, &newest, NULL);
-  return code == KEDGE_NONE || (code == KEDGE_OK && run.restarted && version >= newest);
+  /* A job that died in its first round has no version of all its names, and writes that round again. */
+  if (code == KEDGE_OK && !run.restarted && run.missed_name && version == newest) {
+    kedge_hold(dropin.kedge, "the next run did not find all of its names, and began again");
+    run.restarted = dropin.continues = true;
+  }
+  return code == KEDGE_NONE || (code == KEDGE_OK && run.restarted && (version >= newest || is_redone(name, version)));
 }
 
 const char *lineage_refusal(const char *name, int version) {
@@ -115,7 +135,7 @@ const char *lineage_refusal(const char *name, int version) {
   }
   if (dropin_may_replace() || (!failed && (last || follows_saved(name, version)))) {
     *run.failed_name = 0;
-    note_continued(name, version);
+    note_continued(name, version, false);
     return NULL;
   }
   snprintf(cause, sizeof cause, "this run %s from %s", failed ? "failed to restart" : "has not restarted", failed ? run.failed_name : name);

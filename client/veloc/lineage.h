@@ -15,7 +15,7 @@ enum origin { NOWHERE, KEDGE, PERSISTENT };
 enum origin lineage_select(const char *name, int version, struct entries *regions);
 /* Returns ok. A failure stands until a restart from the same name succeeds. */
 bool lineage_note_restart(const char *name, int version, bool ok);
-/* Why the run may not take this checkpoint, or NULL. */
+/* Why the run may not take this checkpoint, or NULL. It comes after saved_carry_others. */
 const char *lineage_refusal(const char *name, int version);
 
 #pragma GCC visibility pop

@@ -8,6 +8,8 @@
 
 #include "entries.h"
 
+enum { LABEL_BYTES = 1000 };
+
 static unsigned own_id;
 static uint64_t found_token, last_token;
 
@@ -150,11 +152,20 @@ int64_t saved_version_in(const char *name, const char *label, int64_t step) {
   return -1;
 }
 
+bool saved_version_beside(const char *other, const char *name, int *version) {
+  for (const struct entry *e = carried.at; e < carried.at + carried.count; e++) {
+    const char *rest = after_name(e->name, other), *label = e->ptr;
+    if (!rest || sscanf(rest, "veloc1@%d", version) != 1 || e->bytes != LABEL_BYTES) continue;
+    *version = (int)saved_version_in(name, label, *version);
+    return true;
+  }
+  return false;
+}
+
 bool saved_commit(const char *name, int version, uint64_t token, const struct entries *regions, enum capture capture, bool wait) {
-  static char byte;
-  struct entry marker = {.ptr = &byte, .bytes = 1};
+  static char label[LABEL_BYTES];
+  struct entry marker = {.ptr = label, .bytes = sizeof label};
   snprintf(marker.name, sizeof marker.name, "%s:veloc1@%d/%u/%" PRIx64, name, version, own_id, token);
-  char label[1000];
   write_label(name, label, sizeof label);
 
   struct entries all = {0};

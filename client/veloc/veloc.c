@@ -270,12 +270,12 @@ static void begin(unsigned phase, const char *name, int version) {
 
 int VELOC_Checkpoint_begin(const char *name, int version) {
   if (!in_phase(IDLE, __func__) || !valid_name(name, version)) return VELOC_FAILURE;
-  state.refusal = lineage_refusal(name, version);
   if (!saved_carry_others(name)) {
     settle();
     strcpy(state.pending, name);
     return result(dropin_skip("the job's other checkpoint names could not be read"));
   }
+  state.refusal = lineage_refusal(name, version);
   begin(CHECKPOINTING, name, version);
   return VELOC_SUCCESS;
 }

@@ -29,6 +29,14 @@ func TestVeloC(t *testing.T) {
 		require.Contains(t, j.run("init_fails"), "not written through scr.h")
 	})
 
+	t.Run("a name that is only written may repeat what came after the restart", func(t *testing.T) {
+		t.Parallel()
+		j := newJob(t, program)
+		j.run("save_history_ahead")
+		require.Contains(t, j.run("redo_history"), "has not restarted from history")
+		require.Empty(t, j.pinnedSteps())
+	})
+
 	t.Run("every name keeps its version", func(t *testing.T) {
 		t.Parallel()
 		j := newJob(t, program)

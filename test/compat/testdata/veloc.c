@@ -83,6 +83,23 @@ static void start_afresh_after_one_rank_has_no_room(void) {
   FAILS(VELOC_Finalize(0));
 }
 
+static void save_history_ahead(void) {
+  init();
+  OK(VELOC_Checkpoint("history", 3));
+  OK(VELOC_Checkpoint("ocean", 100));
+  OK(VELOC_Checkpoint("history", 4));
+  OK(VELOC_Checkpoint("history", 5));
+  OK(VELOC_Finalize(0));
+}
+
+static void redo_history(void) {
+  init();
+  OK(VELOC_Restart("ocean", 100));
+  FAILS(VELOC_Checkpoint("history", 1));
+  OK(VELOC_Checkpoint("history", 4));
+  VELOC_Finalize(0);
+}
+
 static void misuse(void) {
   char path[VELOC_MAX_NAME], too_long[200];
   FAILS(VELOC_Checkpoint("ocean", 1));
@@ -295,6 +312,8 @@ int main(int argc, char **argv) {
                                         SCENARIO(vote_against_six),
                                         SCENARIO(start_afresh_after_asking_for_four),
                                         SCENARIO(start_afresh_after_one_rank_has_no_room),
+                                        SCENARIO(save_history_ahead),
+                                        SCENARIO(redo_history),
                                         SCENARIO(misuse),
                                         SCENARIO(save_three_names),
                                         SCENARIO(save_ice_alone),

@@ -1,0 +1,19 @@
+# A VeloC job was refused the history that it had to write again
+
+Scripts: libraries/veloc-history-ahead and libraries/veloc-first-pair. A model that tested the clients and connectors found both.
+
+**How it showed.** A program wrote `history` more often than `state`. After a crash, every launch was refused its first history version. Another died between two names of its first round, rightly began again, and was refused too.
+
+**Cause.** A name that the run had not restarted from was accepted only at its newest version or later, and only after a restart from some other name.
+
+**Fix.** Each version's marker now holds its label, which says what versions the other names had when it was written. A later version than that is one that the run has to write again, and is accepted.
+An earlier one shows a run that has begun again, and is still refused. If it is the same, or the name did not exist then, the two cannot be told apart, so the run goes on and the checkpoint before is pinned.
+
+A run that has asked for a name which the job lacks may write the newest version of the others again. That pins the checkpoint before too, since a program may use one version number throughout.
+
+Comparing with the version that the run restarted from was rejected, since names may count in different ways. A pin after every crash would fill the store.
+
+**Tests.** The scripts, which failed before, and a case of `TestVeloC`.
+
+**Cost.** A marker has 1,000 bytes in place of one, and the pins above. After a restart from a checkpoint of 0.3.0 the old rule holds.
+A job that had written several versions of one name before the first of another still needs `KEDGE_REPLACE` to begin again.
