@@ -19,7 +19,9 @@ from ._errors import BY_CODE, Error, InvalidError, NoCheckpointError, SkippedErr
 from ._names import Names
 from ._place import Halo, Place, integers
 from ._region import Region, UnfitError
-from ._source import Source
+from ._source import Source, deliver
+
+_SEARCHED_REGIONS = 64
 
 
 class Communicator(Protocol):
@@ -101,6 +103,7 @@ class Client:
         self._sources: dict[str, Source] = {}
         self._places: dict[str, Place] = {}
         self._names = Names({}, self)
+        self._under_way = False  # a restore or a checkpoint has settled which names the arrays start with
         self._handle = ctypes.c_void_p()
         # The finalizer holds the regions, so their memory outlives the core's last copy.
         self._close = weakref.finalize(self, _close, self._lib, self._handle, self._regions)
@@ -170,9 +173,14 @@ class Client:
         elif setter:
             raise self._refuse(name, "has a setter, so it needs a function that returns its value, such as `lambda: u`")
         else:
+            is_new = name not in self._regions
             self._hold(name, lambda: Region(data))
             if address and address == self._regions[name].address:  # or else the program follows its arrays itself
                 self._names.regions[name] = address
+            # A first launch may never call restore. To search for each of very many regions would take too long.
+            count = len(self._regions)
+            if is_new and not self._under_way and (count <= _SEARCHED_REGIONS or count & (count - 1) == 0):
+                self._note_names(briefly=True)
 
     def protect_output(self, path: str | os.PathLike[str]) -> None:
         """Marks the end of an appended file with each checkpoint, and has a restore cut it back.
@@ -197,6 +205,7 @@ class Client:
         Returns False if it was skipped, and status() says why. A required one waits for room, and raises instead.
         With replace, it may push out saved work that this run does not continue.
         """
+        self._under_way = True
         self._follow_all()
         flags = deferred * _core.DEFERRED | pin * _core.PIN | required * _core.REQUIRED | replace * _core.REPLACE
         _, problem = self._astray()
@@ -250,7 +259,11 @@ class Client:
     def probe(self) -> Info | None:
         """Picks the checkpoint that the whole run will restore, or None if the job has none yet."""
         info = _core.Info()
-        return Info(info.id, info.step) if self._found(self._lib.kedge_probe(self._handle, info)) else None
+        if self._found(self._lib.kedge_probe(self._handle, info)):
+            return Info(info.id, info.step)
+        if not self._under_way:
+            self._note_names()
+        return None
 
     def saved_size(self, name: str) -> int:
         """The bytes of a region or file in the probed checkpoint."""
@@ -270,6 +283,9 @@ class Client:
 
     def restore(self) -> Info | None:
         """Fills every region in place and brings back the files, or returns None if the job has no checkpoint yet."""
+        if not self._under_way:
+            self._names = Names({}, self)  # every launch comes here with the same names
+        self._under_way = True
         self._follow_all(restoring=True)
         name, problem = self._astray()
         if problem:  # the core then fails the restore on all ranks, which would otherwise wait for this one
@@ -281,8 +297,10 @@ class Client:
         if not self._found(code):
             self._note_names()
             return None
-        for source in self._sources.values():
-            source.hand_back()
+        try:
+            deliver(self._sources, self._regions)
+        except UnfitError as unfit:
+            raise InvalidError(str(unfit)) from unfit.__cause__
         self._note_names()
         if any(self._places[name].is_block and self.uncovered(name) for name in self._regions):
             warnings.warn(self._message(), stacklevel=2)
@@ -347,15 +365,15 @@ class Client:
     def _refuse(self, name: str, problem: str) -> Error:
         return BY_CODE[self._lib.kedge_refuse(self._handle, _text(name), _text(problem))](self._message())
 
-    def _note_names(self) -> None:
+    def _note_names(self, *, briefly: bool = False) -> None:
         fixed = {name: r.address for name, r in self._regions.items() if name not in self._sources and r.address}
-        self._names = Names(fixed if "numpy" in sys.modules else {}, self)
+        self._names = Names(fixed if "numpy" in sys.modules else {}, self, briefly=briefly)
 
     def _astray(self) -> tuple[str, str]:
         """A region that is no longer the array that the program means, and why; or two empty texts."""
         if name := self._names.exchanged():
             return name, (
-                f'the array of region "{name}" has traded names with another since the restore, as in `u, v = v, u`, '
+                f'the array of region "{name}" has traded names with another since the start, as in `u, v = v, u`, '
                 "so a new launch would get them exchanged: protect a function that returns each (lambda: u)"
             )
         for name, region in self._regions.items():

@@ -41,10 +41,11 @@ class _Memory(NamedTuple):
 class Names:
     """What the calling program's variables, attributes and items name, and which regions that was true of."""
 
-    def __init__(self, regions: dict[str, int], ignored: object) -> None:
+    def __init__(self, regions: dict[str, int], ignored: object, *, briefly: bool = False) -> None:
         self.regions = regions  # their addresses
         self._ignored = id(ignored)
-        found, objects, _ = _search(self._ignored, set(), _MOST_IN_RESTORE) if regions else ({}, {}, {})
+        most = _MOST_IN_PAUSE if briefly else _MOST_IN_RESTORE
+        found, objects, _ = _search(self._ignored, set(), most) if regions else ({}, {}, {})
         # Only an array of the same size can take the place of a protected one.
         addresses = sorted(regions.values())
         held = {memory for memory in found.values() if memory.has_any(addresses)}

@@ -50,6 +50,13 @@ class Region:
         self.shape = self._view.shape or ()
         self.order = "C" if self._view.c_contiguous else "F"
 
+    def copy(self) -> bytes:
+        """Its bytes, as they lie in memory."""
+        return self._view.tobytes("A")
+
+    def fill(self, value: bytes) -> None:
+        ctypes.memmove(self.address or 0, value, self.size)
+
     def resized(self) -> bool:
         """Whether NumPy has given the array other memory. It does so on request, even while a buffer is exported."""
         return self._owners_extent() != self._extent

@@ -44,20 +44,70 @@ class Source:
         self._gathered[...] = value
         return Region(self._gathered)
 
+    @property
+    def has_setter(self) -> bool:
+        return self._setter is not None
+
     def hand_back(self) -> None:
-        """Gives the program what a restore has filled."""
-        if self._setter is not None:
-            restored, self._restored = self._restored, None
-            if self._is_bytes:  # indexing would drop the zeros at its end
-                self._setter(sys.modules["numpy"].bytes_(restored.tobytes()))
-            else:
-                self._setter(restored if restored.ndim else restored[()])
+        """Gives the setter what a restore has filled."""
+        assert self._setter is not None
+        if self._is_bytes:  # indexing would drop the zeros at its end
+            self._setter(sys.modules["numpy"].bytes_(self._restored.tobytes()))
+        else:
+            self._setter(self._restored if self._restored.ndim else self._restored[()])
+
+    def shows_restored(self) -> bool:
+        """Whether the getter returns what the setter was given."""
+        try:
+            return bool(_array_of(self._get()).tobytes() == self._restored.tobytes())
+        except UnfitError:
+            return False
+
+    def forget_restored(self) -> None:
+        self._restored = None
 
     def _get(self) -> Any:
         try:
             return self._getter()
         except Exception as error:
             raise UnfitError(f"has a function that raised {error!r}") from error
+
+
+def deliver(sources: dict[str, Source], filled: dict[str, Region]) -> None:
+    """Has every function return its restored value, though where it looks may depend on another, as in levels[now]."""
+    setters = [source for source in sources.values() if source.has_setter]
+    places = {name: filled[name] for name, source in sources.items() if not source.has_setter}
+    faithful = []
+    for source in setters:
+        source.hand_back()
+        if source.shows_restored():
+            faithful.append(source)
+    for _ in sources:  # each turn settles at least one
+        undone = [source for source in faithful if not source.shows_restored()]
+        for source in undone:
+            source.hand_back()
+        if not _move_after(sources, places) and not undone:
+            break
+    for source in setters:
+        source.forget_restored()
+
+
+def _move_after(sources: dict[str, Source], places: dict[str, Region]) -> bool:
+    """Copies each value to where its function now points, and says whether any had to be."""
+    moves = []
+    for name, old in places.items():
+        try:
+            new = sources[name].region(False, lambda: None)
+        except UnfitError as problem:
+            raise UnfitError(f'region "{name}" {problem}') from problem.__cause__
+        if (new.size, new.order) != (old.size, old.order):
+            raise UnfitError(f'the restore has changed the size of region "{name}": restore what sets its size first')
+        if new.size and new.address != old.address:
+            moves.append((name, new, old.copy()))  # first, since arrays may trade places
+    for name, new, value in moves:
+        new.fill(value)
+        places[name] = new
+    return bool(moves)
 
 
 def _array_of(value: Any) -> Any:

@@ -360,6 +360,33 @@ def test_accepts_aliases_that_move(k, program):
     assert program(k)
 
 
+def test_refuses_a_trade_in_a_launch_that_never_restores():
+    u, v = np.zeros(4), np.ones(4)
+    with connect() as k:
+        k.protect("u", u)
+        k.protect("v", v)
+        u, v = v, u
+        with pytest.raises(kedge.InvalidError, match="traded names"):
+            k.checkpoint(1)
+
+
+def test_accepts_a_trade_before_the_restore_and_arrays_that_are_protected_again():
+    u, v = np.zeros(4), np.ones(4)
+    with connect() as k:
+        for _ in range(2):
+            u, v = v, u
+            k.protect("u", u)
+            k.protect("v", v)
+        k.checkpoint(1, required=True)
+        k.wait()
+    with connect() as k:
+        k.protect("u", u)
+        k.protect("v", v)
+        u, v = v, u
+        k.restore()
+        assert k.checkpoint(2)
+
+
 def test_accepts_arrays_that_keep_their_names(k):
     u, v = np.zeros(4), np.ones(4)
     for name, array in {"u": u, "v": v}.items():
@@ -410,3 +437,20 @@ def test_a_setter_gets_the_exact_value(k, value):
 def test_refuses_a_value_that_an_array_would_change(k, value):
     with pytest.raises(kedge.InvalidError, match="would change"):
         k.protect("value", lambda: value, setter=print)
+
+
+@pytest.mark.parametrize("with_setters", [False, True])
+def test_functions_that_depend_on_a_restored_index_get_their_values(k, with_setters):
+    model = types.SimpleNamespace(levels=np.array([[1.0, 2.0], [3.0, 4.0]]), now=1)
+    for name, back in ("new", 0), ("old", 1):
+
+        def level(back=back):
+            return model.levels[model.now - back]
+
+        k.protect(name, level, setter=(lambda saved, level=level: np.copyto(level(), saved)) if with_setters else None)
+    k.protect("now", lambda: model.now, setter=lambda saved: setattr(model, "now", int(saved)))
+    k.checkpoint(1, required=True)
+    k.wait()
+    model.levels[:], model.now = 0, 0
+    k.restore()
+    assert (model.levels.tolist(), model.now) == ([[1, 2], [3, 4]], 1)

@@ -1,0 +1,14 @@
+# A Python restore filled the array that a function no longer returned
+
+Script: libraries/python-level-by-index. A model that tested the clients and connectors found it.
+
+**How it showed.** A model protected `lambda: levels[now]`, and `now` with a setter. After an odd step the restore filled the other level, and succeeded.
+
+**Cause.** The functions were asked only before the restore had changed what they depend on.
+
+**Fix.** They are asked again afterwards, and each value is copied to where its function now points. A setter is called again if a later one has changed what its function returns.
+A restore in two steps was rejected, since every rank would have to take both, and Kedge cannot know which values the functions read.
+
+**Tests.** The script, which failed before, and `test_functions_that_depend_on_a_restored_index_get_their_values`.
+
+**Cost.** A restore calls each function a few more times, and holds a copy of what moves. The array that a function returned beforehand is filled too.
