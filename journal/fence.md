@@ -61,7 +61,7 @@ A launch never writes over a later one's claim. Three things are added to that:
 - After a pause of more than 3 s, a `sleep` or `poll` may return early.
 
 ## What it does not reach
-A watched program, a rank's child processes, and a thread that blocks `SIGURG` have no lease. Nor can it stop bytes that an NFS client had cached before it was cut off,
+A watched program, a rank's child processes, and a thread that blocks `SIGURG` or [waits for it](bugs/lease-wakes-sigwait.md) have no lease. Nor can it stop bytes that an NFS client had cached before it was cut off,
 a whole allocation that was cut off from the store and the outputs while a new one took over, or a virtual machine whose clock stood still with it. [The copy](bugs/thawed-rank-appends.md) covers all of these for a file that was kept open, so it stays.
 
 A rank also misses the claim if the later launch cannot write as high up as it can itself, as in a container that mounts less or a sandbox that forbids more.

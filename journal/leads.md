@@ -10,7 +10,6 @@ Models that tested Kedge or its fixes saw each of these once, or only by reading
 
 - `sbatch` from a script under `kedge run` fails on the `SLURM_HOSTFILE` that it inherits.
 - If Slurm's controller is away for 40 s, a script with several sruns gives up.
-- A thread that calls `sigwait` gets the lease's signals after a suspension.
 
 ## Not tried
 

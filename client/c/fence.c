@@ -13,6 +13,7 @@
 #include <dirent.h>
 #include <linux/futex.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <time.h>
 
 #define RENEWAL (2 * SECOND)
@@ -38,7 +39,8 @@ struct lookout {
 };
 
 struct timers {
-  int count;
+  int count, spares;
+  bool has_waiter; /* a thread was seen to wait for the signal, and would take the spare ones' */
   struct timer {
     pid_t thread; /* with 0, the signal goes to any that is not held yet */
     int id;
@@ -97,6 +99,8 @@ static void on_lapse(int number, siginfo_t *info, void *context) {
   else programs_own.sa_handler(number);
 }
 
+static void set_timer(int id, int64_t until) { syscall(SYS_timer_settime, id, TIMER_ABSTIME, &(struct itimerspec){.it_value = timespec_of(until)}, NULL); }
+
 /* Returns false only for want of timers. The thread may have ended. */
 static bool add_timer(struct timers *t, pid_t thread) {
   struct sigevent event = {.sigev_notify = thread ? SIGEV_THREAD_ID : SIGEV_SIGNAL, .sigev_signo = lapse_signal, .sigev_value.sival_ptr = &fence, ._sigev_un._tid = thread};
@@ -104,6 +108,7 @@ static bool add_timer(struct timers *t, pid_t thread) {
   if (t->count == TIMERS) return false;
   if (syscall(SYS_timer_create, CLOCK_BOOTTIME, &event, &id)) return thread && errno == EINVAL;
   t->at[t->count++] = (struct timer){thread, id, true};
+  set_timer(id, fence.until);
   return true;
 }
 
@@ -113,19 +118,35 @@ static bool keep_timer(struct timers *t, pid_t thread) {
   return add_timer(t, thread);
 }
 
+/* Whether a thread is in sigwait for the signal. It would not be held by that, but take it for news. */
+static bool waits_for_signal(long tasks, const char *thread) {
+  char text[256], *end;
+  long fd = syscall(SYS_openat, tasks, strcat(strcpy(text, thread), "/syscall"), O_RDONLY | O_CLOEXEC), bytes = syscall(SYS_read, fd, text, sizeof text - 1);
+  syscall(SYS_close, fd);
+  text[bytes > 0 ? bytes : 0] = 0;
+  if (strtol(text, &end, 10) != SYS_rt_sigtimedwait) return false;
+  /* Its first argument is the set, which may be gone by now. */
+  uint64_t set;
+  struct iovec to = {&set, sizeof set}, from = {kdg_pointer(strtoull(end, NULL, 16)), sizeof set};
+  return syscall(SYS_process_vm_readv, getpid(), &to, 1, &from, 1, 0) == sizeof set && set >> (lapse_signal - 1) & 1;
+}
+
 /* Gives each thread a timer, and returns whether there were enough. The spare ones serve threads that have none yet. */
 static bool cover_threads(struct timers *t) {
-  while (t->count < SPARE_TIMERS)
+  for (; !t->has_waiter && t->spares < SPARE_TIMERS; t->spares++)
     if (!add_timer(t, 0)) return false;
   _Alignas(struct dirent64) char entries[4096];
   bool enough = true;
   long bytes, tasks = syscall(SYS_openat, AT_FDCWD, "/proc/self/task", O_RDONLY | O_DIRECTORY | O_CLOEXEC);
   while ((bytes = syscall(SYS_getdents64, tasks, entries, sizeof entries)) > 0)
-    for (const struct dirent64 *e = (void *)entries; (char *)e < entries + bytes; e = (void *)((char *)e + e->d_reclen))
-      if (*e->d_name != '.') enough &= keep_timer(t, atoi(e->d_name));
+    for (const struct dirent64 *e = (void *)entries; (char *)e < entries + bytes; e = (void *)((char *)e + e->d_reclen)) {
+      if (*e->d_name == '.') continue;
+      if (waits_for_signal(tasks, e->d_name)) t->has_waiter = true;
+      else enough &= keep_timer(t, atoi(e->d_name));
+    }
   syscall(SYS_close, tasks);
-  for (int i = t->count; !bytes && i-- > SPARE_TIMERS;) {
-    if (t->at[i].needed) t->at[i].needed = false;
+  for (int i = t->count; !bytes && i--;) {
+    if (t->at[i].thread ? t->at[i].needed : !t->has_waiter) t->at[i].needed = false;
     else syscall(SYS_timer_delete, t->at[i].id), t->at[i] = t->at[--t->count];
   }
   return enough;
@@ -136,7 +157,7 @@ static void extend_lease(int64_t until) {
   struct timers *t = &fence.timers;
   if (until <= fence.until) return;
   fence.short_of_timers = !cover_threads(t);
-  for (int i = 0; i < t->count; i++) syscall(SYS_timer_settime, t->at[i].id, TIMER_ABSTIME, &(struct itimerspec){.it_value = timespec_of(until)}, NULL);
+  for (int i = 0; i < t->count; i++) set_timer(t->at[i].id, until);
   fence.until = until;
   announce(&fence.renewals);
 }
@@ -196,6 +217,7 @@ static void keep_lease(void *unused) {
     }
     pthread_mutex_lock(&fence.lock);
     if (verdict == CURRENT) extend_lease(began + LEASE);
+    else cover_threads(&fence.timers);
     pthread_mutex_unlock(&fence.lock);
     if (verdict == UNKNOWN) due = began + RETRY;
     for (int64_t left; changes == fence.changes && (left = due - kdg_uptime()) > 0;)
@@ -203,6 +225,7 @@ static void keep_lease(void *unused) {
   }
   pthread_mutex_lock(&fence.lock);
   while (fence.timers.count) syscall(SYS_timer_delete, fence.timers.at[--fence.timers.count].id);
+  fence.timers.spares = 0;
   pthread_mutex_unlock(&fence.lock);
 }
 
@@ -238,7 +261,7 @@ void kdg_hear_vouch(int64_t asked) {
 static void forget_fence(void) {
   pthread_mutex_init(&fence.lock, NULL);
   pthread_mutex_init(&fence.life, NULL);
-  fence.keeper = NULL, fence.timers.count = 0;
+  fence.keeper = NULL, fence.timers.count = fence.timers.spares = 0;
   fence.raised = fence.ending = false;
   for (struct lookout *l = fence.lookouts; l; l = l->next) l->owner = NULL;
 }
@@ -337,6 +360,7 @@ bool kdg_raise_fence(kedge_t *k, const char *output, struct lookout **lookout) {
   pthread_mutex_unlock(&fence.life);
   if (!*lookout) return false;
   kdg_wake(k);
+  kdg_heed_fence();
   /* An earlier lease says nothing of this place. */
   await_lease((*lookout)->added);
   return true;

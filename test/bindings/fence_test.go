@@ -142,6 +142,27 @@ func TestARankThatWasPausedPastItsLeaseGoesOn(t *testing.T) {
 	r.await(1, 50)
 }
 
+// With these lines first, the program blocks every signal, and leaves at the first that a thread of its own gets.
+const signalWaiter = `
+import os, signal, threading
+signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+threading.Thread(target=lambda: os._exit(signal.sigwait(signal.valid_signals()))).start()
+`
+
+func TestARankThatWaitsForSignalsIsHeldAndGetsNoneOfKedges(t *testing.T) {
+	r := newReopeners(t)
+	r.program = signalWaiter + reopener
+	old := r.launch(1)
+	r.launch(2)
+	r.await(2, 50)
+	require.Zero(t, r.lines(1))
+
+	require.NoError(t, old.Process.Signal(syscall.SIGWINCH))
+	state, err := old.Process.Wait()
+	require.NoError(t, err)
+	require.Equal(t, int(syscall.SIGWINCH), state.ExitCode())
+}
+
 func TestARankWithNoTimersIsToldSo(t *testing.T) {
 	r := newReopeners(t)
 	cmd := testenv.Command(t, "prlimit", slices.Concat([]string{"--sigpending=8"}, testenv.Python(t), []string{"-c", reopener, r.path})...)
