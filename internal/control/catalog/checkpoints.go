@@ -72,7 +72,7 @@ func (c Catalog) nameJob(record *pb.Record) {
 func (c Catalog) Adoptable(record *pb.Record) bool {
 	id, next := record.Id, c.Next
 	fits := next.Job == "" || next.Job == record.Job || c.Pinned(id)
-	if Foreign(next, record) {
+	if c.Foreign(record) {
 		fits = next.Job == record.Job && c.Find(id) == nil
 	}
 	return fits && EpochOf(id) < c.Epoch() && id > next.ResetAt && Unread(c.Find(id)) && !slices.Contains(c.Collected, id)
@@ -89,7 +89,7 @@ func (c Catalog) adopt(record *pb.Record) {
 		c.regain(record)
 		return
 	}
-	foreign := Foreign(c.Next, record)
+	foreign := c.Foreign(record)
 	k := &pb.Checkpoint{Record: record, Saved: true, PassedOver: foreign || InGap(c.Next.Gaps, record.Id)}
 	c.Checkpoints = slices.Insert(c.Checkpoints, i, k)
 	if source := c.Find(record.Parent); IsRollback(k) && !foreign && !Unread(source) && source.Manifest && !c.drainedApart(k, source) {

@@ -49,6 +49,20 @@ func Foreign(entry *pb.Ledger, record *pb.Record) bool {
 	return foreignEpoch(entry, EpochOf(record.Id), record.EpochNonce, record.LogEntry)
 }
 
+// Foreign is the function of that name, but also knows the records that an earlier release wrote after a backup of their own epoch.
+func (c Catalog) Foreign(record *pb.Record) bool {
+	return Foreign(c.Next, record) || record.EpochNonce == 0 && c.goesBackUnexplained(record)
+}
+
+// goesBackUnexplained reports whether a record is of an earlier step than the newest durable checkpoint, though no reset, gap or
+// parent says why. A record leaves a gap out only if its log had it, so this is not that log.
+func (c Catalog) goesBackUnexplained(record *pb.Record) bool {
+	id := c.Next.Floor
+	floor, parent := c.Find(id), c.Find(record.Parent)
+	replaces := parent != nil && record.Parent >= id && !parent.PassedOver
+	return !Unread(floor) && record.Id > id && record.Step < floor.Record.Step && !replaces && !InGap(record.Gaps, id) && !InGap(c.Next.Gaps, id)
+}
+
 func foreignEpoch(entry *pb.Ledger, number, nonce, logEntry uint64) bool {
 	had := func(e *pb.Epoch) bool { return e.Nonce == nonce && (e.LastEntry == 0 || logEntry <= e.LastEntry) }
 	if nonce == 0 {
@@ -90,7 +104,7 @@ func (c Catalog) PinsAnother(record *pb.Record) bool {
 // PinForeign returns the change that pins the newest whole foreign checkpoint, or nil. It may be the only copy of the user's latest work.
 func (c Catalog) PinForeign(whole Whole) *Change {
 	for _, k := range slices.Backward(c.Checkpoints) {
-		if id := k.Record.Id; k.PassedOver && Foreign(c.Next, k.Record) && whole(k) {
+		if id := k.Record.Id; k.PassedOver && c.Foreign(k.Record) && whole(k) {
 			if k.Manifest || c.Pinned(id) || c.wasUnpinned(id) {
 				return nil
 			}

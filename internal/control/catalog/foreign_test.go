@@ -33,3 +33,27 @@ func TestWhatAnEarlierReleaseLeftIsBelievedOnlyOfEpochsThatItLedInThisLog(t *tes
 	claim(8)
 	require.Equal(t, []uint64{1, 2, 3, 4, 5, 6, 7}, believed())
 }
+
+func TestAnEarlierReleaseGoesBehindTheNewestDurableCheckpointOnlyForAReason(t *testing.T) {
+	const floor = epochSpan + 2
+	rollback := []*pb.Gap{{After: floor - 1, Before: floor + 1}}
+	for name, c := range map[string]struct {
+		record  *pb.Record
+		logged  []*pb.Gap
+		foreign bool
+	}{
+		"goes on":                       {record: &pb.Record{Step: 91, Parent: floor + 4}},
+		"replaces":                      {record: &pb.Record{Step: 5, Parent: floor}},
+		"follows a logged rollback":     {record: &pb.Record{Step: 5, Parent: floor + 4}, logged: rollback},
+		"follows an unlogged rollback":  {record: &pb.Record{Step: 5, Parent: floor + 4, Gaps: rollback}},
+		"follows another log's reset":   {record: &pb.Record{Step: 5}, foreign: true},
+		"follows another log's fall":    {record: &pb.Record{Step: 5, Parent: floor - 1}, foreign: true},
+		"has run on since one of those": {record: &pb.Record{Step: 5, Parent: floor + 4}, foreign: true},
+	} {
+		claim := &pb.Ledger{
+			Epoch: 2, Nonce: 20, Epochs: []*pb.Epoch{{Number: 1}}, Floor: floor, Durable: []*pb.DurableEntry{{Id: floor}}, Gaps: c.logged,
+		}
+		c.record.Id = floor + 5
+		require.Equal(t, c.foreign, New(claim, map[uint64]*pb.Record{floor: {Id: floor, Step: 90}}).Foreign(c.record), name)
+	}
+}

@@ -54,7 +54,7 @@ func CallsBefore(round uint64) uint64 { return round >> 20 }
 // attribute gives the running run the outcome of a record that it made in an earlier epoch.
 func (c Catalog) attribute(record *pb.Record) {
 	run := c.Running()
-	if run == nil || run.Origin != record.Run || Foreign(c.Next, record) || c.Outcome(record.Seq) != nil ||
+	if run == nil || run.Origin != record.Run || c.Foreign(record) || c.Outcome(record.Seq) != nil ||
 		slices.ContainsFunc(c.Checkpoints, func(k *pb.Checkpoint) bool {
 			return !k.Saved && k.Record.Run == run.Origin && k.Record.Seq == record.Seq
 		}) {

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -291,13 +290,12 @@ func (c *Coordinator) forget(gone func(*node) bool) {
 // have returned for the catalog to be trusted.
 func (c *Coordinator) recall() {
 	// A foreign record may have the ID of one of the log's own, which must come first.
-	foreign := func(record *pb.Record) bool { return catalog.Foreign(c.cat.Next, record) }
-	c.adoptInherited(func(record *pb.Record) bool { return !foreign(record) })
+	c.adoptInherited(func(record *pb.Record) bool { return !c.cat.Foreign(record) })
 	if !c.cat.Recalled {
 		c.awaitRoster()
 	}
 	if c.cat.Recalled {
-		c.adoptInherited(foreign)
+		c.adoptInherited(func(*pb.Record) bool { return true })
 	}
 	unheard := func(n *node) bool { return n.hello.Incarnation == 0 || len(n.inherited) > 0 }
 	if !c.cat.AllHeard && c.cat.Recalled && !c.cat.ForgotUnheard && !c.cat.Stored.Unheard && !slices.ContainsFunc(c.all, unheard) {

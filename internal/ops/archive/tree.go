@@ -108,13 +108,28 @@ func (t tree) apply(dir string) error {
 		}
 	}
 	for _, e := range slices.Backward(t.Entries) {
-		if name := string(e.Path); e.Mode.Type() != fs.ModeSymlink {
-			if err := errors.Join(root.Chtimes(name, time.Time{}, time.Unix(0, e.Modified)), root.Chmod(name, e.Mode&(fs.ModePerm|fs.ModeSetgid))); err != nil {
-				return err
-			}
+		if name := string(e.Path); e.Mode.Type() == fs.ModeSymlink {
+			err = setLinkTime(root, name, e.Modified)
+		} else {
+			// A program does not get its setuid bit back, since the checkpoint may have been imported from another user.
+			err = errors.Join(root.Chtimes(name, time.Time{}, time.Unix(0, e.Modified)), root.Chmod(name, e.Mode&(fs.ModePerm|fs.ModeSetgid|fs.ModeSticky)))
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// setLinkTime sets the time of a symbolic link itself.
+func setLinkTime(root *os.Root, name string, modifiedNs int64) error {
+	parent, err := root.Open(filepath.Dir(name))
+	if err != nil {
+		return err
+	}
+	defer parent.Close()
+	times := []unix.Timespec{{Nsec: unix.UTIME_OMIT}, unix.NsecToTimespec(modifiedNs)}
+	return os.NewSyscallError("utimensat", unix.UtimesNanoAt(int(parent.Fd()), filepath.Base(name), times, unix.AT_SYMLINK_NOFOLLOW))
 }
 
 // replace syncs the directory fresh and puts it in dir's place. It returns where
