@@ -35,6 +35,7 @@ type timeline struct {
 	pauseUs    int64
 	slowdownUs int64
 	skipped    bool
+	storeOnly  bool      // partners are told to drop their copies, so those do not count
 	stranded   bool      // it was committed on copies that are lent
 	costly     bool      // a later call was skipped while it was open
 	blamed     time.Time // when its laggards were last counted for that
@@ -229,7 +230,7 @@ func (c *Coordinator) tryCommit(run *pb.Run, a *attempt) bool {
 		}
 	}
 	switch {
-	case ready >= int(run.Size):
+	case ready >= int(run.Size) && !t.storeOnly:
 		committed := c.commit(run, a, t, c.redundant)
 		if committed {
 			c.noteLate(t)
@@ -238,7 +239,7 @@ func (c *Coordinator) tryCommit(run *pb.Run, a *attempt) bool {
 	case c.needsStore(a) && c.held(a) && !c.storeBusy():
 		committed := c.commit(run, a, t, func(b *pb.Bundle) bool { return len(c.holders(b)) > 0 })
 		if committed {
-			t.stranded = !c.oneDomain()
+			t.stranded = !c.oneDomain() && !t.storeOnly
 			c.log(&pb.Entry{Op: &pb.Entry_ViaStore_{ViaStore: &pb.Entry_ViaStore{Id: c.cat.LastId, Lone: true}}})
 		}
 		return committed

@@ -39,6 +39,7 @@ type node struct {
 	keeper     bool // of commit records
 	late       uint32
 	skipped    time.Time // when a skip of its own was last counted in late
+	refused    time.Time // when it last had no room for a bundle, with none about to come free
 	tasks      []*task
 	failed     time.Time // when a task last failed here
 	granted    bool      // it may read the store
@@ -121,6 +122,9 @@ func (c *Coordinator) Report(session uint64, up *pb.Up, now time.Time) {
 func (c *Coordinator) takeReport(n *node, up *pb.Up, now time.Time) {
 	if n.up != nil {
 		c.countStoreUse(n, n.up.Report.GetUsage(), up.Report.GetUsage())
+		if up.Report.GetUsage().GetRefusals() > n.up.Report.GetUsage().GetRefusals() {
+			c.noteRefusal(n, up.Report, now)
+		}
 	}
 	before, troubled := c.stateBytes(n), n.diskTrouble()
 	n.up, n.reported = &pb.Up{Report: up.Report, Records: up.Records, Unsynced: up.Unsynced, Fence: up.Fence, Confirm: up.Confirm, Notices: up.Notices}, now

@@ -115,7 +115,7 @@ func (c *Coordinator) down(n *node, shared *sharedOrders) *pb.Down {
 		}
 	}
 	for _, h := range n.up.Report.GetHoldings() {
-		if c.garbage(h) || c.surplusAt[place{h.Bundle, n.name()}] {
+		if c.garbage(h) || c.crowdsOut(n, h) || c.surplusAt[place{h.Bundle, n.name()}] {
 			orders.Drop = append(orders.Drop, h.Bundle)
 		} else if shared.dispensable[call{h.Run, h.Seq}] {
 			orders.Dispensable = append(orders.Dispensable, h.Bundle)

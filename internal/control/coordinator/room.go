@@ -8,26 +8,53 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 )
 
-// When the nodes have no room for a new checkpoint, the leader gives up what costs least, a step for each shortage: copies of what
+// When a node turns a bundle away, the leader at once gives up its copies of a checkpoint that the store has. If a call is skipped or stands
+// still even so, that is a shortage. The leader then gives up what costs least, a step for each: copies of what
 // the store has, and then copies that no record accounts for. Unless a drain is about to free some room, it goes on to what is lost or passed
 // over, to what waits for a store that stands still, and to the second domain. The copies of pins and of the last saved go only if the store has them.
 type roomState struct {
-	short        bool            // a call has found no room, and nothing has been done about it
-	partnersFull bool            // its owners had room for it
-	easedSeq     uint64          // the newest call that was open when room was last made
-	eased        time.Time       // when that was
-	caps         int64           // the sum of the nodes' caps at that time
-	tooMany      int             // checkpoints with which the nodes have no room for one more; 0 if that is not known
-	shed         map[uint64]bool // the checkpoints whose copies were given up
-	owedLess     int             // by how many fewer than usual may wait for the store
-	cramped      bool            // checkpoints are saved through the store
+	short        bool             // a call has found no room, and nothing has been done about it
+	partnersFull bool             // it would have had room without the partners' copies
+	firstRefusal time.Time        // when a node first turned a bundle away since the last step, if one has
+	relieved     time.Time        // when copies were last given up for such a node
+	easedSeq     uint64           // the newest call that was open when room was last made
+	eased        time.Time        // when that was
+	caps         int64            // the sum of the nodes' caps at that time
+	tooMany      int              // checkpoints with which the nodes have no room for one more; 0 if that is not known
+	shed         map[uint64]bool  // the checkpoints whose copies were given up
+	owedLess     int              // by how many fewer than usual may wait for the store
+	cramped      bool             // checkpoints are saved through the store
+	crampedBy    []*pb.Checkpoint // whose copies the nodes had to keep at that time
+}
+
+// noteRefusal takes in that n had no room for a bundle, unless it has copies that are about to go anyway.
+func (c *Coordinator) noteRefusal(n *node, report *pb.Report, now time.Time) {
+	leaving := func(h *pb.Holding) bool {
+		_, stray := c.strays[h.Run]
+		return c.garbage(h) || stray && !c.stays(h)
+	}
+	if !slices.ContainsFunc(report.Holdings, leaving) {
+		n.refused, c.firstRefusal = now, earliest(c.firstRefusal, now)
+	}
+}
+
+// refusedSince reports whether n has turned a bundle away during an attempt, and since room was last made.
+func (c *Coordinator) refusedSince(n *node, a *attempt) bool {
+	return n != nil && !n.refused.Before(c.timelines[a.seq].called) && n.refused.After(c.eased) && n.refused.After(c.relieved)
 }
 
 // noteShortage takes in a skip. Unless an earlier call is still being saved, only older copies can make room.
 func (c *Coordinator) noteShortage(a *attempt, skip *pb.Skip) {
-	if a.seq > c.easedSeq && len(c.attempts) == 0 && c.firstUnsavedSeq() > a.seq && c.freesRoom(skip) {
-		c.short, c.partnersFull = true, skip.Cause == "partner"
+	// A node's own call finds no room if others' copies have come first.
+	crowded := skip.Shortage != pb.Skip_NONE && c.refusedSince(c.nodes[skip.Node], a)
+	if a.seq > c.easedSeq && len(c.attempts) == 0 && c.firstUnsavedSeq() > a.seq && (crowded || c.freesRoom(skip)) {
+		c.short, c.partnersFull = true, skip.Cause == "partner" || crowded && c.holdsOthers(c.nodes[skip.Node])
 	}
+}
+
+// holdsOthers reports whether n is a partner of some node.
+func (c *Coordinator) holdsOthers(n *node) bool {
+	return slices.ContainsFunc(c.live, func(m *node) bool { return slices.Contains(m.partners, n) })
 }
 
 // freesRoom reports whether dropping older copies would have prevented a skip.
@@ -45,36 +72,65 @@ func (c *Coordinator) noteFailedRestore(n *node) {
 	c.short = c.short || fits && c.freesRoom(&pb.Skip{Node: n.name(), Shortage: pb.Skip_MEMORY})
 }
 
-// noteStuck finds a shortage that causes no skip, because a call with KEDGE_REQUIRED waits for room.
+// noteStuck finds a shortage that causes no skip, because a call with KEDGE_REQUIRED waits for room, or only some of a node's partners are full.
 func (c *Coordinator) noteStuck() {
 	if len(c.attempts) == 0 {
 		return
 	}
 	a := c.attempts[0]
-	if wait := c.reconnectTime(); !a.required || len(a.pieces) < len(c.parts) || c.storeBusy() || c.since(c.timelines[a.seq].stirred) < wait || c.since(c.eased) < wait {
+	if wait := c.reconnectTime(); len(a.pieces) < len(c.parts) || c.storeBusy() || c.since(c.timelines[a.seq].stirred) < wait || c.since(c.eased) < wait {
 		return
 	}
-	var largest int64
-	for _, p := range c.parts {
-		largest = max(largest, p.StateBytes)
+	refused := func(n *node) bool { return c.refusedSince(n, a) }
+	lacksRoom := func(p piece) bool {
+		return (p.Bundle == nil || !c.redundant(p.Bundle)) && (refused(p.node) && p.Bundle == nil || slices.ContainsFunc(p.node.partners, refused))
 	}
-	if slices.ContainsFunc(a.pieces, func(p piece) bool { return c.lacksRoom(p, largest) }) && len(c.missingNodes()) == 0 {
-		c.short, c.partnersFull = true, c.held(a)
+	if slices.ContainsFunc(a.pieces, lacksRoom) && len(c.missingNodes()) == 0 {
+		c.short, c.partnersFull = true, c.domains > 1
 	}
 }
 
-// lacksRoom reports whether a piece is not safe yet, and its own node or too many of its partners cannot take so many bytes.
-func (c *Coordinator) lacksRoom(p piece, bytes int64) bool {
-	if p.Bundle != nil && c.redundant(p.Bundle) {
+// relieve gives up the oldest checkpoint that the store has, and that a node which has just turned a bundle away has copies of. The
+// sender is still trying, so the call need not be skipped. Calls that merely come too fast do not cost the newest checkpoint its copies.
+func (c *Coordinator) relieve(local map[uint64]bool) {
+	since := c.firstRefusal
+	c.firstRefusal = time.Time{}
+	if since.IsZero() || c.short || len(c.attempts) == 0 {
+		return
+	}
+	backlog := len(c.attempts) > 1 || c.storeBusy()
+	inTheWay := func(b *pb.Bundle) bool {
+		return slices.ContainsFunc(c.copies[b.Id], func(h held) bool { return !h.node.refused.Before(since) })
+	}
+	for _, k := range c.cat.Checkpoints {
+		id := k.Record.Id
+		if local[id] && catalog.Secure(k) && c.maySpare(k) && (!backlog || id != c.lastSave().GetId()) && slices.ContainsFunc(k.Record.Bundles, inTheWay) {
+			c.shedCopies(k, local)
+			c.relieved = c.now
+			return
+		}
+	}
+}
+
+func (c *Coordinator) maySpare(k *pb.Checkpoint) bool {
+	return k.Record.Id != c.cat.Run.GetChosen() || !c.restoring()
+}
+
+func (c *Coordinator) shedCopies(k *pb.Checkpoint, local map[uint64]bool) {
+	if len(c.shed) == 0 && catalog.Secure(k) { // once in a run, since it may go on at every checkpoint
+		c.event(&pb.Event{Kind: "keep", Id: k.Record.Id, Step: k.Record.Step,
+			Detail: "the nodes lack room, so they give up their copies of checkpoints that the store has; a restore of those reads the store"})
+	}
+	c.shed[k.Record.Id], local[k.Record.Id] = true, false
+}
+
+// crowdsOut reports whether n should drop its copy of another node's bundle, of an attempt that only the store may save.
+func (c *Coordinator) crowdsOut(n *node, h *pb.Holding) bool {
+	t := c.timelines[h.Seq]
+	if t == nil || !t.storeOnly || h.Run != c.cat.Running().GetId() || c.committedBundle(h.Bundle) != nil {
 		return false
 	}
-	full := func(n *node) bool {
-		usage := n.up.GetReport().GetUsage()
-		has := slices.ContainsFunc(c.copies[p.Bundle.GetId()], func(h held) bool { return h.node == n && h.Synced })
-		return !has && usage.GetDiskCap() > 0 && usage.DiskUsed+bytes > usage.DiskCap
-	}
-	partners := slices.DeleteFunc(slices.Clone(p.node.partners), func(n *node) bool { return full(n) || n.diskTrouble() })
-	return full(p.node) || slices.ContainsFunc(p.node.partners, full) && 1+countDomains(partners) < c.copiesWanted()
+	return !slices.ContainsFunc(n.run(h.Run).GetAttempts(), func(a *pb.AttemptReport) bool { return a.Bundle.GetId() == h.Bundle })
 }
 
 // makeRoom takes out of local the checkpoints whose copies have to go, and takes the next step after a shortage.
@@ -89,6 +145,8 @@ func (c *Coordinator) makeRoom(local map[uint64]bool) {
 			held = append(held, k)
 		}
 	}
+	c.relieve(local)
+	held = slices.DeleteFunc(held, func(k *pb.Checkpoint) bool { return !local[k.Record.Id] })
 	short := c.short
 	if c.short = false; short && len(held) > 0 {
 		c.tooMany, c.eased, c.caps = len(held), c.now, c.sumOfCaps()
@@ -97,8 +155,8 @@ func (c *Coordinator) makeRoom(local map[uint64]bool) {
 	giveUp := func(test func(*pb.Checkpoint) bool) bool {
 		before := count
 		for _, k := range held {
-			if id := k.Record.Id; count >= c.tooMany && test(k) && (id != c.cat.Run.GetChosen() || !c.restoring()) {
-				c.shed[id], local[id] = true, false
+			if count >= c.tooMany && test(k) && c.maySpare(k) {
+				c.shedCopies(k, local)
 				count--
 			}
 		}
@@ -116,8 +174,12 @@ func (c *Coordinator) makeRoom(local map[uint64]bool) {
 		c.event(&pb.Event{Kind: "lost", Detail: "the job has no room to save, so the nodes drop a checkpoint that was lost or passed over, and is not pinned"})
 	case c.kept.Waiting > 0:
 		c.owedLess = catalog.MaxOwed - c.kept.Waiting + 1
-	case len(held) == 0 && c.partnersFull && !c.cramped:
-		c.cramped, c.misplaced, c.stale, c.tooMany = true, true, true, 0
+	// With an idle store, what the nodes hold is older than the newest durable checkpoint, and only new saves will free it.
+	case (len(held) == 0 || c.cat.Drain.Id == 0 && c.storeError == "" && c.cat.NextDrain(c.whole) == nil) && c.partnersFull && !c.cramped:
+		c.cramped, c.crampedBy, c.misplaced, c.stale, c.tooMany = true, held, true, true, 0
+		for _, a := range c.attempts {
+			c.timelines[a.seq].storeOnly = true
+		}
 		c.event(&pb.Event{Kind: "keep", Detail: "the other domains have no room for a checkpoint, so this run's are saved through the store; " +
 			"give the job's domains more equal numbers of nodes, or raise the agents' --disk"})
 	default:
@@ -132,7 +194,8 @@ func (c *Coordinator) makeRoom(local map[uint64]bool) {
 // forgetShortage tries the usual way again once the nodes may have more room, since others may have filled their disks only for a while.
 func (c *Coordinator) forgetShortage() {
 	const retry = 12 * time.Hour // finding the shortage again costs a few skips
-	if (c.cramped || c.tooMany > 0 || c.owedLess > 0) && (c.since(c.eased) > retry || c.sumOfCaps() > c.caps+c.caps/8) {
+	freed := c.cramped && len(c.crampedBy) > 0 && !slices.ContainsFunc(c.crampedBy, c.anyCopy)
+	if (c.cramped || c.tooMany > 0 || c.owedLess > 0) && (freed || c.since(c.eased) > retry || c.sumOfCaps() > c.caps+c.caps/8) {
 		c.misplaced, c.stale = c.misplaced || c.cramped, true
 		c.cramped, c.tooMany, c.owedLess = false, 0, 0
 	}

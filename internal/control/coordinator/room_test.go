@@ -66,6 +66,7 @@ func TestRoomIsMadeForARequiredCallThatWaitsForIt(t *testing.T) {
 	s.obeyDrops()
 	run.Connected, run.StateBytes, s.ups[1].Report.Usage = 1, 100, &pb.Usage{DiskUsed: 950, DiskCap: 1000}
 	s.capture(run, func(a *pb.AttemptReport) { a.Required = true })
+	s.ups[1].Report.Usage.Refusals++
 	s.pass(s.c.reconnectTime() + time.Second)
 	require.Equal(t, []uint64{run.Attempts[1].Bundle.Id}, s.obeyDrops())
 }
@@ -156,4 +157,20 @@ func TestASaveThatIsWithheldGivesUpNothingOfAnEarlierAllocation(t *testing.T) {
 	s.lead(s.c.cat)
 	s.pass(time.Minute)
 	require.Equal(t, []uint64{unknown}, s.obeyDrops())
+}
+
+func TestARefusalCostsADurableCheckpointsCopiesAndNoCall(t *testing.T) {
+	s, run := threeDrained(t)
+	run.Connected = 1
+	s.obeyDrops()
+	replicate := s.capture(run)
+	s.ups[1].Report.Usage = &pb.Usage{Refusals: 1}
+	s.pass(2 * time.Second)
+	require.Equal(t, []uint64{run.Attempts[1].Bundle.Id}, s.obeyDrops())
+	s.pass(10 * time.Second)
+	require.Empty(t, s.obeyDrops(), "one refusal costs one checkpoint's copies")
+	replicate()
+	s.pass(5 * time.Second)
+	require.Empty(t, s.events("skipped"))
+	require.Len(t, s.events("saved"), 4)
 }

@@ -35,7 +35,7 @@ func (c *Coordinator) oneDomain() bool {
 // needsStore reports whether only the store can be a's second domain: there is no other, or some
 // bundle has all of its copies, but one is lent, and its node can find no peer to stand in.
 func (c *Coordinator) needsStore(a *attempt) bool {
-	return c.oneDomain() || slices.ContainsFunc(a.pieces, func(p piece) bool {
+	return c.oneDomain() || c.timelines[a.seq].storeOnly || slices.ContainsFunc(a.pieces, func(p piece) bool {
 		return p.Stranded && p.Bundle != nil && !c.redundant(p.Bundle) && c.redundantWith(p.Bundle, true)
 	})
 }

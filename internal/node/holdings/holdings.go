@@ -80,6 +80,7 @@ func (set *Set) discard(h *Holding) {
 		h.Kept.Abort()
 	}
 	if h.File != nil {
+		set.removing.Add(1)
 		set.background.Go(func() { set.remove(h.File) })
 	}
 }
@@ -88,6 +89,7 @@ func (set *Set) remove(file *tier.Stored) {
 	if err := file.Remove(); err != nil {
 		set.Log.Warn("cannot delete a bundle", "error", err)
 	}
+	set.removing.Add(-1)
 	set.Lock()
 	empty := len(set.all) == 0
 	set.Unlock()

@@ -112,6 +112,9 @@ func (in *Intake) reserve(rank uint32, shardBytes, stored int64) error {
 func (in *Intake) take(c transfer.Chunk, store func() error) error {
 	in.mu.Lock()
 	err := in.reserve(c.Ref.Rank, c.ShardBytes, c.ShardBytes)
+	if in.guest {
+		in.set.noteRefusal(err)
+	}
 	if _, again := in.hashes[c.Ref]; again {
 		err = fmt.Errorf("%v was sent twice", c.Ref)
 	}

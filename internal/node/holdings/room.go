@@ -3,6 +3,8 @@ package holdings
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
+	"time"
 
 	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/node/tier"
@@ -39,6 +41,33 @@ func (set *Set) diskFull(need int64) error {
 		return err
 	}
 	return fmt.Errorf("%w, beside %s of other jobs' copies in %s", err, units.Size(others), set.Caps.Dir)
+}
+
+// refusalRest spaces the refusals that count. Each wakes the calls that wait for room, which are then refused again.
+const refusalRest = 100 * time.Millisecond
+
+// refusals is pb.Usage.Refusals.
+type refusals struct {
+	count atomic.Uint64
+	last  atomic.Pointer[time.Time]
+}
+
+// noteRefusal tells the leader if a bundle found no room, and none is about to come free. It needs no lock.
+func (set *Set) noteRefusal(err error) {
+	r, now := &set.refusals, time.Now()
+	if !errors.Is(err, tier.ErrFull) || set.removing.Load() > 0 {
+		return
+	}
+	if last := r.last.Load(); (last == nil || now.Sub(*last) > refusalRest) && r.last.CompareAndSwap(last, &now) {
+		r.count.Add(1)
+		set.Notify()
+	}
+}
+
+// CanMakeRoom reports whether copies that the store has take the room that a shard has lacked. The caller holds the board's lock.
+func (set *Set) CanMakeRoom(full error) bool {
+	room, capped := errors.AsType[*NoRoom](full)
+	return capped && (room.Tier == "disk" || set.Disk == nil) && len(set.Orders.Dispensable) > 0
 }
 
 func MemoryAdvice(why error) string {

@@ -40,6 +40,8 @@ type Set struct {
 	delivered  atomic.Int64
 	cramped    atomic.Int32 // restores that wait for a buffer
 	silent     atomic.Bool  // a probe has hung
+	removing   atomic.Int32 // files that are dropped, and still take room
+	refusals   refusals
 
 	// The board's lock guards what follows.
 	all         map[uint64]*Holding
@@ -101,6 +103,7 @@ func (set *Set) Close() {
 // Report adds the copies, the damage and the use of the tiers. The caller holds the board's lock.
 func (set *Set) Report(report *pb.Report) {
 	report.Damage = slices.Clone(set.damage)
+	report.Usage.Refusals = set.refusals.count.Load()
 	report.Usage.MemoryUsed, report.Usage.MemoryCap = set.Pool.Usage()
 	if set.Disk != nil {
 		report.Usage.DiskUsed, report.Usage.DiskCap = set.Disk.Usage()

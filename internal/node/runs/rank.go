@@ -262,6 +262,9 @@ func (k *rank) begin(ctx context.Context, request snapshot.Request) (snapshot.Ca
 		_ = host.Await(ctx, admitted)
 	} else {
 		_ = host.AwaitFor(ctx, roomGrace, admitted)
+		if c == nil && host.held.CanMakeRoom(full) {
+			_ = host.AwaitFor(ctx, reliefGrace, admitted)
+		}
 	}
 	k.waiting = 0
 	if c != nil {

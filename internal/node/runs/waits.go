@@ -6,6 +6,8 @@ import "time"
 const (
 	// roomGrace is how long a checkpoint call waits for a buffer or a file that is being let go.
 	roomGrace = 50 * time.Millisecond
+	// reliefGrace is how much longer it waits for the leader to give up copies that the store has. Both are well within a rank's max_stall.
+	reliefGrace = 200 * time.Millisecond
 	// allocationGrace is how long it waits in all, if it needs a new buffer's pages. After that it is skipped.
 	allocationGrace = 400 * time.Millisecond
 )

@@ -1,0 +1,20 @@
+# The leader guessed at shortages, and missed five kinds
+
+Scripts: `core/late-small-rack-never-saves`, `core/third-rack-full-stops-saving`, `core/diskless-required-never-gets-room`, `core/undrained-older-stops-saving` and
+`core/pin-skipped-beside-durable-copies`. A model that tested the core under load and faults found them.
+
+**How it showed.** On racks of unequal size, with the caps that the agents ask for, a job never saved again, or lost a pin, while the nodes held copies of durable checkpoints or the store stood idle.
+
+**Cause.** The leader inferred a shortage from a skip's cause, or from disk figures if a required call stood still. That missed a full partner among others that had room, a diskless node, and a node whose own
+call came after its partners' copies. It acted only after a skip. And it turned to the store only if the nodes held nothing, though a saved checkpoint that is older than the newest durable one is never drained.
+
+**Fix.** A node counts the bundles that it turns away, its own or a partner's, while nothing is about to come free. The leader goes by that:
+
+- It at once gives up the oldest durable checkpoint of which that node has copies, while the sender is still trying. An event says so, once in a run.
+- A call that is skipped or stands still after a refusal is a shortage, whatever its flags and whichever tier is full.
+- The run turns to the store whenever no drain could free room. It goes back to two domains once the copies that were in the way are gone.
+- Partners then drop their copies of the calls that are open, so a required call that waits for that room gets it. Such a call is saved only through the store, since a copy that is being dropped must not count.
+
+**Tests.** The scripts, and `TestARefusalCostsADurableCheckpointsCopiesAndNoCall`. `TestRoomIsMadeForARequiredCallThatWaitsForIt` now has its node report the refusal.
+
+**Cost.** One field in a report. A call that finds no room beside durable copies pauses for up to 0.2 s more, within `max_stall`. Learning that the second domain has no room at all still costs a skip or two.
