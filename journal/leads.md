@@ -6,11 +6,6 @@ Models that tested Kedge or its fixes saw each of these once, or only by reading
 
 - A recorded run stood still twice while a rack lost a third of its packets. That was not diagnosed.
 
-## Launches
-
-- `sbatch` from a script under `kedge run` fails on the `SLURM_HOSTFILE` that it inherits.
-- If Slurm's controller is away for 40 s, a script with several sruns gives up.
-
 ## Not tried
 
 Heterogeneous Slurm jobs under faults, a halt that races a leader's death, resharding on a sick node, MPICH, Open MPI 5, a real sshd and real NFS.

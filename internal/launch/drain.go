@@ -31,11 +31,12 @@ func (r *runner) finish(ctx context.Context, result *Result) (err error) {
 		return errors.Join(err, unknown)
 	}
 	r.site.notes.forget(steps)
-	if len(steps) > 0 || r.notesSeen.Load() {
+	if len(steps) > 0 || r.notesSeen.Load() || result.wentBack() {
 		status, err := r.status(ctx)
 		if err != nil {
-			return fmt.Errorf("it is not known whether every pin was saved: %w", err)
+			return fmt.Errorf("it is not known whether the last checkpoint and every pin are durable: %w", err)
 		}
+		result.lastKept = slices.ContainsFunc(status.Checkpoints, func(c *pb.CheckpointInfo) bool { return c.Id == result.last.GetId() && c.State == "durable" })
 		for _, m := range status.MissedPins {
 			if !slices.Contains(result.missed, m.Step) {
 				result.missed = append(result.missed, m.Step)

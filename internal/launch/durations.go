@@ -82,8 +82,10 @@ const (
 	slurmEvery = 10 * time.Second
 	// limitEvery spaces those about the job's end, which seldom moves.
 	limitEvery = time.Minute
-	// requeueEvery spaces the tries to requeue the job, which has little time left.
-	requeueEvery = slurmEvery / 5
+	// retryEvery spaces the tries at a controller that is away, while the job can do nothing without it.
+	retryEvery = slurmEvery / 5
+	// probeTimeout lets a busy controller start a step on thousands of nodes.
+	probeTimeout = time.Minute
 	// stuckAfter is how long srun gets to exit once its step has, and the time between questions.
 	stuckAfter = slurmEvery / 2
 	// guardSilence is how long a guard hears no beat before it asks, and then between questions.

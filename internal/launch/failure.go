@@ -40,6 +40,10 @@ func (s *supervisor) blame() {
 		s.end(Result{Outcome: GaveUp, Reason: "the job may not begin: " + s.misfit()})
 	case s.refused():
 		s.end(refusal(s.run()))
+	case s.layout.scheduled && s.stop.reason == "" && s.probe.answered.IsZero():
+		s.askProbe()
+	case s.probe.failure != "":
+		s.fail(s.failed.failure+", and Slurm cannot start a step: "+s.probe.failure, false)
 	default:
 		s.fail(s.failed.failure, true)
 	}

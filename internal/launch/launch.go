@@ -94,6 +94,7 @@ type Result struct {
 	starved  bool               // it ran out of nodes
 	ousted   bool               // another supervisor has the job now
 	last     *pb.Outcome        // of the job's last checkpoint call, if that was saved
+	lastKept bool               // that checkpoint is durable, though the job was taken back from it
 	missed   []int64            // the steps of pins that were skipped
 }
 
@@ -137,7 +138,7 @@ func Run(ctx context.Context, c Config) (Result, error) {
 	if c.Requeue && result.requeue {
 		// Slurm may end this process before the caller can report anything.
 		r.emit(Event{Kind: "requeue", Text: "requeueing the Slurm job: " + result.Reason})
-		err = errors.Join(err, requeueWithin(ctx, c.NodeWait, requeueEvery))
+		err = errors.Join(err, requeueWithin(ctx, c.NodeWait, retryEvery))
 	}
 	return result, err
 }

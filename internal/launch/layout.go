@@ -28,7 +28,7 @@ type shape struct {
 	components map[string]int
 	watched    bool  // the job has one rank in each slot, its watcher
 	direct     bool  // the command is a launcher, so it has no work of its own after the ranks'
-	scheduled  bool  // a scheduler may signal the ranks and the agents, and leave this process out
+	scheduled  bool  // Slurm starts the ranks, and may signal them and not this process
 	ordered    bool  // the slots' nodes stay in the order of names
 	parts      []int // each slot's part of an srun; nil outside Slurm
 }

@@ -87,7 +87,7 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 	if r.inSlurm() && r.site.agents != nil {
 		background.Go(func() { r.giveUp(ctx, statuses) })
 	}
-	rolledBack := make(chan *exit, 1)
+	rolledBack, probed := make(chan *exit, 1), make(chan *exit, 1)
 	due := time.Now()   // when the next look should begin
 	askedSlurm := due   // whether it has requeued the job
 	var outlived uint32 // signals, by the agents
@@ -96,6 +96,7 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 		o := observation{exit: job.exit(), suspended: job.suspended(), ranksMustStay: r.site.ranksMustStay()}
 		select {
 		case o.rolledBack = <-rolledBack:
+		case o.probed = <-probed:
 		default:
 		}
 		var err error
@@ -123,7 +124,7 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 		if o.exit != nil && o.exit.failure != "" {
 			r.site.noteRemoved()
 		}
-		o.removed = r.site.removed
+		o.removed, o.witnessSignalled = r.site.removed, r.site.witness.signalled()
 		if s.launches == 0 {
 			if err := r.site.checkFree(o.status); err != nil {
 				return Result{}, err
@@ -153,6 +154,9 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 		}
 		if d.rollback != nil {
 			background.Go(func() { rolledBack <- r.carryOut(ctx, d.rollback) })
+		}
+		if d.probe != nil {
+			background.Go(func() { probed <- r.site.tryStep(ctx, d.probe) })
 		}
 		for _, c := range d.commands {
 			// HALT is repeated until the status shows it, and STAGE only saves time.

@@ -33,6 +33,7 @@ type site struct {
 	allocation string         // of the agents that it started, or would have
 	alone      bool           // the job and its one agent are on this machine
 	removed    []string       // of the nodes that it began with, those that Slurm has taken out of the job
+	witness    *witness       // of the last launch, in Slurm, if agents is nil
 	unguard    func()
 	emit       func(Event)
 	input      *input
@@ -96,6 +97,7 @@ func (s *site) needsOrder() bool {
 
 func (s *site) close() {
 	s.unguard()
+	s.witness.dismiss()
 	s.input.close()
 	s.agents.stop()
 	s.orphans.close()

@@ -36,6 +36,9 @@ func (s *site) launch(p plan) (*job, error) {
 		env = append(env, fmt.Sprint("KEDGE_RENEW_OUTPUTS=", 1+rand.Int32N(math.MaxInt32)), s.scriptFiles())
 	}
 	env = append(env, fmt.Sprint(fenceVariable, "=", s.nextFence()))
+	if err := s.startWitness(p.nodes[0].Host); err != nil {
+		return nil, fmt.Errorf("start a step: %w", err)
+	}
 	if s.Simulate != nil {
 		return s.simulate(p), nil
 	} else if s.watching() {
@@ -211,10 +214,7 @@ func (s *site) placeLocally(p plan, env []string) ([]string, error) {
 
 // placeOnHosts writes a file with each rank's host, and points the launcher at it.
 func (s *site) placeOnHosts(p plan, args, env []string) (_, _ []string, err error) {
-	var hosts []string
-	for _, node := range p.byRank() {
-		hosts = append(hosts, node.Host)
-	}
+	hosts := hostsOf(p.byRank())
 	hostfile, err := writeHosts(s.scratch, hostfileName, hosts)
 	if err != nil {
 		return nil, nil, err
@@ -242,7 +242,7 @@ func (s *site) placeOnHosts(p plan, args, env []string) (_, _ []string, err erro
 		args, err = placeSrun(s.parts, hosts, len(s.job), s.scratch)
 	case s.inSlurm():
 		var path string
-		path, err = s.interceptSrun()
+		path, err = s.interceptSlurm(stepEnv(s.launcher, hostfile))
 		env = append(env, path)
 	}
 	return args, env, err

@@ -2,7 +2,6 @@ package launch
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -10,21 +9,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
-
-	"github.com/kballard/go-shellquote"
 )
-
-// interceptSrun returns a PATH on which a script's srun goes through Step.
-func (s *site) interceptSrun() (string, error) {
-	srun, err := exec.LookPath("srun")
-	if err != nil {
-		return "", err
-	}
-	bin := filepath.Join(s.scratch, "bin")
-	text := "#!/bin/sh\nexec " + shellquote.Join(s.Kedge, "step", s.scratch, srun) + " \"$@\"\n"
-	err = errors.Join(os.MkdirAll(bin, 0o700), os.WriteFile(filepath.Join(bin, "srun"), []byte(text), 0o700))
-	return "PATH=" + bin + ":" + os.Getenv("PATH"), err
-}
 
 // Step becomes the srun of a job's script, on the nodes of the launch that has its files in scratch.
 func Step(scratch, srun string, args []string) error {

@@ -34,6 +34,10 @@ type observation struct {
 	removed []string
 	// rolledBack is set once, when a rollback has ended. status is newer than that.
 	rolledBack *exit
+	// probed is set once, when a probe has ended.
+	probed *exit
+	// witnessSignalled says that a signal has ended the last launch's witness.
+	witnessSignalled bool
 }
 
 // exit is how a job's processes ended. failure is empty if all succeeded.
@@ -48,6 +52,7 @@ type decision struct {
 	events   []Event
 	commands []*pb.Command // sent once each, with no regard to the answer
 	rollback *pb.Command   // its outcome comes in an observation
+	probe    []*pb.Hello   // nodes for an empty step, whose outcome does too
 	kill     bool
 	err      error
 	result   *Result
@@ -106,6 +111,7 @@ type supervisor struct {
 	clean             bool       // the job exited by itself, with success
 	strays            bool       // ranks may have outlived their launch, and no later one is known to have restored
 	signalled         stepSignals
+	probe             probe
 	forgone           forgone
 	waitingFor        string // as last reported
 	ownRun            string // the last of this launch that the leader has shown
@@ -135,6 +141,7 @@ func (s *supervisor) decide(o observation) decision {
 	s.headway.update(o.now, o.status)
 	s.ownRun = cmp.Or(s.run().GetId(), s.ownRun)
 	s.hearSignals()
+	s.hearProbe()
 	s.narrate()
 	s.forgo()
 	if reason := s.stop.update(o, s.run(), s.pulse.longest); reason != "" {
@@ -199,7 +206,7 @@ func (s *supervisor) supervise() {
 	case s.clean:
 		s.end(Result{Outcome: Finished, Reason: "the job finished"})
 	case s.exit != nil:
-		s.failed = *s.exit
+		s.failed, s.probe = *s.exit, probe{pending: s.probe.pending}
 		s.enter(blaming)
 	case s.stop.reason != "":
 		s.halt(run)
@@ -303,6 +310,10 @@ func (s *supervisor) fill() string {
 	}
 	if down := s.layout.down(s.status); len(down) > 0 {
 		return list(down) + " to return, as no spare is left"
+	}
+	if s.probe.failure != "" {
+		s.askProbe()
+		return "Slurm to start a step"
 	}
 	return ""
 }

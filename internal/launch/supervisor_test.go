@@ -35,6 +35,9 @@ type world struct {
 
 	rollbacks  []int64 // the steps gone back to
 	rolledBack *exit
+
+	noSteps string // why Slurm can start none
+	probed  *exit
 }
 
 var start = time.Unix(1e9, 0)
@@ -59,8 +62,8 @@ func (w *world) step(e *exit) {
 	if e != nil {
 		w.leave()
 	}
-	o := observation{now: w.clock, exit: e, signals: w.sent, rolledBack: w.rolledBack}
-	w.rolledBack = nil
+	o := observation{now: w.clock, exit: e, signals: w.sent, rolledBack: w.rolledBack, probed: w.probed}
+	w.rolledBack, w.probed = nil, nil
 	if !w.silent {
 		o.status = proto.CloneOf(w.state)
 	}
@@ -86,6 +89,9 @@ func (w *world) step(e *exit) {
 		step := all[d.rollback.Id-1].Step
 		w.state.Checkpoints = append(all, &pb.CheckpointInfo{Id: uint64(len(all) + 1), Step: step, State: "saved"})
 		w.rollbacks, w.rolledBack = append(w.rollbacks, step), &exit{}
+	}
+	if d.probe != nil {
+		w.probed = &exit{failure: w.noSteps}
 	}
 	if d.kill {
 		w.kills++

@@ -223,3 +223,12 @@ func TestAHaltThatIsHeardOfAfterTheExitIsAStop(t *testing.T) {
 	w.pass(time.Second)
 	w.wantEnd(Stopped, "kedge halt")
 }
+
+func TestAFinishNeedsItsLastCheckpointDurableAfterARollback(t *testing.T) {
+	r := Result{last: &pb.Outcome{Id: 2, Step: 200}, Durable: &pb.CheckpointInfo{Id: 3, Step: 200, Parent: 2}}
+	require.NoError(t, r.shortfall(), "a rollback to the last checkpoint itself")
+	r.Durable.Parent = 1
+	require.ErrorContains(t, r.shortfall(), "taken back")
+	r.lastKept = true
+	require.NoError(t, r.shortfall())
+}

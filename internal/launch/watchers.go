@@ -159,10 +159,7 @@ func (s *site) watcherCommand(nodes []*pb.Hello, env []string) (*exec.Cmd, func(
 	if !s.inSlurm() {
 		return s.onNode(nodes[0], env, []string{s.Kedge, "watcher", s.watcherName(nodes[0])})
 	}
-	var hosts []string
-	for _, node := range nodes {
-		hosts = append(hosts, node.Host)
-	}
+	hosts := hostsOf(nodes)
 	cmd := s.ownSrun(context.Background(), "kedge-watcher", hosts, "--kill-on-bad-exit=1", "--nodelist="+strings.Join(hosts, ","),
 		"sh", "-c", `exec "$0" watcher "$SLURMD_NODENAME"`, s.Kedge)
 	return cmd, cmd.Start, nil

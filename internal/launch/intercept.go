@@ -1,0 +1,48 @@
+package launch
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+
+	"github.com/kballard/go-shellquote"
+)
+
+// interceptSlurm returns a PATH on which a script's srun goes through Step. Its sbatch
+// there leaves out that PATH and stepEnv, which would place the new job's steps on this one's nodes.
+func (s *site) interceptSlurm(stepEnv []string) (string, error) {
+	srun, err := exec.LookPath("srun")
+	if err != nil {
+		return "", err
+	}
+	bin := filepath.Join(s.scratch, "bin")
+	write := func(name, text string) error {
+		return os.WriteFile(filepath.Join(bin, name), []byte("#!/bin/sh\n"+text+" \"$@\"\n"), 0o700)
+	}
+	sbatch := "bin=" + shellquote.Join(bin) + "\n" + leavePath + undoScript(stepEnv) + "exec sbatch"
+	err = errors.Join(os.MkdirAll(bin, 0o700), write("srun", "exec "+shellquote.Join(s.Kedge, "step", s.scratch, srun)), write("sbatch", sbatch))
+	return "PATH=" + bin + ":" + os.Getenv("PATH"), err
+}
+
+// leavePath takes every mention of the directory $bin out of PATH.
+const leavePath = `list=:$PATH:
+while [ "${list#*:"$bin":}" != "$list" ]; do list=${list%%:"$bin":*}:${list#*:"$bin":}; done
+list=${list#:}; PATH=${list%:}
+`
+
+// undoScript returns shell commands that put each of env back as this process has it, unless it has been changed since.
+func undoScript(env []string) string {
+	var script strings.Builder
+	for _, v := range env {
+		name, value, _ := strings.Cut(v, "=")
+		undo := "unset " + name
+		if before, set := os.LookupEnv(name); set {
+			undo = name + "=" + shellquote.Join(before)
+		}
+		fmt.Fprintf(&script, "[ \"$%s\" != %s ] || %s\n", name, shellquote.Join(value), undo)
+	}
+	return script.String()
+}
