@@ -3,6 +3,7 @@ package archive
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/base/errcode"
@@ -95,13 +97,18 @@ func (t tree) apply(dir string) error {
 		return err
 	}
 	defer root.Close()
+	// The files have the last word, since an export may have been edited.
+	t.Entries = slices.DeleteFunc(slices.Clone(t.Entries), func(e entry) bool {
+		_, err := root.Lstat(string(e.Path))
+		return e.Mode.IsRegular() && errors.Is(err, fs.ErrNotExist)
+	})
 	for _, e := range t.Entries {
 		if e.Mode.IsDir() {
 			err = root.MkdirAll(string(e.Path), 0o700)
 		} else if !e.Mode.IsRegular() {
 			err = root.Symlink(string(e.Target), string(e.Path))
 		} else if e.SameAs != nil {
-			err = errors.Join(root.Remove(string(e.Path)), root.Link(string(e.SameAs), string(e.Path)))
+			err = linkIfAlike(root, string(e.SameAs), string(e.Path))
 		}
 		if err != nil {
 			return err
@@ -119,6 +126,29 @@ func (t tree) apply(dir string) error {
 		}
 	}
 	return nil
+}
+
+// linkIfAlike makes name a hard link to first, unless that would change its bytes.
+func linkIfAlike(root *os.Root, first, name string) error {
+	var sums [2]xxh3.Uint128
+	for i, path := range []string{first, name} {
+		f, err := root.Open(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		sum := xxh3.New()
+		_, err = io.Copy(sum, f)
+		if err = errors.Join(err, f.Close()); err != nil {
+			return err
+		}
+		sums[i] = sum.Sum128()
+	}
+	if sums[0] != sums[1] {
+		return nil
+	}
+	return errors.Join(root.Remove(name), root.Link(first, name))
 }
 
 // setLinkTime sets the time of a symbolic link itself.
