@@ -21,6 +21,8 @@ static struct {
   struct dataset offered, newest;
   enum condition condition; /* of offered */
   bool vouched;             /* the program has said which checkpoint it reads, with SCR_Current */
+  bool outdated;            /* a checkpoint has been taken since offered */
+  bool again;               /* it is offered to a run that has already continued the job's work, and so need not take it */
   bool disturbed;           /* an output has been written since offered was inspected */
   bool doubtful;            /* see restart_is_doubtful */
   int64_t left_id;          /* the checkpoint that the job has gone back from, until another proves usable */
@@ -37,7 +39,9 @@ void restart_note_newest(const struct dataset *d) {
   restart.newest = *d;
   restart.newest.keys = restart.newest.files = (struct strings){0};
   restart.newest.paths = (struct list){0};
-  if (d != &restart.offered && d->placed) restart.doubtful = false;
+  if (d == &restart.offered) return;
+  restart.outdated = true;
+  if (d->placed) restart.doubtful = false;
 }
 
 const struct dataset *restart_newest(void) { return &restart.newest; }
@@ -73,6 +77,7 @@ static bool inspect_offered(void) {
 
 static bool load_newest(void) {
   opened_forget();
+  restart.outdated = restart.again = restart.vouched = false;
   int code = dataset_restore(&restart.offered);
   if (code < 0) return fail();
   restart.number = restart.offered.number;
@@ -103,6 +108,7 @@ static bool offer_own_paths(const char *name) {
   restart.offered.where = IN_PLACE;
   restart.condition = INTACT;
   restart.left_id = 0;
+  restart.outdated = false;
   restart.phase = OFFERED;
   return true;
 }
@@ -151,8 +157,17 @@ static bool load_usable(void) {
   return restart.phase != FAILED && (restart.phase != OFFERED || !publish || publish_offered() || fail());
 }
 
+/* SCR offers the newest checkpoint whenever it is asked. A program may read it in several phases, or go back to it. */
+static void offer_again(void) {
+  bool only_at_own_paths = *restart.offered.name && !restart.offered.id && !restart.outdated;
+  if (only_at_own_paths) restart.phase = OFFERED;
+  else load_newest();
+  restart.again = restart.phase == OFFERED;
+}
+
 bool restart_offer(const struct dataset **offered) {
   restart.asked = true;
+  if (restart.phase == OVER) offer_again();
   bool ok = load_usable();
   *offered = restart.phase == OFFERED ? &restart.offered : NULL;
   return ok;
@@ -166,6 +181,7 @@ bool restart_complete(bool valid, const char *missed, bool may_share) {
     writers_forget();
     return true;
   }
+  restart.again = false;
   if (d->where == IN_KEDGE && (may_share || on_any_rank(*missed && dataset_could_route(d, missed))) && publish_offered())
     return dropin_tell(
         "a rank may have looked for a file that it did not write, so %s is now at its own paths and is offered again. "
@@ -190,7 +206,7 @@ bool restart_from(const char *name) {
  * lets it push that out. A setting or a weaker sign lets it save, and the checkpoint is kept. */
 static bool may_go_on(void) {
   const struct dataset *d = &restart.offered;
-  if (restart.vouched) return true;
+  if (restart.vouched || restart.again) return true;
   if (!d->id) return restart.doubtful = true; /* SCR_CURRENT names files that Kedge does not know */
   bool opens_by_itself = restart.publish || restart.asked || !d->asked;
   enum reading reading = restart.condition != ABSENT && opens_by_itself ? opened_verdict() : NOT_READ;

@@ -1,6 +1,7 @@
 package compat_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -29,6 +30,17 @@ func TestSCR(t *testing.T) {
 			j := newJob(t, program, env...)
 			j.run("share_a_file")
 			j.run("restart_from_a_shared_file")
+		})
+	}
+
+	for _, env := range []string{"SCR_FLUSH=0", "SCR_CACHE_BYPASS=0", "SCR_CACHE_BYPASS=1", "SCR_KEDGE_WAIT=0", "SCR_GLOBAL_RESTART=1", "SCR_CURRENT=old"} {
+		t.Run("restarts within a run with "+env, func(t *testing.T) {
+			t.Parallel()
+			j := newJob(t, program, env)
+			for rank := range ranks {
+				j.write(fmt.Sprint("old/sub dir/rank", rank), fmt.Sprint(5+rank))
+			}
+			j.run("restart_within_a_run")
 		})
 	}
 

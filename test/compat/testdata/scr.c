@@ -64,7 +64,7 @@ static void restart_from_day_three(void) {
   OK(SCR_Route_file(strrchr(file_of("", rank), '/') + 1, path));
   EXPECT(read_number(path) == 30 + rank);
   OK(SCR_Complete_restart(1));
-  EXPECT(!have_restart());
+  EXPECT(have_restart() && !strcmp(found, "day 3: é"));
 }
 
 static void ask_for_an_unknown_one(void) {
@@ -86,6 +86,32 @@ static void read_a_neighbours_file(void) {
   EXPECT(!at_own_path("last", 60));
   OK(SCR_Finalize());
   EXPECT(at_own_path("last", 60));
+}
+
+static int read_offered(void) {
+  OK(SCR_Start_restart(found));
+  OK(SCR_Route_file(file_of(found, rank), path));
+  int number = read_number(path) - rank;
+  OK(SCR_Complete_restart(1));
+  return number;
+}
+
+/* It begins with whatever is offered, which holds 5. */
+static void restart_within_a_run(void) {
+  OK(SCR_Init());
+  for (int phase = 0; phase < 2 && have_restart(); phase++) EXPECT(read_offered() == 5);
+  for (int number = 10; number <= 30; number += 10) {
+    char name[16];
+    snprintf(name, sizeof name, "step%d", number);
+    OK(write_dataset(name, SCR_FLAG_CHECKPOINT, number, true));
+    OK(write_dataset("plot", SCR_FLAG_OUTPUT, 0, true));
+    FAILS(write_dataset("invalid", SCR_FLAG_CHECKPOINT, 0, false));
+    EXPECT(have_restart() && !strcmp(found, name));
+    if (number != 20) EXPECT(read_offered() == number); /* to ask obliges it to nothing */
+  }
+  OK(SCR_Start_restart(NULL));
+  FAILS(SCR_Complete_restart(0));
+  FAILS(write_dataset("afresh", SCR_FLAG_CHECKPOINT, 0, true));
 }
 
 static int write_shared(const char *dataset) {
@@ -193,6 +219,7 @@ int main(int argc, char **argv) {
                                         SCENARIO(restart_from_day_three),
                                         SCENARIO(ask_for_an_unknown_one),
                                         SCENARIO(read_a_neighbours_file),
+                                        SCENARIO(restart_within_a_run),
                                         SCENARIO(share_a_file),
                                         SCENARIO(restart_from_a_shared_file),
                                         SCENARIO(configure),
