@@ -139,6 +139,8 @@ static bool remove_old_link(void) {
   return writer_unlink(directory, flush.link);
 }
 
+static bool name_partial(void) { return print_path(flush.partial, "%s" PARTIAL "%u", flush.writer.path, own_id); }
+
 bool persistent_flush(const char *name, int version, uint64_t token, const char *routed, const char *original, bool has_regions) {
   char path[PATH_MAX];
   if (!*directory) return true;
@@ -148,8 +150,8 @@ bool persistent_flush(const char *name, int version, uint64_t token, const char 
   if (difftime(time(NULL), last_flush) < interval_s) return true;
   last_flush = time(NULL);
   flush.process = getpid();
-  if (!absolute(original, path) || !dropin_make_parents(path) || !canonical(path, flush.writer.path) ||
-      !print_path(flush.partial, "%s" PARTIAL "%u", flush.writer.path, own_id))
+  if (!absolute(original, path) || !dropin_make_parents(path) || !canonical(path, flush.writer.path) || !name_partial() ||
+      !writer_announce(directory, own_id, &flush.writer))
     return false;
   if ((flush.source = open(routed, O_RDONLY | O_CLOEXEC)) < 0) return dropin_fail("%s was routed, but cannot be read: %m", original);
   flush.moved = false, flush.has_regions = has_regions;
@@ -169,8 +171,33 @@ bool persistent_settle(bool saved) {
   pthread_join(flush.thread, NULL);
   bool ok = flush.ok && (!saved || (flush.moved ? note_flush(SAVED) : move_to_original(SAVED)));
   unlink(flush.partial);
+  if (ok && saved) writer_retire(directory, own_id, &flush.writer);
   if (!saved && flush.moved) writer_unlink(directory, flush.link); /* so that nothing restarts from it */
   return ok;
+}
+
+static bool place_held(void) {
+  char held[PATH_MAX];
+  if (!dropin_ok(kedge_read_path(dropin.kedge, file_entry(flush.writer.name).name, held, sizeof held)) ||
+      !persistent_path(flush.writer.name, flush.writer.version, flush.link) || !name_partial() || !dropin_make_parents(flush.partial))
+    return false;
+  if ((flush.source = open(held, O_RDONLY | O_CLOEXEC)) < 0) return dropin_fail("open %s: %m", held);
+  bool ok = write_partial() && remove_old_link() && move_to_original(SAVED);
+  close(flush.source);
+  unlink(flush.partial);
+  return ok;
+}
+
+bool persistent_resume(const char *name, int version, uint64_t token) {
+  flush.writer = (struct writer){.token = token, .version = version};
+  strcpy(flush.writer.name, name);
+  if (!*directory || !writer_is_due(directory, own_id, &flush.writer)) return true;
+  struct writer last = writer_of(directory, flush.writer.path);
+  bool placed = last.state >= PLACED && last.token == token;
+  if (placed) flush.writer = last;
+  if (!(placed ? note_flush(SAVED) : place_held())) return false;
+  writer_retire(directory, own_id, &flush.writer);
+  return true;
 }
 
 /* The real library's backend finishes the copy of a program that exits without finalizing. */

@@ -16,6 +16,8 @@ bool persistent_open(unsigned id);
 bool persistent_flush(const char *name, int version, uint64_t token, const char *routed, const char *original, bool has_regions);
 /* Waits for the copy. It replaces a file only if the checkpoint was saved. */
 bool persistent_settle(bool saved);
+/* After a restore, and with no copy under way: places the version's file, if a crash kept that from being done. */
+bool persistent_resume(const char *name, int version, uint64_t token);
 bool persistent_is_busy(void);
 /* Whether a user has changed the file of the checkpoint with this token, of which held is Kedge's copy. If so, path is
  * where it is. Any change is reported. asked is the program's name for the file, or NULL. */

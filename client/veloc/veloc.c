@@ -384,6 +384,7 @@ static bool begin_restart(const char *name, int version, bool in_place) {
     begin(RESTARTING, name, version);
     ok = dropin_everywhere(state.origin == KEDGE ? restore_regions(&saved, in_place) : persistent_read(name, version, &state.copies));
     if (!ok) VELOC_Restart_end(false);
+    state.flush_failed |= ok && state.origin == KEDGE && !persistent_resume(name, version, saved_token());
   }
   entries_clear(&saved);
   return ok;

@@ -114,4 +114,32 @@ struct writer writer_behind(const char *directory, const char *link) {
   return w;
 }
 
+static bool due_path(const char *directory, unsigned id, const char *name, char path[PATH_MAX]) {
+  return print_path(path, "%s/" NOTES "/%s-%u.due", directory, name, id);
+}
+
+bool writer_announce(const char *directory, unsigned id, const struct writer *w) {
+  char home[PATH_MAX], way[PATH_MAX], path[PATH_MAX], text[PATH_MAX + 64];
+  if (!make_home(directory, home) || !way_to(w->path, home, way) || !due_path(directory, id, w->name, path)) return false;
+  return dropin_write_file(path, id, text, (size_t)snprintf(text, sizeof text, "%" PRIx64 " %" PRIx64 "\n%s", w->token, hash_of(home), way));
+}
+
+bool writer_is_due(const char *directory, unsigned id, struct writer *w) {
+  char home[PATH_MAX], way[PATH_MAX], path[PATH_MAX];
+  uint64_t token, was;
+  FILE *file = realpath(directory, home) && due_path(directory, id, w->name, path) ? fopen(path, "re") : NULL;
+  if (!file) return false;
+  bool due = fscanf(file, "%" SCNx64 " %" SCNx64 "%*c", &token, &was) == 2 && token == w->token;
+  way[fread(way, 1, sizeof way - 1, file)] = 0;
+  fclose(file);
+  if (!due || !follow(home, way, w->path)) return false;
+  /* If the directory has moved without the file, the way leads nowhere. */
+  return was == hash_of(home) || (print_path(path, "%.*s.", (int)(basename(w->path) - w->path), w->path) && access(path, F_OK) == 0);
+}
+
+void writer_retire(const char *directory, unsigned id, const struct writer *w) {
+  char path[PATH_MAX];
+  if (due_path(directory, id, w->name, path)) unlink(path);
+}
+
 bool writer_has_stamp(const struct writer *w, const struct stat *info) { return has_stamp(w->bytes, w->mtime_ns, info); }

@@ -3,7 +3,9 @@
  * "STATE TOKEN VERSION BYTES MTIME_NS NAME", a newline, and the real path that the directory had.
  *
  * A note is named after the way from the directory to the file, so that it is still right in a copy of both. The links
- * in PERSISTENT are absolute, as the real library's are, so each has a twin in .kedge-writers that holds that way. */
+ * in PERSISTENT are absolute, as the real library's are, so each has a twin in .kedge-writers that holds that way.
+ *
+ * From before a checkpoint until its file is placed, NAME-ID.due there has the token, a hash of the directory's real path, a newline, and the way. */
 #ifndef VELOC_WRITER_H
 #define VELOC_WRITER_H
 
@@ -39,6 +41,11 @@ bool writer_unlink(const char *directory, const char *link);
 struct writer writer_of(const char *directory, const char *path);
 /* The same for a link's file. In a copy of the job's directory that is the copy's file, though the link leads to the first job's. */
 struct writer writer_behind(const char *directory, const char *link);
+/* Says durably that a process is to place a writer's file, or that it has done so. */
+bool writer_announce(const char *directory, unsigned id, const struct writer *writer);
+void writer_retire(const char *directory, unsigned id, const struct writer *writer);
+/* Whether the file of a writer's name and token is still to be placed. If so, it sets the path. */
+bool writer_is_due(const char *directory, unsigned id, struct writer *writer);
 bool writer_has_stamp(const struct writer *writer, const struct stat *info);
 
 #pragma GCC visibility pop
