@@ -31,7 +31,10 @@ func (w *watcher) fetch() (r report, err error) {
 	} else if err = cmp.Or(err, w.awaitLeavers()); err != nil {
 		return r, err
 	}
-	if err := w.checkNames(w.saved); err != nil {
+	entries, err := w.k.SavedEntries()
+	if err != nil {
+		return r, err
+	} else if err := cmp.Or(w.checkNames(w.saved), w.saved.fit(entries)); err != nil {
 		return r, err
 	}
 	r.Saved = w.saved
