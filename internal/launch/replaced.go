@@ -12,19 +12,29 @@ import (
 // errReplaced ends a supervisor that was frozen or cut off while the job went on without it.
 var errReplaced = errcode.New(errcode.Replaced, "the job has gone on in another allocation, and this `kedge run` leaves it alone")
 
-// status asks the leader, which the store may lead to in any allocation. Once this one has led, another
-// can only be its successor. Whatever this process then did would be done to that job, so it ends.
+// status asks the leader, which the store may lead to in any allocation. Whatever
+// this process did under a successor's would be done to that job, so it ends.
 func (r *runner) status(ctx context.Context) (*pb.Status, error) {
 	status, err := r.poller.status(ctx)
-	switch leader := leaderOf(status); {
-	case leader.GetIncarnation() == 0 || r.site.allocation == "":
-	case leader.Allocation == r.site.allocation:
-		r.hasLed = true
-	case r.hasLed:
+	if r.tenure.endedBy(status, r.site.allocation) {
 		r.withdraw()
 		return nil, errReplaced
 	}
 	return status, err
+}
+
+// tenure is the last epoch that a supervisor has seen its own allocation lead, or 0.
+type tenure uint64
+
+// endedBy notes a status, and reports whether it comes from another allocation that has taken over since.
+func (t *tenure) endedBy(status *pb.Status, own string) bool {
+	leader := leaderOf(status)
+	if leader.GetIncarnation() == 0 || own == "" {
+		return false
+	} else if leader.Allocation == own {
+		*t = max(*t, tenure(status.Epoch))
+	}
+	return *t > 0 && tenure(status.Epoch) > *t
 }
 
 // endIfRequeued is for when no leader can tell. Any step that this process started would land in the job's next allocation.

@@ -33,7 +33,7 @@ type runner struct {
 	wake   chan struct{} // a signal came, or news from the leader
 
 	abort  context.CancelCauseFunc // ends the job with no drain
-	hasLed bool                    // a leader of this allocation has answered
+	tenure tenure
 
 	notesSeen atomic.Bool // a launch has found notes of pins
 

@@ -6,13 +6,13 @@ Script: `test/bugs/review/returned-first-node-ends-job.sh`. A model that tested 
 
 **Cause.** The supervisor followed the store to any leader, and compared that leader's allocation with its own only before the first launch.
 
-**Fix.** Every status passes one check. Once a leader of its own allocation has answered, one of another ends `kedge run` with 70. It then drains nothing, posts nothing and requeues nothing.
+**Fix.** Every status passes one check. Once a leader of its own allocation has answered, one of another and in a later epoch ends `kedge run` with 70. It then drains nothing, posts nothing and requeues nothing.
 After a freeze, or while no leader answers, it also asks Slurm whether the job has been requeued.
 
 A first version passed the script, but its log showed the new allocation losing its ranks and agents. Slurm numbers a requeued job's steps from 0 again, and each old srun cancelled its namesake as it was ended.
 So the old `kedge run` now kills all of its processes at once.
 
-**Test.** The script.
+**Tests.** The script, and `TestOnlyALaterAllocationEndsASupervisor`.
 
 **Cost.** One `squeue` every 10 s while no leader answers.
 
