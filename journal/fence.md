@@ -58,6 +58,7 @@ A launch never writes over a later one's claim. Three things are added to that:
 - A lost node leaves a file of 22 bytes in each writable directory above the outputs, which may include the user's home. A first output on another file system waits another 5 s.
 - It has a timer for each thread and 16 more, which count against `ulimit -i`. If there are too few, the protect call fails and says so. Threads that start later and get none share the 16.
 - While that file system hangs or fails, a rank is held if the leader does not answer either, or cannot: before the first restore, and after `kedge_close`.
+- A rank that makes calls all the time was timed through faults of 20 s: its outputs' file system hung, alone, with the store on it, or with the leader frozen too; that file system and the store gave errors; only the leader was frozen. In eight runs, no call took over 0.52 s.
 - After a pause of more than 3 s, a `sleep` or `poll` may return early.
 
 ## What it does not reach

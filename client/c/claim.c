@@ -132,17 +132,18 @@ static bool write_claim(const char *path, bool confirmed) {
   return errno = error, written;
 }
 
-/* A node or a container may mount the file system from further down, so the directories on the way get the claim too. */
+/* A node or a container may mount the file system from further down, so the directories on the way get the claim too.
+ * The highest that takes it answers for the rest. */
 static bool claim_way(const struct items *way, bool common, int64_t earlier, struct items *unconfirmed) {
-  struct claim claim;
-  const char *highest = way->at[way->count - 1].name;
-  if (!read_claim(highest, common, &claim, &(int64_t){0})) return false;
-  if (claim.launch == kdg_launch_number() && claim.confirmed) return true;
-  /* If it is a later launch's, this rank's lease ends during the wait. */
-  if (claim.launch >= kdg_launch_number() && (claim.launch != earlier || earlier == kdg_launch_number())) return kdg_add(unconfirmed, highest);
-  for (const struct item *file = way->at; file < way->at + way->count; file++) {
-    bool written = write_claim(file->name, false);
-    if (written ? !kdg_add(unconfirmed, file->name) : !is_out_of_reach()) return false;
+  int64_t own = kdg_launch_number();
+  for (size_t i = way->count; i--;) {
+    const char *file = way->at[i].name;
+    struct claim claim;
+    if (!read_claim(file, common, &claim, &(int64_t){0})) return false;
+    if (claim.launch == own && claim.confirmed) return true;
+    /* If it is a later launch's, this rank's lease ends during the wait. */
+    if (claim.launch == own || (claim.launch > own && claim.launch != earlier)) return kdg_add(unconfirmed, file);
+    if (write_claim(file, false) ? !kdg_add(unconfirmed, file) : !is_out_of_reach()) return false;
   }
   return true;
 }

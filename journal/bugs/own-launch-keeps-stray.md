@@ -8,3 +8,9 @@ Script: `test/bugs/review/own-launch-keeps-stray.sh`. A model that tested the cl
 
 **Why it is open.** A fix was built: the leader told a restore that another run's ranks might be alive, and the restore then made the copies. That [lost a script's lines](own-launch-cuts-script-off.md), which 0.3.0 keeps, so it was undone.
 A [lease](../fence.md) holds a replaced process for good, which is right only where a launcher then ends it. By hand, that process may be a notebook, or the driver of the next run.
+
+[One place for the claim](../fence.md#where-the-claim-lies) does not reach it. That settles where a rank looks, and three things are still missing by hand. None of these was built:
+
+- Nothing says that old ranks may be left. The leader knows that only within one allocation, and to claim always would cost each run 5 s.
+- Nothing ends a held rank. It could instead lose its descriptors for the outputs and go on, which would pass the script, but not stop one that opens them by name.
+- Every program with outputs would get the timers and the holds, which 0.3.0 does not have, even on one machine.
