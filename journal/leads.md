@@ -4,6 +4,9 @@ Models that tested Kedge or its fixes saw each of these once, or only by reading
 
 ## The leader and the nodes
 
+- A backup that is copied over its store may not bring back a pin whose checkpoint is still listed, or that shares a directory.
+- `kedge clean` reads back only those checkpoints that live nodes hold.
+- With a `kedge://` store, the notes of unheard pins may outlive a reset.
 - A recorded run stood still twice while a rack lost a third of its packets. That was not diagnosed.
 
 ## Not tried
