@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"github.com/zeebo/xxh3"
@@ -77,7 +78,10 @@ func (r *runner) reportEarlierPins(ctx context.Context) {
 		return
 	}
 	r.notesSeen.Store(true)
-	if rpc.Sleep(ctx, settleWait); r.reportPins(ctx, steps) == nil {
+	rpc.Sleep(ctx, settleWait)
+	left, err := r.site.notes.steps() // `kedge unpin` may have deleted some meanwhile
+	steps = slices.DeleteFunc(steps, func(step int64) bool { return !slices.Contains(left, step) })
+	if err == nil && r.reportPins(ctx, steps) == nil {
 		r.site.notes.forget(steps)
 	}
 }
