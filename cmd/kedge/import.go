@@ -54,7 +54,7 @@ process takes an equal share of the ranks to its own node's agent.`,
 	f.StringVar(&o.Job, "job", "", `the job's name (default: the export's, KEDGE_JOB or "job")`)
 	f.BoolVar(&o.Pin, "pin", false, "keep the checkpoint until it is unpinned")
 	f.BoolVar(&o.Force, "force", false, "import into a store that has checkpoints")
-	f.BoolVar(&o.Edited, "edited", false, "import an export whose files you have changed on purpose")
+	f.BoolVar(&o.Edited, "edited", false, "import an export whose files you have changed on purpose, or know to be whole")
 	f.BoolVar(&asJSON, "json", false, "print the result as JSON")
 	return cmd
 }

@@ -62,6 +62,15 @@ func Join(nodes []Exported) error {
 	return nil
 }
 
+// Doubt says why an exported set may be unfinished, if this is the first node's part. A launch reports a record that cannot be read.
+func (e Exported) Doubt() string {
+	var r record
+	if text, err := os.ReadFile(e.Record); err != nil || json.Unmarshal(text, &r) != nil {
+		return ""
+	}
+	return r.Model.Habits.Doubt
+}
+
 func appendFile(to, from string, bytes int64) error {
 	f, err := os.OpenFile(to, os.O_WRONLY|os.O_APPEND, 0)
 	if err != nil {

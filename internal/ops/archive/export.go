@@ -54,8 +54,7 @@ func Export(ctx context.Context, c *reader.Checkpoint, ranks []int, dir string) 
 	if len(ranks) == c.Ranks {
 		var nodes []watched.Exported
 		for _, rank := range ranks {
-			dir := filepath.Join(unfinished, rankDir(rank))
-			nodes = append(nodes, watched.Exported{Record: filepath.Join(dir, regionsDir, regionFile(watched.RecordRegion)), Files: filepath.Join(dir, filesDir)})
+			nodes = append(nodes, watchedPart(unfinished, rank))
 		}
 		if err := watched.Join(nodes); err != nil {
 			return summary, err
@@ -68,6 +67,11 @@ func Export(ctx context.Context, c *reader.Checkpoint, ranks []int, dir string) 
 	}
 	summary.Bytes = bytes.Load()
 	return summary, publish(ctx, unfinished, dir, ranks, summary)
+}
+
+func watchedPart(export string, rank int) watched.Exported {
+	dir := filepath.Join(export, rankDir(rank))
+	return watched.Exported{Record: filepath.Join(dir, regionsDir, regionFile(watched.RecordRegion)), Files: filepath.Join(dir, filesDir)}
 }
 
 // publish syncs the ranks' directories, moves them from unfinished to dir, and then writes the summary.

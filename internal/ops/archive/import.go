@@ -188,6 +188,10 @@ func (o ImportOptions) input(p Process) (in input, err error) {
 		if err == nil && !in.Listed && !o.Edited && in.Bytes > 0 && p.Index == 0 {
 			err = checkTotal(o.Dir, in.Summary)
 		}
+		// The pin that keeps a launch from such a set is not part of an export.
+		if doubt := watchedPart(o.Dir, 0).Doubt(); err == nil && doubt != "" && !o.Edited {
+			err = errcode.New(errcode.Unsafe, "%s. Export the checkpoint that was pinned before it, or give --edited if you know that this set is whole", doubt)
+		}
 		exported := in.Summary
 		in.sources = func(rank int) ([]source, error) {
 			dir := filepath.Join(o.Dir, rankDir(rank))
