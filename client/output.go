@@ -23,10 +23,12 @@ type OutputMark struct {
 	Inode  uint64 `json:"inode,omitempty"`
 	Summed int64  `json:"summed,omitempty"` // how many of the first bytes Chain covers
 	Chain  uint64 `json:"chain,omitempty"`
+	Events int64  `json:"events,omitempty"` // the length of the file's list of cuts
 }
 
 func (m OutputMark) inC() C.struct_mark {
-	return C.struct_mark{bytes: C.int64_t(m.Bytes), sum: C.uint64_t(m.Sum), inode: C.uint64_t(m.Inode), summed: C.int64_t(m.Summed), chain: C.uint64_t(m.Chain)}
+	return C.struct_mark{bytes: C.int64_t(m.Bytes), sum: C.uint64_t(m.Sum), inode: C.uint64_t(m.Inode), summed: C.int64_t(m.Summed), chain: C.uint64_t(m.Chain),
+		events: C.int64_t(m.Events)}
 }
 
 // SumFurther returns the mark with up to most more of its file's bytes in the chain. It stops where the file cannot be read.
@@ -45,7 +47,7 @@ func MarkOutput(path string, bytes int64) (OutputMark, error) {
 	var mark C.struct_mark
 	var text [C.KEDGE_ERROR_BYTES]C.char
 	code := C.kdg_mark_output(s.add(path), C.int64_t(bytes), &mark, &text[0])
-	return OutputMark{Bytes: int64(mark.bytes), Sum: uint64(mark.sum), Inode: uint64(mark.inode)}, errorOf(code, &text[0])
+	return OutputMark{Bytes: int64(mark.bytes), Sum: uint64(mark.sum), Inode: uint64(mark.inode), Events: int64(mark.events)}, errorOf(code, &text[0])
 }
 
 // RewindOutput brings a file back to its mark and says what that took, if anything.

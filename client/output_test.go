@@ -77,6 +77,30 @@ func TestAnOutputThatWasMovedAsideComesBackButAnArchivedOneDoesNot(t *testing.T)
 	require.NoFileExists(t, o.path)
 }
 
+func TestAnOutputComesBackInACopyOfItsDirectory(t *testing.T) {
+	o := newOutput(t)
+	moveToCopy := func() {
+		to := newOutput(t)
+		require.NoError(t, os.CopyFS(filepath.Dir(to.path), os.DirFS(filepath.Dir(o.path))))
+		o = to
+	}
+	none := o.mark()
+	o.write("1\n")
+	first := o.mark()
+	for _, mark := range []client.OutputMark{none, first, none} {
+		moveToCopy()
+		require.NoError(t, o.rewind(mark))
+		require.Len(t, o.text(), int(max(mark.Bytes, 0)))
+	}
+
+	o.write("1\n")
+	again := o.mark()
+	require.NoError(t, os.Rename(o.path, o.path+".archived"))
+	moveToCopy()
+	require.NoError(t, o.rewind(again))
+	require.NoFileExists(t, o.path)
+}
+
 func TestOnlyAStreamIsCut(t *testing.T) {
 	body := strings.Repeat("x", 100_000)
 	for name, c := range map[string]struct{ before, after string }{

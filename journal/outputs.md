@@ -19,7 +19,7 @@ whose log was rotated. Classic NetCDF could be cut by setting its record count, 
 ## Undoing a cut
 The bytes were always kept in `NAME.cut-N`, but nothing said where they had come from. A hidden list now gives each cut's offset, and the versions are tried newest first
 against the mark. The same list notes that a marked file was found gone, which is the proof that a file of that name holds only later steps. A missing file
-is brought back only from a cut with its own inode: a deterministic model writes the same bytes again, so a checksum alone would revive a file that the user had archived.
+is brought back only if [Kedge moved it after the mark was taken](bugs/copied-job-loses-moved-output.md): a deterministic model writes the same bytes again, so a checksum alone would revive a file that the user had archived.
 
 ## The wait in the call
 The length must be that at the call, and only the file system knows it. Ways that never wait were weighed:

@@ -2,8 +2,8 @@
  * from NAME goes to NAME.cut-N. The hidden file .NAME.kedge-cuts has a line for each event:
  *
  *   cut N OFFSET     NAME.cut-N has what lay from OFFSET on
+ *   moved N 0        and is the file itself, which thus went missing; release 0.3.0 did not say that
  *   away BYTES SUM   the file with this mark was gone, so a run began a new one
- *   renew OLD NEW    a copy with the inode NEW took the place of the file with the inode OLD
  *   copy LAUNCH DONE the launch with this number began (0) or finished (1) such a copy
  *
  * Undoing the cuts, newest first, gives each earlier version of the file. */
@@ -29,7 +29,7 @@ struct past {
   struct version {
     int fd; /* has the bytes from `from` on; earlier ones are those of the next newer version */
     int64_t from;
-    uint64_t inode; /* that the marked file had at the time of the cut */
+    bool moved; /* that cut took the whole file away, after it was marked */
   } at[1 + UNDONE_CUTS];
   int uncut;       /* the newest version whose marked bytes nothing has cut yet; it may be out of reach */
   bool begun_anew; /* by a run that found the marked file gone */
@@ -111,6 +111,12 @@ int kdg_open_output(const char *path, int *fd, struct stat *info, char text[KEDG
   return S_ISREG(info->st_mode) ? KEDGE_OK : say(text, KEDGE_EINVAL, "the output \"%s\" is not a plain file; do not give it as an output", path);
 }
 
+static int directory_bytes(const char *path) { return strrchr(path, '/') ? (int)(strrchr(path, '/') + 1 - path) : 0; }
+
+static void name_events(char events[CUT_PATH_BYTES], const char *path) {
+  snprintf(events, CUT_PATH_BYTES, "%.*s.%.240s.kedge-cuts", directory_bytes(path), path, path + directory_bytes(path));
+}
+
 int kdg_mark_file(const char *path, int fd, int64_t bytes, struct mark *mark, char text[KEDGE_ERROR_BYTES]) {
   struct stat info;
   bool stream;
@@ -118,6 +124,10 @@ int kdg_mark_file(const char *path, int fd, int64_t bytes, struct mark *mark, ch
   if (fd < 0 || bytes == NO_OUTPUT) return KEDGE_OK;
   if (fstat(fd, &info)) return output_error(text, "measure", path);
   *mark = (struct mark){.bytes = bytes < 0 ? info.st_size : bytes, .inode = info.st_ino};
+  char events[CUT_PATH_BYTES];
+  name_events(events, path);
+  if (!stat(events, &info)) mark->events = info.st_size;
+  else if (errno != ENOENT && errno != ENAMETOOLONG) return output_error(text, "find the cuts of", path);
   int got = sample(&(struct past){.at[0].fd = fd}, 0, mark->bytes, &mark->sum, &stream);
   if (got < 0) return output_error(text, "read", path);
   if (!got) return say(text, KEDGE_EMISMATCH, "the output \"%s\" has become shorter than %" PRId64 " bytes; only append to it", path, mark->bytes);
@@ -132,8 +142,6 @@ int kdg_mark_output(const char *path, int64_t bytes, struct mark *mark, char tex
   kdg_close(&fd);
   return code;
 }
-
-static int directory_bytes(const char *path) { return strrchr(path, '/') ? (int)(strrchr(path, '/') + 1 - path) : 0; }
 
 static bool sync_directory(const char *path) {
   char directory[CUT_PATH_BYTES];
@@ -152,7 +160,7 @@ bool kdg_sync_name(const char *path) {
 
 static FILE *open_events(const char *path, const char *mode) {
   char events[CUT_PATH_BYTES];
-  snprintf(events, sizeof events, "%.*s.%.240s.kedge-cuts", directory_bytes(path), path, path + directory_bytes(path));
+  name_events(events, path);
   return fopen(events, mode);
 }
 
@@ -168,22 +176,23 @@ static bool add_event(const char *path, const char *kind, int64_t first, uint64_
 /* Adds the versions back to where the file was last begun anew, as far as their cuts are still there. */
 static void read_past(const char *path, struct mark mark, struct past *p) {
   int64_t numbers[UNDONE_CUTS], offsets[UNDONE_CUTS], first;
-  uint64_t inodes[UNDONE_CUTS], inode = mark.inode, second, cuts = 0;
+  uint64_t second, cuts = 0;
+  bool moved[UNDONE_CUTS];
   char line[128], kept[CUT_PATH_BYTES];
   FILE *events = open_events(path, "re");
   while (events && fgets(line, sizeof line, events)) {
     if (sscanf(line, "away %" SCNd64 " %" SCNu64, &first, &second) == 2)
       cuts = 0, p->uncut = mark.bytes > 0 ? 1 + UNDONE_CUTS : 0, p->begun_anew = first == mark.bytes && second == mark.sum;
-    else if (sscanf(line, "renew %" SCNd64 " %" SCNu64, &first, &second) == 2 && ((uint64_t)first == inode || (uint64_t)first == mark.inode)) inode = second;
+    else if (sscanf(line, "moved %" SCNd64, &first) == 1 && cuts && first == numbers[(cuts - 1) % UNDONE_CUTS]) moved[(cuts - 1) % UNDONE_CUTS] = ftell(events) > mark.events;
     else if (sscanf(line, "cut %" SCNd64 " %" SCNu64, &first, &second) == 2 && second <= INT64_MAX) {
-      numbers[cuts % UNDONE_CUTS] = first, inodes[cuts % UNDONE_CUTS] = inode, offsets[cuts++ % UNDONE_CUTS] = (int64_t)second;
+      numbers[cuts % UNDONE_CUTS] = first, moved[cuts % UNDONE_CUTS] = false, offsets[cuts++ % UNDONE_CUTS] = (int64_t)second;
       p->uncut += p->uncut || (int64_t)second < mark.bytes;
     }
   }
   if (events) fclose(events);
   for (; cuts-- && p->versions <= UNDONE_CUTS; p->versions++) {
     snprintf(kept, sizeof kept, "%s.cut-%" PRId64, path, numbers[cuts % UNDONE_CUTS]);
-    p->at[p->versions] = (struct version){open(kept, O_RDONLY | O_CLOEXEC | O_NONBLOCK), offsets[cuts % UNDONE_CUTS], inodes[cuts % UNDONE_CUTS]};
+    p->at[p->versions] = (struct version){open(kept, O_RDONLY | O_CLOEXEC | O_NONBLOCK), offsets[cuts % UNDONE_CUTS], moved[cuts % UNDONE_CUTS]};
     if (p->at[p->versions].fd < 0) break;
   }
 }
@@ -221,7 +230,8 @@ static int cut(const char *path, const struct past *p, const struct stat *info, 
     if ((fd = open(kept, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, info->st_mode & 0666)) < 0 && errno != EEXIST) return output_error(text, "cut back", path);
   }
   bool whole = offset == NO_OUTPUT, copied = whole ? !rename(path, kept) : append_version(p, 0, offset, info->st_size, fd);
-  bool done = copied && add_event(path, "cut", number, whole ? 0 : (uint64_t)offset) && (whole || (!ftruncate(writer, offset) && !fsync(writer)));
+  bool done = copied && add_event(path, "cut", number, whole ? 0 : (uint64_t)offset) &&
+              (whole ? add_event(path, "moved", number, 0) : !ftruncate(writer, offset) && !fsync(writer));
   int code = done ? KEDGE_OK : output_error(text, "cut back", path);
   if (!copied) unlink(kept);
   close(fd);
@@ -259,8 +269,9 @@ static int rewind_to(const char *path, struct mark mark, const struct past *p, c
   /* A length alone cannot tell one version from another. But only release 0.2.0 saved no sum, so such a mark is older than every event. */
   for (int version = mark.sum ? 0 : p->uncut; version < p->versions && (mark.sum || version == p->uncut); version++) {
     struct stat kept;
-    /* A missing file comes back only if it was Kedge that moved it. What was cut from it before is its own too. */
-    found = found || (version && !fstat(p->at[version].fd, &kept) && (kept.st_ino == mark.inode || kept.st_ino == p->at[version].inode));
+    /* A missing file comes back only if it was Kedge that moved it. What was cut from it before is its own too.
+     * Only its inode shows a move that has no line. */
+    found = found || (version && (p->at[version].moved || (!fstat(p->at[version].fd, &kept) && kept.st_ino == mark.inode)));
     if (!found) continue;
     bool stream;
     int got = has_mark(p, version, mark, &stream);
@@ -343,7 +354,7 @@ static bool await_copy(const char *copy) {
 }
 
 /* Several ranks may protect one file. The one that creates the copy fills it, and the others wait until it is in place. */
-static bool copy_once(const char *path, const char *real, const struct past *p, const struct stat *info, int64_t launch) {
+static bool copy_once(const char *real, const struct past *p, const struct stat *info, int64_t launch) {
   char copy[CUT_PATH_BYTES], stale[CUT_PATH_BYTES];
   name_copy(copy, real, launch);
   int fd = open(copy, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
@@ -353,12 +364,11 @@ static bool copy_once(const char *path, const char *real, const struct past *p, 
   bool done = last == launch && finished, renamed = false;
   if (fd < 0) return errno = ECANCELED, done;
   if (!done) {
-    struct stat own;
     name_copy(stale, real, last);
     if (last != launch) unlink(stale); /* of a restore that was cut short */
     bool same_group = !fchown(fd, (uid_t)-1, info->st_gid);
     renamed = add_event(real, "copy", launch, 0) && !fchmod(fd, info->st_mode & (same_group ? 0777 : 0707)) && append_version(p, 0, 0, info->st_size, fd) &&
-              !fstat(fd, &own) && add_event(path, "renew", (int64_t)info->st_ino, own.st_ino) && add_event(real, "copy", launch, 1) && !rename(copy, real);
+              add_event(real, "copy", launch, 1) && !rename(copy, real);
     done = renamed && sync_directory(real);
   }
   int error = errno;
@@ -376,7 +386,7 @@ int kdg_renew_output(const char *path, int64_t launch, char text[KEDGE_ERROR_BYT
   struct past p = {.versions = 1};
   struct stat info;
   int code = kdg_open_output(path, &p.at[0].fd, &info, text);
-  if (!code && p.at[0].fd >= 0 && !copy_once(path, real, &p, &info, launch))
+  if (!code && p.at[0].fd >= 0 && !copy_once(real, &p, &info, launch))
     code = say(text, KEDGE_ESYSTEM, "cannot copy the output \"%s\", which ranks of a lost node may still have open: %s; "
                "make room for a copy, or run again once those ranks have ended", path, strerror(errno));
   kdg_close(&p.at[0].fd);

@@ -13,10 +13,11 @@ enum { NO_OUTPUT = -1, WHOLE_OUTPUT = -2, SUMMED_BLOCK = 16 << 10 };
 struct mark {
   int64_t bytes;  /* NO_OUTPUT if there was no file */
   uint64_t sum;   /* of the first and last of them; 0 if only the length is known */
-  uint64_t inode; /* which tells a file that Kedge moved aside from a later one with the same bytes */
+  uint64_t inode; /* which a copy of the directory changes */
   int64_t summed; /* how many of the first bytes chain covers, in whole blocks */
   uint64_t chain; /* each block's sum, seeded with that of the block before */
   int64_t held;   /* 1 if the rank itself was seen to keep the file open for writing */
+  int64_t events; /* the length of its list of cuts, which tells a file that Kedge moved aside from a later one with the same bytes */
 };
 
 #pragma GCC visibility push(hidden)

@@ -6,6 +6,6 @@ Script: clients/output-not-brought-back. A model that tested the client librarie
 
 **Cause.** A missing file came back only from a cut with the marked inode. The bytes of steps 11 to 20 were in an earlier cut, which is a copy.
 
-**Fix.** Once one cut has the marked inode, all earlier ones are tried too. A copy made after a lost node changes the inode, so the list of cuts has a `renew` line for that, which the search follows.
+**Fix.** Once one cut has the marked inode, all earlier ones are tried too. [The list of cuts](copied-job-loses-moved-output.md) has since taken the inode's place.
 
-**Test.** `TestAnOutputComesBackAfterAnyRestores`, and the script. **Cost.** None; release 0.3.0 skips the new line.
+**Test.** `TestAnOutputComesBackAfterAnyRestores`, and the script. **Cost.** None.
