@@ -28,6 +28,9 @@ type grounds struct {
 	// For sources in the store.
 	dirs map[string]bool // whether each has yet to be searched
 
+	// For keeping records.
+	lone int // commits whose records no node may have
+
 	// For refusals.
 	endedRuns []string
 
@@ -53,6 +56,9 @@ func (c *Coordinator) findGrounds() grounds {
 	for _, k := range c.cat.Checkpoints {
 		if k.Dir != "" {
 			g.dirs[k.Dir] = k.Resumable
+		}
+		if k.Lone && !k.Saved {
+			g.lone++
 		}
 	}
 	for _, due := range c.strays {
