@@ -10,11 +10,13 @@ call came after its partners' copies. It acted only after a skip. And it turned 
 
 **Fix.** A node counts the bundles that it turns away, its own or a partner's, while nothing is about to come free. The leader goes by that:
 
-- It at once gives up the oldest durable checkpoint of which that node has copies, while the sender is still trying. An event says so, once in a run.
+- If the bundle has no other partner to try, it at once gives up the oldest durable checkpoint of which that node has copies, while the sender is still trying. An event says so, once in a run.
 - A call that is skipped or stands still after a refusal is a shortage, whatever its flags and whichever tier is full.
 - The run turns to the store whenever no drain could free room. It goes back to two domains once the copies that were in the way are gone.
 - Partners then drop their copies of the calls that are open, so a required call that waits for that room gets it. Such a call is saved only through the store, since a copy that is being dropped must not count.
 
+The first version gave copies up at every refusal. One full disk would then have cost every node its copies of a durable checkpoint, though another partner had room.
+
 **Tests.** The scripts, and `TestARefusalCostsADurableCheckpointsCopiesAndNoCall`. `TestRoomIsMadeForARequiredCallThatWaitsForIt` now has its node report the refusal.
 
-**Cost.** One field in a report. A call that finds no room beside durable copies pauses for up to 0.2 s more, within `max_stall`. Learning that the second domain has no room at all still costs a skip or two.
+**Cost.** Two fields in a report. A call that finds no room beside durable copies pauses for up to 0.2 s more, within `max_stall`. Learning that the second domain has no room at all still costs a skip or two.

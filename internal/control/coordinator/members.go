@@ -40,6 +40,7 @@ type node struct {
 	late       uint32
 	skipped    time.Time // when a skip of its own was last counted in late
 	refused    time.Time // when it last had no room for a bundle, with none about to come free
+	starved    time.Time // when that bundle was its own
 	tasks      []*task
 	failed     time.Time // when a task last failed here
 	granted    bool      // it may read the store

@@ -8,7 +8,7 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 )
 
-// When a node turns a bundle away, the leader at once gives up its copies of a checkpoint that the store has. If a call is skipped or stands
+// When a node turns away a bundle that has nowhere else to go, the leader at once gives up its copies of a checkpoint that the store has. If a call is skipped or stands
 // still even so, that is a shortage. The leader then gives up what costs least, a step for each: copies of what
 // the store has, and then copies that no record accounts for. Unless a drain is about to free some room, it goes on to what is lost or passed
 // over, to what waits for a store that stands still, and to the second domain. The copies of pins and of the last saved go only if the store has them.
@@ -35,6 +35,9 @@ func (c *Coordinator) noteRefusal(n *node, report *pb.Report, now time.Time) {
 	}
 	if !slices.ContainsFunc(report.Holdings, leaving) {
 		n.refused, c.firstRefusal = now, earliest(c.firstRefusal, now)
+		if report.Usage.OwnRefusals > n.up.Report.GetUsage().GetOwnRefusals() {
+			n.starved = now
+		}
 	}
 }
 
@@ -96,6 +99,14 @@ func (c *Coordinator) relieve(local map[uint64]bool) {
 	since := c.firstRefusal
 	c.firstRefusal = time.Time{}
 	if since.IsZero() || c.short || len(c.attempts) == 0 {
+		return
+	}
+	called := c.timelines[c.attempts[0].seq].called
+	cornered := func(p part) bool {
+		willing := slices.DeleteFunc(slices.Clone(p.node.partners), func(n *node) bool { return !n.live() || !n.refused.Before(called) })
+		return !p.node.starved.Before(since) || len(p.node.partners) > 0 && 1+countDomains(willing) < c.copiesWanted()
+	}
+	if !slices.ContainsFunc(c.parts, cornered) { // another partner may take it
 		return
 	}
 	backlog := len(c.attempts) > 1 || c.storeBusy()

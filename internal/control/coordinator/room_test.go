@@ -174,3 +174,18 @@ func TestARefusalCostsADurableCheckpointsCopiesAndNoCall(t *testing.T) {
 	require.Empty(t, s.events("skipped"))
 	require.Len(t, s.events("saved"), 4)
 }
+
+func TestARefusalCostsNoCopiesWhileAnotherPartnerMayTakeTheBundle(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b", "c")
+	run := s.launch("run1")
+	s.saveOne(run)
+	s.finishTasks(succeed)
+	s.capture(run)
+	s.ups[1].Report.Usage = &pb.Usage{Refusals: 1}
+	s.pass(time.Second)
+	require.Empty(t, s.c.shed)
+	s.ups[0].Report.Usage = &pb.Usage{Refusals: 1, OwnRefusals: 1}
+	s.pass(time.Second)
+	require.Len(t, s.c.shed, 1)
+}

@@ -1516,7 +1516,8 @@ type Usage struct {
 	DiskCap       int64                  `protobuf:"varint,4,opt,name=disk_cap,json=diskCap,proto3" json:"disk_cap,omitempty"`
 	StoreRead     int64                  `protobuf:"varint,5,opt,name=store_read,json=storeRead,proto3" json:"store_read,omitempty"` // bytes since the process started, counted as they move
 	StoreWritten  int64                  `protobuf:"varint,6,opt,name=store_written,json=storeWritten,proto3" json:"store_written,omitempty"`
-	Refusals      uint64                 `protobuf:"varint,7,opt,name=refusals,proto3" json:"refusals,omitempty"` // rises while the node turns away bundles of open attempts, for room that its copies take
+	Refusals      uint64                 `protobuf:"varint,7,opt,name=refusals,proto3" json:"refusals,omitempty"`                          // rises while the node turns away bundles of open attempts, for room that its copies take
+	OwnRefusals   uint64                 `protobuf:"varint,8,opt,name=own_refusals,json=ownRefusals,proto3" json:"own_refusals,omitempty"` // those of them that were its own ranks'
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1596,6 +1597,13 @@ func (x *Usage) GetStoreWritten() int64 {
 func (x *Usage) GetRefusals() uint64 {
 	if x != nil {
 		return x.Refusals
+	}
+	return 0
+}
+
+func (x *Usage) GetOwnRefusals() uint64 {
+	if x != nil {
+		return x.OwnRefusals
 	}
 	return 0
 }
@@ -2602,7 +2610,7 @@ const file_node_proto_rawDesc = "" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x16\n" +
 	"\x06bundle\x18\x02 \x01(\x06R\x06bundle\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xdf\x01\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\x82\x02\n" +
 	"\x05Usage\x12\x1f\n" +
 	"\vmemory_used\x18\x01 \x01(\x03R\n" +
 	"memoryUsed\x12\x1d\n" +
@@ -2613,7 +2621,8 @@ const file_node_proto_rawDesc = "" +
 	"\n" +
 	"store_read\x18\x05 \x01(\x03R\tstoreRead\x12#\n" +
 	"\rstore_written\x18\x06 \x01(\x03R\fstoreWritten\x12\x1a\n" +
-	"\brefusals\x18\a \x01(\x04R\brefusals\"\xd6\x03\n" +
+	"\brefusals\x18\a \x01(\x04R\brefusals\x12!\n" +
+	"\fown_refusals\x18\b \x01(\x04R\vownRefusals\"\xd6\x03\n" +
 	"\x06Orders\x12$\n" +
 	"\x04runs\x18\x01 \x03(\v2\x10.kedge.RunOrdersR\x04runs\x12'\n" +
 	"\bpartners\x18\x02 \x03(\v2\v.kedge.PeerR\bpartners\x12\x16\n" +

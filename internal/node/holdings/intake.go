@@ -113,7 +113,7 @@ func (in *Intake) take(c transfer.Chunk, store func() error) error {
 	in.mu.Lock()
 	err := in.reserve(c.Ref.Rank, c.ShardBytes, c.ShardBytes)
 	if in.guest {
-		in.set.noteRefusal(err)
+		in.set.noteRefusal(&in.set.refusals, err)
 	}
 	if _, again := in.hashes[c.Ref]; again {
 		err = fmt.Errorf("%v was sent twice", c.Ref)

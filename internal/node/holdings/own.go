@@ -81,7 +81,7 @@ func (o *Own) Admit(buffer *tier.Buffer, rank uint32, bytes int64) (_ *tier.Buff
 		err = o.toDisk.reserve(rank, bytes, bytes)
 		o.toDisk.mu.Unlock()
 		if err != nil && set.Caps.Disk != 0 && set.Disk.Trouble() == nil {
-			set.noteRefusal(err)
+			set.noteRefusal(&set.ownRefusals, err)
 			return nil, err
 		} else if err != nil { // one disk that others have filled, or that frees nothing, must not stop the whole job
 			o.diskErr = err
@@ -92,7 +92,7 @@ func (o *Own) Admit(buffer *tier.Buffer, rank uint32, bytes int64) (_ *tier.Buff
 		buffer = buffer.Pin()
 	} else if buffer, err = set.Pool.Take(rank, bytes); err != nil {
 		if set.Disk == nil { // with a disk, copies give up their buffers by themselves
-			set.noteRefusal(err)
+			set.noteRefusal(&set.ownRefusals, err)
 		}
 		return nil, ExplainFull(err, "memory", bytes, set.Pool.Usage)
 	}

@@ -46,15 +46,15 @@ func (set *Set) diskFull(need int64) error {
 // refusalRest spaces the refusals that count. Each wakes the calls that wait for room, which are then refused again.
 const refusalRest = 100 * time.Millisecond
 
-// refusals is pb.Usage.Refusals.
+// refusals counts for pb.Usage.
 type refusals struct {
 	count atomic.Uint64
 	last  atomic.Pointer[time.Time]
 }
 
 // noteRefusal tells the leader if a bundle found no room, and none is about to come free. It needs no lock.
-func (set *Set) noteRefusal(err error) {
-	r, now := &set.refusals, time.Now()
+func (set *Set) noteRefusal(r *refusals, err error) {
+	now := time.Now()
 	if !errors.Is(err, tier.ErrFull) || set.removing.Load() > 0 {
 		return
 	}

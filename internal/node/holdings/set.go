@@ -41,7 +41,8 @@ type Set struct {
 	cramped    atomic.Int32 // restores that wait for a buffer
 	silent     atomic.Bool  // a probe has hung
 	removing   atomic.Int32 // files that are dropped, and still take room
-	refusals   refusals
+
+	refusals, ownRefusals refusals // of others' bundles, and of this node's
 
 	// The board's lock guards what follows.
 	all         map[uint64]*Holding
@@ -103,7 +104,8 @@ func (set *Set) Close() {
 // Report adds the copies, the damage and the use of the tiers. The caller holds the board's lock.
 func (set *Set) Report(report *pb.Report) {
 	report.Damage = slices.Clone(set.damage)
-	report.Usage.Refusals = set.refusals.count.Load()
+	report.Usage.OwnRefusals = set.ownRefusals.count.Load()
+	report.Usage.Refusals = set.refusals.count.Load() + report.Usage.OwnRefusals
 	report.Usage.MemoryUsed, report.Usage.MemoryCap = set.Pool.Usage()
 	if set.Disk != nil {
 		report.Usage.DiskUsed, report.Usage.DiskCap = set.Disk.Usage()
