@@ -26,10 +26,17 @@ static bool search(struct wish wish, struct older *found) {
   size_t count;
   bool ok = dropin_ok(kedge_list_kept(dropin.kedge, &kept, &count));
   const kedge_kept_t *durable = NULL;
+  int64_t reached = -1; /* by the checkpoints that the job goes on from */
   for (size_t i = count; i-- > 0 && !found->id;) {
     if (kept[i].durable && !kept[i].passed_over && !durable) durable = &kept[i];
     int64_t step = step_of(&kept[i], wish);
+    if (!kept[i].passed_over && reached < 0) reached = wish.step_for ? step : kept[i].step;
     if (step < 0 || step < wish.min_step || step > wish.max_step) continue;
+    if (kept[i].passed_over && step <= reached) {
+      dropin_tell("checkpoint %lld is not offered, since the job went back from it and has come as far again; `kedge rollback %lld` takes it",
+                  (long long)kept[i].id, (long long)kept[i].id);
+      continue;
+    }
     /* Steps and labels decide and not IDs, since an earlier rollback lists one checkpoint twice. */
     *found = (struct older){kept[i].id, step, durable && (durable->step != kept[i].step || strcmp(durable->label, kept[i].label))};
   }
