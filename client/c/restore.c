@@ -1,6 +1,8 @@
 /* Probing for a checkpoint, and restoring from it. */
 #include "internal.h"
 
+#include "history.h"
+
 static int index_saved(kedge_t *k) {
   const struct view *v = &k->saved;
   for (const struct entry *e = v->entries; e < v->entries + v->table->entries; e++) {
@@ -78,6 +80,13 @@ int kedge_saved_size(kedge_t *k, const char *name, size_t *bytes) {
                     "that is the same on every rank, and restore that first", name, (unsigned long long)k->saved_ranks, k->rank);
   *bytes = e->bytes;
   return KEDGE_OK;
+}
+
+int kedge_saved_description(kedge_t *k, const char *name, const char **description) {
+  int code = have_entries(k);
+  const struct item *saved = code ? NULL : kdg_find(&k->saved_items, name);
+  *description = saved && saved->text ? saved->text : "";
+  return code;
 }
 
 int kedge_saved_entry(kedge_t *k, size_t index, const char **name, size_t *bytes, int *is_file) {

@@ -9,6 +9,8 @@ Script: libraries/python-swap-behind-lists. A model that tested the clients and 
 **Fix.** The restore, which no promise limits, looks at 200,000 values, and notes what leads to the protected arrays and to others of their size. A checkpoint always follows those leads, and reads all variables.
 Its budget applies only to the rest. Not counting plain numbers was rejected, since lists of tuples or of NumPy scalars would still use the budget up.
 
-**Tests.** The script, which failed before, and `swap_behind_diagnostics` in `client/python/tests/test_guards.py`.
+The same tester saw that the search did not enter classes or arrays of objects, which it now does.
+
+**Tests.** The script, which failed before, and three cases from `swap_behind_diagnostics` on in `client/python/tests/test_guards.py`.
 
 **Cost.** A restore may take some tenths of a second longer. Items after the first 1,000 of a list or a dictionary are still not seen.

@@ -350,17 +350,28 @@ class Client:
         self._check(code)
         self._regions[name] = region
 
-    def _follow(self, name: str, *, restoring: bool = False) -> None:
+    def _saved_descriptions(self) -> dict[str, str]:
+        """Those of the regions that have setters. A block's is of no use, since it may be saved in another layout."""
+        descriptions, text = {}, ctypes.c_char_p()
+        for name, source in self._sources.items():
+            if source.has_setter and not self._places[name].is_block:
+                if not self._found(self._lib.kedge_saved_description(self._handle, _text(name), text)):
+                    break
+                descriptions[name] = os.fsdecode(text.value or b"")
+        return descriptions
+
+    def _follow(self, name: str, *, restoring: bool = False, saved: str = "") -> None:
         def release() -> None:
             self._lib.kedge_before_write(self._handle, _text(name))
 
-        self._hold(name, lambda: self._sources[name].region(restoring, release))
+        self._hold(name, lambda: self._sources[name].region(restoring, release, saved))
 
     def _follow_all(self, *, restoring: bool = False) -> None:
+        saved = self._saved_descriptions() if restoring else {}
         for name in self._sources:
             # The core remembers a failure, and reports it from a call that keeps this rank in step with the others.
             with contextlib.suppress(InvalidError):
-                self._follow(name, restoring=restoring)
+                self._follow(name, restoring=restoring, saved=saved.get(name, ""))
 
     def _refuse(self, name: str, problem: str) -> Error:
         return BY_CODE[self._lib.kedge_refuse(self._handle, _text(name), _text(problem))](self._message())

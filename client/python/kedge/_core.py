@@ -96,6 +96,7 @@ def library() -> ctypes.CDLL:
     lib.kedge_probe.argtypes = (handle, POINTER(Info))
     lib.kedge_saved_size.argtypes = (handle, c_char_p, POINTER(c_size_t))
     lib.kedge_saved_entry.argtypes = (handle, c_size_t, POINTER(c_char_p), POINTER(c_size_t), POINTER(c_int))
+    lib.kedge_saved_description.argtypes = (handle, c_char_p, POINTER(c_char_p))
     lib.kedge_restore.argtypes = (handle, POINTER(Info))
     lib.kedge_write_path.argtypes = (handle, c_char_p, c_char_p, c_size_t)
     lib.kedge_read_path.argtypes = (handle, c_char_p, c_char_p, c_size_t)

@@ -145,7 +145,7 @@ def _search(ignored: int, leads: set[Name], left: int) -> tuple[dict[Name, _Memo
     holders: _Holders = collections.defaultdict(set)
     sure = collections.deque(([(scope,)], items, 1, False) for scope, items in _scopes(holders))
     waiting = type(sure)()
-    later = type(sure)()  # what modules hold comes last, or NumPy's own objects would use the search up
+    later = type(sure)()  # what modules and classes hold comes last, or NumPy's own would use the search up
     while sure or ((waiting or later) and left > 0):
         if not sure and not waiting:
             left = min(left, _MOST_IN_PAUSE)
@@ -157,7 +157,7 @@ def _search(ignored: int, leads: set[Name], left: int) -> tuple[dict[Name, _Memo
             if kind in _PLAIN:
                 continue
             own: list[Any] = [(*name, key) for name in names]
-            if issubclass(kind, numpy.ndarray):
+            if issubclass(kind, numpy.ndarray) and numpy.asarray(value).dtype != object:
                 array = numpy.asarray(value)
                 if array.flags.forc and array.size:
                     found.update(dict.fromkeys(own, _Memory(array.ctypes.data, array.nbytes)))
@@ -166,11 +166,11 @@ def _search(ignored: int, leads: set[Name], left: int) -> tuple[dict[Name, _Memo
                 objects.update(dict.fromkeys(own, id(value)))
                 for start in itertools.chain.from_iterable(map(_starts, own)):
                     holders[start].add((id(value),))
-            if depth < _DEPTH and id(value) not in visited and not issubclass(kind, type):
+            if depth < _DEPTH and id(value) not in visited:
                 if not issubclass(kind, _CONTAINERS):
                     visited.add(id(value))
                     own.append((id(value),))  # another function may know the object by another name
-                inside = in_module or kind is types.ModuleType
+                inside = in_module or issubclass(kind, (types.ModuleType, type))
                 queue = sure if not leads.isdisjoint(own) else later if in_module else waiting
                 queue.append((own, _items(value), depth + 1, inside))
     return found, objects, holders
@@ -222,6 +222,8 @@ def _items(holder: Any) -> Iterator[tuple[Hashable, object]]:
             items = itertools.islice(dict.items(holder), _MOST_PER_CONTAINER)
         elif base := next((base for base in (list, tuple, collections.deque) if issubclass(kind, base)), None):
             items = zip(range(_MOST_PER_CONTAINER), vars(base)["__iter__"](holder))
+        elif issubclass(kind, (numpy := sys.modules["numpy"]).ndarray):
+            items = zip(range(_MOST_PER_CONTAINER), numpy.asarray(holder).flat)
         else:
             items = _attributes(holder)
         taken = list(items)

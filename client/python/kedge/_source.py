@@ -2,11 +2,14 @@
 
 from __future__ import annotations
 
+import re
 import sys
 from collections.abc import Callable, Sequence
 from typing import Any
 
 from ._region import Region, UnfitError
+
+_DESCRIPTION = re.compile(r"type=(.[biufcSU]\d+)\nshape=([\d,]*)\norder=C\n")
 
 
 class Source:
@@ -18,8 +21,11 @@ class Source:
         self._restored: Any = None
         self._is_bytes = False
 
-    def region(self, restoring: bool, release: Callable[[], None]) -> Region:
-        """The memory to save, or to restore into. release makes the last one safe to change."""
+    def region(self, restoring: bool, release: Callable[[], None], saved: str = "") -> Region:
+        """The memory to save, or to restore into. release makes the last one safe to change.
+
+        saved describes what is to be restored. A plain Python value has no type or length of its own, and takes those.
+        """
         if self._setter is None:
             first, second = Region(self._get()), Region(self._get())
             if first.size and first.address != second.address:
@@ -33,6 +39,9 @@ class Source:
         given = self._get()
         self._is_bytes = isinstance(given, bytes)
         value = _array_of(given)
+        plain = not hasattr(given, "__array__") and isinstance(given, (int, float, complex, str, bytes, list, tuple))
+        if plain and (was := _DESCRIPTION.match(saved)):
+            value = numpy.zeros([int(extent) for extent in was[2].split(",") if extent], was[1])
         self._restored = value.copy("C") if restoring else None
         if restoring:
             return Region(self._restored)

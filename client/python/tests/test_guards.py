@@ -142,6 +142,23 @@ def swap_behind_diagnostics(k):
     k.checkpoint(1)
 
 
+def swap_class_attributes(k):
+    class Grid:
+        u, v = np.zeros(4), np.ones(4)
+
+    start(k, u=Grid.u, v=Grid.v)
+    Grid.u, Grid.v = Grid.v, Grid.u
+    k.checkpoint(1)
+
+
+def swap_in_an_array_of_objects(k):
+    levels = np.empty(2, object)
+    levels[0], levels[1] = np.zeros(4), np.ones(4)
+    start(k, u=levels[0], v=levels[1])
+    levels[0], levels[1] = levels[1], levels[0]
+    k.checkpoint(1)
+
+
 def two_states(k):
     levels = [types.SimpleNamespace(field=np.zeros(4)) for _ in range(2)]
     for name, state in zip("uv", levels):
@@ -242,6 +259,8 @@ def swap_in_a_generator(k):
         swap_variables,
         swap_with_later_scratch,
         swap_slots,
+        swap_class_attributes,
+        swap_in_an_array_of_objects,
         swap_behind_diagnostics,
         swap_states,
         swap_states_under_other_names,
@@ -454,3 +473,17 @@ def test_functions_that_depend_on_a_restored_index_get_their_values(k, with_sett
     model.levels[:], model.now = 0, 0
     k.restore()
     assert (model.levels.tolist(), model.now) == ([[1, 2], [3, 4]], 1)
+
+
+@pytest.mark.parametrize(
+    ("first", "later"),
+    [(1, 2**63 + 1), (0, 0.5), ("a", "abc"), (b"", b"a\0"), (b"abc", b""), ([], [1, 2]), ([1.0], [])],
+)
+def test_a_plain_value_may_change_its_type_and_length(k, first, later):
+    values = [later]
+    k.protect("value", lambda: values[-1], setter=values.append)
+    k.checkpoint(1, required=True)
+    k.wait()
+    values.append(first)
+    k.restore()
+    assert (bytes(values[-1]) if isinstance(later, bytes) else values[-1].tolist()) == later
