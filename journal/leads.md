@@ -17,5 +17,4 @@ Heterogeneous Slurm jobs under faults, a halt that races a leader's death, resha
 ## Tests that are less strict than they were
 
 - `programs_test.go` in `internal/launch/watched` allows a set of plots before a program's first whole set. `review/field-before-first-set` shows that bug.
-- `known/pause-after-lazy-required` also passes a call that makes few page faults and sleeps little, however long it computes.
-- `libraries/many-files-pause` counts system calls, and so no longer bounds the time of the call or covers a skipped one.
+- `known/pause-after-lazy-required` also passes a call that makes few page faults and sleeps little, and computes for up to one more copy than the promise allows.

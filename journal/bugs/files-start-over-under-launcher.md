@@ -24,5 +24,6 @@ process group. That process becomes the script, and the checkpoint before the fi
 **Cost.** A launch that neither restores nor gives steps pins at each save under a launcher, outside `kedge run` and Slurm, since it looks like a row of launches that each save once.
 A part of a script that has a process group of its own, as under `timeout`, counts as a launch if it saves twice.
 
-**What remains.** A rank that `srun` or `ssh` starts has no script above it, so if all are like that, only the Slurm job names the launch. Commands that are typed into one shell are one launch.
+**What remains.** A rank that `srun` or `ssh` starts has no script above it, so if all are like that, only the Slurm job names the launch.
+That is still open, as libraries/files-start-over-remote. Each command then sees the same daemon, environment and note as in a script that goes on, so only a pin at every save would keep the work. Commands that are typed into one shell are one launch.
 The late pin finds nothing to keep with `--keep 1`, unless the store's rule has kept that checkpoint.

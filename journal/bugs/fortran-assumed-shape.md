@@ -52,3 +52,14 @@ So nothing that the library can see, at the call or later, tells the two apart, 
 | Make the bad call fail to compile. | The copy is made at the call of the user's own routine. Inside that, the dummy is a valid target, so only an interface that takes nothing but pointers would reject it, and the manual's examples with it. |
 | Have pkg-config pass `-fmax-stack-var-size=1`. | The copy does go to the heap then, where Kedge finds it freed. But the flag makes the program's local arrays static, which breaks its threads. |
 | Have it pass `-Werror=array-temporaries`. | That fails on every other temporary in the program. |
+
+## A fourth attempt: ask the compiler
+
+The pair above is the same only as machine code, so this attempt looked for something that gfortran 12.2 can be made to add. Each would reach only programs that take their flags from pkg-config.
+
+| Idea | What came of it |
+|---|---|
+| Pass `-fcheck=array-temps`, and catch the runtime's warning in the library. | It does fire for both scripts. But it comes before the copy is made, and has neither its address nor its end. The right call `register(z, cells%salt)`, which protects only the local `z`, gives the same warning from the same frame. |
+| Have `-fsanitize-address-use-after-scope` mark the copy's end. | The compiler's dumps have no mark for the copy, and no clobber of it at `-O2`. |
+| Pass `-g`, and refuse memory in a frame that no variable covers. | The copy has no name in the debug information, so this could be sure. It needs an unwinder and a DWARF reader in every rank, and was not built. |
+| Fork at the call, and see where the child copies a marker to. | The child would run the user's code with MPI's shared memory mapped. It was not built. |

@@ -15,3 +15,5 @@ No fix was built in the last round. The size of the buffer and the table both co
 return the error for a missing file that kedge.h promises. Listing files as they are asked for does not help, since any of them may be written again before the call.
 
 **The script** once judged by CPU time, so a fast machine would have passed it. It now traces the calling thread, and fails if that makes as many system calls as there are files. Today it makes about twelve for each.
+It also times a call that is taken and one that is skipped, with the default `max_stall`. Each may sleep for 0.6 s, and compute for as long as one `lstat` of each file takes on that machine.
+That was about 0.12 s where the first script allowed 0.6 s.
