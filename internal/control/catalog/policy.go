@@ -56,7 +56,8 @@ func (c Catalog) NextDrain(whole Whole) *pb.Checkpoint {
 		if k.Record.Id > c.Next.Floor && !k.PassedOver {
 			newest = k
 		}
-		if pinned == nil && (c.Pinned(k.Record.Id) || slices.Contains(owed, k.Record.Id)) {
+		// One of an earlier epoch that lacks only its log entry may be below the floor. Until it has that, it holds up whatever waits for the store.
+		if pinned == nil && (c.Pinned(k.Record.Id) || k.Saved && k.ViaStore || slices.Contains(owed, k.Record.Id)) {
 			pinned = k
 		}
 	}
