@@ -12,8 +12,8 @@ func init() {
 	addConsoleCommand(&cobra.Command{
 		Use:   "clean",
 		Short: "Free the nodes' disks once a job is finished",
-		Long: `Make the newest checkpoint and every pin durable, read them back from the store,
-and then delete the copies on the nodes.
+		Long: `Make the newest checkpoint and every pin durable, read back from the store each
+checkpoint that the nodes keep copies of, and then delete those copies.
 
 Older checkpoints that are neither durable nor pinned are deleted. The job can still
 resume, from the store. Run it while the agents are up and no run is going on.`,
