@@ -1,0 +1,11 @@
+#!/bin/bash
+# A method of a Python model swaps the names of two protected arrays at each step, and once more after it has restored an odd step.
+# That worked with release 0.3.0. Right (P3a, C22): the model resumes and ends with the exact result. CONTROL=1 moves no name.
+# shellcheck source=/dev/null
+. "$(dirname "$0")/../libraries/lib.sh"
+how=swap; control && how=plain
+cluster up --nodes 2 --racks 2
+for _ in 1 2; do on /usr/bin/python3 "$HERE/python-swap-back-in-method.py" $how >log 2>&1 || break; done
+grep -q '^result 55 89$' log && right "$(cat log)"
+grep -q 'InvalidError\|^result' log || broken "$(tail -1 log)"
+wrong "$(tail -1 log)"
