@@ -17,6 +17,7 @@ whenever the job needs the memory. The save then needs a second copy that does c
 
 **Tests.** The scripts, `steer/lent_test.go`, and two tests in `coordinator/viastore_test.go`. The fault scenarios on sick, slow and full disks also passed with a build in which every copy is lent.
 The first script waited for a save while its store took 100 KB/s, which no agent can grant and still give the memory back. Its store now takes 20 MB/s, and the old code still fails it.
+A model that checked that change found it less strict, and wrote `review/sick-node-grows-before-drain`, which keeps the slow store and has the rank grow whether or not the checkpoint is saved.
 `review/squeeze-hands-over` had come to pass by waiting for the disk, and now checks that the copy was given up before that.
 The first version did not tell idle nodes to keep the record once a disk had taken a stranded copy, so the save still waited for the store. `core/stranded-save-waits-for-store` shows that.
 A new leader does not know that a commit was stranded, and leaves it to the store.

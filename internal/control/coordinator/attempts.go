@@ -222,7 +222,7 @@ func (c *Coordinator) tryCommit(run *pb.Run, a *attempt) bool {
 	t := c.timelines[a.seq]
 	ready := 0
 	for _, p := range a.pieces {
-		if p.Bundle != nil && c.redundant(p.Bundle) {
+		if c.safe(p.node, p.Bundle) {
 			ready += ranks.Count(p.Bundle.Ranks)
 			if _, known := t.ready[p.node]; !known {
 				t.ready[p.node] = c.since(t.called)
@@ -231,13 +231,13 @@ func (c *Coordinator) tryCommit(run *pb.Run, a *attempt) bool {
 	}
 	switch {
 	case ready >= int(run.Size) && !t.storeOnly:
-		committed := c.commit(run, a, t, c.redundant)
+		committed := c.commit(run, a, t, c.safe)
 		if committed {
 			c.noteLate(t)
 		}
 		return committed
 	case c.needsStore(a) && c.held(a) && !c.storeBusy():
-		committed := c.commit(run, a, t, func(b *pb.Bundle) bool { return len(c.holders(b)) > 0 })
+		committed := c.commit(run, a, t, func(_ *node, b *pb.Bundle) bool { return len(c.holders(b)) > 0 })
 		if committed {
 			t.stranded = !c.oneDomain() && !t.storeOnly
 			c.log(&pb.Entry{Op: &pb.Entry_ViaStore_{ViaStore: &pb.Entry_ViaStore{Id: c.cat.LastId, Lone: true}}})
@@ -249,10 +249,10 @@ func (c *Coordinator) tryCommit(run *pb.Run, a *attempt) bool {
 }
 
 // commit commits a if every bundle of it is ready.
-func (c *Coordinator) commit(run *pb.Run, a *attempt, t *timeline, ready func(*pb.Bundle) bool) bool {
+func (c *Coordinator) commit(run *pb.Run, a *attempt, t *timeline, ready func(*node, *pb.Bundle) bool) bool {
 	record := &pb.Record{Step: a.step, Job: run.Job, Size: run.Size, Run: run.Origin, RunId: run.Id, Seq: a.seq, Pin: a.pin, Label: a.label, TakenUnixMs: t.called.UnixMilli()}
 	for _, p := range a.pieces {
-		if p.Bundle == nil || !ready(p.Bundle) {
+		if p.Bundle == nil || !ready(p.node, p.Bundle) {
 			return false
 		}
 		b := p.Bundle

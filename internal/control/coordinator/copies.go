@@ -122,12 +122,17 @@ func (c *Coordinator) isDamaged(bundle uint64, node string) bool {
 
 // redundant reports whether b has good copies in enough domains, one of them
 // synced unless every holder is diskless by its own setting.
-func (c *Coordinator) redundant(b *pb.Bundle) bool { return c.redundantWith(b, false) }
+func (c *Coordinator) redundant(b *pb.Bundle) bool { return c.redundantWith(b, nil, false) }
 
-// redundantWith is redundant, with or without the copies that are lent.
-func (c *Coordinator) redundantWith(b *pb.Bundle, lent bool) bool {
+// safe reports whether a save may rest on the copies of a bundle from owner. If that has a disk, one must be synced, whoever holds them.
+func (c *Coordinator) safe(owner *node, b *pb.Bundle) bool {
+	return owner != nil && b != nil && c.redundantWith(b, owner, false)
+}
+
+// redundantWith is redundant, with or without the copies that are lent. The owner may be nil.
+func (c *Coordinator) redundantWith(b *pb.Bundle, owner *node, lent bool) bool {
 	domains := make([]string, 0, 4)
-	synced, disk := false, false
+	synced, disk := false, owner != nil && !owner.hello.Diskless
 	for _, h := range c.holders(b) {
 		if h.Lent && !lent || c.isDamaged(b.Id, h.node.name()) {
 			continue

@@ -86,7 +86,7 @@ func (c *Coordinator) noteStuck() {
 	}
 	refused := func(n *node) bool { return c.refusedSince(n, a) }
 	lacksRoom := func(p piece) bool {
-		return (p.Bundle == nil || !c.redundant(p.Bundle)) && (refused(p.node) && p.Bundle == nil || slices.ContainsFunc(p.node.partners, refused))
+		return !c.safe(p.node, p.Bundle) && (refused(p.node) && p.Bundle == nil || slices.ContainsFunc(p.node.partners, refused))
 	}
 	if slices.ContainsFunc(a.pieces, lacksRoom) && len(c.missingNodes()) == 0 {
 		c.short, c.partnersFull = true, c.domains > 1

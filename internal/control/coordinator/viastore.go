@@ -36,7 +36,7 @@ func (c *Coordinator) oneDomain() bool {
 // bundle has all of its copies, but one is lent, and its node can find no peer to stand in.
 func (c *Coordinator) needsStore(a *attempt) bool {
 	return c.oneDomain() || c.timelines[a.seq].storeOnly || slices.ContainsFunc(a.pieces, func(p piece) bool {
-		return p.Stranded && p.Bundle != nil && !c.redundant(p.Bundle) && c.redundantWith(p.Bundle, true)
+		return p.Stranded && p.Bundle != nil && !c.safe(p.node, p.Bundle) && c.redundantWith(p.Bundle, p.node, true)
 	})
 }
 
@@ -51,7 +51,7 @@ func (c *Coordinator) whyViaStore() string {
 func (c *Coordinator) rescued(k *pb.Checkpoint) bool {
 	t := c.timelines[k.Record.Seq]
 	return t != nil && t.stranded && k.Record.Run == c.cat.Run.Origin &&
-		!slices.ContainsFunc(k.Record.Bundles, func(b *pb.Bundle) bool { return !c.redundant(b) })
+		!slices.ContainsFunc(k.Record.Bundles, func(b *pb.Bundle) bool { return !c.safe(c.nodes[b.Holders[0]], b) })
 }
 
 // held reports whether every rank's shard of a is in a bundle that a live node holds.
