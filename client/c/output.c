@@ -4,6 +4,8 @@
 #include "fence.h"
 #include "survey.h"
 
+#include <dirent.h>
+
 /* An item's text, so that it is freed with the item. */
 struct output {
   struct mark mark;
@@ -164,6 +166,32 @@ int kdg_fit_outputs(kedge_t *k, bool to_saved) {
   return code;
 }
 
+/* A program that keeps an output open through a restore would go on at its old end, and leave a hole. */
+static void seek_to_ends(const struct items *files) {
+  DIR *fds = files->count ? opendir("/proc/self/fd") : NULL;
+  for (const struct dirent *e; fds && (e = readdir(fds));) {
+    char name[PATH_MAX] = "";
+    struct stat info;
+    int fd = atoi(e->d_name);
+    if (readlinkat(dirfd(fds), e->d_name, name, sizeof name - 1) <= 0 || !kdg_find(files, name) || fstat(fd, &info)) continue;
+    int access = fcntl(fd, F_GETFL) & O_ACCMODE;
+    off_t at = lseek(fd, 0, SEEK_CUR);
+    if (access != O_RDONLY && at > info.st_size) lseek(fd, 0, SEEK_END);
+  }
+  if (fds) closedir(fds);
+}
+
+static void follow_cuts(const kedge_t *k) {
+  struct items files = {0};
+  char real[PATH_MAX];
+  for (size_t i = 0; i < k->outputs.count; i++) {
+    const struct output *o = protected_output(k, &k->outputs.at[i]);
+    if (o && realpath(o->path, real)) kdg_add(&files, real);
+  }
+  seek_to_ends(&files);
+  kdg_free_items(&files);
+}
+
 int kdg_rewind_outputs(kedge_t *k, bool trial) {
   struct survey *s = k->survey;
   int code = trial ? kdg_claim_outputs(k) : KEDGE_OK;
@@ -178,6 +206,7 @@ int kdg_rewind_outputs(kedge_t *k, bool trial) {
     if (kdg_restore_output(s, o->path, o->mark, o->renewed ? 0 : k->renew_outputs)) return kdg_fail(k, s->code, "%s", s->error);
     o->renewed = true;
   }
+  if (!trial) follow_cuts(k);
   return KEDGE_OK;
 }
 

@@ -256,11 +256,27 @@ static int bring_back(const char *path, const struct past *p, const struct stat 
   return code ? code : say(text, KEDGE_OK, "put back %" PRId64 " bytes of %s that an earlier restore had cut", bytes - common, path);
 }
 
+/* From the clerk too, these are the program's descriptors. The modes of their links say whether they read or write. */
+static bool is_open_here(const char *real, mode_t uses) {
+  DIR *fds = opendir("/proc/self/fd");
+  bool open = false;
+  for (const struct dirent *e; fds && !open && (e = readdir(fds));) {
+    char name[PATH_MAX];
+    struct stat link;
+    ssize_t bytes = readlinkat(dirfd(fds), e->d_name, name, sizeof name);
+    open = bytes == (ssize_t)strlen(real) && !memcmp(name, real, (size_t)bytes) && !fstatat(dirfd(fds), e->d_name, &link, AT_SYMLINK_NOFOLLOW) && link.st_mode & uses;
+  }
+  if (fds) closedir(fds);
+  return open;
+}
+
 /* For a file that was begun after the checkpoint. */
 static int move_aside(const char *path, const struct past *p, const struct stat *info, char *text) {
   if (p->trial || !info->st_size) return KEDGE_OK;
-  /* The job must go on writing where a link points. */
-  return readlink(path, &(char){0}, 1) > 0 ? bring_back(path, p, info, 0, 0, text) : cut(path, p, info, -1, NO_OUTPUT, text);
+  /* The job must go on writing where a link points, or to the file that it has open. */
+  char real[PATH_MAX];
+  bool stays = readlink(path, &(char){0}, 1) > 0 || (realpath(path, real) && is_open_here(real, S_IWUSR));
+  return stays ? bring_back(path, p, info, 0, 0, text) : cut(path, p, info, -1, NO_OUTPUT, text);
 }
 
 static int rewind_to(const char *path, struct mark mark, const struct past *p, const struct stat *info, char *text) {
@@ -303,19 +319,6 @@ static int rewind_or_try(const char *path, struct mark mark, bool trial, char *t
 int kdg_rewind_output(const char *path, struct mark mark, char text[KEDGE_ERROR_BYTES]) { return rewind_or_try(path, mark, false, text); }
 
 int kdg_try_rewind(const char *path, struct mark mark, char text[KEDGE_ERROR_BYTES]) { return rewind_or_try(path, mark, true, text); }
-
-/* From the clerk too, these are the program's descriptors. */
-static bool is_open_here(const char *real) {
-  DIR *fds = opendir("/proc/self/fd");
-  bool open = false;
-  for (const struct dirent *e; fds && !open && (e = readdir(fds));) {
-    char name[PATH_MAX];
-    ssize_t bytes = readlinkat(dirfd(fds), e->d_name, name, sizeof name);
-    open = bytes == (ssize_t)strlen(real) && !memcmp(name, real, (size_t)bytes);
-  }
-  if (fds) closedir(fds);
-  return open;
-}
 
 /* See internal/launch/scriptfiles.go. */
 static bool is_scripts(const char *real) {
@@ -382,7 +385,7 @@ int kdg_renew_output(const char *path, int64_t launch, char text[KEDGE_ERROR_BYT
   *text = 0;
   if (!realpath(path, real)) return errno == ENOENT ? KEDGE_OK : output_error(text, "find", path);
   /* A program or script that opened it before the restore would write to the old file for ever. */
-  if (is_open_here(real) || is_scripts(real)) return KEDGE_OK;
+  if (is_open_here(real, S_IRUSR | S_IWUSR) || is_scripts(real)) return KEDGE_OK;
   struct past p = {.versions = 1};
   struct stat info;
   int code = kdg_open_output(path, &p.at[0].fd, &info, text);

@@ -92,6 +92,37 @@ func openWithOutput(t *testing.T, path string) *client.Client {
 	return k
 }
 
+func TestAnOutputThatStaysOpenThroughARestoreGoesOnAtItsEnd(t *testing.T) {
+	for _, kept := range []string{"kept\n", ""} {
+		path := filepath.Join(t.TempDir(), "out")
+		k := openWithOutput(t, path)
+		save := func() {
+			require.NoError(t, k.Checkpoint(1, client.Required))
+			_, err := k.Wait(client.Saved, client.Forever)
+			require.NoError(t, err)
+		}
+		if kept == "" {
+			save() // before there is a file
+		}
+		out, err := os.Create(path)
+		require.NoError(t, err)
+		write := func(text string) {
+			_, err := out.WriteString(text)
+			require.NoError(t, err)
+		}
+		if write(kept); kept != "" {
+			save()
+		}
+		write("cut\n")
+		_, err = k.Restore()
+		require.NoError(t, err)
+		write("again\n")
+		require.NoError(t, out.Close())
+		wantText(t, path, kept+"again\n")
+		wantText(t, path+".cut-1", "cut\n")
+	}
+}
+
 func TestAnOutputThatIsRewrittenIsRefusedEarly(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "frames")
 	k := openWithOutput(t, path)
