@@ -27,7 +27,7 @@ waits 5.25 s, and only then cuts. No two clocks are compared: each side measures
 The file alone [broke promise 6](bugs/lease-stretches-pause.md) when its file system hung. So the leader is the second source, asked only when a renewal is overdue. It answers after a barrier
 and a confirmation, as for a command, and the lease counts from the question. A later launch is accepted before it makes its claim, so its wait covers that lease too.
 
-The file is `.kedge-launch-HASH`, one for each store, and exists only once a node was lost. It has the launch's number, which is the launcher's time. A rank ignores the number that it
+The file is `.kedge-launch-HASH`, one for each store, and exists only once a node was lost. It has the launch's number, which is the launcher's time, or [one more than the last launch's](bugs/launch-numbered-by-clock.md) if that is higher. A rank ignores the number that it
 finds before its restore, or that lies in the future while the leader vouches for its run, so a launcher whose clock was ahead cannot hold later jobs. A launch claims only after the leader has answered its probe, so one that is turned away holds nobody.
 
 ## Where the claim lies

@@ -24,7 +24,7 @@ type poster struct {
 	done chan struct{}
 }
 
-func startPoster(ctx context.Context, location string, ranksStay func() uint64) (*poster, error) {
+func startPoster(ctx context.Context, location string, ranksStay func() uint64, fence func() int64) (*poster, error) {
 	st, err := store.Open(location)
 	if err != nil {
 		return nil, err
@@ -44,7 +44,8 @@ func startPoster(ctx context.Context, location string, ranksStay func() uint64) 
 				}
 			}
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), postTimeout)
-			if retry = nil; notice.PostStaying(ctx, st, due.last, due.state, due.reason, ranksStay(), due.strays) != nil {
+			n := &pb.Notice{State: due.state, Reason: due.reason, RanksStay: ranksStay(), Strays: due.strays, Fence: fence()}
+			if retry = nil; notice.PostWith(ctx, st, due.last, n) != nil {
 				retry = time.After(postRetry)
 			}
 			cancel()
@@ -70,19 +71,19 @@ func (p *poster) close() {
 	}
 }
 
-// lastRun reports whether the job's last `kedge run` finished, and whether it may have left ranks behind, as when
-// its own node died. A store that does not answer cannot deny that. ranksStay is what that run's site.stayingScript gave.
-func lastRun(ctx context.Context, location string) (finished, leftRunning bool, ranksStay uint64) {
+// lastRun returns the notice of the job's last `kedge run`, if any, and whether that may have left ranks
+// behind, as when its own node died. A store that does not answer cannot deny that.
+func lastRun(ctx context.Context, location string) (n *pb.Notice, leftRunning bool) {
 	st, err := store.Open(location)
 	if err != nil {
-		return false, true, 0
+		return nil, true
 	}
 	defer st.Close()
 	ctx, cancel := context.WithTimeout(ctx, peekTimeout)
 	defer cancel()
-	n, err := notice.Last(ctx, st)
+	n, err = notice.Last(ctx, st)
 	cutShort := slices.Contains([]string{notice.Running, notice.Waiting, notice.OutOfNodes}, n.GetState())
-	return n.GetState() == notice.Finished, err != nil || cutShort || n.GetStrays(), n.GetRanksStay()
+	return n, err != nil || cutShort || n.GetStrays()
 }
 
 // lastPost describes the end of a job.

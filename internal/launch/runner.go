@@ -54,12 +54,15 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 	defer func() { r.client.Close() }()
-	if r.poster, err = startPoster(ctx, r.Store, r.site.stayingScript); err != nil {
+	before, strays := lastRun(ctx, r.Store)
+	r.site.afterFinish, r.site.stayed = before.GetState() == notice.Finished, before.GetRanksStay()
+	r.site.fence.Store(before.GetFence())
+	if r.poster, err = startPoster(ctx, r.Store, r.site.stayingScript, r.site.fence.Load); err != nil {
 		return Result{}, err
 	}
 	defer r.poster.close()
 	s := newSupervisor(r.Config, r.site.shape, runPrefix+strings.ToLower(rand.Text()[:10]), time.Now())
-	r.site.afterFinish, s.strays, r.site.stayed = lastRun(ctx, r.Store)
+	s.strays = strays
 	result, err := r.supervise(ctx, s)
 	// Even with no launch, the nodes may hold what an earlier one could not drain.
 	if err == nil && (s.launches > 0 || s.status != nil && s.status.Waiting == "") {
@@ -143,6 +146,9 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 		}
 
 		d := s.decide(o)
+		if d.launch != nil {
+			r.site.raiseFence() // before its notice is posted
+		}
 		for _, e := range d.events {
 			r.emit(e)
 			if e.Kind == "launch" {

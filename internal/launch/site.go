@@ -38,8 +38,8 @@ type site struct {
 	emit       func(Event)
 	input      *input
 	notes      pinNotes
-	scratch    string // holds what a launcher reads at its start
-	fence      int64  // the last that nextFence gave
+	scratch    string       // holds what a launcher reads at its start
+	fence      atomic.Int64 // the number of the last launch
 
 	afterFinish  bool        // the store's last `kedge run` finished
 	stayed       uint64      // what its stayingScript gave

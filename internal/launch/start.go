@@ -23,7 +23,7 @@ import (
 // hostfileName is the file in a site's scratch directory that has each rank's host.
 const hostfileName = "hosts"
 
-// fenceVariable holds what nextFence gave.
+// fenceVariable holds what fenceNumber gave.
 const fenceVariable = "KEDGE_FENCE"
 
 func (s *site) launch(p plan) (*job, error) {
@@ -35,7 +35,7 @@ func (s *site) launch(p plan) (*job, error) {
 	if p.renew { // the ranks that share an output tell by the number that their launch has copied it
 		env = append(env, fmt.Sprint("KEDGE_RENEW_OUTPUTS=", 1+rand.Int32N(math.MaxInt32)), s.scriptFiles())
 	}
-	env = append(env, fmt.Sprint(fenceVariable, "=", s.nextFence()))
+	env = append(env, fmt.Sprint(fenceVariable, "=", s.fenceNumber()))
 	if err := s.startWitness(p.nodes[0].Host); err != nil {
 		return nil, fmt.Errorf("start a step: %w", err)
 	}
@@ -47,12 +47,16 @@ func (s *site) launch(p plan) (*job, error) {
 	return s.startProgram(p, env)
 }
 
-// nextFence numbers a launch for client/c/fence.c, above all of the store's earlier ones. A job on one machine needs no fence, and gets 0.
-func (s *site) nextFence() int64 {
-	if !s.alone {
-		s.fence = max(s.fence+1, time.Now().UnixNano())
+// raiseFence numbers a launch for client/c/fence.c, above all of the store's earlier ones. Their notice sees
+// to that if this machine's clock is behind theirs, and the clock does if the store is new and their claims remain.
+func (s *site) raiseFence() { s.fence.Store(max(s.fence.Load()+1, time.Now().UnixNano())) }
+
+// fenceNumber is 0 for a job on one machine, which needs no fence.
+func (s *site) fenceNumber() int64 {
+	if s.alone {
+		return 0
 	}
-	return s.fence
+	return s.fence.Load()
 }
 
 func (s *site) simulate(p plan) *job {

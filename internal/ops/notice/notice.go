@@ -32,19 +32,16 @@ const key = "notice"
 
 // Post replaces the store's notice. last is the newest status that the caller has, or nil.
 func Post(ctx context.Context, st store.Store, last *pb.Status, state, reason string) error {
-	return PostStaying(ctx, st, last, state, reason, 0, false)
+	return PostWith(ctx, st, last, &pb.Notice{State: state, Reason: reason})
 }
 
-// PostStaying is Post for a launcher that has values for the notice's RanksStay and Strays.
-func PostStaying(ctx context.Context, st store.Store, last *pb.Status, state, reason string, ranksStay uint64, strays bool) error {
+// PostWith is Post for a launcher that has more to say. It fills in the notice's time, run and ID.
+func PostWith(ctx context.Context, st store.Store, last *pb.Status, n *pb.Notice) error {
 	entry, err := ledger.Read(ctx, st)
 	if err != nil {
 		return err
 	}
-	n := &pb.Notice{
-		State: state, Reason: reason, UnixMs: time.Now().UnixMilli(), RanksStay: ranksStay, Strays: strays,
-		Run: max(entry.Run, last.GetRun().GetNumber()), Id: max(entry.Floor, entry.ResetAt),
-	}
+	n.UnixMs, n.Run, n.Id = time.Now().UnixMilli(), max(entry.Run, last.GetRun().GetNumber()), max(entry.Floor, entry.ResetAt)
 	for _, k := range last.GetCheckpoints() {
 		n.Id = max(n.Id, k.Id)
 	}
