@@ -80,6 +80,14 @@ int saved_find(const char *name, int *version, struct entries *regions) {
 
 uint64_t saved_token(void) { return found_token; }
 
+bool saved_next_name(size_t *at, char name[NAME_BYTES], int *version, uint64_t *token) {
+  struct entry entry;
+  *token = 0;
+  while (saved_entry((*at)++, &entry, NULL))
+    if (sscanf(entry.name, "%127[^:]:veloc1@%d/%*u/%" SCNx64, name, version, token) >= 2) return true;
+  return false;
+}
+
 uint64_t saved_next_token(void) { return ++last_token; }
 
 /* An open file outlives the checkpoint call that takes the restored ones away. */

@@ -374,6 +374,14 @@ static bool restore_regions(struct entries *saved, bool in_place) {
   return entries_restore() == KEDGE_OK && ok;
 }
 
+/* A program need not restart from each name that it writes. */
+static void place_due_files(void) {
+  char name[NAME_BYTES];
+  int version;
+  uint64_t token;
+  for (size_t at = 0; saved_next_name(&at, name, &version, &token);) state.flush_failed |= !persistent_resume(name, version, token);
+}
+
 static bool begin_restart(const char *name, int version, bool in_place) {
   if (!in_phase(IDLE, "A restart") || !valid_name(name, version)) return false;
   settle();
@@ -384,7 +392,7 @@ static bool begin_restart(const char *name, int version, bool in_place) {
     begin(RESTARTING, name, version);
     ok = dropin_everywhere(state.origin == KEDGE ? restore_regions(&saved, in_place) : persistent_read(name, version, &state.copies));
     if (!ok) VELOC_Restart_end(false);
-    state.flush_failed |= ok && state.origin == KEDGE && !persistent_resume(name, version, saved_token());
+    if (ok && state.origin == KEDGE) place_due_files();
   }
   entries_clear(&saved);
   return ok;

@@ -11,4 +11,4 @@ places Kedge's copy first. To place the file at every restart would have undone 
 
 **Test.** The script. A job of 60 versions, with a name for each, was also killed at random about 17 times. It had four gaps before the fix, and none after it in either mode.
 
-**Cost.** One more small file is synced in each `VELOC_Checkpoint_end` whose file is due. A run that never restarts from that version does not place it.
+**Cost.** One more small file is synced in each `VELOC_Checkpoint_end` whose file is due.
