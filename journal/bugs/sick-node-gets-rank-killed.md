@@ -20,6 +20,8 @@ The first script waited for a save while its store took 100 KB/s, which no agent
 A model that checked that change found it less strict, and wrote `review/sick-node-grows-before-drain`, which keeps the slow store and has the rank grow whether or not the checkpoint is saved.
 `review/squeeze-hands-over` had come to pass by waiting for the disk, and now checks that the copy was given up before that.
 The first version did not tell idle nodes to keep the record once a disk had taken a stranded copy, so the save still waited for the store. `core/stranded-save-waits-for-store` shows that.
+Nor did anything write a partner's lent copy to a disk that had come back. A model that tested the fix showed that with `review/lent-guest-never-reaches-disk`, and the leader now has the partner try.
+That try first kept the whole copy in memory while one chunk waited for the disk, so readers of a lent copy now get a chunk of their own.
 A new leader does not know that a commit was stranded, and leaves it to the store.
 
 **Cost.** Where the disks are the bottleneck, a save of large state takes up to twice as long, and about four times as long beside a slow disk. The pause is the same.

@@ -41,6 +41,7 @@ type node struct {
 	skipped    time.Time // when a skip of its own was last counted in late
 	refused    time.Time // when it last had no room for a bundle, with none about to come free
 	starved    time.Time // when that bundle was its own
+	crowded    bool      // its copies then took at least the room that it lacked, and not the job's own growth
 	tasks      []*task
 	failed     time.Time // when a task last failed here
 	granted    bool      // it may read the store

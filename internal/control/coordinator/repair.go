@@ -25,6 +25,7 @@ func (c *Coordinator) stepRepair() {
 		}
 	}
 	c.mend(busy)
+	c.syncStranded(busy)
 	c.stepSearches()
 	if c.restoring() || c.since(c.started) < c.reconnectTime() || c.since(c.lastLoss) < c.reconnectTime() {
 		return
@@ -41,6 +42,23 @@ func (c *Coordinator) stepRepair() {
 			if n := c.newHolder(b); n != nil {
 				busy[b.Id] = true
 				c.fetch(n, k, position).repairs = true
+			}
+		}
+	}
+}
+
+// syncStranded has partners try their disks again for the lent copies of a commit that waits for the store, which may take far longer. An owner tries by itself.
+func (c *Coordinator) syncStranded(busy map[uint64]bool) {
+	for _, k := range c.cat.Checkpoints {
+		if !c.stranded(k) {
+			continue
+		}
+		for position, b := range k.Record.Bundles {
+			for _, h := range c.holders(b) {
+				if h.Lent && h.node.name() != b.Holders[0] && !busy[b.Id] && c.rested(h.node, pb.Task_FETCH, 1) {
+					busy[b.Id] = true
+					c.fetch(h.node, k, position)
+				}
 			}
 		}
 	}

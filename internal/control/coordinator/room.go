@@ -36,7 +36,7 @@ func (c *Coordinator) noteRefusal(n *node, report *pb.Report, now time.Time) {
 	if !slices.ContainsFunc(report.Holdings, leaving) {
 		n.refused, c.firstRefusal = now, earliest(c.firstRefusal, now)
 		if report.Usage.OwnRefusals > n.up.Report.GetUsage().GetOwnRefusals() {
-			n.starved = now
+			n.starved, n.crowded = now, report.Usage.MemoryUsed+report.Usage.DiskUsed >= c.stateBytes(n)
 		}
 	}
 }
@@ -48,16 +48,16 @@ func (c *Coordinator) refusedSince(n *node, a *attempt) bool {
 
 // noteShortage takes in a skip. Unless an earlier call is still being saved, only older copies can make room.
 func (c *Coordinator) noteShortage(a *attempt, skip *pb.Skip) {
-	// A node's own call finds no room if others' copies have come first.
-	crowded := skip.Shortage != pb.Skip_NONE && c.refusedSince(c.nodes[skip.Node], a)
-	if a.seq > c.easedSeq && len(c.attempts) == 0 && c.firstUnsavedSeq() > a.seq && (crowded || c.freesRoom(skip)) {
-		c.short, c.partnersFull = true, skip.Cause == "partner" || crowded && c.holdsOthers(c.nodes[skip.Node])
+	refused := skip.Shortage != pb.Skip_NONE && c.refusedSince(c.nodes[skip.Node], a)
+	if a.seq > c.easedSeq && len(c.attempts) == 0 && c.firstUnsavedSeq() > a.seq && (refused || c.freesRoom(skip)) {
+		c.short, c.partnersFull = true, skip.Cause == "partner" || c.crowdedOut(c.nodes[skip.Node], a)
 	}
 }
 
-// holdsOthers reports whether n is a partner of some node.
-func (c *Coordinator) holdsOthers(n *node) bool {
-	return slices.ContainsFunc(c.live, func(m *node) bool { return slices.Contains(m.partners, n) })
+// crowdedOut reports whether others' copies have kept n from its own part of an attempt.
+func (c *Coordinator) crowdedOut(n *node, a *attempt) bool {
+	return n != nil && n.crowded && !n.starved.Before(c.timelines[a.seq].called) &&
+		slices.ContainsFunc(c.live, func(m *node) bool { return slices.Contains(m.partners, n) })
 }
 
 // freesRoom reports whether dropping older copies would have prevented a skip.
@@ -89,7 +89,7 @@ func (c *Coordinator) noteStuck() {
 		return !c.safe(p.node, p.Bundle) && (refused(p.node) && p.Bundle == nil || slices.ContainsFunc(p.node.partners, refused))
 	}
 	if slices.ContainsFunc(a.pieces, lacksRoom) && len(c.missingNodes()) == 0 {
-		c.short, c.partnersFull = true, c.domains > 1
+		c.short, c.partnersFull = true, c.held(a) || slices.ContainsFunc(a.pieces, func(p piece) bool { return c.crowdedOut(p.node, a) })
 	}
 }
 
@@ -186,7 +186,7 @@ func (c *Coordinator) makeRoom(local map[uint64]bool) {
 	case c.kept.Waiting > 0:
 		c.owedLess = catalog.MaxOwed - c.kept.Waiting + 1
 	// With an idle store, what the nodes hold is older than the newest durable checkpoint, and only new saves will free it.
-	case (len(held) == 0 || c.cat.Drain.Id == 0 && c.storeError == "" && c.cat.NextDrain(c.whole) == nil) && c.partnersFull && !c.cramped:
+	case (len(held) == 0 || c.cat.Drain.Id == 0 && c.cat.NextDrain(c.whole) == nil) && c.storeError == "" && c.partnersFull && !c.cramped:
 		c.cramped, c.crampedBy, c.misplaced, c.stale, c.tooMany = true, held, true, true, 0
 		for _, a := range c.attempts {
 			c.timelines[a.seq].storeOnly = true
@@ -206,7 +206,8 @@ func (c *Coordinator) makeRoom(local map[uint64]bool) {
 func (c *Coordinator) forgetShortage() {
 	const retry = 12 * time.Hour // finding the shortage again costs a few skips
 	freed := c.cramped && len(c.crampedBy) > 0 && !slices.ContainsFunc(c.crampedBy, c.anyCopy)
-	if (c.cramped || c.tooMany > 0 || c.owedLess > 0) && (freed || c.since(c.eased) > retry || c.sumOfCaps() > c.caps+c.caps/8) {
+	useless := c.cramped && c.storeError != "" // nothing is saved that way, so the try costs nothing
+	if (c.cramped || c.tooMany > 0 || c.owedLess > 0) && (freed || useless || c.since(c.eased) > retry || c.sumOfCaps() > c.caps+c.caps/8) {
 		c.misplaced, c.stale = c.misplaced || c.cramped, true
 		c.cramped, c.tooMany, c.owedLess = false, 0, 0
 	}

@@ -47,11 +47,15 @@ func (c *Coordinator) whyViaStore() string {
 	return "with a sick disk that no other node can stand in for"
 }
 
-// rescued reports whether a lone commit that was stranded has since got onto enough disks.
-func (c *Coordinator) rescued(k *pb.Checkpoint) bool {
+// stranded reports whether k waits for the store because some of its copies are lent.
+func (c *Coordinator) stranded(k *pb.Checkpoint) bool {
 	t := c.timelines[k.Record.Seq]
-	return t != nil && t.stranded && k.Record.Run == c.cat.Run.Origin &&
-		!slices.ContainsFunc(k.Record.Bundles, func(b *pb.Bundle) bool { return !c.safe(c.nodes[b.Holders[0]], b) })
+	return k.Lone && !k.Saved && t != nil && t.stranded && k.Record.Run == c.cat.Run.GetOrigin()
+}
+
+// rescued reports whether a commit that was stranded has since got onto enough disks.
+func (c *Coordinator) rescued(k *pb.Checkpoint) bool {
+	return c.stranded(k) && !slices.ContainsFunc(k.Record.Bundles, func(b *pb.Bundle) bool { return !c.safe(c.nodes[b.Holders[0]], b) })
 }
 
 // held reports whether every rank's shard of a is in a bundle that a live node holds.

@@ -1,5 +1,13 @@
 package holdings
 
+import (
+	"context"
+
+	"halyard.example/kedge/internal/base/tick"
+	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/node/tier"
+)
+
 // countedShare is the part of the job's memory limit, as one in so many, up to which a copy in memory may count for a domain.
 const countedShare = 32
 
@@ -19,4 +27,26 @@ func (set *Set) ReturnLent() {
 			set.Drop(id)
 		}
 	}
+}
+
+// readLent copies a chunk out. A reader that waits for a disk, a peer or the store would otherwise keep all of the memory from the job.
+func readLent(kept *tier.Kept, ref bundle.Ref) (bundle.Packed, func(), error) {
+	return IntoRoom(func(room []byte) (bundle.Packed, error) {
+		p, release := kept.Read(ref)
+		defer release()
+		p.Data = room[:copy(room, p.Data)]
+		return p, nil
+	})
+}
+
+// AwaitDisk returns once it is worth writing a lent copy to the disk. Each try on one that still hangs would stay, with its memory.
+func (set *Set) AwaitDisk(ctx context.Context, id uint64) error {
+	for h := set.Get(id); h != nil && h.lent && set.Disk.Stalled() != nil; {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-tick.After(stallCheck):
+		}
+	}
+	return nil
 }

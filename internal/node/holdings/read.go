@@ -62,6 +62,8 @@ func (set *Set) ReadHeld(ctx context.Context, x *bundle.Index, ref bundle.Ref) (
 			return p, nil, tier.ErrAbsent
 		case h.File != nil:
 			p, release, err = set.readFile(ctx, h.File, ref)
+		case h.lent:
+			p, release, err = readLent(h.Kept, ref)
 		default:
 			p, release = h.Kept.Read(ref)
 		}

@@ -35,6 +35,9 @@ func (t *task) fetch(ctx context.Context) (err error) {
 			return nil
 		}
 	}
+	if err := held.AwaitDisk(ctx, x.ID); err != nil {
+		return err
+	}
 	in := held.NewIntake(x.ID)
 	defer in.Close()
 	if held.Disk != nil {
