@@ -19,18 +19,23 @@ func (s *site) interceptSlurm(stepEnv []string) (string, error) {
 		return "", err
 	}
 	bin := filepath.Join(s.scratch, "bin")
-	write := func(name, text string) error {
-		return os.WriteFile(filepath.Join(bin, name), []byte("#!/bin/sh\n"+text+" \"$@\"\n"), 0o700)
+	// dash would drop the functions that the script has exported, such as module. With -p, bash passes them on and reads no start-up file.
+	shebang := "#!/bin/sh\n"
+	if findProgram("/bin/bash") == nil {
+		shebang = "#!/bin/bash -p\n"
 	}
-	sbatch := "bin=" + shellquote.Join(bin) + "\n" + leavePath + undoScript(stepEnv) + "exec sbatch"
+	write := func(name, text string) error {
+		return os.WriteFile(filepath.Join(bin, name), []byte(shebang+text+" \"$@\"\n"), 0o700)
+	}
+	sbatch := "kedge_bin=" + shellquote.Join(bin) + "\n" + leavePath + undoScript(stepEnv) + "exec sbatch"
 	err = errors.Join(os.MkdirAll(bin, 0o700), write("srun", "exec "+shellquote.Join(s.Kedge, "step", s.scratch, srun)), write("sbatch", sbatch))
 	return "PATH=" + bin + ":" + os.Getenv("PATH"), err
 }
 
-// leavePath takes every mention of the directory $bin out of PATH.
-const leavePath = `list=:$PATH:
-while [ "${list#*:"$bin":}" != "$list" ]; do list=${list%%:"$bin":*}:${list#*:"$bin":}; done
-list=${list#:}; PATH=${list%:}
+// leavePath takes every mention of the directory $kedge_bin out of PATH.
+const leavePath = `PATH=:$PATH:
+while [ "${PATH#*:"$kedge_bin":}" != "$PATH" ]; do PATH=${PATH%%:"$kedge_bin":*}:${PATH#*:"$kedge_bin":}; done
+PATH=${PATH#:}; PATH=${PATH%:}
 `
 
 // undoScript returns shell commands that put each of env back as this process has it, unless it has been changed since.

@@ -46,7 +46,7 @@ func (s *site) tryStep(ctx context.Context, nodes []*pb.Hello) *exit {
 	for _, group := range s.watcherGroups(nodes) {
 		hosts := hostsOf(group)
 		cmd := s.ownSrun(ctx, "kedge-probe", hosts, "--nodelist="+strings.Join(hosts, ","), "true")
-		cmd.WaitDelay = termGrace
+		cmd.Dir, cmd.WaitDelay = "/", termGrace // the job may have removed this process's directory
 		if out, err := cmd.CombinedOutput(); err != nil {
 			return &exit{failure: cmp.Or(strings.Join(strings.Fields(string(out)), " "), err.Error())}
 		}

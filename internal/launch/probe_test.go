@@ -28,4 +28,5 @@ func TestAJobStopsIfSlurmNeverStartsAStepAgain(t *testing.T) {
 	w.crash()
 	w.pass(2 * DefaultNodeWait)
 	w.wantEnd(Stopped, "Slurm to start a step")
+	require.False(t, w.outcome.requeue, "it has saved nothing")
 }

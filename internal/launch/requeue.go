@@ -13,21 +13,20 @@ import (
 // standing is what has become of this allocation, by Slurm's word.
 type standing struct {
 	requeued  bool // so the job's ID now names its next allocation
-	cancelled bool // by a person, and not by its time limit or a preemption
+	cancelled bool // and not by its time limit
 }
 
 // askStanding takes a job that squeue does not list for one that runs.
 func askStanding(ctx context.Context) (standing, error) {
-	out, err := slurmCommand(ctx, "squeue", "--noheader", "--states=all", "--Format=RestartCnt: ,State: ,PreemptTime: ,Reason:", "--jobs="+slurmJob())
+	out, err := slurmCommand(ctx, "squeue", "--noheader", "--states=all", "--Format=RestartCnt: ,State: ,Reason:", "--jobs="+slurmJob())
 	fields := strings.Fields(out) // the first component's come first
-	if len(fields) < 4 {
+	if len(fields) < 3 {
 		return standing{}, err
 	}
 	restarts, _ := strconv.Atoi(fields[0])
-	preemptedAt, _ := strconv.Atoi(fields[2]) // or "N/A"
 	return standing{
 		requeued:  restarts > envInt("SLURM_RESTART_COUNT"),
-		cancelled: (fields[1] == "COMPLETING" || fields[1] == "CANCELLED") && preemptedAt == 0 && fields[3] != "TimeLimit",
+		cancelled: (fields[1] == "COMPLETING" || fields[1] == "CANCELLED") && fields[2] != "TimeLimit",
 	}, nil
 }
 

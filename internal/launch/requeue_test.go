@@ -12,17 +12,16 @@ import (
 
 // Each time that squeue or scontrol is run, it gives the next of some answers.
 func TestAJobIsRequeuedOnceAndOnlyByItsOwnAllocation(t *testing.T) {
-	const away, running, done = "! Unable to contact slurm controller", "1 RUNNING N/A None", "requeued"
+	const away, running, done = "! Unable to contact slurm controller", "1 RUNNING None", "requeued"
 	for name, c := range map[string]struct {
 		answers []string
 		fails   bool
 	}{
 		"the controller returns":        {answers: []string{away, away, running, away, running, done}},
-		"the answer was lost":           {answers: []string{running, "! Socket timed out", "2 PENDING N/A BeginTime"}},
-		"the next allocation runs":      {answers: []string{"2 RUNNING N/A None"}},
-		"the user has cancelled it":     {answers: []string{away, "1 COMPLETING N/A None"}},
-		"its time is up":                {answers: []string{"1 COMPLETING N/A TimeLimit", done}},
-		"its grace time is over":        {answers: []string{"1 COMPLETING 1800000000 None", done}},
+		"the answer was lost":           {answers: []string{running, "! Socket timed out", "2 PENDING BeginTime"}},
+		"the next allocation runs":      {answers: []string{"2 RUNNING None"}},
+		"the user has cancelled it":     {answers: []string{away, "1 COMPLETING None"}},
+		"its time is up":                {answers: []string{"1 COMPLETING TimeLimit", done}},
 		"squeue does not list it":       {answers: []string{"", done}},
 		"it may not be requeued":        {[]string{running, "! Requested operation is presently disabled"}, true},
 		"the controller always refuses": {[]string{running, "! denied", running, "! denied", running, "! denied"}, true},

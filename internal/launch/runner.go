@@ -124,7 +124,7 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 		if ctx.Err() != nil {
 			return Result{}, ctx.Err()
 		}
-		if o.exit != nil && o.exit.failure != "" {
+		if o.exit != nil && o.exit.failure != "" || o.probed != nil && o.probed.failure != "" {
 			r.site.noteRemoved()
 		}
 		o.removed, o.witnessSignalled = r.site.removed, r.site.witness.signalled()

@@ -28,6 +28,9 @@ func (s *site) openSlurm(ctx context.Context, emit func(Event)) (err error) {
 	if err := s.divideJob(); err != nil {
 		return err
 	}
+	if err := identifyJob(ctx); err != nil {
+		return err
+	}
 	if s.limit, err = followTimeLimit(ctx, emit); err != nil {
 		return err
 	}
@@ -187,14 +190,6 @@ func stepEnv(l launcher, hostfile string) []string {
 		}
 	}
 	return env
-}
-
-// slurmJob names this job alone. The plain ID of an array's last task names the whole array.
-func slurmJob() string {
-	if task := os.Getenv("SLURM_ARRAY_TASK_ID"); task != "" {
-		return os.Getenv("SLURM_ARRAY_JOB_ID") + "_" + task
-	}
-	return os.Getenv("SLURM_JOB_ID")
 }
 
 // commandDefaults matches the variables with which a user filters or reshapes the answers of Slurm's commands.

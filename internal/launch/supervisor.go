@@ -278,7 +278,8 @@ func (s *supervisor) place() {
 	case missing == "":
 		s.launch()
 	case waited > limit:
-		s.end(Result{Outcome: Stopped, starved: true, requeue: s.launches > 0 || len(s.removed) > 0, Reason: fmt.Sprintf("waited %v for %s", limit, missing)})
+		starved := s.probe.failure == "" || len(s.layout.down(s.status)) > 0 // a probe may fail in every allocation
+		s.end(Result{Outcome: Stopped, starved: starved, requeue: s.launches > 0 || len(s.removed) > 0, Reason: fmt.Sprintf("waited %v for %s", limit, missing)})
 	case missing != s.waitingFor && s.now.Sub(s.since) > quietWait:
 		s.waitingFor = missing
 		if s.silence != nil {

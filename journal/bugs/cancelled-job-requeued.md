@@ -6,7 +6,7 @@ Script: `test/bugs/review/cancelled-job-requeued.sh`. The model that fixed [the 
 
 **Cause.** The stop had been decided before the cancellation, and Slurm obeys `scontrol requeue` for a cancelled job too.
 
-**Fix.** `kedge run` asks how the job stands before it requeues it. It leaves one alone that Slurm is ending for neither its time limit nor a preemption.
+**Fix.** `kedge run` asks how the job stands before it requeues it. It leaves one alone that Slurm is ending for another reason than its time limit.
 
 **Tests.** The script, and `TestAJobIsRequeuedOnceAndOnlyByItsOwnAllocation`.
 

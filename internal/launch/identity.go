@@ -1,0 +1,44 @@
+package launch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"os"
+	"strings"
+)
+
+// jobVariable passes what identifyJob has found on to the guards.
+const jobVariable = "KEDGE_SLURM_JOB"
+
+// slurmJob names this job alone.
+func slurmJob() string { return cmp.Or(os.Getenv(jobVariable), os.Getenv("SLURM_JOB_ID")) }
+
+// identifyJob asks Slurm which job this is. Slurm sets the variables of an array's task, and the count
+// of restarts, only for a job that has them. Any other keeps those of the job that submitted it.
+func identifyJob(ctx context.Context) error {
+	id := os.Getenv("SLURM_JOB_ID")
+	out, err := slurmCommand(ctx, "squeue", "--noheader", "--Format=JobID: ,ArrayTaskID: ,RestartCnt:", "--jobs="+id)
+	if err != nil {
+		return err
+	}
+	// The plain ID of an array's last task names the whole array.
+	name := id
+	if task := os.Getenv("SLURM_ARRAY_TASK_ID"); task != "" {
+		name = os.Getenv("SLURM_ARRAY_JOB_ID") + "_" + task
+	}
+	for line := range strings.Lines(out) {
+		job := strings.Fields(line)
+		if len(job) != 3 || job[0] != id {
+			continue
+		}
+		if job[1] == "N/A" {
+			name = id
+		}
+		// The count names the allocation and its runs, so the next must have another.
+		if job[2] == "0" && os.Getenv("SLURM_RESTART_COUNT") != "" {
+			err = os.Setenv("SLURM_RESTART_COUNT", "0")
+		}
+	}
+	return errors.Join(err, os.Setenv(jobVariable, name))
+}
