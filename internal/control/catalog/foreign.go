@@ -60,7 +60,11 @@ func (c Catalog) goesBackUnexplained(record *pb.Record) bool {
 	id := c.Next.Floor
 	floor, parent := c.Find(id), c.Find(record.Parent)
 	replaces := parent != nil && record.Parent >= id && !parent.PassedOver
-	return !Unread(floor) && record.Id > id && record.Step < floor.Record.Step && !replaces && !InGap(record.Gaps, id) && !InGap(c.Next.Gaps, id)
+	if Unread(floor) || record.Id <= id || replaces || InGap(record.Gaps, id) || InGap(c.Next.Gaps, id) {
+		return false
+	}
+	// A program that names its checkpoints may count each name apart. Only a reset sets the job's clock back.
+	return record.Step < floor.Record.Step && (record.Label == "" || record.ClockMs < floor.Record.ClockMs)
 }
 
 func foreignEpoch(entry *pb.Ledger, number, nonce, logEntry uint64) bool {

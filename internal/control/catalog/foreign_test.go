@@ -44,6 +44,8 @@ func TestAnEarlierReleaseGoesBehindTheNewestDurableCheckpointOnlyForAReason(t *t
 	}{
 		"goes on":                       {record: &pb.Record{Step: 91, Parent: floor + 4}},
 		"replaces":                      {record: &pb.Record{Step: 5, Parent: floor}},
+		"has a name of its own":         {record: &pb.Record{Step: 5, Parent: floor + 4, Label: "ice", ClockMs: 700}},
+		"has a name, after a reset":     {record: &pb.Record{Step: 5, Parent: floor + 4, Label: "ice", ClockMs: 1}, foreign: true},
 		"follows a logged rollback":     {record: &pb.Record{Step: 5, Parent: floor + 4}, logged: rollback},
 		"follows an unlogged rollback":  {record: &pb.Record{Step: 5, Parent: floor + 4, Gaps: rollback}},
 		"follows another log's reset":   {record: &pb.Record{Step: 5}, foreign: true},
@@ -54,6 +56,6 @@ func TestAnEarlierReleaseGoesBehindTheNewestDurableCheckpointOnlyForAReason(t *t
 			Epoch: 2, Nonce: 20, Epochs: []*pb.Epoch{{Number: 1}}, Floor: floor, Durable: []*pb.DurableEntry{{Id: floor}}, Gaps: c.logged,
 		}
 		c.record.Id = floor + 5
-		require.Equal(t, c.foreign, New(claim, map[uint64]*pb.Record{floor: {Id: floor, Step: 90}}).Foreign(c.record), name)
+		require.Equal(t, c.foreign, New(claim, map[uint64]*pb.Record{floor: {Id: floor, Step: 90, ClockMs: 600}}).Foreign(c.record), name)
 	}
 }
