@@ -27,7 +27,7 @@ waits 5.25 s, and only then cuts. No two clocks are compared: each side measures
 The file alone [broke promise 6](bugs/lease-stretches-pause.md) when its file system hung. So the leader is the second source, asked only when a renewal is overdue. It answers after a barrier
 and a confirmation, as for a command, and the lease counts from the question. A later launch is accepted before it makes its claim, so its wait covers that lease too.
 
-The file is `.kedge-launch-HASH`, one for each store, and exists only once a node was lost. It has the launch's number, which is the launcher's time, or [one more than the last launch's](bugs/launch-numbered-by-clock.md) if that is higher. A rank ignores the number that it
+The file is `.kedge-launch-HASH`, one for [each store](bugs/neighbours-claim-holds-job.md), and exists only once a node was lost. It has the launch's number, which is the launcher's time, or [one more than the last launch's](bugs/launch-numbered-by-clock.md) if that is higher. A rank ignores the number that it
 finds before its restore, or that lies in the future while the leader vouches for its run, so a launcher whose clock was ahead cannot hold later jobs. A launch claims only after the leader has answered its probe, so one that is turned away holds nobody.
 
 ## Where the claim lies
@@ -45,7 +45,7 @@ The rule is now the same on both sides. A rank watches the place of each output 
 A launch never writes over a later one's claim. Three things are added to that:
 
 - The climb ends below a sticky directory such as `/tmp`, where a stranger could plant a claim. If the user's directory in it is yet to be made, the claim goes in the sticky one. So ranks look there too, and believe only their own user's file.
-- The directories on the way up get the claim as well, for a node that mounts the file system from further down.
+- The directories on the way up get the claim as well, and a rank looks along the way of its first output there. That serves if the top [has no room](bugs/full-parent-stops-relaunch.md), or a node mounts the file system from further down.
 - So does the place of each link on the path, which the program may have made after an old rank had looked.
 
 ## Wrong turns
@@ -54,7 +54,7 @@ A launch never writes over a later one's claim. Three things are added to that:
 
 ## Cost
 - A job with outputs resumes 5 s later after a lost node or a killed launch. Jobs with none, and jobs on one machine, pay nothing.
-- Each such rank has one more thread, and opens a directory and a file every 2 s for each place, which is usually one, and for a sticky directory above it. All do so at the same moment.
+- Each such rank has one more thread, and opens a directory and a file every 2 s at each level of a place, of which it usually has one, and in a sticky directory above that. All do so at the same moment.
 - A lost node leaves a file of 22 bytes in each writable directory above the outputs, which may include the user's home. A first output on another file system waits another 5 s.
 - It has a timer for each thread and 16 more, which count against `ulimit -i`. If there are too few, the protect call fails and says so. Threads that start later and get none share the 16.
 - While that file system hangs or fails, a rank is held if the leader does not answer either, or cannot: before the first restore, and after `kedge_close`.
@@ -65,4 +65,4 @@ A launch never writes over a later one's claim. Three things are added to that:
 A watched program, a rank's child processes, and a thread that blocks `SIGURG` or [waits for it](bugs/lease-wakes-sigwait.md) have no lease. Nor can it stop bytes that an NFS client had cached before it was cut off,
 a whole allocation that was cut off from the store and the outputs while a new one took over, or a virtual machine whose clock stood still with it. [The copy](bugs/thawed-rank-appends.md) covers all of these for a file that was kept open, so it stays.
 
-A rank also misses the claim if the later launch cannot write as high up as it can itself, as in a container that mounts less or a sandbox that forbids more.
+A rank also misses the claim if the later launch can write in none of the directories above that rank's first output, for want of room or in a sandbox.

@@ -64,25 +64,27 @@ static bool find_nearest(const char *output, char directory[PATH_MAX], char miss
 }
 
 /* Jobs may share a directory, so each store has a file of its own. */
-static bool name_claim(char path[PATH_MAX], const char *store, const char *directory, const char *below) {
-  int bytes = snprintf(path, PATH_MAX, "%s%s%s/.kedge-launch-%016" PRIx64, directory[1] ? directory : "", *below ? "/" : "", below, kdg_hash(0, store));
+static bool name_claim(char path[PATH_MAX], const char *directory, const char *below) {
+  int bytes = snprintf(path, PATH_MAX, "%s%s%s/.kedge-launch-%016" PRIx64, directory[1] ? directory : "", *below ? "/" : "", below,
+                       kdg_hash(0, kdg_env("KEDGE_STORE_ID")));
   return bytes < PATH_MAX || (errno = ENAMETOOLONG, false);
 }
 
 /* Also lists the files of the writable directories from the output's up to the top one, if `way` is given. */
-static bool climb(const char *store, const char *output, struct place *place, struct items *way) {
+static bool climb(const char *output, struct place *place, struct items *way) {
   char directory[PATH_MAX], missing[NAME_MAX + 1];
   struct stat first, info;
-  *place->top = *place->common = 0;
+  *place->top = *place->common = *place->lowest = 0;
   if (!find_nearest(output, directory, missing) || stat(directory, &first)) return false;
   for (info = first; info.st_dev == first.st_dev;) {
     if (info.st_mode & S_ISVTX) {
-      if (!name_claim(place->common, store, directory, "")) return false;
+      if (!name_claim(place->common, directory, "")) return false;
       if (*place->top) return true;
-      return (!*missing || name_claim(place->top, store, directory, missing)) && (!way || kdg_add(way, place->common));
+      return (!*missing || name_claim(place->top, directory, missing)) && (!way || kdg_add(way, place->common));
     }
     if (!faccessat(AT_FDCWD, directory, W_OK | X_OK, AT_EACCESS)) {
-      if (!name_claim(place->top, store, directory, "") || (way && !kdg_add(way, place->top))) return false;
+      if (!name_claim(place->top, directory, "") || (way && !kdg_add(way, place->top))) return false;
+      if (!*place->lowest) strcpy(place->lowest, place->top);
     } else if (!is_out_of_reach()) {
       return false;
     }
@@ -92,10 +94,10 @@ static bool climb(const char *store, const char *output, struct place *place, st
   return true;
 }
 
-bool kdg_find_place(const char *store, const char *output, struct place *place) { return climb(store, output, place, NULL); }
+bool kdg_find_place(const char *output, struct place *place) { return climb(output, place, NULL); }
 
 /* Sets *changed to the time of the last change to the file's directory. Anyone can put a file in a common one. */
-static bool read_claim(const char *path, bool common, struct claim *claim, int64_t *changed) {
+static bool read_claim(const char *path, bool common, struct claim *claim, uint64_t *changed) {
   char text[PATH_MAX], *end;
   struct stat info;
   *claim = (struct claim){0}, *changed = 0;
@@ -103,7 +105,7 @@ static bool read_claim(const char *path, bool common, struct claim *claim, int64
   /* NFS remembers that a file was missing until its directory is opened again. */
   strrchr(strcpy(text, path), '/')[1] = 0;
   long fd = syscall(SYS_openat, AT_FDCWD, text, O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  if (!syscall(SYS_fstat, fd, &info)) *changed = info.st_ctim.tv_sec * SECOND + info.st_ctim.tv_nsec;
+  if (!syscall(SYS_fstat, fd, &info)) *changed = (uint64_t)(info.st_ctim.tv_sec * SECOND + info.st_ctim.tv_nsec);
   syscall(SYS_close, fd);
   fd = syscall(SYS_openat, AT_FDCWD, path, O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOFOLLOW);
   if (fd < 0) return is_out_of_reach();
@@ -116,11 +118,26 @@ static bool read_claim(const char *path, bool common, struct claim *claim, int64
   return true;
 }
 
-bool kdg_look_at_place(const struct place *place, struct sighting *seen) {
-  struct claim top, common;
-  if (!read_claim(place->top, false, &top, &seen->changed) || !read_claim(place->common, true, &common, &(int64_t){0})) return false;
-  seen->launch = top.launch > common.launch ? top.launch : common.launch;
+static bool add_sighting(const char *path, bool common, struct sighting *seen) {
+  struct claim claim;
+  uint64_t changed;
+  if (!read_claim(path, common, &claim, &changed)) return false;
+  if (claim.launch > seen->launch) seen->launch = claim.launch;
+  if (seen->changed && !common) seen->changed += changed;
   return true;
+}
+
+bool kdg_look_at_place(const struct place *place, struct sighting *seen) {
+  struct claim top;
+  if (!read_claim(place->top, false, &top, &seen->changed)) return false;
+  seen->launch = top.launch;
+  char path[PATH_MAX];
+  for (strcpy(path, place->lowest); strlen(path) > strlen(place->top);) {
+    if (!add_sighting(path, false, seen)) return false;
+    char *name = strrchr(path, '/');
+    memmove(memrchr(path, '/', (size_t)(name - path)), name, strlen(name) + 1);
+  }
+  return add_sighting(place->common, true, seen);
 }
 
 /* Every claim has the same length, so one write replaces another whole. */
@@ -132,38 +149,46 @@ static bool write_claim(const char *path, bool confirmed) {
   return errno = error, written;
 }
 
-/* A node or a container may mount the file system from further down, so the directories on the way get the claim too.
- * The highest that takes it answers for the rest. */
+/* The directories on the way get the claim too, since one may have no room, or a node may mount the file system from
+ * further down. The highest that takes it answers for the rest. */
 static bool claim_way(const struct items *way, bool common, int64_t earlier, struct items *unconfirmed) {
   int64_t own = kdg_launch_number();
+  bool written = false;
+  int no_room = 0;
   for (size_t i = way->count; i--;) {
     const char *file = way->at[i].name;
     struct claim claim;
-    if (!read_claim(file, common, &claim, &(int64_t){0})) return false;
+    if (!read_claim(file, common, &claim, &(uint64_t){0})) return false;
     if (claim.launch == own && claim.confirmed) return true;
     /* If it is a later launch's, this rank's lease ends during the wait. */
     if (claim.launch == own || (claim.launch > own && claim.launch != earlier)) return kdg_add(unconfirmed, file);
-    if (write_claim(file, false) ? !kdg_add(unconfirmed, file) : !is_out_of_reach()) return false;
+    if (write_claim(file, false)) {
+      if (!(written = kdg_add(unconfirmed, file))) return false;
+    } else if (errno == EDQUOT || errno == ENOSPC) {
+      no_room = errno;
+    } else if (!is_out_of_reach()) {
+      return false;
+    }
   }
-  return true;
+  return errno = no_room, written || !no_room;
 }
 
-static bool claim_above(const char *store, const char *output, int64_t earlier, struct items *unconfirmed) {
+static bool claim_above(const char *output, int64_t earlier, struct items *unconfirmed) {
   struct place place;
   struct items way = {0};
-  bool claimed = climb(store, output, &place, &way) && (!way.count || claim_way(&way, !strcmp(way.at[0].name, place.common), earlier, unconfirmed));
+  bool claimed = climb(output, &place, &way) && (!way.count || claim_way(&way, !strcmp(way.at[0].name, place.common), earlier, unconfirmed));
   int error = errno;
   kdg_free_items(&way);
   return errno = error, claimed;
 }
 
-bool kdg_claim_place(const char *store, const char *output, int64_t earlier, struct items *unconfirmed) {
+bool kdg_claim_place(const char *output, int64_t earlier, struct items *unconfirmed) {
   char path[PATH_MAX], beside[PATH_MAX + 1];
-  if (!claim_above(store, output, earlier, unconfirmed)) return false;
+  if (!claim_above(output, earlier, unconfirmed)) return false;
   /* A rank that found its place before the program made a link on this path watches the link's. That is too rare to fail for. */
   strcpy(path, output);
   for (bool is_link; is_link = readlink(path, &(char){0}, 1) > 0, ascend(path) && path[1];)
-    if (is_link) claim_above(store, strcat(strcpy(beside, path), "/"), earlier, unconfirmed);
+    if (is_link) claim_above(strcat(strcpy(beside, path), "/"), earlier, unconfirmed);
   return true;
 }
 
@@ -173,5 +198,5 @@ void kdg_confirm_claims(const struct items *unconfirmed) {
   while (clock_nanosleep(CLOCK_BOOTTIME, TIMER_ABSTIME, &(struct timespec){end / SECOND, end % SECOND}, NULL) == EINTR) continue;
   struct claim claim;
   for (const struct item *file = unconfirmed->at; file < unconfirmed->at + unconfirmed->count; file++)
-    if (read_claim(file->name, false, &claim, &(int64_t){0}) && claim.launch == kdg_launch_number() && !claim.confirmed) write_claim(file->name, true);
+    if (read_claim(file->name, false, &claim, &(uint64_t){0}) && claim.launch == kdg_launch_number() && !claim.confirmed) write_claim(file->name, true);
 }

@@ -7,15 +7,16 @@
 /* Covers clocks that run at different rates, and a write that had just begun. */
 #define MARGIN (SECOND / 4)
 
-/* The files that may have the claim to an output. One of the two paths may be empty. */
+/* The files that may have the claim to an output. Any of the paths may be empty. */
 struct place {
   char top[PATH_MAX];    /* in the highest directory above the output that the user can write, short of a common one */
   char common[PATH_MAX]; /* in a directory such as /tmp, for as long as the user's own in it is yet to be made */
+  char lowest[PATH_MAX]; /* the directories from here to the top have the claim too, even if that has no room for it */
 };
 
 struct sighting {
-  int64_t launch;  /* the latest that has a claim there, or 0 */
-  int64_t changed; /* when a file was last made or deleted beside the top one, or 0 if that is not known */
+  int64_t launch;   /* the latest that has a claim there, or 0 */
+  uint64_t changed; /* differs once a file has been made or deleted in those directories; 0 if that is not known */
 };
 
 #pragma GCC visibility push(hidden)
@@ -25,12 +26,12 @@ int64_t kdg_launch_number(void);
 int64_t kdg_uptime(void);
 
 /* These return false with errno set. An output's path is absolute. */
-bool kdg_find_place(const char *store, const char *output, struct place *place);
+bool kdg_find_place(const char *output, struct place *place);
 /* It makes only bare system calls. */
 bool kdg_look_at_place(const struct place *place, struct sighting *seen);
 /* Unless this launch has done so already, claims the output's place, and adds the files that it wrote to `unconfirmed`.
  * It leaves a claim with a higher number alone, unless that number is `earlier`. */
-bool kdg_claim_place(const char *store, const char *output, int64_t earlier, struct items *unconfirmed);
+bool kdg_claim_place(const char *output, int64_t earlier, struct items *unconfirmed);
 /* Waits until the leases from before those claims have ended, and notes that in them for this launch's later outputs and programs. */
 void kdg_confirm_claims(const struct items *unconfirmed);
 #pragma GCC visibility pop

@@ -35,7 +35,7 @@ struct lookout {
   int64_t added;       /* when it took that place */
   int64_t earlier;     /* a launch that has claimed it, and is no later one whatever its clock said */
   int64_t later, seen; /* one that seems to be, and since when */
-  int64_t changed;     /* as at the last look that could not have missed a claim */
+  uint64_t changed;    /* as at the last look that could not have missed a claim */
 };
 
 struct timers {
@@ -352,7 +352,7 @@ bool kdg_raise_fence(kedge_t *k, const char *output, struct lookout **lookout) {
   static pthread_once_t once = PTHREAD_ONCE_INIT;
   struct place place;
   if (!kdg_launch_number()) return true;
-  if (!kdg_find_place(k->store, output, &place)) return false;
+  if (!kdg_find_place(output, &place)) return false;
   pthread_once(&once, catch_lapses);
   pthread_mutex_lock(&fence.life);
   if (!fence.keeper && (fence.keeper = kdg_new_clerk())) fence.launch = kdg_launch_number(), kdg_assign(fence.keeper, keep_lease, NULL);

@@ -48,7 +48,7 @@ static int claim_outputs(kedge_t *k, const struct item *items, size_t count) {
   kdg_heed_fence();
   for (size_t i = 0; !code && i < count; i++) {
     const struct output *o = protected_output(k, &items[i]);
-    if (o && !kdg_claim_place(k->store, o->path, kdg_earlier_launch(o->lookout), &unconfirmed))
+    if (o && !kdg_claim_place(o->path, kdg_earlier_launch(o->lookout), &unconfirmed))
       code = kdg_fail(k, KEDGE_ESYSTEM, "cannot write in the directories above the output \"%.200s\" (%s), to shut out the ranks of a lost node; "
                       "make room there, or mend its file system", o->path, strerror(errno));
   }

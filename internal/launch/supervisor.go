@@ -61,11 +61,12 @@ type decision struct {
 
 // plan is one launch.
 type plan struct {
-	run    string
-	number int // 1 for the first
-	nodes  []*pb.Hello
-	counts []int // of each node's ranks
-	renew  bool  // ranks of an earlier launch may still have the outputs open
+	run     string
+	number  int // 1 for the first
+	nodes   []*pb.Hello
+	counts  []int // of each node's ranks
+	renew   bool  // ranks of an earlier launch may still have the outputs open
+	storeID string
 }
 
 // byRank returns each rank's node.
@@ -332,7 +333,7 @@ func (s *supervisor) launch() {
 	if s.launches++; s.launches == 1 {
 		s.first = s.status
 	}
-	p := &plan{run: s.runID(), number: s.launches, counts: s.layout.counts, nodes: s.layout.occupy(s.status), renew: s.strays}
+	p := &plan{run: s.runID(), number: s.launches, counts: s.layout.counts, nodes: s.layout.occupy(s.status), renew: s.strays, storeID: s.status.StoreId}
 	s.out.launch, s.before, s.waitingFor, s.ownRun = p, s.status, "", p.run
 	s.narrator.resumed, s.signalled = 0, stepSignals{}
 	s.pulse.start(s.now, p.renew)

@@ -12,4 +12,4 @@ Script: `test/bugs/review/lease-claim-wiped.sh`. A model that tested [the lease]
 
 **Cost.** After a pause of over 3 s, a rank with outputs stands still until there is a leader, for 10 s at most. A thawed rank that nothing ends in that time can still write if the claim is gone.
 
-**Since then.** [The claim lies higher up](../fence.md#where-the-claim-lies), where few programs delete anything. A rank now waits for the leader only if a file was made or deleted in that directory since its last look.
+**Since then.** [The claim lies higher up](../fence.md#where-the-claim-lies), where few programs delete anything. A rank now waits for the leader only if a file was made or deleted in one of those directories since its last look.

@@ -123,6 +123,19 @@ func TestARankIsHeldHoweverTheWayToItsOutputIsMade(t *testing.T) {
 	}
 }
 
+func TestARankIsHeldIfTheTopDirectoryTakesNoClaim(t *testing.T) {
+	r := newReopeners(t)
+	r.launch(2)
+	claims, err := filepath.Glob(filepath.Join(r.path, "../../.kedge-launch-*"))
+	require.NoError(t, err)
+	require.Len(t, claims, 1)
+	require.NoError(t, os.Symlink("nowhere", claims[0]+".link")) // which Kedge does not follow
+	require.NoError(t, os.Rename(claims[0]+".link", claims[0]))
+	r.launch(3)
+	r.await(3, 50)
+	require.Zero(t, r.lines(2))
+}
+
 // The second launch has a claim of its own to make, and goes on protecting its output when the third has made one.
 func TestAReplacedRankDoesNotTakeTheClaimBack(t *testing.T) {
 	r := newReopeners(t)
