@@ -16,7 +16,8 @@ const MaxOwed = 8
 type Limits struct {
 	Saved   int
 	Durable retention.Rule
-	Owed    int // how many owed checkpoints the nodes have room for
+	Owed    int  // how many owed checkpoints the nodes have room for
+	Tight   bool // they have none for the end of a round beside the last saved; see Carried
 }
 
 // Retention is what garbage collection must leave.
@@ -88,11 +89,15 @@ func (c Catalog) Retained(limits Limits, whole Whole) Retention {
 	}
 	owed, saved, durable := c.owedBy(limits.Durable, whole), 0, 0
 	calm, roundEnds := c.calm(), c.roundEnds(whole)
+	var carried []uint64
+	if limits.Tight {
+		carried = c.Carried(whole)
+	}
 	for _, k := range slices.Backward(c.Checkpoints) {
 		id := k.Record.Id
 		held := id > c.Released
 		why := reasons{
-			id: id, lastSaved: saved < limits.Saved && (held || k.Manifest), lastDurable: k.Manifest && durable < limits.Durable.Last,
+			id: id, lastSaved: saved < limits.Saved && (held || k.Manifest) && !slices.Contains(carried, id), lastDurable: k.Manifest && durable < limits.Durable.Last,
 			pinned: c.Pinned(id), draining: id == c.Drain.Id && (held || k.Manifest), restoring: id == c.Run.GetChosen(),
 			calm: slices.Contains(calm, id), endsRound: slices.Contains(roundEnds, id),
 		}

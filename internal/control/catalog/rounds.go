@@ -72,3 +72,24 @@ func (c Catalog) roundEnds(whole Whole) (ids []uint64) {
 	}
 	return ids
 }
+
+// Carried returns the earlier calls of a round that the newest checkpoint is in the middle of. That one has all of their
+// versions, and the end of the round before is what the program would fall back to, so nothing is lost with them.
+func (c Catalog) Carried(whole Whole) (ids []uint64) {
+	var versions map[string]int64
+	var step int64
+	for _, k := range slices.Backward(c.Checkpoints) {
+		switch own, _ := versionsIn(k.Record); {
+		case !alive(k):
+		case versions == nil:
+			if !whole(k) || !slices.ContainsFunc(c.roundsBefore(k), whole) {
+				return nil
+			}
+			_, versions = versionsIn(k.Record)
+			step = k.Record.Step
+		case k.Record.Step == step && hasVersion(versions, own, step) && !k.Manifest:
+			ids = append(ids, k.Record.Id)
+		}
+	}
+	return ids
+}

@@ -32,6 +32,9 @@ func (j *job) saveName(versions map[string]int64, name string, version int64) {
 func TestTheLastWholeRoundIsKept(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		j, versions := newJob(retention.Rule{Last: rapid.IntRange(1, 2).Draw(t, "last")}), map[string]int64{}
+		if j.limits.Tight = rapid.Bool().Draw(t, "tight"); j.limits.Tight {
+			j.limits.Saved = 2
+		}
 		periods := rapid.SliceOfN(rapid.SampledFrom([]int64{1, 3}), 2, 6).Draw(t, "periods")
 		check := func(in func(*pb.Checkpoint) bool) {
 			wanted, kept := int64(-1), slices.DeleteFunc(slices.Clone(j.Checkpoints), func(k *pb.Checkpoint) bool { return !in(k) })

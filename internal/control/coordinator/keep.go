@@ -66,7 +66,7 @@ func (c *Coordinator) extendRule() {
 }
 
 func (c *Coordinator) retention() catalog.Retention {
-	limits := catalog.Limits{Saved: c.keep, Durable: c.rule()}
+	limits := catalog.Limits{Saved: c.keep, Durable: c.rule(), Tight: c.tight}
 	if slices.ContainsFunc(limits.Durable.Terms, func(t retention.Term) bool { return t.Steps != 0 }) {
 		// Those that wait already have found room, whatever the caps now say.
 		limits.Owed = min(max(c.roomForOwed(), c.kept.Waiting), catalog.MaxOwed-c.owedLess)

@@ -23,6 +23,7 @@ type roomState struct {
 	tooMany      int              // checkpoints with which the nodes have no room for one more; 0 if that is not known
 	shed         map[uint64]bool  // the checkpoints whose copies were given up
 	owedLess     int              // by how many fewer than usual may wait for the store
+	tight        bool             // see catalog.Limits
 	cramped      bool             // checkpoints are saved through the store
 	crampedBy    []*pb.Checkpoint // whose copies the nodes had to keep at that time
 }
@@ -93,6 +94,24 @@ func (c *Coordinator) noteStuck() {
 	}
 }
 
+// fullFor returns the owner or a partner that has turned a piece away since then, if the piece is not safe and has nowhere else to go.
+func (c *Coordinator) fullFor(p piece, since time.Time) *node {
+	switch i := slices.IndexFunc(p.node.partners, func(n *node) bool { return !n.refused.Before(since) }); {
+	case c.safe(p.node, p.Bundle):
+	case p.Bundle == nil && !p.node.starved.Before(since):
+		return p.node
+	case i >= 0 && c.partnersRefuse(p.node, since):
+		return p.node.partners[i]
+	}
+	return nil
+}
+
+// partnersRefuse reports whether too few of n's partners are left that have not turned a bundle away since then.
+func (c *Coordinator) partnersRefuse(n *node, since time.Time) bool {
+	willing := slices.DeleteFunc(slices.Clone(n.partners), func(m *node) bool { return !m.live() || !m.refused.Before(since) })
+	return len(n.partners) > 0 && 1+countDomains(willing) < c.copiesWanted()
+}
+
 // relieve gives up the oldest checkpoint that the store has, and that a node which has just turned a bundle away has copies of. The
 // sender is still trying, so the call need not be skipped. Calls that merely come too fast do not cost the newest checkpoint its copies.
 func (c *Coordinator) relieve(local map[uint64]bool) {
@@ -102,10 +121,7 @@ func (c *Coordinator) relieve(local map[uint64]bool) {
 		return
 	}
 	called := c.timelines[c.attempts[0].seq].called
-	cornered := func(p part) bool {
-		willing := slices.DeleteFunc(slices.Clone(p.node.partners), func(n *node) bool { return !n.live() || !n.refused.Before(called) })
-		return !p.node.starved.Before(since) || len(p.node.partners) > 0 && 1+countDomains(willing) < c.copiesWanted()
-	}
+	cornered := func(p part) bool { return !p.node.starved.Before(since) || c.partnersRefuse(p.node, called) }
 	if !slices.ContainsFunc(c.parts, cornered) { // another partner may take it
 		return
 	}
@@ -120,6 +136,10 @@ func (c *Coordinator) relieve(local map[uint64]bool) {
 			c.relieved = c.now
 			return
 		}
+	}
+	if !c.tight && len(c.cat.Carried(c.whole)) > 0 {
+		c.tight, c.relieved, c.again = true, c.now, true
+		c.event(&pb.Event{Kind: "keep", Detail: "the nodes lack room, so in the middle of a round of names they keep only its newest checkpoint, which carries the others' versions"})
 	}
 }
 

@@ -35,6 +35,13 @@ func (c *Coordinator) overdue(a *attempt, t *timeline, ready int) *pb.Skip {
 		return &pb.Skip{Cause: "store", Detail: fmt.Sprintf(
 			"%s, a checkpoint is saved once it is in the store, which has not taken the one before in %v; `kedge status` says why", c.whyViaStore(), limit)}
 	}
+	// A node that has no room is not late, and a spare would have no more.
+	for _, p := range a.pieces {
+		if n := c.fullFor(p, t.called); n != nil && len(c.missingNodes()) == 0 {
+			return &pb.Skip{Cause: "partner", Node: n.name(), Detail: fmt.Sprintf(
+				"checkpoint call %d was not saved within %v, since node %s had no room for it; raise the agents' --disk or --memory, or unpin checkpoints", a.seq, limit, n.name())}
+		}
+	}
 	skip := &pb.Skip{Cause: "deadline", Detail: fmt.Sprintf(
 		"checkpoint call %d was not saved within %v: %d of %d ranks were ready, and it waited for %s; check or replace those nodes, or raise --attempt-deadline",
 		a.seq, limit, ready, c.cat.Run.Size, names(late))}
