@@ -7,14 +7,16 @@ Such files in the middle of a run were passed over.
 
 **Cause.** GROMACS leaves its running sums of energies out at a step where it has just written them. By its size, that file is a stump.
 
-**Fix.** A file that has its format's trailer is whole, whatever its size. GROMACS writes `CPT_MAGIC2` last of all, and LAMMPS its closing text, and both
-fail at a write error. LAMMPS had the same trouble when it lost atoms. The trailers are constants from those programs' sources.
+**Fix.** A file that has its format's trailer is whole, whatever its size. GROMACS writes `CPT_MAGIC2` last of all, and stops at a write error.
+
+The first version trusted the closing text of LAMMPS too. A model that tested it showed with `review/lammps-stump-has-trailer` that LAMMPS looks for errors only after it has written that text,
+so a file that lacked its atoms was saved. That part was undone. A LAMMPS job that loses atoms just before its last set still needs one `kedge unpin`.
 
 | Not taken | Why |
 |---|---|
 | Learn the closing bytes from the job's own files | That was [built and undone](small-stumps-resumed.md), since a file's sections may end alike. |
 | Trust any file that was renamed into place | A script renames a stump too, if it does not check its writes. |
 
-**Tests.** The script, and `TestNoStumpOfAKnownFormatHasItsTrailer`. `review/last-set-smaller` now needs no unpin, so `TestAShorterLastSetIsAcceptedOnTheUsersWord` covers that way on.
+**Tests.** The script, and `TestNoStumpOfAKnownFormatHasItsTrailer`. `TestAShorterLastSetIsAcceptedOnTheUsersWord` covers the way on for other formats.
 
 **Cost.** Each inspection reads the last bytes of each file, and the tests need GROMACS. A script that joins several such files into one could leave some out unnoticed.

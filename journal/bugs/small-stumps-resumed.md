@@ -30,4 +30,4 @@ The closing bytes also spared GROMACS a status of 70 when its last file is one o
 Three more scripts showed holes in the fix that was undone: `fifth-doubt-has-no-pin`, `growing-neighbour-excuses-stumps` and `unpin-blinds-the-launch`. Without it they are this bug again, and their controls fail too, so they are not kept.
 
 **What a rule would need.** A healthy program whose file shrinks by a twentieth makes the same calls, with the same bytes, up to the relaunch. The manual allows it, and 0.3.0 relaunched it from the
-third set, as it does the stumps. So whatever stops this job stops that one. Only knowledge of the format helps, and Kedge has [that of GROMACS and LAMMPS](gromacs-last-set-shorter.md), which fail rather than go on from a stump.
+third set, as it does the stumps. So whatever stops this job stops that one. Only knowledge of the format helps, and Kedge has [that of GROMACS](gromacs-last-set-shorter.md).

@@ -8,11 +8,9 @@ import (
 )
 
 func TestNoStumpOfAKnownFormatHasItsTrailer(t *testing.T) {
-	const lammps = "LammpS RestartT\x00"
-	for _, whole := range []string{"\x00\x02\x9f\x29 state \x00\x02\x9f\x2b", lammps + "atoms" + lammps, "one rank's atoms" + lammps} {
-		for bytes := range len(whole) + 1 {
-			require.Equal(t, bytes == len(whole), hasTrailer(strings.NewReader(whole[:bytes]), int64(bytes)), "%q", whole[:bytes])
-		}
+	const whole = "\x00\x02\x9f\x29 state \x00\x02\x9f\x2b"
+	for bytes := range len(whole) + 1 {
+		require.Equal(t, bytes == len(whole), hasTrailer(strings.NewReader(whole[:bytes]), int64(bytes)), "%q", whole[:bytes])
 	}
 	const other = "another program's 171819: \x00\x02\x9f\x2b"
 	require.False(t, hasTrailer(strings.NewReader(other), int64(len(other))))
