@@ -36,7 +36,7 @@ type timeline struct {
 	slowdownUs int64
 	skipped    bool
 	storeOnly  bool      // partners are told to drop their copies, so those do not count
-	stranded   bool      // it was committed on copies that are lent
+	stranded   bool      // it was committed without copies that may yet come
 	costly     bool      // a later call was skipped while it was open
 	blamed     time.Time // when its laggards were last counted for that
 	ready      map[*node]time.Duration

@@ -15,8 +15,8 @@ type reachState struct {
 	cutOff      map[uint64]int // by checkpoint: the bundles that failed the latest trial
 }
 
-// trials are those of one round, by bundle.
-type trials map[uint64]*trial
+// trials are those of one round, by bundle. Each of its readers has one.
+type trials map[uint64][]*trial
 
 type trial struct {
 	task           *task
@@ -55,33 +55,55 @@ func (c *Coordinator) tryBundles(run *pb.Run, k *pb.Checkpoint, r *round) (faile
 		if inStore(k, position) {
 			continue
 		}
-		t := r.trials[b.Id]
-		if t == nil || t.task.ended && !t.passed && !t.failed {
-			t = c.startTrial(run, k, position)
-			r.trials[b.Id] = t
+		all := r.trials[b.Id]
+		if all == nil || slices.ContainsFunc(all, (*trial).void) {
+			all = nil
+			for _, reader := range c.readersOf(run, k, b) {
+				all = append(all, c.startTrial(reader, k, position))
+			}
+			r.trials[b.Id] = all
 		}
 		switch {
-		case t == nil:
+		case all == nil:
 			open = open || c.since(r.asked) < c.restoreWait()
-		case t.passed:
-		case t.failed || c.since(t.task.moved) > c.restoreWait()+c.reconnectTime():
+		case slices.ContainsFunc(all, c.hasFailed):
 			failed++
-		default:
+		case slices.ContainsFunc(all, func(t *trial) bool { return !t.passed }):
 			open = true
 		}
 	}
 	return failed, open
 }
 
-// startTrial returns nil if the rank that would read the start of the bundle has yet to come.
-func (c *Coordinator) startTrial(run *pb.Run, k *pb.Checkpoint, position int) *trial {
-	first := uint64(k.Record.Bundles[position].Ranks[0].First)
-	rank := uint32(first * uint64(run.Size) / uint64(k.Record.Size))
-	i := slices.IndexFunc(c.parts, func(p part) bool { return ranks.Contains(p.Ranks, rank) })
-	if i < 0 {
-		return nil
+// void reports whether a trial has ended with no verdict, as when its node went away.
+func (t *trial) void() bool { return t.task.ended && !t.passed && !t.failed }
+
+func (c *Coordinator) hasFailed(t *trial) bool {
+	return t.failed || !t.passed && c.since(t.task.moved) > c.restoreWait()+c.reconnectTime()
+}
+
+// readersOf returns the nodes of the ranks that take the places of a bundle's, or nil if some of those have yet to come.
+func (c *Coordinator) readersOf(run *pb.Run, k *pb.Checkpoint, b *pb.Bundle) (nodes []*node) {
+	var known []part
+	for saved := range ranks.All(b.Ranks) {
+		scale := func(rank uint32) uint32 { return uint32(uint64(rank) * uint64(run.Size) / uint64(k.Record.Size)) }
+		for rank := scale(saved); rank < max(scale(saved+1), scale(saved)+1); rank++ {
+			has := func(p part) bool { return ranks.Contains(p.Ranks, rank) }
+			if slices.ContainsFunc(known, has) {
+				continue
+			}
+			i := slices.IndexFunc(c.parts, has)
+			if i < 0 {
+				return nil
+			}
+			known, nodes = append(known, c.parts[i]), append(nodes, c.parts[i].node)
+		}
 	}
-	t := &trial{task: &task{kind: pb.Task_STAGE, node: c.parts[i].node, checkpoint: k, position: position}}
+	return nodes
+}
+
+func (c *Coordinator) startTrial(reader *node, k *pb.Checkpoint, position int) *trial {
+	t := &trial{task: &task{kind: pb.Task_STAGE, node: reader, checkpoint: k, position: position}}
 	t.task.finish = func(report *pb.TaskReport) {
 		if report != nil { // damage is for the restore to find
 			t.passed = report.Error == "" || report.Corrupt

@@ -33,7 +33,7 @@ func (c *Coordinator) overdue(a *attempt, t *timeline, ready int) *pb.Skip {
 	}
 	if c.needsStore(a) && c.held(a) {
 		return &pb.Skip{Cause: "store", Detail: fmt.Sprintf(
-			"%s, a checkpoint is saved once it is in the store, which has not taken the one before in %v; `kedge status` says why", c.whyViaStore(), limit)}
+			"%s, a checkpoint is saved once it is in the store, which has not taken the one before in %v; `kedge status` says why", c.whyViaStore(a), limit)}
 	}
 	// A node that has no room is not late, and a spare would have no more.
 	for _, p := range a.pieces {

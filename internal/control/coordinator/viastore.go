@@ -32,17 +32,29 @@ func (c *Coordinator) oneDomain() bool {
 	return c.since(c.started) > 2*c.reconnectTime()
 }
 
-// needsStore reports whether only the store can be a's second domain: there is no other, or some
+// needsStore reports whether only the store can be a's second domain: there is no other, no other can be reached, or some
 // bundle has all of its copies, but one is lent, and its node can find no peer to stand in.
 func (c *Coordinator) needsStore(a *attempt) bool {
-	return c.oneDomain() || c.timelines[a.seq].storeOnly || slices.ContainsFunc(a.pieces, func(p piece) bool {
+	return c.oneDomain() || c.timelines[a.seq].storeOnly || c.walledIn(a) || slices.ContainsFunc(a.pieces, func(p piece) bool {
 		return p.Stranded && p.Bundle != nil && !c.safe(p.node, p.Bundle) && c.redundantWith(p.Bundle, p.node, true)
 	})
 }
 
-func (c *Coordinator) whyViaStore() string {
+// walledIn reports whether most of a's bundles have stood still for half of its time without reaching another domain,
+// whose nodes may answer the leader and nobody else. Where only a few have, their own nodes are to blame, and spares can replace those.
+func (c *Coordinator) walledIn(a *attempt) bool {
+	if c.storeError != "" || c.since(c.timelines[a.seq].stirred) <= c.attemptDeadline()/2 || !c.held(a) {
+		return false
+	}
+	short := slices.DeleteFunc(slices.Clone(a.pieces), func(p piece) bool { return p.Bundle == nil || c.redundantWith(p.Bundle, p.node, true) })
+	return 2*len(short) > len(a.pieces)
+}
+
+func (c *Coordinator) whyViaStore(a *attempt) string {
 	if c.oneDomain() {
 		return "with agents in one domain"
+	} else if c.walledIn(a) {
+		return "while no other domain takes copies"
 	}
 	return "with a sick disk that no other node can stand in for"
 }
@@ -80,7 +92,7 @@ func (c *Coordinator) overtakenInQueue(a *attempt, later []*attempt) *pb.Skip {
 		!slices.ContainsFunc(later, func(b *attempt) bool { return b.skip == nil && c.held(b) }) {
 		return nil
 	}
-	return &pb.Skip{Cause: "store", Detail: c.whyViaStore() + ", a checkpoint is saved once it is in the store, " +
+	return &pb.Skip{Cause: "store", Detail: c.whyViaStore(a) + ", a checkpoint is saved once it is in the store, " +
 		"and the store was still taking an earlier one; checkpoint less often"}
 }
 
