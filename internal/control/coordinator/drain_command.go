@@ -21,7 +21,7 @@ func (c *Coordinator) drain(r *request) poll {
 		}
 		// A job that goes on pinning must not keep the command waiting for ever.
 		if pins == nil || c.connectedRanks() == 0 {
-			pins, owed, lastID = append([]uint64{}, c.cat.Next.Pins...), c.cat.Owed(c.whole), c.cat.LastId
+			pins, owed, lastID = append([]uint64{}, c.cat.Next.Pins...), append(c.cat.Owed(c.whole), c.unlisted()...), c.cat.LastId
 		}
 		// A commit that waits for the store is neither saved nor skipped, however long the store takes.
 		if slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool {
@@ -97,6 +97,16 @@ func (c *Coordinator) fateOf(k *pb.Checkpoint, asked time.Time) fate {
 		return storeAwaits
 	}
 	return storeLacks
+}
+
+// unlisted returns the checkpoints that have a manifest, and so are owed no more, but that the store log has yet to list.
+func (c *Coordinator) unlisted() (ids []uint64) {
+	for _, k := range c.cat.Checkpoints {
+		if k.Manifest && !k.Durable && !k.Lost {
+			ids = append(ids, k.Record.Id)
+		}
+	}
+	return ids
 }
 
 // onItsWay reports whether an owed checkpoint has yet to become durable, and still can.

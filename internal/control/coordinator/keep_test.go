@@ -118,3 +118,31 @@ func TestAStoreThatLoggedNoRuleKeepsAsManyAsItHad(t *testing.T) {
 	require.Len(t, s.c.list(), 5)
 	require.Equal(t, "5", s.c.cat.Stored.KeepRule)
 }
+
+func TestDrainWaitsUntilTheStoreLogListsWhatTheRuleIsOwed(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	require.Empty(t, s.ask(&pb.Command{Verb: pb.Command_KEEP, Rule: "2,1steps:5"}).Error)
+	run := s.launch("run1")
+	for range 3 {
+		s.saveOne(run)
+	}
+	run.Connected = 0
+	s.c.Command(1, &pb.Command{Verb: pb.Command_DRAIN, Wait: true})
+	for i := 0; i < 100 && s.answers[1] == nil; i++ {
+		for _, task := range s.c.tasks {
+			up := s.ups[task.node.session-1]
+			up.Report.Tasks = append(up.Report.Tasks, &pb.TaskReport{Id: task.id, Done: true})
+		}
+		s.between = func() { // the answer is made in the step, before the store's work on it
+			for _, k := range s.c.cat.Checkpoints {
+				if len(s.c.requests) == 0 {
+					require.True(t, k.Durable, "step %d", k.Record.Step)
+				}
+			}
+		}
+		s.pass(time.Second)
+	}
+	require.Empty(t, s.answers[1].Error)
+	require.Len(t, s.c.cat.Checkpoints, 3)
+}
