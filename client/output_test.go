@@ -101,6 +101,26 @@ func TestAnOutputComesBackInACopyOfItsDirectory(t *testing.T) {
 	require.NoFileExists(t, o.path)
 }
 
+// A restore is killed after it has noted a move, and either before or after it has renamed the file.
+func TestAMoveThatWasCutShortLosesNothing(t *testing.T) {
+	for _, renamed := range []bool{false, true} {
+		o := newOutput(t)
+		o.write("1\n")
+		first := o.mark()
+		o.write("1\n2\n")
+		second := o.mark()
+		second.Inode = 0
+		require.NoError(t, o.rewind(first))
+		events := output{t, filepath.Join(filepath.Dir(o.path), ".log.kedge-cuts")}
+		events.write(events.text() + "moved 2 0\n")
+		if (output{t, o.path + ".cut-2"}).write(""); renamed {
+			require.NoError(t, os.Rename(o.path, o.path+".cut-2"))
+		}
+		require.NoError(t, o.rewind(second))
+		require.Equal(t, "1\n2\n", o.text())
+	}
+}
+
 func TestOnlyAStreamIsCut(t *testing.T) {
 	body := strings.Repeat("x", 100_000)
 	for name, c := range map[string]struct{ before, after string }{

@@ -2,7 +2,7 @@
  * from NAME goes to NAME.cut-N. The hidden file .NAME.kedge-cuts has a line for each event:
  *
  *   cut N OFFSET     NAME.cut-N has what lay from OFFSET on
- *   moved N 0        and is the file itself, which thus went missing; release 0.3.0 did not say that
+ *   moved N 0        the file itself was about to become NAME.cut-N, which is empty if it did not; a cut line follows
  *   away BYTES SUM   the file with this mark was gone, so a run began a new one
  *   copy LAUNCH DONE the launch with this number began (0) or finished (1) such a copy
  *
@@ -15,7 +15,7 @@
 #include <stdarg.h>
 
 /* A format that is no plain stream keeps a count in its header, or an index at its end. */
-enum { SAMPLE_BYTES = 16 << 10, PIECE = 1 << 20, UNDONE_CUTS = 64, CUT_PATH_BYTES = PATH_MAX + 32 };
+enum { SAMPLE_BYTES = 16 << 10, PIECE = 1 << 20, UNDONE_CUTS = 64, NO_CUT = -1, CUT_PATH_BYTES = PATH_MAX + 32 };
 
 #define COPY_PATIENCE (600 * SECOND)
 
@@ -173,9 +173,16 @@ static bool add_event(const char *path, const char *kind, int64_t first, uint64_
   return synced && sync_directory(path);
 }
 
+static bool has_bytes(const char *path, int64_t cut) {
+  char kept[CUT_PATH_BYTES];
+  struct stat info;
+  snprintf(kept, sizeof kept, "%s.cut-%" PRId64, path, cut);
+  return !stat(kept, &info) && info.st_size;
+}
+
 /* Adds the versions back to where the file was last begun anew, as far as their cuts are still there. */
 static void read_past(const char *path, struct mark mark, struct past *p) {
-  int64_t numbers[UNDONE_CUTS], offsets[UNDONE_CUTS], first;
+  int64_t numbers[UNDONE_CUTS], offsets[UNDONE_CUTS], first, just_moved = NO_CUT;
   uint64_t second, cuts = 0;
   bool moved[UNDONE_CUTS];
   char line[128], kept[CUT_PATH_BYTES];
@@ -183,11 +190,14 @@ static void read_past(const char *path, struct mark mark, struct past *p) {
   while (events && fgets(line, sizeof line, events)) {
     if (sscanf(line, "away %" SCNd64 " %" SCNu64, &first, &second) == 2)
       cuts = 0, p->uncut = mark.bytes > 0 ? 1 + UNDONE_CUTS : 0, p->begun_anew = first == mark.bytes && second == mark.sum;
-    else if (sscanf(line, "moved %" SCNd64, &first) == 1 && cuts && first == numbers[(cuts - 1) % UNDONE_CUTS]) moved[(cuts - 1) % UNDONE_CUTS] = ftell(events) > mark.events;
-    else if (sscanf(line, "cut %" SCNd64 " %" SCNu64, &first, &second) == 2 && second <= INT64_MAX) {
-      numbers[cuts % UNDONE_CUTS] = first, moved[cuts % UNDONE_CUTS] = false, offsets[cuts++ % UNDONE_CUTS] = (int64_t)second;
-      p->uncut += p->uncut || (int64_t)second < mark.bytes;
+    bool moving = sscanf(line, "moved %" SCNd64, &first) == 1 && has_bytes(path, first);
+    bool cutting = sscanf(line, "cut %" SCNd64 " %" SCNu64, &first, &second) == 2 && second <= INT64_MAX;
+    if (moving || (cutting && first != just_moved)) {
+      int64_t offset = moving ? 0 : (int64_t)second;
+      numbers[cuts % UNDONE_CUTS] = first, moved[cuts % UNDONE_CUTS] = moving && ftell(events) > mark.events, offsets[cuts++ % UNDONE_CUTS] = offset;
+      p->uncut += p->uncut || offset < mark.bytes;
     }
+    just_moved = moving ? first : NO_CUT;
   }
   if (events) fclose(events);
   for (; cuts-- && p->versions <= UNDONE_CUTS; p->versions++) {
@@ -229,11 +239,10 @@ static int cut(const char *path, const struct past *p, const struct stat *info, 
     snprintf(kept, sizeof kept, "%s.cut-%d", path, ++number);
     if ((fd = open(kept, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, info->st_mode & 0666)) < 0 && errno != EEXIST) return output_error(text, "cut back", path);
   }
-  bool whole = offset == NO_OUTPUT, copied = whole ? !rename(path, kept) : append_version(p, 0, offset, info->st_size, fd);
-  bool done = copied && add_event(path, "cut", number, whole ? 0 : (uint64_t)offset) &&
-              (whole ? add_event(path, "moved", number, 0) : !ftruncate(writer, offset) && !fsync(writer));
+  bool whole = offset == NO_OUTPUT, copied = whole ? add_event(path, "moved", number, 0) && !rename(path, kept) : append_version(p, 0, offset, info->st_size, fd);
+  bool done = copied && add_event(path, "cut", number, whole ? 0 : (uint64_t)offset) && (whole || (!ftruncate(writer, offset) && !fsync(writer)));
   int code = done ? KEDGE_OK : output_error(text, "cut back", path);
-  if (!copied) unlink(kept);
+  if (!copied && !whole) unlink(kept); /* a line may name the other, so no later cut must get its number */
   close(fd);
   if (code) return code;
   if (whole) return say(text, KEDGE_OK, "moved %s, which was begun after the checkpoint, to %s", path, kept);
