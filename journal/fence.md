@@ -41,7 +41,7 @@ Both were guesses, and failed for [later directories](bugs/lease-misses-later-di
 | Every output's own directory, claimed as the program comes to it | Each costs a wait of 5 s, and [a look at every renewal](bugs/lease-starves-on-slow-fs.md). |
 | **The highest directory above the output that the user can write, on that file system** | A program can make or delete directories only below it, so it is the same at all times, and for all the outputs of a tree. |
 
-The rule is now the same on both sides. A rank watches the place of each output that it protects, and the protect call returns only after a look there. After a loss, a launch claims the place of each output before it touches that.
+The rule is now the same on both sides. A rank watches the place of each output that it protects, and the protect call returns only after a look there. After a loss, a launch claims the place of each output before it touches that, unless [one since the loss](bugs/progress-forgets-claim.md) has.
 A launch never writes over a later one's claim. Three things are added to that:
 
 - The climb ends below a sticky directory such as `/tmp`, where a stranger could plant a claim. If the user's directory in it is yet to be made, the claim goes in the sticky one. So ranks look there too, and believe only their own user's file.
@@ -53,7 +53,7 @@ A launch never writes over a later one's claim. Three things are added to that:
 - A rank that saw the claim first tried to end its lease early. The timers fired before the new end was stored, so the handler let it go on. It now just stops renewing.
 
 ## Cost
-- A job with outputs resumes 5 s later after a lost node or a killed launch. Jobs with none, and jobs on one machine, pay nothing.
+- A job with outputs resumes 5 s later after a lost node or a killed launch. Jobs with none, and jobs that have only run on one machine, pay nothing.
 - Each such rank has one more thread, and opens a directory and a file every 2 s at each level of a place, of which it usually has one, and in a sticky directory above that. All do so at the same moment.
 - A lost node leaves a file of 22 bytes in each writable directory above the outputs, which may include the user's home. A first output on another file system waits another 5 s.
 - It has a timer for each thread and 16 more, which count against `ulimit -i`. If there are too few, the protect call fails and says so. Threads that start later and get none share the 16.

@@ -16,10 +16,17 @@ struct claim {
   bool confirmed;
 };
 
-int64_t kdg_launch_number(void) {
-  const char *text = kdg_env("KEDGE_FENCE");
+static int64_t number_in(const char *variable) {
+  const char *text = kdg_env(variable);
   return text && atoll(text) > 0 ? atoll(text) : 0;
 }
+
+int64_t kdg_launch_number(void) { return number_in("KEDGE_FENCE"); }
+
+int64_t kdg_strayed_launch(void) { return number_in("KEDGE_STRAYED"); }
+
+/* A launch on one machine has no number, but may follow one that had. */
+static int64_t own_claim(void) { return kdg_launch_number() ? kdg_launch_number() : kdg_strayed_launch() + 1; }
 
 int64_t kdg_uptime(void) {
   struct timespec t;
@@ -143,7 +150,7 @@ bool kdg_look_at_place(const struct place *place, struct sighting *seen) {
 /* Every claim has the same length, so one write replaces another whole. */
 static bool write_claim(const char *path, bool confirmed) {
   int fd = open(path, O_WRONLY | O_CREAT | O_CLOEXEC | O_NONBLOCK | O_NOFOLLOW, 0644);
-  bool written = fd >= 0 && dprintf(fd, "%019" PRId64 " %d\n", kdg_launch_number(), confirmed) == CLAIM_BYTES && !fsync(fd);
+  bool written = fd >= 0 && dprintf(fd, "%019" PRId64 " %d\n", own_claim(), confirmed) == CLAIM_BYTES && !fsync(fd);
   int error = errno;
   kdg_close(&fd);
   return errno = error, written;
@@ -152,16 +159,17 @@ static bool write_claim(const char *path, bool confirmed) {
 /* The directories on the way get the claim too, since one may have no room, or a node may mount the file system from
  * further down. The highest that takes it answers for the rest. */
 static bool claim_way(const struct items *way, bool common, int64_t earlier, struct items *unconfirmed) {
-  int64_t own = kdg_launch_number();
+  int64_t own = own_claim();
   bool written = false;
   int no_room = 0;
   for (size_t i = way->count; i--;) {
     const char *file = way->at[i].name;
     struct claim claim;
     if (!read_claim(file, common, &claim, &(uint64_t){0})) return false;
-    if (claim.launch == own && claim.confirmed) return true;
+    bool stale = claim.launch <= kdg_strayed_launch() || (claim.launch > own && claim.launch == earlier);
+    if (!stale && claim.confirmed) return true;
     /* If it is a later launch's, this rank's lease ends during the wait. */
-    if (claim.launch == own || (claim.launch > own && claim.launch != earlier)) return kdg_add(unconfirmed, file);
+    if (!stale && claim.launch >= own) return kdg_add(unconfirmed, file);
     if (write_claim(file, false)) {
       if (!(written = kdg_add(unconfirmed, file))) return false;
     } else if (errno == EDQUOT || errno == ENOSPC) {
@@ -198,5 +206,5 @@ void kdg_confirm_claims(const struct items *unconfirmed) {
   while (clock_nanosleep(CLOCK_BOOTTIME, TIMER_ABSTIME, &(struct timespec){end / SECOND, end % SECOND}, NULL) == EINTR) continue;
   struct claim claim;
   for (const struct item *file = unconfirmed->at; file < unconfirmed->at + unconfirmed->count; file++)
-    if (read_claim(file->name, false, &claim, &(uint64_t){0}) && claim.launch == kdg_launch_number() && !claim.confirmed) write_claim(file->name, true);
+    if (read_claim(file->name, false, &claim, &(uint64_t){0}) && claim.launch == own_claim() && !claim.confirmed) write_claim(file->name, true);
 }

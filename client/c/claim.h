@@ -22,6 +22,8 @@ struct sighting {
 #pragma GCC visibility push(hidden)
 /* The number that `kedge run` gave this launch, or 0 if it needs no fence. */
 int64_t kdg_launch_number(void);
+/* The number of the last launch that may have left ranks behind, or 0. */
+int64_t kdg_strayed_launch(void);
 /* A clock that also runs while the machine sleeps. */
 int64_t kdg_uptime(void);
 
@@ -29,7 +31,7 @@ int64_t kdg_uptime(void);
 bool kdg_find_place(const char *output, struct place *place);
 /* It makes only bare system calls. */
 bool kdg_look_at_place(const struct place *place, struct sighting *seen);
-/* Unless this launch has done so already, claims the output's place, and adds the files that it wrote to `unconfirmed`.
+/* Unless a launch since that one has done so, claims the output's place, and adds the files that it wrote to `unconfirmed`.
  * It leaves a claim with a higher number alone, unless that number is `earlier`. */
 bool kdg_claim_place(const char *output, int64_t earlier, struct items *unconfirmed);
 /* Waits until the leases from before those claims have ended, and notes that in them for this launch's later outputs and programs. */

@@ -42,7 +42,7 @@ static int admit_output(kedge_t *k, struct output *o) {
 
 /* Only for a run that the leader has accepted, since the ranks that it shuts out never go on. */
 static int claim_outputs(kedge_t *k, const struct item *items, size_t count) {
-  if (!k->renew_outputs || !kdg_launch_number()) return KEDGE_OK;
+  if (!kdg_strayed_launch()) return KEDGE_OK;
   struct items unconfirmed = {0};
   int code = KEDGE_OK;
   kdg_heed_fence();

@@ -24,7 +24,7 @@ type poster struct {
 	done chan struct{}
 }
 
-func startPoster(ctx context.Context, location string, ranksStay func() uint64, fence func() int64) (*poster, error) {
+func startPoster(ctx context.Context, location string, ranksStay func() uint64, fence *fence) (*poster, error) {
 	st, err := store.Open(location)
 	if err != nil {
 		return nil, err
@@ -44,7 +44,7 @@ func startPoster(ctx context.Context, location string, ranksStay func() uint64, 
 				}
 			}
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), postTimeout)
-			n := &pb.Notice{State: due.state, Reason: due.reason, RanksStay: ranksStay(), Strays: due.strays, Fence: fence()}
+			n := &pb.Notice{State: due.state, Reason: due.reason, RanksStay: ranksStay(), Strays: due.strays, Fence: fence.last.Load(), Strayed: fence.strayed.Load()}
 			if retry = nil; notice.PostWith(ctx, st, due.last, n) != nil {
 				retry = time.After(postRetry)
 			}

@@ -38,8 +38,8 @@ type site struct {
 	emit       func(Event)
 	input      *input
 	notes      pinNotes
-	scratch    string       // holds what a launcher reads at its start
-	fence      atomic.Int64 // the number of the last launch
+	scratch    string // holds what a launcher reads at its start
+	fence      fence
 
 	afterFinish  bool        // the store's last `kedge run` finished
 	stayed       uint64      // what its stayingScript gave

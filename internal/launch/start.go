@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/kballard/go-shellquote"
 
@@ -24,9 +23,6 @@ import (
 // hostfileName is the file in a site's scratch directory that has each rank's host.
 const hostfileName = "hosts"
 
-// fenceVariable holds what fenceNumber gave.
-const fenceVariable = "KEDGE_FENCE"
-
 func (s *site) launch(p plan) (*job, error) {
 	env := slices.Concat([]string{"KEDGE_STORE=" + s.Store, fmt.Sprint("KEDGE_LAUNCH=", p.number), "KEDGE_UNHEARD_PINS=" + string(s.notes)}, s.Env)
 	// A script may have many steps, and each must be a run of its own, as it is by Slurm's IDs.
@@ -36,7 +32,7 @@ func (s *site) launch(p plan) (*job, error) {
 	if p.renew { // the ranks that share an output tell by the number that their launch has copied it
 		env = append(env, fmt.Sprint("KEDGE_RENEW_OUTPUTS=", 1+rand.Int32N(math.MaxInt32)), s.scriptFiles())
 	}
-	env = append(env, fmt.Sprint(fenceVariable, "=", s.fenceNumber()), "KEDGE_STORE_ID="+cmp.Or(p.storeID, s.Store))
+	env = append(env, s.fence.env(s.alone, cmp.Or(p.storeID, s.Store))...)
 	if err := s.startWitness(p.nodes[0].Host); err != nil {
 		return nil, fmt.Errorf("start a step: %w", err)
 	}
@@ -46,18 +42,6 @@ func (s *site) launch(p plan) (*job, error) {
 		return s.launchWatched(p, env), nil
 	}
 	return s.startProgram(p, env)
-}
-
-// raiseFence numbers a launch for client/c/fence.c, above all of the store's earlier ones. Their notice sees
-// to that if this machine's clock is behind theirs, and the clock does if the store is new and their claims remain.
-func (s *site) raiseFence() { s.fence.Store(max(s.fence.Load()+1, time.Now().UnixNano())) }
-
-// fenceNumber is 0 for a job on one machine, which needs no fence.
-func (s *site) fenceNumber() int64 {
-	if s.alone {
-		return 0
-	}
-	return s.fence.Load()
 }
 
 func (s *site) simulate(p plan) *job {

@@ -7,8 +7,7 @@ A new rank that first protects an output after its restore can be held by the ol
 
 **Cause.** A launch's number was its launcher's time.
 
-**Fix.** The store's notice has the last launch's number, and the next is above it. The clock stays as a floor, since a new store at the same path finds the old one's claims.
-The leader's run numbers were rejected for that reason.
+**Fix.** The store's notice has the last launch's number, and the next is above it. The clock stays as a floor, in case the notice is lost.
 
 **Test.** `TestALaunchIsNumberedAboveTheLastWhateverTheClocksSay`, which checks the numbers.
 

@@ -52,7 +52,7 @@ func (r reopeners) launch(number int) *exec.Cmd {
 	cmd := testenv.Command(r.t, argv[0], argv[1:]...)
 	cmd.Stderr = os.Stderr
 	cmd.Env = append(cmd.Env, "KEDGE_SOCKET="+r.cluster.Socket((number-1)%2), "KEDGE_RANK=0", "KEDGE_SIZE=1",
-		fmt.Sprint("KEDGE_RUN=run", number), fmt.Sprint("KEDGE_FENCE=", number), fmt.Sprint("KEDGE_RENEW_OUTPUTS=", number-1))
+		fmt.Sprint("KEDGE_RUN=run", number), fmt.Sprint("KEDGE_FENCE=", number), fmt.Sprint("KEDGE_RENEW_OUTPUTS=", number-1), fmt.Sprint("KEDGE_STRAYED=", number-1))
 	require.NoError(r.t, cmd.Start())
 	r.t.Cleanup(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })
 	r.await(number, 1)

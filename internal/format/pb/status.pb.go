@@ -301,7 +301,8 @@ type Notice struct {
 	Id            uint64                 `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`                                 // and the newest checkpoint's ID
 	RanksStay     uint64                 `protobuf:"fixed64,6,opt,name=ranks_stay,json=ranksStay,proto3" json:"ranks_stay,omitempty"` // a hash of the Slurm job and the command, if a spare must move no other node's ranks
 	Strays        bool                   `protobuf:"varint,7,opt,name=strays,proto3" json:"strays,omitempty"`                         // ranks may have outlived their launch, and no later one has taken their outputs over
-	Fence         int64                  `protobuf:"varint,60,opt,name=fence,proto3" json:"fence,omitempty"`                          // the number of the last launch
+	Fence         int64                  `protobuf:"varint,60,opt,name=fence,proto3" json:"fence,omitempty"`                          // the number of the last launch whose ranks had a lease
+	Strayed       int64                  `protobuf:"varint,61,opt,name=strayed,proto3" json:"strayed,omitempty"`                      // launches up to this number may have left ranks behind
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -388,6 +389,13 @@ func (x *Notice) GetStrays() bool {
 func (x *Notice) GetFence() int64 {
 	if x != nil {
 		return x.Fence
+	}
+	return 0
+}
+
+func (x *Notice) GetStrayed() int64 {
+	if x != nil {
+		return x.Strayed
 	}
 	return 0
 }
@@ -1130,7 +1138,7 @@ const file_status_proto_rawDesc = "" +
 	"\rranks_waiting\x184 \x01(\rR\franksWaiting\x12#\n" +
 	"\runanswered_ms\x185 \x01(\x03R\funansweredMs\x12-\n" +
 	"\x10store_free_bytes\x18\x1e \x01(\x03H\x00R\x0estoreFreeBytes\x88\x01\x01B\x13\n" +
-	"\x11_store_free_bytes\"\xbe\x01\n" +
+	"\x11_store_free_bytes\"\xd8\x01\n" +
 	"\x06Notice\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x17\n" +
@@ -1140,7 +1148,8 @@ const file_status_proto_rawDesc = "" +
 	"\n" +
 	"ranks_stay\x18\x06 \x01(\x06R\tranksStay\x12\x16\n" +
 	"\x06strays\x18\a \x01(\bR\x06strays\x12\x14\n" +
-	"\x05fence\x18< \x01(\x03R\x05fence\"\xa3\x04\n" +
+	"\x05fence\x18< \x01(\x03R\x05fence\x12\x18\n" +
+	"\astrayed\x18= \x01(\x03R\astrayed\"\xa3\x04\n" +
 	"\n" +
 	"NodeStatus\x12\"\n" +
 	"\x05hello\x18\x01 \x01(\v2\f.kedge.HelloR\x05hello\x12\x0e\n" +
