@@ -4,7 +4,7 @@
 /* glibc maps each larger allocation by itself, so freeing one leaves a hole that kdg_check_regions finds. */
 enum { LARGEST_ON_HEAP = 32 << 20, PROBES = 4, PROBED_IN_PAUSE = 64 };
 /* Records are searched in pieces. A pause has time for a first record's two ends, and a few milliseconds' worth besides. */
-enum { SEARCHED_PIECE = 4 << 10, END_BYTES = 64 << 10, SEARCHED_IN_PAUSE = 8 << 20 };
+enum { SEARCHED_PIECE = 4 << 10, END_BYTES = 64 << 10, SEARCHED_IN_PAUSE = 8 << 20, NEIGHBOURS = 16 };
 
 #define TEMPORARY "unprotect a region before it ends. In Fortran, pass it through a pointer dummy, since any other may get a copy"
 
@@ -108,9 +108,25 @@ static uint64_t record_bytes(const struct item *r, struct range frames) {
   return bytes < sizeof(struct fortran_array) + sizeof(struct fortran_dimension) ? 0 : bytes;
 }
 
-static bool piece_has_array(const struct item *r, uint64_t start) {
+static bool is_array_or_null(const struct item *r, uint64_t record, uint64_t at) {
+  uint64_t address;
+  memcpy(&address, kdg_pointer(r->address + at), sizeof address);
+  return !address || is_fortran_array(kdg_pointer(r->address + at), record - at % record);
+}
+
+/* Records that are not in use may hold what an earlier allocation left. A true component has the same place in every record. */
+static bool is_component(const struct item *r, uint64_t record, uint64_t at) {
+  if (!is_fortran_array(kdg_pointer(r->address + at), record - at % record)) return false;
+  if (at < record) return true;
+  uint64_t first = at - record * kdg_min(at / record, NEIGHBOURS);
+  for (uint64_t other = first; other < r->bytes && other <= at + NEIGHBOURS * record; other += record)
+    if (!is_array_or_null(r, record, other)) return false;
+  return is_array_or_null(r, record, at % record);
+}
+
+static bool piece_has_array(const struct item *r, uint64_t record, uint64_t start) {
   for (uint64_t at = start; at < start + SEARCHED_PIECE && at + sizeof(struct fortran_array) <= r->bytes; at += sizeof(uint64_t))
-    if (is_fortran_array(kdg_pointer(r->address + at), r->bytes - at)) return true;
+    if (is_fortran_array(kdg_pointer(r->address + at), r->bytes - at) && is_component(r, record, at)) return true;
   return false;
 }
 
@@ -126,7 +142,7 @@ int kdg_check_records(kedge_t *k, bool pausing) {
     for (uint64_t at = 0; record && at < r->bytes; at += SEARCHED_PIECE) {
       /* A large record's descriptors mostly lie before or after its fixed arrays. */
       bool at_end = at < record && (at < END_BYTES || at + SEARCHED_PIECE + END_BYTES > record);
-      if ((at_end || (at / SEARCHED_PIECE + k->calls) % turns == 0) && piece_has_array(r, at))
+      if ((at_end || (at / SEARCHED_PIECE + k->calls) % turns == 0) && piece_has_array(r, record, at))
         return kdg_fail(k, KEDGE_EINVAL, "region \"%s\" has an allocatable or pointer component, whose values a checkpoint would lack; "
                         "unprotect it, and protect its components one by one", r->name);
     }

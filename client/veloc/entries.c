@@ -18,6 +18,12 @@ bool entries_add(struct entries *list, struct entry entry) {
   return true;
 }
 
+struct entry *entries_find(const struct entries *list, const char *name) {
+  for (size_t i = 0; i < list->count; i++)
+    if (!strcmp(list->at[i].name, name)) return &list->at[i];
+  return NULL;
+}
+
 void entries_clear(struct entries *list) {
   free(list->at);
   *list = (struct entries){0};

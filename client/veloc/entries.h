@@ -4,8 +4,8 @@
  *   NAME:file                 the routed file
  *   NAME:veloc1@VERSION/RANK/TOKEN
  *                             so that a probe finds the version without a restore. The token tells it from a checkpoint
- *                             of that version in another run. It holds the label that the version was first saved
- *                             under. Release 0.3.0 wrote one byte, and no token
+ *                             of that version in another run. It holds, in the form of a label, how far the run
+ *                             had come with the other names. Release 0.3.0 wrote one byte, and no token
  *
  * A restart gets one checkpoint, so each one also carries the latest version of every other name.
  * Its label says which: "ice (with ocean 40, log 3)". */
@@ -31,6 +31,7 @@ struct entries {
 };
 
 bool entries_add(struct entries *list, struct entry entry);
+struct entry *entries_find(const struct entries *list, const char *name);
 void entries_clear(struct entries *list);
 struct entry region_entry(const char *name, int id, void *ptr, size_t bytes);
 struct entry file_entry(const char *name);
@@ -61,9 +62,11 @@ uint64_t saved_next_token(void);
 int64_t saved_version_in(const char *name, const char *label, int64_t step);
 /* Comes before each checkpoint, on every rank: fetches the other names, if it does not hold them already. */
 bool saved_carry_others(const char *name);
-/* The version that name had, or -1, when a name that is carried was written. False if that is not known. */
+/* The version that name had, or -1, when the saved version of other was written. False if that is not known. */
 bool saved_version_beside(const char *other, const char *name, int *version);
-bool saved_commit(const char *name, int version, uint64_t token, const struct entries *regions, enum capture capture, bool wait);
+/* behind has the versions that the run has reached of some other names, where Kedge has later ones. */
+bool saved_commit(const char *name, int version, uint64_t token, const struct entries *regions, const struct entries *behind,
+                  enum capture capture, bool wait);
 
 #pragma GCC visibility pop
 #endif

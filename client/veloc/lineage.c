@@ -9,7 +9,8 @@
 
 static struct lineage {
   struct entries continued; /* names that the run has checkpointed, or with bytes of 1, has only restarted from */
-  bool restarted;
+  struct entries behind;    /* the others, with the version that each had then */
+  bool restarted, behind_is_due;
   bool missed_name; /* it has asked for one that the job does not have */
   char failed_name[NAME_BYTES];
   bool rejected; /* that failure was the program's verdict, or a restore's */
@@ -17,14 +18,11 @@ static struct lineage {
 
 void lineage_close(void) {
   entries_clear(&run.continued);
+  entries_clear(&run.behind);
   run = (struct lineage){0};
 }
 
-static struct entry *find_continued(const char *name) {
-  for (size_t i = 0; i < run.continued.count; i++)
-    if (!strcmp(run.continued.at[i].name, name)) return &run.continued.at[i];
-  return NULL;
-}
+static struct entry *find_continued(const char *name) { return entries_find(&run.continued, name); }
 
 static bool is_continued(const char *name) { return find_continued(name) != NULL; }
 
@@ -33,6 +31,7 @@ static void note_continued(const char *name, int version, bool restarted) {
   strcpy(entry.name, name);
   if (known) *known = entry;
   else entries_add(&run.continued, entry);
+  if ((known = entries_find(&run.behind, name))) *known = run.behind.at[--run.behind.count];
 }
 
 /* A question about older versions, from a run that is under way, is no attempt to restart. */
@@ -47,6 +46,7 @@ bool lineage_note_restart(const char *name, int version, bool ok) {
   }
   if (ok) note_continued(name, version, true);
   run.restarted |= ok;
+  run.behind_is_due |= ok;
   return ok;
 }
 
@@ -103,31 +103,52 @@ enum origin lineage_select(const char *name, int version, struct entries *region
   return NOWHERE;
 }
 
+/* Notes how far the names that the run has not read had come, when what it restarted from was written. */
+static void note_behind(void) {
+  struct entry unread = {0};
+  int newest, then;
+  uint64_t token;
+  entries_clear(&run.behind);
+  for (size_t index = 0; saved_next_name(&index, unread.name, &newest, &token);) {
+    unread.id = INT_MIN;
+    for (const struct entry *e = run.continued.at; e < run.continued.at + run.continued.count; e++)
+      if (e->bytes && saved_version_beside(e->name, unread.name, &then) && then > unread.id) unread.id = then;
+    if (unread.id != INT_MIN && !is_continued(unread.name)) entries_add(&run.behind, unread);
+  }
+  run.behind_is_due = false;
+}
+
+const struct entries *lineage_behind(void) { return &run.behind; }
+
 /* Whether a version is one that came after what the run restarted from, and so has to be written again. */
-static bool is_redone(const char *name, int version) {
-  int then, latest = INT_MIN;
-  for (size_t i = 0; i < run.continued.count; i++)
-    if (run.continued.at[i].bytes && saved_version_beside(run.continued.at[i].name, name, &then) && then > latest) latest = then;
-  if (latest == INT_MIN || version < latest) return false;
-  /* A run that has read only its mesh, and begins its state again, looks the same. */
-  if (latest < 0 || version == latest) kedge_hold(dropin.kedge, "the next run wrote an earlier version of a name that it had not restarted from");
+static bool is_redone(const char *name, int version, int newest) {
+  const struct entry *then = entries_find(&run.behind, name);
+  if (!then || version < then->id) return false;
+  /* A run that has read only its mesh, and begins its state again, looks like that, and gives up most of the name's versions. */
+  if (version == then->id || (int64_t)newest - then->id > then->id)
+    kedge_hold(dropin.kedge, "the next run wrote an earlier version of a name that it had not restarted from");
   return true;
 }
 
 /* A program may write a name that it never reads, such as a log. It shows by its version that it goes on. */
 static bool follows_saved(const char *name, int version) {
-  int newest, code = saved_find(name, &newest, NULL);
+  struct entries regions = {0};
+  int newest, code = saved_find(name, &newest, &regions);
+  /* Regions serve only a restart. */
+  bool is_output = regions.count == 0;
+  entries_clear(&regions);
   /* A job that died in its first round has no version of all its names, and writes that round again. */
   if (code == KEDGE_OK && !run.restarted && run.missed_name && version == newest) {
     kedge_hold(dropin.kedge, "the next run did not find all of its names, and began again");
     run.restarted = dropin.continues = true;
   }
-  return code == KEDGE_NONE || (code == KEDGE_OK && run.restarted && (version >= newest || is_redone(name, version)));
+  return code == KEDGE_NONE || (code == KEDGE_OK && run.restarted && (version >= newest || (is_output && is_redone(name, version, newest))));
 }
 
 const char *lineage_refusal(const char *name, int version) {
   static char cause[NAME_BYTES + 64];
   bool failed = *run.failed_name;
+  if (run.behind_is_due) note_behind();
   const struct entry *last = find_continued(name);
   if (last && version < last->id && !dropin_may_replace()) {
     snprintf(cause, sizeof cause, "this run has gone back from version %d of %s to %d", last->id, name, version);

@@ -15,6 +15,8 @@ enum origin { NOWHERE, KEDGE, PERSISTENT };
 enum origin lineage_select(const char *name, int version, struct entries *regions);
 /* Returns ok. A failure stands until a restart from the same name succeeds. */
 bool lineage_note_restart(const char *name, int version, bool ok);
+/* For saved_commit. */
+const struct entries *lineage_behind(void);
 /* Why the run may not take this checkpoint, or NULL. It comes after saved_carry_others. */
 const char *lineage_refusal(const char *name, int version);
 

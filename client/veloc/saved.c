@@ -13,7 +13,8 @@ enum { LABEL_BYTES = 1000 };
 static unsigned own_id;
 static uint64_t found_token, last_token;
 
-/* Every name but carried_for is in carried (a file's id is a descriptor), as the newest checkpoint has it. */
+/* Every name but carried_for is in carried (a file's id is a descriptor), as the newest checkpoint has it.
+ * So is the marker that carried_for had, but no checkpoint takes that along. */
 static struct entries carried, carried_files;
 static char carried_for[NAME_BYTES];
 static bool job_is_empty;
@@ -113,7 +114,8 @@ static int fetch_others(const char *name) {
   struct entry entry;
   bool ok = true;
   for (size_t i = 0; ok && saved_entry(i, &entry, &is_file); i++) {
-    if (after_name(entry.name, name)) continue;
+    const char *own = after_name(entry.name, name);
+    if (own && strncmp(own, "veloc1@", strlen("veloc1@"))) continue;
     entry.id = -1;
     ok = entries_add(is_file ? &carried_files : &others, entry);
   }
@@ -138,13 +140,14 @@ bool saved_carry_others(const char *name) {
 }
 
 /* Names that do not fit are left out, and are then found only under their own labels. */
-static void write_label(const char *name, char *label, size_t room) {
+static void write_label(const char *name, const struct entries *instead, char *label, size_t room) {
   size_t first = (size_t)snprintf(label, room, "%s", name), length = first;
   for (size_t i = 0; i < carried.count && length + ENTRY_BYTES < room; i++) {
     char other[NAME_BYTES];
     int version;
-    if (sscanf(carried.at[i].name, "%127[^:]:veloc1@%d", other, &version) == 2)
-      length += (size_t)sprintf(label + length, "%s %s %d", length == first ? " (with" : ",", other, version);
+    if (sscanf(carried.at[i].name, "%127[^:]:veloc1@%d", other, &version) != 2 || !strcmp(other, name)) continue;
+    const struct entry *known = entries_find(instead, other);
+    length += (size_t)sprintf(label + length, "%s %s %d", length == first ? " (with" : ",", other, known ? known->id : version);
   }
   if (length > first) strcpy(label + length, ")");
 }
@@ -170,16 +173,19 @@ bool saved_version_beside(const char *other, const char *name, int *version) {
   return false;
 }
 
-bool saved_commit(const char *name, int version, uint64_t token, const struct entries *regions, enum capture capture, bool wait) {
-  static char label[LABEL_BYTES];
-  struct entry marker = {.ptr = label, .bytes = sizeof label};
+bool saved_commit(const char *name, int version, uint64_t token, const struct entries *regions, const struct entries *behind,
+                  enum capture capture, bool wait) {
+  static char beside[LABEL_BYTES];
+  char label[LABEL_BYTES];
+  struct entry marker = {.ptr = beside, .bytes = sizeof beside};
   snprintf(marker.name, sizeof marker.name, "%s:veloc1@%d/%u/%" PRIx64, name, version, own_id, token);
-  write_label(name, label, sizeof label);
+  write_label(name, &(struct entries){0}, label, sizeof label);
+  write_label(name, behind, beside, sizeof beside);
 
   struct entries all = {0};
   bool ok = true;
   for (size_t i = 0; ok && i < regions->count; i++) ok = entries_add(&all, regions->at[i]);
-  for (size_t i = 0; ok && i < carried.count; i++) ok = entries_add(&all, carried.at[i]);
+  for (size_t i = 0; ok && i < carried.count; i++) ok = after_name(carried.at[i].name, name) || entries_add(&all, carried.at[i]);
   for (size_t i = 0; ok && i < carried_files.count; i++) ok = carry_file(&carried_files.at[i]);
   ok = ok && entries_add(&all, marker) && dropin_ok(entries_protect(&all));
   entries_clear(&all);

@@ -141,11 +141,7 @@ int VELOC_Init(MPI_Comm comm, const char *config) { return result(dropin_open(co
 
 int VELOC_Init_single(unsigned int id, const char *config) { return result(dropin_open(MPI_COMM_NULL) && start(id, config)); }
 
-static struct entry *find_unsaved(const char *name) {
-  for (size_t i = 0; i < state.unsaved.count; i++)
-    if (!strcmp(state.unsaved.at[i].name, name)) return &state.unsaved.at[i];
-  return NULL;
-}
+static struct entry *find_unsaved(const char *name) { return entries_find(&state.unsaved, name); }
 
 static void note_fate(const char *name, bool saved) {
   struct entry *known = find_unsaved(name), entry = {0};
@@ -309,7 +305,7 @@ static bool end_checkpoint(bool valid, const struct entries *regions, enum captu
     state.flush_failed |= state.has_file && !persistent_flush(state.name, state.version, token, state.routed, state.original, state.has_regions);
     /* Two versions of a name are never lost unnoticed. */
     bool wait = state.sync || find_unsaved(state.name);
-    return saved_commit(state.name, state.version, token, regions, capture, wait) && (!state.sync || wait_for_latest(false));
+    return saved_commit(state.name, state.version, token, regions, lineage_behind(), capture, wait) && (!state.sync || wait_for_latest(false));
   }
   dropin_fail("version %d of %s is not valid here, so no rank commits it", state.version, state.name);
   return dropin_skip("the program reported that its checkpoint is not valid");

@@ -12,3 +12,5 @@ A restore in two steps was rejected, since every rank would have to take both, a
 **Tests.** The script, which failed before, and `test_functions_that_depend_on_a_restored_index_get_their_values`.
 
 **Cost.** A restore calls each function a few more times, and holds a copy of what moves. The array that a function returned beforehand is filled too.
+
+**Two levels in one array.** A model that tested this fix found review/python-setter-shares-levels: a setter that keeps its array was given the same one twice. The second call now gets a copy.

@@ -14,3 +14,6 @@ The same tester saw that the search did not enter classes or arrays of objects, 
 **Tests.** The script, which failed before, and three cases from `swap_behind_diagnostics` on in `client/python/tests/test_guards.py`.
 
 **Cost.** A restore may take some tenths of a second longer. Items after the first 1,000 of a list or a dictionary are still not seen.
+
+**A long pause.** A model that tested this fix found review/python-trails-stretch-pause: growing lists of arrays of the protected size were leads, and a call read them all, for 2.7 s.
+Only what holds a protected array is now a lead, and the leads have a budget too, which grows with their number.

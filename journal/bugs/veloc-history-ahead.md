@@ -17,3 +17,12 @@ Comparing with the version that the run restarted from was rejected, since names
 
 **Cost.** A marker has 1,000 bytes in place of one, and the pins above. After a restart from a checkpoint of 0.3.0 the old rule holds.
 A job that had written several versions of one name before the first of another still needs `KEDGE_REPLACE` to begin again.
+
+## What a test of the fix found
+
+A model that tested this fix wrote two scripts, which failed before these changes.
+
+- review/veloc-mesh-only-replaces: a run read only its mesh, began its state again just after the version that the mesh's marker named, and pushed out the job with no pin. A name with regions is now refused as it was before,
+  since regions serve only a restart. A name with only a file pins the checkpoint before if the run gives up more than half of its versions, counted from 0.
+  So such a slip is still missed if the state is a file and its versions start far above 0.
+- review/veloc-state-before-history: a state that was saved before the next history took the abandoned history for its own. A marker now says how far its run had come, and not what Kedge carried.

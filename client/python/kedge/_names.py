@@ -18,8 +18,9 @@ from typing import Any, NamedTuple, TypeVar, cast
 from ._code import globals_used, next_sources
 from ._relaunch import Holder, Relaunch
 
-# A restore searches widely. A checkpoint goes where that found arrays, and has time for little else.
+# A restore searches widely. A checkpoint goes where that found protected arrays, and has time for little else.
 _DEPTH, _MOST_PER_CONTAINER, _MOST_IN_RESTORE, _MOST_IN_PAUSE = 4, 1000, 200_000, 5000
+_MOST_PER_LEAD = 4
 _PLAIN = frozenset((bool, int, float, complex, str, bytes, type(None), types.FunctionType, types.BuiltinFunctionType))
 _CONTAINERS = dict, list, tuple, collections.deque
 
@@ -53,9 +54,10 @@ class Names:
         sizes = {memory.size for memory in held}
         others = (name for name, memory in found.items() if memory.size in sizes and memory not in held)
         self._before = {name: memory for name, memory in found.items() if memory in held}
+        self._leads = _ways_to(self._before)
         self._before.update((name, found[name]) for name in itertools.islice(others, _MOST_IN_PAUSE))
-        self._leads = {name[:length] for name in self._before for length in range(1, len(name))}
-        self._objects = {name: identity for name, identity in objects.items() if (identity,) in self._leads}
+        ways = _ways_to(self._before)
+        self._objects = {name: identity for name, identity in objects.items() if (identity,) in ways}
         self._relaunch: tuple[Hashable, Relaunch] | None = None
 
     def note_restore(self) -> None:
@@ -194,6 +196,10 @@ class _StandIns:
         return self._memories.get(id(value))
 
 
+def _ways_to(names: Iterable[Name]) -> set[Name]:
+    return {name[:length] for name in names for length in range(1, len(name))}
+
+
 def _starts(name: Name) -> tuple[Name, Name]:
     """A name's scope or object, and its variable there, which is all that a function reaches of its module."""
     return name[:1], name[:2]
@@ -211,23 +217,28 @@ def _reached(edges: dict[_Node, set[_Node]], start: _Node) -> set[_Node]:
 def _search(ignored: int, leads: set[Name], left: int) -> tuple[dict[Name, _Memory], dict[Name, int], _Holders]:
     """Finds the arrays and objects that the calling frames can reach, nearest first. It keeps no reference to any.
 
-    It looks at all of the frames' variables and all that the leads hold, and then at so many other values.
+    It looks at all of the frames' variables, then into the leads, and then at so many other values.
     """
     numpy, found, objects, visited = sys.modules["numpy"], {}, {}, {ignored, id(sys.modules)}
     holders: _Holders = collections.defaultdict(set)
     sure = collections.deque(([(scope,)], items, 1, False) for scope, items in _scopes(holders))
     waiting = type(sure)()
     later = type(sure)()  # what modules and classes hold comes last, or NumPy's own would use the search up
+    left_in_leads = _MOST_IN_PAUSE + _MOST_PER_LEAD * len(leads)  # of arrays and objects, since a lead may have grown
     while sure or ((waiting or later) and left > 0):
         if not sure and not waiting:
             left = min(left, _MOST_IN_PAUSE)
         cost = 0 if sure else 1
         names, items, depth, in_module = (sure or waiting or later).popleft()
+        if not cost and depth > 1 and left_in_leads <= 0:
+            waiting.append((names, items, depth, in_module))
+            continue
         for key, value in items:
             left -= cost
             kind = type(value)
             if kind in _PLAIN:
                 continue
+            left_in_leads -= depth > 1
             own: list[Any] = [(*name, key) for name in names]
             if issubclass(kind, numpy.ndarray) and numpy.asarray(value).dtype != object:
                 array = numpy.asarray(value)

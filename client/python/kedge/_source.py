@@ -57,9 +57,11 @@ class Source:
     def has_setter(self) -> bool:
         return self._setter is not None
 
-    def hand_back(self) -> None:
-        """Gives the setter what a restore has filled."""
+    def hand_back(self, *, again: bool = False) -> None:
+        """Gives the setter what a restore has filled. It may keep the array, so it never gets one twice."""
         assert self._setter is not None
+        if again:
+            self._restored = self._restored.copy()
         if self._is_bytes:  # indexing would drop the zeros at its end
             self._setter(sys.modules["numpy"].bytes_(self._restored.tobytes()))
         else:
@@ -94,7 +96,7 @@ def deliver(sources: dict[str, Source], filled: dict[str, Region]) -> None:
     for _ in sources:  # each turn settles at least one
         undone = [source for source in faithful if not source.shows_restored()]
         for source in undone:
-            source.hand_back()
+            source.hand_back(again=True)
         if not _move_after(sources, places) and not undone:
             break
     for source in setters:
