@@ -1,24 +1,23 @@
-# Python refused a program that swaps names back after a restore
+# Python refuses a program that swaps names back after a restore (still open)
 
-Scripts: review/python-swap-by-parity, and review/python-swap-back-in-method for what is still open. The author of python-swap.md foresaw it, and a model that checked that fix reproduced it.
+Script: review/python-swap-by-parity. The author of python-swap.md foresaw it, and a model that checked that fix reproduced it.
 
-**How it shows.** A model does `u, v = v, u` at each step, and once more after it has restored an odd step. That gave exact results with 0.3.0. Its checkpoints of odd steps came to be refused.
+**How it shows.** A model does `u, v = v, u` at each step, and once more after it has restored an odd step. That gave exact results with 0.3.0. Its checkpoints of odd steps are now refused.
 
 **Cause.** The line that makes the program right runs only in a later launch. In the first, it does all that a program without that line does.
 
-**Fix.** Before it refuses, the guard works out what a launch that restores this step would do. It runs the program's own assignments, from the restore to the loop, on stand-ins for the arrays.
-The checkpoint is taken if they give the arrays the names that they have now, or will have at the end of the step, and other names for the next step. No other code of the program runs,
-and whatever cannot be worked out leads to the refusal as before. The source is read at the restore, so the pause waits for no file.
+**Why it is open.** The only other choice is to accept both, and the other program then resumes with its arrays exchanged and no error. A refusal loses nothing, and its message gives the way on:
+protect `lambda: u` and `lambda: v`, and drop the extra swap. Aliases that move are accepted: see python-aliases.md.
 
-| Rejected | Why |
-|---|---|
-| Accept every swap. | A program without that line resumes with its arrays exchanged, and no error. |
-| Restore by name. | It mends that program, and silently exchanges the arrays of this one. |
-| Accept any program that assigns the names after its restore. | A leapfrog model does so in its first step, `if not info: euler(u, v); u, v = v, u`. |
+**Looked at again** when the guard learnt to read the calling code (python-object-aliases.md). That does not help here, since both programs carry the names from one step to the next.
+Restoring by name would mend the program that lacks the line, and silently exchange the arrays of the one that has it. Accepting any program that assigns the names between its restore and its loop
+would be a guess, since the assignment need not depend on the step. So the refusal stays, with an upgrade step.
+A leapfrog model has just such an assignment in its first step, `if not info: euler(u, v); u, v = v, u`, and would resume exchanged with no error.
 
-**Tests.** The script, which failed before, and `client/python/tests/test_relaunch.py`, which has five right programs and ten wrong ones.
+**A fix that was undone.** The guard ran the program's own assignments, from the restore to the loop, on stand-ins for the arrays, and accepted the swap if a new launch would get the right names.
+That passed the script. But a model that tested it found two wrong programs that it accepted, and that resumed exchanged with no error:
 
-**Cost.** A restore parses the file that calls it.
+- review/python-swap-back-stale-flag: the assignments depend on a variable that has another value in the next launch.
+- review/python-swap-back-wrong-parity: the code does not say whether a relaunch repeats the rest of the step, and for two arrays the two choices allow any parity.
 
-**What remains.** A program is still refused if it swaps back inside a function that it calls, goes by a counter in a protected array, restores in a function that has returned, or has no source file.
-The refusal loses nothing, and its message gives the way on: protect `lambda: u` and `lambda: v`, and drop the extra swap.
+It also still refused a program that swaps back in a function, or restores only after a probe. A wrong answer is worse than this refusal, so it was taken out, and both scripts pass again.

@@ -13,4 +13,4 @@ Protecting a name again with another array ends its check. Reading a frame's var
 **Test.** `client/python/tests/test_guards.py`, and the script.
 
 **Cost.** The search adds up to 5,000 look-ups to the pause, and does not judge what lies beyond them. A program that swaps names and swaps them back by the step's parity after a restore
-is right, but looks the same. python-swap-by-parity.md and python-aliases.md narrow the guard.
+is right, but looks the same and is refused; functions are its way on. python-aliases.md narrows the guard.

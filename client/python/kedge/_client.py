@@ -208,7 +208,7 @@ class Client:
         self._under_way = True
         self._follow_all()
         flags = deferred * _core.DEFERRED | pin * _core.PIN | required * _core.REQUIRED | replace * _core.REPLACE
-        _, problem = self._astray(step)
+        _, problem = self._astray()
         if not -(2**63) <= step < 2**63:
             problem, step, flags = f"step {step} does not fit in 64 bits", 0, 0
         if problem:
@@ -296,14 +296,12 @@ class Client:
             raise InvalidError(problem)
         if not self._found(code):
             self._note_names()
-            self._names.note_restore()
             return None
         try:
             deliver(self._sources, self._regions)
         except UnfitError as unfit:
             raise InvalidError(str(unfit)) from unfit.__cause__
         self._note_names()
-        self._names.note_restore()
         if any(self._places[name].is_block and self.uncovered(name) for name in self._regions):
             warnings.warn(self._message(), stacklevel=2)
         return Info(info.id, info.step)
@@ -382,9 +380,9 @@ class Client:
         fixed = {name: r.address for name, r in self._regions.items() if name not in self._sources and r.address}
         self._names = Names(fixed if "numpy" in sys.modules else {}, self, briefly=briefly)
 
-    def _astray(self, step: int | None = None) -> tuple[str, str]:
+    def _astray(self) -> tuple[str, str]:
         """A region that is no longer the array that the program means, and why; or two empty texts."""
-        if name := self._names.exchanged(step):
+        if name := self._names.exchanged():
             return name, (
                 f'the array of region "{name}" has traded names with another since the start, as in `u, v = v, u`, '
                 "so a new launch would get them exchanged: protect a function that returns each (lambda: u)"

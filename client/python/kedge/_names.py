@@ -12,11 +12,10 @@ import inspect
 import itertools
 import sys
 import types
-from collections.abc import Callable, Hashable, Iterable, Iterator
-from typing import Any, NamedTuple, TypeVar, cast
+from collections.abc import Hashable, Iterable, Iterator
+from typing import Any, NamedTuple, TypeVar
 
 from ._code import globals_used, next_sources
-from ._relaunch import Holder, Relaunch
 
 # A restore searches widely. A checkpoint goes where that found protected arrays, and has time for little else.
 _DEPTH, _MOST_PER_CONTAINER, _MOST_IN_RESTORE, _MOST_IN_PAUSE = 4, 1000, 200_000, 5000
@@ -58,18 +57,9 @@ class Names:
         self._before.update((name, found[name]) for name in itertools.islice(others, _MOST_IN_PAUSE))
         ways = _ways_to(self._before)
         self._objects = {name: identity for name, identity in objects.items() if (identity,) in ways}
-        self._relaunch: tuple[Hashable, Relaunch] | None = None
 
-    def note_restore(self) -> None:
-        """Reads the code that follows the restore under way, since a checkpoint may not wait for a file."""
-        if self._before and (frame := next(_frames(), None)):
-            own = _locals(frame) if frame.f_code.co_flags & inspect.CO_OPTIMIZED else []
-            variables = dict([*frame.f_globals.items(), *own])
-            settings = {str(name): value for name, value in variables.items() if type(value) in (bool, int, str)}
-            self._relaunch = _scope(frame), Relaunch(frame, settings)
-
-    def exchanged(self, step: int | None = None) -> str | None:
-        """A region whose array has traded names since this was made, unless a restore of step trades them too."""
+    def exchanged(self) -> str | None:
+        """A region whose array has traded names with another since this was made."""
         if not self.regions:
             return None
         now, objects, holders = _search(self._ignored, self._leads, _MOST_IN_PAUSE)
@@ -92,42 +82,9 @@ class Names:
             region = self._region_in(memory) if replaced or memory in _reached(changes, memory) else None
             if not region or self._is_anchored(region, now, holders):
                 continue
-            if self._is_worked_out(region, {**now, **objects}):
-                continue
-            if step is None or not self._is_swapped_back(region, step, now, objects):
+            if not self._is_worked_out(region, {**now, **objects}):
                 return region
         return None
-
-    def _is_swapped_back(self, region: str, step: int, now: dict[Name, _Memory], objects: dict[Name, int]) -> bool:
-        """Whether the code after the restore goes by the step, and for this one gives the array the right names."""
-        if not self._relaunch:
-            return False
-        scope, code = self._relaunch
-        if not (frames := [frame for frame in _frames() if _scope(frame) == scope]):
-            return False
-        frame = frames[0]
-        address = self.regions[region]
-        # A name that was new since the restore would have no value in a new launch.
-        names = [
-            name for name in self._before if name in now and (self._before[name].has(address) or now[name].has(address))
-        ]
-
-        def after(known: dict[Name, _Memory], identities: dict[Name, int], run: Callable[[Any], None]) -> list[object]:
-            stand_ins = _StandIns(known, identities)
-            run(stand_ins.variables(frame))
-            return [stand_ins.memory(name) for name in names]
-
-        def resumed(saved: int) -> list[object]:
-            info = types.SimpleNamespace(step=saved)
-            return after(self._before, self._objects, lambda variables: code.run(variables, info, frame.f_lineno))
-
-        # The checkpoint may come before the step's own swap.
-        needed = (
-            [now[name] for name in names],
-            after(now, objects, lambda variables: code.finish_step(variables, frame.f_lineno)),
-        )
-        given, next_given = resumed(step), resumed(step + 1)
-        return None not in given + next_given and given != next_given and given in needed
 
     def _is_worked_out(self, region: str, now: dict[Name, object]) -> bool:
         """Whether all that has moved is variables that will be assigned from a lasting name before their next use."""
@@ -165,35 +122,6 @@ class Names:
 
     def _region_in(self, memory: _Memory) -> str | None:
         return next((name for name, address in self.regions.items() if memory.has(address)), None)
-
-
-class _StandIns:
-    """A copy of what the names lead to, for a Relaunch to assign to."""
-
-    def __init__(self, arrays: dict[Name, _Memory], objects: dict[Name, int]) -> None:
-        self._roots: dict[Hashable, Holder] = collections.defaultdict(Holder)
-        tokens = {memory: object() for memory in arrays.values()}
-        self._memories = {id(token): memory for memory, token in tokens.items()}
-        self._tokens = tokens  # keeps their IDs from being used again
-        for name, memory in arrays.items():
-            holder = self._roots[name[0]]
-            for length in range(2, len(name)):
-                inner = self._roots[objects[name[:length]]] if name[:length] in objects else Holder()
-                holder = cast("dict[Hashable, Holder]", vars(holder)).setdefault(name[length - 1], inner)
-            holder[name[-1]] = tokens[memory]
-
-    def variables(self, frame: types.FrameType) -> Any:
-        """Those that a frame sees. It assigns only to its own."""
-        return collections.ChainMap(vars(self._roots[_scope(frame)]), vars(self._roots[id(frame.f_globals)]))
-
-    def memory(self, name: Name) -> _Memory | None:
-        value: Any = self._roots[name[0]]
-        try:
-            for key in name[1:]:
-                value = value[key]
-        except (LookupError, TypeError):
-            return None
-        return self._memories.get(id(value))
 
 
 def _ways_to(names: Iterable[Name]) -> set[Name]:
