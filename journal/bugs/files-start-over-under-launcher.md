@@ -10,19 +10,25 @@ Script: libraries/files-start-over-under-launcher. It shows what the fix of revi
 A save that is not below that process begins a launch, and pins the checkpoint before it. One rank on the script's node is enough, since any rank may ask for the pin.
 The same holds within a Slurm job, where a user with `salloc` can start the script twice.
 
-If the restore was typed by hand, or its launch ended before saving, the common process is only the user's shell. The second save shows that: it shares a nearer process with the first, in another
-process group. That process becomes the script, and the checkpoint before the first save is pinned then.
+If the restore was typed by hand, or its launch ended before saving, the common process is only the user's shell. The second save shows that: it shares a nearer process with the first.
+That process becomes the script, and the checkpoint before the first save is pinned then.
+
+A model that tested the first form of this fix wrote three scripts, which failed with it. That form took a nearer process in the script's process group for a part of the script, and so lost day 9000 to a script that another had started
+(review/files-trial-under-script), and below a driver (review/files-start-over-after-dead-launch). It also took each launcher for the script once a launch had been left, and pinned every round
+(review/files-spin-up-pins-every-round). A new script is now taken to lie as far above its commands as the last did.
 
 | Rejected | Why |
 |---|---|
 | Pin whenever the parent differs. | It pinned every round of the manual's loop. |
 | Skip launchers by name. | Any wrapper can be one. |
-| Always narrow to the nearest common process. | A script that restores, and calls another for each year, would get a pin for each year. |
+| Keep saved work until a history passes its step. | With no `--step`, each save is numbered one above the last, so every history passes it. |
+| Ask the files' access times whether the program read them. | Many file systems keep none, and a program that begins again may read its input there. |
 
 **Tests.** The two scripts, and `TestALaunchThatDidNotRestorePinsTheWorkBeforeIt`. All but review/files-save-pins-every-round failed before.
 
-**Cost.** A launch that neither restores nor gives steps pins at each save under a launcher, outside `kedge run` and Slurm, since it looks like a row of launches that each save once.
-A part of a script that has a process group of its own, as under `timeout`, counts as a launch if it saves twice.
+**Cost.** A job that has never restored and gives no steps pins at each save under a launcher, outside `kedge run` and Slurm, since it looks like a row of launches that each save once.
+Outside `kedge run`, a script that another calls counts as a launch if it saves twice, so one that is called for each year gets a pin for each, unless it gives `--step`.
+A script gets one pin whenever it goes over from plain saves to launchers. If a helper that has ended made the plain saves, it gets one at each save.
 
 **What remains.** A rank that `srun` or `ssh` starts has no script above it, so if all are like that, only the Slurm job names the launch.
 That is still open, as libraries/files-start-over-remote. Each command then sees the same daemon, environment and note as in a script that goes on, so only a pin at every save would keep the work. Commands that are typed into one shell are one launch.

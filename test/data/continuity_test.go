@@ -62,7 +62,7 @@ func TestAPinThatCannotBeSavedIsRemembered(t *testing.T) {
 	require.Regexp(t, `(?i)pin.*step 2|step 2.*pin`, u.run("kedge status || true"))
 }
 
-// Each command has a launcher of its own here, and timeout gives a script its own process group, as a shell does.
+// Most commands have a launcher of their own here. A script that another calls may have begun again, so it counts as a launch.
 func TestALaunchThatDidNotRestorePinsTheWorkBeforeIt(t *testing.T) {
 	t.Parallel()
 	const restore, rounds = "timeout 60 kedge files restore --delete d\n", "timeout 60 sh rounds\n"
@@ -71,7 +71,10 @@ func TestALaunchThatDidNotRestorePinsTheWorkBeforeIt(t *testing.T) {
 		pinned []int64
 	}{
 		"one script":                   {restore + ". ./rounds; . ./rounds", nil},
-		"a script and its parts":       {restore + "sh rounds; sh rounds | cat; timeout 60 kedge files save d", nil},
+		"a script and its parts":       {restore + "sh rounds; sh rounds | cat; timeout 60 kedge files save d", []int64{1, 4, 7}},
+		"a part that saves once":       {restore + "for i in 1 2 3; do sh -c 'timeout 60 kedge files save d; :'; done", nil},
+		"launchers only later":         {restore + "kedge files save d; . ./rounds", []int64{2}},
+		"a script below the script":    {restore + "kedge files save d; sh rounds; :", []int64{2}},
 		"a launch that only restored":  {"timeout 60 sh restore\n" + rounds, []int64{1}},
 		"a restore by hand, two tries": {restore + rounds + "timeout 60 sh -c 'kedge files save d; kedge files save d'", []int64{1, 4}},
 	} {

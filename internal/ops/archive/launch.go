@@ -20,8 +20,7 @@ type launch struct {
 }
 
 type ancestor struct {
-	ID    string `json:"id"` // the process's number and its start time
-	group int
+	ID string `json:"id"` // the process's number and its start time
 }
 
 // thisLaunch returns the launch that begins with this command.
@@ -40,7 +39,7 @@ func thisLaunch() launch {
 		if p, err := procfs.NewProc(pid); err == nil {
 			stat, _ = p.Stat()
 		}
-		l.Lineage = append(l.Lineage, ancestor{fmt.Sprintf("%d.%d", pid, stat.Starttime), stat.PGRP})
+		l.Lineage = append(l.Lineage, ancestor{fmt.Sprintf("%d.%d", pid, stat.Starttime)})
 		pid = stat.PPID
 	}
 	return l
@@ -57,11 +56,12 @@ const (
 
 // after returns the launch of a save, which l would be if nothing had come before it.
 func (l launch) after(last launch) (launch, kinship) {
-	script := l.find(last.Script)
+	script, depth := l.find(last.Script), last.find(last.Script)
 	if l.Name != last.Name || last.Name == "" && last.Lineage == nil || last.Script != "" && script < 0 {
-		// A row of saves below launchers looks like a row of launches that each save once. Only a name or a restore tells them apart.
+		// A row of saves below launchers looks like a row of launches that each save once. So the new script
+		// is taken to have only as many launchers as the last was seen to have.
 		if l.Name == "" && len(l.Lineage) > 1 {
-			l.Script, l.Fresh = l.Lineage[1].ID, false
+			l.Script, l.Fresh = l.Lineage[min(max(depth, 1), len(l.Lineage)-1)].ID, false
 		}
 		return l, newLaunch
 	}
@@ -71,10 +71,13 @@ func (l launch) after(last launch) (launch, kinship) {
 	case common < 0:
 	case last.Fresh:
 		l.Script = l.Lineage[common].ID
-	case script < 0 || l.Lineage[common].group != l.Lineage[script].group:
-		// What passed for the script is the shell that started it, since the parts of a script share its process group.
+	case script < 0 || common < script:
+		// What passed for the script may only have started it. A part of a script looks the same, and costs a pin.
 		l.Script = l.Lineage[common].ID
 		return l, secondSave
+	case depth == 1 && script > 1:
+		// The script ran the last command itself, so the process in between may be another script, and no launcher.
+		return l, newLaunch
 	}
 	return l, sameLaunch
 }
