@@ -12,6 +12,4 @@ It gave up an earlier epoch's half-drained directory sooner still, at the commit
 
 **Tests.** The script, and `TestASaveThatIsWithheldGivesUpNothingOfAnEarlierAllocation`.
 
-**Cost.** The copies keep their room for as long as the store is down.
-
-**What remains.** A commit that can be saved only through the store still gives a half-drained directory up at once, since it may need that room.
+**Cost.** The copies keep their room for as long as the store is down. A commit that only the store can save was [mended later](unsaved-call-deletes-half-drained.md).

@@ -152,6 +152,8 @@ func (c Catalog) upkeep(change *pb.Upkeep) {
 		c.setNote(op.Note)
 	case *pb.Upkeep_Resumed_:
 		c.resume(op.Resumed)
+	case *pb.Upkeep_GiveUpUnfinished:
+		c.giveUpUnfinished()
 	case *pb.Upkeep_Waive:
 		c.closeMissed(func(*pb.MissedPin) bool { return true })
 	}

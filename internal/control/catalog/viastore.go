@@ -9,9 +9,7 @@ import (
 // viaStore lets a commit drain before it is saved.
 func (c Catalog) viaStore(op *pb.Entry_ViaStore) {
 	k := c.Find(op.Id)
-	if k.ViaStore, k.Lone = !op.Off, op.Lone; k.Lone { // it may need their room to be saved at all
-		c.giveUpUnfinished()
-	}
+	k.ViaStore, k.Lone = !op.Off, op.Lone
 }
 
 // abandon takes back a lone commit or a rollback. Nobody has heard of it, so its call is a skip.

@@ -230,6 +230,9 @@ func (c *Coordinator) drainBundle(k *pb.Checkpoint, position int, rivals []*task
 			c.noteRotten(k, t.bundle().Id, t.started)
 		case report.Error != "":
 			c.drainError = fmt.Sprintf("%s could not write a bundle: %s", n.name(), report.Error)
+			if report.NoRoom {
+				c.makeRoomInStore(k)
+			}
 		default:
 			c.log(&pb.Entry{Op: &pb.Entry_Drained_{Drained: &pb.Entry_Drained{Id: k.Record.Id, Position: uint32(position), StoredBytes: report.StoredBytes}}})
 			c.drainMoved, c.drainError, c.writers[t.bundle().Id] = c.now, "", n

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/control/storejob"
 	"halyard.example/kedge/internal/format/ledger"
@@ -56,6 +57,9 @@ func (c *Coordinator) finishManifest(job *storejob.WriteManifest, err error) {
 	switch k := c.cat.Find(id); {
 	case err != nil:
 		c.drainError = "the manifest could not be written: " + err.Error()
+		if errcode.CodeOf(err) == errcode.NoRoom {
+			c.makeRoomInStore(k)
+		}
 	case k == nil:
 	case len(job.Missing) > 0:
 		for _, position := range job.Missing {

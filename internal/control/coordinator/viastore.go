@@ -123,6 +123,15 @@ func (c *Coordinator) routeViaStore(k *pb.Checkpoint) {
 	}
 }
 
+// makeRoomInStore takes in that the store is full. Earlier epochs' unfinished drains stay until the job has saved, unless k cannot be saved without their room.
+func (c *Coordinator) makeRoomInStore(k *pb.Checkpoint) {
+	unpinned := func(u *pb.Unfinished) bool { return !c.cat.Pinned(u.Id) }
+	if k.GetViaStore() && !k.Saved && !catalog.IsRollback(k) && slices.ContainsFunc(c.cat.Next.Unfinished, unpinned) {
+		c.log(catalog.Upkeep(&pb.Upkeep{Op: &pb.Upkeep_GiveUpUnfinished{GiveUpUnfinished: true}}))
+		c.event(&pb.Event{Kind: "lost", Detail: "the job has no room in the store to save, so what an earlier allocation had begun to drain is deleted, unless it is pinned"})
+	}
+}
+
 // awaitsLedger reports whether k was saved by the store, and may not be called saved until the store log lists it.
 // One that was passed over on the way is not drained any more, so nothing may wait for that.
 func awaitsLedger(k *pb.Checkpoint) bool {

@@ -2388,6 +2388,7 @@ type TaskReport struct {
 	Error         string                 `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`                                 // with done
 	Corrupt       bool                   `protobuf:"varint,5,opt,name=corrupt,proto3" json:"corrupt,omitempty"`                            // with error: a CHECK found damage, or no source had a good copy of one chunk
 	StoredBytes   int64                  `protobuf:"varint,6,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"` // DRAIN: the size of the file written
+	NoRoom        bool                   `protobuf:"varint,7,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`                // with error: there was no room for what it wrote
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2462,6 +2463,13 @@ func (x *TaskReport) GetStoredBytes() int64 {
 		return x.StoredBytes
 	}
 	return 0
+}
+
+func (x *TaskReport) GetNoRoom() bool {
+	if x != nil {
+		return x.NoRoom
+	}
+	return false
 }
 
 var File_node_proto protoreflect.FileDescriptor
@@ -2702,7 +2710,7 @@ const file_node_proto_rawDesc = "" +
 	"\x05FETCH\x10\x02\x12\t\n" +
 	"\x05CHECK\x10\x03\x12\x0f\n" +
 	"\vCHECK_STORE\x10\x04\x12\t\n" +
-	"\x05STAGE\x10\x05\"\xa2\x01\n" +
+	"\x05STAGE\x10\x05\"\xbb\x01\n" +
 	"\n" +
 	"TaskReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
@@ -2711,7 +2719,8 @@ const file_node_proto_rawDesc = "" +
 	"\x04done\x18\x03 \x01(\bR\x04done\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12\x18\n" +
 	"\acorrupt\x18\x05 \x01(\bR\acorrupt\x12!\n" +
-	"\fstored_bytes\x18\x06 \x01(\x03R\vstoredBytesB*Z(halyard.example/kedge/internal/format/pbb\x06proto3"
+	"\fstored_bytes\x18\x06 \x01(\x03R\vstoredBytes\x12\x17\n" +
+	"\ano_room\x18\a \x01(\bR\x06noRoomB*Z(halyard.example/kedge/internal/format/pbb\x06proto3"
 
 var (
 	file_node_proto_rawDescOnce sync.Once

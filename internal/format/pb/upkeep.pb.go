@@ -37,6 +37,7 @@ type Upkeep struct {
 	//	*Upkeep_Regained
 	//	*Upkeep_Flawed
 	//	*Upkeep_Mended
+	//	*Upkeep_GiveUpUnfinished
 	Op            isUpkeep_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -169,6 +170,15 @@ func (x *Upkeep) GetMended() *Upkeep_Files {
 	return nil
 }
 
+func (x *Upkeep) GetGiveUpUnfinished() bool {
+	if x != nil {
+		if x, ok := x.Op.(*Upkeep_GiveUpUnfinished); ok {
+			return x.GiveUpUnfinished
+		}
+	}
+	return false
+}
+
 type isUpkeep_Op interface {
 	isUpkeep_Op()
 }
@@ -213,6 +223,10 @@ type Upkeep_Mended struct {
 	Mended *Upkeep_Files `protobuf:"bytes,10,opt,name=mended,proto3,oneof"` // these have been written again, or have verified
 }
 
+type Upkeep_GiveUpUnfinished struct {
+	GiveUpUnfinished bool `protobuf:"varint,11,opt,name=give_up_unfinished,json=giveUpUnfinished,proto3,oneof"` // the directories of earlier epochs' drains, for their room
+}
+
 func (*Upkeep_Lose_) isUpkeep_Op() {}
 
 func (*Upkeep_Found) isUpkeep_Op() {}
@@ -232,6 +246,8 @@ func (*Upkeep_Regained) isUpkeep_Op() {}
 func (*Upkeep_Flawed) isUpkeep_Op() {}
 
 func (*Upkeep_Mended) isUpkeep_Op() {}
+
+func (*Upkeep_GiveUpUnfinished) isUpkeep_Op() {}
 
 type Upkeep_Lose struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -505,7 +521,7 @@ var File_upkeep_proto protoreflect.FileDescriptor
 
 const file_upkeep_proto_rawDesc = "" +
 	"\n" +
-	"\fupkeep.proto\x12\x05kedge\x1a\frecord.proto\"\xd7\x05\n" +
+	"\fupkeep.proto\x12\x05kedge\x1a\frecord.proto\"\x87\x06\n" +
 	"\x06Upkeep\x12(\n" +
 	"\x04lose\x18\x01 \x01(\v2\x12.kedge.Upkeep.LoseH\x00R\x04lose\x12%\n" +
 	"\x05found\x18\x02 \x01(\v2\r.kedge.RecordH\x00R\x05found\x12+\n" +
@@ -517,7 +533,8 @@ const file_upkeep_proto_rawDesc = "" +
 	"\bregained\x18\b \x01(\v2\r.kedge.RecordH\x00R\bregained\x12-\n" +
 	"\x06flawed\x18\t \x01(\v2\x13.kedge.Upkeep.FilesH\x00R\x06flawed\x12-\n" +
 	"\x06mended\x18\n" +
-	" \x01(\v2\x13.kedge.Upkeep.FilesH\x00R\x06mended\x1a.\n" +
+	" \x01(\v2\x13.kedge.Upkeep.FilesH\x00R\x06mended\x12.\n" +
+	"\x12give_up_unfinished\x18\v \x01(\bH\x00R\x10giveUpUnfinished\x1a.\n" +
 	"\x04Lose\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06bundle\x18\x02 \x01(\x06R\x06bundle\x1a\x1b\n" +
@@ -593,6 +610,7 @@ func file_upkeep_proto_init() {
 		(*Upkeep_Regained)(nil),
 		(*Upkeep_Flawed)(nil),
 		(*Upkeep_Mended)(nil),
+		(*Upkeep_GiveUpUnfinished)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/bundle"
 	"halyard.example/kedge/internal/format/codec"
 	"halyard.example/kedge/internal/format/pb"
@@ -112,6 +113,7 @@ func (t *task) report() *pb.TaskReport {
 	if t.err != nil {
 		_, lost := errors.AsType[*restore.LostError](t.err)
 		report.Error, report.Corrupt = board.Text(t.err), lost || errors.Is(t.err, bundle.ErrCorrupt)
+		report.NoRoom = errcode.CodeOf(t.err) == errcode.NoRoom
 	}
 	return report
 }
