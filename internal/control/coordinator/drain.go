@@ -129,7 +129,7 @@ func (c *Coordinator) giveUp(k, urgent *pb.Checkpoint) bool {
 		return c.gathered()
 	}
 	next := c.cat.NextDrain(c.whole)
-	return next != nil && next != k && c.since(c.drainMoved) > c.attemptDeadline() && !c.drainMoved.IsZero()
+	return next != nil && next != k && c.since(c.drainMoved) > c.attemptDeadline()
 }
 
 func (c *Coordinator) setDrain(k *pb.Checkpoint, final bool) {

@@ -191,10 +191,7 @@ func (c *Coordinator) drainStatus() *pb.DrainStatus {
 			partial[t.position] = max(partial[t.position], t.done)
 		}
 	}
-	s.Id = k.Record.Id
-	if !c.drainMoved.IsZero() {
-		s.StillMs = c.since(c.drainMoved).Milliseconds()
-	}
+	s.Id, s.StillMs = k.Record.Id, c.since(c.drainMoved).Milliseconds()
 	for position, b := range k.Record.Bundles {
 		s.Bytes += b.Bytes
 		if k.InStore[position] {
