@@ -320,12 +320,31 @@ func (c *Coordinator) adoptInherited(test func(*pb.Record) bool) {
 			case c.cat.PinsAnother(record):
 			case c.cat.Adoptable(record):
 				c.log(&pb.Entry{Op: &pb.Entry_Adopt{Adopt: record}})
+				c.expectJoined(record)
 			case awaitsLedger(k) && !k.Manifest && k.Record.EpochNonce == record.EpochNonce:
 				// It was found in the store first. A node kept its record, so ranks may have heard that it is saved.
 				c.log(&pb.Entry{Op: &pb.Entry_ViaStore_{ViaStore: &pb.Entry_ViaStore{Id: record.Id, Off: true}}})
 			}
 		}
 		n.inherited = later
+	}
+}
+
+// expectJoined adds to the roster the nodes that only an adopted record tells of, if a restore may want their copies.
+func (c *Coordinator) expectJoined(record *pb.Record) {
+	if c.cat.HasSaved || c.cat.ForgotUnheard || record.Id <= c.cat.Next.Floor || c.cat.Find(record.Id).GetPassedOver() {
+		return
+	}
+	change := &pb.Entry_Members{}
+	for _, m := range record.Joined {
+		if c.nodes[m.Name] == nil {
+			n := c.node(m.Name)
+			n.hello.Domain, n.earlier, c.again = m.Domain, true, true
+			change.Join = append(change.Join, &pb.Member{Name: m.Name, Domain: m.Domain, Earlier: true})
+		}
+	}
+	if len(change.Join) > 0 {
+		c.log(&pb.Entry{Op: &pb.Entry_Members_{Members: change}})
 	}
 }
 

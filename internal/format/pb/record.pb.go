@@ -509,6 +509,7 @@ type Record struct {
 	Gaps          []*Gap                 `protobuf:"bytes,11,rep,name=gaps,proto3" json:"gaps,omitempty"`                                  // what it and its ancestors passed over, unless the store log had that at the commit
 	PinnedCalls   []*PinnedCall          `protobuf:"bytes,40,rep,name=pinned_calls,json=pinnedCalls,proto3" json:"pinned_calls,omitempty"` // likewise, its own and its ancestors'
 	MissedPins    []*MissedPin           `protobuf:"bytes,50,rep,name=missed_pins,json=missedPins,proto3" json:"missed_pins,omitempty"`    // likewise
+	Joined        []*Member              `protobuf:"bytes,62,rep,name=joined,proto3" json:"joined,omitempty"`                              // members that the store log's roster lacked at the commit; absent before release 0.4.0
 	Label         string                 `protobuf:"bytes,20,opt,name=label,proto3" json:"label,omitempty"`                                // what the program calls it, if anything
 	Atlas         *Atlas                 `protobuf:"bytes,30,opt,name=atlas,proto3" json:"atlas,omitempty"`                                // absent in a checkpoint of 0.1.0
 	ClockMs       int64                  `protobuf:"varint,33,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`            // since the job's first checkpoint; it never falls below the parent's
@@ -657,6 +658,13 @@ func (x *Record) GetPinnedCalls() []*PinnedCall {
 func (x *Record) GetMissedPins() []*MissedPin {
 	if x != nil {
 		return x.MissedPins
+	}
+	return nil
+}
+
+func (x *Record) GetJoined() []*Member {
+	if x != nil {
+		return x.Joined
 	}
 	return nil
 }
@@ -1822,7 +1830,7 @@ const file_record_proto_rawDesc = "" +
 	"\x04Hold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\x04R\x02by\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x94\x05\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xbb\x05\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x16\n" +
@@ -1843,7 +1851,8 @@ const file_record_proto_rawDesc = "" +
 	".kedge.GapR\x04gaps\x124\n" +
 	"\fpinned_calls\x18( \x03(\v2\x11.kedge.PinnedCallR\vpinnedCalls\x121\n" +
 	"\vmissed_pins\x182 \x03(\v2\x10.kedge.MissedPinR\n" +
-	"missedPins\x12\x14\n" +
+	"missedPins\x12%\n" +
+	"\x06joined\x18> \x03(\v2\r.kedge.MemberR\x06joined\x12\x14\n" +
 	"\x05label\x18\x14 \x01(\tR\x05label\x12\"\n" +
 	"\x05atlas\x18\x1e \x01(\v2\f.kedge.AtlasR\x05atlas\x12\x19\n" +
 	"\bclock_ms\x18! \x01(\x03R\aclockMs\x12%\n" +
@@ -2004,27 +2013,28 @@ var file_record_proto_depIdxs = []int32{
 	8,  // 3: kedge.Record.gaps:type_name -> kedge.Gap
 	9,  // 4: kedge.Record.pinned_calls:type_name -> kedge.PinnedCall
 	10, // 5: kedge.Record.missed_pins:type_name -> kedge.MissedPin
-	17, // 6: kedge.Record.atlas:type_name -> kedge.Atlas
-	2,  // 7: kedge.Record.floats:type_name -> kedge.Floats
-	3,  // 8: kedge.Record.blow_ups:type_name -> kedge.BlowUp
-	4,  // 9: kedge.Record.holds:type_name -> kedge.Hold
-	8,  // 10: kedge.Notices.gaps:type_name -> kedge.Gap
-	9,  // 11: kedge.Notices.pins:type_name -> kedge.PinnedCall
-	10, // 12: kedge.Notices.missed:type_name -> kedge.MissedPin
-	14, // 13: kedge.Notices.epoch:type_name -> kedge.Epoch
-	6,  // 14: kedge.Ledger.roster:type_name -> kedge.Member
-	11, // 15: kedge.Ledger.durable:type_name -> kedge.DurableEntry
-	8,  // 16: kedge.Ledger.gaps:type_name -> kedge.Gap
-	9,  // 17: kedge.Ledger.pinned_calls:type_name -> kedge.PinnedCall
-	10, // 18: kedge.Ledger.missed_pins:type_name -> kedge.MissedPin
-	12, // 19: kedge.Ledger.unfinished:type_name -> kedge.Unfinished
-	13, // 20: kedge.Ledger.pin_notes:type_name -> kedge.PinNote
-	14, // 21: kedge.Ledger.epochs:type_name -> kedge.Epoch
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	6,  // 6: kedge.Record.joined:type_name -> kedge.Member
+	17, // 7: kedge.Record.atlas:type_name -> kedge.Atlas
+	2,  // 8: kedge.Record.floats:type_name -> kedge.Floats
+	3,  // 9: kedge.Record.blow_ups:type_name -> kedge.BlowUp
+	4,  // 10: kedge.Record.holds:type_name -> kedge.Hold
+	8,  // 11: kedge.Notices.gaps:type_name -> kedge.Gap
+	9,  // 12: kedge.Notices.pins:type_name -> kedge.PinnedCall
+	10, // 13: kedge.Notices.missed:type_name -> kedge.MissedPin
+	14, // 14: kedge.Notices.epoch:type_name -> kedge.Epoch
+	6,  // 15: kedge.Ledger.roster:type_name -> kedge.Member
+	11, // 16: kedge.Ledger.durable:type_name -> kedge.DurableEntry
+	8,  // 17: kedge.Ledger.gaps:type_name -> kedge.Gap
+	9,  // 18: kedge.Ledger.pinned_calls:type_name -> kedge.PinnedCall
+	10, // 19: kedge.Ledger.missed_pins:type_name -> kedge.MissedPin
+	12, // 20: kedge.Ledger.unfinished:type_name -> kedge.Unfinished
+	13, // 21: kedge.Ledger.pin_notes:type_name -> kedge.PinNote
+	14, // 22: kedge.Ledger.epochs:type_name -> kedge.Epoch
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
