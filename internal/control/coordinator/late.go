@@ -9,8 +9,9 @@ import (
 )
 
 // A node is late if its bundle takes lateFactor times the median, and lateMargin more.
-// A launcher replaces one that is late several times in a row.
+// A launcher replaces one that is late lateLimit times in a row, if it can.
 const (
+	lateLimit  = 3
 	lateFactor = 3
 	lateMargin = 5 * time.Second
 )

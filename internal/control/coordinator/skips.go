@@ -14,8 +14,12 @@ const deadlineFactor = 3
 
 // attemptDeadline is the longest wait for something that shows no progress.
 func (c *Coordinator) attemptDeadline() time.Duration {
-	set := time.Duration(c.settings().AttemptDeadlineMs) * time.Millisecond
-	return max(set, deadlineFactor*c.saveTime())
+	return max(c.configuredDeadline(), deadlineFactor*c.saveTime())
+}
+
+// configuredDeadline is for a wait that counts towards the time of a save, and would otherwise grow with each.
+func (c *Coordinator) configuredDeadline() time.Duration {
+	return time.Duration(c.settings().AttemptDeadlineMs) * time.Millisecond
 }
 
 // overdue returns a skip if a is past its deadline, and waits for a node whose bytes do not move.

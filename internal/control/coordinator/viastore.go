@@ -40,14 +40,15 @@ func (c *Coordinator) needsStore(a *attempt) bool {
 	})
 }
 
-// walledIn reports whether most of a's bundles have stood still for half of its time without reaching another domain,
-// whose nodes may answer the leader and nobody else. Where only a few have, their own nodes are to blame, and spares can replace those.
+// walledIn reports whether a's bundles have stood still for half of --attempt-deadline without reaching another domain, whose nodes may
+// answer the leader and nobody else. Unless that is so for most, their own nodes get the blame first, since spares may replace those.
 func (c *Coordinator) walledIn(a *attempt) bool {
-	if c.storeError != "" || c.since(c.timelines[a.seq].stirred) <= c.attemptDeadline()/2 || !c.held(a) {
+	if c.storeError != "" || c.since(c.timelines[a.seq].stirred) <= c.configuredDeadline()/2 || !c.held(a) {
 		return false
 	}
 	short := slices.DeleteFunc(slices.Clone(a.pieces), func(p piece) bool { return p.Bundle == nil || c.redundantWith(p.Bundle, p.node, true) })
-	return 2*len(short) > len(a.pieces)
+	blameless := func(p piece) bool { return p.node.late < lateLimit }
+	return 2*len(short) > len(a.pieces) || len(short) > 0 && !slices.ContainsFunc(short, blameless)
 }
 
 func (c *Coordinator) whyViaStore(a *attempt) string {
