@@ -4,9 +4,6 @@ Models that tested Kedge or its fixes saw each of these once, or only by reading
 
 ## The leader and the nodes
 
-- A commit that is saved only through the store gives up an earlier allocation's half-drained directories at once, before it is saved itself.
-- Nodes that join while the store log cannot be written may not be awaited after a restart.
-- A new leader takes the drain in hand for stalled until it moves, so a shortage at that moment may drop checkpoints that the rule wants. One try with a simulated leader did not show it.
 - A backup that is copied over its store may not bring back a pin whose checkpoint is still listed, or that shares a directory.
 - With a `kedge://` store, the notes of unheard pins may outlive a reset.
 - When the leader's rack lost a third of its packets, saves stood still for 30 to 40 s in two runs, until a leader outside it had taken over. Why that takes so long was not diagnosed.

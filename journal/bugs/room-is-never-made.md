@@ -17,7 +17,7 @@ call came after its partners' copies. It acted only after a skip. And it turned 
 
 The first version gave copies up at every refusal. One full disk would then have cost every node its copies of a durable checkpoint, though another partner had room.
 It also turned to the store, for 12 hours, when a job's own growth had left a diskless node no memory for a few calls. A model that tested the fix showed that with `review/diskless-squeeze-needs-store`.
-A node's own refusal now leads there only if its copies take as much room as its state, and the run tries two domains again whenever the store fails.
+A node's own refusal now leads there only if its copies take as much room as its state, and the run tries two domains again whenever the store fails. `review/one-peak-needs-store` checks the same for a passing peak in the size of the state.
 
 **Tests.** The scripts, and `TestARefusalCostsADurableCheckpointsCopiesAndNoCall`. `TestRoomIsMadeForARequiredCallThatWaitsForIt` now has its node report the refusal.
 
