@@ -103,7 +103,8 @@ class Client:
         self._sources: dict[str, Source] = {}
         self._places: dict[str, Place] = {}
         self._names = Names({}, self)
-        self._under_way = False  # a restore or a checkpoint has settled which names the arrays start with
+        self._under_way = False  # from here on, a launch that restores may not do what this one does
+        self._known: set[str] = set()  # regions that were protected as they are, even if unprotected since
         self._handle = ctypes.c_void_p()
         # The finalizer holds the regions, so their memory outlives the core's last copy.
         self._close = weakref.finalize(self, _close, self._lib, self._handle, self._regions)
@@ -173,14 +174,15 @@ class Client:
         elif setter:
             raise self._refuse(name, "has a setter, so it needs a function that returns its value, such as `lambda: u`")
         else:
-            is_new = name not in self._regions
             self._hold(name, lambda: Region(data))
             if address and address == self._regions[name].address:  # or else the program follows its arrays itself
                 self._names.regions[name] = address
-            # A first launch may never call restore. To search for each of very many regions would take too long.
-            count = len(self._regions)
-            if is_new and not self._under_way and (count <= _SEARCHED_REGIONS or count & (count - 1) == 0):
-                self._note_names(briefly=True)
+            if name not in self._known:
+                self._known.add(name)
+                # No restore may follow in a first launch. To search for each of very many regions would take too long.
+                count = len(self._known)
+                if count <= _SEARCHED_REGIONS or count & (count - 1) == 0:
+                    self._note_names(briefly=True)
 
     def protect_output(self, path: str | os.PathLike[str]) -> None:
         """Marks the end of an appended file with each checkpoint, and has a restore cut it back.
@@ -196,6 +198,8 @@ class Client:
         self._places.pop(name, None)
         self._names.regions.pop(name, None)
         self._sources.pop(name, None)
+        if not self._under_way:
+            self._known.discard(name)
 
     def checkpoint(
         self, step: int, *, deferred: bool = False, pin: bool = False, required: bool = False, replace: bool = False
@@ -263,6 +267,7 @@ class Client:
             return Info(info.id, info.step)
         if not self._under_way:
             self._note_names()
+        self._under_way = True
         return None
 
     def saved_size(self, name: str) -> int:
@@ -284,7 +289,7 @@ class Client:
     def restore(self) -> Info | None:
         """Fills every region in place and brings back the files, or returns None if the job has no checkpoint yet."""
         if not self._under_way:
-            self._names = Names({}, self)  # every launch comes here with the same names
+            self._note_names(briefly=True)  # every launch comes here with the same names
         self._under_way = True
         self._follow_all(restoring=True)
         name, problem = self._astray()
@@ -377,8 +382,10 @@ class Client:
         return BY_CODE[self._lib.kedge_refuse(self._handle, _text(name), _text(problem))](self._message())
 
     def _note_names(self, *, briefly: bool = False) -> None:
+        if self._under_way and self._names.exchanged():
+            return  # a new launch would not have these names
         fixed = {name: r.address for name, r in self._regions.items() if name not in self._sources and r.address}
-        self._names = Names(fixed if "numpy" in sys.modules else {}, self, briefly=briefly)
+        self._names = Names(fixed if "numpy" in sys.modules else {}, self, self._names, briefly=briefly)
 
     def _astray(self) -> tuple[str, str]:
         """A region that is no longer the array that the program means, and why; or two empty texts."""

@@ -42,18 +42,21 @@ class _Memory(NamedTuple):
 class Names:
     """What the calling program's variables, attributes and items name, and which regions that was true of."""
 
-    def __init__(self, regions: dict[str, int], ignored: object, *, briefly: bool = False) -> None:
+    def __init__(
+        self, regions: dict[str, int], ignored: object, last: Names | None = None, *, briefly: bool = False
+    ) -> None:
         self.regions = regions  # their addresses
         self._ignored = id(ignored)
         most = _MOST_IN_PAUSE if briefly else _MOST_IN_RESTORE
-        found, objects, _ = _search(self._ignored, set(), most) if regions else ({}, {}, {})
+        leads: set[Name] = last._leads if last else set()
+        found, objects, _ = _search(self._ignored, leads, most) if regions else ({}, {}, {})
         # Only an array of the same size can take the place of a protected one.
         addresses = sorted(regions.values())
         held = {memory for memory in found.values() if memory.has_any(addresses)}
         sizes = {memory.size for memory in held}
         others = (name for name, memory in found.items() if memory.size in sizes and memory not in held)
         self._before = {name: memory for name, memory in found.items() if memory in held}
-        self._leads = _ways_to(self._before)
+        self._leads: set[Name] = _ways_to(self._before)
         self._before.update((name, found[name]) for name in itertools.islice(others, _MOST_IN_PAUSE))
         ways = _ways_to(self._before)
         self._objects = {name: identity for name, identity in objects.items() if (identity,) in ways}

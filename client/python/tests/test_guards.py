@@ -389,6 +389,41 @@ def test_refuses_a_trade_in_a_launch_that_never_restores():
             k.checkpoint(1)
 
 
+def test_refuses_a_trade_of_arrays_that_were_protected_after_the_restore(k):
+    k.restore()
+    u, v = np.zeros(4), np.ones(4)
+    k.protect("u", u)
+    k.protect("v", v)
+    u, v = v, u
+    with pytest.raises(kedge.InvalidError, match="traded names"):
+        k.checkpoint(1)
+    k.protect("w", _w := np.zeros(9))
+    with pytest.raises(kedge.InvalidError, match="traded names"):
+        k.checkpoint(1)
+
+
+def test_refuses_a_trade_after_a_restore_that_failed(k):
+    u, v = np.zeros(4), np.ones(4)
+    with connect() as second:
+        second.protect("u", u)
+        second.protect("v", v)
+        with pytest.raises(kedge.MismatchError):
+            second.restore()
+        u, v = v, u
+        with pytest.raises(kedge.InvalidError, match="traded names"):
+            second.checkpoint(1, replace=True)
+
+
+def test_accepts_a_program_that_protects_each_new_level_before_it_swaps(k):
+    u, v = np.zeros(4), np.ones(4)
+    start(k, u=u)
+    for step in 1, 2, 3:
+        k.unprotect("u")
+        k.protect("u", v)
+        u, v = v, u
+        assert k.checkpoint(step, required=True)
+
+
 def test_accepts_a_trade_before_the_restore_and_arrays_that_are_protected_again():
     u, v = np.zeros(4), np.ones(4)
     with connect() as k:
