@@ -17,14 +17,14 @@ from typing import Any, NamedTuple, TypeVar
 
 from ._code import globals_used, next_sources
 
-# A restore searches widely. A checkpoint goes where that found protected arrays, and has time for little else.
+# A restore searches widely. A checkpoint looks up the names that it noted, and has time for little else.
 _DEPTH, _MOST_PER_CONTAINER, _MOST_IN_RESTORE, _MOST_IN_PAUSE = 4, 1000, 200_000, 5000
-_MOST_PER_LEAD = 4
 _PLAIN = frozenset((bool, int, float, complex, str, bytes, type(None), types.FunctionType, types.BuiltinFunctionType))
 _CONTAINERS = dict, list, tuple, collections.deque
 
 Name = tuple[Hashable, ...]  # of a scope or an object, then the variables, attributes and keys that lead on from it
 _Holders = dict[Name, set[Name]]  # where a scope, an object or one of their variables leads
+_Keys = dict[Name, set[Hashable]]  # the attributes and keys by which longer names go on from a name
 _Node = TypeVar("_Node")
 
 
@@ -48,24 +48,24 @@ class Names:
         self.regions = regions  # their addresses
         self._ignored = id(ignored)
         most = _MOST_IN_PAUSE if briefly else _MOST_IN_RESTORE
-        leads: set[Name] = last._leads if last else set()
-        found, objects, _ = _search(self._ignored, leads, most) if regions else ({}, {}, {})
+        known: _Keys = last._keys if last else {}
+        found, objects, _ = _search(self._ignored, known, set(), most) if regions else ({}, {}, {})
         # Only an array of the same size can take the place of a protected one.
         addresses = sorted(regions.values())
         held = {memory for memory in found.values() if memory.has_any(addresses)}
         sizes = {memory.size for memory in held}
         others = (name for name, memory in found.items() if memory.size in sizes and memory not in held)
         self._before = {name: memory for name, memory in found.items() if memory in held}
-        self._leads: set[Name] = _ways_to(self._before)
+        self._leads = set(_keys_of(self._before))
         self._before.update((name, found[name]) for name in itertools.islice(others, _MOST_IN_PAUSE))
-        ways = _ways_to(self._before)
-        self._objects = {name: identity for name, identity in objects.items() if (identity,) in ways}
+        self._keys: _Keys = _keys_of(self._before)
+        self._objects = {name: identity for name, identity in objects.items() if (identity,) in self._keys}
 
     def exchanged(self) -> str | None:
         """A region whose array has traded names with another since this was made."""
         if not self.regions:
             return None
-        now, objects, holders = _search(self._ignored, self._leads, _MOST_IN_PAUSE)
+        now, objects, holders = _search(self._ignored, self._keys, self._leads, _MOST_IN_PAUSE)
         # The search enters an object under its nearest name only, which may be an alias that is new.
         for name in self._before.keys() - now.keys():
             for length in range(2, len(name)):
@@ -127,8 +127,12 @@ class Names:
         return next((name for name, address in self.regions.items() if memory.has(address)), None)
 
 
-def _ways_to(names: Iterable[Name]) -> set[Name]:
-    return {name[:length] for name in names for length in range(1, len(name))}
+def _keys_of(names: Iterable[Name]) -> _Keys:
+    keys: _Keys = {}
+    for name in names:
+        for length in range(1, len(name)):
+            keys.setdefault(name[:length], set()).add(name[length])
+    return keys
 
 
 def _starts(name: Name) -> tuple[Name, Name]:
@@ -145,31 +149,32 @@ def _reached(edges: dict[_Node, set[_Node]], start: _Node) -> set[_Node]:
     return seen
 
 
-def _search(ignored: int, leads: set[Name], left: int) -> tuple[dict[Name, _Memory], dict[Name, int], _Holders]:
+def _search(
+    ignored: int, known: _Keys, leads: set[Name], left: int
+) -> tuple[dict[Name, _Memory], dict[Name, int], _Holders]:
     """Finds the arrays and objects that the calling frames can reach, nearest first. It keeps no reference to any.
 
-    It looks at all of the frames' variables, then into the leads, and then at so many other values.
+    It looks at all of the frames' variables and known keys, then into the leads, and then at so many other values.
     """
     numpy, found, objects, visited = sys.modules["numpy"], {}, {}, {ignored, id(sys.modules)}
     holders: _Holders = collections.defaultdict(set)
     sure = collections.deque(([(scope,)], items, 1, False) for scope, items in _scopes(holders))
-    waiting = type(sure)()
+    near, waiting = type(sure)(), type(sure)()
     later = type(sure)()  # what modules and classes hold comes last, or NumPy's own would use the search up
-    left_in_leads = _MOST_IN_PAUSE + _MOST_PER_LEAD * len(leads)  # of arrays and objects, since a lead may have grown
-    while sure or ((waiting or later) and left > 0):
-        if not sure and not waiting:
+    left_in_leads = _MOST_IN_PAUSE  # of arrays and objects, since a lead may have grown
+    while sure or ((near or waiting or later) and left > 0):
+        queue = sure or near or waiting or later
+        if queue is later:
             left = min(left, _MOST_IN_PAUSE)
-        cost = 0 if sure else 1
-        names, items, depth, in_module = (sure or waiting or later).popleft()
-        if not cost and depth > 1 and left_in_leads <= 0:
-            waiting.append((names, items, depth, in_module))
-            continue
+        is_lead = queue is near and left_in_leads > 0
+        cost = 0 if queue is sure or is_lead else 1
+        names, items, depth, in_module = queue.popleft()
         for key, value in items:
             left -= cost
             kind = type(value)
             if kind in _PLAIN:
                 continue
-            left_in_leads -= depth > 1
+            left_in_leads -= is_lead
             own: list[Any] = [(*name, key) for name in names]
             if issubclass(kind, numpy.ndarray) and numpy.asarray(value).dtype != object:
                 array = numpy.asarray(value)
@@ -185,9 +190,20 @@ def _search(ignored: int, leads: set[Name], left: int) -> tuple[dict[Name, _Memo
                     visited.add(id(value))
                     own.append((id(value),))  # another function may know the object by another name
                 inside = in_module or issubclass(kind, (types.ModuleType, type))
-                queue = sure if not leads.isdisjoint(own) else later if in_module else waiting
-                queue.append((own, _items(value), depth + 1, inside))
+                keys = {key for name in own for key in known.get(name, ())}
+                if keys:
+                    sure.append((own, _items_at(keys, value), depth + 1, inside))
+                queue = near if not leads.isdisjoint(own) else later if in_module else waiting
+                queue.append((own, _items_besides(keys, value), depth + 1, inside))
     return found, objects, holders
+
+
+def _items_at(keys: set[Hashable], holder: object) -> Iterator[tuple[Hashable, object]]:
+    return itertools.islice((item for item in _items(holder) if item[0] in keys), len(keys))
+
+
+def _items_besides(keys: set[Hashable], holder: object) -> Iterator[tuple[Hashable, object]]:
+    return (item for item in _items(holder) if item[0] not in keys)
 
 
 def _frames() -> Iterator[types.FrameType]:

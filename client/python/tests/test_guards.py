@@ -142,6 +142,17 @@ def swap_behind_diagnostics(k):
     k.checkpoint(1)
 
 
+def swap_with_a_scratch_array_behind_trails(k):
+    trails = [[np.zeros(4)] for _ in range(9)]
+    model = types.SimpleNamespace(u=np.zeros(4))
+    run = types.SimpleNamespace(solver=types.SimpleNamespace(scratch=np.ones(4)))
+    start(k, u=model.u)
+    for trail in trails:
+        trail.extend(np.zeros((1000, 4)))
+    model.u, run.solver.scratch = run.solver.scratch, model.u
+    k.checkpoint(1)
+
+
 def swap_class_attributes(k):
     class Grid:
         u, v = np.zeros(4), np.ones(4)
@@ -262,6 +273,7 @@ def swap_in_a_generator(k):
         swap_class_attributes,
         swap_in_an_array_of_objects,
         swap_behind_diagnostics,
+        swap_with_a_scratch_array_behind_trails,
         swap_states,
         swap_states_under_other_names,
         swap_the_regions_own_names,
