@@ -4,7 +4,7 @@
 /* glibc maps each larger allocation by itself, so freeing one leaves a hole that kdg_check_regions finds. */
 enum { LARGEST_ON_HEAP = 32 << 20, PROBES = 4, PROBED_IN_PAUSE = 64 };
 /* Records are searched in pieces. A pause has time for a first record's two ends, and a few milliseconds' worth besides. */
-enum { SEARCHED_PIECE = 4 << 10, END_BYTES = 64 << 10, SEARCHED_IN_PAUSE = 8 << 20, NEIGHBOURS = 16 };
+enum { SEARCHED_PIECE = 4 << 10, END_BYTES = 64 << 10, SEARCHED_IN_PAUSE = 8 << 20 };
 
 #define TEMPORARY "unprotect a region before it ends. In Fortran, pass it through a pointer dummy, since any other may get a copy"
 
@@ -83,13 +83,15 @@ struct fortran_array {
 struct fortran_dimension {
   int64_t stride, lower, upper;
 };
+enum { LARGEST_RANK = 15, LARGEST_DESCRIPTOR = sizeof(struct fortran_array) + LARGEST_RANK * sizeof(struct fortran_dimension) };
 
 /* An address alone could be padding, or a number. A whole descriptor whose fields agree is neither. */
 static bool is_fortran_array(const char *at, uint64_t room) {
   struct fortran_array a;
   struct fortran_dimension d;
+  if (room < sizeof a) return false;
   memcpy(&a, at, sizeof a);
-  if (a.version || !a.rank || a.rank > 15 || !a.type || !a.element_bytes || a.element_bytes > INT32_MAX) return false;
+  if (a.version || !a.rank || a.rank > LARGEST_RANK || !a.type || !a.element_bytes || a.element_bytes > INT32_MAX) return false;
   if (room < sizeof a + a.rank * sizeof d) return false;
   for (int i = 0; i < a.rank; i++) {
     memcpy(&d, at + sizeof a + i * sizeof d, sizeof d);
@@ -108,20 +110,21 @@ static uint64_t record_bytes(const struct item *r, struct range frames) {
   return bytes < sizeof(struct fortran_array) + sizeof(struct fortran_dimension) ? 0 : bytes;
 }
 
-static bool is_array_or_null(const struct item *r, uint64_t record, uint64_t at) {
-  uint64_t address;
-  memcpy(&address, kdg_pointer(r->address + at), sizeof address);
-  return !address || is_fortran_array(kdg_pointer(r->address + at), record - at % record);
+/* No component lies across the end of a record. */
+static bool has_array_across(const struct item *r, uint64_t end) {
+  for (uint64_t back = sizeof(uint64_t); back <= end && back < LARGEST_DESCRIPTOR; back += sizeof(uint64_t)) {
+    const char *start = kdg_pointer(r->address + end - back);
+    if (is_fortran_array(start, r->bytes - end + back) && !is_fortran_array(start, back)) return true;
+  }
+  return false;
 }
 
-/* Records that are not in use may hold what an earlier allocation left. A true component has the same place in every record. */
+/* Records that are not in use may hold what an earlier allocation left. Only proof of that, in a record or next to it, excuses its descriptor. */
 static bool is_component(const struct item *r, uint64_t record, uint64_t at) {
   if (!is_fortran_array(kdg_pointer(r->address + at), record - at % record)) return false;
-  if (at < record) return true;
-  uint64_t first = at - record * kdg_min(at / record, NEIGHBOURS);
-  for (uint64_t other = first; other < r->bytes && other <= at + NEIGHBOURS * record; other += record)
-    if (!is_array_or_null(r, record, other)) return false;
-  return is_array_or_null(r, record, at % record);
+  for (uint64_t index = at / record, end = index - 1; index && end <= index + 2 && end * record < r->bytes; end++)
+    if (has_array_across(r, end * record)) return false;
+  return true;
 }
 
 static bool piece_has_array(const struct item *r, uint64_t record, uint64_t start) {

@@ -14,5 +14,8 @@ Script: libraries/fortran-later-record. A model that tested the clients and conn
 If very few records of a large array have a component, some plain checkpoints may be saved before one is refused.
 
 **A false refusal.** A model that tested this fix found review/fortran-unused-records: the unused end of a buffer of plain records held descriptors that an earlier allocation had left.
-A descriptor in a later record now counts only if it lies within that record, and the first record and 16 on each side have a descriptor or a null address in the same place.
-Leftovers that line up with the records, beside records that are zero there, are still refused. Setting the unused records is the way on.
+A descriptor in a later record is now passed over if it, or another in that record or the next on either side, lies across the end of a record, as no component can.
+Leftovers that line up with the records, or lie far apart, are still refused. Setting the unused records is the way on.
+
+The first rule asked the neighbouring records and the first for a descriptor or a null address in the same place. A model that tested it found review/fortran-empty-first-record:
+an array of no elements is neither, so it hid all the others, and the checkpoint lacked them. A pointer that was never set would have done the same.
