@@ -135,7 +135,9 @@ int kedge_status(kedge_t *k, kedge_status_t *status);
 int kedge_advise(kedge_t *k, unsigned *advice);
 
 /* Picks the checkpoint that the whole run will restore. The next two calls probe
- * by themselves, unless there has been a probe since the last checkpoint call. */
+ * by themselves, unless there has been a probe since the last checkpoint call. If
+ * that call is not saved or skipped within 5 s, they speak of the last probe's
+ * checkpoint, and a restore that finds other sizes fails. So probe first. */
 int kedge_probe(kedge_t *k, kedge_info_t *info);
 int kedge_saved_size(kedge_t *k, const char *name, size_t *bytes);
 /* The index-th region or file of this rank in that checkpoint, or KEDGE_NONE

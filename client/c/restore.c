@@ -23,7 +23,7 @@ static int probe(kedge_t *k, kedge_info_t *info) {
   kdg_settle_outputs(k);
   kdg_free_table(&k->saved);
   kdg_free_items(&k->saved_items);
-  k->probed = false;
+  k->probed = k->outdated = false;
   struct message m = {.kind = PROBE, .arg = {k->region_bytes}};
   int code = kdg_connect(k, SOCKET_PATIENCE, NEVER);
   if (!code) code = kdg_ask(k, &m, &fd, NEVER);
@@ -63,10 +63,30 @@ int kedge_probe(kedge_t *k, kedge_info_t *info) {
   return note_start(k, code, code == KEDGE_NONE);
 }
 
+/* A probe waits for the other ranks to make this one's latest call, and they may be waiting for this one. */
+static bool may_probe(kedge_t *k) {
+  if (k->size == 1) return true;
+  kdg_finish_patiently(k);
+  for (int64_t deadline = kdg_after(5 * SECOND); kdg_now() < deadline; usleep(1000)) {
+    kdg_read_status(k);
+    if (kdg_max(k->saved_seq, k->skipped_seq) >= k->calls) return true;
+  }
+  return false;
+}
+
 /* A checkpoint call may have made another the newest. */
 static int have_entries(kedge_t *k) {
   int code = kdg_usable(k);
-  return code || (k->saved.table && k->saved_after == k->calls) ? code : kedge_probe(k, NULL);
+  if (code || (k->saved.table && (k->saved_after == k->calls || k->outdated))) return code;
+  if (!k->saved.table || may_probe(k)) return kedge_probe(k, NULL);
+  k->outdated = true;
+  return KEDGE_OK;
+}
+
+static uint64_t hash_of_sizes(const kedge_t *k) {
+  uint64_t hash = 0;
+  for (const struct item *e = k->saved_items.at; e < k->saved_items.at + k->saved_items.count; e++) hash = kdg_hash(hash + e->bytes, e->name);
+  return hash;
 }
 
 int kedge_saved_size(kedge_t *k, const char *name, size_t *bytes) {
@@ -249,7 +269,13 @@ static int restore(kedge_t *k, kedge_info_t *info, const void *call) {
   char why[sizeof k->error];
   strcpy(why, k->error);
   int code = kdg_connect(k, SOCKET_PATIENCE, NEVER);
+  bool outdated = k->outdated;
+  uint64_t told = outdated ? hash_of_sizes(k) : 0;
   if (!code && !k->probed) code = probe(k, NULL);
+  if (!code && !unfit && outdated && told != hash_of_sizes(k)) {
+    unfit = KEDGE_EMISMATCH;
+    snprintf(why, sizeof why, "rank %d was told the sizes in an older checkpoint, since its latest was not saved yet; call kedge_probe before kedge_saved_size", k->rank);
+  }
   if (code == KEDGE_NONE && unfit) code = kdg_fail(k, unfit, "%s", why);
   if (code) return code;
   k->probed = false;
