@@ -67,12 +67,10 @@ func keepOrder(args []string, job []component, launched []string, scratch string
 	if !sorted && own && !mpirun && !slices.ContainsFunc(all, func(p program) bool { return !inOrder(p.sortedAmong(launched)) }) {
 		return args, nil
 	}
-	listable := !own && !mpirun && len(all) == 1 && len(launched) <= maxListed && os.Getenv("SLURM_HOSTFILE") == filepath.Join(scratch, hostfileName)
+	listable := !own && !mpirun && len(all) == 1 && len(launched) <= maxListed && hasOurList(scratch)
 	if listable && !sorted && all[0].withinNode() != "" {
 		fmt.Fprintln(os.Stderr, "kedge run: --distribution is left out, so that each rank stays with its files after a spare")
-		_, bare := all[0].cut(distributionOptions...)
-		bare.options = append([]string{"--distribution=arbitrary"}, bare.options...)
-		args = arguments([]program{bare})
+		args = all[0].asListed()
 	}
 	if listable {
 		return args, os.WriteFile(filepath.Join(scratch, listFollowed), nil, 0o600)

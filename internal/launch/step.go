@@ -30,14 +30,25 @@ func Step(scratch, srun string, args []string) error {
 		return err
 	}
 	cmd := exec.Command(srun)
-	// A script may have brought its own file of hosts.
-	if hosts != nil && len(programs(args)) == 1 && os.Getenv("SLURM_HOSTFILE") == filepath.Join(scratch, hostfileName) {
+	if hosts != nil && len(programs(args)) == 1 && hasOurList(scratch) {
 		cmd.Env = append(os.Environ(), stepNodesEnv(job, hosts)...)
 	}
 	if os.Getenv(scriptFilesVariable) != "" { // the script has opened its files by now
 		cmd.Env = append(cmd.Environ(), openFiles())
 	}
 	return fmt.Errorf("start %s: %w", srun, syscall.Exec(srun, slices.Concat([]string{"srun"}, args), cmd.Environ()))
+}
+
+// hasOurList is false if the script has brought its own file of hosts, or has unset the launch's.
+func hasOurList(scratch string) bool {
+	return os.Getenv("SLURM_HOSTFILE") == filepath.Join(scratch, hostfileName)
+}
+
+// asListed returns p's arguments with the distribution that takes the ranks from a list of hosts.
+func (p program) asListed() []string {
+	_, bare := p.cut(distributionOptions...)
+	bare.options = append([]string{"--distribution=arbitrary"}, bare.options...)
+	return arguments([]program{bare})
 }
 
 // placeStep places an srun that SLURM_HOSTFILE cannot. launched has each rank's host.
@@ -47,6 +58,11 @@ func placeStep(args []string, job []component, launched []string, scratch string
 	if _, own := placesItself(args); own {
 		return args, nil, nil
 	} else if len(all) == 1 && len(job) == 1 && all[0].number(nodeOptions...) == 0 && len(launched) <= maxListed && all[0].withinNode() == "" {
+		// srun follows the list whatever the distribution, but takes the number of tasks from it only for "arbitrary".
+		how, _ := all[0].cut(distributionOptions...)
+		if cmp.Or(how, os.Getenv("SLURM_DISTRIBUTION")) != "arbitrary" && hasOurList(scratch) {
+			args = all[0].asListed()
+		}
 		return args, launched[:min(len(launched), cmp.Or(rankOption(args), len(launched)))], nil
 	}
 	job = slices.Clone(job)
