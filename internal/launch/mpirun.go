@@ -13,17 +13,17 @@ import (
 )
 
 // checkCounts refuses several programs unless each has its number of ranks, which its placement needs.
-func checkCounts(launcher string, args []string) error {
-	all := programs(args)
+func (l launcher) checkCounts(name string, args []string) error {
+	all := l.programs(args)
 	if len(all) > 1 && slices.ContainsFunc(all, func(p program) bool { return p.number(rankOptions...) == 0 }) {
-		return errcode.New(errcode.Invalid, "give each program its number of ranks, as in: %s -n 3 ./ocean : -n 1 ./ice", launcher)
+		return errcode.New(errcode.Invalid, "give each program its number of ranks, as in: %s -n 3 ./ocean : -n 1 ./ice", name)
 	}
 	return nil
 }
 
 // counted adds the number of ranks to a launcher's arguments, if they lack it.
-func counted(args []string, ranks int) []string {
-	if rankOption(args) > 0 {
+func (l launcher) counted(args []string, ranks int) []string {
+	if l.rankOption(args) > 0 {
 		return args
 	}
 	return slices.Concat([]string{"-n", strconv.Itoa(ranks)}, args)
@@ -39,7 +39,7 @@ func writeHosts(dir, name string, hosts []string) (string, error) {
 // options apply only to the program that they precede. In version 5 the one machine
 // file names all the nodes to use, and the later programs share the default one.
 func placeOpenMPI(l launcher, args, hosts, env []string, dir string) ([]string, error) {
-	all := programs(args)
+	all := l.programs(args)
 	for i, p := range all {
 		ranks := p.number(rankOptions...)
 		own := hosts[:ranks]
@@ -66,7 +66,7 @@ func placeOpenMPI(l launcher, args, hosts, env []string, dir string) ([]string, 
 
 // mapsItself reports whether the user has told Open MPI how to deal the ranks to the hosts.
 func mapsItself(args []string) bool {
-	_, mapped := findOption(args, "map-by", "N", "npernode", "npersocket", "pernode", "bynode", "rankfile")
+	_, mapped := openMPI.findOption(args, "map-by", "N", "npernode", "npersocket", "pernode", "bynode", "rankfile")
 	return mapped
 }
 
@@ -77,7 +77,7 @@ const renumber = `id=0; IFS=,; for node in $KEDGE_NODES; do [ "$node" = "$SLURMD
 // takes the ranks of the host whose place in the machine file is its SLURM_NODEID,
 // but Slurm numbers nodes in an order of its own.
 func hydraEnv(args, hosts []string) []string {
-	named, _ := programs(args)[0].cut("-launcher", "-bootstrap")
+	named, _ := mpirun.programs(args)[0].cut("-launcher", "-bootstrap")
 	if cmp.Or(named, os.Getenv("HYDRA_LAUNCHER"), os.Getenv("HYDRA_BOOTSTRAP"), "slurm") != "slurm" {
 		return nil
 	}

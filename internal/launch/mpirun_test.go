@@ -29,7 +29,7 @@ func TestOpenMPI5GetsOneMachineFile(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, 1, strings.Count(strings.Join(args, " "), " -machinefile "))
 	for option, want := range map[string]string{"-machinefile": "a\nc\nb\n", "--default-hostfile": "c\nb\n"} {
-		file, _ := programs(args)[0].cut(option)
+		file, _ := openMPI5.programs(args)[0].cut(option)
 		text, err := os.ReadFile(file)
 		require.NoError(t, err)
 		require.Equal(t, want, string(text))

@@ -52,9 +52,9 @@ var mpiDaemon = regexp.MustCompile(`(^|/)(orted|prted|hydra_\w+_proxy)$`)
 // keepOrder leaves the note for one srun, and returns its arguments. While the list is out of order, the srun must not sort it:
 // a distribution is left out, and one that cannot be made to follow the list is refused.
 func keepOrder(args []string, job []component, launched []string, scratch string) ([]string, error) {
-	all := programs(args)
+	all := srun.programs(args)
 	mpirun := slices.ContainsFunc(args, mpiDaemon.MatchString)
-	if len(job) > 1 || !mpirun && len(all) == 1 && (rankOption(args) == 1 || all[0].number(nodeOptions...) == 1) { // one node has no order
+	if len(job) > 1 || !mpirun && len(all) == 1 && (srun.rankOption(args) == 1 || all[0].number(nodeOptions...) == 1) { // one node has no order
 		return args, nil
 	}
 	order := positions(job[0].hosts)
@@ -62,7 +62,7 @@ func keepOrder(args []string, job []component, launched []string, scratch string
 		return slices.IsSortedFunc(hosts, func(a, b string) int { return order[a] - order[b] })
 	}
 	sorted := inOrder(launched)
-	_, own := placesItself(args)
+	_, own := srun.placesItself(args)
 	// An srun with hosts of its own goes where it says, unless Slurm would sort some that have changed places.
 	if !sorted && own && !mpirun && !slices.ContainsFunc(all, func(p program) bool { return !inOrder(p.sortedAmong(launched)) }) {
 		return args, nil

@@ -13,10 +13,11 @@ import (
 
 // Ranks returns how many ranks the launcher in a job's command is told to start, or 0.
 func Ranks(command []string) int {
-	if launcherOf(&Config{Command: command}) <= script {
+	l := launcherOf(&Config{Command: command})
+	if l <= script {
 		return 0
 	}
-	return rankOption(command[1:])
+	return l.rankOption(command[1:])
 }
 
 // Uncounted returns a job's command without its launcher's number of ranks, so that Config.Ranks can give another.
@@ -24,7 +25,7 @@ func Uncounted(command []string) ([]string, error) {
 	if Ranks(command) == 0 {
 		return command, nil
 	}
-	all := programs(command[1:])
+	all := launcherOf(&Config{Command: command}).programs(command[1:])
 	if len(all) > 1 {
 		return nil, errcode.New(errcode.Invalid, "one number of ranks cannot be shared among %d programs", len(all))
 	}
@@ -37,7 +38,7 @@ func Prefixed(args, prefix []string) ([]string, error) {
 	if len(args) > 0 && strings.HasPrefix(args[0], "--job-name=kedge-") {
 		return args, nil
 	}
-	all := programs(args)
+	all := srun.programs(args)
 	for i, p := range all {
 		if len(p.command) == 0 || slices.Contains(p.options, "--multi-prog") {
 			return nil, errcode.New(errcode.Invalid, "cannot find the program among the arguments of srun, %q", args)

@@ -91,7 +91,7 @@ func exportDefault(env []string) (list string) {
 
 // exporting returns arguments with which an srun that has env passes its settings to the tasks.
 func exporting(args, env []string) []string {
-	all, given := programs(args), exportDefault(env)
+	all, given := srun.programs(args), exportDefault(env)
 	for i, p := range all {
 		own, bare := p.cut("--export")
 		given = cmp.Or(own, given) // a program's option holds for the later ones too

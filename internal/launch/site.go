@@ -50,15 +50,15 @@ type site struct {
 func openSite(ctx context.Context, c *Config, emit func(Event)) (s *site, err error) {
 	s = &site{Config: c, launcher: launcherOf(c), shape: shape{ranks: c.Ranks}, unguard: func() {}, emit: emit, input: newInput(c.Stdin)}
 	if s.launcher > script {
-		if n := rankOption(c.Command[1:]); n != 0 && c.Ranks != 0 && n != c.Ranks {
+		if n := s.launcher.rankOption(c.Command[1:]); n != 0 && c.Ranks != 0 && n != c.Ranks {
 			return nil, errcode.New(errcode.Invalid, "--ranks is %d, but %s is told to start %d; give only one of them", c.Ranks, c.Command[0], n)
 		} else if n != 0 {
 			s.shape.ranks = n
 		}
-		if err := checkCounts(c.Command[0], c.Command[1:]); err != nil && (s.launcher != srun || !c.inSlurm()) {
+		if err := s.launcher.checkCounts(c.Command[0], c.Command[1:]); err != nil && (s.launcher != srun || !c.inSlurm()) {
 			return nil, err
 		}
-		if arg, ok := placesItself(c.Command[1:]); ok && c.LocalDir == "" {
+		if arg, ok := s.launcher.placesItself(c.Command[1:]); ok && c.LocalDir == "" {
 			return nil, errcode.New(errcode.Invalid, "kedge run chooses the hosts, so that spares can replace dead ones; remove %s from the arguments of %s", arg, c.Command[0])
 		}
 	}

@@ -17,7 +17,7 @@ const maxListed = 256 << 10
 
 var (
 	nodeOptions         = []string{"-N", "--nodes"}
-	distributionOptions = []string{"-m", "--distribution"}
+	distributionOptions = []string{"-m", "--distribution", "--dist"}
 	groupOptions        = []string{"--het-group", "--pack-group"}
 )
 
@@ -54,7 +54,7 @@ func inSlurmsOrder(p part) bool { return p.withinNode() != "" }
 
 // divide shares the working nodes among srun's programs. It needs ranks only for a sole program with no -n.
 func divide(args []string, job []component, ranks int) ([]part, error) {
-	parts, err := assign(programs(args), len(job))
+	parts, err := assign(srun.programs(args), len(job))
 	if err != nil {
 		return nil, err
 	}

@@ -56,7 +56,7 @@ func TestALongListOfHostsIsCutBetweenNodes(t *testing.T) {
 	}
 	args, _, err := placeStep(strings.Fields("-N 2048 -m block --label true -N 1"), []component{{hosts: hostRange("n", 2050)}}, hosts, t.TempDir())
 	require.NoError(t, err)
-	for _, p := range programs(args) {
+	for _, p := range srun.programs(args) {
 		file, _ := p.cut("--nodelist")
 		text, err := os.ReadFile(file)
 		require.NoError(t, err)

@@ -156,7 +156,7 @@ func (s *site) onNode(node *pb.Hello, env, argv []string) (cmd *exec.Cmd, start 
 func (s *site) startLauncher(j *job, p plan, env []string) error {
 	args := s.Command[1:]
 	if s.launcher > script && s.parts == nil || s.launcher >= mpirun {
-		args = counted(args, len(p.byRank()))
+		args = s.launcher.counted(args, len(p.byRank()))
 	}
 	var err error
 	if s.local != nil {

@@ -12,7 +12,7 @@ import (
 )
 
 // Step becomes the srun of a job's script, on the nodes of the launch that has its files in scratch.
-func Step(scratch, srun string, args []string) error {
+func Step(scratch, path string, args []string) error {
 	text, err := os.ReadFile(filepath.Join(scratch, hostfileName))
 	if err != nil {
 		return err
@@ -29,14 +29,14 @@ func Step(scratch, srun string, args []string) error {
 	if err != nil {
 		return err
 	}
-	cmd := exec.Command(srun)
-	if hosts != nil && len(programs(args)) == 1 && hasOurList(scratch) {
+	cmd := exec.Command(path)
+	if hosts != nil && len(srun.programs(args)) == 1 && hasOurList(scratch) {
 		cmd.Env = append(os.Environ(), stepNodesEnv(job, hosts)...)
 	}
 	if os.Getenv(scriptFilesVariable) != "" { // the script has opened its files by now
 		cmd.Env = append(cmd.Environ(), openFiles())
 	}
-	return fmt.Errorf("start %s: %w", srun, syscall.Exec(srun, slices.Concat([]string{"srun"}, args), cmd.Environ()))
+	return fmt.Errorf("start %s: %w", path, syscall.Exec(path, slices.Concat([]string{"srun"}, args), cmd.Environ()))
 }
 
 // hasOurList is false if the script has brought its own file of hosts, or has unset the launch's.
@@ -54,8 +54,8 @@ func (p program) asListed() []string {
 // placeStep places an srun that SLURM_HOSTFILE cannot. launched has each rank's host.
 // It also returns the hosts of the step's ranks, unless the srun chooses its own.
 func placeStep(args []string, job []component, launched []string, scratch string) (placed, hosts []string, err error) {
-	all := programs(args)
-	if _, own := placesItself(args); own {
+	all := srun.programs(args)
+	if _, own := srun.placesItself(args); own {
 		return args, nil, nil
 	} else if len(all) == 1 && len(job) == 1 && all[0].number(nodeOptions...) == 0 && len(launched) <= maxListed && all[0].withinNode() == "" {
 		// srun follows the list whatever the distribution, but takes the number of tasks from it only for "arbitrary".
@@ -63,7 +63,7 @@ func placeStep(args []string, job []component, launched []string, scratch string
 		if cmp.Or(how, os.Getenv("SLURM_DISTRIBUTION")) != "arbitrary" && hasOurList(scratch) {
 			args = all[0].asListed()
 		}
-		return args, launched[:min(len(launched), cmp.Or(rankOption(args), len(launched)))], nil
+		return args, launched[:min(len(launched), cmp.Or(srun.rankOption(args), len(launched)))], nil
 	}
 	job = slices.Clone(job)
 	nodes, in, order := slices.Compact(slices.Clone(launched)), componentOf(job), positions(shapeOf(job, nil).names)

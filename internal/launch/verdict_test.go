@@ -134,7 +134,7 @@ func TestTheFirstTaskToFailDecidesTheStatus(t *testing.T) {
 
 func TestAnOptionsValueIsNoProgram(t *testing.T) {
 	for _, args := range []string{"--mca allow true -n 4 true -n 9", "-genv A true -n 4 true", "-n 4 -genv A=1 true -n 9", "-x env -n 4 true"} {
-		require.Equal(t, 4, rankOption(strings.Fields(args)), args)
+		require.Equal(t, 4, mpirun.rankOption(strings.Fields(args)), args)
 	}
 }
 
