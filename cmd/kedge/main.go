@@ -2,6 +2,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -16,6 +17,7 @@ import (
 	"halyard.example/kedge/internal/base/config"
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/tick"
+	"halyard.example/kedge/internal/launch/standin"
 	"halyard.example/kedge/internal/ops/console"
 )
 
@@ -48,7 +50,9 @@ var groups = []struct {
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := tick.Start(ctx)
-	if err == nil {
+	args, unread := standin.Args()
+	if err = cmp.Or(err, unread); err == nil {
+		root.SetArgs(args)
 		err = execute(ctx)
 	}
 	interrupted := ctx.Err() != nil

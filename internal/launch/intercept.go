@@ -6,48 +6,49 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
+	"syscall"
 
-	"github.com/kballard/go-shellquote"
+	"halyard.example/kedge/internal/launch/standin"
 )
 
-// interceptSlurm returns a PATH on which a script's srun goes through Step. Its sbatch
-// there leaves out that PATH and stepEnv, which would place the new job's steps on this one's nodes.
+// interceptSlurm returns a PATH on which a script's srun goes through Step, and its sbatch through Submit.
 func (s *site) interceptSlurm(stepEnv []string) (string, error) {
-	srun, err := exec.LookPath("srun")
+	srun, err := exec.LookPath(standin.Srun)
 	if err != nil {
 		return "", err
 	}
 	bin := filepath.Join(s.scratch, "bin")
-	// dash would drop the functions that the script has exported, such as module. With -p, bash passes them on and reads no start-up file.
-	shebang := "#!/bin/sh\n"
-	if findProgram("/bin/bash") == nil {
-		shebang = "#!/bin/bash -p\n"
+	submit := []string{"submit", bin}
+	for _, v := range stepEnv {
+		before, _, _ := strings.Cut(v, "=")
+		if value, set := os.LookupEnv(before); set {
+			before += "=" + value
+		}
+		submit = append(submit, v, before)
 	}
-	write := func(name, text string) error {
-		return os.WriteFile(filepath.Join(bin, name), []byte(shebang+text+" \"$@\"\n"), 0o700)
-	}
-	sbatch := "kedge_bin=" + shellquote.Join(bin) + "\n" + leavePath + undoScript(stepEnv) + "exec sbatch"
-	err = errors.Join(os.MkdirAll(bin, 0o700), write("srun", "exec "+shellquote.Join(s.Kedge, "step", s.scratch, srun)), write("sbatch", sbatch))
+	err = errors.Join(standin.Make(bin, standin.Srun, s.Kedge, "step", s.scratch, srun), standin.Make(bin, standin.Sbatch, s.Kedge, append(submit, "--")...))
 	return "PATH=" + bin + ":" + os.Getenv("PATH"), err
 }
 
-// leavePath takes every mention of the directory $kedge_bin out of PATH.
-const leavePath = `PATH=:$PATH:
-while [ "${PATH#*:"$kedge_bin":}" != "$PATH" ]; do PATH=${PATH%%:"$kedge_bin":*}:${PATH#*:"$kedge_bin":}; done
-PATH=${PATH#:}; PATH=${PATH%:}
-`
-
-// undoScript returns shell commands that put each of env back as this process has it, unless it has been changed since.
-func undoScript(env []string) string {
-	var script strings.Builder
-	for _, v := range env {
-		name, value, _ := strings.Cut(v, "=")
-		undo := "unset " + name
-		if before, set := os.LookupEnv(name); set {
-			undo = name + "=" + shellquote.Join(before)
+// Submit becomes the sbatch of a job's script. It takes bin out of PATH and undoes stepEnv, which would place the new job's steps on
+// this one's nodes. Up to "--", args has each of those variables, and then what it was before: only its name, if it was not set.
+func Submit(bin string, args []string) error {
+	for ; len(args) > 2 && args[0] != "--"; args = args[2:] {
+		name, ours, _ := strings.Cut(args[0], "=")
+		if os.Getenv(name) != ours { // the script has changed it
+			continue
+		} else if _, before, set := strings.Cut(args[1], "="); set {
+			os.Setenv(name, before)
+		} else {
+			os.Unsetenv(name)
 		}
-		fmt.Fprintf(&script, "[ \"$%s\" != %s ] || %s\n", name, shellquote.Join(value), undo)
 	}
-	return script.String()
+	os.Setenv("PATH", strings.Join(slices.DeleteFunc(filepath.SplitList(os.Getenv("PATH")), func(dir string) bool { return filepath.Clean(dir) == bin }), ":"))
+	path, err := exec.LookPath(standin.Sbatch)
+	if err != nil && !errors.Is(err, exec.ErrDot) {
+		return err
+	}
+	return fmt.Errorf("start %s: %w", path, syscall.Exec(path, append([]string{standin.Sbatch}, args[1:]...), os.Environ()))
 }

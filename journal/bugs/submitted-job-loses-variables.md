@@ -6,7 +6,7 @@ Script: `test/bugs/review/submitted-job-loses-variables.sh`. A model that tested
 
 **Cause.** The stand-in used those two names for itself. It ran under dash, which drops exported functions, and so did the one for srun.
 
-**Fix.** It uses one name of Kedge's own. Both stand-ins run under `bash -p` where there is a `/bin/bash`.
+**Fix.** The stand-ins [use no shell](stand-in-drops-shellopts.md).
 
 **Test.** The script.
 

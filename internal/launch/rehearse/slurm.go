@@ -15,6 +15,7 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/launch"
+	"halyard.example/kedge/internal/launch/standin"
 	"halyard.example/kedge/internal/node/snapshot"
 )
 
@@ -43,13 +44,12 @@ func (r *rehearsal) inSlurm(name string, work func(venue) error) error {
 		}
 		bin := filepath.Join(r.dir, "bin")
 		guard := shellquote.Join(slices.Concat(r.confined, []string{r.dir, v.temporary})...)
-		text := "#!/bin/sh\nexec " + shellquote.Join(r.kedge, "rehearsal", "srun", guard, srun) + " \"$@\"\n"
-		if err := errors.Join(os.MkdirAll(bin, 0o700), os.WriteFile(filepath.Join(bin, "srun"), []byte(text), 0o700)); err != nil {
+		if err := standin.Make(bin, standin.Srun, r.kedge, "rehearsal", "srun", guard, srun); err != nil {
 			return err
 		}
 		// A search of PATH would pass over it without a word.
 		if _, err := exec.LookPath(filepath.Join(bin, "srun")); err != nil {
-			return errcode.New(errcode.Invalid, "the guard of your real files cannot be executed in %s, as on a file system that is mounted noexec; choose another --dir", filepath.Dir(r.dir))
+			return errcode.New(errcode.Invalid, "the guard of your real files cannot be executed in %s; choose another --dir", filepath.Dir(r.dir))
 		}
 		if v.env = slices.Concat(v.env, confinedTasks, []string{"PATH=" + bin + ":" + r.moved(os.Getenv("PATH"))}); filepath.Base(r.Command[0]) == "srun" {
 			r.Command[0] = "srun"
