@@ -18,9 +18,13 @@ type fence struct {
 	strayed atomic.Int64
 }
 
-func (f *fence) inherit(before *pb.Notice) {
+// inherit takes the clock for the last number if the notice could not be read.
+func (f *fence) inherit(before *pb.Notice, strays bool) {
 	f.last.Store(before.GetFence())
 	f.strayed.Store(before.GetStrayed())
+	if before == nil && strays {
+		f.last.Store(time.Now().UnixNano())
+	}
 }
 
 // raise numbers a launch above all of the store's earlier ones. The clock sees to that if the notice was lost.

@@ -56,7 +56,7 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 	defer func() { r.client.Close() }()
 	before, strays := lastRun(ctx, r.Store)
 	r.site.afterFinish, r.site.stayed = before.GetState() == notice.Finished, before.GetRanksStay()
-	r.site.fence.inherit(before)
+	r.site.fence.inherit(before, strays)
 	if r.poster, err = startPoster(ctx, r.Store, r.site.stayingScript, &r.site.fence); err != nil {
 		return Result{}, err
 	}
