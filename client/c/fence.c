@@ -23,7 +23,7 @@
 /* With this much of the lease left, a renewal is overdue. */
 #define LOW (LEASE - RENEWAL - SECOND / 2)
 
-enum { TIMERS = 4096, SPARE_TIMERS = 16, UNREAD = -1 };
+enum { TIMERS = 4096, SPARE_TIMERS = 16, ABOUT_BYTES = 4096, UNREAD = -1 };
 
 /* None is ever freed, since the keeper may be on its way through the list. */
 struct lookout {
@@ -40,7 +40,7 @@ struct lookout {
 
 struct timers {
   int count, spares;
-  bool has_waiter; /* a thread was seen to wait for the signal, and would take the spare ones' */
+  pid_t waiter; /* the last thread that was seen to wait for the signal, which would take the spare ones' */
   struct timer {
     pid_t thread; /* with 0, the signal goes to any that is not held yet */
     int id;
@@ -118,13 +118,22 @@ static bool keep_timer(struct timers *t, pid_t thread) {
   return add_timer(t, thread);
 }
 
-/* Whether a thread is in sigwait for the signal. It would not be held by that, but take it for news. */
-static bool waits_for_signal(long tasks, const char *thread) {
-  char text[256], *end;
-  long fd = syscall(SYS_openat, tasks, strcat(strcpy(text, thread), "/syscall"), O_RDONLY | O_CLOEXEC), bytes = syscall(SYS_read, fd, text, sizeof text - 1);
+static char *read_about(long tasks, const char *thread, const char *file, char text[ABOUT_BYTES]) {
+  long fd = syscall(SYS_openat, tasks, strcat(strcpy(text, thread), file), O_RDONLY | O_CLOEXEC), bytes = syscall(SYS_read, fd, text, ABOUT_BYTES - 1);
   syscall(SYS_close, fd);
   text[bytes > 0 ? bytes : 0] = 0;
-  if (strtol(text, &end, 10) != SYS_rt_sigtimedwait) return false;
+  return text;
+}
+
+static bool blocks_signal(long tasks, const char *thread) {
+  char text[ABOUT_BYTES], *mask = strstr(read_about(tasks, thread, "/status", text), "\nSigBlk:");
+  return mask && strtoull(strchr(mask, ':') + 1, NULL, 16) >> (lapse_signal - 1) & 1;
+}
+
+/* Whether a thread is in sigwait for the signal. It would not be held by that, but take it for news. */
+static bool waits_for_signal(long tasks, const char *thread) {
+  char text[ABOUT_BYTES], *end;
+  if (strtol(read_about(tasks, thread, "/syscall", text), &end, 10) != SYS_rt_sigtimedwait) return false;
   /* Its first argument is the set, which may be gone by now. */
   uint64_t set;
   struct iovec to = {&set, sizeof set}, from = {kdg_pointer(strtoull(end, NULL, 16)), sizeof set};
@@ -133,7 +142,7 @@ static bool waits_for_signal(long tasks, const char *thread) {
 
 /* Gives each thread a timer, and returns whether there were enough. The spare ones serve threads that have none yet. */
 static bool cover_threads(struct timers *t) {
-  for (; !t->has_waiter && t->spares < SPARE_TIMERS; t->spares++)
+  for (; !t->waiter && t->spares < SPARE_TIMERS; t->spares++)
     if (!add_timer(t, 0)) return false;
   _Alignas(struct dirent64) char entries[4096];
   bool enough = true;
@@ -141,12 +150,13 @@ static bool cover_threads(struct timers *t) {
   while ((bytes = syscall(SYS_getdents64, tasks, entries, sizeof entries)) > 0)
     for (const struct dirent64 *e = (void *)entries; (char *)e < entries + bytes; e = (void *)((char *)e + e->d_reclen)) {
       if (*e->d_name == '.') continue;
-      if (waits_for_signal(tasks, e->d_name)) t->has_waiter = true;
+      /* Between its waits, as just after a suspension, the waiter blocks the signal. A timer's would come to its next one. */
+      if ((atoi(e->d_name) == t->waiter && blocks_signal(tasks, e->d_name)) || waits_for_signal(tasks, e->d_name)) t->waiter = atoi(e->d_name);
       else enough &= keep_timer(t, atoi(e->d_name));
     }
   syscall(SYS_close, tasks);
   for (int i = t->count; !bytes && i--;) {
-    if (t->at[i].thread ? t->at[i].needed : !t->has_waiter) t->at[i].needed = false;
+    if (t->at[i].thread ? t->at[i].needed : !t->waiter) t->at[i].needed = false;
     else syscall(SYS_timer_delete, t->at[i].id), t->at[i] = t->at[--t->count];
   }
   return enough;

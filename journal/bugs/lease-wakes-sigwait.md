@@ -13,4 +13,4 @@ No signal that the C library leaves to programs is outside the set that `sigfill
 
 **Cost.** A renewal reads one small file for each thread.
 
-**Not covered.** In such a program, a thread has no timer for up to 2 s after it starts. A waiting thread that was busy at the last renewal, or that reads a `signalfd`, can still get the signal.
+**Not covered.** In such a program, a thread has no timer for up to 2 s after it starts. A thread that reads a `signalfd`, or one of several waiting threads that was [busy at a renewal](suspension-wakes-sigwait.md), can still get the signal.

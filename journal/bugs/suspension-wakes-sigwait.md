@@ -1,0 +1,13 @@
+# A thread in `sigwait` got the lease's signal after a suspension
+
+Script: `test/bugs/review/suspension-wakes-sigwait.sh`. A model that tested [the first fix](lease-wakes-sigwait.md) found it. It was never released.
+
+**How it showed.** A rank was stopped for longer than its lease. When it went on, its waiting thread got `SIGURG`.
+
+**Cause.** A stop takes a thread out of its system call. A renewal that looked just then gave it a timer, which had already run out.
+
+**Fix.** The library remembers the thread that it last saw waiting, and gives it no timer while it has the signal blocked. Such a timer could not hold it.
+
+**Test.** The script.
+
+**Cost.** A renewal reads one more file in such a program.
