@@ -166,36 +166,35 @@ int kdg_fit_outputs(kedge_t *k, bool to_saved) {
   return code;
 }
 
-/* A program that keeps an output open through a restore would go on at its old end, and leave a hole. */
+/* A program that keeps an output open through a restore would go on at its old end, and leave a hole or write over what was put back.
+ * Each item has the file's length before the restore. */
 static void seek_to_ends(const struct items *files) {
   DIR *fds = files->count ? opendir("/proc/self/fd") : NULL;
   for (const struct dirent *e; fds && (e = readdir(fds));) {
     char name[PATH_MAX] = "";
     struct stat info;
     int fd = atoi(e->d_name);
-    if (readlinkat(dirfd(fds), e->d_name, name, sizeof name - 1) <= 0 || !kdg_find(files, name) || fstat(fd, &info)) continue;
+    const struct item *file = readlinkat(dirfd(fds), e->d_name, name, sizeof name - 1) > 0 ? kdg_find(files, name) : NULL;
+    if (!file || fstat(fd, &info)) continue;
     int access = fcntl(fd, F_GETFL) & O_ACCMODE;
     off_t at = lseek(fd, 0, SEEK_CUR);
-    if (access != O_RDONLY && at > info.st_size) lseek(fd, 0, SEEK_END);
+    if (access != O_RDONLY && (at > info.st_size || at == (off_t)file->bytes)) lseek(fd, 0, SEEK_END);
   }
   if (fds) closedir(fds);
 }
 
-static void follow_cuts(const kedge_t *k) {
-  struct items files = {0};
+static void list_lengths(const kedge_t *k, struct items *files) {
   char real[PATH_MAX];
+  struct stat info;
   for (size_t i = 0; i < k->outputs.count; i++) {
     const struct output *o = protected_output(k, &k->outputs.at[i]);
-    if (o && realpath(o->path, real)) kdg_add(&files, real);
+    struct item *file = o && realpath(o->path, real) && !stat(real, &info) ? kdg_add(files, real) : NULL;
+    if (file) file->bytes = (uint64_t)info.st_size;
   }
-  seek_to_ends(&files);
-  kdg_free_items(&files);
 }
 
-int kdg_rewind_outputs(kedge_t *k, bool trial) {
+static int rewind_each(kedge_t *k, bool trial) {
   struct survey *s = k->survey;
-  int code = trial ? kdg_claim_outputs(k) : KEDGE_OK;
-  if (code) return code;
   for (size_t i = 0; i < k->outputs.count; i++) {
     struct output *o = protected_output(k, &k->outputs.at[i]);
     if (!o) continue;
@@ -206,8 +205,16 @@ int kdg_rewind_outputs(kedge_t *k, bool trial) {
     if (kdg_restore_output(s, o->path, o->mark, o->renewed ? 0 : k->renew_outputs)) return kdg_fail(k, s->code, "%s", s->error);
     o->renewed = true;
   }
-  if (!trial) follow_cuts(k);
   return KEDGE_OK;
+}
+
+int kdg_rewind_outputs(kedge_t *k, bool trial) {
+  struct items files = {0};
+  int code = trial ? kdg_claim_outputs(k) : KEDGE_OK;
+  if (!trial) list_lengths(k, &files);
+  if (!code && !(code = rewind_each(k, trial))) seek_to_ends(&files);
+  kdg_free_items(&files);
+  return code;
 }
 
 /* The job has gone back to a time before any sync failed. */
