@@ -34,13 +34,14 @@ func OpenDurable(ctx context.Context, location string, id uint64, say func(strin
 		return c, unread
 	}
 	defer leader.Close()
-	whole := slices.DeleteFunc(status.Checkpoints, func(k *pb.CheckpointInfo) bool {
-		return k.State == "lost" || id == 0 && k.PassedOver || id != 0 && k.Id != id
-	})
-	if len(whole) == 0 || unread == nil && whole[len(whole)-1].Id <= c.ID {
+	meant := slices.DeleteFunc(status.Checkpoints, func(k *pb.CheckpointInfo) bool { return id == 0 && k.PassedOver || id != 0 && k.Id != id })
+	if len(meant) == 0 || unread == nil && meant[len(meant)-1].Id <= c.ID {
 		return c, unread
 	} else if unread == nil {
 		c.Close()
+	}
+	if newest := meant[len(meant)-1]; newest.State == "lost" {
+		return nil, errLost(newest, meant)
 	}
 	if id == 0 {
 		say("the newest checkpoint is not in the store yet; draining it")
@@ -54,6 +55,15 @@ func OpenDurable(ctx context.Context, location string, id uint64, say func(strin
 		return nil, err
 	}
 	return reader.Open(ctx, location, id)
+}
+
+func errLost(lost *pb.CheckpointInfo, all []*pb.CheckpointInfo) error {
+	for _, k := range slices.Backward(all) {
+		if k.State != "lost" {
+			return errcode.New(errcode.Lost, "the newest checkpoint, %d, is lost; name an older one, such as %d", lost.Id, k.Id)
+		}
+	}
+	return errcode.New(errcode.Lost, "checkpoint %d is lost; `kedge list` shows the others", lost.Id)
 }
 
 func pinUntilDurable(ctx context.Context, leader *operator.Client, id uint64) error {

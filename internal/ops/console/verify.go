@@ -64,10 +64,11 @@ func (c *Console) verifyStore(ctx context.Context, all []*stored.Checkpoint, id 
 			damage = append(damage, findings...)
 		}
 	}
-	if write {
+	twins, err := stored.VerifyTwins(ctx, c.client.Store(), all)
+	if answer.Findings = append(answer.Findings, twins...); write {
 		c.logFindings(ctx, found, damage)
 	}
-	return answer, nil
+	return answer, err
 }
 
 // logFindings tells the store log of lost checkpoints that have proved whole, and of new damage.

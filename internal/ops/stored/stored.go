@@ -28,6 +28,7 @@ type Checkpoint struct {
 	Info *pb.CheckpointInfo
 
 	dir     string
+	record  *pb.Record
 	bundles []*pb.Bundle
 	flaw    string // why its manifest cannot be used, if it cannot
 }
@@ -58,7 +59,7 @@ func List(ctx context.Context, st store.Store) ([]*Checkpoint, error) {
 		if err != nil && !isDamage(err) {
 			return nil, err
 		}
-		k := &Checkpoint{dir: d.Dir, bundles: r.GetBundles(), Info: &pb.CheckpointInfo{
+		k := &Checkpoint{dir: d.Dir, record: r, bundles: r.GetBundles(), Info: &pb.CheckpointInfo{
 			Id: d.Id, Step: r.GetStep(), State: "durable", Pinned: slices.Contains(entry.Pins, d.Id), PassedOver: d.PassedOver,
 			Parent: r.GetParent(), Job: r.GetJob(), Size: r.GetSize(), StoredBytes: d.StoredBytes,
 			Label: r.GetLabel(), PinNote: catalog.PinNote(entry, d.Id),
