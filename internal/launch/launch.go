@@ -138,7 +138,11 @@ func Run(ctx context.Context, c Config) (Result, error) {
 	if c.Requeue && result.requeue {
 		// Slurm may end this process before the caller can report anything.
 		r.emit(Event{Kind: "requeue", Text: "requeueing the Slurm job: " + result.Reason})
-		err = errors.Join(err, requeueWithin(ctx, c.NodeWait, retryEvery))
+		if failed := requeueWithin(ctx, r.site.limit.grantedUnix(), c.NodeWait, retryEvery); errors.Is(failed, errCancelled) {
+			r.emit(Event{Kind: "requeue", Text: failed.Error()})
+		} else {
+			err = errors.Join(err, failed)
+		}
 	}
 	return result, err
 }

@@ -2,6 +2,7 @@ package launch
 
 import (
 	"context"
+	"errors"
 	"regexp"
 	"strconv"
 	"strings"
@@ -12,34 +13,49 @@ import (
 
 // standing is what has become of this allocation, by Slurm's word.
 type standing struct {
-	requeued  bool // so the job's ID now names its next allocation
-	cancelled bool // and not by its time limit
+	requeued bool // so the job's ID now names its next allocation
+	ended    bool // and not by its time limit
+	// These are in Unix seconds, and 0 if Slurm gives none.
+	preemptedAt, endsAt int64
+}
+
+// cancelled reports whether a person has ended the job. A site may have a preempted one cancelled too, at the end that it was granted.
+func (s standing) cancelled(granted int64) bool {
+	bySite := s.preemptedAt > 0 && granted > 0 && s.endsAt >= granted
+	return s.ended && !bySite
 }
 
 // askStanding takes a job that squeue does not list for one that runs.
 func askStanding(ctx context.Context) (standing, error) {
-	out, err := slurmCommand(ctx, "squeue", "--noheader", "--states=all", "--Format=RestartCnt: ,State: ,Reason:", "--jobs="+slurmJob())
+	out, err := slurmCommand(ctx, "squeue", "--noheader", "--states=all", "--Format=RestartCnt: ,State: ,PreemptTime: ,EndTime: ,Reason:", "--jobs="+slurmJob())
 	fields := strings.Fields(out) // the first component's come first
-	if len(fields) < 3 {
+	if len(fields) < 5 {
 		return standing{}, err
 	}
 	restarts, _ := strconv.Atoi(fields[0])
+	preemptedAt, _ := strconv.ParseInt(fields[2], 10, 64) // or "N/A"
+	endsAt, _ := strconv.ParseInt(fields[3], 10, 64)
 	return standing{
-		requeued:  restarts > envInt("SLURM_RESTART_COUNT"),
-		cancelled: (fields[1] == "COMPLETING" || fields[1] == "CANCELLED") && fields[2] != "TimeLimit",
+		preemptedAt: preemptedAt, endsAt: endsAt,
+		requeued: restarts > envInt("SLURM_RESTART_COUNT"),
+		ended:    (fields[1] == "COMPLETING" || fields[1] == "CANCELLED") && fields[4] != "TimeLimit",
 	}, nil
 }
+
+var errCancelled = errors.New("the Slurm job was cancelled, so it is not requeued")
 
 // requeueTries is how often a controller that answers may fail to requeue the job. It may have been away in between.
 const requeueTries = 3
 
 // requeueWithin requeues the job, and waits up to limit for a controller that is away. Slurm would also
 // requeue the job's next allocation, or a job that was cancelled, so each try first asks how it stands.
-func requeueWithin(ctx context.Context, limit, pause time.Duration) error {
+func requeueWithin(ctx context.Context, granted int64, limit, pause time.Duration) error {
 	for began, tries := time.Now(), 0; ; rpc.Sleep(ctx, pause) {
 		job, err := askStanding(ctx)
-		if job.requeued || job.cancelled {
+		if job.requeued {
 			return nil
+		} else if job.cancelled(granted) {
+			return errCancelled
 		} else if err == nil {
 			tries, err = tries+1, requeue(ctx)
 		}

@@ -14,8 +14,9 @@ import (
 // timeLimit follows the end of the Slurm job, which an administrator or a
 // preemption can move. A nil one has no end.
 type timeLimit struct {
-	unix  atomic.Int64 // 0: no limit
-	stale chan struct{}
+	unix    atomic.Int64 // 0: no limit
+	granted atomic.Int64 // the same, as last read while the job ran; afterwards Slurm gives the time at which it was ended
+	stale   chan struct{}
 }
 
 var errUnlisted = errors.New("squeue does not list this job, so its time limit is not known yet; --deadline can give one")
@@ -42,7 +43,7 @@ func followTimeLimit(ctx context.Context, emit func(Event)) (*timeLimit, error) 
 }
 
 func (l *timeLimit) read(ctx context.Context) error {
-	out, err := slurmCommand(ctx, "squeue", "--noheader", "--format=%e", "--jobs="+slurmJob())
+	out, err := slurmCommand(ctx, "squeue", "--noheader", "--format=%e %T", "--jobs="+slurmJob())
 	if err != nil {
 		return err
 	}
@@ -51,11 +52,13 @@ func (l *timeLimit) read(ctx context.Context) error {
 	}
 	var first int64
 	for field := range strings.FieldsSeq(out) { // one for each component
-		if unix, _ := strconv.ParseInt(field, 10, 64); first == 0 || 0 < unix && unix < first { // or "NONE"
+		if unix, _ := strconv.ParseInt(field, 10, 64); first == 0 || 0 < unix && unix < first { // or "NONE", or a state
 			first = unix
 		}
 	}
-	l.unix.Store(first)
+	if l.unix.Store(first); strings.Contains(out, "RUNNING") {
+		l.granted.Store(first)
+	}
 	return nil
 }
 
@@ -64,6 +67,13 @@ func (l *timeLimit) end() time.Time {
 		return time.Time{}
 	}
 	return time.Unix(l.unix.Load(), 0)
+}
+
+func (l *timeLimit) grantedUnix() int64 {
+	if l == nil {
+		return 0
+	}
+	return l.granted.Load()
 }
 
 // reread waits a little for the end to be read again. The last answer stands if none comes.

@@ -10,4 +10,4 @@ Script: `test/bugs/review/preempted-cancelled-requeued.sh`. A model that tested 
 
 **Test.** The script.
 
-**Cost.** Under `PreemptMode=CANCEL`, a job that has not drained by the end of its grace time stays cancelled.
+**Cost.** Under `PreemptMode=CANCEL`, a job that had not drained by the end of its grace time [stayed cancelled](preempted-slow-drain-not-requeued.md).

@@ -19,5 +19,5 @@ within() { local end=$((SECONDS + $1)); shift; until "$@"; do [ $SECONDS -lt $en
 said() { grep -qsE "$1" job.out; }
 submit() { J=$(sbatch --parsable -o job.out --open-mode=append --ntasks-per-node=1 --time=12:00:00 --no-kill --requeue "$@") || exit 2; }
 state() { squeue -h -t all -j "$J" -o %T; }
-ended() { case $(state) in RUNNING | COMPLETING | CONFIGURING | "") return 1 ;; esac; }
+ended() { case $(state) in RUNNING | SIGNALING | COMPLETING | CONFIGURING | "") return 1 ;; esac; }
 show() { grep -v 'cpu binding' job.out | cut -c1-300; }

@@ -1,0 +1,22 @@
+#!/bin/bash
+# The site cancels preempted jobs (PreemptMode=CANCEL), with a grace time. A job with `--requeue` is preempted, stops and saves, but its drain takes longer than the grace time.
+# Nobody has cancelled it.
+# Wrong: Kedge takes the end of the grace time for the user's scancel, and does not requeue, so the campaign leaves the queue.
+# Right (R6, R7; run.md: `--requeue` requeues "unless the allocation saved nothing and was not preempted, or you have cancelled the job"): the job is requeued.
+# CONTROL=1 has a store that is fast enough.
+# Needs: slurm-wlm munge iproute2 util-linux procps gcc.
+# shellcheck source=/dev/null
+. "$(dirname "$0")/slurm-job.sh.inc"
+sed -e 's|^int main.*|#include <signal.h>\nstatic volatile sig_atomic_t term;\nstatic void on(int s) { term = s; }\n& signal(SIGTERM, on);|' \
+  -e 's|step == hold &&|& !term \&\&|' -e 's/if (advice & KEDGE_STOP_NOW)/if (term || advice \& KEDGE_STOP_NOW)/' "$HERE/slurm-stepper.c" >polite.c
+cc -o polite polite.c -I"$PREFIX/include" -L"$PREFIX/lib" -lkedge -Wl,-rpath,"$PREFIX/lib" || exit 2
+eval "$(declare -f start_slurm | sed 's/PreemptMode=REQUEUE/PreemptMode=CANCEL\nKillWait=120/')"
+start_slurm "$D" 4 10 || { echo "Slurm did not start"; exit 2; }
+[ -n "$CONTROL" ] || export KEDGE_AGENT_DRAIN_RATE=${RATE:-100KB/s}
+submit --nodes=4 --wrap "exec kedge run --spares 1 --requeue $FLAGS -- srun ./polite 3 9"
+within 60 said 'saved step 3' || { show; exit 2; }
+sbatch -Q --partition=urgent -o /dev/null --nodes=4 --exclusive --wrap 'sleep 200' || exit 2
+within 180 ended || { show; exit 2; }
+show
+[ "$(squeue -h -t all -j "$J" -O RestartCnt | xargs)" = 1 ] || { echo "WRONG: the job is $(state), and was not requeued"; exit 1; }
+echo "right: the job was requeued"
