@@ -7,7 +7,7 @@ Such files in the middle of a run were passed over.
 
 **Cause.** GROMACS leaves its running sums of energies out at a step where it has just written them. By its size, that file is a stump.
 
-**Fix.** A file that has its format's trailer is whole, whatever its size. GROMACS writes `CPT_MAGIC2` last of all, and stops at a write error.
+**Fix.** A file that has its format's trailer may be [a little](gromacs-stump-has-trailer.md) shorter than the others. GROMACS writes `CPT_MAGIC2` last of all.
 
 The first version trusted the closing text of LAMMPS too. A model that tested it showed with `review/lammps-stump-has-trailer` that LAMMPS looks for errors only after it has written that text,
 so a file that lacked its atoms was saved. That part was undone. A LAMMPS job that loses atoms just before its last set still needs one `kedge unpin`.

@@ -125,6 +125,8 @@ func (s *sets) rowBefore(end int) row {
 func (s *sets) unfit(c *set, finished bool, now time.Time) objection {
 	if why := s.missing(c); why != "" {
 		return objection{why: why}
+	} else if c.step == 0 && len(s.output) > 0 && !c.last {
+		return objection{why: "a script takes step 0 for the start, and would append that step's output again"}
 	} else if f := s.shape(c); s.passesOver(c, f) {
 		return objection{why: f.why, routine: c.between && s.model.Gap > 0 || s.isUnsealed(c) || s.isPremature(c)}
 	}

@@ -77,6 +77,19 @@ func TestAPointerGoesWithTheSetThatItNames(t *testing.T) {
 	}
 }
 
+func TestAPointerThatNamesTheNextSetTooGoesWithTheLast(t *testing.T) {
+	s := setsOf(t, "r.{step}", "p")
+	text := func(step int64) string { return fmt.Sprintf("last=%d next=%d", step, step+1) }
+	for step := range int64(4) {
+		s.tell(write{Path: fmt.Sprint("r.", step+1), Listing: int(step)})
+		s.tell(write{Path: "p", Pointer: &slice{Text: text(step + 1)}})
+	}
+	require.Len(t, s.ready(true), 4)
+	for _, c := range s.open {
+		require.Equal(t, text(c.step), s.versionFor(s.pointers[place{0, "p"}], c).Text)
+	}
+}
+
 func TestRenamedFilesArePairedOnlyIfThePausesAgree(t *testing.T) {
 	for name, c := range map[string]struct {
 		extra bool

@@ -83,7 +83,7 @@ func (h history) shortfall(c *set, sizes map[place]int64, recent bool) (worst sh
 		bytes, ok := sizes[at]
 		if !ok {
 			worst = worst.worse(shortfall{why: "it has no " + at.part, passes: 2, grave: len(old) == depth && depth > 1, firm: true, final: true})
-		} else if f := shorter(old, bytes, moved, varies); f.passes > 0 && !c.ended[at] {
+		} else if f := shorter(old, bytes, moved, varies); f.passes > 0 && (!c.ended[at] || slices.Max(old)-bytes >= leastLost) {
 			f.why = fmt.Sprintf("%s has %d bytes, and usually %d", c.files[at].path, bytes, old[len(old)-1])
 			worst = worst.worse(f)
 		}
@@ -171,6 +171,7 @@ func (m *model) required() []string {
 // judge says what speaks against saving a set, and what the model is once it has been saved all the same.
 // With hold, the checkpoint before it must then be pinned.
 func (m model) judge(c *set, sizes map[place]int64, known shortfall) (f shortfall, next model, hold bool) {
+	m.usual, m.trusted = m.usual.namedAs(c), m.trusted.namedAs(c)
 	if required := len(m.required()); required > m.Known && known.why == "" {
 		// The sets so far lacked what the program needs to start.
 		m.Known, m.usual = required, nil

@@ -74,6 +74,20 @@ type version struct {
 	during *set // the newest then
 }
 
+func (v version) precedes(c *set) bool { return v.during == nil || v.during.key < c.key }
+
+// leadOf returns what stands before a mention, less the numbers.
+func leadOf(text string, m mention) string { return digits.ReplaceAllString(text[:m.from], "") }
+
+func (s *sets) earlyLeads(v version, c *set, at []mention) (leads []string) {
+	for _, m := range at {
+		if !s.naming.reused() && v.precedes(c) {
+			leads = append(leads, leadOf(v.Text, m))
+		}
+	}
+	return leads
+}
+
 // keptVersions bounds how many sets may pass before one of them is saved.
 const keptVersions = 64
 
@@ -81,14 +95,17 @@ const keptVersions = 64
 // version, so what counts is a mention that is new. Of several, it takes the one that is most like a file's name.
 func (s *sets) versionFor(versions []version, c *set) *slice {
 	var chosen *version
+	var early []string // what led up to the best mentions, if they came before the set
 	before, best, most := 0, 0, 0
 	for i, v := range versions {
 		at := s.mentions(v.Text, c.label)
+		// A version from before the set may name it only as the next, as "last=20 next=30" does.
+		promoted := early != nil && !v.precedes(c) && len(at) > 0 && !slices.Contains(early, leadOf(v.Text, at[0]))
 		switch like := c.likeness(v.Text, at); {
 		case i == 0 && v.during != nil && v.during.label != c.label && len(s.mentions(v.Text, v.during.label)) > 0:
-			best = like
-		case len(at) > before && like >= best && (len(at) > most || s.naming.reused()), len(at) > 0 && like > best:
-			chosen, best, most = &versions[i], like, len(at)
+			best, early = like, s.earlyLeads(v, c, at)
+		case len(at) > before && like >= best && (len(at) > most || s.naming.reused()), len(at) > 0 && like > best, promoted && like == best:
+			chosen, best, most, early = &versions[i], like, len(at), s.earlyLeads(v, c, at)
 		case chosen != nil && chosen.during == v.during && strings.HasPrefix(v.Text, chosen.Text) && len(at) >= before:
 			chosen = &versions[i] // it was written in two goes
 		}

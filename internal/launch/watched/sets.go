@@ -40,8 +40,10 @@ type set struct {
 	seen       time.Time
 	beganNs    int64 // by its first file's clock
 	files      map[place]written
-	ended      map[place]bool // those that had their format's trailer when it was last inspected
-	version    int            // rises with every write
+	stems      map[place]place // see heirOf
+	naming     naming          // of those
+	ended      map[place]bool  // those that had their format's trailer when it was last inspected
+	version    int             // rises with every write
 	proven     bool
 	between    bool        // it lacks a required part
 	doubted    bool        // it was passed over, since it looks unfinished
@@ -113,7 +115,7 @@ func (s *sets) note(node int, n name, w write) {
 			return
 		}
 		c.files[at], c.version = (written{n, w.Path}), c.version+1
-		if w.Gone {
+		if c.index(s.naming, at); w.Gone {
 			delete(c.files, at)
 			break
 		} else if w.Renamed {
@@ -213,7 +215,7 @@ func (s *sets) ready(finished bool) (ready []*set) {
 		leftBehind := true
 		c.last = finished && c == s.newest()
 		for at, f := range c.files {
-			if by := f.writer(at.node); later[by] == 0 || later[by] == 1 && !next[by].has(at) {
+			if by := f.writer(at.node); later[by] == 0 || later[by] == 1 && !next[by].follows(c, at) {
 				leftBehind = false
 			}
 		}
@@ -239,7 +241,7 @@ func (c *set) has(at place) bool {
 // lacks returns a part of c that other does not have.
 func (c *set) lacks(other *set) string {
 	for at := range c.files {
-		if !other.has(at) {
+		if !other.follows(c, at) {
 			return at.part
 		}
 	}

@@ -42,6 +42,9 @@ func TestWhichSetsAreSaved(t *testing.T) {
 		"a stump that is looked at twice":   `r.{step}.* | 0:r.1.a=1 0:r.1.b=1 0:r.1.c=1 0:r.2.a=1 0:r.3.a=1 0:r.4.a=1 ?1 0:r.2.b=1 ?1 0:r.4.b=1 0:r.5.a=1 ?1`,
 		"a stump that comes with the first": `r.{step} | 0:r.1=9000 0:r.2=9 0:r.3=9000 ?1`,
 		"a label that goes down":            `r.{step} | 0:r.9=1 0:r.8=1 ? 0:r.7=1 ?`,
+		"files that have the step too":      `d{step} | 0:d1/a01.1=9 0:d1/a01.2=9 0:d2/a02.1=9 ? 0:d2/a02.2=9 ?1 0:d3/a03.1=9 0:d3/a03.2=9 ?2 exit ?3`,
+		"a stump of such a file":            `d{step} | 0:d1/a1=9 0:d2/a2=9 ?1 0:d3/a3=4 ?2 0:d4/a4=9 ?2 0:d5/a5=9 ?4`,
+		"a rank's number is no step":        `d{step} | 0:d1/r2=9 0:d1/r3=9 0:d2/r2=9 0:d2/r3=9 ?1 0:d3/r3=9 ?1 0:d4/r2=9 0:d4/r3=9 ?2`,
 		"a pointer that falls behind":       `r.{step} p | 0:r.4=1 0:p@mom5.4 0:r.5=1 ?4 0:r.6=1 0:p@mom5.6 ?4 0:r.7=1 ?6`,
 	} {
 		t.Run(name, func(t *testing.T) {

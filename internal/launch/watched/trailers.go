@@ -2,13 +2,16 @@ package watched
 
 import "io"
 
-// Sizes only suggest that a file was given up. A checkpoint of GROMACS settles it, since its writer stops at the first error, and puts
-// a trailer last of all. LAMMPS writes its trailer after an error too. Nothing is learnt from a job's own files, whose sections may end alike.
+// Sizes only suggest that a file was given up. A checkpoint of GROMACS ends in a trailer, and is at times a little shorter than the others.
+// Nothing is learnt from a job's own files, whose sections may end alike.
+
+// leastLost is what a failed write costs a file: one buffer of the C library. GROMACS may miss the error, and write its trailer all the same.
+const leastLost = 4096
 
 // These are CPT_MAGIC1 and CPT_MAGIC2.
 const gromacsHeader, gromacsTrailer = "\x00\x02\x9f\x29", "\x00\x02\x9f\x2b"
 
-// hasTrailer reports whether a file is known to have been written whole.
+// hasTrailer reports whether a file is known to have been written to its end.
 func hasTrailer(file io.ReaderAt, bytes int64) bool {
 	holds := func(text string, at int64) bool {
 		found := make([]byte, len(text))

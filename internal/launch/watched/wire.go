@@ -117,7 +117,7 @@ type slice struct {
 	Mode       fs.FileMode `json:"mode"`
 	ModifiedNs int64       `json:"modified_ns"`
 	Text       string      `json:"-"` // all that a pointer or a link holds
-	Ended      bool        `json:"-"` // its format's trailer shows that it is whole
+	Ended      bool        `json:"-"` // its format's trailer shows that it was written to its end
 }
 
 // Orders and reports travel on the watchers' standard input and output, which
