@@ -17,6 +17,7 @@ const maxListed = 256 << 10
 
 var (
 	nodeOptions         = []string{"-N", "--nodes"}
+	perNodeOptions      = []string{"--ntasks-per-node", "--tasks-per-node"}
 	distributionOptions = []string{"-m", "--distribution", "--dist"}
 	groupOptions        = []string{"--het-group", "--pack-group"}
 )
@@ -123,7 +124,7 @@ func (c component) divide(parts []*part) error {
 	var open []*part
 	free, unplaced := working, 0
 	for _, p := range parts {
-		perNode := cmp.Or(p.number("--ntasks-per-node"), c.perNode)
+		perNode := cmp.Or(p.number(perNodeOptions...), c.perNode)
 		if p.ranks == 0 && p.nodes == 0 && len(parts) > 1 {
 			return errcode.New(errcode.Invalid, "give each program its number of ranks, as in: srun -n 3 ./ocean : -n 1 ./ice")
 		} else if p.ranks == 0 {

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+
+	"halyard.example/kedge/internal/base/errcode"
 )
 
 // Step becomes the srun of a job's script, on the nodes of the launch that has its files in scratch.
@@ -57,7 +59,11 @@ func placeStep(args []string, job []component, launched []string, scratch string
 	all := srun.programs(args)
 	if _, own := srun.placesItself(args); own {
 		return args, nil, nil
-	} else if len(all) == 1 && len(job) == 1 && all[0].number(nodeOptions...) == 0 && len(launched) <= maxListed && all[0].withinNode() == "" {
+	}
+	plain := len(all) == 1 && len(job) == 1 && all[0].number(nodeOptions...) == 0
+	// The list would crowd fewer ranks on its first nodes, where srun spreads them over all.
+	reshaped := plain && hasOurList(scratch) && (!slices.Contains([]int{0, 1, len(launched)}, srun.rankOption(args)) || all[0].number(perNodeOptions...) > 0)
+	if plain && !reshaped && len(launched) <= maxListed && all[0].withinNode() == "" {
 		// srun follows the list whatever the distribution, but takes the number of tasks from it only for "arbitrary".
 		how, _ := all[0].cut(distributionOptions...)
 		if cmp.Or(how, os.Getenv("SLURM_DISTRIBUTION")) != "arbitrary" && hasOurList(scratch) {
@@ -65,7 +71,12 @@ func placeStep(args []string, job []component, launched []string, scratch string
 		}
 		return args, launched[:min(len(launched), cmp.Or(srun.rankOption(args), len(launched)))], nil
 	}
-	job = slices.Clone(job)
+	if n := srun.rankOption(args); reshaped && n > len(launched) && n == job[0].tasks && len(slices.Compact(slices.Clone(launched))) < len(job[0].hosts) {
+		return nil, nil, errcode.New(errcode.Invalid, "srun is told to start %d ranks, which counts the spares' as SLURM_NTASKS does; leave out -n to start the other nodes' %d", n, len(launched))
+	}
+	if job = slices.Clone(job); reshaped {
+		job[0].perNode = 0
+	}
 	nodes, in, order := slices.Compact(slices.Clone(launched)), componentOf(job), positions(shapeOf(job, nil).names)
 	for i := range job {
 		c := &job[i]
