@@ -83,12 +83,9 @@ func (c Catalog) Retained(limits Limits, whole Whole) Retention {
 	limits.Saved, limits.Durable.Last = max(1, limits.Saved), max(1, limits.Durable.Last)
 	r := Retention{Local: map[uint64]bool{}, limits: limits, reasons: make([]reasons, 0, len(c.Checkpoints))}
 	counts := func(k *pb.Checkpoint) bool { return alive(k) && whole(k) }
-	abandoned := c.Abandoned()
-	for _, term := range limits.Durable.Terms {
-		r.firsts = append(r.firsts, c.firsts(term, (*pb.Checkpoint).GetManifest, func(k *pb.Checkpoint) bool { return Secure(k) && !abandoned(k) && whole(k) }, abandoned))
-	}
+	r.firsts = c.namedBy(limits.Durable, whole)
 	owed, saved, durable := c.owedBy(limits.Durable, whole), 0, 0
-	calm, roundEnds := c.calm(), c.roundEnds(whole)
+	calm, roundEnds := c.calm(), c.roundEnds(limits.Durable, whole)
 	var carried []uint64
 	if limits.Tight {
 		carried = c.Carried(whole)
@@ -134,67 +131,6 @@ func (c Catalog) InStore() Retention {
 
 // alive reports whether the job may go on from k.
 func alive(k *pb.Checkpoint) bool { return k.Saved && !k.Lost && !k.PassedOver }
-
-// firsts returns, among some checkpoints, the first of each of a term's last periods, newest first. One that
-// does not count stays beside the one that replaces it, so a rollback deletes nothing until the job has gone on.
-func (c Catalog) firsts(term retention.Term, among, counts, abandoned func(*pb.Checkpoint) bool) (ids []uint64) {
-	var all []*pb.Checkpoint
-	var counted, passed *pb.Checkpoint // the last of each so far
-	samePeriod := func(a, b *pb.Checkpoint) bool {
-		return a != nil && term.Period(a.Record.ClockMs, a.Record.Step) == term.Period(b.Record.ClockMs, b.Record.Step)
-	}
-	for _, k := range c.Checkpoints {
-		if !among(k) {
-			continue
-		}
-		// Nothing says which period an unread one is of.
-		if Unread(k) || !samePeriod(counted, k) && (!abandoned(k) || !samePeriod(passed, k)) {
-			all = append(all, k)
-		}
-		if counts(k) {
-			counted = k
-		} else if abandoned(k) {
-			passed = k
-		}
-	}
-	periods, left := 0, 0
-	for _, k := range slices.Backward(all) {
-		// The oldest period may have an earlier one that does not count yet, as between its manifest and its log entry.
-		if periods == term.Count && (abandoned(k) || !samePeriod(counted, k)) {
-			continue
-		}
-		if abandoned(k) {
-			if left++; left > term.Count {
-				continue
-			}
-		}
-		if ids = append(ids, k.Record.Id); counts(k) {
-			periods, counted = periods+1, k
-		}
-	}
-	return ids
-}
-
-// Owed returns the checkpoints that the store lacks, of those that end a round or that the rule names by their steps.
-// A spacing in time is owed nothing, since the drain always brings the newest.
-func (c Catalog) Owed(whole Whole) []uint64 {
-	ends := slices.DeleteFunc(c.roundEnds(whole), func(id uint64) bool { return c.Find(id).Manifest })
-	return append(ends, c.owedBy(c.Rule(), whole)...)
-}
-
-func (c Catalog) owedBy(rule retention.Rule, whole Whole) (ids []uint64) {
-	for _, term := range rule.Terms {
-		if term.Steps == 0 {
-			continue
-		}
-		for _, id := range c.firsts(term, alive, whole, (*pb.Checkpoint).GetPassedOver) {
-			if !c.Find(id).Manifest {
-				ids = append(ids, id)
-			}
-		}
-	}
-	return ids
-}
 
 // replaceRule is the only way in which the store's rule gets shorter.
 func (c Catalog) replaceRule(command *pb.Command, reach Reach) (*Change, error) {

@@ -168,6 +168,9 @@ func TestRetentionAgreesWithANaiveModel(t *testing.T) {
 				j.reallocate()
 			case action == 28 && some != nil && !some.Lost:
 				j.rollback(t, some.Record.Id)
+				for _, id := range j.Retained(j.limits, notLost).Collect {
+					require.False(t, Secure(j.Find(id)), "a rollback deletes %d", id)
+				}
 				clear(known)
 			case action == 27 && some != nil:
 				j.log(Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Lose_{Lose: &pb.Upkeep_Lose{Id: some.Record.Id}}}))

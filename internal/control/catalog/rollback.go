@@ -24,6 +24,16 @@ func (c Catalog) RollingBack() bool { return slices.ContainsFunc(c.Checkpoints, 
 
 func unsavedRollback(k *pb.Checkpoint) bool { return IsRollback(k) && !k.Saved }
 
+// justRolledBack reports whether the job has saved nothing since a rollback.
+func (c Catalog) justRolledBack() bool {
+	for _, k := range slices.Backward(c.Checkpoints) {
+		if k.Saved && !k.PassedOver {
+			return IsRollback(k)
+		}
+	}
+	return false
+}
+
 // RollbackOf returns the ID of the rollback that an earlier try of a command has made or begun, or 0.
 func (c Catalog) RollbackOf(command *pb.Command) uint64 {
 	gaps := c.Next.Gaps

@@ -1,19 +1,23 @@
 package catalog
 
 import (
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
 
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/retention"
 )
 
 // A VeloC program may write each version under several names, one call for each, and restart from a version that all
 // of them have. A checkpoint from the middle of such a round is of no use to it without the end of the round before.
 
+const carrying = " (with "
+
 // versionsIn reads a label such as "ice (with ocean 50, air 40)". It returns the checkpoint's own name, and every name's version.
 func versionsIn(r *pb.Record) (own string, versions map[string]int64) {
-	own, others, carries := strings.Cut(strings.TrimSuffix(r.Label, ")"), " (with ")
+	own, others, carries := strings.Cut(strings.TrimSuffix(r.Label, ")"), carrying)
 	if !carries {
 		return own, nil
 	}
@@ -27,22 +31,63 @@ func versionsIn(r *pb.Record) (own string, versions map[string]int64) {
 	return own, versions
 }
 
+// linesOf returns the checkpoints by their steps. With byName, each of several names whose version
+// changes has a line of its own, by the version of it that they carry.
+func linesOf(checkpoints []*pb.Checkpoint, byName bool) []line {
+	lines, seen := map[string]line{}, map[string]int64{}
+	owners, carried := make([]string, len(checkpoints)), make([]map[string]int64, len(checkpoints))
+	for i, k := range checkpoints {
+		if byName {
+			owners[i], carried[i] = versionsIn(k.Record)
+		}
+		for name, version := range carried[i] {
+			if before, known := seen[name]; known && before != version {
+				lines[name] = nil
+			}
+			seen[name] = version
+		}
+	}
+	var rest line
+	for i, k := range checkpoints {
+		if l, has := lines[owners[i]]; has {
+			lines[owners[i]] = append(l, point{k, k.Record.Step})
+		} else {
+			rest = append(rest, point{k, k.Record.Step})
+		}
+		for name, version := range carried[i] {
+			if l, has := lines[name]; has && name != owners[i] {
+				lines[name] = append(l, point{k, version})
+			}
+		}
+	}
+	return append(slices.Collect(maps.Values(lines)), rest)
+}
+
+// goesOnWithRound reports whether later is another name's call of the same version, and so has all that earlier has.
+func goesOnWithRound(later, earlier *pb.Record) bool {
+	if later.Step != earlier.Step {
+		return false
+	}
+	first, _ := versionsIn(earlier)
+	own, versions := versionsIn(later)
+	return own != first && hasVersion(versions, first, later.Step)
+}
+
 // roundsBefore returns, for each name that lags in k, the newest checkpoint in which k's own name had that version too.
 // The newest comes first.
 func (c Catalog) roundsBefore(k *pb.Checkpoint) (ends []*pb.Checkpoint) {
 	own, versions := versionsIn(k.Record)
-	if versions == nil {
-		return nil
-	}
-	lagging := map[int64]bool{}
-	for _, version := range versions {
-		lagging[version] = version < k.Record.Step
-	}
-	for _, earlier := range slices.Backward(c.Checkpoints) {
-		if step := earlier.Record.Step; lagging[step] && alive(earlier) && earlier.Record.Id < k.Record.Id {
-			if _, then := versionsIn(earlier.Record); hasVersion(then, own, step) {
-				ends, lagging[step] = append(ends, earlier), false
-			}
+	lagging := slices.DeleteFunc(slices.Collect(maps.Values(versions)), func(version int64) bool { return version >= k.Record.Step })
+	i, _ := c.position(k.Record.Id)
+	for i--; i >= 0 && len(lagging) > 0; i-- {
+		earlier := c.Checkpoints[i]
+		step := earlier.Record.Step
+		// A rollback may yet go to what the job has left, or may have done so.
+		if !slices.Contains(lagging, step) || !alive(earlier) && (!Secure(earlier) || !k.PassedOver && c.Abandoned()(earlier)) {
+			continue
+		}
+		if _, then := versionsIn(earlier.Record); hasVersion(then, own, step) {
+			ends, lagging = append(ends, earlier), slices.DeleteFunc(lagging, func(version int64) bool { return version == step })
 		}
 	}
 	return ends
@@ -53,9 +98,19 @@ func hasVersion(versions map[string]int64, name string, version int64) bool {
 	return listed && has == version
 }
 
-// roundEnds returns what the newest checkpoint needs beside it, and so do the one being drained and the
-// newest durable ones, back to the first whose ends are durable too.
-func (c Catalog) roundEnds(whole Whole) (ids []uint64) {
+// roundEnds returns what the pins, the rule's checkpoints and the newest one need beside them, and so do
+// the one being drained and the newest durable ones, back to the first whose ends are durable too.
+func (c Catalog) roundEnds(rule retention.Rule, whole Whole) (ids []uint64) {
+	if !slices.ContainsFunc(c.Checkpoints, func(k *pb.Checkpoint) bool { return strings.Contains(k.Record.Label, carrying) }) {
+		return nil
+	}
+	for _, id := range slices.Concat(append(c.namedBy(rule, whole), c.owedBy(rule, whole), c.Next.Pins)...) {
+		if k := c.Find(id); k != nil {
+			for _, end := range c.roundsBefore(k) {
+				ids = append(ids, end.Record.Id)
+			}
+		}
+	}
 	newest := true
 	for _, k := range slices.Backward(c.Checkpoints) {
 		if !alive(k) || !newest && !k.Manifest && k.Record.Id != c.Drain.Id {

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -82,4 +83,63 @@ func TestNamesThatCountApartKeepNothingMore(t *testing.T) {
 	}
 	j.collect()
 	require.Equal(t, []int64{500}, j.steps(alive))
+}
+
+// However slow the store is, each checkpoint that the rule or a pin keeps has a version that all names have, in it or beside it.
+func TestWhatTheRuleOrAPinKeepsHasAWholeRound(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		j, versions := newJob(retention.Stored("1,"+rapid.SampledFrom([]string{"6steps:3", "1h:3"}).Draw(t, "term"))), map[string]int64{}
+		periods := rapid.SliceOfN(rapid.SampledFrom([]int64{1, 1, 4}), 2, 4).Draw(t, "periods")
+		for version := range int64(30) {
+			for i, period := range periods {
+				if version%period != 0 {
+					continue
+				}
+				j.head.ClockMs += rapid.Int64Range(0, 600_000).Draw(t, "ms")
+				if j.saveName(versions, fmt.Sprint("name", i), version); rapid.IntRange(0, 20).Draw(t, "pin") == 20 {
+					j.do(t, &pb.Command{Verb: pb.Command_PIN, Id: j.head.Id})
+				}
+				for range rapid.SampledFrom([]int{0, 1, 1, 2}).Draw(t, "drains") {
+					j.drain()
+				}
+				j.collect()
+			}
+		}
+		for j.drain(); j.Drain.Id != 0; j.drain() {
+			j.collect()
+		}
+		for _, id := range slices.Concat(append(j.namedBy(j.Rule(), notLost), j.Next.Pins)...) {
+			if _, has := versionsIn(j.Find(id).Record); len(has) == len(periods) {
+				lowest := slices.Min(slices.Collect(maps.Values(has)))
+				require.True(t, lowest%slices.Max(periods) != 0 || slices.ContainsFunc(j.Checkpoints, func(k *pb.Checkpoint) bool {
+					_, then := versionsIn(k.Record)
+					return Secure(k) && len(then) == len(periods) && slices.Min(slices.Collect(maps.Values(then))) == lowest && k.Record.Step == lowest
+				}), "%d has no round", id)
+			}
+		}
+	})
+}
+
+func TestARuleInStepsGoesByEachNamesVersions(t *testing.T) {
+	for name, c := range map[string]struct {
+		second func(step int64) (name string, version int64)
+		kept   []int64
+	}{
+		"shared":      {func(step int64) (string, int64) { return "ice", step }, []int64{300, 400, 480}},
+		"own counter": {func(step int64) (string, int64) { return "ice", step/20 + 5000 }, []int64{5001, 300, 400, 5024}},
+		"new names":   {func(step int64) (string, int64) { return fmt.Sprint("ice", step), step }, []int64{300, 400, 480}},
+	} {
+		j, versions := newJob(retention.Stored("1,100steps:2")), map[string]int64{}
+		save := func(name string, version int64) {
+			j.saveName(versions, name, version)
+			j.drain()
+			j.drain()
+			j.collect()
+		}
+		for step := int64(20); step < 500; step += 20 {
+			save("ocean", step)
+			save(c.second(step))
+		}
+		require.Equal(t, c.kept, j.steps(Secure), name)
+	}
 }

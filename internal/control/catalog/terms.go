@@ -1,0 +1,102 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+
+	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/retention"
+)
+
+// namedBy returns, for each term of a rule, the checkpoints in the store that it keeps.
+func (c Catalog) namedBy(rule retention.Rule, whole Whole) (ids [][]uint64) {
+	abandoned := c.Abandoned()
+	for _, term := range rule.Terms {
+		ids = append(ids, c.firsts(term, (*pb.Checkpoint).GetManifest, func(k *pb.Checkpoint) bool { return Secure(k) && !abandoned(k) && whole(k) }, abandoned))
+	}
+	return ids
+}
+
+// firsts returns, among some checkpoints, the first of each of a term's last periods, newest first.
+// The names of a VeloC program may count apart, so steps are cut into periods for each name.
+func (c Catalog) firsts(term retention.Term, among, counts, abandoned func(*pb.Checkpoint) bool) (ids []uint64) {
+	candidates := slices.DeleteFunc(slices.Clone(c.Checkpoints), func(k *pb.Checkpoint) bool { return !among(k) })
+	mostAbandoned := term.Count
+	if c.justRolledBack() {
+		mostAbandoned = len(candidates)
+	}
+	for _, line := range linesOf(candidates, term.Steps != 0) {
+		ids = append(ids, line.firsts(term, mostAbandoned, counts, abandoned)...)
+	}
+	slices.SortFunc(ids, func(a, b uint64) int { return cmp.Compare(b, a) })
+	return slices.Compact(ids)
+}
+
+// line is checkpoints by rising ID, with their steps by one way of counting.
+type line []point
+
+type point struct {
+	*pb.Checkpoint
+	step int64
+}
+
+// firsts is Catalog.firsts for one line. One that does not count stays beside the one that
+// replaces it, so a rollback deletes nothing until the job has gone on.
+func (l line) firsts(term retention.Term, mostAbandoned int, counts, abandoned func(*pb.Checkpoint) bool) (ids []uint64) {
+	var all line
+	var counted, passed point // the last of each so far
+	samePeriod := func(a, b point) bool {
+		return a.Checkpoint != nil && term.Period(a.Record.ClockMs, a.step) == term.Period(b.Record.ClockMs, b.step)
+	}
+	for _, k := range l {
+		switch {
+		// Nothing says which period an unread one is of.
+		case Unread(k.Checkpoint) || !samePeriod(counted, k) && (!abandoned(k.Checkpoint) || !samePeriod(passed, k)):
+			all = append(all, k)
+		case all[len(all)-1] == counted && goesOnWithRound(k.Record, counted.Record) && counts(k.Checkpoint):
+			all[len(all)-1] = k
+		}
+		if counts(k.Checkpoint) {
+			counted = k
+		} else if abandoned(k.Checkpoint) {
+			passed = k
+		}
+	}
+	periods, left := 0, 0
+	for _, k := range slices.Backward(all) {
+		// The oldest period may have an earlier one that does not count yet, as between its manifest and its log entry.
+		if periods == term.Count && (abandoned(k.Checkpoint) || !samePeriod(counted, k)) {
+			continue
+		}
+		if abandoned(k.Checkpoint) {
+			if left++; left > mostAbandoned {
+				continue
+			}
+		}
+		if ids = append(ids, k.Record.Id); counts(k.Checkpoint) {
+			periods, counted = periods+1, k
+		}
+	}
+	return ids
+}
+
+// Owed returns the checkpoints that the store lacks, of those that end a round or that the rule names by their steps.
+// A spacing in time is owed nothing, since the drain always brings the newest.
+func (c Catalog) Owed(whole Whole) []uint64 {
+	ends := slices.DeleteFunc(c.roundEnds(c.Rule(), whole), func(id uint64) bool { return c.Find(id).Manifest })
+	return append(ends, c.owedBy(c.Rule(), whole)...)
+}
+
+func (c Catalog) owedBy(rule retention.Rule, whole Whole) (ids []uint64) {
+	for _, term := range rule.Terms {
+		if term.Steps == 0 {
+			continue
+		}
+		for _, id := range c.firsts(term, alive, whole, (*pb.Checkpoint).GetPassedOver) {
+			if !c.Find(id).Manifest {
+				ids = append(ids, id)
+			}
+		}
+	}
+	return ids
+}
