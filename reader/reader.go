@@ -88,9 +88,17 @@ func OpenStep(ctx context.Context, location string, step int64) (*Checkpoint, er
 				own = append(own, d)
 			}
 		}
-		for _, d := range append(own, passed...) {
+		var lost uint64
+		for i, d := range append(own, passed...) {
+			if i == len(own) && lost != 0 {
+				return nil, errcode.New(errcode.Lost, "a whole copy of the job's own checkpoint of step %d, %d, is %w in the store; "+
+					"put its files back and run `kedge verify`, or name another by its ID", step, lost, ErrNotFound)
+			}
 			record, err := ledger.ReadManifest(ctx, st, d)
-			if d.Lost && (err != nil || record.Step != step || !ledger.Usable(ctx, st, d)) {
+			if d.Lost && (err != nil || record.Step != step) {
+				continue
+			} else if d.Lost && !ledger.Usable(ctx, st, d) {
+				lost = d.Id
 				continue
 			} else if err != nil {
 				return nil, err

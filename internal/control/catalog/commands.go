@@ -95,7 +95,7 @@ func (ch *Change) pin(k *pb.Checkpoint, note *pb.PinNote, event *pb.Event) {
 }
 
 // Named returns the checkpoint that a command names by its ID or its step. Of
-// several with that step it takes the newest, but one that the job went on from first.
+// several with that step it takes the newest, but one that the job went on from first, even if that is lost.
 func (c Catalog) Named(command *pb.Command, reach Reach) (*pb.Checkpoint, error) {
 	if command.Step == nil {
 		if k := c.Find(command.Id); k != nil && reach.Visible(k) {
@@ -110,7 +110,7 @@ func (c Catalog) Named(command *pb.Command, reach Reach) (*pb.Checkpoint, error)
 		case Unread(k) || !reach.Visible(k) || k.Record.Step != *command.Step:
 		case !abandoned(k) && !k.Lost:
 			return k, nil
-		case other == nil || other.Lost && !k.Lost:
+		case other == nil || abandoned(other) && (!abandoned(k) || other.Lost && !k.Lost):
 			other = k
 		}
 	}
