@@ -234,6 +234,7 @@ func (c *Coordinator) tryCommit(run *pb.Run, a *attempt) bool {
 		committed := c.commit(run, a, t, c.safe)
 		if committed {
 			c.noteLate(t)
+			c.trying = false
 		}
 		return committed
 	case c.needsStore(a) && c.held(a) && !c.storeBusy():

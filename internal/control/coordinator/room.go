@@ -25,6 +25,7 @@ type roomState struct {
 	owedLess     int              // by how many fewer than usual may wait for the store
 	tight        bool             // see catalog.Limits
 	cramped      bool             // checkpoints are saved through the store
+	trying       bool             // they would be if it worked, and none has been committed in two domains since
 	crampedBy    []*pb.Checkpoint // whose copies the nodes had to keep at that time
 }
 
@@ -143,7 +144,11 @@ func (c *Coordinator) relieve(local map[uint64]bool) {
 	}
 }
 
+// maySpare is false for copies that a restore is reading, or would need because the store is down.
 func (c *Coordinator) maySpare(k *pb.Checkpoint) bool {
+	if next, _ := c.cat.Choose(c.whole); k == next && c.storeError != "" {
+		return false
+	}
 	return k.Record.Id != c.cat.Run.GetChosen() || !c.restoring()
 }
 
@@ -166,6 +171,7 @@ func (c *Coordinator) crowdsOut(n *node, h *pb.Holding) bool {
 
 // makeRoom takes out of local the checkpoints whose copies have to go, and takes the next step after a shortage.
 func (c *Coordinator) makeRoom(local map[uint64]bool) {
+	c.followStore()
 	c.forgetShortage()
 	c.noteStuck()
 	var held []*pb.Checkpoint
@@ -222,12 +228,18 @@ func (c *Coordinator) makeRoom(local map[uint64]bool) {
 	}
 }
 
+// followStore has a run that saves through the store try two domains for as long as the store fails.
+func (c *Coordinator) followStore() {
+	if down := c.storeError != ""; c.cramped && down || c.trying && !down {
+		c.cramped, c.trying, c.misplaced, c.stale = !down, down, true, true
+	}
+}
+
 // forgetShortage tries the usual way again once the nodes may have more room, since others may have filled their disks only for a while.
 func (c *Coordinator) forgetShortage() {
 	const retry = 12 * time.Hour // finding the shortage again costs a few skips
 	freed := c.cramped && len(c.crampedBy) > 0 && !slices.ContainsFunc(c.crampedBy, c.anyCopy)
-	useless := c.cramped && c.storeError != "" // nothing is saved that way, so the try costs nothing
-	if (c.cramped || c.tooMany > 0 || c.owedLess > 0) && (freed || useless || c.since(c.eased) > retry || c.sumOfCaps() > c.caps+c.caps/8) {
+	if (c.cramped || c.tooMany > 0 || c.owedLess > 0) && (freed || c.since(c.eased) > retry || c.sumOfCaps() > c.caps+c.caps/8) {
 		c.misplaced, c.stale = c.misplaced || c.cramped, true
 		c.cramped, c.tooMany, c.owedLess = false, 0, 0
 	}
