@@ -48,6 +48,7 @@ type Disk struct {
 	space       space
 	reusables   []reusable
 	litter      []litter
+	removals    map[*Stored]time.Time // under way, and when each began
 	expecting   bool
 	expiry      *time.Timer // of the reusable files
 }
@@ -59,6 +60,7 @@ func OpenDisk(dir string, limit int64, freed func()) (*Disk, error) {
 		return nil, err
 	}
 	d := &Disk{Sched: sched.New(), mounted: make(chan struct{}), root: dir, freed: freed, capacity: limit, limit: limit, automatic: limit == 0, touched: time.Now()}
+	d.removals = map[*Stored]time.Time{}
 	if d.automatic {
 		var stat unix.Statfs_t
 		if err := unix.Statfs(dir, &stat); err != nil {
@@ -171,12 +173,17 @@ func (d *Disk) Usage() (used, limit int64) {
 
 func (d *Disk) reserve(bytes int64) error {
 	d.mu.Lock()
-	defer d.mu.Unlock()
-	if bytes > d.limit-d.used {
-		return ErrFull
+	if bytes <= d.limit-d.used {
+		d.used += bytes
+		d.mu.Unlock()
+		return nil
 	}
-	d.used += bytes
-	return nil
+	stuck := d.stuck()
+	d.mu.Unlock()
+	if stuck != nil { // no write can be tried, so nothing else would show it
+		d.noteResult(time.Now(), stuck)
+	}
+	return ErrFull
 }
 
 func (d *Disk) free(bytes int64) {

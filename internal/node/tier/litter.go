@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"time"
 
 	"halyard.example/kedge/internal/base/vfs"
 )
@@ -45,6 +46,30 @@ func (d *Disk) checkLitter() error {
 		return nil
 	}
 	return d.litter[len(d.litter)-1].err
+}
+
+func (d *Disk) watchRemoval(s *Stored) (end func()) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.removals[s] = time.Now()
+	return func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		delete(d.removals, s)
+	}
+}
+
+// stuck says why the disk gives back no room for what is deleted, if that is so. The caller holds d.mu.
+func (d *Disk) stuck() error {
+	for _, began := range d.removals {
+		if time.Since(began) > DiskPatience {
+			return errors.New("a deletion has had no answer")
+		}
+	}
+	if i := slices.IndexFunc(d.litter, func(l litter) bool { return l.bytes > 0 }); i >= 0 {
+		return d.litter[i].err
+	}
+	return nil
 }
 
 // sweep tries again to delete the litter, and reports whether some has gone. The caller holds d.trimming.

@@ -113,6 +113,7 @@ func (r *Reading) Result() (p bundle.Packed, ended bool, err error) {
 
 // Remove makes a reusable file of the file, or deletes it, and frees its room. If it fails, the disk tries again later.
 func (s *Stored) Remove() (err error) {
+	defer s.disk.watchRemoval(s)()
 	s.marking.Lock()
 	defer s.marking.Unlock()
 	s.removed = true
