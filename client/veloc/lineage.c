@@ -12,6 +12,8 @@ static struct lineage {
   struct entries behind;    /* the others, with the version that each had then */
   bool restarted, behind_is_due;
   bool missed_name; /* it has asked for one that the job does not have */
+  int64_t taken_over; /* 1 more than the version that `persistent` gave it for a name that Kedge does not have */
+  char at_zero[NAME_BYTES]; /* a name that it has asked for, whose newest version is 0 */
   char failed_name[NAME_BYTES];
   bool rejected; /* that failure was the program's verdict, or a restore's */
 } run;
@@ -31,7 +33,17 @@ static void note_continued(const char *name, int version, bool restarted) {
   strcpy(entry.name, name);
   if (known) *known = entry;
   else entries_add(&run.continued, entry);
-  if ((known = entries_find(&run.behind, name))) *known = run.behind.at[--run.behind.count];
+}
+
+void lineage_note_saved(const char *name) {
+  struct entry *known = entries_find(&run.behind, name);
+  if (known) *known = run.behind.at[--run.behind.count];
+}
+
+/* A restart within the run gives up what the run has written, just as a new launch would. */
+static void forget_written(void) {
+  for (size_t i = run.continued.count; i--;)
+    if (!run.continued.at[i].bytes) run.continued.at[i] = run.continued.at[--run.continued.count];
 }
 
 /* A question about older versions, from a run that is under way, is no attempt to restart. */
@@ -44,7 +56,7 @@ bool lineage_note_restart(const char *name, int version, bool ok) {
     strcpy(run.failed_name, ok ? "" : name);
     run.rejected = !ok;
   }
-  if (ok) note_continued(name, version, true);
+  if (ok) forget_written(), note_continued(name, version, true);
   run.restarted |= ok;
   run.behind_is_due |= ok;
   return ok;
@@ -65,14 +77,26 @@ static int find_persistent(const char *name, int limit) {
   int version = dropin_may_replace() ? -1 : persistent_find(name, limit, &any);
   if (version < 0 && any) note_not_found(name);
   run.missed_name |= version < 0;
+  if (version >= 0) run.taken_over = (int64_t)version + 1;
   return version;
+}
+
+/* A job that died in its first round after a takeover has a version of all its names only in `persistent`. */
+static bool is_taken_over(const char *name, int version) {
+  struct older older;
+  bool any;
+  return run.taken_over == (int64_t)version + 1 &&
+         older_find((struct wish){name, .step_for = saved_version_in, .min_step = version, .max_step = version}, &older) && !older.id &&
+         persistent_find(name, version, &any) == version;
 }
 
 int lineage_test(const char *name, int limit) {
   int newest, code = saved_find(name, &newest, NULL);
   struct older older;
   if (code == KEDGE_NONE) return find_persistent(name, limit);
+  if (code == KEDGE_OK && newest == 0) strcpy(run.at_zero, name);
   if (code == KEDGE_OK && newest <= limit) return newest;
+  if (code == KEDGE_OK && is_taken_over(name, limit)) return limit;
   if (code == KEDGE_OK && find_older(name, 0, limit, &older)) return (int)older.step;
   note_not_found(name);
   return -1;
@@ -97,6 +121,12 @@ enum origin lineage_select(const char *name, int version, struct entries *region
   if (code == KEDGE_NONE) {
     dropin_tell("the job has no version %d of %s", version, name);
     return NOWHERE;
+  }
+  if (code == KEDGE_OK && newest > version && is_taken_over(name, version)) {
+    dropin_tell("another name has only version %d, so the restart reads that of %s from the `persistent` directory too", version, name);
+    kedge_hold(dropin.kedge, "the next run went back to the version that the job had taken over");
+    dropin.continues = true;
+    return PERSISTENT;
   }
   if (code == KEDGE_OK && (newest == version || go_back(name, version, regions))) return KEDGE;
   note_not_found(name);
@@ -148,6 +178,11 @@ static bool follows_saved(const char *name, int version) {
 const char *lineage_refusal(const char *name, int version) {
   static char cause[NAME_BYTES + 64];
   bool failed = *run.failed_name;
+  /* The loop in VeloC's manual saves version 0, and works it out again in place of restarting from it. */
+  if (*run.at_zero && !run.restarted && !failed && !dropin_may_replace()) {
+    kedge_hold(dropin.kedge, "the next run was offered version 0, and began again");
+    dropin.continues = lineage_note_restart(run.at_zero, 0, true);
+  }
   if (run.behind_is_due) note_behind();
   const struct entry *last = find_continued(name);
   if (last && version < last->id && !dropin_may_replace()) {

@@ -15,6 +15,7 @@ enum origin { NOWHERE, KEDGE, PERSISTENT };
 enum origin lineage_select(const char *name, int version, struct entries *regions);
 /* Returns ok. A failure stands until a restart from the same name succeeds. */
 bool lineage_note_restart(const char *name, int version, bool ok);
+void lineage_note_saved(const char *name);
 /* For saved_commit. */
 const struct entries *lineage_behind(void);
 /* Why the run may not take this checkpoint, or NULL. It comes after saved_carry_others. */

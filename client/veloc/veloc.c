@@ -32,6 +32,7 @@ static struct {
   struct entries unsaved;   /* names whose latest version is not saved; the id is 1 once a wait has reported it */
 
   bool under_way;    /* the run has restarted or taken a checkpoint */
+  bool has_written;  /* it has taken one */
   bool flush_failed; /* and no wait has reported it */
 } state;
 
@@ -146,6 +147,7 @@ static struct entry *find_unsaved(const char *name) { return entries_find(&state
 static void note_fate(const char *name, bool saved) {
   struct entry *known = find_unsaved(name), entry = {0};
   if (known) *known = state.unsaved.at[--state.unsaved.count];
+  if (saved) lineage_note_saved(name);
   strcpy(entry.name, name);
   state.flush_failed |= !saved && !entries_add(&state.unsaved, entry);
 }
@@ -296,7 +298,7 @@ int VELOC_Checkpoint_mem(void) { return VELOC_Checkpoint_selective(VELOC_CKPT_AL
 
 static bool end_checkpoint(bool valid, const struct entries *regions, enum capture capture) {
   state.phase = IDLE;
-  state.under_way = true;
+  state.under_way = state.has_written = true;
   settle();
   strcpy(state.pending, state.name);
   uint64_t token = saved_next_token();
@@ -382,6 +384,8 @@ static bool begin_restart(const char *name, int version, bool in_place) {
   if (!in_phase(IDLE, "A restart") || !valid_name(name, version)) return false;
   settle();
   copies_free(&state.copies);
+  /* The marker of what it restarts from may be newer than the one that it carries. */
+  if (state.has_written) saved_close();
   struct entries saved = {0};
   bool ok = (state.origin = lineage_select(name, version, &saved)) != NOWHERE;
   if (ok) {

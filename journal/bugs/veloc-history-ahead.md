@@ -26,3 +26,9 @@ A model that tested this fix wrote two scripts, which failed before these change
   since regions serve only a restart. A name with only a file pins the checkpoint before if the run gives up more than half of its versions, counted from 0.
   So such a slip is still missed if the state is a file and its versions start far above 0.
 - review/veloc-state-before-history: a state that was saved before the next history took the abandoned history for its own. A marker now says how far its run had come, and not what Kedge carried.
+
+Another model that tested those changes wrote two more, which failed before.
+
+- review/veloc-invalid-history-bars-job: an attempt to write the history made the run forget how far it had come, even if it failed. Now only a saved version does.
+- review/veloc-history-after-restart-in-run: the run remembered its abandoned history after a restart within the run. Such a restart now forgets what the run has written, as a new launch would.
+  It costs one more read of the other names at the next checkpoint.

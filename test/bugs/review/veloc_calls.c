@@ -1,5 +1,6 @@
 /* A VeloC program that makes the calls that its arguments name, and ends with status 3 if one fails.
  * "restart:NAME" restarts from the newest version, "save:NAME:N" checkpoints memory, and "write:NAME:N" routes the file NAME.RANK.
+ * "restart:NAME:N" names the version, "test:NAME" only asks for the newest, and "spoil:NAME:N" reports a checkpoint as not valid.
  * "wait" waits for the last of those. "crash" waits until Kedge has saved it, by polling, and ends the process. */
 #include <mpi.h>
 #include <stdio.h>
@@ -19,7 +20,14 @@ int main(int argc, char **argv) {
   MUST(VELOC_Init(MPI_COMM_WORLD, "veloc.cfg"));
   MUST(VELOC_Mem_protect(0, &step, 1, sizeof step));
   for (char **call = argv + 1; *call; call++) {
-    if (sscanf(*call, "restart:%63s", name) == 1) {
+    if (sscanf(*call, "restart:%63[^:]:%d", name, &version) == 2) {
+      MUST(VELOC_Restart(name, VELOC_Restart_test(name, version)));
+    } else if (sscanf(*call, "test:%63s", name) == 1) {
+      VELOC_Restart_test(name, 0);
+    } else if (sscanf(*call, "spoil:%63[^:]:%d", name, &version) == 2) {
+      MUST(VELOC_Checkpoint_begin(name, version));
+      VELOC_Checkpoint_end(0);
+    } else if (sscanf(*call, "restart:%63s", name) == 1) {
       MUST(VELOC_Restart(name, VELOC_Restart_test(name, 0)));
     } else if (sscanf(*call, "save:%63[^:]:%d", name, &step) == 2) {
       MUST(VELOC_Checkpoint(name, step));
