@@ -9,11 +9,6 @@ Models that tested Kedge or its fixes saw each of these once, or only by reading
 - When the leader's rack lost a third of its packets, saves stood still for 30 to 40 s in two runs, until a leader outside it had taken over. Why that takes so long was not diagnosed.
   With ranks in that rack, nothing was saved in the 90 s that the loss lasted, and saving resumed after it.
 
-## The libraries
-
-- A VeloC job that takes over two names from `persistent`, and crashes between them in its first round, may find no version that both have.
-- A Fortran type's allocatable scalar has no descriptor, so the guard against allocatable components cannot see it.
-
 ## Not tried
 
 Heterogeneous Slurm jobs under faults, a halt that races a leader's death, resharding on a sick node, MPICH, Open MPI 5, a real sshd and real NFS.

@@ -14,3 +14,7 @@ A restore in two steps was rejected, since every rank would have to take both, a
 **Cost.** A restore calls each function a few more times, and holds a copy of what moves. The array that a function returned beforehand is filled too.
 
 **Two levels in one array.** A model that tested this fix found review/python-setter-shares-levels: a setter that keeps its array was given the same one twice. The second call now gets a copy.
+
+**One level over another.** The same model found review/python-setter-fills-other-level: a setter that fills in place wrote over a level that had yet to be moved, or over the array that another setter had kept.
+Values now move before any setter whose array overlaps them, and a setter always gets a copy. That costs one more copy of each setter's value during a restore.
+`test_levels_come_back_with_any_mix_of_setters` tries every kind and order for three levels.

@@ -105,6 +105,7 @@ class Client:
         self._names = Names({}, self)
         self._under_way = False  # from here on, a launch that restores may not do what this one does
         self._known: set[str] = set()  # regions that were protected as they are, even if unprotected since
+        self._misfilled = ""
         self._handle = ctypes.c_void_p()
         # The finalizer holds the regions, so their memory outlives the core's last copy.
         self._close = weakref.finalize(self, _close, self._lib, self._handle, self._regions)
@@ -212,7 +213,7 @@ class Client:
         self._under_way = True
         self._follow_all()
         flags = deferred * _core.DEFERRED | pin * _core.PIN | required * _core.REQUIRED | replace * _core.REPLACE
-        _, problem = self._astray()
+        problem = self._astray()[1] or self._misled(step)
         if not -(2**63) <= step < 2**63:
             problem, step, flags = f"step {step} does not fit in 64 bits", 0, 0
         if problem:
@@ -302,8 +303,9 @@ class Client:
         if not self._found(code):
             self._note_names()
             return None
+        self._misfilled = ""
         try:
-            deliver(self._sources, self._regions)
+            deliver(self._sources, self._regions, info.step)
         except UnfitError as unfit:
             raise InvalidError(str(unfit)) from unfit.__cause__
         self._note_names()
@@ -386,6 +388,17 @@ class Client:
             return  # a new launch would not have these names
         fixed = {name: r.address for name, r in self._regions.items() if name not in self._sources and r.address}
         self._names = Names(fixed if "numpy" in sys.modules else {}, self, self._names, briefly=briefly)
+
+    def _misled(self, step: int) -> str:
+        """Why the run has gone on from other arrays than the restore filled, if it has. That lasts until a restore."""
+        for name, source in self._sources.items():
+            if source.late_step and source.late_step.has_misled(step):
+                self._misfilled = (
+                    f'the function of region "{name}" depends on the step, which was set only after the restore had '
+                    "filled another array: set the step from probe() first, or protect it with a setter"
+                )
+            source.late_step = None
+        return self._misfilled
 
     def _astray(self) -> tuple[str, str]:
         """A region that is no longer the array that the program means, and why; or two empty texts."""

@@ -71,6 +71,12 @@ class Region:
         return bool(self._owners) and _most_references(self._owners) <= _TUPLE_REFERENCES + 1
 
 
+def address_of(value: Any) -> int:
+    """Of a NumPy array, or 0 for anything else."""
+    numpy = sys.modules.get("numpy")
+    return int(value.ctypes.data) if numpy and isinstance(value, numpy.ndarray) else 0
+
+
 def _most_references(objects: tuple[object, ...]) -> int:
     return max(map(sys.getrefcount, objects))
 

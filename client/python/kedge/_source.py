@@ -4,10 +4,11 @@ from __future__ import annotations
 
 import re
 import sys
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
-from ._region import Region, UnfitError
+from ._region import Region, UnfitError, address_of
+from ._steps import LateStep
 
 _DESCRIPTION = re.compile(r"type=(.[biufcSU]\d+)\nshape=([\d,]*)\norder=C\n")
 
@@ -20,6 +21,7 @@ class Source:
         self._gathered: Any = None  # is used again, so that a checkpoint touches no new pages
         self._restored: Any = None
         self._is_bytes = False
+        self.late_step: LateStep | None = None  # from a restore until the next checkpoint
 
     def region(self, restoring: bool, release: Callable[[], None], saved: str = "") -> Region:
         """The memory to save, or to restore into. release makes the last one safe to change.
@@ -57,15 +59,13 @@ class Source:
     def has_setter(self) -> bool:
         return self._setter is not None
 
-    def hand_back(self, *, again: bool = False) -> None:
-        """Gives the setter what a restore has filled. It may keep the array, so it never gets one twice."""
+    def hand_back(self) -> None:
+        """Gives the setter a copy of what a restore has filled, since it may keep the array, and others write to it."""
         assert self._setter is not None
-        if again:
-            self._restored = self._restored.copy()
         if self._is_bytes:  # indexing would drop the zeros at its end
             self._setter(sys.modules["numpy"].bytes_(self._restored.tobytes()))
         else:
-            self._setter(self._restored if self._restored.ndim else self._restored[()])
+            self._setter(self._restored.copy() if self._restored.ndim else self._restored[()])
 
     def shows_restored(self) -> bool:
         """Whether the getter returns what the setter was given."""
@@ -74,8 +74,18 @@ class Source:
         except UnfitError:
             return False
 
-    def forget_restored(self) -> None:
+    def may_overwrite(self, places: Iterable[Region]) -> bool:
+        """Whether the getter's array lies in one of these, which a setter that fills in place would then change."""
+        try:
+            start = address_of(self._get())
+        except UnfitError:
+            return False
+        end = start + self._restored.nbytes
+        return any(place.address and place.address < end and start < place.address + place.size for place in places)
+
+    def end_restore(self, step: int) -> None:
         self._restored = None
+        self.late_step = LateStep(self._getter, step)
 
     def _get(self) -> Any:
         try:
@@ -84,23 +94,29 @@ class Source:
             raise UnfitError(f"has a function that raised {error!r}") from error
 
 
-def deliver(sources: dict[str, Source], filled: dict[str, Region]) -> None:
+def deliver(sources: dict[str, Source], filled: dict[str, Region], step: int) -> None:
     """Has every function return its restored value, though where it looks may depend on another, as in levels[now]."""
     setters = [source for source in sources.values() if source.has_setter]
     places = {name: filled[name] for name, source in sources.items() if not source.has_setter}
+
+    def hand_back(source: Source) -> None:
+        if source.may_overwrite(places.values()):
+            _move_after(sources, places)
+        source.hand_back()
+
     faithful = []
     for source in setters:
-        source.hand_back()
+        hand_back(source)
         if source.shows_restored():
             faithful.append(source)
     for _ in sources:  # each turn settles at least one
         undone = [source for source in faithful if not source.shows_restored()]
         for source in undone:
-            source.hand_back(again=True)
+            hand_back(source)
         if not _move_after(sources, places) and not undone:
             break
-    for source in setters:
-        source.forget_restored()
+    for source in sources.values():
+        source.end_restore(step)
 
 
 def _move_after(sources: dict[str, Source], places: dict[str, Region]) -> bool:

@@ -1,12 +1,15 @@
 """What cannot come back as it was is refused, and the idioms that can are not."""
 
 import collections
+import contextlib
+import itertools
 import types
 import weakref
 
 import kedge
 import numpy as np
 import pytest
+from kedge._source import Source, deliver
 from test_client import connect
 
 
@@ -503,6 +506,43 @@ def test_a_setter_gets_the_exact_value(k, value):
 def test_refuses_a_value_that_an_array_would_change(k, value):
     with pytest.raises(kedge.InvalidError, match="would change"):
         k.protect("value", lambda: value, setter=print)
+
+
+@pytest.mark.parametrize("kinds", itertools.product(("none", "fills", "keeps"), repeat=3))
+def test_levels_come_back_with_any_mix_of_setters(kinds):
+    def level(n):
+        def setter(saved):
+            if kinds[n] == "fills":
+                levels[(now[0] + n) % 3][:] = saved
+            else:
+                levels[(now[0] + n) % 3] = saved
+
+        return Source(lambda: levels[(now[0] + n) % 3], None if kinds[n] == "none" else setter)
+
+    for order, saved_now in itertools.product(itertools.permutations(range(4)), range(3)):
+        levels, now = [np.zeros(2) for _ in range(3)], [0]
+        made = [*map(level, range(3)), Source(lambda now=now: now[0], lambda saved, now=now: now.insert(0, int(saved)))]
+        sources = {str(n): made[n] for n in order}
+        filled = {name: source.region(True, lambda: None) for name, source in sources.items()}
+        for name, region in filled.items():
+            region.fill(np.array(saved_now if name == "3" else [int(name) + 1.0] * 2).tobytes())
+        deliver(sources, filled, 0)
+        assert [levels[(saved_now + n) % 3][0] for n in range(3)] == [1, 2, 3], (order, saved_now)
+
+
+@pytest.mark.parametrize("set_from", ["restore", "probe", "nothing"])
+def test_refuses_a_run_whose_function_needed_the_step_before_it_was_set(k, set_from):
+    model = types.SimpleNamespace(levels=np.zeros((2, 4)), step=7)
+    k.protect("now", lambda: model.levels[model.step % 2])
+    k.protect("copy", lambda: model.levels[0] * model.step, setter=lambda _: None)
+    k.checkpoint(7, required=True)
+    k.wait()
+    model.step = k.probe().step if set_from == "probe" else 0
+    k.restore()
+    model.step = 3 if set_from == "nothing" else 10
+    for _ in 1, 2:
+        with pytest.raises(kedge.InvalidError) if set_from == "restore" else contextlib.nullcontext():
+            k.checkpoint(10, required=True)
 
 
 @pytest.mark.parametrize("with_setters", [False, True])

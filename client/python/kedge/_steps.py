@@ -1,0 +1,82 @@
+"""Notices a function such as `lambda: levels[step % 2]`, whose step is set only once the restore has returned.
+
+The restore has then filled another array than the program goes on with. Nothing shows that until the next checkpoint
+call tells which variable counts the steps.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import functools
+import inspect
+import numbers
+import types
+from collections.abc import Callable, Iterator
+from typing import Any, NamedTuple
+
+from ._region import address_of
+
+_DEPTH = 3
+
+
+class _Counter(NamedTuple):
+    get: Callable[[], Any]
+    set: Callable[[Any], None]
+
+
+class LateStep:
+    """What a function read when a restore asked it, and where it pointed."""
+
+    def __init__(self, function: Callable[[], object], restored_step: int) -> None:
+        self._function, self._step = function, restored_step
+        # One that was set may be a step ahead or behind.
+        self._unset = [(c, c.get()) for c in _counters(function) if int(c.get()) < restored_step - 1]
+        self._filled = 0
+        with contextlib.suppress(Exception):
+            self._filled = address_of(function()) if self._unset else 0
+
+    def has_misled(self, step: int) -> bool:
+        """Whether a variable that holds this step would have led the restore to another array, had it been set."""
+        for counter, then in self._unset:
+            with contextlib.suppress(Exception):  # a function that cannot answer proves nothing
+                if self._filled and counter.get() == step:
+                    arrays = [self._asked_at(counter, value) for value in (self._step, then, then)]
+                    due, asked, again = map(address_of, arrays)
+                    if asked == again and due not in (asked, self._filled):
+                        return True
+        return False
+
+    def _asked_at(self, counter: _Counter, value: int) -> object:
+        now = counter.get()
+        counter.set(value)
+        try:
+            return self._function()
+        finally:
+            counter.set(now)
+
+
+def _counters(function: Any) -> Iterator[_Counter]:
+    """The whole numbers that a function's own code names: variables, and their attributes and keys."""
+    holders = [function.__self__] if isinstance(function, types.MethodType) else []
+    function = function.__func__ if holders else function
+    if not isinstance(function, types.FunctionType):
+        return
+    words = {word for word in function.__code__.co_names + function.__code__.co_consts if isinstance(word, str)}
+    holders += function.__globals__, *(function.__defaults__ or ())
+    for cell in function.__closure__ or ():
+        with contextlib.suppress(ValueError):  # it is empty
+            holders.append(cell.cell_contents)
+            if isinstance(cell.cell_contents, numbers.Integral):
+                yield _Counter(*(functools.partial(verb, cell, "cell_contents") for verb in (getattr, setattr)))
+    for _ in range(_DEPTH):
+        tables, holders = [_table(holder) for holder in holders], []
+        for table in tables:
+            for word in words & table.keys():
+                holders.append(table[word])
+                if isinstance(table[word], numbers.Integral):
+                    yield _Counter(functools.partial(table.get, word), functools.partial(table.__setitem__, word))
+
+
+def _table(holder: Any) -> dict[Any, Any]:
+    table = holder if type(holder) is dict else inspect.getattr_static(holder, "__dict__", None) and vars(holder)
+    return table if type(table) is dict else {}
