@@ -16,4 +16,3 @@ Heterogeneous Slurm jobs under faults, a halt that races a leader's death, resha
 ## Tests that are less strict than they were
 
 - `programs_test.go` in `internal/launch/watched` allows a set of plots before a program's first whole set. `review/field-before-first-set` shows that bug.
-- `known/pause-after-lazy-required` also passes a call that makes few page faults and sleeps little, and computes for up to one more copy than the promise allows.
