@@ -109,6 +109,7 @@ int kedge_close(kedge_t *k) {
     shut_down(k);
     kdg_leave_outputs(k);
     kdg_leave_pins(k);
+    kdg_end_run(k);
     if (!k->broken && k->told < k->calls && k->saved_seq < k->calls && k->skipped_seq >= k->calls) code = KEDGE_SKIPPED;
     lock_handles();
     kedge_t **link = &handles;

@@ -314,6 +314,11 @@ int kdg_protect(kedge_t *k, const char *name, uint64_t address, uint64_t bytes, 
 int kdg_refuse(kedge_t *k, const char *name, int code);
 int kdg_check_regions(kedge_t *k, bool writing);
 
+/* reopen.c */
+void kdg_end_run(const kedge_t *k);
+/* Changes an ID that this process has used up: for the job and rank of k, or with NULL for any. */
+void kdg_renew_run(char run[KEDGE_RUN_BYTES], const kedge_t *k);
+
 /* lifetime.c */
 int kdg_check_frames(kedge_t *k, const void *call);
 int kdg_check_heap(kedge_t *k, bool pausing);

@@ -164,7 +164,8 @@ int kedge_read_path(kedge_t *k, const char *name, char *path, size_t capacity);
 
 /* For bindings that open a handle on all ranks together, as kedge_mpi.h does. */
 enum { KEDGE_RUN_BYTES = 256, KEDGE_ERROR_BYTES = 1024 };
-/* The ID for rank 0 to broadcast: KEDGE_RUN if that is set, or else a random one. */
+/* The ID for rank 0 to broadcast: KEDGE_RUN if that is set, with a count
+ * if this process has closed a run of that ID, or else a random one. */
 void kedge_new_run(char run[KEDGE_RUN_BYTES]);
 /* Disconnects a handle because another rank's open failed. Returns code, as does
  * every later call but kedge_close, with this message. NULL is allowed. */

@@ -47,7 +47,7 @@ static void random_run(char run[KEDGE_RUN_BYTES]) { snprintf(run, KEDGE_RUN_BYTE
 void kedge_new_run(char run[KEDGE_RUN_BYTES]) {
   memset(run, 0, KEDGE_RUN_BYTES);
   if (!kdg_env("KEDGE_RUN")) random_run(run);
-  else if (kdg_is_name(kdg_env("KEDGE_RUN"), MAX_NAME)) strcpy(run, kdg_env("KEDGE_RUN"));
+  else if (kdg_is_name(kdg_env("KEDGE_RUN"), MAX_NAME)) kdg_renew_run(strcpy(run, kdg_env("KEDGE_RUN")), NULL);
   /* Otherwise it stays empty, and kedge_open reports what is wrong with the variable. */
 }
 
@@ -134,6 +134,7 @@ int kdg_configure(kedge_t *k, const kedge_options_t *o) {
   int code = o->size ? KEDGE_OK : find_rank(k);
   if (!code) code = set_name(k, k->job, "job's name", job ? job : "job");
   if (!code) code = run ? set_name(k, k->run, "run's ID", run) : find_run(k);
+  if (!code && !(o->run && *o->run)) kdg_renew_run(k->run, k);
   if (!code) code = set_replaces(k);
   if (!code) code = set_mode(k, setting(o->snapshot, "KEDGE_SNAPSHOT"));
   if (!code) code = set_duration(k, &k->max_stall, o->max_stall_s, "KEDGE_MAX_STALL", 0.5);
