@@ -278,14 +278,23 @@ static bool may_have_been_saved(const char *entry) {
   return w.state == NOT_NOTED || w.state == SAVED || !*w.name || atoi(last + 1) != w.version;
 }
 
-/* The newest version up to limit of which any process has a file, or -1. With saved, only one that may have been saved counts. */
-static int newest_listed(const char *name, int limit, bool saved) {
+/* What the job has written itself is in its checkpoint, unless it was never saved or the job has gone back behind it. */
+static bool is_own(const char *name, int version) {
+  char link[PATH_MAX];
+  return persistent_path(name, version, link) && saved_is_of_job(writer_behind(directory, link).token);
+}
+
+enum listing { ALL, INHERITED, INHERITED_AND_SAVED };
+
+/* The newest version up to limit of which any process has a file, or -1. */
+static int newest_listed(const char *name, int limit, enum listing which) {
   int newest = -1, version;
   size_t length = strlen(name);
   DIR *dir = opendir(directory);
   for (struct dirent *e; dir && (e = readdir(dir));) {
     if (strncmp(e->d_name, name, length) || sscanf(e->d_name + length, "-%*[0-9agec]-%d.dat", &version) != 1 || version > limit) continue;
-    if (version > newest && (!saved || may_have_been_saved(e->d_name))) newest = version;
+    if (version <= newest || (which != ALL && is_own(name, version))) continue;
+    if (which != INHERITED_AND_SAVED || may_have_been_saved(e->d_name)) newest = version;
   }
   if (dir) closedir(dir);
   return newest;
@@ -294,7 +303,7 @@ static int newest_listed(const char *name, int limit, bool saved) {
 /* Release 0.3.0 kept no notes. All must speak for an edit: the file's name, the links, and that no copy was under way. */
 static bool is_edit_without_note(const struct writer *w, const char *name, int version, const char *routed) {
   char partial[PATH_MAX];
-  return !strcmp(w->path, routed) && newest_listed(name, INT_MAX, false) == version &&
+  return !strcmp(w->path, routed) && newest_listed(name, INT_MAX, ALL) == version &&
          print_path(partial, "%s" PARTIAL "%u", w->path, own_id) && access(partial, F_OK) != 0;
 }
 
@@ -373,10 +382,10 @@ static bool is_saved_by_all(const char *name, int version, const struct entries 
 int persistent_find(const char *name, int limit, bool *any) {
   struct entries later = {0}, lone = {0};
   int found = -1;
-  *any = *directory && !dropin_everywhere(dropin.rank != 0 || newest_listed(name, limit, true) < 0);
+  *any = *directory && !dropin_everywhere(dropin.rank != 0 || newest_listed(name, limit, INHERITED_AND_SAVED) < 0);
   bool ok = *directory && (dropin.comm != MPI_COMM_NULL || list_ids(name, &lone));
   for (int version = limit; ok; version--) {
-    if (dropin.rank == 0) version = newest_listed(name, version, false);
+    if (dropin.rank == 0) version = newest_listed(name, version, INHERITED);
     if (dropin.comm != MPI_COMM_NULL) MPI_Bcast(&version, 1, MPI_INT, 0, dropin.comm);
     if (version < 0) break;
     /* Lone processes read one directory, so they all pass over the same versions. */

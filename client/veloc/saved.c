@@ -9,6 +9,8 @@
 #include "entries.h"
 
 enum { LABEL_BYTES = 1000 };
+/* A token's high bits are the same in all runs of a job. The rest count up from a random start. */
+#define JOB_BITS (UINT64_MAX << 40)
 
 static unsigned own_id;
 static uint64_t found_token, last_token;
@@ -36,6 +38,7 @@ static bool saved_entry(size_t index, struct entry *entry, int *is_file) {
 bool saved_open(unsigned id) {
   own_id = id;
   if (!dropin_everywhere(getentropy(&last_token, sizeof last_token) == 0 || dropin_fail("get random bytes: %m"))) return false;
+  last_token &= ~(UINT64_C(1) << 39); /* room to count */
   if (dropin.comm != MPI_COMM_NULL) MPI_Bcast(&last_token, 1, MPI_UINT64_T, 0, dropin.comm);
   int code = dropin_probe(NULL), is_file, names = 0;
   job_is_empty = code == KEDGE_NONE;
@@ -44,7 +47,9 @@ bool saved_open(unsigned id) {
   for (size_t i = 0; saved_entry(i, &entry, &is_file); i++) {
     char name[NAME_BYTES];
     unsigned saved_id;
-    if (sscanf(entry.name, "%127[^:]:veloc1@%*d/%u", name, &saved_id) != 2) continue;
+    uint64_t token = 0;
+    if (sscanf(entry.name, "%127[^:]:veloc1@%*d/%u/%" SCNx64, name, &saved_id, &token) < 2) continue;
+    if (token) last_token = (token & JOB_BITS) | (last_token & ~JOB_BITS);
     if (saved_id != id)
       return dropin_fail("this rank saved its checkpoint with the id %u, and now has %u; give each rank the id that it had",
                          saved_id, id);
@@ -90,6 +95,8 @@ bool saved_next_name(size_t *at, char name[NAME_BYTES], int *version, uint64_t *
 }
 
 uint64_t saved_next_token(void) { return ++last_token; }
+
+bool saved_is_of_job(uint64_t token) { return token && !((token ^ last_token) & JOB_BITS); }
 
 /* An open file outlives the checkpoint call that takes the restored ones away. */
 static bool hold_file(struct entry *file) {

@@ -8,7 +8,7 @@ build mpicc veloc_calls.c -lveloc-client
 printf 'scratch = %s/scratch\npersistent = %s/persistent\n' "$T" "$T" >veloc.cfg
 cluster up --nodes 2 --racks 2
 ranks 2 ./model write:history:10 save:state:10 write:history:{15,20,25,30} wait crash >log 2>&1 || broken "$(cat log)"
-attempt=spoil; control && attempt=write
+attempt=spoil; control && attempt="write"
 ranks 2 ./model restart:state $attempt:history:15 save:state:17 crash >log 2>&1 || broken "$(cat log)"
 for _ in 1 2; do ranks 2 ./model restart:state write:history:20 wait >log 2>&1 && right "the job went on"; done
 grep -q 'has not restarted from history' log || broken "$(cat log)"
