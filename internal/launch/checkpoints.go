@@ -31,6 +31,16 @@ func pins(status *pb.Status, state string) []*pb.CheckpointInfo {
 	return slices.DeleteFunc(slices.Clone(status.GetCheckpoints()), func(c *pb.CheckpointInfo) bool { return !c.Pinned || c.State != state })
 }
 
+// countOwed leaves out the pins. A checkpoint that ends a round is owed too.
+func countOwed(status *pb.Status) (n int) {
+	for _, c := range status.GetCheckpoints() {
+		if c.State == "saved" && !c.Pinned && (slices.Contains(c.KeptFor, "owed to the store") || slices.Contains(c.KeptFor, "last version of all names")) {
+			n++
+		}
+	}
+	return n
+}
+
 // progressed reports whether a job got further. One that saves the step it has
 // just restored, and then crashes, did not.
 func progressed(before, after *pb.Status) bool {

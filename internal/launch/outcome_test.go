@@ -113,6 +113,20 @@ func TestTheDeadlineLeavesTimeForThePins(t *testing.T) {
 	w.wantSaid(1, "2 pins to drain first")
 }
 
+func TestTheDeadlineLeavesTimeForWhatTheStoreIsOwed(t *testing.T) {
+	end := start.Add(12 * time.Hour)
+	w := newWorld(t, 2, Config{Deadline: end, HangAfter: 24 * time.Hour})
+	w.state.Drain = &pb.DrainStatus{LastTookMs: time.Hour.Milliseconds()}
+	for step := range int64(3) {
+		w.save(step)
+	}
+	w.state.Checkpoints[0].KeptFor = []string{"owed to the store"}
+	for w.halts == 0 {
+		w.pass(10 * time.Second)
+	}
+	require.InDelta(t, 2*1.5*time.Hour.Seconds(), end.Sub(w.clock).Seconds(), 2*maxMargin.Seconds())
+}
+
 func TestAMissedPinOfAnyAllocationIsInTheLogAndTheExitStatus(t *testing.T) {
 	w := newWorld(t, 2, Config{})
 	w.state.MissedPins = []*pb.MissedPin{{RunId: "earlier", Step: 26, Detail: "a pin was missed"}}

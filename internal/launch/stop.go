@@ -27,6 +27,7 @@ type stopper struct {
 
 	drainTakes time.Duration // 0 until one has been measured
 	pins       int           // that have yet to drain
+	owed       int           // other checkpoints that the last drain waits for
 
 	reason  string // empty until a stop is due
 	requeue bool
@@ -51,7 +52,7 @@ func (s *stopper) update(o observation, run *pb.RunStatus, step time.Duration) s
 	s.allocationEnd = new(o.allocationEnd)
 	s.measure(o.status.GetDrain())
 	if o.status != nil {
-		s.pins = len(pins(o.status, "saved"))
+		s.pins, s.owed = len(pins(o.status, "saved")), countOwed(o.status)
 	}
 	halt := o.status.GetHaltUnixMs()
 	if o.status != nil && s.earlierHalt == nil {
@@ -80,6 +81,9 @@ func (s *stopper) update(o observation, run *pb.RunStatus, step time.Duration) s
 		}
 		if s.pins > 0 {
 			s.reason += fmt.Sprintf(", with %s to drain first", health.Count(s.pins, "pin"))
+		}
+		if s.owed > 0 && s.drainTakes > 0 {
+			s.reason += fmt.Sprintf(", with %s owed to the store", health.Count(s.owed, "checkpoint"))
 		}
 		s.requeue = true
 	default:
@@ -110,14 +114,14 @@ func (s *stopper) measure(d *pb.DrainStatus) {
 
 func (s *stopper) margin() time.Duration { return min(maxMargin, s.deadline.Sub(s.started)/10) }
 
-// drainLead is how long before the deadline the drains of the pins and of the last checkpoint
+// drainLead is how long before the deadline the drains of the pins, of what the store is owed, and of the last checkpoint
 // have to start. Other jobs share the store, so it allows half as much again as was measured.
 func (s *stopper) drainLead() time.Duration {
 	drains := time.Duration(1 + s.pins)
-	if s.drainTakes == 0 {
+	if s.drainTakes == 0 { // a store that is down at the start is soon owed many, and must not end the job
 		return drains * s.deadline.Sub(s.started) / 10
 	}
-	return drains*s.drainTakes*3/2 + s.margin()/2
+	return (drains+time.Duration(s.owed))*s.drainTakes*3/2 + s.margin()/2
 }
 
 // late reports whether any more waiting would put the last drain at risk.
