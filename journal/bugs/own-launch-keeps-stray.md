@@ -14,3 +14,6 @@ A [lease](../fence.md) holds a replaced process for good, which is right only wh
 - Nothing says that old ranks may be left. The leader knows that only within one allocation, and to claim always would cost each run 5 s.
 - Nothing ends a held rank. It could instead lose its descriptors for the outputs and go on, which would pass the script, but not stop one that opens them by name.
 - Every program with outputs would get the timers and the holds, which 0.3.0 does not have, even on one machine.
+
+A lock that each rank holds beside its output was weighed too. It would show that an old rank lives, but not what to do about it. A copy cuts off a script on another machine along with that rank, since
+both are only descriptors for the same file. A refusal stops the jobs whose frozen node never wakes, which 0.3.0 resumes rightly. And some parallel file systems have no locks, or drop those of a silent client.
