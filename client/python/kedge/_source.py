@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import re
 import sys
+from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
@@ -146,12 +147,22 @@ def _array_of(value: Any) -> Any:
         array = numpy.asanyarray(value)
     except Exception as error:
         raise UnfitError(f"has a function whose result is no array: {error!r}") from error
+    if _hides_mask(value):
+        raise UnfitError("has a function whose result would change in an array, which has no place for its masks")
     if array.dtype.kind in "fcSU" and not _is_exact(value, array):
         raise UnfitError(
             f"has a function whose result would change in an array of {array.dtype}: return a NumPy array of a type "
             "that holds it, such as uint64 for large integers, or uint8 for bytes"
         )
     return array
+
+
+def _hides_mask(value: Any) -> bool:
+    """Whether a list holds masked values, at any depth."""
+    masked = sys.modules.get("numpy.ma")
+    if not masked or not isinstance(value, (list, tuple, deque)) or set(map(type, value)) <= {int, float}:
+        return False
+    return any(masked.is_masked(part) or _hides_mask(part) for part in value)
 
 
 def _is_exact(value: Any, array: Any) -> bool:
@@ -163,5 +174,8 @@ def _is_exact(value: Any, array: Any) -> bool:
     if not hasattr(value, "__array__") and isinstance(value, Sequence) and not isinstance(value, memoryview):
         floats = array.dtype == float and set(map(type, value)) == {float}
         return floats or all(_is_exact(part, array[i, ...]) for i, part in enumerate(value))
+    pandas = sys.modules.get("pandas")
+    if pandas and isinstance(value, pandas.DataFrame):  # each column has its own type
+        return all(_is_exact(column, array[:, i]) for i, (_, column) in enumerate(value.items()))
     own = numpy.asarray(value)
     return own.dtype == array.dtype or bool(numpy.all((array.real.astype(own.dtype) == own.real) | (own != own)))

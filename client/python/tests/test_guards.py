@@ -501,7 +501,11 @@ def test_a_setter_gets_the_exact_value(k, value):
 
 
 @pytest.mark.parametrize(
-    "value", [[2**63 + 1, 1], (0.5, 2**53 + 1), [b"a\0", b"bc"], "a\0", [1, "a"], [np.uint64(2**63 + 1), np.int64(1)]]
+    "value",
+    [
+        *([2**63 + 1, 1], (0.5, 2**53 + 1), [b"a\0", b"bc"], "a\0", [1, "a"], [np.uint64(2**63 + 1), np.int64(1)]),
+        [[np.ma.masked_array([1, 2], [0, 1])]],
+    ],
 )
 def test_refuses_a_value_that_an_array_would_change(k, value):
     with pytest.raises(kedge.InvalidError, match="would change"):
