@@ -106,6 +106,7 @@ static int await_welcome(kedge_t *k, int64_t deadline) {
   if (page == MAP_FAILED) code = kdg_fail_errno(k, "map the agent's status");
   else k->status_page = page, k->hello_id = 0, madvise(page, sizeof *k->status_page, MADV_DONTFORK);
   kdg_close(&fd);
+  kdg_repeat_pins(k);
   kdg_expect(k);
   return code;
 }

@@ -1,5 +1,6 @@
 /* Tells `kedge run` of a pin by another way than the agent, which may die before it has told anyone. Rank 0 makes
- * a file in KEDGE_UNHEARD_PINS, named by the step, and deletes it only when it knows that the call was saved. */
+ * a file in KEDGE_UNHEARD_PINS, named by the step, and deletes it only when it knows that the call was saved.
+ * Every rank also tells a new agent of the pins that it does not know to be saved. */
 #include "internal.h"
 #include "rewind.h"
 
@@ -77,8 +78,32 @@ static struct pin *place_for(struct pins *p, int64_t step) {
   return best;
 }
 
+static bool is_saved(const kedge_t *k, uint64_t seq) { return seq == k->saved_seq || (seq < k->saved_seq && k->skipped_seq < seq); }
+
+/* Forgets the calls that were saved, and returns how many are left. */
+static size_t prune_pinned(kedge_t *k) {
+  size_t left = 0;
+  for (size_t i = 0; i < sizeof k->pinned / sizeof *k->pinned && k->pinned[i].seq; i++) {
+    struct pinned_call call = k->pinned[i];
+    k->pinned[i].seq = 0;
+    if (!is_saved(k, call.seq)) k->pinned[left++] = call;
+  }
+  return left;
+}
+
+void kdg_repeat_pins(kedge_t *k) {
+  size_t count = prune_pinned(k);
+  kdg_lock(k);
+  for (size_t i = 0; i < count; i++)
+    kdg_send(k->link, &(struct message){.kind = CANCEL, .arg = {k->pinned[i].seq, (uint64_t)k->pinned[i].step, KEDGE_PIN}}, NULL, 0);
+  kdg_unlock(k);
+}
+
 /* For the latest call. It does not wait for the file. */
 void kdg_note_pin(kedge_t *k, int64_t step) {
+  size_t count = prune_pinned(k);
+  if (count == sizeof k->pinned / sizeof *k->pinned) memmove(k->pinned, k->pinned + 1, --count * sizeof *k->pinned);
+  k->pinned[count] = (struct pinned_call){k->calls, step};
   const char *directory = k->rank ? NULL : kdg_env("KEDGE_UNHEARD_PINS");
   if (!directory || (!k->pins && !(k->pins = new_pins(directory)))) return;
   pthread_mutex_lock(&k->pins->lock);
@@ -89,13 +114,14 @@ void kdg_note_pin(kedge_t *k, int64_t step) {
 
 /* Erases the notes of the calls that were saved. With `lost`, the agent may never have heard of the others. */
 void kdg_review_pins(kedge_t *k, bool lost) {
+  prune_pinned(k);
   struct pins *p = k->pins;
   if (!p) return;
   bool changed = false;
   pthread_mutex_lock(&p->lock);
   for (struct pin *pin = p->at; pin < p->at + OPEN_PINS; pin++) {
     if (pin->state == NO_PIN || !pin->seq) continue;
-    bool saved = pin->seq == k->saved_seq || (pin->seq < k->saved_seq && k->skipped_seq < pin->seq);
+    bool saved = is_saved(k, pin->seq);
     if (saved) pin->state = TO_ERASE, changed = true;
     if (saved || lost) pin->seq = 0;
   }

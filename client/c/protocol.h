@@ -30,7 +30,7 @@ enum kind {
              /* if that is another; text is a note; {table} */
   FETCH,     /* bytes wanted -> buffer ID, bytes, bytes verified, {buffer} */
   RESTORED,  /* code and text are the rank's failure; {see kdg_list_arrays} -> whether any rank was resharded, whether any dropped a block */
-  CANCEL,    /* no reply */
+  CANCEL,    /* seq, step and flags of a call that may have been skipped; no reply */
   BYE,       /* the agent replies once the rank's snapshots are decided, and hangs up */
   /* From the agent, with the request's ID. */
   REPLY,

@@ -15,4 +15,4 @@ outlast `kedge run`. A line on standard error, or a datagram, would have needed 
 
 **Cost.** A store gains the directory `unheard-pins`. If the store is a server, the notes go to the working directory, which rank 0 must then share with `kedge run`.
 
-**Not covered.** A job that runs without `kedge run` keeps no notes.
+**Not covered.** A job that runs without `kedge run` keeps no notes. Its ranks [tell their next agent](pin-missed-while-agent-restarts.md).

@@ -195,3 +195,17 @@ func TestOnlyAPinOfTheSameStateMakesAMissedOneGood(t *testing.T) {
 		require.Empty(t, s.c.status(true).MissedPins, name)
 	}
 }
+
+func TestAPinThatWaitsForADeadNodeIsMissedWithItsRun(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	run := s.launch("run1")
+	run.Size = 2
+	s.pass(5 * time.Second)
+	s.capture(run, func(a *pb.AttemptReport) { a.Pin = true })()
+	run.Connected, run.Died = 0, 1
+	s.launch("run2")
+	s.pass(30 * time.Second)
+	require.Equal(t, "run2", s.c.cat.Run.Id)
+	require.Len(t, s.c.cat.MissedPins(), 1)
+}

@@ -5,10 +5,11 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/ranks"
 )
 
-// unsavedPins returns the pinned calls that every rank of the current run has made, and that would end with the run.
-func (c *Coordinator) unsavedPins() (pins []*pb.Outcome) {
+// unsavedPins returns the current run's pinned calls that would end with it. It counts a call that so many ranks have made.
+func (c *Coordinator) unsavedPins(callers int) (pins []*pb.Outcome) {
 	run := c.cat.Running()
 	if run == nil {
 		return nil
@@ -19,7 +20,7 @@ func (c *Coordinator) unsavedPins() (pins []*pb.Outcome) {
 		}
 	}
 	for _, a := range c.attempts {
-		if a.pin && a.skip == nil && a.captured == int(run.Size) && c.cat.Outcome(a.seq) == nil {
+		if a.pin && a.skip == nil && a.captured >= callers && c.cat.Outcome(a.seq) == nil {
 			pins = append(pins, &pb.Outcome{Seq: a.seq, Step: a.step})
 		}
 	}
@@ -29,12 +30,16 @@ func (c *Coordinator) unsavedPins() (pins []*pb.Outcome) {
 // savingPin reports whether a pin that was taken before the time asked is still getting on.
 func (c *Coordinator) savingPin(asked time.Time) bool {
 	return c.still(c.saves, asked) < c.attemptDeadline() &&
-		slices.ContainsFunc(c.unsavedPins(), func(o *pb.Outcome) bool { return !c.timelines[o.Seq].after(asked) })
+		slices.ContainsFunc(c.unsavedPins(int(c.cat.Run.GetSize())), func(o *pb.Outcome) bool { return !c.timelines[o.Seq].after(asked) })
 }
 
 // missUnsavedPins comes before whatever ends the current run.
 func (c *Coordinator) missUnsavedPins() {
-	for _, o := range c.unsavedPins() {
+	present := 0 // a node that has died cannot say that its ranks made the call
+	for _, p := range c.parts {
+		present += ranks.Count(p.Ranks)
+	}
+	for _, o := range c.unsavedPins(present) {
 		o.Skip = &pb.Skip{Cause: "replaced", Detail: "its run was ended before the checkpoint was saved"}
 		c.missPin(o)
 	}

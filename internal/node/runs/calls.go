@@ -18,6 +18,14 @@ func (r *run) notePin(seq uint64, step int64) {
 	}
 }
 
+// NotePin implements snapshot.Rank.
+func (k *rank) NotePin(seq uint64, step int64) {
+	k.host.Lock()
+	defer k.host.Unlock()
+	k.run.notePin(seq, step)
+	k.host.Notify()
+}
+
 // notePin follows join. A missed pin has the step of a rank that asked for it, since kedge_skip has none.
 func (at *attempt) notePin(pin bool, step int64) {
 	if pin && !at.pin && at.skip != nil {

@@ -111,6 +111,8 @@ type Rank interface {
 	Begin(ctx context.Context, r Request) (Capture, error)
 	// Skip reports a call that the rank gave up before Begin.
 	Skip(seq uint64, step int64, why *Skipped)
+	// NotePin tells of an earlier call that asked for a pin, perhaps of another agent.
+	NotePin(seq uint64, step int64)
 	// Wait blocks until attempt seq is saved, or durable, or fails with *Skipped.
 	Wait(ctx context.Context, seq uint64, durable bool) (Info, error)
 	// Probe returns the run's checkpoint and this rank's regions in it.

@@ -1,0 +1,16 @@
+# Without `kedge run`, a missed pin was forgotten
+
+Script: `core/pin-missed-while-agent-restarts`. A model that tested the core under load and faults found it. Release 0.3.0 has it too.
+
+**How it showed.** A rank asked for a pin while its agent was being restarted. The call said that a pin was missed, the job saved on, and `kedge status` listed nothing.
+Nor was a pin listed if one node had died and the run was replaced before the call's deadline.
+
+**Cause.** Only [notes for `kedge run`](pin-reaches-no-agent.md) told of a pin that no agent had heard. And at a run's end, the leader counted only the calls for which it had every rank's shard, which a dead node does not report.
+
+**Fix.** A rank tells each new agent of its last 16 pins that it does not know to be saved, and the agent reports those that were skipped. At a run's end, a pin counts if the ranks of all living nodes have made the call.
+
+**Tests.** The script, and `TestAPinThatWaitsForADeadNodeIsMissedWithItsRun`.
+
+**Cost.** The message that cancels a request now also names a pin. Agents of earlier releases ignore that.
+
+**What remains.** Without `kedge run`, a job that ends before any agent has heard of the pin leaves no record. Only its call has said so.
