@@ -163,7 +163,7 @@ func (f *File) await(ctx context.Context, done func() bool) error {
 
 // Put takes a chunk of a reserved shard, whose bytes fill delivers once the disk can take another.
 func (f *File) Put(ctx context.Context, ref bundle.Ref, form bundle.Form, fill func([]byte) error) error {
-	return f.write(ctx, ref, form, func() ([]byte, func(), error) {
+	return f.write(ctx, ref, form, 1, func() ([]byte, func(), error) {
 		room, release, err := Room()
 		if err != nil {
 			return nil, nil, err
@@ -179,10 +179,11 @@ func (f *File) Put(ctx context.Context, ref bundle.Ref, form bundle.Form, fill f
 
 // Add is Put for a chunk that starts on a Block, has capacity to the end of its last, and stays as it is until Commit.
 func (f *File) Add(ctx context.Context, ref bundle.Ref, p bundle.Packed) error {
-	return f.write(ctx, ref, p.Form, func() ([]byte, func(), error) { return p.Data, func() {}, nil })
+	return f.write(ctx, ref, p.Form, 0, func() ([]byte, func(), error) { return p.Data, func() {}, nil })
 }
 
-func (f *File) write(ctx context.Context, ref bundle.Ref, form bundle.Form, get func() (data []byte, release func(), err error)) error {
+// write takes the chunk that get gives, for which that fills so many rooms.
+func (f *File) write(ctx context.Context, ref bundle.Ref, form bundle.Form, rooms int, get func() (data []byte, release func(), err error)) error {
 	t := &f.disk.traffic
 	f.mu.Lock()
 	most := max(leastWrites, min(leastWrites+int(f.needed/writeBytes), writesPerCore*f.disk.Sched.Width(f.needed)))
@@ -191,13 +192,19 @@ func (f *File) write(ctx context.Context, ref bundle.Ref, form bundle.Form, get 
 		if f.admitted >= most || len(t.calls) >= diskFiles*most || f.Yields.Load() && t.behind(f) {
 			return false
 		}
-		f.admitted++
+		if beyond := t.filling - max(most, fillingRooms); rooms > 0 && (beyond >= firstRooms || beyond >= 0 && f.admitted > 0) {
+			return false
+		}
+		f.admitted, t.filling = f.admitted+1, t.filling+rooms
 		return true
 	})
 	if err != nil {
 		return err
 	}
 	data, release, err := get()
+	t.mu.Lock()
+	t.filling -= rooms
+	t.mu.Unlock()
 	if err == nil {
 		if err = f.start(ref, form, data, release); err != nil {
 			release()

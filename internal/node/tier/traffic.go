@@ -21,6 +21,9 @@ const (
 	earlyBytes = 256 << 20
 	// diskFiles is how many files' worth the disk is given in all, so one that hangs keeps little memory.
 	diskFiles = 2
+	// All senders together may be filling fillingRooms. Beyond those, firstRooms are for files that have none, so senders that have stopped starve nobody.
+	fillingRooms = 32
+	firstRooms   = 64
 	// slowestDisk is the bytes a second below which a disk that keeps a call waiting is in trouble.
 	slowestDisk = 16e6
 )
@@ -29,6 +32,7 @@ const (
 type traffic struct {
 	mu       sync.Mutex
 	calls    []*call // oldest first
+	filling  int     // rooms that wait for a chunk's bytes
 	written  int64
 	latency  time.Duration // of the latest writes, up to the moment when they were seen to end
 	pressed  time.Time     // when a file that does not yield last made a call
