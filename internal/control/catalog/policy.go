@@ -36,7 +36,7 @@ func (c Catalog) Drainable(k *pb.Checkpoint) bool {
 	case k == nil || k.Lost || k.Manifest:
 		return false
 	case k.PassedOver:
-		return c.Pinned(k.Record.Id)
+		return c.Pinned(k.Record.Id) || k.Saved && !c.Abandoned()(k)
 	case !k.Saved:
 		return k.ViaStore
 	default:

@@ -88,11 +88,12 @@ func (c Catalog) Owed(whole Whole) []uint64 {
 }
 
 func (c Catalog) owedBy(rule retention.Rule, whole Whole) (ids []uint64) {
+	abandoned := c.Abandoned()
 	for _, term := range rule.Terms {
 		if term.Steps == 0 {
 			continue
 		}
-		for _, id := range c.firsts(term, alive, whole, (*pb.Checkpoint).GetPassedOver) {
+		for _, id := range c.firsts(term, func(k *pb.Checkpoint) bool { return k.Saved && !k.Lost && !abandoned(k) }, whole, abandoned) {
 			if !c.Find(id).Manifest {
 				ids = append(ids, id)
 			}
