@@ -93,10 +93,14 @@ func (s *salvage) rebuild(ctx context.Context) error {
 	if putBack && found[len(found)-1].Id <= entry.ResetAt && entry.Job == "" && !s.damaged {
 		s.undoReset(found[0].Id, found[len(found)-1].Id)
 	}
+	// A pin's directory may be on its way back, and a search then finds it again, with any rollback that shares it.
+	for _, d := range entry.Durable {
+		if slices.Contains(entry.Pins, d.Id) && !slices.ContainsFunc(found, func(f *pb.DurableEntry) bool { return f.Id == d.Id }) {
+			dirs[d.Dir] = true
+		}
+	}
 	entry.Durable = slices.DeleteFunc(entry.Durable, func(d *pb.DurableEntry) bool {
-		// A pin's directory may be on its way back, and a search then finds it again.
-		awaited := slices.Contains(entry.Pins, d.Id) && !slices.ContainsFunc(found, func(f *pb.DurableEntry) bool { return f.Id == d.Id })
-		if d.Lost = d.Lost || missing(d); dirs[d.Dir] || awaited {
+		if d.Lost = d.Lost || missing(d); dirs[d.Dir] {
 			return false
 		}
 		entry.Pins = slices.DeleteFunc(entry.Pins, func(id uint64) bool { return id == d.Id })
