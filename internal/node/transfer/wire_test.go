@@ -41,7 +41,8 @@ func tap(t *testing.T, address string, look func(direction io.Reader, b []byte))
 	}
 	go func() {
 		for in, err := l.Accept(); err == nil; in, err = l.Accept() {
-			if out, err := net.Dial("tcp", address); assert.NoError(t, err) {
+			// A client's spare connection may come as the test ends, and the server with it.
+			if out, err := net.Dial("tcp", address); t.Context().Err() == nil && assert.NoError(t, err) {
 				go relay(out, in)
 				go relay(in, out)
 			}
