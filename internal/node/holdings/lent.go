@@ -2,6 +2,7 @@ package holdings
 
 import (
 	"context"
+	"slices"
 
 	"halyard.example/kedge/internal/base/tick"
 	"halyard.example/kedge/internal/format/bundle"
@@ -17,12 +18,12 @@ func (set *Set) lends(bytes int64) bool {
 	return set.Disk != nil && bytes > max(smallBundle, set.Pool.Limit()/countedShare)
 }
 
-// ReturnLent drops the copies that have borrowed the job's memory.
-func (set *Set) ReturnLent() {
+// ReturnMemory drops the copies that have borrowed the job's memory, and those in memory that the store has.
+func (set *Set) ReturnMemory() {
 	set.Lock()
 	defer set.Unlock()
 	for id, h := range set.all {
-		if h.lent {
+		if h.lent || h.File == nil && slices.Contains(set.Orders.Dispensable, id) {
 			set.Log.Info("gave the job the memory of a copy that no saved checkpoint counts on", "bundle", Name(id))
 			set.Drop(id)
 		}

@@ -80,7 +80,7 @@ func (host *Host) shortage(cause string) pb.Skip_Shortage {
 
 // YieldMemory skips the open attempts, since a checkpoint is worth less than the rank that the kernel would kill for it.
 func (host *Host) YieldMemory(why *tier.Shortage) {
-	defer host.held.ReturnLent()
+	defer host.held.ReturnMemory()
 	host.Lock()
 	defer host.Unlock()
 	for _, r := range host.runs {
