@@ -57,7 +57,7 @@ func (r *runner) run(ctx context.Context) (Result, error) {
 	before, strays := lastRun(ctx, r.Store)
 	r.site.afterFinish, r.site.stayed = before.GetState() == notice.Finished, before.GetRanksStay()
 	r.site.fence.inherit(before, strays)
-	if r.poster, err = startPoster(ctx, r.Store, r.site.stayingScript, &r.site.fence); err != nil {
+	if r.poster, err = startPoster(ctx, r.Store, r.site.stayingScript, &r.site.fence, before); err != nil {
 		return Result{}, err
 	}
 	defer r.poster.close()
@@ -147,7 +147,7 @@ func (r *runner) supervise(ctx context.Context, s *supervisor) (Result, error) {
 
 		d := s.decide(o)
 		if d.launch != nil {
-			r.site.fence.raise(r.site.alone, d.launch.renew) // before its notice is posted
+			r.site.fence.raise(r.site.alone, d.launch.renew, cmp.Or(d.launch.storeID, r.Store)) // before its notice is posted
 		}
 		for _, e := range d.events {
 			r.emit(e)

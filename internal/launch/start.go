@@ -1,7 +1,6 @@
 package launch
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -32,7 +31,7 @@ func (s *site) launch(p plan) (*job, error) {
 	if p.renew { // the ranks that share an output tell by the number that their launch has copied it
 		env = append(env, fmt.Sprint("KEDGE_RENEW_OUTPUTS=", 1+rand.Int32N(math.MaxInt32)), s.scriptFiles())
 	}
-	env = append(env, s.fence.env(s.alone, cmp.Or(p.storeID, s.Store))...)
+	env = append(env, s.fence.env(s.alone)...)
 	if err := s.startWitness(p.nodes[0].Host); err != nil {
 		return nil, fmt.Errorf("start a step: %w", err)
 	}
