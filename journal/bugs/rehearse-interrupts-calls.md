@@ -8,6 +8,8 @@ A child that outlives the job's first process gets `ENOSYS` from the same calls.
 **Cause.** The kernel holds each call until the supervisor has received it. A signal whose handler lacks `SA_RESTART` ends that wait, and the flag `WAIT_KILLABLE_RECV` covers only the time after it.
 
 **It is open.** The kernel has no flag for the first wait. A tracer could hold the call instead, but a process can have only one tracer, so no debugger could attach.
+Two more ways were weighed, and not built. To add `SA_RESTART` to the job's handlers would keep its reads and waits from being interrupted, so the rehearsal would run another program.
+A preloaded library that repeats the call misses static programs and Go's, and those that clear their environment.
 The supervisor stays, because this fails a rehearsal aloud, and without it the job could change real files.
 
 **Test.** The script, as an expected failure. **Cost.** None.
