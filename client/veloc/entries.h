@@ -2,10 +2,10 @@
  *
  *   NAME:ID                   a region
  *   NAME:file                 the routed file
- *   NAME:veloc1@VERSION/RANK/TOKEN
+ *   NAME:veloc1@VERSION/RANK/TOKEN/FIRST
  *                             so that a probe finds the version without a restore. The token tells it from a checkpoint
- *                             of that version in another run. It holds, in the form of a label, how far the run
- *                             had come with the other names. Release 0.3.0 wrote one byte, and no token
+ *                             of that version in another run, and FIRST is the name's lowest version. It holds, in the form of
+ *                             a label, how far the run had come with the other names. Release 0.3.0 wrote one byte, and ended at RANK
  *
  * A restart gets one checkpoint, so each one also carries the latest version of every other name.
  * Its label says which: "ice (with ocean 40, log 3)". */
@@ -64,8 +64,10 @@ bool saved_is_of_job(uint64_t token);
 int64_t saved_version_in(const char *name, const char *label, int64_t step);
 /* Comes before each checkpoint, on every rank: fetches the other names, if it does not hold them already. */
 bool saved_carry_others(const char *name);
-/* The version that name had, or -1, when the saved version of other was written. False if that is not known. */
-bool saved_version_beside(const char *other, const char *name, int *version);
+/* The version that name had when the saved version of other was written, or -1 if it had none or that is not known. */
+int saved_version_beside(const char *other, const char *name);
+/* The lowest version that name is known to have had, or INT_MAX. */
+int saved_first_version(const char *name);
 /* behind has the versions that the run has reached of some other names, where Kedge has later ones. */
 bool saved_commit(const char *name, int version, uint64_t token, const struct entries *regions, const struct entries *behind,
                   enum capture capture, bool wait);

@@ -1,19 +1,19 @@
 #include "lineage.h"
 
-#include <limits.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/param.h>
 
 #include "history.h"
 #include "persistent.h"
 
 static struct lineage {
   struct entries continued; /* names that the run has checkpointed, or with bytes of 1, has only restarted from */
-  struct entries behind;    /* the others, with the version that each had then */
+  struct entries behind;    /* the others, with the version that each had at the point that it goes on from */
   bool restarted, behind_is_due;
-  bool missed_name; /* it has asked for one that the job does not have */
+  bool may_begin;     /* it has asked for a name that has no version above 0 */
+  bool held;          /* it has asked for a pin since that point */
   int64_t taken_over; /* 1 more than the version that `persistent` gave it for a name that Kedge does not have */
-  char at_zero[NAME_BYTES]; /* a name that it has asked for, whose newest version is 0 */
   char failed_name[NAME_BYTES];
   bool rejected; /* that failure was the program's verdict, or a restore's */
 } run;
@@ -71,12 +71,18 @@ static bool find_older(const char *name, int lowest, int highest, struct older *
   return dropin_everywhere(!run.rejected) || older_may_stand_in(older);
 }
 
+/* A job that died before all of its names had a version begins again. So does the loop in VeloC's manual, if it is offered version 0. */
+static void note_nothing_to_resume(void) {
+  run.behind_is_due |= !run.restarted && !run.may_begin;
+  run.may_begin = true;
+}
+
 /* For a name that Kedge does not have. */
 static int find_persistent(const char *name, int limit) {
   bool any = false;
   int version = dropin_may_replace() ? -1 : persistent_find(name, limit, &any);
   if (version < 0 && any) note_not_found(name);
-  run.missed_name |= version < 0;
+  if (version < 0) note_nothing_to_resume();
   if (version >= 0) run.taken_over = (int64_t)version + 1;
   return version;
 }
@@ -94,7 +100,7 @@ int lineage_test(const char *name, int limit) {
   int newest, code = saved_find(name, &newest, NULL);
   struct older older;
   if (code == KEDGE_NONE) return find_persistent(name, limit);
-  if (code == KEDGE_OK && newest == 0) strcpy(run.at_zero, name);
+  if (code == KEDGE_OK && newest == 0) note_nothing_to_resume();
   if (code == KEDGE_OK && newest <= limit) return newest;
   if (code == KEDGE_OK && is_taken_over(name, limit)) return limit;
   if (code == KEDGE_OK && find_older(name, 0, limit, &older)) return (int)older.step;
@@ -133,56 +139,47 @@ enum origin lineage_select(const char *name, int version, struct entries *region
   return NOWHERE;
 }
 
-/* Notes how far the names that the run has not read had come, when what it restarted from was written. */
+/* Notes how far the names that the run has not read had come at the point that it goes on from, or -1. */
 static void note_behind(void) {
   struct entry unread = {0};
-  int newest, then;
+  int newest;
   uint64_t token;
   entries_clear(&run.behind);
   for (size_t index = 0; saved_next_name(&index, unread.name, &newest, &token);) {
-    unread.id = INT_MIN;
+    unread.id = -1;
     for (const struct entry *e = run.continued.at; e < run.continued.at + run.continued.count; e++)
-      if (e->bytes && saved_version_beside(e->name, unread.name, &then) && then > unread.id) unread.id = then;
-    if (unread.id != INT_MIN && !is_continued(unread.name)) entries_add(&run.behind, unread);
+      if (e->bytes) unread.id = MAX(unread.id, saved_version_beside(e->name, unread.name));
+    if (!is_continued(unread.name)) entries_add(&run.behind, unread);
   }
-  run.behind_is_due = false;
+  run.behind_is_due = run.held = false;
 }
 
 const struct entries *lineage_behind(void) { return &run.behind; }
 
-/* Whether a version is one that came after what the run restarted from, and so has to be written again. */
-static bool is_redone(const char *name, int version, int newest) {
-  const struct entry *then = entries_find(&run.behind, name);
-  if (!then || version < then->id) return false;
-  /* A run that has read only its mesh, and begins its state again, looks like that, and gives up most of the name's versions. */
-  if (version == then->id || (int64_t)newest - then->id > then->id)
-    kedge_hold(dropin.kedge, "the next run wrote an earlier version of a name that it had not restarted from");
-  return true;
+/* One pin is enough, since that checkpoint carries every name. */
+static void hold_saved(const char *name, int newest) {
+  if (run.held) return;
+  run.held = dropin.continues = true;
+  kedge_hold(dropin.kedge, "the next run wrote a name again that it had not restarted from");
+  dropin_tell("this run writes %s again without having restarted from it, so the checkpoint with its version %d will be pinned; see `kedge list`",
+              name, newest);
 }
 
-/* A program may write a name that it never reads, such as a log. It shows by its version that it goes on. */
+/* A run goes on from what it restarted from, or from the beginning if it was offered nothing better. It may write whatever came
+ * after that point, even under a name that it never reads. A run that has forgotten to read a name looks the same, but gives up most of it. */
 static bool follows_saved(const char *name, int version) {
-  struct entries regions = {0};
-  int newest, code = saved_find(name, &newest, &regions);
-  /* Regions serve only a restart. */
-  bool is_output = regions.count == 0;
-  entries_clear(&regions);
-  /* A job that died in its first round has no version of all its names, and writes that round again. */
-  if (code == KEDGE_OK && !run.restarted && run.missed_name && version == newest) {
-    kedge_hold(dropin.kedge, "the next run did not find all of its names, and began again");
-    run.restarted = dropin.continues = true;
-  }
-  return code == KEDGE_NONE || (code == KEDGE_OK && run.restarted && (version >= newest || (is_output && is_redone(name, version, newest))));
+  int newest, code = saved_find(name, &newest, NULL);
+  if (code != KEDGE_OK) return code == KEDGE_NONE;
+  if (run.restarted && version >= newest) return true;
+  const struct entry *then = entries_find(&run.behind, name);
+  if (!then || version < then->id) return false;
+  if ((int64_t)newest - then->id > (int64_t)then->id - saved_first_version(name)) hold_saved(name, newest);
+  return true;
 }
 
 const char *lineage_refusal(const char *name, int version) {
   static char cause[NAME_BYTES + 64];
   bool failed = *run.failed_name;
-  /* The loop in VeloC's manual saves version 0, and works it out again in place of restarting from it. */
-  if (*run.at_zero && !run.restarted && !failed && !dropin_may_replace()) {
-    kedge_hold(dropin.kedge, "the next run was offered version 0, and began again");
-    dropin.continues = lineage_note_restart(run.at_zero, 0, true);
-  }
   if (run.behind_is_due) note_behind();
   const struct entry *last = find_continued(name);
   if (last && version < last->id && !dropin_may_replace()) {

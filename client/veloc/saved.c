@@ -4,6 +4,7 @@
 #include <limits.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/param.h>
 #include <unistd.h>
 
 #include "entries.h"
@@ -20,6 +21,7 @@ static uint64_t found_token, last_token;
 static struct entries carried, carried_files;
 static char carried_for[NAME_BYTES];
 static bool job_is_empty;
+static struct entries firsts; /* the lowest version that each name is known to have had */
 
 /* Returns what follows "NAME:" in entry, or NULL. */
 static const char *after_name(const char *entry, const char *name) {
@@ -35,8 +37,23 @@ static bool saved_entry(size_t index, struct entry *entry, int *is_file) {
   return true;
 }
 
+/* Returns the lowest version of name, now that it has had this one. */
+static int note_first(const char *name, int version) {
+  struct entry entry = {.id = version}, *known = entries_find(&firsts, name);
+  if (known) return known->id = MIN(known->id, version);
+  strcpy(entry.name, name);
+  entries_add(&firsts, entry);
+  return version;
+}
+
+int saved_first_version(const char *name) {
+  const struct entry *known = entries_find(&firsts, name);
+  return known ? known->id : INT_MAX;
+}
+
 bool saved_open(unsigned id) {
   own_id = id;
+  entries_clear(&firsts);
   if (!dropin_everywhere(getentropy(&last_token, sizeof last_token) == 0 || dropin_fail("get random bytes: %m"))) return false;
   last_token &= ~(UINT64_C(1) << 39); /* room to count */
   if (dropin.comm != MPI_COMM_NULL) MPI_Bcast(&last_token, 1, MPI_UINT64_T, 0, dropin.comm);
@@ -48,7 +65,9 @@ bool saved_open(unsigned id) {
     char name[NAME_BYTES];
     unsigned saved_id;
     uint64_t token = 0;
-    if (sscanf(entry.name, "%127[^:]:veloc1@%*d/%u/%" SCNx64, name, &saved_id, &token) < 2) continue;
+    int version, first = INT_MAX;
+    if (sscanf(entry.name, "%127[^:]:veloc1@%d/%u/%" SCNx64 "/%d", name, &version, &saved_id, &token, &first) < 3) continue;
+    if (!dropin_may_replace()) note_first(name, MIN(first, version));
     if (token) last_token = (token & JOB_BITS) | (last_token & ~JOB_BITS);
     if (saved_id != id)
       return dropin_fail("this rank saved its checkpoint with the id %u, and now has %u; give each rank the id that it had",
@@ -170,14 +189,13 @@ int64_t saved_version_in(const char *name, const char *label, int64_t step) {
   return -1;
 }
 
-bool saved_version_beside(const char *other, const char *name, int *version) {
+int saved_version_beside(const char *other, const char *name) {
+  int version;
   for (const struct entry *e = carried.at; e < carried.at + carried.count; e++) {
     const char *rest = after_name(e->name, other), *label = e->ptr;
-    if (!rest || sscanf(rest, "veloc1@%d", version) != 1 || e->bytes != LABEL_BYTES) continue;
-    *version = (int)saved_version_in(name, label, *version);
-    return true;
+    if (rest && sscanf(rest, "veloc1@%d", &version) == 1 && e->bytes == LABEL_BYTES) return (int)saved_version_in(name, label, version);
   }
-  return false;
+  return -1;
 }
 
 bool saved_commit(const char *name, int version, uint64_t token, const struct entries *regions, const struct entries *behind,
@@ -185,7 +203,7 @@ bool saved_commit(const char *name, int version, uint64_t token, const struct en
   static char beside[LABEL_BYTES];
   char label[LABEL_BYTES];
   struct entry marker = {.ptr = beside, .bytes = sizeof beside};
-  snprintf(marker.name, sizeof marker.name, "%s:veloc1@%d/%u/%" PRIx64, name, version, own_id, token);
+  snprintf(marker.name, sizeof marker.name, "%s:veloc1@%d/%u/%" PRIx64 "/%d", name, version, own_id, token, note_first(name, version));
   write_label(name, &(struct entries){0}, label, sizeof label);
   write_label(name, behind, beside, sizeof beside);
 

@@ -15,8 +15,7 @@ Comparing with the version that the run restarted from was rejected, since names
 
 **Tests.** The scripts, which failed before, and a case of `TestVeloC`.
 
-**Cost.** A marker has 1,000 bytes in place of one, and the pins above. After a restart from a checkpoint of 0.3.0 the old rule holds.
-A job that had written several versions of one name before the first of another still needs `KEDGE_REPLACE` to begin again.
+**Cost.** A marker has 1,000 bytes in place of one, and the pins above.
 
 ## What a test of the fix found
 
@@ -24,7 +23,7 @@ A model that tested this fix wrote two scripts, which failed before these change
 
 - review/veloc-mesh-only-replaces: a run read only its mesh, began its state again just after the version that the mesh's marker named, and pushed out the job with no pin. A name with regions is now refused as it was before,
   since regions serve only a restart. A name with only a file pins the checkpoint before if the run gives up more than half of its versions, counted from 0.
-  So such a slip is still missed if the state is a file and its versions start far above 0.
+  Both rules have since been [replaced](veloc-crash-before-slow-name.md).
 - review/veloc-state-before-history: a state that was saved before the next history took the abandoned history for its own. A marker now says how far its run had come, and not what Kedge carried.
 
 Another model that tested those changes wrote two more, which failed before.

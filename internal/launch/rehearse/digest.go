@@ -28,8 +28,8 @@ const slabBytes = 64 << 20
 // records are the regions in which the watchers and the SCR drop-in describe files, with their times.
 var records = []string{watched.RecordRegion, "scr1"}
 
-// velocToken matches a VeloC marker's name, whose last part differs in every run.
-var velocToken = regexp.MustCompile(`^([^:]+:veloc1@\d+/\d+)/[0-9a-f]+$`)
+// velocToken matches a VeloC marker's name, whose token differs in every run.
+var velocToken = regexp.MustCompile(`^([^:]+:veloc1@\d+/\d+)/[0-9a-f]+/\d+$`)
 
 // checkpoint is what is left of one for a comparison.
 type checkpoint struct {

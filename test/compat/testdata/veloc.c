@@ -83,29 +83,20 @@ static void start_afresh_after_one_rank_has_no_room(void) {
   FAILS(VELOC_Finalize(0));
 }
 
-static int write_history(int version) {
-  char name[32], path[VELOC_MAX_NAME];
-  snprintf(name, sizeof name, "history.%d", rank);
-  OK(VELOC_Checkpoint_begin("history", version));
-  OK(VELOC_Route_file(name, path));
-  write_number(path, version);
-  return VELOC_Checkpoint_end(1);
-}
-
 static void save_history_ahead(void) {
   init();
-  OK(write_history(3));
+  for (int version = 1; version <= 3; version++) OK(VELOC_Checkpoint("history", version));
   OK(VELOC_Checkpoint("ocean", 100));
-  OK(write_history(4));
-  OK(write_history(5));
+  OK(VELOC_Checkpoint("history", 4));
+  OK(VELOC_Checkpoint("history", 5));
   OK(VELOC_Finalize(0));
 }
 
 static void redo_history(void) {
   init();
   OK(VELOC_Restart("ocean", 100));
-  FAILS(write_history(1));
-  OK(write_history(4));
+  FAILS(VELOC_Checkpoint("history", 1));
+  OK(VELOC_Checkpoint("history", 4));
   VELOC_Finalize(0);
 }
 
