@@ -6,8 +6,13 @@ Script: `test/bugs/review/gromacs-stump-has-trailer.sh`. A model that tested [th
 
 **Cause.** With `integrator = md-vv`, GROMACS ignores most write errors. Kedge trusted a trailer at any size.
 
-**Fix.** A trailer excuses only a loss of under 4,096 bytes. A failed write costs at least that buffer, and the sums that GROMACS leaves out took 456.
+**Fix.** A trailer excuses only a loss of under 2,048 bytes. A failed write costs a buffer of 4,096, and the sums that GROMACS leaves out took 456.
 
-**Test.** The script.
+The bound was at first the whole buffer. A model that tested it showed, in `review/gromacs-sums-hide-lost-write.sh`, that a file with the sums and one failed write is only 3,632 bytes
+shorter than files without them. To trust no trailer was weighed too. But a job's last step usually writes its energies, so most finished jobs would end with 70.
 
-**Cost.** A job with over 170 energy terms may again need `kedge unpin` after its last set.
+**Test.** Both scripts.
+
+**Cost.** A job with over 2,048 bytes of sums, which is about 128 energy terms, may again need `kedge unpin` after its last set.
+
+**Not covered.** Sums of that size can still hide one failed write, if all of the last eight sets lack them.

@@ -83,7 +83,7 @@ func (h history) shortfall(c *set, sizes map[place]int64, recent bool) (worst sh
 		bytes, ok := sizes[at]
 		if !ok {
 			worst = worst.worse(shortfall{why: "it has no " + at.part, passes: 2, grave: len(old) == depth && depth > 1, firm: true, final: true})
-		} else if f := shorter(old, bytes, moved, varies); f.passes > 0 && (!c.ended[at] || slices.Max(old)-bytes >= leastLost) {
+		} else if f := shorter(old, bytes, moved, varies); f.passes > 0 && (!c.ended[at] || slices.Max(old)-bytes >= excusedLoss) {
 			f.why = fmt.Sprintf("%s has %d bytes, and usually %d", c.files[at].path, bytes, old[len(old)-1])
 			worst = worst.worse(f)
 		}

@@ -5,8 +5,9 @@ import "io"
 // Sizes only suggest that a file was given up. A checkpoint of GROMACS ends in a trailer, and is at times a little shorter than the others.
 // Nothing is learnt from a job's own files, whose sections may end alike.
 
-// leastLost is what a failed write costs a file: one buffer of the C library. GROMACS may miss the error, and write its trailer all the same.
-const leastLost = 4096
+// excusedLoss is half of what a failed write costs a file, which is a buffer of the C library. GROMACS may miss the error, and write its
+// trailer all the same. The other half allows for sums of energies that this file has, and those before it lack.
+const excusedLoss = 4096 / 2
 
 // These are CPT_MAGIC1 and CPT_MAGIC2.
 const gromacsHeader, gromacsTrailer = "\x00\x02\x9f\x29", "\x00\x02\x9f\x2b"
