@@ -54,6 +54,7 @@ func TestTheLastCheckpointBeforeABlowUpIsPinned(t *testing.T) {
 			require.Regexp(t, `(?s) 3 +durable [^\n]*pinned \(the last before `+gained+`\).* 12 +durable .*new NaNs or infinities since step 4`, kedge("list"))
 			require.Contains(t, kedge("list", "--store-only"), "new NaNs or infinities since step 4")
 			require.Regexp(t, `(?s)^WARNING.*`+gained+`.*rollback\s+`+clean, kedge("status"))
+			kedge("pin", clean, "--note", "for study")
 			require.Contains(t, kedge("status", "--json"), `"blow_ups":1`)
 			require.Contains(t, kedge("events"), `"kind":"blow-up"`)
 

@@ -70,7 +70,7 @@ func (c Catalog) calm() (ids []uint64) {
 	return ids
 }
 
-// BlowUps returns those of a record that nobody has dismissed, by pinning or unpinning the clean checkpoint.
+// BlowUps returns those of a record that nobody has dismissed, by unpinning the clean checkpoint.
 func (c Catalog) BlowUps(record *pb.Record) (standing []*pb.BlowUp) {
 	for _, b := range record.BlowUps {
 		if c.unheld(b) || noteOf(c.Next, b.Clean).GetBlowUp() != 0 {

@@ -77,8 +77,8 @@ func (c Catalog) Decide(command *pb.Command, reach Reach) (*Change, error) {
 	case reach.Lost(k):
 		return nil, errcode.New(errcode.Lost, "checkpoint %d is lost; if its files are back, `kedge verify` finds it again, and `kedge list` shows the others", k.Record.Id)
 	default:
-		// The note is written anew, which dismisses a blow-up that it was for.
-		change.pin(k, &pb.PinNote{Text: cmp.Or(command.Note, PinNote(c.Next, k.Record.Id))}, nil)
+		// A blow-up's warning stands, but the pin is now the user's, and so no longer releasable.
+		change.pin(k, &pb.PinNote{BlowUp: noteOf(c.Next, k.Record.Id).GetBlowUp(), Text: cmp.Or(command.Note, PinNote(c.Next, k.Record.Id))}, nil)
 	}
 	return change, CheckNote(command.Note)
 }

@@ -40,16 +40,21 @@ func OpenDurable(ctx context.Context, location string, id uint64, say func(strin
 	} else if unread == nil {
 		c.Close()
 	}
-	if newest := meant[len(meant)-1]; newest.State == "lost" {
+	switch newest := meant[len(meant)-1]; {
+	case newest.State == "lost":
 		return nil, errLost(newest, meant)
-	}
-	if id == 0 {
+	case id == 0:
 		say("the newest checkpoint is not in the store yet; draining it")
 		_, err = leader.Do(ctx, &pb.Command{Verb: pb.Command_DRAIN, Wait: true})
-	} else {
+	case newest.Pinned:
+		say(fmt.Sprintf("checkpoint %d is not in the store yet; waiting for its drain", id))
+		err = awaitDurable(ctx, leader, id)
+	default:
 		// The pin stays: removing it could remove one that somebody has set meanwhile.
 		say(fmt.Sprintf("checkpoint %d is not in the store yet; pinning it, which drains it (undo that with `kedge unpin %[1]d`)", id))
-		err = pinUntilDurable(ctx, leader, id)
+		if _, err = leader.Do(ctx, &pb.Command{Verb: pb.Command_PIN, Id: id}); err == nil {
+			err = awaitDurable(ctx, leader, id)
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -66,9 +71,13 @@ func errLost(lost *pb.CheckpointInfo, all []*pb.CheckpointInfo) error {
 	return errcode.New(errcode.Lost, "checkpoint %d is lost; `kedge list` shows the others", lost.Id)
 }
 
-func pinUntilDurable(ctx context.Context, leader *operator.Client, id uint64) error {
-	answer, err := leader.Do(ctx, &pb.Command{Verb: pb.Command_PIN, Id: id})
-	for err == nil {
+// awaitDurable waits for the drain of a pinned checkpoint.
+func awaitDurable(ctx context.Context, leader *operator.Client, id uint64) error {
+	for {
+		answer, err := leader.Do(ctx, &pb.Command{Verb: pb.Command_LIST})
+		if err != nil {
+			return err
+		}
 		i := slices.IndexFunc(answer.Checkpoints, func(k *pb.CheckpointInfo) bool { return k.Id == id && k.State != "lost" })
 		if i < 0 {
 			return errcode.New(errcode.Lost, "checkpoint %d was lost or unpinned before it was durable; `kedge list` shows the others", id)
@@ -76,9 +85,7 @@ func pinUntilDurable(ctx context.Context, leader *operator.Client, id uint64) er
 			return nil
 		}
 		time.Sleep(listEvery)
-		answer, err = leader.Do(ctx, &pb.Command{Verb: pb.Command_LIST})
 	}
-	return err
 }
 
 // anyVoterListens tells a cluster that is between leaders, and worth a wait, from none.
