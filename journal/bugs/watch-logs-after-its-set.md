@@ -1,0 +1,16 @@
+# A step that was logged after its set was cut from the output
+
+Script: `test/bugs/libraries/watch-logs-after-its-set.sh`. A model that tested the clients and `kedge run` found it. 0.3.0 has it too.
+
+**How it shows.** The program writes the set of step 10, and then logs step 10. After a crash it goes on with step 11, and the job ends with 0 and no line for step 10.
+The line is kept in the output's `.cut-N` file.
+
+**Cause.** An output is cut to its length at the set.
+
+**It is open.** A program that logs step 11 after the set 10 makes the same calls, and needs that cut. The manual now says in which order a program must write.
+
+| Not built | Why |
+|---|---|
+| Keep what is appended soon after the set | A program with short steps, or one that announces each step, would have that step twice. |
+| Look for the label in the next line | Outputs may be binary, or count time, and their other numbers match by chance. |
+| Compare what the resumed program appends with what was cut | A header or a time of day defeats it, and the job has gone on by then. |
