@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -69,6 +70,24 @@ func (e Exported) Doubt() string {
 		return ""
 	}
 	return r.Model.Habits.Doubt
+}
+
+// CheckSizes fails unless each file of an exported set has the size that the record gives it.
+func (e Exported) CheckSizes() error {
+	var r record
+	text, err := os.ReadFile(e.Record)
+	if err = cmp.Or(err, json.Unmarshal(text, &r)); err != nil {
+		return fmt.Errorf("%s is missing or damaged: %w", e.Record, err)
+	}
+	for _, s := range r.Slices {
+		path := filepath.Join(e.Files, s.savedName())
+		if info, err := os.Stat(path); err != nil {
+			return err
+		} else if info.Size() != s.Length {
+			return fmt.Errorf("%s has %d bytes, and was exported with %d", path, info.Size(), s.Length)
+		}
+	}
+	return nil
 }
 
 func appendFile(to, from string, bytes int64) error {

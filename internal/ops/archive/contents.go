@@ -109,14 +109,25 @@ func checkTotal(dir string, summary Summary) error {
 	var bytes int64
 	for rank := range summary.Ranks {
 		sources, err := exportedSources(filepath.Join(dir, rankDir(rank)))
-		// The export of a watched set rewrote its records after it had counted them. They have each file's size.
-		if err != nil || slices.ContainsFunc(sources, func(s source) bool { return !s.file && s.name == watched.RecordRegion }) {
+		if err != nil {
 			return err
+		} else if slices.ContainsFunc(sources, func(s source) bool { return !s.file && s.name == watched.RecordRegion }) {
+			return checkWatched(dir, summary.Ranks)
 		}
 		bytes += total(sources)
 	}
 	if bytes != summary.Bytes {
 		return notAsExported("%s holds %d bytes, and was exported with %d", dir, bytes, summary.Bytes)
+	}
+	return nil
+}
+
+// checkWatched goes by the records of a watched set, since its export rewrote them after it had counted them.
+func checkWatched(dir string, ranks int) error {
+	for rank := range ranks {
+		if err := watchedPart(dir, rank).CheckSizes(); err != nil {
+			return notAsExported("%v", err)
+		}
 	}
 	return nil
 }
