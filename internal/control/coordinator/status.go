@@ -66,7 +66,7 @@ func (c *Coordinator) status(brief bool) *pb.Status {
 		}
 		s.Waiting = "giving " + awaited + " time to return with their checkpoints"
 	}
-	s.Gathering, s.FirstSave = !c.gathered(), s.Job != "" && !c.cat.JobStored()
+	s.Gathering, s.FirstSave, s.RollingBack = !c.gathered(), s.Job != "" && !c.cat.JobStored(), c.cat.RollingBack()
 	s.UnansweredMs = c.since(cmp.Or(c.unanswered, c.now)).Milliseconds()
 	// The floor rises with a manifest, a moment before its checkpoint is durable.
 	s.Floor, s.EventsAfter, s.Refusal = min(c.cat.Next.Floor, c.cat.Stored.Floor), c.cat.EventsAfter, c.refusedRun()

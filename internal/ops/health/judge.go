@@ -54,8 +54,10 @@ func (m *Summary) judge(s *pb.Status, saved, redundant *pb.CheckpointInfo) {
 	m.note(Critical, s.Refusal != "", "the job's checkpoints are refused: %s", s.Refusal)
 	needsStore := m.Domains < 2 && !s.Gathering || (s.Job == "" || s.FirstSave) && m.Running
 	m.note(Critical, s.StoreError != "" && needsStore, "the store fails, so nothing can be saved: %s", s.StoreError)
+	m.note(Critical, s.StoreError != "" && s.RollingBack, "a rollback waits for the store, so nothing can be restored")
 	m.judgeSaving(s, saved)
 
+	m.note(Warning, s.StoreError == "" && s.RollingBack, "a rollback has yet to take effect, and no restore begins before then")
 	m.note(Warning, !serving && whole, "the job goes on, but a restore would wait: the cluster is %s", s.Waiting)
 	m.note(Warning, serving && s.Gathering && !whole && s.Run != nil, "the leader is new, and has yet to hear from all nodes")
 	m.note(Warning, s.UnansweredMs > unansweredMs, "some nodes have been late to answer the leader for %s, so this may be out of date", Span(s.UnansweredMs))

@@ -45,6 +45,8 @@ func TestTheVerdictIsTrue(t *testing.T) {
 			s.NowUnixMs += 70 * minute
 			s.Events = []*pb.Event{{Kind: "saved", UnixMs: healthtest.Now - 122*minute}, {Kind: "saved", UnixMs: healthtest.Now - 2*minute}}
 		},
+		"critical: a rollback waits for the store":   func(s *pb.Status) { s.RollingBack, s.StoreError = true, "down" },
+		"warning: a rollback has yet to take effect": func(s *pb.Status) { s.RollingBack = true },
 		"critical: the store fails, so nothing can be saved: one domain": func(s *pb.Status) {
 			s.Nodes, s.StoreError = s.Nodes[:2], "one domain"
 		},
