@@ -8,6 +8,10 @@ Script: `test/bugs/libraries/watch-set-of-step-0.sh`. A model that tested the cl
 
 **Fix.** With `--output`, the set of step 0 is saved only if it is the program's last. Until the next is saved, a relaunch is a first start, which is right for every script.
 
-**Test.** The script.
+At first that set was not looked at, so the next had nothing to be judged by. A model that tested the fix had a job resumed from a stump, in `review/stump-after-step-0.sh`. Its sizes are now kept.
+
+**Test.** Both scripts.
 
 **Cost.** Such a job redoes its work before step 0 if it fails in its second interval, as it did in its first.
+
+**Not covered.** If all sets after step 0 are short, up to the third or the last, that one is saved with no pin, since there is no checkpoint before it.

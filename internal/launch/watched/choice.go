@@ -125,8 +125,6 @@ func (s *sets) rowBefore(end int) row {
 func (s *sets) unfit(c *set, finished bool, now time.Time) objection {
 	if why := s.missing(c); why != "" {
 		return objection{why: why}
-	} else if c.step == 0 && len(s.output) > 0 && !c.last {
-		return objection{why: "a script takes step 0 for the start, and would append that step's output again"}
 	} else if f := s.shape(c); s.passesOver(c, f) {
 		return objection{why: f.why, routine: c.between && s.model.Gap > 0 || s.isUnsealed(c) || s.isPremature(c)}
 	}
@@ -191,6 +189,12 @@ func (s *sets) judge(c *set, sizes map[place]int64, run string) verdict {
 	} else if passed {
 		// No later set can settle it, and a rerun would write the same. So the user must.
 		f, next, hold = s.model.judge(c, sizes, shortfall{why: f.why, grave: true, firm: true})
+	}
+	if c.step == 0 && len(s.output) > 0 && !c.last {
+		s.model = next // it still serves to judge the next
+		return verdict{against: "a script takes step 0 for the start, and would append that step's output again"}
+	} else if s.saved < 0 {
+		hold, next.trusted = false, nil // there is no checkpoint to go back to
 	}
 	v := verdict{model: next}
 	if hold {
