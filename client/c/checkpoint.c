@@ -184,7 +184,8 @@ static int start_call(kedge_t *k, struct attempt *a) {
   kdg_read_status(k);
   kdg_review_pins(k, false);
   k->calls++, k->restores = 0;
-  k->skipped = k->unsafe = k->probed = k->outdated = false;
+  k->skipped = k->unsafe = k->probed = false;
+  k->told_sizes = 0;
   k->pinning = a->flags & KEDGE_PIN;
   if (k->pinning) kdg_note_pin(k, a->step);
   if (a->step != k->left_at) kdg_free_items(&k->taken);

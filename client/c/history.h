@@ -21,7 +21,7 @@ int kedge_label(kedge_t *k, const char *label);
 void kedge_hold(kedge_t *k, const char *reason);
 /* kedge_skip in place of a checkpoint call with this step and these flags, so that a missed pin is remembered. */
 int kedge_skip_call(kedge_t *k, int64_t step, unsigned flags, const char *why);
-/* The description of a region in the checkpoint that a restore would take, or "". It probes as kedge_saved_size does. */
+/* The description of a region in the checkpoint that a restore would take, or "". It probes if needed, so a restore must follow on all ranks. */
 int kedge_saved_description(kedge_t *k, const char *name, const char **description);
 /* The checkpoints that are kept and not lost, oldest first, for the caller to free. */
 int kedge_list_kept(kedge_t *k, kedge_kept_t **kept, size_t *count);

@@ -183,7 +183,7 @@ struct kedge {
   kedge_info_t saved_info;
   uint64_t saved_ranks; /* if they are not this run's number, and saved lists the global arrays; else 0 */
   uint64_t saved_after; /* how many calls had been made at that probe */
-  bool outdated; /* saved has answered since the last call, though a probe might have replaced it */
+  uint64_t told_sizes; /* their hash, or 0: saved has answered since the last call, though a probe might have replaced it */
   bool probed; /* saved is what a restore would use */
   bool started;    /* it has restored, learnt that there is nothing to restore, or checkpointed */
   bool torn;       /* the restore that is under way has written to a region */

@@ -23,7 +23,7 @@ static int probe(kedge_t *k, kedge_info_t *info) {
   kdg_settle_outputs(k);
   kdg_free_table(&k->saved);
   kdg_free_items(&k->saved_items);
-  k->probed = k->outdated = false;
+  k->probed = false, k->told_sizes = 0;
   struct message m = {.kind = PROBE, .arg = {k->region_bytes}};
   int code = kdg_connect(k, SOCKET_PATIENCE, NEVER);
   if (!code) code = kdg_ask(k, &m, &fd, NEVER);
@@ -63,6 +63,12 @@ int kedge_probe(kedge_t *k, kedge_info_t *info) {
   return note_start(k, code, code == KEDGE_NONE);
 }
 
+static uint64_t hash_of_sizes(const kedge_t *k) {
+  uint64_t hash = 0;
+  for (const struct item *e = k->saved_items.at; e < k->saved_items.at + k->saved_items.count; e++) hash = kdg_hash(hash + e->bytes, e->name);
+  return hash | 1;
+}
+
 /* A probe waits for the other ranks to make this one's latest call, and they may be waiting for this one. */
 static bool may_probe(kedge_t *k) {
   if (k->size == 1) return true;
@@ -77,16 +83,10 @@ static bool may_probe(kedge_t *k) {
 /* A checkpoint call may have made another the newest. */
 static int have_entries(kedge_t *k) {
   int code = kdg_usable(k);
-  if (code || (k->saved.table && (k->saved_after == k->calls || k->outdated))) return code;
+  if (code || (k->saved.table && (k->saved_after == k->calls || k->told_sizes))) return code;
   if (!k->saved.table || may_probe(k)) return kedge_probe(k, NULL);
-  k->outdated = true;
+  k->told_sizes = hash_of_sizes(k);
   return KEDGE_OK;
-}
-
-static uint64_t hash_of_sizes(const kedge_t *k) {
-  uint64_t hash = 0;
-  for (const struct item *e = k->saved_items.at; e < k->saved_items.at + k->saved_items.count; e++) hash = kdg_hash(hash + e->bytes, e->name);
-  return hash;
 }
 
 int kedge_saved_size(kedge_t *k, const char *name, size_t *bytes) {
@@ -103,7 +103,12 @@ int kedge_saved_size(kedge_t *k, const char *name, size_t *bytes) {
 }
 
 int kedge_saved_description(kedge_t *k, const char *name, const char **description) {
-  int code = have_entries(k);
+  int code = kdg_usable(k);
+  if (!code && !(k->saved.table && k->saved_after == k->calls)) {
+    uint64_t told = k->told_sizes; /* the program has not asked for this probe */
+    code = kedge_probe(k, NULL);
+    k->told_sizes = told;
+  }
   const struct item *saved = code ? NULL : kdg_find(&k->saved_items, name);
   *description = saved && saved->text ? saved->text : "";
   return code;
@@ -269,10 +274,10 @@ static int restore(kedge_t *k, kedge_info_t *info, const void *call) {
   char why[sizeof k->error];
   strcpy(why, k->error);
   int code = kdg_connect(k, SOCKET_PATIENCE, NEVER);
-  bool outdated = k->outdated;
-  uint64_t told = outdated ? hash_of_sizes(k) : 0;
+  uint64_t told = k->told_sizes;
+  k->told_sizes = 0;
   if (!code && !k->probed) code = probe(k, NULL);
-  if (!code && !unfit && outdated && told != hash_of_sizes(k)) {
+  if (!code && !unfit && told && told != hash_of_sizes(k)) {
     unfit = KEDGE_EMISMATCH;
     snprintf(why, sizeof why, "rank %d was told the sizes in an older checkpoint, since its latest was not saved yet; call kedge_probe before kedge_saved_size", k->rank);
   }

@@ -15,7 +15,7 @@ If very few records of a large array have a component, some plain checkpoints ma
 
 **A false refusal.** A model that tested this fix found review/fortran-unused-records: the unused end of a buffer of plain records held descriptors that an earlier allocation had left.
 A descriptor in a later record is now passed over if it, or another in that record or the next on either side, lies across the end of a record, as no component can.
-Leftovers that line up with the records, or lie far apart, are still refused. Setting the unused records is the way on.
+Leftovers that line up with the records, or lie far apart, are still refused: review/fortran-leftovers-line-up is open. Its bytes are those of a type with a pointer that the first records have not set. Setting the unused records is the way on.
 
 The first rule asked the neighbouring records and the first for a descriptor or a null address in the same place. A model that tested it found review/fortran-empty-first-record:
 an array of no elements is neither, so it hid all the others, and the checkpoint lacked them. A pointer that was never set would have done the same.

@@ -16,3 +16,6 @@ The function is then asked what it would have returned with that set. If that is
 **What remains.** A run that ends with no checkpoint is not refused. Nor is one whose variable differs from the step that it passes, or is read only by a function that the protected one calls.
 No call can do better in time: a right program, whose `step` counts from 0 in each launch, does just the same until its restore has returned. Refusing sooner would refuse it too, and filling the other array would make it wrong.
 Reading the code after the restore was tried for another guard, and let wrong programs through (python-swap-by-parity.md).
+
+**Two faults of the fix.** A model that tested it found both. The search took a `numpy.timedelta64` for a whole number, and every restore raised (review/python-duration-breaks-restore). It now cannot raise.
+It also refused a program whose setter keeps the value, to place it once the step is known (review/python-setter-level-placed-later). Only a value that the restore has placed is now judged.

@@ -14,3 +14,5 @@ A restore that failed left no names at all.
 
 **Cost.** Two brief searches for each of the first 64 names that are protected late. A first launch that probes, swaps protected arrays and then restores is refused at that restore, even if every launch would swap there.
 A swap before any probe or restore is still taken to happen in every launch, and protecting a name again with another array still ends its check.
+
+**A false refusal.** A model that tested this fix found review/python-late-region-false-trade: a new region brought back the check of arrays that the program protects again before each call. Only a restore does that now.

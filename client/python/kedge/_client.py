@@ -105,6 +105,7 @@ class Client:
         self._names = Names({}, self)
         self._under_way = False  # from here on, a launch that restores may not do what this one does
         self._known: set[str] = set()  # regions that were protected as they are, even if unprotected since
+        self._followed: set[str] = set()  # those that the program has protected again with another array
         self._misfilled = ""
         self._handle = ctypes.c_void_p()
         # The finalizer holds the regions, so their memory outlives the core's last copy.
@@ -178,6 +179,8 @@ class Client:
             self._hold(name, lambda: Region(data))
             if address and address == self._regions[name].address:  # or else the program follows its arrays itself
                 self._names.regions[name] = address
+            elif self._under_way and name in self._known:
+                self._followed.add(name)
             if name not in self._known:
                 self._known.add(name)
                 # No restore may follow in a first launch. To search for each of very many regions would take too long.
@@ -292,6 +295,7 @@ class Client:
         if not self._under_way:
             self._note_names(briefly=True)  # every launch comes here with the same names
         self._under_way = True
+        self._followed.clear()
         self._follow_all(restoring=True)
         name, problem = self._astray()
         if problem:  # the core then fails the restore on all ranks, which would otherwise wait for this one
@@ -386,7 +390,8 @@ class Client:
     def _note_names(self, *, briefly: bool = False) -> None:
         if self._under_way and self._names.exchanged():
             return  # a new launch would not have these names
-        fixed = {name: r.address for name, r in self._regions.items() if name not in self._sources and r.address}
+        moving = self._sources.keys() | self._followed
+        fixed = {name: r.address for name, r in self._regions.items() if name not in moving and r.address}
         self._names = Names(fixed if "numpy" in sys.modules else {}, self, self._names, briefly=briefly)
 
     def _misled(self, step: int) -> str:
@@ -395,7 +400,7 @@ class Client:
             if source.late_step and source.late_step.has_misled(step):
                 self._misfilled = (
                     f'the function of region "{name}" depends on the step, which was set only after the restore had '
-                    "filled another array: set the step from probe() first, or protect it with a setter"
+                    "filled another array: set the step from probe() first, or protect the step with a setter"
                 )
             source.late_step = None
         return self._misfilled

@@ -84,9 +84,10 @@ class Source:
         end = start + self._restored.nbytes
         return any(place.address and place.address < end and start < place.address + place.size for place in places)
 
-    def end_restore(self, step: int) -> None:
+    def end_restore(self, step: int, *, placed: bool) -> None:
+        """placed says that the value is where the getter points. Otherwise the program is to put it there."""
         self._restored = None
-        self.late_step = LateStep(self._getter, step)
+        self.late_step = LateStep(self._getter, step) if placed else None
 
     def _get(self) -> Any:
         try:
@@ -116,8 +117,9 @@ def deliver(sources: dict[str, Source], filled: dict[str, Region], step: int) ->
             hand_back(source)
         if not _move_after(sources, places) and not undone:
             break
+    placed = set(map(id, faithful))
     for source in sources.values():
-        source.end_restore(step)
+        source.end_restore(step, placed=not source.has_setter or id(source) in placed)
 
 
 def _move_after(sources: dict[str, Source], places: dict[str, Region]) -> bool:

@@ -29,10 +29,11 @@ class LateStep:
 
     def __init__(self, function: Callable[[], object], restored_step: int) -> None:
         self._function, self._step = function, restored_step
-        # One that was set may be a step ahead or behind.
-        self._unset = [(c, c.get()) for c in _counters(function) if int(c.get()) < restored_step - 1]
+        self._unset: list[tuple[_Counter, int]] = []
         self._filled = 0
-        with contextlib.suppress(Exception):
+        with contextlib.suppress(Exception):  # nothing that the program holds may fail its restore here
+            # One that was set may be a step ahead or behind.
+            self._unset = [(c, c.get()) for c in _counters(function) if int(c.get()) < restored_step - 1]
             self._filled = address_of(function()) if self._unset else 0
 
     def has_misled(self, step: int) -> bool:
@@ -66,15 +67,20 @@ def _counters(function: Any) -> Iterator[_Counter]:
     for cell in function.__closure__ or ():
         with contextlib.suppress(ValueError):  # it is empty
             holders.append(cell.cell_contents)
-            if isinstance(cell.cell_contents, numbers.Integral):
+            if _is_whole(cell.cell_contents):
                 yield _Counter(*(functools.partial(verb, cell, "cell_contents") for verb in (getattr, setattr)))
     for _ in range(_DEPTH):
         tables, holders = [_table(holder) for holder in holders], []
         for table in tables:
             for word in words & table.keys():
                 holders.append(table[word])
-                if isinstance(table[word], numbers.Integral):
+                if _is_whole(table[word]):
                     yield _Counter(functools.partial(table.get, word), functools.partial(table.__setitem__, word))
+
+
+def _is_whole(value: object) -> bool:
+    """NumPy's durations pass for integers too, but are no index."""
+    return issubclass(type(value), numbers.Integral) and hasattr(value, "__index__")
 
 
 def _table(holder: Any) -> dict[Any, Any]:
