@@ -68,6 +68,15 @@ func (c *Console) verifyStore(ctx context.Context, all []*stored.Checkpoint, id 
 	if answer.Findings = append(answer.Findings, twins...); write {
 		c.logFindings(ctx, found, damage)
 	}
+	if err != nil || len(answer.Findings) == 0 {
+		return answer, err
+	}
+	retired, err := stored.Retired(ctx, c.client.Store(), all)
+	answer.Findings = slices.DeleteFunc(answer.Findings, func(f *pb.Finding) bool { return slices.Contains(retired, f.Id) })
+	answer.Checkpoints = slices.DeleteFunc(answer.Checkpoints, func(k *pb.CheckpointInfo) bool { return slices.Contains(retired, k.Id) })
+	if len(retired) > 0 && len(answer.Checkpoints) == 0 {
+		return nil, errcode.New(errcode.Invalid, "the job has deleted checkpoint %d while it was read; pin one, and verify that", retired[len(retired)-1])
+	}
 	return answer, err
 }
 

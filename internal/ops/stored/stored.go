@@ -131,3 +131,17 @@ func (k *Checkpoint) Verify(ctx context.Context, st store.Store, read func(bytes
 	err := group.Wait()
 	return slices.DeleteFunc(findings, func(f *pb.Finding) bool { return f == nil }), err
 }
+
+// Retired returns the IDs of those that the store log no longer lists. A running job may delete one while it is read.
+func Retired(ctx context.Context, st store.Store, all []*Checkpoint) (ids []uint64, err error) {
+	entry, err := newestEntry(ctx, st)
+	if err != nil {
+		return nil, err
+	}
+	for _, k := range all {
+		if !slices.ContainsFunc(entry.Durable, func(d *pb.DurableEntry) bool { return d.Id == k.Info.Id }) {
+			ids = append(ids, k.Info.Id)
+		}
+	}
+	return ids, nil
+}
