@@ -6,10 +6,13 @@ Script: `test/bugs/libraries/watch-old-output-blocks-relaunch.sh`. A model that 
 
 **Cause.** With no checkpoint, an output is cut back to what it held at the first start. Those bytes were gone.
 
-**Fix.** If the job has no restart files to start from, such a file is moved aside, as one that the launch had made.
+**Fix.** If the job has no watched files to start from, such a file is left as it is. The program has cut it, and does so again at its next first start.
 
-**Test.** The script.
+At first the file was moved aside. A model that tested that showed, in `libraries/watch-spin-up-output-moved-aside.sh`, a job that starts from a file of another name, and only trims its output.
+It ended with 0, and without the steps that it had kept.
 
-**Cost.** None that is known.
+**Test.** Both scripts.
 
-**Not covered.** A job that starts from restart files is still refused. Its program may have only trimmed the output, as GROMACS does, and then the rest is needed.
+**Cost.** A script that empties an old output only when `KEDGE_LAUNCH` is 1 keeps the failed launch's lines, where it was refused before.
+
+**Not covered.** A job that starts from watched files is still refused.

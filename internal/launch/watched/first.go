@@ -154,6 +154,17 @@ func (w *watcher) startsFromNothing(first map[string]*firstNote) bool {
 	})
 }
 
+// leaveOwnCuts keeps an output as it is if the program has cut into its first bytes. It cuts there at each first start, and may need what comes before.
+func leaveOwnCuts(marks map[string]mark) {
+	for path, m := range marks {
+		if at := stampOf(path); at != (stamp{}) && !m.describes(path) {
+			if now, _, err := markOf(path, at.bytes); err == nil {
+				marks[path] = now
+			}
+		}
+	}
+}
+
 func (w *watcher) describeFirst(dir string) (now *firstNote, versions map[string]int64, err error) {
 	now, versions = &firstNote{Restart: w.Restart, Output: w.Output, Pointers: map[string][]byte{}, Marks: map[string]mark{}}, map[string]int64{}
 	outputs, err := w.ownOutputs()

@@ -161,8 +161,7 @@ func (w *watcher) prepare(o order) (r report, err error) {
 		}
 	}
 	if w.startsFromNothing(first) {
-		// The program has begun such a file anew, so what an earlier trial left in it is gone, and the rest is a failed launch's.
-		maps.DeleteFunc(marks, func(path string, m mark) bool { return stampOf(path) != stamp{} && !m.describes(path) })
+		leaveOwnCuts(marks)
 	}
 	if err := w.checkCurrent(); err != nil {
 		return r, err
