@@ -64,12 +64,7 @@ func (c Catalog) NextDrain(whole Whole) *pb.Checkpoint {
 	if newest == nil || pinned != nil && c.Drain.PinTurn {
 		return pinned
 	}
-	for _, end := range slices.Backward(c.roundsBefore(newest)) {
-		if c.Drainable(end) && whole(end) {
-			return end
-		}
-	}
-	return newest
+	return c.rounds().firstToDrain(newest, whole)
 }
 
 // DrainOf returns the drain of k, or of nothing, with whose turn it is after that.

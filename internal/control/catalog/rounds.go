@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strconv"
@@ -73,24 +74,102 @@ func goesOnWithRound(later, earlier *pb.Record) bool {
 	return own != first && hasVersion(versions, first, later.Step)
 }
 
-// roundsBefore returns, for each name that lags in k, the newest checkpoint in which k's own name had that version too.
-// The newest comes first.
-func (c Catalog) roundsBefore(k *pb.Checkpoint) (ends []*pb.Checkpoint) {
-	own, versions := versionsIn(k.Record)
-	lagging := slices.DeleteFunc(slices.Collect(maps.Values(versions)), func(version int64) bool { return version >= k.Record.Step })
-	i, _ := c.position(k.Record.Id)
-	for i--; i >= 0 && len(lagging) > 0; i-- {
-		earlier := c.Checkpoints[i]
-		step := earlier.Record.Step
+// rounds finds the ends of rounds in a catalog, and reads each label once.
+type rounds struct {
+	Catalog
+	read map[*pb.Checkpoint]map[string]int64
+}
+
+func (c Catalog) rounds() rounds { return rounds{c, map[*pb.Checkpoint]map[string]int64{}} }
+
+func (r rounds) versions(k *pb.Checkpoint) map[string]int64 {
+	versions, known := r.read[k]
+	if !known {
+		_, versions = versionsIn(k.Record)
+		r.read[k] = versions
+	}
+	return versions
+}
+
+// before returns what a program may need in place of k, newest first. For each group of names that differ in k, that is the
+// last version which they shared, in the newest checkpoint in which the most names have it.
+func (r rounds) before(k *pb.Checkpoint) (ends []*pb.Checkpoint) {
+	type end struct {
+		*pb.Checkpoint
+		names int
+	}
+	groups, best := groupsApart(k.Record), map[int64]end{}
+	if groups == nil {
+		return nil
+	}
+	i, _ := r.position(k.Record.Id)
+	for _, earlier := range slices.Backward(r.Checkpoints[:i]) {
 		// A rollback may yet go to what the job has left, or may have done so.
-		if !slices.Contains(lagging, step) || !alive(earlier) && (!Secure(earlier) || !k.PassedOver && c.Abandoned()(earlier)) {
+		if !alive(earlier) && (!Secure(earlier) || !k.PassedOver && r.Abandoned()(earlier)) {
 			continue
 		}
-		if _, then := versionsIn(earlier.Record); hasVersion(then, own, step) {
-			ends, lagging = append(ends, earlier), slices.DeleteFunc(lagging, func(version int64) bool { return version == step })
+		then := r.versions(earlier)
+		groups = slices.DeleteFunc(groups, func(group []string) bool {
+			version, shared := sharedBy(group, then)
+			if _, known := best[version]; shared && !known {
+				best[version] = end{}
+			}
+			return shared
+		})
+		for version, found := range best {
+			if names := namesAt(then, version); names > found.names {
+				best[version] = end{earlier, names}
+			}
 		}
 	}
-	return ends
+	for _, end := range best {
+		ends = append(ends, end.Checkpoint)
+	}
+	slices.SortFunc(ends, func(a, b *pb.Checkpoint) int { return cmp.Compare(b.Record.Id, a.Record.Id) })
+	return slices.Compact(ends)
+}
+
+// firstToDrain returns k, unless it needs the end of a round that the store lacks.
+func (r rounds) firstToDrain(k *pb.Checkpoint, whole Whole) *pb.Checkpoint {
+	for _, end := range slices.Backward(r.before(k)) {
+		if r.Drainable(end) && whole(end) {
+			return r.firstToDrain(end, whole)
+		}
+	}
+	return k
+}
+
+// groupsApart returns the groups of names that differ in a record: all of its names, and each pair, since a program may never read some.
+// One with over MaxOwed versions leaves its names behind, as it does if the step is in them, so there only the record's own name makes pairs.
+func groupsApart(r *pb.Record) (groups [][]string) {
+	own, versions := versionsIn(r)
+	distinct := len(slices.Compact(slices.Sorted(maps.Values(versions))))
+	if distinct < 2 {
+		return nil
+	}
+	names := slices.Collect(maps.Keys(versions))
+	for i, a := range names {
+		for _, b := range names[:i] {
+			if versions[a] != versions[b] && (distinct <= MaxOwed || a == own || b == own) {
+				groups = append(groups, []string{a, b})
+			}
+		}
+	}
+	return append(groups, names)
+}
+
+func sharedBy(group []string, versions map[string]int64) (version int64, shared bool) {
+	version = versions[group[0]]
+	return version, !slices.ContainsFunc(group, func(name string) bool { return !hasVersion(versions, name, version) })
+}
+
+func namesAt(versions map[string]int64, version int64) (n int) {
+	for _, has := range versions {
+		if has == version {
+			n++
+		}
+	}
+	return n
 }
 
 func hasVersion(versions map[string]int64, name string, version int64) bool {
@@ -104,9 +183,10 @@ func (c Catalog) roundEnds(rule retention.Rule, whole Whole) (ids []uint64) {
 	if !slices.ContainsFunc(c.Checkpoints, func(k *pb.Checkpoint) bool { return strings.Contains(k.Record.Label, carrying) }) {
 		return nil
 	}
+	rounds := c.rounds()
 	for _, id := range slices.Concat(append(c.namedBy(rule, whole), c.owedBy(rule, whole), c.Next.Pins)...) {
 		if k := c.Find(id); k != nil {
-			for _, end := range c.roundsBefore(k) {
+			for _, end := range rounds.before(k) {
 				ids = append(ids, end.Record.Id)
 			}
 		}
@@ -117,8 +197,14 @@ func (c Catalog) roundEnds(rule retention.Rule, whole Whole) (ids []uint64) {
 			continue
 		}
 		enough := Secure(k) && whole(k)
-		for _, end := range c.roundsBefore(k) {
+		for _, end := range rounds.before(k) {
 			ids, enough = append(ids, end.Record.Id), enough && Secure(end)
+			// It reaches the store first, and may be the newest there for a while.
+			if !end.Manifest {
+				for _, its := range rounds.before(end) {
+					ids = append(ids, its.Record.Id)
+				}
+			}
 		}
 		if enough {
 			break
@@ -137,7 +223,7 @@ func (c Catalog) Carried(whole Whole) (ids []uint64) {
 		switch own, _ := versionsIn(k.Record); {
 		case !alive(k):
 		case versions == nil:
-			if !whole(k) || !slices.ContainsFunc(c.roundsBefore(k), whole) {
+			if !whole(k) || !slices.ContainsFunc(c.rounds().before(k), whole) {
 				return nil
 			}
 			_, versions = versionsIn(k.Record)

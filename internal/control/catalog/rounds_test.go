@@ -143,3 +143,48 @@ func TestARuleInStepsGoesByEachNamesVersions(t *testing.T) {
 		require.Equal(t, c.kept, j.steps(Secure), name)
 	}
 }
+
+// A name that the program only writes, at its own pace, comes between the calls of its rounds.
+func TestAWholeRoundIsKeptBesideAHistory(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		j, versions := newJob(retention.Rule{Last: 1}), map[string]int64{}
+		names := rapid.Permutation([]string{"ocean", "ice", "air", "history"}).Draw(t, "names")
+		periods := map[string]int64{"ocean": 4, "ice": 4, "air": 4, "history": rapid.Int64Range(1, 9).Draw(t, "history")}
+		check := func(in func(*pb.Checkpoint) bool) {
+			common, found := int64(-1), false
+			for _, k := range slices.Backward(j.Checkpoints) {
+				if _, has := versionsIn(k.Record); in(k) {
+					if common < 0 {
+						common = min(has["ocean"], has["ice"], has["air"])
+					}
+					found = found || has["ocean"] == common && has["ice"] == common && has["air"] == common
+				}
+			}
+			require.True(t, found || common <= 0, "version %d", common)
+		}
+		for step := int64(1); step <= 20; step++ {
+			for _, name := range names {
+				if step%periods[name] != 0 {
+					continue
+				}
+				j.saveName(versions, name, step)
+				for range rapid.SampledFrom([]int{0, 0, 1, 2}).Draw(t, "drains") {
+					j.drain()
+				}
+				j.collect()
+				check(alive)
+				check(Secure)
+				require.LessOrEqual(t, len(j.Checkpoints), 10)
+			}
+		}
+	})
+}
+
+func TestTheLastWholeRoundIsKeptThoughNoNameHasItsVersion(t *testing.T) {
+	j, versions := newJob(retention.Rule{Last: 1}), map[string]int64{}
+	for i, name := range []string{"ice", "ocean", "ocean", "ice"} {
+		j.saveName(versions, name, []int64{4, 4, 6, 8}[i])
+		j.collect()
+	}
+	require.Equal(t, []int64{4, 8}, j.steps(alive))
+}

@@ -1,7 +1,7 @@
 /* A VeloC program that makes the calls that its arguments name, and ends with status 3 if one fails.
  * "restart:NAME" restarts from the newest version, "save:NAME:N" checkpoints memory, and "write:NAME:N" routes the file NAME.RANK.
  * "restart:NAME:N" names the version, "test:NAME" only asks for the newest, and "spoil:NAME:N" reports a checkpoint as not valid.
- * "wait" waits for the last of those. "crash" waits until Kedge has saved it, by polling, and ends the process. */
+ * "wait" waits for the last of those, and "drain" until it is durable. "crash" waits until Kedge has saved it, by polling, and ends the process. */
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -40,6 +40,10 @@ int main(int argc, char **argv) {
       MUST(VELOC_Checkpoint_end(!fclose(file)));
     } else if (!strcmp(*call, "wait")) {
       MUST(VELOC_Checkpoint_wait());
+    } else if (!strcmp(*call, "drain")) {
+      MUST(VELOC_Checkpoint_wait());
+      MUST(rank ? 0 : system("kedge drain --wait >/dev/null"));
+      MPI_Barrier(MPI_COMM_WORLD);
     } else {
       while (VELOC_Checkpoint_finished() != VELOC_SUCCESS) usleep(10000);
       MPI_Finalize();
