@@ -16,6 +16,7 @@ That process becomes the script, and the checkpoint before the first save is pin
 A model that tested the first form of this fix wrote three scripts, which failed with it. That form took a nearer process in the script's process group for a part of the script, and so lost day 9000 to a script that another had started
 (review/files-trial-under-script), and below a driver (review/files-start-over-after-dead-launch). It also took each launcher for the script once a launch had been left, and pinned every round
 (review/files-spin-up-pins-every-round). A new script is now taken to lie as far above its commands as the last did.
+That took the user's shell for the script if the new one had no launcher, as another model found (libraries/files-single-saves-after-launcher). So a launcher must also have the command's arguments at the end of its own.
 
 | Rejected | Why |
 |---|---|

@@ -17,6 +17,8 @@ type launch struct {
 	Lineage []ancestor `json:"lineage,omitempty"` // the command, its parent, and so on
 	Script  string     `json:"script,omitempty"`  // the ID of one of them, or "" if the commands have none in common
 	Fresh   bool       `json:"fresh,omitempty"`   // the next command is to show which process the script is
+
+	top int // the furthest of them that has this command's arguments, and so is its launcher
 }
 
 type ancestor struct {
@@ -38,6 +40,9 @@ func thisLaunch() launch {
 		var stat procfs.ProcStat // a process that has gone, or is hidden, is known by its number alone
 		if p, err := procfs.NewProc(pid); err == nil {
 			stat, _ = p.Stat()
+			if args, _ := p.CmdLine(); slices.Equal(args[max(0, len(args)+1-len(os.Args)):], os.Args[1:]) {
+				l.top = len(l.Lineage)
+			}
 		}
 		l.Lineage = append(l.Lineage, ancestor{fmt.Sprintf("%d.%d", pid, stat.Starttime)})
 		pid = stat.PPID
@@ -59,9 +64,9 @@ func (l launch) after(last launch) (launch, kinship) {
 	script, depth := l.find(last.Script), last.find(last.Script)
 	if l.Name != last.Name || last.Name == "" && last.Lineage == nil || last.Script != "" && script < 0 {
 		// A row of saves below launchers looks like a row of launches that each save once. So the new script
-		// is taken to have only as many launchers as the last was seen to have.
+		// is taken to have only launchers that carry the command, and no more than the last was seen to have.
 		if l.Name == "" && len(l.Lineage) > 1 {
-			l.Script, l.Fresh = l.Lineage[min(max(depth, 1), len(l.Lineage)-1)].ID, false
+			l.Script, l.Fresh = l.Lineage[min(max(depth, 1), l.top+1, len(l.Lineage)-1)].ID, false
 		}
 		return l, newLaunch
 	}
