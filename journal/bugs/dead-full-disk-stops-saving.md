@@ -4,6 +4,8 @@ Script: `core/dead-full-disk-stops-saving`, also with `HANG=1`. A model that tes
 
 **How it showed.** Pins had filled one node's `--disk`, and the disk died or hung. Every later call of the job was skipped, with the advice to raise `--disk`.
 
+With no pins, the same came about ten minutes after a disk had died, once its undeleted files filled the cap and its last error was forgotten.
+
 **Cause.** Files that cannot be deleted count against the cap. Only a write showed that a disk was sick, and with no room none was tried.
 
 **Fix.** A disk is also sick if it has no room while a deletion has failed, or has had no answer for 5 s. The node then does without it.

@@ -52,7 +52,9 @@ func (c *Coordinator) refusedSince(n *node, a *attempt) bool {
 func (c *Coordinator) noteShortage(a *attempt, skip *pb.Skip) {
 	refused := skip.Shortage != pb.Skip_NONE && c.refusedSince(c.nodes[skip.Node], a)
 	if a.seq > c.easedSeq && len(c.attempts) == 0 && c.firstUnsavedSeq() > a.seq && (refused || c.freesRoom(skip)) {
-		c.short, c.partnersFull = true, skip.Cause == "partner" || c.crowdedOut(c.nodes[skip.Node], a)
+		n := c.nodes[skip.Node]
+		noDisk := skip.Cause == "disk" && n != nil && n.diskTrouble() // nor could any peer's stand in
+		c.short, c.partnersFull = true, skip.Cause == "partner" || noDisk || c.crowdedOut(n, a)
 	}
 }
 
@@ -218,7 +220,7 @@ func (c *Coordinator) makeRoom(local map[uint64]bool) {
 			c.timelines[a.seq].storeOnly = true
 		}
 		c.event(&pb.Event{Kind: "keep", Detail: "the other domains have no room for a checkpoint, so this run's are saved through the store; " +
-			"give the job's domains more equal numbers of nodes, or raise the agents' --disk"})
+			"give the job's domains more equal numbers of nodes, raise the agents' --disk, or mend the disks that fail"})
 	default:
 		return
 	}

@@ -202,7 +202,8 @@ func (rp *Replication) steer(elapsed time.Duration) bool {
 			peer = rp.pick(v.Neighbors, func(p *pb.Peer) bool { return !good[p.Domain] })
 		}
 		if peer == nil && !willSync && len(whole) > 0 {
-			peer = rp.pick(v.Partners, func(p *pb.Peer) bool { return !p.Diskless })
+			hasDisk := func(p *pb.Peer) bool { return !p.Diskless }
+			peer = cmp.Or(rp.pick(v.Partners, hasDisk), rp.pick(v.Neighbors, hasDisk))
 		}
 		if peer == nil {
 			break
