@@ -4,8 +4,6 @@ Models that tested Kedge or its fixes saw each of these once, or only by reading
 
 ## The leader and the nodes
 
-- A backup that is copied over its store may not bring back a pin whose checkpoint is still listed, or that shares a directory.
-- With a `kedge://` store, the notes of unheard pins may outlive a reset.
 - When the leader's rack lost a third of its packets, saves stood still for 30 to 40 s in two runs, until a leader outside it had taken over. Why that takes so long was not diagnosed.
   With ranks in that rack, nothing was saved in the 90 s that the loss lasted, and saving resumed after it.
 

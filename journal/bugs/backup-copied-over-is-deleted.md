@@ -13,3 +13,6 @@ a rollback. A log whose newest entry is damaged keeps the old rule, since that i
 **Test.** The script.
 
 **Cost.** A `recover` between a deletion's log entry and its sweep pins what was about to go. Agents that start before `recover` still delete the files.
+
+**Not covered.** An unpin stands if its checkpoint is still listed, which a run confirmed, and by reading also if a listed rollback shares its directory. No file was deleted then, so the copy leaves
+no sign that `recover` could go by. `kedge list` shows the data as unpinned, and the manual says to pin it again.

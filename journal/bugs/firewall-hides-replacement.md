@@ -9,3 +9,5 @@ Script: `core/firewall-hides-replacement`. It **is open**. It is what the fix fo
 **Why it is not fixed.** The two cannot be told apart, so the leader would have to go on knocking at the ports of every earlier epoch, for the whole job. Nearly always those agents have ended, and the kernel hands their ports
 to other programs, such as MPI ranks of this job or of another user's. Sending those a TLS greeting would put ordinary jobs at risk, for a case that takes three faults at once.
 A datagram that only an agent acts on would avoid that, but it is a new protocol, and was not built.
+
+Having agents listen outside the kernel's range of free ports would make knocking safer, but Slurm's `SrunPortRange` often lies there, and sites' firewalls may not allow it. That was not built either.

@@ -8,3 +8,4 @@ Script: `core/million-regions-memory`. It **is open**. It is what the fix for [a
 
 **No fix was built.** Smaller entries would only move the number at which the bound breaks. Counting the lists against `--memory` would hold the bound, but skip every checkpoint of jobs that work today.
 A real fix leaves the lists in the bundles' files and in the ranks' tables, and has every reader of an index walk them there.
+Sharing one list among a node's ranks might get the script to pass, since its ranks name their arrays alike. It would not hold the bound where they do not, so it was not built.

@@ -15,3 +15,4 @@ so a local cluster now keeps its notes in the directory that its store servers s
 **Cost.** If the store hangs, those commands take ten seconds longer, and say that a note may have stayed.
 
 **Not covered.** With any other store server, the notes are in the job's working directory, where those commands do not look. The false report then needs one more `kedge unpin --missed`.
+That was seen with `kedge store serve`, which is only for tests and benchmarks. It costs no checkpoint.
