@@ -12,7 +12,7 @@ func (c Catalog) commit(op *pb.Entry_Commit, command uint64) {
 	c.LastId++
 	k := &pb.Checkpoint{Record: op.Record, Version: c.Version}
 	k.Record.Id, k.Record.EpochNonce, k.Record.LogEntry = c.LastId, c.Stored.Nonce, c.Stored.Number
-	k.Record.Joined = c.unloggedMembers()
+	k.Record.LogFloor, k.Record.Joined = c.Stored.Floor, c.unloggedMembers()
 	gap := &pb.Gap{After: k.Record.Parent, Before: c.LastId, Command: command, Pins: op.PinNewer}
 	if source := c.Find(op.CopyOf); source != nil {
 		c.beginRollback(k, source)
@@ -91,6 +91,10 @@ func (c Catalog) adopt(record *pb.Record) {
 		return
 	}
 	foreign := c.Foreign(record)
+	if !foreign && Foreign(c.Next, record) {
+		TakeEpochIn(c.Next, record)
+		c.NextChanged = true
+	}
 	k := &pb.Checkpoint{Record: record, Saved: true, PassedOver: foreign || InGap(c.Next.Gaps, record.Id)}
 	c.Checkpoints = slices.Insert(c.Checkpoints, i, k)
 	if source := c.Find(record.Parent); IsRollback(k) && !foreign && !Unread(source) && source.Manifest && !c.drainedApart(k, source) {

@@ -49,9 +49,20 @@ func Foreign(entry *pb.Ledger, record *pb.Record) bool {
 	return foreignEpoch(entry, EpochOf(record.Id), record.EpochNonce, record.LogEntry)
 }
 
-// Foreign is the function of that name, but also knows the records that an earlier release wrote after a backup of their own epoch.
+// Foreign is the function of that name, but believes those that follow the newest durable checkpoint, and also knows the records that an earlier release wrote after a backup of their own epoch.
 func (c Catalog) Foreign(record *pb.Record) bool {
-	return Foreign(c.Next, record) || record.EpochNonce == 0 && c.goesBackUnexplained(record)
+	return Foreign(c.Next, record) && !c.followsFloor(record) || record.EpochNonce == 0 && c.goesBackUnexplained(record)
+}
+
+// followsFloor reports whether the run of the newest durable checkpoint made a record before it had a newer one durable. The
+// store's data is then as new as the record knew it, whatever has become of the log. A rollback or a reset would have ended the run.
+func (c Catalog) followsFloor(record *pb.Record) bool {
+	k := c.Find(c.Next.Floor)
+	if Unread(k) || k.PassedOver || record.Run == 0 || record.EpochNonce == 0 {
+		return false
+	}
+	floor := k.Record
+	return record.EpochNonce == floor.EpochNonce && record.Run == floor.Run && record.Id > floor.Id && record.LogFloor <= floor.Id
 }
 
 // goesBackUnexplained reports whether a record is of an earlier step than the newest durable checkpoint, though no reset, gap or

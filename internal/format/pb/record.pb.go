@@ -506,6 +506,7 @@ type Record struct {
 	RunId         string                 `protobuf:"bytes,12,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	EpochNonce    uint64                 `protobuf:"fixed64,60,opt,name=epoch_nonce,json=epochNonce,proto3" json:"epoch_nonce,omitempty"`  // of the claim that began its epoch; absent before release 0.4.0
 	LogEntry      uint64                 `protobuf:"varint,61,opt,name=log_entry,json=logEntry,proto3" json:"log_entry,omitempty"`         // the last that the store log was known to have at the commit; likewise
+	LogFloor      uint64                 `protobuf:"varint,63,opt,name=log_floor,json=logFloor,proto3" json:"log_floor,omitempty"`         // that entry's floor
 	Gaps          []*Gap                 `protobuf:"bytes,11,rep,name=gaps,proto3" json:"gaps,omitempty"`                                  // what it and its ancestors passed over, unless the store log had that at the commit
 	PinnedCalls   []*PinnedCall          `protobuf:"bytes,40,rep,name=pinned_calls,json=pinnedCalls,proto3" json:"pinned_calls,omitempty"` // likewise, its own and its ancestors'
 	MissedPins    []*MissedPin           `protobuf:"bytes,50,rep,name=missed_pins,json=missedPins,proto3" json:"missed_pins,omitempty"`    // likewise
@@ -637,6 +638,13 @@ func (x *Record) GetEpochNonce() uint64 {
 func (x *Record) GetLogEntry() uint64 {
 	if x != nil {
 		return x.LogEntry
+	}
+	return 0
+}
+
+func (x *Record) GetLogFloor() uint64 {
+	if x != nil {
+		return x.LogFloor
 	}
 	return 0
 }
@@ -1830,7 +1838,7 @@ const file_record_proto_rawDesc = "" +
 	"\x04Hold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\x04R\x02by\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xbb\x05\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xd8\x05\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x16\n" +
@@ -1846,7 +1854,8 @@ const file_record_proto_rawDesc = "" +
 	"\x06run_id\x18\f \x01(\tR\x05runId\x12\x1f\n" +
 	"\vepoch_nonce\x18< \x01(\x06R\n" +
 	"epochNonce\x12\x1b\n" +
-	"\tlog_entry\x18= \x01(\x04R\blogEntry\x12\x1e\n" +
+	"\tlog_entry\x18= \x01(\x04R\blogEntry\x12\x1b\n" +
+	"\tlog_floor\x18? \x01(\x04R\blogFloor\x12\x1e\n" +
 	"\x04gaps\x18\v \x03(\v2\n" +
 	".kedge.GapR\x04gaps\x124\n" +
 	"\fpinned_calls\x18( \x03(\v2\x11.kedge.PinnedCallR\vpinnedCalls\x121\n" +

@@ -1,0 +1,16 @@
+# An old store log cost the checkpoints that were only saved
+
+Script: `core/old-log-passes-over-saved`. The fault scenario `old-log` showed it in three of four runs on a busy machine. It came with [a fix for backups](backup-same-allocation.md), and was never released.
+
+**How it showed.** The store's log was older than its data, and `kedge recover` rebuilt it. The nodes had newer checkpoints than the store. They were passed over and pinned, and the job resumed from the newest durable one.
+
+**Cause.** The rebuilt log believes an epoch only as far as the log entry that its newest manifest knew. That manifest's own drain writes more entries, so nearly every later record looked like work from after a backup.
+
+**Fix.** A record also has the newest ID that was durable at its commit. It is believed if the store has that or a newer one from the same run, since then the data lacks nothing that the record knew of.
+A rollback or a reset ends the run, so what follows those is still passed over.
+
+**Tests.** The script, and the scenario.
+
+**Cost.** A new field in records. A backup also goes on from what its run saved before its next checkpoint was durable.
+
+**What remains.** The saves of a later run, which has made nothing durable yet, are still passed over after such a `recover`. The newest is pinned, and `kedge rollback` goes on from it.
