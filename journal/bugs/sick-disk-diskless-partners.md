@@ -4,10 +4,13 @@ Script: `core/sick-disk-diskless-partners`. A model that tested the fixes to the
 
 **How it showed.** One node had a disk, and two were `--diskless`. The disk hung, and every call was skipped with "no disk can take the copy", though the store was well.
 
-**Cause.** A diskless node gave a call up as soon as its partner could not sync it, before the leader could [turn to the store](cut-off-rack-stops-saving.md).
+**Cause.** A diskless node gave a call up as soon as its partner could not sync it, and the leader did not count that as a reason to save through the store.
 
-**Fix.** It does so only if that disk is full.
+**Fix.** It now does, [as for dead disks](two-dead-disks-stop-saving.md).
+
+**An attempt that was undone.** The node kept such a call open, so that the leader would turn to the store at half of the deadline. A node that had moved its copy to memory did so too, and
+a moment's lack of room on all disks then held up saving for a minute. The scenario `full-disks` showed that.
 
 **Test.** The script.
 
-**Cost.** Each such save takes half of `--attempt-deadline` and a drain.
+**Cost.** A few calls are skipped first.

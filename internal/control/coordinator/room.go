@@ -53,7 +53,7 @@ func (c *Coordinator) noteShortage(a *attempt, skip *pb.Skip) {
 	refused := skip.Shortage != pb.Skip_NONE && c.refusedSince(c.nodes[skip.Node], a)
 	if a.seq > c.easedSeq && len(c.attempts) == 0 && c.firstUnsavedSeq() > a.seq && (refused || c.freesRoom(skip)) {
 		n := c.nodes[skip.Node]
-		noDisk := skip.Cause == "disk" && n != nil && n.diskTrouble() // nor could any peer's stand in
+		noDisk := skip.Cause == "disk" && n != nil && (n.diskTrouble() || n.hello.Diskless) // nor could any peer's stand in
 		c.short, c.partnersFull = true, skip.Cause == "partner" || noDisk || c.crowdedOut(n, a)
 	}
 }

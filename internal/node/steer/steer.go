@@ -338,8 +338,7 @@ func (rp *Replication) hopeless(nobodySyncs bool) (cause, detail string) {
 			failed = append(failed, fmt.Sprintf("%s: %v", v.Node, v.DiskErr))
 		}
 		for _, p := range rp.pushes {
-			// A diskless node asks for no disk, so it leaves a partner's sick one to the leader, which can turn to the store.
-			if p.SyncErr != nil && !p.Peer.Diskless && (!v.Diskless || errors.Is(p.SyncErr, tier.ErrFull)) {
+			if p.SyncErr != nil && !p.Peer.Diskless {
 				failed = append(failed, fmt.Sprintf("%s: %v", p.Peer.Name, p.SyncErr))
 			}
 		}
