@@ -11,6 +11,8 @@ With no pins, the same came about ten minutes after a disk had died, once its un
 **Fix.** A disk is also sick if it has no room while a deletion has failed, or has had no answer for 5 s. The node then does without it.
 Timing deletions as it does writes would have blamed a sound disk for deleting a large file.
 
-**Test.** The script.
+The first version noted the trouble while it held a file's lock, and could deadlock the agent. A model that tested the fix showed that, once in some minutes of calls.
+
+**Tests.** The script, and `TestAFullDiskThatDeletesNothingIsSickAndLocksNothing`.
 
 **Cost.** None.

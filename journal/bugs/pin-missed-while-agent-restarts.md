@@ -9,7 +9,9 @@ Nor was a pin listed if one node had died and the run was replaced before the ca
 
 **Fix.** A rank tells each new agent of its last 16 pins that it does not know to be saved, and the agent reports those that were skipped. At a run's end, a pin counts if the ranks of all living nodes have made the call.
 
-**Tests.** The script, and `TestAPinThatWaitsForADeadNodeIsMissedWithItsRun`.
+A model that tested the fix showed with `core/saved-pin-called-missed` that a new agent takes an old pin for skipped, though it was saved. The leader now ignores that for a call that it lists as a pin.
+
+**Tests.** The scripts, and `TestAPinThatWaitsForADeadNodeIsMissedWithItsRun`.
 
 **Cost.** The message that cancels a request now also names a pin. Agents of earlier releases ignore that.
 

@@ -41,7 +41,7 @@ func (c Catalog) ofThisRun(k *pb.Checkpoint) bool {
 // Miss returns the entry that records a skipped pin of the current run, or nil if none is needed, and whether the skip is news.
 func (c Catalog) Miss(o *pb.Outcome) (entry *pb.Entry, news bool) {
 	m := &pb.MissedPin{Before: c.LastId + 1, RunId: c.Run.Id, Run: c.Run.Origin, Seq: o.Seq, Step: o.Step, Detail: o.Skip.Detail}
-	if hasMiss(&pb.Notices{Missed: c.Next.MissedPins}, m) {
+	if hasMiss(&pb.Notices{Missed: c.Next.MissedPins}, m) || c.savedPin(o.Seq) {
 		return nil, false
 	}
 	for _, k := range c.Checkpoints {
@@ -50,6 +50,13 @@ func (c Catalog) Miss(o *pb.Outcome) (entry *pb.Entry, news bool) {
 		}
 	}
 	return c.listMiss(m), true
+}
+
+// savedPin reports whether the current run's call seq was saved as a pin. A new agent takes any old call that it does not know of for skipped.
+func (c Catalog) savedPin(seq uint64) bool {
+	return slices.ContainsFunc(c.Next.PinnedCalls, func(p *pb.PinnedCall) bool {
+		return p.RunId == c.Run.Id && p.Seq == seq && EpochOf(p.Id) >= EpochOf(c.Run.Origin)
+	})
 }
 
 // listMiss returns the entry that adds m to the list, or nil if one that stands for it is there already.

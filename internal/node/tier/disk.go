@@ -49,6 +49,7 @@ type Disk struct {
 	reusables   []reusable
 	litter      []litter
 	removals    map[*Stored]time.Time // under way, and when each began
+	jam         error                 // from stuck, for Trouble to take up: reserve may hold a file's lock, which comes after the traffic's
 	expecting   bool
 	expiry      *time.Timer // of the reusable files
 }
@@ -173,17 +174,13 @@ func (d *Disk) Usage() (used, limit int64) {
 
 func (d *Disk) reserve(bytes int64) error {
 	d.mu.Lock()
-	if bytes <= d.limit-d.used {
-		d.used += bytes
-		d.mu.Unlock()
-		return nil
+	defer d.mu.Unlock()
+	if bytes > d.limit-d.used {
+		d.jam = d.stuck() // no write can be tried, so nothing else would show it
+		return ErrFull
 	}
-	stuck := d.stuck()
-	d.mu.Unlock()
-	if stuck != nil { // no write can be tried, so nothing else would show it
-		d.noteResult(time.Now(), stuck)
-	}
-	return ErrFull
+	d.used += bytes
+	return nil
 }
 
 func (d *Disk) free(bytes int64) {

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -38,4 +39,21 @@ func TestADeadDiskLeavesOnlySoMuchLitter(t *testing.T) {
 	assert.NotEmpty(t, d.litter)
 	assert.Less(t, len(d.litter), 100)
 	assert.ErrorIs(t, d.Trouble(), unix.ENAMETOOLONG)
+}
+
+// The disk's traffic takes a file's lock when a write ends, so a file that reserves must not wait for the traffic.
+func TestAFullDiskThatDeletesNothingIsSickAndLocksNothing(t *testing.T) {
+	d, err := OpenDisk(t.TempDir(), 1<<20, func() {})
+	require.NoError(t, err)
+	d.litter, d.used = []litter{{bytes: 1 << 20, err: os.ErrPermission}}, 1<<20
+	reserved := make(chan error, 1)
+	d.traffic.mu.Lock()
+	go func() { reserved <- d.Create(1).Reserve(0, 1) }()
+	select {
+	case err = <-reserved:
+	case <-time.After(time.Minute):
+	}
+	d.traffic.mu.Unlock()
+	require.ErrorIs(t, err, ErrFull)
+	require.ErrorIs(t, d.Trouble(), os.ErrPermission)
 }

@@ -162,6 +162,13 @@ func (d *Disk) Gauge() (crawls func() bool) {
 
 // Trouble says why the disk is not to be relied on: it has stalled or failed, and has not synced a bundle in good time since.
 func (d *Disk) Trouble() error {
+	d.mu.Lock()
+	jam := d.jam
+	d.jam = nil
+	d.mu.Unlock()
+	if jam != nil {
+		d.noteResult(time.Now(), jam)
+	}
 	_ = d.Stalled()
 	t := &d.traffic
 	t.mu.Lock()
