@@ -127,6 +127,14 @@ func TestTheDeadlineLeavesTimeForWhatTheStoreIsOwed(t *testing.T) {
 	require.InDelta(t, 2*1.5*time.Hour.Seconds(), end.Sub(w.clock).Seconds(), 2*maxMargin.Seconds())
 }
 
+func TestOneStalledDrainDoesNotCountForAllThatIsOwed(t *testing.T) {
+	s := stopper{started: start, deadline: start.Add(12 * time.Hour), owed: 8}
+	for _, took := range []time.Duration{time.Minute, time.Hour} {
+		s.measure(&pb.DrainStatus{LastTookMs: took.Milliseconds()})
+	}
+	require.Equal(t, (time.Hour+8*time.Minute)*3/2+s.margin()/2, s.drainLead())
+}
+
 func TestAMissedPinOfAnyAllocationIsInTheLogAndTheExitStatus(t *testing.T) {
 	w := newWorld(t, 2, Config{})
 	w.state.MissedPins = []*pb.MissedPin{{RunId: "earlier", Step: 26, Detail: "a pin was missed"}}

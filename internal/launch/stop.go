@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"cmp"
 	"fmt"
 	"syscall"
 	"time"
@@ -25,9 +26,10 @@ type stopper struct {
 	allocationEnd *time.Time // as last seen
 	cutShort      bool       // that has moved earlier, as by a preemption
 
-	drainTakes time.Duration // 0 until one has been measured
-	pins       int           // that have yet to drain
-	owed       int           // other checkpoints that the last drain waits for
+	drainTakes time.Duration    // 0 until one has been measured
+	lastTook   [2]time.Duration // the last two whole drains
+	pins       int              // that have yet to drain
+	owed       int              // other checkpoints that the last drain waits for
 
 	reason  string // empty until a stop is due
 	requeue bool
@@ -82,7 +84,7 @@ func (s *stopper) update(o observation, run *pb.RunStatus, step time.Duration) s
 		if s.pins > 0 {
 			s.reason += fmt.Sprintf(", with %s to drain first", health.Count(s.pins, "pin"))
 		}
-		if s.owed > 0 && s.drainTakes > 0 {
+		if s.owed > 0 && s.lastTook[1] > 0 {
 			s.reason += fmt.Sprintf(", with %s owed to the store", health.Count(s.owed, "checkpoint"))
 		}
 		s.requeue = true
@@ -103,6 +105,9 @@ func (s *stopper) due(at time.Time, step time.Duration) bool {
 // leader knows of neither, so the figure is kept here.
 func (s *stopper) measure(d *pb.DrainStatus) {
 	takes := time.Duration(d.GetLastTookMs()) * time.Millisecond
+	if takes > 0 && takes != s.lastTook[1] {
+		s.lastTook = [2]time.Duration{cmp.Or(s.lastTook[1], takes), takes}
+	}
 	// The rate of a drain's first moments says little.
 	if d.GetBytesPerS() > 0 && d.BytesDone >= d.Bytes/10 {
 		takes = max(takes, time.Duration(float64(d.Bytes)/float64(d.BytesPerS)*float64(time.Second)))
@@ -118,10 +123,11 @@ func (s *stopper) margin() time.Duration { return min(maxMargin, s.deadline.Sub(
 // have to start. Other jobs share the store, so it allows half as much again as was measured.
 func (s *stopper) drainLead() time.Duration {
 	drains := time.Duration(1 + s.pins)
-	if s.drainTakes == 0 { // a store that is down at the start is soon owed many, and must not end the job
+	if s.drainTakes == 0 {
 		return drains * s.deadline.Sub(s.started) / 10
 	}
-	return (drains+time.Duration(s.owed))*s.drainTakes*3/2 + s.margin()/2
+	// A stall makes one drain long and leaves many owed, and must not end the job. So those go by the shorter of two.
+	return (drains*s.drainTakes+time.Duration(s.owed)*min(s.lastTook[0], s.lastTook[1]))*3/2 + s.margin()/2
 }
 
 // late reports whether any more waiting would put the last drain at risk.
