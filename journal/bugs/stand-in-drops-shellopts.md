@@ -6,7 +6,7 @@ Script: `test/bugs/review/stand-in-drops-shellopts.sh`. A model that tested the 
 
 **Cause.** The stand-in for srun ran under `bash -p`, which exports options of its own. Under dash it had lost exported functions.
 
-**Fix.** No shell is in between. The stand-ins for srun and sbatch, and a rehearsal's, are links to `kedge`, which reads their first arguments from a file beside them.
+**Fix.** No shell is in between. The stand-ins for srun and sbatch, and a rehearsal's, [start `kedge` itself](stand-in-real-path.md), which reads their first arguments from a file beside them.
 
 **Test.** The script.
 

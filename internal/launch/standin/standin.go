@@ -1,5 +1,5 @@
-// Package standin puts a command of Kedge's in the place of one of Slurm's. A stand-in is a link to
-// kedge, since a shell in between would drop or add variables, such as SHELLOPTS and exported functions.
+// Package standin puts a command of Kedge's in the place of one of Slurm's. A stand-in starts kedge
+// itself, since a shell in between would drop or add variables, such as SHELLOPTS and exported functions.
 package standin
 
 import (
@@ -22,6 +22,9 @@ const (
 // atExecfn marks the path that a process was started by, in its auxiliary vector. Its first argument may be any name.
 const atExecfn = 31
 
+// longestInterpreter is what fits in a script's first line before Linux 5.1.
+const longestInterpreter = 124
+
 // Make has bin/name run kedge with args before its own.
 func Make(bin, name, kedge string, args ...string) error {
 	link := filepath.Join(bin, name)
@@ -29,7 +32,16 @@ func Make(bin, name, kedge string, args ...string) error {
 	if err = errors.Join(err, os.MkdirAll(bin, 0o700), os.RemoveAll(link)); err != nil {
 		return err
 	}
-	return errors.Join(os.WriteFile(argsFile(link), []byte(strings.Join(args, "\x00")), 0o600), os.Symlink(kedge, link))
+	if err := os.WriteFile(argsFile(link), []byte(strings.Join(args, "\x00")), 0o600); err != nil {
+		return err
+	}
+	// A script's real path is its own. A link serves where the kernel would not run one.
+	if len(kedge) <= longestInterpreter && !strings.ContainsAny(kedge, " \t\n") {
+		if err := os.WriteFile(link, []byte("#!"+kedge+"\n"), 0o700); err != nil || unix.Access(link, unix.X_OK) == nil {
+			return err
+		}
+	}
+	return errors.Join(os.RemoveAll(link), os.Symlink(kedge, link))
 }
 
 // Args returns this process's arguments, after those that Make was given if it is a stand-in.
@@ -38,8 +50,15 @@ func Args() ([]string, error) {
 	if name := filepath.Base(link); name != Srun && name != Sbatch {
 		return os.Args[1:], nil
 	}
+	own := os.Args[1:]
+	if len(own) > 0 && own[0] == link { // an interpreter is given its script
+		own = own[1:]
+	}
+	if script, err := filepath.EvalSymlinks(link); err == nil && filepath.Base(script) == filepath.Base(link) { // a script may have linked to it
+		link = script
+	}
 	text, err := os.ReadFile(argsFile(link))
-	return slices.Concat(strings.Split(string(text), "\x00"), os.Args[1:]), err
+	return slices.Concat(strings.Split(string(text), "\x00"), own), err
 }
 
 func argsFile(link string) string { return link + ".args" }
