@@ -70,17 +70,21 @@ func TestALongListOfHostsIsCutBetweenNodes(t *testing.T) {
 	require.True(t, slices.Equal(hosts, listed))
 }
 
-func TestAScriptsSrunWithItsOwnNumberOfRanksIsSpread(t *testing.T) {
+func TestAScriptsSrunForEachNodeIsSpread(t *testing.T) {
 	scratch, job := t.TempDir(), []component{{hosts: hostRange("n", 4), perNode: 2}}
 	t.Setenv("SLURM_HOSTFILE", filepath.Join(scratch, hostfileName))
 	for args, want := range map[string]string{
-		"true": "n0 n0 n3 n3 n2 n2", "-n 1 true": "n0", "-n 3 true": "n0 n3 n2", "--ntasks-per-node=1 true": "n0 n3 n2",
+		"true": "n0 n0 n3 n3 n2 n2", "-n 1 true": "n0", "-n 2 true": "n0 n0", "-n 3 true": "n0 n3 n2", "--ntasks-per-node=1 true": "n0 n3 n2",
 		"-n 4 --ntasks-per-node=2 true": "n0 n0 n3 n3",
 	} {
 		_, hosts, err := placeStep(strings.Fields(args), job, strings.Fields("n0 n0 n3 n3 n2 n2"), scratch)
 		require.NoError(t, err)
 		require.Equal(t, strings.Fields(want), hosts, args)
 	}
+	job[0].tasks = 8
+	_, hosts, err := placeStep(strings.Fields("--ntasks-per-node=1 true"), job, strings.Fields("n0 n0 n3 n3 n2 n2"), scratch)
+	require.NoError(t, err)
+	require.Len(t, hosts, 6)
 }
 
 func TestASpareServesOnlyItsOwnComponent(t *testing.T) {

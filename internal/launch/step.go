@@ -61,8 +61,7 @@ func placeStep(args []string, job []component, launched []string, scratch string
 		return args, nil, nil
 	}
 	plain := len(all) == 1 && len(job) == 1 && all[0].number(nodeOptions...) == 0
-	// The list would crowd fewer ranks on its first nodes, where srun spreads them over all.
-	reshaped := plain && hasOurList(scratch) && (!slices.Contains([]int{0, 1, len(launched)}, srun.rankOption(args)) || all[0].number(perNodeOptions...) > 0)
+	reshaped := plain && hasOurList(scratch) && all[0].hasOwnShape(job[0], launched)
 	if plain && !reshaped && len(launched) <= maxListed && all[0].withinNode() == "" {
 		// srun follows the list whatever the distribution, but takes the number of tasks from it only for "arbitrary".
 		how, _ := all[0].cut(distributionOptions...)
@@ -87,6 +86,9 @@ func placeStep(args []string, job []component, launched []string, scratch string
 	if err != nil {
 		return nil, nil, err
 	}
+	if reshaped { // as Slurm would, so that no rank moves if keepOrder leaves a distribution out later
+		slices.SortFunc(parts[0].counts, func(a, b int) int { return b - a })
+	}
 	if len(parts) > 1 || inSlurmsOrder(parts[0]) { // see layout.sortParts
 		for _, c := range job {
 			slices.SortFunc(c.hosts, func(a, b string) int { return order[a] - order[b] })
@@ -102,4 +104,17 @@ func placeStep(args []string, job []component, launched []string, scratch string
 	}
 	placed, err = placeSrun(parts, hosts, len(job), dir)
 	return placed, hosts, err
+}
+
+// hasOwnShape reports whether p asks for some tasks on each node, which the list would crowd on its first nodes, or for more than that has.
+// Any other srun takes the list's first lines, where release 0.3.0 may have left its ranks' files.
+func (p program) hasOwnShape(job component, launched []string) bool {
+	n, perNode := p.number(rankOptions...), p.number(perNodeOptions...) > 0
+	switch relative, _ := p.cut("-r", "--relative"); {
+	case relative != "", n == 1, n == len(launched): // srun takes the first with no list of nodes
+		return false
+	case n == 0:
+		return perNode && job.tasks == 0 // the job's number of tasks outweighs it
+	}
+	return perNode || n > len(launched) || n == len(job.hosts) || n == len(slices.Compact(slices.Clone(launched)))
 }

@@ -6,8 +6,8 @@ Script: `test/bugs/user/script-srun-misses-nodes.sh`. A model that tested the cl
 
 **Cause.** An srun with no `-N` was left to the list of hosts, which has a line for each of the job's ranks. It took the first lines.
 
-**Fix.** An srun with `--ntasks-per-node`, or with another number of ranks than the job's, is spread over the working nodes, as one with `-N` is.
+**Fix.** An srun that asks for a task on each node, or [sets its own number](script-srun-changes-count.md) with `--ntasks-per-node`, is spread over the working nodes, as one with `-N` is.
 
-**Test.** The script, and `TestAScriptsSrunWithItsOwnNumberOfRanksIsSpread`.
+**Test.** The script, and `TestAScriptsSrunForEachNodeIsSpread`.
 
-**Cost.** The ranks of such a step are on other nodes than under 0.3.0, and one with `--ntasks-per-node` alone now starts as many as that says.
+**Cost.** The ranks of such a step are on other nodes than [under 0.3.0](upgrade-moves-rank-from-files.md).
