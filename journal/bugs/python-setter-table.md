@@ -10,4 +10,4 @@ Script: libraries/python-setter-table. A model that tested the clients found it.
 
 **Test.** The script, which failed before, and a case of `test_refuses_a_value_that_an_array_would_change`.
 
-**Cost.** One more read of a table's integer columns in each checkpoint call. Other libraries' tables are not checked.
+**Cost.** One more read of a table's integer columns, or of a list's items, in each checkpoint call. Other libraries' tables are not checked.

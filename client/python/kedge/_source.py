@@ -11,6 +11,7 @@ from typing import Any
 from ._region import Region, UnfitError, address_of
 from ._steps import LateStep
 
+_LISTS = list, tuple, deque
 _DESCRIPTION = re.compile(r"type=(.[biufcSU]\d+)\nshape=([\d,]*)\norder=C\n")
 
 
@@ -162,9 +163,15 @@ def _array_of(value: Any) -> Any:
 def _hides_mask(value: Any) -> bool:
     """Whether a list holds masked values, at any depth."""
     masked = sys.modules.get("numpy.ma")
-    if not masked or not isinstance(value, (list, tuple, deque)) or set(map(type, value)) <= {int, float}:
-        return False
-    return any(masked.is_masked(part) or _hides_mask(part) for part in value)
+    parts = value if isinstance(value, _LISTS) else ()
+    while masked and parts:
+        kinds = set(map(type, parts))
+        has_masks = any(issubclass(kind, masked.MaskedArray) for kind in kinds)
+        if has_masks and any(1 in masked.getmask(part).tobytes() for part in parts):
+            return True
+        lists = {kind for kind in kinds if issubclass(kind, _LISTS)}
+        parts = [item for part in parts if type(part) in lists for item in part] if lists else ()
+    return False
 
 
 def _is_exact(value: Any, array: Any) -> bool:
