@@ -20,4 +20,4 @@ Such a checkpoint is drained before the one that needs it. It may then be the ne
 - With a store that lags and four names, the newest durable checkpoint lacked its round at up to 1 in 1,000 moments, where it had at 1 in 8. That matters only if the nodes' copies are lost then.
   To follow the needs to any depth would keep checkpoints without bound while the store is down.
 - While a name that counts its calls has the same number as another's step, the wrong one of two checkpoints may be kept.
-- If a checkpoint's names have over 8 different versions, only the pairs of its own name count, since a program that puts the step in a name would otherwise keep everything.
+- If a checkpoint's names have over 8 different versions, only the pairs of its own name count, and only their last 8 rounds, since a program that puts the step in a name would otherwise keep everything.

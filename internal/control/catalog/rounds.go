@@ -32,6 +32,28 @@ func versionsIn(r *pb.Record) (own string, versions map[string]int64) {
 	return own, versions
 }
 
+// countsApart reports whether a name has taken a version below one that the job had reached. If none has, all go by one step.
+func (c Catalog) countsApart() bool {
+	var before map[string]int64
+	var reached int64
+	for _, k := range c.Checkpoints {
+		if k.PassedOver {
+			continue
+		}
+		own, versions := versionsIn(k.Record)
+		if versions == nil {
+			versions = map[string]int64{own: k.Record.Step}
+		}
+		for name, version := range versions {
+			if version > k.Record.Step || version < reached && !hasVersion(before, name, version) {
+				return true
+			}
+		}
+		before, reached = versions, slices.Max(slices.Collect(maps.Values(versions)))
+	}
+	return false
+}
+
 // linesOf returns the checkpoints by their steps. With byName, each of several names whose version
 // changes has a line of its own, by the version of it that they carry.
 func linesOf(checkpoints []*pb.Checkpoint, byName bool) []line {
@@ -98,7 +120,8 @@ func (r rounds) before(k *pb.Checkpoint) (ends []*pb.Checkpoint) {
 		*pb.Checkpoint
 		names int
 	}
-	groups, best := groupsApart(k.Record), map[int64]end{}
+	groups, crowded := groupsApart(k.Record)
+	best := map[int64]end{}
 	if groups == nil {
 		return nil
 	}
@@ -126,7 +149,10 @@ func (r rounds) before(k *pb.Checkpoint) (ends []*pb.Checkpoint) {
 		ends = append(ends, end.Checkpoint)
 	}
 	slices.SortFunc(ends, func(a, b *pb.Checkpoint) int { return cmp.Compare(b.Record.Id, a.Record.Id) })
-	return slices.Compact(ends)
+	if ends = slices.Compact(ends); crowded {
+		return ends[:min(len(ends), MaxOwed)]
+	}
+	return ends
 }
 
 // firstToDrain returns k, unless it needs the end of a round that the store lacks.
@@ -140,22 +166,23 @@ func (r rounds) firstToDrain(k *pb.Checkpoint, whole Whole) *pb.Checkpoint {
 }
 
 // groupsApart returns the groups of names that differ in a record: all of its names, and each pair, since a program may never read some.
-// One with over MaxOwed versions leaves its names behind, as it does if the step is in them, so there only the record's own name makes pairs.
-func groupsApart(r *pb.Record) (groups [][]string) {
+// A record with over MaxOwed versions is crowded. Its program leaves names behind, as if the step is in them, so only its own name makes pairs.
+func groupsApart(r *pb.Record) (groups [][]string, crowded bool) {
 	own, versions := versionsIn(r)
 	distinct := len(slices.Compact(slices.Sorted(maps.Values(versions))))
 	if distinct < 2 {
-		return nil
+		return nil, false
 	}
+	crowded = distinct > MaxOwed
 	names := slices.Collect(maps.Keys(versions))
 	for i, a := range names {
 		for _, b := range names[:i] {
-			if versions[a] != versions[b] && (distinct <= MaxOwed || a == own || b == own) {
+			if versions[a] != versions[b] && (!crowded || a == own || b == own) {
 				groups = append(groups, []string{a, b})
 			}
 		}
 	}
-	return append(groups, names)
+	return append(groups, names), crowded
 }
 
 func sharedBy(group []string, versions map[string]int64) (version int64, shared bool) {

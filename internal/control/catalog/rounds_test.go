@@ -188,3 +188,28 @@ func TestTheLastWholeRoundIsKeptThoughNoNameHasItsVersion(t *testing.T) {
 	}
 	require.Equal(t, []int64{4, 8}, j.steps(alive))
 }
+
+func TestNamesThatAreLeftBehindAreNotKeptForEver(t *testing.T) {
+	for name, c := range map[string]struct {
+		names func(step int64) []string
+		most  int
+	}{
+		"one for each phase": {func(step int64) []string { return []string{fmt.Sprint("year", step/200)} }, 2},
+		"two in turn":        {func(step int64) []string { return []string{fmt.Sprint("slot", step/50%2)} }, 2},
+		"the step in some": {func(step int64) []string {
+			return []string{"ocean", fmt.Sprint("diag", step)}[:2-min(1, step%150)]
+		}, 3 + MaxOwed},
+	} {
+		j, versions := newJob(retention.Stored("1,100steps:2")), map[string]int64{}
+		for step := int64(50); step <= 5000; step += 50 {
+			for _, name := range c.names(step) {
+				j.saveName(versions, name, step)
+				j.drain()
+				j.drain()
+				j.collect()
+			}
+		}
+		require.Subset(t, j.steps(Secure), []int64{4900, 5000}, name)
+		require.LessOrEqual(t, len(j.Checkpoints), c.most, name)
+	}
+}

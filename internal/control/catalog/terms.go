@@ -18,14 +18,14 @@ func (c Catalog) namedBy(rule retention.Rule, whole Whole) (ids [][]uint64) {
 }
 
 // firsts returns, among some checkpoints, the first of each of a term's last periods, newest first.
-// The names of a VeloC program may count apart, so steps are cut into periods for each name.
+// The names of a VeloC program may count apart, and steps are then cut into periods for each name.
 func (c Catalog) firsts(term retention.Term, among, counts, abandoned func(*pb.Checkpoint) bool) (ids []uint64) {
 	candidates := slices.DeleteFunc(slices.Clone(c.Checkpoints), func(k *pb.Checkpoint) bool { return !among(k) })
 	mostAbandoned := term.Count
 	if c.justRolledBack() {
 		mostAbandoned = len(candidates)
 	}
-	for _, line := range linesOf(candidates, term.Steps != 0) {
+	for _, line := range linesOf(candidates, term.Steps != 0 && c.countsApart()) {
 		ids = append(ids, line.firsts(term, mostAbandoned, counts, abandoned)...)
 	}
 	slices.SortFunc(ids, func(a, b uint64) int { return cmp.Compare(b, a) })
