@@ -19,10 +19,9 @@ const carrying = " (with "
 // versionsIn reads a label such as "ice (with ocean 50, air 40)". It returns the checkpoint's own name, and every name's version.
 func versionsIn(r *pb.Record) (own string, versions map[string]int64) {
 	own, others, carries := strings.Cut(strings.TrimSuffix(r.Label, ")"), carrying)
-	if !carries {
-		return own, nil
+	if versions = map[string]int64{own: r.Step}; !carries {
+		return own, versions
 	}
-	versions = map[string]int64{own: r.Step}
 	for other := range strings.SplitSeq(others, ", ") {
 		name, number, _ := strings.Cut(other, " ")
 		if version, err := strconv.ParseInt(number, 10, 64); err == nil {
@@ -30,6 +29,10 @@ func versionsIn(r *pb.Record) (own string, versions map[string]int64) {
 		}
 	}
 	return own, versions
+}
+
+func (c Catalog) hasSeveralNames() bool {
+	return slices.ContainsFunc(c.Checkpoints, func(k *pb.Checkpoint) bool { return strings.Contains(k.Record.Label, carrying) })
 }
 
 // countsApart reports whether a name has taken a version below one that the job had reached. If none has, all go by one step.
@@ -40,10 +43,7 @@ func (c Catalog) countsApart() bool {
 		if k.PassedOver {
 			continue
 		}
-		own, versions := versionsIn(k.Record)
-		if versions == nil {
-			versions = map[string]int64{own: k.Record.Step}
-		}
+		_, versions := versionsIn(k.Record)
 		for name, version := range versions {
 			if version > k.Record.Step || version < reached && !hasVersion(before, name, version) {
 				return true
@@ -207,7 +207,7 @@ func hasVersion(versions map[string]int64, name string, version int64) bool {
 // roundEnds returns what the pins, the rule's checkpoints and the newest one need beside them, and so do
 // the one being drained and the newest durable ones, back to the first whose ends are durable too.
 func (c Catalog) roundEnds(rule retention.Rule, whole Whole) (ids []uint64) {
-	if !slices.ContainsFunc(c.Checkpoints, func(k *pb.Checkpoint) bool { return strings.Contains(k.Record.Label, carrying) }) {
+	if !c.hasSeveralNames() {
 		return nil
 	}
 	rounds := c.rounds()

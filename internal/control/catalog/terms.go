@@ -25,7 +25,7 @@ func (c Catalog) firsts(term retention.Term, among, counts, abandoned func(*pb.C
 	if c.justRolledBack() {
 		mostAbandoned = len(candidates)
 	}
-	for _, line := range linesOf(candidates, term.Steps != 0 && c.countsApart()) {
+	for _, line := range linesOf(candidates, term.Steps != 0 && c.hasSeveralNames() && c.countsApart()) {
 		ids = append(ids, line.firsts(term, mostAbandoned, counts, abandoned)...)
 	}
 	slices.SortFunc(ids, func(a, b uint64) int { return cmp.Compare(b, a) })
