@@ -1,19 +1,19 @@
 #!/bin/bash
 # shellcheck disable=SC2317,SC2154 # `within` calls functions, and lib.sh sets variables
-# The rule names steps 1 to 5, which wait for a store that is slow but moves. The node's disk is full, so the job's further calls are skipped. The leader dies.
+# The rule names steps 1 to 5, which wait for a store that is slow but moves. The disks are full, so the job's further calls are skipped. The leader dies.
 # Wrong: the new leader has not seen the drain move yet, takes the store for standing still, and drops checkpoints that the rule names.
 # Right (promises 7 and 8): all five stay. With CONTROL=1 the leader lives. Needs cgroup v1 and a loop device.
 [ -n "$INSIDE" ] || { unshare --mount true || exit 2; INSIDE=1 exec unshare --mount bash "$0"; }
 # shellcheck source-path=SCRIPTDIR source=lib.sh disable=SC1091
 . "$(dirname "$0")/lib.sh"; . "$here/confined.sh"
 export KB=2048 GOMAXPROCS=2
-disk a1; disk b0
-start() { agent "$1" "${1:0:1}" A --nodes 3 --keep 1 --keep-durable 1steps:100 --drain-rate 50KB/s --attempt-deadline 300s; }
+disk a0; disk a1; disk b0
+start() { agent "$1" "${1:0:1}" A --nodes 3 --keep 1 --keep-durable 1steps:100 --drain-rate 1KB/s --attempt-deadline 300s; }
 start a0; up 1; start a1; start b0; up 3
 calls=(); for step in {6..400}; do calls+=("t$step" sleep0.2); done
 launch out a1 1 2 3 4 5 "await$d/go" "${calls[@]}"
 within 60 said out "saved step 5" || nope "the saves: $(cat "$d/out")"
-for n in a1 b0; do fallocate -l 5G "$d/$n/filler" 2>/dev/null; done
+for n in a0 a1 b0; do fallocate -l 5G "$d/$n/filler" 2>/dev/null; done
 touch "$d/go"
 skips() { [ "$(grep -c missed "$d/out")" -ge "$1" ]; }
 all() { holds list "{1, 2, 3, 4, 5} <= {int(k['step']) for k in j}"; }
