@@ -14,4 +14,4 @@ At first that set was not looked at, so the next had nothing to be judged by. A 
 
 **Cost.** Such a job redoes its work before step 0 if it fails in its second interval, as it did in its first.
 
-**Not covered.** If all sets after step 0 are short, up to the third or the last, that one is saved with no pin, since there is no checkpoint before it.
+**Still open.** [Only stumps after step 0](only-stumps-after-step-0.md) leave no checkpoint to pin.

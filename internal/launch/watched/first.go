@@ -147,24 +147,6 @@ func (w *watcher) takeBack(before, now *firstNote, versions map[string]int64, no
 	return stale, nil
 }
 
-// startsFromNothing reports whether these notes, by directory, show that the job has no restart files to start from.
-func (w *watcher) startsFromNothing(first map[string]*firstNote) bool {
-	return !slices.ContainsFunc(w.restart, func(p pattern) bool {
-		return first[p.dir] == nil || len(first[p.dir].Inputs)+len(first[p.dir].Pointers) > 0
-	})
-}
-
-// leaveOwnCuts keeps an output as it is if the program has cut into its first bytes. It cuts there at each first start, and may need what comes before.
-func leaveOwnCuts(marks map[string]mark) {
-	for path, m := range marks {
-		if at := stampOf(path); at != (stamp{}) && !m.describes(path) {
-			if now, _, err := markOf(path, at.bytes); err == nil {
-				marks[path] = now
-			}
-		}
-	}
-}
-
 func (w *watcher) describeFirst(dir string) (now *firstNote, versions map[string]int64, err error) {
 	now, versions = &firstNote{Restart: w.Restart, Output: w.Output, Pointers: map[string][]byte{}, Marks: map[string]mark{}}, map[string]int64{}
 	outputs, err := w.ownOutputs()

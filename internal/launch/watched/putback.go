@@ -160,14 +160,13 @@ func (w *watcher) prepare(o order) (r report, err error) {
 			return r, err
 		}
 	}
-	if w.startsFromNothing(first) {
-		leaveOwnCuts(marks)
-	}
 	if err := w.checkCurrent(); err != nil {
 		return r, err
 	}
 	// This may refuse, and should do so before a restart file has moved.
-	if r.Notes, err = w.rewind(marks, covered); err != nil {
+	if r.Notes, err = w.rewind(marks, covered); w.saved == nil && errcode.CodeOf(err) == errcode.Mismatch {
+		return r, fmt.Errorf("%w. The job has no checkpoint yet: if the program begins that output anew, delete it and run the job again", err)
+	} else if err != nil {
 		return r, err
 	}
 	aside := asidePrefix + time.Now().Format("20060102-150405.000")
