@@ -512,6 +512,14 @@ def test_refuses_a_value_that_an_array_would_change(k, value):
         k.protect("value", lambda: value, setter=print)
 
 
+def test_judges_masked_records_in_a_list_by_their_masks(k):
+    value = [np.ma.masked_array(np.zeros(2, "i4,f8"), mask=False)]
+    k.protect("value", lambda: value, setter=print)
+    value[0][1] = np.ma.masked
+    with pytest.raises(kedge.InvalidError, match="masks"):
+        k.protect("value", lambda: value, setter=print)
+
+
 @pytest.mark.parametrize("kinds", itertools.product(("none", "fills", "keeps"), repeat=3))
 def test_levels_come_back_with_any_mix_of_setters(kinds):
     def level(n):
