@@ -25,7 +25,7 @@ RACE   ?=
 # Packages tested at once. Most start several clusters, which all share one disk.
 TEST_JOBS ?= $(shell n=$$(nproc); echo $$((n < 4 ? n : 4)))
 # Scripts of test/bugs that run at once. They mostly wait, and start after the other tests have ended.
-BUG_JOBS ?= $(shell echo $$((($$(nproc) + 2) / 3)))
+BUG_JOBS ?= $(shell echo $$((($$(nproc) + 1) / 2)))
 
 HAVE_MPICC := $(shell $(MPICC) --version >/dev/null 2>&1 && echo yes)
 HAVE_MPIFC := $(shell $(MPIFC) --version >/dev/null 2>&1 && echo $(HAVE_MPICC))
