@@ -26,6 +26,6 @@ for _ in $(seq 400); do grep -qs '^status' job.out && break; sleep 0.25; done
 cat job.out
 grep -q '^status' job.out || { echo "the job did not end"; exit 2; }
 grep -q '^status 0' job.out && [ "$(wc -l <hosts)" = 4 ] && { echo "right: 4 ranks ran"; exit 0; }
-[ -z "$CONTROL" ] && grep -q 'leave out -n' job.out && [ ! -s hosts ] && { echo "right: the srun was refused"; exit 0; }
+[ -z "$CONTROL" ] && grep -q 'leave out -n' job.out && grep -q '^status 70' job.out && [ ! -s hosts ] && { echo "right: the srun was refused"; exit 0; }
 echo "WRONG: $(grep '^status' job.out)"
 exit 1
