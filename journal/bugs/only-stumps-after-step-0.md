@@ -1,14 +1,13 @@
-# Three stumps after the set of step 0 are resumed from
+# Three stumps after the set of step 0 were resumed from
 
 Script: `test/bugs/review/only-stumps-after-step-0.sh`. A model that tested [the fix for step 0](watch-set-of-step-0.md) found it. Before that fix, the relaunch was stopped with 70.
 
-**How it shows.** The set of step 0 is whole, and the next three lack most of their bytes. The third is saved, and a relaunch starts from it. A short last set likewise ends the job with 0.
+**How it showed.** The set of step 0 was whole, and the next three lacked most of their bytes. The third was saved, and a relaunch started from it. A short last set likewise ended the job with 0.
 
 **Cause.** With `--output`, the set of step 0 is not saved. A doubt is kept by a pin of the checkpoint before, and there is none.
 
-**It is open.** The fix stays, since the bug that it cured took only one crash in the second interval.
+**Fix.** The set in doubt is then pinned itself. Until the user unpins it, or whole sets come again, no launch starts and the job does not end with 0.
 
-| Not built | Why |
-|---|---|
-| Never save such sets | A program whose first set is its largest would run unprotected. |
-| Save the set of step 0 once it is needed for the pin | The program may have removed it by then, and a rollback to it would repeat that step's output. |
+**Test.** The script, which also takes that way on.
+
+**Cost.** Records gain `alone`. The only way back is to start over.

@@ -14,4 +14,4 @@ At first that set was not looked at, so the next had nothing to be judged by. A 
 
 **Cost.** Such a job redoes its work before step 0 if it fails in its second interval, as it did in its first.
 
-**Still open.** [Only stumps after step 0](only-stumps-after-step-0.md) leave no checkpoint to pin.
+It also left [no checkpoint to pin](only-stumps-after-step-0.md) for a doubt.

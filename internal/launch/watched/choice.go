@@ -172,6 +172,7 @@ func (s *sets) passesOver(c *set, f shortfall) bool {
 type verdict struct {
 	against string
 	hold    string // the note for a pin of the checkpoint before it
+	pin     bool   // there is none, so its own pin stands for the doubt
 	model   model  // once it is saved
 }
 
@@ -193,16 +194,17 @@ func (s *sets) judge(c *set, sizes map[place]int64, run string) verdict {
 	if c.step == 0 && len(s.output) > 0 && !c.last {
 		s.model = next // it still serves to judge the next
 		return verdict{against: "a script takes step 0 for the start, and would append that step's output again"}
-	} else if s.saved < 0 {
-		hold, next.trusted = false, nil // there is no checkpoint to go back to
 	}
 	v := verdict{model: next}
-	if hold {
+	if hold && (s.saved >= 0 || f.grave) {
 		note := fmt.Sprintf("the set %s of %s may be unfinished: %s", c.title(), run, f.why)
 		v.hold = strings.ToValidUTF8(note[:min(len(note), longestNote)], "")
 	}
 	if hold && f.grave {
-		v.model.Doubt, v.model.Held = v.hold, s.saved
+		v.model.Doubt, v.model.Held, v.model.Alone = v.hold, s.saved, s.saved < 0
+		if v.model.Alone {
+			v.model.Held, v.hold, v.pin = c.step, "", true
+		}
 	}
 	if !c.assumed {
 		v.model.Assumed = 0
@@ -242,7 +244,10 @@ func (s *Session) settleDoubt(ctx context.Context, harm string) error {
 	}
 	for _, held := range slices.Backward(answer.Checkpoints) {
 		// The user may have given the pin another note.
-		if held.Pinned && (held.PinNote == m.Doubt || held.Step == m.Held) {
+		if held.Pinned && held.Step == m.Held && m.Alone {
+			return errcode.New(errcode.Unsafe, "%s, since %s. The job has no earlier checkpoint. To start over, run `kedge reset`, and remove its sets and outputs; "+
+				"if the smaller sets are whole, run `kedge unpin %d`", harm, m.Doubt, held.Id)
+		} else if held.Pinned && (held.PinNote == m.Doubt || held.Step == m.Held) {
 			return errcode.New(errcode.Unsafe, "%s, since %s. To go back to step %d, run `kedge rollback %d`; if the smaller sets are whole, run `kedge unpin %[4]d`",
 				harm, m.Doubt, held.Step, held.Id)
 		}

@@ -220,7 +220,7 @@ func (s *Session) save(ctx context.Context, c *set, finished bool) (objection, e
 	models := v.model.shares(len(s.Nodes))
 	models[0].Read = s.resumed == readSet
 	committed, err := s.ask(ctx, func(i int) order {
-		return order{Verb: commit, Step: c.step, Label: c.label, Model: models[i], Hold: v.hold}
+		return order{Verb: commit, Step: c.step, Label: c.label, Model: models[i], Hold: v.hold, Pin: v.pin}
 	})
 	if against = s.objections(committed); err != nil || against.why != "" {
 		return against, err
@@ -234,6 +234,8 @@ func (s *Session) save(ctx context.Context, c *set, finished bool) (objection, e
 	}
 	if v.hold != "" {
 		s.Say(v.hold + "; it is saved, and the checkpoint before it is pinned")
+	} else if v.pin {
+		s.Say(v.model.Doubt + "; it is saved and pinned")
 	}
 	return against, nil
 }

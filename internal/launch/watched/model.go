@@ -27,6 +27,7 @@ type habits struct {
 	Holds   int             `json:"holds,omitempty"`   // for sets that lacked little
 	Held    int64           `json:"held,omitempty"`    // the step of the last trusted set, while there is a doubt
 	Doubt   string          `json:"doubt,omitempty"`   // the note of the pin that holds that set
+	Alone   bool            `json:"alone,omitempty"`   // no trusted set was saved, so Held is the first in doubt
 	Assumed int             `json:"assumed,omitempty"` // sets in a row at which an output's length was only likely
 }
 

@@ -213,8 +213,12 @@ func (w *watcher) commit(o order) (report, error) {
 	if err == nil && o.Hold != "" {
 		w.k.Hold(o.Hold)
 	}
+	flags := client.Required
+	if o.Pin {
+		flags |= client.Pin
+	}
 	if err == nil {
-		err = w.k.Checkpoint(o.Step, client.Required)
+		err = w.k.Checkpoint(o.Step, flags)
 	}
 	if err == nil {
 		_, err = w.k.Wait(client.Saved, client.Forever)

@@ -43,6 +43,7 @@ type order struct {
 	Label    string           // commit
 	Model    remembered       // commit
 	Hold     string           // commit: why the checkpoint before it must be pinned
+	Pin      bool             // commit
 	Step     int64            // commit
 	Finished bool             // flush: the program has exited
 	Slices   []slice          // stage: to copy; prepare and publish: one of each file to put back

@@ -13,7 +13,11 @@ done
 exit 1
 M
 run --watch 'restart.{step}' --output out.txt -- sh ../model.sh >../log 2>&1; rc=$?; cat ../log
-[ $rc = 70 ] && [ -z "$CONTROL" ] && [ ! -e ../restored ] && right "the relaunch was stopped"
+if [ $rc = 70 ] && [ -z "$CONTROL" ] && [ ! -e ../restored ]; then
+  "$K" unpin --store "$T/store" "$(grep -o 'kedge unpin [0-9]*' ../log | tail -1 | cut -d' ' -f3)" &&
+    run --watch 'restart.{step}' --output out.txt -- sh -c '[ $KEDGE_RESTORED_STEP = 3 ]' || wrong "an unpin does not let the job go on"
+  right "the relaunch was stopped until an unpin"
+fi
 read -r step bytes <../restored || nope "there was no relaunch"
 [ "$step" = 0 ] || [ "$bytes" = 100000 ] || wrong "the relaunch was given $bytes of 100000 bytes"
 right "the relaunch starts from step $step"
