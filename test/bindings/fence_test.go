@@ -155,16 +155,10 @@ func TestARankThatWasPausedPastItsLeaseGoesOn(t *testing.T) {
 	r.await(1, 50)
 }
 
-// With these lines first, the program blocks every signal, and leaves at the first that a thread of its own gets.
-const signalWaiter = `
-import os, signal, threading
-signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
-threading.Thread(target=lambda: os._exit(signal.sigwait(signal.valid_signals()))).start()
-`
-
 func TestARankThatWaitsForSignalsIsHeldAndGetsNoneOfKedges(t *testing.T) {
 	r := newReopeners(t)
-	r.program = signalWaiter + reopener
+	waiter := testenv.Compile(t, "cc", "-shared", "-fPIC", "-pthread", "testdata/waiter.c")
+	r.program = fmt.Sprintf("import ctypes; ctypes.CDLL(%q)", waiter) + reopener
 	old := r.launch(1)
 	r.launch(2)
 	r.await(2, 50)
