@@ -71,18 +71,12 @@ static bool find_older(const char *name, int lowest, int highest, struct older *
   return dropin_everywhere(!run.rejected) || older_may_stand_in(older);
 }
 
-/* A job that died before all of its names had a version begins again. So does the loop in VeloC's manual, if it is offered version 0. */
-static void note_nothing_to_resume(void) {
-  run.behind_is_due |= !run.restarted && !run.may_begin;
-  run.may_begin = true;
-}
-
 /* For a name that Kedge does not have. */
 static int find_persistent(const char *name, int limit) {
   bool any = false;
   int version = dropin_may_replace() ? -1 : persistent_find(name, limit, &any);
   if (version < 0 && any) note_not_found(name);
-  if (version < 0) note_nothing_to_resume();
+  run.may_begin |= version < 0;
   if (version >= 0) run.taken_over = (int64_t)version + 1;
   return version;
 }
@@ -100,7 +94,7 @@ int lineage_test(const char *name, int limit) {
   int newest, code = saved_find(name, &newest, NULL);
   struct older older;
   if (code == KEDGE_NONE) return find_persistent(name, limit);
-  if (code == KEDGE_OK && newest == 0) note_nothing_to_resume();
+  run.may_begin |= code == KEDGE_OK && newest == 0;
   if (code == KEDGE_OK && newest <= limit) return newest;
   if (code == KEDGE_OK && is_taken_over(name, limit)) return limit;
   if (code == KEDGE_OK && find_older(name, 0, limit, &older)) return (int)older.step;
@@ -165,12 +159,14 @@ static void hold_saved(const char *name, int newest) {
               name, newest);
 }
 
-/* A run goes on from what it restarted from, or from the beginning if it was offered nothing better. It may write whatever came
- * after that point, even under a name that it never reads. A run that has forgotten to read a name looks the same, but gives up most of it. */
+/* A run may write whatever came after the version that it restarted from, even under a name that it never reads.
+ * One that has forgotten to read a name looks the same, but gives up most of it. */
 static bool follows_saved(const char *name, int version) {
   int newest, code = saved_find(name, &newest, NULL);
   if (code != KEDGE_OK) return code == KEDGE_NONE;
-  if (run.restarted && version >= newest) return true;
+  /* A job that died in its first round writes that again. So does the loop in VeloC's manual, if it is offered version 0. */
+  if (!run.restarted && run.may_begin && version >= newest) hold_saved(name, newest);
+  if (version >= newest) return run.restarted || run.may_begin;
   const struct entry *then = entries_find(&run.behind, name);
   if (!then || version < then->id) return false;
   if ((int64_t)newest - then->id > (int64_t)then->id - saved_first_version(name)) hold_saved(name, newest);

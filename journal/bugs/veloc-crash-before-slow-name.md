@@ -1,7 +1,7 @@
 # The rules for a VeloC name that a run had not read barred two right programs, and let one slip through
 
 Scripts: review/veloc-crash-before-slow-name, review/veloc-unread-regions-bar-job and review/veloc-late-versions-replaced.
-A model that tested the clients saw the first. A model that reviewed [the earlier fixes](veloc-history-ahead.md) wrote the scripts.
+A model that tested the clients saw the first. A model that reviewed [the earlier fixes](veloc-history-ahead.md) wrote the scripts. **The first is open.**
 
 **How it showed.**
 
@@ -11,14 +11,17 @@ A model that tested the clients saw the first. A model that reviewed [the earlie
 
 **Cause.** Each earlier fix had added a case: the first round, version 0, names with regions, and a share of the versions that was counted from 0.
 
-**Fix.** One rule replaces them. A run goes on from a point: what it restarted from, or the beginning if it has asked for a name that has no version above 0.
-It may repeat whatever came after that point. If it thereby gives up more of a name than it keeps, the checkpoint before is pinned, once, and the run says so.
-A name's marker now records its first version, and the share is counted from there. A run with no such point, or one that writes a version from before it, is still refused.
+**Fix.** One rule replaces those for a run that has restarted. It may repeat whatever came after the version that it restarted from. If it thereby gives up more of a name than it keeps,
+the checkpoint before is pinned, once, and the run says so. A name's marker now records its first version, and the share is counted from there.
 
 A bound on the pins was rejected, since the oldest pin is the one that holds the work of a program that never restores.
 
-**Tests.** The scripts, which failed before. The case of `TestVeloC` writes its history as regions again. It now writes three versions before the state, since with only one
-it cannot be told from the third script.
+**Why the first is open.** An attempt let a run begin again, with a pin, if it had asked for a name with no version above 0. A model that read it showed that a program which never restores
+could then write version 1 over version 1000, against promise 12. Kedge cannot tell the two apart, so that was undone. A run that has restored nothing may write no version earlier than a saved one.
 
-**Cost.** Some slips that were refused are now accepted with a pin, at every launch: a run that reads one name and forgets another that has regions,
-and one that forgets to restart and has also asked for a name with no version above 0. A history that 0.3.0 wrote may cost a pin at the first crashes.
+That also refuses the loop of VeloC's manual if it is offered version 0 and has since saved several versions of a history. It refuses a program that finds no common version although each name has one, too.
+The refusal loses nothing, and names the `KEDGE_REPLACE` with which the job begins again.
+
+**Tests.** The scripts, which failed before, and cases of `TestVeloC`. Its short history now costs a pin, since it cannot be told from the third script.
+
+**Cost.** A run that reads one name and forgets another that has regions was refused, and is now accepted with a pin. A history that 0.3.0 wrote may cost a pin at the first crashes.

@@ -6,7 +6,7 @@ Script: libraries/veloc-version-zero. A model that tested the clients found it.
 
 **Cause.** A run had to restart from something before it could write a name that the job has.
 
-**Fix.** A run that `VELOC_Restart_test` has offered version 0, and that checkpoints without any restart, may [begin again](veloc-crash-before-slow-name.md).
+**Fix.** A run that `VELOC_Restart_test` has offered version 0, and that checkpoints without any restart, may begin again, as long as it writes [no version earlier than a saved one](veloc-crash-before-slow-name.md).
 
 **Test.** The script, which failed before.
 

@@ -21,6 +21,7 @@ func TestVeloC(t *testing.T) {
 		require.Contains(t, j.run("start_afresh_after_asking_for_four"), "kedge rollback")
 		require.Contains(t, j.run("start_afresh_after_one_rank_has_no_room"), "protect at least as many")
 		require.Contains(t, j.run("start_afresh_unasked"), "has not restarted from ocean")
+		require.Contains(t, j.run("start_afresh_after_asking_for_ice"), "has not restarted from ocean")
 		require.Contains(t, j.run("go_back_in_versions"), "gone back from version 5 of ocean to 1")
 		j.loseNode()
 		j.run("expect_five")
@@ -29,13 +30,20 @@ func TestVeloC(t *testing.T) {
 		require.Contains(t, j.run("init_fails"), "not written through scr.h")
 	})
 
-	t.Run("a name that is only written may repeat what came after the restart", func(t *testing.T) {
-		t.Parallel()
-		j := newJob(t, program)
-		j.run("save_history_ahead")
-		require.Contains(t, j.run("redo_history"), "has not restarted from history")
-		require.Empty(t, j.pinnedSteps())
-	})
+	for _, kind := range []string{"regions", "file"} {
+		// The short history gives up most of its versions, as a state would that the run has forgotten to read.
+		for scenario, pins := range map[string][]int64{"save_history_ahead": {5}, "save_long_history_ahead": nil} {
+			t.Run("a name that is only written may repeat what came after the restart/"+kind+"/"+scenario, func(t *testing.T) {
+				t.Parallel()
+				j := newJob(t, program)
+				j.write(kind, "")
+				j.run(scenario, kind)
+				require.Contains(t, j.run("redo_history", kind), "has not restarted from history")
+				j.drain()
+				require.ElementsMatch(t, pins, j.pinnedSteps())
+			})
+		}
+	}
 
 	t.Run("every name keeps its version", func(t *testing.T) {
 		t.Parallel()

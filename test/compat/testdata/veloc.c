@@ -83,20 +83,47 @@ static void start_afresh_after_one_rank_has_no_room(void) {
   FAILS(VELOC_Finalize(0));
 }
 
+static void start_afresh_after_asking_for_ice(void) {
+  init();
+  FAILS(VELOC_Restart_test("ice", 0));
+  FAILS(VELOC_Checkpoint("ocean", 1));
+  FAILS(VELOC_Finalize(0));
+}
+
+/* The name of the config file says whether it is a file or regions. */
+static int write_history(int version) {
+  if (strcmp(argument, "file")) return VELOC_Checkpoint("history", version);
+  char name[32], path[VELOC_MAX_NAME];
+  snprintf(name, sizeof name, "history.%d", rank);
+  OK(VELOC_Checkpoint_begin("history", version));
+  OK(VELOC_Route_file(name, path));
+  write_number(path, version);
+  return VELOC_Checkpoint_end(1);
+}
+
 static void save_history_ahead(void) {
   init();
-  for (int version = 1; version <= 3; version++) OK(VELOC_Checkpoint("history", version));
+  OK(write_history(3));
   OK(VELOC_Checkpoint("ocean", 100));
-  OK(VELOC_Checkpoint("history", 4));
-  OK(VELOC_Checkpoint("history", 5));
+  OK(write_history(4));
+  OK(write_history(5));
+  OK(VELOC_Finalize(0));
+}
+
+static void save_long_history_ahead(void) {
+  init();
+  for (int version = 1; version <= 3; version++) OK(write_history(version));
+  OK(VELOC_Checkpoint("ocean", 100));
+  OK(write_history(4));
+  OK(write_history(5));
   OK(VELOC_Finalize(0));
 }
 
 static void redo_history(void) {
   init();
   OK(VELOC_Restart("ocean", 100));
-  FAILS(VELOC_Checkpoint("history", 1));
-  OK(VELOC_Checkpoint("history", 4));
+  FAILS(write_history(1));
+  OK(write_history(4));
   VELOC_Finalize(0);
 }
 
@@ -312,7 +339,9 @@ int main(int argc, char **argv) {
                                         SCENARIO(vote_against_six),
                                         SCENARIO(start_afresh_after_asking_for_four),
                                         SCENARIO(start_afresh_after_one_rank_has_no_room),
+                                        SCENARIO(start_afresh_after_asking_for_ice),
                                         SCENARIO(save_history_ahead),
+                                        SCENARIO(save_long_history_ahead),
                                         SCENARIO(redo_history),
                                         SCENARIO(misuse),
                                         SCENARIO(save_three_names),
