@@ -21,4 +21,5 @@ A process that holds a private copy of the mount gives the same error every time
 
 After the fixes to 0.3.0, six lines of the two `plant.sh` scripts no longer applied, and one applied by half, so that the bug was not planted at all. With those mended, the checkers name all but four.
 `closed-is-complete` now trips a guard of the product, so its scenario fails by standing still. Counting every such stall as a catch was tried, and two readers called that weaker. Only a failed expectation counts.
-`drains-outrun-deletion`, `last-call-ignored` and `first-save-unstored` pass unseen. The likely reason for the last two is a second guard that the fixes added, but that was not shown.
+`last-call-ignored` passed unseen because the job also missed a pin, which fails it too, so `exit-status` now ends with a job that pins nothing.
+Neither `steady` nor 300 seeds showed `drains-outrun-deletion` and `first-save-unstored`, and why was not found. Each must now fail a scripted test of the coordinator.

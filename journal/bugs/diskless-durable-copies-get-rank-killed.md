@@ -10,4 +10,4 @@ Script: `core/diskless-durable-copies-get-rank-killed`. A model that tested the 
 
 **Test.** The script.
 
-**Cost.** A restore of those then reads a partner or the store. A diskless node still keeps the copies of a checkpoint that is only saved, since they are one of its two domains.
+**Cost.** A restore of those then reads a partner or the store, so if all nodes were that short during an outage, it waits for the store. Repair brings a copy back only with half as much memory again to spare as makes the node drop it. A diskless node still keeps the copies of a checkpoint that is only saved, since they are one of its two domains.

@@ -189,3 +189,17 @@ func TestARefusalCostsNoCopiesWhileAnotherPartnerMayTakeTheBundle(t *testing.T) 
 	s.pass(time.Second)
 	require.Len(t, s.c.shed, 1)
 }
+
+func TestDrainsWaitForASweepThatIsBehind(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	run := s.launch("run1")
+	s.pass(5 * time.Second)
+	s.c.sweeping = true // and it never ends
+	for range 10 {
+		s.saveOne(run)
+		s.finishTasks(succeed)
+	}
+	require.EqualValues(t, 10, s.c.cat.Totals.Saved)
+	require.LessOrEqual(t, s.c.cat.Totals.Durable, uint64(5))
+}

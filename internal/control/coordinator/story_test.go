@@ -406,3 +406,17 @@ func TestRepairPrefersANodeThatKeepsRoomForTheNextCheckpoint(t *testing.T) {
 		require.Len(t, s.c.nodes[s.ups[5-full].Hello.Name].tasks, 1)
 	}
 }
+
+// A later epoch that found no job in the store log would say that there is no checkpoint yet.
+func TestAJobsFirstSaveWaitsForTheStoreLog(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	run := s.launch("run1")
+	s.pass(5 * time.Second)
+	s.storeDown = true
+	s.capture(run)()
+	s.pass(time.Minute)
+	require.True(t, s.c.cat.Checkpoints[0].Saved)
+	require.Empty(t, s.c.list())
+	require.EqualValues(t, 1, s.c.firstUnsavedSeq())
+}

@@ -42,7 +42,6 @@ plant unverified-read damage internal/format/bundle/index.go 's/if Sum(data) != 
 plant no-floor damage-all internal/control/catalog/policy.go 's/ && k.Record.Id >= c.Next.Floor//'
 plant unbounded-stall freeze-agent client/c/checkpoint.c 's/required ? k->required_timeout : k->max_stall/k->required_timeout/'
 plant foreign-file-swept tour internal/format/ledger/checkpoints.go 's/\^\[0-9a-f\]{16}(-\\d+)?\\.bundle/\\.bundle/'
-plant drains-outrun-deletion steady internal/control/coordinator/drain.go 's/ || c.unswept > 1//'
 plant hasty-refusal kill-rack internal/control/coordinator/restore.go 's/chosen, passed := c.cat.Choose(whole)/&; if c.anyAbsent() \&\& len(c.rounds) > 0 \&\& c.cat.Run.Number%2 == 0 { c.fail(choice, c.nothingToRestore(passed)); return }/'
 plant nodes-vouch-for-fall-back passed-over internal/control/coordinator/notices.go 's/c.nodesKnow && !c.gapsWait {/c.nodesKnow {/'
 plant no-client-check strangers internal/base/mtls/mtls.go 's/ || !public.Equal(\(.*\)) {/ || !public.Equal(public) {/'

@@ -9,7 +9,7 @@ scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 wanted=" $* " missed=0
 
-# plant BUG FILE SED-SCRIPT
+# plant BUG FILE SED-SCRIPT [TEST]. A bug that the simulation does not reach must fail that test of the coordinator.
 plant() {
   [[ $wanted == "  " || $wanted == *" $1 "* ]] || return 0
   sed "$3" "internal/$2" >"$scratch/planted.go"
@@ -18,6 +18,11 @@ plant() {
     exit 2
   fi
   echo "{\"Replace\": {\"internal/$2\": \"$scratch/planted.go\"}}" >"$scratch/overlay.json"
+  if (($# > 3)); then
+    go test -vet=off -overlay "$scratch/overlay.json" -run "^$4$" ./internal/control/coordinator >"$scratch/out" 2>&1 || true
+    if grep -q -- "--- FAIL: $4" "$scratch/out"; then echo "caught $1: $4"; else echo "MISSED $1" && missed=1; fi
+    return
+  fi
   go test -c -vet=off -overlay "$scratch/overlay.json" -o "$scratch/sim" ./internal/lab/sim
   for from in $(seq 1 20 300); do
     "$scratch/sim" -test.run Promises -from "$from" -seeds 20 >"$scratch/out" 2>&1 || true
@@ -45,7 +50,8 @@ plant unreachable-counted control/catalog/retain.go 's/return alive(k) && whole(
 plant record-in-one-domain control/coordinator/save.go 's/countDomains(keepers) >= 2/countDomains(keepers) >= 1/'
 plant unsynced-commit control/coordinator/copies.go 's/(synced || !disk)/(synced || !disk || true)/'
 plant surplus-dropped-blindly control/coordinator/surplus.go 's/len(c.copies\[b.GetId()\]) <= copies/b == nil/; s/return countDomains(staying) == copies/return true || countDomains(staying) == copies/'
-plant first-save-unstored control/catalog/ledger.go 's/return c.Stored.Job == c.Next.Job && /return /'
+plant first-save-unstored control/catalog/ledger.go 's/return c.Stored.Job == c.Next.Job && /return /' TestAJobsFirstSaveWaitsForTheStoreLog
+plant drains-outrun-deletion control/coordinator/drain.go 's/ || c.unswept > 1//' TestDrainsWaitForASweepThatIsBehind
 plant gap-not-awaited control/catalog/notices.go 's/return c.WithheldFrom != 0 && /return false \&\& /'
 plant one-witness control/coordinator/notices.go 's/c.mostOfRoster(keepsAll)/c.countOf(c.cat.Members, keepsAll) > 0/'
 plant lineage-forgotten control/catalog/runs.go 's/if op.Resumes.GetSavedSince() {/if op.Resumes != nil {/'
