@@ -22,4 +22,5 @@ A process that holds a private copy of the mount gives the same error every time
 After the fixes to 0.3.0, six lines of the two `plant.sh` scripts no longer applied, and one applied by half, so that the bug was not planted at all. With those mended, the checkers name all but four.
 `closed-is-complete` now trips a guard of the product, so its scenario fails by standing still. Counting every such stall as a catch was tried, and two readers called that weaker. Only a failed expectation counts.
 `last-call-ignored` passed unseen because the job also missed a pin, which fails it too, so `exit-status` now ends with a job that pins nothing.
-Neither `steady` nor 300 seeds showed `drains-outrun-deletion` and `first-save-unstored`, and why was not found. Each must now fail a scripted test of the coordinator.
+`steady` does not show `drains-outrun-deletion`, and only a rare seed shows `first-save-unstored`, so each must now fail a scripted test of the coordinator.
+About one seed in 200 failed with no plant: the checker did not know that a commit which was left to the store may get its copies after all. It now judges those copies again at that moment, and `rescued-too-soon` shows that it still objects.

@@ -11,11 +11,17 @@ import (
 // a check of outcomes alone would forgive a leader that had taken a risk.
 func (w *world) checkDecision(l *leader, entry *pb.Entry) {
 	cat := l.group.cat
+	short := func(b *pb.Bundle) bool {
+		return l.domains(holds(b, false)) < 2 || l.domains(holds(b, true)) == 0 && !w.node(b.Holders[0]).diskless
+	}
 	if op := entry.GetCommit(); op != nil && op.CopyOf == 0 {
 		for _, b := range op.Record.Bundles {
-			synced := l.domains(holds(b, true)) > 0 || w.node(b.Holders[0]).diskless
-			w.short[b.Id] = l.domains(holds(b, false)) < 2 || !synced
+			w.short[b.Id] = short(b)
 		}
+	}
+	// A commit that was left to the store may be saved in the usual way after all, if it now has the copies that any commit needs.
+	if op := entry.GetViaStore(); op != nil && !op.Lone && !op.Off && w.fact(op.Id).lone {
+		w.fact(op.Id).lone = slices.ContainsFunc(cat.Find(op.Id).Record.Bundles, short)
 	}
 	if id := entry.GetSave(); id != 0 && l.domains(keeps(id)) < 2 {
 		w.violate("checkpoint %d was saved without its record in two domains", id)
