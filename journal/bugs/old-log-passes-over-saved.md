@@ -6,11 +6,14 @@ Script: `core/old-log-passes-over-saved`. The fault scenario `old-log` showed it
 
 **Cause.** The rebuilt log believes an epoch only as far as the log entry that its newest manifest knew. That manifest's own drain writes more entries, so nearly every later record looked like work from after a backup.
 
-**Fix.** A record also has the newest ID that was durable at its commit. It is believed if the store has that or a newer one from the same run, since then the data lacks nothing that the record knew of.
+**Fix.** A record also has the newest ID that was durable at its commit. It is believed if `kedge recover` had to list that or a newer one from the same run, since then the data lacks nothing that the record knew of.
 A rollback or a reset ends the run, so what follows those is still passed over.
 
-**Tests.** The script, and the scenario.
+The first version went by the newest durable checkpoint at each adoption. That moves as believed records drain, so a checkpoint that had been passed over after a backup came back, as
+a model that tested the fix showed with `core/backup-given-up-save-returns`. With `core/backup-late-nodes-not-pinned` it showed that such saves were no longer pinned if their nodes came late. The log now notes once what `recover` found, and a backup whose log matches its data is judged as before.
 
-**Cost.** A new field in records. A backup also goes on from what its run saved before its next checkpoint was durable.
+**Tests.** The scripts, and the scenario.
+
+**Cost.** New fields in records and in the log. A backup whose log is behind its data also goes on from what its run saved before its next checkpoint was durable.
 
 **What remains.** The saves of a later run, which has made nothing durable yet, are still passed over after such a `recover`. The newest is pinned, and `kedge rollback` goes on from it.

@@ -91,10 +91,6 @@ func (c Catalog) adopt(record *pb.Record) {
 		return
 	}
 	foreign := c.Foreign(record)
-	if !foreign && Foreign(c.Next, record) {
-		TakeEpochIn(c.Next, record)
-		c.NextChanged = true
-	}
 	k := &pb.Checkpoint{Record: record, Saved: true, PassedOver: foreign || InGap(c.Next.Gaps, record.Id)}
 	c.Checkpoints = slices.Insert(c.Checkpoints, i, k)
 	if source := c.Find(record.Parent); IsRollback(k) && !foreign && !Unread(source) && source.Manifest && !c.drainedApart(k, source) {

@@ -37,7 +37,7 @@ func TakeEpochIn(entry *pb.Ledger, record *pb.Record) {
 	ListOldEpochs(entry)
 	reaches := func(e *pb.Epoch) bool { return e.Nonce == record.EpochNonce && e.LastEntry >= record.LogEntry }
 	if Foreign(entry, record) || len(entry.Epochs) > 0 && record.LogEntry > entry.Number && !slices.ContainsFunc(entry.Epochs, reaches) {
-		entry.Epochs = append(entry.Epochs, &pb.Epoch{Number: EpochOf(record.Id), Nonce: record.EpochNonce, LastEntry: record.LogEntry})
+		entry.Epochs = append(entry.Epochs, &pb.Epoch{Number: EpochOf(record.Id), Nonce: record.EpochNonce, LastEntry: record.LogEntry, Run: record.Run, Floor: record.Id})
 	}
 }
 
@@ -46,23 +46,16 @@ func coversOld(e *pb.Epoch, number uint64) bool { return e.Nonce == 0 && number 
 // Foreign reports whether a record is of an epoch, or a part of one, that entry's log never had, as after the store was put
 // back from a backup. Its ID then says nothing of whether it comes after the log's checkpoints.
 func Foreign(entry *pb.Ledger, record *pb.Record) bool {
-	return foreignEpoch(entry, EpochOf(record.Id), record.EpochNonce, record.LogEntry)
-}
-
-// Foreign is the function of that name, but believes those that follow the newest durable checkpoint, and also knows the records that an earlier release wrote after a backup of their own epoch.
-func (c Catalog) Foreign(record *pb.Record) bool {
-	return Foreign(c.Next, record) && !c.followsFloor(record) || record.EpochNonce == 0 && c.goesBackUnexplained(record)
-}
-
-// followsFloor reports whether the run of the newest durable checkpoint made a record before it had a newer one durable. The
-// store's data is then as new as the record knew it, whatever has become of the log. A rollback or a reset would have ended the run.
-func (c Catalog) followsFloor(record *pb.Record) bool {
-	k := c.Find(c.Next.Floor)
-	if Unread(k) || k.PassedOver || record.Run == 0 || record.EpochNonce == 0 {
-		return false
+	// The data then lacks nothing that the record knew of. A rollback or a reset would have ended the run.
+	follows := func(e *pb.Epoch) bool {
+		return e.Run != 0 && e.Run == record.Run && e.Nonce != 0 && e.Nonce == record.EpochNonce && record.LogFloor <= e.Floor
 	}
-	floor := k.Record
-	return record.EpochNonce == floor.EpochNonce && record.Run == floor.Run && record.Id > floor.Id && record.LogFloor <= floor.Id
+	return foreignEpoch(entry, EpochOf(record.Id), record.EpochNonce, record.LogEntry) && !slices.ContainsFunc(entry.Epochs, follows)
+}
+
+// Foreign is the function of that name, but also knows the records that an earlier release wrote after a backup of their own epoch.
+func (c Catalog) Foreign(record *pb.Record) bool {
+	return Foreign(c.Next, record) || record.EpochNonce == 0 && c.goesBackUnexplained(record)
 }
 
 // goesBackUnexplained reports whether a record is of an earlier step than the newest durable checkpoint, though no reset, gap or

@@ -1328,10 +1328,13 @@ func (x *PinNote) GetHeldBy() uint64 {
 
 // Epoch tells an epoch from one of the same number, which a log has again after it is put back from a backup.
 type Epoch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`                         // of its claim; in a log, 0 stands for all epochs up to number whose records have none
-	LastEntry     uint64                 `protobuf:"varint,3,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"` // in a log, once the epoch is over: its records that knew of a later one are from after a backup
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Number    uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Nonce     uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`                         // of its claim; in a log, 0 stands for all epochs up to number whose records have none
+	LastEntry uint64                 `protobuf:"varint,3,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"` // in a log, once the epoch is over: its records that knew of a later one are from after a backup
+	// If kedge recover took it in from a manifest, that one's run and ID. The run's records that knew of no newer durable checkpoint are believed too.
+	Run           uint64 `protobuf:"varint,4,opt,name=run,proto3" json:"run,omitempty"`
+	Floor         uint64 `protobuf:"varint,5,opt,name=floor,proto3" json:"floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1383,6 +1386,20 @@ func (x *Epoch) GetNonce() uint64 {
 func (x *Epoch) GetLastEntry() uint64 {
 	if x != nil {
 		return x.LastEntry
+	}
+	return 0
+}
+
+func (x *Epoch) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *Epoch) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
 	}
 	return 0
 }
@@ -1921,12 +1938,14 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"releasable\x18\x04 \x01(\bR\n" +
 	"releasable\x12\x17\n" +
-	"\aheld_by\x18\x05 \x01(\x04R\x06heldBy\"T\n" +
+	"\aheld_by\x18\x05 \x01(\x04R\x06heldBy\"|\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x1d\n" +
 	"\n" +
-	"last_entry\x18\x03 \x01(\x04R\tlastEntry\"\xe5\b\n" +
+	"last_entry\x18\x03 \x01(\x04R\tlastEntry\x12\x10\n" +
+	"\x03run\x18\x04 \x01(\x04R\x03run\x12\x14\n" +
+	"\x05floor\x18\x05 \x01(\x04R\x05floor\"\xe5\b\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
