@@ -8,6 +8,8 @@ Script: `test/bugs/user/stand-in-real-path.sh`. A model that tested [an earlier 
 
 **Fix.** It is a script whose interpreter is `kedge`. It stays a link only where that cannot run: on a `noexec` mount, or if the path of `kedge` is long or has a blank.
 
+Another model then found that a link to that script failed if it had another name. Links are now followed before the name is read.
+
 **Test.** The script.
 
 **Cost.** In those places the bug remains.

@@ -46,16 +46,14 @@ func Make(bin, name, kedge string, args ...string) error {
 
 // Args returns this process's arguments, after those that Make was given if it is a stand-in.
 func Args() ([]string, error) {
-	link := startedBy()
+	link, own := startedBy(), os.Args[1:]
+	if len(own) > 0 && own[0] == link { // an interpreter is given its script, or a link to that
+		if script, err := filepath.EvalSymlinks(link); err == nil {
+			link, own = script, own[1:]
+		}
+	}
 	if name := filepath.Base(link); name != Srun && name != Sbatch {
 		return os.Args[1:], nil
-	}
-	own := os.Args[1:]
-	if len(own) > 0 && own[0] == link { // an interpreter is given its script
-		own = own[1:]
-	}
-	if script, err := filepath.EvalSymlinks(link); err == nil && filepath.Base(script) == filepath.Base(link) { // a script may have linked to it
-		link = script
 	}
 	text, err := os.ReadFile(argsFile(link))
 	return slices.Concat(strings.Split(string(text), "\x00"), own), err
