@@ -19,4 +19,6 @@ Reading the code after the restore was tried for another guard, and let wrong pr
 
 **Two faults of the fix.** A model that tested it found both. The search took a `numpy.timedelta64` for a whole number, and every restore raised (review/python-duration-breaks-restore). It now cannot raise.
 It also refused a program whose setter keeps the value, to place it once the step is known (review/python-setter-level-placed-later). Only a value that the restore has placed is now judged.
-A setter has not shown that if its function returned the saved value already (review/python-setter-level-still-zero).
+
+**One refusal is still wrong.** A setter seems to have placed its value if the function returned that value already, as for a field that is still zero (review/python-setter-level-still-zero, open).
+Leaving such values unjudged was tried and undone: a setter that did fill the wrong level then gave a wrong sum with status 0 (review/python-unchanged-level-misplaced).

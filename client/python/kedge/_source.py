@@ -108,7 +108,6 @@ def deliver(sources: dict[str, Source], filled: dict[str, Region], step: int) ->
         source.hand_back()
 
     faithful = []
-    unchanged = {id(source) for source in setters if source.shows_restored()}  # their setters prove nothing
     for source in setters:
         hand_back(source)
         if source.shows_restored():
@@ -119,7 +118,7 @@ def deliver(sources: dict[str, Source], filled: dict[str, Region], step: int) ->
             hand_back(source)
         if not _move_after(sources, places) and not undone:
             break
-    placed = set(map(id, faithful)) - unchanged
+    placed = set(map(id, faithful))
     for source in sources.values():
         source.end_restore(step, placed=not source.has_setter or id(source) in placed)
 

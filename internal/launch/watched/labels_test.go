@@ -2,7 +2,6 @@ package watched
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -74,44 +73,6 @@ func TestAPointerGoesWithTheSetThatItNames(t *testing.T) {
 				}
 			}
 			require.Len(t, s.ready(true), len(labels), "%v, first: %v", c, first)
-		}
-	}
-}
-
-func TestAPointerThatNamesTheNextSetTooGoesWithTheLast(t *testing.T) {
-	s := setsOf(t, "r.{step}", "p")
-	text := func(step int64) string { return fmt.Sprintf("last=%d next=%d", step, step+1) }
-	for step := range int64(4) {
-		s.tell(write{Path: fmt.Sprint("r.", step+1), Listing: int(step)})
-		s.tell(write{Path: "p", Pointer: &slice{Text: text(step + 1)}})
-	}
-	require.Len(t, s.ready(true), 4)
-	for _, c := range s.open {
-		require.Equal(t, text(c.step), s.versionFor(s.pointers[place{0, "p"}], c).Text)
-	}
-}
-
-// The other numbers are drawn from the labels' own range, so most of them name some set.
-func TestAPointerThatFollowsItsSetMayHoldAnyOtherNumbers(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	for _, form := range []string{"checkpoint S at N:N:N", "2027-01-08 N:N:N checkpoint S", "N S N", "r.S at N:N"} {
-		for range 100 {
-			s, texts := setsOf(t, "r.{step}", "p"), map[int64]string{}
-			for step := int64(1); step <= 12; step++ {
-				text := strings.Replace(form, "S", fmt.Sprint(step), 1)
-				for strings.Contains(text, "N") {
-					text = strings.Replace(text, "N", fmt.Sprintf("%02d", random.IntN(12)), 1)
-				}
-				texts[step] = text
-				s.tell(write{Path: fmt.Sprint("r.", step), Listing: int(step)})
-				s.tell(write{Path: "p", Pointer: &slice{Text: text}})
-			}
-			require.Len(t, s.ready(true), len(texts))
-			for _, c := range s.open {
-				v := s.versionFor(s.pointers[place{0, "p"}], c)
-				require.NotNil(t, v, "set %d of %v", c.step, texts)
-				require.Equal(t, texts[c.step], v.Text)
-			}
 		}
 	}
 }

@@ -74,53 +74,25 @@ type version struct {
 	during *set // the newest then
 }
 
-func (v version) precedes(c *set) bool { return v.during == nil || v.during.key < c.key }
-
-// fieldsOf says of each mention how many numbers stand before it.
-func fieldsOf(text string, mentions []mention) (fields []int) {
-	numbers, i := 0, 0
-	for _, m := range mentions {
-		for ; i < m.from; i++ {
-			if isDigit(text, i) && !isDigit(text, i-1) {
-				numbers++
-			}
-		}
-		fields = append(fields, numbers)
-	}
-	return fields
-}
-
 // keptVersions bounds how many sets may pass before one of them is saved.
 const keptVersions = 64
 
 // versionFor returns the one that came to name a set, or nil. Text such as "mom5" would name the set 5 in every
 // version, so what counts is a mention that is new. Of several, it takes the one that is most like a file's name.
-// Other versions may hold the label as the next set's, or in a time of day. So of equals, it takes one from the set's own turn.
 func (s *sets) versionFor(versions []version, c *set) *slice {
 	var chosen *version
-	var before, early []int // the label's fields in the last version, and in the best if that came before the set
-	best, most := 0, 0
+	before, best, most := 0, 0, 0
 	for i, v := range versions {
 		at := s.mentions(v.Text, c.label)
-		fields, like := fieldsOf(v.Text, at), c.likeness(v.Text, at)
-		isNew := len(at) > len(before) && (len(at) > most || s.naming.reused())
-		if moved := slices.ContainsFunc(fields, func(f int) bool { return !slices.Contains(before, f) }); moved && !s.naming.reused() {
-			late := early != nil && !v.precedes(c) && !slices.Contains(early, fields[0])
-			isNew = v.during == c || late || isNew && (chosen == nil || chosen.during != c)
-		}
-		ifEarly := fields
-		if !v.precedes(c) {
-			ifEarly = nil
-		}
-		switch {
+		switch like := c.likeness(v.Text, at); {
 		case i == 0 && v.during != nil && v.during.label != c.label && len(s.mentions(v.Text, v.during.label)) > 0:
-			best, early = like, ifEarly
-		case isNew && like >= best, len(at) > 0 && like > best:
-			chosen, best, most, early = &versions[i], like, len(at), ifEarly
-		case chosen != nil && chosen.during == v.during && strings.HasPrefix(v.Text, chosen.Text) && len(at) >= len(before):
+			best = like
+		case len(at) > before && like >= best && (len(at) > most || s.naming.reused()), len(at) > 0 && like > best:
+			chosen, best, most = &versions[i], like, len(at)
+		case chosen != nil && chosen.during == v.during && strings.HasPrefix(v.Text, chosen.Text) && len(at) >= before:
 			chosen = &versions[i] // it was written in two goes
 		}
-		before = fields
+		before = len(at)
 	}
 	if chosen == nil {
 		return nil
