@@ -16,4 +16,9 @@ a model that tested the fix showed with `core/backup-given-up-save-returns`. Wit
 
 **Cost.** New fields in records and in the log. A backup whose log is behind its data also goes on from what its run saved before its next checkpoint was durable.
 
-**What remains.** The saves of a later run, which has made nothing durable yet, are still passed over after such a `recover`. The newest is pinned, and `kedge rollback` goes on from it.
+**A gap in the second fix.** Another model copied a backup under running agents, and went on from it on other nodes. The old nodes' saves were then believed, passed over, and deleted with no pin (`core/live-backup-late-nodes-not-pinned`).
+The pin now goes by the log's epochs alone. That costs a pin if a rollback passes such saves over.
+
+**What remains is open.** The saves of a later run, which has made nothing durable yet, are still passed over after such a `recover` (`core/old-log-passes-over-later-run`).
+So are the same run's, if the log is from its last drain, since `recover` then has nothing to list (`core/old-log-of-last-drain`). 0.3.0 resumed from both, but it also believed work from after a backup.
+The newest is pinned, and `kedge rollback` goes on from it. The first fix, which went by the newest durable checkpoint, was undone, and no other was built.

@@ -16,3 +16,4 @@ A model that tested the fix showed with `core/saved-pin-called-missed` that a ne
 **Cost.** The message that cancels a request now also names a pin. Agents of earlier releases ignore that.
 
 **What remains.** Without `kedge run`, a job that ends before any agent has heard of the pin leaves no record. Only its call has said so.
+That is open, as `core/pin-unheard-before-run-ends`. So is the case in which the run is replaced first, `core/pin-unheard-before-run-is-replaced`, which a model's record of a run under faults showed. No fix was built for either.

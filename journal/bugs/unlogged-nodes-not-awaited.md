@@ -15,3 +15,4 @@ Script: `core/unlogged-nodes-not-awaited`. A model that tested the leader saw it
 **Cost.** A new field in records, which earlier releases ignore. A node that left for good before that checkpoint or a later one was durable is awaited once more.
 
 **What remains.** If none of the nodes in the log's roster has the record, as when they were down at the save or have lost their disks, nothing tells of the others.
+That is open, as `core/unlogged-nodes-alone-have-record`, which a model that tested the fix wrote.

@@ -112,7 +112,9 @@ func (c Catalog) PinsAnother(record *pb.Record) bool {
 // PinForeign returns the change that pins the newest whole foreign checkpoint, or nil. It may be the only copy of the user's latest work.
 func (c Catalog) PinForeign(whole Whole) *Change {
 	for _, k := range slices.Backward(c.Checkpoints) {
-		if id := k.Record.Id; k.PassedOver && c.Foreign(k.Record) && whole(k) {
+		// One that was believed for following what kedge recover found counts too, if the job has gone on without it.
+		id, r := k.Record.Id, k.Record
+		if k.PassedOver && (c.Foreign(r) || foreignEpoch(c.Next, EpochOf(id), r.EpochNonce, r.LogEntry)) && whole(k) {
 			if k.Manifest || c.Pinned(id) || c.wasUnpinned(id) {
 				return nil
 			}

@@ -1,0 +1,21 @@
+#!/bin/bash
+# shellcheck disable=SC2317,SC2154 # `within` calls functions, and lib.sh sets variables
+# A job that is not started by `kedge run` asks for a pin while its agent is dead. The call says that a pin was missed, and the job ends.
+# The agent returns, and the next run saves on.
+# Wrong: `kedge status` lists no missed pin.
+# Right (promise 13): "If a call with KEDGE_PIN is skipped, it says so, and Kedge remembers that across allocations".
+# With CONTROL=1 the job has a second node, whose agent lives.
+# shellcheck source-path=SCRIPTDIR source=lib.sh disable=SC1091
+. "$(dirname "$0")/lib.sh"
+start() { local n; for n; do agent "$n" "r$n" A --nodes 3 --attempt-deadline 3s; done; }
+on="a${CONTROL:+ b}"
+start b c; up 2; start a; up 3
+launch first "$on" 10 durable "await$d/go" q20 ${CONTROL:+"await$d/end"}
+within 30 said first "durable step 10" || nope "the first run: $(cat "$d/first")"
+stop a; up 2; touch "$d/go"
+within 30 said first "missed q20.*pin was missed" || nope "the pin was not skipped: $(cat "$d/first")"
+[ -z "$CONTROL" ] || within 20 holds status "j['missed_pins']"
+touch "$d/end"; ended
+start a; up 3
+run second "$on" 30 durable || nope "the second run: $(cat "$d/second")"
+within 5 holds status "j['missed_pins']" || { cat "$d/first"; echo "the pin of step 20 was skipped, and Kedge has no word of it"; exit 1; }
