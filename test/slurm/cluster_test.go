@@ -38,10 +38,10 @@ func inNamespaces(t *testing.T) bool {
 	if prefix := os.Getenv("SLURM_PREFIX"); prefix != "" { // a Slurm other than the system's
 		path += prefix + "/bin:" + prefix + "/sbin:"
 	}
+	program := func(source string) string { return testenv.Compile(t, "mpicc", source, "testdata/start.c") }
 	// The ranks are on different hosts here, so MPIEnv's loopback will not do.
 	cmd.Env = append(os.Environ(), "PATH="+path+os.Getenv("PATH")+":/usr/sbin",
-		"RING="+testenv.Compile(t, "mpicc", "testdata/ring.c"), "UNCHANGED="+testenv.Compile(t, "mpicc", "testdata/unchanged.c"),
-		"MODEL="+testenv.Compile(t, "mpicc", "../rehearse/testdata/model.c"),
+		"RING="+program("testdata/ring.c"), "UNCHANGED="+program("testdata/unchanged.c"), "MODEL="+program("../rehearse/testdata/model.c"), "STARTS="+t.TempDir(),
 		"OMPI_MCA_pml=ob1", "OMPI_MCA_btl=self,tcp", "OMPI_MCA_mpi_yield_when_idle=1", testenv.SlowFinalize)
 	t.Log(testenv.Output(t, cmd))
 	return false

@@ -1,0 +1,12 @@
+# Open MPI sometimes crashed the Slurm tests' programs at their start
+
+A test in `test/slurm` failed now and then, since a rank of its plain MPI program had a segmentation fault at address 0.
+
+**Cause.** It is not Kedge's. A loop of `srun` with no Kedge, on a busy machine, crashed once in 554 starts of six ranks, with Open MPI 4.1 and Slurm 22.05.
+The core file has the rank in `MPI_Init`, waiting for the exchange of addresses. Its TCP transport had received a message, and called that kind's handler, which was not registered yet.
+So another rank had left `MPI_Init` and sent. Why the barrier at the end of `MPI_Init` had not held that one was not found.
+
+**What the tests do.** `testdata/start.c` keeps each rank in `MPI_Init` until all have finished it, by a count in a file. No assertion or limit changed.
+The same loop then made 414 starts with no crash, which is too few to prove it.
+
+**Not covered.** The programs in a rehearsal cannot write that file, and the scripts in `test/bugs` do not use it.
