@@ -11,6 +11,7 @@ Script: `core/sick-disk-diskless-partners`. A model that tested the fixes to the
 **An attempt that was undone.** The node kept such a call open, so that the leader would turn to the store at half of the deadline. A node that had moved its copy to memory did so too, and
 a moment's lack of room on all disks then held up saving for a minute. The scenario `full-disks` showed that.
 
-**Test.** The script.
+**Test.** The script. It first made four calls, and failed one time in ten: if the first is saved before the disk counts as hung, the other three are skipped.
+It now makes ten, as the scripts for dead disks do, and the last two must be saved.
 
-**Cost.** A few calls are skipped first.
+**Cost.** A call is skipped first for each checkpoint that the nodes hold, and one more.

@@ -12,8 +12,8 @@ finish() { fsfreeze -u "$d/n0"; end_all; umount -l "$d/n0"; rm -rf "$d"; } 2>/de
 { mkdir "$d/n0" && truncate -s 256M "$d/image" && mkfs.ext4 -q "$d/image" && mount -o loop "$d/image" "$d/n0"; } || nope "no ext4 image"
 others=(--diskless); [ -z "$CONTROL" ] || others=()
 agent n0 r0 A --nodes 3 --attempt-deadline 12s; for n in 1 2; do agent n$n r$n A --nodes 3 --attempt-deadline 12s "${others[@]}"; done; up 3
-launch job "n0 n1 n2" 1 durable "mark$d/1" "await$d/sick" t2 t3 t4 t5 "mark$d/2" sleep100
+launch job "n0 n1 n2" 1 durable "mark$d/1" "await$d/sick" t{10..19} "mark$d/2" sleep100
 within 60 test -e "$d/1" || nope "the first save: $(cat "$d/job")"
 fsfreeze -f "$d/n0" || nope "the disk cannot be frozen"
 touch "$d/sick"; within 90 test -e "$d/2"; grep '^rank 0' "$d/job"
-said job "saved step [345]" || { echo "saving has stopped"; exit 1; }
+said job "saved step 18" && said job "saved step 19" || { echo "saving has stopped"; exit 1; }
