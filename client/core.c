@@ -12,6 +12,7 @@
 #include "c/fence.c"
 #include "c/files.c"
 #include "c/finish.c"
+#include "c/freed.c"
 #include "c/gate.c"
 #include "c/guard.c"
 #include "c/handle.c"

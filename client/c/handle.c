@@ -118,6 +118,7 @@ int kedge_close(kedge_t *k) {
     unlock_handles();
     pthread_mutex_destroy(&k->lock);
   }
+  for (size_t i = 0; i < k->regions.count; i++) kdg_unwatch(&k->regions.at[i]);
   struct items *lists[] = {&k->regions, &k->refused, &k->unfilled, &k->asked, &k->taken, &k->outputs, &k->saved_items};
   for (size_t i = 0; i < sizeof lists / sizeof *lists; i++) kdg_free_items(lists[i]);
   free(k);

@@ -60,6 +60,7 @@ struct item {
   int64_t uncovered; /* cells that the latest restore had nothing for */
   uint64_t filled;   /* a hash of the description with which a restore last filled it */
   int collapses;   /* times that it was queued for huge pages */
+  struct watch *watch; /* see freed.c; may be NULL */
 };
 
 struct items {
@@ -323,6 +324,11 @@ int kdg_check_regions(kedge_t *k, bool writing);
 void kdg_end_run(const kedge_t *k);
 /* Changes an ID that this process has used up: for the job and rank of k, or with NULL for any. */
 void kdg_renew_run(char run[KEDGE_RUN_BYTES], const kedge_t *k);
+
+/* freed.c */
+bool kdg_watch(struct item *region);
+void kdg_unwatch(struct item *region);
+bool kdg_was_freed(const struct item *region);
 
 /* lifetime.c */
 int kdg_check_frames(kedge_t *k, const void *call);

@@ -57,8 +57,16 @@ static bool is_free(const struct item *r) {
   return given;
 }
 
-/* A pause has time for only some of the regions, so they take turns. */
+static int refuse_freed(kedge_t *k, const struct item *r) {
+  kdg_fail(k, KEDGE_EINVAL, "region \"%s\" has been freed; protect it again when it moves, as a Fortran allocatable array may in any assignment "
+           "to all of it or to a type that holds it, and " TEMPORARY, r->name);
+  return kdg_refuse(k, r->name, KEDGE_EINVAL); /* a later call may find the memory in other use */
+}
+
+/* A pause has time to probe only some of the regions, so they take turns. */
 int kdg_check_heap(kedge_t *k, bool pausing) {
+  for (const struct item *r = k->regions.at; r < k->regions.at + k->regions.count; r++)
+    if (kdg_was_freed(r)) return refuse_freed(k, r);
   uint64_t start = heap_start(), end = (uintptr_t)sbrk(0);
   for (size_t looked = 0, probed = 0; looked < k->regions.count && (!pausing || probed < PROBED_IN_PAUSE); looked++) {
     const struct item *r = &k->regions.at[k->next_probed++ % k->regions.count];
@@ -66,8 +74,7 @@ int kdg_check_heap(kedge_t *k, bool pausing) {
     probed++;
     if (!is_free(r)) continue;
     k->next_probed--;
-    kdg_fail(k, KEDGE_EINVAL, "region \"%s\" has been freed; protect it again when it moves, as when a Fortran type that holds it is assigned, and " TEMPORARY, r->name);
-    return kdg_refuse(k, r->name, KEDGE_EINVAL); /* a later call may find the memory in other use */
+    return refuse_freed(k, r);
   }
   return KEDGE_OK;
 }

@@ -17,7 +17,7 @@ $(FORTRAN)/%.o: client/fortran/%.f90
 
 $(FORTRAN)/kedge.o: $(FORTRAN)/kedge_c.o
 
-$(FORTRAN)/descriptor.o: client/fortran/descriptor.c $(CORE_HEADERS)
+$(FORTRAN)/%.o: client/fortran/%.c $(CORE_HEADERS)
 	@mkdir -p $(@D)
 	$(MPICC) -std=gnu11 -fPIC -I$(BUILD)/include $(WARN) $(CPPFLAGS) $(CFLAGS) -c -o $@ $<
 
@@ -28,8 +28,10 @@ $(LIBFORTRAN).a: $(FORTRAN_OBJ)
 	@mkdir -p $(@D)
 	$(AR) rcs $@ $^
 
-$(LIBFORTRAN).so.$(ABI): $(FORTRAN_OBJ) $(LIBKEDGE)
-	$(MPIFC) -shared -Wl,-soname,$(@F) -Wl,-rpath,'$$ORIGIN' $(LDFLAGS) -o $@ $(FORTRAN_OBJ) -L$(@D) -lkedge
+# The archive has no free, which would clash with a static allocator's.
+$(LIBFORTRAN).so.$(ABI): $(FORTRAN_OBJ) $(FORTRAN)/free.o client/fortran/free.list $(LIBKEDGE)
+	$(MPIFC) -shared -Wl,-soname,$(@F) -Wl,-rpath,'$$ORIGIN' $(LDFLAGS) -Wl,--dynamic-list=client/fortran/free.list \
+		-o $@ $(filter %.o,$^) -L$(@D) -lkedge -ldl
 
 $(LIBFORTRAN).so: $(LIBFORTRAN).so.$(ABI)
 	ln -sf $(<F) $@

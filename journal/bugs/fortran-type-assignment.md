@@ -8,6 +8,6 @@ Script: libraries/fortran-type-assignment. A model that tested the clients and c
 
 **Fix.** A checkpoint asks `malloc` four times for each heap region's size. If it is given the region's own memory, that was free, and the name is refused until it is protected again.
 The check is never wrong about live memory. It misses memory that the program has used again, or that came from another thread's arena, so the manual also gives the recipe of protecting before each call.
-Replacing `free` would be exact, but would put Kedge in the way of every allocator and MPI library that does the same.
+fortran-same-shape-moves.md adds an exact check, which sees each `free`.
 
 **Test.** The script, which fails on 0.3.0. **Cost.** Up to 256 allocations in the pause; 64 regions take their turn in each call.

@@ -20,3 +20,16 @@ func TestFortranTemporariesThatHaveEndedAreRefused(t *testing.T) {
 		require.Contains(t, testenv.Output(t, testenv.MPIRun(t, cluster.Dir(), 1, program, how)), want, how)
 	}
 }
+
+func TestFortranArraysThatHaveMovedAreRefused(t *testing.T) {
+	testenv.Need(t, "libopenmpi-dev", "gfortran")
+	program := testenv.Compile(t, "mpifort", "-O2", "-fopenmp", testdata("moves.f90"), "-lkedge_fortran")
+	cluster := localtest.Up(t, local.Config{Nodes: 2})
+	const freed = `region "u" has been freed`
+	for _, c := range []struct{ how, want string }{
+		{"restore", freed}, {"small", freed}, {"medium", freed}, {"large", freed},
+		{"stays", "accepted"}, {"again", "accepted"}, {"unprotected", "accepted"},
+	} {
+		require.Contains(t, testenv.Output(t, testenv.MPIRun(t, cluster.Dir(), 1, program, c.how)), c.want, c.how)
+	}
+}
