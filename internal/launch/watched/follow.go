@@ -91,6 +91,9 @@ func (s *Session) saveNewest(ctx context.Context, finished bool) error {
 				"another file and rename that, or put a step, a time or a slot in the name", path)
 		}
 	}
+	if err := s.judgeTrial(ctx, finished); err != nil {
+		return err
+	}
 	floor := s.sets.floor
 	err := s.sets.saveNewest(finished, func(c *set) (objection, error) {
 		before := c.against
@@ -219,13 +222,15 @@ func (s *Session) save(ctx context.Context, c *set, finished bool) (objection, e
 	}
 	models := v.model.shares(len(s.Nodes))
 	models[0].Read = s.resumed == readSet
+	s.sets.keepRivals(c, models)
 	committed, err := s.ask(ctx, func(i int) order {
 		return order{Verb: commit, Step: c.step, Label: c.label, Model: models[i], Hold: v.hold, Pin: v.pin}
 	})
 	if against = s.objections(committed); err != nil || against.why != "" {
 		return against, err
 	}
-	if s.sets.model = v.model; s.resumed == unreadSet {
+	s.Trials.forget()
+	if s.sets.model, s.trial = v.model, nil; s.resumed == unreadSet {
 		s.resumed = settled
 	}
 	s.eachPart(c.key, files, func(_ place, f slice) { s.sets.wentOn(f.ModifiedNs) })

@@ -202,10 +202,11 @@ func (m *model) vouch() {
 
 // remembered is a node's share of a model, as its record has it. Only the first node's has Habits and Read.
 type remembered struct {
-	Habits  habits             `json:"habits,omitzero"`
-	Read    bool               `json:"read,omitempty"` // the launch was seen to read the set that it was given
-	Usual   map[string][]int64 `json:"usual,omitempty"`
-	Trusted map[string][]int64 `json:"trusted,omitempty"`
+	Habits  habits              `json:"habits,omitzero"`
+	Read    bool                `json:"read,omitempty"` // the launch was seen to read the set that it was given
+	Usual   map[string][]int64  `json:"usual,omitempty"`
+	Trusted map[string][]int64  `json:"trusted,omitempty"`
+	Rivals  map[string][][]byte `json:"rivals,omitempty"` // of the pointers in its care
 }
 
 func (m model) shares(nodes int) []remembered {

@@ -165,6 +165,8 @@ func (o *observer) readEvents() {
 			}
 			if o.restored[e.Wd] && e.Mask&o.reading != 0 {
 				o.heardReader()
+			} else if o.restored[e.Wd] && e.Mask&unix.IN_MODIFY != 0 {
+				o.forgetRestored(e.Wd)
 			}
 			if link, ok := o.links[linkTarget{e.Wd, string(name)}]; ok {
 				o.handle(link, e.Mask, 0)

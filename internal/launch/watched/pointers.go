@@ -94,6 +94,13 @@ func (s *sets) versionFor(versions []version, c *set) *slice {
 		}
 		before = len(at)
 	}
+	if n := len(versions); chosen == nil && c.last && n > 1 {
+		// No set follows that the version which the program left could be meant for.
+		at := s.mentions(versions[n-1].Text, c.label)
+		if len(at) > 0 && !slices.Equal(at, s.mentions(versions[n-2].Text, c.label)) {
+			chosen = &versions[n-1]
+		}
+	}
 	if chosen == nil {
 		return nil
 	}

@@ -37,7 +37,7 @@ func (w *watcher) fetch() (r report, err error) {
 	} else if err := cmp.Or(w.checkNames(w.saved), w.saved.fit(entries)); err != nil {
 		return r, err
 	}
-	r.Saved = w.saved
+	r.Saved, r.NamesEarlier = w.saved, w.namesEarlier()
 	same := make([]bool, len(w.saved.Slices))
 	err = w.eachSaved(func(i int, s slice, restored string) error {
 		// Such a link is moved aside, whatever it leads to.
@@ -132,7 +132,7 @@ func (w *watcher) awaitLeavers() error {
 }
 
 // prepare leaves the directories in this node's care as they were when the set was
-// written, but for the files to be put back, which it makes empty under other names.
+// written, but for the files to be put back, which it begins under other names.
 func (w *watcher) prepare(o order) (r report, err error) {
 	if err := w.checkCurrent(); err != nil {
 		return r, err
@@ -181,7 +181,7 @@ func (w *watcher) prepare(o order) (r report, err error) {
 	for _, s := range o.Slices {
 		if err = cmp.Or(err, w.checkCurrent()); err == nil {
 			err = w.inTarget(s.Path, func(root *os.Root, name string) error {
-				return cmp.Or(root.MkdirAll(filepath.Dir(name), private), root.WriteFile(w.unfinished(name), nil, 0o600))
+				return cmp.Or(root.MkdirAll(filepath.Dir(name), private), root.WriteFile(w.unfinished(name), []byte(s.Text), 0o600))
 			})
 		}
 	}

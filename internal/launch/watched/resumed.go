@@ -69,16 +69,21 @@ func (s *Session) askForReaders(ctx context.Context) error {
 // onlyRead reports whether a program can have no other reason to open a restored file. One that starts over may write any other name again in place.
 func (w *watcher) onlyRead() bool { return w.naming == byRename }
 
-func (o *observer) awaitReader(paths []string, onlyRead bool) {
+// awaitReader, in a trial, gives a file up once it has been written to. Whoever reads it then does not read what was restored.
+func (o *observer) awaitReader(paths []string, onlyRead, trial bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.restored, o.reading = map[int32]bool{}, signsOfReading
 	if onlyRead {
 		o.reading |= unix.IN_CLOSE_WRITE // as at the end of a writable mapping
 	}
+	events := o.reading
+	if trial {
+		events |= unix.IN_MODIFY
+	}
 	for _, path := range paths {
 		// A file that cannot be watched costs at most a pin.
-		if watch, err := o.addWatch(path, o.reading); err == nil && len(o.paths[watch]) == 0 {
+		if watch, err := o.addWatch(path, events); err == nil && len(o.paths[watch]) == 0 {
 			o.restored[watch] = true
 		}
 	}
@@ -86,9 +91,14 @@ func (o *observer) awaitReader(paths []string, onlyRead bool) {
 
 func (o *observer) heardReader() {
 	for watch := range o.restored {
-		o.control(func(fd int) { _, _ = unix.InotifyRmWatch(fd, uint32(watch)) }) // it may have gone with its file
+		o.forgetRestored(watch)
 	}
-	o.restored, o.read = nil, true
+	o.read = true
+}
+
+func (o *observer) forgetRestored(watch int32) {
+	o.control(func(fd int) { _, _ = unix.InotifyRmWatch(fd, uint32(watch)) }) // it may have gone with its file
+	delete(o.restored, watch)
 }
 
 func (o *observer) sawReader() bool {

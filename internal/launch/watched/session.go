@@ -20,6 +20,7 @@ type Config struct {
 	Ranks    int           // the program's
 	NodeWait time.Duration // for an earlier launch to close the program's files
 	Nodes    []Node
+	Trials   *Trials // the same for each launch
 	Say      func(text string)
 }
 
@@ -50,6 +51,7 @@ type Session struct {
 	hopeful time.Time // until then, if sets are being passed over
 	routine []string  // such objections that the log has
 	resumed resumed
+	trial   *trial
 	notes   int
 }
 
@@ -138,7 +140,7 @@ func (s *Session) hear(a arrival) error {
 		if w.heard = time.Now(); !ok {
 			s.strays.note(w.Path)
 		} else if s.sets.note(a.node, n, w); s.sets.rewound != "" {
-			return errcode.New(errcode.Unsafe, "the job was given a later set, but wrote %s; have its script start from $KEDGE_RESTORED_STEP or $KEDGE_RESTORED_SET", s.sets.rewound)
+			return s.misled("the job was given a later set, but wrote " + s.sets.rewound)
 		} else if s.sets.unclear != "" {
 			return errcode.New(errcode.Invalid, "%s", s.sets.unclear)
 		}
@@ -185,11 +187,13 @@ func (s *Session) Restore(ctx context.Context) (env []string, err error) {
 	if err := s.settleDoubt(ctx, "the job would start from a set that may be unfinished"); err != nil {
 		return nil, err
 	}
-	if err := s.putBack(ctx, fetched); err != nil {
+	if err := s.putBack(ctx, fetched, s.beginTrial(fetched)); err != nil {
 		return nil, err
 	}
 	samples := s.sampleRestored(fetched)
-	observing, err := s.ask(ctx, func(i int) order { return order{Verb: observe, Key: s.sets.floor, Paths: samples[i]} })
+	observing, err := s.ask(ctx, func(i int) order {
+		return order{Verb: observe, Key: s.sets.floor, Paths: samples[i], Trial: s.trial != nil}
+	})
 	var start []string
 	for _, r := range observing {
 		s.initial, start = append(s.initial, r.Outputs), append(start, r.Start...)
@@ -222,7 +226,7 @@ func (s *Session) findShared(fetched []report) error {
 	return nil
 }
 
-func (s *Session) putBack(ctx context.Context, fetched []report) error {
+func (s *Session) putBack(ctx context.Context, fetched []report, rivals map[place]string) error {
 	type file struct {
 		carer int
 		path  string
@@ -240,7 +244,11 @@ func (s *Session) putBack(ctx context.Context, fetched []report) error {
 				return errcode.New(errcode.Mismatch, "%s has moved between the nodes' own storage and a shared file system since it was saved; resume on the kind that it was saved from", s.matcher.dirOf(piece.Path))
 			}
 			f := file{s.carer(i, piece.Path), piece.Path}
-			if !differs[f] {
+			if piece.Text = rivals[place{f.carer, f.path}]; piece.Text != "" {
+				if differs[f] = true; piece.Offset == 0 {
+					toMake[f.carer] = append(toMake[f.carer], piece)
+				}
+			} else if !differs[f] {
 				inPlace[f.carer] = append(inPlace[f.carer], f.path)
 			} else if toFill[i] = append(toFill[i], f.path); piece.Offset == 0 {
 				toMake[f.carer] = append(toMake[f.carer], piece)

@@ -19,18 +19,19 @@ import (
 type watcher struct {
 	greeting
 	matcher
-	k        *client.Client
-	shared   []string
-	news     chan struct{} // there are writes to collect
-	observer *observer     // nil until the program may start
-	lister   *lister
-	saved    *record              // that was restored
-	given    map[identity]bool    // those of its files that are watched for a reader
-	first    []*firststart.Keeper // of the start notes, until a set is saved
-	staged   staging
-	marks    map[string]mark // of the outputs in this node's care, at the last set
-	marked   map[string]stamp
-	recounts map[string]recount
+	k         *client.Client
+	shared    []string
+	news      chan struct{} // there are writes to collect
+	observer  *observer     // nil until the program may start
+	lister    *lister
+	saved     *record              // that was restored
+	given     map[identity]bool    // those of its files that are watched for a reader
+	untouched map[string]stamp     // in a trial, how those in its care were at the launch
+	first     []*firststart.Keeper // of the start notes, until a set is saved
+	staged    staging
+	marks     map[string]mark // of the outputs in this node's care, at the last set
+	marked    map[string]stamp
+	recounts  map[string]recount
 }
 
 // Serve is the watcher of a node, until its orders end.
@@ -104,7 +105,7 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 			err = cmp.Or(err, w.publish(s))
 		}
 	case observe:
-		return w.observe(ctx, o.Key, o.Paths)
+		return w.observe(ctx, o.Key, o.Paths, o.Trial)
 	case inspect:
 		return w.inspect(o)
 	case stage:
@@ -120,6 +121,7 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 		w.observer.release(o.Key)
 	case flush:
 		w.lister.list(o.Finished)
+		r.Redone = w.redone()
 		// In this order, a mapping that ends meanwhile is not missed.
 		r.Read = w.mapsRestored() || w.observer.sawReader()
 		if o.Finished {
@@ -129,14 +131,16 @@ func (w *watcher) obey(ctx context.Context, o order) (r report, err error) {
 	return r, err
 }
 
-func (w *watcher) observe(ctx context.Context, floor string, restored []string) (r report, err error) {
+func (w *watcher) observe(ctx context.Context, floor string, restored []string, trial bool) (r report, err error) {
 	if err = w.dropRestored(); err != nil {
 		return r, err
 	} else if w.observer, err = newObserver(w.matcher, floor, w.news); err != nil {
 		return r, err
 	}
-	w.given = identify(restored)
-	w.observer.awaitReader(restored, w.onlyRead())
+	if w.given = identify(restored); trial {
+		w.stampGiven(restored)
+	}
+	w.observer.awaitReader(restored, w.onlyRead(), trial)
 	w.lister = &lister{matcher: w.matcher, own: where(w.dirs(), w.cares), follow: w.observer.followListed, news: w.news, floor: floor,
 		found: map[string]*found{}, keys: map[string]int{}, inputs: map[string]stamp{}, pointers: map[string]*pointer{}, changed: time.Now()}
 	if w.lister.list(false); len(w.lister.own) > 0 {

@@ -45,8 +45,9 @@ type order struct {
 	Hold     string           // commit: why the checkpoint before it must be pinned
 	Pin      bool             // commit
 	Step     int64            // commit
+	Trial    bool             // observe: a pointer may name an earlier set
 	Finished bool             // flush: the program has exited
-	Slices   []slice          // stage: to copy; prepare and publish: one of each file to put back
+	Slices   []slice          // stage: to copy; prepare and publish: one of each file to put back, with its text if that is a rival
 	Paths    []string         // sorted. prepare: files that are in place; fill: that are not; observe: restored ones; inspect: the set's
 	Lengths  map[string]int64 // inspect, the second time: of the outputs in this node's care
 }
@@ -68,9 +69,10 @@ type report struct {
 	Gone   bool         // some watcher has, and it is not known which
 	Notes  []string     // for the job's log
 
-	Sees      []string // fetch: the directories in which it found the first node's sign
-	Saved     *record  // fetch: nil if the job has no checkpoint
-	Differing []string // fetch: files that are not in place as they were saved
+	Sees         []string // fetch: the directories in which it found the first node's sign
+	Saved        *record  // fetch: nil if the job has no checkpoint
+	Differing    []string // fetch: files that are not in place as they were saved
+	NamesEarlier bool     // fetch: a pointer of the checkpoint has an earlier set's label
 
 	Cleared bool // prepare: an earlier launch's sets were moved aside
 
@@ -78,6 +80,7 @@ type report struct {
 	Passing bool              // that may pass with no further write
 	Outage  bool              // it is Kedge's own trouble, and says nothing of later sets
 	Read    bool              // flush: a restored file has been read on its node
+	Redone  string            // flush, in a trial: a restored file that has been written again
 	Start   []string          // observe: the files of the newest set that is there
 	Files   []slice           // inspect: those that it was asked about, whole
 	Outputs map[string]int64  // observe and inspect: the sizes of those in its care
