@@ -9,8 +9,13 @@ The line is kept in the output's `.cut-N` file.
 
 **It is open.** A program that logs step 11 after the set 10 makes the same calls, and needs that cut. The manual now says in which order a program must write.
 
+**No rule is right for both.** `test/bugs/libraries/watch-logs-before-its-set.sh` follows the manual. It logs the particles that it loses, and its runs are not reproducible. Under `strace`, the two
+programs open the same files and write the same bytes in the same order, before the crash and after it. One needs the line `10` kept, and the other needs it cut. So even a check after the relaunch
+cannot tell them apart, and a refusal would stop both.
+
+**An attempt.** A build that kept the first line after each set passed the script. It gave a wrong output with status 0 for the script's control, and for that twin. It was never landed.
+
 | Not built | Why |
 |---|---|
-| Keep what is appended soon after the set | A program with short steps, or one that announces each step, would have that step twice. |
 | Look for the label in the next line | Outputs may be binary, or count time, and their other numbers match by chance. |
 | Compare what the resumed program appends with what was cut | A header or a time of day defeats it, and the job has gone on by then. |
