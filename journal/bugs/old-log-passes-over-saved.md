@@ -19,6 +19,14 @@ a model that tested the fix showed with `core/backup-given-up-save-returns`. Wit
 **A gap in the second fix.** Another model copied a backup under running agents, and went on from it on other nodes. The old nodes' saves were then believed, passed over, and deleted with no pin (`core/live-backup-late-nodes-not-pinned`).
 The pin now goes by the log's epochs alone. That costs a pin if a rollback passes such saves over.
 
-**What remains is open.** The saves of a later run, which has made nothing durable yet, are still passed over after such a `recover` (`core/old-log-passes-over-later-run`).
-So are the same run's, if the log is from its last drain, since `recover` then has nothing to list (`core/old-log-of-last-drain`). 0.3.0 resumed from both, but it also believed work from after a backup.
-The newest is pinned, and `kedge rollback` goes on from it. The first fix, which went by the newest durable checkpoint, was undone, and no other was built.
+**Two more cases.** A model that tested the leader showed that a later run's saves were still passed over (`core/old-log-passes-over-later-run`), and the same run's if the log was from its last drain
+(`core/old-log-of-last-drain`). Only `kedge recover` noted how far the data went, and only for the run of a manifest that it had to list.
+
+Now every claim notes it, once, for the epoch that it ends. The leases and the names of the drains' directories show which epochs, runs and IDs had begun, whatever the log says. A record of one of those is believed
+unless it knew of a durable checkpoint, a reset, or a step back behind the newest durable checkpoint, that is newer than anything in the store. A backup has no trace of what began after it, so that is still passed over.
+An epoch that was raised to get past the nodes' records had been listed under a lower number, which would have made the skipped ones look like its own. It is now listed as it is.
+
+The tests are the two scripts, `TestWorkThatTheLogLacksIsBelievedOnlyIfItGoesStraightOnFromTheStore` and `TestARecordTellsOfAResetOrAStepBackThatNothingDurableShowsYet`.
+The cost is about 15 bytes for each epoch that the log lists. After any backup of a running job, the job goes on from what that run saved before its next checkpoint was durable.
+
+**What the store cannot show.** A run that began in the old log's own epoch, and has not begun a drain, leaves the same store and the same records as a mistaken run after a backup. Its saves are passed over, and the newest is pinned.

@@ -12,7 +12,7 @@ func (c Catalog) commit(op *pb.Entry_Commit, command uint64) {
 	c.LastId++
 	k := &pb.Checkpoint{Record: op.Record, Version: c.Version}
 	k.Record.Id, k.Record.EpochNonce, k.Record.LogEntry = c.LastId, c.Stored.Nonce, c.Stored.Number
-	k.Record.LogFloor, k.Record.Joined = c.Stored.Floor, c.unloggedMembers()
+	k.Record.Joined = c.unloggedMembers()
 	gap := &pb.Gap{After: k.Record.Parent, Before: c.LastId, Command: command, Pins: op.PinNewer}
 	if source := c.Find(op.CopyOf); source != nil {
 		c.beginRollback(k, source)
@@ -23,6 +23,7 @@ func (c Catalog) commit(op *pb.Entry_Commit, command uint64) {
 		}
 	}
 	c.attachNotices(k.Record, gap)
+	k.Record.LogFloor = footing(c.Next, slices.Concat(c.Next.Gaps, k.Record.Gaps))
 	if n := len(c.Checkpoints); n > 0 {
 		Share(k.Record, c.Checkpoints[n-1].Record)
 	}

@@ -25,18 +25,51 @@ func ListOldEpochs(entry *pb.Ledger) {
 	}
 }
 
-// EndEpoch notes that entry's epoch has no log entry after last.
-func EndEpoch(entry *pb.Ledger, last uint64) {
-	if i := slices.IndexFunc(entry.Epochs, func(e *pb.Epoch) bool { return e.Nonce == entry.Nonce }); i >= 0 {
-		entry.Epochs[i].LastEntry = last
+// Traces is how far the job had got by the store's files outside the log, which may be newer than the log.
+type Traces struct {
+	Epoch uint64 // the last that has had a lease
+	ID    uint64 // the highest that has begun to drain
+	Drain uint64 // the highest number of a drain
+}
+
+// EndEpoch notes that entry's epoch has no log entry after last, and how far the whole store shows the job to have got.
+func EndEpoch(entry *pb.Ledger, last uint64, traces Traces) {
+	i := slices.IndexFunc(entry.Epochs, func(e *pb.Epoch) bool { return e.Nonce == entry.Nonce || coversOld(e, entry.Epoch) })
+	if i < 0 {
+		return
 	}
+	e := entry.Epochs[i]
+	e.LastEntry = last
+	e.Run = max(e.Run, entry.Run, traces.Drain, traces.Epoch*epochSpan) // runs and drains are numbered together
+	e.Floor = max(e.Floor, footing(entry, entry.Gaps), traces.ID)
+}
+
+// footing returns the ID of the newest durable checkpoint, or of a later reset or step back behind it.
+func footing(entry *pb.Ledger, gaps []*pb.Gap) uint64 {
+	id := max(entry.Floor, entry.ResetAt)
+	for _, g := range gaps {
+		if g.Holds(entry.Floor) {
+			id = max(id, g.Before)
+		}
+	}
+	return id
+}
+
+// follows reports whether a record goes straight on from the store as it was when e ended, whatever its log had lost by then.
+// The store showed that the record's run or epoch had begun, and lacked no durable checkpoint, reset or step back that the record knew of.
+// Every ID that the log has given out since is higher, so the job's later saves pass such a record over like any other.
+func follows(e *pb.Epoch, record *pb.Record) bool {
+	epoch := EpochOf(record.Id)
+	unlogged := e.Number < epoch && epoch <= EpochOf(e.Run)
+	begun := e.Nonce == record.EpochNonce && (record.Run != 0 && record.Run <= e.Run || record.Id <= e.Floor)
+	return record.EpochNonce != 0 && (unlogged || begun) && record.LogFloor <= e.Floor
 }
 
 // TakeEpochIn lets a log that is behind its own data believe the epoch of a manifest, as far as that manifest.
 func TakeEpochIn(entry *pb.Ledger, record *pb.Record) {
 	ListOldEpochs(entry)
 	reaches := func(e *pb.Epoch) bool { return e.Nonce == record.EpochNonce && e.LastEntry >= record.LogEntry }
-	if Foreign(entry, record) || len(entry.Epochs) > 0 && record.LogEntry > entry.Number && !slices.ContainsFunc(entry.Epochs, reaches) {
+	if unlisted(entry, record) || len(entry.Epochs) > 0 && record.LogEntry > entry.Number && !slices.ContainsFunc(entry.Epochs, reaches) {
 		entry.Epochs = append(entry.Epochs, &pb.Epoch{Number: EpochOf(record.Id), Nonce: record.EpochNonce, LastEntry: record.LogEntry, Run: record.Run, Floor: record.Id})
 	}
 }
@@ -46,11 +79,12 @@ func coversOld(e *pb.Epoch, number uint64) bool { return e.Nonce == 0 && number 
 // Foreign reports whether a record is of an epoch, or a part of one, that entry's log never had, as after the store was put
 // back from a backup. Its ID then says nothing of whether it comes after the log's checkpoints.
 func Foreign(entry *pb.Ledger, record *pb.Record) bool {
-	// The data then lacks nothing that the record knew of. A rollback or a reset would have ended the run.
-	follows := func(e *pb.Epoch) bool {
-		return e.Run != 0 && e.Run == record.Run && e.Nonce != 0 && e.Nonce == record.EpochNonce && record.LogFloor <= e.Floor
-	}
-	return foreignEpoch(entry, EpochOf(record.Id), record.EpochNonce, record.LogEntry) && !slices.ContainsFunc(entry.Epochs, follows)
+	return unlisted(entry, record) && !slices.ContainsFunc(entry.Epochs, func(e *pb.Epoch) bool { return follows(e, record) })
+}
+
+// unlisted is Foreign by the log alone.
+func unlisted(entry *pb.Ledger, record *pb.Record) bool {
+	return foreignEpoch(entry, EpochOf(record.Id), record.EpochNonce, record.LogEntry)
 }
 
 // Foreign is the function of that name, but also knows the records that an earlier release wrote after a backup of their own epoch.
@@ -112,9 +146,9 @@ func (c Catalog) PinsAnother(record *pb.Record) bool {
 // PinForeign returns the change that pins the newest whole foreign checkpoint, or nil. It may be the only copy of the user's latest work.
 func (c Catalog) PinForeign(whole Whole) *Change {
 	for _, k := range slices.Backward(c.Checkpoints) {
-		// One that was believed for following what kedge recover found counts too, if the job has gone on without it.
+		// One that was believed for following the store's data counts too, if the job has gone on without it.
 		id, r := k.Record.Id, k.Record
-		if k.PassedOver && (c.Foreign(r) || foreignEpoch(c.Next, EpochOf(id), r.EpochNonce, r.LogEntry)) && whole(k) {
+		if k.PassedOver && (c.Foreign(r) || unlisted(c.Next, r)) && whole(k) {
 			if k.Manifest || c.Pinned(id) || c.wasUnpinned(id) {
 				return nil
 			}

@@ -61,31 +61,38 @@ func nextClaim(ctx context.Context, st store.Store, entry *pb.Ledger, random *ra
 	if err != nil {
 		return nil, err
 	}
-	return successor(ctx, st, entry, entry.Number+1, random)
+	return successor(ctx, st, entry, entry.Number+1, 0, random)
 }
 
-// successor returns a vacant claim that follows entry. Any entry between the two may have been a
+// successor returns a vacant claim that follows entry, for an epoch later than after. Any entry between the two may have been a
 // claim as well, and a log that is out of date may not know of every epoch, whose IDs must not come again.
-func successor(ctx context.Context, st store.Store, entry *pb.Ledger, number uint64, random *rand.Rand) (*pb.Ledger, error) {
+func successor(ctx context.Context, st store.Store, entry *pb.Ledger, number, after uint64, random *rand.Rand) (*pb.Ledger, error) {
+	traces, err := tracesIn(ctx, st)
+	if err != nil {
+		return nil, err
+	}
 	claim := proto.CloneOf(entry)
 	catalog.ListOldEpochs(claim)
-	catalog.EndEpoch(claim, number-1)
+	catalog.EndEpoch(claim, number-1, traces)
 	for n := entry.Number + 1; n <= number; n++ {
 		claim.Claims = append(claim.Claims, n)
 		claim.Epoch++
 	}
 	claim.Number, claim.Nonce, claim.Claimant, claim.Vacant = number, random.Uint64(), "", true
-	used, err := ledger.LastLeased(ctx, st)
-	if err != nil {
-		return nil, err
+	claim.Epoch = max(claim.Epoch, max(after, traces.Epoch, catalog.EpochOf(traces.Drain), catalog.EpochOf(entry.Floor))+1)
+	catalog.ListEpoch(claim)
+	return claim, nil
+}
+
+func tracesIn(ctx context.Context, st store.Store) (traces catalog.Traces, err error) {
+	if traces.Epoch, err = ledger.LastLeased(ctx, st); err != nil {
+		return traces, err
 	}
 	drains, err := ledger.Drains(ctx, st)
 	for _, d := range drains {
-		used = max(used, catalog.EpochOf(d.Number))
+		traces.ID, traces.Drain = max(traces.ID, d.ID), max(traces.Drain, d.Number)
 	}
-	claim.Epoch = max(claim.Epoch, used+1, catalog.EpochOf(entry.Floor)+1)
-	catalog.ListEpoch(claim)
-	return claim, err
+	return traces, err
 }
 
 func appendClaim(ctx context.Context, st store.Store, claim *pb.Ledger) error {
@@ -108,11 +115,10 @@ func Vacate(ctx context.Context, st store.Store, own, after uint64) error {
 	} else if entry.Epoch != own {
 		return ledger.ErrFenced
 	}
-	claim, err := successor(ctx, st, entry, entry.Number+1, newRand())
+	claim, err := successor(ctx, st, entry, entry.Number+1, after, newRand())
 	if err != nil {
 		return err
 	}
-	claim.Epoch = max(claim.Epoch, after+1)
 	if err := appendClaim(ctx, st, claim); errors.Is(err, ledger.ErrFenced) {
 		return Vacate(ctx, st, own, after) // the number may have gone to the epoch's own next entry
 	} else if err != nil {

@@ -31,7 +31,7 @@ func Salvage(ctx context.Context, st store.Store, random *rand.Rand, led func() 
 	if err := s.rebuild(ctx); err != nil || !s.damaged && proto.Equal(s.entry, good) {
 		return false, err
 	}
-	claim, err := successor(ctx, st, s.entry, top+1, random)
+	claim, err := successor(ctx, st, s.entry, top+1, 0, random)
 	if err != nil {
 		return false, err
 	}

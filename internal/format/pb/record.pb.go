@@ -506,7 +506,7 @@ type Record struct {
 	RunId         string                 `protobuf:"bytes,12,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	EpochNonce    uint64                 `protobuf:"fixed64,60,opt,name=epoch_nonce,json=epochNonce,proto3" json:"epoch_nonce,omitempty"`  // of the claim that began its epoch; absent before release 0.4.0
 	LogEntry      uint64                 `protobuf:"varint,61,opt,name=log_entry,json=logEntry,proto3" json:"log_entry,omitempty"`         // the last that the store log was known to have at the commit; likewise
-	LogFloor      uint64                 `protobuf:"varint,63,opt,name=log_floor,json=logFloor,proto3" json:"log_floor,omitempty"`         // that entry's floor
+	LogFloor      uint64                 `protobuf:"varint,63,opt,name=log_floor,json=logFloor,proto3" json:"log_floor,omitempty"`         // the ID of the newest durable checkpoint at the commit, or of a later reset or step back behind it
 	Gaps          []*Gap                 `protobuf:"bytes,11,rep,name=gaps,proto3" json:"gaps,omitempty"`                                  // what it and its ancestors passed over, unless the store log had that at the commit
 	PinnedCalls   []*PinnedCall          `protobuf:"bytes,40,rep,name=pinned_calls,json=pinnedCalls,proto3" json:"pinned_calls,omitempty"` // likewise, its own and its ancestors'
 	MissedPins    []*MissedPin           `protobuf:"bytes,50,rep,name=missed_pins,json=missedPins,proto3" json:"missed_pins,omitempty"`    // likewise
@@ -1332,7 +1332,8 @@ type Epoch struct {
 	Number    uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	Nonce     uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`                         // of its claim; in a log, 0 stands for all epochs up to number whose records have none
 	LastEntry uint64                 `protobuf:"varint,3,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"` // in a log, once the epoch is over: its records that knew of a later one are from after a backup
-	// If kedge recover took it in from a manifest, that one's run and ID. The run's records that knew of no newer durable checkpoint are believed too.
+	// How far the store then showed the job to have got, in run numbers and in IDs. The run may be of a later epoch that the log has lost.
+	// Records of the runs and lost epochs up to there are believed too, unless their log_floor is higher.
 	Run           uint64 `protobuf:"varint,4,opt,name=run,proto3" json:"run,omitempty"`
 	Floor         uint64 `protobuf:"varint,5,opt,name=floor,proto3" json:"floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
