@@ -14,5 +14,11 @@ Script: `core/unlogged-nodes-not-awaited`. A model that tested the leader saw it
 
 **Cost.** A new field in records, which earlier releases ignore. A node that left for good before that checkpoint or a later one was durable is awaited once more.
 
-**What remains.** If none of the nodes in the log's roster has the record, as when they were down at the save or have lost their disks, nothing tells of the others.
-That is open, as `core/unlogged-nodes-alone-have-record`, which a model that tested the fix wrote.
+**When no logged node has the record.** A model that tested the fix showed this with `core/unlogged-nodes-alone-have-record`: the nodes in the log's roster were down at the save, or have lost their disks.
+The log now says whether its roster was short of `--nodes` at the last join. If so, the next epoch waits for that many. A roster that was once full and has lost nodes since causes no wait.
+The tests are the script and `TestANewEpochWaitsForAnnouncedNodesOnlyIfTheLogMayHaveMissedThem`. It costs one field, and one `--restore-wait` in each new epoch while a node that `--nodes` counts has never started.
+
+**What remains is open,** as `core/added-nodes-alone-have-record`. The late nodes may be ones that `--nodes` does not count, or that the roster had dropped after a long absence.
+Suppose that b0 went down before they joined. The store, b0's disk and the two empty disks are then the same as if they had never come, so no restore can tell the two histories apart.
+One way out is to wait for the whole `--restore-wait` in every new epoch, which promise 4 rules out for nodes that Slurm has removed. The other is to call nothing saved until logged nodes in two domains have its record.
+That would stop a job from saving on a replacement rack while the store is away, which takes two faults where this bug takes four. Neither was built.

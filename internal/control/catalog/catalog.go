@@ -40,6 +40,7 @@ func New(claim *pb.Ledger, manifests map[uint64]*pb.Record) Catalog {
 		Stored:        claim,
 		Electorate:    Present(claim.Roster),
 		NewAllocation: claim.Allocation != claim.RosterAllocation,
+		BeganShort:    claim.ShortRoster,
 		Next:          proto.CloneOf(claim),
 		Drain:         &pb.Drain{},
 		Totals:        &pb.Totals{},
@@ -193,6 +194,9 @@ func (c Catalog) changeMembers(change *pb.Entry_Members) {
 	}
 	staying := slices.DeleteFunc(slices.Clone(c.Members), func(m *pb.Member) bool { return leaving[m.Name] })
 	c.Members, c.NextChanged = append(staying, change.Join...), true
+	if change.Announced != 0 {
+		c.Next.ShortRoster = len(Present(c.Members)) < int(change.Announced)
+	}
 	if len(change.Forget) > 0 && !c.HasSaved && c.Next.Job != "" {
 		c.Next.Unheard, c.ForgotUnheard = true, true
 	}

@@ -37,9 +37,10 @@ func (c *Coordinator) giveUpNodes(command *pb.Command) {
 // awaitsNodes reports whether a node is down that has not been given up, or has yet to join.
 func (c *Coordinator) awaitsNodes() bool { return c.anyAbsentWith(expected) || c.awaitsNewcomers() }
 
-// awaitsNewcomers reports whether nodes that --nodes announces may be some that the roster has forgotten, with their copies.
+// awaitsNewcomers reports whether nodes that --nodes announces may be some that the roster has forgotten or never got, with their copies.
 func (c *Coordinator) awaitsNewcomers() bool {
-	return c.cat.Next.Unheard && len(c.all) < int(c.settings().Nodes) && !c.waitedSince(c.started)
+	unlogged := c.cat.BeganShort && c.cat.Next.Job != "" && !c.cat.HasSaved
+	return (c.cat.Next.Unheard || unlogged) && len(c.all) < int(c.settings().Nodes) && !c.waitedSince(c.started)
 }
 
 func (c *Coordinator) anyAbsentWith(p prospect) bool {

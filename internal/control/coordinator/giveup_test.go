@@ -78,3 +78,18 @@ func TestRanksThatFollowANodeThatIsBackAlreadyAreNotBlamed(t *testing.T) {
 	s.pass(5 * time.Second)
 	require.Empty(t, s.events("rank-died"))
 }
+
+func TestANewEpochWaitsForAnnouncedNodesOnlyIfTheLogMayHaveMissedThem(t *testing.T) {
+	for _, announced := range []uint32{2, 3} {
+		s := newStory(t)
+		s.claim("first", "a", "b")
+		s.hello.Settings.Nodes = announced
+		s.save(s.launch("run1"), 0, 1)
+		s.claim("first", "a", "b")
+		s.hello.Settings.Nodes = 3
+		s.pass(20 * time.Second)
+		require.Equal(t, announced == 2, s.c.cat.Recalled)
+		s.pass(15 * time.Second)
+		require.True(t, s.c.cat.Recalled)
+	}
+}

@@ -192,7 +192,7 @@ func (c *Coordinator) rosterStands() bool {
 }
 
 func (c *Coordinator) admit() {
-	change := &pb.Entry_Members{}
+	change := &pb.Entry_Members{Announced: c.settings().Nodes}
 	c.callRoll()
 	joining := false
 	for _, n := range c.all {

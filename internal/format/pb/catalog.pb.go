@@ -107,6 +107,7 @@ type Catalog struct {
 	EventsAfter    uint64    `protobuf:"varint,22,opt,name=events_after,json=eventsAfter,proto3" json:"events_after,omitempty"`
 	Electorate     []*Member `protobuf:"bytes,20,rep,name=electorate,proto3" json:"electorate,omitempty"`                             // the roster at the claim
 	NewAllocation  bool      `protobuf:"varint,21,opt,name=new_allocation,json=newAllocation,proto3" json:"new_allocation,omitempty"` // that roster was another allocation's
+	BeganShort     bool      `protobuf:"varint,51,opt,name=began_short,json=beganShort,proto3" json:"began_short,omitempty"`          // the claim's short_roster
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -347,6 +348,13 @@ func (x *Catalog) GetElectorate() []*Member {
 func (x *Catalog) GetNewAllocation() bool {
 	if x != nil {
 		return x.NewAllocation
+	}
+	return false
+}
+
+func (x *Catalog) GetBeganShort() bool {
+	if x != nil {
+		return x.BeganShort
 	}
 	return false
 }
@@ -1501,6 +1509,7 @@ type Entry_Members struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Join          []*Member              `protobuf:"bytes,1,rep,name=join,proto3" json:"join,omitempty"`
 	Forget        []string               `protobuf:"bytes,2,rep,name=forget,proto3" json:"forget,omitempty"`
+	Announced     uint32                 `protobuf:"varint,3,opt,name=announced,proto3" json:"announced,omitempty"` // with join: the leader's --nodes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1547,6 +1556,13 @@ func (x *Entry_Members) GetForget() []string {
 		return x.Forget
 	}
 	return nil
+}
+
+func (x *Entry_Members) GetAnnounced() uint32 {
+	if x != nil {
+		return x.Announced
+	}
+	return 0
 }
 
 type Entry_Begin struct {
@@ -1898,7 +1914,7 @@ var File_catalog_proto protoreflect.FileDescriptor
 const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"\rcatalog.proto\x12\x05kedge\x1a\frecord.proto\x1a\n" +
-	"node.proto\x1a\fstatus.proto\x1a\rsession.proto\x1a\fupkeep.proto\"\xad\b\n" +
+	"node.proto\x1a\fstatus.proto\x1a\rsession.proto\x1a\fupkeep.proto\"\xce\b\n" +
 	"\aCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12\x16\n" +
@@ -1934,7 +1950,9 @@ const file_catalog_proto_rawDesc = "" +
 	"\n" +
 	"electorate\x18\x14 \x03(\v2\r.kedge.MemberR\n" +
 	"electorate\x12%\n" +
-	"\x0enew_allocation\x18\x15 \x01(\bR\rnewAllocation\"Y\n" +
+	"\x0enew_allocation\x18\x15 \x01(\bR\rnewAllocation\x12\x1f\n" +
+	"\vbegan_short\x183 \x01(\bR\n" +
+	"beganShort\"Y\n" +
 	"\aAbsence\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12\"\n" +
@@ -1999,7 +2017,7 @@ const file_catalog_proto_rawDesc = "" +
 	"\bpin_turn\x18\x03 \x01(\bR\apinTurn\x12&\n" +
 	"\x0fstarted_unix_ms\x18\x04 \x01(\x03R\rstartedUnixMs\"/\n" +
 	"\x05Batch\x12&\n" +
-	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\xb7\r\n" +
+	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\xd5\r\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\abarrier\x18\x01 \x01(\bH\x00R\abarrier\x120\n" +
 	"\amembers\x18\x02 \x01(\v2\x14.kedge.Entry.MembersH\x00R\amembers\x12\x1c\n" +
@@ -2034,10 +2052,11 @@ const file_catalog_proto_rawDesc = "" +
 	"\x06upkeep\x182 \x01(\v2\r.kedge.UpkeepH\x00R\x06upkeep\x121\n" +
 	"\bstanding\x18< \x01(\x0e2\x13.kedge.Run.StandingH\x00R\bstanding\x12\x12\n" +
 	"\x04idle\x18> \x03(\tR\x04idle\x12\x18\n" +
-	"\acommand\x18= \x01(\x06R\acommand\x1aD\n" +
+	"\acommand\x18= \x01(\x06R\acommand\x1ab\n" +
 	"\aMembers\x12!\n" +
 	"\x04join\x18\x01 \x03(\v2\r.kedge.MemberR\x04join\x12\x16\n" +
-	"\x06forget\x18\x02 \x03(\tR\x06forget\x1aO\n" +
+	"\x06forget\x18\x02 \x03(\tR\x06forget\x12\x1c\n" +
+	"\tannounced\x18\x03 \x01(\rR\tannounced\x1aO\n" +
 	"\x05Begin\x12\x1c\n" +
 	"\x03run\x18\x01 \x01(\v2\n" +
 	".kedge.RunR\x03run\x12(\n" +
