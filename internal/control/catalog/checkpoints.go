@@ -5,6 +5,7 @@ import (
 
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/retention"
 )
 
 // commit gives a record the next ID. Nobody is told until it is saved.
@@ -121,6 +122,9 @@ func (c Catalog) markManifest(k *pb.Checkpoint) {
 		c.save(k)
 	}
 	k.Manifest, c.NextChanged = true, true
+	if !c.justRolledBack() {
+		c.Next.Spared = nil
+	}
 	// A pin that was passed over is kept for study. No restore has to reach it.
 	if !k.PassedOver {
 		c.Next.Floor = max(c.Next.Floor, k.Record.Id)
@@ -149,6 +153,9 @@ func (c Catalog) upkeep(change *pb.Upkeep) {
 		// After a reset, `kedge recover` must be able to tell files that were put back from those that are still to go.
 		c.NextChanged = c.NextChanged || c.Next.Job == "" && c.Next.ResetAt != 0
 	case *pb.Upkeep_Keep_:
+		if !retention.Stored(op.Keep.Rule).Covers(c.Rule()) {
+			c.Next.Spared = nil
+		}
 		c.Next.Keep, c.Next.KeepDurable, c.Next.KeepRule, c.NextChanged = op.Keep.Saved, op.Keep.Durable, op.Keep.Rule, true
 	case *pb.Upkeep_Note:
 		c.setNote(op.Note)

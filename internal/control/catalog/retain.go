@@ -35,8 +35,8 @@ type Retention struct {
 
 // reasons says why a checkpoint stays, apart from the terms.
 type reasons struct {
-	id                                                                         uint64
-	lastSaved, lastDurable, pinned, owed, draining, restoring, calm, endsRound bool
+	id                                                                                 uint64
+	lastSaved, lastDurable, pinned, owed, draining, restoring, calm, endsRound, spared bool
 }
 
 // Why returns each reason for which a checkpoint stays.
@@ -52,7 +52,7 @@ func (r Retention) Why(id uint64) (all []string) {
 	}
 	why := r.reasons[i]
 	left := slices.Contains(r.passedOver, id)
-	because(left && (why.lastSaved || why.lastDurable), "until the job has gone on")
+	because(why.spared || left && (why.lastSaved || why.lastDurable), "until the job has gone on")
 	because(!left && why.lastSaved, fmt.Sprintf("last %d saved", r.limits.Saved))
 	because(!left && why.lastDurable, fmt.Sprintf("last %d durable", r.limits.Durable.Last))
 	for i, term := range r.limits.Durable.Terms {
@@ -86,7 +86,10 @@ func (c Catalog) Retained(limits Limits, whole Whole) Retention {
 	r.firsts = c.namedBy(limits.Durable, whole)
 	owed, saved, durable := c.owedBy(limits.Durable, whole), 0, 0
 	calm, roundEnds := c.calm(), c.roundEnds(limits.Durable, whole)
-	var carried []uint64
+	var carried, spared []uint64
+	if c.justRolledBack() && limits.Durable.Covers(c.Rule()) {
+		spared = c.Next.Spared
+	}
 	if limits.Tight {
 		carried = c.Carried(whole)
 	}
@@ -99,6 +102,8 @@ func (c Catalog) Retained(limits Limits, whole Whole) Retention {
 			calm: slices.Contains(calm, id), endsRound: slices.Contains(roundEnds, id),
 		}
 		stays := why != reasons{id: id} || slices.ContainsFunc(r.firsts, func(ids []uint64) bool { return slices.Contains(ids, id) })
+		why.spared = !stays && slices.Contains(spared, id)
+		stays = stays || why.spared
 		if why.owed = slices.Contains(owed, id); why.owed && !stays && r.Waiting < limits.Owed {
 			stays, r.Waiting = true, r.Waiting+1
 		} else if why.owed && !stays {

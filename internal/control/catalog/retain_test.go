@@ -142,6 +142,7 @@ func TestRetentionAgreesWithANaiveModel(t *testing.T) {
 		j, known := newJob(rule), map[uint64]*pb.Record{}
 		passedOver := map[uint64]bool{} // but ancestors of the job again, so the terms name them
 		parents, tip := map[uint64]uint64{}, uint64(0)
+		spared := map[uint64]bool{} // by the last rollback, until the job saves
 		living := func() map[uint64]*pb.Record {
 			if j.head.Id > tip {
 				parents[j.head.Id], tip = j.head.Parent, j.head.Id
@@ -167,10 +168,12 @@ func TestRetentionAgreesWithANaiveModel(t *testing.T) {
 			case action == 29:
 				j.reallocate()
 			case action == 28 && some != nil && !some.Lost:
-				undoes := j.Abandoned()(some) // an open bug: tools/undone-rollback-deletes
+				for _, k := range j.Checkpoints {
+					spared[k.Record.Id] = Secure(k) && !j.Pinned(k.Record.Id)
+				}
 				j.rollback(t, some.Record.Id)
 				for _, id := range j.Retained(j.limits, notLost).Collect {
-					require.False(t, !undoes && Secure(j.Find(id)), "a rollback deletes %d", id)
+					require.False(t, Secure(j.Find(id)), "a rollback deletes %d", id)
 				}
 				clear(known)
 			case action == 27 && some != nil:
@@ -197,7 +200,7 @@ func TestRetentionAgreesWithANaiveModel(t *testing.T) {
 				require.Contains(t, left, id, "it was deleted")
 			}
 			for id := range left {
-				require.True(t, want[id] || j.Pinned(id), "%d is kept for no reason", id)
+				require.True(t, want[id] || j.Pinned(id) || spared[id] && j.head.Run == 0, "%d is kept for no reason", id)
 			}
 			kept := j.Retained(j.limits, notLost)
 			for _, k := range j.Checkpoints {

@@ -105,6 +105,13 @@ func (c Catalog) Abandoned() func(*pb.Checkpoint) bool {
 func (c Catalog) beginRollback(k, source *pb.Checkpoint) {
 	c.Checkpoints = slices.DeleteFunc(c.Checkpoints, unsavedRollback)
 	c.fenceRuns()
+	// The rule may name others on the line that the job returns to.
+	c.Next.Spared = nil
+	for _, other := range c.Checkpoints {
+		if Secure(other) && !c.Pinned(other.Record.Id) {
+			c.Next.Spared = append(c.Next.Spared, other.Record.Id)
+		}
+	}
 	if source.Manifest {
 		c.shareDir(k, source)
 		k.ViaStore, k.Lone = len(k.Bad) == 0, len(k.Bad) == 0

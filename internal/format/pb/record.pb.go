@@ -1443,6 +1443,7 @@ type Ledger struct {
 	Machine          uint64                 `protobuf:"fixed64,34,opt,name=machine,proto3" json:"machine,omitempty"`                                // tells the claimant's kernel and network from all others, for as long as that kernel runs
 	Unheard          bool                   `protobuf:"varint,61,opt,name=unheard,proto3" json:"unheard,omitempty"`                                 // since the last save, nodes have left the roster that may keep records of which the others know nothing
 	ShortRoster      bool                   `protobuf:"varint,64,opt,name=short_roster,json=shortRoster,proto3" json:"short_roster,omitempty"`      // at the last join it had fewer nodes than --nodes, so the rest may have come while the log could not be written
+	Spared           []uint64               `protobuf:"varint,65,rep,packed,name=spared,proto3" json:"spared,omitempty"`                            // durable and not pinned at the last rollback; they stay until the job has saved again
 	UnpinnedUpTo     uint64                 `protobuf:"varint,62,opt,name=unpinned_up_to,json=unpinnedUpTo,proto3" json:"unpinned_up_to,omitempty"` // the highest ID that unpinned has had to forget
 	Epochs           []*Epoch               `protobuf:"bytes,63,rep,name=epochs,proto3" json:"epochs,omitempty"`                                    // the last few that this log has had, oldest first
 	Vacant           bool                   `protobuf:"varint,26,opt,name=vacant,proto3" json:"vacant,omitempty"`                                   // no agent leads this epoch: it was claimed only to fence the last one
@@ -1718,6 +1719,13 @@ func (x *Ledger) GetShortRoster() bool {
 	return false
 }
 
+func (x *Ledger) GetSpared() []uint64 {
+	if x != nil {
+		return x.Spared
+	}
+	return nil
+}
+
 func (x *Ledger) GetUnpinnedUpTo() uint64 {
 	if x != nil {
 		return x.UnpinnedUpTo
@@ -1954,7 +1962,7 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"last_entry\x18\x03 \x01(\x04R\tlastEntry\x12\x10\n" +
 	"\x03run\x18\x04 \x01(\x04R\x03run\x12\x14\n" +
-	"\x05floor\x18\x05 \x01(\x04R\x05floor\"\x88\t\n" +
+	"\x05floor\x18\x05 \x01(\x04R\x05floor\"\xa0\t\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -2000,7 +2008,8 @@ const file_record_proto_rawDesc = "" +
 	"\bidentity\x18! \x01(\fR\bidentity\x12\x18\n" +
 	"\amachine\x18\" \x01(\x06R\amachine\x12\x18\n" +
 	"\aunheard\x18= \x01(\bR\aunheard\x12!\n" +
-	"\fshort_roster\x18@ \x01(\bR\vshortRoster\x12$\n" +
+	"\fshort_roster\x18@ \x01(\bR\vshortRoster\x12\x16\n" +
+	"\x06spared\x18A \x03(\x04R\x06spared\x12$\n" +
 	"\x0eunpinned_up_to\x18> \x01(\x04R\funpinnedUpTo\x12$\n" +
 	"\x06epochs\x18? \x03(\v2\f.kedge.EpochR\x06epochs\x12\x16\n" +
 	"\x06vacant\x18\x1a \x01(\bR\x06vacantJ\x04\b\x13\x10\x14\"|\n" +
