@@ -48,6 +48,9 @@ func Attach(root *cobra.Command) {
 	path := root.PersistentFlags().String(fileFlag, "", "a file of settings for flags that are left out (default $"+fileVariable+")")
 	cobra.EnableTraverseRunHooks = true
 	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
+		if cmd.DisableFlagParsing { // it has no flags, and passes its environment on to another program
+			return nil
+		}
 		return apply(cmd, cmp.Or(*path, os.Getenv(fileVariable)))
 	}
 }

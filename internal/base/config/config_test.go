@@ -115,3 +115,13 @@ func TestChildrenInheritTheFile(t *testing.T) {
 	require.NoError(t, err)
 	require.FileExists(t, os.Getenv(fileVariable))
 }
+
+func TestACommandThatOnlyPassesOnItsWordsReadsNoFile(t *testing.T) {
+	t.Setenv(fileVariable, "missing.conf")
+	root := &cobra.Command{Use: "kedge"}
+	root.AddCommand(&cobra.Command{Use: "submit", DisableFlagParsing: true, Run: func(*cobra.Command, []string) {}})
+	Attach(root)
+	root.SetArgs([]string{"submit", "job.sh"})
+	require.NoError(t, root.Execute())
+	require.Equal(t, "missing.conf", os.Getenv(fileVariable))
+}
