@@ -21,8 +21,8 @@ Models that tested Kedge or its fixes saw each of these once, or only by reading
 - Rolling forward after more than 64 cuts of an output should fail. If a user deletes the empty `NAME.cut-N` of a failed move, a later cut may be misread.
 - Watched files named like `t{step}/amr_{step}.{rank}` had whole sets passed over in two runs, which ended with 70.
   Fifteen later runs of such names all ended with 0. They had four or five ranks on one or two nodes, and some had outputs, a crash, or ranks that drifted apart.
-- With a spare, a script's `srun -n $SLURM_NNODES --ntasks-per-node=1` ran twice on the first node. A program named `2` in the working directory breaks `mpirun -np 1 a : -np 2 b`.
-- The stand-in for `sbatch` fails on a bad `KEDGE_CONFIG`, or under `ulimit -v 400000`.
+- With a spare, a script's `srun -n $SLURM_NNODES --ntasks-per-node=1` ran twice on the first node.
+- The stand-in for `sbatch` fails under `ulimit -v 400000`.
 - Python's guard against a step that is set late cannot fire for a restore from step 1.
 
 ## Not tried

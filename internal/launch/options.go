@@ -25,7 +25,7 @@ var (
 		spread-job test-only unbuffered usage use-min-nodes verbose version whole x11`)
 
 	// Only those whose value may be the name of a program too.
-	mpirunValued = strings.Fields("bind-to bootstrap bootstrap-exec launcher launcher-exec map-by output-filename rank-by x")
+	mpirunValued = strings.Fields("bind-to bootstrap bootstrap-exec launcher launcher-exec map-by n N np npernode ppn output-filename rank-by x")
 	// These take a name and a value, in two words or as NAME=VALUE.
 	mpirunPaired = strings.Fields("env genv gmca gomca gpmixmca mca omca pmixmca prtemca")
 )

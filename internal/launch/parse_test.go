@@ -38,6 +38,16 @@ func TestAProgramKeepsItsArgumentsWhereverItIs(t *testing.T) {
 	}
 }
 
+func TestACountIsNoProgram(t *testing.T) {
+	t.Chdir(t.TempDir())
+	require.NoError(t, os.WriteFile("2", nil, 0o700))
+	for _, l := range []launcher{mpirun, openMPI, openMPI5} {
+		for _, args := range []string{"-np 1 a : -np 2 b", "-n 1 a : --n 2 b", "-N 2 -n 3 a", "-ppn 2 -n 3 a", "-npernode 2 -n 3 a"} {
+			require.Equal(t, 3, l.rankOption(strings.Fields(args)), args)
+		}
+	}
+}
+
 func TestALauncherMayNotChooseHosts(t *testing.T) {
 	for args, want := range map[string]bool{"-n 2 --hostfile h true": true, "--nodelist=a true": true, "-n 2 true --host x": false} {
 		_, got := srun.placesItself(strings.Fields(args))
