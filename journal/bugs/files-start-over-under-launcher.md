@@ -35,5 +35,7 @@ A script gets one pin whenever it goes over from plain saves to launchers. If a 
 That is still open, as libraries/files-start-over-remote. Each command then sees the same daemon, environment and note as in a script that goes on, so only a pin at every save would keep the work. Commands that are typed into one shell are one launch.
 The late pin finds nothing to keep with `--keep 1`, unless the store's rule has kept that checkpoint.
 
-**A cost that is an open bug.** Only a process that has the command's own arguments counts as its launcher. So after another script has saved, each round that is saved through `mpirun sh -c` passes for a new script, and is pinned (review/files-wrapper-pins-every-round).
+**A later fix.** Only a process that had the command's own arguments counted as its launcher. So after another script had saved, each round that was saved through `mpirun sh -c` passed for a new script, and was pinned (review/files-wrapper-pins-every-round).
 A model that tested the fix found that. Counting any process there as a launcher was tried first, and let work be deleted with no pin (libraries/files-single-saves-after-launcher).
+A process now also counts if it is given one line for a shell, and that line is only the command. The script and a new case of the test failed before.
+A line with other commands in it, or a wrapper in a file, still gets a pin each time, since it may be a whole launch that runs the program and saves once.

@@ -75,6 +75,8 @@ func TestALaunchThatDidNotRestorePinsTheWorkBeforeIt(t *testing.T) {
 		"a part that saves once":       {restore + "for i in 1 2 3; do sh -c 'timeout 60 kedge files save d; :'; done", nil},
 		"launchers only later":         {restore + "kedge files save d; . ./rounds", []int64{2}},
 		"a script below the script":    {restore + "kedge files save d; sh rounds; :", []int64{2}},
+		"a shell for each save":        {"sh -c '. ./restore; timeout 60 kedge files save d; :'; for i in 1 2 3; do timeout 60 sh -c 'exec kedge files save d$none'; done", []int64{2}},
+		"a shell for each launch":      {"unset SLURM_JOB_ID; sh -c '. ./restore; timeout 60 kedge files save d; :'; for i in 1 2 3; do timeout 60 sh -c 'echo 1 >d/f; exec kedge files save d$none'; done", []int64{2, 3, 4}},
 		"a launch that only restored":  {"timeout 60 sh restore\n" + rounds, []int64{1}},
 		"a restore by hand, two tries": {restore + rounds + "timeout 60 sh -c 'kedge files save d; kedge files save d'", []int64{1, 4}},
 	} {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/procfs"
 
@@ -18,7 +19,7 @@ type launch struct {
 	Script  string     `json:"script,omitempty"`  // the ID of one of them, or "" if the commands have none in common
 	Fresh   bool       `json:"fresh,omitempty"`   // the next command is to show which process the script is
 
-	top int // the furthest of them that has this command's arguments, and so is its launcher
+	top int // the furthest of them that carries this command, and so is its launcher
 }
 
 type ancestor struct {
@@ -40,7 +41,7 @@ func thisLaunch() launch {
 		var stat procfs.ProcStat // a process that has gone, or is hidden, is known by its number alone
 		if p, err := procfs.NewProc(pid); err == nil {
 			stat, _ = p.Stat()
-			if args, _ := p.CmdLine(); slices.Equal(args[max(0, len(args)+1-len(os.Args)):], os.Args[1:]) {
+			if args, _ := p.CmdLine(); carries(args, os.Args) {
 				l.top = len(l.Lineage)
 			}
 		}
@@ -48,6 +49,19 @@ func thisLaunch() launch {
 		pid = stat.PPID
 	}
 	return l
+}
+
+// carries reports whether a process was started to run nothing but this command: its arguments end in
+// the command's, or in a line for a shell that holds only that. The shell may fill in any word after the verb.
+func carries(args, command []string) bool {
+	if slices.Equal(args[max(0, len(args)+1-len(command)):], command[1:]) {
+		return true
+	} else if len(args) < 2 || args[len(args)-2] != "-c" || len(command) < 3 {
+		return false
+	}
+	line := args[len(args)-1]
+	words := strings.Fields(strings.TrimPrefix(line, "exec "))
+	return !strings.ContainsAny(line, ";&|\n") && len(words) > 3 && slices.Equal(words[1:3], command[1:3])
 }
 
 // kinship is how a save stands to the command before it.
