@@ -22,15 +22,24 @@ void kedge_hold(kedge_t *k, const char *reason) {
   k->hold_seq = k->calls + 1;
 }
 
-int kedge_list_kept(kedge_t *k, kedge_kept_t **kept, size_t *count) {
+int kedge_list_taken(kedge_t *k, kedge_kept_t **kept, kedge_times_t **times, size_t *count) {
   struct message m = {.arg = {KEPT}};
-  *kept = NULL, *count = 0;
+  *kept = NULL, *times = NULL, *count = 0;
   int fd = -1, code = ask_history(k, &m, &fd);
   if (code) return code;
   size_t bytes = m.arg[0] * sizeof **kept;
-  if ((*kept = malloc(bytes + 1)) && pread(fd, *kept, bytes, 0) == (ssize_t)bytes) *count = m.arg[0];
+  if ((*kept = malloc(bytes + 1)) && pread(fd, *kept, bytes, 0) == (ssize_t)bytes && (*times = calloc(m.arg[0] + 1, sizeof **times)) &&
+      pread(fd, *times, m.arg[0] * sizeof **times, (off_t)bytes) >= 0)
+    *count = m.arg[0];
   else code = kdg_fail_errno(k, "read the list of checkpoints");
   kdg_close(&fd);
+  return code;
+}
+
+int kedge_list_kept(kedge_t *k, kedge_kept_t **kept, size_t *count) {
+  kedge_times_t *times;
+  int code = kedge_list_taken(k, kept, &times, count);
+  free(times);
   return code;
 }
 
@@ -39,3 +48,5 @@ int kedge_roll_back(kedge_t *k, int64_t id) { return ask_history(k, &(struct mes
 void kedge_discard_files(kedge_t *k) { kdg_drop_files(k); }
 
 int kedge_run_size(const kedge_t *k) { return k->size; }
+
+const char *kedge_store_name(const kedge_t *k) { return k->store; }

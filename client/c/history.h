@@ -13,6 +13,10 @@ typedef struct {
   int32_t durable, passed_over;
   char label[1024];
 } kedge_kept_t;
+/* So is this: when a checkpoint was taken, in Unix time and since the job's first. */
+typedef struct {
+  int64_t taken_ms, clock_ms;
+} kedge_times_t;
 
 /* Names this rank's next checkpoint call. */
 int kedge_label(kedge_t *k, const char *label);
@@ -25,12 +29,16 @@ int kedge_skip_call(kedge_t *k, int64_t step, unsigned flags, const char *why);
 int kedge_saved_description(kedge_t *k, const char *name, const char **description);
 /* The checkpoints that are kept and not lost, oldest first, for the caller to free. */
 int kedge_list_kept(kedge_t *k, kedge_kept_t **kept, size_t *count);
+/* The same, with their times, for the caller to free too. An agent of release 0.3.0 gives 0 for all. */
+int kedge_list_taken(kedge_t *k, kedge_kept_t **kept, kedge_times_t **times, size_t *count);
 /* Pins the newer checkpoints, and does as `kedge rollback` does. That ends the run. */
 int kedge_roll_back(kedge_t *k, int64_t id);
 /* Deletes the files that a checkpoint call has left for a second try, and forgets their names. */
 void kedge_discard_files(kedge_t *k);
 /* How many ranks the run has, as its options or its launcher said. */
 int kedge_run_size(const kedge_t *k);
+/* The job's store, or "" if its name is too long for the agent to tell. */
+const char *kedge_store_name(const kedge_t *k);
 /* Starts a thread with no signals, whose stack has room beside the program's thread-local data. Returns 0 or an errno. */
 int kedge_start_thread(pthread_t *thread, void *(*run)(void *), void *argument, const char *name);
 

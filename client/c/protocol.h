@@ -58,7 +58,7 @@ enum { VOUCH = 48 };
 enum { HISTORY = 64 };
 enum {
   LABEL,    /* seq; text is the label */
-  KEPT,     /* -> how many, {an array of kedge_kept_t} */
+  KEPT,     /* -> how many, {an array of kedge_kept_t, then one of kedge_times_t} */
   ROLL_BACK /* ID */
 };
 

@@ -108,7 +108,9 @@ static bool go_back(const char *name, int version, struct entries *regions) {
   saved_close();
   entries_clear(regions);
   int newest;
-  return older_go_back(&older) && saved_find(name, &newest, regions) == KEDGE_OK &&
+  if (!older_go_back(&older)) return false;
+  persistent_review();
+  return saved_find(name, &newest, regions) == KEDGE_OK &&
          (newest == version || dropin_tell("that checkpoint has version %d of %s, not %d", newest, name, version));
 }
 

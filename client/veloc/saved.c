@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include "entries.h"
+#include "history.h"
 
 enum { LABEL_BYTES = 1000 };
 /* A token's high bits are the same in all runs of a job. The rest count up from a random start. */
@@ -56,8 +57,10 @@ bool saved_open(unsigned id) {
   entries_clear(&firsts);
   if (!dropin_everywhere(getentropy(&last_token, sizeof last_token) == 0 || dropin_fail("get random bytes: %m"))) return false;
   last_token &= ~(UINT64_C(1) << 39); /* room to count */
-  if (dropin.comm != MPI_COMM_NULL) MPI_Bcast(&last_token, 1, MPI_UINT64_T, 0, dropin.comm);
   int code = dropin_probe(NULL), is_file, names = 0;
+  /* A job may go back to a checkpoint with no token more than once, and must be the same job each time. */
+  if (code == KEDGE_OK) last_token = (hash_of(kedge_store_name(dropin.kedge)) << 40) | (last_token & ~JOB_BITS);
+  if (dropin.comm != MPI_COMM_NULL) MPI_Bcast(&last_token, 1, MPI_UINT64_T, 0, dropin.comm);
   job_is_empty = code == KEDGE_NONE;
   if (code != KEDGE_OK) return job_is_empty;
   struct entry entry;
@@ -114,6 +117,8 @@ bool saved_next_name(size_t *at, char name[NAME_BYTES], int *version, uint64_t *
 }
 
 uint64_t saved_next_token(void) { return ++last_token; }
+
+uint64_t saved_job(void) { return last_token & JOB_BITS; }
 
 bool saved_is_of_job(uint64_t token) { return token && !((token ^ last_token) & JOB_BITS); }
 

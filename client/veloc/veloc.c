@@ -133,9 +133,10 @@ static bool read_settings(unsigned id, const char *config) {
 
 static bool start(unsigned id, const char *config) {
   memset(&state, 0, sizeof state);
-  if (dropin_everywhere(read_settings(id, config)) && dropin_everywhere(saved_open(id))) return true;
-  dropin_close(KEDGE_SAVED);
-  return false;
+  bool ok = dropin_everywhere(read_settings(id, config)) && dropin_everywhere(saved_open(id));
+  if (ok) persistent_review();
+  else dropin_close(KEDGE_SAVED);
+  return ok;
 }
 
 int VELOC_Init(MPI_Comm comm, const char *config) { return result(dropin_open(comm) && start(dropin.rank, config)); }

@@ -9,8 +9,6 @@
 #include <string.h>
 #include <unistd.h>
 
-#define NOTES ".kedge-writers"
-
 bool print_path(char path[PATH_MAX], const char *format, ...) {
   va_list arguments;
   va_start(arguments, format);

@@ -13,6 +13,8 @@
 
 #include "entries.h"
 
+#define NOTES ".kedge-writers"
+
 #pragma GCC visibility push(hidden)
 
 struct writer {

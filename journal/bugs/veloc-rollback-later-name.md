@@ -10,4 +10,4 @@ Script: libraries/veloc-rollback-later-name. A model that tested the clients fou
 
 **Test.** The script, which failed before.
 
-**Cost.** Tokens have 39 random bits within a job. Files that 0.3.0 wrote have no note, and its checkpoints no token, so a rollback to one of those can [still meet the bug](veloc-rollback-to-old-release.md).
+**Cost.** Tokens have 39 random bits within a job. Files that 0.3.0 wrote have no note, and its checkpoints no token, so a rollback to one of those needed [a fix of its own](veloc-rollback-to-old-release.md).

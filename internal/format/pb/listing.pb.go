@@ -36,6 +36,7 @@ type CheckpointInfo struct {
 	Bytes              int64                  `protobuf:"varint,9,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	StoredBytes        int64                  `protobuf:"varint,10,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	TakenUnixMs        int64                  `protobuf:"varint,11,opt,name=taken_unix_ms,json=takenUnixMs,proto3" json:"taken_unix_ms,omitempty"`
+	ClockMs            int64                  `protobuf:"varint,62,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"` // since the job's first checkpoint
 	Bundles            uint32                 `protobuf:"varint,12,opt,name=bundles,proto3" json:"bundles,omitempty"`
 	BundlesShort       uint32                 `protobuf:"varint,13,opt,name=bundles_short,json=bundlesShort,proto3" json:"bundles_short,omitempty"`                   // with live copies in fewer domains than wanted; 0 if only the store is meant to hold it
 	BundlesUnreachable uint32                 `protobuf:"varint,14,opt,name=bundles_unreachable,json=bundlesUnreachable,proto3" json:"bundles_unreachable,omitempty"` // with no live copy and none in the store
@@ -154,6 +155,13 @@ func (x *CheckpointInfo) GetTakenUnixMs() int64 {
 	return 0
 }
 
+func (x *CheckpointInfo) GetClockMs() int64 {
+	if x != nil {
+		return x.ClockMs
+	}
+	return 0
+}
+
 func (x *CheckpointInfo) GetBundles() uint32 {
 	if x != nil {
 		return x.Bundles
@@ -207,7 +215,7 @@ var File_listing_proto protoreflect.FileDescriptor
 
 const file_listing_proto_rawDesc = "" +
 	"\n" +
-	"\rlisting.proto\x12\x05kedge\x1a\frecord.proto\"\x84\x04\n" +
+	"\rlisting.proto\x12\x05kedge\x1a\frecord.proto\"\x9f\x04\n" +
 	"\x0eCheckpointInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x14\n" +
@@ -221,7 +229,8 @@ const file_listing_proto_rawDesc = "" +
 	"\x05bytes\x18\t \x01(\x03R\x05bytes\x12!\n" +
 	"\fstored_bytes\x18\n" +
 	" \x01(\x03R\vstoredBytes\x12\"\n" +
-	"\rtaken_unix_ms\x18\v \x01(\x03R\vtakenUnixMs\x12\x18\n" +
+	"\rtaken_unix_ms\x18\v \x01(\x03R\vtakenUnixMs\x12\x19\n" +
+	"\bclock_ms\x18> \x01(\x03R\aclockMs\x12\x18\n" +
 	"\abundles\x18\f \x01(\rR\abundles\x12#\n" +
 	"\rbundles_short\x18\r \x01(\rR\fbundlesShort\x12/\n" +
 	"\x13bundles_unreachable\x18\x0e \x01(\rR\x12bundlesUnreachable\x12\x19\n" +

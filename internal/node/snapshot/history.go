@@ -1,11 +1,16 @@
 package snapshot
 
-import "context"
+import (
+	"context"
+	"slices"
+)
 
 // Kept is a checkpoint that a run could go back to.
 type Kept struct {
 	Info
 	Label               string
+	TakenUnixMs         int64
+	ClockMs             int64 // since the job's first checkpoint
 	Durable, PassedOver bool
 }
 
@@ -49,10 +54,10 @@ func (s *session) history(r request) error {
 }
 
 func (s *session) sendKept(id uint64, kept []Kept) error {
-	entries := make([]keptEntry, len(kept))
+	entries, times := make([]keptEntry, len(kept)), make([][2]int64, len(kept))
 	for i, k := range kept {
 		e := &entries[i]
-		e.Id, e.Step = int64(k.ID), k.Step
+		e.Id, e.Step, times[i] = int64(k.ID), k.Step, [2]int64{k.TakenUnixMs, k.ClockMs}
 		setText(e.Label[:], k.Label)
 		if k.Durable {
 			e.Durable = 1
@@ -61,7 +66,7 @@ func (s *session) sendKept(id uint64, kept []Kept) error {
 			e.Over = 1
 		}
 	}
-	list, err := newMemfd("kedge-kept", bytesOf(entries))
+	list, err := newMemfd("kedge-kept", slices.Concat(bytesOf(entries), bytesOf(times)))
 	if err != nil {
 		return err
 	}

@@ -63,7 +63,7 @@ func List(ctx context.Context, st store.Store) ([]*Checkpoint, error) {
 			Id: d.Id, Step: r.GetStep(), State: "durable", Pinned: slices.Contains(entry.Pins, d.Id), PassedOver: d.PassedOver,
 			Parent: r.GetParent(), Job: r.GetJob(), Size: r.GetSize(), StoredBytes: d.StoredBytes,
 			Label: r.GetLabel(), PinNote: catalog.PinNote(entry, d.Id),
-			TakenUnixMs: r.GetTakenUnixMs(), Bundles: uint32(len(r.GetBundles())),
+			TakenUnixMs: r.GetTakenUnixMs(), ClockMs: r.GetClockMs(), Bundles: uint32(len(r.GetBundles())),
 		}}
 		for _, b := range k.bundles {
 			k.Info.Bytes += b.Bytes

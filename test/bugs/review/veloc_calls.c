@@ -1,6 +1,7 @@
 /* A VeloC program that makes the calls that its arguments name, and ends with status 3 if one fails.
  * "restart:NAME" restarts from the newest version, "save:NAME:N" checkpoints memory, and "write:NAME:N" routes the file NAME.RANK.
  * "restart:NAME:N" names the version, "test:NAME" only asks for the newest, and "spoil:NAME:N" reports a checkpoint as not valid.
+ * "offered:NAME:N" fails unless N is the newest, or is -1 and there is none.
  * "wait" waits for the last of those, and "drain" until it is durable. "crash" waits until Kedge has saved it, by polling, and ends the process. */
 #include <mpi.h>
 #include <stdio.h>
@@ -24,6 +25,9 @@ int main(int argc, char **argv) {
       MUST(VELOC_Restart(name, VELOC_Restart_test(name, version)));
     } else if (sscanf(*call, "test:%63s", name) == 1) {
       VELOC_Restart_test(name, 0);
+    } else if (sscanf(*call, "offered:%63[^:]:%d", name, &version) == 2) {
+      int offered = VELOC_Restart_test(name, 0);
+      if (offered != version) fprintf(stderr, "version %d of %s is offered\n", offered, name), MPI_Abort(MPI_COMM_WORLD, 3);
     } else if (sscanf(*call, "spoil:%63[^:]:%d", name, &version) == 2) {
       MUST(VELOC_Checkpoint_begin(name, version));
       VELOC_Checkpoint_end(0);
