@@ -62,8 +62,28 @@ bool lineage_note_restart(const char *name, int version, bool ok) {
   return ok;
 }
 
+/* Release 0.3.0's labels name only the call. This finds the last call of a name that the round has not reached again. */
+static int64_t ends_last_round(const char *name, const char *label, int64_t step) {
+  char other[NAME_BYTES];
+  int version;
+  uint64_t token;
+  for (size_t at = 0; saved_next_name(&at, other, &version, &token);)
+    if (!strcmp(other, label) && strcmp(other, name) && version == step && !token) return step;
+  return -1;
+}
+
+/* Whether 0.3.0 stopped in a later round than this version's, with name already written. It comes after saved_find. */
+static bool is_amid_old_round(int version) {
+  kedge_info_t now;
+  return dropin_probe(&now) == KEDGE_OK && !saved_token() && now.step > version;
+}
+
 static bool find_older(const char *name, int lowest, int highest, struct older *older) {
   if (!older_find((struct wish){name, .step_for = saved_version_in, .min_step = lowest, .max_step = highest}, older)) return false;
+  /* That call carries the version if the names go in rounds. go_back checks it before the program gets any data. */
+  if (!older->id && dropin_everywhere(is_amid_old_round(highest)) &&
+      !older_find((struct wish){name, .step_for = ends_last_round, .min_step = highest, .max_step = highest}, older))
+    return false;
   if (!older->id)
     return dropin_tell("version %d of %s%s was asked for, but is not kept; see `kedge list`", highest, name,
                        lowest < highest ? " or an older one" : "");
@@ -102,16 +122,24 @@ int lineage_test(const char *name, int limit) {
   return -1;
 }
 
+static bool go_to(const struct older *older) {
+  saved_close();
+  if (!older_go_back(older)) return false;
+  persistent_review();
+  return true;
+}
+
 static bool go_back(const char *name, int version, struct entries *regions) {
   struct older older;
-  if (!find_older(name, version, version, &older)) return false;
-  saved_close();
+  kedge_info_t before;
+  if (!find_older(name, version, version, &older) || dropin_probe(&before) != KEDGE_OK) return false;
   entries_clear(regions);
-  int newest;
-  if (!older_go_back(&older)) return false;
-  persistent_review();
-  return saved_find(name, &newest, regions) == KEDGE_OK &&
-         (newest == version || dropin_tell("that checkpoint has version %d of %s, not %d", newest, name, version));
+  int newest, code = go_to(&older) ? saved_find(name, &newest, regions) : KEDGE_ESYSTEM;
+  if (code == KEDGE_OK && newest == version) return true;
+  if (code != KEDGE_OK && code != KEDGE_NONE) return false;
+  dropin_tell("that checkpoint does not have version %d of %s, so the job returns to where it was", version, name);
+  go_to(&(struct older){.id = before.id});
+  return false;
 }
 
 enum origin lineage_select(const char *name, int version, struct entries *regions) {

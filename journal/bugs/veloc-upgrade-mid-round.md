@@ -1,10 +1,14 @@
-# A VeloC job that 0.3.0 left in the middle of a round cannot name its common version
+# A VeloC job that 0.3.0 left in the middle of a round could not name its common version
 
-Script: review/veloc-upgrade-mid-round. A testing model saw it, and one that reviewed the VeloC fixes wrote the script. **It is open.**
+Scripts: review/veloc-upgrade-mid-round and review/veloc-upgrade-uneven-names. A testing model saw it, and one that reviewed the VeloC fixes wrote the first script.
 
-**How it shows.** Under 0.3.0 a program crashed between `ocean` 30 and `ice` 30. After the upgrade it asks for `ocean` 20, and is told that this is not kept. It fails under 0.3.0 too.
+**How it showed.** Under 0.3.0 a program crashed between `ocean` 30 and `ice` 30. After the upgrade it asked for `ocean` 20, and was told that this is not kept. It fails under 0.3.0 too.
 
 **Cause.** The checkpoint of `ice` 20 carries `ocean` 20, but a label of 0.3.0 does not say so. The library can read the entries only of the checkpoint that a restore would take.
 
-**Why it is open.** No fix was written. The library could guess from the other name's step, but it would have to roll the job back to check that, and `VELOC_Restart_test` would answer with a guess.
-Nothing is lost, and `kedge rollback --step 20` lets the job go on, as the script shows with `CONTROL=1`.
+**Fix.** If no label has the version, and 0.3.0 left another name at exactly that version, the library goes back to that name's checkpoint and reads its entries.
+If they lack the version, it returns the job to where it was, and the restart fails as before.
+
+**Tests.** The first script failed before. The second has names that only look like a round, and shows that no wrong data is given and that the job stays at its step.
+
+**Cost.** In that second case `VELOC_Restart_test` names a version that the restart then fails to find, and two rollbacks leave pins.
