@@ -25,5 +25,5 @@ A job with no token now takes its part of the tokens from the store's name, so i
 **Cost.** The reply that lists checkpoints is longer, and `kedge list --json` has `clock_ms`. A job of 0.3.0 that took over a name and has not saved it can be refused if the links have lost their times, or if the checkpoints cannot be listed.
 
 **What cannot be told apart.** Suppose that a name counts apart, below the job's step, and the checkpoints of the run that wrote it were lost, or deleted under 0.3.0. Its links and the store are then the same as if the job had taken that name over
-and its files had been staged in again, so it is offered. The reverse holds if links and files that were taken over got new times during a run that is then rolled back: they pass for that run's. A doubt also ends with the first checkpoint that has a token,
+and its files had been staged in again, so it is offered. **That is open**, as libraries/veloc-old-release-own-counter. The reverse holds if links and files that were taken over got new times during a run that is then rolled back: they pass for that run's. A doubt also ends with the first checkpoint that has a token,
 so a run that does not ask for the name leaves it to be offered later.
