@@ -57,7 +57,7 @@ func (c *Coordinator) findGrounds() grounds {
 		if k.Dir != "" {
 			g.dirs[k.Dir] = k.Resumable
 		}
-		if k.Lone && !k.Saved {
+		if k.Lone && !k.Durable {
 			g.lone++
 		}
 	}
