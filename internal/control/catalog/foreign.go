@@ -146,9 +146,7 @@ func (c Catalog) PinsAnother(record *pb.Record) bool {
 // PinForeign returns the change that pins the newest whole foreign checkpoint, or nil. It may be the only copy of the user's latest work.
 func (c Catalog) PinForeign(whole Whole) *Change {
 	for _, k := range slices.Backward(c.Checkpoints) {
-		// One that was believed for following the store's data counts too, if the job has gone on without it.
-		id, r := k.Record.Id, k.Record
-		if k.PassedOver && (c.Foreign(r) || unlisted(c.Next, r)) && whole(k) {
+		if id := k.Record.Id; c.ofAnotherTime(k) && whole(k) {
 			if k.Manifest || c.Pinned(id) || c.wasUnpinned(id) {
 				return nil
 			}
@@ -158,4 +156,19 @@ func (c Catalog) PinForeign(whole Whole) *Change {
 		}
 	}
 	return nil
+}
+
+// ofAnotherTime also counts one that was believed for following the store's data, if the job has gone on without it.
+func (c Catalog) ofAnotherTime(k *pb.Checkpoint) bool {
+	return k.PassedOver && (c.Foreign(k.Record) || unlisted(c.Next, k.Record))
+}
+
+// AwaitsPin reports whether PinForeign or PinLeft would pin k if the rest of its copies came.
+func (c Catalog) AwaitsPin(k *pb.Checkpoint, whole Whole) bool {
+	id := k.Record.Id
+	if k.Lost || k.Manifest || c.wasUnpinned(id) || whole(k) {
+		return false
+	}
+	newer := func(other *pb.Checkpoint) bool { return other.Record.Id > id && c.ofAnotherTime(other) && whole(other) }
+	return c.leftToPin(k) || c.ofAnotherTime(k) && !slices.ContainsFunc(c.Checkpoints, newer)
 }

@@ -75,23 +75,27 @@ func (c Catalog) rollback(source *pb.Checkpoint, command *pb.Command, reach Reac
 // whole, since a node may also bring the record of one that was deleted long before.
 func (c Catalog) PinLeft(whole Whole) *Change {
 	for _, k := range c.Checkpoints {
-		id := k.Record.Id
-		if !k.PassedOver || c.Pinned(id) || c.wasUnpinned(id) {
-			continue
-		}
-		var first *pb.Gap // to pass it over
-		for _, g := range c.Next.Gaps {
-			if g.Holds(id) && (first == nil || g.Before < first.Before) {
-				first = g
-			}
-		}
-		if first.GetPins() && whole(k) {
+		if c.leftToPin(k) && whole(k) {
 			change := &Change{}
 			change.pin(k, &pb.PinNote{Text: leftNote}, nil)
 			return change
 		}
 	}
 	return nil
+}
+
+func (c Catalog) leftToPin(k *pb.Checkpoint) bool {
+	id := k.Record.Id
+	if !k.PassedOver || c.Pinned(id) || c.wasUnpinned(id) {
+		return false
+	}
+	var first *pb.Gap // to pass it over
+	for _, g := range c.Next.Gaps {
+		if g.Holds(id) && (first == nil || g.Before < first.Before) {
+			first = g
+		}
+	}
+	return first.GetPins()
 }
 
 // Abandoned returns a test for the checkpoints that were passed over, and from which the job does not descend.

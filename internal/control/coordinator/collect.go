@@ -32,6 +32,10 @@ func (c *Coordinator) collect() {
 			continue
 		}
 		k := c.cat.Find(id)
+		if !c.shed[id] && c.cat.AwaitsPin(k, c.whole) && c.restMayCome(k) {
+			retention.Local[id] = true
+			continue
+		}
 		if !c.cat.HasSaved {
 			c.collected[callOf(k)] = true
 		}
@@ -61,6 +65,13 @@ func (c *Coordinator) collect() {
 		maps.DeleteFunc(c.rotten, func(bundle uint64, _ []string) bool { return c.committedBundle(bundle) == nil })
 	}
 	c.inDoubt, c.missingPins, c.lacking = c.recordsMayBeAway(), c.cat.MissingPins(), c.lackedByStore()
+}
+
+// restMayCome reports whether nodes that have just begun to join, or that k names and are away, may make it whole.
+func (c *Coordinator) restMayCome(k *pb.Checkpoint) bool {
+	away := func(name string) bool { return c.nodes[name] == nil || !c.nodes[name].live() }
+	return slices.ContainsFunc(c.live, func(n *node) bool { return c.since(n.changed) < c.restoreWait() }) ||
+		c.anyCopy(k) && slices.ContainsFunc(k.Record.Bundles, func(b *pb.Bundle) bool { return slices.ContainsFunc(b.Holders, away) })
 }
 
 // lackedByStore returns the bundles for want of which durable checkpoints are lost. A release does not cover
