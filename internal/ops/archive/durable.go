@@ -45,7 +45,14 @@ func OpenDurable(ctx context.Context, location string, id uint64, say func(strin
 		return nil, errLost(newest, meant)
 	case id == 0:
 		say("the newest checkpoint is not in the store yet; draining it")
-		_, err = leader.Do(ctx, &pb.Command{Verb: pb.Command_DRAIN, Wait: true})
+		// The command also fails for an old pin that is out of reach.
+		if _, err = leader.Do(ctx, &pb.Command{Verb: pb.Command_DRAIN, Wait: true}); err != nil {
+			if c, unread := reader.Open(ctx, location, 0); unread == nil && c.ID >= newest.Id {
+				return c, nil
+			} else if unread == nil {
+				c.Close()
+			}
+		}
 	case newest.Pinned:
 		say(fmt.Sprintf("checkpoint %d is not in the store yet; waiting for its drain", id))
 		err = awaitDurable(ctx, leader, id)
