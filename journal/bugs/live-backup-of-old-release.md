@@ -17,7 +17,8 @@ A record with a label is now foreign only if the job's clock has gone back too, 
 
 **Tests.** The scripts, and `TestAnEarlierReleaseGoesBehindTheNewestDurableCheckpointOnlyForAReason`.
 
-**Cost.** If 0.3.0 went back with `KEDGE_REPLACE`, saved three times and drained nothing, that work is pinned after the upgrade, and takes one `kedge rollback`.
+**Cost.** If 0.3.0 went back with `KEDGE_REPLACE`, saved three times and drained nothing, that work was pinned after the upgrade, as a model that tested the operator's tools showed with `core/upgrade-passes-over-replace`.
+A record is now also believed if an earlier save of its run is. It takes one `kedge rollback` only if the nodes no longer have the run's first save, which they keep while it drains.
 
 **What the records cannot show.** A mistaken run that has passed the backup's step has the records of a job that is ahead of a slow store. One that still has its rollback's record has those of a rollback
 while the store was down. An SCR or VeloC job's rollback leaves no sign at all. These must be believed, so the manual says to delete the nodes' copies for such a backup.

@@ -92,13 +92,17 @@ func (c Catalog) Foreign(record *pb.Record) bool {
 	return Foreign(c.Next, record) || record.EpochNonce == 0 && c.goesBackUnexplained(record)
 }
 
-// goesBackUnexplained reports whether a record is of an earlier step than the newest durable checkpoint, though no reset, gap or
-// parent says why. A record leaves a gap out only if its log had it, so this is not that log.
+// goesBackUnexplained reports whether a record is of an earlier step than the newest durable checkpoint, though no reset, gap,
+// parent or earlier save of its run says why. A record leaves a gap out only if its log had it, so this is not that log.
 func (c Catalog) goesBackUnexplained(record *pb.Record) bool {
 	id := c.Next.Floor
 	floor, parent := c.Find(id), c.Find(record.Parent)
 	replaces := parent != nil && record.Parent >= id && !parent.PassedOver
-	if Unread(floor) || record.Id <= id || replaces || InGap(record.Gaps, id) || InGap(c.Next.Gaps, id) {
+	// The parent may have been collected, but no reset or rollback comes between two saves of one run.
+	sameRun := func(k *pb.Checkpoint) bool {
+		return k.Record.Run == record.Run && record.Run != 0 && k.Record.EpochNonce == 0 && id < k.Record.Id && k.Record.Id < record.Id && !k.PassedOver
+	}
+	if Unread(floor) || record.Id <= id || replaces || slices.ContainsFunc(c.Checkpoints, sameRun) || InGap(record.Gaps, id) || InGap(c.Next.Gaps, id) {
 		return false
 	}
 	// A program that names its checkpoints may count each name apart. Only a reset sets the job's clock back.
