@@ -12,6 +12,6 @@ Script: `core/sick-disk-diskless-partners`. A model that tested the fixes to the
 a moment's lack of room on all disks then held up saving for a minute. The scenario `full-disks` showed that.
 
 **Test.** The script. It first made four calls, and failed one time in ten: if the first is saved before the disk counts as hung, the other three are skipped.
-It now makes ten, as the scripts for dead disks do, and the last two must be saved.
+It now makes ten, as the scripts for dead disks do, and the last two must be saved. As at first, no more than three in a row may be skipped.
 
 **Cost.** A call is skipped first for each checkpoint that the nodes hold, and one more.
