@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -47,4 +48,25 @@ func TestNodesKeepNoticesUnderTheirEpoch(t *testing.T) {
 		require.NotEmpty(t, s.ups[0].Notices.Upgraded().GetGaps())
 		require.Equal(t, s.c.cat.Stored.Nonce, s.ups[0].Notices.Upgraded().GetEpoch().GetNonce())
 	})
+}
+
+func TestAGapThatOneNodeStillKeepsOutlivesTheCluster(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b", "c")
+	s.save(s.launch("run1"), 0, 1)
+	passed := s.c.cat.LastId + 1
+	s.restart()
+	run, _ := s.resume("run2")
+	s.storeDown = true
+	bundle := s.save(run, 0, 1)
+	s.pass(5 * time.Second)
+	require.NotZero(t, s.outcomes()[0].Id, "saving goes on without the store")
+	require.False(t, catalog.InGap(s.c.cat.Stored.Gaps, passed))
+
+	s.destroy(bundle)
+	s.ups[0].Records, s.ups[0].Notices, s.ups[1].Records, s.ups[1].Notices, s.ups[2].Records = nil, nil, nil, nil, nil
+	s.restart()
+	s.pass(5 * time.Second)
+	require.True(t, catalog.InGap(s.c.cat.Stored.Gaps, passed))
+	require.Zero(t, s.ups[2].Notices.Len(), "the store has it now")
 }
