@@ -303,6 +303,9 @@ func (w *world) checkDrop(n *node, bundle uint64) {
 }
 
 func (w *world) checkDelete(key string) {
+	if key == "job" && !slices.ContainsFunc(w.stamped, func(c *pb.Command) bool { return c.Verb == pb.Command_RESET }) {
+		w.violate("the job's mark was deleted, though nobody asked for a reset")
+	}
 	if !strings.HasPrefix(key, "checkpoints/") && !strings.HasPrefix(key, "log/") && !strings.HasPrefix(key, "lease/") && key != "job" || strings.HasSuffix(key, "theirs") {
 		w.violate("%s was deleted, which Kedge did not write", key)
 	}

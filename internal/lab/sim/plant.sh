@@ -1,6 +1,6 @@
 #!/bin/bash
 # Shows that the simulation can fail. Each bug is planted in a scratch copy of one
-# file, and one of the first 300 seeds must then end in a violation.
+# file, and one of the first 300 seeds must then end in a violation, and in none without the bug.
 #
 #   internal/lab/sim/plant.sh [BUG...]
 set -euo pipefail
@@ -8,6 +8,7 @@ cd "$(dirname "$0")/../../.."
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 wanted=" $* " missed=0
+go test -c -vet=off -o "$scratch/sound" ./internal/lab/sim
 
 # plant BUG FILE SED-SCRIPT [TEST]. A bug that the simulation does not reach must fail that test of the coordinator.
 plant() {
@@ -27,7 +28,12 @@ plant() {
   for from in $(seq 1 20 300); do
     "$scratch/sim" -test.run Promises -from "$from" -seeds 20 >"$scratch/out" 2>&1 || true
     if found=$(grep -m1 -oE 'seed [0-9]+ at .*' "$scratch/out"); then
-      echo "caught $1: $found"
+      read -r _ seed _ <<<"$found"
+      if "$scratch/sound" -test.run Promises -seed "$seed" >/dev/null; then
+        echo "caught $1: $found"
+      else
+        echo "seed $seed fails without $1 too" && missed=1
+      fi
       return
     fi
   done
@@ -53,6 +59,9 @@ plant surplus-dropped-blindly control/coordinator/surplus.go 's/len(c.copies\[b.
 plant first-save-unstored control/catalog/ledger.go 's/return c.Stored.Job == c.Next.Job && /return /' TestAJobsFirstSaveWaitsForTheStoreLog
 plant drains-outrun-deletion control/coordinator/drain.go 's/ || c.unswept > 1//' TestDrainsWaitForASweepThatIsBehind
 plant gap-not-awaited control/catalog/notices.go 's/return c.WithheldFrom != 0 && /return false \&\& /'
+plant witnessed-pins-ignored control/coordinator/notices.go 's/all = append(all, kept)/all = append(all, \&pb.Notices{Gaps: kept.Gaps})/' TestAPinThatOnlyANoticeNamesIsListedAndCanBeGivenUp
+plant witnessed-gaps-ignored control/coordinator/notices.go 's/all = append(all, kept)/all = append(all, \&pb.Notices{Pins: kept.Pins, Missed: kept.Missed})/' TestAGapThatOneNodeStillKeepsOutlivesTheCluster
+plant job-mark-deleted format/ledger/jobmark.go 's/ && entry.ResetAt != 0 {/ || entry.Floor != 0 {/'
 plant one-witness control/coordinator/notices.go 's/c.mostOfRoster(keepsAll)/c.countOf(c.cat.Members, keepsAll) > 0/'
 plant lineage-forgotten control/catalog/runs.go 's/if op.Resumes.GetSavedSince() {/if op.Resumes != nil {/'
 plant replaced-run-resumes control/coordinator/runs.go 's/case c.cat.Ended(id):/case false:/; s/if s.number == 0 {/if s.number == 0 || s.alive {/'
