@@ -127,6 +127,7 @@ func Check(events []Event, options Options) Verdict {
 	c.checkLists()
 	c.checkRules()
 	c.checkSets()
+	c.checkSetsLeftBehind()
 	c.checkContinuity()
 	c.checkPinsStored()
 	c.checkExitStatus()

@@ -26,13 +26,13 @@ func thinned(rule Event, listed ...int64) *story {
 	return s.list(entries...)
 }
 
-// watched has run r write sets 1 and 2, and run s write set 2 again.
+// watched has run r write sets 1 and 2, and run s write set 2 again and begin set 3.
 func watched() *story {
 	s := newStory()
 	for _, w := range []struct {
 		run  string
 		step int64
-	}{{"r", 1}, {"r", 2}, {"s", 2}} {
+	}{{"r", 1}, {"r", 2}, {"s", 2}, {"s", 3}} {
 		s.as(w.run).both(Event{Op: Wrote, Step: w.step, Digest: digest(w.run, w.step)})
 	}
 	return s.as("t")
@@ -57,6 +57,8 @@ func TestArraysRulesAndSets(t *testing.T) {
 		"thinned by time":           {thinned(byTime, 1, 4, 6, 8, 9), nil},
 		"a period of time is gone":  {thinned(byTime, 1, 6, 8, 9), []int{8}},
 		"a whole set":               {watched().list(entry(2, "saved")).given("s", 2), nil},
+		"a set that is in hand":     {watched().list(entry(3, "saved")), []int{14}},
+		"a set that was in hand":    {watched().list(entry(3, "saved")).both(Event{Op: Wrote, Step: 4}), []int{14}},
 		"a torn set":                {watched().given("torn", 2), []int{3}},
 		"a mixed set":               {watched().given("r", 2).edit(func(e *Event) { e.Digest = digest("s", 2) }), []int{3}},
 		"output that was not cut":   {watched().given("r", 2).edit(func(e *Event) { e.Error = "the track was too long" }), []int{3}},

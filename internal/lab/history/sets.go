@@ -1,5 +1,10 @@
 package history
 
+import (
+	"maps"
+	"slices"
+)
+
 // checkSets judges what a watched program finds when it starts: every rank has its part
 // of one set (promise 3), and that set is no older than the faults allow (promises 1 and 4).
 func (c *checker) checkSets() {
@@ -36,6 +41,27 @@ func (c *checker) checkSets() {
 				c.fail(4, e.Call, "run %s was given step %d, after step %d was durable", e.Run, e.Step, k.step)
 			} else if k := c.newest(e, saved); k != nil && k.step > e.Step && !c.mayHaveMissed(k, e) {
 				c.fail(1, e.Call, "run %s was given step %d, though step %d was saved and no fault since explains its loss", e.Run, e.Step, k.step)
+			}
+		}
+	}
+}
+
+// checkSetsLeftBehind requires that every rank of a watched program had gone on to the next set when one was saved (promise 14).
+// The recording program neither renames its sets into place nor exits.
+func (c *checker) checkSetsLeftBehind() {
+	begun := map[int]map[int64]Time{} // by rank and step, for the first time
+	for _, e := range slices.Backward(c.events[Wrote]) {
+		if begun[e.Rank] == nil {
+			begun[e.Rank] = map[int64]Time{}
+		}
+		begun[e.Rank][e.Step] = e.Call
+	}
+	for _, k := range c.byID {
+		for _, rank := range slices.Sorted(maps.Keys(begun)) {
+			// A lost checkpoint may be listed without its step.
+			if at, ok := begun[rank][k.step+1]; k.step > 0 && (!ok || c.before(k.saved, at)) {
+				c.fail(14, k.saved, "the set of step %d was saved as %d before rank %d had begun the next", k.step, k.id, rank)
+				break
 			}
 		}
 	}
