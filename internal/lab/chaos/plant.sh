@@ -1,6 +1,6 @@
 #!/bin/bash
 # Shows that the checker can fail. Each bug is planted in a scratch copy of the
-# committed tree, and a scenario must then end in a violation. Needs root.
+# committed tree, and a scenario must then end in the violation that its line names. Needs root.
 #
 #   internal/lab/chaos/plant.sh [BUG...]
 set -euo pipefail
@@ -9,13 +9,14 @@ scratch=$(mktemp -d /var/tmp/kedge-planted-XXXXXX)
 trap 'rm -rf "$scratch"' EXIT
 wanted=" $* " missed=0
 
-# plant BUG SCENARIO FILES SED-SCRIPT. A bug is in several files if a second guard would hide it.
+# plant BUG SCENARIO SIGN FILES SED-SCRIPT. SIGN is the number of the promise that must break, or the first words of the
+# scenario's expectation that must fail. Any other failure may have another cause. A bug is in several files if a second guard would hide it.
 plant() {
   [[ $wanted == "  " || $wanted == *" $1 "* ]] || return 0
   rm -rf "$scratch/tree" && mkdir "$scratch/tree"
   git archive HEAD | tar -xC "$scratch/tree"
-  for file in $3; do
-    sed -i "$4" "$scratch/tree/$file"
+  for file in $4; do
+    sed -i "$5" "$scratch/tree/$file"
     if git show "HEAD:$file" | cmp -s - "$scratch/tree/$file"; then
       echo "$1 no longer applies to $file; update its line in $0" >&2
       exit 2
@@ -23,7 +24,7 @@ plant() {
   done
   go -C "$scratch/tree" build -trimpath -o ../kedge ./cmd/kedge
   "$scratch/kedge" chaos run --dir "$scratch/runs" --checkpoints 2000 "$2" >"$scratch/out" 2>&1 || true
-  if found=$(grep -m1 -oE '(promise [0-9]+: |progress: await [^:]*: got ).{,150}' "$scratch/out"); then
+  if found=$(grep -m1 -oE "(promise $3: |progress: await $3[^:]*: got ).{,150}" "$scratch/out"); then
     echo "caught $1 in $2: $found"
   else
     echo "MISSED $1 in $2:" && cat "$scratch/out"
@@ -31,36 +32,36 @@ plant() {
   fi
 }
 
-plant early-commit unsent internal/control/coordinator/copies.go 's/len(domains) >= c.copiesWanted()/len(domains) >= 1/'
-plant same-rack-partner unsent-racks internal/control/coordinator/members.go 's/return n.hello.Domain/return n.hello.Name/'
-plant unsynced-bundle unsynced internal/node/tier/file.go 's/file.Sync(), //; s/return size, vfs.Sync(f.disk.dir)/return size, nil/'
-plant unsynced-record unsynced "internal/store/directory_write.go internal/base/vfs/sync.go" 's/file.Sync(), //; s/^\treturn f.Sync()/\treturn nil/'
-plant collected-pin operator internal/control/catalog/retain.go 's/pinned: c.Pinned(id)/pinned: false/'
-plant reused-id damage-all "internal/control/catalog/catalog.go internal/control/coordinator/collect.go" 's/newest == c.cat.LastId/newest >= c.cat.LastId/; s/c.LastId++ .. so that every reset.*/c.LastId -= c.LastId % epochSpan/'
-plant unguarded-chunk rival-runs client/c/guard.c 's/{span.address, span.address + span.bytes}, true/{span.address, span.address + span.bytes \/ 8192 * 4096}, true/'
-plant unverified-read damage internal/format/bundle/index.go 's/if Sum(data) != x.Hash(ref)/if false/'
-plant no-floor damage-all internal/control/catalog/policy.go 's/ && k.Record.Id >= c.Next.Floor//'
-plant unbounded-stall freeze-agent client/c/checkpoint.c 's/required ? k->required_timeout : k->max_stall/k->required_timeout/'
-plant foreign-file-swept tour internal/format/ledger/checkpoints.go 's/\^\[0-9a-f\]{16}(-\\d+)?\\.bundle/\\.bundle/'
-plant hasty-refusal kill-rack internal/control/coordinator/restore.go 's/chosen, passed := c.cat.Choose(whole)/&; if c.anyAbsent() \&\& len(c.rounds) > 0 \&\& c.cat.Run.Number%2 == 0 { c.fail(choice, c.nothingToRestore(passed)); return }/'
-plant nodes-vouch-for-fall-back passed-over internal/control/coordinator/notices.go 's/c.nodesKnow && !c.gapsWait {/c.nodesKnow {/'
-plant no-client-check strangers internal/base/mtls/mtls.go 's/ || !public.Equal(\(.*\)) {/ || !public.Equal(public) {/'
-plant saved-before-durable one-rack internal/control/coordinator/viastore.go 's/return k.GetViaStore() && /return false \&\& /'
-plant unrestored-run-saves unrestored internal/control/coordinator/continues.go 's/case run.Continues || /case true || /'
-plant rewound-run-saves unrestored internal/control/coordinator/continues.go 's/a.step < run.Verdict.Step/false/'
-plant good-run-refused kill-rank internal/control/coordinator/continues.go 's/ || run.Verdict != nil//'
-plant log-trusted old-data "internal/format/ledger/drains.go internal/format/ledger/sweep.go" 's/len(unlisted) == 0/len(unlisted) >= 0/; s/case !slices.Contains(stored.Tombstones, d.Dir):/case false:/'
-plant recovered-unpinned old-log internal/control/epoch/salvage.go 's/s.pin(d.Id, foundNote)/_ = d/'
-plant lost-for-good late-file internal/control/coordinator/search.go 's/c.noteFound(k.Record)/_ = k/'
-plant pins-left-behind stranded-pins internal/control/coordinator/drain_command.go 's/case len(stranded) > 0:/case len(stranded) < 0:/'
-plant pins-not-awaited pins internal/control/coordinator/drain_command.go 's/|| !r.command.Wait {/|| true {/'
-plant last-call-ignored exit-status internal/launch/outcome.go 's/case call == nil:/case true:/'
-plant missed-pin-forgotten exit-status internal/control/catalog/catalog.go 's/c.Next.Roster, c.Next.Durable = nil, nil/&; c.Next.MissedPins = nil/'
-plant command-unlogged no-agents internal/control/epoch/visit.go 's/v.commit(ctx, cat, change.Entries)/v.commit(ctx, cat, change.Entries[:0:0])/; s/change.Source != nil/false/'
-plant halos-ignored reshard internal/format/atlas/window.go 's/Box: b.Extent, /Box: b.Interior, /'
-plant rule-forgotten thinning-steps internal/control/coordinator/keep.go 's/c.cat.Rule().Union(c.askedRule)/c.askedRule/'
-plant clock-runs-fast thinning-time internal/control/coordinator/keep.go 's/ClockMs + max(0, elapsed)/ClockMs + max(0, 3*elapsed)/'
-plant closed-is-complete watch internal/launch/watched/sets.go 's/(leftBehind || s.naming == byRename)/(leftBehind || s.saved >= 0)/'
-plant left-packed smooth-restores internal/format/bundle/pack.go 's/^\traw := p.Codec == codec.Raw/\tif p.Proven() { return nil }\n&/'
-plant rooms-leak smooth-tight internal/node/tier/scratch.go 's/rooms.free = append(rooms.free, r)/_ = r/'
+plant early-commit unsent 1 internal/control/coordinator/copies.go 's/len(domains) >= c.copiesWanted()/len(domains) >= 1/'
+plant same-rack-partner unsent-racks 1 internal/control/coordinator/members.go 's/return n.hello.Domain/return n.hello.Name/'
+plant unsynced-bundle unsynced 1 internal/node/tier/file.go 's/file.Sync(), //; s/return size, vfs.Sync(f.disk.dir)/return size, nil/'
+plant unsynced-record unsynced 1 "internal/store/directory_write.go internal/base/vfs/sync.go" 's/file.Sync(), //; s/^\treturn f.Sync()/\treturn nil/'
+plant collected-pin operator 2 internal/control/catalog/retain.go 's/pinned: c.Pinned(id)/pinned: false/'
+plant reused-id damage-all 5 "internal/control/catalog/catalog.go internal/control/coordinator/collect.go" 's/newest == c.cat.LastId/newest >= c.cat.LastId/; s/c.LastId++ .. so that every reset.*/c.LastId -= c.LastId % epochSpan/'
+plant unguarded-chunk rival-runs 3 client/c/guard.c 's/{span.address, span.address + span.bytes}, true/{span.address, span.address + span.bytes \/ 8192 * 4096}, true/'
+plant unverified-read damage 3 internal/format/bundle/index.go 's/if Sum(data) != x.Hash(ref)/if false/'
+plant no-floor damage-all 4 internal/control/catalog/policy.go 's/ && k.Record.Id >= c.Next.Floor//'
+plant unbounded-stall freeze-agent 6 client/c/checkpoint.c 's/required ? k->required_timeout : k->max_stall/k->required_timeout/'
+plant foreign-file-swept tour 8 internal/format/ledger/checkpoints.go 's/\^\[0-9a-f\]{16}(-\\d+)?\\.bundle/\\.bundle/'
+plant hasty-refusal kill-rack 1 internal/control/coordinator/restore.go 's/chosen, passed := c.cat.Choose(whole)/&; if c.anyAbsent() \&\& len(c.rounds) > 0 \&\& c.cat.Run.Number%2 == 0 { c.fail(choice, c.nothingToRestore(passed)); return }/'
+plant nodes-vouch-for-fall-back passed-over "no save while the store" internal/control/coordinator/notices.go 's/c.nodesKnow && !c.gapsWait {/c.nodesKnow {/'
+plant no-client-check strangers 10 internal/base/mtls/mtls.go 's/ || !public.Equal(\(.*\)) {/ || !public.Equal(public) {/'
+plant saved-before-durable one-rack 1 internal/control/coordinator/viastore.go 's/return k.GetViaStore() && /return false \&\& /'
+plant unrestored-run-saves unrestored 12 internal/control/coordinator/continues.go 's/case run.Continues || /case true || /'
+plant rewound-run-saves unrestored 12 internal/control/coordinator/continues.go 's/a.step < run.Verdict.Step/false/'
+plant good-run-refused kill-rank 12 internal/control/coordinator/continues.go 's/ || run.Verdict != nil//'
+plant log-trusted old-data "agents to refuse the store" "internal/format/ledger/drains.go internal/format/ledger/sweep.go" 's/len(unlisted) == 0/len(unlisted) >= 0/; s/case !slices.Contains(stored.Tombstones, d.Dir):/case false:/'
+plant recovered-unpinned old-log 11 internal/control/epoch/salvage.go 's/s.pin(d.Id, foundNote)/_ = d/'
+plant lost-for-good late-file 2 internal/control/coordinator/search.go 's/c.noteFound(k.Record)/_ = k/'
+plant pins-left-behind stranded-pins 13 internal/control/coordinator/drain_command.go 's/case len(stranded) > 0:/case len(stranded) < 0:/'
+plant pins-not-awaited pins 13 internal/control/coordinator/drain_command.go 's/|| !r.command.Wait {/|| true {/'
+plant last-call-ignored exit-status 13 internal/launch/outcome.go 's/case call == nil:/case true:/'
+plant missed-pin-forgotten exit-status 13 internal/control/catalog/catalog.go 's/c.Next.Roster, c.Next.Durable = nil, nil/&; c.Next.MissedPins = nil/'
+plant command-unlogged no-agents 8 internal/control/epoch/visit.go 's/v.commit(ctx, cat, change.Entries)/v.commit(ctx, cat, change.Entries[:0:0])/; s/change.Source != nil/false/'
+plant halos-ignored reshard 3 internal/format/atlas/window.go 's/Box: b.Extent, /Box: b.Interior, /'
+plant rule-forgotten thinning-steps 8 internal/control/coordinator/keep.go 's/c.cat.Rule().Union(c.askedRule)/c.askedRule/'
+plant clock-runs-fast thinning-time 8 internal/control/coordinator/keep.go 's/ClockMs + max(0, elapsed)/ClockMs + max(0, 3*elapsed)/'
+plant closed-is-complete watch 14 internal/launch/watched/sets.go 's/(leftBehind || s.naming == byRename)/(leftBehind || s.saved >= 0)/'
+plant left-packed smooth-restores 3 internal/format/bundle/pack.go 's/^\traw := p.Codec == codec.Raw/\tif p.Proven() { return nil }\n&/'
+plant rooms-leak smooth-tight 7 internal/node/tier/scratch.go 's/rooms.free = append(rooms.free, r)/_ = r/'
 exit $missed
