@@ -73,8 +73,10 @@ func Unchanged(historyFile, habit string) error {
 		var seed [32]byte
 		copy(seed[:], fmt.Sprint(u, step))
 		_, _ = rand.NewChaCha8(seed).Read(data) // it cannot fail
-		record.Note(history.Event{Op: history.Wrote, Run: u.run, Rank: u.rank, Step: step, Digest: digest(data)})
-		err = cmp.Or(u.meet(step), u.write(step, data))
+		begin := func() {
+			record.Note(history.Event{Op: history.Wrote, Run: u.run, Rank: u.rank, Step: step, Digest: digest(data)})
+		}
+		err = cmp.Or(u.meet(step), u.write(step, data, begin))
 	}
 	return err
 }
@@ -125,7 +127,8 @@ func (u unchanged) read(step int64) (string, error) {
 	return digest(data), nil
 }
 
-func (u unchanged) write(step int64, data []byte) error {
+// write calls begin at the last moment before it touches the set.
+func (u unchanged) write(step int64, data []byte, begin func()) error {
 	time.Sleep(pieceGap) // the computing
 	if u.rank == 0 {
 		file, err := os.OpenFile(track, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
@@ -145,6 +148,9 @@ func (u unchanged) write(step int64, data []byte) error {
 	for i, p := range u.pieces(step) {
 		for held := error(nil); held == nil; _, held = os.Stat(holdFile(u.rank, i)) {
 			time.Sleep(rand.N(pieceGap))
+		}
+		if i == 0 {
+			begin()
 		}
 		if err := os.MkdirAll(filepath.Dir(p.path), 0o700); err != nil {
 			return err
