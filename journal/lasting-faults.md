@@ -24,3 +24,8 @@ After the fixes to 0.3.0, six lines of the two `plant.sh` scripts no longer appl
 `last-call-ignored` passed unseen because the job also missed a pin, which fails it too, so `exit-status` now ends with a job that pins nothing.
 `steady` does not show `drains-outrun-deletion`, and only a rare seed shows `first-save-unstored`, so each must now fail a scripted test of the coordinator.
 About one seed in 200 failed with no plant: the checker did not know that a commit which was left to the store may get its copies after all. It now judges those copies again at that moment, and `rescued-too-soon` shows that it still objects.
+
+A later run of all the plants, by a model that had written none of this, found two misses. `closed-is-complete` was still not caught, because the checker judged only the sets that a program was
+started from. It now requires that every rank had begun the next set when one was saved, and a rank records that only as it touches the set. With the record made before the barrier, the plant passed even so.
+The plant `witnesses-ignored` had been dropped, and no test or seed noticed a leader that ignored the gaps which the nodes keep. It is back as two plants, one of them with a new test.
+Each line of the scenarios' script now names the promise or the expectation that must fail, since a long pause on a busy machine would have counted for any plant. A seed counts only if it passes without the plant.
