@@ -126,3 +126,34 @@ func TestOnlyTheEndOfATurnIsLateNews(t *testing.T) {
 		require.Len(t, s.open, c.sets, name)
 	}
 }
+
+// Each text is written after its set, and "-" is one that no listing finds. A set with no version is not saved.
+func TestASetWhosePointerWasMissedGetsNoOther(t *testing.T) {
+	for name, c := range map[string]struct{ pattern, labels, texts string }{
+		"a slot's last turn":        {"r.{slot}", "A B A B", "r.A,1 r.B,2 - r.B,4"},
+		"the other slot's turn":     {"r.{slot}", "A B A B", "9,r.A - 11,r.A 12,r.B"},
+		"a letter in every version": {"r.{slot}", "A B A B", "cAse,A cAse,B - cAse,B"},
+		"both slots":                {"r.{slot}", "A B A B", "r.A,1 r.B,r.A,2 r.A,r.B,3 r.B,r.A,4"},
+		"the set after":             {"r.{step}", "1 2 3 4", "r.1 - r.3,r.2 r.4,r.3"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, got := setsOf(t, c.pattern, "p"), []string{}
+			named := func(c *set) string {
+				if v := s.versionFor(s.pointers[place{0, "p"}], c); v != nil {
+					return v.Text
+				}
+				return "-"
+			}
+			for i, label := range strings.Fields(c.labels) {
+				s.tell(write{Path: "r." + label, Listing: 2 * i, ModifiedNs: int64(2 * i)})
+				if text := strings.Fields(c.texts)[i]; text != "-" {
+					s.tell(write{Path: "p", Pointer: &slice{Text: text, ModifiedNs: int64(2*i + 1)}})
+				}
+				if i > 0 {
+					got = append(got, named(s.open[i-1]))
+				}
+			}
+			require.Equal(t, strings.Fields(c.texts), append(got, named(s.newest())))
+		})
+	}
+}

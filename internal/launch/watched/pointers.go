@@ -91,6 +91,8 @@ func (s *sets) versionFor(versions []version, c *set) *slice {
 			chosen, best, most = &versions[i], like, len(at)
 		case chosen != nil && chosen.during == v.during && strings.HasPrefix(v.Text, chosen.Text) && len(at) >= before:
 			chosen = &versions[i] // it was written in two goes
+		case chosen != nil && s.isStale(*chosen, c) && like >= best && s.mentionAlike(chosen.Text, v.Text, c.label):
+			chosen = &versions[i] // the slot's next turn
 		}
 		before = len(at)
 	}
@@ -101,10 +103,33 @@ func (s *sets) versionFor(versions []version, c *set) *slice {
 			chosen = &versions[n-1]
 		}
 	}
-	if chosen == nil {
+	// A set's own version is never heard of if the next follows it at once.
+	if chosen == nil || s.isStale(*chosen, c) || s.namesLater(*chosen, c, best) {
 		return nil
 	}
 	return &chosen.slice
+}
+
+// isStale reports whether a version belongs to an earlier turn of a set's slot. It was then written before the set before c.
+func (s *sets) isStale(v version, c *set) bool {
+	if !s.naming.reused() {
+		return false
+	} else if v.during == nil {
+		return c.number > 1
+	}
+	return v.during.number < c.number-1 || v.during.number == c.number-1 && v.ModifiedNs < v.during.beganNs
+}
+
+// mentionAlike reports whether two texts have a label after the same words, whatever their numbers are.
+func (s *sets) mentionAlike(a, b, label string) bool {
+	return slices.EqualFunc(s.mentions(a, label), s.mentions(b, label), func(m, n mention) bool { return shapeOf(a[:m.from]) == shapeOf(b[:n.from]) })
+}
+
+// namesLater reports whether a version names a set after c, which was there by then, with at least some likeness.
+func (s *sets) namesLater(v version, c *set, like int) bool {
+	return !s.naming.reused() && v.during != nil && slices.ContainsFunc(s.after(c), func(later *set) bool {
+		return later.key <= v.during.key && later.likeness(v.Text, s.mentions(v.Text, later.label)) >= max(like, 1)
+	})
 }
 
 // mention is where a label stands in a text.

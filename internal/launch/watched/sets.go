@@ -67,6 +67,7 @@ type sets struct {
 	writes              int    // heard of so far
 	first               int64  // base, at the launch
 	turns               map[place]turn
+	manyListers         bool // turns are heard of from several nodes, and so not in order
 	pointers            map[place][]version
 	rewound             string         // a first file of an earlier set, which shows that the program did not resume
 	renames             map[string]int // to each fixed name, less the changes that were seen in it
@@ -174,13 +175,18 @@ type turn struct {
 
 // isLate reports whether a write is the end of the turn before. A listing can look at one slot just before it
 // is finished, and at the next just after it is begun. Any other write with an earlier time is a clock's doing.
+// Two sets may also fall into one tick of the clock, so a file that has been written over is not late for having the same time.
 func (t turn) isLate(w write) bool {
+	if w.Again && w.ModifiedNs == t.last.ModifiedNs {
+		return false
+	}
 	return w.Path == t.before.Path && w.Listing <= t.began+1 && t.before.ModifiedNs <= w.ModifiedNs && w.ModifiedNs <= t.last.ModifiedNs
 }
 
 // turnOf counts each part's turns, and returns the place in open of the one that it has come to.
 func (s *sets) turnOf(at place, n name, w write) int {
 	t, known := s.turns[at]
+	s.manyListers = s.manyListers || at.node > 0
 	switch {
 	case !known:
 		t = turn{step: s.base + 1, unsure: s.base > s.first}
@@ -203,6 +209,10 @@ func (s *sets) turnOf(at place, n name, w write) int {
 	for i >= 0 && i < len(s.open) && (s.open[i].key != n.key || t.unsure && i+1 < len(s.open) && s.open[i+1].beganNs < w.ModifiedNs) {
 		i++
 	}
+	// Times would take a rank that falls behind for one whose turns were missed, so the count takes over again
+	// once every write before this one has been heard of, or the part is seen to be in step with others.
+	inStep := w.Listing != t.last.Listing && known && i == len(s.open)-1
+	t.unsure = t.unsure && s.manyListers && !inStep
 	s.turns[at] = turn{step: s.base + int64(i) + 1, key: n.key, last: w, before: t.last, began: w.Listing, unsure: t.unsure}
 	return i
 }
