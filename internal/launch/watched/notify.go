@@ -52,7 +52,7 @@ func newObserver(m matcher, floor string, news chan struct{}) (*observer, error)
 	o := &observer{matcher: m, began: time.Now().Add(-clockTick), floor: floor, passed: floor, moved: map[uint32]string{}, links: map[linkTarget]string{}, file: os.NewFile(uintptr(fd), "inotify"), news: news, stirred: make(chan struct{}, 1),
 		events: unix.IN_CREATE | unix.IN_CLOSE_WRITE | unix.IN_MOVED_FROM | unix.IN_MOVED_TO,
 		paths:  map[int32][]string{}, watches: map[string]int32{}, strays: map[string]bool{}, timeline: newTimeline()}
-	o.newestNs = o.began.UnixNano()
+	o.launchNs, o.newestNs = o.began.UnixNano(), o.began.UnixNano()
 	if len(m.output) > 0 {
 		o.events |= unix.IN_OPEN | unix.IN_CLOSE_NOWRITE
 	}
@@ -226,6 +226,8 @@ func (o *observer) handleOther(path, from string, mask uint32) {
 	if mask&unix.IN_OPEN != 0 {
 		if ok && n.whole && !n.pointer && mask&unix.IN_ISDIR == 0 {
 			o.openedSet(path)
+		} else if !ok && mask&unix.IN_ISDIR == 0 && !isOurs(filepath.Base(path)) {
+			o.openedStray(path)
 		}
 		return
 	} else if !ok {

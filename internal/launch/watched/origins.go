@@ -25,6 +25,7 @@ type source struct {
 type birth struct {
 	at     int
 	filled bool // it is no mere link
+	found  bool // it was there already, and at is its first open
 }
 
 func (t *timeline) created(path string) {
@@ -34,9 +35,20 @@ func (t *timeline) created(path string) {
 	t.births[path] = birth{at: t.mark()}
 }
 
+// maxFound bounds the files whose first open is noted, since each makes every output keep more states.
+const maxFound = 256
+
+// openedStray notes a file that a crash may have left half written, and that the program now begins anew.
+func (t *timeline) openedStray(path string) {
+	if _, known := t.births[path]; !known && t.found < maxFound {
+		t.births[path], t.found = birth{at: t.mark(), found: true}, t.found+1
+	}
+}
+
 func (t *timeline) filled(path string) {
 	if b, known := t.births[path]; known {
-		t.births[path] = birth{b.at, true}
+		b.filled = true
+		t.births[path] = b
 	}
 }
 
@@ -72,7 +84,7 @@ func (t *timeline) origin(path, old string, isDir bool) source {
 		}
 	}
 	switch born := bornAt(path); {
-	case !known:
+	case !known || b.found && (!b.filled || born < 0 || born >= t.launchNs):
 		return source{bornNs: born, made: []int64{born}}
 	case b.filled:
 		return source{at: b.at, made: []int64{born}}

@@ -19,13 +19,17 @@ type timeline struct {
 	blind    []*output        // whose first writes may have come before they were followed
 	spans    map[string]*span // by key
 	latest   *span
-	entered  []*span          // that have a new directory, whose first files may have been missed
-	births   map[string]birth // of files that may be renamed into place
-	opens    map[string][]int // of sets' files that are not yet closed
-	living   map[int]bool     // the ranks whose processes have been found on the node
-	newestNs int64            // when the launch was, or else the youngest file of a set was born
-	deafened bool             // the next span may have lost its first events
-	finished bool             // the program has exited with 0, so its buffers are empty
+	slots    map[string]string // the key that each rank last wrote to
+	renames  map[string]int    // to each fixed name
+	entered  []*span           // that have a new directory, whose first files may have been missed
+	births   map[string]birth  // of files that may be renamed into place
+	opens    map[string][]int  // of sets' files that are not yet closed
+	living   map[int]bool      // the ranks whose processes have been found on the node
+	newestNs int64             // when the launch was, or else the youngest file of a set was born
+	launchNs int64
+	found    int  // births of files that were there already
+	deafened bool // the next span may have lost its first events
+	finished bool // the program has exited with 0, so its buffers are empty
 }
 
 // span is when a set was written.
@@ -38,7 +42,8 @@ type span struct {
 	bornNs      int64            // of the oldest file that was written out of sight; 0 if none was, and -1 if it is not known
 	oldNs       int64            // a file born by then is an input or an earlier set's, and this set has only a link to it
 	linked      map[string]int64 // the births of files that have got their names with no write
-	firstPath   string
+	late        map[string]int   // when each rank began it that came after a write to another slot
+	turn        int              // counts the renames to each fixed name
 	lossy       bool
 }
 
@@ -73,7 +78,8 @@ type length struct {
 const keptStates = 4096
 
 func newTimeline() timeline {
-	return timeline{outputs: map[string]*output{}, unsure: map[string]bool{}, spans: map[string]*span{}, births: map[string]birth{}, opens: map[string][]int{}, living: map[int]bool{}}
+	return timeline{outputs: map[string]*output{}, unsure: map[string]bool{}, spans: map[string]*span{}, births: map[string]birth{}, opens: map[string][]int{}, living: map[int]bool{},
+		slots: map[string]string{}, renames: map[string]int{}}
 }
 
 func (t *timeline) mark() int {
@@ -110,7 +116,7 @@ func (t *timeline) closedSet(path string, wrote bool) (opened int) {
 }
 
 func (t *timeline) begin(key string, at int) *span {
-	t.spans[key], t.deafened = &span{first: at, ranks: map[string]int{}, left: map[string]int{}, began: time.Now(), oldNs: t.newestNs, linked: map[string]int64{}, lossy: t.deafened}, false
+	t.spans[key], t.deafened = &span{first: at, ranks: map[string]int{}, left: map[string]int{}, late: map[string]int{}, began: time.Now(), oldNs: t.newestNs, linked: map[string]int64{}, lossy: t.deafened}, false
 	return t.spans[key]
 }
 
@@ -125,20 +131,43 @@ func (t *timeline) add(s *span, rank string, from source, at int) {
 
 func (t *timeline) wroteSet(n name, from source, isDir, reused bool) {
 	s, at := t.spans[n.key], t.mark()
-	if s == nil || reused && s != t.latest {
+	if s == nil {
 		s = t.begin(n.key, at)
+	} else if reused && t.slots[n.rank] != n.key {
+		s = t.cameTo(n, cmp.Or(from.at, at), at)
 	}
+	t.slots[n.rank] = n.key
 	t.add(s, n.rank, from, at)
 	if t.latest = s; isDir {
 		t.entered = append(t.entered, s)
 	}
 }
 
+// cameTo returns the span of a slot that a rank has come to from another. Only a rank that comes back begins the slot's next turn.
+// One that has no part in the span is late for it, unless it is still there when the next begins: it was then the first of that.
+func (t *timeline) cameTo(n name, begun, at int) *span {
+	old := t.spans[n.key]
+	if old.left[n.rank] == 0 {
+		if old != t.latest || len(old.late) > 0 {
+			old.late[n.rank] = begun
+		}
+		return old
+	}
+	s := t.begin(n.key, at)
+	for rank, since := range old.late {
+		if t.slots[rank] == n.key {
+			t.add(s, rank, source{at: since}, old.left[rank])
+		}
+	}
+	return s
+}
+
+// renamedSet pairs the renames by their count, as the Session does.
 func (t *timeline) renamedSet(path, rank string, from source) {
 	s, at := t.spans[""], t.mark()
-	if s == nil || s.firstPath == path {
+	if t.renames[path]++; s == nil || t.renames[path] > s.turn {
 		s = t.begin("", at)
-		s.firstPath = path
+		s.turn = t.renames[path]
 	}
 	t.add(s, rank, from, at)
 }

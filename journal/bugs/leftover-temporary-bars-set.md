@@ -1,0 +1,13 @@
+# A temporary file that a crash left kept the next set from being saved
+
+Script: `review/leftover-temporary-bars-set`. A model that tested the clients and `kedge run` found it. 0.3.0 is right.
+
+**How it showed.** The relaunch wrote over `state.tmp` and renamed it. The set was refused, since its output had grown, and the finished job ended with 70.
+
+**Cause.** With no event for its creation, the set was dated by the file's birth in the launch before.
+
+**Fix.** A file that is older than the launch, and has been written on this node, is dated by its first open in the launch.
+
+**Test.** The script.
+
+**Cost.** Only the first 256 such files are noted, since each makes the outputs keep more states. A leftover that is opened after those, or is read early on, still costs one set.
