@@ -27,6 +27,27 @@ func (w *watcher) filesOf(keys []string) (paths []string, err error) {
 	return paths, err
 }
 
+// restOfSlot returns the files in a slot's directories that are not among the sorted ones heard of. A directory stands for all its files,
+// whether they change or not. They do not count as parts, so that an earlier turn's file cannot hide that a set was given up.
+func (w *watcher) restOfSlot(key string, heard []string) (rest []slice, err error) {
+	if w.naming != bySlot {
+		return nil, nil
+	}
+	paths, err := w.filesOf([]string{key})
+	for _, path := range paths {
+		n, _ := w.parse(path)
+		if _, known := slices.BinarySearch(heard, path); known || !n.inside {
+			continue
+		}
+		// A pipe, a link to nothing, or a file that its owner cannot read holds nothing to restart from.
+		if f, unfit := w.examine(path); unfit == nil {
+			f.Unheard = true
+			rest = append(rest, f)
+		}
+	}
+	return rest, err
+}
+
 // inTheWay returns what stands where files that were saved beside a set are to be put back.
 func (w *watcher) inTheWay(dir, key string, missing []slice) (stale []string) {
 	for _, s := range missing {

@@ -249,7 +249,7 @@ func (s *Session) save(ctx context.Context, c *set, finished bool) (objection, e
 func (s *Session) eachPart(key string, files [][]slice, visit func(at place, f slice)) {
 	for i, own := range files {
 		for _, f := range own {
-			if n, _ := s.matcher.parse(f.Path); !n.pointer && n.key == key {
+			if n, _ := s.matcher.parse(f.Path); !n.pointer && n.key == key && !f.Unheard {
 				visit(place{s.carer(i, f.Path), n.part}, f)
 			}
 		}

@@ -79,7 +79,11 @@ func (w *watcher) inspect(o order) (r report, err error) {
 		}
 		r.Files = append(r.Files, f)
 	}
-	if o.Lengths != nil {
+	unheard, err := w.restOfSlot(o.Key, o.Paths)
+	if err != nil {
+		return unread(err), nil
+	}
+	if r.Files = append(r.Files, unheard...); o.Lengths != nil {
 		r.Against, err = w.markOutputs(o.Lengths)
 	} else {
 		r.Outputs, err = w.ownOutputs()
