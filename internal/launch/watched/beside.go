@@ -27,16 +27,16 @@ func (w *watcher) filesOf(keys []string) (paths []string, err error) {
 	return paths, err
 }
 
-// restOfSlot returns the files in a slot's directories that are not among the sorted ones heard of. A directory stands for all its files,
-// whether they change or not. They do not count as parts, so that an earlier turn's file cannot hide that a set was given up.
-func (w *watcher) restOfSlot(key string, heard []string) (rest []slice, err error) {
+// restOfSlot returns a slot's files that are not among the sorted ones heard of: those written after a time, and all in
+// its directories, whether they change or not. They do not count as parts, so that an earlier turn's file cannot hide that a set was given up.
+func (w *watcher) restOfSlot(key string, heard []string, afterNs int64) (rest []slice, err error) {
 	if w.naming != bySlot {
 		return nil, nil
 	}
 	paths, err := w.filesOf([]string{key})
 	for _, path := range paths {
 		n, _ := w.parse(path)
-		if _, known := slices.BinarySearch(heard, path); known || !n.inside {
+		if _, known := slices.BinarySearch(heard, path); known || !n.inside && stampOf(path).modifiedNs <= afterNs {
 			continue
 		}
 		// A pipe, a link to nothing, or a file that its owner cannot read holds nothing to restart from.

@@ -269,7 +269,7 @@ func (s *Session) inspect(ctx context.Context, c *set, version int, lengths []ma
 		paths[carer] = append(paths[carer], f.path)
 	}
 	reports, err := s.ask(ctx, func(i int) order {
-		return order{Verb: inspect, Key: c.key, Beside: beside, Paths: sorted(paths[i]), Lengths: lengths[i]}
+		return order{Verb: inspect, Key: c.key, AfterNs: c.afterNs, Beside: beside, Paths: sorted(paths[i]), Lengths: lengths[i]}
 	})
 	switch {
 	case err != nil:

@@ -39,6 +39,7 @@ type set struct {
 	label, key string
 	seen       time.Time
 	beganNs    int64 // by its first file's clock
+	afterNs    int64 // that of the set before, or the launch
 	files      map[place]written
 	stems      map[place]place // see heirOf
 	naming     naming          // of those
@@ -78,6 +79,7 @@ type sets struct {
 	seal                string // the end of the name of a file that each restart set has, if one is known
 	settings            string // the directory of that program's
 	launched            time.Time
+	beganNs             int64 // of the set that was last begun
 	cadence
 	labels
 	pairing
@@ -152,6 +154,7 @@ func (s *sets) setFor(at place, n name, w write) *set {
 		s.begun, s.numbered = s.begun+1, s.numbered+1
 		s.met(s.matcher, n, w)
 		s.open = slices.Insert(s.open, i, &set{number: s.numbered, label: n.label, key: n.key, seen: time.Now(), beganNs: w.ModifiedNs, files: map[place]written{}})
+		s.open[i].afterNs, s.beganNs = cmp.Or(s.beganNs, s.launched.UnixNano()), w.ModifiedNs
 		for j, c := range s.open[i:] {
 			c.step = s.base + int64(i+j) + 1
 			if s.naming == byStep {

@@ -20,6 +20,8 @@ type timeline struct {
 	spans    map[string]*span // by key
 	latest   *span
 	slots    map[string]string // the key that each rank last wrote to
+	closed   map[string]stamp  // of slots' files at their last close, which may show writes that are not yet heard of
+	settled  map[string]stamp  // those that cannot
 	renames  map[string]int    // to each fixed name
 	entered  []*span           // that have a new directory, whose first files may have been missed
 	births   map[string]birth  // of files that may be renamed into place
@@ -45,6 +47,7 @@ type span struct {
 	late        map[string]int   // when each rank began it that came after a write to another slot
 	turn        int              // counts the renames to each fixed name
 	lossy       bool
+	bare        bool // it has only empty directories so far
 }
 
 type output struct {
@@ -79,7 +82,7 @@ const keptStates = 4096
 
 func newTimeline() timeline {
 	return timeline{outputs: map[string]*output{}, unsure: map[string]bool{}, spans: map[string]*span{}, births: map[string]birth{}, opens: map[string][]int{}, living: map[int]bool{},
-		slots: map[string]string{}, renames: map[string]int{}}
+		slots: map[string]string{}, renames: map[string]int{}, closed: map[string]stamp{}, settled: map[string]stamp{}}
 }
 
 func (t *timeline) mark() int {
@@ -113,6 +116,20 @@ func (t *timeline) closedSet(path string, wrote bool) (opened int) {
 		delete(t.opens, path)
 	}
 	return opened
+}
+
+// wasOnlyRead is called at a close that could have followed a write, as all of Fortran's could. It reports whether
+// the file is as it was before that open. Times in whole seconds cannot show that.
+func (t *timeline) wasOnlyRead(path string) bool {
+	now := stampOf(path)
+	if now == t.settled[path] && now.modifiedNs%int64(time.Second) != 0 {
+		return true
+	} else if len(t.settled) == keptStates {
+		clear(t.settled)
+	}
+	delete(t.settled, path)
+	t.closed[path] = now
+	return false
 }
 
 func (t *timeline) begin(key string, at int) *span {
@@ -251,6 +268,12 @@ func (t *timeline) caughtUp() {
 	for _, s := range t.entered {
 		s.last = t.mark()
 	}
+	for path, now := range t.closed {
+		if len(t.opens[path]) == 0 {
+			t.settled[path] = now
+		}
+	}
+	clear(t.closed)
 	t.blind, t.entered = nil, nil
 }
 

@@ -40,6 +40,7 @@ type order struct {
 	Shared   []string         // prepare: the directories that every node sees
 	Key      string           // observe, inspect and release: of a set
 	Beside   []string         // inspect: the keys of earlier sets whose files go with it
+	AfterNs  int64            // inspect: when the set before was begun
 	Label    string           // commit
 	Model    remembered       // commit
 	Hold     string           // commit: why the checkpoint before it must be pinned

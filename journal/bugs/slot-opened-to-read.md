@@ -1,0 +1,13 @@
+# A slot that was only read was taken to be written
+
+Script: `review/slot-opened-to-read`. A model that tested the clients and `kedge run` found it. 0.3.0 has it too.
+
+**How it showed.** The program read both slots through descriptors that could write, as Fortran's do. A slot was saved with the next step in the output, which then had that step twice.
+
+**Cause.** The kernel reports each such close as a write, and that began the slot's span anew.
+
+**Fix.** A close is no write if the file is as it was after its last one. That state counts only once no event is waiting and nobody has the file open, or a watcher that lags would miss real writes.
+
+**Test.** The script.
+
+**Cost.** A job with slots and outputs has each file looked at when it is closed. On a file system whose times are whole seconds, such a close still counts as a write.
