@@ -29,3 +29,4 @@ A later run of all the plants, by a model that had written none of this, found t
 started from. It now requires that every rank had begun the next set when one was saved, and a rank records that only as it touches the set. With the record made before the barrier, the plant passed even so.
 The plant `witnesses-ignored` had been dropped, and no test or seed noticed a leader that ignored the gaps which the nodes keep. It is back as two plants, one of them with a new test.
 Each line of the scenarios' script now names the promise or the expectation that must fail, since a long pause on a busy machine would have counted for any plant. A seed counts only if it passes without the plant.
+Only a rare seed shows `rescued-too-soon`, and none of the first 300 did after other fixes, so it must now fail a scripted test.

@@ -66,5 +66,5 @@ plant one-witness control/coordinator/notices.go 's/c.mostOfRoster(keepsAll)/c.c
 plant lineage-forgotten control/catalog/runs.go 's/if op.Resumes.GetSavedSince() {/if op.Resumes != nil {/'
 plant replaced-run-resumes control/coordinator/runs.go 's/case c.cat.Ended(id):/case false:/; s/if s.number == 0 {/if s.number == 0 || s.alive {/'
 plant saved-before-durable control/coordinator/viastore.go 's/return k.GetViaStore() && /return false \&\& /'
-plant rescued-too-soon control/coordinator/viastore.go 's/return c.stranded(k) && !slices/return c.stranded(k) || false \&\& !slices/'
+plant rescued-too-soon control/coordinator/viastore.go 's/return c.stranded(k) && !slices/return c.stranded(k) || false \&\& !slices/' TestALentCopyIsNoDomainAndTheStoreStandsInOnceNoPeerCan
 exit $missed
