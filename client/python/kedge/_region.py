@@ -7,6 +7,7 @@ import ctypes
 import hashlib
 import re
 import sys
+import zlib
 from ctypes import POINTER, c_int, c_ssize_t, c_void_p, py_object
 from typing import Any
 
@@ -53,6 +54,9 @@ class Region:
     def copy(self) -> bytes:
         """Its bytes, as they lie in memory."""
         return self._view.tobytes("A")
+
+    def checksum(self) -> int:
+        return zlib.crc32((ctypes.c_char * self.size).from_address(self.address or 0)) if self.size else 0
 
     def fill(self, value: bytes) -> None:
         ctypes.memmove(self.address or 0, value, self.size)

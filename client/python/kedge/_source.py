@@ -5,14 +5,15 @@ from __future__ import annotations
 import re
 import sys
 from collections import deque
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
-from ._region import Region, UnfitError, address_of
+from ._region import Region, UnfitError
 from ._steps import LateStep
 
 _LISTS = list, tuple, deque
 _DESCRIPTION = re.compile(r"type=(.[biufcSU]\d+)\nshape=([\d,]*)\norder=C\n")
+_SPARE_BYTES = 256 << 20  # that a restore may take for copies, besides twice what the setters get
 
 
 class Source:
@@ -23,6 +24,8 @@ class Source:
         self._gathered: Any = None  # is used again, so that a checkpoint touches no new pages
         self._restored: Any = None
         self._is_bytes = False
+        self._shown: bytes | None = None  # by the getter just after the setter's call, unless that was the saved value
+        self._steady = self._placed = True
         self.late_step: LateStep | None = None  # from a restore until the next checkpoint
 
     def region(self, restoring: bool, release: Callable[[], None], saved: str = "") -> Region:
@@ -64,31 +67,41 @@ class Source:
     def hand_back(self) -> None:
         """Gives the setter a copy of what a restore has filled, since it may keep the array, and others write to it."""
         assert self._setter is not None
+        before = self._show()
         if self._is_bytes:  # indexing would drop the zeros at its end
             self._setter(sys.modules["numpy"].bytes_(self._restored.tobytes()))
         else:
             self._setter(self._restored.copy() if self._restored.ndim else self._restored[()])
+        shown = self._show()
+        exact = shown == self._restored.tobytes()
+        self._shown = None if exact else shown
+        self._steady = exact or shown == self._show()  # a clock is not
+        self._placed = exact or (self._steady and shown != before)  # or else the program is to put it there
 
-    def shows_restored(self) -> bool:
-        """Whether the getter returns what the setter was given."""
+    def is_undone(self) -> bool:
+        """Whether the getter has stopped returning what its setter made of the saved value."""
+        shown = self._show()
+        return self._steady and shown != self._shown and shown != self._restored.tobytes()
+
+    def begin_restore(self) -> None:
+        self.late_step = LateStep(self._getter)
+
+    def restored_number(self) -> list[tuple[Callable[[], object], int]]:
+        """The getter and its saved value, if the setter gets one whole number."""
+        saved = self._restored
+        return [(self._getter, int(saved))] if self._setter and not saved.ndim and saved.dtype.kind in "iu" else []
+
+    def end_restore(self, step: int, numbers: list[tuple[Callable[[], object], int]]) -> None:
+        self._restored = self._shown = None
+        if self.late_step and self._placed:
+            self.late_step.note_restore(step, numbers)
+
+    def _show(self) -> bytes:
+        """The bytes of what the getter returns, or none while it cannot answer."""
         try:
-            return bool(_array_of(self._get()).tobytes() == self._restored.tobytes())
+            return bytes(_array_of(self._get()).tobytes())
         except UnfitError:
-            return False
-
-    def may_overwrite(self, places: Iterable[Region]) -> bool:
-        """Whether the getter's array lies in one of these, which a setter that fills in place would then change."""
-        try:
-            start = address_of(self._get())
-        except UnfitError:
-            return False
-        end = start + self._restored.nbytes
-        return any(place.address and place.address < end and start < place.address + place.size for place in places)
-
-    def end_restore(self, step: int, *, placed: bool) -> None:
-        """placed says that the value is where the getter points. Otherwise the program is to put it there."""
-        self._restored = None
-        self.late_step = LateStep(self._getter, step) if placed else None
+            return b""
 
     def _get(self) -> Any:
         try:
@@ -97,48 +110,63 @@ class Source:
             raise UnfitError(f"has a function that raised {error!r}") from error
 
 
+class _Value:
+    """What was restored for a function without a setter, and where it lies. Any setter may write there."""
+
+    def __init__(self, name: str, source: Source, place: Region) -> None:
+        self._name, self._source, self.place = name, source, place
+        self._copy: bytes | None = None
+        self._sum: int | None = None
+
+    def guard(self, *, copy: bool) -> None:
+        self._copy, self._sum = self.place.copy() if copy else None, self.place.checksum()
+
+    def move(self) -> tuple[Region, bytes] | None:
+        """Where the value has to be written, if it is not whole where its function now points."""
+        old = self.place
+        try:
+            self.place = new = self._source.region(False, lambda: None)
+        except UnfitError as problem:
+            raise UnfitError(f'region "{self._name}" {problem}') from problem.__cause__
+        if (new.size, new.order) != (old.size, old.order):
+            raise UnfitError(
+                f'the restore has changed the size of region "{self._name}": restore what sets its size first'
+            )
+        whole = self._sum is None or self._sum == old.checksum()
+        if not new.size or (whole and new.address == old.address):
+            return None
+        if not whole and self._copy is None:
+            raise UnfitError(
+                f'a setter has written over region "{self._name}", which is too large to be kept aside during a '
+                "restore: give that region a setter too"
+            )
+        return new, old.copy() if self._copy is None else self._copy
+
+
 def deliver(sources: dict[str, Source], filled: dict[str, Region], step: int) -> None:
     """Has every function return its restored value, though where it looks may depend on another, as in levels[now]."""
     setters = [source for source in sources.values() if source.has_setter]
-    places = {name: filled[name] for name, source in sources.items() if not source.has_setter}
-
-    def hand_back(source: Source) -> None:
-        if source.may_overwrite(places.values()):
-            _move_after(sources, places)
-        source.hand_back()
-
-    faithful = []
-    for source in setters:
-        hand_back(source)
-        if source.shows_restored():
-            faithful.append(source)
-    for _ in sources:  # each turn settles at least one
-        undone = [source for source in faithful if not source.shows_restored()]
-        for source in undone:
-            hand_back(source)
-        if not _move_after(sources, places) and not undone:
-            break
-    placed = set(map(id, faithful))
+    values = [_Value(name, source, filled[name]) for name, source in sources.items() if not source.has_setter]
+    room = _SPARE_BYTES + 2 * sum(filled[name].size for name, source in sources.items() if source.has_setter)
+    for value in sorted(values, key=lambda value: value.place.size) if setters else ():
+        room -= value.place.size
+        value.guard(copy=room >= 0)
     for source in sources.values():
-        source.end_restore(step, placed=not source.has_setter or id(source) in placed)
-
-
-def _move_after(sources: dict[str, Source], places: dict[str, Region]) -> bool:
-    """Copies each value to where its function now points, and says whether any had to be."""
-    moves = []
-    for name, old in places.items():
-        try:
-            new = sources[name].region(False, lambda: None)
-        except UnfitError as problem:
-            raise UnfitError(f'region "{name}" {problem}') from problem.__cause__
-        if (new.size, new.order) != (old.size, old.order):
-            raise UnfitError(f'the restore has changed the size of region "{name}": restore what sets its size first')
-        if new.size and new.address != old.address:
-            moves.append((name, new, old.copy()))  # first, since arrays may trade places
-    for name, new, value in moves:
-        new.fill(value)
-        places[name] = new
-    return bool(moves)
+        source.begin_restore()
+    for source in setters:
+        source.hand_back()
+    for _ in range(len(sources) + 1):  # each turn settles at least one
+        undone = [source for source in setters if source.is_undone()]
+        for source in undone:
+            source.hand_back()
+        moves = [move for value in values if (move := value.move())]  # first, since arrays may trade places
+        for place, content in moves:
+            place.fill(content)
+        if not moves and not undone:
+            break
+    numbers = [number for source in setters for number in source.restored_number()]
+    for source in sources.values():
+        source.end_restore(step, numbers)
 
 
 def _array_of(value: Any) -> Any:

@@ -20,6 +20,7 @@ _DEPTH = 3
 
 
 class _Counter(NamedTuple):
+    key: tuple[int, str]  # the identity of what holds it, and its name there
     get: Callable[[], Any]
     set: Callable[[Any], None]
 
@@ -27,33 +28,53 @@ class _Counter(NamedTuple):
 class LateStep:
     """What a function read when a restore asked it, and where it pointed."""
 
-    def __init__(self, function: Callable[[], object], restored_step: int) -> None:
-        self._function, self._step = function, restored_step
+    def __init__(self, function: Callable[[], object]) -> None:
+        """Is made before any setter is called."""
+        self._function = function
+        self._before: list[tuple[_Counter, int]] = []
         self._unset: list[tuple[_Counter, int]] = []
-        self._filled = 0
+        self._numbers: list[tuple[Callable[[], object], int]] = []
+        self._step = self._filled = 0
         with contextlib.suppress(Exception):  # nothing that the program holds may fail its restore here
-            # One that was set may be a step ahead or behind.
-            self._unset = [(c, c.get()) for c in _counters(function) if int(c.get()) < restored_step - 1]
-            self._filled = address_of(function()) if self._unset else 0
+            self._before = [(c, c.get()) for c in _counters(function)]
+
+    def note_restore(self, step: int, numbers: list[tuple[Callable[[], object], int]]) -> None:
+        """numbers has the getter and the saved value of each whole number that is protected with a setter."""
+        self._step, self._numbers = step, numbers
+        with contextlib.suppress(Exception):
+            changed = {c.key for c, value in self._before if c.get() != value}
+            untouched = (c for c in _counters(self._function) if c.key not in changed)
+            # One that the program has set may be a step ahead or behind.
+            self._unset = [(c, c.get()) for c in untouched if int(c.get()) < step - 1]
+            self._filled = address_of(self._function()) if self._unset else 0
 
     def has_misled(self, step: int) -> bool:
         """Whether a variable that holds this step would have led the restore to another array, had it been set."""
         for counter, then in self._unset:
             with contextlib.suppress(Exception):  # a function that cannot answer proves nothing
                 if self._filled and counter.get() == step:
-                    arrays = [self._asked_at(counter, value) for value in (self._step, then, then)]
+                    arrays = [_asked_at(self._function, counter, value) for value in (self._step, then, then)]
                     due, asked, again = map(address_of, arrays)
-                    if asked == again and due not in (asked, self._filled):
+                    if asked == again and due not in (asked, self._filled) and not self._was_saved_as(counter, then):
                         return True
         return False
 
-    def _asked_at(self, counter: _Counter, value: int) -> object:
-        now = counter.get()
-        counter.set(value)
-        try:
-            return self._function()
-        finally:
-            counter.set(now)
+    def _was_saved_as(self, counter: _Counter, then: int) -> bool:
+        """Whether the variable is protected itself, and already had its saved value."""
+        for getter, saved in self._numbers:
+            with contextlib.suppress(Exception):
+                if saved == then and all(_asked_at(getter, counter, value) == value for value in (self._step, then)):
+                    return True
+        return False
+
+
+def _asked_at(function: Callable[[], object], counter: _Counter, value: int) -> object:
+    now = counter.get()
+    counter.set(value)
+    try:
+        return function()
+    finally:
+        counter.set(now)
 
 
 def _counters(function: Any) -> Iterator[_Counter]:
@@ -68,14 +89,16 @@ def _counters(function: Any) -> Iterator[_Counter]:
         with contextlib.suppress(ValueError):  # it is empty
             holders.append(cell.cell_contents)
             if _is_whole(cell.cell_contents):
-                yield _Counter(*(functools.partial(verb, cell, "cell_contents") for verb in (getattr, setattr)))
+                verbs = (functools.partial(verb, cell, "cell_contents") for verb in (getattr, setattr))
+                yield _Counter((id(cell), ""), *verbs)
     for _ in range(_DEPTH):
         tables, holders = [_table(holder) for holder in holders], []
         for table in tables:
             for word in words & table.keys():
                 holders.append(table[word])
                 if _is_whole(table[word]):
-                    yield _Counter(functools.partial(table.get, word), functools.partial(table.__setitem__, word))
+                    verbs = (functools.partial(verb, word) for verb in (table.get, table.__setitem__))
+                    yield _Counter((id(table), word), *verbs)
 
 
 def _is_whole(value: object) -> bool:

@@ -9,6 +9,7 @@ import weakref
 import kedge
 import numpy as np
 import pytest
+from kedge._region import UnfitError
 from kedge._source import Source, deliver
 from test_client import connect
 
@@ -540,6 +541,69 @@ def test_levels_come_back_with_any_mix_of_setters(kinds):
             region.fill(np.array(saved_now if name == "3" else [int(name) + 1.0] * 2).tobytes())
         deliver(sources, filled, 0)
         assert [levels[(saved_now + n) % 3][0] for n in range(3)] == [1, 2, 3], (order, saved_now)
+
+
+def restore_into(sources, saved, step=0):
+    filled = {name: source.region(True, lambda: None) for name, source in sources.items()}
+    for name, region in filled.items():
+        region.fill(np.asarray(saved[name]).tobytes())
+    deliver(sources, filled, step)
+
+
+@pytest.mark.parametrize("kinds", itertools.product(("none", "copies", "converts"), repeat=3))
+def test_levels_come_back_whatever_their_setters_write_or_return(kinds):
+    def level(n):
+        def own():
+            return model.levels[(model.now + n) % 4]
+
+        def keep(saved):
+            model.levels[(model.now + n) % 4] = saved
+
+        if kinds[n] == "copies":
+            return Source(lambda: own().copy(), lambda saved: np.copyto(own(), saved))
+        return (
+            Source(own, None)
+            if kinds[n] == "none"
+            else Source(lambda: own().astype("f4" if own().any() else "f8"), keep)
+        )
+
+    def set_now(saved):
+        model.now = int(saved)
+        model.levels[(model.now + 3) % 4][:] = 0  # the scratch level
+
+    model = types.SimpleNamespace()
+    for order, now in itertools.product(itertools.permutations(range(4)), range(4)):
+        model.levels, model.now = [np.zeros(2) for _ in range(4)], 0
+        made = [*map(level, range(3)), Source(lambda: model.now, set_now)]
+        restore_into({n: made[n] for n in order}, [[1.0] * 2, [2.0] * 2, [3.0] * 2, now])
+        assert [model.levels[(now + n) % 4][0] for n in range(3)] == [1, 2, 3], (order, now)
+
+
+@pytest.mark.parametrize("spoils", [False, True])
+def test_a_value_too_large_to_keep_aside_is_whole_or_refused(monkeypatch, spoils):
+    monkeypatch.setattr("kedge._source._SPARE_BYTES", 0)
+    u = np.zeros(100)
+    sources = {"u": Source(lambda: u, None), "time": Source(lambda: 0.0, lambda _: spoils and u.fill(0))}
+    with pytest.raises(UnfitError, match="written over") if spoils else contextlib.nullcontext():
+        restore_into(sources, {"u": np.ones(100), "time": 2.0})
+        assert u.all()
+
+
+def test_a_setter_is_called_once_if_no_other_undoes_it():
+    clock, calls = itertools.count(), []
+    sources = {"clock": Source(lambda: next(clock), calls.append), "kept": Source(lambda: 0, calls.append)}
+    restore_into(sources, {"clock": 50, "kept": 7})
+    assert calls == [50, 7]
+
+
+@pytest.mark.parametrize(("head", "sets", "refused"), [(1, True, False), (0, True, False), (5, False, True)])
+def test_an_index_that_was_restored_is_not_taken_for_the_step(head, sets, refused):
+    model = types.SimpleNamespace(head=0, ring=np.zeros((12, 2)))
+    u = Source(lambda: model.ring[model.head], None)
+    index = Source(lambda: model.head, lambda saved: sets and setattr(model, "head", int(saved)))
+    restore_into({"u": u, "head": index}, {"u": [1.0, 1.0], "head": head}, step=5)
+    model.head = 6
+    assert u.late_step.has_misled(6) == refused
 
 
 @pytest.mark.parametrize("set_from", ["restore", "probe", "nothing"])

@@ -1,0 +1,15 @@
+# Python setters left other values than were saved
+
+Scripts: libraries/python-setter-copy-spoils-level, libraries/python-setter-clears-level, libraries/python-setter-converts-misplaced and libraries/python-index-taken-for-step. A model that tested the clients found them.
+
+**How it showed.** A setter wrote over a restored level, or a setter that converts its value left it at the old index, and every call succeeded. In the last script a right job was refused at every launch.
+
+**Cause.** The restore guessed from a getter's address what its setter writes, and called a setter again only if its getter had returned the saved bytes.
+The guard of python-level-by-step.md took an index that the restore had set for a step that was set too late.
+
+**Fix.** Before any setter runs, the values of functions without setters are summed, and copied as far as 256 MiB and twice the setters' values allow. One that a setter changes is put back, or refused if it has no copy.
+A setter is called again if its getter has changed since its call. The guard leaves out numbers that the restore has changed, or that are protected and had their saved value.
+
+**Tests.** The scripts, and the tests that use `restore_into` in test_guards.py.
+
+**Cost.** Those copies, at least two checksums of each such value, and more calls of each getter. What a setter changes on purpose in another function's array is undone or refused.
