@@ -113,6 +113,27 @@ func (r rounds) versions(k *pb.Checkpoint) map[string]int64 {
 	return versions
 }
 
+// mayHideNames reports whether a label may be of release 0.3.0, which named only the call. A rollback's copy has no run, and its source's label.
+func mayHideNames(r *pb.Record) bool {
+	return (r.EpochNonce == 0 || r.Run == 0) && !strings.Contains(r.Label, carrying)
+}
+
+// versionsBefore returns the versions in a checkpoint before k. While k has a name at the step
+// of one whose label may hide names, that one counts as having each name which has come so far.
+func (r rounds) versionsBefore(k, earlier *pb.Checkpoint) map[string]int64 {
+	now, step := r.versions(k), earlier.Record.Step
+	if !mayHideNames(earlier.Record) || namesAt(now, step) == 0 {
+		return r.versions(earlier)
+	}
+	then := map[string]int64{}
+	for name, version := range now {
+		if version >= step {
+			then[name] = step
+		}
+	}
+	return then
+}
+
 // before returns what a program may need in place of k, newest first. For each group of names that differ in k, that is the
 // last version which they shared, in the newest checkpoint in which the most names have it.
 func (r rounds) before(k *pb.Checkpoint) (ends []*pb.Checkpoint) {
@@ -131,7 +152,7 @@ func (r rounds) before(k *pb.Checkpoint) (ends []*pb.Checkpoint) {
 		if !alive(earlier) && (!Secure(earlier) || !k.PassedOver && r.Abandoned()(earlier)) {
 			continue
 		}
-		then := r.versions(earlier)
+		then := r.versionsBefore(k, earlier)
 		groups = slices.DeleteFunc(groups, func(group []string) bool {
 			version, shared := sharedBy(group, then)
 			if _, known := best[version]; shared && !known {

@@ -23,6 +23,7 @@ func (j *job) saveName(versions map[string]int64, name string, version int64) {
 		}
 	}
 	j.save(version-j.head.Step, 0)
+	j.Find(j.head.Id).Record.EpochNonce = 1
 	if versions[name], j.Find(j.head.Id).Record.Label = version, name; others != nil {
 		j.Find(j.head.Id).Record.Label += " (with " + strings.Join(others, ", ") + ")"
 	}
@@ -187,6 +188,37 @@ func TestTheLastWholeRoundIsKeptThoughNoNameHasItsVersion(t *testing.T) {
 		j.collect()
 	}
 	require.Equal(t, []int64{4, 8}, j.steps(alive))
+}
+
+// The labels of release 0.3.0 name only the call, and so does a rollback's copy of one.
+func TestTheLastWholeRoundOfAnEarlierReleaseIsKept(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		j, versions := newJob(retention.Rule{Last: 1}), map[string]int64{}
+		names := []string{"ocean", "ice", "air", "land"}[:rapid.IntRange(2, 4).Draw(t, "names")]
+		settle := func() {
+			j.drain()
+			j.drain()
+			j.collect()
+		}
+		for _, name := range names {
+			j.saveName(versions, name, 20)
+			record := j.Find(j.head.Id).Record
+			record.Label, record.EpochNonce = name, 0
+			settle()
+		}
+		if rapid.Bool().Draw(t, "rollback") {
+			j.rollback(t, j.head.Id)
+			j.Find(j.head.Id).Record.EpochNonce = 1
+			settle()
+		}
+		end := j.head.Id
+		for _, name := range rapid.Permutation(names).Draw(t, "order") {
+			require.True(t, j.Find(end) != nil && Secure(j.Find(end)), "before %s", name)
+			j.saveName(versions, name, 30)
+			settle()
+		}
+		require.Equal(t, []int64{30}, j.steps(Secure))
+	})
 }
 
 func TestNamesThatAreLeftBehindAreNotKeptForEver(t *testing.T) {
