@@ -32,7 +32,7 @@ static bool search(struct wish wish, struct older *found) {
     int64_t step = step_of(&kept[i], wish);
     if (!kept[i].passed_over && reached < 0) reached = wish.step_for ? step : kept[i].step;
     if (step < 0 || step < wish.min_step || step > wish.max_step) continue;
-    if (kept[i].passed_over && step <= reached) {
+    if (kept[i].passed_over && (step <= reached || step < wish.min_left_step)) {
       dropin_tell("checkpoint %lld is not offered, since the job went back from it and has come as far again; `kedge rollback %lld` takes it",
                   (long long)kept[i].id, (long long)kept[i].id);
       continue;

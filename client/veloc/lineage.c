@@ -72,18 +72,18 @@ static int64_t ends_last_round(const char *name, const char *label, int64_t step
   return -1;
 }
 
-/* Whether 0.3.0 stopped in a later round than this version's, with name already written. It comes after saved_find. */
-static bool is_amid_old_round(int version) {
+static bool is_amid_later_round(int version) {
   kedge_info_t now;
-  return dropin_probe(&now) == KEDGE_OK && !saved_token() && now.step > version;
+  return dropin_probe(&now) == KEDGE_OK && now.step > version;
 }
 
-static bool find_older(const char *name, int lowest, int highest, struct older *older) {
-  if (!older_find((struct wish){name, .step_for = saved_version_in, .min_step = lowest, .max_step = highest}, older)) return false;
+/* newest is the version that the job has now. */
+static bool find_older(const char *name, int newest, int lowest, int highest, struct older *older) {
+  struct wish wish = {name, .step_for = saved_version_in, .min_step = lowest, .max_step = highest, .min_left_step = (int64_t)newest + 1};
+  if (!older_find(wish, older)) return false;
   /* That call carries the version if the names go in rounds. go_back checks it before the program gets any data. */
-  if (!older->id && dropin_everywhere(is_amid_old_round(highest)) &&
-      !older_find((struct wish){name, .step_for = ends_last_round, .min_step = highest, .max_step = highest}, older))
-    return false;
+  wish.step_for = ends_last_round, wish.min_step = highest;
+  if (!older->id && dropin_everywhere(newest > highest && is_amid_later_round(highest)) && !older_find(wish, older)) return false;
   if (!older->id)
     return dropin_tell("version %d of %s%s was asked for, but is not kept; see `kedge list`", highest, name,
                        lowest < highest ? " or an older one" : "");
@@ -117,7 +117,7 @@ int lineage_test(const char *name, int limit) {
   run.may_begin |= code == KEDGE_OK && newest == 0;
   if (code == KEDGE_OK && newest <= limit) return newest;
   if (code == KEDGE_OK && is_taken_over(name, limit)) return limit;
-  if (code == KEDGE_OK && find_older(name, 0, limit, &older)) return (int)older.step;
+  if (code == KEDGE_OK && find_older(name, newest, 0, limit, &older)) return (int)older.step;
   note_not_found(name);
   return -1;
 }
@@ -129,12 +129,12 @@ static bool go_to(const struct older *older) {
   return true;
 }
 
-static bool go_back(const char *name, int version, struct entries *regions) {
+static bool go_back(const char *name, int newest, int version, struct entries *regions) {
   struct older older;
   kedge_info_t before;
-  if (!find_older(name, version, version, &older) || dropin_probe(&before) != KEDGE_OK) return false;
+  if (!find_older(name, newest, version, version, &older) || dropin_probe(&before) != KEDGE_OK) return false;
   entries_clear(regions);
-  int newest, code = go_to(&older) ? saved_find(name, &newest, regions) : KEDGE_ESYSTEM;
+  int code = go_to(&older) ? saved_find(name, &newest, regions) : KEDGE_ESYSTEM;
   if (code == KEDGE_OK && newest == version) return true;
   if (code != KEDGE_OK && code != KEDGE_NONE) return false;
   dropin_tell("that checkpoint does not have version %d of %s, so the job returns to where it was", version, name);
@@ -158,7 +158,7 @@ enum origin lineage_select(const char *name, int version, struct entries *region
     dropin.continues = true;
     return PERSISTENT;
   }
-  if (code == KEDGE_OK && (newest == version || go_back(name, version, regions))) return KEDGE;
+  if (code == KEDGE_OK && (newest == version || go_back(name, newest, version, regions))) return KEDGE;
   note_not_found(name);
   return NOWHERE;
 }
