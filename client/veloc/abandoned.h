@@ -1,6 +1,7 @@
 /* Which links in `persistent` a job made under release 0.3.0, in runs that it has left. They have no
  * tokens, and look like those that it took over. The checkpoints that it left tell them apart, but go once the job has gone on.
- * So PERSISTENT/.kedge-writers/NAME-JOB.own keeps the lowest version of a name that the job is known to have written. */
+ * So PERSISTENT/.kedge-writers/NAME-JOB.own keeps the lowest version of a name that the job is known to have written,
+ * and NAME-JOB.doubt the versions that it may have written. */
 #ifndef VELOC_ABANDONED_H
 #define VELOC_ABANDONED_H
 

@@ -9,8 +9,8 @@ A model that reviewed the VeloC fixes wrote the first, for the case that [the fi
 
 **Fix.** A run that starts from a checkpoint with no token sorts the links of the names which that lacks. The agent now tells it when each kept checkpoint was taken, and when the job began.
 
-- A version is the job's own if a checkpoint that it left has it, or if its link was made while the runs that it left went on. The lowest is noted in `.kedge-writers`, since those checkpoints go.
-- A link is in doubt if it is later than all of those runs, or if it is younger than the job and ahead of its step. A run that asks for that name is offered nothing, and its checkpoints are refused with both ways on.
+- A version is the job's own if a checkpoint that it left has it, or if its note has the job's token. The lowest is noted in `.kedge-writers`, since those checkpoints go.
+- A link is in doubt if it has no token and is later than the checkpoint that the job went back to, or is younger than the job and ahead of its step. That is noted too. A run that asks for that name is offered nothing, and its checkpoints are refused with both ways on.
 - Any other link is offered as before. So is the version of the checkpoint's own step, which belongs to its round.
 
 A job with no token now takes its part of the tokens from the store's name, so it is the same job after a second rollback.
@@ -18,6 +18,7 @@ A job with no token now takes its part of the tokens from the store's name, so i
 | Rejected | Why |
 |---|---|
 | Go only by the labels of the checkpoints that the job left. | A slow name's checkpoints are soon deleted, and 0.3.0's labels do not list what is carried. |
+| Count a link as the job's own if it was made while the runs that it left went on. | The first fix did so, and [lost a name that was staged in again](veloc-upgrade-staged-in-again.md). |
 | Pass over every link that is younger than the checkpoint. | A copy that loses the times would silently lose a name that the job took over and only reads. |
 
 **Tests.** The scripts, which all failed before.
@@ -25,5 +26,4 @@ A job with no token now takes its part of the tokens from the store's name, so i
 **Cost.** The reply that lists checkpoints is longer, and `kedge list --json` has `clock_ms`. A job of 0.3.0 that took over a name and has not saved it can be refused if the links have lost their times, or if the checkpoints cannot be listed.
 
 **What cannot be told apart.** Suppose that a name counts apart, below the job's step, and the checkpoints of the run that wrote it were lost, or deleted under 0.3.0. Its links and the store are then the same as if the job had taken that name over
-and its files had been staged in again, so it is offered. **That is open**, as libraries/veloc-old-release-own-counter. The reverse holds if links and files that were taken over got new times during a run that is then rolled back: they pass for that run's. A doubt also ends with the first checkpoint that has a token,
-so a run that does not ask for the name leaves it to be offered later.
+and its files had been staged in again, so it is offered. **That is open**, as libraries/veloc-old-release-own-counter.
