@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"slices"
 	"strings"
 
 	"halyard.example/kedge/internal/format/ledger"
@@ -37,11 +38,17 @@ func VerifyTwins(ctx context.Context, st store.Store, all []*Checkpoint) (findin
 		return nil, err
 	}
 	keys, err := ledger.MendEntry(ctx, unwritten{st}, entry)
-	for _, key := range keys {
-		// An allocation can end between an entry and its second copy.
-		if _, unread := st.Get(ctx, key); !errors.Is(unread, fs.ErrNotExist) || !strings.HasSuffix(key, ".copy") {
-			note(0, []string{key})
-		}
+	// An allocation can end between an entry and its second copy.
+	keys = slices.DeleteFunc(keys, func(key string) bool {
+		_, unread := st.Get(ctx, key)
+		return errors.Is(unread, fs.ErrNotExist) && strings.HasSuffix(key, ".copy")
+	})
+	if err != nil || len(keys) == 0 {
+		note(0, keys)
+		return findings, err
 	}
+	// A leader may have written that copy between the two looks.
+	still, err := ledger.MendEntry(ctx, unwritten{st}, entry)
+	note(0, slices.DeleteFunc(keys, func(key string) bool { return !slices.Contains(still, key) }))
 	return findings, err
 }
