@@ -36,6 +36,8 @@ func Salvage(ctx context.Context, st store.Store, random *rand.Rand, led func() 
 		return false, err
 	}
 	claim.LastDrain = max(claim.LastDrain, s.lastDrain)
+	// The roster went with the lost part of the log.
+	claim.Unheard = claim.Unheard || claim.Job != "" && (s.astray || s.damaged)
 	if err = appendClaim(ctx, st, claim); errors.Is(err, ledger.ErrFenced) {
 		again, err := Salvage(ctx, st, random, led) // another writer came next, and its entry will do if it is good
 		return again || s.damaged, err
