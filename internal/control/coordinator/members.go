@@ -301,7 +301,9 @@ func (c *Coordinator) recall() {
 		c.awaitRoster()
 	}
 	if c.cat.Recalled {
-		c.adoptInherited(func(*pb.Record) bool { return true })
+		c.adoptInherited(func(record *pb.Record) bool {
+			return c.recover || !c.cat.Foreign(record) || !c.recordsMayBeAway() || !c.cat.MayHaveGiven(record.Id)
+		})
 	}
 	unheard := func(n *node) bool { return n.hello.Incarnation == 0 || len(n.inherited) > 0 }
 	if !c.cat.AllHeard && c.cat.Recalled && !c.cat.ForgotUnheard && !c.cat.Stored.Unheard && !slices.ContainsFunc(c.all, unheard) {

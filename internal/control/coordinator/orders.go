@@ -159,7 +159,8 @@ func (c *Coordinator) recordOrders(n *node, down *pb.Down) {
 		return
 	}
 	for _, id := range n.up.Records {
-		if k := c.cat.Find(id); c.local != nil && (k == nil || k.Saved && !c.local[id]) {
+		unjudged := func(record *pb.Record) bool { return record.Id == id }
+		if k := c.cat.Find(id); c.local != nil && (k == nil && !slices.ContainsFunc(n.inherited, unjudged) || k.GetSaved() && !c.local[id]) {
 			down.Forget = append(down.Forget, id)
 		}
 	}
