@@ -20,7 +20,7 @@ agent that reads another identity in the log exits. `drain --wait` also looks at
 **Tests.** `TestCheckKnowsAStoreThatIsNotItsOwn` in `internal/format/ledger`, `TestAnAgentFollowsNoOtherJobsLog` in `internal/control/epoch`, and the scripts.
 
 **Cost.** One more small read for each renewal and each saved checkpoint, and three for each other job of the leader. If `log/` is deleted under a running leader, it no longer
-writes a new one: saving goes on, and nothing becomes durable until the agents are restarted after `kedge recover`. The store can still be
+writes a new one: saving goes on, and nothing becomes durable until [`kedge recover` is run](recover-strands-running-agents.md). The store can still be
 swapped between the check and the write that follows it.
 On a store that takes 20 to 400 ms for each file operation, five small checkpoints took 1.6 to 2 times as long to become durable as with release 0.3.0.
 If the newest log entry and its copy are both deleted under running agents, nothing becomes durable until the agents are started again, since that looks like a backup.

@@ -148,15 +148,16 @@ func (w *Watcher) read(ctx context.Context) (moved bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if top < w.entry.GetNumber() {
-		return false, fmt.Errorf("the store log went back from entry %d to %d: if the store was replaced, restart the agents", w.entry.Number, top)
-	}
 	if moved = w.entry == nil || top != w.entry.Number; moved {
 		entry, err := ledger.ReadEntry(ctx, w.Store, top)
 		if errors.Is(err, ledger.ErrDamaged) {
 			return false, fmt.Errorf("%w: run `kedge recover` to go on from the entry before", err)
 		} else if err != nil {
 			return false, err
+		}
+		// A log that `kedge recover` has rebuilt counts its entries anew, under a later epoch.
+		if top < w.entry.GetNumber() && entry.Epoch <= w.entry.Epoch {
+			return false, fmt.Errorf("the store log went back from entry %d to %d: if the store was replaced, restart the agents", w.entry.Number, top)
 		}
 		if len(w.Identity) > 0 && len(entry.Identity) > 0 && !bytes.Equal(w.Identity, entry.Identity) {
 			return false, errcode.New(errcode.Denied, "%w by another job: %s is now another job's store; put this job's back, or give its new place, and start the agents again",
