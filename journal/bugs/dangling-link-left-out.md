@@ -6,6 +6,10 @@ Script: `review/dangling-link-left-out`. A model that tested the clients and `ke
 
 **Cause.** The listing followed each link, and took this one for a file that had gone.
 
-**Fix.** A link that is found with no target is saved as a link. One whose target has gone since still keeps its set from being saved.
+**Fix.** The inspection adds each link to nothing that is in the set's directories then. One whose target was there, and has gone since, still keeps its set from being saved.
 
 **Test.** The script.
+
+**A wrong turn.** At first the listing took such a link for a part. A model that tested the fix showed, in `review/lock-link-comes-back`, that a lock was then held once it was removed, and came back with its set.
+
+**Cost.** Each inspection lists the set's directories. Such a link is still lost if the program removes the set before it is saved.

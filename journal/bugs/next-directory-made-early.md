@@ -6,8 +6,6 @@ Script: `review/next-directory-made-early`. A model that tested the clients and 
 
 **Cause.** The directory's creation began the set's span.
 
-**Fix.** If the directory is still empty once it is followed, the span begins anew with its first file.
-
-**Test.** The script.
-
-**Cost.** A program that writes in the background is noticed from its first file on, as one with no directories is.
+**It is open.** A fix was built, and undone. It began the span anew with the first file, if the directory was still empty once it was followed. The script passed.
+But a model that tested the fix showed `review/directory-then-background`, whose program makes the directory, logs its next step, and has the file written in the background.
+That makes the same calls in the same order, and ended with 0 and a step twice. The refusal is the lesser harm, and the way on is to make the directory just before its files.

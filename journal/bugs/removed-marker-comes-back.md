@@ -6,9 +6,13 @@ Script: `review/removed-marker-comes-back`. A model that tested the clients and 
 
 **Cause.** Every file that went was held under a second name and saved, for the programs that keep only their last set.
 
-**Fix.** A file is left out if it went at least two listings before the next set was begun, or before the program exited, while the rest of its set stayed. It must also have at most 4 KiB,
-and be smaller than some file that stayed. To leave out every file that goes early was rejected: a program may remove its parts one by one, each just before it writes the next.
+**It is open.** A fix was built, and undone. It left out a file of up to 4 KiB that went well before the next set was begun, while a larger file of its set stayed.
+The script passed, but a model that tested the fix found two programs that 0.3.0 runs rightly. Their scripts stay as tests.
 
-**Test.** The script.
+| Script | What the fix did |
+|---|---|
+| `review/small-part-taken-for-marker` | A script moves its set's small clock file into the next segment's input. Every checkpoint lacked that file, with no warning. |
+| `review/last-set-lacks-marker` | A marker that goes just before the next set stayed in all sets but the last, which was then refused for lacking it. |
 
-**Cost.** The first such set of a launch is still not saved. A larger file still comes back, and so does a marker that goes just before the next set is begun.
+In both the first of those and this bug, a listing sees a small file go from a finished set. One needs it saved, and the other needs it left out.
+The kernel's events could tell a move from a removal, but not from a copy that is followed by a removal.

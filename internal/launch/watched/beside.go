@@ -27,20 +27,27 @@ func (w *watcher) filesOf(keys []string) (paths []string, err error) {
 	return paths, err
 }
 
-// restOfSlot returns a slot's files that are not among the sorted ones heard of: those written after a time, and all in
-// its directories, whether they change or not. They do not count as parts, so that an earlier turn's file cannot hide that a set was given up.
-func (w *watcher) restOfSlot(key string, heard []string, afterNs int64) (rest []slice, err error) {
-	if w.naming != bySlot {
+// restOfSet returns a set's files that are not among the sorted ones heard of. Those are the links to nothing in its directories. A slot
+// also has the files there that do not change, and any that was written after a time. They do not count as parts, so that an
+// earlier turn's file cannot hide that a set was given up.
+func (w *watcher) restOfSet(key string, heard []string, afterNs int64) (rest []slice, err error) {
+	if w.naming == byRename {
 		return nil, nil
 	}
 	paths, err := w.filesOf([]string{key})
 	for _, path := range paths {
-		n, _ := w.parse(path)
-		if _, known := slices.BinarySearch(heard, path); known || !n.inside && stampOf(path).modifiedNs <= afterNs {
+		if _, known := slices.BinarySearch(heard, path); known {
 			continue
 		}
-		// A pipe, a link to nothing, or a file that its owner cannot read holds nothing to restart from.
-		if f, unfit := w.examine(path); unfit == nil {
+		n, _ := w.parse(path)
+		now, describe := stampOf(path), w.examine
+		if n.inside && now == (stamp{}) {
+			describe = readWhole
+		} else if w.naming != bySlot || !n.inside && now.modifiedNs <= afterNs {
+			continue
+		}
+		// A pipe, or a file that its owner cannot read, holds nothing to restart from.
+		if f, unfit := describe(path); unfit == nil {
 			f.Unheard = true
 			rest = append(rest, f)
 		}

@@ -33,8 +33,7 @@ type lister struct {
 	keys     map[string]int    // of the sets that are there, with the round that last listed each
 	newest   map[uint64]string // the key of the last set that has each inode
 	pointers map[string]*pointer
-	holding  bool   // the program has removed a file before its set was saved
-	current  string // the key of the set that the program is at
+	holding  bool // the program has removed a file before its set was saved
 	writes   []write
 	changed  time.Time
 	broken   error
@@ -42,11 +41,9 @@ type lister struct {
 
 type found struct {
 	stamp
-	key       string
-	round     int // in which it was last listed
-	removed   bool
-	removedIn string // the key of the set that the program was at then
-	dangling  bool   // it is a link to nothing
+	key     string
+	round   int // in which it was last listed
+	removed bool
 }
 
 // run lists until ctx ends, and rests at least four times as long as it works.
@@ -96,7 +93,6 @@ func (l *lister) list(last bool) (quiet time.Duration) {
 	slices.SortStableFunc(l.writes[heard:], func(a, b write) int { return cmp.Compare(a.ModifiedNs, b.ModifiedNs) })
 	if l.naming != byRename {
 		l.noteRemovals()
-		l.dropMarkers(heard, last)
 	}
 	if len(l.writes) > heard {
 		l.changed = time.Now()
@@ -181,17 +177,14 @@ func (l *lister) see(path, key string) {
 	if l.naming.reused() {
 		refresh(path)
 	}
-	now, dangling := stampOf(path), false
-	if now == (stamp{}) {
-		now, dangling = l.danglingStamp(path)
-	}
+	now := stampOf(path)
 	if l.round == 1 {
 		l.inputs[path] = now
 	}
 	if now == (stamp{}) || now == l.inputs[path] {
 		return
 	}
-	l.found[path] = &found{stamp: now, key: key, round: l.round, dangling: dangling}
+	l.found[path] = &found{stamp: now, key: key, round: l.round}
 	if l.holding && (old == nil || old.inode != now.inode) {
 		l.hold(path)
 	}
@@ -199,22 +192,6 @@ func (l *lister) see(path, key string) {
 		again := old != nil && (now.inode != old.inode || now.bytes <= old.bytes) && time.Duration(now.modifiedNs-old.modifiedNs) > rewriteGap
 		l.writes = append(l.writes, write{Path: path, ModifiedNs: now.modifiedNs, Listing: l.round, Again: again})
 	}
-}
-
-// danglingStamp returns the own stamp of a link that lies in a set's directory, and leads to nothing.
-func (l *lister) danglingStamp(path string) (_ stamp, isLink bool) {
-	var stat unix.Stat_t
-	if n, _ := l.parse(path); !n.inside || unix.Lstat(path, &stat) != nil || stat.Mode&unix.S_IFMT != unix.S_IFLNK {
-		return stamp{}, false
-	}
-	return stamp{stat.Ino, stat.Size, stat.Mtim.Nano()}, true
-}
-
-// foundDangling is false for a link whose target was there, and has gone since.
-func (l *lister) foundDangling(path string) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.found[path] != nil && l.found[path].dangling
 }
 
 // noteRemovals tells a file that has another name in its set, as a temporary one does, from one that is gone.
@@ -236,7 +213,7 @@ func (l *lister) noteRemovals() {
 		if f.round == l.round || f.removed {
 			continue
 		}
-		f.removed, f.removedIn = true, l.current
+		f.removed = true
 		if present[file{f.key, f.inode}] {
 			l.forget(path)
 			l.writes = append(l.writes, write{Path: path, Gone: true, ModifiedNs: f.modifiedNs})

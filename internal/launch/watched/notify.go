@@ -265,24 +265,8 @@ func (o *observer) handleOther(path, from string, mask uint32) {
 		} else if old && mask&unix.IN_CREATE == 0 {
 			o.writes = append(o.writes, write{Path: path, Past: rewritten})
 		}
-		// A directory may be made long before it is filled. Until then it only shows that this node has a part in the set.
-		s := o.spans[n.key]
-		bare := (s == nil || s.bare) && mask&unix.IN_CREATE != 0 && len(o.output) > 0 && o.isEmptyAndFollowed(path)
-		if s != nil && s.bare && !bare && !s.lossy {
-			delete(o.spans, n.key)
-		}
 		o.wroteSet(n, begun, mask&unix.IN_ISDIR != 0, o.naming.reused())
-		o.spans[n.key].bare = bare
 	}
-}
-
-// isEmptyAndFollowed reports whether each file of a directory will be heard of.
-func (o *observer) isEmptyAndFollowed(dir string) bool {
-	if _, followed := o.watches[dir]; !followed {
-		return false
-	}
-	entries, err := os.ReadDir(dir)
-	return err == nil && len(entries) == 0
 }
 
 func (o *observer) stray(path string, mask uint32) {

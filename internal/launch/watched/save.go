@@ -79,7 +79,7 @@ func (w *watcher) inspect(o order) (r report, err error) {
 		}
 		r.Files = append(r.Files, f)
 	}
-	unheard, err := w.restOfSlot(o.Key, o.Paths, o.AfterNs)
+	unheard, err := w.restOfSet(o.Key, o.Paths, o.AfterNs)
 	if err != nil {
 		return unread(err), nil
 	}
@@ -94,13 +94,7 @@ func (w *watcher) inspect(o order) (r report, err error) {
 // examine describes a file of a set. A link to a file counts as that file, and one to a directory as a link.
 func (w *watcher) examine(path string) (s slice, err error) {
 	f, info, err := w.openOrHeld(path)
-	if errors.Is(err, fs.ErrNotExist) && w.lister.foundDangling(path) {
-		if s, err = readWhole(path); errors.Is(err, fs.ErrNotExist) {
-			s, err = readWhole(w.held(path))
-		}
-		s.Path = path
-		return s, err
-	} else if err != nil {
+	if err != nil {
 		return s, err
 	}
 	defer f.Close()

@@ -47,7 +47,7 @@ type span struct {
 	late        map[string]int   // when each rank began it that came after a write to another slot
 	turn        int              // counts the renames to each fixed name
 	lossy       bool
-	bare        bool // it has only empty directories so far
+	hasFile     bool // and not only directories
 }
 
 type output struct {
@@ -153,7 +153,7 @@ func (t *timeline) wroteSet(n name, from source, isDir, reused bool) {
 	} else if reused && t.slots[n.rank] != n.key {
 		s = t.cameTo(n, cmp.Or(from.at, at), at)
 	}
-	t.slots[n.rank] = n.key
+	t.slots[n.rank], s.hasFile = n.key, s.hasFile || !isDir
 	t.add(s, n.rank, from, at)
 	if t.latest = s; isDir {
 		t.entered = append(t.entered, s)
@@ -164,7 +164,7 @@ func (t *timeline) wroteSet(n name, from source, isDir, reused bool) {
 // One that has no part in the span is late for it, unless it is still there when the next begins: it was then the first of that.
 func (t *timeline) cameTo(n name, begun, at int) *span {
 	old := t.spans[n.key]
-	if old.left[n.rank] == 0 {
+	if old.left[n.rank] == 0 && (old.hasFile || old == t.latest) {
 		if old != t.latest || len(old.late) > 0 {
 			old.late[n.rank] = begun
 		}

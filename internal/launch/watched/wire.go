@@ -122,7 +122,7 @@ type slice struct {
 	Mode       fs.FileMode `json:"mode"`
 	ModifiedNs int64       `json:"modified_ns"`
 	Text       string      `json:"-"` // all that a pointer or a link holds
-	Unheard    bool        `json:"-"` // it lies in a slot's directory, and was not seen to be written in this turn
+	Unheard    bool        `json:"-"` // it goes with a set, and was not seen to be written for it
 	Ended      bool        `json:"-"` // its format's trailer shows that it was written to its end
 }
 
