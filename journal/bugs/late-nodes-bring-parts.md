@@ -8,6 +8,8 @@ Script: `core/late-nodes-bring-parts`, also with `HOW=rollback`. A model that te
 
 **Fix.** Retention leaves a checkpoint that would be pinned if it were whole. It does so for `--restore-wait` after any node has joined, and for as long as a part of it is here and a node that it names is away.
 
-**Test.** The script.
+A model that tested this showed with `core/awaited-part-keeps-dead-node` that no dead node then left the roster, since that waited for a repair of the part, which is never made. It no longer waits for that.
 
-**Cost.** Such parts take room on the nodes until the job needs it, and `kedge list` shows them as lost meanwhile. In a cluster of more than 16 nodes, one that has no record still drops its copies if it joins long before any that has one.
+**Tests.** The scripts.
+
+**Cost.** Such parts take room on the nodes until the job needs it, and `kedge list` shows them as passed over meanwhile. In a cluster of more than 16 nodes, one that has no record still drops its copies if it joins long before any that has one.

@@ -267,7 +267,7 @@ func (c *Coordinator) forgetAbsent() {
 		oldPin := c.cat.Pinned(k.Record.Id) && k.Record.Id < newest.GetRecord().GetId()
 		awaited := k.Saved && !k.Lost && !k.PassedOver && !c.whole(k) && !oldPin
 		// Once they are forgotten, damage to a copy that has no twin yet would count as a loss.
-		if awaited || c.local[k.Record.Id] && len(c.healthOf(k).short) > 0 {
+		if awaited || c.local[k.Record.Id] && !c.beyondRepair(k) && len(c.healthOf(k).short) > 0 {
 			return
 		}
 	}

@@ -31,7 +31,7 @@ func (c *Coordinator) stepRepair() {
 		return
 	}
 	for _, k := range slices.Backward(c.cat.Checkpoints) {
-		if !k.Saved || !c.local[k.Record.Id] || c.lost(k) || c.expendable(k) && !c.whole(k) || c.saveGoesBefore(k) {
+		if !k.Saved || !c.local[k.Record.Id] || c.lost(k) || c.beyondRepair(k) || c.saveGoesBefore(k) {
 			continue
 		}
 		for _, position := range c.healthOf(k).short {
@@ -46,6 +46,9 @@ func (c *Coordinator) stepRepair() {
 		}
 	}
 }
+
+// beyondRepair reports whether k is only a part of a checkpoint that the job has no use for.
+func (c *Coordinator) beyondRepair(k *pb.Checkpoint) bool { return c.expendable(k) && !c.whole(k) }
 
 // syncStranded has partners try their disks again for the lent copies of a commit that waits for the store, which may take far longer. An owner tries by itself.
 func (c *Coordinator) syncStranded(busy map[uint64]bool) {
