@@ -15,7 +15,8 @@ Script: `core/unlogged-nodes-not-awaited`. A model that tested the leader saw it
 **Cost.** A new field in records, which earlier releases ignore. A node that left for good before that checkpoint or a later one was durable is awaited once more.
 
 **When no logged node has the record.** A model that tested the fix showed this with `core/unlogged-nodes-alone-have-record`: the nodes in the log's roster were down at the save, or have lost their disks.
-The log now says whether its roster was short of `--nodes` at the last join. If so, the next epoch waits for that many. A roster that was once full and has lost nodes since causes no wait.
+The log now says whether its roster has yet to reach `--nodes`. If so, the next epoch waits for that many. A roster that was once full and has lost nodes since causes no wait.
+The first version judged that afresh at every join, so a node that came back made later epochs wait for a dead one. A model that tested the fix showed it with `core/once-full-roster-waits`.
 The tests are the script and `TestANewEpochWaitsForAnnouncedNodesOnlyIfTheLogMayHaveMissedThem`. It costs one field, and one `--restore-wait` in each new epoch while a node that `--nodes` counts has never started.
 
 **What remains is open,** as `core/added-nodes-alone-have-record`. The late nodes may be ones that `--nodes` does not count, or that the roster had dropped after a long absence.

@@ -192,10 +192,11 @@ func (c Catalog) changeMembers(change *pb.Entry_Members) {
 	for _, m := range change.Join {
 		leaving[m.Name] = true
 	}
+	short := c.Next.ShortRoster || len(Present(c.Members)) == 0 // an allocation begins so
 	staying := slices.DeleteFunc(slices.Clone(c.Members), func(m *pb.Member) bool { return leaving[m.Name] })
 	c.Members, c.NextChanged = append(staying, change.Join...), true
 	if change.Announced != 0 {
-		c.Next.ShortRoster = len(Present(c.Members)) < int(change.Announced)
+		c.Next.ShortRoster = short && len(Present(c.Members)) < int(change.Announced)
 	}
 	if len(change.Forget) > 0 && !c.HasSaved && c.Next.Job != "" {
 		c.Next.Unheard, c.ForgotUnheard = true, true
