@@ -11,3 +11,4 @@ Script: `core/rebuilt-log-awaits-no-nodes`. A model that tested the operator's t
 **Test.** The script.
 
 **Cost.** Until the job has saved, a restore takes one `--restore-wait` if fewer nodes come than `--nodes` says. Agents that are not told `--nodes` still cannot know whom to wait for.
+A model that tested the fix saw that `kedge clean` is also refused until then, if a node has a copy from a call that never committed. With the roster gone, that looks the same as a part of a saved checkpoint whose other nodes are away.
