@@ -6,8 +6,10 @@ Script: `core/foreign-takes-late-own-id`. A model that tested the operator's too
 
 **Cause.** Foreign records were adopted when the wait ended, though the job's own nodes had not spoken.
 
-**Fix.** While nodes may be away with the job's own records, a foreign record stays on its nodes and is not adopted, if the job has run in an epoch of that number and the ID is above the floor.
+**Fix.** While nodes may be away with the job's own records, a foreign record stays on its nodes and is not adopted, if the job has run in another epoch of that number and the ID is above the floor.
 
-**Test.** The script.
+The first version counted the record's own epoch too, and so hid the work after a backup of a running job while a node was away. A model that tested the fix showed that with `core/backup-hides-later-work`.
+
+**Tests.** The scripts.
 
 **Cost.** In that case `kedge list` shows the foreign checkpoint only once those nodes are back, the job has saved, or `kedge recover` is run.

@@ -147,10 +147,12 @@ func (c Catalog) PinsAnother(record *pb.Record) bool {
 	})
 }
 
-// MayHaveGiven reports whether a run of this log may have saved a checkpoint under id, which a restore could still want.
-func (c Catalog) MayHaveGiven(id uint64) bool {
-	ran := func(e *pb.Epoch) bool { return e.Number == EpochOf(id) && e.Run > e.Number*epochSpan }
-	return id > c.Next.Floor && slices.ContainsFunc(c.Next.Epochs, ran)
+// MayHaveGiven reports whether a run of this log may have saved another checkpoint under a record's ID, which a restore could still want.
+func (c Catalog) MayHaveGiven(record *pb.Record) bool {
+	ran := func(e *pb.Epoch) bool {
+		return e.Number == EpochOf(record.Id) && e.Nonce != record.EpochNonce && e.Run > e.Number*epochSpan
+	}
+	return record.Id > c.Next.Floor && slices.ContainsFunc(c.Next.Epochs, ran)
 }
 
 // PinForeign returns the change that pins the newest whole foreign checkpoint, or nil. It may be the only copy of the user's latest work.

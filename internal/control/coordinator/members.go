@@ -302,7 +302,7 @@ func (c *Coordinator) recall() {
 	}
 	if c.cat.Recalled {
 		c.adoptInherited(func(record *pb.Record) bool {
-			return c.recover || !c.cat.Foreign(record) || !c.recordsMayBeAway() || !c.cat.MayHaveGiven(record.Id)
+			return c.recover || !c.cat.Foreign(record) || !c.recordsMayBeAway() || !c.cat.MayHaveGiven(record)
 		})
 	}
 	unheard := func(n *node) bool { return n.hello.Incarnation == 0 || len(n.inherited) > 0 }
