@@ -13,5 +13,6 @@ Counting was rejected for slots: a Fortran rank that opens the restored slot for
 **Tests.** The scripts.
 
 **A wrong turn.** At first a rank also joined a span that only an early `mkdir` of its slot had begun, so the first set of each slot was refused. A model that tested the fix showed that in `review/slots-made-early`.
+The mend for that took a full directory that is renamed into a slot for an empty one, as `review/slot-directories-apart` showed.
 
 **Cost.** Those sets are not saved. By reading, a rank that is two whole sets behind can still begin a slot's span anew; see [slots-apart-mix-steps](slots-apart-mix-steps.md).

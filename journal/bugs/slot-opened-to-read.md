@@ -10,4 +10,7 @@ Script: `review/slot-opened-to-read`. A model that tested the clients and `kedge
 
 **Test.** The script.
 
+**A wrong turn.** At first such a close was ignored altogether, so a launch that began by looking at both slots had its first set dated from that look. A model that tested the fix showed that in
+`review/both-slots-read-at-start`. A rank that reads another slot has now left the one that it was in.
+
 **Cost.** A job with slots and outputs has each file looked at when it is closed. On a file system whose times are whole seconds, such a close still counts as a write.

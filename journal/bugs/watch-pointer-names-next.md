@@ -21,6 +21,10 @@ version now gets the one that the program left, if that has the label in a new p
 **Tests.** The scripts, `TestACheckpointKeepsEachVersionThatMayNameItsSet` and `TestEachMisledLaunchGetsTheNextRivalUntilNoneIsLeft`.
 `pointer-rivals` also runs three programs that must not be relaunched for this.
 
+**A wrong turn.** A model that tested the fix found right programs that were taken for misled ones, and given up. One appends a note to the restored file before it reads that
+(`review/resumed-set-marked`), and one changes it through a mapping (`review/resumed-set-mapped`). A write now hides later reads only once its node has appended to an output, and any mapping counts as reading.
+By reading, a script that appends to an output and then to the restored file, before anything reads that, is still taken for misled if its pointer lists earlier sets.
+
 **Cost.** Each recovery of such a program takes one more launch and two more intervals, and counts one more crash, so `--max-failures 1` gives it up. Records gain `rivals`.
 A program whose pointer lists earlier sets, and that writes its starting set again, is given too late a pointer if it reads that set where no watcher runs. It then finds no such set.
 

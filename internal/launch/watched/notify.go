@@ -33,6 +33,7 @@ type observer struct {
 	moved    map[uint32]string  // the old names of files, by the rename's cookie
 	restored map[int32]bool     // the watches of restored files, until one has been read
 	reading  uint32             // the events that show that
+	modified map[int32]bool     // those of the watches that have had a write, in a trial
 	read     bool
 	links    map[linkTarget]string // the outputs that are links
 	writes   []write
@@ -163,10 +164,8 @@ func (o *observer) readEvents() {
 			for _, path := range o.paths[e.Wd] {
 				o.handle(filepath.Join(path, string(name)), e.Mask, e.Cookie)
 			}
-			if o.restored[e.Wd] && e.Mask&o.reading != 0 {
-				o.heardReader()
-			} else if o.restored[e.Wd] && e.Mask&unix.IN_MODIFY != 0 {
-				o.forgetRestored(e.Wd)
+			if o.restored[e.Wd] {
+				o.usedRestored(e.Wd, e.Mask)
 			}
 			if link, ok := o.links[linkTarget{e.Wd, string(name)}]; ok {
 				o.handle(link, e.Mask, 0)
@@ -241,6 +240,9 @@ func (o *observer) handleOther(path, from string, mask uint32) {
 	var begun source
 	if old, _ := o.parse(from); mask&unix.IN_CLOSE_WRITE != 0 {
 		if begun = (source{at: o.closedSet(path, true), name: path}); o.naming == bySlot && len(o.output) > 0 && o.wasOnlyRead(path) {
+			if o.slots[n.rank] != n.key {
+				delete(o.slots, n.rank) // the rank has left that slot, so its next write there begins a turn
+			}
 			return
 		}
 	} else if mask&unix.IN_CREATE != 0 && len(o.output) > 0 && !n.pointer {

@@ -69,7 +69,6 @@ func (s *Session) askForReaders(ctx context.Context) error {
 // onlyRead reports whether a program can have no other reason to open a restored file. One that starts over may write any other name again in place.
 func (w *watcher) onlyRead() bool { return w.naming == byRename }
 
-// awaitReader, in a trial, gives a file up once it has been written to. Whoever reads it then does not read what was restored.
 func (o *observer) awaitReader(paths []string, onlyRead, trial bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -79,12 +78,25 @@ func (o *observer) awaitReader(paths []string, onlyRead, trial bool) {
 	}
 	events := o.reading
 	if trial {
-		events |= unix.IN_MODIFY
+		events, o.modified = events|unix.IN_MODIFY|unix.IN_CLOSE_WRITE, map[int32]bool{}
 	}
 	for _, path := range paths {
 		// A file that cannot be watched costs at most a pin.
 		if watch, err := o.addWatch(path, events); err == nil && len(o.paths[watch]) == 0 {
 			o.restored[watch] = true
+		}
+	}
+}
+
+// usedRestored takes an event of a restored file. In a trial, a close with no write before it may end a mapping, and so counts as
+// reading. A file that is written after steps have been logged is given up: whoever reads it then does not read what was restored.
+func (o *observer) usedRestored(watch int32, mask uint32) {
+	switch {
+	case mask&o.reading != 0, mask&unix.IN_CLOSE_WRITE != 0 && o.modified != nil && !o.modified[watch]:
+		o.heardReader()
+	case mask&unix.IN_MODIFY != 0 && o.modified != nil:
+		if o.modified[watch] = true; o.hasAppended() {
+			o.forgetRestored(watch)
 		}
 	}
 }
@@ -126,11 +138,21 @@ func identify(paths []string) map[identity]bool {
 	return files
 }
 
-// mapsRestored reports whether the program still has a restored file mapped, other than to write it.
+// mapsRestored reports whether the program still has a restored file mapped. Outside a trial, a mapping that could write to it may not count.
 func (w *watcher) mapsRestored() bool {
 	return len(w.given) > 0 && slices.ContainsFunc(processesOf(w.Run), func(process string) bool {
 		return slices.ContainsFunc(mappings(process), func(m mapping) bool {
-			return (!m.writes || w.onlyRead()) && w.given[identity{filepath.Dir(m.path), m.inode}]
+			return (!m.writes || w.onlyRead() || w.untouched != nil) && w.given[identity{filepath.Dir(m.path), m.inode}]
 		})
 	})
+}
+
+// hasAppended reports whether this node has written to an output, as a program does that repeats steps.
+func (o *observer) hasAppended() bool {
+	for _, out := range o.outputs {
+		if out.mine {
+			return true
+		}
+	}
+	return false
 }

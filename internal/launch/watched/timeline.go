@@ -153,7 +153,7 @@ func (t *timeline) wroteSet(n name, from source, isDir, reused bool) {
 	} else if reused && t.slots[n.rank] != n.key {
 		s = t.cameTo(n, cmp.Or(from.at, at), at)
 	}
-	t.slots[n.rank], s.hasFile = n.key, s.hasFile || !isDir
+	t.slots[n.rank], s.hasFile = n.key, s.hasFile || !isDir || from.bornNs != 0
 	t.add(s, n.rank, from, at)
 	if t.latest = s; isDir {
 		t.entered = append(t.entered, s)
