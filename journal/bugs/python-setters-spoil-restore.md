@@ -7,9 +7,12 @@ Scripts: libraries/python-setter-copy-spoils-level, libraries/python-setter-clea
 **Cause.** The restore guessed from a getter's address what its setter writes, and called a setter again only if its getter had returned the saved bytes.
 The guard of python-level-by-step.md took an index that the restore had set for a step that was set too late.
 
-**Fix.** Before any setter runs, the values of functions without setters are summed, and copied as far as 256 MiB and twice the setters' values allow. One that a setter changes is put back, or refused if it has no copy.
+**Fix.** Before any setter runs, the values of functions without setters are summed, and copied as far as 256 MiB and twice the setters' values allow. One that a setter changes, and that then has to move, comes from its copy, or is refused if it has none. All setters are then called again, since the change may have been meant.
 A setter is called again if its getter has changed since its call. The guard leaves out numbers that the restore has changed, or that are protected and had their saved value.
 
 **Tests.** The scripts, and the tests that use `restore_into` in test_guards.py.
 
-**Cost.** Those copies, at least two checksums of each such value, and more calls of each getter. What a setter changes on purpose in another function's array is undone or refused.
+**Cost.** Those copies, a checksum of each such value, and more calls of each getter.
+
+**Changes that are meant.** A model that tested this fix found review/python-setter-boundary-undone and review/python-large-level-refused.
+A change to a value that does not move now stays, and values again move before a setter whose array overlaps them.

@@ -5,10 +5,10 @@ from __future__ import annotations
 import re
 import sys
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
-from ._region import Region, UnfitError
+from ._region import Region, UnfitError, address_of
 from ._steps import LateStep
 
 _LISTS = list, tuple, deque
@@ -67,7 +67,7 @@ class Source:
     def hand_back(self) -> None:
         """Gives the setter a copy of what a restore has filled, since it may keep the array, and others write to it."""
         assert self._setter is not None
-        before = self._show()
+        before = hash(self._show())
         if self._is_bytes:  # indexing would drop the zeros at its end
             self._setter(sys.modules["numpy"].bytes_(self._restored.tobytes()))
         else:
@@ -76,12 +76,21 @@ class Source:
         exact = shown == self._restored.tobytes()
         self._shown = None if exact else shown
         self._steady = exact or shown == self._show()  # a clock is not
-        self._placed = exact or (self._steady and shown != before)  # or else the program is to put it there
+        self._placed = exact or (self._steady and hash(shown) != before)  # or else the program is to put it there
 
     def is_undone(self) -> bool:
         """Whether the getter has stopped returning what its setter made of the saved value."""
         shown = self._show()
         return self._steady and shown != self._shown and shown != self._restored.tobytes()
+
+    def may_overwrite(self, places: Iterable[Region]) -> bool:
+        """Whether the getter's array lies in one of these, which a setter that fills in place would then change."""
+        try:
+            start = address_of(self._get())
+        except UnfitError:
+            return False
+        end = start + self._restored.nbytes
+        return any(place.address and place.address < end and start < place.address + place.size for place in places)
 
     def begin_restore(self) -> None:
         self.late_step = LateStep(self._getter)
@@ -117,12 +126,13 @@ class _Value:
         self._name, self._source, self.place = name, source, place
         self._copy: bytes | None = None
         self._sum: int | None = None
+        self.rescued = False  # from a place where a setter had changed it
 
     def guard(self, *, copy: bool) -> None:
         self._copy, self._sum = self.place.copy() if copy else None, self.place.checksum()
 
     def move(self) -> tuple[Region, bytes] | None:
-        """Where the value has to be written, if it is not whole where its function now points."""
+        """Where the value has to be written, if its function now points elsewhere. If not, a setter's change stays."""
         old = self.place
         try:
             self.place = new = self._source.region(False, lambda: None)
@@ -132,9 +142,10 @@ class _Value:
             raise UnfitError(
                 f'the restore has changed the size of region "{self._name}": restore what sets its size first'
             )
-        whole = self._sum is None or self._sum == old.checksum()
-        if not new.size or (whole and new.address == old.address):
+        if not new.size or new.address == old.address:
             return None
+        whole = self._sum is None or self._sum == old.checksum()
+        self.rescued |= not whole
         if not whole and self._copy is None:
             raise UnfitError(
                 f'a setter has written over region "{self._name}", which is too large to be kept aside during a '
@@ -153,20 +164,33 @@ def deliver(sources: dict[str, Source], filled: dict[str, Region], step: int) ->
         value.guard(copy=room >= 0)
     for source in sources.values():
         source.begin_restore()
-    for source in setters:
-        source.hand_back()
-    for _ in range(len(sources) + 1):  # each turn settles at least one
-        undone = [source for source in setters if source.is_undone()]
-        for source in undone:
-            source.hand_back()
-        moves = [move for value in values if (move := value.move())]  # first, since arrays may trade places
-        for place, content in moves:
-            place.fill(content)
-        if not moves and not undone:
-            break
+    _settle(setters, values)
+    if any(value.rescued for value in values):  # the change may have been meant, as when a setter fills a halo
+        _settle(setters, values)
     numbers = [number for source in setters for number in source.restored_number()]
     for source in sources.values():
         source.end_restore(step, numbers)
+
+
+def _settle(setters: list[Source], values: list[_Value]) -> None:
+    def move() -> bool:
+        moves = [move for value in values if (move := value.move())]  # first, since arrays may trade places
+        for place, content in moves:
+            place.fill(content)
+        return bool(moves)
+
+    def hand_back(sources: list[Source]) -> None:
+        for source in sources:
+            if source.may_overwrite(value.place for value in values):
+                move()
+            source.hand_back()
+
+    hand_back(setters)
+    for _ in range(len(setters) + len(values) + 1):  # each turn settles at least one
+        undone = [source for source in setters if source.is_undone()]
+        hand_back(undone)
+        if not move() and not undone:
+            break
 
 
 def _array_of(value: Any) -> Any:

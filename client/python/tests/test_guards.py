@@ -582,11 +582,32 @@ def test_levels_come_back_whatever_their_setters_write_or_return(kinds):
 @pytest.mark.parametrize("spoils", [False, True])
 def test_a_value_too_large_to_keep_aside_is_whole_or_refused(monkeypatch, spoils):
     monkeypatch.setattr("kedge._source._SPARE_BYTES", 0)
-    u = np.zeros(100)
-    sources = {"u": Source(lambda: u, None), "time": Source(lambda: 0.0, lambda _: spoils and u.fill(0))}
+    model = types.SimpleNamespace(levels=np.zeros((2, 100)), now=0)
+
+    def turn_to(saved):
+        model.now = int(saved)
+        if spoils:
+            model.levels[1 - model.now] = 0
+
+    sources = {"u": Source(lambda: model.levels[model.now], None), "now": Source(lambda: model.now, turn_to)}
     with pytest.raises(UnfitError, match="written over") if spoils else contextlib.nullcontext():
-        restore_into(sources, {"u": np.ones(100), "time": 2.0})
-        assert u.all()
+        restore_into(sources, {"u": np.ones(100), "now": 1})
+        assert model.levels[1].all()
+
+
+@pytest.mark.parametrize("now", [0, 1])
+def test_what_a_setter_writes_into_a_halo_stays(now):
+    def set_time(saved):
+        model.time = model.levels[model.now][0] = float(saved)
+
+    model = types.SimpleNamespace(levels=np.zeros((2, 2)), now=0, time=0.0)
+    sources = {
+        "u": Source(lambda: model.levels[model.now], None),
+        "time": Source(lambda: model.time, set_time),
+        "now": Source(lambda: model.now, lambda saved: setattr(model, "now", int(saved))),
+    }
+    restore_into(sources, {"u": [4.0, 1.0], "now": now, "time": 5.0})
+    assert list(model.levels[now]) == [5, 1]
 
 
 def test_a_setter_is_called_once_if_no_other_undoes_it():
