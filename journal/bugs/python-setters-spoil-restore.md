@@ -16,3 +16,4 @@ A setter is called again if its getter has changed since its call. The guard lea
 
 **Changes that are meant.** A model that tested this fix found review/python-setter-boundary-undone and review/python-large-level-refused.
 A change to a value that does not move now stays, and values again move before a setter whose array overlaps them.
+Nor is a setter called again for a change in its own array while nothing has moved (review/python-setter-boundary-set-again).

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import re
 import sys
 from collections import deque
@@ -26,6 +27,7 @@ class Source:
         self._is_bytes = False
         self._shown: bytes | None = None  # by the getter just after the setter's call, unless that was the saved value
         self._steady = self._placed = True
+        self._array: Any = None  # the program's own, if the getter returned that just after the setter's call
         self.late_step: LateStep | None = None  # from a restore until the next checkpoint
 
     def region(self, restoring: bool, release: Callable[[], None], saved: str = "") -> Region:
@@ -77,6 +79,16 @@ class Source:
         self._shown = None if exact else shown
         self._steady = exact or shown == self._show()  # a clock is not
         self._placed = exact or (self._steady and hash(shown) != before)  # or else the program is to put it there
+        self._array = None
+        with contextlib.suppress(UnfitError):
+            array = self._get()
+            self._array = array if 0 != address_of(array) == address_of(self._get()) else None
+
+    def has_moved(self) -> bool | None:
+        """Whether the getter has turned to another array since the setter's call, or None if that cannot be told."""
+        with contextlib.suppress(UnfitError):
+            return None if self._array is None else address_of(self._get()) != address_of(self._array)
+        return None
 
     def is_undone(self) -> bool:
         """Whether the getter has stopped returning what its setter made of the saved value."""
@@ -101,7 +113,7 @@ class Source:
         return [(self._getter, int(saved))] if self._setter and not saved.ndim and saved.dtype.kind in "iu" else []
 
     def end_restore(self, step: int, numbers: list[tuple[Callable[[], object], int]]) -> None:
-        self._restored = self._shown = None
+        self._restored = self._shown = self._array = None
         if self.late_step and self._placed:
             self.late_step.note_restore(step, numbers)
 
@@ -185,12 +197,17 @@ def _settle(setters: list[Source], values: list[_Value]) -> None:
                 move()
             source.hand_back()
 
+    places = [value.place for value in values]
     hand_back(setters)
+    moved = any(old.address != value.place.address for old, value in zip(places, values))
     for _ in range(len(setters) + len(values) + 1):  # each turn settles at least one
         undone = [source for source in setters if source.is_undone()]
+        moved = moved or any(s.has_moved() for s in setters) or any(s.has_moved() is None for s in undone)
+        undone = undone if moved else []  # no setter has missed its array, so each change was meant
         hand_back(undone)
         if not move() and not undone:
             break
+        moved = True
 
 
 def _array_of(value: Any) -> Any:
