@@ -22,7 +22,7 @@ import (
 )
 
 // release is the Makefile's VERSION.
-const release = "0.3.0"
+const release = "0.4.0"
 
 // Each command's file adds its command to root.
 var root = &cobra.Command{

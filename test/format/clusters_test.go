@@ -2,6 +2,7 @@ package format_test
 
 import (
 	"crypto/sha256"
+	"encoding/pem"
 	"fmt"
 	"os"
 	"os/exec"
@@ -30,8 +31,14 @@ func unpack(t *testing.T, fixture string) string {
 	require.NoError(t, err)
 	location, err := st.Location(t.Context())
 	require.NoError(t, err)
+	// The fixtures up to 0.3.0 have no identity, and get that of the new credentials.
+	identity := credentials.Certificates[0].Certificate[0]
+	if text, err := os.ReadFile(filepath.Join(fixture, "store", "identity.pem")); err == nil {
+		block, _ := pem.Decode(text)
+		identity = block.Bytes
+	}
 	// This name is part of the format, so it is spelled out here.
-	sum := sha256.Sum256(append([]byte(location), credentials.Certificates[0].Certificate[0]...))
+	sum := sha256.Sum256(append([]byte(location), identity...))
 	for _, node := range []string{"node0", "node1"} {
 		home := filepath.Join(dir, node, fmt.Sprintf("store-%x", sum[:8]))
 		require.NoError(t, os.MkdirAll(home, 0o700))
@@ -59,7 +66,7 @@ func runJob(t *testing.T, cluster *local.Cluster, program string, args ...string
 func TestClustersOfEveryFormatResume(t *testing.T) {
 	fixtures, err := filepath.Glob("testdata/clusters/v*")
 	require.NoError(t, err)
-	require.Len(t, fixtures, 3)
+	require.Len(t, fixtures, 4)
 	program := testenv.Compile(t, "cc", "testdata/clusters/job.c")
 	for _, fixture := range fixtures {
 		t.Run(filepath.Base(fixture), func(t *testing.T) {

@@ -25,8 +25,8 @@ job 30 saved pin
 job 40 saved
 "$kedge" local kill --dir "$dir" all
 
-# The test makes new credentials, and names the nodes' directories after them.
+# The test makes new credentials, and names the nodes' directories after the store's new place.
 cp -r "$dir/store" "$out/store"
-rm -rf "$out"/store/{credentials,identity}.pem "$out/store/reserve"
+rm -rf "$out/store/credentials.pem" "$out/store/reserve"
 for node in node0 node1; do cp -r "$dir/$node"/store-* "$out/$node"; done
 find "$out" -name '*.part' -delete
