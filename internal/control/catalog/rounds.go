@@ -134,9 +134,23 @@ func (r rounds) versionsBefore(k, earlier *pb.Checkpoint) map[string]int64 {
 	return then
 }
 
-// before returns what a program may need in place of k, newest first. For each group of names that differ in k, that is the
-// last version which they shared, in the newest checkpoint in which the most names have it.
-func (r rounds) before(k *pb.Checkpoint) (ends []*pb.Checkpoint) {
+// before returns what a program may need in place of k, newest first. A guess at hidden names adds to what the labels show, and ousts none of it.
+func (r rounds) before(k *pb.Checkpoint) []*pb.Checkpoint {
+	ends := r.endsBy(k, r.versions)
+	if !slices.ContainsFunc(r.Checkpoints, func(k *pb.Checkpoint) bool { return mayHideNames(k.Record) }) {
+		return ends
+	}
+	guessed := r.endsBy(k, func(earlier *pb.Checkpoint) map[string]int64 { return r.versionsBefore(k, earlier) })
+	return newestFirst(append(ends, guessed...))
+}
+
+func newestFirst(checkpoints []*pb.Checkpoint) []*pb.Checkpoint {
+	slices.SortFunc(checkpoints, func(a, b *pb.Checkpoint) int { return cmp.Compare(b.Record.Id, a.Record.Id) })
+	return slices.Compact(checkpoints)
+}
+
+// endsBy returns, for each group of names that differ in k, the last version which they shared, in the newest checkpoint in which the most names have it.
+func (r rounds) endsBy(k *pb.Checkpoint, versions func(*pb.Checkpoint) map[string]int64) (ends []*pb.Checkpoint) {
 	type end struct {
 		*pb.Checkpoint
 		names int
@@ -152,7 +166,7 @@ func (r rounds) before(k *pb.Checkpoint) (ends []*pb.Checkpoint) {
 		if !alive(earlier) && (!Secure(earlier) || !k.PassedOver && r.Abandoned()(earlier)) {
 			continue
 		}
-		then := r.versionsBefore(k, earlier)
+		then := versions(earlier)
 		groups = slices.DeleteFunc(groups, func(group []string) bool {
 			version, shared := sharedBy(group, then)
 			if _, known := best[version]; shared && !known {
@@ -169,8 +183,7 @@ func (r rounds) before(k *pb.Checkpoint) (ends []*pb.Checkpoint) {
 	for _, end := range best {
 		ends = append(ends, end.Checkpoint)
 	}
-	slices.SortFunc(ends, func(a, b *pb.Checkpoint) int { return cmp.Compare(b.Record.Id, a.Record.Id) })
-	if ends = slices.Compact(ends); crowded {
+	if ends = newestFirst(ends); crowded {
 		return ends[:min(len(ends), MaxOwed)]
 	}
 	return ends

@@ -221,6 +221,26 @@ func TestTheLastWholeRoundOfAnEarlierReleaseIsKept(t *testing.T) {
 	})
 }
 
+// A rollback's copy of a checkpoint with one name looks like one that hides the others.
+func TestAGuessOustsNoWholeRound(t *testing.T) {
+	j, versions := newJob(retention.Rule{Last: 2}), map[string]int64{}
+	save := func(name string, version int64) {
+		j.saveName(versions, name, version)
+		j.drain()
+		j.drain()
+		j.collect()
+	}
+	save("ocean", 10)
+	j.rollback(t, j.head.Id)
+	save("ice", 10)
+	save("history", 15)
+	end := j.head.Id
+	for _, name := range []string{"ocean", "history", "stats"} {
+		save(name, 20)
+	}
+	require.True(t, j.Find(end) != nil && Secure(j.Find(end)))
+}
+
 func TestNamesThatAreLeftBehindAreNotKeptForEver(t *testing.T) {
 	for name, c := range map[string]struct {
 		names func(step int64) []string
