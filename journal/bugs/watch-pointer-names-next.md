@@ -23,7 +23,6 @@ version now gets the one that the program left, if that has the label in a new p
 
 **A wrong turn.** A model that tested the fix found right programs that were taken for misled ones, and given up. One appends a note to the restored file before it reads that
 (`review/resumed-set-marked`), and one changes it through a mapping (`review/resumed-set-mapped`). A write now hides later reads only once its node has appended to an output, and any mapping counts as reading.
-By reading, a script that appends to an output and then to the restored file, before anything reads that, is still taken for misled if its pointer lists earlier sets.
 
 **Cost.** Each recovery of such a program takes one more launch and two more intervals, and counts one more crash, so `--max-failures 1` gives it up. Records gain `rivals`.
 A program whose pointer lists earlier sets, and that writes its starting set again, is given too late a pointer if it reads that set where no watcher runs. It then finds no such set.
@@ -32,6 +31,10 @@ A program whose pointer lists earlier sets, and that writes its starting set aga
 To try the next version after any failed launch would hand it to a right program that had only crashed twice.
 The test is also blind to a script that reads every set before it starts, and steps are then still repeated. A right program with that script, which
 writes a header and then its starting set again, makes the same calls in both launches.
+
+A model that tested the fix showed that a right program can still be taken for a misled one (`review/resumed-set-marked-after-output`, which is open). Its pointer lists an earlier set, and its script
+writes a line to an output and then a note to the restored file, before anything reads that. The job is given up, and so is each rerun, though 0.3.0 resumes it.
+A misled program that reads its set back makes the same calls, so to count that read would let it repeat steps with no word.
 
 **Two earlier fixes were undone.** Each broke a program that 0.3.0 resumed. Other models found that when they tested the fixes, and their scripts stay as tests.
 
