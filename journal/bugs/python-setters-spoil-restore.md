@@ -17,3 +17,8 @@ A setter is called again if its getter has changed since its call. The guard lea
 **Changes that are meant.** A model that tested this fix found review/python-setter-boundary-undone and review/python-large-level-refused.
 A change to a value that does not move now stays, and values again move before a setter whose array overlaps them.
 Nor is a setter called again for a change in its own array while nothing has moved (review/python-setter-boundary-set-again).
+
+**Still open.** A model that tested the fix showed more programs whose setters change another region on purpose. 0.3.0 resumes each exactly, and its manual did not rule them out.
+Each looks like a setter that has missed its array or spoilt another, so to keep the change would be one more guess.
+
+In review/python-setter-boundary-behind-copy, the region's getter returns a copy. The restore cannot see that nothing has moved, and calls that region's setter again with the stale halo.
