@@ -22,3 +22,5 @@ Nor is a setter called again for a change in its own array while nothing has mov
 Each looks like a setter that has missed its array or spoilt another, so to keep the change would be one more guess.
 
 In review/python-setter-boundary-behind-copy, the region's getter returns a copy. The restore cannot see that nothing has moved, and calls that region's setter again with the stale halo.
+
+In review/python-setter-boundary-in-new-array, the setter makes a new array with the halo filled. The restore takes that for another level, and fills it with the saved value.
