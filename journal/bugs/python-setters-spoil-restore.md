@@ -24,3 +24,5 @@ Each looks like a setter that has missed its array or spoilt another, so to keep
 In review/python-setter-boundary-behind-copy, the region's getter returns a copy. The restore cannot see that nothing has moved, and calls that region's setter again with the stale halo.
 
 In review/python-setter-boundary-in-new-array, the setter makes a new array with the halo filled. The restore takes that for another level, and fills it with the saved value.
+
+In review/python-setter-boundary-in-moved-level, the index's setter carries the level over, and a later one fills its halo. The restore moves the level after both, and finds the old place unchanged, so it calls no setter again.
