@@ -26,3 +26,5 @@ In review/python-setter-boundary-behind-copy, the region's getter returns a copy
 In review/python-setter-boundary-in-new-array, the setter makes a new array with the halo filled. The restore takes that for another level, and fills it with the saved value.
 
 In review/python-setter-boundary-in-moved-level, the index's setter carries the level over, and a later one fills its halo. The restore moves the level after both, and finds the old place unchanged, so it calls no setter again.
+
+In review/python-setter-boundary-in-large-level, those two setters come in the other order, and the level has no copy. Every restore from an odd step is refused. That refusal came with this fix.
