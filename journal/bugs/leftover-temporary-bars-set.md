@@ -11,3 +11,6 @@ Script: `review/leftover-temporary-bars-set`. A model that tested the clients an
 **Test.** The script.
 
 **Cost.** Only the first 256 such files are noted, since each makes the outputs keep more states. A leftover that is opened after those, or is read early on, still costs one set.
+
+**Still open.** A model that tested the fix showed the same for a temporary directory, in `review/leftover-directory-bars-set`. 0.3.0 is right there too.
+No event comes from inside that directory, so its files are dated by their births. To ignore a birth from before the launch would hide a writer in the background.
