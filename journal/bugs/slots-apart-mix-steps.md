@@ -12,3 +12,6 @@ Scripts: `review/slots-apart-mix-steps`, and `review/slots-far-apart`, which is 
 
 **Still open.** If the others are two sets ahead in that very listing, it looks the same whether the rank has caught up or has not. Never to move the rank on would leave a job
 whose watcher once missed two turns with no more checkpoints. The kernel's events could count the turns, but only on the writer's node, and only if it opens each file once. That was not built.
+
+A model that tested the fix ran the first script on two nodes, each with its own directory, and the steps were still mixed, as in 0.3.0. Rank 1 is never seen to join the newest set
+before it falls behind again, so times go on deciding. With a shared directory, the script passes on two nodes.
