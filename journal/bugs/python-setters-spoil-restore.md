@@ -28,3 +28,4 @@ In review/python-setter-boundary-in-new-array, the setter makes a new array with
 In review/python-setter-boundary-in-moved-level, the index's setter carries the level over, and a later one fills its halo. The restore moves the level after both, and finds the old place unchanged, so it calls no setter again.
 
 In review/python-setter-boundary-in-large-level, those two setters come in the other order, and the level has no copy. Every restore from an odd step is refused. That refusal came with this fix.
+Its message advised a setter for the level, which turned it into a wrong answer. It now gives the manual's rule.

@@ -161,7 +161,7 @@ class _Value:
         if not whole and self._copy is None:
             raise UnfitError(
                 f'a setter has written over region "{self._name}", which is too large to be kept aside during a '
-                "restore: give that region a setter too"
+                "restore: have each setter change only its own value"
             )
         return new, old.copy() if self._copy is None else self._copy
 
