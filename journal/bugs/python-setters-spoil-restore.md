@@ -29,3 +29,7 @@ In review/python-setter-boundary-in-moved-level, the index's setter carries the 
 
 In review/python-setter-boundary-in-large-level, those two setters come in the other order, and the level has no copy. Every restore from an odd step is refused. That refusal came with this fix.
 Its message advised a setter for the level, which turned it into a wrong answer. It now gives the manual's rule.
+
+**An attempt that failed.** Once anything had moved, the restore called every setter once more, in order, and let their changes stand.
+That mended the first and third of these scripts, and not the second. Of 30,000 generated programs, it mended 4,124 and gave a wrong answer for 106 that were right.
+It also calls the setters of every program with `lambda: levels[now]` twice, so one that adds the saved time to its clock resumed at 18 and not 9, with no error. It was not landed.
