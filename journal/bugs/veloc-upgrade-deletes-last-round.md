@@ -1,13 +1,14 @@
 # The first round after an upgrade deleted a VeloC job's last whole one
 
-Script: review/veloc-upgrade-deletes-last-round. A model that tested the clients found it.
+Scripts: review/veloc-upgrade-deletes-last-round and review/veloc-upgrade-slow-name-first. A model that tested the clients found the first, and one that tested its fix found the second.
 
 **How it showed.** Release 0.3.0 had left version 20 of three names. The upgraded job saved version 30 of two and crashed. No kept checkpoint then had one version of all three.
 
 **Cause.** The catalog finds the ends of rounds by their labels, and those of 0.3.0 do not list what a checkpoint carries.
 
-**Fix.** While a checkpoint has a name at the step of an earlier one of 0.3.0, or of a rollback's copy with such a label, that one counts as having every name which has come so far. The newest of them is kept.
+**Fix.** An earlier checkpoint of 0.3.0, or a rollback's copy with such a label, counts as having every name which has come so far. The newest of them is kept until a later round is whole.
+The first version counted it only while some name still had its version, which lost it when a slow name was written first. That condition is gone.
 
-**Tests.** The script and `TestTheLastWholeRoundOfAnEarlierReleaseIsKept`, which both failed before.
+**Tests.** The scripts and `TestTheLastWholeRoundOfAnEarlierReleaseIsKept`, which all failed before.
 
-**Cost.** If the names do not go in rounds, such a checkpoint may be kept without need, until no name has its version any more.
+**Cost.** If two names never share a version, such a checkpoint is kept without need for as long as the job writes them.

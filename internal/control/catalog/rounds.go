@@ -118,11 +118,11 @@ func mayHideNames(r *pb.Record) bool {
 	return (r.EpochNonce == 0 || r.Run == 0) && !strings.Contains(r.Label, carrying)
 }
 
-// versionsBefore returns the versions in a checkpoint before k. While k has a name at the step
-// of one whose label may hide names, that one counts as having each name which has come so far.
+// versionsBefore returns the versions in a checkpoint before k.
+// One whose label may hide names counts as having each name which has come so far.
 func (r rounds) versionsBefore(k, earlier *pb.Checkpoint) map[string]int64 {
 	now, step := r.versions(k), earlier.Record.Step
-	if !mayHideNames(earlier.Record) || namesAt(now, step) == 0 {
+	if !mayHideNames(earlier.Record) {
 		return r.versions(earlier)
 	}
 	then := map[string]int64{}
