@@ -7,13 +7,20 @@ Models that tested Kedge or its fixes saw each of these once, or only by reading
 - When the leader's rack lost a third of its packets, saves stood still for 30 to 40 s in two runs, until a leader outside it had taken over. Why that takes so long was not diagnosed.
   With ranks in that rack, nothing was saved in the 90 s that the loss lasted, and saving resumed after it.
 - When two racks lose each other and the leader has its majority in the smaller one, the larger stays down for as long as that lasts. Whether `kedge run` copes was not tried.
+  A job under `kedge run` once stood still for 75 s, when one rack had just thawed and the leader's was then cut off. The leader kept its lease with 3 of 9 nodes up.
 - `savedPin` may hide a missed pin, if a later record carried the notice of a pin that was committed and never saved.
 - A diskless node near its memory limit drops copies of durable checkpoints even while the store is down. Eight restores in one recorded run failed, perhaps for that.
 - In an outage the nodes spare only the newest checkpoint, and not the end of its VeloC round. Round ends that wait for the store do not count towards the eight that may.
 - In a simulation with four VeloC names and a lagging store, the newest durable checkpoint lacked its round at one moment in a thousand. With five histories, a job keeps 13 checkpoints where it kept 3.
 - With `--keep 1000`, saves slow to 100 ms each and worse.
 - Under faults, `kedge verify` once said that a node does not hold a bundle, which may have been a false alarm.
-- A backup that is copied over a store which has used its epoch numbers again can have the same directory names. `kedge events --follow` may miss events after a backup is put back.
+- A backup that is copied over a store which has used its epoch numbers again can have the same directory names, and then replaces that store's checkpoint without a word. One model saw that happen. `kedge events --follow` may miss events after a backup is put back.
+- With the last six log entries damaged after a reset, a job once started over though the nodes had saves. If the log is lost before anything is durable, `kedge recover` says that no agent has used the store.
+- An old node may keep its own record under the ID of the job's checkpoint, and still count as holding that.
+- A drain that ends between a rollback's start and its save may clear the list of what the rollback spares. One try did not show it.
+- `kedge recover` twice listed a checkpoint as durable while its manifest's second copy was missing, and `kedge verify --store-only` then exited with 7.
+- A checkpoint that the rule was owed was dropped after a restart with full disks, perhaps since the room for those goes by the smallest node's cap.
+- An agent that was restarted on an old disk once logged nothing and never joined. The test's own harness may be to blame.
 - With the test store `kedge://`, notes of unheard pins outlive a reset, which gives a false status 11.
 
 ## The launcher and the libraries
@@ -23,6 +30,9 @@ Models that tested Kedge or its fixes saw each of these once, or only by reading
   Fifteen later runs of such names all ended with 0. They had four or five ranks on one or two nodes, and some had outputs, a crash, or ranks that drifted apart.
 - With a spare, a script's `srun -n $SLURM_NNODES --ntasks-per-node=1` ran twice on the first node.
 - The stand-in for `sbatch` fails under `ulimit -v 400000`.
+- On a relaunch, making a missing slot's directory early seems to cost that slot's first set, which 0.3.0 saved.
+- A job with an output for each rank cannot resume on more ranks, and on fewer it refuses to checkpoint.
+- The search for the last VeloC round of 0.3.0 can offer a version that a slow name never had. The restart then fails, and leaves pins. A kill between its two rollbacks should leave the job at the older checkpoint.
 - Python's guard against a step that is set late cannot fire for a restore from step 1.
 
 ## Not tried
@@ -32,4 +42,4 @@ Heterogeneous Slurm jobs under faults, a halt that races a leader's death, resha
 ## Tests that are less strict than they were
 
 - `programs_test.go` in `internal/launch/watched` allows a set of plots before a program's first whole set. `review/field-before-first-set` shows that bug.
-- `TestRetentionAgreesWithANaiveModel` lets a rollback to an abandoned checkpoint delete any durable one, which is more than `tools/undone-rollback-deletes` shows.
+- `TestRetentionAgreesWithANaiveModel` lets a rollback keep every durable checkpoint until the next save, as the fix of `tools/undone-rollback-deletes` does.
