@@ -29,4 +29,4 @@ An epoch that was raised to get past the nodes' records had been listed under a 
 The tests are the two scripts, `TestWorkThatTheLogLacksIsBelievedOnlyIfItGoesStraightOnFromTheStore` and `TestARecordTellsOfAResetOrAStepBackThatNothingDurableShowsYet`.
 The cost is about 15 bytes for each epoch that the log lists. After any backup of a running job, the job goes on from what that run saved before its next checkpoint was durable.
 
-**What the store cannot show.** A run that began in the old log's own epoch, and has not begun a drain, leaves the same store and the same records as a mistaken run after a backup. Its saves are passed over, and the newest is pinned.
+**What the store cannot show.** A run that began in the old log's own epoch, and has not begun a drain, leaves the same store and the same records as a mistaken run after a backup. Its saves are passed over, and the newest is pinned. That is [an open bug](old-log-of-same-allocation.md).

@@ -1,0 +1,19 @@
+#!/bin/bash
+# shellcheck disable=SC2317,SC2154 # `within` calls functions, and lib.sh sets variables
+# Step 10 is durable, and one of two ranks has made its call for step 20 when the allocation ends. The store loses its log, and `kedge recover` rebuilds it. Both nodes return.
+# Wrong: `kedge clean` is refused, and says to bring back nodes of an earlier allocation, though the job never had others.
+# Right: the nodes drop their copies. With CONTROL=1 the log is not lost.
+# shellcheck source-path=SCRIPTDIR source=lib.sh disable=SC1091
+. "$(dirname "$0")/lib.sh"
+start() { local n; for n in a b; do agent $n r$n "$1" --nodes 2 --restore-wait 2s; done; up 2; }
+bundles() { [ "$(find "$d/a" -name '*.bundle' | wc -l)" -ge "$1" ]; }
+rank() { KEDGE_STORE=$store KEDGE_RUN=second KEDGE_RANK=$1 KEDGE_SIZE=2 KEDGE_SOCKET=$d/$2.sock "$d/rank" "${@:3}" >>"$d/second" 2>&1 & }
+start A
+run first "a b" 10 durable || nope "the first run: $(cat "$d/first")"
+rank 0 a c20 sleep100; rank 1 b sleep100
+within 30 bundles 3 || nope "no copy of step 20"
+stop a b; end_all
+[ -n "$CONTROL" ] || rm -r "$store/log"
+op recover || nope "recover"
+start B
+op clean --timeout 30s || exit 1
