@@ -12,3 +12,11 @@ The first version counted it only while some name still had its version, which l
 **Tests.** The scripts and `TestTheLastWholeRoundOfAnEarlierReleaseIsKept`, which all failed before.
 
 **Cost.** If two names never share a version, such a checkpoint is kept without need for as long as the job writes them.
+
+**Two cases are open.** A model that tested the fixes found them.
+
+- review/veloc-upgrade-own-counter-last: 0.3.0 had saved `ocean` 20, `ice` 20 and then `log` 2. The guess gives every name version 2 there, so the search ends, and `ice` 20 is deleted.
+  The library cannot find `ocean` 20 in `log` 2. It failed before the fixes too, and a pin on `ice` 20 prevents it. Searching on would keep more checkpoints for ever.
+- review/veloc-upgrade-turns-fill-store: the cost above, which came with the second fix. With two names in turn, a store with room for one more than it keeps is full for good, and `kedge status` says so.
+  A rollback's copy of a checkpoint with one name can stay in the same way. A program that puts the step in its names, against the manual, keeps up to eight checkpoints of 0.3.0.
+  No limit was set, since names with different periods look the same until they meet, and a wrong limit would delete their only common version.
