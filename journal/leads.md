@@ -16,6 +16,7 @@ Models that tested Kedge or its fixes saw each of these once, or only by reading
 - Under faults, `kedge verify` once said that a node does not hold a bundle, which may have been a false alarm.
 - A backup that is copied over a store which has used its epoch numbers again can have the same directory names, and then replaces that store's checkpoint without a word. One model saw that happen. `kedge events --follow` may miss events after a backup is put back.
 - With the last six log entries damaged after a reset, a job once started over though the nodes had saves. If the log is lost before anything is durable, `kedge recover` says that no agent has used the store.
+- After a backup was put back and the log was then lost, the rule once kept the abandoned checkpoint for a period, and deleted the job's own.
 - An old node may keep its own record under the ID of the job's checkpoint, and still count as holding that.
 - A drain that ends between a rollback's start and its save may clear the list of what the rollback spares. One try did not show it.
 - `kedge recover` twice listed a checkpoint as durable while its manifest's second copy was missing, and `kedge verify --store-only` then exited with 7.

@@ -109,7 +109,11 @@ func (s *salvage) rebuild(ctx context.Context) error {
 		return true
 	})
 	for _, d := range slices.Backward(found) {
-		if s.wanted(d) {
+		finished, err := s.finishedUnlogged(ctx, d)
+		if err != nil {
+			return err
+		}
+		if finished || s.wanted(d) {
 			if err := s.relist(ctx, d); err != nil {
 				return err
 			}
@@ -179,6 +183,23 @@ func (s *salvage) wanted(d *pb.DurableEntry) bool {
 	}
 	// A directory that the log names has the manifest of a rollback's source, or of a drain that the agents will finish.
 	return !slices.Contains(ledger.Dirs(entry), d.Dir)
+}
+
+// finishedUnlogged reports whether a drain that the log calls unfinished is whole, with no leader there to log it.
+// The log may be older than the entry that made it durable.
+func (s *salvage) finishedUnlogged(ctx context.Context, d *pb.DurableEntry) (bool, error) {
+	entry := s.entry
+	_, listed := slices.BinarySearchFunc(entry.Durable, d, byID)
+	unfinished := slices.ContainsFunc(entry.Unfinished, func(u *pb.Unfinished) bool { return u.Id == d.Id && u.Dir == d.Dir })
+	if listed || !unfinished || d.Id <= max(entry.Floor, entry.ResetAt) || catalog.InGap(entry.Gaps, d.Id) || s.led != nil && s.led() {
+		return false, nil
+	}
+	record, err := readManifest(ctx, s.st, d)
+	if record == nil {
+		return false, err
+	}
+	lacking, err := ledger.MissingBundles(ctx, s.st, d.Dir, record)
+	return len(lacking) == 0, err
 }
 
 // checkListed marks a checkpoint of the log as lost if it has a manifest and lacks a bundle.
