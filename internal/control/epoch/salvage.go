@@ -195,11 +195,15 @@ func (s *salvage) finishedUnlogged(ctx context.Context, d *pb.DurableEntry) (boo
 		return false, nil
 	}
 	record, err := readManifest(ctx, s.st, d)
-	if record == nil {
+	if record == nil || catalog.IsRollback(&pb.Checkpoint{Record: record}) { // only a leader passes over what a rollback leaves
 		return false, err
 	}
-	lacking, err := ledger.MissingBundles(ctx, s.st, d.Dir, record)
-	return len(lacking) == 0, err
+	if lacking, err := ledger.MissingBundles(ctx, s.st, d.Dir, record); err != nil || len(lacking) > 0 {
+		return false, err
+	}
+	// If the second copy is missing and cannot be written, the drain is left to the agents.
+	_, unmended := ledger.MendManifest(ctx, s.st, d.Dir, record)
+	return unmended == nil, nil
 }
 
 // checkListed marks a checkpoint of the log as lost if it has a manifest and lacks a bundle.
