@@ -28,6 +28,7 @@ type stopper struct {
 
 	drainTakes time.Duration    // 0 until one has been measured
 	lastTook   [2]time.Duration // the last two whole drains
+	pace       drainPace        // of the one under way
 	pins       int              // that have yet to drain
 	owed       int              // other checkpoints that the last drain waits for
 
@@ -108,11 +109,7 @@ func (s *stopper) measure(d *pb.DrainStatus) {
 	if takes > 0 && takes != s.lastTook[1] {
 		s.lastTook = [2]time.Duration{cmp.Or(s.lastTook[1], takes), takes}
 	}
-	// The rate of a drain's first moments says little.
-	if d.GetBytesPerS() > 0 && d.BytesDone >= d.Bytes/10 {
-		takes = max(takes, time.Duration(float64(d.Bytes)/float64(d.BytesPerS)*float64(time.Second)))
-	}
-	if takes > 0 {
+	if takes = max(takes, s.pace.project(d)); takes > 0 {
 		s.drainTakes = takes
 	}
 }

@@ -1,0 +1,45 @@
+package launch
+
+import (
+	"time"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// advance is some of a drain's bytes, and the time that they took.
+type advance struct {
+	bytes int64
+	took  time.Duration
+}
+
+// drainPace follows the drain under way from one status to the next.
+type drainPace struct {
+	id      uint64
+	all     advance // up to the last byte that moved
+	longest advance // between two statuses
+}
+
+// project returns how long the whole drain will take, or 0 if too little is known.
+// The rate leaves out the longest wait for an advance, so a stall counts once, and not for every byte that is left.
+func (p *drainPace) project(d *pb.DrainStatus) time.Duration {
+	if d.GetBytesPerS() == 0 {
+		return 0
+	}
+	age := time.Duration(float64(d.BytesDone) / float64(d.BytesPerS) * float64(time.Second))
+	if d.Id != p.id || age < p.all.took/2 { // the second is the same checkpoint's drain, begun again
+		*p = drainPace{id: d.Id}
+	}
+	if d.BytesDone > p.all.bytes {
+		now := advance{d.BytesDone, age - time.Duration(d.StillMs)*time.Millisecond}
+		if took := now.took - p.all.took; took > p.longest.took {
+			p.longest = advance{now.bytes - p.all.bytes, took}
+		}
+		p.all = now
+	}
+	// The rate of a drain's first moments says little.
+	steady := advance{p.all.bytes - p.longest.bytes, p.all.took - p.longest.took}
+	if steady.bytes <= d.Bytes/10 {
+		return 0
+	}
+	return age + time.Duration(float64(steady.took)*float64(d.Bytes-d.BytesDone)/float64(steady.bytes))
+}

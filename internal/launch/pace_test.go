@@ -1,0 +1,49 @@
+package launch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// follow shows a stopper, every 5 s, a drain that takes 100 s and also stands still for stall after from.
+// It returns the stopper's figure at each status.
+func follow(s *stopper, id uint64, from, stall time.Duration) (figures []time.Duration) {
+	const rate = 1 << 30
+	for age := 5 * time.Second; age < 100*time.Second+stall; age += 5 * time.Second {
+		stood := min(max(age-from, 0), stall)
+		d := &pb.DrainStatus{Id: id, Bytes: 100 * rate, BytesDone: int64((age - stood).Seconds()) * rate, LastTookMs: 10_000}
+		if age <= from+stall {
+			d.StillMs = stood.Milliseconds()
+		}
+		d.BytesPerS = int64(float64(d.BytesDone) / age.Seconds())
+		s.measure(d)
+		figures = append(figures, s.drainTakes.Round(time.Second))
+	}
+	return figures
+}
+
+func TestAStallCountsOnceInTheDrainUnderWay(t *testing.T) {
+	const stall = 10 * time.Minute
+	for from := time.Duration(0); from < 90*time.Second; from += time.Second {
+		figures := follow(&stopper{}, 1, from, stall)
+		for _, figure := range figures {
+			require.LessOrEqual(t, figure, 100*time.Second+stall, "a stall after %v", from)
+		}
+		require.Equal(t, 100*time.Second+stall, figures[len(figures)-1], "a stall after %v", from)
+	}
+}
+
+func TestASlowDrainIsBelievedEarly(t *testing.T) {
+	var s stopper
+	for _, id := range []uint64{1, 2, 2} {
+		figures := follow(&s, id, 0, 0)
+		require.Equal(t, 10*time.Second, figures[0], "the last whole drain")
+		for _, figure := range figures[3:] {
+			require.Equal(t, 100*time.Second, figure)
+		}
+	}
+}

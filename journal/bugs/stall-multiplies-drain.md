@@ -1,0 +1,19 @@
+# A stall early in a drain was counted up to ten times
+
+Script: `test/bugs/tools/stall-multiplies-drain.sh`. CI found it, as a rare failure of [store-pause-ends-job](store-pause-ends-job.md). 0.3.0 has it too.
+
+**How it showed.** Drains took 0.1 s. The store had stood still for about 6 s when `kedge run` said "a drain takes 51.246s", and stopped a job that had 93 s of its 100 left.
+No work was lost, but the rest of the allocation was.
+
+**Cause.** Once a drain was a tenth done, its whole time was projected from its mean rate, and that rate had the stall in it. The older script's stall
+rarely began with a drain between a tenth and a sixth done, so it almost always passed. The new script waits for that moment.
+
+**Fix.** The projection is the drain's age, and what is left at its rate without the longest wait between two advances. So a stall counts once, and a store that is
+slow throughout is still believed before the drain ends. The older script is unchanged.
+
+**Other ways.** Leaving out only the stall that the status reports misses up to 5 s of it, since polls are that far apart, and that error is multiplied too.
+Dropping the projection would notice a store that has become slow only after a whole drain.
+
+**Tests.** The script, `TestAStallCountsOnceInTheDrainUnderWay` and `TestASlowDrainIsBelievedEarly`.
+
+**Cost.** A slow drain is projected one advance later, which is about 5 s. A second stall in one drain still counts as slowness.
