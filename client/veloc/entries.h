@@ -60,6 +60,8 @@ bool saved_next_name(size_t *at, char name[NAME_BYTES], int *version, uint64_t *
 uint64_t saved_next_token(void);
 /* The part of a token that all runs of the job share. */
 uint64_t saved_job(void);
+/* Whether the job began with a release that wrote no tokens. It is false once the store has moved. */
+bool saved_is_upgraded(void);
 /* Whether a run of this job made the token, even one that has been rolled back. */
 bool saved_is_of_job(uint64_t token);
 /* The version of name that a kept checkpoint has, or -1. */

@@ -72,6 +72,22 @@ static int64_t ends_last_round(const char *name, const char *label, int64_t step
   return -1;
 }
 
+/* A name's first known version is the one that it had at the upgrade, so the last call of 0.3.0 carries it, whatever that call counts.
+ * A job that began with this release has first versions too, but its first call carries nothing. */
+static int64_t precedes_upgrade(const char *name, const char *label, int64_t step) {
+  char other[NAME_BYTES];
+  int version, first = saved_first_version(name);
+  uint64_t token;
+  bool upgraded = saved_is_upgraded(), was_round = false, last_call = false;
+  for (size_t at = 0; saved_next_name(&at, other, &version, &token);) {
+    if (!strcmp(other, name)) continue;
+    upgraded |= !token;
+    was_round |= saved_first_version(other) == first;
+    last_call |= saved_first_version(other) == step && !strcmp(other, label);
+  }
+  return upgraded && was_round && last_call ? first : -1;
+}
+
 static bool is_amid_later_round(int version) {
   kedge_info_t now;
   return dropin_probe(&now) == KEDGE_OK && now.step > version;
@@ -84,6 +100,8 @@ static bool find_older(const char *name, int newest, int lowest, int highest, st
   /* That call carries the version if the names go in rounds. go_back checks it before the program gets any data. */
   wish.step_for = ends_last_round, wish.min_step = highest;
   if (!older->id && dropin_everywhere(newest > highest && is_amid_later_round(highest)) && !older_find(wish, older)) return false;
+  wish.step_for = precedes_upgrade;
+  if (!older->id && dropin_everywhere(newest > highest) && !older_find(wish, older)) return false;
   if (!older->id)
     return dropin_tell("version %d of %s%s was asked for, but is not kept; see `kedge list`", highest, name,
                        lowest < highest ? " or an older one" : "");

@@ -52,6 +52,8 @@ int saved_first_version(const char *name) {
   return known ? known->id : INT_MAX;
 }
 
+static uint64_t job_of_store(void) { return hash_of(kedge_store_name(dropin.kedge)) << 40; }
+
 bool saved_open(unsigned id) {
   own_id = id;
   entries_clear(&firsts);
@@ -59,7 +61,7 @@ bool saved_open(unsigned id) {
   last_token &= ~(UINT64_C(1) << 39); /* room to count */
   int code = dropin_probe(NULL), is_file, names = 0;
   /* A job may go back to a checkpoint with no token more than once, and must be the same job each time. */
-  if (code == KEDGE_OK) last_token = (hash_of(kedge_store_name(dropin.kedge)) << 40) | (last_token & ~JOB_BITS);
+  if (code == KEDGE_OK) last_token = job_of_store() | (last_token & ~JOB_BITS);
   if (dropin.comm != MPI_COMM_NULL) MPI_Bcast(&last_token, 1, MPI_UINT64_T, 0, dropin.comm);
   job_is_empty = code == KEDGE_NONE;
   if (code != KEDGE_OK) return job_is_empty;
@@ -119,6 +121,8 @@ bool saved_next_name(size_t *at, char name[NAME_BYTES], int *version, uint64_t *
 uint64_t saved_next_token(void) { return ++last_token; }
 
 uint64_t saved_job(void) { return last_token & JOB_BITS; }
+
+bool saved_is_upgraded(void) { return saved_job() == job_of_store(); }
 
 bool saved_is_of_job(uint64_t token) { return token && !((token ^ last_token) & JOB_BITS); }
 

@@ -13,10 +13,10 @@ The first version counted it only while some name still had its version, which l
 
 **Cost.** If two names never share a version, such a checkpoint is kept without need for as long as the job writes them.
 
-**Two cases are open.** A model that tested the fixes found them.
+A model that tested the fixes found two more cases. [One is fixed](veloc-upgrade-own-counter-last.md), and **the other is open**.
 
-- review/veloc-upgrade-own-counter-last: 0.3.0 had saved `ocean` 20, `ice` 20 and then `log` 2. The guess gives every name version 2 there, so the search ends, and `ice` 20 is deleted.
-  The library cannot find `ocean` 20 in `log` 2. It failed before the fixes too, and a pin on `ice` 20 prevents it. Searching on would keep more checkpoints for ever.
 - review/veloc-upgrade-turns-fill-store: the cost above, which came with the second fix. With two names in turn, a store with room for one more than it keeps is full for good, and `kedge status` says so.
   A rollback's copy of a checkpoint with one name can stay in the same way. A program that puts the step in its names, against the manual, keeps up to eight checkpoints of 0.3.0.
   No limit was set, since names with different periods look the same until they meet, and a wrong limit would delete their only common version.
+  A second look built nothing, since the labels cannot decide it. `odd` 7, `even` 8 and `odd` 8, `even` 8 leave the same labels once the first call is deleted.
+  If `odd` 9 and `even` 10 follow, only the second job needs `even` 8. The markers tell them apart, but the catalog could learn that only from a new stored field.
