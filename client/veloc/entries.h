@@ -54,6 +54,8 @@ void saved_close(void);
 int saved_find(const char *name, int *version, struct entries *regions);
 /* Of the name that saved_find last found, or 0. */
 uint64_t saved_token(void);
+/* Of the checkpoint that saved_find last found. */
+int64_t saved_step(void);
 /* Goes through the names of the checkpoint that was last found. *at starts at 0, and false is the end. */
 bool saved_next_name(size_t *at, char name[NAME_BYTES], int *version, uint64_t *token);
 /* A token for the next checkpoint, which is the same on every rank that has MPI. */

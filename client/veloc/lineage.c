@@ -221,10 +221,28 @@ static bool follows_saved(const char *name, int version) {
   return true;
 }
 
+/* The catalog takes a checkpoint of 0.3.0 for a round of its own step. If it has an earlier round instead, only the next label can show that,
+ * and a call of one of the round's names does not. */
+static void hold_hidden_round(const char *name, int version) {
+  char other[NAME_BYTES];
+  int has, round = -1, names = 0;
+  uint64_t token;
+  for (size_t at = 0; saved_next_name(&at, other, &has, &token);) {
+    if (token) return;
+    if (!strcmp(other, name)) round = has;
+  }
+  for (size_t at = 0; saved_next_name(&at, other, &has, &token);) names += has == round;
+  if (names < 2 || round >= version || round >= saved_step()) return;
+  kedge_hold(dropin.kedge, "the last round from before the upgrade");
+  dropin_tell("the last checkpoint from before the upgrade will be pinned, since it has version %d of %s and another name; "
+              "use `kedge unpin` once they share a later one",
+              round, name);
+}
+
 const char *lineage_refusal(const char *name, int version) {
   static char cause[NAME_BYTES + 64];
   bool failed = *run.failed_name;
-  if (run.behind_is_due) note_behind();
+  if (run.behind_is_due) hold_hidden_round(name, version), note_behind();
   const struct entry *last = find_continued(name);
   if (last && version < last->id && !dropin_may_replace()) {
     snprintf(cause, sizeof cause, "this run has gone back from version %d of %s to %d", last->id, name, version);

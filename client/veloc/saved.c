@@ -16,6 +16,7 @@ enum { LABEL_BYTES = 1000 };
 
 static unsigned own_id;
 static uint64_t found_token, last_token;
+static int64_t found_step;
 
 /* Every name but carried_for is in carried (a file's id is a descriptor), as the newest checkpoint has it.
  * So is the marker that carried_for had, but no checkpoint takes that along. */
@@ -95,10 +96,11 @@ void saved_close(void) {
 int saved_find(const char *name, int *version, struct entries *regions) {
   /* A probe must not overtake this run's own checkpoint. */
   dropin_wait(KEDGE_SAVED);
-  int code = dropin_probe(NULL), is_file;
+  kedge_info_t found;
+  int code = dropin_probe(&found), is_file;
   if (code != KEDGE_OK) return code;
   code = KEDGE_NONE;
-  found_token = 0;
+  found_token = 0, found_step = found.step;
   struct entry entry;
   for (size_t i = 0; saved_entry(i, &entry, &is_file); i++) {
     const char *rest = after_name(entry.name, name);
@@ -109,6 +111,8 @@ int saved_find(const char *name, int *version, struct entries *regions) {
 }
 
 uint64_t saved_token(void) { return found_token; }
+
+int64_t saved_step(void) { return found_step; }
 
 bool saved_next_name(size_t *at, char name[NAME_BYTES], int *version, uint64_t *token) {
   struct entry entry;
