@@ -11,5 +11,7 @@ It gave up an earlier epoch's half-drained directory sooner still, at the commit
 **Fix.** Both wait until a save of this epoch is no longer withheld.
 
 **Tests.** The script, and `TestASaveThatIsWithheldGivesUpNothingOfAnEarlierAllocation`.
+On a busy machine the script failed in 4 of 24 runs, and those were the runs in which the two old nodes had a copy of every bundle of step 11. That step is then the newest whole checkpoint,
+so the restore is right to take it. The script now counts that as a set-up that has failed.
 
 **Cost.** The copies keep their room for as long as the store is down. A commit that only the store can save was [mended later](unsaved-call-deletes-half-drained.md).

@@ -37,6 +37,8 @@ gone() { [ -z "$(find "$d"/n?? -name "$b-*.bundle")" ]; }
 within 12 gone && echo "the copies of bundle $b were deleted" # those of an unknown run are dropped after 5 s
 said second "saved step 11" && nope "step 11 was reported saved"
 crash; stop "${!pid[@]}"; mv "$d/away" "$store"
+# A restore may take step 11 if it is whole, as when slow copies were made again on the two old nodes.
+[ -n "$CONTROL" ] || [ -n "$(comm -23 <(bundles "$d"/n4[01]) <(bundles "$d"/n[123]?))" ] || nope "the old nodes have all of step 11"
 start C "${all[*]}" --nodes 22; up 22
 run third "${all[*]}" || nope "the third run: $(cat "$d/third")"
 op list
