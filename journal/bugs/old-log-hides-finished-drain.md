@@ -16,4 +16,4 @@ Release 0.3.0 does the same. The script passes at commit 124a8169, before [the l
 
 **Cost.** If the agents died between a manifest and its log entry, `kedge recover` says that the log did not match, and leaves a pin, though no log was lost.
 
-**Not changed.** A new leader still takes such a drain in as only saved. That matters if the agents accept the old log with no `kedge recover`, as they may when no later drain had begun. That is [an open bug](old-log-accepted-hides-drain.md).
+**Not changed.** A new leader still took such a drain in as only saved. That mattered if the agents accepted the old log with no `kedge recover`, and has [a fix of its own](old-log-accepted-hides-drain.md).

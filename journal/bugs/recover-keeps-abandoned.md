@@ -12,4 +12,4 @@ The script passes just before that fix. Release 0.3.0 deletes step 10 too.
 
 **Test.** The script, which failed before.
 
-**Cost.** None is known.
+**Cost.** With an old log, the agents could again drop a rollback that was reported durable. That was [old-log-hides-rollback](old-log-hides-rollback.md), which has since been fixed.

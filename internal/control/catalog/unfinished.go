@@ -15,6 +15,13 @@ func (c Catalog) Announced(k *pb.Checkpoint) bool {
 	return slices.ContainsFunc(c.Stored.Unfinished, func(u *pb.Unfinished) bool { return u.Id == k.Record.Id && u.Dir == k.Dir })
 }
 
+// Unlogged reports whether k is an earlier epoch's, is whole in the store, and would be the newest that is durable if the store log listed it.
+// The log may be older than an entry that did, so k stays until it is listed or a newer one is.
+func (c Catalog) Unlogged(k *pb.Checkpoint) bool {
+	id := k.Record.Id
+	return EpochOf(id) < c.Epoch() && id > c.Next.Floor && Filled(k) && c.Drainable(k)
+}
+
 // inheritDir gives an adopted checkpoint the directory that it was being drained to, if any.
 func (c Catalog) inheritDir(k *pb.Checkpoint) {
 	if i := slices.IndexFunc(c.Next.Unfinished, func(u *pb.Unfinished) bool { return u.Id == k.Record.Id }); i >= 0 {

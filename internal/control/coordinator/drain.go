@@ -39,6 +39,7 @@ func (c *Coordinator) stepDrain() {
 		return
 	}
 	c.stepRollbacks()
+	c.finishUnlogged()
 	k := c.cat.Find(c.cat.Drain.Id)
 	urgent := c.urgentDrain()
 	if urgent != nil && urgent == k && !c.cat.Drain.Final {
@@ -74,6 +75,15 @@ func (c *Coordinator) stepDrain() {
 		c.drainBundles(k)
 	case catalog.Filled(k) && c.cat.Announced(k):
 		c.writeManifest(k)
+	}
+}
+
+// finishUnlogged ends the drains of earlier epochs that have all their bundles. They do not wait their turn, since a newer one's may take an hour.
+func (c *Coordinator) finishUnlogged() {
+	for _, k := range c.cat.Checkpoints {
+		if c.cat.Unlogged(k) && c.cat.Announced(k) && c.whole(k) {
+			c.writeManifest(k)
+		}
 	}
 }
 

@@ -1,0 +1,35 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/internal/format/ledger"
+)
+
+// The log knows step 1 only as an unfinished drain, as an old log would. The drains of the newer saves never end.
+func TestAnEarlierEpochsWholeDrainBecomesDurableBehindNewerSaves(t *testing.T) {
+	for name, recordKept := range map[string]bool{"a node has its record": true, "no node has": false} {
+		s := newStory(t)
+		s.claim("first", "a", "b")
+		run := s.launch("run1")
+		for range 4 {
+			s.saveOne(run)
+		}
+		k := s.c.cat.Checkpoints[0]
+		s.writeBundle(s.c.tasks[0])
+		require.NoError(t, ledger.WriteManifest(t.Context(), s.store, k.Dir, k.Record))
+		s.ups[0].Report.Runs = nil
+		for _, up := range s.ups {
+			if !recordKept {
+				up.Records = up.Records[1:]
+			}
+		}
+		s.restart()
+		s.pass(10 * time.Second)
+		require.Equal(t, []int64{1, 3, 4}, s.steps(), name)
+		require.Equal(t, "durable", s.c.list()[0].State, name)
+	}
+}
