@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/pb"
 )
 
@@ -323,6 +324,8 @@ func (c *Coordinator) adoptInherited(test func(*pb.Record) bool) {
 			case c.cat.Adoptable(record):
 				c.log(&pb.Entry{Op: &pb.Entry_Adopt{Adopt: record}})
 				c.expectJoined(record)
+			case k != nil && catalog.IsRollback(k) && !c.cat.RolledBack(record.Id):
+				// If it was found in the store, it takes effect from there, whether or not a node has its record.
 			case awaitsLedger(k) && !k.Manifest && k.Record.EpochNonce == record.EpochNonce:
 				// It was found in the store first. A node kept its record, so ranks may have heard that it is saved.
 				c.log(&pb.Entry{Op: &pb.Entry_ViaStore_{ViaStore: &pb.Entry_ViaStore{Id: record.Id, Off: true}}})

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -32,4 +33,22 @@ func TestAnEarlierEpochsWholeDrainBecomesDurableBehindNewerSaves(t *testing.T) {
 		require.Equal(t, []int64{1, 3, 4}, s.steps(), name)
 		require.Equal(t, "durable", s.c.list()[0].State, name)
 	}
+}
+
+// The nodes get such a record once the rollback is durable, so the log that lacks it is an old one.
+func TestARollbackThatTheLogLacksTakesEffectThoughANodeHasItsRecord(t *testing.T) {
+	s, _ := threeDrained(t)
+	id := s.c.cat.LastId + 1
+	s.between = func() { s.storeDown = slices.Contains(s.c.manifesting, id) }
+	s.c.Command(1, backTo(2))
+	s.pass(10 * time.Second)
+	s.between = nil
+	k := s.c.cat.Find(id)
+	require.True(t, s.c.cat.Announced(k))
+	require.NoError(t, ledger.WriteManifest(t.Context(), s.store, k.Dir, k.Record))
+	s.records[k.Record.Id] = k.Record
+	s.ups[0].Records, s.ups[0].Report.Runs = append(s.ups[0].Records, k.Record.Id), nil
+	s.restart()
+	_, choice := s.resume("run2")
+	require.Equal(t, k.Record.Id, choice.GetId())
 }
