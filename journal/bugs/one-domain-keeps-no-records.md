@@ -11,4 +11,4 @@ After a backup was put back, the nodes' later checkpoints were deleted with no p
 
 **Tests.** The scripts.
 
-**Cost.** One small synced file on each keeper for each checkpoint. The ranks do not wait for it, so the manifest is still the only record if all agents die within that write. That is [an open bug](one-domain-record-follows-durable.md).
+**Cost.** One small synced file on each keeper for each checkpoint. The ranks did not wait for it, so the manifest was still the only record if all agents died within that write. That has [a fix of its own](one-domain-record-follows-durable.md).

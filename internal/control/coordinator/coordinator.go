@@ -75,6 +75,7 @@ type Coordinator struct {
 	flawState
 	reachState
 	viaStoreState
+	recordState
 	restState
 	audienceState
 	requests   []*request
@@ -91,6 +92,7 @@ func New(config Config, cat catalog.Catalog, now time.Time) *Coordinator {
 	c.copies, c.damaged, c.rotten, c.strays = map[uint64][]held{}, map[place]string{}, map[uint64][]string{}, map[string]time.Time{}
 	c.movedBundles, c.looks, c.writers = map[uint64]bool{}, map[uint64]*look{}, map[uint64]*node{}
 	c.collected, c.kept.Waiting = map[call]bool{}, catalog.MaxOwed
+	c.unrecorded = map[uint64]time.Time{}
 	c.drainMoved = now // a drain in hand may have moved until the last leader's end
 	c.resetRun()
 	c.wanted, c.slots = cat.Version, newSlots(config.Stripes, int(config.Hello.Settings.StoreSlots))
@@ -117,6 +119,7 @@ func (c *Coordinator) Step(now time.Time) Output {
 		c.stepTasks()
 		c.learnNotices()
 		c.announceStored()
+		c.stepRecords()
 		c.stepRuns()
 		c.stepSaves()
 		c.witnessNotices()
@@ -133,7 +136,7 @@ func (c *Coordinator) Step(now time.Time) Output {
 	c.sendOrders()
 	out := c.out
 	out.Again = c.again
-	out.Awaited = c.wanted > c.confirmed || slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool { return !k.Saved && !k.ViaStore })
+	out.Awaited = c.wanted > c.confirmed || len(c.unrecorded) > 0 || slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool { return !k.Saved && !k.ViaStore })
 	out.Soon, out.News, out.Heir = out.Awaited || c.restless(), c.news(), c.heir()
 	c.out, c.beaten = Output{}, false
 	return out

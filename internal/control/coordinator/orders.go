@@ -165,10 +165,7 @@ func (c *Coordinator) recordOrders(n *node, down *pb.Down) {
 		}
 	}
 	for _, k := range c.cat.Checkpoints {
-		stays := c.local[k.Record.Id] || c.local == nil && catalog.EpochOf(k.Record.Id) == c.cat.Epoch() // retention has not begun
-		wanted := k.Saved && stays || !k.Saved && k.Version <= c.confirmed
-		// Until a lone one is durable, a later epoch that found its record would take it for saved.
-		if wanted && (!k.Lone || k.Durable) && !slices.Contains(n.up.Records, k.Record.Id) && (n.keeper || c.vouches(n, k)) {
+		if c.shouldKeep(n, k) && !slices.Contains(n.up.Records, k.Record.Id) {
 			down.Keep = append(down.Keep, k.Record)
 		}
 	}

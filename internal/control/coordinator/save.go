@@ -73,7 +73,7 @@ func (c *Coordinator) recorded(id uint64) bool {
 // firstUnsavedSeq returns the current run's oldest commit that its ranks may not yet hear of.
 func (c *Coordinator) firstUnsavedSeq() uint64 {
 	for _, o := range c.cat.Run.Outcomes {
-		if o.Id != 0 && (!c.cat.JobStored() || c.cat.Withheld(o.Id) || awaitsLedger(c.cat.Find(o.Id))) {
+		if o.Id != 0 && (!c.cat.JobStored() || c.cat.Withheld(o.Id) || awaitsLedger(c.cat.Find(o.Id)) || c.awaitsRecord(o.Id)) {
 			return o.Seq
 		}
 	}

@@ -8,13 +8,11 @@
 # shellcheck source-path=SCRIPTDIR source=lib.sh disable=SC1091
 . "$(dirname "$0")/lib.sh"
 start() { local n; for n in a b; do agent $n "r${CONTROL:+$n}" "$1" --nodes 2 --restore-wait 2s; done; up 2; }
-kept() { [ -n "$(find "$d/a" "$d/b" -name "$1.record")" ]; }
 start A
 run first "a b" 10 durable || nope "the first run: $(cat "$d/first")"
 stop a b; cp -a "$store" "$d/backup"
 start B
 run second "a b" 20 durable 30 durable || nope "the second run: $(cat "$d/second")"
-within 20 kept "$(id_of second 30)" # the record follows the log entry
 stop a b; rm -rf "$store"; cp -a "$d/backup" "$store"
 op recover || nope "recover"
 start C

@@ -8,10 +8,8 @@
 # shellcheck source-path=SCRIPTDIR source=lib.sh disable=SC1091
 . "$(dirname "$0")/lib.sh"
 start() { local n; for n in a b; do agent $n "r${CONTROL:+$n}" "$1" --nodes 2 --restore-wait 2s; done; up 2; }
-kept() { [ -n "$(find "$d/a" "$d/b" -name "$1.record")" ]; }
 start A
 run first "a b" 10 durable 20 durable || nope "the first run: $(cat "$d/first")"
-within 20 kept "$(id_of first 20)" # the record follows the log entry
 stop a b; rm -r "$store/checkpoints/$(id_of first 20)"-* || nope "no directory"
 start B
 op verify

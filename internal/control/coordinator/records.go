@@ -1,0 +1,52 @@
+package coordinator
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"halyard.example/kedge/internal/control/catalog"
+	"halyard.example/kedge/internal/control/timing"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// The nodes get a lone checkpoint's record only once it is durable. Without that record, their copies could not stand in
+// for the store's, so those who wait for the checkpoint also wait until one disk has it. They do without if no disk is well.
+type recordState struct {
+	unrecorded map[uint64]time.Time // the checkpoints that wait so, and since when
+}
+
+// shouldKeep reports whether n is to hold k's record.
+func (c *Coordinator) shouldKeep(n *node, k *pb.Checkpoint) bool {
+	stays := c.local[k.Record.Id] || c.local == nil && catalog.EpochOf(k.Record.Id) == c.cat.Epoch() // retention has not begun
+	wanted := k.Saved && stays || !k.Saved && k.Version <= c.confirmed
+	// Until a lone one is durable, a later epoch that found its record would take it for saved.
+	return wanted && (!k.Lone || k.Durable) && (n.keeper || c.vouches(n, k))
+}
+
+// mayRecord reports whether n is to hold k's record, on a disk that is in use.
+func (c *Coordinator) mayRecord(n *node, k *pb.Checkpoint) bool {
+	return !c.behind && !n.hello.Diskless && !n.diskTrouble() && c.shouldKeep(n, k)
+}
+
+// awaitRecord is called as k becomes durable, before anyone has heard so. A disk that has yet to take an earlier record is not waited for.
+func (c *Coordinator) awaitRecord(k *pb.Checkpoint) {
+	if k.Lone && !catalog.IsRollback(k) && slices.ContainsFunc(c.live, func(n *node) bool { return n.syncsRecords() && c.mayRecord(n, k) }) {
+		c.unrecorded[k.Record.Id] = c.now
+	}
+}
+
+func (c *Coordinator) awaitsRecord(id uint64) bool {
+	_, waits := c.unrecorded[id]
+	return waits
+}
+
+// stepRecords ends each wait that is over, or in vain.
+func (c *Coordinator) stepRecords() {
+	maps.DeleteFunc(c.unrecorded, func(id uint64, began time.Time) bool {
+		k := c.cat.Find(id)
+		return k == nil || c.since(began) > timing.TaskStall ||
+			slices.ContainsFunc(c.live, func(n *node) bool { return n.syncsRecords() && slices.Contains(n.up.Records, id) }) ||
+			!slices.ContainsFunc(c.live, func(n *node) bool { return c.mayRecord(n, k) })
+	})
+}
