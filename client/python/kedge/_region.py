@@ -55,11 +55,12 @@ class Region:
         """Its bytes, as they lie in memory."""
         return self._view.tobytes("A")
 
-    def checksum(self) -> int:
-        return zlib.crc32((ctypes.c_char * self.size).from_address(self.address or 0)) if self.size else 0
+    def memory(self) -> memoryview:
+        """Its bytes themselves, which are valid only while this lives. It must not be empty."""
+        return memoryview((ctypes.c_char * self.size).from_address(self.address or 0)).cast("B")
 
-    def fill(self, value: bytes) -> None:
-        ctypes.memmove(self.address or 0, value, self.size)
+    def checksum(self) -> int:
+        return zlib.crc32(self.memory()) if self.size else 0
 
     def resized(self) -> bool:
         """Whether NumPy has given the array other memory. It does so on request, even while a buffer is exported."""

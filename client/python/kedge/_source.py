@@ -9,6 +9,7 @@ from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
+from ._pieces import Move, digest, move_all
 from ._region import Region, UnfitError, address_of
 from ._steps import LateStep
 
@@ -25,7 +26,7 @@ class Source:
         self._gathered: Any = None  # is used again, so that a checkpoint touches no new pages
         self._restored: Any = None
         self._is_bytes = False
-        self._shown: bytes | None = None  # by the getter just after the setter's call, unless that was the saved value
+        self._shown: bytes | None = None  # by the getter just after the setter's call
         self._steady = self._placed = True
         self._array: Any = None  # the program's own, if the getter returned that just after the setter's call
         self.late_step: LateStep | None = None  # from a restore until the next checkpoint
@@ -69,16 +70,15 @@ class Source:
     def hand_back(self) -> None:
         """Gives the setter a copy of what a restore has filled, since it may keep the array, and others write to it."""
         assert self._setter is not None
-        before = hash(self._show())
+        before = self._show()
         if self._is_bytes:  # indexing would drop the zeros at its end
             self._setter(sys.modules["numpy"].bytes_(self._restored.tobytes()))
         else:
             self._setter(self._restored.copy() if self._restored.ndim else self._restored[()])
-        shown = self._show()
-        exact = shown == self._restored.tobytes()
-        self._shown = None if exact else shown
+        self._shown = shown = self._show()
+        exact = shown == digest(self._restored)
         self._steady = exact or shown == self._show()  # a clock is not
-        self._placed = exact or (self._steady and hash(shown) != before)  # or else the program is to put it there
+        self._placed = exact or (self._steady and shown != before)  # or else the program is to put it there
         self._array = None
         with contextlib.suppress(UnfitError):
             array = self._get()
@@ -93,7 +93,7 @@ class Source:
     def is_undone(self) -> bool:
         """Whether the getter has stopped returning what its setter made of the saved value."""
         shown = self._show()
-        return self._steady and shown != self._shown and shown != self._restored.tobytes()
+        return self._steady and shown != self._shown and shown != digest(self._restored)
 
     def may_overwrite(self, places: Iterable[Region]) -> bool:
         """Whether the getter's array lies in one of these, which a setter that fills in place would then change."""
@@ -105,6 +105,7 @@ class Source:
         return any(place.address and place.address < end and start < place.address + place.size for place in places)
 
     def begin_restore(self) -> None:
+        self._gathered = None  # leaves room for the setter's copy
         self.late_step = LateStep(self._getter)
 
     def restored_number(self) -> list[tuple[Callable[[], object], int]]:
@@ -118,11 +119,11 @@ class Source:
             self.late_step.note_restore(step, numbers)
 
     def _show(self) -> bytes:
-        """The bytes of what the getter returns, or none while it cannot answer."""
+        """A digest of what the getter returns, or of no bytes while it cannot answer."""
         try:
-            return bytes(_array_of(self._get()).tobytes())
+            return digest(_array_of(self._get()))
         except UnfitError:
-            return b""
+            return digest(())
 
     def _get(self) -> Any:
         try:
@@ -143,7 +144,7 @@ class _Value:
     def guard(self, *, copy: bool) -> None:
         self._copy, self._sum = self.place.copy() if copy else None, self.place.checksum()
 
-    def move(self) -> tuple[Region, bytes] | None:
+    def move(self) -> Move | None:
         """Where the value has to be written, if its function now points elsewhere. If not, a setter's change stays."""
         old = self.place
         try:
@@ -163,19 +164,19 @@ class _Value:
                 f'a setter has written over region "{self._name}", which is too large to be kept aside during a '
                 "restore: have each setter change only its own value"
             )
-        return new, old.copy() if self._copy is None else self._copy
+        return Move(old if self._copy is None else self._copy, new)
 
 
 def deliver(sources: dict[str, Source], filled: dict[str, Region], step: int) -> None:
     """Has every function return its restored value, though where it looks may depend on another, as in levels[now]."""
     setters = [source for source in sources.values() if source.has_setter]
     values = [_Value(name, source, filled[name]) for name, source in sources.items() if not source.has_setter]
+    for source in sources.values():
+        source.begin_restore()
     room = _SPARE_BYTES + 2 * sum(filled[name].size for name, source in sources.items() if source.has_setter)
     for value in sorted(values, key=lambda value: value.place.size) if setters else ():
         room -= value.place.size
         value.guard(copy=room >= 0)
-    for source in sources.values():
-        source.begin_restore()
     _settle(setters, values)
     if any(value.rescued for value in values):  # the change may have been meant, as when a setter fills a halo
         _settle(setters, values)
@@ -186,9 +187,8 @@ def deliver(sources: dict[str, Source], filled: dict[str, Region], step: int) ->
 
 def _settle(setters: list[Source], values: list[_Value]) -> None:
     def move() -> bool:
-        moves = [move for value in values if (move := value.move())]  # first, since arrays may trade places
-        for place, content in moves:
-            place.fill(content)
+        moves = [move for value in values if (move := value.move())]
+        move_all(moves)
         return bool(moves)
 
     def hand_back(sources: list[Source]) -> None:
@@ -221,7 +221,7 @@ def _array_of(value: Any) -> Any:
         raise UnfitError(f"has a function whose result is no array: {error!r}") from error
     if _hides_mask(value):
         raise UnfitError("has a function whose result would change in an array, which has no place for its masks")
-    if array.dtype.kind in "fcSU" and not _is_exact(value, array):
+    if array.dtype.kind in "fcSU" and not _is_exact(value, array, whole=True):
         raise UnfitError(
             f"has a function whose result would change in an array of {array.dtype}: return a NumPy array of a type "
             "that holds it, such as uint64 for large integers, or uint8 for bytes"
@@ -243,7 +243,7 @@ def _hides_mask(value: Any) -> bool:
     return False
 
 
-def _is_exact(value: Any, array: Any) -> bool:
+def _is_exact(value: Any, array: Any, *, whole: bool = False) -> bool:
     """Whether NumPy's guess at one type for all of a value has kept every part of it."""
     import numpy
 
@@ -255,5 +255,7 @@ def _is_exact(value: Any, array: Any) -> bool:
     pandas = sys.modules.get("pandas")
     if pandas and isinstance(value, pandas.DataFrame):  # each column has its own type
         return all(_is_exact(column, array[:, i]) for i, (_, column) in enumerate(value.items()))
+    if whole:  # it has chosen the type itself, and might make another copy if it were asked again
+        return True
     own = numpy.asarray(value)
     return own.dtype == array.dtype or bool(numpy.all((array.real.astype(own.dtype) == own.real) | (own != own)))

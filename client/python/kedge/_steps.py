@@ -52,12 +52,16 @@ class LateStep:
         """Whether a variable that holds this step would have led the restore to another array, had it been set."""
         for counter, then in self._unset:
             with contextlib.suppress(Exception):  # a function that cannot answer proves nothing
-                if self._filled and counter.get() == step:
-                    arrays = [_asked_at(self._function, counter, value) for value in (self._step, then, then)]
-                    due, asked, again = map(address_of, arrays)
-                    if asked == again and due not in (asked, self._filled) and not self._was_saved_as(counter, then):
-                        return True
+                is_step = self._filled and counter.get() == step
+                if is_step and self._leads_elsewhere(counter, then) and not self._was_saved_as(counter, then):
+                    return True
         return False
+
+    def _leads_elsewhere(self, counter: _Counter, then: int) -> bool:
+        array = _asked_at(self._function, counter, then)  # is held, so that no new one can get its address
+        if address_of(array) != address_of(_asked_at(self._function, counter, then)):
+            return False  # it returns copies
+        return address_of(_asked_at(self._function, counter, self._step)) not in (address_of(array), self._filled)
 
     def _was_saved_as(self, counter: _Counter, then: int) -> bool:
         """Whether the variable is protected itself, and already had its saved value."""

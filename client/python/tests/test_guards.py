@@ -538,7 +538,7 @@ def test_levels_come_back_with_any_mix_of_setters(kinds):
         sources = {str(n): made[n] for n in order}
         filled = {name: source.region(True, lambda: None) for name, source in sources.items()}
         for name, region in filled.items():
-            region.fill(np.array(saved_now if name == "3" else [int(name) + 1.0] * 2).tobytes())
+            region.memory()[:] = np.array(saved_now if name == "3" else [int(name) + 1.0] * 2).tobytes()
         deliver(sources, filled, 0)
         assert [levels[(saved_now + n) % 3][0] for n in range(3)] == [1, 2, 3], (order, saved_now)
 
@@ -546,7 +546,7 @@ def test_levels_come_back_with_any_mix_of_setters(kinds):
 def restore_into(sources, saved, step=0):
     filled = {name: source.region(True, lambda: None) for name, source in sources.items()}
     for name, region in filled.items():
-        region.fill(np.asarray(saved[name]).tobytes())
+        region.memory()[:] = np.asarray(saved[name]).tobytes()
     deliver(sources, filled, step)
 
 
