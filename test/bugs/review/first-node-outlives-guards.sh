@@ -10,11 +10,12 @@
 start_slurm "$D" 4 || { echo "Slurm did not start"; exit 2; }
 submit --nodes=4 --wrap 'exec kedge run --spares 1 --requeue -- srun ./stepper 2 4'
 within 60 said 'saved step 2' || { show; exit 2; }
-guarded() { squeue -h -s -o '%j %N' | grep -q '^kedge-guard n2$'; }
+# Slurm lists a step before its process has started, and the first node has to live until then.
+guarded() { local p; for p in $(pgrep -f '^[^ ]*kedge guard '); do grep -qsz '^SLURMD_NODENAME=n2$' "/proc/$p/environ" && return; done; false; }
 if [ -z "$CONTROL" ]; then
   node_off "$D" 3
   scontrol update nodename=n3 state=down reason='Not responding' || exit 2
-  within 15 guarded # time to mend it
+  within 15 guarded || echo 'no guard on n2' # time to mend it
 fi
 node_off "$D" 0; node_off "$D" 1
 scontrol update 'nodename=n[0-1]' state=down reason='Not responding' || exit 2
