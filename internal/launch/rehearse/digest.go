@@ -34,6 +34,7 @@ var velocToken = regexp.MustCompile(`^([^:]+:veloc1@\d+/\d+)/[0-9a-f]+/\d+$`)
 // checkpoint is what is left of one for a comparison.
 type checkpoint struct {
 	at      string // names the same moment of the job in every run; empty if nothing does
+	label   string // of a watched set
 	items   []item
 	taken   time.Time
 	lengths map[string]int64 // of the appended outputs
@@ -87,7 +88,7 @@ func (r *rehearsal) noteResume(ctx context.Context, location string, t *take) er
 	defer k.Close()
 	c, err := r.describe(ctx, k, t, false)
 	if err == nil {
-		_, err = r.digest(ctx, k, t, c.lengths)
+		_, err = r.digest(ctx, k, t, c.label, c.lengths)
 	}
 	if err != nil {
 		return err
@@ -119,7 +120,7 @@ func (r *rehearsal) read(ctx context.Context, location string, t *take) error {
 		c, err := r.describe(ctx, k, t, i+1 == len(all) && !t.stopped)
 		if err != nil {
 			return err
-		} else if c.items, err = r.digest(ctx, k, t, c.lengths); err != nil {
+		} else if c.items, err = r.digest(ctx, k, t, c.label, c.lengths); err != nil {
 			return err
 		}
 		if t.resumed && info.Step < t.from {
@@ -138,7 +139,6 @@ func (r *rehearsal) read(ctx context.Context, location string, t *take) error {
 // describe returns all of a checkpoint but its items. A watched set is as old as its files, and is saved later.
 func (r *rehearsal) describe(ctx context.Context, k *reader.Checkpoint, t *take, last bool) (checkpoint, error) {
 	c := checkpoint{taken: k.Taken, lengths: map[string]int64{}}
-	var label string
 	var written int64
 	for rank := 0; rank < k.Ranks && len(r.Watch.Restart) > 0; rank++ {
 		var record watcherRecord
@@ -154,9 +154,9 @@ func (r *rehearsal) describe(ctx context.Context, k *reader.Checkpoint, t *take,
 		for path, mark := range record.Lengths {
 			c.lengths[path] = mark.Bytes
 		}
-		label, c.taken, t.readSet = record.Label, time.Unix(0, written), t.readSet || record.Model.Read
+		c.label, c.taken, t.readSet = record.Label, time.Unix(0, written), t.readSet || record.Model.Read
 	}
-	c.at = r.moment(k.Step, label, last)
+	c.at = r.moment(k.Step, c.label, last)
 	return c, nil
 }
 
@@ -176,7 +176,7 @@ func (r *rehearsal) moment(step int64, label string, last bool) string {
 
 // digest sums all of a checkpoint that the job's state decides, in a way that does not depend on the layout of global arrays.
 // It adds the protected outputs to lengths.
-func (r *rehearsal) digest(ctx context.Context, k *reader.Checkpoint, t *take, lengths map[string]int64) (items []item, err error) {
+func (r *rehearsal) digest(ctx context.Context, k *reader.Checkpoint, t *take, label string, lengths map[string]int64) (items []item, err error) {
 	add := func(name, what string, write func(io.Writer) error) {
 		if sum := xxh3.New(); err == nil && !matches(r.Ignore, name) {
 			err = write(sum)
@@ -207,7 +207,7 @@ func (r *rehearsal) digest(ctx context.Context, k *reader.Checkpoint, t *take, l
 				if len(r.Watch.Restart) > 0 {
 					name, _, _ = strings.Cut(name, "@") // a slice's offset follows
 					common := r.names.InEveryRun(name)
-					if common == "" {
+					if common == "" || r.names.InOtherSlot(name, label) {
 						continue
 					}
 					shown, whose = common+region.Name[len(name):], ""

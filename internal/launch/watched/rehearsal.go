@@ -15,6 +15,9 @@ func (n Names) InSet(path string) bool { return n.m.isRestart(path) }
 // Labelled reports whether a set's name says when in the job it was written.
 func (n Names) Labelled() bool { return !n.m.naming.reused() }
 
+// InOtherSlot reports whether a checkpoint with this label has a file only since it was unchanged. That depends on where its launch began.
+func (n Names) InOtherSlot(path, label string) bool { return n.m.inOtherSlot(path, label) }
+
 // InEveryRun returns a name that a file has whichever slot its launch began with. A pointer to a slot has none.
 func (n Names) InEveryRun(path string) string {
 	switch parsed, _ := n.m.parse(path); {

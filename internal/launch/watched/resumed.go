@@ -39,7 +39,7 @@ func (s *Session) sampleRestored(fetched []report) [][]string {
 	var shared []string
 	for i, r := range fetched {
 		for _, piece := range r.Saved.Slices {
-			if n, _ := s.matcher.parse(piece.Path); n.pointer || piece.isLink() || piece.Offset > 0 {
+			if n, _ := s.matcher.parse(piece.Path); n.pointer || piece.isLink() || piece.Offset > 0 || s.matcher.inOtherSlot(piece.Path, r.Saved.Label) {
 				continue
 			} else if piece.Shared && len(shared) < sampled {
 				shared = append(shared, piece.Path)

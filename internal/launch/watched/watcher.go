@@ -24,6 +24,7 @@ type watcher struct {
 	news      chan struct{} // there are writes to collect
 	observer  *observer     // nil until the program may start
 	lister    *lister
+	standing  standing
 	saved     *record              // that was restored
 	given     map[identity]bool    // those of its files that are watched for a reader
 	untouched map[string]stamp     // in a trial, how those in its care were at the launch
@@ -147,6 +148,7 @@ func (w *watcher) observe(ctx context.Context, floor string, restored []string, 
 		go w.lister.run(ctx, w.observer.stirred)
 	}
 	r.Start = w.lister.start()
+	w.standing = w.standingAmong(r.Start)
 	r.Outputs, err = w.ownOutputs()
 	return r, err
 }

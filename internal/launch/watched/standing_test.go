@@ -1,0 +1,54 @@
+package watched
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Each story is what is there at the launch, and what the program has done when the set in the slot A is saved.
+func TestWhatOtherSlotsAddToASet(t *testing.T) {
+	for name, c := range map[string]struct {
+		pattern, before, since string
+		want                   []string
+	}{
+		"settings":                  {"r{slot}", "echo >rA/rate; echo >rB/rate; echo >rC/own", "echo >rB/state", []string{"rB/rate", "rC/own"}},
+		"a link to nothing":         {"r{slot}", "ln -s gone rB/link", ":", []string{"rB/link"}},
+		"no such link that is new":  {"r{slot}", "ln -s 9 rB/step", "ln -sf 11 rB/step", nil},
+		"no file that is new":       {"r{slot}", ":", "echo >rB/state.2", nil},
+		"none that has changed":     {"r{slot}", "echo >rB/log; echo >log; ln -s ../log rC/log", "echo >>rB/log; echo >>log", nil},
+		"none that is gone":         {"r{slot}", "echo >rB/rate", "rm rB/rate", nil},
+		"no earlier turn of a part": {"r{slot}", "echo >rC/state", ":", nil},
+		"no pipe":                   {"r{slot}", "mkfifo rB/pipe", ":", nil},
+		"nothing of another step":   {"r{step}", "mkdir r1; echo >r1/rate", ":", nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Chdir(t.TempDir())
+			require.NoError(t, exec.Command("sh", "-ec", "mkdir rA rB rC; "+c.before).Run())
+			m, err := Patterns{Restart: []string{c.pattern}}.compile()
+			require.NoError(t, err)
+			there, err := filepath.Glob("r*/*")
+			require.NoError(t, err)
+			w := &watcher{matcher: m, standing: m.standingAmong(there)}
+
+			require.NoError(t, os.WriteFile("rA/state", nil, 0o600))
+			require.NoError(t, exec.Command("sh", "-ec", c.since).Run())
+			var got []string
+			for _, f := range w.ofOtherSlots("A", []string{"rA/state"}) {
+				got = append(got, f.Path)
+			}
+			require.Equal(t, c.want, got)
+		})
+	}
+}
+
+// A program that starts over may read any slot's settings, so that does not show that it has resumed.
+func TestOnlyTheRestoredSlotIsWatchedForAReader(t *testing.T) {
+	m, err := Patterns{Restart: []string{"r{slot}"}}.compile()
+	require.NoError(t, err)
+	saved := &record{Label: "A", Slices: []slice{{Path: "rA/state"}, {Path: "rB/rate"}}}
+	require.Equal(t, [][]string{{"rA/state"}}, (&Session{matcher: m}).sampleRestored([]report{{Saved: saved}}))
+}
