@@ -228,12 +228,37 @@ func (w *watcher) move(dir string, paths []string, aside string) error {
 		}
 		below, err := filepath.Rel(dir, path)
 		to := filepath.Join(dir, aside, below)
-		if err := cmp.Or(err, os.MkdirAll(filepath.Dir(to), private), os.Rename(path, to)); err != nil {
+		if err := cmp.Or(err, os.MkdirAll(filepath.Dir(to), private)); err != nil {
+			return err
+		} else if err := renameReadOnly(path, to); err != nil {
 			return err
 		}
 	}
 	return nil
 }
+
+// renameReadOnly also moves a directory that the program has made read-only, or something out of one. Both keep their modes.
+func renameReadOnly(from, to string) error {
+	err := os.Rename(from, to)
+	if !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	for _, path := range []string{filepath.Dir(from), from} {
+		info, err := os.Lstat(path)
+		if err != nil || !info.IsDir() || info.Mode()&ownerWrites != 0 {
+			continue
+		}
+		// Where this fails, the rename says what is wrong. The descriptor follows the directory to its new name.
+		if dir, err := os.Open(path); err == nil {
+			defer dir.Close()
+			defer func() { _ = dir.Chmod(info.Mode()) }()
+			_ = dir.Chmod(info.Mode() | ownerWrites)
+		}
+	}
+	return os.Rename(from, to)
+}
+
+const ownerWrites = 0o200
 
 // fill writes this node's slices of the named files.
 func (w *watcher) fill(paths []string) error {
