@@ -1,10 +1,14 @@
 # A slot that is named by its files loses the unchanged ones
 
-Script: `review/slot-files-lack-unchanged`, which is open. The model that fixed `other-slot-loses-unchanged` found it.
+Scripts: `review/slot-files-lack-unchanged`, which is open, and `review/slot-input-in-other-layout`. A model that tested the clients found it, as did the one that fixed `other-slot-loses-unchanged`.
 
 **How it showed.** Under `--watch 'ckpt{slot}/*'`, a file of settings that was put there before the job was not saved, and the restore moved it aside. The job ended with 0 and a wrong result.
 
 **Cause.** Only a directory that matches stands for its unchanged files. Where the pattern names files, a set has only those that were written for it.
 
-**Why it is open.** No fix was built. The unchanged files could be saved here too, but each file that such a pattern names is meant to be a part of the set. Take a job that starts from an earlier run's slots,
-and has a rank that is late or gives up its file. That rank's old file shows the same name, size and time as settings would. Today the program finds it missing. With the change it would be given two steps at once, with no sign of that.
+**An attempt that failed.** The rule of `other-slot-loses-unchanged` was applied to all files of all slots: what is as the launch found it, and is no part of the set, was saved too.
+The first script then passed, and so did the same case under `pickup.ckpt{slot}.*`. But the second, which 0.3.0 gets right, ended with 0 and a wrong result in 3 of 3 runs.
+That job starts from an earlier run's `pickup.ckptA.data` and writes tiles, and its program prefers the single file. With that file kept, it took the old state for the restored one. So the change was not landed.
+
+**Why no rule fits both.** In both jobs a file of the slot is there before the launch, is read at its start, and is never written. One job needs it back after a crash, and the other needs it gone.
+Only the pattern can tell them apart, and a directory that matches is the way to say that all of its files belong to the set.

@@ -198,7 +198,8 @@ func (s *Session) save(ctx context.Context, c *set, finished bool) (objection, e
 	}
 	for at, versions := range s.sets.pointers {
 		if pointer := s.sets.versionFor(versions, c); pointer != nil {
-			files[at.node] = append(files[at.node], *pointer)
+			others := slices.DeleteFunc(files[at.node], func(f slice) bool { return f.Path == pointer.Path }) // it may also have looked unchanged
+			files[at.node] = append(others, *pointer)
 		}
 	}
 	shares := divide(files, s.isShared)

@@ -29,6 +29,7 @@ type lister struct {
 	round    int    // the first finds what was there at the launch
 	began    time.Time
 	inputs   map[string]stamp
+	given    []string // the pointers that the first round found
 	found    map[string]*found
 	keys     map[string]int    // of the sets that are there, with the round that last listed each
 	newest   map[uint64]string // the key of the last set that has each inode

@@ -50,6 +50,9 @@ func (s slice) isLink() bool { return s.Mode&fs.ModeSymlink != 0 }
 
 // readPointer reports a version once it has stood from one listing to the next, or the program has exited.
 func (l *lister) readPointer(path string, last bool) {
+	if l.round == 1 {
+		l.given = append(l.given, path)
+	}
 	now, err := readWhole(path)
 	if errcode.CodeOf(err) == errcode.Invalid {
 		l.broken = err

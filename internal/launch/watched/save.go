@@ -83,7 +83,7 @@ func (w *watcher) inspect(o order) (r report, err error) {
 	if err != nil {
 		return unread(err), nil
 	}
-	if r.Files = slices.Concat(r.Files, unheard, w.ofOtherSlots(o.Key, o.Paths)); o.Lengths != nil {
+	if r.Files = slices.Concat(r.Files, unheard, w.stillStanding(o.Key, o.Paths)); o.Lengths != nil {
 		r.Against, err = w.markOutputs(o.Lengths)
 	} else {
 		r.Outputs, err = w.ownOutputs()

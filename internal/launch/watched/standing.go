@@ -7,30 +7,39 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A slot's directory may hold files that the program never writes, such as its settings. A restore moves aside all that
-// the checkpoint lacks, and the program does not make those again when that slot's turn comes. So each set is saved with
-// the files of the other slots that are as the launch found them. None of those can be newer than the set.
+// A program never writes some of the files that the patterns match: the settings in a slot's directory, or the pointer of a
+// component that has no state. A restore moves aside all such files that the checkpoint lacks, and nothing makes them again.
+// So each set is saved with those that are as the launch found them. None of those can be newer than the set.
 
-// standing has the stamps of the files in the slots' directories when the program was started.
-type standing map[string]stamps
+// standing says how the pointers and the files in the slots' directories were when the program was started.
+type standing map[string]edition
 
-// stamps are those of a name and of what it leads to. A link to nothing has only the first.
-type stamps struct{ own, target stamp }
-
-func stampsOf(path string) stamps {
-	var stat unix.Stat_t
-	if unix.Lstat(path, &stat) != nil {
-		return stamps{}
-	}
-	return stamps{stamp{stat.Ino, stat.Size, stat.Mtim.Nano()}, stampOf(path)}
+// edition changes when a file or a link does.
+type edition struct {
+	own, target stamp  // a link to nothing has no target, and a pointer's is not saved
+	text        string // a pointer's
 }
 
-// standingAmong takes the files that are there at the launch.
+func editionOf(path string, isPointer bool) edition {
+	var stat unix.Stat_t
+	if unix.Lstat(path, &stat) != nil {
+		return edition{}
+	}
+	own := stamp{stat.Ino, stat.Size, stat.Mtim.Nano()}
+	if isPointer {
+		pointer, _ := readWhole(path) // one that cannot be read is not saved
+		return edition{own: own, text: pointer.Text}
+	}
+	return edition{own: own, target: stampOf(path)}
+}
+
+// standingAmong takes the files that are there at the launch. A slot's file that is in no such
+// directory is left out: it may be an input that the program would read in place of the set.
 func (m matcher) standingAmong(paths []string) standing {
 	files := standing{}
 	for _, path := range paths {
-		if n, _ := m.parse(path); m.naming == bySlot && n.inside && !n.pointer {
-			files[path] = stampsOf(path)
+		if n, _ := m.parse(path); n.pointer || m.naming == bySlot && n.inside {
+			files[path] = editionOf(path, n.pointer)
 		}
 	}
 	return files
@@ -42,9 +51,9 @@ func (m matcher) inOtherSlot(path, label string) bool {
 	return m.naming == bySlot && n.label != "" && n.label != label
 }
 
-// ofOtherSlots returns the unchanged files that go with the set in a slot. It leaves
-// out the parts that were heard of for that set, since the program writes those in each turn.
-func (w *watcher) ofOtherSlots(label string, heard []string) (files []slice) {
+// stillStanding returns the unchanged files that go with the set with a key, and are not in its own directories.
+// It leaves out the parts that were heard of for that set, since the program writes those in each turn.
+func (w *watcher) stillStanding(key string, heard []string) (files []slice) {
 	if len(w.standing) == 0 {
 		return nil
 	}
@@ -54,7 +63,8 @@ func (w *watcher) ofOtherSlots(label string, heard []string) (files []slice) {
 		parts[n.part] = true
 	}
 	for _, path := range slices.Sorted(maps.Keys(w.standing)) {
-		if n, _ := w.parse(path); n.label == label || parts[n.part] || stampsOf(path) != w.standing[path] {
+		n, _ := w.parse(path)
+		if n.key == key || parts[n.part] || editionOf(path, n.pointer) != w.standing[path] {
 			continue
 		}
 		describe := w.examine

@@ -37,12 +37,29 @@ func TestWhatOtherSlotsAddToASet(t *testing.T) {
 			require.NoError(t, os.WriteFile("rA/state", nil, 0o600))
 			require.NoError(t, exec.Command("sh", "-ec", c.since).Run())
 			var got []string
-			for _, f := range w.ofOtherSlots("A", []string{"rA/state"}) {
+			for _, f := range w.stillStanding("A", []string{"rA/state"}) {
 				got = append(got, f.Path)
 			}
 			require.Equal(t, c.want, got)
 		})
 	}
+}
+
+func TestOnlyAnUnchangedPointerGoesWithEverySet(t *testing.T) {
+	t.Chdir(t.TempDir())
+	require.NoError(t, exec.Command("sh", "-ec", "echo fixed >p.ice; : >p.empty; mkdir d; ln -s d p.link; echo r1 >p.ocn; touch -r p.ocn then; echo r1 >p.gone").Run())
+	m, err := Patterns{Restart: []string{"r{step}", "p.*"}}.compile()
+	require.NoError(t, err)
+	there, err := filepath.Glob("p.*")
+	require.NoError(t, err)
+	w := &watcher{matcher: m, standing: m.standingAmong(there)}
+
+	require.NoError(t, exec.Command("sh", "-ec", "echo r3 >p.ocn; touch -r then p.ocn; rm p.gone; echo r3 >p.new; touch -d tomorrow d").Run())
+	got := map[string]string{}
+	for _, f := range w.stillStanding(m.naming.key("2"), []string{"r2"}) {
+		got[f.Path] = f.Text
+	}
+	require.Equal(t, map[string]string{"p.ice": "fixed\n", "p.empty": "", "p.link": "d"}, got)
 }
 
 // A program that starts over may read any slot's settings, so that does not show that it has resumed.

@@ -148,7 +148,7 @@ func (w *watcher) observe(ctx context.Context, floor string, restored []string, 
 		go w.lister.run(ctx, w.observer.stirred)
 	}
 	r.Start = w.lister.start()
-	w.standing = w.standingAmong(r.Start)
+	w.standing = w.standingAmong(slices.Concat(r.Start, w.lister.given))
 	r.Outputs, err = w.ownOutputs()
 	return r, err
 }
