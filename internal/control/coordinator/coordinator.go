@@ -92,7 +92,7 @@ func New(config Config, cat catalog.Catalog, now time.Time) *Coordinator {
 	c.copies, c.damaged, c.rotten, c.strays = map[uint64][]held{}, map[place]string{}, map[uint64][]string{}, map[string]time.Time{}
 	c.movedBundles, c.looks, c.writers = map[uint64]bool{}, map[uint64]*look{}, map[uint64]*node{}
 	c.collected, c.kept.Waiting = map[call]bool{}, catalog.MaxOwed
-	c.unrecorded = map[uint64]time.Time{}
+	c.unrecorded, c.stalled = map[uint64]time.Time{}, map[uint64]time.Duration{}
 	c.drainMoved = now // a drain in hand may have moved until the last leader's end
 	c.resetRun()
 	c.wanted, c.slots = cat.Version, newSlots(config.Stripes, int(config.Hello.Settings.StoreSlots))

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -40,6 +41,7 @@ type taskState struct {
 	busy     int // slots in use
 	readers  int // nodes that want the store
 	rateCap  int64
+	stalled  map[uint64]time.Duration // by bundle: how long its drains have stood still, in all, after they had begun to write
 }
 
 func (c *Coordinator) startTask(t *task) {
@@ -81,6 +83,7 @@ func (c *Coordinator) stepTasks() {
 		c.watchTask(t)
 	}
 	c.tasks = slices.DeleteFunc(c.tasks, func(t *task) bool { return t.ended })
+	maps.DeleteFunc(c.stalled, func(bundle uint64, _ time.Duration) bool { return c.committedBundle(bundle) == nil })
 	c.grantStore()
 }
 
@@ -106,7 +109,14 @@ func (c *Coordinator) watchTask(t *task) {
 	}
 	// The last bytes include a sync, which can take as long as the rest did. A prefetch
 	// shows progress only by whole shards, and nothing waits for it.
-	if t.kind != pb.Task_STAGE && c.since(t.moved) > timing.TaskStall+t.moved.Sub(t.started) {
+	patience, writing := timing.TaskStall+t.moved.Sub(t.started), t.kind == pb.Task_DRAIN && t.done > 0
+	if writing { // a store that buffers the bytes may need longer still, so each try gets twice the time of the last
+		patience += c.stalled[t.bundle().Id]
+	}
+	if t.kind != pb.Task_STAGE && !t.ended && c.since(t.moved) > patience {
+		if writing {
+			c.stalled[t.bundle().Id] += c.since(t.moved)
+		}
 		c.endTask(t, &pb.TaskReport{Done: true, Error: "it made no progress"})
 	}
 }

@@ -1,0 +1,35 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"halyard.example/kedge/internal/control/timing"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// A store may take the bytes at once, and need longer for the sync than a task may stand still.
+func TestOnlyADrainThatHasWrittenAndThenStalledGetsLongerTheNextTime(t *testing.T) {
+	for written, longer := range map[int64]bool{100: true, 0: false} {
+		s := newStory(t)
+		s.claim("first", "a", "b")
+		s.saveOne(s.launch("run1"))
+		var lasted []time.Duration
+		for range 3 {
+			for len(s.c.tasks) == 0 {
+				s.pass(time.Second)
+			}
+			try := s.c.tasks[0]
+			s.ups[try.node.session-1].Report.Tasks = []*pb.TaskReport{{Id: try.id, BytesDone: written}}
+			for !try.ended {
+				s.pass(time.Second)
+			}
+			lasted = append(lasted, s.now.Sub(try.started))
+		}
+		require.Less(t, lasted[0], 2*timing.TaskStall)
+		require.Equal(t, longer, lasted[1] > 2*timing.TaskStall, lasted)
+		require.Equal(t, longer, lasted[2] > 4*timing.TaskStall, lasted)
+	}
+}
