@@ -15,6 +15,12 @@ func Secure(k *pb.Checkpoint) bool {
 	return k.GetDurable() && !k.Lost && !k.NoManifest && !k.Resumable && len(k.Bad) == 0
 }
 
+// AwaitsMendingEntry reports whether k is secure, but the store log says otherwise, or is about to. Without agents, it would count as lost.
+func (c Catalog) AwaitsMendingEntry(k *pb.Checkpoint) bool {
+	flawed := func(d *pb.DurableEntry) bool { return d.Id == k.Record.Id && (d.Lost || len(d.Bad) > 0) }
+	return Secure(k) && (slices.ContainsFunc(c.Stored.Durable, flawed) || slices.ContainsFunc(c.Pending.GetDurable(), flawed))
+}
+
 // Filled reports whether k's directory has a good file for each bundle, so that a manifest may list them.
 func Filled(k *pb.Checkpoint) bool {
 	return k.Dir != "" && !k.Resumable && len(k.Bad) == 0 && !slices.Contains(k.InStore, false)

@@ -89,7 +89,7 @@ const (
 // fateOf judges k, which may be nil, for a command that was given at the time asked.
 func (c *Coordinator) fateOf(k *pb.Checkpoint, asked time.Time) fate {
 	switch {
-	case catalog.Secure(k) && c.lookedAt(k, asked) && !c.awaitsRecord(k.Record.Id):
+	case catalog.Secure(k) && c.lookedAt(k, asked) && !c.awaitsRecord(k.Record.Id) && !c.cat.AwaitsMendingEntry(k):
 		return storeHas
 	case k != nil && (c.whole(k) || c.searching([]*pb.Checkpoint{k}, asked) || c.whole(k)):
 		return storeAwaits // the search may have found it at once

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/control/catalog"
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 )
@@ -164,4 +165,22 @@ func TestARestorePlanDoesNotCountOnAFileThatIsKnownToBeBad(t *testing.T) {
 	s.ask(&pb.Command{Verb: pb.Command_RECOVER})
 	require.Equal(t, k.Record.Id, s.ask(&pb.Command{Verb: pb.Command_PLAN_RESTORE}).Plan.Id)
 	require.True(t, s.ask(&pb.Command{Verb: pb.Command_PLAN_RESTORE, AssumeDead: []string{"a", "b"}}).Plan.Error)
+}
+
+func TestDrainAndVerifyAnswerOnlyOnceTheLogHasTheMending(t *testing.T) {
+	s, k := drainedOnce(t)
+	s.purge(k, "00/*")
+	s.c.Command(1, &pb.Command{Verb: pb.Command_DRAIN, Wait: true})
+	s.c.Command(2, &pb.Command{Verb: pb.Command_VERIFY})
+	s.pass(10 * time.Second)
+	require.NotEmpty(t, s.c.cat.Stored.Durable[0].Bad)
+	s.c.appending = true // as if the next entry were slow
+	s.finishTasks(succeed)
+	require.True(t, catalog.Secure(s.c.cat.Find(k.Record.Id)))
+	require.Empty(t, s.answers)
+
+	s.c.appending = false
+	s.pass(3 * time.Second)
+	require.Len(t, s.answers, 2)
+	require.Empty(t, s.c.cat.Stored.Durable[0].Bad)
 }

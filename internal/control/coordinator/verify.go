@@ -50,7 +50,7 @@ func (c *Coordinator) verify(r *request) (poll, error) {
 			}
 			r.verification = c.newVerification(slices.DeleteFunc(checkpoints, (*pb.Checkpoint).GetLost))
 		}
-		if !c.stepVerification(r.verification) {
+		if !c.stepVerification(r.verification) || slices.ContainsFunc(c.cat.Checkpoints, c.cat.AwaitsMendingEntry) {
 			return nil
 		}
 		all := slices.DeleteFunc(c.list(), func(info *pb.CheckpointInfo) bool { return id != 0 && info.Id != id })
