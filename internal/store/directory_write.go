@@ -78,14 +78,35 @@ func (d *directory) createFile(path string) (file *vfs.File, err error) {
 	}
 	// A Delete may remove the empty directory between the two steps.
 	for range 10 {
-		if err = os.MkdirAll(filepath.Dir(path), 0o700); err == nil {
-			file, err = vfs.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-		}
-		if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrExist) {
+		if file, err = vfs.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); !errors.Is(err, fs.ErrNotExist) {
 			break
+		}
+		// The directory may be missing because the store has just gone, and making it would then begin a second store.
+		if err := d.checkRoot(); err != nil {
+			return nil, err
+		}
+		if err := ignoreMissing(d.makeBelowRoot(filepath.Dir(path))); err != nil {
+			return nil, err
 		}
 	}
 	return file, err
+}
+
+// makeBelowRoot makes dir and its parents, but never the root.
+func (d *directory) makeBelowRoot(dir string) error {
+	if dir == filepath.Clean(d.root) {
+		return nil
+	}
+	err := os.Mkdir(dir, 0o700)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = d.makeBelowRoot(filepath.Dir(dir)); err == nil {
+			err = os.Mkdir(dir, 0o700)
+		}
+	}
+	if errors.Is(err, fs.ErrExist) {
+		return nil
+	}
+	return err
 }
 
 // copy reads one block while it writes the last. Only the caller's goroutine reads body, so it is free once copy returns.

@@ -1,10 +1,14 @@
 package store_test
 
 import (
+	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
+	"testing/iotest"
 
 	"github.com/stretchr/testify/require"
 
@@ -27,4 +31,23 @@ func TestABareMountPointIsAnOutage(t *testing.T) {
 
 	require.NoError(t, os.Rename(root+".away", root))
 	require.NoError(t, s.Put(ctx, "checkpoints/1-1/bundle", strings.NewReader("")))
+}
+
+func TestAStoreThatMovesDuringAWriteIsNotMadeAgain(t *testing.T) {
+	ctx, root := t.Context(), filepath.Join(t.TempDir(), "store")
+	s, err := store.Open(root)
+	require.NoError(t, err)
+	require.NoError(t, s.Create(ctx, "log/1", nil))
+	for i := range 2000 {
+		key := fmt.Sprintf([]string{"log/%d", "checkpoints/%d/bundle"}[i%2], i+2)
+		var write sync.WaitGroup
+		write.Go(func() { _ = s.Put(ctx, key, iotest.ErrReader(io.ErrClosedPipe)) }) // needs no sync
+		for range i / 2 % 50 {                                                       // to meet each step of the write
+			_, _ = os.Stat(root)
+		}
+		require.NoError(t, os.Rename(root, root+".away"))
+		write.Wait()
+		require.NoDirExists(t, root, key)
+		require.NoError(t, os.Rename(root+".away", root))
+	}
 }
