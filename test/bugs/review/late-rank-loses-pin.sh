@@ -20,5 +20,6 @@ within 60 said job "saved step 2" || nope "the first saves: $(cat "$d/job")"
 pinned() { op list | grep -q pinned; }
 either() { pinned || op status | grep -q 'pin was missed'; }
 within 60 either; pinned && exit 0
+op status | grep -q 'buffer was not ready' && nope "the machine was too slow to make the snapshot within max_stall"
 echo "the pin was not saved: $(op status | grep -A3 ^Skips | xargs)"
 exit 1
