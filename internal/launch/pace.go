@@ -15,6 +15,7 @@ type advance struct {
 // drainPace follows the drain under way from one status to the next.
 type drainPace struct {
 	id      uint64
+	from    advance // where the rate is measured from
 	all     advance // up to the last byte that moved
 	longest advance // between two statuses
 }
@@ -26,18 +27,20 @@ func (p *drainPace) project(d *pb.DrainStatus) time.Duration {
 		return 0
 	}
 	age := time.Duration(float64(d.BytesDone) / float64(d.BytesPerS) * float64(time.Second))
+	now := advance{d.BytesDone, age - time.Duration(d.StillMs)*time.Millisecond}
 	if d.Id != p.id || age < p.all.took/2 { // the second is the same checkpoint's drain, begun again
 		*p = drainPace{id: d.Id}
 	}
-	if d.BytesDone > p.all.bytes {
-		now := advance{d.BytesDone, age - time.Duration(d.StillMs)*time.Millisecond}
+	if now.bytes < p.all.bytes { // writes have failed, so the store's rate may have changed
+		*p = drainPace{id: d.Id, from: now, all: now}
+	} else if now.bytes > p.all.bytes {
 		if took := now.took - p.all.took; took > p.longest.took {
 			p.longest = advance{now.bytes - p.all.bytes, took}
 		}
 		p.all = now
 	}
 	// The rate of a drain's first moments says little.
-	steady := advance{p.all.bytes - p.longest.bytes, p.all.took - p.longest.took}
+	steady := advance{p.all.bytes - p.from.bytes - p.longest.bytes, p.all.took - p.from.took - p.longest.took}
 	if steady.bytes <= d.Bytes/10 {
 		return 0
 	}

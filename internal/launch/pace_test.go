@@ -47,3 +47,18 @@ func TestASlowDrainIsBelievedEarly(t *testing.T) {
 		}
 	}
 }
+
+func TestAStoreThatComesBackSlowIsMeasuredAnew(t *testing.T) {
+	const percent = 1 << 30
+	var s stopper
+	see := func(seconds, done int64) {
+		s.measure(&pb.DrainStatus{Id: 1, Bytes: 100 * percent, BytesDone: done * percent, BytesPerS: done * percent / seconds})
+	}
+	see(5, 35)
+	see(10, 70)
+	for done := int64(1); done <= 12; done++ { // the writes have failed, and now take 5 s for each percent
+		see(10+5*done, done)
+	}
+	see(75, 13)
+	require.Equal(t, 510*time.Second, s.drainTakes.Round(time.Second))
+}

@@ -14,6 +14,9 @@ slow throughout is still believed before the drain ends. The older script is unc
 **Other ways.** Leaving out only the stall that the status reports misses up to 5 s of it, since polls are that far apart, and that error is multiplied too.
 Dropping the projection would notice a store that has become slow only after a whole drain.
 
-**Tests.** The script, `TestAStallCountsOnceInTheDrainUnderWay` and `TestASlowDrainIsBelievedEarly`.
+**A regression.** A model that tested the fix found `test/bugs/tools/slow-after-outage-overruns.sh`. When writes fail, a drain's progress falls, and the first fix kept the old rate until the drain had passed its old mark.
+With a store that came back ten times slower, the last checkpoint was durable after 240 s, for a deadline of 215 s. The rate is now measured anew when progress falls.
 
-**Cost.** A slow drain is projected one advance later, which is about 5 s. A second stall in one drain still counts as slowness.
+**Tests.** Both scripts, `TestAStallCountsOnceInTheDrainUnderWay`, `TestASlowDrainIsBelievedEarly` and `TestAStoreThatComesBackSlowIsMeasuredAnew`.
+
+**Cost.** A slow drain is projected one advance later, which is about 5 s. A second stall in one drain still counts as slowness, and [two cases stay open](stall-multiplies-pins.md).
