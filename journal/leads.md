@@ -23,6 +23,13 @@ Models that tested Kedge or its fixes saw each of these once, or only by reading
 - A checkpoint that the rule was owed was dropped after a restart with full disks, perhaps since the room for those goes by the smallest node's cap.
 - An agent that was restarted on an old disk once logged nothing and never joined. The test's own harness may be to blame.
 - With the test store `kedge://`, notes of unheard pins outlive a reset, which gives a false status 11.
+- A node's old record of a checkpoint that was rightly deleted twice came back as lost, and `kedge verify` then exited with 7.
+- With agents running, `kedge recover` drops an unpinned checkpoint whose directory is away, and `kedge verify` does not find it once that is back.
+- After a backup was put back and the log was then lost, `kedge recover` twice made the pin of the passed-over work the newest checkpoint.
+- Without `kedge run`, a pin that was skipped 0.15 s before a power cut was once forgotten.
+- By the code, `--pin-newer` misses checkpoints with lower IDs on the way to an abandoned branch, and `kedge export ID` has no time limit for a drain that cannot end.
+- By the code, a third check that waits 30 s behind two others on one node may make `kedge verify` report a false failure.
+- By the code, a run that outlives its epoch, and commits before its parent's record is known, may reset the job's clock and miss a comparison of NaNs.
 
 ## The launcher and the libraries
 
@@ -35,10 +42,15 @@ Models that tested Kedge or its fixes saw each of these once, or only by reading
 - A job with an output for each rank cannot resume on more ranks, and on fewer it refuses to checkpoint.
 - The search for the last VeloC round of 0.3.0 can offer a version that a slow name never had. The restart then fails, and leaves pins. A kill between its two rollbacks should leave the job at the older checkpoint.
 - Python's guard against a step that is set late cannot fire for a restore from step 1.
+- A Python list of 200,000 small lists behind a setter once paused a call for 0.8 s on a busy machine, against 0.11 s in 0.3.0.
+- A program with no communicator that closes Kedge and opens it again got `KEDGE_EREPLACED` at each launch when one rank's last call was 14 s late.
+- In a job of four nodes with one spare and two tasks a node, a script's `srun -n 4` places its ranks 2, 1, 1. 0.3.0 gave 2, 2, as a plain `srun kedge files` does.
+- A watched program that writes a slot's mesh only when it is missing once had whole sets passed over.
+- `VELOC_Restart_test` with a limit above 0.3.0's last round should miss that round after a crash, since both searches for it need the exact version.
 
 ## Not tried
 
-Heterogeneous Slurm jobs under faults, a halt that races a leader's death, resharding on a sick node, MPICH, Open MPI 5, a real sshd and real NFS.
+A halt that races a leader's death, resharding on a sick node, a real sshd and real NFS.
 
 ## Tests that are less strict than they were
 
