@@ -29,7 +29,8 @@ type drainState struct {
 	manifesting []uint64  // the checkpoints whose manifests are being written
 	ordered     uint64    // the checkpoint that order is for
 	order       []int
-	servedWait  bool // somebody waited for the last drain that began
+	servedWait  bool   // somebody waited for the last drain that began
+	lastServed  uint64 // the newest checkpoint whose drain somebody waited for
 	keepState
 }
 
@@ -90,10 +91,26 @@ func (c *Coordinator) finishUnlogged() {
 // takesItsTurn reports whether next, being pinned or owed, goes before what ranks wait for. A job that
 // asks after every checkpoint would otherwise never give it a turn. An operator, or a run that is stopping, is not held up.
 func (c *Coordinator) takesItsTurn(next, urgent *pb.Checkpoint) bool {
-	if next == nil || !c.servedWait || c.cat.Run.GetStop() || slices.ContainsFunc(c.requests, func(r *request) bool { return r.draining == urgent.Record.Id }) {
+	if next == nil || !c.servedWait || c.cannotWait(urgent) {
 		return false
 	}
 	return c.cat.Drain.PinTurn && !c.cat.DrainOf(next, c.whole).PinTurn
+}
+
+// keepsItsTurn reports whether the drain of k, being pinned or owed, goes on although ranks wait for another. Their waits
+// overtake it only once, or one that takes longer than the time between two would never end. A drain that fails holds nobody up.
+func (c *Coordinator) keepsItsTurn(k, urgent *pb.Checkpoint) bool {
+	return k.Record.Id < c.lastServed && c.drainError == "" && !c.cannotWait(urgent) && c.mustDrain(k.Record.Id)
+}
+
+// cannotWait reports whether urgent is for an operator, or for a run that is stopping.
+func (c *Coordinator) cannotWait(urgent *pb.Checkpoint) bool {
+	return c.cat.Run.GetStop() || slices.ContainsFunc(c.requests, func(r *request) bool { return r.draining == urgent.Record.Id })
+}
+
+// mustDrain reports whether a checkpoint is pinned or owed, so that a newer one is no substitute.
+func (c *Coordinator) mustDrain(id uint64) bool {
+	return c.cat.Pinned(id) || slices.Contains(c.cat.Owed(c.whole), id)
 }
 
 // urgentDrain returns the newest checkpoint that a rank or an operator waits for.
@@ -116,7 +133,7 @@ func (c *Coordinator) urgentDrain() *pb.Checkpoint {
 // endsTheJob reports whether urgent may be the job's last checkpoint, and makes the drain of k needless. A deadline allows for one drain, not two.
 func (c *Coordinator) endsTheJob(k, urgent *pb.Checkpoint) bool {
 	id := k.Record.Id
-	if urgent.GetRecord().GetId() <= id || !k.Saved || catalog.Filled(k) || c.cat.Pinned(id) || slices.Contains(c.cat.Owed(c.whole), id) {
+	if urgent.GetRecord().GetId() <= id || !k.Saved || catalog.Filled(k) || c.mustDrain(id) {
 		return false
 	}
 	if c.connectedRanks() > 0 {
@@ -133,7 +150,7 @@ func (c *Coordinator) giveUp(k, urgent *pb.Checkpoint) bool {
 		return false
 	case !c.cat.Drainable(k):
 		return true
-	case urgent != nil && urgent != k && !c.cat.Drain.Final:
+	case urgent != nil && urgent != k && !c.cat.Drain.Final && !c.keepsItsTurn(k, urgent):
 		return true
 	case !c.whole(k):
 		return c.gathered()
@@ -146,6 +163,10 @@ func (c *Coordinator) setDrain(k *pb.Checkpoint, final bool) {
 	before := c.cat.Drain
 	drain := c.cat.DrainOf(k, c.whole)
 	drain.Final, drain.StartedUnixMs = final, before.StartedUnixMs
+	if final && k == c.urgentDrain() {
+		// That it is pinned or owed itself must not cost the older ones their turn.
+		drain.PinTurn, c.lastServed = true, max(c.lastServed, drain.Id)
+	}
 	if drain.Id != before.Id {
 		for _, t := range c.tasks {
 			if t.kind == pb.Task_DRAIN && !t.checkpoint.Manifest {

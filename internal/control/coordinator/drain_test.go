@@ -79,3 +79,70 @@ func TestARunThatIsToldToStopTakesTheDrainOverOnlyAFewTimes(t *testing.T) {
 	next()
 	require.Equal(t, last, s.c.cat.Drain.Id)
 }
+
+// pinOvertaken leaves a pin in its second drain. The first was left for a checkpoint that the run waited for, which is now durable.
+func pinOvertaken(t *testing.T, pinBoth bool) (s *story, pin uint64, await func() uint64) {
+	s = newStory(t)
+	s.claim("first", "a", "b")
+	run := s.launch("run1")
+	save := func(pinned bool) uint64 {
+		s.capture(run, func(a *pb.AttemptReport) { a.Pin = pinned })()
+		s.pass(8 * time.Second)
+		return s.c.cat.LastId
+	}
+	await = func() uint64 {
+		id := save(pinBoth)
+		run.DurableSeq = uint64(len(run.Attempts))
+		s.pass(2 * time.Second)
+		return id
+	}
+	pin = save(true)
+	require.Equal(t, pin, s.c.cat.Drain.Id)
+	awaited := await()
+	require.Equal(t, awaited, s.c.cat.Drain.Id, "the first wait goes first")
+	save(false)
+	s.endDrain("")
+	require.True(t, s.c.cat.Find(awaited).Durable)
+	require.Equal(t, pin, s.c.cat.Drain.Id)
+	return s, pin, await
+}
+
+// endDrain has the nodes end the tasks of the drain in hand, with this error if it is not empty.
+func (s *story) endDrain(problem string) {
+	for _, up := range s.ups {
+		for _, task := range s.c.nodes[up.Hello.Name].tasks {
+			if task.kind == pb.Task_DRAIN {
+				up.Report.Tasks = append(up.Report.Tasks, &pb.TaskReport{Id: task.id, Done: true, Error: problem})
+			}
+		}
+	}
+	s.pass(5 * time.Second)
+}
+
+func TestWaitsOvertakeAPinOnlyOnce(t *testing.T) {
+	for _, pinBoth := range []bool{false, true} {
+		s, pin, await := pinOvertaken(t, pinBoth)
+		awaited := await()
+		require.Equal(t, pin, s.c.cat.Drain.Id)
+		s.endDrain("")
+		require.True(t, s.c.cat.Find(pin).Durable)
+		require.Equal(t, awaited, s.c.cat.Drain.Id)
+	}
+}
+
+func TestAnOvertakenPinStillGivesWay(t *testing.T) {
+	for name, cause := range map[string]func(*story){
+		"to an operator":      func(s *story) { s.c.Command(1, &pb.Command{Verb: pb.Command_DRAIN, Wait: true}) },
+		"to a run that stops": func(s *story) { s.c.Command(1, &pb.Command{Verb: pb.Command_HALT}) },
+		"if it fails":         func(s *story) { s.endDrain("the disk is sick") },
+		"if it stands still":  func(s *story) { s.pass(s.c.attemptDeadline()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, _, await := pinOvertaken(t, false)
+			awaited := await()
+			cause(s)
+			s.pass(3 * time.Second)
+			require.Equal(t, awaited, s.c.cat.Drain.Id)
+		})
+	}
+}
