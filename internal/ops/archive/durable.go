@@ -28,8 +28,14 @@ func OpenDurable(ctx context.Context, location string, id uint64, say func(strin
 	if !anyVoterListens(ctx, location) {
 		return c, unread
 	}
-	leader, status, err := findCluster(ctx, location)
-	if err != nil {
+	leader, status, err := findReadyCluster(ctx, location, say)
+	switch {
+	case errcode.CodeOf(err) == errcode.Unreachable && unread == nil:
+		c.Close()
+		return nil, fmt.Errorf("the newest checkpoint is not known, as %w. To export the newest in the store, of step %d, name its ID, %d", err, c.Step, c.ID)
+	case errcode.CodeOf(err) == errcode.Unreachable:
+		return nil, fmt.Errorf("the checkpoint is not in the store, and %w", err)
+	case err != nil:
 		say(fmt.Sprintf("a newer checkpoint may be saved on the nodes, but %v", err))
 		return c, unread
 	}
@@ -137,4 +143,30 @@ func findCluster(ctx context.Context, location string) (*operator.Client, *pb.St
 		return nil, nil, err
 	}
 	return leader, answer.Status, nil
+}
+
+// findReadyCluster is findCluster for a caller that goes by what the status lacks. A leader
+// gives its status at once, even before the nodes have told it of their checkpoints and ranks.
+// The code is errcode.Unreachable if too few nodes have come.
+func findReadyCluster(ctx context.Context, location string, say func(string)) (*operator.Client, *pb.Status, error) {
+	leader, status, err := findCluster(ctx, location)
+	if err != nil {
+		return nil, nil, err
+	}
+	if status.Waiting != "" {
+		say("waiting for the cluster: " + status.Waiting)
+	}
+	for status.Waiting != "" || status.Gathering {
+		// The leader holds a list back until it knows. By the next status it may be another leader.
+		answer, err := leader.Do(ctx, &pb.Command{Verb: pb.Command_LIST})
+		if err == nil {
+			answer, err = leader.Do(ctx, &pb.Command{Verb: pb.Command_STATUS, Brief: true})
+		}
+		if err != nil {
+			leader.Close()
+			return nil, nil, err
+		}
+		status = answer.Status
+	}
+	return leader, status, nil
 }

@@ -69,7 +69,7 @@ func Import(ctx context.Context, p Process, o ImportOptions) (Summary, error) {
 	if len(shards) == 0 {
 		return in.Summary, nil
 	}
-	leader, status, err := findCluster(ctx, o.Store)
+	leader, status, err := findReadyCluster(ctx, o.Store, func(string) {})
 	if err != nil {
 		return Summary{}, fmt.Errorf("an import needs running agents, as under `kedge run`: %w", err)
 	}

@@ -143,12 +143,19 @@ func (m *Summary) risk(s *pb.Status, newest, k *pb.CheckpointInfo) Risk {
 		r.Text = "nothing: the job has not saved yet"
 	case k == nil:
 		r.Text = "everything: no checkpoint is sure to be left"
+	case !m.Running && (s.Waiting != "" || anyNewerOutOfReach(s, newest)):
+		r.Text = fmt.Sprintf("unknown: step %d is safe, but absent nodes may hold newer ones", k.Step)
 	case k == newest && !m.Running:
 		r.Text = fmt.Sprintf("nothing that was saved: step %d is safe", k.Step)
 	default:
 		r.Text = fmt.Sprintf("%s of work, back to step %d", Span(work), k.Step)
 	}
 	return r
+}
+
+// anyNewerOutOfReach reports whether a restore would take a newer checkpoint than k if its nodes came back.
+func anyNewerOutOfReach(s *pb.Status, k *pb.CheckpointInfo) bool {
+	return slices.ContainsFunc(s.Checkpoints, func(o *pb.CheckpointInfo) bool { return o.Id > k.Id && o.State == "saved" && !o.PassedOver })
 }
 
 // addRuntime stops the clock at a finished job's last checkpoint, or waiting would shrink the loss.

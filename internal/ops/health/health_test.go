@@ -39,6 +39,12 @@ func TestWhatADeadRackWouldCost(t *testing.T) {
 		"finished": {func(s *pb.Status) {
 			s.Run.Connected, s.NowUnixMs = 0, s.NowUnixMs+5000*minute
 		}, health.OK, "nothing that was saved: step 11900 is safe"},
+		"too few nodes are back": {func(s *pb.Status) {
+			s.Run, s.Waiting, s.Checkpoints = nil, "1 of the 8 nodes have joined", s.Checkpoints[:1]
+		}, health.Critical, "unknown: step 11200 is safe, but absent nodes may hold newer ones"},
+		"finished, and the newest out of reach": {func(s *pb.Status) {
+			s.Run.Connected, s.Checkpoints[2].BundlesUnreachable = 0, 1
+		}, health.Warning, "unknown: step 11800 is safe, but absent nodes may hold newer ones"},
 		"overdue":     {func(s *pb.Status) { s.NowUnixMs += 20 * minute }, health.Warning, "22m00s of work, back to step 11900"},
 		"store fails": {func(s *pb.Status) { s.StoreError = "full" }, health.Warning, "2m00s of work, back to step 11900"},
 	} {

@@ -29,7 +29,7 @@ function showVerdict() {
 }
 
 function showCards({ summary: s, drain, totals }) {
-  const risk = (r) => (r.back_to ? [`${span(r.work_ms)} lost`, `back to step ${r.back_to.step}`] : r.text.split(": "));
+  const risk = (r) => (r.back_to && !r.text.startsWith("unknown") ? [`${span(r.work_ms)} lost`, `back to step ${r.back_to.step}`] : r.text.split(": "));
   const point = (p) => (p ? [`step ${p.step}`, `taken ${span(p.age_ms)} ago`] : ["none", ""]);
   const draining = drain?.id
     ? [`${Math.floor((100 * drain.bytes_done) / (drain.bytes || 1))}%`, `of ${size(drain.bytes)}` + (s.drain_left_ms ? `, ${span(s.drain_left_ms)} left` : drain.bytes_done ? ", finishing" : "")]
