@@ -15,7 +15,7 @@ So the pin gains nothing whenever one bundle takes longer to drain than the gap 
 
 **Fix.** The waits of ranks overtake a pinned or owed checkpoint only once. If it is older than one whose drain was waited for, its own drain is not left for the next wait (`keepsItsTurn`).
 It is still left for an operator, for a run that is stopping, and if it fails or stands still. It is not begun as final, since a job's last checkpoint would then wait behind it, and could miss its deadline.
-A drain that was waited for now passes the turn to the pins even if it is of a pin itself. Otherwise a job that waits only at pinned or owed steps would starve the older ones in the same way.
+A job that waits only at pinned or owed steps also needs the fix of `owed-newest-starves-pins.md`.
 With the rule above, steps 1 and 10 to 110 were durable when the job ended.
 
 **Tests.** The script, `TestWaitsOvertakeAPinOnlyOnce` and `TestAnOvertakenPinStillGivesWay`.

@@ -47,8 +47,15 @@ func (c Catalog) Drainable(k *pb.Checkpoint) bool {
 // NextDrain returns the checkpoint to drain next, or nil: the newest, taking
 // turns with the oldest that is pinned or owed. The end of a round goes before a checkpoint that needs it.
 func (c Catalog) NextDrain(whole Whole) *pb.Checkpoint {
-	var newest, pinned *pb.Checkpoint
-	owed := c.Owed(whole)
+	newest, pinned := c.inLine(whole, c.Owed(whole))
+	if newest == nil || pinned != nil && c.Drain.PinTurn {
+		return pinned
+	}
+	return c.rounds().firstToDrain(newest, whole)
+}
+
+// inLine returns the two checkpoints that take turns for the store. Either may be nil, and they may be the same.
+func (c Catalog) inLine(whole Whole, owed []uint64) (newest, pinned *pb.Checkpoint) {
 	for _, k := range c.Checkpoints {
 		if !c.Drainable(k) || !whole(k) {
 			continue
@@ -61,17 +68,17 @@ func (c Catalog) NextDrain(whole Whole) *pb.Checkpoint {
 			pinned = k
 		}
 	}
-	if newest == nil || pinned != nil && c.Drain.PinTurn {
-		return pinned
-	}
-	return c.rounds().firstToDrain(newest, whole)
+	return newest, pinned
 }
 
-// DrainOf returns the drain of k, or of nothing, with whose turn it is after that.
+// DrainOf returns the drain of k, or of nothing, with whose turn it is after that. Only the oldest that is pinned
+// or owed uses their turn up. Under a rule in steps, the newest may be owed every time.
 func (c Catalog) DrainOf(k *pb.Checkpoint, whole Whole) *pb.Drain {
 	drain := &pb.Drain{Id: k.GetRecord().GetId(), PinTurn: c.Drain.PinTurn}
 	if k != nil && drain.Id != c.Drain.Id {
-		drain.PinTurn = !c.Pinned(drain.Id) && !slices.Contains(c.Owed(whole), drain.Id)
+		owed := c.Owed(whole)
+		_, pinned := c.inLine(whole, owed)
+		drain.PinTurn = k != pinned || !c.Pinned(drain.Id) && !slices.Contains(owed, drain.Id)
 	}
 	return drain
 }

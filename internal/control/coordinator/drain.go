@@ -164,8 +164,7 @@ func (c *Coordinator) setDrain(k *pb.Checkpoint, final bool) {
 	drain := c.cat.DrainOf(k, c.whole)
 	drain.Final, drain.StartedUnixMs = final, before.StartedUnixMs
 	if final && k == c.urgentDrain() {
-		// That it is pinned or owed itself must not cost the older ones their turn.
-		drain.PinTurn, c.lastServed = true, max(c.lastServed, drain.Id)
+		c.lastServed = max(c.lastServed, drain.Id)
 	}
 	if drain.Id != before.Id {
 		for _, t := range c.tasks {
