@@ -25,6 +25,7 @@ type drainState struct {
 	drainMoved  time.Time
 	drainError  string
 	lastDrain   time.Duration
+	headStart   bool      // the last drain found bundles in the store, as a rollback's does, so lastDrain is no measure of a drain
 	streamRates []float64 // bytes a second of the latest drain tasks
 	manifesting []uint64  // the checkpoints whose manifests are being written
 	ordered     uint64    // the checkpoint that order is for

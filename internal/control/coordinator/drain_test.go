@@ -146,3 +146,19 @@ func TestAnOvertakenPinStillGivesWay(t *testing.T) {
 		})
 	}
 }
+
+func TestARollbackIsNoMeasureOfADrain(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	run := s.launch("run1")
+	s.save(run, 0, 1)
+	s.pass(10 * time.Second)
+	s.endDrain("")
+	took := s.c.drainStatus().LastTookMs
+	require.GreaterOrEqual(t, took, int64(10_000))
+
+	s.c.Command(1, &pb.Command{Verb: pb.Command_ROLLBACK, Id: s.c.cat.LastId})
+	s.pass(10 * time.Second)
+	require.Equal(t, "durable", s.answers[1].Checkpoints[0].State)
+	require.Equal(t, took, s.c.drainStatus().LastTookMs)
+}

@@ -75,6 +75,7 @@ func (c *Coordinator) finishManifest(job *storejob.WriteManifest, err error) {
 		c.log(&pb.Entry{Op: &pb.Entry_Manifest{Manifest: id}})
 		if c.drainError = ""; id == c.cat.Drain.Id {
 			c.lastDrain = c.since(time.UnixMilli(c.cat.Drain.StartedUnixMs))
+			c.headStart = slices.ContainsFunc(k.Record.Bundles, func(b *pb.Bundle) bool { return c.writers[b.Id] == nil })
 			c.setDrain(nil, false)
 		}
 	}

@@ -177,7 +177,7 @@ func (c *Coordinator) runStatus() *pb.RunStatus {
 func (c *Coordinator) drainStatus() *pb.DrainStatus {
 	s := &pb.DrainStatus{Slots: uint32(c.slots.total()), SlotsBusy: uint32(c.busy)}
 	for _, e := range c.cat.Events {
-		if e.Kind == "durable" {
+		if e.Kind == "durable" && e.TookMs > 0 {
 			s.LastTookMs = e.TookMs
 		}
 	}

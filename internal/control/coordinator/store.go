@@ -94,7 +94,11 @@ func (c *Coordinator) noteStored() {
 	c.log(&pb.Entry{Op: &pb.Entry_Stored{Stored: c.cat.Pending.Number}})
 	for _, k := range nowDurable {
 		c.awaitRecord(k)
-		c.event(&pb.Event{Kind: "durable", Id: k.Record.Id, Step: k.Record.Step, Bytes: k.StoredBytes, TookMs: c.lastDrain.Milliseconds()})
+		event := &pb.Event{Kind: "durable", Id: k.Record.Id, Step: k.Record.Step, Bytes: k.StoredBytes}
+		if !c.headStart {
+			event.TookMs = c.lastDrain.Milliseconds()
+		}
+		c.event(event)
 	}
 	c.sweepDue = true
 }

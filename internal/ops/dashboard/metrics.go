@@ -96,7 +96,9 @@ func (out sink) checkpoints(s *pb.Status, h *health.Summary) {
 	out.gauge("drain_bytes_per_second", "Its rate, before compression.", float64(s.Drain.GetBytesPerS()))
 	last := map[string]*pb.Event{}
 	for _, e := range s.Events {
-		last[e.Kind] = e
+		if e.Kind != "durable" || e.TookMs > 0 { // a rollback is no drain
+			last[e.Kind] = e
+		}
 	}
 	if e := last["saved"]; e != nil {
 		out.gauge("last_pause_seconds", "The slowest rank's pause in the last saved checkpoint.", float64(e.PauseUs)/1e6)
