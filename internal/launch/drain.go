@@ -11,16 +11,21 @@ import (
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/units"
 	"halyard.example/kedge/internal/control/operator"
+	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/format/pb"
 )
 
 // finish drains the job, and completes its result with the pins that only the notes knew of.
 func (r *runner) finish(ctx context.Context, result *Result) (err error) {
+	if result.Outcome == Stopped {
+		r.awaitFirstSave(ctx)
+	}
 	if result.Outcome != Finished { // a stop has no time to spare, and the next run reports the notes
 		if result.Durable, err = r.drain(ctx, false); result.Outcome == GaveUp && errcode.CodeOf(err) == errcode.Unreachable {
 			result.Reason += ". Nothing could be drained: " + err.Error() // which is likely why it failed
 			return nil
 		}
+		result.creditLastSave()
 		return err
 	}
 	steps, unknown := r.site.notes.steps()
@@ -47,6 +52,23 @@ func (r *runner) finish(ctx context.Context, result *Result) (err error) {
 	return result.shortfall()
 }
 
+// awaitFirstSave gives a job's first save the time that the drain gives any later one. Until
+// that has ended, the job seems to have nothing to drain. If it fails, the job has indeed nothing.
+func (r *runner) awaitFirstSave(ctx context.Context) {
+	for asked := false; ; asked = true {
+		status, _ := r.status(ctx)
+		inHand := status.GetDrain()
+		if status.GetJob() != "" || status.GetRun().GetOpenAttempts() == 0 || asked && inHand.GetId() == 0 || inHand.GetStillMs() > r.NodeWait.Milliseconds() {
+			return
+		}
+		// The leader finds nothing to drain if the save cannot end, and also if the store pauses.
+		if _, err := r.awaitDrain(ctx, false); errcode.CodeOf(err) != errcode.Invalid {
+			return
+		}
+		rpc.Sleep(ctx, lookEvery)
+	}
+}
+
 // drain makes the newest checkpoint and the pins durable, and returns the newest. It
 // takes as long as the store needs, but gives up once no byte has moved for NodeWait.
 func (r *runner) drain(ctx context.Context, clean bool) (*pb.CheckpointInfo, error) {
@@ -60,6 +82,10 @@ func (r *runner) drain(ctx context.Context, clean bool) (*pb.CheckpointInfo, err
 	if pinned := pins(status, "saved"); len(pinned) > 0 {
 		r.emit(Event{Kind: "drain", Text: "draining the pins: " + describe(pinned...)})
 	}
+	return r.awaitDrain(ctx, clean)
+}
+
+func (r *runner) awaitDrain(ctx context.Context, clean bool) (*pb.CheckpointInfo, error) {
 	// The poller may close its client at any time.
 	leader, err := operator.Dial(ctx, r.Store)
 	if err != nil {

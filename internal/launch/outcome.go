@@ -42,7 +42,8 @@ func (s *supervisor) settle() {
 	// An allocation too short to get anywhere would be requeued for ever.
 	if s.result.requeue && !s.result.starved && !s.stop.cutShort && s.status != nil && (s.launches == 0 || newest(s.status).GetId() <= newest(s.first).GetId()) {
 		s.result.requeue = false
-		s.result.Reason += "; it saved no checkpoint" + cmp.Or(skips(run), ", so it needs a longer allocation")
+		s.result.barren, s.result.began = "; it saved no checkpoint"+cmp.Or(skips(run), ", so it needs a longer allocation"), newest(s.first).GetId()
+		s.result.Reason += s.result.barren
 	}
 	for _, m := range s.last.GetMissedPins() {
 		s.result.missed = append(s.result.missed, m.Step)
@@ -68,10 +69,19 @@ func (s *supervisor) unsettled(run *pb.RunStatus) bool {
 		return true
 	case brief && len(s.layout.down(s.status)) > lost: // it may yet count as lost
 		return true
-	case (unheard || (open || s.unclosed(run)) && lost == 0) && !s.stop.late(s.observation) && s.headway.still(s.now, s.since) < s.NodeWait:
+	case (unheard || (open || s.unclosed(run)) && lost == 0) && !s.pressed() && s.headway.still(s.now, s.since) < s.NodeWait:
 		return true
 	}
 	return brief && (unheard || open && lost > 0 || run.GetConnected() > 0)
+}
+
+// pressed reports whether the deadline ends the wait for news. A job that has finished gains nothing by that while the store
+// has all that is saved: no drain could start. With one domain that is always so, and its open save is the last drain.
+func (s *supervisor) pressed() bool {
+	stopped := s.stop.advised && !s.watching() || len(s.signals) > 0 || s.signalled.any || s.stop.cutShort && !s.witnessed()
+	undrained := newest(s.last) != newestDurable(s.last) || s.stop.pins+s.stop.owed > 0
+	hopeless := s.now.After(s.stop.deadline) && s.headway.still(s.now, s.since) >= settleWait
+	return s.stop.late(s.observation) && (stopped || undrained || hopeless || s.unclosed(s.last.GetRun()))
 }
 
 // unclosed reports whether ranks are still connected. A watched job's are its watchers, which
@@ -148,6 +158,13 @@ func (s *supervisor) doubtFinish() {
 		}
 	default:
 		s.result.last = call.Outcome
+	}
+}
+
+// creditLastSave takes back that an allocation saved nothing, if its save ended during the last drain.
+func (r *Result) creditLastSave() {
+	if r.barren != "" && r.Launches > 0 && r.Durable.GetId() > r.began {
+		r.Reason, r.barren, r.requeue = strings.Replace(r.Reason, r.barren, "", 1), "", true
 	}
 }
 

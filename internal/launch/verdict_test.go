@@ -232,3 +232,41 @@ func TestAFinishNeedsItsLastCheckpointDurableAfterARollback(t *testing.T) {
 	r.lastKept = true
 	require.NoError(t, r.shortfall())
 }
+
+func TestAFinishNearTheDeadlineAwaitsASaveThatHoldsUpNoDrain(t *testing.T) {
+	for state, want := range map[string]Outcome{"durable": Finished, "saved": GaveUp} {
+		w := newWorld(t, 2, Config{Deadline: start.Add(time.Hour)})
+		w.save(10)
+		w.state.Checkpoints[0].State = state
+		call := &pb.LastCall{Run: w.runID(), Seq: 2}
+		w.state.Nodes[0].LastCall = call
+		w.step(&exit{})
+		for range 59 {
+			w.state.Run.Progress++
+			w.pass(time.Minute)
+		}
+		call.Outcome = &pb.Outcome{Id: 2, Step: 20}
+		w.step(nil)
+		require.Equal(t, want, w.outcome.Outcome, state)
+	}
+}
+
+func TestASaveThatStandsStillDoesNotKeepAFinishedJobPastItsDeadline(t *testing.T) {
+	w := newWorld(t, 2, Config{Deadline: start.Add(DefaultNodeWait / 2)})
+	w.state.Nodes[0].LastCall = &pb.LastCall{Run: w.runID(), Seq: 1}
+	w.step(&exit{})
+	w.pass(DefaultNodeWait / 2)
+	w.pass(time.Second)
+	w.wantEnd(GaveUp, "not saved yet")
+}
+
+func TestASaveThatEndsInTheLastDrainEarnsTheRequeue(t *testing.T) {
+	w := newWorld(t, 2, Config{Deadline: start.Add(time.Hour)})
+	w.pass(time.Hour)
+	w.outcome.creditLastSave()
+	require.False(t, w.outcome.requeue)
+	w.outcome.Durable = &pb.CheckpointInfo{Id: 1}
+	w.outcome.creditLastSave()
+	require.True(t, w.outcome.requeue)
+	require.NotContains(t, w.outcome.Reason, "saved no checkpoint")
+}
