@@ -31,6 +31,13 @@ func pins(status *pb.Status, state string) []*pb.CheckpointInfo {
 	return slices.DeleteFunc(slices.Clone(status.GetCheckpoints()), func(c *pb.CheckpointInfo) bool { return !c.Pinned || c.State != state })
 }
 
+// noLongerDurable returns what a drain made durable, which is checkpoint last and the pins before it, but is not so now.
+func noLongerDurable(status *pb.Status, last uint64) []*pb.CheckpointInfo {
+	return slices.DeleteFunc(slices.Clone(status.GetCheckpoints()), func(c *pb.CheckpointInfo) bool {
+		return c.State == "durable" || c.Id > last || c.Id < last && !c.Pinned
+	})
+}
+
 // countOwed leaves out the pins. A checkpoint that ends a round is owed too.
 func countOwed(status *pb.Status) (n int) {
 	for _, c := range status.GetCheckpoints() {

@@ -15,6 +15,9 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 )
 
+// statusTries is how often a busy leader is asked what a failed clean has found. With no answer, the drain's word stands.
+const statusTries = 3
+
 // finish drains the job, and completes its result with the pins that only the notes knew of.
 func (r *runner) finish(ctx context.Context, result *Result) (err error) {
 	if result.Outcome == Stopped {
@@ -92,23 +95,33 @@ func (r *runner) awaitDrain(ctx context.Context, clean bool) (*pb.CheckpointInfo
 		return nil, err
 	}
 	defer leader.Close()
-	ctx, stalled := context.WithCancelCause(ctx)
+	moving, stalled := context.WithCancelCause(ctx)
 	watched := make(chan struct{})
 	go func() {
 		defer close(watched)
-		stalled(r.watchDrain(ctx))
+		stalled(r.watchDrain(moving))
 	}()
-	answer, err := leader.Do(ctx, &pb.Command{Verb: pb.Command_DRAIN, Wait: true})
+	var uncleaned error
+	answer, err := leader.Do(moving, &pb.Command{Verb: pb.Command_DRAIN, Wait: true})
 	if err == nil && clean {
-		if _, err := leader.Do(ctx, &pb.Command{Verb: pb.Command_CLEAN}); err != nil {
-			r.emit(Event{Kind: "drain", Text: fmt.Sprintf("the nodes' disks were not freed: %v", cmp.Or(context.Cause(ctx), err))})
+		if _, uncleaned = leader.Do(moving, &pb.Command{Verb: pb.Command_CLEAN}); uncleaned != nil {
+			r.emit(Event{Kind: "drain", Text: fmt.Sprintf("the nodes' disks were not freed: %v", cmp.Or(context.Cause(moving), uncleaned))})
 		}
-	} else if ctx.Err() != nil {
-		err = context.Cause(ctx)
+	} else if moving.Err() != nil {
+		err = context.Cause(moving)
 	}
 	stalled(nil)
 	<-watched
 	durable := newest(&pb.Status{Checkpoints: answer.GetCheckpoints()})
+	if uncleaned != nil { // it reads the store's copies back, and may have found damage
+		var status *pb.Status
+		for try := 0; status == nil && try < statusTries; try++ {
+			status, _ = r.status(ctx)
+		}
+		if damaged := noLongerDurable(status, durable.GetId()); len(damaged) > 0 {
+			return nil, fmt.Errorf("the store has no whole copy of %s any more; keep the nodes' disks, and run `kedge verify` with agents on them", describe(damaged...))
+		}
+	}
 	switch stranded := pins(r.last, "saved"); {
 	case err == nil:
 		return durable, nil
