@@ -73,7 +73,8 @@ static int64_t ends_last_round(const char *name, const char *label, int64_t step
 }
 
 /* A name's first known version is the one that it had at the upgrade, so the last call of 0.3.0 carries it, whatever that call counts.
- * A job that began with this release has first versions too, but its first call carries nothing. */
+ * A job that began with this release has first versions too, but its first call carries nothing.
+ * So have names that began after the upgrade. A call of another version therefore needs a name that still has the round as 0.3.0 wrote it. */
 static int64_t precedes_upgrade(const char *name, const char *label, int64_t step) {
   char other[NAME_BYTES];
   int version, first = saved_first_version(name);
@@ -82,7 +83,7 @@ static int64_t precedes_upgrade(const char *name, const char *label, int64_t ste
   for (size_t at = 0; saved_next_name(&at, other, &version, &token);) {
     if (!strcmp(other, name)) continue;
     upgraded |= !token;
-    was_round |= saved_first_version(other) == first;
+    was_round |= saved_first_version(other) == first && (!token || step == first);
     last_call |= saved_first_version(other) == step && !strcmp(other, label);
   }
   return upgraded && was_round && last_call ? first : -1;
