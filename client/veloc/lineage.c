@@ -10,6 +10,7 @@
 static struct lineage {
   struct entries continued; /* names that the run has checkpointed, or with bytes of 1, has only restarted from */
   struct entries behind;    /* the others, with the version that each had at the point that it goes on from */
+  struct entries hidden;    /* see note_hidden_rounds; empty once the run has saved a checkpoint */
   bool restarted, behind_is_due;
   bool may_begin;     /* it has asked for a name that has no version above 0 */
   bool held;          /* it has asked for a pin since that point */
@@ -21,6 +22,7 @@ static struct lineage {
 void lineage_close(void) {
   entries_clear(&run.continued);
   entries_clear(&run.behind);
+  entries_clear(&run.hidden);
   run = (struct lineage){0};
 }
 
@@ -38,6 +40,7 @@ static void note_continued(const char *name, int version, bool restarted) {
 void lineage_note_saved(const char *name) {
   struct entry *known = entries_find(&run.behind, name);
   if (known) *known = run.behind.at[--run.behind.count];
+  entries_clear(&run.hidden);
 }
 
 /* A restart within the run gives up what the run has written, just as a new launch would. */
@@ -222,28 +225,36 @@ static bool follows_saved(const char *name, int version) {
   return true;
 }
 
-/* The catalog takes a checkpoint of 0.3.0 for a round of its own step. If it has an earlier round instead, only the next label can show that,
- * and a call of one of the round's names does not. */
-static void hold_hidden_round(const char *name, int version) {
+/* The catalog takes a checkpoint of 0.3.0 for a round of its own step. This notes the names that have an earlier round in it instead. */
+static void note_hidden_rounds(void) {
+  struct entry round = {0};
   char other[NAME_BYTES];
-  int has, round = -1, names = 0;
+  int has;
   uint64_t token;
-  for (size_t at = 0; saved_next_name(&at, other, &has, &token);) {
+  entries_clear(&run.hidden);
+  for (size_t at = 0; saved_next_name(&at, other, &has, &token);)
     if (token) return;
-    if (!strcmp(other, name)) round = has;
+  for (size_t index = 0; saved_next_name(&index, round.name, &round.id, &token);) {
+    int names = 0;
+    for (size_t at = 0; saved_next_name(&at, other, &has, &token);) names += has == round.id;
+    if (names >= 2 && round.id < saved_step()) entries_add(&run.hidden, round);
   }
-  for (size_t at = 0; saved_next_name(&at, other, &has, &token);) names += has == round;
-  if (names < 2 || round >= version || round >= saved_step()) return;
+}
+
+/* Only the next label that is saved can show such a round, and a call of one of the round's names does not. */
+void lineage_hold_hidden_round(const char *name, int version) {
+  const struct entry *round = entries_find(&run.hidden, name);
+  if (!round || round->id >= version) return;
   kedge_hold(dropin.kedge, "the last round from before the upgrade");
   dropin_tell("the last checkpoint from before the upgrade will be pinned, since it has version %d of %s and another name; "
               "use `kedge unpin` once they share a later one",
-              round, name);
+              round->id, name);
 }
 
 const char *lineage_refusal(const char *name, int version) {
   static char cause[NAME_BYTES + 64];
   bool failed = *run.failed_name;
-  if (run.behind_is_due) hold_hidden_round(name, version), note_behind();
+  if (run.behind_is_due) note_hidden_rounds(), note_behind();
   const struct entry *last = find_continued(name);
   if (last && version < last->id && !dropin_may_replace()) {
     snprintf(cause, sizeof cause, "this run has gone back from version %d of %s to %d", last->id, name, version);

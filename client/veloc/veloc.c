@@ -304,6 +304,7 @@ static bool end_checkpoint(bool valid, const struct entries *regions, enum captu
   strcpy(state.pending, state.name);
   uint64_t token = saved_next_token();
   if (state.refusal) return dropin_refuse(state.refusal);
+  lineage_hold_hidden_round(state.name, state.version);
   if (valid) {
     state.flush_failed |= state.has_file && !persistent_flush(state.name, state.version, token, state.routed, state.original, state.has_regions);
     /* Two versions of a name are never lost unnoticed. */
