@@ -164,10 +164,26 @@ func (r *runner) oldData() {
 
 // awaitSwept waits until the store has only the checkpoints that it keeps. A missing
 // manifest beside one that is still to be deleted is what oldData makes, and is refused.
+// A drain that a newer one has overtaken keeps its directory for as long as its checkpoint is listed.
 func (r *runner) awaitSwept() {
+	var listed []history.Entry
+	overtaken := func(dir os.DirEntry) bool {
+		manifests, _ := filepath.Glob(filepath.Join(r.storeDir(), "checkpoints", dir.Name(), "manifest-*"))
+		return len(manifests) == 0 && slices.ContainsFunc(listed, func(k history.Entry) bool {
+			return k.State == "saved" && strings.HasPrefix(dir.Name(), fmt.Sprint(k.ID, "-"))
+		})
+	}
 	r.owed("a sweep", 0, func(ctx context.Context) error {
+		if err := r.list(ctx, &listed); err != nil {
+			return err
+		}
 		for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-			if dirs, _ := os.ReadDir(filepath.Join(r.storeDir(), "checkpoints")); len(dirs) <= history.Defaults.KeepDurable {
+			dirs, _ := os.ReadDir(filepath.Join(r.storeDir(), "checkpoints"))
+			// Only one of the last two saved can be left that way, since the newer is durable.
+			if i := slices.IndexFunc(dirs, overtaken); i >= 0 {
+				dirs = slices.Delete(dirs, i, i+1)
+			}
+			if len(dirs) <= history.Defaults.KeepDurable {
 				return nil
 			}
 		}
