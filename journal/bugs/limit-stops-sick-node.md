@@ -14,5 +14,6 @@ copy was of a pin only once its own rank had called.
 call that is open, or the drain of the newest saved checkpoint.
 
 **Tests.** The scripts, and `TestASickNodeHoldsOneCheckpointAtATime`.
+On a busy machine the pin was now and then skipped for want of a ready buffer, as the manual allows. The script then pins the next step in the same way.
 
 **Cost.** The node's memory has no exact bound.

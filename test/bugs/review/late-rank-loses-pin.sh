@@ -14,12 +14,19 @@ agent n0 r0 A --drain-rate 100KB/s; agent n1 r1 A --drain-rate 100KB/s; up 2
 fsfreeze -f "$d/n0" || nope "the disk cannot be frozen"
 for r in 0 1; do
     lag=0; [ -n "$CONTROL" ] || lag=$((4 - 4 * r))
-    KEDGE_STORE=$store KEDGE_RUN=first KEDGE_RANK=$r KEDGE_SIZE=2 KEDGE_SOCKET=$d/n$r.sock "$d/rank" t1 sleep2 2 sleep2 "sleep$lag" q3 sleep600 >>"$d/job" 2>&1 &
+    pins=(); for n in 3 4 5 6; do pins+=("sleep$lag" "u$n" "mark$d/called$n.$r" "await$d/again$n"); done
+    KEDGE_STORE=$store KEDGE_RUN=first KEDGE_RANK=$r KEDGE_SIZE=2 KEDGE_SOCKET=$d/n$r.sock "$d/rank" t1 sleep2 2 sleep2 "${pins[@]}" >>"$d/job" 2>&1 &
 done
 within 60 said job "saved step 2" || nope "the first saves: $(cat "$d/job")"
 pinned() { op list | grep -q pinned; }
-either() { pinned || op status | grep -q 'pin was missed'; }
-within 60 either; pinned && exit 0
-op status | grep -q 'buffer was not ready' && nope "the machine was too slow to make the snapshot within max_stall"
-echo "the pin was not saved: $(op status | grep -A3 ^Skips | xargs)"
-exit 1
+either() { pinned || op status | grep 'pin was missed' | grep -qv 'buffer was not ready'; }
+called() { [ -e "$d/called$n.0" ] && [ -e "$d/called$n.1" ]; }
+# A busy machine may not have a new buffer ready within max_stall. The next call has one, so the ranks pin the next step in the same way.
+for n in 3 4 5 6; do
+    within 60 called || { echo "a call did not return: $(cat "$d/job")"; exit 1; }
+    if grep -q "missed u$n: .*buffer was not ready" "$d/job"; then touch "$d/again$n"; continue; fi
+    within 60 either; pinned && exit 0
+    echo "the pin of step $n was not saved: $(op status | grep -A3 ^Skips | xargs)"
+    exit 1
+done
+nope "the machine was too slow to make the snapshot within max_stall"
