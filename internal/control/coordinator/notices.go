@@ -72,10 +72,11 @@ func (c *Coordinator) noticesDue() *pb.Notices {
 	return c.cat.Unstored
 }
 
-// restoresGoOn reports whether ranks may hear of choices. One may be of a checkpoint that is withheld: nobody has heard that
-// it is saved, so a later allocation that misses it breaks no promise. Only a rollback holds restores up until the store has it.
-func (c *Coordinator) restoresGoOn() bool {
-	return !c.cat.Unwitnessed || c.nodesKnow && !slices.ContainsFunc(c.cat.Unstored.GetGaps(), c.cat.OfRollback)
+// mayTell reports whether ranks may hear of a choice. A restore tells the job of a checkpoint just as the report of its save does,
+// so it waits likewise until the store has what that checkpoint passed over. A rollback holds all restores up.
+func (c *Coordinator) mayTell(choice *pb.Choice) bool {
+	holdsUp := func(g *pb.Gap) bool { return c.cat.OfRollback(g) || c.gapsWait && g.Before <= choice.Id }
+	return !c.cat.Unwitnessed || c.nodesKnow && !slices.ContainsFunc(c.cat.Unstored.GetGaps(), holdsUp)
 }
 
 // leavesUnstored reports whether the job has passed over a checkpoint, known or possible, that the store log does not rule out.

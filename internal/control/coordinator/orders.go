@@ -66,7 +66,7 @@ func (c *Coordinator) shareRun(run *pb.Run) (*pb.RunOrders, *pb.Lineage) {
 		orders.Outcomes = append(orders.Outcomes, o)
 	}
 	for _, r := range run.Rounds {
-		if r.Version <= c.confirmed && c.cat.JobStored() && c.restoresGoOn() {
+		if r.Version <= c.confirmed && c.cat.JobStored() && c.mayTell(r.Choice) {
 			orders.Choices = append(orders.Choices, r.Choice)
 		}
 	}

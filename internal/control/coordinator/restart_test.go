@@ -454,16 +454,33 @@ func TestWithNothingLeftARestoreEndsInAnErrorThatIsNotRetried(t *testing.T) {
 	require.Equal(t, errcode.Unreachable, errcode.Code(choice.ErrorCode))
 }
 
-func TestARestoreDoesNotWaitForTheStoreBehindASaveThatDoes(t *testing.T) {
+func TestARestoreOfAWithheldSaveWaitsUntilTheStoreLogHasItsGap(t *testing.T) {
 	s, run := fallenBack(t, false)
 	s.save(run, 0, 1)
 	s.ups[0].Report.Runs = nil
-	run = s.launch("run3")
-	run.Rounds = []*pb.RoundReport{{}}
-	s.pass(10 * time.Second)
+	s.launch("run3").Rounds = []*pb.RoundReport{{}}
+	s.pass(time.Minute)
+	require.Empty(t, s.c.nodes["a"].sent.Orders.Runs[0].Choices)
+
+	s.storeDown = false
+	s.lead(s.c.cat)
+	s.pass(5 * time.Second)
 	told := s.c.nodes["a"].sent.Orders.Runs[0].Choices
 	require.Len(t, told, 1)
 	require.Equal(t, s.c.cat.LastId, told[0].Id)
+}
+
+func TestARestoreDoesNotWaitForTheStoreBehindASaveThatDoes(t *testing.T) {
+	s, run := fallenBack(t, false)
+	base := s.c.cat.Run.Restored
+	s.destroy(s.save(run, 0, 1))
+	s.ups[0].Report.Runs = nil
+	run = s.launch("run3")
+	run.Rounds = []*pb.RoundReport{{}}
+	s.pass(time.Minute)
+	told := s.c.nodes["a"].sent.Orders.Runs[0].Choices
+	require.Len(t, told, 1)
+	require.Equal(t, base, told[0].Id)
 
 	run.Rounds[0].Restored = 1
 	s.pass(5 * time.Second)
