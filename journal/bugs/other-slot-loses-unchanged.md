@@ -20,5 +20,5 @@ so with the first part of the fix alone it called a right job NOT REPRODUCIBLE.
 **Tests.** The three scripts, which fail without the fix, and `standing_test.go`. As it was found, the first script wrote two sets with no pause after each relaunch. In half of the runs, with or without the fix,
 Kedge then miscounted the sets, probably since both had one time, and the script could not be set up. It now pauses after every set.
 
-**Cost.** Each checkpoint holds every slot's unchanged files, also those of a directory that matches the pattern and never takes a turn. A restored state with the step in its name is saved again until the program removes it.
+**Cost.** Each checkpoint holds every slot's unchanged files, also those of a directory that matches the pattern and never takes a turn. `leftover-slot-state-wins` and `other-slots-fill-staging` have since narrowed that.
 A checkpoint from before the fix still lacks these files. So does one whose launch wrote them itself in its first turns; the later sets are then passed over, as `slot-directory-lacks-unchanged` says.

@@ -15,5 +15,5 @@ so a set still waits for some pointer of each pattern to name it, and for every 
 
 **Tests.** The script, which fails without the fix, and `TestOnlyAnUnchangedPointerGoesWithEverySet`.
 
-**Cost.** A pointer that an earlier run left behind now stays. If one of several pointers is first written only after the next set has been begun, a launch's first set may be saved with its old text,
-as a crash at that moment would have left it. That set used to have no such pointer at all. A checkpoint from before the fix still lacks the unchanged pointers.
+**Cost.** At first a pointer that names a set was saved too, which caused `lagging-pointer-saved-old` and `leftover-pointer-misleads`. `pointers-that-look-alike.md` has what is still open.
+A checkpoint from before the fix still lacks the unchanged pointers.

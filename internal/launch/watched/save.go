@@ -83,7 +83,8 @@ func (w *watcher) inspect(o order) (r report, err error) {
 	if err != nil {
 		return unread(err), nil
 	}
-	if r.Files = slices.Concat(r.Files, unheard, w.stillStanding(o.Key, o.Paths)); o.Lengths != nil {
+	others := w.stillStanding(o.Key, slices.Concat(o.Paths, w.changedAmong(unheard)))
+	if r.Files = slices.Concat(r.Files, unheard, others); o.Lengths != nil {
 		r.Against, err = w.markOutputs(o.Lengths)
 	} else {
 		r.Outputs, err = w.ownOutputs()

@@ -22,6 +22,7 @@ func TestWhatOtherSlotsAddToASet(t *testing.T) {
 		"none that has changed":     {"r{slot}", "echo >rB/log; echo >log; ln -s ../log rC/log", "echo >>rB/log; echo >>log", nil},
 		"none that is gone":         {"r{slot}", "echo >rB/rate", "rm rB/rate", nil},
 		"no earlier turn of a part": {"r{slot}", "echo >rC/state", ":", nil},
+		"none with another step":    {"r{slot}", "echo >rC/state.90; echo >rC/mesh.90", ":", []string{"rC/mesh.90"}},
 		"no pipe":                   {"r{slot}", "mkfifo rB/pipe", ":", nil},
 		"nothing of another step":   {"r{step}", "mkdir r1; echo >r1/rate", ":", nil},
 	} {
@@ -37,7 +38,7 @@ func TestWhatOtherSlotsAddToASet(t *testing.T) {
 			require.NoError(t, os.WriteFile("rA/state", nil, 0o600))
 			require.NoError(t, exec.Command("sh", "-ec", c.since).Run())
 			var got []string
-			for _, f := range w.stillStanding("A", []string{"rA/state"}) {
+			for _, f := range w.stillStanding("A", []string{"rA/state", "rA/state.5"}) {
 				got = append(got, f.Path)
 			}
 			require.Equal(t, c.want, got)
@@ -60,6 +61,44 @@ func TestOnlyAnUnchangedPointerGoesWithEverySet(t *testing.T) {
 		got[f.Path] = f.Text
 	}
 	require.Equal(t, map[string]string{"p.ice": "fixed\n", "p.empty": "", "p.link": "d"}, got)
+}
+
+func TestAPointerThatNamesASetGoesWithNoOther(t *testing.T) {
+	for _, c := range []struct {
+		pattern, there, text string
+		stands               bool
+	}{
+		{"r.{step}", "r.010", "last=10", false},
+		{"r.{step}", "r.10", "file = '/run/r.7'", false},
+		{"r.{step}", "r.10", "ice5.1850.nc", true},
+		{"*.r.{time}.nc", "ice.r.2000-01-01.nc", "2000-01-01", false},
+		{"*.r.{time}.nc", "ice.r.2000-01-01.nc", "ice.2000.nc", true},
+		{"rank{rank}/{step}/u", "rank0/10/u", "step:10", false},
+		{"ckpt{slot}", "ckptA/state", "A", false},
+		{"ckpt{slot}", "ckptA/state", "ckptB/state", false},
+		{"ckpt{slot}", "ckptA/state", "fixed", true},
+	} {
+		t.Run(c.text, func(t *testing.T) {
+			t.Chdir(t.TempDir())
+			require.NoError(t, os.MkdirAll(filepath.Dir(c.there), 0o700))
+			require.NoError(t, os.WriteFile(c.there, nil, 0o600))
+			require.NoError(t, os.WriteFile("p", []byte(c.text+"\n"), 0o600))
+			m, err := Patterns{Restart: []string{c.pattern, "p"}}.compile()
+			require.NoError(t, err)
+			require.Equal(t, c.stands, len(m.standingAmong([]string{"p"})) == 1)
+		})
+	}
+}
+
+func TestAnotherSlotsLinkIsSavedAsALink(t *testing.T) {
+	t.Chdir(t.TempDir())
+	require.NoError(t, exec.Command("sh", "-ec", "mkdir rB; echo >mesh; ln -s ../mesh rB/mesh").Run())
+	m, err := Patterns{Restart: []string{"r{slot}"}}.compile()
+	require.NoError(t, err)
+	files := (&watcher{matcher: m, standing: m.standingAmong([]string{"rB/mesh"})}).stillStanding("A", nil)
+	require.Len(t, files, 1)
+	require.True(t, files[0].isLink())
+	require.Equal(t, "../mesh", files[0].Text)
 }
 
 // A program that starts over may read any slot's settings, so that does not show that it has resumed.
