@@ -87,6 +87,12 @@ func unlisted(entry *pb.Ledger, record *pb.Record) bool {
 	return foreignEpoch(entry, EpochOf(record.Id), record.EpochNonce, record.LogEntry)
 }
 
+// Unannounced reports whether entry's log has nothing that a record's epoch wrote after the commit, and has not passed the record over.
+// If the record has a manifest, the log is then an old one, since a drain is announced first.
+func Unannounced(entry *pb.Ledger, record *pb.Record) bool {
+	return foreignEpoch(entry, EpochOf(record.Id), record.EpochNonce, record.LogEntry+1) && !InGap(entry.Gaps, record.Id)
+}
+
 // Foreign is the function of that name, but also knows the records that an earlier release wrote after a backup of their own epoch.
 func (c Catalog) Foreign(record *pb.Record) bool {
 	return Foreign(c.Next, record) || record.EpochNonce == 0 && c.goesBackUnexplained(record)

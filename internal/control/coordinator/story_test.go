@@ -35,6 +35,7 @@ type story struct {
 	answers   map[uint64]*pb.Answer
 	heir      *pb.Voter
 	between   func() // is called after each step, before its jobs are done
+	seed      uint64 // for the nonce of the next claim
 }
 
 func newStory(t *testing.T) *story {
@@ -47,7 +48,7 @@ func newStory(t *testing.T) *story {
 // claim starts an epoch, whose only nodes are the named ones.
 func (s *story) claim(allocation string, names ...string) {
 	s.hello = &pb.Hello{Allocation: allocation, Settings: &pb.Settings{Keep: 2, KeepDurable: 2, Copies: 2, RestoreWaitMs: 30_000, AttemptDeadlineMs: 120_000}}
-	watcher := &epoch.Watcher{Store: s.store, Hello: s.hello, Rand: rand.New(rand.NewPCG(1, 0))}
+	watcher := &epoch.Watcher{Store: s.store, Hello: s.hello, Rand: rand.New(rand.NewPCG(1, s.seed))}
 	var view epoch.View
 	for ; view.Claimed.Catalog == nil; s.now = s.now.Add(time.Minute) {
 		var err error

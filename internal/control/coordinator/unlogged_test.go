@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"halyard.example/kedge/internal/format/ledger"
 )
@@ -51,4 +52,30 @@ func TestARollbackThatTheLogLacksTakesEffectThoughANodeHasItsRecord(t *testing.T
 	s.restart()
 	_, choice := s.resume("run2")
 	require.Equal(t, k.Record.Id, choice.GetId())
+}
+
+// The log has step 2 as an unfinished drain, and step 1's directory has the manifest of a rollback.
+func TestAWholeDrainIsPassedOverOnlyForARollbackThatIsNewerThanTheLog(t *testing.T) {
+	for name, oldLog := range map[string]bool{"the log is older": true, "the log has taken the rollback back": false} {
+		s := newStory(t)
+		s.claim("first", "a", "b")
+		run := s.launch("run1")
+		s.saveOne(run)
+		s.finishTasks(s.writeBundle)
+		s.saveOne(run)
+		source, k := s.c.cat.Checkpoints[0], s.c.cat.Checkpoints[1]
+		s.writeBundle(s.c.tasks[0])
+		require.NoError(t, ledger.WriteManifest(t.Context(), s.store, k.Dir, k.Record))
+		rollback := proto.CloneOf(source.Record)
+		rollback.Id, rollback.Parent, rollback.Run, rollback.LogEntry = k.Record.Id+1, source.Record.Id, 0, s.c.Stored().Number
+		if !oldLog {
+			rollback.LogEntry--
+		}
+		require.NoError(t, ledger.WriteManifest(t.Context(), s.store, source.Dir, rollback))
+		s.ups[0].Report.Runs = nil
+		s.seed++
+		s.restart()
+		_, choice := s.resume("run2")
+		require.Equal(t, map[bool]int64{true: 1, false: 2}[oldLog], choice.GetStep(), name)
+	}
 }

@@ -154,7 +154,7 @@ func load(ctx context.Context, st store.Store, claim *pb.Ledger, beat func(ctx c
 			return cat, err
 		}
 	}
-	return cat, nil
+	return cat, passOverAbandoned(ctx, st, cat, beat)
 }
 
 // adoptFinished takes in a drain that lacks only its log entry. The store may have its only copy.
