@@ -18,6 +18,6 @@ writes does not, and nor does a small bundle on a very busy store. The store log
 
 **Cost.** If a bundle's drain hangs twice in the middle, the second hang is found after 60 s instead of 30 s.
 
-**Not changed.** On such a store each bundle is still written at least twice, and a new leader starts again from 30 s. While the job saves on, a drain that stands still for `--attempt-deadline` still gives way to a newer checkpoint.
+**Not changed.** On such a store each bundle is still written at least twice, and a new leader starts again from 30 s. While the job saves on, a drain that stands still for `--attempt-deadline` still gives way to a newer checkpoint, but [that limit now grows too](slow-sync-pins-oust-each-other.md).
 
 **0.3.0** does the same.

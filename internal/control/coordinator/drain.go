@@ -24,6 +24,7 @@ const (
 type drainState struct {
 	drainMoved  time.Time
 	drainError  string
+	stoodStill  time.Duration // how long, in all, drains that were writing stood still before they were left, since one last ended
 	lastDrain   time.Duration
 	headStart   bool      // the last drain found bundles in the store, as a rollback's does, so lastDrain is no measure of a drain
 	streamRates []float64 // bytes a second of the latest drain tasks
@@ -157,7 +158,15 @@ func (c *Coordinator) giveUp(k, urgent *pb.Checkpoint) bool {
 		return c.gathered()
 	}
 	next := c.cat.NextDrain(c.whole)
-	return next != nil && next != k && c.since(c.drainMoved) > c.attemptDeadline()
+	still := c.since(c.drainMoved)
+	if next == nil || next == k || still <= c.attemptDeadline()+c.stoodStill {
+		return false
+	}
+	// The store may need that long to sync any bundle, so the next drain gets twice the time.
+	if slices.ContainsFunc(c.tasks, func(t *task) bool { return t.kind == pb.Task_DRAIN && t.checkpoint == k && t.done > 0 }) {
+		c.stoodStill += still
+	}
+	return true
 }
 
 func (c *Coordinator) setDrain(k *pb.Checkpoint, final bool) {

@@ -162,3 +162,34 @@ func TestARollbackIsNoMeasureOfADrain(t *testing.T) {
 	require.Equal(t, "durable", s.answers[1].Checkpoints[0].State)
 	require.Equal(t, took, s.c.drainStatus().LastTookMs)
 }
+
+// A store may take the bytes at once, and need longer than --attempt-deadline for the sync.
+func TestOnlyADrainThatWasLeftWhileWritingGivesTheNextLonger(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	run := s.launch("run1")
+	s.save(run, 0, 1)
+	deadline := s.c.attemptDeadline()
+	// lasts returns how many deadlines the drain in hand stands still before it is left for a newer checkpoint.
+	lasts := func(written int64) float64 {
+		id := s.c.cat.Drain.Id
+		drain := s.c.tasks[0]
+		s.c.stalled[drain.bundle().Id] = time.Hour // so the task itself is not ended
+		s.ups[drain.node.session-1].Report.Tasks = []*pb.TaskReport{{Id: drain.id, BytesDone: written}}
+		began := s.now
+		s.save(run, 0, 1)
+		for s.c.cat.Drain.Id == id {
+			s.pass(time.Second)
+		}
+		took := s.now.Sub(began)
+		s.pass(2 * time.Second)
+		return float64(took) / float64(deadline)
+	}
+	require.InDelta(t, 1, lasts(0), 0.2)
+	require.InDelta(t, 1, lasts(1), 0.2)
+	require.InDelta(t, 2, lasts(1), 0.2)
+	require.InDelta(t, 4, lasts(1), 0.2)
+	s.endDrain("")
+	s.save(run, 0, 1)
+	require.InDelta(t, 1, lasts(1), 0.2, "once a drain has ended")
+}
