@@ -12,7 +12,7 @@ It needs the stop to fall due before the next checkpoint has a tenth of its drai
 `stopper.measure` replaces its figure with that one. By the code, `--fall-back`, a rollback by SCR or VeloC, and a drain that an earlier allocation had nearly finished do the same. Those were not run.
 
 **Fix.** A `durable` event has a time only if the leader saw every bundle written in that drain. The status and the metric give the last event that has one.
-So a rollback, a drain that is taken up again, and one that began under another leader leave the figure as it was.
+So a rollback, a drain that is taken up again, and one that began under another leader leave the figure as it was, [unless they took longer](new-leader-forgets-slow-drain.md).
 
 **Tests.** The script, and `TestARollbackIsNoMeasureOfADrain`.
 

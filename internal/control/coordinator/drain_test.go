@@ -193,3 +193,19 @@ func TestOnlyADrainThatWasLeftWhileWritingGivesTheNextLonger(t *testing.T) {
 	s.save(run, 0, 1)
 	require.InDelta(t, 1, lasts(1), 0.2, "once a drain has ended")
 }
+
+func TestASlowDrainThatBeganUnderAnotherLeaderRaisesTheMeasure(t *testing.T) {
+	s := newStory(t)
+	s.claim("first", "a", "b")
+	run := s.launch("run1")
+	s.save(run, 0, 1)
+	s.endDrain("")
+	s.save(run, 0, 1)
+	s.pass(20 * time.Second)
+	s.c.log(&pb.Entry{Op: &pb.Entry_Drained_{Drained: &pb.Entry_Drained{Id: s.c.cat.Drain.Id}}})
+	s.writeBundle(s.c.tasks[0])
+	s.lead(s.c.cat)
+	s.pass(10 * time.Second)
+	require.Equal(t, "durable", s.c.list()[1].State)
+	require.GreaterOrEqual(t, s.c.drainStatus().LastTookMs, int64(20_000))
+}

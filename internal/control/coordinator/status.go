@@ -174,13 +174,18 @@ func (c *Coordinator) runStatus() *pb.RunStatus {
 	return s
 }
 
-func (c *Coordinator) drainStatus() *pb.DrainStatus {
-	s := &pb.DrainStatus{Slots: uint32(c.slots.total()), SlotsBusy: uint32(c.busy)}
-	for _, e := range c.cat.Events {
+// lastTookMs returns the time of the last drain that has one, or 0.
+func (c *Coordinator) lastTookMs() int64 {
+	for _, e := range slices.Backward(c.cat.Events) {
 		if e.Kind == "durable" && e.TookMs > 0 {
-			s.LastTookMs = e.TookMs
+			return e.TookMs
 		}
 	}
+	return 0
+}
+
+func (c *Coordinator) drainStatus() *pb.DrainStatus {
+	s := &pb.DrainStatus{Slots: uint32(c.slots.total()), SlotsBusy: uint32(c.busy), LastTookMs: c.lastTookMs()}
 	k := c.cat.Find(c.cat.Drain.Id)
 	if k == nil {
 		return s

@@ -95,7 +95,8 @@ func (c *Coordinator) noteStored() {
 	for _, k := range nowDurable {
 		c.awaitRecord(k)
 		event := &pb.Event{Kind: "durable", Id: k.Record.Id, Step: k.Record.Step, Bytes: k.StoredBytes}
-		if !c.headStart {
+		// A whole drain takes at least as long as one with a head start, so that may raise the figure.
+		if last := c.lastTookMs(); !c.headStart || last > 0 && c.lastDrain.Milliseconds() > last {
 			event.TookMs = c.lastDrain.Milliseconds()
 		}
 		c.event(event)
