@@ -62,3 +62,15 @@ func TestAStoreThatComesBackSlowIsMeasuredAnew(t *testing.T) {
 	see(75, 13)
 	require.Equal(t, 510*time.Second, s.drainTakes.Round(time.Second))
 }
+
+func TestADrainThatShowsNoRateTakesAtLeastItsAge(t *testing.T) {
+	const bytes = 1 << 30
+	s := stopper{started: start, deadline: start.Add(100 * time.Second)}
+	see := func(seconds int64) time.Duration {
+		s.measure(&pb.DrainStatus{Id: 1, Bytes: bytes, BytesDone: bytes, BytesPerS: bytes / seconds, StillMs: (seconds - 1) * 1000})
+		return s.drainTakes.Round(time.Second)
+	}
+	require.Zero(t, see(2), "a tenth of the time is allowed anyway")
+	require.Equal(t, 20*time.Second, see(20))
+	require.Equal(t, 30*time.Second, see(30))
+}

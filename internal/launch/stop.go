@@ -112,6 +112,13 @@ func (s *stopper) measure(d *pb.DrainStatus) {
 	if takes = max(takes, s.pace.project(d)); takes > 0 {
 		s.drainTakes = takes
 	}
+	// A store that takes the bytes at once and then syncs them shows no rate, but the drain takes at least as long as it has so far.
+	if d.GetBytesPerS() > 0 && d.BytesDone > d.Bytes/10 {
+		age := time.Duration(float64(d.BytesDone) / float64(d.BytesPerS) * float64(time.Second))
+		if age > cmp.Or(s.drainTakes, s.deadline.Sub(s.started)/10) {
+			s.drainTakes = age
+		}
+	}
 }
 
 func (s *stopper) margin() time.Duration { return min(maxMargin, s.deadline.Sub(s.started)/10) }
