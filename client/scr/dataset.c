@@ -144,10 +144,6 @@ static bool find_key(const struct dataset *d, const char *name, char key[KEY_BYT
   return true;
 }
 
-static bool refuse_other_step(const struct dataset *d, const char *path) {
-  return dropin_fail("%s is not part of %s, and may be of another step; if it is an input, open it without routing", path, d->name);
-}
-
 /* A program may also route its input, or an output. But not another checkpoint's file. Keys outside the prefix
  * do not follow a copy of the job, so a file that is named like one of those may be such a file. */
 static bool may_read_own_path(const struct dataset *d, const char *key, char path[SCR_MAX_FILENAME]) {
@@ -156,22 +152,13 @@ static bool may_read_own_path(const struct dataset *d, const char *key, char pat
   struct writer w = writer_of(key);
   const char *namesake = key_by_last_part(d, key);
   bool is_other_step = w.path ? w.state != OUTPUT : namesake && !is_below_prefix(namesake);
-  return !is_other_step || refuse_other_step(d, path);
+  return !is_other_step || dropin_fail("%s is not part of %s, and may be of another step; if it is an input, open it without routing", path, d->name);
 }
 
-/* The same for a dataset that is read from Kedge. Earlier releases did not note each path, so a file of no known writer may be an older checkpoint's.
- * SCR gives such a file too, except with SCR_CACHE_BYPASS=0. There a program may rely on the failure, to learn that the checkpoint lacks it. */
-static bool may_read_beside_held(const struct dataset *d, const char *key, bool bypass, char path[SCR_MAX_FILENAME]) {
-  if (!d->paths.bytes || any_rank_has(d, key) || !may_read_own_path(d, key, path)) return false;
-  struct writer w = writer_of(key);
-  return (bypass && d->token && (w.path || w.state == UNKNOWN)) || refuse_other_step(d, path);
-}
-
-bool dataset_route_read(const struct dataset *d, const char *name, bool bypass, char path[SCR_MAX_FILENAME]) {
+bool dataset_route_read(const struct dataset *d, const char *name, char path[SCR_MAX_FILENAME]) {
   char key[KEY_BYTES];
   if (!find_key(d, name, key)) return false;
-  if (d->where == IN_PLACE) return may_read_own_path(d, key, path);
-  return kedge_read_path(dropin.kedge, key, path, SCR_MAX_FILENAME) == KEDGE_OK || may_read_beside_held(d, key, bypass, path);
+  return d->where == IN_PLACE ? may_read_own_path(d, key, path) : kedge_read_path(dropin.kedge, key, path, SCR_MAX_FILENAME) == KEDGE_OK;
 }
 
 bool dataset_could_route(const struct dataset *d, const char *name) {

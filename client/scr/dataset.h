@@ -133,8 +133,7 @@ void dataset_compare_ranks(struct dataset *d);
 /* Collective: the sorted hashes of every rank's files, and of the directories above them. */
 bool dataset_list_paths(const struct dataset *d, struct list *paths);
 bool dataset_route_write(struct dataset *d, const char *name, char path[SCR_MAX_FILENAME]);
-/* bypass is false if SCR_CACHE_BYPASS is 0. */
-bool dataset_route_read(const struct dataset *d, const char *name, bool bypass, char path[SCR_MAX_FILENAME]);
+bool dataset_route_read(const struct dataset *d, const char *name, char path[SCR_MAX_FILENAME]);
 /* Whether a name that could not be routed would be, were the files at their own paths. */
 bool dataset_could_route(const struct dataset *d, const char *name);
 /* Says that every earlier dataset has been written by now. */

@@ -123,7 +123,7 @@ static bool route(const char *name, char *path) {
   if (!dropin.kedge || state.phase == IDLE) return copy_name(path, name);
   if (state.phase == WRITING) return dataset_route_write(&state.writing, name, path);
   state.has_routed = true;
-  if (dataset_route_read(state.reading, name, state.bypass != 0, path)) return true;
+  if (dataset_route_read(state.reading, name, path)) return true;
   strcpy(state.missed, name);
   return false;
 }
