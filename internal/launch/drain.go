@@ -21,7 +21,7 @@ const statusTries = 3
 // finish drains the job, and completes its result with the pins that only the notes knew of.
 func (r *runner) finish(ctx context.Context, result *Result) (err error) {
 	if result.Outcome == Stopped {
-		r.awaitFirstSave(ctx)
+		r.awaitFirstSave(ctx, r.Requeue && result.requeue)
 	}
 	if result.Outcome != Finished { // a stop has no time to spare, and the next run reports the notes
 		if result.Durable, err = r.drain(ctx, false); result.Outcome == GaveUp && errcode.CodeOf(err) == errcode.Unreachable {
@@ -57,15 +57,31 @@ func (r *runner) finish(ctx context.Context, result *Result) (err error) {
 
 // awaitFirstSave gives a job's first save the time that the drain gives any later one. Until
 // that has ended, the job seems to have nothing to drain. If it fails, the job has indeed nothing.
-func (r *runner) awaitFirstSave(ctx context.Context) {
-	for asked := false; ; asked = true {
+// If a requeue is due, the wait ends with the allocation, since Slurm is about to kill this process.
+func (r *runner) awaitFirstSave(ctx context.Context, requeue bool) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if requeue {
+		go func() {
+			r.site.limit.await(ctx)
+			cancel(errors.New("the allocation has ended"))
+		}()
+	}
+	var setbacks setbacks
+	for asked, began := false, time.Now(); ctx.Err() == nil; asked = true {
 		status, _ := r.status(ctx)
 		inHand := status.GetDrain()
 		if status.GetJob() != "" || status.GetRun().GetOpenAttempts() == 0 || asked && inHand.GetId() == 0 || inHand.GetStillMs() > r.NodeWait.Milliseconds() {
 			return
 		}
+		if setbacks.update(time.Now(), began, status) > r.NodeWait {
+			return
+		}
 		// The leader finds nothing to drain if the save cannot end, and also if the store pauses.
 		if _, err := r.awaitDrain(ctx, false); errcode.CodeOf(err) != errcode.Invalid {
+			if err != nil {
+				r.emit(Event{Kind: "drain", Text: "no longer waiting for the first save: " + err.Error()})
+			}
 			return
 		}
 		rpc.Sleep(ctx, lookEvery)
@@ -137,6 +153,7 @@ func (r *runner) awaitDrain(ctx context.Context, clean bool) (*pb.CheckpointInfo
 // watchDrain reports progress until ctx ends or the drain stalls.
 func (r *runner) watchDrain(ctx context.Context) error {
 	var headway headway
+	var setbacks setbacks
 	began, reported := time.Now(), time.Now()
 	for {
 		select {
@@ -150,7 +167,7 @@ func (r *runner) watchDrain(ctx context.Context) error {
 		status, err := r.status(ctx)
 		r.site.agents.revive(status, time.Now())
 		d := status.GetDrain()
-		if headway.update(time.Now(), status); headway.still(time.Now(), began) > r.NodeWait {
+		if headway.update(time.Now(), status); max(headway.still(time.Now(), began), setbacks.update(time.Now(), began, status)) > r.NodeWait {
 			if problem := status.GetStoreError() + status.GetWaiting(); problem != "" {
 				err = errors.New(problem)
 			}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/tick"
+	"halyard.example/kedge/internal/control/rpc"
 )
 
 // timeLimit follows the end of the Slurm job, which an administrator or a
@@ -67,6 +68,13 @@ func (l *timeLimit) end() time.Time {
 		return time.Time{}
 	}
 	return time.Unix(l.unix.Load(), 0)
+}
+
+// await returns once the end has passed, or ctx has ended.
+func (l *timeLimit) await(ctx context.Context) {
+	for ctx.Err() == nil && (l.end().IsZero() || time.Now().Before(l.end())) {
+		rpc.Sleep(ctx, lookEvery)
+	}
 }
 
 func (l *timeLimit) grantedUnix() int64 {

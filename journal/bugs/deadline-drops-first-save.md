@@ -17,4 +17,4 @@ With agents that stay up, it gave up in the same way 48 s before the deadline, o
 
 **Test.** The script, which fails without the fix.
 
-**Cost.** A first save that needs longer than is left now keeps `kedge run` past its deadline, as a later one does. If the store is full, that lasts for `--node-wait`, or until a third signal. A job that is given up after a failure still does not wait for a first save, which no call had reported as saved.
+**Cost.** A first save that needs longer than is left now keeps `kedge run` past its deadline, as a later one does. If the store is full, that lasts for `--node-wait` and at least three tries, or until a third signal. At first it [lasted for ever](full-store-outlasts-deadline.md) if the store had room for a part, and it [cost a preempted job its requeue](preempted-first-save-not-requeued.md). A job that is given up after a failure still does not wait for a first save, which no call had reported as saved.

@@ -12,7 +12,7 @@ checkpoint is not saved yet; `kedge status` says why. Checkpoint 2000000001 (ste
 **0.3.0** does the same.
 
 **Fix.** For a job that has finished, `supervisor.pressed` lets the deadline end the wait early only if some saved checkpoint has yet to drain. With one domain none ever has.
-Once the deadline has passed, the wait also ends if no byte has moved for 5 s.
+Once the deadline has passed, the wait also ends if no byte has moved for 5 s, or if the drain has [only repeated itself](full-store-outlasts-deadline.md) for so long.
 
 **Tests.** The script, which fails without the fix, and `TestAFinishNearTheDeadlineAwaitsASaveThatHoldsUpNoDrain`.
 
