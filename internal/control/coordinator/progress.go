@@ -55,7 +55,7 @@ func (c *Coordinator) awaited() bool {
 	}
 	for number, r := range c.rounds {
 		choice := c.cat.Round(number).GetChoice()
-		if choice == nil || c.reading(choice, r) && c.since(c.restores.at) <= c.Pace().Report() {
+		if choice == nil || isPending(choice) && !c.mayTell(choice) || c.reading(choice, r) && c.since(c.restores.at) <= c.Pace().Report() {
 			return true
 		}
 	}
@@ -66,5 +66,10 @@ func (c *Coordinator) awaited() bool {
 
 // reading reports whether ranks may be reading what a round has chosen.
 func (c *Coordinator) reading(choice *pb.Choice, r *round) bool {
-	return choice.GetId() != 0 && !choice.Restored && choice.Error == "" && c.still(c.restores, r.chosen) < c.attemptDeadline()
+	return isPending(choice) && c.still(c.restores, r.chosen) < c.attemptDeadline()
+}
+
+// isPending reports whether a round has chosen a checkpoint that its ranks have yet to restore.
+func isPending(choice *pb.Choice) bool {
+	return choice.GetId() != 0 && !choice.Restored && choice.Error == ""
 }

@@ -461,6 +461,7 @@ func TestARestoreOfAWithheldSaveWaitsUntilTheStoreLogHasItsGap(t *testing.T) {
 	s.launch("run3").Rounds = []*pb.RoundReport{{}}
 	s.pass(time.Minute)
 	require.Empty(t, s.c.nodes["a"].sent.Orders.Runs[0].Choices)
+	require.True(t, s.c.awaited(), "or `kedge run` takes the wait for a hang")
 
 	s.storeDown = false
 	s.lead(s.c.cat)
