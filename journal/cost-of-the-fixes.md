@@ -22,6 +22,6 @@ A cell has the median and the range. [Performance](../docs/performance.md) expla
 
 The ranges overlap in every row, so three trials show no cost. They do not rule one out: every median but the memory's is higher, and the time to saved varies too much to compare.
 One restore with no node lost took 2.28 s, and one took 2.46 s in a like comparison of commit 18eddeb. No restore of 0.3.0 took over 1.01 s in either, and the cause was not found.
-The few fixes that came after c3331b6 are to VeloC's rounds, a message in Python, and `kedge recover`.
+The fixes that came after c3331b6 are not in these figures. Their files in [bugs](bugs/) give their costs, and one adds to each save: a small synced write in a cluster of one domain.
 
 The benchmark's job has no outputs and is not started by `kedge run`. So it does not pay for the lease on outputs, which adds 5 s to a restore after a lost node.

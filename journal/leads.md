@@ -30,6 +30,8 @@ Models that tested Kedge or its fixes saw each of these once, or only by reading
 - By the code, `--pin-newer` misses checkpoints with lower IDs on the way to an abandoned branch, and `kedge export ID` has no time limit for a drain that cannot end.
 - By the code, a third check that waits 30 s behind two others on one node may make `kedge verify` report a false failure.
 - By the code, a run that outlives its epoch, and commits before its parent's record is known, may reset the job's clock and miss a comparison of NaNs.
+- `kedge status` does not say that a restore waits for the store. By the code, that wait can also hold a checkpoint that was reported saved, if only the nodes know of an earlier gap.
+- A rank's wait for durability does not wait for the log entry of a mending, though `kedge drain --wait` does.
 
 ## The launcher and the libraries
 
@@ -46,6 +48,8 @@ Models that tested Kedge or its fixes saw each of these once, or only by reading
 - A program with no communicator that closes Kedge and opens it again got `KEDGE_EREPLACED` at each launch when one rank's last call was 14 s late.
 - In a job of four nodes with one spare and two tasks a node, a script's `srun -n 4` places its ranks 2, 1, 1. 0.3.0 gave 2, 2, as a plain `srun kedge files` does.
 - A watched program that writes a slot's mesh only when it is missing once had whole sets passed over.
+- A link in another slot is saved as a link, so it comes back dangling if its target is lost too. A slot that a restore has emptied gets the newest time, which misleads `ls -td`.
+- By the code, with slots named `a` and `b`, almost any pointer's text counts as naming a set.
 - `VELOC_Restart_test` with a limit above 0.3.0's last round should miss that round after a crash, since both searches for it need the exact version.
 
 ## Not tried

@@ -67,18 +67,18 @@ func (r *runner) awaitFirstSave(ctx context.Context, requeue bool) {
 			cancel(errors.New("the allocation has ended"))
 		}()
 	}
-	var setbacks setbacks
+	var between setbacks
 	for asked, began := false, time.Now(); ctx.Err() == nil; asked = true {
 		status, _ := r.status(ctx)
 		inHand := status.GetDrain()
 		if status.GetJob() != "" || status.GetRun().GetOpenAttempts() == 0 || asked && inHand.GetId() == 0 || inHand.GetStillMs() > r.NodeWait.Milliseconds() {
 			return
 		}
-		if setbacks.update(time.Now(), began, status) > r.NodeWait {
+		if between.update(time.Now(), began, status) > r.NodeWait {
 			return
 		}
 		// The leader finds nothing to drain if the save cannot end, and also if the store pauses.
-		if _, err := r.awaitDrain(ctx, false); errcode.CodeOf(err) != errcode.Invalid {
+		if _, err := r.awaitDrain(ctx, false, new(setbacks)); errcode.CodeOf(err) != errcode.Invalid {
 			if err != nil {
 				r.emit(Event{Kind: "drain", Text: "no longer waiting for the first save: " + err.Error()})
 			}
@@ -101,10 +101,12 @@ func (r *runner) drain(ctx context.Context, clean bool) (*pb.CheckpointInfo, err
 	if pinned := pins(status, "saved"); len(pinned) > 0 {
 		r.emit(Event{Kind: "drain", Text: "draining the pins: " + describe(pinned...)})
 	}
-	return r.awaitDrain(ctx, clean)
+	return r.awaitDrain(ctx, clean, nil)
 }
 
-func (r *runner) awaitDrain(ctx context.Context, clean bool) (*pb.CheckpointInfo, error) {
+// awaitDrain counts failed tries as no progress only if it is given setbacks. They do not prove that the next try
+// will fail, so a checkpoint that the job has heard is saved is never given up for them.
+func (r *runner) awaitDrain(ctx context.Context, clean bool, setbacks *setbacks) (*pb.CheckpointInfo, error) {
 	// The poller may close its client at any time.
 	leader, err := operator.Dial(ctx, r.Store)
 	if err != nil {
@@ -115,7 +117,7 @@ func (r *runner) awaitDrain(ctx context.Context, clean bool) (*pb.CheckpointInfo
 	watched := make(chan struct{})
 	go func() {
 		defer close(watched)
-		stalled(r.watchDrain(moving))
+		stalled(r.watchDrain(moving, setbacks))
 	}()
 	var uncleaned error
 	answer, err := leader.Do(moving, &pb.Command{Verb: pb.Command_DRAIN, Wait: true})
@@ -151,9 +153,8 @@ func (r *runner) awaitDrain(ctx context.Context, clean bool) (*pb.CheckpointInfo
 }
 
 // watchDrain reports progress until ctx ends or the drain stalls.
-func (r *runner) watchDrain(ctx context.Context) error {
+func (r *runner) watchDrain(ctx context.Context, setbacks *setbacks) error {
 	var headway headway
-	var setbacks setbacks
 	began, reported := time.Now(), time.Now()
 	for {
 		select {

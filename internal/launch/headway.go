@@ -41,7 +41,7 @@ type setbacks struct {
 // update returns for how long the drain has failed and kept nothing more, counting from began at the earliest. It is 0
 // except as the drain starts over, so a try that is under way is never judged by earlier ones. A stored bundle clears the error.
 func (b *setbacks) update(now, began time.Time, status *pb.Status) (vain time.Duration) {
-	if status == nil {
+	if b == nil || status == nil {
 		return 0
 	}
 	d := status.Drain

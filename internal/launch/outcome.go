@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"strings"
-	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
@@ -70,15 +69,10 @@ func (s *supervisor) unsettled(run *pb.RunStatus) bool {
 		return true
 	case brief && len(s.layout.down(s.status)) > lost: // it may yet count as lost
 		return true
-	case (unheard || (open || s.unclosed(run)) && lost == 0) && !s.pressed() && s.saveStill() < s.NodeWait:
+	case (unheard || (open || s.unclosed(run)) && lost == 0) && !s.pressed() && s.headway.still(s.now, s.since) < s.NodeWait:
 		return true
 	}
 	return brief && (unheard || open && lost > 0 || run.GetConnected() > 0)
-}
-
-// saveStill returns how long the job's last save has got no further.
-func (s *supervisor) saveStill() time.Duration {
-	return max(s.headway.still(s.now, s.since), s.savedInVain)
 }
 
 // pressed reports whether the deadline ends the wait for news. A job that has finished gains nothing by that while the store
@@ -86,7 +80,7 @@ func (s *supervisor) saveStill() time.Duration {
 func (s *supervisor) pressed() bool {
 	stopped := s.stop.advised && !s.watching() || len(s.signals) > 0 || s.signalled.any || s.stop.cutShort && !s.witnessed()
 	undrained := newest(s.last) != newestDurable(s.last) || s.stop.pins+s.stop.owed > 0
-	hopeless := s.now.After(s.stop.deadline) && s.saveStill() >= settleWait
+	hopeless := s.now.After(s.stop.deadline) && max(s.headway.still(s.now, s.since), s.savedInVain) >= settleWait
 	return s.stop.late(s.observation) && (stopped || undrained || hopeless || s.unclosed(s.last.GetRun()))
 }
 
