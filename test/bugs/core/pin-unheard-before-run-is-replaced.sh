@@ -7,15 +7,13 @@
 # With CONTROL=1 the agent returns, and the rank saves, before the run is replaced.
 # shellcheck source-path=SCRIPTDIR source=lib.sh disable=SC1091
 . "$(dirname "$0")/lib.sh"
-sed "s/kind != 't' &&/kind != 't' \&\& kind != 'q' \&\&/" "$here/rank.c" >"$d/job.c" # it goes on after a missed pin
-cc -o "$d/rank" "$d/job.c" -I"$p/include" -L"$p/lib" -lkedge -Wl,-rpath,"$p/lib" || nope cc
 start() { local n; for n; do agent "$n" "r$n" A --nodes 3 --attempt-deadline 3s; done; }
 back() { start a; up 3; touch "$d/back"; within 30 said first "\(saved step 25\|missed r25\)" || nope "no later call: $(cat "$d/first")"; }
 start b c; up 2; start a; up 3
-launch first a 10 durable "await$d/go" q20 "await$d/back" r25
+launch first a 10 durable "await$d/go" u20 "await$d/back" r25
 within 30 said first "durable step 10" || nope "the first run: $(cat "$d/first")"
 stop a; up 2; touch "$d/go"
-within 30 said first "missed q20.*pin was missed" || nope "the pin was not skipped: $(cat "$d/first")"
+within 30 said first "missed u20.*pin was missed" || nope "the pin was not skipped: $(cat "$d/first")"
 [ -z "$CONTROL" ] || back
 run second b 30 durable || nope "the second run: $(cat "$d/second")"
 [ -n "$CONTROL" ] || back
