@@ -49,6 +49,10 @@ Models that tested Kedge or its fixes saw each of these once, or only by reading
 - In a job of four nodes with one spare and two tasks a node, a script's `srun -n 4` places its ranks 2, 1, 1. 0.3.0 gave 2, 2, as a plain `srun kedge files` does.
 - A watched program that writes a slot's mesh only when it is missing once had whole sets passed over.
 - A link in another slot is saved as a link, so it comes back dangling if its target is lost too. A slot that a restore has emptied gets the newest time, which misleads `ls -td`.
+- With a full store and one domain, a job with no deadline waits for room for its first save even after a signal or `kedge halt`.
+- A stop during a restore that waits for the store says "stopped, to be resumed", but exits with 1 after `--node-wait` if the store stays down.
+- By the code, a program that probes and never restores could have a real hang excused while the store is down and most nodes are away.
+- A rank that called only `kedge_advise` was reported as silent, also by 0.3.0.
 - By the code, with slots named `a` and `b`, almost any pointer's text counts as naming a set.
 - `VELOC_Restart_test` with a limit above 0.3.0's last round should miss that round after a crash, since both searches for it need the exact version.
 

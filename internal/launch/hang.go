@@ -34,6 +34,7 @@ type pulse struct {
 	died    time.Time // when a dead rank was first seen
 	left    bool      // every rank has
 	excused time.Time // the last time that the ranks waited for Kedge
+	began   time.Time // the last time that they waited so before any checkpoint call, which is for a restore
 	fencing bool      // they may be waiting out an earlier launch's lease, until their first save
 }
 
@@ -62,6 +63,9 @@ func (p *pulse) update(o observation, run *pb.RunStatus) {
 	}
 	if run.GetWaiting() {
 		p.excused = now
+		if run.LastId == 0 && run.OpenAttempts == 0 {
+			p.began = now
+		}
 	}
 	if run == nil {
 		return
@@ -81,7 +85,7 @@ func (p *pulse) update(o observation, run *pb.RunStatus) {
 		}
 	} else if called := now.Add(-time.Duration(idleMs) * time.Millisecond); called.After(p.heard) {
 		if p.seen {
-			p.longest = max(p.longest, called.Sub(p.heard))
+			p.longest = max(p.longest, min(called.Sub(p.heard), called.Sub(p.began)))
 		}
 		p.heard = called
 	}
