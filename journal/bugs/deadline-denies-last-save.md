@@ -14,3 +14,5 @@ Script: `tools/deadline-denies-last-save`. A model that tested the operator's to
 **Fix.** `Result.creditLastSave` takes the verdict back, and restores the requeue, if the last drain ends with a checkpoint that is newer than the one that the allocation began with.
 
 **Tests.** The script, which fails without the fix, and `TestASaveThatEndsInTheLastDrainEarnsTheRequeue`.
+
+**Cost.** None is known.

@@ -17,3 +17,5 @@ call that is open, or the drain of the newest saved checkpoint.
 On a busy machine the pin was now and then skipped for want of a ready buffer, as the manual allows. The script then pins the next step in the same way.
 
 **Cost.** The node's memory has no exact bound.
+
+**A test that failed now and then.** On a busy machine `late-rank-loses-pin` could have its call skipped for its pause, which the manual allows. The ranks now pin the next step in that case. The code before the fix still fails it at the first pin.

@@ -16,3 +16,5 @@ Script: `core/run-clean-hides-damage`. A model that tested the operator's tools 
 Any other failure to free the disks still leaves the status at 0, and so does a leader that no longer answers.
 
 **Test.** The script, which fails without the fix.
+
+**Cost.** A failed clean is followed by up to three more requests to the leader.
