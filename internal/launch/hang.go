@@ -61,6 +61,7 @@ func (p *pulse) update(o observation, run *pb.RunStatus) {
 			idleMs = min(idleMs, n.IdleMs)
 		}
 	}
+	began := p.began // a wait that shows only now came after the silence that this status ends
 	if run.GetWaiting() {
 		p.excused = now
 		if run.LastId == 0 && run.OpenAttempts == 0 {
@@ -85,7 +86,7 @@ func (p *pulse) update(o observation, run *pb.RunStatus) {
 		}
 	} else if called := now.Add(-time.Duration(idleMs) * time.Millisecond); called.After(p.heard) {
 		if p.seen {
-			p.longest = max(p.longest, min(called.Sub(p.heard), called.Sub(p.began)))
+			p.longest = max(p.longest, min(called.Sub(p.heard), called.Sub(began)))
 		}
 		p.heard = called
 	}

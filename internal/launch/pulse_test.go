@@ -25,3 +25,12 @@ func TestAWaitForARestoreIsNoStep(t *testing.T) {
 	see(2*time.Hour+time.Minute, 0, &pb.RunStatus{LastId: 1})
 	require.Equal(t, time.Hour, p.longest, "a wait for a save may come at every step")
 }
+
+func TestTheSilenceBeforeARestoreIsAStep(t *testing.T) {
+	var p pulse
+	p.start(start, false)
+	status := &pb.Status{Nodes: []*pb.NodeStatus{{Up: true, Connected: 1}}}
+	p.update(observation{now: start.Add(time.Second), status: status}, &pb.RunStatus{})
+	p.update(observation{now: start.Add(time.Second + time.Hour), status: status}, &pb.RunStatus{Waiting: true})
+	require.Equal(t, time.Hour, p.longest)
+}

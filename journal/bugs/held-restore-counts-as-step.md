@@ -12,4 +12,7 @@ Script: tools/held-restore-counts-as-step. A model that tested the last fixes to
 The finder's script had one rank on each node, and still failed 1 of 4 runs after the fix, probably through the open bug: polls are up to 5 s apart, and that counts as a step.
 The script now has a second rank on the dead one's node, so that the death stays known, and a wait of 45 s.
 
+**A regression.** A model that tested this fix found tools/setup-before-restore-misses-deadline. A poll that fell in a restore also dropped the job's own silence before it, such as a long set-up after a probe.
+The advice to stop then came too late. A status now measures the silence that it ends from the wait that the one before saw. `TestTheSilenceBeforeARestoreIsAStep` failed before.
+
 **Cost.** A long restore no longer raises the limit on silence. That limit does not run during a restore's wait.

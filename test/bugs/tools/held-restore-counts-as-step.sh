@@ -53,7 +53,7 @@ await recorded || unset_up "step 11 was not committed: $(cat log)"
 [ -z "$CONTROL" ] || lo start store
 touch crash
 await grep -q 'launch 3' log || unset_up "no third launch: $(cat log)"
-sleep 45
+[ -n "$CONTROL" ] || sleep 45
 [ -n "$CONTROL" ] || lo start store
 touch back
 deaths() { [ "$(ask "sum(n.get('died', 0) for n in j['nodes'])")" = "$1" ]; }
