@@ -29,6 +29,7 @@ var root = &cobra.Command{
 	Use:   "kedge",
 	Short: "Checkpoints for large simulations",
 	Example: `  kedge demo
+  kedge init /scratch/job1
   export KEDGE_STORE=/scratch/job1
   kedge run --spares 2 --agent "--dir /local/kedge" -- srun ./model
   kedge status`,
@@ -41,7 +42,7 @@ var groups = []struct {
 	title    string
 	commands []string
 }{
-	{"Run a job:", []string{"run", "rehearse", "agent", "files", "halt", "doctor", "plan"}},
+	{"Run a job:", []string{"init", "run", "rehearse", "agent", "files", "halt", "doctor", "plan"}},
 	{"Watch it:", []string{"status", "restore-plan", "events", "dashboard"}},
 	{"Manage its checkpoints:", []string{"list", "show", "keep", "pin", "unpin", "verify", "drain", "rollback", "import", "export", "recover", "clean", "reset"}},
 	{"Try and measure:", []string{"demo", "local", "ocean", "bench", "chaos", "store"}},

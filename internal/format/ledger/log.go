@@ -42,7 +42,7 @@ func numbers(ctx context.Context, st store.Store) ([]uint64, error) {
 // Top returns the number of the newest entry, or 0 for a new store.
 func Top(ctx context.Context, st store.Store) (uint64, error) {
 	all, err := numbers(ctx, st)
-	if err == nil && len(all) == 0 {
+	if err == nil && isNew(all) {
 		all, err = numbersIfDrained(ctx, st)
 	}
 	if err != nil || len(all) == 0 {
@@ -50,6 +50,8 @@ func Top(ctx context.Context, st store.Store) (uint64, error) {
 	}
 	return all[len(all)-1], nil
 }
+
+func isNew(numbers []uint64) bool { return len(numbers) == 0 || numbers[len(numbers)-1] == 0 }
 
 // numbersIfDrained tells a new store from one that has lost its log. Taken for
 // new, that one would start the job over.
@@ -59,7 +61,7 @@ func numbersIfDrained(ctx context.Context, st store.Store) ([]uint64, error) {
 	}
 	// The log is written first, so a store that was new a moment ago has one by now.
 	all, err := numbers(ctx, st)
-	if err == nil && len(all) == 0 {
+	if err == nil && isNew(all) {
 		err = mismatch("the store has checkpoints, but its log/ directory, which lists them, is missing or empty")
 	}
 	return all, err
