@@ -6,19 +6,18 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strconv"
-	"strings"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"halyard.example/kedge/internal/base/proc"
 )
 
 // Process is a living process of this user.
 type Process struct {
-	PID, Parent, Group int
-	birth              string // tells it from a later owner of its PID
-	environment        []byte
+	proc.Stat
+	environment []byte
 }
 
 // Getenv returns a variable that the process started with.
@@ -35,39 +34,17 @@ func (p Process) InOtherJob() bool {
 	return job != "" && job != os.Getenv("SLURM_JOB_ID")
 }
 
-// Whatever cannot be read in /proc is another user's, or has just gone.
-func identify(pid int) (p Process, alive bool) {
-	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
-	if err != nil {
-		return p, false
-	}
-	// The command's name may hold anything. What follows it starts at field 3 of proc_pid_stat(5).
-	fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))
-	if len(fields) < 22-2 {
-		return p, false
-	}
-	p.PID, p.birth = pid, fields[22-3]
-	p.Parent, _ = strconv.Atoi(fields[4-3])
-	p.Group, _ = strconv.Atoi(fields[5-3])
-	return p, fields[0] != "Z" || fields[20-3] != "1" // a process whose first thread has exited may have others
-}
-
-// all returns this user's processes.
+// all returns this user's processes. Whatever cannot be read in /proc is another user's, or has just gone.
 func all() (found []Process) {
-	entries, _ := os.ReadDir("/proc")
-	for _, e := range entries {
+	processes, _ := proc.All()
+	for _, p := range processes {
 		var owner unix.Stat_t
-		pid, err := strconv.Atoi(e.Name())
-		if err != nil || unix.Stat("/proc/"+e.Name(), &owner) != nil || int(owner.Uid) != os.Geteuid() {
+		dir := fmt.Sprint("/proc/", p.PID)
+		if p.Zombie || unix.Stat(dir, &owner) != nil || int(owner.Uid) != os.Geteuid() {
 			continue
 		}
-		p, alive := identify(pid)
-		if !alive {
-			continue
-		}
-		environment, _ := os.ReadFile("/proc/" + e.Name() + "/environ")
-		p.environment = append([]byte{0}, environment...)
-		found = append(found, p)
+		environment, _ := os.ReadFile(dir + "/environ")
+		found = append(found, Process{p, append([]byte{0}, environment...)})
 	}
 	return found
 }
@@ -107,29 +84,13 @@ func find(match func(Process) bool) (found []Process) {
 	return found
 }
 
-// signal compares the birth once it has a handle, which therefore cannot be a later process's.
-func (p Process) signal(s syscall.Signal) {
-	handle, err := os.FindProcess(p.PID)
-	if err != nil {
-		return
-	}
-	defer handle.Release() //nolint:errcheck // it cannot fail on Linux
-	if now, _ := identify(p.PID); now.birth == p.birth {
-		_ = handle.Signal(s) // it may have just exited
-	}
-}
-
 // End ends the processes that match, and their descendants, and returns the PIDs of those that it had to kill.
 // With a grace, they get SIGTERM that long before. A killed process runs no more code, so End does not wait for
 // it to go: one that is frozen, or held by a disk, may stay for long.
 func End(match func(Process) bool, grace time.Duration) (killed []int) {
-	type identity struct {
-		pid   int
-		birth string
-	}
-	sent := map[identity]syscall.Signal{}
+	sent := map[proc.ID]syscall.Signal{}
 	// A descendant stays one when its parent has gone.
-	wanted := func(p Process) bool { return sent[identity{p.PID, p.birth}] != 0 || match(p) }
+	wanted := func(p Process) bool { return sent[p.ID] != 0 || match(p) }
 	for began := time.Now(); ; {
 		s := syscall.SIGKILL
 		if time.Since(began) < grace {
@@ -137,9 +98,9 @@ func End(match func(Process) bool, grace time.Duration) (killed []int) {
 		}
 		found, news := find(wanted), false
 		for _, p := range found {
-			if id := (identity{p.PID, p.birth}); sent[id] != s {
-				p.signal(s)
-				if sent[id], news = s, true; s == syscall.SIGKILL {
+			if sent[p.ID] != s {
+				_ = p.Signal(s) // it is this user's
+				if sent[p.ID], news = s, true; s == syscall.SIGKILL {
 					killed = append(killed, p.PID)
 				}
 			}

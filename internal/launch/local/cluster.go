@@ -150,7 +150,7 @@ func (c *Cluster) Configure(node int, change func(*Node)) error {
 // Pid returns the process ID of a node's agent, or 0 if it is not running.
 func (c *Cluster) Pid(node int) int {
 	if agents, _ := c.recorded(roleServer, NodeName(node)); len(agents) > 0 {
-		return agents[0].pid
+		return agents[0].PID
 	}
 	return 0
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/proc"
 )
 
 // killTimeout allows for a process that is inside a long fsync.
@@ -85,7 +86,7 @@ func (c *Cluster) signalTargets(targets []string, signal unix.Signal) error {
 	return signalAll(processes, signal)
 }
 
-func (c *Cluster) targetProcesses(targets []string) (selection, []process, error) {
+func (c *Cluster) targetProcesses(targets []string) (selection, []proc.ID, error) {
 	selected, err := c.selectTargets(targets)
 	if err != nil {
 		return selection{}, nil, err
@@ -95,7 +96,7 @@ func (c *Cluster) targetProcesses(targets []string) (selection, []process, error
 }
 
 // processes returns everything that runs on the selected nodes and servers.
-func (c *Cluster) processes(selected selection) ([]process, error) {
+func (c *Cluster) processes(selected selection) ([]proc.ID, error) {
 	servers, err := c.recorded(roleServer, selected.names()...)
 	if err != nil {
 		return nil, err
@@ -104,13 +105,13 @@ func (c *Cluster) processes(selected selection) ([]process, error) {
 	if err != nil {
 		return nil, err
 	}
-	ranks = slices.DeleteFunc(ranks, func(p process) bool { return p.pid == os.Getpid() })
+	ranks = slices.DeleteFunc(ranks, func(p proc.ID) bool { return p.PID == os.Getpid() })
 	return withDescendants(append(servers, ranks...))
 }
 
 // kill stops every process before it kills any, so that none reacts to
 // another's death: a machine that loses power loses them all at once.
-func kill(processes []process) error {
+func kill(processes []proc.ID) error {
 	if err := errors.Join(signalAll(processes, unix.SIGSTOP), signalAll(processes, unix.SIGKILL)); err != nil {
 		return err
 	}

@@ -1,7 +1,6 @@
 package local
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,7 +14,7 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"halyard.example/kedge/internal/base/proc"
 )
 
 // The roles in which a process is recorded.
@@ -24,103 +23,45 @@ const (
 	roleRank   = "rank"
 )
 
-// process names one process for good: a pid alone may be given to another.
-type process struct {
-	pid   int
-	birth string // the boot, and the clock tick in it at which the process started
-}
-
-var bootID = sync.OnceValues(func() ([]byte, error) { return os.ReadFile("/proc/sys/kernel/random/boot_id") })
-
-// identify returns the process that now has pid, and its parent's pid.
-func identify(pid int) (p process, parent int, err error) {
-	boot, err := bootID()
-	if err != nil {
-		return process{}, 0, err
-	}
-	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
-	if err != nil {
-		return process{}, 0, err
-	}
-	// The command's name may hold anything. What follows it starts at field 3 of proc_pid_stat(5).
-	fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))
-	parent, err = strconv.Atoi(fields[4-3])
-	return process{pid, string(bytes.TrimSpace(boot)) + "-" + fields[22-3]}, parent, err
-}
-
-// withHandle calls use with a pidfd of p, unless p is gone. The birth is compared
-// after the pidfd is open, so the pidfd cannot be a later owner's of the pid.
-func (p process) withHandle(use func(pidfd int) error) error {
-	pidfd, err := unix.PidfdOpen(p.pid, 0)
-	// EINVAL and ENOENT: the number now belongs to a thread.
-	if errors.Is(err, unix.ESRCH) || errors.Is(err, unix.EINVAL) || errors.Is(err, unix.ENOENT) {
-		return nil
-	} else if err != nil {
-		return fmt.Errorf("open process %d: %w", p.pid, err)
-	}
-	defer unix.Close(pidfd)
-	if now, _, _ := identify(p.pid); now != p {
-		return nil
-	}
-	return use(pidfd)
-}
-
-// exited waits up to timeout for every thread of p to end, and so for its ports and locks to be free.
-func (p process) exited(timeout time.Duration) bool {
-	deadline, running := time.Now().Add(timeout), false
-	err := p.withHandle(func(pidfd int) error {
-		for {
-			ready, err := unix.Poll([]unix.PollFd{{Fd: int32(pidfd), Events: unix.POLLIN}}, int(max(0, time.Until(deadline).Milliseconds())))
-			if !errors.Is(err, unix.EINTR) {
-				running = ready == 0
-				return err
-			}
-		}
-	})
-	return err == nil && !running
-}
-
-func signalAll(processes []process, signal unix.Signal) error {
+func signalAll(processes []proc.ID, signal syscall.Signal) error {
 	var errs []error
 	for _, p := range processes {
-		err := p.withHandle(func(pidfd int) error { return unix.PidfdSendSignal(pidfd, signal, nil, 0) })
-		if err != nil && !errors.Is(err, unix.ESRCH) {
-			errs = append(errs, fmt.Errorf("signal process %d: %w", p.pid, err))
-		}
+		errs = append(errs, p.Signal(signal))
 	}
 	return errors.Join(errs...)
 }
 
-func allExited(processes []process, timeout time.Duration) bool {
+// allExited waits up to timeout for every thread of each to end, and so for their ports and locks to be free.
+func allExited(processes []proc.ID, timeout time.Duration) bool {
 	deadline := time.Now().Add(timeout)
 	for _, p := range processes {
-		if !p.exited(time.Until(deadline)) {
-			return false
+		for !p.Ended() {
+			if !time.Now().Before(deadline) {
+				return false
+			}
+			time.Sleep(2 * time.Millisecond)
 		}
 	}
 	return true
 }
 
 // withDescendants adds what the processes have started: a rank may be a wrapper script.
-func withDescendants(processes []process) ([]process, error) {
-	entries, err := os.ReadDir("/proc")
+func withDescendants(processes []proc.ID) ([]proc.ID, error) {
+	all, err := proc.All()
 	if err != nil {
 		return nil, err
 	}
-	children := map[int][]process{}
-	for _, entry := range entries {
-		if pid, err := strconv.Atoi(entry.Name()); err == nil {
-			// A rank that kills its own node must live to finish the work.
-			if p, parent, err := identify(pid); err == nil && pid != os.Getpid() {
-				children[parent] = append(children[parent], p)
-			}
+	children := map[int][]proc.ID{}
+	for _, p := range all {
+		if p.PID != os.Getpid() { // a rank that kills its own node must live to finish the work
+			children[p.Parent] = append(children[p.Parent], p.ID)
 		}
 	}
 	for i := 0; i < len(processes); i++ {
 		parent := processes[i]
-		if now, _, _ := identify(parent.pid); now == parent {
-			processes = append(processes, children[parent.pid]...)
-			delete(children, parent.pid)
+		if now, _ := proc.Find(parent.PID); now.ID == parent {
+			processes = append(processes, children[parent.PID]...)
+			delete(children, parent.PID)
 		}
 	}
 	return processes, nil
@@ -129,7 +70,7 @@ func withDescendants(processes []process) ([]process, error) {
 // record notes that pid belongs to the node or store server called name. The
 // record is an empty file, so ranks add theirs without a lock.
 func (c *Cluster) record(name, role string, pid int) error {
-	p, _, err := identify(pid)
+	p, err := proc.Find(pid)
 	if err != nil {
 		return err
 	}
@@ -137,12 +78,12 @@ func (c *Cluster) record(name, role string, pid int) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(dir, fmt.Sprintf("%d.%s", p.pid, p.birth)), nil, 0o600)
+	return os.WriteFile(filepath.Join(dir, fmt.Sprintf("%d.%s", p.PID, p.Birth)), nil, 0o600)
 }
 
 // recorded returns the living processes of the named nodes or store servers, and forgets the others.
-func (c *Cluster) recorded(role string, names ...string) ([]process, error) {
-	var living []process
+func (c *Cluster) recorded(role string, names ...string) ([]proc.ID, error) {
+	var living []proc.ID
 	for _, name := range names {
 		dir := c.runPath("pids", name, role)
 		entries, err := os.ReadDir(dir)
@@ -152,7 +93,7 @@ func (c *Cluster) recorded(role string, names ...string) ([]process, error) {
 		for _, entry := range entries {
 			pidText, birth, _ := strings.Cut(entry.Name(), ".")
 			pid, err := strconv.Atoi(pidText)
-			if p := (process{pid, birth}); err == nil && !p.exited(0) {
+			if p := (proc.ID{PID: pid, Birth: birth}); err == nil && !p.Ended() {
 				living = append(living, p)
 			} else if err == nil {
 				os.Remove(filepath.Join(dir, entry.Name()))

@@ -1,12 +1,11 @@
 package snapshot
 
 import (
-	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"halyard.example/kedge/internal/base/proc"
 )
 
 // Offer is a buffer that is set aside for a rank's next snapshot.
@@ -102,20 +101,9 @@ func (s *session) strand(offer Offer) {
 		return
 	}
 	s.tasks.Go(func() {
-		for !hasEnded(s.pid) && s.alive.Err() == nil {
+		for !(proc.ID{PID: s.pid}).Ended() && s.alive.Err() == nil {
 			time.Sleep(longestPoll)
 		}
 		offer.Release()
 	})
-}
-
-// hasEnded is true of a zombie too, which nobody may ever reap.
-func hasEnded(pid int) bool {
-	fd, err := unix.PidfdOpen(pid, 0)
-	if err != nil {
-		return !errors.Is(err, unix.EMFILE)
-	}
-	defer unix.Close(fd)
-	ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
-	return ready > 0
 }

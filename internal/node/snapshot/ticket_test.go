@@ -2,11 +2,16 @@ package snapshot
 
 import (
 	"context"
+	"os"
+	"os/exec"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"halyard.example/kedge/client"
 )
@@ -148,4 +153,24 @@ func TestAdviceWaitsForTheAgentToHearOfTheCall(t *testing.T) {
 	require.False(t, c.Advise().Checkpoint)
 	thaw(nil)
 	waitUntil(t, func() bool { return c.Advise().Checkpoint })
+}
+
+// RHEL 8 has no pidfd_open. A child inherits the filter of the thread that starts it, and the thread ends with the test.
+func TestTakenBufferOutlastsItsRankOnAnOldKernel(t *testing.T) {
+	t.Parallel()
+	runtime.LockOSThread()
+	rules := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS},
+		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: unix.SYS_PIDFD_OPEN, Jf: 1},
+		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ERRNO | uint32(unix.ENOSYS)},
+		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW},
+	}
+	filter := unix.SockFprog{Len: uint16(len(rules)), Filter: &rules[0]}
+	require.NoError(t, unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0))
+	_, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, 0, uintptr(unsafe.Pointer(&filter)))
+	require.Zero(t, errno)
+	cmd := exec.Command(os.Args[0], "-test.run=^TestTakenBufferOutlastsItsRank$", "-test.v")
+	out, err := cmd.CombinedOutput()
+	require.NoError(t, err, "%s", out)
+	require.Contains(t, string(out), "--- PASS")
 }
