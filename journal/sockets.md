@@ -17,3 +17,7 @@ saw 0755 between the bind and the chmod.
 
 logind's RemoveIPC empties `/dev/shm`. A rank kept its deleted staging directory, and never saved again. Now that one
 checkpoint is skipped, by cause, and the next makes a new directory.
+
+**When `/tmp/kedge-UID` is another user's** (`others-socket-directory`). Whoever has that UID in a user namespace leaves such a directory, and only root can remove it. No job of that UID could then start
+without `--socket`, nor without `--dir` for `/var/tmp`. Of eight names, agent and rank now both take the first that is the user's, or else the first that is free. The first half keeps a node's copies in sight when
+the stranger's directory goes. An abstract socket has no such trouble, but a rank in a container with its own network could not reach it. A socket straight in `/tmp` would not have helped `--dir`.

@@ -41,7 +41,23 @@ static int set_store(kedge_t *k, const char *store) {
   return code;
 }
 
-static void any_socket(char pattern[PATH_MAX]) { sprintf(pattern, "/tmp/kedge-%u/agent-*.sock", (unsigned)geteuid()); }
+enum { USER_DIRS = 8 };
+
+/* The directory is vfs.UserDir's: the first that is this user's, or else the first that is free. */
+static void any_socket(char pattern[PATH_MAX]) {
+  char home[64] = "";
+  for (int i = 0; i < USER_DIRS; i++) {
+    char name[sizeof home];
+    struct stat found;
+    int end = sprintf(name, "/tmp/kedge-%u", (unsigned)geteuid());
+    if (i) sprintf(name + end, "-%d", i);
+    bool absent = lstat(name, &found), own = !absent && found.st_uid == geteuid();
+    if (own || (absent && !*home)) strcpy(home, name);
+    if (own) break;
+  }
+  if (!*home) sprintf(home, "/tmp/kedge-%u", (unsigned)geteuid());
+  sprintf(pattern, "%s/agent-*.sock", home);
+}
 
 /* Either may be NULL. The default socket is snapshot.SocketFor's. */
 int kdg_set_address(kedge_t *k, const char *socket, const char *store) {

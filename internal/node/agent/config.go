@@ -11,6 +11,7 @@ import (
 	"unicode/utf8"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/vfs"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/retention"
 	"halyard.example/kedge/internal/launch/topology"
@@ -89,7 +90,7 @@ func (c *Config) complete() error {
 		return err
 	}
 	if c.Dir == "" && !c.Diskless {
-		c.Dir = fmt.Sprintf("/var/tmp/kedge-%d", os.Getuid()) // which lasts through a reboot
+		c.Dir = vfs.UserDir("/var/tmp", vfs.Shared) // which lasts through a reboot
 	}
 	if c.Memory == 0 {
 		c.Memory, c.autoMemory = tier.MemoryLimit(), true

@@ -29,7 +29,7 @@ func SocketFor(store string) string {
 	return fmt.Sprintf("%s/agent-%016x.sock", socketHome(), sum.Sum64())
 }
 
-func socketHome() string { return fmt.Sprintf("/tmp/kedge-%d", os.Geteuid()) }
+func socketHome() string { return vfs.UserDir("/tmp", vfs.Private) }
 
 // storeName makes a directory's path absolute and clean.
 func storeName(store string) string {
