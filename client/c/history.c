@@ -22,25 +22,32 @@ void kedge_hold(kedge_t *k, const char *reason) {
   k->hold_seq = k->calls + 1;
 }
 
-int kedge_list_taken(kedge_t *k, kedge_kept_t **kept, kedge_times_t **times, size_t *count) {
-  struct message m = {.arg = {KEPT}};
-  *kept = NULL, *times = NULL, *count = 0;
-  int fd = -1, code = ask_history(k, &m, &fd);
+/* Returns NULL if it fails. */
+static void *read_part(int fd, size_t offset, size_t bytes) {
+  void *part = malloc(bytes + 1);
+  if (part && pread(fd, part, bytes, (off_t)offset) == (ssize_t)bytes) return part;
+  free(part);
+  return NULL;
+}
+
+static int list(kedge_t *k, struct message *m, kedge_kept_t **kept, int64_t **versions, size_t *count) {
+  *kept = NULL, *count = 0;
+  int fd = -1, code = ask_history(k, m, &fd);
   if (code) return code;
-  size_t bytes = m.arg[0] * sizeof **kept;
-  if ((*kept = malloc(bytes + 1)) && pread(fd, *kept, bytes, 0) == (ssize_t)bytes && (*times = calloc(m.arg[0] + 1, sizeof **times)) &&
-      pread(fd, *times, m.arg[0] * sizeof **times, (off_t)bytes) >= 0)
-    *count = m.arg[0];
+  size_t bytes = m->arg[0] * sizeof **kept;
+  if ((*kept = read_part(fd, 0, bytes)) && (!versions || (*versions = read_part(fd, bytes, m->arg[0] * sizeof **versions)))) *count = m->arg[0];
   else code = kdg_fail_errno(k, "read the list of checkpoints");
   kdg_close(&fd);
   return code;
 }
 
-int kedge_list_kept(kedge_t *k, kedge_kept_t **kept, size_t *count) {
-  kedge_times_t *times;
-  int code = kedge_list_taken(k, kept, &times, count);
-  free(times);
-  return code;
+int kedge_list_kept(kedge_t *k, kedge_kept_t **kept, size_t *count) { return list(k, &(struct message){.arg = {KEPT}}, kept, NULL, count); }
+
+int kedge_list_versions(kedge_t *k, const char *name, kedge_kept_t **kept, int64_t **versions, size_t *count) {
+  struct message m = {.arg = {VERSIONS}};
+  snprintf(m.text, sizeof m.text, "%s", name);
+  *versions = NULL;
+  return list(k, &m, kept, versions, count);
 }
 
 int kedge_roll_back(kedge_t *k, int64_t id) { return ask_history(k, &(struct message){.arg = {ROLL_BACK, (uint64_t)id}}, NULL); }

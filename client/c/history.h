@@ -13,10 +13,6 @@ typedef struct {
   int32_t durable, passed_over;
   char label[1024];
 } kedge_kept_t;
-/* So is this: when a checkpoint was taken, in Unix time and since the job's first. */
-typedef struct {
-  int64_t taken_ms, clock_ms;
-} kedge_times_t;
 
 /* Names this rank's next checkpoint call. */
 int kedge_label(kedge_t *k, const char *label);
@@ -29,8 +25,8 @@ int kedge_skip_call(kedge_t *k, int64_t step, unsigned flags, const char *why);
 int kedge_saved_description(kedge_t *k, const char *name, const char **description);
 /* The checkpoints that are kept and not lost, oldest first, for the caller to free. */
 int kedge_list_kept(kedge_t *k, kedge_kept_t **kept, size_t *count);
-/* The same, with their times, for the caller to free too. An agent of release 0.3.0 gives 0 for all. */
-int kedge_list_taken(kedge_t *k, kedge_kept_t **kept, kedge_times_t **times, size_t *count);
+/* The same, with the version of a VeloC name that each holds, or -1, for the caller to free too. */
+int kedge_list_versions(kedge_t *k, const char *name, kedge_kept_t **kept, int64_t **versions, size_t *count);
 /* Pins the newer checkpoints, and does as `kedge rollback` does. That ends the run. */
 int kedge_roll_back(kedge_t *k, int64_t id);
 /* Deletes the files that a checkpoint call has left for a second try, and forgets their names. */

@@ -57,9 +57,10 @@ enum { VOUCH = 48 };
 /* A request of history.h. Its first argument says which. */
 enum { HISTORY = 64 };
 enum {
-  LABEL,    /* seq; text is the label */
-  KEPT,     /* -> how many, {an array of kedge_kept_t, then one of kedge_times_t} */
-  ROLL_BACK /* ID */
+  LABEL,     /* seq; text is the label */
+  KEPT,      /* -> how many, {an array of kedge_kept_t} */
+  ROLL_BACK, /* ID */
+  VERSIONS   /* text is a VeloC name -> the same as KEPT, and after that array, each one's version of the name */
 };
 
 /* A flag of BEGIN, beside those of kedge_checkpoint. The bits from HOLD_SHIFT up are the seq of the hold's first call. */

@@ -67,10 +67,8 @@ bool dropin_wait(int level);
 /* Which kept checkpoints would do. */
 struct wish {
   const char *label; /* NULL: any that the job has not left behind */
-  /* If set, it decides instead: what counts as the step of a checkpoint for one who wishes for label, or -1. */
-  int64_t (*step_for)(const char *label, const char *kept_label, int64_t kept_step);
+  bool by_version;   /* label is a VeloC name, and a checkpoint's version of it counts as its step */
   int64_t min_step, max_step;
-  int64_t min_left_step; /* the job is known to have come through all steps below this, whatever the labels say */
 };
 struct older {
   int64_t id, step; /* id 0: none */

@@ -15,7 +15,6 @@ bool older_read_settings(void) {
 
 /* -1 if the checkpoint will not do. */
 static int64_t step_of(const kedge_kept_t *kept, struct wish wish) {
-  if (wish.step_for) return wish.step_for(wish.label, kept->label, kept->step);
   if (!wish.label) return kept->passed_over ? -1 : kept->step;
   size_t length = strlen(wish.label);
   return !strncmp(kept->label, wish.label, length) && (!kept->label[length] || !strcmp(kept->label + length, NOT_HELD)) ? kept->step : -1;
@@ -23,16 +22,18 @@ static int64_t step_of(const kedge_kept_t *kept, struct wish wish) {
 
 static bool search(struct wish wish, struct older *found) {
   kedge_kept_t *kept;
+  int64_t *versions = NULL;
   size_t count;
-  bool ok = dropin_ok(kedge_list_kept(dropin.kedge, &kept, &count));
+  bool ok = dropin_ok(wish.by_version ? kedge_list_versions(dropin.kedge, wish.label, &kept, &versions, &count)
+                                      : kedge_list_kept(dropin.kedge, &kept, &count));
   const kedge_kept_t *durable = NULL;
   int64_t reached = -1; /* by the checkpoints that the job goes on from */
   for (size_t i = count; i-- > 0 && !found->id;) {
     if (kept[i].durable && !kept[i].passed_over && !durable) durable = &kept[i];
-    int64_t step = step_of(&kept[i], wish);
-    if (!kept[i].passed_over && reached < 0) reached = wish.step_for ? step : kept[i].step;
+    int64_t step = versions ? versions[i] : step_of(&kept[i], wish);
+    if (!kept[i].passed_over && reached < 0) reached = versions ? step : kept[i].step;
     if (step < 0 || step < wish.min_step || step > wish.max_step) continue;
-    if (kept[i].passed_over && (step <= reached || step < wish.min_left_step)) {
+    if (kept[i].passed_over && step <= reached) {
       dropin_tell("checkpoint %lld is not offered, since the job went back from it and has come as far again; `kedge rollback %lld` takes it",
                   (long long)kept[i].id, (long long)kept[i].id);
       continue;
@@ -40,7 +41,7 @@ static bool search(struct wish wish, struct older *found) {
     /* Steps and labels decide and not IDs, since an earlier rollback lists one checkpoint twice. */
     *found = (struct older){kept[i].id, step, durable && (durable->step != kept[i].step || strcmp(durable->label, kept[i].label))};
   }
-  free(kept);
+  free(kept), free(versions);
   return ok;
 }
 

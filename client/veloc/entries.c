@@ -24,6 +24,13 @@ struct entry *entries_find(const struct entries *list, const char *name) {
   return NULL;
 }
 
+bool entries_note(struct entries *list, const char *name, int id) {
+  struct entry entry = {.id = id}, *known = entries_find(list, name);
+  if (known) return known->id = id, true;
+  snprintf(entry.name, sizeof entry.name, "%s", name);
+  return entries_add(list, entry);
+}
+
 void entries_clear(struct entries *list) {
   free(list->at);
   *list = (struct entries){0};

@@ -6,9 +6,11 @@
  *                             so that a probe finds the version without a restore. The token tells it from a checkpoint
  *                             of that version in another run, and FIRST is the name's lowest version. It holds, in the form of
  *                             a label, how far the run had come with the other names. Release 0.3.0 wrote one byte, and ended at RANK
+ *   :adopted:NAME, :declined:NAME
+ *                             empty, and only on rank 0 of an MPI program: see adopted.h
  *
  * A restart gets one checkpoint, so each one also carries the latest version of every other name.
- * Its label says which: "ice (with ocean 40, log 3)". */
+ * The agents read which from the markers, and people from its label: "ice (with ocean 40, log 3)". */
 #ifndef VELOC_ENTRIES_H
 #define VELOC_ENTRIES_H
 
@@ -32,6 +34,8 @@ struct entries {
 
 bool entries_add(struct entries *list, struct entry entry);
 struct entry *entries_find(const struct entries *list, const char *name);
+/* Sets the id of a name, which it adds if need be. */
+bool entries_note(struct entries *list, const char *name, int id);
 void entries_clear(struct entries *list);
 struct entry region_entry(const char *name, int id, void *ptr, size_t bytes);
 struct entry file_entry(const char *name);
@@ -50,24 +54,18 @@ bool entries_overlap(struct entries *list);
 /* Finds out what the job has saved, and fails if a process with this id cannot use it. */
 bool saved_open(unsigned id);
 void saved_close(void);
+/* Whether saved_open found no checkpoint. */
+bool saved_is_empty(void);
 /* Probes. Returns KEDGE_OK with the version of name and, unless it is NULL, its regions; KEDGE_NONE; or an error. */
 int saved_find(const char *name, int *version, struct entries *regions);
 /* Of the name that saved_find last found, or 0. */
 uint64_t saved_token(void);
-/* Of the checkpoint that saved_find last found. */
-int64_t saved_step(void);
 /* Goes through the names of the checkpoint that was last found. *at starts at 0, and false is the end. */
 bool saved_next_name(size_t *at, char name[NAME_BYTES], int *version, uint64_t *token);
 /* A token for the next checkpoint, which is the same on every rank that has MPI. */
 uint64_t saved_next_token(void);
-/* The part of a token that all runs of the job share. */
-uint64_t saved_job(void);
-/* Whether the job began with a release that wrote no tokens. It is false once the store has moved. */
-bool saved_is_upgraded(void);
 /* Whether a run of this job made the token, even one that has been rolled back. */
 bool saved_is_of_job(uint64_t token);
-/* The version of name that a kept checkpoint has, or -1. */
-int64_t saved_version_in(const char *name, const char *label, int64_t step);
 /* Comes before each checkpoint, on every rank: fetches the other names, if it does not hold them already. */
 bool saved_carry_others(const char *name);
 /* The version that name had when the saved version of other was written, or -1 if it had none or that is not known. */

@@ -20,8 +20,6 @@ void lineage_note_saved(const char *name);
 const struct entries *lineage_behind(void);
 /* Why the run may not take this checkpoint, or NULL. It comes after saved_carry_others. */
 const char *lineage_refusal(const char *name, int version);
-/* Comes before each checkpoint, once the fate of the one before is known. */
-void lineage_hold_hidden_round(const char *name, int version);
 
 #pragma GCC visibility pop
 #endif

@@ -12,7 +12,7 @@
 #include <time.h>
 #include <unistd.h>
 
-#include "abandoned.h"
+#include "adopted.h"
 #include "history.h"
 #include "writer.h"
 
@@ -51,7 +51,7 @@ bool persistent_open(unsigned id) {
   return settings_number("VELOC_PERSISTENT_INTERVAL", &interval_s) && (!named || absolute(named, directory));
 }
 
-void persistent_review(void) { abandoned_review(directory, own_id); }
+bool persistent_adopt(void) { return adopted_open(directory, own_id); }
 
 static bool path_for(unsigned id, const char *name, int version, char path[PATH_MAX]) {
   return print_path(path, "%s/%s-%u-%d.dat", directory, name, id, version);
@@ -293,11 +293,10 @@ enum listing { ALL, INHERITED, INHERITED_AND_SAVED };
 static int newest_listed(const char *name, int limit, enum listing which) {
   int newest = -1, version;
   size_t length = strlen(name);
-  int64_t abandoned = abandoned_from(directory, name);
   DIR *dir = opendir(directory);
   for (struct dirent *e; dir && (e = readdir(dir));) {
     if (strncmp(e->d_name, name, length) || sscanf(e->d_name + length, "-%*[0-9agec]-%d.dat", &version) != 1 || version > limit) continue;
-    if (version <= newest || (which != ALL && (version >= abandoned || is_own(name, version)))) continue;
+    if (version <= newest || (which != ALL && (adopted_declines(name, e->d_name) || is_own(name, version)))) continue;
     if (which != INHERITED_AND_SAVED || may_have_been_saved(e->d_name)) newest = version;
   }
   if (dir) closedir(dir);
@@ -386,7 +385,7 @@ static bool is_saved_by_all(const char *name, int version, const struct entries 
 int persistent_find(const char *name, int limit, bool *any) {
   struct entries later = {0}, lone = {0};
   int found = -1;
-  if ((*any = abandoned_in_doubt(directory, name))) return -1;
+  if ((*any = !dropin_everywhere(adopted_settle(name)))) return -1;
   *any = *directory && !dropin_everywhere(dropin.rank != 0 || newest_listed(name, limit, INHERITED_AND_SAVED) < 0);
   bool ok = *directory && (dropin.comm != MPI_COMM_NULL || list_ids(name, &lone));
   for (int version = limit; ok; version--) {

@@ -11,8 +11,8 @@
 #pragma GCC visibility push(hidden)
 
 bool persistent_open(unsigned id);
-/* Collective: comes whenever the run has found the checkpoint that it goes on from. */
-void persistent_review(void);
+/* Comes after saved_open, and fails if the user has to say which names the job takes over. */
+bool persistent_adopt(void);
 
 /* Starts to copy a routed file to its original path, if that is due. A file that is there stays until persistent_settle. */
 bool persistent_flush(const char *name, int version, uint64_t token, const char *routed, const char *original, bool has_regions);

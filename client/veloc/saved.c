@@ -7,7 +7,7 @@
 #include <sys/param.h>
 #include <unistd.h>
 
-#include "entries.h"
+#include "adopted.h"
 #include "history.h"
 
 enum { LABEL_BYTES = 1000 };
@@ -16,7 +16,6 @@ enum { LABEL_BYTES = 1000 };
 
 static unsigned own_id;
 static uint64_t found_token, last_token;
-static int64_t found_step;
 
 /* Every name but carried_for is in carried (a file's id is a descriptor), as the newest checkpoint has it.
  * So is the marker that carried_for had, but no checkpoint takes that along. */
@@ -96,11 +95,10 @@ void saved_close(void) {
 int saved_find(const char *name, int *version, struct entries *regions) {
   /* A probe must not overtake this run's own checkpoint. */
   dropin_wait(KEDGE_SAVED);
-  kedge_info_t found;
-  int code = dropin_probe(&found), is_file;
+  int code = dropin_probe(NULL), is_file;
   if (code != KEDGE_OK) return code;
   code = KEDGE_NONE;
-  found_token = 0, found_step = found.step;
+  found_token = 0;
   struct entry entry;
   for (size_t i = 0; saved_entry(i, &entry, &is_file); i++) {
     const char *rest = after_name(entry.name, name);
@@ -112,7 +110,7 @@ int saved_find(const char *name, int *version, struct entries *regions) {
 
 uint64_t saved_token(void) { return found_token; }
 
-int64_t saved_step(void) { return found_step; }
+bool saved_is_empty(void) { return job_is_empty; }
 
 bool saved_next_name(size_t *at, char name[NAME_BYTES], int *version, uint64_t *token) {
   struct entry entry;
@@ -123,10 +121,6 @@ bool saved_next_name(size_t *at, char name[NAME_BYTES], int *version, uint64_t *
 }
 
 uint64_t saved_next_token(void) { return ++last_token; }
-
-uint64_t saved_job(void) { return last_token & JOB_BITS; }
-
-bool saved_is_upgraded(void) { return saved_job() == job_of_store(); }
 
 bool saved_is_of_job(uint64_t token) { return token && !((token ^ last_token) & JOB_BITS); }
 
@@ -154,7 +148,7 @@ static int fetch_others(const char *name) {
   bool ok = true;
   for (size_t i = 0; ok && saved_entry(i, &entry, &is_file); i++) {
     const char *own = after_name(entry.name, name);
-    if (own && strncmp(own, "veloc1@", strlen("veloc1@"))) continue;
+    if (adopted_is_entry(entry.name) || (own && strncmp(own, "veloc1@", strlen("veloc1@")))) continue;
     entry.id = -1;
     ok = entries_add(is_file ? &carried_files : &others, entry);
   }
@@ -178,7 +172,7 @@ bool saved_carry_others(const char *name) {
   return true;
 }
 
-/* Names that do not fit are left out, and are then found only under their own labels. */
+/* Names that do not fit are left out. */
 static void write_label(const char *name, const struct entries *instead, char *label, size_t room) {
   size_t first = (size_t)snprintf(label, room, "%s", name), length = first;
   for (size_t i = 0; i < carried.count && length + ENTRY_BYTES < room; i++) {
@@ -191,10 +185,7 @@ static void write_label(const char *name, const struct entries *instead, char *l
   if (length > first) strcpy(label + length, ")");
 }
 
-int64_t saved_version_in(const char *name, const char *label, int64_t step) {
-  size_t length = strcspn(label, " ");
-  /* The first release wrote no labels. */
-  if (!*label || (length == strlen(name) && !strncmp(label, name, length))) return step;
+static int version_in_marker(const char *name, const char *label) {
   char other[NAME_BYTES];
   int version, used;
   for (label = strstr(label, "(with"); label && sscanf(label, "%*s %127s %d%n", other, &version, &used) == 2; label += used)
@@ -206,7 +197,7 @@ int saved_version_beside(const char *other, const char *name) {
   int version;
   for (const struct entry *e = carried.at; e < carried.at + carried.count; e++) {
     const char *rest = after_name(e->name, other), *label = e->ptr;
-    if (rest && sscanf(rest, "veloc1@%d", &version) == 1 && e->bytes == LABEL_BYTES) return (int)saved_version_in(name, label, version);
+    if (rest && sscanf(rest, "veloc1@%d", &version) == 1 && e->bytes == LABEL_BYTES) return strcmp(name, other) ? version_in_marker(name, label) : version;
   }
   return -1;
 }
@@ -225,7 +216,7 @@ bool saved_commit(const char *name, int version, uint64_t token, const struct en
   for (size_t i = 0; ok && i < regions->count; i++) ok = entries_add(&all, regions->at[i]);
   for (size_t i = 0; ok && i < carried.count; i++) ok = after_name(carried.at[i].name, name) || entries_add(&all, carried.at[i]);
   for (size_t i = 0; ok && i < carried_files.count; i++) ok = carry_file(&carried_files.at[i]);
-  ok = ok && entries_add(&all, marker) && dropin_ok(entries_protect(&all));
+  ok = ok && adopted_list(&all) && entries_add(&all, marker) && dropin_ok(entries_protect(&all));
   entries_clear(&all);
   return ok ? dropin_checkpoint(label, version, capture, wait)
             : dropin_skip("a rank could not gather its regions; see the job's output");

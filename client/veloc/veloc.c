@@ -133,9 +133,8 @@ static bool read_settings(unsigned id, const char *config) {
 
 static bool start(unsigned id, const char *config) {
   memset(&state, 0, sizeof state);
-  bool ok = dropin_everywhere(read_settings(id, config)) && dropin_everywhere(saved_open(id));
-  if (ok) persistent_review();
-  else dropin_close(KEDGE_SAVED);
+  bool ok = dropin_everywhere(read_settings(id, config)) && dropin_everywhere(saved_open(id)) && dropin_everywhere(persistent_adopt());
+  if (!ok) dropin_close(KEDGE_SAVED);
   return ok;
 }
 
@@ -304,7 +303,6 @@ static bool end_checkpoint(bool valid, const struct entries *regions, enum captu
   strcpy(state.pending, state.name);
   uint64_t token = saved_next_token();
   if (state.refusal) return dropin_refuse(state.refusal);
-  lineage_hold_hidden_round(state.name, state.version);
   if (valid) {
     state.flush_failed |= state.has_file && !persistent_flush(state.name, state.version, token, state.routed, state.original, state.has_regions);
     /* Two versions of a name are never lost unnoticed. */

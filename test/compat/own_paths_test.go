@@ -211,4 +211,6 @@ func TestVeloCReportsANameThatIsNotSaved(t *testing.T) {
 	j := newJob(t, compile(t, "test/compat/testdata/veloc.c", "veloc-client"))
 	require.Contains(t, j.run("lose_one_name"), "the latest version of ocean is not saved")
 	require.Equal(t, "ice (with ocean 3)", j.list()[len(j.list())-1].Label)
+	versions := j.list()[len(j.list())-1].Versions
+	require.True(t, versions.Own == "ice" && versions.Has("ocean", 3), "%v", versions)
 }

@@ -144,6 +144,8 @@ func (c Catalog) upkeep(change *pb.Upkeep) {
 		c.found(op.Found)
 	case *pb.Upkeep_Regained:
 		c.regain(op.Regained)
+	case *pb.Upkeep_Named_:
+		setVersions(c.Find(op.Named.Id), op.Named.Versions)
 	case *pb.Upkeep_Flawed:
 		c.markFiles(op.Flawed, true)
 	case *pb.Upkeep_Mended:

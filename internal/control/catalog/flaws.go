@@ -66,6 +66,7 @@ func (c Catalog) regain(record *pb.Record) {
 	if Unread(k) {
 		k.Record, k.InStore = record, slices.Repeat([]bool{true}, len(record.Bundles))
 	}
+	setVersions(k, record.Versions)
 	if i := slices.IndexFunc(record.Bundles, func(b *pb.Bundle) bool { return b.Id == k.LostBundle }); i >= 0 && k.Dir != "" && k.InStore[i] {
 		c.markFiles(&pb.Upkeep_Files{Id: record.Id, Positions: []uint32{uint32(i)}}, true)
 	}

@@ -4,8 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"strconv"
-	"strings"
+	"sync"
 
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/retention"
@@ -14,42 +13,40 @@ import (
 // A VeloC program may write each version under several names, one call for each, and restart from a version that all
 // of them have. A checkpoint from the middle of such a round is of no use to it without the end of the round before.
 
-const carrying = " (with "
-
-// versionsIn reads a label such as "ice (with ocean 50, air 40)". It returns the checkpoint's own name, and every name's version.
-func versionsIn(r *pb.Record) (own string, versions map[string]int64) {
-	own, others, carries := strings.Cut(strings.TrimSuffix(r.Label, ")"), carrying)
-	if versions = map[string]int64{own: r.Step}; !carries {
-		return own, versions
+// setVersions completes a record of an earlier release.
+func setVersions(k *pb.Checkpoint, versions *pb.Versions) {
+	if k.Record.Versions == nil && versions != nil {
+		k.Record = shallow(k.Record)
+		k.Record.Versions = versions
 	}
-	for other := range strings.SplitSeq(others, ", ") {
-		name, number, _ := strings.Cut(other, " ")
-		if version, err := strconv.ParseInt(number, 10, 64); err == nil {
-			versions[name] = version
-		}
-	}
-	return own, versions
 }
 
+// unnamed reports whether k may have names, but is of an earlier release, and none of its bundles has been read yet.
+// It may then need any checkpoint that has several, and be needed by any.
+func unnamed(k *pb.Checkpoint) bool { return k.Record.Versions == nil && k.Record.Label != "" }
+
+func namesOf(k *pb.Checkpoint) []*pb.Version { return k.Record.Versions.GetNames() }
+
+func mayHaveSeveralNames(k *pb.Checkpoint) bool { return len(namesOf(k)) > 1 || unnamed(k) }
+
 func (c Catalog) hasSeveralNames() bool {
-	return slices.ContainsFunc(c.Checkpoints, func(k *pb.Checkpoint) bool { return strings.Contains(k.Record.Label, carrying) })
+	return slices.ContainsFunc(c.Checkpoints, mayHaveSeveralNames)
 }
 
 // countsApart reports whether a name has taken a version below one that the job had reached. If none has, all go by one step.
 func (c Catalog) countsApart() bool {
-	var before map[string]int64
+	var before *pb.Versions
 	var reached int64
 	for _, k := range c.Checkpoints {
-		if k.PassedOver {
+		if k.PassedOver || len(namesOf(k)) == 0 {
 			continue
 		}
-		_, versions := versionsIn(k.Record)
-		for name, version := range versions {
-			if version > k.Record.Step || version < reached && !hasVersion(before, name, version) {
+		for _, v := range namesOf(k) {
+			if v.Number > k.Record.Step || v.Number < reached && !before.Has(v.Name, v.Number) {
 				return true
 			}
 		}
-		before, reached = versions, slices.Max(slices.Collect(maps.Values(versions)))
+		before, reached = k.Record.Versions, k.Record.Step
 	}
 	return false
 }
@@ -58,90 +55,62 @@ func (c Catalog) countsApart() bool {
 // changes has a line of its own, by the version of it that they carry.
 func linesOf(checkpoints []*pb.Checkpoint, byName bool) []line {
 	lines, seen := map[string]line{}, map[string]int64{}
-	owners, carried := make([]string, len(checkpoints)), make([]map[string]int64, len(checkpoints))
-	for i, k := range checkpoints {
-		if byName {
-			owners[i], carried[i] = versionsIn(k.Record)
-		}
-		for name, version := range carried[i] {
-			if before, known := seen[name]; known && before != version {
-				lines[name] = nil
+	for _, k := range checkpoints {
+		for _, v := range namesOf(k) {
+			if before, known := seen[v.Name]; byName && known && before != v.Number {
+				lines[v.Name] = nil
 			}
-			seen[name] = version
+			seen[v.Name] = v.Number
 		}
 	}
 	var rest line
-	for i, k := range checkpoints {
-		if l, has := lines[owners[i]]; has {
-			lines[owners[i]] = append(l, point{k, k.Record.Step})
-		} else {
-			rest = append(rest, point{k, k.Record.Step})
-		}
-		for name, version := range carried[i] {
-			if l, has := lines[name]; has && name != owners[i] {
-				lines[name] = append(l, point{k, version})
+	for _, k := range checkpoints {
+		byStep := false
+		for _, v := range namesOf(k) {
+			if l, has := lines[v.Name]; has {
+				lines[v.Name], byStep = append(l, point{k, v.Number}), byStep || v.Number == k.Record.Step
 			}
+		}
+		if !byStep {
+			rest = append(rest, point{k, k.Record.Step})
 		}
 	}
 	return append(slices.Collect(maps.Values(lines)), rest)
 }
 
+// carriesStep reports whether later has the step of earlier, and every version of that step which earlier has.
+func carriesStep(later, earlier *pb.Record) bool {
+	lacks := func(v *pb.Version) bool { return v.Number == earlier.Step && !later.Versions.Has(v.Name, v.Number) }
+	return later.Step == earlier.Step && len(earlier.Versions.GetNames()) > 0 && !slices.ContainsFunc(earlier.Versions.Names, lacks)
+}
+
 // goesOnWithRound reports whether later is another name's call of the same version, and so has all that earlier has.
 func goesOnWithRound(later, earlier *pb.Record) bool {
-	if later.Step != earlier.Step {
-		return false
-	}
-	first, _ := versionsIn(earlier)
-	own, versions := versionsIn(later)
-	return own != first && hasVersion(versions, first, later.Step)
+	return carriesStep(later, earlier) && namesAt(later.Versions, later.Step) > namesAt(earlier.Versions, earlier.Step)
 }
 
-// rounds finds the ends of rounds in a catalog, and reads each label once.
+// rounds finds the ends of rounds in a catalog.
 type rounds struct {
 	Catalog
-	read map[*pb.Checkpoint]map[string]int64
+	courses func() map[string]int // a number that names share if they have the same version in every checkpoint
 }
 
-func (c Catalog) rounds() rounds { return rounds{c, map[*pb.Checkpoint]map[string]int64{}} }
+func (c Catalog) rounds() rounds { return rounds{c, sync.OnceValue(c.courses)} }
 
-func (r rounds) versions(k *pb.Checkpoint) map[string]int64 {
-	versions, known := r.read[k]
-	if !known {
-		_, versions = versionsIn(k.Record)
-		r.read[k] = versions
+func (c Catalog) courses() map[string]int {
+	type turn struct {
+		course, checkpoint int
+		version            int64
 	}
-	return versions
-}
-
-// mayHideNames reports whether a label may be of release 0.3.0, which named only the call. A rollback's copy has no run, and its source's label.
-func mayHideNames(r *pb.Record) bool {
-	return (r.EpochNonce == 0 || r.Run == 0) && !strings.Contains(r.Label, carrying)
-}
-
-// versionsBefore returns the versions in a checkpoint before k.
-// One whose label may hide names counts as having each name which has come so far.
-func (r rounds) versionsBefore(k, earlier *pb.Checkpoint) map[string]int64 {
-	now, step := r.versions(k), earlier.Record.Step
-	if !mayHideNames(earlier.Record) {
-		return r.versions(earlier)
-	}
-	then := map[string]int64{}
-	for name, version := range now {
-		if version >= step {
-			then[name] = step
+	courses, turns := map[string]int{}, map[turn]int{}
+	for i, k := range c.Checkpoints {
+		for _, v := range namesOf(k) {
+			next := turn{courses[v.Name], i, v.Number}
+			turns[next] = cmp.Or(turns[next], len(turns)+1)
+			courses[v.Name] = turns[next]
 		}
 	}
-	return then
-}
-
-// before returns what a program may need in place of k, newest first. A guess at hidden names adds to what the labels show, and ousts none of it.
-func (r rounds) before(k *pb.Checkpoint) []*pb.Checkpoint {
-	ends := r.endsBy(k, r.versions)
-	if !slices.ContainsFunc(r.Checkpoints, func(k *pb.Checkpoint) bool { return mayHideNames(k.Record) }) {
-		return ends
-	}
-	guessed := r.endsBy(k, func(earlier *pb.Checkpoint) map[string]int64 { return r.versionsBefore(k, earlier) })
-	return newestFirst(append(ends, guessed...))
+	return courses
 }
 
 func newestFirst(checkpoints []*pb.Checkpoint) []*pb.Checkpoint {
@@ -149,24 +118,29 @@ func newestFirst(checkpoints []*pb.Checkpoint) []*pb.Checkpoint {
 	return slices.Compact(checkpoints)
 }
 
-// endsBy returns, for each group of names that differ in k, the last version which they shared, in the newest checkpoint in which the most names have it.
-func (r rounds) endsBy(k *pb.Checkpoint, versions func(*pb.Checkpoint) map[string]int64) (ends []*pb.Checkpoint) {
+// before returns what a program may need in place of k, newest first. For each group of names that differ in k,
+// that is the last version which they shared, in the newest checkpoint in which the most names have it.
+func (r rounds) before(k *pb.Checkpoint) (ends []*pb.Checkpoint) {
 	type end struct {
 		*pb.Checkpoint
 		names int
 	}
-	groups, crowded := groupsApart(k.Record)
-	best := map[int64]end{}
-	if groups == nil {
+	groups, crowded := r.groupsApart(k)
+	if groups == nil && !unnamed(k) {
 		return nil
 	}
+	best := map[int64]end{}
+	var unknown []*pb.Checkpoint
 	i, _ := r.position(k.Record.Id)
 	for _, earlier := range slices.Backward(r.Checkpoints[:i]) {
 		// A rollback may yet go to what the job has left, or may have done so.
 		if !alive(earlier) && (!Secure(earlier) || !k.PassedOver && r.Abandoned()(earlier)) {
 			continue
 		}
-		then := versions(earlier)
+		if unnamed(k) && mayHaveSeveralNames(earlier) || unnamed(earlier) && len(groups) > 0 {
+			unknown = append(unknown, earlier)
+		}
+		then := earlier.Record.Versions
 		groups = slices.DeleteFunc(groups, func(group []string) bool {
 			version, shared := sharedBy(group, then)
 			if _, known := best[version]; shared && !known {
@@ -184,9 +158,9 @@ func (r rounds) endsBy(k *pb.Checkpoint, versions func(*pb.Checkpoint) map[strin
 		ends = append(ends, end.Checkpoint)
 	}
 	if ends = newestFirst(ends); crowded {
-		return ends[:min(len(ends), MaxOwed)]
+		ends = ends[:min(len(ends), MaxOwed)]
 	}
-	return ends
+	return newestFirst(append(ends, unknown...))
 }
 
 // firstToDrain returns k, unless it needs the end of a round that the store lacks.
@@ -199,43 +173,48 @@ func (r rounds) firstToDrain(k *pb.Checkpoint, whole Whole) *pb.Checkpoint {
 	return k
 }
 
-// groupsApart returns the groups of names that differ in a record: all of its names, and each pair, since a program may never read some.
-// A record with over MaxOwed versions is crowded. Its program leaves names behind, as if the step is in them, so only its own name makes pairs.
-func groupsApart(r *pb.Record) (groups [][]string, crowded bool) {
-	own, versions := versionsIn(r)
-	distinct := len(slices.Compact(slices.Sorted(maps.Values(versions))))
-	if distinct < 2 {
+// groupsApart returns the groups of names that differ in k: all of its names, and each pair, since a program may never read some.
+// One name stands for all of its course. A checkpoint with over MaxOwed versions is crowded. Its program leaves names behind,
+// as if the step is in them, so only its own name makes pairs.
+func (r rounds) groupsApart(k *pb.Checkpoint) (groups [][]string, crowded bool) {
+	numbers := map[int64]bool{}
+	for _, v := range namesOf(k) {
+		numbers[v.Number] = true
+	}
+	if len(numbers) < 2 {
 		return nil, false
 	}
-	crowded = distinct > MaxOwed
-	names := slices.Collect(maps.Keys(versions))
-	for i, a := range names {
-		for _, b := range names[:i] {
-			if versions[a] != versions[b] && (!crowded || a == own || b == own) {
-				groups = append(groups, []string{a, b})
+	crowded = len(numbers) > MaxOwed
+	byCourse := map[int]*pb.Version{}
+	for _, v := range namesOf(k) {
+		byCourse[r.courses()[v.Name]] = v
+	}
+	var names []string
+	for _, a := range byCourse {
+		if names = append(names, a.Name); crowded && a.Name != k.Record.Versions.Own {
+			continue
+		}
+		for _, b := range byCourse {
+			if b.Number < a.Number || crowded && b.Number > a.Number {
+				groups = append(groups, []string{a.Name, b.Name})
 			}
 		}
 	}
 	return append(groups, names), crowded
 }
 
-func sharedBy(group []string, versions map[string]int64) (version int64, shared bool) {
-	version = versions[group[0]]
-	return version, !slices.ContainsFunc(group, func(name string) bool { return !hasVersion(versions, name, version) })
+func sharedBy(group []string, versions *pb.Versions) (version int64, shared bool) {
+	version, _ = versions.Of(group[0])
+	return version, !slices.ContainsFunc(group, func(name string) bool { return !versions.Has(name, version) })
 }
 
-func namesAt(versions map[string]int64, version int64) (n int) {
-	for _, has := range versions {
-		if has == version {
+func namesAt(versions *pb.Versions, version int64) (n int) {
+	for _, v := range versions.GetNames() {
+		if v.Number == version {
 			n++
 		}
 	}
 	return n
-}
-
-func hasVersion(versions map[string]int64, name string, version int64) bool {
-	has, listed := versions[name]
-	return listed && has == version
 }
 
 // roundEnds returns what the pins, the rule's checkpoints and the newest one need beside them, and so do
@@ -278,18 +257,16 @@ func (c Catalog) roundEnds(rule retention.Rule, whole Whole) (ids []uint64) {
 // Carried returns the earlier calls of a round that the newest checkpoint is in the middle of. That one has all of their
 // versions, and the end of the round before is what the program would fall back to, so nothing is lost with them.
 func (c Catalog) Carried(whole Whole) (ids []uint64) {
-	var versions map[string]int64
-	var step int64
+	var newest *pb.Record
 	for _, k := range slices.Backward(c.Checkpoints) {
-		switch own, _ := versionsIn(k.Record); {
+		switch {
 		case !alive(k):
-		case versions == nil:
+		case newest == nil:
 			if !whole(k) || !slices.ContainsFunc(c.rounds().before(k), whole) {
 				return nil
 			}
-			_, versions = versionsIn(k.Record)
-			step = k.Record.Step
-		case k.Record.Step == step && hasVersion(versions, own, step) && !k.Manifest:
+			newest = k.Record
+		case carriesStep(newest, k.Record) && !k.Manifest:
 			ids = append(ids, k.Record.Id)
 		}
 	}

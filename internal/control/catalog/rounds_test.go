@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,17 +15,20 @@ import (
 
 // saveName saves one name's version as the VeloC library does, and notes it in versions.
 func (j *job) saveName(versions map[string]int64, name string, version int64) {
-	var others []string
-	for other, v := range versions {
-		if other != name {
-			others = append(others, fmt.Sprint(other, " ", v))
-		}
-	}
 	j.save(version-j.head.Step, 0)
-	j.Find(j.head.Id).Record.EpochNonce = 1
-	if versions[name], j.Find(j.head.Id).Record.Label = version, name; others != nil {
-		j.Find(j.head.Id).Record.Label += " (with " + strings.Join(others, ", ") + ")"
+	record := j.Find(j.head.Id).Record
+	versions[name], record.Label, record.Versions = version, name, &pb.Versions{Own: name}
+	for _, name := range slices.Sorted(maps.Keys(versions)) {
+		record.Versions.Names = append(record.Versions.Names, &pb.Version{Name: name, Number: versions[name]})
 	}
+}
+
+func versionsIn(r *pb.Record) map[string]int64 {
+	versions := map[string]int64{}
+	for _, v := range r.Versions.GetNames() {
+		versions[v.Name] = v.Number
+	}
+	return versions
 }
 
 // Whenever a job stops, and however slow its store is, the nodes and the store each have
@@ -41,7 +43,7 @@ func TestTheLastWholeRoundIsKept(t *testing.T) {
 		check := func(in func(*pb.Checkpoint) bool) {
 			wanted, kept := int64(-1), slices.DeleteFunc(slices.Clone(j.Checkpoints), func(k *pb.Checkpoint) bool { return !in(k) })
 			for _, k := range slices.Backward(kept) {
-				_, has := versionsIn(k.Record)
+				has := versionsIn(k.Record)
 				if wanted < 0 && len(has) < len(periods) {
 					return
 				}
@@ -110,10 +112,10 @@ func TestWhatTheRuleOrAPinKeepsHasAWholeRound(t *testing.T) {
 			j.collect()
 		}
 		for _, id := range slices.Concat(append(j.namedBy(j.Rule(), notLost), j.Next.Pins)...) {
-			if _, has := versionsIn(j.Find(id).Record); len(has) == len(periods) {
+			if has := versionsIn(j.Find(id).Record); len(has) == len(periods) {
 				lowest := slices.Min(slices.Collect(maps.Values(has)))
 				require.True(t, lowest%slices.Max(periods) != 0 || slices.ContainsFunc(j.Checkpoints, func(k *pb.Checkpoint) bool {
-					_, then := versionsIn(k.Record)
+					then := versionsIn(k.Record)
 					return Secure(k) && len(then) == len(periods) && slices.Min(slices.Collect(maps.Values(then))) == lowest && k.Record.Step == lowest
 				}), "%d has no round", id)
 			}
@@ -154,7 +156,7 @@ func TestAWholeRoundIsKeptBesideAHistory(t *testing.T) {
 		check := func(in func(*pb.Checkpoint) bool) {
 			common, found := int64(-1), false
 			for _, k := range slices.Backward(j.Checkpoints) {
-				if _, has := versionsIn(k.Record); in(k) {
+				if has := versionsIn(k.Record); in(k) {
 					if common < 0 {
 						common = min(has["ocean"], has["ice"], has["air"])
 					}
@@ -190,7 +192,7 @@ func TestTheLastWholeRoundIsKeptThoughNoNameHasItsVersion(t *testing.T) {
 	require.Equal(t, []int64{4, 8}, j.steps(alive))
 }
 
-// The labels of release 0.3.0 name only the call, and so does a rollback's copy of one.
+// A record of an earlier release has no versions while none of its bundles can be read, and neither has a rollback's copy of it.
 func TestTheLastWholeRoundOfAnEarlierReleaseIsKept(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		j, versions := newJob(retention.Rule{Last: 1}), map[string]int64{}
@@ -202,13 +204,11 @@ func TestTheLastWholeRoundOfAnEarlierReleaseIsKept(t *testing.T) {
 		}
 		for _, name := range names {
 			j.saveName(versions, name, 20)
-			record := j.Find(j.head.Id).Record
-			record.Label, record.EpochNonce = name, 0
+			j.Find(j.head.Id).Record.Versions = nil
 			settle()
 		}
 		if rapid.Bool().Draw(t, "rollback") {
 			j.rollback(t, j.head.Id)
-			j.Find(j.head.Id).Record.EpochNonce = 1
 			settle()
 		}
 		end := j.head.Id
@@ -221,8 +221,33 @@ func TestTheLastWholeRoundOfAnEarlierReleaseIsKept(t *testing.T) {
 	})
 }
 
-// A rollback's copy of a checkpoint with one name looks like one that hides the others.
-func TestAGuessOustsNoWholeRound(t *testing.T) {
+func TestNothingGoesThatARecordWithUnknownVersionsMayNeed(t *testing.T) {
+	j, versions, later := newJob(retention.Rule{Last: 1}), map[string]int64{}, []*pb.Upkeep_Named{}
+	for i, name := range []string{"ocean", "ice", "log", "ocean"} {
+		j.saveName(versions, name, []int64{20, 20, 2, 30}[i])
+		record := j.Find(j.head.Id).Record
+		later, record.Versions = append(later, &pb.Upkeep_Named{Id: record.Id, Versions: record.Versions}), nil
+	}
+	j.collect()
+	require.Equal(t, []int64{20, 20, 2, 30}, j.steps(alive))
+	for _, named := range later {
+		j.Apply(Upkeep(&pb.Upkeep{Op: &pb.Upkeep_Named_{Named: named}}))
+	}
+	j.collect()
+	require.Equal(t, []int64{2, 30}, j.steps(alive))
+}
+
+func TestARoundOfManyNamesIsKept(t *testing.T) {
+	j, versions := newJob(retention.Rule{Last: 1}), map[string]int64{}
+	for i := range 450 {
+		j.saveName(versions, fmt.Sprint("tracer", i%300), int64(1+i/300))
+		j.collect()
+	}
+	require.Equal(t, []int64{1, 2}, j.steps(alive))
+	require.Equal(t, 300, namesAt(j.Checkpoints[0].Record.Versions, 1))
+}
+
+func TestARollbackToOneNameOustsNoWholeRound(t *testing.T) {
 	j, versions := newJob(retention.Rule{Last: 2}), map[string]int64{}
 	save := func(name string, version int64) {
 		j.saveName(versions, name, version)

@@ -257,6 +257,7 @@ func (c *Coordinator) commit(run *pb.Run, a *attempt, t *timeline, ready func(*n
 			return false
 		}
 		b := p.Bundle
+		record.Versions = cmp.Or(record.Versions, b.Versions)
 		record.Bundles = append(record.Bundles, &pb.Bundle{Id: b.Id, Root: b.Root, Ranks: b.Ranks, Bytes: b.Bytes, Floats: b.Floats, Holders: c.rankHolders(p.node, b)})
 	}
 	// A striped store deals bundles out by position, so this evens out its bytes.

@@ -19,6 +19,9 @@ func (c *Coordinator) collect() {
 	} else if !c.cat.Recalled {
 		return
 	}
+	for _, entry := range versionsFromCopies(c.cat, c.copies) {
+		c.log(entry)
+	}
 	c.holdClean()
 	c.extendRule()
 	retention := c.retention()

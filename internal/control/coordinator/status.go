@@ -39,7 +39,7 @@ func (c *Coordinator) info(k *pb.Checkpoint) *pb.CheckpointInfo {
 	info := &pb.CheckpointInfo{
 		Id: r.Id, Step: r.Step, State: "saved", Pinned: c.cat.Pinned(r.Id), PassedOver: k.PassedOver, Parent: r.Parent,
 		Label: r.Label, PinNote: catalog.PinNote(c.cat.Next, r.Id), Job: r.Job, Size: r.Size, Bytes: h.bytes, StoredBytes: k.StoredBytes, TakenUnixMs: r.TakenUnixMs,
-		Bundles: uint32(len(r.Bundles)), BundlesUnreachable: uint32(h.unreachable), ClockMs: r.ClockMs,
+		Bundles: uint32(len(r.Bundles)), BundlesUnreachable: uint32(h.unreachable), ClockMs: r.ClockMs, Versions: r.Versions,
 	}
 	if c.local[r.Id] {
 		info.BundlesShort = uint32(len(h.short))

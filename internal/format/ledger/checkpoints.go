@@ -49,7 +49,7 @@ func WriteManifest(ctx context.Context, st store.Store, dir string, record *pb.R
 
 // MendManifest rewrites the copies of a manifest that are missing or damaged, and returns their keys.
 func MendManifest(ctx context.Context, st store.Store, dir string, record *pb.Record) ([]string, error) {
-	return mendTwins(ctx, st, manifestKey(dir, record.Id), record)
+	return mendTwins(ctx, st, manifestKey(dir, record.Id), record, isManifestOf)
 }
 
 // ReadManifest returns the record of a durable checkpoint.
@@ -58,5 +58,6 @@ func ReadManifest(ctx context.Context, st store.Store, entry *pb.DurableEntry) (
 	if err := readTwins(ctx, st, manifestKey(entry.Dir, entry.Id), record, func() bool { return record.Id == entry.Id }); err != nil {
 		return nil, err
 	}
+	addVersions(ctx, st, entry.Dir, record)
 	return record, nil
 }

@@ -76,13 +76,13 @@ func readTwins(ctx context.Context, st store.Store, key string, m proto.Message,
 	return fmt.Errorf("read %s: %w", key, cmp.Or(unknown, damaged, fs.ErrNotExist))
 }
 
-func mendTwins(ctx context.Context, st store.Store, key string, m proto.Message) (mended []string, err error) {
+func mendTwins[M proto.Message](ctx context.Context, st store.Store, key string, m M, same func(found, m M) bool) (mended []string, err error) {
 	for _, k := range []string{key, key + twinSuffix} {
 		data, err := st.Get(ctx, k)
 		if fault := vfs.Classify(err); err != nil && fault != vfs.Missing && fault != vfs.Damaged {
 			return mended, err
 		}
-		if found := m.ProtoReflect().New().Interface(); Decode(data, found) == nil && proto.Equal(found, m) {
+		if found := m.ProtoReflect().New().Interface().(M); Decode(data, found) == nil && same(found, m) {
 			continue
 		}
 		if err := putSmall(ctx, st, k, Encode(m)); err != nil {

@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/store"
@@ -123,7 +125,7 @@ func Append(ctx context.Context, st store.Store, entry *pb.Ledger) error {
 
 // MendEntry is MendManifest for an entry of the log that has been appended.
 func MendEntry(ctx context.Context, st store.Store, entry *pb.Ledger) ([]string, error) {
-	return mendTwins(ctx, st, logKey(entry.Number), entry)
+	return mendTwins(ctx, st, logKey(entry.Number), entry, func(a, b *pb.Ledger) bool { return proto.Equal(a, b) })
 }
 
 // holds reports whether entry number exists, and fails if it is not of own's epoch.

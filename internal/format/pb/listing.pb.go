@@ -42,6 +42,7 @@ type CheckpointInfo struct {
 	BundlesUnreachable uint32                 `protobuf:"varint,14,opt,name=bundles_unreachable,json=bundlesUnreachable,proto3" json:"bundles_unreachable,omitempty"` // with no live copy and none in the store
 	PinNote            string                 `protobuf:"bytes,15,opt,name=pin_note,json=pinNote,proto3" json:"pin_note,omitempty"`
 	Label              string                 `protobuf:"bytes,20,opt,name=label,proto3" json:"label,omitempty"`
+	Versions           *Versions              `protobuf:"bytes,80,opt,name=versions,proto3" json:"versions,omitempty"`
 	KeptFor            []string               `protobuf:"bytes,21,rep,name=kept_for,json=keptFor,proto3" json:"kept_for,omitempty"` // each reason, such as "last 2 saved", "6h:4" or "pinned"
 	BlowUps            []*BlowUp              `protobuf:"bytes,22,rep,name=blow_ups,json=blowUps,proto3" json:"blow_ups,omitempty"` // that it comes after, and that nobody has dismissed
 	unknownFields      protoimpl.UnknownFields
@@ -197,6 +198,13 @@ func (x *CheckpointInfo) GetLabel() string {
 	return ""
 }
 
+func (x *CheckpointInfo) GetVersions() *Versions {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
 func (x *CheckpointInfo) GetKeptFor() []string {
 	if x != nil {
 		return x.KeptFor
@@ -215,7 +223,7 @@ var File_listing_proto protoreflect.FileDescriptor
 
 const file_listing_proto_rawDesc = "" +
 	"\n" +
-	"\rlisting.proto\x12\x05kedge\x1a\frecord.proto\"\x9f\x04\n" +
+	"\rlisting.proto\x12\x05kedge\x1a\frecord.proto\"\xcc\x04\n" +
 	"\x0eCheckpointInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x14\n" +
@@ -235,7 +243,8 @@ const file_listing_proto_rawDesc = "" +
 	"\rbundles_short\x18\r \x01(\rR\fbundlesShort\x12/\n" +
 	"\x13bundles_unreachable\x18\x0e \x01(\rR\x12bundlesUnreachable\x12\x19\n" +
 	"\bpin_note\x18\x0f \x01(\tR\apinNote\x12\x14\n" +
-	"\x05label\x18\x14 \x01(\tR\x05label\x12\x19\n" +
+	"\x05label\x18\x14 \x01(\tR\x05label\x12+\n" +
+	"\bversions\x18P \x01(\v2\x0f.kedge.VersionsR\bversions\x12\x19\n" +
 	"\bkept_for\x18\x15 \x03(\tR\akeptFor\x12(\n" +
 	"\bblow_ups\x18\x16 \x03(\v2\r.kedge.BlowUpR\ablowUpsB*Z(halyard.example/kedge/internal/format/pbb\x06proto3"
 
@@ -254,15 +263,17 @@ func file_listing_proto_rawDescGZIP() []byte {
 var file_listing_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
 var file_listing_proto_goTypes = []any{
 	(*CheckpointInfo)(nil), // 0: kedge.CheckpointInfo
-	(*BlowUp)(nil),         // 1: kedge.BlowUp
+	(*Versions)(nil),       // 1: kedge.Versions
+	(*BlowUp)(nil),         // 2: kedge.BlowUp
 }
 var file_listing_proto_depIdxs = []int32{
-	1, // 0: kedge.CheckpointInfo.blow_ups:type_name -> kedge.BlowUp
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	1, // 0: kedge.CheckpointInfo.versions:type_name -> kedge.Versions
+	2, // 1: kedge.CheckpointInfo.blow_ups:type_name -> kedge.BlowUp
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_listing_proto_init() }

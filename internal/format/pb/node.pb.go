@@ -1355,7 +1355,8 @@ type Holding struct {
 	Seq           uint64                 `protobuf:"varint,4,opt,name=seq,proto3" json:"seq,omitempty"`
 	Synced        bool                   `protobuf:"varint,5,opt,name=synced,proto3" json:"synced,omitempty"` // on this node's disk, data and directory entry
 	InMemory      bool                   `protobuf:"varint,6,opt,name=in_memory,json=inMemory,proto3" json:"in_memory,omitempty"`
-	Lent          bool                   `protobuf:"varint,7,opt,name=lent,proto3" json:"lent,omitempty"` // in memory that the job may take back at any time, so it can be read but counts for no domain
+	Lent          bool                   `protobuf:"varint,7,opt,name=lent,proto3" json:"lent,omitempty"`         // in memory that the job may take back at any time, so it can be read but counts for no domain
+	Versions      *Versions              `protobuf:"bytes,80,opt,name=versions,proto3" json:"versions,omitempty"` // if the agent found it on the disk, since its record may be of an earlier release
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1437,6 +1438,13 @@ func (x *Holding) GetLent() bool {
 		return x.Lent
 	}
 	return false
+}
+
+func (x *Holding) GetVersions() *Versions {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
 }
 
 // Damage is a copy in which a chunk or the index failed to verify.
@@ -2605,7 +2613,7 @@ const file_node_proto_rawDesc = "" +
 	"\x06memory\x18\x01 \x01(\x03R\x06memory\x12\x12\n" +
 	"\x04disk\x18\x02 \x01(\x03R\x04disk\x12\x12\n" +
 	"\x04peer\x18\x03 \x01(\x03R\x04peer\x12\x14\n" +
-	"\x05store\x18\x04 \x01(\x03R\x05store\"\xa2\x01\n" +
+	"\x05store\x18\x04 \x01(\x03R\x05store\"\xcf\x01\n" +
 	"\aHolding\x12\x16\n" +
 	"\x06bundle\x18\x01 \x01(\x06R\x06bundle\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x10\n" +
@@ -2613,7 +2621,8 @@ const file_node_proto_rawDesc = "" +
 	"\x03seq\x18\x04 \x01(\x04R\x03seq\x12\x16\n" +
 	"\x06synced\x18\x05 \x01(\bR\x06synced\x12\x1b\n" +
 	"\tin_memory\x18\x06 \x01(\bR\binMemory\x12\x12\n" +
-	"\x04lent\x18\a \x01(\bR\x04lent\"d\n" +
+	"\x04lent\x18\a \x01(\bR\x04lent\x12+\n" +
+	"\bversions\x18P \x01(\v2\x0f.kedge.VersionsR\bversions\"d\n" +
 	"\x06Damage\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x16\n" +
 	"\x06bundle\x18\x02 \x01(\x06R\x06bundle\x12\x12\n" +
@@ -2767,6 +2776,7 @@ var file_node_proto_goTypes = []any{
 	(*Bundle)(nil),        // 27: kedge.Bundle
 	(*Atlas)(nil),         // 28: kedge.Atlas
 	(*Wish)(nil),          // 29: kedge.Wish
+	(*Versions)(nil),      // 30: kedge.Versions
 }
 var file_node_proto_depIdxs = []int32{
 	3,  // 0: kedge.Hello.settings:type_name -> kedge.Settings
@@ -2791,27 +2801,28 @@ var file_node_proto_depIdxs = []int32{
 	0,  // 19: kedge.Skip.shortage:type_name -> kedge.Skip.Shortage
 	13, // 20: kedge.RoundReport.tiers:type_name -> kedge.TierBytes
 	29, // 21: kedge.RoundReport.wish:type_name -> kedge.Wish
-	19, // 22: kedge.Orders.runs:type_name -> kedge.RunOrders
-	18, // 23: kedge.Orders.partners:type_name -> kedge.Peer
-	24, // 24: kedge.Orders.tasks:type_name -> kedge.Task
-	18, // 25: kedge.Orders.neighbors:type_name -> kedge.Peer
-	20, // 26: kedge.RunOrders.outcomes:type_name -> kedge.Outcome
-	21, // 27: kedge.RunOrders.choices:type_name -> kedge.Choice
-	11, // 28: kedge.Outcome.skip:type_name -> kedge.Skip
-	23, // 29: kedge.Choice.sources:type_name -> kedge.Source
-	22, // 30: kedge.Choice.route:type_name -> kedge.Route
-	28, // 31: kedge.Route.atlas:type_name -> kedge.Atlas
-	23, // 32: kedge.Route.sources:type_name -> kedge.Source
-	27, // 33: kedge.Source.bundle:type_name -> kedge.Bundle
-	18, // 34: kedge.Source.holders:type_name -> kedge.Peer
-	1,  // 35: kedge.Task.kind:type_name -> kedge.Task.Kind
-	23, // 36: kedge.Task.source:type_name -> kedge.Source
-	26, // 37: kedge.Task.ranks:type_name -> kedge.Span
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	30, // 22: kedge.Holding.versions:type_name -> kedge.Versions
+	19, // 23: kedge.Orders.runs:type_name -> kedge.RunOrders
+	18, // 24: kedge.Orders.partners:type_name -> kedge.Peer
+	24, // 25: kedge.Orders.tasks:type_name -> kedge.Task
+	18, // 26: kedge.Orders.neighbors:type_name -> kedge.Peer
+	20, // 27: kedge.RunOrders.outcomes:type_name -> kedge.Outcome
+	21, // 28: kedge.RunOrders.choices:type_name -> kedge.Choice
+	11, // 29: kedge.Outcome.skip:type_name -> kedge.Skip
+	23, // 30: kedge.Choice.sources:type_name -> kedge.Source
+	22, // 31: kedge.Choice.route:type_name -> kedge.Route
+	28, // 32: kedge.Route.atlas:type_name -> kedge.Atlas
+	23, // 33: kedge.Route.sources:type_name -> kedge.Source
+	27, // 34: kedge.Source.bundle:type_name -> kedge.Bundle
+	18, // 35: kedge.Source.holders:type_name -> kedge.Peer
+	1,  // 36: kedge.Task.kind:type_name -> kedge.Task.Kind
+	23, // 37: kedge.Task.source:type_name -> kedge.Source
+	26, // 38: kedge.Task.ranks:type_name -> kedge.Span
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_node_proto_init() }

@@ -92,8 +92,9 @@ type Bundle struct {
 	Root          []byte                 `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"` // SHA-256 of the bundle's index
 	Ranks         []*Span                `protobuf:"bytes,3,rep,name=ranks,proto3" json:"ranks,omitempty"`
 	Bytes         int64                  `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Holders       []string               `protobuf:"bytes,5,rep,name=holders,proto3" json:"holders,omitempty"` // at the commit: the owner, then one from each other domain, then any more
-	Floats        []*Floats              `protobuf:"bytes,10,rep,name=floats,proto3" json:"floats,omitempty"`  // only in its owner's report; the record has the sums
+	Holders       []string               `protobuf:"bytes,5,rep,name=holders,proto3" json:"holders,omitempty"`    // at the commit: the owner, then one from each other domain, then any more
+	Floats        []*Floats              `protobuf:"bytes,10,rep,name=floats,proto3" json:"floats,omitempty"`     // only in its owner's report; the record has the sums
+	Versions      *Versions              `protobuf:"bytes,80,opt,name=versions,proto3" json:"versions,omitempty"` // likewise, and only if it has rank 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -170,6 +171,119 @@ func (x *Bundle) GetFloats() []*Floats {
 	return nil
 }
 
+func (x *Bundle) GetVersions() *Versions {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+// Version is the latest version of one of a VeloC program's names.
+type Version struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Number        int64                  `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Version) Reset() {
+	*x = Version{}
+	mi := &file_record_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Version) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Version) ProtoMessage() {}
+
+func (x *Version) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Version.ProtoReflect.Descriptor instead.
+func (*Version) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Version) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Version) GetNumber() int64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+// Versions is all that a checkpoint holds of those.
+type Versions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []*Version             `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"` // by name
+	Own           string                 `protobuf:"bytes,2,opt,name=own,proto3" json:"own,omitempty"`     // the name that the call wrote; it carries the others
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Versions) Reset() {
+	*x = Versions{}
+	mi := &file_record_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Versions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Versions) ProtoMessage() {}
+
+func (x *Versions) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Versions.ProtoReflect.Descriptor instead.
+func (*Versions) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Versions) GetNames() []*Version {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *Versions) GetOwn() string {
+	if x != nil {
+		return x.Own
+	}
+	return ""
+}
+
 // Floats counts the values of the float regions of one name, over the ranks.
 type Floats struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -193,7 +307,7 @@ type Floats struct {
 
 func (x *Floats) Reset() {
 	*x = Floats{}
-	mi := &file_record_proto_msgTypes[2]
+	mi := &file_record_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -205,7 +319,7 @@ func (x *Floats) String() string {
 func (*Floats) ProtoMessage() {}
 
 func (x *Floats) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[2]
+	mi := &file_record_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -218,7 +332,7 @@ func (x *Floats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Floats.ProtoReflect.Descriptor instead.
 func (*Floats) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{2}
+	return file_record_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Floats) GetName() string {
@@ -331,7 +445,7 @@ type BlowUp struct {
 
 func (x *BlowUp) Reset() {
 	*x = BlowUp{}
-	mi := &file_record_proto_msgTypes[3]
+	mi := &file_record_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -343,7 +457,7 @@ func (x *BlowUp) String() string {
 func (*BlowUp) ProtoMessage() {}
 
 func (x *BlowUp) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[3]
+	mi := &file_record_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -356,7 +470,7 @@ func (x *BlowUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlowUp.ProtoReflect.Descriptor instead.
 func (*BlowUp) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{3}
+	return file_record_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BlowUp) GetId() uint64 {
@@ -441,7 +555,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_record_proto_msgTypes[4]
+	mi := &file_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +567,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[4]
+	mi := &file_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +580,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{4}
+	return file_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Hold) GetId() uint64 {
@@ -512,6 +626,7 @@ type Record struct {
 	MissedPins    []*MissedPin           `protobuf:"bytes,50,rep,name=missed_pins,json=missedPins,proto3" json:"missed_pins,omitempty"`    // likewise
 	Joined        []*Member              `protobuf:"bytes,62,rep,name=joined,proto3" json:"joined,omitempty"`                              // members that the store log's roster lacked at the commit; absent before release 0.4.0
 	Label         string                 `protobuf:"bytes,20,opt,name=label,proto3" json:"label,omitempty"`                                // what the program calls it, if anything
+	Versions      *Versions              `protobuf:"bytes,80,opt,name=versions,proto3" json:"versions,omitempty"`                          // absent up to release 0.4.0, for which a reader takes them from a bundle's index
 	Atlas         *Atlas                 `protobuf:"bytes,30,opt,name=atlas,proto3" json:"atlas,omitempty"`                                // absent in a checkpoint of 0.1.0
 	ClockMs       int64                  `protobuf:"varint,33,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`            // since the job's first checkpoint; it never falls below the parent's
 	Floats        []*Floats              `protobuf:"bytes,31,rep,name=floats,proto3" json:"floats,omitempty"`                              // by name
@@ -523,7 +638,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_record_proto_msgTypes[5]
+	mi := &file_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +650,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[5]
+	mi := &file_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +663,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{5}
+	return file_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Record) GetId() uint64 {
@@ -684,6 +799,13 @@ func (x *Record) GetLabel() string {
 	return ""
 }
 
+func (x *Record) GetVersions() *Versions {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
 func (x *Record) GetAtlas() *Atlas {
 	if x != nil {
 		return x.Atlas
@@ -730,7 +852,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_record_proto_msgTypes[6]
+	mi := &file_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +864,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[6]
+	mi := &file_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +877,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{6}
+	return file_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Member) GetName() string {
@@ -793,7 +915,7 @@ type Notices struct {
 
 func (x *Notices) Reset() {
 	*x = Notices{}
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +927,7 @@ func (x *Notices) String() string {
 func (*Notices) ProtoMessage() {}
 
 func (x *Notices) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +940,7 @@ func (x *Notices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notices.ProtoReflect.Descriptor instead.
 func (*Notices) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{7}
+	return file_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Notices) GetGaps() []*Gap {
@@ -865,7 +987,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +999,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +1012,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{8}
+	return file_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Gap) GetAfter() uint64 {
@@ -947,7 +1069,7 @@ type PinnedCall struct {
 
 func (x *PinnedCall) Reset() {
 	*x = PinnedCall{}
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1081,7 @@ func (x *PinnedCall) String() string {
 func (*PinnedCall) ProtoMessage() {}
 
 func (x *PinnedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1094,7 @@ func (x *PinnedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinnedCall.ProtoReflect.Descriptor instead.
 func (*PinnedCall) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{9}
+	return file_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PinnedCall) GetId() uint64 {
@@ -1014,7 +1136,7 @@ type MissedPin struct {
 
 func (x *MissedPin) Reset() {
 	*x = MissedPin{}
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1148,7 @@ func (x *MissedPin) String() string {
 func (*MissedPin) ProtoMessage() {}
 
 func (x *MissedPin) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1161,7 @@ func (x *MissedPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissedPin.ProtoReflect.Descriptor instead.
 func (*MissedPin) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{10}
+	return file_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MissedPin) GetBefore() uint64 {
@@ -1120,7 +1242,7 @@ type DurableEntry struct {
 
 func (x *DurableEntry) Reset() {
 	*x = DurableEntry{}
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1254,7 @@ func (x *DurableEntry) String() string {
 func (*DurableEntry) ProtoMessage() {}
 
 func (x *DurableEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1267,7 @@ func (x *DurableEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DurableEntry.ProtoReflect.Descriptor instead.
 func (*DurableEntry) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{11}
+	return file_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DurableEntry) GetId() uint64 {
@@ -1208,7 +1330,7 @@ type Unfinished struct {
 
 func (x *Unfinished) Reset() {
 	*x = Unfinished{}
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1342,7 @@ func (x *Unfinished) String() string {
 func (*Unfinished) ProtoMessage() {}
 
 func (x *Unfinished) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1355,7 @@ func (x *Unfinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfinished.ProtoReflect.Descriptor instead.
 func (*Unfinished) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{12}
+	return file_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Unfinished) GetId() uint64 {
@@ -1263,7 +1385,7 @@ type PinNote struct {
 
 func (x *PinNote) Reset() {
 	*x = PinNote{}
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1397,7 @@ func (x *PinNote) String() string {
 func (*PinNote) ProtoMessage() {}
 
 func (x *PinNote) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1410,7 @@ func (x *PinNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinNote.ProtoReflect.Descriptor instead.
 func (*PinNote) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{13}
+	return file_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PinNote) GetId() uint64 {
@@ -1342,7 +1464,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1476,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1489,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{14}
+	return file_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -1453,7 +1575,7 @@ type Ledger struct {
 
 func (x *Ledger) Reset() {
 	*x = Ledger{}
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1587,7 @@ func (x *Ledger) String() string {
 func (*Ledger) ProtoMessage() {}
 
 func (x *Ledger) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1600,7 @@ func (x *Ledger) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ledger.ProtoReflect.Descriptor instead.
 func (*Ledger) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{15}
+	return file_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Ledger) GetNumber() uint64 {
@@ -1761,7 +1883,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +1895,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +1908,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{16}
+	return file_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Lease) GetTerm() uint64 {
@@ -1832,7 +1954,7 @@ const file_record_proto_rawDesc = "" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x16\n" +
-	"\x06stride\x18\x03 \x01(\rR\x06stride\"\xa6\x01\n" +
+	"\x06stride\x18\x03 \x01(\rR\x06stride\"\xd3\x01\n" +
 	"\x06Bundle\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12!\n" +
@@ -1840,7 +1962,14 @@ const file_record_proto_rawDesc = "" +
 	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12\x18\n" +
 	"\aholders\x18\x05 \x03(\tR\aholders\x12%\n" +
 	"\x06floats\x18\n" +
-	" \x03(\v2\r.kedge.FloatsR\x06floats\"\xbe\x02\n" +
+	" \x03(\v2\r.kedge.FloatsR\x06floats\x12+\n" +
+	"\bversions\x18P \x01(\v2\x0f.kedge.VersionsR\bversions\"5\n" +
+	"\aVersion\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x03R\x06number\"B\n" +
+	"\bVersions\x12$\n" +
+	"\x05names\x18\x01 \x03(\v2\x0e.kedge.VersionR\x05names\x12\x10\n" +
+	"\x03own\x18\x02 \x01(\tR\x03own\"\xbe\x02\n" +
 	"\x06Floats\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06values\x18\x02 \x01(\x03R\x06values\x12\x1c\n" +
@@ -1872,7 +2001,7 @@ const file_record_proto_rawDesc = "" +
 	"\x04Hold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\x04R\x02by\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xd8\x05\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x85\x06\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x16\n" +
@@ -1896,7 +2025,8 @@ const file_record_proto_rawDesc = "" +
 	"\vmissed_pins\x182 \x03(\v2\x10.kedge.MissedPinR\n" +
 	"missedPins\x12%\n" +
 	"\x06joined\x18> \x03(\v2\r.kedge.MemberR\x06joined\x12\x14\n" +
-	"\x05label\x18\x14 \x01(\tR\x05label\x12\"\n" +
+	"\x05label\x18\x14 \x01(\tR\x05label\x12+\n" +
+	"\bversions\x18P \x01(\v2\x0f.kedge.VersionsR\bversions\x12\"\n" +
 	"\x05atlas\x18\x1e \x01(\v2\f.kedge.AtlasR\x05atlas\x12\x19\n" +
 	"\bclock_ms\x18! \x01(\x03R\aclockMs\x12%\n" +
 	"\x06floats\x18\x1f \x03(\v2\r.kedge.FloatsR\x06floats\x12(\n" +
@@ -2032,56 +2162,61 @@ func file_record_proto_rawDescGZIP() []byte {
 	return file_record_proto_rawDescData
 }
 
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_record_proto_goTypes = []any{
 	(*Span)(nil),         // 0: kedge.Span
 	(*Bundle)(nil),       // 1: kedge.Bundle
-	(*Floats)(nil),       // 2: kedge.Floats
-	(*BlowUp)(nil),       // 3: kedge.BlowUp
-	(*Hold)(nil),         // 4: kedge.Hold
-	(*Record)(nil),       // 5: kedge.Record
-	(*Member)(nil),       // 6: kedge.Member
-	(*Notices)(nil),      // 7: kedge.Notices
-	(*Gap)(nil),          // 8: kedge.Gap
-	(*PinnedCall)(nil),   // 9: kedge.PinnedCall
-	(*MissedPin)(nil),    // 10: kedge.MissedPin
-	(*DurableEntry)(nil), // 11: kedge.DurableEntry
-	(*Unfinished)(nil),   // 12: kedge.Unfinished
-	(*PinNote)(nil),      // 13: kedge.PinNote
-	(*Epoch)(nil),        // 14: kedge.Epoch
-	(*Ledger)(nil),       // 15: kedge.Ledger
-	(*Lease)(nil),        // 16: kedge.Lease
-	(*Atlas)(nil),        // 17: kedge.Atlas
+	(*Version)(nil),      // 2: kedge.Version
+	(*Versions)(nil),     // 3: kedge.Versions
+	(*Floats)(nil),       // 4: kedge.Floats
+	(*BlowUp)(nil),       // 5: kedge.BlowUp
+	(*Hold)(nil),         // 6: kedge.Hold
+	(*Record)(nil),       // 7: kedge.Record
+	(*Member)(nil),       // 8: kedge.Member
+	(*Notices)(nil),      // 9: kedge.Notices
+	(*Gap)(nil),          // 10: kedge.Gap
+	(*PinnedCall)(nil),   // 11: kedge.PinnedCall
+	(*MissedPin)(nil),    // 12: kedge.MissedPin
+	(*DurableEntry)(nil), // 13: kedge.DurableEntry
+	(*Unfinished)(nil),   // 14: kedge.Unfinished
+	(*PinNote)(nil),      // 15: kedge.PinNote
+	(*Epoch)(nil),        // 16: kedge.Epoch
+	(*Ledger)(nil),       // 17: kedge.Ledger
+	(*Lease)(nil),        // 18: kedge.Lease
+	(*Atlas)(nil),        // 19: kedge.Atlas
 }
 var file_record_proto_depIdxs = []int32{
 	0,  // 0: kedge.Bundle.ranks:type_name -> kedge.Span
-	2,  // 1: kedge.Bundle.floats:type_name -> kedge.Floats
-	1,  // 2: kedge.Record.bundles:type_name -> kedge.Bundle
-	8,  // 3: kedge.Record.gaps:type_name -> kedge.Gap
-	9,  // 4: kedge.Record.pinned_calls:type_name -> kedge.PinnedCall
-	10, // 5: kedge.Record.missed_pins:type_name -> kedge.MissedPin
-	6,  // 6: kedge.Record.joined:type_name -> kedge.Member
-	17, // 7: kedge.Record.atlas:type_name -> kedge.Atlas
-	2,  // 8: kedge.Record.floats:type_name -> kedge.Floats
-	3,  // 9: kedge.Record.blow_ups:type_name -> kedge.BlowUp
-	4,  // 10: kedge.Record.holds:type_name -> kedge.Hold
-	8,  // 11: kedge.Notices.gaps:type_name -> kedge.Gap
-	9,  // 12: kedge.Notices.pins:type_name -> kedge.PinnedCall
-	10, // 13: kedge.Notices.missed:type_name -> kedge.MissedPin
-	14, // 14: kedge.Notices.epoch:type_name -> kedge.Epoch
-	6,  // 15: kedge.Ledger.roster:type_name -> kedge.Member
-	11, // 16: kedge.Ledger.durable:type_name -> kedge.DurableEntry
-	8,  // 17: kedge.Ledger.gaps:type_name -> kedge.Gap
-	9,  // 18: kedge.Ledger.pinned_calls:type_name -> kedge.PinnedCall
-	10, // 19: kedge.Ledger.missed_pins:type_name -> kedge.MissedPin
-	12, // 20: kedge.Ledger.unfinished:type_name -> kedge.Unfinished
-	13, // 21: kedge.Ledger.pin_notes:type_name -> kedge.PinNote
-	14, // 22: kedge.Ledger.epochs:type_name -> kedge.Epoch
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	4,  // 1: kedge.Bundle.floats:type_name -> kedge.Floats
+	3,  // 2: kedge.Bundle.versions:type_name -> kedge.Versions
+	2,  // 3: kedge.Versions.names:type_name -> kedge.Version
+	1,  // 4: kedge.Record.bundles:type_name -> kedge.Bundle
+	10, // 5: kedge.Record.gaps:type_name -> kedge.Gap
+	11, // 6: kedge.Record.pinned_calls:type_name -> kedge.PinnedCall
+	12, // 7: kedge.Record.missed_pins:type_name -> kedge.MissedPin
+	8,  // 8: kedge.Record.joined:type_name -> kedge.Member
+	3,  // 9: kedge.Record.versions:type_name -> kedge.Versions
+	19, // 10: kedge.Record.atlas:type_name -> kedge.Atlas
+	4,  // 11: kedge.Record.floats:type_name -> kedge.Floats
+	5,  // 12: kedge.Record.blow_ups:type_name -> kedge.BlowUp
+	6,  // 13: kedge.Record.holds:type_name -> kedge.Hold
+	10, // 14: kedge.Notices.gaps:type_name -> kedge.Gap
+	11, // 15: kedge.Notices.pins:type_name -> kedge.PinnedCall
+	12, // 16: kedge.Notices.missed:type_name -> kedge.MissedPin
+	16, // 17: kedge.Notices.epoch:type_name -> kedge.Epoch
+	8,  // 18: kedge.Ledger.roster:type_name -> kedge.Member
+	13, // 19: kedge.Ledger.durable:type_name -> kedge.DurableEntry
+	10, // 20: kedge.Ledger.gaps:type_name -> kedge.Gap
+	11, // 21: kedge.Ledger.pinned_calls:type_name -> kedge.PinnedCall
+	12, // 22: kedge.Ledger.missed_pins:type_name -> kedge.MissedPin
+	14, // 23: kedge.Ledger.unfinished:type_name -> kedge.Unfinished
+	15, // 24: kedge.Ledger.pin_notes:type_name -> kedge.PinNote
+	16, // 25: kedge.Ledger.epochs:type_name -> kedge.Epoch
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -2096,7 +2231,7 @@ func file_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

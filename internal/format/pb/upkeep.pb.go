@@ -38,6 +38,7 @@ type Upkeep struct {
 	//	*Upkeep_Flawed
 	//	*Upkeep_Mended
 	//	*Upkeep_GiveUpUnfinished
+	//	*Upkeep_Named_
 	Op            isUpkeep_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -179,6 +180,15 @@ func (x *Upkeep) GetGiveUpUnfinished() bool {
 	return false
 }
 
+func (x *Upkeep) GetNamed() *Upkeep_Named {
+	if x != nil {
+		if x, ok := x.Op.(*Upkeep_Named_); ok {
+			return x.Named
+		}
+	}
+	return nil
+}
+
 type isUpkeep_Op interface {
 	isUpkeep_Op()
 }
@@ -227,6 +237,10 @@ type Upkeep_GiveUpUnfinished struct {
 	GiveUpUnfinished bool `protobuf:"varint,11,opt,name=give_up_unfinished,json=giveUpUnfinished,proto3,oneof"` // the directories of earlier epochs' drains, for their room
 }
 
+type Upkeep_Named_ struct {
+	Named *Upkeep_Named `protobuf:"bytes,80,opt,name=named,proto3,oneof"` // a record of an earlier release gains its versions
+}
+
 func (*Upkeep_Lose_) isUpkeep_Op() {}
 
 func (*Upkeep_Found) isUpkeep_Op() {}
@@ -248,6 +262,8 @@ func (*Upkeep_Flawed) isUpkeep_Op() {}
 func (*Upkeep_Mended) isUpkeep_Op() {}
 
 func (*Upkeep_GiveUpUnfinished) isUpkeep_Op() {}
+
+func (*Upkeep_Named_) isUpkeep_Op() {}
 
 type Upkeep_Lose struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -517,11 +533,63 @@ func (x *Upkeep_Files) GetManifest() bool {
 	return false
 }
 
+type Upkeep_Named struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Versions      *Versions              `protobuf:"bytes,2,opt,name=versions,proto3" json:"versions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Upkeep_Named) Reset() {
+	*x = Upkeep_Named{}
+	mi := &file_upkeep_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Upkeep_Named) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Upkeep_Named) ProtoMessage() {}
+
+func (x *Upkeep_Named) ProtoReflect() protoreflect.Message {
+	mi := &file_upkeep_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Upkeep_Named.ProtoReflect.Descriptor instead.
+func (*Upkeep_Named) Descriptor() ([]byte, []int) {
+	return file_upkeep_proto_rawDescGZIP(), []int{0, 5}
+}
+
+func (x *Upkeep_Named) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Upkeep_Named) GetVersions() *Versions {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
 var File_upkeep_proto protoreflect.FileDescriptor
 
 const file_upkeep_proto_rawDesc = "" +
 	"\n" +
-	"\fupkeep.proto\x12\x05kedge\x1a\frecord.proto\"\x87\x06\n" +
+	"\fupkeep.proto\x12\x05kedge\x1a\frecord.proto\"\xfa\x06\n" +
 	"\x06Upkeep\x12(\n" +
 	"\x04lose\x18\x01 \x01(\v2\x12.kedge.Upkeep.LoseH\x00R\x04lose\x12%\n" +
 	"\x05found\x18\x02 \x01(\v2\r.kedge.RecordH\x00R\x05found\x12+\n" +
@@ -534,7 +602,8 @@ const file_upkeep_proto_rawDesc = "" +
 	"\x06flawed\x18\t \x01(\v2\x13.kedge.Upkeep.FilesH\x00R\x06flawed\x12-\n" +
 	"\x06mended\x18\n" +
 	" \x01(\v2\x13.kedge.Upkeep.FilesH\x00R\x06mended\x12.\n" +
-	"\x12give_up_unfinished\x18\v \x01(\bH\x00R\x10giveUpUnfinished\x1a.\n" +
+	"\x12give_up_unfinished\x18\v \x01(\bH\x00R\x10giveUpUnfinished\x12+\n" +
+	"\x05named\x18P \x01(\v2\x13.kedge.Upkeep.NamedH\x00R\x05named\x1a.\n" +
 	"\x04Lose\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06bundle\x18\x02 \x01(\x06R\x06bundle\x1a\x1b\n" +
@@ -550,7 +619,10 @@ const file_upkeep_proto_rawDesc = "" +
 	"\x05Files\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\tpositions\x18\x02 \x03(\rR\tpositions\x12\x1a\n" +
-	"\bmanifest\x18\x03 \x01(\bR\bmanifestB\x04\n" +
+	"\bmanifest\x18\x03 \x01(\bR\bmanifest\x1aD\n" +
+	"\x05Named\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
+	"\bversions\x18\x02 \x01(\v2\x0f.kedge.VersionsR\bversionsB\x04\n" +
 	"\x02opB*Z(halyard.example/kedge/internal/format/pbb\x06proto3"
 
 var (
@@ -565,7 +637,7 @@ func file_upkeep_proto_rawDescGZIP() []byte {
 	return file_upkeep_proto_rawDescData
 }
 
-var file_upkeep_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_upkeep_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_upkeep_proto_goTypes = []any{
 	(*Upkeep)(nil),         // 0: kedge.Upkeep
 	(*Upkeep_Lose)(nil),    // 1: kedge.Upkeep.Lose
@@ -573,24 +645,28 @@ var file_upkeep_proto_goTypes = []any{
 	(*Upkeep_Keep)(nil),    // 3: kedge.Upkeep.Keep
 	(*Upkeep_Resumed)(nil), // 4: kedge.Upkeep.Resumed
 	(*Upkeep_Files)(nil),   // 5: kedge.Upkeep.Files
-	(*Record)(nil),         // 6: kedge.Record
-	(*PinNote)(nil),        // 7: kedge.PinNote
+	(*Upkeep_Named)(nil),   // 6: kedge.Upkeep.Named
+	(*Record)(nil),         // 7: kedge.Record
+	(*PinNote)(nil),        // 8: kedge.PinNote
+	(*Versions)(nil),       // 9: kedge.Versions
 }
 var file_upkeep_proto_depIdxs = []int32{
-	1, // 0: kedge.Upkeep.lose:type_name -> kedge.Upkeep.Lose
-	6, // 1: kedge.Upkeep.found:type_name -> kedge.Record
-	2, // 2: kedge.Upkeep.swept:type_name -> kedge.Upkeep.Swept
-	3, // 3: kedge.Upkeep.keep:type_name -> kedge.Upkeep.Keep
-	7, // 4: kedge.Upkeep.note:type_name -> kedge.PinNote
-	4, // 5: kedge.Upkeep.resumed:type_name -> kedge.Upkeep.Resumed
-	6, // 6: kedge.Upkeep.regained:type_name -> kedge.Record
-	5, // 7: kedge.Upkeep.flawed:type_name -> kedge.Upkeep.Files
-	5, // 8: kedge.Upkeep.mended:type_name -> kedge.Upkeep.Files
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	1,  // 0: kedge.Upkeep.lose:type_name -> kedge.Upkeep.Lose
+	7,  // 1: kedge.Upkeep.found:type_name -> kedge.Record
+	2,  // 2: kedge.Upkeep.swept:type_name -> kedge.Upkeep.Swept
+	3,  // 3: kedge.Upkeep.keep:type_name -> kedge.Upkeep.Keep
+	8,  // 4: kedge.Upkeep.note:type_name -> kedge.PinNote
+	4,  // 5: kedge.Upkeep.resumed:type_name -> kedge.Upkeep.Resumed
+	7,  // 6: kedge.Upkeep.regained:type_name -> kedge.Record
+	5,  // 7: kedge.Upkeep.flawed:type_name -> kedge.Upkeep.Files
+	5,  // 8: kedge.Upkeep.mended:type_name -> kedge.Upkeep.Files
+	6,  // 9: kedge.Upkeep.named:type_name -> kedge.Upkeep.Named
+	9,  // 10: kedge.Upkeep.Named.versions:type_name -> kedge.Versions
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_upkeep_proto_init() }
@@ -611,6 +687,7 @@ func file_upkeep_proto_init() {
 		(*Upkeep_Flawed)(nil),
 		(*Upkeep_Mended)(nil),
 		(*Upkeep_GiveUpUnfinished)(nil),
+		(*Upkeep_Named_)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -618,7 +695,7 @@ func file_upkeep_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_upkeep_proto_rawDesc), len(file_upkeep_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

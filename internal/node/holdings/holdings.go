@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"halyard.example/kedge/internal/format/bundle"
+	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/node/tier"
 )
 
@@ -16,6 +17,8 @@ type Holding struct {
 	File  *tier.Stored
 	Kept  *tier.Kept
 	lent  bool // see Set.lends
+
+	versions *pb.Versions // see pb.Holding
 }
 
 func KeyOf(x *bundle.Index, rank uint32) tier.Key { return tier.Key{Bundle: x.ID, Rank: rank} }

@@ -11,6 +11,7 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/format/pb"
+	"halyard.example/kedge/internal/format/versions"
 	"halyard.example/kedge/internal/node/board"
 	"halyard.example/kedge/internal/node/sched"
 	"halyard.example/kedge/internal/node/tier"
@@ -79,7 +80,7 @@ func (set *Set) Mount(identity string) (records string, err error) {
 		}
 		set.Lock()
 		for _, file := range found.Files {
-			set.hold(&Holding{Index: file.Index, root: file.Index.Root(), File: file})
+			set.hold(&Holding{Index: file.Index, root: file.Index.Root(), File: file, versions: versions.In(file.Index)})
 		}
 		set.Unlock()
 		for id, cause := range found.Damaged {
@@ -121,7 +122,7 @@ func (set *Set) Report(report *pb.Report) {
 		}
 		report.Holdings = append(report.Holdings, &pb.Holding{
 			Bundle: h.Index.ID, Root: h.root, Run: h.Index.Run, Seq: h.Index.Seq,
-			Synced: h.File != nil, InMemory: h.File == nil || set.InBuffers(h.Index), Lent: h.lent,
+			Synced: h.File != nil, InMemory: h.File == nil || set.InBuffers(h.Index), Lent: h.lent, Versions: h.versions,
 		})
 	}
 }

@@ -22,7 +22,7 @@ func (k *rank) Kept(ctx context.Context) (kept []snapshot.Kept, err error) {
 		if c.State != "lost" {
 			kept = append(kept, snapshot.Kept{
 				Info: snapshot.Info{ID: c.Id, Step: c.Step}, Label: c.Label, Durable: c.State == "durable", PassedOver: c.PassedOver,
-				TakenUnixMs: c.TakenUnixMs, ClockMs: c.ClockMs,
+				VersionOf: c.Versions.Of,
 			})
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"halyard.example/kedge/internal/format/floats"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/ranks"
+	"halyard.example/kedge/internal/format/versions"
 	"halyard.example/kedge/internal/node/holdings"
 	"halyard.example/kedge/internal/node/sched"
 	"halyard.example/kedge/internal/node/snapshot"
@@ -140,6 +141,9 @@ func (d *Draft) Seal(run string, seq uint64, step int64) error {
 		counters = append(counters, d.captures[s.Rank].floats)
 	}
 	d.bundle = &pb.Bundle{Id: x.ID, Root: root, Ranks: ranks.Spans(x.Ranks()), Bytes: x.Bytes(), Floats: floats.Report(counters)}
+	if x.Shard(0) != nil {
+		d.bundle.Versions = versions.In(x)
+	}
 	d.mu.Lock()
 	d.index, d.sealedAt = x, time.Now()
 	d.mu.Unlock()

@@ -9,8 +9,7 @@ import (
 type Kept struct {
 	Info
 	Label               string
-	TakenUnixMs         int64
-	ClockMs             int64 // since the job's first checkpoint
+	VersionOf           func(name string) (version int64, listed bool) // of a VeloC program
 	Durable, PassedOver bool
 }
 
@@ -36,12 +35,12 @@ func (s *session) history(r request) error {
 	switch r.arg[0] {
 	case verbLabel:
 		historian.Label(r.arg[1], r.text[0])
-	case verbKept:
+	case verbKept, verbVersions:
 		kept, err := historian.Kept(r.ctx)
 		if err != nil {
 			return err
 		}
-		return s.sendKept(r.id, kept)
+		return s.sendKept(r.id, kept, r.text[0])
 	case verbRollBack:
 		if err := historian.RollBack(r.ctx, r.arg[1]); err != nil {
 			return err
@@ -53,11 +52,14 @@ func (s *session) history(r request) error {
 	return nil
 }
 
-func (s *session) sendKept(id uint64, kept []Kept) error {
-	entries, times := make([]keptEntry, len(kept)), make([][2]int64, len(kept))
+func (s *session) sendKept(id uint64, kept []Kept, name string) error {
+	entries, versions := make([]keptEntry, len(kept)), make([]int64, len(kept))
 	for i, k := range kept {
 		e := &entries[i]
-		e.Id, e.Step, times[i] = int64(k.ID), k.Step, [2]int64{k.TakenUnixMs, k.ClockMs}
+		e.Id, e.Step, versions[i] = int64(k.ID), k.Step, -1
+		if version, listed := k.VersionOf(name); listed {
+			versions[i] = version
+		}
 		setText(e.Label[:], k.Label)
 		if k.Durable {
 			e.Durable = 1
@@ -66,7 +68,7 @@ func (s *session) sendKept(id uint64, kept []Kept) error {
 			e.Over = 1
 		}
 	}
-	list, err := newMemfd("kedge-kept", slices.Concat(bytesOf(entries), bytesOf(times)))
+	list, err := newMemfd("kedge-kept", slices.Concat(bytesOf(entries), bytesOf(versions)))
 	if err != nil {
 		return err
 	}

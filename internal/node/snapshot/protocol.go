@@ -105,6 +105,7 @@ const (
 	verbLabel    = 0x0
 	verbKept     = 0x1
 	verbRollBack = 0x2
+	verbVersions = 0x3
 
 	codeNone       = 0x1
 	codeSkipped    = 0x2

@@ -65,6 +65,7 @@ const (
 	verbLabel    = C.LABEL
 	verbKept     = C.KEPT
 	verbRollBack = C.ROLL_BACK
+	verbVersions = C.VERSIONS
 
 	codeNone       = C.KEDGE_NONE
 	codeSkipped    = C.KEDGE_SKIPPED
