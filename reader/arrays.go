@@ -27,10 +27,13 @@ type Array struct {
 	Bytes     int64   `json:"bytes"`
 	Same      bool    `json:"same"`      // on every rank that has it
 	Uncovered bool    `json:"uncovered"` // some cells are in no block
+	// Value says what the bytes stand for, if the program saved something other than an array.
+	// docs/bundle-format.md lists the words.
+	Value string `json:"value"`
 }
 
 func arrayOf(a *pb.Array) Array {
-	return Array{a.Name, cmp.Or(a.Type, "|u1"), append([]int64{}, a.Shape...), a.Fortran, a.Bytes, a.Same, a.Uncovered}
+	return Array{a.Name, cmp.Or(a.Type, "|u1"), append([]int64{}, a.Shape...), a.Fortran, a.Bytes, a.Same, a.Uncovered, a.Value}
 }
 
 // Range is Count indexes of one dimension, from Start and Step apart.

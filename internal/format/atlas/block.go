@@ -26,6 +26,7 @@ type Block struct {
 	Same    bool   // the region is the whole array, on each rank that has it
 	Sum     uint64 // with Same: of its bytes
 	Output  bool   // with Same: it is the mark of an appended file
+	Value   string // what its bytes stand for, if that is not an array
 
 	Offset   int64 // of the region, in its shard
 	Element  int64 // bytes
@@ -34,7 +35,7 @@ type Block struct {
 }
 
 // description is the values of the keys that concern arrays.
-type description struct{ kind, shape, order, array, global, offset, halo, same, output string }
+type description struct{ kind, shape, order, array, global, offset, halo, same, output, value string }
 
 func split(text string) (d description) {
 	for line := range strings.SplitSeq(text, "\n") {
@@ -57,6 +58,8 @@ func split(text string) (d description) {
 			d.same = value
 		case "output":
 			d.output = value
+		case "value":
+			d.value = value
 		}
 	}
 	return d
@@ -92,7 +95,7 @@ func Alone(r bundle.Region) *Block {
 }
 
 func (d description) alone(r bundle.Region) *Block {
-	b := &Block{Array: r.Name, Offset: r.Offset, Type: d.kind, Fortran: d.order == "F", Element: 1, Shape: []int64{r.Bytes}}
+	b := &Block{Array: r.Name, Offset: r.Offset, Type: d.kind, Value: d.value, Fortran: d.order == "F", Element: 1, Shape: []int64{r.Bytes}}
 	if d.kind != "" {
 		b.Element, b.Shape = ElementBytes(d.kind), numbers(d.shape)
 	}
@@ -172,7 +175,33 @@ func size(element int64, shape []int64) (bytes int64, ok bool) {
 // Describe returns the array that b is a block of.
 func (b *Block) Describe() *pb.Array {
 	bytes, _ := size(ElementBytes(b.Type), b.Shape)
-	return &pb.Array{Name: b.Array, Type: b.Type, Shape: b.Shape, Fortran: b.Fortran, Bytes: bytes, Same: b.Same, Sum: b.Sum, Output: b.Output, Halo: b.widestHalo()}
+	return &pb.Array{Name: b.Array, Type: b.Type, Shape: b.Shape, Fortran: b.Fortran, Bytes: bytes, Same: b.Same, Sum: b.Sum, Output: b.Output, Value: b.Value, Halo: b.widestHalo()}
+}
+
+// Outline describes a whole array to a rank of another layout: as a region that is the same on every rank, or as
+// one with the key divided. It has no checksum.
+func Outline(a *pb.Array) bundle.Region {
+	var text strings.Builder
+	if a.Type != "" {
+		extents, order := make([]string, len(a.Shape)), "C"
+		for i, extent := range a.Shape {
+			extents[i] = strconv.FormatInt(extent, 10)
+		}
+		if a.Fortran {
+			order = "F"
+		}
+		fmt.Fprintf(&text, "type=%s\nshape=%s\norder=%s\n", a.Type, strings.Join(extents, ","), order)
+	}
+	if !a.Same {
+		return bundle.Region{Name: a.Name, Description: text.String() + "divided=1\n"}
+	}
+	if a.Value != "" {
+		fmt.Fprintf(&text, "value=%s\n", a.Value)
+	}
+	if a.Output {
+		text.WriteString("output=1\n")
+	}
+	return bundle.Region{Name: a.Name, Bytes: a.Bytes, Description: text.String() + "same=0\n"}
 }
 
 func (b *Block) widestHalo() (width int64) {

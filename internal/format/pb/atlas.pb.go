@@ -98,6 +98,7 @@ type Array struct {
 	Tiling        uint32                 `protobuf:"varint,9,opt,name=tiling,proto3" json:"tiling,omitempty"`       // arrays that are divided alike share one
 	Output        bool                   `protobuf:"varint,10,opt,name=output,proto3" json:"output,omitempty"`      // with same: it is the mark of an appended file
 	Halo          int64                  `protobuf:"varint,11,opt,name=halo,proto3" json:"halo,omitempty"`          // the widest of any block
+	Value         string                 `protobuf:"bytes,12,opt,name=value,proto3" json:"value,omitempty"`         // as in a description
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,6 +208,13 @@ func (x *Array) GetHalo() int64 {
 		return x.Halo
 	}
 	return 0
+}
+
+func (x *Array) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
 }
 
 // Tiling is boxes that cover the blocks of an array, with the blocks of one bundle merged. For
@@ -340,7 +348,7 @@ const file_atlas_proto_rawDesc = "" +
 	"\x05Atlas\x12$\n" +
 	"\x06arrays\x18\x01 \x03(\v2\f.kedge.ArrayR\x06arrays\x12'\n" +
 	"\atilings\x18\x02 \x03(\v2\r.kedge.TilingR\atilings\x12 \n" +
-	"\vundescribed\x18\x03 \x01(\tR\vundescribed\"\xfd\x01\n" +
+	"\vundescribed\x18\x03 \x01(\tR\vundescribed\"\x93\x02\n" +
 	"\x05Array\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x14\n" +
@@ -353,7 +361,8 @@ const file_atlas_proto_rawDesc = "" +
 	"\x06tiling\x18\t \x01(\rR\x06tiling\x12\x16\n" +
 	"\x06output\x18\n" +
 	" \x01(\bR\x06output\x12\x12\n" +
-	"\x04halo\x18\v \x01(\x03R\x04halo\"p\n" +
+	"\x04halo\x18\v \x01(\x03R\x04halo\x12\x14\n" +
+	"\x05value\x18\f \x01(\tR\x05value\"p\n" +
 	"\x06Tiling\x12\x1e\n" +
 	"\n" +
 	"dimensions\x18\x01 \x01(\rR\n" +

@@ -54,11 +54,7 @@ func (rd *round) otherSize() uint32 {
 // listArrays is what a probe shows to a rank that has no shard in the checkpoint.
 func listArrays(saved *pb.Atlas) (regions []snapshot.Region) {
 	for _, a := range saved.GetArrays() {
-		r := snapshot.Region{Name: a.Name}
-		if a.Same {
-			r.Bytes, r.Description = a.Bytes, "same=0\n"
-		}
-		regions = append(regions, r)
+		regions = append(regions, atlas.Outline(a))
 	}
 	return regions
 }
