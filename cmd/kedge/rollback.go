@@ -19,12 +19,13 @@ func init() {
 		Long: `Go back to an older checkpoint: its data is committed again under a new ID.
 
 The current run can commit nothing more, and the next one restores that data.
+If the store lacks that data, the command first waits for its drain.
 Newer checkpoints are deleted as the job goes on, unless they are pinned.
 With no agents running, it goes back to a checkpoint that the store has.`,
 		Example: `  kedge rollback --store /scratch/job1 1000000042
   kedge rollback --step 36000 --pin-newer`,
 		Args: cobra.MaximumNArgs(1),
-	}, usualTimeout, func(ctx context.Context, c *console.Console, id uint64) error {
+	}, 0, func(ctx context.Context, c *console.Console, id uint64) error {
 		return c.Rollback(ctx, id, step, pinNewer)
 	}).Flags()
 	flags.Func("step", "go back to the checkpoint of step `N`", func(text string) error {

@@ -32,6 +32,8 @@ func (s *supervisor) blame() {
 	case s.now.Sub(s.since) < blameWait || len(s.layout.down(s.status)) > 0:
 	case s.signalled.fatal: // as if it had ended the agents too
 		s.fail(s.failed.failure+", after a signal to the job's steps", false)
+	case s.status.Fork != "":
+		s.end(Result{Outcome: GaveUp, Reason: s.status.Fork})
 	case s.failed.final:
 		s.end(Result{Outcome: GaveUp, Reason: s.failed.failure})
 	case slices.Contains(s.NoRetry, s.failed.code):

@@ -281,6 +281,8 @@ func (s *supervisor) place() {
 	}
 	switch {
 	case s.out.err != nil:
+	case missing == "" && s.status.Fork != "":
+		s.end(Result{Outcome: GaveUp, Reason: s.status.Fork})
 	case missing == "":
 		s.launch()
 	case waited > limit:

@@ -6,7 +6,6 @@ package catalog
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -50,7 +49,7 @@ func New(claim *pb.Ledger, manifests map[uint64]*pb.Record) Catalog {
 		c.Next.UnpinnedUpTo = claim.Unpinned[0] // release 0.3.0 did not say what it had forgotten
 	}
 	for i, m := range c.Members {
-		c.Members[i] = &pb.Member{Name: m.Name, Domain: m.Domain, Earlier: m.Earlier || c.NewAllocation}
+		c.Members[i] = &pb.Member{Name: m.Name, Domain: m.Domain, Disk: m.Disk, Earlier: m.Earlier || c.NewAllocation}
 	}
 	for _, d := range claim.Durable {
 		record, found := manifests[d.Id]
@@ -107,6 +106,8 @@ func (c Catalog) Apply(entry *pb.Entry) {
 		}
 	case *pb.Entry_Recalled:
 		c.Recalled = true
+	case *pb.Entry_DoubtRoster:
+		c.doubtRoster(op.DoubtRoster)
 	case *pb.Entry_AllHeard:
 		c.AllHeard = true
 	case *pb.Entry_Adopt:
@@ -171,39 +172,6 @@ func (c Catalog) Apply(entry *pb.Entry) {
 	c.numberNextLedger()
 }
 
-// Present returns the members that have been in the roster's own allocation.
-func Present(roster []*pb.Member) []*pb.Member {
-	return slices.DeleteFunc(slices.Clone(roster), (*pb.Member).GetEarlier)
-}
-
-// HasMember reports whether m is listed, under the same domain and allocation.
-func (c Catalog) HasMember(m *pb.Member) bool {
-	i, found := slices.BinarySearchFunc(c.Members, m, byName)
-	return found && proto.Equal(c.Members[i], m)
-}
-
-func byName(a, b *pb.Member) int { return strings.Compare(a.Name, b.Name) }
-
-func (c Catalog) changeMembers(change *pb.Entry_Members) {
-	leaving := map[string]bool{}
-	for _, name := range change.Forget {
-		leaving[name] = true
-	}
-	for _, m := range change.Join {
-		leaving[m.Name] = true
-	}
-	short := c.Next.ShortRoster || len(Present(c.Members)) == 0 // an allocation begins so
-	staying := slices.DeleteFunc(slices.Clone(c.Members), func(m *pb.Member) bool { return leaving[m.Name] })
-	c.Members, c.NextChanged = append(staying, change.Join...), true
-	if change.Announced != 0 {
-		c.Next.ShortRoster = short && len(Present(c.Members)) < int(change.Announced)
-	}
-	if len(change.Forget) > 0 && !c.HasSaved && c.Next.Job != "" {
-		c.Next.Unheard, c.ForgotUnheard = true, true
-	}
-	slices.SortFunc(c.Members, byName)
-}
-
 func (c Catalog) reset(command uint64) {
 	for len(c.Checkpoints) > 0 {
 		c.collect(c.Checkpoints[0].Record.Id)
@@ -211,7 +179,8 @@ func (c Catalog) reset(command uint64) {
 	c.Drain, c.ForgotUnheard = &pb.Drain{}, false
 	next := c.Next
 	c.LastId++ // so that every reset has a mark of its own
-	next.Job, next.Size, next.Floor, next.ResetAt, next.Unheard = "", 0, 0, c.LastId, false
+	next.Job, next.Size, next.Floor, next.ResetAt = "", 0, 0, c.LastId
+	c.stopLookingBack()
 	next.Pins, next.Unpinned, next.PinNotes, next.MissedPins, next.Unfinished = nil, nil, nil, nil, nil
 	if command != 0 {
 		next.Resets = last(append(next.Resets, command), keptResets)

@@ -3,6 +3,8 @@ package catalog
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"halyard.example/kedge/internal/format/ledger"
 	"halyard.example/kedge/internal/format/pb"
 	"halyard.example/kedge/internal/format/retention"
@@ -13,7 +15,7 @@ func (c Catalog) commit(op *pb.Entry_Commit, command uint64) {
 	c.LastId++
 	k := &pb.Checkpoint{Record: op.Record, Version: c.Version}
 	k.Record.Id, k.Record.EpochNonce, k.Record.LogEntry = c.LastId, c.Stored.Nonce, c.Stored.Number
-	k.Record.Joined = c.unloggedMembers()
+	k.Record.Ancestry = ancestry(c.Stored)
 	gap := &pb.Gap{After: k.Record.Parent, Before: c.LastId, Command: command, Pins: op.PinNewer}
 	if source := c.Find(op.CopyOf); source != nil {
 		c.beginRollback(k, source)
@@ -24,7 +26,6 @@ func (c Catalog) commit(op *pb.Entry_Commit, command uint64) {
 		}
 	}
 	c.attachNotices(k.Record, gap)
-	k.Record.LogFloor = footing(c.Next, slices.Concat(c.Next.Gaps, k.Record.Gaps))
 	if n := len(c.Checkpoints); n > 0 {
 		Share(k.Record, c.Checkpoints[n-1].Record)
 	}
@@ -61,7 +62,8 @@ func (c Catalog) noteWentOn(k *pb.Checkpoint) {
 	if id := k.Record.Id; !k.Saved || k.Record.Run == 0 || EpochOf(id) < c.Epoch() || c.Withheld(id) {
 		return
 	}
-	c.HasSaved, c.NextChanged, c.Next.Unheard = true, c.NextChanged || c.Next.Unheard, false
+	c.HasSaved = true
+	c.stopLookingBack()
 	c.giveUpUnfinished()
 }
 
@@ -76,7 +78,7 @@ func (c Catalog) Adoptable(record *pb.Record) bool {
 	id, next := record.Id, c.Next
 	fits := next.Job == "" || next.Job == record.Job || c.Pinned(id)
 	if c.Foreign(record) {
-		fits = next.Job == record.Job && c.Find(id) == nil
+		fits = (next.Job == record.Job || !c.turnedFrom(record)) && c.Find(id) == nil
 	}
 	return fits && EpochOf(id) < c.Epoch() && id > next.ResetAt && Unread(c.Find(id)) && !slices.Contains(c.Collected, id)
 }
@@ -93,13 +95,15 @@ func (c Catalog) adopt(record *pb.Record) {
 		return
 	}
 	foreign := c.Foreign(record)
+	if foreign { // its manifest must say so, since the log may be lost
+		record = proto.CloneOf(record)
+		record.Foreign = true
+	}
 	k := &pb.Checkpoint{Record: record, Saved: true, PassedOver: foreign || InGap(c.Next.Gaps, record.Id)}
 	c.Checkpoints = slices.Insert(c.Checkpoints, i, k)
-	if source := c.Find(record.Parent); IsRollback(k) && !foreign && !Unread(source) && source.Manifest && !c.drainedApart(k, source) {
-		c.Next.Unfinished = slices.DeleteFunc(c.Next.Unfinished, func(u *pb.Unfinished) bool { return u.Id == record.Id })
+	c.inheritDir(k)
+	if source := c.Find(record.Parent); IsRollback(k) && !foreign && !Unread(source) && source.Manifest && (k.Dir == "" || k.Dir == source.Dir) {
 		c.shareDir(k, source)
-	} else {
-		c.inheritDir(k)
 	}
 	c.nameJob(record)
 	c.attribute(record)
@@ -122,7 +126,8 @@ func (c Catalog) markManifest(k *pb.Checkpoint) {
 		c.save(k)
 	}
 	k.Manifest, c.NextChanged = true, true
-	if !c.justRolledBack() {
+	c.sourceDrained(k)
+	if !c.justRolledBack() && !c.RollingBack() {
 		c.Next.Spared = nil
 	}
 	// A pin that was passed over is kept for study. No restore has to reach it.

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"halyard.example/kedge/internal/format/pb"
@@ -10,6 +9,9 @@ import (
 
 // keptEpochs is how many epochs the store log lists. Records from before those are taken on trust.
 const keptEpochs = 1024
+
+// keptAncestors is how many of them a record lists. A fork from before those is taken to be as late as it can be.
+const keptAncestors = 32
 
 // ListEpoch adds a claim's own epoch to its list.
 func ListEpoch(claim *pb.Ledger) {
@@ -25,66 +27,54 @@ func ListOldEpochs(entry *pb.Ledger) {
 	}
 }
 
-// Traces is how far the job had got by the store's files outside the log, which may be newer than the log.
-type Traces struct {
-	Epoch uint64 // the last that has had a lease
-	ID    uint64 // the highest that has begun to drain
-	Drain uint64 // the highest number of a drain
-}
-
-// EndEpoch notes that entry's epoch has no log entry after last, and how far the whole store shows the job to have got.
-func EndEpoch(entry *pb.Ledger, last uint64, traces Traces) {
-	i := slices.IndexFunc(entry.Epochs, func(e *pb.Epoch) bool { return e.Nonce == entry.Nonce || coversOld(e, entry.Epoch) })
-	if i < 0 {
-		return
+// EndEpoch notes that entry's epoch has no log entry after last.
+func EndEpoch(entry *pb.Ledger, last uint64) {
+	if i := slices.IndexFunc(entry.Epochs, func(e *pb.Epoch) bool { return e.Nonce == entry.Nonce || coversOld(e, entry.Epoch) }); i >= 0 {
+		e := entry.Epochs[i]
+		e.LastEntry, e.Run = last, max(e.Run, entry.Run)
 	}
-	e := entry.Epochs[i]
-	e.LastEntry = last
-	e.Run = max(e.Run, entry.Run, traces.Drain, traces.Epoch*epochSpan) // runs and drains are numbered together
-	e.Floor = max(e.Floor, footing(entry, entry.Gaps), traces.ID)
 }
 
-// footing returns the ID of the newest durable checkpoint, or of a later reset or step back behind it.
-func footing(entry *pb.Ledger, gaps []*pb.Gap) uint64 {
-	id := max(entry.Floor, entry.ResetAt)
-	for _, g := range gaps {
-		if g.Holds(entry.Floor) {
-			id = max(id, g.Before)
+// ancestry returns the last few of entry's epochs, for a record to carry.
+func ancestry(entry *pb.Ledger) (epochs []*pb.Epoch) {
+	for _, e := range entry.Epochs {
+		if e.Number >= entry.Epochs[0].Number { // the list is complete only from there on
+			epochs = append(epochs, &pb.Epoch{Number: e.Number, Nonce: e.Nonce, LastEntry: e.LastEntry})
 		}
 	}
-	return id
+	slices.SortStableFunc(epochs, func(a, b *pb.Epoch) int { return cmp.Compare(a.Number, b.Number) })
+	return slices.Clone(last(epochs, keptAncestors))
 }
 
-// follows reports whether a record goes straight on from the store as it was when e ended, whatever its log had lost by then.
-// The store showed that the record's run or epoch had begun, and lacked no durable checkpoint, reset or step back that the record knew of.
-// Every ID that the log has given out since is higher, so the job's later saves pass such a record over like any other.
-func follows(e *pb.Epoch, record *pb.Record) bool {
-	epoch := EpochOf(record.Id)
-	unlogged := e.Number < epoch && epoch <= EpochOf(e.Run)
-	begun := e.Nonce == record.EpochNonce && (record.Run != 0 && record.Run <= e.Run || record.Id <= e.Floor)
-	return record.EpochNonce != 0 && (unlogged || begun) && record.LogFloor <= e.Floor
+// entryBehind returns a log entry that was written before a node or the store could have a record.
+// A rollback's record is given to neither until the log has announced it.
+func entryBehind(record *pb.Record) uint64 {
+	if IsRollback(&pb.Checkpoint{Record: record}) {
+		return record.LogEntry + 1
+	}
+	return record.LogEntry
 }
 
 // TakeEpochIn lets a log that is behind its own data believe the epoch of a manifest, as far as that manifest.
 func TakeEpochIn(entry *pb.Ledger, record *pb.Record) {
 	ListOldEpochs(entry)
-	reaches := func(e *pb.Epoch) bool { return e.Nonce == record.EpochNonce && e.LastEntry >= record.LogEntry }
-	if unlisted(entry, record) || len(entry.Epochs) > 0 && record.LogEntry > entry.Number && !slices.ContainsFunc(entry.Epochs, reaches) {
-		entry.Epochs = append(entry.Epochs, &pb.Epoch{Number: EpochOf(record.Id), Nonce: record.EpochNonce, LastEntry: record.LogEntry, Run: record.Run, Floor: record.Id})
+	number := entryBehind(record)
+	reaches := func(e *pb.Epoch) bool { return e.Nonce == record.EpochNonce && e.LastEntry >= number }
+	if unlisted(entry, record) || len(entry.Epochs) > 0 && number > entry.Number && !slices.ContainsFunc(entry.Epochs, reaches) {
+		entry.Epochs = append(entry.Epochs, &pb.Epoch{Number: EpochOf(record.Id), Nonce: record.EpochNonce, LastEntry: number, Run: record.Run})
 	}
 }
 
 func coversOld(e *pb.Epoch, number uint64) bool { return e.Nonce == 0 && number <= e.Number }
 
-// Foreign reports whether a record is of an epoch, or a part of one, that entry's log never had, as after the store was put
-// back from a backup. Its ID then says nothing of whether it comes after the log's checkpoints.
-func Foreign(entry *pb.Ledger, record *pb.Record) bool {
-	return unlisted(entry, record) && !slices.ContainsFunc(entry.Epochs, func(e *pb.Epoch) bool { return follows(e, record) })
+// unlisted reports whether a record is of an epoch, or a part of one, that entry's log never had.
+func unlisted(entry *pb.Ledger, record *pb.Record) bool {
+	return foreignEpoch(entry, EpochOf(record.Id), record.EpochNonce, entryBehind(record))
 }
 
-// unlisted is Foreign by the log alone.
-func unlisted(entry *pb.Ledger, record *pb.Record) bool {
-	return foreignEpoch(entry, EpochOf(record.Id), record.EpochNonce, record.LogEntry)
+// neverHad reports whether the log under which a record was committed lacked an earlier one.
+func neverHad(record, earlier *pb.Record) bool {
+	return earlier.Id < record.Id && unlisted(&pb.Ledger{Nonce: record.EpochNonce, Epochs: record.Ancestry}, earlier)
 }
 
 // Unannounced reports whether entry's log has nothing that a record's epoch wrote after the commit, and has not passed the record over.
@@ -93,9 +83,16 @@ func Unannounced(entry *pb.Ledger, record *pb.Record) bool {
 	return foreignEpoch(entry, EpochOf(record.Id), record.EpochNonce, record.LogEntry+1) && !InGap(entry.Gaps, record.Id)
 }
 
-// Foreign is the function of that name, but also knows the records that an earlier release wrote after a backup of their own epoch.
+// Foreign reports whether a record is of a history that the store log never had, as after the store or its log was put
+// back from a backup. Its ID then says nothing of whether it comes after the log's checkpoints.
 func (c Catalog) Foreign(record *pb.Record) bool {
-	return Foreign(c.Next, record) || record.EpochNonce == 0 && c.goesBackUnexplained(record)
+	return record.Foreign || unlisted(c.Next, record) || c.bypassesFloor(record) || record.EpochNonce == 0 && c.goesBackUnexplained(record)
+}
+
+// bypassesFloor judges a record from before the log's own list of epochs, which begins anew when a lost log is rebuilt.
+func (c Catalog) bypassesFloor(record *pb.Record) bool {
+	floor := c.Find(c.Next.Floor)
+	return len(c.Next.Epochs) > 0 && EpochOf(record.Id) < c.Next.Epochs[0].Number && !Unread(floor) && neverHad(record, floor.Record)
 }
 
 // goesBackUnexplained reports whether a record is of an earlier step than the newest durable checkpoint, though no reset, gap,
@@ -159,34 +156,4 @@ func (c Catalog) MayHaveGiven(record *pb.Record) bool {
 		return e.Number == EpochOf(record.Id) && e.Nonce != record.EpochNonce && e.Run > e.Number*epochSpan
 	}
 	return record.Id > c.Next.Floor && slices.ContainsFunc(c.Next.Epochs, ran)
-}
-
-// PinForeign returns the change that pins the newest whole foreign checkpoint, or nil. It may be the only copy of the user's latest work.
-func (c Catalog) PinForeign(whole Whole) *Change {
-	for _, k := range slices.Backward(c.Checkpoints) {
-		if id := k.Record.Id; c.ofAnotherTime(k) && whole(k) {
-			if k.Manifest || c.Pinned(id) || c.wasUnpinned(id) {
-				return nil
-			}
-			change := &Change{}
-			change.pin(k, &pb.PinNote{Text: fmt.Sprintf("the nodes have this, but the store is from another time, as a backup is; to go on from here, run `kedge rollback %d`", id)}, nil)
-			return change
-		}
-	}
-	return nil
-}
-
-// ofAnotherTime also counts one that was believed for following the store's data, if the job has gone on without it.
-func (c Catalog) ofAnotherTime(k *pb.Checkpoint) bool {
-	return k.PassedOver && (c.Foreign(k.Record) || unlisted(c.Next, k.Record))
-}
-
-// AwaitsPin reports whether PinForeign or PinLeft would pin k if the rest of its copies came.
-func (c Catalog) AwaitsPin(k *pb.Checkpoint, whole Whole) bool {
-	id := k.Record.Id
-	if k.Lost || k.Manifest || c.wasUnpinned(id) || whole(k) {
-		return false
-	}
-	newer := func(other *pb.Checkpoint) bool { return other.Record.Id > id && c.ofAnotherTime(other) && whole(other) }
-	return c.leftToPin(k) || c.ofAnotherTime(k) && !slices.ContainsFunc(c.Checkpoints, newer)
 }

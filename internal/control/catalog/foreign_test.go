@@ -2,12 +2,10 @@ package catalog
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"halyard.example/kedge/internal/format/pb"
-	"halyard.example/kedge/internal/format/retention"
 )
 
 func TestWhatAnEarlierReleaseLeftIsBelievedOnlyOfEpochsThatItLedInThisLog(t *testing.T) {
@@ -20,7 +18,7 @@ func TestWhatAnEarlierReleaseLeftIsBelievedOnlyOfEpochsThatItLedInThisLog(t *tes
 	believed := func() (epochs []uint64) {
 		for epoch := uint64(1); epoch <= entry.Epoch; epoch++ {
 			id := epoch*epochSpan + 1
-			foreign := Foreign(entry, &pb.Record{Id: id})
+			foreign := unlisted(entry, &pb.Record{Id: id})
 			require.Equal(t, foreign, New(entry, nil).Believed(&pb.Notices{Gaps: []*pb.Gap{{After: 1, Before: id}}}) == nil)
 			if !foreign {
 				epochs = append(epochs, epoch)
@@ -60,55 +58,4 @@ func TestAnEarlierReleaseGoesBehindTheNewestDurableCheckpointOnlyForAReason(t *t
 		c.record.Id = floor + 5
 		require.Equal(t, c.foreign, New(claim, map[uint64]*pb.Record{floor: {Id: floor, Step: 90, ClockMs: 600}}).Foreign(c.record), name)
 	}
-}
-
-func TestWorkThatTheLogLacksIsBelievedOnlyIfItGoesStraightOnFromTheStore(t *testing.T) {
-	const own, later = 2 * epochSpan, 3 * epochSpan
-	const floor, run = own + 4, own + 10
-	for name, c := range map[string]struct {
-		traces  Traces
-		record  *pb.Record
-		foreign bool
-	}{
-		"the log's run":                       {record: &pb.Record{Id: own + 9, Run: run, LogFloor: floor}},
-		"after a drain that the store lacks":  {record: &pb.Record{Id: own + 9, Run: run, LogFloor: own + 5}, foreign: true},
-		"after a drain that it has":           {record: &pb.Record{Id: own + 9, Run: run, LogFloor: own + 5}, traces: Traces{ID: own + 5}},
-		"a run after the backup":              {record: &pb.Record{Id: own + 9, Run: run + 2, LogFloor: floor}, foreign: true},
-		"a run that had begun to drain":       {record: &pb.Record{Id: own + 9, Run: run + 2, LogFloor: floor}, traces: Traces{Drain: run + 3}},
-		"a rollback after the backup":         {record: &pb.Record{Id: own + 9, LogFloor: floor}, foreign: true},
-		"a rollback that had begun to drain":  {record: &pb.Record{Id: own + 9, LogFloor: floor}, traces: Traces{ID: own + 9}},
-		"an epoch after the backup":           {record: &pb.Record{Id: later + 1, Run: later + 1, LogFloor: floor}, traces: Traces{Epoch: 2}, foreign: true},
-		"an epoch that has led the store":     {record: &pb.Record{Id: later + 1, Run: later + 1, LogFloor: floor}, traces: Traces{Epoch: 3}},
-		"the same, after a reset or rollback": {record: &pb.Record{Id: later + 2, Run: later + 3, LogFloor: later + 1}, traces: Traces{Epoch: 3}, foreign: true},
-	} {
-		entry := &pb.Ledger{Number: 7, Epoch: 2, Nonce: 20, Floor: floor, Run: run}
-		ListEpoch(entry)
-		EndEpoch(entry, 7, c.traces)
-		entry.Epoch, entry.Nonce = 4, 40
-		ListEpoch(entry)
-		c.record.EpochNonce, c.record.LogEntry = 10*EpochOf(c.record.Id), 9
-		require.Equal(t, c.foreign, Foreign(entry, c.record), name)
-	}
-}
-
-func TestARecordTellsOfAResetOrAStepBackThatNothingDurableShowsYet(t *testing.T) {
-	j := newJob(retention.Stored("5"))
-	j.save(10, time.Minute)
-	first := j.head.Id
-	j.save(10, time.Minute)
-	j.drain()
-	j.drain()
-	floor := j.head.Id
-	j.save(10, time.Minute)
-	require.Equal(t, floor, j.head.LogFloor)
-	j.rollback(t, first)
-	rollback := j.head.Id
-	j.start()
-	j.save(10, time.Minute)
-	require.Equal(t, []uint64{floor, rollback}, []uint64{j.Next.Floor, j.head.LogFloor})
-	last := j.head.Id
-	j.do(t, &pb.Command{Verb: pb.Command_RESET})
-	j.start()
-	j.save(10, time.Minute)
-	require.Greater(t, j.head.LogFloor, last)
 }

@@ -50,20 +50,6 @@ func (c Catalog) markStored() {
 	}
 }
 
-// unloggedMembers returns those that a later epoch may not find in the store log.
-func (c Catalog) unloggedMembers() (members []*pb.Member) {
-	lists := func(entry *pb.Ledger, m *pb.Member) bool {
-		_, found := slices.BinarySearchFunc(entry.Roster, m, byName)
-		return found
-	}
-	for _, m := range c.Members {
-		if !lists(c.Stored, m) || c.Pending != nil && !lists(c.Pending, m) {
-			members = append(members, m)
-		}
-	}
-	return members
-}
-
 // Flushed reports whether the store log has every change made up to version.
 func (c Catalog) Flushed(version uint64) bool {
 	return c.StoredVersion >= version || c.Pending == nil && !c.NextChanged

@@ -35,6 +35,10 @@ func (c Catalog) Drainable(k *pb.Checkpoint) bool {
 	switch chosen := c.Run.GetChosen(); {
 	case k == nil || k.Lost || k.Manifest:
 		return false
+	case k == c.RollbackSource():
+		return true
+	case unsavedRollback(k):
+		return k.Dir != ""
 	case k.PassedOver:
 		return c.Pinned(k.Record.Id) || k.Saved && !c.Abandoned()(k)
 	case !k.Saved:

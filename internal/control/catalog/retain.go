@@ -93,12 +93,13 @@ func (c Catalog) Retained(limits Limits, whole Whole) Retention {
 	if limits.Tight {
 		carried = c.Carried(whole)
 	}
+	source := c.RollbackSource()
 	for _, k := range slices.Backward(c.Checkpoints) {
 		id := k.Record.Id
 		held := id > c.Released
 		why := reasons{
 			id: id, lastSaved: saved < limits.Saved && (held || k.Manifest) && !slices.Contains(carried, id), lastDurable: k.Manifest && durable < limits.Durable.Last,
-			pinned: c.Pinned(id), draining: id == c.Drain.Id && (held || k.Manifest) || c.Unlogged(k), restoring: id == c.Run.GetChosen(),
+			pinned: c.Pinned(id), draining: id == c.Drain.Id && (held || k.Manifest) || c.Unlogged(k) || k == source, restoring: id == c.Run.GetChosen(),
 			calm: slices.Contains(calm, id), endsRound: slices.Contains(roundEnds, id),
 		}
 		stays := why != reasons{id: id} || slices.ContainsFunc(r.firsts, func(ids []uint64) bool { return slices.Contains(ids, id) })

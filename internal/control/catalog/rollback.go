@@ -11,8 +11,9 @@ import (
 	"halyard.example/kedge/internal/format/pb"
 )
 
-// A rollback commits an old checkpoint's bundles again under a new ID. It takes effect when it is saved, which
-// brings in its gap. That names the command, so whoever knows of the effect can also tell a second try.
+// A rollback commits an old checkpoint's bundles again under a new ID. It waits until the store has that source, and then adds a manifest
+// to its directory. So one entry of the store log both passes the floor over, and gives it a successor. The gap in that entry
+// names the command, so whoever knows of the effect can also tell a second try.
 
 const leftNote = "left by a rollback"
 
@@ -23,6 +24,14 @@ func IsRollback(k *pb.Checkpoint) bool { return k.Record.Run == 0 && k.Record.Pa
 func (c Catalog) RollingBack() bool { return slices.ContainsFunc(c.Checkpoints, unsavedRollback) }
 
 func unsavedRollback(k *pb.Checkpoint) bool { return IsRollback(k) && !k.Saved }
+
+// RollbackSource returns the checkpoint that a rollback which has yet to take effect goes back to, or nil.
+func (c Catalog) RollbackSource() *pb.Checkpoint {
+	if i := slices.IndexFunc(c.Checkpoints, unsavedRollback); i >= 0 {
+		return c.Find(c.Checkpoints[i].Record.Parent)
+	}
+	return nil
+}
 
 // justRolledBack reports whether the job has saved nothing since a rollback.
 func (c Catalog) justRolledBack() bool {
@@ -58,17 +67,28 @@ func (c Catalog) rollback(source *pb.Checkpoint, command *pb.Command, reach Reac
 	}
 	change := &Change{EndsRun: true, ID: c.LastId + 1, Source: source}
 	record := proto.CloneOf(source.Record)
-	record.Parent, record.Run, record.Pin, record.Holds = id, 0, false, nil
+	record.Parent, record.Run, record.Pin, record.Holds, record.Foreign = id, 0, false, nil, false
 	c.InheritHolds(record)
-	abandoned := c.Abandoned()
+	leaves := c.leftFor(source)
 	for _, k := range c.Checkpoints {
-		if command.PinNewer && k.Record.Id > id && !abandoned(k) && !c.Pinned(k.Record.Id) && reach.Visible(k) && !reach.Lost(k) {
+		if command.PinNewer && leaves(k) && !c.Pinned(k.Record.Id) && reach.Visible(k) && !reach.Lost(k) {
 			change.pin(k, &pb.PinNote{Text: fmt.Sprint(leftNote, " to step ", record.Step)}, nil)
 		}
 	}
 	change.add(&pb.Entry{Op: &pb.Entry_Commit_{Commit: &pb.Entry_Commit{Record: record, CopyOf: id, Branches: true, PinNewer: command.PinNewer}}, Command: command.Nonce},
 		&pb.Event{Kind: "rollback", Id: change.ID, Step: record.Step, Detail: fmt.Sprint("to checkpoint ", id)})
 	return change, nil
+}
+
+// leftFor returns a test for the checkpoints that the job descends from now, and would not after a rollback to source.
+// On the way to another branch, those can have lower IDs.
+func (c Catalog) leftFor(source *pb.Checkpoint) func(*pb.Checkpoint) bool {
+	after := &pb.Ledger{Gaps: append(slices.Clone(c.Next.Gaps), &pb.Gap{After: source.Record.Id, Before: c.LastId + 1})}
+	abandoned, rejoined := c.Abandoned(), after.Rejoined()
+	return func(k *pb.Checkpoint) bool {
+		id := k.Record.Id
+		return k != source && !abandoned(k) && (id > source.Record.Id || k.PassedOver && !rejoined(id) || neverHad(source.Record, k.Record))
+	}
 }
 
 // PinLeft returns the change that pins a checkpoint which a rollback was to pin, but did not know of, or nil. It must be
@@ -104,8 +124,7 @@ func (c Catalog) Abandoned() func(*pb.Checkpoint) bool {
 	return func(k *pb.Checkpoint) bool { return k.PassedOver && !rejoined()(k.Record.Id) }
 }
 
-// beginRollback replaces any rollback that is not saved yet. If the store has the source, k is saved with its
-// manifest, so that one entry of the store log both passes the floor over and gives it a successor.
+// beginRollback replaces any rollback that is not saved yet.
 func (c Catalog) beginRollback(k, source *pb.Checkpoint) {
 	c.Checkpoints = slices.DeleteFunc(c.Checkpoints, unsavedRollback)
 	c.fenceRuns()
@@ -116,9 +135,18 @@ func (c Catalog) beginRollback(k, source *pb.Checkpoint) {
 			c.Next.Spared = append(c.Next.Spared, other.Record.Id)
 		}
 	}
+	k.ViaStore, k.Lone = true, true
 	if source.Manifest {
 		c.shareDir(k, source)
-		k.ViaStore, k.Lone = len(k.Bad) == 0, len(k.Bad) == 0
+	}
+}
+
+// sourceDrained lets the rollback go on that waited for source, if one did.
+func (c Catalog) sourceDrained(source *pb.Checkpoint) {
+	for _, k := range c.Checkpoints {
+		if unsavedRollback(k) && k.Record.Parent == source.Record.Id {
+			c.shareDir(k, source)
+		}
 	}
 }
 
@@ -126,9 +154,4 @@ func (c Catalog) beginRollback(k, source *pb.Checkpoint) {
 func (c Catalog) shareDir(k, source *pb.Checkpoint) {
 	k.Dir, k.InStore, k.StoredBytes, c.NextChanged = source.Dir, slices.Clone(source.InStore), source.StoredBytes, true
 	k.Bad = slices.Clone(source.Bad)
-}
-
-// drainedApart reports whether an earlier epoch began to drain a rollback to a directory of its own.
-func (c Catalog) drainedApart(k, source *pb.Checkpoint) bool {
-	return slices.ContainsFunc(c.Next.Unfinished, func(u *pb.Unfinished) bool { return u.Id == k.Record.Id && u.Dir != source.Dir })
 }

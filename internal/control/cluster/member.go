@@ -58,6 +58,7 @@ func Run(ctx context.Context, config Config, node Node) error {
 	if err != nil {
 		return err
 	}
+	config.Hello.Disk = records.id.value
 	if err := rpc.Expedite(config.Listener); err != nil {
 		return err
 	}
@@ -74,6 +75,7 @@ func Run(ctx context.Context, config Config, node Node) error {
 	parts.Go(func() { stop(m.watchStore(running)) })
 	parts.Go(func() { stop(m.followLeader(running)) })
 	parts.Go(func() { records.run(running) })
+	parts.Go(func() { service.awaitKnocks(running) })
 	<-running.Done()
 	parts.Wait()
 	if link := m.successor.Load(); link != nil {

@@ -20,6 +20,7 @@ func (r *records) readNotices(ctx context.Context) error {
 	if err != nil {
 		if !errors.Is(err, fs.ErrNotExist) {
 			r.log.Warn("cannot read the list of passed-over and pinned checkpoints; other nodes keep it too", "error", err)
+			r.id = newDiskID()
 		}
 		return nil
 	}
@@ -29,7 +30,10 @@ func (r *records) readNotices(ctx context.Context) error {
 		r.notices = notices.Upgraded()
 	case errors.Is(err, ledger.ErrDamaged):
 		r.log.Warn("dropping a damaged list of passed-over and pinned checkpoints; other nodes keep it too")
-		_ = r.disk.Delete(ctx, noticesKey) // if it stays, it is only ignored again
+		r.id = newDiskID() // it can vouch for nothing that it was told
+		if r.disk.Delete(ctx, diskKey) == nil {
+			_ = r.disk.Delete(ctx, noticesKey) // if it stays, it is only ignored again
+		}
 	default:
 		return err
 	}

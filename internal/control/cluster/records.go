@@ -30,6 +30,7 @@ var errSlow = errors.New("the disk is slow to answer")
 // learns what was saved but not yet durable.
 type records struct {
 	disk    store.Store // nil on a diskless node
+	id      diskID
 	log     *slog.Logger
 	changed chan struct{}
 	work    chan struct{}
@@ -50,7 +51,7 @@ type keptRecord struct {
 func recordKey(id uint64) string { return fmt.Sprint("records/", id, recordSuffix) }
 
 func openRecords(dir string, log *slog.Logger) (*records, error) {
-	r := &records{log: log, changed: make(chan struct{}, 1), work: make(chan struct{}, 1), kept: map[uint64]*keptRecord{}}
+	r := &records{id: newDiskID(), log: log, changed: make(chan struct{}, 1), work: make(chan struct{}, 1), kept: map[uint64]*keptRecord{}}
 	if dir == "" {
 		return r, nil
 	}
@@ -83,6 +84,7 @@ func openRecords(dir string, log *slog.Logger) (*records, error) {
 			_ = r.disk.Delete(ctx, recordKey(id)) // if it stays, it is only ignored again
 		}
 	}
+	r.id = readDiskID(ctx, r.disk)
 	if err := r.readNotices(ctx); err != nil {
 		return nil, fmt.Errorf("%s in %s: %w", noticesKey, dir, err)
 	}
@@ -103,13 +105,13 @@ func (r *records) list() (ids []uint64, unsynced bool) {
 	return ids, unsynced
 }
 
-// before returns the records made by epochs before the given one.
-func (r *records) before(epoch uint64) []*pb.Record {
+// inherited returns the records made by epochs before the given one, or by another of its number, as a backup of the store can bring about.
+func (r *records) inherited(epoch, nonce uint64) []*pb.Record {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	var old []*pb.Record
 	for id, record := range r.kept {
-		if catalog.EpochOf(id) < epoch {
+		if of := catalog.EpochOf(id); of < epoch || of == epoch && record.EpochNonce != nonce {
 			old = append(old, record.Record)
 		}
 	}
@@ -141,6 +143,7 @@ func (r *records) want(keep []*pb.Record, forget []uint64) {
 // run does all the work on the disk, so that nothing else waits for one that hangs.
 func (r *records) run(ctx context.Context) {
 	var retry <-chan time.Time
+	signal(r.work) // for the disk's ID
 	for {
 		select {
 		case <-ctx.Done():
@@ -186,6 +189,7 @@ func (r *records) catchUp(ctx context.Context) error {
 	forget := r.forget
 	r.forget = nil
 	r.mu.Unlock()
+	r.id.write(ctx, r.disk)
 	errs := []error{r.writeNotices(ctx)}
 	for _, id := range forget {
 		if r.disk != nil {

@@ -101,7 +101,7 @@ func TestASickDisksRecordsAreListedAsUnsyncedAndItsNoticesNotAtAll(t *testing.T)
 		r.want([]*pb.Record{{Id: 2}}, []uint64{1})
 		<-r.changed
 		expect(true, 2)
-		require.Len(t, r.before(1), 1, "the next epoch hears of it")
+		require.Len(t, r.inherited(1, 0), 1, "the next epoch hears of it")
 
 		for range 9 {
 			disk.results <- errors.New("input/output error")

@@ -29,7 +29,7 @@ func (m *member) tellReplaced(ctx context.Context, entry *pb.Ledger) {
 		go m.insist(ctx, func(try context.Context) bool {
 			lease, err := ledger.ReadLease(try, m.Store, &pb.Ledger{Epoch: e.Number})
 			for _, address := range slices.DeleteFunc(lease.GetAddresses(), func(a string) bool { return a == "" }) {
-				go m.insist(ctx, func(try context.Context) bool { return m.tell(try, address, word) })
+				go m.tellVoter(ctx, address, word, lease.Allocation != "" && lease.Allocation != entry.Allocation)
 			}
 			return err == nil
 		})
@@ -50,24 +50,57 @@ func (m *member) insist(ctx context.Context, try func(context.Context) (done boo
 	}
 }
 
-// tell reports false if an agent that has not heard may still be at address.
-func (m *member) tell(ctx context.Context, address string, word *pb.Replaced) bool {
+// tellVoter tries until the voter has heard, or its port refuses. One of another allocation then gets datagrams for as long as ctx lasts.
+func (m *member) tellVoter(ctx context.Context, address string, word *pb.Replaced, rival bool) {
+	var refused bool
+	m.insist(ctx, func(try context.Context) (over bool) {
+		over, refused = m.tell(try, address, word)
+		return over
+	})
+	if refused && rival {
+		m.insist(ctx, func(try context.Context) bool {
+			_ = knock(try, m.TLS, address, word) // the next may get through
+			return false
+		})
+	}
+}
+
+// tell reports whether there is no use in connecting to address again, and whether that is because it refuses.
+func (m *member) tell(ctx context.Context, address string, word *pb.Replaced) (over, refused bool) {
 	link, err := rpc.Open(ctx, address, m.TLS, rpc.Replaced)
 	if err == nil {
 		defer link.CloseWith(ctx)()
 		if link.Send(word) == nil {
-			_ = link.Receive(word) // it hangs up once it has heard
+			_ = link.Receive(&pb.Replaced{}) // it hangs up once it has heard
 		}
 	} else if dial, ok := errors.AsType[*net.OpError](err); ok && dial.Op == "dial" {
-		return errors.Is(err, syscall.ECONNREFUSED)
+		refused = errors.Is(err, syscall.ECONNREFUSED)
+		return refused, refused
 	}
-	return ctx.Err() == nil
+	return ctx.Err() == nil, false
 }
 
-// replaced ends this agent if it is still in an epoch that another allocation has followed, as the store would have told it.
+// awaitKnocks takes datagrams on the control port's number, until ctx ends.
+func (s *service) awaitKnocks(ctx context.Context) {
+	m := s.member
+	conn, err := new(net.ListenConfig).ListenPacket(ctx, "udp", m.Listener.Addr().String())
+	if err != nil {
+		m.Log.Info("only a connection or the store can tell this agent that its allocation is replaced", "error", err)
+		return
+	}
+	hearKnocks(ctx, m.TLS, conn, s.hearReplaced)
+}
+
 func (s *service) replaced(link *rpc.Link) {
-	word, own := &pb.Replaced{}, s.member.Hello.Allocation
-	if link.Receive(word) != nil || word.Allocation == own {
+	if word := new(pb.Replaced); link.Receive(word) == nil {
+		s.hearReplaced(word)
+	}
+}
+
+// hearReplaced ends this agent if it is still in an epoch that another allocation has followed, as the store would have told it.
+func (s *service) hearReplaced(word *pb.Replaced) {
+	own := s.member.Hello.Allocation
+	if word.Allocation == own {
 		return
 	}
 	if e, _ := s.member.state(); e != nil && e.number == word.Epoch.GetNumber() && e.nonce == word.Epoch.GetNonce() {

@@ -93,7 +93,7 @@ func (s *session) report() *pb.Up {
 
 // send tells the leader all news. It ends when the link does, and leaves the reason to receive.
 func (s *session) send(ctx context.Context, failed string) {
-	inherited := s.records.before(s.era.number)
+	inherited := s.records.inherited(s.era.number, s.era.nonce)
 	up := s.report()
 	up.Hello, up.Epoch, up.Inherited, up.Failed, up.Lineage = s.Hello, s.era.number, inherited, failed, s.lineage.Load()
 	for {

@@ -38,7 +38,7 @@ func (c *Coordinator) clean(r *request) poll {
 		switch {
 		case c.anyAbsent() && (len(passed) > 0 || c.recordsMayBeAway()):
 			return failure(errcode.New(errcode.Unreachable, "nothing was deleted, since %s may hold part of a newer checkpoint; bring them back, or delete --dir on each node to give that up", names(c.absentNodes())))
-		case c.recordsMayBeAway() && slices.ContainsFunc(c.live, c.holdsUnknown):
+		case c.recordsMayBeAway() && slices.ContainsFunc(c.live, c.holdsUnknown) && (!c.cat.Next.Rebuilt || !c.allAnnouncedCame()):
 			return failure(errcode.New(errcode.Unreachable, "nothing was deleted, since the nodes have copies that may be of a newer checkpoint, of which only nodes of an earlier allocation know; "+
 				"bring those back, or delete --dir on each node to give that up"))
 		case !catalog.Secure(newest) || c.cat.NextDrain(c.whole) != nil || !c.cat.Flushed(c.cat.Version) || slices.ContainsFunc(c.cat.Checkpoints, c.regaining):
@@ -58,6 +58,12 @@ func (c *Coordinator) clean(r *request) poll {
 			if !f.Mended {
 				return failure(errcode.New(errcode.Unsafe, "nothing was deleted, since the store's copy of checkpoint %d did not verify (%s); run `kedge verify`, and then try again", f.Id, f.Detail))
 			}
+		}
+		if c.recordsMayBeAway() && slices.ContainsFunc(c.live, c.holdsUnknown) {
+			if !catalog.PassedOverUnknown(c.cat.Next) { // those copies go once the store log says so
+				c.log(c.cat.PassOverUnknown())
+			}
+			return nil
 		}
 		c.endCurrentRun()
 		c.log(&pb.Entry{Op: &pb.Entry_Release{Release: newest.Record.Id}})

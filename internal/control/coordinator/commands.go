@@ -149,6 +149,9 @@ func (c *Coordinator) change(command *pb.Command) (poll, error) {
 	if command.RunId != "" && c.cat.Ended(command.RunId) && c.cat.RollbackOf(command) == 0 {
 		return nil, c.refusal(command.RunId, "", 0)
 	}
+	if err := c.cat.Undecided(c.whole); err != nil && command.RunId != "" && command.Verb == pb.Command_ROLLBACK {
+		return nil, err // a program cannot choose for the operator
+	}
 	change, err := c.cat.Decide(command, c.reach())
 	if err != nil {
 		return nil, err

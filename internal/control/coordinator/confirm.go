@@ -30,7 +30,12 @@ func (c *Coordinator) runConfirmed() bool { return c.cat.Run.GetVersion() <= c.c
 func (c *Coordinator) token(version uint64) uint64 { return c.config.Nonce + version }
 
 func (c *Coordinator) stepConfirm() {
-	if c.polled > c.confirmed && c.mostOfRoster(func(n *node) bool { return n.up.GetConfirm() == c.token(c.polled) }) {
+	// Whoever confirms a commit must also know of every member, since any of them may hold it.
+	var needed unloggedMembers
+	if slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool { return !k.Saved && k.Version > c.confirmed }) {
+		needed.members = c.cat.UnloggedMembers()
+	}
+	if c.polled > c.confirmed && c.mostOfRoster(func(n *node) bool { return n.up.GetConfirm() == c.token(c.polled) && needed.allIn(n.up.Notices) }) {
 		c.confirm(c.polled)
 	}
 	if c.wanted <= c.confirmed || !c.cat.Active {
@@ -39,7 +44,7 @@ func (c *Coordinator) stepConfirm() {
 	}
 	c.asked = earliest(c.asked, c.now)
 	// The store can vouch only once it knows the newest run, or the next epoch could resume an older one.
-	if !c.checking && c.storeUsable() && c.cat.Stored.Run == c.cat.Next.Run {
+	if !c.checking && c.storeUsable() && c.cat.Stored.Run == c.cat.Next.Run && len(needed.members) == 0 {
 		c.checking = true
 		c.askStore(&storejob.Check{Stored: c.cat.Stored, Version: c.wanted})
 	}
@@ -47,6 +52,11 @@ func (c *Coordinator) stepConfirm() {
 	if c.polled <= c.confirmed && (c.storeError != "" || c.since(c.asked) >= c.Pace().HeadStart()) {
 		c.polled = c.wanted
 	}
+}
+
+// nodesStandIn reports whether the nodes are asked, or soon will be, to confirm in the store's place.
+func (c *Coordinator) nodesStandIn() bool {
+	return c.cat.Stored.RosterAllocation == c.cat.Stored.Allocation && (c.polled > c.confirmed || c.storeError != "")
 }
 
 // mostOfRoster reports whether any later epoch must wait for a node that passes the test.

@@ -132,6 +132,7 @@ func (c *Coordinator) Step(now time.Time) Output {
 	}
 	c.stepRequests()
 	c.stepConfirm()
+	c.unlogged.update(c.cat.UnloggedMembers(), c.nodesStandIn(), c.live)
 	c.stepStore()
 	c.sendOrders()
 	out := c.out

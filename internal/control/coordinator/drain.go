@@ -107,7 +107,7 @@ func (c *Coordinator) keepsItsTurn(k, urgent *pb.Checkpoint) bool {
 
 // cannotWait reports whether urgent is for an operator, or for a run that is stopping.
 func (c *Coordinator) cannotWait(urgent *pb.Checkpoint) bool {
-	return c.cat.Run.GetStop() || slices.ContainsFunc(c.requests, func(r *request) bool { return r.draining == urgent.Record.Id })
+	return c.cat.Run.GetStop() || urgent == c.cat.RollbackSource() || slices.ContainsFunc(c.requests, func(r *request) bool { return r.draining == urgent.Record.Id })
 }
 
 // mustDrain reports whether a checkpoint is pinned or owed, so that a newer one is no substitute.
@@ -115,8 +115,11 @@ func (c *Coordinator) mustDrain(id uint64) bool {
 	return c.cat.Pinned(id) || slices.Contains(c.cat.Owed(c.whole), id)
 }
 
-// urgentDrain returns the newest checkpoint that a rank or an operator waits for.
+// urgentDrain returns the source of a rollback, or else the newest checkpoint that a rank or an operator waits for.
 func (c *Coordinator) urgentDrain() *pb.Checkpoint {
+	if k := c.cat.RollbackSource(); c.cat.Drainable(k) && c.whole(k) {
+		return k
+	}
 	var id uint64
 	for _, p := range c.parts {
 		if p.DurableSeq != 0 {

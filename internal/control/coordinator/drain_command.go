@@ -24,7 +24,7 @@ func (c *Coordinator) drain(r *request) poll {
 			pins, owed, lastID = append([]uint64{}, c.cat.Next.Pins...), append(c.cat.Owed(c.whole), c.unlisted()...), c.cat.LastId
 		}
 		// A commit that waits for the store is neither saved nor skipped, however long the store takes.
-		if slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool {
+		if c.cat.RollingBack() || slices.ContainsFunc(c.cat.Checkpoints, func(k *pb.Checkpoint) bool {
 			return k.Record.Id <= lastID && k.ViaStore && !c.visible(k) && c.cat.Drainable(k) && c.whole(k) && (k.Record.Id <= askedID || c.connectedRanks() == 0)
 		}) {
 			return nil
@@ -144,6 +144,9 @@ func (c *Coordinator) drainNewest(r *request) poll {
 		}
 		reconsidering := c.reconsidering(asked)
 		k, passed := c.cat.Choose(c.whole)
+		if k == nil { // so that the operator can choose it with no agents running
+			k, _ = c.cat.Fork(c.whole)
+		}
 		switch {
 		case r.draining != 0 && k != nil && c.newestDurable() >= r.draining:
 			return c.describeOne(c.newestDurable())

@@ -37,10 +37,11 @@ func (c *Coordinator) giveUpNodes(command *pb.Command) {
 // awaitsNodes reports whether a node is down that has not been given up, or has yet to join.
 func (c *Coordinator) awaitsNodes() bool { return c.anyAbsentWith(expected) || c.awaitsNewcomers() }
 
-// awaitsNewcomers reports whether nodes that --nodes announces may be some that the roster has forgotten or never got, with their copies.
+// awaitsNewcomers reports whether nodes may yet come that the roster has forgotten or never got, with their copies.
 func (c *Coordinator) awaitsNewcomers() bool {
 	unlogged := c.cat.BeganShort && c.cat.Next.Job != "" && !c.cat.HasSaved
-	return (c.cat.Next.Unheard || unlogged) && len(c.all) < int(c.settings().Nodes) && !c.waitedSince(c.started)
+	announced := (c.cat.Next.Unheard || unlogged) && len(c.all) < int(c.settings().Nodes)
+	return (announced || c.cat.Next.RosterDoubted != 0) && !c.waitedSince(c.started)
 }
 
 func (c *Coordinator) anyAbsentWith(p prospect) bool {

@@ -72,7 +72,7 @@ func (c *Coordinator) retention() catalog.Retention {
 		limits.Owed = min(max(c.roomForOwed(), c.kept.Waiting), catalog.MaxOwed-c.owedLess)
 	}
 	return c.cat.Retained(limits, func(k *pb.Checkpoint) bool {
-		return c.whole(k) && !c.cat.Withheld(k.Record.Id) && (k.Durable || c.recorded(k.Record.Id))
+		return c.whole(k) && !c.cat.Withheld(k.Record.Id) && (k.Durable || c.recorded(k))
 	})
 }
 

@@ -27,7 +27,7 @@ func (c *Coordinator) stepLease() {
 	case c.renewing || !c.renewalDue():
 	case worthy, !slices.Equal(addresses, c.published), c.storeError != "":
 		c.beat++
-		lease := &pb.Lease{Term: c.config.Term, Beat: c.beat, Addresses: addresses, Idle: c.idleHalf()}
+		lease := &pb.Lease{Term: c.config.Term, Beat: c.beat, Addresses: addresses, Idle: c.idleHalf(), Allocation: c.cat.Stored.Allocation}
 		if len(c.renewals) > 0 {
 			// The quickest, since one that spanned an outage or a freeze says nothing of the store's speed.
 			lease.WriteMs = slices.Min(c.renewals).Milliseconds()

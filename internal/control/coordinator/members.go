@@ -28,6 +28,7 @@ type node struct {
 	downSince time.Time // as the catalog has it; zero unless it is listed as absent
 	prospect  prospect
 	inherited []*pb.Record
+	brought   broughtRecords
 	lineage   *pb.Lineage // as of its first report
 
 	up       *pb.Up // its latest, kept while it is down
@@ -82,6 +83,7 @@ type fleet struct {
 	placed       time.Time
 	voters       []*pb.Voter // as the driver last saw them, the leader first
 	keep         int
+	unlogged     unloggedMembers
 	recover      bool // the operator vouches that no earlier epoch is running
 }
 
@@ -110,6 +112,7 @@ func (c *Coordinator) Connect(session uint64, first *pb.Up, now time.Time) {
 	}
 	n.hello, n.session, n.changed, n.joining, n.inherited, n.sent = first.Hello, session, now, true, first.Inherited, nil
 	c.sessions[session], c.moved, n.lineage, n.prospect = n, true, first.Lineage, expected
+	n.brought = bring(first.Inherited)
 	c.addCopies(n, first.Report.GetHoldings())
 	c.takeReport(n, first, now)
 }
@@ -129,6 +132,7 @@ func (c *Coordinator) takeReport(n *node, up *pb.Up, now time.Time) {
 			c.noteRefusal(n, up.Report, now)
 		}
 	}
+	n.brought.keepOnly(up.Records)
 	before, troubled := c.stateBytes(n), n.diskTrouble()
 	n.up, n.reported = &pb.Up{Report: up.Report, Records: up.Records, Unsynced: up.Unsynced, Fence: up.Fence, Confirm: up.Confirm, Notices: up.Notices}, now
 	if n.keeper || n.sent == nil || !midSave(up.Report) {
@@ -169,6 +173,7 @@ func (c *Coordinator) Disconnect(session uint64, now time.Time) {
 // after it connected is committed, so it never obeys a leader that was already deposed.
 func (c *Coordinator) stepMembers() {
 	if c.moved {
+		c.learnMembers()
 		slices.SortFunc(c.all, func(a, b *node) int { return strings.Compare(a.name(), b.name()) })
 		c.admit()
 		c.countLive()
@@ -176,6 +181,7 @@ func (c *Coordinator) stepMembers() {
 		c.callRoll()
 	}
 	if !c.cat.Active && c.blocker() == "" {
+		c.doubtRoster()
 		c.log(&pb.Entry{Op: &pb.Entry_Activate{Activate: c.rosterStands()}})
 		c.event(&pb.Event{Kind: "epoch", Node: c.config.Hello.Name, Detail: fmt.Sprint("epoch ", c.cat.Epoch(), " started")})
 		c.started, c.rollCalled = c.now, false
@@ -183,6 +189,7 @@ func (c *Coordinator) stepMembers() {
 	if c.cat.Active && c.cat.Next.RosterAllocation != c.cat.Next.Allocation && c.rosterStands() {
 		c.log(&pb.Entry{Op: &pb.Entry_Activate{Activate: true}})
 	}
+	c.trustRoster()
 	c.forgetAbsent()
 	c.place()
 }
@@ -323,7 +330,6 @@ func (c *Coordinator) adoptInherited(test func(*pb.Record) bool) {
 			case c.cat.PinsAnother(record):
 			case c.cat.Adoptable(record):
 				c.log(&pb.Entry{Op: &pb.Entry_Adopt{Adopt: record}})
-				c.expectJoined(record)
 			case k != nil && catalog.IsRollback(k) && !c.cat.RolledBack(record.Id):
 				// If it was found in the store, it takes effect from there, whether or not a node has its record.
 			case awaitsLedger(k) && !k.Manifest && k.Record.EpochNonce == record.EpochNonce:
@@ -335,32 +341,12 @@ func (c *Coordinator) adoptInherited(test func(*pb.Record) bool) {
 	}
 }
 
-// expectJoined adds to the roster the nodes that only an adopted record tells of, if a restore may want their copies.
-func (c *Coordinator) expectJoined(record *pb.Record) {
-	if c.cat.HasSaved || c.cat.ForgotUnheard || record.Id <= c.cat.Next.Floor || c.cat.Find(record.Id).GetPassedOver() {
-		return
-	}
-	change := &pb.Entry_Members{}
-	for _, m := range record.Joined {
-		if c.nodes[m.Name] == nil {
-			n := c.node(m.Name)
-			n.hello.Domain, n.earlier, c.again = m.Domain, true, true
-			change.Join = append(change.Join, &pb.Member{Name: m.Name, Domain: m.Domain, Earlier: true})
-		}
-	}
-	if len(change.Join) > 0 {
-		c.log(&pb.Entry{Op: &pb.Entry_Members_{Members: change}})
-	}
-}
-
 // awaitRoster logs that the records have been gathered, unless nodes are still worth waiting for.
 func (c *Coordinator) awaitRoster() {
-	size := int(c.settings().Nodes)
-	ownAllocation := c.countOf(c.cat.Members, func(n *node) bool { return n.hello.Incarnation != 0 })
-	if c.cat.NewAllocation && size > 0 && ownAllocation >= size {
+	if c.cat.NewAllocation && c.allAnnouncedCame() {
 		c.forget(func(n *node) bool { return n.hello.Incarnation == 0 })
 	}
-	if c.cat.Next.Job == "" || !c.awaitsNodes() || c.recover || c.since(c.started) > c.restoreWait() {
+	if !c.cat.MayHaveSaved() || !c.awaitsNodes() || c.recover || c.since(c.started) > c.restoreWait() {
 		c.log(&pb.Entry{Op: &pb.Entry_Recalled{Recalled: true}})
 	}
 }

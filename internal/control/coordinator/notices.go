@@ -95,7 +95,7 @@ func (c *Coordinator) noticesFor(n *node) *pb.Notices {
 		return nil
 	}
 	notices := catalog.Unknown(c.cat.Stored, c.cat.Believed(n.up.Notices), c.noticesDue())
-	if notices.Len() > 0 {
+	if notices.Members = c.unlogged.dueFrom(n.up.Notices); notices.Len() > 0 {
 		notices.Epoch = &pb.Epoch{Number: c.cat.Epoch(), Nonce: c.cat.Stored.Nonce}
 	}
 	return notices

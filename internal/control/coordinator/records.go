@@ -46,7 +46,34 @@ func (c *Coordinator) stepRecords() {
 	maps.DeleteFunc(c.unrecorded, func(id uint64, began time.Time) bool {
 		k := c.cat.Find(id)
 		return k == nil || c.since(began) > timing.TaskStall ||
-			slices.ContainsFunc(c.live, func(n *node) bool { return n.syncsRecords() && slices.Contains(n.up.Records, id) }) ||
+			slices.ContainsFunc(c.live, func(n *node) bool { return n.syncsRecords() && n.keepsRecord(k) }) ||
 			!slices.ContainsFunc(c.live, func(n *node) bool { return c.mayRecord(n, k) })
 	})
+}
+
+// broughtRecords are those that a node had when it connected, and still has: the nonces of their epochs, by ID. After a backup
+// of the store was put back, one of them may have the ID of another checkpoint.
+type broughtRecords map[uint64]uint64
+
+func bring(records []*pb.Record) broughtRecords {
+	brought := broughtRecords{}
+	for _, record := range records {
+		brought[record.Id] = record.EpochNonce
+	}
+	return brought
+}
+
+func (b broughtRecords) keepOnly(ids []uint64) {
+	maps.DeleteFunc(b, func(id, _ uint64) bool { return !slices.Contains(ids, id) })
+}
+
+// mistakes reports whether the node's record of k's ID is not k's. k may be nil.
+func (b broughtRecords) mistakes(k *pb.Checkpoint) bool {
+	nonce, has := b[k.GetRecord().GetId()]
+	return has && !catalog.Unread(k) && nonce != k.Record.EpochNonce
+}
+
+// keepsRecord reports whether n lists k's record.
+func (n *node) keepsRecord(k *pb.Checkpoint) bool {
+	return slices.Contains(n.up.Records, k.Record.Id) && !n.brought.mistakes(k)
 }

@@ -365,7 +365,7 @@ func TestRotOnTheNodesDoesNotHideAGoodFileInTheStore(t *testing.T) {
 	s.claim("first", "a", "b", "c")
 	s.save(s.launch("run1"), 0, 1)
 	source := s.c.cat.LastId
-	s.c.Command(1, &pb.Command{Verb: pb.Command_ROLLBACK, Id: source})
+	s.rollBackOnNodes(source)
 	s.c.Disconnect(3, s.now)
 	s.finishTasks(func(t *task) *pb.TaskReport {
 		if t.checkpoint.Record.Id == source {

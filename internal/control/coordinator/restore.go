@@ -114,7 +114,7 @@ func (c *Coordinator) choose(run *pb.Run, number uint64, r *round) {
 	if unsaved && c.still(c.saves, r.asked) < c.restoreWait() || len(c.attempts) > 0 && c.attempts[0].seq <= calls {
 		return
 	}
-	if !c.cat.Recalled || c.cat.RollingBack() || c.reconsidering(r.asked) {
+	if !c.cat.Recalled || c.behindNodes() || c.cat.RollingBack() || c.reconsidering(r.asked) {
 		return
 	}
 	if run.Branches {
@@ -130,6 +130,8 @@ func (c *Coordinator) choose(run *pb.Run, number uint64, r *round) {
 	if number == 0 {
 		probed = earliest(probed, c.active) // it may have waited for the same nodes already, in order to begin
 	}
+	_, foreign := c.cat.Fork(c.whole)
+	passed = append(passed, foreign...)
 	if len(passed) > 0 && c.worthWaiting(passed[0], chosen, probed) {
 		return
 	}
@@ -138,12 +140,16 @@ func (c *Coordinator) choose(run *pb.Run, number uint64, r *round) {
 		return
 	}
 	// Absent nodes may keep the only records of an earlier epoch's last checkpoints.
-	inherited := c.cat.Next.Job != "" && catalog.EpochOf(chosen.GetRecord().GetId()) < c.cat.Epoch()
+	inherited := c.cat.MayHaveSaved() && catalog.EpochOf(chosen.GetRecord().GetId()) < c.cat.Epoch()
 	began := c.active
 	if run.Origin != run.Number {
 		began = time.UnixMilli(run.StartedUnixMs) // in this epoch
 	}
 	if inherited && c.awaitsNodes() && !c.recover && c.since(began) < c.restoreWait() {
+		return
+	}
+	if err := c.cat.Undecided(c.whole); err != nil {
+		c.fail(choice, err)
 		return
 	}
 	if chosen == nil && c.cat.Next.Job != "" {
@@ -161,6 +167,14 @@ func (c *Coordinator) choose(run *pb.Run, number uint64, r *round) {
 	r.chosen = c.now
 	c.log(&pb.Entry{Op: &pb.Entry_Choose{Choose: choice}})
 	c.needConfirmation()
+}
+
+// fork returns what the operator must choose before any restore, once the nodes that are up have been heard.
+func (c *Coordinator) fork() string {
+	if err := c.cat.Undecided(c.whole); err != nil && c.cat.Recalled && c.gathered() && !c.cat.RollingBack() {
+		return err.Error()
+	}
+	return ""
 }
 
 // chooseAgain answers a run that has restored, and has committed nothing since. A program may

@@ -42,11 +42,19 @@ func (c *Coordinator) stepRollbacks() {
 	for _, k := range slices.Clone(c.cat.Checkpoints) {
 		switch {
 		case !catalog.IsRollback(k) || k.Manifest:
-		case !k.Saved && !c.whole(k) && (k.Lost || !c.worthWaiting(k, k, c.lastLoss)):
+		case !k.Saved && !c.mayComplete(k) && (k.Lost || !c.worthWaiting(k, k, c.lastLoss)):
 			c.log(&pb.Entry{Op: &pb.Entry_Abandon_{Abandon: &pb.Entry_Abandon{Id: k.Record.Id}}})
 			c.again = true
 		case c.cat.Drainable(k) && c.cat.Announced(k) && catalog.Filled(k):
 			c.writeManifest(k)
 		}
 	}
+}
+
+// mayComplete reports whether the bytes of a rollback are in reach. Until the store has them, they are its source's.
+func (c *Coordinator) mayComplete(k *pb.Checkpoint) bool {
+	if source := c.cat.RollbackSource(); k.Dir == "" {
+		return source != nil && c.whole(source)
+	}
+	return c.whole(k)
 }

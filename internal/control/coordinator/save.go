@@ -17,7 +17,7 @@ func (c *Coordinator) stepSaves() {
 		if k.Saved {
 			continue
 		}
-		if k.Version > c.confirmed || !c.recorded(k.Record.Id) {
+		if k.Version > c.confirmed || !c.recorded(k) {
 			c.misplaced = c.misplaced || slices.ContainsFunc(c.live, func(n *node) bool { return n.keeper && n.up.Unsynced })
 			c.routeViaStore(k)
 			return
@@ -58,12 +58,12 @@ func (n *node) syncsRecords() bool { return !n.hello.Diskless && !n.up.Unsynced 
 
 // recorded reports whether a commit record would outlive any one domain, and a
 // power cut unless no node has a disk.
-func (c *Coordinator) recorded(id uint64) bool {
+func (c *Coordinator) recorded(k *pb.Checkpoint) bool {
 	var keepers []*node
 	synced, disk := false, false
 	for _, n := range c.live {
 		disk = disk || !n.hello.Diskless
-		if slices.Contains(n.up.Records, id) {
+		if n.keepsRecord(k) {
 			keepers, synced = append(keepers, n), synced || n.syncsRecords()
 		}
 	}

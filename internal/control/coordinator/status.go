@@ -67,6 +67,7 @@ func (c *Coordinator) status(brief bool) *pb.Status {
 		s.Waiting = "giving " + awaited + " time to return with their checkpoints"
 	}
 	s.Gathering, s.FirstSave, s.RollingBack = !c.gathered(), s.Job != "" && !c.cat.JobStored(), c.cat.RollingBack()
+	s.Fork = c.fork()
 	s.UnansweredMs = c.since(cmp.Or(c.unanswered, c.now)).Milliseconds()
 	// The floor rises with a manifest, a moment before its checkpoint is durable.
 	s.Floor, s.EventsAfter, s.Refusal = min(c.cat.Next.Floor, c.cat.Stored.Floor), c.cat.EventsAfter, c.refusedRun()
@@ -218,6 +219,9 @@ func (c *Coordinator) planRestore(assumeDead []string) (*pb.RestorePlan, error) 
 	}
 	dead := func(h held) bool {
 		return slices.Contains(assumeDead, h.node.name()) || slices.Contains(assumeDead, h.node.domain())
+	}
+	if fork := c.fork(); fork != "" {
+		return &pb.RestorePlan{Error: true, Reason: fork}, nil
 	}
 	plan := &pb.RestorePlan{}
 	for _, k := range c.cat.Candidates() {

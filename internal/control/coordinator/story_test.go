@@ -280,11 +280,25 @@ func (s *story) finishTasks(result func(*task) *pb.TaskReport) {
 	}
 }
 
+// rollBackOnNodes leaves what releases up to 0.4.0 did of a rollback to a pin that the store lacked: a record with no directory yet.
+func (s *story) rollBackOnNodes(source uint64) {
+	record := proto.CloneOf(s.records[source])
+	record.Id, record.Parent, record.Run, record.Gaps = source+1, source, 0, []*pb.Gap{{After: source, Before: source + 1}}
+	require.Empty(s, s.ask(&pb.Command{Verb: pb.Command_PIN, Id: source}).Error)
+	s.writeBundle(s.c.tasks[0])
+	s.records[record.Id], s.ups[0].Report.Runs = record, nil
+	for _, up := range s.ups {
+		up.Records = append(up.Records, record.Id)
+	}
+	s.restart()
+	s.pass(5 * time.Second)
+}
+
 // drainedTwice leaves a checkpoint and its rollback durable, each in its own directory.
 func drainedTwice(t *testing.T) (s *story, source uint64) {
 	s, _ = slowSaves(t)
 	source = s.c.list()[0].Id
-	s.c.Command(1, &pb.Command{Verb: pb.Command_ROLLBACK, Id: source})
+	s.rollBackOnNodes(source)
 	s.finishTasks(func(*task) *pb.TaskReport { return &pb.TaskReport{} })
 	return s, source
 }

@@ -114,7 +114,7 @@ func (c *Coordinator) routeViaStore(k *pb.Checkpoint) {
 		c.again = true
 	case !c.whole(k) && c.gathered() && c.since(c.lastLoss) > c.reconnectTime():
 		skip = &pb.Skip{Cause: "store", Detail: "the only copy of a part of the checkpoint was lost before it reached the store"}
-	case next != nil && !k.Record.Pin && c.recorded(next.Record.Id):
+	case next != nil && !k.Record.Pin && c.recorded(next):
 		skip = &pb.Skip{Cause: "store", Detail: "a later checkpoint was saved in two domains before this one reached the store"}
 	}
 	if skip != nil {

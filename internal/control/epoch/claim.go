@@ -67,32 +67,34 @@ func nextClaim(ctx context.Context, st store.Store, entry *pb.Ledger, random *ra
 // successor returns a vacant claim that follows entry, for an epoch later than after. Any entry between the two may have been a
 // claim as well, and a log that is out of date may not know of every epoch, whose IDs must not come again.
 func successor(ctx context.Context, st store.Store, entry *pb.Ledger, number, after uint64, random *rand.Rand) (*pb.Ledger, error) {
-	traces, err := tracesIn(ctx, st)
+	last, err := lastEpochIn(ctx, st)
 	if err != nil {
 		return nil, err
 	}
 	claim := proto.CloneOf(entry)
 	catalog.ListOldEpochs(claim)
-	catalog.EndEpoch(claim, number-1, traces)
+	catalog.EndEpoch(claim, number-1)
 	for n := entry.Number + 1; n <= number; n++ {
 		claim.Claims = append(claim.Claims, n)
 		claim.Epoch++
 	}
 	claim.Number, claim.Nonce, claim.Claimant, claim.Vacant = number, random.Uint64(), "", true
-	claim.Epoch = max(claim.Epoch, max(after, traces.Epoch, catalog.EpochOf(traces.Drain), catalog.EpochOf(entry.Floor))+1)
+	claim.Epoch = max(claim.Epoch, max(after, last, catalog.EpochOf(entry.Floor))+1)
 	catalog.ListEpoch(claim)
 	return claim, nil
 }
 
-func tracesIn(ctx context.Context, st store.Store) (traces catalog.Traces, err error) {
-	if traces.Epoch, err = ledger.LastLeased(ctx, st); err != nil {
-		return traces, err
+// lastEpochIn returns the last that has had a lease or begun a drain, whatever the log says.
+func lastEpochIn(ctx context.Context, st store.Store) (uint64, error) {
+	last, err := ledger.LastLeased(ctx, st)
+	if err != nil {
+		return 0, err
 	}
 	drains, err := ledger.Drains(ctx, st)
 	for _, d := range drains {
-		traces.ID, traces.Drain = max(traces.ID, d.ID), max(traces.Drain, d.Number)
+		last = max(last, catalog.EpochOf(d.Number))
 	}
-	return traces, err
+	return last, err
 }
 
 func appendClaim(ctx context.Context, st store.Store, claim *pb.Ledger) error {

@@ -36,8 +36,10 @@ func Salvage(ctx context.Context, st store.Store, random *rand.Rand, led func() 
 		return false, err
 	}
 	claim.LastDrain = max(claim.LastDrain, s.lastDrain)
-	// The roster went with the lost part of the log.
-	claim.Unheard = claim.Unheard || claim.Job != "" && (s.astray || s.damaged)
+	// The roster went with the lost part of the log, and so may the word that the job has saved.
+	if s.astray || s.damaged {
+		claim.Unheard, claim.Rebuilt, claim.RosterDoubted = true, claim.Rebuilt || !claim.Unheard, claim.Epoch
+	}
 	if err = appendClaim(ctx, st, claim); errors.Is(err, ledger.ErrFenced) {
 		again, err := Salvage(ctx, st, random, led) // another writer came next, and its entry will do if it is good
 		return again || s.damaged, err
@@ -236,19 +238,24 @@ func (s *salvage) relist(ctx context.Context, d *pb.DurableEntry) error {
 	if d.Lost && !pinned && slices.ContainsFunc(entry.Durable, func(later *pb.DurableEntry) bool { return later.Id > d.Id && !later.Lost }) {
 		return nil // a part of an old one, which is listed if the rest comes
 	}
-	if newest := len(entry.Durable) - 1; d.Id > max(entry.Floor, entry.ResetAt) && (newest < 0 || d.Id > entry.Durable[newest].Id) {
+	newer := func(other *pb.DurableEntry) bool { return other.Id > d.Id && !other.PassedOver }
+	switch {
+	case record.Foreign && entry.Job != "":
+	case d.Id > max(entry.Floor, entry.ResetAt) && !slices.ContainsFunc(entry.Durable, newer):
 		entry.Job, entry.Size = record.Job, record.Size
-	} else if record.Job != entry.Job && entry.Job != "" && d.Id > entry.ResetAt {
+	case record.Job != entry.Job && entry.Job != "" && d.Id > entry.ResetAt:
 		return nil // from before a reset that the log has lost
 	}
 	for _, b := range record.Bundles {
 		d.StoredBytes += b.Bytes // at most
 	}
-	d.PassedOver = catalog.InGap(entry.Gaps, d.Id) || d.Id <= entry.ResetAt
+	d.PassedOver = record.Foreign || catalog.InGap(entry.Gaps, d.Id) || d.Id <= entry.ResetAt
 	i, _ := slices.BinarySearchFunc(entry.Durable, d, byID)
 	entry.Durable = slices.Insert(entry.Durable, i, d)
-	catalog.AddNotices(entry, record.Notices())
-	catalog.TakeEpochIn(entry, record)
+	if !record.Foreign {
+		catalog.AddNotices(entry, record.Notices())
+		catalog.TakeEpochIn(entry, record)
+	}
 	entry.Tombstones = slices.DeleteFunc(entry.Tombstones, func(dir string) bool { return dir == d.Dir })
 	entry.Unfinished = slices.DeleteFunc(entry.Unfinished, func(u *pb.Unfinished) bool { return u.Id == d.Id })
 	if record.Pin && !slices.Contains(entry.Unpinned, d.Id) {

@@ -952,6 +952,7 @@ type Entry struct {
 	//	*Entry_Activate
 	//	*Entry_Recalled
 	//	*Entry_AllHeard
+	//	*Entry_DoubtRoster
 	//	*Entry_Adopt
 	//	*Entry_Begin_
 	//	*Entry_EndRun
@@ -1062,6 +1063,15 @@ func (x *Entry) GetAllHeard() bool {
 	if x != nil {
 		if x, ok := x.Op.(*Entry_AllHeard); ok {
 			return x.AllHeard
+		}
+	}
+	return false
+}
+
+func (x *Entry) GetDoubtRoster() bool {
+	if x != nil {
+		if x, ok := x.Op.(*Entry_DoubtRoster); ok {
+			return x.DoubtRoster
 		}
 	}
 	return false
@@ -1339,6 +1349,10 @@ type Entry_AllHeard struct {
 	AllHeard bool `protobuf:"varint,30,opt,name=all_heard,json=allHeard,proto3,oneof"`
 }
 
+type Entry_DoubtRoster struct {
+	DoubtRoster bool `protobuf:"varint,70,opt,name=doubt_roster,json=doubtRoster,proto3,oneof"` // false: the doubt is over
+}
+
 type Entry_Adopt struct {
 	Adopt *Record `protobuf:"bytes,5,opt,name=adopt,proto3,oneof"`
 }
@@ -1452,6 +1466,8 @@ func (*Entry_Activate) isEntry_Op() {}
 func (*Entry_Recalled) isEntry_Op() {}
 
 func (*Entry_AllHeard) isEntry_Op() {}
+
+func (*Entry_DoubtRoster) isEntry_Op() {}
 
 func (*Entry_Adopt) isEntry_Op() {}
 
@@ -2017,13 +2033,14 @@ const file_catalog_proto_rawDesc = "" +
 	"\bpin_turn\x18\x03 \x01(\bR\apinTurn\x12&\n" +
 	"\x0fstarted_unix_ms\x18\x04 \x01(\x03R\rstartedUnixMs\"/\n" +
 	"\x05Batch\x12&\n" +
-	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\xd5\r\n" +
+	"\aentries\x18\x01 \x03(\v2\f.kedge.EntryR\aentries\"\xfa\r\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\abarrier\x18\x01 \x01(\bH\x00R\abarrier\x120\n" +
 	"\amembers\x18\x02 \x01(\v2\x14.kedge.Entry.MembersH\x00R\amembers\x12\x1c\n" +
 	"\bactivate\x18\x03 \x01(\bH\x00R\bactivate\x12\x1c\n" +
 	"\brecalled\x18\x04 \x01(\bH\x00R\brecalled\x12\x1d\n" +
-	"\tall_heard\x18\x1e \x01(\bH\x00R\ballHeard\x12%\n" +
+	"\tall_heard\x18\x1e \x01(\bH\x00R\ballHeard\x12#\n" +
+	"\fdoubt_roster\x18F \x01(\bH\x00R\vdoubtRoster\x12%\n" +
 	"\x05adopt\x18\x05 \x01(\v2\r.kedge.RecordH\x00R\x05adopt\x12*\n" +
 	"\x05begin\x18\x06 \x01(\v2\x12.kedge.Entry.BeginH\x00R\x05begin\x12\x19\n" +
 	"\aend_run\x18\a \x01(\tH\x00R\x06endRun\x12\x14\n" +
@@ -2189,6 +2206,7 @@ func file_catalog_proto_init() {
 		(*Entry_Activate)(nil),
 		(*Entry_Recalled)(nil),
 		(*Entry_AllHeard)(nil),
+		(*Entry_DoubtRoster)(nil),
 		(*Entry_Adopt)(nil),
 		(*Entry_Begin_)(nil),
 		(*Entry_EndRun)(nil),

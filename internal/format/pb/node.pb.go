@@ -151,6 +151,7 @@ type Hello struct {
 	Allocation     string                 `protobuf:"bytes,9,opt,name=allocation,proto3" json:"allocation,omitempty"`
 	Settings       *Settings              `protobuf:"bytes,10,opt,name=settings,proto3" json:"settings,omitempty"`
 	PlainWire      bool                   `protobuf:"varint,11,opt,name=plain_wire,json=plainWire,proto3" json:"plain_wire,omitempty"` // copies cross the network unencrypted
+	Disk           uint64                 `protobuf:"fixed64,12,opt,name=disk,proto3" json:"disk,omitempty"`                           // random, and the same for as long as the node keeps what it was told to
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -260,6 +261,13 @@ func (x *Hello) GetPlainWire() bool {
 		return x.PlainWire
 	}
 	return false
+}
+
+func (x *Hello) GetDisk() uint64 {
+	if x != nil {
+		return x.Disk
+	}
+	return 0
 }
 
 // Settings apply to the whole job. The leader's hold, except that keep and
@@ -2485,7 +2493,7 @@ var File_node_proto protoreflect.FileDescriptor
 const file_node_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"node.proto\x12\x05kedge\x1a\vatlas.proto\x1a\frecord.proto\"\xd5\x02\n" +
+	"node.proto\x12\x05kedge\x1a\vatlas.proto\x1a\frecord.proto\"\xe9\x02\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12 \n" +
@@ -2501,7 +2509,8 @@ const file_node_proto_rawDesc = "" +
 	"\bsettings\x18\n" +
 	" \x01(\v2\x0f.kedge.SettingsR\bsettings\x12\x1d\n" +
 	"\n" +
-	"plain_wire\x18\v \x01(\bR\tplainWire\"\xf4\x02\n" +
+	"plain_wire\x18\v \x01(\bR\tplainWire\x12\x12\n" +
+	"\x04disk\x18\f \x01(\x06R\x04disk\"\xf4\x02\n" +
 	"\bSettings\x12\x12\n" +
 	"\x04keep\x18\x01 \x01(\rR\x04keep\x12!\n" +
 	"\fkeep_durable\x18\x02 \x01(\rR\vkeepDurable\x12\x16\n" +

@@ -620,11 +620,11 @@ type Record struct {
 	RunId         string                 `protobuf:"bytes,12,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	EpochNonce    uint64                 `protobuf:"fixed64,60,opt,name=epoch_nonce,json=epochNonce,proto3" json:"epoch_nonce,omitempty"`  // of the claim that began its epoch; absent before release 0.4.0
 	LogEntry      uint64                 `protobuf:"varint,61,opt,name=log_entry,json=logEntry,proto3" json:"log_entry,omitempty"`         // the last that the store log was known to have at the commit; likewise
-	LogFloor      uint64                 `protobuf:"varint,63,opt,name=log_floor,json=logFloor,proto3" json:"log_floor,omitempty"`         // the ID of the newest durable checkpoint at the commit, or of a later reset or step back behind it
+	Ancestry      []*Epoch               `protobuf:"bytes,70,rep,name=ancestry,proto3" json:"ancestry,omitempty"`                          // the last few that the store log listed at the commit, oldest first; absent up to release 0.4.0
+	Foreign       bool                   `protobuf:"varint,71,opt,name=foreign,proto3" json:"foreign,omitempty"`                           // the log under which this manifest was written never had the commit
 	Gaps          []*Gap                 `protobuf:"bytes,11,rep,name=gaps,proto3" json:"gaps,omitempty"`                                  // what it and its ancestors passed over, unless the store log had that at the commit
 	PinnedCalls   []*PinnedCall          `protobuf:"bytes,40,rep,name=pinned_calls,json=pinnedCalls,proto3" json:"pinned_calls,omitempty"` // likewise, its own and its ancestors'
 	MissedPins    []*MissedPin           `protobuf:"bytes,50,rep,name=missed_pins,json=missedPins,proto3" json:"missed_pins,omitempty"`    // likewise
-	Joined        []*Member              `protobuf:"bytes,62,rep,name=joined,proto3" json:"joined,omitempty"`                              // members that the store log's roster lacked at the commit; absent before release 0.4.0
 	Label         string                 `protobuf:"bytes,20,opt,name=label,proto3" json:"label,omitempty"`                                // what the program calls it, if anything
 	Versions      *Versions              `protobuf:"bytes,80,opt,name=versions,proto3" json:"versions,omitempty"`                          // absent up to release 0.4.0, for which a reader takes them from a bundle's index
 	Atlas         *Atlas                 `protobuf:"bytes,30,opt,name=atlas,proto3" json:"atlas,omitempty"`                                // absent in a checkpoint of 0.1.0
@@ -757,11 +757,18 @@ func (x *Record) GetLogEntry() uint64 {
 	return 0
 }
 
-func (x *Record) GetLogFloor() uint64 {
+func (x *Record) GetAncestry() []*Epoch {
 	if x != nil {
-		return x.LogFloor
+		return x.Ancestry
 	}
-	return 0
+	return nil
+}
+
+func (x *Record) GetForeign() bool {
+	if x != nil {
+		return x.Foreign
+	}
+	return false
 }
 
 func (x *Record) GetGaps() []*Gap {
@@ -781,13 +788,6 @@ func (x *Record) GetPinnedCalls() []*PinnedCall {
 func (x *Record) GetMissedPins() []*MissedPin {
 	if x != nil {
 		return x.MissedPins
-	}
-	return nil
-}
-
-func (x *Record) GetJoined() []*Member {
-	if x != nil {
-		return x.Joined
 	}
 	return nil
 }
@@ -846,6 +846,7 @@ type Member struct {
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Domain        string                 `protobuf:"bytes,2,opt,name=domain,proto3" json:"domain,omitempty"`
 	Earlier       bool                   `protobuf:"varint,3,opt,name=earlier,proto3" json:"earlier,omitempty"` // of an earlier allocation: it may bring copies, but no majority counts it
+	Disk          uint64                 `protobuf:"fixed64,4,opt,name=disk,proto3" json:"disk,omitempty"`      // as in Hello; absent up to release 0.4.0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -901,6 +902,13 @@ func (x *Member) GetEarlier() bool {
 	return false
 }
 
+func (x *Member) GetDisk() uint64 {
+	if x != nil {
+		return x.Disk
+	}
+	return 0
+}
+
 // Notices are what a later epoch must know even if it finds no record. A node keeps
 // them on its disk while the store log lacks them.
 type Notices struct {
@@ -908,7 +916,8 @@ type Notices struct {
 	Gaps          []*Gap                 `protobuf:"bytes,1,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	Pins          []*PinnedCall          `protobuf:"bytes,2,rep,name=pins,proto3" json:"pins,omitempty"`
 	Missed        []*MissedPin           `protobuf:"bytes,3,rep,name=missed,proto3" json:"missed,omitempty"`
-	Epoch         *Epoch                 `protobuf:"bytes,4,opt,name=epoch,proto3" json:"epoch,omitempty"` // the last that had a node keep them; absent before release 0.4.0
+	Members       []*Member              `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"` // that the store log's roster lacks, by name
+	Epoch         *Epoch                 `protobuf:"bytes,4,opt,name=epoch,proto3" json:"epoch,omitempty"`     // the last that had a node keep them; absent before release 0.4.0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -960,6 +969,13 @@ func (x *Notices) GetPins() []*PinnedCall {
 func (x *Notices) GetMissed() []*MissedPin {
 	if x != nil {
 		return x.Missed
+	}
+	return nil
+}
+
+func (x *Notices) GetMembers() []*Member {
+	if x != nil {
+		return x.Members
 	}
 	return nil
 }
@@ -1450,14 +1466,11 @@ func (x *PinNote) GetHeldBy() uint64 {
 
 // Epoch tells an epoch from one of the same number, which a log has again after it is put back from a backup.
 type Epoch struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Number    uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Nonce     uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`                         // of its claim; in a log, 0 stands for all epochs up to number whose records have none
-	LastEntry uint64                 `protobuf:"varint,3,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"` // in a log, once the epoch is over: its records that knew of a later one are from after a backup
-	// How far the store then showed the job to have got, in run numbers and in IDs. The run may be of a later epoch that the log has lost.
-	// Records of the runs and lost epochs up to there are believed too, unless their log_floor is higher.
-	Run           uint64 `protobuf:"varint,4,opt,name=run,proto3" json:"run,omitempty"`
-	Floor         uint64 `protobuf:"varint,5,opt,name=floor,proto3" json:"floor,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`                         // of its claim; in a log, 0 stands for all epochs up to number whose records have none
+	LastEntry     uint64                 `protobuf:"varint,3,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"` // in a log, once the epoch is over: its records that knew of a later one are from after a backup
+	Run           uint64                 `protobuf:"varint,4,opt,name=run,proto3" json:"run,omitempty"`                              // likewise: the newest run's number
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1520,13 +1533,6 @@ func (x *Epoch) GetRun() uint64 {
 	return 0
 }
 
-func (x *Epoch) GetFloor() uint64 {
-	if x != nil {
-		return x.Floor
-	}
-	return 0
-}
-
 // Ledger is one entry of the store log. Each entry holds the whole state, so
 // the highest-numbered one is all that a reader needs.
 type Ledger struct {
@@ -1557,18 +1563,20 @@ type Ledger struct {
 	PinNotes         []*PinNote             `protobuf:"bytes,23,rep,name=pin_notes,json=pinNotes,proto3" json:"pin_notes,omitempty"`
 	Keep             uint32                 `protobuf:"varint,24,opt,name=keep,proto3" json:"keep,omitempty"` // the agents' --keep, for commands that run without them
 	KeepDurable      uint32                 `protobuf:"varint,25,opt,name=keep_durable,json=keepDurable,proto3" json:"keep_durable,omitempty"`
-	KeepRule         string                 `protobuf:"bytes,30,opt,name=keep_rule,json=keepRule,proto3" json:"keep_rule,omitempty"`                // for durable checkpoints; agents add to it, and only `kedge keep` shortens it
-	LastBlowUp       uint64                 `protobuf:"varint,31,opt,name=last_blow_up,json=lastBlowUp,proto3" json:"last_blow_up,omitempty"`       // the newest for which a checkpoint was pinned
-	LastHold         uint64                 `protobuf:"varint,32,opt,name=last_hold,json=lastHold,proto3" json:"last_hold,omitempty"`               // the highest Hold.by for which a checkpoint was pinned
-	Resets           []uint64               `protobuf:"fixed64,60,rep,packed,name=resets,proto3" json:"resets,omitempty"`                           // the nonces of the last few commands that reset the job
-	Identity         []byte                 `protobuf:"bytes,33,opt,name=identity,proto3" json:"identity,omitempty"`                                // the certificate of identity.pem, from which a purged one is put back
-	Machine          uint64                 `protobuf:"fixed64,34,opt,name=machine,proto3" json:"machine,omitempty"`                                // tells the claimant's kernel and network from all others, for as long as that kernel runs
-	Unheard          bool                   `protobuf:"varint,61,opt,name=unheard,proto3" json:"unheard,omitempty"`                                 // since the last save, nodes have left the roster that may keep records of which the others know nothing
-	ShortRoster      bool                   `protobuf:"varint,64,opt,name=short_roster,json=shortRoster,proto3" json:"short_roster,omitempty"`      // in its allocation it has never had as many nodes as --nodes, so the rest may have come while the log could not be written
-	Spared           []uint64               `protobuf:"varint,65,rep,packed,name=spared,proto3" json:"spared,omitempty"`                            // durable and not pinned at the last rollback; they stay until the job has saved again
-	UnpinnedUpTo     uint64                 `protobuf:"varint,62,opt,name=unpinned_up_to,json=unpinnedUpTo,proto3" json:"unpinned_up_to,omitempty"` // the highest ID that unpinned has had to forget
-	Epochs           []*Epoch               `protobuf:"bytes,63,rep,name=epochs,proto3" json:"epochs,omitempty"`                                    // the last few that this log has had, oldest first
-	Vacant           bool                   `protobuf:"varint,26,opt,name=vacant,proto3" json:"vacant,omitempty"`                                   // no agent leads this epoch: it was claimed only to fence the last one
+	KeepRule         string                 `protobuf:"bytes,30,opt,name=keep_rule,json=keepRule,proto3" json:"keep_rule,omitempty"`                 // for durable checkpoints; agents add to it, and only `kedge keep` shortens it
+	LastBlowUp       uint64                 `protobuf:"varint,31,opt,name=last_blow_up,json=lastBlowUp,proto3" json:"last_blow_up,omitempty"`        // the newest for which a checkpoint was pinned
+	LastHold         uint64                 `protobuf:"varint,32,opt,name=last_hold,json=lastHold,proto3" json:"last_hold,omitempty"`                // the highest Hold.by for which a checkpoint was pinned
+	Resets           []uint64               `protobuf:"fixed64,60,rep,packed,name=resets,proto3" json:"resets,omitempty"`                            // the nonces of the last few commands that reset the job
+	Identity         []byte                 `protobuf:"bytes,33,opt,name=identity,proto3" json:"identity,omitempty"`                                 // the certificate of identity.pem, from which a purged one is put back
+	Machine          uint64                 `protobuf:"fixed64,34,opt,name=machine,proto3" json:"machine,omitempty"`                                 // tells the claimant's kernel and network from all others, for as long as that kernel runs
+	Unheard          bool                   `protobuf:"varint,61,opt,name=unheard,proto3" json:"unheard,omitempty"`                                  // since the last save, nodes have left the roster that may keep records of which the others know nothing
+	Rebuilt          bool                   `protobuf:"varint,66,opt,name=rebuilt,proto3" json:"rebuilt,omitempty"`                                  // unheard is set only because `kedge recover` has rebuilt the log
+	RosterDoubted    uint64                 `protobuf:"varint,67,opt,name=roster_doubted,json=rosterDoubted,proto3" json:"roster_doubted,omitempty"` // the first epoch since the last save that could not rule out members of which it knew nothing
+	ShortRoster      bool                   `protobuf:"varint,64,opt,name=short_roster,json=shortRoster,proto3" json:"short_roster,omitempty"`       // in its allocation it has never had as many nodes as --nodes, so the rest may have come while the log could not be written
+	Spared           []uint64               `protobuf:"varint,65,rep,packed,name=spared,proto3" json:"spared,omitempty"`                             // durable and not pinned at the last rollback; they stay until the job has saved again
+	UnpinnedUpTo     uint64                 `protobuf:"varint,62,opt,name=unpinned_up_to,json=unpinnedUpTo,proto3" json:"unpinned_up_to,omitempty"`  // the highest ID that unpinned has had to forget
+	Epochs           []*Epoch               `protobuf:"bytes,63,rep,name=epochs,proto3" json:"epochs,omitempty"`                                     // the last few that this log has had, oldest first
+	Vacant           bool                   `protobuf:"varint,26,opt,name=vacant,proto3" json:"vacant,omitempty"`                                    // no agent leads this epoch: it was claimed only to fence the last one
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1834,6 +1842,20 @@ func (x *Ledger) GetUnheard() bool {
 	return false
 }
 
+func (x *Ledger) GetRebuilt() bool {
+	if x != nil {
+		return x.Rebuilt
+	}
+	return false
+}
+
+func (x *Ledger) GetRosterDoubted() uint64 {
+	if x != nil {
+		return x.RosterDoubted
+	}
+	return 0
+}
+
 func (x *Ledger) GetShortRoster() bool {
 	if x != nil {
 		return x.ShortRoster
@@ -1877,6 +1899,7 @@ type Lease struct {
 	Addresses     []string               `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`             // the leader's, then the other voters'
 	WriteMs       int64                  `protobuf:"varint,4,opt,name=write_ms,json=writeMs,proto3" json:"write_ms,omitempty"` // how long a renewal has lately taken
 	Idle          bool                   `protobuf:"varint,5,opt,name=idle,proto3" json:"idle,omitempty"`                      // the leader hears just half of the nodes, and they have no whole run, so an agent with a new run may claim
+	Allocation    string                 `protobuf:"bytes,6,opt,name=allocation,proto3" json:"allocation,omitempty"`           // absent up to release 0.4.0, whose agents take no datagrams
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1946,6 +1969,13 @@ func (x *Lease) GetIdle() bool {
 	return false
 }
 
+func (x *Lease) GetAllocation() string {
+	if x != nil {
+		return x.Allocation
+	}
+	return ""
+}
+
 var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
@@ -2001,7 +2031,7 @@ const file_record_proto_rawDesc = "" +
 	"\x04Hold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\x04R\x02by\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x85\x06\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x91\x06\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\x12\x16\n" +
@@ -2017,30 +2047,32 @@ const file_record_proto_rawDesc = "" +
 	"\x06run_id\x18\f \x01(\tR\x05runId\x12\x1f\n" +
 	"\vepoch_nonce\x18< \x01(\x06R\n" +
 	"epochNonce\x12\x1b\n" +
-	"\tlog_entry\x18= \x01(\x04R\blogEntry\x12\x1b\n" +
-	"\tlog_floor\x18? \x01(\x04R\blogFloor\x12\x1e\n" +
+	"\tlog_entry\x18= \x01(\x04R\blogEntry\x12(\n" +
+	"\bancestry\x18F \x03(\v2\f.kedge.EpochR\bancestry\x12\x18\n" +
+	"\aforeign\x18G \x01(\bR\aforeign\x12\x1e\n" +
 	"\x04gaps\x18\v \x03(\v2\n" +
 	".kedge.GapR\x04gaps\x124\n" +
 	"\fpinned_calls\x18( \x03(\v2\x11.kedge.PinnedCallR\vpinnedCalls\x121\n" +
 	"\vmissed_pins\x182 \x03(\v2\x10.kedge.MissedPinR\n" +
-	"missedPins\x12%\n" +
-	"\x06joined\x18> \x03(\v2\r.kedge.MemberR\x06joined\x12\x14\n" +
+	"missedPins\x12\x14\n" +
 	"\x05label\x18\x14 \x01(\tR\x05label\x12+\n" +
 	"\bversions\x18P \x01(\v2\x0f.kedge.VersionsR\bversions\x12\"\n" +
 	"\x05atlas\x18\x1e \x01(\v2\f.kedge.AtlasR\x05atlas\x12\x19\n" +
 	"\bclock_ms\x18! \x01(\x03R\aclockMs\x12%\n" +
 	"\x06floats\x18\x1f \x03(\v2\r.kedge.FloatsR\x06floats\x12(\n" +
 	"\bblow_ups\x18  \x03(\v2\r.kedge.BlowUpR\ablowUps\x12!\n" +
-	"\x05holds\x18\" \x03(\v2\v.kedge.HoldR\x05holds\"N\n" +
+	"\x05holds\x18\" \x03(\v2\v.kedge.HoldR\x05holdsJ\x04\b>\x10?J\x04\b?\x10@\"b\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06domain\x18\x02 \x01(\tR\x06domain\x12\x18\n" +
-	"\aearlier\x18\x03 \x01(\bR\aearlier\"\x9e\x01\n" +
+	"\aearlier\x18\x03 \x01(\bR\aearlier\x12\x12\n" +
+	"\x04disk\x18\x04 \x01(\x06R\x04disk\"\xc7\x01\n" +
 	"\aNotices\x12\x1e\n" +
 	"\x04gaps\x18\x01 \x03(\v2\n" +
 	".kedge.GapR\x04gaps\x12%\n" +
 	"\x04pins\x18\x02 \x03(\v2\x11.kedge.PinnedCallR\x04pins\x12(\n" +
-	"\x06missed\x18\x03 \x03(\v2\x10.kedge.MissedPinR\x06missed\x12\"\n" +
+	"\x06missed\x18\x03 \x03(\v2\x10.kedge.MissedPinR\x06missed\x12'\n" +
+	"\amembers\x18\x05 \x03(\v2\r.kedge.MemberR\amembers\x12\"\n" +
 	"\x05epoch\x18\x04 \x01(\v2\f.kedge.EpochR\x05epoch\"\xa6\x01\n" +
 	"\x03Gap\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
@@ -2085,14 +2117,13 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"releasable\x18\x04 \x01(\bR\n" +
 	"releasable\x12\x17\n" +
-	"\aheld_by\x18\x05 \x01(\x04R\x06heldBy\"|\n" +
+	"\aheld_by\x18\x05 \x01(\x04R\x06heldBy\"l\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x1d\n" +
 	"\n" +
 	"last_entry\x18\x03 \x01(\x04R\tlastEntry\x12\x10\n" +
-	"\x03run\x18\x04 \x01(\x04R\x03run\x12\x14\n" +
-	"\x05floor\x18\x05 \x01(\x04R\x05floor\"\xa0\t\n" +
+	"\x03run\x18\x04 \x01(\x04R\x03runJ\x04\b\x05\x10\x06\"\xe1\t\n" +
 	"\x06Ledger\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -2137,18 +2168,23 @@ const file_record_proto_rawDesc = "" +
 	"\x06resets\x18< \x03(\x06R\x06resets\x12\x1a\n" +
 	"\bidentity\x18! \x01(\fR\bidentity\x12\x18\n" +
 	"\amachine\x18\" \x01(\x06R\amachine\x12\x18\n" +
-	"\aunheard\x18= \x01(\bR\aunheard\x12!\n" +
+	"\aunheard\x18= \x01(\bR\aunheard\x12\x18\n" +
+	"\arebuilt\x18B \x01(\bR\arebuilt\x12%\n" +
+	"\x0eroster_doubted\x18C \x01(\x04R\rrosterDoubted\x12!\n" +
 	"\fshort_roster\x18@ \x01(\bR\vshortRoster\x12\x16\n" +
 	"\x06spared\x18A \x03(\x04R\x06spared\x12$\n" +
 	"\x0eunpinned_up_to\x18> \x01(\x04R\funpinnedUpTo\x12$\n" +
 	"\x06epochs\x18? \x03(\v2\f.kedge.EpochR\x06epochs\x12\x16\n" +
-	"\x06vacant\x18\x1a \x01(\bR\x06vacantJ\x04\b\x13\x10\x14\"|\n" +
+	"\x06vacant\x18\x1a \x01(\bR\x06vacantJ\x04\b\x13\x10\x14\"\x9c\x01\n" +
 	"\x05Lease\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04beat\x18\x02 \x01(\x04R\x04beat\x12\x1c\n" +
 	"\taddresses\x18\x03 \x03(\tR\taddresses\x12\x19\n" +
 	"\bwrite_ms\x18\x04 \x01(\x03R\awriteMs\x12\x12\n" +
-	"\x04idle\x18\x05 \x01(\bR\x04idleB*Z(halyard.example/kedge/internal/format/pbb\x06proto3"
+	"\x04idle\x18\x05 \x01(\bR\x04idle\x12\x1e\n" +
+	"\n" +
+	"allocation\x18\x06 \x01(\tR\n" +
+	"allocationB*Z(halyard.example/kedge/internal/format/pbb\x06proto3"
 
 var (
 	file_record_proto_rawDescOnce sync.Once
@@ -2191,10 +2227,10 @@ var file_record_proto_depIdxs = []int32{
 	3,  // 2: kedge.Bundle.versions:type_name -> kedge.Versions
 	2,  // 3: kedge.Versions.names:type_name -> kedge.Version
 	1,  // 4: kedge.Record.bundles:type_name -> kedge.Bundle
-	10, // 5: kedge.Record.gaps:type_name -> kedge.Gap
-	11, // 6: kedge.Record.pinned_calls:type_name -> kedge.PinnedCall
-	12, // 7: kedge.Record.missed_pins:type_name -> kedge.MissedPin
-	8,  // 8: kedge.Record.joined:type_name -> kedge.Member
+	16, // 5: kedge.Record.ancestry:type_name -> kedge.Epoch
+	10, // 6: kedge.Record.gaps:type_name -> kedge.Gap
+	11, // 7: kedge.Record.pinned_calls:type_name -> kedge.PinnedCall
+	12, // 8: kedge.Record.missed_pins:type_name -> kedge.MissedPin
 	3,  // 9: kedge.Record.versions:type_name -> kedge.Versions
 	19, // 10: kedge.Record.atlas:type_name -> kedge.Atlas
 	4,  // 11: kedge.Record.floats:type_name -> kedge.Floats
@@ -2203,20 +2239,21 @@ var file_record_proto_depIdxs = []int32{
 	10, // 14: kedge.Notices.gaps:type_name -> kedge.Gap
 	11, // 15: kedge.Notices.pins:type_name -> kedge.PinnedCall
 	12, // 16: kedge.Notices.missed:type_name -> kedge.MissedPin
-	16, // 17: kedge.Notices.epoch:type_name -> kedge.Epoch
-	8,  // 18: kedge.Ledger.roster:type_name -> kedge.Member
-	13, // 19: kedge.Ledger.durable:type_name -> kedge.DurableEntry
-	10, // 20: kedge.Ledger.gaps:type_name -> kedge.Gap
-	11, // 21: kedge.Ledger.pinned_calls:type_name -> kedge.PinnedCall
-	12, // 22: kedge.Ledger.missed_pins:type_name -> kedge.MissedPin
-	14, // 23: kedge.Ledger.unfinished:type_name -> kedge.Unfinished
-	15, // 24: kedge.Ledger.pin_notes:type_name -> kedge.PinNote
-	16, // 25: kedge.Ledger.epochs:type_name -> kedge.Epoch
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	8,  // 17: kedge.Notices.members:type_name -> kedge.Member
+	16, // 18: kedge.Notices.epoch:type_name -> kedge.Epoch
+	8,  // 19: kedge.Ledger.roster:type_name -> kedge.Member
+	13, // 20: kedge.Ledger.durable:type_name -> kedge.DurableEntry
+	10, // 21: kedge.Ledger.gaps:type_name -> kedge.Gap
+	11, // 22: kedge.Ledger.pinned_calls:type_name -> kedge.PinnedCall
+	12, // 23: kedge.Ledger.missed_pins:type_name -> kedge.MissedPin
+	14, // 24: kedge.Ledger.unfinished:type_name -> kedge.Unfinished
+	15, // 25: kedge.Ledger.pin_notes:type_name -> kedge.PinNote
+	16, // 26: kedge.Ledger.epochs:type_name -> kedge.Epoch
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }

@@ -50,6 +50,7 @@ func (m *Summary) judge(s *pb.Status, saved, redundant *pb.CheckpointInfo) {
 	// A run that has outlived its epoch saves on while the cluster waits for other nodes.
 	serving, whole := s.Waiting == "", m.State == notice.Running && s.Run.Connected == s.Run.Size
 	m.note(Critical, !serving && !whole, "the cluster cannot serve yet: %s", s.Waiting)
+	m.note(Critical, s.Fork != "", "%s", s.Fork)
 	m.note(Critical, serving && !s.Gathering && s.Job != "" && !s.FirstSave && saved == nil, "no checkpoint can be restored; `kedge restore-plan` says why")
 	m.note(Critical, s.Refusal != "", "the job's checkpoints are refused: %s", s.Refusal)
 	needsStore := m.Domains < 2 && !s.Gathering || (s.Job == "" || s.FirstSave) && m.Running

@@ -1,0 +1,92 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+
+	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// A backup that is put back on purpose and a log that is old by accident leave the same bytes: the nodes have checkpoints that the
+// log never had. Only the operator knows which history is wanted, so no restore chooses until the job has been rolled back or reset.
+
+// Fork returns the newest whole foreign checkpoint that the job has not turned away from, if any, and the newer ones that are not whole.
+func (c Catalog) Fork(whole Whole) (theirs *pb.Checkpoint, away []*pb.Checkpoint) {
+	for _, k := range slices.Backward(c.Checkpoints) {
+		switch {
+		case k.Lost || !c.ofAnotherTime(k) || c.turnedFrom(k.Record):
+		case whole(k):
+			return k, away
+		default:
+			away = append(away, k)
+		}
+	}
+	return nil, away
+}
+
+// Undecided returns the error that asks the operator to choose a side of a fork, or nil if there is none.
+func (c Catalog) Undecided(whole Whole) error {
+	theirs, _ := c.Fork(whole)
+	if theirs == nil {
+		return nil
+	}
+	has, other := "no whole checkpoint", "go back to another from `kedge list`, or start over with `kedge reset`"
+	if ours, _ := c.Choose(whole); ours != nil {
+		has = fmt.Sprint("step ", ours.Record.Step)
+		other = fmt.Sprintf("or from the store's with `kedge rollback %d`", ours.Record.Id)
+	}
+	return errcode.New(errcode.Unreachable, "the store is older than the nodes, as after a backup was put back: it has %s, and they have step %d. Go on from theirs with `kedge rollback %d`, %s",
+		has, theirs.Record.Step, theirs.Record.Id, other)
+}
+
+// turnedFrom reports whether the job has saved, rolled back or been reset since its history and a foreign record's parted.
+func (c Catalog) turnedFrom(record *pb.Record) bool {
+	latest := max(c.Next.Floor, c.Next.ResetAt)
+	for _, k := range c.Checkpoints {
+		if k.Saved && !k.PassedOver {
+			latest = max(latest, k.Record.Id)
+		}
+	}
+	return EpochOf(latest) > c.partedIn(record)
+}
+
+// partedIn returns the last epoch that a foreign record's history may share with the log's.
+func (c Catalog) partedIn(record *pb.Record) uint64 {
+	epochs := append(slices.Clone(record.Ancestry), &pb.Epoch{Number: EpochOf(record.Id), Nonce: record.EpochNonce})
+	for _, e := range slices.Backward(epochs) {
+		if !foreignEpoch(c.Next, e.Number, e.Nonce, 0) {
+			return e.Number
+		}
+	}
+	return max(epochs[0].Number, 1) - 1
+}
+
+// PinForeign returns the change that pins the newest whole foreign checkpoint, or nil. It may be the only copy of the user's latest work.
+func (c Catalog) PinForeign(whole Whole) *Change {
+	for _, k := range slices.Backward(c.Checkpoints) {
+		if id := k.Record.Id; c.ofAnotherTime(k) && whole(k) {
+			if k.Manifest || c.Pinned(id) || c.wasUnpinned(id) {
+				return nil
+			}
+			change := &Change{}
+			change.pin(k, &pb.PinNote{Text: fmt.Sprintf("the nodes have this, but the store is from another time, as a backup is; to go on from here, run `kedge rollback %d`", id)}, nil)
+			return change
+		}
+	}
+	return nil
+}
+
+func (c Catalog) ofAnotherTime(k *pb.Checkpoint) bool {
+	return k.PassedOver && !Unread(k) && c.Foreign(k.Record)
+}
+
+// AwaitsPin reports whether PinForeign or PinLeft would pin k if the rest of its copies came.
+func (c Catalog) AwaitsPin(k *pb.Checkpoint, whole Whole) bool {
+	id := k.Record.Id
+	if k.Lost || k.Manifest || c.wasUnpinned(id) || whole(k) {
+		return false
+	}
+	newer := func(other *pb.Checkpoint) bool { return other.Record.Id > id && c.ofAnotherTime(other) && whole(other) }
+	return c.leftToPin(k) || c.ofAnotherTime(k) && !slices.ContainsFunc(c.Checkpoints, newer)
+}

@@ -1,0 +1,77 @@
+package catalog
+
+import (
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"halyard.example/kedge/internal/format/pb"
+)
+
+// Present returns the members that have been in the roster's own allocation.
+func Present(roster []*pb.Member) []*pb.Member {
+	return slices.DeleteFunc(slices.Clone(roster), (*pb.Member).GetEarlier)
+}
+
+// HasMember reports whether m is listed, under the same domain, disk and allocation.
+func (c Catalog) HasMember(m *pb.Member) bool {
+	i, found := slices.BinarySearchFunc(c.Members, m, byName)
+	return found && proto.Equal(c.Members[i], m)
+}
+
+func byName(a, b *pb.Member) int { return strings.Compare(a.Name, b.Name) }
+
+func (c Catalog) changeMembers(change *pb.Entry_Members) {
+	leaving := map[string]bool{}
+	for _, name := range change.Forget {
+		leaving[name] = true
+	}
+	for _, m := range change.Join {
+		leaving[m.Name] = true
+	}
+	short := c.Next.ShortRoster || len(Present(c.Members)) == 0 // an allocation begins so
+	staying := slices.DeleteFunc(slices.Clone(c.Members), func(m *pb.Member) bool { return leaving[m.Name] })
+	c.Members, c.NextChanged = append(staying, change.Join...), true
+	if change.Announced != 0 {
+		c.Next.ShortRoster = short && len(Present(c.Members)) < int(change.Announced)
+	}
+	if len(change.Forget) > 0 && !c.HasSaved && c.MayHaveSaved() {
+		c.Next.Unheard, c.Next.Rebuilt, c.ForgotUnheard = true, false, true
+	}
+	slices.SortFunc(c.Members, byName)
+}
+
+// UnloggedMembers returns those that a later epoch may not find in the store log.
+func (c Catalog) UnloggedMembers() (members []*pb.Member) {
+	stored, pending := c.Stored.Roster, c.Pending.GetRoster()
+	// All three lists are in the order of names.
+	lists := func(rest *[]*pb.Member, m *pb.Member) bool {
+		for len(*rest) > 0 && (*rest)[0].Name < m.Name {
+			*rest = (*rest)[1:]
+		}
+		return len(*rest) > 0 && (*rest)[0].Name == m.Name
+	}
+	for _, m := range c.Members {
+		if !lists(&stored, m) || c.Pending != nil && !lists(&pending, m) {
+			members = append(members, m)
+		}
+	}
+	return members
+}
+
+// MayHaveSaved reports whether the job has saved, or a part of the log is lost that could have said so.
+func (c Catalog) MayHaveSaved() bool { return c.Next.Job != "" || c.Next.Unheard }
+
+func (c Catalog) doubtRoster(doubt bool) {
+	if c.Next.RosterDoubted, c.NextChanged = 0, true; doubt {
+		c.Next.RosterDoubted = c.Epoch()
+	}
+}
+
+// stopLookingBack takes in that no restore will want what only nodes that are not heard of could bring.
+func (c Catalog) stopLookingBack() {
+	next := c.Next
+	c.NextChanged = c.NextChanged || next.Unheard || next.RosterDoubted != 0
+	next.Unheard, next.Rebuilt, next.RosterDoubted = false, false, 0
+}
