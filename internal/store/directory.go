@@ -106,12 +106,26 @@ func explain(err error) error {
 		return nil
 	case vfs.Classify(err) == vfs.Full:
 		return errcode.New(errcode.NoRoom, "the store is full (%w): free space or raise the quota, unpin checkpoints, or shorten the rule with `kedge keep`", err)
+	case isUnsupported(err):
+		return errcode.New(errcode.Invalid, "the file system does not support a call that Kedge needs (%w): %s", err, useAnother)
 	case errors.Is(err, fs.ErrPermission), errors.Is(err, syscall.EROFS):
 		return errcode.New(errcode.Denied, "no access to the store (%w): run as its owner, or give --store a directory that you can write", err)
 	case errors.Is(err, syscall.ENOTDIR):
 		return errcode.New(errcode.Invalid, "%w: check that --store names a directory", err)
 	}
 	return err
+}
+
+// isUnsupported knows the codes that link(2), chmod(2) and fsync(2) document for a file system that lacks them.
+// Kedge makes those calls only on what it has just written, so EPERM does not mean a lack of access.
+func isUnsupported(err error) bool {
+	call := ""
+	if e, ok := errors.AsType[*fs.PathError](err); ok {
+		call = e.Op
+	} else if e, ok := errors.AsType[*os.LinkError](err); ok {
+		call = e.Op
+	}
+	return errors.Is(err, errors.ErrUnsupported) || (call == "link" || call == "chmod") && errors.Is(err, syscall.EPERM) || call == "sync" && errors.Is(err, syscall.EINVAL)
 }
 
 func (d *directory) path(key string) string { return filepath.Join(d.root, key) }

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"unsafe"
 
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/base/vfs"
 )
 
@@ -89,6 +90,9 @@ func (d *directory) createFile(path string) (file *vfs.File, err error) {
 			return nil, err
 		}
 	}
+	if err == nil {
+		vfs.Restrict(path, 0o600)
+	}
 	return file, err
 }
 
@@ -105,6 +109,8 @@ func (d *directory) makeBelowRoot(dir string) error {
 	}
 	if errors.Is(err, fs.ErrExist) {
 		return nil
+	} else if err == nil {
+		vfs.Restrict(dir, 0o700)
 	}
 	return err
 }
@@ -152,7 +158,7 @@ func fill(buf []byte, r io.Reader) (n int, err error) {
 	return n, err
 }
 
-// link is an exclusive rename that works on every shared file system.
+// link is an exclusive rename, which few shared file systems offer in any other form.
 func link(from, to string) error {
 	err := vfs.Link(from, to)
 	if errors.Is(err, fs.ErrExist) {
@@ -163,6 +169,11 @@ func link(from, to string) error {
 			return &fs.PathError{Op: "create", Path: to, Err: fs.ErrExist}
 		}
 		return nil
+	}
+	// A BeeGFS client can be set to do this, and the link would lead nowhere once the temporary name is gone.
+	if _, notSymbolic := os.Readlink(to); err == nil && notSymbolic == nil {
+		return errors.Join(errcode.New(errcode.Invalid, "asked for a hard link, the file system made a symbolic link at %s: "+
+			"on BeeGFS, have sysCreateHardlinksAsSymlinks turned off; otherwise %s", to, useAnother), vfs.Remove(to))
 	}
 	return err
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"halyard.example/kedge/internal/base/errcode"
+	"halyard.example/kedge/internal/base/vfs"
 )
 
 // tidyWithin bounds the removal of a probe's files, which goes on after the caller has given up.
@@ -47,7 +48,6 @@ func Probe(ctx context.Context, s Store) (err error) {
 			got, err := io.ReadAll(stream)
 			return expect(err, string(got) == "wer", "it gave other bytes")
 		}},
-		{"keep a file from other users", func() error { return CheckPrivate(ctx, s, file) }},
 		{"make a hard link", func() error { return holds(claim, "first", s.Create(ctx, claim, []byte("first"))) }},
 		{"refuse a name that is taken", func() error {
 			if err := s.Create(ctx, claim, []byte("second")); !errors.Is(err, fs.ErrExist) {
@@ -58,6 +58,14 @@ func Probe(ctx context.Context, s Store) (err error) {
 		{"list new files", func() error {
 			names, err := s.List(ctx, dir)
 			return expect(err, slices.Equal(names, []string{"claim", "file"}), fmt.Sprintf("of the files claim and file, it lists %q", names))
+		}},
+		{"keep a file from other users", func() error {
+			d, ok := s.(*directory)
+			if !ok {
+				return CheckPrivate(ctx, s, file)
+			}
+			// CheckPrivate would also set the root up as a store, and this may be the parent of one that has yet to be made.
+			return d.do(ctx, func() error { return vfs.CheckOwn(d.path(file), vfs.Private, d.writer()) })
 		}},
 		{"delete a file", func() error { return tidy(ctx) }},
 	}

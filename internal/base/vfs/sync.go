@@ -65,5 +65,15 @@ func MakeDir(dir string, mode fs.FileMode) error {
 	if err := report(Op{Verb: Created, Path: dir}, os.MkdirAll(dir, mode)); err != nil {
 		return err
 	}
+	Restrict(dir, mode)
 	return Sync(parent)
+}
+
+// Restrict closes a new file or directory to other users, if it was made with a mode that should have. An ACL
+// that it inherits can grant what the mode does not. Where that cannot be undone and matters, CheckOwn says so.
+func Restrict(path string, mode fs.FileMode) {
+	const others = 0o077
+	if info, err := os.Lstat(path); err == nil && mode&others == 0 && info.Mode()&others != 0 && info.Mode().Type() != fs.ModeSymlink {
+		_ = os.Chmod(path, info.Mode()&^others)
+	}
 }

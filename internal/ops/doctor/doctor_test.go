@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net/netip"
@@ -89,13 +90,15 @@ func TestItFindsWhatWouldStopAJob(t *testing.T) {
 
 type overwriting struct{ store.Store }
 
-func (overwriting) Create(context.Context, string, []byte) error { return nil }
+func (o overwriting) Create(ctx context.Context, key string, data []byte) error {
+	return o.Put(ctx, key, bytes.NewReader(data))
+}
 
 func TestAStoreWithoutExclusiveCreateFails(t *testing.T) {
 	st, err := store.Open(t.TempDir())
 	require.NoError(t, err)
 	defer st.Close()
-	_, _, _, err = Config{Sample: 1 << 20}.exercise(t.Context(), overwriting{st})
+	err = store.Probe(t.Context(), overwriting{st})
 	require.ErrorContains(t, err, "exclusive create")
 }
 

@@ -100,6 +100,9 @@ func (c Config) store(ctx context.Context) []Finding {
 		return append(found, fail("store", err.Error(), fix))
 	}
 	defer st.Close()
+	if err := store.Probe(ctx, st); err != nil {
+		return append(found, fail("store write", err.Error(), fix))
+	}
 	write, read, work, err := c.exercise(ctx, st)
 	if err != nil {
 		return append(found, fail("store write", err.Error(), fix))
@@ -139,22 +142,15 @@ func space(check, path string, need int64, short, fix string) Finding {
 	return f
 }
 
-// exercise does what Kedge relies on a store for, and returns its bandwidths, and that of the processors as they write.
+// exercise returns a store's bandwidths, and that of the processors as they write.
 func (c Config) exercise(ctx context.Context, st store.Store) (write, read, work int64, err error) {
 	dir := scratchPrefix + rand.Text() + "/"
-	claim, file := dir+"claim", dir+"data"
+	file := dir + "data"
 	defer func() {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), tidyWithin)
 		defer cancel()
-		err = cmp.Or(err, st.Delete(ctx, claim), st.Delete(ctx, file), st.Delete(ctx, dir))
+		err = cmp.Or(err, st.Delete(ctx, file), st.Delete(ctx, dir))
 	}()
-	if err := st.Create(ctx, claim, []byte("first")); err != nil {
-		return 0, 0, 0, err
-	}
-	if err := st.Create(ctx, claim, []byte("second")); !errors.Is(err, fs.ErrExist) {
-		return 0, 0, 0, cmp.Or(err, errors.New("an exclusive create replaced a file, so two leaders could both write here"))
-	}
-
 	block := make([]byte, 8<<20)
 	rand.Read(block)
 	sent, got := xxh3.New(), xxh3.New()
