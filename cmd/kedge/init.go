@@ -6,7 +6,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"halyard.example/kedge/internal/ops/console"
-	"halyard.example/kedge/internal/store"
 	"halyard.example/kedge/internal/store/setup"
 )
 
@@ -25,15 +24,10 @@ It fails on an existing store, and on what a purge has left of one.`,
   kedge run --store /scratch/job1 -- srun ./model`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			st, err := store.Open(args[0])
-			if err != nil {
+			if err := setup.InitAt(cmd.Context(), args[0]); err != nil {
 				return err
 			}
-			defer st.Close()
-			if err := setup.Init(cmd.Context(), st); err != nil {
-				return err
-			}
-			_, err = fmt.Fprintln(cmd.OutOrStdout(), console.Printable("made the store "+args[0]))
+			_, err := fmt.Fprintln(cmd.OutOrStdout(), console.Printable("made the store "+args[0]))
 			return err
 		},
 	})

@@ -15,6 +15,7 @@ import (
 
 	"halyard.example/kedge/internal/control/rpc"
 	"halyard.example/kedge/internal/node/affinity"
+	"halyard.example/kedge/internal/store/setup"
 )
 
 const (
@@ -188,8 +189,17 @@ func mask(cores affinity.Cores) string {
 	return text
 }
 
-// openStore gives the trial an empty store: a directory, or a stripe of the stand-in on each of the last machines.
+// openStore gives the trial an empty store.
 func (t *trial) openStore() {
+	t.placeStore()
+	if t.meet(); t.hosts.first && t.isKedge() {
+		t.check(setup.InitAt(t.ctx, t.store))
+	}
+	t.meet()
+}
+
+// placeStore makes a directory, or serves a stripe of the stand-in on each of the last machines.
+func (t *trial) placeStore() {
 	if t.StoreHosts == 0 {
 		if t.hosts.first {
 			t.check(t.makeDir(t.store))

@@ -31,6 +31,7 @@ import (
 	"halyard.example/kedge/internal/node/need"
 	"halyard.example/kedge/internal/node/snapshot"
 	"halyard.example/kedge/internal/store"
+	"halyard.example/kedge/internal/store/setup"
 )
 
 const (
@@ -86,6 +87,7 @@ func newWorld(t *testing.T, racks int) *world {
 		}
 	}))
 	t.Cleanup(w.release)
+	require.NoError(t, setup.InitAt(t.Context(), filepath.Join(w.dir, "store")))
 	w.allocate("first")
 	return w
 }

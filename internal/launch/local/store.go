@@ -3,6 +3,7 @@ package local
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"net"
@@ -15,6 +16,7 @@ import (
 
 	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/store"
+	"halyard.example/kedge/internal/store/setup"
 )
 
 // planStore gives each stripe a directory and an address, which it keeps for the cluster's life. It takes
@@ -59,6 +61,14 @@ func (c *Cluster) planStore() error {
 		c.layout.Servers, addresses[stripe] = append(c.layout.Servers, s), s.Address
 	}
 	return os.WriteFile(c.runPath("store-addresses"), []byte(c.Dir()+"\n"+strings.Join(addresses, " ")), 0o600)
+}
+
+// makeStore leaves a store that is there, or what is left of one, for the agents to judge.
+func (c *Cluster) makeStore(ctx context.Context) error {
+	if err := setup.InitAt(ctx, c.Store()); !errors.Is(err, setup.ErrUsed) {
+		return err
+	}
+	return nil
 }
 
 func (c *Cluster) stripeDir(stripe int) string {

@@ -142,7 +142,10 @@ func (c *Cluster) boot(ctx context.Context) error {
 	if err := c.save(); err != nil {
 		return err
 	}
-	return c.start(ctx, selection{c.Nodes(), c.layout.Servers}, c.WaitReady)
+	if err := c.start(ctx, selection{servers: c.layout.Servers}, c.makeStore); err != nil {
+		return err
+	}
+	return c.start(ctx, selection{nodes: c.Nodes()}, c.WaitReady)
 }
 
 // Add starts count fresh nodes in a rack, old or new, and returns their indexes

@@ -17,6 +17,7 @@ import (
 	"halyard.example/kedge/internal/launch"
 	"halyard.example/kedge/internal/launch/standin"
 	"halyard.example/kedge/internal/node/snapshot"
+	"halyard.example/kedge/internal/store/setup"
 )
 
 // confinedTasks lets MPI work in tasks that are confined one by one. They may not read each other's memory, or write in Slurm's TmpFS.
@@ -55,7 +56,7 @@ func (r *rehearsal) inSlurm(name string, work func(venue) error) error {
 			r.Command[0] = "srun"
 		}
 	}
-	if err := os.MkdirAll(v.temporary, 0o700); err != nil {
+	if err := errors.Join(os.MkdirAll(v.temporary, 0o700), setup.InitAt(context.Background(), store)); err != nil {
 		return err
 	}
 	return errors.Join(work(v), os.RemoveAll(store), os.RemoveAll(v.temporary))

@@ -22,6 +22,7 @@ import (
 	"halyard.example/kedge/internal/node/holdings"
 	"halyard.example/kedge/internal/node/snapshot"
 	"halyard.example/kedge/internal/store"
+	"halyard.example/kedge/internal/store/setup"
 )
 
 const (
@@ -44,7 +45,11 @@ type node struct {
 	stop func()
 }
 
-func newSite(t testing.TB) *site { return &site{t: t, dir: t.TempDir()} }
+func newSite(t testing.TB) *site {
+	s := &site{t: t, dir: t.TempDir()}
+	require.NoError(t, setup.InitAt(t.Context(), filepath.Join(s.dir, "store")))
+	return s
+}
 
 // start returns a node in a domain of its own, once it is online.
 func (s *site) start(name string, changes ...func(*Config)) *node {

@@ -5,6 +5,7 @@ package setup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
 	"strings"
@@ -17,7 +18,10 @@ import (
 // traces are the names at the top of a store that has been used. A purge of files leaves the directories.
 var traces = []string{"checkpoints/", "credentials.pem", "identity.pem", "lease/", "log/", "reserve/"}
 
-// Init makes a new store, once its place has shown that it can hold one. It refuses a store, and what is left of one.
+// ErrUsed is in the error of an Init that has found a store, or what is left of one.
+var ErrUsed = errors.New("nothing was changed")
+
+// Init makes a new store, once its place has shown that it can hold one.
 func Init(ctx context.Context, st store.Store) error {
 	p, err := survey(ctx, st)
 	switch {
@@ -26,8 +30,7 @@ func Init(ctx context.Context, st store.Store) error {
 	case p.hasLog:
 		return p.taken()
 	case len(p.traces) > 0:
-		return errcode.New(errcode.Unsafe, "%s has %s, as a store does that has lost its log. If a job has saved there, bring its files back or run `kedge recover`. "+
-			"For a new job, choose another directory", p.location, strings.Join(p.traces, ", "))
+		return errcode.New(errcode.Invalid, "%w, since %s", ErrUsed, p.purged())
 	}
 	if err := store.Probe(ctx, st); err != nil {
 		return err
@@ -37,6 +40,33 @@ func Init(ctx context.Context, st store.Store) error {
 	}
 	return err
 }
+
+// InitAt is Init for a store that is not open.
+func InitAt(ctx context.Context, location string) error {
+	st, err := store.Open(location)
+	if err != nil {
+		return err
+	}
+	defer st.Close()
+	return Init(ctx, st)
+}
+
+// Check fails unless there is a store. The code is errcode.Unsafe if its log can be rebuilt from its checkpoints.
+func Check(ctx context.Context, st store.Store) error {
+	p, err := survey(ctx, st)
+	if err != nil || p.hasLog {
+		return err
+	} else if len(p.traces) == 0 {
+		return errcode.New(errcode.Invalid, "there is no store at %s. If the job has ever saved, check that the path is right and its file system is mounted; "+
+			"if its files are gone, %s. For a new job, run `kedge init` on that path first, once", p.location, waysBack)
+	}
+	if top, err := ledger.Top(ctx, st); err != nil || top > 0 {
+		return err
+	}
+	return errcode.New(errcode.Invalid, "%s", p.purged())
+}
+
+const waysBack = "put them back and run `kedge recover`, or go on from the nodes' copies with `kedge recover --from`"
 
 // place is what is found where a store is said to be.
 type place struct {
@@ -58,5 +88,10 @@ func survey(ctx context.Context, st store.Store) (p place, err error) {
 }
 
 func (p place) taken() error {
-	return errcode.New(errcode.Invalid, "%s is already a store, and nothing was changed: run `kedge init` only once for a job, outside its job script. `kedge reset` starts a job over", p.location)
+	return errcode.New(errcode.Invalid, "%w, since %s is already a store. Run `kedge init` only once for a job, outside its job script; `kedge reset` starts a job over", ErrUsed, p.location)
+}
+
+func (p place) purged() string {
+	return fmt.Sprintf("%s has a store's %s but no entry in its log, as after a purge of its files. If the job has ever saved, %s. "+
+		"For a new job, run `kedge init` on a new directory", p.location, strings.Join(p.traces, ", "), waysBack)
 }
