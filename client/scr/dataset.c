@@ -61,12 +61,6 @@ const char *routed_directory_above(const struct dataset *d, const char *below) {
   return found;
 }
 
-void dataset_compare_ranks(struct dataset *d) {
-  int count = (int)argz_count(d->keys.argz, d->keys.bytes), least[2] = {count, -count};
-  MPI_Allreduce(MPI_IN_PLACE, least, 2, MPI_INT, MPI_MIN, dropin.comm);
-  d->sparse = least[0] == 0, d->uneven = least[0] != -least[1];
-}
-
 bool dataset_list_paths(const struct dataset *d, struct list *paths) {
   struct list mine = {0};
   const char *last = "";
@@ -158,12 +152,10 @@ static bool may_read_own_path(const struct dataset *d, const char *key, char pat
 bool dataset_route_read(const struct dataset *d, const char *name, char path[SCR_MAX_FILENAME]) {
   char key[KEY_BYTES];
   if (!find_key(d, name, key)) return false;
-  return d->where == IN_PLACE ? may_read_own_path(d, key, path) : kedge_read_path(dropin.kedge, key, path, SCR_MAX_FILENAME) == KEDGE_OK;
-}
-
-bool dataset_could_route(const struct dataset *d, const char *name) {
-  char key[KEY_BYTES], path[SCR_MAX_FILENAME];
-  return find_key(d, name, key) && (any_rank_has(d, key) || may_read_own_path(d, key, path));
+  if (d->where == IN_PLACE) return may_read_own_path(d, key, path);
+  if (kedge_read_path(dropin.kedge, key, path, SCR_MAX_FILENAME) == KEDGE_OK) return true;
+  bool exists = any_rank_has(d, key) || access(name, R_OK) == 0;
+  return exists && dropin_fail("%s is not this rank's file in %s, and with SCR_CACHE_BYPASS=0 no other is routed; unset that to route it", name, d->name);
 }
 
 static bool hand_to_kedge(const struct dataset *d) {
@@ -253,6 +245,5 @@ int dataset_restore(struct dataset *d) {
   dropin_wait(KEDGE_SAVED);
   int code;
   while ((code = restore_once(d)) == KEDGE_ELOST) continue;
-  dataset_compare_ranks(d);
   return dropin_everywhere(code >= 0) ? code : KEDGE_ESYSTEM;
 }

@@ -54,8 +54,6 @@ struct dataset {
   uint64_t token;                 /* tells it from every other dataset; 0 if the first release wrote it */
   int64_t count;                  /* of the job's checkpoints, up to this one */
   bool shared;                    /* two ranks routed one path */
-  bool sparse;                    /* some rank routed nothing, so it may use a path that another routed */
-  bool uneven;                    /* some rank routed more than another, so it may do so for all */
   bool asked;                     /* the program that wrote it calls SCR_Have_restart */
   char current[SCR_MAX_FILENAME]; /* the SCR_CURRENT that it descends from */
   uint64_t store;                 /* of a restored one: the store_hash of the run that wrote it */
@@ -128,14 +126,10 @@ bool dataset_has_key(const struct dataset *d, const char *key);
 bool is_routed_directory(const struct dataset *d, const struct file *f);
 /* The outermost key that this rank routed and that key lies below, or NULL. */
 const char *routed_directory_above(const struct dataset *d, const char *key);
-/* Collective: sets d->sparse and d->uneven. */
-void dataset_compare_ranks(struct dataset *d);
 /* Collective: the sorted hashes of every rank's files, and of the directories above them. */
 bool dataset_list_paths(const struct dataset *d, struct list *paths);
 bool dataset_route_write(struct dataset *d, const char *name, char path[SCR_MAX_FILENAME]);
 bool dataset_route_read(const struct dataset *d, const char *name, char path[SCR_MAX_FILENAME]);
-/* Whether a name that could not be routed would be, were the files at their own paths. */
-bool dataset_could_route(const struct dataset *d, const char *name);
 /* Says that every earlier dataset has been written by now. */
 void dataset_note_time(void);
 /* Where the program was told to write a routed path. */
@@ -148,7 +142,7 @@ int dataset_restore(struct dataset *d);
 
 /* gather.c */
 
-/* Collective: sets d->shared, and compares the ranks. If every rank is valid, syncs and lists what they wrote. */
+/* Collective: sets d->shared. If every rank is valid, syncs and lists what they wrote. */
 bool dataset_gather(struct dataset *d, bool valid);
 /* Lists what is at or below an own path, if anything is. */
 bool dataset_list_existing(struct dataset *d, const char *key);
@@ -163,14 +157,13 @@ void opened_forget(void);
 
 /* restart.c: collective. */
 
-/* With publish, the checkpoint is put at its own paths at once. With may_share, so is a sparse one
+/* With publish, the checkpoint is put at its own paths at once. With bypass, it is put there
  * when it is offered. current is SCR_CURRENT, or NULL. */
-bool restart_open(const char *current, bool publish, bool may_share);
+bool restart_open(const char *current, bool publish, bool bypass);
 void restart_close(void);
 /* Sets *offered to the checkpoint that the program should read, or NULL. */
 bool restart_offer(const struct dataset **offered);
-/* missed is the last name that this rank could not route, or empty. With may_share, a rank may have been given another's path. */
-bool restart_complete(bool valid, const char *missed, bool may_share);
+bool restart_complete(bool valid);
 /* SCR_Current. */
 bool restart_from(const char *name);
 /* Why the run may not push out the job's checkpoints, or NULL. Ends the offer if it is about to take one. */

@@ -135,7 +135,6 @@ bool dataset_gather(struct dataset *d, bool valid) {
   dataset_note_time();
   if (!repeats) return false;
   d->shared = !dropin_everywhere(!memchr(repeats, true, argz_count(d->keys.argz, d->keys.bytes)));
-  dataset_compare_ranks(d);
   bool ok = dropin_everywhere(valid && check_routed(d)) && dropin_everywhere(list_files(d, repeats));
   free(repeats);
   if (!ok || d->where == IN_KEDGE) return ok;

@@ -4,10 +4,9 @@
 
 #include "own.h"
 
-/* A copy of the directory has the same bytes under other times. */
-static bool has_bytes(const struct dataset *d, const struct file *f, const char *own, const struct stat *info) {
-  char held[PATH_MAX];
-  return d->held && info->st_size == f->bytes && kedge_read_path(dropin.kedge, f->key, held, sizeof held) == KEDGE_OK &&
+bool has_held_bytes(const struct dataset *d, const struct file *f) {
+  char held[PATH_MAX], own[SCR_MAX_FILENAME];
+  return d->held && own_path(f->key, own) && kedge_read_path(dropin.kedge, f->key, held, sizeof held) == KEDGE_OK &&
          dropin_same_bytes(held, own);
 }
 
@@ -29,8 +28,8 @@ enum finding examine(const struct dataset *d, const struct file *f) {
   if (as_noted && w.state == OUTPUT) return output;
   /* Two checkpoints may have one stamp, and then the table decides. */
   if (as_noted && (!as_written || (w.token != d->token && w.state != PLACING))) return w.number < d->number ? EARLIER : LATER;
-  /* Unless the table agrees, the stamp may be that of another write in the same second. */
-  if ((as_written && (!d->held || was_placed_by(d, w))) || has_bytes(d, f, own, &info)) return SAME;
+  /* Unless the table agrees, the stamp may be that of another write in the same second. A copy of the directory has other times. */
+  if ((as_written && (!d->held || was_placed_by(d, w))) || (info.st_size == f->bytes && has_held_bytes(d, f))) return SAME;
   return was_placed_by(d, w) ? EDIT : w.state == OUTPUT ? output : FOREIGN;
 }
 

@@ -47,6 +47,8 @@ enum finding {
   FOREIGN = 64,    /* anything else */
   UNREADABLE = 128 /* which has been reported */
 };
+/* Whether a file's own path has the bytes of Kedge's restored copy. */
+bool has_held_bytes(const struct dataset *d, const struct file *f);
 /* It goes by the table as it was last loaded. */
 enum finding examine(const struct dataset *d, const struct file *f);
 /* Collective: the bits that any rank has. */

@@ -28,6 +28,12 @@ static bool make_directory(const struct file *f, const char *own) {
   return dropin_make_parents(own) && (mkdir(own, (f->mode & 07777) | 0700) == 0 || errno == EEXIST || dropin_fail("create %s: %m", own));
 }
 
+/* Damage leaves a file's size and time as they were. */
+static enum finding examine_bytes(const struct dataset *d, const struct file *f) {
+  enum finding found = examine(d, f);
+  return found == SAME && d->where == IN_KEDGE && S_ISREG(f->mode) && !has_held_bytes(d, f) ? FOREIGN : found;
+}
+
 /* The files that a move concerns. */
 enum choice { EVERY_FILE, STAGED_FILES };
 
@@ -42,7 +48,7 @@ static bool move_file(const struct dataset *d, const struct file *f, struct move
   if (!own_path(f->key, own) || !staged_path(d, f, staged) || !parents_add(parents, own)) return false;
   if (S_ISDIR(f->mode)) return make_directory(f, own);
   if (move.moved == STAGED_FILES && !exists(staged)) return true;
-  enum finding found = move.careful ? examine(d, f) : MISSING;
+  enum finding found = move.careful ? examine_bytes(d, f) : MISSING;
   /* The program has asked to replace a file, but not the user's link to one. */
   if (!S_ISLNK(f->mode) && readlink(own, (char[1]){0}, 1) > 0) found = FOREIGN;
   if (found == UNREADABLE || (!(found & (MISSING | SAME | EARLIER)) && !set_aside(d, f->key))) return false;
@@ -194,7 +200,7 @@ bool dataset_publish(struct dataset *d, bool spare_results) {
   bool sparing = spare_results && has_result(d), ok = true, changes = false;
   if (sparing) dropin_tell("a later output has written paths of %s, and its files stay there", d->name);
   FOR_EACH_FILE(f, d) {
-    enum finding found = examine(d, &f);
+    enum finding found = examine_bytes(d, &f);
     /* The output may have written more than it routed. */
     bool stays = found & (SAME | EDIT) || (sparing && (!(found & (MISSING | EARLIER)) || routed_directory_above(d, f.key)));
     ok = ok && found != UNREADABLE && (stays || (may_write(d, &f) && stage_copy(d, &f)));

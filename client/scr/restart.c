@@ -14,7 +14,7 @@ static struct {
     OVER,
     FAILED
   } phase;
-  bool publish, may_share, asked;
+  bool publish, bypass, asked;
   bool refused; /* a checkpoint has been, so the run has shown that it starts afresh */
   char current[SCR_MAX_FILENAME]; /* SCR_CURRENT */
   bool current_applied;
@@ -153,7 +153,7 @@ static bool load_usable(void) {
   restart_load();
   if (restart.phase == OFFERED && restart.disturbed && restart.offered.id) inspect_offered();
   while (restart.phase == REJECTED) load_one_before();
-  bool publish = restart.publish || (restart.may_share && restart.offered.sparse && restart.offered.token);
+  bool publish = restart.publish || restart.bypass;
   return restart.phase != FAILED && (restart.phase != OFFERED || !publish || publish_offered() || fail());
 }
 
@@ -173,7 +173,7 @@ bool restart_offer(const struct dataset **offered) {
   return ok;
 }
 
-bool restart_complete(bool valid, const char *missed, bool may_share) {
+bool restart_complete(bool valid) {
   struct dataset *d = &restart.offered;
   if (dropin_everywhere(valid)) {
     restart.phase = OVER;
@@ -182,11 +182,6 @@ bool restart_complete(bool valid, const char *missed, bool may_share) {
     return true;
   }
   restart.again = false;
-  if (d->where == IN_KEDGE && (may_share || on_any_rank(*missed && dataset_could_route(d, missed))) && publish_offered())
-    return dropin_tell(
-        "a rank may have looked for a file that it did not write, so %s is now at its own paths and is offered again. "
-        "Set SCR_GLOBAL_RESTART=1 to do so from the start",
-        d->name);
   dropin_tell("the program could not read %s", d->name);
   restart.phase = REJECTED;
   if (restart.condition != EDITED || !d->held) return false;
@@ -267,8 +262,8 @@ static bool choose_token(void) {
   return true;
 }
 
-bool restart_open(const char *current, bool publish, bool may_share) {
-  restart = (__typeof__(restart)){.publish = publish, .may_share = may_share};
+bool restart_open(const char *current, bool publish, bool bypass) {
+  restart = (__typeof__(restart)){.publish = publish, .bypass = bypass};
   snprintf(restart.current, sizeof restart.current, "%s", current ? current : "");
   identify_prefix();
   dataset_note_time();

@@ -10,24 +10,22 @@ enum { UNSET = -1 };
 
 static struct {
   int bypass, wait;
-  double flush; /* SCR_FLUSH, or UNSET */
+  double flush;       /* SCR_FLUSH, or UNSET */
+  double prefix_size; /* SCR_PREFIX_SIZE, or 0 */
   bool init_failed;
 
   enum { IDLE, WRITING, READING } phase;
   struct dataset writing;
   const struct dataset *reading;
-  char missed[SCR_MAX_FILENAME]; /* the last name that it does not have */
-  bool has_routed;               /* during this restart */
   int flags;
   const char *refusal; /* why what is being written may replace nothing */
   bool valid;          /* no route of what is being written has failed */
   bool misused;        /* a dataset was started inside the restart, whose paths it must not get */
   double started;
-  bool shares_files;
 
   struct written {
     struct dataset dataset;
-    bool is_checkpoint;
+    int flags;
     struct written *next;
   } * written; /* in place by this run, for SCR_Delete */
 } state;
@@ -80,6 +78,7 @@ static bool read_settings(bool *publish) {
       !settings_flag("SCR_CACHE_BYPASS", &state.bypass) || !settings_flag("CKPT:0 BYPASS", &state.bypass) ||
       !settings_flag("SCR_GLOBAL_RESTART", &global_restart) || !settings_flag("SCR_FLUSH_ON_RESTART", &flush_on_restart) ||
       !settings_flag("SCR_KEDGE_WAIT", &state.wait) || !settings_number("SCR_FLUSH", &state.flush) ||
+      !settings_number("SCR_PREFIX_SIZE", &state.prefix_size) ||
       (settings_get("SCR_CURRENT") && !copy_name(checked, settings_get("SCR_CURRENT"))))
     return false;
   *publish = global_restart || flush_on_restart;
@@ -121,11 +120,7 @@ static bool route(const char *name, char *path) {
   /* A program that overlooks such a failure would write over its good files. */
   if (state.init_failed || state.misused) return dropin_fail("%s gets no path, since an earlier SCR call failed", name);
   if (!dropin.kedge || state.phase == IDLE) return copy_name(path, name);
-  if (state.phase == WRITING) return dataset_route_write(&state.writing, name, path);
-  state.has_routed = true;
-  if (dataset_route_read(state.reading, name, path)) return true;
-  strcpy(state.missed, name);
-  return false;
+  return state.phase == WRITING ? dataset_route_write(&state.writing, name, path) : dataset_route_read(state.reading, name, path);
 }
 
 int SCR_Route_file(const char *name, char *path) {
@@ -137,13 +132,10 @@ int SCR_Route_file(const char *name, char *path) {
   return result(ok);
 }
 
-/* Without SCR_CACHE_BYPASS=0, SCR lets ranks share a file, and lets a program restart by opening
- * the paths itself. Files go straight to Kedge only once the program has shown that it does neither. */
+/* Without SCR_CACHE_BYPASS=0, SCR lets ranks share a file, and lets a restart read any path. */
 static bool needs_own_paths(const struct dataset *d) {
-  const struct dataset *newest = restart_newest();
   bool flush_is_due = state.flush >= 1 && state.flush < 1e18 && d->count % (int64_t)state.flush == 0;
-  if (state.bypass == 1 || state.shares_files || newest->shared || flush_is_due || state.flags & SCR_FLAG_OUTPUT) return true;
-  return state.bypass == UNSET && (!newest->held || newest->sparse || !restart_was_asked());
+  return state.bypass != 0 || flush_is_due || state.flags & SCR_FLAG_OUTPUT;
 }
 
 int SCR_Start_output(const char *name, int flags) {
@@ -173,22 +165,11 @@ static bool place_unless_taken(struct dataset *d, bool is_checkpoint) {
   return dropin_tell("%s would replace files at its own paths, so it stays in the .kedge-new directories beside them", d->name);
 }
 
-/* One rank may have routed a file for all, which the ranks of other nodes then could not open. */
-static bool may_have_shared(const struct dataset *d) { return state.bypass == UNSET && d->where == IN_KEDGE && d->uneven; }
-
 static bool complete_checkpoint(struct dataset *d, bool valid) {
-  state.shares_files |= d->shared;
   if (state.refusal) return dropin_refuse(state.refusal);
   if (d->shared && d->where == IN_KEDGE) {
-    dropin_tell(
-        "several ranks wrote one file of %s, which nodes cannot hold; it is not saved, and later ones will go to their own paths. "
-        "Unset SCR_CACHE_BYPASS to do so from the start",
-        d->name);
+    dropin_tell("several ranks wrote one file of %s, which SCR_CACHE_BYPASS=0 does not allow, so it is not saved; unset that", d->name);
     return dropin_skip("several ranks wrote one file; unset SCR_CACHE_BYPASS");
-  }
-  if (!valid && may_have_shared(d)) {
-    state.shares_files = true;
-    dropin_tell("later checkpoints will go to their own paths, in case ranks share a file that only one of them routes");
   }
   if (!valid) return dropin_skip("the checkpoint is not valid on every rank");
   bool staged = d->where == STAGED, saved = dropin_everywhere(dataset_commit(d, state.wait || staged));
@@ -209,6 +190,29 @@ static bool complete_output(struct dataset *d, bool valid) {
   return false;
 }
 
+/* Collective: takes a dataset out of state.written, and with unlink deletes its files. */
+static bool drop_written(struct written **link, bool unlink) {
+  struct written *w = *link;
+  /* Before a checkpoint's only files go, the one that replaces it must outlive the nodes. */
+  if (unlink && w->flags & SCR_FLAG_CHECKPOINT && !w->dataset.held && !dropin_everywhere(dropin_wait(KEDGE_DURABLE)))
+    return dropin_tell("%s is not deleted, since the latest checkpoint is not durable", w->dataset.name);
+  bool ok = dropin_everywhere(!unlink || dataset_unlink(&w->dataset));
+  *link = w->next;
+  dataset_clear(&w->dataset);
+  free(w);
+  return ok;
+}
+
+/* A checkpoint that is also an output counts towards SCR_PREFIX_SIZE, and stays. */
+static void trim_prefix(void) {
+  int newer = 0;
+  for (struct written **link = &state.written; *link;) {
+    int flags = (*link)->flags;
+    if (!(flags & SCR_FLAG_CHECKPOINT) || newer++ < state.prefix_size || flags & SCR_FLAG_OUTPUT) link = &(*link)->next;
+    else if (!drop_written(link, true)) return;
+  }
+}
+
 int SCR_Complete_output(int valid) {
   if (!in_phase(WRITING, __func__)) return SCR_FAILURE;
   state.phase = IDLE;
@@ -222,11 +226,12 @@ int SCR_Complete_output(int valid) {
   ok = is_checkpoint ? complete_checkpoint(d, ok) : complete_output(d, ok);
   struct written *w = d->where == IN_PLACE ? malloc(sizeof *w) : NULL;
   if (w) {
-    *w = (struct written){*d, is_checkpoint, state.written};
+    *w = (struct written){*d, state.flags, state.written};
     state.written = w;
     *d = (struct dataset){0};
   }
   dataset_clear(d);
+  if (ok && is_checkpoint && state.prefix_size >= 1) trim_prefix();
   return result(ok);
 }
 
@@ -248,8 +253,6 @@ int SCR_Start_restart(char *name) {
   if (SCR_Have_restart(&offered, name) != SCR_SUCCESS) return SCR_FAILURE;
   if (!offered) return result(dropin_tell("there is no checkpoint to restart from; ask SCR_Have_restart first"));
   state.phase = READING;
-  *state.missed = 0;
-  state.has_routed = false;
   return SCR_SUCCESS;
 }
 
@@ -257,10 +260,7 @@ int SCR_Complete_restart(int valid) {
   if (!in_phase(READING, __func__)) return SCR_FAILURE;
   state.phase = IDLE;
   state.misused = false;
-  /* A program that asked for no path has not been given one out of reach. */
-  bool may_share = on_any_rank(state.has_routed) && may_have_shared(state.reading), ok = restart_complete(valid, state.missed, may_share);
-  state.shares_files |= may_share && !ok;
-  return result(ok);
+  return result(restart_complete(valid));
 }
 
 int SCR_Current(const char *name) {
@@ -276,17 +276,8 @@ static bool forget(const char *name, bool unlink) {
                        name);
   bool ok = true;
   for (struct written **link = &state.written, *w; ok && (w = *link);) {
-    if (strcmp(w->dataset.name, name)) {
-      link = &w->next;
-      continue;
-    }
-    /* Before a checkpoint's only files go, the one that replaces it must outlive the nodes. */
-    if (unlink && w->is_checkpoint && !w->dataset.held && !dropin_everywhere(dropin_wait(KEDGE_DURABLE)))
-      return dropin_tell("%s is not deleted, since the latest checkpoint is not durable", name);
-    ok = dropin_everywhere(!unlink || dataset_unlink(&w->dataset));
-    *link = w->next;
-    dataset_clear(&w->dataset);
-    free(w);
+    if (strcmp(w->dataset.name, name)) link = &w->next;
+    else ok = drop_written(link, unlink);
   }
   return ok;
 }

@@ -90,6 +90,7 @@ func TestSCRLosesNoWork(t *testing.T) {
 			require.Equal(t, "7", j.read("restart/state0"))
 		},
 		"an edit is read, and an older file is not": func(t *testing.T, j *job) {
+			j = j.with("SCR_CACHE_BYPASS=0")
 			j.count(0, "2 fixed")
 			j.write("restart/state1", "x")
 			require.Contains(t, j.count(0, "0 fixed"), "mend the files")
@@ -100,6 +101,23 @@ func TestSCRLosesNoWork(t *testing.T) {
 			require.Equal(t, "6", j.read("restart/state1"))
 			j.count(7, "0 fixed")
 			require.Equal(t, "7", j.read("restart/state1"))
+		},
+		"a file that is damaged under its old size and time is not read": func(t *testing.T, j *job) {
+			j.count(0, "2 fixed")
+			path := filepath.Join(j.dir, "restart/state1")
+			info, err := os.Stat(path)
+			require.NoError(t, err)
+			j.write("restart/state1", "9")
+			require.NoError(t, os.Chtimes(path, info.ModTime(), info.ModTime()))
+			j.count(2, "0 fixed")
+			require.Equal(t, "9", j.kept("restart/.kedge-kept/*/state1"))
+		},
+		"a checkpoint that only Kedge holds is put in place": func(t *testing.T, j *job) {
+			j.with("SCR_CACHE_BYPASS=0").count(0, "2 quit")
+			j.requireNames("day*/state1")
+			j.count(2, "1 quit")
+			j.requireNames("day*/state1", "day2/state1", "day3/state1")
+			require.Empty(t, j.pinnedSteps())
 		},
 		"flushes keep modes, trees and unrouted files": func(t *testing.T, j *job) {
 			flushing := j.with("SCR_CACHE_BYPASS=0", "SCR_FLUSH=2")

@@ -14,24 +14,30 @@ func TestSCR(t *testing.T) {
 	t.Parallel()
 	program := compile(t, "test/compat/testdata/scr.c", "scr")
 
-	t.Run("votes, output and restarts", func(t *testing.T) {
-		t.Parallel()
-		j := newJob(t, program)
-		j.run("save_then_vote_against")
-		j.loseNode()
-		j.run("restart_from_day_three")
-		require.Contains(t, j.run("ask_for_an_unknown_one"), "unknown was asked for")
-		require.Contains(t, j.run("read_a_neighbours_file"), "SCR_GLOBAL_RESTART=1")
-	})
-
-	for name, env := range map[string][]string{"by default": nil, "though cached": {"SCR_CACHE_BYPASS=0"}} {
-		t.Run("a shared file "+name, func(t *testing.T) {
+	for name, env := range map[string][]string{"by default": nil, "when cached": {"SCR_CACHE_BYPASS=0"}} {
+		t.Run("votes, output and restarts "+name, func(t *testing.T) {
 			t.Parallel()
 			j := newJob(t, program, env...)
-			j.run("share_a_file")
-			j.run("restart_from_a_shared_file")
+			j.run("save_then_vote_against")
+			j.loseNode()
+			j.run("restart_from_day_three")
+			require.Contains(t, j.run("ask_for_an_unknown_one"), "unknown was asked for")
+			require.Equal(t, env != nil, strings.Contains(j.run("read_a_neighbours_file"), "with SCR_CACHE_BYPASS=0 no other is routed"))
 		})
 	}
+
+	t.Run("a shared file", func(t *testing.T) {
+		t.Parallel()
+		j := newJob(t, program)
+		j.run("share_a_file")
+		j.run("restart_from_a_shared_file")
+		require.Contains(t, newJob(t, program, "SCR_CACHE_BYPASS=0").run("share_a_file"), "SCR_CACHE_BYPASS=0 does not allow")
+	})
+
+	t.Run("SCR_PREFIX_SIZE", func(t *testing.T) {
+		t.Parallel()
+		newJob(t, program).run("keep_two_in_the_prefix")
+	})
 
 	for _, env := range []string{"SCR_FLUSH=0", "SCR_CACHE_BYPASS=0", "SCR_CACHE_BYPASS=1", "SCR_KEDGE_WAIT=0", "SCR_GLOBAL_RESTART=1", "SCR_CURRENT=old"} {
 		t.Run("restarts within a run with "+env, func(t *testing.T) {
@@ -49,9 +55,10 @@ func TestSCR(t *testing.T) {
 		j := newJob(t, program)
 		j.run("save_as_the_first_release")
 		j.write("old/rank1", "9")
-		require.Contains(t, j.run("restart_from_the_first_release"), "old/rank1 differs")
+		require.Contains(t, j.with("SCR_CACHE_BYPASS=0").run("restart_from_the_first_release"), "old/rank1 differs")
 		require.Equal(t, "9", j.read("old/rank1"))
-		j.with("SCR_GLOBAL_RESTART=1").run("restart_from_the_first_release")
+		j.run("restart_from_the_first_release")
+		require.Equal(t, "9", j.kept("old/.kedge-kept/*/rank1"))
 		require.Equal(t, "72", j.read("old/rank2"))
 	})
 

@@ -31,6 +31,8 @@ static bool have_restart(void) {
 
 static bool at_own_path(const char *dataset, int number) { return read_number(file_of(dataset, rank)) == number + rank; }
 
+static bool is_cached(void) { return getenv("SCR_CACHE_BYPASS") != NULL; }
+
 static void save_then_vote_against(void) {
   OK(SCR_Init());
   EXPECT(!have_restart());
@@ -38,7 +40,7 @@ static void save_then_vote_against(void) {
   OK(write_dataset("both", SCR_FLAG_CHECKPOINT | SCR_FLAG_OUTPUT, 20, true));
   EXPECT(at_own_path("both", 20));
   OK(write_dataset("day 3: é", SCR_FLAG_CHECKPOINT, 30, true));
-  EXPECT(!at_own_path("day 3: é", 30));
+  EXPECT(at_own_path("day 3: é", 30) == !is_cached());
   OK(write_dataset("output", SCR_FLAG_OUTPUT, 40, true));
   EXPECT(at_own_path("output", 40));
   FAILS(write_dataset("invalid", SCR_FLAG_CHECKPOINT, 50, rank != size - 1));
@@ -78,12 +80,12 @@ static void ask_for_an_unknown_one(void) {
 static void read_a_neighbours_file(void) {
   OK(SCR_Init());
   int neighbour = (rank + 1) % size;
-  do {
-    EXPECT(have_restart());
-    OK(SCR_Start_restart(found));
-  } while (SCR_Complete_restart(!SCR_Route_file(file_of(found, neighbour), path) && read_number(path) == 30 + neighbour));
+  OK(SCR_Start_restart(found));
+  bool routed = SCR_Route_file(file_of(found, neighbour), path) == SCR_SUCCESS;
+  EXPECT(is_cached() ? !routed : routed && read_number(path) == 30 + neighbour);
+  OK(SCR_Complete_restart(1));
   OK(write_dataset("last", SCR_FLAG_CHECKPOINT, 60, true));
-  EXPECT(!at_own_path("last", 60));
+  EXPECT(at_own_path("last", 60) == !is_cached());
   OK(SCR_Finalize());
   EXPECT(at_own_path("last", 60));
 }
@@ -125,8 +127,14 @@ static int write_shared(const char *dataset) {
 static void share_a_file(void) {
   OK(SCR_Init());
   have_restart();
-  EXPECT((write_shared("shared1") == SCR_SUCCESS) == !getenv("SCR_CACHE_BYPASS"));
-  OK(write_shared("shared2"));
+  if (is_cached()) {
+    FAILS(write_shared("shared1"));
+    FAILS(write_shared("shared2"));
+    OK(write_dataset("apart", SCR_FLAG_CHECKPOINT, 10, true));
+  } else {
+    OK(write_shared("shared1"));
+    OK(write_shared("shared2"));
+  }
   OK(SCR_Finalize());
 }
 
@@ -138,6 +146,22 @@ static void restart_from_a_shared_file(void) {
   FILE *file = fopen(path, "r");
   for (int i = 0, word; i < size; i++) EXPECT(file && fread(&word, sizeof word, 1, file) == 1 && word == i);
   OK(SCR_Complete_restart(1));
+  OK(SCR_Finalize());
+}
+
+static void keep_two_in_the_prefix(void) {
+  SCR_Config("SCR_PREFIX_SIZE=2");
+  OK(SCR_Init());
+  OK(write_dataset("both", SCR_FLAG_CHECKPOINT | SCR_FLAG_OUTPUT, 10, true));
+  OK(write_dataset("a", SCR_FLAG_CHECKPOINT, 20, true));
+  OK(write_dataset("b", SCR_FLAG_CHECKPOINT, 30, true));
+  OK(write_dataset("plot", SCR_FLAG_OUTPUT, 40, true));
+  FAILS(write_dataset("invalid", SCR_FLAG_CHECKPOINT, 0, false));
+  EXPECT(at_own_path("a", 20));
+  OK(write_dataset("c", SCR_FLAG_CHECKPOINT, 50, true));
+  EXPECT(at_own_path("both", 10) && !at_own_path("a", 20) && at_own_path("b", 30) && at_own_path("plot", 40));
+  for (int number = 60; number <= 80; number += 10) OK(write_dataset("c", SCR_FLAG_CHECKPOINT, number, true));
+  EXPECT(!at_own_path("b", 30) && at_own_path("c", 80));
   OK(SCR_Finalize());
 }
 
@@ -222,6 +246,7 @@ int main(int argc, char **argv) {
                                         SCENARIO(restart_within_a_run),
                                         SCENARIO(share_a_file),
                                         SCENARIO(restart_from_a_shared_file),
+                                        SCENARIO(keep_two_in_the_prefix),
                                         SCENARIO(configure),
                                         SCENARIO(run_until_halted),
                                         SCENARIO(save_as_the_first_release),
