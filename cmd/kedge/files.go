@@ -1,11 +1,15 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"os"
+	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"halyard.example/kedge/internal/base/errcode"
 	"halyard.example/kedge/internal/ops/archive"
 )
 
@@ -16,10 +20,11 @@ func init() {
 		Long: `Save and restore the restart directory of a program that cannot be changed.
 
 Run these from the job script: alone, or under the launcher once for each node or rank,
-with the same number of processes every time. In DIR, %d or %04d stands for the rank.`,
-		Example: `  srun kedge files restore --delete /local/restart/%d
+with the same number of processes every time. In DIR, %d or %04d stands for the rank.
+Each prints the ID of the checkpoint that the script now goes on from, for the next save's --after.`,
+		Example: `  at=$(srun kedge files restore --delete /local/restart/%d)
   srun ./model --days 30
-  srun kedge files save /local/restart/%d`,
+  at=$(srun kedge files save --after "$at" /local/restart/%d)`,
 	}
 	cmd.PersistentFlags().String("store", "", "the job's shared store; an agent of another is refused (default $KEDGE_STORE)")
 	cmd.AddCommand(filesSaveCommand(), filesRestoreCommand())
@@ -37,14 +42,23 @@ func thisProcess(cmd *cobra.Command) (archive.Process, error) {
 	return archive.ThisProcess()
 }
 
+// printPosition leaves standard output to the ID, which the script keeps.
+func printPosition(asJSON bool, result any, id uint64, text string) error {
+	if !asJSON {
+		fmt.Fprintln(os.Stderr, text)
+	}
+	return printMoved(asJSON, result, fmt.Sprint(id))
+}
+
 func filesSaveCommand() *cobra.Command {
 	var o archive.SaveOptions
 	var step int64
+	var after string
 	var asJSON bool
 	cmd := &cobra.Command{
 		Use:     "save [flags] DIR",
 		Short:   "Commit a directory as a checkpoint, and wait until it is saved",
-		Example: "  kedge files save --step 36000 restart",
+		Example: `  at=$(kedge files save --after "$at" --step 36000 restart)`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			p, err := thisProcess(cmd)
@@ -54,14 +68,26 @@ func filesSaveCommand() *cobra.Command {
 			if cmd.Flags().Changed("step") {
 				o.Step = &step
 			}
-			summary, err := archive.SaveDir(cmd.Context(), p, args[0], o)
-			if err != nil || p.Index != 0 {
-				return err
+			if cmd.Flags().Changed("after") {
+				id, err := strconv.ParseUint(strings.TrimSpace(after), 10, 64)
+				if err != nil {
+					return errcode.New(errcode.Invalid, "--after is %q; give the ID that the script's last `kedge files restore` or `save` printed", after)
+				}
+				o.After = &id
 			}
-			return printMoved(asJSON, summary, fmt.Sprint("saved ", summary))
+			summary, err := archive.SaveDir(cmd.Context(), p, args[0], o)
+			if p.Index != 0 {
+				return err
+			} else if err == nil {
+				return printPosition(asJSON, summary, summary.ID, fmt.Sprint("saved ", summary))
+			} else if o.After != nil && !asJSON {
+				fmt.Println(cmp.Or(summary.ID, *o.After)) // so that a script which goes on can save its next round
+			}
+			return err
 		},
 	}
 	f := cmd.Flags()
+	f.StringVar(&after, "after", "", "the `ID` that the script's last restore or save printed; required outside kedge run")
 	f.Int64Var(&step, "step", 0, "the checkpoint's step (default: one more than the last)")
 	f.BoolVar(&o.Pin, "pin", false, "keep the checkpoint until it is unpinned")
 	f.BoolVar(&o.AllowEmpty, "allow-empty", false, "save a directory that holds no files, for a program in which only some ranks write")
@@ -79,7 +105,7 @@ func filesRestoreCommand() *cobra.Command {
 		Long: `Replace a directory, in one step, with the newest checkpoint's. What it held is kept
 beside it, as DIR.replaced-N. If the job has no checkpoint yet, that is no error, and the
 directory is left as the job first found it: what a failed launch has added is moved beside it.`,
-		Example: `  kedge files restore --delete restart
+		Example: `  at=$(kedge files restore --delete restart)
   step=$(kedge files restore --json restart | jq .step)`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -94,9 +120,9 @@ directory is left as the job first found it: what a failed launch has added is m
 			if err != nil || p.Index != 0 {
 				return err
 			} else if r.ID == 0 {
-				return printMoved(asJSON, r, "no checkpoint yet")
+				return printPosition(asJSON, r, r.ID, "no checkpoint yet")
 			}
-			return printMoved(asJSON, r, fmt.Sprint("restored ", r.Summary))
+			return printPosition(asJSON, r, r.ID, fmt.Sprint("restored ", r.Summary))
 		},
 	}
 	cmd.Flags().BoolVar(&o.AsIs, "as-is", false, "with no checkpoint, start from the directories even if they have changed since the job first started")

@@ -39,16 +39,16 @@ func TestTheNotesOfRelease030AreRead(t *testing.T) {
 	u := newUser(t, local.Config{})
 	u.run(`echo '{"start": "no files"}' >.d.kedge; mkdir d; echo torn >d/f`)
 	u.fails("kedge files restore d", "--as-is")
-	first := u.summary("kedge files save --json d")
-	u.run(fmt.Sprintf(`echo '{"id": %d, "step": 1}' >.d.kedge; kedge files save --durable d`, first.ID))
+	first := u.summary("save --json d")
+	u.run(fmt.Sprintf(`echo '{"id": %d, "step": 1}' >.d.kedge; save --durable d`, first.ID))
 	require.Contains(t, u.run("kedge list"), "names no store")
 }
 
 func TestARankThatCannotSaveOrRestoreHoldsUpNoOther(t *testing.T) {
 	t.Parallel()
 	u := newUser(t, local.Config{})
-	u.run("mkdir d0 d1; echo 1 | tee d0/f >d1/f; " + ranks("first", "kedge files save d%d"))
-	u.fails("echo torn >.d1.kedge; "+ranks("second", "kedge files save d%d"), "its directory cannot be saved")
+	u.run("mkdir d0 d1; echo 1 | tee d0/f >d1/f; " + ranks("first", "save d%d"))
+	u.fails("echo torn >.d1.kedge; "+ranks("second", "save d%d"), "its directory cannot be saved")
 	u.fails("echo KEDGEMSG >d1/f; echo 2 >d0/f; "+ranks("third", "kedge files restore d%d"), "a store")
 	require.Equal(t, "1\n", u.run("cat d0/f"))
 }
@@ -56,54 +56,39 @@ func TestARankThatCannotSaveOrRestoreHoldsUpNoOther(t *testing.T) {
 func TestAPinThatCannotBeSavedIsRemembered(t *testing.T) {
 	t.Parallel()
 	u := newUser(t, local.Config{})
-	u.run("mkdir d; echo 1 >d/f; kedge files save d; rm d/f")
-	u.fails("kedge files save --pin d", "holds no files")
-	u.run("echo 3 >d/f; kedge files save --step 3 --durable d")
+	u.run("mkdir d; echo 1 >d/f; save d; rm d/f")
+	u.fails("save --pin d", "holds no files")
+	u.run("echo 3 >d/f; save --step 3 --durable d")
 	require.Regexp(t, `(?i)pin.*step 2|step 2.*pin`, u.run("kedge status || true"))
 }
 
-// Most commands have a launcher of their own here. A script that another calls may have begun again, so it counts as a launch.
-func TestALaunchThatDidNotRestorePinsTheWorkBeforeIt(t *testing.T) {
+func TestASaveFollowsOnlyTheIDThatItsScriptWasGiven(t *testing.T) {
 	t.Parallel()
-	const restore, rounds = "timeout 60 kedge files restore --delete d\n", "timeout 60 sh rounds\n"
-	for name, c := range map[string]struct {
-		script string
-		pinned []int64
-	}{
-		"one script":                   {restore + ". ./rounds; . ./rounds", nil},
-		"a script and its parts":       {restore + "sh rounds; sh rounds | cat; timeout 60 kedge files save d", []int64{1, 4, 7}},
-		"a part that saves once":       {restore + "for i in 1 2 3; do sh -c 'timeout 60 kedge files save d; :'; done", nil},
-		"launchers only later":         {restore + "kedge files save d; . ./rounds", []int64{2}},
-		"a script below the script":    {restore + "kedge files save d; sh rounds; :", []int64{2}},
-		"a shell for each save":        {"sh -c '. ./restore; timeout 60 kedge files save d; :'; for i in 1 2 3; do timeout 60 sh -c 'exec kedge files save d$none'; done", []int64{2}},
-		"a shell for each launch":      {"unset SLURM_JOB_ID; sh -c '. ./restore; timeout 60 kedge files save d; :'; for i in 1 2 3; do timeout 60 sh -c 'echo 1 >d/f; exec kedge files save d$none'; done", []int64{2, 3, 4}},
-		"a launch that only restored":  {"timeout 60 sh restore\n" + rounds, []int64{1}},
-		"a restore by hand, two tries": {restore + rounds + "timeout 60 sh -c 'kedge files save d; kedge files save d'", []int64{1, 4}},
+	u := newUser(t, local.Config{})
+	const restore, round = "at=$(kedge files restore --delete d); ", `at=$(timeout 60 kedge files save --after "$at" d); `
+	u.fails("mkdir d; echo 1 >d/f; kedge files save --after 1000000001 d", "the job has none")
+	u.run(restore + round + "echo $at >first; " + round)
+	for line, want := range map[string]string{
+		"kedge files save d":                      "needs --after",
+		"kedge files save --step 9 d":             "needs --after",
+		round:                                     `--after is ""`,
+		"kedge files save --after -1 d":           `--after is "-1"`,
+		"kedge files save --after 0 d":            "--after names 0",
+		"kedge files save --after $(cat first) d": "does not go on from",
 	} {
-		for _, job := range []string{"", "17"} {
-			t.Run(name+job, func(t *testing.T) {
-				t.Parallel()
-				u := newUser(t, local.Config{})
-				u.run("mkdir d; echo 1 >d/f; kedge files save d; echo 'for i in 1 2 3; do timeout 60 kedge files save d || exit; done' >rounds; echo '" + restore + ":' >restore")
-				u.run("export SLURM_JOB_ID=" + job + "\n" + c.script)
-				var pinned []int64
-				for line := range strings.Lines(u.run("kedge list")) {
-					var id, step int64
-					if n, _ := fmt.Sscan(line, &id, &step); n == 2 && strings.Contains(line, "pinned") {
-						pinned = append(pinned, step)
-					}
-				}
-				require.ElementsMatch(t, c.pinned, pinned)
-			})
-		}
+		u.fails(line, want)
 	}
+	// A round that could not be saved does not keep the script from saving its next.
+	u.run(restore + `at=$(kedge files save --after "$at" missing) || true; ` + round)
+	require.EqualValues(t, 3, u.summary("kedge files restore --json d").Step)
+	require.NotContains(t, u.run("kedge list"), "pinned")
 }
 
 func TestFilesFromBeforeAResetAreNoInput(t *testing.T) {
 	t.Parallel()
 	u := newUser(t, local.Config{})
-	u.run("mkdir d; echo dt >d/namelist; kedge files restore d; echo 30 >d/restart; kedge files save d; kedge reset --yes")
+	u.run("mkdir d; echo dt >d/namelist; kedge files restore d; echo 30 >d/restart; save d; kedge reset --yes")
 	u.fails("kedge files restore d", "is left from step 1")
-	u.run("rm d/restart; kedge files restore d; echo 30 >d/restart; kedge files save d; kedge reset --yes; kedge files restore --as-is d")
+	u.run("rm d/restart; kedge files restore d; echo 30 >d/restart; save d; kedge reset --yes; kedge files restore --as-is d")
 	require.Equal(t, "namelist\nrestart\n", u.run("ls d"))
 }

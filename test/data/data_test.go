@@ -36,8 +36,12 @@ func newUser(t testing.TB, config local.Config) user {
 	return user{t, localtest.Up(t, config), localtest.Dir(t)}
 }
 
+// defineSave makes `save` a `kedge files save` after the newest checkpoint, since each line has a shell of its own.
+const defineSave = `save() { kedge files save --after "$(kedge list | awk '$1 ~ /^[0-9]+$/ && $1 > id { id = $1 } END { print id ? id : 0 }')" "$@"; }
+`
+
 func (u user) command(line string) *exec.Cmd {
-	cmd := testenv.Command(u, "sh", "-ec", line)
+	cmd := testenv.Command(u, "sh", "-ec", defineSave+line)
 	cmd.Dir = u.home
 	cmd.Env = append(append(cmd.Env, u.Env(0)...), "KEDGE_LOCAL_DIR="+u.Dir(), "PATH="+filepath.Dir(u.Binary())+":"+os.Getenv("PATH"))
 	return cmd
@@ -147,7 +151,7 @@ func TestExportDrainsFirst(t *testing.T) {
 	var saved []archive.Summary
 	for i := range 3 {
 		u.random(fmt.Sprint("d", i, "/restart"), 2_000_000)
-		saved = append(saved, u.summary(fmt.Sprintf("mkdir -p d; cp d%d/restart d; kedge files save --json d", i)))
+		saved = append(saved, u.summary(fmt.Sprintf("mkdir -p d; cp d%d/restart d; save --json d", i)))
 	}
 	require.NoError(t, u.Wipe("node0"))
 	u.run("kedge export newest; diff -r d2 newest/rank0/files")
@@ -157,16 +161,16 @@ func TestExportDrainsFirst(t *testing.T) {
 func TestFilesAlone(t *testing.T) {
 	t.Parallel()
 	u := newUser(t, local.Config{})
-	require.Equal(t, "no checkpoint yet\n", u.run("kedge files restore restart; test ! -e restart"))
-	u.fails("kedge files save restart", "no such file")
-	u.fails("mkdir restart; kedge files save restart", "holds no files")
+	require.Equal(t, "no checkpoint yet\n0\n", u.run("kedge files restore restart; test ! -e restart"))
+	u.fails("save restart", "no such file")
+	u.fails("mkdir restart; save restart", "holds no files")
 	u.random("restart/ocean.0100", 3<<20)
 	u.random("restart/ice/état 1.nc", 10)
 	u.random("restart/done", 0)
 	u.run("cd restart; mkdir empty; ln -s ocean.0100 latest; chmod 750 done; touch -d 2001-01-01 ocean.0100")
 	want := u.describe("restart")
-	require.EqualValues(t, 1, u.summary("kedge files save --json restart").Step)
-	require.EqualValues(t, 2, u.summary("kedge files save --json restart/").Step)
+	require.EqualValues(t, 1, u.summary("save --json restart").Step)
+	require.EqualValues(t, 2, u.summary("save --json restart/").Step)
 
 	require.NoError(t, u.Wipe("node0"))
 	const elsewhere = "kedge local exec --rotate 2 -- kedge files restore "
@@ -186,7 +190,7 @@ func TestFilesRestoreOnALateRankFindsNoCheckpoint(t *testing.T) {
 	t.Parallel()
 	u := newUser(t, local.Config{})
 	u.run(`export KEDGE_RUN=late KEDGE_SIZE=2
-rank() { mkdir d$1; echo $1 >d$1/f; for verb in restore save; do KEDGE_RANK=$1 kedge files $verb d$1; done; }
+rank() { mkdir d$1; echo $1 >d$1/f; for verb in restore "save --after 0"; do KEDGE_RANK=$1 kedge files $verb d$1; done; }
 rank 0 &
 until kedge events | grep -q -e '-2 began'; do sleep 0.1; done
 rank 1; wait $!`)

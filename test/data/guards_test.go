@@ -14,7 +14,7 @@ import (
 func TestRestoreTakesAwayNothingOfKedges(t *testing.T) {
 	t.Parallel()
 	u := newUser(t, local.Config{PlainStore: true})
-	u.run(`mkdir -p d/log d/checkpoints; echo 1 >d/log/1; kedge files save --durable d
+	u.run(`mkdir -p d/log d/checkpoints; echo 1 >d/log/1; save --durable d
 mkdir -p job/backup; tar -c -C "$KEDGE_STORE" --exclude=reserve --exclude=".kedge-unfinished-*" . | tar -x -C job/backup`) // the agents are still writing
 	for dir, what := range map[string]string{
 		`"$KEDGE_STORE"`:             "the store",
@@ -33,20 +33,20 @@ mkdir -p job/backup; tar -c -C "$KEDGE_STORE" --exclude=reserve --exclude=".kedg
 func TestOnlyADirectoryThatContinuesTheJobIsSaved(t *testing.T) {
 	t.Parallel()
 	u := newUser(t, local.Config{})
-	u.run("mkdir old new; echo day 9000 >old/f; echo day 3 >new/f; kedge files save old")
-	newest := u.summary("kedge files save --json old")
-	u.fails("kedge files save new", "does not go on from")
-	u.fails("kedge files save --step 9 new", "does not go on from")
+	u.run("mkdir old new; echo day 9000 >old/f; echo day 3 >new/f; save old")
+	newest := u.summary("save --json old")
+	u.fails("save new", "does not go on from")
+	u.fails("save --step 9 new", "does not go on from")
 	u.run("kedge files restore moved; diff -r old moved")
-	u.run(fmt.Sprintf("KEDGE_REPLACE=%d kedge files save new; kedge files save new", newest.ID))
-	u.fails("kedge files save old", "does not go on from")
+	u.run(fmt.Sprintf("KEDGE_REPLACE=%d save new; save new", newest.ID))
+	u.fails("save old", "does not go on from")
 }
 
 func TestFilesKeepsToTheStoreThatItNames(t *testing.T) {
 	t.Parallel()
 	u := newUser(t, local.Config{PlainStore: true})
-	u.run("mkdir a b; echo A >a/f; echo B >b/f; kedge files save a")
-	for _, line := range []string{"kedge files restore --store other b", "kedge files save --store other a", "KEDGE_STORE=other kedge files restore b"} {
+	u.run("mkdir a b; echo A >a/f; echo B >b/f; save a")
+	for _, line := range []string{"kedge files restore --store other b", "save --store other a", "KEDGE_STORE=other kedge files restore b"} {
 		u.fails(line, "other")
 	}
 	require.Equal(t, "B\n", u.run("cat b/f"))
@@ -62,11 +62,11 @@ func TestAnEmptyDirectoryOnAnyRankIsNotSaved(t *testing.T) {
 	t.Parallel()
 	u := newUser(t, local.Config{})
 	u.run("mkdir -p d0 d1/sub")
-	u.fails(ranks("all", "kedge files save d%d"), "holds no files")
+	u.fails(ranks("all", "save d%d"), "holds no files")
 	u.run("echo 1 >d0/f")
-	u.fails(ranks("some", "kedge files save d%d"), "its directory cannot be saved")
+	u.fails(ranks("some", "save d%d"), "its directory cannot be saved")
 	u.fails("kedge import --step 1 --file d%d", "rank 1 has no files")
-	require.Contains(t, u.run(ranks("meant", "kedge files save --allow-empty d%d")), "(step 1, 2 ranks)")
+	require.Contains(t, u.run(ranks("meant", "save --allow-empty d%d")), "(step 1, 2 ranks)")
 }
 
 func TestRanksStartAlikeAfterALossBeforeTheFirstSave(t *testing.T) {

@@ -30,7 +30,7 @@ func BenchmarkCommands(b *testing.B) {
 					{"export", "kedge export out"},
 					{"stream", "kedge export --rank 0 --region d/0 - | cmp - in/0/0"},
 					{"", "diff -r in/3 out/rank3/files/d; rm -r out copy; kedge reset --yes"},
-					{"save", "kedge files save in"},
+					{"save", "kedge files save --after 0 in"},
 					{"", "kedge drain --wait"},
 					{"restore", "kedge files restore back"},
 					{"", `diff -r in back; kedge local down; rm -r in back "$KEDGE_LOCAL_DIR"/*`},

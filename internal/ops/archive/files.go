@@ -22,16 +22,21 @@ import (
 
 // SaveOptions are the settings of SaveDir.
 type SaveOptions struct {
-	Step         *int64 // nil: one more than the newest checkpoint's
+	Step         *int64  // nil: one more than the newest checkpoint's
+	After        *uint64 // the checkpoint that the script goes on from, or 0 for none; nil only under `kedge run`
 	Pin, Durable bool
 	AllowEmpty   bool
 }
 
 // SaveDir commits a directory of each process as one checkpoint. A %d in dir
-// stands for the process's rank.
+// stands for the process's rank. The summary has an ID if the checkpoint was saved, even beside an error.
 func SaveDir(ctx context.Context, p Process, dir string, o SaveOptions) (Summary, error) {
 	return interruptible(ctx, func() (Summary, error) {
 		d, unfit := savable(expand(dir, p.Index), o.AllowEmpty)
+		if o.After == nil && thisLaunch().Name == "" {
+			unfit = errcode.New(errcode.Invalid, "outside `kedge run`, a save needs --after, since nothing else shows that the script has not begun again; "+
+				`start with at=$(kedge files restore DIR), and save with at=$(kedge files save --after "$at" DIR)`)
+		}
 		if unfit != nil && p.Count == 1 && !o.Pin {
 			return Summary{}, unfit
 		}
@@ -42,6 +47,9 @@ func SaveDir(ctx context.Context, p Process, dir string, o SaveOptions) (Summary
 		defer k.Close()
 		// With a step given, whether to save over checkpoints that cannot be read is the leader's to judge.
 		last, err := k.Probe()
+		if errors.Is(err, client.ErrNone) && o.After != nil && *o.After != 0 {
+			unfit = errcode.New(errcode.Invalid, "--after names checkpoint %d, but the job has none; check --store, or start with `kedge files restore`", *o.After)
+		}
 		if errors.Is(err, client.ErrNone) || o.Step != nil && errors.Is(err, client.ErrUnreachable) {
 			err = nil
 		}
@@ -89,9 +97,11 @@ func savable(dir string, allowEmpty bool) (d restartDir, err error) {
 
 func (d restartDir) save(ctx context.Context, k *client.Client, last client.Info, step int64, o SaveOptions) (saved client.Info, err error) {
 	// This run restores nothing, so the leader refuses it unless it vouches for the directory.
-	against := d.began.against(k.Store(), last, step)
+	against := d.began.against(k.Store(), last, step, o.After)
 	continues := last.ID != 0 && against == ""
-	now, before := d.began.keepDoubted(ctx, k, continues, o.Step != nil)
+	if doubt := d.began.doubt(o); continues && doubt != "" {
+		k.Hold(doubt)
+	}
 	if err = take(k, d.files, step, flagsFor(o.Pin, continues)); err == nil {
 		saved, err = k.Wait(client.Saved, client.Forever)
 	}
@@ -100,12 +110,10 @@ func (d restartDir) save(ctx context.Context, k *client.Client, last client.Info
 	} else if err != nil {
 		return saved, err
 	}
-	next := d.began.next(k, saved, d.tree, now)
-	next.Before = before
-	if err := next.write(ctx, d.path); err != nil || !o.Durable {
-		return saved, err
+	if err = d.began.next(k, saved, d.tree).write(ctx, d.path); err == nil && o.Durable {
+		_, err = k.Wait(client.Durable, client.Forever)
 	}
-	return k.Wait(client.Durable, client.Forever)
+	return saved, err
 }
 
 // RestoreOptions are the settings of RestoreDir.
@@ -169,7 +177,7 @@ func RestoreDir(ctx context.Context, p Process, dir string, o RestoreOptions) (R
 		before, _ := readNote(dir) // one that cannot be read is replaced
 		t, _ := readTree(dir)      // if the user may not read all of it, the note goes by the rest
 		// The job can go on beside an old directory that will not go.
-		if err = before.next(k, info, t, thisLaunch()).write(ctx, dir); err == nil && o.Delete && r.Old != "" && removeAll(r.Old) == nil {
+		if err = before.next(k, info, t).write(ctx, dir); err == nil && o.Delete && r.Old != "" && removeAll(r.Old) == nil {
 			r.Old = ""
 		}
 		return r, err
